@@ -1,0 +1,91 @@
+// Package host is the outside world as protocol code sees it.
+//
+// Every protocol is a state machine that runs on one goroutine, the loop. Time,
+// randomness, the network and background work reach it only through [Host], so
+// the daemon and the simulator run the same code, and a simulation replays
+// exactly from its seed. Protocol code therefore starts no goroutine, reads no
+// clock of its own, never blocks, and lets no map's order show.
+package host
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+// TickEvery is how often the daemon ticks. Protocols must go by [Host.Now]
+// and never count ticks, which come late on a busy or paused machine.
+const TickEvery = 20 * time.Millisecond
+
+// MaxFrameBytes bounds a frame's body. A longer one closes the link.
+const MaxFrameBytes = 1 << 20
+
+// Link is one connection: ordered, authenticated, and liable to go silent at
+// any moment. Numbers start at 1 and are never reused.
+type Link uint64
+
+// Class says what a link is for.
+type Class uint8
+
+const (
+	// Live links join neighbours. They are never paced.
+	Live Class = iota
+	// Bulk links carry snapshots, in the bandwidth that live links leave.
+	Bulk
+)
+
+// Topic says which protocol a frame belongs to.
+type Topic uint8
+
+// The topics. Only TopicRejoin travels on bulk links.
+const (
+	TopicMesh Topic = iota + 1
+	TopicRelay
+	TopicCompact
+	TopicRejoin
+)
+
+// Frame is one message. Nobody may change Body once it is sent.
+type Frame struct {
+	Topic Topic
+	Body  []byte
+}
+
+// Peer is the far end of a link.
+type Peer struct {
+	Name    string // proven by its certificate
+	Serial  string // of that certificate
+	Addr    string // as dialled, or else where the connection came from
+	Class   Class
+	Dialled bool // by this node
+}
+
+// Host is what a protocol may ask for. No method calls back before it returns.
+type Host interface {
+	// Now is steady: it never goes back, and only differences mean anything.
+	Now() time.Time
+	Rand() *rand.Rand
+
+	// Dial is answered by LinkUp or, within a bounded time, by LinkDown.
+	Dial(addr string, class Class) Link
+	// Send queues a frame, or drops it if the link is gone. Callers keep the
+	// queue short by watching Queued; a link whose queue runs away is closed.
+	Send(Link, Frame)
+	// Queued is how many bytes have yet to leave on the link.
+	Queued(Link) int
+	// Close ends a link after a brief try to send what is queued. LinkDown
+	// follows, exactly once; no frame of the link is delivered in between.
+	Close(Link)
+
+	// Go runs work off the loop, then done on it. Work shares no mutable state
+	// with the loop. Its context ends when the node stops.
+	Go(work func(context.Context), done func())
+}
+
+// Handler is what a host drives, always on the loop.
+type Handler interface {
+	Tick()
+	LinkUp(Link, Peer)
+	LinkDown(Link)
+	Receive(Link, Frame)
+}

@@ -1,0 +1,44 @@
+// Package vfs is the narrow file system that all storage is written against,
+// so that tests can cut its power, fill it and flip its bits.
+//
+// Files are written once, front to back. Their bytes are durable after
+// [File.Sync], and their names after [FS.SyncDir].
+package vfs
+
+import (
+	"errors"
+	"io"
+)
+
+// ErrDamaged marks stored bytes that failed their checksum or hash, or that
+// are missing. It calls for repair; any other error may pass if tried again.
+var ErrDamaged = errors.New("damaged on disk")
+
+// ErrVersion marks a file in a format that this build does not know.
+var ErrVersion = errors.New("unknown format version")
+
+// FS is one node's data folder. Names are relative and use slashes. A missing
+// file is [io/fs.ErrNotExist]. It is safe for concurrent use.
+type FS interface {
+	// Create makes an empty file, replacing any of that name.
+	Create(name string) (File, error)
+	// Open opens a file for reading. It stays readable if it is removed.
+	Open(name string) (File, error)
+	Remove(name string) error
+	Rename(from, to string) error
+	// List returns the sorted names in a folder.
+	List(dir string) ([]string, error)
+	// MkdirAll makes a folder, durably.
+	MkdirAll(dir string) error
+	SyncDir(dir string) error
+}
+
+// File is an open file. Write appends. ReadAt may run beside Write and Sync.
+type File interface {
+	io.ReaderAt
+	io.WriteCloser
+	// Sync makes all that was written durable. After it fails, nothing written
+	// since the last success can be trusted, even if a later call succeeds.
+	Sync() error
+	Size() (int64, error)
+}
