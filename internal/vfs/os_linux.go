@@ -1,0 +1,28 @@
+package vfs
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Sync uses fdatasync, which keeps the bytes and the size but spares the disk
+// the file's timestamps.
+func (f osFile) Sync() error {
+	conn, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	syncErr := error(unix.EINTR)
+	if err := conn.Control(func(fd uintptr) {
+		for syncErr == unix.EINTR {
+			syncErr = unix.Fdatasync(int(fd))
+		}
+	}); err != nil {
+		return err
+	}
+	if syncErr != nil {
+		return &os.PathError{Op: "sync", Path: f.Name(), Err: syncErr}
+	}
+	return nil
+}
