@@ -1,0 +1,163 @@
+// Package api defines what travels between a Tideline node and its clients:
+// the JSON bodies of the HTTP API, its limits and its error codes.
+//
+// It depends on the standard library alone. To call a node, use package client.
+package api
+
+import (
+	"encoding/json"
+	"strings"
+	"time"
+)
+
+// Limits on what a client may send.
+const (
+	MaxKeyBytes            = 1024
+	MaxDocBytes            = 1 << 20
+	MaxDocDepth            = 64
+	MaxBatchEdits          = 1000
+	MaxBatchBytes          = 16 << 20 // of the request's body
+	MaxPageLimit           = 1000
+	DefaultPageLimit       = 100
+	MaxIdempotencyKeyBytes = 255
+)
+
+// Headers that Tideline gives a meaning to.
+const (
+	HeaderEpoch          = "Tideline-Epoch"      // the view's epoch number
+	HeaderEpochHash      = "Tideline-Epoch-Hash" // and its hash
+	HeaderStale          = "Tideline-Stale"      // "true" or "false"
+	HeaderIdempotencyKey = "Idempotency-Key"
+)
+
+// Epoch names one agreed snapshot. The first is number 1.
+type Epoch struct {
+	Number uint64 `json:"number"`
+	Hash   string `json:"hash"`
+	Parent string `json:"parent,omitempty"` // the parent's hash; only in lists of epochs
+}
+
+// View says what an answer was read from. No answer mixes two views.
+type View struct {
+	Epoch Epoch `json:"epoch"`
+	// Stale is true while the node is cut off from a majority, knows of a
+	// newer epoch, or is catching up.
+	Stale bool `json:"stale"`
+}
+
+// Doc is a document as one view shows it.
+type Doc struct {
+	Key     string          `json:"key"`
+	Doc     json.RawMessage `json:"doc"`
+	Version string          `json:"version"`
+	// Conflicts holds, by JSON pointer, the concurrent values that do not show.
+	Conflicts map[string][]Conflict `json:"conflicts"`
+	// Quarantined holds the ids of this key's quarantine entries.
+	Quarantined []string `json:"quarantined"`
+	// Final says that a committed epoch holds all of this version.
+	Final bool `json:"final"`
+}
+
+// Conflict is a value that lost to a concurrent write with a later timestamp.
+type Conflict struct {
+	Value json.RawMessage `json:"value"`
+	Node  string          `json:"node"`
+	Time  time.Time       `json:"time"`
+}
+
+// Query selects one page of a list.
+type Query struct {
+	Prefix string // of the keys; only in a scan of documents
+	After  string // start just past this position, the Next of the page before
+	Limit  int
+}
+
+// Page is a run of documents in key order, all from one view. It may be
+// shorter than was asked for; only a nil Next marks the end.
+type Page struct {
+	Docs []Doc   `json:"docs"`
+	Next *string `json:"next"`
+	View
+}
+
+// Op is a kind of write.
+type Op string
+
+// The kinds of write.
+const (
+	Put       Op = "put"       // replace or create
+	Patch     Op = "patch"     // JSON merge patch (RFC 7396)
+	Increment Op = "increment" // add 64-bit integers, nested like a patch
+	Delete    Op = "delete"
+)
+
+// Edit is one write to one document. A condition makes a put or a patch a claim.
+type Edit struct {
+	Op  Op              `json:"op"`
+	Key string          `json:"key"`
+	Doc json.RawMessage `json:"doc,omitempty"`
+	// IfMatch is the version that the document must have. It may list several,
+	// separated by commas; "*" stands for any.
+	IfMatch string `json:"if_match,omitempty"`
+	// IfAbsent requires that the document does not exist.
+	IfAbsent bool `json:"if_absent,omitempty"`
+}
+
+// Allows reports whether the edit's conditions hold for a document.
+func (e *Edit) Allows(exists bool, version string) bool {
+	if e.IfMatch == "" {
+		return !(e.IfAbsent && exists)
+	}
+	if e.IfAbsent || !exists {
+		return false
+	}
+	for want := range strings.SplitSeq(e.IfMatch, ",") {
+		if want == "*" || want == version {
+			return true
+		}
+	}
+	return false
+}
+
+// Batch is a group of edits that take effect together or not at all.
+type Batch struct {
+	Edits []Edit `json:"edits"`
+}
+
+// Receipt acknowledges a write that is durable on the node's disk.
+type Receipt struct {
+	Change  string `json:"change"`  // names the change for ever
+	Version string `json:"version"` // of the document afterwards; in a batch, of the last one edited
+	View
+}
+
+// Reasons for which a write is quarantined.
+const (
+	ReasonDeleted   = "deleted"    // it raced a delete or a conditional put
+	ReasonLostClaim = "lost-claim" // a rival claim stands
+)
+
+// Entry is one writer's held-back values for one creation of a document.
+type Entry struct {
+	ID     string          `json:"id"` // the same on every node
+	Key    string          `json:"key"`
+	Reason string          `json:"reason"`
+	Doc    json.RawMessage `json:"doc"`
+	Node   string          `json:"node"`
+	Time   time.Time       `json:"time"`
+	Final  bool            `json:"final"`
+}
+
+// QuarantinePage is a run of quarantine entries, all from one view.
+type QuarantinePage struct {
+	Entries []Entry `json:"entries"`
+	Next    *string `json:"next"`
+	View
+}
+
+// Digest is equal on two nodes exactly when their values, conflicts and
+// quarantine are.
+type Digest struct {
+	Digest string `json:"digest"`
+	View
+}

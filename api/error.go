@@ -1,0 +1,97 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+)
+
+// Code says what went wrong. Codes are stable; a problem's other text is not.
+type Code string
+
+// The client's mistakes. Nothing was changed.
+const (
+	CodeBadRequest          Code = "bad_request"
+	CodeBadKey              Code = "bad_key"
+	CodeBadDocument         Code = "bad_document"
+	CodeUnauthorized        Code = "unauthorized"
+	CodeForbidden           Code = "forbidden"
+	CodeNotFound            Code = "not_found"
+	CodeUnknownRoute        Code = "unknown_route"
+	CodeMethodNotAllowed    Code = "method_not_allowed"
+	CodeNotACounter         Code = "not_a_counter"
+	CodeOverflow            Code = "overflow"
+	CodeConflict            Code = "conflict" // the request makes no sense in the swarm's present state
+	CodePreconditionFailed  Code = "precondition_failed"
+	CodeTooLarge            Code = "too_large"
+	CodeIdempotencyMismatch Code = "idempotency_mismatch"
+)
+
+// The node's troubles.
+const (
+	CodeInternal    Code = "internal"
+	CodeJoining     Code = "joining"
+	CodeRepairing   Code = "repairing"
+	CodeNoQuorum    Code = "no_quorum"
+	CodeUnavailable Code = "unavailable" // stopping, or too busy
+	CodeDiskFailed  Code = "disk_failed"
+	CodeDiskFull    Code = "disk_full"
+)
+
+// Status is the HTTP status that goes with the code.
+func (c Code) Status() int {
+	switch c {
+	case CodeBadRequest, CodeBadKey, CodeBadDocument:
+		return http.StatusBadRequest
+	case CodeUnauthorized:
+		return http.StatusUnauthorized
+	case CodeForbidden:
+		return http.StatusForbidden
+	case CodeNotFound, CodeUnknownRoute:
+		return http.StatusNotFound
+	case CodeMethodNotAllowed:
+		return http.StatusMethodNotAllowed
+	case CodeNotACounter, CodeOverflow, CodeConflict:
+		return http.StatusConflict
+	case CodePreconditionFailed:
+		return http.StatusPreconditionFailed
+	case CodeTooLarge:
+		return http.StatusRequestEntityTooLarge
+	case CodeIdempotencyMismatch:
+		return http.StatusUnprocessableEntity
+	case CodeJoining, CodeRepairing, CodeNoQuorum, CodeUnavailable, CodeDiskFailed:
+		return http.StatusServiceUnavailable
+	case CodeDiskFull:
+		return http.StatusInsufficientStorage
+	}
+	return http.StatusInternalServerError
+}
+
+// Error is an RFC 9457 problem document.
+type Error struct {
+	Title  string `json:"title"`
+	Status int    `json:"status"`
+	Code   Code   `json:"code"`
+	Detail string `json:"detail"`
+	// Epoch and Stale describe the view that gave the answer, if one did.
+	Epoch *Epoch `json:"epoch,omitempty"`
+	Stale *bool  `json:"stale,omitempty"`
+	// Quarantined lists the quarantine entries of a key that has no document.
+	Quarantined []string `json:"quarantined,omitzero"`
+}
+
+// Errorf returns a problem with the given code and detail.
+func Errorf(code Code, format string, args ...any) *Error {
+	status := code.Status()
+	return &Error{Title: http.StatusText(status), Status: status, Code: code, Detail: fmt.Sprintf(format, args...)}
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%s (%s)", e.Detail, e.Code) }
+
+// CodeOf returns the code of the problem that err is or wraps, or "" if none.
+func CodeOf(err error) Code {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Code
+	}
+	return ""
+}

@@ -1,0 +1,85 @@
+package api
+
+import "time"
+
+// The states of a node.
+const (
+	StateJoining   = "joining"   // its disk is empty: it serves nothing yet
+	StateCurrent   = "current"   // in touch with a majority, on the newest epoch
+	StateOffline   = "offline"   // cut off from a majority
+	StateRejoining = "rejoining" // catching up, and serving its old view meanwhile
+)
+
+// Status is a node's account of itself.
+type Status struct {
+	Node  string `json:"node"`
+	State string `json:"state"`
+	View
+	Voters []string `json:"voters"`
+	Peers  []Peer   `json:"peers"` // the neighbours that it syncs with now
+	// Clock is a cheap fingerprint of the changes held, for polling.
+	Clock string `json:"clock"`
+	// Applied is the clock in full: the last change held, by writer. It is
+	// sent only on request.
+	Applied    map[string]uint64 `json:"applied,omitempty"`
+	Writer     string            `json:"writer"` // names this run of the node
+	LagSeconds float64           `json:"lag_seconds"`
+	Rejoin     *Rejoin           `json:"rejoin,omitempty"`
+	Compaction Compaction        `json:"compaction"`
+	Alarms     []string          `json:"alarms"` // what needs an operator, in plain words
+}
+
+// Peer is a neighbour.
+type Peer struct {
+	Name  string `json:"name"`
+	Addr  string `json:"addr"`
+	Epoch uint64 `json:"epoch"`
+}
+
+// Rejoin is the progress of a node toward a newer epoch.
+type Rejoin struct {
+	Phase          string  `json:"phase"`
+	Target         Epoch   `json:"target"`
+	Bytes          int64   `json:"bytes"` // fetched so far
+	RangesDone     int     `json:"ranges_done"`
+	RangesTotal    int     `json:"ranges_total"`
+	BytesPerSecond float64 `json:"bytes_per_second"`
+	SecondsLeft    float64 `json:"seconds_left"`
+}
+
+// Compaction counts the votes on the next epoch, as far as this node has heard.
+type Compaction struct {
+	Needed   int `json:"needed"`
+	Promised int `json:"promised"`
+	Accepted int `json:"accepted"`
+	Unsure   int `json:"unsure"` // voters that restarted since the epoch named them
+}
+
+// Member is a depot on the swarm's roster, as one node last heard of it.
+type Member struct {
+	Name       string  `json:"name"`
+	Addr       string  `json:"addr"`
+	Voter      bool    `json:"voter"`
+	Removed    bool    `json:"removed"`
+	Epoch      uint64  `json:"epoch"`
+	State      string  `json:"state"`
+	LagSeconds float64 `json:"lag_seconds"`
+	// LastHeard is zero if this run of the node has never heard of it.
+	LastHeard time.Time `json:"last_heard,omitzero"`
+	Neighbour bool      `json:"neighbour"`
+}
+
+// Members answers GET /v1/members.
+type Members struct {
+	Members []Member `json:"members"`
+}
+
+// Epochs answers GET /v1/epochs, oldest first.
+type Epochs struct {
+	Epochs []Epoch `json:"epochs"`
+}
+
+// Compacted answers POST /v1/epochs.
+type Compacted struct {
+	Epoch Epoch `json:"epoch"`
+}
