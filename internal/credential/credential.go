@@ -1,0 +1,116 @@
+// Package credential decides who belongs to a swarm.
+//
+// The operator keeps one authority ([NewSwarm]) and signs a file for each depot
+// ([Enroll]). That file is all a depot needs to prove its name and check others'.
+//
+// No decision here reads a clock, and certificates do not expire. A depot may
+// return after months with its clock reset to 1970, holding the only copy of its
+// writes, and must be let in. A stolen credential is shut out by name or serial
+// number instead, which is the caller's duty.
+package credential
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"sync/atomic"
+	"time"
+)
+
+// ErrForeign means that a certificate was not issued to a depot of this swarm.
+var ErrForeign = errors.New("not enrolled in this swarm")
+
+// safeName suits a file name, a URL, a metric label and a log line alike.
+var safeName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// CheckName says why name cannot be a depot's, if it cannot.
+func CheckName(name string) error {
+	if !safeName.MatchString(name) {
+		return fmt.Errorf("depot name %q: use 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", name)
+	}
+	return nil
+}
+
+// Identity is what a certificate proves.
+type Identity struct {
+	Name   string
+	Serial string    // in hex; every enrolment has its own
+	Issued time.Time // by the operator's clock
+}
+
+func identityOf(cert *x509.Certificate) Identity {
+	return Identity{cert.Subject.CommonName, cert.SerialNumber.Text(16), cert.NotBefore}
+}
+
+// Credential is one depot's file. It is safe for concurrent use.
+type Credential struct {
+	path      string
+	authority *x509.Certificate
+	current   atomic.Pointer[tls.Certificate]
+}
+
+// Load reads a file written by [Enroll].
+func Load(path string) (*Credential, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read credential: %w", err)
+	}
+	c, err := parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("read credential %s (`tideline swarm enroll` writes one): %w", path, err)
+	}
+	c.path = path
+	return c, nil
+}
+
+func parse(text []byte) (*Credential, error) {
+	b, err := parseBundle(text, 2)
+	if err != nil {
+		return nil, err
+	}
+	leaf, c := b.certs[0], &Credential{authority: b.certs[1]}
+	if _, err := c.Verify(leaf); err != nil {
+		return nil, err
+	}
+	// Every peer has the authority's certificate, so handshakes leave it out.
+	c.current.Store(&tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: b.key, Leaf: leaf})
+	return c, nil
+}
+
+// Name is the depot's name. It never changes.
+func (c *Credential) Name() string { return c.Identity().Name }
+
+// Identity describes the certificate in use.
+func (c *Credential) Identity() Identity { return identityOf(c.Certificate().Leaf) }
+
+// Certificate is what to present in a handshake.
+func (c *Credential) Certificate() *tls.Certificate { return c.current.Load() }
+
+// Reload takes up a renewed file. After an error, which includes a file for
+// another depot or another swarm, the old certificate stays in use.
+func (c *Credential) Reload() error {
+	next, err := Load(c.path)
+	switch {
+	case err != nil:
+		return err
+	case !next.authority.Equal(c.authority):
+		return fmt.Errorf("credential %s is now for another swarm", c.path)
+	case next.Name() != c.Name():
+		return fmt.Errorf("credential %s is now for %s, not %s", c.path, next.Name(), c.Name())
+	}
+	c.current.Store(next.Certificate())
+	return nil
+}
+
+// Verify checks that the swarm's authority issued cert to a depot. That the
+// peer holds the certificate's key is for the TLS handshake to prove.
+func (c *Credential) Verify(cert *x509.Certificate) (Identity, error) {
+	id := identityOf(cert)
+	if cert.IsCA || CheckName(id.Name) != nil || cert.CheckSignatureFrom(c.authority) != nil {
+		return Identity{}, fmt.Errorf("%.64q is %w", id.Name, ErrForeign)
+	}
+	return id, nil
+}

@@ -1,0 +1,57 @@
+package transport
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// linkShare leaves room for packet headers (3.5%) and for resending.
+	linkShare = 0.9
+	// burst is how much unused time bulk may catch up on, as after a late timer.
+	burst = 50 * time.Millisecond
+	// maxLiveDebt is how far ahead live traffic can book the link. If live sync
+	// fills it alone, each bulk link still sends a record this often.
+	maxLiveDebt = time.Second
+)
+
+// pacer is a token bucket for one direction of the node's link. All traffic
+// spends from it, but only bulk waits, so bulk gets what live traffic leaves.
+// Waiters are served in order of arrival, which shares it fairly among links.
+type pacer struct {
+	mu          sync.Mutex
+	bytesPerSec float64   // 0 lets everything through
+	free        time.Time // when all that has been charged will have left
+}
+
+func newPacer(linkBytesPerSec int64) *pacer {
+	return &pacer{bytesPerSec: linkShare * float64(linkBytesPerSec)}
+}
+
+// note charges for n bytes that do not wait.
+func (p *pacer) note(now time.Time, n int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if limit := now.Add(maxLiveDebt); p.free.Before(limit) {
+		if p.book(now, n); p.free.After(limit) {
+			p.free = limit
+		}
+	}
+}
+
+// reserve charges for n bulk bytes, and says how long they must wait.
+func (p *pacer) reserve(now time.Time, n int) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.book(now, n)
+	return p.free.Sub(now)
+}
+
+func (p *pacer) book(now time.Time, n int) {
+	if earliest := now.Add(-burst); p.free.Before(earliest) {
+		p.free = earliest
+	}
+	if p.bytesPerSec > 0 {
+		p.free = p.free.Add(time.Duration(float64(n) / p.bytesPerSec * float64(time.Second)))
+	}
+}

@@ -1,0 +1,12 @@
+//go:build !linux
+
+package transport
+
+import (
+	"errors"
+	"syscall"
+)
+
+func tune(syscall.RawConn) error { return errors.ErrUnsupported }
+
+func (s *socket) kernelStats() (kernelStats, bool) { return kernelStats{}, false }
