@@ -13,11 +13,12 @@ type Kind uint8
 
 // The first four kinds speak of a whole life and have an empty path.
 const (
-	// Birth starts a life. Its marks name what must arrive before it counts.
+	// Birth starts a life. Its marks replace nothing: see [birth].
 	Birth Kind = iota
 	// End ends a life. Its marks replace values in every field of that life.
 	End
 	// Lost records that a life lost a claim, so that it can never stand again.
+	// A discard's has marks, which act like those of an End.
 	Lost
 	// Retry records that quarantined values of this life were written afresh.
 	Retry
@@ -100,8 +101,9 @@ type Doc struct {
 }
 
 // join keeps the later of two entries in one slot, and all that either replaced.
+// Within one change, a value outranks the removal that made room for it.
 func join(a, b *Entry) Entry {
-	if a.Seq > b.Seq {
+	if a.Seq > b.Seq || a.Seq == b.Seq && b.Kind == Removal {
 		a, b = b, a
 	}
 	e := *b

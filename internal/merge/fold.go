@@ -1,0 +1,140 @@
+package merge
+
+import (
+	"slices"
+
+	"tideline/internal/clock"
+)
+
+// Fold returns what the next snapshot must keep of a document, given all its
+// entries up to the cut and the parent epoch's eras. It drops replaced values,
+// marks whose targets are inside the cut, and ended lives with nothing left to
+// hold. It makes the outcome of claims final. An empty result forgets the key.
+//
+// The result depends only on which changes the cut covers, and not on whether
+// they came one by one or as runs: a run's entry may repeat marks from before
+// the parent's cut, but those are either dropped here or kept there already.
+func Fold(entries []Entry, cut Known, eras Eras) []Entry {
+	f := folder{judged(entries, cut), eras, make([]Entry, 0, len(entries))}
+	for i := range f.lives {
+		f.life(&f.lives[i])
+	}
+	if !slices.IsSortedFunc(f.out, func(a, b Entry) int { return CompareSlot(&a, &b) }) {
+		f.out = Squash(f.out)
+	}
+	return f.out
+}
+
+type folder struct {
+	*State
+	eras Eras
+	out  []Entry
+}
+
+func (f *folder) life(l *life) {
+	start := len(f.out)
+	if l.born != nil {
+		f.out = append(f.out, *l.born)
+	}
+	pendingEnd, pendingLost := f.pendingMarks(l, End), f.pendingMarks(l, Lost)
+	if l.ended {
+		f.out = append(f.out, Entry{Life: l.id, Kind: End, Marks: pendingEnd})
+	}
+	if l.fate == lost || len(pendingLost) > 0 {
+		f.out = append(f.out, Entry{Life: l.id, Kind: Lost, Marks: pendingLost})
+	}
+	bare := len(f.out)
+	for i := l.lo; i < l.hi; i++ {
+		if f.status[i] == undecided {
+			f.out = append(f.out, f.entries[i])
+		}
+	}
+	for i := l.lo; i < l.hi; i++ {
+		if kind := f.entries[i].Kind; kind >= Tally {
+			i = f.counter(l, i) - 1
+		} else if kind >= Value {
+			f.value(i)
+		}
+	}
+	needed := len(f.out) > bare || len(pendingEnd)+len(pendingLost) > 0 || !f.known.Covers(l.id) ||
+		l.fate == waiting || l.fate == standing && !l.isPatch() || l.birthIsHeld()
+	if !needed {
+		f.out = f.out[:start]
+	} else if l.born != nil && l.fate != waiting {
+		b := l.birth
+		b.final = b.final || l.fate == standing
+		if b != decodeBirth(l.born.Value) {
+			f.out[start].Value = b.encode()
+		}
+		f.out[start].Marks = unknown(l.born.Marks, f.known)
+	}
+	f.retries(l)
+}
+
+// pendingMarks unites the marks of the life's Ends, or of its Losts, whose
+// targets have yet to arrive.
+func (f *folder) pendingMarks(l *life, kind Kind) []clock.Dot {
+	var marks []clock.Dot
+	for i := l.lo; i < l.hi && f.entries[i].Kind <= kind; i++ {
+		if f.entries[i].Kind == kind && f.status[i] == live {
+			marks = joinMarks(marks, unknown(f.entries[i].Marks, f.known))
+		}
+	}
+	return marks
+}
+
+func (f *folder) value(i int) {
+	if f.status[i] > replaced {
+		return
+	}
+	e := f.entries[i]
+	e.Marks = unknown(e.Marks, f.known)
+	if f.status[i] == replaced {
+		e.Kind, e.Value, e.Far = Removal, "", 0
+	}
+	if e.Kind != Removal || len(e.Marks) > 0 {
+		f.out = append(f.out, e)
+	}
+}
+
+// counter folds the tallies and takes of the field that has entry i, and
+// returns the end of that field.
+//
+// A standing life keeps its pool for good, even when all of it is taken: a late
+// Take will read it from the beginning. A life that has ended never starts a
+// pool, and pools only what is wholly taken, so that what remains keeps its
+// writer's name in quarantine.
+func (f *folder) counter(l *life, i int) int {
+	lo, hi := f.field(i)
+	taken := f.taken(lo, hi)
+	pool := Entry{Life: l.id, Path: f.entries[i].Path, Kind: Tally}
+	var pooled, poolTaken amount
+	poolAt := len(f.out)
+	keep := slices.DeleteFunc(slices.Clone(taken), func(r reading) bool { return r.Writer == 0 })
+	for ; i < hi && f.entries[i].Kind == Tally; i++ {
+		if f.status[i] > replaced {
+			continue
+		}
+		e := &f.entries[i]
+		finished := e.Guarded || e.Tag < f.eras[e.Writer]
+		spent := f.status[i] == replaced && (l.fate == deleted || l.fate == lost)
+		if e.Writer != 0 && !(finished && (spent || l.fate == standing && !e.Guarded)) {
+			f.out = append(f.out, *e)
+			continue
+		}
+		if e.Writer == 0 || !e.Guarded && (l.fate == standing || pooled.count > 0) {
+			pooled, poolTaken = pooled.plus(total(e)), poolTaken.plus(taken.of(e))
+			pool.Time = max(pool.Time, e.Time)
+		}
+		keep = slices.DeleteFunc(keep, func(r reading) bool { return r.Writer == e.Writer && r.era == e.Tag })
+	}
+	if pooled.count > poolTaken.count || pooled.count > 0 && l.fate == standing {
+		pool.Value = string(pooled.append(nil))
+		f.out = slices.Insert(f.out, poolAt, pool)
+		keep = keep.raised(reading{amount: poolTaken})
+	}
+	if len(keep) > 0 {
+		f.out = append(f.out, Entry{Life: l.id, Path: pool.Path, Kind: Take, Value: keep.encode()})
+	}
+	return hi
+}
