@@ -32,13 +32,12 @@ var protocols = [classes]string{host.Live: "tideline/1/live", host.Bulk: "tideli
 
 func (t *Transport) dial(l *link, addr string) {
 	defer t.retire(l)
-	dialer := net.Dialer{Timeout: connectTimeout, Control: t.tuneSocket}
-	raw, err := dialer.DialContext(l.ctx, "tcp", addr)
+	raw, err := t.connect(l.ctx, addr)
 	if err != nil {
 		t.log.Debug("cannot reach a peer", "addr", addr, "err", err)
 		return
 	}
-	s := &socket{TCPConn: raw.(*net.TCPConn)}
+	s := &socket{TCPConn: raw}
 	conn, peer, err := t.handshake(l.ctx, s, tls.Client, protocols[l.class])
 	if err != nil {
 		t.refused(addr, err)
