@@ -1,0 +1,174 @@
+package overlay
+
+import (
+	"slices"
+	"sync"
+	"unsafe"
+
+	"tideline/internal/clock"
+	"tideline/internal/merge"
+)
+
+// memtable holds recent rows as they arrived, chained by key. Adding one is a
+// hash lookup and an append: joining is left to whoever reads. Since nothing is
+// overwritten, a view is just a position, and any recent cut can be taken.
+type memtable struct {
+	start     frontier // the clock before its first change
+	chainRows int
+
+	// mu guards the index and the lengths of the lists. Readers hold it only to
+	// find the heads of chains, and walk those without it.
+	mu          sync.RWMutex
+	arena       arena
+	keys        keyIndex
+	wide        []wideSpan
+	checkpoints []checkpoint
+	rows        int
+	changes     int
+	scratch     joiner
+}
+
+// wideSpan is a span of several changes, which no cut may divide.
+type wideSpan struct {
+	writer clock.WriterID
+	interval
+}
+
+// checkpoint says that the clock covers every row below a position.
+type checkpoint struct {
+	at    position
+	clock frontier
+}
+
+func newMemtable(start frontier, chainRows int) *memtable {
+	return &memtable{start: start, chainRows: chainRows}
+}
+
+// add appends a row. It needs mu.
+func (m *memtable) add(key, entry string) {
+	c := m.keys.ensure(key)
+	c.head = m.arena.append(record{prev: c.head, entries: entry})
+	c.rows++
+	m.rows++
+
+	// Cap a long chain with the join of all that is in it, where readers can
+	// stop. Waiting for twice as many rows as the last join had entries keeps
+	// the cost for each row constant, however large the document is.
+	if int(c.rows) < max(m.chainRows, 2*int(c.joined)) {
+		return
+	}
+	entries := m.scratch.chain(&m.arena, c.head, window{limit: noLimit})
+	b := m.scratch.bytes[:0]
+	for i := range entries {
+		b = merge.AppendEntry(b, &entries[i])
+	}
+	m.scratch.bytes = b
+	c.head = m.arena.append(record{prev: c.head, joined: true, entries: share(b)})
+	c.rows, c.joined = 0, uint32(len(entries))
+}
+
+// noteSpan records a span whose rows have been added. It needs mu.
+func (m *memtable) noteSpan(w clock.WriterID, i interval, rows int) {
+	// A run may stand for far more changes than it costs to replay.
+	m.changes += int(min(i.to-i.from, clock.Seq(max(1, rows))))
+	if i.to-i.from > 1 {
+		m.wide = append(m.wide, wideSpan{w, i})
+	}
+}
+
+// checkpoint notes the present clock, once for each chunk. It needs mu.
+func (m *memtable) checkpoint(now frontier) {
+	at := m.arena.end()
+	if n := len(m.checkpoints); n == 0 || m.checkpoints[n-1].at>>chunkBits < at>>chunkBits {
+		m.checkpoints = append(m.checkpoints, checkpoint{at, now})
+	}
+}
+
+// floor returns a position below which there are none of the wanted changes.
+func (m *memtable) floor(wanted extent) position {
+	m.mu.RLock()
+	checkpoints := m.checkpoints
+	m.mu.RUnlock()
+	for _, c := range slices.Backward(checkpoints) {
+		if !wanted.begunBy(c.clock) {
+			return c.at
+		}
+	}
+	return 0
+}
+
+// splits reports whether an interval of wanted ends inside a span.
+func (m *memtable) splits(wanted extent) bool {
+	m.mu.RLock()
+	wide := m.wide
+	m.mu.RUnlock()
+	return slices.ContainsFunc(wide, func(s wideSpan) bool { return s.straddles(wanted[s.writer].to) })
+}
+
+type memtableSize struct{ bytes, rows, changes int }
+
+func (m *memtable) size() memtableSize {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return memtableSize{m.arena.bytes + m.keys.bytes() + cap(m.wide)*int(unsafe.Sizeof(wideSpan{})), m.rows, m.changes}
+}
+
+// get returns a key's entries, in the joiner's memory.
+func (m *memtable) get(j *joiner, key string, w window) []merge.Entry {
+	m.mu.RLock()
+	head, arena := m.keys.head(key), m.arena
+	m.mu.RUnlock()
+	return j.chain(&arena, head, w)
+}
+
+// keysPerLock bounds how long a scan keeps Apply waiting.
+const keysPerLock = 128
+
+// memCursor is a [cursor] over a memtable, which may still be growing.
+type memCursor struct {
+	mem    *memtable
+	window window
+	from   string // where the next batch starts
+	done   bool   // there is no next batch
+
+	arena  arena
+	batch  []keyHead
+	next   int
+	joiner joiner
+}
+
+type keyHead struct {
+	key  string
+	head position
+}
+
+func (c *memCursor) advance() (string, bool, error) {
+	for c.next == len(c.batch) {
+		if c.done {
+			return "", false, nil
+		}
+		c.refill()
+	}
+	c.next++
+	return c.batch[c.next-1].key, true, nil
+}
+
+func (c *memCursor) refill() {
+	c.mem.mu.RLock()
+	defer c.mem.mu.RUnlock()
+	c.arena, c.batch, c.next, c.done = c.mem.arena, c.batch[:0], 0, true
+	visited := 0
+	c.mem.keys.ascend(c.from, func(key string, head position) bool {
+		if visited++; visited > keysPerLock {
+			c.from, c.done = key, false
+		} else if head >= c.window.floor {
+			c.batch = append(c.batch, keyHead{key, head})
+		}
+		return c.done
+	})
+}
+
+func (c *memCursor) entries() ([]merge.Entry, int, error) {
+	entries := c.joiner.chain(&c.arena, c.batch[c.next-1].head, c.window)
+	return entries, len(c.joiner.records) + len(entries), nil
+}

@@ -1,0 +1,243 @@
+// Package overlay holds every change that the adopted snapshot does not: for
+// each writer, its latest word in each slot beyond the snapshot's cut.
+//
+// It is a small log-structured merge tree whose merge operator is [merge.Join].
+// Changes land in a memtable; a full memtable is frozen, then flushed to a
+// sorted table; and neighbouring tables are merged. Each of these layers knows
+// its extent: exactly which changes of which writers it accounts for. That
+// buys what a general store cannot give:
+//
+//   - The swap to a new epoch, [Overlay.Advance], touches no entry. Readers
+//     ignore what the cut covers, and a later merge deletes it.
+//   - A fold can ask for exactly the changes up to a recent cut ([View.Upto]),
+//     although newer ones have since been written over them.
+//   - Damage costs only the layers from the bad one on, and leaves a clock that
+//     says precisely what to fetch again.
+//
+// A [View] never changes, and shows all of an [Overlay.Apply] or none of it.
+// An entry may carry the marks of earlier entries of its slot that the cut
+// covers. That is harmless, as the snapshot has already obeyed those marks.
+//
+// The overlay starts no goroutines. Its caller must:
+//
+//   - run Apply, Advance, Freeze and Truncate one at a time (everything else
+//     may run at any time, on any goroutine);
+//   - log spans before applying them, keep the log from the stamp that Flush
+//     last returned, and apply it again after Open;
+//   - make a cut durable before giving it to Advance;
+//   - Freeze when Full, Flush after Freeze, and Merge when NeedsMerge; and stop
+//     applying while frozen memtables pile up, for nothing else bounds them.
+//
+// docs/formats/overlay.md gives the bytes on disk.
+package overlay
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+
+	"tideline/internal/clock"
+	"tideline/internal/vfs"
+)
+
+var (
+	// ErrGap means that a span starts beyond what is held of its writer.
+	ErrGap = errors.New("span leaves a gap")
+	// ErrBehind means that a cut names changes that are not held yet.
+	ErrBehind = errors.New("cut is ahead of the clock")
+	// ErrInexact means that changes on both sides of a cut have been joined.
+	ErrInexact = errors.New("cut falls among joined changes")
+	// ErrClosed means that the overlay was closed.
+	ErrClosed = errors.New("overlay is closed")
+)
+
+// Options are the overlay's size thresholds. Zero means the default.
+type Options struct {
+	// A memtable is full at either of these: by default 80 MiB or a million
+	// changes. They bound memory, and how much log a restart must replay.
+	MemtableBytes, MemtableChanges int
+	// PinnedMemtables is how many more flushed memtables a Pin keeps (2).
+	PinnedMemtables int
+	// ChainRows is the fewest rows of one key that are worth joining in the
+	// memtable, to spare its readers the work (256).
+	ChainRows int
+	// BlockBytes is the least size of a table's blocks, uncompressed (4 KiB).
+	BlockBytes int
+	// MergeTables is the fewest tables that are merged for their number (4).
+	MergeTables int
+	// RunBytes is the memory budget of one call of Runs (64 MiB).
+	RunBytes int
+}
+
+func (o Options) withDefaults() Options {
+	return Options{
+		MemtableBytes:   cmp.Or(o.MemtableBytes, 80<<20),
+		MemtableChanges: cmp.Or(o.MemtableChanges, 1_000_000),
+		PinnedMemtables: cmp.Or(o.PinnedMemtables, 2),
+		ChainRows:       cmp.Or(o.ChainRows, 256),
+		BlockBytes:      cmp.Or(o.BlockBytes, 4<<10),
+		MergeTables:     max(2, cmp.Or(o.MergeTables, 4)),
+		RunBytes:        cmp.Or(o.RunBytes, 64<<20),
+	}
+}
+
+// Overlay is the changes beyond a cut.
+type Overlay struct {
+	opts Options
+	rows []row // Apply's scratch space
+
+	// Lock order: flushing or merging, then catalog.mu, then mu, then a
+	// memtable's. The last two are never held while reading or writing.
+	flushing, merging sync.Mutex
+	catalog           catalog
+
+	mu      sync.Mutex
+	version *version
+	active  *memtable
+	limit   position // of the active memtable's first unpublished record
+	clock   frontier // Invariant: its cut is the version's
+	pins    int
+}
+
+// View returns the present state, in constant time. The caller must close it.
+func (o *Overlay) View() *View {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.version.refs.Add(1)
+	return &View{version: o.version, active: o.active, limit: o.limit, clock: o.clock, runBytes: o.opts.RunBytes}
+}
+
+// Advance adopts a later cut. The clock rises to include it, and later views
+// ignore all that it covers. It does no I/O, and its cost depends only on the
+// number of writers.
+func (o *Overlay) Advance(cut clock.Vector) {
+	next := o.clock.advance(cut) // no lock: only serialised calls change the clock
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.clock = next
+	o.install(o.version.layers)
+}
+
+// Full reports whether it is time to Freeze.
+func (o *Overlay) Full() bool {
+	o.mu.Lock()
+	active := o.active
+	o.mu.Unlock()
+	size := active.size()
+	return size.bytes >= o.opts.MemtableBytes || size.changes >= o.opts.MemtableChanges
+}
+
+// Freeze sets the memtable aside for Flush, and starts a new one. The stamp is
+// the caller's name for this point in its log.
+func (o *Overlay) Freeze(stamp uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	frozen := layer{mem: o.active, extent: o.clock.since(o.active.start), stamp: stamp}
+	o.install(append(slices.Clone(o.version.layers), frozen))
+	o.active, o.limit = newMemtable(o.clock, o.opts.ChainRows), 0
+}
+
+// Pin keeps the cuts that are exact now exact for later views too, until it is
+// released or [Options.PinnedMemtables] more memtables have been flushed.
+func (o *Overlay) Pin() (release func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.pins++
+	return sync.OnceFunc(func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.pins--
+		o.install(o.version.layers)
+	})
+}
+
+// Damaged reports whether a read has met damage in a table that is still in
+// use. It stays true until [Overlay.Truncate].
+func (o *Overlay) Damaged() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.ContainsFunc(o.version.layers, layer.damaged)
+}
+
+// Stats describes the overlay's size.
+type Stats struct {
+	MemBytes  int64 // memtables, and the indexes of tables
+	DiskBytes int64
+	Entries   int64 // a slot counts once for each time that it is stored
+	Frozen    int   // memtables that wait for Flush
+	Tables    int
+}
+
+// Stats leaves out what only open views keep alive.
+func (o *Overlay) Stats() Stats {
+	o.mu.Lock()
+	layers, active := o.version.layers, o.active
+	o.mu.Unlock()
+
+	size := active.size()
+	s := Stats{MemBytes: int64(size.bytes), Entries: int64(size.rows)}
+	for _, l := range layers {
+		if l.mem != nil {
+			size = l.mem.size()
+			s.MemBytes += int64(size.bytes)
+		}
+		if l.table == nil {
+			s.Frozen++
+			s.Entries += int64(size.rows)
+			continue
+		}
+		s.Tables++
+		s.Entries += l.table.entries
+		s.DiskBytes += l.table.fileBytes
+		s.MemBytes += l.table.memBytes()
+	}
+	return s
+}
+
+// Close releases the tables, without flushing. Open views stay usable until
+// they are closed; later ones fail with ErrClosed.
+func (o *Overlay) Close() {
+	o.catalog.mu.Lock()
+	defer o.catalog.mu.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.version.release()
+	o.version = newVersion(o.clock.cut, nil, ErrClosed)
+}
+
+// Recovered is what Open found.
+type Recovered struct {
+	// Stamp is that of the last flushed memtable; zero if unknown.
+	Stamp uint64
+	// Damaged means that changes from before Stamp are lost. Every Open says so
+	// again, until the first Flush or Merge.
+	Damaged bool
+	// Floor is the clock that the lost tables had reached; nil if unknown.
+	Floor clock.Vector
+}
+
+// Open loads the overlay in dir, or starts an empty one. The cut is that of the
+// adopted epoch, and may be ahead of the tables. Open checks each table's
+// index, and keeps those before the first bad one; blocks are checked when
+// they are read. A cut older than one given before counts as damage, since
+// the changes between the two may have been deleted.
+func Open(fs vfs.FS, dir string, cut clock.Vector, opts Options) (*Overlay, Recovered, error) {
+	o := &Overlay{opts: opts.withDefaults(), catalog: catalog{fs: fs, dir: dir}}
+	layers, recovered, err := o.catalog.load(cut)
+	if err != nil {
+		return nil, Recovered{}, err
+	}
+	o.version = newVersion(cut.Clone(), layers, nil)
+	o.restart()
+	for _, l := range layers {
+		l.table.release()
+	}
+	return o, recovered, nil
+}
+
+// restart sets the clock to what the tables hold, with an empty memtable.
+func (o *Overlay) restart() {
+	o.clock = frontier{}.advance(o.version.cut).raise(reach(o.version.layers).Dots())
+	o.active, o.limit = newMemtable(o.clock, o.opts.ChainRows), 0
+}

@@ -1,0 +1,145 @@
+package overlay
+
+import (
+	"context"
+	"iter"
+	"runtime"
+
+	"tideline/internal/merge"
+)
+
+// cursor walks one layer in key order. It starts before its first key.
+type cursor interface {
+	// advance moves to the next key, if there is one.
+	advance() (key string, ok bool, err error)
+	// entries returns that key's entries, which may be none and are valid until
+	// the next call, and roughly how many it looked at to find them.
+	entries() (entries []merge.Entry, work int, err error)
+}
+
+// source is a layer as one read sees it: a table or a memtable, and a window.
+type source struct {
+	table  *table
+	mem    *memtable
+	window window
+}
+
+// source prefers the table, in which the joining has been done already.
+func (l layer) source(w window) source {
+	if l.frozen() {
+		w.limit = noLimit
+		return source{mem: l.mem, window: w}
+	}
+	return source{table: l.table, window: w}
+}
+
+func (s source) cursor(from string) cursor {
+	if s.table != nil {
+		return s.table.cursor(from, s.window)
+	}
+	if s.window.wanted != nil {
+		s.window.floor = s.mem.floor(s.window.wanted)
+	}
+	return &memCursor{mem: s.mem, window: s.window, from: from}
+}
+
+// workPerYield is about a millisecond of entries. On one core, Go would let a
+// scan keep clients waiting for ten.
+const workPerYield = 4096
+
+// scan joins the sources into documents, in key order, leaving out those that
+// have no entries. Each document's slice is valid until the next; the strings
+// and marks in it are for keeps. An error is the last thing that it yields.
+func scan(ctx context.Context, sources []source, from string) iter.Seq2[merge.Doc, error] {
+	return func(yield func(merge.Doc, error) bool) {
+		s := scanner{ctx: ctx, work: workPerYield}
+		for _, source := range sources {
+			s.heads = append(s.heads, head{cursor: source.cursor(from), spent: true})
+		}
+		for {
+			doc, ok, err := s.next()
+			if err != nil {
+				yield(merge.Doc{}, err)
+			}
+			if !ok || len(doc.Entries) > 0 && !yield(doc, nil) {
+				return
+			}
+		}
+	}
+}
+
+// scanner merges cursors. They are few, so it does without a heap.
+type scanner struct {
+	ctx     context.Context
+	heads   []head
+	work    int
+	started bool
+	joined  pile
+}
+
+type head struct {
+	cursor
+	key   string
+	spent bool // the key has been used
+}
+
+func (s *scanner) next() (doc merge.Doc, ok bool, err error) {
+	if s.work >= workPerYield {
+		if err := s.ctx.Err(); err != nil {
+			return doc, false, err
+		}
+		if s.started {
+			runtime.Gosched()
+		}
+		s.work, s.started = 0, true
+	}
+
+	live := s.heads[:0]
+	for _, h := range s.heads {
+		if h.spent {
+			if h.key, ok, err = h.advance(); err != nil {
+				return doc, false, err
+			} else if !ok {
+				continue
+			}
+		}
+		if len(live) == 0 || h.key < doc.Key {
+			doc.Key = h.key
+		}
+		live = append(live, h)
+	}
+	s.heads = live
+
+	s.joined.reset()
+	for i := range s.heads {
+		h := &s.heads[i]
+		if h.spent = h.key == doc.Key; h.spent {
+			entries, work, err := h.entries()
+			if err != nil {
+				return doc, false, err
+			}
+			s.joined.add(entries)
+			s.work += 1 + work
+		}
+	}
+	doc.Entries = s.joined.entries
+	return doc, len(s.heads) > 0, nil
+}
+
+// pile joins lists of entries, one after another. It borrows the first list
+// until a second comes.
+type pile struct {
+	entries []merge.Entry
+	buffers [2][]merge.Entry
+}
+
+func (p *pile) reset() { p.entries = nil }
+
+func (p *pile) add(entries []merge.Entry) {
+	if len(p.entries) == 0 {
+		p.entries = entries
+	} else if len(entries) > 0 {
+		p.entries = merge.Join(p.buffers[0][:0], p.entries, entries)
+		p.buffers[0], p.buffers[1] = p.buffers[1], p.entries
+	}
+}

@@ -1,0 +1,192 @@
+package overlay
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tideline/internal/clock"
+	"tideline/internal/merge"
+)
+
+// View is the overlay at one moment. It never changes, and keeps alive all that
+// it refers to. It is safe for concurrent use. Its iterators die when it is
+// closed, but the strings and marks that they gave stay valid.
+//
+// Any read that meets damage returns an error wrapping vfs.ErrDamaged.
+type View struct {
+	version  *version
+	active   *memtable
+	limit    position
+	clock    frontier
+	runBytes int
+	closed   atomic.Bool
+}
+
+// Close releases the view. Calling it again does nothing.
+func (v *View) Close() {
+	if !v.closed.Swap(true) {
+		v.version.release()
+	}
+}
+
+// Seq is the writer's last change, whether in the overlay or in the cut.
+func (v *View) Seq(w clock.WriterID) clock.Seq { return v.clock.seq(w) }
+
+// Covers reports whether the change is in the overlay or in the cut.
+func (v *View) Covers(d clock.Dot) bool { return d.Seq <= v.clock.seq(d.Writer) }
+
+// Clock returns a fresh copy of the clock, which includes the cut.
+func (v *View) Clock() clock.Vector { return v.clock.vector() }
+
+// getter is the scratch space of one Get.
+type getter struct {
+	joiner joiner
+	block  []byte
+	layer  []merge.Entry
+	joined [2][]merge.Entry
+}
+
+var getters = sync.Pool{New: func() any { return new(getter) }}
+
+// Get returns a key's entries in slot order, in a fresh slice.
+func (v *View) Get(key string) ([]merge.Entry, error) {
+	if v.version.err != nil {
+		return nil, v.version.err
+	}
+	g := getters.Get().(*getter)
+	defer getters.Put(g)
+	joined, spare := g.joined[0][:0], g.joined[1]
+	for s := range v.sources {
+		var entries []merge.Entry
+		if s.table == nil {
+			entries = s.mem.get(&g.joiner, key, s.window)
+		} else if err := s.table.get(g, key, &s.window); err != nil {
+			return nil, err
+		} else {
+			entries = g.layer
+		}
+		if len(entries) > 0 {
+			joined, spare = merge.Join(spare[:0], joined, entries), joined
+		}
+	}
+	g.joined = [2][]merge.Entry{joined, spare}
+	return append([]merge.Entry(nil), joined...), nil
+}
+
+// sources yields everything beyond the cut, oldest first.
+func (v *View) sources(yield func(source) bool) {
+	for _, l := range v.version.layers {
+		if !yield(l.source(window{cut: v.clock.cut})) {
+			return
+		}
+	}
+	yield(source{mem: v.active, window: window{cut: v.clock.cut, limit: v.limit}})
+}
+
+// Docs yields the documents from a key on, in key order. Each slice of entries
+// is valid until the next iteration.
+func (v *View) Docs(ctx context.Context, from string) iter.Seq2[merge.Doc, error] {
+	if err := v.version.err; err != nil {
+		return func(yield func(merge.Doc, error) bool) { yield(merge.Doc{}, err) }
+	}
+	return scan(ctx, slices.Collect(v.sources), from)
+}
+
+// Upto is like Docs, but with exactly the changes that lie beyond the view's
+// cut and within the given one. It fails with ErrBehind if some have yet to
+// arrive, and with ErrInexact if some have been joined with later ones: in a
+// span, or in a table whose memtable is gone.
+func (v *View) Upto(ctx context.Context, cut clock.Vector) (iter.Seq2[merge.Doc, error], error) {
+	wanted := extent{}
+	for _, d := range cut.Dots() {
+		if !v.Covers(d) {
+			return nil, fmt.Errorf("changes up to %s: %w", d, ErrBehind)
+		}
+		if from := v.clock.cut[d.Writer]; from < d.Seq {
+			wanted[d.Writer] = interval{from, d.Seq}
+		}
+	}
+	sources, err := v.exactly(wanted)
+	if err != nil {
+		return nil, err
+	}
+	return scan(ctx, sources, ""), nil
+}
+
+// exactly returns the sources that together hold the wanted changes, with no
+// trace of later ones.
+func (v *View) exactly(wanted extent) ([]source, error) {
+	if v.version.err != nil {
+		return nil, v.version.err
+	}
+	active := layer{mem: v.active, extent: v.clock.since(v.active.start)}
+	var sources []source
+	for _, l := range append(slices.Clip(v.version.layers), active) {
+		if !l.extent.overlaps(wanted) {
+			continue
+		}
+		s := l.source(window{wanted: wanted})
+		if l.extent.splits(wanted) {
+			if l.mem == nil || l.mem.splits(wanted) {
+				return nil, ErrInexact
+			}
+			s = source{mem: l.mem, window: window{wanted: wanted, limit: noLimit, raw: true}}
+		}
+		if l.mem == v.active {
+			s.window.limit = v.limit
+		}
+		sources = append(sources, s)
+	}
+	return sources, nil
+}
+
+// Runs returns, in one scan, a span for each writer in after that brings it
+// from there (or from the cut, if that is later) to the view's clock. They come
+// in writer order. Writers with nothing new are left out. So are the last few,
+// whenever the runs pass [Options.RunBytes]; but never the first.
+func (v *View) Runs(ctx context.Context, after clock.Vector) ([]merge.Span, error) {
+	wanted := extent{}
+	for w, from := range after {
+		if i := (interval{max(from, v.clock.cut[w]), v.Seq(w)}); i.from < i.to {
+			wanted[w] = i
+		}
+	}
+	sources, err := v.exactly(wanted) // never inexact: the intervals end at the clock
+	if err != nil || len(wanted) == 0 {
+		return nil, err
+	}
+
+	writers := wanted.writers()
+	rows := make(map[clock.WriterID]*[]byte, len(writers))
+	for _, w := range writers {
+		rows[w] = new([]byte)
+	}
+	total := 0
+	for doc, err := range scan(ctx, sources, "") {
+		if err != nil {
+			return nil, err
+		}
+		for i := range doc.Entries {
+			b := rows[doc.Entries[i].Writer]
+			total -= cap(*b)
+			*b = merge.AppendRow(*b, doc.Key, &doc.Entries[i])
+			total += cap(*b)
+		}
+		for total > v.runBytes && len(writers) > 1 {
+			last := writers[len(writers)-1]
+			writers, total = writers[:len(writers)-1], total-cap(*rows[last])
+			delete(rows, last)
+			delete(wanted, last) // the scan's windows share this map
+		}
+	}
+
+	runs := make([]merge.Span, len(writers))
+	for i, w := range writers {
+		runs[i] = merge.Span{Writer: w, From: wanted[w].from, To: wanted[w].to, Rows: share(*rows[w])}
+	}
+	return runs, nil
+}

@@ -1,0 +1,116 @@
+package overlay
+
+import (
+	"encoding/binary"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"tideline/internal/merge"
+	"tideline/internal/vfs"
+	"tideline/internal/wire"
+)
+
+const (
+	// maxBlocks bounds an index to a few megabytes: a huge table gets larger
+	// blocks, so memory stays bounded however long compaction is put off.
+	maxBlocks = 128 << 10
+	// writeBytes is how much is gathered for one write.
+	writeBytes = 256 << 10
+	// syncBytes bounds the dirty pages that the log's fsync can get stuck behind.
+	syncBytes = 4 << 20
+)
+
+// tableWriter encodes one table. Its first error sticks.
+type tableWriter struct {
+	file       vfs.File
+	blockBytes int
+
+	list, block, out []byte
+	unsynced         int
+	lastKey          string
+	err              error
+
+	refs                      []byte // the blocks' part of the index
+	blocks, entries, rawBytes uint64
+}
+
+// writeTable fills the file with the documents, syncs it and closes it.
+func writeTable(file vfs.File, number uint64, x extent, blockBytes int, docs iter.Seq2[merge.Doc, error]) error {
+	w := tableWriter{file: file, blockBytes: blockBytes}
+	for doc, err := range docs {
+		if w.err = err; err == nil {
+			w.add(doc)
+		}
+		if w.err != nil {
+			return errors.Join(w.err, file.Close())
+		}
+	}
+	w.endBlock()
+
+	index := x.append(wire.AppendUvarint([]byte{tableVersion}, number))
+	index = wire.AppendUvarint(wire.AppendUvarint(index, w.entries), w.rawBytes)
+	index = append(wire.AppendUvarint(index, w.blocks), w.refs...)
+	w.out = binary.LittleEndian.AppendUint32(append(w.out, index...), uint32(len(index)))
+	w.out = binary.LittleEndian.AppendUint32(w.out, vfs.Checksum(index))
+	w.write(true)
+	return errors.Join(w.err, file.Close())
+}
+
+func (w *tableWriter) add(doc merge.Doc) {
+	if len(w.block) == 0 {
+		first := doc.Key
+		if w.blocks > 0 {
+			first = separator(w.lastKey, doc.Key)
+		}
+		w.refs = wire.AppendString(w.refs, first)
+	}
+	w.list = w.list[:0]
+	for i := range doc.Entries {
+		w.list = merge.AppendEntry(w.list, &doc.Entries[i])
+	}
+	w.block = wire.AppendString(wire.AppendString(w.block, doc.Key), w.list)
+	w.entries += uint64(len(doc.Entries))
+	w.lastKey = doc.Key
+	if len(w.block) >= w.blockBytes {
+		w.endBlock()
+	}
+}
+
+// separator is the shortest prefix of key that is above the earlier key.
+func separator(earlier, key string) string {
+	i := 0
+	for i < len(earlier) && i < len(key)-1 && earlier[i] == key[i] {
+		i++
+	}
+	return key[:i+1]
+}
+
+func (w *tableWriter) endBlock() {
+	if len(w.block) == 0 {
+		return
+	}
+	w.out = slices.Grow(w.out, s2.MaxEncodedLen(len(w.block)))
+	stored := s2.EncodeSnappy(w.out[len(w.out):cap(w.out)], w.block)
+	w.out = w.out[:len(w.out)+len(stored)]
+	w.refs = wire.AppendUvarint(wire.AppendUvarint(w.refs, uint64(len(stored))), uint64(vfs.Checksum(stored)))
+	w.blocks++
+	w.rawBytes += uint64(len(w.block))
+	w.block = w.block[:0]
+	if len(w.out) >= writeBytes {
+		w.write(w.unsynced+len(w.out) >= syncBytes)
+	}
+}
+
+func (w *tableWriter) write(sync bool) {
+	if w.err == nil {
+		_, w.err = w.file.Write(w.out)
+	}
+	w.unsynced += len(w.out)
+	w.out = w.out[:0]
+	if w.err == nil && sync {
+		w.err, w.unsynced = w.file.Sync(), 0
+	}
+}
