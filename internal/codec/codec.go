@@ -1,0 +1,76 @@
+// Package codec turns spans into few bytes, and back.
+//
+// A change is some hundred bytes of rows, and nearly all of them repeat what
+// the link has carried before. So the two ends of a link remember the writers,
+// documents, fields and short values that they have seen, and name them by
+// number. What is left is sorted into columns of like things, each compressed
+// alone.
+//
+// An [Encoder] and its [Decoder] must see the same batches in the same order:
+// a batch that is not wanted must still be decoded. [Pack] and [Unpack] need no
+// shared state, so a packed run can be forwarded to anyone as it is.
+//
+// Decoding never panics, bounds what it allocates, and yields only spans that
+// keep the invariants of [merge.Span]. docs/formats/relay.md has the format.
+package codec
+
+import "tideline/internal/merge"
+
+const (
+	// MaxBatchBytes bounds the total [Size] of the spans in one batch.
+	MaxBatchBytes = 16 << 20
+
+	version = 1
+	// flagRestart, in a batch's first byte, empties every dictionary.
+	flagRestart = 0x80
+
+	spanOverheadBytes = 40
+)
+
+// Size is the memory that a span takes.
+func Size(s merge.Span) int { return len(s.Rows) + spanOverheadBytes }
+
+// The columns of a batch, in the order in which they are sent.
+const (
+	colGroups   = iota // whose spans follow, from where, and how many
+	colSpans           // rows and changes in each span
+	colHeads           // one byte for each row
+	colDocs            // numbers of known documents
+	colFields          // numbers of fields
+	colTimes           // each row's time, less its writer's previous one
+	colSeqs            // how far a row lies before the end of its span
+	colWords           // numbers of short values
+	colIntegers        // each integer, less its field's previous one
+	colTallies         // counts and sums
+	colLengths         // of everything in the two text columns
+	colDots            // lives, marks and tags
+	colKeys            // text: the ends of new keys
+	colText            // text: new fields, new words and long values
+	columns
+)
+
+// A row's head says which columns hold the rest of it.
+const (
+	docSame  = 0 // as the previous row
+	docKnown = 1
+	docNew   = 2
+	docMask  = 3
+
+	valueText    = 0 << 2
+	valueWord    = 1 << 2
+	valueInteger = 2 << 2
+	valueTally   = 3 << 2
+	valueMask    = 3 << 2
+
+	tagNone  = 0 << 4
+	tagSame  = 1 << 4 // as the link's last tagGiven
+	tagSeq   = 2 << 4
+	tagGiven = 3 << 4
+	tagMask  = 3 << 4
+
+	hasMarks = 1 << 6
+	hasSeq   = 1 << 7 // otherwise the row belongs to the span's last change
+)
+
+// guardedField is added to the kind in the first byte of a field's name.
+const guardedField = 0x10

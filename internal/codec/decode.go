@@ -1,0 +1,257 @@
+package codec
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+
+	"tideline/internal/clock"
+	"tideline/internal/merge"
+	"tideline/internal/wire"
+)
+
+// maxColumnBytes bounds a batch's columns, all together, once decompressed.
+const maxColumnBytes = 2 * MaxBatchBytes
+
+// Decoder is the receiving end of a link. Its zero value is ready for use.
+type Decoder struct{ memory }
+
+// Decode reads one batch. The spans' rows share one allocation, and nothing
+// with the input. An error wraps [wire.ErrMalformed], and ends the decoder's use.
+func (d *Decoder) Decode(batch string) ([]merge.Span, error) {
+	r := wire.NewReader(batch)
+	head := r.Byte()
+	if head&flagRestart != 0 {
+		*d = Decoder{}
+	}
+	if head&^flagRestart != version || d.bytes > maxMemoryBytes {
+		r.Fail()
+	}
+	x := batchReaders.Get().(*batchReader)
+	defer x.release()
+	x.Decoder = d
+	room := maxColumnBytes
+	for i := range x.cols {
+		column := ReadColumn(r, room)
+		x.cols[i], room = *wire.NewReader(column), room-len(column)
+	}
+	if r.Done() != nil || !x.batch() {
+		return nil, fmt.Errorf("decode a batch of changes: %w", wire.ErrMalformed)
+	}
+	spans, rows, start := make([]merge.Span, len(x.spans)), string(x.rows), 0
+	for i, s := range x.spans {
+		spans[i], start = merge.Span{Writer: s.writer, From: s.from, To: s.to, Rows: rows[start:s.end]}, s.end
+	}
+	return spans, nil
+}
+
+// batchReader rebuilds one batch's rows from its columns.
+type batchReader struct {
+	*Decoder
+	cols    [columns]wire.Reader
+	rows    []byte
+	spans   []spanEnd
+	marks   []clock.Dot
+	item    []byte
+	numbers strings.Builder // backs the values that are spelled here
+	// The previous row's document, if this group has had a row.
+	key    string
+	life   clock.Dot
+	hasDoc bool
+}
+
+// spanEnd is a span whose rows are still in the buffer.
+type spanEnd struct {
+	writer   clock.WriterID
+	from, to clock.Seq
+	end      int
+}
+
+var batchReaders = sync.Pool{New: func() any { return new(batchReader) }}
+
+func (x *batchReader) release() {
+	*x = batchReader{rows: x.rows[:0], spans: x.spans[:0], marks: x.marks, item: x.item}
+	batchReaders.Put(x)
+}
+
+// withinBounds is checked at every step that allocates: a few compressed bytes
+// can name the same long key, or a new writer, a million times.
+func (x *batchReader) withinBounds() bool {
+	return len(x.rows)+len(x.spans)*spanOverheadBytes <= MaxBatchBytes && x.bytes <= 2*maxMemoryBytes
+}
+
+func (x *batchReader) text(col int) string {
+	return x.cols[col].Fixed(int(min(x.cols[colLengths].Uvarint(), maxColumnBytes+1)))
+}
+
+// name is the inverse of [batchWriter.name].
+func (x *batchReader) name(col int, d *dictionary) (item string, sent uint64) {
+	sent = x.cols[col].Uvarint()
+	switch {
+	case sent == 0:
+		item = x.text(colText)
+		x.item = append(x.item[:0], item...)
+		d.add(x.item)
+	case sent <= uint64(d.len()):
+		item = d.item(int(sent - 1))
+	default:
+		x.cols[col].Fail()
+	}
+	return item, sent
+}
+
+// writer returns nil if the column names none.
+func (x *batchReader) writer(col int) *writer {
+	r := &x.cols[col]
+	switch n := r.Uvarint(); {
+	case n == 0 && r.Len() >= 8 && x.withinBounds():
+		return x.addWriter(clock.WriterID(r.Uint64()))
+	case n > 0 && n <= uint64(len(x.writers)):
+		return x.writers[n-1]
+	}
+	return nil
+}
+
+func (x *batchReader) batch() (ok bool) {
+	groups := &x.cols[colGroups]
+	for range groups.Count(1) {
+		w := x.writer(colGroups)
+		if w == nil {
+			return false
+		}
+		x.forget(w)
+	}
+	for groups.Len() > 0 {
+		if !x.group() {
+			return false
+		}
+	}
+	for i := range x.cols {
+		if x.cols[i].Done() != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (x *batchReader) group() (ok bool) {
+	w := x.writer(colGroups)
+	if w == nil {
+		return false
+	}
+	groups, spans := &x.cols[colGroups], &x.cols[colSpans]
+	w.seq += clock.Seq(groups.Varint())
+	x.hasDoc = false
+	before := w.bytes()
+	for range groups.Uvarint() {
+		shape, from, to := spans.Uvarint(), w.seq, w.seq+1
+		if shape&1 != 0 {
+			to = from + clock.Seq(spans.Uvarint())
+		}
+		for range shape >> 1 {
+			if x.cols[colHeads].Len() == 0 || !x.row(w, from, to) || !x.withinBounds() {
+				return false
+			}
+		}
+		x.spans, w.seq = append(x.spans, spanEnd{w.id, from, to, len(x.rows)}), to
+		if spans.Err() != nil || to <= from || !x.withinBounds() {
+			return false
+		}
+	}
+	x.bytes += w.bytes() - before
+	return true
+}
+
+func (x *batchReader) row(w *writer, from, to clock.Seq) (ok bool) {
+	head, dots := x.cols[colHeads].Byte(), &x.cols[colDots]
+	if !x.doc(w, head) {
+		return false
+	}
+	field, number := x.name(colFields, &x.fields)
+	if field == "" {
+		return false
+	}
+	e := merge.Entry{
+		Life: x.life, Path: merge.Path(field[1:]), Writer: w.id, Seq: to,
+		Kind: merge.Kind(field[0] &^ guardedField), Guarded: field[0]&guardedField != 0,
+		Value: x.value(number, head), Time: x.lastTime(w) + x.cols[colTimes].Varint(),
+	}
+	w.time, x.time = e.Time, e.Time
+	if head&hasSeq != 0 {
+		e.Seq -= clock.Seq(x.cols[colSeqs].Uvarint())
+	}
+	switch head & tagMask {
+	case tagGiven:
+		x.tag = dots.Uvarint()
+		e.Tag = x.tag
+	case tagSame:
+		e.Tag = x.tag
+	case tagSeq:
+		e.Tag = uint64(e.Seq)
+	}
+	if head&hasMarks != 0 {
+		x.marks = x.marks[:0]
+		for range dots.Count(2) {
+			m := x.writer(colDots)
+			if m == nil || len(x.marks) >= len(x.writers) {
+				return false
+			}
+			x.marks = append(x.marks, clock.Dot{Writer: m.id, Seq: clock.Seq(dots.Uvarint())})
+		}
+		e.Marks = x.marks
+	}
+	x.rows = merge.AppendRow(x.rows, x.key, &e)
+	return from < e.Seq && e.Seq <= to && e.WellFormed()
+}
+
+// doc sets x.key and x.life.
+func (x *batchReader) doc(w *writer, head byte) (ok bool) {
+	switch head & docMask {
+	case docSame:
+		return x.hasDoc
+	case docKnown:
+		n := x.cols[colDocs].Uvarint()
+		if n >= uint64(w.docs.len()) {
+			return false
+		}
+		r := wire.NewReader(w.docs.item(int(n)))
+		x.life = clock.ReadDot(r)
+		x.key = r.Rest()
+	case docNew:
+		shared := x.cols[colLengths].Uvarint()
+		end, creator := x.text(colKeys), x.writer(colDots)
+		if shared > uint64(len(w.key)) || creator == nil {
+			return false
+		}
+		w.key = append(w.key[:shared], end...)
+		w.lifeSeq += clock.Seq(x.cols[colDots].Varint())
+		x.key, x.life = string(w.key), clock.Dot{Writer: creator.id, Seq: w.lifeSeq}
+		x.item = append(x.life.Append(x.item[:0]), w.key...)
+		w.docs.add(x.item)
+	default:
+		return false
+	}
+	x.hasDoc = true
+	return true
+}
+
+func (x *batchReader) value(field uint64, head byte) string {
+	switch head & valueMask {
+	case valueText:
+		return x.text(colText)
+	case valueWord:
+		word, _ := x.name(colWords, &x.words)
+		return word
+	case valueInteger:
+		last := x.lastInteger(field)
+		*last += x.cols[colIntegers].Varint()
+		x.item = strconv.AppendInt(x.item[:0], *last, 10)
+	case valueTally:
+		count := x.cols[colTallies].Uvarint()
+		x.item = appendTally(x.item[:0], count, int64(count)+x.cols[colTallies].Varint())
+	}
+	start := x.numbers.Len()
+	x.numbers.Write(x.item)
+	return x.numbers.String()[start:]
+}

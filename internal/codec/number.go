@@ -1,0 +1,43 @@
+package codec
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"tideline/internal/wire"
+)
+
+// Values must come back byte for byte. So these parsers accept only the one
+// spelling that the decoder will give, and any other travels as text.
+
+// maxIntegerDigits always fit an int64.
+const maxIntegerDigits = 18
+
+func parseInteger(value string) (n int64, ok bool) {
+	digits, negative := strings.CutPrefix(value, "-")
+	if digits == "" || len(digits) > maxIntegerDigits || digits[0] == '0' && value != "0" {
+		return 0, false
+	}
+	for i := range len(digits) {
+		digit := digits[i] - '0'
+		if digit > 9 {
+			return 0, false
+		}
+		n = n*10 + int64(digit)
+	}
+	if negative {
+		n = -n
+	}
+	return n, true
+}
+
+func parseTally(value string) (count uint64, sum int64, ok bool) {
+	r := wire.NewReader(value)
+	count, sum = r.Uvarint(), r.Varint()
+	var buf [2 * binary.MaxVarintLen64]byte
+	return count, sum, string(appendTally(buf[:0], count, sum)) == value
+}
+
+func appendTally(b []byte, count uint64, sum int64) []byte {
+	return wire.AppendVarint(wire.AppendUvarint(b, count), sum)
+}

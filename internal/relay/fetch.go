@@ -1,0 +1,116 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A fetch is committed to one neighbour, so it is opened as late as possible:
+// only when that neighbour is about to run out of work for this node. Quick
+// neighbours come back for more sooner, which balances the load with no word of
+// who is busy, and keeps every uplink full.
+
+const (
+	// Two open fetches keep a link busy while the third is being asked for.
+	minWindow = 2
+	maxWindow = 64
+	// The window grows while fetches take less than this beyond the round trip,
+	// and shrinks when they take twice as long.
+	quickFetch = 400 * time.Millisecond
+
+	// A fetch is taken from a neighbour that has been silent for silentPatiences.
+	// From a slow one it is taken after slowPatiences, doubled at each move so
+	// that a huge run gets through in the end.
+	silentPatiences = 3
+	slowPatiences   = 4
+	maxMoves        = 10
+	shunFor         = 10 * time.Second
+)
+
+// wish is a stream that waits for a turn to be fetched.
+type wish struct {
+	stream  *stream
+	holders int
+}
+
+// openFetches fills the windows. The rarest streams go first: they are what
+// this node's other neighbours lack, so its own uplink will have work too.
+func (r *Relay) openFetches(wishes []wish, now time.Time) {
+	hasRoom := func(p *peer) bool { return p.fetching < p.window && r.inStep(p) }
+	if len(wishes) == 0 || !slices.ContainsFunc(r.peers, hasRoom) {
+		return
+	}
+	r.host.Rand().Shuffle(len(wishes), func(i, j int) { wishes[i], wishes[j] = wishes[j], wishes[i] })
+	slices.SortStableFunc(wishes, func(a, b wish) int { return cmp.Compare(a.holders, b.holders) })
+	for _, w := range wishes {
+		if t := r.leastBusy(w.stream, now); t != nil && hasRoom(t.peer) {
+			w.stream.ask(t, true, now)
+		}
+	}
+}
+
+// leastBusy picks among the neighbours, other than the source, that are ahead.
+func (r *Relay) leastBusy(s *stream, now time.Time) (best *tie) {
+	most, _, _ := r.survey(s)
+	bestLoad := 0.0
+	for _, t := range s.ties {
+		// One that has only a little more would leave the gap to be fetched again.
+		if !r.offers(t) || t == s.source || most-t.has > max(r.cfg.SmallGap, t.has-s.have) && !r.anyShunned(s, now) {
+			continue
+		}
+		load := float64(t.peer.fetching) / float64(t.peer.window)
+		if now.Before(t.peer.shunnedUntil) {
+			load += maxWindow
+		}
+		if best == nil || load < bestLoad {
+			best, bestLoad = t, load
+		}
+	}
+	return best
+}
+
+func (r *Relay) anyShunned(s *stream, now time.Time) bool {
+	return slices.ContainsFunc(s.ties, func(t *tie) bool { return r.offers(t) && now.Before(t.peer.shunnedUntil) })
+}
+
+func (p *peer) closeFetch(took time.Duration) {
+	switch quick := quickFetch + p.bestTrip; {
+	case took < quick && 2*p.fetching >= p.window:
+		p.window = min(p.window+1, maxWindow)
+	case took > 2*quick:
+		p.window = max(p.window-1, minWindow)
+	}
+	p.fetching--
+}
+
+// checkFetch moves a fetch away from a neighbour that is gone, stuck or far too
+// slow. Mere waiting is no reason: when every uplink is full, so is every queue,
+// and a move would only send the same run twice.
+func (r *Relay) checkFetch(s *stream, now time.Time) {
+	p := s.source.peer
+	waited := now.Sub(s.askedAt)
+	if waited <= p.patience() {
+		return
+	}
+	gone := !r.inStep(p) || min(waited, now.Sub(p.heardAt)) > silentPatiences*p.patience()
+	nearlyThere := 2*uint64(len(p.arriving)) > p.arrivingSize
+	slow := waited > slowPatiences*p.patience()<<s.moves && !(nearlyThere && waited < 2*slowPatiences*p.patience()<<s.moves)
+	if !gone && !slow {
+		return
+	}
+	if r.inStep(p) && gone {
+		p.shunnedUntil = now.Add(shunFor)
+	}
+	switch other := r.leastBusy(s, now); {
+	case other == nil:
+	case gone:
+		r.stats.Stalls++
+		s.leave()
+		s.lapsed = true
+	case other.peer.fetching == 0:
+		r.stats.Stalls++
+		p.shunnedUntil, s.moves = now.Add(shunFor), min(s.moves+1, maxMoves)
+		s.ask(other, true, now)
+	}
+}

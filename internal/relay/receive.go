@@ -1,0 +1,134 @@
+package relay
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tideline/internal/codec"
+	"tideline/internal/merge"
+	"tideline/internal/wire"
+)
+
+const (
+	// maxRunBytes bounds a run, packed or not. It must be applied in one piece.
+	maxRunBytes = 1 << 30
+
+	// After the store refuses changes, asking pauses for a time that doubles.
+	firstRefusalPause = 100 * time.Millisecond
+	maxRefusalDoubles = 6
+)
+
+// receiveSpans applies a batch at once. Senders batch when there is load, so
+// the store gets large batches exactly when that matters.
+func (r *Relay) receiveSpans(p *peer, current bool, batch string) error {
+	spans, err := p.decoder.Decode(batch)
+	if err != nil {
+		return err
+	}
+	taken, err := r.apply(p, current, spans)
+	var s *stream
+	for _, span := range taken {
+		if s == nil || s.writer != span.Writer {
+			s = r.stream(span.Writer)
+		}
+		r.extend(s, span)
+	}
+	return err
+}
+
+func (r *Relay) receiveChunk(p *peer, current bool, in *wire.Reader) error {
+	size, offset := in.Uvarint(), in.Uvarint()
+	if offset == 0 {
+		p.arriving, p.arrivingSize = nil, size
+	}
+	if in.Err() != nil || size > maxRunBytes || size != p.arrivingSize || offset != uint64(len(p.arriving)) || offset+uint64(in.Len()) > size {
+		return fmt.Errorf("read part of a run: %w", wire.ErrMalformed)
+	}
+	if p.arriving = append(p.arriving, in.Rest()...); uint64(len(p.arriving)) < size {
+		return nil
+	}
+	packed := p.arriving
+	p.arriving, p.arrivingSize = nil, 0
+	span, err := codec.Unpack(string(packed), maxRunBytes)
+	if err != nil {
+		return err
+	}
+	r.stats.RunsIn++
+	if taken, err := r.apply(p, current, []merge.Span{span}); len(taken) == 0 {
+		r.stats.WastedRunBytes += size
+		return err
+	}
+	s := r.stream(span.Writer)
+	r.tail.addRun(&run{stream: s, from: span.From, to: span.To, packed: packed})
+	r.advance(s, span.To)
+	r.announce(s)
+	return nil
+}
+
+// apply gives the store the spans that extend its clock, and returns those that
+// it took. Whenever useful spans are dropped, their sender's cursor has moved
+// past them, so it is asked again or left.
+func (r *Relay) apply(p *peer, current bool, spans []merge.Span) (taken []merge.Span, err error) {
+	if !current {
+		for _, span := range spans {
+			if s := r.byWriter[span.Writer]; s != nil && s.source != nil && s.source.peer == p {
+				s.source.request()
+			}
+		}
+		return nil, nil
+	}
+	if taken = r.useful(spans); len(taken) == 0 {
+		return nil, nil
+	}
+	switch err := r.store.Apply(taken); {
+	case err == nil:
+		r.refusals = 0
+		r.stats.SpansIn += uint64(len(taken))
+		return taken, nil
+	case errors.Is(err, wire.ErrMalformed):
+		return nil, fmt.Errorf("apply a neighbour's changes: %w", err)
+	default:
+		r.backOff(taken, err)
+		return nil, nil
+	}
+}
+
+// useful filters spans in place. One that leaves a gap was sent before its
+// sender heard that it was asked again, and will come a second time.
+func (r *Relay) useful(spans []merge.Span) []merge.Span {
+	var s *stream
+	r.batches++
+	kept := spans[:0]
+	for _, span := range spans {
+		if s == nil || s.writer != span.Writer {
+			if s = r.byWriter[span.Writer]; s == nil {
+				continue
+			}
+			if s.batch != r.batches {
+				s.batch, s.incoming = r.batches, s.have
+			}
+		}
+		if span.From <= s.incoming && s.incoming < span.To {
+			kept, s.incoming = append(kept, span), span.To
+		}
+	}
+	r.stats.WastedSpans += uint64(len(spans) - len(kept))
+	return kept
+}
+
+// backOff stops the streams that the store refused, for a while.
+func (r *Relay) backOff(refused []merge.Span, err error) {
+	for _, span := range refused {
+		r.stream(span.Writer).leave()
+	}
+	now := r.host.Now()
+	if now.Before(r.askAfter) {
+		return
+	}
+	if r.refusals == 0 {
+		r.cfg.Log.Warn("cannot store neighbours' changes; will ask for them again", "error", err)
+	}
+	r.askAfter = now.Add(firstRefusalPause << min(r.refusals, maxRefusalDoubles))
+	r.refusals++
+}

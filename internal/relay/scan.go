@@ -1,0 +1,147 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"time"
+
+	"tideline/internal/clock"
+	"tideline/internal/codec"
+)
+
+// scanRetry is the pause after a scan that failed or left a fetch unserved.
+const scanRetry = time.Second
+
+// scanner reads runs from the store, one scan at a time.
+type scanner struct {
+	wanted  bool // a fetch needs what the tail does not have
+	running bool
+	stale   bool // the store was repaired under the running scan
+	notTill time.Time
+}
+
+// scanned is a run on its way from a scan to the loop.
+type scanned struct {
+	writer clock.WriterID
+	run    run
+}
+
+// startScan reads what the open fetches lack. A scan costs the same for one
+// writer as for all, and fetches come a few at a time; so it also reads what
+// those neighbours' clocks show that they will be asking for.
+func (r *Relay) startScan(now time.Time) {
+	if !r.scan.wanted || r.scan.running || now.Before(r.scan.notTill) {
+		return
+	}
+	r.scan.wanted = false
+	after, needed := r.holes()
+	if len(needed) == 0 {
+		return
+	}
+	r.scan.running = true
+	r.stats.Scans++
+	var (
+		runs []scanned
+		err  error
+	)
+	store, budget := r.store, r.cfg.RunBytes/2
+	r.host.Go(func(ctx context.Context) {
+		runs, err = readRuns(ctx, store, after, needed, budget)
+	}, func() {
+		r.finishScan(runs, err)
+	})
+}
+
+// holes returns, for each writer, the earliest point from which a fetching
+// neighbour could not be served, and the writers that are being waited for.
+func (r *Relay) holes() (after clock.Vector, needed map[clock.WriterID]bool) {
+	after, needed = clock.Vector{}, map[clock.WriterID]bool{}
+	for _, p := range r.peers {
+		if len(p.fetches) == 0 || !r.inStep(p) {
+			continue
+		}
+		for _, s := range r.streams {
+			t := s.tie(p)
+			at := t.has
+			if t.feed != feedNothing {
+				at = t.cursor
+			}
+			at = max(at, r.cut[s.writer])
+			if t.run.serves(at) {
+				at = t.run.to
+			}
+			for u := s.runAfter(at); u != nil && s.spansAfter(at) == nil; u = s.runAfter(at) {
+				at = u.to
+			}
+			if at >= s.have || s.spansAfter(at) != nil {
+				continue
+			}
+			if earlier, ok := after[s.writer]; !ok || at < earlier {
+				after[s.writer] = at
+			}
+			if t.feed == feedFetch {
+				needed[s.writer] = true
+			}
+		}
+	}
+	return after, needed
+}
+
+var errNoRun = errors.New("the store holds less than its clock said")
+
+// readRuns runs off the loop. It packs the needed writers' runs, and others
+// while they fit the budget. It owns both maps.
+func readRuns(ctx context.Context, store Store, after clock.Vector, needed map[clock.WriterID]bool, budget int) ([]scanned, error) {
+	var runs []scanned
+	for served := false; !served; {
+		spans, err := store.Runs(ctx, after)
+		if err != nil {
+			return runs, err
+		}
+		asked := len(after)
+		for _, span := range spans {
+			if _, ok := after[span.Writer]; !ok || span.To <= span.From || budget <= 0 && !needed[span.Writer] {
+				continue
+			}
+			packed, err := codec.Pack(span)
+			if err = errors.Join(err, ctx.Err()); err != nil {
+				return runs, err
+			}
+			runs = append(runs, scanned{span.Writer, run{from: span.From, to: span.To, packed: packed}})
+			budget, served = budget-len(packed), served || needed[span.Writer]
+			delete(after, span.Writer)
+		}
+		// If guesses used up the store's memory, try once more without them.
+		if maps.DeleteFunc(after, func(w clock.WriterID, _ clock.Seq) bool { return !needed[w] }); !served && len(after) == asked {
+			return runs, errNoRun
+		}
+	}
+	return runs, nil
+}
+
+func (r *Relay) finishScan(runs []scanned, err error) {
+	stale := r.scan.stale
+	r.scan.running, r.scan.stale = false, false
+	if err != nil {
+		r.scan.notTill = r.host.Now().Add(scanRetry)
+		// A swap during the scan may have put all that was asked for into the cut.
+		if !errors.Is(err, errNoRun) {
+			r.cfg.Log.Warn("cannot read changes for a neighbour; will try again", "error", err)
+		}
+	}
+	if stale {
+		return
+	}
+	for _, found := range runs {
+		u := &found.run
+		u.stream = r.stream(found.writer)
+		r.tail.addRun(u)
+		// Those who waited hold on to it, so the next run cannot push it out unsent.
+		for _, t := range u.stream.ties {
+			if t.feed == feedFetch && t.run == nil && u.serves(t.cursor) {
+				t.run = u
+			}
+		}
+	}
+}

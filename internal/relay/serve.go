@@ -1,0 +1,202 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/codec"
+	"tideline/internal/wire"
+)
+
+const (
+	// maxLiveBytes bounds a span in the tail, and is where a batch is closed. So
+	// a batch's rows stay under half a frame, even if they do not compress.
+	maxLiveBytes = 256 << 10
+	// maxLiveQueue is the queue at which a link's live changes wait in the tail.
+	// A slow neighbour thus costs no memory; if it falls off the tail, it lapses.
+	maxLiveQueue = 128 << 10
+	// maxRoom bounds what fetches may queue on a link that empties at every tick.
+	maxRoom = 1 << 20
+	// rowsPerByte is about how much rows shrink on the wire.
+	rowsPerByte = 8
+)
+
+// heedRequest starts, rewinds or stops what a neighbour gets of a stream.
+func (r *Relay) heedRequest(t *tie, request verb) (ok bool) {
+	p := t.peer
+	switch request {
+	case verbNone:
+		return true
+	case verbStop:
+		t.setFeed(feedNothing)
+		p.encoder.Forget(t.stream.writer)
+	case verbFollow:
+		t.setFeed(feedLive)
+	case verbFetch:
+		t.setFeed(feedFetch)
+	default:
+		return false
+	}
+	t.cursor, t.notice = t.has, verbNone
+	t.wake()
+	return true
+}
+
+func (t *tie) setFeed(f feed) {
+	p := t.peer
+	switch {
+	case f == t.feed:
+	case f == feedFetch:
+		p.fetches = append(p.fetches, t)
+	case t.feed == feedFetch:
+		p.fetches, t.run = slices.DeleteFunc(p.fetches, func(o *tie) bool { return o == t }), nil
+		if p.sending == t {
+			p.sending = nil
+		}
+	}
+	t.feed = f
+}
+
+func (t *tie) notify(notice verb, f feed) {
+	t.setFeed(f)
+	t.notice = notice
+	t.mention()
+}
+
+// take adds the tail's spans beyond the cursor to the batch, until they have
+// used up room or there is a hole. It returns the room that is left.
+func (r *Relay) take(t *tie, room int) int {
+	for _, span := range t.stream.spansAfter(t.cursor) {
+		if room <= 0 || span.From > t.cursor {
+			break
+		}
+		r.batch, t.cursor, room = append(r.batch, span), span.To, room-codec.Size(span)
+	}
+	return room
+}
+
+// skipCut moves the cursor past what the neighbour's snapshot holds.
+func (r *Relay) skipCut(t *tie) { t.cursor = max(t.cursor, r.cut[t.stream.writer]) }
+
+// sendLive sends a neighbour what is new in the streams that it follows.
+func (r *Relay) sendLive(p *peer, now time.Time) {
+	if now.Before(p.liveDueAt) {
+		return
+	}
+	for (len(p.ready) > 0 || p.encoder.Forgetful()) && r.host.Queued(p.link) < maxLiveQueue {
+		for room := maxLiveBytes; room > 0 && len(p.ready) > 0; {
+			t := p.ready[0]
+			p.ready, t.isReady = p.ready[1:], false
+			if t.feed != feedLive {
+				continue
+			}
+			r.skipCut(t)
+			if room = r.take(t, room); room > 0 && t.cursor < t.stream.have {
+				t.notify(verbLapsed, feedNothing)
+			}
+			t.wake()
+		}
+		r.uplink.live.add(r.sendBatch(p))
+		if len(p.ready) == 0 {
+			p.liveDueAt = now.Add(r.uplink.hold())
+		}
+	}
+}
+
+// sendBatch empties r.batch into a frame, and returns its size.
+func (r *Relay) sendBatch(p *peer) int {
+	if len(r.batch) == 0 && !p.encoder.Forgetful() {
+		return 0
+	}
+	body, err := p.encoder.Append(r.newFrame(frameSpans), r.batch)
+	clear(r.batch)
+	r.batch = r.batch[:0]
+	if err != nil {
+		// Received spans come out of a decoder, so this one was published.
+		panic("relay: a local write breaks the rules of a span: " + err.Error())
+	}
+	r.send(p, body)
+	return len(body)
+}
+
+// serveFetches gives the spare uplink to the neighbours in turn, a frame each.
+func (r *Relay) serveFetches(now time.Time) {
+	for _, p := range r.peers {
+		// Live frames wait behind whatever is queued, so the queue is kept to about
+		// what the link has shown that it can send in a tick.
+		if len(p.fetches) > 0 && r.host.Queued(p.link) > 0 {
+			p.room /= 2
+		} else if p.filled {
+			p.room *= 2
+		}
+		p.room, p.filled = min(max(p.room, r.cfg.ChunkBytes), maxRoom), false
+	}
+	for idle := 0; idle < len(r.peers) && r.uplink.hasSpare(); idle++ {
+		r.turn = (r.turn + 1) % len(r.peers)
+		p := r.peers[r.turn]
+		if len(p.fetches) == 0 || !r.inStep(p) {
+			continue
+		}
+		if p.filled = r.host.Queued(p.link) >= p.room; p.filled {
+			continue
+		}
+		if sent := r.serveFetch(p); sent > 0 {
+			r.uplink.spend(sent)
+			idle = -1
+		}
+	}
+	r.startScan(now)
+}
+
+// serveFetch sends one frame for the oldest fetches that can be served.
+//
+// Single changes are always preferred to a run, though they are longer: a run
+// that straddles the next cut would leave its receiver unable to fold.
+func (r *Relay) serveFetch(p *peer) (sent int) {
+	if p.sending != nil {
+		return r.sendChunk(p)
+	}
+	room := min(rowsPerByte*r.cfg.ChunkBytes, maxLiveBytes)
+	for i := 0; i < len(p.fetches) && room > 0; i++ {
+		t := p.fetches[i]
+		r.skipCut(t)
+		room = r.take(t, room)
+		if t.cursor >= t.stream.have {
+			t.notify(verbDone, feedLive)
+			i--
+			continue
+		}
+		if room <= 0 {
+			break
+		}
+		if !t.run.serves(t.cursor) {
+			t.run = t.stream.runAfter(t.cursor)
+		}
+		if t.run != nil {
+			p.sending, p.sentBytes = t, 0
+			return r.sendBatch(p) + r.sendChunk(p)
+		}
+		r.scan.wanted = true
+	}
+	return r.sendBatch(p)
+}
+
+func (r *Relay) sendChunk(p *peer) (sent int) {
+	t := p.sending
+	packed := t.run.packed
+	end := min(p.sentBytes+r.cfg.ChunkBytes, len(packed))
+	b := wire.AppendUvarint(r.newFrame(frameChunk), uint64(len(packed)))
+	b = append(wire.AppendUvarint(b, uint64(p.sentBytes)), packed[p.sentBytes:end]...)
+	r.send(p, b)
+	if p.sentBytes = end; end == len(packed) {
+		// The neighbour may have asked again meanwhile, from before this run.
+		if t.run.serves(t.cursor) {
+			t.cursor = t.run.to
+		}
+		t.run, p.sending = nil, nil
+		if t.cursor >= t.stream.have {
+			t.notify(verbDone, feedLive)
+		}
+	}
+	return len(b)
+}

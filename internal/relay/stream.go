@@ -1,0 +1,196 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/clock"
+	"tideline/internal/codec"
+	"tideline/internal/merge"
+)
+
+// stream is one writer's changes, as this node sees them. A writer that the cut
+// covers needs none until somebody mentions it.
+type stream struct {
+	writer clock.WriterID
+	// have is the store's clock for the writer. Invariant: at least the cut.
+	have clock.Seq
+	ties []*tie
+	// incoming is what have will be if the batch with this number is applied.
+	incoming clock.Seq
+	batch    uint64
+
+	// What can be served without a scan. Invariant: spans rise by To.
+	spans []merge.Span
+	runs  []*run
+
+	source  *tie // nil if nobody has been asked
+	askedAt time.Time
+	// fetching says that the source was asked to fetch, and has not finished.
+	fetching bool
+	// lapsed says that following has failed, so the next request is a fetch.
+	lapsed bool
+	// moves counts how often the open fetch was taken away from a slow source.
+	moves int
+	// distance estimates how long the writer's changes take to come here.
+	distance time.Duration
+
+	// wanted is what some neighbour was known to have at wantedAt. It moves only
+	// once it is reached, so its age shows a slow source as well as a dead one.
+	wanted   clock.Seq
+	wantedAt time.Time
+	isBehind bool // listed in Relay.behind
+}
+
+// tie is one stream on one link, in both directions.
+type tie struct {
+	peer   *peer
+	stream *stream
+
+	// What the neighbour has reported.
+	has      clock.Seq
+	hadFirst clock.Seq // in its last whole clock
+	distance time.Duration
+	isNamed  bool // listed in peer.theirNames
+
+	// What it has been told.
+	number       int // in this node's reports, plus one; zero if it has none
+	told         clock.Seq
+	toldDistance uint64
+	// owesRequest and notice wait for the next report. The request is made up
+	// only then, so that it is never out of date.
+	owesRequest bool
+	notice      verb
+	isPending   bool // listed in peer.pending
+
+	// What it has asked for. It holds, or has been sent, everything up to cursor.
+	feed    feed
+	cursor  clock.Seq
+	run     *run // being sent, or set aside for this fetch by a scan
+	isReady bool // listed in peer.ready
+}
+
+// feed is what a neighbour is getting of a stream.
+type feed uint8
+
+const (
+	feedNothing feed = iota
+	feedLive
+	feedFetch // listed in peer.fetches
+)
+
+func (r *Relay) stream(w clock.WriterID) *stream {
+	s := r.byWriter[w]
+	if s == nil {
+		s = &stream{writer: w, have: r.cut[w]}
+		r.streams, r.byWriter[w] = append(r.streams, s), s
+	}
+	return s
+}
+
+func (s *stream) tie(p *peer) *tie {
+	for _, t := range s.ties {
+		if t.peer == p {
+			return t
+		}
+	}
+	t := &tie{peer: p, stream: s}
+	s.ties = append(s.ties, t)
+	return t
+}
+
+// extend records a span that the store has taken.
+func (r *Relay) extend(s *stream, span merge.Span) {
+	// A span too long for a live frame is left out. Followers then lapse, and
+	// fetch it in chunks.
+	if codec.Size(span) <= maxLiveBytes {
+		r.tail.addSpan(s, span)
+	}
+	r.advance(s, span.To)
+	r.uplink.changes.add(1)
+}
+
+func (r *Relay) advance(s *stream, to clock.Seq) {
+	if s.have <= r.cut[s.writer] {
+		// The stream is new or has been quiet, so it may have no tree yet.
+		r.announce(s)
+	}
+	s.have = to
+	s.wake()
+	r.news++
+}
+
+// announce reports the stream at once, without waiting for the rest of the clock.
+func (r *Relay) announce(s *stream) {
+	for _, p := range r.peers {
+		if r.inStep(p) {
+			s.tie(p).mention()
+		}
+	}
+}
+
+// wake queues the stream for its followers.
+func (s *stream) wake() {
+	for _, t := range s.ties {
+		t.wake()
+	}
+}
+
+func (t *tie) wake() {
+	if t.feed == feedLive && !t.isReady && t.cursor < t.stream.have {
+		t.isReady, t.peer.ready = true, append(t.peer.ready, t)
+	}
+}
+
+// mention puts the tie in the next report, and has that sent at the next tick.
+func (t *tie) mention() {
+	if !t.isPending {
+		t.isPending, t.peer.pending = true, append(t.peer.pending, t)
+	}
+}
+
+// ask makes t the stream's source.
+func (s *stream) ask(t *tie, fetch bool, now time.Time) {
+	s.leave()
+	s.source, s.fetching, s.askedAt = t, fetch, now
+	s.distance = t.distance + t.peer.hop()
+	if fetch {
+		t.peer.fetching++
+	}
+	t.request()
+}
+
+// leave tells the source, if there is one, to stop.
+func (s *stream) leave() {
+	if s.source == nil {
+		return
+	}
+	if s.fetching {
+		s.source.peer.fetching--
+	}
+	s.source.request()
+	s.source, s.fetching = nil, false
+}
+
+func (t *tie) request() {
+	t.owesRequest = true
+	t.mention()
+}
+
+// retireIdleStreams is called at each swap, while r.cut is still the old one.
+// A stream that has not moved for a whole epoch first gives up its source, and
+// is forgotten at a later swap, once no neighbour refers to it any more.
+func (r *Relay) retireIdleStreams() {
+	inUse := func(t *tie) bool { return t.feed != feedNothing || t.isNamed || t.isPending || t.number != 0 }
+	r.streams = slices.DeleteFunc(r.streams, func(s *stream) bool {
+		if s.have > r.cut[s.writer] || s.isBehind {
+			return false
+		}
+		s.leave()
+		if slices.ContainsFunc(s.ties, inUse) {
+			return false
+		}
+		delete(r.byWriter, s.writer)
+		return true
+	})
+}
