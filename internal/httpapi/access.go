@@ -24,7 +24,7 @@ func (s *Server) checkCaller(w http.ResponseWriter, r *http.Request) error {
 		}
 		return nil
 	}
-	if !s.opts.AnyHost && !IsLoopback((&url.URL{Host: r.Host}).Hostname()) {
+	if !s.opts.AnyHost && !isLoopback((&url.URL{Host: r.Host}).Hostname()) {
 		return api.Errorf(api.CodeForbidden, "without tokens this API answers only to a loopback name, not to %q", r.Host)
 	}
 	if origin != nil && origin[0] != "http://"+r.Host && origin[0] != "https://"+r.Host {
@@ -37,8 +37,8 @@ func (s *Server) checkCaller(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// IsLoopback reports whether a host name or address can only mean this machine.
-func IsLoopback(host string) bool {
+// isLoopback reports whether a host name or address can only mean this machine.
+func isLoopback(host string) bool {
 	if strings.EqualFold(host, "localhost") {
 		return true
 	}

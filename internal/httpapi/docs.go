@@ -59,7 +59,7 @@ func (s *Server) edit(op api.Op) handler {
 	return func(w http.ResponseWriter, r *http.Request, key string) (err error) {
 		edits := []api.Edit{{Op: op, Key: key}}
 		if op != api.Delete {
-			if edits[0].Doc, err = readBody(w, r, api.MaxDocBytes); err != nil {
+			if edits[0].Doc, err = s.readBody(w, r, api.MaxDocBytes); err != nil {
 				return err
 			}
 		}
@@ -71,7 +71,7 @@ func (s *Server) edit(op api.Op) handler {
 }
 
 func (s *Server) batch(w http.ResponseWriter, r *http.Request, _ string) error {
-	body, err := readBody(w, r, api.MaxBatchBytes)
+	body, err := s.readBody(w, r, api.MaxBatchBytes)
 	if err != nil {
 		return err
 	}

@@ -1,8 +1,7 @@
 package httpapi
 
 import (
-	"bytes"
-	"encoding/json"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -14,18 +13,29 @@ import (
 	"tideline/api"
 )
 
-// eagerBodyBytes is the most that is allocated on a client's word alone.
-const eagerBodyBytes = 64 << 10
+const (
+	// smallBodyBytes is the most that is allocated on a client's word alone.
+	smallBodyBytes = 64 << 10
+	// largeBodiesBytes bounds all the other bodies together. The next one waits.
+	largeBodiesBytes = 128 << 20
+)
 
 // readBody returns a request's body, whatever its Content-Type claims.
-func readBody(w http.ResponseWriter, r *http.Request, limit int64) (body []byte, err error) {
+func (s *Server) readBody(w http.ResponseWriter, r *http.Request, limit int64) (body []byte, err error) {
 	switch size := r.ContentLength; {
 	case size > limit:
 		err = &http.MaxBytesError{Limit: limit}
-	case size >= 0 && size <= eagerBodyBytes:
+	case size >= 0 && size <= smallBodyBytes:
 		body = make([]byte, size)
 		_, err = io.ReadFull(r.Body, body)
 	default:
+		if size < 0 {
+			size = limit
+		}
+		if err := s.largeBodies.Acquire(r.Context(), size); err != nil {
+			return nil, err
+		}
+		context.AfterFunc(r.Context(), func() { s.largeBodies.Release(size) })
 		body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
 	}
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
@@ -40,62 +50,6 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64) (body []byte,
 		return nil, api.Errorf(api.CodeBadRequest, "read the body: %v", err)
 	}
 	return body, nil
-}
-
-// parseBatch is strict about names, because a misspelt condition would
-// otherwise make a write unconditional.
-func parseBatch(body []byte) ([]api.Edit, error) {
-	if !utf8.Valid(body) { // the decoder would quietly repair a key
-		return nil, api.Errorf(api.CodeBadRequest, "the batch is not UTF-8")
-	}
-	var batch struct {
-		Edits []json.RawMessage `json:"edits"`
-	}
-	if err := decodeStrictly(body, &batch); err != nil {
-		return nil, api.Errorf(api.CodeBadRequest, `a batch is {"edits": [...]}: %v`, err)
-	}
-	if len(batch.Edits) == 0 {
-		return nil, api.Errorf(api.CodeBadRequest, "the batch has no edits")
-	}
-	if len(batch.Edits) > api.MaxBatchEdits {
-		return nil, api.Errorf(api.CodeTooLarge, "the batch has %d edits, over the limit of %d", len(batch.Edits), api.MaxBatchEdits)
-	}
-	edits := make([]api.Edit, len(batch.Edits))
-	for i, raw := range batch.Edits {
-		if err := parseEdit(raw, &edits[i]); err != nil {
-			return nil, api.Errorf(api.CodeBadRequest, "edit %d: %v", i, err)
-		}
-	}
-	return edits, nil
-}
-
-func parseEdit(raw []byte, e *api.Edit) (err error) {
-	if err := decodeStrictly(raw, e); err != nil {
-		return err
-	}
-	switch e.Op {
-	case api.Put, api.Patch, api.Increment:
-	case api.Delete:
-		e.Doc = nil
-	default:
-		return errors.New(`"op" must be "put", "patch", "increment" or "delete"`)
-	}
-	if e.IfMatch != "" {
-		e.IfMatch, err = parseVersions(e.IfMatch)
-	}
-	return err
-}
-
-func decodeStrictly(data []byte, into any) error {
-	dec := json.NewDecoder(bytes.NewReader(data))
-	dec.DisallowUnknownFields()
-	if err := dec.Decode(into); err != nil {
-		return err
-	}
-	if _, err := dec.Token(); err != io.EOF {
-		return errors.New("more follows the value")
-	}
-	return nil
 }
 
 // readConditions copies If-Match and If-None-Match into an edit.

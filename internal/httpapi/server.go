@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"tideline/internal/token"
 )
 
@@ -46,6 +48,9 @@ type Server struct {
 	backend Backend
 	opts    Options
 	routes  []route
+
+	largeBodies *semaphore.Weighted // in bytes
+
 	// streams ends the requests that would otherwise never let the server stop.
 	streams     context.Context
 	stopStreams context.CancelFunc
@@ -56,7 +61,7 @@ func New(backend Backend, opts Options) *Server {
 	if opts.Log == nil {
 		opts.Log = slog.New(slog.DiscardHandler)
 	}
-	s := &Server{backend: backend, opts: opts}
+	s := &Server{backend: backend, opts: opts, largeBodies: semaphore.NewWeighted(largeBodiesBytes)}
 	s.streams, s.stopStreams = context.WithCancel(context.Background())
 	s.routes = s.table()
 	return s

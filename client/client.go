@@ -1,0 +1,191 @@
+// Package client calls a Tideline node.
+//
+// A Client speaks to one node, because that is what the promises are about: it
+// reads its own writes there, and a retried write takes effect once there.
+//
+// A request that fails for a passing reason, such as a restart of the node, is
+// retried for a while. Each write carries an idempotency key, so this is safe.
+// A refusal is an [*api.Error]; branch on it with [api.CodeOf]. After any other
+// error, or a status of 500 or more, a write may or may not have taken effect:
+// to settle that later, give it a key of your own with [IdempotencyKey].
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"tideline/api"
+)
+
+const (
+	// DefaultRetryFor outlasts a restart of the node.
+	DefaultRetryFor = 15 * time.Second
+	// maxRetryFor stays well inside the ten minutes for which a node remembers
+	// an idempotency key.
+	maxRetryFor = 5 * time.Minute
+
+	attemptTimeout  = time.Minute
+	firstBackoff    = 25 * time.Millisecond
+	maxBackoff      = time.Second
+	maxProblemBytes = 1 << 20
+)
+
+// ErrUnreachable marks an error where no whole answer came from the node.
+var ErrUnreachable = errors.New("no answer from the node")
+
+// Client is safe for concurrent use.
+type Client struct {
+	base     string
+	token    string
+	http     *http.Client
+	retryFor time.Duration
+}
+
+// Option configures a [Client].
+type Option func(*Client)
+
+// WithToken sends a bearer token with every request.
+func WithToken(token string) Option { return func(c *Client) { c.token = token } }
+
+// WithHTTPClient sends requests through h, which may trust a private
+// certificate authority, say. A Timeout on h would cut watches short.
+func WithHTTPClient(h *http.Client) Option { return func(c *Client) { c.http = h } }
+
+// WithRetryFor sets how long a failing request is retried, up to five minutes.
+// With zero each is sent once, and writes get no idempotency key by default.
+func WithRetryFor(d time.Duration) Option {
+	return func(c *Client) { c.retryFor = min(d, maxRetryFor) }
+}
+
+// defaultHTTP keeps enough idle connections for a busy application; the
+// standard library's default keeps two.
+var defaultHTTP = &http.Client{Transport: &http.Transport{
+	Proxy:               http.ProxyFromEnvironment,
+	DialContext:         (&net.Dialer{Timeout: 10 * time.Second}).DialContext,
+	TLSHandshakeTimeout: 10 * time.Second,
+	MaxIdleConnsPerHost: 256,
+	IdleConnTimeout:     90 * time.Second,
+}}
+
+// New returns a client of the node at a URL such as "http://127.0.0.1:7400".
+// It connects when first used.
+func New(url string, opts ...Option) *Client {
+	if !strings.Contains(url, "://") {
+		url = "http://" + url
+	}
+	c := &Client{base: strings.TrimRight(url, "/"), http: defaultHTTP, retryFor: DefaultRetryFor}
+	for _, opt := range opts {
+		opt(c)
+	}
+	return c
+}
+
+// request is what is needed to send a request any number of times.
+type request struct {
+	method string
+	path   string // escaped, with any query
+	header http.Header
+	body   []byte
+}
+
+func get(path string) request { return request{method: http.MethodGet, path: path} }
+
+// call sends a request that is safe to repeat, and decodes its answer.
+func call[T any](ctx context.Context, c *Client, req request) (answer T, err error) {
+	deadline := time.Now().Add(c.retryFor)
+	for attempt := 0; ; attempt++ {
+		limited, cancel := context.WithTimeout(ctx, attemptTimeout)
+		answer, err = callOnce[T](limited, c, req)
+		cancel()
+		if !passing(err) || !time.Now().Before(deadline) {
+			return answer, err
+		}
+		if !backOff(ctx, attempt) {
+			return answer, fmt.Errorf("%w, after: %w", ctx.Err(), err)
+		}
+	}
+}
+
+func callOnce[T any](ctx context.Context, c *Client, req request) (answer T, err error) {
+	body, err := c.open(ctx, req)
+	if err != nil {
+		return answer, err
+	}
+	defer body.Close()
+	data, err := io.ReadAll(body)
+	if err != nil {
+		return answer, fmt.Errorf("%w: %w", ErrUnreachable, err)
+	}
+	if err := json.Unmarshal(data, &answer); err != nil {
+		return answer, fmt.Errorf("decode the answer to %s %s: %w", req.method, req.path, err)
+	}
+	return answer, nil
+}
+
+// open sends a request once, and returns the body of a successful answer.
+func (c *Client) open(ctx context.Context, req request) (io.ReadCloser, error) {
+	r, err := http.NewRequestWithContext(ctx, req.method, c.base+req.path, bytes.NewReader(req.body))
+	if err != nil {
+		return nil, fmt.Errorf("make a request to %s: %w", c.base, err)
+	}
+	if req.header != nil {
+		r.Header = req.header.Clone()
+	}
+	if req.body != nil {
+		r.Header.Set("Content-Type", "application/json")
+	}
+	if c.token != "" {
+		r.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	resp, err := c.http.Do(r)
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+		return nil, err
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+	}
+	if resp.StatusCode == http.StatusOK {
+		return resp.Body, nil
+	}
+	defer resp.Body.Close()
+	data, _ := io.ReadAll(io.LimitReader(resp.Body, maxProblemBytes)) // the status is enough to go on
+	problem := new(api.Error)
+	if json.Unmarshal(data, problem) == nil && problem.Code != "" {
+		return nil, problem
+	}
+	err = fmt.Errorf("%s answered %s: %.200q", c.base, resp.Status, data)
+	if resp.StatusCode >= http.StatusBadGateway { // a proxy that cannot reach it
+		err = fmt.Errorf("%w: %w", ErrUnreachable, err)
+	}
+	return nil, err
+}
+
+// passing reports whether the same request might soon succeed.
+func passing(err error) bool {
+	switch api.CodeOf(err) {
+	case api.CodeJoining, api.CodeRepairing, api.CodeUnavailable:
+		return true
+	}
+	return errors.Is(err, ErrUnreachable)
+}
+
+// backOff waits before another attempt, and reports false if ctx ends first.
+func backOff(ctx context.Context, attempt int) bool {
+	wait := min(firstBackoff<<min(attempt, 16), maxBackoff)
+	select {
+	case <-time.After(wait/2 + rand.N(wait/2)):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"tideline/api"
+)
+
+// Status describes the node. It works in every state.
+func (c *Client) Status(ctx context.Context) (api.Status, error) {
+	return call[api.Status](ctx, c, get("/v1/status"))
+}
+
+// FullStatus is [Client.Status] with the node's whole clock in Applied.
+func (c *Client) FullStatus(ctx context.Context) (api.Status, error) {
+	return call[api.Status](ctx, c, get("/v1/status?clock=full"))
+}
+
+// Digest fingerprints the node's values, conflicts and quarantine.
+func (c *Client) Digest(ctx context.Context) (api.Digest, error) {
+	return call[api.Digest](ctx, c, get("/v1/digest"))
+}
+
+// Epochs lists the chain of epochs, oldest first.
+func (c *Client) Epochs(ctx context.Context) ([]api.Epoch, error) {
+	answer, err := call[api.Epochs](ctx, c, get("/v1/epochs"))
+	return answer.Epochs, err
+}
+
+// Compact returns once a new epoch is committed. It is not retried, since each
+// request makes an epoch.
+func (c *Client) Compact(ctx context.Context) (api.Epoch, error) {
+	answer, err := callOnce[api.Compacted](ctx, c, request{method: http.MethodPost, path: "/v1/epochs"})
+	return answer.Epoch, err
+}
+
+// Members lists the swarm's depots, as the node last heard of them.
+func (c *Client) Members(ctx context.Context) ([]api.Member, error) {
+	answer, err := call[api.Members](ctx, c, get("/v1/members"))
+	return answer.Members, err
+}
+
+// RemoveMember revokes a depot swarm-wide. Its writes stay.
+func (c *Client) RemoveMember(ctx context.Context, name string) error {
+	_, err := call[struct{}](ctx, c, request{method: http.MethodDelete, path: memberPath(name)})
+	return err
+}
+
+// Vouch declares that a restarted voter's disk is the one that it had before.
+// It is not retried: by then the voter may have restarted again.
+func (c *Client) Vouch(ctx context.Context, name string) error {
+	_, err := callOnce[struct{}](ctx, c, request{method: http.MethodPost, path: memberPath(name) + "/vouch"})
+	return err
+}
+
+func memberPath(name string) string { return "/v1/members/" + url.PathEscape(name) }
+
+// Backup copies a backup of the node to w. After an error, what was written is useless.
+func (c *Client) Backup(ctx context.Context, w io.Writer) error {
+	body, err := c.open(ctx, get("/v1/backup"))
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if _, err := io.Copy(w, body); err != nil {
+		return fmt.Errorf("copy the backup: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"tideline/api"
+)
+
+const (
+	// maxSilence is several of the node's keep-alives.
+	maxSilence    = 30 * time.Second
+	maxEventBytes = 256 << 20
+)
+
+// WatchOptions select what a watch reports.
+type WatchOptions struct {
+	Prefix string
+	Docs   bool   // add each changed document to its event
+	After  string // the ID of an event to resume after
+}
+
+// Watch yields events until ctx ends or the node refuses, and then one error.
+//
+// To mirror a prefix, scan it on the first event and again on each
+// [api.EventReset], and read the keys that each [api.EventChange] names.
+//
+// Once begun, a watch outlives any outage of the node: it reconnects for as long
+// as it takes, and resumes or yields a reset. Only a client with retries turned
+// off gives up.
+func (c *Client) Watch(ctx context.Context, opts WatchOptions) iter.Seq2[api.Event, error] {
+	return func(yield func(api.Event, error) bool) {
+		opts, begun := opts, false
+		deadline := time.Now().Add(c.retryFor)
+		for attempt := 0; ; attempt++ {
+			err := c.follow(ctx, opts, func(event api.Event) bool {
+				opts.After, attempt = event.ID, 0
+				if begun && event.Type == api.EventReady {
+					event.Type = api.EventView // a resumption is no news, but its view may be
+				}
+				begun = true
+				return yield(event, nil)
+			})
+			if err == nil {
+				return
+			}
+			patient := c.retryFor > 0 && (begun || time.Now().Before(deadline))
+			if patient && passing(err) && backOff(ctx, attempt) {
+				continue
+			}
+			if ctx.Err() != nil {
+				err = ctx.Err()
+			}
+			yield(api.Event{}, err)
+			return
+		}
+	}
+}
+
+// follow reads one connection's events. It returns nil only if each says to stop.
+func (c *Client) follow(ctx context.Context, opts WatchOptions, each func(api.Event) bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(maxSilence, cancel)
+	defer silence.Stop()
+
+	req := get("/v1/watch?" + url.Values{"prefix": {opts.Prefix}, "docs": {strconv.FormatBool(opts.Docs)}}.Encode())
+	if opts.After != "" {
+		req.header = http.Header{}
+		req.header.Set("Last-Event-ID", opts.After)
+	}
+	body, err := c.open(ctx, req)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+
+	// An event's data is one line that repeats its name and id, so the other
+	// fields can be skipped. It counts only once its blank line has come.
+	lines := bufio.NewScanner(body)
+	lines.Buffer(nil, maxEventBytes)
+	var data []byte
+	for lines.Scan() {
+		silence.Stop() // the time that the caller takes is not the node's silence
+		if rest, ok := bytes.CutPrefix(lines.Bytes(), []byte("data:")); ok {
+			data = append(data, rest...)
+		} else if len(lines.Bytes()) == 0 && len(data) > 0 {
+			var event api.Event
+			if err := json.Unmarshal(data, &event); err != nil {
+				return fmt.Errorf("decode an event: %w", err)
+			}
+			if !each(event) {
+				return nil
+			}
+			data = data[:0]
+		}
+		silence.Reset(maxSilence)
+	}
+	if err = lines.Err(); err == nil {
+		err = io.ErrUnexpectedEOF
+	}
+	return fmt.Errorf("%w: the watch broke off: %w", ErrUnreachable, err)
+}

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"unicode/utf8"
+
+	"tideline/api"
+)
+
+// WriteOption adds a condition or an idempotency key to a write.
+type WriteOption func(http.Header)
+
+// IfMatch makes a write conditional on the document's version. If the node has
+// another, the write fails with precondition_failed.
+func IfMatch(version string) WriteOption {
+	return func(h http.Header) { h.Set("If-Match", `"`+version+`"`) }
+}
+
+// IfAbsent makes a write conditional on there being no such document.
+func IfAbsent() WriteOption {
+	return func(h http.Header) { h.Set("If-None-Match", "*") }
+}
+
+// IdempotencyKey names a write, so that it takes effect once even if the
+// application itself sends it again, within ten minutes and to the same node.
+func IdempotencyKey(key string) WriteOption {
+	return func(h http.Header) { h.Set(api.HeaderIdempotencyKey, key) }
+}
+
+// Put replaces or creates a document. Here and in the other writes, the value
+// is anything that encodes as a JSON object, such as a [json.RawMessage].
+func (c *Client) Put(ctx context.Context, key string, doc any, opts ...WriteOption) (api.Receipt, error) {
+	return c.writeJSON(ctx, http.MethodPut, docPath(key), doc, opts)
+}
+
+// Patch applies a JSON merge patch (RFC 7396), creating the document if absent.
+func (c *Client) Patch(ctx context.Context, key string, patch any, opts ...WriteOption) (api.Receipt, error) {
+	return c.writeJSON(ctx, http.MethodPatch, docPath(key), patch, opts)
+}
+
+// Increment adds integers to counters, creating the document if absent.
+func (c *Client) Increment(ctx context.Context, key string, amounts any, opts ...WriteOption) (api.Receipt, error) {
+	return c.writeJSON(ctx, http.MethodPost, "/v1/increment/"+url.PathEscape(key), amounts, opts)
+}
+
+// Delete deletes a document. It succeeds if there is none.
+func (c *Client) Delete(ctx context.Context, key string, opts ...WriteOption) (api.Receipt, error) {
+	return c.write(ctx, http.MethodDelete, docPath(key), nil, opts)
+}
+
+// Batch makes all of the edits or none. Conditions go in the edits.
+func (c *Client) Batch(ctx context.Context, edits []api.Edit, opts ...WriteOption) (api.Receipt, error) {
+	for _, e := range edits {
+		if !utf8.ValidString(e.Key) { // encoding it would make it another key
+			return api.Receipt{}, api.Errorf(api.CodeBadKey, "the key %q is not UTF-8", e.Key)
+		}
+	}
+	return c.writeJSON(ctx, http.MethodPost, "/v1/batch", api.Batch{Edits: edits}, opts)
+}
+
+// Retry writes a quarantine entry's values afresh, and ends the entry.
+func (c *Client) Retry(ctx context.Context, id string, opts ...WriteOption) (api.Receipt, error) {
+	return c.write(ctx, http.MethodPost, "/v1/quarantine/"+url.PathEscape(id)+"/retry", nil, opts)
+}
+
+// Discard drops a quarantine entry and its values.
+func (c *Client) Discard(ctx context.Context, id string, opts ...WriteOption) (api.Receipt, error) {
+	return c.write(ctx, http.MethodDelete, "/v1/quarantine/"+url.PathEscape(id), nil, opts)
+}
+
+func docPath(key string) string { return "/v1/docs/" + url.PathEscape(key) }
+
+func (c *Client) writeJSON(ctx context.Context, method, path string, value any, opts []WriteOption) (api.Receipt, error) {
+	var body bytes.Buffer
+	enc := json.NewEncoder(&body)
+	enc.SetEscapeHTML(false)
+	if err := enc.Encode(value); err != nil {
+		return api.Receipt{}, api.Errorf(api.CodeBadDocument, "encode the document: %v", err)
+	}
+	return c.write(ctx, method, path, bytes.TrimSuffix(body.Bytes(), []byte("\n")), opts)
+}
+
+func (c *Client) write(ctx context.Context, method, path string, body []byte, opts []WriteOption) (api.Receipt, error) {
+	header := http.Header{}
+	if c.retryFor > 0 {
+		header.Set(api.HeaderIdempotencyKey, rand.Text())
+	}
+	for _, opt := range opts {
+		opt(header)
+	}
+	return call[api.Receipt](ctx, c, request{method, path, header, body})
+}

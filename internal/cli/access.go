@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+
+	"github.com/spf13/pflag"
+
+	"tideline/internal/httpapi"
+	"tideline/internal/token"
+)
+
+// access decides who may reach a node's client listeners, and how.
+type access struct {
+	tokenFile, certFile, keyFile string
+	open                         bool
+
+	tokens *token.Set // nil without a tokenFile
+	cert   atomic.Pointer[tls.Certificate]
+}
+
+func (a *access) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&a.tokenFile, "tokens", "", "require of clients a token from this `file` (see tideline token new)")
+	flags.StringVar(&a.certFile, "tls-cert", "", "serve clients over TLS, with the PEM certificate in this `file`")
+	flags.StringVar(&a.keyFile, "tls-key", "", "the PEM `file` of that certificate's key")
+	flags.BoolVar(&a.open, "insecure-open-api", false, "allow an address beyond loopback without tokens: whoever reaches it is an admin")
+}
+
+// load reads the files that the flags name.
+func (a *access) load() (err error) {
+	if (a.certFile == "") != (a.keyFile == "") {
+		return usagef("--tls-cert and --tls-key go together")
+	}
+	if a.tokenFile != "" {
+		if a.tokens, err = token.Load(a.tokenFile); err != nil {
+			return err
+		}
+	}
+	return a.loadCertificate()
+}
+
+// reload reads them again. What fails to load stays as it was.
+func (a *access) reload() (err error) {
+	if a.tokens != nil {
+		err = a.tokens.Reload()
+	}
+	return errors.Join(err, a.loadCertificate())
+}
+
+func (a *access) loadCertificate() error {
+	if a.certFile == "" {
+		return nil
+	}
+	cert, err := tls.LoadX509KeyPair(a.certFile, a.keyFile)
+	if err != nil {
+		return fmt.Errorf("load --tls-cert and --tls-key: %w", err)
+	}
+	a.cert.Store(&cert)
+	return nil
+}
+
+// tlsConfig is nil if clients speak in the clear.
+func (a *access) tlsConfig() *tls.Config {
+	if a.certFile == "" {
+		return nil
+	}
+	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return a.cert.Load(), nil }}
+}
+
+// listen opens the listener that a flag names, unless it would be open to the
+// network by accident. It judges the address that was bound, not how it was spelt.
+func (a *access) listen(flag, addr string, log *slog.Logger) (net.Listener, error) {
+	l, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("--%s: %w", flag, err)
+	}
+	switch {
+	case l.Addr().(*net.TCPAddr).IP.IsLoopback():
+	case a.tokens == nil && !a.open:
+		l.Close()
+		return nil, usagef("--%s %s reaches beyond this machine, and no tokens are set up: "+
+			"make one with `tideline token new` and pass --tokens, or waive them with --insecure-open-api", flag, addr)
+	case a.tokens == nil:
+		log.Warn("anyone who can reach this address is an admin", flag, addr)
+	case a.certFile == "":
+		log.Warn("tokens cross the network in the clear; set --tls-cert and --tls-key", flag, addr)
+	}
+	return l, nil
+}
+
+func (a *access) apiOptions(log *slog.Logger) httpapi.Options {
+	return httpapi.Options{Tokens: a.tokens, AnyHost: a.open, TLS: a.tlsConfig(), Log: log}
+}

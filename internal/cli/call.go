@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tideline/api"
+	"tideline/client"
+)
+
+// defaultAPI is where serve listens for clients, and where they look for it.
+const defaultAPI = "127.0.0.1:7400"
+
+// call is one run of a command that speaks to a node.
+type call struct {
+	node   *client.Client
+	args   []string
+	json   bool // print for scripts, not for people
+	stdin  io.Reader
+	stdout io.Writer
+	stderr io.Writer
+}
+
+// clientCommand gives cmd the flags for reaching a node, and run as its body.
+func clientCommand(cmd *cobra.Command, run func(context.Context, *call) error) *cobra.Command {
+	flags := cmd.Flags()
+	url := flags.String("url", "http://"+defaultAPI, "the node's API")
+	secret := flags.String("token", "", "an API token; TIDELINE_TOKEN keeps it out of the process list")
+	ca := flags.String("ca", "", "a PEM `file` of the authorities to trust for https, instead of the system's")
+	retryFor := flags.Duration("retry-for", 3*time.Second, "how long to retry a node that is down or joining")
+	asJSON := flags.Bool("json", false, "print JSON, one value a line")
+	cmd.ValidArgsFunction = cobra.NoFileCompletions
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		opts := []client.Option{client.WithToken(*secret), client.WithRetryFor(*retryFor)}
+		if *ca != "" {
+			trusting, err := trust(*ca)
+			if err != nil {
+				return err
+			}
+			opts = append(opts, client.WithHTTPClient(trusting))
+		}
+		return run(cmd.Context(), &call{
+			node: client.New(*url, opts...), args: args, json: *asJSON,
+			stdin: cmd.InOrStdin(), stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr(),
+		})
+	}
+	return cmd
+}
+
+func trust(file string) (*http.Client, error) {
+	pem, err := os.ReadFile(file)
+	if err != nil {
+		return nil, usagef("read --ca: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(pem) {
+		return nil, usagef("--ca %s holds no PEM certificate", file)
+	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.TLSClientConfig = &tls.Config{RootCAs: roots}
+	return &http.Client{Transport: transport}, nil
+}
+
+// notef tells a person something that is not part of the result.
+func (c *call) notef(format string, args ...any) {
+	if !c.json {
+		fmt.Fprintf(c.stderr, format+"\n", args...)
+	}
+}
+
+func (c *call) noteIfStale(view api.View) {
+	if view.Stale {
+		c.notef("Stale: this node is behind or cut off. This is its view of epoch %d.", view.Epoch.Number)
+	}
+}
+
+// openInput opens a file, or standard input for "-".
+func openInput(name string, stdin io.Reader) (io.ReadCloser, error) {
+	if name == "-" {
+		return io.NopCloser(stdin), nil
+	}
+	return os.Open(name)
+}
+
+// optional returns the argument at i, or a fallback if there are too few.
+func (c *call) optional(i int, fallback string) string {
+	if i < len(c.args) {
+		return c.args[i]
+	}
+	return fallback
+}

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tideline/api"
+	"tideline/client"
+)
+
+// Exit codes are a contract with scripts; docs/cli.md lists them.
+const (
+	exitOK          = 0
+	exitFailed      = 1
+	exitUsage       = 2
+	exitNotFound    = 3
+	exitCondition   = 4
+	exitUnavailable = 5
+	exitDenied      = 6
+	exitInterrupted = 130
+)
+
+// usageError is a mistake in the command line, the settings or the input.
+type usageError struct{ error }
+
+func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
+// explain returns an error's exit code, and what to do about it.
+func explain(ctx context.Context, cmd *cobra.Command, err error) (code int, advice string) {
+	if _, ok := errors.AsType[usageError](err); ok {
+		return exitUsage, fmt.Sprintf("See `%s --help`.", cmd.CommandPath())
+	}
+	if ctx.Err() != nil {
+		return exitInterrupted, ""
+	}
+	switch api.CodeOf(err) {
+	case api.CodeBadRequest, api.CodeBadKey, api.CodeBadDocument, api.CodeTooLarge:
+		return exitUsage, ""
+	case api.CodeNotFound:
+		return exitNotFound, ""
+	case api.CodePreconditionFailed:
+		return exitCondition, "Nothing was written. Read the document again, and decide afresh."
+	case api.CodeUnauthorized, api.CodeForbidden:
+		return exitDenied, "Set TIDELINE_TOKEN to a token made by `tideline token new`, with a role that allows this."
+	case api.CodeJoining, api.CodeRepairing:
+		return exitUnavailable, "`tideline status --wait` returns once the node has caught up."
+	case api.CodeNoQuorum:
+		return exitUnavailable, "Writes go on meanwhile. `tideline members` shows which voters are out of touch."
+	case api.CodeUnavailable:
+		return exitUnavailable, ""
+	case api.CodeDiskFull, api.CodeDiskFailed:
+		return exitFailed, "Reads go on meanwhile. Look at the node's disk and its log."
+	}
+	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return exitFailed, "If the node's certificate is from a private authority, name that with --ca."
+	}
+	if errors.Is(err, client.ErrUnreachable) {
+		return exitUnavailable, "Is `tideline serve` running? Name its API with --url or TIDELINE_URL."
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return exitUnavailable, ""
+	}
+	return exitFailed, ""
+}

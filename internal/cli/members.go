@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tideline/api"
+	"tideline/client"
+)
+
+func membersCommand() *cobra.Command {
+	list := func(use string) *cobra.Command {
+		return clientCommand(&cobra.Command{
+			Use:   use,
+			Short: "List the swarm's depots, and how far behind each is",
+			Args:  cobra.NoArgs,
+		}, func(ctx context.Context, c *call) error {
+			return printList(c, listed(c.node.Members(ctx)), "NAME\tADDRESS\tVOTER\tSTATE\tEPOCH\tLAG\tHEARD", memberRow)
+		})
+	}
+	cmd := list("members")
+	cmd.AddCommand(
+		list("list"),
+		verdictCommand(&cobra.Command{
+			Use:   "remove NAME",
+			Short: "Revoke a depot swarm-wide",
+			Long:  "Revoke a depot swarm-wide. The writes already received from it stay.\nIt stops being a voter at the next epoch.",
+		}, "removed", (*client.Client).RemoveMember),
+		verdictCommand(&cobra.Command{
+			Use:   "vouch NAME",
+			Short: "Declare a restarted voter's disk genuine",
+			Long: `Declare a restarted voter's disk genuine, so that its vote counts in full.
+Never vouch for a disk that was restored, cloned or rolled back: it may have
+forgotten a vote, and two epochs could then follow one.`,
+		}, "vouched for", (*client.Client).Vouch),
+	)
+	return cmd
+}
+
+func memberRow(m api.Member) []string {
+	voter := yesNo(m.Voter)
+	switch {
+	case m.Removed:
+		return []string{m.Name, m.Addr, voter, "removed", "-", "-", "-"}
+	case m.LastHeard.IsZero():
+		return []string{m.Name, m.Addr, voter, "unknown", "-", "-", "never"}
+	}
+	heard := seconds(max(0, time.Since(m.LastHeard).Seconds())) + " ago"
+	return []string{m.Name, m.Addr, voter, m.State, fmt.Sprint(m.Epoch), seconds(m.LagSeconds), heard}
+}
+
+func verdictCommand(cmd *cobra.Command, done string, act func(*client.Client, context.Context, string) error) *cobra.Command {
+	cmd.Args = cobra.ExactArgs(1)
+	return clientCommand(cmd, func(ctx context.Context, c *call) error {
+		name := c.args[0]
+		if err := act(c.node, ctx, name); err != nil {
+			return err
+		}
+		return c.result(map[string]string{"name": name}, "%s %s", done, name)
+	})
+}

@@ -1,0 +1,167 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tideline/api"
+	"tideline/client"
+)
+
+func getCommand() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:   "get KEY",
+		Short: "Print a document",
+		Long:  "Print a document. With --json, print its version, conflicts, quarantine entries and epoch too.",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, c *call) error {
+		doc, view, err := c.node.Get(ctx, c.args[0])
+		c.noteIfStale(view)
+		for _, conflict := range conflictsOf(doc) {
+			c.notef("Conflict: %s", printable(conflict))
+		}
+		for _, id := range doc.Quarantined {
+			c.notef("Quarantined: %s (see `tideline quarantine`)", id)
+		}
+		if err != nil {
+			return err
+		}
+		var indented bytes.Buffer
+		if err := json.Indent(&indented, doc.Doc, "", "  "); err != nil {
+			return err
+		}
+		return c.result(struct {
+			api.Doc
+			api.View
+		}{doc, view}, "%s", &indented)
+	})
+}
+
+func conflictsOf(doc api.Doc) (lines []string) {
+	for _, field := range slices.Sorted(maps.Keys(doc.Conflicts)) {
+		for _, c := range doc.Conflicts[field] {
+			lines = append(lines, fmt.Sprintf("%s = %s by %s at %s", field, brief(c.Value), c.Node, timestamp(c.Time)))
+		}
+	}
+	return lines
+}
+
+func scanCommand() *cobra.Command {
+	var q api.Query
+	var limit int
+	cmd := clientCommand(&cobra.Command{
+		Use:   "scan [PREFIX]",
+		Short: "List documents in key order",
+		Args:  cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, c *call) error {
+		q.Prefix = c.optional(0, "")
+		docs := func(yield func(api.Doc, error) bool) {
+			for count := 0; limit <= 0 || count < limit; {
+				if q.Limit = api.MaxPageLimit; limit > 0 {
+					q.Limit = min(q.Limit, limit-count)
+				}
+				page, err := c.node.ScanPage(ctx, q)
+				if count == 0 {
+					c.noteIfStale(page.View)
+				}
+				for doc, err := range listed(page.Docs, err) {
+					if count++; !yield(doc, err) {
+						return
+					}
+				}
+				if page.Next == nil {
+					return
+				}
+				q.After = *page.Next
+			}
+		}
+		return printList(c, docs, "KEY\tDOCUMENT", func(d api.Doc) []string { return []string{d.Key, brief(d.Doc)} })
+	})
+	cmd.Flags().StringVar(&q.After, "after", "", "start just past this `key`")
+	cmd.Flags().IntVar(&limit, "limit", 0, "the most documents to list (default all)")
+	return cmd
+}
+
+func conflictsCommand() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:   "conflicts",
+		Short: "List the documents that have conflicts",
+		Long:  "List the documents that have conflicts, with the values that do not show.\nTo settle a conflict, write that field.",
+		Args:  cobra.NoArgs,
+	}, func(ctx context.Context, c *call) error {
+		return printList(c, c.node.Conflicts(ctx), "KEY\tVALUES THAT DO NOT SHOW", func(d api.Doc) []string {
+			return []string{d.Key, strings.Join(conflictsOf(d), "; ")}
+		})
+	})
+}
+
+func watchCommand() *cobra.Command {
+	var opts client.WatchOptions
+	cmd := clientCommand(&cobra.Command{
+		Use:   "watch [PREFIX]",
+		Short: "Print keys as they change, until interrupted",
+		Args:  cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, c *call) error {
+		opts.Prefix = c.optional(0, "")
+		var view api.View
+		for event, err := range c.node.Watch(ctx, opts) {
+			if ctx.Err() != nil {
+				break // an interrupt is how a watch is meant to end
+			}
+			if err != nil {
+				return err
+			}
+			if event.View != view {
+				view = event.View
+				c.notef("Epoch %s, stale: %s", epochName(view.Epoch), yesNo(view.Stale))
+			}
+			if event.Type == api.EventReset {
+				c.notef("Reset: some changes were missed. Read afresh.")
+			}
+			if err := printEvent(c, event); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	cmd.Flags().BoolVar(&opts.Docs, "docs", false, "print the documents too")
+	cmd.Flags().StringVar(&opts.After, "after", "", "resume after the event with this `id`")
+	return cmd
+}
+
+func printEvent(c *call, event api.Event) error {
+	if c.json {
+		return printJSON(c.stdout, event)
+	}
+	var lines bytes.Buffer
+	for i, key := range event.Keys {
+		lines.WriteString(printable(key))
+		if event.Docs != nil {
+			lines.WriteString("  " + describeChange(event.Docs[i]))
+		}
+		lines.WriteByte('\n')
+	}
+	_, err := lines.WriteTo(c.stdout)
+	return err
+}
+
+func describeChange(change api.Changed) string {
+	text := string(change.Doc.Doc)
+	if change.Deleted {
+		text = "deleted"
+	}
+	if n := len(change.Conflicts); n > 0 {
+		text += fmt.Sprintf("  conflicts=%d", n)
+	}
+	if n := len(change.Quarantined); n > 0 {
+		text += fmt.Sprintf("  quarantined=%d", n)
+	}
+	return text
+}

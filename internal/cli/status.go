@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tideline/api"
+	"tideline/client"
+)
+
+const (
+	pollEvery = 200 * time.Millisecond
+	// namesShown keeps a swarm's 600 voters from filling the screen.
+	namesShown = 10
+)
+
+func statusCommand() *cobra.Command {
+	var wait bool
+	var timeout time.Duration
+	cmd := clientCommand(&cobra.Command{
+		Use:   "status",
+		Short: "Show a node's state, epoch, neighbours and alarms",
+		Args:  cobra.NoArgs,
+	}, func(ctx context.Context, c *call) (err error) {
+		if timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, timeout)
+			defer cancel()
+		}
+		var status api.Status
+		if wait {
+			status, err = awaitCurrent(ctx, c)
+		} else {
+			status, err = c.node.Status(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		return printStatus(c, status)
+	})
+	cmd.Flags().BoolVar(&wait, "wait", false, "return only once the node is current")
+	cmd.Flags().DurationVar(&timeout, "timeout", 0, "give up after this long (default never)")
+	return cmd
+}
+
+// awaitCurrent also waits for a node that has not started yet.
+func awaitCurrent(ctx context.Context, c *call) (api.Status, error) {
+	state, noted := "not answering", time.Now()
+	for {
+		status, err := c.node.Status(ctx)
+		switch {
+		case err == nil && status.State == api.StateCurrent && !status.Stale:
+			return status, nil
+		case err == nil:
+			state = describeState(status)
+		case ctx.Err() != nil:
+		case errors.Is(err, client.ErrUnreachable) || api.CodeOf(err) == api.CodeUnavailable:
+			state = "not answering"
+		default:
+			return status, err
+		}
+		if time.Since(noted) >= progressEvery {
+			noted = time.Now()
+			c.notef("waiting: %s", state)
+		}
+		select {
+		case <-time.After(pollEvery):
+		case <-ctx.Done():
+			return status, fmt.Errorf("the node is still %s: %w", state, ctx.Err())
+		}
+	}
+}
+
+func describeState(s api.Status) string {
+	r := s.Rejoin
+	if r == nil {
+		return s.State
+	}
+	return fmt.Sprintf("%s (%s epoch %d: %d of %d ranges, %.1f MB at %.1f MB/s, %s left)", s.State, r.Phase, r.Target.Number,
+		r.RangesDone, r.RangesTotal, float64(r.Bytes)/1e6, r.BytesPerSecond/1e6, seconds(r.SecondsLeft))
+}
+
+func printStatus(c *call, s api.Status) error {
+	if c.json {
+		return printJSON(c.stdout, s)
+	}
+	peers := make([]string, len(s.Peers))
+	for i, peer := range s.Peers {
+		peers[i] = peer.Name
+	}
+	table := newTable(c.stdout)
+	printRow(table, "node", s.Node)
+	printRow(table, "state", describeState(s))
+	if s.Epoch.Number > 0 {
+		printRow(table, "epoch", epochName(s.Epoch))
+		printRow(table, "stale", yesNo(s.Stale))
+		printRow(table, "lag", seconds(s.LagSeconds))
+		printRow(table, "voters", someNames(s.Voters))
+	}
+	printRow(table, "peers", someNames(peers))
+	if v := s.Compaction; v.Promised+v.Accepted > 0 {
+		printRow(table, "compaction", fmt.Sprintf("%d promised and %d accepted of %d needed; %d unsure", v.Promised, v.Accepted, v.Needed, v.Unsure))
+	}
+	for _, alarm := range s.Alarms {
+		printRow(table, "ALARM", alarm)
+	}
+	return table.Flush()
+}
+
+func someNames(names []string) string {
+	if len(names) == 0 {
+		return "none"
+	}
+	if len(names) > namesShown {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:namesShown], ", "), len(names)-namesShown)
+	}
+	return strings.Join(names, ", ")
+}

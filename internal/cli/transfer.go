@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tideline/api"
+)
+
+const (
+	// importBatchBytes keeps each batch short enough not to hold up other writers.
+	importBatchBytes = 256 << 10
+	progressEvery    = 2 * time.Second
+)
+
+// line is one line of an export.
+type line struct {
+	Key string          `json:"key"`
+	Doc json.RawMessage `json:"doc"`
+}
+
+func exportCommand() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:   "export [PREFIX]",
+		Short: `Print documents, one {"key", "doc"} a line`,
+		Long: `Print documents, one {"key", "doc"} a line, as import and init --import read them.
+Conflicts and quarantine entries are left out, and writes made meanwhile may
+or may not show. For an exact copy of a node, use backup.`,
+		Args: cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, c *call) error {
+		out := bufio.NewWriter(c.stdout)
+		done := progress{call: c, verb: "exported", last: time.Now()}
+		for doc, err := range c.node.Scan(ctx, c.optional(0, "")) {
+			if err == nil {
+				err = printJSON(out, line{doc.Key, doc.Doc})
+			}
+			if err != nil {
+				return err
+			}
+			done.add(1)
+		}
+		return out.Flush()
+	})
+}
+
+func importCommand() *cobra.Command {
+	cmd := clientCommand(&cobra.Command{
+		Use:   "import [FILE]",
+		Short: `Put documents from a file with one {"key", "doc"} a line`,
+		Long: `Put documents from a file, or standard input, with one {"key", "doc"} a line.
+They go in batches; after a failure it is safe to run the command again.
+To load a new swarm, init --import is much faster.`,
+		Args: cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, c *call) error {
+		in, err := openInput(c.optional(0, "-"), c.stdin)
+		if err != nil {
+			return err
+		}
+		defer in.Close()
+		done := progress{call: c, verb: "imported", last: time.Now()}
+		err = inBatches(in, func(edits []api.Edit) error {
+			if _, err := c.node.Batch(ctx, edits); err != nil {
+				return err
+			}
+			done.add(len(edits))
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("import stopped after %d documents: %w", done.count, err)
+		}
+		return c.result(map[string]int{"imported": done.count}, "imported %d documents", done.count)
+	})
+	cmd.ValidArgsFunction = nil // complete file names
+	return cmd
+}
+
+// inBatches reads the lines of an export, and hands them on as batches of puts.
+func inBatches(in io.Reader, send func([]api.Edit) error) error {
+	lines := bufio.NewScanner(in)
+	lines.Buffer(nil, api.MaxBatchBytes)
+	var edits []api.Edit
+	size := 0
+	for number := 1; lines.Scan(); number++ {
+		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
+			continue
+		}
+		var l line
+		err := json.Unmarshal(lines.Bytes(), &l)
+		if err == nil && (l.Key == "" || l.Doc == nil) {
+			err = errors.New(`want {"key": "...", "doc": {...}}`)
+		}
+		if err != nil {
+			return usagef("line %d: %w", number, err)
+		}
+		edits = append(edits, api.Edit{Op: api.Put, Key: l.Key, Doc: l.Doc})
+		if size += len(lines.Bytes()); size >= importBatchBytes || len(edits) == api.MaxBatchEdits {
+			if err := send(edits); err != nil {
+				return err
+			}
+			edits, size = edits[:0], 0
+		}
+	}
+	if err := lines.Err(); err != nil || len(edits) == 0 {
+		return err
+	}
+	return send(edits)
+}
+
+// progress counts documents, and now and then says how many.
+type progress struct {
+	call  *call
+	verb  string
+	count int
+	last  time.Time
+}
+
+func (p *progress) add(n int) {
+	if p.count += n; time.Since(p.last) >= progressEvery {
+		p.last = time.Now()
+		p.call.notef("%s %d documents so far", p.verb, p.count)
+	}
+}

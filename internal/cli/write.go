@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tideline/api"
+	"tideline/client"
+)
+
+func putCommand() *cobra.Command {
+	return editCommand("put", "Replace or create a document", `crane/7 '{"status": "idle"}'`, (*client.Client).Put)
+}
+
+func patchCommand() *cobra.Command {
+	return editCommand("patch", "Change some fields of a document; null removes one", `crane/7 '{"status": "held"}'`, (*client.Client).Patch)
+}
+
+func incrementCommand() *cobra.Command {
+	return editCommand("increment", "Add to counters in a document", `crane/7 '{"moves": 1}'`, (*client.Client).Increment)
+}
+
+type editMethod func(*client.Client, context.Context, string, any, ...client.WriteOption) (api.Receipt, error)
+
+func editCommand(name, short, example string, edit editMethod) *cobra.Command {
+	return writeCommand(&cobra.Command{
+		Use:     name + " KEY [JSON]",
+		Short:   short,
+		Long:    short + ".\nWithout JSON, or with -, the object is read from standard input.",
+		Example: "  tideline " + name + " " + example,
+		Args:    cobra.RangeArgs(1, 2),
+	}, func(ctx context.Context, c *call, opts []client.WriteOption) (_ api.Receipt, err error) {
+		doc := json.RawMessage(c.optional(1, "-"))
+		if string(doc) == "-" {
+			if doc, err = io.ReadAll(c.stdin); err != nil {
+				return api.Receipt{}, fmt.Errorf("read standard input: %w", err)
+			}
+		}
+		if err := json.Unmarshal(doc, new(json.RawMessage)); err != nil {
+			return api.Receipt{}, usagef("the document is not JSON: %w", err)
+		}
+		return edit(c.node, ctx, c.args[0], doc, opts...)
+	})
+}
+
+func deleteCommand() *cobra.Command {
+	return writeCommand(&cobra.Command{
+		Use:   "delete KEY",
+		Short: "Delete a document",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, c *call, opts []client.WriteOption) (api.Receipt, error) {
+		return c.node.Delete(ctx, c.args[0], opts...)
+	})
+}
+
+// writeCommand gives cmd the flags that all writes have, and prints the receipt.
+func writeCommand(cmd *cobra.Command, write func(context.Context, *call, []client.WriteOption) (api.Receipt, error)) *cobra.Command {
+	flags := cmd.Flags()
+	ifMatch := flags.String("if-match", "", "write only if the document has this `version`")
+	ifAbsent := flags.Bool("if-absent", false, "write only if there is no such document")
+	once := flags.String("idempotency-key", "", "run again with the same `key`, the write takes effect once")
+	return clientCommand(cmd, func(ctx context.Context, c *call) error {
+		var opts []client.WriteOption
+		if flags.Changed("if-match") { // an unset shell variable must not drop the condition
+			opts = append(opts, client.IfMatch(*ifMatch))
+		}
+		if *ifAbsent {
+			opts = append(opts, client.IfAbsent())
+		}
+		if flags.Changed("idempotency-key") {
+			opts = append(opts, client.IdempotencyKey(*once))
+		}
+		receipt, err := write(ctx, c, opts)
+		if err != nil {
+			return err
+		}
+		if receipt.Stale {
+			c.notef("Stale: the write is durable here, and will spread once this node is current.")
+		}
+		return c.result(receipt, "ok: version %s, epoch %d", receipt.Version, receipt.Epoch.Number)
+	})
+}
