@@ -1,0 +1,81 @@
+// Package snapshot stores epochs: immutable, sorted sets of documents, each
+// named by the hash of its content. The formats are in docs/formats/snapshot.md.
+//
+// Documents lie in key order in blocks. A block's hot part has their keys,
+// metadata and short values; its cold part has their long values, which most
+// changes leave alone. Blocks make up ranges, the unit of transfer, and the
+// [Manifest] lists the ranges' hashes. Snapshots on one [Shelf] share the
+// parts that they have in common.
+//
+// An epoch comes about in one of two ways, which give the same bytes:
+// [Shelf.Fold] merges changes into its parent, and a [Builder] applies
+// differences to an ancestor of any age. Differences need no tombstones,
+// because a fold stamps what it changes with its epoch's number.
+//
+// Guarantees:
+//   - A snapshot is durable before it is returned, and a crash at any moment
+//     leaves every snapshot either whole or absent.
+//   - Every read is checked. Bad bytes on disk are [vfs.ErrDamaged], and bad
+//     bytes from a peer are [ErrMismatch].
+//   - The package starts no goroutines and reads no clock. Long loops yield the
+//     processor about every millisecond.
+//
+// The caller must close every Snapshot and Builder, and call [Shelf.Keep] from
+// time to time: nothing else frees disk space.
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"runtime"
+)
+
+// ErrMismatch means that bytes from a peer do not lead to the hash they should.
+var ErrMismatch = errors.New("does not match the epoch's hash")
+
+// Options are a shelf's sizes. A zero field takes its default.
+type Options struct {
+	// Layout is used by [Shelf.Import] alone. Later epochs inherit it through
+	// the manifest, so nodes with different options still agree on hashes.
+	Layout Layout
+
+	PackBytes  int // at this size a pack file is finished
+	SyncBytes  int // the most left unsynced in a pack, so that the log's fsync never waits long
+	BatchBytes int // a builder records its progress after writing this much
+	MoveBytes  int // the most that one fold copies in order to free packs
+	CacheBytes int // uncompressed blocks kept for point reads
+}
+
+func (o Options) withDefaults() Options {
+	return Options{
+		Layout:     o.Layout.withDefaults(),
+		PackBytes:  cmp.Or(o.PackBytes, 32<<20),
+		SyncBytes:  cmp.Or(o.SyncBytes, 4<<20),
+		BatchBytes: cmp.Or(o.BatchBytes, 16<<20),
+		MoveBytes:  cmp.Or(o.MoveBytes, 256<<20),
+		CacheBytes: cmp.Or(o.CacheBytes, 32<<20),
+	}
+}
+
+// yieldBytes is about a millisecond of decompressing, hashing or compressing.
+const yieldBytes = 256 << 10
+
+// pacer lets clients in during a long loop. On one core the scheduler would
+// otherwise leave the loop running for 10 ms at a time. A nil pacer never yields.
+type pacer struct {
+	ctx   context.Context
+	spent int
+}
+
+func (p *pacer) spend(bytes int) error {
+	if p == nil {
+		return nil
+	}
+	if p.spent += bytes; p.spent >= yieldBytes {
+		p.spent = 0
+		runtime.Gosched()
+		return p.ctx.Err()
+	}
+	return nil
+}

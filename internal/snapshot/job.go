@@ -1,0 +1,176 @@
+package snapshot
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// spillBytes is how much a fold lets wait in memory before it writes.
+const spillBytes = 256 << 10
+
+// job is a fold or build under way, and the packs that it writes. Hot and cold
+// parts go to separate packs because they die at different ages: a hot pack is
+// usually all garbage one epoch later, and is then deleted with no copying.
+type job struct {
+	shelf     *Shelf
+	hot, cold packWriter
+	written   int
+	// holding keeps parts in memory until an explicit flush, however many.
+	holding bool
+
+	// These are guarded by shelf.mu, and keep files from being deleted.
+	own, borrowed []serial
+	progress      *listing
+}
+
+func (s *Shelf) startJob() *job {
+	j := &job{shelf: s}
+	j.hot.job, j.cold.job = j, j
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.jobs = append(s.jobs, j)
+	return j
+}
+
+// end leaves whatever was not published or recorded for Keep to delete.
+func (j *job) end() {
+	j.hot.close()
+	j.cold.close()
+	s := j.shelf
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.jobs = slices.DeleteFunc(s.jobs, func(o *job) bool { return o == j })
+}
+
+func (j *job) newPack() (serial, *pack) {
+	s := j.shelf
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lastSerial++
+	j.own = append(j.own, s.lastSerial)
+	return s.lastSerial, s.addPack(s.lastSerial)
+}
+
+func (j *job) spill() error {
+	if j.holding || len(j.hot.waiting)+len(j.cold.waiting) < min(spillBytes, j.shelf.opts.PackBytes) {
+		return nil
+	}
+	return j.flush()
+}
+
+func (j *job) flush() error {
+	if err := j.hot.flush(); err != nil {
+		return err
+	}
+	return j.cold.flush()
+}
+
+func (j *job) discard() { j.hot.waiting, j.cold.waiting = j.hot.waiting[:0], j.cold.waiting[:0] }
+
+// sync makes every part durable, which it must be before any file names it.
+func (j *job) sync() error {
+	for _, step := range []func() error{j.flush, j.hot.sync, j.cold.sync, j.shelf.syncDir} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// publish puts a snapshot on the shelf. It takes over blocks.
+func (j *job) publish(r *reader, m *Manifest, blocks []block, moveBytes int) (*Snapshot, error) {
+	j.holding = false
+	if err := j.flush(); err != nil {
+		return nil, err
+	}
+	if err := j.vacate(r, blocks, j.wasteful(blocks, int64(moveBytes))); err != nil {
+		return nil, fmt.Errorf("move blocks out of old packs: %w", err)
+	}
+	if err := j.sync(); err != nil {
+		return nil, err
+	}
+	if err := r.pace.ctx.Err(); err != nil {
+		return nil, err
+	}
+	snap := newSnapshot(j.shelf, m.ID(), m, blocks)
+	if err := j.shelf.add(snap, r.pace); err != nil {
+		return nil, fmt.Errorf("write the index of epoch %s: %w", snap.id, err)
+	}
+	return snap, nil
+}
+
+// wasteful chooses the old packs that a new snapshot should stop using, those
+// with most garbage first. A quarter of garbage is worth the whole budget. A
+// sixteenth of the budget goes on any garbage at all, and on small packs: so a
+// small data set keeps no deleted value on disk, and files do not pile up.
+func (j *job) wasteful(blocks []block, budget int64) map[serial]bool {
+	live := liveBytes(blocks)
+	for _, n := range j.own {
+		delete(live, n)
+	}
+	garbage := map[serial]float64{}
+	for n, bytes := range live {
+		switch pk := j.shelf.pack(n); {
+		case pk == nil || pk.suspect.Load():
+			garbage[n] = 1
+		case bytes < pk.size.Load() || bytes < int64(j.shelf.opts.PackBytes/16):
+			garbage[n] = 1 - float64(bytes)/float64(pk.size.Load())
+		}
+	}
+	worstFirst := func(a, b serial) int { return cmp.Or(cmp.Compare(garbage[b], garbage[a]), cmp.Compare(a, b)) }
+	chosen, spare := map[serial]bool{}, budget/16
+	for _, n := range slices.SortedFunc(maps.Keys(garbage), worstFirst) {
+		if garbage[n] >= 0.25 && live[n] <= budget {
+			chosen[n], budget = true, budget-live[n]
+		} else if live[n] <= spare {
+			chosen[n], spare = true, spare-live[n]
+		}
+	}
+	return chosen
+}
+
+// vacate copies the blocks' parts out of the chosen packs, still compressed.
+func (j *job) vacate(r *reader, blocks []block, chosen map[serial]bool) error {
+	for i := 0; i < len(blocks) && len(chosen) > 0; i++ {
+		for p := range blocks[i].parts {
+			if !chosen[p.pack] {
+				continue
+			}
+			stored, err := r.stored(p)
+			if err != nil {
+				return err
+			}
+			if p == &blocks[i].hot {
+				p.place = j.hot.addStored(stored)
+			} else {
+				p.place = j.cold.addStored(stored)
+			}
+			if err := j.spill(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// liveBytes is how much of each pack the blocks use.
+func liveBytes(blocks []block) map[serial]int64 {
+	live := map[serial]int64{}
+	for i := range blocks {
+		for p := range blocks[i].parts {
+			live[p.pack] += int64(p.bytes)
+		}
+	}
+	return live
+}
+
+// packsOf is the set of packs that the blocks use.
+func packsOf(blocks []block) map[serial]bool {
+	packs := map[serial]bool{}
+	for n := range liveBytes(blocks) {
+		packs[n] = true
+	}
+	return packs
+}

@@ -1,0 +1,88 @@
+package snapshot
+
+import (
+	"cmp"
+
+	"github.com/zeebo/xxh3"
+
+	"tideline/internal/wire"
+)
+
+// Layout says where blocks and ranges end. The boundaries follow from the
+// content alone, and mostly from keys' hashes: so every node finds the same
+// ones, and a new document disturbs only the blocks around it.
+type Layout struct {
+	FarBytes    int // longer values go to the cold part; at least 24
+	BlockDocs   int // documents in an average block
+	BlockBytes  int // a block ends once either part has reached this size
+	RangeBlocks int // past a quarter of RangeBytes, one block in this many ends a range
+	RangeBytes  int // a range ends once it has reached this size, uncompressed
+}
+
+// minFarBytes is the longest value that merging may need to look at.
+const minFarBytes = 24
+
+func (l Layout) withDefaults() Layout {
+	return Layout{
+		FarBytes:    max(cmp.Or(l.FarBytes, 48), minFarBytes),
+		BlockDocs:   cmp.Or(l.BlockDocs, 32),
+		BlockBytes:  cmp.Or(l.BlockBytes, 64<<10),
+		RangeBlocks: cmp.Or(l.RangeBlocks, 48),
+		RangeBytes:  cmp.Or(l.RangeBytes, 8<<20),
+	}
+}
+
+// endsBlock reports whether a block of this size ends at the key last. The
+// parts have a cap each, so that an edit to a short value cannot move a
+// boundary that long values set, and have them compressed all over again.
+func (l Layout) endsBlock(last string, docs, hotBytes, coldBytes int) bool {
+	if max(hotBytes, coldBytes) >= l.BlockBytes {
+		return true
+	}
+	half := (l.BlockDocs + 1) / 2
+	return docs >= half && uint32(xxh3.HashString(last))%uint32(half) == 0
+}
+
+// ranges groups a snapshot's blocks.
+func (l Layout) ranges(blocks []block) []Range {
+	var ranges []Range
+	start, bytes := 0, 0
+	for i := range blocks {
+		b := &blocks[i]
+		bytes += int(b.hot.rawBytes) + int(b.cold.rawBytes)
+		chosen := bytes >= l.RangeBytes/4 && (xxh3.HashString(b.last)>>32)%uint64(l.RangeBlocks) == 0
+		if chosen || bytes >= l.RangeBytes || i == len(blocks)-1 {
+			ranges = append(ranges, summarise(blocks[start:i+1]))
+			start, bytes = i+1, 0
+		}
+	}
+	return ranges
+}
+
+func (l Layout) append(b []byte) []byte {
+	for _, v := range [...]int{l.FarBytes, l.BlockDocs, l.BlockBytes, l.RangeBlocks, l.RangeBytes} {
+		b = wire.AppendUvarint(b, uint64(v))
+	}
+	return b
+}
+
+func readLayout(r *wire.Reader) Layout {
+	l := Layout{readSize(r), readSize(r), readSize(r), readSize(r), readSize(r)}
+	if l != l.withDefaults() {
+		r.Fail()
+	}
+	return l
+}
+
+// maxSize bounds every count and length in the formats, so that sums of a few
+// of them cannot overflow.
+const maxSize = 1 << 30
+
+func readSize(r *wire.Reader) int {
+	n := r.Uvarint()
+	if n > maxSize {
+		r.Fail()
+		return 0
+	}
+	return int(n)
+}

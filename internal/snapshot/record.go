@@ -1,0 +1,213 @@
+package snapshot
+
+import (
+	"tideline/internal/clock"
+	"tideline/internal/merge"
+	"tideline/internal/wire"
+)
+
+// record is one document as it lies in a hot part. It refers to nothing else
+// there, so a document that has not changed is copied without being decoded.
+type record struct {
+	key       string
+	stamp     uint64 // the last epoch that changed anything in the record
+	unsettled bool
+	far       extent // all of its long values
+	body      string
+	raw       string // the whole record
+}
+
+// extent is a stretch of a block's cold part.
+type extent struct {
+	block        *block
+	offset, size int
+}
+
+// read takes the next record from a hot part. It leaves the extent's block and
+// offset to the caller.
+func (rec *record) read(r *wire.Reader) {
+	all := r.Rest()
+	rec.key = r.Text()
+	flagged := r.Uvarint()
+	rec.stamp, rec.unsettled = flagged>>1, flagged&1 != 0
+	rec.far.size, rec.body = readSize(r), r.Text()
+	rec.raw = all[:len(all)-r.Len()]
+}
+
+func (rec *record) appendHead(b []byte) []byte {
+	flagged := rec.stamp << 1
+	if rec.unsettled {
+		flagged |= 1
+	}
+	return wire.AppendUvarint(wire.AppendUvarint(wire.AppendString(b, rec.key), flagged), uint64(rec.far.size))
+}
+
+// document is a decoded record. Its stamps are epoch numbers. They take the
+// place of tombstones: see [encodeDelta] for what each allows.
+type document struct {
+	key       string
+	unsettled bool
+	stamp     uint64 // the last epoch that changed anything here
+	placed    uint64 // ... that created the key, or removed the one before it
+	shaped    uint64 // ... that added or removed a field
+	entries   []merge.Entry
+	ages      []age    // one for each entry
+	far       []extent // an entry's Far is a position here, counting from 1
+}
+
+// age holds an entry's stamps. A field is all entries of one life and path.
+type age struct {
+	field uint64 // the last epoch that changed any entry in the field
+	value uint64 // the last epoch that changed this entry, other than its marks
+}
+
+func (d *document) reset(key string) {
+	*d = document{key: key, entries: d.entries[:0], ages: d.ages[:0], far: d.far[:0]}
+}
+
+// fieldEnd is the index just past the field that starts at entry i.
+func fieldEnd(entries []merge.Entry, i int) int {
+	first := &entries[i]
+	for i++; i < len(entries) && entries[i].Path == first.Path && entries[i].Life == first.Life; i++ {
+	}
+	return i
+}
+
+// An entry starts with a varint of its kind and these flags. The first three
+// fit in one byte with it, and are all that most entries need.
+const (
+	kindMask = 0x0f
+
+	hasPath   = 1 << (iota + 3) // the path is not the previous entry's
+	isFar                       // the value is in the cold part
+	isLater                     // the dot, time or stamps are not those of the life's first entry
+	hasLife                     // a life starts here
+	hasWriter                   // with isLater: the writer is not the life's
+	isOlder                     // with isLater: the value is older than the field
+	hasTag
+	hasMarks
+	isGuarded
+)
+
+func flagIf(set bool, flag uint64) uint64 {
+	if set {
+		return flag
+	}
+	return 0
+}
+
+// origin is what the entries of a life are coded against. Most fields were
+// written by the change that created the document, and then cost one byte
+// beyond their path and value.
+type origin struct {
+	life  clock.Dot
+	time  int64
+	stamp uint64
+}
+
+// appendBody encodes the document, and adds its long values to cold.
+func (d *document) appendBody(b []byte, farBytes int, cold *coldDraft) []byte {
+	b = wire.AppendUvarint(wire.AppendUvarint(b, d.placed), d.shaped)
+	var o origin
+	var path merge.Path
+	for i := range d.entries {
+		e, a := &d.entries[i], d.ages[i]
+		head := uint64(e.Kind) | flagIf(e.Path != path, hasPath) | flagIf(e.Tag != 0, hasTag) |
+			flagIf(len(e.Marks) > 0, hasMarks) | flagIf(e.Guarded, isGuarded) |
+			flagIf(e.Kind == merge.Value && (e.Far != 0 || len(e.Value) > farBytes), isFar)
+		if i == 0 || e.Life != o.life {
+			head, o = head|hasLife, origin{e.Life, e.Time, a.value}
+		}
+		if e.Dot() != o.life || e.Time != o.time || a != (age{o.stamp, o.stamp}) {
+			head |= isLater | flagIf(e.Writer != o.life.Writer, hasWriter) | flagIf(a.value != a.field, isOlder)
+		}
+
+		b = wire.AppendUvarint(b, head)
+		if head&hasLife != 0 {
+			b = wire.AppendUvarint(wire.AppendVarint(o.life.Append(b), o.time), o.stamp)
+		}
+		if head&hasPath != 0 {
+			b, path = wire.AppendString(b, string(e.Path)), e.Path
+		}
+		if head&hasWriter != 0 {
+			b = wire.AppendUint64(b, uint64(e.Writer))
+		}
+		if head&isLater != 0 {
+			b = wire.AppendVarint(wire.AppendUvarint(wire.AppendUvarint(b, a.field), uint64(e.Seq)), e.Time-o.time)
+		}
+		if head&isOlder != 0 {
+			b = wire.AppendUvarint(b, a.value)
+		}
+		if head&hasTag != 0 {
+			b = wire.AppendUvarint(b, e.Tag)
+		}
+		if head&hasMarks != 0 {
+			b = clock.AppendDots(b, e.Marks)
+		}
+		switch {
+		case head&isFar == 0:
+			b = wire.AppendString(b, e.Value)
+		case e.Far != 0:
+			cold.addExtent(d.far[e.Far-1])
+			b = wire.AppendUvarint(b, uint64(d.far[e.Far-1].size))
+		default:
+			cold.addValue(e.Value)
+			b = wire.AppendUvarint(b, uint64(len(e.Value)))
+		}
+	}
+	return b
+}
+
+// decode is the inverse of appendBody. It reuses d's slices.
+func (d *document) decode(rec *record) error {
+	d.reset(rec.key)
+	r := wire.NewReader(rec.body)
+	d.stamp, d.unsettled, d.placed, d.shaped = rec.stamp, rec.unsettled, r.Uvarint(), r.Uvarint()
+	var o origin
+	var path merge.Path
+	farAt := rec.far.offset
+	for r.Len() > 0 {
+		head := r.Uvarint()
+		if head&hasLife != 0 {
+			o = origin{clock.ReadDot(r), r.Varint(), r.Uvarint()}
+		}
+		if head&hasPath != 0 {
+			path = merge.Path(r.Text())
+		}
+		d.entries = append(d.entries, merge.Entry{})
+		e, a := &d.entries[len(d.entries)-1], age{o.stamp, o.stamp}
+		e.Life, e.Path, e.Writer, e.Seq, e.Time = o.life, path, o.life.Writer, o.life.Seq, o.time
+		e.Kind, e.Guarded = merge.Kind(head&kindMask), head&isGuarded != 0
+		if head&hasWriter != 0 {
+			e.Writer = clock.WriterID(r.Uint64())
+		}
+		if head&isLater != 0 {
+			a.field, e.Seq, e.Time = r.Uvarint(), clock.Seq(r.Uvarint()), o.time+r.Varint()
+			a.value = a.field
+		}
+		if head&isOlder != 0 {
+			a.value = r.Uvarint()
+		}
+		if head&hasTag != 0 {
+			e.Tag = r.Uvarint()
+		}
+		if head&hasMarks != 0 {
+			e.Marks = clock.ReadDots(r)
+		}
+		if head&isFar == 0 {
+			e.Value = r.Text()
+		} else {
+			size := readSize(r)
+			d.far = append(d.far, extent{rec.far.block, farAt, size})
+			e.Far, farAt = uint32(len(d.far)), farAt+size
+		}
+		d.ages = append(d.ages, a)
+		if !e.WellFormed() {
+			r.Fail()
+		}
+	}
+	if farAt != rec.far.offset+rec.far.size {
+		r.Fail()
+	}
+	return r.Err()
+}

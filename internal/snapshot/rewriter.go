@@ -1,0 +1,180 @@
+package snapshot
+
+import (
+	"crypto/sha256"
+	"strings"
+
+	"tideline/internal/wire"
+)
+
+// rewriter makes new blocks out of old ones and changed documents. Folding and
+// building both go through it, which is why they arrive at the same bytes. It
+// does as little as it can: a block with no change is shared unread, a record
+// with no change is copied undecoded, and a cold part with no change is shared
+// even though its hot part is new.
+type rewriter struct {
+	scanner // the old blocks; its err is the rewriter's too
+	layout  Layout
+	job     *job
+
+	out   []block
+	docs  int // written so far
+	bytes int // ... and their size, uncompressed
+
+	next      block // the block being filled
+	hotDraft  []byte
+	coldDraft coldDraft
+	scratch   []byte
+}
+
+// coldDraft is a cold part that may never have to be put together.
+type coldDraft struct {
+	extents []extent // one with no block is a stretch of fresh
+	fresh   []byte
+	size    int
+}
+
+func (c *coldDraft) addExtent(x extent) {
+	if x.size == 0 {
+		return
+	}
+	c.size += x.size
+	if n := len(c.extents) - 1; n >= 0 && c.extents[n].block == x.block && c.extents[n].offset+c.extents[n].size == x.offset {
+		c.extents[n].size += x.size
+	} else {
+		c.extents = append(c.extents, x)
+	}
+}
+
+func (c *coldDraft) addValue(v string) {
+	c.addExtent(extent{offset: len(c.fresh), size: len(v)})
+	c.fresh = append(c.fresh, v...)
+}
+
+// shareBlock takes over the current old block as it is, if that gives the same
+// result as copying its records would.
+func (w *rewriter) shareBlock(b *block) bool {
+	if w.next.docs > 0 || !w.layout.endsBlock(b.last, int(b.docs), int(b.hot.rawBytes), int(b.cold.rawBytes)) {
+		return false
+	}
+	if err := eachPart(w.blocks[:1], w.vouch); err != nil {
+		return w.fail(err)
+	}
+	w.out = append(w.out, *b)
+	w.docs += int(b.docs)
+	w.bytes += int(b.hot.rawBytes) + int(b.cold.rawBytes)
+	w.skipBlocks(1)
+	return true
+}
+
+// copyBefore copies the old documents that come before key.
+func (w *rewriter) copyBefore(key string) {
+	for {
+		if b := w.untouched(); b != nil && b.last < key && w.shareBlock(b) {
+			continue
+		}
+		if !w.peek() || w.rec.key >= key {
+			return
+		}
+		w.copyRecord()
+	}
+}
+
+// copyUntil copies old documents until the output has docs, or none are left.
+func (w *rewriter) copyUntil(docs int) {
+	for w.docs < docs {
+		if b := w.untouched(); b != nil && int(b.docs) <= docs-w.docs && w.shareBlock(b) {
+			continue
+		}
+		if !w.peek() {
+			return
+		}
+		w.copyRecord()
+	}
+}
+
+func (w *rewriter) copyRecord() {
+	w.hotDraft = append(w.hotDraft, w.rec.raw...)
+	w.coldDraft.addExtent(w.rec.far)
+	w.pass()
+	w.added(&w.rec, len(w.rec.raw))
+}
+
+// take decodes the current old document and moves beyond it.
+func (w *rewriter) take(d *document) bool {
+	if !w.peek() || !w.decode(d) {
+		return false
+	}
+	w.pass()
+	return true
+}
+
+// put writes a document.
+func (w *rewriter) put(d *document) {
+	hotBefore, coldBefore := len(w.hotDraft), w.coldDraft.size
+	w.scratch = d.appendBody(w.scratch[:0], w.layout.FarBytes, &w.coldDraft)
+	rec := record{key: d.key, stamp: d.stamp, unsettled: d.unsettled, far: extent{size: w.coldDraft.size - coldBefore}}
+	w.hotDraft = wire.AppendString(rec.appendHead(w.hotDraft), w.scratch)
+	w.added(&rec, len(w.hotDraft)-hotBefore)
+}
+
+func (w *rewriter) added(rec *record, hotBytes int) {
+	w.next.note(rec)
+	w.docs++
+	w.bytes += hotBytes + rec.far.size
+	if w.layout.endsBlock(rec.key, int(w.next.docs), len(w.hotDraft), w.coldDraft.size) {
+		w.endBlock()
+	}
+}
+
+// endBlock stores the block being filled, if it has any documents.
+func (w *rewriter) endBlock() {
+	if w.next.docs == 0 || w.err != nil {
+		return
+	}
+	b := w.next
+	b.last = strings.Clone(b.last) // or it would keep a whole hot part in memory
+	var err error
+	if b.cold, err = w.storeCold(); err == nil {
+		b.hot, err = w.store(&w.job.hot, w.hotDraft, hotCodec)
+	}
+	if err != nil {
+		w.fail(err)
+		return
+	}
+	w.out = append(w.out, b)
+	w.next, w.hotDraft = block{}, w.hotDraft[:0]
+	w.coldDraft = coldDraft{extents: w.coldDraft.extents[:0], fresh: w.coldDraft.fresh[:0]}
+}
+
+func (w *rewriter) storeCold() (part, error) {
+	c := &w.coldDraft
+	if c.size == 0 {
+		return part{}, nil
+	}
+	if old := c.extents[0].block; len(c.extents) == 1 && old != nil && c.size == int(old.cold.rawBytes) {
+		return old.cold, w.vouch(&old.cold)
+	}
+	w.scratch = w.scratch[:0]
+	for _, x := range c.extents {
+		if x.block == nil {
+			w.scratch = append(w.scratch, c.fresh[x.offset:x.offset+x.size]...)
+			continue
+		}
+		text, err := w.value(x)
+		if err != nil {
+			return part{}, err
+		}
+		w.scratch = append(w.scratch, text...)
+	}
+	return w.store(&w.job.cold, w.scratch, coldCodec)
+}
+
+func (w *rewriter) store(to *packWriter, raw []byte, c codec) (part, error) {
+	p := part{hash: sha256.Sum256(raw), rawBytes: uint32(len(raw))}
+	p.place = to.add(func(buf []byte) []byte { return compress(buf, raw, c) })
+	if err := w.job.spill(); err != nil {
+		return p, err
+	}
+	return p, w.pace.spend(len(raw))
+}
