@@ -129,7 +129,7 @@ func (m *Mesh) takeCensus(now time.Time) (c census) {
 	}
 	// A seed is worth trying unless it is just a way to a node that is in touch.
 	for _, s := range m.directory.seeds {
-		d := m.directory.byName[s.answersAs]
+		d := m.directory.behind(s)
 		known := d != nil && (d.removed || d.name == m.cfg.Name || d.links > 0 || d.addr == s.addr ||
 			len(m.neighbours) > 0 && d.present(now, horizon))
 		if !known && !now.Before(s.nextDial) {

@@ -78,6 +78,16 @@ func (dir *directory) find(name string) *depot {
 	return dir.add(name)
 }
 
+// behind is the node that a seed leads to, or nil if that is not known.
+func (dir *directory) behind(seed *depot) *depot {
+	if seed.answersAs == "" {
+		if i := slices.IndexFunc(dir.all, func(d *depot) bool { return d.addr == seed.addr }); i >= 0 {
+			seed.answersAs = dir.all[i].name
+		}
+	}
+	return dir.byName[seed.answersAs]
+}
+
 func (d *depot) moveTo(addr string) {
 	if addr != d.addr && addr != "" && !unspecified(addr) {
 		d.addr = strings.Clone(addr)

@@ -10,12 +10,12 @@ import (
 	"tideline/internal/host/hosttest"
 )
 
-// atScale runs a test on 60 nodes, and with TIDELINE_LONG set on up to 1,000.
+// atScale runs a test on 24 nodes, and with TIDELINE_LONG set on up to 1,000.
 // All times are simulated. Use -v to see the figures.
 func atScale(t *testing.T, test func(t *testing.T, size int)) {
-	sizes := []int{60}
+	sizes := []int{24}
 	if os.Getenv("TIDELINE_LONG") != "" {
-		sizes = append(sizes, 200, 600, 1000)
+		sizes = append(sizes, 60, 200, 600, 1000)
 	}
 	t.Parallel()
 	for _, size := range sizes {
@@ -138,7 +138,8 @@ func TestAThirdReturnsAtOnce(t *testing.T) {
 				s.Heal()
 				first := s.await("know the newest", 2*time.Second, away, func(n *testNode) bool { return n.mesh.Newest() == epochID(4) })
 				took := first + s.await("well linked", 3*time.Second-first, away, func(n *testNode) bool {
-					return len(n.told) >= wantDegree && n.mesh.onNewest() >= wantNewest && len(n.mesh.holders(4, s.Now())) >= 30
+					return len(n.told) >= wantDegree && n.mesh.onNewest() >= wantNewest &&
+						len(n.mesh.holders(4, s.Now())) >= min(30, len(stayed))
 				})
 				s.hold("in a majority", 20*time.Second, s.nodes, inMajority)
 				t.Logf("all knew of the epoch in %v, and had good neighbours and 30 holders in %v; %d links each to those who stayed",
