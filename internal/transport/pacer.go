@@ -22,6 +22,8 @@ type pacer struct {
 	mu          sync.Mutex
 	bytesPerSec float64   // 0 lets everything through
 	free        time.Time // when all that has been charged will have left
+
+	liveBytes, bulkBytes int // since the governor last looked
 }
 
 func newPacer(linkBytesPerSec int64) *pacer {
@@ -32,6 +34,7 @@ func newPacer(linkBytesPerSec int64) *pacer {
 func (p *pacer) note(now time.Time, n int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.liveBytes += n
 	if limit := now.Add(maxLiveDebt); p.free.Before(limit) {
 		if p.book(now, n); p.free.After(limit) {
 			p.free = limit
@@ -43,6 +46,7 @@ func (p *pacer) note(now time.Time, n int) {
 func (p *pacer) reserve(now time.Time, n int) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.bulkBytes += n
 	p.book(now, n)
 	return p.free.Sub(now)
 }

@@ -16,6 +16,9 @@ const (
 	// bytesPerAckByte: every two full packets draw a 66-byte acknowledgement the
 	// other way. A 100 Mbit/s download so takes 2 Mbit/s of the uplink.
 	bytesPerAckByte = 44
+	// requestBytes: a bulk write this small is a request or a notice. Holding it
+	// behind our uploads would stall our downloads, so it is charged like live.
+	requestBytes = 512
 )
 
 // socket lies beneath TLS, and charges what passes to the node's pacers.
@@ -58,7 +61,7 @@ func (s *socket) charge(forward, back *pacer, n int) {
 	}
 	now := time.Now()
 	back.note(now, n/bytesPerAckByte)
-	if s.class == host.Live {
+	if s.class == host.Live || n <= requestBytes {
 		forward.note(now, n)
 	} else if wait := forward.reserve(now, n); wait > 0 {
 		sleep(s.ctx, wait)

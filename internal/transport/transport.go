@@ -92,6 +92,12 @@ func Listen(cfg Config) (*Transport, error) {
 	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.tasks.Go(t.acceptAll)
+	if cfg.UplinkBytesPerSec == 0 {
+		t.tasks.Go(func() { t.govern(t.up) })
+	}
+	if cfg.DownlinkBytesPerSec == 0 {
+		t.tasks.Go(func() { t.govern(t.down) })
+	}
 	return t, nil
 }
 

@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"tideline/internal/host"
+)
+
+func TestFramesOfOneTurnShareARecord(t *testing.T) {
+	a, b := pair(t)
+	atA, _ := connect(t, a, b, host.Live)
+	before := b.Stats().Wire[host.Live].ReceivedBytes
+	const frames, size, recordOverhead = 20, 10, 22
+	for range frames {
+		a.Send(atA.Link, frame(size))
+	}
+	a.Flush()
+	for range frames {
+		expect(t, b, Received)
+	}
+	if got, want := b.Stats().Wire[host.Live].ReceivedBytes-before, int64(frames*(1+size)+recordOverhead); got != want {
+		t.Fatalf("%d bytes crossed, want %d", got, want)
+	}
+}
+
+// TestLiveBesideBulk measures a 2.4 Mbit/s live stream beside 16 bulk links. It
+// wants a network namespace whose loopback is shaped to 15 Mbit/s, as in
+// journal/10-transport.md.
+func TestLiveBesideBulk(t *testing.T) {
+	if os.Getenv("TIDELINE_SHAPED") == "" {
+		t.Skip("a measurement; set TIDELINE_SHAPED")
+	}
+	for name, uplink := range map[string]int64{"unpaced": 1 << 40, "configured": 15e6 / 8, "governed": 0} {
+		t.Run(name, func(t *testing.T) { measureBesideBulk(t, uplink) })
+	}
+}
+
+func measureBesideBulk(t *testing.T, uplink int64) {
+	const warmUp, length = 8 * time.Second, 28 * time.Second
+	dir := newSwarm(t)
+	a := start(t, dir, "a", Config{UplinkBytesPerSec: uplink, DownlinkBytesPerSec: 1 << 40})
+	b := start(t, dir, "b", Config{UplinkBytesPerSec: 1 << 40, DownlinkBytesPerSec: 1 << 40})
+	var live, bulk []host.Link
+	for range 4 {
+		atA, _ := connect(t, a, b, host.Live)
+		live = append(live, atA.Link)
+	}
+	for range 16 {
+		atA, _ := connect(t, a, b, host.Bulk)
+		bulk = append(bulk, atA.Link)
+	}
+	var delays []time.Duration
+	var bulkBytes int
+	ticker := time.NewTicker(50 * time.Millisecond)
+	defer ticker.Stop()
+	for began := time.Now(); time.Since(began) < length; {
+		select {
+		case <-ticker.C:
+			for _, link := range live {
+				stamp, _ := time.Now().MarshalBinary()
+				a.Send(link, host.Frame{Topic: host.TopicMesh, Body: append(stamp, make([]byte, 3750-len(stamp))...)})
+			}
+			for _, link := range bulk {
+				for a.Queued(link) < 128<<10 {
+					a.Send(link, frame(32<<10))
+				}
+			}
+			a.Flush()
+		case <-b.Ready():
+			event, ok := b.Next()
+			var sent time.Time
+			switch {
+			case !ok || time.Since(began) < warmUp:
+			case event.Frame.Topic == host.TopicMesh:
+				check(t, sent.UnmarshalBinary(event.Frame.Body[:15]))
+				delays = append(delays, time.Since(sent).Round(time.Millisecond))
+			default:
+				bulkBytes += len(event.Frame.Body)
+			}
+		}
+	}
+	slices.Sort(delays)
+	t.Logf("live p50 %v, p99 %v; bulk %.1f Mbit/s", delays[len(delays)/2], delays[len(delays)*99/100],
+		float64(bulkBytes)*8/1e6/(length-warmUp).Seconds())
+}
