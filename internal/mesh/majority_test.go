@@ -8,6 +8,7 @@ import (
 )
 
 func TestMajorityFollowsCutsAndHeals(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		s := newSwarm(t, seed, 5, hosttest.LAN)
 		s.start()
@@ -30,6 +31,7 @@ func TestMajorityFollowsCutsAndHeals(t *testing.T) {
 }
 
 func TestEvenSplitLeavesNoMajority(t *testing.T) {
+	t.Parallel()
 	s := settledSwarm(t, 1, 4, hosttest.LAN)
 	s.Partition(hosts(s.nodes[:2]), hosts(s.nodes[2:]))
 	s.Run(5 * time.Second)
@@ -39,6 +41,7 @@ func TestEvenSplitLeavesNoMajority(t *testing.T) {
 }
 
 func TestSignaturesDoNotAddUpOverHours(t *testing.T) {
+	t.Parallel()
 	s := settledSwarm(t, 1, 5, hosttest.LAN)
 	a, b, c := s.nodes[0], s.nodes[1], s.nodes[2]
 	s.Isolate(hosts(s.nodes[2:])...)
@@ -51,6 +54,7 @@ func TestSignaturesDoNotAddUpOverHours(t *testing.T) {
 }
 
 func TestMajorityHoldsWhileVotersChange(t *testing.T) {
+	t.Parallel()
 	for _, path := range []hosttest.Path{hosttest.LEO, hosttest.GEO} {
 		s := newSwarm(t, 1, 30, path)
 		for _, n := range s.nodes {
@@ -73,6 +77,7 @@ func TestMajorityHoldsWhileVotersChange(t *testing.T) {
 }
 
 func TestNewVotersCountBeforeTheyHaveTheEpoch(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, 1, 5, hosttest.LAN)
 	for _, n := range s.nodes {
 		n.adopt(1, s.voters[:1])

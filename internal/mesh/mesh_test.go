@@ -28,6 +28,7 @@ func (s *swarm) requireStill(nodes []*testNode, degree int) {
 }
 
 func TestCrossedDialsLeaveOneLink(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		for _, path := range []hosttest.Path{hosttest.LAN, hosttest.LEO, hosttest.GEO} {
 			s := newSwarm(t, seed, 6, path)
@@ -42,6 +43,7 @@ func TestCrossedDialsLeaveOneLink(t *testing.T) {
 }
 
 func TestRestartReplacesTheDeadLink(t *testing.T) {
+	t.Parallel()
 	for victim := range 2 {
 		s := settledSwarm(t, 1, 2, hosttest.LAN)
 		n, other := s.nodes[victim], s.nodes[1-victim]
@@ -56,6 +58,7 @@ func TestRestartReplacesTheDeadLink(t *testing.T) {
 }
 
 func TestClonesDoNotOustEachOther(t *testing.T) {
+	t.Parallel()
 	for _, sameAddr := range []bool{false, true} {
 		s := settledSwarm(t, 1, 3, hosttest.LAN)
 		original := s.nodes[1]
@@ -72,6 +75,7 @@ func TestClonesDoNotOustEachOther(t *testing.T) {
 }
 
 func TestResumedNodeKeepsLinksThatStillWork(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		s := settledSwarm(t, seed, 4, hosttest.LAN)
 		for _, n := range s.nodes { // as when the machine that runs them all sleeps
@@ -84,6 +88,7 @@ func TestResumedNodeKeepsLinksThatStillWork(t *testing.T) {
 }
 
 func TestBusyLinkIsNotSilent(t *testing.T) {
+	t.Parallel()
 	s := settledSwarm(t, 1, 2, hosttest.LAN)
 	n := s.nodes[0]
 	link := n.mesh.Neighbours()[0].Link
@@ -96,6 +101,7 @@ func TestBusyLinkIsNotSilent(t *testing.T) {
 }
 
 func TestIsolatedNodeKeepsFewFreshDials(t *testing.T) {
+	t.Parallel()
 	s := settledSwarm(t, 1, 20, hosttest.LEO)
 	n := s.nodes[7]
 	s.Isolate(n.Node)
@@ -111,6 +117,7 @@ func TestIsolatedNodeKeepsFewFreshDials(t *testing.T) {
 }
 
 func TestUnspecifiedHostIsFilledIn(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, 1, 4, hosttest.LAN)
 	s.members = nil
 	for _, n := range s.nodes {
@@ -131,6 +138,7 @@ func TestUnspecifiedHostIsFilledIn(t *testing.T) {
 }
 
 func TestStrangersGetNothing(t *testing.T) {
+	t.Parallel()
 	for word, spoil := range map[string]func(*testNode){
 		"another swarm": func(n *testNode) { n.self.Genesis = epoch.Hash{2} },
 		"another version": func(n *testNode) {
@@ -158,6 +166,7 @@ func TestStrangersGetNothing(t *testing.T) {
 }
 
 func TestRemovalAndRevocationCloseLinks(t *testing.T) {
+	t.Parallel()
 	s := settledSwarm(t, 1, 5, hosttest.LAN)
 	s.members[3].Removed = true
 	s.members[4].RevokedSerials = []string{s.nodes[4].Serial}
@@ -174,6 +183,7 @@ func TestRemovalAndRevocationCloseLinks(t *testing.T) {
 }
 
 func TestForkRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
 	s := settledSwarm(t, 1, 3, hosttest.LAN)
 	s.hold("calm", 0, s.nodes, func(n *testNode) bool { return len(n.mesh.Alarms()) == 0 })
 	n := s.nodes[2]
@@ -186,6 +196,7 @@ func TestForkRaisesAnAlarm(t *testing.T) {
 }
 
 func TestPresenceIsFreshAndTheDeadGrowOld(t *testing.T) {
+	t.Parallel()
 	s := settledSwarm(t, 1, 20, hosttest.LAN)
 	slow, dead := s.nodes[3], s.nodes[4]
 	slow.self.State, slow.self.Lag = "rejoining", 7*time.Second
@@ -206,6 +217,7 @@ func TestPresenceIsFreshAndTheDeadGrowOld(t *testing.T) {
 
 // The test nodes check throughout that an epoch is announced before it is used.
 func TestChaosEndsFullyLinkedAndReplays(t *testing.T) {
+	t.Parallel()
 	history := func(seed uint64) int64 {
 		s := newSwarm(t, seed, 6, hosttest.LEO)
 		s.start()

@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	// gossipBytesPerSec is all that a node spends on presence. A larger swarm
+	// gossipBytesPerSec is the most that a node spends on presence. A larger swarm
 	// gets older news, not more traffic.
 	gossipBytesPerSec = 1500
+	maxNewsPerBeat    = 3 // a small swarm needs less than the budget
 	rowBytes          = 4 // a typical member's share of a table
 	// horizonTables is how many tables a node sends before it takes silence
 	// for absence. News reaches 1,000 nodes in about 17 rounds of pushing.
@@ -62,7 +63,7 @@ func (m *Mesh) gossip(now time.Time) {
 	if len(m.neighbours) >= len(m.directory.all)-1 && m.neighboursAreFullyLinked() {
 		return
 	}
-	for i := 0; i < len(m.neighbours) && m.gossipCredit > 0; i++ {
+	for i := 0; i < min(len(m.neighbours), maxNewsPerBeat) && m.gossipCredit > 0; i++ {
 		m.gossipTurn = (m.gossipTurn + 1) % len(m.neighbours)
 		l := m.neighbours[m.gossipTurn]
 		m.gossipCredit -= m.send(l, m.newsFor(l, now))

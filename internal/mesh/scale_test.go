@@ -54,6 +54,7 @@ func TestOneSeedIsEnough(t *testing.T) {
 }
 
 func TestHealthySwarmIsStillAndCheap(t *testing.T) {
+	t.Parallel()
 	for name, path := range map[string]hosttest.Path{"leo": hosttest.LEO, "geo": hosttest.GEO} {
 		t.Run(name, func(t *testing.T) {
 			atScale(t, func(t *testing.T, size int) {
@@ -89,6 +90,7 @@ func TestHealthySwarmIsStillAndCheap(t *testing.T) {
 }
 
 func TestHalvesMergeWithManyLinks(t *testing.T) {
+	t.Parallel()
 	// The short cut ends before gossip can tell who is missing; the long one after.
 	for _, cut := range []time.Duration{20 * time.Second, 2 * time.Minute} {
 		t.Run(cut.String(), func(t *testing.T) {
@@ -118,6 +120,7 @@ func TestHalvesMergeWithManyLinks(t *testing.T) {
 }
 
 func TestAThirdReturnsAtOnce(t *testing.T) {
+	t.Parallel()
 	for _, how := range []string{"alone", "together"} {
 		t.Run(how, func(t *testing.T) {
 			atScale(t, func(t *testing.T, size int) {
@@ -170,5 +173,28 @@ func TestFiveHoldersAreFoundAndFindEachOther(t *testing.T) {
 		all := one + s.await("know all holders", time.Minute, rest, knows(5))
 		s.await("linked to the other holders", 20*time.Second, holders, func(n *testNode) bool { return n.mesh.onNewest() == 4 })
 		t.Logf("everyone knew of one holder in %v, and of all five in %v", one, all)
+	})
+}
+
+func TestLosingATenthCostsLittle(t *testing.T) {
+	atScale(t, func(t *testing.T, size int) {
+		s := settledSwarm(t, 6, size, hosttest.LEO)
+		dead, rest := s.nodes[:size/10], s.nodes[size/10:]
+		for _, n := range dead {
+			n.Crash()
+		}
+		s.hold("in a majority", 8*time.Second, rest, inMajority)
+		if linksInto(rest, dead) > 0 || count(rest, degreeAtLeast(wantDegree)) < len(rest) {
+			t.Fatal("the dead have not been replaced")
+		}
+		s.Run(2 * time.Minute)
+		_, dials, _ := totals(rest)
+		s.Run(10 * time.Second)
+		_, after, _ := totals(rest)
+		rate := float64(after-dials) / 10 / float64(len(dead))
+		t.Logf("each dead node is dialled %.1f times a second", rate)
+		if rate < 0.3 || rate > 3 {
+			t.Error("the dead are forgotten, or stampeded")
+		}
 	})
 }
