@@ -51,12 +51,16 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[me
 			return nil, fmt.Errorf("key %q is empty, repeated or out of order", change.Key)
 		}
 		previous = append(previous[:0], change.Key...)
-		if err := f.apply(change); err != nil {
+		if err := f.advance(change.Key); err != nil {
+			return nil, err
+		}
+		if err := f.merge(change); err != nil {
 			return nil, err
 		}
 	}
-	f.closeGap("")
-	f.copyUntil(maxSize)
+	if err := f.advance(""); err != nil {
+		return nil, err
+	}
 	if f.endBlock(); f.err != nil {
 		return nil, f.err
 	}
@@ -83,17 +87,37 @@ type folder struct {
 	rewriter
 	parent, child *Manifest
 	gap           bool // a key has vanished since the last document written
-	before, after document
+	old, new      document
 	joined        []merge.Entry
 }
 
 // mergeCostBytes is what merging one entry costs, in the pacer's terms.
 const mergeCostBytes = 128
 
-func (f *folder) apply(change merge.Doc) error {
-	f.closeGap(change.Key)
-	f.copyBefore(change.Key)
-	old := &f.before
+// advance carries over the old documents before limit, which have no changes.
+// Unsettled ones are folded all the same: the new cut and eras may let go of an
+// ended life that nobody will ever write to again.
+func (f *folder) advance(limit string) error {
+	for {
+		if !f.gap {
+			f.copySettled(limit)
+		}
+		if !f.peek() || !before(f.rec.key, limit) {
+			return f.err
+		}
+		if f.rec.unsettled {
+			if err := f.merge(merge.Doc{Key: f.rec.key}); err != nil {
+				return err
+			}
+		} else if f.take(&f.old) {
+			f.write(&f.old, false) // only to stamp it as following a gap
+		}
+	}
+}
+
+// merge folds a change into the next old document, or into none.
+func (f *folder) merge(change merge.Doc) error {
+	old := &f.old
 	old.reset(change.Key)
 	existed := f.peek() && f.rec.key == change.Key && f.take(old)
 	if f.err != nil {
@@ -114,8 +138,8 @@ func (f *folder) apply(change merge.Doc) error {
 	if len(folded) == 0 {
 		f.gap = f.gap || existed
 	} else {
-		f.after.succeed(old, folded, state.Unsettled(), f.child.Number)
-		f.write(&f.after, !existed)
+		f.new.succeed(old, folded, state.Unsettled(), f.child.Number)
+		f.write(&f.new, !existed)
 	}
 	if f.err != nil {
 		return f.err
@@ -123,86 +147,9 @@ func (f *folder) apply(change merge.Doc) error {
 	return f.pace.spend(mergeCostBytes * len(f.joined))
 }
 
-// closeGap stamps the old document that follows a vanished key, unless the next
-// change comes first and so takes its place. An empty key means no more changes.
-func (f *folder) closeGap(nextChange string) {
-	if f.gap && f.peek() && (nextChange == "" || f.rec.key < nextChange) && f.take(&f.before) {
-		f.write(&f.before, false)
-	}
-}
-
 func (f *folder) write(d *document, created bool) {
 	if created || f.gap {
 		d.placed, d.stamp, f.gap = f.child.Number, f.child.Number, false
 	}
 	f.put(d)
-}
-
-// succeed makes d the version of old that has these entries, with the stamp now
-// on whatever differs.
-func (d *document) succeed(old *document, entries []merge.Entry, unsettled bool, now uint64) {
-	ages := d.ages[:0]
-	*d = *old
-	d.entries, d.ages, d.unsettled = entries, ages, unsettled
-	if unsettled != old.unsettled {
-		d.stamp = now
-	}
-	from := 0 // the first old entry that has not been matched or passed
-	for start, end := 0, 0; start < len(entries); start = end {
-		end = fieldEnd(entries, start)
-		at, to := old.findField(from, &entries[start])
-		if at != from || at == to {
-			d.shaped, d.stamp = now, now
-		}
-		from = to
-
-		same := to-at == end-start
-		for i := start; i < end; i++ {
-			a := age{now, now}
-			if j, ok := old.findSlot(at, to, &entries[i]); ok && sameValue(&old.entries[j], &entries[i]) {
-				a, same = old.ages[j], same && slices.Equal(old.entries[j].Marks, entries[i].Marks)
-			} else {
-				same = false
-			}
-			d.ages = append(d.ages, a)
-		}
-		for i := start; i < end && !same; i++ {
-			d.ages[i].field, d.stamp = now, now
-		}
-	}
-	if from < len(old.entries) {
-		d.shaped, d.stamp = now, now
-	}
-}
-
-// findField returns the entries, at or after from, that are in e's field.
-func (d *document) findField(from int, e *merge.Entry) (start, end int) {
-	for ; from < len(d.entries); from++ {
-		if c := merge.CompareField(&d.entries[from], e); c == 0 {
-			return from, fieldEnd(d.entries, from)
-		} else if c > 0 {
-			break
-		}
-	}
-	return from, from
-}
-
-// findSlot looks for e's slot among the entries from start to end.
-func (d *document) findSlot(start, end int, e *merge.Entry) (int, bool) {
-	for start < end {
-		switch mid := (start + end) / 2; merge.CompareSlot(&d.entries[mid], e) {
-		case 0:
-			return mid, true
-		case -1:
-			start = mid + 1
-		default:
-			end = mid
-		}
-	}
-	return 0, false
-}
-
-// sameValue reports whether two entries of one slot differ at most in their marks.
-func sameValue(a, b *merge.Entry) bool {
-	return a.Seq == b.Seq && a.Time == b.Time && a.Kind == b.Kind && a.Guarded == b.Guarded && a.Far == b.Far && a.Value == b.Value
 }

@@ -67,18 +67,22 @@ func (w *rewriter) shareBlock(b *block) bool {
 	return true
 }
 
-// copyBefore copies the old documents that come before key.
-func (w *rewriter) copyBefore(key string) {
+// copySettled copies the old documents that come before key, or with the empty
+// key all of them, but stops at any that is unsettled.
+func (w *rewriter) copySettled(key string) {
 	for {
-		if b := w.untouched(); b != nil && b.last < key && w.shareBlock(b) {
+		if b := w.untouched(); b != nil && !b.unsettled && before(b.last, key) && w.shareBlock(b) {
 			continue
 		}
-		if !w.peek() || w.rec.key >= key {
+		if !w.peek() || w.rec.unsettled || !before(w.rec.key, key) {
 			return
 		}
 		w.copyRecord()
 	}
 }
+
+// before reports whether key comes before limit. The empty limit is the very end.
+func before(key, limit string) bool { return limit == "" || key < limit }
 
 // copyUntil copies old documents until the output has docs, or none are left.
 func (w *rewriter) copyUntil(docs int) {

@@ -1,0 +1,285 @@
+//go:build unix
+
+package snapshot
+
+import (
+	"cmp"
+	"flag"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"tideline/internal/clock"
+	"tideline/internal/epoch"
+	"tideline/internal/merge"
+	"tideline/internal/vfs"
+	"tideline/internal/wire"
+	"tideline/internal/workload"
+)
+
+var (
+	benchDepots    = flag.Int("depots", 6, "depots in BenchmarkEpochs; 600 is full size, and needs 6 GB of disk")
+	benchWorkload  = flag.String("workload", "freight", "workload in BenchmarkEpochs")
+	benchFarBytes  = flag.Int("far-bytes", 0, "Layout.FarBytes in BenchmarkEpochs")
+	benchBlockDocs = flag.Int("block-docs", 0, "Layout.BlockDocs in BenchmarkEpochs")
+)
+
+// BenchmarkEpochs imports a fleet's documents, folds three hours of writes, and
+// has a second disk join at the first epoch and then catch up with the last.
+// Times are CPU seconds on one processor, collection and system calls included.
+func BenchmarkEpochs(b *testing.B) {
+	const hours = 3
+	w := must(workload.New(workload.Spec{Name: *benchWorkload, Seed: 1, Depots: *benchDepots, Docs: workload.FullDocs, Rate: workload.FullRate}))
+	ctx := b.Context()
+	for range b.N {
+		f := &fleet{Workload: w, winners: map[fieldID]clock.Dot{}, lives: map[workload.Doc]clock.Dot{}}
+		ahead, behind := diskShelf(b), diskShelf(b)
+		first := must(ahead.Import(ctx, epoch.Hash{1}, f.initial(), clock.Vector{importer.Writer: importer.Seq}, nil))
+		base := transfer(b, "join", first, behind, nil)
+
+		last := first
+		for hour := range hours {
+			rows, cut := f.play(hour)
+			parent := last
+			b.ReportMetric(cpuSeconds(func() { last = must(ahead.Fold(ctx, parent, docsOf(rows), cut, nil)) }), "fold-s")
+			b.ReportMetric(float64(ahead.DiskBytes())/1e6, "fold-disk-MB")
+			parent.Close()
+			if err := ahead.Keep(func(id epoch.ID) bool { return id == last.ID() }); err != nil {
+				b.Fatal(err)
+			}
+		}
+		b.ReportMetric(float64(ahead.DiskBytes())/1e6, "disk-MB")
+		b.ReportMetric(float64(len(last.manifest.Ranges)), "ranges")
+		f.winners = nil
+		transfer(b, "rejoin", last, behind, base)
+
+		var stretches []workload.Stretch
+		for depot := range w.Depots {
+			stretches = append(stretches, workload.Stretch{Depot: depot, To: hours * w.WritesPerHour()})
+		}
+		net := w.NetChange(stretches)
+		b.ReportMetric(float64(net.Stamped)/1e6, "net-stamped-MB")
+		b.ReportMetric(float64(net.Values)/1e6, "net-values-MB")
+		benchReads(b, w, ahead, last.ID())
+	}
+}
+
+func diskShelf(b *testing.B) *Shelf {
+	disk, lock, err := vfs.OS(b.TempDir())
+	if err != nil {
+		b.Fatal(err)
+	}
+	shelf := must(OpenShelf(disk, "snapshots", Options{Layout: Layout{FarBytes: *benchFarBytes, BlockDocs: *benchBlockDocs}}))
+	b.Cleanup(func() { shelf.Close(); lock.Close() })
+	return shelf
+}
+
+func transfer(b *testing.B, name string, from *Snapshot, to *Shelf, base *Snapshot) (built *Snapshot) {
+	ctx := b.Context()
+	var builder *Builder
+	build := cpuSeconds(func() { builder = must(to.Build(ctx, from.Manifest(), base)) })
+	defer builder.Close()
+	var serve, bytes float64
+	for ranges := range slices.Chunk(builder.Missing(), 256) {
+		diffs := make([][]byte, len(ranges))
+		serve += cpuSeconds(func() {
+			for i, rng := range ranges {
+				diffs[i] = must(from.Diff(ctx, rng, builder.Since(rng)))
+				bytes += float64(len(diffs[i]))
+			}
+		})
+		build += cpuSeconds(func() {
+			for i, rng := range ranges {
+				if err := builder.Apply(ctx, rng, builder.Since(rng), diffs[i]); err != nil {
+					b.Fatal(err)
+				}
+				diffs[i] = nil
+			}
+		})
+	}
+	build += cpuSeconds(func() { built = must(builder.Finish(ctx)) })
+	b.ReportMetric(serve, name+"-serve-s")
+	b.ReportMetric(build, name+"-build-s")
+	b.ReportMetric(bytes/1e6, name+"-MB")
+	return built
+}
+
+func benchReads(b *testing.B, w *workload.Workload, old *Shelf, id epoch.ID) {
+	heap := func() float64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return float64(stats.HeapAlloc) / 1e6
+	}
+	var snap *Snapshot
+	before := heap()
+	b.ReportMetric(cpuSeconds(func() { snap = must(must(OpenShelf(old.fs, old.dir, old.opts)).Open(id)) }), "open-s")
+	b.ReportMetric(heap()-before, "index-MB")
+	defer snap.shelf.Close()
+	const reads = 20_000
+	random := rand.New(rand.NewPCG(1, 1))
+	b.ReportMetric(1e6/reads*cpuSeconds(func() {
+		for range reads {
+			must(snap.Get(w.Key(workload.Doc{Depot: random.Int32N(int32(w.Depots)), Number: random.Int32N(int32(w.Docs))})))
+		}
+	}), "get-µs")
+}
+
+func cpuSeconds(work func()) float64 {
+	used := func() time.Duration {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	runtime.GC()
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	start := used()
+	work()
+	return (used() - start).Seconds()
+}
+
+var importer = clock.Dot{Writer: 1, Seq: 1}
+
+const importTime = 1_800_000_000_000
+
+// fleet turns a workload into the entries that an overlay would hold.
+type fleet struct {
+	*workload.Workload
+	winners map[fieldID]clock.Dot      // of fields written since the import
+	lives   map[workload.Doc]clock.Dot // of documents created since
+}
+
+type fieldID struct {
+	doc   workload.Doc
+	field workload.Field // or one of these:
+}
+
+const counterField, birthField, endField = workload.Fields, workload.Fields + 1, workload.Fields + 2
+
+// lastWrite is what is left of one depot's writes to one field.
+type lastWrite struct {
+	fieldID
+	dot        clock.Dot
+	time       int64
+	value      workload.Value
+	count, sum int64
+}
+
+func (f *fleet) initial() iter.Seq2[merge.Doc, error] {
+	return func(yield func(merge.Doc, error) bool) {
+		for depot := range int32(f.Depots) {
+			for number := range int32(f.Docs) {
+				doc := workload.Doc{Depot: depot, Number: number}
+				entries, err := merge.Create(f.AppendDocument(nil, doc), importer, importTime)
+				if !yield(merge.Doc{Key: f.Key(doc), Entries: entries}, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (f *fleet) writerOf(depot int) clock.WriterID {
+	return clock.WriterID(uint64(depot+1) * 0x9e3779b97f4a7c15)
+}
+
+// lastWrites plays one depot's hour. Writes come at random intervals.
+func (f *fleet) lastWrites(depot, hour int) []lastWrite {
+	random := rand.New(rand.NewPCG(uint64(depot), uint64(hour)))
+	left := map[fieldID]lastWrite{}
+	now := float64(importTime + time.Duration(hour)*time.Hour/time.Millisecond)
+	for i := int64(hour) * f.WritesPerHour(); i < int64(hour+1)*f.WritesPerHour(); i++ {
+		write := f.Write(depot, i)
+		now += random.ExpFloat64() * 1000 / float64(f.Rate)
+		note := func(field workload.Field, value workload.Value) {
+			id := fieldID{write.Doc, field}
+			old := left[id]
+			left[id] = lastWrite{id, clock.Dot{Writer: f.writerOf(depot), Seq: clock.Seq(i + 1)}, int64(now), value, old.count + 1, old.sum + write.By}
+		}
+		if field, ok := map[workload.Op]workload.Field{workload.Increment: counterField, workload.Create: birthField, workload.Delete: endField}[write.Op]; ok {
+			note(field, 0)
+		}
+		for field, value := range write.Set {
+			if value != 0 {
+				note(workload.Field(field), value)
+			}
+		}
+	}
+	return slices.Collect(maps.Values(left))
+}
+
+// play returns an hour's changes as rows in key order, and their cut.
+func (f *fleet) play(hour int) (string, clock.Vector) {
+	cut := clock.Vector{importer.Writer: importer.Seq}
+	byDepot := make([][]lastWrite, f.Depots)
+	var wg sync.WaitGroup
+	for depot := range f.Depots {
+		cut[f.writerOf(depot)] = clock.Seq(int64(hour+1) * f.WritesPerHour())
+		wg.Go(func() { byDepot[depot] = f.lastWrites(depot, hour) })
+	}
+	wg.Wait()
+	writes := slices.Concat(byDepot...)
+	slices.SortFunc(writes, func(a, b lastWrite) int { return cmp.Or(cmp.Compare(a.time, b.time), a.dot.Compare(b.dot)) })
+	docs := map[string][]merge.Entry{}
+	for _, w := range writes {
+		if w.field == birthField {
+			f.lives[w.doc] = w.dot
+		}
+	}
+	for _, w := range writes {
+		key := f.Key(w.doc)
+		docs[key] = append(docs[key], f.entries(w, uint64(hour+1))...)
+	}
+	var rows []byte
+	for _, key := range slices.Sorted(maps.Keys(docs)) {
+		for _, e := range merge.Squash(docs[key]) {
+			rows = merge.AppendRow(rows, key, &e)
+		}
+	}
+	return string(rows), cut
+}
+
+// entries supposes that every write saw the one before it in its field.
+func (f *fleet) entries(w lastWrite, era uint64) []merge.Entry {
+	life := cmp.Or(f.lives[w.doc], importer)
+	e := merge.Entry{Life: life, Writer: w.dot.Writer, Seq: w.dot.Seq, Time: w.time}
+	switch w.field {
+	case birthField:
+		return must(merge.Create(f.AppendDocument(nil, w.doc), w.dot, w.time))
+	case endField:
+		e.Kind, e.Marks = merge.End, []clock.Dot{life}
+	case counterField:
+		e.Kind, e.Path, e.Tag = merge.Tally, merge.Path("").Member(workload.Counter), era
+		e.Value = string(wire.AppendVarint(wire.AppendUvarint(nil, uint64(w.count)), w.sum))
+	default:
+		e.Kind, e.Path, e.Value = merge.Value, merge.Path("").Member(w.field.String()), string(f.AppendValue(nil, w.field, w.value))
+		if seen := cmp.Or(f.winners[w.fieldID], life); seen.Writer != e.Writer {
+			e.Marks = []clock.Dot{seen}
+		}
+		f.winners[w.fieldID] = w.dot
+	}
+	return []merge.Entry{e}
+}
+
+func docsOf(rows string) iter.Seq2[merge.Doc, error] {
+	return func(yield func(merge.Doc, error) bool) {
+		var doc merge.Doc
+		for r := wire.NewReader(rows); r.Len() > 0; {
+			var e merge.Entry
+			if key := merge.ReadRow(r, &e); key != doc.Key {
+				if doc.Key != "" && !yield(doc, nil) {
+					return
+				}
+				doc = merge.Doc{Key: key, Entries: doc.Entries[:0]}
+			}
+			doc.Entries = append(doc.Entries, e)
+		}
+		yield(doc, nil)
+	}
+}
