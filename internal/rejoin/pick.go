@@ -1,0 +1,190 @@
+package rejoin
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// maxHeldBytes bounds what has been asked for and not yet applied, going by
+	// the size of recent pieces.
+	maxHeldBytes = 64 << 20
+	// pickAmong is how many ranges are compared to find a rare one.
+	pickAmong = 256
+	// hedgeAfter is the least that a request waits before a second source is asked.
+	hedgeAfter = 500 * time.Millisecond
+	// hedgeManifestAfter is longer, as nothing is known yet of the sources' speed.
+	hedgeManifestAfter = 2 * time.Second
+)
+
+// ask fills every source's window.
+func (f *fetch) ask() {
+	if f.manifest == nil && f.manifestAsk.sources == 0 {
+		f.askManifest()
+	}
+	if f.wanted.empty() {
+		return
+	}
+	room := f.room()
+	for _, s := range f.sources {
+		var pieces want
+		for room > 0 && s.hasManifest && len(s.requests) < s.window {
+			rng, ok := f.pick(s)
+			if !ok {
+				break
+			}
+			pieces = append(pieces, f.request(s, piece{rng, f.ranges[rng].since}))
+			room--
+		}
+		if len(pieces) > 0 {
+			f.r.send(s.link, pieces)
+		}
+	}
+}
+
+func (f *fetch) askManifest() {
+	for _, s := range f.sources {
+		if s.hasManifest && len(s.requests) == 0 {
+			f.r.send(s.link, want{f.request(s, manifestPiece)})
+			return
+		}
+	}
+}
+
+// room is how many more pieces may be asked for.
+func (f *fetch) room() int {
+	open := 0
+	for _, s := range f.sources {
+		open += len(s.requests)
+	}
+	if open == 0 && f.heldBytes == 0 {
+		return max(1, maxHeldBytes/(f.pieceBytes+1))
+	}
+	return (maxHeldBytes-f.heldBytes)/(f.pieceBytes+1) - open
+}
+
+// pick chooses a range to ask s for: the one that the fewest of our fellow
+// fetchers could give us instead.
+//
+// Ties go to the first after a starting point. While holders are plentiful that
+// is the source's home, to spare its processor. While they are scarce their
+// uplinks matter more, and each fetcher must draw something different from them.
+func (f *fetch) pick(s *source) (best int, ok bool) {
+	var buffer [maxFetchers]*source
+	fellows, holders := buffer[:0], 0
+	for _, other := range f.sources {
+		if other.hasAll {
+			holders++
+		} else if other.admitted && other != s {
+			fellows = append(fellows, other)
+		}
+	}
+	start := int(s.home % uint64(len(f.ranges)))
+	if !s.hasAll || holders < len(fellows) {
+		start = f.r.host.Rand().IntN(len(f.ranges))
+	}
+	var among *bitset
+	if !s.hasAll {
+		among = &s.has
+	}
+	fewest, compared := math.MaxInt, 0
+	for rng := range f.wanted.from(start, among) {
+		if !f.suits(s, rng) {
+			continue
+		}
+		copies := 0
+		for _, other := range fellows {
+			if other.has.contains(rng) {
+				copies++
+			}
+		}
+		if copies < fewest {
+			best, fewest, ok = rng, copies, true
+		}
+		if compared++; fewest == 0 || compared == pickAmong {
+			break
+		}
+	}
+	return best, ok
+}
+
+func (f *fetch) suits(s *source, rng int) bool {
+	if !s.offers(rng) {
+		return false
+	}
+	return f.ranges[rng].suspect != s.addr ||
+		!slices.ContainsFunc(f.sources, func(other *source) bool { return other != s && other.offers(rng) })
+}
+
+// hedge lets idle sources repeat requests that are overdue elsewhere, so neither
+// a stalled link nor the slowest one holds up the end. Repeating every request
+// at the end would be simpler, but in a storm it takes uplink from the others.
+func (f *fetch) hedge(now time.Time) {
+	for _, s := range f.sources {
+		if !s.hasManifest || len(s.requests) > 0 {
+			continue
+		}
+		if f.manifest == nil {
+			if now.Sub(f.manifestAsk.latest) > hedgeManifestAfter+2*s.roundTrip {
+				f.askManifest()
+			}
+		} else if late := f.overdue(s, now.Add(-hedgeAfter-2*max(s.took, s.roundTrip))); len(late) > 0 {
+			f.r.send(s.link, late)
+		}
+	}
+}
+
+// overdue requests from s some ranges that were last asked for before deadline.
+func (f *fetch) overdue(s *source, deadline time.Time) (late want) {
+	for _, other := range f.sources {
+		for _, q := range other.requests {
+			if other == s || q.piece == manifestPiece || len(late) == s.window {
+				continue
+			}
+			if state := &f.ranges[q.rng]; state.status == missing && state.latest.Before(deadline) && f.suits(s, q.rng) {
+				late = append(late, f.request(s, piece{q.rng, state.since}))
+			}
+		}
+	}
+	return late
+}
+
+// request records that s is about to be asked for p.
+func (f *fetch) request(s *source, p piece) piece {
+	now := f.r.host.Now()
+	if len(s.requests) == 0 {
+		s.heard = now
+	}
+	s.requests = append(s.requests, request{p, now})
+	ask := &f.manifestAsk
+	if p != manifestPiece {
+		ask = &f.ranges[p.rng].asking
+		f.wanted.remove(p.rng)
+	}
+	ask.sources++
+	ask.latest = now
+	return p
+}
+
+// retract closes the ith request to s, answered or not.
+func (f *fetch) retract(s *source, i int) {
+	p := s.requests[i].piece
+	s.requests = slices.Delete(s.requests, i, i+1)
+	if p == manifestPiece {
+		f.manifestAsk.sources--
+		return
+	}
+	state := &f.ranges[p.rng]
+	if state.sources--; state.status == missing {
+		f.want(p.rng)
+	}
+}
+
+// want marks a range as missing.
+func (f *fetch) want(rng int) {
+	state := &f.ranges[rng]
+	if state.status = missing; state.sources == 0 {
+		f.wanted.add(rng)
+	}
+}

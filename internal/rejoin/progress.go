@@ -1,0 +1,94 @@
+package rejoin
+
+import (
+	"time"
+
+	"tideline/internal/epoch"
+)
+
+// Phase is the stage that a fetch is in, in a word fit for an operator.
+type Phase string
+
+// The phases, in their usual order.
+const (
+	Idle      Phase = "idle"
+	Searching Phase = "searching" // for a peer with the manifest
+	Preparing Phase = "preparing" // finding what is on disk already
+	Fetching  Phase = "fetching"
+	Finishing Phase = "finishing" // making the snapshot durable
+	Waiting   Phase = "waiting"   // to try again after a local failure
+)
+
+// Progress describes the present fetch.
+type Progress struct {
+	Phase                   Phase
+	Target                  epoch.ID
+	RangesDone, RangesTotal int // done includes those that needed no fetching
+	BytesFetched            int64
+	BytesPerSec             int64 // over the last few seconds
+	Sources                 int
+	Elapsed                 time.Duration
+	Failure                 error // the local failure, until a range is stored again
+}
+
+// Progress reports on the present fetch.
+func (r *Rejoin) Progress() Progress {
+	f := r.fetch
+	if f == nil {
+		return Progress{Phase: Idle}
+	}
+	p := Progress{
+		Phase:        f.phase,
+		Target:       f.id,
+		RangesDone:   len(f.ranges) - f.left,
+		BytesFetched: f.meter.total,
+		BytesPerSec:  int64(f.meter.perSec),
+		Sources:      f.admittedSources(),
+		Elapsed:      r.host.Now().Sub(f.started),
+		Failure:      f.failure,
+	}
+	if f.manifest != nil {
+		p.RangesTotal = len(f.manifest.Ranges)
+	}
+	return p
+}
+
+// Stats holds totals since the start.
+type Stats struct {
+	Fetches        int64 // completed
+	FetchedBytes   int64 // all that sources sent
+	FetchedRanges  int64
+	DuplicateBytes int64 // of pieces that came from a second source too
+	BadPieces      int64 // that failed their hash
+
+	ServedBytes int64 // of pieces
+	DiffsMade   int64 // other pieces were served from the cache
+	Refused     int64 // fetchers referred elsewhere for lack of a place
+	Fetchers    int   // connected now
+}
+
+// Stats reports on the client and the server.
+func (r *Rejoin) Stats() Stats {
+	stats := r.stats
+	stats.Fetchers = len(r.fetchers)
+	return stats
+}
+
+// meter counts bytes, and smooths their rate.
+type meter struct {
+	total, sampled int64
+	at             time.Time // of the last sample
+	perSec         float64
+}
+
+func (m *meter) add(n int) { m.total += int64(n) }
+
+func (m *meter) sample(now time.Time) {
+	if elapsed := now.Sub(m.at); elapsed >= time.Second/2 {
+		rate := float64(m.total-m.sampled) / elapsed.Seconds()
+		if m.sampled > 0 {
+			rate = m.perSec + (rate-m.perSec)/4
+		}
+		m.sampled, m.at, m.perSec = m.total, now, rate
+	}
+}
