@@ -108,13 +108,9 @@ func (r *Relay) sendBatch(p *peer) int {
 	if len(r.batch) == 0 && !p.encoder.Forgetful() {
 		return 0
 	}
-	body, err := p.encoder.Append(r.newFrame(frameSpans), r.batch)
+	body := mustEncode(p.encoder.Append(r.newFrame(frameSpans), r.batch))
 	clear(r.batch)
 	r.batch = r.batch[:0]
-	if err != nil {
-		// Received spans come out of a decoder, so this one was published.
-		panic("relay: a local write breaks the rules of a span: " + err.Error())
-	}
 	r.send(p, body)
 	return len(body)
 }

@@ -101,13 +101,24 @@ func (s *stream) tie(p *peer) *tie {
 
 // extend records a span that the store has taken.
 func (r *Relay) extend(s *stream, span merge.Span) {
-	// A span too long for a live frame is left out. Followers then lapse, and
-	// fetch it in chunks.
 	if codec.Size(span) <= maxLiveBytes {
 		r.tail.addSpan(s, span)
+	} else {
+		// It is too long for a live frame. Followers lapse, and fetch it in chunks.
+		r.tail.addRun(&run{stream: s, from: span.From, to: span.To, packed: mustEncode(codec.Pack(span))})
+		r.announce(s)
 	}
 	r.advance(s, span.To)
 	r.uplink.changes.add(1)
+}
+
+// mustEncode is for spans that the store has taken. Only a bug in a local write
+// could make one break the rules: all others have come through a decoder.
+func mustEncode(b []byte, err error) []byte {
+	if err != nil {
+		panic("relay: " + err.Error())
+	}
+	return b
 }
 
 func (r *Relay) advance(s *stream, to clock.Seq) {

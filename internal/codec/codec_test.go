@@ -1,0 +1,211 @@
+package codec
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"tideline/internal/clock"
+	"tideline/internal/merge"
+	"tideline/internal/wire"
+)
+
+// awkward values look like numbers or tallies, but must come back as they are.
+var awkward = []string{
+	"", "0", "-0", "00", "01", "-", "-1", "1e3", "1.0", "+1", "999999999999999999", "-999999999999999999",
+	"9223372036854775808", "\x01\x02", "\x81\x00\x02", "\x01\x02\x03", "\xff\xff\xff\xff\xff\xff\xff\xff\xff\x7f\x02",
+	"\x01" + strings.Repeat("\xff", 17) + "\x01", `"held"`, strings.Repeat("long ", 600),
+}
+
+func pick[T any](r *rand.Rand, of ...T) T { return of[r.IntN(len(of))] }
+
+// randomSpan draws from enough names that every dictionary both hits and overflows.
+func randomSpan(r *rand.Rand, seqs clock.Vector) merge.Span {
+	w := clock.WriterID(1 + r.IntN(3))
+	s := merge.Span{Writer: w, From: pick(r, seqs[w], seqs[w], seqs[w], clock.Seq(r.Uint64()>>1))}
+	s.To = s.From + pick[clock.Seq](r, 1, 1, 2, 1000)
+	seqs[w] = s.To
+	var rows []byte
+	for range r.IntN(4) {
+		e := merge.Entry{
+			Life:   clock.Dot{Writer: pick(r, w, 0, 77), Seq: pick[clock.Seq](r, 1, math.MaxUint64)},
+			Writer: w, Seq: s.To - clock.Seq(r.Uint64N(uint64(s.To-s.From))),
+			Time: pick(r, 0, r.Int64N(1000), math.MinInt64, math.MaxInt64),
+			Kind: merge.Kind(r.IntN(int(merge.Kinds))), Guarded: r.IntN(4) == 0,
+			Value: pick(r, pick(r, awkward...), fmt.Sprint(r.IntN(99)), fmt.Sprintf(`"%d"`, r.IntN(3000))),
+		}
+		e.Tag = pick(r, 0, 5, uint64(e.Seq), r.Uint64())
+		if e.Kind >= merge.Value {
+			e.Path = merge.Path("").Member(pick(r, "a", fmt.Sprint(r.IntN(3000)), pick(r, awkward...)))
+		}
+		for m := range pick[clock.WriterID](r, 0, 0, 1, 6) {
+			e.Marks = append(e.Marks, clock.Dot{Writer: m, Seq: clock.Seq(r.Uint64())})
+		}
+		rows = merge.AppendRow(rows, pick(r, "k", fmt.Sprint("key/", r.IntN(2000)), pick(r, awkward...)), &e)
+	}
+	s.Rows = string(rows)
+	return s
+}
+
+func roundTrip(t *testing.T, enc *Encoder, dec *Decoder, spans []merge.Span) (bytes int) {
+	t.Helper()
+	batch, err := enc.Append(nil, spans)
+	if err != nil {
+		t.Fatal(err)
+	}
+	got, err := dec.Decode(string(batch))
+	if err != nil || !slices.Equal(got, spans) {
+		t.Fatalf("%d spans came back changed; error: %v", len(spans), err)
+	}
+	if enc.bytes != dec.bytes {
+		t.Fatalf("the encoder remembers %d bytes, the decoder %d", enc.bytes, dec.bytes)
+	}
+	return len(batch)
+}
+
+func TestAnySpansComeBackExactly(t *testing.T) {
+	r, seqs := rand.New(rand.NewPCG(1, 1)), clock.Vector{}
+	var enc Encoder
+	var dec Decoder
+	for range 400 {
+		spans := make([]merge.Span, pick(r, 0, 1, 10, 200))
+		for i := range spans {
+			spans[i] = randomSpan(r, seqs)
+		}
+		if r.IntN(50) == 0 {
+			enc.Forget(1)
+		}
+		roundTrip(t, &enc, &dec, spans)
+	}
+}
+
+func TestFreightTakesUnderEightAndAHalfBytes(t *testing.T) {
+	var enc Encoder
+	var dec Decoder
+	l, changes, bytes := newLink(0, false), 0, 0
+	for i := range 200 {
+		spans := l.batch(200)
+		if n := roundTrip(t, &enc, &dec, spans); i >= 150 {
+			changes, bytes = changes+len(spans), bytes+n
+		}
+	}
+	if each := float64(bytes) / float64(changes); each > 8.5 {
+		t.Errorf("%.2f bytes a change", each)
+	}
+}
+
+func TestMemoryIsBoundedAndFreed(t *testing.T) {
+	var enc Encoder
+	var dec Decoder
+	most := 0
+	for w := clock.WriterID(1); w <= 900; w++ {
+		var rows []byte
+		for i := range 45 {
+			rows = merge.AppendRow(rows, fmt.Sprintf("%01000d", i), &merge.Entry{Writer: w, Seq: 1})
+		}
+		roundTrip(t, &enc, &dec, []merge.Span{{Writer: w, To: 1, Rows: string(rows)}})
+		most = max(most, dec.bytes)
+	}
+	if most < maxMemoryBytes || most > maxMemoryBytes+2*maxItemBytes {
+		t.Errorf("remembered at most %d bytes, want about %d", most, maxMemoryBytes)
+	}
+	for w := range clock.WriterID(901) {
+		enc.Forget(w)
+	}
+	roundTrip(t, &enc, &dec, nil)
+	if dec.bytes != len(dec.writers)*writerOverheadBytes {
+		t.Errorf("%d bytes are left after forgetting every writer", dec.bytes)
+	}
+}
+
+func TestEncoderRefusesBadSpansAndCarriesOn(t *testing.T) {
+	row := string(merge.AppendRow(nil, "k", &merge.Entry{Writer: 1, Seq: 2}))
+	good := merge.Span{Writer: 1, From: 1, To: 2, Rows: row}
+	var enc Encoder
+	var dec Decoder
+	for name, bad := range map[string]merge.Span{
+		"another writer's row": {Writer: 2, From: 1, To: 2, Rows: row},
+		"row before the span":  {Writer: 1, From: 2, To: 3, Rows: row},
+		"row after the span":   {Writer: 1, From: 0, To: 1, Rows: row},
+		"torn row":             {Writer: 1, From: 1, To: 2, Rows: row[:len(row)-1]},
+		"no changes":           {Writer: 1, From: 2, To: 2},
+	} {
+		if _, err := enc.Append(nil, []merge.Span{good, bad}); !errors.Is(err, wire.ErrMalformed) {
+			t.Errorf("%s: Append gave %v", name, err)
+		}
+		if _, err := Pack(bad); !errors.Is(err, wire.ErrMalformed) {
+			t.Errorf("%s: Pack gave %v", name, err)
+		}
+		roundTrip(t, &enc, &dec, []merge.Span{good})
+	}
+}
+
+func TestPackTakesSpansOfAnySize(t *testing.T) {
+	for _, n := range []int{0, 1, 2 * MaxBatchBytes / 100_000} {
+		var rows []byte
+		for i := range n {
+			e := merge.Entry{Writer: 1, Seq: clock.Seq(6 + i), Value: fmt.Sprintf("%0100000d", i)}
+			rows = merge.AppendRow(rows, fmt.Sprint(i), &e)
+		}
+		span := merge.Span{Writer: 1, From: 5, To: 1000, Rows: string(rows)}
+		packed := string(must(Pack(span)))
+		if got, err := Unpack(packed, len(rows)); err != nil || got != span {
+			t.Errorf("%d rows came back changed; error: %v", n, err)
+		}
+		if _, err := Unpack(packed, len(rows)-1); !errors.Is(err, wire.ErrMalformed) {
+			t.Errorf("%d rows, one byte over the limit: got %v", n, err)
+		}
+	}
+}
+
+func TestDecoderRefusesToExpandWithoutLimit(t *testing.T) {
+	const spans = MaxBatchBytes // each of them empty
+	b := AppendColumn([]byte{version}, wire.AppendUvarint(append(wire.AppendUint64([]byte{0, 0}, 1), 0), spans))
+	b = append(AppendColumn(b, make([]byte, spans)), make([]byte, columns-2)...)
+	if _, err := new(Decoder).Decode(string(b)); !errors.Is(err, wire.ErrMalformed) {
+		t.Errorf("%d bytes that name %d spans: got %v", len(b), spans, err)
+	}
+}
+
+// FuzzDecode also checks that whatever is accepted can be passed on.
+func FuzzDecode(f *testing.F) {
+	r, seqs := rand.New(rand.NewPCG(1, 2)), clock.Vector{}
+	for _, n := range []int{1, 2, 3, 30} {
+		var enc Encoder
+		spans := make([]merge.Span, n)
+		for i := range spans {
+			spans[i] = randomSpan(r, seqs)
+		}
+		f.Add(must(enc.Append(nil, spans)), must(enc.Append(nil, spans)))
+	}
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		var dec Decoder
+		for _, batch := range [][]byte{first, second} {
+			spans, err := dec.Decode(string(batch))
+			if err != nil {
+				return
+			}
+			roundTrip(t, new(Encoder), new(Decoder), spans)
+		}
+	})
+}
+
+func FuzzUnpack(f *testing.F) {
+	r := rand.New(rand.NewPCG(1, 3))
+	for range 8 {
+		f.Add(must(Pack(randomSpan(r, clock.Vector{}))))
+	}
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		span, err := Unpack(string(packed), blockBytes)
+		if err != nil {
+			return
+		}
+		if again, err := Unpack(string(must(Pack(span))), blockBytes); err != nil || again != span {
+			t.Fatalf("came back changed; error: %v", err)
+		}
+	})
+}
