@@ -44,32 +44,29 @@ func BenchmarkLinks(b *testing.B) {
 		workload string
 		ms       int
 	}{{"freight", 20}, {"freight", 100}, {"freight", 200}, {"scatter", 200}} {
-		for _, plain := range []bool{false, true} {
-			b.Run(fmt.Sprintf("%s/%dms/plain=%v", c.workload, c.ms, plain), func(b *testing.B) {
-				var links [8]*link
-				for i := range links {
-					links[i] = newLink(75*i, c.workload == "scatter")
+		b.Run(fmt.Sprintf("%s/%dms", c.workload, c.ms), func(b *testing.B) {
+			var links [8]*link
+			for i := range links {
+				links[i] = newLink(75*i, c.workload == "scatter")
+			}
+			var batches [][]merge.Span
+			for i := range len(links) * 120_000 / c.ms {
+				batches = append(batches, links[i%len(links)].batch(c.ms))
+			}
+			var changes, bytes, remembered int
+			for b.Loop() {
+				var encoders [len(links)]Encoder
+				var decoders [len(links)]Decoder
+				for i, spans := range batches {
+					batch := must(encoders[i%len(links)].Append(nil, spans))
+					changes, bytes = changes+len(must(decoders[i%len(links)].Decode(string(batch)))), bytes+len(batch)
 				}
-				var batches [][]merge.Span
-				for i := range len(links) * 120_000 / c.ms {
-					batches = append(batches, links[i%len(links)].batch(c.ms))
-				}
-				var changes, bytes, remembered int
-				for b.Loop() {
-					var encoders [len(links)]Encoder
-					var decoders [len(links)]Decoder
-					for i, spans := range batches {
-						encoders[i%len(links)].PlainKeys = plain
-						batch := must(encoders[i%len(links)].Append(nil, spans))
-						changes, bytes = changes+len(must(decoders[i%len(links)].Decode(string(batch)))), bytes+len(batch)
-					}
-					remembered = 2 * len(links) * encoders[0].bytes
-				}
-				b.ReportMetric(float64(bytes)/float64(changes), "B/change")
-				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(changes), "ns/change")
-				b.ReportMetric(float64(remembered)/1e6, "MB-remembered")
-			})
-		}
+				remembered = 2 * len(links) * encoders[0].bytes
+			}
+			b.ReportMetric(float64(bytes)/float64(changes), "B/change")
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(changes), "ns/change")
+			b.ReportMetric(float64(remembered)/1e6, "MB-remembered")
+		})
 	}
 }
 

@@ -12,8 +12,6 @@ import (
 
 // Encoder is the sending end of a link. Its zero value is ready for use.
 type Encoder struct {
-	// PlainKeys spells every key out, relative to the one before.
-	PlainKeys bool
 	memory
 	byID      map[clock.WriterID]*writer
 	forgotten []*writer // and not yet announced
@@ -212,12 +210,10 @@ func (x *batchWriter) doc(w *writer, key string, life clock.Dot) (head byte) {
 		return docSame
 	}
 	x.key, x.life, x.hasDoc = key, life, true
-	if !x.PlainKeys {
-		x.item = append(life.Append(x.item[:0]), key...)
-		if n, known := w.docs.intern(x.item); known {
-			x.uvarint(colDocs, uint64(n))
-			return docKnown
-		}
+	x.item = append(life.Append(x.item[:0]), key...)
+	if n, known := w.docs.intern(x.item); known {
+		x.uvarint(colDocs, uint64(n))
+		return docKnown
 	}
 	shared := 0
 	for shared < min(len(key), len(w.key)) && key[shared] == w.key[shared] {
