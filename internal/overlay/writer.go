@@ -48,15 +48,18 @@ func writeTable(file vfs.File, number uint64, x extent, blockBytes int, docs ite
 			return errors.Join(w.err, file.Close())
 		}
 	}
-	w.endBlock()
+	return w.finish(number, x)
+}
 
+func (w *tableWriter) finish(number uint64, x extent) error {
+	w.endBlock()
 	index := x.append(wire.AppendUvarint([]byte{tableVersion}, number))
 	index = wire.AppendUvarint(wire.AppendUvarint(index, w.entries), w.rawBytes)
 	index = append(wire.AppendUvarint(index, w.blocks), w.refs...)
 	w.out = binary.LittleEndian.AppendUint32(append(w.out, index...), uint32(len(index)))
 	w.out = binary.LittleEndian.AppendUint32(w.out, vfs.Checksum(index))
 	w.write(true)
-	return errors.Join(w.err, file.Close())
+	return errors.Join(w.err, w.file.Close())
 }
 
 func (w *tableWriter) add(doc merge.Doc) {

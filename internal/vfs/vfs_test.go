@@ -1,0 +1,165 @@
+package vfs
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func write(t *testing.T, disk FS, name, text string) File {
+	t.Helper()
+	f, err := disk.Create(name)
+	must(t, err)
+	_, err = io.WriteString(f, text)
+	must(t, err)
+	return f
+}
+
+func contents(disk FS, name string) string {
+	b, err := ReadAll(disk, name)
+	if err != nil {
+		return "missing"
+	}
+	return string(b)
+}
+
+func TestMemBehavesLikeTheRealThing(t *testing.T) {
+	folder, lock, err := OS(t.TempDir() + "/new/data")
+	must(t, err)
+	defer lock.Close()
+	for name, disk := range map[string]FS{"OS": folder, "Mem": NewMem(1)} {
+		t.Run(name, func(t *testing.T) {
+			_, createErr := disk.Create("d/x")
+			_, openErr := disk.Open("x")
+			_, listErr := disk.List("d")
+			for i, err := range []error{createErr, openErr, listErr, disk.Remove("x"), disk.Rename("x", "y"), disk.SyncDir("d")} {
+				if !errors.Is(err, fs.ErrNotExist) {
+					t.Errorf("call %d on something missing: %v", i, err)
+				}
+			}
+
+			must(t, disk.MkdirAll("d/sub"))
+			old := write(t, disk, "d/b", "old")
+			must(t, errors.Join(old.Sync(), write(t, disk, "d/b", "new").Close(), disk.Rename("d/b", "d/a"), disk.SyncDir("d")))
+			b := make([]byte, 5)
+			if n, err := old.ReadAt(b, 1); string(b[:n]) != "ld" || err != io.EOF {
+				t.Errorf("a replaced file reads %q, %v", b[:n], err)
+			}
+			if names, _ := disk.List("d"); !slices.Equal(names, []string{"a", "sub"}) || contents(disk, "d/a") != "new" {
+				t.Errorf("the folder has %v, and the file %q", names, contents(disk, "d/a"))
+			}
+			if must(t, old.Close()); !errors.Is(old.Close(), fs.ErrClosed) {
+				t.Error("closed twice")
+			}
+		})
+	}
+}
+
+func TestFolderIsLocked(t *testing.T) {
+	dir := t.TempDir()
+	_, lock, err := OS(dir)
+	must(t, err)
+	if _, _, err := OS(dir); !errors.Is(err, ErrLocked) {
+		t.Errorf("second open: %v", err)
+	}
+	must(t, lock.Close())
+	_, lock, err = OS(dir)
+	must(t, err)
+	must(t, lock.Close())
+}
+
+func TestCrashKeepsWhatWasSyncedAndAnythingMayBefallTheRest(t *testing.T) {
+	crash := func(seed uint64) (kept, unnamed string) {
+		m := NewMem(seed)
+		f := write(t, m, "kept", "synced")
+		must(t, errors.Join(f.Sync(), m.SyncDir("."), write(t, m, "unnamed", "x").Sync()))
+		_, err := io.WriteString(f, "tail")
+		must(t, err)
+		if m.Crash(); f.Sync() == nil {
+			t.Fatal("a handle outlived the crash")
+		}
+		return contents(m, "kept"), contents(m, "unnamed")
+	}
+	seen := map[string]bool{}
+	for seed := range uint64(300) {
+		kept, unnamed := crash(seed)
+		if again, _ := crash(seed); !strings.HasPrefix(kept, "synced") || again != kept {
+			t.Fatalf("seed %d: %q, then %q", seed, kept, again)
+		}
+		seen[kept], seen[unnamed] = true, true
+	}
+	for _, outcome := range []string{"synced", "syncedta", "syncedtail", "syncedt\x00il", "x", "missing"} {
+		if !seen[outcome] {
+			t.Errorf("never left %q", outcome)
+		}
+	}
+}
+
+func TestFailedSyncLosesDataEvenIfALaterOneSucceeds(t *testing.T) {
+	m := NewMem(1)
+	f := write(t, m, "f", "ab")
+	if m.FailSyncs(); !errors.Is(f.Sync(), ErrInjected) {
+		t.Fatal("synced")
+	}
+	m.Heal()
+	_, err := io.WriteString(f, "c")
+	must(t, errors.Join(err, f.Sync(), m.SyncDir(".")))
+	backup := m.Clone()
+	m.Crash()
+	backup.Crash()
+	if contents(m, "f") != "\x00\x00c" || contents(backup, "f") != "abc" {
+		t.Errorf("the disk has %q, and its clone %q", contents(m, "f"), contents(backup, "f"))
+	}
+}
+
+func TestFullDiskTakesPartOfAWrite(t *testing.T) {
+	m := NewMem(1)
+	m.SetCapacity(5)
+	write(t, m, "other", "abc")
+	f := write(t, m, "f", "")
+	if n, err := io.WriteString(f, "defg"); n != 2 || !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("wrote %d, %v", n, err)
+	}
+	must(t, m.Remove("other"))
+	_, err := io.WriteString(f, "fg")
+	must(t, err)
+}
+
+func TestSaveIsAllOrNothing(t *testing.T) {
+	for seed := range uint64(200) {
+		m := NewMem(seed)
+		must(t, Save(m, "f", 1, []byte("old")))
+		m.FailFrom(1 + int(seed%7))
+		saved := Save(m, "f", 1, []byte("new")) == nil
+		m.Crash()
+		if b, err := Load(m, "f", 1); string(b) != "new" && (saved || string(b) != "old") {
+			t.Fatalf("seed %d: saved is %t, and it loads as %q, %v", seed, saved, b, err)
+		}
+	}
+}
+
+func TestLoadRefusesDamageAndOtherVersions(t *testing.T) {
+	m := NewMem(1)
+	must(t, Save(m, "f", 1, []byte("body")))
+	if _, err := Load(m, "f", 2); !errors.Is(err, ErrVersion) {
+		t.Errorf("another version: %v", err)
+	}
+	for bit := range uint64(8 * m.Used()) {
+		c := m.Clone()
+		must(t, c.FlipBit("f", bit))
+		if _, err := Load(c, "f", 1); !errors.Is(err, ErrDamaged) {
+			t.Errorf("bit %d: %v", bit, err)
+		}
+	}
+}

@@ -1,0 +1,246 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"tideline/internal/vfs"
+)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func create(t testing.TB, fs vfs.FS) *Log {
+	l, err := Create(fs, "log")
+	must(t, err)
+	return l
+}
+
+func read(t testing.TB, fs vfs.FS) (records []string, report Report) {
+	t.Helper()
+	report, err := Read(fs, "log", func(record string) error { records = append(records, record); return nil })
+	must(t, err)
+	return records, report
+}
+
+func store(t testing.TB, file []byte) *vfs.Mem {
+	fs := vfs.NewMem(0)
+	f, err := fs.Create("log")
+	must(t, err)
+	_, err = f.Write(file)
+	must(t, err)
+	return fs
+}
+
+func TestRecordsOfAllSizesComeBack(t *testing.T) {
+	noise := make([]byte, 5000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	want := []string{"", "a", string(noise), strings.Repeat("\x00", 20<<20), strings.Repeat("crane ", 100)}
+	fs := vfs.NewMem(1)
+	l := create(t, fs)
+	for _, record := range want {
+		must(t, l.Append([]byte(record)))
+	}
+	must(t, l.Close())
+	fs.Crash()
+	if got, report := read(t, fs); !slices.Equal(got, want) || report != (Report{}) || l.Size() > 2<<20 {
+		t.Errorf("%d records in %d bytes, %+v", len(got), l.Size(), report)
+	}
+	if l.Append(nil) == nil {
+		t.Error("appended after Close")
+	}
+}
+
+func TestCrashKeepsAPrefixWithAllThatWasSynced(t *testing.T) {
+	torn := 0
+	for seed := range uint64(2000) {
+		fs, rng := vfs.NewMem(seed), rand.New(rand.NewPCG(seed, 0))
+		l := create(t, fs)
+		fs.FailAt(1 + rng.IntN(30)) // the disk works again afterwards, but the log must not
+		var written []string
+		acknowledged := 0
+		for i := range 12 {
+			written = append(written, strings.Repeat(fmt.Sprint(i), 1+rng.IntN(200)))
+			if l.Append([]byte(written[i])) == nil && rng.IntN(3) == 0 && l.Sync() == nil {
+				acknowledged = i + 1
+			}
+		}
+		fs.Crash()
+		got, report := read(t, fs)
+		if report.Damaged || len(got) < acknowledged || !slices.Equal(got, written[:len(got)]) {
+			t.Fatalf("seed %d: %d records of %d acknowledged, %+v", seed, len(got), acknowledged, report)
+		}
+		if report.Torn {
+			torn++
+		}
+	}
+	if torn < 100 {
+		t.Errorf("only %d torn tails were tried", torn)
+	}
+}
+
+func TestEveryFlippedBitIsReportedAndCostsAtMostOneRecord(t *testing.T) {
+	fs := vfs.NewMem(1)
+	l := create(t, fs)
+	// One record quotes a whole log, to tempt the search for the next header.
+	quoted := create(t, fs.Clone())
+	must(t, quoted.Append([]byte("impostor")))
+	impostor := make([]byte, quoted.Size())
+	_, err := quoted.file.ReadAt(impostor, 0)
+	must(t, err)
+
+	records := []string{"first", string(impostor), strings.Repeat("compressed", 30), "last"}
+	var extents [][2]int64
+	for i, record := range records {
+		start := l.Size()
+		must(t, l.Append([]byte(record)))
+		if extents = append(extents, [2]int64{start, l.Size()}); i%2 == 1 {
+			must(t, l.Sync())
+		}
+	}
+	for bit := range 8 * l.Size() {
+		harmed := fs.Clone()
+		must(t, harmed.FlipBit("log", uint64(bit)))
+		want, wantReport := slices.Clone(records), Report{Damaged: true}
+		if i := slices.IndexFunc(extents, func(x [2]int64) bool { return x[0] <= bit/8 && bit/8 < x[1] }); i >= 0 {
+			want = slices.Delete(want, i, i+1)
+		} else if bit/8 >= l.Size()-headerBytes {
+			wantReport = Report{Torn: true} // the last mark
+		}
+		if got, report := read(t, harmed); !slices.Equal(got, want) || report != wantReport {
+			t.Fatalf("bit %d: %q, %+v", bit, got, report)
+		}
+	}
+}
+
+func TestWhatWasReadSurvivesALaterPowerCut(t *testing.T) {
+	for seed := range uint64(20) {
+		fs := vfs.NewMem(seed)
+		must(t, create(t, fs).Append([]byte("never synced by its writer")))
+		read(t, fs)
+		fs.Crash()
+		if got, _ := read(t, fs); len(got) != 1 {
+			t.Fatalf("seed %d: lost it", seed)
+		}
+	}
+}
+
+func TestFullDiskPoisonsTheLog(t *testing.T) {
+	fs := vfs.NewMem(1)
+	l := create(t, fs)
+	must(t, errors.Join(l.Append([]byte("kept")), l.Sync()))
+	fs.SetCapacity(l.Size() + headerBytes + 2)
+	first := l.Append([]byte("cut short"))
+	fs.SetCapacity(0)
+	for _, err := range []error{first, l.Append([]byte("refused")), l.Sync()} {
+		if !errors.Is(err, syscall.ENOSPC) {
+			t.Errorf("got %v", err)
+		}
+	}
+	if got, report := read(t, fs); !slices.Equal(got, []string{"kept"}) || report != (Report{Torn: true}) {
+		t.Errorf("%q, %+v", got, report)
+	}
+}
+
+func TestUnknownVersionIsNotMistakenForDamage(t *testing.T) {
+	frame := make([]byte, headerBytes)
+	header{}.put(frame, 0)
+	frame[1]++
+	sum := headerChecksum(frame, 0)
+	copy(frame[19:], []byte{byte(sum), byte(sum >> 8), byte(sum >> 16), byte(sum >> 24)})
+	if _, err := Read(store(t, frame), "log", nil); !errors.Is(err, vfs.ErrVersion) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// slowSync holds each fsync open, after it has taken effect, until told.
+type slowSync struct {
+	vfs.File
+	entered, leave chan struct{}
+}
+
+func (f slowSync) Sync() error {
+	err := f.File.Sync()
+	f.entered <- struct{}{}
+	<-f.leave
+	return err
+}
+
+func TestAppendDuringASyncNeitherWaitsNorCountsAsSynced(t *testing.T) {
+	l := create(t, vfs.NewMem(1))
+	slow := slowSync{l.file, make(chan struct{}, 2), make(chan struct{})}
+	l.file = slow
+	must(t, l.Append([]byte("before")))
+	done := make(chan error)
+	go func() { done <- l.Sync() }()
+	<-slow.entered
+	must(t, l.Append([]byte("during")))
+	close(slow.leave)
+	must(t, errors.Join(<-done, l.Sync(), l.Sync()))
+	if n := len(slow.entered); n != 1 {
+		t.Errorf("%d more fsyncs, want 1", n)
+	}
+}
+
+func TestConcurrentWritersLoseNothing(t *testing.T) {
+	fs := vfs.NewMem(1)
+	l := create(t, fs)
+	var wg sync.WaitGroup
+	for range 8 {
+		wg.Go(func() {
+			for range 100 {
+				if err := errors.Join(l.Append([]byte(strings.Repeat("x", 200))), l.Sync()); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	wg.Wait()
+	fs.Crash()
+	if got, report := read(t, fs); len(got) != 800 || report.Damaged {
+		t.Errorf("%d records, %+v", len(got), report)
+	}
+}
+
+// The body is given right checksums, or the fuzzer would never get past them.
+func FuzzRead(f *testing.F) {
+	frame, _ := pack(nil, []byte(strings.Repeat("crane ", 50)))
+	f.Add(frame[headerBytes:], []byte("tail"), byte(kindCompressed))
+	f.Fuzz(func(t *testing.T, body, tail []byte, k byte) {
+		file := slices.Concat(make([]byte, headerBytes), body, tail)
+		header{kind: kind(k % 3), length: uint32(len(body)), checksum: vfs.Checksum(body)}.put(file, 0)
+		total := 0
+		_, err := Read(store(t, file), "log", func(record string) error { total += len(record); return nil })
+		if err != nil && !errors.Is(err, vfs.ErrVersion) || total > maxExpansion*len(file) {
+			t.Errorf("%d bytes from %d, error %v", total, len(file), err)
+		}
+	})
+}
+
+// A record here is about a hundredth of a second of a whole swarm's changes.
+func BenchmarkAppend(b *testing.B) {
+	fs, lock, err := vfs.OS(b.TempDir())
+	must(b, err)
+	defer lock.Close()
+	l, rng := create(b, fs), rand.New(rand.NewPCG(1, 1))
+	var record []byte
+	for range 500 {
+		record = fmt.Appendf(record, "depot-%03d/container/%04d %x status %d", rng.IntN(600), rng.IntN(500), rng.Uint64(), rng.IntN(1e6))
+	}
+	b.SetBytes(int64(len(record)))
+	for b.Loop() {
+		must(b, l.Append(record))
+	}
+	b.StopTimer()
+	must(b, l.Close())
+}
