@@ -177,7 +177,7 @@ func (n *Node) Vote(holds func(epoch.Hash) bool) (Record, bool) {
 func (n *Node) Saved(r Record) {
 	n.record = r
 	news := News{Ballot: r.Promised}
-	if n.Voting() {
+	if n.Voting() && r.Promised != (Ballot{}) {
 		mine := Single(n.seat, n.Sure())
 		news.Promises, news.Prior = mine, r.Accepted
 		if r.Accepted != (Proposal{}) {

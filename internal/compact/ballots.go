@@ -48,12 +48,16 @@ func (c *Compact) open(now time.Time) {
 }
 
 // backOff keeps rescuers apart, and lets those who hold the candidate go first:
-// they can finish without anyone folding again. It grows with each rescue, in
+// they can finish without anyone folding again. The stalled ballot's owner goes
+// last, since its cut may be the trouble. The wait grows with each rescue, in
 // case the links are slower than they measured.
 func (c *Compact) backOff() time.Duration {
 	slots := (float64(c.turn) + c.jitter) * float64(1+c.seen.Ballot.Round%roundsPerAttempt)
 	wait := time.Duration(slots * float64(c.crossing()))
 	if c.current == nil || !c.holds(c.current.result) {
+		wait += c.patience()
+	}
+	if c.node.Owns() {
 		wait += c.patience()
 	}
 	return wait

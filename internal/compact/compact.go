@@ -254,7 +254,7 @@ func (c *Compact) rest(now time.Time) {
 	if c.unpin == nil || c.folding != nil || now.Sub(c.activeAt) < c.promiseWait() {
 		return
 	}
-	if _, decided := c.node.Decided(); decided || !c.rescuable() {
+	if c.committed || c.decidedAt.IsZero() && !c.rescuable() {
 		c.releasePin()
 		c.leading, c.current = false, nil
 	}
