@@ -17,7 +17,8 @@ const rowsPerLock = 2048
 type row struct {
 	key, entry string
 	seq        clock.Seq
-	span       int // the index of its span
+	span       int    // the index of its span
+	hash       uint32 // of the key, set by Apply
 }
 
 // Check reports whether Apply would refuse the spans as malformed, with an
@@ -38,7 +39,7 @@ func parse(spans []merge.Span, each func(row)) error {
 			if e.Writer != s.Writer || !(interval{s.From, s.To}).contains(e.Seq) {
 				r.Fail()
 			}
-			each(row{key, entry[:len(entry)-r.Len()], e.Seq, i})
+			each(row{key: key, entry: entry[:len(entry)-r.Len()], seq: e.Seq, span: i})
 		}
 		if err := r.Err(); err != nil {
 			return fmt.Errorf("changes %d to %d of writer %s: %w", s.From+1, s.To, s.Writer, err)
@@ -52,7 +53,10 @@ func parse(spans []merge.Span, each func(row)) error {
 // after it are not added, and the error is ErrGap. Apply does no I/O.
 func (o *Overlay) Apply(spans []merge.Span) error {
 	rows := o.rows[:0]
-	err := parse(spans, func(r row) { rows = append(rows, r) })
+	err := parse(spans, func(r row) {
+		r.hash = hashKey(r.key)
+		rows = append(rows, r)
+	})
 	if err == nil {
 		err = o.apply(spans, rows)
 	}
@@ -80,8 +84,11 @@ func (o *Overlay) apply(spans []merge.Span, rows []row) (err error) {
 		}
 		added := 0
 		for ; done < len(rows) && rows[done].span == i; done++ {
+			if done%warmKeys == 0 {
+				mem.keys.warm(rows[done:min(done+warmKeys, len(rows))])
+			}
 			if r := &rows[done]; r.seq > held {
-				mem.add(r.key, r.entry)
+				mem.add(r)
 				added++
 			}
 			if done%rowsPerLock == rowsPerLock-1 {

@@ -3,12 +3,15 @@ package overlay
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"unsafe"
 )
 
 const (
 	chunkBits       = 20 // chunks double up to this size
 	firstChunkBytes = 512
+	positionBytes   = 5 // as stored in a record
+	warmDepth       = 256
 )
 
 // position is a record's chunk and offset. Positions rise with time, so one of
@@ -54,16 +57,35 @@ func (a *arena) append(r record) position {
 		header |= 1
 	}
 	b := a.chunks[last][:a.used]
-	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(r.prev)), header)
+	b = binary.LittleEndian.AppendUint64(b, uint64(r.prev))[:a.used+positionBytes]
+	b = binary.AppendUvarint(b, header)
 	a.used = len(append(b, r.entries...))
 	return at
 }
 
 func (a *arena) read(at position) record {
-	b := a.chunks[at>>chunkBits-1][at&(1<<chunkBits-1):]
-	prev, n := binary.Uvarint(b)
-	header, m := binary.Uvarint(b[n:])
-	return record{position(prev), header&1 != 0, share(b[n+m:][:header>>1])}
+	b := a.from(at)[positionBytes:]
+	header, n := binary.Uvarint(b)
+	return record{a.prev(at), header&1 != 0, share(b[n:][:header>>1])}
+}
+
+func (a *arena) from(at position) []byte { return a.chunks[at>>chunkBits-1][at&(1<<chunkBits-1):] }
+
+func (a *arena) prev(at position) position {
+	b := a.from(at)
+	return position(binary.LittleEndian.Uint32(b)) | position(b[4])<<32
+}
+
+// warm brings the newest records of many chains into the cache, using up heads.
+// Walking one chain is a cache miss for each record, one after another; walking
+// them side by side lets the processor wait for many at once.
+func (a *arena) warm(heads []position, floor position) {
+	for depth := 0; len(heads) > 1 && depth < warmDepth; depth++ {
+		for i, at := range heads {
+			heads[i] = a.prev(at)
+		}
+		heads = slices.DeleteFunc(heads, func(at position) bool { return at < max(floor, 1) })
+	}
 }
 
 // share returns b as a string without copying it. The bytes must not change

@@ -2,27 +2,35 @@ package overlay
 
 import (
 	"hash/maphash"
-	"sort"
+	"runtime"
 	"unsafe"
-
-	"github.com/tidwall/btree"
 )
 
 // keySeed keeps clients from choosing keys that collide. Nothing else depends
-// on it: keys are only ever listed through the tree.
+// on it: keys are only ever listed in sorted order.
 var keySeed = maphash.MakeSeed()
+
+func hashKey(key string) uint32 { return uint32(maphash.String(keySeed, key)) }
 
 // keyIndex finds the chain of a memtable's key: by hash for Apply and Get, and
 // in order for scans. Unlike a Go map of strings, which would give the
 // collector a million pointers to follow, it is a few flat arrays.
 type keyIndex struct {
-	text   []byte  // every key, end to end; only appended to
+	text   keyText
 	chains []chain // in order of arrival
-	// buckets is an open-addressed table, at most half full. Each holds 32 bits
-	// of a key's hash above its index in chains plus one.
+	// buckets is an open-addressed table, at most half full. Each holds a key's
+	// hash above its index in chains plus one.
 	buckets []uint64
-	ordered *btree.BTreeG[orderedKey]
+	lists   [][]listedKey // each sorted; together they are chains[:listed]
+	listed  int
 }
+
+// keyText is every key, end to end. It is only ever appended to.
+type keyText []byte
+
+type textRef struct{ at, len uint32 }
+
+func (t keyText) at(r textRef) string { return share(t[r.at:][:r.len]) }
 
 // chain is the records of one key, linked from newest to oldest.
 type chain struct {
@@ -32,19 +40,8 @@ type chain struct {
 	joined uint32 // entries in that record
 }
 
-type textRef struct{ at, len uint32 }
-
-// orderedKey is a key in the tree, which only new keys have to touch.
-type orderedKey struct {
-	key   textRef
-	chain uint32
-}
-
-func (k *keyIndex) key(r textRef) string { return share(k.text[r.at:][:r.len]) }
-
 func (k *keyIndex) bytes() int {
-	perKey := unsafe.Sizeof(chain{}) + 2*unsafe.Sizeof(orderedKey{})
-	return cap(k.text) + 8*len(k.buckets) + cap(k.chains)*int(perKey)
+	return cap(k.text) + 8*len(k.buckets) + cap(k.chains)*int(unsafe.Sizeof(chain{})+unsafe.Sizeof(listedKey{}))
 }
 
 // find returns a key's chain, or else nil and the bucket that it would take.
@@ -56,17 +53,41 @@ func (k *keyIndex) find(key string, hash uint32) (*chain, *uint64) {
 			return nil, b
 		}
 		if uint32(*b>>32) == hash {
-			if c := &k.chains[uint32(*b)-1]; k.key(c.key) == key {
+			if c := &k.chains[uint32(*b)-1]; k.text.at(c.key) == key {
 				return c, b
 			}
 		}
 	}
 }
 
+// warmKeys is how many keys warm takes at once.
+const warmKeys = 32
+
+// warm brings into the cache what finding the rows' keys will probably touch.
+// Each find is three misses, one after another. Here the misses of each step
+// are independent, so the processor waits for them all together.
+func (k *keyIndex) warm(rows []row) {
+	if len(k.text) == 0 {
+		return
+	}
+	var found [warmKeys]uint32
+	for i := range rows {
+		found[i] = uint32(k.buckets[rows[i].hash&uint32(len(k.buckets)-1)])
+	}
+	for i := range rows {
+		found[i] = k.chains[max(found[i], 1)-1].key.at
+	}
+	var sum byte
+	for i := range rows {
+		sum += k.text[min(int(found[i]), len(k.text)-1)]
+	}
+	runtime.KeepAlive(sum)
+}
+
 // head returns a key's newest record.
 func (k *keyIndex) head(key string) position {
 	if len(k.chains) > 0 {
-		if c, _ := k.find(key, uint32(maphash.String(keySeed, key))); c != nil {
+		if c, _ := k.find(key, hashKey(key)); c != nil {
 			return c.head
 		}
 	}
@@ -74,27 +95,22 @@ func (k *keyIndex) head(key string) position {
 }
 
 // ensure returns a key's chain, which is valid until the next call.
-func (k *keyIndex) ensure(key string) *chain {
+func (k *keyIndex) ensure(key string, hash uint32) *chain {
 	if 2*len(k.chains) >= len(k.buckets) {
 		k.grow()
 	}
-	hash := uint32(maphash.String(keySeed, key))
 	c, bucket := k.find(key, hash)
 	if c != nil {
 		return c
 	}
-	ref, index := textRef{uint32(len(k.text)), uint32(len(key))}, uint32(len(k.chains))
-	k.text, k.chains = append(k.text, key...), append(k.chains, chain{key: ref})
-	*bucket = uint64(hash)<<32 | uint64(index+1)
-	k.ordered.Set(orderedKey{ref, index})
-	return &k.chains[index]
+	k.chains = append(k.chains, chain{key: textRef{uint32(len(k.text)), uint32(len(key))}})
+	k.text = append(k.text, key...)
+	*bucket = uint64(hash)<<32 | uint64(len(k.chains))
+	k.order()
+	return &k.chains[len(k.chains)-1]
 }
 
 func (k *keyIndex) grow() {
-	if k.ordered == nil {
-		less := func(a, b orderedKey) bool { return k.key(a.key) < k.key(b.key) }
-		k.ordered = btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})
-	}
 	old := k.buckets
 	k.buckets = make([]uint64, max(8, 2*len(old)))
 	mask := uint32(len(k.buckets) - 1)
@@ -106,20 +122,5 @@ func (k *keyIndex) grow() {
 			}
 			k.buckets[i] = b
 		}
-	}
-}
-
-// ascend visits the keys at or above from, in order, until each returns false.
-func (k *keyIndex) ascend(from string, each func(key string, head position) bool) {
-	if k.ordered == nil {
-		return
-	}
-	// The tree can only compare keys that are in text, and from need not be.
-	rank := sort.Search(k.ordered.Len(), func(i int) bool {
-		item, _ := k.ordered.GetAt(i)
-		return k.key(item.key) >= from
-	})
-	if first, ok := k.ordered.GetAt(rank); ok {
-		k.ordered.Ascend(first, func(item orderedKey) bool { return each(k.key(item.key), k.chains[item.chain].head) })
 	}
 }

@@ -45,9 +45,9 @@ func newMemtable(start frontier, chainRows int) *memtable {
 }
 
 // add appends a row. It needs mu.
-func (m *memtable) add(key, entry string) {
-	c := m.keys.ensure(key)
-	c.head = m.arena.append(record{prev: c.head, entries: entry})
+func (m *memtable) add(r *row) {
+	c := m.keys.ensure(r.key, r.hash)
+	c.head = m.arena.append(record{prev: c.head, entries: r.entry})
 	c.rows++
 	m.rows++
 
@@ -121,15 +121,14 @@ func (m *memtable) get(j *joiner, key string, w window) []merge.Entry {
 	return j.chain(&arena, head, w)
 }
 
-// keysPerLock bounds how long a scan keeps Apply waiting.
-const keysPerLock = 128
+// keysPerBatch is how many chains a cursor looks up, and warms, at once.
+const keysPerBatch = 256
 
 // memCursor is a [cursor] over a memtable, which may still be growing.
 type memCursor struct {
 	mem    *memtable
 	window window
-	from   string // where the next batch starts
-	done   bool   // there is no next batch
+	keys   keyWalk
 
 	arena  arena
 	batch  []keyHead
@@ -138,34 +137,49 @@ type memCursor struct {
 }
 
 type keyHead struct {
-	key  string
+	listedKey
 	head position
 }
 
+func (m *memtable) cursor(from string, w window) *memCursor {
+	if w.wanted != nil {
+		w.floor = m.floor(w.wanted)
+	}
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return &memCursor{mem: m, window: w, keys: m.keys.walk(from)}
+}
+
 func (c *memCursor) advance() (string, bool, error) {
-	for c.next == len(c.batch) {
-		if c.done {
+	if c.next == len(c.batch) {
+		if c.keys.done() {
 			return "", false, nil
 		}
 		c.refill()
 	}
 	c.next++
-	return c.batch[c.next-1].key, true, nil
+	return c.keys.text.at(c.batch[c.next-1].key), true, nil
 }
 
 func (c *memCursor) refill() {
+	c.batch, c.next = c.batch[:0], 0
+	for len(c.batch) < keysPerBatch && !c.keys.done() {
+		c.batch = append(c.batch, keyHead{listedKey: c.keys.next()})
+	}
 	c.mem.mu.RLock()
-	defer c.mem.mu.RUnlock()
-	c.arena, c.batch, c.next, c.done = c.mem.arena, c.batch[:0], 0, true
-	visited := 0
-	c.mem.keys.ascend(c.from, func(key string, head position) bool {
-		if visited++; visited > keysPerLock {
-			c.from, c.done = key, false
-		} else if head >= c.window.floor {
-			c.batch = append(c.batch, keyHead{key, head})
+	c.arena = c.mem.arena
+	for i := range c.batch {
+		c.batch[i].head = c.mem.keys.chains[c.batch[i].chain].head
+	}
+	c.mem.mu.RUnlock()
+
+	heads := make([]position, 0, keysPerBatch)
+	for _, k := range c.batch {
+		if k.head >= c.window.floor {
+			heads = append(heads, k.head)
 		}
-		return c.done
-	})
+	}
+	c.arena.warm(heads, c.window.floor)
 }
 
 func (c *memCursor) entries() ([]merge.Entry, int, error) {

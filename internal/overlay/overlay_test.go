@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -245,4 +247,21 @@ func TestViewsAreAtomicUnderConcurrency(t *testing.T) {
 	}
 	stop()
 	wg.Wait()
+}
+
+// There are enough keys for every stage of a memtable's ordering, and enough
+// fields in one of them that its joiner has to sort.
+func TestManyKeysAndFieldsComeOutInOrder(t *testing.T) {
+	h, o := newHistory(1), openEmpty(t, Options{})
+	const changes = 5*unsortedKeys + 100
+	for i, n := range h.rng.Perm(changes) {
+		e := merge.Entry{Path: merge.Path("").Member(fmt.Sprint(n % 100)), Kind: merge.Value, Writer: 1, Seq: clock.Seq(i + 1)}
+		h.changes[1] = append(h.changes[1], []modelRow{{fmt.Sprint("a", n), e}, {"z", e}})
+		must(t, o.Apply([]merge.Span{h.span(1, e.Seq-1, e.Seq)}))
+	}
+	want := h.between(nil, clock.Vector{1: changes})
+	maps.DeleteFunc(want, func(key string, _ []merge.Entry) bool { return key < "a15" })
+	if got := collect(t, o.View().Docs(t.Context(), "a15")); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %d documents, which differ from the %d wanted", len(got), len(want))
+	}
 }

@@ -37,10 +37,7 @@ func (s source) cursor(from string) cursor {
 	if s.table != nil {
 		return s.table.cursor(from, s.window)
 	}
-	if s.window.wanted != nil {
-		s.window.floor = s.mem.floor(s.window.wanted)
-	}
-	return &memCursor{mem: s.mem, window: s.window, from: from}
+	return s.mem.cursor(from, s.window)
 }
 
 // workPerYield is about a millisecond of entries. On one core, Go would let a
