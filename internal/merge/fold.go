@@ -138,3 +138,10 @@ func (f *folder) counter(l *life, i int) int {
 	}
 	return hi
 }
+
+// Contests reports whether a fold that leaves these entries out could change
+// what they make of their document: they include a birth, verdict, retry or
+// take, whose effect depends on what is final.
+func Contests(entries []Entry) bool {
+	return slices.ContainsFunc(entries, func(e Entry) bool { return e.Kind < Value || e.Kind == Take })
+}

@@ -14,12 +14,22 @@ import (
 // JSON is the document, with members in name order. Far values must be loaded.
 func (s *State) JSON() []byte { return render(s.leaves) }
 
-func render(leaves []leaf) []byte {
+// Exceeds reports whether [State.JSON] is longer than limit.
+func (s *State) Exceeds(limit int) bool {
+	const escaped = 6 // the most bytes that one byte of a name can become
+	return roughSize(s.leaves)*escaped > limit && len(s.JSON()) > limit
+}
+
+func roughSize(leaves []leaf) int {
 	size := 2
 	for i := range leaves {
 		size += len(leaves[i].path) + len(leaves[i].text) + 4
 	}
-	b := append(make([]byte, 0, size), '{')
+	return size
+}
+
+func render(leaves []leaf) []byte {
+	b := append(make([]byte, 0, roughSize(leaves)), '{')
 	var open []Path
 	for i := range leaves {
 		l := &leaves[i]

@@ -1,0 +1,153 @@
+// Package importer reads a file of documents, one {"key", "doc"} a line, and
+// returns them in key order. The file may be far larger than memory: it is
+// sorted in pieces on disk, which are then merged.
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/klauspost/compress/s2"
+
+	"tideline/api"
+	"tideline/internal/vfs"
+	"tideline/internal/wire"
+)
+
+// pieceBytes is how much is sorted in memory at a time.
+var pieceBytes = 128 << 20
+
+const maxLineBytes = 8 * api.MaxDocBytes // room for whitespace
+
+// Document is a key with a JSON object.
+type Document struct {
+	Key string          `json:"key"`
+	Doc json.RawMessage `json:"doc"`
+}
+
+// Sorted yields the documents in key order. A key that appears twice is an
+// error. It uses scratch for its pieces, and leaves nothing there.
+func Sorted(ctx context.Context, scratch vfs.FS, in io.Reader) iter.Seq2[Document, error] {
+	return func(yield func(Document, error) bool) {
+		pieces, err := split(ctx, scratch, in)
+		defer func() {
+			for _, p := range pieces {
+				p.file.Close()
+			}
+		}()
+		if err == nil {
+			err = mergePieces(slices.Clone(pieces), yield)
+		}
+		if err != nil {
+			yield(Document{}, err)
+		}
+	}
+}
+
+func split(ctx context.Context, scratch vfs.FS, in io.Reader) (pieces []*piece, err error) {
+	lines := bufio.NewScanner(in)
+	lines.Buffer(make([]byte, 0, 1<<20), maxLineBytes)
+	var docs []Document
+	for n, size, more := 1, 0, true; more; n++ {
+		if more = lines.Scan(); more && len(bytes.TrimSpace(lines.Bytes())) > 0 {
+			var d Document
+			if err := json.Unmarshal(lines.Bytes(), &d); err != nil {
+				return pieces, fmt.Errorf("import line %d: %w", n, err)
+			} else if d.Key == "" || d.Doc == nil {
+				return pieces, fmt.Errorf(`import line %d: it needs a "key" and a "doc"`, n)
+			}
+			docs, size = append(docs, d), size+len(lines.Bytes())+64
+		}
+		if err := errors.Join(lines.Err(), ctx.Err()); err != nil {
+			return pieces, fmt.Errorf("import line %d: %w", n, err)
+		}
+		if size >= pieceBytes || !more && size > 0 {
+			p, err := writePiece(scratch, docs)
+			if err != nil {
+				return pieces, fmt.Errorf("sort the import on disk: %w", err)
+			}
+			pieces, docs, size = append(pieces, p), docs[:0], 0
+		}
+	}
+	return pieces, nil
+}
+
+// piece is some sorted documents in a file that has no name, so that not even a
+// crash leaves it behind.
+type piece struct {
+	file vfs.File
+	in   *s2.Reader
+	head Document
+}
+
+func writePiece(scratch vfs.FS, docs []Document) (*piece, error) {
+	const name = "import.tmp"
+	f, err := scratch.Create(name)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(docs, func(a, b Document) int { return strings.Compare(a.Key, b.Key) })
+	err = scratch.Remove(name)
+	out := s2.NewWriter(f)
+	var b []byte
+	for i := 0; i < len(docs) && err == nil; i++ {
+		b = wire.AppendString(wire.AppendString(b[:0], docs[i].Key), []byte(docs[i].Doc))
+		_, err = out.Write(b)
+	}
+	if err = errors.Join(err, out.Close()); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return &piece{file: f, in: s2.NewReader(io.NewSectionReader(f, 0, math.MaxInt64))}, nil
+}
+
+func (p *piece) next() error {
+	key, err := p.text()
+	if p.head.Key = string(key); err == nil {
+		p.head.Doc, err = p.text()
+	}
+	return err
+}
+
+func (p *piece) text() ([]byte, error) {
+	n, err := binary.ReadUvarint(p.in)
+	if err != nil {
+		return nil, err
+	}
+	b := make([]byte, n)
+	_, err = io.ReadFull(p.in, b)
+	return b, err
+}
+
+func mergePieces(pieces []*piece, yield func(Document, error) bool) error {
+	for _, p := range pieces {
+		if err := p.next(); err != nil {
+			return err
+		}
+	}
+	for last := ""; len(pieces) > 0; {
+		// There are some thirty pieces in a full depot, too few to need a heap.
+		p := slices.MinFunc(pieces, func(a, b *piece) int { return strings.Compare(a.head.Key, b.head.Key) })
+		if p.head.Key == last {
+			return fmt.Errorf("import: the key %q appears twice", last)
+		}
+		if last = p.head.Key; !yield(p.head, nil) {
+			return nil
+		}
+		if err := p.next(); err == io.EOF {
+			pieces = slices.DeleteFunc(pieces, func(q *piece) bool { return q == p })
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"iter"
+
+	"tideline/internal/clock"
+	"tideline/internal/epoch"
+	"tideline/internal/importer"
+	"tideline/internal/merge"
+	"tideline/internal/roster"
+	"tideline/internal/store"
+	"tideline/internal/view"
+)
+
+// Found starts a swarm on an empty disk, with the documents, which must come in
+// rising order of key. Genesis must be random: it tells this swarm from any other.
+func Found(ctx context.Context, cfg store.Config, genesis epoch.Hash, docs iter.Seq2[importer.Document, error]) (epoch.ID, error) {
+	founder, now, votes := clock.Dot{Writer: cfg.Writer, Seq: 1}, cfg.Wall().UnixMilli(), true
+	return store.Init(ctx, cfg, genesis, func(yield func(merge.Doc, error) bool) {
+		create := func(key string, doc []byte) bool {
+			entries, err := merge.Create(doc, founder, now)
+			if err != nil {
+				err = fmt.Errorf("import %q: %w", key, err)
+			}
+			return yield(merge.Doc{Key: key, Entries: entries}, err) && err == nil
+		}
+		for d, err := range docs {
+			if err == nil {
+				err = store.CheckKey(d.Key)
+			}
+			if err != nil {
+				yield(merge.Doc{}, err)
+				return
+			}
+			if !create(d.Key, d.Doc) {
+				return
+			}
+		}
+		_ = create(roster.Member{Name: cfg.Name, Writer: roster.Writer(cfg.Writer), Votes: &votes}.Patch()) &&
+			create(view.Introduction(cfg.Writer, cfg.Name))
+	}, founder)
+}

@@ -1,0 +1,153 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"tideline/api"
+	"tideline/internal/clock"
+	"tideline/internal/compact"
+	"tideline/internal/epoch"
+	"tideline/internal/mesh"
+	"tideline/internal/roster"
+	"tideline/internal/snapshot"
+)
+
+// announceEvery bounds how often a node corrects its own entry, so that two
+// clones under one name do not fill the log with their quarrel.
+const announceEvery = 10 * time.Second
+
+// members is the node's copy of the roster, and its own entry in it.
+type members struct {
+	list roster.Roster
+	// counted is who counts toward the majority that keeps a node from being
+	// stale: the voters, and those whom the next epoch will make voters.
+	counted []epoch.Voter
+
+	read, announce chore
+	announcement   clock.Dot
+}
+
+func (m *members) countVoters(manifest *snapshot.Manifest) {
+	if manifest == nil {
+		return
+	}
+	all := slices.Concat(manifest.Voters, m.list.Voters())
+	slices.SortStableFunc(all, func(a, b epoch.Voter) int { return strings.Compare(a.Name, b.Name) })
+	m.counted = slices.CompactFunc(all, func(a, b epoch.Voter) bool { return a.Name == b.Name })
+}
+
+// alone reports that the swarm has never had a second member.
+func (m *members) alone() bool { return len(m.list) == 1 }
+
+func (r *Replica) readRoster(ctx context.Context) (roster.Roster, error) {
+	r.front.rosterChanged.Store(false)
+	v, err := r.store.RawView()
+	var list roster.Roster
+	if err == nil {
+		list, err = roster.Read(ctx, v)
+		v.Close()
+	}
+	if err != nil {
+		r.front.rosterChanged.Store(true)
+	}
+	return list, err
+}
+
+func (r *Replica) setRoster(list roster.Roster) {
+	r.members.list = list
+	r.members.countVoters(r.manifest)
+	known := make([]mesh.Member, len(list))
+	for i, m := range list {
+		known[i] = mesh.Member{Name: m.Name, Addr: m.Addr, Removed: m.Removed}
+	}
+	r.mesh.SetMembers(known)
+	r.updateStanding()
+}
+
+func (r *Replica) updateStanding() {
+	switch self := r.cfg.Store; {
+	case r.members.list.Find(self.Name).Vouched == roster.Writer(self.Writer):
+		r.compact.SetStanding(compact.Vouched)
+	case r.store.RemembersVotes():
+		r.compact.SetStanding(compact.Normal)
+	default:
+		r.compact.SetStanding(compact.Abstain)
+	}
+}
+
+// tendRoster keeps the copy fresh, and this node's entry true.
+func (r *Replica) tendRoster() {
+	m := &r.members
+	if r.manifest == nil || !m.read.ready(r) {
+		return
+	}
+	if r.front.rosterChanged.Load() {
+		var list roster.Roster
+		m.read.start(r, "read the roster", func(ctx context.Context) (err error) {
+			list, err = r.readRoster(ctx)
+			return err
+		}, func(err error) {
+			if err == nil {
+				r.setRoster(list)
+				// Reading costs more as the roster grows, and changes come in crowds.
+				m.read.notBefore = r.host.Now().Add(time.Duration(len(list)) * time.Millisecond)
+			}
+		})
+		return
+	}
+	votes := !r.cfg.NoVote
+	want := roster.Member{Name: r.cfg.Store.Name, Addr: r.mesh.Addr(), Writer: roster.Writer(r.cfg.Store.Writer), Votes: &votes}
+	if have := m.list.Find(want.Name); m.announce.ready(r) && (have.Writer != want.Writer || have.Addr != want.Addr) {
+		var change clock.Dot
+		m.announce.start(r, "put this node on the roster", func(context.Context) error {
+			receipt, err := r.store.WriteSystem(want.Patch())
+			change = receipt.Change
+			return err
+		}, func(err error) {
+			if err == nil {
+				m.announcement, m.announce.notBefore = change, r.host.Now().Add(announceEvery)
+			}
+		})
+	}
+}
+
+// announced reports whether this run's entry has reached another node.
+func (r *Replica) announced() bool {
+	dot := r.members.announcement
+	return dot.Seq > 0 && (r.manifest.Cut.Covers(dot) || r.relay.Acked(dot))
+}
+
+// Members is the roster, with the latest word of each member.
+func (r *Replica) Members() []api.Member {
+	heard := map[string]mesh.Presence{}
+	for _, p := range r.mesh.Presence() {
+		heard[p.Name] = p
+	}
+	voters := r.voterNames()
+	out := make([]api.Member, len(r.members.list))
+	for i, m := range r.members.list {
+		p := heard[m.Name]
+		_, voter := slices.BinarySearch(voters, m.Name)
+		out[i] = api.Member{
+			Name: m.Name, Addr: m.Addr, Voter: voter, Removed: m.Removed,
+			Epoch: p.EpochNumber, State: p.State, LagSeconds: p.Lag.Seconds(), Neighbour: p.Neighbour,
+		}
+		if !p.LastHeard.IsZero() {
+			out[i].LastHeard = r.cfg.Store.Wall().Add(p.LastHeard.Sub(r.host.Now())).UTC()
+		}
+	}
+	return out
+}
+
+func (r *Replica) voterNames() []string {
+	var names []string
+	if r.manifest != nil {
+		for _, v := range r.manifest.Voters {
+			names = append(names, v.Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,197 @@
+// Package replica is one depot: a store, and the four protocols that keep it in
+// step with the swarm.
+//
+//	mesh     finds neighbours, and hears which epoch is newest
+//	relay    trades changes with the neighbours on the same epoch
+//	compact  agrees on the next epoch, which every node folds for itself
+//	rejoin   fetches an epoch that this node could not fold
+//
+// A [Replica] is a [host.Handler], so the daemon and the simulator run the same
+// one. It decides only what lies between the protocols: which epoch to move to
+// and when (epochs.go), whether the node is stale (status.go), what it tells the
+// roster (members.go), and when the disk needs attention (chores.go).
+//
+// Its methods belong to the loop. Clients go through [Front] instead, which
+// never waits for the loop: that is why a rejoin cannot stop them.
+package replica
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"tideline/internal/compact"
+	"tideline/internal/epoch"
+	"tideline/internal/host"
+	"tideline/internal/mesh"
+	"tideline/internal/rejoin"
+	"tideline/internal/relay"
+	"tideline/internal/snapshot"
+	"tideline/internal/store"
+	"tideline/internal/watch"
+)
+
+// Config describes a depot.
+type Config struct {
+	// Store has the node's name, writer, disk, clocks and log. Its Applied is set here.
+	Store     store.Config
+	Advertise string
+	Seeds     []string
+	NoVote    bool
+	// CompactEvery is the time between epochs. Zero compacts only on request.
+	CompactEvery                           time.Duration
+	UplinkBytesPerSec, DownlinkBytesPerSec int64
+	// Hub, if set, is told of every change.
+	Hub *watch.Hub
+	// Relay may set that protocol's sizes.
+	Relay relay.Config
+}
+
+// Replica is a depot's state machine.
+type Replica struct {
+	cfg   Config
+	host  host.Host
+	log   *slog.Logger
+	store *store.Store
+	front *Front
+
+	mesh    *mesh.Mesh
+	relay   *relay.Relay
+	compact *compact.Compact
+	rejoin  *rejoin.Rejoin
+	links   map[host.Link]host.Peer
+
+	// epoch and manifest change only in the turn of the loop that swaps the
+	// store, so no protocol ever acts for one epoch on the data of another.
+	epoch    epoch.ID
+	manifest *snapshot.Manifest
+
+	sync    syncStore
+	epochs  epochs
+	members members
+	chores  chores
+	state   string
+	stats   Stats
+}
+
+// Open recovers a depot from its disk.
+func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
+	sc := cfg.Store
+	r := &Replica{cfg: cfg, host: h, log: sc.Log, links: map[host.Link]host.Peer{}}
+	r.front = &Front{hub: cfg.Hub, now: sc.Now}
+	sc.Applied = r.front.applied
+
+	var err error
+	if r.store, err = store.Open(ctx, sc); err != nil {
+		return nil, err
+	}
+	r.front.store, r.sync = r.store, syncStore{Store: r.store, self: sc.Writer}
+	r.compact, err = compact.New(h, compact.Config{Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Log: sc.Log}, sc.FS, candidates{r})
+	if err != nil {
+		_ = r.store.Close() // the first error is the one to report
+		return nil, err
+	}
+	rc := cfg.Relay
+	rc.Self, rc.UplinkBytesPerSec, rc.Log = sc.Writer, cfg.UplinkBytesPerSec, sc.Log
+	r.relay = relay.New(h, rc, &r.sync)
+	r.mesh = mesh.New(h, mesh.Config{Name: sc.Name, Advertise: cfg.Advertise, Seeds: cfg.Seeds, Log: sc.Log}, neighbours{r})
+	r.rejoin = rejoin.New(h, rejoin.Config{
+		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec, Advertise: cfg.Advertise, Log: sc.Log,
+	}, r.store.Shelf(), r.mesh.Holders)
+
+	r.epochs.rejected = map[epoch.ID]string{}
+	r.enterEpoch()
+	if list, err := r.readRoster(ctx); err == nil { // otherwise a later tick tries again
+		r.setRoster(list)
+	}
+	r.updateState()
+	return r, nil
+}
+
+// Front is the replica's face to clients.
+func (r *Replica) Front() *Front { return r.front }
+
+// Close releases the disk. The loop and its jobs must have ended.
+func (r *Replica) Close() error {
+	r.rejoin.Close()
+	return r.store.Close()
+}
+
+// Tick implements [host.Handler].
+func (r *Replica) Tick() {
+	r.publishOwn()
+	r.mesh.Tick()
+	r.relay.Tick()
+	r.compact.Tick()
+	r.rejoin.Tick()
+	r.advance()
+	r.tendRoster()
+	r.tendDisk()
+	r.updateState()
+}
+
+// LinkUp implements [host.Handler].
+func (r *Replica) LinkUp(link host.Link, peer host.Peer) {
+	r.links[link] = peer
+	switch {
+	case peer.Class == host.Live:
+		r.mesh.LinkUp(link, peer)
+	case r.mesh.Admits(peer):
+		r.rejoin.LinkUp(link, peer)
+	default:
+		r.host.Close(link)
+	}
+}
+
+// LinkDown implements [host.Handler].
+func (r *Replica) LinkDown(link host.Link) {
+	delete(r.links, link)
+	r.mesh.LinkDown(link)
+	r.rejoin.LinkDown(link)
+}
+
+// Receive implements [host.Handler].
+func (r *Replica) Receive(link host.Link, frame host.Frame) {
+	if err := r.route(link, frame); err != nil {
+		r.stats.BadFrames++
+		r.log.Warn("closing a link that sent a bad frame", "peer", r.links[link].Name, "error", err)
+		r.host.Close(link)
+	}
+}
+
+func (r *Replica) route(link host.Link, frame host.Frame) error {
+	peer := r.links[link]
+	if bulk := peer.Class == host.Bulk; bulk != (frame.Topic == host.TopicRejoin) {
+		return fmt.Errorf("topic %d does not belong on this link", frame.Topic)
+	}
+	switch frame.Topic {
+	case host.TopicMesh:
+		return r.mesh.Receive(link, frame.Body)
+	case host.TopicRelay:
+		r.mesh.Heard(link)
+		return r.relay.Receive(link, frame.Body)
+	case host.TopicCompact:
+		r.mesh.Heard(link)
+		return r.compact.Receive(link, frame.Body)
+	case host.TopicRejoin:
+		if !r.mesh.Admits(peer) {
+			return fmt.Errorf("%s is no longer a member", peer.Name)
+		}
+		return r.rejoin.Receive(link, frame.Body)
+	}
+	return fmt.Errorf("unknown topic %d", frame.Topic)
+}
+
+// neighbours passes the mesh's news to the protocols that use its links.
+type neighbours struct{ *Replica }
+
+func (r neighbours) NeighbourChanged(n mesh.Neighbour) {
+	r.relay.SetNeighbour(n.Link, n.Epoch)
+	r.compact.SetNeighbour(n.Link, n.Epoch)
+}
+
+func (r neighbours) NeighbourDown(link host.Link) {
+	r.relay.DropNeighbour(link)
+	r.compact.DropNeighbour(link)
+}

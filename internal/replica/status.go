@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"tideline/api"
+	"tideline/internal/mesh"
+	"tideline/internal/rejoin"
+	"tideline/internal/relay"
+	"tideline/internal/store"
+	"tideline/internal/view"
+)
+
+func (r *Replica) joining() bool {
+	_, behind := r.store.Behind()
+	return errors.Is(behind, store.ErrJoining)
+}
+
+// caughtUp reports that no neighbour is known to hold much that this node lacks.
+// One that is ahead of all its neighbours has nobody to catch up with.
+func (r *Replica) caughtUp() bool {
+	return r.relay.CaughtUp() || r.relay.Stats().Neighbours == 0
+}
+
+// updateState decides what the node is, and tells clients and peers.
+func (r *Replica) updateState() {
+	_, behind := r.store.Behind()
+	newest, state := r.newest(), api.StateCurrent
+	switch {
+	case errors.Is(behind, store.ErrJoining):
+		state = api.StateJoining
+	case !r.mesh.InMajority():
+		state = api.StateOffline
+	case behind != nil || newest != r.epoch || !r.caughtUp() || r.store.Health().Failure != nil:
+		state = api.StateRejoining
+	}
+	if state != r.state {
+		r.log.Info("the node is "+state, "epoch", r.epoch)
+		r.state = state
+	}
+	current := state == api.StateCurrent
+	if current {
+		r.front.setFresh(r.epoch.Number)
+	} else {
+		r.front.setStale()
+	}
+	r.compact.SetReady(current)
+	r.describeSelf()
+	if hub := r.cfg.Hub; hub != nil && state != api.StateJoining {
+		hub.SetView(api.View{Epoch: view.APIEpoch(r.epoch), Stale: !current})
+	}
+}
+
+func (r *Replica) describeSelf() {
+	self := mesh.Self{Epoch: r.epoch, Voters: r.members.counted, State: r.state, Lag: r.relay.Lag()}
+	if r.manifest != nil {
+		self.Genesis = r.manifest.Genesis
+	}
+	r.mesh.SetSelf(self)
+}
+
+// Status is the node's account of itself.
+func (r *Replica) Status(fullClock bool) api.Status {
+	r.updateState()
+	held, vote := r.store.Clock(), r.compact.Status()
+	s := api.Status{
+		Node: r.cfg.Store.Name, Writer: r.cfg.Store.Writer.String(), State: r.state,
+		View:   api.View{Epoch: view.APIEpoch(r.epoch), Stale: r.state != api.StateCurrent},
+		Voters: r.voterNames(), Clock: fmt.Sprintf("%016x", held.Fingerprint()), LagSeconds: r.relay.Lag().Seconds(),
+		Compaction: api.Compaction{Needed: vote.Needed, Promised: vote.Promised, Accepted: vote.Accepted, Unsure: len(vote.Unsure)},
+		Rejoin:     r.progress(),
+	}
+	for _, n := range r.mesh.Neighbours() {
+		s.Peers = append(s.Peers, api.Peer{Name: n.Name, Addr: n.Addr, Epoch: n.Epoch.Number})
+	}
+	if fullClock {
+		s.Applied = make(map[string]uint64, len(held))
+		for w, seq := range held {
+			s.Applied[w.String()] = uint64(seq)
+		}
+	}
+	health := r.store.Health()
+	s.Alarms = slices.Concat(health.Alarms, r.mesh.Alarms(), vote.Alarms, slices.Sorted(maps.Values(r.epochs.rejected)))
+	if health.Failure != nil {
+		s.Alarms = append(s.Alarms, health.Failure.Error())
+	}
+	if snapshot, overlay := r.store.Damage(); snapshot || overlay {
+		s.Alarms = append(s.Alarms, "part of this node's data is damaged on disk, and waits to be fetched from peers")
+	}
+	return s
+}
+
+func (r *Replica) progress() *api.Rejoin {
+	if r.state != api.StateJoining && r.state != api.StateRejoining && !r.epochs.fetching {
+		return nil
+	}
+	out := &api.Rejoin{Phase: "catching up", Target: view.APIEpoch(r.newest())}
+	if p := r.rejoin.Progress(); p.Phase != rejoin.Idle {
+		out.Phase, out.Bytes, out.BytesPerSecond = string(p.Phase), p.BytesFetched, float64(p.BytesPerSec)
+		out.RangesDone, out.RangesTotal = p.RangesDone, p.RangesTotal
+		if p.RangesDone > 0 {
+			out.SecondsLeft = p.Elapsed.Seconds() * float64(p.RangesTotal-p.RangesDone) / float64(p.RangesDone)
+		}
+	} else if r.manifest == nil {
+		out.Phase = string(rejoin.Searching)
+	} else if r.newest() != r.epoch {
+		out.Phase = "swapping"
+	}
+	return out
+}
+
+// Stats counts what the replica has done since it started.
+type Stats struct {
+	Swaps, Folds, FailedFolds, BadFrames uint64
+	LongestSwapPause, LastFold           time.Duration
+
+	Store  store.Health
+	Relay  relay.Stats
+	Rejoin rejoin.Stats
+}
+
+// Stats returns the present figures.
+func (r *Replica) Stats() Stats {
+	s := r.stats
+	s.Store, s.Relay, s.Rejoin = r.store.Health(), r.relay.Stats(), r.rejoin.Stats()
+	return s
+}

@@ -1,0 +1,119 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"tideline/internal/ledger"
+	"tideline/internal/merge"
+	"tideline/internal/wal"
+)
+
+// frozen is what a checkpoint has set aside, and has yet to make durable.
+type frozen struct {
+	segment uint64
+	own     []merge.Span
+}
+
+// CheckpointDue reports whether the memtable is full, or the log has failed.
+func (s *Store) CheckpointDue() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.failure != nil || s.overlay.Full() || s.overlay.Stats().Frozen > 0
+}
+
+// Checkpoint moves all that the log holds to the overlay's tables, the ledger
+// and the receipt files, and deletes the log. It stops writers for one fsync.
+// After an error, call it again.
+func (s *Store) Checkpoint(ctx context.Context) error {
+	s.checkpointMu.Lock()
+	defer s.checkpointMu.Unlock()
+	// The anchor goes first: it may record damage, of which a flush wipes the signs.
+	if s.anchorStale {
+		a := s.anchored()
+		if err := a.save(s.cfg.FS); err != nil {
+			return err
+		}
+		s.anchorStale = false
+	}
+	if err := s.flush(ctx); err != nil { // what an earlier call left
+		return err
+	}
+	if err := s.freeze(); err != nil {
+		return err
+	}
+	return s.flush(ctx)
+}
+
+// freeze starts a new segment and a new memtable, at the same point.
+func (s *Store) freeze() error {
+	old, segment := s.log, s.segment
+	next, err := wal.Create(s.cfg.FS, segmentName(segment+1))
+	if err != nil {
+		return err
+	}
+	if old != nil {
+		_ = old.Sync() // the bulk of it, before writers wait; Close repeats any error
+	}
+	s.commitMu.Lock()
+	defer s.commitMu.Unlock()
+	s.applyMu.Lock()
+	s.overlay.Freeze(segment)
+	s.receipts.Seal(segment)
+	s.unflushed = &frozen{segment, s.own}
+	s.log, s.segment, s.own = next, segment+1, nil
+	s.applyMu.Unlock()
+	// The next write may build on a remote change at the end of the old segment.
+	if old != nil {
+		if err := old.Close(); err != nil {
+			_ = s.fail(segment, err) // the flush that follows is the cure
+		}
+	}
+	return nil
+}
+
+func (s *Store) flush(ctx context.Context) error {
+	f := s.unflushed
+	if f == nil {
+		return nil
+	}
+	a := s.anchored()
+	cut := a.cut()
+	f.own = slices.DeleteFunc(f.own, func(span merge.Span) bool { return span.To <= cut[span.Writer] })
+	if err := ledger.Add(s.cfg.FS, f.own); err != nil {
+		return err
+	}
+	f.own = nil
+	if err := s.receipts.Save(); err != nil {
+		return err
+	}
+	if _, err := s.overlay.Flush(ctx); err != nil {
+		return err
+	}
+	s.unflushed = nil
+	s.mu.Lock()
+	if s.failedIn <= f.segment {
+		s.failure = nil
+	}
+	s.mu.Unlock()
+
+	s.receipts.Expire()
+	segments, err := listSegments(s.cfg.FS)
+	for i := 0; err == nil && i < len(segments) && segments[i] <= f.segment; i++ {
+		err = s.cfg.FS.Remove(segmentName(segments[i]))
+	}
+	if err != nil {
+		return err
+	}
+	return ledger.Trim(s.cfg.FS, cut)
+}
+
+// MergeDue reports whether the overlay has too many tables, or old history.
+func (s *Store) MergeDue() bool { return s.overlay.NeedsMerge() }
+
+// Merge tidies the overlay's tables. It may run beside a checkpoint.
+func (s *Store) Merge(ctx context.Context) error { return s.overlay.Merge(ctx) }
+
+// congested reports that one memtable waits for the disk and the next is full.
+// Taking more would let memory grow without bound.
+func (s *Store) congested() bool { return s.overlay.Full() && s.overlay.Stats().Frozen > 0 }

@@ -1,0 +1,94 @@
+package store
+
+import (
+	"fmt"
+	"strconv"
+
+	"tideline/internal/merge"
+	"tideline/internal/receipt"
+	"tideline/internal/vfs"
+	"tideline/internal/wire"
+)
+
+const logDir = "log"
+
+func segmentName(n uint64) string { return fmt.Sprintf("%s/%016x", logDir, n) }
+
+// listSegments returns the log's segments, oldest first.
+func listSegments(disk vfs.FS) ([]uint64, error) {
+	if err := disk.MkdirAll(logDir); err != nil {
+		return nil, err
+	}
+	names, err := disk.List(logDir)
+	var segments []uint64
+	for _, name := range names {
+		if n, err := strconv.ParseUint(name, 16, 64); err == nil {
+			segments = append(segments, n)
+		}
+	}
+	return segments, err
+}
+
+// record is one entry of the log. A group of local writes is a single record,
+// so a full disk keeps all of it or none.
+type record struct {
+	own      bool
+	spans    []merge.Span
+	receipts []receipt.Receipt
+}
+
+func (rec *record) encode() []byte {
+	size := 16 + 48*len(rec.receipts)
+	for _, span := range rec.spans {
+		size += 24 + len(span.Rows)
+	}
+	b := wire.AppendUvarint(wire.AppendBool(make([]byte, 0, size), rec.own), uint64(len(rec.spans)))
+	for _, span := range rec.spans {
+		b = span.Append(b)
+	}
+	for _, r := range rec.receipts {
+		b = r.Append(b)
+	}
+	return b
+}
+
+func decodeRecord(text string) (record, error) {
+	r := wire.NewReader(text)
+	rec := record{own: r.Bool(), spans: make([]merge.Span, r.Count(11))}
+	for i := range rec.spans {
+		rec.spans[i] = merge.ReadSpan(r)
+	}
+	for r.Len() > 0 {
+		rec.receipts = append(rec.receipts, receipt.Read(r))
+	}
+	return rec, r.Done()
+}
+
+// appendLocked writes a record without syncing it. The caller holds applyMu.
+func (s *Store) appendLocked(encoded []byte) error {
+	s.mu.Lock()
+	failure := s.failure
+	s.mu.Unlock()
+	if failure != nil {
+		return failure
+	}
+	if err := s.log.Append(encoded); err != nil {
+		return s.fail(s.segment, err)
+	}
+	return nil
+}
+
+// fail stops all logging because of an error in a segment.
+//
+// The segment may hold a write that was refused, whose number the next write
+// would reuse. So nothing more is logged until a checkpoint has made sure that
+// no restart will read that segment again.
+func (s *Store) fail(segment uint64, cause error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.failure == nil {
+		s.cfg.Log.Error("refusing writes until the disk can be written again", "error", cause)
+	}
+	s.failure, s.failedIn = fmt.Errorf("%w: %w", ErrDisk, cause), max(s.failedIn, segment)
+	return s.failure
+}

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"context"
+
+	"tideline/internal/clock"
+	"tideline/internal/merge"
+	"tideline/internal/overlay"
+)
+
+// applyBytes is about the most that is applied while local writers wait.
+const applyBytes = 128 << 10
+
+// Apply logs and shows spans from a peer on the same epoch. It does not wait for
+// the disk: they can be fetched again, and a local write's fsync covers them.
+// After an error, some of the leading spans may have been applied.
+func (s *Store) Apply(spans []merge.Span) error {
+	if err := overlay.Check(spans); err != nil {
+		return err
+	}
+	if s.congested() {
+		return ErrBusy
+	}
+	for len(spans) > 0 {
+		n, size := 0, 0
+		for ; n < len(spans) && size < applyBytes; n++ {
+			size += len(spans[n].Rows)
+		}
+		if err := s.applySome(spans[:n]); err != nil {
+			return err
+		}
+		spans = spans[n:]
+	}
+	return nil
+}
+
+func (s *Store) applySome(spans []merge.Span) error {
+	encoded := (&record{spans: spans}).encode()
+	s.applyMu.Lock()
+	if err := s.appendLocked(encoded); err != nil {
+		s.applyMu.Unlock()
+		return err
+	}
+	err := s.overlay.Apply(spans)
+	s.applyMu.Unlock()
+	s.cfg.Applied(spans)
+	return err
+}
+
+// Runs returns the net effect of each listed writer's changes beyond after.
+func (s *Store) Runs(ctx context.Context, after clock.Vector) ([]merge.Span, error) {
+	v := s.overlay.View()
+	defer v.Close()
+	return v.Runs(ctx, after)
+}
+
+// TakeOwn returns the local writes made since the last call, in order.
+func (s *Store) TakeOwn() []merge.Span {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	spans := s.unpublished
+	s.unpublished = nil
+	return spans
+}

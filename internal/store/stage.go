@@ -1,0 +1,126 @@
+package store
+
+import (
+	"maps"
+
+	"tideline/api"
+	"tideline/internal/clock"
+	"tideline/internal/merge"
+	"tideline/internal/receipt"
+	"tideline/internal/view"
+)
+
+// stage turns a group of writes into a record. Each write sees the view, and
+// the writes before it; nobody else sees any of them until they are durable.
+type stage struct {
+	record
+	store  *Store
+	view   *view.View
+	behind error
+	now    int64
+	seq    clock.Seq
+	docs   map[string][]merge.Entry // as the group has left them
+}
+
+func (s *Store) newStage(v *view.View) *stage {
+	return &stage{
+		record: record{own: true}, store: s, view: v, behind: s.anchored().behind.err(),
+		now: s.cfg.Wall().UnixMilli(), seq: s.seq, docs: map[string][]merge.Entry{},
+	}
+}
+
+// Covers implements [merge.Known].
+func (st *stage) Covers(d clock.Dot) bool {
+	return d.Writer == st.store.cfg.Writer || st.view.Overlay.Covers(d)
+}
+
+// add stages all of a write, or leaves no trace of it.
+func (st *stage) add(w *write) error {
+	if st.behind != nil && !w.system {
+		return st.behind
+	}
+	w.receipt.Epoch = st.view.Epoch()
+	keyed := w.key != receipt.Key{}
+	if keyed {
+		if earlier, ok := st.find(w.key); ok {
+			if earlier.Request != w.request {
+				return api.Errorf(api.CodeIdempotencyMismatch, "this Idempotency-Key was used for a different request")
+			}
+			w.receipt.Change, w.receipt.Version = earlier.Change, earlier.Version
+			return nil
+		}
+		if st.store.receipts.Full() {
+			return api.Errorf(api.CodeUnavailable, "this node cannot remember more idempotency keys just now")
+		}
+	}
+	if st.seq == 0 {
+		intro, err := systemWrite(view.Introduction(st.store.cfg.Writer, st.store.cfg.Name))
+		if err == nil {
+			err = st.addSpan(intro)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := st.addSpan(w); err != nil {
+		return err
+	}
+	if keyed {
+		outcome := receipt.Outcome{Request: w.request, Change: w.receipt.Change, Version: w.receipt.Version}
+		st.receipts = append(st.receipts, receipt.Receipt{Key: w.key, Outcome: outcome})
+	}
+	return nil
+}
+
+func (st *stage) find(key receipt.Key) (receipt.Outcome, bool) {
+	for i := range st.receipts {
+		if st.receipts[i].Key == key {
+			return st.receipts[i].Outcome, true
+		}
+	}
+	return st.store.receipts.Find(key)
+}
+
+func (st *stage) addSpan(w *write) error {
+	by := merge.Author{Dot: clock.Dot{Writer: st.store.cfg.Writer, Seq: st.seq}, Epoch: st.view.Epoch().Number, Time: st.now}
+	touched := make(map[string][]merge.Entry, len(w.steps))
+	var rows []byte
+	var after *merge.State
+	for _, step := range w.steps {
+		entries, err := st.entries(touched, step.key)
+		if err != nil {
+			return err
+		}
+		by.Seq++
+		before := merge.Resolve(entries, st)
+		made, err := step.make(before, by)
+		if err != nil {
+			return err
+		}
+		touched[step.key] = merge.Join(nil, entries, made)
+		after = merge.Resolve(touched[step.key], st)
+		// Concurrent patches can make a document too large; it must still be
+		// possible to edit it, so only growth is refused.
+		if !step.replaces && after.Exceeds(merge.MaxDocBytes) && len(after.JSON()) > len(before.JSON()) {
+			return api.Errorf(api.CodeTooLarge, "%q would pass %d bytes", step.key, merge.MaxDocBytes)
+		}
+		for i := range made {
+			rows = merge.AppendRow(rows, step.key, &made[i])
+		}
+	}
+	maps.Copy(st.docs, touched)
+	st.spans = append(st.spans, merge.Span{Writer: by.Writer, From: st.seq, To: by.Seq, Rows: string(rows)})
+	st.seq = by.Seq
+	w.receipt.Change, w.receipt.Version = by.Dot, after.Version()
+	return nil
+}
+
+func (st *stage) entries(touched map[string][]merge.Entry, key string) ([]merge.Entry, error) {
+	if entries, ok := touched[key]; ok {
+		return entries, nil
+	}
+	if entries, ok := st.docs[key]; ok {
+		return entries, nil
+	}
+	return st.view.Entries(key)
+}

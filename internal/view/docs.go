@@ -1,0 +1,158 @@
+package view
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"tideline/api"
+	"tideline/internal/clock"
+	"tideline/internal/merge"
+)
+
+// maxPageBytes ends a page early, so that a thousand large documents cannot
+// take a gigabyte of memory.
+const maxPageBytes = 16 << 20
+
+// FormatVersion is how clients see [merge.State.Version].
+func FormatVersion(version uint64) string { return fmt.Sprintf("%016x", version) }
+
+// Get returns a key's document. If there is none, the result has a nil Doc, and
+// still lists the key's quarantine entries.
+func (v *View) Get(key string) (api.Doc, error) {
+	r, err := v.record(key)
+	if err != nil {
+		return api.Doc{}, err
+	}
+	return v.present(&r, merge.Resolve(r.entries(), v.Overlay))
+}
+
+func (v *View) present(r *record, s *merge.State) (api.Doc, error) {
+	doc := api.Doc{Key: strings.Clone(r.key)}
+	for _, h := range s.Quarantine() {
+		doc.Quarantined = append(doc.Quarantined, idOf(r.key, &h).String())
+	}
+	if !s.Exists() {
+		return doc, nil
+	}
+	version := s.Version()
+	doc.Doc, doc.Version = s.JSON(), FormatVersion(version)
+	doc.Final = len(r.changes) == 0 || v.committed(r).Version() == version
+	for _, c := range s.Conflicts() {
+		node, err := v.nodeOf(c.Writer)
+		if err != nil {
+			return doc, err
+		}
+		if doc.Conflicts == nil {
+			doc.Conflicts = map[string][]api.Conflict{}
+		}
+		at := c.Path.Pointer()
+		doc.Conflicts[at] = append(doc.Conflicts[at], api.Conflict{Value: json.RawMessage(c.Value), Node: node, Time: timeOf(c.Time)})
+	}
+	return doc, nil
+}
+
+// committed is the document as the epoch holds it.
+func (v *View) committed(r *record) *merge.State {
+	return merge.Resolve(r.folded, v.Snapshot.Manifest().Cut)
+}
+
+func timeOf(ms int64) time.Time { return time.UnixMilli(ms).UTC() }
+
+// Scan returns a page of the clients' documents.
+func (v *View) Scan(ctx context.Context, q api.Query) (api.Page, error) {
+	return v.page(ctx, q, merge.SystemPrefix, everything, (*merge.State).Exists)
+}
+
+// Conflicts returns a page of the documents that have conflicts.
+func (v *View) Conflicts(ctx context.Context, q api.Query) (api.Page, error) {
+	return v.page(ctx, q, merge.SystemPrefix, alsoUnsettled, (*merge.State).HasConflicts)
+}
+
+// ScanSystem is Scan for a prefix among the swarm's own documents.
+func (v *View) ScanSystem(ctx context.Context, q api.Query) (api.Page, error) {
+	return v.page(ctx, q, q.Prefix+"\xff", everything, (*merge.State).Exists)
+}
+
+func (v *View) page(ctx context.Context, q api.Query, end string, reach reach, wanted func(*merge.State) bool) (api.Page, error) {
+	var page api.Page
+	from, size := q.Prefix, 0
+	if q.After >= from && q.After != "" {
+		from = q.After + "\x00"
+	}
+	for r, err := range v.walk(ctx, from, reach) {
+		if err != nil {
+			return page, err
+		}
+		if r.key >= end || !strings.HasPrefix(r.key, q.Prefix) {
+			break
+		}
+		if !wanted(merge.Resolve(r.entries(), v.Overlay)) {
+			continue
+		}
+		if n := len(page.Docs); n == q.Limit || size >= maxPageBytes {
+			page.Next = &page.Docs[n-1].Key
+			break
+		}
+		if err := r.loadFar(); err != nil {
+			return page, err
+		}
+		doc, err := v.present(r, merge.Resolve(r.entries(), v.Overlay))
+		if err != nil {
+			return page, err
+		}
+		page.Docs, size = append(page.Docs, doc), size+len(doc.Doc)
+	}
+	return page, nil
+}
+
+// Digest sums the view's content. It reads only what the overlay touches.
+func (v *View) Digest(ctx context.Context) (merge.Digest, error) {
+	sum := v.Snapshot.Manifest().Digest
+	for r, err := range v.walk(ctx, "", onlyChanged) {
+		if err != nil {
+			return sum, err
+		}
+		change, err := merge.DigestChange(r.key, v.committed(r), merge.Resolve(r.entries(), v.Overlay), r.load)
+		if err != nil {
+			return sum, err
+		}
+		sum = sum.Add(change)
+	}
+	return sum, nil
+}
+
+// Introduction is the document with which a writer's first change says which
+// node it is a run of. Whoever holds any of its values therefore holds this too.
+func Introduction(w clock.WriterID, node string) (key string, doc []byte) {
+	doc, _ = json.Marshal(introduction{node}) // a struct of strings cannot fail
+	return introductionKey(w), doc
+}
+
+type introduction struct {
+	Node string `json:"node"`
+}
+
+func introductionKey(w clock.WriterID) string { return merge.SystemPrefix + "writer/" + w.String() }
+
+// nodeOf names a writer. Increments that a fold has pooled have no name.
+func (v *View) nodeOf(w clock.WriterID) (string, error) {
+	if name, ok := v.names[w]; ok || w == 0 {
+		return name, nil
+	}
+	entries, err := v.Entries(introductionKey(w))
+	if err != nil {
+		return "", err
+	}
+	var intro introduction
+	if err := json.Unmarshal(merge.Resolve(entries, v.Overlay).JSON(), &intro); err != nil {
+		return "", fmt.Errorf("name writer %s: %w", w, err)
+	}
+	if v.names == nil {
+		v.names = map[clock.WriterID]string{}
+	}
+	v.names[w] = intro.Node
+	return intro.Node, nil
+}

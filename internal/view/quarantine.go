@@ -1,0 +1,95 @@
+package view
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"slices"
+	"strings"
+
+	"tideline/api"
+	"tideline/internal/clock"
+	"tideline/internal/merge"
+	"tideline/internal/wire"
+)
+
+// EntryID names a quarantine entry. It spells out where the entry is, so it is
+// the same on every node, and finding the entry needs no index.
+type EntryID struct {
+	Key    string
+	Life   clock.Dot
+	Writer clock.WriterID
+}
+
+func idOf(key string, h *merge.Held) EntryID { return EntryID{key, h.Life, h.Writer} }
+
+func (id EntryID) String() string {
+	b := id.Life.Append(wire.AppendUint64(nil, uint64(id.Writer)))
+	return base64.RawURLEncoding.EncodeToString(wire.AppendString(b, id.Key))
+}
+
+// ParseEntryID is the inverse of [EntryID.String].
+func ParseEntryID(s string) (id EntryID, ok bool) {
+	b, err := base64.RawURLEncoding.DecodeString(s)
+	r := wire.NewReader(string(b))
+	id.Writer, id.Life, id.Key = clock.WriterID(r.Uint64()), clock.ReadDot(r), r.Text()
+	return id, err == nil && r.Done() == nil && id.Key != "" && id.Key < merge.SystemPrefix
+}
+
+func (id EntryID) compare(o EntryID) int {
+	return cmp.Or(strings.Compare(id.Key, o.Key), id.Life.Compare(o.Life), cmp.Compare(id.Writer, o.Writer))
+}
+
+// In finds the entry in its document's state, or returns nil.
+func (id EntryID) In(s *merge.State) *merge.Held {
+	held := s.Quarantine()
+	if i := slices.IndexFunc(held, func(h merge.Held) bool { return h.Life == id.Life && h.Writer == id.Writer }); i >= 0 {
+		return &held[i]
+	}
+	return nil
+}
+
+// Quarantine returns a page of entries, in key order, from just past after.
+func (v *View) Quarantine(ctx context.Context, after EntryID, limit int) (api.QuarantinePage, error) {
+	var page api.QuarantinePage
+	size := 0
+	for r, err := range v.walk(ctx, after.Key, alsoUnsettled) {
+		if err != nil || r.key >= merge.SystemPrefix {
+			return page, err
+		}
+		if len(merge.Resolve(r.entries(), v.Overlay).Quarantine()) == 0 {
+			continue
+		}
+		if err := r.loadFar(); err != nil {
+			return page, err
+		}
+		for _, h := range merge.Resolve(r.entries(), v.Overlay).Quarantine() {
+			if idOf(r.key, &h).compare(after) <= 0 {
+				continue
+			}
+			if n := len(page.Entries); n == limit || size >= maxPageBytes {
+				page.Next = &page.Entries[n-1].ID
+				return page, nil
+			}
+			entry, err := v.presentHeld(r, &h)
+			if err != nil {
+				return page, err
+			}
+			page.Entries, size = append(page.Entries, entry), size+len(entry.Doc)
+		}
+	}
+	return page, nil
+}
+
+func (v *View) presentHeld(r *record, h *merge.Held) (api.Entry, error) {
+	id := idOf(r.key, h)
+	entry := api.Entry{ID: id.String(), Key: strings.Clone(r.key), Reason: api.ReasonDeleted, Doc: h.JSON(), Time: timeOf(h.Time)}
+	if h.LostClaim {
+		entry.Reason = api.ReasonLostClaim
+	}
+	committed := id.In(v.committed(r))
+	entry.Final = committed != nil && committed.Seq >= h.Seq
+	var err error
+	entry.Node, err = v.nodeOf(h.Writer)
+	return entry, err
+}
