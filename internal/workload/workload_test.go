@@ -1,0 +1,228 @@
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"maps"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+func mustNew(t testing.TB, spec Spec) *Workload {
+	t.Helper()
+	w, err := New(spec)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+func near(t *testing.T, what string, got, want, tolerance float64) {
+	t.Helper()
+	if math.Abs(got-want) > tolerance*want {
+		t.Errorf("%s is %.4g, want %.4g", what, got, want)
+	}
+}
+
+func TestDataIsSortedAndLooksLikeFreight(t *testing.T) {
+	var data bytes.Buffer
+	if _, err := mustNew(t, Spec{"hotfield", 1, 3, 700, FullRate}).WriteTo(&data); err != nil {
+		t.Fatal(err)
+	}
+	var docs, docBytes, packed int
+	var previous string
+	var block []byte
+	encoder, _ := zstd.NewWriter(nil)
+	for line := range bytes.Lines(data.Bytes()) {
+		var row struct {
+			Key string
+			Doc json.RawMessage
+		}
+		var fields map[string]any
+		if json.Unmarshal(line, &row) != nil || json.Unmarshal(row.Doc, &fields) != nil || len(fields) != 12 {
+			t.Fatalf("not a dozen fields: %s", line)
+		}
+		if row.Key <= previous {
+			t.Fatalf("%q follows %q", row.Key, previous)
+		}
+		previous, docs, docBytes = row.Key, docs+1, docBytes+len(row.Doc)
+		if block = append(block, row.Doc...); docs%50 == 0 {
+			packed, block = packed+len(encoder.EncodeAll(block, nil)), nil
+		}
+	}
+	near(t, "the number of documents", float64(docs), 3*700+1, 0)
+	near(t, "a document's size", float64(docBytes/docs), 1300, 0.03)
+	near(t, "compression in blocks of 64 KB", float64(docBytes)/float64(packed), 3, 0.1)
+}
+
+func TestFreightMix(t *testing.T) {
+	w := mustNew(t, Spec{"freight", 2, 600, FullDocs, FullRate})
+	const depot = 17
+	hour := w.WritesPerHour()
+	ops, visits := map[Op]float64{}, 0.0
+	busy := [2]map[Doc]float64{{}, {}}
+	for i := range 2 * hour {
+		write := w.Write(depot, i)
+		ops[write.Op]++
+		if write.Doc.Depot != depot {
+			visits++
+		} else if write.Op == Patch || write.Op == Increment {
+			busy[i/hour][write.Doc]++
+		}
+	}
+	all := float64(2 * hour)
+	near(t, "the share of patches", ops[Patch]/all, 0.7, 0.01)
+	near(t, "the share of visits", visits/all, 0.01, 0.1)
+	near(t, "creations", ops[Create], all/10_000, 0)
+	near(t, "deletes", ops[Delete], all/10_000, 0)
+	near(t, "an hour's busy documents", float64(len(busy[0])), FullDocs/10, 0)
+	top := 0.0
+	for d, n := range busy[0] {
+		top = max(top, n)
+		if busy[1][d] > 0 {
+			t.Fatalf("%v is busy two hours running", d)
+		}
+	}
+	near(t, "the busiest document's share", top/float64(hour), 1/zipfSum(FullDocs/10), 0.05)
+}
+
+func zipfSum(n int) (sum float64) {
+	for rank := range n {
+		sum += math.Pow(float64(rank+1), -zipfExponent)
+	}
+	return sum
+}
+
+func TestZipfTailMatchesTheExactLaw(t *testing.T) {
+	w := mustNew(t, Spec{"scatter", 3, 100, FullDocs, FullRate})
+	const draws, head = 200_000, 20_000
+	r, within := dice(1), 0.0
+	for range draws {
+		if w.rank(&r) < head {
+			within++
+		}
+	}
+	near(t, "the head's share", within/draws, zipfSum(head)/zipfSum(w.ranks), 0.01)
+}
+
+// The audit demands an empty quarantine, which is fair only if this holds.
+func TestDeletesRaceNothing(t *testing.T) {
+	for _, name := range Names {
+		w := mustNew(t, Spec{name, 4, 3, 100, 1})
+		edited, created, deleted := map[Doc]bool{}, map[Doc]bool{}, map[Doc]bool{}
+		keys := map[string]Doc{}
+		for i := range int64(45_000) {
+			for depot := range w.Depots {
+				write := w.Write(depot, i)
+				d := write.Doc
+				if other, ok := keys[w.Key(d)]; ok && other != d {
+					t.Fatalf("%s: %v and %v share a key", name, d, other)
+				}
+				keys[w.Key(d)] = d
+				switch write.Op {
+				case Create:
+					created[d] = true
+				case Delete:
+					if deleted[d] || int(d.Depot) != depot || int(d.Number) >= w.Docs && !created[d] {
+						t.Fatalf("%s: depot %d deletes %v, which it does not have", name, depot, d)
+					}
+					deleted[d] = true
+				default:
+					edited[d] = true
+				}
+			}
+		}
+		for d := range deleted {
+			if edited[d] {
+				t.Fatalf("%s: %v is both edited and deleted", name, d)
+			}
+		}
+	}
+}
+
+func TestNetEffectLeavesTheSameDocuments(t *testing.T) {
+	for _, name := range Names {
+		w := mustNew(t, Spec{name, 5, 3, 200, 1})
+		type state struct {
+			set   [Fields]Value
+			count int64
+			lives int // creations less deletes
+		}
+		apply := func(docs map[Doc]state, write Write) {
+			s := docs[write.Doc]
+			for f, v := range write.Set {
+				if v != 0 {
+					s.set[f] = v
+				}
+			}
+			s.count += write.By
+			s.lives += map[Op]int{Create: 1, Delete: -1}[write.Op]
+			if docs[write.Doc] = s; s == (state{}) {
+				delete(docs, write.Doc)
+			}
+		}
+		slow, fast := map[Doc]state{}, map[Doc]state{}
+		for i := int64(1000); i < 13_000; i++ {
+			apply(slow, w.Write(1, i))
+		}
+		net := w.NetEffect(1, 1000, 13_000)
+		for _, write := range net {
+			apply(fast, write)
+		}
+		if !maps.Equal(slow, fast) || len(net) > 2000 {
+			t.Errorf("%s: %d writes leave %d documents changed; all of them leave %d", name, len(net), len(fast), len(slow))
+		}
+	}
+}
+
+func TestValuesRoundTripAndShowTheirWriter(t *testing.T) {
+	w := mustNew(t, Spec{"large", 6, 3, 200, 1})
+	for i := range int64(3000) {
+		write := w.Write(0, i)
+		var body map[string]json.RawMessage
+		if write.Op == Patch && json.Unmarshal(w.Body(write), &body) != nil {
+			t.Fatalf("bad body %s", w.Body(write))
+		}
+		for f, v := range write.Set {
+			if got := w.ParseValue(Field(f), body[Field(f).String()]); got != v || v != 0 && v.Visitor() != (write.Doc.Depot != 0) {
+				t.Fatalf("write %d to %v: %s is %d, and reads back as %d", i, write.Doc, Field(f), v, got)
+			}
+		}
+	}
+	for _, alien := range strings.Fields(`"lost" "B12" -4 1e3 null`) {
+		for f := range Fields {
+			if v := w.ParseValue(f, []byte(alien)); v != 0 {
+				t.Errorf("%s parses as %s %d", alien, f, v)
+			}
+		}
+	}
+}
+
+func TestNetChangeFollowsFieldsNotHistory(t *testing.T) {
+	w := mustNew(t, Spec{"freight", 7, 2, 1000, FullRate})
+	short := w.NetChange([]Stretch{{0, 0, 3000}}).Values
+	repeated := w.NetChange([]Stretch{{0, 0, 4900}}).Values
+	twoDepots := w.NetChange([]Stretch{{0, 0, 3000}, {1, 3000, 6000}}).Values
+	if repeated > short*5/4 || twoDepots < short*3/2 {
+		t.Errorf("net change is %d B, %d B with more writes to the same fields, and %d B with twice the fields", short, repeated, twoDepots)
+	}
+}
+
+func BenchmarkWrite(b *testing.B) {
+	w := mustNew(b, Spec{"freight", 1, 600, FullDocs, FullRate})
+	for i := int64(0); b.Loop(); i++ {
+		w.Write(0, i)
+	}
+}
+
+func BenchmarkData(b *testing.B) {
+	w := mustNew(b, Spec{"freight", 1, 60, FullDocs, FullRate})
+	for b.Loop() {
+		n, _ := w.WriteTo(io.Discard)
+		b.SetBytes(n)
+	}
+}
