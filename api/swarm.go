@@ -27,6 +27,9 @@ type Status struct {
 	Rejoin     *Rejoin           `json:"rejoin,omitempty"`
 	Compaction Compaction        `json:"compaction"`
 	Alarms     []string          `json:"alarms"` // what needs an operator, in plain words
+	// LongestSwapSeconds is the longest that a change of epoch has paused
+	// writers since the node started.
+	LongestSwapSeconds float64 `json:"longest_swap_seconds"`
 }
 
 // Peer is a neighbour.
