@@ -38,6 +38,7 @@ or in the file named by --config. Flags win over variables, and those over the f
 		}
 	}
 	group("Run a swarm",
+		devCommand(),
 		swarmCommand(),
 		tokenCommand(),
 	)
@@ -60,6 +61,7 @@ or in the file named by --config. Flags win over variables, and those over the f
 		conflictsCommand(),
 		quarantineCommand(),
 		membersCommand(),
+		benchCommand(),
 	)
 	root.AddCommand(versionCommand())
 	return root
