@@ -8,8 +8,8 @@ import (
 
 // A fetch is committed to one neighbour, so it is opened as late as possible:
 // only when that neighbour is about to run out of work for this node. Quick
-// neighbours come back for more sooner, which balances the load with no word of
-// who is busy, and keeps every uplink full.
+// neighbours come back for more sooner, which balances the load and keeps every
+// uplink full.
 
 const (
 	// Two open fetches keep a link busy while the third is being asked for.
@@ -63,7 +63,7 @@ func (r *Relay) leastBusy(s *stream, now time.Time) (best *tie) {
 		if now.Before(t.peer.shunnedUntil) {
 			load += maxWindow
 		}
-		if best == nil || load < bestLoad {
+		if best == nil || load < bestLoad || load == bestLoad && t.peer.line < best.peer.line {
 			best, bestLoad = t, load
 		}
 	}
@@ -84,33 +84,36 @@ func (p *peer) closeFetch(took time.Duration) {
 	p.fetching--
 }
 
-// checkFetch moves a fetch away from a neighbour that is gone, stuck or far too
-// slow. Mere waiting is no reason: when every uplink is full, so is every queue,
-// and a move would only send the same run twice.
+// checkFetch moves a fetch that has not begun to a neighbour with a much shorter
+// line, which costs nothing. One that has begun is moved only from a neighbour
+// that is gone or far too slow. Mere waiting is no reason: when every uplink is
+// full, so is every line, and a move would only send the same run twice.
 func (r *Relay) checkFetch(s *stream, now time.Time) {
-	p := s.source.peer
-	waited := now.Sub(s.askedAt)
-	if waited <= p.patience() {
+	p, waited := s.source.peer, now.Sub(s.askedAt)
+	if waited <= quickFetch+p.bestTrip {
 		return
 	}
-	gone := !r.inStep(p) || min(waited, now.Sub(p.heardAt)) > silentPatiences*p.patience()
-	nearlyThere := 2*uint64(len(p.arriving)) > p.arrivingSize
-	slow := waited > slowPatiences*p.patience()<<s.moves && !(nearlyThere && waited < 2*slowPatiences*p.patience()<<s.moves)
-	if !gone && !slow {
+	other := r.leastBusy(s, now)
+	if other == nil {
 		return
 	}
-	if r.inStep(p) && gone {
-		p.shunnedUntil = now.Add(shunFor)
+	arriving := len(p.arriving) > 0 && p.arrivingFrom == s.writer
+	allowed := slowPatiences * p.patience() << s.moves
+	if arriving && 2*uint64(len(p.arriving)) > p.arrivingSize {
+		allowed *= 2
 	}
-	switch other := r.leastBusy(s, now); {
-	case other == nil:
-	case gone:
+	switch {
+	case !r.inStep(p) && waited > p.patience(), min(waited, now.Sub(p.heardAt)) > silentPatiences*p.patience():
 		r.stats.Stalls++
+		p.shunnedUntil, s.lapsed = now.Add(shunFor), true
 		s.leave()
-		s.lapsed = true
-	case other.peer.fetching == 0:
+	case other.peer.fetching > 0:
+	case waited > allowed:
 		r.stats.Stalls++
 		p.shunnedUntil, s.moves = now.Add(shunFor), min(s.moves+1, maxMoves)
+		s.ask(other, true, now)
+	case !arriving && s.have == s.askedFrom && other.peer.line < p.line/2 && !now.Before(other.peer.shunnedUntil):
+		r.stats.Switches++
 		s.ask(other, true, now)
 	}
 }

@@ -3,6 +3,7 @@ package relay
 import (
 	"time"
 
+	"tideline/internal/clock"
 	"tideline/internal/codec"
 	"tideline/internal/epoch"
 	"tideline/internal/host"
@@ -30,6 +31,7 @@ type peer struct {
 	theirNames []*tie        // by the numbers that it uses
 	clockEpoch uint64        // on which it last sent its whole clock
 	price      time.Duration // how busy it says that it is
+	line       uint64        // how many fetches it has waiting, from anyone
 	stamp      uint64        // of its last report, if that has not been echoed
 	stampedAt  time.Time
 	// roundTrip is smoothed and includes queues; bestTrip is the path alone.
@@ -49,6 +51,7 @@ type peer struct {
 	decoder      codec.Decoder
 	arriving     []byte // the chunks so far of a packed run
 	arrivingSize uint64
+	arrivingFrom clock.WriterID
 	// fetching counts this node's open fetches. New ones keep within window.
 	fetching, window int
 	shunnedUntil     time.Time
@@ -60,9 +63,10 @@ type peer struct {
 	fetches   []*tie // in the order asked
 	sending   *tie   // whose run is part sent, up to sentBytes
 	sentBytes int
-	// Fetches may fill the link's queue up to room; filled says that they did.
-	room   int
-	filled bool
+	// Fetches may fill the link's queue up to room. They left it at queued.
+	room, queued int
+	waits        bool   // nothing more can be sent for its fetches in this tick
+	turn         uint64 // when its last turn ended; the lowest is served next
 }
 
 func newPeer(link host.Link) *peer {

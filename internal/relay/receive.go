@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"tideline/internal/clock"
 	"tideline/internal/codec"
 	"tideline/internal/merge"
 	"tideline/internal/wire"
@@ -38,9 +39,9 @@ func (r *Relay) receiveSpans(p *peer, current bool, batch string) error {
 }
 
 func (r *Relay) receiveChunk(p *peer, current bool, in *wire.Reader) error {
-	size, offset := in.Uvarint(), in.Uvarint()
+	writer, size, offset := clock.WriterID(in.Uint64()), in.Uvarint(), in.Uvarint()
 	if offset == 0 {
-		p.arriving, p.arrivingSize = nil, size
+		p.arriving, p.arrivingSize, p.arrivingFrom = nil, size, writer
 	}
 	if in.Err() != nil || size > maxRunBytes || size != p.arrivingSize || offset != uint64(len(p.arriving)) || offset+uint64(in.Len()) > size {
 		return fmt.Errorf("read part of a run: %w", wire.ErrMalformed)
@@ -72,7 +73,9 @@ func (r *Relay) receiveChunk(p *peer, current bool, in *wire.Reader) error {
 func (r *Relay) apply(p *peer, current bool, spans []merge.Span) (taken []merge.Span, err error) {
 	if !current {
 		for _, span := range spans {
-			if s := r.byWriter[span.Writer]; s != nil && s.source != nil && s.source.peer == p {
+			if s := r.byWriter[span.Writer]; s != nil && s.source != nil && s.source.peer == p && s.reaskedIn != r.epoch.Number {
+				// Once is enough: the sender hears of the swap before the request.
+				s.reaskedIn = r.epoch.Number
 				s.source.request()
 			}
 		}

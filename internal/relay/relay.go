@@ -103,7 +103,7 @@ type Relay struct {
 	tail   tail
 	scan   scanner
 	uplink uplink
-	turn   int          // which peer's fetches are served next
+	turns  uint64       // that neighbours' fetches have had
 	batch  []merge.Span // scratch
 
 	// Nothing is asked for before askAfter, because the store refused changes.
@@ -138,8 +138,11 @@ func New(h host.Host, cfg Config, s Store) *Relay {
 // until its far end has moved too.
 func (r *Relay) SetEpoch(id epoch.ID, cut clock.Vector) {
 	first := r.epoch == epoch.ID{}
-	if id.Number > r.epoch.Number+1 {
-		r.caughtUp = false
+	for w, seq := range cut.Beyond(r.cut) {
+		// A snapshot that brings changes was fetched, and more may lie beyond it.
+		if s := r.byWriter[w]; w != r.cfg.Self && (s == nil || s.have < seq) {
+			r.caughtUp = false
+		}
 	}
 	r.retireIdleStreams()
 	held := r.store.Clock().Clone()
@@ -256,9 +259,7 @@ func (r *Relay) Tick() {
 	}
 	r.serveFetches(now)
 	for _, p := range r.peers {
-		if r.inStep(p) {
-			r.sendReport(p, now)
-		}
+		r.sendReport(p, now)
 	}
 	r.updateCaughtUp(now)
 }

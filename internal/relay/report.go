@@ -30,7 +30,7 @@ const (
 	minClockGap       = 100 * time.Millisecond
 	maxClockGap       = 2 * time.Second
 	// pulseEvery tells a neighbour that its fetches are waiting, not lost.
-	pulseEvery = time.Second
+	pulseEvery = 250 * time.Millisecond
 
 	// delayUnit is the grain of distances and prices on the wire.
 	delayUnit = 20 * time.Millisecond
@@ -71,15 +71,18 @@ func unitsOf(d time.Duration) uint64 { return uint64((min(d, maxDelay) + delayUn
 // stamp is the time in milliseconds, and never zero.
 func (r *Relay) stamp(now time.Time) uint64 { return uint64(now.Sub(r.born).Milliseconds()) + 1 }
 
+// sendReport tells a neighbour on another epoch only what it was asked for, or
+// no longer is. It can then resume at the right place the moment that it swaps.
 func (r *Relay) sendReport(p *peer, now time.Time) {
-	clockDue := p.owesClock || p.toldNews != r.news && !now.Before(p.clockDueAt)
-	pulseDue := len(p.fetches) > 0 && now.Sub(p.reportedAt) >= pulseEvery
+	inStep := r.inStep(p)
+	clockDue := inStep && (p.owesClock || p.toldNews != r.news && !now.Before(p.clockDueAt))
+	pulseDue := inStep && len(p.fetches) > 0 && now.Sub(p.reportedAt) >= pulseEvery
 	if !clockDue && !pulseDue && !p.owesEcho && len(p.pending) == 0 || r.host.Queued(p.link) > maxReportQueue {
 		return
 	}
 	var flags byte
-	if p.owesClock {
-		flags, p.names = flagAfresh, 0
+	if p.owesClock && inStep {
+		flags, p.names, p.owesClock = flagAfresh, 0, false
 		for _, s := range r.streams {
 			t := s.tie(p)
 			t.number, t.told, t.toldDistance = 0, 0, 0
@@ -89,7 +92,7 @@ func (r *Relay) sendReport(p *peer, now time.Time) {
 		r.mentionClock(p, now)
 	}
 	items := p.pending[:min(len(p.pending), maxReportItems)]
-	if p.pending = p.pending[len(items):]; len(p.pending) == 0 {
+	if p.pending = p.pending[len(items):]; len(p.pending) == 0 && inStep {
 		flags |= flagWhole
 	}
 
@@ -98,11 +101,11 @@ func (r *Relay) sendReport(p *peer, now time.Time) {
 	if p.stamp != 0 {
 		b = wire.AppendUvarint(b, uint64(now.Sub(p.stampedAt).Milliseconds()))
 	}
-	b = wire.AppendUvarint(b, unitsOf(r.uplink.price()))
+	b = wire.AppendUvarint(wire.AppendUvarint(b, unitsOf(r.uplink.price())), uint64(r.line()))
 	for _, column := range r.itemColumns(p, items) {
 		b = codec.AppendColumn(b, column)
 	}
-	p.owesClock, p.owesEcho, p.stamp, p.reportedAt = false, false, 0, now
+	p.owesEcho, p.stamp, p.reportedAt = false, 0, now
 	r.uplink.live.add(len(b))
 	r.send(p, b)
 }
@@ -132,7 +135,7 @@ func (r *Relay) itemColumns(p *peer, items []*tie) (cols [reportColumns][]byte) 
 			cols[colNames] = wire.AppendUint64(cols[colNames], uint64(s.writer))
 		}
 		distance := unitsOf(s.distance)
-		cols[colSeqs] = wire.AppendUvarint(cols[colSeqs], uint64(s.have-t.told))
+		cols[colSeqs] = wire.AppendUvarint(cols[colSeqs], uint64(s.have-t.told)) // wraps after a Reset
 		cols[colDistances] = wire.AppendVarint(cols[colDistances], int64(distance-t.toldDistance))
 		cols[colVerbs] = append(cols[colVerbs], byte(t.notice<<4|t.takeRequest()))
 		previous, t.told, t.toldDistance = t.number, s.have, distance
@@ -165,7 +168,7 @@ func (r *Relay) receiveReport(p *peer, epochNumber uint64, in *wire.Reader) erro
 		trip := int64(r.stamp(now) - echo - in.Uvarint())
 		p.measure(time.Duration(min(max(trip, 0), maxRoundTrip.Milliseconds())) * time.Millisecond)
 	}
-	p.stamp, p.stampedAt, p.price = stamp, now, delayOf(in.Uvarint())
+	p.stamp, p.stampedAt, p.price, p.line = stamp, now, delayOf(in.Uvarint()), in.Uvarint()
 	var cols [reportColumns]wire.Reader
 	for i := range cols {
 		cols[i] = *wire.NewReader(codec.ReadColumn(in, maxReportColumn))

@@ -142,7 +142,17 @@ func TestScaleBacklog(t *testing.T) {
 			}
 			s.rings(2, back)
 			p := s.period(stayed)
+			var busy []uint64
+			sent := s.sum(func(s Stats) uint64 { return s.BytesOut })
+			for i := range 60 {
+				s.After(time.Duration(i+1)*time.Second, func() {
+					before := sent
+					sent = s.sum(func(s Stats) uint64 { return s.BytesOut })
+					busy = append(busy, 100*(sent-before)/uint64(size)/uint64(back[0].Path.UplinkBytesPerSec))
+				})
+			}
 			took := s.await(s.nodes, 2*time.Minute)
+			t.Log("percent of all uplinks in use, second by second:", busy)
 			p.report("those who stayed")
 
 			needed := len(stayed)*backlogBytes + len(back)*missedBytes

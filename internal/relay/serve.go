@@ -15,8 +15,9 @@ const (
 	// maxLiveQueue is the queue at which a link's live changes wait in the tail.
 	// A slow neighbour thus costs no memory; if it falls off the tail, it lapses.
 	maxLiveQueue = 128 << 10
-	// maxRoom bounds what fetches may queue on a link that empties at every tick.
-	maxRoom = 1 << 20
+	// Fetches may queue roomTicks of a link's sending, and at most maxRoom.
+	roomTicks = 4
+	maxRoom   = 1 << 20
 	// rowsPerByte is about how much rows shrink on the wire.
 	rowsPerByte = 8
 )
@@ -115,33 +116,62 @@ func (r *Relay) sendBatch(p *peer) int {
 	return len(body)
 }
 
-// serveFetches gives the spare uplink to the neighbours in turn, a frame each.
+// serveFetches gives the spare uplink to the neighbours in turn, and a turn lasts
+// for a whole run. Sharing it chunk by chunk would finish all runs last, and a
+// run can be passed on only once it is whole.
 func (r *Relay) serveFetches(now time.Time) {
 	for _, p := range r.peers {
-		// Live frames wait behind whatever is queued, so the queue is kept to about
-		// what the link has shown that it can send in a tick.
-		if len(p.fetches) > 0 && r.host.Queued(p.link) > 0 {
-			p.room /= 2
-		} else if p.filled {
-			p.room *= 2
+		// Live frames wait behind whatever is queued, so the queue is kept to what
+		// the link has shown that it can send in a few ticks.
+		if len(p.fetches) > 0 {
+			drained := p.queued - r.host.Queued(p.link)
+			p.room, p.waits = min(max(roomTicks*drained, 2*r.cfg.ChunkBytes), maxRoom), false
 		}
-		p.room, p.filled = min(max(p.room, r.cfg.ChunkBytes), maxRoom), false
 	}
-	for idle := 0; idle < len(r.peers) && r.uplink.hasSpare(); idle++ {
-		r.turn = (r.turn + 1) % len(r.peers)
-		p := r.peers[r.turn]
-		if len(p.fetches) == 0 || !r.inStep(p) {
-			continue
+	for r.uplink.hasSpare() {
+		p := r.nextInLine()
+		if p == nil {
+			break
 		}
-		if p.filled = r.host.Queued(p.link) >= p.room; p.filled {
-			continue
+		sent := r.serveFetch(p)
+		r.uplink.spend(sent)
+		if p.waits = sent == 0; p.sending == nil {
+			r.turns++
+			p.turn = r.turns
 		}
-		if sent := r.serveFetch(p); sent > 0 {
-			r.uplink.spend(sent)
-			idle = -1
+	}
+	for _, p := range r.peers {
+		if p.queued = 0; len(p.fetches) > 0 {
+			p.queued = r.host.Queued(p.link)
 		}
 	}
 	r.startScan(now)
+}
+
+// line is how many fetches wait for this node's uplink. Waiting for a scan does
+// not count: whoever left for another neighbour would only start one more.
+func (r *Relay) line() (fetches int) {
+	for _, p := range r.peers {
+		if r.inStep(p) && !r.scan.running {
+			fetches += len(p.fetches)
+		}
+	}
+	return fetches
+}
+
+// nextInLine returns the neighbour that has waited longest, of those that can be served now.
+func (r *Relay) nextInLine() (next *peer) {
+	for _, p := range r.peers {
+		if len(p.fetches) == 0 || p.waits || !r.inStep(p) || next != nil && next.turn <= p.turn {
+			continue
+		}
+		if r.host.Queued(p.link) >= p.room {
+			p.waits = true
+		} else {
+			next = p
+		}
+	}
+	return next
 }
 
 // serveFetch sends one frame for the oldest fetches that can be served.
@@ -181,7 +211,7 @@ func (r *Relay) sendChunk(p *peer) (sent int) {
 	t := p.sending
 	packed := t.run.packed
 	end := min(p.sentBytes+r.cfg.ChunkBytes, len(packed))
-	b := wire.AppendUvarint(r.newFrame(frameChunk), uint64(len(packed)))
+	b := wire.AppendUvarint(wire.AppendUint64(r.newFrame(frameChunk), uint64(t.stream.writer)), uint64(len(packed)))
 	b = append(wire.AppendUvarint(b, uint64(p.sentBytes)), packed[p.sentBytes:end]...)
 	r.send(p, b)
 	if p.sentBytes = end; end == len(packed) {

@@ -15,7 +15,8 @@ import (
 const (
 	// A working source is left only for one that is cheaper by switchMargin, and
 	// for certain only if by sureMargin. In between it is left to chance, or all
-	// streams would run to the same idle neighbour at once, and then back.
+	// streams would run to the same idle neighbour at once, and then back. Both
+	// grow with the round trip, since a switch repeats that much of the stream.
 	switchMargin = 60 * time.Millisecond
 	sureMargin   = 600 * time.Millisecond
 	// reaskPatiences is how long a source with no rival may sit on a stream.
@@ -39,8 +40,8 @@ func (r *Relay) consider(t *tie, now time.Time) {
 	if t.has-s.have > r.cfg.SmallGap || now.Sub(s.askedAt) < s.source.peer.patience() {
 		return
 	}
-	gain := s.source.cost(now) - t.cost(now)
-	if gain > switchMargin && gain > time.Duration(r.host.Rand().Int64N(int64(sureMargin))) {
+	gain, trip := s.source.cost(now)-t.cost(now), t.peer.bestTrip
+	if gain > max(switchMargin, trip/2) && gain > time.Duration(r.host.Rand().Int64N(int64(max(sureMargin, 2*trip)))) {
 		r.stats.Switches++
 		s.ask(t, false, now)
 	}

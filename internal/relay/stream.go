@@ -24,8 +24,11 @@ type stream struct {
 	spans []merge.Span
 	runs  []*run
 
-	source  *tie // nil if nobody has been asked
-	askedAt time.Time
+	source    *tie // nil if nobody has been asked
+	askedAt   time.Time
+	askedFrom clock.Seq
+	// reaskedIn is the last epoch whose arrival made this node drop the source's frames.
+	reaskedIn uint64
 	// fetching says that the source was asked to fetch, and has not finished.
 	fetching bool
 	// lapsed says that following has failed, so the next request is a fetch.
@@ -163,7 +166,7 @@ func (t *tie) mention() {
 // ask makes t the stream's source.
 func (s *stream) ask(t *tie, fetch bool, now time.Time) {
 	s.leave()
-	s.source, s.fetching, s.askedAt = t, fetch, now
+	s.source, s.fetching, s.askedAt, s.askedFrom = t, fetch, now, s.have
 	s.distance = t.distance + t.peer.hop()
 	if fetch {
 		t.peer.fetching++

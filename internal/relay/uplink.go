@@ -8,7 +8,7 @@ const (
 	// leastShare goes to fetches however heavy the live traffic is.
 	leastShare = 0.1
 	// burst is how much unused time fetches may make up for.
-	burst = 100 * time.Millisecond
+	burst = 60 * time.Millisecond
 
 	// maxHold is the longest that live changes wait for company. It is reached
 	// when they would fill heavyShare of the uplink, at bytesPerChange each.
