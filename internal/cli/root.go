@@ -40,6 +40,8 @@ or in the file named by --config. Flags win over variables, and those over the f
 	group("Run a swarm",
 		devCommand(),
 		swarmCommand(),
+		initCommand(),
+		serveCommand(),
 		tokenCommand(),
 	)
 	group("Read and write documents",

@@ -1,0 +1,157 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"tideline/internal/httpapi"
+	"tideline/internal/node"
+)
+
+const (
+	defaultListen = ":7300"
+	// softMemoryLimit makes the collector work harder before a depot's 1.5 GiB
+	// budget is spent.
+	softMemoryLimit = 1200 << 20
+)
+
+// server is the settings of one run of serve.
+type server struct {
+	node      node.Config
+	api       string
+	access    access
+	logLevel  slog.Level
+	logFormat string
+}
+
+func serveCommand() *cobra.Command {
+	var s server
+	cmd := &cobra.Command{
+		Use:   "serve --data DIR --credential FILE [--peer ADDR]...",
+		Short: "Run a node",
+		Long: `Run a node, until SIGINT or SIGTERM. SIGHUP rereads the tokens and the API's certificate.
+With an empty data folder the node joins through any one live peer.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return s.run(cmd.Context(), cmd.ErrOrStderr()) },
+	}
+	addDepotFlags(cmd, &s.node.DataDir, &s.node.CredentialFile)
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&s.api, "api", defaultAPI, "the `address` for clients")
+	flags.StringVar(&s.node.Listen, "listen", defaultListen, "the `address` for peers")
+	flags.StringVar(&s.node.Advertise, "advertise", "", "the `address` at which peers reach this node, if not --listen")
+	flags.StringSliceVar(&s.node.Peers, "peer", nil, "the `address` of another node; may be repeated")
+	flags.DurationVar(&s.node.CompactEvery, "compact-every", time.Hour, "the time between epochs; 0 compacts only on request")
+	flags.Var((*linkRate)(&s.node.UplinkBytesPerSec), "uplink", "the link's speed outward, such as 15Mbit")
+	flags.Var((*linkRate)(&s.node.DownlinkBytesPerSec), "downlink", "the link's speed inward, such as 100Mbit")
+	flags.BoolVar(&s.node.NoVote, "no-vote", false, "never become a voter")
+	s.access.addFlags(flags)
+	flags.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
+	flags.StringVar(&s.logFormat, "log-format", "text", "text or json")
+	return cmd
+}
+
+func (s *server) run(ctx context.Context, stderr io.Writer) error {
+	log, err := s.logger(stderr)
+	if err != nil {
+		return err
+	}
+	if err := s.check(); err != nil {
+		return err
+	}
+	if err := s.access.load(); err != nil {
+		return err
+	}
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
+	tuneRuntime()
+
+	// Listen first. A bad address then fails before the disk is touched, and a
+	// client that comes while the log is being read waits and is not refused.
+	listener, err := s.access.listen("api", s.api, log)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	s.node.Log = log
+	n, err := node.Start(s.node)
+	if err != nil {
+		return err
+	}
+	log.Info("serving", "api", listener.Addr().String(), "version", version())
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return httpapi.New(n, s.access.apiOptions(log)).Serve(ctx, listener) })
+	group.Go(func() error {
+		for {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-hangups:
+			}
+			if err := s.access.reload(); err != nil {
+				log.Error("reload failed; the old settings stay in force", "error", err)
+			} else {
+				log.Info("reloaded")
+			}
+		}
+	})
+	// The node closes last, so that requests in flight get their answers.
+	if err := errors.Join(group.Wait(), n.Close()); err != nil {
+		return err
+	}
+	log.Info("stopped")
+	return nil
+}
+
+// check refuses settings that would otherwise show only as a node that never connects.
+func (s *server) check() error {
+	if s.node.CompactEvery < 0 {
+		return usagef("--compact-every cannot be negative")
+	}
+	addrs := s.node.Peers
+	if s.node.Advertise != "" {
+		addrs = append([]string{s.node.Advertise}, addrs...)
+	}
+	for _, addr := range addrs {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return usagef("--peer and --advertise take HOST:PORT: %w", err)
+		}
+	}
+	return nil
+}
+
+func (s *server) logger(w io.Writer) (*slog.Logger, error) {
+	opts := &slog.HandlerOptions{Level: s.logLevel}
+	switch s.logFormat {
+	case "text":
+		return slog.New(slog.NewTextHandler(w, opts)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(w, opts)), nil
+	}
+	return nil, usagef("--log-format is text or json, not %q", s.logFormat)
+}
+
+func tuneRuntime() {
+	// With one processor a fold keeps a request waiting until Go preempts it.
+	// With two, even on one core, the kernel's scheduler lets the request in.
+	if runtime.GOMAXPROCS(0) < 2 {
+		runtime.GOMAXPROCS(2)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(softMemoryLimit)
+	}
+}
