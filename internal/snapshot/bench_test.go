@@ -27,6 +27,7 @@ var (
 	benchDepots    = flag.Int("depots", 6, "depots in BenchmarkEpochs; 600 is full size, and needs 6 GB of disk")
 	benchWorkload  = flag.String("workload", "freight", "workload in BenchmarkEpochs")
 	benchFarBytes  = flag.Int("far-bytes", 0, "Layout.FarBytes in BenchmarkEpochs")
+	benchColdBytes = flag.Int("cold-bytes", 0, "Layout.ColdBytes in BenchmarkEpochs")
 	benchBlockDocs = flag.Int("block-docs", 0, "Layout.BlockDocs in BenchmarkEpochs")
 )
 
@@ -75,7 +76,7 @@ func diskShelf(b *testing.B) *Shelf {
 	if err != nil {
 		b.Fatal(err)
 	}
-	shelf := must(OpenShelf(disk, "snapshots", Options{Layout: Layout{FarBytes: *benchFarBytes, BlockDocs: *benchBlockDocs}}))
+	shelf := must(OpenShelf(disk, "snapshots", Options{Layout: Layout{FarBytes: *benchFarBytes, ColdBytes: *benchColdBytes, BlockDocs: *benchBlockDocs}}))
 	b.Cleanup(func() { shelf.Close(); lock.Close() })
 	return shelf
 }

@@ -15,7 +15,9 @@ type block struct {
 	docs      int32
 	unsettled bool // some document has conflicts or quarantine
 	hot       part // the documents' records
-	cold      part // their long values, end to end; zero if there are none
+	// cold has their long values end to end, a few documents' to a part.
+	// Snapshots share these slices, so they are never changed in place.
+	cold []part
 }
 
 // part is one stored piece of a block.
@@ -32,11 +34,20 @@ type place struct {
 	crc           uint32 // of the stored bytes
 }
 
-// parts lists the parts that the block has.
+// parts lists the hot part, and then the cold ones.
 func (b *block) parts(yield func(*part) bool) {
-	if yield(&b.hot) && b.cold.rawBytes > 0 {
-		yield(&b.cold)
+	for i, more := 0, yield(&b.hot); more && i < len(b.cold); i++ {
+		more = yield(&b.cold[i])
 	}
+}
+
+func (b *block) hotBytes() int { return int(b.hot.rawBytes) }
+
+func (b *block) coldBytes() (n int) {
+	for i := range b.cold {
+		n += int(b.cold[i].rawBytes)
+	}
+	return n
 }
 
 // note counts a record, which must follow those counted before.
@@ -49,18 +60,18 @@ func (b *block) note(r *record) {
 func (b *block) appendSummary(out []byte) []byte {
 	out = wire.AppendUvarint(wire.AppendString(out, b.last), b.stamp)
 	out = wire.AppendBool(wire.AppendUvarint(out, uint64(b.docs)), b.unsettled)
-	out = wire.AppendUvarint(wire.AppendUvarint(out, uint64(b.hot.rawBytes)), uint64(b.cold.rawBytes))
+	out = wire.AppendUvarint(out, uint64(len(b.cold)))
 	for p := range b.parts {
-		out = append(out, p.hash[:]...)
+		out = append(wire.AppendUvarint(out, uint64(p.rawBytes)), p.hash[:]...)
 	}
 	return out
 }
 
 func readSummary(r *wire.Reader) block {
 	b := block{last: r.Text(), stamp: r.Uvarint(), docs: int32(readSize(r)), unsettled: r.Bool()}
-	b.hot.rawBytes, b.cold.rawBytes = uint32(readSize(r)), uint32(readSize(r))
+	b.cold = make([]part, r.Count(sha256.Size))
 	for p := range b.parts {
-		p.hash = epoch.ReadHash(r)
+		p.rawBytes, p.hash = uint32(readSize(r)), epoch.ReadHash(r)
 	}
 	return b
 }
@@ -74,8 +85,8 @@ func summarise(blocks []block) Range {
 		b := &blocks[i]
 		r.Last = b.last
 		r.Docs += int(b.docs)
-		r.HotBytes += int(b.hot.rawBytes)
-		r.ColdBytes += int(b.cold.rawBytes)
+		r.HotBytes += b.hotBytes()
+		r.ColdBytes += b.coldBytes()
 		buf = b.appendSummary(buf[:0])
 		hash.Write(buf)
 	}

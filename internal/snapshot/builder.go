@@ -152,7 +152,7 @@ func (b *Builder) decode(pace *pacer, rng int, since uint64, in *wire.Reader) ([
 			w := &b.scratch
 			r := &reader{shelf: b.shelf, damaged: base.damaged, pace: pace}
 			*w = rewriter{
-				scanner: scanner{reader: r, blocks: base.blocks}, layout: b.manifest.Layout, job: b.job,
+				scanner: scanner{reader: r, blocks: base.blocks}, layout: b.manifest.Layout, job: b.job, coldCodec: fast,
 				hotDraft: w.hotDraft[:0], scratch: w.scratch,
 			}
 			return applyDelta(in, b.manifest, rng, w)

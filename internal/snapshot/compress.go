@@ -19,10 +19,8 @@ const (
 	fast        // S2
 	dense       // Zstandard
 
-	// Nearly every hot part is rewritten by every fold, while a cold part is
-	// compressed once and kept for many epochs.
-	hotCodec  = fast
-	coldCodec = dense
+	// Nearly every hot part is rewritten by every fold.
+	hotCodec = fast
 )
 
 // minCompressBytes is the size under which compressing is not worth trying.

@@ -36,21 +36,22 @@ func diff(r *reader, m *Manifest, rng int, blocks []block, since uint64) ([]byte
 // encodeWhole sends parts as they are stored. When many empty disks join at
 // once, serving them costs a checksum and a copy.
 func encodeWhole(out []byte, r *reader, blocks []block) ([]byte, error) {
-	const lengthsBytes = 16 // more than a block's four lengths usually take
+	const lengthsBytes = 8 // more than a part's two lengths usually take
 	size := len(out)
 	for i := range blocks {
-		size += int(blocks[i].hot.bytes) + int(blocks[i].cold.bytes) + lengthsBytes
+		for p := range blocks[i].parts {
+			size += int(p.bytes) + lengthsBytes
+		}
 	}
 	out = append(make([]byte, 0, size), out...)
 	for i := range blocks {
-		b := &blocks[i]
-		out = wire.AppendUvarint(wire.AppendUvarint(out, uint64(b.hot.rawBytes)), uint64(b.cold.rawBytes))
-		for p := range b.parts {
+		out = wire.AppendUvarint(out, uint64(len(blocks[i].cold)))
+		for p := range blocks[i].parts {
 			stored, err := r.stored(p)
 			if err != nil {
 				return nil, err
 			}
-			out = wire.AppendString(out, stored)
+			out = wire.AppendString(wire.AppendUvarint(out, uint64(p.rawBytes)), stored)
 		}
 	}
 	return out, nil
@@ -60,36 +61,43 @@ func encodeWhole(out []byte, r *reader, blocks []block) ([]byte, error) {
 // it, but stores what it was sent. The caller checks the range's hash.
 func applyWhole(in *wire.Reader, want Range, j *job, pace *pacer) ([]block, error) {
 	var blocks []block
-	for room := want.HotBytes + want.ColdBytes; in.Len() > 0; {
-		var b block
-		hotBytes, coldBytes := readSize(in), readSize(in)
-		if room -= hotBytes + coldBytes; room < 0 || hotBytes == 0 || len(blocks) == want.Docs {
+	room, partsLeft := want.HotBytes+want.ColdBytes, 2*want.Docs
+	for in.Len() > 0 {
+		coldParts := readSize(in)
+		if partsLeft -= 1 + coldParts; partsLeft < 0 {
 			return nil, ErrMismatch
 		}
-		b.hot.rawBytes, b.cold.rawBytes = uint32(hotBytes), uint32(coldBytes)
+		b := block{cold: make([]part, coldParts)}
 		for p := range b.parts {
-			stored := bytesOf(in.Text())
-			raw, err := decompress(stored, int(p.rawBytes))
-			if err != nil || len(stored) > len(raw)+1 {
+			size, stored := readSize(in), bytesOf(in.Text())
+			if room -= size; room < 0 || len(stored) > size+1 {
 				return nil, ErrMismatch
 			}
-			p.hash = sha256.Sum256(bytesOf(raw))
-			if p == &b.cold {
+			raw, err := decompress(stored, size)
+			if err != nil {
+				return nil, ErrMismatch
+			}
+			p.rawBytes, p.hash = uint32(size), sha256.Sum256(bytesOf(raw))
+			if p == &b.hot {
+				p.place = j.hot.addStored(stored)
+				b.noteAll(raw)
+			} else {
 				p.place = j.cold.addStored(stored)
-				continue
 			}
-			p.place = j.hot.addStored(stored)
-			for hot := wire.NewReader(raw); hot.Len() > 0; {
-				var rec record
-				rec.read(hot)
-				b.note(&rec)
+			if err := pace.spend(size); err != nil {
+				return nil, err
 			}
-			b.last = strings.Clone(b.last)
 		}
 		blocks = append(blocks, b)
-		if err := pace.spend(hotBytes + coldBytes); err != nil {
-			return nil, err
-		}
 	}
 	return blocks, nil
+}
+
+// noteAll counts the records of a hot part.
+func (b *block) noteAll(hot string) {
+	var rec record
+	for r := wire.NewReader(hot); r.Len() > 0; b.note(&rec) {
+		rec.read(r)
+	}
+	b.last = strings.Clone(b.last)
 }

@@ -39,7 +39,7 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[me
 	defer job.end()
 	r := &reader{shelf: s, damaged: &parent.damaged, pace: &pacer{ctx: ctx}}
 	f := folder{parent: parent.manifest, child: successor(parent, cut, voters)}
-	f.rewriter = rewriter{scanner: scanner{reader: r, blocks: parent.blocks}, layout: f.child.Layout, job: job}
+	f.rewriter = rewriter{scanner: scanner{reader: r, blocks: parent.blocks}, layout: f.child.Layout, job: job, coldCodec: dense}
 	f.out = make([]block, 0, len(parent.blocks)+len(parent.blocks)/64)
 
 	previous := []byte{}

@@ -134,6 +134,9 @@ func (j *job) wasteful(blocks []block, budget int64) map[serial]bool {
 // vacate copies the blocks' parts out of the chosen packs, still compressed.
 func (j *job) vacate(r *reader, blocks []block, chosen map[serial]bool) error {
 	for i := 0; i < len(blocks) && len(chosen) > 0; i++ {
+		if b := &blocks[i]; slices.ContainsFunc(b.cold, func(p part) bool { return chosen[p.pack] }) {
+			b.cold = slices.Clone(b.cold)
+		}
 		for p := range blocks[i].parts {
 			if !chosen[p.pack] {
 				continue

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tideline/internal/merge"
 	"tideline/internal/wire"
 )
 
@@ -12,9 +13,10 @@ import (
 // content alone, and mostly from keys' hashes: so every node finds the same
 // ones, and a new document disturbs only the blocks around it.
 type Layout struct {
-	FarBytes    int // longer values go to the cold part; at least 24
+	FarBytes    int // a document's first values go to a cold part if longer; at least 24
+	ColdBytes   int // the least that a cold part holds, unless its block ends
 	BlockDocs   int // documents in an average block
-	BlockBytes  int // a block ends once either part has reached this size
+	BlockBytes  int // a block ends once its hot part has reached this size
 	RangeBlocks int // past a quarter of RangeBytes, one block in this many ends a range
 	RangeBytes  int // a range ends once it has reached this size, uncompressed
 }
@@ -22,9 +24,10 @@ type Layout struct {
 // minFarBytes is the longest value that merging may need to look at.
 const minFarBytes = 24
 
-func (l Layout) withDefaults() Layout {
+func (l *Layout) withDefaults() Layout {
 	return Layout{
-		FarBytes:    max(cmp.Or(l.FarBytes, 48), minFarBytes),
+		FarBytes:    max(cmp.Or(l.FarBytes, 32), minFarBytes),
+		ColdBytes:   cmp.Or(l.ColdBytes, 2<<10),
 		BlockDocs:   cmp.Or(l.BlockDocs, 32),
 		BlockBytes:  cmp.Or(l.BlockBytes, 64<<10),
 		RangeBlocks: cmp.Or(l.RangeBlocks, 48),
@@ -32,11 +35,24 @@ func (l Layout) withDefaults() Layout {
 	}
 }
 
-// endsBlock reports whether a block of this size ends at the key last. The
-// parts have a cap each, so that an edit to a short value cannot move a
-// boundary that long values set, and have them compressed all over again.
-func (l Layout) endsBlock(last string, docs, hotBytes, coldBytes int) bool {
-	if max(hotBytes, coldBytes) >= l.BlockBytes {
+// isFar reports whether an entry's value, of this size, belongs in a cold part.
+// A field that has been edited once is likely to be edited again, so it has to
+// be four times as long.
+func (l *Layout) isFar(e *merge.Entry, size int) bool {
+	return e.Kind == merge.Value && size > l.FarBytes && (size/4 > l.FarBytes || e.Dot() == e.Life)
+}
+
+// endsCold reports whether a cold part of this size ends at the key last. Cold
+// parts are small because a create or delete has to compress one afresh.
+func (l *Layout) endsCold(last string, size int) bool {
+	return size >= l.ColdBytes && (size/8 >= l.ColdBytes || xxh3.HashString(last)%4 == 0)
+}
+
+// endsBlock reports whether a block of this size ends at the key last. Hot and
+// cold have a cap each, so that an edit to a short value cannot move a boundary
+// that long values set, and have them compressed all over again.
+func (l *Layout) endsBlock(last string, docs, hotBytes, coldBytes int) bool {
+	if max(hotBytes, coldBytes/4) >= l.BlockBytes {
 		return true
 	}
 	half := (l.BlockDocs + 1) / 2
@@ -44,12 +60,12 @@ func (l Layout) endsBlock(last string, docs, hotBytes, coldBytes int) bool {
 }
 
 // ranges groups a snapshot's blocks.
-func (l Layout) ranges(blocks []block) []Range {
+func (l *Layout) ranges(blocks []block) []Range {
 	var ranges []Range
 	start, bytes := 0, 0
 	for i := range blocks {
 		b := &blocks[i]
-		bytes += int(b.hot.rawBytes) + int(b.cold.rawBytes)
+		bytes += b.hotBytes() + b.coldBytes()
 		chosen := bytes >= l.RangeBytes/4 && (xxh3.HashString(b.last)>>32)%uint64(l.RangeBlocks) == 0
 		if chosen || bytes >= l.RangeBytes || i == len(blocks)-1 {
 			ranges = append(ranges, summarise(blocks[start:i+1]))
@@ -59,15 +75,15 @@ func (l Layout) ranges(blocks []block) []Range {
 	return ranges
 }
 
-func (l Layout) append(b []byte) []byte {
-	for _, v := range [...]int{l.FarBytes, l.BlockDocs, l.BlockBytes, l.RangeBlocks, l.RangeBytes} {
+func (l *Layout) append(b []byte) []byte {
+	for _, v := range [...]int{l.FarBytes, l.ColdBytes, l.BlockDocs, l.BlockBytes, l.RangeBlocks, l.RangeBytes} {
 		b = wire.AppendUvarint(b, uint64(v))
 	}
 	return b
 }
 
 func readLayout(r *wire.Reader) Layout {
-	l := Layout{readSize(r), readSize(r), readSize(r), readSize(r), readSize(r)}
+	l := Layout{readSize(r), readSize(r), readSize(r), readSize(r), readSize(r), readSize(r)}
 	if l != l.withDefaults() {
 		r.Fail()
 	}

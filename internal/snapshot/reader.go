@@ -20,7 +20,7 @@ type reader struct {
 	pace    *pacer
 
 	buf      []byte
-	coldOf   *block // the block whose cold part was read last
+	coldOf   *part // the cold part that was read last
 	coldText string
 }
 
@@ -75,12 +75,12 @@ func (r *reader) raw(p *part) (string, error) {
 
 // value returns an extent's bytes.
 func (r *reader) value(x extent) (string, error) {
-	if r.coldOf != x.block {
-		text, err := r.raw(&x.block.cold)
+	if r.coldOf != x.part {
+		text, err := r.raw(x.part)
 		if err != nil {
 			return "", err
 		}
-		r.coldOf, r.coldText = x.block, text
+		r.coldOf, r.coldText = x.part, text
 	}
 	return r.coldText[x.offset : x.offset+x.size], nil
 }

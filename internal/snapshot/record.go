@@ -17,13 +17,13 @@ type record struct {
 	raw       string // the whole record
 }
 
-// extent is a stretch of a block's cold part.
+// extent is a stretch of a cold part.
 type extent struct {
-	block        *block
+	part         *part
 	offset, size int
 }
 
-// read takes the next record from a hot part. It leaves the extent's block and
+// read takes the next record from a hot part. It leaves the extent's part and
 // offset to the caller.
 func (rec *record) read(r *wire.Reader) {
 	all := r.Rest()
@@ -106,7 +106,7 @@ type origin struct {
 }
 
 // appendBody encodes the document, and adds its long values to cold.
-func (d *document) appendBody(b []byte, farBytes int, cold *coldDraft) []byte {
+func (d *document) appendBody(b []byte, layout *Layout, cold *coldDraft) []byte {
 	b = wire.AppendUvarint(wire.AppendUvarint(b, d.placed), d.shaped)
 	var o origin
 	var path merge.Path
@@ -114,7 +114,7 @@ func (d *document) appendBody(b []byte, farBytes int, cold *coldDraft) []byte {
 		e, a := &d.entries[i], d.ages[i]
 		head := uint64(e.Kind) | flagIf(e.Path != path, hasPath) | flagIf(e.Tag != 0, hasTag) |
 			flagIf(len(e.Marks) > 0, hasMarks) | flagIf(e.Guarded, isGuarded) |
-			flagIf(e.Kind == merge.Value && (e.Far != 0 || len(e.Value) > farBytes), isFar)
+			flagIf(e.Kind == merge.Value && e.Far != 0 || layout.isFar(e, len(e.Value)), isFar)
 		if i == 0 || e.Life != o.life {
 			head, o = head|hasLife, origin{e.Life, e.Time, a.value}
 		}
@@ -198,7 +198,7 @@ func (d *document) decode(rec *record) error {
 			e.Value = r.Text()
 		} else {
 			size := readSize(r)
-			d.far = append(d.far, extent{rec.far.block, farAt, size})
+			d.far = append(d.far, extent{rec.far.part, farAt, size})
 			e.Far, farAt = uint32(len(d.far)), farAt+size
 		}
 		d.ages = append(d.ages, a)

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"crypto/sha256"
+	"slices"
 	"strings"
 
 	"tideline/internal/wire"
@@ -16,12 +17,16 @@ type rewriter struct {
 	scanner // the old blocks; its err is the rewriter's too
 	layout  Layout
 	job     *job
+	// coldCodec is for new cold parts. They last for many epochs, so a fold takes
+	// the time to make them small. A builder has a rejoin waiting, and does not.
+	coldCodec codec
 
 	out   []block
 	docs  int // written so far
 	bytes int // ... and their size, uncompressed
 
 	next      block // the block being filled
+	coldBytes int   // of its finished cold parts
 	hotDraft  []byte
 	coldDraft coldDraft
 	scratch   []byte
@@ -29,7 +34,7 @@ type rewriter struct {
 
 // coldDraft is a cold part that may never have to be put together.
 type coldDraft struct {
-	extents []extent // one with no block is a stretch of fresh
+	extents []extent // one with no part is a stretch of fresh
 	fresh   []byte
 	size    int
 }
@@ -39,7 +44,7 @@ func (c *coldDraft) addExtent(x extent) {
 		return
 	}
 	c.size += x.size
-	if n := len(c.extents) - 1; n >= 0 && c.extents[n].block == x.block && c.extents[n].offset+c.extents[n].size == x.offset {
+	if n := len(c.extents) - 1; n >= 0 && c.extents[n].part == x.part && c.extents[n].offset+c.extents[n].size == x.offset {
 		c.extents[n].size += x.size
 	} else {
 		c.extents = append(c.extents, x)
@@ -54,7 +59,7 @@ func (c *coldDraft) addValue(v string) {
 // shareBlock takes over the current old block as it is, if that gives the same
 // result as copying its records would.
 func (w *rewriter) shareBlock(b *block) bool {
-	if w.next.docs > 0 || !w.layout.endsBlock(b.last, int(b.docs), int(b.hot.rawBytes), int(b.cold.rawBytes)) {
+	if w.next.docs > 0 || !w.layout.endsBlock(b.last, int(b.docs), b.hotBytes(), b.coldBytes()) {
 		return false
 	}
 	if err := eachPart(w.blocks[:1], w.vouch); err != nil {
@@ -62,7 +67,7 @@ func (w *rewriter) shareBlock(b *block) bool {
 	}
 	w.out = append(w.out, *b)
 	w.docs += int(b.docs)
-	w.bytes += int(b.hot.rawBytes) + int(b.cold.rawBytes)
+	w.bytes += b.hotBytes() + b.coldBytes()
 	w.skipBlocks(1)
 	return true
 }
@@ -116,7 +121,7 @@ func (w *rewriter) take(d *document) bool {
 // put writes a document.
 func (w *rewriter) put(d *document) {
 	hotBefore, coldBefore := len(w.hotDraft), w.coldDraft.size
-	w.scratch = d.appendBody(w.scratch[:0], w.layout.FarBytes, &w.coldDraft)
+	w.scratch = d.appendBody(w.scratch[:0], &w.layout, &w.coldDraft)
 	rec := record{key: d.key, stamp: d.stamp, unsettled: d.unsettled, far: extent{size: w.coldDraft.size - coldBefore}}
 	w.hotDraft = wire.AppendString(rec.appendHead(w.hotDraft), w.scratch)
 	w.added(&rec, len(w.hotDraft)-hotBefore)
@@ -126,42 +131,57 @@ func (w *rewriter) added(rec *record, hotBytes int) {
 	w.next.note(rec)
 	w.docs++
 	w.bytes += hotBytes + rec.far.size
-	if w.layout.endsBlock(rec.key, int(w.next.docs), len(w.hotDraft), w.coldDraft.size) {
+	if w.layout.endsBlock(rec.key, int(w.next.docs), len(w.hotDraft), w.coldBytes+w.coldDraft.size) {
 		w.endBlock()
+	} else if w.layout.endsCold(rec.key, w.coldDraft.size) {
+		w.endCold()
 	}
 }
 
 // endBlock stores the block being filled, if it has any documents.
 func (w *rewriter) endBlock() {
-	if w.next.docs == 0 || w.err != nil {
+	if w.endCold(); w.next.docs == 0 || w.err != nil {
 		return
 	}
 	b := w.next
 	b.last = strings.Clone(b.last) // or it would keep a whole hot part in memory
-	var err error
-	if b.cold, err = w.storeCold(); err == nil {
-		b.hot, err = w.store(&w.job.hot, w.hotDraft, hotCodec)
+	if w.source != nil && slices.Equal(b.cold, w.source.cold) {
+		b.cold = w.source.cold
+	} else {
+		b.cold = slices.Clone(b.cold)
 	}
-	if err != nil {
+	var err error
+	if b.hot, err = w.store(&w.job.hot, w.hotDraft, hotCodec); err != nil {
 		w.fail(err)
 		return
 	}
 	w.out = append(w.out, b)
-	w.next, w.hotDraft = block{}, w.hotDraft[:0]
-	w.coldDraft = coldDraft{extents: w.coldDraft.extents[:0], fresh: w.coldDraft.fresh[:0]}
+	w.next, w.coldBytes, w.hotDraft = block{cold: w.next.cold[:0]}, 0, w.hotDraft[:0]
 }
 
-func (w *rewriter) storeCold() (part, error) {
+// endCold adds the cold part being filled, if it has anything, to the block.
+func (w *rewriter) endCold() {
 	c := &w.coldDraft
-	if c.size == 0 {
-		return part{}, nil
+	if c.size == 0 || w.err != nil {
+		return
 	}
-	if old := c.extents[0].block; len(c.extents) == 1 && old != nil && c.size == int(old.cold.rawBytes) {
-		return old.cold, w.vouch(&old.cold)
+	p, err := w.storeCold(c)
+	if err != nil {
+		w.fail(err)
+		return
+	}
+	w.next.cold = append(w.next.cold, p)
+	w.coldBytes += c.size
+	*c = coldDraft{extents: c.extents[:0], fresh: c.fresh[:0]}
+}
+
+func (w *rewriter) storeCold(c *coldDraft) (part, error) {
+	if old := c.extents[0].part; len(c.extents) == 1 && old != nil && c.size == int(old.rawBytes) {
+		return *old, w.vouch(old)
 	}
 	w.scratch = w.scratch[:0]
 	for _, x := range c.extents {
-		if x.block == nil {
+		if x.part == nil {
 			w.scratch = append(w.scratch, c.fresh[x.offset:x.offset+x.size]...)
 			continue
 		}
@@ -171,7 +191,7 @@ func (w *rewriter) storeCold() (part, error) {
 		}
 		w.scratch = append(w.scratch, text...)
 	}
-	return w.store(&w.job.cold, w.scratch, coldCodec)
+	return w.store(&w.job.cold, w.scratch, w.coldCodec)
 }
 
 func (w *rewriter) store(to *packWriter, raw []byte, c codec) (part, error) {

@@ -6,11 +6,13 @@ import "tideline/internal/wire"
 // asked for one of its records. After an error it has no more of them.
 type scanner struct {
 	*reader
-	blocks []block // those left; the first is the current one
-	passed int32   // records passed in the current block
-	hot    wire.Reader
-	loaded bool // hot is the rest of the current block
-	peeked bool // rec is the current record
+	blocks []block     // those left; the first is the current one
+	passed int32       // records passed in the current block
+	source *block      // the block that was read last
+	hot    wire.Reader // its records after rec
+	cold   []part      // its cold parts after rec's
+	loaded bool        // source is the current block
+	peeked bool        // rec is the current record
 	rec    record
 	err    error
 }
@@ -23,22 +25,28 @@ func (s *scanner) peek() bool {
 	if len(s.blocks) == 0 {
 		return false
 	}
-	b := &s.blocks[0]
+	b, far := &s.blocks[0], &s.rec.far
 	if !s.loaded {
 		text, err := s.raw(&b.hot)
 		if err != nil {
 			return s.fail(err)
 		}
-		s.hot, s.loaded, s.rec.far = *wire.NewReader(text), true, extent{block: b}
+		s.hot, s.loaded, s.source, s.cold, *far = *wire.NewReader(text), true, b, b.cold, extent{part: &noPart}
 	}
-	s.rec.far.offset += s.rec.far.size
+	far.offset += far.size
 	s.rec.read(&s.hot)
-	if s.hot.Err() != nil || s.rec.far.offset+s.rec.far.size > int(b.cold.rawBytes) {
+	if far.size > 0 && far.offset == int(far.part.rawBytes) && len(s.cold) > 0 {
+		far.part, far.offset, s.cold = &s.cold[0], 0, s.cold[1:]
+	}
+	if s.hot.Err() != nil || far.offset+far.size > int(far.part.rawBytes) {
 		return s.fail(s.damage(&b.hot, "is malformed"))
 	}
 	s.peeked = true
 	return true
 }
+
+// noPart is the empty cold part that comes before a block's first.
+var noPart part
 
 func (s *scanner) fail(err error) bool {
 	s.err = err
@@ -48,7 +56,7 @@ func (s *scanner) fail(err error) bool {
 
 // decode decodes the record that peek found.
 func (s *scanner) decode(d *document) bool {
-	return d.decode(&s.rec) == nil || s.fail(s.damage(&s.rec.far.block.hot, "is malformed"))
+	return d.decode(&s.rec) == nil || s.fail(s.damage(&s.source.hot, "is malformed"))
 }
 
 // pass moves beyond the record that peek found.
