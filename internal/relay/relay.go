@@ -138,11 +138,8 @@ func New(h host.Host, cfg Config, s Store) *Relay {
 // until its far end has moved too.
 func (r *Relay) SetEpoch(id epoch.ID, cut clock.Vector) {
 	first := r.epoch == epoch.ID{}
-	for w, seq := range cut.Beyond(r.cut) {
-		// A snapshot that brings changes was fetched, and more may lie beyond it.
-		if s := r.byWriter[w]; w != r.cfg.Self && (s == nil || s.have < seq) {
-			r.caughtUp = false
-		}
+	if id.Number > r.epoch.Number+1 || r.farBeyond(cut) {
+		r.caughtUp = false // this is a rejoin, not a rollout
 	}
 	r.retireIdleStreams()
 	held := r.store.Clock().Clone()

@@ -93,6 +93,20 @@ func (r *Relay) farBehind(now time.Time) bool {
 	})
 }
 
+// farBeyond reports whether a cut holds much that this node did not.
+func (r *Relay) farBeyond(cut clock.Vector) bool {
+	for w, seq := range cut {
+		have := r.cut[w]
+		if s := r.byWriter[w]; s != nil {
+			have = s.have
+		}
+		if w != r.cfg.Self && seq > have+r.cfg.SmallGap {
+			return true
+		}
+	}
+	return false
+}
+
 // hasFirstClocks reports whether the node holds all that its neighbours did at
 // first. It waits for one that has not said, but not for one that is stuck.
 func (r *Relay) hasFirstClocks(now time.Time) bool {
