@@ -1,11 +1,8 @@
 package snapshot
 
 import (
-	"cmp"
-	"slices"
+	"math/bits"
 
-	"tideline/internal/clock"
-	"tideline/internal/merge"
 	"tideline/internal/wire"
 )
 
@@ -19,14 +16,16 @@ const (
 	stampColumn
 	headColumn
 	writerColumn
-	seqColumn
-	timeColumn
-	extraColumn // tags, and whatever else is rare
-	lengthColumn
-	valueColumn  // short JSON values
-	detailColumn // the values of other kinds, mostly tallies
-	farColumn
-	columns
+	seqColumn  // widths of numbers whose bits are in bitColumn
+	timeColumn // likewise
+	bitColumn
+	extraColumn  // tags, and whatever else is rare
+	detailColumn // values that are not JSON, mostly tallies
+	birthColumn  // the values that documents were created with
+	editColumn   // the first of editColumns, for all other values
+
+	editColumns = 8
+	columns     = editColumn + editColumns
 )
 
 // Flags in docColumn.
@@ -52,60 +51,53 @@ const (
 	knownWriter          // plus a position in the dictionary
 )
 
-func valueColumnOf(kind merge.Kind, size, farBytes int) int {
-	switch {
-	case kind != merge.Value:
-		return detailColumn
-	case size > farBytes:
-		return farColumn
-	}
-	return valueColumn
+// Sequence numbers and times are mostly noise, which no compressor shrinks and
+// which varints pad to whole bytes. So only such a number's width goes into a
+// column of its own, and the bits beneath its leading one are packed as they are.
+type bitWriter struct {
+	pending uint64
+	count   int
 }
 
-// dictionary is what both ends of a delta know about writers. It starts from
-// the manifest's cut, so no delta has to spell them out.
-type dictionary struct {
-	writers []writerState // in order, starting with the zero writer
-	unknown writerState   // shared by any writers that the cut lacks
-
-	dot  clock.Dot // of the last entry that had its own
-	time int64
-}
-
-// writerState is the last change seen of one writer.
-type writerState struct {
-	id   clock.WriterID
-	seq  clock.Seq
-	time int64 // zero until it is seen
-}
-
-func newDictionary(cut clock.Vector) dictionary {
-	d := dictionary{writers: make([]writerState, 1, len(cut)+1)}
-	for _, dot := range cut.Dots() {
-		if dot.Writer != 0 {
-			d.writers = append(d.writers, writerState{id: dot.Writer, seq: dot.Seq})
+func (w *bitWriter) put(cols *[columns][]byte, col int, v int64) {
+	zigzag := uint64(v<<1 ^ v>>63)
+	width := bits.Len64(zigzag)
+	cols[col] = append(cols[col], byte(width))
+	for left := width - 1; left > 0; left, zigzag = left-32, zigzag>>32 {
+		n := min(left, 32)
+		w.pending |= zigzag & (1<<n - 1) << w.count
+		for w.count += n; w.count >= 8; w.count, w.pending = w.count-8, w.pending>>8 {
+			cols[bitColumn] = append(cols[bitColumn], byte(w.pending))
 		}
 	}
-	return d
 }
 
-func (d *dictionary) find(w clock.WriterID) (state *writerState, code uint64) {
-	if i, ok := slices.BinarySearchFunc(d.writers, w, func(s writerState, w clock.WriterID) int { return cmp.Compare(s.id, w) }); ok {
-		return &d.writers[i], knownWriter + uint64(i)
+func (w *bitWriter) flush(cols *[columns][]byte) {
+	if w.count > 0 {
+		cols[bitColumn] = append(cols[bitColumn], byte(w.pending))
 	}
-	return &d.unknown, unknownWriter
 }
 
-// guessTime is what an entry's time is sent relative to.
-func (d *dictionary) guessTime(w *writerState) int64 {
-	if w == &d.writers[0] {
-		return w.time // what a fold writes has no time of its own
+type bitReader struct {
+	pending uint64
+	count   int
+}
+
+func (r *bitReader) get(cols *[columns]wire.Reader, col int) int64 {
+	width := min(int(cols[col].Byte()), 64)
+	if width == 0 {
+		return 0
 	}
-	return cmp.Or(w.time, d.time)
-}
-
-func (d *dictionary) saw(w *writerState, e *merge.Entry) {
-	w.seq, w.time, d.dot, d.time = e.Seq, e.Time, e.Dot(), e.Time
+	zigzag := uint64(1) << (width - 1)
+	for done := 0; done < width-1; done += 32 {
+		n := min(width-1-done, 32)
+		for ; r.count < n; r.count += 8 {
+			r.pending |= uint64(cols[bitColumn].Byte()) << r.count
+		}
+		zigzag |= r.pending & (1<<n - 1) << done
+		r.pending, r.count = r.pending>>n, r.count-n
+	}
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
 }
 
 func appendColumns(out []byte, cols *[columns][]byte, pace *pacer) ([]byte, error) {

@@ -52,6 +52,7 @@ type deltaDecoder struct {
 	manifest    *Manifest
 	key         string // the last one sent
 	cols        [columns]wire.Reader
+	bits        bitReader
 	entriesLeft int // no entry of the range takes less than two bytes
 	old, new    document
 	fields      []merge.Entry // the new document's lives and paths
@@ -170,12 +171,12 @@ func (dec *deltaDecoder) change(e *merge.Entry) {
 	} else {
 		var w *writerState
 		e.Writer, w = dec.writer(code, e.Life.Writer)
-		e.Seq = w.seq + clock.Seq(dec.cols[seqColumn].Varint())
-		e.Time = dec.guessTime(w) + dec.cols[timeColumn].Varint()
-		dec.saw(w, e)
+		e.Seq = w.seq + clock.Seq(dec.bits.get(&dec.cols, seqColumn))
+		guess, at := dec.guessTime(w, e.Seq)
+		e.Time = guess + dec.bits.get(&dec.cols, timeColumn)
+		dec.saw(w, at, e)
 	}
-	size := readSize(&dec.cols[lengthColumn])
-	e.Value = dec.cols[valueColumnOf(e.Kind, size, dec.manifest.Layout.FarBytes)].Fixed(size)
+	e.Value = dec.cols[dec.valueColumn(e)].Text()
 }
 
 func (dec *deltaDecoder) writer(code uint64, ofLife clock.WriterID) (clock.WriterID, *writerState) {
@@ -195,5 +196,5 @@ func (dec *deltaDecoder) writer(code uint64, ofLife clock.WriterID) (clock.Write
 
 func (dec *deltaDecoder) plainDot(ofLife clock.WriterID) clock.Dot {
 	w, state := dec.writer(dec.cols[writerColumn].Uvarint(), ofLife)
-	return clock.Dot{Writer: w, Seq: state.seq + clock.Seq(dec.cols[seqColumn].Varint())}
+	return clock.Dot{Writer: w, Seq: state.seq + clock.Seq(dec.bits.get(&dec.cols, seqColumn))}
 }

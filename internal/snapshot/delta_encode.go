@@ -46,6 +46,7 @@ func encodeDelta(out []byte, r *reader, m *Manifest, rng int, blocks []block, si
 	if s.err != nil {
 		return nil, s.err
 	}
+	enc.bits.flush(&enc.cols)
 	return appendColumns(out, &enc.cols, r.pace)
 }
 
@@ -56,14 +57,11 @@ type deltaEncoder struct {
 	since    uint64
 	key      string // the last one sent
 	cols     [columns][]byte
+	bits     bitWriter
 }
 
 func (enc *deltaEncoder) uvarint(col int, v uint64) {
 	enc.cols[col] = wire.AppendUvarint(enc.cols[col], v)
-}
-
-func (enc *deltaEncoder) varint(col int, v int64) {
-	enc.cols[col] = wire.AppendVarint(enc.cols[col], v)
 }
 
 func (enc *deltaEncoder) document(d *document) error {
@@ -153,9 +151,10 @@ func (enc *deltaEncoder) entry(d *document, i int) error {
 		enc.uvarint(writerColumn, sameChange)
 	} else {
 		w := enc.writer(e.Writer, e.Life.Writer)
-		enc.varint(seqColumn, int64(e.Seq-w.seq))
-		enc.varint(timeColumn, e.Time-enc.guessTime(w))
-		enc.saw(w, e)
+		enc.bits.put(&enc.cols, seqColumn, int64(e.Seq-w.seq))
+		guess, at := enc.guessTime(w, e.Seq)
+		enc.bits.put(&enc.cols, timeColumn, e.Time-guess)
+		enc.saw(w, at, e)
 	}
 	value := e.Value
 	if e.Far != 0 {
@@ -164,9 +163,8 @@ func (enc *deltaEncoder) entry(d *document, i int) error {
 			return err
 		}
 	}
-	enc.uvarint(lengthColumn, uint64(len(value)))
-	col := valueColumnOf(e.Kind, len(value), enc.manifest.Layout.FarBytes)
-	enc.cols[col] = append(enc.cols[col], value...)
+	col := enc.valueColumn(e)
+	enc.cols[col] = wire.AppendString(enc.cols[col], value)
 	return nil
 }
 
@@ -183,5 +181,5 @@ func (enc *deltaEncoder) writer(w, ofLife clock.WriterID) *writerState {
 
 // plainDot sends a dot that has no time with it: a life or a mark.
 func (enc *deltaEncoder) plainDot(dot clock.Dot, ofLife clock.WriterID) {
-	enc.varint(seqColumn, int64(dot.Seq-enc.writer(dot.Writer, ofLife).seq))
+	enc.bits.put(&enc.cols, seqColumn, int64(dot.Seq-enc.writer(dot.Writer, ofLife).seq))
 }

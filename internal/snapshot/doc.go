@@ -2,7 +2,7 @@
 // named by the hash of its content. The formats are in docs/formats/snapshot.md.
 //
 // Documents lie in key order in blocks. A block's hot part has their keys,
-// metadata and short values; its cold part has their long values, which most
+// metadata and short values; its cold parts have their long values, which most
 // changes leave alone. Blocks make up ranges, the unit of transfer, and the
 // [Manifest] lists the ranges' hashes. Snapshots on one [Shelf] share the
 // parts that they have in common.

@@ -99,7 +99,7 @@ func (r *reader) verify(p *part) error {
 // its pack has shown damage.
 func (r *reader) vouch(p *part) error {
 	if pk := r.shelf.pack(p.pack); pk.holds(p.place) && !pk.suspect.Load() {
-		return nil
+		return r.pace.spend(entryCostBytes)
 	}
 	return r.verify(p)
 }

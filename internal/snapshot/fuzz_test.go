@@ -1,0 +1,92 @@
+package snapshot
+
+import (
+	"crypto/sha256"
+	"errors"
+	"testing"
+
+	"tideline/internal/epoch"
+	"tideline/internal/wire"
+)
+
+func FuzzManifest(f *testing.F) {
+	_, snaps := history(f, 1, 20, 2)
+	f.Add(snaps[1].Manifest().Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		id := epoch.ID{Number: 2, Hash: sha256.Sum256(data)}
+		if m, err := DecodeManifest(data, id); err == nil && m.ID() != id {
+			t.Fatalf("decoded as %s, want %s", m.ID(), id)
+		}
+		id.Hash[0]++
+		if _, err := DecodeManifest(data, id); !errors.Is(err, ErrMismatch) {
+			t.Fatalf("a wrong hash gave %v", err)
+		}
+	})
+}
+
+func FuzzHotPart(f *testing.F) {
+	_, snaps := history(f, 1, 20, 3)
+	for _, b := range snaps[2].blocks {
+		f.Add(must(snaps[2].bulkReader(f.Context()).raw(&b.hot)))
+	}
+	f.Fuzz(func(t *testing.T, hot string) {
+		var rec record
+		var d document
+		for r := wire.NewReader(hot); r.Len() > 0; {
+			if rec.read(r); d.decode(&rec) != nil {
+				continue
+			}
+			for _, e := range d.entries {
+				if e.Far != 0 && d.far[e.Far-1].offset+d.far[e.Far-1].size > rec.far.size {
+					t.Fatalf("%v reaches outside its document", e)
+				}
+			}
+		}
+	})
+}
+
+// FuzzIndex frames its input, which would otherwise never get past the checksum.
+func FuzzIndex(f *testing.F) {
+	_, snaps := history(f, 1, 20, 1)
+	good := appendRangeFrame(nil, snaps[0].rangeBlocks(0))
+	f.Add([]byte(frameMark), good[frameHeadBytes+2:])
+	f.Fuzz(func(t *testing.T, junk, content []byte) {
+		data := appendFrame(nil, rangeFrame, func(b []byte) []byte { return append(b, content...) })
+		c, err := parseCatalog(string(data)+string(junk)+string(good), snaps[0].ID(), nil)
+		if err == nil && c.ranges[snaps[0].Manifest().Ranges[0]] == nil {
+			t.Fatal("an intact frame was lost")
+		}
+	})
+}
+
+func FuzzDiff(f *testing.F) {
+	_, snaps := history(f, 1, 12, 3)
+	target := snaps[2]
+	for rng := range target.Manifest().Ranges {
+		f.Add(uint8(rng), false, must(target.Diff(f.Context(), rng, 0)))
+		f.Add(uint8(rng), true, uncompressed(must(target.Diff(f.Context(), rng, 1))))
+	}
+	f.Fuzz(func(t *testing.T, rng uint8, delta bool, diff []byte) {
+		_, base := diskWith(t, 1, snaps[0])
+		b := must(base.shelf.Build(t.Context(), target.Manifest(), base))
+		defer b.Close()
+		if err := b.Apply(t.Context(), int(rng), flagIf(delta, 1), diff); err == nil {
+			check(t, eachPart(b.verified(int(rng)), (&reader{shelf: b.shelf}).verify))
+		} else if !errors.Is(err, ErrMismatch) {
+			t.Fatal(err)
+		}
+	})
+}
+
+// uncompressed spells a delta's columns out, so that mutations reach their content.
+func uncompressed(delta []byte) []byte {
+	var cols [columns]wire.Reader
+	readColumns(wire.NewReader(string(delta[2:])), &cols, maxSize)
+	out := delta[:2:2]
+	for _, col := range cols {
+		if out = wire.AppendUvarint(out, uint64(col.Len())); col.Len() > 0 {
+			out = wire.AppendString(out, string([]byte{byte(plain)})+col.Rest())
+		}
+	}
+	return out
+}
