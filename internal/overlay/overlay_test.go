@@ -265,3 +265,11 @@ func TestManyKeysAndFieldsComeOutInOrder(t *testing.T) {
 		t.Errorf("got %d documents, which differ from the %d wanted", len(got), len(want))
 	}
 }
+
+func TestHeldChangesTakeNoMoreRoom(t *testing.T) {
+	o, first, second := openEmpty(t, Options{}), set(1, 1, "1", "a"), set(1, 2, "2", "b")
+	must(t, o.Apply([]merge.Span{first, first, {Writer: 1, To: 2, Rows: first.Rows + second.Rows}}))
+	if n := o.Stats().Entries; n != 2 {
+		t.Errorf("%d entries, want 2", n)
+	}
+}

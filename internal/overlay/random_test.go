@@ -260,3 +260,17 @@ func TestCrashAtEveryStep(t *testing.T) {
 		}
 	}
 }
+
+// Only a few of the ways for unsynced names to survive would expose a list that
+// names a table too early, so each step of one flush is crashed many times.
+func TestCrashDuringAFlushNeverLooksLikeDamage(t *testing.T) {
+	for seed := range uint64(400) {
+		r := newRig(t, seed)
+		r.apply()
+		r.freeze()
+		r.fs.FailFrom(5 + int(seed%10))
+		_ = r.flush()
+		r.recover()
+		r.check()
+	}
+}
