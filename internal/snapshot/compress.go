@@ -20,7 +20,7 @@ const (
 	dense       // Zstandard
 
 	// Nearly every hot part is rewritten by every fold.
-	hotCodec = dense
+	hotCodec = fast
 )
 
 // minCompressBytes is the size under which compressing is not worth trying.
