@@ -1,0 +1,100 @@
+package main
+
+import (
+	"math"
+	"math/rand/v2"
+	"sort"
+	"strconv"
+
+	"tideline/internal/clock"
+	"tideline/internal/merge"
+)
+
+const (
+	benchWriters = 600
+	spansPerCall = 300 // a hundredth of a second of the whole swarm
+)
+
+// workload makes the changes of 600 depots.
+type workload struct {
+	rng  *rand.Rand
+	zipf []float64 // cumulative
+	pick func(w *workload, depot int) (owner, doc int)
+	seqs [benchWriters]clock.Seq
+	time int64
+}
+
+// In freight a depot works on 500 of its own documents, and on another's one
+// time in a hundred.
+func freight() *workload {
+	return newWorkload(500, func(w *workload, depot int) (int, int) {
+		if w.rng.IntN(100) == 0 {
+			depot = w.rng.IntN(benchWriters)
+		}
+		return depot, w.rank()
+	})
+}
+
+// In scatter any depot writes any of three million documents.
+func scatter() *workload {
+	return newWorkload(3_000_000, func(w *workload, _ int) (int, int) {
+		rank := w.rank()
+		return rank % benchWriters, rank / benchWriters
+	})
+}
+
+// In hot every depot writes the same document.
+func hot() *workload { return newWorkload(1, func(*workload, int) (int, int) { return 0, 0 }) }
+
+func newWorkload(docs int, pick func(*workload, int) (int, int)) *workload {
+	w := &workload{rng: rand.New(rand.NewPCG(1, 2)), pick: pick, time: 1.8e12}
+	sum := 0.0
+	for i := range docs {
+		sum += math.Pow(float64(i+1), -0.99)
+		w.zipf = append(w.zipf, sum)
+	}
+	return w
+}
+
+func (w *workload) rank() int {
+	return sort.SearchFloat64s(w.zipf, w.rng.Float64()*w.zipf[len(w.zipf)-1])
+}
+
+func benchKey(owner, doc int) string {
+	return "depot-" + strconv.Itoa(1000 + owner)[1:] + "/container/" + strconv.Itoa(10000 + doc)[1:]
+}
+
+func benchWriter(depot int) clock.WriterID { return clock.WriterID(depot+1) * 0x9e3779b97f4a7c15 }
+
+func (w *workload) key() string { return benchKey(w.pick(w, w.rng.IntN(benchWriters))) }
+
+// spans returns single changes: 70% patch a field or two, and the rest increment.
+func (w *workload) spans() []merge.Span {
+	spans := make([]merge.Span, spansPerCall)
+	w.time += 10
+	var rows []byte
+	for i := range spans {
+		depot := w.rng.IntN(benchWriters)
+		w.seqs[depot]++
+		owner, doc := w.pick(w, depot)
+		e := merge.Entry{
+			Life:   clock.Dot{Writer: 1, Seq: clock.Seq(owner*5000 + doc)},
+			Writer: benchWriter(depot), Seq: w.seqs[depot], Time: w.time,
+			Kind: merge.Tally, Path: "\x00moves", Tag: 1, Value: strconv.Itoa(w.rng.IntN(1000)),
+		}
+		key := benchKey(owner, doc)
+		if w.rng.IntN(10) < 3 {
+			rows = merge.AppendRow(rows[:0], key, &e)
+		} else {
+			rows, e.Kind, e.Tag = rows[:0], merge.Value, 0
+			first := w.rng.IntN(3)
+			for field := range 1 + w.rng.IntN(2) {
+				e.Path = []merge.Path{"\x00status", "\x00bay", "\x00weight"}[(first+field)%3]
+				e.Value = strconv.Itoa(w.rng.IntN(1e6))
+				rows = merge.AppendRow(rows, key, &e)
+			}
+		}
+		spans[i] = merge.Span{Writer: e.Writer, From: e.Seq - 1, To: e.Seq, Rows: string(rows)}
+	}
+	return spans
+}
