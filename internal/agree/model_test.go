@@ -61,7 +61,7 @@ const maxMachines, maxBallots = 4, 3
 type world struct {
 	said      set
 	disk      [maxMachines]uint16 // in model.records
-	backups   [maxMachines]set    // likewise; kept only while a rollback is left
+	backups   [maxMachines]string // likewise, a rune each; kept only while a rollback is left
 	run       [maxMachines]uint8
 	rollbacks uint8
 }
@@ -245,7 +245,7 @@ func (m *model) cast(w world, x int, r reply, proposed bool) world {
 	if w.disk[x] != r.disk && (!m.forgetful || x != 0) {
 		// In one epoch all machines are alike, so only the first few need roll back.
 		if w.rollbacks > 0 && (x < m.rollbacks || len(m.voters) > 1) {
-			w.backups[x] = w.backups[x].with(int(w.disk[x]))
+			w.backups[x] += string(rune(w.disk[x]))
 		}
 		w.disk[x] = r.disk
 	}
@@ -263,9 +263,9 @@ func restarts(w world, x int, named bool) []world {
 		all = append(all, after)
 	}
 	if after.rollbacks--; after.rollbacks == 0 {
-		after.backups = [maxMachines]set{}
+		after.backups = [maxMachines]string{}
 	}
-	for backup := range w.backups[x].all {
+	for _, backup := range w.backups[x] {
 		after.disk[x] = uint16(backup)
 		all = append(all, after)
 	}
