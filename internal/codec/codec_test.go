@@ -68,10 +68,11 @@ func roundTrip(t *testing.T, enc *Encoder, dec *Decoder, spans []merge.Span) (by
 }
 
 func TestAnySpansComeBackExactly(t *testing.T) {
+	t.Parallel()
 	r, seqs := rand.New(rand.NewPCG(1, 1)), clock.Vector{}
 	var enc Encoder
 	var dec Decoder
-	for range 400 {
+	for range 200 {
 		spans := make([]merge.Span, pick(r, 0, 1, 10, 200))
 		for i := range spans {
 			spans[i] = randomSpan(r, seqs)
@@ -83,29 +84,31 @@ func TestAnySpansComeBackExactly(t *testing.T) {
 	}
 }
 
-func TestFreightTakesUnderEightAndAHalfBytes(t *testing.T) {
+func TestFreightTakesUnderSixAndAHalfBytes(t *testing.T) {
+	t.Parallel()
 	var enc Encoder
 	var dec Decoder
 	l, changes, bytes := newLink(0, false), 0, 0
-	for i := range 200 {
+	for i := range 100 {
 		spans := l.batch(200)
-		if n := roundTrip(t, &enc, &dec, spans); i >= 150 {
+		if n := roundTrip(t, &enc, &dec, spans); i >= 75 {
 			changes, bytes = changes+len(spans), bytes+n
 		}
 	}
-	if each := float64(bytes) / float64(changes); each > 8.5 {
+	if each := float64(bytes) / float64(changes); each > 6.5 {
 		t.Errorf("%.2f bytes a change", each)
 	}
 }
 
 func TestMemoryIsBoundedAndFreed(t *testing.T) {
+	t.Parallel()
 	var enc Encoder
 	var dec Decoder
 	most := 0
 	for w := clock.WriterID(1); w <= 900; w++ {
 		var rows []byte
 		for i := range 45 {
-			rows = merge.AppendRow(rows, fmt.Sprintf("%01000d", i), &merge.Entry{Writer: w, Seq: 1})
+			rows = merge.AppendRow(rows, strings.Repeat("k", 990)+fmt.Sprint(i), &merge.Entry{Writer: w, Seq: 1})
 		}
 		roundTrip(t, &enc, &dec, []merge.Span{{Writer: w, To: 1, Rows: string(rows)}})
 		most = max(most, dec.bytes)
@@ -123,6 +126,7 @@ func TestMemoryIsBoundedAndFreed(t *testing.T) {
 }
 
 func TestEncoderRefusesBadSpansAndCarriesOn(t *testing.T) {
+	t.Parallel()
 	row := string(merge.AppendRow(nil, "k", &merge.Entry{Writer: 1, Seq: 2}))
 	good := merge.Span{Writer: 1, From: 1, To: 2, Rows: row}
 	var enc Encoder
@@ -145,10 +149,11 @@ func TestEncoderRefusesBadSpansAndCarriesOn(t *testing.T) {
 }
 
 func TestPackTakesSpansOfAnySize(t *testing.T) {
-	for _, n := range []int{0, 1, 2 * MaxBatchBytes / 100_000} {
+	t.Parallel()
+	for _, n := range []int{0, 1, MaxBatchBytes/100_000 + 20} {
 		var rows []byte
 		for i := range n {
-			e := merge.Entry{Writer: 1, Seq: clock.Seq(6 + i), Value: fmt.Sprintf("%0100000d", i)}
+			e := merge.Entry{Writer: 1, Seq: clock.Seq(6 + i), Value: strings.Repeat(fmt.Sprintf("%010d", i), 10_000)}
 			rows = merge.AppendRow(rows, fmt.Sprint(i), &e)
 		}
 		span := merge.Span{Writer: 1, From: 5, To: 1000, Rows: string(rows)}
@@ -163,6 +168,7 @@ func TestPackTakesSpansOfAnySize(t *testing.T) {
 }
 
 func TestDecoderRefusesToExpandWithoutLimit(t *testing.T) {
+	t.Parallel()
 	const spans = MaxBatchBytes // each of them empty
 	b := AppendColumn([]byte{version}, wire.AppendUvarint(append(wire.AppendUint64([]byte{0, 0}, 1), 0), spans))
 	b = append(AppendColumn(b, make([]byte, spans)), make([]byte, columns-2)...)

@@ -166,23 +166,20 @@ func TestScaleBacklog(t *testing.T) {
 	}
 }
 
-// TestScaleBytes sends the full 30,000 changes a second of 600 writers, which
-// a few nodes share, and counts all that the links would carry.
+// TestScaleBytes has as many writers as the swarm would, each at the full 50
+// changes a second, on a few nodes. It counts all that the links would carry.
 func TestScaleBytes(t *testing.T) {
-	scaleNodes(t)
-	const (
-		writers = 600
-		// A frame has a header and a TLS record; a packet has TCP and IP headers,
-		// and every second one is acknowledged.
-		frameBytes, packetBytes, packetPayload = 5 + 22, 52 + 26, 1448
-	)
+	writers := scaleNodes(t)
+	// A frame has a header and a TLS record; a packet has TCP and IP headers,
+	// and every second one is acknowledged.
+	const frameBytes, packetBytes, packetPayload = 5 + 22, 52 + 26, 1448
 	s := newSwarm(t, 1, 20, hosttest.LEO, Config{})
 	s.rings(4, s.nodes)
 	depots := make([]*codectest.Depot, writers)
 	for i := range depots {
 		depots[i] = codectest.NewDepot(100+i, 100+writers)
 	}
-	s.every(50*writers, func() {
+	s.every(50*float64(writers), func() {
 		i := s.Rand().IntN(writers)
 		n := s.nodes[i%len(s.nodes)]
 		n.Publish([]merge.Span{n.edit(depots[i])})
