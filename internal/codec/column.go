@@ -82,7 +82,7 @@ func appendTextColumn(b, column []byte) []byte {
 
 func appendStored(b, column []byte, how uint64, packed []byte) []byte {
 	if how == storedPlain || len(packed) >= len(column) {
-		return append(wire.AppendUvarint(b, uint64(len(column))<<2|storedPlain), column...)
+		return append(wire.AppendUvarint(b, uint64(len(column))<<2), column...)
 	}
 	return wire.AppendString(wire.AppendUvarint(b, uint64(len(column))<<2|how), packed)
 }

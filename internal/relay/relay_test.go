@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -341,6 +342,26 @@ func TestFetchLeavesANeighbourThatCannotServeIt(t *testing.T) {
 			s.await([]*node{asker}, 15*time.Second)
 		})
 	}
+}
+
+func TestRepairDiscardsTheScanThatItInterrupted(t *testing.T) {
+	s := newSwarm(t, 1, 2, hosttest.LAN, Config{})
+	a, b := s.nodes[0], s.nodes[1]
+	s.seed(s.nodes[:1], 100, false)
+	a.store = repairedMidScan{a}
+	b.join(a)
+	s.await(s.nodes, time.Second)
+	if s.sum(scans) != 2 {
+		t.Errorf("%d scans: what was read before the repair must be read again", s.sum(scans))
+	}
+}
+
+type repairedMidScan struct{ *node }
+
+func (r repairedMidScan) Runs(ctx context.Context, after clock.Vector) ([]merge.Span, error) {
+	r.store = r.node
+	r.Reset()
+	return r.node.Runs(ctx, after)
 }
 
 func TestOnlyMalformedSpansBlameTheLink(t *testing.T) {
