@@ -64,7 +64,7 @@ Simulated links and time, a fake store with folds of 10 to 15 s, one seed (`go t
 | geo | 1,000 | 30.1 s | 386 KB | 184 KB |
 
 Each had one proposer. Nothing is sent between votes. The value is pushed, and two neighbours sometimes push it at each other at once: it crosses a link
-about 1.2 times. Pulling it would save some 70 KB in an epoch for a round trip on every hop, so we did not build that.
+about 1.5 times at 600 voters, where it is 16 KB. Pulling it would save some 80 KB in an epoch for a round trip on every hop, so we did not build that.
 
 ## What the swarm tests found
 - Replacing a damaged vote file announced a promise to no ballot, and neighbours rightly closed the link.
