@@ -81,6 +81,9 @@ func writeCommand(cmd *cobra.Command, write func(context.Context, *call, []clien
 		if receipt.Stale {
 			c.notef("Stale: the write is durable here, and will spread once this node is current.")
 		}
+		if receipt.Version == "" {
+			return c.result(receipt, "ok: epoch %d", receipt.Epoch.Number)
+		}
 		return c.result(receipt, "ok: version %s, epoch %d", receipt.Version, receipt.Epoch.Number)
 	})
 }

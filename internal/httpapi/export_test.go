@@ -1,0 +1,27 @@
+package httpapi
+
+import "strings"
+
+// Description is the OpenAPI document.
+var Description = description
+
+// Roles returns the role that each route needs, by "METHOD /path".
+func (s *Server) Roles() map[string]string {
+	roles := map[string]string{}
+	for _, rt := range s.routes {
+		if !strings.HasPrefix(rt.path, "/debug/") { // Go's, and not part of the API
+			roles[rt.method+" "+rt.path] = rt.role.String()
+		}
+	}
+	return roles
+}
+
+// Pattern returns the path, with its placeholder, of the route that a request takes.
+func (s *Server) Pattern(method, path string) string {
+	for _, rt := range s.routes {
+		if _, ok := rt.match(path); ok && rt.method == method {
+			return rt.path
+		}
+	}
+	return ""
+}
