@@ -44,8 +44,9 @@ every ballot. `TIDELINE_LONG=1 go test -v -run Model ./internal/agree` runs all 
 | 3, one of which **does not save** | 2 | 1 | 0 | 15,862 | **two** |
 
 "abc, then cd" outgrew the model's tables, and is not checked. The model starts a node afresh from its disk for each step; a property test covers
-what that assumes, that merging news ignores order, grouping and repeats. The model also caught four bugs planted in `agree`: ignoring the prior proposal,
-counting every vote as sure, forgetting a promise at restart, and voting in an epoch older than the vote file.
+what that assumes, that merging news ignores order, grouping and repeats. The model also caught three bugs planted in `agree`: ignoring the prior proposal,
+counting every vote as sure, and forgetting a promise at restart. A fourth, voting in an epoch older than the vote file, only kept the search from
+ending, so it has a test of its own.
 
 **One false alarm.** "ab, then bcd" first showed two successors. To save states, the model gave a machine a new writer id only if the epoch at hand
 named the old one. So it could roll back while voting in the first epoch and keep the id that the second one trusted, which no real restart does.

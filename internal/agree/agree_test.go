@@ -141,6 +141,15 @@ func TestVoterAcceptsOnlyWhatItHolds(t *testing.T) {
 	}
 }
 
+func TestVoterStaysOutOfAnEpochThatItHasLeft(t *testing.T) {
+	cfg := Config{Parent: epoch.ID{Number: 2}, Voters: []epoch.Voter{{Name: "a"}}, Name: "a"}
+	for number, want := range map[uint64]bool{1: true, 2: true, 3: false} {
+		if got := New(cfg, Record{Parent: epoch.ID{Number: number}}).Voting(); got != want {
+			t.Errorf("in epoch 2 with a vote from epoch %d: voting is %v", number, got)
+		}
+	}
+}
+
 func FuzzReadNews(f *testing.F) {
 	r := rand.New(rand.NewPCG(1, 2))
 	for range 5 {
