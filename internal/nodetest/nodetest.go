@@ -152,8 +152,9 @@ func Eventually(t testing.TB, what string, holds func() bool) {
 }
 
 // Ports come from below the range that kernels hand out, or any connection on
-// the machine might take one while its depot is stopped.
-const firstPort, portCount = 10_000, 10_000
+// the machine might take one while its depot is stopped. Package swarm
+// uses those above.
+const firstPort, portCount = 8000, 4000
 
 var (
 	portOffset = rand.Int64N(portCount) // keeps test processes apart
