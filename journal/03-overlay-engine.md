@@ -31,7 +31,7 @@ memtables and a 192 MB cache. It favours Pebble, which joins no marks, takes no 
 | afterwards, in the background | 0.27 s | | |
 
 The early experiments had put the combined Pebble at 1.3 µs; this plain Go map did not match that, so a tuned one might draw level on
-CPU. The cuts and the swap decide it. We pay with about 2,000 lines to maintain, and with memory: raw rows are what make a cut exact,
+CPU. The cuts and the swap decide it. We pay with about 2,400 lines to maintain, and with memory: raw rows are what make a cut exact,
 so a hot key takes as much room as any other.
 
 ## What was slow: waiting for memory
