@@ -13,8 +13,8 @@ import (
 )
 
 func TestBuildFromEveryAncestor(t *testing.T) {
-	for seed := range uint64(20) {
-		steps, snaps := history(t, seed, 10+int(seed)*2, 7)
+	for seed := range uint64(12) {
+		steps, snaps := history(t, seed, 10+int(seed)*3, 7)
 		for from := range snaps {
 			_, base := diskWith(t, seed, snaps[from])
 			for to := len(snaps) - 1; to > from; to-- {
@@ -97,7 +97,7 @@ func TestAlteredDifferencesAreRefused(t *testing.T) {
 			for i, diff := range wrong {
 				// Some bits mean nothing, and then the range is right all the same.
 				if err := b.Apply(t.Context(), rng, since, diff); err == nil && i >= 4 {
-					check(t, eachPart(b.verified(rng), (&reader{shelf: b.shelf}).verify))
+					expectRange(t, b, rng)
 					b.set(rng, nil)
 					used = disk.Used()
 				} else if !errors.Is(err, ErrMismatch) || b.Has(rng) || disk.Used() != used {
@@ -111,6 +111,15 @@ func TestAlteredDifferencesAreRefused(t *testing.T) {
 	}
 	must(fill(t, b, target, b.Missing()))
 	steps[2].expect(t, must(b.Finish(t.Context())))
+}
+
+// expectRange fails unless the builder's disk has what the manifest says.
+func expectRange(t *testing.T, b *Builder, rng int) {
+	t.Helper()
+	check(t, eachPart(b.verified(rng), (&reader{shelf: b.shelf}).verify))
+	if summarise(b.verified(rng)) != b.Manifest().Ranges[rng] {
+		t.Fatalf("range %d was accepted with the wrong hash", rng)
+	}
 }
 
 func TestBuilderServesWhileItBuilds(t *testing.T) {

@@ -28,12 +28,14 @@ func TestFailureAtEveryStep(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for n, reached := 2, true; reached; n++ {
+			t.Parallel()
+			const triesPerStep = 8 // crashes keep different things each time
+			for n, reached := triesPerStep, true; reached; n++ {
 				disk, base := diskWith(t, uint64(n), snaps[0])
-				if powerCut := n%2 == 0; powerCut {
-					disk.FailFrom(n / 2)
+				if powerCut := n%triesPerStep > 1; powerCut {
+					disk.FailFrom(n / triesPerStep)
 				} else {
-					disk.FailAt(n / 2)
+					disk.FailAt(n / triesPerStep)
 				}
 				promised := old
 				if snap, err := advance(base); err == nil {
@@ -49,7 +51,7 @@ func TestFailureAtEveryStep(t *testing.T) {
 				disk.Crash()
 				shelf := memShelf(disk)
 				if !slices.Contains(shelf.Held(), promised) {
-					t.Fatalf("step %d: epoch %s is lost", n/2, promised)
+					t.Fatalf("step %d: epoch %s is lost", n/triesPerStep, promised)
 				}
 				for _, id := range shelf.Held() {
 					snap, err := shelf.Open(id)
@@ -133,6 +135,7 @@ func TestDamageIsFoundAndRepaired(t *testing.T) {
 			if !removed && len(b.Missing()) > 1 {
 				t.Fatalf("%s: one bit cost ranges %v", name, b.Missing())
 			}
+			check(t, shelf.Keep(func(epoch.ID) bool { return trial%2 == 0 })) // the builder needs no help to keep its files
 			must(fill(t, b, snaps[0], b.Missing()))
 			repaired := must(b.Finish(t.Context()))
 			b.Close()

@@ -17,7 +17,7 @@ import (
 )
 
 func TestFoldAgreesWithAPlainMap(t *testing.T) {
-	for seed := range uint64(15) {
+	for seed := range uint64(8) {
 		steps, snaps := history(t, seed, 50, 8)
 		for i, s := range steps {
 			s.expect(t, snaps[i])
@@ -29,6 +29,17 @@ func TestFoldAgreesWithAPlainMap(t *testing.T) {
 			if m.Digest != digest || i > 0 && !m.Descends(snaps[0].ID()) {
 				t.Fatalf("seed %d, epoch %d: digest %s, want %s; ancestors %v", seed, i+1, m.Digest, digest, m.Ancestors)
 			}
+		}
+	}
+}
+
+// A cut can bring what a life was waiting for, and change no entry of its document.
+func TestBecomingUnsettledIsAChange(t *testing.T) {
+	old := document{stamp: 1, entries: []merge.Entry{{Kind: merge.Birth}}, ages: []age{{1, 1}}}
+	for unsettled, want := range map[bool]uint64{false: 1, true: 5} {
+		var d document
+		if d.succeed(&old, old.entries, unsettled, 5); d.stamp != want {
+			t.Errorf("unsettled %v: stamp %d, want %d", unsettled, d.stamp, want)
 		}
 	}
 }

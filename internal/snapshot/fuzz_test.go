@@ -71,7 +71,7 @@ func FuzzDiff(f *testing.F) {
 		b := must(base.shelf.Build(t.Context(), target.Manifest(), base))
 		defer b.Close()
 		if err := b.Apply(t.Context(), int(rng), flagIf(delta, 1), diff); err == nil {
-			check(t, eachPart(b.verified(int(rng)), (&reader{shelf: b.shelf}).verify))
+			expectRange(t, b, int(rng))
 		} else if !errors.Is(err, ErrMismatch) {
 			t.Fatal(err)
 		}

@@ -67,6 +67,9 @@ type world struct {
 	clock   clock.Vector
 }
 
+// lateWriter makes one change just after each cut.
+const lateWriter = 9
+
 func newWorld(seed uint64, keys int) *world {
 	return &world{Rand: rand.New(rand.NewPCG(seed, 0)), keys: keys, eras: merge.Eras{}, clock: clock.Vector{}, changes: map[string][]merge.Entry{}}
 }
@@ -83,6 +86,10 @@ func (w *world) edit(writer clock.WriterID, racing bool, key string, op merge.Op
 	by := merge.Author{Dot: clock.Dot{Writer: writer, Seq: w.clock[writer] + 1}, Epoch: w.epoch, Time: int64(w.epoch)*1000 + w.Int64N(2000)}
 	if entries, err := merge.Resolve(seen, w.clock).Write(edit, by); err == nil && len(entries) > 0 {
 		w.clock.Raise(by.Dot)
+		// Name a change beyond the cut, so that a later fold alters only the marks.
+		if e := &entries[0]; e.Kind == merge.Value && w.IntN(4) == 0 {
+			e.Marks = append(slices.Clone(e.Marks), clock.Dot{Writer: lateWriter, Seq: w.clock[lateWriter] + 1})
+		}
 		w.changes[key] = merge.Join(nil, w.changes[key], entries)
 	}
 }
@@ -143,6 +150,7 @@ func (w *world) endEpoch() step {
 	}
 	w.last, w.changes = next, map[string][]merge.Entry{}
 	w.epoch++
+	w.clock[lateWriter]++
 	return next
 }
 
