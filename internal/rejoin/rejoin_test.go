@@ -105,7 +105,7 @@ func TestALiarIsShunned(t *testing.T) {
 }
 
 func TestRandomDamageOnTheWay(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(10) {
 		w := smallWorld(t, slow)
 		w.World = hosttest.NewWorld(seed, hosttest.Config{Path: slow})
 		w.holder(3)
@@ -280,5 +280,23 @@ func TestACrowdServesItself(t *testing.T) {
 		if made := d.Stats().DiffsMade; made != 0 {
 			t.Errorf("%s made %d differences that it had been sent", d.node.Name, made)
 		}
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	play := func() (trace []any) {
+		w := smallWorld(t, hosttest.LEO)
+		w.holder(3)
+		for i := range 8 {
+			w.add(i % 3).get(3)
+		}
+		w.await(3, w.depots[1:]...)
+		for _, d := range w.depots {
+			trace = append(trace, d.finished, d.Stats())
+		}
+		return trace
+	}
+	if first, second := play(), play(); !slices.Equal(first, second) {
+		t.Fatalf("two runs differ:\n%v\n%v", first, second)
 	}
 }

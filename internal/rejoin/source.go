@@ -42,6 +42,7 @@ type source struct {
 
 	requests []request
 	window   int    // how many requests to keep open
+	filled   bool   // the window has once been large enough to make a queue
 	current  piece  // what incoming is the start of
 	incoming []byte // nil between pieces
 
@@ -167,17 +168,20 @@ func (f *fetch) receiveManifest(s *source, body []byte) {
 	f.learn(m, body)
 }
 
-// adapt sizes the window by delay, as TCP Vegas does. It doubles each round trip
-// until pieces begin to queue, whatever their size and the link's speed.
+// adapt sizes the window by delay, as TCP Vegas does, whatever the pieces' size
+// and the link's speed. It quadruples each round trip until pieces first queue.
 func (s *source) adapt(took time.Duration) {
 	if s.took == 0 {
 		s.took = took
 	}
 	s.took += (took - s.took) / 4
-	if took < 2*s.roundTrip+queueAllowance {
+	switch {
+	case took >= 2*s.roundTrip+queueAllowance:
+		s.window, s.filled = max(s.window-1, minWindow), true
+	case s.filled:
 		s.window = min(s.window+1, maxWindow)
-	} else {
-		s.window = max(s.window-1, minWindow)
+	default:
+		s.window = min(s.window+3, maxWindow)
 	}
 }
 

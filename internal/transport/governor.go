@@ -9,11 +9,13 @@ import (
 
 const (
 	governEvery = 500 * time.Millisecond
-	// maxQueueing is well above what jitter and delayed acknowledgements add to a
+	// maxQueueing is above what jitter and delayed acknowledgements add to a
 	// round trip, and small beside the seconds that live sync may take.
-	maxQueueing = 200 * time.Millisecond
-	// Bulk's rate is multiplied by one of these at each look.
-	slowDown, speedUp = 0.8, 1.1
+	maxQueueing = 100 * time.Millisecond
+	// The rate is multiplied by one of these at each look. It creeps near where a
+	// queue last formed, and leaps once calmLooks have shown that limit to be gone.
+	slowDown, creep, leap = 0.8, 1.04, 1.2
+	calmLooks             = 16
 	// minBulkBytesPerSec keeps a rejoin going even if live sync fills the link.
 	minBulkBytesPerSec = 64 << 10
 )
@@ -51,11 +53,15 @@ func (p *pacer) adjust(elapsed time.Duration, congested bool) {
 	live, bulk := float64(p.liveBytes)/elapsed.Seconds(), float64(p.bulkBytes)/elapsed.Seconds()
 	p.liveBytes, p.bulkBytes = 0, 0
 	switch {
-	case congested && bulk > 0:
+	case congested && bulk > minBulkBytesPerSec:
+		p.calm = 0
 		p.bytesPerSec = live + max(bulk*slowDown, minBulkBytesPerSec)
 	case live+bulk < p.bytesPerSec/4:
 		p.bytesPerSec = 0 // the limit is no longer what holds bulk back
+	case p.calm < calmLooks:
+		p.calm++
+		p.bytesPerSec *= creep
 	default:
-		p.bytesPerSec *= speedUp
+		p.bytesPerSec *= leap
 	}
 }

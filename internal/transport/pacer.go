@@ -24,6 +24,7 @@ type pacer struct {
 	free        time.Time // when all that has been charged will have left
 
 	liveBytes, bulkBytes int // since the governor last looked
+	calm                 int // its looks since it last slowed bulk down
 }
 
 func newPacer(linkBytesPerSec int64) *pacer {

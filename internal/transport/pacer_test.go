@@ -55,3 +55,16 @@ func TestGovernorFindsTheLinkAndLetsGo(t *testing.T) {
 		t.Errorf("an idle link is still held to %.0f B/s", p.bytesPerSec)
 	}
 }
+
+func TestGovernorRecoversFromAFalseAlarm(t *testing.T) {
+	p := newPacer(0)
+	p.bulkBytes = 2 * minBulkBytesPerSec
+	p.adjust(time.Second, true)
+	for range 20 * time.Second / governEvery {
+		p.bulkBytes = int(p.bytesPerSec)
+		p.adjust(time.Second, false)
+	}
+	if p.bytesPerSec < 100e6/8 {
+		t.Errorf("20 s later the limit is still %.0f B/s", p.bytesPerSec)
+	}
+}
