@@ -56,3 +56,7 @@ Quadrupling was kept: it makes no difference in a storm, and took a lone fetcher
 A whole range that fails is its source's fault. A difference may fail because our own base is not what we think, and shunning every source would then stall the
 fetch. So the range is asked for whole, elsewhere, and a source is shunned for its differences only if at least three fail, most of its own do, and another source's succeed.
 A shun always ends: the only holder may have been unlucky once.
+
+## A thin downlink looks like a stall
+Twelve sources sharing 100 kbit/s each take half a minute over one chunk, so all of them passed the stall timeout together and their bytes were thrown away. A fetcher now takes one source
+for each 32 KiB/s of its configured downlink, and at least two. A link under about 250 kbit/s needs `--downlink` set.

@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// minShareBytesPerSec is the thinnest slice of the uplink worth giving a fetcher.
+	// minShareBytesPerSec is the thinnest slice of a link worth giving to one peer.
 	minShareBytesPerSec = 32 << 10
 	// A node admits as many fetchers as it has slices, within these bounds.
 	minFetchers, maxFetchers = 4, 16
@@ -78,6 +78,10 @@ func New(h host.Host, cfg Config, shelf *snapshot.Shelf, sources func(epoch.ID) 
 	// Each node takes fewer places than it gives, so that when everyone is
 	// fetching there are still places to be had.
 	r.sourceLimit = r.fetcherLimit * 3 / 4
+	if down > 0 {
+		// Thinner slices would bring chunks so seldom that all would seem stalled.
+		r.sourceLimit = min(r.sourceLimit, int(max(down/minShareBytesPerSec, 2)))
+	}
 	if up > 0 && down > 0 {
 		// Twice as many uplinks like ours as would fill our downlink.
 		r.sourceLimit = min(r.sourceLimit, int(max(2*down/up, minFetchers)))

@@ -300,3 +300,19 @@ func TestASeedReplaysExactly(t *testing.T) {
 		t.Fatalf("two runs differ:\n%v\n%v", first, second)
 	}
 }
+
+func TestAThinDownlinkIsNotTakenForAStall(t *testing.T) {
+	const downlink = 100_000 / 8
+	w := newWorld(t, newHistory(shape{ranges: 30, docsPerRange: 8, valueBytes: 4000}, 1), hosttest.Config{})
+	for range maxFetchers {
+		w.holder(1)
+	}
+	d := w.add(0)
+	d.node.Path.DownlinkBytesPerSec = downlink
+	d.Rejoin = New(d.node, Config{DownlinkBytesPerSec: downlink}, d.shelf, d.lookup)
+	d.get(1)
+	w.await(1, d)
+	if floor := time.Duration(w.netBytes(0, 1)/downlink) * time.Second; d.finished > floor*5/4 {
+		t.Errorf("took %v, against a floor of %v", d.finished, floor)
+	}
+}
