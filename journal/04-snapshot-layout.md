@@ -1,0 +1,70 @@
+# The snapshot's layout
+
+2027-01-04
+
+## The problem
+An epoch is 4 GB, and every node makes every epoch on one core, beside its clients. An hour of `freight` edits a tenth of the documents, scattered so evenly
+that nearly every block of any useful size is touched, and creates and deletes about 11,000 each. The fold may take 10 s of CPU. A returning depot does the
+same work for three hours' changes at once, and there it comes straight out of the 60 s.
+
+All figures are from `go test -run - -bench Epochs -benchtime 1x ./internal/snapshot -depots N`, with the flags named. Times are CPU seconds on one processor,
+with garbage collection and system calls. They are single runs on a shared machine with more busy threads than its 32 processors: the same run differs by a quarter
+from one time to the next, so trust only the large ratios. "Rebuild" is applying the differences for three hours.
+
+## What we built
+- **Hot and cold parts.** A block of about 32 documents has one hot part (keys, metadata, short values; S2) and several cold ones (long values; Zstandard).
+  An edit rewrites the hot part and shares the cold ones unread.
+- **Self-contained records.** Nine documents in ten are copied as bytes. That is why there is no table of paths for each block, which we did not build: it would make
+  every record depend on its neighbours, and the compressor removes the repeats anyway.
+- **Boundaries from keys' hashes**, so that a fold and a rebuild arrive at the same blocks. The sizes are in the manifest, so nodes cannot disagree on them.
+- **Packs shared between epochs**, hot apart from cold. A fold empties those that are a quarter garbage, within a budget; a small data set keeps no garbage at all.
+
+## The wrong guess
+We began with one cold part for each block (4fd42a3), reasoning that one write in 10,000 is too rare to matter. At full size the fold took 16.4 s and the rebuild
+**33.0 s**. In a profile, compressing cold parts again was half of the fold and over four fifths of the rebuild's decoding: every create or delete recompressed
+all its block's long values, and a random key is likelier to fall in a large block than in a small one.
+
+Three changes followed (4f43416). Cold parts hold about five documents. A rebuild, which is in a hurry, writes its cold parts with S2. And a document's first values
+go cold above 32 bytes, while one that has been edited stays hot up to 128. At 30 depots the rebuild fell from 1.83 s to 0.47 s and the fold from 1.19 s to 0.57 s.
+The price is that small parts compress worse (a whole snapshot grew from 66 to 80 MB) and that the index in memory is three times the size.
+
+## Options, at 30 depots (a twentieth of full size)
+Measured at 40075dd. The workload's text had become less compressible since the figures above.
+
+| Layout | Fold, s | Rebuild, s | Cold read, µs | Whole, MB | Disk during a fold, MB | Index, MB |
+|---|---|---|---|---|---|---|
+| **as built** (three runs) | 0.53 to 0.68 | 0.45 to 0.54 | 41 to 48 | 92 | 123 | 2.4 |
+| no cold parts (`-far-bytes 100000000`) | 1.26 | 1.23 | 76 | 106 | 219 | 0.7 |
+| the same, with Zstandard | 3.31 | 3.58 | 121 | 74 | 156 | 0.7 |
+| Zstandard for hot parts (6e855f9) | 0.97 | 1.02 | 59 | 88 | 115 | 2.4 |
+| one cold part a block (`-cold-bytes 1000000`) | 1.12 | 0.77 | 102 | 75 | 133 | 1.0 |
+| larger cold parts (`-cold-bytes 6000`) | 0.58 | 0.55 | 51 | 87 | 123 | 1.7 |
+| `-far-bytes 48` | 0.59 | 0.57 | 53 | 93 | 145 | 2.4 |
+| `-block-docs 16` | 0.66 | 0.49 | 38 | 93 | 126 | 3.1 |
+| `-block-docs 64` | 0.64 | 0.43 | 55 | 91 | 121 | 2.0 |
+| `-block-docs 128` | 0.51 | 0.48 | 62 | 91 | 120 | 1.9 |
+
+The split and S2 each halve the time. The block's size hardly matters to a fold, so reads decide it. Larger cold parts are within the noise and a little smaller:
+worth another look on a quiet machine.
+
+## Full size: 600 depots, 3 million documents
+| | First layout (4fd42a3) | As built (40075dd) | Bar |
+|---|---|---|---|
+| fold an hour, s | 16.4 | 12.5 | 10 |
+| rebuild after three hours, s | 33.0 | 12.2 | |
+| serve those differences, s | 7.6 | 6.7 | |
+| join from nothing: build, s / serve, s | 12.3 / 0.8 | 19.6 / 2.1 | |
+| whole snapshot, MB | 1,325 | 1,840 | |
+| disk between folds / during one, MB | 1,599 / 2,609 | 2,206 / 2,500 | 5,000 |
+| open, s / index in memory, MB | 0.04 / 16 | 0.24 / 47 | |
+| read a document that is not cached, µs | 119 | 64 | |
+
+The first column has the older, more compressible text, which accounts for about a seventh of the second's size. Both ran under the profiler.
+As built, a fold is about a third Zstandard on the cold parts that creates and deletes touch, nearly two fifths merging and coding the changed documents, and a fifth
+hashing, compressing and writing hot parts.
+
+## What is left
+- A join from an empty disk pays for the small cold parts: about a quarter more bytes than with one for each block. A dictionary shared by the snapshot might win that back.
+- Editing a long value costs a cold part's recompression. A fleet that does so in every busy document will fold far more slowly than this.
+- A fold shares cold parts unread, so it passes on damage that no read has met yet. Once a pack has shown damage its parts are checked before they are shared;
+  the rest is for `Verify` to find.
