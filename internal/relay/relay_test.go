@@ -311,6 +311,24 @@ func TestLargeGapIsSentAsSingleChangesWhileTheTailHasThem(t *testing.T) {
 	}
 }
 
+func TestWorkingSourceIsNotTradedForARun(t *testing.T) {
+	s := newSwarm(t, 1, 3, hosttest.LAN, Config{})
+	origin, follower, returned := s.nodes[0], s.nodes[1], s.nodes[2]
+	origin.Path.Delay = 400 * time.Millisecond
+	follower.join(origin)
+	s.load(s.nodes[:1], 50)
+	s.Run(8 * time.Second)
+	// The returned node is near, and ahead, but has nothing in its tail.
+	returned.clock = origin.Clock()
+	returned.Reset()
+	follower.peers[0].shunnedUntil = s.Now().Add(time.Minute)
+	returned.join(follower)
+	s.Run(2 * time.Second)
+	if got := follower.Stats(); got.Switches == 0 || got.RunsIn != 0 {
+		t.Errorf("%+v", got)
+	}
+}
+
 func TestSpanLongerThanAFrameNeedsNoScan(t *testing.T) {
 	s := line(t, 3, hosttest.LAN, Config{})
 	a := s.nodes[0]

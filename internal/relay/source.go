@@ -43,7 +43,9 @@ func (r *Relay) consider(t *tie, now time.Time) {
 	gain, trip := s.source.cost(now)-t.cost(now), t.peer.bestTrip
 	if gain > max(switchMargin, trip/2) && gain > time.Duration(r.host.Rand().Int64N(int64(max(sureMargin, 2*trip)))) {
 		r.stats.Switches++
+		former := s.source
 		s.ask(t, false, now)
+		s.former = former
 	}
 }
 
@@ -141,7 +143,12 @@ func (t *tie) heedNotice(notice verb, now time.Time) (ok bool) {
 	switch notice {
 	case verbNone:
 	case verbLapsed:
-		if s.source == t && !s.fetching {
+		switch {
+		case s.source != t || s.fetching:
+		case slices.Contains(s.ties, s.former) && now.Sub(s.askedAt) < t.peer.patience():
+			// It was ahead only by a run, which would repeat what this node holds.
+			s.ask(s.former, false, now)
+		default:
 			s.leave()
 			s.lapsed = true
 		}

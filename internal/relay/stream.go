@@ -27,6 +27,8 @@ type stream struct {
 	source    *tie // nil if nobody has been asked
 	askedAt   time.Time
 	askedFrom clock.Seq
+	// former is the working source that was given up for this cheaper one, if any.
+	former *tie
 	// reaskedIn is the last epoch whose arrival made this node drop the source's frames.
 	reaskedIn uint64
 	// fetching says that the source was asked to fetch, and has not finished.
@@ -183,7 +185,7 @@ func (s *stream) leave() {
 		s.source.peer.fetching--
 	}
 	s.source.request()
-	s.source, s.fetching = nil, false
+	s.source, s.former, s.fetching = nil, nil, false
 }
 
 func (t *tie) request() {

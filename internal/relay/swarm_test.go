@@ -134,7 +134,8 @@ func (n *node) Apply(spans []merge.Span) error {
 	}
 	s := n.swarm
 	for _, span := range spans {
-		if have := n.clock[span.Writer]; span.From > have || span.To <= have {
+		have := n.clock[span.Writer]
+		if span.From > have || span.To <= have {
 			s.t.Fatalf("%s has %d, and was given %d to %d", n.Name, have, span.From+1, span.To)
 		}
 		originals := s.between(span.Writer, span.From, span.To)
@@ -143,7 +144,7 @@ func (n *node) Apply(spans []merge.Span) error {
 		}
 		n.clock[span.Writer] = span.To
 		if first := originals[0]; s.lagOf != nil && s.lagOf(first.by, n) {
-			for _, w := range originals {
+			for _, w := range s.between(span.Writer, have, span.To) {
 				i := int((s.Elapsed() - w.at) / lagGrain)
 				s.lags = append(s.lags, make([]int, max(0, i+1-len(s.lags)))...)
 				s.lags[i]++
