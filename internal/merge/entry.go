@@ -71,7 +71,8 @@ type Entry struct {
 	// snapshot's handle for it. It is no part of an entry's encoding.
 	Far  uint32
 	Kind Kind
-	// Guarded entries count only if the claim or retry that wrote them stands.
+	// Guarded entries count only if the claim, retry or discard that wrote them
+	// stands. Each has a slot of its own, so it can be voided alone.
 	Guarded bool
 }
 

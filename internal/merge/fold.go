@@ -40,7 +40,7 @@ func (f *folder) life(l *life) {
 	if l.ended {
 		f.out = append(f.out, Entry{Life: l.id, Kind: End, Marks: pendingEnd})
 	}
-	if l.fate == lost || len(pendingLost) > 0 {
+	if l.fate == lost {
 		f.out = append(f.out, Entry{Life: l.id, Kind: Lost, Marks: pendingLost})
 	}
 	bare := len(f.out)
@@ -60,6 +60,9 @@ func (f *folder) life(l *life) {
 		l.fate == waiting || l.fate == standing && !l.isPatch() || l.birthIsHeld()
 	if !needed {
 		f.out = f.out[:start]
+		if l.fate == lost && !l.isPatch() { // so that a late edit is listed for the right reason
+			f.out = append(f.out, Entry{Life: l.id, Kind: Lost})
+		}
 	} else if l.born != nil && l.fate != waiting {
 		b := l.birth
 		b.final = b.final || l.fate == standing

@@ -57,8 +57,8 @@ func (l *layouter) members(p Path, cells []int, beaten bool) {
 }
 
 // member lays out the field p. It may have been given values, increments and
-// members concurrently; the latest of the three shows, and increments join a
-// value that is an integer.
+// members concurrently; the latest of the three shows, and increments join the
+// latest value that is an integer.
 func (l *layouter) member(p Path, cells []int, beaten bool) {
 	var value, tally, object *Entry
 	hollow := true // the object has no members
@@ -79,19 +79,10 @@ func (l *layouter) member(p Path, cells []int, beaten bool) {
 		}
 	}
 	at, beneath := l.split(cells, p)
-	count := leaf{path: p, from: tally, form: formCount}
+	var count leaf
+	var base *Entry
 	if tally != nil {
-		count.added = l.remainder(at)
-		shown := count.added
-		if value != nil {
-			if n, ok := integer(value.Value); ok {
-				shown, count.form = shown.plus(oneIncrement(n)), formValue
-				if later(value, tally) {
-					count.from = value
-				}
-			}
-		}
-		count.text = shown.String()
+		count, base = l.count(at, tally)
 	}
 	winner := value
 	for _, rival := range [...]*Entry{count.from, object} {
@@ -106,7 +97,7 @@ func (l *layouter) member(p Path, cells []int, beaten bool) {
 	for _, i := range at {
 		e := &l.entries[i]
 		switch {
-		case e == value && tally != nil && count.form == formValue: // shown with the increments
+		case e == base: // shown with the increments
 		case e.Kind == Value:
 			l.leaves = append(l.leaves, leaf{path: p, from: e, text: e.Value, far: e.Far, beaten: beaten || e != winner})
 		case e.Kind == Absent && l.showAbsent:
@@ -120,4 +111,23 @@ func (l *layouter) member(p Path, cells []int, beaten bool) {
 		}
 		l.members(p, beneath, beaten)
 	}
+}
+
+// count is the leaf for the tallies among a field's own cells, and the value
+// that they are added to, if there is one.
+func (l *layouter) count(cells []int, latest *Entry) (count leaf, base *Entry) {
+	count = leaf{path: latest.Path, from: latest, form: formCount, added: l.remainder(cells)}
+	sum := count.added
+	for _, i := range cells {
+		if e := &l.entries[i]; e.Kind == Value && later(e, base) {
+			if n, ok := integer(e.Value); ok {
+				base, sum, count.form = e, count.added.plus(oneIncrement(n)), formValue
+			}
+		}
+	}
+	if later(base, latest) {
+		count.from = base
+	}
+	count.text = sum.String()
+	return count, base
 }

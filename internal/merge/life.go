@@ -124,8 +124,10 @@ func (s *State) applyEnds(l *life) {
 	var marks []clock.Dot
 	for i := l.lo; i < l.hi && s.entries[i].Kind <= Lost; i++ {
 		e := &s.entries[i]
-		// Whoever judged a final birth lost had not heard of the epoch that holds it.
-		if e.Kind == Birth || s.status[i] != live || e.Kind == Lost && l.final {
+		if e.Kind == Lost && l.final {
+			s.overrule(l, e.Dot())
+		}
+		if e.Kind == Birth || s.status[i] != live {
 			continue
 		}
 		l.ended, l.judged = l.ended || e.Kind == End, l.judged || e.Kind == Lost
@@ -138,6 +140,16 @@ func (s *State) applyEnds(l *life) {
 	for i := l.lo; i < l.hi; i++ {
 		if e := &s.entries[i]; e.Kind.class() == Value && covers(marks, e.Dot()) {
 			s.replace(i)
+		}
+	}
+}
+
+// overrule voids what a change did to a life that it took for a loser. Its writer
+// had not heard of the epoch that made the life final.
+func (s *State) overrule(l *life, change clock.Dot) {
+	for i := l.lo; i < l.hi; i++ {
+		if e := &s.entries[i]; (e.Kind == Lost || e.Kind == Take) && e.Dot() == change {
+			s.status[i] = void
 		}
 	}
 }

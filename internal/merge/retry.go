@@ -80,6 +80,7 @@ func (f *folder) retries(l *life) {
 // Discard returns the entries that drop a quarantine entry of this state.
 func (s *State) Discard(h *Held, by Author) []Entry {
 	w := s.newWriter(by)
+	w.guardRemovals = true // so that it can be overruled as a whole
 	w.discard(h)
 	return w.finish()
 }

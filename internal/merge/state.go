@@ -176,7 +176,7 @@ func (s *State) Exists() bool { return len(s.roots) > 0 }
 func (s *State) Unsettled() bool {
 	for i := range s.lives {
 		l := &s.lives[i]
-		if l.fate != standing && slices.ContainsFunc(s.entries[l.lo:l.hi], func(e Entry) bool { return e.Kind != Retry }) {
+		if l.fate != standing && slices.ContainsFunc(s.entries[l.lo:l.hi], func(e Entry) bool { return e.Kind != Retry && (e.Kind != Lost || len(e.Marks) > 0) }) {
 			return true
 		}
 	}

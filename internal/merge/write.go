@@ -324,6 +324,13 @@ func (w *writer) increment(p Path, f *field, old []int, shown *leaf) error {
 			sum = sum.plus(total(&w.entries[i]))
 		}
 	}
+	// A quarantine entry shows one value a field, so the writer's own beaten
+	// values must not outlive this: they would be hidden behind the tally.
+	w.remove(slices.DeleteFunc(slices.Clone(old), func(i int) bool {
+		e := &w.entries[i]
+		_, isInteger := integer(e.Value)
+		return e.Writer != w.by.Writer || e.Kind == Absent || e.Path == p && (e.Kind == Tally || isInteger)
+	}))
 	tally.Value = string(sum.append(nil))
 	w.emit(tally, w.guardValues)
 	return nil
