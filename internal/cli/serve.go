@@ -147,9 +147,11 @@ func (s *server) logger(w io.Writer) (*slog.Logger, error) {
 
 func tuneRuntime() {
 	// With one processor a fold keeps a request waiting until Go preempts it.
-	// With two, even on one core, the kernel's scheduler lets the request in.
-	if runtime.GOMAXPROCS(0) < 2 {
-		runtime.GOMAXPROCS(2)
+	// With one to spare for each background job, even on one core, the kernel's
+	// scheduler lets the request in.
+	const minProcs = 8
+	if runtime.GOMAXPROCS(0) < minProcs {
+		runtime.GOMAXPROCS(minProcs)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(softMemoryLimit)

@@ -209,10 +209,11 @@ func (r candidates) NextVoters() []epoch.Voter {
 
 func (r candidates) Fold(cut clock.Vector, voters []epoch.Voter, done func(epoch.ID, error)) {
 	r.epochs.folding = true
+	parent := r.epoch
 	r.chores.afterSweep(func() {
 		var id epoch.ID
 		var err error
-		parent, start := r.epoch, r.host.Now()
+		start := r.host.Now()
 		r.host.Go(func(ctx context.Context) { id, err = r.store.Fold(ctx, parent, cut, voters) }, func() {
 			r.epochs.folding = false
 			if took := r.host.Now().Sub(start).Round(time.Millisecond); err == nil {

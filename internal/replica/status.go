@@ -72,7 +72,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 		View:   api.View{Epoch: view.APIEpoch(r.epoch), Stale: r.state != api.StateCurrent},
 		Voters: r.voterNames(), Clock: fmt.Sprintf("%016x", held.Fingerprint()), LagSeconds: r.relay.Lag().Seconds(),
 		Compaction: api.Compaction{Needed: vote.Needed, Promised: vote.Promised, Accepted: vote.Accepted, Unsure: len(vote.Unsure)},
-		Rejoin:     r.progress(),
+		Rejoin:     r.progress(), LongestSwapSeconds: r.stats.LongestSwapPause.Seconds(),
 	}
 	for _, n := range r.mesh.Neighbours() {
 		s.Peers = append(s.Peers, api.Peer{Name: n.Name, Addr: n.Addr, Epoch: n.Epoch.Number})
