@@ -54,6 +54,7 @@ about 50 bytes, since the second depot may come back at any time.
 | `TestAnyOrder` 386 | **Lost a value.** A writer's beaten string sat behind its own later tally; a quarantine entry shows one value a field. An increment now replaces its writer's beaten values |
 | `TestAnyOrder` 518 | That fix uncovered an older integer, and the counter jumped. Increments now join the latest *integer*, not the latest value |
 | `TestAgainstModel` 2155 | **Lost increments.** A depot discarded a claim that it saw losing, but an epoch had made it final. The verdict was overruled, and the discard of its counters was not |
+| `TestAgainstModel` 9415 | A late verdict on a life that had stood, been deleted and been forgotten turned `deleted` into `lost-claim` |
 
 At seeds 987, 2263 and 8961 the model was the one that was wrong. It let a value come back when the claim that had replaced it lost, although a later
 write, which held that value too, had overwritten the field or deleted the document since.

@@ -124,7 +124,9 @@ func (s *State) applyEnds(l *life) {
 	var marks []clock.Dot
 	for i := l.lo; i < l.hi && s.entries[i].Kind <= Lost; i++ {
 		e := &s.entries[i]
-		if e.Kind == Lost && l.final {
+		// A fold never forgets that a creation lost, and its verdict sorts first.
+		// So a life that is forgotten, and has no such verdict, once stood.
+		if e.Kind == Lost && (l.final || l.born == nil && !l.judged && e.Writer != 0 && s.known.Covers(l.id)) {
 			s.overrule(l, e.Dot())
 		}
 		if e.Kind == Birth || s.status[i] != live {

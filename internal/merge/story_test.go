@@ -107,6 +107,17 @@ var stories = map[string]string{
 		1 compact
 		2 patch {"late":1}
 		heal => lost-claim 2 {"late":1}; {}`,
+	"a late verdict does not change why a forgotten life ended": `
+		2 claim-put {}
+		1 claim-put {}
+		3 hears 1
+		2 hears 1
+		2 patch {"saw":"it lose"}
+		1 compact
+		1 delete
+		1 compact
+		3 patch {"late":1}
+		heal => deleted 3 {"late":1}; {"saw":"it lose"}`,
 	"sums keep their digits past 64 bits": `
 		1 increment {"n":9223372036854775807}
 		2 increment {"n":9223372036854775807}
@@ -117,7 +128,7 @@ func TestStories(t *testing.T) {
 	ops := map[string]Op{"put": Put, "patch": Patch, "increment": Increment, "delete": Delete}
 	for name, story := range stories {
 		t.Run(name, func(t *testing.T) {
-			s := newSwarm(t, 1, 2)
+			s := newSwarm(t, 1, 3)
 			for line := range strings.Lines(strings.TrimSpace(story)) {
 				words := append(strings.Fields(line), "", "")
 				if words[0] == "heal" {
