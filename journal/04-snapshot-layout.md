@@ -48,22 +48,27 @@ The split and S2 each halve the time. The block's size hardly matters to a fold,
 worth another look on a quiet machine.
 
 ## Full size: 600 depots, 3 million documents
-| | First layout (4fd42a3) | As built (40075dd) | Bar |
+| | First layout (4fd42a3) | As built (40075dd), two runs | Bar |
 |---|---|---|---|
-| fold an hour, s | 16.4 | 12.5 | 10 |
-| rebuild after three hours, s | 33.0 | 12.2 | |
-| serve those differences, s | 7.6 | 6.7 | |
-| join from nothing: build, s / serve, s | 12.3 / 0.8 | 19.6 / 2.1 | |
+| fold an hour, s | 16.4 | 12.5, 13.4 | 10 |
+| rebuild after three hours, s | 33.0 | 12.2, 11.6 | |
+| serve those differences, s | 7.6 | 6.7, 7.2 | |
+| join from nothing: build, s / serve, s | 12.3 / 0.8 | 19.6 / 2.1, 20.5 / 2.2 | |
 | whole snapshot, MB | 1,325 | 1,840 | |
 | disk between folds / during one, MB | 1,599 / 2,609 | 2,206 / 2,500 | 5,000 |
-| open, s / index in memory, MB | 0.04 / 16 | 0.24 / 47 | |
-| read a document that is not cached, µs | 119 | 64 | |
+| open, s / index in memory, MB | 0.04 / 16 | 0.24, 0.23 / 47 | |
+| read a document that is not cached, µs | 119 | 64, 60 | |
 
-The first column has the older, more compressible text, which accounts for about a seventh of the second's size. Both ran under the profiler.
-As built, a fold is about a third Zstandard on the cold parts that creates and deletes touch, nearly two fifths merging and coding the changed documents, and a fifth
+The first column has the older, more compressible text, which accounts for about a seventh of the second's size. All but the last run were profiled.
+The last had a quieter machine and was no faster, so **the fold misses its bar**, and the rebuild takes most of the 15 s allowed for a rejoin.
+A fold is about a third Zstandard on the cold parts that creates and deletes touch, nearly two fifths merging and coding the changed documents, and a fifth
 hashing, compressing and writing hot parts.
 
+Of the rebuild's decoding, two fifths is those cold parts, a third is coding the changed documents, and a quarter is hot parts.
+
 ## What is left
+- Both times would fall by about a third if a create or delete left its neighbours' long values alone. That takes a hash for each document's long values,
+  so that a node may store them as it likes.
 - A join from an empty disk pays for the small cold parts: about a quarter more bytes than with one for each block. A dictionary shared by the snapshot might win that back.
 - Editing a long value costs a cold part's recompression. A fleet that does so in every busy document will fold far more slowly than this.
 - A fold shares cold parts unread, so it passes on damage that no read has met yet. Once a pack has shown damage its parts are checked before they are shared;
