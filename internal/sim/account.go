@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tideline/api"
+	"tideline/internal/clock"
+)
+
+// account holds a converged swarm to promise 1 in the clients' own terms. It
+// knows only who had seen what, and nothing of entries or folds, so it would
+// notice a mistake that the model shares with the replicas.
+func (s *swarm) account(final clock.Vector, docs []api.Doc, entries []api.Entry) {
+	for _, r := range s.clients.requests {
+		landed := slices.DeleteFunc(slices.Clone(r.attempts), func(w *write) bool { return !final.Covers(w.last()) })
+		if len(landed) > 1 && !r.disk.lostReceipts {
+			s.failf("promise 1: %v took effect as %s and as %s", r, landed[0].last(), landed[1].last())
+		}
+	}
+	shown := map[string]string{}
+	for _, doc := range docs {
+		shown[doc.Key] = spell(doc)
+	}
+	for _, e := range entries {
+		if !strings.HasPrefix(e.Key, contested) {
+			s.failf("%s raced no delete and no claim, yet %s is quarantined", e.Key, e.Doc)
+		}
+		shown[e.Key] += string(e.Doc)
+	}
+	for _, key := range s.model.keys {
+		var landed, lost []*change
+		for _, c := range s.model.changes[key] {
+			if final.Covers(c.dot) {
+				landed = append(landed, c)
+			} else {
+				lost = append(lost, c)
+			}
+		}
+		if strings.HasPrefix(key, counter) {
+			s.accountCounter(key, landed, lost, shown[key])
+		} else {
+			s.accountValues(key, landed, lost, shown[key])
+		}
+	}
+}
+
+func (c *change) hadSeen(o *change) bool {
+	return c.saw.Covers(o.dot) || c.write == o.write && o.dot.Seq < c.dot.Seq
+}
+
+// orphaned reports that the change may build on a creation that was lost with
+// its last copy. Such a change waits for it for ever.
+func (c *change) orphaned(lost []*change) bool { return slices.ContainsFunc(lost, c.hadSeen) }
+
+func (s *swarm) accountCounter(key string, landed, lost []*change, shown string) {
+	sum := 0
+	for _, c := range landed {
+		if c.orphaned(lost) {
+			s.marks[markOrphaned]++
+			return
+		}
+		var by struct{ N int }
+		_ = json.Unmarshal(c.edit.Doc, &by) // the workload wrote it
+		sum += by.N
+	}
+	if want := fmt.Sprintf(`{"n":%d}`, sum); len(landed) > 0 && !strings.HasPrefix(shown, want) {
+		s.failf("promise 1: %s shows %s, and its increments add up to %d", key, shown, sum)
+	}
+}
+
+// accountValues requires each value to be on show, in conflict or in quarantine,
+// unless a write that had seen it replaced it.
+func (s *swarm) accountValues(key string, landed, lost []*change, shown string) {
+	fields := make([]map[string]string, len(landed))
+	for i, c := range landed {
+		fields[i] = leaves(c.edit.Doc)
+	}
+	// A retry writes a value afresh, so several changes may carry it.
+	replaced := func(path, value string) bool {
+		for i, carrier := range landed {
+			if fields[i][path] != value || carrier.edit.Op == opDiscard {
+				continue
+			}
+			if carrier.orphaned(lost) {
+				s.marks[markOrphaned]++
+				return true
+			}
+			for j, c := range landed {
+				if c.hadSeen(carrier) && replaces(c.edit.Op, fields[j], path, value) {
+					return true
+				}
+			}
+		}
+		return false
+	}
+	for i, c := range landed {
+		for _, path := range []string{"a/", "b/", "o/", "o/x/", "o/y/"} {
+			value := fields[i][path]
+			if strings.HasPrefix(value, `"v`) && c.edit.Op != opDiscard && !strings.Contains(shown, value) && !replaced(path, value) {
+				s.failf("promise 1: %s, which %s wrote to %s at %s, is gone, and no write that saw it replaced it", value, c.dot, key, path)
+			}
+		}
+	}
+}
+
+func replaces(op api.Op, fields map[string]string, path, value string) bool {
+	switch {
+	case op == api.Put || op == api.Delete:
+		return true
+	case fields[path] == value:
+		return op == opDiscard
+	case op == opDiscard:
+		return false
+	}
+	for written := range fields {
+		if strings.HasPrefix(path, written) || strings.HasPrefix(written, path) {
+			return true
+		}
+	}
+	return false
+}
+
+// leaves flattens an object to its values by path. Each path ends in a slash.
+func leaves(doc json.RawMessage) map[string]string {
+	var members map[string]json.RawMessage
+	_ = json.Unmarshal(doc, &members) // a delete has none
+	out := map[string]string{}
+	for name, value := range members {
+		if value[0] != '{' || len(value) == 2 {
+			out[name+"/"] = string(value)
+			continue
+		}
+		for path, leaf := range leaves(value) {
+			out[name+"/"+path] = leaf
+		}
+	}
+	return out
+}

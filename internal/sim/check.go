@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"tideline/api"
+	"tideline/internal/clock"
+	"tideline/internal/view"
+)
+
+const (
+	// durableWithin is how soon what a depot has heard from peers must be safe
+	// from a power cut. It may be the only copy by then.
+	durableWithin = 3 * time.Second
+	// staleWithin is how soon a depot that hears nobody must say that it is stale.
+	staleWithin = 15 * time.Second
+)
+
+// observe looks at what the depot holds. Between them, these checks and the
+// last one of [swarm.settle] say that a change can vanish only with its last copy.
+func (d *depot) observe() {
+	s, k, st := d.s, d.disk, d.replica.Store()
+	if d.doubtful != nil && st.Health().Failure == nil {
+		s.model.retract(d.doubtful)
+		d.doubtful = nil
+	}
+	id, manifest := st.Epoch()
+	if id.Number < k.epoch {
+		s.failf("%s went back from epoch %d to %s", d.Name, k.epoch, id)
+	}
+	if manifest != nil {
+		if err := s.model.adopted(id, manifest); err != nil {
+			s.failf("promise 2: on %s, %v", d.Name, err)
+		}
+	}
+	held := st.Clock()
+	if !k.rotten && !held.Includes(d.clock) {
+		s.failf("promise 1: %s has dropped %v", d.Name, d.clock.Beyond(held).Dots())
+	}
+	if !k.rotten && !held.Includes(k.durable) {
+		s.failf("promise 1: %s restarted without %v", d.Name, k.durable.Beyond(held).Dots())
+	}
+	k.epoch, d.clock = id.Number, held
+}
+
+// ripen makes a depot answerable for what it has held for long enough.
+func (d *depot) ripen() {
+	now := d.s.now()
+	if d.disk.troubled(now) {
+		d.ripening = nil
+	} else if d.ripening == nil || now-d.ripeningSince > durableWithin {
+		d.disk.durable.Merge(d.ripening)
+		d.ripening, d.ripeningSince = d.replica.Store().Clock(), now
+	}
+}
+
+func (d *depot) outlook() outlook {
+	return outlook{&d.s.model, d.s.model.epochs[d.disk.epoch-1], d.clock}
+}
+
+// answered reports whether a read was. Promise 3 leaves a depot few excuses.
+func (d *depot) answered(err error) bool {
+	switch code := api.CodeOf(err); {
+	case err == nil:
+		return true
+	case code == api.CodeJoining && d.disk.empty, code == api.CodeRepairing && d.disk.rotten:
+		d.s.marks[refusalMark(code)]++
+	default:
+		d.s.failf("promise 3: %s has no reason to answer: %v", d.Name, err)
+	}
+	return false
+}
+
+// checkView holds an answer to promises 3 and 4: it names the epoch that it was
+// read from, admits to being stale, and has all of the depot's own writes.
+func (d *depot) checkView(v api.View) {
+	s, k := d.s, d.disk
+	k.empty, k.served = false, true
+	on := d.outlook().epoch
+	if v.Epoch != view.APIEpoch(on.id) {
+		s.failf("promise 3: %s is on %s and answers for %v", d.Name, on.id, v.Epoch)
+	}
+	if !v.Stale && len(on.Voters) > 1 && (d.heardAt == 0 || s.now()-d.heardAt > staleWithin) {
+		s.failf("promise 3: %s has heard nobody since %v, yet is not stale", d.Name, d.heardAt)
+	}
+	if v.Stale && on != s.model.newest() {
+		s.marks[markServedOldEpoch]++
+	}
+	if !d.clock.Includes(k.acked) && !k.lostWrites {
+		s.failf("promise 4: %s serves without its own writes %v", d.Name, k.acked.Beyond(d.clock).Dots())
+	}
+}
+
+// send makes a request, checks the answer, and reports whether it was a final one.
+func (d *depot) send(r *request) bool {
+	s, k := d.s, d.disk
+	d.observe()
+	planned, refusal := d.outlook().plan(r, d.writer, d.wall().UnixMilli())
+	wasFailing := d.replica.Store().Health().Failure != nil
+	got, err := d.call(r)
+	code := api.CodeOf(err)
+	_, _ = s.hash.WriteString(got.Change + got.Version + string(code)) // a hash never fails
+	s.tracef("%s: %v => %s %v", d.Name, r, got.Change, err)
+
+	if code == api.CodeDiskFull || code == api.CodeDiskFailed || code == api.CodeUnavailable {
+		if !k.dead && !k.troubled(s.now()) {
+			s.failf("promise 3: %s has a sound disk, yet refuses a write: %v", d.Name, err)
+		}
+		s.marks[refusalMark(code)]++
+		if planned != nil && !wasFailing && code != api.CodeUnavailable {
+			d.doubtful = planned
+			s.model.add(planned)
+		}
+		return false
+	}
+	if (err != nil && code.Status() >= 500) && !d.answered(err) {
+		return false
+	}
+	d.checkView(got.View)
+
+	if i := slices.IndexFunc(r.attempts, func(w *write) bool { return w.last().String() == got.Change }); i >= 0 {
+		s.marks[repeatMark(r.attempts[i].writer != d.writer)]++
+		d.acknowledged(r.attempts[i], got)
+		return true
+	}
+	if slices.ContainsFunc(r.attempts, func(w *write) bool { return d.clock.Covers(w.last()) }) && !k.lostReceipts {
+		s.failf("promise 1: %s took %v afresh, though it had taken effect", d.Name, r)
+	}
+	if code != refusal {
+		s.failf("%s answers %v with %q (%v), and should with %q", d.Name, r, code, err, refusal)
+	}
+	if planned != nil {
+		s.model.add(planned)
+		d.acknowledged(planned, got)
+		if d.observe(); !k.dead {
+			d.read(pick(s, r.edits...).Key)
+		}
+	}
+	return true
+}
+
+func (d *depot) acknowledged(w *write, got api.Receipt) {
+	if got.Change != w.last().String() || w.version != 0 && got.Version != view.FormatVersion(w.version) {
+		d.s.failf("%s acknowledges %v as %s, version %s; want %s, version %016x", d.Name, w.request, got.Change, got.Version, w.last(), w.version)
+	}
+	d.s.marks[opMark(w.request.edits[0].Op)]++
+	d.disk.acked.Raise(w.last())
+	// A write is useless without the births that it builds on.
+	d.disk.durable.Merge(w.saw)
+	d.disk.durable.Merge(clock.Vector{w.writer: w.to})
+}

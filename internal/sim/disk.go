@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"tideline/internal/clock"
+	"tideline/internal/vfs"
+)
+
+// recoverWithin is how long a depot may go on refusing writes once its disk works again.
+const recoverWithin = 5 * time.Second
+
+// areas are the parts of a data folder.
+var areas = []string{"log", "overlay", "ledger", "receipts", "snapshots", "anchor", "vote"}
+
+// disk is a data folder, and what the history knows of it. A disk that is
+// wiped or restored is a new disk, which owes nothing to the old one's clients.
+type disk struct {
+	*vfs.Mem
+	marks Marks
+
+	// The machine stops just before the fuse'th change to fuseArea. From then
+	// until it is restarted the disk is dead, and nothing more reaches it.
+	fuse     int
+	fuseArea string
+	dead     bool
+
+	faults     int           // that are making it fail now
+	troubledTo time.Duration // when failures must have stopped showing
+
+	empty  bool // it has yet to answer a client
+	served bool
+	rotten bool // a bit has been flipped
+	// The depot has raised the alarm that it lost writes, or their receipts.
+	lostWrites, lostReceipts bool
+
+	writers []clock.WriterID // that have run on it
+	epoch   uint64           // the latest that it has shown
+	acked   clock.Vector     // the writes acknowledged to its clients
+	durable clock.Vector     // all that a power cut must leave it
+	// requests carried an idempotency key, and may be sent again.
+	requests []*request
+}
+
+func (s *swarm) newDisk() *disk {
+	k := s.diskOf(vfs.NewMem(s.rng.Uint64()))
+	k.empty = true
+	return k
+}
+
+func (s *swarm) diskOf(m *vfs.Mem) *disk {
+	return &disk{Mem: m, marks: s.marks, acked: clock.Vector{}, durable: clock.Vector{}}
+}
+
+func (k *disk) filesIn(area string) []string {
+	return slices.DeleteFunc(k.Files(), func(name string) bool { return !strings.HasPrefix(name, area) })
+}
+
+func (k *disk) troubled(now time.Duration) bool { return now < k.troubledTo }
+
+func (k *disk) beginTrouble() { k.faults, k.troubledTo = k.faults+1, math.MaxInt64 }
+
+// endTrouble mends the disk once no fault is left.
+func (k *disk) endTrouble(now time.Duration) {
+	if k.faults--; k.faults == 0 {
+		k.Heal()
+		k.SetCapacity(0)
+		k.troubledTo = now + recoverWithin
+	}
+}
+
+// change runs one call that changes the disk.
+func (k *disk) change(op, name string, call func() error) error {
+	if k.fuse > 0 && strings.HasPrefix(name, k.fuseArea) {
+		if k.fuse--; k.fuse == 0 {
+			k.dead = true
+			k.marks[stepMark(op, name)]++
+		}
+	}
+	if k.dead {
+		return vfs.ErrInjected
+	}
+	return call()
+}
+
+// Create implements [vfs.FS].
+func (k *disk) Create(name string) (vfs.File, error) {
+	f := &file{disk: k, name: name}
+	err := k.change("create", name, func() (err error) {
+		f.File, err = k.Mem.Create(name)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// Remove implements [vfs.FS].
+func (k *disk) Remove(name string) error {
+	return k.change("remove", name, func() error { return k.Mem.Remove(name) })
+}
+
+// Rename implements [vfs.FS].
+func (k *disk) Rename(from, to string) error {
+	return k.change("rename", from, func() error { return k.Mem.Rename(from, to) })
+}
+
+// SyncDir implements [vfs.FS].
+func (k *disk) SyncDir(dir string) error {
+	return k.change("syncdir", dir, func() error { return k.Mem.SyncDir(dir) })
+}
+
+type file struct {
+	vfs.File
+	disk *disk
+	name string
+}
+
+func (f *file) Write(b []byte) (n int, err error) {
+	err = f.disk.change("write", f.name, func() (err error) {
+		n, err = f.File.Write(b)
+		return err
+	})
+	return n, err
+}
+
+func (f *file) Sync() error { return f.disk.change("sync", f.name, f.File.Sync) }

@@ -1,0 +1,6 @@
+//go:build race
+
+package sim
+
+// The race detector makes a history ten times as slow.
+const usualHistories = 40

@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tideline/api"
+	"tideline/internal/clock"
+	"tideline/internal/epoch"
+)
+
+// settleWithin is promise 5's bound.
+const settleWithin = 60 * time.Second
+
+// settle ends every fault, and requires the swarm to converge, to compact once
+// more, and to tidy its disks.
+func (s *swarm) settle() {
+	s.heal()
+	owed := clock.Vector{}
+	for _, d := range s.depots {
+		if d.observe(); !d.disk.rotten {
+			owed.Merge(d.clock)
+		} else if !d.disk.lostWrites {
+			owed.Merge(d.disk.acked)
+		}
+	}
+	s.await("promise 5: the swarm did not converge", s.converged)
+	if final := s.depots[0].replica.Store().Clock(); !final.Includes(owed) {
+		s.failf("promise 1: the swarm converged without %v", owed.Beyond(final).Dots())
+	}
+	s.audit()
+
+	s.compactAtLast()
+	s.await("promise 5: the swarm did not converge after its last compaction", s.converged)
+	s.await("old history did not leave the disks", func() bool { return !slices.ContainsFunc(s.depots, (*depot).untidy) })
+	s.await("promise 5: the swarm did not stay converged", s.converged)
+	s.audit()
+	for _, d := range s.depots {
+		s.marks.count(d.replica.Stats())
+	}
+}
+
+func (s *swarm) heal() {
+	s.tracef("all faults end")
+	s.endTwin()
+	s.settling, s.faults = true, faults{}
+	s.world.Heal()
+	for _, d := range s.depots {
+		d.Path, d.disk.fuse = s.path, 0
+		for d.disk.faults > 0 {
+			d.disk.endTrouble(s.now())
+		}
+		d.resume()
+		d.start()
+	}
+}
+
+func (s *swarm) await(otherwise string, done func() bool) {
+	for limit := s.now() + settleWithin; !done(); s.world.Run(250 * time.Millisecond) {
+		if s.now() >= limit {
+			s.failf("%s:%s", otherwise, s.describe())
+		}
+	}
+}
+
+// converged reports that all depots are current and sound, on the newest epoch,
+// with the same changes.
+func (s *swarm) converged() bool {
+	first := s.depots[0].replica.Store().Clock().Fingerprint()
+	return !slices.ContainsFunc(s.depots, func(d *depot) bool {
+		st := d.replica.Store()
+		if d.disk.epoch != s.model.newest().Number || st.Clock().Fingerprint() != first || d.replica.Status(false).Stale {
+			return true
+		}
+		// Reading everything shows the depot any rot that its scrub has yet to reach.
+		return d.disk.rotten && st.Verify(context.Background()) != nil
+	})
+}
+
+// compactAtLast may need the operator to vouch for disks, and does so truthfully.
+func (s *swarm) compactAtLast() {
+	operator := pick(s, s.depots...)
+	if s.compactAndWait(operator) == nil {
+		return
+	}
+	s.marks[markVouched]++
+	s.await("promise 5: the swarm did not stay converged", s.converged)
+	for _, d := range s.depots {
+		if d.disk != s.harm.forgetful || s.model.newest().Number > s.harm.forgotIn {
+			if err := d.replica.Front().Vouch(context.Background(), d.Name); err != nil {
+				s.failf("vouch for %s: %v", d.Name, err)
+			}
+		}
+	}
+	s.world.Run(2 * time.Second)
+	if err := s.compactAndWait(operator); err != nil {
+		s.failf("the healed swarm cannot compact: %v%s", err, s.describe())
+	}
+}
+
+func (s *swarm) compactAndWait(d *depot) error {
+	s.tracef("%s must compact", d.Name)
+	outcome, answered := errors.New("no answer"), false
+	d.replica.Compact(func(_ epoch.ID, err error) { outcome, answered = err, true })
+	s.world.RunUntil(func() bool { return answered }, 2*settleWithin)
+	return outcome
+}
+
+// untidy reports that the disk holds an old epoch, or history that the newest covers.
+func (d *depot) untidy() bool {
+	st := d.replica.Store()
+	id, m := st.Epoch()
+	if slices.ContainsFunc(st.Shelf().Held(), func(held epoch.ID) bool { return held.Number < id.Number }) {
+		return true
+	}
+	// Writes that follow a lost one stay in the ledger, in case a peer turns up with it.
+	inLedger := len(d.disk.filesIn("ledger")) > 0 && !d.disk.lostWrites
+	return m.Cut.Includes(st.Clock()) && (inLedger || st.Health().Overlay.Entries > 0)
+}
+
+func (s *swarm) describe() string {
+	var b strings.Builder
+	for _, d := range s.depots {
+		status, st := d.replica.Status(false), d.replica.Store()
+		_, behind := st.Behind()
+		fmt.Fprintf(&b, "\n\t%s: %s on %d, clock %s, peers %v, voters %v, votes %+v, shelf %v, ledger %v, overlay %+v, behind %t, alarms %q",
+			d.Name, status.State, status.Epoch.Number, status.Clock[:6], status.Peers, status.Voters, status.Compaction,
+			st.Shelf().Held(), d.disk.filesIn("ledger"), st.Health().Overlay, behind != nil, status.Alarms)
+		if status.Rejoin != nil {
+			fmt.Fprintf(&b, ", %s %d/%d", status.Rejoin.Phase, status.Rejoin.RangesDone, status.Rejoin.RangesTotal)
+		}
+	}
+	return b.String()
+}
+
+// audit reads everything on every depot of a converged swarm.
+func (s *swarm) audit() {
+	var docs []api.Doc
+	var entries []api.Entry
+	for _, d := range s.depots {
+		d.observe()
+		var scanned, listed bool
+		docs, scanned = d.scan()
+		entries, listed = d.quarantine()
+		if !scanned || !listed {
+			s.failf("promise 5: %s is current, yet does not answer", d.Name)
+		}
+		d.digest()
+		d.watch()
+	}
+	s.account(s.depots[0].clock, docs, entries)
+}
