@@ -11,6 +11,8 @@ import (
 const (
 	retryChoreAfter = time.Second
 	sweepEvery      = 30 * time.Second
+	// syncEvery bounds how long a peer's change is held only in memory.
+	syncEvery = time.Second
 	// checkpointEvery bounds how long receipts and the ledger wait on a quiet node.
 	checkpointEvery = 5 * time.Minute
 	// hurryAtBytes is an overlay so large that compacting early pays.
@@ -49,7 +51,7 @@ func (c *chore) start(r *Replica, what string, work func(context.Context) error,
 
 // chores is the upkeep of the disk.
 type chores struct {
-	checkpoint, merge, scrub, sweep chore
+	sync, checkpoint, merge, scrub, sweep chore
 	// anchor covers all that rewrites the store's anchor: an adoption up to its
 	// swap, and the start and end of a repair.
 	anchor chore
@@ -78,6 +80,9 @@ func (r *Replica) tendDisk() {
 	c, now := &r.chores, r.host.Now()
 	if c.checkpoint.ended.IsZero() {
 		c.checkpoint.ended = now // the store made one as it opened
+	}
+	if c.sync.ready(r) && r.store.SyncDue() && now.Sub(c.sync.ended) >= syncEvery {
+		c.sync.start(r, "sync the log", func(context.Context) error { return r.store.Sync() }, nil)
 	}
 	// A node that is catching up has better uses for its processor.
 	calm := r.newest() == r.epoch && r.caughtUp()

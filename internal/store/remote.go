@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 
 	"tideline/internal/clock"
 	"tideline/internal/merge"
@@ -12,7 +14,7 @@ import (
 const applyBytes = 128 << 10
 
 // Apply logs and shows spans from a peer on the same epoch. It does not wait for
-// the disk: they can be fetched again, and a local write's fsync covers them.
+// the disk: a local write's fsync covers them, or else the next [Store.Sync].
 // After an error, some of the leading spans may have been applied.
 func (s *Store) Apply(spans []merge.Span) error {
 	if err := overlay.Check(spans); err != nil {
@@ -43,8 +45,26 @@ func (s *Store) applySome(spans []merge.Span) error {
 	}
 	err := s.overlay.Apply(spans)
 	s.applyMu.Unlock()
+	s.unsynced.Store(true)
 	s.cfg.Applied(spans)
 	return err
+}
+
+// SyncDue reports whether peers' changes have been applied since the last Sync.
+func (s *Store) SyncDue() bool { return s.unsynced.Load() }
+
+// Sync makes peers' changes durable. They can usually be fetched again, but their
+// writer may be gone by then, and a node that only listens has no other fsync.
+func (s *Store) Sync() error {
+	s.unsynced.Store(false)
+	s.applyMu.Lock()
+	log, segment := s.log, s.segment
+	s.applyMu.Unlock()
+	// A checkpoint that has closed the segment meanwhile has synced it too.
+	if err := log.Sync(); err != nil && !errors.Is(err, fs.ErrClosed) {
+		return s.fail(segment, err)
+	}
+	return nil
 }
 
 // Runs returns the net effect of each listed writer's changes beyond after.

@@ -8,8 +8,8 @@
 //   - swapping to a new epoch copies nothing. The overlay keeps whatever lies
 //     beyond the new cut, whoever wrote it, and that is the whole of replay.
 //
-// The store starts no goroutines. Its owner runs [Store.Checkpoint] and
-// [Store.Merge] when they are due, and decides when to swap and to repair.
+// The store starts no goroutines. Its owner runs [Store.Sync], [Store.Checkpoint]
+// and [Store.Merge] when they are due, and decides when to swap and to repair.
 //
 // Lock order: checkpointMu, commitMu, applyMu, mu.
 package store
@@ -18,6 +18,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tideline/internal/clock"
@@ -77,6 +78,8 @@ type Store struct {
 	log     *wal.Log     // changed under all three locks above, so any one lets it be read
 	segment uint64       // likewise
 	own     []merge.Span // this node's changes that the ledger lacks
+
+	unsynced atomic.Bool // the log may end in peers' changes that a power cut would take
 
 	mu       sync.Mutex
 	anchor   anchor
