@@ -83,7 +83,11 @@ func (c *Compact) timerDue(now time.Time) bool {
 	}
 	slot := min(c.cfg.Every/4, 2*time.Second) + 2*c.crossing()
 	from := now.Add(-time.Duration(c.turn) * slot)
-	expired := from.Sub(c.began) >= c.cfg.Every || !c.hurried.IsZero() && !from.Before(c.hurried)
+	every := c.cfg.Every
+	if slices.ContainsFunc(c.links, func(l *link) bool { return l.epoch.Number < c.parent.Number }) {
+		every = max(every, rejoinWait)
+	}
+	expired := from.Sub(c.began) >= every || !c.hurried.IsZero() && !from.Before(c.hurried)
 	rested := c.seen.Ballot.Round == 0 || from.Sub(c.activeAt) >= c.promiseWait()+min(c.cfg.Every, retryEvery)
 	return expired && rested && !from.Before(c.readySince)
 }

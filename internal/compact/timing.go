@@ -17,6 +17,10 @@ const (
 	maxFold = 5 * time.Minute
 	// retryEvery spaces the timer's attempts while they fail.
 	retryEvery = 30 * time.Second
+	// rejoinWait is the least that the timer gives an epoch while a neighbour is
+	// still on its way there. If epochs came faster than it can fetch them, it
+	// would never arrive, and its writes would never leave it.
+	rejoinWait = 30 * time.Second
 	// errorPause follows a failed save or fetch.
 	errorPause = time.Second
 	// maxRoundTrip caps a measurement, which may have spanned a pause.
