@@ -31,11 +31,16 @@ func (d *Depot) usage(ctx context.Context, pid int) (Usage, error) {
 			u.PeakRSSBytes = column(rest, 0) << 10
 		}
 	}
+	u.CPUSeconds = cpuSeconds(pid)
+	return u, nil
+}
+
+func cpuSeconds(pid int) (seconds float64) {
 	for _, line := range procLines(fmt.Sprint(pid, "/stat")) {
 		afterName := line[strings.LastIndex(line, ")")+1:]
-		u.CPUSeconds += float64(column(afterName, 11)+column(afterName, 12)) / ticksPerSecond
+		seconds += float64(column(afterName, 11)+column(afterName, 12)) / ticksPerSecond
 	}
-	return u, nil
+	return seconds
 }
 
 // MachineTraffic returns the bytes that have crossed a network interface, or
