@@ -311,6 +311,18 @@ func TestLargeGapIsSentAsSingleChangesWhileTheTailHasThem(t *testing.T) {
 	}
 }
 
+func TestLongGapIsSentAsARunThoughTheTailHasIt(t *testing.T) {
+	s := newSwarm(t, 1, 2, hosttest.LEO, Config{})
+	for range 3 * longGap * defaultSmallGap {
+		s.nodes[0].write()
+	}
+	s.nodes[1].join(s.nodes[0])
+	s.await(s.nodes, 2*time.Second)
+	if got := s.nodes[1].Stats(); got.SpansIn != 1 || got.RunsIn != 1 {
+		t.Errorf("%+v", got)
+	}
+}
+
 func TestWorkingSourceIsNotTradedForARun(t *testing.T) {
 	s := newSwarm(t, 1, 3, hosttest.LAN, Config{})
 	origin, follower, returned := s.nodes[0], s.nodes[1], s.nodes[2]

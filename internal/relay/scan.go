@@ -68,13 +68,14 @@ func (r *Relay) holes() (after clock.Vector, needed map[clock.WriterID]bool) {
 				at = t.cursor
 			}
 			at = max(at, r.cut[s.writer])
+			hadRun := t.feed == feedLive || t.feed == feedFetch && t.hadRun
 			if t.run.serves(at) {
-				at = t.run.to
+				at, hadRun = t.run.to, true
 			}
-			for u := s.runAfter(at); u != nil && s.spansAfter(at) == nil; u = s.runAfter(at) {
-				at = u.to
+			for u := s.runAfter(at); u != nil && !r.fromTail(s, at, hadRun); u = s.runAfter(at) {
+				at, hadRun = u.to, true
 			}
-			if at >= s.have || s.spansAfter(at) != nil {
+			if at >= s.have || r.fromTail(s, at, hadRun) {
 				continue
 			}
 			if earlier, ok := after[s.writer]; !ok || at < earlier {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/clock"
 	"tideline/internal/codec"
 	"tideline/internal/wire"
 )
@@ -20,6 +21,8 @@ const (
 	maxRoom   = 1 << 20
 	// rowsPerByte is about how much rows shrink on the wire.
 	rowsPerByte = 8
+	// longGap is how many small gaps make one that a run should close.
+	longGap = 4
 )
 
 // heedRequest starts, rewinds or stops what a neighbour gets of a stream.
@@ -38,7 +41,7 @@ func (r *Relay) heedRequest(t *tie, request verb) (ok bool) {
 	default:
 		return false
 	}
-	t.cursor, t.notice = t.has, verbNone
+	t.cursor, t.notice, t.hadRun = t.has, verbNone, false
 	t.wake()
 	return true
 }
@@ -174,10 +177,18 @@ func (r *Relay) nextInLine() (next *peer) {
 	return next
 }
 
-// serveFetch sends one frame for the oldest fetches that can be served.
+// fromTail reports whether the changes beyond at should go one by one.
 //
-// Single changes are always preferred to a run, though they are longer: a run
-// that straddles the next cut would leave its receiver unable to fold.
+// Across a short gap they do, though a run is shorter: one that straddles the
+// next cut leaves its receiver unable to fold. Across a long gap they must not,
+// even if the tail has them all, as it does on a depot that was alone for hours:
+// its history is fifty times its net effect. After one run the tail takes over,
+// or a fast writer would open a new long gap during every scan.
+func (r *Relay) fromTail(s *stream, at clock.Seq, hadRun bool) bool {
+	return s.spansAfter(at) != nil && (hadRun || s.have-at <= longGap*r.cfg.SmallGap)
+}
+
+// serveFetch sends one frame for the oldest fetches that can be served.
 func (r *Relay) serveFetch(p *peer) (sent int) {
 	if p.sending != nil {
 		return r.sendChunk(p)
@@ -185,8 +196,9 @@ func (r *Relay) serveFetch(p *peer) (sent int) {
 	room := min(rowsPerByte*r.cfg.ChunkBytes, maxLiveBytes)
 	for i := 0; i < len(p.fetches) && room > 0; i++ {
 		t := p.fetches[i]
-		r.skipCut(t)
-		room = r.take(t, room)
+		if r.skipCut(t); r.fromTail(t.stream, t.cursor, t.hadRun) {
+			room = r.take(t, room)
+		}
 		if t.cursor >= t.stream.have {
 			t.notify(verbDone, feedLive)
 			i--
@@ -217,7 +229,7 @@ func (r *Relay) sendChunk(p *peer) (sent int) {
 	if p.sentBytes = end; end == len(packed) {
 		// The neighbour may have asked again meanwhile, from before this run.
 		if t.run.serves(t.cursor) {
-			t.cursor = t.run.to
+			t.cursor, t.hadRun = t.run.to, true
 		}
 		t.run, p.sending = nil, nil
 		if t.cursor >= t.stream.have {

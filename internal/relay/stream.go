@@ -72,6 +72,7 @@ type tie struct {
 	feed    feed
 	cursor  clock.Seq
 	run     *run // being sent, or set aside for this fetch by a scan
+	hadRun  bool // since it last asked
 	isReady bool // listed in peer.ready
 }
 
