@@ -112,12 +112,12 @@ var stories = map[string]string{
 		1 claim-put {}
 		3 hears 1
 		2 hears 1
-		2 patch {"saw":"it lose"}
+		2 patch {"saw":"it-lose"}
 		1 compact
 		1 delete
 		1 compact
 		3 patch {"late":1}
-		heal => deleted 3 {"late":1}; {"saw":"it lose"}`,
+		heal => deleted 3 {"late":1}; {"saw":"it-lose"}`,
 	"sums keep their digits past 64 bits": `
 		1 increment {"n":9223372036854775807}
 		2 increment {"n":9223372036854775807}
