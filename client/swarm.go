@@ -50,6 +50,12 @@ func (c *Client) RemoveMember(ctx context.Context, name string) error {
 	return err
 }
 
+// Revoke shuts out one of a depot's certificates, named by its serial number in hex.
+func (c *Client) Revoke(ctx context.Context, name, serial string) error {
+	_, err := call[struct{}](ctx, c, request{method: http.MethodPost, path: memberPath(name) + "/revoke?serial=" + url.QueryEscape(serial)})
+	return err
+}
+
 // Vouch declares that a restarted voter's disk is the one that it had before.
 // It is not retried: by then the voter may have restarted again.
 func (c *Client) Vouch(ctx context.Context, name string) error {

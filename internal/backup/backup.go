@@ -8,10 +8,7 @@
 package backup
 
 import (
-	"bufio"
 	"context"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 
@@ -19,128 +16,104 @@ import (
 	"tideline/internal/merge"
 	"tideline/internal/snapshot"
 	"tideline/internal/store"
-	"tideline/internal/vfs"
 	"tideline/internal/view"
 	"tideline/internal/wire"
 )
 
-const (
-	magic        = "tideline-backup\x01"
-	maxPartBytes = 1 << 30
-)
-
-// ErrDamaged means that a backup is cut short, or fails a checksum.
-var ErrDamaged = errors.New("the backup is damaged or incomplete")
-
 // Write streams the view.
-func Write(ctx context.Context, w io.Writer, v *view.View) error {
+func Write(ctx context.Context, out io.Writer, v *view.View) error {
+	w := &writer{out: out}
 	m := v.Snapshot.Manifest()
-	if _, err := io.WriteString(w, magic); err != nil {
-		return err
-	}
-	if err := writePart(w, append(v.Epoch().Append(nil), m.Encode()...)); err != nil {
-		return err
-	}
-	for i := range m.Ranges {
+	w.start()
+	w.part(append(v.Epoch().Append(nil), m.Encode()...))
+	for i := 0; i < len(m.Ranges) && w.err == nil; i++ {
 		whole, err := v.Snapshot.Diff(ctx, i, 0)
-		if err == nil {
-			err = writePart(w, whole)
-		}
 		if err != nil {
 			return err
 		}
+		w.part(whole)
 	}
 	after := v.Overlay.Clock().Beyond(m.Cut)
 	for writer := range after {
 		after[writer] = m.Cut[writer]
 	}
-	for len(after) > 0 {
+	for len(after) > 0 && w.err == nil {
 		runs, err := v.Overlay.Runs(ctx, after)
 		if err != nil {
 			return err
 		}
 		for _, run := range runs {
 			delete(after, run.Writer)
-			if err := writePart(w, run.Append(nil)); err != nil {
-				return err
-			}
+			w.part(run.Append(nil))
 		}
 	}
-	return writePart(w, nil)
+	w.part(nil)
+	return w.err
 }
 
-func writePart(w io.Writer, body []byte) error {
-	head := binary.LittleEndian.AppendUint32(nil, uint32(len(body)))
-	head = binary.LittleEndian.AppendUint32(head, ^vfs.Checksum(body)) // so that zeros are no part
-	if _, err := w.Write(head); err != nil {
-		return err
-	}
-	_, err := w.Write(body)
-	return err
+// Summary says what a backup, or a restored folder, holds.
+type Summary struct {
+	Epoch epoch.ID
+	// Changes counts those beyond the epoch, whoever made them.
+	Changes uint64
 }
 
-func readPart(r io.Reader) ([]byte, error) {
-	var head [8]byte
-	if _, err := io.ReadFull(r, head[:]); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+// Check reads a whole backup and tests its checksums, which finds any accident.
+// Only [Restore] also rebuilds the snapshot and tests its hashes.
+func Check(in io.Reader) (Summary, error) {
+	r := newReader(in)
+	m, err := r.manifest()
+	for i := 0; err == nil && i < len(m.Ranges); i++ {
+		_, err = r.part()
 	}
-	size := min(binary.LittleEndian.Uint32(head[:]), maxPartBytes)
-	body, err := io.ReadAll(io.LimitReader(r, int64(size)))
 	if err != nil {
-		return nil, err
+		return Summary{}, err
 	}
-	if ^vfs.Checksum(body) != binary.LittleEndian.Uint32(head[4:]) {
-		return nil, ErrDamaged
+	for _, err := range r.runs {
+		if err != nil {
+			return Summary{}, err
+		}
 	}
-	return body, nil
+	return r.summary, nil
 }
 
 // Restore fills an empty disk from a backup. The node that starts on it is an
 // old replica like any other, and rejoins by fetching the difference.
-func Restore(ctx context.Context, cfg store.Config, in io.Reader) (epoch.ID, error) {
-	r := bufio.NewReader(in)
-	if head, _ := r.Peek(len(magic)); string(head) != magic {
-		return epoch.ID{}, fmt.Errorf("this is not a backup that this build can read: %w", vfs.ErrVersion)
+func Restore(ctx context.Context, cfg store.Config, in io.Reader) (Summary, error) {
+	r := newReader(in)
+	m, err := r.manifest()
+	if err != nil {
+		return Summary{}, err
 	}
-	_, _ = r.Discard(len(magic)) // just peeked
-	return store.Restore(ctx, cfg, func(shelf *snapshot.Shelf) (*snapshot.Snapshot, error) {
-		return readSnapshot(ctx, r, shelf)
-	}, func(yield func(merge.Span, error) bool) {
-		for {
-			part, err := readPart(r)
-			if err == nil && len(part) == 0 {
-				return
-			}
-			text := wire.NewReader(string(part))
-			run := merge.ReadSpan(text)
-			if err == nil {
-				err = text.Done()
-			}
-			if !yield(run, err) || err != nil {
-				return
-			}
-		}
-	})
+	build := func(shelf *snapshot.Shelf) (*snapshot.Snapshot, error) { return r.snapshot(ctx, m, shelf) }
+	if err := store.Restore(ctx, cfg, build, r.runs); err != nil {
+		return Summary{}, err
+	}
+	return r.summary, nil
 }
 
-func readSnapshot(ctx context.Context, r io.Reader, shelf *snapshot.Shelf) (*snapshot.Snapshot, error) {
-	part, err := readPart(r)
+func (r *reader) manifest() (*snapshot.Manifest, error) {
+	if err := r.start(); err != nil {
+		return nil, err
+	}
+	part, err := r.part()
 	if err != nil {
 		return nil, err
 	}
 	head := wire.NewReader(string(part))
-	id := epoch.ReadID(head)
-	m, err := snapshot.DecodeManifest([]byte(head.Rest()), id)
-	if err != nil {
-		return nil, err
-	}
+	r.summary.Epoch = epoch.ReadID(head)
+	return snapshot.DecodeManifest([]byte(head.Rest()), r.summary.Epoch)
+}
+
+func (r *reader) snapshot(ctx context.Context, m *snapshot.Manifest, shelf *snapshot.Shelf) (*snapshot.Snapshot, error) {
 	b, err := shelf.Build(ctx, m, nil)
 	if err != nil {
 		return nil, err
 	}
 	defer b.Close()
 	for i := range m.Ranges {
-		if part, err = readPart(r); err == nil && !b.Has(i) {
+		part, err := r.part()
+		if err == nil {
 			err = b.Apply(ctx, i, 0, part)
 		}
 		if err != nil {
@@ -148,4 +121,25 @@ func readSnapshot(ctx context.Context, r io.Reader, shelf *snapshot.Shelf) (*sna
 		}
 	}
 	return b.Finish(ctx)
+}
+
+// runs yields what follows the snapshot, and makes sure that it is all there.
+func (r *reader) runs(yield func(merge.Span, error) bool) {
+	for {
+		part, err := r.part()
+		if err == nil && len(part) == 0 {
+			if err = r.end(); err == nil {
+				return
+			}
+		}
+		text := wire.NewReader(string(part))
+		run := merge.ReadSpan(text)
+		if err == nil && text.Done() != nil {
+			err = fmt.Errorf("%w: a run is malformed", ErrDamaged)
+		}
+		r.summary.Changes += uint64(run.To - run.From)
+		if !yield(run, err) || err != nil {
+			return
+		}
+	}
 }

@@ -10,6 +10,10 @@ import (
 
 	"tideline/api"
 	"tideline/client"
+	"tideline/internal/backup"
+	"tideline/internal/snapshot"
+	"tideline/internal/store"
+	"tideline/internal/vfs"
 )
 
 // Exit codes are a contract with scripts; docs/cli.md lists them.
@@ -21,6 +25,7 @@ const (
 	exitCondition   = 4
 	exitUnavailable = 5
 	exitDenied      = 6
+	exitDamaged     = 7
 	exitInterrupted = 130
 )
 
@@ -54,6 +59,21 @@ func explain(ctx context.Context, cmd *cobra.Command, err error) (code int, advi
 		return exitUnavailable, ""
 	case api.CodeDiskFull, api.CodeDiskFailed:
 		return exitFailed, "Reads go on meanwhile. Look at the node's disk and its log."
+	}
+	switch {
+	case errors.Is(err, store.ErrNoAnchor):
+		return exitDamaged, "Nothing was deleted. To keep those changes, copy the file `anchor` from a current depot's folder into this one, and serve.\n" +
+			"If they are only what an interrupted restore left, empty the folder."
+	case errors.Is(err, vfs.ErrDamaged):
+		return exitDamaged, "Do not wipe the folder: a node repairs itself from its peers, and keeps its own writes. See docs/runbooks/lost-disk.md."
+	case errors.Is(err, backup.ErrDamaged), errors.Is(err, snapshot.ErrMismatch):
+		return exitDamaged, "Use another copy, or take a new backup."
+	case errors.Is(err, vfs.ErrVersion):
+		return exitFailed, "A later release of tideline wrote this. Use that release, or a later one."
+	case errors.Is(err, vfs.ErrLocked):
+		return exitFailed, "Stop the node first."
+	case errors.Is(err, store.ErrNotEmpty):
+		return exitFailed, "It may hold writes that no other depot has. Move it aside, or name an empty folder."
 	}
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return exitFailed, "If the node's certificate is from a private authority, name that with --ca."

@@ -27,8 +27,9 @@ func membersCommand() *cobra.Command {
 		verdictCommand(&cobra.Command{
 			Use:   "remove NAME",
 			Short: "Revoke a depot swarm-wide",
-			Long:  "Revoke a depot swarm-wide. The writes already received from it stay.\nIt stops being a voter at the next epoch.",
+			Long:  "Revoke a depot swarm-wide. The writes already received from it stay.\nIt stops being a voter at the next epoch, and its name cannot be used again.",
 		}, "removed", (*client.Client).RemoveMember),
+		revokeCommand(),
 		verdictCommand(&cobra.Command{
 			Use:   "vouch NAME",
 			Short: "Declare a restarted voter's disk genuine",
@@ -38,6 +39,22 @@ forgotten a vote, and two epochs could then follow one.`,
 		}, "vouched for", (*client.Client).Vouch),
 	)
 	return cmd
+}
+
+func revokeCommand() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:   "revoke NAME SERIAL",
+		Short: "Shut out one of a depot's certificates, swarm-wide",
+		Long: `Shut out one of a depot's certificates, swarm-wide. The depot stays a member.
+Renew its credential first: swarm enroll then prints the old serial number.`,
+		Args: cobra.ExactArgs(2),
+	}, func(ctx context.Context, c *call) error {
+		name, serial := c.args[0], c.args[1]
+		if err := c.node.Revoke(ctx, name, serial); err != nil {
+			return err
+		}
+		return c.result(map[string]string{"name": name}, "revoked certificate %s of %s", serial, name)
+	})
 }
 
 func memberRow(m api.Member) []string {

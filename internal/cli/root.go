@@ -65,6 +65,12 @@ or in the file named by --config. Flags win over variables, and those over the f
 		membersCommand(),
 		benchCommand(),
 	)
+	group("Back up and recover",
+		backupCommand(),
+		restoreCommand(),
+		verifyCommand(),
+		refoundCommand(),
+	)
 	root.AddCommand(versionCommand())
 	return root
 }

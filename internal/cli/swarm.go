@@ -31,11 +31,20 @@ func swarmCommand() *cobra.Command {
 			Args:  cobra.MinimumNArgs(2),
 			RunE: func(cmd *cobra.Command, args []string) error {
 				dir, names := args[0], args[1:]
+				replaced := map[string]string{}
+				for _, name := range names {
+					if old, err := credential.Load(filepath.Join(dir, name+".pem")); err == nil {
+						replaced[name] = old.Identity().Serial
+					}
+				}
 				if err := credential.Enroll(dir, names...); err != nil {
 					return err
 				}
 				for _, name := range names {
 					fmt.Fprintln(cmd.OutOrStdout(), filepath.Join(dir, name+".pem"))
+					if serial := replaced[name]; serial != "" {
+						cmd.PrintErrf("Once the depot has it, shut the old one out: tideline members revoke %s %s\n", name, serial)
+					}
 				}
 				return nil
 			},

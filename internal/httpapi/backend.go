@@ -45,6 +45,7 @@ type Backend interface {
 
 	Members(ctx context.Context) ([]api.Member, error)
 	RemoveMember(ctx context.Context, name string) error
+	Revoke(ctx context.Context, name, serial string) error
 	Vouch(ctx context.Context, name string) error
 	Backup(ctx context.Context, w io.Writer) error
 

@@ -55,6 +55,7 @@ func (s *Server) table() []route {
 	add("GET", "/v1/members", token.Read, s.members)
 	add("DELETE", "/v1/members/{name}", token.Admin, s.member(s.backend.RemoveMember))
 	add("POST", "/v1/members/{name}/vouch", token.Admin, s.member(s.backend.Vouch))
+	add("POST", "/v1/members/{name}/revoke", token.Admin, s.revoke)
 	add("GET", "/v1/backup", token.Admin, s.backup)
 	add("GET", "/healthz", token.None, healthy)
 	add("GET", "/readyz", token.None, s.ready)

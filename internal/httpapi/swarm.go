@@ -55,6 +55,12 @@ func (s *Server) member(act func(ctx context.Context, name string) error) handle
 	}
 }
 
+func (s *Server) revoke(w http.ResponseWriter, r *http.Request, name string) error {
+	return s.member(func(ctx context.Context, name string) error {
+		return s.backend.Revoke(ctx, name, r.URL.Query().Get("serial"))
+	})(w, r, name)
+}
+
 func (s *Server) backup(w http.ResponseWriter, r *http.Request, _ string) error {
 	ctx, done := s.openEnded(w, r)
 	defer done()

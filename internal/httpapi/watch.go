@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tideline/api"
+	"tideline/internal/token"
 	"tideline/internal/watch"
 )
 
@@ -51,6 +52,7 @@ func (s *Server) watch(w http.ResponseWriter, r *http.Request, _ string) error {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Accel-Buffering", "no") // or nginx would hold events back
 	f := feed{out: &stream{w: w}, backend: s.backend, withDocs: withDocs}
+	f.authorize = func() error { return s.authorize(r, token.Read) }
 	// Whatever ends the feed, the client resumes from the last id that it got,
 	// so an error costs it nothing and is of no interest here.
 	_ = f.run(ctx, watcher, first)
@@ -63,6 +65,8 @@ type feed struct {
 	backend  Backend
 	withDocs bool
 	lastID   string // of the last event sent whole
+	// authorize is asked again before all that is sent, as tokens can be revoked.
+	authorize func() error
 }
 
 func (f *feed) run(ctx context.Context, watcher *watch.Watcher, first api.Event) error {
@@ -80,7 +84,10 @@ func (f *feed) run(ctx context.Context, watcher *watch.Watcher, first api.Event)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		var err error
+		err := f.authorize()
+		if err != nil {
+			return err
+		}
 		switch event, ok := watcher.Poll(); {
 		case ok && f.withDocs && event.Type == api.EventChange:
 			err = f.sendWithDocs(ctx, event)

@@ -36,7 +36,9 @@ type Config struct {
 	// The link's capacity. Zero means unknown.
 	UplinkBytesPerSec, DownlinkBytesPerSec int64
 	NoVote                                 bool
-	Log                                    *slog.Logger
+	// Follow, if set, is the refounded swarm that the node is in, or must cross to.
+	Follow replica.Ticket
+	Log    *slog.Logger
 }
 
 // Node is a running depot. It is safe for concurrent use.
@@ -72,7 +74,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.loop = loop.New(n.transport)
 	n.replica, err = replica.Open(context.Background(), n.loop, replica.Config{
-		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Peers, NoVote: cfg.NoVote,
+		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Peers, NoVote: cfg.NoVote, Follow: cfg.Follow,
 		CompactEvery: cfg.CompactEvery, Hub: watch.NewHub(),
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 	})

@@ -72,14 +72,18 @@ func (r *Replica) fetch(id epoch.ID, done func(*snapshot.Snapshot, error)) {
 	if base != nil {
 		defer base.Close()
 	}
-	r.rejoin.Fetch(id, base, func(m *snapshot.Manifest) error { return vet(r.manifest, m) }, done)
+	r.rejoin.Fetch(id, base, func(m *snapshot.Manifest) error { return vet(r.manifest, m, r.cfg.Follow) }, done)
 }
 
 var errForeign = errors.New("it does not descend from this node's epoch")
 
 // vet checks that a node on ours may move to next.
-func vet(ours, next *snapshot.Manifest) error {
+func vet(ours, next *snapshot.Manifest, follow Ticket) error {
 	if ours == nil || next.ID() == ours.ID() {
+		return nil
+	}
+	// On an operator's word, it is enough that next has all that ours has.
+	if follow.leadsFrom(ours) && !follow.leadsFrom(next) && next.Cut.Includes(ours.Cut) {
 		return nil
 	}
 	remembered := next.Number-ours.Number <= uint64(len(next.Ancestors))
@@ -103,7 +107,7 @@ func (r *Replica) adopt(id epoch.ID, snap *snapshot.Snapshot) {
 				return err
 			}
 		}
-		if err = vet(ours, snap.Manifest()); err == nil {
+		if err = vet(ours, snap.Manifest(), r.cfg.Follow); err == nil {
 			err = r.store.Adopt(snap)
 		}
 		if err != nil {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/big"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -212,6 +214,22 @@ func (f *Front) Epochs(context.Context) ([]api.Epoch, error) {
 func (f *Front) RemoveMember(ctx context.Context, name string) error {
 	return f.amend(ctx, name, func(m roster.Member) roster.Member { return roster.Member{Name: m.Name, Removed: true} })
 }
+
+// Revoke shuts out one of a depot's certificates, named by its serial number in
+// hex. The depot stays a member, and comes back with any other.
+func (f *Front) Revoke(ctx context.Context, name, serial string) error {
+	// Tools differ over case, colons and leading zeros.
+	n, ok := new(big.Int).SetString(strings.ReplaceAll(serial, ":", ""), 16)
+	if !ok || n.Sign() <= 0 || n.BitLen() > maxSerialBits {
+		return api.Errorf(api.CodeBadRequest, "serial must be a certificate's serial number, in hex")
+	}
+	return f.amend(ctx, name, func(m roster.Member) roster.Member {
+		return roster.Member{Name: m.Name, Revoked: map[string]bool{n.Text(16): true}}
+	})
+}
+
+// maxSerialBits is RFC 5280's bound.
+const maxSerialBits = 160
 
 // Vouch declares that a depot's present run started from its genuine disk.
 func (f *Front) Vouch(ctx context.Context, name string) error {

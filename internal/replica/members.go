@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"tideline/internal/clock"
 	"tideline/internal/compact"
 	"tideline/internal/epoch"
+	"tideline/internal/host"
 	"tideline/internal/mesh"
 	"tideline/internal/roster"
 	"tideline/internal/snapshot"
@@ -61,14 +63,22 @@ func (r *Replica) setRoster(list roster.Roster) {
 	r.members.countVoters(r.manifest)
 	known := make([]mesh.Member, len(list))
 	for i, m := range list {
-		known[i] = mesh.Member{Name: m.Name, Addr: m.Addr, Removed: m.Removed}
+		known[i] = mesh.Member{Name: m.Name, Addr: m.Addr, Removed: m.Removed, RevokedSerials: slices.Sorted(maps.Keys(m.Revoked))}
 	}
 	r.mesh.SetMembers(known)
+	// The mesh has closed its own links. A bulk link may owe many more pieces.
+	for _, link := range slices.Sorted(maps.Keys(r.links)) {
+		if peer := r.links[link]; peer.Class == host.Bulk && !r.mesh.Admits(peer) {
+			r.host.Close(link)
+		}
+	}
 	r.updateStanding()
 }
 
 func (r *Replica) updateStanding() {
 	switch self := r.cfg.Store; {
+	case r.cfg.Follow.leadsFrom(r.manifest): // it has left the swarm of that epoch
+		r.compact.SetStanding(compact.Abstain)
 	case r.members.list.Find(self.Name).Vouched == roster.Writer(self.Writer):
 		r.compact.SetStanding(compact.Vouched)
 	case r.store.RemembersVotes():
@@ -100,7 +110,9 @@ func (r *Replica) tendRoster() {
 	}
 	votes := !r.cfg.NoVote
 	want := roster.Member{Name: r.cfg.Store.Name, Addr: r.mesh.Addr(), Writer: roster.Writer(r.cfg.Store.Writer), Votes: &votes}
-	if have := m.list.Find(want.Name); m.announce.ready(r) && (have.Writer != want.Writer || have.Addr != want.Addr) {
+	have := m.list.Find(want.Name)
+	dismissed := votes && !have.Removed && !have.Voting() // by a refounding
+	if m.announce.ready(r) && (have.Writer != want.Writer || have.Addr != want.Addr || dismissed) {
 		var change clock.Dot
 		m.announce.start(r, "put this node on the roster", func(context.Context) error {
 			receipt, err := r.store.WriteSystem(want.Patch())

@@ -39,6 +39,8 @@ type Config struct {
 	Advertise string
 	Seeds     []string
 	NoVote    bool
+	// Follow, if set, is the refounded swarm that the node is in, or must cross to.
+	Follow Ticket
 	// CompactEvery is the time between epochs. Zero compacts only on request.
 	CompactEvery                           time.Duration
 	UplinkBytesPerSec, DownlinkBytesPerSec int64
@@ -87,7 +89,9 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	r.front.store, r.sync = r.store, syncStore{Store: r.store, self: sc.Writer}
-	r.compact, err = compact.New(h, compact.Config{Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Log: sc.Log}, sc.FS, candidates{r})
+	if err = cfg.Follow.admits(r.store.Epoch()); err == nil {
+		r.compact, err = compact.New(h, compact.Config{Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Log: sc.Log}, sc.FS, candidates{r})
+	}
 	if err != nil {
 		_ = r.store.Close() // the first error is the one to report
 		return nil, err

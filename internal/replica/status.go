@@ -35,7 +35,7 @@ func (r *Replica) updateState() {
 		state = api.StateJoining
 	case !r.mesh.InMajority():
 		state = api.StateOffline
-	case behind != nil || newest != r.epoch || !r.caughtUp() || r.store.Health().Failure != nil:
+	case behind != nil || r.cfg.Follow.leadsFrom(r.manifest) || newest != r.epoch || !r.caughtUp() || r.store.Health().Failure != nil:
 		state = api.StateRejoining
 	}
 	if state != r.state {
@@ -57,7 +57,9 @@ func (r *Replica) updateState() {
 
 func (r *Replica) describeSelf() {
 	self := mesh.Self{Epoch: r.epoch, Voters: r.members.counted, State: r.state, Lag: r.relay.Lag()}
-	if r.manifest != nil {
+	if r.cfg.Follow.leadsFrom(r.manifest) {
+		self.Genesis = r.cfg.Follow.genesis()
+	} else if r.manifest != nil {
 		self.Genesis = r.manifest.Genesis
 	}
 	r.mesh.SetSelf(self)

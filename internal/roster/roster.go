@@ -30,6 +30,8 @@ type Member struct {
 	Votes  *bool  `json:"votes,omitempty"`
 
 	Removed bool `json:"removed,omitempty"`
+	// Revoked is the set of serial numbers whose certificates no longer prove the name.
+	Revoked map[string]bool `json:"revoked,omitempty"`
 	// Vouched is a run whose disk an operator has declared genuine.
 	Vouched Writer `json:"vouched,omitempty"`
 }

@@ -25,7 +25,8 @@ const (
 )
 
 // Open recovers the store from its disk, which may be empty. Damage is not an
-// error: the store opens with what is sound, and is [Store.Behind].
+// error, unless it has taken both anchors: the store opens with what is sound,
+// and is [Store.Behind].
 func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 	s := &Store{cfg: cfg}
 	var intact bool
@@ -33,7 +34,7 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 		return nil, err
 	}
 	if s.anchor.manifest == nil {
-		if err := clearOverlay(cfg.FS); err != nil {
+		if err := startAfresh(cfg.FS); err != nil {
 			return nil, err
 		}
 	}

@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tideline/internal/backup"
+	"tideline/internal/node"
+	"tideline/internal/view"
+)
+
+func backupCommand() *cobra.Command {
+	cmd := clientCommand(&cobra.Command{
+		Use:   "backup FILE",
+		Short: "Copy a running node to a file",
+		Long: `Copy a running node, as it is at one moment, to a file; - is standard output.
+The copy has conflicts, the quarantine, and writes that have reached no other depot.
+FILE is replaced only once the new copy is checked and durable.`,
+		Args: cobra.ExactArgs(1),
+	}, func(ctx context.Context, c *call) error {
+		if c.args[0] == "-" {
+			_, err := download(ctx, c, c.stdout)
+			return err
+		}
+		var summary backup.Summary
+		err := replaceFile(c.args[0], func(file io.Writer) (err error) {
+			summary, err = download(ctx, c, file)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return c.summarise("backed up", summary)
+	})
+	cmd.ValidArgsFunction = nil // complete file names
+	return cmd
+}
+
+// download copies a backup to out, and checks it on the way.
+func download(ctx context.Context, c *call, out io.Writer) (backup.Summary, error) {
+	in, pipe := io.Pipe()
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		pipe.CloseWithError(c.node.Backup(ctx, pipe))
+	}()
+	summary, err := backup.Check(io.TeeReader(c.meter(ctx, in), out))
+	cancel()
+	in.Close()
+	<-done
+	return summary, err
+}
+
+// replaceFile gives a private file its name only once it is whole and durable.
+func replaceFile(name string, fill func(io.Writer) error) error {
+	dir, err := os.Open(filepath.Dir(name))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if info, err := os.Stat(name); err == nil && !info.Mode().IsRegular() {
+		return usagef("%s is not a plain file; to write to a device or a pipe, give - and redirect it", name)
+	}
+	file, err := os.CreateTemp(dir.Name(), filepath.Base(name)+".partial-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	if err := errors.Join(fill(file), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), name); err != nil {
+		return err
+	}
+	return dir.Sync()
+}
+
+func restoreCommand() *cobra.Command {
+	cmd := folderCommand(&cobra.Command{
+		Use:   "restore --data DIR FILE",
+		Short: "Fill an empty data folder from a backup",
+		Long: `Fill an empty data folder from a backup; - is standard input. Any depot of the
+swarm may start on it, new or old, and fetches only what has changed since.`,
+		Args: cobra.ExactArgs(1),
+	}, func(ctx context.Context, c *call, dataDir string) error {
+		return c.withBackup(ctx, "restored", func(in io.Reader) (backup.Summary, error) { return node.Restore(ctx, dataDir, in) })
+	})
+	require(cmd, "data")
+	return cmd
+}
+
+// withBackup runs use on the backup that the argument names.
+func (c *call) withBackup(ctx context.Context, done string, use func(io.Reader) (backup.Summary, error)) error {
+	in, err := openInput(c.args[0], c.stdin)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	summary, err := use(c.meter(ctx, in))
+	if err != nil {
+		return err
+	}
+	return c.summarise(done, summary)
+}
+
+func (c *call) summarise(done string, s backup.Summary) error {
+	e := view.APIEpoch(s.Epoch)
+	return c.result(map[string]any{"epoch": e, "changes": s.Changes}, "%s epoch %s and %d later changes", done, epochName(e), s.Changes)
+}
+
+// folderCommand gives cmd the flags for working on a stopped node's folder.
+func folderCommand(cmd *cobra.Command, run func(ctx context.Context, c *call, dataDir string) error) *cobra.Command {
+	dataDir := cmd.Flags().String("data", "", "the node's data `folder`")
+	asJSON := cmd.Flags().Bool("json", false, "print JSON, one value a line")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c := &call{args: args, json: *asJSON, stdin: cmd.InOrStdin(), stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr()}
+		return run(cmd.Context(), c, *dataDir)
+	}
+	return cmd
+}
+
+// meteredReader says now and then how much it has read, and can be interrupted.
+type meteredReader struct {
+	ctx   context.Context
+	in    io.Reader
+	call  *call
+	bytes int64
+	last  time.Time
+}
+
+func (c *call) meter(ctx context.Context, in io.Reader) io.Reader {
+	return &meteredReader{ctx: ctx, in: in, call: c, last: time.Now()}
+}
+
+func (m *meteredReader) Read(p []byte) (int, error) {
+	if err := m.ctx.Err(); err != nil {
+		return 0, err
+	}
+	n, err := m.in.Read(p)
+	if m.bytes += int64(n); time.Since(m.last) >= progressEvery {
+		m.last = time.Now()
+		m.call.notef("%.0f MB so far", float64(m.bytes)/1e6)
+	}
+	return n, err
+}

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"tideline/internal/epoch"
+	"tideline/internal/merge"
+	"tideline/internal/roster"
+	"tideline/internal/snapshot"
+	"tideline/internal/store"
+)
+
+// When most voters are gone for good, no epoch can follow. The way out is a new
+// swarm whose first epoch descends from the old one's last. Its genesis differs,
+// so the two never exchange a frame, and each keeps its single chain even if the
+// old majority returns after all. A survivor crosses over only when its operator
+// gives it the new swarm's ticket. It then rejoins as after any absence, and its
+// overlay comes with it.
+
+// Ticket names a refounded swarm, briefly enough to be read out on the
+// telephone. It is no secret. The zero Ticket names none.
+type Ticket struct {
+	First uint64 // the number of the swarm's first epoch
+	Nonce uint64
+}
+
+const ticketFormat = "%d-%016x"
+
+// MarshalText implements [encoding.TextMarshaler].
+func (t Ticket) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
+
+func (t Ticket) String() string {
+	if t.First == 0 {
+		return ""
+	}
+	return fmt.Sprintf(ticketFormat, t.First, t.Nonce)
+}
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (t *Ticket) UnmarshalText(text []byte) error {
+	if _, err := fmt.Sscanf(string(text), ticketFormat, &t.First, &t.Nonce); err != nil || t.String() != string(text) {
+		return errors.New("want what `tideline refound` printed, such as 8-5f0c2e9d41b7a366")
+	}
+	return nil
+}
+
+func (t Ticket) genesis() epoch.Hash { return sha256.Sum256([]byte("refounded " + t.String())) }
+
+// leadsFrom reports whether a node on that manifest has yet to cross over.
+func (t Ticket) leadsFrom(m *snapshot.Manifest) bool {
+	return t.First > 0 && (m == nil || m.Genesis != t.genesis())
+}
+
+// admits refuses a node that has folded more than the new swarm began with: what
+// is folded can no longer be replayed, so crossing over would lose it.
+func (t Ticket) admits(_ epoch.ID, m *snapshot.Manifest) error {
+	if m != nil && t.leadsFrom(m) && m.Number >= t.First {
+		return fmt.Errorf("cannot follow %s: this depot is on epoch %d, and that swarm was refounded from epoch %d. "+
+			"Run `tideline refound` here instead, and have the others follow this depot", t, m.Number, t.First-1)
+	}
+	return nil
+}
+
+// Refound makes a stopped node the founder of a new swarm, with all that it holds.
+// If it is interrupted, run it again.
+func Refound(ctx context.Context, cfg store.Config) (_ Ticket, err error) {
+	cfg.Applied = func([]merge.Span) {}
+	s, err := store.Open(ctx, cfg)
+	if err != nil {
+		return Ticket{}, err
+	}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	last, m := s.Epoch()
+	if m == nil {
+		return Ticket{}, store.ErrEmpty
+	}
+	ticket := Ticket{First: last.Number + 1, Nonce: uint64(cfg.Writer)} // a writer is random
+	if _, err := s.Refound(ctx, ticket.genesis()); err != nil {
+		return Ticket{}, err
+	}
+	return ticket, dismissVoters(ctx, s, cfg.Name)
+}
+
+// dismissVoters keeps the next epoch from giving the dead their votes back. The
+// living ask for theirs again by themselves.
+func dismissVoters(ctx context.Context, s *store.Store, founder string) error {
+	v, err := s.RawView()
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	list, err := roster.Read(ctx, v)
+	for i := 0; err == nil && i < len(list); i++ {
+		if m := list[i]; m.Name != founder && m.Voting() {
+			_, err = s.WriteSystem(roster.Member{Name: m.Name, Votes: new(false)}.Patch())
+		}
+	}
+	return err
+}
