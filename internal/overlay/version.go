@@ -39,6 +39,7 @@ type version struct {
 	layers []layer
 	err    error // ErrClosed, or nil
 	refs   atomic.Int32
+	serial uint64 // one more than that of the version before
 
 	planned sync.Once
 	plan    []layer // see nextMerge
@@ -92,5 +93,6 @@ func (o *Overlay) install(layers []layer) {
 	}
 	old := o.version
 	o.version = newVersion(o.clock.cut, layers, old.err)
+	o.version.serial = old.serial + 1
 	old.release()
 }

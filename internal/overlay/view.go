@@ -77,6 +77,33 @@ func (v *View) Get(key string) ([]merge.Entry, error) {
 	return append([]merge.Entry(nil), joined...), nil
 }
 
+// Mark names a view without keeping anything alive.
+type Mark struct {
+	version uint64
+	limit   position
+}
+
+// Mark is for [View.Since].
+func (v *View) Mark() Mark { return Mark{v.version.serial, v.limit} }
+
+// Follows reports whether this view is the marked one, with perhaps more applied.
+// It is not if a freeze, flush, merge, swap or repair has come between.
+func (v *View) Follows(m Mark) bool {
+	return v.version.err == nil && v.version.serial == m.version && v.limit >= m.limit
+}
+
+// Since turns what Get gave for a key in a view that this one [View.Follows]
+// into what it gives now, at a cost that depends only on what is new. It leaves
+// entries as they are, and returns them if nothing is.
+func (v *View) Since(m Mark, key string, entries []merge.Entry) []merge.Entry {
+	g := getters.Get().(*getter)
+	defer getters.Put(g)
+	if news := v.active.get(&g.joiner, key, window{cut: v.clock.cut, floor: m.limit, limit: v.limit}); len(news) > 0 {
+		return merge.Join(nil, entries, news)
+	}
+	return entries
+}
+
 // sources yields everything beyond the cut, oldest first.
 func (v *View) sources(yield func(source) bool) {
 	for _, l := range v.version.layers {

@@ -72,6 +72,7 @@ type Store struct {
 	// the log never changes segment between a write's record and its effect.
 	commitMu sync.Mutex
 	seq      clock.Seq // this writer's last change
+	recent   view.Recent
 
 	// applyMu keeps the log and the overlay in the same order.
 	applyMu sync.Mutex

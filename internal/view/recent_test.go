@@ -1,0 +1,74 @@
+package view
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"tideline/internal/clock"
+	"tideline/internal/epoch"
+	"tideline/internal/merge"
+	"tideline/internal/overlay"
+	"tideline/internal/snapshot"
+	"tideline/internal/vfs"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRecentAgreesWithReadingAfresh(t *testing.T) {
+	ctx, disk, dice := t.Context(), vfs.NewMem(1), rand.New(rand.NewPCG(1, 2))
+	shelf, err := snapshot.OpenShelf(disk, "snapshots", snapshot.Options{})
+	check(t, err)
+	snap, err := shelf.Import(ctx, epoch.Hash{1}, func(func(merge.Doc, error) bool) {}, nil, nil)
+	check(t, err)
+	changes, _, err := overlay.Open(disk, "overlay", nil, overlay.Options{ChainRows: 4})
+	check(t, err)
+
+	var recent Recent
+	for i := range 5000 {
+		v := &View{Snapshot: snap.Retain(), Overlay: changes.View()}
+		key := fmt.Sprint(dice.IntN(5))
+		entries, err := v.Entries(key)
+		check(t, err)
+		if dice.IntN(2) == 0 { // so that it has anything from none to many changes to catch up with
+			got, err := recent.Entries(v, key)
+			check(t, err)
+			if len(got)+len(entries) > 0 && !reflect.DeepEqual(got, entries) {
+				t.Fatalf("step %d, key %s: remembered\n%v\nbut the view has\n%v", i, key, got, entries)
+			}
+		}
+
+		switch dice.IntN(200) {
+		case 0:
+			changes.Freeze(uint64(i))
+			_, err = changes.Flush(ctx)
+		case 1:
+			cut := v.Overlay.Clock()
+			docs, err := v.Foldable(ctx, cut)
+			check(t, err)
+			snap, err = shelf.Fold(ctx, snap, docs, cut, nil)
+			check(t, err)
+			changes.Advance(cut)
+		case 2:
+			err = changes.Truncate()
+		default:
+			w := clock.WriterID(1 + dice.IntN(3))
+			by := merge.Author{Dot: clock.Dot{Writer: w, Seq: v.Overlay.Seq(w) + 1}, Epoch: v.Epoch().Number, Time: int64(i)}
+			edit, _ := merge.ParseEdit(merge.Patch, fmt.Appendf(nil, `{"f%d":"%030d"}`, dice.IntN(3), i))
+			made, _ := merge.Resolve(entries, v.Overlay).Write(edit, by)
+			var rows []byte
+			for i := range made {
+				rows = merge.AppendRow(rows, key, &made[i])
+			}
+			err = changes.Apply([]merge.Span{{Writer: w, From: by.Seq - 1, To: by.Seq, Rows: string(rows)}})
+		}
+		check(t, err)
+		v.Close()
+	}
+}
