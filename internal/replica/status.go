@@ -20,6 +20,12 @@ func (r *Replica) joining() bool {
 	return errors.Is(behind, store.ErrJoining)
 }
 
+// damaged reports that some reads will fail until peers have made up for the disk.
+func (r *Replica) damaged() bool {
+	snapshot, overlay := r.store.Damage()
+	return snapshot || overlay
+}
+
 // caughtUp reports that no neighbour is known to hold much that this node lacks.
 // One that is ahead of all its neighbours has nobody to catch up with.
 func (r *Replica) caughtUp() bool {
@@ -35,7 +41,7 @@ func (r *Replica) updateState() {
 		state = api.StateJoining
 	case !r.mesh.InMajority():
 		state = api.StateOffline
-	case behind != nil || r.cfg.Follow.leadsFrom(r.manifest) || newest != r.epoch || !r.caughtUp() || r.store.Health().Failure != nil:
+	case behind != nil || r.cfg.Follow.leadsFrom(r.manifest) || newest != r.epoch || !r.caughtUp() || r.store.Health().Failure != nil || r.damaged():
 		state = api.StateRejoining
 	}
 	if state != r.state {
@@ -90,7 +96,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	if health.Failure != nil {
 		s.Alarms = append(s.Alarms, health.Failure.Error())
 	}
-	if snapshot, overlay := r.store.Damage(); snapshot || overlay {
+	if r.damaged() {
 		s.Alarms = append(s.Alarms, "part of this node's data is damaged on disk, and waits to be fetched from peers")
 	}
 	return s
