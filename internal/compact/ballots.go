@@ -83,13 +83,15 @@ func (c *Compact) timerDue(now time.Time) bool {
 	}
 	slot := min(c.cfg.Every/4, 2*time.Second) + 2*c.crossing()
 	from := now.Add(-time.Duration(c.turn) * slot)
-	every := c.cfg.Every
-	if slices.ContainsFunc(c.links, func(l *link) bool { return l.epoch.Number < c.parent.Number }) {
-		every = max(every, rejoinWait)
-	}
-	expired := from.Sub(c.began) >= every || !c.hurried.IsZero() && !from.Before(c.hurried)
+	expired := from.Sub(c.began) >= c.cfg.Every && !c.awaitsRejoiner(from) || !c.hurried.IsZero() && !from.Before(c.hurried)
 	rested := c.seen.Ballot.Round == 0 || from.Sub(c.activeAt) >= c.promiseWait()+min(c.cfg.Every, retryEvery)
 	return expired && rested && !from.Before(c.readySince)
+}
+
+// awaitsRejoiner reports whether a neighbour is still on its way to this epoch,
+// and the epoch young enough to wait for it.
+func (c *Compact) awaitsRejoiner(now time.Time) bool {
+	return now.Sub(c.began) < rejoinWait && slices.ContainsFunc(c.links, func(l *link) bool { return l.epoch.Number < c.parent.Number })
 }
 
 // lead takes this node's own ballot as far as it can go.

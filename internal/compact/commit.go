@@ -81,7 +81,7 @@ func (c *Compact) expireRequests(now time.Time) {
 	promised := c.node.Rule().Met(c.seen.Promises)
 	stalled := now.Sub(c.activeAt) >= c.stallWait() && !c.rescuable()
 	expired := c.takeRequests(func(r *request) bool {
-		if promised {
+		if promised || c.awaitsRejoiner(now) { // its promise may complete the quorum
 			r.hopeful = now
 		}
 		return stalled || now.Sub(r.hopeful) >= c.promiseWait()

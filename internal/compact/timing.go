@@ -17,9 +17,9 @@ const (
 	maxFold = 5 * time.Minute
 	// retryEvery spaces the timer's attempts while they fail.
 	retryEvery = 30 * time.Second
-	// rejoinWait is the least that the timer gives an epoch while a neighbour is
-	// still on its way there. If epochs came faster than it can fetch them, it
-	// would never arrive, and its writes would never leave it.
+	// rejoinWait is how long the timer, and a request that lacks a quorum, wait
+	// for a neighbour to reach a new epoch. If epochs came faster than it can fetch
+	// them, it would never arrive, and its writes would never leave it.
 	rejoinWait = 30 * time.Second
 	// errorPause follows a failed save or fetch.
 	errorPause = time.Second
