@@ -75,6 +75,7 @@ func (s *Store) appendLocked(encoded []byte) error {
 	if err := s.log.Append(encoded); err != nil {
 		return s.fail(s.segment, err)
 	}
+	s.unsynced.Store(true)
 	return nil
 }
 

@@ -45,23 +45,23 @@ func (s *Store) applySome(spans []merge.Span) error {
 	}
 	err := s.overlay.Apply(spans)
 	s.applyMu.Unlock()
-	s.unsynced.Store(true)
 	s.cfg.Applied(spans)
 	return err
 }
 
-// SyncDue reports whether peers' changes have been applied since the last Sync.
+// SyncDue reports whether anything has been logged since the last Sync.
 func (s *Store) SyncDue() bool { return s.unsynced.Load() }
 
 // Sync makes peers' changes durable. They can usually be fetched again, but their
 // writer may be gone by then, and a node that only listens has no other fsync.
+// It also leaves proof that the last local write was acknowledged.
 func (s *Store) Sync() error {
 	s.unsynced.Store(false)
 	s.applyMu.Lock()
 	log, segment := s.log, s.segment
 	s.applyMu.Unlock()
 	// A checkpoint that has closed the segment meanwhile has synced it too.
-	if err := log.Sync(); err != nil && !errors.Is(err, fs.ErrClosed) {
+	if err := log.Vouch(); err != nil && !errors.Is(err, fs.ErrClosed) {
 		return s.fail(segment, err)
 	}
 	return nil

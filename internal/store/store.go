@@ -80,7 +80,7 @@ type Store struct {
 	segment uint64       // likewise
 	own     []merge.Span // this node's changes that the ledger lacks
 
-	unsynced atomic.Bool // the log may end in peers' changes that a power cut would take
+	unsynced atomic.Bool // the log has grown since [Store.Sync]
 
 	mu       sync.Mutex
 	anchor   anchor

@@ -126,6 +126,29 @@ func (l *Log) Sync() error {
 	return nil
 }
 
+// Vouch is Sync, and then makes durable the mark that says so. Until something
+// does, a power cut may take the mark, and damage to the last record would then
+// pass for a tear.
+func (l *Log) Vouch() error {
+	if err := l.Sync(); err != nil {
+		return err
+	}
+	l.syncing.Lock()
+	defer l.syncing.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err != nil || l.synced == l.size {
+		return l.err
+	}
+	l.mu.Unlock()
+	err := l.file.Sync()
+	l.mu.Lock()
+	if err != nil {
+		l.err = fmt.Errorf("sync log %s: %w", l.name, err)
+	}
+	return l.err
+}
+
 // Size is the number of bytes in the file.
 func (l *Log) Size() int64 {
 	l.mu.Lock()
