@@ -1,7 +1,9 @@
 package httpapi_test
 
 import (
+	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -32,6 +34,8 @@ func TestJoiningThenAMember(t *testing.T) {
 	}
 	listed(`"beta"`)
 	alpha.do("POST /v1/members/alpha/vouch", "").is(200)
+	alpha.do("POST /v1/members/beta/revoke?serial=0A:1F", "").is(200)
+	alpha.do("POST /v1/members/beta/revoke", "").refused(400, "bad_request")
 	alpha.do("DELETE /v1/members/beta", "").is(200)
 	listed(`"removed":true`)
 	alpha.do("GET /v1/backup", "").is(200)
@@ -93,4 +97,31 @@ func TestEveryRouteNeedsItsRole(t *testing.T) {
 	c.do("GET /v1/status?token="+secrets[token.Admin], "").is(401)
 	c.do("GET /v1/watch?docs=bad&token="+secrets[token.Read], "").is(400)
 	c.do("OPTIONS /v1/docs/k", "", "Origin: http://app.example").is(204).has("Access-Control-Allow-Origin", "*")
+}
+
+func TestRevokingATokenEndsItsWatch(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "tokens")
+	reader, _ := token.Issue(file, "reader", token.Read)
+	tokens, err := token.Load(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := alone(t)
+	c.restartWith(httpapi.Options{Tokens: tokens})
+	events := c.watch("token=" + reader)
+
+	os.Remove(file)
+	writer, _ := token.Issue(file, "writer", token.Write)
+	if err := tokens.Reload(); err != nil {
+		t.Fatal(err)
+	}
+	c.do("PUT /v1/docs/secret", `{}`, "Authorization: Bearer "+writer).is(200)
+	for {
+		line, err := events.lines.ReadString('\n')
+		if err == io.EOF {
+			return
+		} else if err != nil || strings.Contains(line, "secret") {
+			t.Fatalf("the watch went on: %q, %v", line, err)
+		}
+	}
 }

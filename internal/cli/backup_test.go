@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tideline/internal/nodetest"
+	"tideline/internal/vfs"
+)
+
+func TestBackupRestoreAndVerify(t *testing.T) {
+	t.Parallel()
+	dir, sh := t.TempDir(), shell{T: t}
+	file, data := filepath.Join(dir, "backup"), filepath.Join(dir, "data")
+	live := shell{T: t, flags: "--url " + nodetest.Found(t).URL}
+	live.run(`put crane/7 {}`, exitOK)
+	live.run(`backup `+file, exitOK, "backed up epoch 1")
+	live.run(`backup /dev/null`, exitUsage, "not a plain file")
+	stream := live.run(`backup -`, exitOK)
+
+	// A backup that breaks off leaves the last good one alone.
+	broken := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte(stream[:99])) }))
+	defer broken.Close()
+	sh.run(`backup `+file+` --url `+broken.URL, exitDamaged)
+	sh.run(`verify --json `+file, exitOK, `"epoch":{"number":1`)
+	if names, _ := os.ReadDir(dir); len(names) != 1 {
+		t.Errorf("the folder has %v", names)
+	}
+
+	sh.run(`verify`, exitUsage)
+	sh.run(`verify --data `+data, exitFailed, "no such file")
+	sh.fed(stream[:len(stream)-1]).run(`restore - --data `+data, exitDamaged, "another copy")
+	sh.fed(strings.Replace(stream, "\x01", "\x02", 1)).run(`restore - --data `+data, exitFailed, "version 2", "later release")
+	sh.run(`verify --data `+data, exitFailed, "holds no epoch")
+	sh.run(`restore `+file+` --data `+data, exitOK, "restored epoch 1")
+	sh.run(`restore `+file+` --data `+data, exitFailed, "Move it aside")
+	sh.run(`verify --data `+data, exitOK, "snapshot  ok", "is sound")
+
+	disk, unlock, err := vfs.OS(data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sh.run(`verify --data `+data, exitFailed, "Stop the node")
+	unlock.Close()
+	disk.Remove("anchor")
+	sh.run(`verify --json --data `+data, exitDamaged, `"ok":false,"part":"anchor"`, "Do not wipe")
+	disk.Remove("anchor.copy")
+	sh.run(`verify --data `+data, exitDamaged, "Nothing was deleted")
+	sh.run(`serve --data d --credential c --follow 8-5f0c`, exitUsage, "tideline refound")
+}
