@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"tideline/internal/httpapi"
+	"tideline/internal/resp"
 	"tideline/internal/token"
 )
 
@@ -94,4 +95,8 @@ func (a *access) listen(flag, addr string, log *slog.Logger) (net.Listener, erro
 
 func (a *access) apiOptions(log *slog.Logger) httpapi.Options {
 	return httpapi.Options{Tokens: a.tokens, AnyHost: a.open, TLS: a.tlsConfig(), Log: log}
+}
+
+func (a *access) redisOptions(log *slog.Logger) resp.Options {
+	return resp.Options{Tokens: a.tokens, TLS: a.tlsConfig(), Log: log}
 }

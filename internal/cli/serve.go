@@ -16,8 +16,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"tideline/internal/console"
 	"tideline/internal/httpapi"
+	"tideline/internal/metrics"
 	"tideline/internal/node"
+	"tideline/internal/resp"
 )
 
 const (
@@ -31,6 +34,7 @@ const (
 type server struct {
 	node      node.Config
 	api       string
+	redis     string
 	access    access
 	logLevel  slog.Level
 	logFormat string
@@ -50,6 +54,7 @@ With an empty data folder the node joins through any one live peer.`,
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&s.api, "api", defaultAPI, "the `address` for clients")
+	flags.StringVar(&s.redis, "redis", "", "also serve clients by the Redis protocol, on this `address`")
 	flags.StringVar(&s.node.Listen, "listen", defaultListen, "the `address` for peers")
 	flags.StringVar(&s.node.Advertise, "advertise", "", "the `address` at which peers reach this node, if not --listen")
 	flags.StringSliceVar(&s.node.Peers, "peer", nil, "the `address` of another node; may be repeated")
@@ -87,6 +92,13 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 		return err
 	}
 	defer listener.Close()
+	var redisListener net.Listener
+	if s.redis != "" {
+		if redisListener, err = s.access.listen("redis", s.redis, log); err != nil {
+			return err
+		}
+		defer redisListener.Close()
+	}
 	s.node.Log = log
 	n, err := node.Start(s.node)
 	if err != nil {
@@ -94,8 +106,17 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 	}
 	log.Info("serving", "api", listener.Addr().String(), "version", version())
 
+	meter := metrics.New(n, version(), log)
+	options := s.access.apiOptions(log)
+	options.Metrics, options.Refused, options.Console = meter.Handler(), meter.Refused, console.Handler()
+
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return httpapi.New(n, s.access.apiOptions(log)).Serve(ctx, listener) })
+	group.Go(func() error { meter.Run(ctx); return nil })
+	group.Go(func() error { return httpapi.New(meter.Backend(), options).Serve(ctx, listener) })
+	if redisListener != nil {
+		log.Info("serving the Redis protocol", "redis", redisListener.Addr().String())
+		group.Go(func() error { return resp.New(n, s.access.redisOptions(log)).Serve(ctx, redisListener) })
+	}
 	group.Go(func() error {
 		for {
 			select {

@@ -23,29 +23,47 @@ const (
 )
 
 func (s *Store) submit(w *write) (Receipt, error) {
-	q := &s.queue
-	w.turn = make(chan bool, 1)
-	q.mu.Lock()
-	if len(q.waiting) >= maxWaiting {
-		q.mu.Unlock()
-		return Receipt{}, ErrBusy
-	}
-	q.waiting = append(q.waiting, w)
-	if !q.led {
-		q.led = true
-		w.turn <- true
-	}
-	q.mu.Unlock()
+	s.submitAll([]*write{w})
+	return w.receipt, w.err
+}
 
-	if lead := <-w.turn; lead {
-		group := q.take()
-		s.commit(group)
-		q.handOver()
-		for _, other := range group[1:] {
-			other.turn <- false
+// submitAll queues writes in order, and returns once each has its outcome.
+func (s *Store) submitAll(writes []*write) {
+	q := &s.queue
+	if !q.join(writes) {
+		for _, w := range writes {
+			w.err = ErrBusy
+		}
+		return
+	}
+	for _, w := range writes {
+		if lead := <-w.turn; lead {
+			group := q.take()
+			s.commit(group)
+			q.handOver()
+			for _, other := range group[1:] {
+				other.turn <- false
+			}
 		}
 	}
-	return w.receipt, w.err
+}
+
+// join adds writes to the queue, unless that would pass its bound.
+func (q *commitQueue) join(writes []*write) bool {
+	for _, w := range writes {
+		w.turn = make(chan bool, 1)
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.waiting)+len(writes) > maxWaiting {
+		return false
+	}
+	q.waiting = append(q.waiting, writes...)
+	if !q.led && len(writes) > 0 {
+		q.led = true
+		writes[0].turn <- true
+	}
+	return true
 }
 
 // take removes the next group, which starts with the leader's own write.

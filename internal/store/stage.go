@@ -91,8 +91,13 @@ func (st *stage) addSpan(w *write) error {
 		if err != nil {
 			return err
 		}
-		by.Seq++
 		before := merge.Resolve(entries, st)
+		if proceed, err := step.look(before); err != nil {
+			return err
+		} else if !proceed {
+			continue
+		}
+		by.Seq++
 		made, err := step.make(before, by)
 		if err != nil {
 			return err
@@ -108,6 +113,9 @@ func (st *stage) addSpan(w *write) error {
 			rows = merge.AppendRow(rows, step.key, &made[i])
 		}
 	}
+	if after == nil {
+		return nil // every step only looked
+	}
 	maps.Copy(st.docs, touched)
 	st.spans = append(st.spans, merge.Span{Writer: by.Writer, From: st.seq, To: by.Seq, Rows: string(rows)})
 	st.seq = by.Seq
@@ -122,5 +130,5 @@ func (st *stage) entries(touched map[string][]merge.Entry, key string) ([]merge.
 	if entries, ok := st.docs[key]; ok {
 		return entries, nil
 	}
-	return st.view.Entries(key)
+	return st.store.recent.Entries(st.view, key)
 }

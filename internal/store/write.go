@@ -44,6 +44,8 @@ type step struct {
 	make func(*merge.State, merge.Author) ([]merge.Entry, error)
 	// replaces says that the step cannot leave the document larger than its own body.
 	replaces bool
+	// see, if set, is as [Step.See]. A step that only looks has no make.
+	see func(doc []byte) (bool, error)
 }
 
 var ops = map[api.Op]merge.Op{api.Put: merge.Put, api.Patch: merge.Patch, api.Increment: merge.Increment, api.Delete: merge.Delete}
@@ -104,13 +106,13 @@ func (w *write) edit(e *api.Edit) error {
 	conditional := e.IfMatch != "" || e.IfAbsent
 	edit.Claim = conditional
 	w.note(string(e.Op), e.Key, e.IfMatch, fmt.Sprint(e.IfAbsent), string(e.Doc))
-	w.steps = append(w.steps, step{e.Key, func(s *merge.State, by merge.Author) ([]merge.Entry, error) {
+	w.steps = append(w.steps, step{key: e.Key, make: func(s *merge.State, by merge.Author) ([]merge.Entry, error) {
 		if conditional && !e.Allows(s.Exists(), view.FormatVersion(s.Version())) {
 			return nil, api.Errorf(api.CodePreconditionFailed, "the condition on %q does not hold on this node", e.Key)
 		}
 		entries, err := s.Write(edit, by)
 		return entries, refusal(e.Key, err)
-	}, op == merge.Put || op == merge.Delete})
+	}, replaces: op == merge.Put || op == merge.Delete})
 	return nil
 }
 
