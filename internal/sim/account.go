@@ -78,6 +78,11 @@ func (s *swarm) accountValues(key string, landed, lost []*change, shown string) 
 	for i, c := range landed {
 		fields[i] = leaves(c.edit.Doc)
 	}
+	// A patch that makes o an object again replaces all that it sees there.
+	reshapes := func(j int, path string) bool {
+		return strings.HasPrefix(path, "o/") && (fields[j]["o/x/"] != "" || fields[j]["o/y/"] != "") &&
+			slices.ContainsFunc(landed, func(c *change) bool { return landed[j].hadSeen(c) && strings.Contains(string(c.edit.Doc), `"o":"`) })
+	}
 	// A retry writes a value afresh, so several changes may carry it.
 	replaced := func(path, value string) bool {
 		for i, carrier := range landed {
@@ -89,7 +94,7 @@ func (s *swarm) accountValues(key string, landed, lost []*change, shown string) 
 				return true
 			}
 			for j, c := range landed {
-				if c.hadSeen(carrier) && replaces(c.edit.Op, fields[j], path, value) {
+				if c.hadSeen(carrier) && (replaces(c.edit.Op, fields[j], path, value) || fields[j][path] != value && reshapes(j, path)) {
 					return true
 				}
 			}

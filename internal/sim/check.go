@@ -51,7 +51,22 @@ func (d *depot) ripen() {
 		d.ripening = nil
 	} else if d.ripening == nil || now-d.ripeningSince > durableWithin {
 		d.disk.durable.Merge(d.ripening)
+		if w := d.disk.lastWrite; w != nil && d.ripening.Covers(w.last()) {
+			d.disk.lastWrite = nil
+		}
 		d.ripening, d.ripeningSince = d.replica.Store().Clock(), now
+	}
+}
+
+// excuseLastWrite allows for the one loss that cannot raise an alarm: the power
+// fails just after a write, and that very record rots. It looks merely torn.
+func (d *depot) excuseLastWrite() {
+	k, held := d.disk, d.replica.Store().Clock()
+	if w := k.lastWrite; w != nil && k.logRotten && !held.Covers(w.last()) {
+		d.s.marks[markPassedForTorn]++
+		if k.acked[w.writer], k.lostReceipts = w.from, true; w.from == 1 {
+			delete(k.acked, w.writer) // its introduction was in the same record
+		}
 	}
 }
 
@@ -133,6 +148,7 @@ func (d *depot) send(r *request) bool {
 	if planned != nil {
 		s.model.add(planned)
 		d.acknowledged(planned, got)
+		k.lastWrite = planned
 		if d.observe(); !k.dead {
 			d.read(pick(s, r.edits...).Key)
 		}

@@ -49,6 +49,7 @@ type run struct {
 func (s *swarm) addDepot(name string, k *disk) *depot {
 	addr := fmt.Sprintf("10.0.0.%d:7000", len(s.world.Nodes())+1)
 	d := &depot{Node: s.world.AddNode(name, addr), s: s, disk: k}
+	d.Path = s.path
 	s.depots = append(s.depots, d)
 	return d
 }
@@ -129,7 +130,11 @@ func (d *depot) start() {
 	d.replica = r
 	d.mirror.subscribe(s, cfg.Hub)
 	d.Start(d)
+	d.excuseLastWrite()
 	d.observe()
+	if d.disk.epoch > 0 && len(d.outlook().epoch.Voters) == 1 {
+		d.heardAt = s.now() + 1 // a sole voter is a majority from the start
+	}
 }
 
 // seeds gives a depot that has served just one address, perhaps a useless one:

@@ -31,9 +31,9 @@ type disk struct {
 	faults     int           // that are making it fail now
 	troubledTo time.Duration // when failures must have stopped showing
 
-	empty  bool // it has yet to answer a client
-	served bool
-	rotten bool // a bit has been flipped
+	empty             bool // it has yet to answer a client
+	served            bool
+	rotten, logRotten bool // a bit has been flipped: anywhere, in the log
 	// The depot has raised the alarm that it lost writes, or their receipts.
 	lostWrites, lostReceipts bool
 
@@ -41,6 +41,8 @@ type disk struct {
 	epoch   uint64           // the latest that it has shown
 	acked   clock.Vector     // the writes acknowledged to its clients
 	durable clock.Vector     // all that a power cut must leave it
+	// lastWrite was acknowledged so lately that the log may have no proof of that.
+	lastWrite *write
 	// requests carried an idempotency key, and may be sent again.
 	requests []*request
 }

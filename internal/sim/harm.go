@@ -58,6 +58,7 @@ func (s *swarm) flip(d *depot, name string, bit uint64) {
 	if d.disk.FlipBit(name, bit) == nil {
 		s.tracef("%s has a bit flipped in %s", d.Name, name)
 		s.harm.rotting, d.disk.rotten = d.disk, true
+		d.disk.logRotten = d.disk.logRotten || strings.HasPrefix(name, "log")
 		s.harm.anchorFlipped = s.harm.anchorFlipped || strings.HasPrefix(name, "anchor")
 	}
 }
@@ -171,7 +172,7 @@ func (s *swarm) destroyWithHeir(d *depot) {
 		}
 		s.marks[markDestroyed]++
 		s.destroy(d)
-		s.harm.forgotIn = s.model.newest().Number
+		s.harm.forgetful, s.harm.forgotIn = d.disk, s.model.newest().Number
 		s.after(s.spell(), func() {
 			if operator := pick(s, s.depots...); operator.awake() {
 				s.tracef("%s removes %s", operator.Name, d.Name)

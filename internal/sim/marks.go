@@ -28,6 +28,7 @@ const (
 	markServedOldEpoch    = "client: answered from an old epoch"
 	markOvertaken         = "rejoin: overtaken by a newer epoch"
 	markVouched           = "compact: needed vouching"
+	markPassedForTorn     = "limit: a rotten last write passed for a torn one"
 	markOrphaned          = "limit: an edit outlived every copy of what it built on"
 )
 

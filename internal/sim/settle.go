@@ -13,8 +13,13 @@ import (
 	"tideline/internal/epoch"
 )
 
-// settleWithin is promise 5's bound.
-const settleWithin = 60 * time.Second
+const (
+	// settleWithin is promise 5's bound.
+	settleWithin = 60 * time.Second
+	// tidyWithin allows for a fetcher that died, which holds an old epoch on its
+	// source's disk for a minute, and for the sweep after that.
+	tidyWithin = 100 * time.Second
+)
 
 // settle ends every fault, and requires the swarm to converge, to compact once
 // more, and to tidy its disks.
@@ -24,11 +29,12 @@ func (s *swarm) settle() {
 	for _, d := range s.depots {
 		if d.observe(); !d.disk.rotten {
 			owed.Merge(d.clock)
-		} else if !d.disk.lostWrites {
-			owed.Merge(d.disk.acked)
 		}
 	}
 	s.await("promise 5: the swarm did not converge", s.converged)
+	if k := s.harm.rotting; k != nil && !k.lostWrites {
+		owed.Merge(k.acked)
+	}
 	if final := s.depots[0].replica.Store().Clock(); !final.Includes(owed) {
 		s.failf("promise 1: the swarm converged without %v", owed.Beyond(final).Dots())
 	}
@@ -36,7 +42,11 @@ func (s *swarm) settle() {
 
 	s.compactAtLast()
 	s.await("promise 5: the swarm did not converge after its last compaction", s.converged)
-	s.await("old history did not leave the disks", func() bool { return !slices.ContainsFunc(s.depots, (*depot).untidy) })
+	untidy := slices.Clone(s.depots)
+	s.awaitFor(tidyWithin, "old history did not leave the disks", func() bool {
+		untidy = slices.DeleteFunc(untidy, (*depot).tidy)
+		return len(untidy) == 0
+	})
 	s.await("promise 5: the swarm did not stay converged", s.converged)
 	s.audit()
 	for _, d := range s.depots {
@@ -59,8 +69,10 @@ func (s *swarm) heal() {
 	}
 }
 
-func (s *swarm) await(otherwise string, done func() bool) {
-	for limit := s.now() + settleWithin; !done(); s.world.Run(250 * time.Millisecond) {
+func (s *swarm) await(otherwise string, done func() bool) { s.awaitFor(settleWithin, otherwise, done) }
+
+func (s *swarm) awaitFor(patience time.Duration, otherwise string, done func() bool) {
+	for limit := s.now() + patience; !done(); s.world.Run(250 * time.Millisecond) {
 		if s.now() >= limit {
 			s.failf("%s:%s", otherwise, s.describe())
 		}
@@ -110,16 +122,16 @@ func (s *swarm) compactAndWait(d *depot) error {
 	return outcome
 }
 
-// untidy reports that the disk holds an old epoch, or history that the newest covers.
-func (d *depot) untidy() bool {
+// tidy reports that the disk holds no old epoch, and no history that the newest covers.
+func (d *depot) tidy() bool {
 	st := d.replica.Store()
 	id, m := st.Epoch()
 	if slices.ContainsFunc(st.Shelf().Held(), func(held epoch.ID) bool { return held.Number < id.Number }) {
-		return true
+		return false
 	}
 	// Writes that follow a lost one stay in the ledger, in case a peer turns up with it.
 	inLedger := len(d.disk.filesIn("ledger")) > 0 && !d.disk.lostWrites
-	return m.Cut.Includes(st.Clock()) && (inLedger || st.Health().Overlay.Entries > 0)
+	return !m.Cut.Includes(st.Clock()) || !inLedger && st.Health().Overlay.Entries == 0
 }
 
 func (s *swarm) describe() string {

@@ -104,7 +104,6 @@ func newSwarm(seed uint64, trace io.Writer) *swarm {
 	s.path = pick(s, hosttest.LAN, hosttest.LAN, hosttest.LEO, hosttest.LEO, hosttest.GEO)
 	s.compactEvery = pick(s, 0, 0, 3*time.Second, 10*time.Second)
 	s.world = hosttest.NewWorld(seed, hosttest.Config{
-		Path:      s.path,
 		TickEvery: pick(s, host.TickEvery, 50*time.Millisecond, 100*time.Millisecond, 100*time.Millisecond),
 		// Slow jobs open wide the gaps between deciding, doing and hearing of it.
 		JobTime: pick(s, 2*time.Millisecond, 30*time.Millisecond, 300*time.Millisecond),
