@@ -1,0 +1,75 @@
+package blackbox_test
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tideline/internal/blackbox"
+	"tideline/internal/history"
+)
+
+func TestRealNodes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts real processes")
+	}
+	binary := filepath.Join(t.TempDir(), "tideline")
+	if out, err := exec.Command("go", "build", "-o", binary, "tideline/cmd/tideline").CombinedOutput(); err != nil {
+		t.Fatalf("build the program: %v\n%s", err, out)
+	}
+	t.Run("documented cases", func(t *testing.T) {
+		var verdicts bytes.Buffer
+		if err := blackbox.Tables(t.Context(), newSite(t, binary), &verdicts); err != nil {
+			t.Errorf("%v\n%s", err, &verdicts)
+		}
+	})
+	// Consecutive seeds take the disk's faults in turn.
+	for seed, fault := range []history.FaultKind{history.Wipe, history.Restore} {
+		t.Run("load with a "+string(fault), func(t *testing.T) {
+			report := playRound(t, newSite(t, binary), uint64(100+seed))
+			if !report.OK() {
+				t.Error(report)
+			}
+			for _, situation := range []string{"faults: " + string(fault), "faults: cut", "writes acknowledged", "final reads", "changes that a watch had to name"} {
+				if report.Seen[situation] == 0 {
+					t.Errorf("the round had no %s", situation)
+				}
+			}
+		})
+	}
+}
+
+// newSite makes a folder that outlives the test only if that fails.
+func newSite(t *testing.T, binary string) blackbox.Site {
+	dir, err := os.MkdirTemp("", "tideline-check-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log("the record and the nodes' logs are in", dir)
+		} else if err := os.RemoveAll(dir); err != nil {
+			t.Error(err)
+		}
+	})
+	return blackbox.Site{Binary: binary, Dir: dir, Nodes: 3}
+}
+
+func playRound(t *testing.T, site blackbox.Site, seed uint64) *history.Report {
+	var lines bytes.Buffer
+	opts := blackbox.Options{Seed: seed, Length: 10 * time.Second, Pause: 20 * time.Millisecond, Record: &lines}
+	if err := blackbox.Local(t.Context(), site, opts); err != nil {
+		t.Error(err)
+	}
+	if err := os.WriteFile(filepath.Join(site.Dir, "record.jsonl"), lines.Bytes(), 0o600); err != nil {
+		t.Error(err)
+	}
+	record, err := history.Read(&lines)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return history.Check(record)
+}

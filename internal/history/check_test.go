@@ -1,0 +1,256 @@
+package history
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+var (
+	aHolds   = doc("claim/k", `{"holder":"a"}`, `"quarantined":["e"]`)
+	bLost    = entry("claim/k", "lost-claim", `{"holder":"b"}`)
+	bDeleted = entry("doomed/k", "deleted", `{"b":1}`)
+	one, two = doc("own/k", `{"n":1}`), doc("own/k", `{"n":2}`)
+)
+
+// Each story is told twice, with and without one flaw. One that does not end itself ends empty.
+var stories = []struct {
+	name   string
+	breaks Promise
+	tell   func(s *story, bad bool)
+}{
+	{"an acknowledged write vanishes", NothingLost, func(s *story, bad bool) {
+		if w := s.patch(0, "own/k", `{"n":1}`); !bad {
+			w.Status, s.Run.OutsideFaults = 0, true
+		}
+	}},
+	{"a wipe takes a write that another node had shown", NothingLost, func(s *story, bad bool) {
+		s.patch(0, "own/k", `{"n":1}`)
+		s.read(pick(bad, 0, 1), "own/k", `{"n":1}`)
+		s.fault(Wipe, 0)
+	}},
+	{"a restore takes a write that its copy held", NothingLost, func(s *story, bad bool) {
+		w := s.patch(0, "own/k", `{"n":1}`)
+		s.fault(Restore, 0).Copied = pick(bad, w.Start, w.End+1)
+	}},
+	{"damage takes a write and raises no alarm", NothingLost, func(s *story, bad bool) {
+		s.patch(0, "own/k", `{"n":1}`)
+		s.fault(Flip, 0)
+		s.call(0, "GET", "/v1/status", 200, pick(bad, `"alarms":["writes were lost"]`, `"alarms":[]`))
+	}},
+	{"a compaction drops a write", NothingLost, func(s *story, bad bool) {
+		s.patch(0, "own/k", `{"n":1}`)
+		s.audit(Settled, one, "")
+		s.close(pick(bad, one, ""), "")
+	}},
+	{"a concurrent value is not kept as a conflict", NothingLost, func(s *story, bad bool) {
+		s.patch(0, "same/k", `{"v":"a","by":{"a":true}}`)
+		s.patch(1, "same/k", `{"v":"b","by":{"b":true}}`)
+		s.read(1, "same/k", pick(bad, `{"v":"b","by":{"a":true,"b":true}}`, `{"v":"b","by":{"b":true}}`))
+		s.end(doc("same/k", `{"v":"b","by":{"a":true,"b":true}}`), "")
+	}},
+	{"a lost claim vanishes", NothingLost, func(s *story, bad bool) {
+		s.raceClaims()
+		s.end(aHolds, pick(bad, bLost, ""))
+	}},
+	{"a delete takes an edit that it had not seen", NothingLost, func(s *story, bad bool) {
+		s.raceDelete()
+		s.end("", pick(bad, bDeleted, ""))
+	}},
+	{"an increment counts twice", NothingInvented, func(s *story, bad bool) {
+		s.increment(0, "own/k", `{"n":1}`)
+		s.end(pick(bad, one, two), "")
+	}},
+	{"a common counter runs ahead of its parts", NothingInvented, func(s *story, bad bool) {
+		s.increment(0, "shared/k", `{"total":1,"a":{"sum":1}}`)
+		s.end(doc("shared/k", pick(bad, `{"total":1,"a":{"sum":1}}`, `{"total":2,"a":{"sum":1}}`)), "")
+	}},
+	{"one process's writes arrive out of order", NothingInvented, func(s *story, bad bool) {
+		s.increment(0, "own/k", `{"n":1}`)
+		s.life = pick(bad, "second", "first")
+		s.increment(0, "own/k", `{"n":2}`)
+		s.read(1, "own/k", `{"n":2}`)
+		s.end(doc("own/k", `{"n":3}`), "")
+	}},
+	{"a restart is no excuse for counting twice", NothingInvented, func(s *story, bad bool) {
+		s.increment(0, "own/k", `{"n":1}`)
+		s.life = "second"
+		s.increment(0, "own/k", `{"n":2}`)
+		s.read(1, "own/k", pick(bad, `{"n":2}`, `{"n":4}`))
+		s.end(doc("own/k", `{"n":3}`), "")
+	}},
+	{"a lone writer is quarantined for a moment", NoNeedlessHoldback, func(s *story, bad bool) {
+		s.patch(0, "own/k", `{"n":1}`)
+		s.read(1, "own/k", `{"n":1}`, pick(bad, `"quarantined":[]`, `"quarantined":["e"]`))
+		s.end(one, "")
+	}},
+	{"an edit made after a delete is quarantined", NoNeedlessHoldback, func(s *story, bad bool) {
+		s.raceDelete()
+		s.read(1, "doomed/k", pick(bad, `{"base":true,"b":1}`, `{"b":1}`))
+		s.end("", bDeleted)
+	}},
+	{"an edit that raced a delete lands", RacesQuarantined, func(s *story, bad bool) {
+		s.raceDelete()
+		s.read(1, "doomed/k", pick(bad, `{"b":1}`, `{"base":true,"b":1}`))
+		s.end(doc("doomed/k", `{"b":1}`), "")
+	}},
+	{"an epoch has two hashes", OneSuccessor, func(s *story, bad bool) {
+		s.call(0, "GET", "/v1/epochs", 200, `"epochs":[{"number":2,"hash":"x","parent":"h1"}]`)
+		s.call(1, "GET", "/v1/epochs", 200, `"epochs":[{"number":2,"hash":"`+pick(bad, "x", "y")+`","parent":"h1"}]`)
+	}},
+	{"a minority compacts", OneSuccessor, func(s *story, bad bool) {
+		cut := s.fault(Cut, 0)
+		s.now += NoticeCutWithin
+		s.stale = true
+		cut.End = s.call(0, "POST", "/v1/epochs", pick(bad, 503, 200), "").End
+	}},
+	{"a node's epoch goes back", EpochsAdvance, func(s *story, bad bool) {
+		s.epoch = 2
+		s.read(0, "k", "{}")
+		s.epoch = 1
+		s.read(pick(bad, 1, 0), "k", "{}")
+		s.epoch = 2
+	}},
+	{"a read names an epoch but lacks its writes", NoMixedEpochs, func(s *story, bad bool) {
+		s.patch(0, "own/k", `{"n":1}`)
+		s.patch(0, "own/k", `{"n":2}`)
+		s.epoch = pick(bad, 1, 2)
+		s.read(1, "own/k", `{"n":1}`)
+		s.epoch = 2
+		s.read(0, "own/k", `{"n":2}`, `"final":true`)
+		s.end(two, "")
+	}},
+	{"a write is final in an epoch older than itself", NoMixedEpochs, func(s *story, bad bool) {
+		s.patch(0, "own/k", `{"n":1}`)
+		s.patch(0, "own/k", `{"n":2}`)
+		s.epoch = pick(bad, 2, 1)
+		s.read(1, "own/k", `{"n":2}`, `"final":true`)
+		s.end(two, "")
+	}},
+	{"a node restarted out of reach is not stale", StaleMarked, func(s *story, bad bool) {
+		cut := s.fault(Cut, 0)
+		s.fault(Kill, 0)
+		s.stale = !bad
+		s.read(0, "k", "{}")
+		cut.End = s.tick().End
+	}},
+	{"an old disk is not stale", StaleMarked, func(s *story, bad bool) {
+		s.epoch = 2
+		s.read(0, "k", "{}")
+		s.fault(Restore, 0)
+		s.epoch, s.stale = 1, !bad
+		s.read(0, "k", "{}")
+		s.epoch = 2
+	}},
+	{"a node that is only cut off does not answer", KeepsServing, func(s *story, bad bool) {
+		f := s.fault(pick(bad, Pause, Cut), 0)
+		f.End = s.call(0, "GET", "/v1/docs/k", 0, "").End
+	}},
+	{"an empty disk answers", EmptyDiskJoins, func(s *story, bad bool) {
+		cut := s.fault(Cut, 0)
+		s.fault(Wipe, 0)
+		s.stale = true
+		cut.End = s.call(0, "GET", "/v1/docs/k", pick(bad, 503, 404), `"code":"joining"`).End
+	}},
+	{"a node forgets its own write for a moment", ReadYourWrites, func(s *story, bad bool) {
+		s.patch(0, "own/k", `{"n":1}`)
+		s.read(pick(bad, 1, 0), "own/k", "null")
+		s.end(one, "")
+	}},
+	{"a beaten claimant is not told", ReadYourWrites, func(s *story, bad bool) {
+		s.raceClaims()
+		s.read(1, "claim/k", `{"holder":"a"}`, pick(bad, `"quarantined":["e"]`, `"quarantined":[]`))
+		s.end(aHolds, bLost)
+	}},
+	{"a page shows half a batch", BatchesAtomic, func(s *story, bad bool) {
+		both := doc("own/j", `{}`) + "," + one
+		s.write(0, "POST", "/v1/batch", `{"edits":[{"op":"put","key":"own/j","doc":{}},{"op":"put","key":"own/k","doc":{"n":1}}]}`)
+		s.call(1, "GET", "/v1/docs", 200, `"docs":[`+pick(bad, both, one)+`]`)
+		s.end(both, "")
+	}},
+	{"no claim stands", OneClaimStands, func(s *story, bad bool) {
+		s.raceClaims()
+		s.end(pick(bad, aHolds, ""), bLost)
+	}},
+	{"a final claim is ousted", FinalIsFinal, func(s *story, bad bool) {
+		s.raceClaims()
+		s.read(1, "claim/k", `{"holder":"b"}`, pick(bad, `"final":false`, `"final":true`))
+		s.end(aHolds, bLost)
+	}},
+	{"a repeated write is a new change", Idempotent, func(s *story, bad bool) {
+		first, again := s.patch(0, "own/k", `{"n":1}`), s.patch(0, "own/k", `{"n":1}`)
+		again.Header, again.Answer = first.Header, pick(bad, first.Answer, again.Answer)
+		s.end(one, "")
+	}},
+	{"an entry retried at two nodes lands twice", RetriedOnce, func(s *story, bad bool) {
+		s.raceDelete()
+		s.audit(Settled, "", bDeleted)
+		s.phase = Operate
+		s.call(0, "POST", "/v1/quarantine/e/retry", 200, "")
+		s.call(1, "POST", "/v1/quarantine/e/retry", 200, "")
+		s.close(doc("doomed/k", pick(bad, `{"b":1}`, `{"b":2}`)), "")
+	}},
+	{"a watch misses a second change", NoSilentGap, func(s *story, bad bool) {
+		early := s.patch(0, "own/k", `{"n":1}`).End
+		s.read(1, "own/k", `{"n":1}`)
+		late := s.patch(0, "own/k", `{"n":2}`).End
+		s.end(two, "")
+		s.Notices[1] = &Notice{At: pick(bad, late, early), Node: 1, Type: "change", Keys: []string{"own/k"}}
+	}},
+	{"converging takes too long", Converges, func(s *story, bad bool) {
+		s.end("", "")
+		s.Settles[0].End += pick(bad, 59*time.Second, 61*time.Second)
+	}},
+	{"equal digests hide different values", Converges, func(s *story, bad bool) {
+		s.patch(0, "own/k", `{"n":1}`)
+		s.end(one, "")
+		scan := s.Calls[len(s.Calls)-3]
+		scan.Answer = []byte(strings.Replace(string(scan.Answer), one, pick(bad, one, ""), 1))
+	}},
+	{"the record is cut short", Converges, func(s *story, bad bool) {
+		s.end("", "")
+		s.Calls = s.Calls[:len(s.Calls)-pick(bad, 0, 1)]
+	}},
+	{"an answer names no view", WellFormed, func(s *story, bad bool) {
+		c := s.call(0, "GET", "/v1/docs/k", 404, "")
+		c.Answer = pick(bad, c.Answer, []byte(`{}`))
+	}},
+}
+
+func TestEachFlawIsCaughtAndNothingElseIs(t *testing.T) {
+	untested := slices.Clone(Promises)
+	for _, c := range stories {
+		untested = slices.DeleteFunc(untested, func(p Promise) bool { return p == c.breaks })
+		t.Run(c.name, func(t *testing.T) {
+			check := func(bad bool) *Report {
+				s := newStory()
+				if c.tell(s, bad); s.phase != Closing {
+					s.end("", "")
+				}
+				return Check(&s.Record)
+			}
+			if report := check(false); !report.OK() {
+				t.Errorf("without the flaw:\n%v", report)
+			}
+			if report := check(true); report.Broken[c.breaks] == nil {
+				t.Errorf("with the flaw, %s still held:\n%v", c.breaks, report)
+			}
+		})
+	}
+	if len(untested) > 0 {
+		t.Errorf("no story breaks %v", untested)
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add(`{"run":{"version":1,"nodes":["a"]}}
+{"call":{"method":"PUT","path":"/v1/docs/own/k","body":{"n":1},"status":200,"answer":{"change":"a-1"}}}
+{"call":{"method":"GET","path":"/v1/docs?prefix=own","status":200,"answer":{"epoch":{"number":1},"docs":[{"key":"own/k"}]}}}
+{"fault":{"kind":"wipe","nodes":[0]}} {"notice":{"type":"reset"}} {"settle":{"phase":"settled"}}`)
+	f.Fuzz(func(t *testing.T, text string) {
+		if record, err := Read(strings.NewReader(text)); err == nil {
+			Check(record)
+		}
+	})
+}

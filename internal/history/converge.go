@@ -1,0 +1,134 @@
+package history
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+)
+
+// ConvergeWithin is the time promised from healing to convergence.
+const ConvergeWithin = 60 * time.Second
+
+// A state is all that one node held under the run's prefix, read while it was quiet.
+type state struct {
+	digest     string
+	docs       map[string]Doc
+	entries    map[string][]Entry // by key
+	conflicted map[string]bool    // the keys that /v1/conflicts listed
+	finished   map[string]bool    // the listings that were read to their ends
+}
+
+func (h *index) stateOf(node int, phase Phase) *state {
+	s := &state{docs: map[string]Doc{}, entries: map[string][]Entry{}, conflicted: map[string]bool{}, finished: map[string]bool{}}
+	for _, x := range h.exchanges {
+		if x.Node != node || x.Phase != phase || x.Status != http.StatusOK {
+			continue
+		}
+		s.finished[x.route] = x.answer.Next == nil
+		if x.route == "/v1/digest" {
+			s.digest = x.answer.Digest
+		}
+		for _, doc := range x.answer.Docs {
+			if x.route == "/v1/docs" {
+				s.docs[doc.Key] = doc
+			} else {
+				s.conflicted[doc.Key] = true
+			}
+		}
+		for _, e := range x.answer.Entries {
+			s.entries[e.Key] = append(s.entries[e.Key], e)
+		}
+	}
+	return s
+}
+
+// checkConvergence requires that all nodes were alike in the phase. It returns
+// the first one's state, or nil if there is none to judge the writes by.
+func (h *index) checkConvergence(phase Phase) *state {
+	i := slices.IndexFunc(h.Settles, func(s *Settle) bool { return s.Phase == phase })
+	if i < 0 {
+		h.violate(Converges, "the record ends before its %s phase", phase)
+		return nil
+	}
+	if wait := h.Settles[i]; wait.Error != "" || wait.End-wait.Start > ConvergeWithin {
+		h.violate(Converges, "the nodes had not converged after %v: %s", wait.End-wait.Start, wait.Error)
+	}
+	var first *state
+	for node := range h.Run.Nodes {
+		s := h.stateOf(node, phase)
+		if s.digest == "" || !s.finished["/v1/docs"] || !s.finished["/v1/quarantine"] || !s.finished["/v1/conflicts"] {
+			h.violate(Converges, "node %d could not be read in full in the %s phase", node, phase)
+			continue
+		}
+		if first == nil {
+			first = s
+		}
+		if s.digest != first.digest {
+			h.violate(Converges, "node %d's digest differs in the %s phase: %s, not %s", node, phase, s.digest, first.digest)
+		}
+		for _, key := range h.keys {
+			if got, want := s.of(key), first.of(key); got != want {
+				h.violate(Converges, "node %d differs on %s in the %s phase: %s, not %s", node, key, phase, got, want)
+			}
+			if s.conflicted[key] != (len(s.docs[key].Conflicts) > 0) {
+				h.violate(WellFormed, "node %d's list of conflicts is wrong about %s", node, s.of(key))
+			}
+		}
+	}
+	return first
+}
+
+func (s *state) of(key string) string { return s.docs[key].content() + Canonical(s.entries[key]) }
+
+// checkOperations requires that the closing state differs from the settled one
+// by exactly what the operator did: each entry retried, at however many nodes,
+// has landed once; each discarded is gone; the compaction has changed nothing.
+func (h *index) checkOperations(before, after *state) {
+	done := map[string]string{} // by entry: the method of the request that settled it
+	compacted := false
+	for _, x := range h.exchanges {
+		if x.Phase != Operate || x.Status != http.StatusOK {
+			continue
+		}
+		compacted = compacted || x.route == "/v1/epochs"
+		if id, ok := strings.CutPrefix(x.route, "/v1/quarantine/"); ok {
+			id = strings.TrimSuffix(id, "/retry")
+			if done[id] == http.MethodPost {
+				h.count("entries retried at two nodes")
+			}
+			done[id] = x.Method
+		}
+	}
+	if !compacted {
+		h.violate(Converges, "the healed swarm could not compact")
+	}
+	for _, key := range h.keys {
+		if h.writesOf[key][0].Phase != Load {
+			continue
+		}
+		if f := h.family(key); (f == Claim || f == Hold) && !before.docs[key].Final && before.of(key) != after.of(key) {
+			// The compaction may finish an old proposal that held only a rival claim.
+			h.count("provisional claims ousted by the last compaction")
+			h.race(key, after).checkClaims()
+			continue
+		}
+		want, left := maps.Clone(before.docs[key].Value), []Entry(nil)
+		for _, e := range before.entries[key] {
+			switch done[e.ID] {
+			case http.MethodPost:
+				want = edit{Op: "patch", Doc: e.Value}.apply(want)
+			case "":
+				left = append(left, e)
+			}
+		}
+		if len(left) == len(before.entries[key]) {
+			if before.of(key) != after.of(key) {
+				h.violate(NothingLost, "a compaction changed %s from %s to %s", key, before.of(key), after.of(key))
+			}
+		} else if Canonical(want) != Canonical(after.docs[key].Value) || Canonical(left) != Canonical(after.entries[key]) {
+			h.violate(RetriedOnce, "%s went from %s to %s, not to %s%s", key, before.of(key), after.of(key), Canonical(want), Canonical(left))
+		}
+	}
+}

@@ -1,0 +1,227 @@
+package history
+
+import (
+	"net/http"
+	"slices"
+)
+
+// A race is the writes to one contested key, and how they ended.
+type race struct {
+	*index
+	key     string
+	rivals  []*write // those not refused; each client has at most one
+	doc     Doc
+	entries []Entry
+}
+
+func (h *index) race(key string, end *state) race {
+	r := race{index: h, key: key, doc: end.docs[key], entries: end.entries[key]}
+	for _, w := range h.writesOf[key] {
+		if w.Client != Setup && !w.rejected() {
+			r.rivals = append(r.rivals, w)
+		}
+	}
+	return r
+}
+
+func (h *index) checkRaces(end *state) {
+	for _, key := range h.keys {
+		switch r := h.race(key, end); h.family(key) {
+		case Claim, Hold:
+			r.checkClaims()
+		case Doomed:
+			r.checkDelete()
+		case Same:
+			r.checkSameField()
+			fallthrough
+		default:
+			if len(r.entries) > 0 {
+				r.fail(NoNeedlessHoldback, "nobody deleted or claimed it", nil)
+			}
+		}
+	}
+}
+
+func (r race) fail(p Promise, what string, evidence any) {
+	r.violate(p, "%s: %s (%v); it ends as %s with the entries %s", r.key, what, evidence, r.doc.content(), Canonical(r.entries))
+}
+
+// owed reports whether w must have left its mark, which shows recognises.
+func (r race) owed(w *write, shows func(Doc) bool) bool {
+	return w.acked() && !r.atRisk(w) ||
+		slices.ContainsFunc(r.readsOf[r.key], func(rd *read) bool { return r.vouches(rd) && shows(rd.doc) })
+}
+
+// readBack returns the first read of the key by w's client after w, if any.
+// Its node had seen by then all that w saw.
+func (r race) readBack(w *write) *read {
+	for _, rd := range r.readsOf[r.key] {
+		if rd.Phase == Load && rd.follows(w) && rd.Client == w.Client {
+			return rd
+		}
+	}
+	return nil
+}
+
+func (r race) rival(client any) *write {
+	for _, w := range r.rivals {
+		if w.Client == client {
+			return w
+		}
+	}
+	return nil
+}
+
+func (r race) checkClaims() {
+	places := map[any]int{} // by claimant: how often it stands or is quarantined
+	holder := r.doc.Value["holder"]
+	if holder != nil {
+		places[holder]++
+	}
+	for _, e := range r.entries {
+		r.count("claims lost")
+		places[e.Value["holder"]]++
+		if e.Reason != "lost-claim" || holder == nil || !slices.Contains(r.doc.Quarantined, e.ID) {
+			r.fail(OneClaimStands, "an entry is not a lost-claim listed by a document with a holder", e.ID)
+		}
+	}
+	if len(r.doc.Conflicts) > 0 {
+		r.fail(OneClaimStands, "rival claims were merged as conflicts", nil)
+	}
+	if r.family(r.key) == Hold && r.doc.Value["base"] == nil {
+		r.fail(NothingLost, "a field that nobody claimed is gone", nil)
+	}
+	for client, n := range places {
+		if n > 1 || r.rival(client) == nil {
+			r.fail(NothingInvented, "a claim shows twice, or was never accepted", client)
+		}
+	}
+	for _, w := range r.rivals {
+		holds := func(d Doc) bool { return d.Value["holder"] == w.Client }
+		if places[w.Client] == 0 && r.owed(w, holds) {
+			r.fail(NothingLost, "a claim neither stands nor is quarantined", w)
+		}
+		for _, rd := range r.readsOf[r.key] {
+			if rd.follows(w) && !holds(rd.doc) && len(rd.doc.Quarantined) == 0 {
+				r.violate(ReadYourWrites, "%v neither stands nor is quarantined in %v", w, rd)
+			}
+		}
+	}
+	for _, final := range r.readsOf[r.key] {
+		if !final.doc.Final || final.doc.Value["holder"] == nil {
+			continue
+		}
+		for _, rd := range r.readsOf[r.key] {
+			if rd.epoch >= final.epoch && rd.doc.Value["holder"] != final.doc.Value["holder"] {
+				r.violate(FinalIsFinal, "%s has another holder in %v than in %v", r.key, rd, final)
+				return
+			}
+		}
+	}
+}
+
+func (r race) checkSameField() {
+	values := func(d Doc) []any {
+		all := []any{d.Value["v"]}
+		for _, c := range d.Conflicts["/v"] {
+			all = append(all, c.Value)
+		}
+		return all
+	}
+	for i, v := range values(r.doc) {
+		if i > 0 {
+			r.count("values kept as conflicts")
+		}
+		if r.doc.Value != nil && (r.rival(v) == nil || slices.Index(values(r.doc), v) != i) {
+			r.fail(NothingInvented, "a value shows twice, or was never accepted", v)
+			return
+		}
+	}
+	for _, w := range r.rivals {
+		marked := func(d Doc) bool { return object(d.Value["by"])[w.Client] != nil }
+		// A write can only have been replaced by one that may have seen it.
+		kept := func(d Doc) bool {
+			return slices.Contains(values(d), any(w.Client)) || slices.ContainsFunc(r.rivals, func(other *write) bool {
+				if other == w || object(d.Value["by"])[other.Client] == nil || other.acked() && other.result.End < w.Start {
+					return false
+				}
+				back := r.readBack(other)
+				return back == nil || marked(back.doc)
+			})
+		}
+		if r.owed(w, marked) && !(marked(r.doc) && kept(r.doc)) {
+			r.fail(NothingLost, "a value is gone, though no write saw it", w)
+		}
+		for _, rd := range r.readsOf[r.key] {
+			if rd.follows(w) && !(marked(rd.doc) && kept(rd.doc)) {
+				r.violate(ReadYourWrites, "%v is neither the value nor a conflict in %v", w, rd)
+			}
+		}
+	}
+}
+
+func (r race) checkDelete() {
+	deleted := r.doc.Value["base"] == nil
+	var deletion *write
+	if i := slices.IndexFunc(r.rivals, func(w *write) bool { return w.Method == http.MethodDelete }); i >= 0 {
+		deletion = r.rivals[i]
+	}
+	var saw Object // what the delete took
+	switch {
+	case deletion == nil && deleted:
+		r.fail(NothingLost, "nobody deleted it", nil)
+		return
+	case deletion != nil && !deleted && r.owed(deletion, func(d Doc) bool { return d.Value["base"] == nil && d.Value != nil }):
+		r.fail(NothingLost, "a delete was undone", deletion)
+	case deleted:
+		for _, rd := range r.readsOf[r.key] {
+			if rd.Client == deletion.Client && rd.doc.Version == deletion.Header["If-Match"] {
+				saw = rd.doc.Value
+			}
+		}
+	}
+	heldBack := map[string]int64{}
+	for _, e := range r.entries {
+		r.count("edits quarantined by a delete")
+		if !deleted || e.Reason != "deleted" {
+			r.fail(NoNeedlessHoldback, "an entry has no cause, or names the wrong one", e.ID)
+		}
+		for field, v := range e.Value {
+			heldBack[field] += integer(v)
+			if saw[field] != nil || r.rival(field) == nil {
+				r.fail(NoNeedlessHoldback, "an entry holds a field that raced nothing", field)
+			}
+		}
+	}
+	for _, w := range r.rivals {
+		if w != deletion {
+			r.checkEdit(w, deleted, saw[w.Client] != nil, heldBack[w.Client])
+		}
+	}
+}
+
+// checkEdit settles the fate of one edit of a Doomed key.
+func (r race) checkEdit(w *write, deleted, seenByDelete bool, heldBack int64) {
+	landed := integer(r.doc.Value[w.Client])
+	shows := func(d Doc) bool { return d.Value[w.Client] != nil }
+	switch {
+	case landed+heldBack > 1:
+		r.fail(NothingInvented, "an edit counts twice", w)
+	case seenByDelete && landed > 0:
+		r.fail(NothingInvented, "an edit outlived the delete that saw it", w)
+	case !seenByDelete && landed+heldBack == 0 && r.owed(w, shows):
+		r.fail(NothingLost, "an edit that no delete saw is neither there nor quarantined", w)
+	}
+	back := r.readBack(w)
+	switch {
+	case back == nil || seenByDelete:
+	case !shows(back.doc):
+		if len(back.doc.Quarantined) == 0 && (deleted || !r.atRisk(w)) {
+			r.violate(ReadYourWrites, "%v is neither there nor quarantined in %v", w, back)
+		}
+	case back.doc.Value["base"] != nil && deleted && landed > 0:
+		r.fail(RacesQuarantined, "an edit that raced the delete has landed", back)
+	case back.doc.Value["base"] == nil && heldBack > 0:
+		r.fail(NoNeedlessHoldback, "an edit made after the delete is quarantined", back)
+	}
+}

@@ -1,0 +1,200 @@
+package history
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+)
+
+// A register is a value with one sequential writer: an Own document, or one
+// client's part of a Shared one. Its states are known exactly, so every read of
+// it, on any node, can be placed in its history.
+type register struct {
+	key    string
+	writes []*write         // writes[i] turns state i into state i+1
+	value  Object           // the last state
+	states map[string][]int // the numbers of the states with each canonical value
+}
+
+// A sighting is a read placed in a register's history. A value can recur, as
+// absence does, so it gives the first and last states that the read may show.
+type sighting struct {
+	*read
+	of          *register
+	first, last int
+}
+
+func (h *index) checkRegisters() {
+	pages := map[*exchange][]sighting{}
+	for _, key := range h.keys {
+		switch h.family(key) {
+		case Own:
+			reg := newRegister(key, h.writesOf[key], func(doc Object) Object { return doc })
+			for _, s := range h.checkRegister(reg, func(doc Object) Object { return doc }) {
+				pages[s.exchange] = append(pages[s.exchange], s)
+			}
+		case Shared:
+			h.checkShared(key)
+		default:
+			continue
+		}
+		for _, r := range h.readsOf[key] {
+			if len(r.doc.Conflicts) > 0 || len(r.doc.Quarantined) > 0 {
+				h.violate(NoNeedlessHoldback, "no write to %s raced another, yet a read shows %s: %v", key, r.doc.content(), r)
+			}
+		}
+	}
+	for _, x := range h.exchanges {
+		h.checkBatches(pages[x])
+	}
+}
+
+func (h *index) checkShared(key string) {
+	byClient := map[string][]*write{}
+	for _, w := range h.writesOf[key] {
+		byClient[w.Client] = append(byClient[w.Client], w)
+	}
+	for _, client := range slices.Sorted(maps.Keys(byClient)) {
+		part := func(doc Object) Object { return object(doc[client]) }
+		h.checkRegister(newRegister(key, byClient[client], part), part)
+	}
+	for _, r := range h.readsOf[key] {
+		var sum int64
+		for client := range byClient {
+			sum += integer(object(r.doc.Value[client])["sum"])
+		}
+		if total := integer(r.doc.Value["total"]); total > sum {
+			h.violate(NothingInvented, "%s totals %d, but its increments add up to %d: %v", key, total, sum, r)
+		} else if total < sum {
+			h.violate(NothingLost, "%s totals %d, but its increments add up to %d: %v", key, total, sum, r)
+		}
+	}
+}
+
+// newRegister replays one client's writes to key. part picks the register out of the document.
+func newRegister(key string, writes []*write, part func(Object) Object) *register {
+	reg := &register{key: key, states: map[string][]int{"null": {0}}}
+	for _, w := range writes {
+		if w.rejected() {
+			continue
+		}
+		for _, e := range w.edits {
+			if e.Key == key {
+				reg.value = e.apply(reg.value)
+			}
+		}
+		reg.writes = append(reg.writes, w)
+		state := Canonical(part(reg.value))
+		reg.states[state] = append(reg.states[state], len(reg.writes))
+	}
+	return reg
+}
+
+// prefix returns how many of the register's writes, from the first on, satisfy ok.
+func (reg *register) prefix(ok func(*write) bool) int {
+	return sort.Search(len(reg.writes), func(i int) bool { return !ok(reg.writes[i]) })
+}
+
+func (h *index) checkRegister(reg *register, part func(Object) Object) []sighting {
+	var seen []sighting
+	var strays []*read
+	owed := reg.prefix(func(w *write) bool { return w.Phase == Load && w.acked() && !h.atRisk(w) })
+	for _, r := range h.readsOf[reg.key] {
+		value := Canonical(part(r.doc.Value))
+		sent := reg.prefix(func(w *write) bool { return w.Start <= r.End })
+		states := reg.states[value]
+		states = states[:sort.SearchInts(states, sent+1)]
+		if len(states) == 0 {
+			strays = append(strays, r)
+			continue
+		}
+		s := sighting{r, reg, states[0], states[len(states)-1]}
+		if own := reg.prefix(r.follows); s.last < own {
+			h.violate(ReadYourWrites, "%s is %s in %v, after %v", reg.key, value, r, reg.writes[own-1])
+		}
+		if h.vouches(r) && r.Phase == Load {
+			owed = max(owed, s.first)
+		}
+		seen = append(seen, s)
+	}
+	for _, r := range strays {
+		if reg.overtaken(r, seen, part) {
+			h.count("reads where a restarted node's new writes overtook its old")
+		} else {
+			h.violate(NothingInvented, "the writes sent so far never make %s of %s: %v", Canonical(part(r.doc.Value)), reg.key, r)
+		}
+	}
+	for _, s := range seen {
+		if s.Phase != Settled {
+			continue
+		}
+		if s.last < owed {
+			h.violate(NothingLost, "node %d ends with %s as %s, without %v", s.Node, reg.key, Canonical(part(s.doc.Value)), reg.writes[s.last])
+		} else if s.Node == 0 && s.last < reg.prefix(func(w *write) bool { return w.Phase == Load && w.acked() }) {
+			h.count("values that a lost disk took with it, seen by nobody else")
+		}
+	}
+	h.checkViews(seen)
+	return seen
+}
+
+// checkViews holds reads to the epochs that they name. A final read tells what
+// its epoch holds, and every view on that epoch or a later one has as much.
+func (h *index) checkViews(seen []sighting) {
+	seen = slices.Clone(seen)
+	finalFirst := func(s sighting) int {
+		if s.doc.Final {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(seen, func(a, b sighting) int {
+		return cmp.Or(cmp.Compare(a.epoch, b.epoch), finalFirst(a)-finalFirst(b))
+	})
+	var held sighting
+	for _, s := range seen {
+		if s.last < held.first {
+			h.violate(NoMixedEpochs, "%s lacks, in %v, what epoch %d holds by %v", s.of.key, s.read, held.epoch, held.read)
+		}
+		if !s.doc.Final {
+			continue
+		}
+		if s.first > held.first {
+			held = s
+		}
+		// The write before the one shown was answered before that one was sent,
+		// so the epoch named in that answer is too old to hold it.
+		if s.first >= 2 {
+			before := s.of.writes[s.first-2]
+			if before.acked() && before.result.answer.Epoch != nil && before.result.answer.Epoch.Number >= s.epoch {
+				h.violate(NoMixedEpochs, "%v calls %s final in an epoch older than %v", s.read, s.of.key, s.of.writes[s.first-1])
+			}
+		}
+	}
+}
+
+// checkBatches requires that a page shows each batch on all its keys or on none.
+func (h *index) checkBatches(page []sighting) {
+	for _, ahead := range page {
+		for _, behind := range page {
+			if ahead.first == 0 || behind.last == len(behind.of.writes) {
+				continue
+			}
+			// One writer's writes are in order of time, so only those that behind
+			// lacks and that were sent no later than ahead's last can be torn.
+			newest := ahead.of.writes[ahead.first-1]
+			if newest.Client != behind.of.writes[0].Client {
+				continue
+			}
+			for _, w := range behind.of.writes[behind.last:] {
+				if w.Start > newest.Start {
+					break
+				}
+				if sameProcess(w, newest) && slices.ContainsFunc(w.edits, func(e edit) bool { return e.Key == ahead.of.key }) {
+					h.violate(BatchesAtomic, "%v shows on %s but not on %s in %v", w, ahead.of.key, behind.of.key, ahead.read)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// A story builds a record by hand, a second for each call. It has three nodes and no prefix.
+type story struct {
+	Record
+	now   time.Duration
+	phase Phase
+	epoch int
+	stale bool
+	life  string // of the process that takes writes
+}
+
+func newStory() *story {
+	s := &story{phase: Load, epoch: 1, life: "first"}
+	s.Run = Run{Version: Version, Nodes: []string{"a", "b", "c"}}
+	return s
+}
+
+func (s *story) tick() Span {
+	s.now += time.Second
+	return Span{s.now, s.now + time.Millisecond}
+}
+
+// call adds a call whose answer is the story's view, and the given fields.
+func (s *story) call(node int, method, path string, status int, fields string) *Call {
+	hash := fmt.Sprint("h", s.epoch)
+	c := &Call{
+		Span: s.tick(), Phase: s.phase, Node: node, Client: "abc"[node : node+1], Method: method, Path: path, Status: status,
+		Answer:       fmt.Appendf(nil, `{"epoch":{"number":%d,"hash":%q},"stale":%t,%s}`, s.epoch, hash, s.stale, cmp.Or(fields, `"x":0`)),
+		AnswerHeader: map[string]string{"Tideline-Epoch": fmt.Sprint(s.epoch), "Tideline-Epoch-Hash": hash, "Tideline-Stale": fmt.Sprint(s.stale)},
+	}
+	s.Calls = append(s.Calls, c)
+	return c
+}
+
+func (s *story) write(node int, method, path, body string) *Call {
+	c := s.call(node, method, path, 200, fmt.Sprintf(`"change":"%s-%d"`, s.life, len(s.Calls)))
+	c.Body, c.Header = []byte(body), map[string]string{"Idempotency-Key": fmt.Sprint(len(s.Calls))}
+	return c
+}
+
+func (s *story) patch(node int, key, body string) *Call {
+	return s.write(node, "PATCH", "/v1/docs/"+key, body)
+}
+
+func (s *story) increment(node int, key, body string) *Call {
+	return s.write(node, "POST", "/v1/increment/"+key, body)
+}
+
+func (s *story) read(node int, key, doc string, more ...string) {
+	s.call(node, "GET", "/v1/docs/"+key, 200, strings.Join(append(more, `"doc":`+doc), ","))
+}
+
+func doc(key, value string, more ...string) string {
+	return fmt.Sprintf(`{"key":%q,%s}`, key, strings.Join(append(more, `"doc":`+value), ","))
+}
+
+func entry(key, reason, value string) string {
+	return fmt.Sprintf(`{"id":"e","key":%q,"reason":%q,"doc":%s}`, key, reason, value)
+}
+
+func (s *story) fault(kind FaultKind, node int) *Fault {
+	f := &Fault{Span: s.tick(), Kind: kind, Nodes: []int{node}}
+	if kind != Cut {
+		f.Down = f.End
+	}
+	s.Faults = append(s.Faults, f)
+	return f
+}
+
+// audit has every node show the given documents and entries.
+func (s *story) audit(phase Phase, docs, entries string) {
+	s.phase = phase
+	s.Settles = append(s.Settles, &Settle{Span: s.tick(), Phase: phase})
+	conflicted := ""
+	if strings.Contains(docs, "conflicts") {
+		conflicted = docs
+	}
+	for node := range s.Run.Nodes {
+		s.call(node, "GET", "/v1/digest", 200, `"digest":"d"`)
+		s.call(node, "GET", "/v1/docs", 200, `"docs":[`+docs+`]`)
+		s.call(node, "GET", "/v1/conflicts", 200, `"docs":[`+conflicted+`]`)
+		s.call(node, "GET", "/v1/quarantine", 200, `"entries":[`+entries+`]`)
+	}
+}
+
+// close compacts, audits again, and has every watch say reset.
+func (s *story) close(docs, entries string) {
+	s.phase = Operate
+	s.call(0, "POST", "/v1/epochs", 200, "")
+	s.audit(Closing, docs, entries)
+	for node := range s.Run.Nodes {
+		s.Notices = append(s.Notices, &Notice{At: s.now, Node: node, Type: "reset"})
+	}
+}
+
+func (s *story) end(docs, entries string) {
+	s.audit(Settled, docs, entries)
+	s.close(docs, entries)
+}
+
+// raceDelete has node 1 edit a document that node 0 deletes.
+func (s *story) raceDelete() {
+	s.patch(0, "doomed/k", `{"base":true}`).Client = Setup
+	s.read(0, "doomed/k", `{"base":true}`, `"version":"v"`)
+	s.write(0, "DELETE", "/v1/docs/doomed/k", "").Header["If-Match"] = "v"
+	s.increment(1, "doomed/k", `{"b":1}`)
+}
+
+func (s *story) raceClaims() {
+	s.write(0, "PUT", "/v1/docs/claim/k", `{"holder":"a"}`)
+	s.write(1, "PUT", "/v1/docs/claim/k", `{"holder":"b"}`)
+}
+
+func pick[T any](bad bool, ifGood, ifBad T) T {
+	if bad {
+		return ifBad
+	}
+	return ifGood
+}
