@@ -127,7 +127,10 @@ func (r *Replica) adopt(id epoch.ID, snap *snapshot.Snapshot) {
 }
 
 func (r *Replica) swap(snap *snapshot.Snapshot) {
-	repaired, folded := snap.ID() == r.epoch, r.store.Clock().Includes(snap.Manifest().Cut)
+	// Holding all of the cut is not enough to know what changes: an epoch that was
+	// skipped may have made final a claim that, here, had lost.
+	repaired := snap.ID() == r.epoch
+	folded := snap.ID().Number <= r.epoch.Number+1 && r.store.Clock().Includes(snap.Manifest().Cut)
 	if !folded {
 		r.front.setStale() // before any client can read the new view
 	}
