@@ -13,6 +13,7 @@ type Promise string
 const (
 	NothingLost        Promise = "nothing-lost"
 	NothingInvented    Promise = "nothing-doubled-or-invented"
+	WritesInOrder      Promise = "writes-in-order"
 	NoNeedlessHoldback Promise = "no-needless-quarantine"
 	RacesQuarantined   Promise = "races-quarantined"
 	OneSuccessor       Promise = "one-successor"
@@ -34,8 +35,8 @@ const (
 
 // Promises lists all that Check looks at.
 var Promises = []Promise{
-	NothingLost, NothingInvented, NoNeedlessHoldback, RacesQuarantined, OneSuccessor, EpochsAdvance, NoMixedEpochs,
-	StaleMarked, KeepsServing, EmptyDiskJoins, ReadYourWrites, BatchesAtomic, OneClaimStands, FinalIsFinal,
+	NothingLost, NothingInvented, WritesInOrder, NoNeedlessHoldback, RacesQuarantined, OneSuccessor, EpochsAdvance,
+	NoMixedEpochs, StaleMarked, KeepsServing, EmptyDiskJoins, ReadYourWrites, BatchesAtomic, OneClaimStands, FinalIsFinal,
 	Idempotent, RetriedOnce, NoSilentGap, Converges, WellFormed,
 }
 

@@ -66,7 +66,7 @@ var stories = []struct {
 		s.increment(0, "shared/k", `{"total":1,"a":{"sum":1}}`)
 		s.end(doc("shared/k", pick(bad, `{"total":1,"a":{"sum":1}}`, `{"total":2,"a":{"sum":1}}`)), "")
 	}},
-	{"one process's writes arrive out of order", NothingInvented, func(s *story, bad bool) {
+	{"one process's writes arrive out of order", WritesInOrder, func(s *story, bad bool) {
 		s.increment(0, "own/k", `{"n":1}`)
 		s.life = pick(bad, "second", "first")
 		s.increment(0, "own/k", `{"n":2}`)

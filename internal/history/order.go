@@ -19,25 +19,31 @@ func sameProcess(a, b *write) bool {
 	return a.acked() && b.acked() && process(a) == process(b)
 }
 
+func (reg *register) sentBy(r *read) []*write {
+	return reg.writes[:reg.prefix(func(w *write) bool { return w.Start <= r.End })]
+}
+
 // overtaken reports whether r may show writes from after a restart without all
-// those from before it. That takes a read at another node, during the load, in
-// an epoch not known to hold the earlier writes; and values that were all written.
-func (reg *register) overtaken(r *read, seen []sighting, part func(Object) Object) bool {
-	if r.Phase != Load || len(reg.writes) == 0 || r.Node == reg.writes[0].Node && r.life == reg.writes[0].life {
-		return false
-	}
+// those from before it, which r's epoch is not known to hold.
+func (reg *register) overtaken(r *read, seen []sighting) bool {
 	held := 0
 	for _, s := range seen {
 		if s.doc.Final && s.epoch <= r.epoch {
 			held = max(held, s.first)
 		}
 	}
-	sent := reg.writes[:reg.prefix(func(w *write) bool { return w.Start <= r.End })]
-	if held >= len(sent) || sameProcess(sent[held], sent[len(sent)-1]) {
+	sent := reg.sentBy(r)
+	return held < len(sent)-1 && !sameProcess(sent[held], sent[len(sent)-1])
+}
+
+// madeOfItsWrites reports whether order alone could explain r: it was read at
+// another node, during the load, and shows only values that had been written.
+func (reg *register) madeOfItsWrites(r *read, part func(Object) Object) bool {
+	if r.Phase != Load || len(reg.writes) == 0 || r.Node == reg.writes[0].Node && r.life == reg.writes[0].life {
 		return false
 	}
 	written, added := map[[2]string]bool{}, map[string]int64{}
-	for _, w := range sent {
+	for _, w := range reg.sentBy(r) {
 		for _, e := range w.edits {
 			if e.Key != reg.key {
 				continue

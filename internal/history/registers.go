@@ -119,11 +119,15 @@ func (h *index) checkRegister(reg *register, part func(Object) Object) []sightin
 		seen = append(seen, s)
 	}
 	for _, r := range strays {
-		if reg.overtaken(r, seen, part) {
-			h.count("reads where a restarted node's new writes overtook its old")
-		} else {
-			h.violate(NothingInvented, "the writes sent so far never make %s of %s: %v", Canonical(part(r.doc.Value)), reg.key, r)
+		broken := NothingInvented
+		if reg.madeOfItsWrites(r, part) {
+			if reg.overtaken(r, seen) {
+				h.count("reads where a restarted node's new writes overtook its old")
+				continue
+			}
+			broken = WritesInOrder
 		}
+		h.violate(broken, "the writes sent so far never make %s of %s: %v", Canonical(part(r.doc.Value)), reg.key, r)
 	}
 	for _, s := range seen {
 		if s.Phase != Settled {
