@@ -38,7 +38,7 @@ rank order fixes that.
 | The new birth hides the old life until the delete comes | A client's own racing write is neither shown nor listed |
 | **The new birth waits for the ends that it names** | Chosen. The old life shows a moment longer |
 
-The price: a batch that edits a document whose birth has not reached a replica yet shows its other documents there first.
+We thought that the only price was a rare torn batch, and meant to document it. That was wrong: see [holding back](21-holding-back.md).
 
 ## Retry at two depots
 
@@ -55,8 +55,9 @@ about 50 bytes, since the second depot may come back at any time.
 | `TestAnyOrder` 518 | That fix uncovered an older integer, and the counter jumped. Increments now join the latest *integer*, not the latest value |
 | `TestAgainstModel` 2155 | **Lost increments.** A depot discarded a claim that it saw losing, but an epoch had made it final. The verdict was overruled, and the discard of its counters was not |
 | `TestAgainstModel` 9415 | A late verdict on a life that had stood, been deleted and been forgotten turned `deleted` into `lost-claim` |
+| `TestAgainstModel` 6241 | The first fix for that also voided a late retry's discard, so retried values were listed again. An epoch now settles the reason alone |
 
-At seeds 987, 2263 and 8961 the model was the one that was wrong. It let a value come back when the claim that had replaced it lost, although a later
-write, which held that value too, had overwritten the field or deleted the document since.
+At seeds 987, 1985, 2263, 7283, 8961 and 15705 the model was the one that was wrong. It let a value come back when the claim or retry that had set it aside
+lost, although a later write, which held that value too, had overwritten the field, discarded the entry or deleted the document since.
 
 We had guessed that a writer's values could never conflict with each other inside one quarantine entry, and noted it as negligible. It took 386 histories.

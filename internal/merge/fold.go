@@ -15,7 +15,14 @@ import (
 // they came one by one or as runs: a run's entry may repeat marks from before
 // the parent's cut, but those are either dropped here or kept there already.
 func Fold(entries []Entry, cut Known, eras Eras) []Entry {
-	f := folder{judged(entries, cut), eras, make([]Entry, 0, len(entries))}
+	return new(State).Fold(nil, entries, cut, eras)
+}
+
+// Fold is the function of that name, for a caller with many documents. It
+// overwrites dst with the result, and s with its working.
+func (s *State) Fold(dst, entries []Entry, cut Known, eras Eras) []Entry {
+	s.weigh(entries, cut)
+	f := folder{s, eras, slices.Grow(dst[:0], len(entries))}
 	for i := range f.lives {
 		f.life(&f.lives[i])
 	}
@@ -36,12 +43,11 @@ func (f *folder) life(l *life) {
 	if l.born != nil {
 		f.out = append(f.out, *l.born)
 	}
-	pendingEnd, pendingLost := f.pendingMarks(l, End), f.pendingMarks(l, Lost)
-	if l.ended {
-		f.out = append(f.out, Entry{Life: l.id, Kind: End, Marks: pendingEnd})
-	}
+	pending := f.pendingMarks(l)
 	if l.fate == lost {
-		f.out = append(f.out, Entry{Life: l.id, Kind: Lost, Marks: pendingLost})
+		f.out = append(f.out, Entry{Life: l.id, Kind: Lost, Marks: pending})
+	} else if l.ended || len(pending) > 0 {
+		f.out = append(f.out, Entry{Life: l.id, Kind: End, Marks: pending})
 	}
 	bare := len(f.out)
 	for i := l.lo; i < l.hi; i++ {
@@ -56,7 +62,7 @@ func (f *folder) life(l *life) {
 			f.value(i)
 		}
 	}
-	needed := len(f.out) > bare || len(pendingEnd)+len(pendingLost) > 0 || !f.known.Covers(l.id) ||
+	needed := len(f.out) > bare || len(pending) > 0 || !f.known.Covers(l.id) ||
 		l.fate == waiting || l.fate == standing && !l.isPatch() || l.birthIsHeld()
 	if !needed {
 		f.out = f.out[:start]
@@ -74,12 +80,12 @@ func (f *folder) life(l *life) {
 	f.retries(l)
 }
 
-// pendingMarks unites the marks of the life's Ends, or of its Losts, whose
-// targets have yet to arrive.
-func (f *folder) pendingMarks(l *life, kind Kind) []clock.Dot {
+// pendingMarks unites the marks of the life's Ends and Losts whose targets have
+// yet to arrive.
+func (f *folder) pendingMarks(l *life) []clock.Dot {
 	var marks []clock.Dot
-	for i := l.lo; i < l.hi && f.entries[i].Kind <= kind; i++ {
-		if f.entries[i].Kind == kind && f.status[i] == live {
+	for i := l.lo; i < l.hi && f.entries[i].Kind <= Lost; i++ {
+		if f.entries[i].Kind != Birth && f.status[i] == live {
 			marks = joinMarks(marks, unknown(f.entries[i].Marks, f.known))
 		}
 	}

@@ -1,6 +1,9 @@
 package merge
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // leaf is one thing to show: a value, or the start of an object.
 type leaf struct {
@@ -32,8 +35,8 @@ func later(a, b *Entry) bool {
 
 // layout decides, field by field, which of some cells show and which are
 // conflicts. The leaves come in path order, each object before its members.
-func (s *State) layout(cells []int, showAbsent bool) []leaf {
-	l := layouter{s, make([]leaf, 0, len(cells)), showAbsent}
+func (s *State) layout(dst []leaf, cells []int, showAbsent bool) []leaf {
+	l := layouter{s, slices.Grow(dst, len(cells)), showAbsent}
 	l.members("", cells, false)
 	return l.leaves
 }

@@ -121,18 +121,23 @@ func (s *State) unborn(id clock.Dot) fate {
 
 // applyEnds replaces the values that the life's deletes and discards saw.
 func (s *State) applyEnds(l *life) {
+	// Only a fold's own verdict can change why a life ended once an epoch has
+	// settled that. No fold forgets that a creation lost, so silence settles it too.
+	settled := l.final || l.born == nil && s.known.Covers(l.id)
 	var marks []clock.Dot
 	for i := l.lo; i < l.hi && s.entries[i].Kind <= Lost; i++ {
 		e := &s.entries[i]
-		// A fold never forgets that a creation lost, and its verdict sorts first.
-		// So a life that is forgotten, and has no such verdict, once stood.
-		if e.Kind == Lost && (l.final || l.born == nil && !l.judged && e.Writer != 0 && s.known.Covers(l.id)) {
+		if e.Kind == Lost && l.final && !l.ended {
 			s.overrule(l, e.Dot())
 		}
-		if e.Kind == Birth || s.status[i] != live {
+		switch {
+		case e.Kind == Birth || s.status[i] != live:
 			continue
+		case e.Kind == End:
+			l.ended, settled = true, settled || e.Writer == 0
+		case e.Writer == 0 || !settled:
+			l.judged = true
 		}
-		l.ended, l.judged = l.ended || e.Kind == End, l.judged || e.Kind == Lost
 		marks = joinMarks(marks, e.Marks)
 	}
 	if len(marks) == 0 {

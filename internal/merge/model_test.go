@@ -41,19 +41,23 @@ type model struct {
 	changes map[clock.Dot]*change
 	stood   map[clock.Dot]uint64 // the first epoch in which it stood
 	lost    map[clock.Dot]uint64
+	ended   map[clock.Dot]uint64
+	// overruled is the first epoch to hold a discard of a life that stood in it.
+	overruled map[clock.Dot]uint64
 }
 
 // sight is what one replica should see.
 type sight struct {
-	order []*change // those with effect, by rank
-	fate  map[clock.Dot]fate
-	gone  map[*atom]bool
-	spent map[clock.Dot]bool
-	roots []clock.Dot
+	all                     []*change
+	order                   []*change // those with effect, by rank
+	fate                    map[clock.Dot]fate
+	gone                    map[*atom]bool
+	spent, ended, overruled map[clock.Dot]bool
+	roots                   []clock.Dot
 }
 
 func (m *model) look(r *replica) *sight {
-	v := &sight{fate: map[clock.Dot]fate{}, gone: map[*atom]bool{}, spent: map[clock.Dot]bool{}}
+	v := &sight{fate: map[clock.Dot]fate{}, gone: map[*atom]bool{}, spent: map[clock.Dot]bool{}, ended: map[clock.Dot]bool{}, overruled: map[clock.Dot]bool{}}
 	in := func(when map[clock.Dot]uint64, d clock.Dot) bool { return when[d] != 0 && when[d] <= r.epoch.number }
 	var all []*change
 	for dot, c := range m.changes {
@@ -65,6 +69,7 @@ func (m *model) look(r *replica) *sight {
 	slices.SortFunc(all, func(a, b *change) int {
 		return cmp.Or(compareTrueFirst(r.epoch.cut.Covers(a.Dot), r.epoch.cut.Covers(b.Dot)), cmp.Compare(a.Time, b.Time))
 	})
+	v.all = all
 	retried, effective := map[string]bool{}, map[string]bool{"": true}
 	for _, c := range all {
 		if _, follows, _ := strings.Cut(c.retries, "after"); c.retries != "" && (retried[c.retries] || !effective[follows] || in(m.lost, retryMark(c.Dot))) {
@@ -81,10 +86,12 @@ func (m *model) look(r *replica) *sight {
 	})
 	for _, c := range v.order {
 		for _, life := range c.ends {
-			v.fate[life] = max(v.fate[life], deleted)
+			v.fate[life], v.ended[life] = deleted, true
 		}
+	}
+	for _, c := range v.order {
 		for _, life := range c.judges {
-			if !in(m.stood, life) {
+			if !in(m.stood, life) && !in(m.ended, life) {
 				v.fate[life] = lost
 			}
 		}
@@ -95,7 +102,9 @@ func (m *model) look(r *replica) *sight {
 			v.spent[life] = true
 		}
 		for _, a := range c.removes {
-			overruled := slices.Contains(c.judges, a.life) && in(m.stood, a.life) // a discard of a claim that is final
+			// A discard of a claim that turns out to be final, and is not deleted.
+			overruled := slices.Contains(c.judges, a.life) && (in(m.stood, a.life) && !v.ended[a.life] || in(m.overruled, c.Dot))
+			v.overruled[c.Dot] = v.overruled[c.Dot] || overruled
 			v.gone[a] = v.gone[a] || c.parent == clock.Dot{} && !overruled
 		}
 	}
@@ -331,7 +340,7 @@ func (c *change) edit(v *sight, op Op, body string, claim bool, increments func(
 }
 
 // widen adds what a change takes away beside what was on show: whatever it held
-// that only a claim had replaced, and that might return if the claim lost. That
+// that only a claim or retry had set aside, and that might yet return. That
 // is a field's other increments, a writer's earlier values in it, and every
 // value in a life that it ends.
 func (c *change) widen(v *sight) {
@@ -341,7 +350,7 @@ func (c *change) widen(v *sight) {
 			removed = append(removed, a)
 		}
 	}
-	for _, o := range v.order {
+	for _, o := range v.all {
 		for _, a := range o.atoms {
 			if v.fate[a.life] == standing && a.added == nil && slices.Contains(c.ends, a.life) {
 				c.removes = append(c.removes, a)
@@ -380,6 +389,13 @@ func (m *model) settle(r *replica, v *sight, by Author, h *Held, retry bool) {
 		})
 	}
 	c.removes = append(c.removes, atoms...)
+	for _, o := range v.all { // and, as in widen, that writer's earlier values
+		for _, a := range o.atoms {
+			if a.life == h.Life && o.Writer == h.Writer && o.Seq <= h.Seq && a.added == nil {
+				c.removes = append(c.removes, a)
+			}
+		}
+	}
 	if h.Life.Writer == h.Writer {
 		c.spends = append(c.spends, h.Life)
 	}
@@ -393,7 +409,14 @@ func (m *model) finalise(v *sight, number uint64) {
 		if m.changes[c.Dot] != c {
 			m.lost[retryMark(c.Dot)] = cmp.Or(m.lost[retryMark(c.Dot)], number)
 		}
+		if v.overruled[c.Dot] {
+			m.overruled[c.Dot] = cmp.Or(m.overruled[c.Dot], number)
+		}
 		switch v.fate[c.Dot] {
+		case deleted:
+			if v.ended[c.Dot] {
+				m.ended[c.Dot] = cmp.Or(m.ended[c.Dot], number)
+			}
 		case standing:
 			m.stood[c.Dot] = cmp.Or(m.stood[c.Dot], number)
 		case lost:
@@ -409,7 +432,7 @@ func TestAgainstModel(t *testing.T) {
 	seeds(t, 1500, func(t *testing.T, seed uint64) {
 		s := newSwarm(t, seed, 3)
 		s.pools = false // pools merge writers' entries; TestCountersAcrossEpochs covers them
-		m := &model{map[clock.Dot]*change{}, map[clock.Dot]uint64{}, map[clock.Dot]uint64{}}
+		m := &model{map[clock.Dot]*change{}, map[clock.Dot]uint64{}, map[clock.Dot]uint64{}, map[clock.Dot]uint64{}, map[clock.Dot]uint64{}}
 		var story []string
 		for range 50 {
 			r, dice := s.anyone(), s.rng.IntN(100)

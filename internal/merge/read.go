@@ -182,7 +182,7 @@ func (s *State) Quarantine() []Held {
 		}
 	}
 	for i := range out {
-		out[i].leaves = s.layout(out[i].cells, true)
+		out[i].leaves = s.layout(nil, out[i].cells, true)
 	}
 	return out
 }

@@ -33,9 +33,12 @@ type State struct {
 
 // Resolve interprets a document's entries, which must be in slot order and
 // must not change while the State is in use.
-func Resolve(entries []Entry, known Known) *State {
-	s := judged(entries, known)
-	s.cells = make([]int, 0, len(entries))
+func Resolve(entries []Entry, known Known) *State { return new(State).Resolve(entries, known) }
+
+// Resolve makes s the state of another document, in the memory that it has.
+func (s *State) Resolve(entries []Entry, known Known) *State {
+	s.weigh(entries, known)
+	s.cells = slices.Grow(s.cells, len(entries))
 	lives := 0
 	for i := range s.lives {
 		if l := &s.lives[i]; l.fate == standing {
@@ -46,13 +49,16 @@ func Resolve(entries []Entry, known Known) *State {
 	if lives > 1 {
 		slices.SortStableFunc(s.cells, func(a, b int) int { return cmp.Compare(entries[a].Path, entries[b].Path) })
 	}
-	s.leaves = s.layout(s.cells, false)
+	s.leaves = s.layout(s.leaves, s.cells, false)
 	return s
 }
 
-// judged gives every entry its status and every life its fate.
-func judged(entries []Entry, known Known) *State {
-	s := &State{entries: entries, known: known, status: make([]status, len(entries))}
+// weigh gives every entry its status and every life its fate.
+func (s *State) weigh(entries []Entry, known Known) {
+	*s = State{
+		entries: entries, known: known, status: append(s.status[:0], make([]status, len(entries))...),
+		lives: s.lives[:0], roots: s.roots[:0], cells: s.cells[:0], leaves: s.leaves[:0],
+	}
 	s.findLives()
 	s.applyGuards()
 	for i := range entries {
@@ -69,7 +75,6 @@ func judged(entries []Entry, known Known) *State {
 			i = s.applyTakes(i) - 1
 		}
 	}
-	return s
 }
 
 // applyGuards sets aside the entries of retries that lost, and of claims that

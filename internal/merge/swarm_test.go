@@ -81,6 +81,8 @@ func (s *swarm) commit(r *replica, by Author, entries []Entry) {
 	r.receive(by.Dot, entries)
 }
 
+var firstSeed = flag.Uint64("first", 0, "the first seed")
+
 var effort = flag.Uint64("effort", 1, "play this many times more histories")
 
 var tracing = flag.Bool("story", false, "print each write and fold; use it with -run for one seed")
@@ -232,7 +234,7 @@ func (s *swarm) randomEdit(claims bool) (op Op, body string, claim bool) {
 
 func seeds(t *testing.T, n uint64, play func(t *testing.T, seed uint64)) {
 	n *= *effort
-	for seed := range n {
+	for seed := *firstSeed; seed < *firstSeed+n; seed++ {
 		if !t.Run(fmt.Sprint("seed", seed), func(t *testing.T) { play(t, seed) }) {
 			return
 		}

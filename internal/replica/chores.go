@@ -154,8 +154,7 @@ func (r *Replica) repair() {
 		c.dropping, c.calmSince = true, time.Time{}
 		c.anchor.start(r, "drop a damaged overlay", func(context.Context) error { return r.store.DropDamage() }, func(err error) {
 			c.dropping = err != nil
-			r.publishOwn()
-			r.relay.Reset()
+			r.resync()
 		})
 		return
 	}

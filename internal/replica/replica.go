@@ -88,7 +88,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	if r.store, err = store.Open(ctx, sc); err != nil {
 		return nil, err
 	}
-	r.front.store, r.sync = r.store, syncStore{Store: r.store, self: sc.Writer}
+	r.front.store, r.sync = r.store, syncStore{Store: r.store, self: sc.Writer, now: h.Now}
 	if err = cfg.Follow.admits(r.store.Epoch()); err == nil {
 		r.compact, err = compact.New(h, compact.Config{Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Log: sc.Log}, sc.FS, candidates{r})
 	}
@@ -125,6 +125,7 @@ func (r *Replica) Close() error {
 // Tick implements [host.Handler].
 func (r *Replica) Tick() {
 	r.publishOwn()
+	r.openGate()
 	r.mesh.Tick()
 	r.relay.Tick()
 	r.compact.Tick()

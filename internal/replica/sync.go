@@ -1,7 +1,12 @@
 package replica
 
 import (
+	"errors"
+	"time"
+
 	"tideline/internal/clock"
+	"tideline/internal/gate"
+	"tideline/internal/merge"
 	"tideline/internal/store"
 )
 
@@ -11,6 +16,16 @@ type syncStore struct {
 	*store.Store
 	self      clock.WriterID
 	published clock.Seq
+	// gate has what the relay has received, and the store cannot show yet.
+	gate gate.Gate
+	now  func() time.Time
+}
+
+// Apply implements [relay.Store].
+func (s *syncStore) Apply(spans []merge.Span) error {
+	held, release := s.Held()
+	defer release()
+	return s.gate.Admit(spans, held, s.now(), s.Store.Apply)
 }
 
 // Clock implements [relay.Store].
@@ -28,4 +43,25 @@ func (r *Replica) publishOwn() {
 		r.sync.published = own[len(own)-1].To
 		r.relay.Publish(own)
 	}
+}
+
+// openGate shows the changes whose needs have arrived since.
+func (r *Replica) openGate() {
+	if r.sync.gate.Waiting() == 0 {
+		return
+	}
+	held, release := r.store.Held()
+	defer release()
+	err := r.sync.gate.Release(held, r.host.Now(), r.store.ApplyTogether)
+	if err != nil && !errors.Is(err, store.ErrBusy) && !errors.Is(err, store.ErrDisk) {
+		r.log.Warn("dropping changes that were held back; peers will send them again", "error", err)
+		r.resync()
+	}
+}
+
+// resync has the relay start again from what the store really holds.
+func (r *Replica) resync() {
+	r.sync.gate = gate.Gate{}
+	r.publishOwn()
+	r.relay.Reset()
 }

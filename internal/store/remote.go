@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 
 	"tideline/internal/clock"
 	"tideline/internal/merge"
@@ -16,7 +17,18 @@ const applyBytes = 128 << 10
 // Apply logs and shows spans from a peer on the same epoch. It does not wait for
 // the disk: a local write's fsync covers them, or else the next [Store.Sync].
 // After an error, some of the leading spans may have been applied.
-func (s *Store) Apply(spans []merge.Span) error {
+func (s *Store) Apply(spans []merge.Span) error { return s.applyBy(applyBytes, spans) }
+
+// ApplyTogether is Apply, for spans that must show in one step.
+func (s *Store) ApplyTogether(spans []merge.Span) error { return s.applyBy(math.MaxInt, spans) }
+
+// Held returns a test for which changes the store holds now, and its release.
+func (s *Store) Held() (held merge.Known, release func()) {
+	v := s.overlay.View()
+	return v, v.Close
+}
+
+func (s *Store) applyBy(stepBytes int, spans []merge.Span) error {
 	if err := overlay.Check(spans); err != nil {
 		return err
 	}
@@ -25,7 +37,7 @@ func (s *Store) Apply(spans []merge.Span) error {
 	}
 	for len(spans) > 0 {
 		n, size := 0, 0
-		for ; n < len(spans) && size < applyBytes; n++ {
+		for ; n < len(spans) && size < stepBytes; n++ {
 			size += len(spans[n].Rows)
 		}
 		if err := s.applySome(spans[:n]); err != nil {

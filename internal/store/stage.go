@@ -54,11 +54,7 @@ func (st *stage) add(w *write) error {
 		}
 	}
 	if st.seq == 0 {
-		intro, err := systemWrite(view.Introduction(st.store.cfg.Writer, st.store.cfg.Name))
-		if err == nil {
-			err = st.addSpan(intro)
-		}
-		if err != nil {
+		if err := st.introduce(); err != nil {
 			return err
 		}
 	}
@@ -70,6 +66,26 @@ func (st *stage) add(w *write) error {
 		st.receipts = append(st.receipts, receipt.Receipt{Key: w.key, Outcome: outcome})
 	}
 	return nil
+}
+
+// introduce stages the writer's first change. It names the node, and needs all
+// of the node's earlier runs, so that no replica shows its writes out of order.
+func (st *stage) introduce() error {
+	cfg := &st.store.cfg
+	earlier, err := st.view.WritersOf(cfg.Name)
+	if err != nil {
+		return err
+	}
+	intro, err := systemWrite(view.Introduction(cfg.Writer, cfg.Name))
+	if err != nil {
+		return err
+	}
+	create := intro.steps[0].make
+	intro.steps[0].make = func(s *merge.State, by merge.Author) ([]merge.Entry, error) {
+		entries, err := create(s, by)
+		return merge.Squash(append(entries, merge.After(by, earlier))), err
+	}
+	return st.addSpan(intro)
 }
 
 func (st *stage) find(key receipt.Key) (receipt.Outcome, bool) {

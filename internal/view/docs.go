@@ -137,6 +137,19 @@ type introduction struct {
 
 func introductionKey(w clock.WriterID) string { return merge.SystemPrefix + "writer/" + w.String() }
 
+// WritersOf returns the runs of a node that have changes beyond the cut.
+func (v *View) WritersOf(node string) (clock.Vector, error) {
+	runs := clock.Vector{}
+	for _, d := range v.Overlay.Clock().Beyond(v.Snapshot.Manifest().Cut).Dots() {
+		if name, err := v.nodeOf(d.Writer); err != nil {
+			return nil, err
+		} else if name == node {
+			runs.Raise(d)
+		}
+	}
+	return runs, nil
+}
+
 // nodeOf names a writer. Increments that a fold has pooled have no name.
 func (v *View) nodeOf(w clock.WriterID) (string, error) {
 	if name, ok := v.names[w]; ok || w == 0 {

@@ -1,0 +1,146 @@
+// Package gate holds back spans that have outrun what they were built on.
+//
+// Each writer's changes come by a route of their own, so an edit can arrive before
+// its document's birth, or a restarted node's new writes before its old ones. The
+// gate keeps such a span, and its writer's later ones, until what it needs (see
+// [merge.Entry.Needs]) has come. Runs may need one another; they then pass together.
+//
+// What waits here is in memory only, and was never shown. A crash loses it, and
+// peers send it again.
+package gate
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/clock"
+	"tideline/internal/merge"
+	"tideline/internal/wire"
+)
+
+const (
+	// Patience bounds a wait. What a span needs may have been destroyed with its
+	// only holders, and the writer's other changes must not be lost with it.
+	Patience = 30 * time.Second
+	// maxBytes bounds what waits. Beyond it, everything passes.
+	maxBytes = 128 << 20
+)
+
+// Gate belongs to one goroutine. The zero Gate is empty and ready.
+type Gate struct {
+	lines    []*line // in order of arrival, so that no map's order shows
+	byWriter map[clock.WriterID]*line
+	bytes    int
+}
+
+// line is one writer's waiting spans, in order. It is never empty.
+type line struct{ spans []waiter }
+
+type waiter struct {
+	merge.Span
+	needs []clock.Dot // those that were missing when it came
+	since time.Time
+}
+
+// Admit passes apply the spans that can be shown at once, and keeps the rest.
+// If apply fails it keeps none, so that the caller can treat all as refused.
+func (g *Gate) Admit(spans []merge.Span, held merge.Known, now time.Time, apply func([]merge.Span) error) error {
+	var kept []waiter
+	var stopped map[clock.WriterID]bool
+	ready := make([]merge.Span, 0, len(spans))
+	for _, span := range spans {
+		needs := missing(span, held)
+		if len(needs) == 0 && !stopped[span.Writer] && g.byWriter[span.Writer] == nil {
+			ready = append(ready, span)
+			continue
+		}
+		if stopped == nil {
+			stopped = map[clock.WriterID]bool{}
+		}
+		kept, stopped[span.Writer] = append(kept, waiter{span, needs, now}), true
+	}
+	if err := apply(ready); err != nil {
+		return err
+	}
+	for _, w := range kept {
+		l := g.byWriter[w.Writer]
+		if l == nil {
+			if l = new(line); g.byWriter == nil {
+				g.byWriter = map[clock.WriterID]*line{}
+			}
+			g.lines, g.byWriter[w.Writer] = append(g.lines, l), l
+		}
+		l.spans, g.bytes = append(l.spans, w), g.bytes+len(w.Rows)
+	}
+	return nil
+}
+
+func missing(span merge.Span, held merge.Known) []clock.Dot {
+	var needs clock.Vector
+	var e merge.Entry
+	for r := wire.NewReader(span.Rows); r.Len() > 0; {
+		merge.ReadRow(r, &e)
+		for d := range e.Needs() {
+			if d.Writer != span.Writer && !held.Covers(d) {
+				if needs == nil {
+					needs = clock.Vector{}
+				}
+				needs.Raise(d)
+			}
+		}
+	}
+	if needs == nil {
+		return nil
+	}
+	return needs.Dots()
+}
+
+// Release offers apply the most that can pass now, to be shown in one step. If
+// apply fails, those spans go on waiting.
+func (g *Gate) Release(held merge.Known, now time.Time, apply func([]merge.Span) error) error {
+	// Suppose that all pass, and strike out what that would still leave in need.
+	passing := make(map[clock.WriterID][]waiter, len(g.lines))
+	for w, l := range g.byWriter {
+		passing[w] = l.spans
+	}
+	lacks := func(d clock.Dot) bool {
+		spans := passing[d.Writer]
+		return !held.Covers(d) && (len(spans) == 0 || spans[len(spans)-1].To < d.Seq)
+	}
+	blocked := func(w waiter) bool { return now.Sub(w.since) < Patience && slices.ContainsFunc(w.needs, lacks) }
+	for struck := g.bytes <= maxBytes; struck; {
+		struck = false
+		for w, spans := range passing {
+			if i := slices.IndexFunc(spans, blocked); i >= 0 {
+				passing[w], struck = spans[:i], true
+			}
+		}
+	}
+
+	var ready []merge.Span
+	for _, l := range g.lines {
+		for _, w := range passing[l.spans[0].Writer] {
+			ready = append(ready, w.Span)
+		}
+	}
+	if len(ready) == 0 {
+		return nil
+	}
+	if err := apply(ready); err != nil {
+		return err
+	}
+	for _, span := range ready {
+		g.bytes -= len(span.Rows)
+	}
+	g.lines = slices.DeleteFunc(g.lines, func(l *line) bool {
+		writer := l.spans[0].Writer
+		if l.spans = slices.Delete(l.spans, 0, len(passing[writer])); len(l.spans) == 0 {
+			delete(g.byWriter, writer)
+		}
+		return len(l.spans) == 0
+	})
+	return nil
+}
+
+// Waiting is the number of writers held back.
+func (g *Gate) Waiting() int { return len(g.lines) }

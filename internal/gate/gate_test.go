@@ -1,0 +1,83 @@
+package gate
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"tideline/internal/clock"
+	"tideline/internal/merge"
+)
+
+// edit is a writer's nth change, to a document born in the given change.
+func edit(writer clock.WriterID, n clock.Seq, bornBy clock.WriterID, bornAt clock.Seq) merge.Span {
+	e := merge.Entry{Life: clock.Dot{Writer: bornBy, Seq: bornAt}, Path: merge.Path("").Member("f"), Kind: merge.Value, Writer: writer, Seq: n, Value: "1"}
+	return merge.Span{Writer: writer, From: n - 1, To: n, Rows: string(merge.AppendRow(nil, "k", &e))}
+}
+
+type bench struct {
+	Gate
+	t       *testing.T
+	held    clock.Vector
+	now     time.Time
+	refusal error
+	steps   string
+}
+
+func (b *bench) apply(spans []merge.Span) error {
+	if b.refusal != nil || len(spans) == 0 {
+		return b.refusal
+	}
+	b.steps += "["
+	for _, s := range spans {
+		b.held.Raise(clock.Dot{Writer: s.Writer, Seq: s.To})
+		b.steps += fmt.Sprintf("%c%d", 'a'+rune(s.Writer-1), s.To)
+	}
+	b.steps += "]"
+	return nil
+}
+
+func (b *bench) expect(want string, spans ...merge.Span) {
+	b.t.Helper()
+	b.steps = ""
+	err := errors.Join(b.Admit(spans, b.held, b.now, b.apply), b.Release(b.held, b.now, b.apply))
+	if b.steps != want || !errors.Is(err, b.refusal) {
+		b.t.Fatalf("applied %q (%v), and should have applied %q", b.steps, err, want)
+	}
+}
+
+const a, b, c = 1, 2, 3
+
+func TestAnEditWaitsForItsBirthAndHoldsUpOnlyItsWriter(t *testing.T) {
+	g := &bench{t: t, held: clock.Vector{}}
+	g.expect("[b1c1]", edit(b, 1, b, 1), edit(b, 2, a, 1), edit(b, 3, b, 1), edit(c, 1, c, 1))
+	g.expect("", edit(b, 4, b, 1))
+	g.expect("[a1][b2b3b4]", edit(a, 1, a, 1))
+	if g.Waiting() != 0 || g.bytes != 0 {
+		t.Errorf("left behind: %+v", g.Gate)
+	}
+}
+
+func TestSpansThatNeedEachOtherPassTogether(t *testing.T) {
+	g := &bench{t: t, held: clock.Vector{}}
+	g.expect("", edit(a, 1, b, 1))
+	g.expect("", edit(b, 1, c, 1))
+	g.expect("[a1b1c1]", edit(c, 1, a, 1), edit(c, 2, a, 2))
+}
+
+func TestALostNeedCostsOnlyTime(t *testing.T) {
+	g := &bench{t: t, held: clock.Vector{}}
+	g.expect("", edit(b, 1, a, 1), edit(b, 2, b, 2))
+	g.now = g.now.Add(Patience)
+	g.expect("[b1b2]")
+}
+
+func TestARefusalKeepsWhatWaitedAndNothingNew(t *testing.T) {
+	g := &bench{t: t, held: clock.Vector{}}
+	g.expect("", edit(b, 1, a, 1))
+	g.held[a], g.refusal = 1, errors.New("disk full")
+	g.expect("", edit(b, 2, b, 2))
+	g.refusal = nil
+	g.expect("[b1]")
+}

@@ -1,0 +1,28 @@
+# Holding back changes that outrun what they were built on
+
+2027-01-04
+
+**The problem.** Each writer's stream takes its own route, and merging needs no order between writers, so at first there was none. End states were always
+right, and the merge model passed. But the black-box check, written without reading the code, broke written promises in 11 of its first 48 runs:
+
+- a batch showed on one document and not on another, whose birth had not arrived;
+- a client's own value vanished for half a second. A later write had removed it and put its own value in a rival creation, which had not arrived;
+- a restarted node's new writes showed before its old ones, so a key with one writer listed conflicts and quarantine entries.
+
+We had seen the first two on paper and guessed that they were too rare to matter. Partitions and restarts make them common.
+
+**Options.** These were weighed, not all built.
+
+| | |
+|---|---|
+| Document the limits | Promise 4 would have an exception that no client can detect |
+| Show an edit before its birth | A half-made document is a wrong answer too |
+| Full causal delivery: wait for everything that a span names | Where depots share keys, every run names every other. A backlog could only be applied whole, in memory |
+| Hold back in the relay | A run could not be passed on until its needs came, and two that need each other would deadlock |
+| **Wait only for births, ends, claims and the node's earlier runs; wait between the relay and the store** | Chosen |
+
+The relay goes on receiving and forwarding, and only showing waits. On `freight` almost nothing waits, since nearly every document was born inside the cut.
+Spans that need each other pass in one step.
+
+**What it costs.** One more pass over each incoming row. A plain write may still list a replaced value as a conflict for a moment. And the wait is bounded at 30 s
+and 128 MB, because what is needed may have been destroyed with its only holders; after that the old behaviour returns until the missing change comes.
