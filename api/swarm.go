@@ -70,6 +70,8 @@ type Member struct {
 	// LastHeard is zero if this run of the node has never heard of it.
 	LastHeard time.Time `json:"last_heard,omitzero"`
 	Neighbour bool      `json:"neighbour"`
+	// InTouch is false once the silence is longer than a swarm of this size explains.
+	InTouch bool `json:"in_touch"`
 }
 
 // Members answers GET /v1/members.

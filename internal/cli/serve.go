@@ -115,7 +115,7 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 	group.Go(func() error { return httpapi.New(meter.Backend(), options).Serve(ctx, listener) })
 	if redisListener != nil {
 		log.Info("serving the Redis protocol", "redis", redisListener.Addr().String())
-		group.Go(func() error { return resp.New(n, s.access.redisOptions(log)).Serve(ctx, redisListener) })
+		group.Go(func() error { return resp.New(meter.Backend(), s.access.redisOptions(log)).Serve(ctx, redisListener) })
 	}
 	group.Go(func() error {
 		for {

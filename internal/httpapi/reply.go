@@ -100,6 +100,9 @@ func (s *Server) refuse(w http.ResponseWriter, r *http.Request, err error) {
 		s.opts.Log.Error("request failed", "method", r.Method, "path", r.URL.Path, "error", err)
 		problem = api.Errorf(api.CodeInternal, "the node failed; its log says why")
 	}
+	if s.opts.Refused != nil {
+		s.opts.Refused(problem.Code)
+	}
 	if problem.Epoch != nil && problem.Stale != nil {
 		setView(w, api.View{Epoch: *problem.Epoch, Stale: *problem.Stale})
 	}

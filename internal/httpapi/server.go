@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"tideline/api"
 	"tideline/internal/token"
 )
 
@@ -40,6 +41,8 @@ type Options struct {
 	// Console, if not nil, answers GET for / and every other path outside the
 	// API. It needs no token, so it must serve static files only.
 	Console http.Handler
+	// Refused, if not nil, hears of every problem document that is sent.
+	Refused func(api.Code)
 	Log     *slog.Logger
 }
 

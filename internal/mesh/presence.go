@@ -27,16 +27,19 @@ type Presence struct {
 	Lag         time.Duration
 	LastHeard   time.Time // on the host's clock; zero if never
 	Neighbour   bool
+	// InTouch says that the word is no older than gossip can explain.
+	InTouch bool
 }
 
 // Presence lists every node known and not removed, this one too, by name. The
 // word is about a second old in a small swarm, and tens of seconds in a large.
 func (m *Mesh) Presence() []Presence {
-	m.sightSelf(m.host.Now())
+	now, horizon := m.host.Now(), m.horizon()
+	m.sightSelf(now)
 	list := make([]Presence, 0, len(m.directory.all))
 	for _, d := range m.directory.all {
 		if !d.removed {
-			list = append(list, Presence{d.name, d.addr, d.epoch, d.state, d.lag, d.heard, d.links > 0})
+			list = append(list, Presence{d.name, d.addr, d.epoch, d.state, d.lag, d.heard, d.links > 0, d.present(now, horizon)})
 		}
 	}
 	slices.SortFunc(list, func(a, b Presence) int { return strings.Compare(a.Name, b.Name) })

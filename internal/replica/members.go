@@ -145,7 +145,7 @@ func (r *Replica) Members() []api.Member {
 		_, voter := slices.BinarySearch(voters, m.Name)
 		out[i] = api.Member{
 			Name: m.Name, Addr: m.Addr, Voter: voter, Removed: m.Removed,
-			Epoch: p.EpochNumber, State: p.State, LagSeconds: p.Lag.Seconds(), Neighbour: p.Neighbour,
+			Epoch: p.EpochNumber, State: p.State, LagSeconds: p.Lag.Seconds(), Neighbour: p.Neighbour, InTouch: p.InTouch,
 		}
 		if !p.LastHeard.IsZero() {
 			out[i].LastHeard = r.cfg.Store.Wall().Add(p.LastHeard.Sub(r.host.Now())).UTC()

@@ -1,0 +1,58 @@
+// Calls to the node that served this page.
+
+import { redraw } from "./dom.js";
+import { parse, stringify } from "./json.js";
+
+/** A refusal by the node, with its stable code. */
+export class Problem extends Error {
+  constructor({ code, detail }) {
+    super(detail);
+    this.code = code;
+  }
+}
+
+// The token lasts as long as the tab, and is only ever sent in a header.
+const TOKEN = "tideline-token";
+
+export const session = {
+  locked: false, // the node has asked for a token
+  get token() {
+    return sessionStorage.getItem(TOKEN) ?? "";
+  },
+  set token(secret) {
+    sessionStorage.setItem(TOKEN, secret);
+  },
+};
+
+/** Returns the text of the answer. URLs are relative, so a proxy may add a prefix. */
+export async function call(method, url, { body, timeoutMs } = {}) {
+  const response = await fetch(url, {
+    method,
+    body,
+    headers: session.token ? { Authorization: `Bearer ${session.token}` } : {},
+    signal: timeoutMs && AbortSignal.timeout(timeoutMs),
+  });
+  if (response.ok) return response.text();
+  if (response.status === 401) {
+    session.locked = true;
+    redraw();
+  }
+  throw new Problem(await response.json().catch(() => ({ detail: `the answer was ${response.status}` })));
+}
+
+/** Reads one page of docs, conflicts or quarantine, with exact numbers. */
+export async function list(what, query) {
+  return parse(await call("GET", `v1/${what}?${new URLSearchParams(query)}`));
+}
+
+// Keys never travel in a path, where the browser would take ".." for a folder.
+
+/** Resolves to a key's document, or to null. */
+export async function getDoc(key) {
+  const [first] = (await list("docs", { prefix: key, limit: 1 })).docs;
+  return first?.key === key ? first : null;
+}
+
+export function patchDoc(key, doc) {
+  return call("POST", "v1/batch", { body: stringify({ edits: [{ op: "patch", key, doc }] }) });
+}

@@ -1,0 +1,205 @@
+// The quarantine: writes that could not land, each beside the document as it is.
+
+import { call, getDoc, list } from "./api.js";
+import { confirm, h, redraw } from "./dom.js";
+import { brief, count, moment, plural } from "./format.js";
+import { at, leaves, stringify } from "./json.js";
+import { noteListed } from "./live.js";
+import { Task } from "./task.js";
+
+// Listing costs the node a scan. So one listing takes all that the API allows,
+// and filters and pages are worked out here.
+const LISTED = 1000;
+const PAGE = 20;
+const MAX_FIELDS = 30;
+const MAX_VALUE_LENGTH = 300;
+
+const reasons = {
+  deleted: { tag: "raced a delete", story: (who) => `${who} edited this document while another depot deleted or replaced it. Neither had seen the other’s write.` },
+  "lost-claim": { tag: "lost a claim", story: (who) => `${who} claimed this while another depot did too, and the other’s claim stands.` },
+};
+
+const actions = {
+  retry: {
+    verb: "Retry", done: "Retried",
+    effect: "The values held back are written afresh on every depot, over those there now. A deleted document comes back with only those values.",
+    send: (id) => call("POST", `v1/quarantine/${id}/retry`),
+  },
+  discard: {
+    verb: "Discard", done: "Discarded",
+    effect: "The values held back are dropped on every depot, for good. The documents stay as they are.",
+    send: (id) => call("DELETE", `v1/quarantine/${id}`),
+  },
+};
+
+const task = new Task();
+const filter = { key: "", node: "", reason: "" };
+const selected = new Set(); // of ids
+const current = new Map(); // from a key to its document, or null, once read
+let entries = null;
+let prefix = ""; // of the listing
+let next = null; // where the listing ended, if there is more
+let offset = 0;
+let progress = null; // {done, total, stopped} while entries are being settled
+
+const matching = () => (entries ?? []).filter((e) =>
+  e.key.startsWith(filter.key) && ["", e.node].includes(filter.node) && ["", e.reason].includes(filter.reason));
+const onShow = () => matching().slice(offset, offset + PAGE);
+const entriesOf = (n) => plural(n, "entry", "entries");
+
+async function readCurrent() {
+  if (offset >= matching().length) offset = 0;
+  const unread = new Set(onShow().map((e) => e.key).filter((key) => !current.has(key)));
+  await Promise.all(Array.from(unread, async (key) => current.set(key, (await getDoc(key))?.doc ?? null)));
+}
+
+function recount() {
+  if (!next && !prefix) noteListed("quarantine", entries.length);
+}
+
+const load = (under, after = "") => task.run(async () => {
+  prefix = under;
+  const page = await list("quarantine", { prefix, after, limit: LISTED });
+  if (prefix !== under) return; // a later listing has taken over
+  entries = after ? [...entries, ...page.entries] : page.entries;
+  next = page.next;
+  recount();
+  selected.clear();
+  current.clear();
+  await readCurrent();
+});
+
+function show(from, narrowed = {}) {
+  offset = from;
+  Object.assign(filter, narrowed);
+  if (filter.key.startsWith(prefix)) task.run(readCurrent);
+  else load("");
+}
+
+/** Goes oldest first, so that of two retries on one field the later write ends on top. */
+async function settleEach(action, chosen) {
+  let gone = 0;
+  for (const entry of chosen.toSorted((a, b) => Date.parse(a.time) - Date.parse(b.time))) {
+    if (progress.stopped) break;
+    try {
+      await action.send(entry.id);
+      progress.done++;
+    } catch (error) {
+      if (error.code !== "not_found") throw new Error(`${action.done} ${count(progress.done)} of ${count(chosen.length)}, then failed at ${entry.key}: ${error.message}`);
+      gone++;
+    }
+    entries = entries.filter((e) => e.id !== entry.id);
+    recount();
+    selected.delete(entry.id);
+    current.delete(entry.key);
+    redraw();
+  }
+  return `${action.done} ${entriesOf(progress.done)}.${gone > 0 ? ` ${count(gone)} had been settled elsewhere.` : ""}`;
+}
+
+async function settle(action, chosen) {
+  const what = chosen.length === 1 ? `the entry for ${brief(chosen[0].key, 60)}` : entriesOf(chosen.length);
+  if (!(await confirm(`${action.verb} ${what}?`, action.effect, action.verb))) return;
+  progress = { done: 0, total: chosen.length };
+  task.run(() => settleEach(action, chosen).finally(() => {
+    progress = null;
+    return readCurrent();
+  }));
+}
+
+function select(chosen, on) {
+  for (const { id } of chosen) on ? selected.add(id) : selected.delete(id);
+  redraw();
+}
+
+const buttons = (chosen, suffix = "") => Object.values(actions).map((action) =>
+  h("button", { disabled: task.busy || chosen.length === 0, onclick: () => settle(action, chosen) }, action.verb + suffix));
+
+function comparison(entry) {
+  const fields = leaves(entry.doc);
+  const doc = current.get(entry.key);
+  const cell = (value) => h("td", h("code", brief(stringify(value), MAX_VALUE_LENGTH)));
+  const now = (path) => {
+    if (!doc) return h("td.muted", doc === null ? "no document" : "…");
+    return at(doc, path) === undefined ? h("td.muted", "not set") : cell(at(doc, path));
+  };
+  return h("table.comparison",
+    h("thead", h("tr", h("th", "Field"), h("th", "Held back"), h("th", "In the document now"))),
+    h("tbody",
+      fields.slice(0, MAX_FIELDS).map(([path, value]) => h("tr", h("td", path.join(" › ")), cell(value), now(path))),
+      fields.length > MAX_FIELDS && h("tr", h("td.muted", { colspan: 3 }, `and ${plural(fields.length - MAX_FIELDS, "more field")}`)),
+      fields.length === 0 && h("tr", h("td.muted", { colspan: 3 }, "An empty document: only the key was claimed.")),
+    ),
+  );
+}
+
+function entryView(entry) {
+  const reason = reasons[entry.reason];
+  return h("article.entry",
+    h("input", { type: "checkbox", "aria-label": `Select ${entry.key}`, checked: selected.has(entry.id), onchange: (e) => select([entry], e.target.checked) }),
+    h("div",
+      h("h3", h("a", { href: `#documents?${new URLSearchParams({ key: entry.key })}` }, h("code", entry.key)), h("span.tag.warn", reason.tag)),
+      h("p", reason.story(entry.node || "A depot")),
+      h("p.muted", moment(entry.time), !entry.final && " · provisional until the next epoch"),
+    ),
+    comparison(entry),
+    h("div.actions", buttons([entry])),
+  );
+}
+
+function picker(field, label, nameOf) {
+  const values = new Set([filter[field], ...(entries ?? []).map((e) => e[field])].filter(Boolean).sort());
+  return h("select", { "aria-label": label, onchange: (e) => show(0, { [field]: e.target.value }) },
+    h("option", { value: "" }, label),
+    Array.from(values, (value) => h("option", { value, selected: value === filter[field] }, nameOf(value))));
+}
+
+function bulkBar(matches) {
+  if (progress) {
+    return h("div.bulk", h("progress", { max: progress.total, value: progress.done }),
+      `${count(progress.done)} of ${count(progress.total)}`, h("button", { onclick: () => (progress.stopped = true) }, "Stop"));
+  }
+  // Only what the filter lets through is acted on, whatever was selected before.
+  const chosen = matches.filter((e) => selected.has(e.id));
+  return h("div.bulk",
+    h("label", h("input", { type: "checkbox", checked: chosen.length === matches.length, onchange: (e) => select(matches, e.target.checked) }), `Select all ${count(matches.length)}`),
+    h("span.muted", chosen.length > 0 && `${count(chosen.length)} selected`),
+    buttons(chosen, " selected"));
+}
+
+function whyNone() {
+  if (entries === null) return task.busy && "Reading…";
+  if (next) return "None of those listed so far matches.";
+  return entries.length > 0 || prefix ? "No entry matches." : "The quarantine is empty: no write is held back.";
+}
+
+function view() {
+  const matches = matching();
+  return h("section.card.quarantine",
+    h("div.heading",
+      h("h2", "Quarantine"),
+      h("input", { type: "search", placeholder: "Keys that start with…", "aria-label": "Key prefix", value: filter.key, oninput: (e) => show(0, { key: e.target.value }) }),
+      picker("node", "Any depot", String),
+      picker("reason", "Any reason", (reason) => reasons[reason].tag),
+      h("button", { disabled: task.busy, onclick: () => load(filter.key) }, "Read again"),
+    ),
+    task.notice(),
+    matches.length > 0 && bulkBar(matches),
+    matches.length === 0 && h("p.empty", whyNone()),
+    h("div", onShow().map(entryView)),
+    (matches.length > PAGE || next) && h("div.actions",
+      h("span.muted", matches.length > 0 && `${count(offset + 1)} to ${count(offset + onShow().length)} of ${count(matches.length)}`),
+      h("button", { disabled: offset === 0, onclick: () => show(offset - PAGE) }, "Previous"),
+      h("button", { disabled: offset + PAGE >= matches.length, onclick: () => show(offset + PAGE) }, "Next"),
+      next && h("button", { disabled: task.busy, onclick: () => load(prefix, next) }, "List more from the node"),
+    ),
+  );
+}
+
+export const quarantinePage = {
+  enter(parameters) {
+    filter.key = parameters.get("key") ?? "";
+    if (!progress) load(filter.key);
+  },
+  view,
+};

@@ -1,0 +1,112 @@
+// The first page. It answers "who is behind, and did we lose anything?"
+
+import { call } from "./api.js";
+import { depots, depotsCard } from "./depots.js";
+import { confirm, h } from "./dom.js";
+import { ago, bitRate, bytes, count, duration, plural } from "./format.js";
+import { figure, live, waiting } from "./live.js";
+import { plotsCard } from "./plots.js";
+import { Task } from "./task.js";
+
+const OLD_COUNT_SECONDS = 30; // a count older than this says so
+
+function verdict(tag, attributes, label, tone, value, detail) {
+  return h(`${tag}.card.verdict.${tone}`, attributes, h("h3", label), h("div.figure", value), h("p.muted", detail));
+}
+
+function depotsVerdict(all) {
+  const members = all.filter((d) => !d.removed);
+  const behind = members.filter((d) => d.condition !== "current");
+  const detail = behind.length > 2 ? `${count(behind.length)} are behind or out of touch` : behind.map((d) => `${d.name} is ${d.condition}`).join(", ");
+  return verdict("div", {}, "Depots current", behind.length > 0 ? "warn" : "good",
+    [count(members.length - behind.length), h("small", ` of ${count(members.length)}`)],
+    members.length === 0 ? "The roster has yet to arrive" : detail || "Nobody is behind");
+}
+
+function unsharedVerdict() {
+  const unshared = figure("tideline_changes_unshared");
+  // A busy node always has a few on their way, which is no cause for alarm.
+  const stuck = unshared > 0 && live.status.stale;
+  return verdict("div", {}, "Writes held only here", stuck ? "warn" : "good", count(unshared),
+    stuck ? "On this disk, and sent once it is back" : unshared > 0 ? "On this disk, and waiting to be sent" : "Each is in an epoch or on another depot");
+}
+
+function censusVerdict(page, label, none, some) {
+  const { n, at } = waiting(page) ?? {};
+  if (n === undefined) return verdict("a", { href: `#${page}` }, label, "muted", "–", "Not counted yet");
+  const age = (Date.now() - at) / 1000;
+  return verdict("a", { href: `#${page}` }, label, n > 0 ? "warn" : "good", count(n),
+    [n > 0 ? some : none, age > OLD_COUNT_SECONDS && `, as of ${ago(age)}`]);
+}
+
+const phases = {
+  searching: "Looking for peers that hold it",
+  preparing: "Finding what is on this disk already",
+  fetching: "Fetching what differs",
+  finishing: "Making the snapshot durable",
+  waiting: "Waiting to try again after a failure here",
+  swapping: "Swapping to it",
+  "catching up": "Trading the latest changes with neighbours",
+};
+
+function rejoinCard(rejoin) {
+  const measured = rejoin.ranges_total > 0;
+  const fact = (name, value) => h("div", h("dt", name), h("dd", value));
+  return h("section.card.rejoin",
+    h("div.heading", h("h2", rejoin.target.number > 0 ? `On the way to epoch ${rejoin.target.number}` : "Looking for the swarm"), h("span.muted", phases[rejoin.phase] ?? rejoin.phase)),
+    measured && [
+      h("progress", { max: rejoin.ranges_total, value: rejoin.ranges_done }),
+      h("dl",
+        fact("Key ranges", `${count(rejoin.ranges_done)} of ${count(rejoin.ranges_total)}`),
+        fact("Fetched", bytes(rejoin.bytes)),
+        fact("Rate", bitRate(rejoin.bytes_per_second)),
+        fact("Time left", rejoin.ranges_done > 0 ? `about ${duration(Math.max(rejoin.seconds_left, 1))}` : "–"),
+      ),
+    ],
+  );
+}
+
+const compaction = new Task();
+
+async function compact() {
+  if (!(await confirm("Compact now?", "Every connected depot builds the next epoch, while writes go on. Depots that are away will fetch it when they return.", "Compact"))) return;
+  compaction.run(async () => `Epoch ${JSON.parse(await call("POST", "v1/epochs")).epoch.number} is committed.`);
+}
+
+function epochsCard(all) {
+  const { epoch, voters, compaction: vote } = live.status;
+  const holders = new Map();
+  for (const d of all) if (!d.removed && d.epoch > 0) holders.set(d.epoch, (holders.get(d.epoch) ?? 0) + 1);
+  // Others may be on epochs that this node has not reached, or no longer remembers.
+  const hashes = new Map(live.epochs.map((e) => [e.number, e.hash]));
+  const numbers = [...new Set([...hashes.keys(), ...holders.keys()])].sort((a, b) => b - a);
+  return h("section.card.epochs",
+    h("div.heading", h("h2", "Epochs"), h("button", { onclick: compact, disabled: compaction.busy }, compaction.busy ? "Compacting…" : "Compact now")),
+    compaction.notice(),
+    h("ol.chain", { tabindex: 0 }, numbers.map((number) => h(number === epoch.number ? "li.here" : "li",
+      h("strong", number),
+      hashes.has(number) ? h("code", { title: hashes.get(number) }, hashes.get(number).slice(0, 10)) : h("span.muted", number > epoch.number ? "not here yet" : "hash forgotten"),
+      holders.has(number) && h("span.holders", plural(holders.get(number), "depot")),
+    ))),
+    h("p.foot", plural(voters.length, "voter"), ". ",
+      vote.promised > 0 && `Next epoch: ${vote.promised} promised and ${vote.accepted} accepted, of ${vote.needed} needed. `,
+      vote.unsure > 0 && `${vote.unsure} restarted, which raises the quorum until vouched for.`),
+  );
+}
+
+export const swarmPage = {
+  view() {
+    if (!live.status) return null;
+    const all = depots();
+    return h("div.swarm",
+      h("div.verdicts",
+        depotsVerdict(all),
+        unsharedVerdict(),
+        censusVerdict("quarantine", "In quarantine", "No write is held back", "Kept until you retry or discard"),
+        censusVerdict("conflicts", "Documents in conflict", "No field is disputed", "Every rival value is kept"),
+      ),
+      h("div.column", live.status.rejoin && rejoinCard(live.status.rejoin), depotsCard(all)),
+      h("div.column", plotsCard(), epochsCard(all)),
+    );
+  },
+};

@@ -1,0 +1,61 @@
+package metrics
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tideline/internal/view"
+)
+
+// scrapeEachSecond runs a census under an eager scraper, in simulated time.
+func scrapeEachSecond(t *testing.T, c *census, length time.Duration) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer synctest.Wait()
+	defer stop()
+	go c.run(ctx)
+	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(time.Second) {
+		began := time.Now()
+		c.refresh()
+		if waited := time.Since(began); waited > scrapePatience {
+			t.Fatalf("a scrape waited %v", waited)
+		}
+	}
+}
+
+func TestCensusKeepsToItsShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		counts := 0
+		c := newCensus(func(context.Context) (view.Census, error) {
+			time.Sleep(6 * time.Second)
+			counts++
+			return view.Census{}, nil
+		}, slog.Default())
+		scrapeEachSecond(t, c, time.Hour)
+		if counts != 6 {
+			t.Errorf("counted %d times in an hour; at 6 s each, 1%% is 6", counts)
+		}
+	})
+}
+
+func TestCensusKeepsItsLastTallyThroughFailures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		counts := 0
+		c := newCensus(func(ctx context.Context) (view.Census, error) {
+			switch counts++; counts {
+			case 1:
+				return view.Census{Deleted: 7}, nil
+			case 2:
+				<-ctx.Done() // would never end by itself
+			}
+			return view.Census{Deleted: 1}, errors.New("cut short")
+		}, slog.New(slog.DiscardHandler))
+		scrapeEachSecond(t, c, (restFactor+2)*maxCount)
+		if got := c.last.Load().Deleted; got != 7 || counts < 3 {
+			t.Errorf("after %d counts the tally is %d, want 7 after at least 3", counts, got)
+		}
+	})
+}

@@ -1,0 +1,35 @@
+package view
+
+import (
+	"context"
+
+	"tideline/internal/merge"
+)
+
+// Census counts what waits for an operator.
+type Census struct {
+	Conflicted          int // documents
+	Deleted, LostClaims int // quarantine entries, by reason
+}
+
+// Census reads the overlay and the snapshot's unsettled documents once. Unlike
+// the lists it loads no large values, so its memory does not grow with the count.
+func (v *View) Census(ctx context.Context) (c Census, err error) {
+	for r, err := range v.walk(ctx, "", alsoUnsettled) {
+		if err != nil || r.key >= merge.SystemPrefix {
+			return c, err
+		}
+		s := merge.Resolve(r.entries(), v.Overlay)
+		if s.HasConflicts() {
+			c.Conflicted++
+		}
+		for _, h := range s.Quarantine() {
+			if h.LostClaim {
+				c.LostClaims++
+			} else {
+				c.Deleted++
+			}
+		}
+	}
+	return c, nil
+}
