@@ -146,10 +146,8 @@ func (m *Mem) Crash() {
 
 // tear returns what a power cut leaves of a file.
 func (m *Mem) tear(f *inode) *inode {
+	f.dropLost()
 	data := f.data
-	for _, r := range f.lost {
-		clear(data[r[0]:r[1]])
-	}
 	if tail := data[f.synced:]; len(tail) > 0 {
 		from := m.rng.IntN(len(tail))
 		part := tail[from : from+1+m.rng.IntN(len(tail)-from)]

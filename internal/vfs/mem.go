@@ -34,6 +34,12 @@ type inode struct {
 	lost   [][2]int // ...except for these ranges, whose Sync failed
 }
 
+func (f *inode) dropLost() {
+	for _, r := range f.lost {
+		clear(f.data[r[0]:r[1]])
+	}
+}
+
 // relink is one atomic change of names: a create (no from), a remove (no to)
 // or a rename.
 type relink struct {
@@ -247,6 +253,10 @@ func (f *memFile) Sync() error {
 		f.file.synced = len(f.file.data)
 		return err
 	})
+}
+
+func (f *memFile) Evict() error {
+	return f.do("evict", func() error { f.file.dropLost(); return nil })
 }
 
 func (f *memFile) Size() (size int64, err error) {

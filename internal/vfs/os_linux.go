@@ -6,6 +6,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Evict drops the file's clean pages, which is what a failed write leaves behind.
+func (f osFile) Evict() error {
+	if err := unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
+		return &os.PathError{Op: "evict", Path: f.Name(), Err: err}
+	}
+	return nil
+}
+
 // Sync uses fdatasync, which keeps the bytes and the size but spares the disk
 // the file's timestamps.
 func (f osFile) Sync() error {

@@ -40,5 +40,8 @@ type File interface {
 	// Sync makes all that was written durable. After it fails, nothing written
 	// since the last success can be trusted, even if a later call succeeds.
 	Sync() error
+	// Evict makes later reads show what the disk holds. After a failed Sync the
+	// cache may show bytes that never got there, even to a later process.
+	Evict() error
 	Size() (int64, error)
 }

@@ -25,7 +25,8 @@ type Report struct {
 //
 // What Read returns is durable. After a process was killed its last records
 // may be only in the page cache, and a caller that built on those could lose
-// them to a later power cut, so Read syncs the file first.
+// them to a later power cut, so Read syncs the file first. Pages whose earlier
+// fsync failed would pass that one too, so it then reads past the cache.
 func Read(fs vfs.FS, name string, each func(record string) error) (Report, error) {
 	file, err := readDurably(fs, name)
 	if err != nil {
@@ -66,7 +67,7 @@ func readDurably(fs vfs.FS, name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(f.Sync(), f.Close()); err != nil {
+	if err := errors.Join(f.Sync(), f.Evict(), f.Close()); err != nil {
 		return nil, err
 	}
 	return vfs.ReadAll(fs, name)
