@@ -32,6 +32,13 @@ func (r *Replica) caughtUp() bool {
 	return r.relay.CaughtUp() || r.relay.Stats().Neighbours == 0
 }
 
+// inStep is caughtUp, but takes having nobody to compare with for an answer only
+// from a node that was current already, or that is a majority by itself.
+func (r *Replica) inStep() bool {
+	sole := len(r.members.counted) == 1 && r.members.counted[0].Name == r.cfg.Store.Name
+	return r.relay.CaughtUp() || r.caughtUp() && (sole || r.state == api.StateCurrent)
+}
+
 // updateState decides what the node is, and tells clients and peers.
 func (r *Replica) updateState() {
 	_, behind := r.store.Behind()
@@ -41,7 +48,7 @@ func (r *Replica) updateState() {
 		state = api.StateJoining
 	case !r.mesh.InMajority():
 		state = api.StateOffline
-	case behind != nil || r.cfg.Follow.leadsFrom(r.manifest) || newest != r.epoch || !r.caughtUp() || r.store.Health().Failure != nil || r.damaged():
+	case behind != nil || r.cfg.Follow.leadsFrom(r.manifest) || newest != r.epoch || !r.inStep() || r.store.Health().Failure != nil || r.damaged():
 		state = api.StateRejoining
 	}
 	if state != r.state {
