@@ -77,15 +77,25 @@ func (r *Replica) setRoster(list roster.Roster) {
 
 func (r *Replica) updateStanding() {
 	switch self := r.cfg.Store; {
+	case r.newest() != r.epoch: // there is nothing left to vote on
+		r.compact.SetStanding(compact.Abstain)
 	case r.cfg.Follow.leadsFrom(r.manifest): // it has left the swarm of that epoch
 		r.compact.SetStanding(compact.Abstain)
 	case r.members.list.Find(self.Name).Vouched == roster.Writer(self.Writer):
 		r.compact.SetStanding(compact.Vouched)
-	case r.store.RemembersVotes():
+	case r.store.RemembersVotes() && !r.mightDecideAlone():
 		r.compact.SetStanding(compact.Normal)
 	default:
 		r.compact.SetStanding(compact.Abstain)
 	}
+}
+
+// mightDecideAlone reports that this node is its epoch's only voter, has restarted
+// since, and is out of touch with the members that it knows of. Its disk may be
+// an old copy, and no quorum rule can guard a vote of one.
+func (r *Replica) mightDecideAlone() bool {
+	m := r.manifest
+	return m != nil && len(m.Voters) == 1 && m.Voters[0].Writer != r.cfg.Store.Writer && !r.mesh.InMajority()
 }
 
 // tendRoster keeps the copy fresh, and this node's entry true.

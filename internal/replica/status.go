@@ -62,6 +62,7 @@ func (r *Replica) updateState() {
 		r.front.setStale()
 	}
 	r.compact.SetReady(current)
+	r.updateStanding()
 	r.describeSelf()
 	if hub := r.cfg.Hub; hub != nil && state != api.StateJoining {
 		hub.SetView(api.View{Epoch: view.APIEpoch(r.epoch), Stale: !current})
