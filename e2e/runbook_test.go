@@ -1,0 +1,107 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+
+	"tideline/internal/nodetest"
+)
+
+// steps matches what a page tells its reader to run, and the comments in which
+// it stages failures and checks outcomes.
+var steps = regexp.MustCompile("(?ms)^```sh\n(.*?)^```$|^<!-- test\n(.*?)^-->$")
+
+func commandsOf(t *testing.T, page string) string {
+	text, err := os.ReadFile(page)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var script strings.Builder
+	for _, step := range steps.FindAllStringSubmatch(string(text), -1) {
+		script.WriteString(step[1] + step[2])
+	}
+	if script.Len() == 0 {
+		t.Fatalf("%s has no commands", page)
+	}
+	return script.String()
+}
+
+// runShell runs a script in a new folder, and then ends all that it started.
+func runShell(ctx context.Context, t *testing.T, binary, script string, env ...string) {
+	for _, tool := range []string{"bash", "curl", "jq", "openssl", "flock"} {
+		if _, err := exec.LookPath(tool); err != nil || runtime.GOOS != "linux" {
+			t.Skipf("needs Linux, with %s", tool)
+		}
+	}
+	helpers, err := os.ReadFile("testdata/depots.bash")
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	transcript, err := os.Create(filepath.Join(dir, "log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer transcript.Close()
+	cmd := exec.CommandContext(ctx, "bash", "-c", string(helpers)+"set -euxo pipefail\n"+script)
+	cmd.Env = append(env, "PATH="+filepath.Dir(binary)+":"+os.Getenv("PATH"), "DEPOTS="+dir, "TMPDIR="+dir)
+	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = dir, transcript, transcript, &syscall.SysProcAttr{Setpgid: true}
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
+	if err := cmd.Wait(); err != nil {
+		logs, _ := filepath.Glob(filepath.Join(dir, "*", "log"))
+		for _, name := range append(logs, transcript.Name()) {
+			text, _ := os.ReadFile(name)
+			t.Logf("%s ends:\n%s", name, text[max(0, len(text)-3000):])
+		}
+		t.Fatal(err)
+	}
+}
+
+func TestRunbooks(t *testing.T) {
+	t.Parallel()
+	pages, _ := filepath.Glob("../docs/runbooks/[a-z]*.md")
+	unit, err := filepath.Abs("../deploy/debian/tideline.service")
+	if len(pages) == 0 || err != nil {
+		t.Fatalf("found no runbooks: %v", err)
+	}
+	for _, page := range pages {
+		t.Run(filepath.Base(page), func(t *testing.T) {
+			ctx, binary := prepare(t)
+			script := "touch tideline.deb\n" + commandsOf(t, "../docs/runbooks/set-up.md")
+			if filepath.Base(page) != "set-up.md" {
+				script += commandsOf(t, page)
+			}
+			_, peerPort, _ := net.SplitHostPort(nodetest.FreeAddr(t))
+			_, apiPort, _ := net.SplitHostPort(nodetest.FreeAddr(t))
+			script = strings.NewReplacer(":7300", ":"+peerPort, ":7400", ":"+apiPort, "DNS:", "IP:").Replace(script)
+			script = regexp.MustCompile(`(\$?\w+)\.example`).ReplaceAllString(script, "$$(address $1)")
+			subnet := fmt.Sprintf("127.%d.%d", 1+rand.N(250), rand.N(256))
+			runShell(ctx, t, binary, script, "SUBNET="+subnet, "PEER_PORT="+peerPort, "API_PORT="+apiPort, "UNIT="+unit)
+		})
+	}
+}
+
+func TestReadmeExamples(t *testing.T) {
+	ctx, binary := prepare(t)
+	script := `
+		tideline dev --demo --port 0 >told & dev=$!
+		until grep -q Ctrl-C told; do kill -0 $dev; sleep 0.2; done
+		mapfile -t ports < <(sed -nE 's#.*http://127.0.0.1:([0-9]+)  log.*#\1#p' told)
+	` + regexp.MustCompile(`:740(\d)`).ReplaceAllString(commandsOf(t, "../README.md"), ":$${ports[$1]}") + `
+		kill -INT $dev && wait $dev`
+	// Single quotes would keep the port from being filled in.
+	runShell(ctx, t, binary, regexp.MustCompile(`'(http://[^']*)'`).ReplaceAllString(script, `"$1"`))
+}
