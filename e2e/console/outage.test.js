@@ -1,0 +1,235 @@
+// An operator's day, in order: a depot is cut off, works on, comes back, and
+// leaves conflicts and quarantine entries to be cleared.
+
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { after, afterEach, before, test } from "node:test";
+import { photograph, press, shows, startBrowser, startSwarm } from "./harness.js";
+
+const [HOME, OTHER, AWAY] = [0, 1, 2];
+const BIG = "9007199254740993"; // the first integer that a double cannot hold
+const HOSTILE = '<img src=x onerror="window.ran=1">';
+const hostileKey = `../${HOSTILE}?#`;
+const range = (n) => Array.from({ length: n }, (_, i) => String(i).padStart(2, "0"));
+const bookings = range(45).map((i) => `booking/${i}`);
+
+let swarm, browser, home, away, awayName;
+
+before(async () => {
+  swarm = await startSwarm(3);
+  browser = await startBrowser();
+  awayName = JSON.parse(await swarm.read(AWAY, "status")).node;
+  await swarm.write(HOME, [
+    ["put", "crane/7", '{"status":"idle","at":{"bay":1},"load":{"tons":1},"moves":5}'],
+    ["put", "crane/8", '{"status":"idle"}'],
+    ["put", hostileKey, "{}"],
+    ...bookings.map((key) => ["put", key, '{"ship":"Aurora","berth":3}']),
+    ...range(60).map((i) => ["put", `container/${i}`, '{"slot":"gate"}']),
+  ]);
+  await swarm.do("converge");
+  home = await browser.open(swarm.urls[HOME]);
+  away = await browser.open(swarm.urls[AWAY]);
+});
+afterEach(() => browser.checkFaults());
+after(() => Promise.all([browser.close(), swarm.close()]));
+
+const quarantined = async () => JSON.parse(await swarm.read(OTHER, "quarantine")).entries.map((e) => e.key);
+const entry = (key) => home.locator(".entry", { hasText: key });
+const dispute = (field) => home.locator(".dispute", { has: home.locator("h3", { hasText: field }) });
+const choose = async (field, text) => {
+  await dispute(field).locator(".choice", { hasText: text }).getByRole("button").click();
+  await dispute(field).waitFor({ state: "detached" });
+};
+const confirmed = async (scope, button, verb) => {
+  await press(scope, button);
+  await press(home.getByRole("dialog"), verb);
+};
+
+test("a healthy swarm says that nobody is behind", async () => {
+  await shows(home, ".verdict", "Nobody is behind");
+  await shows(home, ".verdict", "No write is held back");
+  assert.equal(await home.locator(".depots tbody tr").count(), 3);
+  assert.equal(await home.locator(".banner").count(), 0);
+});
+
+test("the plots follow writes made elsewhere", async () => {
+  let plotted = false;
+  const seen = shows(home, ".plot .key", /swarm [1-9]/).finally(() => (plotted = true));
+  while (!plotted) await swarm.write(OTHER, [["increment", "yard", '{"moves":1}']]);
+  await seen;
+  await shows(home, ".plot .key", "here 0/s");
+  await shows(home, ".plot .key", /in [1-9]/);
+  await swarm.do("converge");
+});
+
+test("an outage shows on both sides", async () => {
+  await swarm.do("cut", [AWAY]);
+  await swarm.write(AWAY, [
+    ["patch", "crane/7", `{"status":"repairs","seal":${BIG},"at":{"bay":4,"row":2.50},"load":0}`],
+    ["patch", "crane/8", '{"status":"repairs"}'],
+    ["patch", hostileKey, `{"__proto__":{"a/b~":${JSON.stringify(HOSTILE)}}}`],
+    ...bookings.map((key) => ["patch", key, `{"berth":9,"seal":${BIG}}`]),
+  ]);
+  await shows(away, ".banner", "This node is stale: it is cut off");
+  await shows(away, ".verdict.warn", "Writes held only here48");
+  await shows(home, ".verdict", `${awayName} is silent`);
+  await shows(home, ".depots tbody tr:first-child", new RegExp(`${awayName}.*silent.*\\d+ s ago`));
+  assert.equal(await home.locator(".banner").count(), 0);
+
+  await swarm.write(HOME, [
+    ["patch", "crane/7", '{"status":"loading","seal":1,"at":"workshop","load":{"tons":40}}'],
+    ["patch", "crane/8", '{"status":"loading"}'],
+    ["patch", hostileKey, '{"__proto__":{"a/b~":"plain"}}'],
+    ...bookings.map((key) => ["delete", key]),
+  ]);
+  await swarm.write(HOME, [["put", "berth/1", '{"ship":"Aurora","until":"18:00"}', true]]);
+  await swarm.write(AWAY, [["put", "berth/1", '{"ship":"Borealis","until":"21:30"}', true]]);
+  await photograph(away, "stale");
+});
+
+test("the others compact without it, from the console", async () => {
+  // Enough that cannot be compressed for the rejoin to be watched on a slow link.
+  for (const i of range(30)) {
+    await swarm.write(HOME, range(1000).map((j) => ["put", `manifest/${i}/${j}`, `{"scan":"${randomBytes(80).toString("base64")}"}`]));
+  }
+  const next = JSON.parse(await swarm.read(HOME, "status")).epoch.number + 1;
+  await confirmed(home, "Compact now", "Compact");
+  await shows(home, ".notice", `Epoch ${next} is committed`);
+  await shows(home, ".chain .here", new RegExp(`^${next}.*2 depots`));
+  await shows(home, ".chain li:nth-child(2)", "1 depot");
+  await photograph(home, "outage");
+});
+
+test("the rejoin shows its progress, and ends", async () => {
+  await swarm.do("shape", [], { bytesPerSec: 200_000 });
+  await swarm.do("heal", [AWAY]);
+  await shows(away, ".rejoin", /Fetching what differs.*Fetched[1-9][\d.]* [kM]B.*Rate[1-9].*Time leftabout/);
+  await shows(away, ".banner", "This node is stale: it is catching up");
+  await photograph(away, "rejoin");
+  await swarm.do("shape");
+  await swarm.do("converge");
+  await away.locator(".banner").waitFor({ state: "detached" });
+  await shows(away, ".verdict.good", "Writes held only here0");
+  await shows(home, ".verdict", "Nobody is behind");
+  await shows(home, "nav a", "Quarantine46");
+  await shows(home, "nav a", "Conflicts3");
+});
+
+test("documents are listed by page and by prefix", async () => {
+  await home.getByRole("link", { name: "Documents", exact: true }).click();
+  await shows(home, ".list li", "container/00");
+  await press(home, "Next");
+  await shows(home, ".list li", "container/59");
+  await home.getByLabel("Key prefix").fill("crane/");
+  await press(home, "List");
+  await shows(home, ".list li:first-child", "crane/74 conflicts");
+  assert.equal(await home.locator(".list li").count(), 2);
+});
+
+test("conflicts of every shape are resolved, with exact digits", async () => {
+  await home.locator("nav a", { hasText: "Conflicts" }).click();
+  await shows(home, ".list li", "onerror");
+  await home.locator(".list a", { hasText: "crane/7" }).click();
+  await dispute("seal").waitFor();
+  await photograph(home, "conflicts");
+  await choose("seal", BIG);
+  await choose("status", "loading");
+  await choose(/ at$/, "2.50"); // an object that lost to a string comes back whole
+  await choose("load", "tons"); // an object that beat a number stays
+  await shows(home, ".list li", "crane/7resolved");
+  await swarm.do("converge");
+  const stored = await swarm.read(AWAY, "docs/crane/7");
+  assert.ok(stored.includes(`"doc":{"at":{"bay":4,"row":2.50},"load":{"tons":40},"moves":5,"seal":${BIG},"status":"loading"}`), stored);
+  assert.deepEqual(JSON.parse(stored).conflicts, {});
+});
+
+test("a field that has changed since it was shown is not overwritten", async () => {
+  await home.locator(".list a", { hasText: "crane/8" }).click();
+  await dispute("status").waitFor();
+  await swarm.write(HOME, [["patch", "crane/8", '{"status":"scrapped"}']]);
+  await choose("status", "repairs");
+  await shows(home, ".notice", "nothing was written");
+  assert.match(await swarm.read(HOME, "docs/crane/8"), /scrapped/);
+});
+
+test("markup in keys, names and values is only ever text", async () => {
+  await home.locator(".list a", { hasText: "onerror" }).click();
+  await choose("a/b~", "onerror");
+  await shows(home, ".document", "<img src=x");
+  assert.equal(await home.locator("main img").count(), 0);
+  assert.equal(await home.evaluate(() => window.ran), undefined);
+  const stored = await swarm.read(HOME, `docs/${encodeURIComponent(hostileKey)}`);
+  assert.ok(stored.includes(`"doc":{"__proto__":{"a/b~":${JSON.stringify(HOSTILE)}}}`), stored);
+});
+
+test("an entry is explained beside the document, and is discarded or retried", async () => {
+  await home.locator("nav a", { hasText: "Quarantine" }).click();
+  await shows(entry("berth/1"), "tr", 'ship"Borealis""Aurora"');
+  await shows(entry("berth/1"), "p", `${awayName} claimed this`);
+  await shows(entry("booking/00"), "tr", `seal${BIG}no document`);
+  await photograph(home, "quarantine");
+
+  await confirmed(entry("booking/01"), "Discard", "Cancel");
+  await confirmed(entry("berth/1"), "Discard", "Discard");
+  await shows(home, ".notice", "Discarded 1 entry");
+  await confirmed(entry("booking/00"), "Retry", "Retry");
+  await shows(home, ".notice", "Retried 1 entry");
+  await swarm.do("converge");
+  assert.deepEqual(await quarantined(), bookings.slice(1));
+  assert.match(await swarm.read(AWAY, "docs/berth/1"), /Aurora/);
+  assert.match(await swarm.read(AWAY, "docs/booking/00"), new RegExp(`"berth":9,"seal":${BIG}`));
+});
+
+test("a bulk retry takes only what the filter shows", async () => {
+  await home.getByLabel("Select all 44").check();
+  await home.getByLabel("Key prefix").fill("booking/1");
+  await shows(home, ".bulk", "10 selected");
+  await confirmed(home, "Retry selected", "Retry");
+  await shows(home, ".notice", "Retried 10 entries");
+  await swarm.do("converge");
+  assert.deepEqual(await quarantined(), bookings.slice(1).filter((key) => !key.startsWith("booking/1")));
+  assert.match(await swarm.read(AWAY, "docs/booking/19"), /"berth":9/);
+});
+
+test("a bulk discard crosses pages, and allows for another operator", async () => {
+  const [first] = JSON.parse(await swarm.read(HOME, "quarantine")).entries;
+  await fetch(`${swarm.urls[HOME]}/v1/quarantine/${first.id}`, { method: "DELETE" });
+  await home.getByLabel("Key prefix").fill("");
+  await shows(home, ".bulk", "34 selected");
+  await confirmed(home, "Discard selected", "Discard");
+  await shows(home, ".notice", "Discarded 33 entries. 1 had been settled elsewhere");
+  await shows(home, ".empty", "The quarantine is empty");
+  await swarm.do("converge");
+  assert.deepEqual(await quarantined(), []);
+  assert.match(await swarm.read(AWAY, "docs/booking/44"), /not_found/);
+});
+
+test("a node that stops answering is not shown as current", async () => {
+  await swarm.do("stop", [AWAY]);
+  await shows(away, ".banner", "This node is not answering");
+  await shows(away, ".self", "silent");
+});
+
+test("with tokens it asks for one, and keeps to its role", async () => {
+  const [reader, admin] = [swarm.newToken("read"), swarm.newToken("admin")];
+  await swarm.do("start", [AWAY], { args: ["--tokens", swarm.tokenFile] });
+  const signIn = async (token) => {
+    await away.getByLabel("Token").fill(token);
+    await press(away, "Sign in");
+  };
+  const compact = async () => {
+    await shows(away, ".self", "current");
+    await press(away, "Compact now");
+    await press(away, "Compact");
+  };
+  await signIn("wrong");
+  await shows(away, ".notice", "does not know that token");
+  await photograph(away, "token");
+  await signIn(reader);
+  await compact();
+  await shows(away, ".notice", "needs the admin role");
+  await press(away, "Sign out");
+  await signIn(admin);
+  await compact();
+  await shows(away, ".notice", "is committed");
+});
