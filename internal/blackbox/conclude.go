@@ -28,10 +28,30 @@ func (r *round) conclude(ctx context.Context, watches []*watch) {
 	entries := r.audit(ctx, history.Settled)
 	r.enter(history.Operate)
 	r.operate(ctx, entries)
+	r.vouchIfNeeded(ctx)
 	_ = r.compact(ctx, history.ConvergeWithin)
 	_ = until(ctx, history.ConvergeWithin, func() error { return r.alike(ctx) })
 	r.everyNode(func(node int) { watches[node].drain(ctx) })
 	r.audit(ctx, history.Closing)
+}
+
+// vouchIfNeeded follows the runbook for the one lack of quorum that is meant to
+// need an operator: the voters that kept their disks are a bare majority, and
+// some have restarted.
+func (r *round) vouchIfNeeded(ctx context.Context) {
+	var genuine []int
+	for node, c := range r.crews {
+		if c.life == 0 {
+			genuine = append(genuine, node)
+		}
+	}
+	if all := len(r.crews); len(genuine) == all || len(genuine) > all/2+1 || r.compact(ctx, time.Second) == nil {
+		return
+	}
+	statuses := r.statuses(ctx)
+	for _, node := range genuine {
+		r.do(ctx, history.Call{Node: node, Method: http.MethodPost, Path: "/v1/members/" + statuses[node].Name + "/vouch"})
+	}
 }
 
 func (s *session) statuses(ctx context.Context) []reply {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"tideline/internal/history"
@@ -55,6 +56,9 @@ func (n *nemesis) tamper(ctx, load context.Context, rnd *rand.Rand) error {
 		err = node.Wipe()
 	case history.Flip:
 		fault.Detail, err = flipBits(node.DataDir, rnd)
+		if err == nil && strings.Count(fault.Detail, "[anchor") == 2 {
+			err = lendAnchor(n.nodes[len(n.nodes)-1].DataDir, node.DataDir)
+		}
 	default:
 		err = errors.Join(os.RemoveAll(node.DataDir), os.CopyFS(node.DataDir, os.DirFS(copied)))
 	}
@@ -79,6 +83,15 @@ func (n *nemesis) copyLive(node int, to string) error {
 		time.Sleep(4 * pollEvery) // a signal does not stop a system call under way
 		return os.CopyFS(to, os.DirFS(n.nodes[node].DataDir))
 	})
+}
+
+// lendAnchor follows the runbook for the one damage that is meant to need an operator: that of both anchor files.
+func lendAnchor(from, to string) error {
+	anchor, err := os.ReadFile(filepath.Join(from, "anchor"))
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(filepath.Join(to, "anchor.copy")), os.WriteFile(filepath.Join(to, "anchor"), anchor, 0o600))
 }
 
 // flipBits flips a bit in each of a few files under dir, and says where.

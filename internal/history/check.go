@@ -13,7 +13,6 @@ type Promise string
 const (
 	NothingLost        Promise = "nothing-lost"
 	NothingInvented    Promise = "nothing-doubled-or-invented"
-	WritesInOrder      Promise = "writes-in-order"
 	NoNeedlessHoldback Promise = "no-needless-quarantine"
 	RacesQuarantined   Promise = "races-quarantined"
 	OneSuccessor       Promise = "one-successor"
@@ -35,7 +34,7 @@ const (
 
 // Promises lists all that Check looks at.
 var Promises = []Promise{
-	NothingLost, NothingInvented, WritesInOrder, NoNeedlessHoldback, RacesQuarantined, OneSuccessor, EpochsAdvance,
+	NothingLost, NothingInvented, NoNeedlessHoldback, RacesQuarantined, OneSuccessor, EpochsAdvance,
 	NoMixedEpochs, StaleMarked, KeepsServing, EmptyDiskJoins, ReadYourWrites, BatchesAtomic, OneClaimStands, FinalIsFinal,
 	Idempotent, RetriedOnce, NoSilentGap, Converges, WellFormed,
 }

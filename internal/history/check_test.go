@@ -66,18 +66,10 @@ var stories = []struct {
 		s.increment(0, "shared/k", `{"total":1,"a":{"sum":1}}`)
 		s.end(doc("shared/k", pick(bad, `{"total":1,"a":{"sum":1}}`, `{"total":2,"a":{"sum":1}}`)), "")
 	}},
-	{"one process's writes arrive out of order", WritesInOrder, func(s *story, bad bool) {
+	{"a write overtakes the one before it", NothingInvented, func(s *story, bad bool) {
 		s.increment(0, "own/k", `{"n":1}`)
-		s.life = pick(bad, "second", "first")
 		s.increment(0, "own/k", `{"n":2}`)
-		s.read(1, "own/k", `{"n":2}`)
-		s.end(doc("own/k", `{"n":3}`), "")
-	}},
-	{"a restart is no excuse for counting twice", NothingInvented, func(s *story, bad bool) {
-		s.increment(0, "own/k", `{"n":1}`)
-		s.life = "second"
-		s.increment(0, "own/k", `{"n":2}`)
-		s.read(1, "own/k", pick(bad, `{"n":2}`, `{"n":4}`))
+		s.read(1, "own/k", pick(bad, `{"n":1}`, `{"n":2}`))
 		s.end(doc("own/k", `{"n":3}`), "")
 	}},
 	{"a lone writer is quarantined for a moment", NoNeedlessHoldback, func(s *story, bad bool) {

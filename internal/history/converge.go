@@ -92,6 +92,9 @@ func (h *index) checkOperations(before, after *state) {
 		if x.Phase != Operate || x.Status != http.StatusOK {
 			continue
 		}
+		if strings.HasSuffix(x.route, "/vouch") {
+			h.count("voters vouched for, to get a quorum")
+		}
 		compacted = compacted || x.route == "/v1/epochs"
 		if id, ok := strings.CutPrefix(x.route, "/v1/quarantine/"); ok {
 			id = strings.TrimSuffix(id, "/retry")

@@ -21,6 +21,7 @@ type Answer struct {
 	Next    *string  `json:"next"`
 	Epochs  []Epoch  `json:"epochs"`
 	Digest  string   `json:"digest"`
+	Name    string   `json:"node"`
 	State   string   `json:"state"`
 	Clock   string   `json:"clock"`
 	Voters  []string `json:"voters"`

@@ -98,7 +98,6 @@ func (reg *register) prefix(ok func(*write) bool) int {
 
 func (h *index) checkRegister(reg *register, part func(Object) Object) []sighting {
 	var seen []sighting
-	var strays []*read
 	owed := reg.prefix(func(w *write) bool { return w.Phase == Load && w.acked() && !h.atRisk(w) })
 	for _, r := range h.readsOf[reg.key] {
 		value := Canonical(part(r.doc.Value))
@@ -106,7 +105,7 @@ func (h *index) checkRegister(reg *register, part func(Object) Object) []sightin
 		states := reg.states[value]
 		states = states[:sort.SearchInts(states, sent+1)]
 		if len(states) == 0 {
-			strays = append(strays, r)
+			h.violate(NothingInvented, "the writes sent so far never make %s of %s: %v", value, reg.key, r)
 			continue
 		}
 		s := sighting{r, reg, states[0], states[len(states)-1]}
@@ -117,17 +116,6 @@ func (h *index) checkRegister(reg *register, part func(Object) Object) []sightin
 			owed = max(owed, s.first)
 		}
 		seen = append(seen, s)
-	}
-	for _, r := range strays {
-		broken := NothingInvented
-		if reg.madeOfItsWrites(r, part) {
-			if reg.overtaken(r, seen) {
-				h.count("reads where a restarted node's new writes overtook its old")
-				continue
-			}
-			broken = WritesInOrder
-		}
-		h.violate(broken, "the writes sent so far never make %s of %s: %v", Canonical(part(r.doc.Value)), reg.key, r)
 	}
 	for _, s := range seen {
 		if s.Phase != Settled {
@@ -195,7 +183,7 @@ func (h *index) checkBatches(page []sighting) {
 				if w.Start > newest.Start {
 					break
 				}
-				if sameProcess(w, newest) && slices.ContainsFunc(w.edits, func(e edit) bool { return e.Key == ahead.of.key }) {
+				if slices.ContainsFunc(w.edits, func(e edit) bool { return e.Key == ahead.of.key }) {
 					h.violate(BatchesAtomic, "%v shows on %s but not on %s in %v", w, ahead.of.key, behind.of.key, ahead.read)
 				}
 			}

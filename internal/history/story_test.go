@@ -14,11 +14,10 @@ type story struct {
 	phase Phase
 	epoch int
 	stale bool
-	life  string // of the process that takes writes
 }
 
 func newStory() *story {
-	s := &story{phase: Load, epoch: 1, life: "first"}
+	s := &story{phase: Load, epoch: 1}
 	s.Run = Run{Version: Version, Nodes: []string{"a", "b", "c"}}
 	return s
 }
@@ -41,7 +40,7 @@ func (s *story) call(node int, method, path string, status int, fields string) *
 }
 
 func (s *story) write(node int, method, path, body string) *Call {
-	c := s.call(node, method, path, 200, fmt.Sprintf(`"change":"%s-%d"`, s.life, len(s.Calls)))
+	c := s.call(node, method, path, 200, fmt.Sprintf(`"change":"%d"`, len(s.Calls)))
 	c.Body, c.Header = []byte(body), map[string]string{"Idempotency-Key": fmt.Sprint(len(s.Calls))}
 	return c
 }
