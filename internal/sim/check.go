@@ -6,6 +6,7 @@ import (
 
 	"tideline/api"
 	"tideline/internal/clock"
+	"tideline/internal/epoch"
 	"tideline/internal/view"
 )
 
@@ -30,6 +31,7 @@ func (d *depot) observe() {
 		s.failf("%s went back from epoch %d to %s", d.Name, k.epoch, id)
 	}
 	if manifest != nil {
+		s.decided(id)
 		if err := s.model.adopted(id, manifest); err != nil {
 			s.failf("promise 2: on %s, %v", d.Name, err)
 		}
@@ -42,6 +44,14 @@ func (d *depot) observe() {
 		s.failf("promise 1: %s restarted without %v", d.Name, k.durable.Beyond(held).Dots())
 	}
 	k.epoch, d.clock = id.Number, held
+}
+
+// decided holds to promise 2 even an epoch that nobody lives to adopt.
+func (s *swarm) decided(id epoch.ID) {
+	if known, ok := s.decisions[id.Number]; ok && known != id {
+		s.failf("promise 2: both %s and %s were committed", known, id)
+	}
+	s.decisions[id.Number] = id
 }
 
 // ripen makes a depot answerable for what it has held for long enough.
@@ -87,6 +97,39 @@ func (d *depot) answered(err error) bool {
 	return false
 }
 
+// catchUp is what a depot must have before it may say that it is not stale.
+type catchUp struct {
+	epoch uint64
+	clock clock.Vector
+}
+
+// heldByAllOthers is what a depot will get from whichever of them it meets.
+func (d *depot) heldByAllOthers() catchUp {
+	others := d.s.others(d)
+	if len(others) == 0 {
+		return catchUp{}
+	}
+	all := catchUp{others[0].disk.epoch, others[0].disk.durable.Clone()}
+	for _, o := range others {
+		all.epoch = min(all.epoch, o.disk.epoch)
+		for writer, seq := range all.clock {
+			all.clock[writer] = min(seq, o.disk.durable[writer])
+		}
+	}
+	return all
+}
+
+// compact asks for an epoch, which must hold all that the depot does now.
+func (d *depot) compact(done func(error)) {
+	held := d.replica.Store().Clock()
+	d.replica.Compact(func(id epoch.ID, err error) {
+		if _, m := d.replica.Store().Epoch(); err == nil && (m.ID() != id || !m.Cut.Includes(held)) {
+			d.s.failf("%s answers a compaction with %s, which lacks %v", d.Name, id, held.Beyond(m.Cut).Dots())
+		}
+		done(err)
+	})
+}
+
 // checkView holds an answer to promises 3 and 4: it names the epoch that it was
 // read from, admits to being stale, and has all of the depot's own writes.
 func (d *depot) checkView(v api.View) {
@@ -98,6 +141,10 @@ func (d *depot) checkView(v api.View) {
 	}
 	if !v.Stale && len(on.Voters) > 1 && (d.heardAt == 0 || s.now()-d.heardAt > staleWithin) {
 		s.failf("promise 3: %s has heard nobody since %v, yet is not stale", d.Name, d.heardAt)
+	}
+	if !v.Stale && len(on.Voters) > 1 && s.harm.rotting == nil && (on.Number < d.owed.epoch || !d.clock.Includes(d.owed.clock)) {
+		s.failf("promise 3: %s is not stale, yet lacks what all others had when it started: epoch %d and %v",
+			d.Name, d.owed.epoch, d.owed.clock.Beyond(d.clock).Dots())
 	}
 	if v.Stale && on != s.model.newest() {
 		s.marks[markServedOldEpoch]++

@@ -115,12 +115,18 @@ func (s *swarm) anyEdit(o outlook) api.Edit {
 
 func (s *swarm) startClients() {
 	s.repeat(pick(s, 60*time.Millisecond, 200*time.Millisecond, 400*time.Millisecond), func() {
-		if d := pick(s, s.depots...); d.awake() {
-			d.observe()
-			pick(s, d.edit, d.edit, d.edit, d.edit, d.edit, d.edit, d.resend, d.settleEntry, d.get, d.get, d.look)()
-			d.stepped()
-		}
+		d := pick(s, s.depots...)
+		d.serve(pick(s, d.edit, d.edit, d.edit, d.edit, d.edit, d.edit, d.resend, d.settleEntry, d.get, d.get, d.look))
 	})
+}
+
+// serve lets a client at the depot, if it is there to answer.
+func (d *depot) serve(client func()) {
+	if d.awake() {
+		d.observe()
+		client()
+		d.stepped()
+	}
 }
 
 // look makes one of the reads that cover every key.

@@ -43,6 +43,7 @@ type run struct {
 	// ripening was held at ripeningSince, and is soon owed across a power cut.
 	ripening      clock.Vector
 	ripeningSince time.Duration
+	owed          catchUp
 	mirror        mirror
 }
 
@@ -50,6 +51,7 @@ func (s *swarm) addDepot(name string, k *disk) *depot {
 	addr := fmt.Sprintf("10.0.0.%d:7000", len(s.world.Nodes())+1)
 	d := &depot{Node: s.world.AddNode(name, addr), s: s, disk: k}
 	d.Path = s.path
+	s.waiveCatchUp()
 	s.depots = append(s.depots, d)
 	return d
 }
@@ -115,7 +117,7 @@ func (d *depot) start() {
 		},
 	}
 	s.tracef("%s starts as %s", d.Name, cfg.Store.Writer)
-	d.run = &run{writer: cfg.Store.Writer}
+	d.run = &run{writer: cfg.Store.Writer, owed: d.heldByAllOthers()}
 	d.disk.writers = append(d.disk.writers, d.writer)
 	r, err := replica.Open(context.Background(), d, cfg)
 	if err != nil && !d.disk.dead && !d.disk.troubled(s.now()) {

@@ -24,8 +24,10 @@ type disk struct {
 
 	// The machine stops just before the fuse'th change to fuseArea. From then
 	// until it is restarted the disk is dead, and nothing more reaches it.
+	// If mild, only that one change fails, and the machine goes on.
 	fuse     int
 	fuseArea string
+	mild     bool
 	dead     bool
 
 	faults     int           // that are making it fail now
@@ -70,6 +72,9 @@ func (k *disk) endTrouble(now time.Duration) {
 	if k.faults--; k.faults == 0 {
 		k.Heal()
 		k.SetCapacity(0)
+		if k.mild {
+			k.fuse, k.mild = 0, false
+		}
 		k.troubledTo = now + recoverWithin
 	}
 }
@@ -77,7 +82,9 @@ func (k *disk) endTrouble(now time.Duration) {
 // change runs one call that changes the disk.
 func (k *disk) change(op, name string, call func() error) error {
 	if k.fuse > 0 && strings.HasPrefix(name, k.fuseArea) {
-		if k.fuse--; k.fuse == 0 {
+		if k.fuse--; k.fuse == 0 && k.mild {
+			k.FailAt(1)
+		} else if k.fuse == 0 {
 			k.dead = true
 			k.marks[stepMark(op, name)]++
 		}

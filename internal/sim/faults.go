@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tideline/internal/epoch"
 	"tideline/internal/host"
 	"tideline/internal/host/hosttest"
 )
@@ -26,9 +25,16 @@ func (s *swarm) startFaults() {
 	kinds := []func(*depot){
 		s.isolate, s.split, s.cutOneWay, s.flap, s.degrade, s.garbleRejoins, s.pause, s.jumpClock,
 		s.crash, s.crashAtStep, s.crashAtStep, s.crashAll, s.fillDisk, s.failDisk,
-		s.rivalProposers, s.killProposer, s.overtakeRejoin, s.cloneAsNewcomer,
+		s.failAtStep, s.torment, s.torment, s.cutPairs,
+		s.rivalProposers, s.killProposer, s.hideCommit, s.overtakeRejoin, s.cloneAsNewcomer,
 	}
-	kinds = append(kinds, pick(s, nil, s.rot(), s.amnesia(), s.amnesia())...)
+	switch s.rng.IntN(5) {
+	case 0, 1:
+		kinds = append(kinds, s.flipBit, s.flipBit, s.flipBit, s.flipBit, s.flipBit, s.flipBit)
+	case 2, 3:
+		s.harm.forgetting = true
+		kinds = append(kinds, s.wipe, s.wipe, s.restoreCopy, s.restoreCopy, s.restoreBackup, s.startTwin, s.destroyWithHeir)
+	}
 	kinds = slices.DeleteFunc(kinds, func(func(*depot)) bool { return s.oneIn(2) })
 	kinds = append(kinds, s.isolate, s.crashAtStep)
 
@@ -59,7 +65,7 @@ func (s *swarm) form() {
 func (s *swarm) compact(d *depot) {
 	if d.awake() {
 		s.tracef("%s is asked to compact", d.Name)
-		d.replica.Compact(func(epoch.ID, error) {})
+		d.compact(func(error) {})
 	}
 }
 
@@ -81,24 +87,27 @@ func (s *swarm) others(not ...*depot) []*depot {
 	return slices.DeleteFunc(slices.Clone(s.depots), func(d *depot) bool { return slices.Contains(not, d) })
 }
 
-func (s *swarm) cutFor(spell time.Duration, from, to []*depot) {
+// cutFor returns a way to end the cut early.
+func (s *swarm) cutFor(spell time.Duration, from, to []*depot) (mend func()) {
 	c := &cut{nodes(from...), nodes(to...)}
 	s.tracef("cut %v -> %v for %v", names(c.from), names(c.to), spell)
 	s.faults.cuts = append(s.faults.cuts, c)
 	s.world.Cut(c.from, c.to)
-	s.after(spell, func() {
+	mend = func() {
 		s.faults.cuts = slices.DeleteFunc(s.faults.cuts, func(o *cut) bool { return o == c })
 		s.world.Heal()
 		for _, o := range s.faults.cuts {
 			s.world.Cut(o.from, o.to)
 		}
-	})
+	}
+	s.after(spell, mend)
+	return mend
 }
 
-func (s *swarm) partitionFor(spell time.Duration, side ...*depot) {
+func (s *swarm) partitionFor(spell time.Duration, side ...*depot) (mend func()) {
 	rest := s.others(side...)
-	s.cutFor(spell, side, rest)
-	s.cutFor(spell, rest, side)
+	out, in := s.cutFor(spell, side, rest), s.cutFor(spell, rest, side)
+	return func() { out(); in() }
 }
 
 func (s *swarm) isolate(d *depot) { s.partitionFor(s.spell(), d) }
@@ -111,6 +120,19 @@ func (s *swarm) split(d *depot) { s.partitionFor(s.spell(), s.someWith(d)...) }
 
 func (s *swarm) cutOneWay(d *depot) {
 	s.cutFor(s.spell(), s.someWith(d), s.someWith(pick(s, s.depots...)))
+}
+
+// cutPairs leaves a sparse graph, over which changes must be relayed.
+func (s *swarm) cutPairs(*depot) {
+	spell := 2 * s.spell()
+	for i, a := range s.depots {
+		for _, b := range s.depots[:i] {
+			if s.oneIn(2) {
+				s.cutFor(spell, []*depot{a}, []*depot{b})
+				s.cutFor(spell, []*depot{b}, []*depot{a})
+			}
+		}
+	}
 }
 
 func (s *swarm) flap(d *depot) {
@@ -181,7 +203,35 @@ func (s *swarm) crashAll(*depot) {
 // crashAtStep picks the area first, so that rare steps are hit as often as common ones.
 func (s *swarm) crashAtStep(d *depot) {
 	d.disk.fuseArea = pick(s, append(areas, "snapshots", "")...)
-	d.disk.fuse = 1 + s.rng.IntN(pick(s, 4, 12, 40))
+	d.disk.fuse, d.disk.mild = 1+s.rng.IntN(pick(s, 4, 12, 40)), false
+}
+
+func (s *swarm) failAtStep(d *depot) {
+	s.crashAtStep(d)
+	d.disk.mild = true
+	s.troubleFor(d.disk, s.spell())
+}
+
+// torment piles faults on one machine, so that each strikes while it is still
+// recovering from the last.
+func (s *swarm) torment(d *depot) {
+	restart := func(powerCut bool) func(*depot) {
+		return func(d *depot) { d.stop(powerCut, s.between(0, 100*time.Millisecond)) }
+	}
+	failWrite := func(d *depot) {
+		d.disk.FailAt(1 + s.rng.IntN(3))
+		s.troubleFor(d.disk, s.spell())
+		d.serve(d.edit)
+	}
+	var at time.Duration
+	for range 10 {
+		at += s.between(0, pick(s, 10*time.Millisecond, 500*time.Millisecond))
+		step := pick(s, restart(false), restart(false), restart(true), s.fillDisk, s.failDisk, s.failAtStep, s.crashAtStep, failWrite, s.compact)
+		s.after(at, func() {
+			step(d)
+			d.serve(pick(s, d.edit, d.resend))
+		})
+	}
 }
 
 func (s *swarm) fillDisk(d *depot) {
@@ -230,6 +280,37 @@ func (s *swarm) killProposer(d *depot) {
 			}
 		}
 		s.after(s.between(0, 5*time.Second), func() { s.compact(pick(s, s.depots...)) })
+	})
+	s.compact(d)
+}
+
+// hideCommit is the hardest case for promise 2. A bare majority votes, and the
+// first to count the votes is cut off with that knowledge. The other voters
+// restart, one perhaps on an old disk, and meet the minority, who try again.
+func (s *swarm) hideCommit(d *depot) {
+	minority := s.others(d)
+	s.rng.Shuffle(len(minority), func(i, j int) { minority[i], minority[j] = minority[j], minority[i] })
+	minority = minority[:len(minority)/2]
+	mend := s.partitionFor(10*time.Second, minority...)
+	old := map[*depot]*disk{}
+	for _, voter := range s.others(minority...) {
+		if s.harm.forgetting {
+			old[voter] = pick(s, s.copyOf(voter), s.copyOf(voter), s.newDisk())
+		}
+	}
+	s.ambush(logCommitted, 0, func(knower *depot) {
+		s.marks[markCommitHidden]++
+		s.partitionFor(s.between(5*time.Second, 20*time.Second), knower)
+		for _, voter := range s.others(append(minority, knower)...) {
+			voter.stop(true, s.between(0, time.Second))
+			if old[voter] != nil {
+				s.replaceDisk(voter, old[voter], markRolledBack)
+			}
+		}
+		mend()
+		for _, wait := range []time.Duration{2 * time.Second, 6 * time.Second} {
+			s.after(wait, func() { s.compact(pick(s, s.depots...)) })
+		}
 	})
 	s.compact(d)
 }

@@ -20,6 +20,7 @@ type harm struct {
 	rotting       *disk
 	anchorFlipped bool
 
+	forgetting bool // in this history
 	// forgetful is the last disk to have replaced another, when forgotIn was
 	// the newest epoch.
 	forgetful *disk
@@ -32,10 +33,6 @@ func (s *swarm) spareCopy(d *depot) bool {
 	newest := s.model.newest()
 	return newest != nil && len(newest.Voters) >= 3 &&
 		slices.ContainsFunc(s.others(d), func(o *depot) bool { return o.disk.epoch == newest.Number })
-}
-
-func (s *swarm) rot() []func(*depot) {
-	return []func(*depot){s.flipBit, s.flipBit, s.flipBit, s.flipBit}
 }
 
 func (s *swarm) flipBit(d *depot) {
@@ -63,10 +60,6 @@ func (s *swarm) flip(d *depot, name string, bit uint64) {
 	}
 }
 
-func (s *swarm) amnesia() []func(*depot) {
-	return []func(*depot){s.wipe, s.wipe, s.restoreCopy, s.restoreCopy, s.restoreBackup, s.startTwin, s.destroyWithHeir}
-}
-
 // mayForget reports whether the swarm has got over the last such loss: all have
 // left the epoch whose votes were lost, and every voter is back in its seat.
 func (s *swarm) mayForget(d *depot) bool {
@@ -86,16 +79,27 @@ func (s *swarm) replaceDisk(d *depot, k *disk, mark string) {
 	s.tracef("%s: %s", d.Name, mark)
 	s.marks[mark]++
 	d.stop(true, s.spell())
+	s.waiveCatchUp()
 	d.disk = k
 	s.harm.forgetful, s.harm.forgotIn = k, s.model.newest().Number
 }
 
+// waiveCatchUp is for when a disk turns up that lacks what all the others had.
+func (s *swarm) waiveCatchUp() {
+	for _, d := range s.depots {
+		if d.run != nil {
+			d.owed = catchUp{}
+		}
+	}
+}
+
 func (s *swarm) wipe(d *depot) { s.replaceDisk(d, s.newDisk(), markWiped) }
 
-// copyOf copies a running depot's folder, or returns nil. One whose log has just
-// failed may hold a change whose number will be used again: see docs/testing.md.
+// copyOf copies a running depot's folder, or returns nil if that would be out of
+// bounds: its log has just failed, and may hold a change whose number will be
+// used again; or its epoch has one voter, whom no quorum can outvote.
 func (s *swarm) copyOf(d *depot) *disk {
-	if d.run == nil || d.disk.rotten || d.replica.Stats().Store.Failure != nil {
+	if d.run == nil || d.disk.rotten || d.replica.Stats().Store.Failure != nil || d.disk.epoch > 0 && len(d.outlook().epoch.Voters) == 1 {
 		return nil
 	}
 	k := s.diskOf(d.disk.Clone())

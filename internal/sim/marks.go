@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tideline/api"
+	"tideline/internal/epoch"
 	"tideline/internal/replica"
 )
 
@@ -19,6 +20,7 @@ type Marks map[string]int
 const (
 	markStoppedInRecovery = "fault: stopped while recovering"
 	markVoteInterrupted   = "fault: a vote interrupted"
+	markCommitHidden      = "fault: a commit known to one depot"
 	markWiped             = "fault: disk wiped"
 	markRolledBack        = "fault: old copy restored"
 	markRestored          = "fault: backup restored"
@@ -98,7 +100,7 @@ func (m Marks) count(s replica.Stats) {
 // Missed lists the paths that a long series of histories should have reached, and did not.
 func (m Marks) Missed() []string {
 	want := []string{
-		markStoppedInRecovery, markVoteInterrupted, markWiped, markRolledBack, markRestored, markCloned, markTwin, markDestroyed,
+		markStoppedInRecovery, markVoteInterrupted, markCommitHidden, markWiped, markRolledBack, markRestored, markCloned, markTwin, markDestroyed,
 		markServedOldEpoch, markOvertaken, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
 	}
 	counted := Marks{}
@@ -155,6 +157,14 @@ func (l *listener) Handle(_ context.Context, r slog.Record) error {
 		if says(m.phrase) {
 			s.marks[m.mark]++
 		}
+	}
+	if r.Message == logCommitted {
+		r.Attrs(func(a slog.Attr) bool {
+			if id, ok := a.Value.Any().(epoch.ID); ok {
+				s.decided(id)
+			}
+			return true
+		})
 	}
 	if r.Message == logFetching && l.fetching {
 		s.marks[markOvertaken]++

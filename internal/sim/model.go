@@ -115,7 +115,12 @@ func (m *model) adopted(id epoch.ID, manifest *snapshot.Manifest) error {
 			changed := m.between(key, parent.Cut, manifest.Cut)
 			if old := parent.docs[key]; len(changed) > 0 || merge.Resolve(old, parent.Cut).Unsettled() {
 				next.eras.Note(changed)
-				next.docs[key] = merge.Fold(merge.Join(nil, old, changed), manifest.Cut, parent.eras)
+				whole := merge.Join(nil, old, changed)
+				next.docs[key] = merge.Fold(whole, manifest.Cut, parent.eras)
+				before, after := everything(key, merge.Resolve(whole, manifest.Cut)), everything(key, merge.Resolve(next.docs[key], manifest.Cut))
+				if before != after {
+					return fmt.Errorf("folding %s changed %s from\n\t%s\nto\n\t%s", id, key, before, after)
+				}
 			}
 		}
 	}
@@ -174,6 +179,11 @@ func expectedEntries(key string, s *merge.State) (entries []api.Entry) {
 		entries = append(entries, e)
 	}
 	return entries
+}
+
+// everything is all that a client could learn of a key.
+func everything(key string, s *merge.State) string {
+	return strings.TrimSpace(expected(key, s) + " " + spellEntries(expectedEntries(key, s)))
 }
 
 func spell(doc api.Doc) string {

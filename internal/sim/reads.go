@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"tideline/api"
 	"tideline/internal/merge"
@@ -129,8 +128,7 @@ func (d *depot) watch() {
 	}
 	copies := map[string]string{}
 	for _, key := range d.s.model.keys {
-		state := d.outlook().state(key)
-		copies[key] = strings.TrimSpace(expected(key, state) + " " + spellEntries(expectedEntries(key, state)))
+		copies[key] = everything(key, d.outlook().state(key))
 		if m.copies != nil && !slices.Contains(told, key) && m.copies[key] != copies[key] {
 			d.s.failf("%s told no watcher that %s went from\n\t%s\nto\n\t%s", d.Name, key, m.copies[key], copies[key])
 		}

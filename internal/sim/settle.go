@@ -117,7 +117,7 @@ func (s *swarm) compactAtLast() {
 func (s *swarm) compactAndWait(d *depot) error {
 	s.tracef("%s must compact", d.Name)
 	outcome, answered := errors.New("no answer"), false
-	d.replica.Compact(func(_ epoch.ID, err error) { outcome, answered = err, true })
+	d.compact(func(err error) { outcome, answered = err, true })
 	s.world.RunUntil(func() bool { return answered }, 2*settleWithin)
 	return outcome
 }

@@ -28,6 +28,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tideline/internal/epoch"
 	"tideline/internal/host"
 	"tideline/internal/host/hosttest"
 	"tideline/internal/wire"
@@ -46,7 +47,11 @@ type Result struct {
 // Run plays the history that a seed names. Trace, if not nil, gets its story.
 func Run(seed uint64, trace io.Writer) Result {
 	return play(seed, trace, func(s *swarm) {
-		s.found(3 + s.rng.IntN(3)*s.rng.IntN(3))
+		if s.oneIn(100) {
+			s.found(12) // too many for all to be neighbours
+		} else {
+			s.found(3 + s.rng.IntN(3)*s.rng.IntN(3))
+		}
 		s.startClients()
 		s.startFaults()
 		length := s.between(10*time.Second, 30*time.Second)
@@ -60,11 +65,12 @@ func Run(seed uint64, trace io.Writer) Result {
 
 // swarm is one history in progress.
 type swarm struct {
-	world  *hosttest.World
-	rng    *rand.Rand
-	depots []*depot // those not destroyed
-	model  model
-	path   hosttest.Path
+	world     *hosttest.World
+	rng       *rand.Rand
+	depots    []*depot // those not destroyed
+	model     model
+	decisions map[uint64]epoch.ID
+	path      hosttest.Path
 	// compactEvery is the depots' timer; at zero, only clients compact.
 	compactEvery time.Duration
 
@@ -100,7 +106,7 @@ func play(seed uint64, trace io.Writer, story func(*swarm)) (r Result) {
 }
 
 func newSwarm(seed uint64, trace io.Writer) *swarm {
-	s := &swarm{rng: rand.New(rand.NewPCG(seed, 1)), trace: trace, hash: xxh3.New(), marks: Marks{}, model: newModel()}
+	s := &swarm{rng: rand.New(rand.NewPCG(seed, 1)), trace: trace, hash: xxh3.New(), marks: Marks{}, model: newModel(), decisions: map[uint64]epoch.ID{}}
 	s.path = pick(s, hosttest.LAN, hosttest.LAN, hosttest.LEO, hosttest.LEO, hosttest.GEO)
 	s.compactEvery = pick(s, 0, 0, 3*time.Second, 10*time.Second)
 	s.world = hosttest.NewWorld(seed, hosttest.Config{
