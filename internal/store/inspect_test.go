@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -142,31 +143,57 @@ func TestANodeThatNeverJoinedStartsAgain(t *testing.T) {
 	}
 }
 
-// These files share one wrapping. The other formats are tested in their packages.
+// relabel gives a file version 200, and mends its checksum. It returns false for
+// a file that has no version of its own.
+func relabel(t *testing.T, disk vfs.FS, file string) bool {
+	b, err := vfs.ReadAll(disk, file)
+	noError(t, err)
+	le := binary.LittleEndian
+	var body, sum []byte
+	switch end := len(b); {
+	case path.Ext(file) == ".table":
+		body, sum = b[end-8-int(le.Uint32(b[end-8:])):end-8], b[end-4:]
+	case path.Ext(file) == ".index":
+		body, sum = b[12:12+le.Uint32(b[4:])], b[8:]
+	case path.Ext(file) == "" && partOf(file) != "log": // package wal tests the log's
+		body, sum = b[:end-4], b[end-4:]
+	default:
+		return false
+	}
+	body[0] = 200
+	le.PutUint32(sum, vfs.Checksum(body))
+	f, err := disk.Create(file)
+	noError(t, err)
+	_, err = f.Write(b)
+	noError(t, errors.Join(err, f.Close()))
+	return true
+}
+
 func TestALaterVersionIsRefusedAndNotRepaired(t *testing.T) {
 	sound, tried := usedDisk(t), 0
 	for _, file := range sound.Files() {
-		body, err := vfs.Load(sound, file, 1)
-		if err != nil || file == "anchor.copy" || path.Ext(file) == ".index" {
+		disk := sound.Clone()
+		if !relabel(t, disk, file) {
 			continue
 		}
 		tried++
-		disk := sound.Clone()
-		noError(t, vfs.Save(disk, file, 200, body))
-		if _, err := inspect(t, disk); !errors.Is(err, vfs.ErrVersion) || !strings.Contains(err.Error(), file+": unknown format version 200") {
+		refused := func(err error) bool {
+			return errors.Is(err, vfs.ErrVersion) && strings.Contains(err.Error(), "unknown format version 200")
+		}
+		if _, err := inspect(t, disk); !refused(err) {
 			t.Errorf("inspect with a later %s: %v", file, err)
 		}
 		if partOf(file) == "ledger" {
 			continue // a start reads it only if the overlay is damaged
 		}
-		if _, err := store.Open(t.Context(), plainConfig(disk, 3)); !errors.Is(err, vfs.ErrVersion) {
+		if _, err := store.Open(t.Context(), plainConfig(disk, 3)); !refused(err) {
 			t.Errorf("open with a later %s: %v", file, err)
 		}
 		if !slices.Equal(disk.Files(), sound.Files()) {
 			t.Errorf("a later %s left the files %v", file, disk.Files())
 		}
 	}
-	if tried < 4 {
+	if tried < 6 {
 		t.Errorf("only %d files were tried", tried)
 	}
 }
