@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"tideline/api"
+	"tideline/client"
+)
+
+// A crane is held while its document under this prefix exists.
+const holds = "hold/"
+
+// depot is the application: one depot's software, talking to its own node.
+type depot struct {
+	name string
+	node *client.Client
+}
+
+// hold claims a crane, and reports false if this depot can see that it is taken.
+// True is provisional: a depot that is out of reach may be claiming it too.
+func (d depot) hold(ctx context.Context, crane, ship string) (bool, error) {
+	_, err := d.node.Put(ctx, holds+crane, map[string]string{"depot": d.name, "ship": ship}, client.IfAbsent())
+	if api.CodeOf(err) == api.CodePreconditionFailed {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// describe says who has a crane, and how sure that is.
+func (d depot) describe(ctx context.Context, crane string) (string, error) {
+	doc, view, err := d.node.Get(ctx, holds+crane)
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%s final=%t stale=%t quarantined=%d", doc.Doc, doc.Final, view.Stale, len(doc.Quarantined)), nil
+}
+
+// watchLosses calls lost for each of this depot's claims that a rival has beaten,
+// perhaps more than once. It runs until ctx ends, and calls ready once it has begun.
+func (d depot) watchLosses(ctx context.Context, ready func(), lost func(api.Entry)) error {
+	for event, err := range d.node.Watch(ctx, client.WatchOptions{Prefix: holds, Docs: true}) {
+		if err != nil {
+			return err
+		}
+		switch event.Type {
+		case api.EventReady:
+			ready()
+			fallthrough
+		case api.EventReset: // anything may have happened
+			err = d.findLosses(ctx, holds, lost)
+		case api.EventChange:
+			for _, doc := range event.Docs {
+				if len(doc.Quarantined) > 0 {
+					err = errors.Join(err, d.findLosses(ctx, doc.Key, lost))
+				}
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d depot) findLosses(ctx context.Context, prefix string, lost func(api.Entry)) error {
+	for q := (api.Query{Prefix: prefix}); ; {
+		page, err := d.node.QuarantinePage(ctx, q)
+		for _, entry := range page.Entries {
+			if entry.Reason == api.ReasonLostClaim && entry.Node == d.name {
+				lost(entry)
+			}
+		}
+		if err != nil || page.Next == nil {
+			return err
+		}
+		q.After = *page.Next
+	}
+}

@@ -1,0 +1,161 @@
+// Cranes shows two depots competing for crane holds through an outage.
+//
+// depot.go is the application, and needs only package client. This file is the
+// stage: it starts three nodes, cuts one off, and narrates. See docs/applications.md.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"os/signal"
+	"time"
+
+	"tideline/api"
+	"tideline/client"
+	"tideline/internal/swarm"
+)
+
+func main() {
+	binary := flag.String("tideline", "bin/tideline", "the tideline `executable`")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	if err := run(ctx, *binary, os.Stdout); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(ctx context.Context, binary string, out io.Writer) error {
+	dir, err := os.MkdirTemp("", "tideline-cranes-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	ctx, cancel := context.WithTimeout(ctx, 4*time.Minute)
+	defer cancel()
+	s, err := swarm.Start(ctx, swarm.Config{Binary: binary, Dir: dir, Nodes: 3})
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+
+	st := stage{out: out}
+	st.ctx, st.stop = context.WithCancelCause(ctx)
+	defer st.stop(nil)
+	st.play(s)
+	return context.Cause(st.ctx)
+}
+
+// stage tells the story. The first error ends its context, and so all later steps.
+type stage struct {
+	ctx  context.Context
+	stop context.CancelCauseFunc
+	out  io.Writer
+}
+
+func (st stage) play(s *swarm.Swarm) {
+	all := s.Nodes()
+	mainland, island := all[:2], all[2:]
+	one := depot{mainland[0].Name, client.New(mainland[0].URL)}
+	three := depot{island[0].Name, client.New(island[0].URL)}
+	losses := st.watch(three)
+
+	st.say("%s loses its link. Both depots go on working.", three.name)
+	s.Cut(island...)
+	st.await(island, true)
+	st.hold(three, "crane-7", "Bergen")
+	st.hold(three, "crane-8", "Brage")
+	st.hold(one, "crane-7", "Ada")
+	st.await(mainland, false)
+	st.read(three, "crane-7")
+	st.read(one, "crane-7")
+
+	st.say("The majority commits an epoch, which makes its claim final.")
+	st.compact(mainland)
+	st.read(one, "crane-7")
+
+	st.say("The link returns.")
+	s.Heal(island...)
+	select {
+	case entry := <-losses:
+		st.say("  %s's watch: %s on %s, held back: %s", three.name, entry.Reason, entry.Key, entry.Doc)
+	case <-st.ctx.Done():
+	}
+	st.check(swarm.Converge(st.ctx, all))
+	st.await(all, false)
+	st.read(three, "crane-7")
+	st.read(one, "crane-8")
+
+	st.say("%s finds its ship another crane, and discards the lost claim.", three.name)
+	st.hold(three, "crane-7", "Bergen")
+	st.hold(three, "crane-9", "Bergen")
+	for entry, err := range three.node.Quarantine(st.ctx) {
+		if err == nil {
+			_, err = three.node.Discard(st.ctx, entry.ID)
+		}
+		st.check(err)
+	}
+
+	st.say("The next epoch makes the rest final.")
+	st.check(swarm.Converge(st.ctx, all))
+	st.compact(all)
+	for _, crane := range []string{"crane-7", "crane-8", "crane-9"} {
+		st.read(three, crane)
+	}
+}
+
+func (st stage) check(err error) {
+	if err != nil {
+		st.stop(err)
+	}
+}
+
+func (st stage) say(format string, args ...any) {
+	if st.ctx.Err() == nil {
+		fmt.Fprintf(st.out, format+"\n", args...)
+	}
+}
+
+func (st stage) hold(d depot, crane, ship string) {
+	held, err := d.hold(st.ctx, crane, ship)
+	st.check(err)
+	st.say("  %s asks for %s: granted=%t", d.name, crane, held)
+}
+
+func (st stage) read(d depot, crane string) {
+	text, err := d.describe(st.ctx, crane)
+	st.check(err)
+	st.say("  %s reads %s: %s", d.name, crane, text)
+}
+
+// watch starts the depot's watch, and delivers its first loss.
+func (st stage) watch(d depot) <-chan api.Entry {
+	ready, losses := make(chan struct{}), make(chan api.Entry, 1)
+	go func() {
+		st.check(d.watchLosses(st.ctx, func() { close(ready) }, func(entry api.Entry) {
+			select {
+			case losses <- entry:
+			default:
+			}
+		}))
+	}()
+	select {
+	case <-ready:
+	case <-st.ctx.Done():
+	}
+	return losses
+}
+
+func (st stage) await(nodes []*swarm.Node, stale bool) {
+	st.check(swarm.Await(st.ctx, nodes, func(s api.Status) bool { return s.Stale == stale }))
+}
+
+func (st stage) compact(nodes []*swarm.Node) {
+	_, err := swarm.Compact(st.ctx, nodes)
+	st.check(err)
+	st.await(nodes, false)
+}
