@@ -1,0 +1,79 @@
+// Holds a crane at one depot while watching from another.
+// The types in tideline.d.ts are generated from the node's own /openapi.json.
+import assert from "node:assert/strict";
+import { EventSource } from "eventsource"; // in a browser, use the built-in one
+import createClient from "openapi-fetch";
+import type { components, paths } from "./tideline.js";
+
+type Schemas = components["schemas"];
+
+const [hereUrl = "http://127.0.0.1:7400", thereUrl = "http://127.0.0.1:7401"] = process.argv.slice(2);
+const here = createClient<paths>({ baseUrl: hereUrl });
+const there = createClient<paths>({ baseUrl: thereUrl });
+
+/** Returns an answer's body, or throws its problem. */
+function ok<T>({ data, error }: { data?: T; error?: Schemas["Problem"] }): T {
+  if (data === undefined) throw new Error(`${error?.code}: ${error?.detail}`);
+  return data;
+}
+
+/** Yields a watch's events. EventSource reconnects and resumes by itself. */
+async function* watch(url: string, prefix: string): AsyncGenerator<Schemas["Event"], void> {
+  const source = new EventSource(`${url}/v1/watch?${new URLSearchParams({ prefix, docs: "true" })}`);
+  const events = new ReadableStream<Schemas["Event"]>({
+    start(queue) {
+      for (const type of ["ready", "change", "view", "reset"] satisfies Schemas["Event"]["type"][]) {
+        source.addEventListener(type, (message) => queue.enqueue(JSON.parse(message.data)));
+      }
+      source.onerror = (error) => source.readyState === source.CLOSED && queue.error(error);
+    },
+  }).getReader();
+  try {
+    for (let next = await events.read(); !next.done; next = await events.read()) yield next.value;
+  } finally {
+    source.close();
+  }
+}
+
+const key = `crane/${crypto.randomUUID()}`;
+const path = { key };
+const events = watch(thereUrl, key);
+await events.next(); // "ready": no change from here on will be missed
+
+// A claim. The second one finds the crane taken.
+const claim = (ship: string) =>
+  here.PUT("/v1/docs/{key}", { params: { path, header: { "If-None-Match": "*" } }, body: { ship } });
+ok(await claim("Ada"));
+assert.equal((await claim("Brage")).error?.code, "precondition_failed");
+console.log("held the crane; a second claim was refused");
+
+// A safe retry: sent twice, as after a timeout, and counted once.
+const header = { "Idempotency-Key": crypto.randomUUID() };
+const move = () => here.POST("/v1/increment/{key}", { params: { path, header }, body: { moves: 1 } });
+assert.equal(ok(await move()).change, ok(await move()).change);
+console.log("sent one increment twice");
+
+// A batch, on condition that nobody here has changed the crane since we read it.
+const { version } = ok(await here.GET("/v1/docs/{key}", { params: { path } }));
+const edits: Schemas["Edit"][] = [
+  { op: "patch", key, doc: { status: "lifting" }, if_match: version },
+  { op: "put", key: `job/${key}`, doc: { ship: "Ada" } },
+];
+ok(await here.POST("/v1/batch", { body: { edits } }));
+
+for await (const event of events) {
+  const crane =
+    event.type === "reset"
+      ? (await there.GET("/v1/docs/{key}", { params: { path } })).data?.doc
+      : event.docs?.[0]?.doc;
+  if (crane?.status === "lifting") {
+    assert.deepEqual(crane, { moves: 1, ship: "Ada", status: "lifting" });
+    console.log(`the other depot's watch saw ${JSON.stringify(crane)} in epoch ${event.epoch.number}`);
+    break;
+  }
+}
+
+// A batch arrives whole, so the job is there too.
+const jobs = ok(await there.GET("/v1/docs", { params: { query: { prefix: `job/${key}` } } }));
+assert.deepEqual(jobs.docs.map((job) => job.doc), [{ ship: "Ada" }]);
+console.log("and it has the job from the same batch");
