@@ -67,7 +67,7 @@ type Conflict struct {
 
 // Query selects one page of a list.
 type Query struct {
-	Prefix string // of the keys; only in a scan of documents
+	Prefix string // of the keys
 	After  string // start just past this position, the Next of the page before
 	Limit  int
 }

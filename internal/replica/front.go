@@ -37,6 +37,7 @@ type Front struct {
 
 	fresh         atomic.Pointer[freshness] // nil while stale
 	rosterChanged atomic.Bool
+	changes       atomic.Uint64 // applied, whoever made them
 }
 
 type freshness struct {
@@ -58,6 +59,11 @@ func (f *Front) applied(spans []merge.Span) {
 	if slices.ContainsFunc(spans, roster.Touches) {
 		f.rosterChanged.Store(true)
 	}
+	var changes uint64
+	for i := range spans {
+		changes += uint64(spans[i].To - spans[i].From)
+	}
+	f.changes.Add(changes)
 	if f.hub == nil {
 		return
 	}
@@ -149,7 +155,7 @@ func (f *Front) Quarantine(ctx context.Context, q api.Query) (page api.Quarantin
 		return page, api.Errorf(api.CodeBadRequest, "after must be the id of a quarantine entry")
 	}
 	about, err := f.read(func(v *view.View) (err error) {
-		page, err = v.Quarantine(ctx, after, q.Limit)
+		page, err = v.Quarantine(ctx, q.Prefix, after, q.Limit)
 		return err
 	})
 	page.View = about
@@ -164,6 +170,15 @@ func (f *Front) Digest(ctx context.Context) (api.Digest, error) {
 		return err
 	})
 	return api.Digest{Digest: sum.String(), View: about}, err
+}
+
+// Census counts what waits for an operator. It costs as much as a digest.
+func (f *Front) Census(ctx context.Context) (census view.Census, err error) {
+	_, err = f.read(func(v *view.View) (err error) {
+		census, err = v.Census(ctx)
+		return err
+	})
+	return census, err
 }
 
 // Write makes the edits, all or none, durably.

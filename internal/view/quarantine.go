@@ -49,12 +49,13 @@ func (id EntryID) In(s *merge.State) *merge.Held {
 	return nil
 }
 
-// Quarantine returns a page of entries, in key order, from just past after.
-func (v *View) Quarantine(ctx context.Context, after EntryID, limit int) (api.QuarantinePage, error) {
+// Quarantine returns a page of the entries under a prefix of keys, in key
+// order, from just past after.
+func (v *View) Quarantine(ctx context.Context, prefix string, after EntryID, limit int) (api.QuarantinePage, error) {
 	var page api.QuarantinePage
 	size := 0
-	for r, err := range v.walk(ctx, after.Key, alsoUnsettled) {
-		if err != nil || r.key >= merge.SystemPrefix {
+	for r, err := range v.walk(ctx, max(prefix, after.Key), alsoUnsettled) {
+		if err != nil || r.key >= merge.SystemPrefix || !strings.HasPrefix(r.key, prefix) {
 			return page, err
 		}
 		if len(merge.Resolve(r.entries(), v.Overlay).Quarantine()) == 0 {
