@@ -10,7 +10,6 @@ import (
 	"tideline/internal/clock"
 	"tideline/internal/epoch"
 	"tideline/internal/snapshot"
-	"tideline/internal/vfs"
 )
 
 // epochs is the node's way to the newest epoch. However the node came by that
@@ -22,8 +21,6 @@ type epochs struct {
 	folding   bool
 	// fetching says that the present fetch is of a committed epoch.
 	fetching bool
-	// unusable is on the shelf but would not open, so it must be fetched.
-	unusable epoch.ID
 }
 
 // newest is the latest epoch known to be committed.
@@ -51,7 +48,7 @@ func (r *Replica) advance() {
 		r.log.Info("fetching an epoch", "epoch", target, "have", r.epoch)
 		r.epochs.fetching = true
 		r.fetch(target, func(snap *snapshot.Snapshot, err error) {
-			r.epochs.fetching, r.epochs.unusable = false, epoch.ID{}
+			r.epochs.fetching = false
 			if err != nil {
 				r.reject(target, err)
 			} else if r.chores.anchor.running || r.chores.sweep.running {
@@ -64,7 +61,7 @@ func (r *Replica) advance() {
 }
 
 func (r *Replica) holds(id epoch.ID) bool {
-	return id != r.epochs.unusable && !slices.Contains(r.chores.sweeping, id) && slices.Contains(r.store.Shelf().Held(), id)
+	return !slices.Contains(r.chores.sweeping, id) && r.store.Shelf().Sound(id)
 }
 
 func (r *Replica) fetch(id epoch.ID, done func(*snapshot.Snapshot, error)) {
@@ -120,8 +117,6 @@ func (r *Replica) adopt(id epoch.ID, snap *snapshot.Snapshot) {
 			r.swap(snap)
 		case errors.Is(err, errForeign):
 			r.reject(id, err)
-		case errors.Is(err, vfs.ErrDamaged):
-			r.epochs.unusable = id
 		}
 	})
 }

@@ -54,6 +54,7 @@ type listing struct {
 	bytes    int64
 	packs    map[serial]bool // nil until the file has been read; guarded by disk
 	snapshot *Snapshot       // nil until it has been opened
+	damaged  bool            // it would not open
 }
 
 func (l *listing) name() string {
@@ -163,6 +164,15 @@ func (s *Shelf) Held() []epoch.ID {
 		}
 	}
 	return ids
+}
+
+// Sound reports whether a snapshot is held, and no damage has been met in it. It
+// does no I/O.
+func (s *Shelf) Sound(id epoch.ID) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	l := s.listings[indexName(id)]
+	return l != nil && !l.damaged && (l.snapshot == nil || !l.snapshot.Damaged())
 }
 
 func (s *Shelf) sortedListings() []*listing {

@@ -47,6 +47,9 @@ func (s *Shelf) retain(id epoch.ID) (*listing, *Snapshot) {
 func (s *Shelf) load(l *listing) (*Snapshot, error) {
 	c, err := s.readIndex(context.Background(), l)
 	if err != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		l.damaged = errors.Is(err, vfs.ErrDamaged)
 		return nil, err
 	}
 	blocks, _ := c.span(0, len(c.manifest.Ranges)-1)
