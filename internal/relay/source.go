@@ -22,6 +22,9 @@ const (
 	// reaskPatiences is how long a source with no rival may sit on a stream.
 	// Asking again repeats whatever is queued, so it must be rare.
 	reaskPatiences = 8
+	// surveyEvery is how often a stream that is being followed is checked for a
+	// stall. Under load nearly all streams are a little behind, all the time.
+	surveyEvery = basePatience / 5
 )
 
 // consider weighs what a neighbour has just reported about a stream.
@@ -55,7 +58,7 @@ func (r *Relay) offers(t *tie) bool { return t.has > t.stream.have && r.inStep(t
 // watch has chooseSources look at the stream until no neighbour is ahead.
 func (r *Relay) watch(s *stream, now time.Time) {
 	if !s.isBehind {
-		s.isBehind, s.wanted, s.wantedAt = true, 0, now
+		s.isBehind, s.wanted, s.wantedAt, s.surveyedAt = true, 0, now, time.Time{}
 		r.behind = append(r.behind, s)
 	}
 }
@@ -65,6 +68,10 @@ func (r *Relay) watch(s *stream, now time.Time) {
 func (r *Relay) chooseSources(now time.Time) {
 	var wishes []wish
 	r.behind = slices.DeleteFunc(r.behind, func(s *stream) bool {
+		if s.source != nil && !s.fetching && now.Sub(s.surveyedAt) < surveyEvery {
+			return false
+		}
+		s.surveyedAt = now
 		most, holders, anyAhead := r.survey(s)
 		if most < s.wanted || s.have >= s.wanted {
 			s.wanted, s.wantedAt = most, now

@@ -45,6 +45,8 @@ type stream struct {
 	wanted   clock.Seq
 	wantedAt time.Time
 	isBehind bool // listed in Relay.behind
+
+	surveyedAt time.Time // by chooseSources
 }
 
 // tie is one stream on one link, in both directions.
