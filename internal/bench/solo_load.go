@@ -56,14 +56,14 @@ func (s *solo) read(ctx context.Context) (r reading, err error) {
 // underLoad runs f while all depots write at the real rate, and records how long
 // the node's own clients waited.
 func (s *solo) underLoad(ctx context.Context, label string, f func(context.Context) error) error {
-	began, first := time.Now(), s.fleet.Written()
+	began, first, stolen := time.Now(), s.fleet.Written(), s.othersCPU()
 	load := s.depot.Start(ctx, LoadConfig{Start: began, Poll: time.Second, Traffic: func() (_, _ int64) { return 0, 0 }})
 	var ended atomic.Bool
 	g, running := errgroup.WithContext(ctx)
 	g.Go(func() (err error) {
 		for err == nil && !ended.Load() {
 			if due := first + s.writesIn(time.Since(began)) - s.fleet.Written(); due > 0 {
-				err = s.fleet.Write(running, min(due, s.writesIn(time.Second)))
+				err = s.fleet.Write(running, due)
 			} else {
 				err = sleepUntil(running, time.Now().Add(5*time.Millisecond))
 			}
@@ -88,7 +88,18 @@ func (s *solo) underLoad(ctx context.Context, label string, f func(context.Conte
 	s.record(Figure{Name: label + ": read, p99.9", Value: waits.ReadP999, Unit: "ms", AtMost: 50})
 	s.record(Figure{Name: "... durable write, p99.9", Value: waits.WriteP999, Unit: "ms", AtMost: 50})
 	s.record(Figure{Name: "... durable write, p99", Value: all.Writes.quantile(0.99), Unit: "ms"})
+	s.recordOthers(began, stolen)
 	return s.settle(ctx)
+}
+
+// othersCPU counts the seconds that the node's processor has spent on anything else.
+func (s *solo) othersCPU() float64 { return busySeconds(s.CPU) - cpuSeconds(s.node.PID()) }
+
+// recordOthers shows when a figure says more about the machine than about the node.
+func (s *solo) recordOthers(began time.Time, before float64) {
+	if share := 100 * (s.othersCPU() - before) / time.Since(began).Seconds(); s.CPU >= 0 {
+		s.record(Figure{Name: "... other programs' share of the core", Value: max(share, 0), Unit: "%"})
+	}
 }
 
 func (s *solo) check(part *Part) {
@@ -168,7 +179,7 @@ func (s *solo) writes(ctx context.Context) error {
 	}
 	var next, made, added atomic.Int64
 	next.Store(s.depot.ledger.Next)
-	began, cpu := time.Now(), cpuSeconds(s.node.PID())
+	began, cpu, stolen := time.Now(), cpuSeconds(s.node.PID()), s.othersCPU()
 	g, running := errgroup.WithContext(ctx)
 	for range burstClients {
 		g.Go(func() error {
@@ -194,6 +205,7 @@ func (s *solo) writes(ctx context.Context) error {
 	seconds := time.Since(began).Seconds()
 	s.record(Figure{Name: fmt.Sprintf("durable writes from %d clients", burstClients), Value: float64(made.Load()) / seconds, Unit: "/s", AtLeast: 15_000})
 	s.record(Figure{Name: "... CPU at that rate", Value: 100 * (cpuSeconds(s.node.PID()) - cpu) / seconds, Unit: "%"})
+	s.recordOthers(began, stolen)
 	after, err := s.ownCount(ctx)
 	if err == nil && after-before != added.Load() {
 		s.Failures = append(s.Failures, fmt.Sprintf("a burst of writes added %d to the counters, and %d was acknowledged", after-before, added.Load()))

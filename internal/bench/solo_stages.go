@@ -15,7 +15,7 @@ import (
 const (
 	// peakBacklog is how far ahead of the node the fleet runs to keep it busy, in
 	// seconds of the real rate.
-	peakBacklog = 10
+	peakBacklog = 15
 	// memtableChanges is just short of what makes a node start a new log.
 	memtableChanges = 950_000
 )
@@ -55,7 +55,7 @@ func (s *solo) peak(ctx context.Context) error {
 		}
 		room := s.writesIn(peakBacklog*time.Second) - (changes(s.fleet.Clock())-last.changes)/s.others()
 		if room > 0 {
-			err = s.fleet.Write(ctx, min(room, s.writesIn(2*time.Second)))
+			err = s.fleet.Write(ctx, room)
 		}
 		if err := errors.Join(err, sleepUntil(ctx, last.at.Add(50*time.Millisecond))); err != nil {
 			return err
@@ -229,12 +229,7 @@ func (s *solo) restart(ctx context.Context) error {
 	}
 	var slowest time.Duration
 	for _, writes := range []int64{0, min(memtableChanges/s.others(), s.writesIn(s.Window))} {
-		for step := s.writesIn(2 * time.Second); writes > 0; writes -= step {
-			if err := s.fleet.Write(ctx, min(writes, step)); err != nil {
-				return err
-			}
-		}
-		if err := errors.Join(s.settle(ctx), s.notePeakRSS(ctx)); err != nil {
+		if err := errors.Join(s.fleet.Write(ctx, writes), s.settle(ctx), s.notePeakRSS(ctx)); err != nil {
 			return err
 		}
 		s.node.Kill()

@@ -133,26 +133,26 @@ func (f *Fleet) Written() int64 { return f.depots.next }
 
 // Write has each depot make its next n writes, each a change of its own.
 func (f *Fleet) Write(ctx context.Context, n int64) error {
-	spans, err := f.depots.advance(n, f.Epoch().Number, false)
-	if err != nil {
-		return err
-	}
-	return f.spread(ctx, spans)
+	return f.play(ctx, n, int64(f.cfg.Work.Rate), false)
 }
 
 // Skim is like Write, but only what the writes leave behind is made, and sent as
 // runs. Values, change numbers and times end up as if all had been made.
 func (f *Fleet) Skim(ctx context.Context, n int64) error {
-	for step := skimSeconds * int64(f.cfg.Work.Rate); n > 0; n -= step {
-		spans, err := f.depots.advance(min(n, step), f.Epoch().Number, true)
-		if err == nil {
-			err = f.spread(ctx, spans)
-		}
-		if err != nil {
+	return f.play(ctx, n, skimSeconds*int64(f.cfg.Work.Rate), true)
+}
+
+// play makes each step's writes while those of the last are being spread.
+func (f *Fleet) play(ctx context.Context, n, step int64, skim bool) error {
+	var spreading errgroup.Group
+	for ; n > 0; n -= step {
+		spans, err := f.depots.advance(min(n, step), f.Epoch().Number, skim)
+		if err := errors.Join(err, spreading.Wait()); err != nil {
 			return err
 		}
+		spreading.Go(func() error { return f.spread(ctx, spans) })
 	}
-	return nil
+	return spreading.Wait()
 }
 
 // spread hands out each depot's spans. The hub comes last, so that it can never
