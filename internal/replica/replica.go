@@ -105,10 +105,10 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	}, r.store.Shelf(), r.mesh.Holders)
 
 	r.epochs.rejected = map[epoch.ID]string{}
+	// The roster comes first, or a founder would count itself a majority for a while.
+	r.members.list, _ = r.readRoster(ctx) // after an error, a later tick tries again
 	r.enterEpoch()
-	if list, err := r.readRoster(ctx); err == nil { // otherwise a later tick tries again
-		r.setRoster(list)
-	}
+	r.setRoster(r.members.list)
 	r.updateState()
 	return r, nil
 }
