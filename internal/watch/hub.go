@@ -43,6 +43,9 @@ func newHub(ringBytes int) *Hub {
 	return h
 }
 
+// Watched reports whether there has ever been a watcher. Until then Publish does nothing.
+func (h *Hub) Watched() bool { return h.watched.Load() }
+
 // Publish reports keys whose changes have become visible. It never blocks on a
 // watcher, and does not retain the strings.
 func (h *Hub) Publish(keys iter.Seq[string]) {
