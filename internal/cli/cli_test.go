@@ -99,7 +99,7 @@ func TestDocumentCommands(t *testing.T) {
 
 func TestOperatorCommands(t *testing.T) {
 	t.Parallel()
-	alpha, _ := nodetest.Raced(t)
+	alpha, beta := nodetest.Raced(t)
 	sh := shell{T: t, flags: "--url " + alpha.URL}
 	sh.run(`status --wait`, exitOK, "alpha", "current", "beta")
 	sh.run(`get crane/1`, exitOK, `Conflict: /status = "held" by alpha`)
@@ -114,7 +114,12 @@ func TestOperatorCommands(t *testing.T) {
 		nodetest.Eventually(t, "the members show "+text, func() bool { return strings.Contains(sh.run(`members`, exitOK), text) })
 	}
 	listed("beta")
-	sh.run(`members remove beta`, exitOK)
+	sh.run(`compact`, exitOK)
+	listed("yes    current  2")
+	sh.run(`members remove beta`, exitUsage, "too few")
+	beta.Stop()
+	listed("silent")
+	sh.run(`members remove beta --force`, exitOK)
 	listed("removed")
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tideline/api"
-	"tideline/client"
 )
 
 func membersCommand() *cobra.Command {
@@ -24,21 +23,74 @@ func membersCommand() *cobra.Command {
 	cmd := list("members")
 	cmd.AddCommand(
 		list("list"),
-		verdictCommand(&cobra.Command{
-			Use:   "remove NAME",
-			Short: "Revoke a depot swarm-wide",
-			Long:  "Revoke a depot swarm-wide. The writes already received from it stay.\nIt stops being a voter at the next epoch, and its name cannot be used again.",
-		}, "removed", (*client.Client).RemoveMember),
+		removeCommand(),
 		revokeCommand(),
-		verdictCommand(&cobra.Command{
-			Use:   "vouch NAME",
-			Short: "Declare a restarted voter's disk genuine",
-			Long: `Declare a restarted voter's disk genuine, so that its vote counts in full.
-Never vouch for a disk that was restored, cloned or rolled back: it may have
-forgotten a vote, and two epochs could then follow one.`,
-		}, "vouched for", (*client.Client).Vouch),
+		vouchCommand(),
 	)
 	return cmd
+}
+
+func removeCommand() *cobra.Command {
+	var force bool
+	cmd := clientCommand(&cobra.Command{
+		Use:   "remove NAME",
+		Short: "Revoke a depot swarm-wide",
+		Long: `Revoke a depot swarm-wide. The writes already received from it stay.
+It stops being a voter at the next epoch, and its name cannot be used again.`,
+		Args: cobra.ExactArgs(1),
+	}, func(ctx context.Context, c *call) error {
+		name := c.args[0]
+		members, err := c.node.Members(ctx)
+		if err != nil {
+			return err
+		}
+		if !force && endsMajority(members, name) {
+			return usagef("without %s too few of this epoch's voters would be left ever to agree on the next. "+
+				"Compact first if others were removed, or restart it with --no-vote and compact. "+
+				"If it must go now, pass --force, and then refound", name)
+		}
+		if err := c.node.RemoveMember(ctx, name); err != nil {
+			return err
+		}
+		return c.result(map[string]string{"name": name}, "removed %s", name)
+	})
+	cmd.Flags().BoolVar(&force, "force", false, "even if the voters that are left are no majority")
+	return cmd
+}
+
+// endsMajority reports whether removing a member would stop epochs for good. A
+// removed voter cannot vote, yet counts until an epoch drops it.
+func endsMajority(members []api.Member, name string) bool {
+	voters, left, votes := 0, 0, false
+	for _, m := range members {
+		if !m.Voter {
+			continue
+		}
+		voters++
+		if m.Name == name {
+			votes = !m.Removed
+		} else if !m.Removed {
+			left++
+		}
+	}
+	return votes && 2*left <= voters
+}
+
+func vouchCommand() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:   "vouch NAME",
+		Short: "Declare a restarted voter's disk genuine",
+		Long: `Declare a restarted voter's disk genuine, so that its vote counts in full.
+Never vouch for a disk that was restored, cloned or rolled back: it may have
+forgotten a vote, and two epochs could then follow one.`,
+		Args: cobra.ExactArgs(1),
+	}, func(ctx context.Context, c *call) error {
+		name := c.args[0]
+		if err := c.node.Vouch(ctx, name); err != nil {
+			return err
+		}
+		return c.result(map[string]string{"name": name}, "vouched for %s", name)
+	})
 }
 
 func revokeCommand() *cobra.Command {
@@ -65,17 +117,9 @@ func memberRow(m api.Member) []string {
 	case m.LastHeard.IsZero():
 		return []string{m.Name, m.Addr, voter, "unknown", "-", "-", "never"}
 	}
+	if !m.InTouch {
+		m.State = "silent" // what it last said may no longer be true
+	}
 	heard := seconds(max(0, time.Since(m.LastHeard).Seconds())) + " ago"
 	return []string{m.Name, m.Addr, voter, m.State, fmt.Sprint(m.Epoch), seconds(m.LagSeconds), heard}
-}
-
-func verdictCommand(cmd *cobra.Command, done string, act func(*client.Client, context.Context, string) error) *cobra.Command {
-	cmd.Args = cobra.ExactArgs(1)
-	return clientCommand(cmd, func(ctx context.Context, c *call) error {
-		name := c.args[0]
-		if err := act(c.node, ctx, name); err != nil {
-			return err
-		}
-		return c.result(map[string]string{"name": name}, "%s %s", done, name)
-	})
 }
