@@ -14,18 +14,33 @@ type block struct {
 	stamp     uint64 // the greatest stamp
 	docs      int32
 	unsettled bool // some document has conflicts or quarantine
-	hot       part // the documents' records
-	// cold has their long values end to end, a few documents' to a part.
+
+	hot, seals         part       // the documents' records, and the hashes of their long values
+	hotHash, sealsHash epoch.Hash // of the uncompressed bytes, so that compressors are free to differ
+	// cold has the long values end to end. One document's never span two extents.
 	// Snapshots share these slices, so they are never changed in place.
-	cold []part
+	cold []extent
 }
 
-// part is one stored piece of a block.
+// part is bytes that were compressed together. The zero part is empty.
 type part struct {
-	hash     epoch.Hash // of the uncompressed bytes, so that compressors are free to differ
 	rawBytes uint32
 	place
 }
+
+func (p part) whole() extent { return extent{p, 0, p.rawBytes} }
+
+// extent is a stretch of a part, once uncompressed.
+type extent struct {
+	part
+	from, size uint32
+}
+
+func (x *extent) isFresh() bool { return x.pack == 0 } // see [draft]
+func (x *extent) isWhole() bool { return x.size == x.rawBytes }
+
+// share is how many of its part's stored bytes the extent accounts for.
+func (x *extent) share() int64 { return int64(x.bytes) * int64(x.size) / int64(x.rawBytes) }
 
 // place is where this disk keeps a part. It is no part of any hash.
 type place struct {
@@ -34,10 +49,11 @@ type place struct {
 	crc           uint32 // of the stored bytes
 }
 
-// parts lists the hot part, and then the cold ones.
+// parts lists every part that the block refers to.
 func (b *block) parts(yield func(*part) bool) {
-	for i, more := 0, yield(&b.hot); more && i < len(b.cold); i++ {
-		more = yield(&b.cold[i])
+	more := yield(&b.hot) && (b.seals.rawBytes == 0 || yield(&b.seals))
+	for i := 0; more && i < len(b.cold); i++ {
+		more = yield(&b.cold[i].part)
 	}
 }
 
@@ -45,7 +61,7 @@ func (b *block) hotBytes() int { return int(b.hot.rawBytes) }
 
 func (b *block) coldBytes() (n int) {
 	for i := range b.cold {
-		n += int(b.cold[i].rawBytes)
+		n += int(b.cold[i].size)
 	}
 	return n
 }
@@ -60,19 +76,14 @@ func (b *block) note(r *record) {
 func (b *block) appendSummary(out []byte) []byte {
 	out = wire.AppendUvarint(wire.AppendString(out, b.last), b.stamp)
 	out = wire.AppendBool(wire.AppendUvarint(out, uint64(b.docs)), b.unsettled)
-	out = wire.AppendUvarint(out, uint64(len(b.cold)))
-	for p := range b.parts {
-		out = append(wire.AppendUvarint(out, uint64(p.rawBytes)), p.hash[:]...)
-	}
-	return out
+	out = append(wire.AppendUvarint(out, uint64(b.hot.rawBytes)), b.hotHash[:]...)
+	return append(wire.AppendUvarint(out, uint64(b.seals.rawBytes)), b.sealsHash[:]...)
 }
 
 func readSummary(r *wire.Reader) block {
 	b := block{last: r.Text(), stamp: r.Uvarint(), docs: int32(readSize(r)), unsettled: r.Bool()}
-	b.cold = make([]part, r.Count(sha256.Size))
-	for p := range b.parts {
-		p.rawBytes, p.hash = uint32(readSize(r)), epoch.ReadHash(r)
-	}
+	b.hot.rawBytes, b.hotHash = uint32(readSize(r)), epoch.ReadHash(r)
+	b.seals.rawBytes, b.sealsHash = uint32(readSize(r)), epoch.ReadHash(r)
 	return b
 }
 

@@ -152,9 +152,11 @@ func (b *Builder) decode(pace *pacer, rng int, since uint64, in *wire.Reader) ([
 			w := &b.scratch
 			r := &reader{shelf: b.shelf, damaged: base.damaged, pace: pace}
 			*w = rewriter{
-				scanner: scanner{reader: r, blocks: base.blocks}, layout: b.manifest.Layout, job: b.job, coldCodec: fast,
-				hotDraft: w.hotDraft[:0], scratch: w.scratch,
+				scanner: scanner{reader: r, blocks: base.blocks, sharing: true}, layout: b.manifest.Layout, job: b.job, coldCodec: fast,
+				hot: w.hot[:0], values: w.values, seals: w.seals, scratch: w.scratch,
 			}
+			w.values.reset()
+			w.seals.reset()
 			return applyDelta(in, b.manifest, rng, w)
 		}
 	}

@@ -116,7 +116,7 @@ func TestAlteredDifferencesAreRefused(t *testing.T) {
 // expectRange fails unless the builder's disk has what the manifest says.
 func expectRange(t *testing.T, b *Builder, rng int) {
 	t.Helper()
-	check(t, eachPart(b.verified(rng), (&reader{shelf: b.shelf}).verify))
+	check(t, eachBlock(b.verified(rng), (&reader{shelf: b.shelf}).verify))
 	if summarise(b.verified(rng)) != b.Manifest().Ranges[rng] {
 		t.Fatalf("range %d was accepted with the wrong hash", rng)
 	}

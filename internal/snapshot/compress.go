@@ -47,7 +47,7 @@ func must[T any](v T, err error) T {
 // compress appends raw to dst, in at most one byte more than it has.
 func compress(dst, raw []byte, c codec) []byte {
 	start := len(dst)
-	if len(raw) >= minCompressBytes {
+	if c != plain && len(raw) >= minCompressBytes {
 		dst = append(dst, byte(c))
 		if c == fast {
 			dst = slices.Grow(dst, s2.MaxEncodedLen(len(raw)))

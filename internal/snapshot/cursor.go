@@ -15,8 +15,8 @@ type Cursor struct {
 	blocks []block
 	reader reader
 	scan   scanner
-	sought string // the scanner is on the first document at or after this key
-	far    []extent
+	sought string   // the scanner is on the first document at or after this key
+	doc    document // only for its long values
 }
 
 // Cursor returns a cursor that is on no document yet.
@@ -85,16 +85,16 @@ func (c *Cursor) Entries() []merge.Entry {
 	if !c.scan.peeked || !c.scan.decode(d) {
 		return nil
 	}
-	c.far = append(c.far[:0], d.far...)
+	c.doc.far, c.doc.farEnds = d.far, append(c.doc.farEnds[:0], d.farEnds...)
 	return slices.Clone(d.entries)
 }
 
 // Load returns a long value of the document that Entries returned last.
 func (c *Cursor) Load(far uint32) (string, error) {
-	if far == 0 || int(far) > len(c.far) {
+	if far == 0 || int(far) > len(c.doc.farEnds) {
 		return "", fmt.Errorf("document %q has no long value %d", c.Key(), far)
 	}
-	return c.reader.value(c.far[far-1])
+	return c.reader.value(c.doc.farValue(far))
 }
 
 // Err is the error that stopped the cursor, if any.

@@ -79,7 +79,7 @@ func (dec *deltaDecoder) document(w *rewriter) bool {
 	}
 	*d = document{
 		key: old.key, unsettled: flags&docUnsettled != 0, stamp: stamp, placed: old.placed, shaped: old.shaped,
-		entries: d.entries[:0], ages: d.ages[:0], far: old.far,
+		entries: d.entries[:0], ages: d.ages[:0], far: old.far, seal: old.seal, farEnds: old.farEnds,
 	}
 
 	shape := old.entries

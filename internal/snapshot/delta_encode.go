@@ -159,7 +159,7 @@ func (enc *deltaEncoder) entry(d *document, i int) error {
 	value := e.Value
 	if e.Far != 0 {
 		var err error
-		if value, err = enc.value(d.far[e.Far-1]); err != nil {
+		if value, err = enc.value(d.farValue(e.Far)); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 
 	"tideline/internal/wire"
@@ -34,7 +35,8 @@ func diff(r *reader, m *Manifest, rng int, blocks []block, since uint64) ([]byte
 }
 
 // encodeWhole sends parts as they are stored. When many empty disks join at
-// once, serving them costs a checksum and a copy.
+// once, serving them costs a checksum and a copy. The seals are left for the
+// receiver to compute, as it has to in any case.
 func encodeWhole(out []byte, r *reader, blocks []block) ([]byte, error) {
 	const lengthsBytes = 8 // more than a part's two lengths usually take
 	size := len(out)
@@ -45,13 +47,14 @@ func encodeWhole(out []byte, r *reader, blocks []block) ([]byte, error) {
 	}
 	out = append(make([]byte, 0, size), out...)
 	for i := range blocks {
-		out = wire.AppendUvarint(out, uint64(len(blocks[i].cold)))
-		for p := range blocks[i].parts {
-			stored, err := r.stored(p)
+		b := &blocks[i]
+		out = wire.AppendUvarint(out, uint64(len(b.cold)))
+		for _, x := range slices.Concat([]extent{b.hot.whole()}, b.cold) {
+			stored, err := r.alone(&x, fast)
 			if err != nil {
 				return nil, err
 			}
-			out = wire.AppendString(wire.AppendUvarint(out, uint64(p.rawBytes)), stored)
+			out = wire.AppendString(wire.AppendUvarint(out, uint64(x.size)), stored)
 		}
 	}
 	return out, nil
@@ -61,34 +64,42 @@ func encodeWhole(out []byte, r *reader, blocks []block) ([]byte, error) {
 // it, but stores what it was sent. The caller checks the range's hash.
 func applyWhole(in *wire.Reader, want Range, j *job, pace *pacer) ([]block, error) {
 	var blocks []block
-	room, partsLeft := want.HotBytes+want.ColdBytes, 2*want.Docs
+	room := want.HotBytes + want.ColdBytes
+	nextPart := func(to *packWriter) (part, string) {
+		size, stored := readSize(in), bytesOf(in.Text())
+		if room -= size; size > 0 && room >= 0 && len(stored) <= size+1 {
+			if raw, err := decompress(stored, size); err == nil {
+				return part{uint32(size), to.addStored(stored)}, raw
+			}
+		}
+		in.Fail()
+		return part{}, ""
+	}
 	for in.Len() > 0 {
+		var b block
+		var hot string
 		coldParts := readSize(in)
-		if partsLeft -= 1 + coldParts; partsLeft < 0 {
+		b.hot, hot = nextPart(&j.hot)
+		seals, ok := sealsOf(hot, func() string {
+			if len(b.cold) == coldParts {
+				return ""
+			}
+			p, raw := nextPart(&j.cold)
+			b.cold = append(b.cold, p.whole())
+			return raw
+		})
+		if !ok || in.Err() != nil || len(blocks) == want.Docs {
 			return nil, ErrMismatch
 		}
-		b := block{cold: make([]part, coldParts)}
-		for p := range b.parts {
-			size, stored := readSize(in), bytesOf(in.Text())
-			if room -= size; room < 0 || len(stored) > size+1 {
-				return nil, ErrMismatch
-			}
-			raw, err := decompress(stored, size)
-			if err != nil {
-				return nil, ErrMismatch
-			}
-			p.rawBytes, p.hash = uint32(size), sha256.Sum256(bytesOf(raw))
-			if p == &b.hot {
-				p.place = j.hot.addStored(stored)
-				b.noteAll(raw)
-			} else {
-				p.place = j.cold.addStored(stored)
-			}
-			if err := pace.spend(size); err != nil {
-				return nil, err
-			}
+		b.noteAll(hot)
+		b.hotHash, b.sealsHash, b.cold = sha256.Sum256(bytesOf(hot)), sha256.Sum256(seals), slices.Clone(b.cold)
+		if len(seals) > 0 {
+			b.seals = j.cold.compress(seals, plain)
 		}
 		blocks = append(blocks, b)
+		if err := pace.spend(b.hotBytes() + b.coldBytes()); err != nil {
+			return nil, err
+		}
 	}
 	return blocks, nil
 }

@@ -2,8 +2,9 @@
 // named by the hash of its content. The formats are in docs/formats/snapshot.md.
 //
 // Documents lie in key order in blocks. A block's hot part has their keys,
-// metadata and short values; its cold parts have their long values, which most
-// changes leave alone. Blocks make up ranges, the unit of transfer, and the
+// metadata and short values; cold parts have their long values, which most
+// changes leave alone, and its seals are those values' hashes.
+// Blocks make up ranges, the unit of transfer, and the
 // [Manifest] lists the ranges' hashes. Snapshots on one [Shelf] share the
 // parts that they have in common.
 //
@@ -43,7 +44,7 @@ type Options struct {
 	PackBytes  int // at this size a pack file is finished
 	SyncBytes  int // the most left unsynced in a pack, so that the log's fsync never waits long
 	BatchBytes int // a builder records its progress after writing this much
-	MoveBytes  int // the most that one fold copies in order to free packs
+	MoveBytes  int // the most that one fold copies in order to free packs, and again to tidy cold parts
 	CacheBytes int // uncompressed blocks kept for point reads
 }
 

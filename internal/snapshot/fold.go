@@ -39,7 +39,7 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[me
 	defer job.end()
 	r := &reader{shelf: s, damaged: &parent.damaged, pace: &pacer{ctx: ctx}}
 	f := folder{parent: parent.manifest, child: successor(parent, cut, voters)}
-	f.rewriter = rewriter{scanner: scanner{reader: r, blocks: parent.blocks}, layout: f.child.Layout, job: job, coldCodec: dense}
+	f.rewriter = rewriter{scanner: scanner{reader: r, blocks: parent.blocks, sharing: true}, layout: f.child.Layout, job: job, coldCodec: dense, tidyBytes: s.opts.MoveBytes}
 	f.out = make([]block, 0, len(parent.blocks)+len(parent.blocks)/64)
 
 	previous := []byte{}
@@ -88,7 +88,9 @@ type folder struct {
 	parent, child *Manifest
 	gap           bool // a key has vanished since the last document written
 	old, new      document
-	joined        []merge.Entry
+	// Scratch space: allocating these for each document would keep the collector busy.
+	joined, folded []merge.Entry
+	before, after  merge.State
 }
 
 // mergeCostBytes is what merging one entry costs, in the pacer's terms.
@@ -126,19 +128,19 @@ func (f *folder) merge(change merge.Doc) error {
 
 	f.child.Eras.Note(change.Entries)
 	f.joined = merge.Join(f.joined[:0], old.entries, change.Entries)
-	folded := merge.Fold(f.joined, f.child.Cut, f.parent.Eras)
-	state := merge.Resolve(folded, f.child.Cut)
-	delta, err := merge.DigestChange(change.Key, merge.Resolve(old.entries, f.parent.Cut), state,
-		func(far uint32) (string, error) { return f.value(old.far[far-1]) })
+	f.folded = f.after.Fold(f.folded, f.joined, f.child.Cut, f.parent.Eras)
+	state := f.after.Resolve(f.folded, f.child.Cut)
+	delta, err := merge.DigestChange(change.Key, f.before.Resolve(old.entries, f.parent.Cut), state,
+		func(far uint32) (string, error) { return f.value(old.farValue(far)) })
 	if err != nil {
 		return err
 	}
 	f.child.Digest = f.child.Digest.Add(delta)
 
-	if len(folded) == 0 {
+	if len(f.folded) == 0 {
 		f.gap = f.gap || existed
 	} else {
-		f.new.succeed(old, folded, state.Unsettled(), f.child.Number)
+		f.new.succeed(old, f.folded, state.Unsettled(), f.child.Number)
 		f.write(&f.new, !existed)
 	}
 	if f.err != nil {

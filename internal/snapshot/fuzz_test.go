@@ -37,7 +37,7 @@ func FuzzHotPart(f *testing.F) {
 				continue
 			}
 			for _, e := range d.entries {
-				if e.Far != 0 && d.far[e.Far-1].offset+d.far[e.Far-1].size > rec.far.size {
+				if e.Far != 0 && d.farValue(e.Far).from+d.farValue(e.Far).size > rec.far.size {
 					t.Fatalf("%v reaches outside its document", e)
 				}
 			}

@@ -40,10 +40,11 @@ func appendRangeFrame(b []byte, blocks []block) []byte {
 	return appendFrame(b, rangeFrame, func(b []byte) []byte {
 		b = wire.AppendUvarint(b, uint64(len(blocks)))
 		for i := range blocks {
-			b = blocks[i].appendSummary(b)
-			for p := range blocks[i].parts {
-				b = wire.AppendUvarint(wire.AppendUvarint(b, uint64(p.pack)), uint64(p.offset))
-				b = wire.AppendUvarint(wire.AppendUvarint(b, uint64(p.bytes)), uint64(p.crc))
+			b = blocks[i].seals.append(blocks[i].hot.append(blocks[i].appendSummary(b)))
+			b = wire.AppendUvarint(b, uint64(len(blocks[i].cold)))
+			for _, x := range blocks[i].cold {
+				b = wire.AppendUvarint(x.place.append(b), uint64(x.rawBytes))
+				b = wire.AppendUvarint(wire.AppendUvarint(b, uint64(x.from)), uint64(x.size))
 			}
 		}
 		return b
@@ -51,15 +52,32 @@ func appendRangeFrame(b []byte, blocks []block) []byte {
 }
 
 func readRangeFrame(r *wire.Reader) []block {
-	blocks := make([]block, r.Count(len(epoch.Hash{})))
+	const extentBytes = 7 // at least
+	blocks := make([]block, r.Count(2*len(epoch.Hash{})))
 	for i := range blocks {
-		blocks[i] = readSummary(r)
-		blocks[i].last = strings.Clone(blocks[i].last) // or it would keep the whole file in memory
-		for p := range blocks[i].parts {
-			p.place = place{serial(r.Uvarint()), uint32(r.Uvarint()), uint32(readSize(r)), uint32(r.Uvarint())}
+		b := &blocks[i]
+		*b = readSummary(r)
+		b.last = strings.Clone(b.last) // or it would keep the whole file in memory
+		b.hot.place, b.seals.place = readPlace(r), readPlace(r)
+		b.cold = make([]extent, r.Count(extentBytes))
+		for k := range b.cold {
+			x := &b.cold[k]
+			x.place, x.rawBytes, x.from, x.size = readPlace(r), uint32(readSize(r)), uint32(readSize(r)), uint32(readSize(r))
+			if x.isFresh() || x.size == 0 || x.from+x.size > x.rawBytes {
+				r.Fail()
+			}
 		}
 	}
 	return blocks
+}
+
+func (p place) append(b []byte) []byte {
+	b = wire.AppendUvarint(wire.AppendUvarint(b, uint64(p.pack)), uint64(p.offset))
+	return wire.AppendUvarint(wire.AppendUvarint(b, uint64(p.bytes)), uint64(p.crc))
+}
+
+func readPlace(r *wire.Reader) place {
+	return place{serial(r.Uvarint()), uint32(r.Uvarint()), uint32(readSize(r)), uint32(r.Uvarint())}
 }
 
 // nextFrame returns the content of the first intact frame, and what follows it.

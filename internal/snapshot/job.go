@@ -131,27 +131,32 @@ func (j *job) wasteful(blocks []block, budget int64) map[serial]bool {
 	return chosen
 }
 
-// vacate copies the blocks' parts out of the chosen packs, still compressed.
+// vacate copies the blocks' parts out of the chosen packs.
 func (j *job) vacate(r *reader, blocks []block, chosen map[serial]bool) error {
-	for i := 0; i < len(blocks) && len(chosen) > 0; i++ {
-		if b := &blocks[i]; slices.ContainsFunc(b.cold, func(p part) bool { return chosen[p.pack] }) {
-			b.cold = slices.Clone(b.cold)
+	move := func(x *extent, to *packWriter) error {
+		if !chosen[x.pack] {
+			return nil
 		}
-		for p := range blocks[i].parts {
-			if !chosen[p.pack] {
-				continue
-			}
-			stored, err := r.stored(p)
-			if err != nil {
-				return err
-			}
-			if p == &blocks[i].hot {
-				p.place = j.hot.addStored(stored)
-			} else {
-				p.place = j.cold.addStored(stored)
-			}
-			if err := j.spill(); err != nil {
-				return err
+		stored, err := r.alone(x, dense)
+		if err != nil {
+			return err
+		}
+		*x = part{x.size, to.addStored(stored)}.whole()
+		return j.spill()
+	}
+	for i := 0; i < len(blocks) && len(chosen) > 0; i++ {
+		b := &blocks[i]
+		hot, seals := b.hot.whole(), b.seals.whole()
+		if err := cmp.Or(move(&hot, &j.hot), move(&seals, &j.cold)); err != nil {
+			return err
+		}
+		b.hot, b.seals = hot.part, seals.part
+		if slices.ContainsFunc(b.cold, func(x extent) bool { return chosen[x.pack] }) {
+			b.cold = slices.Clone(b.cold)
+			for k := range b.cold {
+				if err := move(&b.cold[k], &j.cold); err != nil {
+					return err
+				}
 			}
 		}
 	}
@@ -162,8 +167,13 @@ func (j *job) vacate(r *reader, blocks []block, chosen map[serial]bool) error {
 func liveBytes(blocks []block) map[serial]int64 {
 	live := map[serial]int64{}
 	for i := range blocks {
-		for p := range blocks[i].parts {
-			live[p.pack] += int64(p.bytes)
+		b := &blocks[i]
+		live[b.hot.pack] += int64(b.hot.bytes)
+		if b.seals.rawBytes > 0 {
+			live[b.seals.pack] += int64(b.seals.bytes)
+		}
+		for k := range b.cold {
+			live[b.cold[k].pack] += b.cold[k].share()
 		}
 	}
 	return live

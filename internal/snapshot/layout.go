@@ -14,7 +14,7 @@ import (
 // ones, and a new document disturbs only the blocks around it.
 type Layout struct {
 	FarBytes    int // a document's first values go to a cold part if longer; at least 24
-	ColdBytes   int // the least that a cold part holds, unless its block ends
+	ColdBytes   int // about how much of long values to compress together; no hash depends on this
 	BlockDocs   int // documents in an average block
 	BlockBytes  int // a block ends once its hot part has reached this size
 	RangeBlocks int // past a quarter of RangeBytes, one block in this many ends a range
@@ -27,7 +27,7 @@ const minFarBytes = 24
 func (l *Layout) withDefaults() Layout {
 	return Layout{
 		FarBytes:    max(cmp.Or(l.FarBytes, 32), minFarBytes),
-		ColdBytes:   cmp.Or(l.ColdBytes, 2<<10),
+		ColdBytes:   cmp.Or(l.ColdBytes, 6<<10),
 		BlockDocs:   cmp.Or(l.BlockDocs, 32),
 		BlockBytes:  cmp.Or(l.BlockBytes, 64<<10),
 		RangeBlocks: cmp.Or(l.RangeBlocks, 48),
@@ -35,22 +35,17 @@ func (l *Layout) withDefaults() Layout {
 	}
 }
 
-// isFar reports whether an entry's value, of this size, belongs in a cold part.
+// isFar reports whether an entry's value belongs in a cold part.
 // A field that has been edited once is likely to be edited again, so it has to
 // be four times as long.
-func (l *Layout) isFar(e *merge.Entry, size int) bool {
-	return e.Kind == merge.Value && size > l.FarBytes && (size/4 > l.FarBytes || e.Dot() == e.Life)
+func (l *Layout) isFar(e *merge.Entry) bool {
+	size := len(e.Value)
+	return size > l.FarBytes && e.Kind == merge.Value && (size/4 > l.FarBytes || e.Dot() == e.Life)
 }
 
-// endsCold reports whether a cold part of this size ends at the key last. Cold
-// parts are small because a create or delete has to compress one afresh.
-func (l *Layout) endsCold(last string, size int) bool {
-	return size >= l.ColdBytes && (size/8 >= l.ColdBytes || xxh3.HashString(last)%4 == 0)
-}
-
-// endsBlock reports whether a block of this size ends at the key last. Hot and
-// cold have a cap each, so that an edit to a short value cannot move a boundary
-// that long values set, and have them compressed all over again.
+// endsBlock reports whether a block of this size ends at the key last.
+// Hot and cold have a cap each, so that an edit to a short value cannot move a
+// boundary that long values set.
 func (l *Layout) endsBlock(last string, docs, hotBytes, coldBytes int) bool {
 	if max(hotBytes, coldBytes/4) >= l.BlockBytes {
 		return true

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"tideline/internal/epoch"
 	"tideline/internal/vfs"
 )
 
@@ -20,7 +21,7 @@ type reader struct {
 	pace    *pacer
 
 	buf      []byte
-	coldOf   *part // the cold part that was read last
+	coldOf   part // the cold part that was read last
 	coldText string
 }
 
@@ -58,7 +59,7 @@ func (r *reader) stored(p *part) ([]byte, error) {
 
 // raw returns a part uncompressed.
 func (r *reader) raw(p *part) (string, error) {
-	if text, ok := r.cache.get(p.hash); ok {
+	if text, ok := r.cache.get(p.place); ok {
 		return text, nil
 	}
 	stored, err := r.stored(p)
@@ -69,48 +70,94 @@ func (r *reader) raw(p *part) (string, error) {
 	if err != nil {
 		return "", r.damage(p, "does not decompress")
 	}
-	r.cache.put(p.hash, text)
+	r.cache.put(p.place, text)
 	return text, r.pace.spend(len(text))
 }
 
 // value returns an extent's bytes.
 func (r *reader) value(x extent) (string, error) {
 	if r.coldOf != x.part {
-		text, err := r.raw(x.part)
+		text, err := r.raw(&x.part)
 		if err != nil {
 			return "", err
 		}
 		r.coldOf, r.coldText = x.part, text
 	}
-	return r.coldText[x.offset : x.offset+x.size], nil
+	return r.coldText[x.from : x.from+x.size], nil
 }
 
-// verify checks a part against its hash, which is stronger than its checksum.
-func (r *reader) verify(p *part) error {
-	text, err := r.raw(p)
-	if err == nil && sha256.Sum256(bytesOf(text)) != p.hash {
-		return r.damage(p, "fails its hash")
+// alone returns an extent in stored form, with nothing else of its part. That
+// takes compressing only if the part has something else. The result is valid
+// until the next read.
+func (r *reader) alone(x *extent, c codec) ([]byte, error) {
+	if x.isWhole() {
+		return r.stored(&x.part)
+	}
+	text, err := r.value(*x)
+	if err != nil {
+		return nil, err
+	}
+	r.buf = compress(r.buf[:0], bytesOf(text), c)
+	return r.buf, nil
+}
+
+// verify checks a block against its hashes, which are stronger than checksums.
+func (r *reader) verify(b *block) error {
+	hot, err := r.hashed(&b.hot, b.hotHash)
+	if err != nil {
+		return err
+	}
+	if b.seals.rawBytes > 0 {
+		if _, err := r.hashed(&b.seals, b.sealsHash); err != nil {
+			return err
+		}
+	}
+	left := b.cold
+	seals, ok := sealsOf(hot, func() (text string) {
+		if len(left) > 0 {
+			text, err = r.value(left[0])
+			left = left[1:]
+		}
+		return text
+	})
+	if err == nil && (!ok || sha256.Sum256(seals) != b.sealsHash) {
+		for p := range b.parts { // the culprit could be any of them
+			err = r.damage(p, "has values that fail their hash")
+		}
 	}
 	return err
 }
 
-// vouch decides whether a new snapshot may share a part. Reading every such
-// part would cost more than the rest of a fold, so it is taken on trust unless
-// its pack has shown damage.
-func (r *reader) vouch(p *part) error {
-	if pk := r.shelf.pack(p.pack); pk.holds(p.place) && !pk.suspect.Load() {
-		return r.pace.spend(entryCostBytes)
+func (r *reader) hashed(p *part, want epoch.Hash) (string, error) {
+	text, err := r.raw(p)
+	if err == nil && sha256.Sum256(bytesOf(text)) != want {
+		return "", r.damage(p, "fails its hash")
 	}
-	return r.verify(p)
+	return text, err
 }
 
-// eachPart calls check on the blocks' parts, up to the first error.
-func eachPart(blocks []block, check func(*part) error) error {
+// vouch decides whether a new snapshot may share a block's parts. Reading them
+// all would cost more than the rest of a fold, so they are taken on trust
+// unless one of their packs has shown damage.
+func (r *reader) vouch(b *block) error {
+	var pk *pack
+	var n serial
+	for p := range b.parts {
+		if p.pack != n {
+			n, pk = p.pack, r.shelf.pack(p.pack)
+		}
+		if !pk.holds(p.place) || pk.suspect.Load() {
+			return r.verify(b)
+		}
+	}
+	return r.pace.spend(entryCostBytes)
+}
+
+// eachBlock calls check on the blocks, up to the first error.
+func eachBlock(blocks []block, check func(*block) error) error {
 	for i := range blocks {
-		for p := range blocks[i].parts {
-			if err := check(p); err != nil {
-				return err
-			}
+		if err := check(&blocks[i]); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -13,24 +13,19 @@ type record struct {
 	stamp     uint64 // the last epoch that changed anything in the record
 	unsettled bool
 	far       extent // all of its long values
+	seal      extent // their hash, if it has any
 	body      string
 	raw       string // the whole record
 }
 
-// extent is a stretch of a cold part.
-type extent struct {
-	part         *part
-	offset, size int
-}
-
-// read takes the next record from a hot part. It leaves the extent's part and
-// offset to the caller.
+// read takes the next record from a hot part. Of the two extents it sets only
+// the size of far.
 func (rec *record) read(r *wire.Reader) {
 	all := r.Rest()
 	rec.key = r.Text()
 	flagged := r.Uvarint()
 	rec.stamp, rec.unsettled = flagged>>1, flagged&1 != 0
-	rec.far.size, rec.body = readSize(r), r.Text()
+	rec.far.size, rec.body = uint32(readSize(r)), r.Text()
 	rec.raw = all[:len(all)-r.Len()]
 }
 
@@ -52,7 +47,17 @@ type document struct {
 	shaped    uint64 // ... that added or removed a field
 	entries   []merge.Entry
 	ages      []age    // one for each entry
-	far       []extent // an entry's Far is a position here, counting from 1
+	far, seal extent   // as in the record
+	farEnds   []uint32 // where in far each value ends; an entry's Far is a position here, counting from 1
+}
+
+// farValue is where one of the long values lies.
+func (d *document) farValue(n uint32) extent {
+	var start uint32
+	if n > 1 {
+		start = d.farEnds[n-2]
+	}
+	return extent{d.far.part, d.far.from + start, d.farEnds[n-1] - start}
 }
 
 // age holds an entry's stamps. A field is all entries of one life and path.
@@ -62,7 +67,7 @@ type age struct {
 }
 
 func (d *document) reset(key string) {
-	*d = document{key: key, entries: d.entries[:0], ages: d.ages[:0], far: d.far[:0]}
+	*d = document{key: key, entries: d.entries[:0], ages: d.ages[:0], farEnds: d.farEnds[:0]}
 }
 
 // fieldEnd is the index just past the field that starts at entry i.
@@ -105,8 +110,11 @@ type origin struct {
 	stamp uint64
 }
 
-// appendBody encodes the document, and adds its long values to cold.
-func (d *document) appendBody(b []byte, layout *Layout, cold *coldDraft) []byte {
+// appendBody encodes the document. It also returns the size of its long values,
+// and whether they are just those of d.far.
+func (d *document) appendBody(b []byte, layout *Layout) (_ []byte, farBytes uint32, sameFar bool) {
+	sameFar = true
+	var fars uint32
 	b = wire.AppendUvarint(wire.AppendUvarint(b, d.placed), d.shaped)
 	var o origin
 	var path merge.Path
@@ -114,7 +122,7 @@ func (d *document) appendBody(b []byte, layout *Layout, cold *coldDraft) []byte 
 		e, a := &d.entries[i], d.ages[i]
 		head := uint64(e.Kind) | flagIf(e.Path != path, hasPath) | flagIf(e.Tag != 0, hasTag) |
 			flagIf(len(e.Marks) > 0, hasMarks) | flagIf(e.Guarded, isGuarded) |
-			flagIf(e.Kind == merge.Value && e.Far != 0 || layout.isFar(e, len(e.Value)), isFar)
+			flagIf(e.Far != 0 || layout.isFar(e), isFar)
 		if i == 0 || e.Life != o.life {
 			head, o = head|hasLife, origin{e.Life, e.Time, a.value}
 		}
@@ -144,18 +152,18 @@ func (d *document) appendBody(b []byte, layout *Layout, cold *coldDraft) []byte 
 		if head&hasMarks != 0 {
 			b = clock.AppendDots(b, e.Marks)
 		}
-		switch {
-		case head&isFar == 0:
+		if head&isFar == 0 {
 			b = wire.AppendString(b, e.Value)
-		case e.Far != 0:
-			cold.addExtent(d.far[e.Far-1])
-			b = wire.AppendUvarint(b, uint64(d.far[e.Far-1].size))
-		default:
-			cold.addValue(e.Value)
-			b = wire.AppendUvarint(b, uint64(len(e.Value)))
+			continue
 		}
+		size := uint32(len(e.Value))
+		if e.Far != 0 {
+			size = d.farValue(e.Far).size
+		}
+		fars++
+		b, farBytes, sameFar = wire.AppendUvarint(b, uint64(size)), farBytes+size, sameFar && e.Far == fars
 	}
-	return b
+	return b, farBytes, sameFar && int(fars) == len(d.farEnds)
 }
 
 // decode is the inverse of appendBody. It reuses d's slices.
@@ -165,7 +173,8 @@ func (d *document) decode(rec *record) error {
 	d.stamp, d.unsettled, d.placed, d.shaped = rec.stamp, rec.unsettled, r.Uvarint(), r.Uvarint()
 	var o origin
 	var path merge.Path
-	farAt := rec.far.offset
+	d.far, d.seal = rec.far, rec.seal
+	farEnd := 0
 	for r.Len() > 0 {
 		head := r.Uvarint()
 		if head&hasLife != 0 {
@@ -197,16 +206,16 @@ func (d *document) decode(rec *record) error {
 		if head&isFar == 0 {
 			e.Value = r.Text()
 		} else {
-			size := readSize(r)
-			d.far = append(d.far, extent{rec.far.part, farAt, size})
-			e.Far, farAt = uint32(len(d.far)), farAt+size
+			farEnd += readSize(r)
+			d.farEnds = append(d.farEnds, uint32(farEnd))
+			e.Far = uint32(len(d.farEnds))
 		}
 		d.ages = append(d.ages, a)
 		if !e.WellFormed() {
 			r.Fail()
 		}
 	}
-	if farAt != rec.far.offset+rec.far.size {
+	if farEnd != int(rec.far.size) {
 		r.Fail()
 	}
 	return r.Err()

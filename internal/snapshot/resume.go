@@ -68,7 +68,7 @@ func (b *Builder) resume(ctx context.Context) error {
 			if blocks == nil || b.ranges[rng] != nil {
 				continue
 			}
-			switch err := eachPart(blocks, check); {
+			switch err := eachBlock(blocks, check); {
 			case err == nil:
 				b.ranges[rng] = blocks
 			case errors.Is(err, vfs.ErrDamaged):

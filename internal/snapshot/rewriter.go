@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"crypto/sha256"
-	"slices"
 	"strings"
 
 	"tideline/internal/wire"
@@ -11,8 +10,8 @@ import (
 // rewriter makes new blocks out of old ones and changed documents. Folding and
 // building both go through it, which is why they arrive at the same bytes. It
 // does as little as it can: a block with no change is shared unread, a record
-// with no change is copied undecoded, and a cold part with no change is shared
-// even though its hot part is new.
+// with no change is copied undecoded, and long values stay where they are even
+// though their block is new.
 type rewriter struct {
 	scanner // the old blocks; its err is the rewriter's too
 	layout  Layout
@@ -20,40 +19,17 @@ type rewriter struct {
 	// coldCodec is for new cold parts. They last for many epochs, so a fold takes
 	// the time to make them small. A builder has a rejoin waiting, and does not.
 	coldCodec codec
+	tidyBytes int // how much more may be compressed again for tidiness: none, in a builder
 
 	out   []block
 	docs  int // written so far
 	bytes int // ... and their size, uncompressed
 
-	next      block // the block being filled
-	coldBytes int   // of its finished cold parts
-	hotDraft  []byte
-	coldDraft coldDraft
-	scratch   []byte
-}
-
-// coldDraft is a cold part that may never have to be put together.
-type coldDraft struct {
-	extents []extent // one with no part is a stretch of fresh
-	fresh   []byte
-	size    int
-}
-
-func (c *coldDraft) addExtent(x extent) {
-	if x.size == 0 {
-		return
-	}
-	c.size += x.size
-	if n := len(c.extents) - 1; n >= 0 && c.extents[n].part == x.part && c.extents[n].offset+c.extents[n].size == x.offset {
-		c.extents[n].size += x.size
-	} else {
-		c.extents = append(c.extents, x)
-	}
-}
-
-func (c *coldDraft) addValue(v string) {
-	c.addExtent(extent{offset: len(c.fresh), size: len(v)})
-	c.fresh = append(c.fresh, v...)
+	// The block being filled, and what its parts are to hold.
+	next          block
+	hot           []byte
+	values, seals draft
+	scratch       []byte
 }
 
 // shareBlock takes over the current old block as it is, if that gives the same
@@ -62,7 +38,7 @@ func (w *rewriter) shareBlock(b *block) bool {
 	if w.next.docs > 0 || !w.layout.endsBlock(b.last, int(b.docs), b.hotBytes(), b.coldBytes()) {
 		return false
 	}
-	if err := eachPart(w.blocks[:1], w.vouch); err != nil {
+	if err := w.vouch(b); err != nil {
 		return w.fail(err)
 	}
 	w.out = append(w.out, *b)
@@ -103,8 +79,10 @@ func (w *rewriter) copyUntil(docs int) {
 }
 
 func (w *rewriter) copyRecord() {
-	w.hotDraft = append(w.hotDraft, w.rec.raw...)
-	w.coldDraft.addExtent(w.rec.far)
+	if w.hot = append(w.hot, w.rec.raw...); w.rec.far.size > 0 {
+		w.values.keep(&w.rec.far)
+		w.seals.keep(&w.rec.seal)
+	}
 	w.pass()
 	w.added(&w.rec, len(w.rec.raw))
 }
@@ -120,83 +98,60 @@ func (w *rewriter) take(d *document) bool {
 
 // put writes a document.
 func (w *rewriter) put(d *document) {
-	hotBefore, coldBefore := len(w.hotDraft), w.coldDraft.size
-	w.scratch = d.appendBody(w.scratch[:0], &w.layout, &w.coldDraft)
-	rec := record{key: d.key, stamp: d.stamp, unsettled: d.unsettled, far: extent{size: w.coldDraft.size - coldBefore}}
-	w.hotDraft = wire.AppendString(rec.appendHead(w.hotDraft), w.scratch)
-	w.added(&rec, len(w.hotDraft)-hotBefore)
+	rec := record{key: d.key, stamp: d.stamp, unsettled: d.unsettled}
+	var sameFar bool
+	w.scratch, rec.far.size, sameFar = d.appendBody(w.scratch[:0], &w.layout)
+	start := len(w.hot)
+	w.hot = wire.AppendString(rec.appendHead(w.hot), w.scratch)
+	switch {
+	case rec.far.size == 0:
+	case sameFar:
+		w.values.keep(&d.far)
+		w.seals.keep(&d.seal)
+	default:
+		if err := w.putValues(d); err != nil {
+			w.fail(err)
+		}
+	}
+	w.added(&rec, len(w.hot)-start)
 }
 
 func (w *rewriter) added(rec *record, hotBytes int) {
 	w.next.note(rec)
 	w.docs++
-	w.bytes += hotBytes + rec.far.size
-	if w.layout.endsBlock(rec.key, int(w.next.docs), len(w.hotDraft), w.coldBytes+w.coldDraft.size) {
+	w.bytes += hotBytes + int(rec.far.size)
+	if w.layout.endsBlock(rec.key, int(w.next.docs), len(w.hot), w.values.size) {
 		w.endBlock()
-	} else if w.layout.endsCold(rec.key, w.coldDraft.size) {
-		w.endCold()
 	}
 }
 
 // endBlock stores the block being filled, if it has any documents.
 func (w *rewriter) endBlock() {
-	if w.endCold(); w.next.docs == 0 || w.err != nil {
+	if w.next.docs == 0 || w.err != nil {
 		return
 	}
 	b := w.next
 	b.last = strings.Clone(b.last) // or it would keep a whole hot part in memory
-	if w.source != nil && slices.Equal(b.cold, w.source.cold) {
-		b.cold = w.source.cold
-	} else {
-		b.cold = slices.Clone(b.cold)
-	}
+	b.hotHash = sha256.Sum256(w.hot)
 	var err error
-	if b.hot, err = w.store(&w.job.hot, w.hotDraft, hotCodec); err != nil {
-		w.fail(err)
-		return
+	if b.hot, err = w.store(&w.job.hot, w.hot, hotCodec); err == nil {
+		err = w.storeSeals(&b)
 	}
-	w.out = append(w.out, b)
-	w.next, w.coldBytes, w.hotDraft = block{cold: w.next.cold[:0]}, 0, w.hotDraft[:0]
-}
-
-// endCold adds the cold part being filled, if it has anything, to the block.
-func (w *rewriter) endCold() {
-	c := &w.coldDraft
-	if c.size == 0 || w.err != nil {
-		return
+	if err == nil {
+		err = w.storeValues(&b)
 	}
-	p, err := w.storeCold(c)
 	if err != nil {
 		w.fail(err)
 		return
 	}
-	w.next.cold = append(w.next.cold, p)
-	w.coldBytes += c.size
-	*c = coldDraft{extents: c.extents[:0], fresh: c.fresh[:0]}
-}
-
-func (w *rewriter) storeCold(c *coldDraft) (part, error) {
-	if old := c.extents[0].part; len(c.extents) == 1 && old != nil && c.size == int(old.rawBytes) {
-		return *old, w.vouch(old)
-	}
-	w.scratch = w.scratch[:0]
-	for _, x := range c.extents {
-		if x.part == nil {
-			w.scratch = append(w.scratch, c.fresh[x.offset:x.offset+x.size]...)
-			continue
-		}
-		text, err := w.value(x)
-		if err != nil {
-			return part{}, err
-		}
-		w.scratch = append(w.scratch, text...)
-	}
-	return w.store(&w.job.cold, w.scratch, w.coldCodec)
+	w.out = append(w.out, b)
+	w.next, w.hot = block{}, w.hot[:0]
+	w.values.reset()
+	w.seals.reset()
 }
 
 func (w *rewriter) store(to *packWriter, raw []byte, c codec) (part, error) {
-	p := part{hash: sha256.Sum256(raw), rawBytes: uint32(len(raw))}
-	p.place = to.add(func(buf []byte) []byte { return compress(buf, raw, c) })
+	p := to.compress(raw, c)
 	if err := w.job.spill(); err != nil {
 		return p, err
 	}

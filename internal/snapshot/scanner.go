@@ -6,15 +6,18 @@ import "tideline/internal/wire"
 // asked for one of its records. After an error it has no more of them.
 type scanner struct {
 	*reader
-	blocks []block     // those left; the first is the current one
-	passed int32       // records passed in the current block
-	source *block      // the block that was read last
-	hot    wire.Reader // its records after rec
-	cold   []part      // its cold parts after rec's
-	loaded bool        // source is the current block
-	peeked bool        // rec is the current record
-	rec    record
-	err    error
+	blocks   []block     // those left; the first is the current one
+	passed   int32       // records passed in the current block
+	source   *block      // the block that was read last
+	records  wire.Reader // its records after rec
+	cold     []extent    // its cold extents after rec's
+	coldLeft uint32      // bytes of rec's cold extent that come after rec
+	// sharing is set if the blocks' parts may go into a new snapshot.
+	sharing bool
+	loaded  bool // source is the current block
+	peeked  bool // rec is the current record
+	rec     record
+	err     error
 }
 
 // peek makes the current record available as rec, if there is one.
@@ -25,28 +28,39 @@ func (s *scanner) peek() bool {
 	if len(s.blocks) == 0 {
 		return false
 	}
-	b, far := &s.blocks[0], &s.rec.far
-	if !s.loaded {
-		text, err := s.raw(&b.hot)
-		if err != nil {
-			return s.fail(err)
+	b, far, seal := &s.blocks[0], &s.rec.far, &s.rec.seal
+	if !s.loaded && !s.load(b) {
+		return false
+	}
+	far.from += far.size
+	if s.rec.read(&s.records); far.size > 0 {
+		if s.coldLeft == 0 && len(s.cold) > 0 {
+			far.part, far.from, s.coldLeft, s.cold = s.cold[0].part, s.cold[0].from, s.cold[0].size, s.cold[1:]
 		}
-		s.hot, s.loaded, s.source, s.cold, *far = *wire.NewReader(text), true, b, b.cold, extent{part: &noPart}
+		seal.from, seal.size = seal.from+seal.size, sealBytes
 	}
-	far.offset += far.size
-	s.rec.read(&s.hot)
-	if far.size > 0 && far.offset == int(far.part.rawBytes) && len(s.cold) > 0 {
-		far.part, far.offset, s.cold = &s.cold[0], 0, s.cold[1:]
-	}
-	if s.hot.Err() != nil || far.offset+far.size > int(far.part.rawBytes) {
+	if s.records.Err() != nil || far.size > s.coldLeft || seal.from+seal.size > seal.rawBytes {
 		return s.fail(s.damage(&b.hot, "is malformed"))
 	}
+	s.coldLeft -= far.size
 	s.peeked = true
 	return true
 }
 
-// noPart is the empty cold part that comes before a block's first.
-var noPart part
+func (s *scanner) load(b *block) bool {
+	if s.sharing {
+		if err := s.vouch(b); err != nil {
+			return s.fail(err)
+		}
+	}
+	text, err := s.raw(&b.hot)
+	if err != nil {
+		return s.fail(err)
+	}
+	s.records, s.loaded, s.source, s.cold, s.coldLeft = *wire.NewReader(text), true, b, b.cold, 0
+	s.rec.far, s.rec.seal = extent{}, extent{part: b.seals}
+	return true
+}
 
 func (s *scanner) fail(err error) bool {
 	s.err = err

@@ -85,7 +85,7 @@ func (s *Snapshot) Get(key string) ([]merge.Entry, error) {
 func (s *Snapshot) Verify(ctx context.Context) error {
 	err := s.shelf.verifyIndex(ctx, s)
 	if err == nil {
-		err = eachPart(s.blocks, s.bulkReader(ctx).verify)
+		err = eachBlock(s.blocks, s.bulkReader(ctx).verify)
 	}
 	if err != nil {
 		return fmt.Errorf("verify epoch %s: %w", s.id, err)
