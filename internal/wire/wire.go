@@ -38,21 +38,22 @@ func AppendBool(b []byte, v bool) []byte {
 // Reader consumes a string from the front. It reads from a string so that what
 // it returns can share that memory safely. After an error all reads give zero.
 type Reader struct {
-	rest   string
+	input  string
+	at     int // moving an index is cheaper than reslicing, which writes a pointer
 	failed bool
 }
 
 // NewReader starts at the first byte of s.
-func NewReader(s string) *Reader { return &Reader{rest: s} }
+func NewReader(s string) *Reader { return &Reader{input: s} }
 
 // Len is the number of bytes left.
-func (r *Reader) Len() int { return len(r.rest) }
+func (r *Reader) Len() int { return len(r.input) - r.at }
 
 // Rest is the input that has not been read.
-func (r *Reader) Rest() string { return r.rest }
+func (r *Reader) Rest() string { return r.input[r.at:] }
 
 // Fail marks the input malformed, for rules that only the caller knows.
-func (r *Reader) Fail() { r.rest, r.failed = "", true }
+func (r *Reader) Fail() { r.at, r.failed = len(r.input), true }
 
 // Err reports whether any read so far went wrong.
 func (r *Reader) Err() error {
@@ -64,7 +65,7 @@ func (r *Reader) Err() error {
 
 // Done is [Reader.Err], except that bytes left over are an error too.
 func (r *Reader) Done() error {
-	if r.rest != "" {
+	if r.Len() > 0 {
 		r.Fail()
 	}
 	return r.Err()
@@ -72,13 +73,12 @@ func (r *Reader) Done() error {
 
 // Byte reads one byte.
 func (r *Reader) Byte() byte {
-	if r.rest == "" {
+	if r.Len() == 0 {
 		r.Fail()
 		return 0
 	}
-	c := r.rest[0]
-	r.rest = r.rest[1:]
-	return c
+	r.at++
+	return r.input[r.at-1]
 }
 
 // Bool is the inverse of [AppendBool].
@@ -93,11 +93,11 @@ func (r *Reader) Bool() bool {
 // Uvarint is the inverse of [AppendUvarint].
 func (r *Reader) Uvarint() uint64 {
 	var v uint64
-	for i := 0; i < len(r.rest) && i < binary.MaxVarintLen64; i++ {
-		c := r.rest[i]
-		v |= uint64(c&0x7f) << (7 * uint(i))
+	for at, shift := r.at, uint(0); uint(at) < uint(len(r.input)) && shift < 64; at, shift = at+1, shift+7 {
+		c := r.input[at]
+		v |= uint64(c&0x7f) << shift
 		if c < 0x80 {
-			r.rest = r.rest[i+1:]
+			r.at = at + 1
 			return v
 		}
 	}
@@ -123,23 +123,30 @@ func (r *Reader) Uint64() uint64 {
 
 // Fixed reads exactly n bytes.
 func (r *Reader) Fixed(n int) string {
-	if n < 0 || n > len(r.rest) {
+	if n < 0 || n > r.Len() {
 		r.Fail()
 		return ""
 	}
-	s := r.rest[:n]
-	r.rest = r.rest[n:]
-	return s
+	r.at += n
+	return r.input[r.at-n : r.at]
 }
 
 // Text is the inverse of [AppendString]. The result shares the input's memory.
-func (r *Reader) Text() string { return r.Fixed(r.Count(1)) }
+func (r *Reader) Text() string {
+	if at := r.at; uint(at) < uint(len(r.input)) { // most lengths take one byte
+		if n := int(r.input[at]); n < 0x80 && n < r.Len() {
+			r.at += 1 + n
+			return r.input[at+1 : r.at]
+		}
+	}
+	return r.Fixed(r.Count(1))
+}
 
 // Count reads the length of a list whose items take at least itemBytes each,
 // and refuses one that the remaining input could not hold.
 func (r *Reader) Count(itemBytes int) int {
 	n := r.Uvarint()
-	if n > uint64(len(r.rest)) || n*uint64(itemBytes) > uint64(len(r.rest)) {
+	if n > uint64(r.Len()) || n*uint64(itemBytes) > uint64(r.Len()) {
 		r.Fail()
 		return 0
 	}
