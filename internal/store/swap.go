@@ -23,7 +23,7 @@ func (s *Store) Fold(ctx context.Context, parent epoch.ID, cut clock.Vector, vot
 	if v.Epoch() != parent {
 		return epoch.ID{}, context.Canceled
 	}
-	changes, err := v.Foldable(ctx, cut)
+	changes, err := v.Overlay.Upto(ctx, cut)
 	if err != nil {
 		return epoch.ID{}, err
 	}

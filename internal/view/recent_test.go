@@ -50,7 +50,7 @@ func TestRecentAgreesWithReadingAfresh(t *testing.T) {
 			_, err = changes.Flush(ctx)
 		case 1:
 			cut := v.Overlay.Clock()
-			docs, err := v.Foldable(ctx, cut)
+			docs, err := v.Overlay.Upto(ctx, cut)
 			check(t, err)
 			snap, err = shelf.Fold(ctx, snap, docs, cut, nil)
 			check(t, err)

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"strings"
 
-	"tideline/internal/clock"
 	"tideline/internal/merge"
 	"tideline/internal/snapshot"
 )
@@ -67,16 +66,6 @@ func (v *View) walk(ctx context.Context, from string, next reach) iter.Seq2[*rec
 			}
 		}
 	}
-}
-
-// Foldable returns what a fold up to the cut must rewrite: the documents with
-// changes, and the unsettled ones, which may have something to forget by now.
-func (v *View) Foldable(ctx context.Context, cut clock.Vector) (iter.Seq2[merge.Doc, error], error) {
-	changes, err := v.Overlay.Upto(ctx, cut)
-	if err != nil {
-		return nil, err
-	}
-	return v.widen(changes, "", alsoUnsettled), nil
 }
 
 // Contested lists the keys that a swap may have changed, although this node had
