@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"tideline/api"
 	"tideline/internal/clock"
 	"tideline/internal/epoch"
+	"tideline/internal/vfs"
 	"tideline/internal/view"
 )
 
@@ -91,6 +93,8 @@ func (d *depot) answered(err error) bool {
 		return true
 	case code == api.CodeJoining && d.disk.empty, code == api.CodeRepairing && d.disk.rotten:
 		d.s.marks[refusalMark(code)]++
+	case errors.Is(err, vfs.ErrInjected) && d.disk.readFails != nil:
+		d.s.marks[refusalMark(api.CodeInternal)]++
 	default:
 		d.s.failf("promise 3: %s has no reason to answer: %v", d.Name, err)
 	}
@@ -166,7 +170,8 @@ func (d *depot) send(r *request) bool {
 	s.tracef("%s: %v => %s %v", d.Name, r, got.Change, err)
 
 	if code == api.CodeDiskFull || code == api.CodeDiskFailed || code == api.CodeUnavailable {
-		if !k.dead && !k.troubled(s.now()) {
+		busy := code == api.CodeUnavailable && d.jobs.abandon != nil // a flush is held up, with a memtable of four changes
+		if !k.dead && !k.troubled(s.now()) && !busy {
 			s.failf("promise 3: %s has a sound disk, yet refuses a write: %v", d.Name, err)
 		}
 		s.marks[refusalMark(code)]++

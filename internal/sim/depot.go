@@ -35,7 +35,7 @@ type run struct {
 	replica *replica.Replica
 	writer  clock.WriterID
 	clock   clock.Vector // as last observed
-	jobs    int
+	jobs    jobs
 	heardAt time.Duration // of the last frame; zero if none
 	// doubtful is a write that failed after it had reached the disk. It may yet
 	// take effect, but only if the process stops before the log has recovered.
@@ -160,6 +160,7 @@ func (d *depot) stop(powerCut bool, downFor time.Duration) {
 		d.s.marks.count(d.replica.Stats())
 	}
 	d.s.tracef("%s stops (power cut: %t)", d.Name, powerCut)
+	d.abandonJob()
 	d.run, d.disk.dead = nil, false
 	if powerCut {
 		d.Crash()
@@ -179,21 +180,6 @@ func (d *depot) stepped() {
 	if d.disk.dead && d.run != nil {
 		d.stop(!d.s.oneIn(3), d.s.spell())
 	}
-}
-
-// Go implements [host.Host]. Epochs are adopted and disks repaired only in jobs.
-func (d *depot) Go(work func(context.Context), done func()) {
-	d.jobs++
-	d.Node.Go(func(ctx context.Context) {
-		work(ctx)
-		d.observe()
-		d.stepped()
-	}, func() {
-		d.jobs--
-		done()
-		d.observe()
-		d.stepped()
-	})
 }
 
 // Tick implements [host.Handler].

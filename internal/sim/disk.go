@@ -30,6 +30,9 @@ type disk struct {
 	mild     bool
 	dead     bool
 
+	beforeChange func(op, name string) // set while a job runs
+	readFails    func() bool           // nil if reads never do
+
 	faults     int           // that are making it fail now
 	troubledTo time.Duration // when failures must have stopped showing
 
@@ -72,6 +75,7 @@ func (k *disk) endTrouble(now time.Duration) {
 	if k.faults--; k.faults == 0 {
 		k.Heal()
 		k.SetCapacity(0)
+		k.readFails = nil
 		if k.mild {
 			k.fuse, k.mild = 0, false
 		}
@@ -81,6 +85,9 @@ func (k *disk) endTrouble(now time.Duration) {
 
 // change runs one call that changes the disk.
 func (k *disk) change(op, name string, call func() error) error {
+	if k.beforeChange != nil {
+		k.beforeChange(op, name)
+	}
 	if k.fuse > 0 && strings.HasPrefix(name, k.fuseArea) {
 		if k.fuse--; k.fuse == 0 && k.mild {
 			k.FailAt(1)
@@ -108,6 +115,15 @@ func (k *disk) Create(name string) (vfs.File, error) {
 	return f, nil
 }
 
+// Open implements [vfs.FS].
+func (k *disk) Open(name string) (vfs.File, error) {
+	f, err := k.Mem.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return &file{f, k, name}, nil
+}
+
 // Remove implements [vfs.FS].
 func (k *disk) Remove(name string) error {
 	return k.change("remove", name, func() error { return k.Mem.Remove(name) })
@@ -127,6 +143,13 @@ type file struct {
 	vfs.File
 	disk *disk
 	name string
+}
+
+func (f *file) ReadAt(b []byte, at int64) (int, error) {
+	if f.disk.readFails != nil && f.disk.readFails() {
+		return 0, vfs.ErrInjected
+	}
+	return f.File.ReadAt(b, at)
 }
 
 func (f *file) Write(b []byte) (n int, err error) {

@@ -25,7 +25,7 @@ func (s *swarm) startFaults() {
 	kinds := []func(*depot){
 		s.isolate, s.split, s.cutOneWay, s.flap, s.degrade, s.garbleRejoins, s.pause, s.jumpClock,
 		s.crash, s.crashAtStep, s.crashAtStep, s.crashAll, s.fillDisk, s.failDisk,
-		s.failAtStep, s.torment, s.torment, s.cutPairs,
+		s.failAtStep, s.failReads, s.torment, s.torment, s.cutPairs,
 		s.rivalProposers, s.killProposer, s.hideCommit, s.overtakeRejoin, s.cloneAsNewcomer,
 	}
 	switch s.rng.IntN(5) {
@@ -37,6 +37,7 @@ func (s *swarm) startFaults() {
 	}
 	kinds = slices.DeleteFunc(kinds, func(func(*depot)) bool { return s.oneIn(2) })
 	kinds = append(kinds, s.isolate, s.crashAtStep)
+	s.slowDisks = s.oneIn(2)
 
 	// Most histories let the swarm form first, so that every depot is a voter.
 	if !s.oneIn(5) {
@@ -243,6 +244,13 @@ func (s *swarm) fillDisk(d *depot) {
 func (s *swarm) failDisk(d *depot) {
 	s.tracef("%s has a failing disk", d.Name)
 	pick(s, d.disk.FailAt, d.disk.FailAt, d.disk.FailFrom, func(int) { d.disk.FailSyncs() })(1 + s.rng.IntN(20))
+	s.troubleFor(d.disk, s.spell())
+}
+
+func (s *swarm) failReads(d *depot) {
+	s.tracef("%s has a disk that sometimes fails to read", d.Name)
+	odds := pick(s, 3, 30)
+	d.disk.readFails = func() bool { return s.oneIn(odds) }
 	s.troubleFor(d.disk, s.spell())
 }
 

@@ -21,6 +21,7 @@ const (
 	markStoppedInRecovery = "fault: stopped while recovering"
 	markVoteInterrupted   = "fault: a vote interrupted"
 	markCommitHidden      = "fault: a commit known to one depot"
+	markHeldUp            = "fault: a job held up at a step"
 	markWiped             = "fault: disk wiped"
 	markRolledBack        = "fault: old copy restored"
 	markRestored          = "fault: backup restored"
@@ -100,7 +101,7 @@ func (m Marks) count(s replica.Stats) {
 // Missed lists the paths that a long series of histories should have reached, and did not.
 func (m Marks) Missed() []string {
 	want := []string{
-		markStoppedInRecovery, markVoteInterrupted, markCommitHidden, markWiped, markRolledBack, markRestored, markCloned, markTwin, markDestroyed,
+		markStoppedInRecovery, markVoteInterrupted, markCommitHidden, markHeldUp, markWiped, markRolledBack, markRestored, markCloned, markTwin, markDestroyed,
 		markServedOldEpoch, markOvertaken, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
 	}
 	counted := Marks{}

@@ -116,7 +116,7 @@ func (m *mirror) subscribe(s *swarm, hub *watch.Hub) {
 // watch checks that no key has changed without a word to the mirror.
 func (d *depot) watch() {
 	// After a swap, a job may still be working out what to tell.
-	if _, behind := d.replica.Store().Behind(); behind != nil || d.jobs > 0 {
+	if _, behind := d.replica.Store().Behind(); behind != nil || d.jobs.pending > 0 {
 		return
 	}
 	m := &d.mirror

@@ -1,12 +1,17 @@
 package sim
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"os"
 	"testing"
 	"time"
 
 	"tideline/api"
+	"tideline/internal/clock"
 	"tideline/internal/host/hosttest"
+	"tideline/internal/vfs"
 )
 
 // Each test here tells the story of a bug that a history found. A seed would not
@@ -49,6 +54,33 @@ func (d *depot) mustSend(r *request) {
 	}
 }
 
+func (s *swarm) mustCompact(d *depot) {
+	s.world.Run(2 * time.Second) // for the roster to spread
+	if err := s.compactAndWait(d); err != nil {
+		s.failf("%s cannot compact: %v%s", d.Name, err, s.describe())
+	}
+}
+
+func (d *depot) restart(powerCut bool) {
+	d.stop(powerCut, forGood)
+	d.start()
+}
+
+// flipIn damages every file whose name starts so.
+func (s *swarm) flipIn(d *depot, prefix string) {
+	for _, name := range d.disk.filesIn(prefix) {
+		s.flip(d, name, 8*40)
+	}
+}
+
+// feedFrom hands over another depot's own changes, whatever the network says.
+func (d *depot) feedFrom(o *depot) {
+	runs, err := o.replica.Store().Runs(context.Background(), clock.Vector{o.writer: d.replica.Store().Clock()[o.writer]})
+	if err = errors.Join(err, d.replica.Feed(runs)); err != nil {
+		d.s.failf("feed %s: %v", d.Name, err)
+	}
+}
+
 const forGood = time.Hour
 
 func TestAListenerKeepsADestroyedDepotsWritesThroughAPowerCut(t *testing.T) {
@@ -67,5 +99,167 @@ func TestAFastTimerWaitsForASlowJoiner(t *testing.T) {
 	script(t, func(s *swarm) {
 		s.path, s.compactEvery = hosttest.GEO, 2*time.Second
 		s.three()
+	})
+}
+
+func TestARequestWaitsForVotersThatAreFetching(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, c := s.three()
+		// Only a is to hold the next epoch at first, so make it the only voter.
+		for _, d := range []*depot{b, c} {
+			d.noVote = true
+			d.restart(false)
+		}
+		s.mustCompact(a)
+		for _, d := range []*depot{b, c} {
+			d.noVote = false
+			d.restart(false)
+		}
+		s.await("the swarm did not converge", s.converged)
+		s.world.Run(2 * time.Second)
+		mend := s.partitionFor(forGood, a)
+		for range 40 {
+			a.edit()
+		}
+		s.mustCompact(a)
+		b.Path.DownlinkBytesPerSec, c.Path.DownlinkBytesPerSec = 300, 300
+		mend()
+		s.world.Run(time.Second)
+		s.mustCompact(a)
+	})
+}
+
+func TestADepotWithNoSnapshotIsNotCurrent(t *testing.T) {
+	script(t, func(s *swarm) {
+		_, b, _ := s.three()
+		s.flipIn(b, "snapshots/2-")
+		b.Path.DownlinkBytesPerSec = 2000
+		b.restart(true)
+		s.await("b never became current", func() bool { return !b.replica.Status(false).Stale })
+		if _, answered := b.scan(); !answered {
+			s.failf("b is current, and refuses reads")
+		}
+	})
+}
+
+func TestRotInAQuietLogsLastWriteRaisesAnAlarm(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, _, _ := s.three()
+		s.partitionFor(forGood, a)
+		for range 8 { // a power cut may happen to keep what was not synced
+			a.mustSend(increment("last"))
+			s.world.Run(2*durableWithin + time.Second)
+			logs := a.disk.filesIn("log")
+			log, _ := vfs.ReadAll(a.disk, logs[len(logs)-1])
+			at := bytes.LastIndex(log, []byte("counter/last"))
+			if at < 0 {
+				continue // a checkpoint has taken it
+			}
+			a.stop(true, forGood)
+			s.flip(a, logs[len(logs)-1], uint64(8*at))
+			if a.start(); !a.disk.lostWrites {
+				s.failf("a dropped an acknowledged write without a word")
+			}
+			return
+		}
+	})
+}
+
+func TestWatchersHearOfAClaimThatASkippedEpochSettled(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, c := s.three()
+		claim := func(d *depot) {
+			d.mustSend(&request{edits: []api.Edit{{Op: api.Put, Key: contested + "berth", Doc: []byte(`{"a":` + s.token() + `}`), IfAbsent: true}}})
+			s.world.Run(time.Second)
+		}
+		// The earlier claim is c's, and c comes to hold both. But an epoch holds a's alone.
+		mend := s.partitionFor(forGood, c)
+		claim(c)
+		claim(a)
+		c.feedFrom(a)
+		s.mustCompact(a)
+		s.world.Run(time.Second)
+		c.serve(c.watch)
+		a.feedFrom(c)
+		s.world.Run(time.Second)
+		s.mustCompact(b)
+		mend()
+	})
+}
+
+func TestAWriteWhoseFsyncFailedIsNotReadBackFromTheCache(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, _, _ := s.three()
+		r := increment("doubtful")
+		r.key, r.disk = "once", a.disk
+		s.troubleFor(a.disk, forGood)
+		a.disk.FailAt(2) // the write reaches the cache, and its fsync fails
+		a.send(r)
+		a.disk.SetCapacity(1) // so that the restart cannot write it out again
+		a.restart(false)
+		a.send(r)
+		a.restart(true)
+	})
+}
+
+func TestADepotThatLosesItsLastNeighbourHasNotCaughtUp(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, c := s.three()
+		c.stop(true, forGood)
+		a.mustSend(increment("missed"))
+		s.world.Run(3 * durableWithin)
+		c.start()
+		c.Path.Delay = 300 * time.Millisecond
+		s.world.RunUntil(func() bool { return c.replica.Status(false).State != api.StateOffline }, time.Minute)
+		a.stop(false, forGood)
+		b.stop(false, forGood)
+		for range 20 {
+			s.world.Run(100 * time.Millisecond)
+			c.serve(c.get)
+		}
+	})
+}
+
+func TestARestoredFounderDoesNotForkTheSwarm(t *testing.T) {
+	script(t, func(s *swarm) {
+		s.found(3)
+		founder := s.depots[0]
+		s.await("the swarm did not form", s.converged)
+		s.world.Run(2 * time.Second)
+		old := s.diskOf(founder.disk.Clone())
+		s.mustCompact(founder)
+		s.await("the swarm did not converge", s.converged)
+
+		founder.stop(true, forGood)
+		s.waiveCatchUp()
+		founder.disk, s.harm.forgetful = old, old
+		mend := s.partitionFor(forGood, founder)
+		founder.start()
+		s.compact(founder)
+		s.world.Run(20 * time.Second)
+		founder.Path.DownlinkBytesPerSec = 500
+		mend()
+		s.await("the founder never met the swarm", func() bool { return len(founder.replica.Status(false).Peers) == 2 })
+		s.compact(founder)
+		s.world.Run(10 * time.Second)
+	})
+}
+
+func TestARottenCandidateDoesNotBlockCompactionForEver(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, c := s.three()
+		// The others promise, and then hear no more, so that only a accepts. Nor do
+		// they hear of the write that a's cut ends with.
+		mend := s.cutFor(forGood, []*depot{b, c}, []*depot{a})
+		s.compact(a)
+		s.world.Run(time.Second)
+		s.cutFor(forGood, []*depot{a}, []*depot{b, c})
+		a.mustSend(increment("n"))
+		mend()
+		s.await("a did not accept", func() bool { return a.replica.Status(false).Compaction.Accepted > 0 })
+		s.flipIn(a, "snapshots/3-")
+		// From a's tables they will get both writes as one run, and cannot fold between.
+		a.mustSend(increment("n"))
+		a.restart(true)
 	})
 }

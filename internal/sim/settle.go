@@ -85,7 +85,7 @@ func (s *swarm) converged() bool {
 	first := s.depots[0].replica.Store().Clock().Fingerprint()
 	return !slices.ContainsFunc(s.depots, func(d *depot) bool {
 		st := d.replica.Store()
-		if d.disk.epoch != s.model.newest().Number || st.Clock().Fingerprint() != first || d.replica.Status(false).Stale {
+		if d.jobs.abandon != nil || d.disk.epoch != s.model.newest().Number || st.Clock().Fingerprint() != first || d.replica.Status(false).Stale {
 			return true
 		}
 		// Reading everything shows the depot any rot that its scrub has yet to reach.

@@ -7,13 +7,16 @@
 // faults strike; then all faults end, and the swarm must settle.
 //
 //	depot.go   a machine: starting, stopping, and watching its replica
+//	jobs.go    its background work, interleaved with everything else
 //	disk.go    its disk, which can stop the machine at any chosen step
 //	faults.go  what a swarm must survive in any amount
 //	harm.go    loss of what a disk had synced, which is rationed
 //	client.go  the workload
 //	model.go   what any depot should show, given its epoch and its clock
 //	check.go   the promises, checked at every answer
+//	reads.go   every read, against the model
 //	settle.go  convergence, and the last audit
+//	account.go every write accounted for, without the model
 //	marks.go   the rare paths that histories have reached
 //
 // docs/testing.md says how to run it, and what it cannot see.
@@ -73,6 +76,7 @@ type swarm struct {
 	path      hosttest.Path
 	// compactEvery is the depots' timer; at zero, only clients compact.
 	compactEvery time.Duration
+	slowDisks    bool // hold up jobs: see [jobs]
 
 	faults  faults
 	harm    harm
