@@ -131,6 +131,7 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 	}
 	pause := r.store.Swap(snap)
 	r.stats.Swaps, r.stats.LongestSwapPause = r.stats.Swaps+1, max(r.stats.LongestSwapPause, pause)
+	r.stats.LastSwapPause = pause
 	r.log.Info("swapped to an epoch", "epoch", snap.ID(), "from", r.epoch, "pause", pause)
 	if r.rejoin.Target().Number <= snap.ID().Number {
 		r.rejoin.Cancel()
@@ -167,7 +168,7 @@ func (r *Replica) tellWatchers(folded bool) {
 		return
 	}
 	r.updateState()
-	if !folded {
+	if !folded || !hub.Watched() { // finding the keys takes a scan of the overlay
 		hub.Reset()
 		return
 	}

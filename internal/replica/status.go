@@ -5,9 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
+	"strings"
 	"time"
 
 	"tideline/api"
+	"tideline/internal/clock"
+	"tideline/internal/compact"
 	"tideline/internal/mesh"
 	"tideline/internal/rejoin"
 	"tideline/internal/relay"
@@ -101,6 +105,10 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	}
 	health := r.store.Health()
 	s.Alarms = slices.Concat(health.Alarms, r.mesh.Alarms(), vote.Alarms, slices.Sorted(maps.Values(r.epochs.rejected)))
+	if vote.Phase == compact.Idle && len(vote.Unsure) > 0 && vote.Promised < vote.Needed && 2*vote.Promised > vote.Voters {
+		s.Alarms = append(s.Alarms, fmt.Sprintf("the last compaction had a majority, but needed more because these voters have restarted: %s. "+
+			"If the missing voters are gone or wiped, and those disks are genuine, run: tideline members vouch NAME", strings.Join(vote.Unsure, ", ")))
+	}
 	if health.Failure != nil {
 		s.Alarms = append(s.Alarms, health.Failure.Error())
 	}
@@ -131,8 +139,16 @@ func (r *Replica) progress() *api.Rejoin {
 
 // Stats counts what the replica has done since it started.
 type Stats struct {
-	Swaps, Folds, FailedFolds, BadFrames uint64
-	LongestSwapPause, LastFold           time.Duration
+	Swaps, Folds, FailedFolds, BadFrames      uint64
+	LongestSwapPause, LastSwapPause, LastFold time.Duration
+
+	// Applied counts the changes that have become visible, whoever made them.
+	Applied uint64
+	// Own is this run's last change, and Shared the last of them that was ever
+	// seen to be in an epoch or on a neighbour.
+	Own, Shared    clock.Seq
+	RejectedEpochs int
+	Damaged        bool // part of the disk waits for repair
 
 	Store  store.Health
 	Relay  relay.Stats
@@ -141,7 +157,19 @@ type Stats struct {
 
 // Stats returns the present figures.
 func (r *Replica) Stats() Stats {
+	self := r.cfg.Store.Writer
+	own, shared := r.store.Clock()[self], r.stats.Shared
+	if r.manifest != nil {
+		shared = max(shared, r.manifest.Cut[self])
+	}
+	r.stats.Shared = shared + clock.Seq(sort.Search(int(max(own, shared)-shared), func(i int) bool {
+		return !r.relay.Acked(clock.Dot{Writer: self, Seq: shared + clock.Seq(i) + 1})
+	}))
+
 	s := r.stats
+	snapshot, overlay := r.store.Damage()
+	s.Own, s.Applied = max(own, s.Shared), r.front.changes.Load()
+	s.RejectedEpochs, s.Damaged = len(r.epochs.rejected), snapshot || overlay
 	s.Store, s.Relay, s.Rejoin = r.store.Health(), r.relay.Stats(), r.rejoin.Stats()
 	return s
 }
