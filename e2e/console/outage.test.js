@@ -72,6 +72,7 @@ test("an outage shows on both sides", async () => {
   ]);
   await shows(away, ".banner", "This node is stale: it is cut off");
   await shows(away, ".verdict.warn", "Writes held only here48");
+  await shows(away, ".depots tbody tr", /this nodeoffline\d+–just now/); // not a lag of 0
   await shows(home, ".verdict", `${awayName} is silent`);
   await shows(home, ".depots tbody tr:first-child", new RegExp(`${awayName}.*silent.*\\d+ s ago`));
   assert.equal(await home.locator(".banner").count(), 0);
@@ -133,6 +134,8 @@ test("conflicts of every shape are resolved, with exact digits", async () => {
   await dispute("seal").waitFor();
   await photograph(home, "conflicts");
   await choose("seal", BIG);
+  await dispute("status").getByRole("button").first().dispatchEvent("click", { detail: 2 });
+  assert.equal(await home.locator(".dispute button:enabled").count(), 6, "the second half of a double click was obeyed");
   await choose("status", "loading");
   await choose(/ at$/, "2.50"); // an object that lost to a string comes back whole
   await choose("load", "tons"); // an object that beat a number stays
@@ -160,6 +163,17 @@ test("markup in keys, names and values is only ever text", async () => {
   assert.equal(await home.evaluate(() => window.ran), undefined);
   const stored = await swarm.read(HOME, `docs/${encodeURIComponent(hostileKey)}`);
   assert.ok(stored.includes(`"doc":{"__proto__":{"a/b~":${JSON.stringify(HOSTILE)}}}`), stored);
+});
+
+test("a document leads to its own entries, and they to the rest", async () => {
+  await home.goto(`${swarm.urls[HOME]}/#documents?key=berth/1`);
+  await home.getByRole("link", { name: "This key has 1 entry in quarantine" }).click();
+  await shows(home, ".bulk", /Select all 1\D/);
+  await home.getByLabel("Key prefix").fill("");
+  await shows(home, ".bulk", "Select all 46");
+  await home.getByLabel("Any reason").selectOption("deleted");
+  await shows(home, ".bulk", "Select all 45");
+  await home.getByLabel("Any reason").selectOption("");
 });
 
 test("an entry is explained beside the document, and is discarded or retried", async () => {

@@ -1,4 +1,4 @@
-// A thousand depots. The node is real, but the roster that it answers with is made up.
+// A thousand depots. The node is real, but its roster and voters are made up.
 
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
@@ -8,13 +8,13 @@ const name = (i) => `depot-${i + 1}`;
 
 function member(i) {
   const heard = (seconds) => new Date(Date.UTC(2020, 0, 1) - 1000 * seconds).toISOString(); // not the browser's time
-  const well = { name: name(i), addr: `10.4.${i >> 8}.${i & 255}:7300`, voter: true, epoch: 41, state: "current", lag_seconds: (i % 17) / 50, last_heard: heard(i % 23), in_touch: true };
-  if (i === 776) return { ...well, in_touch: false, epoch: 12, last_heard: heard(29 * 3600) };
-  if (i >= 410 && i < 434) return { ...well, in_touch: false, epoch: 38, last_heard: heard(3 * 3600) };
-  if (i >= 620 && i < 629) return { ...well, state: "rejoining", epoch: 35 };
+  const well = { name: name(i), addr: `10.4.${i >> 8}.${i & 255}:7300`, voter: true, epoch: 6, state: "current", lag_seconds: (i % 17) / 50, last_heard: heard(i % 23), in_touch: true };
+  if (i === 776) return { ...well, in_touch: false, epoch: 2, last_heard: heard(29 * 3600) };
+  if (i >= 410 && i < 434) return { ...well, in_touch: false, epoch: 4, last_heard: heard(3 * 3600) };
+  if (i >= 620 && i < 629) return { ...well, state: "rejoining", epoch: 3 };
   if (i % 211 === 100) return { ...well, lag_seconds: 12 };
   if (i === 999) return { ...well, state: "joining", epoch: 0, voter: false };
-  return i === 55 ? { ...well, epoch: 40 } : well;
+  return i === 55 ? { ...well, epoch: 5 } : well;
 }
 
 let swarm, browser, page;
@@ -22,7 +22,10 @@ const requests = [];
 
 async function open(options) {
   const tab = await browser.open(`${swarm.urls[0]}/healthz`, options);
-  await tab.route("**/v1/members", (route) => route.fulfill({ json: { members: Array.from({ length: 1000 }, (_, i) => member(i)) } }));
+  const members = Array.from({ length: 1000 }, (_, i) => member(i));
+  const status = { ...JSON.parse(await swarm.read(0, "status")), voters: members.filter((m) => m.voter).map((m) => m.name) };
+  await tab.route("**/v1/members", (route) => route.fulfill({ json: { members } }));
+  await tab.route("**/v1/status", (route) => route.fulfill({ json: status }));
   await tab.goto(swarm.urls[0]);
   await shows(tab, ".verdict", "959 of 1,000");
   return tab;
@@ -30,6 +33,7 @@ async function open(options) {
 
 before(async () => {
   swarm = await startSwarm(1);
+  while (JSON.parse(await swarm.read(0, "status")).epoch.number < 6) await swarm.do("compact");
   browser = await startBrowser();
   page = await open();
   page.on("request", (request) => requests.push(new URL(request.url()).pathname));
@@ -44,9 +48,8 @@ test("all fit on one screen, with the worst named first", async () => {
   assert.equal(tiles.length, 1000);
   assert.ok(tiles.every((box) => box.width >= 14 && box.right <= 1440 && box.bottom <= 900));
   assert.ok((await boxes(page, ".depots tbody tr"))[4].bottom <= 900);
-  await shows(page, ".depots tbody tr:first-child", /depot-777silent12–29 h ago/);
+  await shows(page, ".depots tbody tr:first-child", /depot-777silent2–29 h ago/);
   assert.deepEqual(await page.locator(".chip").allTextContents(), ["×25 silent", "+1 joining", "↑9 rejoining", "‹1 behind", "~5 lagging", "959 current"]);
-  await photograph(page, "thousand");
 });
 
 test("any one can be found by state, square or name", async () => {
@@ -62,6 +65,9 @@ test("left open, it asks for nothing that costs a scan, and keeps the focus", as
   for (let i = 0; i < 2; i++) await page.waitForRequest("**/v1/members");
   assert.deepEqual([...new Set(requests)].sort(), ["/metrics", "/v1/members", "/v1/status"]);
   assert.equal(await page.evaluate(() => document.activeElement.value), "-1000");
+  await page.getByLabel("Find a depot").fill("");
+  await page.getByLabel("Find a depot").blur();
+  await photograph(page, "console-1000");
 });
 
 test("it fits a phone, and the dark", async () => {

@@ -79,6 +79,7 @@ func (out sink) rejoin(progress *api.Rejoin, stats replica.Stats) {
 	out.gauge("tideline_rejoin_ranges_left", "Key ranges that the present fetch still lacks.", float64(left))
 	out.counter("tideline_rejoin_fetches_total", "Snapshots fetched from peers.", float64(stats.Rejoin.Fetches))
 	out.counter("tideline_rejoin_bad_pieces_total", "Fetched pieces that failed their hash, and were not used.", float64(stats.Rejoin.BadPieces))
+	out.counter("tideline_rejoin_duplicate_bytes_total", "Bytes of pieces that came from a second source too.", float64(stats.Rejoin.DuplicateBytes))
 	out.gauge("tideline_rejoin_fetchers", "Peers that are fetching from this node.", float64(stats.Rejoin.Fetchers))
 }
 

@@ -48,8 +48,8 @@ export function disputeView(dispute, choose, disabled) {
   const choice = (value, source, verb) => h("div.choice",
     h("pre", brief(stringify(value, ""), MAX_VALUE_LENGTH)),
     h("span.muted", source),
-    // In a patch, null means removal.
-    h("button", { onclick: () => choose(value), disabled }, value === null ? "Remove the field" : verb),
+    // A double click's second half would land on the next conflict. In a patch, null means removal.
+    h("button", { onclick: (event) => event.detail < 2 && choose(value), disabled }, value === null ? "Remove the field" : verb),
   );
   return h("div.dispute",
     h("h3", "Conflict on ", h("code", dispute.path.join(" › "))),

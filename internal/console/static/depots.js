@@ -50,10 +50,12 @@ function narrow(to) {
 }
 
 const matches = (d) => d.name.toLowerCase().includes(filter.name.toLowerCase()) && [d.condition, ""].includes(filter.condition);
+// Lag is measured against neighbours on the same epoch. With none it reads 0, which would mislead.
+const lag = (d) => (d.in_touch && (d.state === "current" || d.lag_seconds > 0) ? duration(d.lag_seconds) : "–");
 const heard = (d) => (d.last_heard ? ago(d.silence) : "never");
 
 function tile(d, named) {
-  const title = `${d.name}: ${d.condition}, epoch ${d.epoch || "unknown"}, lag ${duration(d.lag_seconds)}, heard ${heard(d)}`;
+  const title = `${d.name}: ${d.condition}, epoch ${d.epoch || "unknown"}, lag ${lag(d)}, heard ${heard(d)}`;
   return h(`div.tile.${d.condition}${matches(d) ? "" : ".dim"}`,
     { title, onclick: () => narrow({ name: filter.name === d.name ? "" : d.name, condition: "" }) },
     named ? [h("strong", d.name), h("span.state", d.condition)] : conditions[d.condition].mark);
@@ -75,7 +77,7 @@ function row(d) {
     h("td", h("strong", d.name), h("span.aside", notes.filter(Boolean).join(", "))),
     h("td", h(`span.state.${d.condition}`, { title: conditions[d.condition].meaning }, d.condition)),
     h("td.number", d.epoch || "–"),
-    h("td.number", d.in_touch ? duration(d.lag_seconds) : "–"),
+    h("td.number", lag(d)),
     h("td.number", heard(d)),
     h("td.muted.address", d.addr),
   );

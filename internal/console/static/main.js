@@ -5,7 +5,7 @@ import { session } from "./api.js";
 import { documentsPage } from "./documents.js";
 import { h, mount, redraw } from "./dom.js";
 import { ago, count } from "./format.js";
-import { live, poll, waiting } from "./live.js";
+import { figure, live, poll, waiting } from "./live.js";
 import { quarantinePage } from "./quarantine.js";
 import { swarmPage } from "./swarm.js";
 
@@ -50,6 +50,7 @@ function warning() {
     return banner("bad", "This node is not answering:", `${failure}.${shown} Any other depot serves this console too.`);
   }
   if (!status?.stale) return null;
+  if (figure("tideline_disk_failed")) return banner("bad", "This node is stale: it cannot write to its disk.", "It refuses writes, and takes in no changes from other depots.");
   switch (status.state) {
     case "joining":
       return banner("info", "This node is joining.", "Its disk is empty, and it serves no documents until it has caught up.");

@@ -8,7 +8,8 @@ const WIDTH = 300;
 const HEIGHT = 60;
 const GAP_MS = 15_000; // a longer wait between samples breaks the line
 
-const level = (name) => (_, sample) => figure(name, "", sample.figures);
+// A stale node that reports no lag has nobody to measure against.
+const lag = (_, { figures }) => figure("tideline_lag_seconds", "", figures) || (figure("tideline_stale", "", figures) ? undefined : 0);
 const rate = (name, labels) => (before, sample) =>
   (1000 * (figure(name, labels, sample.figures) - figure(name, labels, before.figures))) / (sample.at - before.at);
 
@@ -18,7 +19,7 @@ const plots = [
     title: "Writes", format: (n) => `${count(n)}/s`, least: 10,
     lines: { swarm: rate("tideline_changes_applied_total"), here: rate("tideline_changes_written_total") },
   },
-  { title: "Lag", format: duration, least: 1, lines: { "": level("tideline_lag_seconds") } },
+  { title: "Lag", format: duration, least: 1, lines: { "": lag } },
   {
     title: "Link", format: bitRate, least: 12_500,
     lines: { in: rate("tideline_link_bytes_total", 'direction="in"'), out: rate("tideline_link_bytes_total", 'direction="out"') },
@@ -36,8 +37,9 @@ function runsOf(measure) {
   const runs = [[]];
   live.history.slice(1).forEach((sample, i) => {
     const before = live.history[i];
-    if (sample.at - before.at > GAP_MS) runs.push([]);
-    else runs.at(-1).push([sample.at, measure(before, sample)]);
+    const value = measure(before, sample);
+    if (value === undefined || sample.at - before.at > GAP_MS) runs.push([]);
+    else runs.at(-1).push([sample.at, value]);
   });
   return runs.filter((run) => run.length > 0);
 }
@@ -51,9 +53,10 @@ function plot({ title, format, least, lines }) {
   const y = (value) => (HEIGHT * (1 - value / top)).toFixed(1);
   const line = (run) => `M${run.map(([at, value]) => `${x(at)},${y(value)}`).join("L")}`;
   const area = (run) => `${line(run)}V${HEIGHT}H${x(run[0][0])}Z`;
+  const latest = ([at, value]) => (at === end ? format(value) : "–");
   return h("figure.plot",
     h("figcaption", h("h3", title), series.map(({ name, runs }, i) =>
-      h(`span.key.series${i}`, name, " ", h("b", runs.length > 0 ? format(runs.at(-1).at(-1)[1]) : "–")))),
+      h(`span.key.series${i}`, name, " ", h("b", latest(runs.at(-1)?.at(-1) ?? []))))),
     h("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, preserveAspectRatio: "none", "aria-hidden": "true" },
       h("path.area", { d: series[0].runs.map(area).join("") }),
       series.map(({ runs }, i) => h(`path.line.series${i}`, { d: runs.map(line).join("") }))),

@@ -25,10 +25,10 @@ function depotsVerdict(all) {
 
 function unsharedVerdict() {
   const unshared = figure("tideline_changes_unshared");
-  // A busy node always has a few on their way, which is no cause for alarm.
-  const stuck = unshared > 0 && live.status.stale;
-  return verdict("div", {}, "Writes held only here", stuck ? "warn" : "good", count(unshared),
-    stuck ? "On this disk, and sent once it is back" : unshared > 0 ? "On this disk, and waiting to be sent" : "Each is in an epoch or on another depot");
+  const say = (tone, detail) => verdict("div", {}, "Writes held only here", tone, count(unshared), detail);
+  if (!live.status.stale) return say("good", unshared > 0 ? "Safe on this disk, and on their way" : "None waits to be sent");
+  // The count starts again with the node, so it is no reassurance after a restart.
+  return unshared > 0 ? say("warn", "Safe on this disk, and sent once it is back") : say("muted", "None made since this node started");
 }
 
 function censusVerdict(page, label, none, some) {
