@@ -150,7 +150,8 @@ func (f *folder) counter(l *life, i int) int {
 
 // Contests reports whether a fold that leaves these entries out could change
 // what they make of their document: they include a birth, verdict, retry or
-// take, whose effect depends on what is final.
+// take, whose effect depends on what is final, or a removal, which may have let
+// go of the claim that another will now have lost to.
 func Contests(entries []Entry) bool {
-	return slices.ContainsFunc(entries, func(e Entry) bool { return e.Kind < Value || e.Kind == Take })
+	return slices.ContainsFunc(entries, func(e Entry) bool { return e.Kind < Value || e.Kind == Take || e.Kind == Removal })
 }
