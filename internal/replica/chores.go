@@ -167,7 +167,7 @@ func (r *Replica) repair() {
 	if r.joining() {
 		// By then the node's place on the roster has spread, so a compaction
 		// asked for as soon as it is ready will make it a voter.
-		patience, calm = 200*time.Millisecond, r.newest() == r.epoch && r.relay.CaughtUp() && r.announced()
+		patience, calm = 200*time.Millisecond, r.newest() == r.epoch && r.relay.CaughtUp() && r.announced() && r.knowsAVoter()
 	}
 	if !calm {
 		c.calmSince = time.Time{}

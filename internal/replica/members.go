@@ -142,6 +142,12 @@ func (r *Replica) announced() bool {
 	return dot.Seq > 0 && (r.manifest.Cut.Covers(dot) || r.relay.Acked(dot))
 }
 
+// knowsAVoter reports whether the roster says where any voter is. The first epoch
+// does not, and joiners that had heard only each other would be a swarm apart.
+func (r *Replica) knowsAVoter() bool {
+	return slices.ContainsFunc(r.manifest.Voters, func(v epoch.Voter) bool { return r.members.list.Find(v.Name).Addr != "" })
+}
+
 // Members is the roster, with the latest word of each member.
 func (r *Replica) Members() []api.Member {
 	heard := map[string]mesh.Presence{}
