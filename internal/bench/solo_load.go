@@ -70,6 +70,16 @@ func (s *solo) underLoad(ctx context.Context, label string, f func(context.Conte
 		}
 		return err
 	})
+	// The clients share this process with the fleet. What delays them here counts
+	// against the node, so it is shown beside their waits.
+	var late Histogram
+	g.Go(func() (err error) {
+		for due := began; err == nil && !ended.Load(); due = due.Add(10 * time.Millisecond) {
+			err = sleepUntil(running, due)
+			late.add(time.Since(due))
+		}
+		return err
+	})
 	g.Go(func() error {
 		defer ended.Store(true)
 		return f(running)
@@ -88,6 +98,7 @@ func (s *solo) underLoad(ctx context.Context, label string, f func(context.Conte
 	s.record(Figure{Name: label + ": read, p99.9", Value: waits.ReadP999, Unit: "ms", AtMost: 50})
 	s.record(Figure{Name: "... durable write, p99.9", Value: waits.WriteP999, Unit: "ms", AtMost: 50})
 	s.record(Figure{Name: "... durable write, p99", Value: all.Writes.quantile(0.99), Unit: "ms"})
+	s.record(Figure{Name: "... the benchmark's own delay, p99.9", Value: late.quantile(0.999), Unit: "ms"})
 	s.recordOthers(began, stolen)
 	return s.settle(ctx)
 }
