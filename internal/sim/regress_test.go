@@ -263,3 +263,39 @@ func TestARottenCandidateDoesNotBlockCompactionForEver(t *testing.T) {
 		a.restart(true)
 	})
 }
+
+func TestJoinersDoNotMakeDoWithEachOther(t *testing.T) {
+	script(t, func(s *swarm) {
+		s.found(3)
+		founder, b := s.depots[0], s.depots[1]
+		s.troubleFor(founder.disk, forGood)
+		founder.disk.SetCapacity(1) // so that it cannot put its address on the roster
+		s.world.Run(10 * time.Second)
+		if b.get(); b.disk.served {
+			s.failf("b has joined, and could not find the founder again")
+		}
+	})
+}
+
+func TestWatchersHearOfAClaimThatLostToOneSinceReplaced(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, c := s.three()
+		patch := func(d *depot, ifMatch string) {
+			d.mustSend(&request{edits: []api.Edit{{Op: api.Patch, Key: contested + "berth", Doc: []byte(`{"a":` + s.token() + `}`), IfMatch: ifMatch}}})
+			s.world.Run(time.Second)
+		}
+		patch(a, "")
+		mendC := s.partitionFor(forGood, c)
+		patch(a, "*")
+		patch(c, "*")
+		// At b the first claim is replaced, so the second stands. The epoch knows nothing of that.
+		mendB := s.partitionFor(forGood, b)
+		patch(b, "")
+		b.feedFrom(c)
+		mendC()
+		s.world.Run(10 * time.Second)
+		s.mustCompact(a)
+		b.serve(b.watch)
+		mendB()
+	})
+}
