@@ -227,7 +227,7 @@ func (c *Compact) notice(now time.Time) {
 	if news == c.seen {
 		return
 	}
-	if news.Ballot.Round != c.seen.Ballot.Round {
+	if news.Ballot.Round != c.seen.Ballot.Round && !c.awaitsRejoiner(now) {
 		for _, r := range c.requests {
 			r.rounds++
 		}
