@@ -142,5 +142,10 @@ func (g *Gate) Release(held merge.Known, now time.Time, apply func([]merge.Span)
 	return nil
 }
 
+// Holds reports whether anything that came by then is still waiting.
+func (g *Gate) Holds(then time.Time) bool {
+	return slices.ContainsFunc(g.lines, func(l *line) bool { return !l.spans[0].since.After(then) })
+}
+
 // Waiting is the number of writers held back.
 func (g *Gate) Waiting() int { return len(g.lines) }

@@ -163,11 +163,11 @@ func (r *Replica) repair() {
 		return
 	}
 	patience := settleRepair
-	calm := r.newest() == r.epoch && (r.relay.CaughtUp() && r.mesh.InMajority() || r.members.alone())
+	calm := r.newest() == r.epoch && (r.synced() && r.mesh.InMajority() || r.members.alone())
 	if r.joining() {
 		// By then the node's place on the roster has spread, so a compaction
 		// asked for as soon as it is ready will make it a voter.
-		patience, calm = 200*time.Millisecond, r.newest() == r.epoch && r.relay.CaughtUp() && r.announced() && r.knowsAVoter()
+		patience, calm = 200*time.Millisecond, r.newest() == r.epoch && r.synced() && r.announced() && r.knowsAVoter()
 	}
 	if !calm {
 		c.calmSince = time.Time{}

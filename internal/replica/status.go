@@ -33,14 +33,14 @@ func (r *Replica) damaged() bool {
 // caughtUp reports that no neighbour is known to hold much that this node lacks.
 // One that is ahead of all its neighbours has nobody to catch up with.
 func (r *Replica) caughtUp() bool {
-	return r.relay.CaughtUp() || r.relay.Stats().Neighbours == 0
+	return r.synced() || r.relay.Stats().Neighbours == 0
 }
 
 // inStep is caughtUp, but takes having nobody to compare with for an answer only
 // from a node that was current already, or that is a majority by itself.
 func (r *Replica) inStep() bool {
 	sole := len(r.members.counted) == 1 && r.members.counted[0].Name == r.cfg.Store.Name
-	return r.relay.CaughtUp() || r.caughtUp() && (sole || r.state == api.StateCurrent)
+	return r.synced() || r.caughtUp() && (sole || r.state == api.StateCurrent)
 }
 
 // updateState decides what the node is, and tells clients and peers.

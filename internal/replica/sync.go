@@ -19,6 +19,8 @@ type syncStore struct {
 	// gate has what the relay has received, and the store cannot show yet.
 	gate gate.Gate
 	now  func() time.Time
+	// caughtUpAt is when the relay caught up, or zero while it has not.
+	caughtUpAt time.Time
 }
 
 // Apply implements [relay.Store].
@@ -57,6 +59,19 @@ func (r *Replica) openGate() {
 		r.log.Warn("dropping changes that were held back; peers will send them again", "error", err)
 		r.resync()
 	}
+}
+
+// synced reports whether the relay has caught up, and the store shows all that it
+// received in doing so.
+func (r *Replica) synced() bool {
+	if !r.relay.CaughtUp() {
+		r.sync.caughtUpAt = time.Time{}
+		return false
+	}
+	if r.sync.caughtUpAt.IsZero() {
+		r.sync.caughtUpAt = r.host.Now()
+	}
+	return !r.sync.gate.Holds(r.sync.caughtUpAt)
 }
 
 // resync has the relay start again from what the store really holds.
