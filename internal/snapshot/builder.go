@@ -157,7 +157,7 @@ func (b *Builder) decode(pace *pacer, rng int, since uint64, in *wire.Reader) ([
 			}
 			w.values.reset()
 			w.seals.reset()
-			return applyDelta(in, b.manifest, rng, w)
+			return applyDelta(in, b.manifest, rng, since, w)
 		}
 	}
 	return nil, fmt.Errorf("no base numbered %d: %w", since, ErrMismatch)

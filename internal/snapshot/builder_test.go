@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"tideline/internal/clock"
 	"tideline/internal/merge"
 	"tideline/internal/vfs"
 )
@@ -78,6 +79,35 @@ func TestLongValuesAreNotSentTwice(t *testing.T) {
 		t.Fatalf("sent %d bytes and stored %d", sent, stored)
 	}
 	s.expect(t, must(b.Finish(t.Context())))
+}
+
+// The random histories have few writers and small ranges. This has enough of
+// both to fill every table that a delta learns, and to go past it.
+func TestDeltaOfACrowdedRange(t *testing.T) {
+	const keys, writers = 1500, 300
+	w, shelf := newWorld(1, 0), must(OpenShelf(vfs.NewMem(1), "snapshots", Options{}))
+	for i := range keys {
+		w.edit(1, false, fmt.Sprint(i), merge.Put, `{"a":0,"b":0,"c":0,"d":0,"e":0,"f":0,"g":0,"h":0,"i":0,"n":0}`, false)
+	}
+	snaps := []*Snapshot{must(w.endEpoch().fold(t, shelf, nil))}
+	for range 3 {
+		for range 3 * keys {
+			key, writer := fmt.Sprint(w.IntN(1+w.IntN(keys))), clock.WriterID(100+w.IntN(2)*w.IntN(writers))
+			value := []string{fmt.Sprint(w.IntN(2000) - 1000), fmt.Sprintf(`"B%04d"`, w.IntN(5000)), fmt.Sprintf(`"%x"`, w.Uint64())}[w.IntN(3)]
+			if w.IntN(3) == 0 {
+				w.edit(writer, true, key, merge.Increment, `{"n":300}`, false)
+			} else {
+				w.edit(writer, false, key, merge.Patch, fmt.Sprintf(`{"%c":%s}`, 'a'+w.IntN(9), value), false)
+			}
+		}
+		snaps = append(snaps, must(w.endEpoch().fold(t, shelf, snaps[len(snaps)-1])))
+	}
+	for _, from := range snaps[:3] {
+		_, base := diskWith(t, 1, from)
+		built, err := fetch(t, base.shelf, snaps[3], base)
+		check(t, err)
+		w.last.expect(t, built)
+	}
 }
 
 func TestAlteredDifferencesAreRefused(t *testing.T) {

@@ -1,32 +1,61 @@
 package snapshot
 
-import (
-	"math/bits"
-
-	"tideline/internal/wire"
-)
+import "tideline/internal/wire"
 
 // A delta keeps like with like, and compresses each column by itself.
 const (
-	skipColumn = iota
-	docColumn
-	nameColumn // keys and paths
-	maskColumn
-	countColumn
+	bitColumn   = iota // what no compressor would shrink
+	nameColumn         // keys and paths
+	birthColumn        // the values that documents were created with
+	extraColumn        // whatever is rare
 	stampColumn
+	skipColumn
+	docColumn
+	maskColumn // for a document's first eight fields
+	laterMaskColumn
+	tagColumn
+
+	near       = iota // the columns for changes by a writer that was expected
+	distant    = near + changeColumns
+	firstGroup = distant + changeColumns
+	groups     = 7
+	lastGroup  = firstGroup + (groups-1)*groupColumns
+	columns    = lastGroup + groupColumns // at most 64
+)
+
+// Columns that are counted from near or distant. A detail is a value that is
+// not JSON. Most are tallies, whose first byte is unlike the others.
+const (
+	seqColumn = iota
+	timeColumn
+	detailSizeColumn
+	detailHeadColumn
+	detailTailColumn
+	changeColumns
+)
+
+// Columns that are counted from a group's first.
+const (
+	textColumn = iota // values that have no shape yet
+	countColumn
 	headColumn
 	writerColumn
-	seqColumn  // widths of numbers whose bits are in bitColumn
-	timeColumn // likewise
-	bitColumn
-	extraColumn  // tags, and whatever else is rare
-	detailColumn // values that are not JSON, mostly tallies
-	birthColumn  // the values that documents were created with
-	editColumn   // the first of editColumns, for all other values
-
-	editColumns = 8
-	columns     = editColumn + editColumns
+	shapeColumn
+	numberColumn
+	groupColumns
 )
+
+// columnCodec suits a column's content. Most hold small independent symbols, in
+// which looking for repeats takes time and finds only chance ones.
+func columnCodec(col int) codec {
+	switch {
+	case col == bitColumn:
+		return plain
+	case col <= extraColumn || col >= firstGroup && (col-firstGroup)%groupColumns == textColumn:
+		return dense
+	}
+	return entropy
+}
 
 // Flags in docColumn.
 const (
@@ -45,67 +74,26 @@ const (
 
 // Codes in writerColumn.
 const (
-	sameChange    = iota // dot and time are those of the last entry that had its own
-	lifeWriter           // the writer that created the document
-	unknownWriter        // spelt out in extraColumn
-	knownWriter          // plus a position in the dictionary
+	sameChange = iota // dot and time are those of the last entry that had its own
+	zeroWriter        // a fold
+	favouriteWriter
+	lifeWriter    // the writer that created the document
+	unknownWriter // spelt out in extraColumn
+	otherWriter   // plus the high part of a gap between positions in the dictionary
 )
 
-// Sequence numbers and times are mostly noise, which no compressor shrinks and
-// which varints pad to whole bytes. So only such a number's width goes into a
-// column of its own, and the bits beneath its leading one are packed as they are.
-type bitWriter struct {
-	pending uint64
-	count   int
-}
-
-func (w *bitWriter) put(cols *[columns][]byte, col int, v int64) {
-	zigzag := uint64(v<<1 ^ v>>63)
-	width := bits.Len64(zigzag)
-	cols[col] = append(cols[col], byte(width))
-	for left := width - 1; left > 0; left, zigzag = left-32, zigzag>>32 {
-		n := min(left, 32)
-		w.pending |= zigzag & (1<<n - 1) << w.count
-		for w.count += n; w.count >= 8; w.count, w.pending = w.count-8, w.pending>>8 {
-			cols[bitColumn] = append(cols[bitColumn], byte(w.pending))
-		}
-	}
-}
-
-func (w *bitWriter) flush(cols *[columns][]byte) {
-	if w.count > 0 {
-		cols[bitColumn] = append(cols[bitColumn], byte(w.pending))
-	}
-}
-
-type bitReader struct {
-	pending uint64
-	count   int
-}
-
-func (r *bitReader) get(cols *[columns]wire.Reader, col int) int64 {
-	width := min(int(cols[col].Byte()), 64)
-	if width == 0 {
-		return 0
-	}
-	zigzag := uint64(1) << (width - 1)
-	for done := 0; done < width-1; done += 32 {
-		n := min(width-1-done, 32)
-		for ; r.count < n; r.count += 8 {
-			r.pending |= uint64(cols[bitColumn].Byte()) << r.count
-		}
-		zigzag |= r.pending & (1<<n - 1) << done
-		r.pending, r.count = r.pending>>n, r.count-n
-	}
-	return int64(zigzag>>1) ^ -int64(zigzag&1)
-}
-
+// appendColumns starts with a bit for each column, set unless it is empty.
 func appendColumns(out []byte, cols *[columns][]byte, pace *pacer) ([]byte, error) {
+	var present uint64
+	for i, col := range cols {
+		present |= flagIf(len(col) > 0, 1<<i)
+	}
+	out = wire.AppendUint64(out, present)
 	var stored []byte
-	for _, col := range cols {
-		if out = wire.AppendUvarint(out, uint64(len(col))); len(col) > 0 {
-			stored = compress(stored[:0], col, dense)
-			out = wire.AppendString(out, stored)
+	for i, col := range cols {
+		if len(col) > 0 {
+			stored = compress(stored[:0], col, columnCodec(i))
+			out = wire.AppendString(wire.AppendUvarint(out, uint64(len(col))), stored)
 		}
 		if err := pace.spend(len(col)); err != nil {
 			return nil, err
@@ -116,11 +104,12 @@ func appendColumns(out []byte, cols *[columns][]byte, pace *pacer) ([]byte, erro
 
 // readColumns decompresses at most room bytes.
 func readColumns(in *wire.Reader, cols *[columns]wire.Reader, room int) bool {
+	present := in.Uint64()
 	for i := range cols {
-		size := readSize(in)
-		if size == 0 {
+		if present&(1<<i) == 0 {
 			continue
 		}
+		size := readSize(in)
 		if room -= size; room < 0 {
 			return false
 		}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/klauspost/compress/fse"
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
@@ -15,16 +16,17 @@ import (
 type codec byte
 
 const (
-	plain codec = iota
-	fast        // S2
-	dense       // Zstandard
+	plain   codec = iota
+	fast          // S2
+	dense         // Zstandard
+	entropy       // FSE: each byte by its frequency alone
 
 	// Nearly every hot part is rewritten by every fold.
 	hotCodec = fast
 )
 
 // minCompressBytes is the size under which compressing is not worth trying.
-const minCompressBytes = 96
+const minCompressBytes = 48
 
 // The coders are safe for concurrent use, and costly to make.
 var (
@@ -37,6 +39,14 @@ var (
 	})
 )
 
+// FSE tables are built for every use, so small ones are worth a little precision.
+const fseTableLog = 10
+
+var (
+	fseEncoders = sync.Pool{New: func() any { return &fse.Scratch{TableLog: fseTableLog} }}
+	fseDecoders = sync.Pool{New: func() any { return new(fse.Scratch) }}
+)
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
@@ -47,17 +57,26 @@ func must[T any](v T, err error) T {
 // compress appends raw to dst, in at most one byte more than it has.
 func compress(dst, raw []byte, c codec) []byte {
 	start := len(dst)
-	if c != plain && len(raw) >= minCompressBytes {
-		dst = append(dst, byte(c))
-		if c == fast {
-			dst = slices.Grow(dst, s2.MaxEncodedLen(len(raw)))
-			dst = dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], raw))]
-		} else {
-			dst = zstdEncoder().EncodeAll(raw, dst)
+	if len(raw) < minCompressBytes {
+		c = plain
+	}
+	switch dst = append(dst, byte(c)); c {
+	case fast:
+		dst = slices.Grow(dst, s2.MaxEncodedLen(len(raw)))
+		dst = dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], raw))]
+	case dense:
+		dst = zstdEncoder().EncodeAll(raw, dst)
+	case entropy:
+		s := fseEncoders.Get().(*fse.Scratch)
+		defer fseEncoders.Put(s)
+		out, err := fse.Compress(raw, s)
+		if err != nil { // the bytes are all alike, or all unlike
+			return compress(dst[:start], raw, dense)
 		}
-		if len(dst)-start <= len(raw) {
-			return dst
-		}
+		dst = append(dst, out...)
+	}
+	if c != plain && len(dst)-start <= len(raw) {
+		return dst
 	}
 	return append(append(dst[:start], byte(plain)), raw...)
 }
@@ -82,6 +101,12 @@ func decompress(stored []byte, rawBytes int) (string, error) {
 		raw, err = s2.Decode(nil, body)
 	case dense:
 		raw, err = zstdDecoder().DecodeAll(body, make([]byte, 0, rawBytes+zstdSlack))
+	case entropy:
+		s := fseDecoders.Get().(*fse.Scratch)
+		defer fseDecoders.Put(s)
+		s.DecompressLimit = rawBytes + 1
+		raw, err = fse.Decompress(body, s)
+		raw = slices.Clone(raw)
 	default:
 		return "", wire.ErrMalformed
 	}

@@ -1,6 +1,8 @@
 package snapshot
 
 import (
+	"sync"
+
 	"tideline/internal/clock"
 	"tideline/internal/wire"
 )
@@ -18,7 +20,13 @@ import (
 //   - a field's stamp: all of its entries. Otherwise they are listed.
 //   - a value's stamp: that entry, so only its slot and marks are sent.
 func encodeDelta(out []byte, r *reader, m *Manifest, rng int, blocks []block, since uint64) ([]byte, error) {
-	enc := deltaEncoder{reader: r, dictionary: newDictionary(m.Cut), manifest: m, since: since, key: m.after(rng)}
+	enc := deltaEncoder{reader: r, manifest: m, since: since, key: m.after(rng)}
+	enc.start(m.Cut)
+	enc.cols = spareColumns.Get().(*[columns][]byte)
+	defer spareColumns.Put(enc.cols)
+	for i, col := range enc.cols {
+		enc.cols[i] = col[:0]
+	}
 	s := scanner{reader: r, blocks: blocks}
 	var d document
 	for skipped := uint64(0); len(s.blocks) > 0; {
@@ -46,9 +54,12 @@ func encodeDelta(out []byte, r *reader, m *Manifest, rng int, blocks []block, si
 	if s.err != nil {
 		return nil, s.err
 	}
-	enc.bits.flush(&enc.cols)
-	return appendColumns(out, &enc.cols, r.pace)
+	enc.bits.flush(enc.cols)
+	return appendColumns(out, enc.cols, r.pace)
 }
+
+// spareColumns saves growing sixty slices afresh for each of a thousand ranges.
+var spareColumns = sync.Pool{New: func() any { return new([columns][]byte) }}
 
 type deltaEncoder struct {
 	*reader
@@ -56,12 +67,22 @@ type deltaEncoder struct {
 	manifest *Manifest
 	since    uint64
 	key      string // the last one sent
-	cols     [columns][]byte
+	cols     *[columns][]byte
 	bits     bitWriter
+	known    [groups]map[shape]byte // each group's shapes, numbered from 1
 }
 
 func (enc *deltaEncoder) uvarint(col int, v uint64) {
-	enc.cols[col] = wire.AppendUvarint(enc.cols[col], v)
+	for ; v >= 0x80; v >>= 7 {
+		enc.byte(col, byte(v)|0x80)
+	}
+	enc.byte(col, byte(v))
+}
+
+// byte appends in place, which unlike wire's helpers writes no pointer.
+func (enc *deltaEncoder) byte(col int, b byte) {
+	c := &enc.cols[col]
+	*c = append(*c, b)
 }
 
 func (enc *deltaEncoder) document(d *document) error {
@@ -81,19 +102,25 @@ func (enc *deltaEncoder) document(d *document) error {
 		enc.fieldNames(d)
 	}
 
+	masks := &enc.cols[maskColumn]
 	for n, start, end := 0, 0, 0; start < len(d.entries); n, start = n+1, end {
 		end = fieldEnd(d.entries, start)
+		if n == 8 {
+			masks = &enc.cols[laterMaskColumn]
+		}
 		if n%8 == 0 {
-			enc.cols[maskColumn] = append(enc.cols[maskColumn], 0)
+			*masks = append(*masks, 0)
 		}
 		if d.ages[start].field <= enc.since {
 			continue
 		}
-		enc.cols[maskColumn][len(enc.cols[maskColumn])-1] |= 1 << (n % 8)
-		enc.uvarint(countColumn, uint64(end-start))
+		(*masks)[len(*masks)-1] |= 1 << (n % 8)
+		first := &d.entries[start]
+		f := enc.context(enc.group(first.Path, flags&docShaped != 0), first.Life.Writer, end-start)
+		enc.uvarint(f.group+countColumn, uint64(end-start))
 		enc.uvarint(stampColumn, d.stamp-d.ages[start].field)
 		for i := start; i < end; i++ {
-			if err := enc.entry(d, i); err != nil {
+			if err := enc.entry(d, i, &f); err != nil {
 				return err
 			}
 		}
@@ -124,62 +151,4 @@ func (enc *deltaEncoder) fieldNames(d *document) {
 		enc.cols[nameColumn], life = wire.AppendString(enc.cols[nameColumn], string(e.Path)), e.Life
 	}
 	enc.uvarint(nameColumn, noMoreFields)
-}
-
-func (enc *deltaEncoder) entry(d *document, i int) error {
-	e, a := &d.entries[i], d.ages[i]
-	held := a.value <= enc.since
-	head := uint64(e.Kind) | flagIf(held, entryHeld) | flagIf(e.Tag != 0, entryTagged) |
-		flagIf(len(e.Marks) > 0, entryMarked) | flagIf(e.Guarded, entryGuarded)
-	enc.cols[headColumn] = append(enc.cols[headColumn], byte(head))
-	if e.Tag != 0 {
-		enc.uvarint(extraColumn, e.Tag)
-	}
-	if len(e.Marks) > 0 {
-		enc.uvarint(countColumn, uint64(len(e.Marks)))
-		for _, mark := range e.Marks {
-			enc.plainDot(mark, e.Life.Writer)
-		}
-	}
-	if held {
-		enc.writer(e.Writer, e.Life.Writer)
-		return nil
-	}
-
-	enc.uvarint(stampColumn, a.field-a.value)
-	if e.Dot() == enc.dot && e.Time == enc.time {
-		enc.uvarint(writerColumn, sameChange)
-	} else {
-		w := enc.writer(e.Writer, e.Life.Writer)
-		enc.bits.put(&enc.cols, seqColumn, int64(e.Seq-w.seq))
-		guess, at := enc.guessTime(w, e.Seq)
-		enc.bits.put(&enc.cols, timeColumn, e.Time-guess)
-		enc.saw(w, at, e)
-	}
-	value := e.Value
-	if e.Far != 0 {
-		var err error
-		if value, err = enc.value(d.farValue(e.Far)); err != nil {
-			return err
-		}
-	}
-	col := enc.valueColumn(e)
-	enc.cols[col] = wire.AppendString(enc.cols[col], value)
-	return nil
-}
-
-func (enc *deltaEncoder) writer(w, ofLife clock.WriterID) *writerState {
-	state, code := enc.find(w)
-	if w == ofLife {
-		code = lifeWriter
-	} else if code == unknownWriter {
-		enc.cols[extraColumn] = wire.AppendUint64(enc.cols[extraColumn], uint64(w))
-	}
-	enc.uvarint(writerColumn, code)
-	return state
-}
-
-// plainDot sends a dot that has no time with it: a life or a mark.
-func (enc *deltaEncoder) plainDot(dot clock.Dot, ofLife clock.WriterID) {
-	enc.bits.put(&enc.cols, seqColumn, int64(dot.Seq-enc.writer(dot.Writer, ofLife).seq))
 }

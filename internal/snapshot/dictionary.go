@@ -1,8 +1,8 @@
 package snapshot
 
 import (
+	"math/bits"
 	"slices"
-	"sort"
 
 	"tideline/internal/clock"
 	"tideline/internal/merge"
@@ -10,83 +10,169 @@ import (
 
 // dictionary is what both ends of a delta learn as they go, and predict from.
 // Its writers come from the manifest's cut, so no delta has to spell them out.
+// A wrong prediction costs bits and nothing else.
 type dictionary struct {
 	writers []writerState // in order, starting with the zero writer
 	unknown writerState   // shared by any writers that the cut lacks
-	edited  []merge.Path  // those with an edit column to themselves
+
+	// Neighbouring keys tend to be one depot's. That is the favourite, chosen by a
+	// running vote, and the other writers are supposed to keep its pace.
+	favourite *writerState
+	votes     int
+	// behind is, for each stamp, how far behind its writer's cut the last near
+	// change was. One epoch's surviving changes lie close together.
+	behind [16]int64
+
+	paths []merge.Path // those with a group of columns to themselves
 
 	dot  clock.Dot // of the last entry that had its own
 	time int64
 }
 
 type writerState struct {
-	id      clock.WriterID
-	seq     clock.Seq // the last one seen, or at first the cut's
-	samples []sample  // the first maxSamples seen, in order
+	id       clock.WriterID
+	position int // in dictionary.writers
+	cut      clock.Seq
+	samples  []sample // the first maxSamples seen, nearest to the cut first
+	lastTime int64
 }
 
 // sample is when a writer made one of its changes.
-type sample struct {
-	seq  clock.Seq
-	time int64
-}
+type sample struct{ behind, time int64 }
 
-const maxSamples = 256
+const (
+	minSamples = 3
+	maxSamples = 1024
+	maxVotes   = 16
+)
 
-func newDictionary(cut clock.Vector) dictionary {
-	d := dictionary{writers: make([]writerState, 1, len(cut)+1)}
+func (d *dictionary) start(cut clock.Vector) {
+	d.writers = make([]writerState, 1, len(cut)+1)
 	for _, dot := range cut.Dots() {
 		if dot.Writer != 0 {
-			d.writers = append(d.writers, writerState{id: dot.Writer, seq: dot.Seq})
+			d.writers = append(d.writers, writerState{id: dot.Writer, position: len(d.writers), cut: dot.Seq})
 		}
 	}
-	return d
+	d.favourite = &d.writers[0]
 }
 
-func (d *dictionary) find(w clock.WriterID) (state *writerState, code uint64) {
-	if i := sort.Search(len(d.writers), func(i int) bool { return d.writers[i].id >= w }); i < len(d.writers) && d.writers[i].id == w {
-		return &d.writers[i], knownWriter + uint64(i)
+func (d *dictionary) find(w clock.WriterID) *writerState {
+	if w == d.favourite.id {
+		return d.favourite
 	}
-	return &d.unknown, unknownWriter
+	i := 0
+	for n := len(d.writers); n > 1; n -= n / 2 {
+		if d.writers[i+n/2].id <= w {
+			i += n / 2
+		}
+	}
+	if d.writers[i].id != w {
+		return &d.unknown
+	}
+	return &d.writers[i]
+}
+
+// fieldContext is what is known of the field being coded.
+type fieldContext struct {
+	group   int // its columns start here
+	life    clock.WriterID
+	entries int
+	// Entries come in the order of their writers, so a writer is sent as the gap
+	// from the one before, with about as many plain bits as a typical gap has.
+	position, gapBits int
+}
+
+// group is where the columns for a path start. One field's entries look alike,
+// so the first few paths get a group each. The rest share the last, as do
+// documents that bring their own list of fields, which are mostly new.
+func (d *dictionary) group(path merge.Path, shaped bool) int {
+	i := groups - 1
+	if !shaped {
+		if i = slices.Index(d.paths, path); i < 0 {
+			if i = len(d.paths); i < groups-1 {
+				d.paths = append(d.paths, path)
+			}
+		}
+	}
+	return firstGroup + i*groupColumns
+}
+
+func (d *dictionary) context(group int, life clock.WriterID, entries int) fieldContext {
+	return fieldContext{group: group, life: life, entries: entries, gapBits: max(bits.Len(uint(len(d.writers)/max(entries, 1)))-1, 0)}
+}
+
+// distance tells the changes that are easy to predict from the others.
+func (d *dictionary) distance(w *writerState, f *fieldContext) int {
+	if w.id != 0 && (w == d.favourite || w.id == f.life) {
+		return near
+	}
+	return distant
+}
+
+// guessSeq predicts the number of a change that came in the epoch stamp.
+func (d *dictionary) guessSeq(w *writerState, stamp uint64) clock.Seq {
+	if w.id == 0 {
+		return 0
+	}
+	return w.cut - clock.Seq(d.behind[stamp%uint64(len(d.behind))])
 }
 
 // guessTime predicts when a writer made a change, along the line through the
 // samples on either side of it, or else through the first and the last. It also
 // returns where a sample of that change belongs.
 func (d *dictionary) guessTime(w *writerState, seq clock.Seq) (time int64, at int) {
-	s := w.samples
-	at = sort.Search(len(s), func(i int) bool { return s[i].seq >= seq })
-	if len(s) < 2 {
-		return d.time, at
+	behind := int64(w.cut - seq)
+	s, at := w.samples, locate(w.samples, behind)
+	i := at
+	if len(s) < minSamples {
+		if s = d.favourite.samples; w.id == 0 {
+			return w.lastTime, at
+		} else if len(s) < minSamples {
+			return d.time, at
+		}
+		i = locate(s, behind)
 	}
 	a, b := s[0], s[len(s)-1]
-	if 0 < at && at < len(s) {
-		a, b = s[at-1], s[at]
+	if 0 < i && i < len(s) {
+		a, b = s[i-1], s[i]
 	}
-	return a.time + int64(seq-a.seq)*(b.time-a.time)/int64(b.seq-a.seq), at
+	return a.time + (behind-a.behind)*(b.time-a.time)/(b.behind-a.behind), at
 }
 
-func (d *dictionary) saw(w *writerState, at int, e *merge.Entry) {
-	w.seq, d.dot, d.time = e.Seq, e.Dot(), e.Time
-	if len(w.samples) < maxSamples && (at == len(w.samples) || w.samples[at].seq != e.Seq) {
-		w.samples = slices.Insert(w.samples, at, sample{e.Seq, e.Time})
-	}
-}
-
-// valueColumn is where an entry's value goes. One field's values look alike, so
-// the first few edited paths get a column each, and the rest share the last.
-func (d *dictionary) valueColumn(e *merge.Entry) int {
-	switch {
-	case e.Kind != merge.Value:
-		return detailColumn
-	case e.Dot() == e.Life:
-		return birthColumn
-	}
-	i := slices.Index(d.edited, e.Path)
-	if i < 0 {
-		if i = len(d.edited); i < editColumns-1 {
-			d.edited = append(d.edited, e.Path)
+// locate counts the samples that are less far behind.
+func locate(s []sample, behind int64) (i int) {
+	n := len(s)
+	for ; n > 1; n -= n / 2 {
+		if s[i+n/2].behind < behind {
+			i += n / 2
 		}
 	}
-	return editColumn + i
+	if n == 1 && s[i].behind < behind {
+		i++
+	}
+	return i
+}
+
+// saw learns from an entry whose dot and time were spelt out.
+func (d *dictionary) saw(w *writerState, at int, e *merge.Entry, stamp uint64, f *fieldContext) {
+	behind := int64(w.cut - e.Seq)
+	d.dot, d.time, w.lastTime = e.Dot(), e.Time, e.Time
+	if len(w.samples) < maxSamples && (at == len(w.samples) || w.samples[at].behind != behind) {
+		if w.samples == nil {
+			w.samples = make([]sample, 0, minSamples+1) // all that most writers need
+		}
+		w.samples = slices.Insert(w.samples, at, sample{behind, e.Time})
+	}
+	if d.distance(w, f) == near {
+		d.behind[stamp%uint64(len(d.behind))] = behind
+	}
+	switch {
+	case w.position == 0 || f.entries > 2: // a crowded field says nothing of whose the keys are
+	case w == d.favourite:
+		d.votes = min(d.votes+1, maxVotes)
+	case d.votes > 0:
+		d.votes--
+	default:
+		d.favourite = w
+	}
 }

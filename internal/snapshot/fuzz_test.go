@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"testing"
@@ -78,14 +79,42 @@ func FuzzDiff(f *testing.F) {
 	})
 }
 
+func FuzzDecompress(f *testing.F) {
+	text := bytes.Repeat([]byte("some text, and some more"), 10)
+	for c := range entropy + 1 {
+		f.Add(compress(nil, text, c), uint16(len(text)))
+	}
+	f.Fuzz(func(t *testing.T, data []byte, size uint16) {
+		if raw, err := decompress(data, int(size)); err == nil && len(raw) != int(size) {
+			t.Fatalf("got %d bytes, want %d", len(raw), size)
+		}
+		// The coders are shared, so they must be none the worse for that.
+		c := codec(size) % (entropy + 1)
+		if raw, err := decompress(compress(nil, data, c), len(data)); err != nil || raw != string(data) {
+			t.Fatalf("codec %d gave back %q, %v", c, raw, err)
+		}
+	})
+}
+
+func FuzzShape(f *testing.F) {
+	for _, value := range []string{"", "0", "007", "120", "-5", "1.05", "1e09", `"B0042"`, `"held"`, "12345678901234567890", "[1,20]"} {
+		f.Add(value)
+	}
+	f.Fuzz(func(t *testing.T, value string) {
+		if s, number := shapeOf(value); string(s.append(nil, number)) != value || s.digits == 0 && s.after != value {
+			t.Fatalf("%q is not %+v with %d", value, s, number)
+		}
+	})
+}
+
 // uncompressed spells a delta's columns out, so that mutations reach their content.
 func uncompressed(delta []byte) []byte {
 	var cols [columns]wire.Reader
 	readColumns(wire.NewReader(string(delta[2:])), &cols, maxSize)
-	out := delta[:2:2]
+	out := delta[:10:10]
 	for _, col := range cols {
-		if out = wire.AppendUvarint(out, uint64(col.Len())); col.Len() > 0 {
-			out = wire.AppendString(out, string([]byte{byte(plain)})+col.Rest())
+		if col.Len() > 0 {
+			out = wire.AppendString(wire.AppendUvarint(out, uint64(col.Len())), string([]byte{byte(plain)})+col.Rest())
 		}
 	}
 	return out

@@ -89,6 +89,7 @@ func (w *world) edit(writer clock.WriterID, racing bool, key string, op merge.Op
 		// Name a change beyond the cut, so that a later fold alters only the marks.
 		if e := &entries[0]; e.Kind == merge.Value && w.IntN(4) == 0 {
 			e.Marks = append(slices.Clone(e.Marks), clock.Dot{Writer: lateWriter, Seq: w.clock[lateWriter] + 1})
+			slices.SortFunc(e.Marks, clock.Dot.Compare)
 		}
 		w.changes[key] = merge.Join(nil, w.changes[key], entries)
 	}
