@@ -1,0 +1,68 @@
+// A replica as the benchmark sees it: a process on one core, and its HTTP API.
+import { execFileSync, spawn } from 'node:child_process'
+import { once } from 'node:events'
+import fs from 'node:fs'
+import http from 'node:http'
+import { text } from 'node:stream/consumers'
+import { setTimeout as sleep } from 'node:timers/promises'
+
+const POLL_MS = 20
+const MAX_SOCKETS = 64
+const TICKS_PER_SECOND = 100 // of /proc/PID/stat
+
+export class Replica {
+  #agent = new http.Agent({ keepAlive: true, maxSockets: MAX_SOCKETS })
+  #child
+
+  constructor({ name, cpu, dir, apiPort }, argv) {
+    Object.assign(this, { name, dir, apiPort, log: `${dir}.log` })
+    const log = fs.openSync(this.log, 'w')
+    this.#child = spawn('taskset', ['--cpu-list', cpu, ...argv], { stdio: ['ignore', log, log] })
+    fs.closeSync(log)
+    this.exited = once(this.#child, 'exit')
+  }
+
+  /** Returns the answer's JSON, or undefined for a 404. */
+  async call(method, path, body) {
+    const request = http.request({ agent: this.#agent, host: '127.0.0.1', port: this.apiPort, method, path })
+    const [response] = await once(request.end(body), 'response')
+    const answer = await text(response)
+    if (response.statusCode === 404) return undefined
+    if (response.statusCode >= 300) throw new Error(`${this.name}: ${method} ${path}: ${response.statusCode} ${answer}`)
+    return JSON.parse(answer)
+  }
+
+  read(key) { return this.call('GET', `/v1/docs/${key}`) }
+  write(batch) { return this.call('POST', '/v1/batch', batch) }
+  put(key, doc) { return this.write(JSON.stringify({ edits: [{ op: 'put', key, doc }] })) }
+  compact() { return this.call('POST', '/v1/epochs', '{}') }
+
+  /** Waits until `check` returns something, for as long as the process lives. */
+  async until(check) {
+    while (!await check()) {
+      if (this.#child.exitCode !== null || this.#child.signalCode) throw new Error(`${this.name} died: see ${this.log}`)
+      await sleep(POLL_MS)
+    }
+  }
+
+  serving() { return this.until(() => this.read('none/none').then(() => true, () => false)) }
+  shows(key) { return this.until(() => this.read(key)) }
+
+  /** Leaves out mapped files, which are the kernel's cache and can be dropped. */
+  memoryBytes() { return 1024 * this.#proc('status').match(/RssAnon:\s*(\d+)/)[1] }
+
+  cpuSeconds() {
+    const [user, system] = this.#proc('stat').split(') ')[1].split(' ').slice(11, 13)
+    return (Number(user) + Number(system)) / TICKS_PER_SECOND
+  }
+
+  diskBytes() { return fs.existsSync(this.dir) ? parseInt(execFileSync('du', ['-sb', this.dir])) : 0 }
+
+  #proc(file) { return fs.readFileSync(`/proc/${this.#child.pid}/${file}`, 'utf8') }
+
+  async kill() {
+    this.#child.kill('SIGKILL')
+    await this.exited
+    this.#agent.destroy()
+  }
+}

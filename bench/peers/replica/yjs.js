@@ -1,0 +1,115 @@
+// Yjs, in memory. Each depot's documents are one Y.Doc, a map of maps. A single
+// Y.Doc for everything would block for the whole of a sync; this way requests get
+// in between depots. The protocol is the documented one (swap state vectors,
+// answer with the difference, then forward updates), in the V2 encoding, deflated.
+import { once } from 'node:events'
+import net from 'node:net'
+import { setImmediate as letRequestsIn } from 'node:timers/promises'
+import zlib from 'node:zlib'
+import * as decoding from 'lib0/decoding'
+import * as encoding from 'lib0/encoding'
+import * as Y from 'yjs'
+import { readLines } from '../lines.js'
+import { shareOf, summed } from './counters.js'
+
+const VECTOR = 0, UPDATE = 1
+const IMPORTER = 1, CLIENT_IDS = { stayed: 2, away: 3 }
+const LENGTH_BYTES = 4
+
+export async function open({ name, documents, peerPort }) {
+  const depots = new Map()
+  let peer // the socket, once connected
+  const greeted = new Set() // the depots whose vector has been sent
+
+  function depotNamed(depot) {
+    if (!depots.has(depot)) {
+      const ydoc = new Y.Doc()
+      ydoc.clientID = CLIENT_IDS[name]
+      depots.set(depot, ydoc)
+    }
+    return depots.get(depot)
+  }
+  const split = key => key.split('/')
+
+  function send(kind, depot, payload) {
+    const encoder = encoding.createEncoder()
+    encoding.writeVarUint(encoder, kind)
+    encoding.writeVarString(encoder, depot)
+    encoding.writeVarUint8Array(encoder, payload)
+    const body = zlib.deflateRawSync(encoding.toUint8Array(encoder))
+    const length = Buffer.alloc(LENGTH_BYTES)
+    length.writeUInt32BE(body.length)
+    peer.write(Buffer.concat([length, body]))
+  }
+
+  function greet(depot) {
+    if (greeted.has(depot)) return
+    greeted.add(depot)
+    send(VECTOR, depot, Y.encodeStateVector(depotNamed(depot)))
+  }
+
+  async function sync(socket) {
+    peer = socket.setNoDelay()
+    // Each side answers in the order it was asked, and the last writes must come last.
+    for (const depot of [...depots.keys()].sort()) greet(depot)
+    for await (const body of frames(socket)) {
+      const decoder = decoding.createDecoder(zlib.inflateRawSync(body))
+      const kind = decoding.readVarUint(decoder), depot = decoding.readVarString(decoder)
+      const payload = decoding.readVarUint8Array(decoder)
+      greet(depot) // it may be new to this replica
+      if (kind === VECTOR) send(UPDATE, depot, Y.encodeStateAsUpdateV2(depotNamed(depot), payload))
+      else Y.applyUpdateV2(depotNamed(depot), payload)
+      await letRequestsIn()
+    }
+  }
+
+  function edit(docs, { op, key, doc }) {
+    const [, leaf] = split(key)
+    if (op === 'delete') return docs.delete(leaf)
+    if (op === 'put' || !docs.has(leaf)) docs.set(leaf, new Y.Map())
+    const fields = docs.get(leaf)
+    for (const [field, value] of Object.entries(doc)) {
+      const share = shareOf(field, name)
+      if (op === 'increment') fields.set(share, (fields.get(share) ?? 0) + value)
+      else fields.set(field, value)
+    }
+  }
+
+  // Both replicas make the same edits under one id, which leaves them as a first sync would.
+  for await (const line of readLines(documents)) {
+    const { key, doc } = JSON.parse(line), [depot, leaf] = split(key)
+    const ydoc = depotNamed(depot)
+    ydoc.clientID = IMPORTER
+    ydoc.getMap().set(leaf, new Y.Map(Object.entries(doc)))
+    ydoc.clientID = CLIENT_IDS[name]
+  }
+  await once(net.createServer(sync).listen(peerPort, '127.0.0.1'), 'listening')
+
+  return {
+    read(key) {
+      const [depot, leaf] = split(key), fields = depots.get(depot)?.getMap().get(leaf)
+      return fields && { doc: summed(fields.toJSON()), conflicts: {} }
+    },
+    write(edits) {
+      for (const depot of new Set(edits.map(({ key }) => split(key)[0]))) {
+        const ydoc = depotNamed(depot), own = edits.filter(({ key }) => split(key)[0] === depot)
+        if (peer) ydoc.once('updateV2', update => send(UPDATE, depot, update))
+        ydoc.transact(() => own.forEach(each => edit(ydoc.getMap(), each)))
+      }
+    },
+    // Yjs frees overwritten values as it goes, and can drop nothing more.
+    compact() {},
+    connect(port) { sync(net.connect(port, '127.0.0.1')) },
+  }
+}
+
+async function* frames(socket) {
+  let held = Buffer.alloc(0)
+  for await (const chunk of socket) {
+    held = Buffer.concat([held, chunk])
+    for (let end; held.length >= LENGTH_BYTES && held.length >= (end = LENGTH_BYTES + held.readUInt32BE());) {
+      yield held.subarray(LENGTH_BYTES, end)
+      held = held.subarray(end)
+    }
+  }
+}
