@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -297,5 +298,28 @@ func TestWatchersHearOfAClaimThatLostToOneSinceReplaced(t *testing.T) {
 		s.mustCompact(a)
 		b.serve(b.watch)
 		mendB()
+	})
+}
+
+func TestADepotIsStaleUntilItsBacklogShows(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, c := s.three()
+		s.slowDisks = true // a flush that lags keeps the gate shut
+		for round := range 10 {
+			// Each edits what the other created, so each one's changes wait for the other's.
+			c.stop(true, forGood)
+			for i, d := range []*depot{a, b, b, a} {
+				for range 5 {
+					d.send(increment(fmt.Sprint(round, "/", i%2)))
+				}
+				s.world.Run(time.Second)
+			}
+			s.world.Run(2 * durableWithin)
+			c.start()
+			for range 200 {
+				s.world.Run(10 * time.Millisecond)
+				c.serve(c.get)
+			}
+		}
 	})
 }

@@ -102,7 +102,8 @@ func (s *swarm) compactAtLast() {
 	s.marks[markVouched]++
 	s.await("promise 5: the swarm did not stay converged", s.converged)
 	for _, d := range s.depots {
-		if d.disk != s.harm.forgetful || s.model.newest().Number > s.harm.forgotIn {
+		forgot := d.disk == s.harm.forgetful && s.model.newest().Number <= s.harm.forgotIn
+		if !forgot && !d.disk.rotten {
 			if err := d.replica.Front().Vouch(context.Background(), d.Name); err != nil {
 				s.failf("vouch for %s: %v", d.Name, err)
 			}
