@@ -172,7 +172,7 @@ func tuneRuntime() {
 	// With one to spare for each background job, even on one core, the kernel's
 	// scheduler lets the request in.
 	const minProcs = 8
-	if runtime.GOMAXPROCS(0) < minProcs {
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < minProcs {
 		runtime.GOMAXPROCS(minProcs)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
