@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -301,25 +300,25 @@ func TestWatchersHearOfAClaimThatLostToOneSinceReplaced(t *testing.T) {
 	})
 }
 
-func TestADepotIsStaleUntilItsBacklogShows(t *testing.T) {
+func TestADepotHasNotCaughtUpWhileItsGateHoldsChanges(t *testing.T) {
 	script(t, func(s *swarm) {
 		a, b, c := s.three()
-		s.slowDisks = true // a flush that lags keeps the gate shut
-		for round := range 10 {
-			// Each edits what the other created, so each one's changes wait for the other's.
-			c.stop(true, forGood)
-			for i, d := range []*depot{a, b, b, a} {
-				for range 5 {
-					d.send(increment(fmt.Sprint(round, "/", i%2)))
-				}
-				s.world.Run(time.Second)
-			}
-			s.world.Run(2 * durableWithin)
-			c.start()
-			for range 200 {
-				s.world.Run(10 * time.Millisecond)
-				c.serve(c.get)
-			}
+		s.world.Run(2 * time.Second)
+		newcomer := s.addDepot(s.freshName(), s.newDisk())
+		s.partitionFor(forGood, a)
+		s.partitionFor(forGood, b)
+		// Its one neighbour has an edit without the birth, so the gate will hold that.
+		a.mustSend(increment("n"))
+		b.feedFrom(a)
+		b.mustSend(increment("n"))
+		c.feedFrom(b)
+		newcomer.start()
+		s.await("the newcomer never served", func() bool {
+			newcomer.serve(newcomer.get)
+			return newcomer.disk.served
+		})
+		if !newcomer.clock.Includes(c.replica.Store().Clock()) {
+			s.failf("the newcomer serves without all that its neighbour had")
 		}
 	})
 }
