@@ -39,11 +39,12 @@ every ballot. `TIDELINE_LONG=1 go test -v -run Model ./internal/agree` runs all 
 | ab, then bc | 1, 2 | 1 | 1 | 88,656 | one |
 | ab, then bc | 2, 2 | 1 | 1 | 4,049,792 | one |
 | ab, then bcd | 1, 2 | 1 | 1 | 2,288,084 | one |
+| abc, then cd | 2, 1 | 1 | 1 | 7,434,222 | one |
 | 3 | 2 | **0** | 1 | 63,815 | **two** |
 | 3 | 2 | 1 | **2** | 819,555 | **two** |
 | 3, one of which **does not save** | 2 | 1 | 0 | 15,862 | **two** |
 
-"abc, then cd" outgrew the model's tables, and is not checked. The model starts a node afresh from its disk for each step; a property test covers
+"abc, then cd" outgrew the model's tables and was dropped, until a review made room for its 1,146 messages. The model starts a node afresh from its disk for each step; a property test covers
 what that assumes, that merging news ignores order, grouping and repeats. The model also caught three bugs planted in `agree`: ignoring the prior proposal,
 counting every vote as sure, and forgetting a promise at restart. A fourth, voting in an epoch older than the vote file, only kept the search from
 ending, so it has a test of its own.

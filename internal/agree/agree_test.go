@@ -34,6 +34,7 @@ func TestModel(t *testing.T) {
 		{model: model{voters: [][]int{{0, 1, 2, 3}}, ballots: []int{2}, slack: 1, rollbacks: 1}, long: true},
 		{model: model{voters: [][]int{{0, 1}, {1, 2}}, ballots: []int{2, 2}, slack: 1, rollbacks: 1}, long: true},
 		{model: model{voters: [][]int{{0, 1}, {1, 2, 3}}, ballots: []int{1, 2}, slack: 1, rollbacks: 1}, long: true},
+		{model: model{voters: [][]int{{0, 1, 2}, {2, 3}}, ballots: []int{2, 1}, slack: 1, rollbacks: 1}, long: true},
 	} {
 		t.Run(c.String(), func(t *testing.T) {
 			if c.long && os.Getenv("TIDELINE_LONG") == "" {

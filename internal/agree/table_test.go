@@ -21,7 +21,7 @@ func (t *table[T]) id(item T) int {
 }
 
 // set holds numbers from a table. It panics if the table outgrows it.
-type set [16]uint64
+type set [18]uint64
 
 func (s set) with(i int) set {
 	s[i/64] |= 1 << (i % 64)
