@@ -54,7 +54,7 @@ Control traffic is level because a clock is reported less often the more of it m
   Now a source finishes one run before the next and reports the length of its line, and a fetch that has not begun moves to a line half as long. The same case takes about 7 s; at 90 nodes, 24.0 s became 21.9 s.
 - **Fixed margins for switching.** On `geo`, lost packets made links look alternately cheap and dear, and each switch repeats a round trip of the stream: 8.4% repeats. Margins that grow with the round trip gave 2.6%.
 - **Trusting "ahead".** A returning node is briefly ahead by a run that it cannot serve in part. At 600 nodes the worst lag among those who stayed read 23 s. We traced that to a node switching to such a neighbour and fetching a whole run that it mostly held, all of which the measurement counted as late. It now goes back to its former source, and only new changes are counted: the worst is 2.85 s. Of the tables, only the row for 600 nodes in touch was measured again after this.
-- **A test that judged the network.** The rollout test first required every delivery within 1 s at 1% loss. With no rollout at all the worst was 0.62 to 1.06 s, from packets lost twice. It now holds p99 to 1 s with loss, and the worst to 0.7 s without.
+- **A test that judged the network.** The rollout test first required every delivery within 1 s at 1% loss. With no rollout at all the worst was 0.62 to 1.06 s, from packets lost twice. For a while it held only p99 to 1 s with loss, and the worst to 0.7 s without. A review found that this left the slowest 1% under loss unbounded, and that the first limit is now met (1.0 s, with nothing to spare). So the test has both limits on the worst.
 
 ## Limits
 - `geo` sits at the 5 s bound with 90 nodes, and will exceed it with more: each hop is 630 ms.

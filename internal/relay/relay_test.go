@@ -156,13 +156,13 @@ func TestLightTrafficCrossesAHopInATick(t *testing.T) {
 	}
 }
 
-// With loss, the very worst delivery takes over a second even with no rollout:
-// it is a packet lost twice. So the worst is judged, more tightly, without loss.
+// With loss, the worst delivery is a packet lost twice, which may hide what the
+// rollout itself costs. So it is judged again, more tightly, without loss.
 func TestRolloutKeepsTreesAndTail(t *testing.T) {
 	for _, c := range []struct {
-		loss, quantile float64
-		limit          time.Duration
-	}{{0.01, 0.99, time.Second}, {0, 1, 700 * time.Millisecond}} {
+		loss  float64
+		limit time.Duration
+	}{{0.01, time.Second}, {0, 700 * time.Millisecond}} {
 		t.Run(fmt.Sprint("loss ", c.loss), func(t *testing.T) {
 			s, _ := busy(t)
 			for _, n := range s.nodes {
@@ -182,7 +182,7 @@ func TestRolloutKeepsTreesAndTail(t *testing.T) {
 			}
 			s.Run(4 * time.Second)
 			stalls = s.sum(func(s Stats) uint64 { return s.Stalls }) - stalls
-			if lag := s.lag(c.quantile); lag > c.limit || s.sum(scans) != 0 || stalls != 0 {
+			if lag := s.lag(1); lag > c.limit || s.sum(scans) != 0 || stalls != 0 {
 				t.Errorf("lag %v, %d scans, %d stalls", lag, s.sum(scans), stalls)
 			}
 			s.await(s.nodes, time.Second)
