@@ -90,22 +90,33 @@ func (s *Store) flush(ctx context.Context) error {
 	if _, err := s.overlay.Flush(ctx); err != nil {
 		return err
 	}
-	s.unflushed = nil
-	s.mu.Lock()
-	if s.failedIn <= f.segment {
-		s.failure = nil
-	}
-	s.mu.Unlock()
-
-	s.receipts.Expire()
-	segments, err := listSegments(s.cfg.FS)
-	for i := 0; err == nil && i < len(segments) && segments[i] <= f.segment; i++ {
-		err = s.cfg.FS.Remove(segmentName(segments[i]))
-	}
-	if err != nil {
+	if err := s.dropSegments(f.segment); err != nil {
 		return err
 	}
+	s.unflushed = nil
+	s.receipts.Expire()
 	return ledger.Trim(s.cfg.FS, cut)
+}
+
+// dropSegments deletes the log through last, and so ends any failure in it.
+//
+// A failed segment must be durably gone before its numbers are used again. The
+// overlay's stamp is not enough to keep a restart from reading it: damage may
+// take the stamp, and a repair drops the memtable that would have raised it.
+func (s *Store) dropSegments(last uint64) error {
+	segments, err := listSegments(s.cfg.FS)
+	for i := 0; err == nil && i < len(segments) && segments[i] <= last; i++ {
+		err = s.cfg.FS.Remove(segmentName(segments[i]))
+	}
+	if err == nil {
+		err = s.cfg.FS.SyncDir(logDir)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil && s.failedIn <= last {
+		s.failure = nil
+	}
+	return err
 }
 
 // MergeDue reports whether the overlay has too many tables, or old history.

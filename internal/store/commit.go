@@ -18,6 +18,9 @@ type commitQueue struct {
 const (
 	// maxGroupBytes ends a group early, to bound its record and its delay.
 	maxGroupBytes = 4 << 20
+	// maxStagedBytes ends a record early. Every row spells out its key and path,
+	// so a request's size says little about that of its rows.
+	maxStagedBytes = 32 << 20
 	// maxWaiting bounds the queue. Further writes are refused as busy.
 	maxWaiting = 10_000
 )
@@ -38,13 +41,29 @@ func (s *Store) submitAll(writes []*write) {
 	}
 	for _, w := range writes {
 		if lead := <-w.turn; lead {
-			group := q.take()
-			s.commit(group)
-			q.handOver()
-			for _, other := range group[1:] {
-				other.turn <- false
-			}
+			s.lead(q.take())
 		}
+	}
+}
+
+// errAbandoned answers a write whose leader panicked before it was done.
+var errAbandoned = errors.New("this write was cut short by an internal error, and may have taken effect")
+
+// lead commits a group, and passes on the lead even after a panic: the HTTP
+// server recovers from those, and every later write would wait for ever.
+func (s *Store) lead(group []*write) {
+	rest := group
+	defer func() {
+		for _, w := range rest {
+			w.err = errAbandoned
+		}
+		s.queue.handOver()
+		for _, other := range group[1:] {
+			other.turn <- false
+		}
+	}()
+	for len(rest) > 0 {
+		rest = rest[s.commit(rest):]
 	}
 }
 
@@ -87,34 +106,41 @@ func (q *commitQueue) handOver() {
 	}
 }
 
-// commit gives each write of a group its receipt or its error.
-func (s *Store) commit(group []*write) {
+// commit gives some leading writes their receipts or errors, and counts them.
+func (s *Store) commit(writes []*write) (done int) {
 	s.commitMu.Lock()
 	defer s.commitMu.Unlock()
-	if err := s.tryCommit(group); err != nil {
+	done, err := s.tryCommit(writes)
+	if err != nil {
 		// Even a refusal may rest on an earlier write of the group, which failed.
-		for _, w := range group {
+		for _, w := range writes[:done] {
 			w.err = err
 		}
 	}
+	return done
 }
 
-func (s *Store) tryCommit(group []*write) error {
+func (s *Store) tryCommit(writes []*write) (done int, err error) {
 	v, err := s.RawView()
 	if err != nil {
-		return err
+		return len(writes), err
 	}
 	defer v.Close()
 	switch held := v.Overlay.Seq(s.cfg.Writer); {
 	case held < s.seq:
-		return fmt.Errorf("%w; if this lasts, restart the node", ErrRepairing)
+		return len(writes), fmt.Errorf("%w; if this lasts, restart the node", ErrRepairing)
 	case s.congested():
-		return ErrBusy
+		return len(writes), ErrBusy
 	}
 	st := s.newStage(v)
-	for _, w := range group {
-		w.err = st.add(w)
+	for ; done < len(writes) && st.bytes < maxStagedBytes; done++ {
+		writes[done].err = st.add(writes[done])
 	}
+	return done, s.enact(st)
+}
+
+// enact makes a stage durable, and then shows it.
+func (s *Store) enact(st *stage) (err error) {
 	if len(st.spans) == 0 {
 		return nil
 	}

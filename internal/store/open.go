@@ -53,7 +53,7 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 	if err := s.openSnapshot(); err != nil {
 		return nil, err
 	}
-	logDamaged, err := s.recover(found.Stamp)
+	logDamaged, err := s.recover(found)
 	if err != nil {
 		return nil, err
 	}
@@ -102,8 +102,9 @@ func (s *Store) openSnapshot() (err error) {
 	return err
 }
 
-// recover applies the ledger, and then the log from just past the stamp.
-func (s *Store) recover(stamp uint64) (logDamaged bool, err error) {
+// recover applies the ledger, and then the log from just past the stamp. It
+// raises a known floor by what the log held, as local writes may build on that.
+func (s *Store) recover(found overlay.Recovered) (logDamaged bool, err error) {
 	s.receipts, err = receipt.Open(s.cfg.FS, s.cfg.Now)
 	if errors.Is(err, vfs.ErrDamaged) {
 		s.alarm(fmt.Sprintf("%v: a write from before this start may take effect twice if it is sent again", err))
@@ -117,9 +118,9 @@ func (s *Store) recover(stamp uint64) (logDamaged bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	s.segment = stamp
+	s.segment = found.Stamp
 	for _, segment := range segments {
-		if segment <= stamp {
+		if segment <= found.Stamp {
 			continue
 		}
 		s.segment = segment
@@ -127,6 +128,9 @@ func (s *Store) recover(stamp uint64) (logDamaged bool, err error) {
 			rec, err := decodeRecord(text)
 			if err != nil {
 				return err
+			}
+			for i := 0; found.Floor != nil && i < len(rec.spans); i++ {
+				found.Floor.Raise(clock.Dot{Writer: rec.spans[i].Writer, Seq: rec.spans[i].To})
 			}
 			if rec.own {
 				s.own = append(s.own, rec.spans...)

@@ -10,6 +10,10 @@ import (
 	"tideline/internal/view"
 )
 
+// maxBatchRowBytes refuses the rest of a batch whose rows have grown this far.
+// A few kilobytes of JSON can make 32 MiB of them, and a batch has 1,000 edits.
+const maxBatchRowBytes = 128 << 20
+
 // stage turns a group of writes into a record. Each write sees the view, and
 // the writes before it; nobody else sees any of them until they are durable.
 type stage struct {
@@ -19,13 +23,20 @@ type stage struct {
 	behind error
 	now    int64
 	seq    clock.Seq
-	docs   map[string][]merge.Entry // as the group has left them
+	bytes  int // of rows
+	// made is what the group has written. Whole documents would cost a gigabyte
+	// for a batch of small edits to large ones.
+	made map[string][]merge.Entry
+
+	// Scratch space, which the group's steps use in turn.
+	before, after merge.State
+	written       []merge.Entry
 }
 
 func (s *Store) newStage(v *view.View) *stage {
 	return &stage{
 		record: record{own: true}, store: s, view: v, behind: s.anchored().behind.err(),
-		now: s.cfg.Wall().UnixMilli(), seq: s.seq, docs: map[string][]merge.Entry{},
+		now: s.cfg.Wall().UnixMilli(), seq: s.seq, made: map[string][]merge.Entry{},
 	}
 }
 
@@ -43,7 +54,7 @@ func (st *stage) add(w *write) error {
 	keyed := w.key != receipt.Key{}
 	if keyed {
 		if earlier, ok := st.find(w.key); ok {
-			if earlier.Request != w.request {
+			if earlier.Request != uint32(w.request) {
 				return api.Errorf(api.CodeIdempotencyMismatch, "this Idempotency-Key was used for a different request")
 			}
 			w.receipt.Change, w.receipt.Version = earlier.Change, earlier.Version
@@ -62,7 +73,7 @@ func (st *stage) add(w *write) error {
 		return err
 	}
 	if keyed {
-		outcome := receipt.Outcome{Request: w.request, Change: w.receipt.Change, Version: w.receipt.Version}
+		outcome := receipt.Outcome{Request: uint32(w.request), Change: w.receipt.Change, Version: w.receipt.Version}
 		st.receipts = append(st.receipts, receipt.Receipt{Key: w.key, Outcome: outcome})
 	}
 	return nil
@@ -103,11 +114,19 @@ func (st *stage) addSpan(w *write) error {
 	var rows []byte
 	var after *merge.State
 	for _, step := range w.steps {
-		entries, err := st.entries(touched, step.key)
+		if len(rows) > maxBatchRowBytes {
+			return api.Errorf(api.CodeTooLarge, "this batch changes too many fields, or their keys and names are too long; split it")
+		}
+		stored, err := st.store.recent.Entries(st.view, step.key)
 		if err != nil {
 			return err
 		}
-		before := merge.Resolve(entries, st)
+		staged, ok := touched[step.key]
+		if !ok {
+			staged = st.made[step.key]
+		}
+		entries := joined(stored, staged)
+		before := st.before.Resolve(entries, st)
 		if proceed, err := step.look(before); err != nil {
 			return err
 		} else if !proceed {
@@ -118,8 +137,9 @@ func (st *stage) addSpan(w *write) error {
 		if err != nil {
 			return err
 		}
-		touched[step.key] = merge.Join(nil, entries, made)
-		after = merge.Resolve(touched[step.key], st)
+		touched[step.key] = joined(staged, made)
+		st.written = merge.Join(st.written[:0], entries, made)
+		after = st.after.Resolve(st.written, st)
 		// Concurrent patches can make a document too large; it must still be
 		// possible to edit it, so only growth is refused.
 		if !step.replaces && after.Exceeds(merge.MaxDocBytes) && len(after.JSON()) > len(before.JSON()) {
@@ -132,19 +152,20 @@ func (st *stage) addSpan(w *write) error {
 	if after == nil {
 		return nil // every step only looked
 	}
-	maps.Copy(st.docs, touched)
+	maps.Copy(st.made, touched)
 	st.spans = append(st.spans, merge.Span{Writer: by.Writer, From: st.seq, To: by.Seq, Rows: string(rows)})
-	st.seq = by.Seq
+	st.seq, st.bytes = by.Seq, st.bytes+len(rows)
 	w.receipt.Change, w.receipt.Version = by.Dot, after.Version()
 	return nil
 }
 
-func (st *stage) entries(touched map[string][]merge.Entry, key string) ([]merge.Entry, error) {
-	if entries, ok := touched[key]; ok {
-		return entries, nil
+// joined is [merge.Join], but may return one of its arguments.
+func joined(a, b []merge.Entry) []merge.Entry {
+	switch {
+	case len(a) == 0:
+		return b
+	case len(b) == 0:
+		return a
 	}
-	if entries, ok := st.docs[key]; ok {
-		return entries, nil
-	}
-	return st.store.recent.Entries(st.view, key)
+	return merge.Join(nil, a, b)
 }

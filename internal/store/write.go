@@ -2,7 +2,7 @@ package store
 
 import (
 	"errors"
-	"fmt"
+	"strconv"
 	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
@@ -105,7 +105,7 @@ func (w *write) edit(e *api.Edit) error {
 	}
 	conditional := e.IfMatch != "" || e.IfAbsent
 	edit.Claim = conditional
-	w.note(string(e.Op), e.Key, e.IfMatch, fmt.Sprint(e.IfAbsent), string(e.Doc))
+	w.note(string(e.Op), e.Key, e.IfMatch, strconv.FormatBool(e.IfAbsent), string(e.Doc))
 	w.steps = append(w.steps, step{key: e.Key, make: func(s *merge.State, by merge.Author) ([]merge.Entry, error) {
 		if conditional && !e.Allows(s.Exists(), view.FormatVersion(s.Version())) {
 			return nil, api.Errorf(api.CodePreconditionFailed, "the condition on %q does not hold on this node", e.Key)
