@@ -10,6 +10,7 @@
 package gate
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -25,6 +26,10 @@ const (
 	// maxBytes bounds what waits. Beyond it, everything passes.
 	maxBytes = 128 << 20
 )
+
+// ErrFull refuses spans until a [Gate.Release] has succeeded, which it will not
+// while the disk is failing.
+var ErrFull = errors.New("too many changes are being held back")
 
 // Gate belongs to one goroutine. The zero Gate is empty and ready.
 type Gate struct {
@@ -45,6 +50,9 @@ type waiter struct {
 // Admit passes apply the spans that can be shown at once, and keeps the rest.
 // If apply fails it keeps none, so that the caller can treat all as refused.
 func (g *Gate) Admit(spans []merge.Span, held merge.Known, now time.Time, apply func([]merge.Span) error) error {
+	if g.bytes > maxBytes {
+		return ErrFull
+	}
 	var kept []waiter
 	var stopped map[clock.WriterID]bool
 	ready := make([]merge.Span, 0, len(spans))

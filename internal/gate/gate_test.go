@@ -3,6 +3,7 @@ package gate
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,4 +81,22 @@ func TestARefusalKeepsWhatWaitedAndNothingNew(t *testing.T) {
 	g.expect("", edit(b, 2, b, 2))
 	g.refusal = nil
 	g.expect("[b1]")
+}
+
+// While the disk is failing nothing can pass, but a line can still be joined.
+func TestWhatWaitsIsBounded(t *testing.T) {
+	b := &bench{t: t, held: clock.Vector{}}
+	b.expect("", edit(1, 1, 2, 1))
+	e := merge.Entry{Path: merge.Path("").Member("f"), Kind: merge.Value, Value: strings.Repeat("1", maxBytes/8)}
+	rows := string(merge.AppendRow(nil, "k", &e))
+	for n := clock.Seq(2); n <= 10; n++ {
+		err := b.Admit([]merge.Span{{Writer: 1, From: n - 1, To: n, Rows: rows}}, b.held, b.now, b.apply)
+		if errors.Is(err, ErrFull) != (n == 10) {
+			t.Fatalf("span %d: %v", n, err)
+		}
+	}
+	if err := b.Release(b.held, b.now, b.apply); err != nil || b.held[1] != 9 {
+		t.Fatalf("%v passed: %v", b.held, err)
+	}
+	b.expect("[a10]", edit(1, 10, 1, 1))
 }
