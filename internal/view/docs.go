@@ -104,6 +104,11 @@ func (v *View) page(ctx context.Context, q api.Query, end string, reach reach, w
 			return page, err
 		}
 		page.Docs, size = append(page.Docs, doc), size+len(doc.Doc)
+		for _, conflicts := range doc.Conflicts {
+			for _, c := range conflicts {
+				size += len(c.Value)
+			}
+		}
 	}
 	return page, nil
 }
