@@ -16,6 +16,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/klauspost/compress/s2"
 
@@ -63,6 +64,8 @@ func split(ctx context.Context, scratch vfs.FS, in io.Reader) (pieces []*piece, 
 			var d Document
 			if err := json.Unmarshal(lines.Bytes(), &d); err != nil {
 				return pieces, fmt.Errorf("import line %d: %w", n, err)
+			} else if !utf8.Valid(lines.Bytes()) { // Unmarshal would quietly change the key
+				return pieces, fmt.Errorf("import line %d: it must be UTF-8", n)
 			} else if d.Key == "" || d.Doc == nil {
 				return pieces, fmt.Errorf(`import line %d: it needs a "key" and a "doc"`, n)
 			}

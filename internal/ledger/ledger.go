@@ -23,6 +23,10 @@ const (
 	dir        = "ledger"
 	nameFormat = "%016x-%016x"
 	version    = 1
+
+	// Snappy's format cannot expand this far, so a file that claims to is refused
+	// before anything is allocated for it.
+	maxExpansion = 32
 )
 
 // Add stores spans, which are in order for each writer, durably.
@@ -34,7 +38,7 @@ func Add(fs vfs.FS, spans []merge.Span) error {
 			last, body = spans[0], spans[0].Append(body)
 		}
 		name := path.Join(dir, fmt.Sprintf(nameFormat, uint64(last.Writer), uint64(last.To)))
-		if err := vfs.Save(fs, name, version, s2.Encode(nil, body)); err != nil {
+		if err := vfs.Save(fs, name, version, s2.EncodeSnappy(nil, body)); err != nil {
 			return err
 		}
 	}
@@ -100,6 +104,9 @@ func read(fs vfs.FS, name string) ([]merge.Span, error) {
 	packed, err := vfs.Load(fs, name, version)
 	if err != nil {
 		return nil, err
+	}
+	if n, err := s2.DecodedLen(packed); err != nil || n > maxExpansion*len(packed) {
+		return nil, fmt.Errorf("%s: %w", name, vfs.ErrDamaged)
 	}
 	body, err := s2.Decode(nil, packed)
 	r := wire.NewReader(string(body))

@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"tideline/internal/clock"
+	"tideline/internal/merge"
+	"tideline/internal/vfs"
+)
+
+func span(w clock.WriterID, to clock.Seq) merge.Span {
+	return merge.Span{Writer: w, From: to - 1, To: to, Rows: strings.Repeat("row ", 1<<14)}
+}
+
+// Its files end at 1-15, 1-17 and 2-1, so their names must sort as numbers.
+var all = []merge.Span{span(1, 14), span(1, 15), span(1, 16), span(1, 17), span(2, 1)}
+
+func filled(t testing.TB) *vfs.Mem {
+	disk := vfs.NewMem(1)
+	if err := errors.Join(Verify(disk), Add(disk, all[:2]), Add(disk, all[2:])); err != nil {
+		t.Fatal(err)
+	}
+	disk.Crash()
+	return disk
+}
+
+func replays(t *testing.T, disk vfs.FS, known clock.Vector, want []merge.Span, wantErr error) {
+	t.Helper()
+	var got []merge.Span
+	err := Replay(disk, known, func(spans []merge.Span) error {
+		got = append(got, spans...)
+		return nil
+	})
+	if !slices.Equal(got, want) || !errors.Is(err, wantErr) {
+		t.Errorf("beyond %v: %d spans and %v; want %d and %v", known, len(got), err, len(want), wantErr)
+	}
+}
+
+func TestReplaySkipsOnlyWholeFiles(t *testing.T) {
+	disk := filled(t)
+	replays(t, disk, nil, all, nil)
+	replays(t, disk, clock.Vector{1: 16}, all[2:], nil)
+	replays(t, disk, clock.Vector{1: 17, 2: 1}, nil, nil)
+}
+
+func TestTrimKeepsWhatTheCutLacks(t *testing.T) {
+	disk := filled(t)
+	half, _ := disk.Create(disk.Files()[2] + ".tmp")
+	half.Close()
+	replays(t, disk, nil, all, nil)
+	if err := Trim(disk, clock.Vector{1: 16}); err != nil || len(disk.Files()) != 2 {
+		t.Errorf("%q are left: %v", disk.Files(), err)
+	}
+	replays(t, disk, nil, all[2:], nil)
+}
+
+func TestReplayGoesPastDamage(t *testing.T) {
+	disk := filled(t)
+	_ = disk.FlipBit(disk.Files()[0], 99)
+	replays(t, disk, nil, all[2:], vfs.ErrDamaged)
+	replays(t, disk, clock.Vector{1: 15}, all[2:], nil)
+}
+
+func FuzzFile(f *testing.F) {
+	disk := filled(f)
+	name := disk.Files()[0]
+	body, _ := vfs.Load(disk, name, version)
+	f.Add(body)
+	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0x0f}) // claims 4 GiB
+	f.Fuzz(func(t *testing.T, body []byte) {
+		disk := vfs.NewMem(1)
+		_ = errors.Join(disk.MkdirAll(dir), vfs.Save(disk, name, version, body))
+		if err := Verify(disk); err != nil && !errors.Is(err, vfs.ErrDamaged) {
+			t.Fatal(err)
+		}
+	})
+}
