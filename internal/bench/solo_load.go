@@ -36,6 +36,10 @@ type reading struct {
 	live, bulk transport.Wire // as the neighbours count them
 }
 
+func (r reading) coreShare(since reading) float64 {
+	return (r.cpu - since.cpu) / r.at.Sub(since.at).Seconds()
+}
+
 func (s *solo) read(ctx context.Context) (r reading, err error) {
 	if r.Status, err = s.node.Client.FullStatus(ctx); err != nil {
 		return r, err
@@ -53,38 +57,48 @@ func (s *solo) read(ctx context.Context) (r reading, err error) {
 	return r, nil
 }
 
-// underLoad runs f while all depots write at the real rate, and records how long
-// the node's own clients waited.
-func (s *solo) underLoad(ctx context.Context, label string, f func(context.Context) error) error {
-	began, first, stolen := time.Now(), s.fleet.Written(), s.othersCPU()
-	load := s.depot.Start(ctx, LoadConfig{Start: began, Poll: time.Second, Traffic: func() (_, _ int64) { return 0, 0 }})
+// atRealRate runs f while the other depots write at the real rate.
+func (s *solo) atRealRate(ctx context.Context, f func(context.Context) error) error {
+	began, first := time.Now(), s.fleet.Written()
+	return alongside(ctx, f, func(ctx context.Context) error {
+		if due := first + s.writesIn(time.Since(began)) - s.fleet.Written(); due > 0 {
+			return s.fleet.Write(ctx, due)
+		}
+		return sleepUntil(ctx, time.Now().Add(5*time.Millisecond))
+	})
+}
+
+// alongside calls again over and over while f runs, and lets its last call finish.
+func alongside(ctx context.Context, f, again func(context.Context) error) error {
 	var ended atomic.Bool
-	g, running := errgroup.WithContext(ctx)
+	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() (err error) {
 		for err == nil && !ended.Load() {
-			if due := first + s.writesIn(time.Since(began)) - s.fleet.Written(); due > 0 {
-				err = s.fleet.Write(running, due)
-			} else {
-				err = sleepUntil(running, time.Now().Add(5*time.Millisecond))
-			}
-		}
-		return err
-	})
-	// The clients share this process with the fleet. What delays them here counts
-	// against the node, so it is shown beside their waits.
-	var late Histogram
-	g.Go(func() (err error) {
-		for due := began; err == nil && !ended.Load(); due = due.Add(10 * time.Millisecond) {
-			err = sleepUntil(running, due)
-			late.add(time.Since(due))
+			err = again(ctx)
 		}
 		return err
 	})
 	g.Go(func() error {
 		defer ended.Store(true)
-		return f(running)
+		return f(ctx)
 	})
-	err := g.Wait()
+	return g.Wait()
+}
+
+// underLoad is atRealRate with the node's own clients too, whose waits it records.
+func (s *solo) underLoad(ctx context.Context, label string, f func(context.Context) error) error {
+	began, stolen := time.Now(), s.othersCPU()
+	load := s.depot.Start(ctx, LoadConfig{Start: began, Poll: time.Second, Traffic: func() (_, _ int64) { return 0, 0 }})
+	// The clients share this process with the fleet. What delays them here counts
+	// against the node, so it is shown beside their waits.
+	var late Histogram
+	due := time.Now()
+	err := alongside(ctx, func(ctx context.Context) error { return s.atRealRate(ctx, f) }, func(ctx context.Context) error {
+		due = due.Add(10 * time.Millisecond)
+		err := sleepUntil(ctx, due)
+		late.add(time.Since(due))
+		return err
+	})
 	part := load.Stop()
 	if err != nil {
 		return err

@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,8 @@ const (
 	relays = 7
 	// skimSeconds is how much history is boiled down at a time.
 	skimSeconds = 600
+	// feedBytes is about the most that a neighbour takes in one turn of its loop.
+	feedBytes = 4 << 20
 )
 
 // Config describes a fleet.
@@ -155,26 +158,47 @@ func (f *Fleet) play(ctx context.Context, n, step int64, skim bool) error {
 	return spreading.Wait()
 }
 
-// spread hands out each depot's spans. The hub comes last, so that it can never
-// cut an epoch beyond what the others have been given.
+// spread hands out each depot's spans, a few depots at a time.
 func (f *Fleet) spread(ctx context.Context, byDepot [][]merge.Span) error {
-	var g errgroup.Group
+	for first := 0; first < len(byDepot); {
+		end, size := first, 0
+		for ; end < len(byDepot) && size < feedBytes; end++ {
+			for _, span := range byDepot[end] {
+				size += len(span.Rows)
+			}
+		}
+		if err := f.feed(ctx, first, byDepot[first:end]); err != nil {
+			return err
+		}
+		first = end
+	}
+	return nil
+}
+
+// feed holds the relayers still until all neighbours have the spans. One that
+// was ever behind the node would follow it, and add to its work from then on.
+func (f *Fleet) feed(ctx context.Context, first int, byDepot [][]merge.Span) error {
+	taken, resume := make(chan struct{}, relays), make(chan struct{})
+	defer close(resume)
 	for i, r := range f.relays {
-		g.Go(func() error {
-			return r.site.Do(ctx, func() {
-				r.follow()
-				for depot, spans := range byDepot {
-					if depot%relays != i {
-						r.publish(spans)
-					}
+		err := r.site.Post(ctx, func() {
+			r.follow()
+			for depot, spans := range byDepot {
+				if (first+depot)%relays != i {
+					r.publish(spans)
 				}
-			})
+			}
+			taken <- struct{}{}
+			<-resume
 		})
+		if err != nil {
+			return err
+		}
 	}
-	if err := g.Wait(); err != nil {
-		return err
+	for range relays {
+		<-taken
 	}
-	return f.hub.feed(ctx, byDepot)
+	return f.hub.feed(ctx, slices.Concat(byDepot...))
 }
 
 // Epoch is the newest epoch.

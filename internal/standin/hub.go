@@ -14,9 +14,6 @@ import (
 	"tideline/internal/vfs"
 )
 
-// feedBytes is about the most that the hub takes in one turn of its loop.
-const feedBytes = 4 << 20
-
 // hub is the one neighbour that holds the data, and folds it.
 type hub struct {
 	*replica.Replica
@@ -44,28 +41,17 @@ func newWriter() clock.WriterID { return clock.WriterID(max(rand.Uint64(), 1)) }
 func (h *hub) close() error { return errors.Join(h.Close(), h.unlock.Close()) }
 
 // feed waits for the disk if it must.
-func (h *hub) feed(ctx context.Context, byDepot [][]merge.Span) error {
-	var batch []merge.Span
-	for size := 0; len(byDepot) > 0; batch, size = batch[:0], 0 {
-		for ; len(byDepot) > 0 && size < feedBytes; byDepot = byDepot[1:] {
-			for _, span := range byDepot[0] {
-				batch, size = append(batch, span), size+len(span.Rows)
-			}
+func (h *hub) feed(ctx context.Context, spans []merge.Span) error {
+	for {
+		var refusal error
+		if err := h.site.Do(ctx, func() { refusal = h.Feed(spans) }); err != nil {
+			return err
 		}
-		for {
-			var refusal error
-			if err := h.site.Do(ctx, func() { refusal = h.Feed(batch) }); err != nil {
-				return err
-			}
-			if refusal == nil {
-				break
-			} else if !errors.Is(refusal, store.ErrBusy) {
-				return refusal
-			}
-			if err := pause(ctx); err != nil {
-				return err
-			}
+		if !errors.Is(refusal, store.ErrBusy) {
+			return refusal
+		}
+		if err := pause(ctx); err != nil {
+			return err
 		}
 	}
-	return nil
 }
