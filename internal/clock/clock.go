@@ -7,9 +7,11 @@ package clock
 
 import (
 	"cmp"
-	"fmt"
+	"encoding/binary"
+	"encoding/hex"
 	"maps"
 	"slices"
+	"strconv"
 
 	"tideline/internal/wire"
 )
@@ -19,7 +21,9 @@ import (
 // fold itself writes.
 type WriterID uint64
 
-func (w WriterID) String() string { return fmt.Sprintf("%016x", uint64(w)) }
+func (w WriterID) String() string {
+	return hex.EncodeToString(binary.BigEndian.AppendUint64(nil, uint64(w)))
+}
 
 // Seq is a change's position among its writer's changes.
 type Seq uint64
@@ -30,7 +34,7 @@ type Dot struct {
 	Seq    Seq
 }
 
-func (d Dot) String() string { return fmt.Sprintf("%s-%d", d.Writer, d.Seq) }
+func (d Dot) String() string { return d.Writer.String() + "-" + strconv.FormatUint(uint64(d.Seq), 10) }
 
 // Compare orders dots by writer, then by sequence number.
 func (d Dot) Compare(o Dot) int {
