@@ -150,6 +150,18 @@ func (g *Gate) Release(held merge.Known, now time.Time, apply func([]merge.Span)
 	return nil
 }
 
+// Next returns the waiting span, if any, that follows a writer's change.
+func (g *Gate) Next(after clock.Dot) (merge.Span, bool) {
+	if l := g.byWriter[after.Writer]; l != nil {
+		for _, w := range l.spans {
+			if w.From <= after.Seq && after.Seq < w.To {
+				return w.Span, true
+			}
+		}
+	}
+	return merge.Span{}, false
+}
+
 // Holds reports whether anything that came by then is still waiting.
 func (g *Gate) Holds(then time.Time) bool {
 	return slices.ContainsFunc(g.lines, func(l *line) bool { return !l.spans[0].since.After(then) })

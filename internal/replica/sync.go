@@ -1,7 +1,11 @@
 package replica
 
 import (
+	"context"
 	"errors"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"tideline/internal/clock"
@@ -18,7 +22,9 @@ type syncStore struct {
 	published clock.Seq
 	// gate has what the relay has received, and the store cannot show yet.
 	gate gate.Gate
-	now  func() time.Time
+	// gateMu is for Runs, which is off the loop. The loop takes it to change the gate.
+	gateMu sync.Mutex
+	now    func() time.Time
 	// caughtUpAt is when the relay caught up, or zero while it has not.
 	caughtUpAt time.Time
 }
@@ -27,7 +33,27 @@ type syncStore struct {
 func (s *syncStore) Apply(spans []merge.Span) error {
 	held, release := s.Held()
 	defer release()
+	s.gateMu.Lock()
+	defer s.gateMu.Unlock()
 	return s.gate.Admit(spans, held, s.now(), s.Store.Apply)
+}
+
+// Runs implements [relay.Store]. The relay offers its neighbours what waits in the
+// gate, so that must be served too, or each hop would add a wait of its own.
+func (s *syncStore) Runs(ctx context.Context, after clock.Vector) ([]merge.Span, error) {
+	runs, err := s.Store.Runs(ctx, after)
+	if err != nil {
+		return nil, err
+	}
+	s.gateMu.Lock()
+	defer s.gateMu.Unlock()
+	for _, writer := range slices.Sorted(maps.Keys(after)) {
+		next, waiting := s.gate.Next(clock.Dot{Writer: writer, Seq: after[writer]})
+		if waiting && !slices.ContainsFunc(runs, func(run merge.Span) bool { return run.Writer == writer }) {
+			runs = append(runs, next)
+		}
+	}
+	return runs, nil
 }
 
 // Clock implements [relay.Store].
@@ -54,7 +80,9 @@ func (r *Replica) openGate() {
 	}
 	held, release := r.store.Held()
 	defer release()
+	r.sync.gateMu.Lock()
 	err := r.sync.gate.Release(held, r.host.Now(), r.store.ApplyTogether)
+	r.sync.gateMu.Unlock()
 	if err != nil && !errors.Is(err, store.ErrBusy) && !errors.Is(err, store.ErrDisk) {
 		r.log.Warn("dropping changes that were held back; peers will send them again", "error", err)
 		r.resync()
@@ -76,7 +104,9 @@ func (r *Replica) synced() bool {
 
 // resync has the relay start again from what the store really holds.
 func (r *Replica) resync() {
+	r.sync.gateMu.Lock()
 	r.sync.gate = gate.Gate{}
+	r.sync.gateMu.Unlock()
 	r.publishOwn()
 	r.relay.Reset()
 }
