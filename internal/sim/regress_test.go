@@ -2,86 +2,17 @@ package sim
 
 import (
 	"bytes"
-	"context"
-	"errors"
-	"os"
 	"testing"
 	"time"
 
 	"tideline/api"
-	"tideline/internal/clock"
+	"tideline/internal/gate"
 	"tideline/internal/host/hosttest"
 	"tideline/internal/vfs"
 )
 
 // Each test here tells the story of a bug that a history found. A seed would not
 // do: it names another history as soon as any code draws one more number.
-
-// script plays a story on a quiet LAN, with a few seeds for the sizes and the
-// timing, and then settles the swarm. All the usual checks apply throughout.
-func script(t *testing.T, tell func(s *swarm)) {
-	t.Parallel()
-	for seed := range uint64(4) {
-		whole := func(s *swarm) {
-			s.path, s.compactEvery = hosttest.LAN, 0
-			tell(s)
-			s.settle()
-		}
-		if err := play(seed, nil, whole).Err; err != nil {
-			if *story {
-				play(seed, os.Stdout, whole)
-			}
-			t.Fatalf("seed %d: %v", seed, err)
-		}
-	}
-}
-
-// three returns a formed swarm's voters.
-func (s *swarm) three() (a, b, c *depot) {
-	s.found(3)
-	s.form()
-	s.await("the swarm did not converge", s.converged)
-	return s.depots[0], s.depots[1], s.depots[2]
-}
-
-func increment(key string) *request {
-	return &request{edits: []api.Edit{{Op: api.Increment, Key: counter + key, Doc: []byte(`{"n":1}`)}}}
-}
-
-func (d *depot) mustSend(r *request) {
-	if r.disk = d.disk; !d.send(r) {
-		d.s.failf("%s did not take %v", d.Name, r)
-	}
-}
-
-func (s *swarm) mustCompact(d *depot) {
-	s.world.Run(2 * time.Second) // for the roster to spread
-	if err := s.compactAndWait(d); err != nil {
-		s.failf("%s cannot compact: %v%s", d.Name, err, s.describe())
-	}
-}
-
-func (d *depot) restart(powerCut bool) {
-	d.stop(powerCut, forGood)
-	d.start()
-}
-
-// flipIn damages every file whose name starts so.
-func (s *swarm) flipIn(d *depot, prefix string) {
-	for _, name := range d.disk.filesIn(prefix) {
-		s.flip(d, name, 8*40)
-	}
-}
-
-// feedFrom hands over another depot's own changes, whatever the network says.
-func (d *depot) feedFrom(o *depot) {
-	runs, err := o.replica.Store().Runs(context.Background(), clock.Vector{o.writer: d.replica.Store().Clock()[o.writer]})
-	if err = errors.Join(err, d.replica.Feed(runs)); err != nil {
-		d.s.failf("feed %s: %v", d.Name, err)
-	}
-}
-
-const forGood = time.Hour
 
 func TestAListenerKeepsADestroyedDepotsWritesThroughAPowerCut(t *testing.T) {
 	script(t, func(s *swarm) {
@@ -297,6 +228,31 @@ func TestWatchersHearOfAClaimThatLostToOneSinceReplaced(t *testing.T) {
 		s.mustCompact(a)
 		b.serve(b.watch)
 		mendB()
+	})
+}
+
+func TestWhatWaitsInAGateIsPassedOn(t *testing.T) {
+	script(t, func(s *swarm) {
+		s.found(5)
+		s.form()
+		s.await("the swarm did not converge", s.converged)
+		// The edits' birth is out of reach, and they must travel from c by way of d to e.
+		a, b, c, e := s.depots[0], s.depots[1], s.depots[2], s.depots[4]
+		s.partitionFor(forGood, a)
+		s.partitionFor(forGood, b)
+		s.cutFor(forGood, []*depot{c}, []*depot{e})
+		mend := s.partitionFor(forGood, e)
+		a.mustSend(increment("n"))
+		b.feedFrom(a)
+		for range 100 { // more than a small cache holds
+			b.mustSend(increment("n"))
+			c.feedFrom(b)
+			s.world.Run(10 * time.Millisecond)
+		}
+		mend()
+		s.awaitFor(gate.Patience+20*time.Second, "the edits waited at each hop", func() bool {
+			return e.replica.Store().Clock().Includes(c.replica.Store().Clock())
+		})
 	})
 }
 

@@ -10,6 +10,8 @@
 //	jobs.go    its background work, interleaved with everything else
 //	disk.go    its disk, which can stop the machine at any chosen step
 //	faults.go  what a swarm must survive in any amount
+//	network.go the same, on the links
+//	ambush.go  the same, aimed at the middle of a vote or a rejoin
 //	harm.go    loss of what a disk had synced, which is rationed
 //	client.go  the workload
 //	model.go   what any depot should show, given its epoch and its clock
