@@ -50,7 +50,7 @@ func churned(t *testing.T) (steps []step, snaps []*Snapshot, gone string) {
 func holdsText(shelf *Shelf, blocks []block, text string) bool {
 	for i := range blocks {
 		for p := range blocks[i].parts {
-			if strings.Contains(must((&reader{shelf: shelf}).raw(p)), text) {
+			if strings.Contains(must((&reader{shelf: shelf}).raw(p, nil)), text) {
 				return true
 			}
 		}

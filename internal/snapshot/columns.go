@@ -51,6 +51,8 @@ func columnCodec(col int) codec {
 	switch {
 	case col == bitColumn:
 		return plain
+	case col == birthColumn: // often the largest by far
+		return denser
 	case col <= extraColumn || col >= firstGroup && (col-firstGroup)%groupColumns == textColumn:
 		return dense
 	}
@@ -113,7 +115,7 @@ func readColumns(in *wire.Reader, cols *[columns]wire.Reader, room int) bool {
 		if room -= size; room < 0 {
 			return false
 		}
-		text, err := decompress(bytesOf(in.Text()), size)
+		text, err := decompress(nil, bytesOf(in.Text()), size)
 		if err != nil {
 			return false
 		}

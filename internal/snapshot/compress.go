@@ -20,6 +20,7 @@ const (
 	fast          // S2
 	dense         // Zstandard
 	entropy       // FSE: each byte by its frequency alone
+	denser        // Zstandard with twice the effort; it is marked as dense
 
 	// Nearly every hot part is rewritten by every fold.
 	hotCodec = fast
@@ -30,14 +31,19 @@ const minCompressBytes = 48
 
 // The coders are safe for concurrent use, and costly to make.
 var (
-	zstdEncoder = sync.OnceValue(func() *zstd.Encoder {
-		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-			zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true)))
-	})
-	zstdDecoder = sync.OnceValue(func() *zstd.Decoder {
+	denseEncoder  = zstdEncoder(zstd.SpeedFastest)
+	denserEncoder = zstdEncoder(zstd.SpeedDefault)
+	zstdDecoder   = sync.OnceValue(func() *zstd.Decoder {
 		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true)))
 	})
 )
+
+func zstdEncoder(level zstd.EncoderLevel) func() *zstd.Encoder {
+	return sync.OnceValue(func() *zstd.Encoder {
+		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderCRC(false),
+			zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true)))
+	})
+}
 
 // FSE tables are built for every use, so small ones are worth a little precision.
 const fseTableLog = 10
@@ -65,7 +71,10 @@ func compress(dst, raw []byte, c codec) []byte {
 		dst = slices.Grow(dst, s2.MaxEncodedLen(len(raw)))
 		dst = dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], raw))]
 	case dense:
-		dst = zstdEncoder().EncodeAll(raw, dst)
+		dst = denseEncoder().EncodeAll(raw, dst)
+	case denser:
+		dst[start] = byte(dense)
+		dst = denserEncoder().EncodeAll(raw, dst)
 	case entropy:
 		s := fseEncoders.Get().(*fse.Scratch)
 		defer fseEncoders.Put(s)
@@ -84,29 +93,37 @@ func compress(dst, raw []byte, c codec) []byte {
 // zstdSlack is room past the output that lets the decoder copy in whole words.
 const zstdSlack = 16
 
-// decompress is the inverse of compress, given the exact size of the result.
-func decompress(stored []byte, rawBytes int) (string, error) {
+// decompress is the inverse of compress, given the exact size of the result. If
+// there is a room it is used, and the result lasts until it is used again.
+func decompress(room *[]byte, stored []byte, rawBytes int) (string, error) {
 	if len(stored) == 0 {
 		return "", wire.ErrMalformed
 	}
-	var raw []byte
+	if room == nil {
+		room = new([]byte)
+	}
+	size := rawBytes + zstdSlack
+	if cap(*room) < size {
+		*room = make([]byte, size)
+	}
+	raw := (*room)[:0:size]
 	var err error
 	switch body := stored[1:]; codec(stored[0]) {
 	case plain:
-		raw = slices.Clone(body)
+		raw = append(raw, body...)
 	case fast:
 		if n, _ := s2.DecodedLen(body); n != rawBytes {
 			return "", wire.ErrMalformed
 		}
-		raw, err = s2.Decode(nil, body)
+		raw, err = s2.Decode(raw, body)
 	case dense:
-		raw, err = zstdDecoder().DecodeAll(body, make([]byte, 0, rawBytes+zstdSlack))
+		raw, err = zstdDecoder().DecodeAll(body, raw)
 	case entropy:
 		s := fseDecoders.Get().(*fse.Scratch)
 		defer fseDecoders.Put(s)
 		s.DecompressLimit = rawBytes + 1
-		raw, err = fse.Decompress(body, s)
-		raw = slices.Clone(raw)
+		body, err = fse.Decompress(body, s)
+		raw = append(raw, body...)
 	default:
 		return "", wire.ErrMalformed
 	}
@@ -116,7 +133,7 @@ func decompress(stored []byte, rawBytes int) (string, error) {
 	return stringOf(raw), nil
 }
 
-// stringOf spares a copy of bytes that will never be written to again.
+// stringOf spares a copy of bytes that will not be written to while the string is in use.
 func stringOf(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
 // bytesOf lends a string to a function that takes bytes and only reads them.

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"strings"
 	"sync"
 
 	"tideline/internal/clock"
@@ -95,7 +96,7 @@ func (enc *deltaEncoder) document(d *document) error {
 		}
 		enc.uvarint(stampColumn, d.stamp-d.placed)
 		enc.uvarint(nameColumn, uint64(shared))
-		enc.cols[nameColumn], enc.key = wire.AppendString(enc.cols[nameColumn], d.key[shared:]), d.key
+		enc.cols[nameColumn], enc.key = wire.AppendString(enc.cols[nameColumn], d.key[shared:]), strings.Clone(d.key)
 	}
 	if flags&docShaped != 0 {
 		enc.uvarint(stampColumn, d.stamp-d.shaped)

@@ -1,6 +1,8 @@
 package snapshot
 
 import (
+	"strings"
+
 	"tideline/internal/clock"
 	"tideline/internal/merge"
 	"tideline/internal/wire"
@@ -86,6 +88,7 @@ func (enc *deltaEncoder) edit(value string, group int) {
 		if enc.known[g] == nil {
 			enc.known[g] = map[shape]byte{}
 		}
+		s, _ = shapeOf(strings.Clone(value))
 		enc.known[g][s] = byte(len(enc.known[g]) + 1)
 	}
 }

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"math/bits"
 	"slices"
+	"strings"
 
 	"tideline/internal/clock"
 	"tideline/internal/merge"
@@ -19,9 +20,9 @@ type dictionary struct {
 	// running vote, and the other writers are supposed to keep its pace.
 	favourite *writerState
 	votes     int
-	// behind is, for each stamp, how far behind its writer's cut the last near
-	// change was. One epoch's surviving changes lie close together.
-	behind [16]int64
+	// lag is, for each stamp, that of the last near change: those that survive of
+	// one epoch lie close together. A lag is a sequence number counted back from the cut.
+	lag [16]uint64
 
 	paths []merge.Path // those with a group of columns to themselves
 
@@ -38,7 +39,10 @@ type writerState struct {
 }
 
 // sample is when a writer made one of its changes.
-type sample struct{ behind, time int64 }
+type sample struct {
+	lag  uint64
+	time int64
+}
 
 const (
 	minSamples = 3
@@ -62,9 +66,7 @@ func (d *dictionary) find(w clock.WriterID) *writerState {
 	}
 	i := 0
 	for n := len(d.writers); n > 1; n -= n / 2 {
-		if d.writers[i+n/2].id <= w {
-			i += n / 2
-		}
+		i += n / 2 * (1 - less(uint64(w), uint64(d.writers[i+n/2].id)))
 	}
 	if d.writers[i].id != w {
 		return &d.unknown
@@ -90,7 +92,7 @@ func (d *dictionary) group(path merge.Path, shaped bool) int {
 	if !shaped {
 		if i = slices.Index(d.paths, path); i < 0 {
 			if i = len(d.paths); i < groups-1 {
-				d.paths = append(d.paths, path)
+				d.paths = append(d.paths, merge.Path(strings.Clone(string(path))))
 			}
 		}
 	}
@@ -114,15 +116,15 @@ func (d *dictionary) guessSeq(w *writerState, stamp uint64) clock.Seq {
 	if w.id == 0 {
 		return 0
 	}
-	return w.cut - clock.Seq(d.behind[stamp%uint64(len(d.behind))])
+	return w.cut - clock.Seq(d.lag[stamp%uint64(len(d.lag))])
 }
 
 // guessTime predicts when a writer made a change, along the line through the
 // samples on either side of it, or else through the first and the last. It also
 // returns where a sample of that change belongs.
 func (d *dictionary) guessTime(w *writerState, seq clock.Seq) (time int64, at int) {
-	behind := int64(w.cut - seq)
-	s, at := w.samples, locate(w.samples, behind)
+	lag := uint64(w.cut - seq)
+	s, at := w.samples, locate(w.samples, lag)
 	i := at
 	if len(s) < minSamples {
 		if s = d.favourite.samples; w.id == 0 {
@@ -130,41 +132,45 @@ func (d *dictionary) guessTime(w *writerState, seq clock.Seq) (time int64, at in
 		} else if len(s) < minSamples {
 			return d.time, at
 		}
-		i = locate(s, behind)
+		i = locate(s, lag)
 	}
 	a, b := s[0], s[len(s)-1]
 	if 0 < i && i < len(s) {
 		a, b = s[i-1], s[i]
 	}
-	return a.time + (behind-a.behind)*(b.time-a.time)/(b.behind-a.behind), at
+	return a.time + int64(lag-a.lag)*(b.time-a.time)/int64(b.lag-a.lag), at
 }
 
-// locate counts the samples that are less far behind.
-func locate(s []sample, behind int64) (i int) {
-	n := len(s)
-	for ; n > 1; n -= n / 2 {
-		if s[i+n/2].behind < behind {
-			i += n / 2
-		}
+// locate counts the samples that lag less.
+func locate(s []sample, lag uint64) (i int) {
+	if len(s) == 0 {
+		return 0
 	}
-	if n == 1 && s[i].behind < behind {
-		i++
+	for n := len(s); n > 1; n -= n / 2 {
+		i += n / 2 * less(s[i+n/2].lag, lag)
 	}
-	return i
+	return i + less(s[i].lag, lag)
+}
+
+// less is 1 if a < b, and otherwise 0. These searches run for every change, and
+// with a branch they would spend most of their time on guessing it wrong.
+func less(a, b uint64) int {
+	_, borrow := bits.Sub64(a, b, 0)
+	return int(borrow)
 }
 
 // saw learns from an entry whose dot and time were spelt out.
 func (d *dictionary) saw(w *writerState, at int, e *merge.Entry, stamp uint64, f *fieldContext) {
-	behind := int64(w.cut - e.Seq)
+	lag := uint64(w.cut - e.Seq)
 	d.dot, d.time, w.lastTime = e.Dot(), e.Time, e.Time
-	if len(w.samples) < maxSamples && (at == len(w.samples) || w.samples[at].behind != behind) {
+	if len(w.samples) < maxSamples && (at == len(w.samples) || w.samples[at].lag != lag) {
 		if w.samples == nil {
 			w.samples = make([]sample, 0, minSamples+1) // all that most writers need
 		}
-		w.samples = slices.Insert(w.samples, at, sample{behind, e.Time})
+		w.samples = slices.Insert(w.samples, at, sample{lag, e.Time})
 	}
 	if d.distance(w, f) == near {
-		d.behind[stamp%uint64(len(d.behind))] = behind
+		d.lag[stamp%uint64(len(d.lag))] = lag
 	}
 	switch {
 	case w.position == 0 || f.entries > 2: // a crowded field says nothing of whose the keys are

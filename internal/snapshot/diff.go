@@ -65,10 +65,11 @@ func encodeWhole(out []byte, r *reader, blocks []block) ([]byte, error) {
 func applyWhole(in *wire.Reader, want Range, j *job, pace *pacer) ([]block, error) {
 	var blocks []block
 	room := want.HotBytes + want.ColdBytes
-	nextPart := func(to *packWriter) (part, string) {
+	var hotRoom, coldRoom []byte
+	nextPart := func(to *packWriter, into *[]byte) (part, string) {
 		size, stored := readSize(in), bytesOf(in.Text())
 		if room -= size; size > 0 && room >= 0 && len(stored) <= size+1 {
-			if raw, err := decompress(stored, size); err == nil {
+			if raw, err := decompress(into, stored, size); err == nil {
 				return part{uint32(size), to.addStored(stored)}, raw
 			}
 		}
@@ -79,12 +80,12 @@ func applyWhole(in *wire.Reader, want Range, j *job, pace *pacer) ([]block, erro
 		var b block
 		var hot string
 		coldParts := readSize(in)
-		b.hot, hot = nextPart(&j.hot)
+		b.hot, hot = nextPart(&j.hot, &hotRoom)
 		seals, ok := sealsOf(hot, func() string {
 			if len(b.cold) == coldParts {
 				return ""
 			}
-			p, raw := nextPart(&j.cold)
+			p, raw := nextPart(&j.cold, &coldRoom)
 			b.cold = append(b.cold, p.whole())
 			return raw
 		})

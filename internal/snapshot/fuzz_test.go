@@ -28,7 +28,7 @@ func FuzzManifest(f *testing.F) {
 func FuzzHotPart(f *testing.F) {
 	_, snaps := history(f, 1, 20, 3)
 	for _, b := range snaps[2].blocks {
-		f.Add(must(snaps[2].bulkReader(f.Context()).raw(&b.hot)))
+		f.Add(must(snaps[2].bulkReader(f.Context()).raw(&b.hot, nil)))
 	}
 	f.Fuzz(func(t *testing.T, hot string) {
 		var rec record
@@ -81,16 +81,16 @@ func FuzzDiff(f *testing.F) {
 
 func FuzzDecompress(f *testing.F) {
 	text := bytes.Repeat([]byte("some text, and some more"), 10)
-	for c := range entropy + 1 {
+	for c := range denser + 1 {
 		f.Add(compress(nil, text, c), uint16(len(text)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte, size uint16) {
-		if raw, err := decompress(data, int(size)); err == nil && len(raw) != int(size) {
+		if raw, err := decompress(nil, data, int(size)); err == nil && len(raw) != int(size) {
 			t.Fatalf("got %d bytes, want %d", len(raw), size)
 		}
 		// The coders are shared, so they must be none the worse for that.
-		c := codec(size) % (entropy + 1)
-		if raw, err := decompress(compress(nil, data, c), len(data)); err != nil || raw != string(data) {
+		c := codec(size) % (denser + 1)
+		if raw, err := decompress(nil, compress(nil, data, c), len(data)); err != nil || raw != string(data) {
 			t.Fatalf("codec %d gave back %q, %v", c, raw, err)
 		}
 	})

@@ -20,9 +20,9 @@ type reader struct {
 	cache   *cache       // nil for bulk work, which would only flush it
 	pace    *pacer
 
-	buf      []byte
-	coldOf   part // the cold part that was read last
-	coldText string
+	buf, hotRoom, coldRoom []byte
+	coldOf                 part // the cold part that was read last
+	coldText               string
 }
 
 // damage records that a part is bad, and returns the error that says so.
@@ -57,8 +57,12 @@ func (r *reader) stored(p *part) ([]byte, error) {
 	return r.buf, nil
 }
 
-// raw returns a part uncompressed.
-func (r *reader) raw(p *part) (string, error) {
+// raw returns a part uncompressed. Bulk work reads gigabytes, so unless there is
+// a cache the result lasts only until the same room is used again.
+func (r *reader) raw(p *part, room *[]byte) (string, error) {
+	if r.cache != nil {
+		room = nil
+	}
 	if text, ok := r.cache.get(p.place); ok {
 		return text, nil
 	}
@@ -66,7 +70,7 @@ func (r *reader) raw(p *part) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	text, err := decompress(stored, int(p.rawBytes))
+	text, err := decompress(room, stored, int(p.rawBytes))
 	if err != nil {
 		return "", r.damage(p, "does not decompress")
 	}
@@ -74,10 +78,11 @@ func (r *reader) raw(p *part) (string, error) {
 	return text, r.pace.spend(len(text))
 }
 
-// value returns an extent's bytes.
+// value returns an extent's bytes. With no cache, they last until the next call.
 func (r *reader) value(x extent) (string, error) {
 	if r.coldOf != x.part {
-		text, err := r.raw(&x.part)
+		r.coldOf = part{}
+		text, err := r.raw(&x.part, &r.coldRoom)
 		if err != nil {
 			return "", err
 		}
@@ -129,7 +134,7 @@ func (r *reader) verify(b *block) error {
 }
 
 func (r *reader) hashed(p *part, want epoch.Hash) (string, error) {
-	text, err := r.raw(p)
+	text, err := r.raw(p, nil)
 	if err == nil && sha256.Sum256(bytesOf(text)) != want {
 		return "", r.damage(p, "fails its hash")
 	}

@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"crypto/sha256"
-	"strings"
 
 	"tideline/internal/wire"
 )
@@ -27,7 +26,7 @@ type rewriter struct {
 
 	// The block being filled, and what its parts are to hold.
 	next          block
-	hot           []byte
+	lastKey, hot  []byte
 	values, seals draft
 	scratch       []byte
 }
@@ -118,6 +117,7 @@ func (w *rewriter) put(d *document) {
 
 func (w *rewriter) added(rec *record, hotBytes int) {
 	w.next.note(rec)
+	w.lastKey = append(w.lastKey[:0], rec.key...)
 	w.docs++
 	w.bytes += hotBytes + int(rec.far.size)
 	if w.layout.endsBlock(rec.key, int(w.next.docs), len(w.hot), w.values.size) {
@@ -131,7 +131,7 @@ func (w *rewriter) endBlock() {
 		return
 	}
 	b := w.next
-	b.last = strings.Clone(b.last) // or it would keep a whole hot part in memory
+	b.last = string(w.lastKey) // its old block may be gone
 	b.hotHash = sha256.Sum256(w.hot)
 	var err error
 	if b.hot, err = w.store(&w.job.hot, w.hot, hotCodec); err == nil {

@@ -4,6 +4,9 @@ import "tideline/internal/wire"
 
 // scanner walks the records of consecutive blocks. It reads a block only when
 // asked for one of its records. After an error it has no more of them.
+//
+// Unless its reader has a cache, the strings of a record, and of a document
+// decoded from it, last only until the next block is read.
 type scanner struct {
 	*reader
 	blocks   []block     // those left; the first is the current one
@@ -53,7 +56,7 @@ func (s *scanner) load(b *block) bool {
 			return s.fail(err)
 		}
 	}
-	text, err := s.raw(&b.hot)
+	text, err := s.raw(&b.hot, &s.hotRoom)
 	if err != nil {
 		return s.fail(err)
 	}
