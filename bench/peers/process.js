@@ -37,6 +37,10 @@ export class Replica {
   put(key, doc) { return this.write(JSON.stringify({ edits: [{ op: 'put', key, doc }] })) }
   compact() { return this.call('POST', '/v1/epochs', '{}') }
 
+  // Node accepts one connection for each turn of its loop. A client that had to
+  // open its pool during a sync would measure that, and not the sync.
+  openConnections() { return Promise.all(Array.from({ length: MAX_SOCKETS }, () => this.read('none/none'))) }
+
   /** Waits until `check` returns something, for as long as the process lives. */
   async until(check) {
     while (!await check()) {

@@ -26,6 +26,7 @@ export async function measure(system, work, { binary, dir, cpus }) {
     await Promise.all(Object.values(replicas).map(system.tidy))
     const diskBytes = each(replicas, replica => replica.diskBytes())
 
+    await replicas.away.openConnections()
     const warmUp = new Client(replicas.away, work.busyKeys, 'before')
     await sleep(WARM_UP_MS)
     const waitsBefore = await warmUp.stop()
