@@ -73,7 +73,10 @@ func (m *Mesh) pardon(name string) {
 }
 
 func (r refusal) String() string {
-	if r.reason == otherSwarm {
+	switch r.reason {
+	case shutOut:
+		return r.name + " says that this node has been removed, or its certificate revoked. Its new writes reach nobody."
+	case otherSwarm:
 		return r.name + " belongs to another swarm. Check the peer addresses, and that init was run only once."
 	}
 	return r.name + " speaks another version of the peer protocol. Upgrade the older of the two."
@@ -94,6 +97,9 @@ func (m *Mesh) Alarms() (alarms []string) {
 		}) {
 			alarms = append(alarms, fmt.Sprintf("two running nodes are named %s. Enroll one under a name of its own.", l.peer.Name))
 		}
+	}
+	if r := m.turnedAway; r.reason != 0 && now.Sub(r.at) < refusalLasts {
+		alarms = append(alarms, r.String())
 	}
 	for _, r := range m.refusals {
 		if now.Sub(r.at) < refusalLasts {

@@ -27,6 +27,9 @@ func (m *Mesh) LinkUp(id host.Link, peer host.Peer) {
 		}
 	}
 	redundant := peer.Dialled && (m.linkedTo(peer.Name) || !m.stillWants(l))
+	if !peer.Dialled && !m.credentialStands(peer) {
+		m.send(l, &goodbye{reason: shutOut}) // it has no other way to learn this
+	}
 	if peer.Name == m.cfg.Name || !m.credentialStands(peer) || redundant {
 		m.drop(l)
 		return
@@ -156,6 +159,11 @@ func (m *Mesh) dismiss(l *link, now time.Time) {
 func (m *Mesh) onGoodbye(l *link, g *goodbye, now time.Time) {
 	if g.reason == noRoom && m.foreign(g.status) {
 		g.reason = otherSwarm
+	}
+	if g.reason == shutOut {
+		m.turnedAway = refusal{l.peer.Name, shutOut, now}
+		m.drop(l)
+		return
 	}
 	if g.reason != noRoom {
 		m.refuse(l, g.reason, now)

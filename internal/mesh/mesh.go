@@ -87,9 +87,10 @@ type Mesh struct {
 	// are a random sample, so it stands for the swarm's slow paths.
 	rtt time.Duration
 
-	directory directory
-	roll      roll
-	refusals  []refusal
+	directory  directory
+	roll       roll
+	refusals   []refusal
+	turnedAway refusal // the last time that a peer said this node is shut out
 
 	lastTick, lastAnswer                    time.Time
 	nextBeat, nextDial, nextProbe, nextTrim time.Time

@@ -178,6 +178,7 @@ func TestRemovalAndRevocationCloseLinks(t *testing.T) {
 		return linksInto(good, bad) == 0 && !n.mesh.Admits(host.Peer{Name: bad[0].Name}) &&
 			!n.mesh.Admits(host.Peer{Name: bad[1].Name, Serial: "1"})
 	})
+	s.await("told why", 0, bad, alarmed("removed"))
 	bad[1].Serial = "2"
 	s.await("linked again", 2*time.Second, good, degreeAtLeast(3))
 }

@@ -53,6 +53,7 @@ const (
 	noRoom reason = iota + 1
 	otherSwarm
 	otherVersion
+	shutOut // removed, or its certificate is revoked
 )
 
 // status is what changes rarely, and is sent as soon as it does.
@@ -105,7 +106,7 @@ func readGoodbye(r *wire.Reader) *goodbye {
 	switch g.reason {
 	case noRoom:
 		g.status, g.referrals = readStatus(r), readRecords(r)
-	case otherSwarm, otherVersion:
+	case otherSwarm, otherVersion, shutOut:
 	default:
 		r.Fail()
 	}
