@@ -92,9 +92,14 @@ func (c *Compact) votesLost() bool {
 }
 
 func (c *Compact) applyStanding() {
-	if c.votesLost() && c.standing != Vouched {
+	switch {
+	case c.standing == Vouched && c.parent.Number <= c.disk.lostIn.Number:
+		// A genuine disk that has lost its vote is no better than an old one, so
+		// the operator's word lets it vote, but cannot make that vote sure.
+		c.node.SetStanding(Normal)
+	case c.votesLost():
 		c.node.SetStanding(Abstain)
-	} else {
+	default:
 		c.node.SetStanding(c.standing)
 	}
 }

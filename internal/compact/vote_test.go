@@ -117,6 +117,25 @@ func TestLostCandidateDoesNotBlockTheOthers(t *testing.T) {
 	s.awaitEpoch(2, 10*time.Second)
 }
 
+func TestVouchingNeverMakesALostVoteSure(t *testing.T) {
+	s := newSwarm(t, 6, 3, hosttest.LAN, 0)
+	s.depots[1].powerOff()
+	d := s.depots[2]
+	d.powerOff()
+	if err := errors.Join(vfs.Save(d.fs, voteName, voteVersion, encodeVote(agree.Record{}, nil)), d.fs.FlipBit(voteName, 20)); err != nil {
+		t.Fatal(err)
+	}
+	d.restart()
+	for range 2 { // the second time, a promise has replaced the damaged file
+		d.compact.SetStanding(Normal)
+		d.compact.SetStanding(Vouched)
+		s.refused(s.depots[0])
+	}
+	s.depots[1].restart()
+	s.depots[0].request()
+	s.awaitEpoch(2, 10*time.Second) // which takes all three
+}
+
 func TestDamagedVoteSitsOutOneEpoch(t *testing.T) {
 	s := newSwarm(t, 6, 3, hosttest.LAN, 0)
 	d := s.depots[2]
