@@ -44,9 +44,16 @@ func (c *Client) Members(ctx context.Context) ([]api.Member, error) {
 	return answer.Members, err
 }
 
-// RemoveMember revokes a depot swarm-wide. Its writes stay.
+// RemoveMember revokes a depot swarm-wide. Its writes stay. It fails with
+// [api.CodeConflict] if the voters that are left would be no majority.
 func (c *Client) RemoveMember(ctx context.Context, name string) error {
 	_, err := call[struct{}](ctx, c, request{method: http.MethodDelete, path: memberPath(name)})
+	return err
+}
+
+// ForceRemoveMember is RemoveMember, even if no epoch could follow until the swarm is refounded.
+func (c *Client) ForceRemoveMember(ctx context.Context, name string) error {
+	_, err := call[struct{}](ctx, c, request{method: http.MethodDelete, path: memberPath(name) + "?force=true"})
 	return err
 }
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -40,40 +41,20 @@ It stops being a voter at the next epoch, and its name cannot be used again.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, c *call) error {
 		name := c.args[0]
-		members, err := c.node.Members(ctx)
-		if err != nil {
-			return err
+		remove := c.node.RemoveMember
+		if force {
+			remove = c.node.ForceRemoveMember
 		}
-		if !force && endsMajority(members, name) {
-			return usagef("without %s too few of this epoch's voters would be left ever to agree on the next. "+
-				"Compact first if others were removed, or restart it with --no-vote and compact. "+
-				"If it must go now, pass --force, and then refound", name)
-		}
-		if err := c.node.RemoveMember(ctx, name); err != nil {
+		var refusal *api.Error
+		if err := remove(ctx, name); errors.As(err, &refusal) && refusal.Code == api.CodeConflict {
+			return usagef("%v (--force)", err)
+		} else if err != nil {
 			return err
 		}
 		return c.result(map[string]string{"name": name}, "removed %s", name)
 	})
 	cmd.Flags().BoolVar(&force, "force", false, "even if the voters that are left are no majority")
 	return cmd
-}
-
-// endsMajority reports whether removing a member would stop epochs for good. A
-// removed voter cannot vote, yet counts until an epoch drops it.
-func endsMajority(members []api.Member, name string) bool {
-	voters, left, votes := 0, 0, false
-	for _, m := range members {
-		if !m.Voter {
-			continue
-		}
-		voters++
-		if m.Name == name {
-			votes = !m.Removed
-		} else if !m.Removed {
-			left++
-		}
-	}
-	return votes && 2*left <= voters
 }
 
 func vouchCommand() *cobra.Command {

@@ -53,7 +53,7 @@ func (s *Server) table() []route {
 	add("GET", "/v1/epochs", token.Read, s.epochs)
 	add("POST", "/v1/epochs", token.Admin, s.compact)
 	add("GET", "/v1/members", token.Read, s.members)
-	add("DELETE", "/v1/members/{name}", token.Admin, s.member(s.backend.RemoveMember))
+	add("DELETE", "/v1/members/{name}", token.Admin, s.remove)
 	add("POST", "/v1/members/{name}/vouch", token.Admin, s.member(s.backend.Vouch))
 	add("POST", "/v1/members/{name}/revoke", token.Admin, s.revoke)
 	add("GET", "/v1/backup", token.Admin, s.backup)

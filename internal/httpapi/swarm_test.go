@@ -36,6 +36,7 @@ func TestJoiningThenAMember(t *testing.T) {
 	alpha.do("POST /v1/members/alpha/vouch", "").is(200)
 	alpha.do("POST /v1/members/beta/revoke?serial=0A:1F", "").is(200)
 	alpha.do("POST /v1/members/beta/revoke", "").refused(400, "bad_request")
+	alpha.do("DELETE /v1/members/alpha", "").refused(409, "conflict")
 	alpha.do("DELETE /v1/members/beta", "").is(200)
 	listed(`"removed":true`)
 	alpha.do("GET /v1/backup", "").is(200)
