@@ -43,8 +43,10 @@ type SoloConfig struct {
 	Offline []int `json:"offline"`
 	Missed  int   `json:"missed"`
 
-	Binary string `json:"-"`
-	Dir    string `json:"-"`
+	// Clients is a command that calls SoloClients.
+	Clients []string `json:"-"`
+	Binary  string   `json:"-"`
+	Dir     string   `json:"-"`
 	// Cache, if set, is a folder that keeps the first epoch for later runs.
 	Cache    string    `json:"-"`
 	Progress io.Writer `json:"-"`

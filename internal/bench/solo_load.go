@@ -88,31 +88,20 @@ func alongside(ctx context.Context, f, again func(context.Context) error) error 
 // underLoad is atRealRate with the node's own clients too, whose waits it records.
 func (s *solo) underLoad(ctx context.Context, label string, f func(context.Context) error) error {
 	began, stolen := time.Now(), s.othersCPU()
-	load := s.depot.Start(ctx, LoadConfig{Start: began, Poll: time.Second, Traffic: func() (_, _ int64) { return 0, 0 }})
-	// The clients share this process with the fleet. What delays them here counts
-	// against the node, so it is shown beside their waits.
-	var late Histogram
-	due := time.Now()
-	err := alongside(ctx, func(ctx context.Context) error { return s.atRealRate(ctx, f) }, func(ctx context.Context) error {
-		due = due.Add(10 * time.Millisecond)
-		err := sleepUntil(ctx, due)
-		late.add(time.Since(due))
-		return err
-	})
-	part := load.Stop()
+	report, err := s.withClients(ctx, func() error { return s.atRealRate(ctx, f) })
 	if err != nil {
 		return err
 	}
-	s.check(part)
+	s.check(report.Part)
 	var all Window
-	for _, w := range part.Run.Windows {
+	for _, w := range report.Part.Run.Windows {
 		all.merge(w)
 	}
 	waits := all.waits()
 	s.record(Figure{Name: label + ": read, p99.9", Value: waits.ReadP999, Unit: "ms", AtMost: 50})
 	s.record(Figure{Name: "... durable write, p99.9", Value: waits.WriteP999, Unit: "ms", AtMost: 50})
 	s.record(Figure{Name: "... durable write, p99", Value: all.Writes.quantile(0.99), Unit: "ms"})
-	s.record(Figure{Name: "... the benchmark's own delay, p99.9", Value: late.quantile(0.999), Unit: "ms"})
+	s.record(Figure{Name: "... the clients' own delay, p99.9", Value: report.Late.quantile(0.999), Unit: "ms"})
 	s.recordOthers(began, stolen)
 	return s.settle(ctx)
 }

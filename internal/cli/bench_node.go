@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -21,7 +22,7 @@ func benchNodeCommand() *cobra.Command {
 		Use:   "node",
 		Short: "Measure one real node, standing in for the rest of its swarm",
 		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+		RunE: func(cmd *cobra.Command, _ []string) error {
 			for _, stage := range cfg.Stages {
 				if !slices.Contains(bench.SoloStages, stage) {
 					return usagef("--stages takes %s, not %q", stages, stage)
@@ -30,11 +31,11 @@ func benchNodeCommand() *cobra.Command {
 			if cfg.Spec.Depots < 2 || cfg.Missed < 1 || cfg.Window <= 0 {
 				return usagef("--depots must be at least 2, --missed at least 1, and --window more than 0")
 			}
-			if cfg.Binary == "" {
-				if cfg.Binary, err = os.Executable(); err != nil {
-					return err
-				}
+			self, err := os.Executable()
+			if err != nil {
+				return err
 			}
+			cfg.Binary, cfg.Clients = cmp.Or(cfg.Binary, self), []string{self, "bench", "node", "clients"}
 			if !cmd.Flags().Changed("seed") {
 				cfg.Spec.Seed = rand.Uint64N(1e9)
 			}
@@ -55,6 +56,13 @@ func benchNodeCommand() *cobra.Command {
 			})
 		},
 	}
+	cmd.AddCommand(&cobra.Command{
+		Use:    "clients",
+		Hidden: true,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return bench.SoloClients(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+		},
+	})
 	flags := cmd.Flags()
 	specFlags(flags, &cfg.Spec)
 	flags.Lookup("seed").Usage += " (default a new one)"

@@ -195,10 +195,11 @@ func (f *Fleet) feed(ctx context.Context, first int, byDepot [][]merge.Span) err
 			return err
 		}
 	}
+	err := f.hub.feed(ctx, slices.Concat(byDepot...))
 	for range relays {
 		<-taken
 	}
-	return f.hub.feed(ctx, slices.Concat(byDepot...))
+	return err
 }
 
 // Epoch is the newest epoch.
