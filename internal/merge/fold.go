@@ -62,7 +62,9 @@ func (f *folder) life(l *life) {
 			f.value(i)
 		}
 	}
-	needed := len(f.out) > bare || len(pending) > 0 || !f.known.Covers(l.id) ||
+	// Forgetting an early birth, even of a life that has ended, would put into force
+	// the entries that it guards.
+	needed := len(f.out) > bare || len(pending) > 0 || !f.known.Covers(l.id) || l.early ||
 		l.fate == waiting || l.fate == standing && !l.isPatch() || l.birthIsHeld()
 	if !needed {
 		f.out = f.out[:start]
