@@ -42,11 +42,9 @@ func (s *swarm) settle() {
 
 	s.compactAtLast()
 	s.await("promise 5: the swarm did not converge after its last compaction", s.converged)
-	untidy := slices.Clone(s.depots)
-	s.awaitFor(tidyWithin, "old history did not leave the disks", func() bool {
-		untidy = slices.DeleteFunc(untidy, (*depot).tidy)
-		return len(untidy) == 0
-	})
+	began := s.now()
+	s.awaitEach(settleWithin, "old history did not leave the disks", (*depot).holdsNoOldHistory)
+	s.awaitEach(began+tidyWithin-s.now(), "old epochs did not leave the disks", (*depot).holdsNoOldEpoch)
 	s.await("promise 5: the swarm did not stay converged", s.converged)
 	s.audit()
 	for _, d := range s.depots {
@@ -70,6 +68,15 @@ func (s *swarm) heal() {
 }
 
 func (s *swarm) await(otherwise string, done func() bool) { s.awaitFor(settleWithin, otherwise, done) }
+
+// awaitEach does not need all depots to be done at once, as a timer may start new epochs.
+func (s *swarm) awaitEach(patience time.Duration, otherwise string, done func(*depot) bool) {
+	left := slices.Clone(s.depots)
+	s.awaitFor(patience, otherwise, func() bool {
+		left = slices.DeleteFunc(left, done)
+		return len(left) == 0
+	})
+}
 
 func (s *swarm) awaitFor(patience time.Duration, otherwise string, done func() bool) {
 	for limit := s.now() + patience; !done(); s.world.Run(250 * time.Millisecond) {
@@ -102,8 +109,7 @@ func (s *swarm) compactAtLast() {
 	s.marks[markVouched]++
 	s.await("promise 5: the swarm did not stay converged", s.converged)
 	for _, d := range s.depots {
-		forgot := d.disk == s.harm.forgetful && s.model.newest().Number <= s.harm.forgotIn
-		if !forgot && !d.disk.rotten {
+		if d.disk != s.harm.forgetful || s.model.newest().Number > s.harm.forgotIn {
 			if err := d.replica.Front().Vouch(context.Background(), d.Name); err != nil {
 				s.failf("vouch for %s: %v", d.Name, err)
 			}
@@ -123,13 +129,16 @@ func (s *swarm) compactAndWait(d *depot) error {
 	return outcome
 }
 
-// tidy reports that the disk holds no old epoch, and no history that the newest covers.
-func (d *depot) tidy() bool {
+func (d *depot) holdsNoOldEpoch() bool {
 	st := d.replica.Store()
-	id, m := st.Epoch()
-	if slices.ContainsFunc(st.Shelf().Held(), func(held epoch.ID) bool { return held.Number < id.Number }) {
-		return false
-	}
+	id, _ := st.Epoch()
+	return !slices.ContainsFunc(st.Shelf().Held(), func(held epoch.ID) bool { return held.Number < id.Number })
+}
+
+// holdsNoOldHistory reports that the disk has no changes that the newest epoch covers.
+func (d *depot) holdsNoOldHistory() bool {
+	st := d.replica.Store()
+	_, m := st.Epoch()
 	// Writes that follow a lost one stay in the ledger, in case a peer turns up with it.
 	inLedger := len(d.disk.filesIn("ledger")) > 0 && !d.disk.lostWrites
 	return !m.Cut.Includes(st.Clock()) || !inLedger && st.Health().Overlay.Entries == 0
