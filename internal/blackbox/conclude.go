@@ -45,8 +45,11 @@ func (r *round) vouchIfNeeded(ctx context.Context) {
 			genuine = append(genuine, node)
 		}
 	}
-	if all := len(r.crews); len(genuine) == all || len(genuine) > all/2+1 || r.compact(ctx, time.Second) == nil {
+	if all := len(r.crews); len(genuine) == all || len(genuine) > all/2+1 {
 		return
+	}
+	if r.do(ctx, history.Call{Method: http.MethodPost, Path: "/v1/epochs"}).Code != "no_quorum" {
+		return // a compaction that is merely slow gets no help
 	}
 	statuses := r.statuses(ctx)
 	for _, node := range genuine {
