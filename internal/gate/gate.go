@@ -11,6 +11,7 @@ package gate
 
 import (
 	"errors"
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,6 +34,9 @@ var ErrFull = errors.New("too many changes are being held back")
 
 // Gate belongs to one goroutine. The zero Gate is empty and ready.
 type Gate struct {
+	// Patience, if not zero, replaces the constant of that name.
+	Patience time.Duration
+
 	lines    []*line // in order of arrival, so that no map's order shows
 	byWriter map[clock.WriterID]*line
 	bytes    int
@@ -115,7 +119,8 @@ func (g *Gate) Release(held merge.Known, now time.Time, apply func([]merge.Span)
 		spans := passing[d.Writer]
 		return !held.Covers(d) && (len(spans) == 0 || spans[len(spans)-1].To < d.Seq)
 	}
-	blocked := func(w waiter) bool { return now.Sub(w.since) < Patience && slices.ContainsFunc(w.needs, lacks) }
+	patience := cmp.Or(g.Patience, Patience)
+	blocked := func(w waiter) bool { return now.Sub(w.since) < patience && slices.ContainsFunc(w.needs, lacks) }
 	for struck := g.bytes <= maxBytes; struck; {
 		struck = false
 		for w, spans := range passing {

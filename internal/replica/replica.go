@@ -48,6 +48,8 @@ type Config struct {
 	Hub *watch.Hub
 	// Relay may set that protocol's sizes.
 	Relay relay.Config
+	// GatePatience may set how long a change waits for those that it builds on.
+	GatePatience time.Duration
 }
 
 // Replica is a depot's state machine.
@@ -89,6 +91,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	r.front.store, r.sync = r.store, syncStore{Store: r.store, self: sc.Writer, now: h.Now}
+	r.sync.gate.Patience = cfg.GatePatience
 	if err = cfg.Follow.admits(r.store.Epoch()); err == nil {
 		r.compact, err = compact.New(h, compact.Config{Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Log: sc.Log}, sc.FS, candidates{r})
 	}

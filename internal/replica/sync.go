@@ -105,7 +105,7 @@ func (r *Replica) synced() bool {
 // resync has the relay start again from what the store really holds.
 func (r *Replica) resync() {
 	r.sync.gateMu.Lock()
-	r.sync.gate = gate.Gate{}
+	r.sync.gate = gate.Gate{Patience: r.cfg.GatePatience}
 	r.sync.gateMu.Unlock()
 	r.publishOwn()
 	r.relay.Reset()
