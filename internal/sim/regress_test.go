@@ -231,6 +231,35 @@ func TestWatchersHearOfAClaimThatLostToOneSinceReplaced(t *testing.T) {
 	})
 }
 
+func TestAFoldKeepsTheBirthThatGuardsAReplacement(t *testing.T) {
+	script(t, func(s *swarm) {
+		s.found(6)
+		s.form()
+		s.await("the swarm did not converge", s.converged)
+		a, b, c := s.depots[0], s.depots[1], s.depots[2]
+		write := func(d *depot, e api.Edit) {
+			e.Key = contested + "berth"
+			d.mustSend(&request{edits: []api.Edit{e}})
+			s.world.Run(time.Second)
+		}
+		create := api.Edit{Op: api.Put, Doc: []byte(`{"n":1}`)}
+		// Out of the others' sight, a creates the key and deletes it. It is b's too.
+		s.partitionFor(forGood, a)
+		write(a, create)
+		write(a, api.Edit{Op: api.Delete})
+		write(b, create)
+		// Then b replaces its document, naming a's delete, and deletes the replacement.
+		s.partitionFor(forGood, b)
+		b.feedFrom(a)
+		write(b, api.Edit{Op: api.Put, Doc: []byte(`{"n":2}`), IfMatch: "*"})
+		write(b, api.Edit{Op: api.Delete})
+		c.feedFrom(b)
+		// The next epoch has all of that, but not a's delete.
+		s.compact(c)
+		s.world.Run(gate.Patience)
+	})
+}
+
 func TestWhatWaitsInAGateIsPassedOn(t *testing.T) {
 	script(t, func(s *swarm) {
 		s.found(5)
