@@ -1,6 +1,6 @@
 # The snapshot's layout
 
-2027-01-04
+2027-01-04. The layout changed again later that day: see [the last section](#seals-a-second-round).
 
 ## The problem
 An epoch is 4 GB, and every node makes every epoch on one core, beside its clients. An hour of `freight` edits a tenth of the documents, scattered so evenly
@@ -66,10 +66,56 @@ hashing, compressing and writing hot parts.
 
 Of the rebuild's decoding, two fifths is those cold parts, a third is coding the changed documents, and a quarter is hot parts.
 
+## Seals: a second round
+**The problem.** The manifest hashed each cold part, so every node had to group long values alike, and a create or delete had to read, hash and compress its neighbours'.
+In a profile at 100 depots that was 0.64 s of a 1.82 s rebuild and 2.15 s of 6.29 s of folding.
+
+| Option | |
+|---|---|
+| Smaller or better-chosen canonical parts | not built: it shrinks the work but keeps it, and costs disk |
+| Each document's hash in its record | not built: 32 bytes of noise in every record, which every fold, difference and rebuild would carry |
+| A block's hash as the sum of its documents' | not built: it needs no storage, but sums of 256-bit hashes can be forged by whoever picks a few dozen values |
+| **The documents' hashes (seals) in a part of their own** | 61ffc58. An edit shares it unread; a create or delete rewrites about 1 kB |
+
+No hash now says where long values lie. A rebuild only cuts its list of extents. A fold compresses the cut parts again, within a budget, so that deleted values leave and parts keep their size.
+Alongside: folds reuse their merge states, the wire reader moves an index instead of a pointer, and bulk reads reuse their buffers.
+
+**Full size**, each run held to one processor. The machine was shared and its speed wandered by half, so columns that ran at the same time are paired, and only a pair compares.
+
+| | Before | Seals (61ffc58) | Before | + new columns (f398ef8) | Before | **As built (176bbc7)** |
+|---|---|---|---|---|---|---|
+| | *alone* | *alone* | *paired* | *paired* | *paired* | *paired* |
+| fold an hour, s | 9.0 | 6.6 | 10.2 | 9.2 | 9.5 | **6.4** |
+| rebuild after three hours, s | 9.3 | 6.0 | 11.9 | 7.9 | 11.1 | **6.3** |
+| serve those differences, s | 4.4 | 4.6 | 6.5 | 5.3 | 5.3 | **4.9** |
+| differences, MB | 47.2 | 47.2 | 47.2 | 39.4 | 47.2 | **38.3** |
+| read a document that is not cached, µs | 45 | 37 | 61 | 60 | 52 | **53** |
+
+The whole snapshot is 1,841 MB as before, the index in memory fell from 47 to 34 MB, and the disk grew from 2,206 to 2,281 MB (2,581 during a fold): the seals are 96 MB.
+"Before" is itself faster than the 12.5 s above, which was not held to a processor. We aimed at 6 s for the rebuild and 4 s for serving, and **missed both**, the second by a fifth.
+What remains is flat. The rebuild is a third hashing and compressing blocks, and two fifths decoding the changed documents. Serving is two fifths coding them,
+a quarter compressing columns and a quarter reading.
+
+Other workloads, before and at f398ef8, single small runs:
+
+| | Fold, s | Rebuild, s | Serve, s | Differences, MB |
+|---|---|---|---|---|
+| `churn`, 4 depots | 0.90, 0.40 | 0.12, 0.05 | 0.07, 0.05 | 0.35, 0.32 |
+| `large`, 6 depots | 2.14, 1.04 | 2.53, 2.14 | 4.32, 3.63 | 110, 110 |
+| `hotfield`, 12 depots | 0.15, 0.12 | 0.15, 0.10 | 0.08, 0.07 | 0.86, 0.75 |
+| `scatter`, 12 depots | 0.82, 0.84 | 0.43, 0.38 | 0.34, 0.35 | 3.78, 3.24 |
+
+**Tried and dropped**, at 100 depots unless it says otherwise:
+- Larger cold parts, to win the seals' room back. With 6, 8 and 10 kB the disk stayed at 379, 378 and 381 MB; the whole snapshot fell (307, 299, 292 MB), but reads slowed (42, 52, 57 µs). We kept 6.
+- Zstandard's default level throughout (60 depots): 6% less disk, but the fold went from 0.55 to 1.27 s, and to 0.96 s at the level above, which shows the noise.
+
+We planted ten bugs in the new code. The tests caught nine; the tenth, accepting spare bytes after a block's values, is also refused by the range's size.
+
 ## What is left
-- Both times would fall by about a third if a create or delete left its neighbours' long values alone. That takes a hash for each document's long values,
-  so that a node may store them as it likes.
-- A join from an empty disk pays for the small cold parts: about a quarter more bytes than with one for each block. A dictionary shared by the snapshot might win that back.
-- Editing a long value costs a cold part's recompression. A fleet that does so in every busy document will fold far more slowly than this.
-- A fold shares cold parts unread, so it passes on damage that no read has met yet. Once a pack has shown damage its parts are checked before they are shared;
+- A rebuild puts work off. The first fold after it took 2.4 s against 1.4 s on a node that had never left (100 depots), and until then serving a whole snapshot
+  takes 0.86 s instead of 0.48 s and 8% more bytes, since cut parts are trimmed as they are sent. A deleted value can stay on that disk until a fold rewrites its block or empties its pack.
+- By our count, paths are about half of a hot part. A table of them in the manifest would speed all three jobs somewhat; we did not build it.
+- A join from an empty disk pays for the small cold parts. A dictionary shared by the snapshot might win that back.
+- Editing one long value stores all of that document's long values afresh.
+- A fold shares cold parts unread, so it passes on damage that no read has met yet. Once a pack has shown damage its blocks are checked before they are shared;
   the rest is for `Verify` to find.

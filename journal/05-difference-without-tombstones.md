@@ -49,6 +49,27 @@ to what a snapshot keeps, not to its coding.
 
 On `scatter` (12 depots) it is 3.0 times, with every depot's tallies on the busy documents. With large values it is 1.3 times.
 
+## Bytes, again
+That conclusion was wrong: coding alone closed the gap (f398ef8, 176bbc7). Weighing each column at full size, in MB:
+
+| | Before | After | What changed |
+|---|---|---|---|
+| new documents' values | 15.1 | 14.1 | one level more of Zstandard; the next gained 1.4% more |
+| sequence numbers and times | 17.1 | 17.9, with all packed bits | guessed from the same epoch's neighbours; a rare writer borrows the busiest one's pace |
+| edited values | 6.0 | 1.0, and their bits | a shape (`"B…"`, a word) and a number, instead of text |
+| writers | 3.0 | 1.0, and their bits | one symbol for the busiest; others as gaps |
+| tallies | 2.8 | 2.3 | first byte apart from the rest |
+| keys, masks, counts, kinds, stamps, tags | 3.2 | 1.9 | a set of columns for each busy field; FSE, since Zstandard found only chance repeats |
+| **all** | **47.2** | **38.3** | **1.82 to 1.48 times the net change** |
+
+The rows after are from f398ef8, but for the first. The margin is thin, and the benchmark's writes come at random intervals with hours that match its epochs: a real swarm's ratio may differ.
+The harder squeeze on new documents costs a source about a quarter of a second for a megabyte, which takes twice that on a `leo` uplink, for every asker.
+
+`scatter` went from 3.0 to 2.6 times, and **still misses**. Its deltas carry about 400,000 tallies at 12 depots, each with a writer, a number and a time, where the net change counts one sum
+for each counter. That does take a change to what a snapshot keeps, such as pooling tallies an epoch sooner.
+
+We did not build an adaptive arithmetic coder: it would make perhaps 25 decisions for each of six million entries, at both ends, and a rejoin is short of processor as well as of bytes.
+
 ## Tests
 We planted 16 bugs, one at a time: dropped stamps, skipped fsyncs, and so on. The first tests missed six, and one of those was **skipping the range's hash check**:
 the test of altered differences accepted a range if its parts matched their own hashes. All 16 are caught now.
