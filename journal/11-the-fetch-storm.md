@@ -60,3 +60,9 @@ A shun always ends: the only holder may have been unlucky once.
 ## A thin downlink looks like a stall
 Twelve sources sharing 100 kbit/s each take half a minute over one chunk, so all of them passed the stall timeout together and their bytes were thrown away. A fetcher now takes one source
 for each 32 KiB/s of its configured downlink, and at least two. A link under about 250 kbit/s needs `--downlink` set.
+
+## A wrong guess: a late piece means a slow source
+
+The endgame asked every idle source for any piece that was half a second late. But a piece may simply be large. With 24 real nodes on 4.8 Mbit/s links, a laggard
+received 24.7 MB for a snapshot of 4.1 MB in two ranges; the same case in a test took 5.5 times the bytes. While its source is still sending, a piece is now asked
+of at most one other, and not for ten seconds if it is the one arriving. That test now takes under 1.5 times.

@@ -16,6 +16,9 @@ const (
 	hedgeAfter = 500 * time.Millisecond
 	// hedgeManifestAfter is longer, as nothing is known yet of the sources' speed.
 	hedgeManifestAfter = 2 * time.Second
+	// hedgeArrivingAfter is for a piece that is on its way in. It may only be
+	// large, and a second copy would have to start from the beginning.
+	hedgeArrivingAfter = 10 * time.Second
 )
 
 // ask fills every source's window.
@@ -142,7 +145,14 @@ func (f *fetch) overdue(s *source, deadline time.Time) (late want) {
 			if other == s || q.piece == manifestPiece || len(late) == s.window {
 				continue
 			}
-			if state := &f.ranges[q.rng]; state.status == missing && state.latest.Before(deadline) && f.suits(s, q.rng) {
+			state := &f.ranges[q.rng]
+			if other.heard.After(deadline) { // it is sending: slowly perhaps, but not stalled
+				arriving := other.incoming != nil && other.current == q.piece
+				if state.sources > 1 || arriving && state.latest.After(deadline.Add(-hedgeArrivingAfter)) {
+					continue
+				}
+			}
+			if state.status == missing && state.latest.Before(deadline) && f.suits(s, q.rng) {
 				late = append(late, f.request(s, piece{q.rng, state.since}))
 			}
 		}

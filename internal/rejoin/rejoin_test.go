@@ -316,3 +316,18 @@ func TestAThinDownlinkIsNotTakenForAStall(t *testing.T) {
 		t.Errorf("took %v, against a floor of %v", d.finished, floor)
 	}
 }
+
+func TestALargePieceIsNotAskedOfEveryone(t *testing.T) {
+	slow := hosttest.LEO
+	slow.UplinkBytesPerSec = 100_000
+	w := newWorld(t, newHistory(shape{ranges: 2, docsPerRange: 100, valueBytes: 4000}, 1), hosttest.Config{Path: slow})
+	for range 8 {
+		w.holder(1)
+	}
+	d := w.add(0)
+	d.get(1)
+	w.await(1, d)
+	if got, need := d.Stats().FetchedBytes, w.netBytes(0, 1); got > need*3/2 {
+		t.Errorf("fetched %d bytes of a snapshot of %d", got, need)
+	}
+}
