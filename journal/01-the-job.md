@@ -34,3 +34,7 @@ and we report it beside every time. We promise 60 s where the compressed net cha
 - Connected nodes must build each epoch themselves, so a snapshot must be a pure function of a cut.
 - A change must keep its meaning on any epoch, or a rejoin would have to rewrite it, and would no longer be harmless twice.
 - Nothing may hold the data set, or a rejoin's backlog, in memory.
+
+## The baseline
+
+`v0.1.0`, commit `967ae79fbb17e24eded1ad81a11e3ac137151a91`, is the first that did all of the job and passed the black-box check. Later versions are timed against it with `tideline bench rejoin`.
