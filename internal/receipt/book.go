@@ -16,7 +16,7 @@ const (
 	Lifetime = 10 * time.Minute
 
 	dir     = "receipts"
-	version = 1
+	version = 2
 )
 
 // maxReceipts bounds memory at about 270 MB. A full book refuses new keys

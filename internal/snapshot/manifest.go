@@ -16,7 +16,7 @@ import (
 
 const (
 	// version is the first byte of a manifest, a difference and an index frame.
-	version = 1
+	version = 2
 	// maxAncestors bounds the history that a manifest carries.
 	maxAncestors = 256
 )
