@@ -80,7 +80,7 @@ func (d *depot) resume() {
 	}
 	d.s.tracef("%s resumes", d.Name)
 	d.ripening = nil
-	if d.replica.Stats().Store.Failure != nil { // it has had no chance to recover
+	if h := d.replica.Store().Health(); h.Failure != nil || h.Overlay.Frozen > 0 { // it has had no chance to recover
 		d.disk.troubledTo = max(d.disk.troubledTo, d.s.now()+recoverWithin)
 	}
 	d.Resume()
