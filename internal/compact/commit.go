@@ -59,7 +59,7 @@ func (c *Compact) conclude(now time.Time) {
 	c.sendNews(now) // the swap ends this term's gossip
 	id := c.candidate(decided.Hash)
 	c.log.Info("epoch committed", "epoch", id, "ballot", decided.Ballot, "accepted", c.seen.Accepts.Count())
-	c.store.Committed(id, c.folding != nil && c.folding == c.find(decided.Value))
+	c.store.Committed(id)
 }
 
 // linger is how long a decision waits, so that slower nodes can finish their

@@ -60,9 +60,8 @@ type Store interface {
 	Fold(cut clock.Vector, voters []epoch.Voter, done func(epoch.ID, error))
 	// Fetch gets a candidate from other nodes. It need never call done.
 	Fetch(id epoch.ID, done func(error))
-	// Committed names the successor, at most once in an epoch. If folding, a
-	// fold that should give it is still running.
-	Committed(id epoch.ID, folding bool)
+	// Committed names the successor, at most once in an epoch.
+	Committed(epoch.ID)
 }
 
 // Config is fixed for one run of a node.
@@ -181,9 +180,6 @@ func (c *Compact) Hurry() {
 		c.hurried = c.host.Now()
 	}
 }
-
-// Folding reports whether a fold is running.
-func (c *Compact) Folding() bool { return c.folding != nil }
 
 // Needs reports whether a snapshot is a candidate that the shelf must keep.
 func (c *Compact) Needs(id epoch.ID) bool {

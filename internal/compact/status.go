@@ -26,19 +26,19 @@ const (
 // Status is the vote on the next epoch as this node sees it, for operators. The
 // counts are those of the last ballot, and outlast it to show why it failed.
 type Status struct {
-	Phase    Phase  `json:"phase"`
-	Ballot   string `json:"ballot,omitempty"`
-	Voters   int    `json:"voters"`
-	Promised int    `json:"promised"`
-	Accepted int    `json:"accepted"`
-	Needed   int    `json:"needed"`
+	Phase    Phase
+	Ballot   string
+	Voters   int
+	Promised int
+	Accepted int
+	Needed   int
 	// Unsure names the voters who answered but have restarted since the epoch
 	// was made. Vouching for them lowers Needed.
-	Unsure  []string `json:"unsure,omitempty"`
-	Voting  bool     `json:"voting"` // this node
-	Sure    bool     `json:"sure"`
-	Folding bool     `json:"folding"`
-	Alarms  []string `json:"alarms,omitempty"`
+	Unsure  []string
+	Voting  bool // whether this node is
+	Sure    bool
+	Folding bool
+	Alarms  []string
 }
 
 // Status describes the vote.
@@ -49,7 +49,7 @@ func (c *Compact) Status() Status {
 	news := c.node.News()
 	s := Status{
 		Phase: c.phase(), Voters: len(c.voters), Promised: news.Promises.Count(),
-		Voting: c.node.Voting(), Sure: c.node.Sure(), Folding: c.Folding(), Alarms: c.alarms(),
+		Voting: c.node.Voting(), Alarms: c.alarms(),
 	}
 	if news.Ballot != (agree.Ballot{}) {
 		s.Ballot = news.Ballot.String()

@@ -231,7 +231,7 @@ func (d *depot) announce(link host.Link) {
 
 func (d *depot) Tick() {
 	d.compact.Tick()
-	if d.target.Number > d.epoch.Number && !d.compact.Folding() && (d.shelf[d.target] || d.available(d.target)) {
+	if d.target.Number > d.epoch.Number && d.compact.folding == nil && (d.shelf[d.target] || d.available(d.target)) {
 		d.shelf[d.target] = true
 		d.adopt(d.target)
 	}
@@ -316,7 +316,7 @@ func (d *depot) Fetch(id epoch.ID, done func(error)) {
 	d.After(d.foldTime, try)
 }
 
-func (d *depot) Committed(id epoch.ID, _ bool) {
+func (d *depot) Committed(id epoch.ID) {
 	s := d.swarm
 	if int(id.Number) > len(s.chain) {
 		s.chain = append(s.chain, id)

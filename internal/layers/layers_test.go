@@ -24,6 +24,7 @@ var layers = []string{
 	"mesh relay compact rejoin view",
 	"store roster",
 	"backup resp",
+	"front",
 	"replica",
 	"node sim metrics standin",
 	"bench nodetest",
@@ -32,7 +33,7 @@ var layers = []string{
 
 // simulated packages run inside the simulator, which can replay a history only
 // if time, chance and concurrency all reach them from outside.
-var simulated = strings.Fields(`agree backup clock codec compact epoch gate ledger merge mesh overlay
+var simulated = strings.Fields(`agree backup clock codec compact epoch front gate ledger merge mesh overlay
 	receipt rejoin relay replica roster snapshot store view wal watch wire`)
 
 func layerOf(pkg string) int {

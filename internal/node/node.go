@@ -16,6 +16,7 @@ import (
 	"tideline/internal/clock"
 	"tideline/internal/credential"
 	"tideline/internal/epoch"
+	"tideline/internal/front"
 	"tideline/internal/loop"
 	"tideline/internal/replica"
 	"tideline/internal/store"
@@ -25,7 +26,7 @@ import (
 	"tideline/internal/watch"
 )
 
-// Config describes a depot.
+// Config describes a node.
 type Config struct {
 	DataDir, CredentialFile string
 	// Listen is where peers connect, and Advertise what they should dial, if different.
@@ -41,9 +42,9 @@ type Config struct {
 	Log    *slog.Logger
 }
 
-// Node is a running depot. It is safe for concurrent use.
+// Node is a running replica. It is safe for concurrent use.
 type Node struct {
-	*replica.Front
+	*front.Front
 
 	replica   *replica.Replica
 	loop      *loop.Loop
@@ -147,7 +148,7 @@ func (n *Node) Compact(ctx context.Context) (api.Epoch, error) {
 	}
 	select {
 	case r := <-done:
-		return view.APIEpoch(r.id), replica.Problem(r.err)
+		return view.APIEpoch(r.id), front.Problem(r.err)
 	case <-ctx.Done():
 		return api.Epoch{}, ctx.Err()
 	case <-n.stopped:

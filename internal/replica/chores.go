@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"tideline/internal/epoch"
@@ -10,7 +9,6 @@ import (
 
 const (
 	retryChoreAfter = time.Second
-	sweepEvery      = 30 * time.Second
 	// syncEvery bounds how long a peer's change is held only in memory.
 	syncEvery = time.Second
 	// checkpointEvery bounds how long receipts and the ledger wait on a quiet node.
@@ -20,9 +18,6 @@ const (
 	// The scrub reads the disk at this average rate: a full depot in four hours.
 	scrubBytesPerSec = 100 << 10
 	minScrubPause    = 20 * time.Second
-	// settleRepair is how long peers must have had nothing more to give before a
-	// repair ends short of the clock that was lost.
-	settleRepair = 2 * time.Second
 )
 
 // chore is a background job of which one runs at a time.
@@ -67,15 +62,6 @@ func (c *chores) swapped() {
 	c.oldHistory, c.sweep.ended = true, time.Time{}
 }
 
-// afterSweep holds back a fold, which might make the very snapshot being deleted.
-func (c *chores) afterSweep(f func()) {
-	if c.sweep.running {
-		c.waiting = append(c.waiting, f)
-	} else {
-		f()
-	}
-}
-
 func (r *Replica) tendDisk() {
 	c, now := &r.chores, r.host.Now()
 	if c.checkpoint.ended.IsZero() {
@@ -115,71 +101,5 @@ func (r *Replica) scrub(diskBytes int64) {
 	}
 	if c.ready(r) && r.host.Now().Sub(c.ended) > max(pause, minScrubPause) {
 		c.start(r, "verify the disk", r.store.Verify, nil)
-	}
-}
-
-// sweep deletes old epochs, and candidates that came to nothing.
-func (r *Replica) sweep() {
-	c := &r.chores
-	busy := r.epochs.folding || c.anchor.running || r.rejoin.Target().Number > 0 || r.newest() != r.epoch
-	if busy || !c.sweep.ready(r) || r.host.Now().Sub(c.sweep.ended) < sweepEvery {
-		return
-	}
-	current := r.epoch
-	needed := func(id epoch.ID) bool { return id == current || r.compact.Needs(id) }
-	doomed := slices.DeleteFunc(slices.Clone(r.store.Shelf().Held()), needed)
-	c.sweeping = doomed
-	c.sweep.start(r, "delete old epochs", func(context.Context) error {
-		return r.store.Shelf().Keep(func(id epoch.ID) bool {
-			return id == current || id.Number > current.Number && !slices.Contains(doomed, id)
-		})
-	}, func(error) {
-		waiting := c.waiting
-		c.sweeping, c.waiting = nil, nil
-		for _, f := range waiting {
-			f()
-		}
-	})
-}
-
-// repair drops a damaged overlay, and lets clients back in once peers have made
-// up for whatever the store lacked.
-func (r *Replica) repair() {
-	c := &r.chores
-	if !c.anchor.ready(r) {
-		return
-	}
-	// Cut off, a node does better to serve what is undamaged than nothing.
-	if _, damaged := r.store.Damage(); c.dropping || damaged && (len(r.mesh.Neighbours()) > 0 || r.members.alone()) {
-		c.dropping, c.calmSince = true, time.Time{}
-		c.anchor.start(r, "drop a damaged overlay", func(context.Context) error { return r.store.DropDamage() }, func(err error) {
-			c.dropping = err != nil
-			r.resync()
-		})
-		return
-	}
-	regained, behind := r.store.Behind()
-	if behind == nil {
-		return
-	}
-	patience := settleRepair
-	calm := r.newest() == r.epoch && (r.synced() && r.mesh.InMajority() || r.members.alone())
-	if r.joining() {
-		// By then the node's place on the roster has spread, so a compaction
-		// asked for as soon as it is ready will make it a voter.
-		patience, calm = 200*time.Millisecond, r.newest() == r.epoch && r.synced() && r.announced() && r.knowsAVoter()
-	}
-	if !calm {
-		c.calmSince = time.Time{}
-	} else if c.calmSince.IsZero() {
-		c.calmSince = r.host.Now()
-	}
-	if regained || calm && r.host.Now().Sub(c.calmSince) >= patience {
-		c.anchor.start(r, "let clients in", func(context.Context) error { return r.store.Resume() }, func(err error) {
-			if c.calmSince = (time.Time{}); err == nil && r.cfg.Hub != nil {
-				r.updateState()
-				r.cfg.Hub.Reset()
-			}
-		})
 	}
 }

@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
-	"tideline/internal/clock"
 	"tideline/internal/epoch"
 	"tideline/internal/snapshot"
 )
@@ -39,7 +36,10 @@ func (r *Replica) advance() {
 	target := r.newest()
 	damaged, _ := r.store.Damage()
 	switch {
-	case target == r.epoch && !damaged, !r.chores.anchor.ready(r), r.chores.sweep.running:
+	case target == r.epoch && !damaged:
+		// There is nowhere to go.
+	case !r.chores.anchor.ready(r), r.chores.sweep.running:
+		// The disk is busy with what must come first.
 	case target != r.epoch && r.holds(target):
 		r.adopt(target, nil)
 	case r.epochs.folding && target.Number == r.epoch.Number+1:
@@ -58,10 +58,6 @@ func (r *Replica) advance() {
 			}
 		})
 	}
-}
-
-func (r *Replica) holds(id epoch.ID) bool {
-	return !slices.Contains(r.chores.sweeping, id) && r.store.Shelf().Sound(id)
 }
 
 func (r *Replica) fetch(id epoch.ID, done func(*snapshot.Snapshot, error)) {
@@ -121,13 +117,14 @@ func (r *Replica) adopt(id epoch.ID, snap *snapshot.Snapshot) {
 	})
 }
 
+// swap shows an adopted snapshot, and moves the protocols to its epoch.
 func (r *Replica) swap(snap *snapshot.Snapshot) {
+	repaired := snap.ID() == r.epoch
 	// Holding all of the cut is not enough to know what changes: an epoch that was
 	// skipped may have made final a claim that, here, had lost.
-	repaired := snap.ID() == r.epoch
 	folded := snap.ID().Number <= r.epoch.Number+1 && r.store.Clock().Includes(snap.Manifest().Cut)
 	if !folded {
-		r.front.setStale() // before any client can read the new view
+		r.fresh.Revoke() // before any client can read the new view
 	}
 	pause := r.store.Swap(snap)
 	r.stats.Swaps, r.stats.LongestSwapPause = r.stats.Swaps+1, max(r.stats.LongestSwapPause, pause)
@@ -137,7 +134,7 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 		r.rejoin.Cancel()
 		r.epochs.fetching = false
 	}
-	r.front.rosterChanged.Store(true)
+	r.members.changed.Store(true)
 	if repaired {
 		return
 	}
@@ -160,87 +157,3 @@ func (r *Replica) enterEpoch() {
 	r.updateStanding()
 	r.compact.SetEpoch(r.epoch, r.manifest.Cut, r.manifest.Voters)
 }
-
-// tellWatchers reports what a swap changed, or that there is no knowing.
-func (r *Replica) tellWatchers(folded bool) {
-	hub := r.cfg.Hub
-	if hub == nil {
-		return
-	}
-	r.updateState()
-	if !folded || !hub.Watched() { // finding the keys takes a scan of the overlay
-		hub.Reset()
-		return
-	}
-	v, err := r.store.RawView()
-	if err != nil {
-		hub.Reset()
-		return
-	}
-	r.host.Go(func(ctx context.Context) {
-		defer v.Close()
-		if keys, err := v.Contested(ctx); err != nil {
-			hub.Reset()
-		} else {
-			hub.Publish(slices.Values(keys))
-		}
-	}, func() {})
-}
-
-// Compact asks for a new epoch that holds all that this node does.
-func (r *Replica) Compact(done func(epoch.ID, error)) {
-	if _, err := r.store.Behind(); err != nil {
-		done(epoch.ID{}, err)
-		return
-	}
-	r.compact.Request(done)
-}
-
-// candidates is the store as a vote on the next epoch sees it.
-type candidates struct{ *Replica }
-
-func (r candidates) Clock() clock.Vector    { return r.store.Clock() }
-func (r candidates) Pin() (release func())  { return r.store.Pin() }
-func (r candidates) Holds(id epoch.ID) bool { return r.holds(id) }
-
-func (r candidates) NextVoters() []epoch.Voter {
-	if voters := r.members.list.Voters(); len(voters) > 0 {
-		return voters
-	}
-	return r.manifest.Voters // with none, no epoch could ever follow
-}
-
-func (r candidates) Fold(cut clock.Vector, voters []epoch.Voter, done func(epoch.ID, error)) {
-	r.epochs.folding = true
-	parent := r.epoch
-	r.chores.afterSweep(func() {
-		var id epoch.ID
-		var err error
-		start := r.host.Now()
-		r.host.Go(func(ctx context.Context) { id, err = r.store.Fold(ctx, parent, cut, voters) }, func() {
-			r.epochs.folding = false
-			if took := r.host.Now().Sub(start).Round(time.Millisecond); err == nil {
-				r.stats.Folds, r.stats.LastFold = r.stats.Folds+1, took
-				r.log.Info("folded a candidate", "epoch", id, "took", took)
-			} else {
-				r.stats.FailedFolds++
-			}
-			done(id, err)
-			r.advance()
-		})
-	})
-}
-
-func (r candidates) Fetch(id epoch.ID, done func(error)) {
-	if r.epochs.fetching {
-		return // an epoch that is committed matters more
-	}
-	r.fetch(id, func(snap *snapshot.Snapshot, err error) {
-		if err == nil {
-			snap.Close()
-		}
-		done(err)
-	})
-}
-
-func (r candidates) Committed(id epoch.ID, _ bool) { r.epochs.committed = id }

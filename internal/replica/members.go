@@ -5,11 +5,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"tideline/api"
 	"tideline/internal/clock"
-	"tideline/internal/compact"
 	"tideline/internal/epoch"
 	"tideline/internal/host"
 	"tideline/internal/mesh"
@@ -24,6 +24,8 @@ const announceEvery = 10 * time.Second
 // members is the node's copy of the roster, and its own entry in it.
 type members struct {
 	list roster.Roster
+	// changed says that list may be out of date. Any goroutine may set it.
+	changed atomic.Bool
 	// counted is who counts toward the majority that keeps a node from being
 	// stale: the voters, and those whom the next epoch will make voters.
 	counted []epoch.Voter
@@ -45,7 +47,7 @@ func (m *members) countVoters(manifest *snapshot.Manifest) {
 func (m *members) alone() bool { return len(m.list) == 1 }
 
 func (r *Replica) readRoster(ctx context.Context) (roster.Roster, error) {
-	r.front.rosterChanged.Store(false)
+	r.members.changed.Store(false)
 	v, err := r.store.RawView()
 	var list roster.Roster
 	if err == nil {
@@ -53,7 +55,7 @@ func (r *Replica) readRoster(ctx context.Context) (roster.Roster, error) {
 		v.Close()
 	}
 	if err != nil {
-		r.front.rosterChanged.Store(true)
+		r.members.changed.Store(true)
 	}
 	return list, err
 }
@@ -75,36 +77,13 @@ func (r *Replica) setRoster(list roster.Roster) {
 	r.updateStanding()
 }
 
-func (r *Replica) updateStanding() {
-	switch self := r.cfg.Store; {
-	case r.newest() != r.epoch: // there is nothing left to vote on
-		r.compact.SetStanding(compact.Abstain)
-	case r.cfg.Follow.leadsFrom(r.manifest): // it has left the swarm of that epoch
-		r.compact.SetStanding(compact.Abstain)
-	case r.members.list.Find(self.Name).Vouched == roster.Writer(self.Writer):
-		r.compact.SetStanding(compact.Vouched)
-	case r.store.RemembersVotes() && !r.mightDecideAlone():
-		r.compact.SetStanding(compact.Normal)
-	default:
-		r.compact.SetStanding(compact.Abstain)
-	}
-}
-
-// mightDecideAlone reports that this node is its epoch's only voter, has restarted
-// since, and is out of touch with the members that it knows of. Its disk may be
-// an old copy, and no quorum rule can guard a vote of one.
-func (r *Replica) mightDecideAlone() bool {
-	m := r.manifest
-	return m != nil && len(m.Voters) == 1 && m.Voters[0].Writer != r.cfg.Store.Writer && !r.mesh.InMajority()
-}
-
 // tendRoster keeps the copy fresh, and this node's entry true.
 func (r *Replica) tendRoster() {
 	m := &r.members
 	if r.manifest == nil || !m.read.ready(r) {
 		return
 	}
-	if r.front.rosterChanged.Load() {
+	if m.changed.Load() {
 		var list roster.Roster
 		m.read.start(r, "read the roster", func(ctx context.Context) (err error) {
 			list, err = r.readRoster(ctx)

@@ -56,7 +56,7 @@ func (t Ticket) leadsFrom(m *snapshot.Manifest) bool {
 
 // admits refuses a node that has folded more than the new swarm began with: what
 // is folded can no longer be replayed, so crossing over would lose it.
-func (t Ticket) admits(_ epoch.ID, m *snapshot.Manifest) error {
+func (t Ticket) admits(m *snapshot.Manifest) error {
 	if m != nil && t.leadsFrom(m) && m.Number >= t.First {
 		return fmt.Errorf("cannot follow %s: this depot is on epoch %d, and that swarm was refounded from epoch %d. "+
 			"Run `tideline refound` here instead, and have the others follow this depot", t, m.Number, t.First-1)

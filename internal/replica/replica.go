@@ -1,5 +1,5 @@
-// Package replica is one depot: a store, and the four protocols that keep it in
-// step with the swarm.
+// Package replica is one node, less the outside world: a store, and the four
+// protocols that keep it in step with the swarm.
 //
 //	mesh     finds neighbours, and hears which epoch is newest
 //	relay    trades changes with the neighbours on the same epoch
@@ -7,22 +7,29 @@
 //	rejoin   fetches an epoch that this node could not fold
 //
 // A [Replica] is a [host.Handler], so the daemon and the simulator run the same
-// one. It decides only what lies between the protocols: which epoch to move to
-// and when (epochs.go), whether the node is stale (status.go), what it tells the
-// roster (members.go), and when the disk needs attention (chores.go).
+// one. It decides only what lies between the protocols:
 //
-// Its methods belong to the loop. Clients go through [Front] instead, which
-// never waits for the loop: that is why a rejoin cannot stop them.
+//	sync.go      changes, between the relay, the gate and the store
+//	epochs.go    which epoch to move to, and the swap
+//	voting.go    this node's part in choosing the next
+//	state.go     whether the node is current or stale
+//	members.go   the roster, and this node's entry in it
+//	chores.go    upkeep of the disk, with sweep.go and repair.go
+//	watchers.go  who is told of a change
+//
+// Its methods belong to the loop. Clients go through [Replica.Front] instead.
 package replica
 
 import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"tideline/internal/compact"
 	"tideline/internal/epoch"
+	"tideline/internal/front"
 	"tideline/internal/host"
 	"tideline/internal/mesh"
 	"tideline/internal/rejoin"
@@ -32,7 +39,7 @@ import (
 	"tideline/internal/watch"
 )
 
-// Config describes a depot.
+// Config describes a node.
 type Config struct {
 	// Store has the node's name, writer, disk, clocks and log. Its Applied is set here.
 	Store     store.Config
@@ -52,13 +59,14 @@ type Config struct {
 	GatePatience time.Duration
 }
 
-// Replica is a depot's state machine.
+// Replica is a node's state machine.
 type Replica struct {
 	cfg   Config
 	host  host.Host
 	log   *slog.Logger
 	store *store.Store
-	front *Front
+	front *front.Front
+	fresh *front.Freshness
 
 	mesh    *mesh.Mesh
 	relay   *relay.Relay
@@ -77,22 +85,24 @@ type Replica struct {
 	chores  chores
 	state   string
 	stats   Stats
+	changes atomic.Uint64 // that have become visible, whoever made them
 }
 
-// Open recovers a depot from its disk.
+// Open recovers a node from its disk.
 func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	sc := cfg.Store
-	r := &Replica{cfg: cfg, host: h, log: sc.Log, links: map[host.Link]host.Peer{}}
-	r.front = &Front{hub: cfg.Hub, now: sc.Now}
-	sc.Applied = r.front.applied
+	r := &Replica{cfg: cfg, host: h, log: sc.Log, fresh: front.NewFreshness(sc.Now), links: map[host.Link]host.Peer{}}
+	sc.Applied = r.applied
 
 	var err error
 	if r.store, err = store.Open(ctx, sc); err != nil {
 		return nil, err
 	}
-	r.front.store, r.sync = r.store, syncStore{Store: r.store, self: sc.Writer, now: h.Now}
+	r.front = front.New(r.store, r.fresh, cfg.Hub)
+	r.sync = syncStore{Store: r.store, self: sc.Writer, now: h.Now}
 	r.sync.gate.Patience = cfg.GatePatience
-	if err = cfg.Follow.admits(r.store.Epoch()); err == nil {
+	_, manifest := r.store.Epoch()
+	if err = cfg.Follow.admits(manifest); err == nil {
 		r.compact, err = compact.New(h, compact.Config{Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Log: sc.Log}, sc.FS, candidates{r})
 	}
 	if err != nil {
@@ -117,7 +127,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 }
 
 // Front is the replica's face to clients.
-func (r *Replica) Front() *Front { return r.front }
+func (r *Replica) Front() *front.Front { return r.front }
 
 // Close releases the disk. The loop and its jobs must have ended.
 func (r *Replica) Close() error {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,76 +11,11 @@ import (
 	"tideline/api"
 	"tideline/internal/clock"
 	"tideline/internal/compact"
-	"tideline/internal/mesh"
 	"tideline/internal/rejoin"
 	"tideline/internal/relay"
 	"tideline/internal/store"
 	"tideline/internal/view"
 )
-
-func (r *Replica) joining() bool {
-	_, behind := r.store.Behind()
-	return errors.Is(behind, store.ErrJoining)
-}
-
-// damaged reports that some reads will fail until peers have made up for the disk.
-func (r *Replica) damaged() bool {
-	snapshot, overlay := r.store.Damage()
-	return snapshot || overlay
-}
-
-// caughtUp reports that no neighbour is known to hold much that this node lacks.
-// One that is ahead of all its neighbours has nobody to catch up with.
-func (r *Replica) caughtUp() bool {
-	return r.synced() || r.relay.Stats().Neighbours == 0
-}
-
-// inStep is caughtUp, but takes having nobody to compare with for an answer only
-// from a node that was current already, or that is a majority by itself.
-func (r *Replica) inStep() bool {
-	sole := len(r.members.counted) == 1 && r.members.counted[0].Name == r.cfg.Store.Name
-	return r.synced() || r.caughtUp() && (sole || r.state == api.StateCurrent)
-}
-
-// updateState decides what the node is, and tells clients and peers.
-func (r *Replica) updateState() {
-	_, behind := r.store.Behind()
-	newest, state := r.newest(), api.StateCurrent
-	switch {
-	case errors.Is(behind, store.ErrJoining):
-		state = api.StateJoining
-	case !r.mesh.InMajority():
-		state = api.StateOffline
-	case behind != nil || r.cfg.Follow.leadsFrom(r.manifest) || newest != r.epoch || !r.inStep() || r.store.Health().Failure != nil || r.damaged():
-		state = api.StateRejoining
-	}
-	if state != r.state {
-		r.log.Info("the node is "+state, "epoch", r.epoch)
-		r.state = state
-	}
-	current := state == api.StateCurrent
-	if current {
-		r.front.setFresh(r.epoch.Number)
-	} else {
-		r.front.setStale()
-	}
-	r.compact.SetReady(current)
-	r.updateStanding()
-	r.describeSelf()
-	if hub := r.cfg.Hub; hub != nil && state != api.StateJoining {
-		hub.SetView(api.View{Epoch: view.APIEpoch(r.epoch), Stale: !current})
-	}
-}
-
-func (r *Replica) describeSelf() {
-	self := mesh.Self{Epoch: r.epoch, Voters: r.members.counted, State: r.state, Lag: r.relay.Lag()}
-	if r.cfg.Follow.leadsFrom(r.manifest) {
-		self.Genesis = r.cfg.Follow.genesis()
-	} else if r.manifest != nil {
-		self.Genesis = r.manifest.Genesis
-	}
-	r.mesh.SetSelf(self)
-}
 
 // Status is the node's account of itself.
 func (r *Replica) Status(fullClock bool) api.Status {
@@ -167,9 +101,8 @@ func (r *Replica) Stats() Stats {
 	}))
 
 	s := r.stats
-	snapshot, overlay := r.store.Damage()
-	s.Own, s.Applied = max(own, s.Shared), r.front.changes.Load()
-	s.RejectedEpochs, s.Damaged = len(r.epochs.rejected), snapshot || overlay
+	s.Own, s.Applied = max(own, s.Shared), r.changes.Load()
+	s.RejectedEpochs, s.Damaged = len(r.epochs.rejected), r.damaged()
 	s.Store, s.Relay, s.Rejoin = r.store.Health(), r.relay.Stats(), r.rejoin.Stats()
 	return s
 }

@@ -29,8 +29,8 @@ import (
 	"tideline/internal/clock"
 	"tideline/internal/credential"
 	"tideline/internal/epoch"
+	"tideline/internal/front"
 	"tideline/internal/merge"
-	"tideline/internal/replica"
 	"tideline/internal/transport"
 	"tideline/internal/workload"
 )
@@ -212,7 +212,7 @@ func (f *Fleet) Epoch() epoch.ID {
 func (f *Fleet) Clock() clock.Vector { return f.hub.Store().Clock() }
 
 // Front answers for the hub.
-func (f *Fleet) Front() *replica.Front { return f.hub.Front() }
+func (f *Fleet) Front() *front.Front { return f.hub.Front() }
 
 // Relayed reports whether the changes that were withheld have all come through the node.
 func (f *Fleet) Relayed(ctx context.Context) (all bool, err error) {

@@ -1,0 +1,36 @@
+package front
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// freshFor is how long the loop's word that the node is current holds. A process
+// that was paused must not answer as current before its loop has looked around.
+const freshFor = 3 * time.Second
+
+// Freshness is the loop's word on whether answers are stale. They are until it
+// is first renewed. It is safe for concurrent use.
+type Freshness struct {
+	now   func() time.Time
+	lease atomic.Pointer[lease] // nil while stale
+}
+
+type lease struct {
+	epoch uint64
+	until time.Time
+}
+
+// NewFreshness returns a Freshness that runs on a steady clock.
+func NewFreshness(now func() time.Time) *Freshness { return &Freshness{now: now} }
+
+// Renew says that the node is current, on the epoch of that number.
+func (f *Freshness) Renew(epoch uint64) { f.lease.Store(&lease{epoch, f.now().Add(freshFor)}) }
+
+// Revoke marks all answers stale from now on.
+func (f *Freshness) Revoke() { f.lease.Store(nil) }
+
+func (f *Freshness) stale(epoch uint64) bool {
+	l := f.lease.Load()
+	return l == nil || epoch < l.epoch || f.now().After(l.until)
+}

@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tideline/internal/epoch"
+)
+
+const sweepEvery = 30 * time.Second
+
+// sweep deletes old epochs, and candidates that came to nothing.
+func (r *Replica) sweep() {
+	c := &r.chores
+	busy := r.epochs.folding || c.anchor.running || r.rejoin.Target().Number > 0 || r.newest() != r.epoch
+	if busy || !c.sweep.ready(r) || r.host.Now().Sub(c.sweep.ended) < sweepEvery {
+		return
+	}
+	current := r.epoch
+	needed := func(id epoch.ID) bool { return id == current || r.compact.Needs(id) }
+	doomed := slices.DeleteFunc(slices.Clone(r.store.Shelf().Held()), needed)
+	c.sweeping = doomed
+	c.sweep.start(r, "delete old epochs", func(context.Context) error {
+		return r.store.Shelf().Keep(func(id epoch.ID) bool {
+			return id == current || id.Number > current.Number && !slices.Contains(doomed, id)
+		})
+	}, func(error) {
+		waiting := c.waiting
+		c.sweeping, c.waiting = nil, nil
+		for _, f := range waiting {
+			f()
+		}
+	})
+}
+
+// afterSweep holds back a fold, which might make the very snapshot being deleted.
+func (c *chores) afterSweep(f func()) {
+	if c.sweep.running {
+		c.waiting = append(c.waiting, f)
+	} else {
+		f()
+	}
+}
+
+// holds reports whether a snapshot is sound, and will stay on the shelf.
+func (r *Replica) holds(id epoch.ID) bool {
+	return !slices.Contains(r.chores.sweeping, id) && r.store.Shelf().Sound(id)
+}

@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"tideline/internal/clock"
+	"tideline/internal/compact"
+	"tideline/internal/epoch"
+	"tideline/internal/roster"
+	"tideline/internal/snapshot"
+)
+
+// Compact asks for a new epoch that holds all that this node does.
+func (r *Replica) Compact(done func(epoch.ID, error)) {
+	if _, err := r.store.Behind(); err != nil {
+		done(epoch.ID{}, err)
+		return
+	}
+	r.compact.Request(done)
+}
+
+// updateStanding tells the vote how far this node may be trusted.
+func (r *Replica) updateStanding() {
+	switch self := r.cfg.Store; {
+	case r.newest() != r.epoch: // there is nothing left to vote on
+		r.compact.SetStanding(compact.Abstain)
+	case r.cfg.Follow.leadsFrom(r.manifest): // it has left the swarm of that epoch
+		r.compact.SetStanding(compact.Abstain)
+	case r.members.list.Find(self.Name).Vouched == roster.Writer(self.Writer):
+		r.compact.SetStanding(compact.Vouched)
+	case r.store.RemembersVotes() && !r.mightDecideAlone():
+		r.compact.SetStanding(compact.Normal)
+	default:
+		r.compact.SetStanding(compact.Abstain)
+	}
+}
+
+// mightDecideAlone reports that this node is its epoch's only voter, has restarted
+// since, and is out of touch with the members that it knows of. Its disk may be
+// an old copy, and no quorum rule can guard a vote of one.
+func (r *Replica) mightDecideAlone() bool {
+	m := r.manifest
+	return m != nil && len(m.Voters) == 1 && m.Voters[0].Writer != r.cfg.Store.Writer && !r.mesh.InMajority()
+}
+
+// candidates is the store as a vote on the next epoch sees it.
+type candidates struct{ *Replica }
+
+func (r candidates) Clock() clock.Vector    { return r.store.Clock() }
+func (r candidates) Pin() (release func())  { return r.store.Pin() }
+func (r candidates) Holds(id epoch.ID) bool { return r.holds(id) }
+
+func (r candidates) NextVoters() []epoch.Voter {
+	if voters := r.members.list.Voters(); len(voters) > 0 {
+		return voters
+	}
+	return r.manifest.Voters // with none, no epoch could ever follow
+}
+
+func (r candidates) Fold(cut clock.Vector, voters []epoch.Voter, done func(epoch.ID, error)) {
+	r.epochs.folding = true
+	parent := r.epoch
+	r.chores.afterSweep(func() {
+		var id epoch.ID
+		var err error
+		start := r.host.Now()
+		r.host.Go(func(ctx context.Context) { id, err = r.store.Fold(ctx, parent, cut, voters) }, func() {
+			r.epochs.folding = false
+			if took := r.host.Now().Sub(start).Round(time.Millisecond); err == nil {
+				r.stats.Folds, r.stats.LastFold = r.stats.Folds+1, took
+				r.log.Info("folded a candidate", "epoch", id, "took", took)
+			} else {
+				r.stats.FailedFolds++
+			}
+			done(id, err)
+			r.advance()
+		})
+	})
+}
+
+func (r candidates) Fetch(id epoch.ID, done func(error)) {
+	if r.epochs.fetching {
+		return // an epoch that is committed matters more
+	}
+	r.fetch(id, func(snap *snapshot.Snapshot, err error) {
+		if err == nil {
+			snap.Close()
+		}
+		done(err)
+	})
+}
+
+func (r candidates) Committed(id epoch.ID) { r.epochs.committed = id }

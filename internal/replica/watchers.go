@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"tideline/internal/merge"
+	"tideline/internal/roster"
+	"tideline/internal/wire"
+)
+
+// applied hears from the store, on any goroutine, of every span that has become visible.
+func (r *Replica) applied(spans []merge.Span) {
+	if slices.ContainsFunc(spans, roster.Touches) {
+		r.members.changed.Store(true)
+	}
+	var changes uint64
+	for i := range spans {
+		changes += uint64(spans[i].To - spans[i].From)
+	}
+	r.changes.Add(changes)
+	if r.cfg.Hub != nil {
+		r.cfg.Hub.Publish(keysOf(spans))
+	}
+}
+
+// keysOf yields the clients' keys that spans change, some perhaps more than once.
+func keysOf(spans []merge.Span) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		var e merge.Entry
+		for _, span := range spans {
+			last := ""
+			for r := wire.NewReader(span.Rows); r.Len() > 0; {
+				key := merge.ReadRow(r, &e)
+				if key != last && key < merge.SystemPrefix && !yield(key) {
+					return
+				}
+				last = key
+			}
+		}
+	}
+}
+
+// tellWatchers reports what a swap changed, or that there is no knowing.
+func (r *Replica) tellWatchers(folded bool) {
+	hub := r.cfg.Hub
+	if hub == nil {
+		return
+	}
+	r.updateState()
+	if !folded || !hub.Watched() { // finding the keys takes a scan of the overlay
+		hub.Reset()
+		return
+	}
+	v, err := r.store.RawView()
+	if err != nil {
+		hub.Reset()
+		return
+	}
+	r.host.Go(func(ctx context.Context) {
+		defer v.Close()
+		if keys, err := v.Contested(ctx); err != nil {
+			hub.Reset()
+		} else {
+			hub.Publish(slices.Values(keys))
+		}
+	}, func() {})
+}
