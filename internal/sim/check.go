@@ -74,8 +74,9 @@ func (d *depot) ripen() {
 // fails just after a write, and that very record rots. It looks merely torn.
 func (d *depot) excuseLastWrite() {
 	k, held := d.disk, d.replica.Store().Clock()
-	if w := k.lastWrite; w != nil && k.logRotten && !held.Covers(w.last()) {
+	if w := k.lastWrite; w != nil && k.logRotten && !k.lostWrites && !held.Covers(w.last()) {
 		d.s.marks[markPassedForTorn]++
+		k.lastWrite = nil
 		if k.acked[w.writer], k.lostReceipts = w.from, true; w.from == 1 {
 			delete(k.acked, w.writer) // its introduction was in the same record
 		}

@@ -88,11 +88,13 @@ func (d *depot) wall() time.Time { return d.Now().Add(d.skew) }
 // storeConfig draws sizes so small that a few hundred writes fill everything.
 func (d *depot) storeConfig(k *disk) store.Config {
 	s := d.s
+	writer := clock.WriterID(s.rng.Uint64() | 1)
 	return store.Config{
-		FS: k, Name: d.Name, Writer: clock.WriterID(s.rng.Uint64() | 1), Now: d.Now, Wall: d.wall, Log: d.logger(),
+		FS: k, Name: d.Name, Writer: writer, Now: d.Now, Wall: d.wall, Log: d.logger(),
 		Overlay: overlay.Options{
 			MemtableChanges: pick(s, 4, 16, 64, 1000), PinnedMemtables: pick(s, 1, 2), ChainRows: pick(s, 2, 8, 256),
 			BlockBytes: pick(s, 64, 512), MergeTables: pick(s, 2, 4), RunBytes: pick(s, 256, 1<<20),
+			PieceBytes: []int{512, 2048, 1 << 20, 1 << 20}[writer>>62], // the writer's number is as random as a draw
 		},
 		Snapshot: snapshot.Options{
 			Layout:    snapshot.Layout{ColdBytes: 64, BlockDocs: pick(s, 2, 6), BlockBytes: 2048, RangeBlocks: 2, RangeBytes: pick(s, 1024, 4096)},

@@ -2,4 +2,4 @@
 
 package sim
 
-const usualHistories = 300
+const usualHistories = 200

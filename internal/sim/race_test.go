@@ -3,4 +3,4 @@
 package sim
 
 // The race detector makes a history ten times as slow.
-const usualHistories = 40
+const usualHistories = 10

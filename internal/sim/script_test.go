@@ -70,9 +70,15 @@ func (s *swarm) flipIn(d *depot, prefix string) {
 
 // feedFrom hands over another depot's own changes, whatever the network says.
 func (d *depot) feedFrom(o *depot) {
-	runs, err := o.replica.Store().Runs(context.Background(), clock.Vector{o.writer: d.replica.Store().Clock()[o.writer]})
-	if err = errors.Join(err, d.replica.Feed(runs)); err != nil {
-		d.s.failf("feed %s: %v", d.Name, err)
+	for at := d.replica.Store().Clock()[o.writer]; ; {
+		runs, err := o.replica.Store().Runs(context.Background(), clock.Vector{o.writer: at})
+		if err = errors.Join(err, d.replica.Feed(runs)); err != nil {
+			d.s.failf("feed %s: %v", d.Name, err)
+		}
+		if len(runs) == 0 {
+			return
+		}
+		at = runs[0].To
 	}
 }
 

@@ -74,7 +74,7 @@ func TestHistories(t *testing.T) {
 
 func TestASeedReplaysExactly(t *testing.T) {
 	seen := map[uint64]bool{}
-	for seed := range max(*histories, usualHistories/20) {
+	for seed := range max(*histories, usualHistories/20+1) {
 		first, again := Run(seed, nil), Run(seed, nil)
 		if first.Hash != again.Hash || !maps.Equal(first.Marks, again.Marks) {
 			t.Errorf("seed %d gave two different histories", seed)

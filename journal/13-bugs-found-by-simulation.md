@@ -1,0 +1,62 @@
+# Bugs found by simulation
+
+2027-01-04
+
+**The problem.** Each package had passed its own tests, and the whole ran. Nothing had yet crashed the whole at every step.
+[docs/testing.md](../docs/testing.md) describes the simulator; this is why it has its shape, and what it found.
+
+## Choosing what to compare answers with
+
+| Option | |
+|---|---|
+| Compare depots with each other at the end | Blind to a loss that all share, and to any wrong answer on the way |
+| Judge from clients' histories alone | The black-box check does. It must allow whatever might have happened |
+| **A model that is told the depot's epoch and clock** | Chosen: one right answer for every read, at any moment. It trusts `merge`, so two checks that do not were added |
+
+Only the last was built here.
+
+## The bugs
+
+A seed is the one that showed the bug at the time; it names another history now. Each has a script in `internal/sim/regress_test.go`, which
+we saw fail without its fix.
+
+| Seed | What happened | Fixed in |
+|---|---|---|
+| 4446 | **Two successors.** A founder, restored to the first epoch, was a quorum by itself, and committed while fetching a newer epoch | 8a899af |
+| script | That fix was not enough: at its start the founder proved itself a majority before reading its roster | eb83251 |
+| 645 | **An acknowledged write was lost.** Its fsync had failed, but after a restart it read back from the cache, and its repeat was acknowledged | c20edf9 |
+| 26 | **A destroyed depot's writes could be lost.** A peer that only listened did not sync its log for five minutes | 4dca9dc |
+| 729 | Rot in a quiet log's last write passed for a torn tail, since the mark after it was never synced | 708f6b2 |
+| 987, 3980 | **A fold changed a document.** It forgot a birth that had outrun a delete, and so enacted what that birth guarded | 810d00e |
+| 3844 | Compaction stopped for ever: the one voter to accept a candidate kept pressing it after its copy had rotted | 13cad28 |
+| 43 | With epochs every 3 s on a geostationary link, a joiner never arrived | 7fca8dd |
+| 189 | A request to compact found "no quorum" while the voters were fetching the last epoch | 21663c0 |
+| script | With that fixed, the request used up its ballots while it waited | 636e53e |
+| 19635 | Two joiners caught up with each other alone, and after a restart never found the founder | 2cfa2a0 |
+| 52779 | Convergence took over 60 s. The relay offered changes that waited in the gate, but could not send them | 392061f |
+| 455 | A depot whose snapshot would not open refused every read, and called itself current | 21b61cd |
+| 483 | A depot that lost its last neighbour while catching up called itself current | 9317db2 |
+| 33405 | So did one whose backlog was still in the gate | 248cd87 |
+| 1828 | A watch missed a claim that a skipped epoch had settled the other way | ec882cc |
+| 29707 | A watch missed a claim that lost to one which had since been replaced | f4a48a0 |
+
+## What we got wrong
+
+- **The first simulator was too kind.** After five fixes it passed 4,999 histories of 5,000. Faults that strike one machine while it recovers,
+  and two stricter checks, then failed 53 of 6,000. Holding jobs up between disk steps found one more bug.
+- **A fix elsewhere hid a bug.** The fold's bug vanished when the gate arrived, because changes now seldom merged out of order. With the
+  gate's wait set to nothing it was back four times in 9,308 histories. A third of all histories now run so.
+- **Some failures were the simulator's.** Each check was corrected, and says why where it stands:
+  - a patch that turns a scalar back into an object rightly replaces the members that it saw there;
+  - a sole voter need not hear anybody to be current;
+  - a fetcher that dies holds an old epoch on its source for a minute, so tidying gets 100 s. Convergence still gets 60;
+  - a machine gets its 5 s to recover from a disk fault only once it is no longer paused, for a failed flush as for a failed log (seed 221239);
+  - writes that follow a lost one stay in the ledger;
+  - the alarm that excuses a loss may come after the faults end;
+  - it withheld vouching from a sound disk, and vouched for one whose vote had rotted. That forked the swarm (seed 35416), as it must. The runbook now warns of it.
+- **Two things cannot be fixed, and are limits.** A write's record that rots just after a power cut took its mark cannot be told from a torn one,
+  short of a second fsync for each write. And no rule can protect an epoch's only voter from an old copy that knows of nobody else.
+
+## Cost
+
+25,000 histories, which is 265 simulated hours, took 54 minutes of processor time on a shared and busy machine: 0.13 s each.
