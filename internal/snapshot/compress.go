@@ -29,20 +29,28 @@ const (
 // minCompressBytes is the size under which compressing is not worth trying.
 const minCompressBytes = 48
 
-// The coders are safe for concurrent use, and costly to make.
+// The coders are costly to make. One shared coder would hold a set of tables for
+// each processor and take them in turn, so that none was ever in the cache; a pool
+// hands back the one that was used last.
 var (
-	denseEncoder  = zstdEncoder(zstd.SpeedFastest)
-	denserEncoder = zstdEncoder(zstd.SpeedDefault)
-	zstdDecoder   = sync.OnceValue(func() *zstd.Decoder {
-		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true)))
-	})
+	denseEncoders  = zstdEncoders(zstd.SpeedFastest)
+	denserEncoders = zstdEncoders(zstd.SpeedDefault)
+	zstdDecoders   = sync.Pool{New: func() any {
+		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true)))
+	}}
 )
 
-func zstdEncoder(level zstd.EncoderLevel) func() *zstd.Encoder {
-	return sync.OnceValue(func() *zstd.Encoder {
-		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderCRC(false),
+func zstdEncoders(level zstd.EncoderLevel) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1),
 			zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true)))
-	})
+	}}
+}
+
+func appendZstd(dst, raw []byte, encoders *sync.Pool) []byte {
+	e := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(e)
+	return e.EncodeAll(raw, dst)
 }
 
 // FSE tables are built for every use, so small ones are worth a little precision.
@@ -71,10 +79,10 @@ func compress(dst, raw []byte, c codec) []byte {
 		dst = slices.Grow(dst, s2.MaxEncodedLen(len(raw)))
 		dst = dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], raw))]
 	case dense:
-		dst = denseEncoder().EncodeAll(raw, dst)
+		dst = appendZstd(dst, raw, denseEncoders)
 	case denser:
 		dst[start] = byte(dense)
-		dst = denserEncoder().EncodeAll(raw, dst)
+		dst = appendZstd(dst, raw, denserEncoders)
 	case entropy:
 		s := fseEncoders.Get().(*fse.Scratch)
 		defer fseEncoders.Put(s)
@@ -117,7 +125,9 @@ func decompress(room *[]byte, stored []byte, rawBytes int) (string, error) {
 		}
 		raw, err = s2.Decode(raw, body)
 	case dense:
-		raw, err = zstdDecoder().DecodeAll(body, raw)
+		d := zstdDecoders.Get().(*zstd.Decoder)
+		defer zstdDecoders.Put(d)
+		raw, err = d.DecodeAll(body, raw)
 	case entropy:
 		s := fseDecoders.Get().(*fse.Scratch)
 		defer fseDecoders.Put(s)
