@@ -4,7 +4,7 @@ All figures are from one core of a shared, busy machine (load 20 to 70 on 32 cor
 
 ## The problem
 The overlay takes every change of the swarm, 30,000 a second, for a few percent of a core, in bounded memory. After early experiments
-the plan was Pebble behind a table that combines writes. Working out what the rest of the system asks of it gave three needs that a
+we meant to use Pebble behind a table that combines writes. Working out what the rest of the system asks of it gave three needs that a
 key-value store does not have:
 
 1. **An exact cut.** Every node must fold the very same changes, while newer ones are already overwriting them. With Pebble that means

@@ -13,7 +13,7 @@ import (
 	"tideline/internal/clock"
 )
 
-// The model is the contract, slowly. It keeps every value and every single
+// The model is the README's table, slowly. It keeps every value and every single
 // increment for ever, and each change lists the very ones that it took away. It
 // has no slots, marks, running totals or folds.
 

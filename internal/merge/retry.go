@@ -79,33 +79,33 @@ func (f *folder) retries(l *life) {
 
 // Discard returns the entries that drop a quarantine entry of this state.
 func (s *State) Discard(h *Held, by Author) []Entry {
-	w := s.newWriter(by)
-	w.guardRemovals = true // so that it can be overruled as a whole
-	w.discard(h)
-	return w.finish()
+	ed := s.newEditor(by)
+	ed.guardRemovals = true // so that it can be overruled as a whole
+	ed.discard(h)
+	return ed.finish()
 }
 
 // Retry returns the entries that write a quarantine entry afresh, as a patch
 // and increments, and drop it. Far values must be loaded.
 func (s *State) Retry(h *Held, by Author) []Entry {
-	w := s.newWriter(by)
-	w.guardValues, w.guardRemovals = true, true
-	w.discard(h)
+	ed := s.newEditor(by)
+	ed.guardValues, ed.guardRemovals = true, true
+	ed.discard(h)
 
 	r, at := retry{holder: h.Writer}, by.Time
 	if last, _ := s.chains(s.life(h.Life)); last[h.Writer] != nil {
 		r.follows, at = last[h.Writer].Dot(), max(at, last[h.Writer].Time+1)
 	}
-	w.emit(Entry{Life: h.Life, Kind: Retry, Time: at, Value: r.encode()}, true)
+	ed.emit(Entry{Life: h.Life, Kind: Retry, Time: at, Value: r.encode()}, true)
 
 	if !s.Exists() {
-		w.create(false)
+		ed.create(false)
 	}
 	body, _ := fieldsOf("", slices.DeleteFunc(slices.Clone(h.leaves), func(l leaf) bool { return l.beaten }))
-	if err := w.patch("", body, s.cells); err != nil {
+	if err := ed.patch("", body, s.cells); err != nil {
 		panic("merge: a retry replaces what it cannot add to, yet: " + err.Error())
 	}
-	return w.finish()
+	return ed.finish()
 }
 
 // fieldsOf turns the leading leaves that lie beneath p back into an edit's fields.
@@ -121,25 +121,25 @@ func fieldsOf(p Path, leaves []leaf) (fields []field, rest []leaf) {
 	return fields, leaves
 }
 
-func (w *writer) discard(h *Held) {
-	end := Entry{Life: h.Life, Kind: End, Time: w.by.Time}
+func (ed *editor) discard(h *Held) {
+	end := Entry{Life: h.Life, Kind: End, Time: ed.by.Time}
 	if h.LostClaim {
 		end.Kind = Lost
 	}
 	if h.Writer != 0 {
 		end.Marks = []clock.Dot{{Writer: h.Writer, Seq: h.Seq}}
 	}
-	w.emit(end, w.guardRemovals)
+	ed.emit(end, ed.guardRemovals)
 	for k := 0; k < len(h.cells); {
-		lo, hi := w.field(h.cells[k])
-		taken, raised := w.taken(lo, hi), false
+		lo, hi := ed.field(h.cells[k])
+		taken, raised := ed.taken(lo, hi), false
 		for ; k < len(h.cells) && h.cells[k] < hi; k++ {
-			if e := &w.entries[h.cells[k]]; e.Kind == Tally {
+			if e := &ed.entries[h.cells[k]]; e.Kind == Tally {
 				taken, raised = taken.raised(readingOf(e)), true
 			}
 		}
 		if raised {
-			w.take(&w.entries[lo], taken)
+			ed.take(&ed.entries[lo], taken)
 		}
 	}
 }

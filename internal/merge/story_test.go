@@ -12,7 +12,7 @@ import (
 	"tideline/internal/wire"
 )
 
-// Each story is a row of the contract, or a bug that was once here. A line is a
+// Each story is a row of the README's table, or a bug that was once here. A line is a
 // replica's number and what it does; "heal => x" syncs all and expects x.
 var stories = map[string]string{
 	"creations merge": `
