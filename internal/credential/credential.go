@@ -17,7 +17,6 @@ import (
 	"os"
 	"regexp"
 	"sync/atomic"
-	"time"
 )
 
 // ErrForeign means that a certificate was not issued to a depot of this swarm.
@@ -37,12 +36,11 @@ func CheckName(name string) error {
 // Identity is what a certificate proves.
 type Identity struct {
 	Name   string
-	Serial string    // in hex; every enrolment has its own
-	Issued time.Time // by the operator's clock
+	Serial string // in hex; every enrolment has its own
 }
 
 func identityOf(cert *x509.Certificate) Identity {
-	return Identity{cert.Subject.CommonName, cert.SerialNumber.Text(16), cert.NotBefore}
+	return Identity{cert.Subject.CommonName, cert.SerialNumber.Text(16)}
 }
 
 // Credential is one depot's file. It is safe for concurrent use.

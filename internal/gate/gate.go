@@ -10,8 +10,8 @@
 package gate
 
 import (
-	"errors"
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 

@@ -1,6 +1,6 @@
 // Package importer reads a file of documents, one {"key", "doc"} a line, and
 // returns them in key order. The file may be far larger than memory: it is
-// sorted in pieces on disk, which are then merged.
+// sorted a part at a time, and the parts, spilled to disk, are then merged.
 package importer
 
 import (
@@ -25,8 +25,8 @@ import (
 	"tideline/internal/wire"
 )
 
-// pieceBytes is how much is sorted in memory at a time.
-var pieceBytes = 128 << 20
+// spillBytes is how much is sorted in memory at a time.
+var spillBytes = 128 << 20
 
 const maxLineBytes = 8 * api.MaxDocBytes // room for whitespace
 
@@ -37,17 +37,17 @@ type Document struct {
 }
 
 // Sorted yields the documents in key order. A key that appears twice is an
-// error. It uses scratch for its pieces, and leaves nothing there.
+// error. It uses scratch for its spills, and leaves nothing there.
 func Sorted(ctx context.Context, scratch vfs.FS, in io.Reader) iter.Seq2[Document, error] {
 	return func(yield func(Document, error) bool) {
-		pieces, err := split(ctx, scratch, in)
+		spills, err := split(ctx, scratch, in)
 		defer func() {
-			for _, p := range pieces {
+			for _, p := range spills {
 				p.file.Close()
 			}
 		}()
 		if err == nil {
-			err = mergePieces(slices.Clone(pieces), yield)
+			err = mergeSpills(slices.Clone(spills), yield)
 		}
 		if err != nil {
 			yield(Document{}, err)
@@ -55,7 +55,7 @@ func Sorted(ctx context.Context, scratch vfs.FS, in io.Reader) iter.Seq2[Documen
 	}
 }
 
-func split(ctx context.Context, scratch vfs.FS, in io.Reader) (pieces []*piece, err error) {
+func split(ctx context.Context, scratch vfs.FS, in io.Reader) (spills []*spill, err error) {
 	lines := bufio.NewScanner(in)
 	lines.Buffer(make([]byte, 0, 1<<20), maxLineBytes)
 	var docs []Document
@@ -63,37 +63,37 @@ func split(ctx context.Context, scratch vfs.FS, in io.Reader) (pieces []*piece, 
 		if more = lines.Scan(); more && len(bytes.TrimSpace(lines.Bytes())) > 0 {
 			var d Document
 			if err := json.Unmarshal(lines.Bytes(), &d); err != nil {
-				return pieces, fmt.Errorf("import line %d: %w", n, err)
+				return spills, fmt.Errorf("import line %d: %w", n, err)
 			} else if !utf8.Valid(lines.Bytes()) { // Unmarshal would quietly change the key
-				return pieces, fmt.Errorf("import line %d: it must be UTF-8", n)
+				return spills, fmt.Errorf("import line %d: it must be UTF-8", n)
 			} else if d.Key == "" || d.Doc == nil {
-				return pieces, fmt.Errorf(`import line %d: it needs a "key" and a "doc"`, n)
+				return spills, fmt.Errorf(`import line %d: it needs a "key" and a "doc"`, n)
 			}
 			docs, size = append(docs, d), size+len(lines.Bytes())+64
 		}
 		if err := errors.Join(lines.Err(), ctx.Err()); err != nil {
-			return pieces, fmt.Errorf("import line %d: %w", n, err)
+			return spills, fmt.Errorf("import line %d: %w", n, err)
 		}
-		if size >= pieceBytes || !more && size > 0 {
-			p, err := writePiece(scratch, docs)
+		if size >= spillBytes || !more && size > 0 {
+			p, err := writeSpill(scratch, docs)
 			if err != nil {
-				return pieces, fmt.Errorf("sort the import on disk: %w", err)
+				return spills, fmt.Errorf("sort the import on disk: %w", err)
 			}
-			pieces, docs, size = append(pieces, p), docs[:0], 0
+			spills, docs, size = append(spills, p), docs[:0], 0
 		}
 	}
-	return pieces, nil
+	return spills, nil
 }
 
-// piece is some sorted documents in a file that has no name, so that not even a
+// spill is some sorted documents in a file that has no name, so that not even a
 // crash leaves it behind.
-type piece struct {
+type spill struct {
 	file vfs.File
 	in   *s2.Reader
 	head Document
 }
 
-func writePiece(scratch vfs.FS, docs []Document) (*piece, error) {
+func writeSpill(scratch vfs.FS, docs []Document) (*spill, error) {
 	const name = "import.tmp"
 	f, err := scratch.Create(name)
 	if err != nil {
@@ -110,10 +110,10 @@ func writePiece(scratch vfs.FS, docs []Document) (*piece, error) {
 	if err = errors.Join(err, out.Close()); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return &piece{file: f, in: s2.NewReader(io.NewSectionReader(f, 0, math.MaxInt64))}, nil
+	return &spill{file: f, in: s2.NewReader(io.NewSectionReader(f, 0, math.MaxInt64))}, nil
 }
 
-func (p *piece) next() error {
+func (p *spill) next() error {
 	key, err := p.text()
 	if p.head.Key = string(key); err == nil {
 		p.head.Doc, err = p.text()
@@ -121,7 +121,7 @@ func (p *piece) next() error {
 	return err
 }
 
-func (p *piece) text() ([]byte, error) {
+func (p *spill) text() ([]byte, error) {
 	n, err := binary.ReadUvarint(p.in)
 	if err != nil {
 		return nil, err
@@ -131,15 +131,15 @@ func (p *piece) text() ([]byte, error) {
 	return b, err
 }
 
-func mergePieces(pieces []*piece, yield func(Document, error) bool) error {
-	for _, p := range pieces {
+func mergeSpills(spills []*spill, yield func(Document, error) bool) error {
+	for _, p := range spills {
 		if err := p.next(); err != nil {
 			return err
 		}
 	}
-	for last := ""; len(pieces) > 0; {
-		// There are some thirty pieces in a full depot, too few to need a heap.
-		p := slices.MinFunc(pieces, func(a, b *piece) int { return strings.Compare(a.head.Key, b.head.Key) })
+	for last := ""; len(spills) > 0; {
+		// There are some thirty spills in a full depot, too few to need a heap.
+		p := slices.MinFunc(spills, func(a, b *spill) int { return strings.Compare(a.head.Key, b.head.Key) })
 		if p.head.Key == last {
 			return fmt.Errorf("import: the key %q appears twice", last)
 		}
@@ -147,7 +147,7 @@ func mergePieces(pieces []*piece, yield func(Document, error) bool) error {
 			return nil
 		}
 		if err := p.next(); err == io.EOF {
-			pieces = slices.DeleteFunc(pieces, func(q *piece) bool { return q == p })
+			spills = slices.DeleteFunc(spills, func(q *spill) bool { return q == p })
 		} else if err != nil {
 			return err
 		}

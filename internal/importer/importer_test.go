@@ -15,10 +15,10 @@ import (
 	"tideline/internal/vfs"
 )
 
-// sorted imports in pieces of a few documents.
+// sorted imports in spills of a few documents.
 func sorted(t *testing.T, ctx context.Context, scratch *vfs.Mem, in io.Reader) (docs []string, err error) {
-	defer func(n int) { pieceBytes = n }(pieceBytes)
-	pieceBytes = 500
+	defer func(n int) { spillBytes = n }(spillBytes)
+	spillBytes = 500
 	for d, failure := range Sorted(ctx, scratch, in) {
 		if err = failure; err == nil {
 			docs = append(docs, d.Key+string(d.Doc))
@@ -39,7 +39,7 @@ func shuffled(count int) (lines string, want []string) {
 	return lines, want
 }
 
-func TestPiecesAreMergedInKeyOrder(t *testing.T) {
+func TestSpillsAreMergedInKeyOrder(t *testing.T) {
 	for _, count := range []int{0, 1, 6, 7, 200} {
 		lines, want := shuffled(count)
 		got, err := sorted(t, t.Context(), vfs.NewMem(1), strings.NewReader(strings.TrimSpace(lines)))

@@ -108,9 +108,6 @@ func (n *Node) Close() error {
 	return errors.Join(n.transport.Close(), n.replica.Close(), n.unlock.Close())
 }
 
-// Addr is where the node listens for peers.
-func (n *Node) Addr() string { return n.transport.Addr() }
-
 func (n *Node) onLoop(ctx context.Context, f func()) error {
 	if err := n.loop.Do(ctx, f); err != nil {
 		return api.Errorf(api.CodeUnavailable, "%v", err)

@@ -107,7 +107,6 @@ func (r *Rejoin) admit(c *fetcher, m hello) {
 	}
 	c.offer, c.admitted, c.active = o, now, now
 	if !r.makeRoom(len(fellows) == 0, now) {
-		r.stats.Refused++
 		r.refuse(c, answer{busy, reply.referrals})
 		return
 	}

@@ -132,7 +132,7 @@ func (f *fetch) apply() {
 			case errors.Is(err, snapshot.ErrMismatch):
 				f.reject(a, err)
 			case errors.Is(err, vfs.ErrDamaged) && a.since != 0:
-				f.r.cfg.Log.Warn("the old snapshot is damaged; fetching a range whole", "epoch", f.id, "range", a.rng, "err", err)
+				f.r.cfg.Log.Warn("the old snapshot is damaged; fetching a range whole", "epoch", f.id, "range", a.rng, "error", err)
 				f.ranges[a.rng].since = 0
 				f.want(a.rng)
 			default:
@@ -199,7 +199,7 @@ func (f *fetch) finish() {
 // fail handles trouble on this node, such as a full disk. It frees our places at
 // the sources, and forgets all that is not on disk.
 func (f *fetch) fail(err error) {
-	f.r.cfg.Log.Warn("cannot store a fetched snapshot; will try again", "epoch", f.id, "err", err)
+	f.r.cfg.Log.Warn("cannot store a fetched snapshot; will try again", "epoch", f.id, "error", err)
 	f.dropSources()
 	f.phase, f.failure, f.retryAt = Waiting, err, f.r.backOff(firstRetry, longestRetry, f.failures)
 	f.failures++

@@ -2,8 +2,6 @@ package rejoin
 
 import (
 	"time"
-
-	"tideline/internal/epoch"
 )
 
 // Phase is the stage that a fetch is in, in a word fit for an operator.
@@ -22,11 +20,9 @@ const (
 // Progress describes the present fetch.
 type Progress struct {
 	Phase                   Phase
-	Target                  epoch.ID
 	RangesDone, RangesTotal int // done includes those that needed no fetching
 	BytesFetched            int64
 	BytesPerSec             int64 // over the last few seconds
-	Sources                 int
 	Elapsed                 time.Duration
 	Failure                 error // the local failure, until a range is stored again
 }
@@ -39,11 +35,9 @@ func (r *Rejoin) Progress() Progress {
 	}
 	p := Progress{
 		Phase:        f.phase,
-		Target:       f.id,
 		RangesDone:   len(f.ranges) - f.left,
 		BytesFetched: f.meter.total,
 		BytesPerSec:  int64(f.meter.perSec),
-		Sources:      f.admittedSources(),
 		Elapsed:      r.host.Now().Sub(f.started),
 		Failure:      f.failure,
 	}
@@ -63,7 +57,6 @@ type Stats struct {
 
 	ServedBytes int64 // of pieces
 	DiffsMade   int64 // other pieces were served from the cache
-	Refused     int64 // fetchers referred elsewhere for lack of a place
 	Fetchers    int   // connected now
 }
 

@@ -178,7 +178,7 @@ func (f *fetch) shun(s *source, err error) {
 	}
 	s.shunned = true
 	f.r.cfg.Log.Warn("a peer sent a wrong piece of a snapshot; trying others. If this repeats, check that depot's disk",
-		"epoch", f.id, "peer", s.name, "err", err)
+		"epoch", f.id, "peer", s.name, "error", err)
 	f.drop(s)
 	s.contact.restUntil = f.r.backOff(firstShun, longestShun, s.contact.shuns)
 	s.contact.shuns++

@@ -128,7 +128,7 @@ func (r *Rejoin) open(o *offer) {
 		}
 	}, func() {
 		if err != nil {
-			r.cfg.Log.Warn("cannot open a snapshot for a peer", "epoch", o.id, "err", err)
+			r.cfg.Log.Warn("cannot open a snapshot for a peer", "epoch", o.id, "error", err)
 			r.withdraw(o.id)
 			return
 		}
@@ -169,7 +169,7 @@ func (r *Rejoin) diff(c *fetcher) bool {
 				r.cache.put(cacheKey{o.id, p}, bodies[i], r.host.Now())
 				c.supply(p, bodies[i])
 			} else if o.snap == snap && c.unwant(p) { // a snapshot that came meanwhile gets its own try
-				r.cfg.Log.Debug("cannot serve a range", "epoch", o.id, "range", p.rng, "peer", c.peer.Name, "err", errs[i])
+				r.cfg.Log.Debug("cannot serve a range", "epoch", o.id, "range", p.rng, "peer", c.peer.Name, "error", errs[i])
 				r.send(c.link, lack(p))
 			}
 		}

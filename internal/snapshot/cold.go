@@ -79,7 +79,7 @@ func (w *rewriter) assemble(d *draft, extents []extent) error {
 
 // storeSeals gives a block the seals that have been drafted.
 func (w *rewriter) storeSeals(b *block) (err error) {
-	if old := w.source; old != nil && len(w.seals.extents) == 1 && w.seals.extents[0] == old.seals.whole() {
+	if old := w.lastRead; old != nil && len(w.seals.extents) == 1 && w.seals.extents[0] == old.seals.whole() {
 		b.seals, b.sealsHash = old.seals, old.sealsHash
 		return nil
 	}
@@ -121,8 +121,8 @@ func (w *rewriter) storeValues(b *block) error {
 		}
 		out, rest = append(out, x), rest[n:]
 	}
-	if w.source != nil && slices.Equal(out, w.source.cold) {
-		b.cold = w.source.cold
+	if w.lastRead != nil && slices.Equal(out, w.lastRead.cold) {
+		b.cold = w.lastRead.cold
 	} else {
 		b.cold = slices.Clone(out)
 	}

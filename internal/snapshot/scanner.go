@@ -9,15 +9,15 @@ import "tideline/internal/wire"
 // decoded from it, last only until the next block is read.
 type scanner struct {
 	*reader
-	blocks   []block     // those left; the first is the current one
-	passed   int32       // records passed in the current block
-	source   *block      // the block that was read last
+	blocks   []block // those left; the first is the current one
+	passed   int32   // records passed in the current block
+	lastRead *block
 	records  wire.Reader // its records after rec
 	cold     []extent    // its cold extents after rec's
 	coldLeft uint32      // bytes of rec's cold extent that come after rec
 	// sharing is set if the blocks' parts may go into a new snapshot.
 	sharing bool
-	loaded  bool // source is the current block
+	loaded  bool // lastRead is the current block
 	peeked  bool // rec is the current record
 	rec     record
 	err     error
@@ -60,7 +60,7 @@ func (s *scanner) load(b *block) bool {
 	if err != nil {
 		return s.fail(err)
 	}
-	s.records, s.loaded, s.source, s.cold, s.coldLeft = *wire.NewReader(text), true, b, b.cold, 0
+	s.records, s.loaded, s.lastRead, s.cold, s.coldLeft = *wire.NewReader(text), true, b, b.cold, 0
 	s.rec.far, s.rec.seal = extent{}, extent{part: b.seals}
 	return true
 }
@@ -73,7 +73,7 @@ func (s *scanner) fail(err error) bool {
 
 // decode decodes the record that peek found.
 func (s *scanner) decode(d *document) bool {
-	return d.decode(&s.rec) == nil || s.fail(s.damage(&s.source.hot, "is malformed"))
+	return d.decode(&s.rec) == nil || s.fail(s.damage(&s.lastRead.hot, "is malformed"))
 }
 
 // pass moves beyond the record that peek found.

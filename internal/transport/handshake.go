@@ -34,7 +34,7 @@ func (t *Transport) dial(l *link, addr string) {
 	defer t.retire(l)
 	raw, err := t.connect(l.ctx, addr)
 	if err != nil {
-		t.log.Debug("cannot reach a peer", "addr", addr, "err", err)
+		t.log.Debug("cannot reach a peer", "addr", addr, "error", err)
 		return
 	}
 	s := &socket{TCPConn: raw}
@@ -53,7 +53,7 @@ func (t *Transport) acceptAll() {
 		raw, err := t.listener.Accept()
 		if err != nil {
 			if sleep(t.ctx, acceptPause) {
-				t.warnRefused.Do(func() { t.log.Warn("cannot accept peers", "err", err) })
+				t.warnRefused.Do(func() { t.log.Warn("cannot accept peers", "error", err) })
 			}
 			continue
 		}
@@ -138,7 +138,7 @@ func (t *Transport) handshake(ctx context.Context, s *socket, side func(net.Conn
 // certificate looks at the file on every handshake, so renewal needs no restart.
 func (t *Transport) certificate() *tls.Certificate {
 	if err := t.credential.Reload(); err != nil {
-		t.warnStale.Do(func() { t.log.Warn("keeping the credential already loaded", "err", err) })
+		t.warnStale.Do(func() { t.log.Warn("keeping the credential already loaded", "error", err) })
 	}
 	return t.credential.Certificate()
 }
@@ -149,9 +149,9 @@ func (t *Transport) refused(addr string, err error) {
 	var op *net.OpError
 	if errors.Is(err, credential.ErrForeign) || errors.As(err, &op) && op.Op == "remote error" {
 		t.warnRefused.Do(func() {
-			t.log.Warn("cannot link with a peer; check that both were enrolled in one swarm and run compatible versions", "addr", addr, "err", err)
+			t.log.Warn("cannot link with a peer; check that both were enrolled in one swarm and run compatible versions", "addr", addr, "error", err)
 		})
 		return
 	}
-	t.log.Debug("cannot link with a peer", "addr", addr, "err", err)
+	t.log.Debug("cannot link with a peer", "addr", addr, "error", err)
 }

@@ -92,7 +92,7 @@ func (l *link) run(conn *tls.Conn, s *socket, peer host.Peer) {
 		// A failed write leaves the reader to deliver what has arrived: it will
 		// meet the same failure next.
 		if err := l.writeAll(conn); err != nil {
-			t.log.Debug("link cannot send", "peer", peer.Name, "err", err)
+			t.log.Debug("link cannot send", "peer", peer.Name, "error", err)
 		}
 	})
 	helpers.Go(func() {
@@ -100,7 +100,7 @@ func (l *link) run(conn *tls.Conn, s *socket, peer host.Peer) {
 		s.close()
 	})
 	if err := l.readAll(conn); !errors.Is(err, io.EOF) && l.ctx.Err() == nil {
-		t.log.Debug("link failed", "peer", peer.Name, "err", err)
+		t.log.Debug("link failed", "peer", peer.Name, "error", err)
 	}
 	l.abort()
 	helpers.Wait()

@@ -84,7 +84,7 @@ func (t *Transport) tuneSocket(_, _ string, raw syscall.RawConn) error {
 		t.warnBBR.Do(func() {
 			t.counters.noBBR.Store(true)
 			t.log.Warn("BBR IS UNAVAILABLE: on a link that loses 1% of packets, expect 2 Mbit/s or less. "+
-				"On Linux, run `modprobe tcp_bbr` and add bbr to the sysctl net.ipv4.tcp_allowed_congestion_control", "err", err)
+				"On Linux, run `modprobe tcp_bbr` and add bbr to the sysctl net.ipv4.tcp_allowed_congestion_control", "error", err)
 		})
 	}
 	return nil

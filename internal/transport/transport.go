@@ -144,7 +144,7 @@ func (t *Transport) Send(id host.Link, frame host.Frame) {
 	}
 	t.mu.Unlock()
 	if err := l.enqueue(frame); err != nil {
-		t.log.Warn("closing a link", "link", id, "err", err)
+		t.log.Warn("closing a link", "link", id, "error", err)
 		l.abort()
 	}
 }
