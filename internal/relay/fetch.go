@@ -89,7 +89,7 @@ func (p *peer) closeFetch(took time.Duration) {
 // that is gone or far too slow. Mere waiting is no reason: when every uplink is
 // full, so is every line, and a move would only send the same run twice.
 func (r *Relay) checkFetch(s *stream, now time.Time) {
-	p, waited := s.source.peer, now.Sub(s.askedAt)
+	p, waited := s.source.peer, min(now.Sub(s.askedAt), now.Sub(s.fedAt))
 	if waited <= quickFetch+p.bestTrip {
 		return
 	}

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// maxRunBytes bounds a run, packed or not. It must be applied in one piece.
+	// maxRunBytes bounds a run, packed or not. It must be applied in one piece,
+	// so a store makes them far smaller.
 	maxRunBytes = 1 << 30
 
 	// After the store refuses changes, asking pauses for a time that doubles.
@@ -62,6 +63,9 @@ func (r *Relay) receiveChunk(p *peer, current bool, in *wire.Reader) error {
 	}
 	s := r.stream(span.Writer)
 	r.tail.addRun(&run{stream: s, from: span.From, to: span.To, packed: packed})
+	if s.source != nil && s.source.peer == p {
+		s.fedAt = r.host.Now()
+	}
 	r.advance(s, span.To)
 	r.announce(s)
 	return nil

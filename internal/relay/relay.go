@@ -47,7 +47,8 @@ type Store interface {
 	// "not now", unless it wraps [wire.ErrMalformed], which blames the sender.
 	Apply([]merge.Span) error
 	// Runs runs off the loop. For writers in after, it returns all that the store
-	// holds beyond that point. It may leave some out, to bound its memory.
+	// holds beyond that point. To bound its memory it may leave some writers out,
+	// and end a run early.
 	Runs(ctx context.Context, after clock.Vector) ([]merge.Span, error)
 }
 

@@ -19,6 +19,7 @@ type scanner struct {
 	running bool
 	stale   bool // the store was repaired under the running scan
 	notTill time.Time
+	held    clock.Vector // of its writers, when the last scan began
 }
 
 // scanned is a run on its way from a scan to the loop.
@@ -46,6 +47,10 @@ func (r *Relay) startScan(now time.Time) {
 		err  error
 	)
 	store, budget := r.store, r.cfg.RunBytes/2
+	r.scan.held = clock.Vector{}
+	for w := range after {
+		r.scan.held[w] = r.byWriter[w].have
+	}
 	r.host.Go(func(ctx context.Context) {
 		runs, err = readRuns(ctx, store, after, needed, budget)
 	}, func() {
@@ -53,8 +58,10 @@ func (r *Relay) startScan(now time.Time) {
 	})
 }
 
-// holes returns, for each writer, the earliest point from which a fetching
-// neighbour could not be served, and the writers that are being waited for.
+// holes returns, for each writer, the point from which to read, and the writers
+// that are being waited for. That is the earliest point at which a fetch waits,
+// or else the earliest that one is expected to reach. A guess must not displace
+// a need, since a run may end before it gets that far.
 func (r *Relay) holes() (after clock.Vector, needed map[clock.WriterID]bool) {
 	after, needed = clock.Vector{}, map[clock.WriterID]bool{}
 	for _, p := range r.peers {
@@ -62,31 +69,40 @@ func (r *Relay) holes() (after clock.Vector, needed map[clock.WriterID]bool) {
 			continue
 		}
 		for _, s := range r.streams {
-			t := s.tie(p)
-			at := t.has
-			if t.feed != feedNothing {
-				at = t.cursor
-			}
-			at = max(at, r.cut[s.writer])
-			hadRun := t.feed == feedLive || t.feed == feedFetch && t.hadRun
-			if t.run.serves(at) {
-				at, hadRun = t.run.to, true
-			}
-			for u := s.runAfter(at); u != nil && !r.fromTail(s, at, hadRun); u = s.runAfter(at) {
-				at, hadRun = u.to, true
-			}
-			if at >= s.have || r.fromTail(s, at, hadRun) {
+			at, waits := r.hole(s.tie(p))
+			if at >= s.have || needed[s.writer] && !waits {
 				continue
 			}
-			if earlier, ok := after[s.writer]; !ok || at < earlier {
+			if earlier, ok := after[s.writer]; !ok || at < earlier || waits && !needed[s.writer] {
 				after[s.writer] = at
 			}
-			if t.feed == feedFetch {
+			if waits {
 				needed[s.writer] = true
 			}
 		}
 	}
 	return after, needed
+}
+
+// hole returns how far a neighbour can be served from memory, and whether it has
+// a fetch that stands there now.
+func (r *Relay) hole(t *tie) (at clock.Seq, waits bool) {
+	s, start := t.stream, t.has
+	if t.feed != feedNothing {
+		start = t.cursor
+	}
+	start = max(start, r.cut[s.writer])
+	at, hadRun := start, t.feed == feedLive || t.feed == feedFetch && t.hadRun
+	if t.run.serves(at) {
+		at, hadRun = t.run.to, !t.run.short
+	}
+	for u := s.runAfter(at); u != nil && !r.fromTail(s, at, hadRun); u = s.runAfter(at) {
+		at, hadRun = u.to, !u.short
+	}
+	if r.fromTail(s, at, hadRun) {
+		return s.have, false
+	}
+	return at, t.feed == feedFetch && at == start
 }
 
 var errNoRun = errors.New("the store holds less than its clock said")
@@ -137,6 +153,8 @@ func (r *Relay) finishScan(runs []scanned, err error) {
 	for _, found := range runs {
 		u := &found.run
 		u.stream = r.stream(found.writer)
+		// What waits to be shown comes a few changes at a time; the tail does that better.
+		u.short = u.to < r.scan.held[found.writer] && u.to-u.from > r.cfg.SmallGap
 		r.tail.addRun(u)
 		// Those who waited hold on to it, so the next run cannot push it out unsent.
 		for _, t := range u.stream.ties {

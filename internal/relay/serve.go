@@ -182,8 +182,8 @@ func (r *Relay) nextInLine() (next *peer) {
 // Across a short gap they do, though a run is shorter: one that straddles the
 // next cut leaves its receiver unable to fold. Across a long gap they must not,
 // even if the tail has them all, as it does on a depot that was alone for hours:
-// its history is fifty times its net effect. After one run the tail takes over,
-// or a fast writer would open a new long gap during every scan.
+// its history is fifty times its net effect. After one whole run the tail takes
+// over, or a fast writer would open a new long gap during every scan.
 func (r *Relay) fromTail(s *stream, at clock.Seq, hadRun bool) bool {
 	return s.spansAfter(at) != nil && (hadRun || s.have-at <= longGap*r.cfg.SmallGap)
 }
@@ -229,7 +229,7 @@ func (r *Relay) sendChunk(p *peer) (sent int) {
 	if p.sentBytes = end; end == len(packed) {
 		// The neighbour may have asked again meanwhile, from before this run.
 		if t.run.serves(t.cursor) {
-			t.cursor, t.hadRun = t.run.to, true
+			t.cursor, t.hadRun = t.run.to, !t.run.short
 		}
 		t.run, p.sending = nil, nil
 		if t.cursor >= t.stream.have {

@@ -27,6 +27,8 @@ type stream struct {
 	source    *tie // nil if nobody has been asked
 	askedAt   time.Time
 	askedFrom clock.Seq
+	// fedAt is when the source last brought a run. A large backlog is many.
+	fedAt time.Time
 	// former is the working source that was given up for this cheaper one, if any.
 	former *tie
 	// reaskedIn is the last epoch whose arrival made this node drop the source's frames.

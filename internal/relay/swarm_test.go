@@ -49,9 +49,10 @@ type node struct {
 	epoch  epoch.ID
 	links  map[host.Link]string // to the neighbours' names
 	clock  clock.Vector
-	refuse error // what Apply answers
-	noRuns error // what Runs answers
-	blamed int   // links closed for bad frames
+	refuse error     // what Apply answers
+	noRuns error     // what Runs answers
+	piece  clock.Seq // if not zero, runs end at its multiples
+	blamed int       // links closed for bad frames
 }
 
 func epochOf(number uint64) epoch.ID { return epoch.ID{Number: number, Hash: epoch.Hash{byte(number)}} }
@@ -158,7 +159,11 @@ func (n *node) Apply(spans []merge.Span) error {
 func (n *node) Runs(_ context.Context, after clock.Vector) (runs []merge.Span, err error) {
 	for _, w := range slices.Sorted(maps.Keys(after)) {
 		if from := max(after[w], n.cut[w]); from < n.clock[w] && len(runs) < max(2, len(n.swarm.nodes)*2/3) {
-			runs = append(runs, netEffect(n.swarm.between(w, from, n.clock[w])))
+			to := n.clock[w]
+			if n.piece > 0 {
+				to = min(to, from-from%n.piece+n.piece)
+			}
+			runs = append(runs, netEffect(n.swarm.between(w, from, to)))
 		}
 	}
 	return runs, n.noRuns

@@ -14,6 +14,8 @@ type run struct {
 	stream   *stream
 	from, to clock.Seq
 	packed   []byte
+	// short says that the store ended it early, and has another to follow it.
+	short bool
 }
 
 func (u *run) serves(cursor clock.Seq) bool { return u != nil && u.from <= cursor && cursor < u.to }

@@ -1,0 +1,78 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"tideline/internal/host/hosttest"
+	"tideline/internal/merge"
+)
+
+const pieceChanges = 10_000
+
+// backlog gives the first node that many runs, which no store will join.
+func (s *swarm) backlog(pieces, bytes int) {
+	for _, n := range s.nodes {
+		n.piece = pieceChanges
+	}
+	for range pieces {
+		s.nodes[0].blob(pieceChanges, bytes)
+	}
+	s.nodes[0].Reset()
+}
+
+func TestEachPieceIsReadOnceAndPassedOn(t *testing.T) {
+	s := newSwarm(t, 1, 3, hosttest.LEO, Config{})
+	s.backlog(20, 200_000)
+	s.nodes[1].join(s.nodes[0])
+	s.nodes[2].join(s.nodes[1])
+	s.await(s.nodes, 10*time.Second)
+	if n, wasted := s.sum(scans), s.sum(func(s Stats) uint64 { return s.WastedRunBytes }); n != 20 || wasted > 0 {
+		t.Errorf("%d scans for 20 pieces, and %d bytes wasted", n, wasted)
+	}
+}
+
+func TestAFetchDoesNotWaitForOneThatIsFurtherBehind(t *testing.T) {
+	s := newSwarm(t, 1, 3, hosttest.LEO, Config{RunBytes: 1})
+	source, far, near := s.nodes[0], s.nodes[1], s.nodes[2]
+	s.backlog(40, 500_000)
+	near.clock[source.writer] = 39 * pieceChanges
+	near.Reset()
+	far.join(source)
+	s.Run(time.Second)
+	near.join(source)
+	s.await([]*node{near}, 2*time.Second)
+	s.await(s.nodes, 30*time.Second)
+	if n := s.sum(scans); n > 41 {
+		t.Errorf("%d scans for 41 pieces", n)
+	}
+}
+
+func TestASourceThatKeepsBringingPiecesIsKept(t *testing.T) {
+	s := newSwarm(t, 1, 3, hosttest.LEO, Config{})
+	s.backlog(40, 1_000_000)
+	s.nodes[1].clock = s.all()
+	s.nodes[1].Reset()
+	asker := s.nodes[2]
+	asker.join(s.nodes[0])
+	asker.join(s.nodes[1])
+	s.await(s.nodes, time.Minute)
+	if stalls := asker.Stats().Stalls; stalls > 0 {
+		t.Errorf("gave up on a working source %d times", stalls)
+	}
+}
+
+func TestTheTailDoesNotTakeOverAfterAPiece(t *testing.T) {
+	const smallGap = 10
+	s := newSwarm(t, 1, 2, hosttest.LAN, Config{SmallGap: smallGap})
+	source, asker := s.nodes[0], s.nodes[1]
+	source.piece = 10 * smallGap
+	for range 5 * source.piece {
+		source.Publish([]merge.Span{source.blob(1, 10)})
+	}
+	asker.join(source)
+	s.await(s.nodes, time.Second)
+	if spans := asker.Stats().SpansIn; spans != 5 {
+		t.Errorf("5 pieces came as %d spans", spans)
+	}
+}
