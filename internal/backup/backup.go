@@ -43,7 +43,9 @@ func Write(ctx context.Context, out io.Writer, v *view.View) error {
 			return err
 		}
 		for _, run := range runs {
-			delete(after, run.Writer)
+			if after[run.Writer] = run.To; run.To == v.Overlay.Seq(run.Writer) {
+				delete(after, run.Writer)
+			}
 			w.part(run.Append(nil))
 		}
 	}

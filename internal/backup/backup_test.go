@@ -130,6 +130,37 @@ func TestRestoreGivesBackEverythingDurably(t *testing.T) {
 	requireContent(t, disk, want)
 }
 
+func TestALargeOverlayIsBackedUpInPieces(t *testing.T) {
+	const pieceBytes = 4096
+	b, _ := sample(t)
+	disk := vfs.NewMem(2)
+	must(t, restore(t, disk, b))
+	cfg := config(disk, 5)
+	cfg.Overlay.PieceBytes = pieceBytes
+	s, err := store.Open(t.Context(), cfg)
+	must(t, err)
+	defer s.Close()
+	for i := range 100 {
+		_, err := s.Write([]api.Edit{{Op: api.Put, Key: fmt.Sprint("load/", i), Doc: fmt.Appendf(nil, `{"note":"%0500d"}`, i)}}, "")
+		if must(t, err); s.CheckpointDue() {
+			must(t, errors.Join(s.Checkpoint(t.Context()), s.Merge(t.Context())))
+		}
+	}
+	v, err := s.View()
+	must(t, err)
+	defer v.Close()
+	var out bytes.Buffer
+	must(t, Write(t.Context(), &out, v))
+	for _, part := range split(out.Bytes()) {
+		if len(part) > pieceBytes*5/4 {
+			t.Errorf("a part has %d bytes", len(part))
+		}
+	}
+	disk = vfs.NewMem(3)
+	must(t, restore(t, disk, out.Bytes()))
+	requireContent(t, disk, contentOf(t, s))
+}
+
 // split returns a backup's head, and its parts with their own heads.
 func split(b []byte) (pieces [][]byte) {
 	for n := len(magic) + 1; ; n = 8 + int(binary.LittleEndian.Uint32(b)) {

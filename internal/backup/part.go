@@ -14,8 +14,8 @@ import (
 const (
 	magic   = "tideline-backup"
 	version = 1
-	// maxPartBytes bounds what a reader holds at once. The largest part is one
-	// writer's net effect on the overlay, and nodes compact long before this.
+	// maxPartBytes bounds what a reader holds at once. The overlay keeps its
+	// runs, and the snapshot its ranges, far below this.
 	maxPartBytes = 1 << 30
 )
 
@@ -51,7 +51,7 @@ func (w *writer) start() { w.write(append([]byte(magic), version)) }
 
 func (w *writer) part(body []byte) {
 	if len(body) > maxPartBytes {
-		w.err = errors.New("one writer has changed too much since the last epoch: compact, and back up again")
+		w.err = fmt.Errorf("a part of %d bytes is too long for a backup", len(body))
 	}
 	w.write(w.sum.add(body))
 	w.write(body)

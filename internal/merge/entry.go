@@ -95,6 +95,12 @@ func CompareSlot(a, b *Entry) int {
 	return cmp.Or(cmp.Compare(a.Kind.class(), b.Kind.class()), cmp.Compare(a.Writer, b.Writer), cmp.Compare(a.Tag, b.Tag))
 }
 
+// AppendSlot adds bytes that two entries share just if they are in one slot.
+func AppendSlot(b []byte, e *Entry) []byte {
+	b = clock.Dot{Writer: e.Writer, Seq: clock.Seq(e.Tag)}.Append(e.Life.Append(b))
+	return append(append(b, byte(e.Kind.class())), e.Path...)
+}
+
 // Doc is a key with its entries. Invariant: in slot order, one for each slot.
 type Doc struct {
 	Key     string

@@ -82,14 +82,14 @@ func (o *Overlay) apply(spans []merge.Span, rows []row) (err error) {
 			err = fmt.Errorf("writer %s is at %d, not %d: %w", s.Writer, held, s.From, ErrGap)
 			break
 		}
-		added := 0
+		added, bytes := 0, 0
 		for ; done < len(rows) && rows[done].span == i; done++ {
 			if done%warmKeys == 0 {
 				mem.keys.warm(rows[done:min(done+warmKeys, len(rows))])
 			}
 			if r := &rows[done]; r.seq > held {
 				mem.add(r)
-				added++
+				added, bytes = added+1, bytes+len(r.key)+len(r.entry)
 			}
 			if done%rowsPerLock == rowsPerLock-1 {
 				mem.mu.Unlock()
@@ -98,7 +98,7 @@ func (o *Overlay) apply(spans []merge.Span, rows []row) (err error) {
 			}
 		}
 		if s.To > held {
-			mem.noteSpan(s.Writer, interval{held, s.To}, added)
+			mem.noteSpan(s.Writer, interval{held, s.To}, added, bytes)
 			next.set(s.Writer, s.To)
 		}
 	}

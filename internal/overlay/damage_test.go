@@ -1,9 +1,12 @@
 package overlay
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"testing"
+
+	"github.com/zeebo/xxh3"
 
 	"tideline/internal/clock"
 	"tideline/internal/merge"
@@ -156,7 +159,7 @@ func FuzzList(f *testing.F) {
 func FuzzTable(f *testing.F) {
 	e := merge.Entry{Writer: 1, Seq: 1}
 	entry := merge.AppendEntry(nil, &e)
-	f.Add(append([]byte{1, 'k', byte(len(entry))}, entry...), "\x01\x01\x00\x00\x00\x00")
+	f.Add(append([]byte{1, 'k', byte(len(entry))}, entry...), "\x02\x01\x00\x00\x00\x00\x00")
 	f.Fuzz(func(t *testing.T, block []byte, index string) {
 		_, _ = decodeIndex(index, 1, 0)
 
@@ -164,6 +167,7 @@ func FuzzTable(f *testing.F) {
 		file, err := fs.Create("t")
 		must(t, err)
 		w := tableWriter{file: file, block: block, refs: []byte{0}}
+		w.prints = binary.LittleEndian.AppendUint16(nil, uint16(xxh3.HashString("k")))
 		if len(block) == 0 {
 			w.refs = nil
 		}

@@ -37,8 +37,9 @@ func (o *Overlay) NeedsMerge() bool {
 	return len(o.nextMerge(v)) > 0
 }
 
-// Merge rewrites tables until they are few, and hold nothing that the cut
-// covers. It may run beside Flush, and may be called again after an error.
+// Merge rewrites tables until they are as few as [Options.PieceBytes] allows,
+// and hold nothing that the cut covers. It may run beside Flush, and may be
+// called again after an error.
 func (o *Overlay) Merge(ctx context.Context) error {
 	o.merging.Lock()
 	defer o.merging.Unlock()
@@ -50,11 +51,11 @@ func (o *Overlay) Merge(ctx context.Context) error {
 
 // nextMerge returns the adjacent layers that should become one, if any.
 func (o *Overlay) nextMerge(v *version) []layer {
-	v.planned.Do(func() { v.plan = planMerge(v, o.opts.MergeTables) })
+	v.planned.Do(func() { v.plan = planMerge(v, o.opts) })
 	return v.plan
 }
 
-func planMerge(v *version, fewest int) []layer {
+func planMerge(v *version, opts Options) []layer {
 	// First what the cut covers. Doing these one by one needs the least room,
 	// and a table that is wholly covered is dropped without being read.
 	for i, l := range v.layers {
@@ -66,15 +67,17 @@ func planMerge(v *version, fewest int) []layer {
 	// Then the longest tail in which the newer tables together outweigh the
 	// oldest. Each merge doubles the table that an entry is in, which keeps both
 	// the number of tables and the rewrites of an entry logarithmic. Layers that
-	// still have their memtables are left out, as they can still be cut.
+	// still have their memtables are left out, as they can still be cut; so
+	// are those that would make one writer's run too long to send.
 	settled := v.layers
 	if i := slices.IndexFunc(settled, func(l layer) bool { return l.mem != nil }); i >= 0 {
 		settled = settled[:i]
 	}
+	settled = joinable(settled, v.cut, opts.PieceBytes)
 	var plan []layer
 	var newer int64
 	for i, l := range slices.Backward(settled) {
-		if len(settled)-i >= fewest && newer >= l.table.fileBytes {
+		if len(settled)-i >= opts.MergeTables && newer >= l.table.fileBytes {
 			plan = settled[i:]
 		}
 		newer += l.table.fileBytes
@@ -132,7 +135,11 @@ func (o *Overlay) build(ctx context.Context, number uint64, x extent, inputs []l
 	fs, name := o.catalog.fs, o.catalog.tableName(number)
 	file, err := fs.Create(name)
 	if err == nil {
-		err = writeTable(file, number, x, max(o.opts.BlockBytes, int(rawBytes/maxBlocks)), scan(ctx, sources, ""))
+		w := tableWriter{
+			file: file, blockBytes: max(o.opts.BlockBytes, int(rawBytes/maxBlocks)),
+			sampler: sampler{grain: o.opts.PieceBytes / samplesPerPiece},
+		}
+		err = w.fill(number, x, scan(ctx, sources, ""))
 	}
 	if err == nil {
 		err = fs.SyncDir(o.catalog.dir)

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"unsafe"
@@ -25,6 +26,8 @@ type memtable struct {
 	checkpoints []checkpoint
 	rows        int
 	changes     int
+	rowBytes    map[clock.WriterID]int
+	heaviest    int // of rowBytes
 	scratch     joiner
 }
 
@@ -41,7 +44,7 @@ type checkpoint struct {
 }
 
 func newMemtable(start frontier, chainRows int) *memtable {
-	return &memtable{start: start, chainRows: chainRows}
+	return &memtable{start: start, chainRows: chainRows, rowBytes: map[clock.WriterID]int{}}
 }
 
 // add appends a row. It needs mu.
@@ -68,7 +71,9 @@ func (m *memtable) add(r *row) {
 }
 
 // noteSpan records a span whose rows have been added. It needs mu.
-func (m *memtable) noteSpan(w clock.WriterID, i interval, rows int) {
+func (m *memtable) noteSpan(w clock.WriterID, i interval, rows, bytes int) {
+	bytes += m.rowBytes[w]
+	m.rowBytes[w], m.heaviest = bytes, max(m.heaviest, bytes)
 	// A run may stand for far more changes than it costs to replay.
 	m.changes += int(min(i.to-i.from, clock.Seq(max(1, rows))))
 	if i.to-i.from > 1 {
@@ -105,12 +110,19 @@ func (m *memtable) splits(wanted extent) bool {
 	return slices.ContainsFunc(wide, func(s wideSpan) bool { return s.straddles(wanted[s.writer].to) })
 }
 
-type memtableSize struct{ bytes, rows, changes int }
+type memtableSize struct{ bytes, rows, changes, heaviest int }
 
 func (m *memtable) size() memtableSize {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return memtableSize{m.arena.bytes + m.keys.bytes() + cap(m.wide)*int(unsafe.Sizeof(wideSpan{})), m.rows, m.changes}
+	return memtableSize{m.arena.bytes + m.keys.bytes() + cap(m.wide)*int(unsafe.Sizeof(wideSpan{})), m.rows, m.changes, m.heaviest}
+}
+
+// weights returns the bytes of each writer's rows.
+func (m *memtable) weights() map[clock.WriterID]int {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return maps.Clone(m.rowBytes)
 }
 
 // get returns a key's entries, in the joiner's memory.

@@ -13,6 +13,8 @@
 //     although newer ones have since been written over them.
 //   - Damage costs only the layers from the bad one on, and leaves a clock that
 //     says precisely what to fetch again.
+//   - A writer's backlog of any size can be handed over in pieces ([View.Runs]),
+//     each of which leaves its receiver in a state that the writer was once in.
 //
 // A [View] never changes, and shows all of an [Overlay.Apply] or none of it.
 // An entry may carry the marks of earlier entries of its slot that the cut
@@ -68,6 +70,9 @@ type Options struct {
 	MergeTables int
 	// RunBytes is the memory budget of one call of Runs (64 MiB).
 	RunBytes int
+	// PieceBytes is about the most of one writer that is joined, in a table or in
+	// a run (32 MiB). Half of it, from one writer, fills a memtable.
+	PieceBytes int
 }
 
 func (o Options) withDefaults() Options {
@@ -79,6 +84,7 @@ func (o Options) withDefaults() Options {
 		BlockBytes:      cmp.Or(o.BlockBytes, 4<<10),
 		MergeTables:     max(2, cmp.Or(o.MergeTables, 4)),
 		RunBytes:        cmp.Or(o.RunBytes, 64<<20),
+		PieceBytes:      cmp.Or(o.PieceBytes, 32<<20),
 	}
 }
 
@@ -105,7 +111,7 @@ func (o *Overlay) View() *View {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.version.refs.Add(1)
-	return &View{version: o.version, active: o.active, limit: o.limit, clock: o.clock, runBytes: o.opts.RunBytes}
+	return &View{version: o.version, active: o.active, limit: o.limit, clock: o.clock, opts: &o.opts}
 }
 
 // Advance adopts a later cut. The clock rises to include it, and later views
@@ -121,11 +127,21 @@ func (o *Overlay) Advance(cut clock.Vector) {
 
 // Full reports whether it is time to Freeze.
 func (o *Overlay) Full() bool {
+	return o.Exhausted() || 2*o.activeSize().heaviest >= o.opts.PieceBytes
+}
+
+// Exhausted reports whether the memtable has used all of its memory. It is Full
+// sooner if one writer has put much in it, as that writer's runs cannot divide it.
+func (o *Overlay) Exhausted() bool {
+	size := o.activeSize()
+	return size.bytes >= o.opts.MemtableBytes || size.changes >= o.opts.MemtableChanges
+}
+
+func (o *Overlay) activeSize() memtableSize {
 	o.mu.Lock()
 	active := o.active
 	o.mu.Unlock()
-	size := active.size()
-	return size.bytes >= o.opts.MemtableBytes || size.changes >= o.opts.MemtableChanges
+	return active.size()
 }
 
 // Freeze sets the memtable aside for Flush, and starts a new one. The stamp is

@@ -18,17 +18,21 @@ var tiny = Options{MemtableChanges: 12, ChainRows: 3, BlockBytes: 100, MergeTabl
 // rig drives an overlay as a store would, beside the model.
 type rig struct {
 	*history
-	t        *testing.T
-	fs       *vfs.Mem
-	o        *Overlay
-	cut, now clock.Vector
-	log      []merge.Span // a stamp is a length of this
-	flushed  uint64
-	past     []clock.Vector // every clock that the overlay has rested on
+	t         *testing.T
+	fs        *vfs.Mem
+	o         *Overlay
+	cut, now  clock.Vector
+	log       []merge.Span // a stamp is a length of this
+	flushed   uint64
+	past      []clock.Vector // every clock that the overlay has rested on
+	opts      Options
+	shortRuns int
 }
 
-func newRig(t *testing.T, seed uint64) *rig {
-	r := &rig{history: newHistory(seed), t: t, fs: vfs.NewMem(seed), cut: clock.Vector{}, now: clock.Vector{}}
+func newRig(t *testing.T, seed uint64) *rig { return newRigWith(t, seed, tiny) }
+
+func newRigWith(t *testing.T, seed uint64, opts Options) *rig {
+	r := &rig{opts: opts, history: newHistory(seed), t: t, fs: vfs.NewMem(seed), cut: clock.Vector{}, now: clock.Vector{}}
 	r.past = append(r.past, r.now.Clone())
 	r.open()
 	return r
@@ -36,7 +40,7 @@ func newRig(t *testing.T, seed uint64) *rig {
 
 func (r *rig) open() Recovered {
 	r.t.Helper()
-	o, recovered, err := Open(r.fs, "overlay", r.cut, tiny)
+	o, recovered, err := Open(r.fs, "overlay", r.cut, r.opts)
 	must(r.t, err)
 	r.o = o
 	return recovered
@@ -128,30 +132,42 @@ func (r *rig) upto(v *View, base, cut clock.Vector) bool {
 	return true
 }
 
+// checkRuns asks again and again until it has all, and checks each piece: it
+// must be exactly the net effect of its changes, and end where a clock has rested.
 func (r *rig) checkRuns(v *View, cut, now clock.Vector) {
 	after := r.anyCut(2)
 	after[r.writer()] = 0
-	runs, err := v.Runs(r.t.Context(), after)
-	must(r.t, err)
-	for w := range clock.WriterID(r.writers + 1) {
-		from, asked := after[w]
-		if from = max(from, cut[w]); !asked || from >= now[w] {
-			continue
+	for more := true; more; {
+		runs, err := v.Runs(r.t.Context(), after)
+		must(r.t, err)
+		more = len(runs) > 0
+		for w := range clock.WriterID(r.writers + 1) {
+			from, asked := after[w]
+			if from = max(from, cut[w]); !asked || from >= now[w] {
+				continue
+			}
+			if len(runs) == 0 || runs[0].Writer != w || runs[0].From != from || runs[0].To <= from || runs[0].To > now[w] {
+				r.t.Fatalf("runs go on with %v, want writer %d from %d towards %d", runs, w, from, now[w])
+			}
+			to := runs[0].To
+			if to < now[w] {
+				r.shortRuns++
+				if r.opts.PieceBytes == 0 || !slices.ContainsFunc(r.past, func(c clock.Vector) bool { return c[w] == to }) {
+					r.t.Fatalf("the run of writer %d ends at %d, not %d", w, to, now[w])
+				}
+			}
+			got := docs{}
+			for rows := wire.NewReader(runs[0].Rows); rows.Len() > 0; {
+				var e merge.Entry
+				key := merge.ReadRow(rows, &e)
+				got[key] = append(got[key], e)
+			}
+			r.expect(r.t, "Runs", got, clock.Vector{w: from}, clock.Vector{w: to})
+			runs, after[w] = runs[1:], to
 		}
-		if len(runs) == 0 || runs[0].Writer != w || runs[0].From != from || runs[0].To != now[w] {
-			r.t.Fatalf("runs go on with %v, want writer %d from %d to %d", runs, w, from, now[w])
+		if len(runs) > 0 {
+			r.t.Fatalf("runs that nobody asked for: %v", runs)
 		}
-		got := docs{}
-		for rows := wire.NewReader(runs[0].Rows); rows.Len() > 0; {
-			var e merge.Entry
-			key := merge.ReadRow(rows, &e)
-			got[key] = append(got[key], e)
-		}
-		r.expect(r.t, "Runs", got, clock.Vector{w: from}, clock.Vector{w: now[w]})
-		runs = runs[1:]
-	}
-	if len(runs) > 0 {
-		r.t.Fatalf("runs that nobody asked for: %v", runs)
 	}
 }
 
@@ -174,10 +190,14 @@ func (r *rig) expectClean() {
 }
 
 func TestRandomHistoriesMatchTheModel(t *testing.T) {
-	var exact, inexact int
-	for seed := range uint64(60) {
+	var exact, inexact, short int
+	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			r := newRig(t, seed)
+			opts := tiny
+			if seed >= 60 {
+				opts.PieceBytes = 100 << (seed % 4)
+			}
+			r := newRigWith(t, seed, opts)
 			old, oldCut, oldNow := r.o.View(), r.cut.Clone(), r.now.Clone()
 			for range 150 {
 				if r.rng.IntN(20) == 0 {
@@ -228,7 +248,11 @@ func TestRandomHistoriesMatchTheModel(t *testing.T) {
 			must(t, r.o.Verify(t.Context()))
 			r.check()
 			r.expectClean()
+			short += r.shortRuns
 		})
+	}
+	if short < 100 {
+		t.Errorf("only %d runs ended early", short)
 	}
 	if exact < 100 || inexact < 100 {
 		t.Errorf("%d exact and %d inexact cuts: both need trying", exact, inexact)

@@ -14,6 +14,7 @@ import (
 	"unsafe"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/zeebo/xxh3"
 
 	"tideline/internal/merge"
 	"tideline/internal/vfs"
@@ -21,7 +22,7 @@ import (
 )
 
 const (
-	tableVersion = 1
+	tableVersion = 2
 	footerBytes  = 8
 	// Snappy's format cannot expand more than 22 times, so a block that claims
 	// more is refused before anything is allocated for it.
@@ -45,8 +46,9 @@ type tableIndex struct {
 	extent   extent
 	entries  int64
 	rawBytes int64 // of all blocks, uncompressed
+	samples  []sample
 	blocks   []blockRef
-	encoded  string // the index as stored, which holds the blocks' first keys
+	encoded  string // the index as stored, which holds the blocks' first keys and prints
 }
 
 // blockRef has no pointers, so that the collector need not visit it.
@@ -54,6 +56,7 @@ type blockRef struct {
 	offset           int64
 	length, checksum uint32
 	first            textRef // at most the block's first key, and above all earlier keys
+	prints           textRef // 16 bits of each key's hash
 }
 
 // openTable reads a table's index. The caller owns one reference.
@@ -82,7 +85,7 @@ func (t *table) release() {
 }
 
 func (t *table) memBytes() int64 {
-	return int64(len(t.encoded) + len(t.blocks)*int(unsafe.Sizeof(blockRef{})))
+	return int64(len(t.encoded) + len(t.blocks)*int(unsafe.Sizeof(blockRef{})) + len(t.samples)*int(unsafe.Sizeof(sample{})))
 }
 
 // damage flags the table, and returns the error that says so.
@@ -136,12 +139,16 @@ func decodeIndex(encoded string, number uint64, blockBytes int64) (tableIndex, e
 		r.Fail()
 	}
 	x := tableIndex{encoded: encoded, extent: readExtent(r), entries: int64(r.Uvarint()), rawBytes: int64(r.Uvarint())}
-	x.blocks = make([]blockRef, r.Count(3))
+	x.samples = readSamples(r)
+	x.blocks = make([]blockRef, r.Count(4))
+	text := func() textRef {
+		n := len(r.Text())
+		return textRef{uint32(len(encoded) - r.Len() - n), uint32(n)}
+	}
 	var offset int64
 	for i := range x.blocks {
-		first := r.Text()
-		at := len(encoded) - r.Len() - len(first)
-		x.blocks[i] = blockRef{offset, uint32(r.Uvarint()), uint32(r.Uvarint()), textRef{uint32(at), uint32(len(first))}}
+		first := text()
+		x.blocks[i] = blockRef{offset, uint32(r.Uvarint()), uint32(r.Uvarint()), first, text()}
 		offset += int64(x.blocks[i].length)
 	}
 	if offset != blockBytes {
@@ -156,6 +163,18 @@ func (t *table) search(key string) int {
 		first := t.blocks[i].first
 		return t.encoded[first.at:][:first.len] > key
 	}) - 1
+}
+
+// mayHold spares most reads of a block that lacks the key. A large import leaves
+// a table for each piece, and a key is in only one of them.
+func (t *table) mayHold(block int, keyHash uint64) bool {
+	ref := t.blocks[block].prints
+	for p := t.encoded[ref.at:][:ref.len]; len(p) >= 2; p = p[2:] {
+		if uint16(p[0])|uint16(p[1])<<8 == uint16(keyHash) {
+			return true
+		}
+	}
+	return false
 }
 
 // readBlock uses buf for the stored bytes and then the uncompressed ones, and
@@ -182,7 +201,7 @@ func (t *table) readBlock(buf []byte, i int) (block string, _ []byte, err error)
 func (t *table) get(g *getter, key string, w *window) (err error) {
 	g.layer = g.layer[:0]
 	i := t.search(key)
-	if i < 0 {
+	if i < 0 || !t.mayHold(i, xxh3.HashString(key)) {
 		return nil
 	}
 	var block string

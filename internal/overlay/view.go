@@ -18,12 +18,12 @@ import (
 //
 // Any read that meets damage returns an error wrapping vfs.ErrDamaged.
 type View struct {
-	version  *version
-	active   *memtable
-	limit    position
-	clock    frontier
-	runBytes int
-	closed   atomic.Bool
+	version *version
+	active  *memtable
+	limit   position
+	clock   frontier
+	opts    *Options
+	closed  atomic.Bool
 }
 
 // Close releases the view. Calling it again does nothing.
@@ -144,15 +144,19 @@ func (v *View) Upto(ctx context.Context, cut clock.Vector) (iter.Seq2[merge.Doc,
 	return scan(ctx, sources, ""), nil
 }
 
+// layers returns them all, oldest first, with the active memtable.
+func (v *View) layers() []layer {
+	return append(slices.Clip(v.version.layers), layer{mem: v.active, extent: v.clock.since(v.active.start)})
+}
+
 // exactly returns the sources that together hold the wanted changes, with no
 // trace of later ones.
 func (v *View) exactly(wanted extent) ([]source, error) {
 	if v.version.err != nil {
 		return nil, v.version.err
 	}
-	active := layer{mem: v.active, extent: v.clock.since(v.active.start)}
 	var sources []source
-	for _, l := range append(slices.Clip(v.version.layers), active) {
+	for _, l := range v.layers() {
 		if !l.extent.overlaps(wanted) {
 			continue
 		}
@@ -172,9 +176,12 @@ func (v *View) exactly(wanted extent) ([]source, error) {
 }
 
 // Runs returns, in one scan, a span for each writer in after that brings it
-// from there (or from the cut, if that is later) to the view's clock. They come
-// in writer order. Writers with nothing new are left out. So are the last few,
-// whenever the runs pass [Options.RunBytes]; but never the first.
+// from there (or from the cut, if that is later) to the view's clock. One that
+// would pass [Options.PieceBytes] ends sooner, with a layer, and the caller asks
+// again from there; that reads none of the earlier layers.
+//
+// The spans come in writer order. Writers with nothing new are left out. So are
+// the last few, whenever the runs pass [Options.RunBytes]; but never the first.
 func (v *View) Runs(ctx context.Context, after clock.Vector) ([]merge.Span, error) {
 	wanted := extent{}
 	for w, from := range after {
@@ -182,7 +189,8 @@ func (v *View) Runs(ctx context.Context, after clock.Vector) ([]merge.Span, erro
 			wanted[w] = i
 		}
 	}
-	sources, err := v.exactly(wanted) // never inexact: the intervals end at the clock
+	wanted = firstPieces(v.layers(), wanted, v.opts.PieceBytes)
+	sources, err := v.exactly(wanted) // never inexact: the intervals end with layers
 	if err != nil || len(wanted) == 0 {
 		return nil, err
 	}
@@ -203,7 +211,7 @@ func (v *View) Runs(ctx context.Context, after clock.Vector) ([]merge.Span, erro
 			*b = merge.AppendRow(*b, doc.Key, &doc.Entries[i])
 			total += cap(*b)
 		}
-		for total > v.runBytes && len(writers) > 1 {
+		for total > v.opts.RunBytes && len(writers) > 1 {
 			last := writers[len(writers)-1]
 			writers, total = writers[:len(writers)-1], total-cap(*rows[last])
 			delete(rows, last)

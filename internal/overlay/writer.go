@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/zeebo/xxh3"
 
 	"tideline/internal/merge"
 	"tideline/internal/vfs"
@@ -14,8 +15,8 @@ import (
 )
 
 const (
-	// maxBlocks bounds an index to a few megabytes: a huge table gets larger
-	// blocks, so memory stays bounded however long compaction is put off.
+	// maxBlocks gives a huge table larger blocks, so that its index grows only by
+	// two bytes a key however long compaction is put off.
 	maxBlocks = 128 << 10
 	// writeBytes is how much is gathered for one write.
 	writeBytes = 256 << 10
@@ -27,8 +28,10 @@ const (
 type tableWriter struct {
 	file       vfs.File
 	blockBytes int
+	sampler    sampler
 
 	list, block, out []byte
+	prints           []byte // of the keys in block
 	unsynced         int
 	lastKey          string
 	err              error
@@ -37,15 +40,14 @@ type tableWriter struct {
 	blocks, entries, rawBytes uint64
 }
 
-// writeTable fills the file with the documents, syncs it and closes it.
-func writeTable(file vfs.File, number uint64, x extent, blockBytes int, docs iter.Seq2[merge.Doc, error]) error {
-	w := tableWriter{file: file, blockBytes: blockBytes}
+// fill writes the documents to the file, syncs it and closes it.
+func (w *tableWriter) fill(number uint64, x extent, docs iter.Seq2[merge.Doc, error]) error {
 	for doc, err := range docs {
 		if w.err = err; err == nil {
 			w.add(doc)
 		}
 		if w.err != nil {
-			return errors.Join(w.err, file.Close())
+			return errors.Join(w.err, w.file.Close())
 		}
 	}
 	return w.finish(number, x)
@@ -55,6 +57,7 @@ func (w *tableWriter) finish(number uint64, x extent) error {
 	w.endBlock()
 	index := x.append(wire.AppendUvarint([]byte{tableVersion}, number))
 	index = wire.AppendUvarint(wire.AppendUvarint(index, w.entries), w.rawBytes)
+	index = appendSamples(index, w.sampler.samples)
 	index = append(wire.AppendUvarint(index, w.blocks), w.refs...)
 	w.out = binary.LittleEndian.AppendUint32(append(w.out, index...), uint32(len(index)))
 	w.out = binary.LittleEndian.AppendUint32(w.out, vfs.Checksum(index))
@@ -70,9 +73,12 @@ func (w *tableWriter) add(doc merge.Doc) {
 		}
 		w.refs = wire.AppendString(w.refs, first)
 	}
-	w.list = w.list[:0]
+	hash := xxh3.HashString(doc.Key)
+	w.list, w.prints = w.list[:0], binary.LittleEndian.AppendUint16(w.prints, uint16(hash))
 	for i := range doc.Entries {
+		at := len(w.list)
 		w.list = merge.AppendEntry(w.list, &doc.Entries[i])
+		w.sampler.offer(hash, &doc.Entries[i], len(doc.Key)+len(w.list)-at)
 	}
 	w.block = wire.AppendString(wire.AppendString(w.block, doc.Key), w.list)
 	w.entries += uint64(len(doc.Entries))
@@ -99,6 +105,7 @@ func (w *tableWriter) endBlock() {
 	stored := s2.EncodeSnappy(w.out[len(w.out):cap(w.out)], w.block)
 	w.out = w.out[:len(w.out)+len(stored)]
 	w.refs = wire.AppendUvarint(wire.AppendUvarint(w.refs, uint64(len(stored))), uint64(vfs.Checksum(stored)))
+	w.refs, w.prints = wire.AppendString(w.refs, w.prints), w.prints[:0]
 	w.blocks++
 	w.rawBytes += uint64(len(w.block))
 	w.block = w.block[:0]

@@ -94,6 +94,7 @@ func (d *depot) storeConfig(k *disk) store.Config {
 		Overlay: overlay.Options{
 			MemtableChanges: pick(s, 4, 16, 64, 1000), PinnedMemtables: pick(s, 1, 2), ChainRows: pick(s, 2, 8, 256),
 			BlockBytes: pick(s, 64, 512), MergeTables: pick(s, 2, 4), RunBytes: pick(s, 256, 1<<20),
+			PieceBytes: []int{512, 2048, 1 << 20, 1 << 20}[writer>>62], // the writer's number is as random as a draw
 		},
 		Snapshot: snapshot.Options{
 			Layout:    snapshot.Layout{ColdBytes: 64, BlockDocs: pick(s, 2, 6), BlockBytes: 2048, RangeBlocks: 2, RangeBytes: pick(s, 1024, 4096)},

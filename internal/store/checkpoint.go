@@ -127,4 +127,8 @@ func (s *Store) Merge(ctx context.Context) error { return s.overlay.Merge(ctx) }
 
 // congested reports that one memtable waits for the disk and the next is full.
 // Taking more would let memory grow without bound.
-func (s *Store) congested() bool { return s.overlay.Full() && s.overlay.Stats().Frozen > 0 }
+func (s *Store) congested() bool { return s.overlay.Exhausted() && s.overlay.Stats().Frozen > 0 }
+
+// congestedForPeers comes sooner. A peer can wait, and runs that piled up in one
+// memtable would be passed on as one, which would grow at each hop.
+func (s *Store) congestedForPeers() bool { return s.overlay.Full() && s.overlay.Stats().Frozen > 0 }

@@ -32,7 +32,7 @@ func (s *Store) applyBy(stepBytes int, spans []merge.Span) error {
 	if err := overlay.Check(spans); err != nil {
 		return err
 	}
-	if s.congested() {
+	if s.congestedForPeers() {
 		return ErrBusy
 	}
 	for len(spans) > 0 {
@@ -79,7 +79,8 @@ func (s *Store) Sync() error {
 	return nil
 }
 
-// Runs returns the net effect of each listed writer's changes beyond after.
+// Runs returns the net effect of each listed writer's changes beyond after, or
+// of the first of them if they are large.
 func (s *Store) Runs(ctx context.Context, after clock.Vector) ([]merge.Span, error) {
 	v := s.overlay.View()
 	defer v.Close()
