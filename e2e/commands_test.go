@@ -93,7 +93,7 @@ func TestBenchDepotsNeedNoCoordinator(t *testing.T) {
 	phase := func(name, args string) {
 		t.Helper()
 		f.must(swarm.Each(ctx, s.Nodes(), func(ctx context.Context, n *swarm.Node) error {
-			_, err := run(ctx, binary, fmt.Sprintf("bench depot %s %s --workload scatter --seed 2 --depots 3 --docs 200 --rate 10 --depot %d --url %s --ledger %s.ledger --out %[5]s-%[1]s.json",
+			_, err := run(ctx, binary, fmt.Sprintf("bench depot %s %s --workload scatter --seed 2 --depots 3 --docs 200 --rate 10 --depot %d --url %s --bookmark %s.bookmark --out %[5]s-%[1]s.json",
 				name, args, slices.Index(s.Nodes(), n), n.URL, filepath.Join(dir, n.Name)))
 			return err
 		}))

@@ -43,7 +43,7 @@ type Audited struct {
 // findings to every node. pid is the node's process, or 0 if that is not known.
 func (d *Depot) Audit(ctx context.Context, pid int) (*Part, error) {
 	part := d.newPart()
-	a := &Audited{Writes: d.ledger.Next}
+	a := &Audited{Writes: d.bookmark.Next}
 	part.Audited = a
 
 	// These come first, so that they do not count the audit's own work.
@@ -57,11 +57,11 @@ func (d *Depot) Audit(ctx context.Context, pid int) (*Part, error) {
 	}
 	a.Digest, a.Epoch = digest.Digest, digest.Epoch.Number
 
-	expected := d.ledger.expectations(d.work)
+	expected := d.bookmark.expectations(d.work)
 	for doc, e := range expected {
 		a.Sent.add(e.added, d.work.Weight(doc))
 	}
-	for _, w := range d.ledger.Doubtful {
+	for _, w := range d.bookmark.Doubtful {
 		a.Doubtful += w.By
 	}
 	if err := d.auditDocuments(ctx, expected, part); err != nil {
@@ -73,18 +73,18 @@ func (d *Depot) Audit(ctx context.Context, pid int) (*Part, error) {
 		}
 		a.Quarantined++
 	}
-	d.ledger.Audited = d.ledger.Next
+	d.bookmark.Audited = d.bookmark.Next
 	return part, nil
 }
 
 func (d *Depot) auditDocuments(ctx context.Context, expected map[workload.Doc]expectation, part *Part) error {
 	unseen := map[string]workload.Doc{}
 	for number := range d.work.Docs {
-		doc := workload.Doc{Depot: int32(d.ledger.Depot), Number: int32(number)}
+		doc := workload.Doc{Depot: int32(d.bookmark.Depot), Number: int32(number)}
 		unseen[d.work.Key(doc)] = doc
 	}
 	for doc := range expected {
-		if int(doc.Depot) == d.ledger.Depot {
+		if int(doc.Depot) == d.bookmark.Depot {
 			unseen[d.work.Key(doc)] = doc
 		}
 	}
@@ -101,7 +101,7 @@ func (d *Depot) auditDocuments(ctx context.Context, expected map[workload.Doc]ex
 		}
 		part.Audited.Found.add(count, d.work.Weight(doc))
 	}
-	err := d.scan(ctx, workload.Prefix(d.ledger.Depot), func(page api.Page) {
+	err := d.scan(ctx, workload.Prefix(d.bookmark.Depot), func(page api.Page) {
 		for _, doc := range page.Docs {
 			audit(doc.Key, doc.Doc)
 		}

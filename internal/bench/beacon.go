@@ -51,7 +51,7 @@ func (l *Load) shine(ctx context.Context, last bool) {
 	body, _ := json.Marshal(b) // cannot fail
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	key := fmt.Sprintf("%s%04d", beaconPrefix, l.ledger.Depot)
+	key := fmt.Sprintf("%s%04d", beaconPrefix, l.bookmark.Depot)
 	if err := l.write(ctx, api.Edit{Op: api.Patch, Key: key, Doc: body}); err != nil {
 		l.mu.Lock()
 		defer l.mu.Unlock()

@@ -36,7 +36,7 @@ func (d *Depot) check(doc workload.Doc, body json.RawMessage, want expectation, 
 	delete(original, workload.Counter)
 
 	// Only a visitor's value may take the place of the owner's latest.
-	exact := settled && !want.doubtful && int(doc.Depot) == d.ledger.Depot
+	exact := settled && !want.doubtful && int(doc.Depot) == d.bookmark.Depot
 	for f, latest := range d.work.Initial(doc) {
 		field := workload.Field(f)
 		if want.set[f] != 0 {

@@ -14,7 +14,7 @@ func TestCheckCatchesWrongAnswers(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	depot, doc := NewDepot(work, nil, &Ledger{Depot: 1}), workload.Doc{Depot: 1, Number: 5}
+	depot, doc := NewDepot(work, nil, &Bookmark{Depot: 1}), workload.Doc{Depot: 1, Number: 5}
 	wrote := expectation{added: 3}
 	wrote.set[workload.Weight] = 200
 

@@ -25,19 +25,19 @@ const requestTimeout = 30 * time.Second
 // A Depot drives one node. Its phases must run one at a time, and nothing else
 // may write as that depot.
 type Depot struct {
-	work   *workload.Workload
-	node   *client.Client
-	ledger *Ledger
+	work     *workload.Workload
+	node     *client.Client
+	bookmark *Bookmark
 }
 
-// NewDepot returns a Depot that goes on from where ledger says it was, and keeps
-// ledger up to date. The client must not retry: that would hide refusals.
-func NewDepot(work *workload.Workload, node *client.Client, ledger *Ledger) *Depot {
-	return &Depot{work: work, node: node, ledger: ledger}
+// NewDepot returns a Depot that goes on from where bookmark says it was, and keeps
+// bookmark up to date. The client must not retry: that would hide refusals.
+func NewDepot(work *workload.Workload, node *client.Client, bookmark *Bookmark) *Depot {
+	return &Depot{work: work, node: node, bookmark: bookmark}
 }
 
 func (d *Depot) newPart() *Part {
-	return &Part{Version: partVersion, Spec: d.work.Spec, Depot: d.ledger.Depot}
+	return &Part{Version: partVersion, Spec: d.work.Spec, Depot: d.bookmark.Depot}
 }
 
 func (d *Depot) edit(w workload.Write) api.Edit {

@@ -61,10 +61,10 @@ func (a *activity) end() {
 func (d *Depot) Start(ctx context.Context, cfg LoadConfig) *Load {
 	l := &Load{
 		Depot: d, cfg: cfg, part: d.newPart(), slots: make(chan struct{}, maxInFlight),
-		docs: d.ledger.expectations(d.work), queue: map[workload.Doc]chan struct{}{}, turns: map[workload.Doc]int{},
+		docs: d.bookmark.expectations(d.work), queue: map[workload.Doc]chan struct{}{}, turns: map[workload.Doc]int{},
 	}
-	first := d.ledger.Next
-	l.part.Run = &Run{Start: cfg.Start.UnixMilli(), Away: cfg.Away, Since: d.ledger.Audited, From: first, WindowMs: 1000}
+	first := d.bookmark.Next
+	l.part.Run = &Run{Start: cfg.Start.UnixMilli(), Away: cfg.Away, Since: d.bookmark.Audited, From: first, WindowMs: 1000}
 
 	var writing, running context.Context
 	writing, l.writes.stop = context.WithCancel(ctx)
@@ -76,7 +76,7 @@ func (d *Depot) Start(ctx context.Context, cfg LoadConfig) *Load {
 	l.others.Go(func() {
 		index := first
 		l.pace(running, period, period/2, func(due time.Time) {
-			doc := d.work.Read(d.ledger.Depot, index)
+			doc := d.work.Read(d.bookmark.Depot, index)
 			index++
 			l.request(ctx, &l.others, func(ctx context.Context) { l.read(ctx, doc, due) })
 		})
@@ -100,14 +100,14 @@ func (l *Load) Quiet(ctx context.Context) {
 func (l *Load) Stop() *Part {
 	l.writes.end()
 	l.others.end()
-	l.part.Run.To = l.ledger.Next
+	l.part.Run.To = l.bookmark.Next
 	return l.part
 }
 
 // pace calls f once a period until ctx ends, catching up if it falls behind.
 // Depots are spread over the period, so that a swarm does not act in step.
 func (l *Load) pace(ctx context.Context, period, offset time.Duration, f func(due time.Time)) {
-	due := l.cfg.Start.Add(offset + period*time.Duration(l.ledger.Depot)/time.Duration(l.work.Depots))
+	due := l.cfg.Start.Add(offset + period*time.Duration(l.bookmark.Depot)/time.Duration(l.work.Depots))
 	if late := time.Since(due); late > 0 {
 		due = due.Add(late.Truncate(period) + period) // our own late start is not the node's doing
 	}
@@ -140,8 +140,8 @@ func (l *Load) request(ctx context.Context, a *activity, f func(context.Context)
 func (l *Load) beginWrite(ctx context.Context, due time.Time) {
 	done := make(chan struct{})
 	l.mu.Lock()
-	w := l.work.Write(l.ledger.Depot, l.ledger.Next)
-	l.ledger.Next++
+	w := l.work.Write(l.bookmark.Depot, l.bookmark.Next)
+	l.bookmark.Next++
 	earlier := l.queue[w.Doc]
 	l.queue[w.Doc] = done
 	l.turns[w.Doc]++
@@ -165,7 +165,7 @@ func (l *Load) beginWrite(ctx context.Context, due time.Time) {
 		e.apply(w)
 		if err != nil {
 			e.doubtful = true
-			l.ledger.Doubtful = append(l.ledger.Doubtful, w)
+			l.bookmark.Doubtful = append(l.bookmark.Doubtful, w)
 			l.refuse(due, err)
 		}
 		l.docs[w.Doc] = e

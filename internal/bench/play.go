@@ -37,7 +37,7 @@ type Played struct {
 }
 
 // Play makes the depot's next hours of writes as fast as the node takes them.
-// The ledger stays true even if ctx ends.
+// The bookmark stays true even if ctx ends.
 func (d *Depot) Play(ctx context.Context, cfg PlayConfig) (*Part, error) {
 	if cfg.Batch < 1 || cfg.Batch > api.MaxBatchEdits {
 		return nil, fmt.Errorf("a batch has 1 to %d writes, not %d", api.MaxBatchEdits, cfg.Batch)
@@ -45,18 +45,18 @@ func (d *Depot) Play(ctx context.Context, cfg PlayConfig) (*Part, error) {
 	began, hour := time.Now(), d.work.WritesPerHour()
 	part := d.newPart()
 	part.Played = &Played{PlayConfig: cfg, Writes: int64(cfg.Hours * float64(hour))}
-	for end := d.ledger.Next + part.Played.Writes; d.ledger.Next < end && ctx.Err() == nil; {
-		from, to := d.ledger.Next, min(end, d.ledger.Next+hour)
+	for end := d.bookmark.Next + part.Played.Writes; d.bookmark.Next < end && ctx.Err() == nil; {
+		from, to := d.bookmark.Next, min(end, d.bookmark.Next+hour)
 		var writes []workload.Write
 		if cfg.NetEffect {
-			writes = d.work.NetEffect(d.ledger.Depot, from, to)
+			writes = d.work.NetEffect(d.bookmark.Depot, from, to)
 		} else {
 			for index := from; index < to; index++ {
-				writes = append(writes, d.work.Write(d.ledger.Depot, index))
+				writes = append(writes, d.work.Write(d.bookmark.Depot, index))
 			}
 		}
 		d.sendAll(ctx, writes, cfg.Batch, &part.Refused)
-		d.ledger.Next = to
+		d.bookmark.Next = to
 		part.Played.Sent += int64(len(writes))
 	}
 	part.Played.Seconds = time.Since(began).Seconds()
@@ -78,7 +78,7 @@ func (d *Depot) sendAll(ctx context.Context, writes []workload.Write, batch int,
 				if err != nil {
 					mu.Lock()
 					refused.add(fmt.Errorf("batch: %w", err))
-					d.ledger.Doubtful = append(d.ledger.Doubtful, rest[:sent]...)
+					d.bookmark.Doubtful = append(d.bookmark.Doubtful, rest[:sent]...)
 					mu.Unlock()
 				}
 				rest = rest[sent:]

@@ -72,7 +72,7 @@ func Rejoin(ctx context.Context, cfg RejoinConfig) (*Result, error) {
 	nodes := b.swarm.Nodes()
 	b.stay, b.leave = nodes[:len(nodes)-cfg.Away], nodes[len(nodes)-cfg.Away:]
 	for i, n := range nodes {
-		b.depots[n] = NewDepot(work, n.Client, &Ledger{Spec: cfg.Spec, Depot: i})
+		b.depots[n] = NewDepot(work, n.Client, &Bookmark{Spec: cfg.Spec, Depot: i})
 	}
 	err = b.declareLink(ctx)
 	if err == nil && cfg.Stopped {

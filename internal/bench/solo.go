@@ -137,7 +137,7 @@ func (s *solo) start(ctx context.Context) (stop func(), err error) {
 	}
 	// With no vote of its own, the node cannot hold up the epochs that it misses.
 	s.node.Args = []string{"--no-vote", "--compact-every", "0", "--log-format", "json"}
-	s.depot = NewDepot(s.work, s.node.Client, &Ledger{Spec: s.Spec})
+	s.depot = NewDepot(s.work, s.node.Client, &Bookmark{Spec: s.Spec})
 
 	if err := s.firstEpoch(ctx, filepath.Join(authority, standin.HubName+".pem"), hubDir); err != nil {
 		return nil, err

@@ -19,13 +19,13 @@ import (
 // clientsOrder goes to that process, and clientsReport comes back: once empty, when
 // the load has begun, and once more when it has ended.
 type clientsOrder struct {
-	URL    string
-	Ledger *Ledger
+	URL      string
+	Bookmark *Bookmark
 }
 
 type clientsReport struct {
-	Ledger *Ledger
-	Part   *Part
+	Bookmark *Bookmark
+	Part     *Part
 	// Late is how long the process itself took to wake.
 	Late Histogram `json:",omitempty"`
 }
@@ -33,16 +33,16 @@ type clientsReport struct {
 // SoloClients is the main function of that process. It runs until in is closed.
 func SoloClients(ctx context.Context, in io.Reader, out io.Writer) error {
 	var order clientsOrder
-	if err := json.NewDecoder(in).Decode(&order); err != nil || order.Ledger == nil {
+	if err := json.NewDecoder(in).Decode(&order); err != nil || order.Bookmark == nil {
 		return errors.Join(errors.New("only bench node can run this command"), err)
 	}
-	work, err := workload.New(order.Ledger.Spec)
+	work, err := workload.New(order.Bookmark.Spec)
 	if err != nil {
 		return err
 	}
-	depot, reports := NewDepot(work, client.New(order.URL, client.WithRetryFor(0)), order.Ledger), json.NewEncoder(out)
+	depot, reports := NewDepot(work, client.New(order.URL, client.WithRetryFor(0)), order.Bookmark), json.NewEncoder(out)
 	load := depot.Start(ctx, LoadConfig{Start: time.Now(), Poll: time.Second, Traffic: func() (_, _ int64) { return 0, 0 }})
-	report, due := clientsReport{Ledger: order.Ledger}, time.Now()
+	report, due := clientsReport{Bookmark: order.Bookmark}, time.Now()
 	err = alongside(ctx, func(context.Context) error {
 		if err := reports.Encode(clientsReport{}); err != nil {
 			return err
@@ -69,11 +69,11 @@ func (s *solo) withClients(ctx context.Context, f func() error) (report clientsR
 		return report, fmt.Errorf("start the clients: %w", err)
 	}
 	reports := json.NewDecoder(out)
-	if err = errors.Join(json.NewEncoder(in).Encode(clientsOrder{s.node.URL, s.depot.ledger}), reports.Decode(&report)); err == nil {
+	if err = errors.Join(json.NewEncoder(in).Encode(clientsOrder{s.node.URL, s.depot.bookmark}), reports.Decode(&report)); err == nil {
 		err = f()
 	}
 	if err = errors.Join(err, in.Close(), reports.Decode(&report), cmd.Wait()); err == nil {
-		s.depot.ledger = report.Ledger
+		s.depot.bookmark = report.Bookmark
 	}
 	return report, err
 }

@@ -138,7 +138,7 @@ func (s *solo) audit(ctx context.Context) error {
 	if a := part.Audited; a.Digest != hub.Digest || a.Quarantined > 0 {
 		part.Wrong.add(fmt.Errorf("the node has digest %s and %d quarantine entries; the hub has digest %s", a.Digest, a.Quarantined, hub.Digest))
 	}
-	own := s.depot.ledger.expectations(s.work)
+	own := s.depot.bookmark.expectations(s.work)
 	for want, err := range s.fleet.Expect(auditedDocs) {
 		if err != nil {
 			return err
@@ -192,7 +192,7 @@ func (s *solo) writes(ctx context.Context) error {
 		return err
 	}
 	var next, made, added atomic.Int64
-	next.Store(s.depot.ledger.Next)
+	next.Store(s.depot.bookmark.Next)
 	began, cpu, stolen := time.Now(), cpuSeconds(s.node.PID()), s.othersCPU()
 	g, running := errgroup.WithContext(ctx)
 	for range burstClients {

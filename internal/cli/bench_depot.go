@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"tideline/client"
 	"tideline/internal/bench"
@@ -15,9 +16,9 @@ import (
 
 // depotFlags are shared by the phases of bench depot.
 type depotFlags struct {
-	spec                    workload.Spec
-	depot                   int
-	url, token, ledger, out string
+	spec                      workload.Spec
+	depot                     int
+	url, token, bookmark, out string
 }
 
 func benchDepotCommand() *cobra.Command {
@@ -29,9 +30,16 @@ func benchDepotCommand() *cobra.Command {
 		flags.IntVar(&f.depot, "depot", 0, "which depot this is, from 0")
 		flags.StringVar(&f.url, "url", "http://127.0.0.1:7400", "the node's API")
 		flags.StringVar(&f.token, "token", "", "a token that may write, if the node wants one")
-		flags.StringVar(&f.ledger, "ledger", "", "the `file` in which this depot keeps its place between phases")
+		flags.StringVar(&f.bookmark, "bookmark", "", "the `file` in which this depot keeps its place between phases")
 		flags.StringVar(&f.out, "out", "", "the .json `file` for this phase's record")
-		require(phase, "depot", "depots", "ledger", "out")
+		// One script must be able to drive v0.1.0 too, which had another name for it.
+		flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+			if name == "ledger" {
+				return "bookmark"
+			}
+			return pflag.NormalizedName(name)
+		})
+		require(phase, "depot", "depots", "bookmark", "out")
 	}
 	return cmd
 }
@@ -47,7 +55,7 @@ func (f *depotFlags) phase(use, short string, run func(context.Context, *bench.D
 			if err != nil {
 				return usageError{err}
 			}
-			ledger, err := bench.LoadLedger(f.ledger, f.spec, f.depot)
+			bookmark, err := bench.LoadBookmark(f.bookmark, f.spec, f.depot)
 			if err != nil {
 				return err
 			}
@@ -55,12 +63,12 @@ func (f *depotFlags) phase(use, short string, run func(context.Context, *bench.D
 			if _, err := node.Status(cmd.Context()); err != nil {
 				return err // before any write can fall into doubt
 			}
-			part, err := run(cmd.Context(), bench.NewDepot(work, node, ledger))
+			part, err := run(cmd.Context(), bench.NewDepot(work, node, bookmark))
 			if part == nil {
 				return err
 			}
-			cmd.PrintErrf("depot %d: %d writes so far\n", f.depot, ledger.Next)
-			return errors.Join(err, ledger.Save(f.ledger), part.Save(f.out), part.Err())
+			cmd.PrintErrf("depot %d: %d writes so far\n", f.depot, bookmark.Next)
+			return errors.Join(err, bookmark.Save(f.bookmark), part.Save(f.out), part.Err())
 		},
 	}
 }

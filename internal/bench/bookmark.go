@@ -8,9 +8,9 @@ import (
 	"tideline/internal/workload"
 )
 
-// A Ledger is all that a depot remembers between phases. The writes themselves
+// A Bookmark is all that a depot remembers between phases. The writes themselves
 // follow from the seed.
-type Ledger struct {
+type Bookmark struct {
 	Spec  workload.Spec `json:"spec"`
 	Depot int           `json:"depot"`
 	// Next is how many writes have been sent. All but Doubtful were acknowledged.
@@ -22,23 +22,23 @@ type Ledger struct {
 	Doubtful []workload.Write `json:"doubtful"`
 }
 
-// LoadLedger reads a depot's ledger, or starts one if the file does not exist.
-func LoadLedger(path string, spec workload.Spec, depot int) (*Ledger, error) {
+// LoadBookmark reads a depot's bookmark, or starts one if the file does not exist.
+func LoadBookmark(path string, spec workload.Spec, depot int) (*Bookmark, error) {
 	if depot < 0 || depot >= spec.Depots {
 		return nil, fmt.Errorf("depot %d is not among 0 to %d", depot, spec.Depots-1)
 	}
-	l := &Ledger{Spec: spec, Depot: depot}
-	if err := readJSON(path, l); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	b := &Bookmark{Spec: spec, Depot: depot}
+	if err := readJSON(path, b); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if l.Spec != spec || l.Depot != depot {
-		return nil, fmt.Errorf("%s belongs to depot %d of %+v; use the same flags, or a new swarm and a new ledger", path, l.Depot, l.Spec)
+	if b.Spec != spec || b.Depot != depot {
+		return nil, fmt.Errorf("%s belongs to depot %d of %+v; use the same flags, or a new swarm and a new bookmark", path, b.Depot, b.Spec)
 	}
-	return l, nil
+	return b, nil
 }
 
-// Save writes the ledger to a file.
-func (l *Ledger) Save(path string) error { return writeJSON(path, l) }
+// Save writes the bookmark to a file.
+func (b *Bookmark) Save(path string) error { return writeJSON(path, b) }
 
 // An expectation is what one depot's acknowledged writes say of a document.
 type expectation struct {
@@ -58,16 +58,16 @@ func (e *expectation) apply(w workload.Write) {
 	e.deleted = w.Op == workload.Delete
 }
 
-// expectations replays the ledger.
-func (l *Ledger) expectations(work *workload.Workload) map[workload.Doc]expectation {
+// expectations replays the writes up to the bookmark.
+func (b *Bookmark) expectations(work *workload.Workload) map[workload.Doc]expectation {
 	docs := map[workload.Doc]expectation{}
-	for index := range l.Next {
-		w := work.Write(l.Depot, index)
+	for index := range b.Next {
+		w := work.Write(b.Depot, index)
 		e := docs[w.Doc]
 		e.apply(w)
 		docs[w.Doc] = e
 	}
-	for _, w := range l.Doubtful {
+	for _, w := range b.Doubtful {
 		e := docs[w.Doc]
 		e.doubtful = true
 		docs[w.Doc] = e
