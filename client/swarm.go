@@ -44,7 +44,7 @@ func (c *Client) Members(ctx context.Context) ([]api.Member, error) {
 	return answer.Members, err
 }
 
-// RemoveMember revokes a depot swarm-wide. Its writes stay. It fails with
+// RemoveMember shuts a depot out of the swarm. Its writes stay. It fails with
 // [api.CodeConflict] if the voters that are left would be no majority.
 func (c *Client) RemoveMember(ctx context.Context, name string) error {
 	_, err := call[struct{}](ctx, c, request{method: http.MethodDelete, path: memberPath(name)})

@@ -1,6 +1,6 @@
-# 2027-01-04: an overlay engine of our own
+# An overlay engine of our own
 
-All figures are from one core of a shared, busy machine (load 20 to 70 on 32 cores), one run each. Trust the ratios more than the digits.
+2027-01-04. All figures are from one core of a shared, busy machine (load 20 to 70 on 32 cores), one run each. Trust the ratios more than the digits.
 
 ## The problem
 The overlay takes every change of the swarm, 30,000 a second, for a few percent of a core, in bounded memory. After early experiments

@@ -1,11 +1,13 @@
-# 2027-01-04: agreeing on the next epoch
+# Agreeing on the next epoch
+
+2027-01-04
 
 An epoch may have only one successor. The voters are up to a thousand depots with eight neighbours each, a round trip may take
 1.26 s, a fold may take a minute, and a depot restored from a backup looks healthy from inside. We use single-decree Paxos, spread
 as gossip: `internal/agree` is the rules, `internal/compact` the timing.
 
 ## What is chosen: the hash
-The starting design chose (cut, voters) and let each voter accept the hash of its own fold. Options, weighed by reasoning:
+Our first design chose (cut, voters) and let each voter accept the hash of its own fold. Options, weighed by reasoning:
 
 | Option | Trouble |
 |---|---|

@@ -32,7 +32,7 @@ Of 72 rounds (seeds 60 to 131), 20 failed.
 | 40, 56 | A quarantine entry on a key that had only ever had one writer |
 | 2, 24 | A counter at 1,068, which its only writer had never made it; a fourth increment without the first three |
 
-The first sign was the counter, after a restart. No document promised an order, so I took my check to be too strict and wrote an
+The first sign was the counter, after a restart. No document promised an order, so we took the check to be too strict and wrote an
 allowance for it. That was a wrong guess: more seeds showed the same cause breaking written promises. The store was
 [fixed](21-holding-back.md), and the allowance removed.
 

@@ -69,7 +69,7 @@ func explain(ctx context.Context, cmd *cobra.Command, err error) (code int, advi
 	case errors.Is(err, backup.ErrDamaged), errors.Is(err, snapshot.ErrMismatch):
 		return exitDamaged, "Use another copy, or take a new backup."
 	case errors.Is(err, vfs.ErrVersion):
-		return exitFailed, "A later release of tideline wrote this. Use that release, or a later one."
+		return exitFailed, "An earlier or later release of tideline wrote this. Use that release, or see CHANGELOG.md."
 	case errors.Is(err, vfs.ErrLocked):
 		return exitFailed, "Stop the node first."
 	case errors.Is(err, store.ErrNotEmpty):

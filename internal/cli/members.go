@@ -35,8 +35,8 @@ func removeCommand() *cobra.Command {
 	var force bool
 	cmd := clientCommand(&cobra.Command{
 		Use:   "remove NAME",
-		Short: "Revoke a depot swarm-wide",
-		Long: `Revoke a depot swarm-wide. The writes already received from it stay.
+		Short: "Shut a depot out of the swarm, for good",
+		Long: `Shut a depot out of the swarm. The writes already received from it stay.
 It stops being a voter at the next epoch, and its name cannot be used again.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, c *call) error {

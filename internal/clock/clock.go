@@ -1,8 +1,8 @@
 // Package clock names changes and counts which of them a node holds.
 //
-// A writer is one run of one node. It numbers its changes from 1, and every
-// node takes them in that order, so one number for each writer describes
-// everything that a node has.
+// A writer is one node, from a start to a stop. It numbers its changes from 1,
+// and every node takes them in that order, so one number for each writer
+// describes everything that a node has.
 package clock
 
 import (

@@ -13,8 +13,6 @@ import (
 // Source is a snapshot that peers can fetch from, finished or not.
 type Source interface {
 	Manifest() *Manifest
-	// Has reports whether Diff can serve the range.
-	Has(rng int) bool
 	// Diff returns, compressed, what someone who holds the ancestor numbered
 	// since needs in order to build a range. If since is 0 it is the whole range.
 	Diff(ctx context.Context, rng int, since uint64) ([]byte, error)
