@@ -74,7 +74,7 @@ func (o *Overlay) apply(spans []merge.Span, rows []row) (err error) {
 	mem, next := o.active, o.clock.edit()
 
 	mem.mu.Lock()
-	mem.checkpoint(o.clock)
+	mem.milestone(o.clock)
 	done := 0
 	for i, s := range spans {
 		held := next.seq(s.Writer)

@@ -124,10 +124,10 @@ func (o *Overlay) rewrite(ctx context.Context, v *version, inputs []layer) error
 
 // build writes a table, durable under its name, and opens it.
 func (o *Overlay) build(ctx context.Context, number uint64, x extent, inputs []layer) (*table, error) {
-	var sources []source
+	var excerpts []excerpt
 	var rawBytes int64
 	for _, l := range inputs {
-		sources = append(sources, l.source(window{wanted: x}))
+		excerpts = append(excerpts, l.excerpt(window{wanted: x}))
 		if !l.frozen() {
 			rawBytes += l.table.rawBytes
 		}
@@ -139,7 +139,7 @@ func (o *Overlay) build(ctx context.Context, number uint64, x extent, inputs []l
 			file: file, blockBytes: max(o.opts.BlockBytes, int(rawBytes/maxBlocks)),
 			sampler: sampler{grain: o.opts.PieceBytes / samplesPerPiece},
 		}
-		err = w.fill(number, x, scan(ctx, sources, ""))
+		err = w.fill(number, x, scan(ctx, excerpts, ""))
 	}
 	if err == nil {
 		err = fs.SyncDir(o.catalog.dir)

@@ -19,16 +19,16 @@ type memtable struct {
 
 	// mu guards the index and the lengths of the lists. Readers hold it only to
 	// find the heads of chains, and walk those without it.
-	mu          sync.RWMutex
-	arena       arena
-	keys        keyIndex
-	wide        []wideSpan
-	checkpoints []checkpoint
-	rows        int
-	changes     int
-	rowBytes    map[clock.WriterID]int
-	heaviest    int // of rowBytes
-	scratch     joiner
+	mu         sync.RWMutex
+	arena      arena
+	keys       keyIndex
+	wide       []wideSpan
+	milestones []milestone
+	rows       int
+	changes    int
+	rowBytes   map[clock.WriterID]int
+	heaviest   int // of rowBytes
+	scratch    joiner
 }
 
 // wideSpan is a span of several changes, which no cut may divide.
@@ -37,8 +37,8 @@ type wideSpan struct {
 	interval
 }
 
-// checkpoint says that the clock covers every row below a position.
-type checkpoint struct {
+// milestone says that the clock covers every row below a position.
+type milestone struct {
 	at    position
 	clock frontier
 }
@@ -81,22 +81,22 @@ func (m *memtable) noteSpan(w clock.WriterID, i interval, rows, bytes int) {
 	}
 }
 
-// checkpoint notes the present clock, once for each chunk. It needs mu.
-func (m *memtable) checkpoint(now frontier) {
+// milestone notes the present clock, once for each chunk. It needs mu.
+func (m *memtable) milestone(now frontier) {
 	at := m.arena.end()
-	if n := len(m.checkpoints); n == 0 || m.checkpoints[n-1].at>>chunkBits < at>>chunkBits {
-		m.checkpoints = append(m.checkpoints, checkpoint{at, now})
+	if n := len(m.milestones); n == 0 || m.milestones[n-1].at>>chunkBits < at>>chunkBits {
+		m.milestones = append(m.milestones, milestone{at, now})
 	}
 }
 
 // floor returns a position below which there are none of the wanted changes.
 func (m *memtable) floor(wanted extent) position {
 	m.mu.RLock()
-	checkpoints := m.checkpoints
+	milestones := m.milestones
 	m.mu.RUnlock()
-	for _, c := range slices.Backward(checkpoints) {
-		if !wanted.begunBy(c.clock) {
-			return c.at
+	for _, s := range slices.Backward(milestones) {
+		if !wanted.begunBy(s.clock) {
+			return s.at
 		}
 	}
 	return 0

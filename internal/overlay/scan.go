@@ -17,23 +17,23 @@ type cursor interface {
 	entries() (entries []merge.Entry, work int, err error)
 }
 
-// source is a layer as one read sees it: a table or a memtable, and a window.
-type source struct {
+// excerpt is a layer as one read sees it: a table or a memtable, and a window.
+type excerpt struct {
 	table  *table
 	mem    *memtable
 	window window
 }
 
-// source prefers the table, in which the joining has been done already.
-func (l layer) source(w window) source {
+// excerpt prefers the table, in which the joining has been done already.
+func (l layer) excerpt(w window) excerpt {
 	if l.frozen() {
 		w.limit = noLimit
-		return source{mem: l.mem, window: w}
+		return excerpt{mem: l.mem, window: w}
 	}
-	return source{table: l.table, window: w}
+	return excerpt{table: l.table, window: w}
 }
 
-func (s source) cursor(from string) cursor {
+func (s excerpt) cursor(from string) cursor {
 	if s.table != nil {
 		return s.table.cursor(from, s.window)
 	}
@@ -44,14 +44,14 @@ func (s source) cursor(from string) cursor {
 // scan keep clients waiting for ten.
 const workPerYield = 4096
 
-// scan joins the sources into documents, in key order, leaving out those that
+// scan joins the excerpts into documents, in key order, leaving out those that
 // have no entries. Each document's slice is valid until the next; the strings
 // and marks in it are for keeps. An error is the last thing that it yields.
-func scan(ctx context.Context, sources []source, from string) iter.Seq2[merge.Doc, error] {
+func scan(ctx context.Context, excerpts []excerpt, from string) iter.Seq2[merge.Doc, error] {
 	return func(yield func(merge.Doc, error) bool) {
 		s := scanner{ctx: ctx, work: workPerYield}
-		for _, source := range sources {
-			s.heads = append(s.heads, head{cursor: source.cursor(from), spent: true})
+		for _, excerpt := range excerpts {
+			s.heads = append(s.heads, head{cursor: excerpt.cursor(from), spent: true})
 		}
 		for {
 			doc, ok, err := s.next()

@@ -60,7 +60,7 @@ func (v *View) Get(key string) ([]merge.Entry, error) {
 	g := getters.Get().(*getter)
 	defer getters.Put(g)
 	joined, spare := g.joined[0][:0], g.joined[1]
-	for s := range v.sources {
+	for s := range v.excerpts {
 		var entries []merge.Entry
 		if s.table == nil {
 			entries = s.mem.get(&g.joiner, key, s.window)
@@ -104,14 +104,14 @@ func (v *View) Since(m Mark, key string, entries []merge.Entry) []merge.Entry {
 	return entries
 }
 
-// sources yields everything beyond the cut, oldest first.
-func (v *View) sources(yield func(source) bool) {
+// excerpts yields everything beyond the cut, oldest first.
+func (v *View) excerpts(yield func(excerpt) bool) {
 	for _, l := range v.version.layers {
-		if !yield(l.source(window{cut: v.clock.cut})) {
+		if !yield(l.excerpt(window{cut: v.clock.cut})) {
 			return
 		}
 	}
-	yield(source{mem: v.active, window: window{cut: v.clock.cut, limit: v.limit}})
+	yield(excerpt{mem: v.active, window: window{cut: v.clock.cut, limit: v.limit}})
 }
 
 // Docs yields the documents from a key on, in key order. Each slice of entries
@@ -120,7 +120,7 @@ func (v *View) Docs(ctx context.Context, from string) iter.Seq2[merge.Doc, error
 	if err := v.version.err; err != nil {
 		return func(yield func(merge.Doc, error) bool) { yield(merge.Doc{}, err) }
 	}
-	return scan(ctx, slices.Collect(v.sources), from)
+	return scan(ctx, slices.Collect(v.excerpts), from)
 }
 
 // Upto is like Docs, but with exactly the changes that lie beyond the view's
@@ -137,11 +137,11 @@ func (v *View) Upto(ctx context.Context, cut clock.Vector) (iter.Seq2[merge.Doc,
 			wanted[d.Writer] = interval{from, d.Seq}
 		}
 	}
-	sources, err := v.exactly(wanted)
+	excerpts, err := v.exactly(wanted)
 	if err != nil {
 		return nil, err
 	}
-	return scan(ctx, sources, ""), nil
+	return scan(ctx, excerpts, ""), nil
 }
 
 // layers returns them all, oldest first, with the active memtable.
@@ -149,30 +149,30 @@ func (v *View) layers() []layer {
 	return append(slices.Clip(v.version.layers), layer{mem: v.active, extent: v.clock.since(v.active.start)})
 }
 
-// exactly returns the sources that together hold the wanted changes, with no
+// exactly returns the excerpts that together hold the wanted changes, with no
 // trace of later ones.
-func (v *View) exactly(wanted extent) ([]source, error) {
+func (v *View) exactly(wanted extent) ([]excerpt, error) {
 	if v.version.err != nil {
 		return nil, v.version.err
 	}
-	var sources []source
+	var excerpts []excerpt
 	for _, l := range v.layers() {
 		if !l.extent.overlaps(wanted) {
 			continue
 		}
-		s := l.source(window{wanted: wanted})
+		s := l.excerpt(window{wanted: wanted})
 		if l.extent.splits(wanted) {
 			if l.mem == nil || l.mem.splits(wanted) {
 				return nil, ErrInexact
 			}
-			s = source{mem: l.mem, window: window{wanted: wanted, limit: noLimit, raw: true}}
+			s = excerpt{mem: l.mem, window: window{wanted: wanted, limit: noLimit, raw: true}}
 		}
 		if l.mem == v.active {
 			s.window.limit = v.limit
 		}
-		sources = append(sources, s)
+		excerpts = append(excerpts, s)
 	}
-	return sources, nil
+	return excerpts, nil
 }
 
 // Runs returns, in one scan, a span for each writer in after that brings it
@@ -190,7 +190,7 @@ func (v *View) Runs(ctx context.Context, after clock.Vector) ([]merge.Span, erro
 		}
 	}
 	wanted = firstPieces(v.layers(), wanted, v.opts.PieceBytes)
-	sources, err := v.exactly(wanted) // never inexact: the intervals end with layers
+	excerpts, err := v.exactly(wanted) // never inexact: the intervals end with layers
 	if err != nil || len(wanted) == 0 {
 		return nil, err
 	}
@@ -201,7 +201,7 @@ func (v *View) Runs(ctx context.Context, after clock.Vector) ([]merge.Span, erro
 		rows[w] = new([]byte)
 	}
 	total := 0
-	for doc, err := range scan(ctx, sources, "") {
+	for doc, err := range scan(ctx, excerpts, "") {
 		if err != nil {
 			return nil, err
 		}
