@@ -25,4 +25,4 @@ The relay goes on receiving and forwarding, and only showing waits. On `freight`
 Spans that need each other pass in one step.
 
 **What it costs.** One more pass over each incoming row. A plain write may still list a replaced value as a conflict for a moment. And the wait is bounded at 30 s
-and 128 MB, because what is needed may have been destroyed with its only holders; after that the old behaviour returns until the missing change comes.
+and 128 MiB, because what is needed may have been destroyed with its only holders; after that the old behaviour returns until the missing change comes.

@@ -1,0 +1,25 @@
+# The journal
+
+Each entry is a decision: the problem, the options with their numbers, and what went wrong. Figures are from the day
+of writing, mostly on a shared machine; the [README](../README.md) has the current ones. Read 1, 2 and 5 first.
+
+| | | |
+|--:|---|---|
+| 1 | [The job](01-the-job.md) | the target, and the arithmetic that lets only net effect travel |
+| 2 | [Merging without history](02-merge.md) | lives, tallies and claims, so that a change means the same on every epoch |
+| 3 | [An overlay engine of our own](03-overlay-engine.md) | why not Pebble |
+| 4 | [The snapshot's layout](04-snapshot-layout.md) | folding 4 GB on one core, with hot and cold parts |
+| 5 | [A difference without tombstones](05-difference-without-tombstones.md) | fetching only what changed, from an epoch of any age |
+| 6 | [Naming documents on the wire](06-naming-documents-on-the-wire.md) | from a hundred bytes a change toward ten |
+| 7 | [Live sync](07-live-sync.md) | trees for changes, a torrent for backlogs |
+| 8 | [Agreeing on the next epoch](08-agreement.md) | Paxos as gossip, among disks that may have been rolled back |
+| 9 | [Finding the swarm](09-finding-the-swarm.md) | eight neighbours, and knowing of a majority without clocks |
+| 10 | [The transport](10-transport.md) | TLS over TCP with BBR, and certificates that never expire |
+| 11 | [The fetch storm](11-the-fetch-storm.md) | 200 depots that want the same epoch at once |
+| 12 | [Watches](12-watch.md) | one ring, and never a silent gap |
+| 13 | [Bugs found by simulation](13-bugs-found-by-simulation.md) | each with its seed and its fix |
+| 14 | [Checking the promises from outside](14-black-box-check.md) | a check written from the documents alone |
+| 18 | [The console and the metrics](18-console.md) | counting what has no list |
+| 19 | [The Redis protocol](19-redis.md) | a borrowed parser, and writes that see |
+| 20 | [A lost majority](20-a-lost-majority.md) | a new swarm that descends from the old |
+| 21 | [Holding back changes](21-holding-back.md) | those that outrun what they were built on |
