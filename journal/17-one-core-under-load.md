@@ -35,3 +35,5 @@ of the log. Looking up a document's number for the wire is 13%, all of it cache 
 nearly every other writer, so one read decodes and applies marks by the hundred thousand. Dropping a mark whose target has since been overwritten would cure
 it, but a run made from such a table could put the mark's writer inside a cut without that later value, and its receiver would fold a different hash. We
 left it, and [the figures](../docs/performance.md) say what it costs.
+Walking to each mark's target before searching for it did halve the resolving: 2.6 ms to 1.3 ms for 600 values with 300 marks each
+(`go test ./internal/merge -bench Contended`).

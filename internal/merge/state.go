@@ -103,6 +103,9 @@ func (s *State) enact(i int) {
 	s.applyMarks(i)
 }
 
+// nearEntries is how far it pays to walk before searching.
+const nearEntries = 8
+
 // applyMarks replaces the values in its own field that entry i names.
 func (s *State) applyMarks(i int) {
 	e := &s.entries[i]
@@ -112,7 +115,14 @@ func (s *State) applyMarks(i int) {
 	lo, hi := s.field(i)
 	hi = lo + sort.Search(hi-lo, func(k int) bool { return s.entries[lo+k].Kind.class() > Value })
 	for _, m := range e.Marks {
-		lo += sort.Search(hi-lo, func(k int) bool { return s.entries[lo+k].Writer >= m.Writer })
+		// Where every writer shares a field, marks are nearly as many as values,
+		// so the next one's target is usually a step or two away.
+		for near := min(lo+nearEntries, hi); lo < near && s.entries[lo].Writer < m.Writer; {
+			lo++
+		}
+		if lo < hi && s.entries[lo].Writer < m.Writer {
+			lo += sort.Search(hi-lo, func(k int) bool { return s.entries[lo+k].Writer >= m.Writer })
+		}
 		for j := lo; j < hi && s.entries[j].Writer == m.Writer; j++ {
 			if s.entries[j].Seq <= m.Seq {
 				s.replace(j)
