@@ -3,6 +3,8 @@ package overlay
 import (
 	"fmt"
 	"runtime"
+	"slices"
+	"sync"
 
 	"tideline/internal/clock"
 	"tideline/internal/merge"
@@ -51,8 +53,13 @@ func parse(spans []merge.Span, each func(row)) error {
 // Apply adds spans in order, leaving out the changes that are already held.
 // If any span is malformed, nothing is added. If one leaves a gap, it and those
 // after it are not added, and the error is ErrGap. Apply does no I/O.
+//
+// Calls for different writers may overlap, so that a client's write never waits
+// for a long run. Their rows mingle in the memtable, and until the slower call
+// ends, views tell them apart by their clock.
 func (o *Overlay) Apply(spans []merge.Span) error {
-	rows := o.rows[:0]
+	scratch := rowPool.Get().(*[]row)
+	rows := (*scratch)[:0]
 	err := parse(spans, func(r row) {
 		r.hash = hashKey(r.key)
 		rows = append(rows, r)
@@ -62,19 +69,32 @@ func (o *Overlay) Apply(spans []merge.Span) error {
 	}
 	if cap(rows) <= 8*rowsPerLock {
 		clear(rows) // the scratch space must not keep the spans alive
-		o.rows = rows
-	} else {
-		o.rows = nil
+		*scratch = rows
+		rowPool.Put(scratch)
 	}
 	return err
 }
 
-func (o *Overlay) apply(spans []merge.Span, rows []row) (err error) {
-	// Only serialised calls change these two, so reading them needs no lock.
-	mem, next := o.active, o.clock.edit()
+var rowPool = sync.Pool{New: func() any { return new([]row) }}
 
+// settled is a position below which every record is published. It needs mu.
+func (o *Overlay) settled() position {
+	if len(o.underway) > 0 {
+		return o.underway[0]
+	}
+	return o.limit
+}
+
+func (o *Overlay) apply(spans []merge.Span, rows []row) (err error) {
+	o.mu.Lock()
+	mem, before, began, settled := o.active, o.clock, o.limit, o.settled()
+	o.underway = append(o.underway, began)
+	o.mu.Unlock()
+
+	next := before.edit()
+	reached := make([]clock.Dot, 0, len(spans))
 	mem.mu.Lock()
-	mem.milestone(o.clock)
+	mem.milestone(settled, before)
 	done := 0
 	for i, s := range spans {
 		held := next.seq(s.Writer)
@@ -100,6 +120,7 @@ func (o *Overlay) apply(spans []merge.Span, rows []row) (err error) {
 		if s.To > held {
 			mem.noteSpan(s.Writer, interval{held, s.To}, added, bytes)
 			next.set(s.Writer, s.To)
+			reached = append(reached, clock.Dot{Writer: s.Writer, Seq: s.To})
 		}
 	}
 	limit := mem.arena.end()
@@ -107,6 +128,7 @@ func (o *Overlay) apply(spans []merge.Span, rows []row) (err error) {
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.clock, o.limit = next.frontier, limit
+	i := slices.Index(o.underway, began)
+	o.clock, o.limit, o.underway = o.clock.raise(reached), max(o.limit, limit), slices.Delete(o.underway, i, i+1)
 	return err
 }

@@ -18,6 +18,10 @@ type window struct {
 	// The rest applies to memtables.
 	floor, limit position // records outside [floor, limit) are left out
 	raw          bool     // joined records are too, as they may hide wanted rows
+	// If shown is set, records from unsettled on may belong to an Apply that has
+	// not finished. Only the raw rows that shown covers count there.
+	unsettled position
+	shown     *frontier
 }
 
 func (w *window) keeps(e *merge.Entry) bool {
@@ -40,6 +44,16 @@ func (w *window) decode(dst []merge.Entry, list string) ([]merge.Entry, error) {
 	return dst, r.Err()
 }
 
+// shows reports whether a record is a raw row of a change that f covers.
+func (f *frontier) shows(r record) bool {
+	if r.joined {
+		return false
+	}
+	var e merge.Entry
+	merge.ReadEntry(wire.NewReader(r.entries), &e)
+	return e.Seq <= f.seq(e.Writer)
+}
+
 // insertEntries is the longest list that takes new slots by insertion.
 const insertEntries = 32
 
@@ -60,7 +74,7 @@ func (j *joiner) chain(a *arena, head position, w window) []merge.Entry {
 	j.records, j.sorted, j.unsorted = j.records[:0], j.sorted[:0], j.unsorted[:0]
 	for at := head; at != 0 && at >= w.floor; {
 		r := a.read(at)
-		if at < w.limit && !(r.joined && w.raw) {
+		if at < w.limit && !(r.joined && w.raw) && (w.shown == nil || at < w.unsettled || w.shown.shows(r)) {
 			if j.records = append(j.records, r); r.joined {
 				break
 			}

@@ -81,9 +81,8 @@ func (m *memtable) noteSpan(w clock.WriterID, i interval, rows, bytes int) {
 	}
 }
 
-// milestone notes the present clock, once for each chunk. It needs mu.
-func (m *memtable) milestone(now frontier) {
-	at := m.arena.end()
+// milestone notes a clock that covers all below at, once for each chunk. It needs mu.
+func (m *memtable) milestone(at position, now frontier) {
 	if n := len(m.milestones); n == 0 || m.milestones[n-1].at>>chunkBits < at>>chunkBits {
 		m.milestones = append(m.milestones, milestone{at, now})
 	}

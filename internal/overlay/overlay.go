@@ -22,8 +22,9 @@
 //
 // The overlay starts no goroutines. Its caller must:
 //
-//   - run Apply, Advance, Freeze and Truncate one at a time (everything else
-//     may run at any time, on any goroutine);
+//   - run Freeze and Truncate alone, with no Apply or Advance, and never apply
+//     one writer's new changes from two goroutines at once (everything else may
+//     run at any time, on any goroutine);
 //   - log spans before applying them, keep the log from the stamp that Flush
 //     last returned, and apply it again after Open;
 //   - make a cut durable before giving it to Advance;
@@ -91,7 +92,6 @@ func (o Options) withDefaults() Options {
 // Overlay is the changes beyond a cut.
 type Overlay struct {
 	opts Options
-	rows []row // Apply's scratch space
 
 	// Lock order: flushing or merging, then catalog.mu, then mu, then a
 	// memtable's. The last two are never held while reading or writing.
@@ -101,9 +101,11 @@ type Overlay struct {
 	mu      sync.Mutex
 	version *version
 	active  *memtable
-	limit   position // of the active memtable's first unpublished record
-	clock   frontier // Invariant: its cut is the version's
-	pins    int
+	limit   position // no published record of the active memtable lies beyond it
+	// underway has, for each unfinished Apply, the limit when it began. It is in order.
+	underway []position
+	clock    frontier // Invariant: its cut is the version's
+	pins     int
 }
 
 // View returns the present state, in constant time. The caller must close it.
@@ -111,17 +113,16 @@ func (o *Overlay) View() *View {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.version.refs.Add(1)
-	return &View{version: o.version, active: o.active, limit: o.limit, clock: o.clock, opts: &o.opts}
+	return &View{version: o.version, active: o.active, limit: o.limit, settled: o.settled(), clock: o.clock, opts: &o.opts}
 }
 
 // Advance adopts a later cut. The clock rises to include it, and later views
 // ignore all that it covers. It does no I/O, and its cost depends only on the
 // number of writers.
 func (o *Overlay) Advance(cut clock.Vector) {
-	next := o.clock.advance(cut) // no lock: only serialised calls change the clock
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.clock = next
+	o.clock = o.clock.advance(cut)
 	o.install(o.version.layers)
 }
 

@@ -273,3 +273,60 @@ func TestHeldChangesTakeNoMoreRoom(t *testing.T) {
 		t.Errorf("%d entries, want 2", n)
 	}
 }
+
+// A short Apply publishes in the middle of a long one. Views must show it, and
+// nothing of the long one, even through a joined record that holds both.
+func TestAShortApplyOvertakesALongOne(t *testing.T) {
+	o := openEmpty(t, Options{ChainRows: 4})
+	keys := make([]string, 20*rowsPerLock)
+	for i := range keys {
+		keys[i] = fmt.Sprint("k", i%(len(keys)/8))
+	}
+	last := keys[len(keys)-1]
+	overtook := 0
+	for round := clock.Seq(1); overtook < 5 && round < 200; round++ {
+		done := make(chan error)
+		go func() { done <- o.Apply([]merge.Span{set(1, round, "long", keys...)}) }()
+		var mark Mark
+		var known []merge.Entry
+		for running := true; running; {
+			select {
+			case err := <-done:
+				must(t, err)
+				running = false
+			default:
+			}
+			v := o.View()
+			seq := v.Seq(2) + 1
+			v.Close()
+			must(t, o.Apply([]merge.Span{set(2, seq, "short", "k0", last)}))
+			v = o.View()
+			if v.settled < v.limit {
+				overtook++
+			}
+			check := func(how string, entries []merge.Entry) {
+				shown := clock.Vector{}
+				for _, e := range entries {
+					shown.Raise(e.Dot())
+				}
+				if shown[1] != v.Seq(1) || shown[2] != seq {
+					t.Fatalf("%s shows %v at the clock %v", how, shown, v.Clock())
+				}
+			}
+			if known != nil && v.Follows(mark) {
+				check("Since", v.Since(mark, "k0", known))
+			}
+			for _, key := range []string{last, "k0"} {
+				var err error
+				known, err = v.Get(key)
+				must(t, err)
+				check(key, known)
+			}
+			mark = v.Mark()
+			v.Close()
+		}
+	}
+	if overtook == 0 {
+		t.Error("the two never overlapped")
+	}
+}

@@ -21,6 +21,8 @@ type View struct {
 	version *version
 	active  *memtable
 	limit   position
+	// settled is where the oldest unfinished Apply began, or else limit.
+	settled position
 	clock   frontier
 	opts    *Options
 	closed  atomic.Bool
@@ -84,7 +86,7 @@ type Mark struct {
 }
 
 // Mark is for [View.Since].
-func (v *View) Mark() Mark { return Mark{v.version.serial, v.limit} }
+func (v *View) Mark() Mark { return Mark{v.version.serial, v.settled} }
 
 // Follows reports whether this view is the marked one, with perhaps more applied.
 // It is not if a freeze, flush, merge, swap or repair has come between.
@@ -98,10 +100,18 @@ func (v *View) Follows(m Mark) bool {
 func (v *View) Since(m Mark, key string, entries []merge.Entry) []merge.Entry {
 	g := getters.Get().(*getter)
 	defer getters.Put(g)
-	if news := v.active.get(&g.joiner, key, window{cut: v.clock.cut, floor: m.limit, limit: v.limit}); len(news) > 0 {
+	if news := v.active.get(&g.joiner, key, v.bound(window{cut: v.clock.cut, floor: m.limit})); len(news) > 0 {
 		return merge.Join(nil, entries, news)
 	}
 	return entries
+}
+
+// bound narrows a window on the active memtable to what the view shows.
+func (v *View) bound(w window) window {
+	if w.limit = v.limit; v.settled < v.limit {
+		w.unsettled, w.shown = v.settled, &v.clock
+	}
+	return w
 }
 
 // excerpts yields everything beyond the cut, oldest first.
@@ -111,7 +121,7 @@ func (v *View) excerpts(yield func(excerpt) bool) {
 			return
 		}
 	}
-	yield(excerpt{mem: v.active, window: window{cut: v.clock.cut, limit: v.limit}})
+	yield(excerpt{mem: v.active, window: v.bound(window{cut: v.clock.cut})})
 }
 
 // Docs yields the documents from a key on, in key order. Each slice of entries
@@ -168,7 +178,7 @@ func (v *View) exactly(wanted extent) ([]excerpt, error) {
 			s = excerpt{mem: l.mem, window: window{wanted: wanted, limit: noLimit, raw: true}}
 		}
 		if l.mem == v.active {
-			s.window.limit = v.limit
+			s.window = v.bound(s.window)
 		}
 		excerpts = append(excerpts, s)
 	}

@@ -145,11 +145,7 @@ func (s *Store) enact(st *stage) (err error) {
 		return nil
 	}
 
-	encoded := st.record.encode()
-	s.applyMu.Lock()
-	err = s.appendLocked(encoded)
-	s.applyMu.Unlock()
-	if err != nil {
+	if err := s.appendLocked(st.record.encode()); err != nil {
 		return err
 	}
 	// Every remote change in the view was logged before the view was taken, so
@@ -160,13 +156,11 @@ func (s *Store) enact(st *stage) (err error) {
 
 	s.seq = st.seq
 	s.receipts.Add(st.receipts)
-	s.applyMu.Lock()
 	err = s.overlay.Apply(st.spans)
 	s.own = append(s.own, st.spans...)
 	s.mu.Lock()
 	s.unpublished = append(s.unpublished, st.spans...)
 	s.mu.Unlock()
-	s.applyMu.Unlock()
 	if err != nil {
 		panic(errors.Join(errors.New("store: the overlay refused a durable local write"), err))
 	}

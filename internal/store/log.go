@@ -64,7 +64,7 @@ func decodeRecord(text string) (record, error) {
 	return rec, r.Done()
 }
 
-// appendLocked writes a record without syncing it. The caller holds applyMu.
+// appendLocked writes a record without syncing it. The caller holds commitMu or applyMu.
 func (s *Store) appendLocked(encoded []byte) error {
 	s.mu.Lock()
 	failure := s.failure

@@ -11,7 +11,7 @@ import (
 	"tideline/internal/overlay"
 )
 
-// applyBytes is about the most that is applied while local writers wait.
+// applyBytes is about the most in one record of the log, which local writes share.
 const applyBytes = 128 << 10
 
 // Apply logs and shows spans from a peer on the same epoch. It does not wait for

@@ -73,12 +73,13 @@ type Store struct {
 	commitMu sync.Mutex
 	seq      clock.Seq // this writer's last change
 	recent   view.Recent
+	own      []merge.Span // this node's changes that the ledger lacks
 
-	// applyMu keeps the log and the overlay in the same order.
+	// applyMu does the same for peers' changes. Local writes do not take it, so
+	// they never wait for a long run.
 	applyMu sync.Mutex
-	log     *wal.Log     // changed under all three locks above, so any one lets it be read
-	segment uint64       // likewise
-	own     []merge.Span // this node's changes that the ledger lacks
+	log     *wal.Log // changed under all three locks above, so any one lets it be read
+	segment uint64   // likewise
 
 	unsynced atomic.Bool // the log has grown since [Store.Sync]
 
