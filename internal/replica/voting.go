@@ -70,6 +70,10 @@ func (r candidates) Fold(cut clock.Vector, voters []epoch.Voter, done func(epoch
 			if took := r.host.Now().Sub(start).Round(time.Millisecond); err == nil {
 				r.stats.Folds, r.stats.LastFold = r.stats.Folds+1, took
 				r.log.Info("folded a candidate", "epoch", id, "took", took)
+				// Peers are served from a fetch in preference to the shelf, and it has less.
+				if r.rejoin.Target() == id && !r.epochs.fetching {
+					r.rejoin.Cancel()
+				}
 			} else {
 				r.stats.FailedFolds++
 			}
