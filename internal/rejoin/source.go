@@ -200,7 +200,7 @@ func (f *fetch) dropIdlers(now time.Time) {
 			}
 		case !needy:
 			s.useful = now
-		case now.Sub(s.useful) > uselessTimeout+4*s.roundTrip:
+		case now.Sub(s.useful) > min(uselessTimeout+4*s.roundTrip, stallTimeout): // the trip may have spanned a pause
 			f.drop(s)
 		}
 	}
