@@ -17,7 +17,7 @@ Only the last was built here.
 
 ## The bugs
 
-A seed is the one that showed the bug at the time; it names another history now. Each has a script in `internal/sim/regress_test.go`, which
+A seed is the one that showed the bug at the time; it names another history now. Each has a script in `internal/sim/regress*_test.go`, which
 we saw fail without its fix.
 
 | Seed | What happened | Fixed in |
@@ -29,6 +29,8 @@ we saw fail without its fix.
 | 729 | Rot in a quiet log's last write passed for a torn tail, since the mark after it was never synced | 708f6b2 |
 | 987, 3980 | **A fold changed a document.** It forgot a birth that had outrun a delete, and so enacted what that birth guarded | 810d00e |
 | 3844 | Compaction stopped for ever: the one voter to accept a candidate kept pressing it after its copy had rotted | 13cad28 |
+| 317662 | So it did when the one sound copy was on a depot that had folded it while fetching it, and went on serving from the fetch | 035528b |
+| 326031 | Convergence took over 60 s: a fetch waited four round trips for dead sources, and had timed the trip across a stall | 62e9af7 |
 | 43 | With epochs every 3 s on a geostationary link, a joiner never arrived | 7fca8dd |
 | 189 | A request to compact found "no quorum" while the voters were fetching the last epoch | 21663c0 |
 | script | With that fixed, the request used up its ballots while it waited | 636e53e |
@@ -60,3 +62,4 @@ we saw fail without its fix.
 ## Cost
 
 25,000 histories, which is 265 simulated hours, took 54 minutes of processor time on a shared and busy machine: 0.13 s each.
+The last long run of the day was 40,000 histories, of which two failed: seeds 317662 and 326031 above.

@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tideline/internal/host"
+	"tideline/internal/host/hosttest"
+)
+
+func TestAFetchSoonLeavesSourcesThatDiedDuringAPause(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, c := s.three()
+		b.stop(true, forGood)
+		s.mustCompact(a)
+		s.world.Run(time.Second)
+		// The fetcher sleeps through each source's welcome, which is that source's last word.
+		record, welcomed := s.world.Alter, map[*depot]bool{}
+		s.world.Alter = func(from, to *hosttest.Node, f host.Frame) host.Frame {
+			for _, source := range []*depot{a, c} {
+				if f.Topic == host.TopicRejoin && from == source.Node && !welcomed[source] {
+					if welcomed[source] = true; len(welcomed) == 2 {
+						b.Pause()
+					}
+					s.after(2*time.Millisecond, func() { source.restart(true) })
+				}
+			}
+			return record(from, to, f)
+		}
+		b.Path.Jitter = 0
+		a.Path, c.Path = b.Path, b.Path // so that both welcomes leave at once
+		b.start()
+		s.world.Run(30 * time.Second)
+	})
+}
+
+func TestADepotThatFoldsWhatItWasFetchingServesAllOfIt(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, c := s.three()
+		s.world.Run(2 * time.Second)
+		s.partitionFor(forGood, b)
+		c.mustSend(increment("n"))
+		// The first fold fails at a, which fetches instead, from a copy that has rotted.
+		s.troubleFor(a.disk, 3*time.Second)
+		a.disk.fuseArea, a.disk.fuse, a.disk.mild = "snapshots", 1, true
+		old, folds := c.disk.filesIn("snapshots"), a.replica.Stats().Folds
+		s.compact(c)
+		s.world.RunUntil(func() bool { return len(c.disk.filesIn("snapshots/3-")) > 0 }, time.Minute)
+		for _, name := range c.disk.filesIn("snapshots/0") {
+			if !slices.Contains(old, name) {
+				s.flip(c, name, 8)
+			}
+		}
+		// In the next ballot it is the other way round, and a has the only sound copy.
+		s.troubleFor(c.disk, forGood)
+		s.world.RunUntil(func() bool {
+			c.disk.fuseArea, c.disk.fuse, c.disk.mild = "snapshots", 1, true
+			return len(a.disk.filesIn("snapshots/3-")) > 0 && a.replica.Stats().Folds > folds
+		}, time.Minute)
+		s.world.Run(time.Second)
+		c.disk.endTrouble(s.now())
+		if s.world.RunUntil(func() bool { return c.disk.epoch == 3 }, time.Second) {
+			return
+		}
+		// It has not passed that on yet, so see that nobody else can fold the cut any more.
+		c.mustSend(increment("n"))
+		b.feedFrom(c)
+		c.restart(true)
+		c.restart(true) // the first still has its log in memory
+	})
+}
