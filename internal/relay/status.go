@@ -72,6 +72,15 @@ func (r *Relay) Acked(dot clock.Dot) bool {
 	return s != nil && slices.ContainsFunc(s.ties, func(t *tie) bool { return t.has >= dot.Seq })
 }
 
+// Shared reports whether some neighbour is known to hold nearly all that this node does.
+func (r *Relay) Shared() bool {
+	return slices.ContainsFunc(r.peers, func(p *peer) bool {
+		return r.inStep(p) && !slices.ContainsFunc(r.streams, func(s *stream) bool {
+			return s.have > max(s.tie(p).has, r.cut[s.writer])+longGap*r.cfg.SmallGap
+		})
+	})
+}
+
 func (r *Relay) updateCaughtUp(now time.Time) {
 	if slices.ContainsFunc(r.peers, r.inStep) {
 		r.inStepAt = now

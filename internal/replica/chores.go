@@ -83,7 +83,8 @@ func (r *Replica) tendDisk() {
 		return
 	}
 	health := r.store.Health()
-	if health.Overlay.DiskBytes > hurryAtBytes {
+	// A cut that nobody else can fold would have them fetch the backlog a second time.
+	if health.Overlay.DiskBytes > hurryAtBytes && (r.relay.Shared() || r.members.alone()) {
 		r.compact.Hurry()
 	}
 	r.scrub(health.Overlay.DiskBytes + health.SnapshotBytes)
