@@ -5,7 +5,7 @@ import { execFileSync } from 'node:child_process'
 import { fileURLToPath } from 'node:url'
 import { Replica } from './process.js'
 
-const HEAP_MB = 14_000 // Yjs needs most of this for a million documents
+const HEAP_MB = 14_000 // a million documents take Yjs over 6 GB, and its collector wants room
 const loopback = port => `127.0.0.1:${port}`
 
 const tideline = {

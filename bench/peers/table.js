@@ -1,7 +1,9 @@
-// Turns run.js's lines into a Markdown table, with every run's figure in the order run.
+// Turns run.js's lines into a Markdown table, with every run's figure in the file's order.
 //
 //   node table.js FILE
 import fs from 'node:fs'
+
+const NAMES = { tideline: 'Tideline', yjs: 'Yjs', pouchdb: 'PouchDB' }
 
 const figure = n => (n >= 100 ? Math.round(n) : Number(n.toPrecision(n >= 10 ? 3 : 2))).toLocaleString('en')
 const megabytes = bytes => figure(bytes / 1e6)
@@ -31,7 +33,7 @@ const runs = fs.readFileSync(process.argv[2], 'utf8').trim().split('\n').map(lin
 const systems = [...new Set(runs.map(run => run.system))]
 const print = cells => console.log(`| ${cells.join(' | ')} |`)
 
-print(['', ...systems])
+print(['', ...systems.map(system => NAMES[system])])
 print(['---', ...systems.map(() => '---')])
 for (const [name, show] of Object.entries(rows)) {
   print([name, ...systems.map(system => {
