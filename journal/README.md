@@ -19,6 +19,9 @@ of writing, mostly on a shared machine; the [README](../README.md) has the curre
 | 12 | [Watches](12-watch.md) | one ring, and never a silent gap |
 | 13 | [Bugs found by simulation](13-bugs-found-by-simulation.md) | each with its seed and its fix |
 | 14 | [Checking the promises from outside](14-black-box-check.md) | a check written from the documents alone |
+| 15 | [Standing in for 599 depots](15-standing-in-for-the-swarm.md) | measuring one full-size node on one machine |
+| 16 | [Keeping busy documents decoded](16-the-write-path.md) | a write must read what it replaces, and that was the cost |
+| 17 | [Where one core goes](17-one-core-under-load.md) | what only a full-size profile showed |
 | 18 | [The console and the metrics](18-console.md) | counting what has no list |
 | 19 | [The Redis protocol](19-redis.md) | a borrowed parser, and writes that see |
 | 20 | [A lost majority](20-a-lost-majority.md) | a new swarm that descends from the old |
