@@ -59,7 +59,7 @@ Control traffic is level because a clock is reported less often the more of it m
 ## Limits
 - `geo` sits at the 5 s bound with 90 nodes, and will exceed it with more: each hop is 630 ms.
 - The tail is 96 MB, an estimated 25 s at the full rate. A longer outage is closed by runs, and if a cut falls inside one, that node fetches the epoch instead of folding it.
-- A run is unpacked and applied on the loop in one piece, and may be at most 1 GiB.
+- A run is unpacked and applied on the loop in one piece, and may be at most 1 GiB. [Long runs](23-long-runs.md) are now divided.
 
 ## A wrong guess: single changes whenever the tail has them
 
