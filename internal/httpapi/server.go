@@ -19,8 +19,10 @@ import (
 // Bounds on what one client can make the server hold, and for how long.
 const (
 	maxHeaderBytes = 64 << 10
-	headerTimeout  = 10 * time.Second
-	bodyTimeout    = 2 * time.Minute  // to send a whole request
+	// bodyTimeout is for a whole request, and for the first runs from the dial.
+	// A shorter one for headers closes connections that a client's pool has opened
+	// and not yet used, and a write sent at that moment gets no answer.
+	bodyTimeout    = 2 * time.Minute
 	writeTimeout   = 2 * time.Minute  // to take a whole answer, or each piece of a stream
 	idleTimeout    = 5 * time.Minute  // between requests
 	compactTimeout = 15 * time.Minute // for an epoch to be folded and agreed
@@ -74,14 +76,13 @@ func New(backend Backend, opts Options) *Server {
 // other requests a moment to finish, and returns nil. Call it at most once.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	server := &http.Server{
-		Handler:           s,
-		TLSConfig:         s.opts.TLS,
-		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: headerTimeout,
-		ReadTimeout:       bodyTimeout,
-		WriteTimeout:      writeTimeout,
-		IdleTimeout:       idleTimeout,
-		ErrorLog:          slog.NewLogLogger(s.opts.Log.Handler(), slog.LevelWarn),
+		Handler:        s,
+		TLSConfig:      s.opts.TLS,
+		MaxHeaderBytes: maxHeaderBytes,
+		ReadTimeout:    bodyTimeout,
+		WriteTimeout:   writeTimeout,
+		IdleTimeout:    idleTimeout,
+		ErrorLog:       slog.NewLogLogger(s.opts.Log.Handler(), slog.LevelWarn),
 	}
 	failed := make(chan error, 1)
 	go func() {
