@@ -83,7 +83,9 @@ func (c *Compact) timerDue(now time.Time) bool {
 	}
 	slot := min(c.cfg.Every/4, 2*time.Second) + 2*c.crossing()
 	from := now.Add(-time.Duration(c.turn) * slot)
-	expired := from.Sub(c.began) >= c.cfg.Every && !c.awaitsRejoiner(from) || !c.hurried.IsZero() && !from.Before(c.hurried)
+	// A latecomer has yet to trade the changes since the cut, so it gets as long again.
+	every := max(c.cfg.Every, min(2*c.lateness, rejoinWait))
+	expired := from.Sub(c.began) >= every && !c.awaitsRejoiner(from) || !c.hurried.IsZero() && !from.Before(c.hurried)
 	rested := c.seen.Ballot.Round == 0 || from.Sub(c.activeAt) >= c.promiseWait()+min(c.cfg.Every, retryEvery)
 	return expired && rested && !from.Before(c.readySince)
 }

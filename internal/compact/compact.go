@@ -102,6 +102,8 @@ type term struct {
 	turn    int // how many slots this node lets others go first
 	began   time.Time
 	hurried time.Time
+	// lateness is how long after began the latest neighbour reached this epoch.
+	lateness time.Duration
 
 	seen     agree.News // as of the last call to notice
 	pulse    uint64     // raised by any node at work on the ballot

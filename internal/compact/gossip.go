@@ -60,6 +60,8 @@ func (c *Compact) SetNeighbour(id host.Link, at epoch.ID) {
 	if l == nil {
 		l = &link{id: id}
 		c.links = append(c.links, l)
+	} else if c.term != nil && !c.inTerm(l) && at == c.parent {
+		c.lateness = c.host.Now().Sub(c.began)
 	}
 	if l.epoch != at {
 		l.epoch, l.told = at, told{}

@@ -70,3 +70,22 @@ func TestADepotThatFoldsWhatItWasFetchingServesAllOfIt(t *testing.T) {
 		c.restart(true) // the first still has its log in memory
 	})
 }
+
+func TestAFastTimerLetsALatecomerCatchUp(t *testing.T) {
+	script(t, func(s *swarm) {
+		s.compactEvery = 3 * time.Second
+		a, _, c := s.three()
+		s.repeat(100*time.Millisecond, func() { a.mustSend(increment("busy")) })
+		c.stop(true, forGood)
+		s.world.Run(10 * time.Second)
+		c.Path = hosttest.GEO
+		c.start()
+		left := c.disk.epoch
+		s.await("c never arrived", func() bool { return c.disk.epoch > left })
+		folds := a.replica.Stats().Folds
+		s.await("c never caught up", func() bool { return !c.replica.Status(false).Stale })
+		if a.replica.Stats().Folds != folds {
+			s.failf("the next epoch began as soon as c had fetched the last, and before it had the changes since")
+		}
+	})
+}
