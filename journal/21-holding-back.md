@@ -26,3 +26,7 @@ Spans that need each other pass in one step.
 
 **What it costs.** One more pass over each incoming row. A plain write may still list a replaced value as a conflict for a moment. And the wait is bounded at 30 s
 and 128 MiB, because what is needed may have been destroyed with its only holders; after that the old behaviour returns until the missing change comes.
+
+**Later.** A depot cut off at just the wrong moment gave up after 30 s, and then showed the torn state for its whole outage. The wait now counts only time spent with a
+neighbour. We first counted only time spent in a majority; two fault tests showed that a newcomer to a cut-off group could then never finish joining. So a group on either side
+of a long split can still tire of waiting.

@@ -99,7 +99,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	r.front = front.New(r.store, r.fresh, cfg.Hub)
-	r.sync = syncStore{Store: r.store, self: sc.Writer, now: h.Now}
+	r.sync = syncStore{Store: r.store, self: sc.Writer, gateTime: h.Now(), tickedAt: h.Now()}
 	r.sync.gate.Patience = cfg.GatePatience
 	_, manifest := r.store.Epoch()
 	if err = cfg.Follow.admits(manifest); err == nil {

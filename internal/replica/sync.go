@@ -24,8 +24,11 @@ type syncStore struct {
 	gate gate.Gate
 	// gateMu is for Runs, which is off the loop. The loop takes it to change the gate.
 	gateMu sync.Mutex
-	now    func() time.Time
-	// caughtUpAt is when the relay caught up, or zero while it has not.
+	// gateTime is the gate's clock. It stands still while the node is alone or
+	// paused: what is missing then has had no chance to come, and showing changes
+	// without it would give wrong answers for as long as the outage lasts.
+	gateTime, tickedAt time.Time
+	// caughtUpAt is the gateTime at which the relay caught up, or zero while it has not.
 	caughtUpAt time.Time
 }
 
@@ -35,7 +38,7 @@ func (s *syncStore) Apply(spans []merge.Span) error {
 	defer release()
 	s.gateMu.Lock()
 	defer s.gateMu.Unlock()
-	return s.gate.Admit(spans, held, s.now(), s.Store.Apply)
+	return s.gate.Admit(spans, held, s.gateTime, s.Store.Apply)
 }
 
 // Runs implements [relay.Store]. The relay offers its neighbours what waits in the
@@ -75,13 +78,18 @@ func (r *Replica) publishOwn() {
 
 // openGate shows the changes whose needs have arrived since.
 func (r *Replica) openGate() {
+	now := r.host.Now()
+	if r.relay.Stats().Neighbours > 0 {
+		r.sync.gateTime = r.sync.gateTime.Add(min(now.Sub(r.sync.tickedAt), time.Second))
+	}
+	r.sync.tickedAt = now
 	if r.sync.gate.Waiting() == 0 {
 		return
 	}
 	held, release := r.store.Held()
 	defer release()
 	r.sync.gateMu.Lock()
-	err := r.sync.gate.Release(held, r.host.Now(), r.store.ApplyTogether)
+	err := r.sync.gate.Release(held, r.sync.gateTime, r.store.ApplyTogether)
 	r.sync.gateMu.Unlock()
 	if err != nil && !errors.Is(err, store.ErrBusy) && !errors.Is(err, store.ErrDisk) {
 		r.log.Warn("dropping changes that were held back; peers will send them again", "error", err)
@@ -97,7 +105,7 @@ func (r *Replica) synced() bool {
 		return false
 	}
 	if r.sync.caughtUpAt.IsZero() {
-		r.sync.caughtUpAt = r.host.Now()
+		r.sync.caughtUpAt = r.sync.gateTime
 	}
 	return !r.sync.gate.Holds(r.sync.caughtUpAt)
 }
