@@ -99,8 +99,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	r.front = front.New(r.store, r.fresh, cfg.Hub)
-	r.sync = syncStore{Store: r.store, self: sc.Writer, gateTime: h.Now(), tickedAt: h.Now()}
-	r.sync.gate.Patience = cfg.GatePatience
+	r.sync = syncStore{Store: r.store, self: sc.Writer, gateTime: h.Now(), tickedAt: h.Now(), behindSince: h.Now()}
 	_, manifest := r.store.Epoch()
 	if err = cfg.Follow.admits(manifest); err == nil {
 		r.compact, err = compact.New(h, compact.Config{Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Log: sc.Log}, sc.FS, candidates{r})

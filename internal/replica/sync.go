@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tideline/api"
 	"tideline/internal/clock"
 	"tideline/internal/gate"
 	"tideline/internal/merge"
@@ -30,7 +32,17 @@ type syncStore struct {
 	gateTime, tickedAt time.Time
 	// caughtUpAt is the gateTime at which the relay caught up, or zero while it has not.
 	caughtUpAt time.Time
+	// behindSince is when the node, with a peer in reach, last began to join or rejoin.
+	behindSince time.Time
 }
+
+// A slow rejoin and then a full wait for something lost would overrun the minute
+// promised for convergence. So a node that has been at it for longRejoin, and has
+// received all that its neighbours hold, waits only latePatience for the rest.
+const (
+	longRejoin   = 40 * time.Second
+	latePatience = 10 * time.Second
+)
 
 // Apply implements [relay.Store].
 func (s *syncStore) Apply(spans []merge.Span) error {
@@ -83,18 +95,30 @@ func (r *Replica) openGate() {
 		r.sync.gateTime = r.sync.gateTime.Add(min(now.Sub(r.sync.tickedAt), time.Second))
 	}
 	r.sync.tickedAt = now
+	if r.state == api.StateCurrent || r.state == api.StateOffline || len(r.links) == 0 {
+		r.sync.behindSince = now
+	}
 	if r.sync.gate.Waiting() == 0 {
 		return
 	}
 	held, release := r.store.Held()
 	defer release()
 	r.sync.gateMu.Lock()
+	r.sync.gate.Patience = r.gatePatience()
 	err := r.sync.gate.Release(held, r.sync.gateTime, r.store.ApplyTogether)
 	r.sync.gateMu.Unlock()
 	if err != nil && !errors.Is(err, store.ErrBusy) && !errors.Is(err, store.ErrDisk) {
 		r.log.Warn("dropping changes that were held back; peers will send them again", "error", err)
 		r.resync()
 	}
+}
+
+func (r *Replica) gatePatience() time.Duration {
+	patience := cmp.Or(r.cfg.GatePatience, gate.Patience)
+	if r.relay.CaughtUp() && r.host.Now().Sub(r.sync.behindSince) >= longRejoin {
+		return min(patience, latePatience)
+	}
+	return patience
 }
 
 // synced reports whether the relay has caught up, and the store shows all that it
@@ -113,7 +137,7 @@ func (r *Replica) synced() bool {
 // resync has the relay start again from what the store really holds.
 func (r *Replica) resync() {
 	r.sync.gateMu.Lock()
-	r.sync.gate = gate.Gate{Patience: r.cfg.GatePatience}
+	r.sync.gate = gate.Gate{}
 	r.sync.gateMu.Unlock()
 	r.publishOwn()
 	r.relay.Reset()

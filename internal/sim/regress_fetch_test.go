@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -87,5 +88,33 @@ func TestAFastTimerLetsALatecomerCatchUp(t *testing.T) {
 		if a.replica.Stats().Folds != folds {
 			s.failf("the next epoch began as soon as c had fetched the last, and before it had the changes since")
 		}
+	})
+}
+
+func TestASlowRejoinIsNotFollowedByAFullWaitForALostBirth(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, c := s.three()
+		c.stop(true, forGood)
+		for i := range 400 {
+			a.mustSend(increment(fmt.Sprint(i))) // for c to fetch
+		}
+		s.mustCompact(a)
+		s.world.Run(time.Second)
+		// Only what a wrote after its restart outlives it, so that waits in every gate.
+		s.partitionFor(forGood, a)
+		a.mustSend(increment("n"))
+		a.restart(false)
+		a.mustSend(increment("n"))
+		b.feedFrom(a)
+		s.destroy(a)
+
+		c.Path.DownlinkBytesPerSec = 100
+		c.start()
+		s.world.Run(35 * time.Second)
+		if c.disk.epoch == b.disk.epoch {
+			s.failf("c's fetch was meant to be slow")
+		}
+		c.Path = s.path
+		s.awaitFor(settleWithin-35*time.Second, "promise 5: the swarm did not converge", s.converged)
 	})
 }
