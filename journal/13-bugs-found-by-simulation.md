@@ -32,10 +32,12 @@ we saw fail without its fix.
 | 317662 | So it did when the one sound copy was on a depot that had folded it while fetching it, and went on serving from the fetch | 035528b |
 | 326031 | Convergence took over 60 s: a fetch waited four round trips for dead sources, and had timed the trip across a stall | 62e9af7 |
 | 43 | With epochs every 3 s on a geostationary link, a joiner never arrived | 7fca8dd |
+| 3160 | It arrived, but never caught up: the timer waited for its fetch, and then fired at once. Now it gets as long again | `timerDue` |
 | 189 | A request to compact found "no quorum" while the voters were fetching the last epoch | 21663c0 |
 | script | With that fixed, the request used up its ballots while it waited | 636e53e |
 | 19635 | Two joiners caught up with each other alone, and after a restart never found the founder | 2cfa2a0 |
 | 52779 | Convergence took over 60 s. The relay offered changes that waited in the gate, but could not send them | 392061f |
+| 15284 | So it did when a 30 s rejoin was followed by the gate's full 30 s wait, for a change that a wiped disk had taken | `gatePatience` |
 | 455 | A depot whose snapshot would not open refused every read, and called itself current | 21b61cd |
 | 483 | A depot that lost its last neighbour while catching up called itself current | 9317db2 |
 | 33405 | So did one whose backlog was still in the gate | 248cd87 |
@@ -55,7 +57,18 @@ we saw fail without its fix.
   - a machine gets its 5 s to recover from a disk fault only once it is no longer paused, for a failed flush as for a failed log (seed 221239);
   - writes that follow a lost one stay in the ledger;
   - the alarm that excuses a loss may come after the faults end;
-  - it withheld vouching from a sound disk, and vouched for one whose vote had rotted. That forked the swarm (seed 35416), as it must. The runbook now warns of it.
+  - it withheld vouching from a sound disk, and vouched for one whose vote had rotted. That forked the swarm (seed 35416). Such a vote now stays unsure, and the simulator vouches for rotten disks again;
+  - dropping a quarantine entry rightly takes a value that had been replaced in it, even if the replacement is lost later (seed 348, and `account_test.go`).
+- **Five excuses were wider than their stories,** a review found, and were narrowed:
+
+  | It excused | Now only |
+  |---|---|
+  | a missing last write, on any disk whose log had ever rotted | if the log rotted after that write, and a second fault could have taken its mark |
+  | any value whose writer had seen any lost change to the key | if that change was a creation, a claim or a delete |
+  | a patch dropping an object's members, if the field had ever been a scalar | if it showed as one just then |
+  | refused writes after any pause that began during a flush | if a disk fault reached into the pause |
+  | any ledger file, after a `LOST` alarm | those that the epoch does not cover |
+
 - **Two things cannot be fixed, and are limits.** A write's record that rots just after a power cut took its mark cannot be told from a torn one,
   short of a second fsync for each write. And no rule can protect an epoch's only voter from an old copy that knows of nobody else.
 

@@ -8,6 +8,7 @@ import (
 
 	"tideline/api"
 	"tideline/internal/clock"
+	"tideline/internal/view"
 )
 
 // account holds a converged swarm to promise 1 in the clients' own terms. It
@@ -51,9 +52,17 @@ func (c *change) hadSeen(o *change) bool {
 	return c.saw.Covers(o.dot) || c.write == o.write && o.dot.Seq < c.dot.Seq
 }
 
-// orphaned reports that the change may build on a creation that was lost with
-// its last copy. Such a change waits for it for ever.
-func (c *change) orphaned(lost []*change) bool { return slices.ContainsFunc(lost, c.hadSeen) }
+// orphaned reports that the change may build on a creation, or follow a deletion,
+// that was lost with its last copy. Such a change waits for it for ever.
+func (c *change) orphaned(lost []*change) bool {
+	return slices.ContainsFunc(lost, func(l *change) bool { return l.beginsOrEnds() && c.hadSeen(l) })
+}
+
+// drops reports that the change discards or retries an entry of the writer's values.
+func (c *change) drops(writer clock.WriterID) bool {
+	id, _ := view.ParseEntryID(c.request.entry) // an edit names none
+	return id.Writer == writer
+}
 
 func (s *swarm) accountCounter(key string, landed, lost []*change, shown string) {
 	sum := 0
@@ -78,10 +87,10 @@ func (s *swarm) accountValues(key string, landed, lost []*change, shown string) 
 	for i, c := range landed {
 		fields[i] = leaves(c.edit.Doc)
 	}
-	// A patch that makes o an object again replaces all that it sees there.
-	reshapes := func(j int, path string) bool {
-		return strings.HasPrefix(path, "o/") && (fields[j]["o/x/"] != "" || fields[j]["o/y/"] != "") &&
-			slices.ContainsFunc(landed, func(c *change) bool { return landed[j].hadSeen(c) && strings.Contains(string(c.edit.Doc), `"o":"`) })
+	// Dropping a quarantine entry also drops what had already been replaced in it.
+	// That stays gone, even if the change that replaced it is lost afterwards.
+	droppedAfter := func(carrier, l *change) bool {
+		return slices.ContainsFunc(landed, func(c *change) bool { return c.drops(carrier.writer) && c.hadSeen(l) })
 	}
 	// A retry writes a value afresh, so several changes may carry it.
 	replaced := func(path, value string) bool {
@@ -94,7 +103,13 @@ func (s *swarm) accountValues(key string, landed, lost []*change, shown string) 
 				return true
 			}
 			for j, c := range landed {
-				if c.hadSeen(carrier) && (replaces(c.edit.Op, fields[j], path, value) || fields[j][path] != value && reshapes(j, path)) {
+				if c.hadSeen(carrier) && c.replaces(fields[j], path, value) {
+					return true
+				}
+			}
+			for _, l := range lost {
+				if l.hadSeen(carrier) && l.replaces(leaves(l.edit.Doc), path, value) && droppedAfter(carrier, l) {
+					s.marks[markDroppedUnlisted]++
 					return true
 				}
 			}
@@ -111,14 +126,17 @@ func (s *swarm) accountValues(key string, landed, lost []*change, shown string) 
 	}
 }
 
-func replaces(op api.Op, fields map[string]string, path, value string) bool {
-	switch {
+// replaces reports that the change, which has these fields, would replace the value if it saw it.
+func (c *change) replaces(fields map[string]string, path, value string) bool {
+	switch op := c.edit.Op; {
 	case op == api.Put || op == api.Delete:
 		return true
 	case fields[path] == value:
 		return op == opDiscard
 	case op == opDiscard:
 		return false
+	case c.overScalar && strings.HasPrefix(path, "o/") && (fields["o/x/"] != "" || fields["o/y/"] != ""):
+		return true // it makes o an object again, in place of all that it sees there
 	}
 	for written := range fields {
 		if strings.HasPrefix(path, written) || strings.HasPrefix(written, path) {

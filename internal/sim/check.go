@@ -63,8 +63,8 @@ func (d *depot) ripen() {
 		d.ripening = nil
 	} else if d.ripening == nil || now-d.ripeningSince > durableWithin {
 		d.disk.durable.Merge(d.ripening)
-		if w := d.disk.lastWrite; w != nil && d.ripening.Covers(w.last()) {
-			d.disk.lastWrite = nil
+		if w := d.disk.lastWrite.write; w != nil && d.ripening.Covers(w.last()) {
+			d.disk.lastWrite = freshWrite{}
 		}
 		d.ripening, d.ripeningSince = d.replica.Store().Clock(), now
 	}
@@ -74,9 +74,9 @@ func (d *depot) ripen() {
 // fails just after a write, and that very record rots. It looks merely torn.
 func (d *depot) excuseLastWrite() {
 	k, held := d.disk, d.replica.Store().Clock()
-	if w := k.lastWrite; w != nil && k.logRotten && !k.lostWrites && !held.Covers(w.last()) {
+	if w := k.lastWrite; w.write != nil && w.mayLookTorn() && !k.lostWrites && !held.Covers(w.last()) {
 		d.s.marks[markPassedForTorn]++
-		k.lastWrite = nil
+		k.lastWrite = freshWrite{}
 		if k.acked[w.writer], k.lostReceipts = w.from, true; w.from == 1 {
 			delete(k.acked, w.writer) // its introduction was in the same record
 		}
@@ -201,7 +201,7 @@ func (d *depot) send(r *request) bool {
 	if planned != nil {
 		s.model.add(planned)
 		d.acknowledged(planned, got)
-		k.lastWrite = planned
+		k.lastWrite = freshWrite{write: planned}
 		if d.observe(); !k.dead {
 			d.read(pick(s, r.edits...).Key)
 		}

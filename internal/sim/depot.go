@@ -27,7 +27,9 @@ type depot struct {
 	disk   *disk
 	skew   time.Duration // of its wall clock
 	noVote bool
-	*run   // nil while it is down
+	// pausedAt is when its latest pause began.
+	pausedAt time.Duration
+	*run     // nil while it is down
 }
 
 // run is one life of a depot's process.
@@ -163,6 +165,9 @@ func (d *depot) stop(powerCut bool, downFor time.Duration) {
 		d.s.marks.count(d.replica.Stats())
 	}
 	d.s.tracef("%s stops (power cut: %t)", d.Name, powerCut)
+	if k := d.disk; powerCut || k.dead || k.troubled(d.s.now()) {
+		k.lastWrite.cutShort = true
+	}
 	d.abandonJob()
 	d.run, d.disk.dead = nil, false
 	if powerCut {

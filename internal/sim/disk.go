@@ -36,21 +36,31 @@ type disk struct {
 	faults     int           // that are making it fail now
 	troubledTo time.Duration // when failures must have stopped showing
 
-	empty             bool // it has yet to answer a client
-	served            bool
-	rotten, logRotten bool // a bit has been flipped: anywhere, in the log
+	empty  bool // it has yet to answer a client
+	served bool
+	rotten bool // a bit has been flipped
 	// The depot has raised the alarm that it lost writes, or their receipts.
 	lostWrites, lostReceipts bool
 
-	writers []clock.WriterID // that have run on it
-	epoch   uint64           // the latest that it has shown
-	acked   clock.Vector     // the writes acknowledged to its clients
-	durable clock.Vector     // all that a power cut must leave it
-	// lastWrite was acknowledged so lately that the log may have no proof of that.
-	lastWrite *write
+	writers   []clock.WriterID // that have run on it
+	epoch     uint64           // the latest that it has shown
+	acked     clock.Vector     // the writes acknowledged to its clients
+	durable   clock.Vector     // all that a power cut must leave it
+	lastWrite freshWrite
 	// requests carried an idempotency key, and may be sent again.
 	requests []*request
 }
+
+// freshWrite was acknowledged so lately that the log's only proof of that is a
+// mark, which may not be synced yet. The rest says what has happened since.
+type freshWrite struct {
+	*write        // nil if there is none
+	flips    int  // in the log
+	cutShort bool // by a power cut, or a stop on a failing disk
+}
+
+// mayLookTorn takes two faults: one for the record, and one for its mark.
+func (w freshWrite) mayLookTorn() bool { return w.flips > 1 || w.flips == 1 && w.cutShort }
 
 func (s *swarm) newDisk() *disk {
 	k := s.diskOf(vfs.NewMem(s.rng.Uint64()))

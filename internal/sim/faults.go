@@ -70,6 +70,9 @@ func (s *swarm) others(not ...*depot) []*depot {
 
 func (s *swarm) pause(d *depot) {
 	s.tracef("%s is paused", d.Name)
+	if !d.Paused() {
+		d.pausedAt = s.now()
+	}
 	d.Pause()
 	s.after(s.spell(), d.resume)
 }
@@ -80,7 +83,8 @@ func (d *depot) resume() {
 	}
 	d.s.tracef("%s resumes", d.Name)
 	d.ripening = nil
-	if h := d.replica.Store().Health(); h.Failure != nil || h.Overlay.Frozen > 0 { // it has had no chance to recover
+	// It has had no chance to recover from a disk fault that reached into the pause.
+	if h := d.replica.Store().Health(); d.disk.troubled(d.pausedAt) && (h.Failure != nil || h.Overlay.Frozen > 0) {
 		d.disk.troubledTo = max(d.disk.troubledTo, d.s.now()+recoverWithin)
 	}
 	d.Resume()

@@ -55,7 +55,9 @@ func (s *swarm) flip(d *depot, name string, bit uint64) {
 	if d.disk.FlipBit(name, bit) == nil {
 		s.tracef("%s has a bit flipped in %s", d.Name, name)
 		s.harm.rotting, d.disk.rotten = d.disk, true
-		d.disk.logRotten = d.disk.logRotten || strings.HasPrefix(name, "log")
+		if strings.HasPrefix(name, "log") {
+			d.disk.lastWrite.flips++
+		}
 		s.harm.anchorFlipped = s.harm.anchorFlipped || strings.HasPrefix(name, "anchor")
 	}
 }

@@ -33,6 +33,7 @@ const (
 	markVouched           = "compact: needed vouching"
 	markPassedForTorn     = "limit: a rotten last write passed for a torn one"
 	markOrphaned          = "limit: an edit outlived every copy of what it built on"
+	markDroppedUnlisted   = "limit: a dropped entry took a value that a lost change had replaced"
 )
 
 // Messages that faults lie in wait for.

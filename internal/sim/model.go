@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -52,6 +53,13 @@ type change struct {
 	dot     clock.Dot
 	edit    api.Edit
 	entries []merge.Entry
+	// overScalar says that a read just before it showed field o as a scalar.
+	overScalar bool
+}
+
+// beginsOrEnds reports that the change creates, claims or deletes something.
+func (c *change) beginsOrEnds() bool {
+	return slices.ContainsFunc(c.entries, func(e merge.Entry) bool { return e.Kind <= merge.Lost })
 }
 
 func newModel() model {
@@ -229,6 +237,7 @@ func (o outlook) plan(r *request, writer clock.WriterID, timeMs int64) (*write, 
 
 func (c *change) make(s *merge.State, by merge.Author) (refusal api.Code) {
 	e := &c.edit
+	c.overScalar = s.Exists() && bytes.Contains(s.JSON(), []byte(`"o":"`))
 	if e.Op == opRetry || e.Op == opDiscard {
 		id, _ := view.ParseEntryID(c.request.entry)
 		held := id.In(s)

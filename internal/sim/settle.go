@@ -140,7 +140,11 @@ func (d *depot) holdsNoOldHistory() bool {
 	st := d.replica.Store()
 	_, m := st.Epoch()
 	// Writes that follow a lost one stay in the ledger, in case a peer turns up with it.
-	inLedger := len(d.disk.filesIn("ledger")) > 0 && !d.disk.lostWrites
+	inLedger := slices.ContainsFunc(d.disk.filesIn("ledger"), func(name string) bool {
+		var last clock.Dot
+		_, err := fmt.Sscanf(name, "ledger/%x-%x", &last.Writer, &last.Seq)
+		return err != nil || m.Cut.Covers(last) || !d.disk.lostWrites
+	})
 	return !m.Cut.Includes(st.Clock()) || !inLedger && st.Health().Overlay.Entries == 0
 }
 
