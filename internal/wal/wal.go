@@ -140,11 +140,14 @@ func (l *Log) Vouch() error {
 	if l.err != nil || l.synced == l.size {
 		return l.err
 	}
+	size, onlyMark := l.size, l.appended <= l.synced
 	l.mu.Unlock()
 	err := l.file.Sync()
 	l.mu.Lock()
 	if err != nil {
 		l.err = fmt.Errorf("sync log %s: %w", l.name, err)
+	} else if onlyMark { // a newer record still needs a mark of its own
+		l.synced = size // or rot in this mark would pass for a tear, and hide the next record
 	}
 	return l.err
 }

@@ -244,3 +244,19 @@ func BenchmarkAppend(b *testing.B) {
 	b.StopTimer()
 	must(b, l.Close())
 }
+
+func TestRotInAVouchedMarkDoesNotHideTheNextRecord(t *testing.T) {
+	fs := vfs.NewMem(1)
+	l := create(t, fs)
+	must(t, l.Append([]byte("first")))
+	must(t, l.Vouch())
+	must(t, fs.FlipBit("log", uint64(8*(l.Size()-1))))
+	must(t, l.Append([]byte("second")))
+	must(t, l.Sync())
+	file, err := vfs.ReadAll(fs, "log")
+	must(t, err)
+	unmarked := store(t, file[:len(file)-headerBytes]) // as a power cut may leave it
+	if got, report := read(t, unmarked); !slices.Equal(got, []string{"first", "second"}) || !report.Damaged {
+		t.Errorf("read %q, %+v", got, report)
+	}
+}
