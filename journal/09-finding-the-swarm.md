@@ -53,6 +53,6 @@ The first run at rest showed about one dial a second in the whole of a large swa
 did not know whose address it was, and so counted it as missing. A seed is now matched to the directory by address, and the test bounds dials at rest.
 
 ## Limits
-- A proof lasts 4 s up to nine nodes and 10 s at 600, plus three round trips for each hop. For that long, a depot that is cut off does not yet say that it is stale.
+- A proof lasts 4 s up to nine nodes and 10 s at 600, plus three round trips (of at most 2 s) for each hop. For that long, a depot that is cut off does not yet say that it is stale.
 - Presence ages in proportion to the swarm: at 10,000 nodes expect minutes, and a bitmap of 1,250 bytes would make the roll call the larger cost.
 - Word of the newest epoch is believed and passed on unchecked. Enrolled nodes are trusted not to invent one.

@@ -307,3 +307,19 @@ func TestADepotHasNotCaughtUpWhileItsGateHoldsChanges(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowBeatsDoNotPutOffStaleness(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, c := s.three()
+		// Beats that take seconds teach c a long round trip, which outlasts the delay.
+		for c.Path.Delay < 2*time.Second {
+			c.Path.Delay += 100 * time.Millisecond
+			a.Path, b.Path = c.Path, c.Path
+			s.world.Run(time.Second)
+		}
+		s.world.Run(10 * time.Second)
+		s.partitionFor(forGood, c)
+		s.world.RunUntil(func() bool { return s.now()-c.heardAt > staleWithin }, time.Minute)
+		c.serve(c.get)
+	})
+}
