@@ -41,6 +41,8 @@ we saw fail without its fix.
 | 455 | A depot whose snapshot would not open refused every read, and called itself current | 21b61cd |
 | 483 | A depot that lost its last neighbour while catching up called itself current | 9317db2 |
 | 33405 | So did one whose backlog was still in the gate | 248cd87 |
+| 43501 | So did one that had heard nobody for 16 s: a stall had stretched its estimate of a round trip, and with it its proof of a majority | `maxPacedRTT` |
+| review | Rot in a quiet log's synced mark passed for a tear, and hid the next write. Its test is in `internal/wal` | `Vouch` |
 | 1828 | A watch missed a claim that a skipped epoch had settled the other way | ec882cc |
 | 29707 | A watch missed a claim that lost to one which had since been replaced | f4a48a0 |
 
@@ -63,7 +65,7 @@ we saw fail without its fix.
 
   | It excused | Now only |
   |---|---|
-  | a missing last write, on any disk whose log had ever rotted | if the log rotted after that write, and a second fault could have taken its mark |
+  | a missing last write, on any disk whose log had ever rotted | if the log rotted since the fsync before that write's, and a second fault could have taken its mark. "Since the write" was too narrow: rot just ahead of it hides it too (seed 43017) |
   | any value whose writer had seen any lost change to the key | if that change was a creation, a claim or a delete |
   | a patch dropping an object's members, if the field had ever been a scalar | if it showed as one just then |
   | refused writes after any pause that began during a flush | if a disk fault reached into the pause |

@@ -39,6 +39,8 @@ type disk struct {
 	empty  bool // it has yet to answer a client
 	served bool
 	rotten bool // a bit has been flipped
+	// flippedSinceSync names a log segment that has rotted since its last fsync.
+	flippedSinceSync string
 	// The depot has raised the alarm that it lost writes, or their receipts.
 	lostWrites, lostReceipts bool
 
@@ -55,11 +57,11 @@ type disk struct {
 // mark, which may not be synced yet. The rest says what has happened since.
 type freshWrite struct {
 	*write        // nil if there is none
-	flips    int  // in the log
+	flips    int  // in the log, or just before, in bytes that its fsync may have covered
 	cutShort bool // by a power cut, or a stop on a failing disk
 }
 
-// mayLookTorn takes two faults: one for the record, and one for its mark.
+// mayLookTorn takes two faults: one for what its fsync covered, and one for its mark.
 func (w freshWrite) mayLookTorn() bool { return w.flips > 1 || w.flips == 1 && w.cutShort }
 
 func (s *swarm) newDisk() *disk {
@@ -170,4 +172,9 @@ func (f *file) Write(b []byte) (n int, err error) {
 	return n, err
 }
 
-func (f *file) Sync() error { return f.disk.change("sync", f.name, f.File.Sync) }
+func (f *file) Sync() error {
+	if f.name == f.disk.flippedSinceSync {
+		f.disk.flippedSinceSync = ""
+	}
+	return f.disk.change("sync", f.name, f.File.Sync)
+}

@@ -57,6 +57,7 @@ func (s *swarm) flip(d *depot, name string, bit uint64) {
 		s.harm.rotting, d.disk.rotten = d.disk, true
 		if strings.HasPrefix(name, "log") {
 			d.disk.lastWrite.flips++
+			d.disk.flippedSinceSync = name
 		}
 		s.harm.anchorFlipped = s.harm.anchorFlipped || strings.HasPrefix(name, "anchor")
 	}
