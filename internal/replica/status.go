@@ -43,6 +43,9 @@ func (r *Replica) Status(fullClock bool) api.Status {
 		s.Alarms = append(s.Alarms, fmt.Sprintf("the last compaction had a majority, but needed more because these voters have restarted: %s. "+
 			"If the missing voters are gone or wiped, and those disks are genuine, run: tideline members vouch NAME", strings.Join(vote.Unsure, ", ")))
 	}
+	if err := r.rejoin.Progress().Failure; err != nil {
+		s.Alarms = append(s.Alarms, fmt.Sprintf("this node cannot store the epoch that it is fetching, and keeps trying: %v", err))
+	}
 	if health.Failure != nil {
 		s.Alarms = append(s.Alarms, health.Failure.Error())
 	}
