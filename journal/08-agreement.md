@@ -80,3 +80,9 @@ After those, 5,000 seeded histories of restarts, cuts, failed saves and faulty f
 - If every copy of an accepted snapshot is lost, nobody can fold its cut, and no quorum can form without its acceptor, compaction is stuck. Such an
   acceptor delays its promise so that the others can go on without it, if there are enough of them.
 - A depot that returns from isolation with a spent, higher ballot ends the attempt under way. The timer or the request then starts another.
+
+## Waiting for stragglers, again
+
+The commit first waited once, half as long as the quorum had taken. On 60 VMs under full load, folds took 10.5 to 38.6 s with a median of 15.6. The commit came at 25 s, seven
+nodes were cut off from live sync until they finished, and write-to-visible p99 was 8.9 s against a bound of 5. Simulated folds had all been within half of one another. Now each
+further accept renews the wait, up to 45 s in all. Letting the two epochs trade changes would also cure it, but a counter's pool means different things on each.

@@ -52,7 +52,10 @@ func (c *Compact) conclude(now time.Time) {
 		c.forked = true
 		c.log.Error(forkAlarm, "epoch", c.parent)
 	}
-	if c.committed || now.Sub(c.decidedAt) < c.linger() {
+	if n := c.seen.Accepts.Count(); n > c.accepts {
+		c.accepts, c.lastAcceptAt = n, now
+	}
+	if c.committed || now.Sub(c.lastAcceptAt) < c.linger() && now.Sub(c.decidedAt) < maxHold {
 		return
 	}
 	c.committed = true
@@ -62,8 +65,9 @@ func (c *Compact) conclude(now time.Time) {
 	c.store.Committed(id)
 }
 
-// linger is how long a decision waits, so that slower nodes can finish their
-// folds and swap with the rest: half as long again as the quorum took.
+// linger is how long a decision waits for one more accept: half as long as the
+// last one took. A node that is still folding at the commit is cut off from live
+// sync until it has done, whereas waiting costs only the one who asked.
 func (c *Compact) linger() time.Duration {
 	switch {
 	case c.seen.Accepts.Count() == len(c.voters):
@@ -71,7 +75,7 @@ func (c *Compact) linger() time.Duration {
 	case c.current == nil || c.seen.Accepts.Includes(c.seen.Promises):
 		return minLinger // the other voters seem to be away
 	}
-	return min(minLinger+c.decidedAt.Sub(c.current.heardAt)/2, maxLinger)
+	return min(minLinger+c.lastAcceptAt.Sub(c.current.heardAt)/2, maxLinger)
 }
 
 func (c *Compact) expireRequests(now time.Time) {

@@ -120,9 +120,11 @@ type term struct {
 	unsent bool // some neighbour may lack something
 	sentAt time.Time
 
-	decidedAt time.Time
-	committed bool
-	forked    bool
+	decidedAt    time.Time
+	accepts      int // the most that the decision has been seen to have
+	lastAcceptAt time.Time
+	committed    bool
+	forked       bool
 }
 
 // New reads the node's vote from fs. Nothing happens until [Compact.SetEpoch].

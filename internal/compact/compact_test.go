@@ -106,6 +106,19 @@ func TestCommitWaitsForStragglersButNotForEver(t *testing.T) {
 	s.await("the commit", 16*time.Second, s.depots[0].request().given)
 }
 
+func TestCommitWaitsWhileStragglersKeepComing(t *testing.T) {
+	s := newSwarm(t, 5, 7, hosttest.LAN, 0)
+	s.slowFolds(10*time.Second, 10*time.Second)
+	for i, d := range s.depots[4:] {
+		d.foldTime = time.Duration(14+4*i) * time.Second
+	}
+	s.depots[0].request()
+	s.awaitEpoch(2, 23*time.Second)
+	if apart := (s.depots[6].adoptedAt - s.depots[0].adoptedAt).Abs(); apart > 100*time.Millisecond {
+		t.Errorf("the swaps were %v apart", apart)
+	}
+}
+
 func TestMinorityGivesUpWithoutFolding(t *testing.T) {
 	s := newSwarm(t, 6, 5, hosttest.LAN, 0)
 	s.Partition(nodes(s.depots[:2]), nodes(s.depots[2:]))

@@ -26,9 +26,11 @@ const (
 	// maxRoundTrip caps a measurement, which may have spanned a pause.
 	maxRoundTrip = 5 * time.Second
 
-	// The commit waits for stragglers between these bounds.
+	// The commit waits for the next straggler between these bounds, and for all
+	// of them together at most maxHold.
 	minLinger = 150 * time.Millisecond
 	maxLinger = 20 * time.Second
+	maxHold   = 45 * time.Second
 )
 
 // sendEvery is how long news gathers before it is sent. Few voters make little
