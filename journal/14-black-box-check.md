@@ -53,3 +53,9 @@ as [its runbook](../docs/runbooks/lost-disk.md) says. In just these two cases th
 214 rounds in a row passed, among them the 120 five-node seeds first tried. They had three, five or seven nodes and 8 to 90 s of load:
 562,885 acknowledged writes, 3,680 epochs, 1,089 cuts, 475 kills, 498 pauses, 44 wipes, 43 restores, 43 clones and 84 disks with flipped bits.
 The tables of requests and merges passed from their first run. No round was built to outlast the fix's 30 s wait.
+
+## A tie
+
+The tables failed once, on "an edit, then its object replaced". The record shows that the two writes were sent 0.6 ms apart and fell in one millisecond, so neither had the later
+timestamp; both replicas showed the same one and listed the other. Finer timestamps would cost about a byte in every six on the wire, to order writes more finely than any two depots'
+clocks agree. So the resolution is now documented, and the check waits a millisecond between the two. It allows no outcome that it did not before.

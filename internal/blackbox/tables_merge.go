@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"tideline/internal/history"
 )
@@ -75,6 +76,7 @@ func (t *tables) merges() {
 		t.swarm.Cut(node)
 		each(func(m merge, key string, first, second int) {
 			t.play(first, key, m.first)
+			time.Sleep(time.Millisecond) // or the two may share a timestamp, and neither is later
 			t.play(second, key, m.second)
 		})
 		t.compacted()
