@@ -16,7 +16,7 @@ import (
 // notice a mistake that the model shares with the replicas.
 func (s *swarm) account(final clock.Vector, docs []api.Doc, entries []api.Entry) {
 	for _, r := range s.clients.requests {
-		landed := slices.DeleteFunc(slices.Clone(r.attempts), func(w *write) bool { return !final.Covers(w.last()) })
+		landed := slices.DeleteFunc(slices.Clone(r.attempts), func(w *write) bool { return w.passedForTorn || !final.Covers(w.last()) })
 		if len(landed) > 1 && !r.disk.lostReceipts {
 			s.failf("promise 1: %v took effect as %s and as %s", r, landed[0].last(), landed[1].last())
 		}
@@ -90,7 +90,7 @@ func (s *swarm) accountValues(key string, landed, lost []*change, shown string) 
 	// Dropping a quarantine entry also drops what had already been replaced in it.
 	// That stays gone, even if the change that replaced it is lost afterwards.
 	droppedAfter := func(carrier, l *change) bool {
-		return slices.ContainsFunc(landed, func(c *change) bool { return c.drops(carrier.writer) && c.hadSeen(l) })
+		return slices.ContainsFunc(landed, func(c *change) bool { return c.drops(carrier.writer) && c.hadSeen(carrier) && c.hadSeen(l) })
 	}
 	// A retry writes a value afresh, so several changes may carry it.
 	replaced := func(path, value string) bool {

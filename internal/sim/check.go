@@ -77,7 +77,7 @@ func (d *depot) excuseLastWrite() {
 	if w := k.lastWrite; w.write != nil && w.mayLookTorn() && !k.lostWrites && !held.Covers(w.last()) {
 		d.s.marks[markPassedForTorn]++
 		k.lastWrite = freshWrite{}
-		if k.acked[w.writer], k.lostReceipts = w.from, true; w.from == 1 {
+		if k.acked[w.writer], w.passedForTorn = w.from, true; w.from == 1 {
 			delete(k.acked, w.writer) // its introduction was in the same record
 		}
 	}
@@ -196,7 +196,7 @@ func (d *depot) send(r *request) bool {
 		d.acknowledged(r.attempts[i], got)
 		return true
 	}
-	if slices.ContainsFunc(r.attempts, func(w *write) bool { return d.clock.Covers(w.last()) }) && !k.lostReceipts {
+	if slices.ContainsFunc(r.attempts, func(w *write) bool { return !w.passedForTorn && d.clock.Covers(w.last()) }) && !k.lostReceipts {
 		s.failf("promise 1: %s took %v afresh, though it had taken effect", d.Name, r)
 	}
 	if code != refusal {

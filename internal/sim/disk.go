@@ -173,7 +173,7 @@ func (f *file) Write(b []byte) (n int, err error) {
 }
 
 func (f *file) Sync() error {
-	if f.name == f.disk.flippedSinceSync {
+	if strings.HasPrefix(f.name, "log") {
 		f.disk.flippedSinceSync = ""
 	}
 	return f.disk.change("sync", f.name, f.File.Sync)

@@ -36,6 +36,8 @@ type modelEpoch struct {
 
 // write is one attempt at a request that reached a disk.
 type write struct {
+	passedForTorn bool // its record rotted without an alarm, and took its receipt along
+
 	request *request
 	writer  clock.WriterID
 	// It is the writer's changes from+1 through to.
