@@ -13,7 +13,7 @@ const (
 	// maxRequests bounds those waiting. Any more are refused with ErrBusy.
 	maxRequests = 1024
 	// maxEpochsPerRequest is how many epochs may pass a request by. Two serve
-	// unless this node is far behind, or has lost changes to a damaged disk.
+	// unless this node is far behind.
 	maxEpochsPerRequest = 8
 )
 
@@ -107,7 +107,9 @@ func (c *Compact) answerRequests() {
 	for _, r := range c.takeRequests(func(r *request) bool { return cut.Includes(r.want) }) {
 		r.done(id, nil)
 	}
-	c.failRequests(func(r *request) bool { return r.epochs >= maxEpochsPerRequest }, ErrBusy)
+	// A node that has since lost changes to damage cannot propose them. Trying would
+	// make epoch after epoch, faster than the laggard that has them can fetch.
+	c.failRequests(func(r *request) bool { return r.epochs >= maxEpochsPerRequest || !c.store.Clock().Includes(r.want) }, ErrBusy)
 }
 
 func (c *Compact) failRequests(which func(*request) bool, err error) {

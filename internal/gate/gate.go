@@ -22,8 +22,9 @@ import (
 
 const (
 	// Patience bounds a wait. What a span needs may have been destroyed with its
-	// only holders, and the writer's other changes must not be lost with it.
-	Patience = 30 * time.Second
+	// only holders, and the writer's other changes must not be lost with it. It
+	// may follow a slow rejoin, and the two must fit the minute promised for convergence.
+	Patience = 20 * time.Second
 	// maxBytes bounds what waits. Beyond it, everything passes.
 	maxBytes = 128 << 20
 )

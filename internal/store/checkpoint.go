@@ -2,10 +2,12 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"tideline/internal/ledger"
 	"tideline/internal/merge"
+	"tideline/internal/vfs"
 	"tideline/internal/wal"
 )
 
@@ -87,7 +89,11 @@ func (s *Store) flush(ctx context.Context) error {
 	if err := s.receipts.Save(); err != nil {
 		return err
 	}
-	if _, err := s.overlay.Flush(ctx); err != nil {
+	_, err := s.overlay.Flush(ctx)
+	if errors.Is(err, vfs.ErrDamaged) { // the new table read back wrong, and writers may be waiting for room
+		_, err = s.overlay.Flush(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	if err := s.dropSegments(f.segment); err != nil {
