@@ -1,0 +1,36 @@
+# On real machines
+
+2027-01-04. The figures are in [A swarm on separate machines](../docs/scale.md).
+
+## The problem
+The target is 600 one-core machines. We asked for 600, and then 200, and got neither. We could get about 60. A first round on 60 one-core VMs, with 5,000 documents each,
+had taken 10.7 s, but it moved a tenth of the bytes over links of full speed, and so said little about the target.
+
+| Option | |
+|---|---|
+| A tenth of the data, and links a tenth as fast | Keeps the floor. But building a snapshot becomes ten times cheaper, and that was the cost that we most feared |
+| Ten nodes to a machine | 23 GB of disk and about two cores of live sync on each |
+| **Each depot stands for ten** | Chosen. Every node holds, receives and folds what it would among 600 |
+
+The price is ten times the clients. In a rehearsal on one shared core, 500 reads and 500 writes a second took 37% for the node and about 30% for the load generator, before any
+syncing. So each VM had two cores, with the node held to one. That flatters the clients' waits: on one-core VMs, with a tenth of the load and an older build, they had been 281 to 500 ms.
+
+## What we expected, and what we found
+We expected the fetch to dominate. For the median depot it is under half. Three rounds took 39.9, 36.5 and 40.4 s against floors near 9 s, and in each the backlog took 20 s or more.
+
+- **The backlog waits for the swap,** since nodes sync only within an epoch. Sending it sooner could overlap the two phases, but that rule is a fixed part of the design.
+- **Runs are loose.** They took three times their net change on the wire, where differences take one and a half. Live links also resent 8 and 14% of their bytes on the two nodes that we looked at,
+  with 1% loss; bulk links resent 1 and 5%. We suspect that runs overrun the uplink. Neither has been changed; packing runs as tightly as differences might save 10 s.
+- **Staying in touch did not help.** The returning depots were done by 24 s, but the others needed the same bytes.
+
+## A rollout broke the bound on lag
+With nobody away, one compaction under full load gave a p99 of 8.9 s. Folds that take 6 s on an idle node took 10 to 39 s beside the clients and with a backlog to fold in. The epoch was committed at 25 s,
+and the two slowest nodes were then out of live sync for 14 s. No simulation had shown this, since a fold's processor time is not simulated.
+
+Since 56aca1c the commit waits while votes keep coming, for up to 45 s. With that, p99 was 1.6 s, the commit came at 35 s, and all swapped within 0.2 s of one another. The slowest machine's node was down in that run, by a slip of ours, and
+in the run before its fold had outlasted the wait. So the fix is shown for nodes that fold within it, and no further.
+
+## Runs that we spoiled
+- The first rollout after that fix was watched for 52 s, and ended before the commit. Its p99 of 1.6 s shows nothing about the swap.
+- The first `geo` run had no outage left to recover from: its swarm had been healed early, along with another on the same machines. It took 12.8 s, but no log showed a fetch. Done properly, it took 35.2 s.
+- 1,000 nodes came last, 17 to a machine. They joined and compacted, and then our time on the machines was up.
