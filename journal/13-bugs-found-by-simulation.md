@@ -42,6 +42,9 @@ we saw fail without its fix.
 | 483 | A depot that lost its last neighbour while catching up called itself current | 9317db2 |
 | 33405 | So did one whose backlog was still in the gate | 248cd87 |
 | 43501 | So did one that had heard nobody for 16 s: a stall had stretched its estimate of a round trip, and with it its proof of a majority | `maxPacedRTT` |
+| 334772 | A slow rejoin brought a change whose predecessor was lost; the neighbours' 30 s wait then overran the minute | the wait is 20 s |
+| 343392 | A request to compact chased changes that its node had since lost, through eight epochs, and a laggard never caught up | it is refused |
+| 349930, 351539 | A table that read back wrong was retried only after a second, and writers were refused meanwhile | retried at once |
 | review | Rot in a quiet log's synced mark passed for a tear, and hid the next write. Its test is in `internal/wal` | `Vouch` |
 | 1828 | A watch missed a claim that a skipped epoch had settled the other way | ec882cc |
 | 29707 | A watch missed a claim that lost to one which had since been replaced | f4a48a0 |
@@ -77,4 +80,4 @@ we saw fail without its fix.
 ## Cost
 
 25,000 histories, which is 265 simulated hours, took 54 minutes of processor time on a shared and busy machine: 0.13 s each.
-The last long run of the day was 40,000 histories, of which two failed: seeds 317662 and 326031 above.
+An earlier long run was 40,000 histories, of which two failed: seeds 317662 and 326031 above.

@@ -30,3 +30,5 @@ and 128 MiB, because what is needed may have been destroyed with its only holder
 **Later.** A depot cut off at just the wrong moment gave up after 30 s, and then showed the torn state for its whole outage. The wait now counts only time spent with a
 neighbour. We first counted only time spent in a majority; two fault tests showed that a newcomer to a cut-off group could then never finish joining. So a group on either side
 of a long split can still tire of waiting.
+
+The wait was then cut to 20 s, as a slow rejoin followed by all 30 overran the minute promised for convergence ([entry 13](13-bugs-found-by-simulation.md)).

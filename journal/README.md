@@ -26,5 +26,6 @@ of writing, mostly on a shared machine; the [README](../README.md) has the curre
 | 19 | [The Redis protocol](19-redis.md) | a borrowed parser, and writes that see |
 | 20 | [A lost majority](20-a-lost-majority.md) | a new swarm that descends from the old |
 | 21 | [Holding back changes](21-holding-back.md) | those that outrun what they were built on |
+| 22 | [On real machines](22-on-real-machines.md) | the main job at full data and rate, and where its seconds go |
 | 23 | [A backlog of any size](23-long-runs.md) | runs in pieces, so that a huge offline import fits in memory |
 | 24 | [Letting a client's write overtake a long run](24-writes-that-overtake.md) | the lock behind slow writes during a rejoin |

@@ -119,6 +119,18 @@ func TestCommitWaitsWhileStragglersKeepComing(t *testing.T) {
 	}
 }
 
+func TestARequestForLostChangesMakesOneEpoch(t *testing.T) {
+	s := newSwarm(t, 5, 3, hosttest.LAN, 0)
+	d := s.depots[0]
+	const lost = 999
+	d.clock[lost] = 1
+	a := d.request()
+	delete(d.clock, lost)
+	if s.await("an answer", time.Minute, a.given); !errors.Is(a.err, ErrBusy) || d.epoch.Number != 2 {
+		t.Errorf("got %+v on epoch %s", a, d.epoch)
+	}
+}
+
 func TestMinorityGivesUpWithoutFolding(t *testing.T) {
 	s := newSwarm(t, 6, 5, hosttest.LAN, 0)
 	s.Partition(nodes(s.depots[:2]), nodes(s.depots[2:]))

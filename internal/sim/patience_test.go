@@ -28,3 +28,19 @@ func TestALoneDepotDoesNotTireOfWaitingForABirth(t *testing.T) {
 		}
 	})
 }
+
+func TestTheWaitForALostChangeLeavesTimeForASlowRejoin(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, _ := s.three()
+		s.world.Run(time.Second)
+		s.partitionFor(forGood, a)
+		a.mustSend(increment("n"))
+		a.restart(false)
+		a.mustSend(increment("n"))
+		// A rejoin may take this long before it brings what its neighbours must wait on.
+		const rejoin = 35 * time.Second
+		b.feedFrom(a)
+		s.destroy(a)
+		s.awaitFor(settleWithin-rejoin, "promise 5: the swarm did not converge", s.converged)
+	})
+}

@@ -194,3 +194,35 @@ func TestADamagedLogRaisesTheAlarm(t *testing.T) {
 		t.Errorf("regained %t, %v, alarms %q", regained, behind, alarms)
 	}
 }
+
+// garbling is a disk that writes the next table wrong.
+type garbling struct {
+	vfs.FS
+	armed bool
+}
+
+func (g *garbling) Create(name string) (vfs.File, error) {
+	f, err := g.FS.Create(name)
+	if err == nil && g.armed && strings.HasSuffix(name, ".table") {
+		g.armed = false
+		return garbled{f}, nil
+	}
+	return f, err
+}
+
+type garbled struct{ vfs.File }
+
+func (g garbled) Write(b []byte) (int, error) { return g.File.Write(make([]byte, len(b))) }
+
+func TestATableThatReadsBackWrongIsWrittenAgainAtOnce(t *testing.T) {
+	disk := &garbling{}
+	d := newDepot(t, 1, func(cfg *store.Config) { disk.FS, cfg.FS = cfg.FS, disk })
+	d.mustMove(0)
+	disk.armed = true
+	noError(t, d.Checkpoint(t.Context()))
+	if disk.armed {
+		t.Fatal("no table was written")
+	}
+	d.crash()
+	d.wantMoves(1)
+}
