@@ -59,3 +59,10 @@ The tables of requests and merges passed from their first run. No round was buil
 The tables failed once, on "an edit, then its object replaced". The record shows that the two writes were sent 0.6 ms apart and fell in one millisecond, so neither had the later
 timestamp; both replicas showed the same one and listed the other. Finer timestamps would cost about a byte in every six on the wire, to order writes more finely than any two depots'
 clocks agree. So the resolution is now documented, and the check waits a millisecond between the two. It allows no outcome that it did not before.
+
+## A second check
+
+Someone who had written neither the store nor the check repeated it with fresh seeds, on three, five and seven nodes. The tie proved common: on `56aca1c` it failed
+4 of 20 runs of the tables, and each record fits two writes in one millisecond. With the wait (`071d4a7`, the same store), all 233 runs passed. So did all 191 rounds
+under load on those two commits, with 962,269 acknowledged writes, 1,089 cuts, 548 kills and a harmed disk in each. After the last fixes, on `bda6379`,
+all 32 rounds (148,194 acknowledged writes) and all 28 runs of the tables passed. The tables no longer meet a tie, so nothing here checks that case.
