@@ -81,3 +81,6 @@ we saw fail without its fix.
 
 25,000 histories, which is 265 simulated hours, took 54 minutes of processor time on a shared and busy machine: 0.13 s each.
 An earlier long run was 40,000 histories, of which two failed: seeds 317662 and 326031 above.
+
+The first try at 100,000 in a row, on `56aca1c` from seed 300,001, was stopped about halfway with four failures: 334772, 343392, 349930 and 351539 above. With their fixes, on `7825275`,
+the same 100,000 seeds all passed: 1,044 simulated hours.
