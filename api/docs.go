@@ -72,7 +72,7 @@ type Query struct {
 	Limit  int
 }
 
-// Page is a run of documents in key order, all from one view. It may be
+// Page is consecutive documents in key order, all from one view. It may be
 // shorter than was asked for; only a nil Next marks the end.
 type Page struct {
 	Docs []Doc   `json:"docs"`
@@ -137,8 +137,8 @@ const (
 	ReasonLostClaim = "lost-claim" // a rival claim stands
 )
 
-// Entry is one writer's held-back values for one creation of a document.
-type Entry struct {
+// QuarantineEntry is one writer's held-back values for one creation of a document.
+type QuarantineEntry struct {
 	ID     string          `json:"id"` // the same on every node
 	Key    string          `json:"key"`
 	Reason string          `json:"reason"`
@@ -148,10 +148,10 @@ type Entry struct {
 	Final  bool            `json:"final"`
 }
 
-// QuarantinePage is a run of quarantine entries, all from one view.
+// QuarantinePage is consecutive quarantine entries, all from one view.
 type QuarantinePage struct {
-	Entries []Entry `json:"entries"`
-	Next    *string `json:"next"`
+	Entries []QuarantineEntry `json:"entries"`
+	Next    *string           `json:"next"`
 	View
 }
 

@@ -15,14 +15,14 @@ type Status struct {
 	Node  string `json:"node"`
 	State string `json:"state"`
 	View
-	Voters []string `json:"voters"`
-	Peers  []Peer   `json:"peers"` // the neighbours that it syncs with now
+	Voters     []string    `json:"voters"`
+	Neighbours []Neighbour `json:"peers"`
 	// Clock is a cheap fingerprint of the changes held, for polling.
 	Clock string `json:"clock"`
 	// Applied is the clock in full: the last change held, by writer. It is
 	// sent only on request.
 	Applied    map[string]uint64 `json:"applied,omitempty"`
-	Writer     string            `json:"writer"` // names this run of the node
+	Writer     string            `json:"writer"` // drawn afresh at each start
 	LagSeconds float64           `json:"lag_seconds"`
 	Rejoin     *Rejoin           `json:"rejoin,omitempty"`
 	Compaction Compaction        `json:"compaction"`
@@ -32,8 +32,8 @@ type Status struct {
 	LongestSwapSeconds float64 `json:"longest_swap_seconds"`
 }
 
-// Peer is a neighbour.
-type Peer struct {
+// Neighbour is a peer that the node trades changes with now.
+type Neighbour struct {
 	Name  string `json:"name"`
 	Addr  string `json:"addr"`
 	Epoch uint64 `json:"epoch"`
@@ -67,7 +67,7 @@ type Member struct {
 	Epoch      uint64  `json:"epoch"`
 	State      string  `json:"state"`
 	LagSeconds float64 `json:"lag_seconds"`
-	// LastHeard is zero if this run of the node has never heard of it.
+	// LastHeard is zero if the node has not heard of it since starting.
 	LastHeard time.Time `json:"last_heard,omitzero"`
 	Neighbour bool      `json:"neighbour"`
 	// InTouch is false once the silence is longer than a swarm of this size explains.

@@ -57,8 +57,8 @@ func (c *Client) Conflicts(ctx context.Context) iter.Seq2[api.Doc, error] {
 }
 
 // Quarantine yields the quarantine entries, in the manner of [Client.Scan].
-func (c *Client) Quarantine(ctx context.Context) iter.Seq2[api.Entry, error] {
-	return pages("", func(q api.Query) ([]api.Entry, *string, error) {
+func (c *Client) Quarantine(ctx context.Context) iter.Seq2[api.QuarantineEntry, error] {
+	return pages("", func(q api.Query) ([]api.QuarantineEntry, *string, error) {
 		page, err := c.QuarantinePage(ctx, q)
 		return page.Entries, page.Next, err
 	})

@@ -39,7 +39,7 @@ func (d depot) describe(ctx context.Context, crane string) (string, error) {
 
 // watchLosses calls lost for each of this depot's claims that a rival has beaten,
 // perhaps more than once. It runs until ctx ends, and calls ready once it has begun.
-func (d depot) watchLosses(ctx context.Context, ready func(), lost func(api.Entry)) error {
+func (d depot) watchLosses(ctx context.Context, ready func(), lost func(api.QuarantineEntry)) error {
 	for event, err := range d.node.Watch(ctx, client.WatchOptions{Prefix: holds, Docs: true}) {
 		if err != nil {
 			return err
@@ -64,7 +64,7 @@ func (d depot) watchLosses(ctx context.Context, ready func(), lost func(api.Entr
 	return nil
 }
 
-func (d depot) findLosses(ctx context.Context, prefix string, lost func(api.Entry)) error {
+func (d depot) findLosses(ctx context.Context, prefix string, lost func(api.QuarantineEntry)) error {
 	for q := (api.Query{Prefix: prefix}); ; {
 		page, err := d.node.QuarantinePage(ctx, q)
 		for _, entry := range page.Entries {

@@ -133,10 +133,10 @@ func (st stage) read(d depot, crane string) {
 }
 
 // watch starts the depot's watch, and delivers its first loss.
-func (st stage) watch(d depot) <-chan api.Entry {
-	ready, losses := make(chan struct{}), make(chan api.Entry, 1)
+func (st stage) watch(d depot) <-chan api.QuarantineEntry {
+	ready, losses := make(chan struct{}), make(chan api.QuarantineEntry, 1)
 	go func() {
-		st.check(d.watchLosses(st.ctx, func() { close(ready) }, func(entry api.Entry) {
+		st.check(d.watchLosses(st.ctx, func() { close(ready) }, func(entry api.QuarantineEntry) {
 			select {
 			case losses <- entry:
 			default:

@@ -35,7 +35,7 @@ import (
 type Standing uint8
 
 const (
-	// Normal votes are sure if the parent epoch names this run, else unsure.
+	// Normal votes are sure if the parent epoch names this writer, else unsure.
 	Normal Standing = iota
 	// Abstain casts no votes: the disk is known to have lost some.
 	Abstain
@@ -58,7 +58,7 @@ type Node struct {
 	rule     Rule
 	writer   clock.WriterID
 	seat     int  // position among the voters, or -1
-	named    bool // the parent knew this run, so no earlier run has voted on it
+	named    bool // the parent knew this writer, so no earlier one has voted on it
 	standing Standing
 
 	// record is on disk. Invariant: news.Ballot is not below record.Promised.
@@ -120,7 +120,7 @@ func (n *Node) Hear(news News) {
 	}
 }
 
-// Open starts a ballot. The round must be above any that this run has used or
+// Open starts a ballot. The round must be above any that this writer has used or
 // heard of in this epoch.
 func (n *Node) Open(round uint64) {
 	if round <= n.news.Ballot.Round {

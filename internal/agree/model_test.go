@@ -37,10 +37,10 @@ type model struct {
 
 // stimulus is all that a voter's step depends on, and reply is what comes of it.
 type stimulus struct {
-	parent      epoch.ID
-	run, prompt int
-	named       bool
-	disk        uint16
+	parent        epoch.ID
+	start, prompt int
+	named         bool
+	disk          uint16
 }
 
 type reply struct {
@@ -52,7 +52,7 @@ type reply struct {
 // proposing is all that an owner's step depends on.
 type proposing struct {
 	promises set
-	run      [maxMachines]uint8
+	start    [maxMachines]uint8
 }
 
 const maxMachines, maxBallots = 4, 3
@@ -62,7 +62,7 @@ type world struct {
 	said      set
 	disk      [maxMachines]uint16 // in model.records
 	backups   [maxMachines]string // likewise, a rune each; kept only while a rollback is left
-	run       [maxMachines]uint8
+	start     [maxMachines]uint8
 	rollbacks uint8
 }
 
@@ -110,11 +110,11 @@ func (m *model) explore() (out outcome) {
 // history returns the epochs in which there is voting, how many votes have been
 // decided, and whether any two learners could disagree.
 func (m *model) history(w world) (epochs []Config, commits int, fork bool) {
-	parent, runs := epoch.ID{Number: 1}, [maxMachines]uint8{}
+	parent, starts := epoch.ID{Number: 1}, [maxMachines]uint8{}
 	for i, machines := range m.voters {
 		e := Config{Parent: parent, Slack: m.slack}
 		for _, x := range machines {
-			e.Voters = append(e.Voters, epoch.Voter{Name: nameOf(x), Writer: writerOf(x, runs[x])})
+			e.Voters = append(e.Voters, epoch.Voter{Name: nameOf(x), Writer: writerOf(x, starts[x])})
 		}
 		epochs = append(epochs, e)
 		var chosen Proposal
@@ -130,7 +130,7 @@ func (m *model) history(w world) (epochs []Config, commits int, fork bool) {
 			break
 		}
 		commits++
-		parent, runs = epoch.ID{Number: parent.Number + 1, Hash: chosen.Hash}, [maxMachines]uint8(chosen.Value[1:])
+		parent, starts = epoch.ID{Number: parent.Number + 1, Hash: chosen.Hash}, [maxMachines]uint8(chosen.Value[1:])
 	}
 	return epochs, commits, false
 }
@@ -153,7 +153,7 @@ func (m *model) propose(w world, e Config, visit func(world)) {
 	for round := range uint64(m.ballots[e.Parent.Number-1]) {
 		step := proposing{promises: m.filter(w, e, round+1, (*saying).promise)}
 		if int(e.Parent.Number) < len(m.voters) {
-			step.run = w.run // the next epoch names the runs of the moment
+			step.start = w.start // the next epoch names the writers of the moment
 		}
 		proposals, known := m.proposals[step]
 		if !known {
@@ -172,7 +172,7 @@ func (m *model) possibleProposals(e Config, round uint64, step proposing) (propo
 	e.Writer = proposer
 	promises := slices.Collect(step.promises.all)
 	value := ValueID{byte(round)}
-	copy(value[1:], step.run[:])
+	copy(value[1:], step.start[:])
 	for subset := range 1 << len(promises) {
 		n := New(e, Record{})
 		n.Open(round)
@@ -203,8 +203,8 @@ func (m *model) vote(w world, e Config, visit func(world)) {
 	}
 	for seat, x := range m.voters[e.Parent.Number-1] {
 		named := e.Voters[seat].Writer
-		for _, before := range restarts(w, x, named == writerOf(x, w.run[x])) {
-			e.Name, e.Writer = nameOf(x), writerOf(x, before.run[x])
+		for _, before := range restarts(w, x, named == writerOf(x, w.start[x])) {
+			e.Name, e.Writer = nameOf(x), writerOf(x, before.start[x])
 			for prompt := range prompts.all {
 				r := m.ask(e, stimulus{e.Parent, int(e.Writer), prompt, named == e.Writer, before.disk[x]})
 				if r.due {
@@ -254,12 +254,12 @@ func (m *model) cast(w world, x int, r reply, proposed bool) world {
 
 // restarts lists what may befall a machine just before it votes, which is the
 // first that anyone could notice: nothing, a restart, or a rollback. A plain
-// restart matters only if this epoch names the present run. A rollback always
-// starts a new run, which the next epoch may have been counting on.
+// restart matters only if this epoch names the present writer. A rollback always
+// starts a new writer, which the next epoch may have been counting on.
 func restarts(w world, x int, named bool) []world {
 	all := []world{w}
 	after := w
-	if after.run[x]++; named {
+	if after.start[x]++; named {
 		all = append(all, after)
 	}
 	if after.rollbacks--; after.rollbacks == 0 {
@@ -286,8 +286,8 @@ const proposer clock.WriterID = 1 << 32
 
 func nameOf(machine int) string { return "abcd"[machine : machine+1] }
 
-func writerOf(machine int, run uint8) clock.WriterID {
-	return clock.WriterID(1 + machine<<8 + int(run))
+func writerOf(machine int, start uint8) clock.WriterID {
+	return clock.WriterID(1 + machine<<8 + int(start))
 }
 
 func (m *model) String() string {

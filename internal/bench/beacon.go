@@ -90,7 +90,7 @@ func (l *Load) observe(ctx context.Context) {
 		return
 	}
 	sample.AtMs, sample.HorizonMs, sample.State = l.since(now), horizonAll, status.State
-	for _, peer := range status.Peers {
+	for _, peer := range status.Neighbours {
 		sample.PeerEpoch = max(sample.PeerEpoch, int64(peer.Epoch))
 	}
 	if status.Rejoin != nil {

@@ -17,7 +17,7 @@ func quarantineCommand() *cobra.Command {
 			Short: "List the writes held back because they raced a delete or a claim",
 			Args:  cobra.NoArgs,
 		}, func(ctx context.Context, c *call) error {
-			return printList(c, c.node.Quarantine(ctx), "ID\tKEY\tREASON\tNODE\tTIME\tFINAL\tVALUES", func(e api.Entry) []string {
+			return printList(c, c.node.Quarantine(ctx), "ID\tKEY\tREASON\tNODE\tTIME\tFINAL\tVALUES", func(e api.QuarantineEntry) []string {
 				return []string{e.ID, e.Key, e.Reason, e.Node, timestamp(e.Time), yesNo(e.Final), brief(e.Doc)}
 			})
 		})

@@ -57,7 +57,7 @@ With an empty data folder the node joins through any one live peer.`,
 	flags.StringVar(&s.redis, "redis", "", "also serve clients by the Redis protocol, on this `address`")
 	flags.StringVar(&s.node.Listen, "listen", defaultListen, "the `address` for peers")
 	flags.StringVar(&s.node.Advertise, "advertise", "", "the `address` at which peers reach this node, if not --listen")
-	flags.StringSliceVar(&s.node.Peers, "peer", nil, "the `address` of another node; may be repeated")
+	flags.StringSliceVar(&s.node.Seeds, "peer", nil, "the `address` of another node; may be repeated")
 	flags.DurationVar(&s.node.CompactEvery, "compact-every", time.Hour, "the time between epochs; 0 compacts only on request")
 	flags.Var((*linkRate)(&s.node.UplinkBytesPerSec), "uplink", "the link's speed outward, such as 15Mbit")
 	flags.Var((*linkRate)(&s.node.DownlinkBytesPerSec), "downlink", "the link's speed inward, such as 100Mbit")
@@ -144,7 +144,7 @@ func (s *server) check() error {
 	if s.node.CompactEvery < 0 {
 		return usagef("--compact-every cannot be negative")
 	}
-	addrs := s.node.Peers
+	addrs := s.node.Seeds
 	if s.node.Advertise != "" {
 		addrs = append([]string{s.node.Advertise}, addrs...)
 	}

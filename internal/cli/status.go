@@ -89,9 +89,9 @@ func printStatus(c *call, s api.Status) error {
 	if c.json {
 		return printJSON(c.stdout, s)
 	}
-	peers := make([]string, len(s.Peers))
-	for i, peer := range s.Peers {
-		peers[i] = peer.Name
+	neighbours := make([]string, len(s.Neighbours))
+	for i, n := range s.Neighbours {
+		neighbours[i] = n.Name
 	}
 	table := newTable(c.stdout)
 	printRow(table, "node", s.Node)
@@ -102,7 +102,7 @@ func printStatus(c *call, s api.Status) error {
 		printRow(table, "lag", seconds(s.LagSeconds))
 		printRow(table, "voters", someNames(s.Voters))
 	}
-	printRow(table, "peers", someNames(peers))
+	printRow(table, "neighbours", someNames(neighbours))
 	if v := s.Compaction; v.Promised+v.Accepted > 0 {
 		printRow(table, "compaction", fmt.Sprintf("%d promised and %d accepted of %d needed; %d unsure", v.Promised, v.Accepted, v.Needed, v.Unsure))
 	}

@@ -64,7 +64,7 @@ type Store interface {
 	Committed(epoch.ID)
 }
 
-// Config is fixed for one run of a node.
+// Config is fixed from a node's start to its stop.
 type Config struct {
 	Name   string
 	Writer clock.WriterID

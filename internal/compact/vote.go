@@ -34,7 +34,7 @@ type voteFile struct {
 	failedAt time.Time
 
 	// damaged means that the file holds nothing readable. What was lost were
-	// votes on the successor of lostIn, the epoch that this run started in.
+	// votes on the successor of lostIn, the epoch that this writer started in.
 	damaged bool
 	lostIn  epoch.ID
 }
@@ -114,7 +114,7 @@ func (c *Compact) vote(now time.Time) {
 	case due && !c.shouldHangBack(record, now):
 		c.save(record)
 	case c.disk.damaged && !c.votesLost():
-		c.save(c.node.Record()) // or the next run would sit out this epoch too
+		c.save(c.node.Record()) // or the next writer would sit out this epoch too
 	}
 }
 

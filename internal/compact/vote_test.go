@@ -78,7 +78,7 @@ func TestRestartedVoterCountsOnceVouchedFor(t *testing.T) {
 
 	s.depots[1].compact.SetStanding(Abstain)
 	s.refused(s.depots[0])
-	s.depots[1].compact.SetStanding(Normal) // epoch 2 names its run
+	s.depots[1].compact.SetStanding(Normal) // epoch 2 names its writer
 	s.depots[0].request()
 	s.awaitEpoch(3, time.Second)
 }

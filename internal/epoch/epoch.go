@@ -40,7 +40,7 @@ func ReadID(r *wire.Reader) ID { return ID{r.Uvarint(), ReadHash(r)} }
 // Voter has a say in an epoch's successor.
 type Voter struct {
 	Name string
-	// Writer is the run of that node that the epoch knew. Any other run may
+	// Writer is the one of that node's writers that the epoch knew. Any other may
 	// have started from an old disk, so its votes are unsure.
 	Writer clock.WriterID
 }

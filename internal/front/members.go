@@ -31,7 +31,7 @@ func (f *Front) Revoke(ctx context.Context, name, serial string) error {
 	})
 }
 
-// Vouch declares that a depot's present run started from its genuine disk.
+// Vouch declares that a depot's present writer started from its genuine disk.
 func (f *Front) Vouch(ctx context.Context, name string) error {
 	return f.amend(ctx, name, func(m roster.Member) roster.Member { return roster.Member{Name: m.Name, Vouched: m.Writer} })
 }

@@ -77,7 +77,7 @@ func (f *Front) page(ctx context.Context, q api.Query, list func(*view.View, con
 
 // Quarantine returns a page of quarantine entries.
 func (f *Front) Quarantine(ctx context.Context, q api.Query) (page api.QuarantinePage, err error) {
-	after, ok := view.ParseEntryID(q.After)
+	after, ok := view.ParseQuarantineID(q.After)
 	if !ok && q.After != "" {
 		return page, api.Errorf(api.CodeBadRequest, "after must be the id of a quarantine entry")
 	}

@@ -12,7 +12,7 @@ func (s *Server) status(w http.ResponseWriter, r *http.Request, _ string) error 
 	if err != nil {
 		return err
 	}
-	status.Voters, status.Peers, status.Alarms = orEmpty(status.Voters), orEmpty(status.Peers), orEmpty(status.Alarms)
+	status.Voters, status.Neighbours, status.Alarms = orEmpty(status.Voters), orEmpty(status.Neighbours), orEmpty(status.Alarms)
 	setView(w, status.View)
 	return sendJSON(w, status)
 }

@@ -91,9 +91,9 @@ func (m *Mesh) Alarms() (alarms []string) {
 				"fork: %s is on epoch %s and this node on %s, so they exchange no changes. Back up both before mending either.",
 				l.peer.Name, theirs, ours))
 		}
-		// An older link that is still heard well after this one came up is no dead run's.
+		// An older link that is still heard well after this one came up is no dead instance's.
 		if slices.ContainsFunc(m.neighbours[:i], func(o *link) bool {
-			return o.depot == l.depot && o.stampAt.Sub(l.since) > silenceLimit
+			return o.depot == l.depot && o.beatAt.Sub(l.since) > silenceLimit
 		}) {
 			alarms = append(alarms, fmt.Sprintf("two running nodes are named %s. Enroll one under a name of its own.", l.peer.Name))
 		}

@@ -28,11 +28,11 @@ type depot struct {
 	rosterAddr      string
 	revoked         []string
 
-	links       int       // how many neighbours have its name
-	nextDial    time.Time // not before
-	lost        time.Time // when it last vanished as a neighbour
-	answersAs   string    // the name found at addr
-	replacedRun uint64    // see displaceRivals
+	links            int       // how many neighbours have its name
+	nextDial         time.Time // not before
+	lost             time.Time // when it last vanished as a neighbour
+	answersAs        string    // the name found at addr
+	replacedInstance uint64    // see displaceRivals
 }
 
 // sighting is the freshest word of a node.

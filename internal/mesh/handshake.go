@@ -55,7 +55,7 @@ func (m *Mesh) linkedTo(name string) bool {
 func (m *Mesh) sendHello(l *link, referrals []record, now time.Time) {
 	l.status = m.announced // see promote
 	m.send(l, &hello{
-		version: protocolVersion, run: m.run,
+		version: protocolVersion, instance: m.instance,
 		addr: m.cfg.Advertise, seenAs: hostOf(l.peer.Addr), rtt: l.rtt,
 		casual:    (l.probe && m.steady(now)) || !l.peer.Dialled,
 		status:    m.announced,
@@ -70,7 +70,7 @@ func (m *Mesh) onHello(l *link, h *hello, now time.Time) {
 		return
 	}
 	m.learnOwnHost(h.seenAs)
-	l.run, l.addr = h.run, withHost(h.addr, hostOf(l.peer.Addr))
+	l.instance, l.addr = h.instance, withHost(h.addr, hostOf(l.peer.Addr))
 	if !l.peer.Dialled {
 		l.rtt = min(h.rtt, maxRTT)
 	}
@@ -121,7 +121,7 @@ func (m *Mesh) promote(l *link, h *hello, now time.Time) {
 func (m *Mesh) displaceRivals(l *link, now time.Time) bool {
 	name := l.peer.Name
 	crossed := func(o *link) bool {
-		return o != l && o.peer.Name == name && o.peer.Dialled && (o.greeting() || o.run == l.run) &&
+		return o != l && o.peer.Name == name && o.peer.Dialled && (o.greeting() || o.instance == l.instance) &&
 			now.Sub(o.since) < time.Second+2*l.rtt
 	}
 	if !l.peer.Dialled && m.cfg.Name < name &&
@@ -134,15 +134,15 @@ func (m *Mesh) displaceRivals(l *link, now time.Time) bool {
 			return false
 		case !o.neighbour:
 			return o.greeting()
-		case o.run == l.run:
+		case o.instance == l.instance:
 			return true
 		}
-		// Another run at the same address is a restart. But a run that comes
+		// Another instance at the same address is a restart. But one that comes
 		// back after being replaced is a live clone: keep both, or they would
 		// oust each other for ever.
-		restarted := o.addr == l.addr && l.run != l.depot.replacedRun
+		restarted := o.addr == l.addr && l.instance != l.depot.replacedInstance
 		if restarted {
-			l.depot.replacedRun = o.run
+			l.depot.replacedInstance = o.instance
 		}
 		return restarted
 	})

@@ -29,14 +29,14 @@ type link struct {
 	heard     time.Time
 
 	// What a neighbour has said.
-	depot  *depot
-	addr   string
-	run    uint64
-	status status
-	degree int
-	stamp  time.Duration // of its last beat, which came at stampAt
+	depot    *depot
+	addr     string
+	instance uint64
+	status   status
+	degree   int
+	beatSent time.Duration // of its last beat, which came at beatAt
 
-	stampAt  time.Time
+	beatAt   time.Time
 	rtt      time.Duration // smoothed
 	lastTrip time.Duration // the latest sample: no frame just read is older
 	sentRoll int           // the roll's revision when its bitmap was last sent
@@ -148,13 +148,13 @@ func (m *Mesh) beatAll(now time.Time) {
 
 func (m *Mesh) sendBeat(l *link, now time.Time) {
 	b := beat{
-		stamp:  now.Sub(m.started),
+		sent:   now.Sub(m.started),
 		degree: len(m.neighbours),
 		lag:    m.self.Lag,
 		call:   m.roll.report(now),
 	}
-	if !l.stampAt.IsZero() {
-		b.echo = l.stamp + now.Sub(l.stampAt)
+	if !l.beatAt.IsZero() {
+		b.echo = l.beatSent + now.Sub(l.beatAt)
 	}
 	if l.sentRoll == m.roll.revision || l.status.voters != m.announced.voters {
 		b.call.signed = nil
@@ -164,7 +164,7 @@ func (m *Mesh) sendBeat(l *link, now time.Time) {
 }
 
 func (m *Mesh) onBeat(l *link, b *beat, now time.Time) {
-	l.stamp, l.stampAt, l.degree = b.stamp, now, b.degree
+	l.beatSent, l.beatAt, l.degree = b.sent, now, b.degree
 	if b.echo > 0 {
 		l.lastTrip = max(0, now.Sub(m.started)-b.echo)
 		// One stall must not stretch every limit, so a sample can only double the estimate.

@@ -37,7 +37,7 @@ type Config struct {
 	Log       *slog.Logger
 }
 
-// Member is an entry of the swarm's durable roster.
+// Member is a depot on the swarm's durable roster.
 type Member struct {
 	Name, Addr     string
 	Removed        bool
@@ -73,8 +73,8 @@ type Mesh struct {
 	cfg      Config
 	log      *slog.Logger
 	observer Observer
-	run      uint64    // tells this start of the node from others, and from clones
-	started  time.Time // the zero of its heartbeats' stamps
+	instance uint64    // tells this start of the node from others, and from clones
+	started  time.Time // the zero of its beats' times
 	addr     string
 
 	self      Self
@@ -104,7 +104,7 @@ func New(h host.Host, cfg Config, o Observer) *Mesh {
 	return &Mesh{
 		host: h, cfg: cfg, observer: o,
 		log:       cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
-		run:       h.Rand().Uint64(),
+		instance:  h.Rand().Uint64(),
 		addr:      cfg.Advertise,
 		links:     map[host.Link]*link{},
 		directory: newDirectory(cfg.Name, cfg.Seeds),

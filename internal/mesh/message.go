@@ -31,7 +31,7 @@ type message interface{ appendTo([]byte) []byte }
 // hello opens a link, and accepts it.
 type hello struct {
 	version   uint64
-	run       uint64
+	instance  uint64
 	addr      string        // as advertised
 	seenAs    string        // the receiver's host, as the sender sees it
 	rtt       time.Duration // the dialler's first estimate
@@ -66,8 +66,8 @@ type status struct {
 
 // beat is a heartbeat.
 type beat struct {
-	stamp  time.Duration // the sender's clock
-	echo   time.Duration // the receiver's last stamp, plus how long it was held; 0 if none
+	sent   time.Duration // the sender's clock
+	echo   time.Duration // the receiver's last sent, plus how long it was held; 0 if none
 	degree int
 	lag    time.Duration
 	call   call
@@ -75,7 +75,7 @@ type beat struct {
 
 func (h *hello) appendTo(b []byte) []byte {
 	b = wire.AppendUvarint(append(b, kindHello), h.version)
-	b = wire.AppendUint64(b, h.run)
+	b = wire.AppendUint64(b, h.instance)
 	b = wire.AppendString(wire.AppendString(b, h.addr), h.seenAs)
 	b = wire.AppendBool(appendDuration(b, h.rtt, time.Millisecond), h.casual)
 	return appendRecords(h.status.appendFields(b), h.referrals)
@@ -87,7 +87,7 @@ func readHello(r *wire.Reader) *hello {
 		r.Fixed(r.Len()) // the rest is for that version to define
 		return h
 	}
-	h.run, h.addr, h.seenAs = r.Uint64(), readText(r), readText(r)
+	h.instance, h.addr, h.seenAs = r.Uint64(), readText(r), readText(r)
 	h.rtt, h.casual = readDuration(r, time.Millisecond), r.Bool()
 	h.status, h.referrals = readStatus(r), readRecords(r)
 	return h
@@ -125,7 +125,7 @@ func readStatus(r *wire.Reader) status {
 }
 
 func (h *beat) appendTo(b []byte) []byte {
-	b = appendDuration(append(b, kindBeat), h.stamp, time.Millisecond)
+	b = appendDuration(append(b, kindBeat), h.sent, time.Millisecond)
 	b = appendDuration(b, h.echo, time.Millisecond)
 	b = appendDuration(append(b, byte(h.degree)), h.lag, time.Millisecond)
 	b = wire.AppendUvarint(wire.AppendUvarint(b, h.call.round), h.call.round-h.call.proven)
@@ -133,7 +133,7 @@ func (h *beat) appendTo(b []byte) []byte {
 }
 
 func readBeat(r *wire.Reader) *beat {
-	b := &beat{stamp: readDuration(r, time.Millisecond), echo: readDuration(r, time.Millisecond)}
+	b := &beat{sent: readDuration(r, time.Millisecond), echo: readDuration(r, time.Millisecond)}
 	b.degree, b.lag = int(r.Byte()), readDuration(r, time.Millisecond)
 	round, unproven := r.Uvarint(), r.Uvarint()
 	if round > maxRound || unproven > round {

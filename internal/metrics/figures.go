@@ -18,7 +18,7 @@ func (out sink) standing(status api.Status, members []api.Member) {
 	out.flag("tideline_stale", "1 while the node marks its answers stale.", status.Stale)
 	out.gauge("tideline_lag_seconds", "How long the node has waited for the oldest change that a neighbour has.", status.LagSeconds)
 	out.gauge("tideline_alarms", "Alarms listed in the node's status.", float64(len(status.Alarms)))
-	out.gauge("tideline_neighbours", "Peers that the node syncs with directly.", float64(len(status.Peers)))
+	out.gauge("tideline_neighbours", "Peers that the node syncs with directly.", float64(len(status.Neighbours)))
 
 	var all, silent, votersInTouch float64
 	for _, m := range members {
@@ -41,7 +41,7 @@ func (out sink) standing(status api.Status, members []api.Member) {
 func (out sink) changes(stats replica.Stats, t *tally) {
 	out.counter("tideline_changes_written_total", "Changes made durable at this node. Each edit in a batch is one.", float64(stats.Own))
 	out.counter("tideline_changes_applied_total", "Changes shown by live sync or written here.", float64(stats.Applied))
-	out.gauge("tideline_changes_unshared", "Changes of this run that no epoch or other node is known to hold.", float64(stats.Own-stats.Shared))
+	out.gauge("tideline_changes_unshared", "Changes made since the node started that no epoch or other node is known to hold.", float64(stats.Own-stats.Shared))
 	out.counter("tideline_sync_stalls_total", "Times that live sync left a source that was not delivering.", float64(stats.Relay.Stalls))
 	if t == nil {
 		return // no figure is better than a false zero

@@ -32,7 +32,7 @@ func must(t *testing.T, err error) {
 func enroll(t *testing.T, authority, name string, peers ...string) *depot {
 	must(t, credential.Enroll(authority, name))
 	d := &depot{t: t, authority: authority, cfg: node.Config{
-		DataDir: t.TempDir(), CredentialFile: filepath.Join(authority, name+".pem"), Listen: nodetest.FreeAddr(t), Peers: peers,
+		DataDir: t.TempDir(), CredentialFile: filepath.Join(authority, name+".pem"), Listen: nodetest.FreeAddr(t), Seeds: peers,
 		Log: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
 	}}
 	t.Cleanup(d.stop)

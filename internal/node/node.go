@@ -31,7 +31,8 @@ type Config struct {
 	DataDir, CredentialFile string
 	// Listen is where peers connect, and Advertise what they should dial, if different.
 	Listen, Advertise string
-	Peers             []string
+	// Seeds are other nodes' addresses. Any one that is live is enough.
+	Seeds []string
 	// CompactEvery is the time between epochs. Zero compacts only on request.
 	CompactEvery time.Duration
 	// The link's capacity. Zero means unknown.
@@ -75,7 +76,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.loop = loop.New(n.transport)
 	n.replica, err = replica.Open(context.Background(), n.loop, replica.Config{
-		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Peers, NoVote: cfg.NoVote, Follow: cfg.Follow,
+		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow,
 		CompactEvery: cfg.CompactEvery, Hub: watch.NewHub(),
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 	})
@@ -93,7 +94,7 @@ func Start(cfg Config) (*Node, error) {
 	return n, nil
 }
 
-// storeConfig draws the writer that this run is known by.
+// storeConfig draws the writer that the node is known by until it stops.
 func storeConfig(disk vfs.FS, name string, log *slog.Logger) store.Config {
 	var b [8]byte
 	rand.Read(b[:])

@@ -53,7 +53,7 @@ func (d *depot) askForSnapshot(as *credential.Credential) *tls.Conn {
 }
 
 func (d *depot) linkedTo(name string) bool {
-	return slices.ContainsFunc(d.status().Peers, func(p api.Peer) bool { return p.Name == name })
+	return slices.ContainsFunc(d.status().Neighbours, func(p api.Neighbour) bool { return p.Name == name })
 }
 
 func (d *depot) awaitShutOut(cred *credential.Credential) {
@@ -129,7 +129,7 @@ func TestAnotherAuthorityGetsNothing(t *testing.T) {
 		_, links, err := stranger.Stats(t.Context())
 		return err == nil && links.RefusedHandshakes > 1
 	})
-	if got := stranger.status(); got.Epoch.Number != 0 || len(got.Peers) > 0 || a.askForSnapshot(stranger.credential()) != nil {
+	if got := stranger.status(); got.Epoch.Number != 0 || len(got.Neighbours) > 0 || a.askForSnapshot(stranger.credential()) != nil {
 		t.Errorf("the stranger got in: %+v", got)
 	}
 	// That stranger distrusts the node too. This one does not care who answers.

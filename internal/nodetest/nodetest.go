@@ -55,7 +55,7 @@ func Found(t testing.TB) *Depot {
 func (d *Depot) Join(name string) *Depot {
 	d.t.Helper()
 	joiner := enroll(d.t, d.dir, name)
-	joiner.cfg.Peers = []string{d.cfg.Listen}
+	joiner.cfg.Seeds = []string{d.cfg.Listen}
 	joiner.Start()
 	return joiner
 }

@@ -24,21 +24,21 @@ const (
 // list is the durable record of which tables make up the overlay. Replacing it
 // is the one step that commits a flush, a merge or a truncation.
 type list struct {
-	stamp  uint64
+	logPos uint64
 	clock  clock.Vector // the cut and all the tables
 	tables []uint64     // oldest first
 }
 
 // listOf describes the layers that have tables.
-func listOf(stamp uint64, cut clock.Vector, layers []layer) list {
+func listOf(logPos uint64, cut clock.Vector, layers []layer) list {
 	tables := numbers(layers)
-	l := list{stamp: stamp, clock: reach(layers[:len(tables)]), tables: tables}
+	l := list{logPos: logPos, clock: reach(layers[:len(tables)]), tables: tables}
 	l.clock.Merge(cut)
 	return l
 }
 
 func (l list) encode() []byte {
-	b := l.clock.Append(wire.AppendUvarint(nil, l.stamp))
+	b := l.clock.Append(wire.AppendUvarint(nil, l.logPos))
 	b = wire.AppendUvarint(b, uint64(len(l.tables)))
 	for _, n := range l.tables {
 		b = wire.AppendUvarint(b, n)
@@ -48,7 +48,7 @@ func (l list) encode() []byte {
 
 func decodeList(b []byte) (list, error) {
 	r := wire.NewReader(string(b))
-	l := list{stamp: r.Uvarint(), clock: clock.ReadVector(r)}
+	l := list{logPos: r.Uvarint(), clock: clock.ReadVector(r)}
 	for range r.Count(1) {
 		l.tables = append(l.tables, r.Uvarint())
 	}
@@ -97,7 +97,7 @@ func (c *catalog) load(cut clock.Vector) ([]layer, Recovered, error) {
 	}
 	c.exists = !missing || len(found) > 0 // if it is lost, let it stay lost
 	c.last = slices.Max(slices.Concat(found, c.saved.tables, []uint64{0}))
-	recovered := Recovered{Stamp: c.saved.stamp, Damaged: err != nil && c.exists}
+	recovered := Recovered{LogPos: c.saved.logPos, Damaged: err != nil && c.exists}
 
 	var layers []layer
 	reached := cut.Clone()

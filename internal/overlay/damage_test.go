@@ -45,8 +45,8 @@ func TestEveryFlippedByteIsCaughtAndTruncated(t *testing.T) {
 			r.now = ends[0]
 			r.check()
 			r.fs.Crash()
-			if got := r.open(); got.Damaged || got.Stamp != r.flushed {
-				t.Fatalf("recovered %+v, want stamp %d", got, r.flushed)
+			if got := r.open(); got.Damaged || got.LogPos != r.flushed {
+				t.Fatalf("recovered %+v, want log position %d", got, r.flushed)
 			}
 			r.fill(2)
 			r.check()
@@ -91,12 +91,12 @@ func TestOpenKeepsTheGoodPrefix(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r, ends := threeTables(t)
 			must(t, c.harm(r.fs))
-			want := Recovered{Stamp: r.flushed, Floor: ends[2]}
+			want := Recovered{LogPos: r.flushed, Floor: ends[2]}
 			if r.now = ends[0]; c.listIsBad {
 				want, r.now, r.flushed = Recovered{}, clock.Vector{}, 0
 			}
 			for range 2 { // the news must survive a crash
-				if got := r.open(); !got.Damaged || got.Stamp != want.Stamp || !slices.Equal(got.Floor.Dots(), want.Floor.Dots()) {
+				if got := r.open(); !got.Damaged || got.LogPos != want.LogPos || !slices.Equal(got.Floor.Dots(), want.Floor.Dots()) {
 					t.Fatalf("recovered %+v, want damage and %+v", got, want)
 				}
 				r.check()
@@ -144,7 +144,7 @@ func FuzzApply(f *testing.F) {
 }
 
 func FuzzList(f *testing.F) {
-	f.Add(list{stamp: 3, clock: clock.Vector{1: 2}, tables: []uint64{4, 5}}.encode())
+	f.Add(list{logPos: 3, clock: clock.Vector{1: 2}, tables: []uint64{4, 5}}.encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if l, err := decodeList(b); err == nil {
 			again, err := decodeList(l.encode())

@@ -11,9 +11,9 @@ import (
 var errOvertaken = errors.New("layers are gone")
 
 // Flush writes every frozen memtable to a durable table, oldest first. It
-// returns the newest durable stamp, even with an error, after which it may be
+// returns the newest durable log position, even with an error, after which it may be
 // called again.
-func (o *Overlay) Flush(ctx context.Context) (stamp uint64, err error) {
+func (o *Overlay) Flush(ctx context.Context) (logPos uint64, err error) {
 	o.flushing.Lock()
 	defer o.flushing.Unlock()
 	err = o.rewriteAll(ctx, func(v *version) []layer {
@@ -27,7 +27,7 @@ func (o *Overlay) Flush(ctx context.Context) (stamp uint64, err error) {
 	}
 	o.catalog.mu.Lock()
 	defer o.catalog.mu.Unlock()
-	return o.catalog.saved.stamp, err
+	return o.catalog.saved.logPos, err
 }
 
 // NeedsMerge reports whether Merge has anything to do.
@@ -166,9 +166,9 @@ func (o *Overlay) replace(inputs []layer, t *table) error {
 	if find(v.layers, inputs[len(inputs)-1]) < 0 { // Truncate drops from the end
 		return errOvertaken
 	}
-	stamp := o.catalog.saved.stamp
+	logPos := o.catalog.saved.logPos
 	if first.frozen() {
-		stamp = first.stamp
+		logPos = first.logPos
 	}
 	edit := func(layers []layer) []layer {
 		i := find(layers, first)
@@ -178,7 +178,7 @@ func (o *Overlay) replace(inputs []layer, t *table) error {
 		}
 		return slices.Concat(layers[:i], output, layers[i+len(inputs):])
 	}
-	if err := o.catalog.save(listOf(stamp, v.cut, edit(v.layers))); err != nil {
+	if err := o.catalog.save(listOf(logPos, v.cut, edit(v.layers))); err != nil {
 		return err
 	}
 	// The edit is made afresh, as Freeze and Advance do not wait for the disk.

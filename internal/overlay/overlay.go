@@ -25,7 +25,7 @@
 //   - run Freeze and Truncate alone, with no Apply or Advance, and never apply
 //     one writer's new changes from two goroutines at once (everything else may
 //     run at any time, on any goroutine);
-//   - log spans before applying them, keep the log from the stamp that Flush
+//   - log spans before applying them, keep the log from the position that Flush
 //     last returned, and apply it again after Open;
 //   - make a cut durable before giving it to Advance;
 //   - Freeze when Full, Flush after Freeze, and Merge when NeedsMerge; and stop
@@ -145,12 +145,12 @@ func (o *Overlay) activeSize() memtableSize {
 	return active.size()
 }
 
-// Freeze sets the memtable aside for Flush, and starts a new one. The stamp is
+// Freeze sets the memtable aside for Flush, and starts a new one. The log position is
 // the caller's name for this point in its log.
-func (o *Overlay) Freeze(stamp uint64) {
+func (o *Overlay) Freeze(logPos uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	frozen := layer{mem: o.active, extent: o.clock.since(o.active.start), stamp: stamp}
+	frozen := layer{mem: o.active, extent: o.clock.since(o.active.start), logPos: logPos}
 	o.install(append(slices.Clone(o.version.layers), frozen))
 	o.active, o.limit = newMemtable(o.clock, o.opts.ChainRows), 0
 }
@@ -225,9 +225,9 @@ func (o *Overlay) Close() {
 
 // Recovered is what Open found.
 type Recovered struct {
-	// Stamp is that of the last flushed memtable; zero if unknown.
-	Stamp uint64
-	// Damaged means that changes from before Stamp are lost. Every Open says so
+	// LogPos is that of the last flushed memtable; zero if unknown.
+	LogPos uint64
+	// Damaged means that changes from before LogPos are lost. Every Open says so
 	// again, until the first Flush or Merge.
 	Damaged bool
 	// Floor is the clock that the lost tables had reached; nil if unknown.

@@ -22,7 +22,7 @@ type rig struct {
 	fs        *vfs.Mem
 	o         *Overlay
 	cut, now  clock.Vector
-	log       []merge.Span // a stamp is a length of this
+	log       []merge.Span // a log position is a length of this
 	flushed   uint64
 	past      []clock.Vector // every clock that the overlay has rested on
 	opts      Options
@@ -67,11 +67,11 @@ func (r *rig) apply() {
 func (r *rig) freeze() { r.o.Freeze(uint64(len(r.log))) }
 
 func (r *rig) flush() error {
-	stamp, err := r.o.Flush(r.t.Context())
-	if stamp < r.flushed {
-		r.t.Fatalf("stamp fell from %d to %d", r.flushed, stamp)
+	logPos, err := r.o.Flush(r.t.Context())
+	if logPos < r.flushed {
+		r.t.Fatalf("the log position fell from %d to %d", r.flushed, logPos)
 	}
-	r.flushed = stamp
+	r.flushed = logPos
 	return err
 }
 
@@ -102,15 +102,15 @@ func (r *rig) advance(cut clock.Vector) {
 	r.now.Merge(cut)
 }
 
-// recover cuts the power, reopens and replays the log from the stamp.
+// recover cuts the power, reopens and replays the log from the position.
 func (r *rig) recover() {
 	r.t.Helper()
 	r.fs.Crash()
 	recovered := r.open()
-	if recovered.Damaged || recovered.Stamp < r.flushed {
-		r.t.Fatalf("recovered %+v after a mere crash, with stamp %d durable", recovered, r.flushed)
+	if recovered.Damaged || recovered.LogPos < r.flushed {
+		r.t.Fatalf("recovered %+v after a mere crash, with log position %d durable", recovered, r.flushed)
 	}
-	must(r.t, r.o.Apply(r.log[recovered.Stamp:]))
+	must(r.t, r.o.Apply(r.log[recovered.LogPos:]))
 }
 
 func (r *rig) check() {

@@ -38,7 +38,7 @@ func (o *Overlay) Verify(ctx context.Context) error {
 	defer c.mu.Unlock()
 	_, err := c.readList()
 	if errors.Is(err, vfs.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
-		if len(c.saved.tables) == 0 && c.saved.stamp == 0 {
+		if len(c.saved.tables) == 0 && c.saved.logPos == 0 {
 			return nil // nothing has been flushed, or Open has reported this
 		}
 		return c.save(c.saved)
@@ -47,7 +47,7 @@ func (o *Overlay) Verify(ctx context.Context) error {
 }
 
 // Truncate keeps only the tables before the first that is known to be damaged,
-// and drops all memtables. The clock falls back to what remains, and the stamp
+// and drops all memtables. The clock falls back to what remains, and the log position
 // stays. The result is durable; after an error, nothing has changed in memory.
 func (o *Overlay) Truncate() error {
 	o.catalog.mu.Lock()
@@ -61,7 +61,7 @@ func (o *Overlay) Truncate() error {
 	if keep < 0 {
 		keep = len(v.layers)
 	}
-	if err := o.catalog.save(listOf(o.catalog.saved.stamp, v.cut, v.layers[:keep])); err != nil {
+	if err := o.catalog.save(listOf(o.catalog.saved.logPos, v.cut, v.layers[:keep])); err != nil {
 		return fmt.Errorf("truncate overlay: %w", err)
 	}
 	o.mu.Lock()

@@ -15,7 +15,7 @@ type layer struct {
 	mem    *memtable
 	table  *table
 	extent extent
-	stamp  uint64 // given to Freeze
+	logPos uint64 // given to Freeze
 }
 
 func (l layer) frozen() bool  { return l.table == nil }

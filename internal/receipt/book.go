@@ -127,7 +127,7 @@ func (b *Book) Add(receipts []Receipt) {
 	}
 }
 
-// Seal sets aside the receipts added so far. No earlier call, in any run, may
+// Seal sets aside the receipts added so far. No earlier call, even before a restart, may
 // have used the same log segment's number.
 func (b *Book) Seal(segment uint64) {
 	b.mu.Lock()

@@ -32,8 +32,8 @@ type peer struct {
 	clockEpoch uint64        // on which it last sent its whole clock
 	price      time.Duration // how busy it says that it is
 	line       uint64        // how many fetches it has waiting, from anyone
-	stamp      uint64        // of its last report, if that has not been echoed
-	stampedAt  time.Time
+	unechoed   uint64        // when its last report was sent, if that has not been echoed
+	unechoedAt time.Time
 	// roundTrip is smoothed and includes queues; bestTrip is the path alone.
 	roundTrip, bestTrip time.Duration
 	measured            bool

@@ -68,8 +68,8 @@ func delayOf(units uint64) time.Duration {
 
 func unitsOf(d time.Duration) uint64 { return uint64((min(d, maxDelay) + delayUnit/2) / delayUnit) }
 
-// stamp is the time in milliseconds, and never zero.
-func (r *Relay) stamp(now time.Time) uint64 { return uint64(now.Sub(r.born).Milliseconds()) + 1 }
+// millis is the time in milliseconds, and never zero.
+func (r *Relay) millis(now time.Time) uint64 { return uint64(now.Sub(r.born).Milliseconds()) + 1 }
 
 // sendReport tells a neighbour on another epoch only what it was asked for, or
 // no longer is. It can then resume at the right place the moment that it swaps.
@@ -97,15 +97,15 @@ func (r *Relay) sendReport(p *peer, now time.Time) {
 	}
 
 	b := append(r.newFrame(frameReport), flags)
-	b = wire.AppendUvarint(wire.AppendUvarint(b, r.stamp(now)), p.stamp)
-	if p.stamp != 0 {
-		b = wire.AppendUvarint(b, uint64(now.Sub(p.stampedAt).Milliseconds()))
+	b = wire.AppendUvarint(wire.AppendUvarint(b, r.millis(now)), p.unechoed)
+	if p.unechoed != 0 {
+		b = wire.AppendUvarint(b, uint64(now.Sub(p.unechoedAt).Milliseconds()))
 	}
 	b = wire.AppendUvarint(wire.AppendUvarint(b, unitsOf(r.uplink.price())), uint64(r.line()))
 	for _, column := range r.itemColumns(p, items) {
 		b = codec.AppendColumn(b, column)
 	}
-	p.owesEcho, p.stamp, p.reportedAt = false, 0, now
+	p.owesEcho, p.unechoed, p.reportedAt = false, 0, now
 	r.uplink.live.add(len(b))
 	r.send(p, b)
 }
@@ -162,13 +162,13 @@ func (t *tie) takeRequest() verb {
 // what it says of the sender's clock and wishes stays true across a swap.
 func (r *Relay) receiveReport(p *peer, epochNumber uint64, in *wire.Reader) error {
 	now := r.host.Now()
-	flags, stamp, echo := in.Byte(), in.Uvarint(), in.Uvarint()
+	flags, sent, echo := in.Byte(), in.Uvarint(), in.Uvarint()
 	if echo != 0 {
 		// Clocks that drift or stood still can make a short trip come out negative.
-		trip := int64(r.stamp(now) - echo - in.Uvarint())
+		trip := int64(r.millis(now) - echo - in.Uvarint())
 		p.measure(time.Duration(min(max(trip, 0), maxRoundTrip.Milliseconds())) * time.Millisecond)
 	}
-	p.stamp, p.stampedAt, p.price, p.line = stamp, now, delayOf(in.Uvarint()), in.Uvarint()
+	p.unechoed, p.unechoedAt, p.price, p.line = sent, now, delayOf(in.Uvarint()), in.Uvarint()
 	var cols [reportColumns]wire.Reader
 	for i := range cols {
 		cols[i] = *wire.NewReader(codec.ReadColumn(in, maxReportColumn))

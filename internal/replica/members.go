@@ -17,11 +17,11 @@ import (
 	"tideline/internal/snapshot"
 )
 
-// announceEvery bounds how often a node corrects its own entry, so that two
+// announceEvery bounds how often a node corrects its own listing, so that two
 // clones under one name do not fill the log with their quarrel.
 const announceEvery = 10 * time.Second
 
-// members is the node's copy of the roster, and its own entry in it.
+// members is the node's copy of the roster, and its own listing in it.
 type members struct {
 	list roster.Roster
 	// changed says that list may be out of date. Any goroutine may set it.
@@ -77,7 +77,7 @@ func (r *Replica) setRoster(list roster.Roster) {
 	r.updateStanding()
 }
 
-// tendRoster keeps the copy fresh, and this node's entry true.
+// tendRoster keeps the copy fresh, and this node's listing true.
 func (r *Replica) tendRoster() {
 	m := &r.members
 	if r.manifest == nil || !m.read.ready(r) {
@@ -115,7 +115,7 @@ func (r *Replica) tendRoster() {
 	}
 }
 
-// announced reports whether this run's entry has reached another node.
+// announced reports whether this writer's listing has reached another node.
 func (r *Replica) announced() bool {
 	dot := r.members.announcement
 	return dot.Seq > 0 && (r.manifest.Cut.Covers(dot) || r.relay.Acked(dot))

@@ -13,7 +13,7 @@
 //	epochs.go    which epoch to move to, and the swap
 //	voting.go    this node's part in choosing the next
 //	state.go     whether the node is current or stale
-//	members.go   the roster, and this node's entry in it
+//	members.go   the roster, and this node's listing in it
 //	chores.go    upkeep of the disk, with sweep.go and repair.go
 //	watchers.go  who is told of a change
 //

@@ -29,7 +29,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 		Rejoin:     r.progress(), LongestSwapSeconds: r.stats.LongestSwapPause.Seconds(),
 	}
 	for _, n := range r.mesh.Neighbours() {
-		s.Peers = append(s.Peers, api.Peer{Name: n.Name, Addr: n.Addr, Epoch: n.Epoch.Number})
+		s.Neighbours = append(s.Neighbours, api.Neighbour{Name: n.Name, Addr: n.Addr, Epoch: n.Epoch.Number})
 	}
 	if fullClock {
 		s.Applied = make(map[string]uint64, len(held))
@@ -81,7 +81,7 @@ type Stats struct {
 
 	// Applied counts the changes that have become visible, whoever made them.
 	Applied uint64
-	// Own is this run's last change, and Shared the last of them that was ever
+	// Own is this writer's last change, and Shared the last of them that was ever
 	// seen to be in an epoch or on a neighbour.
 	Own, Shared    clock.Seq
 	RejectedEpochs int

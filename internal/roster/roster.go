@@ -26,13 +26,13 @@ const prefix = merge.SystemPrefix + "member/"
 type Member struct {
 	Name   string `json:"-"`
 	Addr   string `json:"addr,omitempty"`
-	Writer Writer `json:"writer,omitempty"` // its latest run
+	Writer Writer `json:"writer,omitempty"` // its latest
 	Votes  *bool  `json:"votes,omitempty"`
 
 	Removed bool `json:"removed,omitempty"`
 	// Revoked is the set of serial numbers whose certificates no longer prove the name.
 	Revoked map[string]bool `json:"revoked,omitempty"`
-	// Vouched is a run whose disk an operator has declared genuine.
+	// Vouched is a writer whose disk an operator has declared genuine.
 	Vouched Writer `json:"vouched,omitempty"`
 }
 

@@ -14,7 +14,7 @@ import (
 // account holds a converged swarm to promise 1 in the clients' own terms. It
 // knows only who had seen what, and nothing of entries or folds, so it would
 // notice a mistake that the model shares with the replicas.
-func (s *swarm) account(final clock.Vector, docs []api.Doc, entries []api.Entry) {
+func (s *swarm) account(final clock.Vector, docs []api.Doc, entries []api.QuarantineEntry) {
 	for _, r := range s.clients.requests {
 		landed := slices.DeleteFunc(slices.Clone(r.attempts), func(w *write) bool { return w.passedForTorn || !final.Covers(w.last()) })
 		if len(landed) > 1 && !r.disk.lostReceipts {
@@ -60,7 +60,7 @@ func (c *change) orphaned(lost []*change) bool {
 
 // drops reports that the change discards or retries an entry of the writer's values.
 func (c *change) drops(writer clock.WriterID) bool {
-	id, _ := view.ParseEntryID(c.request.entry) // an edit names none
+	id, _ := view.ParseQuarantineID(c.request.entry) // an edit names none
 	return id.Writer == writer
 }
 

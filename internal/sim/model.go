@@ -180,9 +180,9 @@ func expected(key string, s *merge.State) string {
 	return spell(doc)
 }
 
-func expectedEntries(key string, s *merge.State) (entries []api.Entry) {
+func expectedEntries(key string, s *merge.State) (entries []api.QuarantineEntry) {
 	for _, h := range s.Quarantine() {
-		e := api.Entry{ID: view.EntryID{Key: key, Life: h.Life, Writer: h.Writer}.String(), Key: key, Reason: api.ReasonDeleted, Doc: h.JSON()}
+		e := api.QuarantineEntry{ID: view.QuarantineID{Key: key, Life: h.Life, Writer: h.Writer}.String(), Key: key, Reason: api.ReasonDeleted, Doc: h.JSON()}
 		if h.LostClaim {
 			e.Reason = api.ReasonLostClaim
 		}
@@ -206,7 +206,7 @@ func spell(doc api.Doc) string {
 	return strings.Join(append(parts, doc.Quarantined...), " ")
 }
 
-func spellEntries(entries []api.Entry) string {
+func spellEntries(entries []api.QuarantineEntry) string {
 	var parts []string
 	for _, e := range entries {
 		parts = append(parts, e.Key, e.ID, e.Reason, string(e.Doc))
@@ -241,7 +241,7 @@ func (c *change) make(s *merge.State, by merge.Author) (refusal api.Code) {
 	e := &c.edit
 	c.overScalar = s.Exists() && bytes.Contains(s.JSON(), []byte(`"o":"`))
 	if e.Op == opRetry || e.Op == opDiscard {
-		id, _ := view.ParseEntryID(c.request.entry)
+		id, _ := view.ParseQuarantineID(c.request.entry)
 		held := id.In(s)
 		if held == nil {
 			return api.CodeNotFound

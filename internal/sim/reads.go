@@ -64,7 +64,7 @@ func (d *depot) scan() ([]api.Doc, bool) {
 
 func (d *depot) conflicts() { d.pages(d.replica.Front().Conflicts, (*merge.State).HasConflicts) }
 
-func (d *depot) quarantine() (entries []api.Entry, ok bool) {
+func (d *depot) quarantine() (entries []api.QuarantineEntry, ok bool) {
 	for q := (api.Query{Limit: pick(d.s, 2, 100)}); ; {
 		page, err := d.replica.Front().Quarantine(context.Background(), q)
 		if !d.answered(err) {
@@ -76,7 +76,7 @@ func (d *depot) quarantine() (entries []api.Entry, ok bool) {
 		}
 		q.After = *page.Next
 	}
-	var want []api.Entry
+	var want []api.QuarantineEntry
 	for _, key := range d.s.model.keys {
 		want = append(want, expectedEntries(key, d.outlook().state(key))...)
 	}

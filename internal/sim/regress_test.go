@@ -170,7 +170,7 @@ func TestARestoredFounderDoesNotForkTheSwarm(t *testing.T) {
 		s.world.Run(20 * time.Second)
 		founder.Path.DownlinkBytesPerSec = 500
 		mend()
-		s.await("the founder never met the swarm", func() bool { return len(founder.replica.Status(false).Peers) == 2 })
+		s.await("the founder never met the swarm", func() bool { return len(founder.replica.Status(false).Neighbours) == 2 })
 		s.compact(founder)
 		s.world.Run(10 * time.Second)
 	})

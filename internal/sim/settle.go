@@ -154,7 +154,7 @@ func (s *swarm) describe() string {
 		status, st := d.replica.Status(false), d.replica.Store()
 		_, behind := st.Behind()
 		fmt.Fprintf(&b, "\n\t%s: %s on %d, clock %s, peers %v, voters %v, votes %+v, shelf %v, ledger %v, overlay %+v, behind %t, alarms %q",
-			d.Name, status.State, status.Epoch.Number, status.Clock[:6], status.Peers, status.Voters, status.Compaction,
+			d.Name, status.State, status.Epoch.Number, status.Clock[:6], status.Neighbours, status.Voters, status.Compaction,
 			st.Shelf().Held(), d.disk.filesIn("ledger"), st.Health().Overlay, behind != nil, status.Alarms)
 		if status.Rejoin != nil {
 			fmt.Fprintf(&b, ", %s %d/%d", status.Rejoin.Phase, status.Rejoin.RangesDone, status.Rejoin.RangesTotal)
@@ -166,7 +166,7 @@ func (s *swarm) describe() string {
 // audit reads everything on every depot of a converged swarm.
 func (s *swarm) audit() {
 	var docs []api.Doc
-	var entries []api.Entry
+	var entries []api.QuarantineEntry
 	for _, d := range s.depots {
 		d.observe()
 		var scanned, listed bool

@@ -107,8 +107,8 @@ func (s *Store) flush(ctx context.Context) error {
 // dropSegments deletes the log through last, and so ends any failure in it.
 //
 // A failed segment must be durably gone before its numbers are used again. The
-// overlay's stamp is not enough to keep a restart from reading it: damage may
-// take the stamp, and a repair drops the memtable that would have raised it.
+// overlay's log position is not enough to keep a restart from reading it: damage may
+// take the log position, and a repair drops the memtable that would have raised it.
 func (s *Store) dropSegments(last uint64) error {
 	segments, err := listSegments(s.cfg.FS)
 	for i := 0; err == nil && i < len(segments) && segments[i] <= last; i++ {

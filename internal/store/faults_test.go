@@ -135,7 +135,7 @@ func TestARefusedWriteNeverDisplacesALaterOne(t *testing.T) {
 	disk.refuse = false
 	noError(t, d.Checkpoint(t.Context()))
 	d.mustMove(1)
-	d.rot("overlay/tables", 9) // and with it the stamp
+	d.rot("overlay/tables", 9) // and with it the log position
 	d.crash()
 	d.wantMoves(2)
 }

@@ -45,9 +45,9 @@ func Inspect(ctx context.Context, disk vfs.FS, progress func(Finding)) (epoch.ID
 	}
 	progress(Finding{"anchor", err})
 	progress(Finding{"snapshot", inspectSnapshot(ctx, disk, a.id)})
-	stamp, err := inspectOverlay(ctx, disk, &a)
+	logPos, err := inspectOverlay(ctx, disk, &a)
 	progress(Finding{"overlay", err})
-	progress(Finding{"log", inspectLog(disk, stamp)})
+	progress(Finding{"log", inspectLog(disk, logPos)})
 	progress(Finding{"ledger", ledger.Verify(disk)})
 	_, err = receipt.Open(disk, func() time.Time { return time.Time{} })
 	progress(Finding{"receipts", err})
@@ -70,7 +70,7 @@ func inspectSnapshot(ctx context.Context, disk vfs.FS, id epoch.ID) error {
 	return snap.Verify(ctx)
 }
 
-func inspectOverlay(ctx context.Context, disk vfs.FS, a *anchor) (stamp uint64, err error) {
+func inspectOverlay(ctx context.Context, disk vfs.FS, a *anchor) (logPos uint64, err error) {
 	changes, found, err := overlay.Open(disk, overlayDir, a.cut(), overlay.Options{})
 	if err != nil {
 		return 0, err
@@ -84,17 +84,17 @@ func inspectOverlay(ctx context.Context, disk vfs.FS, a *anchor) (stamp uint64, 
 	default:
 		err = changes.Verify(ctx)
 	}
-	return found.Stamp, err
+	return found.LogPos, err
 }
 
 // inspectLog reads the segments that a start would replay. A torn end is no
 // damage: it is what a crash leaves, and was never acknowledged.
-func inspectLog(disk vfs.FS, stamp uint64) error {
+func inspectLog(disk vfs.FS, logPos uint64) error {
 	segments, err := listSegments(disk)
 	if err != nil {
 		return err
 	}
-	for _, segment := range slices.DeleteFunc(segments, func(n uint64) bool { return n <= stamp }) {
+	for _, segment := range slices.DeleteFunc(segments, func(n uint64) bool { return n <= logPos }) {
 		report, err := wal.Read(disk, segmentName(segment), func(text string) error {
 			_, err := decodeRecord(text)
 			return err

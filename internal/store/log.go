@@ -29,7 +29,7 @@ func listSegments(disk vfs.FS) ([]uint64, error) {
 	return segments, err
 }
 
-// record is one entry of the log. A group of local writes is a single record,
+// record is the unit of the log. A group of local writes is a single record,
 // so a full disk keeps all of it or none.
 type record struct {
 	own      bool

@@ -102,7 +102,7 @@ func (s *Store) openSnapshot() (err error) {
 	return err
 }
 
-// recover applies the ledger, and then the log from just past the stamp. It
+// recover applies the ledger, and then the log beyond the overlay's tables. It
 // raises a known floor by what the log held, as local writes may build on that.
 func (s *Store) recover(found overlay.Recovered) (logDamaged bool, err error) {
 	s.receipts, err = receipt.Open(s.cfg.FS, s.cfg.Now)
@@ -118,9 +118,9 @@ func (s *Store) recover(found overlay.Recovered) (logDamaged bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	s.segment = found.Stamp
+	s.segment = found.LogPos
 	for _, segment := range segments {
-		if segment <= found.Stamp {
+		if segment <= found.LogPos {
 			continue
 		}
 		s.segment = segment

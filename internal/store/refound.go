@@ -9,7 +9,7 @@ import (
 )
 
 // Refound moves the store, with no vote, to a successor of its epoch that is
-// the first of another swarm, and has this run as its only voter.
+// the first of another swarm, and has this writer as its only voter.
 //
 // The successor folds nothing: it has its parent's cut and ranges. So it costs no
 // copying, and if another survivor proves to hold a later epoch, that one still

@@ -80,7 +80,7 @@ func (st *stage) add(w *write) error {
 }
 
 // introduce stages the writer's first change. It names the node, and needs all
-// of the node's earlier runs, so that no replica shows its writes out of order.
+// of the node's earlier writers, so that no replica shows its writes out of order.
 func (st *stage) introduce() error {
 	cfg := &st.store.cfg
 	earlier, err := st.view.WritersOf(cfg.Name)

@@ -44,7 +44,7 @@ var (
 type Config struct {
 	FS     vfs.FS
 	Name   string
-	Writer clock.WriterID // fresh for this run
+	Writer clock.WriterID // drawn afresh at each start
 	// Now is steady, and Wall gives writes their timestamps.
 	Now, Wall func() time.Time
 	// Applied is called, on any goroutine, once spans have become visible.
@@ -136,7 +136,7 @@ type Health struct {
 	SnapshotBytes int64
 	// Failure is why writes are being refused, if they are.
 	Failure error
-	// Alarms lists the damage found during this run.
+	// Alarms lists the damage found since the store was opened.
 	Alarms []string
 }
 

@@ -153,7 +153,7 @@ func (s *Store) Discard(id, idempotencyKey string) (Receipt, error) {
 
 func (s *Store) settle(verb, id, idempotencyKey string, how func(*merge.State, *merge.Held, merge.Author) []merge.Entry) (Receipt, error) {
 	notFound := api.Errorf(api.CodeNotFound, "this node has no such quarantine entry; it may have been settled already")
-	entry, ok := view.ParseEntryID(id)
+	entry, ok := view.ParseQuarantineID(id)
 	if !ok {
 		return Receipt{}, notFound
 	}

@@ -89,7 +89,7 @@ func Await(ctx context.Context, nodes []*Node, ok func(api.Status) bool) error {
 				return fmt.Errorf("%s: %w", n.Name, err)
 			}
 			if !ok(status) {
-				return fmt.Errorf("%s is still %s on epoch %d, with peers %v", n.Name, status.State, status.Epoch.Number, status.Peers)
+				return fmt.Errorf("%s is still %s on epoch %d, with peers %v", n.Name, status.State, status.Epoch.Number, status.Neighbours)
 			}
 		}
 		return nil

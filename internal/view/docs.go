@@ -130,7 +130,7 @@ func (v *View) Digest(ctx context.Context) (merge.Digest, error) {
 }
 
 // Introduction is the document with which a writer's first change says which
-// node it is a run of. Whoever holds any of its values therefore holds this too.
+// node it belongs to. Whoever holds any of its values therefore holds this too.
 func Introduction(w clock.WriterID, node string) (key string, doc []byte) {
 	doc, _ = json.Marshal(introduction{node}) // a struct of strings cannot fail
 	return introductionKey(w), doc
@@ -142,17 +142,17 @@ type introduction struct {
 
 func introductionKey(w clock.WriterID) string { return merge.SystemPrefix + "writer/" + w.String() }
 
-// WritersOf returns the runs of a node that have changes beyond the cut.
+// WritersOf returns those of a node's writers that have changes beyond the cut.
 func (v *View) WritersOf(node string) (clock.Vector, error) {
-	runs := clock.Vector{}
+	writers := clock.Vector{}
 	for _, d := range v.Overlay.Clock().Beyond(v.Snapshot.Manifest().Cut).Dots() {
 		if name, err := v.nodeOf(d.Writer); err != nil {
 			return nil, err
 		} else if name == node {
-			runs.Raise(d)
+			writers.Raise(d)
 		}
 	}
-	return runs, nil
+	return writers, nil
 }
 
 // nodeOf names a writer. Increments that a fold has pooled have no name.

@@ -129,7 +129,7 @@ func TestPagesAtEveryEdge(t *testing.T) {
 			}
 		}
 		wantPages(t, only([]string{"b/2", "b/2", "b/4", "b/4", "d", "d"}, ""), "", func(after string, limit int) (keys []string, _ *string) {
-			id, _ := ParseEntryID(after)
+			id, _ := ParseQuarantineID(after)
 			page, err := v.Quarantine(t.Context(), prefix, id, limit)
 			check(t, err)
 			for _, e := range page.Entries {

@@ -13,35 +13,35 @@ import (
 	"tideline/internal/wire"
 )
 
-// EntryID names a quarantine entry. It spells out where the entry is, so it is
+// QuarantineID names a quarantine entry. It spells out where the entry is, so it is
 // the same on every node, and finding the entry needs no index.
-type EntryID struct {
+type QuarantineID struct {
 	Key    string
 	Life   clock.Dot
 	Writer clock.WriterID
 }
 
-func idOf(key string, h *merge.Held) EntryID { return EntryID{key, h.Life, h.Writer} }
+func idOf(key string, h *merge.Held) QuarantineID { return QuarantineID{key, h.Life, h.Writer} }
 
-func (id EntryID) String() string {
+func (id QuarantineID) String() string {
 	b := id.Life.Append(wire.AppendUint64(nil, uint64(id.Writer)))
 	return base64.RawURLEncoding.EncodeToString(wire.AppendString(b, id.Key))
 }
 
-// ParseEntryID is the inverse of [EntryID.String].
-func ParseEntryID(s string) (id EntryID, ok bool) {
+// ParseQuarantineID is the inverse of [QuarantineID.String].
+func ParseQuarantineID(s string) (id QuarantineID, ok bool) {
 	b, err := base64.RawURLEncoding.DecodeString(s)
 	r := wire.NewReader(string(b))
 	id.Writer, id.Life, id.Key = clock.WriterID(r.Uint64()), clock.ReadDot(r), r.Text()
 	return id, err == nil && r.Done() == nil && id.Key != "" && id.Key < merge.SystemPrefix
 }
 
-func (id EntryID) compare(o EntryID) int {
+func (id QuarantineID) compare(o QuarantineID) int {
 	return cmp.Or(strings.Compare(id.Key, o.Key), id.Life.Compare(o.Life), cmp.Compare(id.Writer, o.Writer))
 }
 
 // In finds the entry in its document's state, or returns nil.
-func (id EntryID) In(s *merge.State) *merge.Held {
+func (id QuarantineID) In(s *merge.State) *merge.Held {
 	held := s.Quarantine()
 	if i := slices.IndexFunc(held, func(h merge.Held) bool { return h.Life == id.Life && h.Writer == id.Writer }); i >= 0 {
 		return &held[i]
@@ -51,7 +51,7 @@ func (id EntryID) In(s *merge.State) *merge.Held {
 
 // Quarantine returns a page of the entries under a prefix of keys, in key
 // order, from just past after.
-func (v *View) Quarantine(ctx context.Context, prefix string, after EntryID, limit int) (api.QuarantinePage, error) {
+func (v *View) Quarantine(ctx context.Context, prefix string, after QuarantineID, limit int) (api.QuarantinePage, error) {
 	var page api.QuarantinePage
 	size := 0
 	for r, err := range v.walk(ctx, max(prefix, after.Key), alsoUnsettled) {
@@ -82,9 +82,9 @@ func (v *View) Quarantine(ctx context.Context, prefix string, after EntryID, lim
 	return page, nil
 }
 
-func (v *View) presentHeld(r *record, h *merge.Held) (api.Entry, error) {
+func (v *View) presentHeld(r *record, h *merge.Held) (api.QuarantineEntry, error) {
 	id := idOf(r.key, h)
-	entry := api.Entry{ID: id.String(), Key: strings.Clone(r.key), Reason: api.ReasonDeleted, Doc: h.JSON(), Time: timeOf(h.Time)}
+	entry := api.QuarantineEntry{ID: id.String(), Key: strings.Clone(r.key), Reason: api.ReasonDeleted, Doc: h.JSON(), Time: timeOf(h.Time)}
 	if h.LostClaim {
 		entry.Reason = api.ReasonLostClaim
 	}

@@ -29,7 +29,7 @@ type Hub struct {
 	view    atomic.Pointer[api.View]
 
 	mu       sync.Mutex
-	run      string // makes the ids of other hubs, and so of earlier runs, invalid here
+	idPrefix string // makes the ids of other hubs, such as that before a restart, invalid here
 	ring     ring
 	watchers index
 }

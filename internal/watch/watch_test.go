@@ -81,20 +81,20 @@ func TestIDsThatCannotResume(t *testing.T) {
 	_, first := subscribe(t, h, "", "", api.EventReady)
 	subscribe(t, restarted, "", first.ID, api.EventReset)
 	publish(h, "abcdef")
-	for _, id := range []string{"x", "-", h.run, h.run + "-3", h.run + "-9", h.run + "--1"} {
+	for _, id := range []string{"x", "-", h.idPrefix, h.idPrefix + "-3", h.idPrefix + "-9", h.idPrefix + "--1"} {
 		subscribe(t, h, "", id, api.EventReset)
 	}
 	subscribe(t, h, "", first.ID, api.EventReady)
 	h.Reset()
-	subscribe(t, h, "", h.run+"-8", api.EventReset)
+	subscribe(t, h, "", h.idPrefix+"-8", api.EventReset)
 }
 
 func TestSlowWatcherIsResetAndHoldsNothing(t *testing.T) {
 	h := newHub(4 * blockBytes)
 	w, _ := subscribe(t, h, "", "", api.EventReady)
 	flood(h, "k")
-	if len(w.marks) > maxMarks || len(h.ring.blocks) > 4 {
-		t.Errorf("holding %d marks and %d blocks", len(w.marks), len(h.ring.blocks))
+	if len(w.pending) > maxPending || len(h.ring.blocks) > 4 {
+		t.Errorf("holding %d pending and %d blocks", len(w.pending), len(h.ring.blocks))
 	}
 	expect(t, w, api.EventReset)
 	publish(h, "after")
@@ -238,7 +238,7 @@ func FuzzResume(f *testing.F) {
 		subscribe(t, h, "", "", api.EventReady)
 		keys := []string{"a", "\x01\x00b", "cc"}
 		publish(h, keys...)
-		w, _, _ := h.Subscribe("", h.run+"-"+at)
+		w, _, _ := h.Subscribe("", h.idPrefix+"-"+at)
 		event, _ := w.Poll()
 		for _, key := range event.Keys {
 			if !slices.Contains(keys, key) {

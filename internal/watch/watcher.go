@@ -14,9 +14,9 @@ import (
 const (
 	// MaxWatchers bounds the watchers of one hub.
 	MaxWatchers = 10_000
-	// maxMarks bounds the positions that a watcher remembers. Beyond it the
+	// maxPending bounds the positions that a watcher remembers. Beyond it the
 	// watcher's keys are dense enough for a scan of the ring to be cheap.
-	maxMarks = 256
+	maxPending = 256
 	// maxEventBlocks bounds the part of the ring that one event covers.
 	maxEventBlocks = 4
 
@@ -38,9 +38,9 @@ type Watcher struct {
 	// The rest is guarded by hub.mu.
 	//
 	// Invariant: every matching key in the ring that has not been reported is
-	// in marks, or else scanning is set and it lies at or past marks[0]. So a
-	// watcher with no marks is at the ring's head, wherever that has moved to.
-	marks    []position
+	// in pending, or else scanning is set and it lies at or past pending[0]. So a
+	// watcher with none pending is at the ring's head, wherever that has moved to.
+	pending  []position
 	scanning bool
 	view     api.View // as last reported
 	reported position // the id last reported
@@ -56,7 +56,7 @@ func (h *Hub) Subscribe(prefix, lastID string) (*Watcher, api.Event, error) {
 		return nil, api.Event{}, ErrTooMany
 	}
 	if !h.watched.Swap(true) {
-		h.run = rand.Text()[:12]
+		h.idPrefix = rand.Text()[:12]
 	}
 	w := &Watcher{hub: h, prefix: prefix, woken: make(chan struct{}, 1)}
 	h.watchers.add(w)
@@ -72,9 +72,9 @@ func (h *Hub) Subscribe(prefix, lastID string) (*Watcher, api.Event, error) {
 }
 
 func (h *Hub) parseID(id string) (position, bool) {
-	run, number, _ := strings.Cut(id, "-")
+	idPrefix, number, _ := strings.Cut(id, "-")
 	at, err := strconv.ParseUint(number, 10, 64)
-	return position(at), err == nil && run == h.run && h.ring.startsKey(position(at))
+	return position(at), err == nil && idPrefix == h.idPrefix && h.ring.startsKey(position(at))
 }
 
 // Close ends the watch.
@@ -127,18 +127,18 @@ func (w *Watcher) take() (api.Event, [][]byte) {
 	defer h.mu.Unlock()
 	ring := &h.ring
 	switch {
-	case len(w.marks) > 0 && w.marks[0] < ring.tail:
+	case len(w.pending) > 0 && w.pending[0] < ring.tail:
 		w.scanFrom(ring.head)
 		return w.event(api.EventReset, ring.head), nil
 	case w.view != h.View():
 		// A change of view is an event of its own; any keys follow it.
 		at := ring.head
-		if len(w.marks) > 0 {
-			at = w.marks[0]
+		if len(w.pending) > 0 {
+			at = w.pending[0]
 			w.wake()
 		}
 		return w.event(api.EventView, at), nil
-	case len(w.marks) > 0:
+	case len(w.pending) > 0:
 		records, next := w.unread()
 		w.scanFrom(next)
 		return w.event(api.EventChange, next), records
@@ -151,15 +151,15 @@ func (w *Watcher) take() (api.Event, [][]byte) {
 func (w *Watcher) unread() (records [][]byte, next position) {
 	ring := &w.hub.ring
 	if w.scanning {
-		for next = w.marks[0]; next < ring.head && len(records) < maxEventBlocks; {
+		for next = w.pending[0]; next < ring.head && len(records) < maxEventBlocks; {
 			var data []byte
 			data, next = ring.from(next)
 			records = append(records, data)
 		}
 		return records, next
 	}
-	records = make([][]byte, len(w.marks))
-	for i, at := range w.marks {
+	records = make([][]byte, len(w.pending))
+	for i, at := range w.pending {
 		data, _ := ring.from(at)
 		_, rest := cutKey(data)
 		records[i] = data[:len(data)-len(rest)]
@@ -169,7 +169,7 @@ func (w *Watcher) unread() (records [][]byte, next position) {
 
 // scanFrom records that everything before at has been reported.
 func (w *Watcher) scanFrom(at position) {
-	w.marks, w.scanning = w.marks[:0], false
+	w.pending, w.scanning = w.pending[:0], false
 	if at < w.hub.ring.head {
 		w.note(at)
 		w.scanning = true
@@ -178,19 +178,19 @@ func (w *Watcher) scanFrom(at position) {
 
 func (w *Watcher) event(kind api.EventType, at position) api.Event {
 	w.view, w.reported = w.hub.View(), at
-	return api.Event{Type: kind, ID: w.hub.run + "-" + strconv.FormatUint(uint64(at), 10), View: w.view}
+	return api.Event{Type: kind, ID: w.hub.idPrefix + "-" + strconv.FormatUint(uint64(at), 10), View: w.view}
 }
 
 // note records a matching key at a position past all those noted before.
 func (w *Watcher) note(at position) {
-	if len(w.marks) == 0 {
+	if len(w.pending) == 0 {
 		w.wake()
 	}
-	if len(w.marks) == maxMarks {
+	if len(w.pending) == maxPending {
 		w.scanning = true
 	}
 	if !w.scanning {
-		w.marks = append(w.marks, at)
+		w.pending = append(w.pending, at)
 	}
 }
 
