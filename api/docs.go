@@ -135,6 +135,7 @@ type Receipt struct {
 const (
 	ReasonDeleted   = "deleted"    // it raced a delete or a conditional put
 	ReasonLostClaim = "lost-claim" // a rival claim stands
+	ReasonOrphaned  = "orphaned"   // it builds on a change that has not arrived; it lands if that does
 )
 
 // QuarantineEntry is one writer's held-back values for one creation of a document.

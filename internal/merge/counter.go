@@ -101,12 +101,17 @@ func (s *State) taken(lo, hi int) readings {
 		if s.entries[i].Kind != Take || s.status[i] != live {
 			continue
 		}
+		// A discard or retry marks the one writer whose tallies it takes. It repeats
+		// other readings only for the pool's sake: whatever took those may yet be void.
+		only := s.entries[i].Marks
 		var pool reading
 		for _, r := range decodeReadings(s.entries[i].Value) {
 			_, here := slices.BinarySearchFunc(present, r, compareTally)
 			switch {
 			case r.Writer != 0 && (here || !s.known.Covers(r.Dot)):
-				all = all.raised(r)
+				if len(only) == 0 || covers(only, r.Dot) {
+					all = all.raised(r)
+				}
 			case r.era < retryEra:
 				pool.amount = pool.plus(r.amount)
 			}

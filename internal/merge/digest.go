@@ -76,7 +76,7 @@ func (d *digester) frame(sign uint64, scope []byte, s *State) {
 	for _, h := range s.Quarantine() {
 		const quarantined = 2 // where a leaf has 0 or 1
 		held := wire.AppendUint64(h.Life.Append(append(scope, quarantined)), uint64(h.Writer))
-		held = wire.AppendBool(held, h.LostClaim)
+		held = append(held, byte(h.Reason))
 		d.fact(sign, held)
 		for i := range h.leaves {
 			d.leaf(sign, held, &h.leaves[i])

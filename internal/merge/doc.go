@@ -7,7 +7,7 @@
 //   - [Resolve] works out which lives stand and which values nothing has
 //     replaced. A life is one creation of a document, or one conditional patch.
 //     Values in standing lives make up the document. Values in any other life
-//     are quarantined; that one rule covers deletes and lost claims.
+//     are quarantined; that one rule covers deletes, lost claims and orphans.
 //   - [State.Write] turns an edit into entries that name what the writer saw.
 //   - [Fold] drops what can never matter again, for the next snapshot.
 //

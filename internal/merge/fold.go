@@ -65,13 +65,13 @@ func (f *folder) life(l *life) {
 	// Forgetting an early birth, even of a life that has ended, would put into force
 	// the entries that it guards.
 	needed := len(f.out) > bare || len(pending) > 0 || !f.known.Covers(l.id) || l.early ||
-		l.fate == waiting || l.fate == standing && !l.isPatch() || l.birthIsHeld()
+		l.fate == orphaned || l.fate == standing && !l.isPatch() || f.birthIsHeld(l)
 	if !needed {
 		f.out = f.out[:start]
 		if l.fate == lost && !l.isPatch() { // so that a late edit is listed for the right reason
 			f.out = append(f.out, Entry{Life: l.id, Kind: Lost})
 		}
-	} else if l.born != nil && l.fate != waiting {
+	} else if l.born != nil && l.fate != orphaned {
 		b := l.birth
 		b.final = b.final || l.fate == standing
 		if b != decodeBirth(l.born.Value) {

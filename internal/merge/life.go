@@ -49,7 +49,9 @@ func (b birth) isPatch() bool { return b.parent != clock.Dot{} }
 type fate uint8
 
 const (
-	waiting fate = iota // for its birth, or for what that names: neither shown nor listed
+	// An orphaned life lacks its birth, or what that builds on. Those may be lost,
+	// so its values are quarantined; they may be late, so no fold settles its fate.
+	orphaned fate = iota
 	standing
 	deleted
 	lost
@@ -116,7 +118,7 @@ func (s *State) unborn(id clock.Dot) fate {
 	if s.known.Covers(id) {
 		return deleted // only a life that has ended is ever forgotten
 	}
-	return waiting
+	return orphaned
 }
 
 // applyEnds replaces the values that the life's deletes and discards saw.

@@ -109,7 +109,7 @@ func (m *model) look(r *replica) *sight {
 		}
 	}
 	for _, c := range v.order {
-		if c.creates && v.fate[c.Dot] == waiting {
+		if c.creates && v.fate[c.Dot] == orphaned {
 			v.fate[c.Dot] = lost
 			if len(v.roots) == 0 || !c.claims && !m.changes[v.roots[0]].claims {
 				v.fate[c.Dot], v.roots = standing, append(v.roots, c.Dot)
@@ -399,7 +399,7 @@ func (m *model) settle(r *replica, v *sight, by Author, h *Held, retry bool) {
 	if h.Life.Writer == h.Writer {
 		c.spends = append(c.spends, h.Life)
 	}
-	if !h.LostClaim {
+	if h.Reason == Deleted {
 		c.ends = append(c.ends, h.Life)
 	}
 }

@@ -136,12 +136,29 @@ func (s *State) Version() uint64 {
 	return max(sum, 1)
 }
 
+// Reason is why a life does not stand.
+type Reason uint8
+
+const (
+	// Deleted lives were deleted or replaced.
+	Deleted Reason = iota
+	// LostClaim lives lost to a rival.
+	LostClaim
+	// Orphaned lives build on a change that has not arrived, and may never.
+	Orphaned
+)
+
+// String is the reason as clients know it.
+func (r Reason) String() string { return [...]string{"deleted", "lost-claim", "orphaned"}[r] }
+
+var reasons = [...]Reason{deleted: Deleted, lost: LostClaim, orphaned: Orphaned}
+
 // Held is a quarantine entry: one writer's values in a life that does not stand.
 type Held struct {
 	Life clock.Dot
 	// Writer is zero for increments that were pooled before the delete arrived.
-	Writer    clock.WriterID
-	LostClaim bool // otherwise the life was deleted or replaced
+	Writer clock.WriterID
+	Reason Reason
 	// Seq and Time are those of the latest value.
 	Seq  clock.Seq
 	Time int64
@@ -158,7 +175,7 @@ func (s *State) Quarantine() []Held {
 	var out []Held
 	for i := range s.lives {
 		l := &s.lives[i]
-		if l.fate != deleted && l.fate != lost {
+		if l.fate == standing {
 			continue
 		}
 		first := len(out)
@@ -167,13 +184,13 @@ func (s *State) Quarantine() []Held {
 				return clock.Dot{Writer: h.Writer}.Compare(clock.Dot{Writer: w})
 			})
 			if !ok {
-				out = slices.Insert(out, first+at, Held{Life: l.id, Writer: e.Writer, LostClaim: l.fate == lost})
+				out = slices.Insert(out, first+at, Held{Life: l.id, Writer: e.Writer, Reason: reasons[l.fate]})
 			}
 			h := &out[first+at]
 			h.Seq, h.Time = max(h.Seq, e.Seq), max(h.Time, e.Time)
 			return h
 		}
-		if l.birthIsHeld() {
+		if s.birthIsHeld(l) {
 			holder(l.born)
 		}
 		for _, c := range s.appendCells(nil, l) {
@@ -187,8 +204,12 @@ func (s *State) Quarantine() []Held {
 	return out
 }
 
-// birthIsHeld reports whether a losing creation is quarantined for its own
-// sake: a claim with no fields is still a write that someone made.
-func (l *life) birthIsHeld() bool {
+// birthIsHeld reports whether a losing or orphaned creation is quarantined for
+// its own sake: one with no fields is still a write that someone made.
+func (s *State) birthIsHeld(l *life) bool {
+	if l.fate == orphaned && l.early {
+		last, _ := s.chains(l)
+		return last[l.id.Writer] == nil
+	}
 	return l.fate == lost && l.born != nil && !l.isPatch() && !l.spent
 }

@@ -80,8 +80,10 @@ func (f *folder) retries(l *life) {
 // Discard returns the entries that drop a quarantine entry of this state.
 func (s *State) Discard(h *Held, by Author) []Entry {
 	ed := s.newEditor(by)
-	ed.guardRemovals = true // so that it can be overruled as a whole
 	ed.discard(h)
+	if h.Reason == Orphaned && h.Writer == h.Life.Writer && s.life(h.Life).early {
+		ed.link(h) // no removal can name the birth, so this is a retry of nothing
+	}
 	return ed.finish()
 }
 
@@ -91,13 +93,7 @@ func (s *State) Retry(h *Held, by Author) []Entry {
 	ed := s.newEditor(by)
 	ed.guardValues, ed.guardRemovals = true, true
 	ed.discard(h)
-
-	r, at := retry{holder: h.Writer}, by.Time
-	if last, _ := s.chains(s.life(h.Life)); last[h.Writer] != nil {
-		r.follows, at = last[h.Writer].Dot(), max(at, last[h.Writer].Time+1)
-	}
-	ed.emit(Entry{Life: h.Life, Kind: Retry, Time: at, Value: r.encode()}, true)
-
+	ed.link(h)
 	if !s.Exists() {
 		ed.create(false)
 	}
@@ -121,25 +117,48 @@ func fieldsOf(p Path, leaves []leaf) (fields []field, rest []leaf) {
 	return fields, leaves
 }
 
+// link adds the change to the chain of the entry's retries.
+func (ed *editor) link(h *Held) {
+	r, at := retry{holder: h.Writer}, ed.by.Time
+	if last, _ := ed.chains(ed.life(h.Life)); last[h.Writer] != nil {
+		r.follows, at = last[h.Writer].Dot(), max(at, last[h.Writer].Time+1)
+	}
+	ed.emit(Entry{Life: h.Life, Kind: Retry, Time: at, Value: r.encode()}, true)
+}
+
+// discard takes away the entry's values, guarded so that it can be overruled as a
+// whole. An orphan's are removed field by field: an End would delete the document
+// if its birth turned up after all.
 func (ed *editor) discard(h *Held) {
-	end := Entry{Life: h.Life, Kind: End, Time: ed.by.Time}
-	if h.LostClaim {
-		end.Kind = Lost
+	holder := []clock.Dot{{Writer: h.Writer, Seq: h.Seq}}
+	if h.Reason != Orphaned {
+		end := Entry{Life: h.Life, Kind: End, Time: ed.by.Time}
+		if h.Reason == LostClaim {
+			end.Kind = Lost
+		}
+		if h.Writer != 0 {
+			end.Marks = holder
+		}
+		ed.emit(end, true)
 	}
-	if h.Writer != 0 {
-		end.Marks = []clock.Dot{{Writer: h.Writer, Seq: h.Seq}}
-	}
-	ed.emit(end, ed.guardRemovals)
 	for k := 0; k < len(h.cells); {
 		lo, hi := ed.field(h.cells[k])
-		taken, raised := ed.taken(lo, hi), false
+		in := Entry{Life: h.Life, Path: ed.entries[lo].Path, Time: ed.by.Time, Marks: holder}
+		taken, values, tallies := ed.taken(lo, hi), false, false
 		for ; k < len(h.cells) && h.cells[k] < hi; k++ {
 			if e := &ed.entries[h.cells[k]]; e.Kind == Tally {
-				taken, raised = taken.raised(readingOf(e)), true
+				taken, tallies = taken.raised(readingOf(e)), true
+			} else {
+				values = true
 			}
 		}
-		if raised {
-			ed.take(&ed.entries[lo], taken)
+		if values && h.Reason == Orphaned {
+			in.Kind = Removal
+			ed.emit(in, true)
+		}
+		if tallies {
+			in.Kind, in.Value = Take, taken.encode()
+			ed.emit(in, true)
 		}
 	}
 }

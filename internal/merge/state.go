@@ -14,7 +14,7 @@ type status uint8
 const (
 	live      status = iota
 	replaced         // its value is gone, but its marks still count
-	undecided        // guarded by a claim that is waiting
+	undecided        // guarded by a claim that is orphaned
 	void             // guarded by a claim or retry that lost
 )
 
@@ -91,7 +91,7 @@ func (s *State) applyGuards() {
 		}
 		if repeats[e.Dot()] {
 			s.status[i] = void
-		} else if l := s.life(e.Dot()); l != nil && (l.early || l.isPatch()) {
+		} else if l := s.life(e.Dot()); l != nil && (l.early && l.claim || l.isPatch()) {
 			s.status[i] = undecided
 		}
 	}

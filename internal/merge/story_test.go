@@ -118,6 +118,52 @@ var stories = map[string]string{
 		1 compact
 		3 patch {"late":1}
 		heal => deleted 3 {"late":1}; {"saw":"it-lose"}`,
+	"discarding an orphan does not delete its document": `
+		1 put {"a":1}
+		2 hears 1
+		2 patch {"b":2}
+		3 overhears 2
+		3 discard
+		3 compact
+		heal => {"a":1}`,
+	"an empty orphan can be discarded": `
+		1 put {"a":1}
+		heal
+		1 delete
+		2 hears 1
+		2 put {}
+		3 overhears 2
+		3 shows orphaned 2 {}; {"a":1}
+		3 discard
+		3 compact
+		3 shows {"a":1}
+		heal => {}`,
+	"a retry that is itself orphaned, and retried, counts once": `
+		1 put {}
+		heal
+		1 delete
+		3 increment {"n":7}
+		2 hears 1
+		2 hears 3
+		2 retry
+		3 overhears 2
+		3 shows orphaned 2 {"n":7}
+		3 retry
+		heal => {"n":7}`,
+	"a void retry's increments are not taken by the next": `
+		1 put {}
+		heal
+		1 delete
+		2 increment {"n":1}
+		3 increment {"n":100}
+		1 hears 2
+		1 retry
+		2 increment {"n":10}
+		2 overhears 3
+		2 trails 1
+		2 retry
+		2 retry
+		heal => deleted 2 {"n":10}; {"n":101}`,
 	"sums keep their digits past 64 bits": `
 		1 increment {"n":9223372036854775807}
 		2 increment {"n":9223372036854775807}
@@ -144,6 +190,17 @@ func TestStories(t *testing.T) {
 					s.compact(r)
 				case "hears":
 					s.sync(s.replicas[words[2][0]-'1'], r)
+				case "overhears": // that replica's own changes, and not what they build on
+					from := s.replicas[words[2][0]-'1']
+					s.send(from, r, from.writer, true)
+				case "trails": // only the next of that replica's own changes
+					next := clock.Dot{Writer: clock.WriterID(words[2][0] - '0')}
+					next.Seq = r.clock[next.Writer] + 1
+					r.receive(next, s.changes[next])
+				case "shows":
+					if _, want, _ := strings.Cut(strings.TrimSpace(line), "shows "); describe(r.state()) != want {
+						t.Fatalf("got  %s\nwant %s", describe(r.state()), want)
+					}
 				case "retry", "discard":
 					state, by := r.state(), s.author(r)
 					settle := map[string]func(*Held, Author) []Entry{"retry": state.Retry, "discard": state.Discard}[verb]

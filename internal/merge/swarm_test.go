@@ -195,11 +195,7 @@ func describe(s *State) string {
 		lines = append(lines, "conflict "+c.Path.Pointer()+"="+c.Value)
 	}
 	for _, h := range s.Quarantine() {
-		reason := "deleted"
-		if h.LostClaim {
-			reason = "lost-claim"
-		}
-		lines = append(lines, fmt.Sprintf("%s %d %s", reason, h.Writer, h.JSON()))
+		lines = append(lines, fmt.Sprintf("%s %d %s", h.Reason, h.Writer, h.JSON()))
 	}
 	slices.Sort(lines)
 	return strings.Join(lines, "; ")

@@ -2,8 +2,9 @@ package sim
 
 import (
 	"encoding/json"
-	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"tideline/api"
@@ -25,11 +26,13 @@ func (s *swarm) account(final clock.Vector, docs []api.Doc, entries []api.Quaran
 	for _, doc := range docs {
 		shown[doc.Key] = spell(doc)
 	}
+	held := map[string][]api.QuarantineEntry{}
 	for _, e := range entries {
-		if !strings.HasPrefix(e.Key, contested) {
+		if !strings.HasPrefix(e.Key, contested) && e.Reason != api.ReasonOrphaned {
 			s.failf("%s raced no delete and no claim, yet %s is quarantined", e.Key, e.Doc)
 		}
 		shown[e.Key] += string(e.Doc)
+		held[e.Key] = append(held[e.Key], e)
 	}
 	for _, key := range s.model.keys {
 		var landed, lost []*change
@@ -40,8 +43,9 @@ func (s *swarm) account(final clock.Vector, docs []api.Doc, entries []api.Quaran
 				lost = append(lost, c)
 			}
 		}
+		s.accountOrphans(held[key], landed, lost)
 		if strings.HasPrefix(key, counter) {
-			s.accountCounter(key, landed, lost, shown[key])
+			s.accountCounter(key, landed, shown[key])
 		} else {
 			s.accountValues(key, landed, lost, shown[key])
 		}
@@ -52,10 +56,21 @@ func (c *change) hadSeen(o *change) bool {
 	return c.saw.Covers(o.dot) || c.write == o.write && o.dot.Seq < c.dot.Seq
 }
 
-// orphaned reports that the change may build on a creation, or follow a deletion,
-// that was lost with its last copy. Such a change waits for it for ever.
-func (c *change) orphaned(lost []*change) bool {
-	return slices.ContainsFunc(lost, func(l *change) bool { return l.beginsOrEnds() && c.hadSeen(l) })
+// accountOrphans requires that the writer of each had seen a creation, claim or
+// delete that was lost with its last copy.
+func (s *swarm) accountOrphans(entries []api.QuarantineEntry, landed, lost []*change) {
+	for _, e := range entries {
+		if e.Reason != api.ReasonOrphaned {
+			continue
+		}
+		id, _ := view.ParseQuarantineID(e.ID)
+		bereft := func(c *change) bool {
+			return c.writer == id.Writer && slices.ContainsFunc(lost, func(l *change) bool { return l.beginsOrEnds() && c.hadSeen(l) })
+		}
+		if s.marks[markOrphaned]++; !slices.ContainsFunc(landed, bereft) {
+			s.failf("%s of %s builds on nothing that was lost, yet is quarantined as an orphan", e.Doc, e.Key)
+		}
+	}
 }
 
 // drops reports that the change discards or retries an entry of the writer's values.
@@ -64,20 +79,28 @@ func (c *change) drops(writer clock.WriterID) bool {
 	return id.Writer == writer
 }
 
-func (s *swarm) accountCounter(key string, landed, lost []*change, shown string) {
-	sum := 0
+// accountCounter requires each increment to count once, on show or in quarantine.
+func (s *swarm) accountCounter(key string, landed []*change, shown string) {
+	want := 0
 	for _, c := range landed {
-		if c.orphaned(lost) {
-			s.marks[markOrphaned]++
-			return
+		if c.edit.Op == api.Increment {
+			want += sumOf(string(c.edit.Doc))
 		}
-		var by struct{ N int }
-		_ = json.Unmarshal(c.edit.Doc, &by) // the workload wrote it
-		sum += by.N
 	}
-	if want := fmt.Sprintf(`{"n":%d}`, sum); len(landed) > 0 && !strings.HasPrefix(shown, want) {
-		s.failf("promise 1: %s shows %s, and its increments add up to %d", key, shown, sum)
+	if sumOf(shown) != want {
+		s.failf("promise 1: %s shows %s, and its increments add up to %d", key, shown, want)
 	}
+}
+
+var count = regexp.MustCompile(`\{"n":(\d+)\}`)
+
+// sumOf adds up the counter's documents in a text.
+func sumOf(text string) (sum int) {
+	for _, match := range count.FindAllStringSubmatch(text, -1) {
+		n, _ := strconv.Atoi(match[1]) // they are digits
+		sum += n
+	}
+	return sum
 }
 
 // accountValues requires each value to be on show, in conflict or in quarantine,
@@ -97,10 +120,6 @@ func (s *swarm) accountValues(key string, landed, lost []*change, shown string) 
 		for i, carrier := range landed {
 			if fields[i][path] != value || carrier.edit.Op == opDiscard {
 				continue
-			}
-			if carrier.orphaned(lost) {
-				s.marks[markOrphaned]++
-				return true
 			}
 			for j, c := range landed {
 				if c.hadSeen(carrier) && c.replaces(fields[j], path, value) {

@@ -154,7 +154,11 @@ func (d *depot) settleEntry() {
 	}
 	key := d.s.anyKey()
 	if entries := expectedEntries(key, d.outlook().state(key)); len(entries) > 0 {
-		d.submit(&request{edits: []api.Edit{{Op: pick(d.s, opRetry, opDiscard), Key: key}}, entry: pick(d.s, entries...).ID})
+		op := pick(d.s, opRetry, opDiscard)
+		if strings.HasPrefix(key, counter) {
+			op = opRetry // so that every increment is owed
+		}
+		d.submit(&request{edits: []api.Edit{{Op: op, Key: key}}, entry: pick(d.s, entries...).ID})
 	}
 }
 

@@ -32,7 +32,7 @@ const (
 	markOvertaken         = "rejoin: overtaken by a newer epoch"
 	markVouched           = "compact: needed vouching"
 	markPassedForTorn     = "limit: a rotten last write passed for a torn one"
-	markOrphaned          = "limit: an edit outlived every copy of what it built on"
+	markOrphaned          = "client: an edit outlived what it built on, and was quarantined"
 	markDroppedUnlisted   = "limit: a dropped entry took a value that a lost change had replaced"
 )
 

@@ -182,11 +182,8 @@ func expected(key string, s *merge.State) string {
 
 func expectedEntries(key string, s *merge.State) (entries []api.QuarantineEntry) {
 	for _, h := range s.Quarantine() {
-		e := api.QuarantineEntry{ID: view.QuarantineID{Key: key, Life: h.Life, Writer: h.Writer}.String(), Key: key, Reason: api.ReasonDeleted, Doc: h.JSON()}
-		if h.LostClaim {
-			e.Reason = api.ReasonLostClaim
-		}
-		entries = append(entries, e)
+		id := view.QuarantineID{Key: key, Life: h.Life, Writer: h.Writer}
+		entries = append(entries, api.QuarantineEntry{ID: id.String(), Key: key, Reason: h.Reason.String(), Doc: h.JSON()})
 	}
 	return entries
 }

@@ -8,8 +8,8 @@ import (
 
 // Census counts what waits for an operator.
 type Census struct {
-	Conflicted          int // documents
-	Deleted, LostClaims int // quarantine entries, by reason
+	Conflicted                   int // documents
+	Deleted, LostClaims, Orphans int // quarantine entries, by reason
 }
 
 // Census reads the overlay and the snapshot's unsettled documents once. Unlike
@@ -24,10 +24,13 @@ func (v *View) Census(ctx context.Context) (c Census, err error) {
 			c.Conflicted++
 		}
 		for _, h := range s.Quarantine() {
-			if h.LostClaim {
-				c.LostClaims++
-			} else {
+			switch h.Reason {
+			case merge.Deleted:
 				c.Deleted++
+			case merge.LostClaim:
+				c.LostClaims++
+			case merge.Orphaned:
+				c.Orphans++
 			}
 		}
 	}

@@ -84,12 +84,9 @@ func (v *View) Quarantine(ctx context.Context, prefix string, after QuarantineID
 
 func (v *View) presentHeld(r *record, h *merge.Held) (api.QuarantineEntry, error) {
 	id := idOf(r.key, h)
-	entry := api.QuarantineEntry{ID: id.String(), Key: strings.Clone(r.key), Reason: api.ReasonDeleted, Doc: h.JSON(), Time: timeOf(h.Time)}
-	if h.LostClaim {
-		entry.Reason = api.ReasonLostClaim
-	}
+	entry := api.QuarantineEntry{ID: id.String(), Key: strings.Clone(r.key), Reason: h.Reason.String(), Doc: h.JSON(), Time: timeOf(h.Time)}
 	committed := id.In(v.committed(r))
-	entry.Final = committed != nil && committed.Seq >= h.Seq
+	entry.Final = committed != nil && committed.Reason != merge.Orphaned && committed.Seq >= h.Seq
 	var err error
 	entry.Node, err = v.nodeOf(h.Writer)
 	return entry, err

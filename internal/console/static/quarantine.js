@@ -17,6 +17,7 @@ const MAX_VALUE_LENGTH = 300;
 const reasons = {
   deleted: { tag: "raced a delete", story: (who) => `${who} edited this document while another depot deleted or replaced it. Neither had seen the other’s write.` },
   "lost-claim": { tag: "lost a claim", story: (who) => `${who} claimed this while another depot did too, and the other’s claim stands.` },
+  orphaned: { tag: "orphaned", story: (who) => `${who} wrote this on top of a creation or delete that no depot in reach has. If that turns up, this lands by itself.` },
 };
 
 const actions = {
