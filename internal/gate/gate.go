@@ -4,13 +4,13 @@
 // its document's birth, or a restarted node's new writes before its old ones. The
 // gate keeps such a span, and its writer's later ones, until what it needs (see
 // [merge.Entry.Needs]) has come. Runs may need one another; they then pass together.
+// It gives up on a need only after a long time with no sign that anyone has it.
 //
 // What waits here is in memory only, and was never shown. A crash loses it, and
 // peers send it again.
 package gate
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -21,9 +21,10 @@ import (
 )
 
 const (
-	// Patience bounds a wait. What a span needs may have been destroyed with its
-	// only holders, and the writer's other changes must not be lost with it. It
-	// may follow a slow rejoin, and the two must fit the minute promised for convergence.
+	// Patience bounds a wait for something of which there is no sign. It may have
+	// been destroyed with its only holders, and the waiting writer's changes must not
+	// be lost with it. This may follow a slow rejoin, and the two must fit the minute
+	// promised for convergence.
 	Patience = 20 * time.Second
 	// maxBytes bounds what waits. Beyond it, everything passes.
 	maxBytes = 128 << 20
@@ -35,12 +36,20 @@ var ErrFull = errors.New("too many changes are being held back")
 
 // Gate belongs to one goroutine. The zero Gate is empty and ready.
 type Gate struct {
-	// Patience, if not zero, replaces the constant of that name.
-	Patience time.Duration
-
 	lines    []*line // in order of arrival, so that no map's order shows
 	byWriter map[clock.WriterID]*line
 	bytes    int
+	// signs has the writers that have been needed since the gate was last empty,
+	// and when more of each was last on offer.
+	signs map[clock.WriterID]time.Time
+}
+
+// Prospect is what the node knows of the changes that it lacks.
+type Prospect struct {
+	// Offered reports whether a neighbour has more of a writer's changes to send.
+	Offered func(clock.WriterID) bool
+	// Patience is how long to wait without that.
+	Patience time.Duration
 }
 
 // line is one writer's waiting spans, in order. It is never empty.
@@ -79,11 +88,16 @@ func (g *Gate) Admit(spans []merge.Span, held merge.Known, now time.Time, apply 
 		l := g.byWriter[w.Writer]
 		if l == nil {
 			if l = new(line); g.byWriter == nil {
-				g.byWriter = map[clock.WriterID]*line{}
+				g.byWriter, g.signs = map[clock.WriterID]*line{}, map[clock.WriterID]time.Time{}
 			}
 			g.lines, g.byWriter[w.Writer] = append(g.lines, l), l
 		}
 		l.spans, g.bytes = append(l.spans, w), g.bytes+len(w.Rows)
+		for _, d := range w.needs {
+			if _, ok := g.signs[d.Writer]; !ok {
+				g.signs[d.Writer] = now
+			}
+		}
 	}
 	return nil
 }
@@ -110,18 +124,27 @@ func missing(span merge.Span, held merge.Known) []clock.Dot {
 
 // Release offers apply the most that can pass now, to be shown in one step. If
 // apply fails, those spans go on waiting.
-func (g *Gate) Release(held merge.Known, now time.Time, apply func([]merge.Span) error) error {
+func (g *Gate) Release(held merge.Known, now time.Time, prospect Prospect, apply func([]merge.Span) error) error {
+	for w := range g.signs {
+		if prospect.Offered(w) {
+			g.signs[w] = now
+		}
+	}
 	// Suppose that all pass, and strike out what that would still leave in need.
 	passing := make(map[clock.WriterID][]waiter, len(g.lines))
 	for w, l := range g.byWriter {
 		passing[w] = l.spans
 	}
-	lacks := func(d clock.Dot) bool {
-		spans := passing[d.Writer]
-		return !held.Covers(d) && (len(spans) == 0 || spans[len(spans)-1].To < d.Seq)
+	blocked := func(w waiter) bool {
+		return slices.ContainsFunc(w.needs, func(d clock.Dot) bool {
+			if held.Covers(d) || reaches(passing[d.Writer], d) {
+				return false
+			}
+			// What is itself waiting here will pass in the end, and is never given up on.
+			l := g.byWriter[d.Writer]
+			return l != nil && reaches(l.spans, d) || min(now.Sub(w.since), now.Sub(g.signs[d.Writer])) < prospect.Patience
+		})
 	}
-	patience := cmp.Or(g.Patience, Patience)
-	blocked := func(w waiter) bool { return now.Sub(w.since) < patience && slices.ContainsFunc(w.needs, lacks) }
 	for struck := g.bytes <= maxBytes; struck; {
 		struck = false
 		for w, spans := range passing {
@@ -153,7 +176,14 @@ func (g *Gate) Release(held merge.Known, now time.Time, apply func([]merge.Span)
 		}
 		return len(l.spans) == 0
 	})
+	if len(g.lines) == 0 {
+		clear(g.signs)
+	}
 	return nil
+}
+
+func reaches(spans []waiter, d clock.Dot) bool {
+	return len(spans) > 0 && spans[len(spans)-1].To >= d.Seq
 }
 
 // Next returns the waiting span, if any, that follows a writer's change.

@@ -22,6 +22,7 @@ type bench struct {
 	t       *testing.T
 	held    clock.Vector
 	now     time.Time
+	offered clock.WriterID
 	refusal error
 	steps   string
 }
@@ -39,10 +40,14 @@ func (b *bench) apply(spans []merge.Span) error {
 	return nil
 }
 
+func (b *bench) release() error {
+	return b.Release(b.held, b.now, Prospect{func(w clock.WriterID) bool { return w == b.offered }, Patience}, b.apply)
+}
+
 func (b *bench) expect(want string, spans ...merge.Span) {
 	b.t.Helper()
 	b.steps = ""
-	err := errors.Join(b.Admit(spans, b.held, b.now, b.apply), b.Release(b.held, b.now, b.apply))
+	err := errors.Join(b.Admit(spans, b.held, b.now, b.apply), b.release())
 	if b.steps != want || !errors.Is(err, b.refusal) {
 		b.t.Fatalf("applied %q (%v), and should have applied %q", b.steps, err, want)
 	}
@@ -74,6 +79,17 @@ func TestALostNeedCostsOnlyTime(t *testing.T) {
 	g.expect("[b1b2]")
 }
 
+func TestPatienceRunsOnlyFromTheLastSignOfTheNeed(t *testing.T) {
+	g := &bench{t: t, held: clock.Vector{}, offered: a}
+	g.expect("", edit(b, 1, a, 1), edit(c, 1, b, 1), edit(4, 1, 5, 1))
+	g.now = g.now.Add(10 * Patience)
+	g.expect("[d1]") // nobody offers b's change, but it is here
+	g.now, g.offered = g.now.Add(Patience-1), 0
+	g.expect("")
+	g.now = g.now.Add(1)
+	g.expect("[b1c1]")
+}
+
 func TestARefusalKeepsWhatWaitedAndNothingNew(t *testing.T) {
 	g := &bench{t: t, held: clock.Vector{}}
 	g.expect("", edit(b, 1, a, 1))
@@ -95,7 +111,7 @@ func TestWhatWaitsIsBounded(t *testing.T) {
 			t.Fatalf("span %d: %v", n, err)
 		}
 	}
-	if err := b.Release(b.held, b.now, b.apply); err != nil || b.held[1] != 9 {
+	if err := b.release(); err != nil || b.held[1] != 9 {
 		t.Fatalf("%v passed: %v", b.held, err)
 	}
 	b.expect("[a10]", edit(1, 10, 1, 1))

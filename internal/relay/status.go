@@ -63,6 +63,12 @@ func (r *Relay) Lag() (lag time.Duration) {
 	return lag
 }
 
+// Offered reports whether a neighbour on this epoch has more of a writer's changes than this node.
+func (r *Relay) Offered(w clock.WriterID) bool {
+	s := r.byWriter[w]
+	return s != nil && slices.ContainsFunc(s.ties, r.offers)
+}
+
 // Acked reports whether some neighbour is known to hold the change.
 func (r *Relay) Acked(dot clock.Dot) bool {
 	if r.cut.Covers(dot) && slices.ContainsFunc(r.peers, r.inStep) {

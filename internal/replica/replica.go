@@ -55,8 +55,9 @@ type Config struct {
 	Hub *watch.Hub
 	// Relay may set that protocol's sizes.
 	Relay relay.Config
-	// GatePatience may set how long a change waits for those that it builds on.
-	GatePatience time.Duration
+	// Ungated applies changes as they come, without waiting for those that they
+	// build on. The state at convergence must be the same.
+	Ungated bool
 }
 
 // Replica is a node's state machine.
@@ -99,7 +100,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	r.front = front.New(r.store, r.fresh, cfg.Hub)
-	r.sync = syncStore{Store: r.store, self: sc.Writer, gateTime: h.Now(), tickedAt: h.Now(), behindSince: h.Now()}
+	r.sync = syncStore{Store: r.store, self: sc.Writer, ungated: cfg.Ungated, gateTime: h.Now(), tickedAt: h.Now(), behindSince: h.Now()}
 	_, manifest := r.store.Epoch()
 	if err = cfg.Follow.admits(manifest); err == nil {
 		r.compact, err = compact.New(h, compact.Config{Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Log: sc.Log}, sc.FS, candidates{r})

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -23,12 +22,13 @@ type syncStore struct {
 	self      clock.WriterID
 	published clock.Seq
 	// gate has what the relay has received, and the store cannot show yet.
-	gate gate.Gate
+	gate    gate.Gate
+	ungated bool
 	// gateMu is for Runs, which is off the loop. The loop takes it to change the gate.
 	gateMu sync.Mutex
-	// gateTime is the gate's clock. It stands still while the node is alone or
-	// paused: what is missing then has had no chance to come, and showing changes
-	// without it would give wrong answers for as long as the outage lasts.
+	// gateTime is the gate's clock. It stands still while the node is alone, paused
+	// or catching up: what is missing then has had no chance to come, and showing
+	// changes without it would give wrong answers for as long as that lasts.
 	gateTime, tickedAt time.Time
 	// caughtUpAt is the gateTime at which the relay caught up, or zero while it has not.
 	caughtUpAt time.Time
@@ -46,6 +46,9 @@ const (
 
 // Apply implements [relay.Store].
 func (s *syncStore) Apply(spans []merge.Span) error {
+	if s.ungated {
+		return s.Store.Apply(spans)
+	}
 	held, release := s.Held()
 	defer release()
 	s.gateMu.Lock()
@@ -91,7 +94,7 @@ func (r *Replica) publishOwn() {
 // openGate shows the changes whose needs have arrived since.
 func (r *Replica) openGate() {
 	now := r.host.Now()
-	if r.relay.Stats().Neighbours > 0 {
+	if r.relay.Stats().Neighbours > 0 && r.relay.CaughtUp() {
 		r.sync.gateTime = r.sync.gateTime.Add(min(now.Sub(r.sync.tickedAt), time.Second))
 	}
 	r.sync.tickedAt = now
@@ -104,8 +107,7 @@ func (r *Replica) openGate() {
 	held, release := r.store.Held()
 	defer release()
 	r.sync.gateMu.Lock()
-	r.sync.gate.Patience = r.gatePatience()
-	err := r.sync.gate.Release(held, r.sync.gateTime, r.store.ApplyTogether)
+	err := r.sync.gate.Release(held, r.sync.gateTime, gate.Prospect{Offered: r.relay.Offered, Patience: r.gatePatience()}, r.store.ApplyTogether)
 	r.sync.gateMu.Unlock()
 	if err != nil && !errors.Is(err, store.ErrBusy) && !errors.Is(err, store.ErrDisk) {
 		r.log.Warn("dropping changes that were held back; peers will send them again", "error", err)
@@ -114,11 +116,10 @@ func (r *Replica) openGate() {
 }
 
 func (r *Replica) gatePatience() time.Duration {
-	patience := cmp.Or(r.cfg.GatePatience, gate.Patience)
 	if r.relay.CaughtUp() && r.host.Now().Sub(r.sync.behindSince) >= longRejoin {
-		return min(patience, latePatience)
+		return latePatience
 	}
-	return patience
+	return gate.Patience
 }
 
 // synced reports whether the relay has caught up, and the store shows all that it

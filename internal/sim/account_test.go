@@ -12,7 +12,7 @@ func TestADroppedEntryTakesAValueThatALostChangeHadReplaced(t *testing.T) {
 	for _, drop := range []api.Op{opDiscard, opRetry} {
 		t.Run(string(drop), func(t *testing.T) {
 			script(t, func(s *swarm) {
-				s.gatePatience = time.Nanosecond
+				s.ungated = true
 				a, b, c := s.three()
 				const key = contested + "berth"
 				write := func(d *depot, op api.Op, doc string) {

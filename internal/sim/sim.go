@@ -52,7 +52,7 @@ type Result struct {
 // Run plays the history that a seed names. Trace, if not nil, gets its story.
 func Run(seed uint64, trace io.Writer) Result {
 	return play(seed, trace, func(s *swarm) {
-		s.gatePatience = pick(s, 0, 0, time.Nanosecond)
+		s.ungated = pick(s, false, false, true)
 		if s.oneIn(100) {
 			s.found(12) // too many for all to be neighbours
 		} else {
@@ -79,9 +79,9 @@ type swarm struct {
 	path      hosttest.Path
 	// compactEvery is the depots' timer; at zero, only clients compact.
 	compactEvery time.Duration
-	// gatePatience may be next to none, so that changes merge in any order.
-	gatePatience time.Duration
-	slowDisks    bool // hold up jobs: see [jobs]
+	// ungated lets changes merge in any order.
+	ungated   bool
+	slowDisks bool // hold up jobs: see [jobs]
 
 	faults  faults
 	harm    harm
