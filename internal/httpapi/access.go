@@ -76,6 +76,7 @@ func secretOf(r *http.Request) string {
 func preflight(w http.ResponseWriter, methods string) error {
 	w.Header().Set("Access-Control-Allow-Methods", methods)
 	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Last-Event-ID")
+	beginAnswer(w)
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }

@@ -2,7 +2,8 @@
 // what a request means is decided by the [Backend].
 //
 // Every body and every wait on a client is bounded, every refusal is a problem
-// document with a stable code, and documents pass through byte for byte.
+// document with a stable code, and documents pass through byte for byte. A request
+// that has arrived is answered however long the backend takes, unless the server stops.
 package httpapi
 
 import (

@@ -27,6 +27,7 @@ func send(w http.ResponseWriter, status int, contentType []string, body []byte) 
 	h["Content-Type"] = contentType
 	h["Cache-Control"] = noStore
 	h["Content-Length"] = []string{strconv.Itoa(len(body))}
+	beginAnswer(w)
 	w.WriteHeader(status)
 	_, _ = w.Write(body)
 }

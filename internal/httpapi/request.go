@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"tideline/api"
@@ -36,6 +37,8 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, limit int64) (
 			return nil, err
 		}
 		context.AfterFunc(r.Context(), func() { s.largeBodies.Release(size) })
+		// The wait was ours, and must not use up the client's time.
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
 		body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
 	}
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {

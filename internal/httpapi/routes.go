@@ -2,10 +2,14 @@ package httpapi
 
 import (
 	_ "embed"
+	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"tideline/api"
 	"tideline/internal/token"
@@ -80,8 +84,19 @@ func (rt *route) match(path string) (arg string, ok bool) {
 
 // ServeHTTP answers one request.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	defer s.answerPanic(w, r)
 	if err := s.dispatch(w, r); err != nil {
 		s.refuse(w, r, err)
+	}
+}
+
+// answerPanic answers 500 where net/http would only hang up, unless an answer has begun.
+func (s *Server) answerPanic(w http.ResponseWriter, r *http.Request) {
+	if w.Header()["Content-Type"] != nil {
+		return
+	}
+	if p := recover(); p != nil {
+		s.refuse(w, r, fmt.Errorf("panic: %v\n%s", p, debug.Stack()))
 	}
 }
 
@@ -130,6 +145,7 @@ func (s *Server) methods(path string) (methods []string) {
 
 func mount(h http.Handler) handler {
 	return func(w http.ResponseWriter, r *http.Request, _ string) error {
+		beginAnswer(w)
 		h.ServeHTTP(w, r)
 		return nil
 	}
@@ -144,6 +160,9 @@ func describe(w http.ResponseWriter, _ *http.Request, _ string) error {
 }
 
 func profile(w http.ResponseWriter, r *http.Request, name string) error {
+	// A profile is sent only after it has been taken.
+	seconds, _ := strconv.Atoi(r.FormValue("seconds"))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(time.Duration(seconds)*time.Second + writeTimeout))
 	switch name {
 	case "profile":
 		pprof.Profile(w, r)

@@ -80,7 +80,6 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		TLSConfig:      s.opts.TLS,
 		MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout:    bodyTimeout,
-		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,
 		ErrorLog:       slog.NewLogLogger(s.opts.Log.Handler(), slog.LevelWarn),
 	}
@@ -108,16 +107,20 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	return nil
 }
 
-// openEnded lifts the server's deadlines from a request that may rightly take
+// openEnded lifts the server's deadline from a request that may rightly take
 // long. The context that it returns ends with the request, or when the server stops.
 func (s *Server) openEnded(w http.ResponseWriter, r *http.Request) (context.Context, context.CancelFunc) {
-	// These fail only for a ResponseWriter that has no deadlines to lift.
-	control := http.NewResponseController(w)
-	_ = control.SetReadDeadline(time.Time{})
-	_ = control.SetWriteDeadline(time.Time{})
+	_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // fails only if w has none to lift
 	ctx, cancel := context.WithCancel(r.Context())
 	detach := context.AfterFunc(s.streams, cancel)
 	return ctx, func() { detach(); cancel() }
+}
+
+// beginAnswer gives the client writeTimeout from now to take what is written. The
+// server's own WriteTimeout would count from the request, and so hang up on a
+// write that had waited for the disk, with no word of whether it took effect.
+func beginAnswer(w http.ResponseWriter) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
 }
 
 // stream writes a long answer. Each piece is sent at once, and a client that
@@ -129,11 +132,10 @@ type stream struct {
 
 func (s *stream) Write(p []byte) (int, error) {
 	s.started = true
-	control := http.NewResponseController(s.w)
-	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
+	beginAnswer(s.w)
 	n, err := s.w.Write(p)
 	if err != nil {
 		return n, err
 	}
-	return n, control.Flush()
+	return n, http.NewResponseController(s.w).Flush()
 }
