@@ -10,6 +10,7 @@ package front
 
 import (
 	"errors"
+	"sync"
 	"syscall"
 
 	"tideline/api"
@@ -26,6 +27,9 @@ type Front struct {
 	store *store.Store
 	fresh *Freshness
 	hub   *watch.Hub
+
+	// amending lets each change to the roster see the one before it.
+	amending sync.Mutex
 }
 
 // New returns the front of a store. The caller keeps fresh and hub up to date.

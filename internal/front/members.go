@@ -6,13 +6,22 @@ import (
 	"strings"
 
 	"tideline/api"
+	"tideline/internal/epoch"
 	"tideline/internal/roster"
 	"tideline/internal/view"
 )
 
-// RemoveMember shuts a depot out of the swarm. What it has written stays.
-func (f *Front) RemoveMember(ctx context.Context, name string) error {
-	return f.amend(ctx, name, func(m roster.Member) roster.Member { return roster.Member{Name: m.Name, Removed: true} })
+// RemoveMember shuts a depot out of the swarm. What it has written stays. Unless
+// forced, it refuses to leave too few voters, as far as this node knows of removals.
+func (f *Front) RemoveMember(ctx context.Context, name string, force bool) error {
+	return f.amend(ctx, name, func(list roster.Roster, voters []epoch.Voter) (roster.Member, error) {
+		if !force && list.NeedsVoter(voters, name) {
+			return roster.Member{}, api.Errorf(api.CodeConflict, "without %s too few of this epoch's voters would be left ever to agree on the next. "+
+				"Compact first if others were removed, or restart it with --no-vote and compact. "+
+				"If it must go now, and you will then refound, force the removal", name)
+		}
+		return roster.Member{Name: name, Removed: true}, nil
+	})
 }
 
 // maxSerialBits is RFC 5280's bound.
@@ -26,27 +35,34 @@ func (f *Front) Revoke(ctx context.Context, name, serial string) error {
 	if !ok || n.Sign() <= 0 || n.BitLen() > maxSerialBits {
 		return api.Errorf(api.CodeBadRequest, "serial must be a certificate's serial number, in hex")
 	}
-	return f.amend(ctx, name, func(m roster.Member) roster.Member {
-		return roster.Member{Name: m.Name, Revoked: map[string]bool{n.Text(16): true}}
+	return f.amend(ctx, name, func(roster.Roster, []epoch.Voter) (roster.Member, error) {
+		return roster.Member{Name: name, Revoked: map[string]bool{n.Text(16): true}}, nil
 	})
 }
 
 // Vouch declares that a depot's present writer started from its genuine disk.
 func (f *Front) Vouch(ctx context.Context, name string) error {
-	return f.amend(ctx, name, func(m roster.Member) roster.Member { return roster.Member{Name: m.Name, Vouched: m.Writer} })
+	return f.amend(ctx, name, func(list roster.Roster, _ []epoch.Voter) (roster.Member, error) {
+		return roster.Member{Name: name, Vouched: list.Find(name).Writer}, nil
+	})
 }
 
-func (f *Front) amend(ctx context.Context, name string, patch func(roster.Member) roster.Member) error {
+// amend writes the patch that decide makes of a member, given the roster and the epoch's voters.
+func (f *Front) amend(ctx context.Context, name string, decide func(roster.Roster, []epoch.Voter) (roster.Member, error)) error {
+	f.amending.Lock()
+	defer f.amending.Unlock()
 	_, err := f.read(func(v *view.View) error {
 		list, err := roster.Read(ctx, v)
 		if err != nil {
 			return err
 		}
-		m := list.Find(name)
-		if m.Name == "" {
+		if list.Find(name).Name == "" {
 			return api.Errorf(api.CodeNotFound, "no member is named %q", name)
 		}
-		_, err = f.store.WriteSystem(patch(m).Patch())
+		patch, err := decide(list, v.Snapshot.Manifest().Voters)
+		if err == nil {
+			_, err = f.store.WriteSystem(patch.Patch())
+		}
 		return err
 	})
 	return err

@@ -45,7 +45,8 @@ type Backend interface {
 	Compact(ctx context.Context) (api.Epoch, error)
 
 	Members(ctx context.Context) ([]api.Member, error)
-	RemoveMember(ctx context.Context, name string) error
+	// RemoveMember fails with conflict if no epoch could follow, unless forced.
+	RemoveMember(ctx context.Context, name string, force bool) error
 	Revoke(ctx context.Context, name, serial string) error
 	Vouch(ctx context.Context, name string) error
 	Backup(ctx context.Context, w io.Writer) error

@@ -56,34 +56,9 @@ func (s *Server) member(act func(ctx context.Context, name string) error) handle
 }
 
 func (s *Server) remove(w http.ResponseWriter, r *http.Request, name string) error {
-	members, err := s.backend.Members(r.Context())
-	if err != nil {
-		return err
-	}
-	if r.URL.Query().Get("force") != "true" && endsMajority(members, name) {
-		return api.Errorf(api.CodeConflict, "without %s too few of this epoch's voters would be left ever to agree on the next. "+
-			"Compact first if others were removed, or restart it with --no-vote and compact. "+
-			"If it must go now, and you will then refound, force the removal", name)
-	}
-	return s.member(s.backend.RemoveMember)(w, r, name)
-}
-
-// endsMajority reports whether removing a member would stop epochs for good. A
-// removed voter cannot vote, yet counts until an epoch drops it.
-func endsMajority(members []api.Member, name string) bool {
-	voters, left, votes := 0, 0, false
-	for _, m := range members {
-		if !m.Voter {
-			continue
-		}
-		voters++
-		if m.Name == name {
-			votes = !m.Removed
-		} else if !m.Removed {
-			left++
-		}
-	}
-	return votes && 2*left <= voters
+	return s.member(func(ctx context.Context, name string) error {
+		return s.backend.RemoveMember(ctx, name, r.URL.Query().Get("force") == "true")
+	})(w, r, name)
 }
 
 func (s *Server) revoke(w http.ResponseWriter, r *http.Request, name string) error {

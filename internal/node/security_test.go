@@ -71,7 +71,7 @@ func TestRemovalIsSwarmWideAndKeepsTheWrites(t *testing.T) {
 		t.Fatal("a member got no snapshot")
 	}
 	away.stop()
-	must(t, s[0].RemoveMember(t.Context(), "e"))
+	must(t, s[0].RemoveMember(t.Context(), "e", false))
 	// The source would end an idle link itself, but only after a minute.
 	must(t, open.SetReadDeadline(time.Now().Add(45*time.Second)))
 	if _, err := io.Copy(io.Discard, open); errors.Is(err, os.ErrDeadlineExceeded) {

@@ -105,3 +105,20 @@ func (r Roster) Voters() []epoch.Voter {
 	}
 	return voters
 }
+
+// NeedsVoter reports whether an epoch with these voters could have no successor
+// without the named one. A removed voter cannot vote, yet counts toward the
+// majority until an epoch drops it.
+func (r Roster) NeedsVoter(voters []epoch.Voter, name string) bool {
+	others, votes := 0, false
+	for _, v := range voters {
+		switch {
+		case r.Find(v.Name).Removed:
+		case v.Name == name:
+			votes = true
+		default:
+			others++
+		}
+	}
+	return votes && 2*others <= len(voters)
+}

@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"tideline/api"
+	"tideline/internal/clock"
+	"tideline/internal/epoch"
+	"tideline/internal/host/hosttest"
+	"tideline/internal/importer"
+	"tideline/internal/store"
+	"tideline/internal/vfs"
+)
+
+// These tests pin down single decisions. Package sim holds whole swarms to the promises.
+
+type depot struct {
+	*Replica
+	t     *testing.T
+	world *hosttest.World
+	node  *hosttest.Node
+	disk  *vfs.Mem
+}
+
+// newSwarm returns depots that are all current, and all voters.
+func newSwarm(t *testing.T, names ...string) []*depot {
+	world := hosttest.NewWorld(1, hosttest.Config{Path: hosttest.LEO})
+	var swarm []*depot
+	for _, name := range names {
+		swarm = append(swarm, &depot{t: t, world: world, node: world.AddNode(name, name+":7300"), disk: vfs.NewMem(1)})
+	}
+	founder := swarm[0]
+	_, err := Found(t.Context(), founder.storeConfig(), epoch.Hash{1}, func(func(importer.Document, error) bool) {})
+	must(t, err)
+	for _, d := range swarm {
+		d.start()
+	}
+	awaitCurrent(swarm...)
+	founder.compactNow()
+	awaitCurrent(swarm...)
+	return swarm
+}
+
+func (d *depot) storeConfig() store.Config {
+	return store.Config{
+		FS: d.disk, Name: d.node.Name, Writer: clock.WriterID(d.world.Rand().Uint64() | 1), Now: d.node.Now, Wall: d.node.Now,
+		Log: slog.New(slog.NewTextHandler(d.t.Output(), nil)).With("node", d.node.Name),
+	}
+}
+
+func (d *depot) start() {
+	var err error
+	d.Replica, err = Open(d.t.Context(), d.node, Config{Store: d.storeConfig(), Advertise: d.node.Addr, Seeds: []string{d.world.Nodes()[0].Addr}})
+	must(d.t, err)
+	d.node.Start(d.Replica)
+}
+
+func (d *depot) await(what string, holds func() bool) {
+	d.t.Helper()
+	if !d.world.RunUntil(holds, time.Minute) {
+		d.t.Fatalf("%s gave up waiting until %s: %+v", d.node.Name, what, d.Status(false))
+	}
+}
+
+// awaitCurrent waits until the depots are current, with the first one's epoch and changes.
+func awaitCurrent(swarm ...*depot) {
+	swarm[0].t.Helper()
+	for _, d := range swarm {
+		d.await("it is current", func() bool {
+			s, first := d.Status(false), swarm[0].Status(false)
+			return s.State == api.StateCurrent && s.Epoch == first.Epoch && s.Clock == first.Clock
+		})
+	}
+}
+
+func (d *depot) compactNow() {
+	d.t.Helper()
+	var next epoch.ID
+	d.Compact(func(id epoch.ID, err error) { must(d.t, err); next = id })
+	d.await("it swaps", func() bool { return d.epoch == next })
+}
+
+func (d *depot) increment(key string) api.Receipt {
+	d.t.Helper()
+	receipt, err := d.Front().Write(d.t.Context(), []api.Edit{{Op: api.Increment, Key: key, Doc: []byte(`{"n":1}`)}}, "")
+	must(d.t, err)
+	return receipt
+}
+
+func (d *depot) get(key string) (string, api.View) {
+	d.t.Helper()
+	doc, view, err := d.Front().Get(d.t.Context(), key)
+	must(d.t, err)
+	return string(doc.Doc), view
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
