@@ -115,15 +115,10 @@ func (c *call) summarise(done string, s backup.Summary) error {
 	return c.result(map[string]any{"epoch": e, "changes": s.Changes}, "%s epoch %s and %d later changes", done, epochName(e), s.Changes)
 }
 
-// folderCommand gives cmd the flags for working on a stopped node's folder.
+// folderCommand is command, with the flag for a stopped node's folder.
 func folderCommand(cmd *cobra.Command, run func(ctx context.Context, c *call, dataDir string) error) *cobra.Command {
 	dataDir := cmd.Flags().String("data", "", "the node's data `folder`")
-	asJSON := cmd.Flags().Bool("json", false, "print JSON, one value a line")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c := &call{args: args, json: *asJSON, stdin: cmd.InOrStdin(), stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr()}
-		return run(cmd.Context(), c, *dataDir)
-	}
-	return cmd
+	return command(cmd, func(ctx context.Context, c *call) error { return run(ctx, c, *dataDir) })
 }
 
 // meteredReader says now and then how much it has read, and can be interrupted.

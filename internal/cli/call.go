@@ -19,9 +19,9 @@ import (
 // defaultAPI is where serve listens for clients, and where they look for it.
 const defaultAPI = "127.0.0.1:7400"
 
-// call is one run of a command that speaks to a node.
+// call is one use of a command that prints a result.
 type call struct {
-	node   *client.Client
+	node   *client.Client // nil unless it is a clientCommand
 	args   []string
 	json   bool // print for scripts, not for people
 	stdin  io.Reader
@@ -29,16 +29,24 @@ type call struct {
 	stderr io.Writer
 }
 
-// clientCommand gives cmd the flags for reaching a node, and run as its body.
+// command gives cmd the flag --json, and run as its body.
+func command(cmd *cobra.Command, run func(context.Context, *call) error) *cobra.Command {
+	asJSON := cmd.Flags().Bool("json", false, "print JSON, one value a line")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return run(cmd.Context(), &call{args: args, json: *asJSON, stdin: cmd.InOrStdin(), stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr()})
+	}
+	return cmd
+}
+
+// clientCommand is command, with the flags for reaching a node.
 func clientCommand(cmd *cobra.Command, run func(context.Context, *call) error) *cobra.Command {
 	flags := cmd.Flags()
 	url := flags.String("url", "http://"+defaultAPI, "the node's API")
 	secret := flags.String("token", "", "an API token; TIDELINE_TOKEN keeps it out of the process list")
 	ca := flags.String("ca", "", "a PEM `file` of the authorities to trust for https, instead of the system's")
 	retryFor := flags.Duration("retry-for", 3*time.Second, "how long to retry a node that is down or joining")
-	asJSON := flags.Bool("json", false, "print JSON, one value a line")
 	cmd.ValidArgsFunction = cobra.NoFileCompletions
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	return command(cmd, func(ctx context.Context, c *call) error {
 		opts := []client.Option{client.WithToken(*secret), client.WithRetryFor(*retryFor)}
 		if *ca != "" {
 			trusting, err := trust(*ca)
@@ -47,12 +55,9 @@ func clientCommand(cmd *cobra.Command, run func(context.Context, *call) error) *
 			}
 			opts = append(opts, client.WithHTTPClient(trusting))
 		}
-		return run(cmd.Context(), &call{
-			node: client.New(*url, opts...), args: args, json: *asJSON,
-			stdin: cmd.InOrStdin(), stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr(),
-		})
-	}
-	return cmd
+		c.node = client.New(*url, opts...)
+		return run(ctx, c)
+	})
 }
 
 func trust(file string) (*http.Client, error) {

@@ -1,40 +1,40 @@
 package cli
 
 import (
-	"fmt"
+	"context"
 
 	"github.com/spf13/cobra"
 
+	"tideline/api"
 	"tideline/internal/node"
+	"tideline/internal/view"
 )
 
 func initCommand() *cobra.Command {
 	var cfg node.InitConfig
 	var importFile string
-	cmd := &cobra.Command{
+	cmd := command(&cobra.Command{
 		Use:   "init --data DIR --credential FILE [--import FILE]",
 		Short: "Make a swarm's first epoch",
 		Long: `Make a swarm's first epoch. Run this once, at one depot.
 Every other depot starts with an empty folder, and joins through serve --peer.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			if importFile != "" {
-				in, err := openInput(importFile, cmd.InOrStdin())
-				if err != nil {
-					return err
-				}
-				defer in.Close()
-				cfg.Import = in
-			}
-			id, err := node.Init(cmd.Context(), cfg)
+	}, func(ctx context.Context, c *call) error {
+		if importFile != "" {
+			in, err := openInput(importFile, c.stdin)
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "epoch %d %s\n", id.Number, id.Hash)
-			cmd.PrintErrf("Next: tideline serve --data %s --credential %s\n", cfg.DataDir, cfg.CredentialFile)
-			return nil
-		},
-	}
+			defer in.Close()
+			cfg.Import = in
+		}
+		id, err := node.Init(ctx, cfg)
+		if err != nil {
+			return err
+		}
+		defer c.notef("Next: tideline serve --data %s --credential %s", cfg.DataDir, cfg.CredentialFile)
+		return c.result(map[string]api.Epoch{"epoch": view.APIEpoch(id)}, "epoch %d %s", id.Number, id.Hash)
+	})
 	addDepotFlags(cmd, &cfg.DataDir, &cfg.CredentialFile)
 	cmd.Flags().StringVar(&importFile, "import", "", "start with the documents in this `file`, one {\"key\", \"doc\"} a line; - is standard input")
 	return cmd

@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"fmt"
+	"context"
 	"log/slog"
 
 	"github.com/spf13/cobra"
@@ -11,7 +11,7 @@ import (
 
 func refoundCommand() *cobra.Command {
 	var dataDir, credentialFile string
-	cmd := &cobra.Command{
+	cmd := command(&cobra.Command{
 		Use:   "refound --data DIR --credential FILE",
 		Short: "Start a new swarm from a survivor, when most voters are gone for good",
 		Long: `Start a new swarm from a survivor, when most voters are gone for good. Run this once,
@@ -21,17 +21,15 @@ on the stopped survivor with the highest epoch, and start the others with serve
 Depots that do not follow are left in the old swarm, and there is no way back.
 Writes never wait for a quorum, so there is time to read docs/runbooks/lost-majority.md.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-			ticket, err := node.Refound(cmd.Context(), dataDir, credentialFile, log)
-			if err != nil {
-				return err
-			}
-			cmd.PrintErrf("Refounded from epoch %d. Next, at every survivor: tideline serve ... --follow %s\n", ticket.First-1, ticket)
-			_, err = fmt.Fprintln(cmd.OutOrStdout(), ticket)
+	}, func(ctx context.Context, c *call) error {
+		log := slog.New(slog.NewTextHandler(c.stderr, nil))
+		ticket, err := node.Refound(ctx, dataDir, credentialFile, log)
+		if err != nil {
 			return err
-		},
-	}
+		}
+		c.notef("Refounded from epoch %d. Next, at every survivor: tideline serve ... --follow %s", ticket.First-1, ticket)
+		return c.result(map[string]string{"ticket": ticket.String()}, "%s", ticket)
+	})
 	addDepotFlags(cmd, &dataDir, &credentialFile)
 	return cmd
 }

@@ -5,7 +5,7 @@
 // returns its error; [Run] prints it once, with advice, and picks the exit code.
 //
 // To add a command, write a function that returns it and list that in newRoot.
-// One that calls a node is built with clientCommand.
+// One that prints a result is built with command, or clientCommand if it calls a node.
 package cli
 
 import (

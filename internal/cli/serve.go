@@ -30,7 +30,7 @@ const (
 	softMemoryLimit = 1200 << 20
 )
 
-// server is the settings of one run of serve.
+// server is the settings of serve.
 type server struct {
 	node      node.Config
 	api       string

@@ -63,3 +63,14 @@ func TestSetUpWithTokensAndTLS(t *testing.T) {
 	sh.background(`serve`, io.Discard)
 	user.run(`get crane/7 --retry-for 1m`, exitOK, `"moves": 2`)
 }
+
+func TestSettingUpPrintsJSON(t *testing.T) {
+	t.Chdir(t.TempDir())
+	sh := shell{T: t, flags: "--json"}
+	sh.run(`swarm new ca`, exitOK, `{"dir":"ca"}`)
+	sh.run(`swarm enroll ca oslo`, exitOK, `{"name":"oslo","file":"ca/oslo.pem"}`)
+	sh.run(`swarm enroll ca oslo bergen`, exitOK, `"file":"ca/oslo.pem","old_serial":"`, `{"name":"bergen","file":"ca/bergen.pem"}`)
+	sh.run(`token new gate --role write --tokens tokens`, exitOK, `{"name":"gate","role":"write","secret":"tl_`)
+	sh.run(`init --data data --credential ca/oslo.pem`, exitOK, `{"epoch":{"number":1,"hash":"`)
+	sh.run(`refound --data data --credential ca/oslo.pem`, exitOK, `{"ticket":"2-`)
+}

@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"fmt"
+	"context"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -10,44 +10,62 @@ import (
 )
 
 func swarmCommand() *cobra.Command {
-	return parentCommand("swarm", "Make a swarm's certificate authority, and enroll depots",
-		&cobra.Command{
-			Use:   "new DIR",
-			Short: "Make the swarm's certificate authority",
-			Long:  "Make the swarm's certificate authority. Keep DIR safe: whoever has it can enroll a depot.\nNo node needs it.",
-			Args:  cobra.ExactArgs(1),
-			RunE: func(cmd *cobra.Command, args []string) error {
-				if err := credential.NewSwarm(args[0]); err != nil {
-					return err
-				}
-				cmd.PrintErrf("Made the authority. Next: tideline swarm enroll %s NAME...\n", args[0])
-				return nil
-			},
-		},
-		&cobra.Command{
-			Use:   "enroll DIR NAME...",
-			Short: "Write DIR/NAME.pem, all that a depot needs to be let in",
-			Long:  "Write DIR/NAME.pem, all that a depot needs to be let in.\nEnrolling a name again renews its credential.",
-			Args:  cobra.MinimumNArgs(2),
-			RunE: func(cmd *cobra.Command, args []string) error {
-				dir, names := args[0], args[1:]
-				replaced := map[string]string{}
-				for _, name := range names {
-					if old, err := credential.Load(filepath.Join(dir, name+".pem")); err == nil {
-						replaced[name] = old.Identity().Serial
-					}
-				}
-				if err := credential.Enroll(dir, names...); err != nil {
-					return err
-				}
-				for _, name := range names {
-					fmt.Fprintln(cmd.OutOrStdout(), filepath.Join(dir, name+".pem"))
-					if serial := replaced[name]; serial != "" {
-						cmd.PrintErrf("Once the depot has it, shut the old one out: tideline members revoke %s %s\n", name, serial)
-					}
-				}
-				return nil
-			},
-		},
-	)
+	return parentCommand("swarm", "Make a swarm's certificate authority, and enroll depots", authorityCommand(), enrollCommand())
+}
+
+func authorityCommand() *cobra.Command {
+	return command(&cobra.Command{
+		Use:   "new DIR",
+		Short: "Make the swarm's certificate authority",
+		Long:  "Make the swarm's certificate authority. Keep DIR safe: whoever has it can enroll a depot.\nNo node needs it.",
+		Args:  cobra.ExactArgs(1),
+	}, func(_ context.Context, c *call) error {
+		dir := c.args[0]
+		if err := credential.NewSwarm(dir); err != nil {
+			return err
+		}
+		if c.json {
+			return printJSON(c.stdout, map[string]string{"dir": dir})
+		}
+		c.notef("Made the authority. Next: tideline swarm enroll %s NAME...", dir)
+		return nil
+	})
+}
+
+// enrolment is what enroll prints for each depot.
+type enrolment struct {
+	Name string `json:"name"`
+	File string `json:"file"`
+	// OldSerial is that of the certificate that was renewed, which is valid until revoked.
+	OldSerial string `json:"old_serial,omitempty"`
+}
+
+func enrollCommand() *cobra.Command {
+	return command(&cobra.Command{
+		Use:   "enroll DIR NAME...",
+		Short: "Write DIR/NAME.pem, all that a depot needs to be let in",
+		Long:  "Write DIR/NAME.pem, all that a depot needs to be let in.\nEnrolling a name again renews its credential.",
+		Args:  cobra.MinimumNArgs(2),
+	}, func(_ context.Context, c *call) error {
+		dir, names := c.args[0], c.args[1:]
+		enrolments := make([]enrolment, len(names))
+		for i, name := range names {
+			enrolments[i] = enrolment{Name: name, File: filepath.Join(dir, name+".pem")}
+			if old, err := credential.Load(enrolments[i].File); err == nil {
+				enrolments[i].OldSerial = old.Identity().Serial
+			}
+		}
+		if err := credential.Enroll(dir, names...); err != nil {
+			return err
+		}
+		for _, e := range enrolments {
+			if err := c.result(e, "%s", e.File); err != nil {
+				return err
+			}
+			if e.OldSerial != "" {
+				c.notef("Once the depot has it, shut the old one out: tideline members revoke %s %s", e.Name, e.OldSerial)
+			}
+		}
+		return nil
+	})
 }

@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"fmt"
+	"context"
 
 	"github.com/spf13/cobra"
 
@@ -10,7 +10,7 @@ import (
 
 func tokenCommand() *cobra.Command {
 	var file, roleName string
-	issue := &cobra.Command{
+	issue := command(&cobra.Command{
 		Use:   "new NAME",
 		Short: "Add a token to a file, and print its secret",
 		Long: `Add a token to a file, and print its secret. The file keeps only a hash, so the
@@ -18,19 +18,17 @@ secret cannot be shown again. To revoke a token, delete its line.
 A running node reads the file again on SIGHUP.`,
 		Example: "  tideline token new gate-app --role write --tokens /etc/tideline/tokens",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			role, err := token.ParseRole(roleName)
-			if err != nil {
-				return usageError{err}
-			}
-			secret, err := token.Issue(file, args[0], role)
-			if err != nil {
-				return err
-			}
-			_, err = fmt.Fprintln(cmd.OutOrStdout(), secret)
+	}, func(_ context.Context, c *call) error {
+		role, err := token.ParseRole(roleName)
+		if err != nil {
+			return usageError{err}
+		}
+		secret, err := token.Issue(file, c.args[0], role)
+		if err != nil {
 			return err
-		},
-	}
+		}
+		return c.result(map[string]string{"name": c.args[0], "role": role.String(), "secret": secret}, "%s", secret)
+	})
 	issue.Flags().StringVar(&file, "tokens", "", "the `file` of tokens, made if absent")
 	issue.Flags().StringVar(&roleName, "role", "", "read, write or admin")
 	require(issue, "tokens", "role")
