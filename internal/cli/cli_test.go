@@ -86,6 +86,7 @@ func TestDocumentCommands(t *testing.T) {
 	const lines = `{"key":"a/1","doc":{"n":1.0}}` + "\n" + `{"key":"a/2\t","doc":{"s":"<>"}}` + "\n" + `{"key":"a/3","doc":{}}` + "\n"
 	sh.fed(lines).run(`import`, exitOK, "imported 3")
 	sh.fed("\n{}").run(`import`, exitUsage, "line 2")
+	sh.fed("{\"key\":\"bod\xf8\",\"doc\":{}}").run(`import`, exitUsage, "UTF-8")
 	if got := sh.run(`export`, exitOK); got != lines {
 		t.Errorf("export gave\n%s", got)
 	}

@@ -11,6 +11,7 @@ import (
 	"tideline/api"
 	"tideline/client"
 	"tideline/internal/backup"
+	"tideline/internal/importer"
 	"tideline/internal/snapshot"
 	"tideline/internal/store"
 	"tideline/internal/vfs"
@@ -61,6 +62,8 @@ func explain(ctx context.Context, cmd *cobra.Command, err error) (code int, advi
 		return exitFailed, "Reads go on meanwhile. Look at the node's disk and its log."
 	}
 	switch {
+	case errors.Is(err, importer.ErrBadLine):
+		return exitUsage, ""
 	case errors.Is(err, store.ErrNoAnchor):
 		return exitDamaged, "Nothing was deleted. To keep those changes, copy the file `anchor` from a current depot's folder into this one, and serve.\n" +
 			"If they are only what an interrupted restore left, empty the folder."

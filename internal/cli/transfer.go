@@ -2,10 +2,7 @@ package cli
 
 import (
 	"bufio"
-	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -13,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tideline/api"
+	"tideline/internal/importer"
 )
 
 const (
@@ -20,12 +18,6 @@ const (
 	importBatchBytes = 256 << 10
 	progressEvery    = 2 * time.Second
 )
-
-// line is one line of an export.
-type line struct {
-	Key string          `json:"key"`
-	Doc json.RawMessage `json:"doc"`
-}
 
 func exportCommand() *cobra.Command {
 	return clientCommand(&cobra.Command{
@@ -40,7 +32,7 @@ or may not show. For an exact copy of a node, use backup.`,
 		done := progress{call: c, verb: "exported", last: time.Now()}
 		for doc, err := range c.node.Scan(ctx, c.optional(0, "")) {
 			if err == nil {
-				err = printJSON(out, line{doc.Key, doc.Doc})
+				err = printJSON(out, importer.Document{Key: doc.Key, Doc: doc.Doc})
 			}
 			if err != nil {
 				return err
@@ -84,32 +76,22 @@ To load a new swarm, init --import is much faster.`,
 
 // inBatches reads the lines of an export, and hands them on as batches of puts.
 func inBatches(in io.Reader, send func([]api.Edit) error) error {
-	lines := bufio.NewScanner(in)
-	lines.Buffer(nil, api.MaxBatchBytes)
 	var edits []api.Edit
 	size := 0
-	for number := 1; lines.Scan(); number++ {
-		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
-			continue
-		}
-		var l line
-		err := json.Unmarshal(lines.Bytes(), &l)
-		if err == nil && (l.Key == "" || l.Doc == nil) {
-			err = errors.New(`want {"key": "...", "doc": {...}}`)
-		}
+	for d, err := range importer.Read(in) {
 		if err != nil {
-			return usagef("line %d: %w", number, err)
+			return err
 		}
-		edits = append(edits, api.Edit{Op: api.Put, Key: l.Key, Doc: l.Doc})
-		if size += len(lines.Bytes()); size >= importBatchBytes || len(edits) == api.MaxBatchEdits {
+		edits = append(edits, api.Edit{Op: api.Put, Key: d.Key, Doc: d.Doc})
+		if size += len(d.Key) + len(d.Doc); size >= importBatchBytes || len(edits) == api.MaxBatchEdits {
 			if err := send(edits); err != nil {
 				return err
 			}
 			edits, size = edits[:0], 0
 		}
 	}
-	if err := lines.Err(); err != nil || len(edits) == 0 {
-		return err
+	if len(edits) == 0 {
+		return nil
 	}
 	return send(edits)
 }

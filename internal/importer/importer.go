@@ -4,11 +4,9 @@
 package importer
 
 import (
-	"bufio"
-	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,25 +14,15 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/klauspost/compress/s2"
 
-	"tideline/api"
 	"tideline/internal/vfs"
 	"tideline/internal/wire"
 )
 
 // spillBytes is how much is sorted in memory at a time.
 var spillBytes = 128 << 20
-
-const maxLineBytes = 8 * api.MaxDocBytes // room for whitespace
-
-// Document is a key with a JSON object.
-type Document struct {
-	Key string          `json:"key"`
-	Doc json.RawMessage `json:"doc"`
-}
 
 // Sorted yields the documents in key order. A key that appears twice is an
 // error. It uses scratch for its spills, and leaves nothing there.
@@ -56,33 +44,31 @@ func Sorted(ctx context.Context, scratch vfs.FS, in io.Reader) iter.Seq2[Documen
 }
 
 func split(ctx context.Context, scratch vfs.FS, in io.Reader) (spills []*spill, err error) {
-	lines := bufio.NewScanner(in)
-	lines.Buffer(make([]byte, 0, 1<<20), maxLineBytes)
 	var docs []Document
-	for n, size, more := 1, 0, true; more; n++ {
-		if more = lines.Scan(); more && len(bytes.TrimSpace(lines.Bytes())) > 0 {
-			var d Document
-			if err := json.Unmarshal(lines.Bytes(), &d); err != nil {
-				return spills, fmt.Errorf("import line %d: %w", n, err)
-			} else if !utf8.Valid(lines.Bytes()) { // Unmarshal would quietly change the key
-				return spills, fmt.Errorf("import line %d: it must be UTF-8", n)
-			} else if d.Key == "" || d.Doc == nil {
-				return spills, fmt.Errorf(`import line %d: it needs a "key" and a "doc"`, n)
-			}
-			docs, size = append(docs, d), size+len(lines.Bytes())+64
+	size := 0
+	flush := func() error {
+		p, err := writeSpill(scratch, docs)
+		if err != nil {
+			return fmt.Errorf("sort the import on disk: %w", err)
 		}
-		if err := errors.Join(lines.Err(), ctx.Err()); err != nil {
-			return spills, fmt.Errorf("import line %d: %w", n, err)
+		spills, docs, size = append(spills, p), docs[:0], 0
+		return nil
+	}
+	for d, err := range Read(in) {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return spills, fmt.Errorf("import: %w", err)
 		}
-		if size >= spillBytes || !more && size > 0 {
-			p, err := writeSpill(scratch, docs)
-			if err != nil {
-				return spills, fmt.Errorf("sort the import on disk: %w", err)
+		const overhead = 64 // of a Document in memory
+		if docs, size = append(docs, d), size+len(d.Key)+len(d.Doc)+overhead; size >= spillBytes {
+			if err := flush(); err != nil {
+				return spills, err
 			}
-			spills, docs, size = append(spills, p), docs[:0], 0
 		}
 	}
-	return spills, nil
+	if size > 0 {
+		err = flush()
+	}
+	return spills, err
 }
 
 // spill is some sorted documents in a file that has no name, so that not even a
