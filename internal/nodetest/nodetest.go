@@ -162,10 +162,17 @@ var (
 )
 
 // FreeAddr returns a loopback address on which nothing listens, never the same twice.
+// Until the test ends it holds the UDP port of that number, which tells other test
+// processes to pass it over, even while its depot is stopped.
 func FreeAddr(t testing.TB) string {
 	t.Helper()
 	for n := portsTried.Add(1); n <= portCount; n = portsTried.Add(1) {
 		addr := fmt.Sprintf("127.0.0.1:%d", firstPort+(portOffset+n)%portCount)
+		claim, err := net.ListenPacket("udp", addr)
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { claim.Close() })
 		if l, err := net.Listen("tcp", addr); err == nil {
 			must(t, l.Close())
 			return addr
