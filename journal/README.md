@@ -29,3 +29,4 @@ of writing, mostly on a shared machine; the [README](../README.md) has the curre
 | 22 | [On real machines](22-on-real-machines.md) | the main job at full data and rate, and where its seconds go |
 | 23 | [A backlog of any size](23-long-runs.md) | runs in pieces, so that a huge offline import fits in memory |
 | 24 | [Letting a client's write overtake a long run](24-writes-that-overtake.md) | the lock behind slow writes during a rejoin |
+| 25 | [Mending the log](25-mending-the-log.md) | parity under each fsync, so that a flipped bit costs no write |

@@ -71,7 +71,7 @@ func (d *depot) ripen() {
 }
 
 // excuseLastWrite allows for the one loss that cannot raise an alarm: the power
-// fails just after a write, and what its fsync covered rots. That looks merely torn.
+// fails just after a write, and what its fsync covered rots past mending. That looks merely torn.
 func (d *depot) excuseLastWrite() {
 	k, held := d.disk, d.replica.Store().Clock()
 	if w := k.lastWrite; w.write != nil && w.mayLookTorn() && !k.lostWrites && !held.Covers(w.last()) {
@@ -165,10 +165,7 @@ func (d *depot) send(r *request) bool {
 	d.observe()
 	planned, refusal := d.outlook().plan(r, d.writer, d.wall().UnixMilli())
 	wasFailing := d.replica.Store().Health().Failure != nil
-	fresh := freshWrite{write: planned}
-	if k.flippedSinceSync != "" {
-		fresh.flips++
-	}
+	fresh := freshWrite{write: planned, flips: len(k.flippedSinceSync)}
 	got, err := d.call(r)
 	code := api.CodeOf(err)
 	_, _ = s.hash.WriteString(got.Change + got.Version + string(code)) // a hash never fails
@@ -205,7 +202,7 @@ func (d *depot) send(r *request) bool {
 	if planned != nil {
 		s.model.add(planned)
 		d.acknowledged(planned, got)
-		k.lastWrite, k.flippedSinceSync = fresh, ""
+		k.lastWrite, k.flippedSinceSync = fresh, nil
 		if d.observe(); !k.dead {
 			d.read(pick(s, r.edits...).Key)
 		}

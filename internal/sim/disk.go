@@ -39,8 +39,8 @@ type disk struct {
 	empty  bool // it has yet to answer a client
 	served bool
 	rotten bool // a bit has been flipped
-	// flippedSinceSync names a log segment that has rotted since its last fsync.
-	flippedSinceSync string
+	// flippedSinceSync names a log segment for each flip since its last fsync.
+	flippedSinceSync []string
 	// The depot has raised the alarm that it lost writes, or their receipts.
 	lostWrites, lostReceipts bool
 
@@ -61,8 +61,8 @@ type freshWrite struct {
 	cutShort bool // by a power cut, or a stop on a failing disk
 }
 
-// mayLookTorn takes two faults: one for what its fsync covered, and one for its mark.
-func (w freshWrite) mayLookTorn() bool { return w.flips > 1 || w.flips == 1 && w.cutShort }
+// mayLookTorn takes three faults: two to defeat its fsync's seal, and one for its mark.
+func (w freshWrite) mayLookTorn() bool { return w.flips > 2 || w.flips == 2 && w.cutShort }
 
 func (s *swarm) newDisk() *disk {
 	k := s.diskOf(vfs.NewMem(s.rng.Uint64()))
@@ -174,7 +174,7 @@ func (f *file) Write(b []byte) (n int, err error) {
 
 func (f *file) Sync() error {
 	if strings.HasPrefix(f.name, "log") {
-		f.disk.flippedSinceSync = ""
+		f.disk.flippedSinceSync = nil
 	}
 	return f.disk.change("sync", f.name, f.File.Sync)
 }

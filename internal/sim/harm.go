@@ -45,7 +45,13 @@ func (s *swarm) flipBit(d *depot) {
 	if len(files) == 0 || !s.spareCopy(d) || area == "anchor" && s.harm.anchorFlipped {
 		return
 	}
-	s.flip(d, pick(s, files...), s.rng.Uint64())
+	file, bit := pick(s, files...), s.rng.Uint64()
+	s.flip(d, file, bit)
+	for range 3 { // the log mends one bad sector, so it gets a scatter of them too
+		if area == "log" && !s.oneIn(3) {
+			s.flip(d, file, bit+1+s.rng.Uint64N(8<<10))
+		}
+	}
 	if s.oneIn(3) {
 		s.crash(d)
 	}
@@ -57,7 +63,7 @@ func (s *swarm) flip(d *depot, name string, bit uint64) {
 		s.harm.rotting, d.disk.rotten = d.disk, true
 		if strings.HasPrefix(name, "log") {
 			d.disk.lastWrite.flips++
-			d.disk.flippedSinceSync = name
+			d.disk.flippedSinceSync = append(d.disk.flippedSinceSync, name)
 		}
 		s.harm.anchorFlipped = s.harm.anchorFlipped || strings.HasPrefix(name, "anchor")
 	}

@@ -60,6 +60,7 @@ var logMarks = []struct{ phrase, mark string }{
 	{"will not open", "store: snapshot would not open"},
 	{"overlay was damaged on disk; it will", "store: overlay damage found at the start"},
 	{"overlay was damaged on disk; it is", "store: overlay damage found while running"},
+	{"has been mended", "store: log mended"},
 	{"damaged in the log", "store: log damaged"},
 	{"may take effect twice", "store: receipts damaged"},
 	{"serving reads only", "store: started on a failing disk"},

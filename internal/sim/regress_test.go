@@ -88,6 +88,7 @@ func TestRotInAQuietLogsLastWriteRaisesAnAlarm(t *testing.T) {
 			}
 			a.stop(true, forGood)
 			s.flip(a, logs[len(logs)-1], uint64(8*at))
+			s.flip(a, logs[len(logs)-1], uint64(8*(len(log)-30))) // or the seal would mend it
 			if a.start(); !a.disk.lostWrites {
 				s.failf("a dropped an acknowledged write without a word")
 			}

@@ -140,11 +140,22 @@ func (d *depot) wantMoves(want int) {
 // rot flips a bit in the newest file that has the part in its name.
 func (d *depot) rot(part string, bit uint64) {
 	d.t.Helper()
-	name := ""
+	noError(d.t, d.disk.FlipBit(d.lastFile(part), bit))
+}
+
+// rotSeal spoils the log's last seal, which would otherwise mend a flipped bit.
+func (d *depot) rotSeal() {
+	d.t.Helper()
+	log, err := vfs.ReadAll(d.disk, d.lastFile("log/"))
+	noError(d.t, err)
+	d.rot("log/", 8*uint64(len(log)-30))
+}
+
+func (d *depot) lastFile(part string) (name string) {
 	for _, file := range d.disk.Files() {
 		if strings.Contains(file, part) {
 			name = file
 		}
 	}
-	noError(d.t, d.disk.FlipBit(name, bit))
+	return name
 }

@@ -180,6 +180,20 @@ func TestADamagedOverlayKeepsOwnWritesAndWaitsForPeers(t *testing.T) {
 	}
 }
 
+func TestAFlippedBitInTheLogCostsNoWrite(t *testing.T) {
+	d := newDepot(t, 1)
+	d.mustMove(0)
+	noError(t, d.Checkpoint(t.Context()))
+	d.mustMove(1)
+	noError(t, d.Sync())
+	d.rot("log/", 8*30)
+	d.crash()
+	d.wantMoves(2)
+	if _, behind := d.Behind(); behind != nil || len(d.Health().Alarms) != 1 {
+		t.Errorf("%v, alarms %q", behind, d.Health().Alarms)
+	}
+}
+
 func TestADamagedLogRaisesTheAlarm(t *testing.T) {
 	d := newDepot(t, 1)
 	d.mustMove(0)
@@ -187,6 +201,7 @@ func TestADamagedLogRaisesTheAlarm(t *testing.T) {
 	d.mustMove(1)
 	noError(t, d.Sync())
 	d.rot("log/", 8*30)
+	d.rotSeal()
 	d.crash()
 	d.wantMoves(1)
 	regained, behind := d.Behind()

@@ -99,7 +99,7 @@ func inspectLog(disk vfs.FS, logPos uint64) error {
 			_, err := decodeRecord(text)
 			return err
 		})
-		if err == nil && report.Damaged {
+		if err == nil && (report.Damaged || report.Mended) {
 			err = vfs.ErrDamaged
 		}
 		if err != nil {

@@ -141,6 +141,9 @@ func (s *Store) recover(found overlay.Recovered) (logDamaged bool, err error) {
 		if err != nil {
 			return false, fmt.Errorf("replay %s: %w", segmentName(segment), err)
 		}
+		if report.Mended && !report.Damaged {
+			s.alarm("part of the log was damaged on disk, and has been mended. Check this depot's disk")
+		}
 		logDamaged = logDamaged || report.Damaged
 	}
 	return logDamaged, nil

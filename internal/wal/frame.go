@@ -13,7 +13,7 @@ import (
 const MaxRecordBytes = 1 << 30
 
 const (
-	version     = 1
+	version     = 2
 	magic       = 0xd7
 	headerBytes = 23
 
@@ -30,6 +30,7 @@ const (
 	kindMark       kind = iota // no body: it only says how far the file is synced
 	kindPlain                  // the body is a record
 	kindCompressed             // the body is a Snappy block that holds a record
+	kindSeal                   // the body can mend the bytes before it
 )
 
 // header precedes every body. It has a checksum of its own, so that a damaged

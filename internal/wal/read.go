@@ -8,7 +8,7 @@ import (
 	"tideline/internal/vfs"
 )
 
-// Report says what was wrong with a segment. Both may be true.
+// Report says what was wrong with a segment. Any of these may be true together.
 type Report struct {
 	// Torn means that the segment ends in bytes that are unreadable, and that
 	// nothing shows were ever synced. A crash does this, and it is harmless.
@@ -16,6 +16,9 @@ type Report struct {
 	// Damaged means that bytes which had been synced are unreadable, so
 	// acknowledged records may be missing.
 	Damaged bool
+	// Mended means that bytes which had been synced were wrong, and a seal has put
+	// them right. Nothing is missing on that account, but the disk is suspect.
+	Mended bool
 }
 
 // Read calls each with the segment's intact records, in order, and stops with
@@ -32,22 +35,25 @@ func Read(fs vfs.FS, name string, each func(record string) error) (Report, error
 	if err != nil {
 		return Report{}, fmt.Errorf("read log %s: %w", name, err)
 	}
+	firstMended, mended := mendAll(file)
 	var synced uint64
 	for _, f := range frames(file) {
 		if !f.found {
 			continue
 		}
-		if f.version != version || f.kind > kindCompressed {
+		if f.version != version || f.kind > kindSeal {
 			return Report{}, fmt.Errorf("read log %s: %w %d (this build reads %d)", name, vfs.ErrVersion, f.version, version)
 		}
 		synced = max(synced, f.synced)
 	}
 
-	var report Report
+	report := Report{Mended: mended && uint64(firstMended) < synced}
 	for offset, f := range frames(file) {
 		record, intact := f.unpack(f.body)
 		switch {
-		case f.found && intact && f.kind == kindMark:
+		case f.found && f.kind == kindSeal && uint64(offset) < synced:
+			report.Mended = report.Mended || !intact // a bad seal costs no record
+		case f.found && intact && (f.kind == kindMark || f.kind == kindSeal):
 		case f.found && intact:
 			if err := each(record); err != nil {
 				return report, err

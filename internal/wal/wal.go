@@ -3,8 +3,8 @@
 //
 // A record is durable once a [Log.Sync] that began after its [Log.Append] has
 // returned nil. After a crash, [Read] returns every durable record, and perhaps
-// some that followed, in order and without a gap. If durable bytes have been
-// damaged it says so, and returns all the records that are still intact.
+// some that followed, in order and without a gap. It mends one bad sector among
+// the bytes of each Sync. Of worse damage it tells, and returns what is intact.
 //
 // The caller names segments and deletes them. It never reopens one to write,
 // and after any error it starts a new one: a failed fsync cannot be retried,
@@ -32,8 +32,9 @@ type Log struct {
 
 	mu       sync.Mutex
 	size     int64 // bytes written
-	appended int64 // the end of the last record; only marks lie beyond
+	appended int64 // the end of the last record; only seals and marks lie beyond
 	synced   int64 // bytes known to be durable
+	unsealed sealer
 	err      error // the first failure; nothing is written after it
 }
 
@@ -85,10 +86,19 @@ func (l *Log) write(frame []byte, h header) error {
 	h.put(frame, l.size)
 	n, err := l.file.Write(frame)
 	l.size += int64(n)
+	l.unsealed.add(frame)
 	if err != nil {
 		l.err = fmt.Errorf("append to log %s: %w", l.name, err)
 	}
 	return l.err
+}
+
+// seal needs mu.
+func (l *Log) seal() error {
+	frame := l.unsealed.appendBody(make([]byte, headerBytes, 2*sectorBytes))
+	body := frame[headerBytes:]
+	l.unsealed.restart(l.size)
+	return l.write(frame, header{kind: kindSeal, length: uint32(len(body)), checksum: vfs.Checksum(body)})
 }
 
 // Sync makes durable every record appended before the call. Concurrent calls
@@ -108,8 +118,8 @@ func (l *Log) Sync() error {
 	if l.synced >= needed {
 		return nil
 	}
-	if l.err != nil {
-		return l.err
+	if err := l.seal(); err != nil {
+		return err
 	}
 	size := l.size
 	l.mu.Unlock()

@@ -89,7 +89,8 @@ func TestCrashKeepsAPrefixWithAllThatWasSynced(t *testing.T) {
 	}
 }
 
-func TestEveryFlippedBitIsReportedAndCostsAtMostOneRecord(t *testing.T) {
+// sample is a log of four records and two fsyncs, and where in it each record lies.
+func sample(t *testing.T) (file []byte, records []string, extents [][2]int64) {
 	fs := vfs.NewMem(1)
 	l := create(t, fs)
 	// One record quotes a whole log, to tempt the search for the next header.
@@ -99,8 +100,7 @@ func TestEveryFlippedBitIsReportedAndCostsAtMostOneRecord(t *testing.T) {
 	_, err := quoted.file.ReadAt(impostor, 0)
 	must(t, err)
 
-	records := []string{"first", string(impostor), strings.Repeat("compressed", 30), "last"}
-	var extents [][2]int64
+	records = []string{"first", string(impostor), strings.Repeat("compressed", 30), "last"}
 	for i, record := range records {
 		start := l.Size()
 		must(t, l.Append([]byte(record)))
@@ -108,17 +108,72 @@ func TestEveryFlippedBitIsReportedAndCostsAtMostOneRecord(t *testing.T) {
 			must(t, l.Sync())
 		}
 	}
-	for bit := range 8 * l.Size() {
-		harmed := fs.Clone()
-		must(t, harmed.FlipBit("log", uint64(bit)))
-		want, wantReport := slices.Clone(records), Report{Damaged: true}
-		if i := slices.IndexFunc(extents, func(x [2]int64) bool { return x[0] <= bit/8 && bit/8 < x[1] }); i >= 0 {
-			want = slices.Delete(want, i, i+1)
-		} else if bit/8 >= l.Size()-headerBytes {
-			wantReport = Report{Torn: true} // the last mark
+	file, err = vfs.ReadAll(fs, "log")
+	must(t, err)
+	return file, records, extents
+}
+
+func flipped(t *testing.T, file []byte, bit int) *vfs.Mem {
+	fs := store(t, file)
+	must(t, fs.FlipBit("log", uint64(bit)))
+	return fs
+}
+
+func TestNoFlippedBitCostsARecordEvenIfThePowerIsCut(t *testing.T) {
+	file, records, extents := sample(t)
+	lastSeal, lastMark := int(extents[3][1]), len(file)-headerBytes
+	for bit := range 8 * len(file) {
+		want := Report{Mended: true}
+		if bit/8 >= lastMark {
+			want = Report{Torn: true}
+		} else if bit/8 >= lastSeal && bit/8 < lastSeal+headerBytes {
+			want = Report{Damaged: true} // nothing shows that it was only a seal
 		}
-		if got, report := read(t, harmed); !slices.Equal(got, want) || report != wantReport {
+		if got, report := read(t, flipped(t, file, bit)); !slices.Equal(got, records) || report != want {
 			t.Fatalf("bit %d: %q, %+v", bit, got, report)
+		}
+		if got, _ := read(t, flipped(t, file[:lastMark], bit)); !slices.Equal(got, records) {
+			t.Fatalf("bit %d, without the last mark: %q", bit, got)
+		}
+	}
+}
+
+func TestWithoutSealsAFlippedBitIsReportedAndCostsAtMostOneRecord(t *testing.T) {
+	file, records, extents := sample(t)
+	for _, i := range []int{1, 3} {
+		file[extents[i][1]+headerBytes+8] ^= 0xff
+	}
+	for i, x := range extents {
+		for bit := 8 * x[0]; bit < 8*x[1]; bit++ {
+			want := slices.Delete(slices.Clone(records), i, i+1)
+			if got, report := read(t, flipped(t, file, int(bit))); !slices.Equal(got, want) || !report.Damaged || report.Torn {
+				t.Fatalf("bit %d: %q, %+v", bit, got, report)
+			}
+		}
+	}
+}
+
+func TestALostSectorIsMended(t *testing.T) {
+	fs, rng := vfs.NewMem(1), rand.NewChaCha8([32]byte{})
+	l := create(t, fs)
+	var records []string
+	lastSeal := 0
+	for i := range 40 {
+		record := make([]byte, i*i*7%2000)
+		_, _ = rng.Read(record)
+		records = append(records, string(record))
+		must(t, l.Append(record))
+		if lastSeal = int(l.Size()); i%3 != 1 {
+			must(t, l.Sync())
+		}
+	}
+	file, err := vfs.ReadAll(fs, "log")
+	must(t, err)
+	for at := 0; at+sectorBytes <= lastSeal; at += sectorBytes {
+		harmed := slices.Clone(file)
+		clear(harmed[at:][:sectorBytes])
+		if got, report := read(t, store(t, harmed)); !slices.Equal(got, records) || report != (Report{Mended: true}) {
+			t.Fatalf("sector at %d: %d records, %+v", at, len(got), report)
 		}
 	}
 }
@@ -216,9 +271,14 @@ func TestConcurrentWritersLoseNothing(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	frame, _ := pack(nil, []byte(strings.Repeat("crane ", 50)))
 	f.Add(frame[headerBytes:], []byte("tail"), byte(kindCompressed))
+	f.Add(make([]byte, 8+4+4), []byte("head"), byte(kindSeal))
 	f.Fuzz(func(t *testing.T, body, tail []byte, k byte) {
-		file := slices.Concat(make([]byte, headerBytes), body, tail)
-		header{kind: kind(k % 3), length: uint32(len(body)), checksum: vfs.Checksum(body)}.put(file, 0)
+		at := 0
+		if kind(k%4) == kindSeal {
+			at = len(tail) // a seal needs something before it
+		}
+		file := slices.Concat(tail[:at], make([]byte, headerBytes), body, tail)
+		header{kind: kind(k % 4), length: uint32(len(body)), checksum: vfs.Checksum(body)}.put(file[at:], int64(at))
 		total := 0
 		_, err := Read(store(t, file), "log", func(record string) error { total += len(record); return nil })
 		if err != nil && !errors.Is(err, vfs.ErrVersion) || total > maxExpansion*len(file) {
@@ -255,6 +315,7 @@ func TestRotInAVouchedMarkDoesNotHideTheNextRecord(t *testing.T) {
 	must(t, l.Sync())
 	file, err := vfs.ReadAll(fs, "log")
 	must(t, err)
+	file[len(file)-headerBytes-1] ^= 1                 // or the last seal would mend it
 	unmarked := store(t, file[:len(file)-headerBytes]) // as a power cut may leave it
 	if got, report := read(t, unmarked); !slices.Equal(got, []string{"first", "second"}) || !report.Damaged {
 		t.Errorf("read %q, %+v", got, report)
