@@ -82,7 +82,7 @@ func TestRotInAQuietLogsLastWriteRaisesAnAlarm(t *testing.T) {
 			s.world.Run(2*durableWithin + time.Second)
 			logs := a.disk.filesIn("log")
 			log, _ := vfs.ReadAll(a.disk, logs[len(logs)-1])
-			at := bytes.LastIndex(log, []byte("counter/last"))
+			at := bytes.Index(log, []byte("counter/last")) // a later match may be in the seal
 			if at < 0 {
 				continue // a checkpoint has taken it
 			}
