@@ -174,3 +174,39 @@ func decodeExactly(t *testing.T, text string) (doc any) {
 	}
 	return doc
 }
+
+// TestOrphanedIncrementsCountOnce has increments outrun their births, and be
+// retried at several replicas, before and after those births turn up.
+func TestOrphanedIncrementsCountOnce(t *testing.T) {
+	retries := 0
+	seeds(t, 1500, func(t *testing.T, seed uint64) {
+		s := newSwarm(t, seed, 4)
+		s.pools = false // see the limit on uniting readings, in counter.go
+		sum := 0
+		for range 80 {
+			r, dice := s.anyone(), s.rng.IntN(100)
+			switch held := r.state().Quarantine(); {
+			case dice < 20:
+				n := 1 + s.rng.IntN(1000)
+				s.must(r, Increment, fmt.Sprintf(`{"n":%d}`, n))
+				sum += n
+			case dice < 50 && len(held) > 0:
+				by := s.author(r)
+				s.commit(r, by, r.state().Retry(&held[s.rng.IntN(len(held))], by))
+				retries++
+			case dice < 90:
+				s.send(s.anyone(), r, s.anyone().writer, false)
+			case dice < 94 && r.epoch == s.newest:
+				s.compact(r)
+			default:
+				r.adopt(s.newest)
+			}
+		}
+		if got, want := describe(s.heal()), fmt.Sprintf(`{"n":%d}`, sum); sum > 0 && got != want {
+			t.Fatalf("the counter shows %s, and should show %s", got, want)
+		}
+	})
+	if retries == 0 {
+		t.Error("no history retried an orphan")
+	}
+}
