@@ -9,12 +9,13 @@ import (
 
 	"tideline/api"
 	"tideline/internal/clock"
+	"tideline/internal/merge"
 	"tideline/internal/view"
 )
 
 // account holds a converged swarm to promise 1 in the clients' own terms. It
-// knows only who had seen what, and nothing of entries or folds, so it would
-// notice a mistake that the model shares with the replicas.
+// knows only who had seen what, and looks at entries only to narrow an excuse,
+// so it would notice a mistake that the model shares with the replicas.
 func (s *swarm) account(final clock.Vector, docs []api.Doc, entries []api.QuarantineEntry) {
 	for _, r := range s.clients.requests {
 		landed := slices.DeleteFunc(slices.Clone(r.attempts), func(w *write) bool { return w.passedForTorn || !final.Covers(w.last()) })
@@ -73,10 +74,16 @@ func (s *swarm) accountOrphans(entries []api.QuarantineEntry, landed, lost []*ch
 	}
 }
 
-// drops reports that the change discards or retries an entry of the writer's values.
-func (c *change) drops(writer clock.WriterID) bool {
+// drops reports that the change discards or retries the very entry that held a
+// carrier's value, by ending its life. An orphan's entry takes only what it lists.
+func (c *change) drops(carrier *change, value string) bool {
 	id, _ := view.ParseQuarantineID(c.request.entry) // an edit names none
-	return id.Writer == writer
+	return id.Writer == carrier.writer &&
+		slices.ContainsFunc(carrier.entries, func(e merge.Entry) bool { return e.Life == id.Life && e.Value == value }) &&
+		slices.ContainsFunc(c.entries, func(e merge.Entry) bool {
+			return e.Life == id.Life && (e.Kind == merge.End || e.Kind == merge.Lost) &&
+				slices.ContainsFunc(e.Marks, func(m clock.Dot) bool { return m.Seq >= carrier.dot.Seq })
+		})
 }
 
 // accountCounter requires each increment to count once, on show or in quarantine.
@@ -112,8 +119,8 @@ func (s *swarm) accountValues(key string, landed, lost []*change, shown string) 
 	}
 	// Dropping a quarantine entry also drops what had already been replaced in it.
 	// That stays gone, even if the change that replaced it is lost afterwards.
-	droppedAfter := func(carrier, l *change) bool {
-		return slices.ContainsFunc(landed, func(c *change) bool { return c.drops(carrier.writer) && c.hadSeen(carrier) && c.hadSeen(l) })
+	droppedAfter := func(carrier, l *change, value string) bool {
+		return slices.ContainsFunc(landed, func(c *change) bool { return c.drops(carrier, value) && c.hadSeen(carrier) && c.hadSeen(l) })
 	}
 	// A retry writes a value afresh, so several changes may carry it.
 	replaced := func(path, value string) bool {
@@ -127,7 +134,7 @@ func (s *swarm) accountValues(key string, landed, lost []*change, shown string) 
 				}
 			}
 			for _, l := range lost {
-				if l.hadSeen(carrier) && l.replaces(leaves(l.edit.Doc), path, value) && droppedAfter(carrier, l) {
+				if l.hadSeen(carrier) && l.replaces(leaves(l.edit.Doc), path, value) && droppedAfter(carrier, l, value) {
 					s.marks[markDroppedUnlisted]++
 					return true
 				}
