@@ -181,7 +181,6 @@ func TestOrphanedIncrementsCountOnce(t *testing.T) {
 	retries := 0
 	seeds(t, 1500, func(t *testing.T, seed uint64) {
 		s := newSwarm(t, seed, 4)
-		s.pools = false // see the limit on uniting readings, in counter.go
 		sum := 0
 		for range 80 {
 			r, dice := s.anyone(), s.rng.IntN(100)
