@@ -54,7 +54,7 @@ func (s *story) account(ctx context.Context) error {
 	}
 	lost := doc.Conflicts["/status"]
 	if crane.Status != "repairs" || len(lost) != 1 || string(lost[0].Value) != `"loading"` {
-		return fmt.Errorf("crane/7 is %s with conflicts %v", doc.Doc, doc.Conflicts)
+		return fmt.Errorf("crane/7 is %s with conflicts %s", doc.Doc, doc.Conflicts)
 	}
 	s.say("   In conflict: crane/7 shows the later %q, and lists %s's %s.", crane.Status, lost[0].Node, lost[0].Value)
 	return s.accountQuarantine(ctx)

@@ -112,9 +112,11 @@ func (s *story) workApart(ctx context.Context) error {
 		}
 	}
 	s.say("   Both set crane 7's status. %s deletes booking 42, while %s changes its berth.", s.home.Name, s.away.Name)
-	return errors.Join(
-		write(ctx, s.home, edit(api.Patch, "crane/7", `{"status": "loading"}`), api.Edit{Op: api.Delete, Key: "booking/42"}),
-		write(ctx, s.away, edit(api.Patch, "crane/7", `{"status": "repairs"}`), edit(api.Patch, "booking/42", `{"berth": 9}`)))
+	if err := write(ctx, s.home, edit(api.Patch, "crane/7", `{"status": "loading"}`), api.Edit{Op: api.Delete, Key: "booking/42"}); err != nil {
+		return err
+	}
+	time.Sleep(time.Millisecond) // the grain of timestamps: on a fast disk the two would tie, and either might show
+	return write(ctx, s.away, edit(api.Patch, "crane/7", `{"status": "repairs"}`), edit(api.Patch, "booking/42", `{"berth": 9}`))
 }
 
 func (s *story) compact(ctx context.Context) error {
