@@ -5,10 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"strings"
 	"unicode/utf8"
 
 	"tideline/api"
+	"tideline/internal/wire"
 )
 
 // parseBatch reads the body of a batch. It is strict about names, because a
@@ -71,9 +71,7 @@ func checkEdit(e *api.Edit, text []byte) (err error) {
 	default:
 		return errors.New(`"op" must be "put", "patch", "increment" or "delete"`)
 	}
-	// The decoder turns half a surrogate pair into U+FFFD, and so into another key.
-	if strings.ContainsRune(e.Key, utf8.RuneError) && !bytes.ContainsRune(text, utf8.RuneError) &&
-		!bytes.Contains(bytes.ToLower(text), []byte(`\ufffd`)) {
+	if wire.AlteredByJSON(e.Key, text) {
 		return errors.New("the key is not Unicode")
 	}
 	if e.IfMatch != "" {

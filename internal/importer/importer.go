@@ -1,6 +1,9 @@
 // Package importer reads a file of documents, one {"key", "doc"} a line, and
 // returns them in key order. The file may be far larger than memory: it is
 // sorted a part at a time, and the parts, spilled to disk, are then merged.
+//
+// [Read] is the only parser of such files. It refuses a key that is not Unicode,
+// where encoding/json would repair it, and its errors name the line.
 package importer
 
 import (

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/iotest"
+	"unicode/utf8"
 
 	"tideline/internal/vfs"
 )
@@ -82,4 +84,17 @@ func TestAFailureNeverPassesForTheEnd(t *testing.T) {
 	if _, err := sorted(t, ctx, vfs.NewMem(1), strings.NewReader(lines)); !errors.Is(err, context.Canceled) {
 		t.Errorf("cancelling gave %v", err)
 	}
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add("{\"key\":\"a\",\"doc\":{}}\n\n{\"key\":\"\xe5\",\"doc\":{}}")
+	f.Add(`{"key":"\ud800","doc":{}}`)
+	f.Fuzz(func(t *testing.T, file string) {
+		for d, err := range Read(strings.NewReader(file)) {
+			altered := strings.ContainsRune(d.Key, utf8.RuneError) && !strings.Contains(file, "\ufffd") && !strings.Contains(strings.ToLower(file), `\ufffd`)
+			if err == nil && (d.Key == "" || altered || !json.Valid(d.Doc)) {
+				t.Fatalf("read %q with %q", d.Key, d.Doc)
+			}
+		}
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"tideline/api"
+	"tideline/internal/wire"
 )
 
 const maxLineBytes = 8 * api.MaxDocBytes // room for whitespace
@@ -52,7 +53,7 @@ func parse(line []byte) (d Document, err error) {
 	switch err := json.Unmarshal(line, &d); {
 	case err != nil:
 		return d, err
-	case !utf8.Valid(line): // Unmarshal has quietly changed the key
+	case !utf8.Valid(line), wire.AlteredByJSON(d.Key, line):
 		return d, errors.New("it must be UTF-8")
 	case d.Key == "" || d.Doc == nil:
 		return d, errors.New(`it needs a "key" and a "doc"`)

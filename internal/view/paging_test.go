@@ -150,3 +150,14 @@ func TestConflictsCountTowardAPagesSize(t *testing.T) {
 		t.Errorf("%d documents, then %v: %v", len(page.Docs), page.Next, err)
 	}
 }
+
+func FuzzQuarantineID(f *testing.F) {
+	f.Add(QuarantineID{Key: "dock/1", Life: clock.Dot{Writer: 1, Seq: 2}, Writer: 3}.String())
+	f.Add(QuarantineID{Key: merge.SystemPrefix + "member/a"}.String())
+	f.Fuzz(func(t *testing.T, text string) {
+		id, ok := ParseQuarantineID(text)
+		if again, _ := ParseQuarantineID(id.String()); ok && (again != id || strings.HasPrefix(id.Key, merge.SystemPrefix)) {
+			t.Fatalf("%q names %+v, which is read back as %+v", text, id, again)
+		}
+	})
+}
