@@ -53,4 +53,4 @@ Redis's own figures move by a factor of two. Thousands of requests a second:
 | `HGET`, 50 clients, pipelines of 16 | 501, 446, 475 | 81.2, 73.8, 89.3 | 3.7 and 66 |
 
 In a profile of the pipelined runs, the store took 66% of the time for `HSET` and the view 61% for `HGET`. The protocol is the smaller part,
-so we left it plain. A pipelined read's tail is long, and we have not found out why.
+so we left it plain. A pipelined read's tail is long; [journal 27](27-reading-it-afresh.md) says why.

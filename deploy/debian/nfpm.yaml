@@ -4,6 +4,7 @@ arch: ${ARCH}
 version: ${VERSION}
 section: database
 priority: optional
+license: Apache-2.0
 maintainer: The Tideline authors <tideline@example.org>
 description: |-
   replicated JSON documents for sites that go offline
@@ -15,6 +16,7 @@ contents:
   - {src: deploy/debian/tideline.service, dst: /lib/systemd/system/tideline.service, file_info: {mode: 0644}}
   - {src: deploy/debian/tideline.toml, dst: /etc/tideline/tideline.toml, type: config, file_info: {mode: 0644}}
   - {src: dist/completion/tideline, dst: /usr/share/bash-completion/completions/tideline}
+  - {src: LICENSE, dst: /usr/share/doc/tideline/copyright, file_info: {mode: 0644}}
   - {src: docs, dst: /usr/share/doc/tideline/docs, type: tree}
 scripts:
   postinstall: deploy/debian/postinst

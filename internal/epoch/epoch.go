@@ -1,4 +1,7 @@
 // Package epoch names the swarm's agreed snapshots and those who vote on them.
+//
+// An [ID]'s hash covers the whole snapshot, its ancestry and its voters, so two
+// nodes with one ID hold the same documents.
 package epoch
 
 import (

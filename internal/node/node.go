@@ -1,5 +1,8 @@
 // Package node runs a replica on a real disk, a real network and a real clock.
 // It is wiring: it starts things, stops them, and decides nothing.
+//
+// Every function here locks the data folder for as long as it uses it. The
+// caller must close a [Node] that it started.
 package node
 
 import (
