@@ -38,7 +38,9 @@ type Config struct {
 	// Advertise is where peers can dial this node, so that sources can refer
 	// other fetchers to it. Without a host, they use the one it connects from.
 	Advertise string
-	Log       *slog.Logger
+	// Served, if set, is told of the bytes of pieces as they are sent.
+	Served func(bytes int)
+	Log    *slog.Logger
 }
 
 // Rejoin is one node's client and server.

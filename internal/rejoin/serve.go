@@ -50,7 +50,9 @@ func (r *Rejoin) pump(c *fetcher) {
 			c.sending = slices.Delete(c.sending, 0, 1)
 		}
 		r.send(c.link, m)
-		r.stats.ServedBytes += int64(n)
+		if r.stats.ServedBytes += int64(n); r.cfg.Served != nil {
+			r.cfg.Served(n)
+		}
 		c.active = r.host.Now()
 	}
 }

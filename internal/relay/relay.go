@@ -220,6 +220,9 @@ func (r *Relay) Publish(own []merge.Span) {
 	}
 }
 
+// NoteBulk says that the node has sent more bytes of snapshots, which go before fetches.
+func (r *Relay) NoteBulk(bytes int) { r.uplink.bulk.add(bytes) }
+
 // Receive handles a frame. An error means that the link must be closed.
 func (r *Relay) Receive(link host.Link, body []byte) error {
 	p := r.peer(link)

@@ -3,10 +3,16 @@ package relay
 import "time"
 
 const (
-	// usableShare of the uplink is payload; TLS, TCP and IP take the rest.
-	usableShare = 0.92
+	// usableShare of the uplink is payload. Headers take 5%, resending 1% or more,
+	// and acknowledging a download as fast as the upload up to 5%. Live changes
+	// share their links with fetches, so any overrun is added to their lag.
+	usableShare = 0.85
 	// leastShare goes to fetches however heavy the live traffic is.
 	leastShare = 0.1
+	// Fetches leave snapshots what they have been taking, and room to take more:
+	// bulkGrowth times as much again, up to bulkRoom of the uplink. A snapshot must
+	// still be built once it has come, and its fetcher's writes wait for that.
+	bulkGrowth, bulkRoom = 2, 0.15
 	// burst is how much unused time fetches may make up for.
 	burst = 60 * time.Millisecond
 
@@ -32,6 +38,7 @@ const (
 type uplink struct {
 	capacity float64 // bytes a second; zero if unknown
 	live     meter   // bytes sent, other than for fetches
+	bulk     meter   // bytes of snapshots sent
 	changes  meter   // that have entered the tail
 	credit   float64 // bytes that fetches may send now
 	tickedAt time.Time
@@ -52,7 +59,9 @@ func (u *uplink) tick(now time.Time) {
 	u.tickedAt = now
 	u.live.tick(elapsed)
 	u.changes.tick(elapsed)
-	spare := max(usableShare*u.capacity-u.live.rate, leastShare*u.capacity)
+	u.bulk.tick(elapsed)
+	bulk := u.bulk.rate + min(bulkGrowth*u.bulk.rate, bulkRoom*u.capacity)
+	spare := max(usableShare*u.capacity-u.live.rate-bulk, leastShare*u.capacity)
 	u.credit = min(u.credit+spare*elapsed.Seconds(), spare*max(burst, min(elapsed, meterWindow)).Seconds())
 }
 

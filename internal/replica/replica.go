@@ -21,6 +21,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -53,7 +54,7 @@ type Config struct {
 	UplinkBytesPerSec, DownlinkBytesPerSec int64
 	// Hub, if set, is told of every change.
 	Hub *watch.Hub
-	// Relay may set that protocol's sizes.
+	// Relay may set that protocol's sizes, and its own idea of the uplink.
 	Relay relay.Config
 	// Ungated applies changes as they come, without waiting for those that they
 	// build on. The state at convergence must be the same.
@@ -110,11 +111,12 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	rc := cfg.Relay
-	rc.Self, rc.UplinkBytesPerSec, rc.Log = sc.Writer, cfg.UplinkBytesPerSec, sc.Log
+	rc.Self, rc.UplinkBytesPerSec, rc.Log = sc.Writer, cmp.Or(rc.UplinkBytesPerSec, cfg.UplinkBytesPerSec), sc.Log
 	r.relay = relay.New(h, rc, &r.sync)
 	r.mesh = mesh.New(h, mesh.Config{Name: sc.Name, Advertise: cfg.Advertise, Seeds: cfg.Seeds, Log: sc.Log}, neighbours{r})
 	r.rejoin = rejoin.New(h, rejoin.Config{
-		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec, Advertise: cfg.Advertise, Log: sc.Log,
+		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec, Advertise: cfg.Advertise,
+		Served: r.relay.NoteBulk, Log: sc.Log,
 	}, r.store.Shelf(), r.mesh.Holders)
 
 	r.epochs.rejected = map[epoch.ID]string{}

@@ -73,14 +73,22 @@ func TestAThirdOfTheSwarmReturns(t *testing.T) {
 		s.awaitInStep("those cut off to share their writes", s.away)
 	}
 
+	s.shapeAndLoad()
+	s.measureHeal()
+	s.finish()
+}
+
+// shapeAndLoad ends the part that is played faster than real time.
+func (s *swarm) shapeAndLoad() {
 	for _, d := range s.depots {
 		d.Path = s.path
 	}
 	s.startLoad()
 	s.world.Run(warmUp / 2)
 	s.measureSteadyState(warmUp / 2)
-	s.measureHeal()
+}
 
+func (s *swarm) finish() {
 	s.loaded = false
 	s.awaitInStep("the last writes to spread", s.depots)
 	s.reportLag("through the heal")

@@ -85,9 +85,11 @@ func (d *depot) start(disk vfs.FS, seed string) {
 	s := d.s
 	r, err := replica.Open(s.t.Context(), d, replica.Config{
 		Store: d.storeConfig(disk), Advertise: d.Addr, Seeds: []string{seed},
-		UplinkBytesPerSec: s.path.UplinkBytesPerSec, DownlinkBytesPerSec: s.path.DownlinkBytesPerSec,
+		// A fetcher takes as many sources as it would on a link of full speed.
+		UplinkBytesPerSec: hosttest.LEO.UplinkBytesPerSec, DownlinkBytesPerSec: hosttest.LEO.DownlinkBytesPerSec,
 		Relay: relay.Config{
-			TailBytes: 96 << 20 / s.shrink, RunBytes: 64 << 20 / s.shrink,
+			UplinkBytesPerSec: s.path.UplinkBytesPerSec,
+			TailBytes:         96 << 20 / s.shrink, RunBytes: 64 << 20 / s.shrink,
 			ChunkBytes: 16 << 10 / s.linkShrink, SmallGap: clock.Seq(1024 / s.shrink),
 		},
 	})
