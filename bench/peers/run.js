@@ -35,8 +35,8 @@ const scratch = fs.mkdtempSync(`${os.tmpdir()}/tideline-peers-`)
 const root = fileURLToPath(new URL('../..', import.meta.url))
 
 function build(name, source) {
-  execFileSync('go', ['build', '-o', `${scratch}/${name}`, source], { cwd: root, stdio: 'inherit' })
-  return `${scratch}/${name}`
+  execFileSync('go', ['build', '-o', `${scratch}/bin/${name}`, source], { cwd: root, stdio: 'inherit' })
+  return `${scratch}/bin/${name}`
 }
 
 function prepare(binary) {
