@@ -81,6 +81,9 @@ func describeState(s api.Status) string {
 	if r == nil {
 		return s.State
 	}
+	if r.RangesTotal == 0 { // nothing is being fetched
+		return fmt.Sprintf("%s (%s)", s.State, r.Phase)
+	}
 	return fmt.Sprintf("%s (%s epoch %d: %d of %d ranges, %.1f MB at %.1f MB/s, %s left)", s.State, r.Phase, r.Target.Number,
 		r.RangesDone, r.RangesTotal, float64(r.Bytes)/1e6, r.BytesPerSecond/1e6, seconds(r.SecondsLeft))
 }
