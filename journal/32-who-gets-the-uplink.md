@@ -1,0 +1,31 @@
+# Who gets the uplink in a storm
+
+2027-01-04
+
+**The problem.** Three kinds of traffic share an uplink: live changes, snapshots' differences, and the returning depots' backlog. The backlog travels on live links, so it
+went before the differences. At 600 simulated depots the first few to swap brought everyone's backlog with them, and the other 166 fetched on what was left: they swapped
+between 25 and 40 s, after those who stayed had finished. The same bytes must move in any order, but a difference has to be built once it has come, and until then its
+fetcher can pass the backlog to nobody on the new epoch.
+
+| Option | |
+|---|---|
+| Move runs to bulk links | Shares fairly, and frees live links of them. But a writer's live changes follow its run on the same link so as not to overtake it. Not built |
+| Give runs a tenth whenever a snapshot is queued | One stuck fetcher would then hold up the backlog for all. Not built |
+| **Leave snapshots what they have been taking, and up to 15% more** | Chosen. They grow into the link within seconds, and what they do not use goes to runs |
+
+In simulated time, one seed, with a fiftieth of the data on links of a twenty-fifth:
+
+| | Converged | Swapped: median, last | Returners' uplinks |
+|---|---|---|---|
+| 120 depots, runs first | 26.6 s | 22.0, 25.7 | 59% full |
+| 120 depots, snapshots first | **23.1 s** | 14.3, 22.1 | 77% |
+| 600 depots, runs first, 3 sources each | 43.9 s | 32.0, 41.6 | |
+| 600 depots, snapshots first, 12 sources each | 31.7 s | 15.5, 29.7 | 82% |
+
+The last two rows differ in two things, so only the first two measure this change. It costs those who stayed a second: they had the backlog at 23.1 s against 22.0.
+
+**A wrong turn.** The first comparison, on links of a fiftieth, showed little: 85.7 s against 91.4. Shrinking a link had also shrunk each fetcher to three sources,
+and those who drew busy ones took four times as long as the rest. The simulation now sizes the number of sources for the real link.
+
+**Runs also overran the link.** They were allowed 92% of it, which forgot the acknowledgements of a download just as fast. On real machines live links had resent
+8 to 14% of their bytes where 1% are lost. The share is now 85%; the table was measured at 92%.
