@@ -69,20 +69,3 @@ func BenchmarkLinks(b *testing.B) {
 		})
 	}
 }
-
-// BenchmarkPack packs and unpacks the net effect of an hour of one depot.
-func BenchmarkPack(b *testing.B) {
-	depot := codectest.NewDepot(421, 600)
-	var spans []merge.Span
-	for i := range int64(180_000) {
-		spans = append(spans, depot.Edit(20*i))
-	}
-	run := codectest.Run(spans)
-	var packed []byte
-	for b.Loop() {
-		packed = must(Pack(run))
-		must(Unpack(string(packed), len(run.Rows)))
-	}
-	b.ReportMetric(float64(len(run.Rows)), "B-rows")
-	b.ReportMetric(float64(len(packed)), "B-packed")
-}

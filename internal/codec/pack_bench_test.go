@@ -1,0 +1,100 @@
+package codec
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tideline/internal/clock"
+	"tideline/internal/merge"
+	"tideline/internal/wire"
+)
+
+// otherFleet makes a run that is nothing like the workloads: n documents with
+// one field each, written in no order.
+func otherFleet(n int, key, value func(r *rand.Rand) string) merge.Span {
+	r := rand.New(rand.NewPCG(3, 3))
+	keys := make([]string, n)
+	for i := range keys {
+		keys[i] = key(r)
+	}
+	slices.Sort(keys)
+	var rows []byte
+	for i, seq := range r.Perm(n) {
+		life := clock.Dot{Writer: clock.WriterID(1+r.IntN(20)) * importer, Seq: clock.Seq(r.IntN(1e6))}
+		rows = merge.AppendRow(rows, keys[i], &merge.Entry{
+			Life: life, Path: "\x00v", Kind: merge.Value, Value: value(r), Marks: []clock.Dot{life},
+			Writer: importer, Seq: clock.Seq(seq + 1), Time: startMillis + int64(1000*seq+r.IntN(1000)),
+		})
+	}
+	return merge.Span{Writer: importer, To: clock.Seq(n), Rows: string(rows)}
+}
+
+func uuid(r *rand.Rand) string {
+	return fmt.Sprintf("%08x-%04x-%04x-%04x-%012x", r.Uint32(), r.IntN(1<<16), r.IntN(1<<16), r.IntN(1<<16), r.Int64N(1<<48))
+}
+func orderKey(r *rand.Rand) string { return fmt.Sprint("order:", r.IntN(1e7)) }
+func reading(r *rand.Rand) string  { return fmt.Sprintf("%.2f", 10*r.NormFloat64()) }
+func product(r *rand.Rand) string  { return fmt.Sprintf(`"SKU-%d"`, 100_003*(1+r.IntN(300))%999_983) }
+func date(r *rand.Rand) string {
+	return time.UnixMilli(startMillis + r.Int64N(1e9)).UTC().Format(`"2006-01-02T15:04:05Z"`)
+}
+
+func countRows(s merge.Span) (n int) {
+	for r := wire.NewReader(s.Rows); r.Len() > 0; n++ {
+		merge.ReadRow(r, new(merge.Entry))
+	}
+	return n
+}
+
+// BenchmarkPack measures the runs of one depot of 600 that was cut off for
+// three hours, and some of other kinds.
+func BenchmarkPack(b *testing.B) {
+	for _, c := range []struct {
+		name, workload string
+		pass           func(*outage)
+	}{
+		{"steady", "freight", func(o *outage) { o.live(3, steady) }},
+		{"poisson", "freight", func(o *outage) { o.live(3, poisson) }},
+		{"played", "freight", func(o *outage) { o.play(3, false) }},
+		{"net-effect", "freight", func(o *outage) { o.play(3, true) }},
+		{"steady", "scatter", func(o *outage) { o.live(3, steady) }},
+		{"net-effect", "scatter", func(o *outage) { o.play(3, true) }},
+		{"six-minutes", "large", func(o *outage) { o.live(0.1, steady) }},
+		{"six-minutes", "churn", func(o *outage) { o.live(0.1, steady) }},
+	} {
+		b.Run(c.workload+"/"+c.name, func(b *testing.B) {
+			o := newOutage(c.workload, 10)
+			c.pass(o)
+			run, floor := o.run(), o.floor()
+			b.ReportMetric(float64(measurePack(b, run))/float64(floor), "floors")
+		})
+	}
+	b.Run("other/uuids", func(b *testing.B) { measurePack(b, otherFleet(10_000, uuid, uuid)) })
+	b.Run("other/readings", func(b *testing.B) { measurePack(b, otherFleet(10_000, orderKey, reading)) })
+	b.Run("other/products", func(b *testing.B) { measurePack(b, otherFleet(10_000, orderKey, product)) })
+	b.Run("other/dates", func(b *testing.B) { measurePack(b, otherFleet(10_000, orderKey, date)) })
+	b.Run("other/one-row", func(b *testing.B) { measurePack(b, otherFleet(1, orderKey, product)) })
+	b.Run("other/ten-rows", func(b *testing.B) { measurePack(b, otherFleet(10, orderKey, product)) })
+}
+
+func measurePack(b *testing.B, run merge.Span) (bytes int) {
+	var packed string
+	var packing time.Duration
+	for b.Loop() {
+		began := time.Now()
+		packed = string(must(Pack(run)))
+		packing += time.Since(began)
+		if must(Unpack(packed, len(run.Rows))) != run {
+			b.Fatal("the run came back changed")
+		}
+	}
+	rows := float64(countRows(run))
+	b.ReportMetric(rows, "rows")
+	b.ReportMetric(float64(len(packed)), "B-packed")
+	b.ReportMetric(float64(packing)/float64(b.N)/rows, "pack-ns/row")
+	b.ReportMetric(float64(b.Elapsed()-packing)/float64(b.N)/rows, "unpack-ns/row")
+	return len(packed)
+}
