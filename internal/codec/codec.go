@@ -7,11 +7,15 @@
 // alone.
 //
 // An [Encoder] and its [Decoder] must see the same batches in the same order:
-// a batch that is not wanted must still be decoded. [Pack] and [Unpack] need no
-// shared state, so a packed run can be forwarded to anyone as it is.
+// a batch that is not wanted must still be decoded.
+//
+// A run is another matter: it is long, in key order, and crosses every link as
+// it is. So [Pack] and [Unpack] share no state, and spend more time on each row:
+// every part is guessed from the rows before it, and only the surprise is sent.
 //
 // Decoding never panics, bounds what it allocates, and yields only spans that
-// keep the invariants of [merge.Span]. docs/formats/relay.md has the format.
+// keep the invariants of [merge.Span]. docs/formats/relay.md has the format of
+// batches, and docs/formats/runs.md that of runs.
 package codec
 
 import "tideline/internal/merge"

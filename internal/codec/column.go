@@ -32,15 +32,20 @@ var (
 	huffmanWriters = sync.Pool{New: func() any { return &huff0.Scratch{Reuse: huff0.ReusePolicyNone} }}
 	huffmanReaders = sync.Pool{New: func() any { return new(huff0.Scratch) }}
 
-	zstdWriters = sync.Pool{New: func() any {
-		return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
-			zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(zstdWindowBytes)))
-	}}
+	// A batch is compressed for one link, but a run once for the whole swarm.
+	quickWriters    = sync.Pool{New: func() any { return newZstdWriter(zstd.SpeedFastest) }}
+	thoroughWriters = sync.Pool{New: func() any { return newZstdWriter(zstd.SpeedBetterCompression) }}
+
 	zstdReaders = sync.Pool{New: func() any {
 		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
 			zstd.WithDecoderMaxWindow(zstdWindowBytes)))
 	}}
 )
+
+func newZstdWriter(level zstd.EncoderLevel) *zstd.Encoder {
+	return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
+		zstd.WithEncoderLevel(level), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(zstdWindowBytes)))
+}
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -56,7 +61,7 @@ func AppendColumn(b, column []byte) []byte {
 		return appendStored(b, column, storedPlain, nil)
 	}
 	if len(column) > huff0.BlockSizeMax {
-		return appendTextColumn(b, column)
+		return appendZstdColumn(b, column, &quickWriters)
 	}
 	scratch := huffmanWriters.Get().(*huff0.Scratch)
 	defer huffmanWriters.Put(scratch)
@@ -71,12 +76,12 @@ func AppendColumn(b, column []byte) []byte {
 	}
 }
 
-func appendTextColumn(b, column []byte) []byte {
+func appendZstdColumn(b, column []byte, writers *sync.Pool) []byte {
 	if len(column) < minZstdBytes {
 		return AppendColumn(b, column)
 	}
-	w := zstdWriters.Get().(*zstd.Encoder)
-	defer zstdWriters.Put(w)
+	w := writers.Get().(*zstd.Encoder)
+	defer writers.Put(w)
 	return appendStored(b, column, storedZstd, w.EncodeAll(column, nil))
 }
 

@@ -50,7 +50,7 @@ func (e *Encoder) Append(b []byte, spans []merge.Span) ([]byte, error) {
 		if i < colKeys {
 			b = AppendColumn(b, column)
 		} else {
-			b = appendTextColumn(b, column)
+			b = appendZstdColumn(b, column, &quickWriters)
 		}
 	}
 	return b, nil
@@ -215,10 +215,7 @@ func (x *batchWriter) doc(w *writer, key string, life clock.Dot) (head byte) {
 		x.uvarint(colDocs, uint64(n))
 		return docKnown
 	}
-	shared := 0
-	for shared < min(len(key), len(w.key)) && key[shared] == w.key[shared] {
-		shared++
-	}
+	shared := sharedPrefix(w.key, key)
 	x.uvarint(colLengths, uint64(shared))
 	x.text(colKeys, key[shared:])
 	x.writer(colDots, life.Writer)

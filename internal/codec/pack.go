@@ -4,64 +4,99 @@ import (
 	"fmt"
 	"strings"
 
+	"tideline/internal/arith"
 	"tideline/internal/merge"
 	"tideline/internal/wire"
 )
 
-// blockBytes is about how many bytes of rows go into each batch of a packed span.
-const blockBytes = 1 << 20
+const (
+	runVersion = 2
+
+	// A run is packed in blocks that share nothing, which bounds the memory that
+	// either end needs. A block ends with the row that reaches either limit.
+	blockBytes = 4 << 20
+	blockRows  = 1 << 15
+)
 
 // Pack encodes a span of any size so that it can be read with no other state.
 // It is shortest when the rows are in key order, as a run's are.
 func Pack(s merge.Span) ([]byte, error) {
-	var (
-		enc           Encoder
-		packed, batch []byte
-		e             merge.Entry
-		err           error
-	)
-	for r := wire.NewReader(s.Rows); len(packed) == 0 || r.Len() > 0; {
-		block := s
-		block.Rows = r.Rest()
-		if r.Len() <= blockBytes {
-			r.Fixed(r.Len())
-		}
-		for r.Len() > 0 && len(block.Rows)-r.Len() < blockBytes {
-			merge.ReadRow(r, &e)
-		}
-		// A bad row drains the reader and so stays in the block, for Append to refuse.
-		block.Rows = block.Rows[:len(block.Rows)-r.Len()]
-		if batch, err = enc.Append(batch[:0], []merge.Span{block}); err != nil {
-			return nil, err
-		}
-		packed = wire.AppendString(packed, batch)
+	var blocks []byte
+	r := wire.NewReader(s.Rows)
+	for r.Len() > 0 {
+		blocks = packBlock(blocks, s, r)
 	}
-	return packed, nil
+	if r.Err() != nil || s.To <= s.From {
+		return nil, fmt.Errorf("pack changes %d to %d of %s: %w", s.From+1, s.To, s.Writer, wire.ErrMalformed)
+	}
+	s.Rows = string(blocks)
+	return s.Append([]byte{runVersion}), nil
+}
+
+// packBlock takes rows from r, and fails it if one does not belong in the run.
+func packBlock(packed []byte, run merge.Span, r *wire.Reader) []byte {
+	b := newBlock(arith.NewEncoder(), run)
+	defer b.release()
+	for start := r.Len(); r.Len() > 0 && start-r.Len() < blockBytes && len(b.rows) < blockRows; {
+		var next row
+		next.key = merge.ReadRow(r, &next.Entry)
+		if r.Err() != nil || !b.fits(&next) || start-r.Len() > MaxBatchBytes {
+			r.Fail()
+			return nil
+		}
+		b.rows = append(b.rows, next)
+	}
+	b.code()
+	packed = b.Append(wire.AppendUvarint(packed, uint64(len(b.rows))))
+	for _, t := range []*text{&b.keyText, &b.valueText} {
+		packed = appendZstdColumn(packed, t.out, &thoroughWriters)
+	}
+	return packed
 }
 
 // Unpack is the inverse of [Pack]. It refuses more than limit bytes of rows.
 func Unpack(packed string, limit int) (merge.Span, error) {
-	var (
-		dec    Decoder
-		whole  merge.Span
-		blocks []string
-	)
-	for r := wire.NewReader(packed); len(blocks) == 0 || r.Len() > 0; {
-		spans, err := dec.Decode(r.Text())
-		if err != nil {
-			return merge.Span{}, fmt.Errorf("unpack a run: %w", err)
-		}
-		if len(spans) != 1 {
-			return merge.Span{}, fmt.Errorf("unpack a run: %d spans in a block: %w", len(spans), wire.ErrMalformed)
-		}
-		block := spans[0]
-		limit -= len(block.Rows)
-		blocks, block.Rows = append(blocks, block.Rows), ""
-		if limit < 0 || len(blocks) > 1 && block != whole {
-			return merge.Span{}, fmt.Errorf("unpack a run: too long, or of several spans: %w", wire.ErrMalformed)
-		}
-		whole = block
+	r := wire.NewReader(packed)
+	format, run := r.Byte(), merge.ReadSpan(r)
+	wellFormed := r.Done() == nil && format == runVersion && run.From < run.To && limit >= 0
+	if r = wire.NewReader(run.Rows); !wellFormed {
+		r.Fail()
 	}
-	whole.Rows = strings.Join(blocks, "")
-	return whole, nil
+	var blocks []string
+	for r.Len() > 0 {
+		rows := unpackBlock(run, r, min(limit, MaxBatchBytes))
+		blocks, limit = append(blocks, rows), limit-len(rows)
+	}
+	if err := r.Err(); err != nil {
+		return merge.Span{}, fmt.Errorf("unpack a run: %w", err)
+	}
+	run.Rows = strings.Join(blocks, "")
+	return run, nil
+}
+
+// unpackBlock fails r if the block is malformed, or its rows pass the limit.
+func unpackBlock(run merge.Span, r *wire.Reader, limit int) (rows string) {
+	count := r.Uvarint()
+	b := newBlock(arith.NewDecoder(r), run)
+	defer b.release()
+	for _, t := range []*text{&b.keyText, &b.valueText} {
+		t.in = *wire.NewReader(ReadColumn(r, limit))
+	}
+	if r.Err() != nil || count == 0 || count > blockRows {
+		r.Fail()
+		return ""
+	}
+	b.rows, b.room = append(b.rows, make([]row, count)...), limit
+	b.code()
+	ok := b.room >= 0 && b.UsedUp() && b.keyText.in.Done() == nil && b.valueText.in.Done() == nil
+	for i := 0; ok && i < len(b.rows); i++ {
+		next := &b.rows[i]
+		b.spelt = merge.AppendRow(b.spelt, next.key, &next.Entry)
+		ok = b.fits(next) && len(b.spelt) <= limit
+	}
+	if !ok {
+		r.Fail()
+		return ""
+	}
+	return string(b.spelt)
 }

@@ -18,7 +18,7 @@ import (
 // layers, so no two in one layer can come to depend on each other.
 var layers = []string{
 	"api wire host vfs token credential console history workload",
-	"clock client wal importer watch transport hosttest",
+	"arith clock client wal importer watch transport hosttest",
 	"epoch merge receipt loop httpapi swarm",
 	"agree codec codectest gate ledger overlay snapshot demo blackbox",
 	"mesh relay compact rejoin view",
@@ -33,7 +33,7 @@ var layers = []string{
 
 // simulated packages run inside the simulator, which can replay a history only
 // if time, chance and concurrency all reach them from outside.
-var simulated = strings.Fields(`agree backup clock codec compact epoch front gate ledger merge mesh overlay
+var simulated = strings.Fields(`agree arith backup clock codec compact epoch front gate ledger merge mesh overlay
 	receipt rejoin relay replica roster snapshot store view wal watch wire`)
 
 func layerOf(pkg string) int {

@@ -1,0 +1,111 @@
+package arith
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tideline/internal/wire"
+)
+
+// codeAll runs the values through each kind of odds in turn, and returns what was coded.
+func codeAll(c *Coder, values []uint64) (coded []uint64) {
+	var (
+		flag   Flag
+		number Number
+		signed Signed
+		series Series
+		last   uint64
+	)
+	for i, v := range values {
+		switch i % 5 {
+		case 0:
+			if v = min(v, 1); c.Flag(&flag, v == 1) != (v == 1) {
+				v ^= 1
+			}
+		case 1:
+			v = c.Number(&number, v)
+		case 2:
+			v = uint64(c.Signed(&signed, int64(v)))
+		case 3:
+			v = c.Series(&series, last, v)
+		case 4:
+			v = c.Bits(uint(i%64+1), v)
+		}
+		coded, last = append(coded, v), v
+	}
+	return coded
+}
+
+func roundTrip(t *testing.T, values []uint64) {
+	t.Helper()
+	want := slices.Clone(values)
+	for i := range want {
+		switch i % 5 {
+		case 0:
+			want[i] = min(want[i], 1)
+		case 4:
+			want[i] &= math.MaxUint64 >> (63 - i%64)
+		}
+	}
+	enc := NewEncoder()
+	encoded := codeAll(enc, values)
+	dec := NewDecoder(wire.NewReader(string(enc.Append(nil))))
+	if decoded := codeAll(dec, make([]uint64, len(values))); !slices.Equal(encoded, want) || !slices.Equal(decoded, want) || !dec.UsedUp() {
+		t.Fatalf("%d values came back changed, or left bytes over", len(values))
+	}
+}
+
+func TestEverythingComesBack(t *testing.T) {
+	t.Parallel()
+	r := rand.New(rand.NewPCG(1, 1))
+	for range 2000 {
+		values, rarity := make([]uint64, r.IntN(1<<r.IntN(13))), 1<<r.IntN(10)
+		for i := range values {
+			if r.IntN(rarity) == 0 {
+				values[i] = []uint64{r.Uint64() >> r.IntN(64), -(r.Uint64() >> r.IntN(64)), 1 << r.IntN(64)}[r.IntN(3)]
+			}
+		}
+		roundTrip(t, values)
+	}
+}
+
+func TestCostIsNearTheEntropy(t *testing.T) {
+	t.Parallel()
+	const n = 200_000
+	r := rand.New(rand.NewPCG(1, 2))
+	var (
+		flag            Flag
+		number          Number
+		weights, serial Series
+		last            uint64
+	)
+	for _, c := range []struct {
+		name string
+		bits float64
+		code func(c *Coder)
+	}{
+		{"one in ten", 0.469, func(c *Coder) { c.Flag(&flag, r.IntN(10) == 0) }},
+		{"any of twelve", math.Log2(12), func(c *Coder) { c.Number(&number, r.Uint64N(12)) }},
+		{"weights", math.Log2(30_000), func(c *Coder) { last = c.Series(&weights, last, r.Uint64N(30_000)) }},
+		{"serial numbers", 3, func(c *Coder) { last = c.Series(&serial, last, last+r.Uint64N(8)) }},
+	} {
+		enc := NewEncoder()
+		for range n {
+			c.code(enc)
+		}
+		if bits := 8 * float64(len(enc.Append(nil))) / n; bits > 1.02*c.bits {
+			t.Errorf("%s: %.3f bits each, for an entropy of %.3f", c.name, bits, c.bits)
+		}
+	}
+}
+
+// FuzzDecode decodes any bytes, and checks that the result can be coded again.
+func FuzzDecode(f *testing.F) {
+	f.Add([]byte("\x04\xff\xff\xff\xff\x02\x01\x02"))
+	f.Add([]byte("\x08\x80\x13\xfe\x07\x55\xaa\x00\x01\x00"))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		roundTrip(t, codeAll(NewDecoder(wire.NewReader(string(b))), make([]uint64, 100)))
+	})
+}

@@ -1,0 +1,102 @@
+package codec
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"strings"
+	"testing"
+
+	"tideline/internal/clock"
+	"tideline/internal/merge"
+	"tideline/internal/wire"
+)
+
+// randomShape draws strings that mostly differ only in their digits, with every
+// width and with zeros in front.
+func randomShape(r *rand.Rand) string {
+	var s strings.Builder
+	for range pick(r, 1, 1, 2, 2, maxShapeNumbers, maxShapeNumbers+1) {
+		fmt.Fprintf(&s, "%s%0*d", pick(r, "-", "-", "-", "-", ""), pick(r, 1, 1, 3, 18, 19), r.Uint64()>>pick(r, 0, 5, 55, 60, 63))
+	}
+	return s.String()
+}
+
+// randomRun gives the rows of random spans to one writer.
+func randomRun(r *rand.Rand, rows int) merge.Span {
+	run := merge.Span{Writer: 2, From: clock.Seq(r.Uint64N(1000))}
+	run.To = pick(r, run.From+1, run.From+100_000, math.MaxUint64)
+	var b []byte
+	var e merge.Entry
+	for key := ""; rows > 0; {
+		for in := wire.NewReader(randomSpan(r, clock.Vector{}).Rows); in.Len() > 0; rows-- {
+			key = pick(r, key, merge.ReadRow(in, &e), randomShape(r))
+			e.Writer, e.Seq = run.Writer, pick(r, run.To, run.From+1, run.To-clock.Seq(r.Uint64N(uint64(run.To-run.From))))
+			e.Value, e.Tag = pick(r, e.Value, randomShape(r)), pick(r, e.Tag, uint64(e.Seq))
+			e.Life = pick(r, e.Life, e.Life, e.Dot())
+			e.Marks = pick(r, e.Marks, e.Marks, []clock.Dot{e.Life})
+			b = merge.AppendRow(b, key, &e)
+		}
+	}
+	run.Rows = string(b)
+	return run
+}
+
+func packedSize(t *testing.T, run merge.Span) int {
+	t.Helper()
+	packed := string(must(Pack(run)))
+	if got, err := Unpack(packed, len(run.Rows)); err != nil || got != run {
+		t.Fatalf("%d bytes of rows came back changed; error: %v", len(run.Rows), err)
+	}
+	return len(packed)
+}
+
+func TestAnyRunComesBackExactly(t *testing.T) {
+	t.Parallel()
+	r := rand.New(rand.NewPCG(1, 4))
+	for range 300 {
+		packedSize(t, randomRun(r, pick(r, 1, 10, 1000)))
+	}
+	packedSize(t, randomRun(r, blockRows+10))
+}
+
+func TestFreightRunIsNoLargerThanItsFloor(t *testing.T) {
+	t.Parallel()
+	o := newOutage("freight", 1)
+	o.live(0.5, steady)
+	if size, floor := packedSize(t, o.run()), int(o.floor()); size > floor {
+		t.Errorf("%d bytes, for a floor of %d", size, floor)
+	}
+}
+
+func TestUnpackRefusesWhatIsCutShort(t *testing.T) {
+	t.Parallel()
+	run := randomRun(rand.New(rand.NewPCG(1, 5)), 20)
+	packed := string(must(Pack(run)))
+	for n := range packed {
+		if _, err := Unpack(packed[:n], len(run.Rows)); !errors.Is(err, wire.ErrMalformed) {
+			t.Errorf("%d bytes of %d: got %v", n, len(packed), err)
+		}
+	}
+}
+
+func TestUnpackStopsAtItsLimit(t *testing.T) { // not parallel: it counts the process's allocations
+	var rows []byte
+	e := merge.Entry{Writer: 1, Seq: 1}
+	for i := range 1000 {
+		e.Marks = append(e.Marks, clock.Dot{Writer: clock.WriterID(i)})
+	}
+	for range 400 {
+		rows = merge.AppendRow(rows, "k", &e)
+	}
+	packed := string(must(Pack(merge.Span{Writer: 1, To: 1, Rows: string(rows)})))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := Unpack(packed, 100_000)
+	runtime.ReadMemStats(&after)
+	if spent := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, wire.ErrMalformed) || spent > 1<<20 {
+		t.Errorf("allocated %d bytes, and got %v", spent, err)
+	}
+}
