@@ -4,11 +4,13 @@ package snapshot
 
 import (
 	"cmp"
+	"context"
 	"flag"
 	"iter"
 	"maps"
 	"math/rand/v2"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 	"sync"
 	"syscall"
@@ -48,7 +50,7 @@ func BenchmarkEpochs(b *testing.B) {
 		for hour := range hours {
 			rows, cut := f.play(hour)
 			parent := last
-			b.ReportMetric(cpuSeconds(func() { last = must(ahead.Fold(ctx, parent, docsOf(rows), cut, nil)) }), "fold-s")
+			b.ReportMetric(cpuSeconds("fold", func() { last = must(ahead.Fold(ctx, parent, docsOf(rows), cut, nil)) }), "fold-s")
 			b.ReportMetric(float64(ahead.DiskBytes())/1e6, "fold-disk-MB")
 			parent.Close()
 			if err := ahead.Keep(func(id epoch.ID) bool { return id == last.ID() }); err != nil {
@@ -84,18 +86,18 @@ func diskShelf(b *testing.B) *Shelf {
 func transfer(b *testing.B, name string, from *Snapshot, to *Shelf, base *Snapshot) (built *Snapshot) {
 	ctx := b.Context()
 	var builder *Builder
-	build := cpuSeconds(func() { builder = must(to.Build(ctx, from.Manifest(), base)) })
+	build := cpuSeconds(name+"-build", func() { builder = must(to.Build(ctx, from.Manifest(), base)) })
 	defer builder.Close()
 	var serve, bytes float64
 	for ranges := range slices.Chunk(builder.Missing(), 256) {
 		diffs := make([][]byte, len(ranges))
-		serve += cpuSeconds(func() {
+		serve += cpuSeconds(name+"-serve", func() {
 			for i, rng := range ranges {
 				diffs[i] = must(from.Diff(ctx, rng, builder.Since(rng)))
 				bytes += float64(len(diffs[i]))
 			}
 		})
-		build += cpuSeconds(func() {
+		build += cpuSeconds(name+"-build", func() {
 			for i, rng := range ranges {
 				if err := builder.Apply(ctx, rng, builder.Since(rng), diffs[i]); err != nil {
 					b.Fatal(err)
@@ -104,7 +106,7 @@ func transfer(b *testing.B, name string, from *Snapshot, to *Shelf, base *Snapsh
 			}
 		})
 	}
-	build += cpuSeconds(func() { built = must(builder.Finish(ctx)) })
+	build += cpuSeconds(name+"-build", func() { built = must(builder.Finish(ctx)) })
 	b.ReportMetric(serve, name+"-serve-s")
 	b.ReportMetric(build, name+"-build-s")
 	b.ReportMetric(bytes/1e6, name+"-MB")
@@ -120,19 +122,20 @@ func benchReads(b *testing.B, w *workload.Workload, old *Shelf, id epoch.ID) {
 	}
 	var snap *Snapshot
 	before := heap()
-	b.ReportMetric(cpuSeconds(func() { snap = must(must(OpenShelf(old.fs, old.dir, old.opts)).Open(id)) }), "open-s")
+	b.ReportMetric(cpuSeconds("open", func() { snap = must(must(OpenShelf(old.fs, old.dir, old.opts)).Open(id)) }), "open-s")
 	b.ReportMetric(heap()-before, "index-MB")
 	defer snap.shelf.Close()
 	const reads = 20_000
 	random := rand.New(rand.NewPCG(1, 1))
-	b.ReportMetric(1e6/reads*cpuSeconds(func() {
+	b.ReportMetric(1e6/reads*cpuSeconds("get", func() {
 		for range reads {
 			must(snap.Get(w.Key(workload.Doc{Depot: random.Int32N(int32(w.Depots)), Number: random.Int32N(int32(w.Docs))})))
 		}
 	}), "get-µs")
 }
 
-func cpuSeconds(work func()) float64 {
+// cpuSeconds labels the work, so that `pprof -tagfocus job=fold` shows it alone.
+func cpuSeconds(job string, work func()) float64 {
 	used := func() time.Duration {
 		var usage syscall.Rusage
 		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
@@ -141,7 +144,7 @@ func cpuSeconds(work func()) float64 {
 	runtime.GC()
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	start := used()
-	work()
+	pprof.Do(context.Background(), pprof.Labels("job", job), func(context.Context) { work() })
 	return (used() - start).Seconds()
 }
 
