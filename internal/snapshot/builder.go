@@ -76,7 +76,7 @@ func (b *Builder) Since(rng int) uint64 {
 	b.mu.Unlock()
 	if !whole {
 		for c := range b.bases(rng) {
-			return c.number
+			return c.manifest.Number
 		}
 	}
 	return 0
@@ -148,15 +148,10 @@ func (b *Builder) decode(pace *pacer, rng int, since uint64, in *wire.Reader) ([
 		return applyWhole(in, b.manifest.Ranges[rng], b.job, pace)
 	}
 	for base := range b.bases(rng) {
-		if base.number == since {
+		if base.manifest.Number == since {
 			w := &b.scratch
 			r := &reader{shelf: b.shelf, damaged: base.damaged, pace: pace}
-			*w = rewriter{
-				scanner: scanner{reader: r, blocks: base.blocks, sharing: true}, layout: b.manifest.Layout, job: b.job, coldCodec: fast,
-				hot: w.hot[:0], values: w.values, seals: w.seals, scratch: w.scratch,
-			}
-			w.values.reset()
-			w.seals.reset()
+			w.restart(scanner{reader: r, paths: base.manifest.Paths, blocks: base.blocks, sharing: true})
 			return applyDelta(in, b.manifest, rng, since, w)
 		}
 	}

@@ -22,7 +22,7 @@ type Cursor struct {
 // Cursor returns a cursor that is on no document yet.
 func (s *Snapshot) Cursor() *Cursor {
 	c := &Cursor{blocks: s.blocks, reader: reader{shelf: s.shelf, damaged: &s.damaged, cache: &s.shelf.cache}}
-	c.scan = scanner{reader: &c.reader, blocks: s.blocks}
+	c.scan = scanner{reader: &c.reader, paths: s.manifest.Paths, blocks: s.blocks}
 	return c
 }
 
@@ -35,7 +35,7 @@ func (c *Cursor) Seek(key string) bool {
 // aim goes back to the start if the scanner may have passed key.
 func (c *Cursor) aim(key string) {
 	if key < c.sought && c.scan.err == nil {
-		c.scan = scanner{reader: &c.reader, blocks: c.blocks}
+		c.scan = scanner{reader: &c.reader, paths: c.scan.paths, blocks: c.blocks}
 	}
 	c.sought = key
 }

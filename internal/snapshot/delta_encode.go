@@ -28,7 +28,7 @@ func encodeDelta(out []byte, r *reader, m *Manifest, rng int, blocks []block, si
 	for i, col := range enc.cols {
 		enc.cols[i] = col[:0]
 	}
-	s := scanner{reader: r, blocks: blocks}
+	s := scanner{reader: r, paths: m.Paths, blocks: blocks}
 	var d document
 	for skipped := uint64(0); len(s.blocks) > 0; {
 		if b := s.untouched(); b != nil && b.stamp <= since {

@@ -39,7 +39,10 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[me
 	defer job.end()
 	r := &reader{shelf: s, damaged: &parent.damaged, pace: &pacer{ctx: ctx}}
 	f := folder{parent: parent.manifest, child: successor(parent, cut, voters)}
-	f.rewriter = rewriter{scanner: scanner{reader: r, blocks: parent.blocks, sharing: true}, layout: f.child.Layout, job: job, coldCodec: dense, tidyBytes: s.opts.MoveBytes}
+	f.rewriter = rewriter{
+		scanner: scanner{reader: r, paths: f.parent.Paths, blocks: parent.blocks, sharing: true},
+		layout:  f.child.Layout, list: newPathList(f.parent.Paths, true), job: job, coldCodec: dense, tidyBytes: s.opts.MoveBytes,
+	}
 	f.out = make([]block, 0, len(parent.blocks)+len(parent.blocks)/64)
 
 	previous := []byte{}
@@ -64,7 +67,7 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[me
 	if f.endBlock(); f.err != nil {
 		return nil, f.err
 	}
-	f.child.Docs, f.child.Ranges = uint64(f.docs), f.layout.ranges(f.out)
+	f.child.Docs, f.child.Paths, f.child.Ranges = uint64(f.docs), f.list.paths, f.layout.ranges(f.out)
 	return job.publish(r, f.child, f.out, s.opts.MoveBytes)
 }
 

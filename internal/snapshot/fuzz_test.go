@@ -34,7 +34,7 @@ func FuzzHotPart(f *testing.F) {
 		var rec record
 		var d document
 		for r := wire.NewReader(hot); r.Len() > 0; {
-			if rec.read(r); d.decode(&rec) != nil {
+			if rec.read(r); d.decode(&rec, snaps[2].manifest.Paths) != nil {
 				continue
 			}
 			for _, e := range d.entries {

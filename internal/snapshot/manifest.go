@@ -16,7 +16,7 @@ import (
 
 const (
 	// version is the first byte of a manifest, a difference and an index frame.
-	version = 2
+	version = 3
 	// maxAncestors bounds the history that a manifest carries.
 	maxAncestors = 256
 )
@@ -33,6 +33,7 @@ type Manifest struct {
 	Digest    merge.Digest
 	Docs      uint64 // keys stored, with system documents and those that hold only quarantine
 	Layout    Layout
+	Paths     []merge.Path // those that records name by position
 	Ranges    []Range
 }
 
@@ -77,6 +78,10 @@ func (m *Manifest) Encode() []byte {
 	b = epoch.AppendVoters(b, m.Voters)
 	b = wire.AppendUint64(wire.AppendUint64(b, m.Digest[0]), m.Digest[1])
 	b = m.Layout.append(wire.AppendUvarint(b, m.Docs))
+	b = wire.AppendUvarint(b, uint64(len(m.Paths)))
+	for _, path := range m.Paths {
+		b = wire.AppendString(b, string(path))
+	}
 	b = wire.AppendUvarint(b, uint64(len(m.Ranges)))
 	for _, r := range m.Ranges {
 		b = wire.AppendUvarint(wire.AppendString(b, r.Last), uint64(r.Docs))
@@ -117,6 +122,9 @@ func readManifest(r *wire.Reader) *Manifest {
 	m.Voters = epoch.ReadVoters(r)
 	m.Digest = merge.Digest{r.Uint64(), r.Uint64()}
 	m.Docs, m.Layout = r.Uvarint(), readLayout(r)
+	for range r.Count(1) {
+		m.Paths = append(m.Paths, merge.Path(r.Text()))
+	}
 	for i := range r.Count(sha256.Size) {
 		m.Ranges = append(m.Ranges, Range{r.Text(), readSize(r), readSize(r), readSize(r), epoch.ReadHash(r)})
 		if m.Ranges[i].Last <= m.after(i) || m.Ranges[i].Docs == 0 {

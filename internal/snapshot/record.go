@@ -1,6 +1,8 @@
 package snapshot
 
 import (
+	"cmp"
+
 	"tideline/internal/clock"
 	"tideline/internal/merge"
 	"tideline/internal/wire"
@@ -83,7 +85,7 @@ func fieldEnd(entries []merge.Entry, i int) int {
 const (
 	kindMask = 0x0f
 
-	hasPath   = 1 << (iota + 3) // the path is not the previous entry's
+	nextPath  = 1 << (iota + 3) // the path follows, in the manifest's list, the last that was taken from there
 	isFar                       // the value is in the cold part
 	isLater                     // the dot, time or stamps are not those of the life's first entry
 	hasLife                     // a life starts here
@@ -92,6 +94,7 @@ const (
 	hasTag
 	hasMarks
 	isGuarded
+	otherPath // the path is neither that nor the previous entry's
 )
 
 func flagIf(set bool, flag uint64) uint64 {
@@ -112,17 +115,30 @@ type origin struct {
 
 // appendBody encodes the document. It also returns the size of its long values,
 // and whether they are just those of d.far.
-func (d *document) appendBody(b []byte, layout *Layout) (_ []byte, farBytes uint32, sameFar bool) {
+func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byte, farBytes uint32, sameFar bool) {
 	sameFar = true
 	var fars uint32
 	b = wire.AppendUvarint(wire.AppendUvarint(b, d.placed), d.shaped)
 	var o origin
 	var path merge.Path
+	var fields, lastListed int
 	for i := range d.entries {
 		e, a := &d.entries[i], d.ages[i]
-		head := uint64(e.Kind) | flagIf(e.Path != path, hasPath) | flagIf(e.Tag != 0, hasTag) |
+		head := uint64(e.Kind) | flagIf(e.Tag != 0, hasTag) |
 			flagIf(len(e.Marks) > 0, hasMarks) | flagIf(e.Guarded, isGuarded) |
 			flagIf(e.Far != 0 || layout.isFar(e), isFar)
+		listed := 0
+		if e.Path != path {
+			if path, fields = e.Path, fields+1; fields <= listedFields {
+				listed = list.position(path, lastListed)
+			}
+			if listed == lastListed+1 {
+				head |= nextPath
+			} else {
+				head |= otherPath
+			}
+			lastListed = cmp.Or(listed, lastListed)
+		}
 		if i == 0 || e.Life != o.life {
 			head, o = head|hasLife, origin{e.Life, e.Time, a.value}
 		}
@@ -134,8 +150,10 @@ func (d *document) appendBody(b []byte, layout *Layout) (_ []byte, farBytes uint
 		if head&hasLife != 0 {
 			b = wire.AppendUvarint(wire.AppendVarint(o.life.Append(b), o.time), o.stamp)
 		}
-		if head&hasPath != 0 {
-			b, path = wire.AppendString(b, string(e.Path)), e.Path
+		if head&otherPath != 0 {
+			if b = wire.AppendUvarint(b, uint64(listed)); listed == 0 {
+				b = wire.AppendString(b, string(path))
+			}
 		}
 		if head&hasWriter != 0 {
 			b = wire.AppendUint64(b, uint64(e.Writer))
@@ -167,21 +185,32 @@ func (d *document) appendBody(b []byte, layout *Layout) (_ []byte, farBytes uint
 }
 
 // decode is the inverse of appendBody. It reuses d's slices.
-func (d *document) decode(rec *record) error {
+func (d *document) decode(rec *record, paths []merge.Path) error {
 	d.reset(rec.key)
 	r := wire.NewReader(rec.body)
 	d.stamp, d.unsettled, d.placed, d.shaped = rec.stamp, rec.unsettled, r.Uvarint(), r.Uvarint()
 	var o origin
 	var path merge.Path
 	d.far, d.seal = rec.far, rec.seal
-	farEnd := 0
+	var farEnd, lastListed int
 	for r.Len() > 0 {
 		head := r.Uvarint()
 		if head&hasLife != 0 {
 			o = origin{clock.ReadDot(r), r.Varint(), r.Uvarint()}
 		}
-		if head&hasPath != 0 {
-			path = merge.Path(r.Text())
+		if head&(nextPath|otherPath) != 0 {
+			listed := lastListed + 1
+			if head&otherPath != 0 {
+				listed = readSize(r)
+			}
+			switch {
+			case listed == 0:
+				path = merge.Path(r.Text())
+			case listed <= len(paths):
+				path, lastListed = paths[listed-1], listed
+			default:
+				r.Fail()
+			}
 		}
 		d.entries = append(d.entries, merge.Entry{})
 		e, a := &d.entries[len(d.entries)-1], age{o.stamp, o.stamp}

@@ -26,6 +26,7 @@ func (s *Shelf) Build(ctx context.Context, m *Manifest, base *Snapshot) (*Builde
 		ranges: make([][]block, len(m.Ranges)), whole: make([]bool, len(m.Ranges)),
 	}
 	b.job.holding = true
+	b.scratch = rewriter{layout: m.Layout, list: newPathList(m.Paths, false), job: b.job, coldCodec: fast}
 	b.journal = journal{job: b.job, id: b.id, manifest: m}
 	if base != nil {
 		b.base = base.Retain()
@@ -114,9 +115,9 @@ func (b *Builder) borrowCatalogs(ctx context.Context) (catalogs []*catalog, repa
 
 // basis is blocks of an ancestor that cover all the keys of one range.
 type basis struct {
-	number  uint64
-	blocks  []block
-	damaged *atomic.Bool
+	manifest *Manifest
+	blocks   []block
+	damaged  *atomic.Bool
 }
 
 // bases lists what a range could be built on, newest first.
@@ -137,12 +138,12 @@ func (b *Builder) bases(rng int) iter.Seq[basis] {
 			first := sort.Search(len(ranges), func(i int) bool { return ranges[i].Last > m.after(rng) })
 			last := sort.Search(len(ranges), func(i int) bool { return ranges[i].Last >= m.Ranges[rng].Last })
 			blocks, ok := c.span(first, min(last, len(ranges)-1))
-			if ok && !yield(basis{number: c.id.Number, blocks: blocks}) {
+			if ok && !yield(basis{manifest: c.manifest, blocks: blocks}) {
 				return
 			}
 		}
 		if base != nil {
-			yield(basis{base.id.Number, base.blocks, &base.damaged})
+			yield(basis{base.manifest, base.blocks, &base.damaged})
 		}
 	}
 }

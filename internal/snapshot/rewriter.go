@@ -14,6 +14,7 @@ import (
 type rewriter struct {
 	scanner // the old blocks; its err is the rewriter's too
 	layout  Layout
+	list    *pathList // for the new blocks
 	job     *job
 	// coldCodec is for new cold parts. They last for many epochs, so a fold takes
 	// the time to make them small. A builder has a rejoin waiting, and does not.
@@ -29,6 +30,18 @@ type rewriter struct {
 	lastKey, hot  []byte
 	values, seals draft
 	scratch       []byte
+}
+
+// restart forgets all that was written, and turns to other old blocks.
+func (w *rewriter) restart(old scanner) {
+	w.scanner, w.out, w.docs, w.bytes = old, nil, 0, 0
+	w.startBlock()
+}
+
+func (w *rewriter) startBlock() {
+	w.next, w.hot = block{}, w.hot[:0]
+	w.values.reset()
+	w.seals.reset()
 }
 
 // shareBlock takes over the current old block as it is, if that gives the same
@@ -99,7 +112,7 @@ func (w *rewriter) take(d *document) bool {
 func (w *rewriter) put(d *document) {
 	rec := record{key: d.key, stamp: d.stamp, unsettled: d.unsettled}
 	var sameFar bool
-	w.scratch, rec.far.size, sameFar = d.appendBody(w.scratch[:0], &w.layout)
+	w.scratch, rec.far.size, sameFar = d.appendBody(w.scratch[:0], &w.layout, w.list)
 	start := len(w.hot)
 	w.hot = wire.AppendString(rec.appendHead(w.hot), w.scratch)
 	switch {
@@ -145,9 +158,7 @@ func (w *rewriter) endBlock() {
 		return
 	}
 	w.out = append(w.out, b)
-	w.next, w.hot = block{}, w.hot[:0]
-	w.values.reset()
-	w.seals.reset()
+	w.startBlock()
 }
 
 func (w *rewriter) store(to *packWriter, raw []byte, c codec) (part, error) {

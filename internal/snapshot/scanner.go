@@ -1,6 +1,9 @@
 package snapshot
 
-import "tideline/internal/wire"
+import (
+	"tideline/internal/merge"
+	"tideline/internal/wire"
+)
 
 // scanner walks the records of consecutive blocks. It reads a block only when
 // asked for one of its records. After an error it has no more of them.
@@ -9,8 +12,9 @@ import "tideline/internal/wire"
 // decoded from it, last only until the next block is read.
 type scanner struct {
 	*reader
-	blocks   []block // those left; the first is the current one
-	passed   int32   // records passed in the current block
+	paths    []merge.Path // their manifest's
+	blocks   []block      // those left; the first is the current one
+	passed   int32        // records passed in the current block
 	lastRead *block
 	records  wire.Reader // its records after rec
 	cold     []extent    // its cold extents after rec's
@@ -73,7 +77,7 @@ func (s *scanner) fail(err error) bool {
 
 // decode decodes the record that peek found.
 func (s *scanner) decode(d *document) bool {
-	return d.decode(&s.rec) == nil || s.fail(s.damage(&s.lastRead.hot, "is malformed"))
+	return d.decode(&s.rec, s.paths) == nil || s.fail(s.damage(&s.lastRead.hot, "is malformed"))
 }
 
 // pass moves beyond the record that peek found.
