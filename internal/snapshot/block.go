@@ -49,6 +49,8 @@ type place struct {
 	crc           uint32 // of the stored bytes
 }
 
+func (p place) follows(o place) bool { return p.pack == o.pack && p.offset == o.offset+o.bytes }
+
 // parts lists every part that the block refers to.
 func (b *block) parts(yield func(*part) bool) {
 	more := yield(&b.hot) && (b.seals.rawBytes == 0 || yield(&b.seals))

@@ -23,6 +23,7 @@ type Builder struct {
 	shelf    *Shelf
 	id       epoch.ID
 	manifest *Manifest
+	primer   func() *primer
 	base     *Snapshot  // may be nil
 	older    []*catalog // unfinished builds of ancestors, newest first
 
@@ -32,6 +33,7 @@ type Builder struct {
 	journal journal
 	failed  error
 	scratch rewriter // its buffers serve one range after another
+	decoder deltaDecoder
 
 	mu     sync.Mutex
 	ranges [][]block // nil where missing
@@ -88,7 +90,7 @@ func (b *Builder) Diff(ctx context.Context, rng int, since uint64) ([]byte, erro
 	if blocks == nil {
 		return nil, fmt.Errorf("range %d of epoch %s has not been built", rng, b.id)
 	}
-	out, err := diff(&reader{shelf: b.shelf, pace: &pacer{ctx: ctx}}, b.manifest, rng, blocks, since)
+	out, err := diff(&reader{shelf: b.shelf, pace: &pacer{ctx: ctx}}, b.primer(), rng, blocks, since)
 	if errors.Is(err, vfs.ErrDamaged) {
 		b.set(rng, nil)
 	}
@@ -152,7 +154,7 @@ func (b *Builder) decode(pace *pacer, rng int, since uint64, in *wire.Reader) ([
 			w := &b.scratch
 			r := &reader{shelf: b.shelf, damaged: base.damaged, pace: pace}
 			w.restart(scanner{reader: r, paths: base.manifest.Paths, blocks: base.blocks, sharing: true})
-			return applyDelta(in, b.manifest, rng, since, w)
+			return b.decoder.apply(in, b.primer(), rng, since, w)
 		}
 	}
 	return nil, fmt.Errorf("no base numbered %d: %w", since, ErrMismatch)

@@ -85,7 +85,7 @@ const (
 )
 
 // appendColumns starts with a bit for each column, set unless it is empty.
-func appendColumns(out []byte, cols *[columns][]byte, pace *pacer) ([]byte, error) {
+func appendColumns(out []byte, cols *[columns][]byte, p *primer, pace *pacer) ([]byte, error) {
 	var present uint64
 	for i, col := range cols {
 		present |= flagIf(len(col) > 0, 1<<i)
@@ -93,10 +93,15 @@ func appendColumns(out []byte, cols *[columns][]byte, pace *pacer) ([]byte, erro
 	out = wire.AppendUint64(out, present)
 	var stored []byte
 	for i, col := range cols {
-		if len(col) > 0 {
-			stored = compress(stored[:0], col, columnCodec(i))
-			out = wire.AppendString(wire.AppendUvarint(out, uint64(len(col))), stored)
+		if len(col) == 0 {
+			continue
 		}
+		if i == birthColumn && len(p.Phrases) > 0 && len(col) <= maxPhrasedBytes {
+			stored = compressBirths(stored[:0], col, p.book())
+		} else {
+			stored = compress(stored[:0], col, columnCodec(i))
+		}
+		out = wire.AppendString(wire.AppendUvarint(out, uint64(len(col))), stored)
 		if err := pace.spend(len(col)); err != nil {
 			return nil, err
 		}
@@ -104,22 +109,49 @@ func appendColumns(out []byte, cols *[columns][]byte, pace *pacer) ([]byte, erro
 	return out, nil
 }
 
-// readColumns decompresses at most room bytes.
-func readColumns(in *wire.Reader, cols *[columns]wire.Reader, room int) bool {
+// maxPhrasedBytes keeps one column from holding the processor for long.
+const maxPhrasedBytes = 1 << 20
+
+// compressBirths tries a general compressor too, unless the phrases do better
+// than it commonly does: they may have been learnt from other kinds of document.
+func compressBirths(dst, col []byte, book *phrasebook) []byte {
+	dst, ok := book.compress(dst, stringOf(col))
+	if ok && len(dst) <= len(col)/4 {
+		return dst
+	}
+	if general := compress(nil, col, columnCodec(birthColumn)); !ok || len(general) < len(dst) {
+		return general
+	}
+	return dst
+}
+
+// columnReader holds a delta's columns, in memory that serves one after another.
+type columnReader struct {
+	cols  [columns]wire.Reader
+	rooms [columns][]byte
+}
+
+// read decompresses at most limit bytes.
+func (c *columnReader) read(in *wire.Reader, limit int, phrases []string) bool {
 	present := in.Uint64()
-	for i := range cols {
-		if present&(1<<i) == 0 {
-			continue
+	for i := range c.cols {
+		var text string
+		if present&(1<<i) != 0 {
+			size, stored := readSize(in), in.Text()
+			if limit -= size; limit < 0 {
+				return false
+			}
+			var err error
+			if stored != "" && codec(stored[0]) == phrased {
+				text, err = expandPhrases(&c.rooms[i], stored[1:], size, phrases)
+			} else {
+				text, err = decompress(&c.rooms[i], bytesOf(stored), size)
+			}
+			if err != nil {
+				return false
+			}
 		}
-		size := readSize(in)
-		if room -= size; room < 0 {
-			return false
-		}
-		text, err := decompress(nil, bytesOf(in.Text()), size)
-		if err != nil {
-			return false
-		}
-		cols[i] = *wire.NewReader(text)
+		c.cols[i] = *wire.NewReader(text)
 	}
 	return in.Done() == nil
 }

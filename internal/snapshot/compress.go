@@ -20,6 +20,7 @@ const (
 	fast          // S2
 	dense         // Zstandard
 	entropy       // FSE: each byte by its frequency alone
+	phrased       // positions in the manifest's phrases; only for a delta's columns
 	denser        // Zstandard with twice the effort; it is marked as dense
 
 	// Nearly every hot part is rewritten by every fold.

@@ -9,18 +9,20 @@ import (
 // maxDeltaGrowth bounds a delta's columns, as a multiple of the range's own size.
 const maxDeltaGrowth = 8
 
-// applyDelta is the inverse of encodeDelta. The rewriter's old blocks must
+// apply is the inverse of encodeDelta. The rewriter's old blocks must
 // cover the range's keys. The caller checks the range's hash; the checks here
 // only keep a wrong delta from taking more memory or time than a right one.
-func applyDelta(in *wire.Reader, m *Manifest, rng int, since uint64, w *rewriter) ([]block, error) {
-	want := m.Ranges[rng]
+func (dec *deltaDecoder) apply(in *wire.Reader, p *primer, rng int, since uint64, w *rewriter) ([]block, error) {
+	want := p.Ranges[rng]
 	room := want.HotBytes + want.ColdBytes
-	dec := deltaDecoder{manifest: m, since: since, key: m.after(rng), entriesLeft: want.HotBytes / 2}
-	dec.start(m.Cut)
-	if !readColumns(in, &dec.cols, maxDeltaGrowth*room) {
+	if !dec.read(in, maxDeltaGrowth*room, p.Phrases) {
 		return nil, ErrMismatch
 	}
-	w.seek(m.after(rng) + "\x00")
+	dec.start(p)
+	dec.since, dec.key, dec.entriesLeft, dec.shapes = since, p.after(rng), want.HotBytes/2, [groups][]shape{}
+	packed := &dec.cols[bitColumn]
+	dec.bits = bitReader{in: bytesOf(packed.Fixed(packed.Len()))}
+	w.seek(p.after(rng) + "\x00")
 	ok := true
 	for skips := &dec.cols[skipColumn]; ok && w.err == nil && skips.Len() > 0; {
 		position := w.docs + readSize(skips)
@@ -42,18 +44,18 @@ func applyDelta(in *wire.Reader, m *Manifest, rng int, since uint64, w *rewriter
 	for i := range dec.cols {
 		ok = ok && dec.cols[i].Done() == nil
 	}
-	if !ok {
+	if !ok || !dec.bits.done() {
 		return nil, ErrMismatch
 	}
 	return w.out, nil
 }
 
+// deltaDecoder's memory serves one range after another.
 type deltaDecoder struct {
 	dictionary
-	manifest    *Manifest
+	columnReader
 	since       uint64
 	key         string // the last one sent
-	cols        [columns]wire.Reader
 	bits        bitReader
 	entriesLeft int // no entry of the range takes less than two bytes
 	old, new    document
@@ -67,7 +69,7 @@ type deltaDecoder struct {
 func (dec *deltaDecoder) document(w *rewriter) bool {
 	old, d, names, stamps := &dec.old, &dec.new, &dec.cols[nameColumn], &dec.cols[stampColumn]
 	flags := dec.cols[docColumn].Uvarint()
-	stamp := dec.manifest.Number - flags>>3
+	stamp := dec.primer.Number - flags>>3
 	if flags&docPlaced != 0 {
 		shared := readSize(names)
 		if shared > len(dec.key) {

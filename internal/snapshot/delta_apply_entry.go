@@ -60,9 +60,9 @@ func (dec *deltaDecoder) change(e *merge.Entry, writerCode, stamp uint64, f *fie
 		var w *writerState
 		e.Writer, w = dec.writer(writerCode, f)
 		set = dec.distance(w, f)
-		e.Seq = dec.guessSeq(w, stamp) + clock.Seq(dec.bits.get(&dec.cols, set+seqColumn))
+		e.Seq = dec.guessSeq(w, stamp) + clock.Seq(dec.bits.get(dec.cols[set+seqColumn].Byte()))
 		guess, at := dec.guessTime(w, e.Seq)
-		e.Time = guess + dec.bits.get(&dec.cols, set+timeColumn)
+		e.Time = guess + dec.bits.get(dec.cols[set+timeColumn].Byte())
 		dec.saw(w, at, e, stamp, f)
 	}
 	switch {
@@ -98,7 +98,7 @@ func (dec *deltaDecoder) edit(group int) string {
 	if s.digits == 0 {
 		return s.after
 	}
-	dec.made = s.append(dec.made, int64(dec.bits.getUnsigned(&dec.cols, group+numberColumn)))
+	dec.made = s.append(dec.made, int64(dec.bits.getUnsigned(dec.cols[group+numberColumn].Byte())))
 	return stringOf(dec.made[start:])
 }
 
@@ -113,7 +113,7 @@ func (dec *deltaDecoder) writer(code uint64, f *fieldContext) (id clock.WriterID
 	case unknownWriter:
 		id, w = clock.WriterID(dec.cols[extraColumn].Uint64()), &dec.unknown
 	default:
-		gap := (code-otherWriter)<<f.gapBits | dec.bits.getBits(&dec.cols, f.gapBits)
+		gap := (code-otherWriter)<<f.gapBits | dec.bits.getBits(f.gapBits)
 		w = &dec.writers[(uint64(f.position)+gap)%uint64(len(dec.writers))]
 		id = w.id
 	}
@@ -124,5 +124,5 @@ func (dec *deltaDecoder) writer(code uint64, f *fieldContext) (id clock.WriterID
 func (dec *deltaDecoder) plainDot(ofLife clock.WriterID) clock.Dot {
 	f := dec.context(lastGroup, ofLife, 1)
 	id, w := dec.writer(dec.cols[lastGroup+writerColumn].Uvarint(), &f)
-	return clock.Dot{Writer: id, Seq: w.cut + clock.Seq(dec.bits.get(&dec.cols, distant+seqColumn))}
+	return clock.Dot{Writer: id, Seq: w.cut + clock.Seq(dec.bits.get(dec.cols[distant+seqColumn].Byte()))}
 }

@@ -20,15 +20,16 @@ import (
 //     Otherwise the list is sent, and the receiver drops any others.
 //   - a field's stamp: all of its entries. Otherwise they are listed.
 //   - a value's stamp: that entry, so only its slot and marks are sent.
-func encodeDelta(out []byte, r *reader, m *Manifest, rng int, blocks []block, since uint64) ([]byte, error) {
-	enc := deltaEncoder{reader: r, manifest: m, since: since, key: m.after(rng)}
-	enc.start(m.Cut)
-	enc.cols = spareColumns.Get().(*[columns][]byte)
-	defer spareColumns.Put(enc.cols)
+func encodeDelta(out []byte, r *reader, p *primer, rng int, blocks []block, since uint64) ([]byte, error) {
+	enc := spareEncoders.Get().(*deltaEncoder)
+	defer spareEncoders.Put(enc)
+	enc.reader, enc.since, enc.key, enc.known = r, since, p.after(rng), [groups]map[shape]byte{}
+	enc.start(p)
 	for i, col := range enc.cols {
 		enc.cols[i] = col[:0]
 	}
-	s := scanner{reader: r, paths: m.Paths, blocks: blocks}
+	enc.bits = bitWriter{out: enc.cols[bitColumn]}
+	s := scanner{reader: r, paths: p.Paths, blocks: blocks}
 	var d document
 	for skipped := uint64(0); len(s.blocks) > 0; {
 		if b := s.untouched(); b != nil && b.stamp <= since {
@@ -55,22 +56,21 @@ func encodeDelta(out []byte, r *reader, m *Manifest, rng int, blocks []block, si
 	if s.err != nil {
 		return nil, s.err
 	}
-	enc.bits.flush(enc.cols)
-	return appendColumns(out, enc.cols, r.pace)
+	enc.cols[bitColumn] = enc.bits.finish()
+	return appendColumns(out, &enc.cols, p, r.pace)
 }
 
-// spareColumns saves growing sixty slices afresh for each of a thousand ranges.
-var spareColumns = sync.Pool{New: func() any { return new([columns][]byte) }}
+// spareEncoders saves growing hundreds of slices afresh for each of a thousand ranges.
+var spareEncoders = sync.Pool{New: func() any { return new(deltaEncoder) }}
 
 type deltaEncoder struct {
 	*reader
 	dictionary
-	manifest *Manifest
-	since    uint64
-	key      string // the last one sent
-	cols     *[columns][]byte
-	bits     bitWriter
-	known    [groups]map[shape]byte // each group's shapes, numbered from 1
+	since uint64
+	key   string // the last one sent
+	cols  [columns][]byte
+	bits  bitWriter
+	known [groups]map[shape]byte // each group's shapes, numbered from 1
 }
 
 func (enc *deltaEncoder) uvarint(col int, v uint64) {
@@ -88,7 +88,7 @@ func (enc *deltaEncoder) byte(col int, b byte) {
 
 func (enc *deltaEncoder) document(d *document) error {
 	flags := flagIf(d.placed > enc.since, docPlaced) | flagIf(d.shaped > enc.since, docShaped) | flagIf(d.unsettled, docUnsettled)
-	enc.uvarint(docColumn, flags|(enc.manifest.Number-d.stamp)<<3)
+	enc.uvarint(docColumn, flags|(enc.primer.Number-d.stamp)<<3)
 	if flags&docPlaced != 0 {
 		shared := 0
 		for shared < min(len(d.key), len(enc.key)) && d.key[shared] == enc.key[shared] {

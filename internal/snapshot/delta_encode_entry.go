@@ -38,9 +38,9 @@ func (enc *deltaEncoder) entry(d *document, i int, f *fieldContext) error {
 	} else {
 		w := enc.writer(e.Writer, f)
 		set = enc.distance(w, f)
-		enc.bits.put(enc.cols, set+seqColumn, int64(e.Seq-enc.guessSeq(w, a.value)))
+		enc.byte(set+seqColumn, enc.bits.put(int64(e.Seq-enc.guessSeq(w, a.value))))
 		guess, at := enc.guessTime(w, e.Seq)
-		enc.bits.put(enc.cols, set+timeColumn, e.Time-guess)
+		enc.byte(set+timeColumn, enc.bits.put(e.Time-guess))
 		enc.saw(w, at, e, a.value, f)
 	}
 	value := e.Value
@@ -79,7 +79,7 @@ func (enc *deltaEncoder) edit(value string, group int) {
 	}
 	if enc.byte(group+shapeColumn, code); code != 0 {
 		if s.digits != 0 {
-			enc.bits.putUnsigned(enc.cols, group+numberColumn, uint64(number))
+			enc.byte(group+numberColumn, enc.bits.putUnsigned(uint64(number)))
 		}
 		return
 	}
@@ -107,7 +107,7 @@ func (enc *deltaEncoder) writer(w clock.WriterID, f *fieldContext) *writerState 
 		code, enc.cols[extraColumn] = unknownWriter, wire.AppendUint64(enc.cols[extraColumn], uint64(w))
 	default:
 		gap := uint64((state.position - f.position + len(enc.writers)) % len(enc.writers))
-		enc.bits.putBits(enc.cols, gap, f.gapBits)
+		enc.bits.putBits(gap, f.gapBits)
 		code = otherWriter + gap>>f.gapBits
 	}
 	f.position = state.position
@@ -119,5 +119,5 @@ func (enc *deltaEncoder) writer(w clock.WriterID, f *fieldContext) *writerState 
 func (enc *deltaEncoder) plainDot(dot clock.Dot, ofLife clock.WriterID) {
 	f := enc.context(lastGroup, ofLife, 1)
 	w := enc.writer(dot.Writer, &f)
-	enc.bits.put(enc.cols, distant+seqColumn, int64(dot.Seq-w.cut))
+	enc.byte(distant+seqColumn, enc.bits.put(int64(dot.Seq-w.cut)))
 }

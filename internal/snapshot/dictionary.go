@@ -13,6 +13,7 @@ import (
 // Its writers come from the manifest's cut, so no delta has to spell them out.
 // A wrong prediction costs bits and nothing else.
 type dictionary struct {
+	primer  *primer
 	writers []writerState // in order, starting with the zero writer
 	unknown writerState   // shared by any writers that the cut lacks
 
@@ -50,12 +51,12 @@ const (
 	maxVotes   = 16
 )
 
-func (d *dictionary) start(cut clock.Vector) {
-	d.writers = make([]writerState, 1, len(cut)+1)
-	for _, dot := range cut.Dots() {
-		if dot.Writer != 0 {
-			d.writers = append(d.writers, writerState{id: dot.Writer, position: len(d.writers), cut: dot.Seq})
-		}
+// start forgets the last delta, but keeps its memory.
+func (d *dictionary) start(p *primer) {
+	*d = dictionary{primer: p, writers: slices.Grow(d.writers[:0], len(p.writers))[:len(p.writers)]}
+	for i, dot := range p.writers {
+		w := &d.writers[i]
+		*w = writerState{id: dot.Writer, position: i, cut: dot.Seq, samples: w.samples[:0]}
 	}
 	d.favourite = &d.writers[0]
 }
@@ -64,14 +65,10 @@ func (d *dictionary) find(w clock.WriterID) *writerState {
 	if w == d.favourite.id {
 		return d.favourite
 	}
-	i := 0
-	for n := len(d.writers); n > 1; n -= n / 2 {
-		i += n / 2 * (1 - less(uint64(w), uint64(d.writers[i+n/2].id)))
+	if i, ok := d.primer.positions[w]; ok {
+		return &d.writers[i]
 	}
-	if d.writers[i].id != w {
-		return &d.unknown
-	}
-	return &d.writers[i]
+	return &d.unknown
 }
 
 // fieldContext is what is known of the field being coded.
@@ -164,9 +161,6 @@ func (d *dictionary) saw(w *writerState, at int, e *merge.Entry, stamp uint64, f
 	lag := uint64(w.cut - e.Seq)
 	d.dot, d.time, w.lastTime = e.Dot(), e.Time, e.Time
 	if len(w.samples) < maxSamples && (at == len(w.samples) || w.samples[at].lag != lag) {
-		if w.samples == nil {
-			w.samples = make([]sample, 0, minSamples+1) // all that most writers need
-		}
 		w.samples = slices.Insert(w.samples, at, sample{lag, e.Time})
 	}
 	if d.distance(w, f) == near {

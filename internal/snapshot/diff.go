@@ -18,16 +18,16 @@ type Source interface {
 	Diff(ctx context.Context, rng int, since uint64) ([]byte, error)
 }
 
-func diff(r *reader, m *Manifest, rng int, blocks []block, since uint64) ([]byte, error) {
+func diff(r *reader, p *primer, rng int, blocks []block, since uint64) ([]byte, error) {
 	out := wire.AppendUvarint([]byte{version}, since)
 	err := r.pace.ctx.Err()
 	if err == nil && since == 0 {
 		out, err = encodeWhole(out, r, blocks)
 	} else if err == nil {
-		out, err = encodeDelta(out, r, m, rng, blocks, since)
+		out, err = encodeDelta(out, r, p, rng, blocks, since)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read range %d of epoch %d: %w", rng, m.Number, err)
+		return nil, fmt.Errorf("read range %d of epoch %d: %w", rng, p.Number, err)
 	}
 	return out, nil
 }

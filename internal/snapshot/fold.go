@@ -67,6 +67,13 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[me
 	if f.endBlock(); f.err != nil {
 		return nil, f.err
 	}
+	// Every delta to this epoch will carry the sample, so the phrases pay their way.
+	if len(f.sample) >= f.layout.SampleBytes && f.parent.Number > 0 {
+		var err error
+		if f.child.Phrases, err = learnPhrases(stringOf(f.sample), f.pace); err != nil {
+			return nil, err
+		}
+	}
 	f.child.Docs, f.child.Paths, f.child.Ranges = uint64(f.docs), f.list.paths, f.layout.ranges(f.out)
 	return job.publish(r, f.child, f.out, s.opts.MoveBytes)
 }
@@ -91,6 +98,7 @@ type folder struct {
 	parent, child *Manifest
 	gap           bool // a key has vanished since the last document written
 	old, new      document
+	sample        []byte // see noteBirths
 	// Scratch space: allocating these for each document would keep the collector busy.
 	joined, folded []merge.Entry
 	before, after  merge.State
@@ -130,6 +138,7 @@ func (f *folder) merge(change merge.Doc) error {
 	}
 
 	f.child.Eras.Note(change.Entries)
+	f.noteBirths(change.Entries)
 	f.joined = merge.Join(f.joined[:0], old.entries, change.Entries)
 	f.folded = f.after.Fold(f.folded, f.joined, f.child.Cut, f.parent.Eras)
 	state := f.after.Resolve(f.folded, f.child.Cut)

@@ -65,7 +65,7 @@ func FuzzDiff(f *testing.F) {
 	target := snaps[2]
 	for rng := range target.Manifest().Ranges {
 		f.Add(uint8(rng), false, must(target.Diff(f.Context(), rng, 0)))
-		f.Add(uint8(rng), true, uncompressed(must(target.Diff(f.Context(), rng, 1))))
+		f.Add(uint8(rng), true, uncompressed(must(target.Diff(f.Context(), rng, 1)), target.manifest.Phrases))
 	}
 	f.Fuzz(func(t *testing.T, rng uint8, delta bool, diff []byte) {
 		_, base := diskWith(t, 1, snaps[0])
@@ -81,7 +81,8 @@ func FuzzDiff(f *testing.F) {
 
 func FuzzDecompress(f *testing.F) {
 	text := bytes.Repeat([]byte("some text, and some more"), 10)
-	for c := range denser + 1 {
+	codecs := []codec{plain, fast, dense, entropy, denser}
+	for _, c := range codecs {
 		f.Add(compress(nil, text, c), uint16(len(text)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte, size uint16) {
@@ -89,7 +90,7 @@ func FuzzDecompress(f *testing.F) {
 			t.Fatalf("got %d bytes, want %d", len(raw), size)
 		}
 		// The coders are shared, so they must be none the worse for that.
-		c := codec(size) % (denser + 1)
+		c := codecs[int(size)%len(codecs)]
 		if raw, err := decompress(nil, compress(nil, data, c), len(data)); err != nil || raw != string(data) {
 			t.Fatalf("codec %d gave back %q, %v", c, raw, err)
 		}
@@ -108,11 +109,11 @@ func FuzzShape(f *testing.F) {
 }
 
 // uncompressed spells a delta's columns out, so that mutations reach their content.
-func uncompressed(delta []byte) []byte {
-	var cols [columns]wire.Reader
-	readColumns(wire.NewReader(string(delta[2:])), &cols, maxSize)
+func uncompressed(delta []byte, phrases []string) []byte {
+	var cols columnReader
+	cols.read(wire.NewReader(string(delta[2:])), maxSize, phrases)
 	out := delta[:10:10]
-	for _, col := range cols {
+	for _, col := range cols.cols {
 		if col.Len() > 0 {
 			out = wire.AppendString(wire.AppendUvarint(out, uint64(col.Len())), string([]byte{byte(plain)})+col.Rest())
 		}

@@ -19,6 +19,7 @@ type Layout struct {
 	BlockBytes  int // a block ends once its hot part has reached this size
 	RangeBlocks int // past a quarter of RangeBytes, one block in this many ends a range
 	RangeBytes  int // a range ends once it has reached this size, uncompressed
+	SampleBytes int // a fold that creates this much of values learns phrases from them
 }
 
 // minFarBytes is the longest value that merging may need to look at.
@@ -32,6 +33,7 @@ func (l *Layout) withDefaults() Layout {
 		BlockBytes:  cmp.Or(l.BlockBytes, 64<<10),
 		RangeBlocks: cmp.Or(l.RangeBlocks, 48),
 		RangeBytes:  cmp.Or(l.RangeBytes, 8<<20),
+		SampleBytes: cmp.Or(l.SampleBytes, 1<<20),
 	}
 }
 
@@ -71,14 +73,14 @@ func (l *Layout) ranges(blocks []block) []Range {
 }
 
 func (l *Layout) append(b []byte) []byte {
-	for _, v := range [...]int{l.FarBytes, l.ColdBytes, l.BlockDocs, l.BlockBytes, l.RangeBlocks, l.RangeBytes} {
+	for _, v := range [...]int{l.FarBytes, l.ColdBytes, l.BlockDocs, l.BlockBytes, l.RangeBlocks, l.RangeBytes, l.SampleBytes} {
 		b = wire.AppendUvarint(b, uint64(v))
 	}
 	return b
 }
 
 func readLayout(r *wire.Reader) Layout {
-	l := Layout{readSize(r), readSize(r), readSize(r), readSize(r), readSize(r), readSize(r)}
+	l := Layout{readSize(r), readSize(r), readSize(r), readSize(r), readSize(r), readSize(r), readSize(r)}
 	if l != l.withDefaults() {
 		r.Fail()
 	}

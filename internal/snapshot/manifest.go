@@ -34,6 +34,7 @@ type Manifest struct {
 	Docs      uint64 // keys stored, with system documents and those that hold only quarantine
 	Layout    Layout
 	Paths     []merge.Path // those that records name by position
+	Phrases   []string     // those that deltas may name by position
 	Ranges    []Range
 }
 
@@ -78,10 +79,7 @@ func (m *Manifest) Encode() []byte {
 	b = epoch.AppendVoters(b, m.Voters)
 	b = wire.AppendUint64(wire.AppendUint64(b, m.Digest[0]), m.Digest[1])
 	b = m.Layout.append(wire.AppendUvarint(b, m.Docs))
-	b = wire.AppendUvarint(b, uint64(len(m.Paths)))
-	for _, path := range m.Paths {
-		b = wire.AppendString(b, string(path))
-	}
+	b = appendTexts(appendTexts(b, m.Paths), m.Phrases)
 	b = wire.AppendUvarint(b, uint64(len(m.Ranges)))
 	for _, r := range m.Ranges {
 		b = wire.AppendUvarint(wire.AppendString(b, r.Last), uint64(r.Docs))
@@ -122,9 +120,7 @@ func readManifest(r *wire.Reader) *Manifest {
 	m.Voters = epoch.ReadVoters(r)
 	m.Digest = merge.Digest{r.Uint64(), r.Uint64()}
 	m.Docs, m.Layout = r.Uvarint(), readLayout(r)
-	for range r.Count(1) {
-		m.Paths = append(m.Paths, merge.Path(r.Text()))
-	}
+	m.Paths, m.Phrases = readTexts[merge.Path](r, maxPathBytes), readTexts[string](r, maxPhraseBytes)
 	for i := range r.Count(sha256.Size) {
 		m.Ranges = append(m.Ranges, Range{r.Text(), readSize(r), readSize(r), readSize(r), epoch.ReadHash(r)})
 		if m.Ranges[i].Last <= m.after(i) || m.Ranges[i].Docs == 0 {
@@ -132,4 +128,22 @@ func readManifest(r *wire.Reader) *Manifest {
 		}
 	}
 	return m
+}
+
+func appendTexts[S ~string](b []byte, texts []S) []byte {
+	b = wire.AppendUvarint(b, uint64(len(texts)))
+	for _, text := range texts {
+		b = wire.AppendString(b, string(text))
+	}
+	return b
+}
+
+func readTexts[S ~string](r *wire.Reader, maxBytes int) (texts []S) {
+	for range r.Count(1) {
+		text := r.Text()
+		if texts = append(texts, S(text)); len(text) > maxBytes || text == "" {
+			r.Fail()
+		}
+	}
+	return texts
 }

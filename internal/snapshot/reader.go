@@ -23,6 +23,9 @@ type reader struct {
 	buf, hotRoom, coldRoom []byte
 	coldOf                 part // the cold part that was read last
 	coldText               string
+
+	ahead   []byte // see readAhead
+	aheadAt place
 }
 
 // damage records that a part is bad, and returns the error that says so.
@@ -41,6 +44,11 @@ func (r *reader) stored(p *part) ([]byte, error) {
 	if err := r.pace.spend(int(p.bytes)); err != nil {
 		return nil, err
 	}
+	if r.isAhead(p.place) {
+		if stored := r.ahead[p.offset-r.aheadAt.offset:][:p.bytes]; vfs.Checksum(stored) == p.crc {
+			return stored, nil
+		}
+	}
 	pk := r.shelf.pack(p.pack)
 	if !pk.holds(p.place) {
 		return nil, r.damage(p, "is missing")
@@ -55,6 +63,33 @@ func (r *reader) stored(p *part) ([]byte, error) {
 		return nil, r.damage(p, "fails its checksum")
 	}
 	return r.buf, nil
+}
+
+// aheadBytes makes a system call's cost small beside that of the copy.
+const aheadBytes = 64 << 10
+
+// readAhead reads the hot parts of the first few blocks at once, as far as they
+// lie end to end. If anything is wrong, reading the one part will tell what.
+func (r *reader) readAhead(blocks []block) {
+	at := blocks[0].hot.place
+	if r.isAhead(at) {
+		return
+	}
+	for i := 1; i < len(blocks) && at.bytes < aheadBytes && blocks[i].hot.follows(at); i++ {
+		at.bytes += blocks[i].hot.bytes
+	}
+	r.aheadAt = place{}
+	if pk := r.shelf.pack(at.pack); pk.holds(at) {
+		r.ahead = slices.Grow(r.ahead[:0], int(at.bytes))[:at.bytes]
+		if pk.read(r.ahead, int64(at.offset)) == nil {
+			r.aheadAt = at
+		}
+	}
+}
+
+func (r *reader) isAhead(p place) bool {
+	a := r.aheadAt
+	return p.pack == a.pack && p.offset >= a.offset && int64(p.offset-a.offset)+int64(p.bytes) <= int64(a.bytes)
 }
 
 // raw returns a part uncompressed. Bulk work reads gigabytes, so unless there is

@@ -129,7 +129,7 @@ func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byt
 			flagIf(e.Far != 0 || layout.isFar(e), isFar)
 		listed := 0
 		if e.Path != path {
-			if path, fields = e.Path, fields+1; fields <= listedFields {
+			if path, fields = e.Path, fields+1; fields <= listedFields && path != "" {
 				listed = list.position(path, lastListed)
 			}
 			if listed == lastListed+1 {

@@ -22,7 +22,7 @@ import (
 // with the ranges that pass their hashes, and Finish replaces the old copy.
 func (s *Shelf) Build(ctx context.Context, m *Manifest, base *Snapshot) (*Builder, error) {
 	b := &Builder{
-		shelf: s, id: m.ID(), manifest: m, job: s.startJob(),
+		shelf: s, id: m.ID(), manifest: m, primer: primerOf(m), job: s.startJob(),
 		ranges: make([][]block, len(m.Ranges)), whole: make([]bool, len(m.Ranges)),
 	}
 	b.job.holding = true

@@ -60,6 +60,9 @@ func (s *scanner) load(b *block) bool {
 			return s.fail(err)
 		}
 	}
+	if s.cache == nil {
+		s.readAhead(s.blocks)
+	}
 	text, err := s.raw(&b.hot, &s.hotRoom)
 	if err != nil {
 		return s.fail(err)

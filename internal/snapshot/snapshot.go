@@ -15,6 +15,7 @@ type Snapshot struct {
 	shelf    *Shelf
 	id       epoch.ID
 	manifest *Manifest
+	primer   func() *primer
 	blocks   []block
 	starts   []int // each range's first block, and then len(blocks)
 	packs    map[serial]bool
@@ -24,7 +25,7 @@ type Snapshot struct {
 
 // newSnapshot returns a snapshot that is open once.
 func newSnapshot(shelf *Shelf, id epoch.ID, m *Manifest, blocks []block) *Snapshot {
-	s := &Snapshot{shelf: shelf, id: id, manifest: m, blocks: blocks, starts: []int{0}, packs: packsOf(blocks)}
+	s := &Snapshot{shelf: shelf, id: id, manifest: m, primer: primerOf(m), blocks: blocks, starts: []int{0}, packs: packsOf(blocks)}
 	for _, r := range m.Ranges {
 		s.starts = append(s.starts, findBlock(blocks, r.Last)+1)
 	}
@@ -101,5 +102,5 @@ func (s *Snapshot) Diff(ctx context.Context, rng int, since uint64) ([]byte, err
 	if !s.Has(rng) {
 		return nil, fmt.Errorf("epoch %s has no range %d", s.id, rng)
 	}
-	return diff(s.bulkReader(ctx), s.manifest, rng, s.rangeBlocks(rng), since)
+	return diff(s.bulkReader(ctx), s.primer(), rng, s.rangeBlocks(rng), since)
 }

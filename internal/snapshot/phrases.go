@@ -1,0 +1,118 @@
+package snapshot
+
+import (
+	"tideline/internal/wire"
+)
+
+// New documents are often most of a delta, but one range has too few of them for
+// a compressor to learn much. So the manifest lists phrases, commonest first, and
+// a delta may spell its new values as their positions. Nothing stored depends on
+// the phrases, so each fold learns its own: see [learnPhrases].
+const maxPhraseBytes = 64
+
+// phrasebook is a trie, which finds the longest phrase that a text starts with.
+// Most nodes lie right after their parents, so that following a phrase reads
+// memory in order. A hash table of all edges was several times slower.
+type phrasebook struct {
+	phrases  []string
+	nodes    []trieNode      // the root first
+	branches map[edge]uint32 // the nodes that lie elsewhere
+}
+
+type trieNode struct {
+	edge   edge
+	phrase int32 // the one that ends here, or noPhrase
+}
+
+// edge is a node's parent, and in the lowest byte the text that leads on from it.
+type edge uint32
+
+const noPhrase = -1
+
+func newPhrasebook(phrases []string) *phrasebook {
+	b := &phrasebook{nodes: []trieNode{{}}, branches: map[edge]uint32{}}
+	for _, phrase := range phrases {
+		b.add(phrase)
+	}
+	return b
+}
+
+// child is 0 if there is none.
+func (b *phrasebook) child(node uint32, c byte) uint32 {
+	e := edge(node<<8 | uint32(c))
+	if next := node + 1; int(next) < len(b.nodes) && b.nodes[next].edge == e {
+		return next
+	}
+	return b.branches[e]
+}
+
+// add lists a phrase, which must not be empty, and returns its position.
+func (b *phrasebook) add(phrase string) int32 {
+	var node uint32
+	for i := range len(phrase) {
+		next := b.child(node, phrase[i])
+		if next == 0 {
+			e := edge(node<<8 | uint32(phrase[i]))
+			next, b.nodes = uint32(len(b.nodes)), append(b.nodes, trieNode{e, noPhrase})
+			if next != node+1 {
+				b.branches[e] = next
+			}
+		}
+		node = next
+	}
+	b.nodes[node].phrase, b.phrases = int32(len(b.phrases)), append(b.phrases, phrase)
+	return b.nodes[node].phrase
+}
+
+// match returns the longest phrase that text starts with, or noPhrase.
+func (b *phrasebook) match(text string) (phrase int32, size int) {
+	phrase = noPhrase
+	for i, node := 0, uint32(0); i < len(text); i++ {
+		if node = b.child(node, text[i]); node == 0 {
+			break
+		}
+		if p := b.nodes[node].phrase; p != noPhrase {
+			phrase, size = p, i+1
+		}
+	}
+	return phrase, size
+}
+
+// compress appends text in stored form, if the book has the phrases for it.
+func (b *phrasebook) compress(dst []byte, text string) (_ []byte, ok bool) {
+	widths, bits := make([]byte, 0, len(text)/4), bitWriter{out: make([]byte, 0, len(text)/4)}
+	for text != "" {
+		phrase, size := b.match(text)
+		if phrase == noPhrase {
+			return dst, false
+		}
+		widths, text = append(widths, bits.putUnsigned(uint64(phrase))), text[size:]
+	}
+	dst = wire.AppendString(append(dst, byte(phrased)), bits.finish())
+	return compress(wire.AppendUvarint(dst, uint64(len(widths))), widths, entropy), true
+}
+
+// expandPhrases is [decompress] for what follows the byte phrased.
+func expandPhrases(room *[]byte, body string, rawBytes int, phrases []string) (string, error) {
+	in := wire.NewReader(body)
+	bits, count := bitReader{in: bytesOf(in.Text())}, readSize(in)
+	if count > rawBytes {
+		return "", wire.ErrMalformed
+	}
+	widths, err := decompress(nil, bytesOf(in.Rest()), count)
+	if err != nil {
+		return "", err
+	}
+	raw := (*room)[:0]
+	for i := range len(widths) {
+		phrase := bits.getUnsigned(widths[i])
+		if phrase >= uint64(len(phrases)) || len(raw) >= rawBytes {
+			return "", wire.ErrMalformed
+		}
+		raw = append(raw, phrases[phrase]...)
+	}
+	if *room = raw; len(raw) != rawBytes || !bits.done() {
+		return "", wire.ErrMalformed
+	}
+	return stringOf(raw), nil
+}

@@ -1,0 +1,62 @@
+package snapshot
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tideline/internal/merge"
+	"tideline/internal/vfs"
+)
+
+// A range has about one new document here, so no compressor could find in it the
+// sentences that they all share.
+func TestPhrasesShrinkNewDocuments(t *testing.T) {
+	deltaBytes := func(sampleBytes int) int {
+		opts := Options{Layout: Layout{BlockDocs: 1, RangeBlocks: 1, RangeBytes: 100, SampleBytes: sampleBytes}}
+		w, shelf := newWorld(1, 0), must(OpenShelf(vfs.NewMem(1), "snapshots", opts))
+		var sentences [8]string
+		for i := range sentences {
+			sentences[i] = fmt.Sprintf("%x %x %x. ", w.Uint64(), w.Uint64(), w.Uint64())
+		}
+		w.edit(1, false, "first", merge.Put, `{"a":1}`, false)
+		first := must(w.endEpoch().fold(t, shelf, nil))
+		for i := range 300 {
+			var text string
+			for _, n := range w.Perm(len(sentences)) {
+				text += sentences[n]
+			}
+			w.edit(1, false, fmt.Sprint("key", i), merge.Put, `{"text":"`+text+`"}`, false)
+		}
+		s := w.endEpoch()
+		second := must(s.fold(t, shelf, first))
+
+		_, base := diskWith(t, 2, first)
+		b := must(base.shelf.Build(t.Context(), second.Manifest(), base))
+		defer b.Close()
+		bytes := must(fill(t, b, second, b.Missing()))
+		s.expect(t, must(b.Finish(t.Context())))
+		return bytes + len(second.Manifest().Encode())
+	}
+	if with, without := deltaBytes(100_000), deltaBytes(maxSize); with > without*3/4 {
+		t.Errorf("the deltas and manifest take %d bytes with phrases, and %d without", with, without)
+	}
+}
+
+func FuzzPhrases(f *testing.F) {
+	sample := strings.Repeat("the tide comes in, the tide goes out. ", 50)
+	stored, _ := newPhrasebook(must(learnPhrases(sample, nil))).compress(nil, sample)
+	f.Add(sample, "the tide is \x00\xff out", uint16(0))
+	f.Add(sample, string(stored[1:]), uint16(len(sample)))
+	f.Fuzz(func(t *testing.T, sample, text string, size uint16) {
+		phrases := must(learnPhrases(sample, nil))
+		var room []byte
+		if raw, err := expandPhrases(&room, text, int(size), phrases); err == nil && len(raw) != int(size) {
+			t.Fatalf("got %d bytes, want %d", len(raw), size)
+		}
+		stored, ok := newPhrasebook(phrases).compress(nil, text)
+		if raw, err := expandPhrases(&room, string(stored[1:]), len(text), phrases); !ok || err != nil || raw != text {
+			t.Fatalf("%q came back as %q, %v", text, raw, err)
+		}
+	})
+}
