@@ -2,6 +2,7 @@ package replica
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,15 +65,16 @@ func (d *depot) await(what string, holds func() bool) {
 	}
 }
 
-// awaitCurrent waits until the depots are current, with the first one's epoch and changes.
+// awaitCurrent waits until the depots are all current at once, with the same epoch and changes.
 func awaitCurrent(swarm ...*depot) {
 	swarm[0].t.Helper()
-	for _, d := range swarm {
-		d.await("it is current", func() bool {
-			s, first := d.Status(false), swarm[0].Status(false)
-			return s.State == api.StateCurrent && s.Epoch == first.Epoch && s.Clock == first.Clock
+	swarm[0].await("all are current", func() bool {
+		first := swarm[0].Status(false)
+		return !slices.ContainsFunc(swarm, func(d *depot) bool {
+			s := d.Status(false)
+			return s.State != api.StateCurrent || s.Epoch != first.Epoch || s.Clock != first.Clock
 		})
-	}
+	})
 }
 
 func (d *depot) compactNow() {
