@@ -20,6 +20,7 @@ import (
 // be united, as the pool no longer says whose increments it holds: the one that
 // saw more is used. That is exact whenever one had seen all that the other had.
 // Otherwise a few increments that only the other saw stay counted, once.
+// To do better takes a bit for every writer that the counter has ever had.
 
 // retryEra is set in the era of a tally that a retry wrote. Such a tally is
 // never pooled, as a missing one might have been void rather than pooled.
@@ -92,17 +93,21 @@ func (rs readings) of(tally *Entry) amount {
 
 // taken unites the Takes in force among a field's entries.
 func (s *State) taken(lo, hi int) readings {
+	return s.takenBy(lo, hi, func(*Entry) bool { return true })
+}
+
+func (s *State) takenBy(lo, hi int, counts func(take *Entry) bool) readings {
 	if s.entries[hi-1].Kind != Take {
 		return nil
 	}
 	present := s.totals(lo, hi)
 	var all readings
 	for i := lo; i < hi; i++ {
-		if s.entries[i].Kind != Take || s.status[i] != live {
+		if s.entries[i].Kind != Take || s.status[i] != live || !counts(&s.entries[i]) {
 			continue
 		}
-		// A discard or retry marks the one writer whose tallies it takes. It repeats
-		// other readings only for the pool's sake: whatever took those may yet be void.
+		// A discard marks the one writer whose tallies it takes. It repeats other
+		// readings only for the pool's sake: whatever took those may yet be void.
 		only := s.entries[i].Marks
 		var pool reading
 		for _, r := range decodeReadings(s.entries[i].Value) {

@@ -26,6 +26,7 @@ func (s *State) Fold(dst, entries []Entry, cut Known, eras Eras) []Entry {
 	for i := range f.lives {
 		f.life(&f.lives[i])
 	}
+	f.retries()
 	if !slices.IsSortedFunc(f.out, func(a, b Entry) int { return CompareSlot(&a, &b) }) {
 		f.out = Squash(f.out)
 	}
@@ -79,7 +80,6 @@ func (f *folder) life(l *life) {
 		}
 		f.out[start].Marks = unknown(l.born.Marks, f.known)
 	}
-	f.retries(l)
 }
 
 // pendingMarks unites the marks of the life's Ends and Losts whose targets have
@@ -114,7 +114,7 @@ func (f *folder) value(i int) {
 // A standing life keeps its pool for good, even when all of it is taken: a late
 // Take will read it from the beginning. A life that has ended never starts a
 // pool, and pools only what is wholly taken, so that what remains keeps its
-// writer's name in quarantine.
+// writer's name in quarantine. What a [retry] has copied is never pooled.
 func (f *folder) counter(l *life, i int) int {
 	lo, hi := f.field(i)
 	taken := f.taken(lo, hi)
@@ -129,11 +129,13 @@ func (f *folder) counter(l *life, i int) int {
 		e := &f.entries[i]
 		finished := e.Guarded || e.Tag < f.eras[e.Writer]
 		spent := f.status[i] == replaced && (l.fate == deleted || l.fate == lost)
-		if e.Writer != 0 && !(finished && (spent || l.fate == standing && !e.Guarded)) {
+		pools := !e.Guarded && (l.fate == standing || pooled.count > 0)
+		goes := finished && (spent || pools && l.fate == standing)
+		if e.Writer != 0 && (!goes || pools && f.copied(e)) {
 			f.out = append(f.out, *e)
 			continue
 		}
-		if e.Writer == 0 || !e.Guarded && (l.fate == standing || pooled.count > 0) {
+		if e.Writer == 0 || pools {
 			pooled, poolTaken = pooled.plus(total(e)), poolTaken.plus(taken.of(e))
 			pool.Time = max(pool.Time, e.Time)
 		}

@@ -23,6 +23,8 @@ type atom struct {
 	path  string // a JSON pointer
 	text  string // "{}" for an object, and "" for a claim's removal or an increment
 	added *int64
+	// forgotten is, for a retry's increment, the first epoch in which it and its life were gone.
+	forgotten uint64
 }
 
 type change struct {
@@ -35,6 +37,7 @@ type change struct {
 	ends, judges    []clock.Dot
 	spends          []clock.Dot // lives whose birth it saw, as a delete or discard
 	retries         string      // the quarantine entry, with its last retry
+	copies          []*atom     // the increments that a retry takes
 }
 
 type model struct {
@@ -72,7 +75,12 @@ func (m *model) look(r *replica) *sight {
 	v.all = all
 	retried, effective := map[string]bool{}, map[string]bool{"": true}
 	for _, c := range all {
-		if _, follows, _ := strings.Cut(c.retries, "after"); c.retries != "" && (retried[c.retries] || !effective[follows] || in(m.lost, retryMark(c.Dot))) {
+		// An increment that is no longer in quarantine cannot be retried.
+		tooLate := !r.epoch.cut.Covers(c.Dot) && slices.ContainsFunc(c.copies, func(a *atom) bool {
+			return !effective[a.by.Dot.String()] || a.forgotten != 0 && a.forgotten <= r.epoch.number ||
+				slices.Contains(c.judges, a.life) && in(m.stood, a.life)
+		})
+		if _, follows, _ := strings.Cut(c.retries, "after"); c.retries != "" && (retried[c.retries] || !effective[follows] || tooLate || in(m.lost, retryMark(c.Dot))) {
 			repeat := *c // of a repeat, only a birth and its verdicts are left
 			repeat.atoms, repeat.removes, repeat.spends, repeat.retries = nil, nil, nil, ""
 			c = &repeat
@@ -368,17 +376,21 @@ func (c *change) widen(v *sight) {
 func (m *model) settle(r *replica, v *sight, by Author, h *Held, retry bool) {
 	c := m.begin(r, v, by)
 	atoms, doc := v.held(h.Life, h.Writer)
-	if retry {
-		entry := fmt.Sprint(h.Life, h.Writer, "after")
-		var last *change
-		for _, o := range v.order {
-			if strings.HasPrefix(o.retries, entry) && (last == nil || o.Time > last.Time) {
-				last = o
-			}
+	entry := fmt.Sprint(h.Life, h.Writer, "after")
+	var last *change
+	for _, o := range v.order {
+		if strings.HasPrefix(o.retries, entry) && (last == nil || o.Time > last.Time) {
+			last = o
 		}
-		if c.retries = entry; last != nil {
+	}
+	increments := slices.DeleteFunc(slices.Clone(atoms), func(a *atom) bool { return a.added == nil })
+	// A discard of increments stands or falls with the retry that it follows.
+	if retry || len(increments) > 0 && last != nil && !r.epoch.cut.Covers(last.Dot) {
+		if c.retries, c.copies = entry, increments; last != nil {
 			c.retries += last.Dot.String()
 		}
+	}
+	if retry {
 		c.edit(v, Patch, doc, false, func(path string) bool {
 			if path, ok := strings.CutPrefix(path, "null"); ok { // a null that was put is a value
 				return slices.ContainsFunc(atoms, func(a *atom) bool { return a.path == path && a.text == "null" })
@@ -408,6 +420,11 @@ func (m *model) finalise(v *sight, number uint64) {
 	for _, c := range v.order {
 		if m.changes[c.Dot] != c {
 			m.lost[retryMark(c.Dot)] = cmp.Or(m.lost[retryMark(c.Dot)], number)
+		}
+		for _, a := range c.atoms {
+			if c.retries != "" && v.gone[a] && v.fate[a.life] != standing {
+				a.forgotten = cmp.Or(a.forgotten, number)
+			}
 		}
 		if v.overruled[c.Dot] {
 			m.overruled[c.Dot] = cmp.Or(m.overruled[c.Dot], number)

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"tideline/internal/clock"
 )
 
 // apply is RFC 7396, and increments nested like it. It reports false if the edit must be refused.
@@ -208,4 +210,61 @@ func TestOrphanedIncrementsCountOnce(t *testing.T) {
 	if retries == 0 {
 		t.Error("no history retried an orphan")
 	}
+}
+
+// TestNoIncrementCountsTwice makes each increment a digit of its own in base 4,
+// so that the total says how often each counts. Some replicas lag by many epochs
+// while they retry, so what they retry may have been pooled meanwhile. An increment
+// may go only if a set or delete had seen it, or a discard listed it.
+func TestNoIncrementCountsTwice(t *testing.T) {
+	number := func(doc []byte) (n uint64) {
+		_, _ = fmt.Sscanf(string(doc), `{"n":%d}`, &n) // there may be none
+		return n
+	}
+	seeds(t, 3000, func(t *testing.T, seed uint64) {
+		s := newSwarm(t, seed, 5)
+		var owed, made uint64
+		next, carried := uint64(1), map[clock.Dot]uint64{}
+		for range 250 {
+			r, dice := s.anyone(), s.rng.IntN(100)
+			state := r.state()
+			switch held := state.Quarantine(); {
+			case dice < 12 && next < 1<<58:
+				carried[s.must(r, Increment, fmt.Sprintf(`{"n":%d}`, next)).Dot] = next
+				owed, made, next = owed|next, made|next, next*4
+			case dice < 14 && seed%3 > 0:
+				op := []Op{Put, Delete}[s.rng.IntN(2)]
+				if _, err := s.write(r, op, `{}`, seed%3 == 2 && s.rng.IntN(2) == 0); err != nil {
+					t.Fatal(err)
+				}
+				for by, n := range carried {
+					if r.clock.Covers(by) {
+						owed &^= n
+					}
+				}
+			case dice < 25 && len(held) > 0:
+				h, by, settle := &held[s.rng.IntN(len(held))], s.author(r), state.Retry
+				if dice < 16 && seed%2 == 1 {
+					settle, owed = state.Discard, owed&^number(h.JSON())
+				}
+				carried[by.Dot] = number(h.JSON())
+				s.commit(r, by, settle(h, by))
+			case dice < 85:
+				s.send(s.anyone(), r, s.anyone().writer, s.rng.IntN(2) == 0)
+			case r.writer > 2 && dice < 98: // it lags
+			case r.epoch == s.newest:
+				s.compact(r)
+			default:
+				r.adopt(s.newest)
+			}
+		}
+		end := s.heal()
+		total := number(end.JSON())
+		for _, h := range end.Quarantine() {
+			total += number(h.JSON())
+		}
+		if total&^made != 0 || owed&^total != 0 {
+			t.Fatalf("counted too often %#x, lost %#x: %s", total&^made, owed&^total, describe(end))
+		}
+	})
 }

@@ -208,8 +208,8 @@ func (s *State) Quarantine() []Held {
 // its own sake: one with no fields is still a write that someone made.
 func (s *State) birthIsHeld(l *life) bool {
 	if l.fate == orphaned && l.early {
-		last, _ := s.chains(l)
-		return last[l.id.Writer] == nil
+		_, settled := s.lastLinks[chain{l.id, l.id.Writer}]
+		return !settled
 	}
 	return l.fate == lost && l.born != nil && !l.isPatch() && !l.spent
 }

@@ -1,89 +1,20 @@
 package merge
 
 import (
-	"cmp"
 	"slices"
 
 	"tideline/internal/clock"
-	"tideline/internal/wire"
 )
-
-// retry is the detail of a Retry entry. The retries of one quarantine entry form
-// a chain, and of several that follow the same link only the first takes effect.
-// Everything that a retry writes is guarded, its discard too, so a repeat leaves
-// no trace, and values that only the repeat had seen stay in quarantine.
-type retry struct {
-	holder  clock.WriterID // whose values
-	follows clock.Dot      // the last retry of them that the writer knew of
-	final   bool
-}
-
-func (r retry) encode() string {
-	return string(wire.AppendBool(r.follows.Append(wire.AppendUint64(nil, uint64(r.holder))), r.final))
-}
-
-func decodeRetry(s string) retry {
-	r := wire.NewReader(s)
-	return retry{clock.WriterID(r.Uint64()), clock.ReadDot(r), r.Bool()}
-}
-
-// chains returns, for each holder in the life, the last retry that took effect,
-// and the retries that did not.
-func (s *State) chains(l *life) (last map[clock.WriterID]*Entry, repeats []clock.Dot) {
-	var all []*Entry
-	for i := l.lo; i < l.hi && s.entries[i].Kind <= Retry; i++ {
-		if s.entries[i].Kind == Retry {
-			all = append(all, &s.entries[i])
-		}
-	}
-	if len(all) == 0 {
-		return nil, nil
-	}
-	slices.SortFunc(all, func(a, b *Entry) int {
-		return cmp.Or(compareTrueFirst(decodeRetry(a.Value).final, decodeRetry(b.Value).final),
-			cmp.Compare(a.Time, b.Time), a.Dot().Compare(b.Dot()))
-	})
-	last = map[clock.WriterID]*Entry{}
-	for _, e := range all {
-		r := decodeRetry(e.Value)
-		if prev := last[r.holder]; prev == nil && r.follows == (clock.Dot{}) || prev != nil && r.follows == prev.Dot() {
-			last[r.holder] = e
-		} else {
-			repeats = append(repeats, e.Dot())
-		}
-	}
-	return last, repeats
-}
-
-func (s *State) repeatedRetries() map[clock.Dot]bool {
-	repeated := map[clock.Dot]bool{}
-	for i := range s.lives {
-		_, repeats := s.chains(&s.lives[i])
-		for _, d := range repeats {
-			repeated[d] = true
-		}
-	}
-	return repeated
-}
-
-// retries keeps the end of each chain for ever, in some fifty bytes: a depot
-// that retried the same entry may come back after any length of time.
-func (f *folder) retries(l *life) {
-	last, _ := f.chains(l)
-	for holder, e := range last { // Fold sorts them
-		kept := *e
-		kept.Value = retry{holder: holder, final: true}.encode()
-		f.out = append(f.out, kept)
-	}
-}
 
 // Discard returns the entries that drop a quarantine entry of this state.
 func (s *State) Discard(h *Held, by Author) []Entry {
 	ed := s.newEditor(by)
-	ed.discard(h)
-	if h.Reason == Orphaned && h.Writer == h.Life.Writer && s.life(h.Life).early {
-		ed.link(h) // no removal can name the birth, so this is a retry of nothing
-	}
+	// It must be a retry of nothing if no removal can name the birth, or if its
+	// readings include increments that a retry has copied, which may yet be void.
+	last, retried := s.lastLinks[chain{h.Life, h.Writer}]
+	linked := h.Reason == Orphaned && h.Writer == h.Life.Writer && s.life(h.Life).early ||
+		retried && !last.final && slices.ContainsFunc(h.cells, func(i int) bool { return s.entries[i].Kind == Tally })
+	ed.discard(h, linked)
 	return ed.finish()
 }
 
@@ -92,8 +23,7 @@ func (s *State) Discard(h *Held, by Author) []Entry {
 func (s *State) Retry(h *Held, by Author) []Entry {
 	ed := s.newEditor(by)
 	ed.guardValues, ed.guardRemovals = true, true
-	ed.discard(h)
-	ed.link(h)
+	ed.discard(h, true)
 	if !s.Exists() {
 		ed.create(false)
 	}
@@ -117,11 +47,20 @@ func fieldsOf(p Path, leaves []leaf) (fields []field, rest []leaf) {
 	return fields, leaves
 }
 
-// link adds the change to the chain of the entry's retries.
+// link adds the change to the chain of the entry's retries, and ranks it after
+// every retry that the writer has seen.
 func (ed *editor) link(h *Held) {
 	r, at := retry{holder: h.Writer}, ed.by.Time
-	if last, _ := ed.chains(ed.life(h.Life)); last[h.Writer] != nil {
-		r.follows, at = last[h.Writer].Dot(), max(at, last[h.Writer].Time+1)
+	if last, ok := ed.lastLinks[chain{h.Life, h.Writer}]; ok {
+		r.follows, r.era = last.Dot(), last.era
+	}
+	for _, last := range ed.lastLinks {
+		at = max(at, last.Time+1)
+	}
+	for _, i := range h.cells {
+		if e := &ed.entries[i]; e.Kind == Tally && !e.Guarded {
+			r.era = max(r.era, e.Tag)
+		}
 	}
 	ed.emit(Entry{Life: h.Life, Kind: Retry, Time: at, Value: r.encode()}, true)
 }
@@ -129,7 +68,10 @@ func (ed *editor) link(h *Held) {
 // discard takes away the entry's values, guarded so that it can be overruled as a
 // whole. An orphan's are removed field by field: an End would delete the document
 // if its birth turned up after all.
-func (ed *editor) discard(h *Held) {
+func (ed *editor) discard(h *Held, linked bool) {
+	if linked {
+		ed.link(h)
+	}
 	holder := []clock.Dot{{Writer: h.Writer, Seq: h.Seq}}
 	if h.Reason != Orphaned {
 		end := Entry{Life: h.Life, Kind: End, Time: ed.by.Time}
@@ -144,7 +86,11 @@ func (ed *editor) discard(h *Held) {
 	for k := 0; k < len(h.cells); {
 		lo, hi := ed.field(h.cells[k])
 		in := Entry{Life: h.Life, Path: ed.entries[lo].Path, Time: ed.by.Time, Marks: holder}
-		taken, values, tallies := ed.taken(lo, hi), false, false
+		var taken readings
+		if !linked {
+			taken = ed.takenBy(lo, hi, func(take *Entry) bool { return !ed.isRetry(take) })
+		}
+		values, tallies := false, false
 		for ; k < len(h.cells) && h.cells[k] < hi; k++ {
 			if e := &ed.entries[h.cells[k]]; e.Kind == Tally {
 				taken, tallies = taken.raised(readingOf(e)), true
@@ -161,4 +107,10 @@ func (ed *editor) discard(h *Held) {
 			ed.emit(in, true)
 		}
 	}
+}
+
+// isRetry reports whether an entry was written by a retry of values in its life.
+func (s *State) isRetry(e *Entry) bool {
+	l := s.life(e.Life)
+	return slices.ContainsFunc(s.entries[l.lo:l.hi], func(r Entry) bool { return r.Kind == Retry && r.Dot() == e.Dot() })
 }

@@ -25,6 +25,8 @@ type State struct {
 	status  []status // by entry
 	lives   []life   // in entry order
 	roots   []*life  // the standing creations, in rank order
+	// lastLinks has the last retry of each quarantine entry that took effect.
+	lastLinks map[chain]link
 	// cells are the entries that hold the document's values, in path order.
 	cells []int
 	// leaves is how they are shown; see [State.layout].
@@ -83,13 +85,13 @@ func (s *State) applyGuards() {
 	if !slices.ContainsFunc(s.entries, func(e Entry) bool { return e.Guarded }) {
 		return
 	}
-	repeats := s.repeatedRetries()
+	effective := s.judgeRetries()
 	for i := range s.entries {
 		e := &s.entries[i]
 		if !e.Guarded {
 			continue
 		}
-		if repeats[e.Dot()] {
+		if took, isRetry := effective[e.Dot()]; isRetry && !took {
 			s.status[i] = void
 		} else if l := s.life(e.Dot()); l != nil && (l.early && l.claim || l.isPatch()) {
 			s.status[i] = undecided

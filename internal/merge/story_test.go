@@ -164,6 +164,87 @@ var stories = map[string]string{
 		2 retry
 		2 retry
 		heal => deleted 2 {"n":10}; {"n":101}`,
+	"orphans that are pooled while two depots retry them count once": `
+		1 put {}
+		2 hears 1
+		3 hears 1
+		2 increment {"n":1}
+		3 increment {"n":10}
+		4 overhears 2
+		5 overhears 3
+		4 retry
+		5 retry
+		1 hears 2
+		1 hears 3
+		1 pools
+		heal => {"n":11}`,
+	"a retried orphan is not pooled, so a late set cannot hide that it was taken": `
+		1 put {}
+		2 hears 1
+		3 hears 1
+		2 increment {"n":1}
+		3 increment {"n":10}
+		3 increment {"n":100}
+		1 hears 3
+		3 put {}
+		4 overhears 2
+		4 retry
+		1 hears 2
+		1 hears 4
+		1 pools
+		heal => {"n":1}`,
+	"increments that are pooled while two depots retry them after a delete stay in quarantine": `
+		1 put {}
+		heal
+		4 delete
+		5 hears 4
+		2 increment {"n":1}
+		3 increment {"n":10}
+		4 hears 2
+		5 hears 3
+		4 retry
+		5 retry
+		1 hears 2
+		1 hears 3
+		1 pools
+		heal => deleted 0 {"n":11}; {}
+		1 retry
+		heal => {"n":11}`,
+	"a late retry does not copy a final claim's increments": `
+		2 claim-put {}
+		1 increment {"n":6}
+		2 hears 1
+		1 compact
+		2 retry
+		heal => lost-claim 2 {}; {"n":6}`,
+	"a retry of a void retry's increments is void": `
+		1 put {}
+		heal
+		1 delete
+		3 increment {"n":7}
+		2 hears 1
+		2 hears 3
+		1 hears 3
+		1 retry
+		2 retry
+		3 overhears 2
+		3 retry
+		heal => {"n":7}`,
+	"a discard does not take what a void retry had copied": `
+		1 put {}
+		heal
+		1 delete
+		3 increment {"n":1}
+		1 hears 3
+		1 retry
+		3 increment {"n":10}
+		2 hears 3
+		2 trails 1
+		2 retry
+		3 increment {"n":100}
+		2 hears 3
+		2 discard
+		heal => deleted 3 {"n":110}; {"n":1}`,
 	"sums keep their digits past 64 bits": `
 		1 increment {"n":9223372036854775807}
 		2 increment {"n":9223372036854775807}
@@ -174,7 +255,7 @@ func TestStories(t *testing.T) {
 	ops := map[string]Op{"put": Put, "patch": Patch, "increment": Increment, "delete": Delete}
 	for name, story := range stories {
 		t.Run(name, func(t *testing.T) {
-			s := newSwarm(t, 1, 3)
+			s := newSwarm(t, 1, 5)
 			for line := range strings.Lines(strings.TrimSpace(story)) {
 				words := append(strings.Fields(line), "", "")
 				if words[0] == "heal" {
@@ -187,6 +268,12 @@ func TestStories(t *testing.T) {
 				r := s.replicas[words[0][0]-'1']
 				switch verb, claim := strings.CutPrefix(words[1], "claim-"); verb {
 				case "compact":
+					s.compact(r)
+				case "pools": // as if every writer had since incremented something else
+					s.compact(r)
+					for _, other := range s.replicas {
+						s.newest.eras[other.writer] = s.newest.number
+					}
 					s.compact(r)
 				case "hears":
 					s.sync(s.replicas[words[2][0]-'1'], r)
