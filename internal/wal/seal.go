@@ -88,9 +88,9 @@ func sealAt(file []byte, offset int) (from int, body []byte, ok bool) {
 	return int(start), body, start < uint64(offset) && vfs.Checksum(body) == h.checksum
 }
 
-// mend repairs file[from:] if just one sector of it is wrong, and returns where
-// that begins. The frames' own checksums have the last word on whether it worked.
-func mend(file []byte, from int, body []byte) (at int, mended bool) {
+// mend repairs file[from:] if just one sector of it is wrong, and returns the first
+// byte that it changed. The frames' own checksums have the last word on whether it worked.
+func mend(file []byte, from int, body []byte) (first int, mended bool) {
 	var found sealer
 	found.restart(int64(from))
 	found.add(file[from:])
@@ -98,7 +98,7 @@ func mend(file []byte, from int, body []byte) (at int, mended bool) {
 	if len(now) != len(body) {
 		return 0, false
 	}
-	wrong := 0
+	wrong, at := 0, 0
 	for i, sum := range found.sums {
 		if sum != binary.LittleEndian.Uint32(body[8+4*i:]) {
 			wrong, at = wrong+1, (from/sectorBytes+i)*sectorBytes
@@ -107,11 +107,12 @@ func mend(file []byte, from int, body []byte) (at int, mended bool) {
 	if wrong != 1 {
 		return 0, false
 	}
-	at, end := max(at, from), min(at+sectorBytes, len(file))
 	parity := 8 + 4*len(found.sums)
-	for i := at; i < end; i++ {
-		j := parity + (i-from)%sectorBytes
-		file[i] ^= body[j] ^ now[j]
+	for i := min(at+sectorBytes, len(file)) - 1; i >= max(at, from); i-- {
+		if j := parity + (i-from)%sectorBytes; body[j] != now[j] {
+			file[i] ^= body[j] ^ now[j]
+			first, mended = i, true
+		}
 	}
-	return at, true
+	return first, mended
 }

@@ -321,3 +321,22 @@ func TestRotInAVouchedMarkDoesNotHideTheNextRecord(t *testing.T) {
 		t.Errorf("read %q, %+v", got, report)
 	}
 }
+
+// The torn sector also holds the end of what was synced, which is sound.
+func TestMendingATornTailRaisesNoAlarm(t *testing.T) {
+	fs := vfs.NewMem(1)
+	l := create(t, fs)
+	must(t, l.Append([]byte("first")))
+	must(t, l.Sync())
+	synced := l.Size()
+	record := make([]byte, sectorBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(record)
+	must(t, l.Append(record))
+	must(t, l.Sync())
+	file, err := vfs.ReadAll(fs, "log")
+	must(t, err)
+	clear(file[synced:sectorBytes])
+	if got, report := read(t, store(t, file[:len(file)-headerBytes])); len(got) != 2 || report != (Report{}) {
+		t.Errorf("read %d records, %+v", len(got), report)
+	}
+}
