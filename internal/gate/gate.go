@@ -7,10 +7,12 @@
 // It gives up on a need only after a long time with no sign that anyone has it.
 //
 // What waits here is in memory only, and was never shown. A crash loses it, and
-// peers send it again.
+// peers send it again. When there is much of it, the gate names the writers that
+// would let some pass, so that the node can leave the others with its neighbours.
 package gate
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -26,8 +28,9 @@ const (
 	// be lost with it. This may follow a slow rejoin, and the two must fit the minute
 	// promised for convergence.
 	Patience = 20 * time.Second
-	// maxBytes bounds what waits. Beyond it, everything passes.
-	maxBytes = 128 << 20
+	// defaultMaxBytes is about the most that a node of 4 GiB can show in one step,
+	// which takes five or six times its size.
+	defaultMaxBytes = 320 << 20
 )
 
 // ErrFull refuses spans until a [Gate.Release] has succeeded, which it will not
@@ -36,6 +39,9 @@ var ErrFull = errors.New("too many changes are being held back")
 
 // Gate belongs to one goroutine. The zero Gate is empty and ready.
 type Gate struct {
+	// MaxBytes, if not zero, replaces the bound on what waits. Beyond it, everything passes.
+	MaxBytes int
+
 	lines    []*line // in order of arrival, so that no map's order shows
 	byWriter map[clock.WriterID]*line
 	bytes    int
@@ -61,10 +67,12 @@ type waiter struct {
 	since time.Time
 }
 
+func (g *Gate) maxBytes() int { return cmp.Or(g.MaxBytes, defaultMaxBytes) }
+
 // Admit passes apply the spans that can be shown at once, and keeps the rest.
 // If apply fails it keeps none, so that the caller can treat all as refused.
 func (g *Gate) Admit(spans []merge.Span, held merge.Known, now time.Time, apply func([]merge.Span) error) error {
-	if g.bytes > maxBytes {
+	if g.bytes > g.maxBytes() {
 		return ErrFull
 	}
 	var kept []waiter
@@ -145,7 +153,7 @@ func (g *Gate) Release(held merge.Known, now time.Time, prospect Prospect, apply
 			return l != nil && reaches(l.spans, d) || min(now.Sub(w.since), now.Sub(g.signs[d.Writer])) < prospect.Patience
 		})
 	}
-	for struck := g.bytes <= maxBytes; struck; {
+	for struck := g.bytes <= g.maxBytes(); struck; {
 		struck = false
 		for w, spans := range passing {
 			if i := slices.IndexFunc(spans, blocked); i >= 0 {

@@ -3,6 +3,8 @@ package gate
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -103,7 +105,7 @@ func TestARefusalKeepsWhatWaitedAndNothingNew(t *testing.T) {
 func TestWhatWaitsIsBounded(t *testing.T) {
 	b := &bench{t: t, held: clock.Vector{}}
 	b.expect("", edit(1, 1, 2, 1))
-	e := merge.Entry{Path: merge.Path("").Member("f"), Kind: merge.Value, Value: strings.Repeat("1", maxBytes/8)}
+	e := merge.Entry{Path: merge.Path("").Member("f"), Kind: merge.Value, Value: strings.Repeat("1", defaultMaxBytes/8)}
 	rows := string(merge.AppendRow(nil, "k", &e))
 	for n := clock.Seq(2); n <= 10; n++ {
 		err := b.Admit([]merge.Span{{Writer: 1, From: n - 1, To: n, Rows: rows}}, b.held, b.now, b.apply)
@@ -115,4 +117,36 @@ func TestWhatWaitsIsBounded(t *testing.T) {
 		t.Fatalf("%v passed: %v", b.held, err)
 	}
 	b.expect("[a10]", edit(1, 10, 1, 1))
+}
+
+// Depots that were cut off together have edited one another's new documents.
+func TestTwoHundredLongRunsThatNeedEachOtherPassTogether(t *testing.T) {
+	const depots = 200
+	g := &bench{t: t, held: clock.Vector{}}
+	for w := clock.WriterID(1); w <= depots; w++ {
+		run := edit(w, 1, w%depots+1, 1)
+		e := merge.Entry{Path: merge.Path("").Member("f"), Kind: merge.Value, Value: strings.Repeat("1", 750_000)}
+		run.Rows += string(merge.AppendRow(nil, "k", &e))
+		if err := errors.Join(g.Admit([]merge.Span{run}, g.held, g.now, g.apply), g.release()); err != nil {
+			t.Fatal(err)
+		}
+		if len(g.held) != int(w/depots*depots) {
+			t.Fatalf("%d runs show when %d have come", len(g.held), w)
+		}
+	}
+}
+
+func TestACrowdedGateAwaitsOnlyWhatItsFirstSpansNeed(t *testing.T) {
+	const d, e, f, later = 4, 5, 6, 7
+	g := &bench{t: t, held: clock.Vector{}}
+	g.expect("", edit(a, 1, b, 2), edit(a, 2, later, 1))
+	g.expect("", edit(b, 1, c, 2), edit(b, 2, d, 1), edit(b, 3, later, 1))
+	g.expect("", edit(c, 1, e, 1), edit(f, 1, a, 1))
+	if awaited := g.Awaited(g.held); awaited != nil {
+		t.Fatalf("awaits only %v, with room to spare", awaited)
+	}
+	g.MaxBytes, g.held[e] = g.bytes, 1
+	if got := slices.Sorted(maps.Keys(g.Awaited(g.held))); !slices.Equal(got, []clock.WriterID{c, d}) {
+		t.Errorf("awaits %v", got)
+	}
 }

@@ -110,6 +110,8 @@ type Relay struct {
 	// Nothing is asked for before askAfter, because the store refused changes.
 	askAfter time.Time
 	refusals int
+	// only, unless it is nil, has the only writers that are asked for.
+	only map[clock.WriterID]bool
 
 	caughtUp bool
 	inStepAt time.Time // when a neighbour was last on this epoch

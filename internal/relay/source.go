@@ -27,6 +27,21 @@ const (
 	surveyEvery = basePatience / 5
 )
 
+// Confine stops all streams but the given writers', until it is called with nil.
+// The relay still serves what it has, and knows how far behind it is.
+func (r *Relay) Confine(only map[clock.WriterID]bool) {
+	if r.only = only; only == nil {
+		return
+	}
+	for _, s := range r.streams {
+		if r.excludes(s) {
+			s.leave()
+		}
+	}
+}
+
+func (r *Relay) excludes(s *stream) bool { return r.only != nil && !r.only[s.writer] }
+
 // consider weighs what a neighbour has just reported about a stream.
 func (r *Relay) consider(t *tie, now time.Time) {
 	s := t.stream
@@ -79,7 +94,7 @@ func (r *Relay) chooseSources(now time.Time) {
 		switch {
 		case holders == 0:
 			s.isBehind, s.lapsed = anyAhead, false
-		case now.Before(r.askAfter):
+		case now.Before(r.askAfter), r.excludes(s):
 		case s.fetching:
 			r.checkFetch(s, now)
 		case s.source != nil && !r.stalled(s, now):

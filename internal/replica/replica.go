@@ -59,6 +59,8 @@ type Config struct {
 	// Ungated applies changes as they come, without waiting for those that they
 	// build on. The state at convergence must be the same.
 	Ungated bool
+	// GateBytes, if not zero, bounds the changes that wait.
+	GateBytes int
 }
 
 // Replica is a node's state machine.
@@ -102,6 +104,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	}
 	r.front = front.New(r.store, r.fresh, cfg.Hub)
 	r.sync = syncStore{Store: r.store, self: sc.Writer, ungated: cfg.Ungated, gateTime: h.Now(), tickedAt: h.Now(), behindSince: h.Now()}
+	r.sync.gate.MaxBytes = cfg.GateBytes
 	_, manifest := r.store.Epoch()
 	if err = cfg.Follow.admits(manifest); err == nil {
 		r.compact, err = compact.New(h, compact.Config{Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Log: sc.Log}, sc.FS, candidates{r})

@@ -24,6 +24,8 @@ type syncStore struct {
 	// gate has what the relay has received, and the store cannot show yet.
 	gate    gate.Gate
 	ungated bool
+	// awaited is nil, or the only writers that a crowded gate has room for.
+	awaited map[clock.WriterID]bool
 	// gateMu is for Runs, which is off the loop. The loop takes it to change the gate.
 	gateMu sync.Mutex
 	// gateTime is the gate's clock. It stands still while the node is alone, paused
@@ -94,16 +96,31 @@ func (r *Replica) publishOwn() {
 // openGate shows the changes whose needs have arrived since.
 func (r *Replica) openGate() {
 	now := r.host.Now()
-	if r.relay.Stats().Neighbours > 0 && r.relay.CaughtUp() {
+	if r.relay.Stats().Neighbours > 0 && (r.relay.CaughtUp() || r.stuck()) {
 		r.sync.gateTime = r.sync.gateTime.Add(min(now.Sub(r.sync.tickedAt), time.Second))
 	}
 	r.sync.tickedAt = now
 	if r.state == api.StateCurrent || r.state == api.StateOffline || len(r.links) == 0 {
 		r.sync.behindSince = now
 	}
-	if r.sync.gate.Waiting() == 0 {
-		return
+	if r.sync.awaited = nil; r.sync.gate.Waiting() > 0 {
+		r.releaseWaiting()
 	}
+	r.relay.Confine(r.sync.awaited)
+}
+
+// stuck reports that the node cannot catch up until the gate gives up on something:
+// it has no room for what is offered, and is offered nothing that it awaits.
+func (r *Replica) stuck() bool {
+	for w := range r.sync.awaited {
+		if r.relay.Offered(w) {
+			return false
+		}
+	}
+	return r.sync.awaited != nil
+}
+
+func (r *Replica) releaseWaiting() {
 	held, release := r.store.Held()
 	defer release()
 	r.sync.gateMu.Lock()
@@ -113,6 +130,7 @@ func (r *Replica) openGate() {
 		r.log.Warn("dropping changes that were held back; peers will send them again", "error", err)
 		r.resync()
 	}
+	r.sync.awaited = r.sync.gate.Awaited(held)
 }
 
 func (r *Replica) gatePatience() time.Duration {
@@ -138,7 +156,7 @@ func (r *Replica) synced() bool {
 // resync has the relay start again from what the store really holds.
 func (r *Replica) resync() {
 	r.sync.gateMu.Lock()
-	r.sync.gate = gate.Gate{}
+	r.sync.gate = gate.Gate{MaxBytes: r.cfg.GateBytes}
 	r.sync.gateMu.Unlock()
 	r.publishOwn()
 	r.relay.Reset()

@@ -115,7 +115,7 @@ func (d *depot) start() {
 	cfg := replica.Config{
 		Store: d.storeConfig(d.disk), Advertise: d.Addr, Seeds: d.seeds(), NoVote: d.noVote, CompactEvery: s.compactEvery,
 		UplinkBytesPerSec: s.path.UplinkBytesPerSec, DownlinkBytesPerSec: s.path.DownlinkBytesPerSec, Hub: watch.NewHub(),
-		Ungated: s.ungated,
+		Ungated: s.ungated, GateBytes: s.gateBytes,
 		Relay: relay.Config{
 			TailBytes: pick(s, 512, 4096, 1<<20), RunBytes: pick(s, 512, 1<<20),
 			ChunkBytes: pick(s, 100, 4096), SmallGap: pick[clock.Seq](s, 2, 16, 1024),

@@ -94,6 +94,7 @@ func TestRotInAQuietLogsLastWriteRaisesAnAlarm(t *testing.T) {
 			}
 			return
 		}
+		s.failf("no write stayed in the log")
 	})
 }
 

@@ -53,20 +53,25 @@ type Result struct {
 func Run(seed uint64, trace io.Writer) Result {
 	return play(seed, trace, func(s *swarm) {
 		s.ungated = pick(s, false, false, true)
-		if s.oneIn(100) {
-			s.found(12) // too many for all to be neighbours
-		} else {
-			s.found(3 + s.rng.IntN(3)*s.rng.IntN(3))
-		}
-		s.startClients()
-		s.startFaults()
-		length := s.between(10*time.Second, 30*time.Second)
-		if s.oneIn(25) {
-			length *= 4
-		}
-		s.world.Run(length)
-		s.settle()
+		s.history()
 	})
+}
+
+// history founds a swarm, loads and harms it at random, and lets it settle.
+func (s *swarm) history() {
+	if s.oneIn(100) {
+		s.found(12) // too many for all to be neighbours
+	} else {
+		s.found(3 + s.rng.IntN(3)*s.rng.IntN(3))
+	}
+	s.startClients()
+	s.startFaults()
+	length := s.between(10*time.Second, 30*time.Second)
+	if s.oneIn(25) {
+		length *= 4
+	}
+	s.world.Run(length)
+	s.settle()
 }
 
 // swarm is one history in progress.
@@ -81,6 +86,7 @@ type swarm struct {
 	compactEvery time.Duration
 	// ungated lets changes merge in any order.
 	ungated   bool
+	gateBytes int  // if not zero, bounds what waits
 	slowDisks bool // hold up jobs: see [jobs]
 
 	faults  faults
