@@ -26,7 +26,7 @@ Listing took one line. Settling an entry took the rest:
   (101 counted, and 10 nowhere, in the story that tests it). A Take now marks whose tallies it takes.
 
 One case stays wrong, for the reason that [concurrent sets](02-merge.md#counters) do. Two depots retry different writers' increments, unaware of each other, while the rest
-of the swarm has the birth and pools both tallies. The two readings cannot be united, so the lesser counts twice. It is a documented limit.
+of the swarm has the birth and pools both tallies. The two readings cannot be united, so the lesser counts twice. [Entry 31](31-corners.md) removed it.
 
 ## When to give up
 
