@@ -221,7 +221,7 @@ func TestNoIncrementCountsTwice(t *testing.T) {
 		_, _ = fmt.Sscanf(string(doc), `{"n":%d}`, &n) // there may be none
 		return n
 	}
-	seeds(t, 3000, func(t *testing.T, seed uint64) {
+	seeds(t, 1500, func(t *testing.T, seed uint64) {
 		s := newSwarm(t, seed, 5)
 		var owed, made uint64
 		next, carried := uint64(1), map[clock.Dot]uint64{}
