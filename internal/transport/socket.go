@@ -80,7 +80,7 @@ func (s *socket) close() {
 
 // tuneSocket never fails: a slow link is better than none.
 func (t *Transport) tuneSocket(_, _ string, raw syscall.RawConn) error {
-	if err := tune(raw); err != nil {
+	if err := tune(raw, t.maxPace); err != nil {
 		t.warnBBR.Do(func() {
 			t.counters.noBBR.Store(true)
 			t.log.Warn("BBR IS UNAVAILABLE: on a link that loses 1% of packets, expect 2 Mbit/s or less. "+

@@ -2,15 +2,23 @@ package transport
 
 import (
 	"errors"
+	"math"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-func tune(raw syscall.RawConn) error {
+// tune caps the socket's pace, unless maxBytesPerSec is zero. BBR leaves its first
+// phase only once it has filled the link for some round trips, which a sender that
+// paces itself never lets it do. Left alone it would send every burst at three
+// times the link's speed, and a short queue would drop much of it.
+func tune(raw syscall.RawConn, maxBytesPerSec int64) error {
 	var err error
 	controlErr := raw.Control(func(fd uintptr) {
+		if maxBytesPerSec > 0 && maxBytesPerSec <= math.MaxInt32 {
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, int(maxBytesPerSec)) // only saves resending
+		}
 		err = errors.Join(
 			unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr"),
 			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, notSentBytes))

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tideline/internal/host"
 )
 
@@ -23,6 +25,22 @@ func TestFramesOfOneTurnShareARecord(t *testing.T) {
 	}
 	if got, want := b.Stats().Wire[host.Live].ReceivedBytes-before, int64(frames*(1+size)+recordOverhead); got != want {
 		t.Fatalf("%d bytes crossed, want %d", got, want)
+	}
+}
+
+func TestBothEndsOfALinkKeepToTheirUplinksPace(t *testing.T) {
+	dir, cfg := newSwarm(t), Config{UplinkBytesPerSec: 1_000_000}
+	a, b := start(t, dir, "a", cfg), start(t, dir, "b", cfg)
+	connect(t, a, b, host.Live)
+	for _, end := range []*Transport{a, b} {
+		raw, err := end.sockets(host.Live)[0].SyscallConn()
+		pace := 0
+		if err == nil {
+			_ = raw.Control(func(fd uintptr) { pace, err = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE) })
+		}
+		if pace != 900_000 {
+			t.Errorf("the pace is %d, %v", pace, err)
+		}
 	}
 }
 

@@ -7,6 +7,6 @@ import (
 	"syscall"
 )
 
-func tune(syscall.RawConn) error { return errors.ErrUnsupported }
+func tune(syscall.RawConn, int64) error { return errors.ErrUnsupported }
 
 func (s *socket) kernelStats() (kernelStats, bool) { return kernelStats{}, false }

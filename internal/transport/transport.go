@@ -45,6 +45,7 @@ type Transport struct {
 	log        *slog.Logger
 	listener   net.Listener
 	up, down   *pacer
+	maxPace    int64 // of any one socket, in bytes a second; zero if the uplink is not known
 	counters   counters
 
 	ctx   context.Context // ends at Close
@@ -75,6 +76,7 @@ func Listen(cfg Config) (*Transport, error) {
 	t := &Transport{
 		credential:  cfg.Credential,
 		log:         cfg.Log,
+		maxPace:     int64(linkShare * float64(cfg.UplinkBytesPerSec)),
 		up:          newPacer(cfg.UplinkBytesPerSec),
 		down:        newPacer(cfg.DownlinkBytesPerSec),
 		warnRefused: rate.Sometimes{Interval: time.Minute},
