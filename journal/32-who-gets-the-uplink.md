@@ -29,3 +29,11 @@ and those who drew busy ones took four times as long as the rest. The simulation
 
 **Runs also overran the link.** They were allowed 92% of it, which forgot the acknowledgements of a download just as fast. On real machines live links had resent
 8 to 14% of their bytes where 1% are lost. The share is now 85%; the table was measured at 92%.
+
+**That was not the whole cause.** The kernel's own account of those links showed most of them still in BBR's first phase, pacing at 30 to 40 Mbit/s into a link of 15,
+and one had resent 27% of its bytes. BBR leaves that phase only when it has filled the link for three round trips, and a sender that paces itself never lets it.
+Each socket's pace is now capped at 90% of `--uplink`.
+
+**Small frames.** On 30 one-core VMs at 1,500 writes a second, a node at rest sent 620 packets a second, and they cost more than the changes in them. A link's wait for company
+grew in proportion to the traffic, so the number of frames was the same at any rate. It now grows with the square root. At 3,000 writes a second in simulation, a change
+costs 16.1 bytes instead of 23.0, and the median lag is 170 ms instead of 140. At the full rate nothing changes.

@@ -1,6 +1,9 @@
 package relay
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// usableShare of the uplink is payload. Headers take 5%, resending 1% or more,
@@ -81,10 +84,11 @@ func (u *uplink) assumedCapacity() float64 {
 }
 
 // hold is the time between live frames on a link. A frame costs a hundred bytes
-// and more before its first change, which matters only when there are many.
+// and more before its first change, and a system call at each end. The square root
+// shares a rise in traffic evenly between more frames and fuller ones.
 func (u *uplink) hold() time.Duration {
 	heavy := heavyShare * min(u.assumedCapacity(), typicalCapacity) / bytesPerChange
-	return time.Duration(float64(maxHold) * min(1, u.changes.rate/heavy))
+	return time.Duration(float64(maxHold) * math.Sqrt(min(1, u.changes.rate/heavy)))
 }
 
 // price is the delay that neighbours should accept to spare this node.
