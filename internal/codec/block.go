@@ -51,6 +51,7 @@ type blockBuffers struct {
 	rows         []row
 	order, spare []place
 	spelt        []byte
+	dots         []clock.Dot // backs a decoder's marks
 }
 
 var spareBuffers = sync.Pool{New: func() any { return new(blockBuffers) }}
@@ -65,7 +66,7 @@ func newBlock(c *arith.Coder, run merge.Span) *block {
 
 func (b *block) release() {
 	clear(b.rows)
-	b.rows, b.spelt = b.rows[:0], b.spelt[:0]
+	b.rows, b.dots = b.rows[:0], b.dots[:0]
 	spareBuffers.Put(b.blockBuffers)
 }
 

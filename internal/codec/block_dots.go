@@ -52,7 +52,8 @@ func (b *block) markList(f *fieldOdds, last, r *row) {
 	}
 	b.room -= int(count) * markBytes
 	if b.Decoding() && count > 0 {
-		r.Marks = make([]clock.Dot, count)
+		b.dots = append(b.dots, make([]clock.Dot, count)...)
+		r.Marks = b.dots[len(b.dots)-int(count):]
 	}
 	for i, m := range r.Marks {
 		if b.marks.wasLife = b.Flag(&f.marksLife[index(b.marks.wasLife)], m == r.Life); b.marks.wasLife {

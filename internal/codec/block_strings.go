@@ -112,8 +112,8 @@ func (b *block) tally(odds *valueOdds, r *row) (ok bool) {
 	count = b.Number(&odds.count, count)
 	sum = int64(count) + b.Signed(&odds.surplus, sum-int64(count))
 	if b.Decoding() {
-		var buf [20]byte
-		r.Value = b.made.keep(appendTally(buf[:0], count, sum))
+		b.spelt = appendTally(b.spelt[:0], count, sum)
+		r.Value = b.made.keep(b.spelt)
 	}
 	return true
 }

@@ -89,6 +89,7 @@ func unpackBlock(run merge.Span, r *wire.Reader, limit int) (rows string) {
 	b.rows, b.room = append(b.rows, make([]row, count)...), limit
 	b.code()
 	ok := b.room >= 0 && b.UsedUp() && b.keyText.in.Done() == nil && b.valueText.in.Done() == nil
+	b.spelt = b.spelt[:0]
 	for i := 0; ok && i < len(b.rows); i++ {
 		next := &b.rows[i]
 		b.spelt = merge.AppendRow(b.spelt, next.key, &next.Entry)

@@ -101,12 +101,10 @@ func (o *shapes) learn(s string) {
 }
 
 func (o *shapes) promote(i int) *shape {
-	p := o.recent[i]
 	for ; i > 0; i-- {
-		o.recent[i] = o.recent[i-1]
+		o.recent[i], o.recent[i-1] = o.recent[i-1], o.recent[i]
 	}
-	o.recent[0] = p
-	return p
+	return o.recent[0]
 }
 
 // shaped codes s as a recent shape with other numbers, if it is one.
@@ -117,8 +115,8 @@ func (b *block) shaped(o *shapes, s string) (_ string, ok bool) {
 		if b.Flag(&o.which[i], ok && given.resembles(p)) {
 			b.numbers(o, o.promote(i), given)
 			if b.Decoding() {
-				var buf [2 * maxShapedLength]byte
-				s = b.made.keep(p.append(buf[:0]))
+				b.spelt = p.append(b.spelt[:0])
+				s = b.made.keep(b.spelt)
 			}
 			return s, true
 		}
