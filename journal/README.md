@@ -32,5 +32,6 @@ of writing, mostly on a shared machine; the [README](../README.md) has the curre
 | 25 | [Mending the log](25-mending-the-log.md) | parity under each fsync, so that a flipped bit costs no write |
 | 26 | [Orphans](26-orphans.md) | writes that outlive what they built on, and when to stop waiting |
 | 27 | [Reading it afresh](27-reading-it-afresh.md) | requests that got no answer, and other things that a second look found |
+| 28 | [Packing runs](28-packing-runs.md) | a backlog in half the bytes |
 | 31 | [Three corners](31-corners.md) | retries that counted twice, a full gate, and why concurrent sets cannot be exact |
 | 32 | [Who gets the uplink in a storm](32-who-gets-the-uplink.md) | snapshots before the backlog |

@@ -50,7 +50,7 @@ func countRows(s merge.Span) (n int) {
 }
 
 // BenchmarkPack measures the runs of one depot of 600 that was cut off for
-// three hours, and some of other kinds.
+// three hours, and some of other kinds. Making each of scatter's takes over a minute.
 func BenchmarkPack(b *testing.B) {
 	for _, c := range []struct {
 		name, workload string
