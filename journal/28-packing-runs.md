@@ -55,10 +55,15 @@ Text now goes through a slower level of zstd. We took the third; the fourth was 
 | `large`, kB | 1,586 | 1,377 | 1,236 | 1,171 |
 | `large`, ms to pack | 70 | 91 | 103 | 453 |
 
-## Live batches
-On `scatter`, lives and marks were 5.0 of a change's 12.2 bytes. Marks now have two columns of their own, a mark that names the life is left out, and so is a life that repeats.
+## Live batches: tried, and taken out
+On `scatter`, lives and marks were 5.0 of a change's 12.2 bytes. We gave marks two columns of their own, and left out a mark that names the life, and a life that repeats
+(the commit "codec: give marks their own columns in a batch, and leave out a life that repeats").
 On one link's share of 600 depots, 8 to 12 s after an import, a change went from 5.90 to 5.41 bytes on `freight`, and from 12.19 to 11.45 on `scatter`. So soon after an import many edits are a field's first, which flatters `freight`:
-in `BenchmarkLinks` it stays at 5.69. We did not try the arithmetic coder here, since a batch is coded afresh for every link.
+in `BenchmarkLinks` it stayed at 5.69. We did not try the arithmetic coder here, since a batch is coded afresh for every link.
+
+With that change `TestRolloutKeepsTreesAndTail` failed: at 1% loss the worst delivery took 1.05 s, against a bound of 1 s. Frames of other sizes meet other losses. We played its story on 100 seeds:
+36 broke the bound without the change, and 26 with it; the median was 0.93 s both ways, and the worst 1.35 and 1.45 s. So the relay does not keep that bound in general, whatever the codec.
+The gain was too small to hold the work up for, so the change is out, the test is as it was, and the bound is an open question.
 
 ## What it does not do
 - **The swarm's floor is lower than the sum of its depots'.** It counts a field once, but each writer's run must carry that writer's word on it. On `scatter` that gap is large, and no packing closes it.

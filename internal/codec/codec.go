@@ -24,7 +24,7 @@ const (
 	// MaxBatchBytes bounds the total [Size] of the spans in one batch.
 	MaxBatchBytes = 16 << 20
 
-	version = 2
+	version = 1
 	// flagRestart, in a batch's first byte, empties every dictionary.
 	flagRestart = 0x80
 
@@ -47,9 +47,7 @@ const (
 	colIntegers        // each integer, less its field's previous one
 	colTallies         // counts and sums
 	colLengths         // of everything in the two text columns
-	colDots            // lives and tags
-	colMarks           // how many marks a row has, and whose
-	colMarked          // each mark's change, less the last of that writer's to be marked
+	colDots            // lives, marks and tags
 	colKeys            // text: the ends of new keys
 	colText            // text: new fields, new words and long values
 	columns
@@ -60,7 +58,6 @@ const (
 	docSame  = 0 // as the previous row
 	docKnown = 1
 	docNew   = 2
-	docTwin  = 3 // new, with the life of its writer's last new one, as imported documents are
 	docMask  = 3
 
 	valueText    = 0 << 2

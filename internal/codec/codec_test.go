@@ -45,7 +45,6 @@ func randomSpan(r *rand.Rand, seqs clock.Vector) merge.Span {
 		for m := range pick[clock.WriterID](r, 0, 0, 1, 6) {
 			e.Marks = append(e.Marks, clock.Dot{Writer: m, Seq: clock.Seq(r.Uint64())})
 		}
-		e.Marks = pick(r, e.Marks, e.Marks, e.Marks, []clock.Dot{e.Life})
 		rows = merge.AppendRow(rows, pick(r, "k", fmt.Sprint("key/", r.IntN(2000)), pick(r, awkward...)), &e)
 	}
 	s.Rows = string(rows)

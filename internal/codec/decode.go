@@ -191,31 +191,18 @@ func (x *batchReader) row(w *writer, from, to clock.Seq) (ok bool) {
 		e.Tag = uint64(e.Seq)
 	}
 	if head&hasMarks != 0 {
-		if !x.markList() {
-			return false
+		x.marks = x.marks[:0]
+		for range dots.Count(2) {
+			m := x.writer(colDots)
+			if m == nil || len(x.marks) >= len(x.writers) {
+				return false
+			}
+			x.marks = append(x.marks, clock.Dot{Writer: m.id, Seq: clock.Seq(dots.Uvarint())})
 		}
 		e.Marks = x.marks
 	}
 	x.rows = merge.AppendRow(x.rows, x.key, &e)
 	return from < e.Seq && e.Seq <= to && e.WellFormed()
-}
-
-// markList sets x.marks.
-func (x *batchReader) markList() (ok bool) {
-	x.marks = x.marks[:0]
-	count := x.cols[colMarks].Count(1)
-	if count == 0 {
-		x.marks = append(x.marks, x.life)
-	}
-	for range count {
-		w := x.writer(colMarks)
-		if w == nil || len(x.marks) >= len(x.writers) {
-			return false
-		}
-		w.marked += clock.Seq(x.cols[colMarked].Varint())
-		x.marks = append(x.marks, clock.Dot{Writer: w.id, Seq: w.marked})
-	}
-	return true
 }
 
 // doc sets x.key and x.life.
@@ -232,21 +219,18 @@ func (x *batchReader) doc(w *writer, head byte) (ok bool) {
 		x.life = clock.ReadDot(r)
 		x.key = r.Rest()
 	case docNew:
-		creator := x.writer(colDots)
-		if creator == nil {
-			return false
-		}
-		w.life = clock.Dot{Writer: creator.id, Seq: w.life.Seq + clock.Seq(x.cols[colDots].Varint())}
-		fallthrough
-	case docTwin:
 		shared := x.cols[colLengths].Uvarint()
-		if shared > uint64(len(w.key)) {
+		end, creator := x.text(colKeys), x.writer(colDots)
+		if shared > uint64(len(w.key)) || creator == nil {
 			return false
 		}
-		w.key = append(w.key[:shared], x.text(colKeys)...)
-		x.key, x.life = string(w.key), w.life
+		w.key = append(w.key[:shared], end...)
+		w.lifeSeq += clock.Seq(x.cols[colDots].Varint())
+		x.key, x.life = string(w.key), clock.Dot{Writer: creator.id, Seq: w.lifeSeq}
 		x.item = append(x.life.Append(x.item[:0]), w.key...)
 		w.docs.add(x.item)
+	default:
+		return false
 	}
 	x.hasDoc = true
 	return true

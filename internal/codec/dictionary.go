@@ -109,10 +109,8 @@ type writer struct {
 	// of them. An item is the life's dot, then the key.
 	docs dictionary
 	// New documents are spelled relative to the last new one.
-	key  []byte
-	life clock.Dot
-	// marked is its last change that a mark named.
-	marked clock.Seq
+	key     []byte
+	lifeSeq clock.Seq
 }
 
 func (w *writer) bytes() int { return w.docs.text.Len() + len(w.key) }

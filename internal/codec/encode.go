@@ -196,22 +196,13 @@ func (x *batchWriter) row(w *writer, to clock.Seq, key string, e *merge.Entry) {
 	}
 	if len(e.Marks) > 0 {
 		head |= hasMarks
-		x.markList(e)
+		x.uvarint(colDots, uint64(len(e.Marks)))
+		for _, m := range e.Marks {
+			x.writer(colDots, m.Writer)
+			x.uvarint(colDots, uint64(m.Seq))
+		}
 	}
 	x.cols[colHeads] = append(x.cols[colHeads], head)
-}
-
-func (x *batchWriter) markList(e *merge.Entry) {
-	if len(e.Marks) == 1 && e.Marks[0] == e.Life { // the first edit of a field
-		x.uvarint(colMarks, 0)
-		return
-	}
-	x.uvarint(colMarks, uint64(len(e.Marks)))
-	for _, m := range e.Marks {
-		w := x.writer(colMarks, m.Writer)
-		x.varint(colMarked, int64(m.Seq-w.marked))
-		w.marked = m.Seq
-	}
 }
 
 func (x *batchWriter) doc(w *writer, key string, life clock.Dot) (head byte) {
@@ -227,12 +218,9 @@ func (x *batchWriter) doc(w *writer, key string, life clock.Dot) (head byte) {
 	shared := sharedPrefix(w.key, key)
 	x.uvarint(colLengths, uint64(shared))
 	x.text(colKeys, key[shared:])
-	if w.key = append(w.key[:0], key...); life == w.life {
-		return docTwin
-	}
 	x.writer(colDots, life.Writer)
-	x.varint(colDots, int64(life.Seq-w.life.Seq))
-	w.life = life
+	x.varint(colDots, int64(life.Seq-w.lifeSeq))
+	w.key, w.lifeSeq = append(w.key[:0], key...), life.Seq
 	return docNew
 }
 

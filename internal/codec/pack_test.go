@@ -36,6 +36,7 @@ func randomRun(r *rand.Rand, rows int) merge.Span {
 			e.Writer, e.Seq = run.Writer, pick(r, run.To, run.From+1, run.To-clock.Seq(r.Uint64N(uint64(run.To-run.From))))
 			e.Value, e.Tag = pick(r, e.Value, randomShape(r)), pick(r, e.Tag, uint64(e.Seq))
 			e.Life = pick(r, e.Life, e.Life, e.Dot())
+			e.Marks = pick(r, e.Marks, e.Marks, []clock.Dot{e.Life})
 			b = merge.AppendRow(b, key, &e)
 		}
 	}
