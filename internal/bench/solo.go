@@ -23,7 +23,7 @@ import (
 )
 
 // SoloStages lists what Solo can measure, in the order that it does.
-var SoloStages = []string{"peak", "steady", "fold", "epochs", "rejoin", "restart", "writes"}
+var SoloStages = []string{"peak", "steady", "fold", "storm", "epochs", "rejoin", "restart", "writes"}
 
 // SoloConfig describes a measurement of one node, with the rest of its swarm stood in for.
 type SoloConfig struct {
@@ -31,9 +31,13 @@ type SoloConfig struct {
 	Stages []string      `json:"stages"`
 	// CPU is the processor that the node is held to, or negative for none.
 	CPU int `json:"cpu"`
+	// Crowded holds the node's clients to that processor too.
+	Crowded bool `json:"crowded"`
 	// Epoch is how much of the workload lies between two compactions. It is
 	// played faster than real time, except for what is being measured.
 	Epoch time.Duration `json:"epoch_ns"`
+	// EveryChange plays it change by change, and not as its net effect. Outages are still skimmed.
+	EveryChange bool `json:"every_change"`
 	// Window is how long the steady load is measured for. Bursts last a quarter of it.
 	Window time.Duration `json:"window_ns"`
 	// Epochs is how many more the disk is watched for.
@@ -96,8 +100,8 @@ func Solo(ctx context.Context, cfg SoloConfig) (_ *SoloResult, err error) {
 		name string
 		run  func(context.Context) error
 	}{
-		{"history", s.history}, {"peak", s.peak}, {"steady", s.steady}, {"fold", s.fold}, {"epochs", s.epochs},
-		{"rejoin", s.rejoins}, {"restart", s.restart}, {"audit", s.audit}, {"writes", s.writes},
+		{"history", s.history}, {"peak", s.peak}, {"steady", s.steady}, {"fold", s.fold}, {"storm", s.storm},
+		{"epochs", s.epochs}, {"rejoin", s.rejoins}, {"restart", s.restart}, {"audit", s.audit}, {"writes", s.writes},
 	} {
 		if slices.Contains(SoloStages, stage.name) && !slices.Contains(cfg.Stages, stage.name) {
 			continue

@@ -61,7 +61,11 @@ func SoloClients(ctx context.Context, in io.Reader, out io.Writer) error {
 
 // withClients runs f while the node's clients read and write at the real rate.
 func (s *solo) withClients(ctx context.Context, f func() error) (report clientsReport, err error) {
-	cmd := exec.CommandContext(ctx, s.Clients[0], s.Clients[1:]...)
+	argv := s.Clients
+	if s.Crowded && s.CPU >= 0 {
+		argv = append([]string{"taskset", "--cpu-list", fmt.Sprint(s.CPU)}, argv...)
+	}
+	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	cmd.Stderr = s.Progress
 	in, inErr := cmd.StdinPipe()
 	out, outErr := cmd.StdoutPipe()

@@ -101,6 +101,7 @@ func (s *solo) underLoad(ctx context.Context, label string, f func(context.Conte
 	s.record(Figure{Name: label + ": read, p99.9", Value: waits.ReadP999, Unit: "ms", AtMost: 50})
 	s.record(Figure{Name: "... durable write, p99.9", Value: waits.WriteP999, Unit: "ms", AtMost: 50})
 	s.record(Figure{Name: "... durable write, p99", Value: all.Writes.quantile(0.99), Unit: "ms"})
+	s.record(Figure{Name: "... read, p99", Value: all.Reads.quantile(0.99), Unit: "ms"})
 	s.record(Figure{Name: "... the clients' own delay, p99.9", Value: report.Late.quantile(0.999), Unit: "ms"})
 	s.recordOthers(began, stolen)
 	return s.settle(ctx)

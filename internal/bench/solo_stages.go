@@ -28,6 +28,9 @@ func (s *solo) others() int64 { return int64(s.Spec.Depots - 1) }
 // skimTo plays the present epoch up to a share of its length.
 func (s *solo) skimTo(ctx context.Context, share float64) error {
 	due := s.compactedAt + int64(share*float64(s.writesIn(s.Epoch))) - s.fleet.Written()
+	if s.EveryChange {
+		return s.fleet.Write(ctx, due)
+	}
 	return s.fleet.Skim(ctx, due)
 }
 
@@ -145,6 +148,40 @@ func (s *solo) fold(ctx context.Context) error {
 	s.record(Figure{Name: "CPU to fold an epoch, beyond the steady load's", Value: after.cpu - before.cpu - s.steadyShare*seconds, Unit: "s", AtMost: 10})
 	s.record(Figure{Name: "... from the proposal until the swap", Value: seconds, Unit: "s"})
 	return nil
+}
+
+// storm has a third of the depots return with the net effect of two epochs each,
+// one after another, within a sixth of the window.
+func (s *solo) storm(ctx context.Context) error {
+	away := max(1, s.Spec.Depots/3)
+	if err := errors.Join(s.settle(ctx), s.fleet.CutOff(ctx, away, s.writesIn(2*s.Epoch)), sleepUntil(ctx, time.Now().Add(s.Window/6))); err != nil {
+		return err
+	}
+	var before, after reading
+	err := s.underLoad(ctx, fmt.Sprintf("taking %d runs", away), func(ctx context.Context) (err error) {
+		if before, err = s.read(ctx); err != nil {
+			return err
+		}
+		for due, more := before.at, true; more; due = due.Add(s.Window / 6 / time.Duration(away)) {
+			more, err = s.fleet.Return(ctx)
+			if err := errors.Join(err, sleepUntil(ctx, due)); err != nil {
+				return err
+			}
+		}
+		owed := s.fleet.Clock()
+		return s.until(ctx, func(ctx context.Context) (err error) {
+			if after, err = s.read(ctx); err == nil && !after.clock.Includes(owed) {
+				err = errors.New("the node lacks some runs")
+			}
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	s.record(Figure{Name: "... time to take them", Value: after.at.Sub(before.at).Seconds(), Unit: "s"})
+	s.record(Figure{Name: "... CPU, with the steady load's", Value: after.cpu - before.cpu, Unit: "s"})
+	return errors.Join(s.compact(ctx), s.settle(ctx))
 }
 
 // epochs watches for the disk to grow.

@@ -68,7 +68,9 @@ func benchNodeCommand() *cobra.Command {
 	flags.Lookup("seed").Usage += " (default a new one)"
 	flags.StringSliceVar(&cfg.Stages, "stages", bench.SoloStages, "what to measure")
 	flags.IntVar(&cfg.CPU, "cpu", -1, "hold the node to this processor; keep the benchmark off it with taskset")
+	flags.BoolVar(&cfg.Crowded, "crowded", false, "hold the node's clients to that processor too")
 	flags.DurationVar(&cfg.Epoch, "epoch", time.Hour, "how much of the workload lies between two compactions")
+	flags.BoolVar(&cfg.EveryChange, "every-change", false, "play each epoch change by change, not as its net effect")
 	flags.DurationVar(&cfg.Window, "window", time.Minute, "how long the steady load is measured for")
 	flags.IntVar(&cfg.Epochs, "epochs", 3, "how many more epochs the disk is watched for")
 	flags.IntSliceVar(&cfg.Offline, "offline", []int{50_000, 540_000}, "the node's own changes in each outage")

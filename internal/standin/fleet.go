@@ -11,7 +11,7 @@
 //
 // It does not stand in for a roster and a vote of hundreds, nor for slow links.
 //
-// Only one goroutine at a time may call [Fleet.Write], [Fleet.Skim] or [Fleet.Expect].
+// Only one goroutine at a time may call [Fleet.Write], [Fleet.Skim], [Fleet.CutOff] or [Fleet.Expect].
 package standin
 
 import (
@@ -21,6 +21,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -66,6 +67,9 @@ type Fleet struct {
 	relays  []*relayer
 	sites   []*site
 	severed atomic.Bool
+
+	spreading sync.Mutex
+	away      [][]merge.Span // by depot; see [Fleet.CutOff]
 }
 
 // Start sets the neighbours going. They dial the node until it answers.
@@ -160,6 +164,9 @@ func (f *Fleet) play(ctx context.Context, n, step int64, skim bool) error {
 
 // spread hands out each depot's spans, a few depots at a time.
 func (f *Fleet) spread(ctx context.Context, byDepot [][]merge.Span) error {
+	f.spreading.Lock()
+	defer f.spreading.Unlock()
+	f.holdBack(byDepot)
 	for first := 0; first < len(byDepot); {
 		end, size := first, 0
 		for ; end < len(byDepot) && size < feedBytes; end++ {
