@@ -114,8 +114,16 @@ func join(a, b *Entry) Entry {
 		a, b = b, a
 	}
 	e := *b
-	e.Marks = joinMarks(a.Marks, b.Marks)
+	if !supersedes(b, a) {
+		e.Marks = joinMarks(a.Marks, b.Marks)
+	}
 	return e
+}
+
+// supersedes reports whether e names an earlier entry of its own slot, and so
+// has repeated those of its marks that still matter. See [editor.shedMarks].
+func supersedes(e, earlier *Entry) bool {
+	return len(earlier.Marks) > 0 && e.Kind.class() == Value && covers(e.Marks, earlier.Dot())
 }
 
 func joinMarks(a, b []clock.Dot) []clock.Dot {
@@ -141,6 +149,9 @@ func joinMarks(a, b []clock.Dot) []clock.Dot {
 
 // Join appends to dst the merge of two lists in slot order. It is commutative,
 // associative and idempotent, and is all that applying a change ever needs.
+//
+// But never join a writer's changes across a gap. If one in the gap shed marks,
+// they come back, and replicas may then fold differently.
 func Join(dst, a, b []Entry) []Entry {
 	dst = slices.Grow(dst, len(a)+len(b))
 	for len(a) > 0 && len(b) > 0 {
@@ -158,7 +169,7 @@ func Join(dst, a, b []Entry) []Entry {
 
 // Squash puts entries into slot order, in place, joining those that share a slot.
 func Squash(entries []Entry) []Entry {
-	slices.SortFunc(entries, func(a, b Entry) int { return CompareSlot(&a, &b) })
+	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Or(CompareSlot(&a, &b), cmp.Compare(a.Seq, b.Seq)) })
 	out := entries[:0]
 	for i := range entries {
 		if n := len(out) - 1; n >= 0 && CompareSlot(&out[n], &entries[i]) == 0 {

@@ -154,6 +154,11 @@ func (s *State) field(i int) (lo, hi int) {
 	return lo, hi
 }
 
+// slot returns where the entry in e's slot is, or would be.
+func (s *State) slot(e *Entry) (i int, found bool) {
+	return sort.Find(len(s.entries), func(i int) int { return CompareSlot(e, &s.entries[i]) })
+}
+
 // isCell reports whether entry i holds a value that nothing has taken away.
 func (s *State) isCell(i int) bool {
 	k := s.entries[i].Kind

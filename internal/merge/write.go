@@ -85,7 +85,13 @@ func (ed *editor) emit(e Entry, guarded bool) {
 }
 
 // finish joins what the change wrote to one slot twice.
-func (ed *editor) finish() []Entry { return Squash(ed.out) }
+func (ed *editor) finish() []Entry {
+	out := Squash(ed.out)
+	for i := range out {
+		ed.shedMarks(&out[i])
+	}
+	return out
+}
 
 // bear starts a life, ranked after those that the writer has seen.
 func (ed *editor) bear(b birth, marks marksOf) {

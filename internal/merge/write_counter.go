@@ -28,7 +28,7 @@ func (ed *editor) increment(p Path, f *field, old []int, shown *leaf) error {
 	case err != nil:
 		return fmt.Errorf("%w: %s", err, p.Pointer())
 	default:
-		if i, ok := slices.BinarySearchFunc(ed.entries, &tally, func(e Entry, t *Entry) int { return CompareSlot(&e, t) }); ok {
+		if i, ok := ed.slot(&tally); ok {
 			sum = sum.plus(total(&ed.entries[i]))
 		}
 	}

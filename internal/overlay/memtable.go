@@ -20,6 +20,7 @@ type memtable struct {
 	// mu guards the index and the lengths of the lists. Readers hold it only to
 	// find the heads of chains, and walk those without it.
 	mu         sync.RWMutex
+	cut        clock.Vector // the overlay's, for as long as rows are added
 	arena      arena
 	keys       keyIndex
 	wide       []wideSpan
@@ -44,7 +45,13 @@ type milestone struct {
 }
 
 func newMemtable(start frontier, chainRows int) *memtable {
-	return &memtable{start: start, chainRows: chainRows, rowBytes: map[clock.WriterID]int{}}
+	return &memtable{start: start, cut: start.cut, chainRows: chainRows, rowBytes: map[clock.WriterID]int{}}
+}
+
+func (m *memtable) advance(cut clock.Vector) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.cut = cut
 }
 
 // add appends a row. It needs mu.
@@ -60,7 +67,8 @@ func (m *memtable) add(r *row) {
 	if int(c.rows) < max(m.chainRows, 2*int(c.joined)) {
 		return
 	}
-	entries := m.scratch.chain(&m.arena, c.head, window{limit: noLimit})
+	// A swap may have left a gap between the rows that it covers and later ones.
+	entries := m.scratch.chain(&m.arena, c.head, window{cut: m.cut, limit: noLimit})
 	b := m.scratch.bytes[:0]
 	for i := range entries {
 		b = merge.AppendEntry(b, &entries[i])

@@ -48,6 +48,9 @@ func (h *history) change(w clock.WriterID, seq clock.Seq) []modelRow {
 			}
 			if h.rng.IntN(4) == 0 {
 				e.Marks = []clock.Dot{{Writer: h.writer(), Seq: clock.Seq(1 + h.rng.IntN(50))}}
+				if e.Marks[0].Writer == w { // it sheds the marks of all before it
+					e.Marks[0].Seq = next - 1
+				}
 			}
 			rows = append(rows, modelRow{key, e})
 		}

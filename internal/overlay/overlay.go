@@ -123,6 +123,7 @@ func (o *Overlay) Advance(cut clock.Vector) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.clock = o.clock.advance(cut)
+	o.active.advance(o.clock.cut)
 	o.install(o.version.layers)
 }
 

@@ -330,3 +330,17 @@ func TestAShortApplyOvertakesALongOne(t *testing.T) {
 		t.Error("the two never overlapped")
 	}
 }
+
+// The swap brings change 2, which may have shed the marks of change 1.
+func TestChangesAreNotJoinedAcrossASwap(t *testing.T) {
+	o := openEmpty(t, Options{ChainRows: 2})
+	marked := merge.Entry{Life: clock.Dot{Writer: 1, Seq: 1}, Path: "\x00f", Kind: merge.Value, Writer: 1, Seq: 1, Marks: []clock.Dot{{Writer: 2, Seq: 1}}}
+	must(t, o.Apply([]merge.Span{{Writer: 1, To: 1, Rows: string(merge.AppendRow(nil, "k", &marked))}}))
+	o.Advance(clock.Vector{1: 2})
+	must(t, o.Apply([]merge.Span{set(1, 3, "3", "k")}))
+	v := o.View()
+	defer v.Close()
+	if got, err := v.Get("k"); err != nil || len(got) != 1 || len(got[0].Marks) > 0 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}

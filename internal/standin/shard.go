@@ -32,6 +32,18 @@ type shard struct {
 type document struct {
 	entries []merge.Entry // its birth, and the values that nothing has replaced; nil once deleted
 	added   int64
+	patches int
+	// slots has every writer's last entry in each field, with its marks and without
+	// its value. Writers shed marks by it. It is kept only once patches is busyPatches.
+	slots map[slot]merge.Entry
+}
+
+// busyPatches is too few for a writer to have gathered many marks.
+const busyPatches = 1000
+
+type slot struct {
+	path   merge.Path
+	writer clock.WriterID
 }
 
 type counter struct {
@@ -67,6 +79,9 @@ func (s *shard) make(w workload.Write, by merge.Author) (string, error) {
 			seen = append(seen, tally)
 		}
 	}
+	if w.Op == workload.Patch && doc.slots != nil {
+		seen = merge.Squash(doc.appendMarked(seen, w, by.Writer))
+	}
 	s.seen = seen
 	made, err := write(seen, ops[w.Op], s.work.Body(w), by)
 	if err != nil {
@@ -89,7 +104,40 @@ func (s *shard) make(w workload.Write, by merge.Author) (string, error) {
 	return rows, nil
 }
 
+// appendMarked adds the writer's slots in the fields that it sets, and those that they name.
+func (d *document) appendMarked(seen []merge.Entry, w workload.Write, writer clock.WriterID) []merge.Entry {
+	for f, v := range w.Set {
+		own, ok := d.slots[slot{merge.Path("").Member(workload.Field(f).String()), writer}]
+		if v == 0 || !ok {
+			continue
+		}
+		seen = append(seen, own)
+		for _, m := range own.Marks {
+			if named, ok := d.slots[slot{own.Path, m.Writer}]; ok {
+				named.Marks = nil
+				seen = append(seen, named)
+			}
+		}
+	}
+	return seen
+}
+
+func (d *document) remember(made []merge.Entry) {
+	if d.patches++; d.patches == busyPatches {
+		d.slots = map[slot]merge.Entry{}
+	}
+	for i := 0; d.slots != nil && i < len(made); i++ {
+		e, at := made[i], slot{made[i].Path, made[i].Writer}
+		if old, ok := d.slots[at]; ok {
+			e = merge.Join(nil, []merge.Entry{old}, made[i:i+1])[0]
+		}
+		e.Kind, e.Value = merge.Removal, ""
+		d.slots[at] = e
+	}
+}
+
 func (d *document) patch(w workload.Write, made []merge.Entry) {
+	d.remember(made)
 	kept := slices.DeleteFunc(slices.Clone(d.entries), func(old merge.Entry) bool {
 		return slices.ContainsFunc(made, func(e merge.Entry) bool { return e.Path == old.Path && slices.Contains(e.Marks, old.Dot()) })
 	})

@@ -62,6 +62,7 @@ type Store struct {
 	overlay  *overlay.Overlay
 	receipts *receipt.Book
 	queue    commitQueue
+	names    view.Names
 
 	// checkpointMu guards the files that outlive the log.
 	checkpointMu sync.Mutex
@@ -117,7 +118,7 @@ func (s *Store) viewLocked() (*view.View, error) {
 	case s.snapshot == nil:
 		return nil, ErrRepairing
 	}
-	return &view.View{Snapshot: s.snapshot.Retain(), Overlay: s.overlay.View()}, nil
+	return &view.View{Snapshot: s.snapshot.Retain(), Overlay: s.overlay.View(), Names: &s.names}, nil
 }
 
 // Shelf holds the snapshots on this disk.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tideline/api"
-	"tideline/internal/clock"
 	"tideline/internal/merge"
 )
 
@@ -127,50 +126,4 @@ func (v *View) Digest(ctx context.Context) (merge.Digest, error) {
 		sum = sum.Add(change)
 	}
 	return sum, nil
-}
-
-// Introduction is the document with which a writer's first change says which
-// node it belongs to. Whoever holds any of its values therefore holds this too.
-func Introduction(w clock.WriterID, node string) (key string, doc []byte) {
-	doc, _ = json.Marshal(introduction{node}) // a struct of strings cannot fail
-	return introductionKey(w), doc
-}
-
-type introduction struct {
-	Node string `json:"node"`
-}
-
-func introductionKey(w clock.WriterID) string { return merge.SystemPrefix + "writer/" + w.String() }
-
-// WritersOf returns those of a node's writers that have changes beyond the cut.
-func (v *View) WritersOf(node string) (clock.Vector, error) {
-	writers := clock.Vector{}
-	for _, d := range v.Overlay.Clock().Beyond(v.Snapshot.Manifest().Cut).Dots() {
-		if name, err := v.nodeOf(d.Writer); err != nil {
-			return nil, err
-		} else if name == node {
-			writers.Raise(d)
-		}
-	}
-	return writers, nil
-}
-
-// nodeOf names a writer. Increments that a fold has pooled have no name.
-func (v *View) nodeOf(w clock.WriterID) (string, error) {
-	if name, ok := v.names[w]; ok || w == 0 {
-		return name, nil
-	}
-	entries, err := v.Entries(introductionKey(w))
-	if err != nil {
-		return "", err
-	}
-	var intro introduction
-	if err := json.Unmarshal(merge.Resolve(entries, v.Overlay).JSON(), &intro); err != nil {
-		return "", fmt.Errorf("name writer %s: %w", w, err)
-	}
-	if v.names == nil {
-		v.names = map[clock.WriterID]string{}
-	}
-	v.names[w] = intro.Node
-	return intro.Node, nil
 }

@@ -32,7 +32,7 @@ func TestRecentAgreesWithReadingAfresh(t *testing.T) {
 
 	var recent Recent
 	for i := range 5000 {
-		v := &View{Snapshot: snap.Retain(), Overlay: changes.View()}
+		v := &View{Snapshot: snap.Retain(), Overlay: changes.View(), Names: new(Names)}
 		key := fmt.Sprint(dice.IntN(5))
 		entries, err := v.Entries(key)
 		check(t, err)

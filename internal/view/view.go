@@ -7,7 +7,6 @@ package view
 
 import (
 	"tideline/api"
-	"tideline/internal/clock"
 	"tideline/internal/epoch"
 	"tideline/internal/merge"
 	"tideline/internal/overlay"
@@ -18,8 +17,7 @@ import (
 type View struct {
 	Snapshot *snapshot.Snapshot
 	Overlay  *overlay.View
-
-	names map[clock.WriterID]string // filled as writers are named
+	Names    *Names // shared by a store's views
 }
 
 // Close lets go of the view's files.
