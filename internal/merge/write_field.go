@@ -118,16 +118,11 @@ func (ed *editor) hot(p Path, cells []int) bool {
 		if e.Kind != Value || e.Path != p || ed.life(e.Life).isPatch() {
 			return false
 		}
-		if e.Writer != ed.by.Writer && ed.fresh(e) {
+		if age := ed.by.Time - e.Time; e.Writer != ed.by.Writer && -hotMillis < age && age < hotMillis {
 			fresh++
 		}
 	}
 	return fresh >= hotWriters
-}
-
-func (ed *editor) fresh(e *Entry) bool {
-	age := ed.by.Time - e.Time
-	return -hotMillis < age && age < hotMillis
 }
 
 // remove replaces cells, which hold all that is live in their fields.

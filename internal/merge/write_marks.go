@@ -52,8 +52,7 @@ func (ed *editor) shedMarks(e *Entry) {
 	}
 }
 
-// spent reports whether a mark of in's has nothing left to replace, and has not
-// had for so long that other replicas should know.
+// spent reports whether a mark of in's has nothing left to replace.
 func (ed *editor) spent(m clock.Dot, in *Entry) bool {
 	first := Entry{Life: in.Life, Path: in.Path, Kind: Value, Writer: m.Writer}
 	i, _ := ed.slot(&first)
@@ -61,7 +60,7 @@ func (ed *editor) spent(m clock.Dot, in *Entry) bool {
 		if e.Writer != m.Writer || e.Kind.class() != Value || CompareField(&e, in) != 0 {
 			break
 		}
-		if e.Seq <= m.Seq || ed.fresh(&e) {
+		if e.Seq <= m.Seq {
 			return false
 		}
 	}

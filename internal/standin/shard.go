@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"iter"
 	"slices"
+	"sort"
 	"strconv"
 
 	"tideline/internal/clock"
@@ -22,20 +23,27 @@ const blankDocument = `{"status":0,"slot":0,"weight":0}`
 // shard remembers just enough of its documents to write the entries that a real
 // depot would, and to say what they should now hold.
 type shard struct {
-	work    *workload.Workload
-	blank   []merge.Entry
-	docs    map[workload.Doc]*document
-	tallies map[counter]merge.Entry
-	seen    []merge.Entry // scratch
+	work         *workload.Workload
+	blank        []merge.Entry
+	docs         map[workload.Doc]*document
+	tallies      map[counter]merge.Entry
+	seen, joined []merge.Entry // scratch
 }
 
 type document struct {
 	entries []merge.Entry // its birth, and the values that nothing has replaced; nil once deleted
+	fading  []replaced    // oldest first
 	added   int64
 	patches int
 	// slots has every writer's last entry in each field, with its marks and without
 	// its value. Writers shed marks by it. It is kept only once patches is busyPatches.
 	slots map[slot]merge.Entry
+}
+
+// replaced is a value that still shows at the depots that have yet to hear of its replacement.
+type replaced struct {
+	merge.Entry
+	at int64
 }
 
 // busyPatches is too few for a writer to have gathered many marks.
@@ -64,25 +72,26 @@ func (s *shard) make(w workload.Write, by merge.Author) (string, error) {
 	doc := s.docs[w.Doc]
 	if doc == nil {
 		if doc = new(document); w.Op != workload.Create {
-			doc.entries = s.blank
+			doc.entries = slices.Clone(s.blank)
 		}
 		s.docs[w.Doc] = doc
 	}
 	seen := s.seen[:0]
-	for _, e := range doc.entries {
-		if e.Kind == merge.Birth || w.Op == workload.Patch && (e.Writer == by.Writer || e.Time <= by.Time-visibleAfterMs) {
-			seen = append(seen, e)
+	for i := range doc.entries {
+		if e := &doc.entries[i]; e.Kind == merge.Birth || sets(w, e.Path) && (e.Writer == by.Writer || e.Time <= by.Time-visibleAfterMs) {
+			seen = append(seen, *e)
 		}
 	}
-	if w.Op == workload.Increment {
+	switch w.Op {
+	case workload.Increment:
 		if tally, ok := s.tallies[counter{w.Doc, by.Writer}]; ok {
 			seen = append(seen, tally)
 		}
+	case workload.Patch:
+		s.seen = doc.appendMarked(doc.appendFading(seen, w, by), w, by.Writer)
+		s.joined = merge.Join(s.joined[:0], s.seen[:len(seen)], merge.Squash(s.seen[len(seen):]))
+		seen = s.joined
 	}
-	if w.Op == workload.Patch && doc.slots != nil {
-		seen = merge.Squash(doc.appendMarked(seen, w, by.Writer))
-	}
-	s.seen = seen
 	made, err := write(seen, ops[w.Op], s.work.Body(w), by)
 	if err != nil {
 		return "", err
@@ -99,15 +108,44 @@ func (s *shard) make(w workload.Write, by merge.Author) (string, error) {
 	case workload.Increment:
 		s.tallies[counter{w.Doc, by.Writer}], doc.added = made[0], doc.added+w.By
 	case workload.Patch:
-		doc.patch(w, made)
+		doc.patch(w, made, by.Time)
 	}
 	return rows, nil
+}
+
+var paths = func() (paths [workload.Fields]merge.Path) {
+	for f := range workload.Fields {
+		paths[f] = merge.Path("").Member(f.String())
+	}
+	return paths
+}()
+
+func sets(w workload.Write, p merge.Path) bool {
+	for f, v := range w.Set {
+		if v != 0 && paths[f] == p {
+			return true
+		}
+	}
+	return false
+}
+
+// appendFading adds the replaced values that the author still takes for live.
+func (d *document) appendFading(seen []merge.Entry, w workload.Write, by merge.Author) []merge.Entry {
+	for len(d.fading) > 0 && d.fading[0].at <= by.Time-visibleAfterMs {
+		d.fading = d.fading[1:]
+	}
+	for _, r := range d.fading {
+		if sets(w, r.Path) {
+			seen = append(seen, r.Entry)
+		}
+	}
+	return seen
 }
 
 // appendMarked adds the writer's slots in the fields that it sets, and those that they name.
 func (d *document) appendMarked(seen []merge.Entry, w workload.Write, writer clock.WriterID) []merge.Entry {
 	for f, v := range w.Set {
-		own, ok := d.slots[slot{merge.Path("").Member(workload.Field(f).String()), writer}]
+		own, ok := d.slots[slot{paths[f], writer}]
 		if v == 0 || !ok {
 			continue
 		}
@@ -136,19 +174,23 @@ func (d *document) remember(made []merge.Entry) {
 	}
 }
 
-func (d *document) patch(w workload.Write, made []merge.Entry) {
+func (d *document) patch(w workload.Write, made []merge.Entry, now int64) {
 	d.remember(made)
-	kept := slices.DeleteFunc(slices.Clone(d.entries), func(old merge.Entry) bool {
-		return slices.ContainsFunc(made, func(e merge.Entry) bool { return e.Path == old.Path && slices.Contains(e.Marks, old.Dot()) })
-	})
-	for f, v := range w.Set {
-		for i := range made {
-			if v != 0 && string(made[i].Path[1:]) == workload.Field(f).String() {
-				made[i].Value, made[i].Marks = strconv.Itoa(int(v)), nil
+	for _, e := range made {
+		d.entries = slices.DeleteFunc(d.entries, func(old merge.Entry) bool {
+			named := old.Path == e.Path && slices.Contains(e.Marks, old.Dot())
+			if named && old.Writer != e.Writer {
+				d.fading = append(d.fading, replaced{old, now})
 			}
+			return named
+		})
+		e.Value, e.Marks = strconv.Itoa(int(w.Set[slices.Index(paths[:], e.Path)])), nil
+		if i, ok := sort.Find(len(d.entries), func(i int) int { return merge.CompareSlot(&e, &d.entries[i]) }); ok {
+			d.entries[i] = e
+		} else {
+			d.entries = slices.Insert(d.entries, i, e)
 		}
 	}
-	d.entries = merge.Join(nil, kept, made)
 }
 
 // everything is what a depot knows: it never waits for a change that it lacks.
