@@ -59,7 +59,7 @@ func (l *Loop) Run(ctx context.Context, h host.Handler) {
 	defer l.stop()
 	l.running = true
 	for _, job := range l.early {
-		l.jobs.Go(job)
+		l.start(job)
 	}
 	l.early = nil
 
@@ -150,10 +150,18 @@ func (l *Loop) Go(work func(context.Context), done func()) {
 		}
 	}
 	if l.running {
-		l.jobs.Go(job)
+		l.start(job)
 	} else {
 		l.early = append(l.early, job)
 	}
+}
+
+func (l *Loop) start(job func()) {
+	l.jobs.Add(1)
+	inBackground(func() {
+		defer l.jobs.Done()
+		job()
+	})
 }
 
 // Now implements [host.Host]. Differences use Go's monotonic clock, so setting

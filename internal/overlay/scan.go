@@ -3,7 +3,6 @@ package overlay
 import (
 	"context"
 	"iter"
-	"runtime"
 
 	"tideline/internal/merge"
 )
@@ -40,16 +39,15 @@ func (s excerpt) cursor(from string) cursor {
 	return s.mem.cursor(from, s.window)
 }
 
-// workPerYield is about a millisecond of entries. On one core, Go would let a
-// scan keep clients waiting for ten.
-const workPerYield = 4096
+// workPerCheck is about a millisecond of entries, after which a scan looks at its context.
+const workPerCheck = 4096
 
 // scan joins the excerpts into documents, in key order, leaving out those that
 // have no entries. Each document's slice is valid until the next; the strings
 // and marks in it are for keeps. An error is the last thing that it yields.
 func scan(ctx context.Context, excerpts []excerpt, from string) iter.Seq2[merge.Doc, error] {
 	return func(yield func(merge.Doc, error) bool) {
-		s := scanner{ctx: ctx, work: workPerYield}
+		s := scanner{ctx: ctx, work: workPerCheck}
 		for _, excerpt := range excerpts {
 			s.heads = append(s.heads, head{cursor: excerpt.cursor(from), spent: true})
 		}
@@ -70,7 +68,6 @@ type scanner struct {
 	ctx     context.Context
 	heads   []head
 	work    int
-	started bool
 	joined  pile
 }
 
@@ -81,14 +78,11 @@ type head struct {
 }
 
 func (s *scanner) next() (doc merge.Doc, ok bool, err error) {
-	if s.work >= workPerYield {
+	if s.work >= workPerCheck {
 		if err := s.ctx.Err(); err != nil {
 			return doc, false, err
 		}
-		if s.started {
-			runtime.Gosched()
-		}
-		s.work, s.started = 0, true
+		s.work = 0
 	}
 
 	live := s.heads[:0]

@@ -29,7 +29,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime"
 )
 
 // ErrMismatch means that bytes from a peer do not lead to the hash they should.
@@ -59,11 +58,10 @@ func (o Options) withDefaults() Options {
 	}
 }
 
-// yieldBytes is about a millisecond of decompressing, hashing or compressing.
-const yieldBytes = 256 << 10
+// checkBytes is about a millisecond of decompressing, hashing or compressing.
+const checkBytes = 256 << 10
 
-// pacer lets clients in during a long loop. On one core the scheduler would
-// otherwise leave the loop running for 10 ms at a time. A nil pacer never yields.
+// pacer ends a long loop soon after its context does. A nil pacer never does.
 type pacer struct {
 	ctx   context.Context
 	spent int
@@ -73,9 +71,8 @@ func (p *pacer) spend(bytes int) error {
 	if p == nil {
 		return nil
 	}
-	if p.spent += bytes; p.spent >= yieldBytes {
+	if p.spent += bytes; p.spent >= checkBytes {
 		p.spent = 0
-		runtime.Gosched()
 		return p.ctx.Err()
 	}
 	return nil

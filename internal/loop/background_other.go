@@ -1,0 +1,5 @@
+//go:build !linux
+
+package loop
+
+func inBackground(job func()) { go job() }
