@@ -70,7 +70,7 @@ func (t *tie) notify(notice verb, f feed) {
 // take adds the tail's spans beyond the cursor to the batch, until they have
 // used up room or there is a hole. It returns the room that is left.
 func (r *Relay) take(t *tie, room int) int {
-	for _, span := range t.stream.spansAfter(t.cursor) {
+	for span := range t.stream.spansAfter(t.cursor) {
 		if room <= 0 || span.From > t.cursor {
 			break
 		}
@@ -185,7 +185,7 @@ func (r *Relay) nextInLine() (next *peer) {
 // its history is fifty times its net effect. After one whole run the tail takes
 // over, or a fast writer would open a new long gap during every scan.
 func (r *Relay) fromTail(s *stream, at clock.Seq, hadRun bool) bool {
-	return s.spansAfter(at) != nil && (hadRun || s.have-at <= longGap*r.cfg.SmallGap)
+	return s.keptAfter(at) != nil && (hadRun || s.have-at <= longGap*r.cfg.SmallGap)
 }
 
 // serveFetch sends one frame for the oldest fetches that can be served.

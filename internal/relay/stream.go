@@ -20,9 +20,10 @@ type stream struct {
 	incoming clock.Seq
 	batch    uint64
 
-	// What can be served without a scan. Invariant: spans rise by To.
-	spans []merge.Span
-	runs  []*run
+	// What can be served without a scan.
+	history    history
+	runs       []*run
+	tailNumber uint32 // its place in tail.streams, plus one
 
 	source    *tie // nil if nobody has been asked
 	askedAt   time.Time

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"slices"
-	"sort"
 
 	"tideline/internal/clock"
 	"tideline/internal/codec"
@@ -23,40 +22,25 @@ func (u *run) serves(cursor clock.Seq) bool { return u != nil && u.from <= curso
 // tail bounds what the streams keep in memory, by dropping the oldest. Runs have
 // a bound of their own, or live changes would flush them out within seconds.
 type tail struct {
-	arrivals             []arrival // oldest first
+	streams              []*stream // that have had a span since the last clear
+	arrivals             []uint32  // the tailNumber of each span's stream, oldest first
 	spanBytes, spanLimit int
 
 	runs               []*run // oldest first
 	runBytes, runLimit int
 }
 
-// arrival stands for the next few spans of a stream.
-type arrival struct {
-	stream *stream
-	spans  int
-}
-
 const runOverheadBytes = 80
 
 func (t *tail) addSpan(s *stream, span merge.Span) {
-	s.spans = append(s.spans, span)
-	t.spanBytes += codec.Size(span)
-	if n := len(t.arrivals) - 1; n >= 0 && t.arrivals[n].stream == s {
-		t.arrivals[n].spans++
-	} else {
-		t.arrivals = append(t.arrivals, arrival{s, 1})
+	if s.tailNumber == 0 {
+		t.streams = append(t.streams, s)
+		s.tailNumber = uint32(len(t.streams))
 	}
-	for t.spanBytes > t.spanLimit {
-		oldest := &t.arrivals[0]
-		old := oldest.stream
-		t.spanBytes -= codec.Size(old.spans[0])
-		old.spans[0] = merge.Span{}
-		if old.spans = old.spans[1:]; len(old.spans) == 0 {
-			old.spans = nil
-		}
-		if oldest.spans--; oldest.spans == 0 {
-			t.arrivals = t.arrivals[1:]
-		}
+	s.history.add(span)
+	t.arrivals = append(t.arrivals, s.tailNumber)
+	for t.spanBytes += codec.Size(span); t.spanBytes > t.spanLimit; t.arrivals = t.arrivals[1:] {
+		t.spanBytes -= codec.Size(t.streams[t.arrivals[0]-1].dropOldest())
 	}
 }
 
@@ -73,25 +57,13 @@ func (t *tail) addRun(u *run) {
 }
 
 func (t *tail) clear() {
-	for _, a := range t.arrivals {
-		a.stream.spans = nil
+	for _, s := range t.streams {
+		s.history, s.tailNumber = history{}, 0
 	}
 	for _, u := range t.runs {
 		u.stream.runs = nil
 	}
 	*t = tail{spanLimit: t.spanLimit, runLimit: t.runLimit}
-}
-
-// spansAfter returns the kept spans beyond cursor, provided that the first of
-// them joins on. There may be holes further along.
-func (s *stream) spansAfter(cursor clock.Seq) []merge.Span {
-	// Followers are near the end, and a span has at least one change.
-	near := s.spans[len(s.spans)-int(min(s.have-min(cursor, s.have), clock.Seq(len(s.spans)))):]
-	near = near[sort.Search(len(near), func(i int) bool { return near[i].To > cursor }):]
-	if len(near) == 0 || near[0].From > cursor {
-		return nil
-	}
-	return near
 }
 
 // runAfter returns the kept run that repeats the least of what cursor covers.

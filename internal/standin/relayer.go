@@ -14,7 +14,7 @@ import (
 	"tideline/internal/store"
 )
 
-// relayerTailBytes is generous, since relayers share the rows that they keep.
+// relayerTailBytes is generous, so that a node that falls behind is still sent single changes.
 const relayerTailBytes = 256 << 20
 
 // relayer is a neighbour with a clock but no data. Whatever is no longer in its
