@@ -22,7 +22,8 @@ func (u *run) serves(cursor clock.Seq) bool { return u != nil && u.from <= curso
 // tail bounds what the streams keep in memory, by dropping the oldest. Runs have
 // a bound of their own, or live changes would flush them out within seconds.
 type tail struct {
-	streams              []*stream // that have had a span since the last clear
+	streams              []*stream // that have spans, or nil
+	vacant               []uint32  // the numbers of those that are nil
 	arrivals             []uint32  // the tailNumber of each span's stream, oldest first
 	spanBytes, spanLimit int
 
@@ -34,14 +35,26 @@ const runOverheadBytes = 80
 
 func (t *tail) addSpan(s *stream, span merge.Span) {
 	if s.tailNumber == 0 {
-		t.streams = append(t.streams, s)
-		s.tailNumber = uint32(len(t.streams))
+		t.enrol(s)
 	}
 	s.history.add(span)
 	t.arrivals = append(t.arrivals, s.tailNumber)
 	for t.spanBytes += codec.Size(span); t.spanBytes > t.spanLimit; t.arrivals = t.arrivals[1:] {
-		t.spanBytes -= codec.Size(t.streams[t.arrivals[0]-1].dropOldest())
+		old := t.streams[t.arrivals[0]-1]
+		if t.spanBytes -= codec.Size(old.dropOldest()); len(old.history.spans) == 0 {
+			t.streams[old.tailNumber-1], t.vacant, old.tailNumber = nil, append(t.vacant, old.tailNumber), 0
+		}
 	}
+}
+
+func (t *tail) enrol(s *stream) {
+	if len(t.vacant) == 0 {
+		t.streams = append(t.streams, nil)
+		t.vacant = append(t.vacant, uint32(len(t.streams)))
+	}
+	last := len(t.vacant) - 1
+	s.tailNumber, t.vacant = t.vacant[last], t.vacant[:last]
+	t.streams[s.tailNumber-1] = s
 }
 
 // addRun keeps the newest run whatever its size: it is about to be asked for.
@@ -58,7 +71,9 @@ func (t *tail) addRun(u *run) {
 
 func (t *tail) clear() {
 	for _, s := range t.streams {
-		s.history, s.tailNumber = history{}, 0
+		if s != nil {
+			s.history, s.tailNumber = history{}, 0
+		}
 	}
 	for _, u := range t.runs {
 		u.stream.runs = nil
