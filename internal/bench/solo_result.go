@@ -38,7 +38,11 @@ func (f Figure) bar() (bar string, missed bool) {
 func (r *SoloResult) Print(out io.Writer) error {
 	w, spec := tabwriter.NewWriter(out, 0, 0, 3, ' ', 0), r.Config.Spec
 	fmt.Fprintf(w, "%s, seed %d: one node of %d depots with %d documents and %d writes/s each.\n", spec.Name, spec.Seed, spec.Depots, spec.Docs, spec.Rate)
-	fmt.Fprintf(w, "Epochs of %v were played faster than real time, as their net effect.\n\n", r.Config.Epoch)
+	how := "as their net effect"
+	if r.Config.EveryChange {
+		how = "change by change"
+	}
+	fmt.Fprintf(w, "Epochs of %v were played faster than real time, %s.\n\n", r.Config.Epoch, how)
 	for _, f := range r.Figures {
 		bar, missed := f.bar()
 		if missed {

@@ -164,6 +164,16 @@ func (l *Loop) start(job func()) {
 	})
 }
 
+// Aside runs f as a background job, for any goroutine, and waits for it.
+func Aside(f func()) {
+	done := make(chan struct{})
+	inBackground(func() {
+		defer close(done)
+		f()
+	})
+	<-done
+}
+
 // Now implements [host.Host]. Differences use Go's monotonic clock, so setting
 // the wall clock does not disturb them.
 func (l *Loop) Now() time.Time { return time.Now() }

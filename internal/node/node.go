@@ -137,6 +137,18 @@ func (n *Node) Stats(ctx context.Context) (s replica.Stats, links transport.Stat
 	return s, n.transport.Stats(), err
 }
 
+// Digest reads the whole overlay, so it gives way to other requests.
+func (n *Node) Digest(ctx context.Context) (digest api.Digest, err error) {
+	loop.Aside(func() { digest, err = n.Front.Digest(ctx) })
+	return digest, err
+}
+
+// Census does too.
+func (n *Node) Census(ctx context.Context) (census view.Census, err error) {
+	loop.Aside(func() { census, err = n.Front.Census(ctx) })
+	return census, err
+}
+
 // Compact returns once a new epoch holds all that this node does now.
 func (n *Node) Compact(ctx context.Context) (api.Epoch, error) {
 	type result struct {
