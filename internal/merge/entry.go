@@ -84,6 +84,9 @@ func CompareField(a, b *Entry) int {
 	if a.Life != b.Life {
 		return a.Life.Compare(b.Life)
 	}
+	if a.Path == b.Path { // the usual case in a large document, and far quicker to find out
+		return 0
+	}
 	return strings.Compare(string(a.Path), string(b.Path))
 }
 
@@ -169,7 +172,7 @@ func Join(dst, a, b []Entry) []Entry {
 
 // Squash puts entries into slot order, in place, joining those that share a slot.
 func Squash(entries []Entry) []Entry {
-	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Or(CompareSlot(&a, &b), cmp.Compare(a.Seq, b.Seq)) })
+	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Or(CompareSlot(&a, &b), cmp.Compare(a.Seq, b.Seq)) }) // no gaps: see Join
 	out := entries[:0]
 	for i := range entries {
 		if n := len(out) - 1; n >= 0 && CompareSlot(&out[n], &entries[i]) == 0 {

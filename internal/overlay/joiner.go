@@ -63,9 +63,9 @@ const insertEntries = 32
 // A long chain nearly always writes a few slots over and over. So the joiner
 // looks each row up in the sorted result, and sorts only rows of new slots.
 type joiner struct {
-	sorted, unsorted []merge.Entry
-	records          []record
-	bytes            []byte
+	sorted, unsorted, spare []merge.Entry
+	records                 []record
+	bytes                   []byte
 }
 
 // chain returns the join of the records from head back. The result is valid
@@ -113,6 +113,6 @@ func (j *joiner) add(e *merge.Entry) {
 
 func (j *joiner) settle() {
 	if len(j.unsorted) > 0 {
-		j.sorted, j.unsorted = merge.Squash(append(j.sorted, j.unsorted...)), j.unsorted[:0]
+		j.sorted, j.unsorted, j.spare = merge.Join(j.spare[:0], j.sorted, merge.Squash(j.unsorted)), j.unsorted[:0], j.sorted
 	}
 }

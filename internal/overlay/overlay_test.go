@@ -314,7 +314,11 @@ func TestAShortApplyOvertakesALongOne(t *testing.T) {
 				}
 			}
 			if known != nil && v.Follows(mark) {
-				check("Since", v.Since(mark, "k0", known))
+				news, err := v.Since(mark, "k0")
+				if err != nil {
+					t.Error(err)
+				}
+				check("Since", merge.Join(nil, known, news))
 			}
 			for _, key := range []string{last, "k0"} {
 				var err error

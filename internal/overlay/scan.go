@@ -65,10 +65,10 @@ func scan(ctx context.Context, excerpts []excerpt, from string) iter.Seq2[merge.
 
 // scanner merges cursors. They are few, so it does without a heap.
 type scanner struct {
-	ctx     context.Context
-	heads   []head
-	work    int
-	joined  pile
+	ctx    context.Context
+	heads  []head
+	work   int
+	joined pile
 }
 
 type head struct {

@@ -24,6 +24,7 @@ type View struct {
 	// settled is where the oldest unfinished Apply began, or else limit.
 	settled position
 	clock   frontier
+	moment  moment
 	opts    *Options
 	closed  atomic.Bool
 }
@@ -59,10 +60,14 @@ func (v *View) Get(key string) ([]merge.Entry, error) {
 	if v.version.err != nil {
 		return nil, v.version.err
 	}
+	return get(key, v.excerpts)
+}
+
+func get(key string, excerpts iter.Seq[excerpt]) ([]merge.Entry, error) {
 	g := getters.Get().(*getter)
 	defer getters.Put(g)
 	joined, spare := g.joined[0][:0], g.joined[1]
-	for s := range v.excerpts {
+	for s := range excerpts {
 		var entries []merge.Entry
 		if s.table == nil {
 			entries = s.mem.get(&g.joiner, key, s.window)
@@ -77,33 +82,6 @@ func (v *View) Get(key string) ([]merge.Entry, error) {
 	}
 	g.joined = [2][]merge.Entry{joined, spare}
 	return append([]merge.Entry(nil), joined...), nil
-}
-
-// Mark names a view without keeping anything alive.
-type Mark struct {
-	version uint64
-	limit   position
-}
-
-// Mark is for [View.Since].
-func (v *View) Mark() Mark { return Mark{v.version.serial, v.settled} }
-
-// Follows reports whether this view is the marked one, with perhaps more applied.
-// It is not if a freeze, flush, merge, swap or repair has come between.
-func (v *View) Follows(m Mark) bool {
-	return v.version.err == nil && v.version.serial == m.version && v.limit >= m.limit
-}
-
-// Since turns what Get gave for a key in a view that this one [View.Follows]
-// into what it gives now, at a cost that depends only on what is new. It leaves
-// entries as they are, and returns them if nothing is.
-func (v *View) Since(m Mark, key string, entries []merge.Entry) []merge.Entry {
-	g := getters.Get().(*getter)
-	defer getters.Put(g)
-	if news := v.active.get(&g.joiner, key, v.bound(window{cut: v.clock.cut, floor: m.limit})); len(news) > 0 {
-		return merge.Join(nil, entries, news)
-	}
-	return entries
 }
 
 // bound narrows a window on the active memtable to what the view shows.

@@ -63,6 +63,7 @@ type Store struct {
 	receipts *receipt.Book
 	queue    commitQueue
 	names    view.Names
+	recent   view.Recent
 
 	// checkpointMu guards the files that outlive the log.
 	checkpointMu sync.Mutex
@@ -72,8 +73,7 @@ type Store struct {
 	// commitMu is held from staging a group of writes until it shows, so that
 	// the log never changes segment between a write's record and its effect.
 	commitMu sync.Mutex
-	seq      clock.Seq // this writer's last change
-	recent   view.Recent
+	seq      clock.Seq    // this writer's last change
 	own      []merge.Span // this node's changes that the ledger lacks
 
 	// applyMu does the same for peers' changes. Local writes do not take it, so
@@ -118,7 +118,7 @@ func (s *Store) viewLocked() (*view.View, error) {
 	case s.snapshot == nil:
 		return nil, ErrRepairing
 	}
-	return &view.View{Snapshot: s.snapshot.Retain(), Overlay: s.overlay.View(), Names: &s.names}, nil
+	return &view.View{Snapshot: s.snapshot.Retain(), Overlay: s.overlay.View(), Names: &s.names, Recent: &s.recent}, nil
 }
 
 // Shelf holds the snapshots on this disk.

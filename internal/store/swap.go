@@ -64,6 +64,7 @@ func (s *Store) Swap(snap *snapshot.Snapshot) (pause time.Duration) {
 	s.mu.Unlock()
 	s.applyMu.Unlock()
 	pause = s.cfg.Now().Sub(start)
+	s.recent.Clear()
 	if old != nil {
 		old.Close()
 	}

@@ -21,11 +21,15 @@ func FormatVersion(version uint64) string { return fmt.Sprintf("%016x", version)
 // Get returns a key's document. If there is none, the result has a nil Doc, and
 // still lists the key's quarantine entries.
 func (v *View) Get(key string) (api.Doc, error) {
-	r, err := v.record(key)
+	doc, err := v.Recent.read(v, key, crowdedEntries)
 	if err != nil {
 		return api.Doc{}, err
 	}
-	return v.present(&r, merge.Resolve(r.entries(), v.Overlay))
+	r := record{key: key, folded: doc.folded}
+	if doc.changed {
+		r.changes = doc.all // joining is idempotent
+	}
+	return v.present(&r, merge.Resolve(doc.all, v.Overlay))
 }
 
 func (v *View) present(r *record, s *merge.State) (api.Doc, error) {

@@ -36,7 +36,7 @@ func newLayers(t *testing.T) *layers {
 }
 
 func (l *layers) view() *View {
-	v := &View{Snapshot: l.snap.Retain(), Overlay: l.changes.View(), Names: new(Names)}
+	v := &View{Snapshot: l.snap.Retain(), Overlay: l.changes.View(), Names: new(Names), Recent: new(Recent)}
 	l.t.Cleanup(v.Close)
 	return v
 }

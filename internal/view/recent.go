@@ -2,6 +2,7 @@ package view
 
 import (
 	"strings"
+	"sync"
 	"unsafe"
 
 	"tideline/internal/merge"
@@ -9,66 +10,160 @@ import (
 	"tideline/internal/wire"
 )
 
-// recentBytes bounds a [Recent], which starts again from nothing when it is full.
-const recentBytes = 8 << 20
+const (
+	recentBytes = 32 << 20
+	// crowdedEntries makes a document worth remembering even if it is only read.
+	crowdedEntries = 256
+	// Once full, a Recent lets in one document of so many. The busiest soon get
+	// their turn, and the many others cannot push them out between two uses.
+	admitOneIn = 16
+	// maxCredit is how many rounds of eviction a document can have earned.
+	maxCredit = 4
+)
 
-// Recent remembers the documents that were read through it. Reading a busy
-// document afresh decodes a snapshot's block, every table's entries and hundreds
-// of the memtable's rows; bringing it up to date decodes a row or two.
+// Recent remembers busy documents, decoded. Reading one afresh decodes a snapshot's
+// block, every table's entries and up to thousands of the memtable's rows; bringing
+// it up to date decodes only what has come since.
 //
-// Its zero value is ready for use, by one goroutine, with views of one store.
+// Its zero value is ready for concurrent use, with views of one store.
 type Recent struct {
-	docs  map[string]*recentDoc
-	bytes int
-	began overlay.Mark // every document was read from a view that follows this
+	mu     sync.Mutex
+	places map[string]*place
+	queue  []*place // in the order in which they face eviction
+	bytes  int
+	missed int
 }
 
+type place struct {
+	doc    *recentDoc
+	credit int
+}
+
+// recentDoc is never changed, so it is used outside the lock.
 type recentDoc struct {
-	entries []merge.Entry
-	bytes   int
-	at      overlay.Mark
+	key         string
+	folded, all []merge.Entry
+	changed     bool // the overlay has some of all
+	at          overlay.Mark
+	// text is the bytes of the strings that it keeps alive, replaced ones included.
+	text, bytes int
 }
 
-// Entries is [View.Entries], except that nobody may change the result.
+// Entries is [View.Entries] for a document that is about to be written, and so
+// may well be again. Nobody may change the result.
 func (r *Recent) Entries(v *View, key string) ([]merge.Entry, error) {
-	// A swap changes the overlay's cut, so this notices a new snapshot too.
-	if r.docs == nil || r.bytes > recentBytes || !v.Overlay.Follows(r.began) {
-		*r = Recent{docs: map[string]*recentDoc{}, began: v.Overlay.Mark()}
+	doc, err := r.read(v, key, 0)
+	if err != nil {
+		return nil, err
 	}
-	doc := r.docs[key]
-	if doc != nil && v.Overlay.Follows(doc.at) {
-		doc.entries = v.Overlay.Since(doc.at, key, doc.entries)
-	} else {
-		entries, err := v.Entries(key)
+	return doc.all, nil
+}
+
+// read remembers the document if it has at least so many entries.
+func (r *Recent) read(v *View, key string, worthEntries int) (*recentDoc, error) {
+	if known := r.find(key); known != nil && v.Overlay.Follows(known.at) {
+		news, err := v.Overlay.Since(known.at, key)
 		if err != nil {
 			return nil, err
 		}
-		doc = &recentDoc{entries: detach(entries)}
-		r.docs[strings.Clone(key)] = doc
+		doc := *known
+		if len(news) > 0 {
+			doc.changed, doc.text = true, doc.text+detach(news)
+			if doc.all = merge.Join(nil, known.all, news); doc.text > textBytes(doc.folded)+4*textBytes(doc.all) {
+				doc.text = textBytes(doc.folded) + detach(doc.all)
+			}
+		}
+		r.keep(&doc, v)
+		return &doc, nil
 	}
-	r.bytes -= doc.bytes
-	doc.at, doc.bytes = v.Overlay.Mark(), len(key)+int(unsafe.Sizeof(*doc))+footprint(doc.entries)
-	r.bytes += doc.bytes
-	return doc.entries, nil
+
+	rec, err := v.record(key)
+	if err != nil {
+		return nil, err
+	}
+	doc := &recentDoc{key: key, folded: rec.folded, changed: len(rec.changes) > 0}
+	wanted := len(rec.folded)+len(rec.changes) >= worthEntries && r.admits(key)
+	if wanted {
+		doc.key, doc.text = strings.Clone(key), detach(rec.folded)+detach(rec.changes)
+	}
+	if doc.all = rec.entries(); wanted {
+		r.keep(doc, v)
+	}
+	return doc, nil
+}
+
+func (r *Recent) find(key string) *recentDoc {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := r.places[key]
+	if p == nil {
+		return nil
+	}
+	p.credit = min(p.credit+1, maxCredit)
+	return p.doc
+}
+
+func (r *Recent) admits(key string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.missed++
+	return r.bytes < recentBytes*7/8 || r.missed%admitOneIn == 0 || r.places[key] != nil
+}
+
+// keep takes a document as v shows it.
+func (r *Recent) keep(doc *recentDoc, v *View) {
+	doc.at = v.Overlay.Mark()
+	doc.bytes = int(unsafe.Sizeof(*doc)) + len(doc.key) + doc.at.Bytes() + doc.text + footprint(doc.folded) + footprint(doc.all)
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := r.places[doc.key]
+	if p == nil {
+		if r.places == nil {
+			r.places = map[string]*place{}
+		}
+		p = &place{doc: new(recentDoc)}
+		r.places[doc.key], r.queue = p, append(r.queue, p)
+	}
+	r.bytes, p.doc = r.bytes+doc.bytes-p.doc.bytes, doc
+	for r.bytes > recentBytes {
+		p, r.queue[0], r.queue = r.queue[0], nil, r.queue[1:]
+		if p.credit--; p.credit >= 0 {
+			r.queue = append(r.queue, p)
+		} else {
+			r.bytes -= p.doc.bytes
+			delete(r.places, p.doc.key)
+		}
+	}
+}
+
+// Clear frees what a swap has made useless.
+func (r *Recent) Clear() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.places, r.queue, r.bytes = nil, nil, 0
 }
 
 func footprint(entries []merge.Entry) int {
 	bytes := cap(entries) * int(unsafe.Sizeof(merge.Entry{}))
 	for i := range entries {
-		e := &entries[i]
-		bytes += len(e.Path) + len(e.Value) + len(e.Marks)*int(unsafe.Sizeof(e.Life))
+		bytes += cap(entries[i].Marks) * int(unsafe.Sizeof(entries[i].Life))
 	}
 	return bytes
 }
 
-// detach copies the entries' strings, which would keep whole blocks in memory.
-func detach(entries []merge.Entry) []merge.Entry {
-	var text strings.Builder
-	size := 0
+func textBytes(entries []merge.Entry) (n int) {
 	for i := range entries {
-		size += len(entries[i].Path) + len(entries[i].Value)
+		n += len(entries[i].Path) + len(entries[i].Value)
 	}
-	text.Grow(size)
+	return n
+}
+
+// detach copies the entries' strings, which would keep whole blocks in memory,
+// and returns their size.
+func detach(entries []merge.Entry) int {
+	var text strings.Builder
+	text.Grow(textBytes(entries))
 	for i := range entries {
 		text.WriteString(string(entries[i].Path))
 		text.WriteString(entries[i].Value)
@@ -78,5 +173,5 @@ func detach(entries []merge.Entry) []merge.Entry {
 		e := &entries[i]
 		e.Path, e.Value = merge.Path(copied.Fixed(len(e.Path))), copied.Fixed(len(e.Value))
 	}
-	return entries
+	return text.Len()
 }

@@ -17,7 +17,10 @@ import (
 type View struct {
 	Snapshot *snapshot.Snapshot
 	Overlay  *overlay.View
-	Names    *Names // shared by a store's views
+
+	// These are shared by a store's views.
+	Names  *Names
+	Recent *Recent
 }
 
 // Close lets go of the view's files.

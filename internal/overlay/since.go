@@ -1,0 +1,53 @@
+package overlay
+
+import (
+	"slices"
+	"unsafe"
+
+	"tideline/internal/merge"
+)
+
+// Mark names a view. It keeps its clock alive, but none of its changes.
+type Mark struct {
+	moment  moment
+	version uint64
+	settled position
+	clock   frontier
+}
+
+// moment puts views in order.
+type moment struct {
+	swaps   uint64 // and repairs, after either of which changes may be gone
+	applies uint64
+}
+
+// Bytes is the most that the mark keeps alive by itself.
+func (m Mark) Bytes() int { return len(m.clock.pages) * int(unsafe.Sizeof(*m.clock.pages[0])) }
+
+// Mark is for [View.Since].
+func (v *View) Mark() Mark { return Mark{v.moment, v.version.serial, v.settled, v.clock} }
+
+// Follows reports whether this view has all that the marked one had. It does not
+// if it is older, or if a swap or a repair has come between.
+func (v *View) Follows(m Mark) bool {
+	return v.version.err == nil && v.moment.swaps == m.moment.swaps && v.moment.applies >= m.moment.applies
+}
+
+// Since returns what must be joined to a key's entries in a view that this one
+// [View.Follows] to give those in this one. It reads only the layers that are new.
+func (v *View) Since(m Mark, key string) ([]merge.Entry, error) {
+	if v.version.serial == m.version {
+		return get(key, slices.Values([]excerpt{{mem: v.active, window: v.bound(window{cut: v.clock.cut, floor: m.settled})}}))
+	}
+	wanted := v.clock.since(m.clock)
+	excerpts, err := v.exactly(wanted) // never inexact: the intervals end with the clock
+	if err != nil {
+		return nil, err
+	}
+	for i := range excerpts {
+		if s := &excerpts[i]; s.table == nil {
+			s.window.floor = s.mem.floor(wanted)
+		}
+	}
+	return get(key, slices.Values(excerpts))
+}
