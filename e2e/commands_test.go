@@ -135,3 +135,34 @@ func TestBenchNodePassesItsOwnChecks(t *testing.T) {
 		})
 	}
 }
+
+func TestBenchDepotAccountsForEveryWriteOfABatch(t *testing.T) {
+	ctx, binary := prepare(t)
+	dir := t.TempDir()
+	// So few documents that most batches touch one twice, and share one with the last batch.
+	work, err := workload.New(workload.Spec{Name: "freight", Seed: 3, Depots: 1, Docs: 200, Rate: 1000})
+	if err != nil {
+		t.Fatal(err)
+	}
+	data := work.Data()
+	defer data.Close()
+	s, err := swarm.Start(ctx, swarm.Config{Binary: binary, Dir: t.ArtifactDir(), Nodes: 1, Import: data})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	now := time.Now().Unix()
+	for i, phase := range []string{fmt.Sprintf("run --batch 20 --start %d --heal-at %d --until %d", now, now+1, now+6), "audit"} {
+		out, err := run(ctx, binary, fmt.Sprintf("bench depot %s --seed 3 --depots 1 --docs 200 --rate 1000 --depot 0 --url %s --bookmark %s/bookmark --out %[3]s/%d.json",
+			phase, s.Nodes()[0].URL, dir, i))
+		if err != nil {
+			t.Fatal(err, out)
+		}
+	}
+	out, _ := run(ctx, binary, "bench report "+dir)
+	for _, line := range []string{`20 writes to a request`, `increments found less sent +0 +0\n`, `writes audited +[0-9]*[02468]0\n`} {
+		if !regexp.MustCompile(line).MatchString(out) {
+			t.Errorf("the report lacks %q:\n%s", line, out)
+		}
+	}
+}

@@ -22,6 +22,10 @@ type LoadConfig struct {
 	Start time.Time
 	// Away says that this depot is one of those cut off.
 	Away bool
+	// Batch is how many writes go in each request, with one read for each request;
+	// 0 means 1. A depot that stands for several can thus give the swarm all their
+	// writes, and its own node only one depot's requests.
+	Batch int
 	// Poll is how often the depot writes its beacon and reads the others'.
 	// Lags and times to converge are overstated by up to twice this.
 	Poll time.Duration
@@ -59,17 +63,18 @@ func (a *activity) end() {
 
 // Start begins the load. Requests that are under way end early only if ctx does.
 func (d *Depot) Start(ctx context.Context, cfg LoadConfig) *Load {
+	cfg.Batch = max(1, cfg.Batch)
 	l := &Load{
 		Depot: d, cfg: cfg, part: d.newPart(), slots: make(chan struct{}, maxInFlight),
 		docs: d.bookmark.expectations(d.work), queue: map[workload.Doc]chan struct{}{}, turns: map[workload.Doc]int{},
 	}
 	first := d.bookmark.Next
-	l.part.Run = &Run{Start: cfg.Start.UnixMilli(), Away: cfg.Away, Since: d.bookmark.Audited, From: first, WindowMs: 1000}
+	l.part.Run = &Run{Start: cfg.Start.UnixMilli(), Away: cfg.Away, Batch: cfg.Batch, Since: d.bookmark.Audited, From: first, WindowMs: 1000}
 
 	var writing, running context.Context
 	writing, l.writes.stop = context.WithCancel(ctx)
 	running, l.others.stop = context.WithCancel(ctx)
-	period := time.Second / time.Duration(d.work.Rate)
+	period := time.Duration(cfg.Batch) * time.Second / time.Duration(d.work.Rate)
 	l.writes.Go(func() {
 		l.pace(writing, period, 0, func(due time.Time) { l.beginWrite(ctx, due) })
 	})
@@ -135,41 +140,64 @@ func (l *Load) request(ctx context.Context, a *activity, f func(context.Context)
 	})
 }
 
-// beginWrite sends the next write once earlier ones to its document have been
-// answered. Otherwise nobody could say which value ought to show.
+// beginWrite sends the next request's writes once earlier ones to their documents
+// have been answered. Otherwise nobody could say which value ought to show.
 func (l *Load) beginWrite(ctx context.Context, due time.Time) {
 	done := make(chan struct{})
+	writes := make([]workload.Write, l.cfg.Batch)
+	var earlier []chan struct{}
 	l.mu.Lock()
-	w := l.work.Write(l.bookmark.Depot, l.bookmark.Next)
-	l.bookmark.Next++
-	earlier := l.queue[w.Doc]
-	l.queue[w.Doc] = done
-	l.turns[w.Doc]++
+	for i := range writes {
+		w := l.work.Write(l.bookmark.Depot, l.bookmark.Next)
+		l.bookmark.Next++
+		if pending := l.queue[w.Doc]; pending != nil && pending != done {
+			earlier = append(earlier, pending)
+		}
+		writes[i], l.queue[w.Doc] = w, done
+		l.turns[w.Doc]++
+	}
 	l.mu.Unlock()
 
 	l.request(ctx, &l.writes, func(ctx context.Context) {
 		defer close(done)
-		if earlier != nil {
-			<-earlier
+		for _, pending := range earlier {
+			<-pending
 		}
-		err := l.write(ctx, l.edit(w))
+		err := l.send(ctx, writes)
 		took := time.Since(due)
 
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.window(due).Writes.add(took)
-		if l.queue[w.Doc] == done {
-			delete(l.queue, w.Doc)
-		}
-		e := l.docs[w.Doc]
-		e.apply(w)
 		if err != nil {
-			e.doubtful = true
-			l.bookmark.Doubtful = append(l.bookmark.Doubtful, w)
+			l.bookmark.Doubtful = append(l.bookmark.Doubtful, writes...)
 			l.refuse(due, err)
 		}
-		l.docs[w.Doc] = e
+		for _, w := range writes {
+			if l.queue[w.Doc] == done {
+				delete(l.queue, w.Doc)
+			}
+			e := l.docs[w.Doc]
+			e.apply(w)
+			e.doubtful = e.doubtful || err != nil
+			l.docs[w.Doc] = e
+		}
 	})
+}
+
+// send makes one request of writes.
+func (l *Load) send(ctx context.Context, writes []workload.Write) error {
+	if len(writes) == 1 {
+		return l.write(ctx, l.edit(writes[0]))
+	}
+	edits := make([]api.Edit, len(writes))
+	for i, w := range writes {
+		edits[i] = l.edit(w)
+	}
+	if _, err := l.node.Batch(ctx, edits); err != nil {
+		return fmt.Errorf("batch: %w", err)
+	}
+	return nil
 }
 
 func (l *Load) read(ctx context.Context, doc workload.Doc, due time.Time) {

@@ -68,6 +68,7 @@ func (f *Faults) merge(depot int, other Faults) {
 type Run struct {
 	Start   int64 `json:"start"` // Unix milliseconds
 	Away    bool  `json:"away"`
+	Batch   int   `json:"batch"`              // writes in each request
 	HealMs  int64 `json:"heal_ms,omitempty"`  // if the depot was told
 	QuietMs int64 `json:"quiet_ms,omitempty"` // when its writes stopped, if they did
 	// The outage began with write number Since; this run sent [From, To).

@@ -55,6 +55,9 @@ func Merge(parts []*Part, cfg MergeConfig) (*Result, error) {
 		}
 		result.Refused.merge(p.Depot, p.Refused)
 		result.Wrong.merge(p.Depot, p.Wrong)
+		if p.Run != nil && p.Run.Batch > 1 {
+			notes[fmt.Sprintf("The load sent %d writes to a request, and one read for each request.", p.Run.Batch)] = true
+		}
 		switch {
 		case p.Played != nil:
 			notes[p.Played.describe()] = true

@@ -3,7 +3,10 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
+
+	"tideline/api"
 )
 
 // A Schedule drives a Load by the wall clock, which is all that depots on
@@ -21,6 +24,9 @@ func (d *Depot) Run(ctx context.Context, cfg LoadConfig, plan Schedule) (*Part, 
 	}
 	if cfg.Poll <= 0 || !plan.Until.After(cfg.Start) || !plan.Until.After(time.Now()) {
 		return nil, errors.New("a run needs a time between polls, and must end in the future and after it starts")
+	}
+	if cfg.Batch < 0 || cfg.Batch > api.MaxBatchEdits {
+		return nil, fmt.Errorf("a batch has 1 to %d writes, not %d", api.MaxBatchEdits, cfg.Batch)
 	}
 	load := d.Start(ctx, cfg)
 	err := sleepUntil(ctx, plan.QuietAt)

@@ -96,6 +96,7 @@ func (f *depotFlags) runCommand() *cobra.Command {
 	flags.Var((*unixTime)(&plan.QuietAt), "quiet-at", "when the writes stop, leaving only reads (default at the end)")
 	flags.Var((*unixTime)(&plan.HealAt), "heal-at", "when the links will heal; bench report can be told instead")
 	flags.BoolVar(&cfg.Away, "away", false, "this depot is one of those cut off")
+	flags.IntVar(&cfg.Batch, "batch", 1, "how many writes go in each request; there is one read for each request")
 	flags.DurationVar(&cfg.Poll, "poll", time.Second, "how often to write this depot's beacon and read the others'")
 	flags.StringVar(&device, "interface", "", "the network interface whose bytes to count (default all but loopback)")
 	require(cmd, "start", "until")
