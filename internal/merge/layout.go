@@ -54,7 +54,11 @@ func (l *layouter) members(p Path, cells []int, beaten bool) {
 		for n < len(cells) && l.entries[cells[n]].Path.within(member) {
 			n++
 		}
-		l.member(member, cells[:n], beaten)
+		if e := &l.entries[cells[0]]; n == 1 && e.Kind == Value && len(e.Path) == len(member) {
+			l.leaves = append(l.leaves, leaf{path: member, from: e, text: e.Value, far: e.Far, beaten: beaten}) // most fields: nothing to decide
+		} else {
+			l.member(member, cells[:n], beaten)
+		}
 		cells = cells[n:]
 	}
 }

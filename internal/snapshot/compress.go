@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"unsafe"
@@ -75,6 +76,9 @@ func compress(dst, raw []byte, c codec) []byte {
 	if len(raw) < minCompressBytes {
 		c = plain
 	}
+	if c == entropy && isMonotonous(raw) {
+		c = dense
+	}
 	switch dst = append(dst, byte(c)); c {
 	case fast:
 		dst = slices.Grow(dst, s2.MaxEncodedLen(len(raw)))
@@ -88,7 +92,7 @@ func compress(dst, raw []byte, c codec) []byte {
 		s := fseEncoders.Get().(*fse.Scratch)
 		defer fseEncoders.Put(s)
 		out, err := fse.Compress(raw, s)
-		if err != nil { // the bytes are all alike, or all unlike
+		if err != nil { // the bytes are all unlike
 			return compress(dst[:start], raw, dense)
 		}
 		dst = append(dst, out...)
@@ -97,6 +101,12 @@ func compress(dst, raw []byte, c codec) []byte {
 		return dst
 	}
 	return append(append(dst[:start], byte(plain)), raw...)
+}
+
+// isMonotonous reports whether nearly all the bytes are alike. Copying such runs
+// takes a fraction of the time that coding each byte does.
+func isMonotonous(raw []byte) bool {
+	return bytes.Count(raw, raw[len(raw)/2:][:1]) >= len(raw)-len(raw)/256
 }
 
 // zstdSlack is room past the output that lets the decoder copy in whole words.

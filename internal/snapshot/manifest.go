@@ -120,7 +120,7 @@ func readManifest(r *wire.Reader) *Manifest {
 	m.Voters = epoch.ReadVoters(r)
 	m.Digest = merge.Digest{r.Uint64(), r.Uint64()}
 	m.Docs, m.Layout = r.Uvarint(), readLayout(r)
-	m.Paths, m.Phrases = readTexts[merge.Path](r, maxPathBytes), readTexts[string](r, maxPhraseBytes)
+	m.Paths, m.Phrases = readTexts[merge.Path](r, maxPaths, maxPathBytes), readTexts[string](r, maxPhrases, maxPhraseBytes)
 	for i := range r.Count(sha256.Size) {
 		m.Ranges = append(m.Ranges, Range{r.Text(), readSize(r), readSize(r), readSize(r), epoch.ReadHash(r)})
 		if m.Ranges[i].Last <= m.after(i) || m.Ranges[i].Docs == 0 {
@@ -138,11 +138,12 @@ func appendTexts[S ~string](b []byte, texts []S) []byte {
 	return b
 }
 
-func readTexts[S ~string](r *wire.Reader, maxBytes int) (texts []S) {
+func readTexts[S ~string](r *wire.Reader, most, maxBytes int) (texts []S) {
 	for range r.Count(1) {
 		text := r.Text()
-		if texts = append(texts, S(text)); len(text) > maxBytes || text == "" {
+		if texts = append(texts, S(text)); len(texts) > most || len(text) > maxBytes || text == "" {
 			r.Fail()
+			break
 		}
 	}
 	return texts

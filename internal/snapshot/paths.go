@@ -36,12 +36,13 @@ func newPathList(paths []merge.Path, growing bool) *pathList {
 	return l
 }
 
-// position counts from 1, and is 0 for a path that must be spelt out. Most often
-// it is the one after previous.
-func (l *pathList) position(path merge.Path, previous int) int {
-	if previous < len(l.paths) && l.paths[previous] == path {
-		return previous + 1
-	}
+// isNext reports whether path is listed right after the position previous.
+func (l *pathList) isNext(path merge.Path, previous int) bool {
+	return previous < len(l.paths) && l.paths[previous] == path
+}
+
+// position counts from 1, and is 0 for a path that must be spelt out.
+func (l *pathList) position(path merge.Path) int {
 	n := l.positions[path]
 	if n == 0 && l.growing && len(l.paths) < maxPaths && len(path) <= maxPathBytes {
 		path = merge.Path(strings.Clone(string(path)))

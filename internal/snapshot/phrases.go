@@ -8,15 +8,20 @@ import (
 // a compressor to learn much. So the manifest lists phrases, commonest first, and
 // a delta may spell its new values as their positions. Nothing stored depends on
 // the phrases, so each fold learns its own: see [learnPhrases].
-const maxPhraseBytes = 64
+const (
+	maxPhrases     = 1 << 15
+	maxPhraseBytes = 64
+)
 
 // phrasebook is a trie, which finds the longest phrase that a text starts with.
 // Most nodes lie right after their parents, so that following a phrase reads
 // memory in order. A hash table of all edges was several times slower.
 type phrasebook struct {
-	phrases  []string
-	nodes    []trieNode      // the root first
-	branches map[edge]uint32 // the nodes that lie elsewhere
+	phrases []string
+	nodes   []trieNode // the root first
+	// branches is a hash table, by edge, of the nodes that lie elsewhere. Each
+	// phrase adds at most one, so it is at most half full.
+	branches [1 << 16]uint32
 }
 
 type trieNode struct {
@@ -30,11 +35,20 @@ type edge uint32
 const noPhrase = -1
 
 func newPhrasebook(phrases []string) *phrasebook {
-	b := &phrasebook{nodes: []trieNode{{}}, branches: map[edge]uint32{}}
+	b := &phrasebook{nodes: []trieNode{{}}}
 	for _, phrase := range phrases {
 		b.add(phrase)
 	}
 	return b
+}
+
+// branch returns the place in the table that has an edge, or is free for it.
+func (b *phrasebook) branch(e edge) *uint32 {
+	i := uint16(e * 0x9e3779b1 >> 16)
+	for b.branches[i] != 0 && b.nodes[b.branches[i]].edge != e {
+		i++
+	}
+	return &b.branches[i]
 }
 
 // child is 0 if there is none.
@@ -43,7 +57,7 @@ func (b *phrasebook) child(node uint32, c byte) uint32 {
 	if next := node + 1; int(next) < len(b.nodes) && b.nodes[next].edge == e {
 		return next
 	}
-	return b.branches[e]
+	return *b.branch(e)
 }
 
 // add lists a phrase, which must not be empty, and returns its position.
@@ -55,7 +69,7 @@ func (b *phrasebook) add(phrase string) int32 {
 			e := edge(node<<8 | uint32(phrase[i]))
 			next, b.nodes = uint32(len(b.nodes)), append(b.nodes, trieNode{e, noPhrase})
 			if next != node+1 {
-				b.branches[e] = next
+				*b.branch(e) = next
 			}
 		}
 		node = next

@@ -41,7 +41,7 @@ func learnPhrases(sample string, pace *pacer) ([]string, error) {
 	meetings := make(map[uint64]uint8, len(sample)/8)
 	for rest, previous := sample, int32(noPhrase); rest != ""; {
 		phrase, size := book.match(rest)
-		if previous != noPhrase && len(book.phrases[previous])+size <= maxPhraseBytes {
+		if previous != noPhrase && len(book.phrases[previous])+size <= maxPhraseBytes && len(book.phrases) < maxPhrases {
 			pair := uint64(previous)<<32 | uint64(phrase)
 			if meetings[pair]++; meetings[pair] == pairsToJoin {
 				phrase = book.add(book.phrases[previous] + rest[:size])

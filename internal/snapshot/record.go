@@ -124,20 +124,22 @@ func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byt
 	var fields, lastListed int
 	for i := range d.entries {
 		e, a := &d.entries[i], d.ages[i]
-		head := uint64(e.Kind) | flagIf(e.Tag != 0, hasTag) |
-			flagIf(len(e.Marks) > 0, hasMarks) | flagIf(e.Guarded, isGuarded) |
-			flagIf(e.Far != 0 || layout.isFar(e), isFar)
-		listed := 0
-		if e.Path != path {
+		head, listed := uint64(e.Kind), 0
+		if fields < listedFields && list.isNext(e.Path, lastListed) {
+			head, path, fields, lastListed = head|nextPath, e.Path, fields+1, lastListed+1
+		} else if e.Path != path {
 			if path, fields = e.Path, fields+1; fields <= listedFields && path != "" {
-				listed = list.position(path, lastListed)
+				listed = list.position(path)
 			}
-			if listed == lastListed+1 {
+			if listed == lastListed+1 { // it has only now been listed
 				head |= nextPath
 			} else {
 				head |= otherPath
 			}
 			lastListed = cmp.Or(listed, lastListed)
+		}
+		if e.Far != 0 || layout.isFar(e) {
+			head |= isFar
 		}
 		if i == 0 || e.Life != o.life {
 			head, o = head|hasLife, origin{e.Life, e.Time, a.value}
@@ -145,6 +147,7 @@ func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byt
 		if e.Dot() != o.life || e.Time != o.time || a != (age{o.stamp, o.stamp}) {
 			head |= isLater | flagIf(e.Writer != o.life.Writer, hasWriter) | flagIf(a.value != a.field, isOlder)
 		}
+		head |= flagIf(e.Tag != 0, hasTag) | flagIf(len(e.Marks) > 0, hasMarks) | flagIf(e.Guarded, isGuarded)
 
 		b = wire.AppendUvarint(b, head)
 		if head&hasLife != 0 {
