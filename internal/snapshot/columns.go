@@ -132,7 +132,7 @@ type columnReader struct {
 }
 
 // read decompresses at most limit bytes.
-func (c *columnReader) read(in *wire.Reader, limit int, phrases []string) bool {
+func (c *columnReader) read(in *wire.Reader, limit int, phrases *phraseTable) bool {
 	present := in.Uint64()
 	for i := range c.cols {
 		var text string
@@ -143,7 +143,7 @@ func (c *columnReader) read(in *wire.Reader, limit int, phrases []string) bool {
 			}
 			var err error
 			if stored != "" && codec(stored[0]) == phrased {
-				text, err = expandPhrases(&c.rooms[i], stored[1:], size, phrases)
+				text, err = phrases.expand(&c.rooms[i], stored[1:], size)
 			} else {
 				text, err = decompress(&c.rooms[i], bytesOf(stored), size)
 			}

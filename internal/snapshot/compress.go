@@ -23,9 +23,6 @@ const (
 	entropy       // FSE: each byte by its frequency alone
 	phrased       // positions in the manifest's phrases; only for a delta's columns
 	denser        // Zstandard with twice the effort; it is marked as dense
-
-	// Nearly every hot part is rewritten by every fold.
-	hotCodec = fast
 )
 
 // minCompressBytes is the size under which compressing is not worth trying.

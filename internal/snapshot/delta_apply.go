@@ -15,7 +15,7 @@ const maxDeltaGrowth = 8
 func (dec *deltaDecoder) apply(in *wire.Reader, p *primer, rng int, since uint64, w *rewriter) ([]block, error) {
 	want := p.Ranges[rng]
 	room := want.HotBytes + want.ColdBytes
-	if !dec.read(in, maxDeltaGrowth*room, p.Phrases) {
+	if !dec.read(in, maxDeltaGrowth*room, p.phrases) {
 		return nil, ErrMismatch
 	}
 	dec.start(p)

@@ -39,10 +39,11 @@ type writerState struct {
 	lastTime int64
 }
 
-// sample is when a writer made one of its changes.
+// sample is when a writer made one of its changes. It keeps the low halves, since
+// only differences are needed, and most of the cost is in moving samples about.
 type sample struct {
-	lag  uint64
-	time int64
+	lag  uint32
+	time int32
 }
 
 const (
@@ -120,48 +121,45 @@ func (d *dictionary) guessSeq(w *writerState, stamp uint64) clock.Seq {
 // samples on either side of it, or else through the first and the last. It also
 // returns where a sample of that change belongs.
 func (d *dictionary) guessTime(w *writerState, seq clock.Seq) (time int64, at int) {
-	lag := uint64(w.cut - seq)
+	lag := uint32(w.cut - seq)
 	s, at := w.samples, locate(w.samples, lag)
-	i := at
+	i, known := at, w.lastTime
 	if len(s) < minSamples {
 		if s = d.favourite.samples; w.id == 0 {
 			return w.lastTime, at
 		} else if len(s) < minSamples {
 			return d.time, at
 		}
-		i = locate(s, lag)
+		i, known = locate(s, lag), d.favourite.lastTime
 	}
 	a, b := s[0], s[len(s)-1]
 	if 0 < i && i < len(s) {
 		a, b = s[i-1], s[i]
 	}
-	return a.time + int64(lag-a.lag)*(b.time-a.time)/int64(b.lag-a.lag), at
+	return known + int64(a.time-int32(known)) + (int64(lag)-int64(a.lag))*int64(b.time-a.time)/int64(b.lag-a.lag), at
 }
 
 // locate counts the samples that lag less.
-func locate(s []sample, lag uint64) (i int) {
+func locate(s []sample, lag uint32) (i int) {
 	if len(s) == 0 {
 		return 0
 	}
-	for n := len(s); n > 1; n -= n / 2 {
-		i += n / 2 * less(s[i+n/2].lag, lag)
+	for n := len(s); n > 1; n -= n >> 1 {
+		i += n >> 1 & less(s[i+n>>1].lag, lag)
 	}
-	return i + less(s[i].lag, lag)
+	return i - less(s[i].lag, lag)
 }
 
-// less is 1 if a < b, and otherwise 0. These searches run for every change, and
-// with a branch they would spend most of their time on guessing it wrong.
-func less(a, b uint64) int {
-	_, borrow := bits.Sub64(a, b, 0)
-	return int(borrow)
-}
+// less is all ones if a < b, and otherwise 0. The search runs for every change, and
+// with a branch it would spend most of its time on guessing it wrong.
+func less(a, b uint32) int { return int((int64(a) - int64(b)) >> 63) }
 
 // saw learns from an entry whose dot and time were spelt out.
 func (d *dictionary) saw(w *writerState, at int, e *merge.Entry, stamp uint64, f *fieldContext) {
 	lag := uint64(w.cut - e.Seq)
 	d.dot, d.time, w.lastTime = e.Dot(), e.Time, e.Time
-	if len(w.samples) < maxSamples && (at == len(w.samples) || w.samples[at].lag != lag) {
-		w.samples = slices.Insert(w.samples, at, sample{lag, e.Time})
+	if len(w.samples) < maxSamples && (at == len(w.samples) || w.samples[at].lag != uint32(lag)) {
+		w.samples = slices.Insert(w.samples, at, sample{uint32(lag), int32(e.Time)})
 	}
 	if d.distance(w, f) == near {
 		d.lag[stamp%uint64(len(d.lag))] = lag

@@ -111,7 +111,7 @@ func FuzzShape(f *testing.F) {
 // uncompressed spells a delta's columns out, so that mutations reach their content.
 func uncompressed(delta []byte, phrases []string) []byte {
 	var cols columnReader
-	cols.read(wire.NewReader(string(delta[2:])), maxSize, phrases)
+	cols.read(wire.NewReader(string(delta[2:])), maxSize, newPhraseTable(phrases))
 	out := delta[:10:10]
 	for _, col := range cols.cols {
 		if col.Len() > 0 {

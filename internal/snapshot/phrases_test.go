@@ -50,12 +50,13 @@ func FuzzPhrases(f *testing.F) {
 	f.Add(sample, string(stored[1:]), uint16(len(sample)))
 	f.Fuzz(func(t *testing.T, sample, text string, size uint16) {
 		phrases := must(learnPhrases(sample, nil))
+		table := newPhraseTable(phrases)
 		var room []byte
-		if raw, err := expandPhrases(&room, text, int(size), phrases); err == nil && len(raw) != int(size) {
+		if raw, err := table.expand(&room, text, int(size)); err == nil && len(raw) != int(size) {
 			t.Fatalf("got %d bytes, want %d", len(raw), size)
 		}
 		stored, ok := newPhrasebook(phrases).compress(nil, text)
-		if raw, err := expandPhrases(&room, string(stored[1:]), len(text), phrases); !ok || err != nil || raw != text {
+		if raw, err := table.expand(&room, string(stored[1:]), len(text)); !ok || err != nil || raw != text {
 			t.Fatalf("%q came back as %q, %v", text, raw, err)
 		}
 	})

@@ -26,7 +26,7 @@ func (s *Shelf) Build(ctx context.Context, m *Manifest, base *Snapshot) (*Builde
 		ranges: make([][]block, len(m.Ranges)), whole: make([]bool, len(m.Ranges)),
 	}
 	b.job.holding = true
-	b.scratch = rewriter{layout: m.Layout, list: newPathList(m.Paths, false), job: b.job, coldCodec: fast}
+	b.scratch = rewriter{layout: m.Layout, list: newPathList(m.Paths, false), job: b.job, coldCodec: fast, hurryBytes: s.opts.HurryBytes}
 	b.journal = journal{job: b.job, id: b.id, manifest: m}
 	if base != nil {
 		b.base = base.Retain()

@@ -18,8 +18,9 @@ type rewriter struct {
 	job     *job
 	// coldCodec is for new cold parts. They last for many epochs, so a fold takes
 	// the time to make them small. A builder has a rejoin waiting, and does not.
-	coldCodec codec
-	tidyBytes int // how much more may be compressed again for tidiness: none, in a builder
+	coldCodec  codec
+	tidyBytes  int // how much more may be compressed again for tidiness: none, in a builder
+	hurryBytes int // how much more of hot parts may go uncompressed: none, in a fold
 
 	out   []block
 	docs  int // written so far
@@ -146,6 +147,10 @@ func (w *rewriter) endBlock() {
 	b := w.next
 	b.last = string(w.lastKey) // its old block may be gone
 	b.hotHash = sha256.Sum256(w.hot)
+	hotCodec := fast // nearly every hot part is rewritten by every fold
+	if len(w.hot) <= w.hurryBytes {
+		hotCodec, w.hurryBytes = plain, w.hurryBytes-len(w.hot)
+	}
 	var err error
 	if b.hot, err = w.store(&w.job.hot, w.hot, hotCodec); err == nil {
 		err = w.storeSeals(&b)
