@@ -138,7 +138,6 @@ func (f *folder) merge(change merge.Doc) error {
 	}
 
 	f.child.Eras.Note(change.Entries)
-	f.noteBirths(change.Entries)
 	f.joined = merge.Join(f.joined[:0], old.entries, change.Entries)
 	f.folded = f.after.Fold(f.folded, f.joined, f.child.Cut, f.parent.Eras)
 	state := f.after.Resolve(f.folded, f.child.Cut)
@@ -153,6 +152,7 @@ func (f *folder) merge(change merge.Doc) error {
 		f.gap = f.gap || existed
 	} else {
 		f.new.succeed(old, f.folded, state.Unsettled(), f.child.Number)
+		f.noteBirths(&f.new)
 		f.write(&f.new, !existed)
 	}
 	if f.err != nil {

@@ -17,11 +17,12 @@ const (
 	maxSampledBytes = 4 << 10
 )
 
-// noteBirths adds to the sample the values that a change created its document
-// with, in the form that they take in a delta.
-func (f *folder) noteBirths(entries []merge.Entry) {
-	for i := 0; i < len(entries) && len(f.sample) < f.layout.SampleBytes; i++ {
-		if e := &entries[i]; e.Kind == merge.Value && e.Dot() == e.Life {
+// noteBirths adds to the sample the values that a document was created with in
+// this epoch, in the form that they take in a delta. It looks at what the fold
+// keeps: what it was given may differ from node to node in values since replaced.
+func (f *folder) noteBirths(d *document) {
+	for i := 0; i < len(d.entries) && len(f.sample) < f.layout.SampleBytes; i++ {
+		if e := &d.entries[i]; d.ages[i].value == f.child.Number && e.Kind == merge.Value && e.Dot() == e.Life && e.Far == 0 {
 			f.sample = wire.AppendString(f.sample, e.Value[:min(len(e.Value), maxSampledBytes)])
 		}
 	}

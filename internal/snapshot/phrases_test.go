@@ -43,6 +43,21 @@ func TestPhrasesShrinkNewDocuments(t *testing.T) {
 	}
 }
 
+// One node may be given a document that was created and deleted within the epoch,
+// and another only the deletion. They must agree, and list nothing of it.
+func TestPhrasesIgnoreWhatTheFoldDrops(t *testing.T) {
+	w, shelf := newWorld(1, 0), memShelf(vfs.NewMem(1))
+	first := must(w.endEpoch().fold(t, shelf, nil))
+	for _, key := range []string{"gone", "kept"} {
+		w.edit(1, false, key, merge.Put, `{"text":"`+strings.Repeat(key, tiny.Layout.SampleBytes)+`"}`, false)
+	}
+	w.edit(1, false, "gone", merge.Delete, "", false)
+	phrases := strings.Join(must(w.endEpoch().fold(t, shelf, first)).Manifest().Phrases, " ")
+	if strings.Contains(phrases, "gone") || !strings.Contains(phrases, "kept") {
+		t.Errorf("the phrases are %q", phrases)
+	}
+}
+
 func FuzzPhrases(f *testing.F) {
 	sample := strings.Repeat("the tide comes in, the tide goes out. ", 50)
 	stored, _ := newPhrasebook(must(learnPhrases(sample, nil))).compress(nil, sample)
