@@ -31,6 +31,7 @@ var (
 	benchFarBytes  = flag.Int("far-bytes", 0, "Layout.FarBytes in BenchmarkEpochs")
 	benchColdBytes = flag.Int("cold-bytes", 0, "Layout.ColdBytes in BenchmarkEpochs")
 	benchBlockDocs = flag.Int("block-docs", 0, "Layout.BlockDocs in BenchmarkEpochs")
+	benchUncached  = flag.Bool("uncached", false, "in BenchmarkEpochs, drop the old snapshot from the page cache before the rejoin")
 )
 
 // BenchmarkEpochs imports a fleet's documents, folds three hours of writes, and
@@ -60,6 +61,9 @@ func BenchmarkEpochs(b *testing.B) {
 		b.ReportMetric(float64(ahead.DiskBytes())/1e6, "disk-MB")
 		b.ReportMetric(float64(len(last.manifest.Ranges)), "ranges")
 		f.winners = nil
+		if *benchUncached {
+			evict(b, behind)
+		}
 		transfer(b, "rejoin", last, behind, base)
 
 		var stretches []workload.Stretch
@@ -83,12 +87,19 @@ func diskShelf(b *testing.B) *Shelf {
 	return shelf
 }
 
+func evict(b *testing.B, s *Shelf) {
+	for _, p := range s.packs {
+		check(b, must(p.open()).Evict())
+	}
+}
+
 func transfer(b *testing.B, name string, from *Snapshot, to *Shelf, base *Snapshot) (built *Snapshot) {
 	ctx := b.Context()
 	var builder *Builder
 	build := cpuSeconds(name+"-build", func() { builder = must(to.Build(ctx, from.Manifest(), base)) })
 	defer builder.Close()
 	var serve, bytes float64
+	var wall time.Duration
 	for ranges := range slices.Chunk(builder.Missing(), 256) {
 		diffs := make([][]byte, len(ranges))
 		serve += cpuSeconds(name+"-serve", func() {
@@ -98,6 +109,7 @@ func transfer(b *testing.B, name string, from *Snapshot, to *Shelf, base *Snapsh
 			}
 		})
 		build += cpuSeconds(name+"-build", func() {
+			defer func(start time.Time) { wall += time.Since(start) }(time.Now())
 			for i, rng := range ranges {
 				if err := builder.Apply(ctx, rng, builder.Since(rng), diffs[i]); err != nil {
 					b.Fatal(err)
@@ -109,6 +121,7 @@ func transfer(b *testing.B, name string, from *Snapshot, to *Shelf, base *Snapsh
 	build += cpuSeconds(name+"-build", func() { built = must(builder.Finish(ctx)) })
 	b.ReportMetric(serve, name+"-serve-s")
 	b.ReportMetric(build, name+"-build-s")
+	b.ReportMetric(wall.Seconds(), name+"-apply-wall-s")
 	b.ReportMetric(bytes/1e6, name+"-MB")
 	return built
 }

@@ -87,7 +87,7 @@ func (w *rewriter) storeSeals(b *block) (err error) {
 		return err
 	}
 	if b.sealsHash = sha256.Sum256(w.scratch); len(w.scratch) > 0 {
-		b.seals, err = w.store(&w.job.cold, w.scratch, plain)
+		b.seals, err = w.store(&w.job.seals, w.scratch, plain)
 	}
 	return err
 }

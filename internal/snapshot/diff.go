@@ -93,7 +93,7 @@ func applyWhole(in *wire.Reader, want Range, j *job, pace *pacer) ([]block, erro
 		b.noteAll(hot)
 		b.hotHash, b.sealsHash, b.cold = sha256.Sum256(bytesOf(hot)), sha256.Sum256(seals), slices.Clone(b.cold)
 		if len(seals) > 0 {
-			b.seals = j.cold.compress(seals, plain)
+			b.seals = j.seals.compress(seals, plain)
 		}
 		blocks = append(blocks, b)
 		if err := pace.spend(b.hotBytes() + b.coldBytes()); err != nil {

@@ -13,10 +13,12 @@ const spillBytes = 256 << 10
 // job is a fold or build under way, and the packs that it writes. Hot and cold
 // parts go to separate packs because they die at different ages: a hot pack is
 // usually all garbage one epoch later, and is then deleted with no copying.
+// Seals have packs of their own because a rebuild reads half of them, and among
+// gigabytes of cold parts each would be a trip to the disk.
 type job struct {
-	shelf     *Shelf
-	hot, cold packWriter
-	written   int
+	shelf            *Shelf
+	hot, seals, cold packWriter
+	written          int
 	// holding keeps parts in memory until an explicit flush, however many.
 	holding bool
 
@@ -27,17 +29,22 @@ type job struct {
 
 func (s *Shelf) startJob() *job {
 	j := &job{shelf: s}
-	j.hot.job, j.cold.job = j, j
+	for _, w := range j.writers() {
+		w.job = j
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.jobs = append(s.jobs, j)
 	return j
 }
 
+func (j *job) writers() [3]*packWriter { return [...]*packWriter{&j.hot, &j.seals, &j.cold} }
+
 // end leaves whatever was not published or recorded for Keep to delete.
 func (j *job) end() {
-	j.hot.close()
-	j.cold.close()
+	for _, w := range j.writers() {
+		w.close()
+	}
 	s := j.shelf
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -54,24 +61,30 @@ func (j *job) newPack() (serial, *pack) {
 }
 
 func (j *job) spill() error {
-	if j.holding || len(j.hot.waiting)+len(j.cold.waiting) < min(spillBytes, j.shelf.opts.PackBytes) {
+	if j.holding || len(j.hot.waiting)+len(j.seals.waiting)+len(j.cold.waiting) < min(spillBytes, j.shelf.opts.PackBytes) {
 		return nil
 	}
 	return j.flush()
 }
 
 func (j *job) flush() error {
-	if err := j.hot.flush(); err != nil {
-		return err
+	for _, w := range j.writers() {
+		if err := w.flush(); err != nil {
+			return err
+		}
 	}
-	return j.cold.flush()
+	return nil
 }
 
-func (j *job) discard() { j.hot.waiting, j.cold.waiting = j.hot.waiting[:0], j.cold.waiting[:0] }
+func (j *job) discard() {
+	for _, w := range j.writers() {
+		w.waiting = w.waiting[:0]
+	}
+}
 
 // sync makes every part durable, which it must be before any file names it.
 func (j *job) sync() error {
-	for _, step := range []func() error{j.flush, j.hot.sync, j.cold.sync, j.shelf.syncDir} {
+	for _, step := range []func() error{j.flush, j.hot.sync, j.seals.sync, j.cold.sync, j.shelf.syncDir} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -147,7 +160,7 @@ func (j *job) vacate(r *reader, blocks []block, chosen map[serial]bool) error {
 	for i := 0; i < len(blocks) && len(chosen) > 0; i++ {
 		b := &blocks[i]
 		hot, seals := b.hot.whole(), b.seals.whole()
-		if err := cmp.Or(move(&hot, &j.hot), move(&seals, &j.cold)); err != nil {
+		if err := cmp.Or(move(&hot, &j.hot), move(&seals, &j.seals)); err != nil {
 			return err
 		}
 		b.hot, b.seals = hot.part, seals.part
