@@ -23,17 +23,21 @@ type QuarantineID struct {
 
 func idOf(key string, h *merge.Held) QuarantineID { return QuarantineID{key, h.Life, h.Writer} }
 
+// idPrefix keeps an ID from starting with a dash, which commands take for a flag.
+const idPrefix = "q"
+
 func (id QuarantineID) String() string {
 	b := id.Life.Append(wire.AppendUint64(nil, uint64(id.Writer)))
-	return base64.RawURLEncoding.EncodeToString(wire.AppendString(b, id.Key))
+	return idPrefix + base64.RawURLEncoding.EncodeToString(wire.AppendString(b, id.Key))
 }
 
 // ParseQuarantineID is the inverse of [QuarantineID.String].
 func ParseQuarantineID(s string) (id QuarantineID, ok bool) {
+	s, ok = strings.CutPrefix(s, idPrefix)
 	b, err := base64.RawURLEncoding.DecodeString(s)
 	r := wire.NewReader(string(b))
 	id.Writer, id.Life, id.Key = clock.WriterID(r.Uint64()), clock.ReadDot(r), r.Text()
-	return id, err == nil && r.Done() == nil && id.Key != "" && id.Key < merge.SystemPrefix
+	return id, ok && err == nil && r.Done() == nil && id.Key != "" && id.Key < merge.SystemPrefix
 }
 
 func (id QuarantineID) compare(o QuarantineID) int {
