@@ -67,6 +67,6 @@ The gain was too small to hold the work up for, so the change is out, the test i
 
 ## What it does not do
 - **The swarm's floor is lower than the sum of its depots'.** It counts a field once, but each writer's run must carry that writer's word on it. On `scatter` that gap is large, and no packing closes it.
-- **A document that was created and deleted within a run still travels whole,** which is `churn`'s 30 floors. A fold drops such values, but it knows which claims are final and a run does not. We left what a run means alone.
+- **A document that was created and deleted within a run still travels whole,** which is `churn`'s 30 floors. A fold drops such values, but it knows which claims are final and a run does not. We left what a run means alone, until [later](33-pruning.md).
 - **Change numbers are now the largest part,** at 15 bits a row. Marks name them, so they must arrive exactly.
 - A run is unpacked on the protocols' loop: about 7 ms for `freight`, and 160 ms for `scatter`.

@@ -106,7 +106,7 @@ func (o *outage) run() merge.Span {
 	}
 	var rows []byte
 	for _, key := range slices.Sorted(maps.Keys(byKey)) {
-		for _, e := range byKey[key] {
+		for _, e := range merge.Prune(slices.Clone(byKey[key]), clock.Vector{}) {
 			if e.Writer == writer && e.Seq > o.from {
 				rows = merge.AppendRow(rows, key, &e)
 			}

@@ -64,6 +64,7 @@ func BenchmarkPack(b *testing.B) {
 		{"net-effect", "scatter", func(o *outage) { o.play(3, true) }},
 		{"six-minutes", "large", func(o *outage) { o.live(0.1, steady) }},
 		{"six-minutes", "churn", func(o *outage) { o.live(0.1, steady) }},
+		{"steady", "churn", func(o *outage) { o.live(3, steady) }},
 	} {
 		b.Run(c.workload+"/"+c.name, func(b *testing.B) {
 			o := newOutage(c.workload, 10)

@@ -9,6 +9,7 @@
 //     Values in standing lives make up the document. Values in any other life
 //     are quarantined; that one rule covers deletes, lost claims and orphans.
 //   - [State.Write] turns an edit into entries that name what the writer saw.
+//   - [Prune] drops what one writer's own changes have made needless, for a run.
 //   - [Fold] drops what can never matter again, for the next snapshot.
 //
 // All of it is pure: equal entries and equal clocks give equal results.

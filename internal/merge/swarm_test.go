@@ -50,6 +50,8 @@ type swarm struct {
 	changes  map[clock.Dot][]Entry
 	now      int64
 	pools    bool
+	// onRun, if set, may change a run on its way.
+	onRun func(from *replica, run []Entry) []Entry
 }
 
 func newSwarm(t *testing.T, seed uint64, size int) *swarm {
@@ -120,6 +122,9 @@ func (s *swarm) send(from, to *replica, w clock.WriterID, all bool) {
 	}
 	if s.rng.IntN(2) == 0 {
 		run := slices.DeleteFunc(slices.Clone(from.overlay), func(e Entry) bool { return e.Writer != w || e.Seq <= have })
+		if s.onRun != nil {
+			run = s.onRun(from, run)
+		}
 		to.receive(clock.Dot{Writer: w, Seq: upto}, run)
 		return
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"tideline/internal/clock"
 )
 
 // errOvertaken means that the layers being rewritten were truncated meanwhile.
@@ -111,7 +113,7 @@ func (o *Overlay) rewrite(ctx context.Context, v *version, inputs []layer) error
 	if err != nil {
 		return err
 	}
-	t, err := o.build(ctx, number, x, inputs)
+	t, err := o.build(ctx, number, v.cut, x, inputs)
 	if err == nil {
 		defer t.release()
 		err = o.replace(inputs, t)
@@ -123,7 +125,7 @@ func (o *Overlay) rewrite(ctx context.Context, v *version, inputs []layer) error
 }
 
 // build writes a table, durable under its name, and opens it.
-func (o *Overlay) build(ctx context.Context, number uint64, x extent, inputs []layer) (*table, error) {
+func (o *Overlay) build(ctx context.Context, number uint64, cut clock.Vector, x extent, inputs []layer) (*table, error) {
 	var excerpts []excerpt
 	var rawBytes int64
 	for _, l := range inputs {
@@ -139,7 +141,7 @@ func (o *Overlay) build(ctx context.Context, number uint64, x extent, inputs []l
 			file: file, blockBytes: max(o.opts.BlockBytes, int(rawBytes/maxBlocks)),
 			sampler: sampler{grain: o.opts.PieceBytes / samplesPerPiece},
 		}
-		err = w.fill(number, x, scan(ctx, excerpts, ""))
+		err = w.fill(number, x, pruned(ctx, excerpts, cut))
 	}
 	if err == nil {
 		err = fs.SyncDir(o.catalog.dir)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 
+	"tideline/internal/clock"
 	"tideline/internal/merge"
 )
 
@@ -57,6 +58,18 @@ func scan(ctx context.Context, excerpts []excerpt, from string) iter.Seq2[merge.
 				yield(merge.Doc{}, err)
 			}
 			if !ok || len(doc.Entries) > 0 && !yield(doc, nil) {
+				return
+			}
+		}
+	}
+}
+
+// pruned is a scan for excerpts that will be read only up to their end, and can
+// therefore do without what their writers deleted. See [merge.Prune].
+func pruned(ctx context.Context, excerpts []excerpt, cut clock.Vector) iter.Seq2[merge.Doc, error] {
+	return func(yield func(merge.Doc, error) bool) {
+		for doc, err := range scan(ctx, excerpts, "") {
+			if doc.Entries = merge.Prune(doc.Entries, cut); !yield(doc, err) {
 				return
 			}
 		}

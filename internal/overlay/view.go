@@ -189,7 +189,7 @@ func (v *View) Runs(ctx context.Context, after clock.Vector) ([]merge.Span, erro
 		rows[w] = new([]byte)
 	}
 	total := 0
-	for doc, err := range scan(ctx, excerpts, "") {
+	for doc, err := range pruned(ctx, excerpts, v.clock.cut) {
 		if err != nil {
 			return nil, err
 		}

@@ -76,3 +76,24 @@ func FuzzPhrases(f *testing.F) {
 		}
 	})
 }
+
+// One node may have had every change, and another a run without the deleted values.
+func TestPhrasesOweNothingToDeletedValues(t *testing.T) {
+	w, shelf := newWorld(1, 0), memShelf(vfs.NewMem(1))
+	w.edit(1, false, "first", merge.Put, `{"a":1}`, false)
+	first := must(w.endEpoch().fold(t, shelf, nil))
+	for i := range 100 {
+		key := fmt.Sprint("key", i)
+		if w.edit(1, false, key, merge.Put, fmt.Sprintf(`{"text":"number %d of a hundred"}`, i), false); i%2 == 0 {
+			w.edit(1, false, key, merge.Delete, "", false)
+		}
+	}
+	s := w.endEpoch()
+	whole := must(s.fold(t, shelf, first)).Manifest()
+	for key, entries := range s.changes {
+		s.changes[key] = merge.Prune(entries, s.cut)
+	}
+	if pruned := must(s.fold(t, shelf, first)).Manifest(); pruned.ID() != whole.ID() || len(whole.Phrases) == 0 {
+		t.Errorf("the folds are %s with %d phrases, and %s with %d", whole.ID(), len(whole.Phrases), pruned.ID(), len(pruned.Phrases))
+	}
+}
