@@ -323,6 +323,33 @@ func TestLongGapIsSentAsARunThoughTheTailHasIt(t *testing.T) {
 	}
 }
 
+// A run that crosses a swap is dropped, but the notice behind it still says that the gap is closed.
+func TestLongGapIsSentAsARunThoughASwapSpoilsTheFirst(t *testing.T) {
+	spoilt := 0
+	for wait := time.Duration(0); wait < 1500*time.Millisecond; wait += 25 * time.Millisecond {
+		s := newSwarm(t, 1, 2, hosttest.LEO, Config{})
+		for range 2 * longGap * defaultSmallGap {
+			s.nodes[0].write()
+		}
+		s.nodes[1].join(s.nodes[0])
+		s.Run(wait)
+		s.nodes[1].swap(2, nil)
+		s.Run(200 * time.Millisecond)
+		s.nodes[0].swap(2, nil)
+		s.await(s.nodes, 2*time.Second)
+		got := s.nodes[1].Stats()
+		if got.SpansIn != 1 {
+			t.Errorf("with a swap after %v: %+v", wait, got)
+		}
+		if got.WastedRunBytes > 0 {
+			spoilt++
+		}
+	}
+	if spoilt == 0 {
+		t.Error("no run crossed the swap")
+	}
+}
+
 func TestWorkingSourceIsNotTradedForARun(t *testing.T) {
 	s := newSwarm(t, 1, 3, hosttest.LAN, Config{})
 	origin, follower, returned := s.nodes[0], s.nodes[1], s.nodes[2]

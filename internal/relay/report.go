@@ -17,7 +17,7 @@ const (
 	verbStop
 	verbFollow
 	verbFetch
-	// verbLapsed ends a following: the tail does not have what comes next.
+	// verbLapsed ends a following: what comes next must be fetched.
 	verbLapsed
 	// verbDone turns a fetch into a following: the gap has been sent.
 	verbDone

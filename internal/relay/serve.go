@@ -42,6 +42,10 @@ func (r *Relay) heedRequest(t *tie, request verb) (ok bool) {
 		return false
 	}
 	t.cursor, t.notice, t.hadRun = t.has, verbNone, false
+	// A neighbour that has dropped a run at its swap may believe that it is only following.
+	if request == verbFollow && r.isLongGap(t.stream, max(t.has, r.cut[t.stream.writer])) {
+		t.notify(verbLapsed, feedNothing)
+	}
 	t.wake()
 	return true
 }
@@ -185,8 +189,10 @@ func (r *Relay) nextInLine() (next *peer) {
 // its history is fifty times its net effect. After one whole run the tail takes
 // over, or a fast writer would open a new long gap during every scan.
 func (r *Relay) fromTail(s *stream, at clock.Seq, hadRun bool) bool {
-	return s.keptAfter(at) != nil && (hadRun || s.have-at <= longGap*r.cfg.SmallGap)
+	return s.keptAfter(at) != nil && (hadRun || !r.isLongGap(s, at))
 }
+
+func (r *Relay) isLongGap(s *stream, at clock.Seq) bool { return s.have > at+longGap*r.cfg.SmallGap }
 
 // serveFetch sends one frame for the oldest fetches that can be served.
 func (r *Relay) serveFetch(p *peer) (sent int) {
