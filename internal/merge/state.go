@@ -31,6 +31,7 @@ type State struct {
 	cells []int
 	// leaves is how they are shown; see [State.layout].
 	leaves []leaf
+	named  namedTable // scratch
 }
 
 // Resolve interprets a document's entries, which must be in slot order and
@@ -59,12 +60,14 @@ func (s *State) Resolve(entries []Entry, known Known) *State {
 func (s *State) weigh(entries []Entry, known Known) {
 	*s = State{
 		entries: entries, known: known, status: append(s.status[:0], make([]status, len(entries))...),
-		lives: s.lives[:0], roots: s.roots[:0], cells: s.cells[:0], leaves: s.leaves[:0],
+		lives: s.lives[:0], roots: s.roots[:0], cells: s.cells[:0], leaves: s.leaves[:0], named: s.named,
 	}
 	s.findLives()
 	s.applyGuards()
-	for i := range entries {
-		if s.status[i] <= replaced {
+	for i := 0; i < len(entries); i++ {
+		if crowded(entries[i:]) {
+			i = s.applyCrowdsMarks(i) - 1
+		} else if s.status[i] <= replaced {
 			s.applyMarks(i)
 		}
 	}
@@ -105,9 +108,6 @@ func (s *State) enact(i int) {
 	s.applyMarks(i)
 }
 
-// nearEntries is how far it pays to walk before searching.
-const nearEntries = 8
-
 // applyMarks replaces the values in its own field that entry i names.
 func (s *State) applyMarks(i int) {
 	e := &s.entries[i]
@@ -117,14 +117,7 @@ func (s *State) applyMarks(i int) {
 	lo, hi := s.field(i)
 	hi = lo + sort.Search(hi-lo, func(k int) bool { return s.entries[lo+k].Kind.class() > Value })
 	for _, m := range e.Marks {
-		// Where every writer shares a field, marks are nearly as many as values,
-		// so the next one's target is usually a step or two away.
-		for near := min(lo+nearEntries, hi); lo < near && s.entries[lo].Writer < m.Writer; {
-			lo++
-		}
-		if lo < hi && s.entries[lo].Writer < m.Writer {
-			lo += sort.Search(hi-lo, func(k int) bool { return s.entries[lo+k].Writer >= m.Writer })
-		}
+		lo += sort.Search(hi-lo, func(k int) bool { return s.entries[lo+k].Writer >= m.Writer })
 		for j := lo; j < hi && s.entries[j].Writer == m.Writer; j++ {
 			if s.entries[j].Seq <= m.Seq {
 				s.replace(j)
