@@ -14,22 +14,35 @@ import (
 // most of the collector's work, which a client on the same core waits for.
 type history struct {
 	spans []keptSpan
-	rows  []byte // end to end. It only grows at the back, so strings can share it
-	start int    // how many bytes have been dropped from its front
+	// pages hold their rows. No page is ever overwritten, so strings can share it.
+	pages     [][]byte
+	firstPage uint32 // how many have been dropped
 }
 
+// Pages double up to this size, so that a stream that seldom writes wastes little.
+const pageBytes = 8 << 10
+
 type keptSpan struct {
-	from, to  clock.Seq
-	at, bytes int
+	from, to        clock.Seq
+	page, at, bytes uint32
 }
 
 func (h *history) add(span merge.Span) {
-	h.spans = append(h.spans, keptSpan{span.From, span.To, h.start + len(h.rows), len(span.Rows)})
-	h.rows = append(h.rows, span.Rows...)
+	var page []byte
+	if len(h.pages) > 0 {
+		page = h.pages[len(h.pages)-1]
+	}
+	if page == nil || len(span.Rows) > cap(page)-len(page) {
+		page = make([]byte, 0, max(len(span.Rows), min(2*cap(page), pageBytes)))
+		h.pages = append(h.pages, page)
+	}
+	last := len(h.pages) - 1
+	h.spans = append(h.spans, keptSpan{span.From, span.To, h.firstPage + uint32(last), uint32(len(page)), uint32(len(span.Rows))})
+	h.pages[last] = append(page, span.Rows...)
 }
 
 func (h *history) span(w clock.WriterID, k keptSpan) merge.Span {
-	rows := h.rows[k.at-h.start:]
+	rows := h.pages[k.page-h.firstPage][k.at:]
 	return merge.Span{Writer: w, From: k.from, To: k.to, Rows: unsafe.String(unsafe.SliceData(rows), k.bytes)}
 }
 
@@ -37,9 +50,10 @@ func (h *history) span(w clock.WriterID, k keptSpan) merge.Span {
 func (s *stream) dropOldest() merge.Span {
 	h := &s.history
 	span := h.span(s.writer, h.spans[0])
-	h.spans, h.rows, h.start = h.spans[1:], h.rows[len(span.Rows):], h.start+len(span.Rows)
-	if len(h.spans) == 0 {
+	if h.spans = h.spans[1:]; len(h.spans) == 0 {
 		*h = history{}
+	} else if h.spans[0].page != h.firstPage {
+		h.pages[0], h.pages, h.firstPage = nil, h.pages[1:], h.firstPage+1
 	}
 	return span
 }
