@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"sync"
 
 	"tideline/api"
 	"tideline/internal/clock"
@@ -27,11 +28,15 @@ type stage struct {
 	// made is what the group has written. Whole documents would cost a gigabyte
 	// for a batch of small edits to large ones.
 	made map[string][]merge.Entry
+}
 
-	// Scratch space, which the group's steps use in turn.
+// scratch is the space that a write's steps use in turn. A crowded document needs a megabyte.
+type scratch struct {
 	before, after merge.State
 	written       []merge.Entry
 }
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 func (s *Store) newStage(v *view.View) *stage {
 	return &stage{
@@ -111,6 +116,8 @@ func (st *stage) find(key receipt.Key) (receipt.Outcome, bool) {
 func (st *stage) addSpan(w *write) error {
 	by := merge.Author{Dot: clock.Dot{Writer: st.store.cfg.Writer, Seq: st.seq}, Epoch: st.view.Epoch().Number, Time: st.now}
 	touched := make(map[string][]merge.Entry, len(w.steps))
+	room := scratches.Get().(*scratch)
+	defer scratches.Put(room)
 	var rows []byte
 	var after *merge.State
 	for _, step := range w.steps {
@@ -126,7 +133,7 @@ func (st *stage) addSpan(w *write) error {
 			staged = st.made[step.key]
 		}
 		entries := joined(stored, staged)
-		before := st.before.Resolve(entries, st)
+		before := room.before.Resolve(entries, st)
 		if proceed, err := step.look(before); err != nil {
 			return err
 		} else if !proceed {
@@ -138,8 +145,8 @@ func (st *stage) addSpan(w *write) error {
 			return err
 		}
 		touched[step.key] = joined(staged, made)
-		st.written = merge.Join(st.written[:0], entries, made)
-		after = st.after.Resolve(st.written, st)
+		room.written = merge.Join(room.written[:0], entries, made)
+		after = room.after.Resolve(room.written, st)
 		// Concurrent patches can make a document too large; it must still be
 		// possible to edit it, so only growth is refused.
 		if !step.replaces && after.Exceeds(merge.MaxDocBytes) && len(after.JSON()) > len(before.JSON()) {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"tideline/api"
@@ -29,8 +30,12 @@ func (v *View) Get(key string) (api.Doc, error) {
 	if doc.changed {
 		r.changes = doc.all // joining is idempotent
 	}
-	return v.present(&r, merge.Resolve(doc.all, v.Overlay))
+	state := states.Get().(*merge.State)
+	defer states.Put(state)
+	return v.present(&r, state.Resolve(doc.all, v.Overlay))
 }
+
+var states = sync.Pool{New: func() any { return new(merge.State) }}
 
 func (v *View) present(r *record, s *merge.State) (api.Doc, error) {
 	doc := api.Doc{Key: strings.Clone(r.key)}
@@ -43,6 +48,8 @@ func (v *View) present(r *record, s *merge.State) (api.Doc, error) {
 	version := s.Version()
 	doc.Doc, doc.Version = s.JSON(), FormatVersion(version)
 	doc.Final = len(r.changes) == 0 || v.committed(r).Version() == version
+	var path merge.Path
+	var at string
 	for _, c := range s.Conflicts() {
 		node, err := v.nodeOf(c.Writer)
 		if err != nil {
@@ -51,7 +58,9 @@ func (v *View) present(r *record, s *merge.State) (api.Doc, error) {
 		if doc.Conflicts == nil {
 			doc.Conflicts = map[string][]api.Conflict{}
 		}
-		at := c.Path.Pointer()
+		if c.Path != path {
+			path, at = c.Path, c.Path.Pointer()
+		}
 		doc.Conflicts[at] = append(doc.Conflicts[at], api.Conflict{Value: json.RawMessage(c.Value), Node: node, Time: timeOf(c.Time)})
 	}
 	return doc, nil
