@@ -1,6 +1,7 @@
 # The snapshot's layout
 
 2027-01-04. The layout changed again later that day: see [the last section](#seals-a-second-round).
+Paths, and what a builder compresses, changed after that: see [journal 29](29-a-cheaper-rebuild.md).
 
 ## The problem
 An epoch is 4 GB, and every node makes every epoch on one core, beside its clients. An hour of `freight` edits a tenth of the documents, scattered so evenly

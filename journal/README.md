@@ -33,5 +33,6 @@ of writing, mostly on a shared machine; the [README](../README.md) has the curre
 | 26 | [Orphans](26-orphans.md) | writes that outlive what they built on, and when to stop waiting |
 | 27 | [Reading it afresh](27-reading-it-afresh.md) | requests that got no answer, and other things that a second look found |
 | 28 | [Packing runs](28-packing-runs.md) | a backlog in half the bytes |
+| 29 | [A cheaper rebuild](29-a-cheaper-rebuild.md) | paths and phrases in the manifest, and work put off until the next fold |
 | 31 | [Three corners](31-corners.md) | retries that counted twice, a full gate, and why concurrent sets cannot be exact |
 | 32 | [Who gets the uplink in a storm](32-who-gets-the-uplink.md) | snapshots before the backlog |
