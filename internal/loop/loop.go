@@ -59,7 +59,7 @@ func (l *Loop) Run(ctx context.Context, h host.Handler) {
 	defer l.stop()
 	l.running = true
 	for _, job := range l.early {
-		l.start(job)
+		l.jobs.Go(job)
 	}
 	l.early = nil
 
@@ -143,6 +143,11 @@ func (l *Loop) Do(ctx context.Context, f func()) error {
 
 // Go implements [host.Host].
 func (l *Loop) Go(work func(context.Context), done func()) {
+	l.GoUrgently(func(ctx context.Context) { Aside(func() { work(ctx) }) }, done)
+}
+
+// GoUrgently implements [host.Host].
+func (l *Loop) GoUrgently(work func(context.Context), done func()) {
 	job := func() {
 		work(l.ctx)
 		if done != nil {
@@ -150,18 +155,10 @@ func (l *Loop) Go(work func(context.Context), done func()) {
 		}
 	}
 	if l.running {
-		l.start(job)
+		l.jobs.Go(job)
 	} else {
 		l.early = append(l.early, job)
 	}
-}
-
-func (l *Loop) start(job func()) {
-	l.jobs.Add(1)
-	inBackground(func() {
-		defer l.jobs.Done()
-		job()
-	})
 }
 
 // Aside runs f as a background job, for any goroutine, and waits for it.

@@ -141,6 +141,18 @@ func (o *Overlay) Exhausted() bool {
 	return size.bytes >= o.opts.MemtableBytes || size.changes >= o.opts.MemtableChanges
 }
 
+// Share is the part of the memtable's rows, by size, that are one writer's.
+func (o *Overlay) Share(w clock.WriterID) float64 {
+	o.mu.Lock()
+	active := o.active
+	o.mu.Unlock()
+	weights, total := active.weights(), 0
+	for _, bytes := range weights {
+		total += bytes
+	}
+	return float64(weights[w]) / float64(max(total, 1))
+}
+
 func (o *Overlay) activeSize() memtableSize {
 	o.mu.Lock()
 	active := o.active

@@ -22,6 +22,7 @@ const (
 
 // chore is a background job of which one runs at a time.
 type chore struct {
+	urgent    bool // writes may come to wait for it
 	running   bool
 	notBefore time.Time
 	ended     time.Time
@@ -32,7 +33,11 @@ func (c *chore) ready(r *Replica) bool { return !c.running && !r.host.Now().Befo
 func (c *chore) start(r *Replica, what string, work func(context.Context) error, done func(error)) {
 	var err error
 	c.running = true
-	r.host.Go(func(ctx context.Context) { err = work(ctx) }, func() {
+	run := r.host.Go
+	if c.urgent {
+		run = r.host.GoUrgently
+	}
+	run(func(ctx context.Context) { err = work(ctx) }, func() {
 		c.running, c.ended = false, r.host.Now()
 		if err != nil {
 			c.notBefore = c.ended.Add(retryChoreAfter)
@@ -57,6 +62,8 @@ type chores struct {
 	dropping   bool       // DropDamage has been tried, and has yet to succeed
 	calmSince  time.Time  // peers have had nothing more for us since
 }
+
+func newChores() chores { return chores{sync: chore{urgent: true}, checkpoint: chore{urgent: true}} }
 
 func (c *chores) swapped() {
 	c.oldHistory, c.sweep.ended = true, time.Time{}

@@ -95,7 +95,7 @@ type Replica struct {
 // Open recovers a node from its disk.
 func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	sc := cfg.Store
-	r := &Replica{cfg: cfg, host: h, log: sc.Log, fresh: front.NewFreshness(sc.Now), links: map[host.Link]host.Peer{}}
+	r := &Replica{chores: newChores(), cfg: cfg, host: h, log: sc.Log, fresh: front.NewFreshness(sc.Now), links: map[host.Link]host.Peer{}}
 	sc.Applied = r.applied
 
 	var err error

@@ -155,3 +155,5 @@ func (d *depot) Go(work func(context.Context), done func()) {
 		d.inbox = append(d.inbox, done)
 	})
 }
+
+func (d *depot) GoUrgently(work func(context.Context), done func()) { d.Go(work, done) }

@@ -31,6 +31,9 @@ func (d *depot) Go(work func(context.Context), done func()) {
 	}, nil)
 }
 
+// GoUrgently implements [host.Host].
+func (d *depot) GoUrgently(work func(context.Context), done func()) { d.Go(work, done) }
+
 func (d *depot) nextJob() {
 	for d.run != nil && d.jobs.abandon == nil && len(d.jobs.waiting) > 0 {
 		job := d.jobs.waiting[0]

@@ -132,8 +132,12 @@ func (s *Store) MergeDue() bool { return s.overlay.NeedsMerge() }
 func (s *Store) Merge(ctx context.Context) error { return s.overlay.Merge(ctx) }
 
 // congested reports that one memtable waits for the disk and the next is full.
-// Taking more would let memory grow without bound.
-func (s *Store) congested() bool { return s.overlay.Exhausted() && s.overlay.Stats().Frozen > 0 }
+// Taking more would let memory grow without bound. But if peers filled it, they
+// have been stopped, and clients still get their share.
+func (s *Store) congested() bool {
+	const clientsShare = 1.0 / 8
+	return s.overlay.Exhausted() && s.overlay.Stats().Frozen > 0 && s.overlay.Share(s.cfg.Writer) >= clientsShare
+}
 
 // congestedForPeers comes sooner. A peer can wait, and runs that piled up in one
 // memtable would be passed on as one, which would grow at each hop.

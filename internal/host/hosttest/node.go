@@ -166,6 +166,9 @@ func (n *Node) Go(work func(context.Context), done func()) {
 	})
 }
 
+// GoUrgently implements [host.Host].
+func (n *Node) GoUrgently(work func(context.Context), done func()) { n.Go(work, done) }
+
 // Send implements [host.Host].
 func (n *Node) Send(link host.Link, f host.Frame) {
 	p := n.links[link]
