@@ -134,6 +134,12 @@ func (o *Overlay) Full() bool {
 	return o.Exhausted() || 2*o.activeSize().heaviest >= o.opts.PieceBytes
 }
 
+// Overfull reports whether the memtable holds half as much again as made it Full.
+func (o *Overlay) Overfull() bool {
+	size := o.activeSize()
+	return 2*size.bytes >= 3*o.opts.MemtableBytes || 2*size.changes >= 3*o.opts.MemtableChanges || 4*size.heaviest >= 3*o.opts.PieceBytes
+}
+
 // Exhausted reports whether the memtable has used all of its memory. It is Full
 // sooner if one writer has put much in it, as that writer's runs cannot divide it.
 func (o *Overlay) Exhausted() bool {

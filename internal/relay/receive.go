@@ -52,13 +52,20 @@ func (r *Relay) receiveChunk(p *peer, current bool, in *wire.Reader) error {
 	}
 	packed := p.arriving
 	p.arriving, p.arrivingSize = nil, 0
+	if current && r.park(p, writer, packed) {
+		return nil
+	}
+	return r.receiveRun(p, current, packed)
+}
+
+func (r *Relay) receiveRun(p *peer, current bool, packed []byte) error {
 	span, err := codec.Unpack(string(packed), maxRunBytes)
 	if err != nil {
 		return err
 	}
 	r.stats.RunsIn++
 	if taken, err := r.apply(p, current, []merge.Span{span}); len(taken) == 0 {
-		r.stats.WastedRunBytes += size
+		r.stats.WastedRunBytes += uint64(len(packed))
 		return err
 	}
 	s := r.stream(span.Writer)

@@ -46,6 +46,8 @@ type Store interface {
 	// Apply runs on the loop, and takes all of the spans or none. An error means
 	// "not now", unless it wraps [wire.ErrMalformed], which blames the sender.
 	Apply([]merge.Span) error
+	// Crowded reports that the store has room for live changes, but for no more runs.
+	Crowded() bool
 	// Runs runs off the loop. For writers in after, it returns all that the store
 	// holds beyond that point. To bound its memory it may leave some writers out,
 	// and end a run early.
@@ -102,6 +104,7 @@ type Relay struct {
 	batches uint64
 
 	tail   tail
+	parked parked
 	scan   scanner
 	uplink uplink
 	turns  uint64       // that neighbours' fetches have had
@@ -254,6 +257,7 @@ func (r *Relay) Receive(link host.Link, body []byte) error {
 func (r *Relay) Tick() {
 	now := r.host.Now()
 	r.uplink.tick(now)
+	r.unpark()
 	r.chooseSources(now)
 	for _, p := range r.peers {
 		if r.inStep(p) {

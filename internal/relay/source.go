@@ -82,6 +82,7 @@ func (r *Relay) watch(s *stream, now time.Time) {
 // has one that is not delivering.
 func (r *Relay) chooseSources(now time.Time) {
 	var wishes []wish
+	crowded := len(r.behind) > 0 && (len(r.parked.runs) > 0 || r.store.Crowded())
 	r.behind = slices.DeleteFunc(r.behind, func(s *stream) bool {
 		if s.source != nil && !s.fetching && now.Sub(s.surveyedAt) < surveyEvery {
 			return false
@@ -94,13 +95,14 @@ func (r *Relay) chooseSources(now time.Time) {
 		switch {
 		case holders == 0:
 			s.isBehind, s.lapsed = anyAhead, false
-		case now.Before(r.askAfter), r.excludes(s):
+		case now.Before(r.askAfter), r.excludes(s), s.parked > 0:
 		case s.fetching:
 			r.checkFetch(s, now)
 		case s.source != nil && !r.stalled(s, now):
 		case s.lapsed || most-s.have > r.cfg.SmallGap:
-			s.leave()
-			wishes = append(wishes, wish{s, holders})
+			if s.leave(); !crowded || most-s.have <= longGap*r.cfg.SmallGap {
+				wishes = append(wishes, wish{s, holders})
+			}
 		default:
 			r.follow(s, now)
 		}

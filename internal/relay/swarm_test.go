@@ -43,16 +43,17 @@ const lagGrain = 10 * time.Millisecond
 type node struct {
 	*hosttest.Node
 	*Relay
-	swarm  *swarm
-	writer clock.WriterID
-	depot  *codectest.Depot
-	epoch  epoch.ID
-	links  map[host.Link]string // to the neighbours' names
-	clock  clock.Vector
-	refuse error     // what Apply answers
-	noRuns error     // what Runs answers
-	piece  clock.Seq // if not zero, runs end at its multiples
-	blamed int       // links closed for bad frames
+	swarm   *swarm
+	writer  clock.WriterID
+	depot   *codectest.Depot
+	epoch   epoch.ID
+	links   map[host.Link]string // to the neighbours' names
+	clock   clock.Vector
+	refuse  error // what Apply answers
+	crowded bool
+	noRuns  error     // what Runs answers
+	piece   clock.Seq // if not zero, runs end at its multiples
+	blamed  int       // links closed for bad frames
 }
 
 func epochOf(number uint64) epoch.ID { return epoch.ID{Number: number, Hash: epoch.Hash{byte(number)}} }
@@ -129,6 +130,8 @@ func (n *node) Receive(link host.Link, f host.Frame) {
 func (n *node) Clock() clock.Vector { return n.clock.Clone() }
 
 // Apply insists that each span extends the clock, and is just what was written.
+func (n *node) Crowded() bool { return n.crowded }
+
 func (n *node) Apply(spans []merge.Span) error {
 	if n.refuse != nil {
 		return n.refuse

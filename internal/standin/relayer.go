@@ -61,6 +61,8 @@ func (r *relayer) publish(spans []merge.Span) {
 
 func (r *relayer) Clock() clock.Vector { return r.held.Clone() }
 
+func (r *relayer) Crowded() bool { return false }
+
 func (r *relayer) Apply(spans []merge.Span) error {
 	for _, span := range spans {
 		r.held.Raise(clock.Dot{Writer: span.Writer, Seq: span.To})

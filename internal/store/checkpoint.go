@@ -139,6 +139,10 @@ func (s *Store) congested() bool {
 	return s.overlay.Exhausted() && s.overlay.Stats().Frozen > 0 && s.overlay.Share(s.cfg.Writer) >= clientsShare
 }
 
-// congestedForPeers comes sooner. A peer can wait, and runs that piled up in one
-// memtable would be passed on as one, which would grow at each hop.
-func (s *Store) congestedForPeers() bool { return s.overlay.Full() && s.overlay.Stats().Frozen > 0 }
+// Crowded comes sooner, and asks the caller to hold back large spans. They can
+// wait, and runs that piled up in one memtable would be passed on as one, which
+// would grow at each hop.
+func (s *Store) Crowded() bool { return s.overlay.Full() && s.overlay.Stats().Frozen > 0 }
+
+// congestedForPeers leaves live changes some room in a crowded store.
+func (s *Store) congestedForPeers() bool { return s.overlay.Overfull() && s.overlay.Stats().Frozen > 0 }
