@@ -84,3 +84,9 @@ An earlier long run was 40,000 histories, of which two failed: seeds 317662 and 
 
 The first try at 100,000 in a row, on `56aca1c` from seed 300,001, was stopped about halfway with four failures: 334772, 343392, 349930 and 351539 above. With their fixes, on `7825275`,
 the same 100,000 seeds all passed: 1,044 simulated hours.
+
+## An epoch that rested on one file
+
+Seed 1781, after the relay's timing had changed. The power failed between the two copies of the anchor; the node restarted on the newer, and a full disk kept it from
+rewriting the other. Then the newer rotted, and the node went back an epoch, to a snapshot that it had deleted. The rule had always been that nothing acts on an anchor until both
+are written, but a start broke it. A start now takes the older of two sound copies.

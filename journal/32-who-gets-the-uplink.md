@@ -37,3 +37,7 @@ Each socket's pace is now capped at 90% of `--uplink`.
 **Small frames.** On 30 one-core VMs at 1,500 writes a second, a node at rest sent 620 packets a second, and they cost more than the changes in them. A link's wait for company
 grew in proportion to the traffic, so the number of frames was the same at any rate. It now grows with the square root. At 3,000 writes a second in simulation, a change
 costs 16.1 bytes instead of 23.0, and the median lag is 170 ms instead of 140. At the full rate nothing changes.
+
+**Then the links outran the processor.** With runs half the size and less resent, one-core VMs received the backlog faster than they could write it out. A store that fell behind refused
+everything, live changes too, and the relay dropped runs that it had already unpacked: 53 refusals on 24 of 30 nodes, and a lag of 6.1 s at p99. Now a crowded node asks for no more runs,
+keeps those on their way packed in memory, and has half a memtable more for live changes.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -59,18 +60,25 @@ func (a *anchor) save(disk vfs.FS) error {
 	return nil
 }
 
-// loadAnchor reads the first good copy. Intact says that both were good and equal.
+// loadAnchor reads the last good copy. If the first is newer, its save never ended.
+// To act on it would leave the new epoch resting on one file, and rot there would
+// take the node back. Intact says that both were good and equal.
 func loadAnchor(disk vfs.FS) (a anchor, intact bool, err error) {
+	// A process that was killed may have left the last rename in the cache only.
+	if err := disk.SyncDir("."); err != nil {
+		return a, false, fmt.Errorf("read which epoch this disk holds: %w", err)
+	}
 	body, err := vfs.Load(disk, anchorFiles[0], anchorVersion)
 	spare, spareErr := vfs.Load(disk, anchorFiles[1], anchorVersion)
 	intact = err == nil && spareErr == nil && slices.Equal(body, spare)
-	switch missing := errors.Is(err, fs.ErrNotExist); {
-	case missing && errors.Is(spareErr, fs.ErrNotExist):
+	gone := func(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrDamaged) }
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && errors.Is(spareErr, fs.ErrNotExist):
 		return anchor{behind: behindJoining}, true, nil
-	case spareErr == nil && (missing || errors.Is(err, vfs.ErrDamaged)):
+	case spareErr == nil && (err == nil || gone(err)):
 		body = spare
-	case err != nil:
-		return a, false, fmt.Errorf("read which epoch this disk holds: %w", err)
+	case err != nil || !gone(spareErr):
+		return a, false, fmt.Errorf("read which epoch this disk holds: %w", cmp.Or(err, spareErr))
 	}
 	r := wire.NewReader(string(body))
 	a.name, a.id = r.Text(), epoch.ReadID(r)

@@ -241,3 +241,23 @@ func TestATableThatReadsBackWrongIsWrittenAgainAtOnce(t *testing.T) {
 	d.crash()
 	d.wantMoves(1)
 }
+
+func TestAnEpochNeverRestsOnOneAnchor(t *testing.T) {
+	for step := 1; ; step++ {
+		d := newDepot(t, 1)
+		d.mustMove(0)
+		d.disk.FailAt(step)
+		if d.compact() == nil {
+			return
+		}
+		d.disk.FailAt(0)
+		d.disk.SetCapacity(1) // so that a start cannot bring the two files into step
+		d.crash()
+		shown, _ := d.Epoch()
+		noError(t, d.disk.FlipBit("anchor", 100))
+		d.crash()
+		if now, _ := d.Epoch(); now.Number < shown.Number {
+			t.Fatalf("after a fault at step %d, went back from epoch %s to %s", step, shown, now)
+		}
+	}
+}
