@@ -64,10 +64,6 @@ func (a *anchor) save(disk vfs.FS) error {
 // To act on it would leave the new epoch resting on one file, and rot there would
 // take the node back. Intact says that both were good and equal.
 func loadAnchor(disk vfs.FS) (a anchor, intact bool, err error) {
-	// A process that was killed may have left the last rename in the cache only.
-	if err := disk.SyncDir("."); err != nil {
-		return a, false, fmt.Errorf("read which epoch this disk holds: %w", err)
-	}
 	body, err := vfs.Load(disk, anchorFiles[0], anchorVersion)
 	spare, spareErr := vfs.Load(disk, anchorFiles[1], anchorVersion)
 	intact = err == nil && spareErr == nil && slices.Equal(body, spare)

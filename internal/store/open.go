@@ -34,9 +34,12 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 		return nil, err
 	}
 	if s.anchor.manifest == nil {
-		if err := startAfresh(cfg.FS); err != nil {
-			return nil, err
-		}
+		err = startAfresh(cfg.FS)
+	} else {
+		err = cfg.FS.SyncDir(".") // a killed process may have left the anchor's rename in the cache
+	}
+	if err != nil {
+		return nil, err
 	}
 	if s.shelf, err = snapshot.OpenShelf(cfg.FS, snapshotDir, cfg.Snapshot); err != nil {
 		return nil, err
