@@ -34,3 +34,5 @@ in the run before its fold had outlasted the wait. So the fix is shown for nodes
 - The first rollout after that fix was watched for 52 s, and ended before the commit. Its p99 of 1.6 s shows nothing about the swap.
 - The first `geo` run had no outage left to recover from: its swarm had been healed early, along with another on the same machines. It took 12.8 s, but no log showed a fetch. Done properly, it took 35.2 s.
 - 1,000 nodes came last, 17 to a machine. They joined and compacted, and then our time on the machines was up.
+
+*Later:* on one-core VMs under full load, folds took 12 to 65 s, and the two slowest of 25 outlasted the wait. It is now up to 30 s for each next vote, and two minutes in all. Waiting costs only whoever asked.

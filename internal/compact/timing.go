@@ -29,8 +29,8 @@ const (
 	// The commit waits for the next straggler between these bounds, and for all
 	// of them together at most maxHold.
 	minLinger = 150 * time.Millisecond
-	maxLinger = 20 * time.Second
-	maxHold   = 45 * time.Second
+	maxLinger = 30 * time.Second
+	maxHold   = 2 * time.Minute
 )
 
 // sendEvery is how long news gathers before it is sent. Few voters make little
