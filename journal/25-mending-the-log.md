@@ -9,10 +9,10 @@ synced. That happened 112 times in 50,000 histories. And one flipped bit anywher
 |---|---|
 | A second fsync before each answer, for the mark | Turns the silent loss into a loud one, and doubles the wait of every write. Not built |
 | Write each local record twice | Rot in a *peer's* record, under the same fsync, still hides what follows. Not built |
-| **A seal of parity under each fsync** | Chosen. It saves the write instead of reporting it, and needs no further fsync |
+| **A splint of parity under each fsync** | Chosen. It saves the write instead of reporting it, and needs no further fsync |
 
-A seal holds a checksum for each 512-byte sector since the last seal, and their XOR. At first it left out the seal before it, so rot in a seal's header
-raised the `LOST` alarm over nothing. Now each covers the one before, and they are applied backwards. Any one bad sector that spares the last seal is mended.
+A splint holds a checksum for each 512-byte sector since the last splint, and their XOR. At first it left out the splint before it, so rot in a splint's header
+raised the `LOST` alarm over nothing. Now each covers the one before, and they are applied backwards. Any one bad sector that spares the last splint is mended.
 
 **The cost** is about 550 bytes an fsync, and 10% more processor time in `BenchmarkAppend` (59 against 53 µs for 27 kB, one run each, on a shared machine).
 

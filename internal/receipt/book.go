@@ -24,7 +24,7 @@ const (
 var maxReceipts = 8_000_000
 
 // Book is all unexpired receipts. It is safe for concurrent use, except that
-// Seal, Save and Expire must be called one at a time.
+// Freeze, Save and Expire must be called one at a time.
 type Book struct {
 	fs  vfs.FS
 	now func() time.Time
@@ -37,7 +37,7 @@ type Book struct {
 // page is the receipts of one file, which expire together.
 type page struct {
 	name   string
-	sealed time.Time
+	frozen time.Time
 	// Its receipts move from unsaved to saved. Both are nil if it has none left.
 	unsaved map[Key]Outcome
 	saved   *table
@@ -56,7 +56,7 @@ func Open(fs vfs.FS, now func() time.Time) (*Book, error) {
 	}
 	var damage error
 	for _, name := range names {
-		p := &page{name: path.Join(dir, name), sealed: now()}
+		p := &page{name: path.Join(dir, name), frozen: now()}
 		b.pages = append(b.pages, p)
 		if path.Ext(name) != "" {
 			continue // half written; its receipts are still in the log
@@ -116,7 +116,7 @@ func (b *Book) Full() bool {
 	return n >= maxReceipts
 }
 
-func (b *Book) expired(p *page) bool { return p.unsaved == nil && b.now().Sub(p.sealed) > Lifetime }
+func (b *Book) expired(p *page) bool { return p.unsaved == nil && b.now().Sub(p.frozen) > Lifetime }
 
 // Add records receipts that are durable in the log.
 func (b *Book) Add(receipts []Receipt) {
@@ -127,18 +127,18 @@ func (b *Book) Add(receipts []Receipt) {
 	}
 }
 
-// Seal sets aside the receipts added so far. No earlier call, even before a restart, may
+// Freeze sets aside the receipts added so far. No earlier call, even before a restart, may
 // have used the same log segment's number.
-func (b *Book) Seal(segment uint64) {
+func (b *Book) Freeze(segment uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.open) > 0 {
-		b.pages = append(b.pages, &page{name: fmt.Sprintf("%s/%016x", dir, segment), sealed: b.now(), unsaved: b.open})
+		b.pages = append(b.pages, &page{name: fmt.Sprintf("%s/%016x", dir, segment), frozen: b.now(), unsaved: b.open})
 		b.open = map[Key]Outcome{}
 	}
 }
 
-// Save makes all that is sealed durable.
+// Save makes all that is frozen durable.
 func (b *Book) Save() error {
 	for _, p := range b.pages {
 		if p.unsaved == nil {

@@ -45,7 +45,7 @@ func (d *desk) add(from, to int) {
 
 func (d *desk) file(segment uint64) {
 	d.t.Helper()
-	d.Seal(segment)
+	d.Freeze(segment)
 	if err := d.Save(); err != nil {
 		d.t.Fatal(err)
 	}
@@ -65,7 +65,7 @@ func TestAReceiptIsFoundAtEveryStage(t *testing.T) {
 	d := newDesk(t)
 	d.add(0, 1000)
 	d.knows(0, 1000)
-	d.Seal(1)
+	d.Freeze(1)
 	d.disk.FailAt(2)
 	if d.Save() == nil {
 		t.Fatal("the disk did not fail")
@@ -159,7 +159,7 @@ func BenchmarkNewKey(b *testing.B) {
 	book, _ := Open(vfs.NewMem(1), time.Now)
 	for n := range maxReceipts {
 		if book.Add([]Receipt{nth(n)}); (n+1)%500_000 == 0 {
-			book.Seal(uint64(n))
+			book.Freeze(uint64(n))
 			_ = book.Save()
 		}
 	}

@@ -2,7 +2,7 @@
 // each write answered, so that a write sent again takes effect once.
 //
 // A receipt first becomes durable in the same log record as its write. Before
-// that record is deleted, the caller moves it to a file with [Book.Seal] and
+// that record is deleted, the caller moves it to a file with [Book.Freeze] and
 // [Book.Save]. Age is measured on a steady clock and starts again at a restart,
 // so no wall clock, however wrong, can expire a receipt early.
 package receipt

@@ -65,7 +65,7 @@ type freshWrite struct {
 // markBytes is the size of the frame that ends a synced log.
 const markBytes = 23
 
-// mayLookTorn takes three faults: two to defeat its fsync's seal, and one for its mark.
+// mayLookTorn takes three faults: two to defeat its fsync's splint, and one for its mark.
 func (w freshWrite) mayLookTorn() bool { return w.flips > 2 && w.markHit || w.flips >= 2 && w.cutShort }
 
 func (s *swarm) newDisk() *disk {

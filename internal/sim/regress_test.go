@@ -82,13 +82,13 @@ func TestRotInAQuietLogsLastWriteRaisesAnAlarm(t *testing.T) {
 			s.world.Run(2*durableWithin + time.Second)
 			logs := a.disk.filesIn("log")
 			log, _ := vfs.ReadAll(a.disk, logs[len(logs)-1])
-			at := bytes.Index(log, []byte("counter/last")) // a later match may be in the seal
+			at := bytes.Index(log, []byte("counter/last")) // a later match may be in the splint
 			if at < 0 {
 				continue // a checkpoint has taken it
 			}
 			a.stop(true, forGood)
 			s.flip(a, logs[len(logs)-1], uint64(8*at))
-			s.flip(a, logs[len(logs)-1], uint64(8*(len(log)-30))) // or the seal would mend it
+			s.flip(a, logs[len(logs)-1], uint64(8*(len(log)-30))) // or the splint would mend it
 			if a.start(); !a.disk.lostWrites {
 				s.failf("a dropped an acknowledged write without a word")
 			}

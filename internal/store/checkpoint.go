@@ -61,7 +61,7 @@ func (s *Store) freeze() error {
 	defer s.commitMu.Unlock()
 	s.applyMu.Lock()
 	s.overlay.Freeze(segment)
-	s.receipts.Seal(segment)
+	s.receipts.Freeze(segment)
 	s.unflushed = &frozen{segment, s.own}
 	s.log, s.segment, s.own = next, segment+1, nil
 	s.applyMu.Unlock()

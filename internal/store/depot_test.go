@@ -143,8 +143,8 @@ func (d *depot) rot(part string, bit uint64) {
 	noError(d.t, d.disk.FlipBit(d.lastFile(part), bit))
 }
 
-// rotSeal spoils the log's last seal, which would otherwise mend a flipped bit.
-func (d *depot) rotSeal() {
+// rotSplint spoils the log's last splint, which would otherwise mend a flipped bit.
+func (d *depot) rotSplint() {
 	d.t.Helper()
 	log, err := vfs.ReadAll(d.disk, d.lastFile("log/"))
 	noError(d.t, err)

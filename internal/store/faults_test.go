@@ -201,7 +201,7 @@ func TestADamagedLogRaisesTheAlarm(t *testing.T) {
 	d.mustMove(1)
 	noError(t, d.Sync())
 	d.rot("log/", 8*30)
-	d.rotSeal()
+	d.rotSplint()
 	d.crash()
 	d.wantMoves(1)
 	regained, behind := d.Behind()

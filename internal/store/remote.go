@@ -73,7 +73,7 @@ func (s *Store) Sync() error {
 	log, segment := s.log, s.segment
 	s.applyMu.Unlock()
 	// A checkpoint that has closed the segment meanwhile has synced it too.
-	if err := log.Vouch(); err != nil && !errors.Is(err, fs.ErrClosed) {
+	if err := log.SyncMark(); err != nil && !errors.Is(err, fs.ErrClosed) {
 		return s.fail(segment, err)
 	}
 	return nil

@@ -30,7 +30,7 @@ const (
 	kindMark       kind = iota // no body: it only says how far the file is synced
 	kindPlain                  // the body is a record
 	kindCompressed             // the body is a Snappy block that holds a record
-	kindSeal                   // the body can mend the bytes before it
+	kindSplint                 // the body can mend the bytes before it
 )
 
 // header precedes every body. It has a checksum of its own, so that a damaged

@@ -16,7 +16,7 @@ type Report struct {
 	// Damaged means that bytes which had been synced are unreadable, so
 	// acknowledged records may be missing.
 	Damaged bool
-	// Mended means that bytes which had been synced were wrong, and a seal has put
+	// Mended means that bytes which had been synced were wrong, and a splint has put
 	// them right. Nothing is missing on that account, but the disk is suspect.
 	Mended bool
 }
@@ -41,7 +41,7 @@ func Read(fs vfs.FS, name string, each func(record string) error) (Report, error
 		if !f.found {
 			continue
 		}
-		if f.version != version || f.kind > kindSeal {
+		if f.version != version || f.kind > kindSplint {
 			return Report{}, fmt.Errorf("read log %s: %w %d (this build reads %d)", name, vfs.ErrVersion, f.version, version)
 		}
 		synced = max(synced, f.synced)
@@ -51,9 +51,9 @@ func Read(fs vfs.FS, name string, each func(record string) error) (Report, error
 	for offset, f := range frames(file) {
 		record, intact := f.unpack(f.body)
 		switch {
-		case f.found && f.kind == kindSeal && uint64(offset) < synced:
-			report.Mended = report.Mended || !intact // a bad seal costs no record
-		case f.found && intact && (f.kind == kindMark || f.kind == kindSeal):
+		case f.found && f.kind == kindSplint && uint64(offset) < synced:
+			report.Mended = report.Mended || !intact // a bad splint costs no record
+		case f.found && intact && (f.kind == kindMark || f.kind == kindSplint):
 		case f.found && intact:
 			if err := each(record); err != nil {
 				return report, err

@@ -32,9 +32,9 @@ type Log struct {
 
 	mu       sync.Mutex
 	size     int64 // bytes written
-	appended int64 // the end of the last record; only seals and marks lie beyond
+	appended int64 // the end of the last record; only splints and marks lie beyond
 	synced   int64 // bytes known to be durable
-	unsealed sealer
+	stretch  stretch
 	err      error // the first failure; nothing is written after it
 }
 
@@ -86,19 +86,19 @@ func (l *Log) write(frame []byte, h header) error {
 	h.put(frame, l.size)
 	n, err := l.file.Write(frame)
 	l.size += int64(n)
-	l.unsealed.add(frame)
+	l.stretch.add(frame)
 	if err != nil {
 		l.err = fmt.Errorf("append to log %s: %w", l.name, err)
 	}
 	return l.err
 }
 
-// seal needs mu.
-func (l *Log) seal() error {
-	frame := l.unsealed.appendBody(make([]byte, headerBytes, 2*sectorBytes))
+// splint needs mu.
+func (l *Log) splint() error {
+	frame := l.stretch.appendBody(make([]byte, headerBytes, 2*sectorBytes))
 	body := frame[headerBytes:]
-	l.unsealed.restart(l.size)
-	return l.write(frame, header{kind: kindSeal, length: uint32(len(body)), checksum: vfs.Checksum(body)})
+	l.stretch.restart(l.size)
+	return l.write(frame, header{kind: kindSplint, length: uint32(len(body)), checksum: vfs.Checksum(body)})
 }
 
 // Sync makes durable every record appended before the call. Concurrent calls
@@ -118,7 +118,7 @@ func (l *Log) Sync() error {
 	if l.synced >= needed {
 		return nil
 	}
-	if err := l.seal(); err != nil {
+	if err := l.splint(); err != nil {
 		return err
 	}
 	size := l.size
@@ -136,10 +136,10 @@ func (l *Log) Sync() error {
 	return nil
 }
 
-// Vouch is Sync, and then makes durable the mark that says so. Until something
+// SyncMark is Sync, and then makes durable the mark that says so. Until something
 // does, a power cut may take the mark, and damage to the last record would then
 // pass for a tear.
-func (l *Log) Vouch() error {
+func (l *Log) SyncMark() error {
 	if err := l.Sync(); err != nil {
 		return err
 	}

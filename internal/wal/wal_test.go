@@ -121,13 +121,13 @@ func flipped(t *testing.T, file []byte, bit int) *vfs.Mem {
 
 func TestNoFlippedBitCostsARecordEvenIfThePowerIsCut(t *testing.T) {
 	file, records, extents := sample(t)
-	lastSeal, lastMark := int(extents[3][1]), len(file)-headerBytes
+	lastSplint, lastMark := int(extents[3][1]), len(file)-headerBytes
 	for bit := range 8 * len(file) {
 		want := Report{Mended: true}
 		if bit/8 >= lastMark {
 			want = Report{Torn: true}
-		} else if bit/8 >= lastSeal && bit/8 < lastSeal+headerBytes {
-			want = Report{Damaged: true} // nothing shows that it was only a seal
+		} else if bit/8 >= lastSplint && bit/8 < lastSplint+headerBytes {
+			want = Report{Damaged: true} // nothing shows that it was only a splint
 		}
 		if got, report := read(t, flipped(t, file, bit)); !slices.Equal(got, records) || report != want {
 			t.Fatalf("bit %d: %q, %+v", bit, got, report)
@@ -138,7 +138,7 @@ func TestNoFlippedBitCostsARecordEvenIfThePowerIsCut(t *testing.T) {
 	}
 }
 
-func TestWithoutSealsAFlippedBitIsReportedAndCostsAtMostOneRecord(t *testing.T) {
+func TestWithoutSplintsAFlippedBitIsReportedAndCostsAtMostOneRecord(t *testing.T) {
 	file, records, extents := sample(t)
 	for _, i := range []int{1, 3} {
 		file[extents[i][1]+headerBytes+8] ^= 0xff
@@ -157,19 +157,19 @@ func TestALostSectorIsMended(t *testing.T) {
 	fs, rng := vfs.NewMem(1), rand.NewChaCha8([32]byte{})
 	l := create(t, fs)
 	var records []string
-	lastSeal := 0
+	lastSplint := 0
 	for i := range 40 {
 		record := make([]byte, i*i*7%2000)
 		_, _ = rng.Read(record)
 		records = append(records, string(record))
 		must(t, l.Append(record))
-		if lastSeal = int(l.Size()); i%3 != 1 {
+		if lastSplint = int(l.Size()); i%3 != 1 {
 			must(t, l.Sync())
 		}
 	}
 	file, err := vfs.ReadAll(fs, "log")
 	must(t, err)
-	for at := 0; at+sectorBytes <= lastSeal; at += sectorBytes {
+	for at := 0; at+sectorBytes <= lastSplint; at += sectorBytes {
 		harmed := slices.Clone(file)
 		clear(harmed[at:][:sectorBytes])
 		if got, report := read(t, store(t, harmed)); !slices.Equal(got, records) || report != (Report{Mended: true}) {
@@ -271,11 +271,11 @@ func TestConcurrentWritersLoseNothing(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	frame, _ := pack(nil, []byte(strings.Repeat("crane ", 50)))
 	f.Add(frame[headerBytes:], []byte("tail"), byte(kindCompressed))
-	f.Add(make([]byte, 8+4+4), []byte("head"), byte(kindSeal))
+	f.Add(make([]byte, 8+4+4), []byte("head"), byte(kindSplint))
 	f.Fuzz(func(t *testing.T, body, tail []byte, k byte) {
 		at := 0
-		if kind(k%4) == kindSeal {
-			at = len(tail) // a seal needs something before it
+		if kind(k%4) == kindSplint {
+			at = len(tail) // a splint needs something before it
 		}
 		file := slices.Concat(tail[:at], make([]byte, headerBytes), body, tail)
 		header{kind: kind(k % 4), length: uint32(len(body)), checksum: vfs.Checksum(body)}.put(file[at:], int64(at))
@@ -309,13 +309,13 @@ func TestRotInAVouchedMarkDoesNotHideTheNextRecord(t *testing.T) {
 	fs := vfs.NewMem(1)
 	l := create(t, fs)
 	must(t, l.Append([]byte("first")))
-	must(t, l.Vouch())
+	must(t, l.SyncMark())
 	must(t, fs.FlipBit("log", uint64(8*(l.Size()-1))))
 	must(t, l.Append([]byte("second")))
 	must(t, l.Sync())
 	file, err := vfs.ReadAll(fs, "log")
 	must(t, err)
-	file[len(file)-headerBytes-1] ^= 1                 // or the last seal would mend it
+	file[len(file)-headerBytes-1] ^= 1                 // or the last splint would mend it
 	unmarked := store(t, file[:len(file)-headerBytes]) // as a power cut may leave it
 	if got, report := read(t, unmarked); !slices.Equal(got, []string{"first", "second"}) || !report.Damaged {
 		t.Errorf("read %q, %+v", got, report)

@@ -9,8 +9,8 @@ import (
 	"tideline/internal/vfs"
 )
 
-// A seal is the last frame that each fsync covers. It can mend any one sector of
-// its stretch: the seal before it, and all that lies between. An offline node's log
+// A splint is the last frame that each fsync covers. It can mend any one sector of
+// its stretch: the splint before it, and all that lies between. An offline node's log
 // is the only copy of its newest writes, and rot in the very last of them cannot
 // even be told from a torn tail; so finding damage is not enough.
 
@@ -18,16 +18,16 @@ const sectorBytes = 512
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// sealer sums up a stretch of the file as it is written.
-type sealer struct {
+// stretch sums up the bytes that the next splint will cover, as they are written.
+type stretch struct {
 	from, to int64
 	sums     []uint32          // of the stretch's part of each sector, to find the bad one
 	parity   [sectorBytes]byte // by offset within a sector
 }
 
-func (s *sealer) restart(at int64) { *s = sealer{from: at, to: at, sums: s.sums[:0]} }
+func (s *stretch) restart(at int64) { *s = stretch{from: at, to: at, sums: s.sums[:0]} }
 
-func (s *sealer) add(b []byte) {
+func (s *stretch) add(b []byte) {
 	for len(b) > 0 {
 		within := int(s.to % sectorBytes)
 		if within == 0 || s.to == s.from {
@@ -40,8 +40,8 @@ func (s *sealer) add(b []byte) {
 	}
 }
 
-// appendBody adds the seal's body to b. A short stretch has a short parity.
-func (s *sealer) appendBody(b []byte) []byte {
+// appendBody adds the splint's body to b. A short stretch has a short parity.
+func (s *stretch) appendBody(b []byte) []byte {
 	b = binary.LittleEndian.AppendUint64(b, uint64(s.from))
 	for _, sum := range s.sums {
 		b = binary.LittleEndian.AppendUint32(b, sum)
@@ -52,19 +52,19 @@ func (s *sealer) appendBody(b []byte) []byte {
 	return b
 }
 
-// mendAll applies the seals from the last to the first, since each may have
+// mendAll applies the splints from the last to the first, since each may have
 // restored the one before. It returns the first offset that it changed, if any.
 func mendAll(file []byte) (first int, mended bool) {
 	var offsets []int
 	for offset, f := range frames(file) {
-		if f.found && f.kind == kindSeal {
+		if f.found && f.kind == kindSplint {
 			offsets = append(offsets, offset)
 		}
 	}
 	next := len(file) // stretches never overlap, which keeps this linear
 	for _, offset := range slices.Backward(offsets) {
 		for offset <= next {
-			from, body, ok := sealAt(file, offset)
+			from, body, ok := splintAt(file, offset)
 			if !ok {
 				break
 			}
@@ -77,10 +77,10 @@ func mendAll(file []byte) (first int, mended bool) {
 	return first, mended
 }
 
-// sealAt returns the start of the stretch and the body, if an intact seal is at offset.
-func sealAt(file []byte, offset int) (from int, body []byte, ok bool) {
+// splintAt returns the start of the stretch and the body, if an intact splint is at offset.
+func splintAt(file []byte, offset int) (from int, body []byte, ok bool) {
 	h, ok := headerAt(file, offset)
-	if !ok || h.kind != kindSeal || h.length < 8 || int64(h.length) > int64(len(file)-offset-headerBytes) {
+	if !ok || h.kind != kindSplint || h.length < 8 || int64(h.length) > int64(len(file)-offset-headerBytes) {
 		return 0, nil, false
 	}
 	body = file[offset+headerBytes:][:h.length]
@@ -91,7 +91,7 @@ func sealAt(file []byte, offset int) (from int, body []byte, ok bool) {
 // mend repairs file[from:] if just one sector of it is wrong, and returns the first
 // byte that it changed. The frames' own checksums have the last word on whether it worked.
 func mend(file []byte, from int, body []byte) (first int, mended bool) {
-	var found sealer
+	var found stretch
 	found.restart(int64(from))
 	found.add(file[from:])
 	now := found.appendBody(nil)
