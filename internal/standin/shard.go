@@ -108,6 +108,7 @@ func (s *shard) make(w workload.Write, by merge.Author) (string, error) {
 	case workload.Increment:
 		s.tallies[counter{w.Doc, by.Writer}], doc.added = made[0], doc.added+w.By
 	case workload.Patch:
+		doc.remember(made, s.blank)
 		doc.patch(w, made, by.Time)
 	}
 	return rows, nil
@@ -160,22 +161,31 @@ func (d *document) appendMarked(seen []merge.Entry, w workload.Write, writer clo
 	return seen
 }
 
-func (d *document) remember(made []merge.Entry) {
+// remember does not know the marks from before the document was busy, and a writer
+// that sheds will drop them. The one on the founder's value it must not, as that
+// has the latest timestamp. So every slot is taken to have it.
+func (d *document) remember(made, blank []merge.Entry) {
 	if d.patches++; d.patches == busyPatches {
 		d.slots = map[slot]merge.Entry{}
+		for _, e := range blank[1:] {
+			e.Kind, e.Value = merge.Removal, ""
+			d.slots[slot{e.Path, e.Writer}] = e
+		}
 	}
 	for i := 0; d.slots != nil && i < len(made); i++ {
 		e, at := made[i], slot{made[i].Path, made[i].Writer}
-		if old, ok := d.slots[at]; ok {
-			e = merge.Join(nil, []merge.Entry{old}, made[i:i+1])[0]
+		old, ok := d.slots[at]
+		if !ok {
+			old = e
+			old.Marks = []clock.Dot{blank[0].Dot()}
 		}
+		e = merge.Join(nil, []merge.Entry{old}, made[i:i+1])[0]
 		e.Kind, e.Value = merge.Removal, ""
 		d.slots[at] = e
 	}
 }
 
 func (d *document) patch(w workload.Write, made []merge.Entry, now int64) {
-	d.remember(made)
 	for _, e := range made {
 		d.entries = slices.DeleteFunc(d.entries, func(old merge.Entry) bool {
 			named := old.Path == e.Path && slices.Contains(e.Marks, old.Dot())
