@@ -34,6 +34,7 @@ of writing, mostly on a shared machine; the [README](../README.md) has the curre
 | 27 | [Reading it afresh](27-reading-it-afresh.md) | requests that got no answer, and other things that a second look found |
 | 28 | [Packing runs](28-packing-runs.md) | a backlog in half the bytes |
 | 29 | [A cheaper rebuild](29-a-cheaper-rebuild.md) | paths and phrases in the manifest, and work put off until the next fold |
+| 30 | [Waits on a crowded core](30-waits-on-one-core.md) | lower priority for background jobs, and marks that their writer sheds |
 | 31 | [Three corners](31-corners.md) | retries that counted twice, a full gate, and why concurrent sets cannot be exact |
 | 32 | [Who gets the uplink in a storm](32-who-gets-the-uplink.md) | snapshots before the backlog |
 | 33 | [Pruning](33-pruning.md) | what a depot created and deleted while away need not travel |
