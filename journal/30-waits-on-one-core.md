@@ -69,3 +69,8 @@ A small swarm (`--depots 100 --docs 50 --rate 200 --epoch 4m`) gave 92 such answ
 ## Durable writes
 
 We profiled them again and changed nothing for their sake. System calls are 26%, the rest of `net/http` about as much, and staging 17%: see entry 16.
+
+## Later: a slow core cannot afford it
+
+On 30 one-core VMs under full load, the slowest machine's fold took 65 s and then 82 s at the lower priority, against 26 s idle. It outlasted the commit, and fell 11 s behind in live sync.
+A thread's priority cannot be raised again, so a node whose fold took over 20 s runs the next at normal priority. Its clients wait a little longer, and it stays in the swarm.

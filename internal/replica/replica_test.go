@@ -144,3 +144,18 @@ func TestATicketHasOneSpelling(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowFoldIsNotRepeated(t *testing.T) {
+	a := newSwarm(t, "a")[0]
+	a.busyFor = slowFold + time.Second
+	for _, wantSlow := range []bool{true, false} {
+		a.increment("crane")
+		folds := a.Stats().Folds
+		a.Compact(func(epoch.ID, error) {})
+		a.await("it has folded", func() bool { return a.Stats().Folds > folds })
+		if took := a.Stats().LastFold; took > slowFold != wantSlow {
+			t.Errorf("fold %d took %v", folds+1, took)
+		}
+		a.world.Run(5 * time.Minute)
+	}
+}

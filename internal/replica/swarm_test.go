@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"log/slog"
 	"slices"
 	"testing"
@@ -23,6 +24,22 @@ type depot struct {
 	world *hosttest.World
 	node  *hosttest.Node
 	disk  *vfs.Mem
+	// busyFor holds up every job that gives way to clients.
+	busyFor time.Duration
+}
+
+// core is a depot's host.
+type core struct {
+	*hosttest.Node
+	d *depot
+}
+
+func (c core) Go(work func(context.Context), done func()) {
+	if c.d.busyFor == 0 {
+		c.Node.Go(work, done)
+		return
+	}
+	c.After(c.d.busyFor, func() { c.Node.Go(work, done) })
 }
 
 // newSwarm returns depots that are all current, and all voters.
@@ -53,7 +70,7 @@ func (d *depot) storeConfig() store.Config {
 
 func (d *depot) start() {
 	var err error
-	d.Replica, err = Open(d.t.Context(), d.node, Config{Store: d.storeConfig(), Advertise: d.node.Addr, Seeds: []string{d.world.Nodes()[0].Addr}})
+	d.Replica, err = Open(d.t.Context(), core{d.node, d}, Config{Store: d.storeConfig(), Advertise: d.node.Addr, Seeds: []string{d.world.Nodes()[0].Addr}})
 	must(d.t, err)
 	d.node.Start(d.Replica)
 }

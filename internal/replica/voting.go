@@ -58,17 +58,25 @@ func (r candidates) NextVoters() []epoch.Voter {
 	return r.manifest.Voters // with none, no epoch could ever follow
 }
 
+// slowFold is how long a fold may take before the next stops giving way to clients.
+// A node that is still folding at the commit is out of live sync until it has done.
+const slowFold = 20 * time.Second
+
 func (r candidates) Fold(cut clock.Vector, voters []epoch.Voter, done func(epoch.ID, error)) {
 	r.epochs.folding = true
 	parent := r.epoch
 	r.chores.afterSweep(func() {
 		var id epoch.ID
 		var err error
-		start := r.host.Now()
-		r.host.Go(func(ctx context.Context) { id, err = r.store.Fold(ctx, parent, cut, voters) }, func() {
+		start, run := r.host.Now(), r.host.Go
+		if r.epochs.slowToFold {
+			run = r.host.GoUrgently
+		}
+		run(func(ctx context.Context) { id, err = r.store.Fold(ctx, parent, cut, voters) }, func() {
 			r.epochs.folding = false
 			if took := r.host.Now().Sub(start).Round(time.Millisecond); err == nil {
 				r.stats.Folds, r.stats.LastFold = r.stats.Folds+1, took
+				r.epochs.slowToFold = took > slowFold || r.epochs.slowToFold && took > slowFold/2
 				r.log.Info("folded a candidate", "epoch", id, "took", took)
 				// Peers are served from a fetch in preference to the shelf, and it has less.
 				if r.rejoin.Target() == id && !r.epochs.fetching {
