@@ -143,7 +143,7 @@ func (l *Loop) Do(ctx context.Context, f func()) error {
 
 // Go implements [host.Host].
 func (l *Loop) Go(work func(context.Context), done func()) {
-	l.GoUrgently(func(ctx context.Context) { Aside(func() { work(ctx) }) }, done)
+	l.GoUrgently(func(ctx context.Context) { awaitInBackground(func() { work(ctx) }) }, done)
 }
 
 // GoUrgently implements [host.Host].
@@ -161,8 +161,24 @@ func (l *Loop) GoUrgently(work func(context.Context), done func()) {
 	}
 }
 
-// Aside runs f as a background job, for any goroutine, and waits for it.
-func Aside(f func()) {
+// asides bounds the jobs that requests can start at once. Each may take a thread
+// for good, and Go ends a program that has ten thousand.
+var asides = make(chan struct{}, 4)
+
+// Aside runs f as a background job, for any goroutine, and waits for it. If many
+// are running it waits its turn, for as long as ctx allows.
+func Aside[T any](ctx context.Context, f func(context.Context) (T, error)) (result T, err error) {
+	select {
+	case asides <- struct{}{}:
+		defer func() { <-asides }()
+		awaitInBackground(func() { result, err = f(ctx) })
+		return result, err
+	case <-ctx.Done():
+		return result, ctx.Err()
+	}
+}
+
+func awaitInBackground(f func()) {
 	done := make(chan struct{})
 	inBackground(func() {
 		defer close(done)

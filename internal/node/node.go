@@ -138,15 +138,13 @@ func (n *Node) Stats(ctx context.Context) (s replica.Stats, links transport.Stat
 }
 
 // Digest reads the whole overlay, so it gives way to other requests.
-func (n *Node) Digest(ctx context.Context) (digest api.Digest, err error) {
-	loop.Aside(func() { digest, err = n.Front.Digest(ctx) })
-	return digest, err
+func (n *Node) Digest(ctx context.Context) (api.Digest, error) {
+	return loop.Aside(ctx, n.Front.Digest)
 }
 
 // Census does too.
-func (n *Node) Census(ctx context.Context) (census view.Census, err error) {
-	loop.Aside(func() { census, err = n.Front.Census(ctx) })
-	return census, err
+func (n *Node) Census(ctx context.Context) (view.Census, error) {
+	return loop.Aside(ctx, n.Front.Census)
 }
 
 // Compact returns once a new epoch holds all that this node does now.
