@@ -71,9 +71,11 @@ func TestEverythingComesBack(t *testing.T) {
 	}
 }
 
+// Each case returns the information in the value that it drew, so that a lucky or
+// unlucky sample moves the limit with it. The cost of learning counts.
 func TestCostIsNearTheEntropy(t *testing.T) {
 	t.Parallel()
-	const n = 200_000
+	const n = 20_000
 	r := rand.New(rand.NewPCG(1, 2))
 	var (
 		flag            Flag
@@ -83,20 +85,24 @@ func TestCostIsNearTheEntropy(t *testing.T) {
 	)
 	for _, c := range []struct {
 		name string
-		bits float64
-		code func(c *Coder)
+		code func(c *Coder) (chance float64)
 	}{
-		{"one in ten", 0.469, func(c *Coder) { c.Flag(&flag, r.IntN(10) == 0) }},
-		{"any of twelve", math.Log2(12), func(c *Coder) { c.Number(&number, r.Uint64N(12)) }},
-		{"weights", math.Log2(30_000), func(c *Coder) { last = c.Series(&weights, last, r.Uint64N(30_000)) }},
-		{"serial numbers", 3, func(c *Coder) { last = c.Series(&serial, last, last+r.Uint64N(8)) }},
+		{"one in ten", func(c *Coder) float64 {
+			if c.Flag(&flag, r.IntN(10) == 0) {
+				return 0.1
+			}
+			return 0.9
+		}},
+		{"any of twelve", func(c *Coder) float64 { c.Number(&number, r.Uint64N(12)); return 1. / 12 }},
+		{"weights", func(c *Coder) float64 { last = c.Series(&weights, last, r.Uint64N(30_000)); return 1. / 30_000 }},
+		{"serial numbers", func(c *Coder) float64 { last = c.Series(&serial, last, last+r.Uint64N(8)); return 1. / 8 }},
 	} {
-		enc := NewEncoder()
+		enc, entropy := NewEncoder(), 0.0
 		for range n {
-			c.code(enc)
+			entropy -= math.Log2(c.code(enc)) / n
 		}
-		if bits := 8 * float64(len(enc.Append(nil))) / n; bits > 1.02*c.bits {
-			t.Errorf("%s: %.3f bits each, for an entropy of %.3f", c.name, bits, c.bits)
+		if bits := 8 * float64(len(enc.Append(nil))) / n; bits > 1.02*entropy {
+			t.Errorf("%s: %.3f bits each, for an entropy of %.3f", c.name, bits, entropy)
 		}
 	}
 }
