@@ -2,6 +2,7 @@ package merge
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -71,5 +72,35 @@ func TestSheddingMarksChangesNoDocument(t *testing.T) {
 	}
 	if shed == 0 {
 		t.Error("no marks were shed")
+	}
+}
+
+// A change that replaces its writer's guarded value names that writer too, and so
+// some of the slot's earlier entries, though not always the last. Tables and runs
+// group those entries differently on each replica.
+func TestNamingItsOwnWriterShedsNothingByAccident(t *testing.T) {
+	const self = 1
+	dice := rand.New(rand.NewPCG(1, 1))
+	for range 1000 {
+		var changes [][]Entry
+		var inTurn []Entry
+		named := clock.Vector{}
+		for seq := clock.Seq(1); seq <= 6; seq++ {
+			marks := clock.Vector{2 + clock.WriterID(dice.IntN(6)): seq}
+			if seq > 1 && dice.IntN(2) == 0 {
+				marks[self] = 1 + clock.Seq(dice.IntN(int(seq)-1))
+			}
+			named.Merge(marks)
+			e := Entry{Path: "\x00f", Kind: Value, Writer: self, Seq: seq, Marks: marks.Dots()}
+			(&editor{State: &State{entries: inTurn}}).shedMarks(&e)
+			changes, inTurn = append(changes, []Entry{e}), Join(nil, inTurn, []Entry{e})
+		}
+		for len(changes) > 1 {
+			i := dice.IntN(len(changes) - 1)
+			changes = slices.Replace(changes, i, i+2, Join(nil, changes[i], changes[i+1]))
+		}
+		if got, want := changes[0][0].Marks, named.Dots(); !slices.Equal(got, want) || !slices.Equal(inTurn[0].Marks, want) {
+			t.Fatalf("the slot has %v in turn and %v in groups, but its changes named %v", inTurn[0].Marks, got, want)
+		}
 	}
 }

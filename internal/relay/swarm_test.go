@@ -129,9 +129,9 @@ func (n *node) Receive(link host.Link, f host.Frame) {
 
 func (n *node) Clock() clock.Vector { return n.clock.Clone() }
 
-// Apply insists that each span extends the clock, and is just what was written.
 func (n *node) Crowded() bool { return n.crowded }
 
+// Apply insists that each span extends the clock, and is just what was written.
 func (n *node) Apply(spans []merge.Span) error {
 	if n.refuse != nil {
 		return n.refuse
