@@ -134,7 +134,7 @@ func (c *Compact) save(record agree.Record) {
 	c.disk.saving, c.disk.attempt = true, record
 	to, body := c.disk.fs, encodeVote(record, value)
 	var err error
-	c.host.Go(func(context.Context) { err = vfs.Save(to, voteName, voteVersion, body) }, func() {
+	c.host.GoUrgently(func(context.Context) { err = vfs.Save(to, voteName, voteVersion, body) }, func() {
 		if err != nil && c.disk.err == nil {
 			c.log.Error("cannot vote", "epoch", record.Parent, "error", err)
 		}

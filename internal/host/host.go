@@ -80,7 +80,7 @@ type Host interface {
 	// Go runs work off the loop, then done on it. Work shares no mutable state
 	// with the loop. Its context ends when the node stops. It gives way to clients.
 	Go(work func(context.Context), done func())
-	// GoUrgently is Go for work that does not give way, as clients may come to wait for it.
+	// GoUrgently is Go for work that does not give way, as clients or peers may come to wait for it.
 	GoUrgently(work func(context.Context), done func())
 }
 

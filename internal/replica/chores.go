@@ -22,7 +22,7 @@ const (
 
 // chore is a background job of which one runs at a time.
 type chore struct {
-	urgent    bool // writes may come to wait for it
+	urgent    bool // writes or live sync may come to wait for it
 	running   bool
 	notBefore time.Time
 	ended     time.Time
@@ -63,7 +63,10 @@ type chores struct {
 	calmSince  time.Time  // peers have had nothing more for us since
 }
 
-func newChores() chores { return chores{sync: chore{urgent: true}, checkpoint: chore{urgent: true}} }
+func newChores() chores {
+	urgent := chore{urgent: true}
+	return chores{sync: urgent, checkpoint: urgent, anchor: urgent, sweep: urgent}
+}
 
 func (c *chores) swapped() {
 	c.oldHistory, c.sweep.ended = true, time.Time{}

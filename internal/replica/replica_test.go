@@ -150,12 +150,11 @@ func TestASlowFoldIsNotRepeated(t *testing.T) {
 	a.busyFor = slowFold + time.Second
 	for _, wantSlow := range []bool{true, false} {
 		a.increment("crane")
-		folds := a.Stats().Folds
+		before := a.epoch
 		a.Compact(func(epoch.ID, error) {})
-		a.await("it has folded", func() bool { return a.Stats().Folds > folds })
-		if took := a.Stats().LastFold; took > slowFold != wantSlow {
-			t.Errorf("fold %d took %v", folds+1, took)
+		swapped := a.world.RunUntil(func() bool { return a.epoch != before }, time.Minute)
+		if took := a.Stats().LastFold; !swapped || took > slowFold != wantSlow {
+			t.Errorf("the fold after epoch %s took %v; swapped: %t", before, took, swapped)
 		}
-		a.world.Run(5 * time.Minute)
 	}
 }
