@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -34,13 +35,14 @@ func main() {
 func localCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "local", Short: "Start a swarm, mistreat it under load, and check the record", Args: cobra.NoArgs}
 	site, load := siteFlags(cmd), loadFlags(cmd)
+	cmd.Flags().BoolVar(&site.Rot, "rot", false, "harm the disk only by one bit in an offline node's log, which must cost nothing")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return inFolder(site, func() error {
 			err := load.recordAndVerify(cmd.OutOrStdout(), filepath.Join(site.Dir, "record.jsonl"), func(opts blackbox.Options) error {
 				return blackbox.Local(cmd.Context(), *site, opts)
 			})
 			if err != nil {
-				return fmt.Errorf("%w\nto repeat: tideline-check local --seed %d --seconds %d --nodes %d --pause %v", err, load.Seed, load.seconds, site.Nodes, load.Pause)
+				return fmt.Errorf("%w\nto repeat: %s --seed %d", err, strings.Join(os.Args, " "), load.Seed)
 			}
 			return nil
 		})
@@ -91,6 +93,8 @@ func siteFlags(cmd *cobra.Command) *blackbox.Site {
 	cmd.Flags().StringVar(&site.Binary, "binary", "tideline", "the program to check")
 	cmd.Flags().StringVar(&site.Dir, "dir", "", "where to make the folder for data, logs and the record, which is kept on failure")
 	cmd.Flags().IntVar(&site.Nodes, "nodes", 5, "how many nodes to start")
+	cmd.Flags().IntSliceVar(&site.CPUs, "cpus", nil, "hold each node to one of these processors in turn, with taskset")
+	cmd.Flags().DurationVar(&site.RoundTrip, "round-trip", 0, "the delay between nodes, there and back")
 	return site
 }
 
@@ -118,6 +122,7 @@ func loadFlags(cmd *cobra.Command) *load {
 	cmd.Flags().Uint64Var(&l.Seed, "seed", 0, "picks the requests and the faults (default: a new one)")
 	cmd.Flags().IntVar(&l.seconds, "seconds", 30, "how long the load lasts")
 	cmd.Flags().DurationVar(&l.Pause, "pause", 20*time.Millisecond, "each client's mean pause between steps")
+	cmd.Flags().BoolVar(&l.Crowd, "crowd", false, "add clients that all write one field and one counter, and create and delete the same keys")
 	return l
 }
 

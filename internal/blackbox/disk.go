@@ -28,7 +28,7 @@ func (n *nemesis) tamper(ctx, load context.Context, rnd *rand.Rand) error {
 	}
 	sleep(load, between(rnd, n.opts.Length/10, n.opts.Length/4))
 	fault.Copied = n.now()
-	copied := filepath.Join(n.dir, "copy")
+	copied := filepath.Join(n.site.Dir, "copy")
 	if err := n.copyLive(source, copied); err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (n *nemesis) tamper(ctx, load context.Context, rnd *rand.Rand) error {
 	case history.Wipe:
 		err = node.Wipe()
 	case history.Flip:
-		fault.Detail, err = flipBits(node.DataDir, rnd)
+		fault.Detail, err = flipBits(node.DataDir, 1+rnd.IntN(3), rnd)
 		if err == nil && strings.Count(fault.Detail, "[anchor") == 2 {
 			err = lendAnchor(n.nodes[len(n.nodes)-1].DataDir, node.DataDir)
 		}
@@ -72,6 +72,28 @@ func (n *nemesis) tamper(ctx, load context.Context, rnd *rand.Rand) error {
 		return fmt.Errorf("after a %s %s: %w", fault.Kind, fault.Detail, err)
 	}
 	return nil
+}
+
+// rot flips one bit in the log of a node that holds the only copy of its latest writes. Its clients carry on.
+func (n *nemesis) rot(ctx, load context.Context, rnd *rand.Rand) (err error) {
+	sleep(load, between(rnd, n.opts.Length/10, n.opts.Length/2))
+	n.links.Lock()
+	defer n.links.Unlock()
+	n.processes.Lock()
+	defer n.processes.Unlock()
+	victim := rnd.IntN(len(n.nodes) - 1)
+	defer n.cut(victim)()
+	sleep(load, 2*time.Second)
+	fault := &history.Fault{Kind: history.Rot, Nodes: []int{victim}, Span: history.Span{Start: n.now()}}
+	defer n.finish(fault)
+	node := n.nodes[victim]
+	node.Kill()
+	fault.Down = n.now()
+	fault.Detail, err = flipBits(filepath.Join(node.DataDir, "log"), 1, rnd)
+	if err = errors.Join(err, node.Launch()); err != nil {
+		return fmt.Errorf("%s node %d: %w", fault.Kind, victim, err)
+	}
+	return n.awaitServing(ctx, victim)
 }
 
 // copyLive copies a running node's folder as a file system's snapshot would.
@@ -94,9 +116,9 @@ func lendAnchor(from, to string) error {
 	return errors.Join(os.Remove(filepath.Join(to, "anchor.copy")), os.WriteFile(filepath.Join(to, "anchor"), anchor, 0o600))
 }
 
-// flipBits flips a bit in each of a few files under dir, and says where.
+// flipBits flips a bit in each of so many files under dir, and says where.
 // It avoids trailing zeros, which may be space set aside and not yet used.
-func flipBits(dir string, rnd *rand.Rand) (where string, err error) {
+func flipBits(dir string, files int, rnd *rand.Rand) (where string, err error) {
 	var paths []string
 	err = filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
 		if err == nil && d.Type().IsRegular() {
@@ -107,7 +129,6 @@ func flipBits(dir string, rnd *rand.Rand) (where string, err error) {
 	if err != nil {
 		return "", err
 	}
-	left := 1 + rnd.IntN(3)
 	for _, i := range rnd.Perm(len(paths)) {
 		data, err := os.ReadFile(paths[i])
 		if err != nil {
@@ -117,10 +138,10 @@ func flipBits(dir string, rnd *rand.Rand) (where string, err error) {
 		for used > 0 && data[used-1] == 0 {
 			used--
 		}
-		if used == 0 || left == 0 {
+		if used == 0 || files == 0 {
 			continue
 		}
-		left--
+		files--
 		at := rnd.IntN(used)
 		data[at] ^= 1 << rnd.IntN(8)
 		where += fmt.Sprintf("[%s, byte %d of %d]", paths[i][len(dir)+1:], at, used)

@@ -24,6 +24,10 @@ type Site struct {
 	Binary string // the tideline executable
 	Dir    string // an empty folder for the nodes' data and logs
 	Nodes  int    // at least 3
+
+	CPUs      []int         // if set, each node is held to one of these in turn
+	RoundTrip time.Duration // between nodes
+	Rot       bool          // makes history.Rot the fault of a round's disk, whatever the seed
 }
 
 func (site Site) start(ctx context.Context) (*swarm.Swarm, []string, error) {
@@ -35,11 +39,12 @@ func (site Site) start(ctx context.Context) (*swarm.Swarm, []string, error) {
 	ctx, cancel := context.WithTimeout(ctx, comeBackWithin)
 	defer cancel()
 	s, err := swarm.Start(ctx, swarm.Config{
-		Binary: site.Binary, Dir: site.Dir, Nodes: site.Nodes, Import: &ballast, Args: []string{"--compact-every", "0"},
+		Binary: site.Binary, Dir: site.Dir, Nodes: site.Nodes, CPUs: site.CPUs, Import: &ballast, Args: []string{"--compact-every", "0"},
 	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("start the swarm: %w", err)
 	}
+	s.Shape(swarm.Link{RoundTrip: site.RoundTrip})
 	var urls []string
 	for _, n := range s.Nodes() {
 		urls = append(urls, n.URL)
@@ -56,7 +61,7 @@ func Local(ctx context.Context, site Site, opts Options) error {
 		return err
 	}
 	defer s.Close()
-	n := &nemesis{round: newRound(history.Run{Seed: opts.Seed, Nodes: urls}, opts), swarm: s, nodes: s.Nodes(), dir: site.Dir}
+	n := &nemesis{round: newRound(history.Run{Seed: opts.Seed, Nodes: urls}, opts), swarm: s, nodes: s.Nodes(), site: site}
 	err = n.play(ctx, func(load context.Context) error { return n.mistreat(ctx, load) })
 	return errors.Join(err, n.crashes())
 }
@@ -66,7 +71,7 @@ type nemesis struct {
 	*round
 	swarm *swarm.Swarm
 	nodes []*swarm.Node
-	dir   string
+	site  Site
 
 	// The disk's turn takes both locks, in this order, to keep the others away.
 	links, processes sync.Mutex
@@ -89,7 +94,11 @@ func (n *nemesis) mistreat(ctx, load context.Context) error {
 		}
 		return nil
 	})
-	group.Go(func() error { return n.tamper(ctx, load, disk) })
+	harm := n.tamper
+	if n.site.Rot {
+		harm = n.rot
+	}
+	group.Go(func() error { return harm(ctx, load, disk) })
 	return group.Wait()
 }
 

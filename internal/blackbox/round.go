@@ -25,6 +25,7 @@ type Options struct {
 	Seed   uint64        // picks the requests and the faults, though not their interleaving
 	Length time.Duration // of the load
 	Pause  time.Duration // each client's mean pause between steps
+	Crowd  bool          // adds clients that all write one Hot key, and a few Churn keys
 	Token  string        // an admin token, if the nodes want one
 	Record io.Writer     // receives the record
 }
@@ -166,7 +167,10 @@ func (r *round) mayDelete(key string) bool {
 	return !taken
 }
 
-func writerName(node, life, i int) string { return fmt.Sprintf("n%d.%d%c", node, life, 'a'+i) }
+func (r *round) newWriter(node, i int) *writer {
+	name := fmt.Sprintf("n%d.%d%c", node, r.crews[node].life, 'a'+i)
+	return &writer{round: r, name: name, node: node, rand: r.newRand(), raced: map[string]bool{}}
+}
 
 // hire starts new writers, with new keys of their own, on a node that has none.
 func (r *round) hire(node int) {
@@ -174,8 +178,15 @@ func (r *round) hire(node int) {
 	c := crew{life: r.crews[node].life, dismiss: dismiss, working: new(sync.WaitGroup)}
 	r.crews[node] = c
 	for i := range writersPerNode {
-		w := &writer{round: r, name: writerName(node, c.life, i), node: node, rand: r.newRand(), raced: map[string]bool{}}
-		c.working.Go(func() { w.work(r.load, giveUp) })
+		w := r.newWriter(node, i)
+		c.working.Go(func() {
+			w.work(r.load, giveUp, w.editOwn, w.editOwn, w.batch, w.share, w.share, w.replay, w.sameField, w.claim, w.hold, w.doom)
+		})
+	}
+	if r.opts.Crowd {
+		hammerer, churner := r.newWriter(node, writersPerNode), r.newWriter(node, writersPerNode+1)
+		c.working.Go(func() { hammerer.work(r.load, giveUp, hammerer.hammer) })
+		c.working.Go(func() { churner.work(r.load, giveUp, churner.churn) })
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"tideline/internal/history"
 	"tideline/internal/swarm"
@@ -17,6 +18,11 @@ import (
 // Tables starts a swarm, and tries each row of the documents' tables of
 // requests and of concurrent writes, in a fixed order. It prints a line a row.
 func Tables(ctx context.Context, site Site, out io.Writer) error {
+	return playCases(ctx, site, out, (*tables).requests, (*tables).badInput, (*tables).pages, (*tables).watches,
+		(*tables).merges, (*tables).emptyDisk, (*tables).ties, (*tables).crowdedField, (*tables).rottenLog)
+}
+
+func playCases(ctx context.Context, site Site, out io.Writer, cases ...func(*tables)) error {
 	s, urls, err := site.start(ctx)
 	if err != nil {
 		return err
@@ -27,12 +33,9 @@ func Tables(ctx context.Context, site Site, out io.Writer) error {
 		return err
 	}
 	t := &tables{session: newSession(history.Run{Nodes: urls}, "", record), ctx: ctx, swarm: s, out: out}
-	t.requests()
-	t.badInput()
-	t.pages()
-	t.watches()
-	t.merges()
-	t.emptyDisk()
+	for _, play := range cases {
+		play(t)
+	}
 	if t.failed > 0 {
 		err = fmt.Errorf("%d documented cases did not hold", t.failed)
 	}
@@ -67,6 +70,10 @@ func (t *tables) expect(ok bool, format string, args ...any) {
 }
 
 func (t *tables) must(err error) { t.expect(err == nil, "%v", err) }
+
+func (t *tables) within(limit time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(t.ctx, limit)
+}
 
 // ask sends a request whose body need not be JSON, and so is left off the record. header is names and values in turn.
 func (t *tables) ask(node int, method, path, body string, header ...string) reply {

@@ -34,9 +34,8 @@ type writer struct {
 	raced map[string]bool
 }
 
-// work writes until stop ends. It sees the last write through until giveUp ends.
-func (w *writer) work(stop, giveUp context.Context) {
-	steps := []func(context.Context){w.editOwn, w.editOwn, w.batch, w.share, w.share, w.replay, w.sameField, w.claim, w.hold, w.doom}
+// work takes steps at random until stop ends. It sees the last write through until giveUp ends.
+func (w *writer) work(stop, giveUp context.Context, steps ...func(context.Context)) {
 	for sleep(stop, w.pace(w.rand)) && giveUp.Err() == nil {
 		steps[w.rand.IntN(len(steps))](giveUp)
 	}

@@ -117,6 +117,11 @@ func (h *index) checkOperations(before, after *state) {
 			h.race(key, after).checkClaims()
 			continue
 		}
+		if h.family(key) == Churn && before.of(key) != after.of(key) && slices.ContainsFunc(before.entries[key], Entry.lostClaim) {
+			h.count("provisional claims ousted by the last compaction")
+			h.race(key, after).checkChurn()
+			continue
+		}
 		want, left := maps.Clone(before.docs[key].Value), []Entry(nil)
 		for _, e := range before.entries[key] {
 			switch done[e.ID] {

@@ -29,6 +29,11 @@ const (
 	// Doomed keys begin as {"base": true}. One client deletes each with If-Match,
 	// which pins what the delete saw. The others set or increment {CLIENT: 1}, once.
 	Doomed Family = "doomed"
+	// Hot keys are Shared keys whose every patch, {CLIENT: {"n": N}}, also sets "v" to "CLIENT/N". N rises from 1.
+	Hot Family = "hot"
+	// Churn keys are created, edited, deleted and replaced by all, again and again. A write sets or
+	// increments a new field to 1. Deletes and puts have If-Match, which pins the fields that they saw.
+	Churn Family = "churn"
 )
 
 // Setup is the client that creates the Hold and Doomed keys before the load.
@@ -83,6 +88,9 @@ func newIndex(rec *Record) *index {
 	h := &index{Record: rec, writesOf: map[string][]*write{}, readsOf: map[string][]*read{}, report: &Report{Seen: map[string]int{}}}
 	for _, f := range rec.Faults {
 		h.count("faults: " + string(f.Kind))
+		if f.Kind == Cut && f.End-f.Start > WaitForCauses {
+			h.count("cuts that outlasted the wait for causes")
+		}
 		if slices.Contains([]FaultKind{Wipe, Restore, Clone, Flip}, f.Kind) {
 			h.disk = f
 		}

@@ -55,6 +55,8 @@ type Entry struct {
 	Time   string `json:"time"`
 }
 
+func (e Entry) lostClaim() bool { return e.Reason == "lost-claim" }
+
 // An Epoch names a committed snapshot.
 type Epoch struct {
 	Number uint64 `json:"number"`

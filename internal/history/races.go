@@ -9,7 +9,7 @@ import (
 type race struct {
 	*index
 	key     string
-	rivals  []*write // those not refused; each client has at most one
+	rivals  []*write // those not refused; each client has at most one, but on Churn keys
 	doc     Doc
 	entries []Entry
 }
@@ -31,6 +31,8 @@ func (h *index) checkRaces(end *state) {
 			r.checkClaims()
 		case Doomed:
 			r.checkDelete()
+		case Churn:
+			r.checkChurn()
 		case Same:
 			r.checkSameField()
 			fallthrough
@@ -121,18 +123,11 @@ func (r race) checkClaims() {
 }
 
 func (r race) checkSameField() {
-	values := func(d Doc) []any {
-		all := []any{d.Value["v"]}
-		for _, c := range d.Conflicts["/v"] {
-			all = append(all, c.Value)
-		}
-		return all
-	}
-	for i, v := range values(r.doc) {
+	for i, v := range r.doc.values() {
 		if i > 0 {
 			r.count("values kept as conflicts")
 		}
-		if r.doc.Value != nil && (r.rival(v) == nil || slices.Index(values(r.doc), v) != i) {
+		if r.doc.Value != nil && (r.rival(v) == nil || slices.Index(r.doc.values(), v) != i) {
 			r.fail(NothingInvented, "a value shows twice, or was never accepted", v)
 			return
 		}
@@ -141,7 +136,7 @@ func (r race) checkSameField() {
 		marked := func(d Doc) bool { return object(d.Value["by"])[w.Client] != nil }
 		// A write can only have been replaced by one that may have seen it.
 		kept := func(d Doc) bool {
-			return slices.Contains(values(d), any(w.Client)) || slices.ContainsFunc(r.rivals, func(other *write) bool {
+			return slices.Contains(d.values(), any(w.Client)) || slices.ContainsFunc(r.rivals, func(other *write) bool {
 				if other == w || object(d.Value["by"])[other.Client] == nil || other.acked() && other.result.End < w.Start {
 					return false
 				}

@@ -110,6 +110,7 @@ const (
 	Restore FaultKind = "restore" // a restart on an old copy of the node's folder
 	Clone   FaultKind = "clone"   // a restart on a copy of another node's folder
 	Flip    FaultKind = "flip"    // a restart with bits flipped in the node's files
+	Rot     FaultKind = "rot"     // a Kill with one bit flipped in the node's log, which must cost no more than the kill
 )
 
 // A Fault is one mistreatment. The span of a cut lies within the time that the

@@ -36,6 +36,10 @@ func (h *index) checkRegisters() {
 			}
 		case Shared:
 			h.checkShared(key)
+		case Hot:
+			h.checkShared(key)
+			h.checkHot(key)
+			continue
 		default:
 			continue
 		}
