@@ -24,7 +24,9 @@ import (
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	root := &cobra.Command{Use: "tideline-check", Short: "Hold a swarm to its promises, from outside", SilenceUsage: true}
-	root.AddCommand(localCommand(), runCommand(), verifyCommand(), tablesCommand())
+	root.AddCommand(localCommand(), runCommand(), verifyCommand(),
+		casesCommand("tables", "Start a swarm and try each documented merge and request", blackbox.Tables),
+		casesCommand("orphans", "Start a swarm and have writes outlive the change that they build on", blackbox.Orphans))
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {
@@ -79,11 +81,11 @@ func verifyCommand() *cobra.Command {
 	}
 }
 
-func tablesCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "tables", Short: "Start a swarm and try each documented merge and request", Args: cobra.NoArgs}
+func casesCommand(name, short string, play func(context.Context, blackbox.Site, io.Writer) error) *cobra.Command {
+	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs}
 	site := siteFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return inFolder(site, func() error { return blackbox.Tables(cmd.Context(), *site, cmd.OutOrStdout()) })
+		return inFolder(site, func() error { return play(cmd.Context(), *site, cmd.OutOrStdout()) })
 	}
 	return cmd
 }

@@ -29,16 +29,28 @@ func TestRealNodes(t *testing.T) {
 	// Consecutive seeds take the disk's faults in turn.
 	for seed, fault := range []history.FaultKind{history.Wipe, history.Restore} {
 		t.Run("load with a "+string(fault), func(t *testing.T) {
-			report := playRound(t, newSite(t, binary), uint64(100+seed))
-			if !report.OK() {
-				t.Error(report)
-			}
-			for _, situation := range []string{"faults: " + string(fault), "faults: cut", "writes acknowledged", "final reads", "changes that a watch had to name"} {
-				if report.Seen[situation] == 0 {
-					t.Errorf("the round had no %s", situation)
-				}
-			}
+			report := playRound(t, newSite(t, binary), blackbox.Options{Seed: uint64(100 + seed), Length: 10 * time.Second})
+			requireHeld(t, report, "faults: "+string(fault), "faults: cut", "writes acknowledged", "final reads", "changes that a watch had to name")
 		})
+	}
+	t.Run("a crowd, with a rotten log", func(t *testing.T) {
+		site := newSite(t, binary)
+		site.Rot = true
+		report := playRound(t, site, blackbox.Options{Seed: 102, Length: 6 * time.Second, Crowd: true})
+		requireHeld(t, report, "faults: rot", "conflicts read on a crowded field", "entries left by churn: deleted")
+	})
+}
+
+// requireHeld also requires that the round reached the given situations.
+func requireHeld(t *testing.T, report *history.Report, situations ...string) {
+	t.Helper()
+	if !report.OK() {
+		t.Error(report)
+	}
+	for _, situation := range situations {
+		if report.Seen[situation] == 0 {
+			t.Errorf("the round had no %s", situation)
+		}
 	}
 }
 
@@ -58,9 +70,9 @@ func newSite(t *testing.T, binary string) blackbox.Site {
 	return blackbox.Site{Binary: binary, Dir: dir, Nodes: 3}
 }
 
-func playRound(t *testing.T, site blackbox.Site, seed uint64) *history.Report {
+func playRound(t *testing.T, site blackbox.Site, opts blackbox.Options) *history.Report {
 	var lines bytes.Buffer
-	opts := blackbox.Options{Seed: seed, Length: 10 * time.Second, Pause: 20 * time.Millisecond, Record: &lines}
+	opts.Pause, opts.Record = 20*time.Millisecond, &lines
 	if err := blackbox.Local(t.Context(), site, opts); err != nil {
 		t.Error(err)
 	}

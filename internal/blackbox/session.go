@@ -2,7 +2,8 @@
 // what they answer for package history to judge.
 //
 // [Local] starts a swarm and mistreats it. [Remote] uses nodes that someone
-// else runs and mistreats. [Tables] walks through the documented cases one by one.
+// else runs and mistreats. [Tables] walks through the documented cases one by one,
+// and [Orphans] through the slow ones.
 //
 // The package was written from the documents, without sight of the store's
 // code, and speaks plain net/http so that it shares none with the Go client.

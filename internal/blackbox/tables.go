@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"tideline/internal/history"
 	"tideline/internal/swarm"
@@ -71,10 +70,6 @@ func (t *tables) expect(ok bool, format string, args ...any) {
 
 func (t *tables) must(err error) { t.expect(err == nil, "%v", err) }
 
-func (t *tables) within(limit time.Duration) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(t.ctx, limit)
-}
-
 // ask sends a request whose body need not be JSON, and so is left off the record. header is names and values in turn.
 func (t *tables) ask(node int, method, path, body string, header ...string) reply {
 	c := history.Call{Node: node, Method: method, Path: path, Body: []byte(body), Header: map[string]string{}}
@@ -128,28 +123,37 @@ func (t *tables) converge() {
 
 func (t *tables) compacted() { t.must(t.compact(t.ctx, history.ConvergeWithin)) }
 
+// await asks for path until the node answers 200.
+func (t *tables) await(node int, path string) {
+	t.must(until(t.ctx, history.ConvergeWithin, func() error {
+		if r := t.ask(node, http.MethodGet, path, ""); !r.ok() {
+			return errors.New(r.String())
+		}
+		return nil
+	}))
+}
+
+// convergeAmong is converge, for nodes that are cut off from the rest.
+func (t *tables) convergeAmong(nodes []*swarm.Node) {
+	ctx, cancel := context.WithTimeout(t.ctx, history.ConvergeWithin)
+	defer cancel()
+	t.must(swarm.Converge(ctx, nodes))
+}
+
 func (t *tables) emptyDisk() {
 	t.row("an empty disk answers 503 joining until it has caught up", func() {
 		last := len(t.run.Nodes) - 1
 		node := t.swarm.Nodes()[last]
 		t.swarm.Cut(node)
 		t.must(errors.Join(node.Wipe(), node.Launch()))
-		answers := func(path string) func() error {
-			return func() error {
-				if r := t.ask(last, http.MethodGet, path, ""); !r.ok() {
-					return errors.New(r.String())
-				}
-				return nil
-			}
-		}
-		t.must(until(t.ctx, history.ConvergeWithin, answers("/healthz")))
+		t.await(last, "/healthz")
 		t.expect(t.ok(last, http.MethodGet, "/v1/status", "").State == "joining", "want the state joining")
 		for _, path := range []string{"/readyz", "/v1/docs/ballast/1", "/v1/docs", "/v1/conflicts", "/v1/quarantine", "/v1/digest"} {
 			t.refused(t.ask(last, http.MethodGet, path, ""), http.StatusServiceUnavailable, "joining")
 		}
 		t.refused(t.ask(last, http.MethodPut, "/v1/docs/early", "{}"), http.StatusServiceUnavailable, "joining")
 		t.swarm.Heal(node)
-		t.must(until(t.ctx, history.ConvergeWithin, answers("/readyz")))
+		t.await(last, "/readyz")
 		t.ok(last, http.MethodGet, "/v1/docs/ballast/1", "")
 		t.converge()
 		t.holds(last, "early", "null")

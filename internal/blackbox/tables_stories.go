@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tideline/internal/history"
-	"tideline/internal/swarm"
 )
 
 // atOnce sends one request to each of the first nodes, all at the same moment.
@@ -43,9 +42,7 @@ func (t *tables) ties() {
 			t.ok(2, http.MethodPatch, fmt.Sprintf("/v1/docs/tie/%03d", i), `{"v":2}`)
 		}
 		t.swarm.Heal(nodes[1])
-		ctx, cancel := t.within(history.ConvergeWithin)
-		defer cancel()
-		t.must(swarm.Converge(ctx, nodes[:2]))
+		t.convergeAmong(nodes[:2])
 		shown := t.list(1, "/v1/docs?prefix=tie/").Docs
 		t.swarm.Heal(nodes[2])
 		t.compacted()
@@ -117,9 +114,8 @@ func (t *tables) rottenLog() {
 			where, err := flipBits(filepath.Join(node.DataDir, "log"), 1, rnd)
 			t.must(err)
 			t.record(history.Line{Fault: &history.Fault{Kind: history.Rot, Nodes: []int{away}, Detail: where, Down: t.now()}})
-			ctx, cancel := t.within(history.ConvergeWithin)
-			t.must(node.Start(ctx))
-			cancel()
+			t.must(node.Launch())
+			t.await(away, "/readyz")
 			t.holds(away, "rotten", fmt.Sprintf(`{"n":%d}`, (kill+1)*writes))
 			write()
 		}

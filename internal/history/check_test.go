@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -57,6 +58,40 @@ var stories = []struct {
 	{"a delete takes an edit that it had not seen", NothingLost, func(s *story, bad bool) {
 		s.raceDelete()
 		s.end("", pick(bad, bDeleted, ""))
+	}},
+	{"a crowded field drops a concurrent value", NothingLost, func(s *story, bad bool) {
+		const both = `{"v":"b/1","a":{"n":1},"b":{"n":1}}`
+		s.hammer(0, 1, `{"v":"a/1","a":{"n":1}}`)
+		s.hammer(1, 1, pick(bad, both, `{"v":"b/1","b":{"n":1}}`))
+		s.end(doc("hot/k", both), "")
+	}},
+	{"a crowded field ends on a replaced value", NothingLost, func(s *story, bad bool) {
+		const both = `{"v":"%s","a":{"n":1},"b":{"n":1}}`
+		s.hammer(0, 1, `{"v":"a/1","a":{"n":1}}`)
+		s.read(1, "hot/k", `{"v":"a/1","a":{"n":1}}`)
+		s.hammer(1, 1, fmt.Sprintf(both, "b/1"))
+		s.end(doc("hot/k", fmt.Sprintf(both, pick(bad, "b/1", "a/1")), `"conflicts":{"/v":[{"value":"`+pick(bad, "a/1", "b/1")+`"}]}`), "")
+	}},
+	{"a crowded field shows a value without the rest of its write", NothingInvented, func(s *story, bad bool) {
+		s.hammer(0, 1, `{"v":"a/1","a":{"n":1}}`)
+		s.read(1, "hot/k", pick(bad, `{"v":"a/1","a":{"n":1}}`, `{"v":"a/1"}`))
+		s.end(doc("hot/k", `{"v":"a/1","a":{"n":1}}`), "")
+	}},
+	{"churn takes an edit that no delete saw", NothingLost, func(s *story, bad bool) {
+		s.churn(pick(bad, `{"x":1,"y":1}`, `{"x":1}`))
+	}},
+	{"churn brings back a deleted field", NothingInvented, func(s *story, bad bool) {
+		s.churn(pick(bad, `{"x":1}`, `{"x":1,"y":1}`))
+		s.end(doc("churn/k", `{"y":1}`), "")
+	}},
+	{"churn orphans a write, though nothing was lost", NoNeedlessHoldback, func(s *story, bad bool) {
+		s.churn(`{"x":1}`)
+		s.end("", entry("churn/k", pick(bad, "deleted", "orphaned"), `{"y":1}`))
+	}},
+	{"a flipped bit in the log takes a write, alarm or no", NothingLost, func(s *story, bad bool) {
+		s.patch(0, "own/k", `{"n":1}`)
+		s.fault(pick(bad, Flip, Rot), 0)
+		s.call(0, "GET", "/v1/status", 200, `"alarms":["writes were lost"]`)
 	}},
 	{"an increment counts twice", NothingInvented, func(s *story, bad bool) {
 		s.increment(0, "own/k", `{"n":1}`)

@@ -82,7 +82,9 @@ func (h *index) checkHot(key string) {
 			case !sent || p.n > r.doc.latest(p.client).n || slices.Index(values, any(text)) != i:
 				h.violate(NothingInvented, "%v shows twice, or without the rest of its write, in %s: %v", v, r.doc.content(), r)
 			case !sawBy(before, p, false):
-				h.count("values of a crowded field that no write was known to have replaced")
+				if i > 0 {
+					h.count("conflicts read on a crowded field")
+				}
 			case i > 0:
 				h.count("replaced values that lingered as conflicts")
 			case r.Phase != Load:

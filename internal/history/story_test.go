@@ -118,6 +118,20 @@ func (s *story) raceClaims() {
 	s.write(1, "PUT", "/v1/docs/claim/k", `{"holder":"b"}`)
 }
 
+// hammer has a node patch a Hot key, and read back the given document.
+func (s *story) hammer(node, n int, back string) {
+	s.patch(node, "hot/k", fmt.Sprintf(`{"v":"%c/%d","%[1]c":{"n":%[2]d}}`, 'a'+node, n))
+	s.read(node, "hot/k", back)
+}
+
+// churn has node 0 create a Churn key and delete it, having seen the given fields, while node 1 edits it.
+func (s *story) churn(saw string) {
+	s.patch(0, "churn/k", `{"x":1}`)
+	s.increment(1, "churn/k", `{"y":1}`)
+	s.read(0, "churn/k", saw, `"version":"v"`)
+	s.write(0, "DELETE", "/v1/docs/churn/k", "").Header["If-Match"] = "v"
+}
+
 func pick[T any](bad bool, ifGood, ifBad T) T {
 	if bad {
 		return ifBad
