@@ -41,3 +41,6 @@ costs 16.1 bytes instead of 23.0, and the median lag is 170 ms instead of 140. A
 **Then the links outran the processor.** With runs half the size and less resent, one-core VMs received the backlog faster than they could write it out. A store that fell behind refused
 everything, live changes too, and the relay dropped runs that it had already unpacked: 53 refusals on 24 of 30 nodes, and a lag of 6.1 s at p99. Now a crowded node asks for no more runs,
 keeps those on their way packed in memory, and has half a memtable more for live changes.
+
+That took the run from 46.3 s to 32.3, but the lag still reached 7.3 s in its worst second. Live frames were waiting behind runs on the slowest machines' loops. So runs are parked
+too when they have taken more than 60% of the loop's time, provided that there are live changes to make way for. Unpacking them off the loop would not help on one core.

@@ -2,17 +2,44 @@ package relay
 
 import (
 	"slices"
+	"time"
 
 	"tideline/internal/clock"
 )
 
 // A backlog can come faster than a slow node can write it out. Refusing it would
 // waste the uplinks that brought it, and taking it would leave the store no room
-// for live changes. So while the store is crowded the node asks for no more runs,
-// and those already on their way wait here, packed.
+// for live changes, or the loop no time. So while either is short the node asks for
+// no more runs, and those already on their way wait here, packed.
 type parked struct {
 	runs  []parkedRun // oldest first
 	bytes int
+	// paidAt is when the time spent on runs will have come down to their share.
+	paidAt time.Time
+}
+
+const (
+	// Runs may take runsShare of the loop's time, and runsBurst more at a stretch,
+	// while at least busyRate live changes a second would be waiting behind them.
+	runsShare = 0.6
+	runsBurst = 500 * time.Millisecond
+	busyRate  = 100
+)
+
+// spend notes that a run kept the loop from began until now.
+func (k *parked) spend(began, now time.Time) {
+	if k.paidAt.Before(began) {
+		k.paidAt = began
+	}
+	k.paidAt = k.paidAt.Add(time.Duration(float64(now.Sub(began)) / runsShare))
+}
+
+// swamped reports whether runs must wait.
+func (r *Relay) swamped() bool {
+	if r.uplink.changes.rate < busyRate {
+		r.parked.paidAt = time.Time{}
+	}
+	return r.parked.paidAt.After(r.host.Now().Add(runsBurst)) || r.store.Crowded()
 }
 
 type parkedRun struct {
@@ -24,7 +51,7 @@ type parkedRun struct {
 // park reports whether the run must wait, and now does.
 func (r *Relay) park(p *peer, writer clock.WriterID, packed []byte) bool {
 	s := r.byWriter[writer]
-	if s == nil || s.parked == 0 && (r.parked.bytes > r.cfg.RunBytes || !r.store.Crowded()) || r.parked.bytes > 2*r.cfg.RunBytes {
+	if s == nil || s.parked == 0 && (r.parked.bytes > r.cfg.RunBytes || !r.swamped()) || r.parked.bytes > 2*r.cfg.RunBytes {
 		return false
 	}
 	s.leave() // what its source sends next would not join on
@@ -37,7 +64,7 @@ func (r *Relay) park(p *peer, writer clock.WriterID, packed []byte) bool {
 
 // unpark applies one run a tick, so that live changes pass in between.
 func (r *Relay) unpark() {
-	if len(r.parked.runs) == 0 || r.store.Crowded() {
+	if len(r.parked.runs) == 0 || r.swamped() {
 		return
 	}
 	u := r.parked.runs[0]

@@ -107,3 +107,28 @@ func TestACrowdedStoreHoldsUpRunsButNotLiveChanges(t *testing.T) {
 		t.Errorf("in the end: %+v", got)
 	}
 }
+
+func TestRunsLeaveTheLoopTimeForLiveChanges(t *testing.T) {
+	s := newSwarm(t, 1, 2, hosttest.LAN, Config{})
+	n := s.nodes[0]
+	n.join(s.nodes[1])
+	stop := s.load(s.nodes[1:], 2*busyRate)
+	s.Run(3 * time.Second)
+	// No time passes in a simulated turn, so the test says what the runs took.
+	n.parked.spend(s.Now().Add(-time.Second/2), s.Now())
+	if n.swamped() {
+		t.Error("a short burst of runs counts as too much")
+	}
+	n.parked.spend(s.Now().Add(-3*time.Second), s.Now())
+	if !n.swamped() {
+		t.Error("three seconds of runs do not")
+	}
+	if s.Run(5 * time.Second); n.swamped() {
+		t.Error("they are never paid for")
+	}
+	stop()
+	s.Run(3 * time.Second)
+	if n.parked.spend(s.Now().Add(-time.Minute), s.Now()); n.swamped() {
+		t.Error("runs wait although nothing else does")
+	}
+}

@@ -59,6 +59,7 @@ func (r *Relay) receiveChunk(p *peer, current bool, in *wire.Reader) error {
 }
 
 func (r *Relay) receiveRun(p *peer, current bool, packed []byte) error {
+	defer func(began time.Time) { r.parked.spend(began, r.host.Now()) }(r.host.Now())
 	span, err := codec.Unpack(string(packed), maxRunBytes)
 	if err != nil {
 		return err

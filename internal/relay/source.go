@@ -82,7 +82,7 @@ func (r *Relay) watch(s *stream, now time.Time) {
 // has one that is not delivering.
 func (r *Relay) chooseSources(now time.Time) {
 	var wishes []wish
-	crowded := len(r.behind) > 0 && (len(r.parked.runs) > 0 || r.store.Crowded())
+	swamped := len(r.behind) > 0 && (len(r.parked.runs) > 0 || r.swamped())
 	r.behind = slices.DeleteFunc(r.behind, func(s *stream) bool {
 		if s.source != nil && !s.fetching && now.Sub(s.surveyedAt) < surveyEvery {
 			return false
@@ -100,7 +100,7 @@ func (r *Relay) chooseSources(now time.Time) {
 			r.checkFetch(s, now)
 		case s.source != nil && !r.stalled(s, now):
 		case s.lapsed || most-s.have > r.cfg.SmallGap:
-			if s.leave(); !crowded || most-s.have <= longGap*r.cfg.SmallGap {
+			if s.leave(); !swamped || most-s.have <= longGap*r.cfg.SmallGap {
 				wishes = append(wishes, wish{s, holders})
 			}
 		default:

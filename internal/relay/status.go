@@ -23,7 +23,7 @@ type Stats struct {
 	// SpansIn were applied; WastedSpans were repeats, or came out of turn. Both
 	// include runs. RunsIn counts the runs among them.
 	SpansIn, WastedSpans, RunsIn, WastedRunBytes uint64
-	// RunsParked waited for room in the store.
+	// RunsParked waited for room in the store, or for time on the loop.
 	RunsParked uint64
 	// Switches went to a better source; Stalls left one that was not delivering.
 	Switches, Stalls uint64
