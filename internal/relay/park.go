@@ -24,14 +24,17 @@ const (
 	runsShare = 0.6
 	runsBurst = 500 * time.Millisecond
 	busyRate  = 100
+	// maxRunTime is the most that one run is charged. More is likelier to be a pause.
+	maxRunTime = 2 * time.Second
 )
 
 // spend notes that a run kept the loop from began until now.
 func (k *parked) spend(began, now time.Time) {
-	if k.paidAt.Before(began) {
+	took := min(now.Sub(began), maxRunTime)
+	if began = now.Add(-took); k.paidAt.Before(began) {
 		k.paidAt = began
 	}
-	k.paidAt = k.paidAt.Add(time.Duration(float64(now.Sub(began)) / runsShare))
+	k.paidAt = k.paidAt.Add(time.Duration(float64(took) / runsShare))
 }
 
 // swamped reports whether runs must wait.

@@ -119,12 +119,12 @@ func TestRunsLeaveTheLoopTimeForLiveChanges(t *testing.T) {
 	if n.swamped() {
 		t.Error("a short burst of runs counts as too much")
 	}
-	n.parked.spend(s.Now().Add(-3*time.Second), s.Now())
+	n.parked.spend(s.Now().Add(-time.Hour), s.Now())
 	if !n.swamped() {
-		t.Error("three seconds of runs do not")
+		t.Error("a long one does not")
 	}
 	if s.Run(5 * time.Second); n.swamped() {
-		t.Error("they are never paid for")
+		t.Error("a pause in the midst of a run is paid for in full")
 	}
 	stop()
 	s.Run(3 * time.Second)
