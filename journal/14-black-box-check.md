@@ -65,4 +65,4 @@ clocks agree. So the resolution is now documented, and the check waits a millise
 Someone who had written neither the store nor the check repeated it with fresh seeds, on three, five and seven nodes. The tie proved common: on `56aca1c` it failed
 4 of 20 runs of the tables, and each record fits two writes in one millisecond. With the wait (`071d4a7`, the same store), all 233 runs passed. So did all 191 rounds
 under load on those two commits, with 962,269 acknowledged writes, 1,089 cuts, 548 kills and a harmed disk in each. After the last fixes, on `bda6379`,
-all 32 rounds (148,194 acknowledged writes) and all 28 runs of the tables passed. The tables no longer meet a tie, so nothing here checks that case.
+all 32 rounds (148,194 acknowledged writes) and all 28 runs of the tables passed. The tables then met no tie; [they now make some on purpose](34-a-third-outside-check.md).

@@ -1,0 +1,50 @@
+# A third check from outside
+
+2027-01-04. All runs were on twelve cores of one shared machine, with a load average of up to 58.
+
+## The problem
+
+The store had changed much since [the last check](14-black-box-check.md), and promised more. So the promises were listed afresh, from the documents
+alone and by someone who had not read the store's code, and compared with what `tideline-check` judged.
+
+| Promised, but not judged from outside | Now |
+|---|---|
+| A field that all keep writing loses no concurrent value, and is clean after a quiet write. Each client wrote a contested field only once | `--crowd`, and a case in the tables |
+| What a depot deletes need not travel, yet edits that raced it are kept. A contested key had only one delete | `--crowd` |
+| A flipped bit in the log costs no write. An alarm excused any loss, and `repairing` any refusal | `--rot`, and a case in the tables |
+| The later timestamp shows, and a tie goes the same way everywhere. The tables had come to avoid ties | A case in the tables |
+| Orphans: the 20 s wait, compactions, retry, discard, and landing late | `orphans` |
+| All of it on one core, and over links with delay | `--cpus`, `--round-trip` |
+| The wait's bounds in bytes, long runs, garbled sectors, void retries, concurrent sets of a counter, clocks that disagree | [Still not reached](../docs/promises.md#not-seen-from-outside) |
+
+The new clients are behind a flag, so that the old rounds keep their requests and faults, seed for seed.
+
+## How to know the right answer
+
+- **A crowded field.** Each patch also raises its writer's own number in the document, so every read says which patches it holds. The reads before and after a patch bound what that had seen.
+- **Churn.** Each write makes a field of its own, and each delete or put has `If-Match`, which pins the fields that it saw. Every other field must be on show or in quarantine, once.
+- **A tie.** A read gives only the losers' timestamps. So two depots merge first, and a third then beats both, which shows both times.
+- **An orphan.** A cut alone cannot make one: a depot that has a write also offers its cause. So the cause is padded until it is nearly all of the editor's log, which is then garbled in the middle.
+
+The checks bite on real nodes: v0.1.0 fails the flipped bit's case, and four of the five rows of `orphans`, for just the flaws that were fixed since.
+
+## Every round
+
+| Store | `local` | `tables` | `orphans` | Acknowledged writes | Cuts | Kills | Broken by the store | Spoiled by the check |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `7ec82bf` | 90 | 22 | 2 | 638,079 | 554 | 300 | 0 | 2 |
+| `7e2325c` | 65 | 18 | 12 | 542,188 | 367 | 194 | 0 | 0 |
+| `96238b4` | 135 | 37 | 26 | 1,126,691 | 754 | 381 | 0 | 0 |
+
+The rounds had fresh seeds, three, five or seven nodes, 12 to 100 s of load, and a harmed disk each. Of the 290, 237 had the crowd, 163 held each node to one core, and 84 had
+a rotten log. At least 34 cuts outlasted the 20 s wait. Replaced values lingered as conflicts 44 times in all their reads, as the documents allow.
+One `run` against five nodes, which were killed all at once, also passed, as did `go test ./internal/blackbox`, in 59 s on two cores. No power was cut.
+
+## Where the check was wrong
+
+| Round | What it reported | Why that was wrong | What it does now |
+|---|---|---|---|
+| Seed 501533577 | A value lost from the crowded field | The write that replaced it had the number 0, which the judge took for no write | Numbers patches from 1 |
+| The first `orphans` | The damaged node never became ready | It was still cut off, and a damaged node answers 503 `repairing` until it has peers | Requires that answer |
+
+The second is a documented limit, but a hard one: **a depot that is offline, with damage that its log cannot mend, serves nothing until its link returns.**
