@@ -22,7 +22,7 @@ In simulated time, one seed, with a fiftieth of the data on links of a twenty-fi
 | 600 depots, runs first, 3 sources each | 43.9 s | 32.0, 41.6 | |
 | 600 depots, snapshots first, 12 sources each | 31.7 s | 15.5, 29.7 | 82% |
 
-The last two rows differ in two things, so only the first two measure this change. It costs those who stayed a second: they had the backlog at 23.1 s against 22.0.
+Runs went first until `c18ef13`. The last two rows differ in two things, so only the first two measure this change. It costs those who stayed a second: they had the backlog at 23.1 s against 22.0.
 
 **A wrong turn.** The first comparison, on links of a fiftieth, showed little: 85.7 s against 91.4. Shrinking a link had also shrunk each fetcher to three sources,
 and those who drew busy ones took four times as long as the rest. The simulation now sizes the number of sources for the real link.
