@@ -19,3 +19,6 @@ raised the `LOST` alarm over nothing. Now each covers the one before, and they a
 **What is left.** Damage that takes the whole end of a file cannot be told from a write that never finished, in any format. The simulator's excuse now needs three faults
 and not two. It used to flip one bit at a time, which the log would now always mend, so it scatters up to four over a kilobyte; in 2,500 such histories
 the log was mended 94 times, damaged with an alarm 43 times, and passed for torn 8 times.
+
+**Later.** Seed 1048118, the 48,118th history of a long run, flipped four bits in a log of a few hundred bytes. They took a record, its splint and the mark, and the write was lost with no alarm and no power cut.
+The documents allowed for that, but there was no need to: a last mark's every bit follows from its offset, so one with up to five wrong is now recognised. The simulator no longer excuses any loss without a stop.

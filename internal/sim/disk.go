@@ -59,14 +59,10 @@ type freshWrite struct {
 	*write        // nil if there is none
 	flips    int  // in the log, or just before, in bytes that its fsync may have covered
 	cutShort bool // by a power cut, or a stop on a failing disk
-	markHit  bool // one of the flips was in the log's last bytes
 }
 
-// markBytes is the size of the frame that ends a synced log.
-const markBytes = 23
-
-// mayLookTorn takes three faults: two to defeat its fsync's splint, and one for its mark.
-func (w freshWrite) mayLookTorn() bool { return w.flips > 2 && w.markHit || w.flips >= 2 && w.cutShort }
+// mayLookTorn takes two flips to defeat its fsync's splint, and a stop that takes its mark.
+func (w freshWrite) mayLookTorn() bool { return w.flips >= 2 && w.cutShort }
 
 func (s *swarm) newDisk() *disk {
 	k := s.diskOf(vfs.NewMem(s.rng.Uint64()))

@@ -9,7 +9,6 @@ import (
 
 	"tideline/internal/backup"
 	"tideline/internal/epoch"
-	"tideline/internal/vfs"
 )
 
 const maxDepots = 7
@@ -63,10 +62,6 @@ func (s *swarm) flip(d *depot, name string, bit uint64) {
 		s.tracef("%s has a bit flipped in %s", d.Name, name)
 		s.harm.rotting, d.disk.rotten = d.disk, true
 		if strings.HasPrefix(name, "log") {
-			log, _ := vfs.ReadAll(d.disk.Mem, name) // unread, it excuses nothing
-			if size := uint64(len(log)); size > 0 && bit/8%size+markBytes >= size {
-				d.disk.lastWrite.markHit = true
-			}
 			d.disk.lastWrite.flips++
 			d.disk.flippedSinceSync = append(d.disk.flippedSinceSync, name)
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math/bits"
 
 	"tideline/internal/vfs"
 )
@@ -35,6 +36,7 @@ func Read(fs vfs.FS, name string, each func(record string) error) (Report, error
 	if err != nil {
 		return Report{}, fmt.Errorf("read log %s: %w", name, err)
 	}
+	restoreLastMark(file)
 	firstMended, mended := mendAll(file)
 	var synced uint64
 	for _, f := range frames(file) {
@@ -66,6 +68,28 @@ func Read(fs vfs.FS, name string, each func(record string) error) (Report, error
 		}
 	}
 	return report, nil
+}
+
+// maxWornBits is how many of a mark's bits may be wrong. Zeros are further than
+// this from any mark by the first byte alone, and so is noise or another header.
+const maxWornBits = 5
+
+// restoreLastMark mends the one frame that no splint covers, and on which the
+// difference between damage and a tear rests. Its every bit follows from its offset.
+func restoreLastMark(file []byte) {
+	offset := len(file) - headerBytes
+	if offset < 0 {
+		return
+	}
+	var mark [headerBytes]byte
+	header{kind: kindMark, synced: uint64(offset)}.put(mark[:], int64(offset))
+	worn := 0
+	for i, b := range mark {
+		worn += bits.OnesCount8(b ^ file[offset+i])
+	}
+	if worn <= maxWornBits {
+		copy(file[offset:], mark[:])
+	}
 }
 
 func readDurably(fs vfs.FS, name string) ([]byte, error) {

@@ -125,7 +125,7 @@ func TestNoFlippedBitCostsARecordEvenIfThePowerIsCut(t *testing.T) {
 	for bit := range 8 * len(file) {
 		want := Report{Mended: true}
 		if bit/8 >= lastMark {
-			want = Report{Torn: true}
+			want = Report{}
 		} else if bit/8 >= lastSplint && bit/8 < lastSplint+headerBytes {
 			want = Report{Damaged: true} // nothing shows that it was only a splint
 		}
@@ -150,6 +150,22 @@ func TestWithoutSplintsAFlippedBitIsReportedAndCostsAtMostOneRecord(t *testing.T
 				t.Fatalf("bit %d: %q, %+v", bit, got, report)
 			}
 		}
+	}
+}
+
+func TestAWornMarkStillTellsDamageFromATear(t *testing.T) {
+	file, records, extents := sample(t)
+	file[extents[3][1]-1] ^= 1             // the last record
+	file[extents[3][1]+headerBytes+8] ^= 1 // its splint
+	for i := range maxWornBits {
+		file[len(file)-1-4*i] ^= 1
+	}
+	if got, report := read(t, store(t, file)); !slices.Equal(got, records[:3]) || !report.Damaged {
+		t.Errorf("%q, %+v", got, report)
+	}
+	clear(file[len(file)-headerBytes:])
+	if _, report := read(t, store(t, file)); report.Damaged || !report.Torn {
+		t.Errorf("with zeros for a mark: %+v", report)
 	}
 }
 
