@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,8 @@ const (
 	maxCount = 2 * time.Minute
 	// scrapePatience lets a small node answer a scrape with a count made for it.
 	scrapePatience = 100 * time.Millisecond
+	// lookEvery is how soon a count notices that a rejoin has begun.
+	lookEvery = 500 * time.Millisecond
 )
 
 // census rations the counting of conflicts and quarantine entries. They are
@@ -84,8 +87,36 @@ func (c *census) take(ctx context.Context) (took time.Duration) {
 	took = time.Since(began)
 	if err == nil {
 		c.last.Store(&tally{counted, began, took})
-	} else if ctx.Err() == nil && api.CodeOf(err) == "" { // a coded one is reported already
+	} else if ctx.Err() == nil && !errors.Is(err, errRejoining) && api.CodeOf(err) == "" { // a coded one is reported already
 		c.log.Warn("could not count conflicts and quarantine entries", "error", err)
 	}
 	return took
+}
+
+var errRejoining = errors.New("the node has begun to rejoin")
+
+// unlessRejoining abandons a count when a rejoin begins. An offline node's count is its
+// longest, and would share the processor evenly with building the snapshot.
+func unlessRejoining(node Node) func(context.Context) (view.Census, error) {
+	return func(ctx context.Context) (view.Census, error) {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		go func() {
+			for {
+				select {
+				case <-ctx.Done():
+					return
+				case <-time.After(lookEvery):
+				}
+				if status, err := node.Status(ctx, false); err == nil && status.Rejoin != nil {
+					cancel(errRejoining)
+				}
+			}
+		}()
+		counted, err := node.Census(ctx)
+		if err != nil && errors.Is(context.Cause(ctx), errRejoining) {
+			err = errRejoining
+		}
+		return counted, err
+	}
 }

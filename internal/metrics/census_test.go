@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tideline/api"
 	"tideline/internal/view"
 )
 
@@ -56,6 +57,40 @@ func TestCensusKeepsItsLastTallyThroughFailures(t *testing.T) {
 		scrapeEachSecond(t, c, (restFactor+2)*maxCount)
 		if got := c.last.Load().Deleted; got != 7 || counts < 3 {
 			t.Errorf("after %d counts the tally is %d, want 7 after at least 3", counts, got)
+		}
+	})
+}
+
+// returning is a node whose count takes a minute, and whose link heals at a given time.
+type returning struct {
+	Node
+	healAt time.Time
+}
+
+func (n returning) Status(context.Context, bool) (status api.Status, err error) {
+	if time.Now().After(n.healAt) {
+		status.Rejoin = &api.Rejoin{}
+	}
+	return status, nil
+}
+
+func (returning) Census(ctx context.Context) (view.Census, error) {
+	select {
+	case <-ctx.Done():
+		return view.Census{}, ctx.Err()
+	case <-time.After(time.Minute):
+		return view.Census{Deleted: 1}, nil
+	}
+}
+
+func TestCensusGivesWayToARejoin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := returning{healAt: time.Now().Add(90 * time.Second)}
+		if counted, err := unlessRejoining(node)(t.Context()); err != nil || counted.Deleted != 1 {
+			t.Errorf("while offline: %+v, %v", counted, err)
+		}
+		if _, err := unlessRejoining(node)(t.Context()); !errors.Is(err, errRejoining) || time.Since(node.healAt) > lookEvery {
+			t.Errorf("%v after the heal: %v", time.Since(node.healAt), err)
 		}
 	})
 }

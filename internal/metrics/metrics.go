@@ -59,7 +59,7 @@ func New(node Node, version string, log *slog.Logger) *Meter {
 	m := &Meter{
 		registry: registry,
 		requests: newRequests(node, auto),
-		census:   newCensus(node.Census, log),
+		census:   newCensus(unlessRejoining(node), log),
 		refused: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tideline_http_errors_total", Help: "HTTP requests answered with a problem document.",
 		}, []string{"code"}),

@@ -16,7 +16,7 @@ for bug in "$@"; do
 	patch -s -o "$work/planted.go" "$file" "$bug"
 	printf '{"Replace": {"%s": "%s"}}' "$file" "$work/planted.go" >"$work/overlay.json"
 	go -C "$root" test -c -overlay "$work/overlay.json" -o "$work/sim" ./internal/sim
-	"$work/sim" -test.run TestHistories -test.timeout 1h -histories "${HISTORIES:-5000}" >"$work/out" 2>&1 || true
+	"$work/sim" -test.run 'TestHistories$' -test.timeout 1h -histories "${HISTORIES:-5000}" >"$work/out" 2>&1 || true
 	# Seeds count from 1, so the lowest to fail is the number of histories needed.
 	caught=$(sed -n 's/^.*: seed \([0-9]*\): at [^ ]* /\1 /p' "$work/out" | sort -n | head -n 1 | cut -c 1-100)
 	printf '%-32s %s\n' "$(basename "$bug" .patch)" "${caught:-NOT CAUGHT}"
