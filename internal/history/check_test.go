@@ -88,6 +88,18 @@ var stories = []struct {
 		s.churn(`{"x":1}`)
 		s.end("", entry("churn/k", pick(bad, "deleted", "orphaned"), `{"y":1}`))
 	}},
+	{"a compaction ousts a final claim", NothingLost, func(s *story, bad bool) {
+		s.oust(pick(bad, "", "final"))
+	}},
+	{"a compaction ousts a claim that had no rival", NothingLost, func(s *story, bad bool) {
+		s.oust(pick(bad, "", "no rival"))
+	}},
+	{"an epoch that holds every write ousts a claim", NothingLost, func(s *story, bad bool) {
+		s.oust(pick(bad, "", "one epoch"))
+	}},
+	{"an ousted claim loses its value", NothingLost, func(s *story, bad bool) {
+		s.oust(pick(bad, "", "value gone"))
+	}},
 	{"a flipped bit in the log takes a write, alarm or no", NothingLost, func(s *story, bad bool) {
 		s.patch(0, "own/k", `{"n":1}`)
 		s.fault(pick(bad, Flip, Rot), 0)

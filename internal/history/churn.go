@@ -1,6 +1,10 @@
 package history
 
-import "net/http"
+import (
+	"maps"
+	"net/http"
+	"slices"
+)
 
 // checkChurn accounts for each field ever written to a Churn key: it is on
 // show, or in quarantine, or was seen by a delete or a put.
@@ -61,4 +65,80 @@ func (r race) checkChurn() {
 	if len(kept) > 0 {
 		r.violate(NothingInvented, "%s has fields that were never accepted: %v", r.key, kept)
 	}
+}
+
+// mayBeOusted reports whether a race of claims explains how the last compaction changed a Churn key.
+//
+// The rival need not be listed beforehand. It may have been deleted since, and
+// yet win for good, if an epoch that was under way holds it but not the delete.
+func (r race) mayBeOusted(before, after *state) bool {
+	was := before.docs[r.key]
+	if was.Final && was.Version != r.doc.Version {
+		return false
+	}
+	if slices.ContainsFunc(before.entries[r.key], Entry.lostClaim) {
+		return true
+	}
+	// An epoch that holds every write changes nothing, so an earlier one must have come first.
+	if after.epoch < before.epoch+2 || r.doc.Value != nil {
+		return false
+	}
+	// The whole document has moved to quarantine as lost, and nothing else has come or gone.
+	want, got := map[string]any{}, map[string]any{}
+	maps.Copy(want, was.Value)
+	for _, e := range before.entries[r.key] {
+		maps.Copy(want, e.Value)
+	}
+	for _, e := range r.entries {
+		for field, v := range e.Value {
+			if was.Value[field] == nil || e.lostClaim() {
+				got[field] = v
+			}
+		}
+	}
+	return Canonical(want) == Canonical(got) && r.hadRival(was)
+}
+
+// hadRival reports whether a creation of the document raced one that is no part of it, and either was a claim.
+func (r race) hadRival(d Doc) bool {
+	creations := slices.DeleteFunc(slices.Clone(r.rivals), func(w *write) bool { return !r.creates(w) })
+	for _, w := range creations {
+		for _, other := range creations {
+			if w.showsIn(d) && !other.showsIn(d) && (w.Method == http.MethodPut || other.Method == http.MethodPut) &&
+				w.Node != other.Node && !r.knewOf(w, other) && !r.knewOf(other, w) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// creates reports whether w is a put, or an edit by a client that had just found no document.
+func (r race) creates(w *write) bool {
+	absent := false
+	for _, rd := range r.readsOf[r.key] {
+		if rd.Client == w.Client && rd.End <= w.Start {
+			absent = rd.doc.Value == nil
+		}
+	}
+	return w.Method == http.MethodPut || w.Method != http.MethodDelete && absent
+}
+
+// knewOf reports whether w's node had shown the other write before w was sent.
+func (r race) knewOf(w, other *write) bool {
+	return slices.ContainsFunc(r.readsOf[r.key], func(rd *read) bool {
+		return rd.Node == w.Node && rd.End <= w.Start && other.showsIn(rd.doc)
+	})
+}
+
+// showsIn reports whether the document has the field that a write to a Churn key added.
+func (w *write) showsIn(d Doc) bool {
+	for _, e := range w.edits {
+		for field := range e.Doc {
+			if d.Value[field] != nil {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -14,6 +14,7 @@ const ConvergeWithin = 60 * time.Second
 // A state is all that one node held under the run's prefix, read while it was quiet.
 type state struct {
 	digest     string
+	epoch      uint64
 	docs       map[string]Doc
 	entries    map[string][]Entry // by key
 	conflicted map[string]bool    // the keys that /v1/conflicts listed
@@ -29,6 +30,9 @@ func (h *index) stateOf(node int, phase Phase) *state {
 		s.finished[x.route] = x.answer.Next == nil
 		if x.route == "/v1/digest" {
 			s.digest = x.answer.Digest
+		}
+		if x.route == "/v1/docs" && x.answer.Epoch != nil {
+			s.epoch = x.answer.Epoch.Number
 		}
 		for _, doc := range x.answer.Docs {
 			if x.route == "/v1/docs" {
@@ -117,7 +121,7 @@ func (h *index) checkOperations(before, after *state) {
 			h.race(key, after).checkClaims()
 			continue
 		}
-		if h.family(key) == Churn && before.of(key) != after.of(key) && slices.ContainsFunc(before.entries[key], Entry.lostClaim) {
+		if h.family(key) == Churn && before.of(key) != after.of(key) && h.race(key, after).mayBeOusted(before, after) {
 			h.count("provisional claims ousted by the last compaction")
 			h.race(key, after).checkChurn()
 			continue

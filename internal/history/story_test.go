@@ -132,6 +132,20 @@ func (s *story) churn(saw string) {
 	s.write(0, "DELETE", "/v1/docs/churn/k", "").Header["If-Match"] = "v"
 }
 
+// oust has node 1 claim a Churn key and delete it, and node 0 claim it too. The last compaction ousts node 0's claim.
+func (s *story) oust(flaw string) {
+	s.write(1, "PUT", "/v1/docs/churn/k", `{"y":1}`)
+	s.read(1, "churn/k", `{"y":1}`, `"version":"v"`)
+	if flaw == "no rival" {
+		s.read(0, "churn/k", `{"y":1}`, `"version":"v"`)
+	}
+	s.write(1, "DELETE", "/v1/docs/churn/k", "").Header["If-Match"] = "v"
+	s.write(0, "PUT", "/v1/docs/churn/k", `{"x":1}`)
+	s.audit(Settled, doc("churn/k", `{"x":1}`, `"version":"w"`, fmt.Sprintf(`"final":%t`, flaw == "final")), "")
+	s.epoch += pick(flaw == "one epoch", 2, 1)
+	s.close("", entry("churn/k", "lost-claim", pick(flaw == "value gone", `{"x":1}`, `{}`)))
+}
+
 func pick[T any](bad bool, ifGood, ifBad T) T {
 	if bad {
 		return ifBad
