@@ -94,6 +94,9 @@ var stories = []struct {
 	{"a compaction ousts a claim that had no rival", NothingLost, func(s *story, bad bool) {
 		s.oust(pick(bad, "", "no rival"))
 	}},
+	{"a compaction ousts a claim for a rival that its node had seen come and go", NothingLost, func(s *story, bad bool) {
+		s.oust(pick(bad, "", "old rival"))
+	}},
 	{"an epoch that holds every write ousts a claim", NothingLost, func(s *story, bad bool) {
 		s.oust(pick(bad, "", "one epoch"))
 	}},

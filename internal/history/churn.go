@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 )
 
 // checkChurn accounts for each field ever written to a Churn key: it is on
@@ -124,11 +125,23 @@ func (r race) creates(w *write) bool {
 	return w.Method == http.MethodPut || w.Method != http.MethodDelete && absent
 }
 
-// knewOf reports whether w's node had shown the other write before w was sent.
+// knewOf reports whether w's node had shown the other write, or one that followed it, before w was sent.
+// Without the second, any creation that came and went between two reads would pass for a rival.
 func (r race) knewOf(w, other *write) bool {
+	signs := slices.DeleteFunc(slices.Clone(r.rivals), func(x *write) bool { return x != other && !x.follows(other) })
 	return slices.ContainsFunc(r.readsOf[r.key], func(rd *read) bool {
-		return rd.Node == w.Node && rd.End <= w.Start && other.showsIn(rd.doc)
+		return rd.Node == w.Node && rd.End <= w.Start &&
+			slices.ContainsFunc(signs, func(x *write) bool { return x.showsIn(rd.doc) })
 	})
+}
+
+// follows reports whether w is a later change by the other's writer. Every node applies those in order.
+func (w *write) follows(other *write) bool {
+	if !w.acked() || !other.acked() {
+		return false
+	}
+	writer, _, _ := strings.Cut(other.result.answer.Change, "-")
+	return strings.HasPrefix(w.result.answer.Change, writer+"-") && other.result.End <= w.Start
 }
 
 // showsIn reports whether the document has the field that a write to a Churn key added.

@@ -40,7 +40,7 @@ func (s *story) call(node int, method, path string, status int, fields string) *
 }
 
 func (s *story) write(node int, method, path, body string) *Call {
-	c := s.call(node, method, path, 200, fmt.Sprintf(`"change":"%d"`, len(s.Calls)))
+	c := s.call(node, method, path, 200, fmt.Sprintf(`"change":"%d-%d"`, node, len(s.Calls)))
 	c.Body, c.Header = []byte(body), map[string]string{"Idempotency-Key": fmt.Sprint(len(s.Calls))}
 	return c
 }
@@ -140,6 +140,11 @@ func (s *story) oust(flaw string) {
 		s.read(0, "churn/k", `{"y":1}`, `"version":"v"`)
 	}
 	s.write(1, "DELETE", "/v1/docs/churn/k", "").Header["If-Match"] = "v"
+	if flaw == "old rival" {
+		s.write(1, "PUT", "/v1/docs/churn/k", `{"z":1}`)
+		s.read(0, "churn/k", `{"z":1}`, `"version":"u"`)
+		s.write(0, "DELETE", "/v1/docs/churn/k", "").Header["If-Match"] = "u"
+	}
 	s.write(0, "PUT", "/v1/docs/churn/k", `{"x":1}`)
 	s.audit(Settled, doc("churn/k", `{"x":1}`, `"version":"w"`, fmt.Sprintf(`"final":%t`, flaw == "final")), "")
 	s.epoch += pick(flaw == "one epoch", 2, 1)
