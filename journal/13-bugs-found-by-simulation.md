@@ -90,3 +90,6 @@ the same 100,000 seeds all passed: 1,044 simulated hours.
 Seed 1781, after the relay's timing had changed. The power failed between the two copies of the anchor; the node restarted on the newer, and a full disk kept it from
 rewriting the other. Then the newer rotted, and the node went back an epoch, to a snapshot that it had deleted. The rule had always been that nothing acts on an anchor until both
 are written, but a start broke it. A start now takes the older of two sound copies.
+
+After the day's last changes to the protocols, a run from seed 1,000,001 failed at its 48,118th history ([entry 25](25-mending-the-log.md)). With that fixed, the same 100,000 passed in a row at `26e97cb`.
+121 of them needed the one remaining excuse for a silent loss: several flips in the log's last write, and a stop just after it.

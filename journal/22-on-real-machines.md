@@ -36,3 +36,12 @@ in the run before its fold had outlasted the wait. So the fix is shown for nodes
 - 1,000 nodes came last, 17 to a machine. They joined and compacted, and then our time on the machines was up.
 
 *Later:* on one-core VMs under full load, folds took 12 to 65 s, and the two slowest of 25 outlasted the wait. It is now up to 30 s for each next vote, and two minutes in all. Waiting costs only whoever asked.
+
+## Again, on one core
+
+A second request for 600 machines was refused, as was one for 60; we had 30, and later 60, this time with one core for the node, its clients and the tunnel together.
+On the 30, halving the runs and [sharing the uplink better](32-who-gets-the-uplink.md) took a round from 52.2 s to 32.3, and moved the bottleneck from the links to the processor.
+
+On the 60, depots in touch took 69.1 s. **A wrong guess:** the profile showed a census of conflicts using as much processor as the snapshot's builder, so we stopped it and expected to pass.
+The next round took 82.5 s. The census was a real flaw, but the time goes after the swaps, in spreading the backlog, which we had not profiled in that case. The rounds also differ in the swarm's age,
+which doubles the differences. We should have run each case on a fresh swarm and on an old one.

@@ -44,3 +44,5 @@ keeps those on their way packed in memory, and has half a memtable more for live
 
 That took the run from 46.3 s to 32.3, but the lag still reached 7.3 s in its worst second. Live frames were waiting behind runs on the slowest machines' loops. So runs are parked
 too when they have taken more than 60% of the loop's time, provided that there are live changes to make way for. Unpacking them off the loop would not help on one core.
+
+**We have no evidence that this last step helped.** The next runs were on 60 slower machines, and their worst seconds were 8.9 and 6.1 s. With so many cores full, a change meets a slow one whichever way it goes.

@@ -48,3 +48,24 @@ One `run` against five nodes, which were killed all at once, also passed, as did
 | The first `orphans` | The damaged node never became ready | It was still cut off, and a damaged node answers 503 `repairing` until it has peers | Requires that answer |
 
 The second is a documented limit, but a hard one: **a depot that is offline, with damage that its log cannot mend, serves nothing until its link returns.**
+
+## On the last fixes
+
+| Store | `local` | `tables` | `orphans` | Acknowledged writes | Broken by the store | Spoiled by the check |
+|---|--:|--:|--:|--:|--:|--:|
+| `9b90537` | 67 | 17 | 12 | 519,531 | 0 | 0 |
+| `74dbcf7` | 74 | 19 | 14 | 600,267 | **1** | 1 |
+
+**Seed 588078622 broke `no-needless-quarantine`, and this is not fixed.** A depot was cut off, restarted twice, connected for about a second, and cut off for 25 s more. It had passed on its newest writer's
+changes, which were at hand in memory, but not its first's, which needed a scan. Twenty-one seconds later two nodes [gave up waiting](../docs/promises.md#waiting), and listed the edits in quarantine until the depot returned.
+Nothing was lost. We read this from the record's times and ids. The documents allow for it, but it is a wrong answer.
+
+| Cure | |
+|---|---|
+| Never give up while the writer's depot is merely out of touch | It cannot be told from one that is destroyed, whose surviving writes would stay hidden until an operator removed it |
+| Offer a neighbour a node's later writers only once it has the earlier | Closes this case, though not a cause that is another depot's. It is the next thing to build |
+
+**Seed 476585236 was the check's mistake.** The last compaction finished an old proposal, which held a rival claim but not that rival's deletion, and so ousted a provisional document. The check allowed for that only
+if a `lost-claim` entry had been listed beforehand. It now also accepts a recorded rival, if two epochs were committed and every value is kept, and never lets a final document change. A review then found that too loose, as long-replaced creations counted as rivals, and narrowed it (`70ca233`). The same record holds under both.
+
+Real power cuts at `74dbcf7` are in [the results](../docs/scale.md#real-power-cuts).
