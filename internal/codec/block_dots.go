@@ -52,8 +52,13 @@ func (b *block) markList(f *fieldOdds, last, r *row) {
 	}
 	b.room -= int(count) * markBytes
 	if b.Decoding() && count > 0 {
-		b.dots = append(b.dots, make([]clock.Dot, count)...)
-		r.Marks = b.dots[len(b.dots)-int(count):]
+		n := int(count)
+		if cap(b.dots)-len(b.dots) < n { // earlier rows keep the old array, so nothing is copied
+			b.dots = make([]clock.Dot, 0, max(n, 2*cap(b.dots)))
+		}
+		b.dots = b.dots[:len(b.dots)+n]
+		r.Marks = b.dots[len(b.dots)-n:]
+		clear(r.Marks)
 	}
 	for i, m := range r.Marks {
 		if b.marks.wasLife = b.Flag(&f.marksLife[index(b.marks.wasLife)], m == r.Life); b.marks.wasLife {

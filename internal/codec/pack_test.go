@@ -92,6 +92,8 @@ func TestUnpackStopsAtItsLimit(t *testing.T) { // not parallel: it counts the pr
 		rows = merge.AppendRow(rows, "k", &e)
 	}
 	packed := string(must(Pack(merge.Span{Writer: 1, To: 1, Rows: string(rows)})))
+	runtime.GC() // twice empties the pools, so that this is the worst case every time
+	runtime.GC()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	_, err := Unpack(packed, 100_000)
