@@ -69,3 +69,6 @@ Nothing was lost. We read this from the record's times and ids. The documents al
 if a `lost-claim` entry had been listed beforehand. It now also accepts a recorded rival, if two epochs were committed and every value is kept, and never lets a final document change. A review then found that too loose, as long-replaced creations counted as rivals, and narrowed it (`70ca233`). The same record holds under both.
 
 Real power cuts at `74dbcf7` are in [the results](../docs/scale.md#real-power-cuts).
+
+**One more, at `7ba585b`.** After a small change to the codec, 39 `local`, 9 `tables` and 7 `orphans` rounds passed, and a tenth `tables` failed; we stopped it once the cause was plain. Its flipped bit hit the header of the log's
+last splint. No record was missing, but the node could not know that, and answered 503 `repairing` while offline. The log's own test had accepted this. Such a header is now mended, and that test allows no exception.

@@ -38,6 +38,9 @@ func Read(fs vfs.FS, name string, each func(record string) error) (Report, error
 	}
 	restoreLastMark(file)
 	firstMended, mended := mendAll(file)
+	if at, ok := restoreLastSplint(file); ok && !mended {
+		firstMended, mended = at, true
+	}
 	var synced uint64
 	for _, f := range frames(file) {
 		if !f.found {
@@ -90,6 +93,25 @@ func restoreLastMark(file []byte) {
 	if worn <= maxWornBits {
 		copy(file[offset:], mark[:])
 	}
+}
+
+// restoreLastSplint mends a flipped bit in the header of a splint that no later one
+// covers. No record is missing then, but without the header nothing would show that.
+func restoreLastSplint(file []byte) (at int, restored bool) {
+	at = -1
+	for offset, f := range frames(file) {
+		if !f.found {
+			at = offset
+		}
+	}
+	for bit := 0; at >= 0 && at+headerBytes <= len(file) && bit < 8*headerBytes; bit++ {
+		file[at+bit/8] ^= 1 << (bit % 8)
+		if _, _, ok := splintAt(file, at); ok {
+			return at, true
+		}
+		file[at+bit/8] ^= 1 << (bit % 8)
+	}
+	return 0, false
 }
 
 func readDurably(fs vfs.FS, name string) ([]byte, error) {

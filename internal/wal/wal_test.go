@@ -120,14 +120,12 @@ func flipped(t *testing.T, file []byte, bit int) *vfs.Mem {
 }
 
 func TestNoFlippedBitCostsARecordEvenIfThePowerIsCut(t *testing.T) {
-	file, records, extents := sample(t)
-	lastSplint, lastMark := int(extents[3][1]), len(file)-headerBytes
+	file, records, _ := sample(t)
+	lastMark := len(file) - headerBytes
 	for bit := range 8 * len(file) {
 		want := Report{Mended: true}
 		if bit/8 >= lastMark {
 			want = Report{}
-		} else if bit/8 >= lastSplint && bit/8 < lastSplint+headerBytes {
-			want = Report{Damaged: true} // nothing shows that it was only a splint
 		}
 		if got, report := read(t, flipped(t, file, bit)); !slices.Equal(got, records) || report != want {
 			t.Fatalf("bit %d: %q, %+v", bit, got, report)
