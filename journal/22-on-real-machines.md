@@ -40,7 +40,7 @@ in the run before its fold had outlasted the wait. So the fix is shown for nodes
 ## Again, on one core
 
 A second request for 600 machines was refused, as was one for 60; we had 30, and later 60, this time with one core for the node, its clients and the tunnel together.
-On the 30, halving the runs and [sharing the uplink better](32-who-gets-the-uplink.md) took a round from 52.2 s to 32.3, and moved the bottleneck from the links to the processor.
+On the 30, halving the runs and [sharing the uplink better](32-who-gets-the-uplink.md) were among many changes that took a round from 52.2 s to 32.3, one run each, and moved the bottleneck from the links to the processor.
 
 On the 60, depots in touch took 69.1 s. **A wrong guess:** the profile showed a census of conflicts using as much processor as the snapshot's builder, so we stopped it and expected to pass.
 The next round took 82.5 s. The census was a real flaw, but the time goes after the swaps, in spreading the backlog, which we had not profiled in that case. The rounds also differ in the swarm's age,

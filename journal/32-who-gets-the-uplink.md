@@ -42,7 +42,7 @@ costs 16.1 bytes instead of 23.0, and the median lag is 170 ms instead of 140. A
 everything, live changes too, and the relay dropped runs that it had already unpacked: 53 refusals on 24 of 30 nodes, and a lag of 6.1 s at p99. Now a crowded node asks for no more runs,
 keeps those on their way packed in memory, and has half a memtable more for live changes.
 
-That took the run from 46.3 s to 32.3, but the lag still reached 7.3 s in its worst second. Live frames were waiting behind runs on the slowest machines' loops. So runs are parked
+The next run took 32.3 s against 46.3, with other changes too (flushes at full priority, a cheaper rebuild), and had no refusals. But the lag still reached 7.3 s in its worst second. Live frames were waiting behind runs on the slowest machines' loops. So runs are parked
 too when they have taken more than 60% of the loop's time, provided that there are live changes to make way for. Unpacking them off the loop would not help on one core.
 
 **We have no evidence that this last step helped.** The next runs were on 60 slower machines, and their worst seconds were 8.9 and 6.1 s. With so many cores full, a change meets a slow one whichever way it goes.
