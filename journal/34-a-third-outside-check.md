@@ -73,5 +73,5 @@ Real power cuts at `74dbcf7` are in [the results](../docs/scale.md#real-power-cu
 **One more, at `7ba585b`.** After a small change to the codec, 39 `local`, 9 `tables` and 7 `orphans` rounds passed, and a tenth `tables` failed; we stopped it once the cause was plain. Its flipped bit hit the header of the log's
 last splint. No record was missing, but the node could not know that, and answered 503 `repairing` while offline. The log's own test had accepted this. Such a header is now mended, and that test allows no exception.
 
-**On that fix, `60f6b3b`:** 33 `local`, 9 `tables` and 6 `orphans` rounds, of which one failed. **Seed 631672521 is open.** The last compaction moved a quarantined increment out of its writer's entry, into one with no `node`.
-Every value was kept. It looks like the [documented case](../docs/promises.md#rarer-limits) of an increment pooled by an epoch that lacked the delete, but we have not confirmed that. The check is unchanged, and reports it.
+**On that fix, `60f6b3b`:** 33 `local`, 9 `tables` and 6 `orphans` rounds, of which one failed. **Seed 631672521.** The last compaction moved a quarantined increment out of its writer's entry, into one with no `node`.
+Every value was kept. It looks like the [documented case](../docs/promises.md#rarer-limits) of an increment pooled by an epoch that lacked the delete, which we [later confirmed, and fixed](36-a-pool-of-one.md). The check is unchanged.

@@ -14,7 +14,7 @@ import (
 // or removes a counter leaves a Take: its readings of the totals. What shows is
 // each total beyond its highest reading.
 //
-// Tallies would pile up for ever, so a fold adds those of finished eras into
+// Tallies would pile up for ever, so once two are finished a fold adds them into
 // the pool, a tally of writer zero. A reading that arrives after its tally was
 // pooled counts toward its Take's reading of the pool. Two such readings cannot
 // be united, as the pool no longer says whose increments it holds: the one that

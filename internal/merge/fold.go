@@ -118,6 +118,7 @@ func (f *folder) value(i int) {
 func (f *folder) counter(l *life, i int) int {
 	lo, hi := f.field(i)
 	taken := f.taken(lo, hi)
+	gathers := l.fate == standing && f.poolSavesRoom(lo, hi)
 	pool := Entry{Life: l.id, Path: f.entries[i].Path, Kind: Tally}
 	var pooled, poolTaken amount
 	poolAt := len(f.out)
@@ -127,10 +128,9 @@ func (f *folder) counter(l *life, i int) int {
 			continue
 		}
 		e := &f.entries[i]
-		finished := e.Guarded || e.Tag < f.eras[e.Writer]
 		spent := f.status[i] == replaced && (l.fate == deleted || l.fate == lost)
-		pools := !e.Guarded && (l.fate == standing || pooled.count > 0)
-		goes := finished && (spent || pools && l.fate == standing)
+		pools := !e.Guarded && (gathers || pooled.count > 0)
+		goes := f.finished(e) && (spent || pools && gathers)
 		if e.Writer != 0 && (!goes || pools && f.copied(e)) {
 			f.out = append(f.out, *e)
 			continue
@@ -150,6 +150,25 @@ func (f *folder) counter(l *life, i int) int {
 		f.out = append(f.out, Entry{Life: l.id, Path: pool.Path, Kind: Take, Value: keep.encode()})
 	}
 	return hi
+}
+
+// finished reports whether a tally can grow no more.
+func (f *folder) finished(tally *Entry) bool {
+	return tally.Guarded || tally.Tag < f.eras[tally.Writer]
+}
+
+// poolSavesRoom reports whether a field's pool would stand for two of its entries
+// or more. Pooling forgets whose increments they were, which matters if a delete
+// lies beyond the cut, so it is never done for nothing.
+func (f *folder) poolSavesRoom(lo, hi int) bool {
+	n := 0
+	for i := lo; i < hi && n < 2; i++ {
+		e := &f.entries[i]
+		if e.Kind == Tally && f.status[i] <= replaced && (e.Writer == 0 || !e.Guarded && f.finished(e) && !f.copied(e)) {
+			n++
+		}
+	}
+	return n == 2
 }
 
 // Contests reports whether a fold that leaves these entries out could change

@@ -210,6 +210,30 @@ var stories = map[string]string{
 		heal => deleted 0 {"n":11}; {}
 		1 retry
 		heal => {"n":11}`,
+	"an epoch that lacks the delete leaves a lone tally in its writer's entry": `
+		1 put {}
+		heal
+		2 delete
+		3 increment {"n":1}
+		3 patch {"a":1}
+		2 hears 3
+		2 shows deleted 3 {"a":1,"n":1}
+		1 hears 3
+		1 pools
+		heal => deleted 3 {"a":1,"n":1}`,
+	"an epoch that lacks the delete pools two tallies, though they were listed by writer": `
+		1 put {}
+		heal
+		2 delete
+		3 increment {"n":1}
+		4 increment {"n":10}
+		2 hears 3
+		2 hears 4
+		2 shows deleted 3 {"n":1}; deleted 4 {"n":10}
+		1 hears 3
+		1 hears 4
+		1 pools
+		heal => deleted 0 {"n":11}`,
 	"a late retry does not copy a final claim's increments": `
 		2 claim-put {}
 		1 increment {"n":6}

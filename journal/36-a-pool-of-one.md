@@ -1,0 +1,45 @@
+# A pool of one
+
+2027-01-04
+
+The [outside check](34-a-third-outside-check.md#on-the-last-fixes) failed on seed 631672521: on a healed and quiet swarm, a compaction moved an increment out of its writer's quarantine entry,
+into one with no `node`. The machine was shared throughout.
+
+## What happened
+
+| Seconds | From the record and the logs |
+|--:|---|
+| 16.05 | Depot 5 increments a new field, on epoch 10 |
+| 16.14 | Depot 4, still on epoch 3, deletes the document. It reaches epoch 12 at 20.4 s |
+| 18.4 | Depot 7, which is cut off, opens a ballot for epoch 13 |
+| 21.9 | With the links back, it has its promises, and folds its own clock. The other six cannot part their overlays at that cut, and must fetch the result |
+| 23.9 | All seven have the delete, are on epoch 12, and list the increment as depot 5's |
+| 26.2 | Epoch 13 is committed, and at 27.1 s epoch 14, which the check had asked for |
+
+Epoch 13's snapshot was gone, but its cut follows from the rest. Epoch 12 still named the writer. Epoch 14 held the delete, and no fold starts a pool in a life that has ended. So 13 pooled the tally, and lacked the delete.
+We had guessed that an old proposal was rescued; it was the same ballot, merely slow. A story in `internal/merge` gives the same two entries from one fold.
+
+## The cure
+
+**That counter had one tally.** Pooling turned one entry into one entry, and forgot the writer for nothing.
+
+| Option | |
+|---|---|
+| Voters refuse a candidate that pools what they know to be deleted | The delete may come just after they accept, and an accepted value must be finished |
+| Pool an epoch later, or show a tally as pooled an epoch sooner | Whichever fold drops the name may lack the delete |
+| A node that has shown the entry writes the name back after its swap | It would copy increments and take the originals, which is how [retries counted twice](31-corners.md) |
+| **Start a pool only when two tallies would go into it** | Chosen, and the only one built. No counter has more entries than before |
+
+`BenchmarkEpochs`, with six depots and three hours, before and after:
+
+| | Disk, MB | Rejoin, MB |
+|---|---|---|
+| `freight` | 19.74, 19.74 | 0.3598, 0.3598 |
+| `scatter` | 22.11, 22.16 | 1.448, 1.450 |
+
+## What remains
+
+A counter with two finished tallies is still pooled, and a delete that lies beyond that cut finds no names. A node that had the delete earlier sees the increments move to the entry with no `node`; the totals stay exact.
+Some such limit must stay. A delete that saw none of n writers' increments may come at any time, and n entries can be listed only if the snapshot kept n names. [Every start draws a new writer](31-corners.md#concurrent-sets), so n has no bound.
+
+A second story pins this. The outside check does not reach it, since each counter in a document that it deletes has one increment.
