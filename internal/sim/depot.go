@@ -125,7 +125,8 @@ func (d *depot) start() {
 	d.run = &run{writer: cfg.Store.Writer, owed: d.heldByAllOthers()}
 	d.disk.writers = append(d.disk.writers, d.writer)
 	r, err := replica.Open(context.Background(), d, cfg)
-	if err != nil && !d.disk.dead && !d.disk.troubled(s.now()) {
+	// Trouble that has only just ended excuses a failure, except at the last start: no other follows it.
+	if err != nil && !d.disk.dead && (s.settling || !d.disk.troubled(s.now())) {
 		s.failf("%s will not start: %v", d.Name, err)
 	}
 	if err != nil || d.disk.dead {
