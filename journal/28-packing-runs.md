@@ -63,7 +63,25 @@ in `BenchmarkLinks` it stayed at 5.69. We did not try the arithmetic coder here,
 
 With that change `TestRolloutKeepsTreesAndTail` failed: at 1% loss the worst delivery took 1.05 s, against a bound of 1 s. Frames of other sizes meet other losses. We played its story on 100 seeds:
 36 broke the bound without the change, and 26 with it; the median was 0.93 s both ways, and the worst 1.35 and 1.45 s. So the relay does not keep that bound in general, whatever the codec.
-The gain was too small to hold the work up for, so the change is out, the test is as it was, and the bound is an open question.
+The gain was too small to hold the work up for, so the change is out, and the test is as it was.
+
+### Why the bound breaks
+
+Later we played the story on 300 seeds, changing one thing at a time. Times are simulated, and are each seed's worst delivery.
+
+| | Over 1 s | Median | Worst | Seeds with a stall or a scan |
+|---|--:|--:|--:|--:|
+| As the test has it | 65 | 0.87 s | 1.72 s | 3 |
+| With no rollout at all | 54 | 0.76 s | 1.53 s | 3 |
+| No packet is lost twice | 4 | 0.73 s | 1.11 s | 0 |
+| Neither a rollout nor a packet lost twice | 0 | 0.68 s | 0.95 s | 0 |
+| No loss | 0 | 0.46 s | 0.54 s | 0 |
+| `basePatience` of 400 ms, not 1 s | 49 | 0.89 s | 1.34 s | 169 |
+| `basePatience` of 200 ms | 15 | 0.76 s | 1.29 s | 288 |
+
+**The cause is a packet lost twice, not the rollout.** That freezes a simulated link for 870 ms, and the rest of the path takes up to 200 ms more. The relay waits it out on purpose. Leaving the source sooner
+does not keep the bound either, and breaks the test's other demand, that no tree changes. Only sending every change by two paths would meet both, at twice the bytes; we did not build that.
+The median seed's 99th percentile is 0.47 s. The relay is unchanged, and so is the test, whose own seed takes just 1.00 s: a change to the frames' sizes may trip it again.
 
 ## What it does not do
 - **The swarm's floor is lower than the sum of its depots'.** It counts a field once, but each writer's run must carry that writer's word on it. On `scatter` that gap is large, and no packing closes it.
