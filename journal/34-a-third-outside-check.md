@@ -56,7 +56,7 @@ The second is a documented limit, but a hard one: **a depot that is offline, wit
 | `9b90537` | 67 | 17 | 12 | 519,531 | 0 | 0 |
 | `74dbcf7` | 74 | 19 | 14 | 600,267 | **1** | 1 |
 
-**Seed 588078622 broke `no-needless-quarantine`, and this is not fixed.** A depot was cut off, restarted twice, connected for about a second, and cut off for 25 s more. It had passed on its newest writer's
+**Seed 588078622 broke `no-needless-quarantine`** ([since fixed](35-giving-up-on-evidence.md), by neither cure below). A depot was cut off, restarted twice, connected for about a second, and cut off for 25 s more. It had passed on its newest writer's
 changes, which were at hand in memory, but not its first's, which needed a scan. Twenty-one seconds later two nodes [gave up waiting](../docs/promises.md#waiting), and listed the edits in quarantine until the depot returned.
 Nothing was lost. We read this from the record's times and ids. The documents allow for it, but it is a wrong answer.
 

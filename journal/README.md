@@ -39,4 +39,5 @@ of writing, mostly on a shared machine; the [README](../README.md) has the curre
 | 32 | [Who gets the uplink in a storm](32-who-gets-the-uplink.md) | snapshots before the backlog |
 | 33 | [Pruning](33-pruning.md) | what a depot created and deleted while away need not travel |
 | 34 | [A third check from outside](34-a-third-outside-check.md) | crowded fields, churn, ties, rot and orphans, and every round by commit |
+| 35 | [Giving up on evidence](35-giving-up-on-evidence.md) | why no length of wait was right |
 | 36 | [A pool of one](36-a-pool-of-one.md) | an increment that left its writer's quarantine entry |

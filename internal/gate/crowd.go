@@ -9,12 +9,14 @@ import (
 // for what the waiting spans need, which may have to wait too.
 const crowdedShare = 5
 
+func (g *Gate) crowded() bool { return g.bytes > g.maxBytes()/crowdedShare }
+
 // Awaited returns nil unless the gate is crowded. It then returns the only writers
 // worth taking more of: those that the first span of some line is waiting for,
 // directly or through other spans. Later spans have no say. In a busy swarm each
 // brings new needs, so to chase theirs would be to take everything.
 func (g *Gate) Awaited(held merge.Known) map[clock.WriterID]bool {
-	if g.bytes <= g.maxBytes()/crowdedShare {
+	if !g.crowded() {
 		return nil
 	}
 	awaited := map[clock.WriterID]bool{}

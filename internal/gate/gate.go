@@ -4,7 +4,11 @@
 // its document's birth, or a restarted node's new writes before its old ones. The
 // gate keeps such a span, and its writer's later ones, until what it needs (see
 // [merge.Entry.Needs]) has come. Runs may need one another; they then pass together.
-// It gives up on a need only after a long time with no sign that anyone has it.
+//
+// A need that does not come may be lost, or only out of reach, and no wait can tell
+// which. So the gate gives up only on evidence: a neighbour shows the span, and for a
+// long time none has had what it needs. A span that no neighbour shows lies dormant,
+// as if it had not been sent yet.
 //
 // What waits here is in memory only, and was never shown. A crash loses it, and
 // peers send it again. When there is much of it, the gate names the writers that
@@ -23,10 +27,9 @@ import (
 )
 
 const (
-	// Patience bounds a wait for something of which there is no sign. It may have
-	// been destroyed with its only holders, and the waiting writer's changes must not
-	// be lost with it. This may follow a slow rejoin, and the two must fit the minute
-	// promised for convergence.
+	// Patience bounds a wait for something of which there is no sign, while a
+	// neighbour does without it. This may follow a slow rejoin, and the two must fit
+	// the minute promised for convergence.
 	Patience = 20 * time.Second
 	// defaultMaxBytes is about the most that a node of 4 GiB can show in one step,
 	// which takes five or six times its size.
@@ -56,10 +59,15 @@ type Prospect struct {
 	Offered func(clock.WriterID) bool
 	// Patience is how long to wait without that.
 	Patience time.Duration
+	// Shown is a writer's last change that some neighbour shows.
+	Shown func(clock.WriterID) clock.Seq
 }
 
 // line is one writer's waiting spans, in order. It is never empty.
-type line struct{ spans []waiter }
+type line struct {
+	spans   []waiter
+	dormant bool // the first has waited long, and no neighbour shows it
+}
 
 type waiter struct {
 	merge.Span
@@ -143,14 +151,21 @@ func (g *Gate) Release(held merge.Known, now time.Time, prospect Prospect, apply
 	for w, l := range g.byWriter {
 		passing[w] = l.spans
 	}
+	// A crowded gate has no room to let spans lie dormant.
+	shown := func(w clock.WriterID, beyond clock.Seq) bool {
+		seq := prospect.Shown(w)
+		return g.crowded() || seq > beyond && !held.Covers(clock.Dot{Writer: w, Seq: seq})
+	}
 	blocked := func(w waiter) bool {
 		return slices.ContainsFunc(w.needs, func(d clock.Dot) bool {
 			if held.Covers(d) || reaches(passing[d.Writer], d) {
 				return false
 			}
-			// What is itself waiting here will pass in the end, and is never given up on.
-			l := g.byWriter[d.Writer]
-			return l != nil && reaches(l.spans, d) || min(now.Sub(w.since), now.Sub(g.signs[d.Writer])) < prospect.Patience
+			// What waits here, and shows at a neighbour, will pass in the end.
+			if l := g.byWriter[d.Writer]; l != nil && reaches(l.spans, d) && shown(d.Writer, d.Seq-1) {
+				return true
+			}
+			return min(now.Sub(w.since), now.Sub(g.signs[d.Writer])) < prospect.Patience || !shown(w.Writer, w.From)
 		})
 	}
 	for struck := g.bytes <= g.maxBytes(); struck; {
@@ -164,7 +179,9 @@ func (g *Gate) Release(held merge.Known, now time.Time, prospect Prospect, apply
 
 	var ready []merge.Span
 	for _, l := range g.lines {
-		for _, w := range passing[l.spans[0].Writer] {
+		first := l.spans[0]
+		l.dormant = len(passing[first.Writer]) == 0 && now.Sub(first.since) >= prospect.Patience && !shown(first.Writer, first.From)
+		for _, w := range passing[first.Writer] {
 			ready = append(ready, w.Span)
 		}
 	}
@@ -206,9 +223,12 @@ func (g *Gate) Next(after clock.Dot) (merge.Span, bool) {
 	return merge.Span{}, false
 }
 
-// Holds reports whether anything that came by then is still waiting.
+// Withholds reports whether any of a writer's changes are waiting.
+func (g *Gate) Withholds(w clock.WriterID) bool { return g.byWriter[w] != nil }
+
+// Holds reports whether anything that came by then is still waiting, and not dormant.
 func (g *Gate) Holds(then time.Time) bool {
-	return slices.ContainsFunc(g.lines, func(l *line) bool { return !l.spans[0].since.After(then) })
+	return slices.ContainsFunc(g.lines, func(l *line) bool { return !l.dormant && !l.spans[0].since.After(then) })
 }
 
 // Waiting is the number of writers held back.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -25,6 +26,8 @@ type bench struct {
 	held    clock.Vector
 	now     time.Time
 	offered clock.WriterID
+	// shown caps what neighbours show of a writer. They show all of the others.
+	shown   clock.Vector
 	refusal error
 	steps   string
 }
@@ -43,7 +46,13 @@ func (b *bench) apply(spans []merge.Span) error {
 }
 
 func (b *bench) release() error {
-	return b.Release(b.held, b.now, Prospect{func(w clock.WriterID) bool { return w == b.offered }, Patience}, b.apply)
+	shown := func(w clock.WriterID) clock.Seq {
+		if seq, capped := b.shown[w]; capped {
+			return seq
+		}
+		return math.MaxInt32
+	}
+	return b.Release(b.held, b.now, Prospect{func(w clock.WriterID) bool { return w == b.offered }, Patience, shown}, b.apply)
 }
 
 func (b *bench) expect(want string, spans ...merge.Span) {
@@ -79,6 +88,24 @@ func TestALostNeedCostsOnlyTime(t *testing.T) {
 	g.expect("", edit(b, 1, a, 1), edit(b, 2, b, 2))
 	g.now = g.now.Add(Patience)
 	g.expect("[b1b2]")
+}
+
+func TestWhatNoNeighbourShowsLiesDormant(t *testing.T) {
+	g := &bench{t: t, held: clock.Vector{}, shown: clock.Vector{b: 0, c: 0}}
+	g.expect("", edit(b, 1, a, 1), edit(b, 2, a, 2), edit(c, 1, b, 2))
+	if !g.Holds(g.now) {
+		t.Error("dormant before its time")
+	}
+	g.now = g.now.Add(10 * Patience)
+	if g.expect(""); g.Holds(g.now) {
+		t.Error("not dormant")
+	}
+	// To converge, it follows a neighbour that does without a need, and no further.
+	g.shown[b] = 1
+	g.expect("[b1]")
+	g.shown[c] = 1
+	g.expect("[c1]")
+	g.expect("[a1a2][b2]", edit(a, 1, a, 1), edit(a, 2, a, 1))
 }
 
 func TestPatienceRunsOnlyFromTheLastSignOfTheNeed(t *testing.T) {

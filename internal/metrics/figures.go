@@ -59,6 +59,7 @@ func (out sink) epochs(status api.Status, stats replica.Stats) {
 	epoch, vote := status.Epoch, status.Compaction
 	out.gauge("tideline_epoch", "The number of the node's epoch; 0 with an empty disk.", float64(epoch.Number))
 	out.gauge("tideline_epoch_info", "The node's epoch.", 1, "number", strconv.FormatUint(epoch.Number, 10), "hash", epoch.Hash)
+	out.gauge("tideline_writers_withheld", "Writers whose changes wait for those that they build on.", float64(stats.Withheld))
 	out.gauge("tideline_epochs_rejected", "Epochs refused for not descending from the node's.", float64(stats.RejectedEpochs))
 	out.gauge("tideline_votes_needed", "The quorum, in the last ballot.", float64(vote.Needed))
 	out.gauge("tideline_voters_unsure", "Voters in the last ballot that had restarted since the epoch named them.", float64(vote.Unsure))

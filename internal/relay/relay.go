@@ -46,6 +46,9 @@ type Store interface {
 	// Apply runs on the loop, and takes all of the spans or none. An error means
 	// "not now", unless it wraps [wire.ErrMalformed], which blames the sender.
 	Apply([]merge.Span) error
+	// Withheld returns a writer's last change that shows, if Apply has taken later
+	// ones that do not yet. When they do, the caller says so with [Relay.NoteShown].
+	Withheld(clock.WriterID) (shown clock.Seq, ok bool)
 	// Crowded reports that the store has room for live changes, but for no more runs.
 	Crowded() bool
 	// Runs runs off the loop. For writers in after, it returns all that the store
@@ -224,6 +227,9 @@ func (r *Relay) Publish(own []merge.Span) {
 		}
 	}
 }
+
+// NoteShown says that the store withholds less than it did.
+func (r *Relay) NoteShown() { r.news++ }
 
 // NoteBulk says that the node has sent more bytes of snapshots, which go before fetches.
 func (r *Relay) NoteBulk(bytes int) { r.uplink.bulk.add(bytes) }

@@ -23,6 +23,14 @@ const (
 	verbDone
 )
 
+// An item's verbs are one byte: a notice, this flag, and a request.
+const (
+	noticeShift = 4
+	// flagWithheld says that a count of withheld changes follows the item's seq.
+	flagWithheld = 1 << 3
+	requestMask  = flagWithheld - 1
+)
+
 const (
 	// A clock is reported less often the more of it moves, so that a link's
 	// control traffic stays level as the swarm grows.
@@ -85,7 +93,7 @@ func (r *Relay) sendReport(p *peer, now time.Time) {
 		flags, p.names, p.owesClock = flagAfresh, 0, false
 		for _, s := range r.streams {
 			t := s.tie(p)
-			t.number, t.told, t.toldDistance = 0, 0, 0
+			t.number, t.told, t.toldWithheld, t.toldDistance = 0, 0, 0, 0
 		}
 	}
 	if clockDue {
@@ -113,13 +121,21 @@ func (r *Relay) sendReport(p *peer, now time.Time) {
 // mentionClock adds every stream that has moved since p was told, and lies beyond the cut.
 func (r *Relay) mentionClock(p *peer, now time.Time) {
 	for _, s := range r.streams {
-		if t := s.tie(p); s.have > t.told && (t.told > 0 || s.have > r.cut[s.writer]) {
+		if t := s.tie(p); s.have > t.told && (t.told > 0 || s.have > r.cut[s.writer]) || t.toldWithheld > 0 && t.toldWithheld != r.withheld(s) {
 			t.mention()
 		}
 	}
 	gap := min(max(time.Duration(len(p.pending))*clockGapPerWriter, minClockGap), maxClockGap)
 	// The jitter keeps links out of phase, so a stall is seen by one of them soon.
 	p.toldNews, p.clockDueAt = r.news, now.Add(gap*3/4+time.Duration(r.host.Rand().Int64N(int64(gap/2))))
+}
+
+// withheld counts the stream's last changes that the store has taken, and does not show.
+func (r *Relay) withheld(s *stream) clock.Seq {
+	if shown, ok := r.store.Withheld(s.writer); ok {
+		return s.have - min(s.have, shown)
+	}
+	return 0
 }
 
 func (r *Relay) itemColumns(p *peer, items []*tie) (cols [reportColumns][]byte) {
@@ -137,7 +153,12 @@ func (r *Relay) itemColumns(p *peer, items []*tie) (cols [reportColumns][]byte) 
 		distance := unitsOf(s.distance)
 		cols[colSeqs] = wire.AppendUvarint(cols[colSeqs], uint64(s.have-t.told)) // wraps after a Reset
 		cols[colDistances] = wire.AppendVarint(cols[colDistances], int64(distance-t.toldDistance))
-		cols[colVerbs] = append(cols[colVerbs], byte(t.notice<<4|t.takeRequest()))
+		verbs := t.notice<<noticeShift | t.takeRequest()
+		if t.toldWithheld = r.withheld(s); t.toldWithheld > 0 {
+			verbs |= flagWithheld
+			cols[colSeqs] = wire.AppendUvarint(cols[colSeqs], uint64(t.toldWithheld))
+		}
+		cols[colVerbs] = append(cols[colVerbs], byte(verbs))
 		previous, t.told, t.toldDistance = t.number, s.have, distance
 		t.notice, t.isPending = verbNone, false
 	}
@@ -175,7 +196,7 @@ func (r *Relay) receiveReport(p *peer, epochNumber uint64, in *wire.Reader) erro
 	}
 	if flags&flagAfresh != 0 {
 		for _, t := range p.theirNames {
-			t.has, t.hadFirst, t.distance, t.isNamed = 0, 0, 0, false
+			t.has, t.withheld, t.hadFirst, t.distance, t.isNamed = 0, 0, 0, 0, false
 		}
 		p.theirNames, p.clockEpoch, p.owesEcho = nil, 0, true
 	}
@@ -204,8 +225,11 @@ func (r *Relay) receiveItems(p *peer, cols *[reportColumns]wire.Reader, now time
 		}
 		t, verbs := p.theirNames[number-1], verb(cols[colVerbs].Byte())
 		t.has += clock.Seq(cols[colSeqs].Uvarint())
+		if t.withheld = 0; verbs&flagWithheld != 0 {
+			t.withheld = clock.Seq(cols[colSeqs].Uvarint())
+		}
 		t.distance = delayOf(unitsOf(t.distance) + uint64(cols[colDistances].Varint()))
-		if !r.heedRequest(t, verbs&0xf) || !t.heedNotice(verbs>>4, now) {
+		if !r.heedRequest(t, verbs&requestMask) || !t.heedNotice(verbs>>noticeShift, now) {
 			return false
 		}
 		r.consider(t, now)

@@ -71,13 +71,25 @@ func (r *Relay) Offered(w clock.WriterID) bool {
 	return s != nil && slices.ContainsFunc(s.ties, r.offers)
 }
 
-// Acked reports whether some neighbour is known to hold the change.
+// Shown is a writer's last change that a neighbour on this epoch is known to show.
+func (r *Relay) Shown(w clock.WriterID) (seq clock.Seq) {
+	if s := r.byWriter[w]; s != nil {
+		for _, t := range s.ties {
+			if r.inStep(t.peer) {
+				seq = max(seq, t.shown())
+			}
+		}
+	}
+	return seq
+}
+
+// Acked reports whether some neighbour is known to show the change, and so to have logged it.
 func (r *Relay) Acked(dot clock.Dot) bool {
 	if r.cut.Covers(dot) && slices.ContainsFunc(r.peers, r.inStep) {
 		return true
 	}
 	s := r.byWriter[dot.Writer]
-	return s != nil && slices.ContainsFunc(s.ties, func(t *tie) bool { return t.has >= dot.Seq })
+	return s != nil && slices.ContainsFunc(s.ties, func(t *tie) bool { return t.shown() >= dot.Seq })
 }
 
 // Shared reports whether some neighbour is known to hold nearly all that this node does.

@@ -61,6 +61,7 @@ type tie struct {
 
 	// What the neighbour has reported.
 	has      clock.Seq
+	withheld clock.Seq // how many of the last of those it does not show
 	hadFirst clock.Seq // in its last whole clock
 	distance time.Duration
 	isNamed  bool // listed in peer.theirNames
@@ -68,6 +69,7 @@ type tie struct {
 	// What it has been told.
 	number       int // in this node's reports, plus one; zero if it has none
 	told         clock.Seq
+	toldWithheld clock.Seq
 	toldDistance uint64
 	// owesRequest and notice wait for the next report. The request is made up
 	// only then, so that it is never out of date.
@@ -82,6 +84,9 @@ type tie struct {
 	hadRun  bool // since it last asked
 	isReady bool // listed in peer.ready
 }
+
+// shown is the last change that the neighbour shows.
+func (t *tie) shown() clock.Seq { return t.has - min(t.has, t.withheld) }
 
 // feed is what a neighbour is getting of a stream.
 type feed uint8

@@ -131,6 +131,8 @@ func (n *node) Clock() clock.Vector { return n.clock.Clone() }
 
 func (n *node) Crowded() bool { return n.crowded }
 
+func (n *node) Withheld(clock.WriterID) (clock.Seq, bool) { return 0, false }
+
 // Apply insists that each span extends the clock, and is just what was written.
 func (n *node) Apply(spans []merge.Span) error {
 	if n.refuse != nil {

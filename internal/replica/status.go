@@ -85,6 +85,7 @@ type Stats struct {
 	// seen to be in an epoch or on a neighbour.
 	Own, Shared    clock.Seq
 	RejectedEpochs int
+	Withheld       int  // writers whose changes wait in the gate
 	Damaged        bool // part of the disk waits for repair
 
 	Store  store.Health
@@ -105,7 +106,7 @@ func (r *Replica) Stats() Stats {
 
 	s := r.stats
 	s.Own, s.Applied = max(own, s.Shared), r.changes.Load()
-	s.RejectedEpochs, s.Damaged = len(r.epochs.rejected), r.damaged()
+	s.RejectedEpochs, s.Withheld, s.Damaged = len(r.epochs.rejected), r.sync.gate.Waiting(), r.damaged()
 	s.Store, s.Relay, s.Rejoin = r.store.Health(), r.relay.Stats(), r.rejoin.Stats()
 	return s
 }

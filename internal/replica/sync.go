@@ -76,6 +76,14 @@ func (s *syncStore) Runs(ctx context.Context, after clock.Vector) ([]merge.Span,
 	return runs, nil
 }
 
+// Withheld implements [relay.Store].
+func (s *syncStore) Withheld(w clock.WriterID) (shown clock.Seq, ok bool) {
+	if !s.gate.Withholds(w) {
+		return 0, false
+	}
+	return s.Store.Seq(w), true
+}
+
 // Clock implements [relay.Store].
 func (s *syncStore) Clock() clock.Vector {
 	c := s.Store.Clock()
@@ -124,7 +132,11 @@ func (r *Replica) releaseWaiting() {
 	held, release := r.store.Held()
 	defer release()
 	r.sync.gateMu.Lock()
-	err := r.sync.gate.Release(held, r.sync.gateTime, gate.Prospect{Offered: r.relay.Offered, Patience: r.gatePatience()}, r.store.ApplyTogether)
+	prospect := gate.Prospect{Offered: r.relay.Offered, Patience: r.gatePatience(), Shown: r.relay.Shown}
+	err := r.sync.gate.Release(held, r.sync.gateTime, prospect, func(spans []merge.Span) error {
+		r.relay.NoteShown()
+		return r.store.ApplyTogether(spans)
+	})
 	r.sync.gateMu.Unlock()
 	if err != nil && !errors.Is(err, store.ErrBusy) && !errors.Is(err, store.ErrDisk) {
 		r.log.Warn("dropping changes that were held back; peers will send them again", "error", err)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,13 +60,7 @@ func TestADepotDoesNotTireOfWaitingForABirthThatIsOnItsWay(t *testing.T) {
 		// The birth is behind a backlog that takes a's uplink twice the gate's patience.
 		const bytesPerSec = 20 << 10
 		a.Path.UplinkBytesPerSec = bytesPerSec
-		for range 2 * gate.Patience / time.Second {
-			noise := make([]byte, bytesPerSec)
-			for i := range noise {
-				noise[i] = byte(s.rng.Uint32())
-			}
-			a.mustSend(&request{edits: []api.Edit{{Op: api.Put, Key: fmt.Sprintf("%sbulk/%x", plain, noise[:4]), Doc: fmt.Appendf(nil, `{"n":"%x"}`, noise)}}})
-		}
+		a.writeNoise(bytesPerSec, int(2*gate.Patience/time.Second))
 		a.mustSend(increment("n"))
 		birth := clock.Dot{Writer: a.writer, Seq: a.replica.Store().Clock()[a.writer]}
 		b.feedFrom(a)
@@ -83,4 +78,67 @@ func TestADepotDoesNotTireOfWaitingForABirthThatIsOnItsWay(t *testing.T) {
 			s.failf("the birth was not slow")
 		}
 	})
+}
+
+// Seed 588078622 of the outside check. The link lasts long enough for an edit,
+// but not for the birth, which is behind a backlog of another writer's.
+func TestNoDepotGivesUpOnABirthThatIsOnlyOutOfReach(t *testing.T) {
+	for name, editor := range map[string]func(a, b *depot) *depot{
+		"the same depot's, before a restart": func(a, _ *depot) *depot { a.restart(false); return a },
+		"another depot's":                    func(a, b *depot) *depot { b.feedFrom(a); return b },
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(s *swarm) {
+				s.found(7)
+				s.form()
+				s.await("the swarm did not converge", s.converged)
+				a, b, stayers := s.depots[0], s.depots[1], s.depots[2:]
+				s.world.Run(time.Second)
+				mendA, mendB := s.partitionFor(forGood, a), s.partitionFor(forGood, b)
+				const bytesPerSec = 20 << 10
+				a.writeNoise(bytesPerSec, 20)
+				a.mustSend(increment("n"))
+				birth := clock.Dot{Writer: a.writer, Seq: a.replica.Store().Clock()[a.writer]}
+				e := editor(a, b)
+				e.mustSend(increment("n"))
+				edit := clock.Dot{Writer: e.writer, Seq: e.replica.Store().Clock()[e.writer]}
+
+				e.Path.UplinkBytesPerSec = bytesPerSec
+				mendA()
+				mendB()
+				mendOther := s.partitionFor(forGood, map[*depot]*depot{a: b, b: a}[e])
+				s.await("the edit never left", func() bool {
+					return slices.ContainsFunc(stayers, func(d *depot) bool { return d.replica.Stats().Withheld > 0 })
+				})
+				mendEditor := s.partitionFor(forGood, e)
+				for range 4 * gate.Patience / time.Second {
+					s.world.Run(time.Second)
+					for _, d := range stayers {
+						if held := d.replica.Store().Clock(); held.Covers(birth) || held.Covers(edit) {
+							s.failf("%s has the birth (%t), or shows the edit without it", d.Name, held.Covers(birth))
+						}
+					}
+				}
+				// What lies dormant holds nobody back, not even a depot that comes by it afresh.
+				stayers[0].restart(false)
+				s.awaitFor(2*gate.Patience, "a depot is stale for want of the birth", func() bool {
+					return !slices.ContainsFunc(stayers, func(d *depot) bool { return d.replica.Status(false).Stale })
+				})
+				e.Path = s.path
+				mendEditor()
+				mendOther()
+			})
+		})
+	}
+}
+
+// writeNoise puts documents that do not compress.
+func (d *depot) writeNoise(bytes, docs int) {
+	for range docs {
+		noise := make([]byte, bytes)
+		for i := range noise {
+			noise[i] = byte(d.s.rng.Uint32())
+		}
+		d.mustSend(&request{edits: []api.Edit{{Op: api.Put, Key: fmt.Sprintf("%sbulk/%x", plain, noise[:4]), Doc: fmt.Appendf(nil, `{"n":"%x"}`, noise)}}})
+	}
 }

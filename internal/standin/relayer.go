@@ -63,6 +63,9 @@ func (r *relayer) Clock() clock.Vector { return r.held.Clone() }
 
 func (r *relayer) Crowded() bool { return false }
 
+// Withheld implements [relay.Store].
+func (r *relayer) Withheld(clock.WriterID) (clock.Seq, bool) { return 0, false }
+
 func (r *relayer) Apply(spans []merge.Span) error {
 	for _, span := range spans {
 		r.held.Raise(clock.Dot{Writer: span.Writer, Seq: span.To})

@@ -28,6 +28,13 @@ func (s *Store) Held() (held merge.Known, release func()) {
 	return v, v.Close
 }
 
+// Seq is a writer's last change that the store holds.
+func (s *Store) Seq(w clock.WriterID) clock.Seq {
+	v := s.overlay.View()
+	defer v.Close()
+	return v.Seq(w)
+}
+
 func (s *Store) applyBy(stepBytes int, spans []merge.Span) error {
 	if err := overlay.Check(spans); err != nil {
 		return err
