@@ -33,8 +33,10 @@ func (m *Mesh) SetSelf(self Self) {
 	if self.Epoch.Number >= s.newest.Number {
 		s.newest = self.Epoch
 	}
-	if self.Epoch != old.Epoch || len(self.Voters) != len(old.Voters) {
+	if self.Epoch != old.Epoch {
 		m.expectRollout(now)
+	}
+	if !slices.Equal(self.Voters, old.Voters) {
 		if voters := fingerprint(self.Voters, func(v epoch.Voter) string { return v.Name }); voters != s.voters {
 			s.voters = voters
 			m.roll.setVoters(self.Voters, m.cfg.Name, now, m.pace())

@@ -87,3 +87,22 @@ func TestNewVotersCountBeforeTheyHaveTheEpoch(t *testing.T) {
 	s.nodes[0].adopt(2, s.voters)
 	s.hold("in a majority", time.Minute, s.nodes, inMajority)
 }
+
+// Members count before an epoch makes them voters, so the list changes within an epoch.
+// A node that was away may learn in one step that one has left and another has come.
+func TestMajorityHoldsWhenOneVoterReplacesAnother(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, 1, 60, hosttest.LAN)
+	for _, n := range s.nodes {
+		n.adopt(1, s.voters[:59])
+	}
+	s.start()
+	s.Run(40 * time.Second)
+	for _, n := range s.nodes[:50] {
+		n.adopt(1, s.voters)
+	}
+	for _, n := range s.nodes {
+		n.adopt(1, s.voters[1:])
+	}
+	s.hold("in a majority", time.Minute, s.nodes, inMajority)
+}

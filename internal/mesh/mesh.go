@@ -47,10 +47,12 @@ type Member struct {
 // Self is what a node tells others about itself.
 type Self struct {
 	Genesis epoch.Hash
-	Epoch   epoch.ID      // zero while joining
-	Voters  []epoch.Voter // of Epoch, in rising order of name
-	State   string
-	Lag     time.Duration
+	Epoch   epoch.ID // zero while joining
+	// Voters are those who count toward a majority, in rising order of name. The
+	// list may change within an epoch, but never in place.
+	Voters []epoch.Voter
+	State  string
+	Lag    time.Duration
 }
 
 // Neighbour is the node at the far end of a working link.
