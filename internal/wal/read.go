@@ -38,7 +38,7 @@ func Read(fs vfs.FS, name string, each func(record string) error) (Report, error
 	}
 	restoreLastMark(file)
 	firstMended, mended := mendAll(file)
-	if at, ok := restoreLastSplint(file); ok && !mended {
+	if at, ok := restoreSplints(file); ok && (!mended || at < firstMended) {
 		firstMended, mended = at, true
 	}
 	var synced uint64
@@ -95,23 +95,27 @@ func restoreLastMark(file []byte) {
 	}
 }
 
-// restoreLastSplint mends a flipped bit in the header of a splint that no later one
-// covers. No record is missing then, but without the header nothing would show that.
-func restoreLastSplint(file []byte) (at int, restored bool) {
-	at = -1
+// restoreSplints mends a flipped bit in the header of each splint that no later one
+// has mended, and returns the first such offset. No record is missing then, but
+// without the header nothing would show that.
+func restoreSplints(file []byte) (first int, restored bool) {
 	for offset, f := range frames(file) {
-		if !f.found {
-			at = offset
+		if !f.found && restoreSplint(file, offset) && !restored {
+			first, restored = offset, true
 		}
 	}
-	for bit := 0; at >= 0 && at+headerBytes <= len(file) && bit < 8*headerBytes; bit++ {
-		file[at+bit/8] ^= 1 << (bit % 8)
-		if _, _, ok := splintAt(file, at); ok {
-			return at, true
+	return first, restored
+}
+
+func restoreSplint(file []byte, offset int) bool {
+	for bit := range 8 * min(headerBytes, len(file)-offset) {
+		file[offset+bit/8] ^= 1 << (bit % 8)
+		if _, _, ok := splintAt(file, offset); ok {
+			return true
 		}
-		file[at+bit/8] ^= 1 << (bit % 8)
+		file[offset+bit/8] ^= 1 << (bit % 8)
 	}
-	return 0, false
+	return false
 }
 
 func readDurably(fs vfs.FS, name string) ([]byte, error) {

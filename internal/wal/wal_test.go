@@ -136,6 +136,16 @@ func TestNoFlippedBitCostsARecordEvenIfThePowerIsCut(t *testing.T) {
 	}
 }
 
+func TestAFlippedBitBeforeATornTailIsNoDamage(t *testing.T) {
+	file, records, _ := sample(t)
+	torn := append(file, make([]byte, sectorBytes)...)
+	for bit := range 8 * len(file) {
+		if got, report := read(t, flipped(t, torn, bit)); !slices.Equal(got, records) || report.Damaged || !report.Torn {
+			t.Fatalf("bit %d: %q, %+v", bit, got, report)
+		}
+	}
+}
+
 func TestWithoutSplintsAFlippedBitIsReportedAndCostsAtMostOneRecord(t *testing.T) {
 	file, records, extents := sample(t)
 	for _, i := range []int{1, 3} {
