@@ -76,13 +76,16 @@ func (t *tables) orphans() {
 		t.must(garblePadding(filepath.Join(nodes[editor].DataDir, "log")))
 		t.must(nodes[editor].Launch())
 		t.await(editor, "/healthz")
-		t.refused(t.ask(editor, http.MethodGet, "/v1/docs/left", ""), http.StatusServiceUnavailable, "repairing")
+		for _, path := range []string{"/readyz", "/v1/docs/left", "/v1/docs", "/v1/conflicts", "/v1/quarantine", "/v1/digest"} {
+			t.refused(t.ask(editor, http.MethodGet, path, ""), http.StatusServiceUnavailable, "repairing")
+		}
 		status := t.ok(editor, http.MethodGet, "/v1/status", "")
 		t.expect(len(status.Alarms) > 0, "want an alarm in %v", status.Call)
 	})
 	t.row("writes wait for a missing cause, and are then orphaned everywhere", func() {
 		healed := t.now()
 		t.swarm.Heal(nodes[editor])
+		t.await(editor, "/readyz")
 		t.must(until(t.ctx, history.ConvergeWithin, func() error {
 			if r := t.send(t.ctx, get(0, "/v1/quarantine")); len(r.Entries) == 0 {
 				return errors.New("want entries from " + r.String())
