@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"path"
+	"syscall"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -40,10 +41,13 @@ func Save(fs FS, name string, version byte, body []byte) error {
 	return nil
 }
 
-// Load returns the body that [Save] stored.
+// Load returns the body that [Save] stored. A sector that the disk cannot read is
+// [ErrDamaged], like one that it reads wrong: neither will pass.
 func Load(fs FS, name string, version byte) ([]byte, error) {
 	b, err := ReadAll(fs, name)
-	if err != nil {
+	if errors.Is(err, syscall.EIO) {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else if err != nil {
 		return nil, err
 	}
 	n := len(b) - 4

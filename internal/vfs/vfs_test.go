@@ -149,6 +149,26 @@ func TestSaveIsAllOrNothing(t *testing.T) {
 	}
 }
 
+// unreadable is a disk whose every sector has gone bad.
+type unreadable struct{ FS }
+
+type unreadableFile struct{ File }
+
+func (u unreadable) Open(name string) (File, error) {
+	f, err := u.FS.Open(name)
+	return unreadableFile{f}, err
+}
+
+func (unreadableFile) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+
+func TestLoadTakesABadSectorForDamage(t *testing.T) {
+	m := NewMem(1)
+	must(t, Save(m, "f", 1, []byte("body")))
+	if _, err := Load(unreadable{m}, "f", 1); !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestLoadRefusesDamageAndOtherVersions(t *testing.T) {
 	m := NewMem(1)
 	must(t, Save(m, "f", 1, []byte("body")))
