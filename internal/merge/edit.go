@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"tideline/internal/wire"
 )
 
 // Limits on one edit.
@@ -112,8 +114,12 @@ func (p *parser) member(depth, pathBytes int) (f field, err error) {
 	n := stringLen(p.rest)
 	f.name = p.rest[1 : n-1]
 	if strings.Contains(f.name, `\`) {
-		if err := json.Unmarshal([]byte(p.rest[:n]), &f.name); err != nil {
+		quoted := []byte(p.rest[:n])
+		if err := json.Unmarshal(quoted, &f.name); err != nil {
 			return f, fmt.Errorf("%w: %w", ErrBadDocument, err)
+		}
+		if wire.AlteredByJSON(f.name, quoted) {
+			return f, fmt.Errorf("%w: the name %.80s has half of a surrogate pair", ErrBadDocument, quoted)
 		}
 	}
 	p.rest = p.rest[n+1:]

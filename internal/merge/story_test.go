@@ -387,6 +387,7 @@ func TestEditsAreChecked(t *testing.T) {
 		nest(MaxDepth): nil, nest(MaxDepth + 1): ErrBadDocument,
 		`{"a":` + strings.Repeat("[", MaxDepth) + strings.Repeat("]", MaxDepth) + `}`: ErrBadDocument,
 		`[]`: ErrBadDocument, ``: ErrBadDocument, "{\"\xff\":1}": ErrBadDocument, `{} {}`: ErrBadDocument,
+		`{"\ud800":1,"\ud801":2}`: ErrBadDocument, `{"\ud83d\ude00":"\ud800","\ufffd":2}`: nil,
 		`{"a":"` + strings.Repeat("x", MaxDocBytes) + `"}`: ErrTooLarge, wide + `"":0}}`: ErrTooLarge,
 	} {
 		if _, err := ParseEdit(Put, []byte(body)); !errors.Is(err, want) {
