@@ -22,6 +22,10 @@ func (s *State) judgePatches(patches []*life) {
 	slices.SortFunc(patches, compareRank)
 	var holders []*life
 	for _, l := range patches {
+		// Final patches have no rivals, and a set that was built by them has thousands.
+		if !l.final {
+			holders = slices.DeleteFunc(holders, func(h *life) bool { return !s.holdsValues(h) })
+		}
 		l.fate = s.patchFate(l, holders)
 		if l.fate == standing || l.fate == deleted {
 			for _, i := range guarded[l.id] {
@@ -29,7 +33,7 @@ func (s *State) judgePatches(patches []*life) {
 			}
 		}
 		if l.fate == standing {
-			holders = append(slices.DeleteFunc(holders, func(h *life) bool { return !s.holdsValues(h) }), l)
+			holders = append(holders, l)
 		}
 	}
 	for _, l := range patches {
