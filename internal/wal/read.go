@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math/bits"
 
 	"tideline/internal/vfs"
 )
@@ -36,11 +35,7 @@ func Read(fs vfs.FS, name string, each func(record string) error) (Report, error
 	if err != nil {
 		return Report{}, fmt.Errorf("read log %s: %w", name, err)
 	}
-	restoreLastMark(file)
-	firstMended, mended := mendAll(file)
-	if at, ok := restoreSplints(file); ok && (!mended || at < firstMended) {
-		firstMended, mended = at, true
-	}
+	firstMended := mend(file)
 	var synced uint64
 	for _, f := range frames(file) {
 		if !f.found {
@@ -52,7 +47,7 @@ func Read(fs vfs.FS, name string, each func(record string) error) (Report, error
 		synced = max(synced, f.synced)
 	}
 
-	report := Report{Mended: mended && uint64(firstMended) < synced}
+	report := Report{Mended: firstMended < len(file) && uint64(firstMended) < synced}
 	for offset, f := range frames(file) {
 		record, intact := f.unpack(f.body)
 		switch {
@@ -71,51 +66,6 @@ func Read(fs vfs.FS, name string, each func(record string) error) (Report, error
 		}
 	}
 	return report, nil
-}
-
-// maxWornBits is how many of a mark's bits may be wrong. Zeros are further than
-// this from any mark by the first byte alone, and so is noise or another header.
-const maxWornBits = 5
-
-// restoreLastMark mends the one frame that no splint covers, and on which the
-// difference between damage and a tear rests. Its every bit follows from its offset.
-func restoreLastMark(file []byte) {
-	offset := len(file) - headerBytes
-	if offset < 0 {
-		return
-	}
-	var mark [headerBytes]byte
-	header{kind: kindMark, synced: uint64(offset)}.put(mark[:], int64(offset))
-	worn := 0
-	for i, b := range mark {
-		worn += bits.OnesCount8(b ^ file[offset+i])
-	}
-	if worn <= maxWornBits {
-		copy(file[offset:], mark[:])
-	}
-}
-
-// restoreSplints mends a flipped bit in the header of each splint that no later one
-// has mended, and returns the first such offset. No record is missing then, but
-// without the header nothing would show that.
-func restoreSplints(file []byte) (first int, restored bool) {
-	for offset, f := range frames(file) {
-		if !f.found && restoreSplint(file, offset) && !restored {
-			first, restored = offset, true
-		}
-	}
-	return first, restored
-}
-
-func restoreSplint(file []byte, offset int) bool {
-	for bit := range 8 * min(headerBytes, len(file)-offset) {
-		file[offset+bit/8] ^= 1 << (bit % 8)
-		if _, _, ok := splintAt(file, offset); ok {
-			return true
-		}
-		file[offset+bit/8] ^= 1 << (bit % 8)
-	}
-	return false
 }
 
 func readDurably(fs vfs.FS, name string) ([]byte, error) {

@@ -122,12 +122,8 @@ func (l *Log) Sync() error {
 		return err
 	}
 	size := l.size
-	l.mu.Unlock()
-	err = l.file.Sync()
-	l.mu.Lock()
-	if err != nil {
-		l.err = fmt.Errorf("sync log %s: %w", l.name, err)
-		return l.err
+	if err := l.fsync(); err != nil {
+		return err
 	}
 	l.synced = size
 	// Without the mark, damage to the last records of an idle log would pass for
@@ -151,15 +147,25 @@ func (l *Log) SyncMark() error {
 		return l.err
 	}
 	size, onlyMark := l.size, l.appended <= l.synced
+	if err := l.fsync(); err != nil {
+		return err
+	}
+	if onlyMark { // a newer record still needs a mark of its own
+		l.synced = size // or rot in this mark would pass for a tear, and hide the next record
+	}
+	return l.err
+}
+
+// fsync needs syncing and mu, and lets go of mu while it waits.
+func (l *Log) fsync() error {
 	l.mu.Unlock()
 	err := l.file.Sync()
 	l.mu.Lock()
 	if err != nil {
 		l.err = fmt.Errorf("sync log %s: %w", l.name, err)
-	} else if onlyMark { // a newer record still needs a mark of its own
-		l.synced = size // or rot in this mark would pass for a tear, and hide the next record
+		return l.err
 	}
-	return l.err
+	return nil
 }
 
 // Size is the number of bytes in the file.
