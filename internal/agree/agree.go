@@ -97,8 +97,8 @@ func (n *Node) SetStanding(s Standing) { n.standing = s }
 // Voting reports whether this node casts votes.
 func (n *Node) Voting() bool { return n.seat >= 0 && n.standing != Abstain }
 
-// Sure reports whether its votes count as sure.
-func (n *Node) Sure() bool { return n.Voting() && (n.named || n.standing == Vouched) }
+// sure reports whether its votes count as sure.
+func (n *Node) sure() bool { return n.Voting() && (n.named || n.standing == Vouched) }
 
 // Rule says what makes a quorum in this epoch.
 func (n *Node) Rule() Rule { return n.rule }
@@ -165,7 +165,7 @@ func (n *Node) Vote(holds func(epoch.Hash) bool) (Record, bool) {
 	}
 	next := n.record
 	next.Promised = n.news.Ballot
-	mine := Single(n.seat, n.Sure())
+	mine := Single(n.seat, n.sure())
 	if n.news.Named() && !n.news.Accepts.Includes(mine) && holds(n.news.Proposal.Hash) {
 		next.Accepted = n.news.Proposal
 		return next, true
@@ -178,7 +178,7 @@ func (n *Node) Saved(r Record) {
 	n.record = r
 	news := News{Ballot: r.Promised}
 	if n.Voting() && r.Promised != (Ballot{}) {
-		mine := Single(n.seat, n.Sure())
+		mine := Single(n.seat, n.sure())
 		news.Promises, news.Prior = mine, r.Accepted
 		if r.Accepted != (Proposal{}) {
 			news.Proposal, news.Accepts = r.Accepted, mine

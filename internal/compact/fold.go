@@ -125,14 +125,14 @@ func (c *Compact) build(now time.Time) {
 		}
 	}
 	if c.folding != nil && now.Sub(c.folding.foldBegan) < maxFold {
-		c.beat(now)
+		c.raisePulse(now)
 	} else if named {
 		c.fetchProposal(now)
 	}
 }
 
-// beat holds off rescuers, if this node's fold is what the ballot waits for.
-func (c *Compact) beat(now time.Time) {
+// raisePulse holds off rescuers, if this node's fold is what the ballot waits for.
+func (c *Compact) raisePulse(now time.Time) {
 	awaited := c.node.Voting() && c.decidedAt.IsZero()
 	if !c.seen.Named() && c.current != nil {
 		_, done := c.current.corroborated()

@@ -34,11 +34,9 @@ type Status struct {
 	Needed   int
 	// Unsure names the voters who answered but have restarted since the epoch
 	// was made. Vouching for them lowers Needed.
-	Unsure  []string
-	Voting  bool // whether this node is
-	Sure    bool
-	Folding bool
-	Alarms  []string
+	Unsure []string
+	Voting bool // this node casts votes
+	Alarms []string
 }
 
 // Status describes the vote.
