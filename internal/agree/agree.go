@@ -24,9 +24,6 @@
 package agree
 
 import (
-	"slices"
-	"strings"
-
 	"tideline/internal/clock"
 	"tideline/internal/epoch"
 )
@@ -72,22 +69,17 @@ func New(cfg Config, stored Record) *Node {
 	n := &Node{
 		rule:   Rule{len(cfg.Voters), cfg.Slack},
 		writer: cfg.Writer,
-		seat:   -1,
+		seat:   epoch.Seat(cfg.Voters, cfg.Name),
 		record: Record{Parent: cfg.Parent},
 	}
-	seat, listed := slices.BinarySearchFunc(cfg.Voters, cfg.Name, func(v epoch.Voter, name string) int {
-		return strings.Compare(v.Name, name)
-	})
 	switch {
 	case stored.Parent == cfg.Parent:
 		n.record = stored
 		n.news.Ballot = stored.Promised
 	case stored.Parent.Number >= cfg.Parent.Number:
-		listed = false // a later vote has overwritten whatever it said here
+		n.seat = -1 // a later vote has overwritten whatever it said here
 	}
-	if listed {
-		n.seat, n.named = seat, cfg.Voters[seat].Writer == cfg.Writer
-	}
+	n.named = n.seat >= 0 && cfg.Voters[n.seat].Writer == cfg.Writer
 	return n
 }
 

@@ -7,6 +7,8 @@ package epoch
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
+	"strings"
 
 	"tideline/internal/clock"
 	"tideline/internal/wire"
@@ -46,6 +48,15 @@ type Voter struct {
 	// Writer is the one of that node's writers that the epoch knew. Any other may
 	// have started from an old disk, so its votes are unsure.
 	Writer clock.WriterID
+}
+
+// Seat is a name's position among voters, who are in rising order of name, or -1.
+func Seat(voters []Voter, name string) int {
+	seat, ok := slices.BinarySearchFunc(voters, name, func(v Voter, name string) int { return strings.Compare(v.Name, name) })
+	if !ok {
+		return -1
+	}
+	return seat
 }
 
 // AppendVoters adds a counted list of voters to b.

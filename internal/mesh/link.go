@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/epoch"
 	"tideline/internal/host"
 )
 
@@ -184,7 +185,7 @@ func (m *Mesh) onBeat(l *link, b *beat, now time.Time) {
 	case l.status.epoch.Number > m.self.Epoch.Number:
 		m.roll.borrow(b.call, now, pace)
 	}
-	m.roll.sign(m.roll.index(l.peer.Name), now, pace)
+	m.roll.sign(epoch.Seat(m.roll.voters, l.peer.Name), now, pace)
 	if !held && m.roll.holds(now) {
 		m.nextBeat = now // those behind this node are waiting for the same news
 	}

@@ -2,8 +2,6 @@ package mesh
 
 import (
 	"math/bits"
-	"slices"
-	"strings"
 	"time"
 
 	"tideline/internal/epoch"
@@ -21,7 +19,7 @@ import (
 // circles would stay young. That is why only a higher round's is ever taken.
 type roll struct {
 	voters []epoch.Voter
-	own    int // index in voters, or -1
+	own    int // this node's seat, or -1
 
 	round    uint64
 	began    time.Time // when this node first knew of the round
@@ -65,21 +63,11 @@ func (r *roll) holds(now time.Time) bool {
 	return now.Before(r.until) || len(r.voters) == 1 && r.own == 0
 }
 
-func (r *roll) index(name string) int {
-	i, ok := slices.BinarySearchFunc(r.voters, name, func(v epoch.Voter, name string) int {
-		return strings.Compare(v.Name, name)
-	})
-	if !ok {
-		return -1
-	}
-	return i
-}
-
 // setVoters starts a round among new voters. The old proof runs its course,
 // which covers the time that the others take to change lists too.
 func (r *roll) setVoters(voters []epoch.Voter, own string, now time.Time, p pace) {
 	r.voters, r.signed = voters, make([]byte, (len(voters)+7)/8)
-	r.own = r.index(own)
+	r.own = epoch.Seat(voters, own)
 	r.begin(r.round+1, now, p)
 }
 
