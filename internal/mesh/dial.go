@@ -29,7 +29,7 @@ func (m *Mesh) patience() time.Duration {
 	if len(m.neighbours) == 0 {
 		return retryDial
 	}
-	return retryDial + 2*m.rtt
+	return retryDial + 2*m.roundTrip
 }
 
 // fill dials for the neighbours that this node lacks.

@@ -60,7 +60,7 @@ func (m *Mesh) announce(s status) {
 
 func (m *Mesh) expectRollout(now time.Time) {
 	if m.steady(now) {
-		m.rolloutEnds = now.Add(rolloutTime + 2*m.rtt)
+		m.rolloutEnds = now.Add(rolloutTime + 2*m.roundTrip)
 	}
 }
 

@@ -20,10 +20,10 @@ func (m *Mesh) LinkUp(id host.Link, peer host.Peer) {
 	}
 	if l.target != nil {
 		l.target.answersAs = peer.Name
-		l.rtt = min(now.Sub(l.since)/2, maxRTT) // TCP and TLS take a round trip each
+		l.roundTrip = min(now.Sub(l.since)/2, maxRoundTrip) // TCP and TLS take a round trip each
 		// A dial that waited out a cut says nothing about the path.
-		if m.rtt > 0 {
-			l.rtt = min(l.rtt, 2*m.rtt)
+		if m.roundTrip > 0 {
+			l.roundTrip = min(l.roundTrip, 2*m.roundTrip)
 		}
 	}
 	redundant := peer.Dialled && (m.linkedTo(peer.Name) || !m.stillWants(l))
@@ -56,7 +56,7 @@ func (m *Mesh) sendHello(l *link, referrals []record, now time.Time) {
 	l.status = m.announced // see promote
 	m.send(l, &hello{
 		version: protocolVersion, instance: m.instance,
-		addr: m.cfg.Advertise, seenAs: hostOf(l.peer.Addr), rtt: l.rtt,
+		addr: m.cfg.Advertise, seenAs: hostOf(l.peer.Addr), roundTrip: l.roundTrip,
 		casual:    (l.probe && m.steady(now)) || !l.peer.Dialled,
 		status:    m.announced,
 		referrals: referrals,
@@ -72,13 +72,13 @@ func (m *Mesh) onHello(l *link, h *hello, now time.Time) {
 	m.learnOwnHost(h.seenAs)
 	l.instance, l.addr = h.instance, withHost(h.addr, hostOf(l.peer.Addr))
 	if !l.peer.Dialled {
-		l.rtt = min(h.rtt, maxRTT)
+		l.roundTrip = min(h.roundTrip, maxRoundTrip)
 	}
 	if l.depot = m.meet(l.peer.Name, l.addr, h.status, now); l.depot == nil {
 		m.drop(l)
 		return
 	}
-	m.absorb(h.referrals, l.rtt, now)
+	m.absorb(h.referrals, l.roundTrip, now)
 	if !m.displaceRivals(l, now) || !m.findRoom(l, h, now) {
 		m.dismiss(l, now)
 		m.learnNewest(h.status, now)
@@ -102,7 +102,7 @@ func (m *Mesh) promote(l *link, h *hello, now time.Time) {
 	m.neighbours = append(m.neighbours, l)
 	l.neighbour, l.since, l.status = true, now, h.status
 	l.depot.links++
-	m.rtt = max(m.rtt, l.rtt)
+	m.roundTrip = max(m.roundTrip, l.roundTrip)
 	m.nextDial = now
 	m.sendBeat(l, now)
 	if !h.casual || !m.steady(now) {
@@ -122,7 +122,7 @@ func (m *Mesh) displaceRivals(l *link, now time.Time) bool {
 	name := l.peer.Name
 	crossed := func(o *link) bool {
 		return o != l && o.peer.Name == name && o.peer.Dialled && (o.greeting() || o.instance == l.instance) &&
-			now.Sub(o.since) < time.Second+2*l.rtt
+			now.Sub(o.since) < time.Second+2*l.roundTrip
 	}
 	if !l.peer.Dialled && m.cfg.Name < name &&
 		(slices.ContainsFunc(m.pending, crossed) || slices.ContainsFunc(m.neighbours, crossed)) {
@@ -177,7 +177,7 @@ func (m *Mesh) onGoodbye(l *link, g *goodbye, now time.Time) {
 		d.nextDial = again
 	}
 	m.drop(l)
-	m.absorb(g.referrals, l.rtt, now)
+	m.absorb(g.referrals, l.roundTrip, now)
 	m.learnNewest(g.status, now)
 	m.nextDial = now
 }

@@ -16,7 +16,7 @@ const (
 	silentTrips  = 4
 	// handshakeLimit ends a link that has not become a neighbour.
 	handshakeLimit = 15 * time.Second
-	maxRTT         = 5 * time.Second
+	maxRoundTrip   = 5 * time.Second
 )
 
 // link is a live link at any stage: dialling, greeting, or a neighbour.
@@ -37,10 +37,10 @@ type link struct {
 	degree   int
 	beatSent time.Duration // of its last beat, which came at beatAt
 
-	beatAt   time.Time
-	rtt      time.Duration // smoothed
-	lastTrip time.Duration // the latest sample: no frame just read is older
-	sentRoll int           // the roll's revision when its bitmap was last sent
+	beatAt    time.Time
+	roundTrip time.Duration // smoothed
+	lastTrip  time.Duration // the latest sample: no frame just read is older
+	sentRoll  int           // the roll's revision when its bitmap was last sent
 }
 
 func (l *link) describe() Neighbour { return Neighbour{l.id, l.peer.Name, l.addr, l.status.epoch} }
@@ -114,7 +114,7 @@ func (m *Mesh) dropSilent(now time.Time) {
 		if !l.neighbour {
 			return now.Sub(l.since) > handshakeLimit
 		}
-		silent := now.Sub(l.heard) > silenceLimit+silentTrips*l.rtt
+		silent := now.Sub(l.heard) > silenceLimit+silentTrips*l.roundTrip
 		if silent {
 			m.suspect(l)
 		}
@@ -139,10 +139,10 @@ func (m *Mesh) excuseOwnStall(now time.Time) {
 
 func (m *Mesh) beatAll(now time.Time) {
 	if len(m.neighbours) > 0 {
-		m.rtt = 0
+		m.roundTrip = 0
 	}
 	for _, l := range m.neighbours {
-		m.rtt = max(m.rtt, l.rtt)
+		m.roundTrip = max(m.roundTrip, l.roundTrip)
 		m.sendBeat(l, now)
 	}
 }
@@ -169,7 +169,7 @@ func (m *Mesh) onBeat(l *link, b *beat, now time.Time) {
 	if b.echo > 0 {
 		l.lastTrip = max(0, now.Sub(m.started)-b.echo)
 		// One stall must not stretch every limit, so a sample can only double the estimate.
-		l.rtt += (min(l.lastTrip, 2*l.rtt+100*time.Millisecond, maxRTT) - l.rtt) / 8
+		l.roundTrip += (min(l.lastTrip, 2*l.roundTrip+100*time.Millisecond, maxRoundTrip) - l.roundTrip) / 8
 	}
 	l.depot.sighting = sighting{l.status.epoch.Number, l.status.state, b.lag, now}
 
@@ -178,7 +178,7 @@ func (m *Mesh) onBeat(l *link, b *beat, now time.Time) {
 		return // held up by a cut or a pause: it says nothing about the present
 	}
 	held := m.roll.holds(now)
-	b.call.proofAge += max(0, l.lastTrip-l.rtt)
+	b.call.proofAge += max(0, l.lastTrip-l.roundTrip)
 	switch {
 	case l.status.voters == m.announced.voters:
 		m.roll.merge(b.call, now, pace)

@@ -85,9 +85,9 @@ type Mesh struct {
 	links      map[host.Link]*link
 	neighbours []*link // oldest first
 	pending    []*link // dialling or greeting, oldest first
-	// rtt is that of the slowest neighbour, and outlasts the neighbours. They
+	// roundTrip is that of the slowest neighbour, and outlasts the neighbours. They
 	// are a random sample, so it stands for the swarm's slow paths.
-	rtt time.Duration
+	roundTrip time.Duration
 
 	directory  directory
 	roll       roll

@@ -34,7 +34,7 @@ type hello struct {
 	instance  uint64
 	addr      string        // as advertised
 	seenAs    string        // the receiver's host, as the sender sees it
-	rtt       time.Duration // the dialler's first estimate
+	roundTrip time.Duration // the dialler's first estimate
 	casual    bool          // the sender can do without this link
 	status    status
 	referrals []record
@@ -77,7 +77,7 @@ func (h *hello) appendTo(b []byte) []byte {
 	b = wire.AppendUvarint(append(b, kindHello), h.version)
 	b = wire.AppendUint64(b, h.instance)
 	b = wire.AppendString(wire.AppendString(b, h.addr), h.seenAs)
-	b = wire.AppendBool(appendDuration(b, h.rtt, time.Millisecond), h.casual)
+	b = wire.AppendBool(appendDuration(b, h.roundTrip, time.Millisecond), h.casual)
 	return appendRecords(h.status.appendFields(b), h.referrals)
 }
 
@@ -88,7 +88,7 @@ func readHello(r *wire.Reader) *hello {
 		return h
 	}
 	h.instance, h.addr, h.seenAs = r.Uint64(), readText(r), readText(r)
-	h.rtt, h.casual = readDuration(r, time.Millisecond), r.Bool()
+	h.roundTrip, h.casual = readDuration(r, time.Millisecond), r.Bool()
 	h.status, h.referrals = readStatus(r), readRecords(r)
 	return h
 }

@@ -11,7 +11,7 @@ import (
 
 func sampleMessages() []message {
 	s := status{epoch.Hash{1}, epochID(1), epochID(2), 3, 4, "current"}
-	rows := []row{{true, standing{1, "current"}, time.Second, 0}, {}, {true, standing{2, ""}, time.Hour, time.Minute}}
+	rows := []row{{true, epochState{1, "current"}, time.Second, 0}, {}, {true, epochState{2, ""}, time.Hour, time.Minute}}
 	records := []record{{"a", "a:1", rows[0]}, {"b", "", rows[0]}}
 	return []message{
 		&hello{protocolVersion, 7, "a:1", "b", time.Second, true, s, records},

@@ -26,12 +26,12 @@ type news struct {
 // row is a sighting as it travels: an age in place of a time.
 type row struct {
 	known bool
-	standing
+	epochState
 	age, lag time.Duration
 }
 
-// standing is the part of a row that most nodes share, so a table lists each once.
-type standing struct {
+// epochState is the part of a row that most nodes share, so a table lists each once.
+type epochState struct {
 	epoch uint64
 	state string
 }
@@ -51,21 +51,21 @@ func readNews(r *wire.Reader) *news {
 	return &news{r.Uint64(), readRows(r, maxDepots), readRecords(r)}
 }
 
-// appendRows gives each row its standing by number, from 1, and spells a
-// standing out at its first use. Zero is a node never heard of.
+// appendRows gives each row its epoch and state by a number, from 1, and spells
+// each pair out at its first use. Zero is a node never heard of.
 func appendRows(b []byte, rows []row) []byte {
-	var standings []standing
+	var listed []epochState
 	b = wire.AppendUvarint(b, uint64(len(rows)))
 	for _, r := range rows {
 		if !r.known {
 			b = append(b, 0)
 			continue
 		}
-		if i := slices.Index(standings, r.standing); i >= 0 {
+		if i := slices.Index(listed, r.epochState); i >= 0 {
 			b = wire.AppendUvarint(b, uint64(i+1))
 		} else {
-			standings = append(standings, r.standing)
-			b = wire.AppendUvarint(b, uint64(len(standings)))
+			listed = append(listed, r.epochState)
+			b = wire.AppendUvarint(b, uint64(len(listed)))
 			b = wire.AppendString(wire.AppendUvarint(b, r.epoch), r.state)
 		}
 		b = appendDuration(appendDuration(b, r.age, ageUnit), r.lag, lagUnit)
@@ -79,17 +79,17 @@ func readRows(r *wire.Reader, limit int) []row {
 		r.Fail()
 		return nil
 	}
-	var standings []standing
+	var listed []epochState
 	rows := make([]row, n)
 	for i := range rows {
 		number := r.Uvarint()
-		if number == uint64(len(standings))+1 {
-			standings = append(standings, standing{r.Uvarint(), readText(r)})
+		if number == uint64(len(listed))+1 {
+			listed = append(listed, epochState{r.Uvarint(), readText(r)})
 		}
-		if number > uint64(len(standings)) {
+		if number > uint64(len(listed)) {
 			r.Fail()
 		} else if number > 0 {
-			rows[i] = row{true, standings[number-1], readDuration(r, ageUnit), readDuration(r, lagUnit)}
+			rows[i] = row{true, listed[number-1], readDuration(r, ageUnit), readDuration(r, lagUnit)}
 		}
 	}
 	return rows

@@ -115,11 +115,11 @@ func (d *depot) row(now time.Time) row {
 	if d.heard.IsZero() {
 		return row{}
 	}
-	return row{true, standing{d.epoch, d.state}, now.Sub(d.heard), d.lag}
+	return row{true, epochState{d.epoch, d.state}, now.Sub(d.heard), d.lag}
 }
 
 func (m *Mesh) onNews(l *link, n *news, now time.Time) {
-	delay := max(l.rtt, l.lastTrip)
+	delay := max(l.roundTrip, l.lastTrip)
 	if members := m.directory.members; n.roster == m.announced.roster && len(n.table) == len(members) {
 		for i, r := range n.table {
 			members[i].update(r, delay, now)

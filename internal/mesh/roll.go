@@ -45,9 +45,9 @@ type pace struct {
 	window time.Duration // how long a proof lasts
 }
 
-// maxPacedRTT bounds how long a node that is cut off can call itself current. An
+// maxPacedRoundTrip bounds how long a node that is cut off can call itself current. An
 // estimate beyond it more likely comes from a burst of beats that a cut held up.
-const maxPacedRTT = 2 * time.Second
+const maxPacedRoundTrip = 2 * time.Second
 
 // pace allows each hop a beat and some round trips, there and back.
 func (m *Mesh) pace() pace {
@@ -56,7 +56,7 @@ func (m *Mesh) pace() pace {
 		hops++
 	}
 	period := hops * 2 * beatEvery
-	return pace{period, 2*time.Second + 2*period + hops*3*min(m.rtt, maxPacedRTT)}
+	return pace{period, 2*time.Second + 2*period + hops*3*min(m.roundTrip, maxPacedRoundTrip)}
 }
 
 func (r *roll) holds(now time.Time) bool {
