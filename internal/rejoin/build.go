@@ -36,7 +36,7 @@ func (r *Rejoin) build() {
 	case r.building:
 	case len(r.retired) > 0:
 		old := r.retired[0]
-		r.buildJob(func(context.Context) { old.release() }, func() { r.retired = slices.Delete(r.retired, 0, 1) })
+		r.job(&r.building, func(context.Context) { old.release() }, func() { r.retired = slices.Delete(r.retired, 0, 1) })
 	case f == nil || f.result != nil || r.host.Now().Before(f.retryAt):
 	case f.shelved:
 		f.openShelved()
@@ -50,20 +50,11 @@ func (r *Rejoin) build() {
 	}
 }
 
-func (r *Rejoin) buildJob(work func(context.Context), done func()) {
-	r.building = true
-	r.host.Go(work, func() {
-		r.building = false
-		done()
-		r.advance()
-	})
-}
-
 // openShelved spares a fetch whose snapshot was finished just before a crash.
 func (f *fetch) openShelved() {
 	var found *snapshot.Snapshot
 	var encoded []byte
-	f.r.buildJob(func(context.Context) {
+	f.r.job(&f.r.building, func(context.Context) {
 		if s, err := f.r.shelf.Open(f.id); err == nil && s.Damaged() {
 			s.Close()
 		} else if err == nil {
@@ -86,7 +77,7 @@ func (f *fetch) prepare() {
 		ranges  []rangeState
 		err     error
 	)
-	f.r.buildJob(func(ctx context.Context) {
+	f.r.job(&f.r.building, func(ctx context.Context) {
 		if old != nil {
 			old.Close()
 		}
@@ -119,7 +110,7 @@ func (f *fetch) apply() {
 	batch, builder := slices.Clone(f.arrivals[:n]), f.builder
 	f.arrivals = slices.Delete(f.arrivals, 0, n)
 	errs := make([]error, n)
-	f.r.buildJob(func(ctx context.Context) {
+	f.r.job(&f.r.building, func(ctx context.Context) {
 		for i, a := range batch {
 			errs[i] = builder.Apply(ctx, a.rng, a.since, a.body)
 		}
@@ -187,7 +178,7 @@ func (f *fetch) finish() {
 	builder := f.builder
 	var result *snapshot.Snapshot
 	var err error
-	f.r.buildJob(func(ctx context.Context) { result, err = builder.Finish(ctx) }, func() {
+	f.r.job(&f.r.building, func(ctx context.Context) { result, err = builder.Finish(ctx) }, func() {
 		if err != nil {
 			f.fail(fmt.Errorf("finish: %w", err))
 		} else {

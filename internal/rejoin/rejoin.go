@@ -16,6 +16,7 @@
 package rejoin
 
 import (
+	"context"
 	"log/slog"
 	"time"
 
@@ -45,12 +46,12 @@ type Config struct {
 
 // Rejoin is one node's client and server.
 type Rejoin struct {
-	host   host.Host
-	cfg    Config
-	shelf  *snapshot.Shelf
-	lookup func(epoch.ID) []string
-	stats  Stats
-	cache  cache
+	host    host.Host
+	cfg     Config
+	shelf   *snapshot.Shelf
+	holders func(epoch.ID) []string
+	stats   Stats
+	cache   cache
 
 	sourceLimit, fetcherLimit int
 
@@ -66,13 +67,13 @@ type Rejoin struct {
 	lastRotation time.Time
 }
 
-// New makes an idle Rejoin. Sources lists the addresses worth trying for a
-// snapshot, likely holders first.
-func New(h host.Host, cfg Config, shelf *snapshot.Shelf, sources func(epoch.ID) []string) *Rejoin {
+// New makes an idle Rejoin. Holders lists the addresses worth trying for a
+// snapshot, likeliest first.
+func New(h host.Host, cfg Config, shelf *snapshot.Shelf, holders func(epoch.ID) []string) *Rejoin {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	r := &Rejoin{host: h, cfg: cfg, shelf: shelf, lookup: sources, fetcherLimit: maxFetchers}
+	r := &Rejoin{host: h, cfg: cfg, shelf: shelf, holders: holders, fetcherLimit: maxFetchers}
 	up, down := cfg.UplinkBytesPerSec, cfg.DownlinkBytesPerSec
 	if up > 0 {
 		r.fetcherLimit = int(min(max(up/minShareBytesPerSec, minFetchers), maxFetchers))
@@ -167,6 +168,16 @@ func (r *Rejoin) advance() {
 		r.pump(c)
 	}
 	r.read()
+}
+
+// job runs work off the loop and then done on it, and keeps running set meanwhile.
+func (r *Rejoin) job(running *bool, work func(context.Context), done func()) {
+	*running = true
+	r.host.Go(work, func() {
+		*running = false
+		done()
+		r.advance()
+	})
 }
 
 func (r *Rejoin) send(link host.Link, m message) {

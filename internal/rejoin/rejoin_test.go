@@ -309,7 +309,7 @@ func TestAThinDownlinkIsNotTakenForAStall(t *testing.T) {
 	}
 	d := w.add(0)
 	d.node.Path.DownlinkBytesPerSec = downlink
-	d.Rejoin = New(d.node, Config{DownlinkBytesPerSec: downlink}, d.shelf, d.lookup)
+	d.Rejoin = New(d.node, Config{DownlinkBytesPerSec: downlink}, d.shelf, d.holders)
 	d.get(1)
 	w.await(1, d)
 	if floor := time.Duration(w.netBytes(0, 1)/downlink) * time.Second; d.finished > floor*5/4 {

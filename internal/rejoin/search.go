@@ -69,7 +69,7 @@ func (f *fetch) seek(now time.Time) {
 		return
 	}
 	f.seekAt = now.Add(seekEvery)
-	listed := f.r.lookup(f.id)
+	listed := f.r.holders(f.id)
 	for range room {
 		leads, holders := f.available(f.leads, maxLeads, now), f.available(listed, f.spread+1, now)
 		switch {

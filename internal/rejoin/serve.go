@@ -110,21 +110,12 @@ func (r *Rejoin) read() {
 	}
 }
 
-func (r *Rejoin) readJob(work func(context.Context), done func()) {
-	r.reading = true
-	r.host.Go(work, func() {
-		r.reading = false
-		done()
-		r.advance()
-	})
-}
-
 func (r *Rejoin) open(o *offer) {
 	o.unopened = false
 	var snap *snapshot.Snapshot
 	var manifest []byte
 	var err error
-	r.readJob(func(context.Context) {
+	r.job(&r.reading, func(context.Context) {
 		if snap, err = r.shelf.Open(o.id); err == nil {
 			manifest = snap.Manifest().Encode()
 		}
@@ -156,7 +147,7 @@ func (r *Rejoin) diff(c *fetcher) bool {
 	pieces := slices.Clone(c.wants[:min(len(c.wants), diffsPerJob)])
 	var bodies [][]byte
 	var errs []error
-	r.readJob(func(ctx context.Context) {
+	r.job(&r.reading, func(ctx context.Context) {
 		if snap != nil {
 			defer snap.Close()
 		}

@@ -57,7 +57,7 @@ func (s storm) measure(t *testing.T) {
 		d := w.add(s.from)
 		mine := slices.Clone(w.listed)
 		w.Rand().Shuffle(len(mine), func(i, j int) { mine[i], mine[j] = mine[j], mine[i] })
-		d.lookup = func(epoch.ID) []string { return mine }
+		d.holders = func(epoch.ID) []string { return mine }
 		d.get(2)
 	}
 	holders, fetchers := w.depots[:s.holders], w.depots[s.holders:]
