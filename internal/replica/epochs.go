@@ -13,9 +13,10 @@ import (
 // epoch's snapshot, by folding it or by fetching it, what follows is the same:
 // adopt it on disk, then swap it in.
 type epochs struct {
-	committed           epoch.ID            // learned by counting votes
-	rejected            map[epoch.ID]string // not our descendants, and why
-	folding, slowToFold bool
+	committed  epoch.ID            // learned by counting votes
+	rejected   map[epoch.ID]string // not our descendants, and why
+	folding    bool                // a candidate, which may turn out to be the next epoch
+	slowToFold bool                // see slowFold
 	// fetching says that the present fetch is of a committed epoch.
 	fetching bool
 }
