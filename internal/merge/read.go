@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -180,9 +181,7 @@ func (s *State) Quarantine() []Held {
 		}
 		first := len(out)
 		holder := func(e *Entry) *Held {
-			at, ok := slices.BinarySearchFunc(out[first:], e.Writer, func(h Held, w clock.WriterID) int {
-				return clock.Dot{Writer: h.Writer}.Compare(clock.Dot{Writer: w})
-			})
+			at, ok := slices.BinarySearchFunc(out[first:], e.Writer, func(h Held, w clock.WriterID) int { return cmp.Compare(h.Writer, w) })
 			if !ok {
 				out = slices.Insert(out, first+at, Held{Life: l.id, Writer: e.Writer, Reason: reasons[l.fate]})
 			}

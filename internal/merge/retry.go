@@ -9,12 +9,13 @@ import (
 // Discard returns the entries that drop a quarantine entry of this state.
 func (s *State) Discard(h *Held, by Author) []Entry {
 	ed := s.newEditor(by)
-	// It must be a retry of nothing if no removal can name the birth, or if its
-	// readings include increments that a retry has copied, which may yet be void.
+	// In two cases a discard joins the chain of retries, as one that copies nothing.
+	// An early birth is itself quarantined, and no removal can name it.
+	earlyBirth := h.Reason == Orphaned && h.Writer == h.Life.Writer && s.life(h.Life).early
+	// And readings of a tally include what a retry has copied, which may yet be void.
 	last, retried := s.lastLinks[chain{h.Life, h.Writer}]
-	linked := h.Reason == Orphaned && h.Writer == h.Life.Writer && s.life(h.Life).early ||
-		retried && !last.final && slices.ContainsFunc(h.cells, func(i int) bool { return s.entries[i].Kind == Tally })
-	ed.discard(h, linked)
+	readsCopied := retried && !last.final && slices.ContainsFunc(h.cells, func(i int) bool { return s.entries[i].Kind == Tally })
+	ed.discard(h, earlyBirth || readsCopied)
 	return ed.finish()
 }
 

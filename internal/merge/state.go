@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-
-	"tideline/internal/clock"
 )
 
 // status is what resolving made of one entry.
@@ -196,20 +194,4 @@ func (s *State) Unsettled() bool {
 		}
 	}
 	return s.HasConflicts()
-}
-
-// marksOf gathers high-water marks.
-type marksOf clock.Vector
-
-func (m marksOf) add(d clock.Dot) {
-	if d.Writer != 0 {
-		clock.Vector(m).Raise(d)
-	}
-}
-
-func (m marksOf) list() []clock.Dot {
-	if len(m) == 0 {
-		return nil
-	}
-	return clock.Vector(m).Dots()
 }

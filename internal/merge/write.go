@@ -94,7 +94,7 @@ func (ed *editor) finish() []Entry {
 }
 
 // bear starts a life, ranked after those that the writer has seen.
-func (ed *editor) bear(b birth, marks marksOf) {
+func (ed *editor) bear(b birth, marks markSet) {
 	at := ed.by.Time
 	for i := range ed.lives {
 		if born := ed.lives[i].born; born != nil {
@@ -106,7 +106,7 @@ func (ed *editor) bear(b birth, marks marksOf) {
 }
 
 func (ed *editor) create(claim bool) {
-	ends := marksOf{}
+	ends := markSet{}
 	for i := range ed.entries {
 		if e := &ed.entries[i]; (e.Kind == End || e.Kind == Lost) && e.Writer != ed.by.Writer {
 			ends.add(e.Dot())
@@ -116,7 +116,7 @@ func (ed *editor) create(claim bool) {
 }
 
 func (ed *editor) claimFields() {
-	seen := marksOf{}
+	seen := markSet{}
 	for i := range ed.lives {
 		if l := &ed.lives[i]; l.isPatch() || l.born == nil {
 			seen.add(l.id)
@@ -133,7 +133,7 @@ func (ed *editor) endAll() {
 		if l.fate != standing {
 			continue
 		}
-		seen, counted := marksOf{}, 0
+		seen, counted := markSet{}, 0
 		for i := l.lo; i < l.hi; i++ {
 			e := &ed.entries[i]
 			seen.add(e.Dot())

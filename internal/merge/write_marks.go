@@ -66,3 +66,19 @@ func (ed *editor) spent(m clock.Dot, in *Entry) bool {
 	}
 	return ed.known.Covers(m)
 }
+
+// markSet gathers an entry's marks: the highest change of each writer, other than a fold.
+type markSet clock.Vector
+
+func (m markSet) add(d clock.Dot) {
+	if d.Writer != 0 {
+		clock.Vector(m).Raise(d)
+	}
+}
+
+func (m markSet) list() []clock.Dot {
+	if len(m) == 0 {
+		return nil
+	}
+	return clock.Vector(m).Dots()
+}
