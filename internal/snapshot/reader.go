@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"tideline/internal/epoch"
 	"tideline/internal/vfs"
@@ -57,6 +58,8 @@ func (r *reader) stored(p *part) ([]byte, error) {
 	switch err := pk.read(r.buf, int64(p.offset)); {
 	case errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist):
 		return nil, r.damage(p, "is missing")
+	case errors.Is(err, syscall.EIO): // a bad sector, which will not pass
+		return nil, r.damage(p, "is unreadable")
 	case err != nil:
 		return nil, fmt.Errorf("read %s: %w", pk.path, err)
 	case vfs.Checksum(r.buf) != p.crc:
