@@ -125,6 +125,18 @@ func TestMemoryIsBoundedAndFreed(t *testing.T) {
 	}
 }
 
+func TestForgettingAtTheBoundKeepsBothEndsInStep(t *testing.T) {
+	t.Parallel()
+	var enc Encoder
+	var dec Decoder
+	for w := clock.WriterID(1); dec.bytes <= maxMemoryBytes; w++ {
+		row := merge.AppendRow(nil, strings.Repeat("k", 1<<20), &merge.Entry{Writer: w, Seq: 1})
+		roundTrip(t, &enc, &dec, []merge.Span{{Writer: w, To: 1, Rows: string(row)}})
+	}
+	enc.Forget(1)
+	roundTrip(t, &enc, &dec, nil)
+}
+
 func TestEncoderRefusesBadSpansAndCarriesOn(t *testing.T) {
 	t.Parallel()
 	row := string(merge.AppendRow(nil, "k", &merge.Entry{Writer: 1, Seq: 2}))

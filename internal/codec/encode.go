@@ -22,6 +22,8 @@ type Encoder struct {
 // The decoder follows suit at the next batch, which may be empty.
 func (e *Encoder) Forget(id clock.WriterID) {
 	if w := e.byID[id]; w != nil && w.bytes() > 0 {
+		// A decoder that is over the bound takes nothing but a restart.
+		e.restart = e.restart || e.bytes > maxMemoryBytes
 		e.forget(w)
 		e.forgotten = append(e.forgotten, w)
 	}
