@@ -11,7 +11,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
+	"tideline/internal/clock"
 	"tideline/internal/epoch"
 	"tideline/internal/merge"
 	"tideline/internal/snapshot"
@@ -33,21 +35,20 @@ func Write(ctx context.Context, out io.Writer, v *view.View) error {
 		}
 		w.part(whole)
 	}
-	after := v.Overlay.Clock().Beyond(m.Cut)
-	for writer := range after {
-		after[writer] = m.Cut[writer]
+	after := v.Overlay.Clock().Beyond(m.Cut).Dots()
+	for i, d := range after {
+		after[i].Seq = m.Cut[d.Writer]
 	}
 	for len(after) > 0 && w.err == nil {
 		runs, err := v.Overlay.Runs(ctx, after)
 		if err != nil {
 			return err
 		}
-		for _, run := range runs {
-			if after[run.Writer] = run.To; run.To == v.Overlay.Seq(run.Writer) {
-				delete(after, run.Writer)
-			}
+		for i, run := range runs { // none is skipped, as each writer has more
+			after[i].Seq = run.To
 			w.part(run.Append(nil))
 		}
+		after = slices.DeleteFunc(after, func(d clock.Dot) bool { return d.Seq == v.Overlay.Seq(d.Writer) })
 	}
 	w.part(nil)
 	return w.err

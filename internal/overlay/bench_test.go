@@ -174,7 +174,7 @@ func BenchmarkRead(b *testing.B) {
 				})
 			}
 			runs := func(after clock.Vector) func() error {
-				return func() error { _, err := v.Runs(b.Context(), after); return err }
+				return func() error { _, err := v.Runs(b.Context(), inWriterOrder(after)); return err }
 			}
 			run("Get", func() error { _, err := v.Get(w.key()); return err })
 			run("GetAbsent", func() error { _, err := v.Get(fmt.Sprint(w.key(), "x")); return err })

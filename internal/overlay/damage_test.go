@@ -63,7 +63,10 @@ func TestNoReadGetsPastADamagedBlock(t *testing.T) {
 			}
 			return err
 		},
-		"Runs": func(_ *rig, v *View) error { _, err := v.Runs(t.Context(), clock.Vector{1: 0, 2: 0}); return err },
+		"Runs": func(_ *rig, v *View) error {
+			_, err := v.Runs(t.Context(), inWriterOrder(clock.Vector{1: 0, 2: 0}))
+			return err
+		},
 		"Merge": func(r *rig, _ *View) error {
 			r.fill(3)
 			return r.o.Merge(t.Context())

@@ -121,14 +121,24 @@ func TestTablesStayFew(t *testing.T) {
 	}
 }
 
+func inWriterOrder(after clock.Vector) (dots []clock.Dot) {
+	for _, w := range slices.Sorted(maps.Keys(after)) {
+		dots = append(dots, clock.Dot{Writer: w, Seq: after[w]})
+	}
+	return dots
+}
+
 func TestRunsKeepToTheirBudget(t *testing.T) {
 	o := openEmpty(t, Options{RunBytes: 3000})
 	after := clock.Vector{1: 0, 2: 0, 3: 0, 4: 0}
 	for w, size := range []int{4000, 500, 500, 2000} {
 		must(t, o.Apply([]merge.Span{set(clock.WriterID(w+1), 1, strings.Repeat("x", size), "a", "b")}))
 	}
+	if runs, err := o.View().Runs(t.Context(), []clock.Dot{{Writer: 3}, {Writer: 2}, {Writer: 1}}); err != nil || len(runs) != 2 || runs[0].Writer != 3 || runs[1].Writer != 2 {
+		t.Errorf("%d runs, and not of the first writers asked for: %v", len(runs), err)
+	}
 	for _, want := range [][]clock.WriterID{{1}, {2, 3}, {4}} {
-		runs, err := o.View().Runs(t.Context(), after)
+		runs, err := o.View().Runs(t.Context(), inWriterOrder(after))
 		must(t, err)
 		var got []clock.WriterID
 		for _, run := range runs {

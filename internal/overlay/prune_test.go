@@ -28,7 +28,7 @@ func TestDeletedValuesReachNoRunOrTable(t *testing.T) {
 
 	before := o.View()
 	defer before.Close()
-	runs, err := before.Runs(t.Context(), clock.Vector{1: 0})
+	runs, err := before.Runs(t.Context(), inWriterOrder(clock.Vector{1: 0}))
 	if must(t, err); len(runs) != 1 || runs[0].To != 2 || strings.Contains(runs[0].Rows, "bananas") {
 		t.Errorf("the runs are %+v", runs)
 	}

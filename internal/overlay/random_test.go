@@ -138,7 +138,7 @@ func (r *rig) checkRuns(v *View, cut, now clock.Vector) {
 	after := r.anyCut(2)
 	after[r.writer()] = 0
 	for more := true; more; {
-		runs, err := v.Runs(r.t.Context(), after)
+		runs, err := v.Runs(r.t.Context(), inWriterOrder(after))
 		must(r.t, err)
 		more = len(runs) > 0
 		for w := range clock.WriterID(r.writers + 1) {

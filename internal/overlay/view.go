@@ -168,13 +168,14 @@ func (v *View) exactly(wanted extent) ([]excerpt, error) {
 // would pass [Options.PieceBytes] ends sooner, with a layer, and the caller asks
 // again from there; that reads none of the earlier layers.
 //
-// The spans come in writer order. Writers with nothing new are left out. So are
+// The spans come in the order asked. Writers with nothing new are left out. So are
 // the last few, whenever the runs pass [Options.RunBytes]; but never the first.
-func (v *View) Runs(ctx context.Context, after clock.Vector) ([]merge.Span, error) {
+func (v *View) Runs(ctx context.Context, after []clock.Dot) ([]merge.Span, error) {
 	wanted := extent{}
-	for w, from := range after {
-		if i := (interval{max(from, v.clock.cut[w]), v.Seq(w)}); i.from < i.to {
-			wanted[w] = i
+	var writers []clock.WriterID
+	for _, d := range after {
+		if i := (interval{max(d.Seq, v.clock.cut[d.Writer]), v.Seq(d.Writer)}); i.from < i.to {
+			wanted[d.Writer], writers = i, append(writers, d.Writer)
 		}
 	}
 	wanted = firstPieces(v.layers(), wanted, v.opts.PieceBytes)
@@ -183,7 +184,6 @@ func (v *View) Runs(ctx context.Context, after clock.Vector) ([]merge.Span, erro
 		return nil, err
 	}
 
-	writers := wanted.writers()
 	rows := make(map[clock.WriterID]*[]byte, len(writers))
 	for _, w := range writers {
 		rows[w] = new([]byte)

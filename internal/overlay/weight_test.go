@@ -35,7 +35,7 @@ func drain(t *testing.T, o *Overlay) (sizes []int) {
 	v := o.View()
 	defer v.Close()
 	for at := clock.Seq(0); at < v.Seq(1); {
-		runs, err := v.Runs(t.Context(), clock.Vector{1: at})
+		runs, err := v.Runs(t.Context(), inWriterOrder(clock.Vector{1: at}))
 		must(t, err)
 		at, sizes = runs[0].To, append(sizes, len(runs[0].Rows))
 	}

@@ -43,9 +43,15 @@ func (r *Relay) openFetches(wishes []wish, now time.Time) {
 	}
 	r.host.Rand().Shuffle(len(wishes), func(i, j int) { wishes[i], wishes[j] = wishes[j], wishes[i] })
 	slices.SortStableFunc(wishes, func(a, b wish) int { return cmp.Compare(a.holders, b.holders) })
-	for _, w := range wishes {
-		if t := r.leastBusy(w.stream, now); t != nil && hasRoom(t.peer) {
-			w.stream.ask(t, true, now)
+	// What needs a scan gets only the room that the rest leave.
+	for _, unread := range []bool{false, true} {
+		for _, w := range wishes {
+			if w.stream.source != nil {
+				continue
+			}
+			if t := r.leastBusy(w.stream, now); t != nil && t.unread == unread && hasRoom(t.peer) {
+				w.stream.ask(t, true, now)
+			}
 		}
 	}
 }
@@ -60,8 +66,11 @@ func (r *Relay) leastBusy(s *stream, now time.Time) (best *tie) {
 			continue
 		}
 		load := float64(t.peer.fetching) / float64(t.peer.window)
+		if t.unread {
+			load += maxWindow // better to wait for one that has it at hand
+		}
 		if now.Before(t.peer.shunnedUntil) {
-			load += maxWindow
+			load += 2 * maxWindow
 		}
 		if best == nil || load < bestLoad || load == bestLoad && t.peer.line < best.peer.line {
 			best, bestLoad = t, load
@@ -107,6 +116,10 @@ func (r *Relay) checkFetch(s *stream, now time.Time) {
 		r.stats.Stalls++
 		p.shunnedUntil, s.lapsed = now.Add(shunFor), true
 		s.leave()
+	case !arriving && s.source.unread && !other.unread && !now.Before(other.peer.shunnedUntil):
+		r.stats.Switches++
+		s.leave()
+		s.lapsed = true
 	case other.peer.fetching > 0:
 	case waited > allowed:
 		r.stats.Stalls++

@@ -51,10 +51,10 @@ type Store interface {
 	Withheld(clock.WriterID) (shown clock.Seq, ok bool)
 	// Crowded reports that the store has room for live changes, but for no more runs.
 	Crowded() bool
-	// Runs runs off the loop. For writers in after, it returns all that the store
-	// holds beyond that point. To bound its memory it may leave some writers out,
-	// and end a run early.
-	Runs(ctx context.Context, after clock.Vector) ([]merge.Span, error)
+	// Runs runs off the loop. For each dot, in order, it returns all of that
+	// writer's later changes. To bound its memory it may leave out the last
+	// writers, and end a run early.
+	Runs(ctx context.Context, after []clock.Dot) ([]merge.Span, error)
 }
 
 // Config describes the node. Sizes left at zero take their defaults.
@@ -64,7 +64,8 @@ type Config struct {
 	UplinkBytesPerSec int64
 	Log               *slog.Logger
 
-	// TailBytes bounds the recent spans kept in memory, and RunBytes the packed runs.
+	// TailBytes bounds the recent spans kept in memory, and RunBytes the runs:
+	// that much of those that are packed, and as much of those that are not.
 	TailBytes, RunBytes int
 	// ChunkBytes is the most that a fetch puts ahead of a live frame at a time.
 	ChunkBytes int
@@ -106,12 +107,14 @@ type Relay struct {
 	// batches counts the batches received.
 	batches uint64
 
-	tail   tail
-	parked parked
-	scan   scanner
-	uplink uplink
-	turns  uint64       // that neighbours' fetches have had
-	batch  []merge.Span // scratch
+	tail     tail
+	parked   parked
+	scan     scanner
+	packing  bool      // a job is under way
+	servedAt time.Time // when a neighbour last had a fetch open
+	uplink   uplink
+	turns    uint64       // that neighbours' fetches have had
+	batch    []merge.Span // scratch
 
 	// Nothing is asked for before askAfter, because the store refused changes.
 	askAfter time.Time

@@ -415,7 +415,7 @@ func TestRepairDiscardsTheScanThatItInterrupted(t *testing.T) {
 
 type repairedMidScan struct{ *node }
 
-func (r repairedMidScan) Runs(ctx context.Context, after clock.Vector) ([]merge.Span, error) {
+func (r repairedMidScan) Runs(ctx context.Context, after []clock.Dot) ([]merge.Span, error) {
 	r.store = r.node
 	r.Reset()
 	return r.node.Runs(ctx, after)

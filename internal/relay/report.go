@@ -23,12 +23,14 @@ const (
 	verbDone
 )
 
-// An item's verbs are one byte: a notice, this flag, and a request.
+// An item's verbs are one byte: a request, a notice, and two flags.
 const (
+	verbMask    = 7
 	noticeShift = 4
 	// flagWithheld says that a count of withheld changes follows the item's seq.
 	flagWithheld = 1 << 3
-	requestMask  = flagWithheld - 1
+	// flagUnread says that a fetch would have to wait for a scan.
+	flagUnread = 1 << 7
 )
 
 const (
@@ -158,6 +160,9 @@ func (r *Relay) itemColumns(p *peer, items []*tie) (cols [reportColumns][]byte) 
 			verbs |= flagWithheld
 			cols[colSeqs] = wire.AppendUvarint(cols[colSeqs], uint64(t.toldWithheld))
 		}
+		if t.toldUnread = r.unread(t); t.toldUnread {
+			verbs |= flagUnread
+		}
 		cols[colVerbs] = append(cols[colVerbs], byte(verbs))
 		previous, t.told, t.toldDistance = t.number, s.have, distance
 		t.notice, t.isPending = verbNone, false
@@ -225,11 +230,11 @@ func (r *Relay) receiveItems(p *peer, cols *[reportColumns]wire.Reader, now time
 		}
 		t, verbs := p.theirNames[number-1], verb(cols[colVerbs].Byte())
 		t.has += clock.Seq(cols[colSeqs].Uvarint())
-		if t.withheld = 0; verbs&flagWithheld != 0 {
+		if t.withheld, t.unread = 0, verbs&flagUnread != 0; verbs&flagWithheld != 0 {
 			t.withheld = clock.Seq(cols[colSeqs].Uvarint())
 		}
 		t.distance = delayOf(unitsOf(t.distance) + uint64(cols[colDistances].Varint()))
-		if !r.heedRequest(t, verbs&requestMask) || !t.heedNotice(verbs>>noticeShift, now) {
+		if !r.heedRequest(t, verbs&verbMask) || !t.heedNotice(verbs>>noticeShift&verbMask, now) {
 			return false
 		}
 		r.consider(t, now)

@@ -2,15 +2,14 @@ package relay
 
 import (
 	"context"
-	"errors"
-	"maps"
+	"slices"
 	"time"
 
 	"tideline/internal/clock"
-	"tideline/internal/codec"
+	"tideline/internal/merge"
 )
 
-// scanRetry is the pause after a scan that failed or left a fetch unserved.
+// scanRetry is the pause after a scan that failed or left every fetch unserved.
 const scanRetry = time.Second
 
 // scanner reads runs from the store, one scan at a time.
@@ -19,13 +18,6 @@ type scanner struct {
 	running bool
 	stale   bool // the store was repaired under the running scan
 	notTill time.Time
-	held    clock.Vector // of its writers, when the last scan began
-}
-
-// scanned is a run on its way from a scan to the loop.
-type scanned struct {
-	writer clock.WriterID
-	run    run
 }
 
 // startScan reads what the open fetches lack. A scan costs the same for one
@@ -42,20 +34,38 @@ func (r *Relay) startScan(now time.Time) {
 	}
 	r.scan.running = true
 	r.stats.Scans++
-	var (
-		runs []scanned
-		err  error
-	)
-	store, budget := r.store, r.cfg.RunBytes/2
-	r.scan.held = clock.Vector{}
+	order, held := r.scanOrder(after, needed), clock.Vector{}
 	for w := range after {
-		r.scan.held[w] = r.byWriter[w].have
+		held[w] = r.byWriter[w].have
 	}
+	var (
+		spans []merge.Span
+		err   error
+	)
+	store := r.store
 	r.host.Go(func(ctx context.Context) {
-		runs, err = readRuns(ctx, store, after, needed, budget)
+		spans, err = store.Runs(ctx, order)
 	}, func() {
-		r.finishScan(runs, err)
+		r.finishScan(spans, held, needed, err)
 	})
+}
+
+// scanOrder puts the needed writers first, in case the store has room for only some.
+// The guesses are shuffled: depots that were cut off together all hold the same
+// backlog, and should each read a different part.
+func (r *Relay) scanOrder(after clock.Vector, needed map[clock.WriterID]bool) []clock.Dot {
+	var needs, guesses []clock.Dot
+	for _, s := range r.streams {
+		if at, ok := after[s.writer]; needed[s.writer] {
+			needs = append(needs, clock.Dot{Writer: s.writer, Seq: at})
+		} else if ok {
+			guesses = append(guesses, clock.Dot{Writer: s.writer, Seq: at})
+		}
+	}
+	for _, dots := range [][]clock.Dot{needs, guesses} {
+		r.host.Rand().Shuffle(len(dots), func(i, j int) { dots[i], dots[j] = dots[j], dots[i] })
+	}
+	return append(needs, guesses...)
 }
 
 // holes returns, for each writer, the point from which to read, and the writers
@@ -69,7 +79,9 @@ func (r *Relay) holes() (after clock.Vector, needed map[clock.WriterID]bool) {
 			continue
 		}
 		for _, s := range r.streams {
-			at, waits := r.hole(s.tie(p))
+			t := s.tie(p)
+			at, next := r.hole(t)
+			waits := next && t.feed == feedFetch
 			if at >= s.have || needed[s.writer] && !waits {
 				continue
 			}
@@ -84,9 +96,14 @@ func (r *Relay) holes() (after clock.Vector, needed map[clock.WriterID]bool) {
 	return after, needed
 }
 
-// hole returns how far a neighbour can be served from memory, and whether it has
-// a fetch that stands there now.
-func (r *Relay) hole(t *tie) (at clock.Seq, waits bool) {
+// unread reports whether the next that a neighbour lacks of a stream is only in the store.
+func (r *Relay) unread(t *tie) bool {
+	at, next := r.hole(t)
+	return next && at < t.stream.have
+}
+
+// hole returns how far a neighbour can be served from memory, and whether it stands there now.
+func (r *Relay) hole(t *tie) (at clock.Seq, next bool) {
 	s, start := t.stream, t.has
 	if t.feed != feedNothing {
 		start = t.cursor
@@ -102,64 +119,36 @@ func (r *Relay) hole(t *tie) (at clock.Seq, waits bool) {
 	if r.fromTail(s, at, hadRun) {
 		return s.have, false
 	}
-	return at, t.feed == feedFetch && at == start
+	return at, at == start
 }
 
-var errNoRun = errors.New("the store holds less than its clock said")
-
-// readRuns runs off the loop. It packs the needed writers' runs, and others
-// while they fit the budget. It owns both maps.
-func readRuns(ctx context.Context, store Store, after clock.Vector, needed map[clock.WriterID]bool, budget int) ([]scanned, error) {
-	var runs []scanned
-	for served := false; !served; {
-		spans, err := store.Runs(ctx, after)
-		if err != nil {
-			return runs, err
-		}
-		asked := len(after)
-		for _, span := range spans {
-			if _, ok := after[span.Writer]; !ok || span.To <= span.From || budget <= 0 && !needed[span.Writer] {
-				continue
-			}
-			packed, err := codec.Pack(span)
-			if err = errors.Join(err, ctx.Err()); err != nil {
-				return runs, err
-			}
-			runs = append(runs, scanned{span.Writer, run{from: span.From, to: span.To, packed: packed}})
-			budget, served = budget-len(packed), served || needed[span.Writer]
-			delete(after, span.Writer)
-		}
-		// If guesses used up the store's memory, try once more without them.
-		if maps.DeleteFunc(after, func(w clock.WriterID, _ clock.Seq) bool { return !needed[w] }); !served && len(after) == asked {
-			return runs, errNoRun
-		}
-	}
-	return runs, nil
-}
-
-func (r *Relay) finishScan(runs []scanned, err error) {
-	stale := r.scan.stale
+// finishScan keeps the runs. The store held that much of each writer when it began.
+func (r *Relay) finishScan(spans []merge.Span, held clock.Vector, needed map[clock.WriterID]bool, err error) {
+	stale, now := r.scan.stale, r.host.Now()
 	r.scan.running, r.scan.stale = false, false
 	if err != nil {
-		r.scan.notTill = r.host.Now().Add(scanRetry)
-		// A swap during the scan may have put all that was asked for into the cut.
-		if !errors.Is(err, errNoRun) {
-			r.cfg.Log.Warn("cannot read changes for a neighbour; will try again", "error", err)
-		}
+		r.cfg.Log.Warn("cannot read changes for a neighbour; will try again", "error", err)
+		spans = nil
+	}
+	// A swap during the scan may have put all that was asked for into the cut.
+	if !slices.ContainsFunc(spans, func(span merge.Span) bool { return needed[span.Writer] }) {
+		r.scan.notTill = now.Add(scanRetry)
 	}
 	if stale {
 		return
 	}
-	for _, found := range runs {
-		u := &found.run
-		u.stream = r.stream(found.writer)
+	for _, span := range slices.Backward(spans) { // so that guesses are dropped first
+		u := &run{stream: r.stream(span.Writer), from: span.From, to: span.To, rows: span.Rows}
 		// What waits to be shown comes a few changes at a time; the tail does that better.
-		u.short = u.to < r.scan.held[found.writer] && u.to-u.from > r.cfg.SmallGap
+		u.short = u.to < held[span.Writer] && u.to-u.from > r.cfg.SmallGap
 		r.tail.addRun(u)
-		// Those who waited hold on to it, so the next run cannot push it out unsent.
 		for _, t := range u.stream.ties {
+			// Those who waited hold on to it, so the next run cannot push it out unsent.
 			if t.feed == feedFetch && t.run == nil && u.serves(t.cursor) {
 				t.run = u
+			}
+			if t.toldUnread && r.inStep(t.peer) {
+				t.mention()
 			}
 		}
 	}

@@ -23,6 +23,8 @@ const (
 	rowsPerByte = 8
 	// longGap is how many small gaps make one that a run should close.
 	longGap = 4
+	// keepGuessesFor is how long runs that nobody has asked for outlast the last fetch.
+	keepGuessesFor = time.Minute
 )
 
 // heedRequest starts, rewinds or stops what a neighbour gets of a stream.
@@ -149,10 +151,14 @@ func (r *Relay) serveFetches(now time.Time) {
 	}
 	for _, p := range r.peers {
 		if p.queued = 0; len(p.fetches) > 0 {
-			p.queued = r.host.Queued(p.link)
+			p.queued, r.servedAt = r.host.Queued(p.link), now
 		}
 	}
+	if now.Sub(r.servedAt) > keepGuessesFor {
+		r.tail.unpacked.clear()
+	}
 	r.startScan(now)
+	r.startPacking()
 }
 
 // line is how many fetches wait for this node's uplink. Waiting for a scan does
@@ -216,11 +222,12 @@ func (r *Relay) serveFetch(p *peer) (sent int) {
 		if !t.run.serves(t.cursor) {
 			t.run = t.stream.runAfter(t.cursor)
 		}
-		if t.run != nil {
+		if t.run == nil {
+			r.scan.wanted = true
+		} else if t.run.packed != nil {
 			p.sending, p.sentBytes = t, 0
 			return r.sendBatch(p) + r.sendChunk(p)
 		}
-		r.scan.wanted = true
 	}
 	return r.sendBatch(p)
 }

@@ -26,8 +26,8 @@ type Stats struct {
 	// RunsParked waited for room in the store, or for time on the loop.
 	RunsParked uint64
 	// Switches went to a better source; Stalls left one that was not delivering.
-	Switches, Stalls uint64
-	Scans            uint64
+	Switches, Stalls  uint64
+	Scans, RunsPacked uint64
 
 	Neighbours int // on this epoch
 	Writers    int
@@ -38,7 +38,7 @@ type Stats struct {
 // Stats returns the present figures.
 func (r *Relay) Stats() Stats {
 	stats := r.stats
-	stats.Writers, stats.TailBytes = len(r.streams), r.tail.spanBytes+r.tail.runBytes
+	stats.Writers, stats.TailBytes = len(r.streams), r.tail.spanBytes+r.tail.packed.bytes+r.tail.unpacked.bytes
 	for _, p := range r.peers {
 		stats.Fetching += p.fetching
 		if r.inStep(p) {

@@ -62,6 +62,7 @@ type tie struct {
 	// What the neighbour has reported.
 	has      clock.Seq
 	withheld clock.Seq // how many of the last of those it does not show
+	unread   bool      // it would have to scan its store to serve this node
 	hadFirst clock.Seq // in its last whole clock
 	distance time.Duration
 	isNamed  bool // listed in peer.theirNames
@@ -70,6 +71,7 @@ type tie struct {
 	number       int // in this node's reports, plus one; zero if it has none
 	told         clock.Seq
 	toldWithheld clock.Seq
+	toldUnread   bool
 	toldDistance uint64
 	// owesRequest and notice wait for the next report. The request is made up
 	// only then, so that it is never out of date.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -53,7 +54,11 @@ type node struct {
 	crowded bool
 	noRuns  error     // what Runs answers
 	piece   clock.Seq // if not zero, runs end at its multiples
-	blamed  int       // links closed for bad frames
+	// A scan takes scanTime, and has room for scanRoom writers if that is set.
+	scanTime time.Duration
+	scanRoom int
+	scanned  bool // by the job that is running
+	blamed   int  // links closed for bad frames
 }
 
 func epochOf(number uint64) epoch.ID { return epoch.ID{Number: number, Hash: epoch.Hash{byte(number)}} }
@@ -67,12 +72,33 @@ func newSwarm(t testing.TB, seed uint64, size int, path hosttest.Path, cfg Confi
 			links: map[host.Link]string{}, clock: clock.Vector{},
 		}
 		cfg.Self, cfg.UplinkBytesPerSec = n.writer, path.UplinkBytesPerSec
-		n.Relay = New(n.Node, cfg, n)
+		n.Relay = New(slowScans{n.Node, n}, cfg, n)
 		n.Start(n)
 		n.swap(1, nil)
 		s.nodes = append(s.nodes, n)
 	}
 	return s
+}
+
+// slowScans is a node's host.
+type slowScans struct {
+	*hosttest.Node
+	n *node
+}
+
+func (h slowScans) Go(work func(context.Context), done func()) {
+	scanned := false
+	h.Node.Go(func(ctx context.Context) {
+		h.n.scanned = false
+		work(ctx)
+		scanned = h.n.scanned
+	}, func() {
+		if scanned && h.n.scanTime > 0 {
+			h.After(h.n.scanTime, done)
+		} else {
+			done()
+		}
+	})
 }
 
 // ring joins the nodes in a random cycle, which gives each two more neighbours.
@@ -161,9 +187,11 @@ func (n *node) Apply(spans []merge.Span) error {
 }
 
 // Runs has room for only a few writers at a time.
-func (n *node) Runs(_ context.Context, after clock.Vector) (runs []merge.Span, err error) {
-	for _, w := range slices.Sorted(maps.Keys(after)) {
-		if from := max(after[w], n.cut[w]); from < n.clock[w] && len(runs) < max(2, len(n.swarm.nodes)*2/3) {
+func (n *node) Runs(_ context.Context, after []clock.Dot) (runs []merge.Span, err error) {
+	n.scanned = true
+	for _, d := range after {
+		w := d.Writer
+		if from := max(d.Seq, n.cut[w]); from < n.clock[w] && len(runs) < cmp.Or(n.scanRoom, max(2, len(n.swarm.nodes)*2/3)) {
 			to := n.clock[w]
 			if n.piece > 0 {
 				to = min(to, from-from%n.piece+n.piece)

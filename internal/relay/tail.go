@@ -8,10 +8,12 @@ import (
 	"tideline/internal/merge"
 )
 
-// run is a packed span, ready to be sent to any neighbour.
+// run is a span that can serve any neighbour. A scan leaves it as rows, which
+// give way to the packed form before it is first sent.
 type run struct {
 	stream   *stream
 	from, to clock.Seq
+	rows     string
 	packed   []byte
 	// short says that the store ended it early, and has another to follow it.
 	short bool
@@ -27,11 +29,37 @@ type tail struct {
 	arrivals             []uint32  // the tailNumber of each span's stream, oldest first
 	spanBytes, spanLimit int
 
-	runs               []*run // oldest first
-	runBytes, runLimit int
+	// Each has the same bound, so that a scan's guesses push out nothing that is packed.
+	packed, unpacked runQueue
+	runLimit         int
 }
 
-const runOverheadBytes = 80
+type runQueue struct {
+	runs  []*run // oldest first
+	bytes int
+}
+
+func (u *run) size() int {
+	const overheadBytes = 80
+	return len(u.rows) + len(u.packed) + overheadBytes
+}
+
+// remove takes a run out of the queue and its stream, and reports whether it was there.
+func (q *runQueue) remove(u *run) bool {
+	i := slices.Index(q.runs, u)
+	if i < 0 {
+		return false
+	}
+	q.runs, q.bytes = slices.Delete(q.runs, i, i+1), q.bytes-u.size()
+	u.stream.runs = slices.DeleteFunc(u.stream.runs, func(o *run) bool { return o == u })
+	return true
+}
+
+func (q *runQueue) clear() {
+	for len(q.runs) > 0 {
+		q.remove(q.runs[0])
+	}
+}
 
 func (t *tail) addSpan(s *stream, span merge.Span) {
 	if s.tailNumber == 0 {
@@ -59,13 +87,21 @@ func (t *tail) enrol(s *stream) {
 
 // addRun keeps the newest run whatever its size: it is about to be asked for.
 func (t *tail) addRun(u *run) {
-	u.stream.runs, t.runs = append(u.stream.runs, u), append(t.runs, u)
-	t.runBytes += len(u.packed) + runOverheadBytes
-	for t.runBytes > t.runLimit && len(t.runs) > 1 {
-		old := t.runs[0]
-		t.runs[0], t.runs = nil, t.runs[1:]
-		old.stream.runs = slices.Delete(old.stream.runs, 0, 1)
-		t.runBytes -= len(old.packed) + runOverheadBytes
+	q := &t.packed
+	if u.packed == nil {
+		q = &t.unpacked
+	}
+	u.stream.runs, q.runs, q.bytes = append(u.stream.runs, u), append(q.runs, u), q.bytes+u.size()
+	for q.bytes > t.runLimit && len(q.runs) > 1 {
+		q.remove(q.runs[0])
+	}
+}
+
+// pack replaces a run's rows. One that has been dropped meanwhile serves only those who hold it.
+func (t *tail) pack(u *run, packed []byte) {
+	kept := t.unpacked.remove(u)
+	if u.rows, u.packed = "", packed; kept {
+		t.addRun(u)
 	}
 }
 
@@ -75,16 +111,15 @@ func (t *tail) clear() {
 			s.history, s.tailNumber = history{}, 0
 		}
 	}
-	for _, u := range t.runs {
-		u.stream.runs = nil
-	}
+	t.packed.clear()
+	t.unpacked.clear()
 	*t = tail{spanLimit: t.spanLimit, runLimit: t.runLimit}
 }
 
 // runAfter returns the kept run that repeats the least of what cursor covers.
 func (s *stream) runAfter(cursor clock.Seq) (best *run) {
 	for _, u := range s.runs {
-		if u.serves(cursor) && (best == nil || u.from >= best.from) {
+		if u.serves(cursor) && (best == nil || u.from > best.from || u.from == best.from && u.to >= best.to) {
 			best = u
 		}
 	}

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -60,16 +59,16 @@ func (s *syncStore) Apply(spans []merge.Span) error {
 
 // Runs implements [relay.Store]. The relay offers its neighbours what waits in the
 // gate, so that must be served too, or each hop would add a wait of its own.
-func (s *syncStore) Runs(ctx context.Context, after clock.Vector) ([]merge.Span, error) {
+func (s *syncStore) Runs(ctx context.Context, after []clock.Dot) ([]merge.Span, error) {
 	runs, err := s.Store.Runs(ctx, after)
 	if err != nil {
 		return nil, err
 	}
 	s.gateMu.Lock()
 	defer s.gateMu.Unlock()
-	for _, writer := range slices.Sorted(maps.Keys(after)) {
-		next, waiting := s.gate.Next(clock.Dot{Writer: writer, Seq: after[writer]})
-		if waiting && !slices.ContainsFunc(runs, func(run merge.Span) bool { return run.Writer == writer }) {
+	for _, d := range after {
+		next, waiting := s.gate.Next(d)
+		if waiting && !slices.ContainsFunc(runs, func(run merge.Span) bool { return run.Writer == d.Writer }) {
 			runs = append(runs, next)
 		}
 	}

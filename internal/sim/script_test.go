@@ -71,7 +71,7 @@ func (s *swarm) flipIn(d *depot, prefix string) {
 // feedFrom hands over another depot's own changes, whatever the network says.
 func (d *depot) feedFrom(o *depot) {
 	for at := d.replica.Store().Clock()[o.writer]; ; {
-		runs, err := o.replica.Store().Runs(context.Background(), clock.Vector{o.writer: at})
+		runs, err := o.replica.Store().Runs(context.Background(), []clock.Dot{{Writer: o.writer, Seq: at}})
 		if err = errors.Join(err, d.replica.Feed(runs)); err != nil {
 			d.s.failf("feed %s: %v", d.Name, err)
 		}

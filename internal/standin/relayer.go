@@ -73,7 +73,7 @@ func (r *relayer) Apply(spans []merge.Span) error {
 	return nil
 }
 
-func (r *relayer) Runs(ctx context.Context, after clock.Vector) ([]merge.Span, error) {
+func (r *relayer) Runs(ctx context.Context, after []clock.Dot) ([]merge.Span, error) {
 	return r.data.Runs(ctx, after)
 }
 

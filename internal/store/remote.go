@@ -88,7 +88,7 @@ func (s *Store) Sync() error {
 
 // Runs returns the net effect of each listed writer's changes beyond after, or
 // of the first of them if they are large.
-func (s *Store) Runs(ctx context.Context, after clock.Vector) ([]merge.Span, error) {
+func (s *Store) Runs(ctx context.Context, after []clock.Dot) ([]merge.Span, error) {
 	v := s.overlay.View()
 	defer v.Close()
 	return v.Runs(ctx, after)

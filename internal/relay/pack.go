@@ -1,0 +1,59 @@
+package relay
+
+import (
+	"context"
+
+	"tideline/internal/codec"
+	"tideline/internal/merge"
+)
+
+// Packing a run costs more than reading it, and most of a scan's guesses will reach
+// the neighbours from elsewhere. So a run is packed only once a fetch waits for it.
+
+// packBytes is about the most that one job packs, so that the first run need not wait for the last.
+const packBytes = 1 << 20
+
+// startPacking packs the runs that fetches are waiting for, one job at a time.
+func (r *Relay) startPacking() {
+	if r.packing {
+		return
+	}
+	runs := r.nextToPack()
+	if len(runs) == 0 {
+		return
+	}
+	r.packing = true
+	spans, packed := make([]merge.Span, len(runs)), make([][]byte, len(runs))
+	for i, u := range runs {
+		spans[i] = merge.Span{Writer: u.stream.writer, From: u.from, To: u.to, Rows: u.rows}
+	}
+	r.host.Go(func(context.Context) {
+		for i, span := range spans {
+			packed[i] = mustEncode(codec.Pack(span))
+		}
+	}, func() {
+		r.packing = false
+		r.stats.RunsPacked += uint64(len(runs))
+		for i, u := range runs {
+			r.tail.pack(u, packed[i])
+		}
+	})
+}
+
+// nextToPack takes each neighbour's oldest fetch before anyone's second.
+func (r *Relay) nextToPack() (runs []*run) {
+	chosen, bytes := map[*run]bool{}, 0
+	for i, more := 0, true; more; i++ {
+		more = false
+		for _, p := range r.peers {
+			if i >= len(p.fetches) {
+				continue
+			}
+			more = true
+			if u := p.fetches[i].run; u != nil && u.packed == nil && !chosen[u] && bytes < packBytes {
+				runs, chosen[u], bytes = append(runs, u), true, bytes+len(u.rows)
+			}
+		}
+	}
+	return runs
+}

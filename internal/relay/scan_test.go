@@ -1,0 +1,52 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"tideline/internal/host/hosttest"
+)
+
+// inTouch returns a swarm of which a third come back, each holding all of their
+// backlog, and able to read only a third of it in one slow scan.
+func inTouch(t *testing.T, seed uint64, size int, scanTime time.Duration) *swarm {
+	const backlogBytes = 2_000_000
+	path := hosttest.LEO
+	path.UplinkBytesPerSec /= 7 // as the backlog is a seventh of the target's
+	s := newSwarm(t, seed, size, path, Config{ChunkBytes: 2 << 10})
+	back := s.nodes[:size/3]
+	for _, n := range s.nodes {
+		n.scanTime, n.scanRoom = scanTime, len(back)/3
+	}
+	s.seed(back, backlogBytes/len(back), true)
+	s.rings(4, s.nodes)
+	return s
+}
+
+func TestDepotsThatStayedInTouchShareTheScanning(t *testing.T) {
+	const scanTime = 10 * time.Second
+	s := inTouch(t, 1, 60, scanTime)
+	// The links need 7.5 s, so nobody can have waited for a second scan.
+	s.await(s.nodes, 2*scanTime)
+}
+
+func TestAGuessIsPackedOnlyIfItIsAskedFor(t *testing.T) {
+	const writers = 10
+	s := newSwarm(t, 1, writers+1, hosttest.LEO, Config{})
+	source, asker := s.nodes[0], s.nodes[writers]
+	source.scanTime, source.scanRoom = 4*time.Second, writers
+	s.seed(s.nodes[:writers], 1000, true)
+	asker.join(source)
+	s.Run(time.Second)
+	// While the source scans, the asker gets all from another neighbour.
+	asker.join(s.nodes[1])
+	s.nodes[1].scanRoom = writers
+	s.await([]*node{asker}, source.scanTime/2)
+	s.Run(source.scanTime)
+	if got := source.Stats(); got.Scans != 1 || got.RunsPacked != 0 || got.TailBytes < writers*1000 {
+		t.Errorf("after its scan: %+v", got)
+	}
+	if s.Run(keepGuessesFor); source.Stats().TailBytes != 0 {
+		t.Errorf("%d bytes of guesses are kept for good", source.Stats().TailBytes)
+	}
+}
