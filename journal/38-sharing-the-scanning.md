@@ -1,0 +1,31 @@
+# Sharing out the scanning
+
+2027-01-04
+
+**The problem.** Depots that had stayed in touch with one another took [69 and 83 s](../docs/scale.md) to rejoin, where lone ones took 49. We had blamed a metrics scan, fixed it, and got slower.
+This time we read the profile. After its swap a returning node spent 7 s of processor, and over 30 s by the clock, on reading and packing runs. Three things compounded:
+
+- Each held the whole group's backlog, but a scan has room for only about a third of it, and kept the writers with the lowest ids. So **all twenty read the same third**, then the next, then the last.
+- A scan packed every run that it had guessed at before it sent any.
+- A fetch that was waiting for a scan stayed put, even when another neighbour had since come by the run.
+
+**Options.** In the relay's simulation, a third return with everything, a scan takes 10 s and has room for a third, packing is free, and the links need 7.5 s. Four seeds each:
+
+| | 60 nodes | 180 nodes (300 in the first row) | Scans for each depot |
+|---|---|---|---|
+| before | 27.7 to 32.2 s | 31.5 to 31.9 s | 2.4 to 3 |
+| read what is waited for first, and guess at random | 26.9 to 28.0 s | 22.5 to 35.2 s | 2.3 to 2.5 |
+| **… and say in reports which runs are at hand** | **18.5 to 18.9 s** | **17.8 to 18.1 s** | 2 |
+
+We expected the middle row to be enough, and it gained next to nothing: every run was soon somewhere, but askers could not tell where, and queued behind scans for the rest. One spare bit in the report cured that.
+A node now waits for a neighbour that has a run at hand sooner than ask one that must scan, and moves a fetch as soon as there is such a neighbour. The second scan still starts, but nobody waits for it.
+
+Not built:
+
+| | |
+|---|---|
+| Room for everything in one scan | Some 200 MB more for `freight`, and still a bound for the next workload |
+| A quick scan for one's own writer first | Only a fifth of a scan is making rows. The rest is walking the overlay, whoever is asked for |
+| Make runs while still cut off, when the processor is idle | It would take the scan out of the rejoin, but must be redone for hours in case the link returns |
+
+**Packing on demand.** A scan's runs stay as rows, within the same 64 MiB bound but apart from the packed ones, until a fetch waits for them or a minute after the last fetch. It costs a first asker one more turn of the loop.
