@@ -39,6 +39,18 @@ func (o *Overlay) NeedsMerge() bool {
 	return len(o.nextMerge(v)) > 0
 }
 
+// HoldsOldHistory reports whether any table has changes that the cut covers, and that
+// Merge has yet to delete. Till then [Stats.DiskBytes] overstates the overlay.
+func (o *Overlay) HoldsOldHistory() bool {
+	v := o.acquire()
+	defer v.release()
+	return firstCovered(v) >= 0
+}
+
+func firstCovered(v *version) int {
+	return slices.IndexFunc(v.layers, func(l layer) bool { return !l.frozen() && l.extent.begunBy(frontier{cut: v.cut}) })
+}
+
 // Merge rewrites tables until they are as few as [Options.PieceBytes] allows,
 // and hold nothing that the cut covers. It may run beside Flush, and may be
 // called again after an error.
@@ -60,10 +72,8 @@ func (o *Overlay) nextMerge(v *version) []layer {
 func planMerge(v *version, opts Options) []layer {
 	// First what the cut covers. Doing these one by one needs the least room,
 	// and a table that is wholly covered is dropped without being read.
-	for i, l := range v.layers {
-		if !l.frozen() && l.extent.begunBy(frontier{cut: v.cut}) {
-			return v.layers[i : i+1]
-		}
+	if i := firstCovered(v); i >= 0 {
+		return v.layers[i : i+1]
 	}
 
 	// Then the longest tail in which the newer tables together outweigh the

@@ -61,11 +61,12 @@ type chores struct {
 	waiting    []func()   // for the sweep to end
 	dropping   bool       // DropDamage has been tried, and has yet to succeed
 	calmSince  time.Time  // peers have had nothing more for us since
+	hurryAt    int64      // hurryAtBytes, but for tests
 }
 
 func newChores() chores {
 	urgent := chore{urgent: true}
-	return chores{sync: urgent, checkpoint: urgent, anchor: urgent, sweep: urgent}
+	return chores{sync: urgent, checkpoint: urgent, anchor: urgent, sweep: urgent, hurryAt: hurryAtBytes}
 }
 
 func (c *chores) swapped() {
@@ -94,7 +95,7 @@ func (r *Replica) tendDisk() {
 	}
 	health := r.store.Health()
 	// A cut that nobody else can fold would have them fetch the backlog a second time.
-	if health.Overlay.DiskBytes > hurryAtBytes && (r.relay.Shared() || r.members.alone()) {
+	if health.Overlay.DiskBytes > c.hurryAt && !r.store.HoldsOldHistory() && (r.relay.Shared() || r.members.alone()) {
 		r.compact.Hurry()
 	}
 	r.scrub(health.Overlay.DiskBytes + health.SnapshotBytes)

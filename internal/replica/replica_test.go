@@ -158,3 +158,19 @@ func TestASlowFoldIsNotRepeated(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeOverlayHurriesOneCompaction(t *testing.T) {
+	a := newSwarm(t, "a")[0]
+	for i := range 1000 {
+		a.increment(fmt.Sprint("k", i))
+	}
+	a.node.Crash()
+	a.compactEvery = time.Hour
+	a.start() // which flushes those to a table
+	a.chores.hurryAt = a.store.Health().Overlay.DiskBytes / 2
+	before := a.epoch.Number
+	a.world.Run(10 * time.Minute)
+	if made := a.epoch.Number - before; made != 1 {
+		t.Errorf("it made %d epochs, want one", made)
+	}
+}

@@ -25,7 +25,8 @@ type depot struct {
 	node  *hosttest.Node
 	disk  *vfs.Mem
 	// busyFor holds up every job that gives way to clients.
-	busyFor time.Duration
+	busyFor      time.Duration
+	compactEvery time.Duration
 }
 
 // core is a depot's host.
@@ -70,7 +71,9 @@ func (d *depot) storeConfig() store.Config {
 
 func (d *depot) start() {
 	var err error
-	d.Replica, err = Open(d.t.Context(), core{d.node, d}, Config{Store: d.storeConfig(), Advertise: d.node.Addr, Seeds: []string{d.world.Nodes()[0].Addr}})
+	d.Replica, err = Open(d.t.Context(), core{d.node, d}, Config{
+		Store: d.storeConfig(), Advertise: d.node.Addr, Seeds: []string{d.world.Nodes()[0].Addr}, CompactEvery: d.compactEvery,
+	})
 	must(d.t, err)
 	d.node.Start(d.Replica)
 }

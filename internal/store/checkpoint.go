@@ -128,6 +128,9 @@ func (s *Store) dropSegments(last uint64) error {
 // MergeDue reports whether the overlay has too many tables, or old history.
 func (s *Store) MergeDue() bool { return s.overlay.NeedsMerge() }
 
+// HoldsOldHistory reports whether the overlay's size still counts changes that the epoch has folded.
+func (s *Store) HoldsOldHistory() bool { return s.overlay.HoldsOldHistory() }
+
 // Merge tidies the overlay's tables. It may run beside a checkpoint.
 func (s *Store) Merge(ctx context.Context) error { return s.overlay.Merge(ctx) }
 
