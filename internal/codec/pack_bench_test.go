@@ -8,8 +8,14 @@ import (
 	"time"
 
 	"tideline/internal/clock"
+	"tideline/internal/codec/codectest"
 	"tideline/internal/merge"
 	"tideline/internal/wire"
+)
+
+const (
+	importer    = clock.WriterID(0x9e3779b97f4a7c15)
+	startMillis = 1_799_000_000_000
 )
 
 // otherFleet makes a run that is nothing like the workloads: n documents with
@@ -54,22 +60,22 @@ func countRows(s merge.Span) (n int) {
 func BenchmarkPack(b *testing.B) {
 	for _, c := range []struct {
 		name, workload string
-		pass           func(*outage)
+		pass           func(*codectest.Outage)
 	}{
-		{"steady", "freight", func(o *outage) { o.live(3, steady) }},
-		{"poisson", "freight", func(o *outage) { o.live(3, poisson) }},
-		{"played", "freight", func(o *outage) { o.play(3, false) }},
-		{"net-effect", "freight", func(o *outage) { o.play(3, true) }},
-		{"steady", "scatter", func(o *outage) { o.live(3, steady) }},
-		{"net-effect", "scatter", func(o *outage) { o.play(3, true) }},
-		{"six-minutes", "large", func(o *outage) { o.live(0.1, steady) }},
-		{"six-minutes", "churn", func(o *outage) { o.live(0.1, steady) }},
-		{"steady", "churn", func(o *outage) { o.live(3, steady) }},
+		{"steady", "freight", func(o *codectest.Outage) { o.Live(3, codectest.Steady) }},
+		{"poisson", "freight", func(o *codectest.Outage) { o.Live(3, codectest.Poisson) }},
+		{"played", "freight", func(o *codectest.Outage) { o.Play(3, false) }},
+		{"net-effect", "freight", func(o *codectest.Outage) { o.Play(3, true) }},
+		{"steady", "scatter", func(o *codectest.Outage) { o.Live(3, codectest.Steady) }},
+		{"net-effect", "scatter", func(o *codectest.Outage) { o.Play(3, true) }},
+		{"six-minutes", "large", func(o *codectest.Outage) { o.Live(0.1, codectest.Steady) }},
+		{"six-minutes", "churn", func(o *codectest.Outage) { o.Live(0.1, codectest.Steady) }},
+		{"steady", "churn", func(o *codectest.Outage) { o.Live(3, codectest.Steady) }},
 	} {
 		b.Run(c.workload+"/"+c.name, func(b *testing.B) {
-			o := newOutage(c.workload, 10)
+			o := codectest.NewOutage(c.workload, 600, 10)
 			c.pass(o)
-			run, floor := o.run(), o.floor()
+			run, floor := o.Run(), o.Floor()
 			b.ReportMetric(float64(measurePack(b, run))/float64(floor), "floors")
 		})
 	}

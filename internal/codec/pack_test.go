@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tideline/internal/clock"
+	"tideline/internal/codec/codectest"
 	"tideline/internal/merge"
 	"tideline/internal/wire"
 )
@@ -64,9 +65,9 @@ func TestAnyRunComesBackExactly(t *testing.T) {
 
 func TestFreightRunIsNoLargerThanItsFloor(t *testing.T) {
 	t.Parallel()
-	o := newOutage("freight", 1)
-	o.live(0.5, steady)
-	if size, floor := packedSize(t, o.run()), int(o.floor()); size > floor {
+	o := codectest.NewOutage("freight", 600, 1)
+	o.Live(0.5, codectest.Steady)
+	if size, floor := packedSize(t, o.Run()), int(o.Floor()); size > floor {
 		t.Errorf("%d bytes, for a floor of %d", size, floor)
 	}
 }
