@@ -170,7 +170,7 @@ func TestPackTakesSpansOfAnySize(t *testing.T) {
 		}
 		span := merge.Span{Writer: 1, From: 5, To: 1000, Rows: string(rows)}
 		packed := string(must(Pack(span)))
-		if got, err := Unpack(packed, len(rows)); err != nil || got != span {
+		if got, err := Unpack(packed, len(rows)); err != nil || !cameBack(got, span, packed) {
 			t.Errorf("%d rows came back changed; error: %v", n, err)
 		}
 		if _, err := Unpack(packed, len(rows)-1); !errors.Is(err, wire.ErrMalformed) {
@@ -222,7 +222,8 @@ func FuzzUnpack(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := Unpack(string(must(Pack(span))), blockBytes); err != nil || again != span {
+		repacked := string(must(Pack(span)))
+		if again, err := Unpack(repacked, blockBytes); err != nil || !cameBack(again, span, repacked) {
 			t.Fatalf("came back changed; error: %v", err)
 		}
 	})

@@ -2,9 +2,11 @@ package codec
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"tideline/internal/arith"
+	"tideline/internal/clock"
 	"tideline/internal/merge"
 	"tideline/internal/wire"
 )
@@ -16,6 +18,10 @@ const (
 	// either end needs. A block ends with the row that reaches either limit.
 	blockBytes = 4 << 20
 	blockRows  = 1 << 15
+
+	// MaxRunBytes bounds a run, packed or not. It must be applied in one piece,
+	// so a store makes them far smaller.
+	MaxRunBytes = 1 << 30
 )
 
 // Pack encodes a span of any size so that it can be read with no other state.
@@ -54,7 +60,8 @@ func packBlock(packed []byte, run merge.Span, r *wire.Reader) []byte {
 	return packed
 }
 
-// Unpack is the inverse of [Pack]. It refuses more than limit bytes of rows.
+// Unpack is the inverse of [Pack], and gives the span an outline. It refuses more
+// than limit bytes of rows, or than [MaxRunBytes].
 func Unpack(packed string, limit int) (merge.Span, error) {
 	r := wire.NewReader(packed)
 	format, run := r.Byte(), merge.ReadSpan(r)
@@ -62,42 +69,63 @@ func Unpack(packed string, limit int) (merge.Span, error) {
 	if r = wire.NewReader(run.Rows); !wellFormed {
 		r.Fail()
 	}
-	var blocks []string
+	u := unpacker{run: run, needs: clock.Vector{}}
 	for r.Len() > 0 {
-		rows := unpackBlock(run, r, min(limit, MaxBatchBytes))
-		blocks, limit = append(blocks, rows), limit-len(rows)
+		u.block(r, min(min(limit, MaxRunBytes)-u.bytes, MaxBatchBytes))
 	}
 	if err := r.Err(); err != nil {
 		return merge.Span{}, fmt.Errorf("unpack a run: %w", err)
 	}
-	run.Rows = strings.Join(blocks, "")
+	run.Rows, run.Outline = strings.Join(u.blocks, ""), &merge.Outline{Packed: packed, Ends: u.ends, Needs: u.needs.Dots()}
 	return run, nil
 }
 
-// unpackBlock fails r if the block is malformed, or its rows pass the limit.
-func unpackBlock(run merge.Span, r *wire.Reader, limit int) (rows string) {
+// unpacker gathers a run's rows and their outline, block by block.
+type unpacker struct {
+	run      merge.Span
+	blocks   []string
+	bytes    int // in blocks
+	ends     []uint32
+	needs    clock.Vector
+	lastNeed clock.Dot // most rows repeat it
+}
+
+// block fails r if the block is malformed, or its rows pass the limit.
+func (u *unpacker) block(r *wire.Reader, limit int) {
 	count := r.Uvarint()
-	b := newBlock(arith.NewDecoder(r), run)
+	b := newBlock(arith.NewDecoder(r), u.run)
 	defer b.release()
 	for _, t := range []*text{&b.keyText, &b.valueText} {
 		t.in = *wire.NewReader(ReadColumn(r, limit))
 	}
 	if r.Err() != nil || count == 0 || count > blockRows {
 		r.Fail()
-		return ""
+		return
 	}
 	b.rows, b.room = append(b.rows, make([]row, count)...), limit
 	b.code()
 	ok := b.room >= 0 && b.UsedUp() && b.keyText.in.Done() == nil && b.valueText.in.Done() == nil
-	b.spelt = b.spelt[:0]
+	b.spelt, u.ends = b.spelt[:0], slices.Grow(u.ends, len(b.rows))
 	for i := 0; ok && i < len(b.rows); i++ {
 		next := &b.rows[i]
 		b.spelt = merge.AppendRow(b.spelt, next.key, &next.Entry)
+		u.outline(&next.Entry, len(b.spelt))
 		ok = b.fits(next) && len(b.spelt) <= limit
 	}
 	if !ok {
 		r.Fail()
-		return ""
+		return
 	}
-	return string(b.spelt)
+	u.blocks, u.bytes = append(u.blocks, string(b.spelt)), u.bytes+len(b.spelt)
+}
+
+// outline notes a row that ends so far into its block.
+func (u *unpacker) outline(e *merge.Entry, end int) {
+	u.ends = append(u.ends, uint32(u.bytes+end))
+	for d := range e.Needs() {
+		if d.Writer != u.run.Writer && d != u.lastNeed {
+			u.needs.Raise(d)
+			u.lastNeed = d
+		}
+	}
 }

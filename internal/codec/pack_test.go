@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"runtime"
 	"strings"
 	"testing"
@@ -45,10 +46,27 @@ func randomRun(r *rand.Rand, rows int) merge.Span {
 	return run
 }
 
+// cameBack reports whether got is the run, with the outline that reading its rows gives.
+func cameBack(got, run merge.Span, packed string) bool {
+	run.Outline = &merge.Outline{Packed: packed}
+	needs := clock.Vector{}
+	var e merge.Entry
+	for r := wire.NewReader(run.Rows); r.Len() > 0; {
+		merge.ReadRow(r, &e)
+		run.Outline.Ends = append(run.Outline.Ends, uint32(len(run.Rows)-r.Len()))
+		for d := range e.Needs() {
+			needs.Raise(d)
+		}
+	}
+	delete(needs, run.Writer)
+	run.Outline.Needs = needs.Dots()
+	return reflect.DeepEqual(got, run)
+}
+
 func packedSize(t *testing.T, run merge.Span) int {
 	t.Helper()
 	packed := string(must(Pack(run)))
-	if got, err := Unpack(packed, len(run.Rows)); err != nil || got != run {
+	if got, err := Unpack(packed, len(run.Rows)); err != nil || !cameBack(got, run, packed) {
 		t.Fatalf("%d bytes of rows came back changed; error: %v", len(run.Rows), err)
 	}
 	return len(packed)

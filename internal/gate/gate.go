@@ -119,6 +119,9 @@ func (g *Gate) Admit(spans []merge.Span, held merge.Known, now time.Time, apply 
 }
 
 func missing(span merge.Span, held merge.Known) []clock.Dot {
+	if span.Outline != nil {
+		return slices.DeleteFunc(slices.Clone(span.Outline.Needs), held.Covers)
+	}
 	var needs clock.Vector
 	var e merge.Entry
 	for r := wire.NewReader(span.Rows); r.Len() > 0; {

@@ -17,6 +17,17 @@ type Span struct {
 	// Rows is a sequence of [AppendRow]. Invariant: every entry is Writer's,
 	// with From < Seq <= To. It may be empty.
 	Rows string
+	// Outline is nil, unless the span came as a packed run. It is no part of the
+	// span's encoding.
+	Outline *Outline
+}
+
+// Outline is what unpacking a run found out, so that nobody need read all its rows
+// again. Invariant: the rows are well formed, and keep the span's invariant.
+type Outline struct {
+	Packed string      // the run as it came
+	Ends   []uint32    // where each row ends
+	Needs  []clock.Dot // the last that the rows need of each other writer, in order
 }
 
 // Append adds the span's plain encoding to b.
@@ -98,6 +109,13 @@ func ReadEntry(r *wire.Reader, e *Entry) {
 	if !e.WellFormed() {
 		r.Fail()
 	}
+}
+
+// PeekDot returns the change that wrote an encoded entry, and reads no further.
+func PeekDot(entry string) clock.Dot {
+	r := wire.NewReader(entry)
+	r.Byte()
+	return clock.ReadDot(r)
 }
 
 // WellFormed reports whether the entry keeps the invariants that merging

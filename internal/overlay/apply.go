@@ -25,14 +25,21 @@ type row struct {
 
 // Check reports whether Apply would refuse the spans as malformed, with an
 // error that wraps [wire.ErrMalformed].
-func Check(spans []merge.Span) error { return parse(spans, func(row) {}) }
+func Check(spans []merge.Span) error { return parse(spans, nil) }
 
+// parse gives the rows to each, unless that is nil.
 func parse(spans []merge.Span, each func(row)) error {
 	var e merge.Entry
 	for i, s := range spans {
 		r := wire.NewReader(s.Rows)
 		if s.Writer == 0 || s.From > s.To {
 			r.Fail()
+		}
+		if s.Outline != nil && r.Err() == nil {
+			if each != nil {
+				outlined(s, i, each)
+			}
+			continue
 		}
 		for r.Len() > 0 {
 			key := r.Text()
@@ -41,13 +48,26 @@ func parse(spans []merge.Span, each func(row)) error {
 			if e.Writer != s.Writer || !(interval{s.From, s.To}).contains(e.Seq) {
 				r.Fail()
 			}
-			each(row{key: key, entry: entry[:len(entry)-r.Len()], seq: e.Seq, span: i})
+			if each != nil {
+				each(row{key: key, entry: entry[:len(entry)-r.Len()], seq: e.Seq, span: i})
+			}
 		}
 		if err := r.Err(); err != nil {
 			return fmt.Errorf("changes %d to %d of writer %s: %w", s.From+1, s.To, s.Writer, err)
 		}
 	}
 	return nil
+}
+
+// outlined is parse for a span whose rows were checked as it was unpacked.
+func outlined(s merge.Span, index int, each func(row)) {
+	start := uint32(0)
+	for _, end := range s.Outline.Ends {
+		r := wire.NewReader(s.Rows[start:end])
+		key := r.Text()
+		each(row{key: key, entry: r.Rest(), seq: merge.PeekDot(r.Rest()).Seq, span: index})
+		start = end
+	}
 }
 
 // Apply adds spans in order, leaving out the changes that are already held.

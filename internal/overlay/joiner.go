@@ -46,12 +46,8 @@ func (w *window) decode(dst []merge.Entry, list string) ([]merge.Entry, error) {
 
 // shows reports whether a record is a raw row of a change that f covers.
 func (f *frontier) shows(r record) bool {
-	if r.joined {
-		return false
-	}
-	var e merge.Entry
-	merge.ReadEntry(wire.NewReader(r.entries), &e)
-	return e.Seq <= f.seq(e.Writer)
+	d := merge.PeekDot(r.entries)
+	return !r.joined && d.Seq <= f.seq(d.Writer)
 }
 
 // insertEntries is the longest list that takes new slots by insertion.

@@ -12,10 +12,6 @@ import (
 )
 
 const (
-	// maxRunBytes bounds a run, packed or not. It must be applied in one piece,
-	// so a store makes them far smaller.
-	maxRunBytes = 1 << 30
-
 	// After the store refuses changes, asking pauses for a time that doubles.
 	firstRefusalPause = 100 * time.Millisecond
 	maxRefusalDoubles = 6
@@ -44,7 +40,7 @@ func (r *Relay) receiveChunk(p *peer, current bool, in *wire.Reader) error {
 	if offset == 0 {
 		p.arriving, p.arrivingSize, p.arrivingFrom = nil, size, writer
 	}
-	if in.Err() != nil || size > maxRunBytes || size != p.arrivingSize || offset != uint64(len(p.arriving)) || offset+uint64(in.Len()) > size {
+	if in.Err() != nil || size > codec.MaxRunBytes || size != p.arrivingSize || offset != uint64(len(p.arriving)) || offset+uint64(in.Len()) > size {
 		return fmt.Errorf("read part of a run: %w", wire.ErrMalformed)
 	}
 	if p.arriving = append(p.arriving, in.Rest()...); uint64(len(p.arriving)) < size {
@@ -60,7 +56,7 @@ func (r *Relay) receiveChunk(p *peer, current bool, in *wire.Reader) error {
 
 func (r *Relay) receiveRun(p *peer, current bool, packed []byte) error {
 	defer func(began time.Time) { r.parked.spend(began, r.host.Now()) }(r.host.Now())
-	span, err := codec.Unpack(string(packed), maxRunBytes)
+	span, err := codec.Unpack(string(packed), codec.MaxRunBytes)
 	if err != nil {
 		return err
 	}

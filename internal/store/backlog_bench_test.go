@@ -143,7 +143,7 @@ func (k *backlog) measure(b *testing.B, restart bool) {
 }
 
 func takeIn(s *store.Store, packed string) error {
-	run, err := codec.Unpack(packed, 1<<30)
+	run, err := codec.Unpack(packed, codec.MaxRunBytes)
 	if err != nil {
 		return err
 	}

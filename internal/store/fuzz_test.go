@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"tideline/internal/clock"
+	"tideline/internal/codec"
+	"tideline/internal/codec/codectest"
 	"tideline/internal/epoch"
 	"tideline/internal/merge"
 	"tideline/internal/receipt"
@@ -14,6 +16,8 @@ import (
 func FuzzRecord(f *testing.F) {
 	seed := record{true, []merge.Span{{Writer: 7, From: 1, To: 3, Rows: "rows"}}, []receipt.Receipt{{Key: receipt.KeyOf("k")}}}
 	f.Add(seed.encode())
+	packed, _ := codec.Pack(codectest.NewDepot(0, 1).Edit(0))
+	f.Add((&record{spans: []merge.Span{{Outline: &merge.Outline{Packed: string(packed)}}}}).encode())
 	f.Add([]byte{0, 0xff, 0xff, 0xff, 0xff, 0x0f})
 	f.Fuzz(func(t *testing.T, b []byte) {
 		rec, err := decodeRecord(string(b))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 
+	"tideline/internal/codec"
 	"tideline/internal/merge"
 	"tideline/internal/receipt"
 	"tideline/internal/vfs"
@@ -40,11 +41,11 @@ type record struct {
 func (rec *record) encode() []byte {
 	size := 16 + 48*len(rec.receipts)
 	for _, span := range rec.spans {
-		size += 24 + len(span.Rows)
+		size += 24 + len(logged(span).Rows)
 	}
 	b := wire.AppendUvarint(wire.AppendBool(make([]byte, 0, size), rec.own), uint64(len(rec.spans)))
 	for _, span := range rec.spans {
-		b = span.Append(b)
+		b = logged(span).Append(b)
 	}
 	for _, r := range rec.receipts {
 		b = r.Append(b)
@@ -56,12 +57,33 @@ func decodeRecord(text string) (record, error) {
 	r := wire.NewReader(text)
 	rec := record{own: r.Bool(), spans: make([]merge.Span, r.Count(11))}
 	for i := range rec.spans {
-		rec.spans[i] = merge.ReadSpan(r)
+		rec.spans[i] = readLogged(r)
 	}
 	for r.Len() > 0 {
 		rec.receipts = append(rec.receipts, receipt.Read(r))
 	}
 	return rec, r.Done()
+}
+
+// logged leaves a run packed, as it came, in a span of no writer. That is far shorter
+// than its rows, and takes no compressing. Only a restart pays, by unpacking it again.
+func logged(span merge.Span) merge.Span {
+	if span.Outline == nil {
+		return span
+	}
+	return merge.Span{Rows: span.Outline.Packed}
+}
+
+func readLogged(r *wire.Reader) merge.Span {
+	span := merge.ReadSpan(r)
+	if span.Writer != 0 {
+		return span
+	}
+	run, err := codec.Unpack(span.Rows, codec.MaxRunBytes)
+	if err != nil {
+		r.Fail()
+	}
+	return run
 }
 
 // appendLocked writes a record without syncing it. The caller holds commitMu or applyMu.
