@@ -117,7 +117,7 @@ func (m *Mem) Clone() *Mem {
 	c := NewMem(m.rng.Uint64())
 	c.dirs = maps.Clone(m.dirs)
 	for name, f := range m.files {
-		c.files[name] = &inode{data: slices.Clone(f.data), synced: len(f.data)}
+		c.files[name] = &inode{data: slices.Clone(f.data), synced: len(f.data), padded: f.padded}
 	}
 	c.durable = maps.Clone(c.files)
 	return c
@@ -164,5 +164,5 @@ func (m *Mem) tear(f *inode) *inode {
 			}
 		}
 	}
-	return &inode{data: data, synced: len(data)}
+	return &inode{data: data, synced: len(data), padded: f.padded}
 }

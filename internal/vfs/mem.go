@@ -32,6 +32,15 @@ type inode struct {
 	data   []byte
 	synced int      // data[:synced] survives a crash...
 	lost   [][2]int // ...except for these ranges, whose Sync failed
+	padded int      // padding follows data up to this size, and takes none of the capacity
+}
+
+// contents may share memory with the file.
+func (f *inode) contents() []byte {
+	if f.padded <= len(f.data) {
+		return f.data
+	}
+	return slices.Concat(f.data, padding(f.padded-len(f.data)))
 }
 
 func (f *inode) dropLost() {
@@ -210,7 +219,8 @@ func (f *memFile) ReadAt(b []byte, at int64) (n int, err error) {
 		if at < 0 {
 			return pathError("read", f.name, fs.ErrInvalid)
 		}
-		if n = copy(b, f.file.data[min(at, int64(len(f.file.data))):]); n < len(b) {
+		data := f.file.contents()
+		if n = copy(b, data[min(at, int64(len(data))):]); n < len(b) {
 			return io.EOF
 		}
 		return nil
@@ -239,6 +249,16 @@ func (f *memFile) Write(b []byte) (n int, err error) {
 	return n, err
 }
 
+func (f *memFile) Pad(size int64) error {
+	return f.do("pad", func() error {
+		if !f.writable {
+			return pathError("pad", f.name, fs.ErrPermission)
+		}
+		f.file.padded = max(f.file.padded, int(size))
+		return nil
+	})
+}
+
 func (f *memFile) Sync() error {
 	return f.do("sync", func() error {
 		err := f.m.step("sync", f.name)
@@ -260,7 +280,7 @@ func (f *memFile) Evict() error {
 }
 
 func (f *memFile) Size() (size int64, err error) {
-	err = f.do("stat", func() error { size = int64(len(f.file.data)); return nil })
+	err = f.do("stat", func() error { size = int64(max(len(f.file.data), f.file.padded)); return nil })
 	return size, err
 }
 

@@ -103,6 +103,16 @@ func syncDir(dir string) error {
 
 type osFile struct{ *os.File }
 
+// Pad really writes: space that was only allocated would still have to be
+// recorded as written, block by block.
+func (f osFile) Pad(size int64) error {
+	end, err := f.Size()
+	if err == nil && end < size {
+		_, err = f.WriteAt(padding(int(size-end)), end)
+	}
+	return err
+}
+
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

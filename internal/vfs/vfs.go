@@ -6,6 +6,7 @@
 package vfs
 
 import (
+	"bytes"
 	"errors"
 	"io"
 )
@@ -16,6 +17,11 @@ var ErrDamaged = errors.New("damaged on disk")
 
 // ErrVersion marks a file in a format that this build does not know.
 var ErrVersion = errors.New("unknown format version")
+
+// PadByte is not zero, which is what a crash most often leaves.
+const PadByte = 0xff
+
+func padding(size int) []byte { return bytes.Repeat([]byte{PadByte}, size) }
 
 // FS is one node's data folder. Names are relative and use slashes. A missing
 // file is [io/fs.ErrNotExist]. It is safe for concurrent use.
@@ -37,6 +43,9 @@ type FS interface {
 type File interface {
 	io.ReaderAt
 	io.WriteCloser
+	// Pad adds [PadByte] until the file has this size. Write goes on from where it was, and
+	// replaces the padding. It must not run beside Write.
+	Pad(size int64) error
 	// Sync makes all that was written durable. After it fails, nothing written
 	// since the last success can be trusted, even if a later call succeeds.
 	Sync() error

@@ -62,6 +62,15 @@ func TestMemBehavesLikeTheRealThing(t *testing.T) {
 			if must(t, old.Close()); !errors.Is(old.Close(), fs.ErrClosed) {
 				t.Error("closed twice")
 			}
+
+			padded := write(t, disk, "padded", "a")
+			must(t, errors.Join(padded.Pad(4), padded.Pad(2)))
+			for _, want := range []string{"abc\xff", "abcbc"} {
+				_, err := padded.Write([]byte("bc"))
+				if got := contents(disk, "padded"); got != want || err != nil {
+					t.Errorf("a padded file reads %q, not %q: %v", got, want, err)
+				}
+			}
 		})
 	}
 }

@@ -89,10 +89,13 @@ const maxWornBits = 5
 // restoreLastMark mends the one frame that no splint covers, and on which the
 // difference between damage and a tear rests. Its every bit follows from its offset.
 func restoreLastMark(file []byte) {
-	offset := len(file) - headerBytes
-	if offset < 0 {
-		return
+	end := len(unpadded(file)) // the mark's own last bytes may look like padding
+	for offset := max(end-headerBytes, 0); offset < end && offset+headerBytes <= len(file); offset++ {
+		restoreMark(file, offset)
 	}
+}
+
+func restoreMark(file []byte, offset int) {
 	var mark [headerBytes]byte
 	header{kind: kindMark, synced: uint64(offset)}.put(mark[:], int64(offset))
 	worn := 0

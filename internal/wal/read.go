@@ -61,11 +61,18 @@ func Read(fs vfs.FS, name string, each func(record string) error) (Report, error
 		case uint64(offset) < synced:
 			report.Damaged = true
 		default:
-			report.Torn = true
+			report.Torn = len(unpadded(file)) > offset
 			return report, nil
 		}
 	}
 	return report, nil
+}
+
+func unpadded(file []byte) []byte {
+	for len(file) > 0 && file[len(file)-1] == vfs.PadByte {
+		file = file[:len(file)-1]
+	}
+	return file
 }
 
 func readDurably(fs vfs.FS, name string) ([]byte, error) {

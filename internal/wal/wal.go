@@ -34,6 +34,7 @@ type Log struct {
 	size     int64 // bytes written
 	appended int64 // the end of the last record; only splints and marks lie beyond
 	synced   int64 // bytes known to be durable
+	padded   int64 // where the padding ends
 	stretch  stretch
 	err      error // the first failure; nothing is written after it
 }
@@ -101,6 +102,24 @@ func (l *Log) splint() error {
 	return l.write(frame, header{kind: kindSplint, length: uint32(len(body)), checksum: vfs.Checksum(body)})
 }
 
+const (
+	// Padding is an eighth of the segment, within these bounds.
+	minPadBytes, maxPadBytes = 4 << 10, 512 << 10
+	// Padding writes every byte twice, which pays only while each fsync has this little.
+	smallSyncBytes = 32 << 10
+)
+
+// pad keeps the file longer than its frames. An fsync that makes the file longer must also
+// commit the file system's journal, which doubles its trips to the disk. It needs mu.
+func (l *Log) pad() {
+	ahead := min(l.size/8, maxPadBytes)
+	if l.size < l.padded || l.size-l.synced > smallSyncBytes || ahead < minPadBytes {
+		return
+	}
+	l.padded = l.size + ahead
+	_ = l.file.Pad(l.padded) // if the disk is full, the next frames may fit all the same
+}
+
 // Sync makes durable every record appended before the call. Concurrent calls
 // share an fsync, and a call with nothing new to keep makes none.
 func (l *Log) Sync() error {
@@ -121,6 +140,7 @@ func (l *Log) Sync() error {
 	if err := l.splint(); err != nil {
 		return err
 	}
+	l.pad()
 	size := l.size
 	if err := l.fsync(); err != nil {
 		return err
@@ -168,7 +188,7 @@ func (l *Log) fsync() error {
 	return nil
 }
 
-// Size is the number of bytes in the file.
+// Size is the number of bytes in the file, less its padding.
 func (l *Log) Size() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -177,6 +177,55 @@ func TestAWornMarkStillTellsDamageFromATear(t *testing.T) {
 	}
 }
 
+func TestPaddingHidesNoWornMark(t *testing.T) {
+	file, records, extents := sample(t)
+	file[extents[3][1]-1] ^= 1             // the last record
+	file[extents[3][1]+headerBytes+8] ^= 1 // its splint
+	for bit := 8 * (len(file) - headerBytes); bit < 8*len(file); bit++ {
+		fs := flipped(t, slices.Concat(file, slices.Repeat([]byte{vfs.PadByte}, 100)), bit)
+		if got, report := read(t, fs); !slices.Equal(got, records[:3]) || !report.Damaged {
+			t.Fatalf("bit %d: %q, %+v", bit, got, report)
+		}
+	}
+}
+
+// grow logs noise until there is a megabyte, and counts the syncs that made the file longer.
+func grow(t *testing.T, fs vfs.FS, recordBytes int) (l *Log, written []string, longer int) {
+	l = create(t, fs)
+	random, noise := rand.NewChaCha8([32]byte{}), make([]byte, recordBytes)
+	for last := int64(0); l.Size() < 1<<20; {
+		_, _ = random.Read(noise)
+		written = append(written, string(noise))
+		must(t, errors.Join(l.Append(noise), l.Sync()))
+		if size, _ := l.file.Size(); size > last {
+			last, longer = size, longer+1
+		}
+	}
+	return l, written, longer
+}
+
+func TestSmallSyncsSeldomMakeTheFileLonger(t *testing.T) {
+	for seed := range uint64(20) {
+		fs := vfs.NewMem(seed)
+		l, written, longer := grow(t, fs, 500)
+		if longer > len(written)/10 {
+			t.Fatalf("%d syncs of %d did", longer, len(written))
+		}
+		must(t, l.Append([]byte("unsynced")))
+		fs.Crash()
+		if got, report := read(t, fs); !slices.Equal(got[:min(len(got), len(written))], written) || report.Damaged || report.Mended {
+			t.Fatalf("seed %d: %d records of %d, %+v", seed, len(got), len(written), report)
+		}
+	}
+}
+
+func TestLargeSyncsAreNotPadded(t *testing.T) {
+	l, _, _ := grow(t, vfs.NewMem(0), 2*smallSyncBytes)
+	if size, _ := l.file.Size(); size != l.Size() {
+		t.Errorf("%d bytes of frames in a file of %d", l.Size(), size)
+	}
+}
+
 func TestALostSectorIsMended(t *testing.T) {
 	fs, rng := vfs.NewMem(1), rand.NewChaCha8([32]byte{})
 	l := create(t, fs)
