@@ -31,6 +31,11 @@ type socket struct {
 	counters *counters
 
 	counted Wire // how much of the kernel's totals is in counters; guarded by counters.mu
+
+	// The reader's own.
+	records records
+	drained bool // the last read took all that had come
+	wakeAt  int  // as the kernel was last told; 0 for any byte at all
 }
 
 // kernelStats is TCP's own account of a connection.
@@ -50,7 +55,7 @@ func (s *socket) Write(b []byte) (int, error) {
 }
 
 func (s *socket) Read(b []byte) (int, error) {
-	n, err := s.TCPConn.Read(b)
+	n, err := s.readRecords(b)
 	s.charge(s.down, s.up, n)
 	return n, err
 }

@@ -50,3 +50,13 @@ func (s *socket) kernelStats() (stats kernelStats, ok bool) {
 		minRTT: time.Duration(info.Min_rtt) * time.Microsecond,
 	}, true
 }
+
+// setWakeAt says how many bytes must have come before a waiting read is woken.
+func (s *socket) setWakeAt(bytes int) error {
+	raw, err := s.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, bytes) })
+	return errors.Join(controlErr, err)
+}

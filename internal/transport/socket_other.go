@@ -10,3 +10,5 @@ import (
 func tune(syscall.RawConn, int64) error { return errors.ErrUnsupported }
 
 func (s *socket) kernelStats() (kernelStats, bool) { return kernelStats{}, false }
+
+func (s *socket) setWakeAt(int) error { return nil }
