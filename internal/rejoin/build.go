@@ -109,12 +109,13 @@ func (f *fetch) apply() {
 	n := min(len(f.arrivals), rangesPerJob)
 	batch, builder := slices.Clone(f.arrivals[:n]), f.builder
 	f.arrivals = slices.Delete(f.arrivals, 0, n)
-	errs := make([]error, n)
+	errs, began := make([]error, n), f.r.host.Now()
 	f.r.job(&f.r.building, func(ctx context.Context) {
 		for i, a := range batch {
 			errs[i] = builder.Apply(ctx, a.rng, a.since, a.body)
 		}
 	}, func() {
+		f.noteBuilt(n, f.r.host.Now().Sub(began))
 		for i, a := range batch {
 			f.heldBytes -= len(a.body)
 			switch err := errs[i]; {
@@ -133,6 +134,11 @@ func (f *fetch) apply() {
 		}
 		f.settle()
 	})
+}
+
+// noteBuilt averages over some dozens of ranges, so that one slow fsync counts for little.
+func (f *fetch) noteBuilt(ranges int, took time.Duration) {
+	f.buildTime += (took - time.Duration(ranges)*f.buildTime) / (8 * rangesPerJob)
 }
 
 func (f *fetch) accept(a arrival) {

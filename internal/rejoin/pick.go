@@ -10,6 +10,10 @@ const (
 	// maxHeldBytes bounds what has been asked for and not yet applied, going by
 	// the size of recent pieces.
 	maxHeldBytes = 64 << 20
+	// lead, with a few round trips, is how far requests run ahead of the builder.
+	// Receiving is the kernel's work, and gives way to nobody: a fetch that outran
+	// the builder would finish no sooner, and meanwhile take the core from clients.
+	lead = 2 * time.Second
 	// pickAmong is how many ranges are compared to find a rare one.
 	pickAmong = 256
 	// hedgeAfter is the least that a request waits before a second source is asked.
@@ -29,21 +33,31 @@ func (f *fetch) ask() {
 	if f.wanted.empty() {
 		return
 	}
+	// If there is not room to ask all, fellow fetchers are spared: they are building too.
 	room := f.room()
-	for _, s := range f.sources {
-		var pieces want
-		for room > 0 && s.hasManifest && len(s.requests) < s.window {
-			rng, ok := f.pick(s)
-			if !ok {
-				break
+	for _, holders := range []bool{true, false} {
+		for _, s := range f.sources {
+			if s.hasManifest && s.hasAll == holders {
+				room -= f.askFor(s, min(room, s.window-len(s.requests)))
 			}
-			pieces = append(pieces, f.request(s, piece{rng, f.ranges[rng].since}))
-			room--
-		}
-		if len(pieces) > 0 {
-			f.r.send(s.link, pieces)
 		}
 	}
+}
+
+// askFor asks s for up to n ranges, and returns how many.
+func (f *fetch) askFor(s *source, n int) int {
+	var pieces want
+	for len(pieces) < n {
+		rng, ok := f.pick(s)
+		if !ok {
+			break
+		}
+		pieces = append(pieces, f.request(s, piece{rng, f.ranges[rng].since}))
+	}
+	if len(pieces) > 0 {
+		f.r.send(s.link, pieces)
+	}
+	return len(pieces)
 }
 
 func (f *fetch) askManifest() {
@@ -57,14 +71,19 @@ func (f *fetch) askManifest() {
 
 // room is how many more pieces may be asked for.
 func (f *fetch) room() int {
-	open := 0
+	var open int
+	var roundTrip time.Duration
 	for _, s := range f.sources {
-		open += len(s.requests)
+		open, roundTrip = open+len(s.requests), max(roundTrip, s.roundTrip)
+	}
+	room := (maxHeldBytes - f.heldBytes) / (f.pieceBytes + 1)
+	if len(f.arrivals) > rangesPerJob && f.buildTime > 0 { // the builder is behind
+		room = min(room, int((lead+4*roundTrip)/f.buildTime)-len(f.arrivals))
 	}
 	if open == 0 && f.heldBytes == 0 {
-		return max(1, maxHeldBytes/(f.pieceBytes+1))
+		return max(1, room)
 	}
-	return (maxHeldBytes-f.heldBytes)/(f.pieceBytes+1) - open
+	return room - open
 }
 
 // pick chooses a range to ask s for: the one that the fewest of our fellow

@@ -331,3 +331,22 @@ func TestALargePieceIsNotAskedOfEveryone(t *testing.T) {
 		t.Errorf("fetched %d bytes of a snapshot of %d", got, need)
 	}
 }
+
+func TestAFetchKeepsPaceWithASlowBuilder(t *testing.T) {
+	const ranges = 2000
+	const jobTime = 200 * time.Millisecond // on average, so 40 ranges are built in a second
+	w := newWorld(t, newHistory(shape{ranges: ranges, docsPerRange: 1, valueBytes: 100}, 1), hosttest.Config{Path: hosttest.LEO, JobTime: jobTime})
+	for range 8 {
+		w.holder(1)
+	}
+	d := w.add(0)
+	d.get(1)
+	w.until("half of the ranges", d.halfway)
+	for range 50 {
+		if waiting := len(d.fetch.arrivals); waiting == 0 || waiting > 200 {
+			t.Fatalf("%d ranges wait to be built, at %+v", waiting, d.Progress())
+		}
+		w.Run(jobTime)
+	}
+	w.await(1, d)
+}
