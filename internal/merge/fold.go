@@ -137,7 +137,9 @@ func (f *folder) counter(l *life, i int) int {
 		}
 		if e.Writer == 0 || pools {
 			pooled, poolTaken = pooled.plus(total(e)), poolTaken.plus(taken.of(e))
-			pool.Time = max(pool.Time, e.Time)
+			if e.Writer == 0 || !spent { // or the pool's quarantine entry would change its time
+				pool.Time = max(pool.Time, e.Time)
+			}
 		}
 		keep = slices.DeleteFunc(keep, func(r reading) bool { return r.Writer == e.Writer && r.era == e.Tag })
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -234,6 +235,20 @@ var stories = map[string]string{
 		1 hears 4
 		1 pools
 		heal => deleted 0 {"n":11}`,
+	"a discarded tally does not lend the pool its time": `
+		1 put {}
+		heal
+		2 delete
+		3 increment {"n":1}
+		4 increment {"n":10}
+		1 hears 3
+		1 hears 4
+		1 pools
+		5 increment {"n":100}
+		heal => deleted 0 {"n":11}; deleted 5 {"n":100}
+		1 discard last
+		1 keeps-times
+		heal => deleted 0 {"n":11}`,
 	"a late retry does not copy a final claim's increments": `
 		2 claim-put {}
 		1 increment {"n":6}
@@ -275,6 +290,15 @@ var stories = map[string]string{
 		heal => {"n":18446744073709551614}`,
 }
 
+// pool compacts as if every writer had since incremented something else.
+func (s *swarm) pool(r *replica) {
+	s.compact(r)
+	for _, other := range s.replicas {
+		s.newest.eras[other.writer] = s.newest.number
+	}
+	s.compact(r)
+}
+
 func TestStories(t *testing.T) {
 	ops := map[string]Op{"put": Put, "patch": Patch, "increment": Increment, "delete": Delete}
 	for name, story := range stories {
@@ -293,12 +317,13 @@ func TestStories(t *testing.T) {
 				switch verb, claim := strings.CutPrefix(words[1], "claim-"); verb {
 				case "compact":
 					s.compact(r)
-				case "pools": // as if every writer had since incremented something else
-					s.compact(r)
-					for _, other := range s.replicas {
-						s.newest.eras[other.writer] = s.newest.number
+				case "pools":
+					s.pool(r)
+				case "keeps-times": // of its quarantine entries, as it pools
+					before := r.state().Quarantine()
+					if s.pool(r); !slices.EqualFunc(before, r.state().Quarantine(), func(a, b Held) bool { return a.Time == b.Time }) {
+						t.Fatalf("%+v became %+v", before, r.state().Quarantine())
 					}
-					s.compact(r)
 				case "hears":
 					s.sync(s.replicas[words[2][0]-'1'], r)
 				case "overhears": // that replica's own changes, and not what they build on
@@ -315,7 +340,11 @@ func TestStories(t *testing.T) {
 				case "retry", "discard":
 					state, by := r.state(), s.author(r)
 					settle := map[string]func(*Held, Author) []Entry{"retry": state.Retry, "discard": state.Discard}[verb]
-					s.commit(r, by, settle(&state.Quarantine()[0], by))
+					held := state.Quarantine()
+					if words[2] == "last" {
+						held = held[len(held)-1:]
+					}
+					s.commit(r, by, settle(&held[0], by))
 				default:
 					if _, err := s.write(r, ops[verb], words[2], claim); err != nil {
 						t.Fatal(err)
