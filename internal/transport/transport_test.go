@@ -139,7 +139,7 @@ func TestStrangersGetNoLink(t *testing.T) {
 		"another swarm":     {NextProtos: protocols[:1], Certificates: []tls.Certificate{*stranger.credential.Certificate()}},
 		"no certificate":    {NextProtos: protocols[:1]},
 		"not its own key":   {NextProtos: protocols[:1], Certificates: []tls.Certificate{stolen}},
-		"another version":   {NextProtos: []string{"tideline/2/live"}, Certificates: []tls.Certificate{*friend.Certificate()}},
+		"another version":   {NextProtos: []string{"tideline/1/live"}, Certificates: []tls.Certificate{*friend.Certificate()}},
 		"no version at all": {Certificates: []tls.Certificate{*friend.Certificate()}},
 	} {
 		before := member.Stats().RefusedHandshakes
