@@ -32,8 +32,9 @@ type search struct {
 	leads    []string // addresses that sources referred us to
 	// spread is how far down the list of likely holders to pick at random. It
 	// widens on finding them busy, so a crowd with one list soon fans out.
-	spread int
-	seekAt time.Time
+	spread      int
+	seekAt      time.Time
+	heardAbsent bool
 }
 
 // contact is what a fetch has learned about an address.
@@ -84,6 +85,13 @@ func (f *fetch) seek(now time.Time) {
 	}
 }
 
+// Promising reports whether the present fetch may well end: it is building, or has
+// a source, or is dialling one and has yet to hear that the snapshot is gone.
+func (r *Rejoin) Promising() bool {
+	f := r.fetch
+	return f != nil && (f.phase == Finishing || f.heldBytes > 0 || f.admittedSources() > 0 || len(f.sources) > 0 && !f.heardAbsent)
+}
+
 // available lists the first few of addrs that may be dialled now.
 func (f *fetch) available(addrs []string, limit int, now time.Time) []string {
 	var out []string
@@ -129,7 +137,7 @@ func (f *fetch) answered(s *source, m answer, now time.Time) {
 		f.spread = min(2*f.spread+1, maxContacts)
 		s.contact.letdowns += 3 // a place takes a while to come free
 	case absent:
-		f.spread /= 2
+		f.spread, f.heardAbsent = f.spread/2, true
 	}
 	if m.verdict != admitted || f.admittedSources() >= f.r.sourceLimit {
 		f.drop(s)

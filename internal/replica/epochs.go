@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"tideline/internal/epoch"
 	"tideline/internal/snapshot"
@@ -19,7 +20,13 @@ type epochs struct {
 	slowToFold bool                // see slowFold
 	// fetching says that the present fetch is of a committed epoch.
 	fetching bool
+	// leeway is how long a promising fetch may last before it is
+	// given up for a newer epoch. It doubles each time, or a depot on a slow link
+	// could chase a swarm that compacts often, and never finish anything.
+	leeway time.Duration
 }
+
+const firstLeeway = 10 * time.Second
 
 // newest is the latest epoch known to be committed.
 func (r *Replica) newest() epoch.ID {
@@ -38,14 +45,19 @@ func (r *Replica) advance() {
 	damaged, _ := r.store.Damage()
 	switch {
 	case target == r.epoch && !damaged:
-		// There is nowhere to go.
+		r.epochs.leeway = 0 // there is nowhere to go
 	case !r.chores.anchor.ready(r), r.chores.sweep.running:
 		// The disk is busy with what must come first.
 	case target != r.epoch && r.holds(target):
 		r.adopt(target, nil)
 	case r.epochs.folding && target.Number == r.epoch.Number+1:
 		// Finishing our own fold of it costs the links nothing.
-	case !r.epochs.fetching || r.rejoin.Target() != target:
+	case r.epochs.fetching && (r.rejoin.Target() == target || r.rejoin.Promising() && r.rejoin.Progress().Elapsed < r.epochs.leeway):
+		// The present fetch goes on.
+	default:
+		if r.epochs.fetching && r.rejoin.Promising() {
+			r.epochs.leeway = max(2*r.epochs.leeway, firstLeeway)
+		}
 		r.log.Info("fetching an epoch", "epoch", target, "have", r.epoch)
 		r.epochs.fetching = true
 		r.fetch(target, func(snap *snapshot.Snapshot, err error) {

@@ -118,3 +118,25 @@ func TestASlowRejoinIsNotFollowedByAFullWaitForALostBirth(t *testing.T) {
 		s.awaitFor(settleWithin-35*time.Second, "promise 5: the swarm did not converge", s.converged)
 	})
 }
+
+// Seed 195648411 of the outside check. A piece takes longer than an epoch lasts.
+func TestAFetchEndsThoughEpochsKeepOvertakingIt(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, _, c := s.three()
+		c.stop(true, forGood)
+		const bytesPerSec = 10 << 10
+		a.writeNoise(20*bytesPerSec, 1)
+		s.mustCompact(a)
+		s.repeat(2*time.Second, func() {
+			a.mustSend(increment("busy"))
+			s.compact(a)
+		})
+		s.world.Run(10 * time.Second)
+		c.Path.DownlinkBytesPerSec = bytesPerSec
+		c.start()
+		left := c.disk.epoch
+		s.awaitFor(3*time.Minute, "c is for ever starting again", func() bool { return c.disk.epoch > left })
+		s.await("c stayed behind", func() bool { return c.disk.epoch == a.disk.epoch })
+		c.Path = s.path
+	})
+}
