@@ -62,7 +62,7 @@ func (r *Relay) leastBusy(s *stream, now time.Time) (best *tie) {
 	bestLoad := 0.0
 	for _, t := range s.ties {
 		// One that has only a little more would leave the gap to be fetched again.
-		if !r.offers(t) || t == s.source || most-t.has > max(r.cfg.SmallGap, t.has-s.have) && !r.anyShunned(s, now) {
+		if !r.offers(t) || t == s.source || most-t.has > r.cfg.SmallGap && t.has-s.have <= r.cfg.SmallGap && !r.anyShunned(s, now) {
 			continue
 		}
 		load := float64(t.peer.fetching) / float64(t.peer.window)
@@ -93,8 +93,8 @@ func (p *peer) closeFetch(took time.Duration) {
 	p.fetching--
 }
 
-// checkFetch moves a fetch that has not begun to a neighbour with a much shorter
-// line, which costs nothing. One that has begun is moved only from a neighbour
+// checkFetch moves a fetch that is between runs to a neighbour with a much shorter
+// line, which costs nothing. One in mid-run is moved only from a neighbour
 // that is gone or far too slow. Mere waiting is no reason: when every uplink is
 // full, so is every line, and a move would only send the same run twice.
 func (r *Relay) checkFetch(s *stream, now time.Time) {
@@ -125,7 +125,7 @@ func (r *Relay) checkFetch(s *stream, now time.Time) {
 		r.stats.Stalls++
 		p.shunnedUntil, s.moves = now.Add(shunFor), min(s.moves+1, maxMoves)
 		s.ask(other, true, now)
-	case !arriving && s.have == s.askedFrom && other.peer.line < p.line/2 && !now.Before(other.peer.shunnedUntil):
+	case !arriving && other.peer.line < p.line/2 && !now.Before(other.peer.shunnedUntil):
 		r.stats.Switches++
 		s.ask(other, true, now)
 	}

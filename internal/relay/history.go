@@ -17,6 +17,7 @@ type history struct {
 	// pages hold their rows. No page is ever overwritten, so strings can share it.
 	pages     [][]byte
 	firstPage uint32 // how many have been dropped
+	added     uint32 // bytes of rows, ever; only differences count, so it may wrap
 }
 
 // Pages double up to this size, so that a stream that seldom writes wastes little.
@@ -25,6 +26,7 @@ const pageBytes = 8 << 10
 type keptSpan struct {
 	from, to        clock.Seq
 	page, at, bytes uint32
+	before          uint32 // what added was
 }
 
 func (h *history) add(span merge.Span) {
@@ -37,7 +39,8 @@ func (h *history) add(span merge.Span) {
 		h.pages = append(h.pages, page)
 	}
 	last := len(h.pages) - 1
-	h.spans = append(h.spans, keptSpan{span.From, span.To, h.firstPage + uint32(last), uint32(len(page)), uint32(len(span.Rows))})
+	h.spans = append(h.spans, keptSpan{span.From, span.To, h.firstPage + uint32(last), uint32(len(page)), uint32(len(span.Rows)), h.added})
+	h.added += uint32(len(span.Rows))
 	h.pages[last] = append(page, span.Rows...)
 }
 
@@ -58,17 +61,34 @@ func (s *stream) dropOldest() merge.Span {
 	return span
 }
 
-// keptAfter returns the kept spans beyond cursor, provided that the first of
-// them joins on. There may be holes further along.
-func (s *stream) keptAfter(cursor clock.Seq) []keptSpan {
+// beyond returns the kept spans that end beyond cursor.
+func (s *stream) beyond(cursor clock.Seq) []keptSpan {
 	// Followers are near the end, and a span has at least one change.
 	all := s.history.spans
 	near := all[len(all)-int(min(s.have-min(cursor, s.have), clock.Seq(len(all)))):]
-	near = near[sort.Search(len(near), func(i int) bool { return near[i].to > cursor }):]
-	if len(near) == 0 || near[0].from > cursor {
-		return nil
+	return near[sort.Search(len(near), func(i int) bool { return near[i].to > cursor }):]
+}
+
+// keptAfter returns the kept spans beyond cursor, provided that the first of
+// them joins on. There may be holes further along.
+func (s *stream) keptAfter(cursor clock.Seq) []keptSpan {
+	if kept := s.beyond(cursor); len(kept) > 0 && kept[0].from <= cursor {
+		return kept
 	}
-	return near
+	return nil
+}
+
+// historyBytesAfter weighs the changes beyond cursor that are kept one by one.
+func (s *stream) historyBytesAfter(cursor clock.Seq) (bytes int) {
+	if kept := s.beyond(cursor); len(kept) > 0 {
+		bytes = int(s.history.added - kept[0].before)
+	}
+	for _, u := range s.runs {
+		if u.to > cursor && u.isOneChange() {
+			bytes += u.size()
+		}
+	}
+	return bytes
 }
 
 // spansAfter is keptAfter, with the rows.

@@ -132,3 +132,33 @@ func TestRunsLeaveTheLoopTimeForLiveChanges(t *testing.T) {
 		t.Error("runs wait although nothing else does")
 	}
 }
+
+func TestADepotDoesNotSendEveryPieceToEveryNeighbour(t *testing.T) {
+	const pieces, bytes = 20, 100_000
+	path := hosttest.LEO
+	path.UplinkBytesPerSec /= 5
+	s := newSwarm(t, 1, 20, path, Config{})
+	s.backlog(pieces, bytes)
+	s.rings(4, s.nodes)
+	s.await(s.nodes, time.Minute)
+	if sent := s.nodes[0].Stats().BytesOut; sent > 3*pieces*bytes {
+		t.Errorf("it sent its backlog %.1f times", float64(sent)/(pieces*bytes))
+	}
+}
+
+func TestAFewHeavyChangesTravelAsTheirNetEffect(t *testing.T) {
+	for name, bytes := range map[string]int{"that fit a live frame": maxLiveBytes / 2, "that do not": 2 * maxLiveBytes} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 1, 2, hosttest.LEO, Config{})
+			source, asker := s.nodes[0], s.nodes[1]
+			for range 2 * heavyGap {
+				source.Publish([]merge.Span{source.blob(1, bytes)})
+			}
+			asker.join(source)
+			s.await(s.nodes, time.Minute)
+			if spans := asker.Stats().SpansIn; spans != 1 {
+				t.Errorf("they came as %d spans", spans)
+			}
+		})
+	}
+}

@@ -113,7 +113,7 @@ func (r *Relay) hole(t *tie) (at clock.Seq, next bool) {
 	if t.run.serves(at) {
 		at, hadRun = t.run.to, !t.run.short
 	}
-	for u := s.runAfter(at); u != nil && !r.fromTail(s, at, hadRun); u = s.runAfter(at) {
+	for u := r.nextRun(s, at, hadRun); u != nil && !r.fromTail(s, at, hadRun); u = r.nextRun(s, at, hadRun) {
 		at, hadRun = u.to, !u.short
 	}
 	if r.fromTail(s, at, hadRun) {

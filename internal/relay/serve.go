@@ -23,6 +23,10 @@ const (
 	rowsPerByte = 8
 	// longGap is how many small gaps make one that a run should close.
 	longGap = 4
+	// So do heavyGap changes that pass heavyGapBytes: each may be a thousand edits.
+	heavyGap, heavyGapBytes = 16, 1 << 20
+	// maxPutOff is the longest that a fetch gives way to those for runs that are rarer.
+	maxPutOff = 30 * time.Second
 	// keepGuessesFor is how long runs that nobody has asked for outlast the last fetch.
 	keepGuessesFor = time.Minute
 )
@@ -43,7 +47,7 @@ func (r *Relay) heedRequest(t *tie, request verb) (ok bool) {
 	default:
 		return false
 	}
-	t.cursor, t.notice, t.hadRun = t.has, verbNone, false
+	t.cursor, t.notice, t.hadRun, t.servedAt = t.has, verbNone, false, r.host.Now()
 	// A neighbour that has dropped a run at its swap may believe that it is only following.
 	if request == verbFollow && r.isLongGap(t.stream, max(t.has, r.cut[t.stream.writer])) {
 		t.notify(verbLapsed, feedNothing)
@@ -138,7 +142,7 @@ func (r *Relay) serveFetches(now time.Time) {
 		}
 	}
 	for r.uplink.hasSpare() {
-		p := r.nextInLine()
+		p := r.nextInLine(now)
 		if p == nil {
 			break
 		}
@@ -172,19 +176,38 @@ func (r *Relay) line() (fetches int) {
 	return fetches
 }
 
-// nextInLine returns the neighbour that has waited longest, of those that can be served now.
-func (r *Relay) nextInLine() (next *peer) {
+// nextInLine returns, of the neighbours that can be served now, the one that wants
+// what this node has sent least often, and then the one that has waited longest.
+// Sending each piece of a backlog to all in turn would keep them level, with nothing
+// to give one another. This way one gets ahead, and the others go to it.
+func (r *Relay) nextInLine(now time.Time) (next *peer) {
+	fewest := 0
 	for _, p := range r.peers {
-		if len(p.fetches) == 0 || p.waits || !r.inStep(p) || next != nil && next.turn <= p.turn {
+		if len(p.fetches) == 0 || p.waits || !r.inStep(p) {
 			continue
 		}
-		if r.host.Queued(p.link) >= p.room {
-			p.waits = true
-		} else {
-			next = p
+		if p.waits = r.host.Queued(p.link) >= p.room; p.waits {
+			continue
+		}
+		copies := -1
+		if p.sending == nil {
+			copies = r.copies(p.fetches[0], now)
+		}
+		if next == nil || copies < fewest || copies == fewest && p.turn < next.turn {
+			next, fewest = p, copies
 		}
 	}
 	return next
+}
+
+// copies counts how often the piece that a fetch needs next has been sent. A whole
+// backlog gains nothing by this, and counts as new. So does the piece for a fetch
+// that has waited long, which evidently has no other source.
+func (r *Relay) copies(t *tie, now time.Time) int {
+	if u := t.stream.runAfter(t.cursor); u != nil && r.isLongGap(t.stream, u.to) && now.Sub(t.servedAt) < maxPutOff {
+		return u.copies
+	}
+	return 0
 }
 
 // fromTail reports whether the changes beyond at should go one by one.
@@ -198,7 +221,18 @@ func (r *Relay) fromTail(s *stream, at clock.Seq, hadRun bool) bool {
 	return s.keptAfter(at) != nil && (hadRun || !r.isLongGap(s, at))
 }
 
-func (r *Relay) isLongGap(s *stream, at clock.Seq) bool { return s.have > at+longGap*r.cfg.SmallGap }
+func (r *Relay) isLongGap(s *stream, at clock.Seq) bool {
+	return s.have > at+longGap*r.cfg.SmallGap || s.have > at+heavyGap && s.historyBytesAfter(at) > heavyGapBytes
+}
+
+// nextRun returns the kept run that goes on from at. A change too large for a
+// live frame is kept as a run, but is history all the same: see fromTail.
+func (r *Relay) nextRun(s *stream, at clock.Seq, hadRun bool) *run {
+	if u := s.runAfter(at); u != nil && (!u.isOneChange() || hadRun || !r.isLongGap(s, at)) {
+		return u
+	}
+	return nil
+}
 
 // serveFetch sends one frame for the oldest fetches that can be served.
 func (r *Relay) serveFetch(p *peer) (sent int) {
@@ -220,12 +254,13 @@ func (r *Relay) serveFetch(p *peer) (sent int) {
 			break
 		}
 		if !t.run.serves(t.cursor) {
-			t.run = t.stream.runAfter(t.cursor)
+			t.run = r.nextRun(t.stream, t.cursor, t.hadRun)
 		}
 		if t.run == nil {
 			r.scan.wanted = true
 		} else if t.run.packed != nil {
 			p.sending, p.sentBytes = t, 0
+			t.run.copies++
 			return r.sendBatch(p) + r.sendChunk(p)
 		}
 	}
@@ -244,7 +279,7 @@ func (r *Relay) sendChunk(p *peer) (sent int) {
 		if t.run.serves(t.cursor) {
 			t.cursor, t.hadRun = t.run.to, !t.run.short
 		}
-		t.run, p.sending = nil, nil
+		t.run, t.servedAt, p.sending = nil, r.host.Now(), nil
 		if t.cursor >= t.stream.have {
 			t.notify(verbDone, feedLive)
 		}

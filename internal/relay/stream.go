@@ -25,9 +25,8 @@ type stream struct {
 	runs       []*run
 	tailNumber uint32 // its place in tail.streams, plus one
 
-	source    *tie // nil if nobody has been asked
-	askedAt   time.Time
-	askedFrom clock.Seq
+	source  *tie // nil if nobody has been asked
+	askedAt time.Time
 	// fedAt is when the source last brought a run. A large backlog is many.
 	fedAt time.Time
 	// former is the working source that was given up for this cheaper one, if any.
@@ -80,11 +79,12 @@ type tie struct {
 	isPending   bool // listed in peer.pending
 
 	// What it has asked for. It holds, or has been sent, everything up to cursor.
-	feed    feed
-	cursor  clock.Seq
-	run     *run // being sent, or set aside for this fetch by a scan
-	hadRun  bool // since it last asked
-	isReady bool // listed in peer.ready
+	feed     feed
+	cursor   clock.Seq
+	run      *run      // being sent, or set aside for this fetch by a scan
+	hadRun   bool      // since it last asked
+	servedAt time.Time // when it asked, or was last sent a run
+	isReady  bool      // listed in peer.ready
 }
 
 // shown is the last change that the neighbour shows.
@@ -183,7 +183,7 @@ func (t *tie) mention() {
 // ask makes t the stream's source.
 func (s *stream) ask(t *tie, fetch bool, now time.Time) {
 	s.leave()
-	s.source, s.fetching, s.askedAt, s.askedFrom = t, fetch, now, s.have
+	s.source, s.fetching, s.askedAt = t, fetch, now
 	s.distance = t.distance + t.peer.hop()
 	if fetch {
 		t.peer.fetching++

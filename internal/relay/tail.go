@@ -16,10 +16,13 @@ type run struct {
 	rows     string
 	packed   []byte
 	// short says that the store ended it early, and has another to follow it.
-	short bool
+	short  bool
+	copies int // that have been sent
 }
 
 func (u *run) serves(cursor clock.Seq) bool { return u != nil && u.from <= cursor && cursor < u.to }
+
+func (u *run) isOneChange() bool { return u.to == u.from+1 }
 
 // tail bounds what the streams keep in memory, by dropping the oldest. Runs have
 // a bound of their own, or live changes would flush them out within seconds.
