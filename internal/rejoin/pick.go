@@ -14,6 +14,8 @@ const (
 	// Receiving is the kernel's work, and gives way to nobody: a fetch that outran
 	// the builder would finish no sooner, and meanwhile take the core from clients.
 	lead = 2 * time.Second
+	// stock is enough work for the builder that no range is urgent.
+	stock = lead / 4
 	// pickAmong is how many ranges are compared to find a rare one.
 	pickAmong = 256
 	// hedgeAfter is the least that a request waits before a second source is asked.
@@ -33,16 +35,22 @@ func (f *fetch) ask() {
 	if f.wanted.empty() {
 		return
 	}
-	// If there is not room to ask all, fellow fetchers are spared: they are building too.
 	room := f.room()
-	for _, holders := range []bool{true, false} {
+	fill := func(holders bool) {
 		for _, s := range f.sources {
 			if s.hasManifest && s.hasAll == holders {
 				room -= f.askFor(s, min(room, s.window-len(s.requests)))
 			}
 		}
 	}
+	fill(true)
+	if !f.stocked() { // fellow fetchers are spared if they can be: they are building too
+		fill(false)
+	}
 }
+
+// stocked reports that enough has arrived to keep the builder busy for a while.
+func (f *fetch) stocked() bool { return time.Duration(len(f.arrivals))*f.buildTime > stock }
 
 // askFor asks s for up to n ranges, and returns how many.
 func (f *fetch) askFor(s *source, n int) int {
@@ -143,6 +151,9 @@ func (f *fetch) suits(s *source, rng int) bool {
 // a stalled link nor the slowest one holds up the end. Repeating every request
 // at the end would be simpler, but in a storm it takes uplink from the others.
 func (f *fetch) hedge(now time.Time) {
+	if f.stocked() {
+		return
+	}
 	for _, s := range f.sources {
 		if !s.hasManifest || len(s.requests) > 0 {
 			continue

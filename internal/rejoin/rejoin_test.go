@@ -350,3 +350,24 @@ func TestAFetchKeepsPaceWithASlowBuilder(t *testing.T) {
 	}
 	w.await(1, d)
 }
+
+func TestSourcesLeftIdleByASlowBuilderRepeatNothing(t *testing.T) {
+	w := newWorld(t, newHistory(shape{ranges: 1000, docsPerRange: 1, valueBytes: 100}, 1), hosttest.Config{Path: hosttest.LEO, JobTime: 200 * time.Millisecond})
+	for range 12 {
+		w.holder(1)
+	}
+	var crowd []*depot
+	for range 6 {
+		crowd = append(crowd, w.add(0))
+		crowd[len(crowd)-1].get(1)
+	}
+	w.await(1, crowd...)
+	var fetched, repeated int64
+	for _, d := range crowd {
+		stats := d.Stats()
+		fetched, repeated = fetched+stats.FetchedBytes, repeated+stats.DuplicateBytes
+	}
+	if repeated > fetched/100 {
+		t.Errorf("of %d bytes, %d came twice", fetched, repeated)
+	}
+}
