@@ -18,6 +18,8 @@ const (
 	// The scrub reads the disk at this average rate: a full depot in four hours.
 	scrubBytesPerSec = 100 << 10
 	minScrubPause    = 20 * time.Second
+	// maxScrubDelay is how long a fetch may hold it off. One that is cut off can last hours.
+	maxScrubDelay = 10 * time.Minute
 )
 
 // chore is a background job of which one runs at a time.
@@ -55,6 +57,8 @@ type chores struct {
 	// anchor covers all that rewrites the store's anchor: an adoption up to its
 	// swap, and the start and end of a repair.
 	anchor chore
+
+	stopScrub context.CancelFunc
 
 	oldHistory bool       // the log may hold what the epoch's cut covers
 	sweeping   []epoch.ID // being deleted: nobody may count on them
@@ -111,7 +115,33 @@ func (r *Replica) scrub(diskBytes int64) {
 	if c.ended.IsZero() && pause > 10*time.Minute {
 		c.ended = r.host.Now().Add(-pause / 2)
 	}
-	if c.ready(r) && r.host.Now().Sub(c.ended) > max(pause, minScrubPause) {
-		c.start(r, "verify the disk", r.store.Verify, nil)
+	// A scrub would halve a builder's share of the processor, and in a large swarm
+	// somebody is always scrubbing.
+	fetching := r.newest() != r.epoch && r.rejoin.Target() != (epoch.ID{}) && r.rejoin.Progress().Elapsed < maxScrubDelay
+	switch {
+	case fetching && c.running:
+		r.chores.stopScrub()
+	case !fetching && c.ready(r) && r.host.Now().Sub(c.ended) > max(pause, minScrubPause):
+		r.startScrub()
 	}
+}
+
+// startScrub starts one that is still due if it is stopped, after minScrubPause.
+func (r *Replica) startScrub() {
+	c := &r.chores.scrub
+	ctx, stop := context.WithCancel(context.Background())
+	r.chores.stopScrub = stop
+	lastEnded := c.ended
+	c.start(r, "verify the disk", func(node context.Context) error {
+		defer context.AfterFunc(node, stop)()
+		if err := r.store.Verify(ctx); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	}, func(error) {
+		if ctx.Err() != nil {
+			c.ended, c.notBefore = lastEnded, c.ended.Add(minScrubPause)
+		}
+		stop()
+	})
 }

@@ -174,3 +174,27 @@ func TestALargeOverlayHurriesOneCompaction(t *testing.T) {
 		t.Errorf("it made %d epochs, want one", made)
 	}
 }
+
+func TestAScrubGivesWayToARejoinAndIsStillDue(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, b, c := s[0], s[1], s[2]
+	c.world.Isolate(c.node)
+	c.await("it is offline", func() bool { return c.state == api.StateOffline })
+	for range 2 {
+		a.increment("k")
+		a.compactNow()
+		awaitCurrent(a, b)
+	}
+	scrub := &c.chores.scrub
+	c.await("it rests", func() bool { return !scrub.running })
+	lastEnded := scrub.ended
+	c.busyFor = 30 * time.Second
+	c.await("it scrubs", func() bool { return scrub.running })
+	c.busyFor = 0
+	c.world.Heal()
+	c.await("the scrub returns", func() bool { return !scrub.running })
+	if scrub.ended != lastEnded {
+		t.Error("the scrub went on beside the rejoin")
+	}
+	c.await("it scrubs to the end", func() bool { return scrub.ended != lastEnded })
+}
