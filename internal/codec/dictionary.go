@@ -32,8 +32,14 @@ type dictionary struct {
 	ends []uint16
 	// index is an open-addressed hash table of numbers plus one. Only encoders
 	// search, so only they build it. Invariant: it is at most half full.
+	// Above numberMask each holds a few bits of its item's hash: a link's turn comes
+	// so seldom that looking at the wrong item would mean two trips to memory.
 	index []uint16
 }
+
+const numberMask = 2*maxItems - 1
+
+func hashBits(hash uint64) uint16 { return uint16(hash>>48) &^ numberMask }
 
 func (d *dictionary) len() int { return len(d.ends) }
 
@@ -53,6 +59,7 @@ func (d *dictionary) add(item []byte) (added bool) {
 	if len(d.ends) == maxItems || d.text.Len()+len(item) > maxItemBytes {
 		*d = dictionary{}
 	}
+	d.text.Grow(len(item)) // it doubles, where Write would add a quarter and copy far more often
 	d.text.Write(item)
 	d.ends = append(d.ends, uint16(d.text.Len()))
 	return true
@@ -61,8 +68,9 @@ func (d *dictionary) add(item []byte) (added bool) {
 // intern returns the item's number if it was known, and otherwise adds it.
 func (d *dictionary) intern(item []byte) (n int, known bool) {
 	if mask := len(d.index) - 1; mask > 0 {
-		for i := int(xxh3.Hash(item)) & mask; d.index[i] != 0; i = (i + 1) & mask {
-			if n := int(d.index[i]) - 1; d.item(n) == string(item) {
+		hash := xxh3.Hash(item)
+		for i := int(hash) & mask; d.index[i] != 0; i = (i + 1) & mask {
+			if n := int(d.index[i]&numberMask) - 1; d.index[i]&^numberMask == hashBits(hash) && d.item(n) == string(item) {
 				return n, true
 			}
 		}
@@ -75,11 +83,12 @@ func (d *dictionary) intern(item []byte) (n int, known bool) {
 		d.index, first = make([]uint16, max(8, 4*len(d.index))), 0
 	}
 	for n, mask := first, len(d.index)-1; n < d.len(); n++ {
-		i := int(xxh3.HashString(d.item(n))) & mask
+		hash := xxh3.HashString(d.item(n))
+		i := int(hash) & mask
 		for d.index[i] != 0 {
 			i = (i + 1) & mask
 		}
-		d.index[i] = uint16(n + 1)
+		d.index[i] = hashBits(hash) | uint16(n+1)
 	}
 	return 0, false
 }
