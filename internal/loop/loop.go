@@ -143,7 +143,7 @@ func (l *Loop) Do(ctx context.Context, f func()) error {
 
 // Go implements [host.Host].
 func (l *Loop) Go(work func(context.Context), done func()) {
-	l.GoUrgently(func(ctx context.Context) { awaitInBackground(func() { work(pausing{ctx}) }) }, done)
+	l.GoUrgently(func(ctx context.Context) { awaitInBackground(func() { work(ctx) }) }, done)
 }
 
 // GoUrgently implements [host.Host].
@@ -171,7 +171,7 @@ func Aside[T any](ctx context.Context, f func(context.Context) (T, error)) (resu
 	select {
 	case asides <- struct{}{}:
 		defer func() { <-asides }()
-		awaitInBackground(func() { result, err = f(pausing{ctx}) })
+		awaitInBackground(func() { result, err = f(ctx) })
 		return result, err
 	case <-ctx.Done():
 		return result, ctx.Err()

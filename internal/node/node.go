@@ -166,9 +166,3 @@ func (n *Node) Compact(ctx context.Context) (api.Epoch, error) {
 		return api.Epoch{}, api.Errorf(api.CodeUnavailable, "%v", loop.ErrStopped)
 	}
 }
-
-// Write pauses background jobs.
-func (n *Node) Write(ctx context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error) {
-	defer loop.BeginWrite()()
-	return n.Front.Write(ctx, edits, idempotencyKey)
-}
