@@ -6,7 +6,7 @@
 On 60 one-core VMs, a returning depot's writes waited 1 to 3 s at p99.9 while it fetched its snapshot, and its reads 61 to 89 ms. Nearly every request of ten edits
 shares a document with the one before, so they go one at a time, and an average above 20 ms becomes a queue.
 
-**We could not reproduce it on one machine.** At full size on a pinned core, with a loop device for a disk and another program taking 30%, the worst write took 19 to 61 ms.
+**We could not reproduce it on one machine.** At full size on a pinned core, with a loop device for a disk and another program taking 30%, the worst write took 13 to 61 ms.
 That machine was shared, and the same rebuild took from 2.6 to 4.9 s of processor time. So the evidence is from the VMs' own traces and counters:
 
 - **The download took the core.** At 3 to 5 MB/s the tunnel had about 20% of it, the host about 15%, and the builder's own code 3 to 25%. Receiving is the kernel's work, which no
@@ -16,7 +16,7 @@ That machine was shared, and the same rebuild took from 2.6 to 4.9 s of processo
 - Waits for Go's scheduler came to under 10 ms in four seconds of requests, and for locks about 40 ms. We had suspected both.
 
 ## Four remedies in one round
-The twenty returning depots each ran a combination of four switches, so that every one was on in eight or ten of them. Their neighbours' build could not trade changes with theirs, by
+The twenty returning depots each ran a combination of four switches, so that every one was on in eight or ten of them. Those that stayed ran a build that could not trade changes with theirs, by
 mistake, so only the fetch counts. These VMs were faster than those above. Figures are geometric means over depots, from the start of the fetch to its end.
 
 | Off / on | Fetch, s | Write p99, ms | Worst write | Read p99 |

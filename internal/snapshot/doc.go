@@ -18,8 +18,8 @@
 //     leaves every snapshot either whole or absent.
 //   - Every read is checked. Bad bytes on disk are [vfs.ErrDamaged], and bad
 //     bytes from a peer are [ErrMismatch].
-//   - The package starts no goroutines and reads no clock. Long loops yield the
-//     processor about every millisecond.
+//   - The package starts no goroutines and reads no clock. Long loops check
+//     their context about every millisecond.
 //
 // The caller must close every Snapshot and Builder, and call [Shelf.Keep] from
 // time to time: nothing else frees disk space.
