@@ -19,7 +19,6 @@ import (
 	"tideline/internal/store"
 	"tideline/internal/vfs"
 	"tideline/internal/wire"
-	"tideline/internal/workload"
 )
 
 // backlog is what a node must take in when many depots return.
@@ -41,7 +40,7 @@ func newBacklog(b *testing.B, o *codectest.Outage, depots int) (k backlog) {
 		run.Writer += clock.WriterID(1 + i)
 		run.Rows = strings.NewReplacer(
 			string(wire.AppendUint64(nil, uint64(model.Writer))), string(wire.AppendUint64(nil, uint64(run.Writer))),
-			workload.Prefix(o.Depot), workload.Prefix(i),
+			"/lot-", fmt.Sprintf("/%03d-", i), // runs seldom share a key
 		).Replace(model.Rows)
 		packed, err := codec.Pack(run)
 		if err != nil {

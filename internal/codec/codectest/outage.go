@@ -12,9 +12,7 @@ import (
 
 // Outage makes the run of a depot that is cut off, with the real merge.
 type Outage struct {
-	// Depot is its number.
-	Depot int
-
+	depot int
 	work  *workload.Workload
 	docs  map[workload.Doc][]merge.Entry
 	clock clock.Vector
@@ -29,7 +27,7 @@ type Outage struct {
 func NewOutage(name string, depots int, seconds int64) *Outage {
 	spec := workload.Spec{Name: name, Seed: 7, Depots: depots, Docs: 600 * workload.FullDocs / depots, Rate: 600 * workload.FullRate / depots}
 	o := &Outage{
-		Depot: 421 % depots, work: must(workload.New(spec)),
+		depot: 421 % depots, work: must(workload.New(spec)),
 		docs: map[workload.Doc][]merge.Entry{}, clock: clock.Vector{importer: 600 * workload.FullDocs}, rand: rand.New(rand.NewPCG(7, 7)),
 	}
 	for ; o.next < seconds*int64(spec.Rate); o.next++ {
@@ -40,7 +38,7 @@ func NewOutage(name string, depots int, seconds int64) *Outage {
 	for doc, entries := range o.docs {
 		o.docs[doc] = merge.Fold(entries, o.clock, nil)
 	}
-	o.from = o.clock[Writer(o.Depot)]
+	o.from = o.clock[Writer(o.depot)]
 	return o
 }
 
@@ -62,7 +60,7 @@ func (o *Outage) Live(hours float64, gap func(*rand.Rand) float64) {
 	due := float64(20 * o.next)
 	for end := o.next + int64(hours*float64(o.work.WritesPerHour())); o.next < end; o.next++ {
 		due += gap(o.rand)
-		o.write(o.Depot, o.work.Write(o.Depot, o.next), int64(due+o.rand.ExpFloat64()))
+		o.write(o.depot, o.work.Write(o.depot, o.next), int64(due+o.rand.ExpFloat64()))
 	}
 }
 
@@ -79,10 +77,10 @@ func (o *Outage) Play(hours int64, netEffect bool) {
 		o.next += o.work.WritesPerHour()
 		var writes []workload.Write
 		for i := from; i < o.next; i++ {
-			writes = append(writes, o.work.Write(o.Depot, i))
+			writes = append(writes, o.work.Write(o.depot, i))
 		}
 		if netEffect {
-			writes = o.work.NetEffect(o.Depot, from, o.next)
+			writes = o.work.NetEffect(o.depot, from, o.next)
 		}
 		var lanes [8][]workload.Write
 		for _, w := range writes {
@@ -92,7 +90,7 @@ func (o *Outage) Play(hours int64, netEffect bool) {
 			lane := &lanes[turn%8]
 			n := min(100, len(*lane))
 			for _, w := range (*lane)[:n] {
-				o.write(o.Depot, w, millis)
+				o.write(o.depot, w, millis)
 			}
 			*lane, left, millis = (*lane)[n:], left-n, millis+o.rand.Int64N(8)
 		}
@@ -101,7 +99,7 @@ func (o *Outage) Play(hours int64, netEffect bool) {
 
 // Run is the net effect of what the depot wrote while it was cut off.
 func (o *Outage) Run() merge.Span {
-	writer, byKey := Writer(o.Depot), map[string][]merge.Entry{}
+	writer, byKey := Writer(o.depot), map[string][]merge.Entry{}
 	for doc, entries := range o.docs {
 		byKey[o.work.Key(doc)] = entries
 	}
@@ -118,13 +116,13 @@ func (o *Outage) Run() merge.Span {
 
 // Floor is the workload's own measure of the run's net change.
 func (o *Outage) Floor() int64 {
-	return o.work.NetChange([]workload.Stretch{{Depot: o.Depot, From: int64(o.from), To: o.next}}).Stamped
+	return o.work.NetChange([]workload.Stretch{{Depot: o.depot, From: int64(o.from), To: o.next}}).Stamped
 }
 
 // Before is the swarm's clock when the depot was cut off.
 func (o *Outage) Before() clock.Vector {
 	before := o.clock.Clone()
-	before[Writer(o.Depot)] = o.from
+	before[Writer(o.depot)] = o.from
 	return before
 }
 
