@@ -50,6 +50,7 @@ type block struct {
 type blockBuffers struct {
 	rows         []row
 	order, spare []place
+	millis       []int64
 	spelt        []byte
 	dots         []clock.Dot // backs a decoder's marks
 }

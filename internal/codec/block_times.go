@@ -20,15 +20,23 @@ func (b *block) times() {
 		pace pace
 	)
 	changes, time := uint64(0), int64(0)
+	// Rows are too large for the cache to hold them all, so only their times are visited out of order.
+	b.millis = b.millis[:0]
+	for i := range b.rows {
+		b.millis = append(b.millis, b.rows[i].Time)
+	}
 	for _, p := range b.bySeq() {
-		r, gap := &b.rows[p.row], p.changes-changes
+		t, gap := &b.millis[p.row], p.changes-changes
 		size, before := min(bits.Len64(gap), gapSizes-1), time
-		if !b.Flag(&same[size], r.Time == time) {
+		if !b.Flag(&same[size], *t == time) {
 			time += pace.guess(gap)
-			time += b.Signed(&miss[size], r.Time-time)
+			time += b.Signed(&miss[size], *t-time)
 		}
 		pace.learn(gap, time-before)
-		changes, r.Time = p.changes, time
+		changes, *t = p.changes, time
+	}
+	for i, t := range b.millis {
+		b.rows[i].Time = t
 	}
 }
 
