@@ -147,6 +147,11 @@ func (o *Overlay) Exhausted() bool {
 	return size.bytes >= o.opts.MemtableBytes || size.changes >= o.opts.MemtableChanges
 }
 
+// Memtables is about how many memtables so many bytes and rows would fill.
+func (o *Overlay) Memtables(bytes, rows int) float64 {
+	return max(float64(bytes)/float64(o.opts.MemtableBytes), float64(rows)/float64(o.opts.MemtableChanges))
+}
+
 // Share is the part of the memtable's rows, by size, that are one writer's.
 func (o *Overlay) Share(w clock.WriterID) float64 {
 	o.mu.Lock()

@@ -87,6 +87,9 @@ func (r *Replica) tendDisk() {
 	}
 	// A node that is catching up has better uses for its processor.
 	calm := r.newest() == r.epoch && r.caughtUp()
+	if c.checkpoint.ready(r) && r.store.SetAsideDue() {
+		c.checkpoint.start(r, "set the memtable aside", func(context.Context) error { return r.store.SetAside() }, nil)
+	}
 	if c.checkpoint.ready(r) && (r.store.CheckpointDue() || c.oldHistory && calm || now.Sub(c.checkpoint.ended) > checkpointEvery) {
 		c.oldHistory = false
 		c.checkpoint.start(r, "checkpoint the log", r.store.Checkpoint, nil)

@@ -105,7 +105,9 @@ func (k *backlog) measure(b *testing.B, restart bool) {
 		showing += processorTime(func() {
 			for _, packed := range k.packed {
 				check(takeIn(s, packed))
-				if memory = max(memory, s.Health().Overlay.MemBytes); s.CheckpointDue() {
+				if memory = max(memory, s.Health().Overlay.MemBytes); s.SetAsideDue() {
+					check(s.SetAside())
+				} else if s.CheckpointDue() {
 					check(s.Checkpoint(b.Context()))
 				}
 			}

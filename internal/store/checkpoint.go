@@ -11,17 +11,17 @@ import (
 	"tideline/internal/wal"
 )
 
-// frozen is what a checkpoint has set aside, and has yet to make durable.
+// frozen is what has been set aside, for a checkpoint to make durable.
 type frozen struct {
-	segment uint64
+	segment uint64 // the last of those that hold it
 	own     []merge.Span
 }
 
-// CheckpointDue reports whether the memtable is full, or the log has failed.
+// CheckpointDue reports whether the log has failed, or a memtable must be flushed.
 func (s *Store) CheckpointDue() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.failure != nil || s.overlay.Full() || s.overlay.Stats().Frozen > 0
+	return s.failure != nil || (s.overlay.Full() || s.overlay.Stats().Frozen > 0) && !s.flushCanWait()
 }
 
 // Checkpoint moves all that the log holds to the overlay's tables, the ledger
@@ -30,6 +30,7 @@ func (s *Store) CheckpointDue() bool {
 func (s *Store) Checkpoint(ctx context.Context) error {
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
+	rested := s.takeRespite(false)
 	// The anchor goes first: it may record damage, of which a flush wipes the signs.
 	if s.anchorStale {
 		a := s.anchored()
@@ -38,8 +39,11 @@ func (s *Store) Checkpoint(ctx context.Context) error {
 		}
 		s.anchorStale = false
 	}
-	if err := s.flush(ctx); err != nil { // what an earlier call left
-		return err
+	// What a failed call left comes next, or each try would freeze one more memtable.
+	if !rested {
+		if err := s.flush(ctx); err != nil {
+			return err
+		}
 	}
 	if err := s.freeze(); err != nil {
 		return err
@@ -62,7 +66,10 @@ func (s *Store) freeze() error {
 	s.applyMu.Lock()
 	s.overlay.Freeze(segment)
 	s.receipts.Freeze(segment)
-	s.unflushed = &frozen{segment, s.own}
+	if s.unflushed == nil {
+		s.unflushed = new(frozen)
+	}
+	*s.unflushed = frozen{segment, append(s.unflushed.own, s.own...)}
 	s.log, s.segment, s.own = next, segment+1, nil
 	s.applyMu.Unlock()
 	// The next write may build on a remote change at the end of the old segment.
@@ -139,13 +146,13 @@ func (s *Store) Merge(ctx context.Context) error { return s.overlay.Merge(ctx) }
 // have been stopped, and clients still get their share.
 func (s *Store) congested() bool {
 	const clientsShare = 1.0 / 8
-	return s.overlay.Exhausted() && s.overlay.Stats().Frozen > 0 && s.overlay.Share(s.cfg.Writer) >= clientsShare
+	return s.overlay.Exhausted() && s.backedUp() && s.overlay.Share(s.cfg.Writer) >= clientsShare
 }
 
 // Crowded comes sooner, and asks the caller to hold back large spans. They can
 // wait, and runs that piled up in one memtable would be passed on as one, which
 // would grow at each hop.
-func (s *Store) Crowded() bool { return s.overlay.Full() && s.overlay.Stats().Frozen > 0 }
+func (s *Store) Crowded() bool { return s.overlay.Full() && s.backedUp() }
 
 // congestedForPeers leaves live changes some room in a crowded store.
-func (s *Store) congestedForPeers() bool { return s.overlay.Overfull() && s.overlay.Stats().Frozen > 0 }
+func (s *Store) congestedForPeers() bool { return s.overlay.Overfull() && s.backedUp() }

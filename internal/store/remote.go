@@ -64,6 +64,7 @@ func (s *Store) applySome(spans []merge.Span) error {
 	}
 	err := s.overlay.Apply(spans)
 	s.applyMu.Unlock()
+	s.earnRespite(spans)
 	s.cfg.Applied(spans)
 	return err
 }

@@ -8,8 +8,9 @@
 //   - swapping to a new epoch copies nothing. The overlay keeps whatever lies
 //     beyond the new cut, whoever wrote it, and that is the whole of replay.
 //
-// The store starts no goroutines. Its owner runs [Store.Sync], [Store.Checkpoint]
-// and [Store.Merge] when they are due, and decides when to swap and to repair.
+// The store starts no goroutines. Its owner runs [Store.Sync], [Store.SetAside],
+// [Store.Checkpoint] and [Store.Merge] when they are due, and decides when to swap
+// and to repair.
 //
 // Lock order: checkpointMu, commitMu, applyMu, mu.
 package store
@@ -92,6 +93,7 @@ type Store struct {
 	failedIn    uint64
 	unpublished []merge.Span // own changes that [Store.TakeOwn] has yet to return
 	alarms      []string
+	respite     respite
 }
 
 // View returns what clients may read now. The caller must close it.
