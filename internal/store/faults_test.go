@@ -103,6 +103,27 @@ func TestABadDiskRefusesWritesUntilItIsWell(t *testing.T) {
 	}
 }
 
+// A record whose own fsync never came has no splint and no mark. If it rots, it passes
+// for a tear, so a restart's finding it in the log is no ground to acknowledge it.
+func TestAWriteInDoubtIsAcknowledgedOnlyOnceItIsSafe(t *testing.T) {
+	d := newDepot(t, 1)
+	d.mustMove(0)
+	d.disk.FailAt(2) // after the record
+	if _, err := d.move(1); !errors.Is(err, store.ErrDisk) {
+		t.Fatalf("the write got %v", err)
+	}
+	d.disk.SetCapacity(d.disk.Used())
+	d.open()
+	d.wantMoves(2)
+	if _, err := d.move(1); !errors.Is(err, store.ErrDisk) {
+		t.Fatalf("sent again before a checkpoint, it got %v", err)
+	}
+	d.disk.SetCapacity(0)
+	noError(t, d.Checkpoint(t.Context()))
+	d.mustMove(1)
+	d.wantMoves(2)
+}
+
 // stubborn is a disk that will not delete the log.
 type stubborn struct {
 	vfs.FS

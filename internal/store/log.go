@@ -88,10 +88,7 @@ func readLogged(r *wire.Reader) merge.Span {
 
 // appendLocked writes a record without syncing it. The caller holds commitMu or applyMu.
 func (s *Store) appendLocked(encoded []byte) error {
-	s.mu.Lock()
-	failure := s.failure
-	s.mu.Unlock()
-	if failure != nil {
+	if failure := s.failed(); failure != nil {
 		return failure
 	}
 	if err := s.log.Append(encoded); err != nil {
@@ -99,6 +96,13 @@ func (s *Store) appendLocked(encoded []byte) error {
 	}
 	s.unsynced.Store(true)
 	return nil
+}
+
+// failed returns why nothing may be logged, if that is so.
+func (s *Store) failed() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.failure
 }
 
 // fail stops all logging because of an error in a segment.

@@ -62,6 +62,11 @@ func (st *stage) add(w *write) error {
 			if earlier.Request != uint32(w.request) {
 				return api.Errorf(api.CodeIdempotencyMismatch, "this Idempotency-Key was used for a different request")
 			}
+			// An earlier start's write may have been in doubt, with a record that could rot
+			// unnoticed. Only this start's first checkpoint makes it safe to acknowledge.
+			if failure := st.store.failed(); failure != nil && earlier.Change.Writer != st.store.cfg.Writer {
+				return failure
+			}
 			w.receipt.Change, w.receipt.Version = earlier.Change, earlier.Version
 			return nil
 		}
