@@ -70,12 +70,15 @@ func (k *keyIndex) warm(rows []row) {
 	if len(k.text) == 0 {
 		return
 	}
+	var buckets [warmKeys]uint64
+	for i := range rows {
+		buckets[i] = k.buckets[rows[i].hash&uint32(len(k.buckets)-1)]
+	}
 	var found [warmKeys]uint32
 	for i := range rows {
-		found[i] = uint32(k.buckets[rows[i].hash&uint32(len(k.buckets)-1)])
-	}
-	for i := range rows {
-		found[i] = k.chains[max(found[i], 1)-1].key.at
+		if b := buckets[i]; b != 0 && uint32(b>>32) == rows[i].hash { // a new key needs no more
+			found[i] = k.chains[uint32(b)-1].key.at
+		}
 	}
 	var sum byte
 	for i := range rows {

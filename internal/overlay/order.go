@@ -46,6 +46,9 @@ func (k *keyIndex) order() {
 
 func (t keyText) merge(a, b []listedKey) []listedKey {
 	out := make([]listedKey, 0, len(a)+len(b))
+	if t.at(a[len(a)-1].key) < t.at(b[0].key) { // as a run's keys are
+		return append(append(out, a...), b...)
+	}
 	for len(a) > 0 && len(b) > 0 {
 		if t.at(a[0].key) < t.at(b[0].key) {
 			out, a = append(out, a[0]), a[1:]
