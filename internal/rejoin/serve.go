@@ -99,7 +99,7 @@ func (r *Rejoin) read() {
 		return
 	}
 	for i, c := range r.fetchers {
-		if c.offer != nil && c.offer.unopened {
+		if c.offer != nil && (c.offer.unopened || r.replaced(c.offer)) {
 			r.open(c.offer)
 			return
 		}
@@ -108,6 +108,12 @@ func (r *Rejoin) read() {
 			return
 		}
 	}
+}
+
+// replaced reports that an offer's copy is damaged, and that a fold has made a sound
+// one since. If no other node has it, the fetchers would keep the old one open for ever.
+func (r *Rejoin) replaced(o *offer) bool {
+	return o.snap != nil && o.snap.Damaged() && r.shelf.Sound(o.id)
 }
 
 func (r *Rejoin) open(o *offer) {
