@@ -148,6 +148,20 @@ func TestDamageIsNotPassedOn(t *testing.T) {
 	w.await(3, d)
 }
 
+func TestASourceServesTheCopyThatReplacedItsDamagedOne(t *testing.T) {
+	w := smallWorld(t, slow)
+	source, d := w.holder(1), w.add(0)
+	source.damage(1)
+	d.get(1)
+	w.until("the source meets the damage", func() bool { return !source.shelf.Sound(w.ids[1]) })
+	w.makeFirst(source.shelf).Close()
+	// It must not wait for this fetcher to leave: another may always have come by then.
+	if w.Run(time.Second); source.fetchers[0].offer.snap.Damaged() {
+		t.Error("the damaged copy is still on offer")
+	}
+	w.await(1, d)
+}
+
 func TestADamagedBaseIsFetchedAround(t *testing.T) {
 	w := smallWorld(t, slow)
 	w.holder(3)

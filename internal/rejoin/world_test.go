@@ -30,6 +30,8 @@ type history struct {
 	ids   []epoch.ID // by number; ids[0] is the empty disk
 	disks []*vfs.Mem
 	opts  snapshot.Options
+	// makeFirst puts epoch 1 on a shelf, as a fold would: with no help from a peer.
+	makeFirst func(*snapshot.Shelf) *snapshot.Snapshot
 }
 
 type shape struct {
@@ -72,12 +74,16 @@ func newHistory(s shape, epochs int) *history {
 		Layout:     snapshot.Layout{BlockDocs: 2, RangeBlocks: 1 << 20, RangeBytes: s.docsPerRange * s.valueBytes * 4 / 3},
 		BatchBytes: 4 * s.docsPerRange * s.valueBytes,
 	}
+	h.makeFirst = func(shelf *snapshot.Shelf) *snapshot.Snapshot {
+		random.Seed([32]byte{})
+		return must(shelf.Import(ctx, epoch.Hash{1}, changes(0), clock.Vector{writer: 1}, nil))
+	}
 	disk := vfs.NewMem(1)
 	shelf := must(snapshot.OpenShelf(disk, "shelf", h.opts))
 	var snap *snapshot.Snapshot
 	for n := range epochs {
 		if cut := (clock.Vector{writer: clock.Seq(n + 1)}); n == 0 {
-			snap = must(shelf.Import(ctx, epoch.Hash{1}, changes(n), cut, nil))
+			snap = h.makeFirst(shelf)
 		} else {
 			snap = must(shelf.Fold(ctx, snap, changes(n), cut, nil))
 		}
