@@ -90,21 +90,9 @@ var steps = func() (s [96]int32) {
 // mostLean keeps either outcome possible.
 const mostLean = 1<<15 - 32
 
-// split is the part of a width that stands for yes.
-func (f *Flag) split(width uint32) uint32 {
-	return uint32(uint64(width) * uint64(int32(f.lean)+1<<15) >> 16)
-}
-
-func (f *Flag) learn(toward int32) {
-	f.lean += int16(((toward-int32(f.lean))*steps[f.seen] + 1<<14) >> 15)
-	if int(f.seen) < len(steps)-1 {
-		f.seen++
-	}
-}
-
 // Flag codes a yes or no.
 func (c *Coder) Flag(f *Flag, yes bool) bool {
-	split := f.split(c.width)
+	split := uint32(uint64(c.width) * uint64(int32(f.lean)+1<<15) >> 16)
 	if c.decoding {
 		yes = c.window-c.low <= split
 	}
@@ -113,7 +101,10 @@ func (c *Coder) Flag(f *Flag, yes bool) bool {
 		low, width, toward = c.low, split, mostLean
 	}
 	c.low, c.width = low, width
-	f.learn(toward)
+	f.lean += int16(((toward-int32(f.lean))*steps[f.seen] + 1<<14) >> 15)
+	if int(f.seen) < len(steps)-1 {
+		f.seen++
+	}
 	if low^(low+width) < 1<<24 {
 		c.shift()
 	}

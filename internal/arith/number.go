@@ -51,9 +51,6 @@ func (c *Coder) length(m *Number, length uint64) uint64 {
 // tree codes the lowest n bits of v, highest first, each with the odds that
 // go with those before it.
 func (c *Coder) tree(flags []Flag, n uint, v uint64) uint64 {
-	if c.decoding {
-		return c.readTree(flags, n)
-	}
 	node := uint64(1)
 	for i := n; i > 0; i-- {
 		var bit uint64
@@ -62,26 +59,6 @@ func (c *Coder) tree(flags []Flag, n uint, v uint64) uint64 {
 		}
 		node = node<<1 | bit
 	}
-	return node - 1<<n
-}
-
-// readTree is a decoder's tree, with [Coder.Flag] written out. These bits are most
-// of a message, and the processor cannot guess them, so it takes no branch on one.
-func (c *Coder) readTree(flags []Flag, n uint) uint64 {
-	node, low, width := uint64(1), c.low, c.width
-	for range n {
-		f := &flags[node]
-		split := f.split(width)
-		no := uint32((int64(split) - int64(c.window-low)) >> 63) // all ones, or zero
-		low, width = low+(split+1)&no, split+(width-2*split-1)&no
-		f.learn(mostLean - int32(2*mostLean&no))
-		if node = node<<1 | uint64(^no&1); low^(low+width) < 1<<24 {
-			c.low, c.width = low, width
-			c.shift()
-			low, width = c.low, c.width
-		}
-	}
-	c.low, c.width = low, width
 	return node - 1<<n
 }
 
