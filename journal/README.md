@@ -42,5 +42,6 @@ of writing, mostly on a shared machine; the [README](../README.md) has the curre
 | 35 | [Giving up on evidence](35-giving-up-on-evidence.md) | why no length of wait was right |
 | 36 | [A pool of one](36-a-pool-of-one.md) | an increment that left its writer's quarantine entry |
 | 38 | [Sharing out the scanning](38-sharing-the-scanning.md) | why depots that stayed in touch were slowest |
+| 39 | [Taking in a backlog](39-taking-in-a-backlog.md) | logging runs packed, putting flushes off, and a coder that would go no faster |
 | 40 | [A core with nothing to spare](40-a-core-with-nothing-to-spare.md) | why a fetch should not outrun its builder, and a cheaper fsync |
 | 42 | [Pieces in a pipeline](42-pieces-in-a-pipeline.md) | why fairness kept a large backlog from spreading |
