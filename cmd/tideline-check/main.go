@@ -38,6 +38,8 @@ func localCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "local", Short: "Start a swarm, mistreat it under load, and check the record", Args: cobra.NoArgs}
 	site, load := siteFlags(cmd), loadFlags(cmd)
 	cmd.Flags().BoolVar(&site.Rot, "rot", false, "harm the disk only by one bit in an offline node's log, which must cost nothing")
+	cmd.Flags().StringVar(&site.Story, "story", "", "in place of random faults, have depots return with long backlogs: glimpse or convoy")
+	cmd.MarkFlagsMutuallyExclusive("rot", "story")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return inFolder(site, func() error {
 			err := load.recordAndVerify(cmd.OutOrStdout(), filepath.Join(site.Dir, "record.jsonl"), func(opts blackbox.Options) error {
@@ -125,6 +127,7 @@ func loadFlags(cmd *cobra.Command) *load {
 	cmd.Flags().IntVar(&l.seconds, "seconds", 30, "how long the load lasts")
 	cmd.Flags().DurationVar(&l.Pause, "pause", 20*time.Millisecond, "each client's mean pause between steps")
 	cmd.Flags().BoolVar(&l.Crowd, "crowd", false, "add clients that all write one field and one counter, and create and delete the same keys")
+	cmd.Flags().BoolVar(&l.Tally, "tally", false, "add clients that increment one counter through several epochs, while another deletes its document")
 	return l
 }
 

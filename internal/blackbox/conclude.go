@@ -14,7 +14,7 @@ import (
 	"tideline/internal/history"
 )
 
-// operatedEntries bounds the quarantine entries that a round retries or discards.
+// operatedEntries bounds the quarantine entries of each family that a round retries or discards.
 const operatedEntries = 40
 
 // conclude lets the swarm converge, reads all of it, plays the operator, and
@@ -73,16 +73,17 @@ func (s *session) reconnected(ctx context.Context) error {
 }
 
 // alike returns an error unless all nodes are current, with one epoch and one clock.
-func (s *session) alike(ctx context.Context) error {
-	all := s.statuses(ctx)
+func (s *session) alike(ctx context.Context) error { return sameStatus(s.statuses(ctx)) }
+
+func sameStatus(all []reply) error {
 	same := true
 	var summary []string
-	for node, st := range all {
+	for _, st := range all {
 		if !st.ok() || st.Epoch == nil || st.Stale == nil {
 			return fmt.Errorf("no status: %v", st.Call)
 		}
 		same = same && !*st.Stale && *st.Epoch == *all[0].Epoch && st.Clock == all[0].Clock
-		summary = append(summary, fmt.Sprintf("node %d is %s in epoch %d with clock %s and alarms %v", node, st.State, st.Epoch.Number, st.Clock, st.Alarms))
+		summary = append(summary, fmt.Sprintf("node %d is %s in epoch %d with clock %s and alarms %v", st.Node, st.State, st.Epoch.Number, st.Clock, st.Alarms))
 	}
 	if !same {
 		return errors.New(strings.Join(summary, "; "))
@@ -155,12 +156,13 @@ func (s *session) listing(ctx context.Context, node int, path string) (pages []r
 
 // operate discards some edits that raced a delete, and retries others at two nodes at once.
 func (r *round) operate(ctx context.Context, entries []history.Entry) {
-	rnd, done := r.newRand(), 0
+	rnd, done := r.newRand(), map[history.Family]int{}
 	for _, e := range entries {
-		if !strings.HasPrefix(e.Key, r.key(history.Doomed, "")) || done == operatedEntries {
+		family := r.run.Family(e.Key)
+		if family != history.Doomed && family != history.Tally || done[family] == operatedEntries {
 			continue
 		}
-		done++
+		done[family]++
 		nodes := rnd.Perm(len(r.run.Nodes))
 		switch rnd.IntN(4) {
 		case 0: // left for the compaction to carry along

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,6 +29,7 @@ type Site struct {
 	CPUs      []int         // if set, each node is held to one of these in turn
 	RoundTrip time.Duration // between nodes
 	Rot       bool          // makes history.Rot the fault of a round's disk, whatever the seed
+	Story     string        // if set, "glimpse" or "convoy", which takes the place of a round's random faults
 }
 
 func (site Site) start(ctx context.Context) (*swarm.Swarm, []string, error) {
@@ -56,14 +58,21 @@ func (site Site) start(ctx context.Context) (*swarm.Swarm, []string, error) {
 // and paused, and one has its disk tampered with. A node that exits unasked, or
 // does not come back, is an error.
 func Local(ctx context.Context, site Site, opts Options) error {
+	if _, ok := stories[site.Story]; !ok && site.Story != "" {
+		return fmt.Errorf("there is no story called %q", site.Story)
+	}
 	s, urls, err := site.start(ctx)
 	if err != nil {
 		return err
 	}
 	defer s.Close()
 	n := &nemesis{round: newRound(history.Run{Seed: opts.Seed, Nodes: urls}, opts), swarm: s, nodes: s.Nodes(), site: site}
-	err = n.play(ctx, func(load context.Context) error { return n.mistreat(ctx, load) })
-	return errors.Join(err, n.crashes())
+	mistreat := n.mistreat
+	if site.Story != "" {
+		n.hauling, mistreat = make([]atomic.Bool, len(urls)), n.tell
+	}
+	err = n.play(ctx, func(load context.Context) error { return mistreat(ctx, load) })
+	return errors.Join(err, n.crashes(), n.unmet)
 }
 
 // A nemesis strikes links, processes and a disk, each on a schedule of its own.
@@ -72,6 +81,7 @@ type nemesis struct {
 	swarm *swarm.Swarm
 	nodes []*swarm.Node
 	site  Site
+	unmet error // a failure that is no reason to forgo the audit
 
 	// The disk's turn takes both locks, in this order, to keep the others away.
 	links, processes sync.Mutex
@@ -112,16 +122,24 @@ func (n *nemesis) crashes() error {
 
 // cut parts the nodes from the rest, until the function returned is first called.
 func (n *nemesis) cut(indexes ...int) (heal func()) {
-	var nodes []*swarm.Node
+	fault := n.sever(indexes)
+	return sync.OnceFunc(func() {
+		n.finish(fault)
+		n.swarm.Heal(n.pick(indexes)...)
+	})
+}
+
+// sever begins a cut, which the caller must finish before it heals the nodes.
+func (n *nemesis) sever(indexes []int) *history.Fault {
+	n.swarm.Cut(n.pick(indexes)...)
+	return &history.Fault{Kind: history.Cut, Nodes: indexes, Span: history.Span{Start: n.now()}}
+}
+
+func (n *nemesis) pick(indexes []int) (nodes []*swarm.Node) {
 	for _, i := range indexes {
 		nodes = append(nodes, n.nodes[i])
 	}
-	n.swarm.Cut(nodes...)
-	fault := &history.Fault{Kind: history.Cut, Nodes: indexes, Span: history.Span{Start: n.now()}}
-	return sync.OnceFunc(func() {
-		n.finish(fault)
-		n.swarm.Heal(nodes...)
-	})
+	return nodes
 }
 
 func (n *nemesis) finish(fault *history.Fault) {
@@ -167,6 +185,11 @@ func (n *nemesis) strike(ctx context.Context, rnd *rand.Rand) error {
 	case 3:
 		fault.Nodes = victims
 	}
+	return n.restart(ctx, fault, outage)
+}
+
+// restart kills the fault's nodes, and has them serve again after the outage.
+func (n *nemesis) restart(ctx context.Context, fault *history.Fault, outage time.Duration) error {
 	for _, i := range fault.Nodes {
 		n.nodes[i].Kill()
 	}

@@ -15,6 +15,10 @@ import (
 
 const (
 	writersPerNode = 2
+	// The crowd has the two places after those writers, and these the next.
+	tallier, hauler = writersPerNode + 2, writersPerNode + 3
+
+	maxBatch = 1000
 	// comeBackWithin bounds the wait for nodes to be started and reconnected.
 	// The promised minute of convergence only begins after it.
 	comeBackWithin = 3 * time.Minute
@@ -26,6 +30,7 @@ type Options struct {
 	Length time.Duration // of the load
 	Pause  time.Duration // each client's mean pause between steps
 	Crowd  bool          // adds clients that all write one Hot key, and a few Churn keys
+	Tally  bool          // adds clients that increment Tally keys, delete them, and retry their entries
 	Token  string        // an admin token, if the nodes want one
 	Record io.Writer     // receives the record
 }
@@ -48,7 +53,9 @@ type round struct {
 	opts      Options
 	loadBegan time.Duration
 	streams   atomic.Uint64 // random streams handed out
-	deleting  sync.Map      // the Doomed keys that have their one deleter
+	deleting  sync.Map      // the Doomed and Tally keys that have their one deleter
+	quiet     sync.RWMutex  // each step of the load holds it for reading, so that a lull can stop them all
+	hauling   []atomic.Bool // by node: whether it is building up a backlog. Nil in a round with no cargo
 
 	load, writing context.Context // the first ends the load; the second, its last retries
 	crews         []crew          // by node
@@ -97,6 +104,10 @@ func (r *round) play(ctx context.Context, mistreat func(load context.Context) er
 		r.hire(node)
 		rnd := r.newRand()
 		others.Go(func() { r.browse(node, rnd) })
+		if r.hauling != nil {
+			rnd := r.newRand()
+			others.Go(func() { r.inspect(node, rnd) })
+		}
 	}
 	rnd := r.newRand()
 	others.Go(func() { r.compactOften(rnd) })
@@ -116,7 +127,7 @@ func (r *round) play(ctx context.Context, mistreat func(load context.Context) er
 	return ctx.Err()
 }
 
-// prepare creates the Hold and Doomed keys, once the watches are open, and waits until all nodes have them.
+// prepare creates the Hold, Doomed and Tally keys, once the watches are open, and waits until all nodes have them.
 func (r *round) prepare(ctx context.Context, watches []*watch) error {
 	ctx, cancel := context.WithTimeout(ctx, comeBackWithin)
 	defer cancel()
@@ -131,7 +142,10 @@ func (r *round) prepare(ctx context.Context, watches []*watch) error {
 		for _, family := range []history.Family{history.Hold, history.Doomed} {
 			edits = append(edits, object{"op": "put", "key": r.slotKey(family, slot), "doc": object{"base": true}})
 		}
-		if len(edits) == 1000 || slot == r.lastSlot() {
+		if r.opts.Tally && slot%slotsPerTallyKey == 0 {
+			edits = append(edits, object{"op": "put", "key": r.slotKey(history.Tally, slot/slotsPerTallyKey), "doc": object{"base": true}})
+		}
+		if len(edits) > maxBatch-3 || slot == r.lastSlot() {
 			if reply := setup.write(ctx, http.MethodPost, "/v1/batch", object{"edits": edits}, nil); !reply.ok() {
 				return fmt.Errorf("create the contested keys: %v", reply.Call)
 			}
@@ -168,9 +182,10 @@ func (r *round) mayDelete(key string) bool {
 }
 
 func (r *round) newWriter(node, i int) *writer {
-	name := fmt.Sprintf("n%d.%d%c", node, r.crews[node].life, 'a'+i)
-	return &writer{round: r, name: name, node: node, rand: r.newRand(), raced: map[string]bool{}}
+	return &writer{round: r, name: writerName(node, r.crews[node].life, i), node: node, rand: r.newRand(), raced: map[string]bool{}}
 }
+
+func writerName(node, life, i int) string { return fmt.Sprintf("n%d.%d%c", node, life, 'a'+i) }
 
 // hire starts new writers, with new keys of their own, on a node that has none.
 func (r *round) hire(node int) {
@@ -187,6 +202,14 @@ func (r *round) hire(node int) {
 		hammerer, churner := r.newWriter(node, writersPerNode), r.newWriter(node, writersPerNode+1)
 		c.working.Go(func() { hammerer.work(r.load, giveUp, hammerer.hammer) })
 		c.working.Go(func() { churner.work(r.load, giveUp, churner.churn) })
+	}
+	if r.opts.Tally {
+		w := r.newWriter(node, tallier)
+		c.working.Go(func() { w.work(r.load, giveUp, w.tally) })
+	}
+	if r.hauling != nil {
+		w := r.newWriter(node, hauler)
+		c.working.Go(func() { w.work(r.load, giveUp, w.haul) })
 	}
 }
 
@@ -221,9 +244,11 @@ func (r *round) compactOften(rnd *rand.Rand) {
 	defer asking.Wait()
 	for sleep(r.load, between(rnd, 200*time.Millisecond, 2*time.Second)) {
 		nodes := rnd.Perm(len(r.run.Nodes))
+		r.quiet.RLock()
 		for _, node := range nodes[:min(len(nodes), 1+rnd.IntN(3))] {
 			asking.Go(func() { r.do(r.load, history.Call{Node: node, Method: http.MethodPost, Path: "/v1/epochs"}) })
 		}
+		r.quiet.RUnlock()
 	}
 }
 

@@ -37,7 +37,9 @@ type writer struct {
 // work takes steps at random until stop ends. It sees the last write through until giveUp ends.
 func (w *writer) work(stop, giveUp context.Context, steps ...func(context.Context)) {
 	for sleep(stop, w.pace(w.rand)) && giveUp.Err() == nil {
+		w.quiet.RLock()
 		steps[w.rand.IntN(len(steps))](giveUp)
+		w.quiet.RUnlock()
 	}
 }
 

@@ -28,6 +28,7 @@ const (
 	Idempotent         Promise = "idempotent-retries"
 	RetriedOnce        Promise = "retried-once"
 	NoSilentGap        Promise = "no-silent-gap"
+	UnsharedCounted    Promise = "unshared-counted"
 	Converges          Promise = "converges"
 	WellFormed         Promise = "well-formed"
 )
@@ -36,7 +37,7 @@ const (
 var Promises = []Promise{
 	NothingLost, NothingInvented, NoNeedlessHoldback, RacesQuarantined, OneSuccessor, EpochsAdvance,
 	NoMixedEpochs, StaleMarked, KeepsServing, EmptyDiskJoins, ReadYourWrites, BatchesAtomic, OneClaimStands, FinalIsFinal,
-	Idempotent, RetriedOnce, NoSilentGap, Converges, WellFormed,
+	Idempotent, RetriedOnce, NoSilentGap, UnsharedCounted, Converges, WellFormed,
 }
 
 // examplesShown bounds the violations that a report prints for each promise.
@@ -59,6 +60,9 @@ func Check(rec *Record) *Report {
 	h.checkStaleness()
 	h.checkRetries()
 	h.checkRegisters()
+	h.checkListings()
+	h.checkScrapes()
+	h.checkLulls()
 	settled, closing := h.checkConvergence(Settled), h.checkConvergence(Closing)
 	if settled != nil {
 		h.checkRaces(settled)

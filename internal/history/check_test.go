@@ -12,6 +12,7 @@ var (
 	aHolds   = doc("claim/k", `{"holder":"a"}`, `"quarantined":["e"]`)
 	bLost    = entry("claim/k", "lost-claim", `{"holder":"b"}`)
 	bDeleted = entry("doomed/k", "deleted", `{"b":1}`)
+	pooled   = entry("tally/k", "deleted", `{"total":6,"b":2,"c":4}`)
 	one, two = doc("own/k", `{"n":1}`), doc("own/k", `{"n":2}`)
 )
 
@@ -249,6 +250,56 @@ var stories = []struct {
 		s.end(one, "")
 		scan := s.Calls[len(s.Calls)-3]
 		scan.Answer = []byte(strings.Replace(string(scan.Answer), one, pick(bad, one, ""), 1))
+	}},
+	{"a node counts as shared a write that nobody else has", UnsharedCounted, func(s *story, bad bool) {
+		s.patch(0, "own/k", `{"n":1}`)
+		s.patch(0, "own/k", `{"n":2}`) // change 1 of writer 0
+		s.Scrapes = append(s.Scrapes, &Scrape{Span: s.tick()})
+		s.now += showLoggedWithin
+		s.call(1, "GET", "/v1/status", 200, `"applied":{}`)
+		s.call(2, "GET", "/v1/status", 200, pick(bad, `"applied":{"0":1}`, `"applied":{}`))
+		s.end(two, "")
+	}},
+	{"the majority does not converge while a node is away", Converges, func(s *story, bad bool) {
+		s.Settles = append(s.Settles, &Settle{Span: s.tick(), Phase: Load, Error: pick(bad, "", "node 1 is rejoining")})
+	}},
+	{"a listing has an orphan for a while", NoNeedlessHoldback, func(s *story, bad bool) {
+		s.call(0, "GET", "/v1/quarantine", 200, `"entries":[`+entry("doomed/k", pick(bad, "deleted", "orphaned"), `{}`)+`]`)
+	}},
+	{"a page has a batch on one shared key and not on another", BatchesAtomic, func(s *story, bad bool) {
+		const edit = `{"op":"patch","key":"shared/%d","doc":{"a":{"n":1}}}`
+		first, second := doc("shared/1", `{"a":{"n":1}}`), doc("shared/2", `{"a":{"n":1}}`)
+		s.write(0, "POST", "/v1/batch", fmt.Sprintf(`{"edits":[`+edit+`,`+edit+`]}`, 1, 2))
+		s.call(1, "GET", "/v1/docs", 200, `"docs":[`+pick(bad, first+","+second, first)+`]`)
+		s.end(first+","+second, "")
+	}},
+	{"a pool loses an increment", NothingLost, func(s *story, bad bool) {
+		s.raceTally()
+		s.end("", pick(bad, pooled, entry("tally/k", "deleted", `{"total":2,"b":2}`)))
+	}},
+	{"a pool keeps an increment that the delete saw", NothingInvented, func(s *story, bad bool) {
+		s.raceTally()
+		s.end("", pick(bad, pooled, entry("tally/k", "deleted", `{"total":7,"b":3,"c":4}`)))
+	}},
+	{"increments outlive a delete that they raced", RacesQuarantined, func(s *story, bad bool) {
+		s.raceTally()
+		s.end(pick(bad, "", doc("tally/k", `{"total":6,"b":2,"c":4}`)), pick(bad, pooled, ""))
+	}},
+	{"a retried pool is listed still", RetriedOnce, func(s *story, bad bool) {
+		s.raceTally()
+		s.audit(Settled, "", pooled)
+		s.phase = Operate
+		s.call(0, "POST", "/v1/quarantine/e/retry", 200, "")
+		s.epoch += 2
+		s.close(doc("tally/k", `{"total":6,"b":2,"c":4}`), pick(bad, "", pooled))
+	}},
+	{"a retry is void, though no epoch lacked the delete", RetriedOnce, func(s *story, bad bool) {
+		s.raceTally()
+		s.audit(Settled, "", pooled)
+		s.phase = Operate
+		s.call(0, "POST", "/v1/quarantine/e/retry", 200, "")
+		s.epoch += pick(bad, 2, 1)
+		s.close("", pooled)
 	}},
 	{"the record is cut short", Converges, func(s *story, bad bool) {
 		s.end("", "")

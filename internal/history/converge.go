@@ -84,6 +84,19 @@ func (h *index) checkConvergence(phase Phase) *state {
 	return first
 }
 
+// checkLulls requires that the majority converged and compacted, whatever the others had left with it.
+func (h *index) checkLulls() {
+	for _, lull := range h.Settles {
+		if lull.Phase != Load {
+			continue
+		}
+		h.count("lulls with a minority away")
+		if lull.Error != "" || lull.End-lull.Start > ConvergeWithin {
+			h.violate(Converges, "the majority had not converged after a lull of %v: %s", lull.End-lull.Start, lull.Error)
+		}
+	}
+}
+
 func (s *state) of(key string) string { return s.docs[key].content() + Canonical(s.entries[key]) }
 
 // checkOperations requires that the closing state differs from the settled one
@@ -124,6 +137,10 @@ func (h *index) checkOperations(before, after *state) {
 		if h.family(key) == Churn && before.of(key) != after.of(key) && h.race(key, after).mayBeOusted(before, after) {
 			h.count("provisional claims ousted by the last compaction")
 			h.race(key, after).checkChurn()
+			continue
+		}
+		if h.family(key) == Tally {
+			h.race(key, after).checkSettledTally(before, after, done)
 			continue
 		}
 		want, left := maps.Clone(before.docs[key].Value), []Entry(nil)

@@ -34,9 +34,12 @@ const (
 	// Churn keys are created, edited, deleted and replaced by all, again and again. A write sets or
 	// increments a new field to 1. Deletes and puts have If-Match, which pins the fields that they saw.
 	Churn Family = "churn"
+	// Tally keys begin as {"base": true}. All increment {"total": N, CLIENT: N}, through several
+	// epochs. One client deletes each with If-Match, and any may retry its entries.
+	Tally Family = "tally"
 )
 
-// Setup is the client that creates the Hold and Doomed keys before the load.
+// Setup is the client that creates the Hold, Doomed and Tally keys before the load.
 const Setup = "setup"
 
 // An exchange is a call with its answer parsed.
@@ -90,6 +93,9 @@ func newIndex(rec *Record) *index {
 		h.count("faults: " + string(f.Kind))
 		if f.Kind == Cut && f.End-f.Start > WaitForCauses {
 			h.count("cuts that outlasted the wait for causes")
+		}
+		if f.Kind == Kill && f.Detail == "rejoining" {
+			h.count("kills in the midst of a rejoin")
 		}
 		if slices.Contains([]FaultKind{Wipe, Restore, Clone, Flip}, f.Kind) {
 			h.disk = f
@@ -202,13 +208,23 @@ func (h *index) indexReads(x *exchange) {
 	}
 }
 
-func (h *index) family(key string) Family {
-	name, _, _ := strings.Cut(strings.TrimPrefix(key, h.Run.Prefix), "/")
+// Family returns the family of one of the run's keys.
+func (r Run) Family(key string) Family {
+	name, _, _ := strings.Cut(strings.TrimPrefix(key, r.Prefix), "/")
 	return Family(name)
 }
 
+func (h *index) family(key string) Family { return h.Run.Family(key) }
+
 func (h *index) tampered(node int) bool {
 	return h.disk != nil && slices.Contains(h.disk.Nodes, node)
+}
+
+// restarted reports whether the node's process was replaced within the span.
+func (h *index) restarted(node int, span Span) bool {
+	return slices.ContainsFunc(h.Faults, func(f *Fault) bool {
+		return f.Down != 0 && slices.Contains(f.Nodes, node) && span.contains(Span{f.Down, f.Down})
+	})
 }
 
 // atRisk reports whether w was kept only by a disk that then lost it. Such a

@@ -26,6 +26,8 @@ type Answer struct {
 	Clock   string   `json:"clock"`
 	Voters  []string `json:"voters"`
 	Alarms  []any    `json:"alarms"`
+
+	Applied map[string]int64 `json:"applied"`
 }
 
 // A Doc is a document as a read shows it.

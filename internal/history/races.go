@@ -33,6 +33,8 @@ func (h *index) checkRaces(end *state) {
 			r.checkDelete()
 		case Churn:
 			r.checkChurn()
+		case Tally:
+			r.checkTally()
 		case Same:
 			r.checkSameField()
 			fallthrough

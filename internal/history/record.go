@@ -32,6 +32,7 @@ type Record struct {
 	Faults  []*Fault
 	Notices []*Notice
 	Settles []*Settle
+	Scrapes []*Scrape
 }
 
 // A Line is one line of a record's file. Exactly one field is set.
@@ -41,6 +42,7 @@ type Line struct {
 	Fault  *Fault  `json:"fault,omitempty"`
 	Notice *Notice `json:"notice,omitempty"`
 	Settle *Settle `json:"settle,omitempty"`
+	Scrape *Scrape `json:"scrape,omitempty"`
 }
 
 // Run opens a record.
@@ -138,10 +140,19 @@ type Notice struct {
 
 // A Settle is the wait, with links healed and writes stopped, until all nodes
 // were current with one epoch and one clock. The phase's reads follow it.
+// One in the Load phase is a lull, which is asked only of the majority.
 type Settle struct {
 	Span
 	Phase Phase  `json:"phase"`
 	Error string `json:"error,omitempty"` // what still differed, if the wait was given up
+}
+
+// A Scrape is what one reading of a node's metrics said.
+type Scrape struct {
+	Span
+	Node     int   `json:"node"`
+	Unshared int64 `json:"unshared"` // tideline_changes_unshared
+	Withheld int64 `json:"withheld"` // tideline_writers_withheld
 }
 
 // Read parses a record from JSON lines.
@@ -166,6 +177,8 @@ func Read(r io.Reader) (*Record, error) {
 			rec.Notices = append(rec.Notices, line.Notice)
 		case line.Settle != nil:
 			rec.Settles = append(rec.Settles, line.Settle)
+		case line.Scrape != nil:
+			rec.Scrapes = append(rec.Scrapes, line.Scrape)
 		}
 	}
 	if rec.Run.Version != Version {

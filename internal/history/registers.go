@@ -28,20 +28,22 @@ type sighting struct {
 func (h *index) checkRegisters() {
 	pages := map[*exchange][]sighting{}
 	for _, key := range h.keys {
+		var seen []sighting
 		switch h.family(key) {
 		case Own:
 			reg := newRegister(key, h.writesOf[key], func(doc Object) Object { return doc })
-			for _, s := range h.checkRegister(reg, func(doc Object) Object { return doc }) {
-				pages[s.exchange] = append(pages[s.exchange], s)
-			}
+			seen = h.checkRegister(reg, func(doc Object) Object { return doc })
 		case Shared:
-			h.checkShared(key)
+			seen = h.checkShared(key)
 		case Hot:
 			h.checkShared(key)
 			h.checkHot(key)
 			continue
 		default:
 			continue
+		}
+		for _, s := range seen {
+			pages[s.exchange] = append(pages[s.exchange], s)
 		}
 		for _, r := range h.readsOf[key] {
 			if len(r.doc.Conflicts) > 0 || len(r.doc.Quarantined) > 0 {
@@ -54,14 +56,25 @@ func (h *index) checkRegisters() {
 	}
 }
 
-func (h *index) checkShared(key string) {
+// checkListings requires that no listing of the quarantine, at any time, has an orphan or an entry for a register.
+func (h *index) checkListings() {
+	for _, x := range h.exchanges {
+		for _, e := range x.answer.Entries {
+			if f := h.family(e.Key); f == Own || f == Shared || e.Reason == "orphaned" {
+				h.violate(NoNeedlessHoldback, "%s raced nothing, yet is listed by %v", Canonical(e), x)
+			}
+		}
+	}
+}
+
+func (h *index) checkShared(key string) (seen []sighting) {
 	byClient := map[string][]*write{}
 	for _, w := range h.writesOf[key] {
 		byClient[w.Client] = append(byClient[w.Client], w)
 	}
 	for _, client := range slices.Sorted(maps.Keys(byClient)) {
 		part := func(doc Object) Object { return object(doc[client]) }
-		h.checkRegister(newRegister(key, byClient[client], part), part)
+		seen = append(seen, h.checkRegister(newRegister(key, byClient[client], part), part)...)
 	}
 	for _, r := range h.readsOf[key] {
 		var sum int64
@@ -74,6 +87,7 @@ func (h *index) checkShared(key string) {
 			h.violate(NothingLost, "%s totals %d, but its increments add up to %d: %v", key, total, sum, r)
 		}
 	}
+	return seen
 }
 
 // newRegister replays one client's writes to key. part picks the register out of the document.

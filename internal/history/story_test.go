@@ -113,6 +113,17 @@ func (s *story) raceDelete() {
 	s.increment(1, "doomed/k", `{"b":1}`)
 }
 
+// raceTally has node 0 delete a Tally key, having seen the first of three increments.
+func (s *story) raceTally() {
+	s.patch(0, "tally/k", `{"base":true}`).Client = Setup
+	s.increment(1, "tally/k", `{"total":1,"b":1}`)
+	s.read(0, "tally/k", `{"base":true,"total":1,"b":1}`)
+	s.write(0, "DELETE", "/v1/docs/tally/k", "")
+	s.increment(1, "tally/k", `{"total":2,"b":2}`)
+	s.increment(2, "tally/k", `{"total":4,"c":4}`)
+	s.read(2, "tally/k", `{"base":true,"total":4,"c":4}`)
+}
+
 func (s *story) raceClaims() {
 	s.write(0, "PUT", "/v1/docs/claim/k", `{"holder":"a"}`)
 	s.write(1, "PUT", "/v1/docs/claim/k", `{"holder":"b"}`)
