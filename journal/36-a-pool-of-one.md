@@ -42,4 +42,4 @@ We had guessed that an old proposal was rescued; it was the same ballot, merely 
 A counter with two finished tallies is still pooled, and a delete that lies beyond that cut finds no names. A node that had the delete earlier sees the increments move to the entry with no `node`; the totals stay exact.
 Some such limit must stay. A delete that saw none of n writers' increments may come at any time, and n entries can be listed only if the snapshot kept n names. [Every start draws a new writer](31-corners.md#concurrent-sets), so n has no bound.
 
-A second story pins this. The outside check does not reach it, since each counter in a document that it deletes has one increment.
+A second story pins this. The outside check did not reach it, [until it had `--tally`](41-returns-seen-from-outside.md).

@@ -39,6 +39,12 @@ func TestRealNodes(t *testing.T) {
 		report := playRound(t, site, blackbox.Options{Seed: 102, Length: 6 * time.Second, Crowd: true})
 		requireHeld(t, report, "faults: rot", "conflicts read on a crowded field", "entries left by churn: deleted")
 	})
+	t.Run("a convoy, with tallies", func(t *testing.T) {
+		site := newSite(t, binary)
+		site.Story = "convoy"
+		report := playRound(t, site, blackbox.Options{Seed: 103, Length: 14 * time.Second, Tally: true})
+		requireHeld(t, report, "faults: kill", "scrapes with writes that no other node had", "entries left by tallies")
+	})
 }
 
 // requireHeld also requires that the round reached the given situations.
