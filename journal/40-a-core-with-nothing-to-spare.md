@@ -49,6 +49,12 @@ that is what a crash leaves, and a sound log read as torn.
 TLS can do nothing with part of a record, so the socket follows their lengths and sets `SO_RCVLOWAT`. Receiving 5 MB that came a packet at a time took 241 to 265 ms of an idle
 core before, and 63 to 70 after. On a core that two builders kept full, we saw no difference. A short sleep between reads would not have done: each of a dozen links brings only one packet in 11 ms.
 
+## All together: the guard is still missed
+One round on the faster VMs at `9e1bbbe`, each depot cut off alone, converged in 39.3 s. While rejoining, reads waited 50 ms at p99.9 and **writes 192 ms.** Swaps came at 14.7, 19.7 and 24.1 s
+(least, median, most). A returning depot served 0.3 MB of snapshot at the median, against 15.4 in the round before. We have no sound round of this kind on these VMs from before the changes,
+so **this shows no gain in time or in the guard.** The spoiled round above had swaps at 14.3, 18.5 and 20.3 s, and write waits of 131 ms, with a somewhat smaller difference.
+Returning depots still send each other their backlogs while they build, and the loop takes those in at full priority. That is where we would look next.
+
 ## Why the slowest swap is late
 Mostly, its machine is slow. The load generator does the same work everywhere, yet took from 6 to 11% of a core, and that correlated with the time to fetch at 0.56 in one round and 0.91 in another.
 The builder gets only what is left over, so it loses more than in proportion. What a depot uploaded did not explain it (0.01 and −0.80).
