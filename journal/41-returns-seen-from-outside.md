@@ -33,6 +33,11 @@ Both came in the first round of their kind, and both are fixed.
 | 195648411 | **An empty disk never joined,** and a returning depot stayed on its old epoch. On slow links an epoch came every 7 s, and each sent the fetch back to its start, after about 200 kB. Writes had not stopped, so the fifth promise held, but nothing bounded it |
 | 231386594 | Discarding one writer's entry changed the `time` of the pooled entry beside it, at the next compaction. The sums were exact |
 
+## Where the check was wrong
+
+**Seed 339606730** had a discard take 3,019 more than the audit had listed. Two late epochs had come in between, and pooled three writers' entries into the one discarded. The check now lists the entry again just before,
+and requires that exactly that much goes. An operator runs the same risk, so it is now [a stated limit](../docs/promises.md#rarer-limits): discard only entries that are `final`.
+
 ## Every round
 
 | Store | Old kinds | New kinds | Acknowledged writes | Cuts | Kills | Failed |

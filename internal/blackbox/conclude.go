@@ -167,6 +167,9 @@ func (r *round) operate(ctx context.Context, entries []history.Entry) {
 		switch rnd.IntN(4) {
 		case 0: // left for the compaction to carry along
 		case 1:
+			if family == history.Tally { // a late epoch may have pooled increments since the audit
+				r.do(ctx, get(nodes[0], "/v1/quarantine?prefix="+e.Key))
+			}
 			r.do(ctx, history.Call{Node: nodes[0], Method: http.MethodDelete, Path: "/v1/quarantine/" + e.ID})
 		default:
 			var both sync.WaitGroup

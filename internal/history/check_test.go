@@ -293,6 +293,16 @@ var stories = []struct {
 		s.epoch += 2
 		s.close(doc("tally/k", `{"total":6,"b":2,"c":4}`), pick(bad, "", pooled))
 	}},
+	{"a discard takes more than its entry had", RetriedOnce, func(s *story, bad bool) {
+		s.raceTally()
+		pool := entry("tally/k", "deleted", `{"total":2,"b":2}`)
+		s.audit(Settled, "", pool+`,{"id":"f","key":"tally/k","reason":"deleted","doc":{"total":4,"c":4}}`)
+		s.phase = Operate
+		s.epoch += 2
+		s.call(0, "GET", "/v1/quarantine", 200, `"entries":[`+pick(bad, pooled, pool)+`]`)
+		s.call(0, "DELETE", "/v1/quarantine/e", 200, "")
+		s.close("", "")
+	}},
 	{"a retry is void, though no epoch lacked the delete", RetriedOnce, func(s *story, bad bool) {
 		s.raceTally()
 		s.audit(Settled, "", pooled)

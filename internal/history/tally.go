@@ -133,19 +133,19 @@ func (r race) wasRetried() (retried bool) {
 // checkSettledTally requires that a Tally key lost just what the operator discarded, and shows what was retried.
 func (r race) checkSettledTally(before, after *state, done map[string]string) {
 	shown, left := sums{}.add(before.docs[r.key].Value), []Entry(nil)
-	all := maps.Clone(shown)
+	all, got := maps.Clone(shown).addEntries(before.entries[r.key]), sums{}.add(r.doc.Value).addEntries(r.entries)
 	for _, e := range before.entries[r.key] {
 		switch done[e.ID] {
 		case http.MethodPost:
 			shown.add(e.Value)
-			all.add(e.Value)
-		case "":
+		case http.MethodDelete:
+			got.add(r.lastListed(e).Value)
+		default:
 			left = append(left, e)
-			all.add(e.Value)
 		}
 	}
-	if got := (sums{}).add(r.doc.Value).addEntries(r.entries); !maps.Equal(got, all) {
-		r.violate(RetriedOnce, "%s went from %s to %s, which adds up to %v, not %v", r.key, before.of(r.key), after.of(r.key), got, all)
+	if !maps.Equal(got, all) {
+		r.violate(RetriedOnce, "%s adds up to %v with what was discarded, not %v: it went from %s to %s", r.key, got, all, before.of(r.key), after.of(r.key))
 	}
 	if maps.Equal(shown, sums{}.add(r.doc.Value)) && Canonical(left) == Canonical(r.entries) {
 		return
@@ -156,4 +156,17 @@ func (r race) checkSettledTally(before, after *state, done map[string]string) {
 	} else {
 		r.violate(RetriedOnce, "%s ends as %v%s, not as %v%s", r.key, r.doc.Value, Canonical(r.entries), shown, Canonical(left))
 	}
+}
+
+// lastListed returns an entry as the operator saw it just before discarding it.
+func (h *index) lastListed(e Entry) Entry {
+	for _, x := range h.exchanges {
+		if x.Method == http.MethodDelete && x.route == "/v1/quarantine/"+e.ID {
+			break
+		}
+		if i := slices.IndexFunc(x.answer.Entries, func(listed Entry) bool { return listed.ID == e.ID }); i >= 0 {
+			e = x.answer.Entries[i]
+		}
+	}
+	return e
 }
