@@ -28,4 +28,5 @@ Not built:
 | A quick scan for one's own writer first | Only a fifth of a scan is making rows. The rest is walking the overlay, whoever is asked for |
 | Make runs while still cut off, when the processor is idle | It would take the scan out of the rejoin, but must be redone for hours in case the link returns |
 
-**Packing on demand.** A scan's runs stay as rows, within the same 64 MiB bound but apart from the packed ones, until a fetch waits for them or a minute after the last fetch. It costs a first asker one more turn of the loop.
+**Packing on demand.** A scan's runs stay as rows, within the same 64 MiB bound but apart from the packed ones, until a fetch waits for them or a minute after the last fetch. At first that held for the runs that the scan was begun for, too.
+The simulator objected (seed 3002808): with two jobs for each tiny piece, two joining depots never caught up with a busy writer. The scan's own job now packs those.

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 
+	"tideline/internal/clock"
 	"tideline/internal/codec"
 	"tideline/internal/merge"
 )
@@ -12,6 +13,18 @@ import (
 
 // packBytes is about the most that one job packs, so that the first run need not wait for the last.
 const packBytes = 1 << 20
+
+// packFirst ends a scan's job by packing the first of the runs that it was begun for.
+// A backlog in small pieces would otherwise pay for two jobs a piece, and might never end.
+func packFirst(spans []merge.Span, needed map[clock.WriterID]bool) map[clock.WriterID][]byte {
+	packed, bytes := map[clock.WriterID][]byte{}, 0
+	for _, span := range spans {
+		if needed[span.Writer] && bytes < packBytes {
+			packed[span.Writer], bytes = mustEncode(codec.Pack(span)), bytes+len(span.Rows)
+		}
+	}
+	return packed
+}
 
 // startPacking packs the runs that fetches are waiting for, one job at a time.
 func (r *Relay) startPacking() {

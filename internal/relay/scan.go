@@ -39,14 +39,16 @@ func (r *Relay) startScan(now time.Time) {
 		held[w] = r.byWriter[w].have
 	}
 	var (
-		spans []merge.Span
-		err   error
+		spans  []merge.Span
+		packed map[clock.WriterID][]byte
+		err    error
 	)
 	store := r.store
 	r.host.Go(func(ctx context.Context) {
 		spans, err = store.Runs(ctx, order)
+		packed = packFirst(spans, needed)
 	}, func() {
-		r.finishScan(spans, held, needed, err)
+		r.finishScan(spans, packed, held, needed, err)
 	})
 }
 
@@ -123,7 +125,7 @@ func (r *Relay) hole(t *tie) (at clock.Seq, next bool) {
 }
 
 // finishScan keeps the runs. The store held that much of each writer when it began.
-func (r *Relay) finishScan(spans []merge.Span, held clock.Vector, needed map[clock.WriterID]bool, err error) {
+func (r *Relay) finishScan(spans []merge.Span, packed map[clock.WriterID][]byte, held clock.Vector, needed map[clock.WriterID]bool, err error) {
 	stale, now := r.scan.stale, r.host.Now()
 	r.scan.running, r.scan.stale = false, false
 	if err != nil {
@@ -139,6 +141,10 @@ func (r *Relay) finishScan(spans []merge.Span, held clock.Vector, needed map[clo
 	}
 	for _, span := range slices.Backward(spans) { // so that guesses are dropped first
 		u := &run{stream: r.stream(span.Writer), from: span.From, to: span.To, rows: span.Rows}
+		if u.packed = packed[span.Writer]; u.packed != nil {
+			u.rows = ""
+			r.stats.RunsPacked++
+		}
 		// What waits to be shown comes a few changes at a time; the tail does that better.
 		u.short = u.to < held[span.Writer] && u.to-u.from > r.cfg.SmallGap
 		r.tail.addRun(u)

@@ -43,10 +43,10 @@ func TestAGuessIsPackedOnlyIfItIsAskedFor(t *testing.T) {
 	s.nodes[1].scanRoom = writers
 	s.await([]*node{asker}, source.scanTime/2)
 	s.Run(source.scanTime)
-	if got := source.Stats(); got.Scans != 1 || got.RunsPacked != 0 || got.TailBytes < writers*1000 {
+	if got := source.Stats(); got.Scans != 1 || got.RunsPacked != minWindow || got.TailBytes < writers*1000 {
 		t.Errorf("after its scan: %+v", got)
 	}
-	if s.Run(keepGuessesFor); source.Stats().TailBytes != 0 {
-		t.Errorf("%d bytes of guesses are kept for good", source.Stats().TailBytes)
+	if s.Run(keepGuessesFor); source.tail.unpacked.bytes != 0 {
+		t.Errorf("%d bytes of guesses are kept for good", source.tail.unpacked.bytes)
 	}
 }
