@@ -22,6 +22,7 @@ type Progress struct {
 	Phase                   Phase
 	RangesDone, RangesTotal int // done includes those that needed no fetching
 	BytesFetched            int64
+	BytesUnverified         int64 // of those, what a change of target would waste
 	BytesPerSec             int64 // over the last few seconds
 	Elapsed                 time.Duration
 	Failure                 error // the local failure, until a range is stored again
@@ -40,6 +41,10 @@ func (r *Rejoin) Progress() Progress {
 		BytesPerSec:  int64(f.meter.perSec),
 		Elapsed:      r.host.Now().Sub(f.started),
 		Failure:      f.failure,
+	}
+	p.BytesUnverified = int64(f.heldBytes)
+	for _, s := range f.sources {
+		p.BytesUnverified += int64(len(s.incoming))
 	}
 	if f.manifest != nil {
 		p.RangesTotal = len(f.manifest.Ranges)

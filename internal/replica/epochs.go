@@ -52,7 +52,7 @@ func (r *Replica) advance() {
 		r.adopt(target, nil)
 	case r.epochs.folding && target.Number == r.epoch.Number+1:
 		// Finishing our own fold of it costs the links nothing.
-	case r.epochs.fetching && (r.rejoin.Target() == target || r.rejoin.Promising() && r.rejoin.Progress().Elapsed < r.epochs.leeway):
+	case r.epochs.fetching && (r.rejoin.Target() == target || r.worthFinishing()):
 		// The present fetch goes on.
 	default:
 		if r.epochs.fetching && r.rejoin.Promising() {
@@ -71,6 +71,13 @@ func (r *Replica) advance() {
 			}
 		})
 	}
+}
+
+// worthFinishing is asked of a fetch that a newer epoch has overtaken. Verified ranges
+// count toward the newer one, so it is usually not; but a few large pieces may be all there is.
+func (r *Replica) worthFinishing() bool {
+	p := r.rejoin.Progress()
+	return r.rejoin.Promising() && (p.Elapsed < r.epochs.leeway || 4*p.BytesUnverified > p.BytesFetched)
 }
 
 func (r *Replica) fetch(id epoch.ID, done func(*snapshot.Snapshot, error)) {

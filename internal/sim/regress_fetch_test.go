@@ -140,3 +140,24 @@ func TestAFetchEndsThoughEpochsKeepOvertakingIt(t *testing.T) {
 		c.Path = s.path
 	})
 }
+
+// Seed 585368853 of the outside check.
+func TestANewEpochDoesNotWasteAPieceThatIsHalfFetched(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, c := s.three()
+		c.stop(true, forGood)
+		const bytesPerSec, seconds = 10 << 10, 40
+		a.writeNoise(seconds*bytesPerSec, 1)
+		s.mustCompact(a)
+		s.world.Run(time.Second)
+		a.Path.UplinkBytesPerSec, b.Path.UplinkBytesPerSec = bytesPerSec, bytesPerSec
+		c.start()
+		left, began := c.disk.epoch, s.now()
+		s.world.Run(seconds / 3 * time.Second)
+		if s.mustCompact(a); c.disk.epoch > left {
+			s.failf("the fetch was not overtaken")
+		}
+		s.awaitFor(began+seconds*time.Second*5/4-s.now(), "c started again", func() bool { return c.disk.epoch > left })
+		a.Path, b.Path = s.path, s.path
+	})
+}
