@@ -19,6 +19,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"tideline/internal/clock"
@@ -48,8 +49,7 @@ type Gate struct {
 	lines    []*line // in order of arrival, so that no map's order shows
 	byWriter map[clock.WriterID]*line
 	bytes    int
-	// signs has the writers that have been needed since the gate was last empty,
-	// and when more of each was last on offer.
+	// signs has the writers that the waiting spans need, and when more of each was last on offer.
 	signs map[clock.WriterID]time.Time
 }
 
@@ -73,6 +73,12 @@ type waiter struct {
 	merge.Span
 	needs []clock.Dot // those that were missing when it came
 	since time.Time
+}
+
+// size is about the memory that a waiter takes. A live span's rows are the lesser part.
+func size(span merge.Span) int {
+	const overheadBytes = 128
+	return len(span.Rows) + overheadBytes
 }
 
 func (g *Gate) maxBytes() int { return cmp.Or(g.MaxBytes, defaultMaxBytes) }
@@ -108,7 +114,10 @@ func (g *Gate) Admit(spans []merge.Span, held merge.Known, now time.Time, apply 
 			}
 			g.lines, g.byWriter[w.Writer] = append(g.lines, l), l
 		}
-		l.spans, g.bytes = append(l.spans, w), g.bytes+len(w.Rows)
+		if w.Outline == nil {
+			w.Rows = strings.Clone(w.Rows) // or it would keep the whole batch that it came in
+		}
+		l.spans, g.bytes = append(l.spans, w), g.bytes+size(w.Span)
 		for _, d := range w.needs {
 			if _, ok := g.signs[d.Writer]; !ok {
 				g.signs[d.Writer] = now
@@ -160,6 +169,9 @@ func (g *Gate) Release(held merge.Known, now time.Time, prospect Prospect, apply
 		return g.crowded() || seq > beyond && !held.Covers(clock.Dot{Writer: w, Seq: seq})
 	}
 	blocked := func(w waiter) bool {
+		if held.Covers(clock.Dot{Writer: w.Writer, Seq: w.To}) {
+			return false // an epoch has brought it, with or without its needs
+		}
 		return slices.ContainsFunc(w.needs, func(d clock.Dot) bool {
 			if held.Covers(d) || reaches(passing[d.Writer], d) {
 				return false
@@ -195,7 +207,7 @@ func (g *Gate) Release(held merge.Known, now time.Time, prospect Prospect, apply
 		return err
 	}
 	for _, span := range ready {
-		g.bytes -= len(span.Rows)
+		g.bytes -= size(span)
 	}
 	g.lines = slices.DeleteFunc(g.lines, func(l *line) bool {
 		writer := l.spans[0].Writer
@@ -204,10 +216,21 @@ func (g *Gate) Release(held merge.Known, now time.Time, prospect Prospect, apply
 		}
 		return len(l.spans) == 0
 	})
-	if len(g.lines) == 0 {
-		clear(g.signs)
-	}
+	g.forgetSigns()
 	return nil
+}
+
+// forgetSigns stops watching for the writers that nothing needs any more.
+func (g *Gate) forgetSigns() {
+	needed := map[clock.WriterID]time.Time{}
+	for _, l := range g.lines {
+		for _, w := range l.spans {
+			for _, d := range w.needs {
+				needed[d.Writer] = g.signs[d.Writer]
+			}
+		}
+	}
+	g.signs = needed
 }
 
 func reaches(spans []waiter, d clock.Dot) bool {

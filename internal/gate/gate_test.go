@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -106,6 +107,49 @@ func TestWhatNoNeighbourShowsLiesDormant(t *testing.T) {
 	g.shown[c] = 1
 	g.expect("[c1]")
 	g.expect("[a1a2][b2]", edit(a, 1, a, 1), edit(a, 2, a, 1))
+}
+
+func TestADormantSpanGoesOnceAnEpochHoldsIt(t *testing.T) {
+	g := &bench{t: t, held: clock.Vector{}, shown: clock.Vector{b: 0}}
+	g.expect("", edit(b, 1, a, 1))
+	g.held[b], g.shown[b] = 1, 1
+	g.expect("[b1]")
+}
+
+// A dormant span keeps the gate from ever being empty.
+func TestWhatHasPassedLeavesNoTraceBesideADormantSpan(t *testing.T) {
+	g := &bench{t: t, held: clock.Vector{}, shown: clock.Vector{b: 0}}
+	g.expect("", edit(b, 1, a, 1))
+	for w := clock.WriterID(4); w < 20; w++ {
+		g.expect("", edit(c, g.held[c]+1, w, 1))
+		g.held[w] = 1
+		g.expect(fmt.Sprintf("[c%d]", g.held[c]+1))
+	}
+	if len(g.signs) != 1 {
+		t.Errorf("it watches for %d writers, and needs one", len(g.signs))
+	}
+}
+
+// A live span is a few dozen bytes of a batch that may be a thousand times as long.
+func TestSmallSpansTakeNoMoreMemoryThanIsCounted(t *testing.T) {
+	heap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	g := &bench{t: t, held: clock.Vector{}}
+	before := heap()
+	for n := range clock.Seq(20_000) {
+		span := edit(b, n+1, a, 1)
+		span.Rows = (span.Rows + strings.Repeat("others' rows", 100))[:len(span.Rows)]
+		if err := g.Admit([]merge.Span{span}, g.held, g.now, g.apply); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if took := heap() - before; took > g.bytes*3/2 {
+		t.Errorf("%d bytes are counted, and %d taken", g.bytes, took)
+	}
 }
 
 func TestPatienceRunsOnlyFromTheLastSignOfTheNeed(t *testing.T) {
