@@ -66,8 +66,8 @@ func (r *Relay) leastBusy(s *stream, now time.Time) (best *tie) {
 			continue
 		}
 		load := float64(t.peer.fetching) / float64(t.peer.window)
-		if t.unread {
-			load += maxWindow // better to wait for one that has it at hand
+		if t.unread && s.mayWait(now) {
+			load += maxWindow
 		}
 		if now.Before(t.peer.shunnedUntil) {
 			load += 2 * maxWindow
@@ -77,6 +77,12 @@ func (r *Relay) leastBusy(s *stream, now time.Time) (best *tie) {
 		}
 	}
 	return best
+}
+
+// mayWait reports whether to wait for a neighbour that has the run at hand, sooner than
+// make another scan. That must end, as slow fetches can fill a window for any time.
+func (s *stream) mayWait(now time.Time) bool {
+	return min(now.Sub(s.wantedAt), now.Sub(s.fedAt)) < maxPutOff
 }
 
 func (r *Relay) anyShunned(s *stream, now time.Time) bool {
@@ -116,7 +122,7 @@ func (r *Relay) checkFetch(s *stream, now time.Time) {
 		r.stats.Stalls++
 		p.shunnedUntil, s.lapsed = now.Add(shunFor), true
 		s.leave()
-	case !arriving && s.source.unread && !other.unread && !now.Before(other.peer.shunnedUntil):
+	case !arriving && s.source.unread && !other.unread && s.mayWait(now) && !now.Before(other.peer.shunnedUntil):
 		r.stats.Switches++
 		s.leave()
 		s.lapsed = true

@@ -50,3 +50,27 @@ func TestAGuessIsPackedOnlyIfItIsAskedFor(t *testing.T) {
 		t.Errorf("%d bytes of guesses are kept for good", source.tail.unpacked.bytes)
 	}
 }
+
+func TestAFetchDoesNotWaitForGoodForABusyNeighbourThatHasItAtHand(t *testing.T) {
+	s := newSwarm(t, 1, 3+minWindow, hosttest.LEO, Config{})
+	asker, idle, busy := s.nodes[0], s.nodes[1], s.nodes[2]
+	// Only busy has these backlogs, and it takes so long over them that they fill the window.
+	for _, n := range s.nodes[3:] {
+		busy.clock[n.writer] = n.blob(100_000, 1000).To
+	}
+	busy.Reset()
+	busy.scanTime = time.Hour
+	asker.join(busy)
+	s.Run(time.Second)
+
+	s.seed([]*node{idle}, 1000, false)
+	idle.join(busy)
+	if !s.RunUntil(func() bool { return busy.clock[idle.writer] > 0 }, time.Minute) {
+		t.Fatal("busy never had it")
+	}
+	idle.Reset() // it would have to scan again
+	asker.join(idle)
+	if !s.RunUntil(func() bool { return asker.clock[idle.writer] > 0 }, 2*maxPutOff) {
+		t.Error("a neighbour with nothing to do was never asked")
+	}
+}

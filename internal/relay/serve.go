@@ -25,7 +25,8 @@ const (
 	longGap = 4
 	// So do heavyGap changes that pass heavyGapBytes: each may be a thousand edits.
 	heavyGap, heavyGapBytes = 16, 1 << 20
-	// maxPutOff is the longest that a fetch gives way to those for runs that are rarer.
+	// maxPutOff is the longest that a fetch gives way to those for runs that are rarer,
+	// or waits for its turn with a neighbour that has its run at hand.
 	maxPutOff = 30 * time.Second
 	// keepGuessesFor is how long runs that nobody has asked for outlast the last fetch.
 	keepGuessesFor = time.Minute
