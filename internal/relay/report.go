@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -59,7 +60,7 @@ const (
 const (
 	// flagAfresh voids all earlier numbers and clocks, and asks for an echo.
 	flagAfresh = 1 << iota
-	// flagWhole says that all of the clock has now been sent.
+	// flagWhole says that all of the clock, as it stands, has now been sent.
 	flagWhole
 )
 
@@ -102,7 +103,7 @@ func (r *Relay) sendReport(p *peer, now time.Time) {
 		r.mentionClock(p, now)
 	}
 	items := p.pending[:min(len(p.pending), maxReportItems)]
-	if p.pending = p.pending[len(items):]; len(p.pending) == 0 && inStep {
+	if p.pending = p.pending[len(items):]; len(p.pending) == 0 && inStep && p.toldNews == r.news {
 		flags |= flagWhole
 	}
 
@@ -201,20 +202,26 @@ func (r *Relay) receiveReport(p *peer, epochNumber uint64, in *wire.Reader) erro
 	}
 	if flags&flagAfresh != 0 {
 		for _, t := range p.theirNames {
-			t.has, t.withheld, t.hadFirst, t.distance, t.isNamed = 0, 0, 0, 0, false
+			t.has, t.withheld, t.hadFirst, t.lastShown, t.distance, t.isNamed = 0, 0, 0, 0, 0, false
 		}
 		p.theirNames, p.clockEpoch, p.owesEcho = nil, 0, true
 	}
 	if in.Done() != nil || !r.receiveItems(p, &cols, now) {
 		return fmt.Errorf("read a neighbour's clock: %w", wire.ErrMalformed)
 	}
-	if flags&flagWhole != 0 && p.clockEpoch == 0 {
-		p.clockEpoch = epochNumber
-		for _, t := range p.theirNames {
+	if flags&flagWhole != 0 {
+		p.noteWholeClock(epochNumber)
+	}
+	return nil
+}
+
+func (p *peer) noteWholeClock(epochNumber uint64) {
+	for _, t := range p.theirNames {
+		if t.lastShown = t.shown(); p.clockEpoch == 0 {
 			t.hadFirst = t.has
 		}
 	}
-	return nil
+	p.clockEpoch = cmp.Or(p.clockEpoch, epochNumber)
 }
 
 func (r *Relay) receiveItems(p *peer, cols *[reportColumns]wire.Reader, now time.Time) (ok bool) {

@@ -71,12 +71,13 @@ func (r *Relay) Offered(w clock.WriterID) bool {
 	return s != nil && slices.ContainsFunc(s.ties, r.offers)
 }
 
-// Shown is a writer's last change that a neighbour on this epoch is known to show.
+// Shown is a writer's last change that a neighbour on this epoch is known to show. It goes
+// by whole clocks alone, so all that the neighbour held by then is [Relay.Offered] too.
 func (r *Relay) Shown(w clock.WriterID) (seq clock.Seq) {
 	if s := r.byWriter[w]; s != nil {
 		for _, t := range s.ties {
 			if r.inStep(t.peer) {
-				seq = max(seq, t.shown())
+				seq = max(seq, t.lastShown)
 			}
 		}
 	}

@@ -59,12 +59,13 @@ type tie struct {
 	stream *stream
 
 	// What the neighbour has reported.
-	has      clock.Seq
-	withheld clock.Seq // how many of the last of those it does not show
-	unread   bool      // it would have to scan its store to serve this node
-	hadFirst clock.Seq // in its last whole clock
-	distance time.Duration
-	isNamed  bool // listed in peer.theirNames
+	has       clock.Seq
+	withheld  clock.Seq // how many of the last of those it does not show
+	unread    bool      // it would have to scan its store to serve this node
+	hadFirst  clock.Seq // in its first whole clock
+	lastShown clock.Seq // in its latest
+	distance  time.Duration
+	isNamed   bool // listed in peer.theirNames
 
 	// What it has been told.
 	number       int // in this node's reports, plus one; zero if it has none

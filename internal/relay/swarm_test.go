@@ -59,6 +59,8 @@ type node struct {
 	scanRoom int
 	scanned  bool // by the job that is running
 	blamed   int  // links closed for bad frames
+	// withholds is a writer of whose changes it shows none.
+	withholds clock.WriterID
 }
 
 func epochOf(number uint64) epoch.ID { return epoch.ID{Number: number, Hash: epoch.Hash{byte(number)}} }
@@ -157,7 +159,7 @@ func (n *node) Clock() clock.Vector { return n.clock.Clone() }
 
 func (n *node) Crowded() bool { return n.crowded }
 
-func (n *node) Withheld(clock.WriterID) (clock.Seq, bool) { return 0, false }
+func (n *node) Withheld(w clock.WriterID) (clock.Seq, bool) { return 0, w == n.withholds }
 
 // Apply insists that each span extends the clock, and is just what was written.
 func (n *node) Apply(spans []merge.Span) error {
