@@ -148,7 +148,7 @@ func (o *Overlay) apply(spans []merge.Span, rows []row) (err error) {
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.moment.applies++
+	o.rank.applies++
 	i := slices.Index(o.underway, began)
 	o.clock, o.limit, o.underway = o.clock.raise(reached), max(o.limit, limit), slices.Delete(o.underway, i, i+1)
 	return err

@@ -105,7 +105,7 @@ type Overlay struct {
 	// underway has, for each unfinished Apply, the limit when it began. It is in order.
 	underway []position
 	clock    frontier // Invariant: its cut is the version's
-	moment   moment
+	rank     rank
 	pins     int
 }
 
@@ -114,7 +114,7 @@ func (o *Overlay) View() *View {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.version.refs.Add(1)
-	return &View{version: o.version, active: o.active, limit: o.limit, settled: o.settled(), clock: o.clock, moment: o.moment, opts: &o.opts}
+	return &View{version: o.version, active: o.active, limit: o.limit, settled: o.settled(), clock: o.clock, rank: o.rank, opts: &o.opts}
 }
 
 // Advance adopts a later cut. The clock rises to include it, and later views
@@ -124,7 +124,7 @@ func (o *Overlay) Advance(cut clock.Vector) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.clock = o.clock.advance(cut)
-	o.moment.swaps++
+	o.rank.swaps++
 	o.active.advance(o.clock.cut)
 	o.install(o.version.layers)
 }
@@ -281,7 +281,7 @@ func Open(fs vfs.FS, dir string, cut clock.Vector, opts Options) (*Overlay, Reco
 
 // restart sets the clock to what the tables hold, with an empty memtable.
 func (o *Overlay) restart() {
-	o.moment.swaps++
+	o.rank.swaps++
 	o.clock = frontier{}.advance(o.version.cut).raise(reach(o.version.layers).Dots())
 	o.active, o.limit = newMemtable(o.clock, o.opts.ChainRows), 0
 }

@@ -297,7 +297,7 @@ func TestAShortApplyOvertakesALongOne(t *testing.T) {
 	for round := clock.Seq(1); overtook < 5 && round < 200; round++ {
 		done := make(chan error)
 		go func() { done <- o.Apply([]merge.Span{set(1, round, "long", keys...)}) }()
-		var mark Mark
+		var moment Moment
 		var known []merge.Entry
 		for running := true; running; {
 			select {
@@ -323,8 +323,8 @@ func TestAShortApplyOvertakesALongOne(t *testing.T) {
 					t.Fatalf("%s shows %v at the clock %v", how, shown, v.Clock())
 				}
 			}
-			if known != nil && v.Follows(mark) {
-				news, err := v.Since(mark, "k0")
+			if known != nil && v.Follows(moment) {
+				news, err := v.Since(moment, "k0")
 				if err != nil {
 					t.Error(err)
 				}
@@ -336,7 +336,7 @@ func TestAShortApplyOvertakesALongOne(t *testing.T) {
 				must(t, err)
 				check(key, known)
 			}
-			mark = v.Mark()
+			moment = v.Moment()
 			v.Close()
 		}
 	}

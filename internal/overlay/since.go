@@ -7,35 +7,35 @@ import (
 	"tideline/internal/merge"
 )
 
-// Mark names a view. It keeps its clock alive, but none of its changes.
-type Mark struct {
-	moment  moment
+// Moment names a view. It keeps its clock alive, but none of its changes.
+type Moment struct {
+	rank    rank
 	version uint64
 	settled position
 	clock   frontier
 }
 
-// moment puts views in order.
-type moment struct {
+// rank puts views in order.
+type rank struct {
 	swaps   uint64 // and repairs, after either of which changes may be gone
 	applies uint64
 }
 
-// Bytes is the most that the mark keeps alive by itself.
-func (m Mark) Bytes() int { return len(m.clock.pages) * int(unsafe.Sizeof(*m.clock.pages[0])) }
+// Bytes is the most that it keeps alive by itself.
+func (m Moment) Bytes() int { return len(m.clock.pages) * int(unsafe.Sizeof(*m.clock.pages[0])) }
 
-// Mark is for [View.Since].
-func (v *View) Mark() Mark { return Mark{v.moment, v.version.serial, v.settled, v.clock} }
+// Moment is for [View.Since].
+func (v *View) Moment() Moment { return Moment{v.rank, v.version.serial, v.settled, v.clock} }
 
-// Follows reports whether this view has all that the marked one had. It does not
+// Follows reports whether this view has all that the one at m had. It does not
 // if it is older, or if a swap or a repair has come between.
-func (v *View) Follows(m Mark) bool {
-	return v.version.err == nil && v.moment.swaps == m.moment.swaps && v.moment.applies >= m.moment.applies
+func (v *View) Follows(m Moment) bool {
+	return v.version.err == nil && v.rank.swaps == m.rank.swaps && v.rank.applies >= m.rank.applies
 }
 
 // Since returns what must be joined to a key's entries in a view that this one
 // [View.Follows] to give those in this one. It reads only the layers that are new.
-func (v *View) Since(m Mark, key string) ([]merge.Entry, error) {
+func (v *View) Since(m Moment, key string) ([]merge.Entry, error) {
 	if v.version.serial == m.version {
 		return get(key, slices.Values([]excerpt{{mem: v.active, window: v.bound(window{cut: v.clock.cut, floor: m.settled})}}))
 	}

@@ -24,7 +24,7 @@ type View struct {
 	// settled is where the oldest unfinished Apply began, or else limit.
 	settled position
 	clock   frontier
-	moment  moment
+	rank    rank
 	opts    *Options
 	closed  atomic.Bool
 }

@@ -44,7 +44,7 @@ type recentDoc struct {
 	key         string
 	folded, all []merge.Entry
 	changed     bool // the overlay has some of all
-	at          overlay.Mark
+	at          overlay.Moment
 	// text is the bytes of the strings that it keeps alive, replaced ones included.
 	text, bytes int
 }
@@ -112,7 +112,7 @@ func (r *Recent) admits(key string) bool {
 
 // keep takes a document as v shows it.
 func (r *Recent) keep(doc *recentDoc, v *View) {
-	doc.at = v.Overlay.Mark()
+	doc.at = v.Overlay.Moment()
 	doc.bytes = int(unsafe.Sizeof(*doc)) + len(doc.key) + doc.at.Bytes() + doc.text + footprint(doc.folded) + footprint(doc.all)
 
 	r.mu.Lock()
