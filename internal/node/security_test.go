@@ -161,6 +161,6 @@ func TestAnUnknownWireVersionIsRefused(t *testing.T) {
 	a := newSwarm(t, 1)[0]
 	_, err := a.dial(a.recruit("b").credential(), "tideline/1/live")
 	if err == nil || !strings.Contains(err.Error(), "no application protocol") {
-		t.Errorf("a later version got %v", err)
+		t.Errorf("another version got %v", err)
 	}
 }

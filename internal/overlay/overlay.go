@@ -131,20 +131,15 @@ func (o *Overlay) Advance(cut clock.Vector) {
 
 // Full reports whether it is time to Freeze.
 func (o *Overlay) Full() bool {
-	return o.Exhausted() || 2*o.activeSize().heaviest >= o.opts.PieceBytes
+	byMemory, byWriter := o.Fullness()
+	return max(byMemory, byWriter) >= 1
 }
 
-// Overfull reports whether the memtable holds half as much again as made it Full.
-func (o *Overlay) Overfull() bool {
+// Fullness measures the memtable in two ways, each of which is 1 when it is Full: by the
+// memory that it has used, and by its heaviest writer, whose runs cannot divide it.
+func (o *Overlay) Fullness() (byMemory, byWriter float64) {
 	size := o.activeSize()
-	return 2*size.bytes >= 3*o.opts.MemtableBytes || 2*size.changes >= 3*o.opts.MemtableChanges || 4*size.heaviest >= 3*o.opts.PieceBytes
-}
-
-// Exhausted reports whether the memtable has used all of its memory. It is Full
-// sooner if one writer has put much in it, as that writer's runs cannot divide it.
-func (o *Overlay) Exhausted() bool {
-	size := o.activeSize()
-	return size.bytes >= o.opts.MemtableBytes || size.changes >= o.opts.MemtableChanges
+	return o.Memtables(size.bytes, size.changes), float64(2*size.heaviest) / float64(o.opts.PieceBytes)
 }
 
 // Memtables is about how many memtables so many bytes and rows would fill.

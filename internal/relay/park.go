@@ -42,7 +42,7 @@ func (r *Relay) swamped() bool {
 	if r.uplink.changes.rate < busyRate {
 		r.parked.paidAt = time.Time{}
 	}
-	return r.parked.paidAt.After(r.host.Now().Add(runsBurst)) || r.store.Crowded()
+	return r.parked.paidAt.After(r.host.Now().Add(runsBurst)) || r.store.BusyForRuns()
 }
 
 type parkedRun struct {

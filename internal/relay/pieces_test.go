@@ -83,7 +83,7 @@ func TestTheTailDoesNotTakeOverAfterAPiece(t *testing.T) {
 	}
 }
 
-func TestACrowdedStoreHoldsUpRunsButNotLiveChanges(t *testing.T) {
+func TestABusyStoreHoldsUpRunsButNotLiveChanges(t *testing.T) {
 	const backlogs, runBytes = 12, 200_000
 	s := newSwarm(t, 1, backlogs+2, hosttest.LEO, Config{})
 	source, slow := s.nodes[backlogs], s.nodes[backlogs+1]
@@ -94,14 +94,14 @@ func TestACrowdedStoreHoldsUpRunsButNotLiveChanges(t *testing.T) {
 	s.await(s.nodes[:backlogs+1], time.Minute)
 	slow.join(source)
 	s.RunUntil(func() bool { return slow.Stats().RunsIn > 0 }, time.Minute)
-	slow.crowded = true
+	slow.busy = true
 	s.Run(5 * time.Second)
 	source.write()
 	s.Run(time.Second)
 	if got := slow.Stats(); slow.clock[source.writer] != 1 || got.RunsIn != 1 || got.RunsParked == 0 || got.RunBytesIn > backlogs*runBytes/2 {
-		t.Errorf("while crowded: %+v", got)
+		t.Errorf("while busy: %+v", got)
 	}
-	slow.crowded = false
+	slow.busy = false
 	s.await(s.nodes, time.Minute)
 	if got := slow.Stats(); got.RunsIn != backlogs || got.RunBytesIn > backlogs*runBytes*11/10 {
 		t.Errorf("in the end: %+v", got)

@@ -44,16 +44,16 @@ const lagGrain = 10 * time.Millisecond
 type node struct {
 	*hosttest.Node
 	*Relay
-	swarm   *swarm
-	writer  clock.WriterID
-	depot   *codectest.Depot
-	epoch   epoch.ID
-	links   map[host.Link]string // to the neighbours' names
-	clock   clock.Vector
-	refuse  error // what Apply answers
-	crowded bool
-	noRuns  error     // what Runs answers
-	piece   clock.Seq // if not zero, runs end at its multiples
+	swarm  *swarm
+	writer clock.WriterID
+	depot  *codectest.Depot
+	epoch  epoch.ID
+	links  map[host.Link]string // to the neighbours' names
+	clock  clock.Vector
+	refuse error // what Apply answers
+	busy   bool
+	noRuns error     // what Runs answers
+	piece  clock.Seq // if not zero, runs end at its multiples
 	// A scan takes scanTime, and has room for scanRoom writers if that is set.
 	scanTime time.Duration
 	scanRoom int
@@ -157,7 +157,7 @@ func (n *node) Receive(link host.Link, f host.Frame) {
 
 func (n *node) Clock() clock.Vector { return n.clock.Clone() }
 
-func (n *node) Crowded() bool { return n.crowded }
+func (n *node) BusyForRuns() bool { return n.busy }
 
 func (n *node) Withheld(w clock.WriterID) (clock.Seq, bool) { return 0, w == n.withholds }
 

@@ -61,7 +61,7 @@ func (r *relayer) publish(spans []merge.Span) {
 
 func (r *relayer) Clock() clock.Vector { return r.held.Clone() }
 
-func (r *relayer) Crowded() bool { return false }
+func (r *relayer) BusyForRuns() bool { return false }
 
 // Withheld implements [relay.Store].
 func (r *relayer) Withheld(clock.WriterID) (clock.Seq, bool) { return 0, false }

@@ -140,19 +140,3 @@ func (s *Store) HoldsOldHistory() bool { return s.overlay.HoldsOldHistory() }
 
 // Merge tidies the overlay's tables. It may run beside a checkpoint.
 func (s *Store) Merge(ctx context.Context) error { return s.overlay.Merge(ctx) }
-
-// congested reports that one memtable waits for the disk and the next is full.
-// Taking more would let memory grow without bound. But if peers filled it, they
-// have been stopped, and clients still get their share.
-func (s *Store) congested() bool {
-	const clientsShare = 1.0 / 8
-	return s.overlay.Exhausted() && s.backedUp() && s.overlay.Share(s.cfg.Writer) >= clientsShare
-}
-
-// Crowded comes sooner, and asks the caller to hold back large spans. They can
-// wait, and runs that piled up in one memtable would be passed on as one, which
-// would grow at each hop.
-func (s *Store) Crowded() bool { return s.overlay.Full() && s.backedUp() }
-
-// congestedForPeers leaves live changes some room in a crowded store.
-func (s *Store) congestedForPeers() bool { return s.overlay.Overfull() && s.backedUp() }

@@ -129,7 +129,7 @@ func (s *Store) tryCommit(writes []*write) (done int, err error) {
 	switch held := v.Overlay.Seq(s.cfg.Writer); {
 	case held < s.seq:
 		return len(writes), fmt.Errorf("%w; if this lasts, restart the node", ErrRepairing)
-	case s.congested():
+	case s.busyForClients():
 		return len(writes), ErrBusy
 	}
 	st := s.newStage(v)

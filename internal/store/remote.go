@@ -39,7 +39,7 @@ func (s *Store) applyBy(stepBytes int, spans []merge.Span) error {
 	if err := overlay.Check(spans); err != nil {
 		return err
 	}
-	if s.congestedForPeers() {
+	if s.busyForPeers() {
 		return ErrBusy
 	}
 	for len(spans) > 0 {
@@ -87,8 +87,8 @@ func (s *Store) Sync() error {
 	return nil
 }
 
-// Runs returns the net effect of each listed writer's changes beyond after, or
-// of the first of them if they are large.
+// Runs returns, for each dot in turn, the net effect of that writer's later changes,
+// or of the first of them if they are large.
 func (s *Store) Runs(ctx context.Context, after []clock.Dot) ([]merge.Span, error) {
 	v := s.overlay.View()
 	defer v.Close()

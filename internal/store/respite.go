@@ -76,10 +76,3 @@ func (s *Store) takeRespite(take bool) (wasTaken bool) {
 	wasTaken, s.respite.taken = s.respite.taken, take
 	return wasTaken
 }
-
-// backedUp reports that a frozen memtable is waiting for the disk.
-func (s *Store) backedUp() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return !s.respite.taken && s.overlay.Stats().Frozen > 0
-}

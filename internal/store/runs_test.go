@@ -87,7 +87,7 @@ func TestFlushesWaitForAStormToPass(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			d, now, fill := stormy(t)
 			for range 3 {
-				if fill(); !d.SetAsideDue() || d.CheckpointDue() || d.Crowded() {
+				if fill(); !d.SetAsideDue() || d.CheckpointDue() || d.BusyForRuns() {
 					t.Fatal("the flush will not wait")
 				}
 				noError(t, d.SetAside())
