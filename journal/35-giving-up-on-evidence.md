@@ -23,4 +23,13 @@ all show the same, and it may lie there until its depot returns. That is no wors
 **What it costs.** A report says how much of a stream its sender withholds: a spare bit, and a number only when that is set. A destroyed depot's half-delivered writes are never shown, where they used to turn up as orphans.
 They were on no other disk, so they no longer count as shared either; before, a neighbour's memory was enough for that. A crowded gate still gives up on time alone, as it has no room to let anything lie.
 
+**What a review found** the same day, each with a test that failed. All come of spans now lying for hours, where they used to go in 20 s.
+
+- *The evidence could come before the offer.* A stream is announced at once, but the rest of a clock only every two seconds or so. A neighbour that had just come by the need could thus be known to show
+  the change and not to offer the need, and a dormant span's patience is long spent. Only a whole clock counts now.
+- *Dormant spans outlive the tail,* and were then served one to a scan. With 10,000 of them a restarted neighbour was still catching up after a minute. They are now served joined.
+- *Memory.* A small span kept the whole batch that it came in: 28 MB were held for 0.56 MB counted. And whatever was cleared only when the gate was empty was never cleared.
+
+A node that starts while anything lies dormant is still stale for the 20 s.
+
 **Checked.** `TestNoDepotGivesUpOnABirthThatIsOnlyOutOfReach` plays both cases through the relay, and both fail with the old rule.

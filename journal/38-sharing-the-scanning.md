@@ -19,6 +19,7 @@ This time we read the profile. After its swap a returning node spent 7 s of proc
 
 We expected the middle row to be enough, and it gained next to nothing: every run was soon somewhere, but askers could not tell where, and queued behind scans for the rest. One spare bit in the report cured that.
 A node now waits for a neighbour that has a run at hand sooner than ask one that must scan, and moves a fetch as soon as there is such a neighbour. The second scan still starts, but nobody waits for it.
+The wait ends after 30 s, as a review showed that slow fetches could keep that neighbour busy for any time.
 
 Not built:
 

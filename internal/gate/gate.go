@@ -237,16 +237,33 @@ func reaches(spans []waiter, d clock.Dot) bool {
 	return len(spans) > 0 && spans[len(spans)-1].To >= d.Seq
 }
 
-// Next returns the waiting span, if any, that follows a writer's change.
+// Next returns the waiting span, if any, that follows a writer's change. Dormant spans
+// come joined: there may be thousands, and every node that starts will ask for them all.
 func (g *Gate) Next(after clock.Dot) (merge.Span, bool) {
-	if l := g.byWriter[after.Writer]; l != nil {
-		for _, w := range l.spans {
-			if w.From <= after.Seq && after.Seq < w.To {
-				return w.Span, true
-			}
-		}
+	l := g.byWriter[after.Writer]
+	if l == nil {
+		return merge.Span{}, false
 	}
-	return merge.Span{}, false
+	i := slices.IndexFunc(l.spans, func(w waiter) bool { return w.From <= after.Seq && after.Seq < w.To })
+	if i < 0 {
+		return merge.Span{}, false
+	}
+	if l.dormant {
+		return join(l.spans[i:]), true
+	}
+	return l.spans[i].Span, true
+}
+
+// join makes one span of the first few, as far as each starts where the last has ended.
+func join(spans []waiter) merge.Span {
+	const maxBytes = 1 << 20
+	joined := merge.Span{Writer: spans[0].Writer, From: spans[0].From, To: spans[0].From}
+	var rows []string
+	for bytes := 0; len(spans) > 0 && spans[0].From == joined.To && bytes < maxBytes; spans = spans[1:] {
+		joined.To, rows, bytes = spans[0].To, append(rows, spans[0].Rows), bytes+len(spans[0].Rows)
+	}
+	joined.Rows = strings.Join(rows, "")
+	return joined
 }
 
 // Withholds reports whether any of a writer's changes are waiting.

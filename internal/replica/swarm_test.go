@@ -12,6 +12,7 @@ import (
 	"tideline/internal/epoch"
 	"tideline/internal/host/hosttest"
 	"tideline/internal/importer"
+	"tideline/internal/relay"
 	"tideline/internal/store"
 	"tideline/internal/vfs"
 )
@@ -27,6 +28,7 @@ type depot struct {
 	// busyFor holds up every job that gives way to clients.
 	busyFor      time.Duration
 	compactEvery time.Duration
+	tailBytes    int
 }
 
 // core is a depot's host.
@@ -73,6 +75,7 @@ func (d *depot) start() {
 	var err error
 	d.Replica, err = Open(d.t.Context(), core{d.node, d}, Config{
 		Store: d.storeConfig(), Advertise: d.node.Addr, Seeds: []string{d.world.Nodes()[0].Addr}, CompactEvery: d.compactEvery,
+		Relay: relay.Config{TailBytes: d.tailBytes},
 	})
 	must(d.t, err)
 	d.node.Start(d.Replica)
