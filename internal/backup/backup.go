@@ -29,7 +29,7 @@ func Write(ctx context.Context, out io.Writer, v *view.View) error {
 	w.start()
 	w.part(append(v.Epoch().Append(nil), m.Encode()...))
 	for i := 0; i < len(m.Ranges) && w.err == nil; i++ {
-		whole, err := v.Snapshot.Diff(ctx, i, 0)
+		whole, err := v.Snapshot.Difference(ctx, i, 0)
 		if err != nil {
 			return err
 		}

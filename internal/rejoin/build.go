@@ -15,8 +15,8 @@ const (
 	// rangesPerJob spreads a job's cost, yet keeps others from waiting long for
 	// a range that has been verified.
 	rangesPerJob = 8
-	// badDiffsToShun: one wrong difference may be our base's fault.
-	badDiffsToShun = 3
+	// badDifferencesToShun: one wrong difference may be our base's fault.
+	badDifferencesToShun = 3
 
 	firstRetry, longestRetry = 250 * time.Millisecond, 8 * time.Second
 )
@@ -147,8 +147,8 @@ func (f *fetch) accept(a arrival) {
 	f.failure, f.failures = nil, 0
 	f.r.stats.FetchedRanges++
 	if a.since != 0 {
-		f.goodDiffs++
-		a.from.contact.goodDiffs++
+		f.goodDifferences++
+		a.from.contact.goodDifferences++
 	}
 	// Those who were cut off with us will ask for these very bytes.
 	f.r.cache.put(cacheKey{f.id, a.piece}, a.body, f.r.host.Now())
@@ -164,7 +164,7 @@ func (f *fetch) reject(a arrival, err error) {
 	f.want(a.rng)
 	c := a.from.contact
 	c.badPieces++
-	if a.since == 0 || c.badPieces >= badDiffsToShun && c.badPieces > c.goodDiffs && f.goodDiffs > c.goodDiffs {
+	if a.since == 0 || c.badPieces >= badDifferencesToShun && c.badPieces > c.goodDifferences && f.goodDifferences > c.goodDifferences {
 		f.shun(a.from, fmt.Errorf("range %d: %w", a.rng, err))
 	}
 }

@@ -32,15 +32,15 @@ type fetch struct {
 	failures int
 	retryAt  time.Time
 
-	manifestAsk asking
-	ranges      []rangeState  // empty until there is a builder
-	wanted      bitset        // the missing ranges that nobody has been asked for
-	left        int           // ranges not verified
-	arrivals    []arrival     // waiting to be applied, oldest first
-	heldBytes   int           // of arrivals, and of those being applied
-	pieceBytes  int           // a running average
-	buildTime   time.Duration // of one range, by the clock; a running average
-	goodDiffs   int           // differences that rebuilt to the right hash
+	manifestAsk     asking
+	ranges          []rangeState  // empty until there is a builder
+	wanted          bitset        // the missing ranges that nobody has been asked for
+	left            int           // ranges not verified
+	arrivals        []arrival     // waiting to be applied, oldest first
+	heldBytes       int           // of arrivals, and of those being applied
+	pieceBytes      int           // a running average
+	buildTime       time.Duration // of one range, by the clock; a running average
+	goodDifferences int           // differences that rebuilt to the right hash
 
 	unannounced []int // verified, and not yet offered to our own fetchers
 	announceAt  time.Time

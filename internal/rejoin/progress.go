@@ -60,9 +60,9 @@ type Stats struct {
 	DuplicateBytes int64 // of pieces that came from a second source too
 	BadPieces      int64 // that failed their hash
 
-	ServedBytes int64 // of pieces
-	DiffsMade   int64 // other pieces were served from the cache
-	Fetchers    int   // connected now
+	ServedBytes     int64 // of pieces
+	DifferencesMade int64 // other pieces were served from the cache
+	Fetchers        int   // connected now
 }
 
 // Stats reports on the client and the server.

@@ -287,11 +287,11 @@ func TestACrowdServesItself(t *testing.T) {
 	})
 	w.await(3, crowd...)
 	stats, net := holder.Stats(), w.netBytes(1, 3)
-	if ranges := len(holder.base.Manifest().Ranges); stats.ServedBytes > 8*net || stats.DiffsMade > int64(ranges) {
+	if ranges := len(holder.base.Manifest().Ranges); stats.ServedBytes > 8*net || stats.DifferencesMade > int64(ranges) {
 		t.Errorf("the holder served %+v; one copy is %d bytes in %d ranges", stats, net, ranges)
 	}
 	for _, d := range crowd {
-		if made := d.Stats().DiffsMade; made != 0 {
+		if made := d.Stats().DifferencesMade; made != 0 {
 			t.Errorf("%s made %d differences that it had been sent", d.node.Name, made)
 		}
 	}

@@ -39,10 +39,10 @@ type search struct {
 
 // contact is what a fetch has learned about an address.
 type contact struct {
-	linked               bool
-	restUntil            time.Time
-	letdowns, shuns      int
-	goodDiffs, badPieces int
+	linked                     bool
+	restUntil                  time.Time
+	letdowns, shuns            int
+	goodDifferences, badPieces int
 }
 
 // seek dials until the fetch has enough sources. Every third comes from a

@@ -12,7 +12,7 @@ const (
 	// a slow link the fetcher's window keeps the queue far shorter.
 	maxQueuedBytes = 2 << 20
 	// A job for one fetcher ends after this many ranges or bytes.
-	diffsPerJob, diffBytesPerJob = 16, 1 << 20
+	differencesPerJob, differenceBytesPerJob = 16, 1 << 20
 )
 
 // outgoing is what remains to be sent of a piece.
@@ -103,7 +103,7 @@ func (r *Rejoin) read() {
 			r.open(c.offer)
 			return
 		}
-		if len(c.wants) > 0 && len(c.sending) == 0 && r.host.Queued(c.link) < maxQueuedBytes && r.diff(c) {
+		if len(c.wants) > 0 && len(c.sending) == 0 && r.host.Queued(c.link) < maxQueuedBytes && r.makeDifferences(c) {
 			r.fetchers = append(slices.Delete(r.fetchers, i, i+1), c)
 			return
 		}
@@ -136,9 +136,9 @@ func (r *Rejoin) open(o *offer) {
 	})
 }
 
-// diff starts making the next differences that c wants, unless our own fetch
-// is between builders. Diff checks what it reads, so damage becomes a lack.
-func (r *Rejoin) diff(c *fetcher) bool {
+// makeDifferences starts making the next differences that c wants, unless our own fetch
+// is between builders. Difference checks what it reads, so damage becomes a lack.
+func (r *Rejoin) makeDifferences(c *fetcher) bool {
 	o := c.offer
 	var from snapshot.Source
 	snap := o.snap
@@ -150,21 +150,21 @@ func (r *Rejoin) diff(c *fetcher) bool {
 		return false
 	}
 
-	pieces := slices.Clone(c.wants[:min(len(c.wants), diffsPerJob)])
+	pieces := slices.Clone(c.wants[:min(len(c.wants), differencesPerJob)])
 	var bodies [][]byte
 	var errs []error
 	r.job(&r.reading, func(ctx context.Context) {
 		if snap != nil {
 			defer snap.Close()
 		}
-		for i, total := 0, 0; i < len(pieces) && total < diffBytesPerJob; i++ {
-			body, err := from.Diff(ctx, pieces[i].rng, pieces[i].since)
+		for i, total := 0, 0; i < len(pieces) && total < differenceBytesPerJob; i++ {
+			body, err := from.Difference(ctx, pieces[i].rng, pieces[i].since)
 			bodies, errs, total = append(bodies, body), append(errs, err), total+len(body)
 		}
 	}, func() {
 		for i, p := range pieces[:len(bodies)] {
 			if errs[i] == nil {
-				r.stats.DiffsMade++
+				r.stats.DifferencesMade++
 				r.cache.put(cacheKey{o.id, p}, bodies[i], r.host.Now())
 				c.supply(p, bodies[i])
 			} else if o.snap == snap && c.unwant(p) { // a snapshot that came meanwhile gets its own try

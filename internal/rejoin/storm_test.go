@@ -26,14 +26,14 @@ func TestStorms(t *testing.T) {
 	if os.Getenv("TIDELINE_STORMS") == "" {
 		t.Skip("a measurement that takes minutes and up to 16 GB; set TIDELINE_STORMS")
 	}
-	diff := shape{ranges: 1000, docsPerRange: 1, valueBytes: 5000, changeEvery: 1} // 30 MB / 6
+	changed := shape{ranges: 1000, docsPerRange: 1, valueBytes: 5000, changeEvery: 1} // 30 MB / 6
 	whole := shape{ranges: 100, docsPerRange: 50, valueBytes: 28_000, changeEvery: 1000}
 	for name, s := range map[string]storm{
-		"alone":  {400, 1, 1, diff, hosttest.LEO, 6},
-		"plenty": {400, 200, 1, diff, hosttest.LEO, 6},
-		"scarce": {5, 595, 1, diff, hosttest.LEO, 6},
+		"alone":  {400, 1, 1, changed, hosttest.LEO, 6},
+		"plenty": {400, 200, 1, changed, hosttest.LEO, 6},
+		"scarce": {5, 595, 1, changed, hosttest.LEO, 6},
 		"empty":  {40, 20, 0, whole, hosttest.LEO, 1},
-		"geo":    {40, 20, 1, diff, hosttest.GEO, 1},
+		"geo":    {40, 20, 1, changed, hosttest.GEO, 1},
 	} {
 		t.Run(name, s.measure)
 	}
@@ -64,18 +64,18 @@ func (s storm) measure(t *testing.T) {
 	w.await(2, fetchers...)
 
 	var times []time.Duration
-	var received, dials, diffs, mostDiffs int64
+	var received, dials, differences, mostDifferences int64
 	for _, d := range fetchers {
 		times = append(times, d.finished.Round(100*time.Millisecond))
 		received += d.node.Received.Total()
 		dials += int64(d.node.Dials)
 	}
 	for _, d := range holders {
-		diffs, mostDiffs = diffs+d.Stats().DiffsMade, max(mostDiffs, d.Stats().DiffsMade)
+		differences, mostDifferences = differences+d.Stats().DifferencesMade, max(mostDifferences, d.Stats().DifferencesMade)
 	}
 	slices.Sort(times)
 	net, n := float64(w.netBytes(s.from, 2)), float64(s.fetchers)
 	floor := max(net/float64(down), n*net/float64(up*int64(len(w.depots))), net/float64(up*int64(s.holders)))
-	t.Logf("floor %.1fs; median %v, slowest %v; %.2f of %.1f MB and %.0f dials a fetcher; diffs a holder: mean %d, most %d",
-		floor, times[len(times)/2], times[len(times)-1], float64(received)/n/net, net/1e6, float64(dials)/n, diffs/int64(s.holders), mostDiffs)
+	t.Logf("floor %.1fs; median %v, slowest %v; %.2f of %.1f MB and %.0f dials a fetcher; differences a holder: mean %d, most %d",
+		floor, times[len(times)/2], times[len(times)-1], float64(received)/n/net, net/1e6, float64(dials)/n, differences/int64(s.holders), mostDifferences)
 }

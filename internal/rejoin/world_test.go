@@ -96,7 +96,7 @@ func newHistory(s shape, epochs int) *history {
 func (h *history) netBytes(from, to int) (total int64) {
 	snap := must(must(snapshot.OpenShelf(h.disks[to].Clone(), "shelf", h.opts)).Open(h.ids[to]))
 	for rng := range snap.Manifest().Ranges {
-		total += int64(len(must(snap.Diff(context.Background(), rng, uint64(from)))))
+		total += int64(len(must(snap.Difference(context.Background(), rng, uint64(from)))))
 	}
 	return total + int64(len(snap.Manifest().Encode()))
 }

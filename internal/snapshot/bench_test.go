@@ -101,20 +101,20 @@ func transfer(b *testing.B, name string, from *Snapshot, to *Shelf, base *Snapsh
 	var serve, bytes float64
 	var wall time.Duration
 	for ranges := range slices.Chunk(builder.Missing(), 256) {
-		diffs := make([][]byte, len(ranges))
+		differences := make([][]byte, len(ranges))
 		serve += cpuSeconds(name+"-serve", func() {
 			for i, rng := range ranges {
-				diffs[i] = must(from.Diff(ctx, rng, builder.Since(rng)))
-				bytes += float64(len(diffs[i]))
+				differences[i] = must(from.Difference(ctx, rng, builder.Since(rng)))
+				bytes += float64(len(differences[i]))
 			}
 		})
 		build += cpuSeconds(name+"-build", func() {
 			defer func(start time.Time) { wall += time.Since(start) }(time.Now())
 			for i, rng := range ranges {
-				if err := builder.Apply(ctx, rng, builder.Since(rng), diffs[i]); err != nil {
+				if err := builder.Apply(ctx, rng, builder.Since(rng), differences[i]); err != nil {
 					b.Fatal(err)
 				}
-				diffs[i] = nil
+				differences[i] = nil
 			}
 		})
 	}

@@ -84,13 +84,13 @@ func (b *Builder) Since(rng int) uint64 {
 	return 0
 }
 
-// Diff implements [Source]. A range that proves damaged is missing again.
-func (b *Builder) Diff(ctx context.Context, rng int, since uint64) ([]byte, error) {
+// Difference implements [Source]. A range that proves damaged is missing again.
+func (b *Builder) Difference(ctx context.Context, rng int, since uint64) ([]byte, error) {
 	blocks := b.verified(rng)
 	if blocks == nil {
 		return nil, fmt.Errorf("range %d of epoch %s has not been built", rng, b.id)
 	}
-	out, err := diff(&reader{shelf: b.shelf, pace: &pacer{ctx: ctx}}, b.primer(), rng, blocks, since)
+	out, err := difference(&reader{shelf: b.shelf, pace: &pacer{ctx: ctx}}, b.primer(), rng, blocks, since)
 	if errors.Is(err, vfs.ErrDamaged) {
 		b.set(rng, nil)
 	}
@@ -107,23 +107,23 @@ func (b *Builder) set(rng int, blocks []block) {
 // Apply builds a range from what a [Source] gave for since, and checks its hash.
 // [ErrMismatch] means a bad difference and [vfs.ErrDamaged] a bad base: either
 // way, fetch the range whole.
-func (b *Builder) Apply(ctx context.Context, rng int, since uint64, diff []byte) error {
+func (b *Builder) Apply(ctx context.Context, rng int, since uint64, difference []byte) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
-	if err := b.apply(ctx, rng, since, diff); err != nil {
+	if err := b.apply(ctx, rng, since, difference); err != nil {
 		return fmt.Errorf("build range %d of epoch %s: %w", rng, b.id, err)
 	}
 	return nil
 }
 
-func (b *Builder) apply(ctx context.Context, rng int, since uint64, diff []byte) error {
+func (b *Builder) apply(ctx context.Context, rng int, since uint64, difference []byte) error {
 	if err := errors.Join(b.failed, ctx.Err()); err != nil || b.Has(rng) {
 		return err
 	}
 	if rng < 0 || rng >= len(b.manifest.Ranges) {
 		return ErrMismatch
 	}
-	blocks, err := b.decode(&pacer{ctx: ctx}, rng, since, wire.NewReader(string(diff)))
+	blocks, err := b.decode(&pacer{ctx: ctx}, rng, since, wire.NewReader(string(difference)))
 	if err == nil && summarise(blocks) != b.manifest.Ranges[rng] {
 		err = ErrMismatch
 	}

@@ -118,15 +118,15 @@ func TestAlteredDifferencesAreRefused(t *testing.T) {
 	b := must(base.shelf.Build(t.Context(), target.Manifest(), base))
 	for _, rng := range b.Missing() {
 		for since := range uint64(2) {
-			good := must(target.Diff(t.Context(), rng, since))
-			wrong := [][]byte{nil, good[:len(good)-1], append(slices.Clone(good), 1), must(target.Diff(t.Context(), rng, 2))}
+			good := must(target.Difference(t.Context(), rng, since))
+			wrong := [][]byte{nil, good[:len(good)-1], append(slices.Clone(good), 1), must(target.Difference(t.Context(), rng, 2))}
 			for at := rng % 3; at < len(good); at += 3 {
 				wrong = append(wrong, slices.Clone(good))
 				wrong[len(wrong)-1][at] ^= 1 << (at % 8)
 			}
-			for i, diff := range wrong {
+			for i, difference := range wrong {
 				// Some bits mean nothing, and then the range is right all the same.
-				if err := b.Apply(t.Context(), rng, since, diff); err == nil && i >= 4 {
+				if err := b.Apply(t.Context(), rng, since, difference); err == nil && i >= 4 {
 					expectRange(t, b, rng)
 					b.set(rng, nil)
 					used = disk.Used()
@@ -158,7 +158,7 @@ func TestBuilderServesWhileItBuilds(t *testing.T) {
 	_, farBase := diskWith(t, 5, snaps[1])
 	near := must(base.shelf.Build(t.Context(), snaps[2].Manifest(), base))
 	far := must(farBase.shelf.Build(t.Context(), near.Manifest(), farBase))
-	if _, err := near.Diff(t.Context(), near.Missing()[0], 0); err == nil {
+	if _, err := near.Difference(t.Context(), near.Missing()[0], 0); err == nil {
 		t.Fatal("a missing range was served")
 	}
 	var wg sync.WaitGroup

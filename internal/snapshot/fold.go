@@ -141,12 +141,12 @@ func (f *folder) merge(change merge.Doc) error {
 	f.joined = merge.Join(f.joined[:0], old.entries, change.Entries)
 	f.folded = f.after.Fold(f.folded, f.joined, f.child.Cut, f.parent.Eras)
 	state := f.after.Resolve(f.folded, f.child.Cut)
-	delta, err := merge.DigestChange(change.Key, f.before.Resolve(old.entries, f.parent.Cut), state,
+	digestChange, err := merge.DigestChange(change.Key, f.before.Resolve(old.entries, f.parent.Cut), state,
 		func(far uint32) (string, error) { return f.value(old.farValue(far)) })
 	if err != nil {
 		return err
 	}
-	f.child.Digest = f.child.Digest.Add(delta)
+	f.child.Digest = f.child.Digest.Add(digestChange)
 
 	if len(f.folded) == 0 {
 		f.gap = f.gap || existed

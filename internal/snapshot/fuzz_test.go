@@ -60,18 +60,18 @@ func FuzzIndex(f *testing.F) {
 	})
 }
 
-func FuzzDiff(f *testing.F) {
+func FuzzDifference(f *testing.F) {
 	_, snaps := history(f, 1, 12, 3)
 	target := snaps[2]
 	for rng := range target.Manifest().Ranges {
-		f.Add(uint8(rng), false, must(target.Diff(f.Context(), rng, 0)))
-		f.Add(uint8(rng), true, uncompressed(must(target.Diff(f.Context(), rng, 1)), target.manifest.Phrases))
+		f.Add(uint8(rng), false, must(target.Difference(f.Context(), rng, 0)))
+		f.Add(uint8(rng), true, uncompressed(must(target.Difference(f.Context(), rng, 1)), target.manifest.Phrases))
 	}
-	f.Fuzz(func(t *testing.T, rng uint8, delta bool, diff []byte) {
+	f.Fuzz(func(t *testing.T, rng uint8, delta bool, difference []byte) {
 		_, base := diskWith(t, 1, snaps[0])
 		b := must(base.shelf.Build(t.Context(), target.Manifest(), base))
 		defer b.Close()
-		if err := b.Apply(t.Context(), int(rng), flagIf(delta, 1), diff); err == nil {
+		if err := b.Apply(t.Context(), int(rng), flagIf(delta, 1), difference); err == nil {
 			expectRange(t, b, int(rng))
 		} else if !errors.Is(err, ErrMismatch) {
 			t.Fatal(err)

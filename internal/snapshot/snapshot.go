@@ -97,10 +97,10 @@ func (s *Snapshot) Verify(ctx context.Context) error {
 // Has reports whether rng is one of the snapshot's ranges.
 func (s *Snapshot) Has(rng int) bool { return 0 <= rng && rng < len(s.manifest.Ranges) }
 
-// Diff implements [Source].
-func (s *Snapshot) Diff(ctx context.Context, rng int, since uint64) ([]byte, error) {
+// Difference implements [Source].
+func (s *Snapshot) Difference(ctx context.Context, rng int, since uint64) ([]byte, error) {
 	if !s.Has(rng) {
 		return nil, fmt.Errorf("epoch %s has no range %d", s.id, rng)
 	}
-	return diff(s.bulkReader(ctx), s.primer(), rng, s.rangeBlocks(rng), since)
+	return difference(s.bulkReader(ctx), s.primer(), rng, s.rangeBlocks(rng), since)
 }

@@ -196,11 +196,11 @@ func (s step) expect(t testing.TB, snap *Snapshot) {
 // for, and returns how many bytes that took.
 func fill(t testing.TB, b *Builder, from Source, ranges []int) (bytes int, err error) {
 	for _, rng := range ranges {
-		diff := must(from.Diff(t.Context(), rng, b.Since(rng)))
-		if err := b.Apply(t.Context(), rng, b.Since(rng), diff); err != nil {
+		difference := must(from.Difference(t.Context(), rng, b.Since(rng)))
+		if err := b.Apply(t.Context(), rng, b.Since(rng), difference); err != nil {
 			return bytes, err
 		}
-		bytes += len(diff)
+		bytes += len(difference)
 	}
 	return bytes, nil
 }

@@ -13,12 +13,12 @@ import (
 // Source is a snapshot that peers can fetch from, finished or not.
 type Source interface {
 	Manifest() *Manifest
-	// Diff returns, compressed, what someone who holds the ancestor numbered
+	// Difference returns, compressed, what someone who holds the ancestor numbered
 	// since needs in order to build a range. If since is 0 it is the whole range.
-	Diff(ctx context.Context, rng int, since uint64) ([]byte, error)
+	Difference(ctx context.Context, rng int, since uint64) ([]byte, error)
 }
 
-func diff(r *reader, p *primer, rng int, blocks []block, since uint64) ([]byte, error) {
+func difference(r *reader, p *primer, rng int, blocks []block, since uint64) ([]byte, error) {
 	out := wire.AppendUvarint([]byte{version}, since)
 	err := r.pace.ctx.Err()
 	if err == nil && since == 0 {
