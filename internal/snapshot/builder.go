@@ -28,12 +28,12 @@ type Builder struct {
 	older    []*catalog // unfinished builds of ancestors, newest first
 
 	// writing is held by Apply, Finish and Close. Lock order: writing, then mu.
-	writing sync.Mutex
-	job     *job
-	journal journal
-	failed  error
-	scratch rewriter // its buffers serve one range after another
-	decoder deltaDecoder
+	writing  sync.Mutex
+	job      *job
+	recorder recorder
+	failed   error
+	scratch  rewriter // its buffers serve one range after another
+	decoder  deltaDecoder
 
 	mu     sync.Mutex
 	ranges [][]block // nil where missing
@@ -138,7 +138,7 @@ func (b *Builder) apply(ctx context.Context, rng int, since uint64, difference [
 		return b.failed
 	}
 	b.set(rng, blocks)
-	b.failed = b.journal.add(blocks)
+	b.failed = b.recorder.add(blocks)
 	return b.failed
 }
 
@@ -199,13 +199,13 @@ func (b *Builder) Close() {
 		return
 	}
 	if b.failed == nil {
-		_ = b.journal.commit() // at worst, the last batch is fetched again
+		_ = b.recorder.commit() // at worst, the last batch is fetched again
 	}
 	b.failed = errBuilderClosed
 	b.mu.Lock()
 	b.closed = true
 	b.mu.Unlock()
-	b.journal.close()
+	b.recorder.close()
 	b.job.end()
 	if b.base != nil {
 		b.base.Close()

@@ -113,7 +113,7 @@ func (w *rewriter) storeValues(b *block) error {
 			if err := w.assemble(&w.values, rest[:n]); err != nil {
 				return err
 			}
-			p, err := w.store(&w.job.cold, w.scratch, w.coldCodec)
+			p, err := w.store(&w.job.cold, w.scratch, w.coldMethod)
 			if err != nil {
 				return err
 			}

@@ -45,9 +45,9 @@ const (
 	groupColumns
 )
 
-// columnCodec suits a column's content. Most hold small independent symbols, in
+// columnMethod suits a column's content. Most hold small independent symbols, in
 // which looking for repeats takes time and finds only chance ones.
-func columnCodec(col int) codec {
+func columnMethod(col int) method {
 	switch {
 	case col == bitColumn:
 		return plain
@@ -99,7 +99,7 @@ func appendColumns(out []byte, cols *[columns][]byte, p *primer, pace *pacer) ([
 		if i == birthColumn && len(p.Phrases) > 0 && len(col) <= maxPhrasedBytes {
 			stored = compressBirths(stored[:0], col, p.book())
 		} else {
-			stored = compress(stored[:0], col, columnCodec(i))
+			stored = compress(stored[:0], col, columnMethod(i))
 		}
 		out = wire.AppendString(wire.AppendUvarint(out, uint64(len(col))), stored)
 		if err := pace.spend(len(col)); err != nil {
@@ -119,7 +119,7 @@ func compressBirths(dst, col []byte, book *phrasebook) []byte {
 	if ok && len(dst) <= len(col)/4 {
 		return dst
 	}
-	if general := compress(nil, col, columnCodec(birthColumn)); !ok || len(general) < len(dst) {
+	if general := compress(nil, col, columnMethod(birthColumn)); !ok || len(general) < len(dst) {
 		return general
 	}
 	return dst
@@ -142,7 +142,7 @@ func (c *columnReader) read(in *wire.Reader, limit int, phrases *phraseTable) bo
 				return false
 			}
 			var err error
-			if stored != "" && codec(stored[0]) == phrased {
+			if stored != "" && method(stored[0]) == phrased {
 				text, err = phrases.expand(&c.rooms[i], stored[1:], size)
 			} else {
 				text, err = decompress(&c.rooms[i], bytesOf(stored), size)

@@ -13,16 +13,16 @@ import (
 	"tideline/internal/wire"
 )
 
-// codec is the first byte of anything compressed.
-type codec byte
+// method is the first byte of anything compressed.
+type method byte
 
 const (
-	plain   codec = iota
-	fast          // S2
-	dense         // Zstandard
-	entropy       // FSE: each byte by its frequency alone
-	phrased       // positions in the manifest's phrases; only for a delta's columns
-	denser        // Zstandard with twice the effort; it is marked as dense
+	plain   method = iota
+	fast           // S2
+	dense          // Zstandard
+	entropy        // FSE: each byte by its frequency alone
+	phrased        // positions in the manifest's phrases; only for a delta's columns
+	denser         // Zstandard with twice the effort; it is marked as dense
 )
 
 // minCompressBytes is the size under which compressing is not worth trying.
@@ -68,15 +68,15 @@ func must[T any](v T, err error) T {
 }
 
 // compress appends raw to dst, in at most one byte more than it has.
-func compress(dst, raw []byte, c codec) []byte {
+func compress(dst, raw []byte, how method) []byte {
 	start := len(dst)
 	if len(raw) < minCompressBytes {
-		c = plain
+		how = plain
 	}
-	if c == entropy && isMonotonous(raw) {
-		c = dense
+	if how == entropy && isMonotonous(raw) {
+		how = dense
 	}
-	switch dst = append(dst, byte(c)); c {
+	switch dst = append(dst, byte(how)); how {
 	case fast:
 		dst = slices.Grow(dst, s2.MaxEncodedLen(len(raw)))
 		dst = dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], raw))]
@@ -94,7 +94,7 @@ func compress(dst, raw []byte, c codec) []byte {
 		}
 		dst = append(dst, out...)
 	}
-	if c != plain && len(dst)-start <= len(raw) {
+	if how != plain && len(dst)-start <= len(raw) {
 		return dst
 	}
 	return append(append(dst[:start], byte(plain)), raw...)
@@ -124,7 +124,7 @@ func decompress(room *[]byte, stored []byte, rawBytes int) (string, error) {
 	}
 	raw := (*room)[:0:size]
 	var err error
-	switch body := stored[1:]; codec(stored[0]) {
+	switch body := stored[1:]; method(stored[0]) {
 	case plain:
 		raw = append(raw, body...)
 	case fast:

@@ -41,7 +41,7 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[me
 	f := folder{parent: parent.manifest, child: successor(parent, cut, voters)}
 	f.rewriter = rewriter{
 		scanner: scanner{reader: r, paths: f.parent.Paths, blocks: parent.blocks, sharing: true},
-		layout:  f.child.Layout, list: newPathList(f.parent.Paths, true), job: job, coldCodec: dense, tidyBytes: s.opts.MoveBytes,
+		layout:  f.child.Layout, list: newPathList(f.parent.Paths, true), job: job, coldMethod: dense, tidyBytes: s.opts.MoveBytes,
 	}
 	f.out = make([]block, 0, len(parent.blocks)+len(parent.blocks)/64)
 

@@ -81,18 +81,18 @@ func FuzzDifference(f *testing.F) {
 
 func FuzzDecompress(f *testing.F) {
 	text := bytes.Repeat([]byte("some text, and some more"), 10)
-	codecs := []codec{plain, fast, dense, entropy, denser}
-	for _, c := range codecs {
-		f.Add(compress(nil, text, c), uint16(len(text)))
+	methods := []method{plain, fast, dense, entropy, denser}
+	for _, how := range methods {
+		f.Add(compress(nil, text, how), uint16(len(text)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte, size uint16) {
 		if raw, err := decompress(nil, data, int(size)); err == nil && len(raw) != int(size) {
 			t.Fatalf("got %d bytes, want %d", len(raw), size)
 		}
 		// The coders are shared, so they must be none the worse for that.
-		c := codecs[int(size)%len(codecs)]
-		if raw, err := decompress(nil, compress(nil, data, c), len(data)); err != nil || raw != string(data) {
-			t.Fatalf("codec %d gave back %q, %v", c, raw, err)
+		how := methods[int(size)%len(methods)]
+		if raw, err := decompress(nil, compress(nil, data, how), len(data)); err != nil || raw != string(data) {
+			t.Fatalf("method %d gave back %q, %v", how, raw, err)
 		}
 	})
 }

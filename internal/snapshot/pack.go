@@ -84,8 +84,8 @@ func (w *packWriter) add(fill func([]byte) []byte) place {
 	return place{w.serial, uint32(int(w.pack.size.Load()) + start), uint32(len(stored)), vfs.Checksum(stored)}
 }
 
-func (w *packWriter) compress(raw []byte, c codec) part {
-	return part{uint32(len(raw)), w.add(func(buf []byte) []byte { return compress(buf, raw, c) })}
+func (w *packWriter) compress(raw []byte, how method) part {
+	return part{uint32(len(raw)), w.add(func(buf []byte) []byte { return compress(buf, raw, how) })}
 }
 
 func (w *packWriter) addStored(stored []byte) place {

@@ -132,7 +132,7 @@ func (r *reader) value(x extent) (string, error) {
 // alone returns an extent in stored form, with nothing else of its part. That
 // takes compressing only if the part has something else. The result is valid
 // until the next read.
-func (r *reader) alone(x *extent, c codec) ([]byte, error) {
+func (r *reader) alone(x *extent, how method) ([]byte, error) {
 	if x.isWhole() {
 		return r.stored(&x.part)
 	}
@@ -140,7 +140,7 @@ func (r *reader) alone(x *extent, c codec) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.buf = compress(r.buf[:0], bytesOf(text), c)
+	r.buf = compress(r.buf[:0], bytesOf(text), how)
 	return r.buf, nil
 }
 

@@ -26,8 +26,8 @@ func (s *Shelf) Build(ctx context.Context, m *Manifest, base *Snapshot) (*Builde
 		ranges: make([][]block, len(m.Ranges)), whole: make([]bool, len(m.Ranges)),
 	}
 	b.job.holding = true
-	b.scratch = rewriter{layout: m.Layout, list: newPathList(m.Paths, false), job: b.job, coldCodec: fast, hurryBytes: s.opts.HurryBytes}
-	b.journal = journal{job: b.job, id: b.id, manifest: m}
+	b.scratch = rewriter{layout: m.Layout, list: newPathList(m.Paths, false), job: b.job, coldMethod: fast, hurryBytes: s.opts.HurryBytes}
+	b.recorder = recorder{job: b.job, id: b.id, manifest: m}
 	if base != nil {
 		b.base = base.Retain()
 	}

@@ -16,9 +16,9 @@ type rewriter struct {
 	layout  Layout
 	list    *pathList // for the new blocks
 	job     *job
-	// coldCodec is for new cold parts. They last for many epochs, so a fold takes
+	// coldMethod is for new cold parts. They last for many epochs, so a fold takes
 	// the time to make them small. A builder has a rejoin waiting, and does not.
-	coldCodec  codec
+	coldMethod method
 	tidyBytes  int // how much more may be compressed again for tidiness: none, in a builder
 	hurryBytes int // how much more of hot parts may go uncompressed: none, in a fold
 
@@ -147,12 +147,12 @@ func (w *rewriter) endBlock() {
 	b := w.next
 	b.last = string(w.lastKey) // its old block may be gone
 	b.hotHash = sha256.Sum256(w.hot)
-	hotCodec := fast // nearly every hot part is rewritten by every fold
+	hotMethod := fast // nearly every hot part is rewritten by every fold
 	if len(w.hot) <= w.hurryBytes {
-		hotCodec, w.hurryBytes = plain, w.hurryBytes-len(w.hot)
+		hotMethod, w.hurryBytes = plain, w.hurryBytes-len(w.hot)
 	}
 	var err error
-	if b.hot, err = w.store(&w.job.hot, w.hot, hotCodec); err == nil {
+	if b.hot, err = w.store(&w.job.hot, w.hot, hotMethod); err == nil {
 		err = w.storeSeals(&b)
 	}
 	if err == nil {
@@ -166,8 +166,8 @@ func (w *rewriter) endBlock() {
 	w.startBlock()
 }
 
-func (w *rewriter) store(to *packWriter, raw []byte, c codec) (part, error) {
-	p := to.compress(raw, c)
+func (w *rewriter) store(to *packWriter, raw []byte, how method) (part, error) {
+	p := to.compress(raw, how)
 	if err := w.job.spill(); err != nil {
 		return p, err
 	}
