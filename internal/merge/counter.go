@@ -16,11 +16,7 @@ import (
 //
 // Tallies would pile up for ever, so once two are finished a fold adds them into
 // the pool, a tally of writer zero. A reading that arrives after its tally was
-// pooled counts toward its Take's reading of the pool. Two such readings cannot
-// be united, as the pool no longer says whose increments it holds: the one that
-// saw more is used. That is exact whenever one had seen all that the other had.
-// Otherwise a few increments that only the other saw stay counted, once.
-// To do better takes a bit for every writer that the counter has ever had.
+// pooled counts toward its Take's reading of the pool: see [share].
 
 // retryEra is set in the era of a tally that a retry wrote. Such a tally is
 // never pooled, as a missing one might have been void rather than pooled.
@@ -83,9 +79,23 @@ func (rs readings) raised(r reading) readings {
 	return rs
 }
 
+// united returns rs raised by each of others.
+func (rs readings) united(others readings) readings {
+	for _, r := range others {
+		rs = rs.raised(r)
+	}
+	return rs
+}
+
 // of is the reading of one tally, or zero.
-func (rs readings) of(tally *Entry) amount {
-	if i, ok := slices.BinarySearchFunc(rs, reading{Dot: tally.Dot(), era: tally.Tag}, compareTally); ok {
+func (rs readings) of(tally *Entry) amount { return rs.at(reading{Dot: tally.Dot(), era: tally.Tag}) }
+
+// pool is the reading of the pool, or zero.
+func (rs readings) pool() amount { return rs.at(reading{}) }
+
+// at is the reading of the tally that r reads, or zero.
+func (rs readings) at(r reading) amount {
+	if i, ok := slices.BinarySearchFunc(rs, r, compareTally); ok {
 		return rs[i].amount
 	}
 	return amount{}
@@ -102,28 +112,29 @@ func (s *State) takenBy(lo, hi int, counts func(take *Entry) bool) readings {
 	}
 	present := s.totals(lo, hi)
 	var all readings
+	var pooled shares
 	for i := lo; i < hi; i++ {
 		if s.entries[i].Kind != Take || s.status[i] != live || !counts(&s.entries[i]) {
 			continue
 		}
 		// A discard marks the one writer whose tallies it takes. It repeats other
 		// readings only for the pool's sake: whatever took those may yet be void.
-		only := s.entries[i].Marks
-		var pool reading
-		for _, r := range decodeReadings(s.entries[i].Value) {
-			_, here := slices.BinarySearchFunc(present, r, compareTally)
+		only, sh := s.entries[i].Marks, shareOf(&s.entries[i])
+		named := sh.beside
+		sh.beside = named[:0]
+		for _, r := range named {
 			switch {
-			case r.Writer != 0 && (here || !s.known.Covers(r.Dot)):
-				if len(only) == 0 || covers(only, r.Dot) {
-					all = all.raised(r)
+			case s.isGone(r, present):
+				if r.era < retryEra {
+					sh.beside = append(sh.beside, r)
 				}
-			case r.era < retryEra:
-				pool.amount = pool.plus(r.amount)
+			case len(only) == 0 || covers(only, r.Dot):
+				all = all.raised(r)
 			}
 		}
-		all = all.raised(pool)
+		pooled = pooled.with(sh)
 	}
-	return all
+	return all.raised(reading{amount: pooled.taken()})
 }
 
 // totals reads every tally among a field's entries, taken or not.

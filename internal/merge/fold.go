@@ -112,12 +112,15 @@ func (f *folder) value(i int) {
 // returns the end of that field.
 //
 // A standing life keeps its pool for good, even when all of it is taken: a late
-// Take will read it from the beginning. A life that has ended never starts a
-// pool, and pools only what is wholly taken, so that what remains keeps its
-// writer's name in quarantine. What a [retry] has copied is never pooled.
+// Take will read it from the beginning. A life that has ended pools no more, so that
+// what remains keeps its writer's name in quarantine. While its pool is held it drops no
+// spent tally either, which a late Take would look for there. What a [retry] has copied
+// is never pooled.
 func (f *folder) counter(l *life, i int) int {
 	lo, hi := f.field(i)
 	taken := f.taken(lo, hi)
+	ended := l.fate == deleted || l.fate == lost
+	poolHeld := f.entries[i].Kind == Tally && f.entries[i].Writer == 0 && f.status[i] == live
 	gathers := l.fate == standing && f.poolSavesRoom(lo, hi)
 	pool := Entry{Life: l.id, Path: f.entries[i].Path, Kind: Tally}
 	var pooled, poolTaken amount
@@ -128,18 +131,12 @@ func (f *folder) counter(l *life, i int) int {
 			continue
 		}
 		e := &f.entries[i]
-		spent := f.status[i] == replaced && (l.fate == deleted || l.fate == lost)
-		pools := !e.Guarded && (gathers || pooled.count > 0)
-		goes := f.finished(e) && (spent || pools && gathers)
-		if e.Writer != 0 && (!goes || pools && f.copied(e)) {
+		spent := ended && f.status[i] == replaced && (e.Guarded || !poolHeld)
+		if e.Writer == 0 || gathers && f.poolable(e) {
+			pooled, poolTaken, pool.Time = pooled.plus(total(e)), poolTaken.plus(taken.of(e)), max(pool.Time, e.Time)
+		} else if !spent || !f.finished(e) {
 			f.out = append(f.out, *e)
 			continue
-		}
-		if e.Writer == 0 || pools {
-			pooled, poolTaken = pooled.plus(total(e)), poolTaken.plus(taken.of(e))
-			if e.Writer == 0 || !spent { // or the pool's quarantine entry would change its time
-				pool.Time = max(pool.Time, e.Time)
-			}
 		}
 		keep = slices.DeleteFunc(keep, func(r reading) bool { return r.Writer == e.Writer && r.era == e.Tag })
 	}
@@ -151,12 +148,20 @@ func (f *folder) counter(l *life, i int) int {
 	if len(keep) > 0 {
 		f.out = append(f.out, Entry{Life: l.id, Path: pool.Path, Kind: Take, Value: keep.encode()})
 	}
+	if len(taken) > 0 && (poolHeld || !ended) {
+		f.shares(lo, hi, taken, ended)
+	}
 	return hi
 }
 
 // finished reports whether a tally can grow no more.
 func (f *folder) finished(tally *Entry) bool {
 	return tally.Guarded || tally.Tag < f.eras[tally.Writer]
+}
+
+// poolable reports whether a writer's tally may go into a pool.
+func (f *folder) poolable(tally *Entry) bool {
+	return !tally.Guarded && f.finished(tally) && !f.copied(tally)
 }
 
 // poolSavesRoom reports whether a field's pool would stand for two of its entries
@@ -166,7 +171,7 @@ func (f *folder) poolSavesRoom(lo, hi int) bool {
 	n := 0
 	for i := lo; i < hi && n < 2; i++ {
 		e := &f.entries[i]
-		if e.Kind == Tally && f.status[i] <= replaced && (e.Writer == 0 || !e.Guarded && f.finished(e) && !f.copied(e)) {
+		if e.Kind == Tally && f.status[i] <= replaced && (e.Writer == 0 || f.poolable(e)) {
 			n++
 		}
 	}

@@ -217,10 +217,6 @@ func TestOrphanedIncrementsCountOnce(t *testing.T) {
 // while they retry, so what they retry may have been pooled meanwhile. An increment
 // may go only if a set or delete had seen it, or a discard listed it.
 func TestNoIncrementCountsTwice(t *testing.T) {
-	number := func(doc []byte) (n uint64) {
-		_, _ = fmt.Sscanf(string(doc), `{"n":%d}`, &n) // there may be none
-		return n
-	}
 	seeds(t, 1500, func(t *testing.T, seed uint64) {
 		s := newSwarm(t, seed, 5)
 		var owed, made uint64
@@ -229,7 +225,7 @@ func TestNoIncrementCountsTwice(t *testing.T) {
 			r, dice := s.anyone(), s.rng.IntN(100)
 			state := r.state()
 			switch held := state.Quarantine(); {
-			case dice < 12 && next < 1<<58:
+			case dice < 12 && next < digitLimit:
 				carried[s.must(r, Increment, fmt.Sprintf(`{"n":%d}`, next)).Dot] = next
 				owed, made, next = owed|next, made|next, next*4
 			case dice < 14 && seed%3 > 0:
@@ -259,10 +255,7 @@ func TestNoIncrementCountsTwice(t *testing.T) {
 			}
 		}
 		end := s.heal()
-		total := number(end.JSON())
-		for _, h := range end.Quarantine() {
-			total += number(h.JSON())
-		}
+		total := counted(end)
 		if total&^made != 0 || owed&^total != 0 {
 			t.Fatalf("counted too often %#x, lost %#x: %s", total&^made, owed&^total, describe(end))
 		}

@@ -104,7 +104,12 @@ func (ed *editor) discard(h *Held, linked bool) {
 			ed.emit(in, true)
 		}
 		if tallies {
-			in.Kind, in.Value = Take, taken.encode()
+			sh := share{within: taken.pool()}
+			sh.beside = slices.DeleteFunc(taken, func(r reading) bool { return r.Writer == 0 })
+			if !linked || h.Writer == 0 { // a retry reads only what it copies
+				sh.size = ed.totals(lo, hi).pool().count
+			}
+			in.Kind, in.Value = Take, sh.encode()
 			ed.emit(in, true)
 		}
 	}

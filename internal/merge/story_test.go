@@ -249,6 +249,63 @@ var stories = map[string]string{
 		1 discard last
 		1 keeps-times
 		heal => deleted 0 {"n":11}`,
+	"two writers' entries, discarded at once and then pooled, both stay gone": `
+		1 put {}
+		heal
+		2 delete
+		3 increment {"n":1}
+		4 increment {"n":10}
+		5 increment {"n":100}
+		1 hears 3
+		1 hears 4
+		1 hears 5
+		3 hears 2
+		4 hears 2
+		3 discard
+		4 discard
+		1 pools
+		heal => deleted 0 {"n":100}`,
+	"the pool and a writer's entry, discarded at once and then pooled together, both stay gone": poolBesideTwoTallies + `
+		3 discard
+		4 discard last
+		1 pools
+		heal => deleted 0 {"n":1000}`,
+	"they stay gone though each discard lands in a fold of its own": poolBesideTwoTallies + `
+		3 discard
+		4 discard last
+		1 pools
+		4 adopts
+		4 compact
+		3 adopts
+		3 compact
+		heal => deleted 0 {"n":1000}`,
+	"a tally that is discarded and folded does not come back with a late discard of the pool": poolBesideTwoTallies + `
+		3 discard
+		4 discard last
+		4 pools
+		heal => deleted 3 {"n":1000}`,
+	"a discard of the pool cannot tell whether it took what an older epoch's discard named": poolBesideTwoTallies + `
+		4 discard last
+		1 pools-only 3
+		3 adopts
+		3 discard
+		1 pools
+		heal => deleted 0 {"n":100}`,
+	"orphans that are discarded at once stay gone when their birth comes, and they are pooled": `
+		1 put {}
+		2 hears 1
+		3 hears 1
+		2 increment {"n":1}
+		3 increment {"n":10}
+		4 overhears 2
+		5 overhears 3
+		4 discard
+		5 discard
+		1 increment {"n":100}
+		1 hears 3
+		1 hears 4
+		1 pools
+		heal => {"n":100}`,
 	"a late retry does not copy a final claim's increments": `
 		2 claim-put {}
 		1 increment {"n":6}
@@ -290,6 +347,27 @@ var stories = map[string]string{
 		heal => {"n":18446744073709551614}`,
 }
 
+// poolBesideTwoTallies leaves 3 and 4 on one epoch, with a delete that 1 has yet to hear of.
+const poolBesideTwoTallies = `
+		1 put {}
+		heal
+		3 increment {"n":1}
+		4 increment {"n":10}
+		1 hears 3
+		1 hears 4
+		1 pools
+		2 delete
+		3 adopts
+		4 adopts
+		3 increment {"n":1000}
+		4 increment {"n":100}
+		1 hears 3
+		1 hears 4
+		2 adopts
+		3 hears 2
+		4 hears 3
+		4 shows deleted 0 {"n":11}; deleted 3 {"n":1000}; deleted 4 {"n":100}`
+
 // pool compacts as if every writer had since incremented something else.
 func (s *swarm) pool(r *replica) {
 	s.compact(r)
@@ -319,6 +397,12 @@ func TestStories(t *testing.T) {
 					s.compact(r)
 				case "pools":
 					s.pool(r)
+				case "pools-only": // as if that writer alone had moved on
+					s.compact(r)
+					s.newest.eras[clock.WriterID(words[2][0]-'0')] = s.newest.number
+					s.compact(r)
+				case "adopts":
+					r.adopt(s.newest)
 				case "keeps-times": // of its quarantine entries, as it pools
 					before := r.state().Quarantine()
 					if s.pool(r); !slices.EqualFunc(before, r.state().Quarantine(), func(a, b Held) bool { return a.Time == b.Time }) {
