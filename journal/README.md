@@ -46,3 +46,4 @@ of writing, mostly on a shared machine; the [README](../README.md) has the curre
 | 40 | [A core with nothing to spare](40-a-core-with-nothing-to-spare.md) | why a fetch should not outrun its builder, and a cheaper fsync |
 | 42 | [Pieces in a pipeline](42-pieces-in-a-pipeline.md) | why fairness kept a large backlog from spreading |
 | 41 | [Returns, seen from outside](41-returns-seen-from-outside.md) | glimpses, convoys and pooled counters; a fetch that never ended |
+| 43 | [Concurrent discards](43-concurrent-discards.md) | a discarded tally that came back, and what a pool's size proves |

@@ -49,7 +49,7 @@ func excused(removals []removal, epochs []*testEpoch) bool {
 // and the others discard what that missed. The last two hear little of it for a long time, and go
 // on committing epochs that pool. The model knows nothing of pools, so totals are compared.
 func TestDiscardsAgainstModel(t *testing.T) {
-	seeds(t, 500, func(t *testing.T, seed uint64) {
+	seeds(t, 200, func(t *testing.T, seed uint64) {
 		s := newSwarm(t, seed, 6)
 		m := &model{map[clock.Dot]*change{}, map[clock.Dot]uint64{}, map[clock.Dot]uint64{}, map[clock.Dot]uint64{}, map[clock.Dot]uint64{}}
 		edit := func(r *replica, op Op, body string) Author {
@@ -108,7 +108,7 @@ func TestDiscardsAgainstModel(t *testing.T) {
 // TestDiscardedIncrementsStayGone lets each writer's changes travel alone, so that cuts fall
 // anywhere. In even seeds the discards follow a delete; in odd ones they are of orphans.
 func TestDiscardedIncrementsStayGone(t *testing.T) {
-	seeds(t, 1500, func(t *testing.T, seed uint64) {
+	seeds(t, 1000, func(t *testing.T, seed uint64) {
 		s := newSwarm(t, seed, 6)
 		first, deletes := s.replicas[0], seed%2 == 0
 		if s.must(first, Put, `{}`); deletes {

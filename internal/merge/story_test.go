@@ -270,7 +270,7 @@ var stories = map[string]string{
 		4 discard last
 		1 pools
 		heal => deleted 0 {"n":1000}`,
-	"they stay gone though each discard lands in a fold of its own": poolBesideTwoTallies + `
+	"discards that each land in a fold of their own both hold": poolBesideTwoTallies + `
 		3 discard
 		4 discard last
 		1 pools
@@ -306,6 +306,24 @@ var stories = map[string]string{
 		1 hears 4
 		1 pools
 		heal => {"n":100}`,
+	"a reading that a discard only repeats does not come into force by being pooled": `
+		1 put {}
+		2 hears 1
+		3 hears 1
+		2 increment {"n":1}
+		3 increment {"n":10}
+		5 overhears 2
+		5 discard
+		4 overhears 2
+		4 overhears 3
+		4 overhears 5
+		4 discard
+		1 hears 2
+		1 hears 3
+		1 overhears 4
+		1 pools
+		1 shows {"n":1}
+		heal => {}`,
 	"a late retry does not copy a final claim's increments": `
 		2 claim-put {}
 		1 increment {"n":6}
