@@ -17,7 +17,14 @@ const roundsPerAttempt = 4
 // should take over if it stalls.
 func (c *Compact) rescuable() bool {
 	rescues := c.seen.Ballot.Round % roundsPerAttempt
-	return (c.seen.Drafted() || rescues > 0) && rescues < roundsPerAttempt-1
+	return (c.seen.Drafted() || rescues > 0) && rescues < roundsPerAttempt-1 || c.wantsOnlyAnOwner()
+}
+
+// wantsOnlyAnOwner reports that the ballot has its quorum of promises, but that nobody has
+// made again the proposal that came with them. That may have been decided, and even shown
+// by a node that is now gone. One more ballot will finish it, so rounds are not counted.
+func (c *Compact) wantsOnlyAnOwner() bool {
+	return !c.seen.Drafted() && c.seen.Prior != agree.Proposal{} && c.node.Rule().Met(c.seen.Promises)
 }
 
 // open starts a ballot if one is wanted and none is making progress.

@@ -105,6 +105,30 @@ func TestAcceptedCandidateOutlivesEveryNode(t *testing.T) {
 	}
 }
 
+// Seed 7706703 of the simulator. Some node may have shown the candidate as an epoch,
+// so it must not wait for the next request, which may never come.
+func TestAnAcceptedCandidateIsFinishedOnceAQuorumIsBack(t *testing.T) {
+	s := newSwarm(t, 4, 3, hosttest.LAN, 0)
+	away := s.depots[2]
+	away.foldTime = time.Minute
+	s.depots[0].request()
+	s.await("a decision", time.Second, func() bool { return s.depots[0].compact.Status().Phase == Decided })
+	decided, _ := s.depots[0].compact.node.Decided()
+	away.powerOff()
+	for _, d := range s.depots[:2] {
+		d.restart() // so that a quorum takes all three
+	}
+	s.Run(time.Minute)
+	s.refused(s.depots[0])
+	s.Run(time.Minute)
+	s.depots[0].restart()
+	away.foldTime = time.Millisecond
+	away.restart()
+	if s.awaitEpoch(2, 10*time.Second); s.chain[1].Hash != decided.Hash {
+		t.Errorf("chain %v, after %v was decided", s.chain, decided)
+	}
+}
+
 func TestLostCandidateDoesNotBlockTheOthers(t *testing.T) {
 	s := newSwarm(t, 5, 3, hosttest.LAN, 0)
 	unlucky := s.depots[0]
