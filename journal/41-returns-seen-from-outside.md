@@ -26,12 +26,14 @@ Old seeds keep their requests and faults.
 
 ## What it found
 
-Both came in the first round of their kind, and both are fixed.
+The first two came in the first round of their kind. Each was fixed in the store, and the check left as it was.
 
 | Seed | What a client saw |
 |---|---|
 | 195648411 | **An empty disk never joined,** and a returning depot stayed on its old epoch. On slow links an epoch came every 7 s, and each sent the fetch back to its start, after about 200 kB. Writes had not stopped, so the fifth promise held, but nothing bounded it |
 | 231386594 | Discarding one writer's entry changed the `time` of the pooled entry beside it, at the next compaction. The sums were exact |
+| 585368853 | With a fetch given twice as long each time, an empty disk still took over 60 s. It dropped three partial fetches, about 1 MB of them, for a snapshot of about 1.3 MB. Such a fetch is now finished first |
+| 63751908 | **A discard was partly undone.** Two depots discarded different entries of one counter at once, and a late epoch put 530 of it back in the pool. [The cause and the cure](43-concurrent-discards.md) |
 
 ## Where the check was wrong
 
@@ -40,9 +42,19 @@ and requires that exactly that much goes. An operator runs the same risk, so it 
 
 ## Every round
 
-| Store | Old kinds | New kinds | Acknowledged writes | Cuts | Kills | Failed |
-|---|--:|--:|--:|--:|--:|--:|
-| `33804a3` | 105 | 3 | 562,921 | 470 | 239 | **2** |
-| `7e626fa` | 24 | 181 | 1,156,244 | 1,065 | 899 | **77** |
+| Store | Old kinds | New kinds | Acknowledged writes | Cuts | Kills | Kills in mid-rejoin | Glimpses | Failed |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `33804a3` | 105 | 3 | 562,921 | 470 | 239 | 3 | 1 | **2** |
+| `7e626fa` | 24 | 181 | 1,156,244 | 1,065 | 899 | 112 | 60 | **77** |
+| `72d121c` | 0 | 27 | 138,089 | 175 | 109 | 21 | 11 | **1** |
+| `b1820f4` | 0 | 59 | 274,676 | 319 | 225 | 32 | 22 | **2** |
+| `39e6a41` | 0 | 46 | 211,083 | 268 | 176 | 27 | 18 | 0 |
+| `6108ee9` | 44 | 23 | 264,188 | 280 | 180 | 17 | 10 | 0 |
+| `2f868a6` | 40 | 20 | 233,565 | 282 | 161 | 11 | 8 | 0 |
+| `56efb78` | 34 | 18 | 210,055 | 232 | 140 | 11 | 8 | 0 |
+| `b734ca7` | 0 | 25 | 129,067 | 139 | 101 | 17 | 11 | **1** |
 
-A batch counts as one write. Every failure was one of the two above: of the 77, 72 had a pool's time move and 10 a disk that did not join.
+A batch counts as one write. Of the 77 failures on `7e626fa`, 72 had a pool's time move and 10 a disk that did not join; some had both. The others are the five seeds above.
+
+**The glimpse bites.** `60f6b3b`, from before [giving up on evidence](35-giving-up-on-evidence.md), failed 5 of 20: three by needless quarantine, two by understating unshared writes, and two by never joining, with one round doing all three.
+No later store has shown the first two.
