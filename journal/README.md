@@ -47,3 +47,4 @@ of writing, mostly on a shared machine; the [README](../README.md) has the curre
 | 42 | [Pieces in a pipeline](42-pieces-in-a-pipeline.md) | why fairness kept a large backlog from spreading |
 | 41 | [Returns, seen from outside](41-returns-seen-from-outside.md) | glimpses, convoys and pooled counters; a fetch that never ended |
 | 43 | [Concurrent discards](43-concurrent-discards.md) | a discarded tally that came back, and what a pool's size proves |
+| 44 | [A fetch that is overtaken](44-a-fetch-that-is-overtaken.md) | three tries at letting a slow link finish |

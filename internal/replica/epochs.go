@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tideline/internal/epoch"
+	"tideline/internal/rejoin"
 	"tideline/internal/snapshot"
 )
 
@@ -77,7 +78,7 @@ func (r *Replica) advance() {
 // count toward the newer one, so it is usually not; but a few large pieces may be all there is.
 func (r *Replica) worthFinishing() bool {
 	p := r.rejoin.Progress()
-	return r.rejoin.Promising() && (p.Elapsed < r.epochs.leeway || 4*p.BytesUnverified > p.BytesFetched)
+	return r.rejoin.Promising() && (p.Phase == rejoin.Finishing || p.Elapsed < r.epochs.leeway || 4*p.BytesUnverified > p.BytesFetched)
 }
 
 func (r *Replica) fetch(id epoch.ID, done func(*snapshot.Snapshot, error)) {

@@ -10,13 +10,14 @@ import (
 	"sort"
 	"sync/atomic"
 
+	"tideline/internal/epoch"
 	"tideline/internal/vfs"
 )
 
 // Build starts on the epoch that m describes. The base is the newest epoch that
 // this node has, or nil. Nothing that the disk holds is fetched again: the
 // builder starts with every range whose hash it finds in the base or in an
-// earlier, unfinished build.
+// earlier build.
 //
 // If the shelf already holds the epoch, this is a repair: the builder starts
 // with the ranges that pass their hashes, and Finish replaces the old copy.
@@ -82,15 +83,21 @@ func (b *Builder) resume(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// borrowCatalogs reads, newest first, the unfinished builds and any index of
-// the epoch itself, and keeps their packs from being deleted. Builds of one
-// epoch are merged.
+// beatsBase reports whether a snapshot is a nearer ancestor than the base. It may
+// have been finished just as its fetch was overtaken, or just before a crash.
+func (b *Builder) beatsBase(id epoch.ID) bool {
+	return b.manifest.Descends(id) && (b.base == nil || id.Number > b.base.id.Number)
+}
+
+// borrowCatalogs reads, newest first, the unfinished builds, and any index of the epoch
+// itself or of one that beats the base. It keeps their packs from being deleted. Builds
+// of one epoch are merged.
 func (b *Builder) borrowCatalogs(ctx context.Context) (catalogs []*catalog, repair bool, err error) {
 	s := b.shelf
 	s.disk.Lock()
 	defer s.disk.Unlock()
 	for _, l := range slices.Backward(s.sortedListings()) {
-		if l.progress == 0 && l.id != b.id {
+		if l.progress == 0 && l.id != b.id && !b.beatsBase(l.id) {
 			continue
 		}
 		c, err := s.readCatalog(ctx, l)
@@ -102,7 +109,7 @@ func (b *Builder) borrowCatalogs(ctx context.Context) (catalogs []*catalog, repa
 		b.job.borrowed = append(b.job.borrowed, packs...)
 		s.mu.Unlock()
 
-		repair = repair || l.progress == 0
+		repair = repair || l.progress == 0 && l.id == b.id
 		if n := len(catalogs) - 1; n >= 0 && catalogs[n].id == c.id && l.progress != 0 {
 			maps.Copy(c.ranges, catalogs[n].ranges) // the later build wins
 			catalogs[n].ranges = c.ranges
