@@ -385,3 +385,51 @@ func TestSourcesLeftIdleByASlowBuilderRepeatNothing(t *testing.T) {
 		t.Errorf("of %d bytes, %d came twice", fetched, repeated)
 	}
 }
+
+func TestHoldersHeardOfLateTakeFellowFetchersPlaces(t *testing.T) {
+	const size = 16
+	path := hosttest.LEO
+	path.UplinkBytesPerSec = 100 << 10
+	w := newWorld(t, newHistory(shape{ranges: 200, docsPerRange: 1, valueBytes: 10_000}, 1), hosttest.Config{Path: path})
+	var crowd []*depot
+	var fellows []string
+	for i := range size {
+		w.holder(1)
+		crowd = append(crowd, w.add(0))
+		fellows = append(fellows, crowd[i].node.Addr)
+	}
+	for i, d := range crowd {
+		d.holders = func(epoch.ID) []string {
+			if w.Elapsed() < 2*time.Second {
+				return slices.Concat(w.listed[i:i+1], fellows[i:], fellows[:i])
+			}
+			return slices.Concat(w.listed[i:], w.listed[:i])
+		}
+		d.get(1)
+	}
+	w.Run(10 * time.Second)
+	// Half of the places at most, and one more each for a trial under way.
+	for _, d := range crowd {
+		if fellows := len(d.fetch.fellows()); fellows > d.sourceLimit/2+1 || d.fetch.admittedSources() > d.sourceLimit+1 {
+			t.Errorf("%s has %d sources, of which %d are fellows", d.node.Name, d.fetch.admittedSources(), fellows)
+		}
+	}
+	w.await(1, crowd...)
+}
+
+// Seed 741521312 of the outside check.
+func TestASnapshotThatWasFetchedAndNeverAdoptedIsBuiltOn(t *testing.T) {
+	w := newWorld(t, newHistory(small, 2), hosttest.Config{Path: hosttest.LEO})
+	w.opts.BatchBytes = 1 << 30 // so that no progress is recorded on the way
+	w.holder(2)
+	d := w.add(0)
+	d.get(1)
+	w.await(1, d)
+	whole := d.Stats().FetchedBytes
+	d.got.Close()
+	d.get(2)
+	w.await(2, d)
+	if again := d.Stats().FetchedBytes - whole; again > whole/2 {
+		t.Errorf("it fetched %d bytes more, after %d", again, whole)
+	}
+}

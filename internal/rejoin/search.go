@@ -23,6 +23,7 @@ const (
 	// hours of failure, since it delays noticing that a cut has healed.
 	firstRest, longestRest = 100 * time.Millisecond, 2 * time.Second
 	firstShun, longestShun = 2 * time.Second, time.Minute
+	firstTrialPause        = 250 * time.Millisecond
 )
 
 // search is the part of a fetch that finds sources.
@@ -35,6 +36,10 @@ type search struct {
 	spread      int
 	seekAt      time.Time
 	heardAbsent bool
+	// trial is a link beyond the limit, to what may be a better source. See tryHolder.
+	trial        *source
+	failedTrials int
+	trialAt      time.Time
 }
 
 // contact is what a fetch has learned about an address.
@@ -67,6 +72,7 @@ func (f *fetch) seek(now time.Time) {
 	}
 	room := min(f.r.sourceLimit-joined-dialling, maxDials-dialling, maxSlowDials-slow-dialling)
 	if room <= 0 {
+		f.tryHolder(now)
 		return
 	}
 	f.seekAt = now.Add(seekEvery)
@@ -83,6 +89,40 @@ func (f *fetch) seek(now time.Time) {
 			return
 		}
 	}
+}
+
+// tryHolder looks for a holder to take a fellow fetcher's place, while fellows have most
+// of the places. Depots that were cut off together know of little but one another at
+// first, and would share a few holders' uplinks while all the others stood idle.
+func (f *fetch) tryHolder(now time.Time) {
+	if f.trial != nil || now.Before(f.trialAt) || 2*len(f.fellows()) <= f.r.sourceLimit {
+		return
+	}
+	f.trialAt = now.Add(seekEvery)
+	if holders := f.available(f.r.holders(f.id), f.spread+1, now); len(holders) > 0 {
+		f.trial = f.dial(holders, now)
+	}
+}
+
+// fellows lists the sources that are not known to hold all, the one on trial aside.
+func (f *fetch) fellows() (fellows []*source) {
+	for _, s := range f.sources {
+		if s.admitted && !s.hasAll && s != f.trial {
+			fellows = append(fellows, s)
+		}
+	}
+	return fellows
+}
+
+// endTrial is called once the source on trial has said what it has.
+func (f *fetch) endTrial() {
+	fellows := f.fellows()
+	if !f.trial.hasAll || len(fellows) == 0 {
+		f.drop(f.trial)
+		return
+	}
+	f.trial, f.failedTrials = nil, 0
+	f.drop(slices.MinFunc(fellows, func(a, b *source) int { return len(a.requests) - len(b.requests) }))
 }
 
 // Promising reports whether the present fetch may well end: it is building, or has
@@ -139,7 +179,7 @@ func (f *fetch) answered(s *source, m answer, now time.Time) {
 	case absent:
 		f.spread, f.heardAbsent = f.spread/2, true
 	}
-	if m.verdict != admitted || f.admittedSources() >= f.r.sourceLimit {
+	if m.verdict != admitted || f.admittedSources() >= f.r.sourceLimit && s != f.trial {
 		f.drop(s)
 		return
 	}
@@ -163,6 +203,10 @@ func (f *fetch) drop(s *source) {
 	}
 	f.sources = slices.Delete(f.sources, i, i+1)
 	f.r.host.Close(s.link)
+	if s == f.trial { // holders are scarce, and must not be pestered
+		f.trial, f.trialAt = nil, f.r.backOff(firstTrialPause, longestShun, f.failedTrials)
+		f.failedTrials++
+	}
 	for len(s.requests) > 0 {
 		f.retract(s, 0)
 	}

@@ -99,6 +99,9 @@ func (f *fetch) receive(s *source, m message) error {
 		for _, rng := range m.ranges {
 			s.has.add(rng)
 		}
+		if s == f.trial {
+			f.endTrial()
+		}
 		return nil
 	case lack:
 		i := s.find(piece(m))
