@@ -9,6 +9,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 
 	"github.com/klauspost/compress/s2"
@@ -30,33 +31,50 @@ const (
 )
 
 // Add stores spans, which are in order for each writer, durably.
-func Add(fs vfs.FS, spans []merge.Span) error {
+func Add(disk vfs.FS, spans []merge.Span) error {
 	for len(spans) > 0 {
-		var body []byte
-		last := spans[0]
-		for ; len(spans) > 0 && spans[0].Writer == last.Writer; spans = spans[1:] {
-			last, body = spans[0], spans[0].Append(body)
+		n := 1
+		for n < len(spans) && spans[n].Writer == spans[0].Writer {
+			n++
 		}
-		name := path.Join(dir, fmt.Sprintf(nameFormat, uint64(last.Writer), uint64(last.To)))
-		if err := vfs.Save(fs, name, version, s2.EncodeSnappy(nil, body)); err != nil {
+		if err := save(disk, spans[:n]); err != nil {
 			return err
 		}
+		spans = spans[n:]
 	}
 	return nil
 }
 
+// save writes one writer's spans. A checkpoint that a crash cut short may have left a
+// file of the same name that begins earlier, with changes that have since left the log.
+func save(disk vfs.FS, spans []merge.Span) error {
+	last := spans[len(spans)-1]
+	name := path.Join(dir, fmt.Sprintf(nameFormat, uint64(last.Writer), uint64(last.To)))
+	switch older, err := read(disk, name); {
+	case err == nil && len(older) > 0 && older[0].From < spans[0].From:
+		spans = older
+	case err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, vfs.ErrDamaged):
+		return err
+	}
+	var body []byte
+	for _, span := range spans {
+		body = span.Append(body)
+	}
+	return vfs.Save(disk, name, version, s2.EncodeSnappy(nil, body))
+}
+
 // Replay passes on, in order, the files that hold changes beyond known. It goes
 // past a damaged one, and then returns [vfs.ErrDamaged].
-func Replay(fs vfs.FS, known merge.Known, apply func([]merge.Span) error) error {
-	if err := fs.MkdirAll(dir); err != nil {
+func Replay(disk vfs.FS, known merge.Known, apply func([]merge.Span) error) error {
+	if err := disk.MkdirAll(dir); err != nil {
 		return err
 	}
 	var damage error
-	err := each(fs, func(name string, last clock.Dot) error {
+	err := each(disk, func(name string, last clock.Dot) error {
 		if known.Covers(last) {
 			return nil
 		}
-		spans, err := read(fs, name)
+		spans, err := read(disk, name)
 		if errors.Is(err, vfs.ErrDamaged) {
 			damage = err
 			return nil
@@ -72,24 +90,24 @@ func Replay(fs vfs.FS, known merge.Known, apply func([]merge.Span) error) error 
 }
 
 // Verify reads every file.
-func Verify(fs vfs.FS) error {
-	return Replay(fs, clock.Vector{}, func([]merge.Span) error { return nil })
+func Verify(disk vfs.FS) error {
+	return Replay(disk, clock.Vector{}, func([]merge.Span) error { return nil })
 }
 
 // Trim deletes the files that a durable cut covers.
-func Trim(fs vfs.FS, cut clock.Vector) error {
-	return each(fs, func(name string, last clock.Dot) error {
+func Trim(disk vfs.FS, cut clock.Vector) error {
+	return each(disk, func(name string, last clock.Dot) error {
 		if !cut.Covers(last) {
 			return nil
 		}
-		return fs.Remove(name)
+		return disk.Remove(name)
 	})
 }
 
 // each visits the files. One that a crash left half written has the zero dot,
 // which every clock covers.
-func each(fs vfs.FS, visit func(name string, last clock.Dot) error) error {
-	names, err := fs.List(dir)
+func each(disk vfs.FS, visit func(name string, last clock.Dot) error) error {
+	names, err := disk.List(dir)
 	for i := 0; err == nil && i < len(names); i++ {
 		var last clock.Dot
 		if _, bad := fmt.Sscanf(names[i]+"\n", nameFormat+"\n", &last.Writer, &last.Seq); bad != nil {
@@ -100,8 +118,8 @@ func each(fs vfs.FS, visit func(name string, last clock.Dot) error) error {
 	return err
 }
 
-func read(fs vfs.FS, name string) ([]merge.Span, error) {
-	packed, err := vfs.Load(fs, name, version)
+func read(disk vfs.FS, name string) ([]merge.Span, error) {
+	packed, err := vfs.Load(disk, name, version)
 	if err != nil {
 		return nil, err
 	}

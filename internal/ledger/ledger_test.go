@@ -78,3 +78,13 @@ func FuzzFile(f *testing.F) {
 		}
 	})
 }
+
+// Seed 4003375 of the simulator. A checkpoint of two memtables flushed one, and
+// crashed. The restart finds only the other's changes in the log.
+func TestAddingAFilesEndAgainKeepsItsBeginning(t *testing.T) {
+	disk := filled(t)
+	if err := Add(disk, all[3:4]); err != nil {
+		t.Fatal(err)
+	}
+	replays(t, disk, nil, all, nil)
+}
