@@ -5,7 +5,7 @@
 ## The problem
 
 The simulator and the unit tests were written knowing how the store works, so they may share its assumptions. The promises needed a
-check made from the documents alone, on real processes. [The table of promises](../docs/promises.md) says what it holds them to.
+check made from the documents alone, on real processes. [Its page](../docs/check.md) says what it holds them to.
 
 ## The design
 

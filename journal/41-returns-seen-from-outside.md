@@ -13,7 +13,7 @@ The promises were listed once more, from the documents alone and by someone who 
 | `tideline_changes_unshared` never understates | `unshared-counted` |
 | Backlogs that travel as runs, from groups that stayed in touch, through kills and cuts. No writer had had 4,096 changes to send | `--story convoy` |
 | Totals stay exact through pooling, retries and discards. A deleted counter had had one increment | `--tally` |
-| Discards under load, the wait's bounds in bytes, clocks that disagree | [Still not reached](../docs/promises.md#not-seen-from-outside) |
+| Discards under load, the wait's bounds in bytes, clocks that disagree | [Still not reached](../docs/check.md#not-seen-from-outside) |
 
 Old seeds keep their requests and faults.
 

@@ -44,7 +44,7 @@ of writing, mostly on a shared machine; the [README](../README.md) has the curre
 | 38 | [Sharing out the scanning](38-sharing-the-scanning.md) | why depots that stayed in touch were slowest |
 | 39 | [Taking in a backlog](39-taking-in-a-backlog.md) | logging runs packed, putting flushes off, and a coder that would go no faster |
 | 40 | [A core with nothing to spare](40-a-core-with-nothing-to-spare.md) | why a fetch should not outrun its builder, and a cheaper fsync |
-| 42 | [Pieces in a pipeline](42-pieces-in-a-pipeline.md) | why fairness kept a large backlog from spreading |
 | 41 | [Returns, seen from outside](41-returns-seen-from-outside.md) | glimpses, convoys and pooled counters; a fetch that never ended |
+| 42 | [Pieces in a pipeline](42-pieces-in-a-pipeline.md) | why fairness kept a large backlog from spreading |
 | 43 | [Concurrent discards](43-concurrent-discards.md) | a discarded tally that came back, and what a pool's size proves |
 | 44 | [A fetch that is overtaken](44-a-fetch-that-is-overtaken.md) | three tries at letting a slow link finish |

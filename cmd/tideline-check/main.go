@@ -1,5 +1,5 @@
 // Command tideline-check holds a swarm to its promises from outside, as its
-// clients see it. docs/promises.md says what it checks and how.
+// clients see it. docs/check.md says what it checks and how.
 package main
 
 import (
