@@ -54,7 +54,7 @@ and requires that exactly that much goes. An operator runs the same risk, so it 
 | `56efb78` | 34 | 18 | 210,055 | 232 | 140 | 11 | 8 | 0 |
 | `b734ca7` | 0 | 25 | 129,067 | 139 | 101 | 17 | 11 | **1** |
 
-A batch counts as one write. Of the 77 failures on `7e626fa`, 72 had a pool's time move and 10 a disk that did not join; some had both. The others are the five seeds above, and **seed 741521312 on `b734ca7`, which is open:** an empty disk on slow links was again still joining after 60 s of load. That limit is the check's, and no promise. Its audit held.
+A batch counts as one write. Of the 77 failures on `7e626fa`, 72 had a pool's time move and 10 a disk that did not join; some had both. The others are the five seeds above, and **seed 741521312 on `b734ca7`:** an empty disk on slow links was again still joining after 60 s of load. That limit is the check's, and no promise; but it showed [a third flaw](44-a-fetch-that-is-overtaken.md), since fixed.
 
 **The glimpse bites.** `60f6b3b`, from before [giving up on evidence](35-giving-up-on-evidence.md), failed 5 of 20: three by needless quarantine, two by understating unshared writes, and two by never joining, with one round doing all three.
 No later store has shown the first two.
