@@ -32,6 +32,6 @@ Not built:
 **Packing on demand.** A scan's runs stay as rows, within the same 64 MiB bound but apart from the packed ones, until a fetch waits for them or a minute after the last fetch. At first that held for the runs that the scan was begun for, too.
 The simulator objected (seed 3002808): with two jobs for each tiny piece, two joining depots never caught up with a busy writer. The scan's own job now packs those.
 
-**On real machines** the case then took 31.6 and 35.7 s, but on VMs about 1.5 times as fast and with a smaller difference, so not all of that is this change. They showed one more flaw. A returning depot at first
+**On real machines** the case then took 31.6 and 35.7 s, but on VMs about 1.5 times as fast and with a smaller difference, so not all of that is this change. (On VMs as slow as the first, the final build took 43.1 s, again with a smaller difference.) They showed one more flaw. A returning depot at first
 knows of one holder and many fellows, gave the fellows its places for sources, and kept them: it sent 17 MB of snapshot while the median holder sent 1.4. It now tries holders as it hears of them, backing off
 when they are busy. With 90 simulated depots and two seeds, that took the rejoin from 14.8 and 14.2 s to 13.7, and a returner's uplink from 75% full to 60%.

@@ -47,4 +47,4 @@ The respite changed the simulator's schedules, and two of its first 4,000 histor
 - **Compaction stalled for good** (`0a6cbbc`). The only copy of a candidate rotted, and its holder folded a sound one. But it served from the copy that it had open for as long as it had a fetcher, and two took turns.
 
 **Later: the respite had a flaw.** With several memtables in one checkpoint, a crash could fall between their flushes. The restart then found only the last one's changes in the log, and wrote them to the ledger
-under the name of the file that held them all. With rot in the overlay as well, acknowledged writes were lost with no alarm. The simulator found it (seed 4003375) after some 60,000 histories had passed. A ledger file is now never replaced by one that begins later.
+under the name of the file that held them all. With rot in the overlay as well, acknowledged writes were lost with no alarm. The simulator found it (seed 4003375) after tens of thousands of histories had passed. A ledger file is now never replaced by one that begins later.

@@ -22,7 +22,8 @@ Simulated seconds for 30 nodes on `leo`, over three seeds:
 | five depots, one of 4 MB each | 12.5 | 24.2 to 27.0 | 24.4 to 25.1 | |
 | ten depots, one of 1 MB each | 6.3 | 8.9 to 9.2 | 8.7 to 9.0 | |
 
-The real run above fell to 27.8 s (one run, on a shared machine, with the first variant below).
+The real run above fell to 27.8 s (one run, on a shared machine, with the first variant below). Timed alternately on an idle VM, with all of the day's other changes, the gain was less:
+43.3 to 46.4 s before, and 31.8 to 35.7 after. We did not run that first variant there, so it may be the better one for `large`.
 
 **What it costs elsewhere.** `TestScaleBacklog` at 120 nodes, one seed, has `freight`'s shape:
 
