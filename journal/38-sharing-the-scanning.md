@@ -3,7 +3,7 @@
 2027-01-04
 
 **The problem.** Depots that had stayed in touch with one another took [69 and 83 s](../docs/scale.md) to rejoin, where lone ones took 49. We had blamed a metrics scan, fixed it, and got slower.
-This time we read the profile. After its swap a returning node spent 7 s of processor, and over 30 s by the clock, on reading and packing runs. Three things compounded:
+This time we read the profile. After its swap a returning node spent 7 s of processor, and over 30 s by the clock, on reading and packing runs. From the code, three things compounded; the third of a backlog is our estimate, and was not logged:
 
 - Each held the whole group's backlog, but a scan has room for only about a third of it, and kept the writers with the lowest ids. So **all twenty read the same third**, then the next, then the last.
 - A scan packed every run that it had guessed at before it sent any.
@@ -25,8 +25,8 @@ Not built:
 
 | | |
 |---|---|
-| Room for everything in one scan | Some 200 MB more for `freight`, and still a bound for the next workload |
-| A quick scan for one's own writer first | Only a fifth of a scan is making rows. The rest is walking the overlay, whoever is asked for |
+| Room for everything in one scan | By our estimate, some 200 MB more for `freight`, and still a bound for the next workload |
+| A quick scan for one's own writer first | By the profile, only a sixth of a scan is making rows. The rest is walking the overlay, whoever is asked for |
 | Make runs while still cut off, when the processor is idle | It would take the scan out of the rejoin, but must be redone for hours in case the link returns |
 
 **Packing on demand.** A scan's runs stay as rows, within the same 64 MiB bound but apart from the packed ones, until a fetch waits for them or a minute after the last fetch. At first that held for the runs that the scan was begun for, too.

@@ -34,6 +34,6 @@ The real run above fell to 27.8 s (one run, on a shared machine, with the first 
 | … and among one neighbour's fetches too | 17.8, 24.3 | 5 to 7 |
 | **rarest first only for a piece that has more after it** | 17.4, 23.9 | 0.6 to 0.7 |
 
-The wrong guess stayed in, for another reason: 200 saves of one large document were too few changes to count as a long gap, and travelled as history.
+The wrong guess stayed in, for another reason: a few dozen heavy changes were too few to count as a long gap, and would travel as history. A test covers that; we did not time it.
 
 **What remains.** A run is passed on only once it is whole, so a few large ones spread by doubling, at two to four floors. Passing on its chunks as they come would cure that, but a node would be offering what it does not hold yet.
