@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sort"
 	"sync/atomic"
+	"syscall"
 
 	"tideline/internal/epoch"
 	"tideline/internal/vfs"
@@ -101,7 +102,9 @@ func (b *Builder) borrowCatalogs(ctx context.Context) (catalogs []*catalog, repa
 			continue
 		}
 		c, err := s.readCatalog(ctx, l)
-		if err != nil {
+		if errors.Is(err, syscall.EIO) && l.id != b.id {
+			continue // it would only have saved some fetching
+		} else if err != nil {
 			return nil, false, err
 		}
 		packs := slices.Collect(maps.Keys(c.packs()))

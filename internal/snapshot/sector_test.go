@@ -49,3 +49,14 @@ func TestAnUnreadableSectorIsRepaired(t *testing.T) {
 		steps[0].expect(t, repaired)
 	}
 }
+
+// Nothing is swept while a fetch lasts, so a build that such an index stopped would fail for ever.
+func TestAnUnreadableIndexOfAnAncestorDoesNotStopABuild(t *testing.T) {
+	steps, snaps := history(t, 9, 60, 3)
+	disk, base := diskWith(t, 9, snaps[0])
+	must(fetch(t, base.shelf, snaps[1], base)).Close()
+	shelf := must(OpenShelf(badSector{disk.Clone(), base.shelf.path(indexName(snaps[1].ID()))}, "snapshots", tiny))
+	built, err := fetch(t, shelf, snaps[2], must(shelf.Open(base.ID())))
+	check(t, err)
+	steps[2].expect(t, built)
+}
