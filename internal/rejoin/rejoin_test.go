@@ -433,3 +433,17 @@ func TestASnapshotThatWasFetchedAndNeverAdoptedIsBuiltOn(t *testing.T) {
 		t.Errorf("it fetched %d bytes more, after %d", again, whole)
 	}
 }
+
+// The depot has not been told of its downlink, or the link has got worse since.
+func TestAFetchEndsOnADownlinkThatIsThinnerThanItKnows(t *testing.T) {
+	for _, ranges := range []int{1, 4} {
+		w := newWorld(t, newHistory(shape{ranges: ranges, docsPerRange: 100, valueBytes: 4000}, 1), hosttest.Config{Path: hosttest.LEO})
+		for range 12 {
+			w.holder(1)
+		}
+		d := w.add(0)
+		d.node.Path.DownlinkBytesPerSec = 10 << 10
+		d.get(1)
+		w.await(1, d)
+	}
+}
