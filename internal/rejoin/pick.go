@@ -176,11 +176,10 @@ func (f *fetch) overdue(s *source, deadline time.Time) (late want) {
 				continue
 			}
 			state := &f.ranges[q.rng]
-			if other.heard.After(deadline) { // it is sending: slowly perhaps, but not stalled
-				arriving := other.incoming != nil && other.current == q.piece
-				if state.sources > 1 || arriving && state.latest.After(deadline.Add(-hedgeArrivingAfter)) {
-					continue
-				}
+			// If two sources are late, it is likely our downlink, and a third would make it worse.
+			arriving := other.heard.After(deadline) && other.incoming != nil && other.current == q.piece
+			if state.sources > 1 || arriving && state.latest.After(deadline.Add(-hedgeArrivingAfter)) {
+				continue
 			}
 			if state.status == missing && state.latest.Before(deadline) && f.suits(s, q.rng) {
 				late = append(late, f.request(s, piece{q.rng, state.since}))

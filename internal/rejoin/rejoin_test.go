@@ -436,8 +436,8 @@ func TestASnapshotThatWasFetchedAndNeverAdoptedIsBuiltOn(t *testing.T) {
 
 // The depot has not been told of its downlink, or the link has got worse since.
 func TestAFetchEndsOnADownlinkThatIsThinnerThanItKnows(t *testing.T) {
-	for _, ranges := range []int{1, 4} {
-		w := newWorld(t, newHistory(shape{ranges: ranges, docsPerRange: 100, valueBytes: 4000}, 1), hosttest.Config{Path: hosttest.LEO})
+	for _, sh := range []shape{{ranges: 1, docsPerRange: 100, valueBytes: 4000}, {ranges: 8, docsPerRange: 50, valueBytes: 4000}} {
+		w := newWorld(t, newHistory(sh, 1), hosttest.Config{Path: hosttest.LEO})
 		for range 12 {
 			w.holder(1)
 		}

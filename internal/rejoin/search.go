@@ -36,6 +36,7 @@ type search struct {
 	spread      int
 	seekAt      time.Time
 	heardAbsent bool
+	stalls      int // links ended for sending nothing
 	// trial is a link beyond the limit, to what may be a better source. See tryHolder.
 	trial        *source
 	failedTrials int

@@ -19,6 +19,9 @@ const (
 	queueAllowance = 400 * time.Millisecond
 	// stallTimeout ends a link that owes an answer and sends nothing.
 	stallTimeout = 15 * time.Second
+	// stallAllowance is added for each link that has ended so. Many sources on
+	// a thin downlink bring chunks so seldom that all of them seem stalled.
+	stallAllowance = 5 * time.Second
 	// uselessTimeout, with a few round trips, ends a link with nothing we need.
 	uselessTimeout = 6 * time.Second
 )
@@ -198,7 +201,8 @@ func (f *fetch) dropIdlers(now time.Time) {
 				f.drop(s)
 			}
 		case len(s.requests) > 0:
-			if now.Sub(s.heard) > stallTimeout {
+			if now.Sub(s.heard) > min(stallTimeout+time.Duration(f.stalls)*stallAllowance, idleTimeout) {
+				f.stalls++
 				f.drop(s)
 			}
 		case !needy:
