@@ -408,9 +408,12 @@ func TestHoldersHeardOfLateTakeFellowFetchersPlaces(t *testing.T) {
 		d.get(1)
 	}
 	w.Run(10 * time.Second)
-	// Half of the places at most, and one more each for a trial under way.
 	for _, d := range crowd {
-		if fellows := len(d.fetch.fellows()); fellows > d.sourceLimit/2+1 || d.fetch.admittedSources() > d.sourceLimit+1 {
+		onTrial := 0
+		if d.fetch.trial != nil {
+			onTrial = 1
+		}
+		if fellows := len(d.fetch.fellows()); fellows > d.sourceLimit/2+onTrial || d.fetch.admittedSources() > d.sourceLimit+onTrial {
 			t.Errorf("%s has %d sources, of which %d are fellows", d.node.Name, d.fetch.admittedSources(), fellows)
 		}
 	}
