@@ -93,3 +93,13 @@ are written, but a start broke it. A start now takes the older of two sound copi
 
 After the day's last changes to the protocols, a run from seed 1,000,001 failed at its 48,118th history ([entry 25](25-mending-the-log.md)). With that fixed, the same 100,000 passed in a row at `26e97cb`.
 121 of them needed the one remaining excuse for a silent loss: several flips in the log's last write, and a stop just after it.
+
+## Three more
+
+| Seed | |
+|---|---|
+| 3002808 | Two joining depots never caught up, once each piece of a backlog cost two jobs ([entry 38](38-sharing-the-scanning.md)) |
+| 4003375 | A restart replaced a ledger file with its own tail ([entry 39](39-taking-in-a-backlog.md)) |
+| 7706703 | An epoch had been decided, and shown only by a node that was then destroyed. The last ballot's owner had restarted, so nobody finished it. Any node now reopens such a ballot |
+
+With those fixed, 100,000 histories in a row passed at `907805f`.

@@ -15,3 +15,9 @@ The last was an older flaw, which a crash between finishing and adopting would a
 
 **Why not always finish?** Sources keep an old epoch only for those who are already connected, so the fetch might end up with one slow source, or with fellow fetchers who all lack the same range.
 **Why keep the doubling?** Our first rule gave time only to a fetch that was receiving. In simulation the abandoned bytes clogged the link, so the next fetch was overtaken before it had begun to receive.
+
+**What a review then found.** Building on an unadopted ancestor meant reading its index, and an unreadable sector there failed every build. Such an index is now passed over.
+
+Our test of the second row first capped the fetcher's downlink, and failed. We took that for the test's fault and capped the sources' uplinks instead. The review showed that the draft was right to fail: on a downlink
+thinner than the node knows, a second source is asked before the first chunk has come, and the two copies share the link. With twelve sources on 10 KiB/s the fetch had not ended after 106 simulated minutes.
+A range is now asked of two sources at most, and each stall makes the next wait longer, so it ends. **It still takes about twice its floor,** against 1.03 to 1.15 with no hedging; that is not fixed.
