@@ -59,4 +59,4 @@ A batch counts as one write. Of the 77 failures on `7e626fa`, 72 had a pool's ti
 **The glimpse bites.** `60f6b3b`, from before [giving up on evidence](35-giving-up-on-evidence.md), failed 5 of 20: three by needless quarantine, two by understating unshared writes, and two by never joining, with one round doing all three.
 No later store has shown the first two.
 
-**Later.** `027ae7b` ran 91 rounds of every kind. `af24d9d`, which has the store's last change, ran 87, with 334,469 acknowledged writes, 373 cuts and 226 kills. None failed.
+**Later.** `027ae7b` ran 91 rounds of every kind. `af24d9d` ran 87, with 334,469 acknowledged writes, 373 cuts and 226 kills. `f368d61`, which has the store's last change, ran 79. None failed.
