@@ -52,6 +52,12 @@ func (r *Rejoin) Progress() Progress {
 	return p
 }
 
+// Building reports that the fetch is waiting for this node's processor, and not for its links.
+func (r *Rejoin) Building() bool {
+	f := r.fetch
+	return f != nil && (f.stocked() || f.phase == Finishing)
+}
+
 // Stats holds totals since the start.
 type Stats struct {
 	Fetches        int64 // completed

@@ -49,7 +49,7 @@ type Store interface {
 	// Withheld returns a writer's last change that shows, if Apply has taken later
 	// ones that do not yet. When they do, the caller says so with [Relay.NoteShown].
 	Withheld(clock.WriterID) (shown clock.Seq, ok bool)
-	// BusyForRuns reports that the store has room for live changes, but for no more runs.
+	// BusyForRuns reports that the node has room and time for live changes, but for no more runs.
 	BusyForRuns() bool
 	// Runs runs off the loop. For each dot, in order, it returns all of that
 	// writer's later changes. To bound its memory it may leave out the last

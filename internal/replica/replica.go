@@ -121,6 +121,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec, Advertise: cfg.Advertise,
 		Served: r.relay.NoteBulk, Log: sc.Log,
 	}, r.store.Shelf(), r.mesh.Holders)
+	r.sync.building = r.rejoin.Building
 
 	r.epochs.rejected = map[epoch.ID]string{}
 	// The roster comes first, or a founder would count itself a majority for a while.

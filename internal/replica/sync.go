@@ -20,6 +20,7 @@ type syncStore struct {
 	*store.Store
 	self      clock.WriterID
 	published clock.Seq
+	building  func() bool // a fetched snapshot
 	// gate has what the relay has received, and the store cannot show yet.
 	gate    gate.Gate
 	ungated bool
@@ -56,6 +57,10 @@ func (s *syncStore) Apply(spans []merge.Span) error {
 	defer s.gateMu.Unlock()
 	return s.gate.Admit(spans, held, s.gateTime, s.Store.Apply)
 }
+
+// BusyForRuns implements [relay.Store]. Fellows on the old epoch offer their backlogs,
+// but nobody else can have this node's until it has swapped. So the builder goes first.
+func (s *syncStore) BusyForRuns() bool { return s.building() || s.Store.BusyForRuns() }
 
 // Runs implements [relay.Store]. The relay offers its neighbours what waits in the
 // gate, so that must be served too, or each hop would add a wait of its own.

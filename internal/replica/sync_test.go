@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"fmt"
 	"reflect"
 	"testing"
 	"time"
 
 	"tideline/internal/clock"
+	"tideline/internal/host/hosttest"
 	"tideline/internal/merge"
+	"tideline/internal/rejoin"
 )
 
 // They may lie for hours, long after the tail has dropped them, and every node that starts asks for them.
@@ -45,4 +48,41 @@ func (d *depot) entries(key string) []merge.Entry {
 	entries, err := v.Overlay.Get(key)
 	must(d.t, err)
 	return entries
+}
+
+func TestAFellowsBacklogWaitsForTheBuilder(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c", "d", "e")
+	a, d, e := s[0], s[3], s[4]
+	stayed := []*hosttest.Node{a.node, s[1].node, s[2].node}
+	a.world.Partition(stayed, []*hosttest.Node{d.node}, []*hosttest.Node{e.node})
+	const backlog = 10_000
+	for range backlog {
+		d.increment("backlog")
+	}
+	for range 2 {
+		a.increment("k")
+		a.compactNow()
+		awaitCurrent(s[:3]...)
+	}
+
+	a.world.Heal()
+	a.world.Partition(append(stayed, e.node), []*hosttest.Node{d.node})
+	e.await("it has sources", func() bool { return e.rejoin.Progress().Phase == rejoin.Fetching })
+	e.busyFor = 25 * time.Second
+	e.await("it has only the building left", e.rejoin.Building)
+	a.world.Heal()
+	a.world.Cut(stayed, []*hosttest.Node{d.node})
+	e.await("it is offered the backlog", func() bool { return e.relay.Offered(d.sync.self) })
+	e.await("it swaps", func() bool {
+		if e.epoch != a.epoch && e.store.Seq(d.sync.self) >= backlog {
+			t.Fatal("it took in the backlog while it was building")
+		}
+		return e.epoch == a.epoch
+	})
+	e.busyFor = 0
+	a.world.Heal()
+	awaitCurrent(s...)
+	if doc, _ := a.get("backlog"); doc != fmt.Sprintf(`{"n":%d}`, backlog) {
+		t.Errorf("the backlog came to %s", doc)
+	}
 }
