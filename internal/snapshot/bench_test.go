@@ -28,14 +28,16 @@ import (
 var (
 	benchDepots    = flag.Int("depots", 6, "depots in BenchmarkEpochs; 600 is full size, and needs 6 GB of disk")
 	benchWorkload  = flag.String("workload", "freight", "workload in BenchmarkEpochs")
+	benchEvery     = flag.Int("every", 1, "in BenchmarkEpochs, keep one depot's documents in so many; all depots still write")
+	benchAged      = flag.Int("aged", 0, "hours that BenchmarkEpochs folds before the second disk joins; freight is steady from 21")
 	benchFarBytes  = flag.Int("far-bytes", 0, "Layout.FarBytes in BenchmarkEpochs")
 	benchColdBytes = flag.Int("cold-bytes", 0, "Layout.ColdBytes in BenchmarkEpochs")
 	benchBlockDocs = flag.Int("block-docs", 0, "Layout.BlockDocs in BenchmarkEpochs")
 	benchUncached  = flag.Bool("uncached", false, "in BenchmarkEpochs, drop the old snapshot from the page cache before the rejoin")
 )
 
-// BenchmarkEpochs imports a fleet's documents, folds three hours of writes, and
-// has a second disk join at the first epoch and then catch up with the last.
+// BenchmarkEpochs imports a fleet's documents, has a second disk join, folds three
+// hours of writes, and has the second disk catch up.
 // Times are CPU seconds on one processor, collection and system calls included.
 func BenchmarkEpochs(b *testing.B) {
 	const hours = 3
@@ -44,11 +46,12 @@ func BenchmarkEpochs(b *testing.B) {
 	for range b.N {
 		f := &fleet{Workload: w, winners: map[fieldID]clock.Dot{}, lives: map[workload.Doc]clock.Dot{}}
 		ahead, behind := diskShelf(b), diskShelf(b)
-		first := must(ahead.Import(ctx, epoch.Hash{1}, f.initial(), clock.Vector{importer.Writer: importer.Seq}, nil))
-		base := transfer(b, "join", first, behind, nil)
-
-		last := first
-		for hour := range hours {
+		last := must(ahead.Import(ctx, epoch.Hash{1}, f.initial(), clock.Vector{importer.Writer: importer.Seq}, nil))
+		var base *Snapshot
+		for hour := range *benchAged + hours {
+			if hour == *benchAged {
+				base = transfer(b, "join", last, behind, nil)
+			}
 			rows, cut := f.play(hour)
 			parent := last
 			b.ReportMetric(cpuSeconds("fold", func() { last = must(ahead.Fold(ctx, parent, docsOf(rows), cut, nil)) }), "fold-s")
@@ -67,12 +70,13 @@ func BenchmarkEpochs(b *testing.B) {
 		transfer(b, "rejoin", last, behind, base)
 
 		var stretches []workload.Stretch
+		from := int64(*benchAged) * w.WritesPerHour()
 		for depot := range w.Depots {
-			stretches = append(stretches, workload.Stretch{Depot: depot, To: hours * w.WritesPerHour()})
+			stretches = append(stretches, workload.Stretch{Depot: depot, From: from, To: from + hours*w.WritesPerHour()})
 		}
 		net := w.NetChange(stretches)
-		b.ReportMetric(float64(net.Stamped)/1e6, "net-stamped-MB")
-		b.ReportMetric(float64(net.Values)/1e6, "net-values-MB")
+		b.ReportMetric(float64(net.Stamped)/1e6/float64(*benchEvery), "net-stamped-MB")
+		b.ReportMetric(float64(net.Values)/1e6/float64(*benchEvery), "net-values-MB")
 		benchReads(b, w, ahead, last.ID())
 	}
 }
@@ -142,7 +146,8 @@ func benchReads(b *testing.B, w *workload.Workload, old *Shelf, id epoch.ID) {
 	random := rand.New(rand.NewPCG(1, 1))
 	b.ReportMetric(1e6/reads*cpuSeconds("get", func() {
 		for range reads {
-			must(snap.Get(w.Key(workload.Doc{Depot: random.Int32N(int32(w.Depots)), Number: random.Int32N(int32(w.Docs))})))
+			depot := random.IntN(w.Depots / *benchEvery)**benchEvery + *benchEvery/2
+			must(snap.Get(w.Key(workload.Doc{Depot: int32(depot), Number: random.Int32N(int32(w.Docs))})))
 		}
 	}), "get-µs")
 }
@@ -188,11 +193,18 @@ type lastWrite struct {
 	count, sum int64
 }
 
+func isKept(doc workload.Doc) bool {
+	return doc == workload.Board || int(doc.Depot)%*benchEvery == *benchEvery/2
+}
+
 func (f *fleet) initial() iter.Seq2[merge.Doc, error] {
 	return func(yield func(merge.Doc, error) bool) {
 		for depot := range int32(f.Depots) {
 			for number := range int32(f.Docs) {
 				doc := workload.Doc{Depot: depot, Number: number}
+				if !isKept(doc) {
+					break
+				}
 				entries, err := merge.Create(f.AppendDocument(nil, doc), importer, importTime)
 				if !yield(merge.Doc{Key: f.Key(doc), Entries: entries}, err) {
 					return
@@ -213,7 +225,9 @@ func (f *fleet) lastWrites(depot, hour int) []lastWrite {
 	now := float64(importTime + time.Duration(hour)*time.Hour/time.Millisecond)
 	for i := int64(hour) * f.WritesPerHour(); i < int64(hour+1)*f.WritesPerHour(); i++ {
 		write := f.Write(depot, i)
-		now += random.ExpFloat64() * 1000 / float64(f.Rate)
+		if now += random.ExpFloat64() * 1000 / float64(f.Rate); !isKept(write.Doc) {
+			continue
+		}
 		note := func(field workload.Field, value workload.Value) {
 			id := fieldID{write.Doc, field}
 			old := left[id]
