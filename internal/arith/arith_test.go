@@ -1,6 +1,7 @@
 package arith
 
 import (
+	"bytes"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -71,6 +72,65 @@ func TestEverythingComesBack(t *testing.T) {
 	}
 }
 
+// Lanes that fill at different rates turn their pages in an order that only the message knows.
+func TestManyPagesComeBack(t *testing.T) {
+	t.Parallel()
+	r := rand.New(rand.NewPCG(1, 3))
+	for _, pages := range []int{1, 3} {
+		for _, over := range []int{-5, 0, 5} {
+			values := make([]uint64, 5*pages*pageSymbols+over)
+			for i := range values {
+				values[i] = r.Uint64() >> r.IntN(64)
+			}
+			roundTrip(t, values)
+		}
+	}
+}
+
+func TestPagesMustBeUsedUpAndNoMore(t *testing.T) {
+	t.Parallel()
+	enc := NewEncoder()
+	var odds Number
+	for range 3 {
+		enc.Number(&odds, 7)
+	}
+	message := string(enc.Append(nil))
+	for n := range 5 {
+		dec, odds := NewDecoder(wire.NewReader(message)), new(Number)
+		for range n {
+			dec.Number(odds, 0)
+		}
+		if dec.UsedUp() != (n == 3) {
+			t.Errorf("%d numbers read of 3: UsedUp is %v", n, dec.UsedUp())
+		}
+	}
+}
+
+// A page that the library could not read back would stop a run for good. Those with
+// a few symbols, or with nearly all alike, are where its tables are at their limits.
+func TestAnyPageComesBack(t *testing.T) {
+	t.Parallel()
+	r := rand.New(rand.NewPCG(1, 4))
+	for range 20_000 {
+		page := bytes.Repeat([]byte{byte(r.IntN(1 << r.IntN(9)))}, 1+r.IntN(pageSymbols>>r.IntN(12)))
+		for n, kinds := r.IntN(1+len(page)>>r.IntN(12))+1, 2<<r.IntN(8); n > 0; n-- {
+			page[r.IntN(len(page))] = byte(r.IntN(1 + r.IntN(kinds)))
+		}
+		c, l := Coder{paged: *wire.NewReader(string(appendPage(nil, page)))}, lane{}
+		if c.turn(&l); c.paged.Done() != nil || !bytes.Equal(l.symbols, page) {
+			t.Fatalf("%x came back as %x", page, l.symbols)
+		}
+	}
+}
+
+func TestOnlyALanesLastPageMayBeShort(t *testing.T) {
+	t.Parallel()
+	c, l := Coder{paged: *wire.NewReader(string(appendPage(appendPage(nil, []byte{1}), []byte{2})))}, lane{}
+	if first, second := c.take(&l), c.take(&l); first != 1 || second != 0 || c.paged.Err() == nil {
+		t.Errorf("read %d and %d, with the error %v", first, second, c.paged.Err())
+	}
+}
+
 // Each case returns the information in the value that it drew, so that a lucky or
 // unlucky sample moves the limit with it. The cost of learning counts.
 func TestCostIsNearTheEntropy(t *testing.T) {
@@ -109,8 +169,14 @@ func TestCostIsNearTheEntropy(t *testing.T) {
 
 // FuzzDecode decodes any bytes, and checks that the result can be coded again.
 func FuzzDecode(f *testing.F) {
-	f.Add([]byte("\x04\xff\xff\xff\xff\x02\x01\x02"))
-	f.Add([]byte("\x08\x80\x13\xfe\x07\x55\xaa\x00\x01\x00"))
+	f.Add([]byte("\x04\xff\xff\xff\xff\x00\x02\x01\x02"))
+	f.Add([]byte("\x08\x80\x13\xfe\x07\x55\xaa\x00\x01\x05\x04\x6f\xff\x7d\x20\x00"))
+	enc, values := NewEncoder(), make([]uint64, 500)
+	for i := range values {
+		values[i] = uint64(i % 3)
+	}
+	codeAll(enc, values)
+	f.Add(enc.Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		roundTrip(t, codeAll(NewDecoder(wire.NewReader(string(b))), make([]uint64, 100)))
 	})

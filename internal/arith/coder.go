@@ -1,6 +1,7 @@
-// Package arith is an adaptive arithmetic coder: what is easy to guess costs a
-// small fraction of a bit, and no tables are sent, because both ends learn the
-// odds as they go.
+// Package arith codes flags and numbers, so that what is easy to guess costs a
+// small fraction of a bit. Flags go through an arithmetic coder, whose two ends
+// learn the odds as they go. A number would take about eight flags, so it is one
+// symbol instead, stored in a page with others of its kind and a table of their odds.
 //
 // One [Coder] type serves both ways. Each method takes the value to encode,
 // which a decoder ignores, and returns the value that was coded. So a format is
@@ -10,7 +11,11 @@
 // docs/formats/runs.md has the arithmetic.
 package arith
 
-import "tideline/internal/wire"
+import (
+	"encoding/binary"
+
+	"tideline/internal/wire"
+)
 
 // Coder encodes or decodes one message.
 type Coder struct {
@@ -20,9 +25,15 @@ type Coder struct {
 	low, width uint32
 	window     uint32 // a decoder's view of the message, aligned with low
 	odds       stream // the bits that have odds
-	even       stream // those that are as good as random, and so go as they are
-	pending    uint64 // even bits on their way to or from their stream, lowest first
-	npending   uint
+
+	// Bits that are as good as random go as they are, lowest first. They are read
+	// and written a word at a time, so spare zeros follow them.
+	even     []byte
+	evenBits uint // written or read so far
+
+	pages  []*[]byte   // an encoder's
+	paged  wire.Reader // a decoder's
+	unread int         // symbols of the pages that it has taken
 }
 
 // stream is an encoder's output or a decoder's input.
@@ -49,15 +60,19 @@ func NewEncoder() *Coder { return &Coder{width: 1<<32 - 1} }
 
 // Append ends the message, and adds it to b.
 func (c *Coder) Append(b []byte) []byte {
-	if c.npending > 0 {
-		c.even.out = append(c.even.out, byte(c.pending))
+	var paged []byte
+	for _, page := range c.pages {
+		paged = appendPage(paged, *page)
 	}
-	return wire.AppendString(wire.AppendString(b, append(c.odds.out, byte(c.low>>24)+1)), c.even.out)
+	b = wire.AppendString(b, append(c.odds.out, byte(c.low>>24)+1))
+	return wire.AppendString(wire.AppendString(b, paged), c.even[:(c.evenBits+7)/8])
 }
 
 // NewDecoder takes from r what [Coder.Append] wrote.
 func NewDecoder(r *wire.Reader) *Coder {
-	c := &Coder{decoding: true, width: 1<<32 - 1, odds: stream{in: r.Text()}, even: stream{in: r.Text()}}
+	c := &Coder{decoding: true, width: 1<<32 - 1, odds: stream{in: r.Text()}, paged: *wire.NewReader(r.Text())}
+	even := r.Text()
+	c.even = append(append(make([]byte, 0, len(even)+wordBytes), even...), make([]byte, wordBytes)...)
 	for range 4 {
 		c.window = c.window<<8 | uint32(c.odds.next())
 	}
@@ -69,7 +84,8 @@ func (c *Coder) Decoding() bool { return c.decoding }
 
 // UsedUp reports whether a decoder has read exactly its message.
 func (c *Coder) UsedUp() bool {
-	return c.odds.at == len(c.odds.in)+windowSlack && c.even.at == len(c.even.in)
+	return c.odds.at == len(c.odds.in)+windowSlack && c.paged.Done() == nil && c.unread == 0 &&
+		(c.evenBits+7)/8 == uint(len(c.even)-wordBytes)
 }
 
 // Flag learns the odds of one yes or no. Its zero value holds them even.
@@ -123,23 +139,38 @@ func (c *Coder) shift() {
 	}
 }
 
+const (
+	wordBytes = 8
+	// wordBits is the most that one word holds, wherever in its first byte they start.
+	wordBits = 56
+)
+
 // Bits codes the lowest n bits of v, as they are.
 func (c *Coder) Bits(n uint, v uint64) uint64 {
-	if n > 32 {
-		low := c.Bits(32, v)
-		return c.Bits(n-32, v>>32)<<32 | low
-	}
-	mask := uint64(1)<<n - 1
 	if c.decoding {
-		for ; c.npending < n; c.npending += 8 {
-			c.pending |= uint64(c.even.next()) << c.npending
-		}
-		v, c.pending, c.npending = c.pending, c.pending>>n, c.npending-n
-		return v & mask
+		return c.readBits(n)
 	}
-	c.pending |= v & mask << c.npending
-	for c.npending += n; c.npending >= 8; c.npending -= 8 {
-		c.even.out, c.pending = append(c.even.out, byte(c.pending)), c.pending>>8
+	if n > wordBits {
+		low := c.Bits(wordBits, v)
+		return c.Bits(n-wordBits, v>>wordBits)<<wordBits | low
 	}
-	return v & mask
+	at := c.evenBits / 8
+	if at+wordBytes > uint(len(c.even)) {
+		c.even = append(c.even, make([]byte, wordBytes+len(c.even))...)
+	}
+	v &= 1<<n - 1
+	binary.LittleEndian.PutUint64(c.even[at:], uint64(c.even[at])|v<<(c.evenBits%8))
+	c.evenBits += n
+	return v
+}
+
+// readBits reads zeros beyond the end.
+func (c *Coder) readBits(n uint) uint64 {
+	if n > wordBits {
+		low := c.readBits(wordBits)
+		return c.readBits(n-wordBits)<<wordBits | low
+	}
+	word := binary.LittleEndian.Uint64(c.even[min(c.evenBits/8, uint(len(c.even)-wordBytes)):]) >> (c.evenBits % 8)
+	c.evenBits += n
+	return word & (1<<(n&63) - 1)
 }

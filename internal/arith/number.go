@@ -2,79 +2,79 @@ package arith
 
 import "math/bits"
 
+// A number's symbol is the number itself, if it is small. Otherwise it gives the
+// number's length and first bits, and the rest go as they are.
 const (
-	// leadBits of a number, after its highest, have odds. So numbers below 16 are
-	// learnt one by one, and larger ones by their magnitude.
-	leadBits = 3
-	// Longer numbers than this are rare, and have no odds but their length's.
-	longestLed = 22
+	smallBits = 4
+	leadBits  = 1 // after the highest
+	// Longer numbers than this are rare, and their symbols give only their length.
+	longestLed = 32
+
+	firstLed  = 1 << smallBits
+	firstHuge = firstLed + (longestLed-smallBits)<<leadBits
+	// negative is added to the symbol of a [Signed]'s size.
+	negative = firstHuge + 64 - longestLed
 )
 
-// Number learns which numbers are likely. Its zero value is ready for use.
-type Number struct {
-	nonzero, long Flag
-	// Each array is a binary tree, with its root at 1.
-	shortLength [4]Flag  // 1 to 4 bits
-	longLength  [16]Flag // 5 to 19 bits, or more
-	hugeLength  [64]Flag // from 20
-	lead        [longestLed + 1][1 << leadBits]Flag
+// symbolOf also returns how many of v's lowest bits the symbol leaves out.
+func symbolOf(v uint64) (symbol byte, rest uint) {
+	switch length := uint(bits.Len64(v)); {
+	case length <= smallBits:
+		return byte(v), 0
+	case length <= longestLed:
+		rest = length - 1 - leadBits
+		return byte(firstLed + (length-smallBits-1)<<leadBits + uint(v>>rest) - 1<<leadBits), rest
+	default:
+		return byte(firstHuge + length - longestLed - 1), length - 1
+	}
 }
 
-// Number codes v as its length in bits, and then the bits below the highest.
+// meanings is the inverse of symbolOf. A symbol that no number has means zero.
+var meanings = func() (m [256]struct {
+	least uint64
+	rest  uint
+}) {
+	for v := uint64(1); v != 0; {
+		symbol, rest := symbolOf(v)
+		m[symbol].least, m[symbol].rest = v, rest
+		m[negative+symbol] = m[symbol]
+		v += 1 << rest
+	}
+	return m
+}()
+
+// Number has the odds of some numbers. Its zero value is ready for use.
+type Number struct{ lane }
+
+// Number codes v as a symbol, and the bits that it leaves out.
 func (c *Coder) Number(m *Number, v uint64) uint64 {
-	if !c.Flag(&m.nonzero, v != 0) {
-		return 0
+	if !c.decoding {
+		symbol, rest := symbolOf(v)
+		c.put(&m.lane, symbol)
+		c.Bits(rest, v)
+		return v
 	}
-	length := c.length(m, uint64(bits.Len64(v)))
-	rest, high := uint(length-1), uint64(1)
-	if length <= longestLed {
-		n := min(rest, leadBits)
-		rest -= n
-		high = 1<<n | c.tree(m.lead[length][:], n, v>>rest)
-	}
-	if rest == 0 {
-		return high
-	}
-	return high<<rest | c.Bits(rest, v)
-}
-
-func (c *Coder) length(m *Number, length uint64) uint64 {
-	if !c.Flag(&m.long, length > 4) {
-		return 1 + c.tree(m.shortLength[:], 2, length-1)
-	}
-	if n := 5 + c.tree(m.longLength[:], 4, min(length, 20)-5); n < 20 {
-		return n
-	}
-	return min(20+c.tree(m.hugeLength[:], 6, length-20), 64)
-}
-
-// tree codes the lowest n bits of v, highest first, each with the odds that
-// go with those before it.
-func (c *Coder) tree(flags []Flag, n uint, v uint64) uint64 {
-	node := uint64(1)
-	for i := n; i > 0; i-- {
-		var bit uint64
-		if c.Flag(&flags[node], v>>(i-1)&1 != 0) {
-			bit = 1
-		}
-		node = node<<1 | bit
-	}
-	return node - 1<<n
+	meaning := &meanings[c.take(&m.lane)]
+	return meaning.least | c.readBits(meaning.rest)
 }
 
 // Signed is a [Number] that may be negative.
-type Signed struct {
-	size     Number
-	negative Flag
-}
+type Signed struct{ lane }
 
-// Signed codes v as its size, and then its sign.
+// Signed codes v as its size, with its sign in the symbol.
 func (c *Coder) Signed(m *Signed, v int64) int64 {
-	size := int64(c.Number(&m.size, magnitude(v)))
-	if size != 0 && c.Flag(&m.negative, v < 0) {
-		return -size
+	if !c.decoding {
+		symbol, rest := symbolOf(magnitude(v))
+		if v < 0 {
+			symbol += negative
+		}
+		c.put(&m.lane, symbol)
+		c.Bits(rest, magnitude(v))
+		return v
 	}
-	return size
+	symbol := c.take(&m.lane)
+	meaning, sign := &meanings[symbol], (negative-1-int64(symbol))>>63 // a branch would be guessed wrong half the time
+	return int64(meaning.least|c.readBits(meaning.rest)) ^ sign - sign
 }
 
 func magnitude(v int64) uint64 { return uint64(max(v, -v)) }

@@ -34,17 +34,29 @@ type block struct {
 	fields     []*field
 	fieldIndex map[fieldName]int // only an encoder's
 	fieldOdds  []*fieldOdds
-	firstField arith.Number
 	pathLength arith.Number
 
-	keys  stringOdds
-	seqs  [2]seqOdds // for a document's later rows, and for its first
-	lives dotOdds
-	marks dotOdds
+	keys stringOdds
+	// density is how many rows recent documents have had, times about 16.
+	density int
+	areas   [2]areaOdds
+	lives   dotOdds
+	marks   dotOdds
 	// The writers that lives and marks have named.
 	writers     []namedWriter
 	writerIndex map[clock.WriterID]int // only an encoder's
 }
+
+// areaOdds is for the keys where documents have few rows, or many. A writer only
+// visits the one and is busy in the other, and a table cannot follow that by itself.
+type areaOdds struct {
+	firstField arith.Number
+	seqs       [2]seqOdds // for a document's later rows, and for its first
+}
+
+const busyDensity, maxDensity = 40, 64
+
+func (b *block) area() int { return index(b.density >= busyDensity) }
 
 // blockBuffers are worth keeping from one block to the next.
 type blockBuffers struct {
@@ -113,7 +125,8 @@ func (b *block) code() {
 		r := &b.rows[i]
 		newKey, next := b.Flag(&lastOdds.endsKey, r.key != last.key), &lastOdds.nextField
 		if newKey {
-			r.key, next = b.key(last.key, r.key), &b.firstField
+			b.density -= b.density >> 4
+			r.key, next = b.key(last.key, r.key), &b.areas[b.area()].firstField
 		} else {
 			r.key = last.key
 		}
@@ -126,6 +139,7 @@ func (b *block) code() {
 		b.markList(f, last, r)
 		b.room -= len(r.key) + len(r.Path) + len(r.Value)
 		last, lastOdds = r, f
+		b.density = min(b.density+1, maxDensity)
 	}
 	if b.room >= 0 {
 		b.times()

@@ -18,7 +18,7 @@ type seqOdds struct {
 const nearShare = 16
 
 func (b *block) seq(f *fieldOdds, newKey bool, last, r *row) {
-	odds, step := &b.seqs[index(newKey)], int64(r.Seq-last.Seq)
+	odds, step := &b.areas[b.area()].seqs[index(newKey)], int64(r.Seq-last.Seq)
 	switch {
 	case b.Flag(&f.sameSeq[index(newKey)], step == 0):
 		r.Seq = last.Seq

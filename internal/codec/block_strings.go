@@ -70,8 +70,8 @@ type valueOdds struct {
 	word      arith.Number
 
 	isTally arith.Flag
-	count   arith.Number
-	surplus arith.Signed // of the sum over the count: most counters count by ones
+	count   [2]arith.Number // by area
+	surplus arith.Signed    // of the sum over the count: most counters count by ones
 }
 
 func (b *block) value(odds *valueOdds, r *row) {
@@ -109,7 +109,7 @@ func (b *block) tally(odds *valueOdds, r *row) (ok bool) {
 	if !b.Flag(&odds.isTally, ok) {
 		return false
 	}
-	count = b.Number(&odds.count, count)
+	count = b.Number(&odds.count[b.area()], count)
 	sum = int64(count) + b.Signed(&odds.surplus, sum-int64(count))
 	if b.Decoding() {
 		b.spelt = appendTally(b.spelt[:0], count, sum)

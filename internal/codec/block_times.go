@@ -16,7 +16,7 @@ const gapSizes = 10
 func (b *block) times() {
 	var (
 		same [gapSizes]arith.Flag
-		miss [gapSizes]arith.Signed
+		miss [gapSizes / 2]arith.Signed // fewer, as each costs a table
 		pace pace
 	)
 	changes, time := uint64(0), int64(0)
@@ -30,7 +30,7 @@ func (b *block) times() {
 		size, before := min(bits.Len64(gap), gapSizes-1), time
 		if !b.Flag(&same[size], *t == time) {
 			time += pace.guess(gap)
-			time += b.Signed(&miss[size], *t-time)
+			time += b.Signed(&miss[size/2], *t-time)
 		}
 		pace.learn(gap, time-before)
 		changes, *t = p.changes, time

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	runVersion = 2
+	runVersion = 3
 
 	// A run is packed in blocks that share nothing, which bounds the memory that
 	// either end needs. A block ends with the row that reaches either limit.

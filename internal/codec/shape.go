@@ -83,8 +83,8 @@ type shapes struct {
 	sameWidths arith.Flag
 	last       [maxShapeNumbers]uint64
 	// Once a number has changed, those after it start afresh, like the days of a
-	// new month. So each has two sets of odds.
-	numbers [maxShapeNumbers][2]*arith.Series
+	// new month. So each has two sets of odds, and a key's have two for each area.
+	numbers [maxShapeNumbers][2][2]*arith.Series
 }
 
 // learn remembers the shape of a string that was sent in full.
@@ -131,7 +131,10 @@ func (b *block) numbers(o *shapes, p, given *shape) {
 		same = int(given.widths[i]) == max(int(p.widths[i]), countDigits(given.numbers[i]))
 	}
 	same = b.Flag(&o.sameWidths, same)
-	changed := false
+	changed, area := false, 0
+	if o == &b.keys.shapes {
+		area = b.area()
+	}
 	for i := range p.count {
 		if !same {
 			width := given.widths[i]
@@ -140,7 +143,7 @@ func (b *block) numbers(o *shapes, p, given *shape) {
 			}
 			p.widths[i] = uint8(b.Bits(5, uint64(width)))
 		}
-		odds := &o.numbers[i][index(changed)]
+		odds := &o.numbers[i][index(changed)][area]
 		if *odds == nil {
 			*odds = new(arith.Series)
 		}
