@@ -1,82 +1,144 @@
 package relay
 
 import (
+	"context"
 	"slices"
-	"time"
+	"strings"
 
-	"tideline/internal/clock"
+	"tideline/internal/codec"
+	"tideline/internal/merge"
 )
 
-// A backlog can come faster than a slow node can write it out. Refusing it would
-// waste the uplinks that brought it, and taking it would leave the store no room
-// for live changes, or the loop no time. So while either is short the node asks for
-// no more runs, and those already on their way wait here, packed.
+// Unpacking is most of what a run costs. On the loop it would hold up every live
+// change that passes through this node, and clients too if there is only one core.
+// So a run is parked as it comes, and a job unpacks it.
+//
+// A backlog can also come faster than a slow node can write it out. Refusing it would
+// waste the uplinks that brought it, and taking it would leave the store no room for
+// live changes. So then the runs stay parked, and the node asks for no more.
 type parked struct {
-	runs  []parkedRun // oldest first
-	bytes int
-	// paidAt is when the time spent on runs will have come down to their share.
-	paidAt time.Time
+	runs      []*parkedRun // oldest first
+	bytes     int
+	unpacking bool // a job is under way
 }
 
 const (
-	// Runs may take runsShare of the loop's time, and runsBurst more at a stretch,
-	// while at least busyRate live changes a second would be waiting behind them.
-	runsShare = 0.6
-	runsBurst = 500 * time.Millisecond
-	busyRate  = 100
-	// maxRunTime is the most that one run is charged. More is likelier to be a pause.
-	maxRunTime = 2 * time.Second
+	// unpackBytes is about the most that one job unpacks, and so the loop applies at once.
+	unpackBytes = 128 << 10
+	// aheadBytes keeps that job in work. Asking further ahead would only choose
+	// sources earlier, knowing less, and put rare runs behind common ones.
+	aheadBytes = 1 << 20
 )
-
-// spend notes that a run kept the loop from began until now.
-func (k *parked) spend(began, now time.Time) {
-	took := min(now.Sub(began), maxRunTime)
-	if began = now.Add(-took); k.paidAt.Before(began) {
-		k.paidAt = began
-	}
-	k.paidAt = k.paidAt.Add(time.Duration(float64(took) / runsShare))
-}
-
-// swamped reports whether runs must wait.
-func (r *Relay) swamped() bool {
-	if r.uplink.changes.rate < busyRate {
-		r.parked.paidAt = time.Time{}
-	}
-	return r.parked.paidAt.After(r.host.Now().Add(runsBurst)) || r.store.BusyForRuns()
-}
 
 type parkedRun struct {
 	from   *peer
 	stream *stream
 	packed []byte
+	// later has the stream's spans that have come since, which build on the run.
+	later []merge.Span
+	bytes int // of both
+
+	unpacked bool
+	span     merge.Span
+	err      error
 }
 
-// park reports whether the run must wait, and now does.
-func (r *Relay) park(p *peer, writer clock.WriterID, packed []byte) bool {
-	s := r.byWriter[writer]
-	if s == nil || s.parked == 0 && (r.parked.bytes > r.cfg.RunBytes || !r.swamped()) || r.parked.bytes > 2*r.cfg.RunBytes {
+// swamped reports whether the node should ask for no more runs.
+func (r *Relay) swamped() bool {
+	return r.parked.bytes > min(aheadBytes, r.cfg.RunBytes) || r.store.BusyForRuns()
+}
+
+// park reports whether the run must wait. A small one is not worth a job.
+func (r *Relay) park(p *peer, s *stream, packed []byte) bool {
+	if s == nil || len(s.parked) == 0 && len(packed) <= r.cfg.ChunkBytes && !r.store.BusyForRuns() {
 		return false
 	}
-	s.leave() // what its source sends next would not join on
-	s.parked++
-	r.parked.runs = append(r.parked.runs, parkedRun{p, s, packed})
-	r.parked.bytes += len(packed)
+	if len(s.parked) > 0 && r.swamped() {
+		s.leave() // or a backlog in many pieces would keep coming
+	}
+	if !r.makeRoom(s, len(packed)) {
+		r.stats.WastedRunBytes += uint64(len(packed))
+		return true
+	}
+	u := &parkedRun{from: p, stream: s, packed: packed, bytes: len(packed)}
+	s.parked, r.parked.runs = append(s.parked, u), append(r.parked.runs, u)
 	r.stats.RunsParked++
+	r.unpark()
 	return true
 }
 
-// unpark applies one run a tick, so that live changes pass in between.
+// parkLater takes out the spans that must follow a parked run, and returns the rest.
+func (r *Relay) parkLater(spans []merge.Span) []merge.Span {
+	if len(r.parked.runs) == 0 {
+		return spans
+	}
+	return slices.DeleteFunc(spans, func(span merge.Span) bool {
+		s := r.byWriter[span.Writer]
+		if s == nil || len(s.parked) == 0 {
+			return false
+		}
+		if u, size := s.parked[len(s.parked)-1], codec.Size(span); r.makeRoom(s, size) {
+			span.Rows = strings.Clone(span.Rows) // or it would keep its whole batch in memory
+			u.later, u.bytes = append(u.later, span), u.bytes+size
+		}
+		return true
+	})
+}
+
+// makeRoom counts bytes as parked, if they are within the bound. If not, they are
+// dropped, and the stream asks again once its runs have been applied.
+func (r *Relay) makeRoom(s *stream, bytes int) (ok bool) {
+	if r.parked.bytes > 2*r.cfg.RunBytes {
+		s.leave()
+		return false
+	}
+	r.parked.bytes += bytes
+	return true
+}
+
+// unpark applies the runs that have been unpacked, and starts on the next.
 func (r *Relay) unpark() {
-	if len(r.parked.runs) == 0 || r.swamped() {
-		return
+	k := &r.parked
+	for len(k.runs) > 0 && !k.unpacking && !r.store.BusyForRuns() {
+		u := k.runs[0]
+		if !u.unpacked {
+			r.startUnpacking()
+			return
+		}
+		k.runs, k.bytes = slices.Delete(k.runs, 0, 1), k.bytes-u.bytes
+		u.stream.parked = slices.Delete(u.stream.parked, 0, 1)
+		// They came from a neighbour on this node's epoch, and a swap since changes nothing.
+		err := u.err
+		if err == nil {
+			err = r.takeRun(u.from, true, u.span, u.packed)
+		}
+		if err == nil {
+			err = r.takeSpans(u.from, true, u.later)
+		}
+		if err != nil {
+			r.cfg.Log.Warn("closing a link that sent a bad run", "error", err)
+			r.host.Close(u.from.link)
+		}
 	}
-	u := r.parked.runs[0]
-	r.parked.runs = slices.Delete(r.parked.runs, 0, 1)
-	r.parked.bytes -= len(u.packed)
-	u.stream.parked--
-	// It came from a neighbour on this node's epoch, and a swap since changes nothing.
-	if err := r.receiveRun(u.from, true, u.packed); err != nil {
-		r.cfg.Log.Warn("closing a link that sent a bad run", "error", err)
-		r.host.Close(u.from.link)
+}
+
+func (r *Relay) startUnpacking() {
+	var runs []*parkedRun
+	for i, bytes := 0, 0; i < len(r.parked.runs) && bytes < unpackBytes; i++ {
+		runs, bytes = append(runs, r.parked.runs[i]), bytes+len(r.parked.runs[i].packed)
 	}
+	r.parked.unpacking = true
+	r.host.Go(func(context.Context) {
+		for _, u := range runs {
+			u.span, u.err = unpack(u.packed)
+			u.unpacked = true
+		}
+	}, func() {
+		r.parked.unpacking = false
+		r.unpark()
+	})
+}
+
+func unpack(packed []byte) (merge.Span, error) {
+	return codec.Unpack(string(packed), codec.MaxRunBytes)
 }

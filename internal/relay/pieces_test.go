@@ -108,29 +108,46 @@ func TestABusyStoreHoldsUpRunsButNotLiveChanges(t *testing.T) {
 	}
 }
 
-func TestRunsLeaveTheLoopTimeForLiveChanges(t *testing.T) {
-	s := newSwarm(t, 1, 2, hosttest.LAN, Config{})
-	n := s.nodes[0]
-	n.join(s.nodes[1])
-	stop := s.load(s.nodes[1:], 2*busyRate)
-	s.Run(3 * time.Second)
-	// No time passes in a simulated turn, so the test says what the runs took.
-	n.parked.spend(s.Now().Add(-time.Second/2), s.Now())
-	if n.swamped() {
-		t.Error("a short burst of runs counts as too much")
-	}
-	n.parked.spend(s.Now().Add(-time.Hour), s.Now())
-	if !n.swamped() {
-		t.Error("a long one does not")
-	}
-	if s.Run(5 * time.Second); n.swamped() {
-		t.Error("a pause in the midst of a run is paid for in full")
-	}
+func TestLiveChangesPassARunThatIsBeingUnpacked(t *testing.T) {
+	const runBytes = 200_000
+	s := newSwarm(t, 1, 3, hosttest.LEO, Config{})
+	returner, source, slow := s.nodes[0], s.nodes[1], s.nodes[2]
+	s.seed(s.nodes[:1], runBytes, false)
+	returner.join(source)
+	s.await(s.nodes[:2], time.Minute)
+	slow.jobTime = 10 * time.Second
+	slow.join(source)
+	s.RunUntil(func() bool { return slow.Stats().RunsParked > 0 }, time.Minute)
+	stop := s.load(s.nodes[:2], 50)
+	s.Run(5 * time.Second)
 	stop()
-	s.Run(3 * time.Second)
-	if n.parked.spend(s.Now().Add(-time.Minute), s.Now()); n.swamped() {
-		t.Error("runs wait although nothing else does")
+	s.Run(time.Second)
+	if slow.clock[source.writer] != source.clock[source.writer] || slow.clock[returner.writer] != 0 {
+		t.Errorf("while it unpacks, it has %v of %v", slow.clock, source.clock)
 	}
+	// What the returner wrote meanwhile has come already, and need not come again.
+	s.Isolate(slow.Node)
+	s.await(s.nodes, slow.jobTime)
+	if got := slow.Stats(); got.RunsIn != 1 || got.WastedSpans != 0 {
+		t.Errorf("in the end: %+v", got)
+	}
+}
+
+func TestWhatIsParkedHasABound(t *testing.T) {
+	const bound = 50_000
+	s := newSwarm(t, 1, 2, hosttest.LEO, Config{RunBytes: bound / 2})
+	source, slow := s.nodes[0], s.nodes[1]
+	s.seed(s.nodes[:1], bound/2, false)
+	slow.jobTime = 20 * time.Second
+	slow.join(source)
+	stop := s.load(s.nodes[:1], 200)
+	s.Run(15 * time.Second)
+	stop()
+	if got := slow.parked.bytes; got < bound || got > bound+1000 {
+		t.Errorf("%d bytes are parked", got)
+	}
+	slow.jobTime = 0
+	s.await(s.nodes, time.Minute)
 }
 
 func TestADepotDoesNotSendEveryPieceToEveryNeighbour(t *testing.T) {

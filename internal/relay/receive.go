@@ -24,6 +24,13 @@ func (r *Relay) receiveSpans(p *peer, current bool, batch string) error {
 	if err != nil {
 		return err
 	}
+	if current {
+		spans = r.parkLater(spans)
+	}
+	return r.takeSpans(p, current, spans)
+}
+
+func (r *Relay) takeSpans(p *peer, current bool, spans []merge.Span) error {
 	taken, err := r.apply(p, current, spans)
 	var s *stream
 	for _, span := range taken {
@@ -48,18 +55,17 @@ func (r *Relay) receiveChunk(p *peer, current bool, in *wire.Reader) error {
 	}
 	packed := p.arriving
 	p.arriving, p.arrivingSize = nil, 0
-	if current && r.park(p, writer, packed) {
+	if current && r.park(p, r.byWriter[writer], packed) {
 		return nil
 	}
-	return r.receiveRun(p, current, packed)
-}
-
-func (r *Relay) receiveRun(p *peer, current bool, packed []byte) error {
-	defer func(began time.Time) { r.parked.spend(began, r.host.Now()) }(r.host.Now())
-	span, err := codec.Unpack(string(packed), codec.MaxRunBytes)
+	span, err := unpack(packed)
 	if err != nil {
 		return err
 	}
+	return r.takeRun(p, current, span, packed)
+}
+
+func (r *Relay) takeRun(p *peer, current bool, span merge.Span, packed []byte) error {
 	r.stats.RunsIn++
 	if taken, err := r.apply(p, current, []merge.Span{span}); len(taken) == 0 {
 		r.stats.WastedRunBytes += uint64(len(packed))

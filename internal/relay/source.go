@@ -52,7 +52,7 @@ func (r *Relay) consider(t *tie, now time.Time) {
 		return
 	}
 	r.watch(s, now)
-	if s.source == nil || s.source == t || s.fetching || t.feed != feedNothing || !r.offers(t) {
+	if s.source == nil || s.source == t || s.fetching || len(s.parked) > 0 || t.feed != feedNothing || !r.offers(t) {
 		return
 	}
 	if t.has-s.have > r.cfg.SmallGap || now.Sub(s.askedAt) < s.source.peer.patience() {
@@ -82,7 +82,7 @@ func (r *Relay) watch(s *stream, now time.Time) {
 // has one that is not delivering.
 func (r *Relay) chooseSources(now time.Time) {
 	var wishes []wish
-	swamped := len(r.behind) > 0 && (len(r.parked.runs) > 0 || r.swamped())
+	swamped := len(r.behind) > 0 && r.swamped()
 	r.behind = slices.DeleteFunc(r.behind, func(s *stream) bool {
 		if s.source != nil && !s.fetching && now.Sub(s.surveyedAt) < surveyEvery {
 			return false
@@ -95,7 +95,7 @@ func (r *Relay) chooseSources(now time.Time) {
 		switch {
 		case holders == 0:
 			s.isBehind, s.lapsed = anyAhead, false
-		case now.Before(r.askAfter), r.excludes(s), s.parked > 0:
+		case now.Before(r.askAfter), r.excludes(s), len(s.parked) > 0:
 		case s.fetching:
 			r.checkFetch(s, now)
 		case s.source != nil && !r.stalled(s, now):

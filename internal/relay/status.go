@@ -23,7 +23,7 @@ type Stats struct {
 	// SpansIn were applied; WastedSpans were repeats, or came out of turn. Both
 	// include runs. RunsIn counts the runs among them.
 	SpansIn, WastedSpans, RunsIn, WastedRunBytes uint64
-	// RunsParked waited for room in the store, or for time on the loop.
+	// RunsParked waited for a job to unpack them, or for room in the store.
 	RunsParked uint64
 	// Switches went to a better source; Stalls left one that was not delivering.
 	Switches, Stalls  uint64
@@ -32,12 +32,14 @@ type Stats struct {
 	Neighbours int // on this epoch
 	Writers    int
 	Fetching   int // fetches that this node has open
+	Parked     int // runs
 	TailBytes  int // spans and runs
 }
 
 // Stats returns the present figures.
 func (r *Relay) Stats() Stats {
 	stats := r.stats
+	stats.Parked = len(r.parked.runs)
 	stats.Writers, stats.TailBytes = len(r.streams), r.tail.spanBytes+r.tail.packed.bytes+r.tail.unpacked.bytes
 	for _, p := range r.peers {
 		stats.Fetching += p.fetching

@@ -37,8 +37,8 @@ type stream struct {
 	fetching bool
 	// lapsed says that following has failed, so the next request is a fetch.
 	lapsed bool
-	// parked counts its runs that wait for the store. It asks for nothing meanwhile.
-	parked int
+	// parked has its runs that wait, oldest first. It asks for nothing meanwhile.
+	parked []*parkedRun
 	// moves counts how often the open fetch was taken away from a slow source.
 	moves int
 	// distance estimates how long the writer's changes take to come here.
@@ -215,7 +215,7 @@ func (t *tie) request() {
 func (r *Relay) retireIdleStreams() {
 	inUse := func(t *tie) bool { return t.feed != feedNothing || t.isNamed || t.isPending || t.number != 0 }
 	r.streams = slices.DeleteFunc(r.streams, func(s *stream) bool {
-		if s.have > r.cut[s.writer] || s.isBehind || s.parked > 0 {
+		if s.have > r.cut[s.writer] || s.isBehind || len(s.parked) > 0 {
 			return false
 		}
 		s.leave()

@@ -57,8 +57,9 @@ type node struct {
 	// A scan takes scanTime, and has room for scanRoom writers if that is set.
 	scanTime time.Duration
 	scanRoom int
-	scanned  bool // by the job that is running
-	blamed   int  // links closed for bad frames
+	jobTime  time.Duration // of every other job
+	scanned  bool          // by the job that is running
+	blamed   int           // links closed for bad frames
 	// withholds is a writer of whose changes it shows none.
 	withholds clock.WriterID
 }
@@ -97,6 +98,8 @@ func (h slowScans) Go(work func(context.Context), done func()) {
 	}, func() {
 		if scanned && h.n.scanTime > 0 {
 			h.After(h.n.scanTime, done)
+		} else if h.n.jobTime > 0 {
+			h.After(h.n.jobTime, done)
 		} else {
 			done()
 		}

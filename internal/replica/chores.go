@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"tideline/api"
 	"tideline/internal/epoch"
 )
 
@@ -118,13 +119,14 @@ func (r *Replica) scrub(diskBytes int64) {
 	if c.ended.IsZero() && pause > 10*time.Minute {
 		c.ended = r.host.Now().Add(-pause / 2)
 	}
-	// A scrub would halve a builder's share of the processor, and in a large swarm
-	// somebody is always scrubbing.
+	// A scrub would halve the share of the processor that builds a snapshot, or unpacks
+	// a backlog, and in a large swarm somebody is always scrubbing.
 	fetching := r.newest() != r.epoch && r.rejoin.Target() != (epoch.ID{}) && r.rejoin.Progress().Elapsed < maxScrubDelay
+	busy := fetching || r.state == api.StateRejoining && r.relay.Stats().Parked > 0
 	switch {
-	case fetching && c.running:
+	case busy && c.running:
 		r.chores.stopScrub()
-	case !fetching && c.ready(r) && r.host.Now().Sub(c.ended) > max(pause, minScrubPause):
+	case !busy && c.ready(r) && r.host.Now().Sub(c.ended) > max(pause, minScrubPause):
 		r.startScrub()
 	}
 }
