@@ -14,23 +14,56 @@ func hashKey(key string) uint32 { return uint32(maphash.String(keySeed, key)) }
 
 // keyIndex finds the chain of a memtable's key: by hash for Apply and Get, and
 // in order for scans. Unlike a Go map of strings, which would give the
-// collector a million pointers to follow, it is a few flat arrays.
+// collector a million pointers to follow, it is flat arrays. None is large:
+// clients wait while one grows, and fresh memory is slow, above all in a virtual machine.
 type keyIndex struct {
 	text   keyText
-	chains []chain // in order of arrival
-	// buckets is an open-addressed table, at most half full. Each holds a key's
-	// hash above its index in chains plus one.
-	buckets []uint64
-	lists   [][]listedKey // each sorted; together they are chains[:listed]
-	listed  int
+	chains [][]chain // in order of arrival, in pages of pageChains
+	count  int       // of chains
+	shards [1 << shardBits]shard
+	lists  [][]listedKey // each sorted; together they are the first listed chains
+	listed int
 }
 
-// keyText is every key, end to end. It is only ever appended to.
-type keyText []byte
+const (
+	pageChains   = 4096
+	shardBits    = 4
+	textPageBits = 16
+)
+
+// shard is an open-addressed table of the keys whose hashes begin alike. Each
+// bucket holds a key's hash above the number of its chain plus one.
+type shard struct {
+	buckets []uint64
+	room    int // for keys, before it must grow
+}
+
+// keyText is every key, end to end, in pages. Keys never move or change, so a
+// copy of it can be read without a lock.
+type keyText struct {
+	pages [][]byte
+	used  int // of the last page
+	bytes int
+}
 
 type textRef struct{ at, len uint32 }
 
-func (t keyText) at(r textRef) string { return share(t[r.at:][:r.len]) }
+func (t *keyText) at(r textRef) string {
+	return share(t.pages[r.at>>textPageBits][r.at&(1<<textPageBits-1):][:r.len])
+}
+
+func (t *keyText) add(key string) textRef {
+	last := len(t.pages) - 1
+	// Pages double up to their full size. A key too long for that has one to itself.
+	if last < 0 || t.used+len(key) >= min(len(t.pages[last]), 1<<textPageBits) {
+		size := max(len(key), min(max(firstChunkBytes, t.bytes), 1<<textPageBits))
+		t.pages, t.used, t.bytes = append(t.pages, make([]byte, size)), 0, t.bytes+size
+		last++
+	}
+	ref := textRef{uint32(last<<textPageBits + t.used), uint32(len(key))}
+	t.used += copy(t.pages[last][t.used:], key)
+	return ref
+}
 
 // chain is the records of one key, linked from newest to oldest.
 type chain struct {
@@ -40,20 +73,26 @@ type chain struct {
 	joined uint32 // entries in that record
 }
 
+func (k *keyIndex) chain(n uint32) *chain { return &k.chains[n/pageChains][n%pageChains] }
+
+func (k *keyIndex) shard(hash uint32) *shard { return &k.shards[hash>>(32-shardBits)] }
+
+// bytes goes by the usual size of the shards, as their real size depends on keySeed.
 func (k *keyIndex) bytes() int {
-	return cap(k.text) + 8*len(k.buckets) + cap(k.chains)*int(unsafe.Sizeof(chain{})+unsafe.Sizeof(listedKey{}))
+	const bucketsPerKey = 3
+	return k.text.bytes + k.count*int(8*bucketsPerKey+unsafe.Sizeof(chain{})+unsafe.Sizeof(listedKey{}))
 }
 
 // find returns a key's chain, or else nil and the bucket that it would take.
-func (k *keyIndex) find(key string, hash uint32) (*chain, *uint64) {
-	mask := uint32(len(k.buckets) - 1)
+func (k *keyIndex) find(s *shard, key string, hash uint32) (*chain, *uint64) {
+	mask := uint32(len(s.buckets) - 1)
 	for i := hash & mask; ; i = (i + 1) & mask {
-		b := &k.buckets[i]
+		b := &s.buckets[i]
 		if *b == 0 {
 			return nil, b
 		}
 		if uint32(*b>>32) == hash {
-			if c := &k.chains[uint32(*b)-1]; k.text.at(c.key) == key {
+			if c := k.chain(uint32(*b) - 1); k.text.at(c.key) == key {
 				return c, b
 			}
 		}
@@ -67,30 +106,32 @@ const warmKeys = 32
 // Each find is three misses, one after another. Here the misses of each step
 // are independent, so the processor waits for them all together.
 func (k *keyIndex) warm(rows []row) {
-	if len(k.text) == 0 {
-		return
-	}
 	var buckets [warmKeys]uint64
 	for i := range rows {
-		buckets[i] = k.buckets[rows[i].hash&uint32(len(k.buckets)-1)]
+		if all := k.shard(rows[i].hash).buckets; len(all) > 0 {
+			buckets[i] = all[rows[i].hash&uint32(len(all)-1)]
+		}
 	}
-	var found [warmKeys]uint32
+	var found [warmKeys]textRef
 	for i := range rows {
 		if b := buckets[i]; b != 0 && uint32(b>>32) == rows[i].hash { // a new key needs no more
-			found[i] = k.chains[uint32(b)-1].key.at
+			found[i] = k.chain(uint32(b) - 1).key
 		}
 	}
 	var sum byte
-	for i := range rows {
-		sum += k.text[min(int(found[i]), len(k.text)-1)]
+	for _, ref := range found[:len(rows)] {
+		if ref.len > 0 {
+			sum += k.text.at(ref)[0]
+		}
 	}
 	runtime.KeepAlive(sum)
 }
 
 // head returns a key's newest record.
 func (k *keyIndex) head(key string) position {
-	if len(k.chains) > 0 {
-		if c, _ := k.find(key, hashKey(key)); c != nil {
+	hash := hashKey(key)
+	if s := k.shard(hash); len(s.buckets) > 0 {
+		if c, _ := k.find(s, key, hash); c != nil {
 			return c.head
 		}
 	}
@@ -99,31 +140,41 @@ func (k *keyIndex) head(key string) position {
 
 // ensure returns a key's chain, which is valid until the next call.
 func (k *keyIndex) ensure(key string, hash uint32) *chain {
-	if 2*len(k.chains) >= len(k.buckets) {
-		k.grow()
+	s := k.shard(hash)
+	if s.room == 0 {
+		s.grow(int(hash >> (32 - shardBits)))
 	}
-	c, bucket := k.find(key, hash)
+	c, bucket := k.find(s, key, hash)
 	if c != nil {
 		return c
 	}
-	k.chains = append(k.chains, chain{key: textRef{uint32(len(k.text)), uint32(len(key))}})
-	k.text = append(k.text, key...)
-	*bucket = uint64(hash)<<32 | uint64(len(k.chains))
+	page := k.count / pageChains
+	if page == len(k.chains) {
+		k.chains = append(k.chains, make([]chain, 0, min(k.count, pageChains)))
+	}
+	k.chains[page] = append(k.chains[page], chain{key: k.text.add(key)})
+	k.count, s.room = k.count+1, s.room-1
+	*bucket = uint64(hash)<<32 | uint64(k.count)
 	k.order()
-	return &k.chains[len(k.chains)-1]
+	return k.chain(uint32(k.count - 1))
 }
 
-func (k *keyIndex) grow() {
-	old := k.buckets
-	k.buckets = make([]uint64, max(8, 2*len(old)))
-	mask := uint32(len(k.buckets) - 1)
+// grow doubles the nth shard. The first may fill a third of its buckets and the
+// last nearly two thirds, so that they do not all grow at once.
+func (s *shard) grow(n int) {
+	const shards = 1 << shardBits
+	old := s.buckets
+	s.buckets = make([]uint64, max(8, 2*len(old)))
+	s.room = len(s.buckets) * (shards + n) / (3 * shards)
+	mask := uint32(len(s.buckets) - 1)
 	for _, b := range old {
 		if b != 0 {
 			i := uint32(b>>32) & mask
-			for k.buckets[i] != 0 {
+			for s.buckets[i] != 0 {
 				i = (i + 1) & mask
 			}
-			k.buckets[i] = b
+			s.buckets[i] = b
+			s.room--
 		}
 	}
 }

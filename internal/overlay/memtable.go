@@ -188,7 +188,7 @@ func (c *memCursor) refill() {
 	c.mem.mu.RLock()
 	c.arena = c.mem.arena
 	for i := range c.batch {
-		c.batch[i].head = c.mem.keys.chains[c.batch[i].chain].head
+		c.batch[i].head = c.mem.keys.chain(c.batch[i].chain).head
 	}
 	c.mem.mu.RUnlock()
 

@@ -24,9 +24,9 @@ type listedKey struct {
 // sortNewest lists the keys that are in no list yet.
 func (k *keyIndex) sortNewest() []listedKey {
 	first := k.listed
-	list := make([]listedKey, len(k.chains)-first)
+	list := make([]listedKey, k.count-first)
 	for i := range list {
-		list[i] = listedKey{k.chains[first+i].key, uint32(first + i)}
+		list[i] = listedKey{k.chain(uint32(first + i)).key, uint32(first + i)}
 	}
 	slices.SortFunc(list, func(a, b listedKey) int { return strings.Compare(k.text.at(a.key), k.text.at(b.key)) })
 	return list
@@ -34,17 +34,17 @@ func (k *keyIndex) sortNewest() []listedKey {
 
 // order puts the newest keys into a list, once there are enough of them.
 func (k *keyIndex) order() {
-	if len(k.chains)-k.listed < unsortedKeys {
+	if k.count-k.listed < unsortedKeys {
 		return
 	}
 	list := k.sortNewest()
 	for n := len(k.lists); n > 0 && len(k.lists[n-1]) == len(list) && len(list) < maxListKeys; n-- {
 		list, k.lists = k.text.merge(k.lists[n-1], list), k.lists[:n-1]
 	}
-	k.lists, k.listed = append(k.lists, list), len(k.chains)
+	k.lists, k.listed = append(k.lists, list), k.count
 }
 
-func (t keyText) merge(a, b []listedKey) []listedKey {
+func (t *keyText) merge(a, b []listedKey) []listedKey {
 	out := make([]listedKey, 0, len(a)+len(b))
 	if t.at(a[len(a)-1].key) < t.at(b[0].key) { // as a run's keys are
 		return append(append(out, a...), b...)
