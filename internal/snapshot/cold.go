@@ -41,19 +41,7 @@ func (d *draft) added(start int) {
 // putValues gives a document's long values, old and new, a new place and seal.
 func (w *rewriter) putValues(d *document) error {
 	start := len(w.values.fresh)
-	for i, kept := 0, d.kept; ; i++ {
-		for ; len(kept) > 0 && kept[0].before == i; kept = kept[1:] {
-			if k := &kept[0]; k.fars > k.farsBefore {
-				values, err := w.value(d.farValues(k.farsBefore, k.fars))
-				if err != nil {
-					return err
-				}
-				w.values.fresh = append(w.values.fresh, values...)
-			}
-		}
-		if i == len(d.entries) {
-			break
-		}
+	for i := range d.entries {
 		switch e := &d.entries[i]; {
 		case e.Far != 0:
 			value, err := w.value(d.farValue(e.Far))

@@ -61,7 +61,6 @@ type deltaDecoder struct {
 	old, new    document
 	fields      []merge.Entry // the new document's lives and paths
 	shapes      [groups][]shape
-	masks       []byte
 	made        []byte // its values that were not sent as they are
 }
 
@@ -71,10 +70,6 @@ func (dec *deltaDecoder) document(w *rewriter) bool {
 	old, d, names, stamps := &dec.old, &dec.new, &dec.cols[nameColumn], &dec.cols[stampColumn]
 	flags := dec.cols[docColumn].Uvarint()
 	stamp := dec.primer.Number - flags>>3
-	var wanted func(int) bool
-	if dec.masks = dec.masks[:0]; flags&docShaped == 0 {
-		wanted = dec.changed
-	}
 	if flags&docPlaced != 0 {
 		shared := readSize(names)
 		if shared > len(dec.key) {
@@ -82,15 +77,15 @@ func (dec *deltaDecoder) document(w *rewriter) bool {
 		}
 		dec.key = dec.key[:shared] + names.Text()
 		if old.reset(dec.key); w.seek(dec.key) && w.rec.key == dec.key {
-			w.take(old, wanted)
+			w.take(old)
 		}
 		old.placed = stamp - stamps.Uvarint()
-	} else if !w.take(old, wanted) {
+	} else if !w.take(old) {
 		return false
 	}
 	*d = document{
 		key: old.key, unsettled: flags&docUnsettled != 0, stamp: stamp, placed: old.placed, shaped: old.shaped,
-		entries: d.entries[:0], ages: d.ages[:0], far: old.far, seal: old.seal, farEnds: old.farEnds, kept: old.kept,
+		entries: d.entries[:0], ages: d.ages[:0], far: old.far, seal: old.seal, farEnds: old.farEnds,
 	}
 
 	dec.made = dec.made[:0]
@@ -99,13 +94,8 @@ func (dec *deltaDecoder) document(w *rewriter) bool {
 		d.shaped = stamp - stamps.Uvarint()
 		list = dec.fieldNames()
 	}
-	for n, i, start, end, kept := 0, 0, 0, 0, d.kept; ; n++ {
-		if len(kept) > 0 && kept[0].before == i {
-			kept[0].before, n, kept = len(d.entries), n+kept[0].fields, kept[1:]
-		}
-		if i == len(list) {
-			break
-		}
+	var mask byte
+	for n, i, start, end := 0, 0, 0, 0; i < len(list); n++ {
 		field := &list[i]
 		if flags&docShaped != 0 {
 			start, end = old.findField(end, field)
@@ -114,21 +104,18 @@ func (dec *deltaDecoder) document(w *rewriter) bool {
 			start, end = i, fieldEnd(list, i)
 			i = end
 		}
-		if !dec.changed(n) {
+		if n == 0 {
+			mask = dec.cols[maskColumn].Byte()
+		} else if n%8 == 0 {
+			mask = dec.cols[laterMaskColumn].Byte()
+		}
+		if mask&(1<<(n%8)) == 0 {
 			d.entries, d.ages = append(d.entries, old.entries[start:end]...), append(d.ages, old.ages[start:end]...)
 		} else if !dec.field(field, dec.group(field.Path, flags&docShaped != 0), start, end) {
 			return false
 		}
 	}
 	return true
-}
-
-// changed reports whether the document's nth field has changed. It must be asked about each in turn, and then may be again.
-func (dec *deltaDecoder) changed(n int) bool {
-	if uint(n)/8 == uint(len(dec.masks)) {
-		dec.masks = append(dec.masks, dec.cols[maskColumn+min(n, 1)].Byte())
-	}
-	return dec.masks[uint(n)/8]&(1<<(uint(n)%8)) != 0
 }
 
 func (dec *deltaDecoder) fieldNames() []merge.Entry {

@@ -122,7 +122,7 @@ func (f *folder) advance(limit string) error {
 			if err := f.merge(merge.Doc{Key: f.rec.key}); err != nil {
 				return err
 			}
-		} else if f.take(&f.old, nil) {
+		} else if f.take(&f.old) {
 			f.write(&f.old, false) // only to stamp it as following a gap
 		}
 	}
@@ -132,7 +132,7 @@ func (f *folder) advance(limit string) error {
 func (f *folder) merge(change merge.Doc) error {
 	old := &f.old
 	old.reset(change.Key)
-	existed := f.peek() && f.rec.key == change.Key && f.take(old, nil)
+	existed := f.peek() && f.rec.key == change.Key && f.take(old)
 	if f.err != nil {
 		return f.err
 	}

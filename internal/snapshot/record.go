@@ -48,35 +48,16 @@ type document struct {
 	placed    uint64 // ... that created the key, or removed the one before it
 	shaped    uint64 // ... that added or removed a field
 	entries   []merge.Entry
-	ages      []age     // one for each entry
-	far, seal extent    // as in the record
-	farEnds   []uint32  // where in far each value ends; an entry's Far is a position here, counting from 1
-	kept      []stretch // see [document.decodeSome]
-}
-
-// stretch is consecutive fields that were left encoded.
-type stretch struct {
-	before           int // the entry that follows it
-	fields           int
-	raw              string
-	farsBefore, fars uint32 // it has the long values after so many, up to so many
-	end              resumption
-}
-
-type resumption struct {
-	origin
-	path               merge.Path
-	fields, lastListed int
+	ages      []age    // one for each entry
+	far, seal extent   // as in the record
+	farEnds   []uint32 // where in far each value ends; an entry's Far is a position here, counting from 1
 }
 
 // farValue is where one of the long values lies.
-func (d *document) farValue(n uint32) extent { return d.farValues(n-1, n) }
-
-// farValues is where the long values lie that come after so many, up to the nth.
-func (d *document) farValues(after, n uint32) extent {
+func (d *document) farValue(n uint32) extent {
 	var start uint32
-	if after > 0 {
-		start = d.farEnds[after-1]
+	if n > 1 {
+		start = d.farEnds[n-2]
 	}
 	return extent{d.far.part, d.far.from + start, d.farEnds[n-1] - start}
 }
@@ -88,7 +69,7 @@ type age struct {
 }
 
 func (d *document) reset(key string) {
-	*d = document{key: key, entries: d.entries[:0], ages: d.ages[:0], farEnds: d.farEnds[:0], kept: d.kept[:0]}
+	*d = document{key: key, entries: d.entries[:0], ages: d.ages[:0], farEnds: d.farEnds[:0]}
 }
 
 // fieldEnd is the index just past the field that starts at entry i.
@@ -141,19 +122,7 @@ func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byt
 	var o origin
 	var path merge.Path
 	var fields, lastListed int
-	kept, bare := d.kept, len(b)
-	for i := 0; ; i++ {
-		for ; len(kept) > 0 && kept[0].before == i; kept = kept[1:] {
-			k := &kept[0]
-			b, o, path, fields, lastListed = append(b, k.raw...), k.end.origin, k.end.path, k.end.fields, k.end.lastListed
-			if k.fars > k.farsBefore {
-				farBytes, sameFar = farBytes+d.farValues(k.farsBefore, k.fars).size, sameFar && fars == k.farsBefore
-				fars += k.fars - k.farsBefore
-			}
-		}
-		if i == len(d.entries) {
-			break
-		}
+	for i := range d.entries {
 		e, a := &d.entries[i], d.ages[i]
 		head, listed := uint64(e.Kind), 0
 		if fields < listedFields && list.isNext(e.Path, lastListed) {
@@ -172,7 +141,7 @@ func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byt
 		if e.Far != 0 || layout.isFar(e) {
 			head |= isFar
 		}
-		if len(b) == bare || e.Life != o.life {
+		if i == 0 || e.Life != o.life {
 			head, o = head|hasLife, origin{e.Life, e.Time, a.value}
 		}
 		if e.Dot() != o.life || e.Time != o.time || a != (age{o.stamp, o.stamp}) {
@@ -220,50 +189,20 @@ func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byt
 
 // decode is the inverse of appendBody. It reuses d's slices.
 func (d *document) decode(rec *record, paths []merge.Path) error {
-	return d.decodeSome(rec, paths, nil)
-}
-
-func (d *document) decodeSome(rec *record, paths []merge.Path, wanted func(field int) bool) error {
 	d.reset(rec.key)
 	r := wire.NewReader(rec.body)
 	d.stamp, d.unsettled, d.placed, d.shaped = rec.stamp, rec.unsettled, r.Uvarint(), r.Uvarint()
 	var o origin
 	var path merge.Path
 	d.far, d.seal = rec.far, rec.seal
-	var farEnd, lastListed, fields, field, from int
-	var k *stretch
-	var mayKeep bool
-	var passed merge.Entry
-	for {
-		at := len(rec.body) - r.Len()
-		var head uint64
-		done := r.Len() == 0
-		if !done {
-			head = r.Uvarint()
-		}
-		if wanted != nil && (done || head&(hasLife|nextPath|otherPath) != 0) {
-			keep := !done && !wanted(field)
-			if head&hasLife != 0 {
-				mayKeep = keep
-			}
-			if keep = keep && mayKeep; keep && k == nil {
-				d.kept = append(d.kept, stretch{before: len(d.entries), fields: field, farsBefore: uint32(len(d.farEnds))})
-				k, from = &d.kept[len(d.kept)-1], at
-			} else if !keep && k != nil {
-				k.raw, k.fields, k.fars, k.end = rec.body[from:at], field-k.fields, uint32(len(d.farEnds)), resumption{o, path, fields, lastListed}
-				k = nil
-			}
-			field++
-		}
-		if done {
-			break
-		}
+	var farEnd, lastListed int
+	for r.Len() > 0 {
+		head := r.Uvarint()
 		if head&hasLife != 0 {
 			o = origin{clock.ReadDot(r), r.Varint(), r.Uvarint()}
 		}
 		if head&(nextPath|otherPath) != 0 {
 			listed := lastListed + 1
-			fields++
 			if head&otherPath != 0 {
 				listed = readSize(r)
 			}
@@ -276,20 +215,8 @@ func (d *document) decodeSome(rec *record, paths []merge.Path, wanted func(field
 				r.Fail()
 			}
 		}
-		if k != nil && head&^(kindMask|nextPath|isFar|hasLife) == 0 {
-			if head&isFar == 0 {
-				r.Text()
-			} else {
-				farEnd += readSize(r)
-				d.farEnds = append(d.farEnds, uint32(farEnd))
-			}
-			continue
-		}
-		e, a := &passed, age{o.stamp, o.stamp}
-		if k == nil {
-			d.entries = append(d.entries, merge.Entry{})
-			e = &d.entries[len(d.entries)-1]
-		}
+		d.entries = append(d.entries, merge.Entry{})
+		e, a := &d.entries[len(d.entries)-1], age{o.stamp, o.stamp}
 		e.Life, e.Path, e.Writer, e.Seq, e.Time = o.life, path, o.life.Writer, o.life.Seq, o.time
 		e.Kind, e.Guarded = merge.Kind(head&kindMask), head&isGuarded != 0
 		if head&hasWriter != 0 {
@@ -314,9 +241,6 @@ func (d *document) decodeSome(rec *record, paths []merge.Path, wanted func(field
 			farEnd += readSize(r)
 			d.farEnds = append(d.farEnds, uint32(farEnd))
 			e.Far = uint32(len(d.farEnds))
-		}
-		if k != nil {
-			continue
 		}
 		d.ages = append(d.ages, a)
 		if !e.WellFormed() {

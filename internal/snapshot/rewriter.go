@@ -101,8 +101,8 @@ func (w *rewriter) copyRecord() {
 }
 
 // take decodes the current old document and moves beyond it.
-func (w *rewriter) take(d *document, wanted func(int) bool) bool {
-	if !w.peek() || !w.decodeSome(d, wanted) {
+func (w *rewriter) take(d *document) bool {
+	if !w.peek() || !w.decode(d) {
 		return false
 	}
 	w.pass()

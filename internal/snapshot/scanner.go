@@ -79,10 +79,8 @@ func (s *scanner) fail(err error) bool {
 }
 
 // decode decodes the record that peek found.
-func (s *scanner) decode(d *document) bool { return s.decodeSome(d, nil) }
-
-func (s *scanner) decodeSome(d *document, wanted func(int) bool) bool {
-	return d.decodeSome(&s.rec, s.paths, wanted) == nil || s.fail(s.damage(&s.lastRead.hot, "is malformed"))
+func (s *scanner) decode(d *document) bool {
+	return d.decode(&s.rec, s.paths) == nil || s.fail(s.damage(&s.lastRead.hot, "is malformed"))
 }
 
 // pass moves beyond the record that peek found.
