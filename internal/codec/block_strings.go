@@ -104,7 +104,7 @@ func (b *block) tally(odds *valueOdds, r *row) (ok bool) {
 	var count uint64
 	var sum int64
 	if !b.Decoding() {
-		count, sum, ok = parseTally(r.Value)
+		count, sum, ok = merge.ParseTally(r.Value)
 	}
 	if !b.Flag(&odds.isTally, ok) {
 		return false
@@ -112,7 +112,7 @@ func (b *block) tally(odds *valueOdds, r *row) (ok bool) {
 	count = b.Number(&odds.count[b.area()], count)
 	sum = int64(count) + b.Signed(&odds.surplus, sum-int64(count))
 	if b.Decoding() {
-		b.spelt = appendTally(b.spelt[:0], count, sum)
+		b.spelt = merge.AppendTally(b.spelt[:0], count, sum)
 		r.Value = b.made.keep(b.spelt)
 	}
 	return true

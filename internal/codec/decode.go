@@ -249,7 +249,7 @@ func (x *batchReader) value(field uint64, head byte) string {
 		x.item = strconv.AppendInt(x.item[:0], *last, 10)
 	case valueTally:
 		count := x.cols[colTallies].Uvarint()
-		x.item = appendTally(x.item[:0], count, int64(count)+x.cols[colTallies].Varint())
+		x.item = merge.AppendTally(x.item[:0], count, int64(count)+x.cols[colTallies].Varint())
 	}
 	start := x.numbers.Len()
 	x.numbers.Write(x.item)

@@ -228,7 +228,7 @@ func (x *batchWriter) doc(w *writer, key string, life clock.Dot) (head byte) {
 
 func (x *batchWriter) value(field uint64, e *merge.Entry) (head byte) {
 	if e.Kind == merge.Tally {
-		if count, sum, ok := parseTally(e.Value); ok {
+		if count, sum, ok := merge.ParseTally(e.Value); ok {
 			x.uvarint(colTallies, count)
 			x.varint(colTallies, sum-int64(count)) // most counters count by ones
 			return valueTally

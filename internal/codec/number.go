@@ -1,13 +1,8 @@
 package codec
 
-import (
-	"encoding/binary"
-	"strings"
+import "strings"
 
-	"tideline/internal/wire"
-)
-
-// Values must come back byte for byte. So these parsers accept only the one
+// Values must come back byte for byte. So this parser accepts only the one
 // spelling that the decoder will give, and any other travels as text.
 
 // maxIntegerDigits always fit an int64.
@@ -29,15 +24,4 @@ func parseInteger(value string) (n int64, ok bool) {
 		n = -n
 	}
 	return n, true
-}
-
-func parseTally(value string) (count uint64, sum int64, ok bool) {
-	r := wire.NewReader(value)
-	count, sum = r.Uvarint(), r.Varint()
-	var buf [2 * binary.MaxVarintLen64]byte
-	return count, sum, string(appendTally(buf[:0], count, sum)) == value
-}
-
-func appendTally(b []byte, count uint64, sum int64) []byte {
-	return wire.AppendVarint(wire.AppendUvarint(b, count), sum)
 }

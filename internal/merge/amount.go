@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"encoding/binary"
 	"math/big"
 	"math/bits"
 	"strconv"
@@ -84,6 +85,20 @@ func readAmount(r *wire.Reader) amount {
 
 // total is a Tally's running total.
 func total(e *Entry) amount { return readAmount(wire.NewReader(e.Value)) }
+
+// ParseTally lets a coder take a Tally's detail apart. It accepts only what
+// [AppendTally] gives back byte for byte, so not a sum of over 64 bits.
+func ParseTally(detail string) (count uint64, sum int64, ok bool) {
+	r := wire.NewReader(detail)
+	count, sum = r.Uvarint(), r.Varint()
+	var buf [2 * binary.MaxVarintLen64]byte
+	return count, sum, string(AppendTally(buf[:0], count, sum)) == detail
+}
+
+// AppendTally is the inverse of [ParseTally].
+func AppendTally(b []byte, count uint64, sum int64) []byte {
+	return wire.AppendVarint(wire.AppendUvarint(b, count), sum)
+}
 
 // integer parses JSON text that can be a counter's starting value.
 func integer(text string) (int64, bool) {

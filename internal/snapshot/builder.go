@@ -143,7 +143,7 @@ func (b *Builder) apply(ctx context.Context, rng int, since uint64, difference [
 }
 
 func (b *Builder) decode(pace *pacer, rng int, since uint64, in *wire.Reader) ([]block, error) {
-	if in.Byte() != version || in.Uvarint() != since || in.Err() != nil {
+	if in.Byte() != differenceVersion || in.Uvarint() != since || in.Err() != nil {
 		return nil, ErrMismatch
 	}
 	if since == 0 {

@@ -81,6 +81,23 @@ func TestLongValuesAreNotSentTwice(t *testing.T) {
 	s.expect(t, must(b.Finish(t.Context())))
 }
 
+// A delta takes most tallies apart. Sums at the ends of 64 bits wrap in that, and
+// those beyond must go as they are.
+func TestDeltaOfExtremeTallies(t *testing.T) {
+	w, shelf := newWorld(1, 0), memShelf(vfs.NewMem(1))
+	w.edit(1, false, "k", merge.Put, `{}`, false)
+	snap := must(w.endEpoch().fold(t, shelf, nil))
+	_, base := diskWith(t, 1, snap)
+	for _, body := range []string{`{"high":9223372036854775807,"low":-9223372036854775808,"none":0}`, `{"n":1}`, `{"n":1}`} {
+		for writer := range clock.WriterID(3) {
+			w.edit(1+writer, true, "k", merge.Increment, body, false)
+		}
+		s := w.endEpoch()
+		snap = must(s.fold(t, shelf, snap))
+		s.expect(t, must(fetch(t, base.shelf, snap, base)))
+	}
+}
+
 // The random histories have few writers and small ranges. This has enough of
 // both to fill every table that a delta learns, and to go past it.
 func TestDeltaOfACrowdedRange(t *testing.T) {

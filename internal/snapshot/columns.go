@@ -17,20 +17,19 @@ const (
 
 	near       = iota // the columns for changes by a writer that was expected
 	distant    = near + changeColumns
-	firstGroup = distant + changeColumns
+	folded     = distant + changeColumns // for what a fold wrote: mostly pools
+	firstGroup = folded + changeColumns
 	groups     = 7
 	lastGroup  = firstGroup + (groups-1)*groupColumns
 	columns    = lastGroup + groupColumns // at most 64
 )
 
-// Columns that are counted from near or distant. A detail is a value that is
-// not JSON. Most are tallies, whose first byte is unlike the others.
+// Columns that are counted from near, distant or folded.
 const (
 	seqColumn = iota
 	timeColumn
-	detailSizeColumn
-	detailHeadColumn
-	detailTailColumn
+	incrementsColumn // of a tally
+	surplusColumn    // of its sum over that: most counters count by ones
 	changeColumns
 )
 

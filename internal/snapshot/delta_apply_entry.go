@@ -67,7 +67,7 @@ func (dec *deltaDecoder) change(e *merge.Entry, writerCode, stamp uint64, f *fie
 	}
 	switch {
 	case e.Kind != merge.Value:
-		e.Value = dec.detail(set)
+		e.Value = dec.detail(e.Kind, set)
 	case e.Dot() == e.Life:
 		e.Value = dec.cols[birthColumn].Text()
 	default:
@@ -75,12 +75,14 @@ func (dec *deltaDecoder) change(e *merge.Entry, writerCode, stamp uint64, f *fie
 	}
 }
 
-func (dec *deltaDecoder) detail(set int) string {
-	size, start := readSize(&dec.cols[set+detailSizeColumn]), len(dec.made)
-	if size > 0 {
-		dec.made = append(append(dec.made, dec.cols[set+detailHeadColumn].Byte()), dec.cols[set+detailTailColumn].Fixed(size-1)...)
+func (dec *deltaDecoder) detail(kind merge.Kind, set int) string {
+	if kind == merge.Tally {
+		if count, start := dec.bits.getUnsigned(dec.cols[set+incrementsColumn].Byte()), len(dec.made); count > 0 {
+			dec.made = merge.AppendTally(dec.made, count, int64(count)+dec.bits.get(dec.cols[set+surplusColumn].Byte()))
+			return stringOf(dec.made[start:])
+		}
 	}
-	return stringOf(dec.made[start:])
+	return dec.cols[extraColumn].Text()
 }
 
 func (dec *deltaDecoder) edit(group int) string {

@@ -52,7 +52,7 @@ func (enc *deltaEncoder) entry(d *document, i int, f *fieldContext) error {
 	}
 	switch {
 	case e.Kind != merge.Value:
-		enc.detail(value, set)
+		enc.detail(e.Kind, value, set)
 	case e.Dot() == e.Life:
 		enc.cols[birthColumn] = wire.AppendString(enc.cols[birthColumn], value)
 	default:
@@ -61,11 +61,17 @@ func (enc *deltaEncoder) entry(d *document, i int, f *fieldContext) error {
 	return nil
 }
 
-func (enc *deltaEncoder) detail(value string, set int) {
-	if enc.uvarint(set+detailSizeColumn, uint64(len(value))); value != "" {
-		enc.byte(set+detailHeadColumn, value[0])
-		enc.cols[set+detailTailColumn] = append(enc.cols[set+detailTailColumn], value[1:]...)
+// detail sends a value that is not JSON. Most are tallies.
+func (enc *deltaEncoder) detail(kind merge.Kind, value string, set int) {
+	if kind == merge.Tally {
+		if count, sum, ok := merge.ParseTally(value); ok && count > 0 {
+			enc.byte(set+incrementsColumn, enc.bits.putUnsigned(count))
+			enc.byte(set+surplusColumn, enc.bits.put(sum-int64(count)))
+			return
+		}
+		enc.byte(set+incrementsColumn, 0)
 	}
+	enc.cols[extraColumn] = wire.AppendString(enc.cols[extraColumn], value)
 }
 
 func (enc *deltaEncoder) edit(value string, group int) {

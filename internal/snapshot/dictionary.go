@@ -103,7 +103,10 @@ func (d *dictionary) context(group int, life clock.WriterID, entries int) fieldC
 
 // distance tells the changes that are easy to predict from the others.
 func (d *dictionary) distance(w *writerState, f *fieldContext) int {
-	if w.id != 0 && (w == d.favourite || w.id == f.life) {
+	switch {
+	case w.id == 0:
+		return folded
+	case w == d.favourite || w.id == f.life:
 		return near
 	}
 	return distant

@@ -10,6 +10,9 @@ import (
 	"tideline/internal/wire"
 )
 
+// differenceVersion is a difference's first byte. No hash or file depends on it.
+const differenceVersion = 4
+
 // Source is a snapshot that peers can fetch from, finished or not.
 type Source interface {
 	Manifest() *Manifest
@@ -19,7 +22,7 @@ type Source interface {
 }
 
 func difference(r *reader, p *primer, rng int, blocks []block, since uint64) ([]byte, error) {
-	out := wire.AppendUvarint([]byte{version}, since)
+	out := wire.AppendUvarint([]byte{differenceVersion}, since)
 	err := r.pace.ctx.Err()
 	if err == nil && since == 0 {
 		out, err = encodeWhole(out, r, blocks)

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// version is the first byte of a manifest, a difference and an index frame.
+	// version is the first byte of a manifest and an index frame.
 	version = 3
 	// maxAncestors bounds the history that a manifest carries.
 	maxAncestors = 256
