@@ -14,8 +14,9 @@ import (
 // A wrong prediction costs bits and nothing else.
 type dictionary struct {
 	primer  *primer
-	writers []writerState // in order, starting with the zero writer
-	unknown writerState   // shared by any writers that the cut lacks
+	writers []writerState  // in order, starting with the zero writer
+	unknown writerState    // shared by any writers that the cut lacks
+	seen    []*writerState // those that have samples
 
 	// Neighbouring keys tend to be one depot's. That is the favourite, chosen by a
 	// running vote, and the other writers are supposed to keep its pace.
@@ -52,14 +53,20 @@ const (
 	maxVotes   = 16
 )
 
-// start forgets the last delta, but keeps its memory.
+// start forgets the last delta, but keeps its memory. A cut names every writer that
+// there has ever been, so within one epoch it visits only those that were seen.
 func (d *dictionary) start(p *primer) {
-	*d = dictionary{primer: p, writers: slices.Grow(d.writers[:0], len(p.writers))[:len(p.writers)]}
-	for i, dot := range p.writers {
-		w := &d.writers[i]
-		*w = writerState{id: dot.Writer, position: i, cut: dot.Seq, samples: w.samples[:0]}
+	for _, w := range d.seen {
+		w.samples, w.lastTime = w.samples[:0], 0
 	}
-	d.favourite = &d.writers[0]
+	writers := d.writers
+	if p != d.primer {
+		writers = make([]writerState, len(p.writers))
+		for i, dot := range p.writers {
+			writers[i] = writerState{id: dot.Writer, position: i, cut: dot.Seq}
+		}
+	}
+	*d = dictionary{primer: p, writers: writers, seen: d.seen[:0], favourite: &writers[0]}
 }
 
 func (d *dictionary) find(w clock.WriterID) *writerState {
@@ -161,6 +168,9 @@ func less(a, b uint32) int { return int((int64(a) - int64(b)) >> 63) }
 func (d *dictionary) saw(w *writerState, at int, e *merge.Entry, stamp uint64, f *fieldContext) {
 	lag := uint64(w.cut - e.Seq)
 	d.dot, d.time, w.lastTime = e.Dot(), e.Time, e.Time
+	if len(w.samples) == 0 {
+		d.seen = append(d.seen, w)
+	}
 	if len(w.samples) < maxSamples && (at == len(w.samples) || w.samples[at].lag != uint32(lag)) {
 		w.samples = slices.Insert(w.samples, at, sample{uint32(lag), int32(e.Time)})
 	}
