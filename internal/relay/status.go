@@ -32,14 +32,12 @@ type Stats struct {
 	Neighbours int // on this epoch
 	Writers    int
 	Fetching   int // fetches that this node has open
-	Parked     int // runs
 	TailBytes  int // spans and runs
 }
 
 // Stats returns the present figures.
 func (r *Relay) Stats() Stats {
 	stats := r.stats
-	stats.Parked = len(r.parked.runs)
 	stats.Writers, stats.TailBytes = len(r.streams), r.tail.spanBytes+r.tail.packed.bytes+r.tail.unpacked.bytes
 	for _, p := range r.peers {
 		stats.Fetching += p.fetching

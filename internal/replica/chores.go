@@ -21,6 +21,8 @@ const (
 	minScrubPause    = 20 * time.Second
 	// maxScrubDelay is how long a fetch may hold it off. One that is cut off can last hours.
 	maxScrubDelay = 10 * time.Minute
+	// maxUpkeepDelay is how long a rejoin may hold off flushes and merges.
+	maxUpkeepDelay = 2 * time.Minute
 )
 
 // chore is a background job of which one runs at a time.
@@ -88,14 +90,18 @@ func (r *Replica) tendDisk() {
 	}
 	// A node that is catching up has better uses for its processor.
 	calm := r.newest() == r.epoch && r.caughtUp()
+	pressed := r.pressed()
+	if pressed {
+		r.store.ExtendRespite()
+	}
 	if c.checkpoint.ready(r) && r.store.SetAsideDue() {
 		c.checkpoint.start(r, "set the memtable aside", func(context.Context) error { return r.store.SetAside() }, nil)
 	}
-	if c.checkpoint.ready(r) && (r.store.CheckpointDue() || c.oldHistory && calm || now.Sub(c.checkpoint.ended) > checkpointEvery) {
+	if c.checkpoint.ready(r) && (r.store.CheckpointDue() || c.oldHistory && calm || !pressed && now.Sub(c.checkpoint.ended) > checkpointEvery) {
 		c.oldHistory = false
 		c.checkpoint.start(r, "checkpoint the log", r.store.Checkpoint, nil)
 	}
-	if c.merge.ready(r) && !c.oldHistory && r.store.MergeDue() {
+	if c.merge.ready(r) && !c.oldHistory && !pressed && r.store.MergeDue() {
 		c.merge.start(r, "merge the overlay", r.store.Merge, nil)
 	}
 	if r.manifest == nil {
@@ -111,6 +117,15 @@ func (r *Replica) tendDisk() {
 	r.repair()
 }
 
+// pressed reports that a rejoin is waiting for the processor, to build a snapshot or
+// to take in a backlog. A disk in trouble gets its upkeep all the same.
+func (r *Replica) pressed() bool {
+	if r.state != api.StateRejoining || r.host.Now().Sub(r.sync.behindSince) > maxUpkeepDelay {
+		return false
+	}
+	return (r.rejoin.Building() || r.newest() == r.epoch && !r.relay.CaughtUp()) && r.store.Health().Failure == nil && !r.damaged()
+}
+
 // scrub looks for rot before a client or a peer needs those bytes. A small disk
 // is read as soon as the node starts.
 func (r *Replica) scrub(diskBytes int64) {
@@ -122,7 +137,7 @@ func (r *Replica) scrub(diskBytes int64) {
 	// A scrub would halve the share of the processor that builds a snapshot, or unpacks
 	// a backlog, and in a large swarm somebody is always scrubbing.
 	fetching := r.newest() != r.epoch && r.rejoin.Target() != (epoch.ID{}) && r.rejoin.Progress().Elapsed < maxScrubDelay
-	busy := fetching || r.state == api.StateRejoining && r.relay.Stats().Parked > 0
+	busy := fetching || r.pressed()
 	switch {
 	case busy && c.running:
 		r.chores.stopScrub()

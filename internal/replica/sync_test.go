@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/api"
 	"tideline/internal/clock"
 	"tideline/internal/host/hosttest"
 	"tideline/internal/merge"
@@ -84,5 +85,27 @@ func TestAFellowsBacklogWaitsForTheBuilder(t *testing.T) {
 	awaitCurrent(s...)
 	if doc, _ := a.get("backlog"); doc != fmt.Sprintf(`{"n":%d}`, backlog) {
 		t.Errorf("the backlog came to %s", doc)
+	}
+}
+
+func TestUpkeepWaitsForABacklogButNotForEver(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, c := s[0], s[2]
+	a.world.Isolate(c.node)
+	for i := range 10_000 {
+		c.increment(fmt.Sprint("k", i))
+	}
+	a.world.Run(checkpointEvery / 2)
+	checkpoint := &a.chores.checkpoint
+	c.busyFor = time.Hour // so its run never comes
+	a.world.Heal()
+	a.await("it is behind", func() bool { return a.state == api.StateRejoining })
+	due := a.world.Now().Add(-checkpointEvery)
+	checkpoint.ended = due
+	if a.world.Run(maxUpkeepDelay - 5*time.Second); checkpoint.ended != due {
+		t.Error("it made a checkpoint in the midst of the backlog")
+	}
+	if a.world.Run(10 * time.Second); checkpoint.ended == due || a.state != api.StateRejoining {
+		t.Errorf("it is %s, and its last checkpoint was at %v", a.state, checkpoint.ended)
 	}
 }

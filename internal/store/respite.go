@@ -42,6 +42,14 @@ func (s *Store) earnRespite(spans []merge.Span) {
 	s.respite.until = now.Add(min(left, maxRespite))
 }
 
+// ExtendRespite is for a caller that knows that there is more to come. On a slow
+// core the lulls between runs are long, and live changes fill the memtable too.
+func (s *Store) ExtendRespite() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.respite.until = s.cfg.Now().Add(maxRespite)
+}
+
 // flushCanWait needs mu.
 func (s *Store) flushCanWait() bool {
 	waiting := s.overlay.Stats().Frozen

@@ -112,6 +112,18 @@ func TestFlushesWaitForAStormToPass(t *testing.T) {
 	}
 }
 
+func TestARespiteOutlastsALullIfItIsExtended(t *testing.T) {
+	d, now, fill := stormy(t)
+	fill()
+	*now = now.Add(time.Minute)
+	if d.ExtendRespite(); !d.SetAsideDue() || d.CheckpointDue() {
+		t.Error("the flush will not wait")
+	}
+	if *now = now.Add(3 * time.Second); !d.CheckpointDue() {
+		t.Error("the flush waits too long")
+	}
+}
+
 func TestATrickleOfRunsPutsNothingOff(t *testing.T) {
 	d, now, _ := stormy(t)
 	for n := 1; !d.CheckpointDue(); n++ {
