@@ -25,6 +25,8 @@ type parked struct {
 const (
 	// unpackBytes is about the most that one job unpacks, and so the loop applies at once.
 	unpackBytes = 128 << 10
+	// unpackedBytes ends it sooner. A run of a few kilobytes may stand for many megabytes.
+	unpackedBytes = 4 << 20
 	// aheadBytes keeps that job in work. Asking further ahead would only choose
 	// sources earlier, knowing less, and put rare runs behind common ones.
 	aheadBytes = 1 << 20
@@ -129,9 +131,10 @@ func (r *Relay) startUnpacking() {
 	}
 	r.parked.unpacking = true
 	r.host.Go(func(context.Context) {
-		for _, u := range runs {
+		for i, bytes := 0, 0; i < len(runs) && bytes < unpackedBytes; i++ {
+			u := runs[i]
 			u.span, u.err = unpack(u.packed)
-			u.unpacked = true
+			u.unpacked, bytes = true, bytes+len(u.span.Rows)
 		}
 	}, func() {
 		r.parked.unpacking = false

@@ -65,10 +65,11 @@ func (r *Relay) Lag() (lag time.Duration) {
 	return lag
 }
 
-// Offered reports whether a neighbour on this epoch has more of a writer's changes than this node.
+// Offered reports whether more of a writer's changes are to be had: a neighbour on this
+// epoch has them, or they are parked here.
 func (r *Relay) Offered(w clock.WriterID) bool {
 	s := r.byWriter[w]
-	return s != nil && slices.ContainsFunc(s.ties, r.offers)
+	return s != nil && (len(s.parked) > 0 || slices.ContainsFunc(s.ties, r.offers))
 }
 
 // Shown is a writer's last change that a neighbour on this epoch is known to show. It goes
@@ -115,10 +116,10 @@ func (r *Relay) updateCaughtUp(now time.Time) {
 }
 
 // farBehind does not count a stream that is being followed: a fast writer is
-// always many changes ahead, but only for a moment.
+// always many changes ahead, but only for a moment. What is parked may wait far longer.
 func (r *Relay) farBehind(now time.Time) bool {
 	return slices.ContainsFunc(r.behind, func(s *stream) bool {
-		following := s.source != nil && !s.fetching
+		following := s.source != nil && !s.fetching && len(s.parked) == 0
 		return s.have < s.wanted && (!following && s.wanted-s.have > r.cfg.SmallGap || now.Sub(s.wantedAt) > maxSteadyLag)
 	})
 }
