@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	runVersion = 3
+	// RunVersion is a packed run's first byte. The log holds runs too, so it is part of that format.
+	RunVersion = 3
 
 	// A run is packed in blocks that share nothing, which bounds the memory that
 	// either end needs. A block ends with the row that reaches either limit.
@@ -36,7 +37,7 @@ func Pack(s merge.Span) ([]byte, error) {
 		return nil, fmt.Errorf("pack changes %d to %d of %s: %w", s.From+1, s.To, s.Writer, wire.ErrMalformed)
 	}
 	s.Rows = string(blocks)
-	return s.Append([]byte{runVersion}), nil
+	return s.Append([]byte{RunVersion}), nil
 }
 
 // packBlock takes rows from r, and fails it if one does not belong in the run.
@@ -65,7 +66,7 @@ func packBlock(packed []byte, run merge.Span, r *wire.Reader) []byte {
 func Unpack(packed string, limit int) (merge.Span, error) {
 	r := wire.NewReader(packed)
 	format, run := r.Byte(), merge.ReadSpan(r)
-	wellFormed := r.Done() == nil && format == runVersion && run.From < run.To && limit >= 0
+	wellFormed := r.Done() == nil && format == RunVersion && run.From < run.To && limit >= 0
 	if r = wire.NewReader(run.Rows); !wellFormed {
 		r.Fail()
 	}

@@ -197,3 +197,27 @@ func TestALaterVersionIsRefusedAndNotRepaired(t *testing.T) {
 		t.Errorf("only %d files were tried", tried)
 	}
 }
+
+// Skipping it would not do: later writes may build on it, and no other node need have it.
+func TestARunOfAnotherVersionIsRefusedAndNotRepaired(t *testing.T) {
+	disk := usedDisk(t)
+	s, err := store.Open(t.Context(), plainConfig(disk, 3))
+	noError(t, err)
+	run := unpacked(t, edits(7, 10))
+	run.Outline.Packed = "\x02" + run.Outline.Packed[1:]
+	noError(t, s.Apply([]merge.Span{run}))
+	_, err = s.Write([]api.Edit{{Op: api.Increment, Key: "crane/0", Doc: []byte(`{"moves":1}`)}}, "")
+	noError(t, errors.Join(err, s.Close()))
+
+	files := disk.Files()
+	_, inspected := inspect(t, disk)
+	_, opened := store.Open(t.Context(), plainConfig(disk, 4))
+	for _, err := range []error{inspected, opened} {
+		if !errors.Is(err, vfs.ErrVersion) || !strings.Contains(err.Error(), "unknown format version 2") {
+			t.Errorf("got %v", err)
+		}
+	}
+	if !slices.Equal(disk.Files(), files) {
+		t.Errorf("it left the files %v", disk.Files())
+	}
+}

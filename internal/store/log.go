@@ -57,7 +57,10 @@ func decodeRecord(text string) (record, error) {
 	r := wire.NewReader(text)
 	rec := record{own: r.Bool(), spans: make([]merge.Span, r.Count(11))}
 	for i := range rec.spans {
-		rec.spans[i] = readLogged(r)
+		var err error
+		if rec.spans[i], err = readLogged(r); err != nil {
+			return record{}, err
+		}
 	}
 	for r.Len() > 0 {
 		rec.receipts = append(rec.receipts, receipt.Read(r))
@@ -74,16 +77,16 @@ func logged(span merge.Span) merge.Span {
 	return merge.Span{Rows: span.Outline.Packed}
 }
 
-func readLogged(r *wire.Reader) merge.Span {
+func readLogged(r *wire.Reader) (merge.Span, error) {
 	span := merge.ReadSpan(r)
-	if span.Writer != 0 {
-		return span
+	if span.Writer != 0 || r.Err() != nil {
+		return span, r.Err()
 	}
-	run, err := codec.Unpack(span.Rows, codec.MaxRunBytes)
-	if err != nil {
-		r.Fail()
+	if span.Rows != "" && span.Rows[0] != codec.RunVersion {
+		return merge.Span{}, fmt.Errorf("a run: %w %d (this build reads %d). Nothing is lost: start the release that wrote it "+
+			"once more, which empties the log, and then stop it", vfs.ErrVersion, span.Rows[0], codec.RunVersion)
 	}
-	return run
+	return codec.Unpack(span.Rows, codec.MaxRunBytes)
 }
 
 // appendLocked writes a record without syncing it. The caller holds commitMu or applyMu.
