@@ -10,7 +10,7 @@ description: |-
   replicated JSON documents for sites that go offline
   A node that missed any number of compactions rejoins, keeps every write
   that it accepted, and never stops answering.
-depends: [passwd]
+depends: [passwd, procps] # for useradd, and the kill that reloads
 contents:
   - {src: "dist/tideline-linux-${ARCH}", dst: /usr/bin/tideline, expand: true}
   - {src: deploy/debian/tideline.service, dst: /lib/systemd/system/tideline.service, file_info: {mode: 0644}}
