@@ -1,8 +1,4 @@
-# docker build -t tideline .
-# docker run -v tideline:/var/lib/tideline -v /etc/tideline:/etc/tideline:ro -p 7300:7300 -p 7400:7400 tideline
-#
-# /etc/tideline is as in docs/runbooks/set-up.md, and readable by user 65532.
-# For BBR, load the module on the host: modprobe tcp_bbr.
+# docs/deploying.md says how to build and run this.
 FROM --platform=$BUILDPLATFORM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
