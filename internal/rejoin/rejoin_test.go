@@ -365,6 +365,23 @@ func TestAFetchKeepsPaceWithASlowBuilder(t *testing.T) {
 	w.await(1, d)
 }
 
+func TestBuildingTellsASlowCoreFromASlowLink(t *testing.T) {
+	thin := hosttest.LEO
+	thin.DownlinkBytesPerSec = 10 << 10
+	for _, cfg := range []hosttest.Config{{Path: hosttest.LEO, JobTime: 200 * time.Millisecond}, {Path: thin}} {
+		w := newWorld(t, newHistory(shape{ranges: 1000, docsPerRange: 1, valueBytes: 100}, 1), cfg)
+		for range 8 {
+			w.holder(1)
+		}
+		d := w.add(0)
+		d.get(1)
+		w.until("half of the ranges", d.halfway)
+		if got := d.Building(); got != (cfg.JobTime > 0) {
+			t.Errorf("with jobs of %v, Building is %v", cfg.JobTime, got)
+		}
+	}
+}
+
 func TestSourcesLeftIdleByASlowBuilderRepeatNothing(t *testing.T) {
 	w := newWorld(t, newHistory(shape{ranges: 1000, docsPerRange: 1, valueBytes: 100}, 1), hosttest.Config{Path: hosttest.LEO, JobTime: 200 * time.Millisecond})
 	for range 12 {

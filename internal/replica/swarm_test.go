@@ -12,6 +12,7 @@ import (
 	"tideline/internal/epoch"
 	"tideline/internal/host/hosttest"
 	"tideline/internal/importer"
+	"tideline/internal/overlay"
 	"tideline/internal/relay"
 	"tideline/internal/store"
 	"tideline/internal/vfs"
@@ -29,6 +30,7 @@ type depot struct {
 	busyFor      time.Duration
 	compactEvery time.Duration
 	tailBytes    int
+	overlay      overlay.Options
 }
 
 // core is a depot's host.
@@ -67,7 +69,8 @@ func newSwarm(t *testing.T, names ...string) []*depot {
 func (d *depot) storeConfig() store.Config {
 	return store.Config{
 		FS: d.disk, Name: d.node.Name, Writer: clock.WriterID(d.world.Rand().Uint64() | 1), Now: d.node.Now, Wall: d.node.Now,
-		Log: slog.New(slog.NewTextHandler(d.t.Output(), nil)).With("node", d.node.Name),
+		Overlay: d.overlay,
+		Log:     slog.New(slog.NewTextHandler(d.t.Output(), nil)).With("node", d.node.Name),
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"tideline/internal/clock"
 	"tideline/internal/host/hosttest"
 	"tideline/internal/merge"
+	"tideline/internal/overlay"
 	"tideline/internal/rejoin"
 )
 
@@ -71,6 +72,9 @@ func TestAFellowsBacklogWaitsForTheBuilder(t *testing.T) {
 	e.await("it has sources", func() bool { return e.rejoin.Progress().Phase == rejoin.Fetching })
 	e.busyFor = 25 * time.Second
 	e.await("it has only the building left", e.rejoin.Building)
+	if !e.pressed() {
+		t.Error("upkeep does not wait for the builder")
+	}
 	a.world.Heal()
 	a.world.Cut(stayed, []*hosttest.Node{d.node})
 	e.await("it is offered the backlog", func() bool { return e.relay.Offered(d.sync.self) })
@@ -107,5 +111,43 @@ func TestUpkeepWaitsForABacklogButNotForEver(t *testing.T) {
 	}
 	if a.world.Run(10 * time.Second); checkpoint.ended == due || a.state != api.StateRejoining {
 		t.Errorf("it is %s, and its last checkpoint was at %v", a.state, checkpoint.ended)
+	}
+}
+
+func TestFlushesMergesAndScrubsWaitForABacklogUnlessTheDiskFails(t *testing.T) {
+	const memtable = 100
+	s := newSwarm(t, "a", "b", "c")
+	a, b, c := s[0], s[1], s[2]
+	a.node.Crash()
+	a.overlay = overlay.Options{MemtableChanges: memtable, MergeTables: 2}
+	a.start()
+	awaitCurrent(s...)
+	a.world.Isolate(c.node)
+	for i := range 10_000 {
+		c.increment(fmt.Sprint("k", i))
+	}
+	a.world.Run(time.Minute)
+	c.busyFor = time.Hour // so its run never comes
+	a.world.Heal()
+	a.await("it is behind", func() bool { return a.state == api.StateRejoining && !a.chores.scrub.running })
+	scrubbed := a.chores.scrub.ended
+	fill := func() {
+		for range memtable {
+			b.increment("live")
+		}
+		a.world.Run(5 * time.Second)
+	}
+	if fill(); a.store.Health().Overlay.Frozen != 1 {
+		t.Errorf("a full memtable was not set aside: %+v", a.store.Health().Overlay)
+	}
+	for range 10 {
+		fill()
+	}
+	if !a.store.MergeDue() || a.chores.scrub.ended != scrubbed {
+		t.Errorf("it merged or scrubbed: %+v, %+v", a.store.Health().Overlay, a.chores.scrub)
+	}
+	a.disk.FailSyncs()
+	if fill(); a.pressed() {
+		t.Error("upkeep waits although the disk is failing")
 	}
 }
