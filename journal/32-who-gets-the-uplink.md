@@ -46,3 +46,5 @@ The next run took 32.3 s against 46.3, with other changes too (flushes at full p
 too when they have taken more than 60% of the loop's time, provided that there are live changes to make way for. Unpacking them off the loop would not help on one core.
 
 **We have no evidence that this last step helped.** The next runs were on 60 slower machines, and their worst seconds were 8.9 and 6.1 s. With so many cores full, a change meets a slow one whichever way it goes.
+
+*Later:* unpacking off the loop did help the lag, and [replaced that step](45-first-things-first.md).
