@@ -23,6 +23,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"tideline/internal/epoch"
@@ -196,6 +197,19 @@ func (m *Mesh) Neighbours() []Neighbour {
 // Addr is the best known address of this node: as advertised, with an
 // unspecified host replaced once a peer has said which it sees.
 func (m *Mesh) Addr() string { return m.addr }
+
+// RoundTrip is that of the median neighbour, or zero if there is none.
+func (m *Mesh) RoundTrip() time.Duration {
+	var buffer [maxDegree]time.Duration
+	trips := buffer[:0]
+	for _, l := range m.neighbours {
+		trips = append(trips, l.roundTrip)
+	}
+	if slices.Sort(trips); len(trips) == 0 {
+		return 0
+	}
+	return trips[(len(trips)-1)/2]
+}
 
 // InMajority reports whether a majority of the voters has lately been heard,
 // directly or through others. "Lately" is four seconds in a small, fast swarm,

@@ -41,10 +41,10 @@ func (r *Rejoin) build() {
 	case f.shelved:
 		f.openShelved()
 	case !f.vetted:
-	case len(f.arrivals) > 0:
-		f.apply()
 	case f.phase == Preparing || f.phase == Waiting:
 		f.prepare()
+	case len(f.arrivals) > 0:
+		f.apply()
 	case f.phase == Finishing:
 		f.finish()
 	}
@@ -93,13 +93,8 @@ func (f *fetch) prepare() {
 			f.fail(fmt.Errorf("prepare to build: %w", err))
 			return
 		}
-		f.builder, f.ranges, f.phase, f.left = builder, ranges, Fetching, 0
-		for rng := range ranges {
-			if ranges[rng].status == missing {
-				f.wanted.add(rng)
-				f.left++
-			}
-		}
+		f.builder, f.phase = builder, Fetching
+		f.correct(ranges)
 		f.unannounced = f.holdings().ranges
 		f.settle()
 	})

@@ -33,7 +33,7 @@ type fetch struct {
 	retryAt  time.Time
 
 	manifestAsk     asking
-	ranges          []rangeState  // empty until there is a builder
+	ranges          []rangeState  // a guess, or empty, until there is a builder
 	wanted          bitset        // the missing ranges that nobody has been asked for
 	left            int           // ranges not verified
 	arrivals        []arrival     // waiting to be applied, oldest first
@@ -83,6 +83,7 @@ func (r *Rejoin) Fetch(id epoch.ID, base *snapshot.Snapshot, vet func(*snapshot.
 		return
 	}
 	r.Cancel()
+	r.setLimits()
 	now := r.host.Now()
 	f := &fetch{r: r, id: id, vet: vet, done: done, phase: Searching, started: now, meter: meter{at: now}}
 	r.fetch = f
@@ -93,7 +94,12 @@ func (r *Rejoin) Fetch(id epoch.ID, base *snapshot.Snapshot, vet func(*snapshot.
 		f.learn(base.Manifest(), base.Manifest().Encode())
 	} else {
 		f.shelved = slices.Contains(r.shelf.Held(), id)
+		// After an earlier fetch, the disk may have much that a guess would ask for.
+		if base != nil && base.ID() != r.lastBase {
+			f.guess(len(base.Manifest().Ranges))
+		}
 	}
+	r.lastBase = idOf(base)
 	f.seek(now)
 	r.build()
 }

@@ -18,6 +18,9 @@ const (
 	maxAddrBytes = 300
 	// chunkBytes is small enough that a slow link still shows steady progress.
 	chunkBytes = 32 << 10
+	// firstChunkBytes begins a large piece, and its chunks grow by an eighth each time. So even
+	// on a thin link the fetcher soon sees it coming, and does not ask another source.
+	firstChunkBytes = 1 << 10
 	// maxPieceBytes bounds what a source can make a fetcher hold.
 	maxPieceBytes = 256 << 20
 )

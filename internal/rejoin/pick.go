@@ -18,13 +18,9 @@ const (
 	stock = lead / 4
 	// pickAmong is how many ranges are compared to find a rare one.
 	pickAmong = 256
-	// hedgeAfter is the least that a request waits before a second source is asked.
-	hedgeAfter = 500 * time.Millisecond
-	// hedgeManifestAfter is longer, as nothing is known yet of the sources' speed.
-	hedgeManifestAfter = 2 * time.Second
-	// hedgeArrivingAfter is for a piece that is on its way in. It may only be
-	// large, and a second copy would have to start from the beginning.
-	hedgeArrivingAfter = 10 * time.Second
+	// homeStride, the golden ratio of a turn, scatters a source's ranges. Neighbouring ones
+	// are alike in size, and a window that had grown on small ones would choke on large ones.
+	homeStride = 0x9e3779b97f4a7c15
 )
 
 // ask fills every source's window.
@@ -61,6 +57,7 @@ func (f *fetch) askFor(s *source, n int) int {
 			break
 		}
 		pieces = append(pieces, f.request(s, piece{rng, f.ranges[rng].since}))
+		s.home += homeStride
 	}
 	if len(pieces) > 0 {
 		f.r.send(s.link, pieces)
@@ -68,30 +65,41 @@ func (f *fetch) askFor(s *source, n int) int {
 	return len(pieces)
 }
 
+// askManifest asks the least busy source that has not been asked already.
 func (f *fetch) askManifest() {
+	var best *source
 	for _, s := range f.sources {
-		if s.hasManifest && len(s.requests) == 0 {
-			f.r.send(s.link, want{f.request(s, manifestPiece)})
-			return
+		if s.hasManifest && s.find(manifestPiece) < 0 && len(s.requests) < maxWindow && (best == nil || len(s.requests) < len(best.requests)) {
+			best = s
 		}
+	}
+	if best != nil {
+		f.r.send(best.link, want{f.request(best, manifestPiece)})
 	}
 }
 
 // room is how many more pieces may be asked for.
 func (f *fetch) room() int {
 	var open int
-	var roundTrip time.Duration
 	for _, s := range f.sources {
-		open, roundTrip = open+len(s.requests), max(roundTrip, s.roundTrip)
+		open += len(s.requests)
 	}
 	room := (maxHeldBytes - f.heldBytes) / (f.pieceBytes + 1)
 	if len(f.arrivals) > rangesPerJob && f.buildTime > 0 { // the builder is behind
-		room = min(room, int((lead+4*roundTrip)/f.buildTime)-len(f.arrivals))
+		room = min(room, int((lead+4*f.roundTrip())/f.buildTime)-len(f.arrivals))
 	}
 	if open == 0 && f.heldBytes == 0 {
 		return max(1, room)
 	}
 	return room - open
+}
+
+// roundTrip is that of the farthest source.
+func (f *fetch) roundTrip() (longest time.Duration) {
+	for _, s := range f.sources {
+		longest = max(longest, s.roundTrip)
+	}
+	return longest
 }
 
 // pick chooses a range to ask s for: the one that the fewest of our fellow
@@ -110,7 +118,7 @@ func (f *fetch) pick(s *source) (best int, ok bool) {
 			fellows = append(fellows, other)
 		}
 	}
-	start := int(s.home % uint64(len(f.ranges)))
+	start := int(s.home >> 32 * uint64(len(f.ranges)) >> 32)
 	if !s.hasAll || holders < len(fellows) {
 		start = f.r.host.Rand().IntN(len(f.ranges))
 	}
@@ -147,55 +155,13 @@ func (f *fetch) suits(s *source, rng int) bool {
 		!slices.ContainsFunc(f.sources, func(other *source) bool { return other != s && other.offers(rng) })
 }
 
-// hedge lets idle sources repeat requests that are overdue elsewhere, so neither
-// a stalled link nor the slowest one holds up the end. Repeating every request
-// at the end would be simpler, but in a storm it takes uplink from the others.
-func (f *fetch) hedge(now time.Time) {
-	if f.stocked() {
-		return
-	}
-	for _, s := range f.sources {
-		if !s.hasManifest || len(s.requests) > 0 {
-			continue
-		}
-		if f.manifest == nil {
-			if now.Sub(f.manifestAsk.latest) > hedgeManifestAfter+2*s.roundTrip {
-				f.askManifest()
-			}
-		} else if late := f.overdue(s, now.Add(-hedgeAfter-2*max(s.took, s.roundTrip))); len(late) > 0 {
-			f.r.send(s.link, late)
-		}
-	}
-}
-
-// overdue requests from s some ranges that were last asked for before deadline.
-func (f *fetch) overdue(s *source, deadline time.Time) (late want) {
-	for _, other := range f.sources {
-		for _, q := range other.requests {
-			if other == s || q.piece == manifestPiece || len(late) == s.window {
-				continue
-			}
-			state := &f.ranges[q.rng]
-			// If two sources are late, it is likely our downlink, and a third would make it worse.
-			arriving := other.heard.After(deadline) && other.incoming != nil && other.current == q.piece
-			if state.sources > 1 || arriving && state.latest.After(deadline.Add(-hedgeArrivingAfter)) {
-				continue
-			}
-			if state.status == missing && state.latest.Before(deadline) && f.suits(s, q.rng) {
-				late = append(late, f.request(s, piece{q.rng, state.since}))
-			}
-		}
-	}
-	return late
-}
-
 // request records that s is about to be asked for p.
 func (f *fetch) request(s *source, p piece) piece {
 	now := f.r.host.Now()
 	if len(s.requests) == 0 {
 		s.heard = now
 	}
-	s.requests = append(s.requests, request{p, now})
+	s.requests = append(s.requests, request{p, now, len(s.requests) + 1})
 	ask := &f.manifestAsk
 	if p != manifestPiece {
 		ask = &f.ranges[p.rng].asking

@@ -25,13 +25,6 @@ import (
 	"tideline/internal/snapshot"
 )
 
-const (
-	// minShareBytesPerSec is the thinnest slice of a link worth giving to one peer.
-	minShareBytesPerSec = 32 << 10
-	// A node admits as many fetchers as it has slices, within these bounds.
-	minFetchers, maxFetchers = 4, 16
-)
-
 // Config describes the node. The transport does the pacing; the link's capacity
 // here only sizes the number of peers, and zero means that it is unknown.
 type Config struct {
@@ -41,7 +34,9 @@ type Config struct {
 	Advertise string
 	// Served, if set, is told of the bytes of pieces as they are sent.
 	Served func(bytes int)
-	Log    *slog.Logger
+	// RoundTrip, if set, says how far away peers usually are.
+	RoundTrip func() time.Duration
+	Log       *slog.Logger
 }
 
 // Rejoin is one node's client and server.
@@ -53,11 +48,12 @@ type Rejoin struct {
 	stats   Stats
 	cache   cache
 
-	sourceLimit, fetcherLimit int
+	sourceLimit, fetcherLimit, dialLimit int
 
 	// The client.
 	fetch    *fetch   // nil when idle
 	retired  []*fetch // ended, but still holding files
+	lastBase epoch.ID // of the latest fetch
 	building bool     // a job is using a fetch's builder or base
 
 	// The server.
@@ -73,22 +69,8 @@ func New(h host.Host, cfg Config, shelf *snapshot.Shelf, holders func(epoch.ID) 
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	r := &Rejoin{host: h, cfg: cfg, shelf: shelf, holders: holders, fetcherLimit: maxFetchers}
-	up, down := cfg.UplinkBytesPerSec, cfg.DownlinkBytesPerSec
-	if up > 0 {
-		r.fetcherLimit = int(min(max(up/minShareBytesPerSec, minFetchers), maxFetchers))
-	}
-	// Each node takes fewer places than it gives, so that when everyone is
-	// fetching there are still places to be had.
-	r.sourceLimit = r.fetcherLimit * 3 / 4
-	if down > 0 {
-		// Thinner slices would bring chunks so seldom that all would seem stalled.
-		r.sourceLimit = min(r.sourceLimit, int(max(down/minShareBytesPerSec, 2)))
-	}
-	if up > 0 && down > 0 {
-		// Twice as many uplinks like ours as would fill our downlink.
-		r.sourceLimit = min(r.sourceLimit, int(max(2*down/up, minFetchers)))
-	}
+	r := &Rejoin{host: h, cfg: cfg, shelf: shelf, holders: holders}
+	r.setLimits()
 	return r
 }
 
@@ -96,6 +78,7 @@ func New(h host.Host, cfg Config, shelf *snapshot.Shelf, holders func(epoch.ID) 
 // so that a fast link does not wait for it.
 func (r *Rejoin) Tick() {
 	now := r.host.Now()
+	r.setLimits()
 	if f := r.fetch; f != nil {
 		f.tick(now)
 	}

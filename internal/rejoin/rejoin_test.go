@@ -465,5 +465,20 @@ func TestAFetchEndsOnADownlinkThatIsThinnerThanItKnows(t *testing.T) {
 		d.node.Path.DownlinkBytesPerSec = 10 << 10
 		d.get(1)
 		w.await(1, d)
+		if floor := time.Duration(w.netBytes(0, 1)/(10<<10)) * time.Second; d.finished > floor*5/4 {
+			t.Errorf("%d ranges took %v, against a floor of %v", sh.ranges, d.finished, floor)
+		}
+	}
+}
+
+func TestALargePieceIsTakenFromASlowSource(t *testing.T) {
+	w := newWorld(t, newHistory(shape{ranges: 1, docsPerRange: 100, valueBytes: 4000}, 1), hosttest.Config{Path: hosttest.LEO})
+	w.holder(1).node.Path.UplinkBytesPerSec = 5 << 10
+	d := w.add(0)
+	d.get(1)
+	w.Run(2 * time.Second)
+	w.holder(1)
+	if w.await(1, d); d.finished > 2*hedgeArrivingAfter {
+		t.Errorf("took %v", d.finished)
 	}
 }

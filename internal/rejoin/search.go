@@ -8,10 +8,7 @@ import (
 
 const (
 	seekEvery = 100 * time.Millisecond
-	// maxDials is below the usual number of sources, so that the first answers
-	// come in time to fill the other places from their referrals.
-	maxDials = 8
-	// A dial this slow may be to a dead depot, and another starts beside it.
+	// A dial this slow, beyond its two round trips, may be to a dead depot, and another starts beside it.
 	slowDial     = 2 * time.Second
 	maxSlowDials = 32
 	// maxLeads bounds the referrals remembered; the oldest go first.
@@ -37,6 +34,7 @@ type search struct {
 	seekAt      time.Time
 	heardAbsent bool
 	stalls      int // links ended for sending nothing
+	lostRaces   int // see judgeRace
 	// trial is a link beyond the limit, to what may be a better source. See tryHolder.
 	trial        *source
 	failedTrials int
@@ -62,7 +60,7 @@ func (f *fetch) seek(now time.Time) {
 		switch {
 		case s.admitted:
 			joined++
-		case now.Sub(s.heard) < slowDial:
+		case now.Sub(s.heard) < slowDial+2*f.r.usualTrip():
 			dialling++
 		default:
 			slow++
@@ -71,7 +69,7 @@ func (f *fetch) seek(now time.Time) {
 			referred++
 		}
 	}
-	room := min(f.r.sourceLimit-joined-dialling, maxDials-dialling, maxSlowDials-slow-dialling)
+	room := min(f.r.sourceLimit-joined-dialling, f.r.dialLimit-dialling, maxSlowDials-slow-dialling)
 	if room <= 0 {
 		f.tryHolder(now)
 		return
@@ -130,7 +128,7 @@ func (f *fetch) endTrial() {
 // a source, or is dialling one and has yet to hear that the snapshot is gone.
 func (r *Rejoin) Promising() bool {
 	f := r.fetch
-	return f != nil && (f.phase == Finishing || f.heldBytes > 0 || f.admittedSources() > 0 || len(f.sources) > 0 && !f.heardAbsent)
+	return f != nil && (f.phase == Finishing || f.heldBytes > 0 && f.manifest != nil || f.admittedSources() > 0 || len(f.sources) > 0 && !f.heardAbsent)
 }
 
 // available lists the first few of addrs that may be dialled now.

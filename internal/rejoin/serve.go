@@ -19,6 +19,7 @@ const (
 type outgoing struct {
 	piece
 	rest []byte
+	sent int
 }
 
 func (r *Rejoin) serve(c *fetcher, m message) error {
@@ -45,6 +46,10 @@ func (r *Rejoin) pump(c *fetcher) {
 		}
 		out := &c.sending[0]
 		n := min(len(out.rest), chunkBytes)
+		if out.sent+len(out.rest) > chunkBytes {
+			n = min(n, firstChunkBytes+out.sent/8)
+		}
+		out.sent += n
 		m := chunk{out.piece, n == len(out.rest), out.rest[:n]}
 		if out.rest = out.rest[n:]; m.last {
 			c.sending = slices.Delete(c.sending, 0, 1)
@@ -79,7 +84,7 @@ func (r *Rejoin) takeAtHand(c *fetcher) bool {
 func (c *fetcher) supply(p piece, body []byte) bool {
 	ok := c.unwant(p)
 	if ok {
-		c.sending = append(c.sending, outgoing{p, body})
+		c.sending = append(c.sending, outgoing{piece: p, rest: body})
 	}
 	return ok
 }

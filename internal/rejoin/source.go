@@ -14,6 +14,8 @@ import (
 const (
 	// minWindow keeps a second piece coming while the first is acknowledged.
 	minWindow = 2
+	// maxGrowth is how many times larger a window may become in a round trip.
+	maxGrowth = 4
 	// queueAllowance is how long pieces may wait at a source, beyond what the
 	// round trip needs. More would only commit us to a source that may slow down.
 	queueAllowance = 400 * time.Millisecond
@@ -35,19 +37,19 @@ type source struct {
 	referred bool
 	admitted bool
 	shunned  bool
-	// home is where every fetcher starts on this source, so that they ask it for
-	// the same ranges and it makes each difference once.
+	// home is where the next range is looked for, as a fraction of 2^64. It moves alike on
+	// every fetcher, so that they ask this source for the same ranges and it makes each difference once.
 	home uint64
 
 	hasManifest, hasAll bool
 	has                 bitset // unless hasAll
 	lacks               bitset // offered, and then not delivered
 
-	requests []request
-	window   int    // how many requests to keep open
-	filled   bool   // the window has once been large enough to make a queue
-	current  piece  // what incoming is the start of
-	incoming []byte // nil between pieces
+	requests  []request
+	window    int    // how many requests to keep open
+	current   piece  // what incoming is the start of
+	incoming  []byte // nil between pieces
+	headStart int    // how much of it had come from another source when it began
 
 	greeted   time.Time
 	heard     time.Time // the latest sign of life, or when an answer fell due
@@ -58,7 +60,8 @@ type source struct {
 
 type request struct {
 	piece
-	at time.Time
+	at    time.Time
+	place int // how many were open, with this one
 }
 
 func newSource(h host.Host, addr string, c *contact) *source {
@@ -83,7 +86,11 @@ func (s *source) offers(rng int) bool {
 
 func (f *fetch) greet(s *source, peer host.Peer) {
 	s.name, s.home, s.greeted = peer.Name, xxh3.HashString(peer.Name), f.r.host.Now()
+	s.roundTrip = s.greeted.Sub(s.heard) / 2 // TCP and TLS take one each
 	f.r.send(s.link, hello{f.id, f.r.cfg.Advertise})
+	if f.builder == nil && !s.referred {
+		f.askUnanswered(s)
+	}
 }
 
 func (f *fetch) receive(s *source, m message) error {
@@ -98,9 +105,13 @@ func (f *fetch) receive(s *source, m message) error {
 	}
 	switch m := m.(type) {
 	case have:
+		if m.all && !s.hasAll {
+			s.lacks = nil // it may have been asked before it had them
+		}
 		s.hasManifest, s.hasAll = true, s.hasAll || m.all
 		for _, rng := range m.ranges {
 			s.has.add(rng)
+			s.lacks.remove(rng)
 		}
 		if s == f.trial {
 			f.endTrial()
@@ -134,13 +145,17 @@ func (f *fetch) receiveChunk(s *source, m chunk, now time.Time) error {
 	if len(s.incoming)+len(m.data) > maxPieceBytes {
 		return fmt.Errorf("a piece of epoch %s is over %d bytes", f.id, maxPieceBytes)
 	}
+	if s.incoming == nil {
+		s.headStart = f.rivalBytes(s, m.piece)
+	}
 	s.current, s.incoming = m.piece, append(s.incoming, m.data...)
 	if !m.last {
+		f.judgeRace(s)
 		return nil
 	}
 	body := s.incoming
 	s.incoming, s.useful, s.contact.letdowns = nil, now, 0
-	s.adapt(now.Sub(s.requests[i].at))
+	s.adapt(s.requests[i], now)
 
 	switch {
 	case m.piece == manifestPiece:
@@ -174,20 +189,19 @@ func (f *fetch) receiveManifest(s *source, body []byte) {
 	f.learn(m, body)
 }
 
-// adapt sizes the window by delay, as TCP Vegas does, whatever the pieces' size
-// and the link's speed. It quadruples each round trip until pieces first queue.
-func (s *source) adapt(took time.Duration) {
+// adapt sizes the window to what the source delivers in a few round trips, whatever the
+// pieces' size and the link's speed. A lost packet holds up all behind it for a round
+// trip more, so a window that shrank for each late piece would keep collapsing.
+func (s *source) adapt(q request, now time.Time) {
+	took := max(now.Sub(q.at), 1)
 	if s.took == 0 {
 		s.took = took
 	}
 	s.took += (took - s.took) / 4
-	switch {
-	case took >= 2*s.roundTrip+queueAllowance:
-		s.window, s.filled = max(s.window-1, minWindow), true
-	case s.filled:
-		s.window = min(s.window+1, maxWindow)
-	default:
-		s.window = min(s.window+3, maxWindow)
+	aim := 5*s.roundTrip/2 + queueAllowance
+	fits := min(int(time.Duration(q.place)*aim/took), maxGrowth*q.place, maxWindow)
+	if took > aim || fits > s.window {
+		s.window = max(fits, minWindow)
 	}
 }
 

@@ -119,7 +119,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.mesh = mesh.New(h, mesh.Config{Name: sc.Name, Advertise: cfg.Advertise, Seeds: cfg.Seeds, Log: sc.Log}, neighbours{r})
 	r.rejoin = rejoin.New(h, rejoin.Config{
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec, Advertise: cfg.Advertise,
-		Served: r.relay.NoteBulk, Log: sc.Log,
+		Served: r.relay.NoteBulk, RoundTrip: r.mesh.RoundTrip, Log: sc.Log,
 	}, r.store.Shelf(), r.mesh.Holders)
 	r.sync.building = r.rejoin.Building
 

@@ -143,6 +143,11 @@ func TestAFetchEndsThoughEpochsKeepOvertakingIt(t *testing.T) {
 
 // Seed 585368853 of the outside check.
 func TestANewEpochDoesNotWasteAPieceThatIsHalfFetched(t *testing.T) {
+	t.Run("thin uplinks", func(t *testing.T) { overtakeAFetch(t, false) })
+	t.Run("a thin downlink", func(t *testing.T) { overtakeAFetch(t, true) })
+}
+
+func overtakeAFetch(t *testing.T, atDownlink bool) {
 	script(t, func(s *swarm) {
 		a, b, c := s.three()
 		c.stop(true, forGood)
@@ -150,14 +155,20 @@ func TestANewEpochDoesNotWasteAPieceThatIsHalfFetched(t *testing.T) {
 		a.writeNoise(seconds*bytesPerSec, 1)
 		s.mustCompact(a)
 		s.world.Run(time.Second)
-		a.Path.UplinkBytesPerSec, b.Path.UplinkBytesPerSec = bytesPerSec, bytesPerSec
+		allowed := seconds * time.Second * 5 / 4
+		if atDownlink {
+			allowed += (64 << 10) * time.Second / bytesPerSec // a second source is tried once, and sends a window's worth
+			c.Path.DownlinkBytesPerSec = bytesPerSec
+		} else {
+			a.Path.UplinkBytesPerSec, b.Path.UplinkBytesPerSec = bytesPerSec, bytesPerSec
+		}
 		c.start()
 		left, began := c.disk.epoch, s.now()
 		s.world.Run(seconds / 3 * time.Second)
 		if s.mustCompact(a); c.disk.epoch > left {
 			s.failf("the fetch was not overtaken")
 		}
-		s.awaitFor(began+seconds*time.Second*5/4-s.now(), "c started again", func() bool { return c.disk.epoch > left })
-		a.Path, b.Path = s.path, s.path
+		s.awaitFor(began+allowed-s.now(), "c started again", func() bool { return c.disk.epoch > left })
+		a.Path, b.Path, c.Path = s.path, s.path, s.path
 	})
 }

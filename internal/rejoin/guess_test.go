@@ -1,0 +1,62 @@
+package rejoin
+
+import (
+	"testing"
+
+	"tideline/internal/host/hosttest"
+)
+
+func TestRangesAreAskedForWithTheHello(t *testing.T) {
+	w := smallWorld(t, hosttest.Path{Delay: hosttest.GEO.Delay})
+	w.holder(3)
+	w.holder(3)
+	d := w.add(1)
+	d.get(3)
+	w.Run(7 * hosttest.GEO.Delay) // a round trip each for TCP, TLS and the hello
+	if got := len(d.fetch.arrivals); got != 2*maxFirstWindow {
+		t.Errorf("%d ranges have come", got)
+	}
+	w.await(3, d)
+	d.fetchedAtMost(1.1, 1, 3)
+}
+
+func TestAGuessAtTheNumberOfRangesMayBeWrong(t *testing.T) {
+	for _, extra := range []int{-50, 200} {
+		w := smallWorld(t, hosttest.GEO)
+		w.holder(3)
+		w.holder(3)
+		d := w.add(1)
+		d.get(3)
+		d.fetch.wanted = nil
+		d.fetch.guess(len(d.base.Manifest().Ranges) + extra)
+		w.await(3, d)
+		d.fetchedAtMost(1.3, 1, 3)
+	}
+}
+
+func TestNothingIsGuessedAfterAnEarlierFetch(t *testing.T) {
+	w := smallWorld(t, hosttest.GEO)
+	w.holder(3)
+	d := w.add(1)
+	d.get(3)
+	w.until("most of the ranges", func() bool { p := d.Progress(); return p.RangesTotal > 0 && p.RangesDone > p.RangesTotal*2/3 })
+	d.Cancel()
+	d.get(3)
+	if w.Run(7 * hosttest.GEO.Delay); len(d.fetch.arrivals) > 0 {
+		t.Errorf("%d ranges came before the manifest", len(d.fetch.arrivals))
+	}
+	w.await(3, d)
+}
+
+// Or the node would wait for this epoch for ever, though there were newer ones.
+func TestRangesWithoutAManifestPromiseNothing(t *testing.T) {
+	w := smallWorld(t, hosttest.GEO)
+	holder, d := w.holder(3), w.add(1)
+	d.get(3)
+	w.until("a range", func() bool { return len(d.fetch.arrivals) > 0 })
+	holder.node.Crash()
+	w.listed = nil
+	if w.Run(2 * stallTimeout); d.fetch.manifest != nil || d.Promising() {
+		t.Errorf("at %+v, promising is %v", d.Progress(), d.Promising())
+	}
+}
