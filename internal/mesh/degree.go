@@ -14,6 +14,9 @@ const (
 	wantNewest = 4  // of the neighbours, how many should be on the newest epoch
 
 	trimEvery = 4 * time.Second
+	// settleTime is how long nothing is shed after this node or a neighbour has swapped. Links
+	// between epochs then become surplus all at once, just as they begin to carry a backlog.
+	settleTime = 45 * time.Second
 	// healTime is how long after regaining a majority a node takes all the
 	// links that it is offered, so that two halves are joined by many.
 	healTime = 10 * time.Second

@@ -35,6 +35,9 @@ func (m *Mesh) SetSelf(self Self) {
 	}
 	if self.Epoch != old.Epoch {
 		m.expectRollout(now)
+		if old.Epoch.Number != 0 {
+			m.nextTrim = now.Add(settleTime)
+		}
 	}
 	if !slices.Equal(self.Voters, old.Voters) {
 		if voters := fingerprint(self.Voters, func(v epoch.Voter) string { return v.Name }); voters != s.voters {
@@ -77,6 +80,7 @@ func (m *Mesh) onStatus(l *link, s status, now time.Time) {
 	m.meet(l.peer.Name, "", s, now)
 	m.learnNewest(s, now)
 	if moved {
+		m.nextTrim = now.Add(settleTime)
 		m.observer.NeighbourChanged(l.describe())
 	}
 }
