@@ -60,3 +60,17 @@ func (s *socket) setWakeAt(bytes int) error {
 	controlErr := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, bytes) })
 	return errors.Join(controlErr, err)
 }
+
+// restartBBR keeps the connection's window. Setting BBR where it is set already would do nothing.
+func (s *socket) restartBBR() error {
+	raw, err := s.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := raw.Control(func(fd uintptr) {
+		err = errors.Join(
+			unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"),
+			unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr"))
+	})
+	return errors.Join(controlErr, err)
+}

@@ -104,3 +104,38 @@ func measureBesideBulk(t *testing.T, uplink int64) {
 	t.Logf("live p50 %v, p99 %v; bulk %.1f Mbit/s", delays[len(delays)/2], delays[len(delays)*99/100],
 		float64(bulkBytes)*8/1e6/(length-warmUp).Seconds())
 }
+
+func TestBBRIsRestartedOnLongPathsAlone(t *testing.T) {
+	a, b := pair(t)
+	if !a.Stats().BBR {
+		t.Skip("this kernel has no BBR")
+	}
+	atA, _ := connect(t, a, b, host.Bulk)
+	a.Send(atA.Link, frame(100_000))
+	a.Flush()
+	expect(t, b, Received)
+	raw, err := a.sockets(host.Bulk)[0].SyscallConn()
+	check(t, err)
+	// A new BBR has no estimate of the speed, and gets none until more is acknowledged.
+	speed := func() uint32 {
+		var info *unix.TCPBBRInfo
+		var name string
+		check(t, raw.Control(func(fd uintptr) {
+			name, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+			info, err = unix.GetsockoptTCPCCBBRInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_CC_INFO)
+		}))
+		if check(t, err); name != "bbr" {
+			t.Fatalf("the link uses %q", name)
+		}
+		return info.Bw_lo | info.Bw_hi
+	}
+	b.Send(b.lastID, frame(1)) // which acknowledges all
+	b.Flush()
+	expect(t, a, Received)
+	if a.restartBBR(longPath); speed() == 0 {
+		t.Error("it was restarted on loopback")
+	}
+	if a.restartBBR(0); speed() != 0 {
+		t.Error("it was not restarted")
+	}
+}

@@ -96,6 +96,8 @@ func Listen(cfg Config) (*Transport, error) {
 	t.tasks.Go(t.acceptAll)
 	if cfg.UplinkBytesPerSec == 0 {
 		t.tasks.Go(func() { t.govern(t.up) })
+	} else {
+		t.tasks.Go(t.keepLongPathsOpen)
 	}
 	if cfg.DownlinkBytesPerSec == 0 {
 		t.tasks.Go(func() { t.govern(t.down) })
