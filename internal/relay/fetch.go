@@ -19,6 +19,13 @@ const (
 	// and shrinks when they take twice as long.
 	quickFetch = 400 * time.Millisecond
 
+	// A neighbour with longLine fetches waiting has no need of a second from this node to keep
+	// it busy, and is as busy as if this node's window were full. The run may come sooner from another.
+	longLine = 6
+	// A move costs a round trip, and whatever the old source sends meanwhile. So none
+	// is made before quickFetch and moveTrips round trips, in which TCP mends a loss.
+	moveTrips = 5
+
 	// A fetch is taken from a neighbour that has been silent for silentPatiences.
 	// From a slow one it is taken after slowPatiences, doubled at each move so
 	// that a huge run gets through in the end.
@@ -49,11 +56,17 @@ func (r *Relay) openFetches(wishes []wish, now time.Time) {
 			if w.stream.source != nil {
 				continue
 			}
-			if t := r.leastBusy(w.stream, now); t != nil && t.unread == unread && hasRoom(t.peer) {
+			if t := r.leastBusy(w.stream, now); t != nil && t.unread == unread && hasRoom(t.peer) && !r.hadBetterWait(t) {
 				w.stream.ask(t, true, now)
 			}
 		}
 	}
+}
+
+// hadBetterWait reports that a fetch would be for a long gap, and only queue behind a slow one.
+func (r *Relay) hadBetterWait(t *tie) bool {
+	p := t.peer
+	return p.fetching > 0 && p.line >= longLine && p.window == minWindow && t.has-t.stream.have > longGap*r.cfg.SmallGap
 }
 
 // leastBusy picks among the neighbours, other than the source, that are ahead.
@@ -65,7 +78,7 @@ func (r *Relay) leastBusy(s *stream, now time.Time) (best *tie) {
 		if !r.offers(t) || t == s.source || most-t.has > r.cfg.SmallGap && t.has-s.have <= r.cfg.SmallGap && !r.anyShunned(s, now) {
 			continue
 		}
-		load := float64(t.peer.fetching) / float64(t.peer.window)
+		load := float64(t.peer.fetching)/float64(t.peer.window) + float64(t.peer.line)/longLine
 		if t.unread && s.mayWait(now) {
 			load += maxWindow
 		}
@@ -100,12 +113,12 @@ func (p *peer) closeFetch(took time.Duration) {
 }
 
 // checkFetch moves a fetch that is between runs to a neighbour with a much shorter
-// line, which costs nothing. One in mid-run is moved only from a neighbour
+// line, which costs little. One in mid-run is moved only from a neighbour
 // that is gone or far too slow. Mere waiting is no reason: when every uplink is
 // full, so is every line, and a move would only send the same run twice.
 func (r *Relay) checkFetch(s *stream, now time.Time) {
 	p, waited := s.source.peer, min(now.Sub(s.askedAt), now.Sub(s.fedAt))
-	if waited <= quickFetch+p.bestTrip {
+	if waited <= quickFetch+moveTrips*p.bestTrip {
 		return
 	}
 	other := r.leastBusy(s, now)

@@ -179,3 +179,19 @@ func TestAFewHeavyChangesTravelAsTheirNetEffect(t *testing.T) {
 		})
 	}
 }
+
+func TestASmallRunPassesALongOne(t *testing.T) {
+	s := newSwarm(t, 1, 3, hosttest.LEO, Config{})
+	source, asker, other := s.nodes[0], s.nodes[1], s.nodes[2]
+	s.backlog(1, 10_000_000)
+	asker.join(source)
+	s.Run(time.Second)
+	source.clock[other.writer] = other.blob(pieceChanges, 100).To
+	source.adopt(source.Clock())
+	if s.Run(time.Second); asker.clock[other.writer] == 0 || asker.clock[source.writer] > 0 {
+		t.Errorf("the asker has %v", asker.clock)
+	}
+	if s.await([]*node{asker}, 10*time.Second); asker.Stats().RunBytesIn > 10_500_000 {
+		t.Errorf("it received %d bytes", asker.Stats().RunBytesIn)
+	}
+}

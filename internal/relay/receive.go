@@ -44,6 +44,9 @@ func (r *Relay) takeSpans(p *peer, current bool, spans []merge.Span) error {
 
 func (r *Relay) receiveChunk(p *peer, current bool, in *wire.Reader) error {
 	writer, size, offset := clock.WriterID(in.Uint64()), in.Uvarint(), in.Uvarint()
+	if in.Err() == nil && offset == 0 && size == uint64(in.Len()) {
+		return r.receiveRun(p, current, writer, []byte(in.Rest()))
+	}
 	if offset == 0 {
 		p.arriving, p.arrivingSize, p.arrivingFrom = nil, size, writer
 	}
@@ -55,6 +58,10 @@ func (r *Relay) receiveChunk(p *peer, current bool, in *wire.Reader) error {
 	}
 	packed := p.arriving
 	p.arriving, p.arrivingSize = nil, 0
+	return r.receiveRun(p, current, writer, packed)
+}
+
+func (r *Relay) receiveRun(p *peer, current bool, writer clock.WriterID, packed []byte) error {
 	if current && r.park(p, r.byWriter[writer], packed) {
 		return nil
 	}

@@ -36,7 +36,8 @@ const (
 
 const (
 	// A clock is reported less often the more of it moves, so that a link's
-	// control traffic stays level as the swarm grows.
+	// control traffic stays level as the swarm grows; and at most twice in a round trip,
+	// since nothing can be done about it any faster.
 	clockGapPerWriter = 2 * time.Millisecond
 	minClockGap       = 100 * time.Millisecond
 	maxClockGap       = 2 * time.Second
@@ -87,7 +88,7 @@ func (r *Relay) millis(now time.Time) uint64 { return uint64(now.Sub(r.born).Mil
 func (r *Relay) sendReport(p *peer, now time.Time) {
 	inStep := r.inStep(p)
 	clockDue := inStep && (p.owesClock || p.toldNews != r.news && !now.Before(p.clockDueAt))
-	pulseDue := inStep && len(p.fetches) > 0 && now.Sub(p.reportedAt) >= pulseEvery
+	pulseDue := inStep && len(p.fetches) > 0 && now.Sub(p.reportedAt) >= max(pulseEvery, p.bestTrip/2)
 	if !clockDue && !pulseDue && !p.owesEcho && len(p.pending) == 0 || r.host.Queued(p.link) > maxReportQueue {
 		return
 	}
@@ -128,7 +129,7 @@ func (r *Relay) mentionClock(p *peer, now time.Time) {
 			t.mention()
 		}
 	}
-	gap := min(max(time.Duration(len(p.pending))*clockGapPerWriter, minClockGap), maxClockGap)
+	gap := min(max(time.Duration(len(p.pending))*clockGapPerWriter, minClockGap, p.bestTrip/2), maxClockGap)
 	// The jitter keeps links out of phase, so a stall is seen by one of them soon.
 	p.toldNews, p.clockDueAt = r.news, now.Add(gap*3/4+time.Duration(r.host.Rand().Int64N(int64(gap/2))))
 }

@@ -6,7 +6,6 @@ import (
 
 	"tideline/internal/clock"
 	"tideline/internal/codec"
-	"tideline/internal/wire"
 )
 
 const (
@@ -28,6 +27,8 @@ const (
 	// maxPutOff is the longest that a fetch gives way to those for runs that are rarer,
 	// or waits for its turn with a neighbour that has its run at hand.
 	maxPutOff = 30 * time.Second
+	// A neighbour gives up turnsPerFetch turns for each fetch in its own line.
+	turnsPerFetch = 4
 	// keepGuessesFor is how long runs that nobody has asked for outlast the last fetch.
 	keepGuessesFor = time.Minute
 )
@@ -194,12 +195,15 @@ func (r *Relay) nextInLine(now time.Time) (next *peer) {
 		if p.sending == nil {
 			copies = r.copies(p.fetches[0], now)
 		}
-		if next == nil || copies < fewest || copies == fewest && p.turn < next.turn {
+		if next == nil || copies < fewest || copies == fewest && p.place() < next.place() {
 			next, fewest = p, copies
 		}
 	}
 	return next
 }
+
+// place orders neighbours for a turn. One with an idle uplink goes somewhat sooner, as it can pass a run on at once.
+func (p *peer) place() uint64 { return p.turn + turnsPerFetch*min(p.line, 4*longLine) }
 
 // copies counts how often the piece that a fetch needs next has been sent. A whole
 // backlog gains nothing by this, and counts as new. So does the piece for a fetch
@@ -233,57 +237,4 @@ func (r *Relay) nextRun(s *stream, at clock.Seq, hadRun bool) *run {
 		return u
 	}
 	return nil
-}
-
-// serveFetch sends one frame for the oldest fetches that can be served.
-func (r *Relay) serveFetch(p *peer) (sent int) {
-	if p.sending != nil {
-		return r.sendChunk(p)
-	}
-	room := min(rowsPerByte*r.cfg.ChunkBytes, maxLiveBytes)
-	for i := 0; i < len(p.fetches) && room > 0; i++ {
-		t := p.fetches[i]
-		if r.skipCut(t); r.fromTail(t.stream, t.cursor, t.hadRun) {
-			room = r.take(t, room)
-		}
-		if t.cursor >= t.stream.have {
-			t.notify(verbDone, feedLive)
-			i--
-			continue
-		}
-		if room <= 0 {
-			break
-		}
-		if !t.run.serves(t.cursor) {
-			t.run = r.nextRun(t.stream, t.cursor, t.hadRun)
-		}
-		if t.run == nil {
-			r.scan.wanted = true
-		} else if t.run.packed != nil {
-			p.sending, p.sentBytes = t, 0
-			t.run.copies++
-			return r.sendBatch(p) + r.sendChunk(p)
-		}
-	}
-	return r.sendBatch(p)
-}
-
-func (r *Relay) sendChunk(p *peer) (sent int) {
-	t := p.sending
-	packed := t.run.packed
-	end := min(p.sentBytes+r.cfg.ChunkBytes, len(packed))
-	b := wire.AppendUvarint(wire.AppendUint64(r.newFrame(frameChunk), uint64(t.stream.writer)), uint64(len(packed)))
-	b = append(wire.AppendUvarint(b, uint64(p.sentBytes)), packed[p.sentBytes:end]...)
-	r.send(p, b)
-	if p.sentBytes = end; end == len(packed) {
-		// The neighbour may have asked again meanwhile, from before this run.
-		if t.run.serves(t.cursor) {
-			t.cursor, t.hadRun = t.run.to, !t.run.short
-		}
-		t.run, t.servedAt, p.sending = nil, r.host.Now(), nil
-		if t.cursor >= t.stream.have {
-			t.notify(verbDone, feedLive)
-		}
-	}
-	return len(b)
 }
