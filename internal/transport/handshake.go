@@ -28,7 +28,7 @@ const (
 
 // protocols are the ALPN names, by class. They carry the version of everything
 // spoken on the link, so agreeing on it costs no round trip.
-var protocols = [classes]string{host.Live: "tideline/4/live", host.Bulk: "tideline/4/bulk"}
+var protocols = [classes]string{host.Live: "tideline/5/live", host.Bulk: "tideline/5/bulk"}
 
 func (t *Transport) dial(l *link, addr string) {
 	defer t.retire(l)
