@@ -27,8 +27,6 @@ const (
 	// maxPutOff is the longest that a fetch gives way to those for runs that are rarer,
 	// or waits for its turn with a neighbour that has its run at hand.
 	maxPutOff = 30 * time.Second
-	// A neighbour gives up turnsPerFetch turns for each fetch in its own line.
-	turnsPerFetch = 4
 	// keepGuessesFor is how long runs that nobody has asked for outlast the last fetch.
 	keepGuessesFor = time.Minute
 )
@@ -195,15 +193,12 @@ func (r *Relay) nextInLine(now time.Time) (next *peer) {
 		if p.sending == nil {
 			copies = r.copies(p.fetches[0], now)
 		}
-		if next == nil || copies < fewest || copies == fewest && p.place() < next.place() {
+		if next == nil || copies < fewest || copies == fewest && p.turn < next.turn {
 			next, fewest = p, copies
 		}
 	}
 	return next
 }
-
-// place orders neighbours for a turn. One with an idle uplink goes somewhat sooner, as it can pass a run on at once.
-func (p *peer) place() uint64 { return p.turn + turnsPerFetch*min(p.line, 4*longLine) }
 
 // copies counts how often the piece that a fetch needs next has been sent. A whole
 // backlog gains nothing by this, and counts as new. So does the piece for a fetch
