@@ -11,7 +11,7 @@ const (
 	// come in time to fill the other places from their referrals.
 	maxDials = 8
 	// On a longPath a connection takes many seconds to come up to speed, and a
-	// dial seconds to be answered. So a node has twice as many links, all dialled at once.
+	// dial seconds to be answered. So a node has three times as many links, all dialled at once.
 	longPath = 500 * time.Millisecond
 )
 
@@ -30,7 +30,7 @@ func (r *Rejoin) setLimits() {
 		r.sourceLimit = min(r.sourceLimit, int(max(2*down/up, minFetchers)))
 	}
 	if r.usualTrip() >= longPath {
-		r.fetcherLimit, r.sourceLimit, r.dialLimit = 2*r.fetcherLimit, 2*r.sourceLimit, 2*r.sourceLimit
+		r.fetcherLimit, r.sourceLimit, r.dialLimit = 3*r.fetcherLimit, 3*r.sourceLimit, 3*r.sourceLimit
 	}
 	if down > 0 {
 		// Thinner slices would bring chunks so seldom that all would seem stalled.
