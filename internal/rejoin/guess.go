@@ -55,13 +55,14 @@ func (f *fetch) correct(found []rangeState) {
 // askUnanswered guesses too that a source will admit us, and holds all. The first requests
 // then go with the hello, and are enough to feed a slow start until their answers can be judged.
 func (f *fetch) askUnanswered(s *source) {
-	asked := 0
+	greeted := 0
 	for _, other := range f.sources {
-		if other.admitted || len(other.requests) > 0 {
-			asked++
+		if !other.greeted.IsZero() {
+			greeted++
 		}
 	}
-	if f.wanted.empty() || asked >= f.r.sourceLimit {
+	// The first will be asked for the manifest, which should not wait behind ranges.
+	if f.wanted.empty() || greeted == 1 || greeted > f.r.sourceLimit {
 		return
 	}
 	s.window, s.hasAll = min(minWindow+int(s.roundTrip/tripPerGuess), maxFirstWindow), true

@@ -13,7 +13,7 @@ func TestRangesAreAskedForWithTheHello(t *testing.T) {
 	d := w.add(1)
 	d.get(3)
 	w.Run(7 * hosttest.GEO.Delay) // a round trip each for TCP, TLS and the hello
-	if got := len(d.fetch.arrivals); got != 2*maxFirstWindow {
+	if got := len(d.fetch.arrivals); got != maxFirstWindow {
 		t.Errorf("%d ranges have come", got)
 	}
 	w.await(3, d)
@@ -51,10 +51,12 @@ func TestNothingIsGuessedAfterAnEarlierFetch(t *testing.T) {
 // Or the node would wait for this epoch for ever, though there were newer ones.
 func TestRangesWithoutAManifestPromiseNothing(t *testing.T) {
 	w := smallWorld(t, hosttest.GEO)
-	holder, d := w.holder(3), w.add(1)
+	holders, d := []*depot{w.holder(3), w.holder(3)}, w.add(1)
 	d.get(3)
 	w.until("a range", func() bool { return len(d.fetch.arrivals) > 0 })
-	holder.node.Crash()
+	for _, h := range holders {
+		h.node.Crash()
+	}
 	w.listed = nil
 	if w.Run(2 * stallTimeout); d.fetch.manifest != nil || d.Promising() {
 		t.Errorf("at %+v, promising is %v", d.Progress(), d.Promising())

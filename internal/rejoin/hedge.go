@@ -45,6 +45,10 @@ func (f *fetch) hedge(now time.Time) {
 // overdue requests from s some ranges that it would bring much sooner.
 func (f *fetch) overdue(s *source, now time.Time) (late want) {
 	wait := hedgeAfter + max(2*s.took, hedgeTrips*s.roundTrip)
+	if f.left-len(f.arrivals) <= len(f.sources) && f.pieceBytes <= chunkBytes {
+		// The last few small pieces cost little to repeat, and a lost last packet is the slowest to mend.
+		wait = hedgeAfter + s.roundTrip
+	}
 	for _, other := range f.sources {
 		for _, q := range other.requests {
 			if other == s || q.piece == manifestPiece || len(late) == s.window {
