@@ -12,7 +12,8 @@ import (
 const (
 	// notSentBytes is how much the kernel takes before it can send it. Left
 	// alone it would take megabytes, which Queued could not see.
-	notSentBytes = 32 << 10
+	// It may also send it all at once, on every link, so a thin uplink gets less: down to minNotSentBytes.
+	notSentBytes, minNotSentBytes = 32 << 10, 6 << 10
 	// bytesPerAckByte: every two full packets draw a 66-byte acknowledgement the
 	// other way. A 100 Mbit/s download so takes 2 Mbit/s of the uplink.
 	bytesPerAckByte = 44

@@ -15,13 +15,17 @@ import (
 // times the link's speed, and a short queue would drop much of it.
 func tune(raw syscall.RawConn, maxBytesPerSec int64) error {
 	var err error
+	notSent := notSentBytes
+	if maxBytesPerSec > 0 {
+		notSent = int(min(max(maxBytesPerSec/50, minNotSentBytes), notSentBytes)) // 20 ms
+	}
 	controlErr := raw.Control(func(fd uintptr) {
 		if maxBytesPerSec > 0 && maxBytesPerSec <= math.MaxInt32 {
 			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, int(maxBytesPerSec)) // only saves resending
 		}
 		err = errors.Join(
 			unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr"),
-			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, notSentBytes))
+			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, notSent))
 	})
 	return errors.Join(controlErr, err)
 }
