@@ -14,6 +14,9 @@ const smallRunBytes = 4 << 10
 func (r *Relay) serveFetch(p *peer) (sent int) {
 	room := min(rowsPerByte*r.cfg.ChunkBytes, maxLiveBytes)
 	var small, long *tie
+	if t := p.sending; t != nil && t.run.lost {
+		p.sending = nil
+	}
 	for i := 0; i < len(p.fetches) && room > 0; i++ {
 		t := p.fetches[i]
 		if t == p.sending {
@@ -22,7 +25,7 @@ func (r *Relay) serveFetch(p *peer) (sent int) {
 		if r.skipCut(t); r.fromTail(t.stream, t.cursor, t.hadRun) {
 			room = r.take(t, room)
 		}
-		if t.cursor >= t.stream.have {
+		if t.cursor >= t.stream.have && !t.stream.coming.serves(t.cursor) {
 			t.notify(verbDone, feedLive)
 			i--
 			continue
@@ -33,11 +36,14 @@ func (r *Relay) serveFetch(p *peer) (sent int) {
 		if !t.run.serves(t.cursor) {
 			t.run = r.nextRun(t.stream, t.cursor, t.hadRun)
 		}
+		if t.run == nil && t.stream.coming.serves(t.cursor) {
+			t.run = t.stream.coming
+		}
 		switch {
 		case t.run == nil:
 			r.scan.wanted = true
 		case t.run.packed == nil:
-		case len(t.run.packed) <= smallRunBytes:
+		case len(t.run.packed) <= smallRunBytes && t.run.lacking == 0:
 			small = cmp.Or(small, t)
 		default:
 			long = cmp.Or(long, t)
@@ -49,7 +55,7 @@ func (r *Relay) serveFetch(p *peer) (sent int) {
 	if p.sending == nil && long != nil {
 		p.sending, p.sentBytes = long, 0
 	}
-	if t := p.sending; t != nil {
+	if t := p.sending; t != nil && p.sentBytes < len(t.run.packed) {
 		from := p.sentBytes
 		p.sentBytes = min(from+r.cfg.ChunkBytes, len(t.run.packed))
 		sent += r.sendChunk(t, from, p.sentBytes)
@@ -60,12 +66,14 @@ func (r *Relay) serveFetch(p *peer) (sent int) {
 // sendChunk sends those bytes of the fetch's run.
 func (r *Relay) sendChunk(t *tie, from, to int) (sent int) {
 	p, u := t.peer, t.run
-	b := wire.AppendUvarint(wire.AppendUint64(r.newFrame(frameChunk), uint64(t.stream.writer)), uint64(len(u.packed)))
-	b = append(wire.AppendUvarint(b, uint64(from)), u.packed[from:to]...)
-	if r.send(p, b); from == 0 {
+	size := len(u.packed) + u.lacking
+	b := wire.AppendUvarint(wire.AppendUint64(r.newFrame(frameChunk), uint64(t.stream.writer)), uint64(size))
+	if b = wire.AppendUvarint(b, uint64(from)); from == 0 {
+		b = wire.AppendUvarint(wire.AppendUvarint(b, uint64(u.from)), uint64(u.to))
 		u.copies++
 	}
-	if to < len(u.packed) {
+	b = append(b, u.packed[from:to]...)
+	if r.send(p, b); to < size {
 		return len(b)
 	}
 	// The neighbour may have asked again meanwhile, from before this run.
@@ -80,7 +88,7 @@ func (r *Relay) sendChunk(t *tie, from, to int) (sent int) {
 		r.take(t, maxLiveBytes)
 		sent = r.sendBatch(p)
 	}
-	if t.cursor >= t.stream.have {
+	if t.cursor >= t.stream.have && !t.stream.coming.serves(t.cursor) {
 		t.notify(verbDone, feedLive)
 	}
 	return sent + len(b)

@@ -22,9 +22,11 @@ const (
 	// A neighbour with longLine fetches waiting has no need of a second from this node to keep
 	// it busy, and is as busy as if this node's window were full. The run may come sooner from another.
 	longLine = 6
+	// promiseLoad is how much of a window counts against a neighbour that only promises a run.
+	promiseLoad = 0.4
 	// A move costs a round trip, and whatever the old source sends meanwhile. So none
 	// is made before quickFetch and moveTrips round trips, in which TCP mends a loss.
-	moveTrips = 5
+	moveTrips = 8
 
 	// A fetch is taken from a neighbour that has been silent for silentPatiences.
 	// From a slow one it is taken after slowPatiences, doubled at each move so
@@ -66,7 +68,7 @@ func (r *Relay) openFetches(wishes []wish, now time.Time) {
 // hadBetterWait reports that a fetch would be for a long gap, and only queue behind a slow one.
 func (r *Relay) hadBetterWait(t *tie) bool {
 	p := t.peer
-	return p.fetching > 0 && p.line >= longLine && p.window == minWindow && t.has-t.stream.have > longGap*r.cfg.SmallGap
+	return p.fetching > 0 && p.line >= longLine && p.window == minWindow && t.reach()-t.stream.have > longGap*r.cfg.SmallGap
 }
 
 // leastBusy picks among the neighbours, other than the source, that are ahead.
@@ -75,10 +77,14 @@ func (r *Relay) leastBusy(s *stream, now time.Time) (best *tie) {
 	bestLoad := 0.0
 	for _, t := range s.ties {
 		// One that has only a little more would leave the gap to be fetched again.
-		if !r.offers(t) || t == s.source || most-t.has > r.cfg.SmallGap && t.has-s.have <= r.cfg.SmallGap && !r.anyShunned(s, now) {
+		promised := s.source == nil && r.promises(t)
+		if !promised && (!r.offers(t) || t == s.source || most-t.has > r.cfg.SmallGap && t.has-s.have <= r.cfg.SmallGap && !r.anyShunned(s, now)) {
 			continue
 		}
 		load := float64(t.peer.fetching)/float64(t.peer.window) + float64(t.peer.line)/longLine
+		if promised { // it can send no faster than it receives
+			load += promiseLoad
+		}
 		if t.unread && s.mayWait(now) {
 			load += maxWindow
 		}

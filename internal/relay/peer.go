@@ -17,6 +17,7 @@ const (
 	// assumedRoundTrip stands in until the first has been measured.
 	assumedRoundTrip = 500 * time.Millisecond
 	maxRoundTrip     = time.Minute
+	farTrip          = 500 * time.Millisecond
 	// shunPrice puts a neighbour that has let this node down behind all others.
 	shunPrice = 10 * time.Second
 )
@@ -52,6 +53,7 @@ type peer struct {
 	arriving     []byte // the chunks so far of a packed run
 	arrivingSize uint64
 	arrivingFrom clock.WriterID
+	coming       *run // the same, if it has been promised
 	// fetching counts this node's open fetches. New ones keep within window.
 	fetching, window int
 	shunnedUntil     time.Time
@@ -80,6 +82,8 @@ func (p *peer) measure(trip time.Duration) {
 	p.roundTrip += (trip - p.roundTrip) / 4
 	p.bestTrip = min(trip, p.bestTrip+(trip-p.bestTrip)/64)
 }
+
+func (p *peer) isFar() bool { return p.measured && p.bestTrip > farTrip }
 
 // hop is how long a change takes to cross the link when all is well.
 func (p *peer) hop() time.Duration { return hopOverhead + p.bestTrip/2 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -193,5 +194,50 @@ func TestASmallRunPassesALongOne(t *testing.T) {
 	}
 	if s.await([]*node{asker}, 10*time.Second); asker.Stats().RunBytesIn > 10_500_000 {
 		t.Errorf("it received %d bytes", asker.Stats().RunBytesIn)
+	}
+}
+
+func TestARunIsPassedOnAsItComes(t *testing.T) {
+	s := newSwarm(t, 1, 6, hosttest.LEO, Config{})
+	s.backlog(1, 5_000_000) // over 3 s for each hop
+	for i, n := range s.nodes[1:] {
+		n.join(s.nodes[i])
+	}
+	s.await(s.nodes, 6*time.Second)
+	if got := s.sum(func(s Stats) uint64 { return s.RunBytesIn }); got > 26_000_000 {
+		t.Errorf("%d bytes were received", got)
+	}
+}
+
+func TestAPromiseMayBeBroken(t *testing.T) {
+	for name, trouble := range map[string]func(s *swarm){
+		"the source is killed":     func(s *swarm) { s.nodes[0].Kill() },
+		"the source goes silent":   func(s *swarm) { s.nodes[0].Crash() },
+		"the middle starts afresh": func(s *swarm) { s.nodes[1].Reset() },
+		"the middle refuses it":    func(s *swarm) { s.nodes[1].refuse = errors.New("full") },
+		"all swap": func(s *swarm) {
+			for _, n := range s.nodes {
+				n.swap(2, nil)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 1, 5, hosttest.LEO, Config{})
+			s.backlog(1, 3_000_000)
+			spare, last := s.nodes[4], s.nodes[3]
+			spare.clock = s.all()
+			spare.Reset()
+			for i, n := range s.nodes[1:4] {
+				n.join(s.nodes[i])
+			}
+			if s.Run(time.Second); last.Stats().RunBytesIn == 0 {
+				t.Fatal("nothing was passed on")
+			}
+			trouble(s)
+			s.Run(3 * time.Second)
+			s.nodes[1].refuse = nil
+			last.join(spare)
+			s.await(s.nodes[1:], 20*time.Second)
+		})
 	}
 }

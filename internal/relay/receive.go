@@ -44,20 +44,33 @@ func (r *Relay) takeSpans(p *peer, current bool, spans []merge.Span) error {
 
 func (r *Relay) receiveChunk(p *peer, current bool, in *wire.Reader) error {
 	writer, size, offset := clock.WriterID(in.Uint64()), in.Uvarint(), in.Uvarint()
+	var from, to clock.Seq
+	if offset == 0 {
+		from, to = clock.Seq(in.Uvarint()), clock.Seq(in.Uvarint())
+	}
 	if in.Err() == nil && offset == 0 && size == uint64(in.Len()) {
 		return r.receiveRun(p, current, writer, []byte(in.Rest()))
 	}
 	if offset == 0 {
-		p.arriving, p.arrivingSize, p.arrivingFrom = nil, size, writer
+		p.coming.withdraw()
+		p.arriving, p.arrivingSize, p.arrivingFrom, p.coming = nil, size, writer, nil
 	}
 	if in.Err() != nil || size > codec.MaxRunBytes || size != p.arrivingSize || offset != uint64(len(p.arriving)) || offset+uint64(in.Len()) > size {
 		return fmt.Errorf("read part of a run: %w", wire.ErrMalformed)
 	}
-	if p.arriving = append(p.arriving, in.Rest()...); uint64(len(p.arriving)) < size {
+	switch p.arriving = append(p.arriving, in.Rest()...); {
+	case !current:
+		p.coming.withdraw()
+	case offset == 0:
+		r.promise(p, from, to)
+	case p.coming != nil:
+		p.coming.packed, p.coming.lacking = p.arriving, int(size)-len(p.arriving)
+	}
+	if uint64(len(p.arriving)) < size {
 		return nil
 	}
 	packed := p.arriving
-	p.arriving, p.arrivingSize = nil, 0
+	p.arriving, p.arrivingSize, p.coming = nil, 0, nil
 	return r.receiveRun(p, current, writer, packed)
 }
 
@@ -82,6 +95,8 @@ func (r *Relay) takeRun(p *peer, current bool, span merge.Span, packed []byte) e
 	r.tail.addRun(&run{stream: s, from: span.From, to: span.To, packed: packed})
 	if s.source != nil && s.source.peer == p {
 		s.fedAt = r.host.Now()
+	} else if s.fetching { // a former source had sent it already, so the present one need not
+		s.source.request()
 	}
 	r.advance(s, span.To)
 	r.announce(s)

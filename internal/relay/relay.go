@@ -131,7 +131,7 @@ type Relay struct {
 func New(h host.Host, cfg Config, s Store) *Relay {
 	cfg.TailBytes = cmp.Or(cfg.TailBytes, defaultTailBytes)
 	cfg.RunBytes = cmp.Or(cfg.RunBytes, defaultRunBytes)
-	cfg.ChunkBytes = min(cmp.Or(cfg.ChunkBytes, defaultChunkBytes), maxLiveBytes)
+	cfg.ChunkBytes = min(cmp.Or(cfg.ChunkBytes, chunkBytesFor(cfg.UplinkBytesPerSec)), maxLiveBytes)
 	cfg.SmallGap = cmp.Or(cfg.SmallGap, defaultSmallGap)
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
@@ -187,6 +187,7 @@ func (r *Relay) adopt(held clock.Vector) {
 	now := r.host.Now()
 	for _, s := range r.streams {
 		s.have = max(s.have, held[s.writer])
+		s.coming.withdraw()
 		r.watch(s, now)
 		s.wake()
 	}
@@ -265,7 +266,7 @@ func (r *Relay) Receive(link host.Link, body []byte) error {
 // Tick does all the asking and sending.
 func (r *Relay) Tick() {
 	now := r.host.Now()
-	r.uplink.tick(now)
+	r.uplink.tick(now, slices.ContainsFunc(r.peers, (*peer).isFar))
 	r.unpark()
 	r.chooseSources(now)
 	for _, p := range r.peers {

@@ -24,9 +24,11 @@ const (
 	verbDone
 )
 
-// An item's verbs are one byte: a request, a notice, and two flags.
+// An item's verbs are one byte: a request, a notice, and three flags.
 const (
-	verbMask    = 7
+	requestMask, noticeMask = 3, 7
+	// flagPromise says that the end of a run that is coming follows the item's seq.
+	flagPromise = 1 << 2
 	noticeShift = 4
 	// flagWithheld says that a count of withheld changes follows the item's seq.
 	flagWithheld = 1 << 3
@@ -162,6 +164,10 @@ func (r *Relay) itemColumns(p *peer, items []*tie) (cols [reportColumns][]byte) 
 			verbs |= flagWithheld
 			cols[colSeqs] = wire.AppendUvarint(cols[colSeqs], uint64(t.toldWithheld))
 		}
+		if t.toldPromise = s.coming != nil; t.toldPromise {
+			verbs |= flagPromise
+			cols[colSeqs] = wire.AppendUvarint(cols[colSeqs], uint64(s.coming.to-s.have))
+		}
 		if t.toldUnread = r.unread(t); t.toldUnread {
 			verbs |= flagUnread
 		}
@@ -203,7 +209,7 @@ func (r *Relay) receiveReport(p *peer, epochNumber uint64, in *wire.Reader) erro
 	}
 	if flags&flagAfresh != 0 {
 		for _, t := range p.theirNames {
-			t.has, t.withheld, t.hadFirst, t.lastShown, t.distance, t.isNamed = 0, 0, 0, 0, 0, false
+			t.has, t.promised, t.withheld, t.hadFirst, t.lastShown, t.distance, t.isNamed = 0, 0, 0, 0, 0, 0, false
 		}
 		p.theirNames, p.clockEpoch, p.owesEcho = nil, 0, true
 	}
@@ -241,8 +247,11 @@ func (r *Relay) receiveItems(p *peer, cols *[reportColumns]wire.Reader, now time
 		if t.withheld, t.unread = 0, verbs&flagUnread != 0; verbs&flagWithheld != 0 {
 			t.withheld = clock.Seq(cols[colSeqs].Uvarint())
 		}
+		if t.promised = 0; verbs&flagPromise != 0 {
+			t.promised = t.has + clock.Seq(cols[colSeqs].Uvarint())
+		}
 		t.distance = delayOf(unitsOf(t.distance) + uint64(cols[colDistances].Varint()))
-		if !r.heedRequest(t, verbs&verbMask) || !t.heedNotice(verbs>>noticeShift&verbMask, now) {
+		if !r.heedRequest(t, verbs&requestMask) || !t.heedNotice(verbs>>noticeShift&noticeMask, now) {
 			return false
 		}
 		r.consider(t, now)

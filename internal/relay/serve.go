@@ -48,6 +48,9 @@ func (r *Relay) heedRequest(t *tie, request verb) (ok bool) {
 		return false
 	}
 	t.cursor, t.notice, t.hadRun, t.servedAt = t.has, verbNone, false, r.host.Now()
+	if p.sending == t && !t.run.serves(t.cursor) { // it has come by that run elsewhere
+		p.sending = nil
+	}
 	// A neighbour that has dropped a run at its swap may believe that it is only following.
 	if request == verbFollow && r.isLongGap(t.stream, max(t.has, r.cut[t.stream.writer])) {
 		t.notify(verbLapsed, feedNothing)

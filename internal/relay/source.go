@@ -48,7 +48,7 @@ func (r *Relay) consider(t *tie, now time.Time) {
 	if t == s.source {
 		s.distance = t.distance + t.peer.hop()
 	}
-	if t.has <= s.have {
+	if t.reach() <= s.have {
 		return
 	}
 	r.watch(s, now)
@@ -92,10 +92,13 @@ func (r *Relay) chooseSources(now time.Time) {
 		if most < s.wanted || s.have >= s.wanted {
 			s.wanted, s.wantedAt = most, now
 		}
+		paused := now.Before(r.askAfter) || r.excludes(s) || len(s.parked) > 0
 		switch {
+		case s.source == nil && r.anyPromises(s) && !paused && !swamped:
+			wishes = append(wishes, wish{s, holders})
 		case holders == 0:
 			s.isBehind, s.lapsed = anyAhead, false
-		case now.Before(r.askAfter), r.excludes(s), len(s.parked) > 0:
+		case paused:
 		case s.fetching:
 			r.checkFetch(s, now)
 		case s.source != nil && !r.stalled(s, now):
@@ -177,7 +180,10 @@ func (t *tie) heedNotice(notice verb, now time.Time) (ok bool) {
 			s.lapsed = true
 		}
 	case verbDone:
-		if s.source == t && s.fetching {
+		if s.source == t && s.fetching && s.coming != nil && s.coming.lacking > 0 { // it has lost what it was passing on
+			s.leave()
+			s.lapsed = true
+		} else if s.source == t && s.fetching {
 			t.peer.closeFetch(now.Sub(s.askedAt))
 			s.fetching, s.lapsed, s.moves, s.askedAt = false, false, 0, now
 		}

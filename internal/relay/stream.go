@@ -23,6 +23,7 @@ type stream struct {
 	// What can be served without a scan.
 	history    history
 	runs       []*run
+	coming     *run   // promised, and not yet applied
 	tailNumber uint32 // its place in tail.streams, plus one
 
 	source  *tie // nil if nobody has been asked
@@ -60,6 +61,7 @@ type tie struct {
 
 	// What the neighbour has reported.
 	has       clock.Seq
+	promised  clock.Seq // the end of a run that it is receiving, or zero
 	withheld  clock.Seq // how many of the last of those it does not show
 	unread    bool      // it would have to scan its store to serve this node
 	hadFirst  clock.Seq // in its first whole clock
@@ -72,6 +74,7 @@ type tie struct {
 	told         clock.Seq
 	toldWithheld clock.Seq
 	toldUnread   bool
+	toldPromise  bool
 	toldDistance uint64
 	// owesRequest and notice wait for the next report. The request is made up
 	// only then, so that it is never out of date.
@@ -147,7 +150,9 @@ func (r *Relay) advance(s *stream, to clock.Seq) {
 		// The stream is new or has been quiet, so it may have no tree yet.
 		r.announce(s)
 	}
-	s.have = to
+	if s.have = to; !s.coming.serves(to) {
+		s.coming.withdraw()
+	}
 	s.wake()
 	r.news++
 }
@@ -194,7 +199,7 @@ func (s *stream) ask(t *tie, fetch bool, now time.Time) {
 
 // leave tells the source, if there is one, to stop.
 func (s *stream) leave() {
-	if s.source == nil {
+	if s.coming.withdraw(); s.source == nil {
 		return
 	}
 	if s.fetching {

@@ -18,9 +18,14 @@ type run struct {
 	// short says that the store ended it early, and has another to follow it.
 	short  bool
 	copies int // that have been sent
+	// lacking counts the bytes that have yet to come, and lost says that they will not.
+	lacking int
+	lost    bool
 }
 
-func (u *run) serves(cursor clock.Seq) bool { return u != nil && u.from <= cursor && cursor < u.to }
+func (u *run) serves(cursor clock.Seq) bool {
+	return u != nil && !u.lost && u.from <= cursor && cursor < u.to
+}
 
 func (u *run) isOneChange() bool { return u.to == u.from+1 }
 

@@ -10,6 +10,8 @@ const (
 	// and acknowledging a download as fast as the upload up to 5%. Live changes
 	// share their links with fetches, so any overrun is added to their lag.
 	usableShare = 0.85
+	// farShare is for a long path, where each packet that an overrun loses holds its link up for seconds.
+	farShare = 0.82
 	// leastShare goes to fetches however heavy the live traffic is.
 	leastShare = 0.1
 	// Fetches leave snapshots what they have been taking, and room to take more:
@@ -57,15 +59,28 @@ func (m *meter) tick(elapsed time.Duration) {
 	m.count = 0
 }
 
-func (u *uplink) tick(now time.Time) {
+func (u *uplink) tick(now time.Time, far bool) {
 	elapsed := now.Sub(u.tickedAt)
 	u.tickedAt = now
 	u.live.tick(elapsed)
 	u.changes.tick(elapsed)
 	u.bulk.tick(elapsed)
 	bulk := u.bulk.rate + min(bulkGrowth*u.bulk.rate, bulkRoom*u.capacity)
-	spare := max(usableShare*u.capacity-u.live.rate-bulk, leastShare*u.capacity)
+	share := usableShare
+	if far {
+		share = farShare
+	}
+	spare := max(share*u.capacity-u.live.rate-bulk, leastShare*u.capacity)
 	u.credit = min(u.credit+spare*elapsed.Seconds(), spare*max(burst, min(elapsed, meterWindow)).Seconds())
+}
+
+// chunkBytesFor is about 10 ms of the uplink. Two chunks may wait on every link, and
+// what waits there may all leave at once, whatever the pace at which it was sent.
+func chunkBytesFor(uplinkBytesPerSec int64) int {
+	if uplinkBytesPerSec == 0 {
+		return defaultChunkBytes
+	}
+	return int(min(max(uplinkBytesPerSec/100, defaultChunkBytes/4), defaultChunkBytes))
 }
 
 func (u *uplink) hasSpare() bool { return u.capacity == 0 || u.credit > 0 }

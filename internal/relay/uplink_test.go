@@ -12,7 +12,7 @@ import (
 func share(u *uplink, demand float64, d time.Duration) (fetches, snapshots float64) {
 	perTick := u.capacity * host.TickEvery.Seconds()
 	for left := d; left > 0; left -= host.TickEvery {
-		u.tick(u.tickedAt.Add(host.TickEvery))
+		u.tick(u.tickedAt.Add(host.TickEvery), false)
 		fetched := int(u.credit)
 		u.spend(fetched)
 		bulk := max(0, min(demand*perTick, 0.9*perTick-float64(fetched)))
