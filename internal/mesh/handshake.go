@@ -100,7 +100,7 @@ func (m *Mesh) promote(l *link, h *hello, now time.Time) {
 	}
 	m.pending = without(m.pending, l)
 	m.neighbours = append(m.neighbours, l)
-	l.neighbour, l.since, l.status = true, now, h.status
+	l.neighbour, l.since, l.status, l.bestTrip = true, now, h.status, l.roundTrip
 	l.depot.links++
 	m.roundTrip = max(m.roundTrip, l.roundTrip)
 	m.nextDial = now

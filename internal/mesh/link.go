@@ -39,6 +39,7 @@ type link struct {
 
 	beatAt    time.Time
 	roundTrip time.Duration // smoothed
+	bestTrip  time.Duration // the path alone, without queues or a busy core
 	lastTrip  time.Duration // the latest sample: no frame just read is older
 	sentRoll  int           // the roll's revision when its bitmap was last sent
 }
@@ -168,6 +169,7 @@ func (m *Mesh) onBeat(l *link, b *beat, now time.Time) {
 	l.beatSent, l.beatAt, l.degree = b.sent, now, b.degree
 	if b.echo > 0 {
 		l.lastTrip = max(0, now.Sub(m.started)-b.echo)
+		l.bestTrip = min(l.bestTrip, l.lastTrip)
 		// One stall must not stretch every limit, so a sample can only double the estimate.
 		l.roundTrip += (min(l.lastTrip, 2*l.roundTrip+100*time.Millisecond, maxRoundTrip) - l.roundTrip) / 8
 	}

@@ -198,12 +198,12 @@ func (m *Mesh) Neighbours() []Neighbour {
 // unspecified host replaced once a peer has said which it sees.
 func (m *Mesh) Addr() string { return m.addr }
 
-// RoundTrip is that of the median neighbour, or zero if there is none.
+// RoundTrip is the best seen to the median neighbour, or zero if there is none.
 func (m *Mesh) RoundTrip() time.Duration {
 	var buffer [maxDegree]time.Duration
 	trips := buffer[:0]
 	for _, l := range m.neighbours {
-		trips = append(trips, l.roundTrip)
+		trips = append(trips, l.bestTrip)
 	}
 	if slices.Sort(trips); len(trips) == 0 {
 		return 0

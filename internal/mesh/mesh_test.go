@@ -282,3 +282,14 @@ func TestNoLinkIsShedJustAfterASwap(t *testing.T) {
 		t.Errorf("none of %d was ever shed", before)
 	}
 }
+
+func TestTheRoundTripIsThePathsAndNotTheQueues(t *testing.T) {
+	s := settledSwarm(t, 1, 10, hosttest.LEO)
+	for _, n := range s.nodes {
+		n.Path.Jitter = time.Second
+	}
+	s.Run(20 * time.Second)
+	if got, want := s.nodes[0].mesh.RoundTrip(), 2*hosttest.LEO.Delay; got < want*9/10 || got > 2*want {
+		t.Errorf("got %v on a path of %v", got, want)
+	}
+}

@@ -2,6 +2,7 @@ package rejoin
 
 import (
 	"testing"
+	"time"
 
 	"tideline/internal/host/hosttest"
 )
@@ -60,5 +61,20 @@ func TestRangesWithoutAManifestPromiseNothing(t *testing.T) {
 	w.listed = nil
 	if w.Run(2 * stallTimeout); d.fetch.manifest != nil || d.Promising() {
 		t.Errorf("at %+v, promising is %v", d.Progress(), d.Promising())
+	}
+}
+
+func TestALongPathHasMoreSources(t *testing.T) {
+	for trip, want := range map[time.Duration]int{2 * hosttest.LEO.Delay: 8, 2 * hosttest.GEO.Delay: 24} {
+		w := smallWorld(t, hosttest.Path{Delay: trip / 2})
+		for range 30 {
+			w.holder(3)
+		}
+		d := w.add(1)
+		d.Rejoin = New(d.node, Config{UplinkBytesPerSec: hosttest.GEO.UplinkBytesPerSec, RoundTrip: func() time.Duration { return trip }}, d.shelf, d.holders)
+		d.get(3)
+		if w.Run(trip * 7 / 2); d.fetch.admittedSources() != want || d.node.Dials != want {
+			t.Errorf("at %v, %d sources from %d dials", trip, d.fetch.admittedSources(), d.node.Dials)
+		}
 	}
 }
