@@ -6,11 +6,11 @@ import (
 	"tideline/internal/wire"
 )
 
-// A link carries one long run at a time, in chunks. A run of up to smallRunBytes goes in
-// one frame, and like the tail it passes a long run, which may take the link for minutes.
+// A link carries one run at a time, in chunks, and a long one may take it for minutes.
+// So the tail passes it, and so does a run of up to smallRunBytes, in one frame.
 const smallRunBytes = 4 << 10
 
-// serveFetch sends a little for each kind of fetch: from the tail, a small run, and a long one.
+// serveFetch sends a little for each kind of fetch: from the tail, a small run that passes, and the run in hand.
 func (r *Relay) serveFetch(p *peer) (sent int) {
 	room := min(rowsPerByte*r.cfg.ChunkBytes, maxLiveBytes)
 	var small, long *tie
@@ -43,7 +43,7 @@ func (r *Relay) serveFetch(p *peer) (sent int) {
 		case t.run == nil:
 			r.scan.wanted = true
 		case t.run.packed == nil:
-		case len(t.run.packed) <= smallRunBytes && t.run.lacking == 0:
+		case p.sending != nil && len(t.run.packed) <= smallRunBytes && t.run.lacking == 0:
 			small = cmp.Or(small, t)
 		default:
 			long = cmp.Or(long, t)
