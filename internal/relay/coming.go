@@ -11,8 +11,9 @@ import (
 // promises a run to its neighbours from its first chunk, and passes the chunks on as they come.
 //
 // A promise is no part of the clock, and binds nobody. If the run stops coming, those who
-// were getting it are told that their fetch is done, and ask again. Promises form no cycle
-// that lasts, since each is made on bytes that a holder has begun to send.
+// were getting it are told that their fetch is done, and ask again. The start of a run
+// whose holder has gone could then go round for ever, ahead of that news. So a node that has
+// broken a promise makes the next only on a holder's bytes.
 
 // minComingChunks is the shortest run that is worth a promise.
 const minComingChunks = 3
@@ -22,6 +23,9 @@ func (r *Relay) promise(p *peer, from, to clock.Seq) {
 	s := r.byWriter[p.arrivingFrom]
 	if s == nil || s.coming != nil || !s.fetching || s.source.peer != p || from > s.have || to <= s.have ||
 		len(p.arriving) == 0 || p.arrivingSize < minComingChunks*uint64(r.cfg.ChunkBytes) {
+		return
+	}
+	if s.brokePromise && s.source.has < to {
 		return
 	}
 	p.coming = &run{stream: s, from: from, to: to, packed: p.arriving, lacking: int(p.arrivingSize) - len(p.arriving)}
@@ -35,6 +39,7 @@ func (u *run) withdraw() {
 		return
 	}
 	u.stream.coming, u.lost = nil, u.lacking > 0
+	u.stream.brokePromise = u.lost
 	for _, t := range u.stream.ties {
 		if t.toldPromise {
 			t.mention()

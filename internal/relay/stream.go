@@ -36,6 +36,8 @@ type stream struct {
 	reaskedIn uint64
 	// fetching says that the source was asked to fetch, and has not finished.
 	fetching bool
+	// brokePromise says that the last run that it promised did not all come.
+	brokePromise bool
 	// lapsed says that following has failed, so the next request is a fetch.
 	lapsed bool
 	// parked has its runs that wait, oldest first. It asks for nothing meanwhile.
