@@ -38,6 +38,7 @@ func TestAGuessAtTheNumberOfRangesMayBeWrong(t *testing.T) {
 func TestNothingIsGuessedAfterAnEarlierFetch(t *testing.T) {
 	w := smallWorld(t, hosttest.GEO)
 	w.holder(3)
+	w.holder(3) // the first is asked only for the manifest
 	d := w.add(1)
 	d.get(3)
 	w.until("most of the ranges", func() bool { p := d.Progress(); return p.RangesTotal > 0 && p.RangesDone > p.RangesTotal*2/3 })
