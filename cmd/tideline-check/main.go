@@ -39,6 +39,7 @@ func localCommand() *cobra.Command {
 	site, load := siteFlags(cmd), loadFlags(cmd)
 	cmd.Flags().BoolVar(&site.Rot, "rot", false, "harm the disk only by one bit in an offline node's log, which must cost nothing")
 	cmd.Flags().StringVar(&site.Story, "story", "", "in place of random faults, have depots return with long backlogs: glimpse or convoy")
+	cmd.Flags().IntVar(&site.Heavy, "heavy", 1, "multiply the first snapshot, and a story's backlogs and links, by this")
 	cmd.MarkFlagsMutuallyExclusive("rot", "story")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return inFolder(site, func() error {
@@ -99,6 +100,7 @@ func siteFlags(cmd *cobra.Command) *blackbox.Site {
 	cmd.Flags().IntVar(&site.Nodes, "nodes", 5, "how many nodes to start")
 	cmd.Flags().IntSliceVar(&site.CPUs, "cpus", nil, "hold each node to one of these processors in turn, with taskset")
 	cmd.Flags().DurationVar(&site.RoundTrip, "round-trip", 0, "the delay between nodes, there and back")
+	cmd.Flags().StringSliceVar(&site.ServeArgs, "serve", nil, "more flags for each node, such as --serve=--uplink=15Mbit")
 	return site
 }
 

@@ -52,7 +52,11 @@ func (w *writer) haul(ctx context.Context) {
 
 // cargoEdit draws an operation and its document. Seals keep a backlog from compressing to nothing.
 func (w *writer) cargoEdit(owner string) (op string, doc any) {
-	seal := fmt.Sprintf("%x%x%x", w.rand.Uint64(), w.rand.Uint64(), w.rand.Uint64())
+	var digits []byte
+	for range 3 * w.weight {
+		digits = strconv.AppendUint(digits, w.rand.Uint64(), 16)
+	}
+	seal := string(digits)
 	switch n := w.rand.IntN(3); {
 	case owner != "" && n == 0:
 		return "patch", object{"seal": seal}

@@ -30,18 +30,23 @@ type Site struct {
 	RoundTrip time.Duration // between nodes
 	Rot       bool          // makes history.Rot the fault of a round's disk, whatever the seed
 	Story     string        // if set, "glimpse" or "convoy", which takes the place of a round's random faults
+	Heavy     int           // if over 1, multiplies the ballast, the bytes of a story's cargo and the speed of its links
+	ServeArgs []string      // added to each node's serve command
 }
+
+func (site Site) weight() int { return max(1, site.Heavy) }
 
 func (site Site) start(ctx context.Context) (*swarm.Swarm, []string, error) {
 	var ballast bytes.Buffer
 	rnd := rand.New(rand.NewPCG(0, 0))
-	for i := range ballastDocs {
+	for i := range ballastDocs * site.weight() {
 		fmt.Fprintf(&ballast, `{"key":"ballast/%d","doc":{"seal":"%x%x","weight":%d}}`+"\n", i, rnd.Uint64(), rnd.Uint64(), i)
 	}
 	ctx, cancel := context.WithTimeout(ctx, comeBackWithin)
 	defer cancel()
 	s, err := swarm.Start(ctx, swarm.Config{
-		Binary: site.Binary, Dir: site.Dir, Nodes: site.Nodes, CPUs: site.CPUs, Import: &ballast, Args: []string{"--compact-every", "0"},
+		Binary: site.Binary, Dir: site.Dir, Nodes: site.Nodes, CPUs: site.CPUs, Import: &ballast,
+		Args: append([]string{"--compact-every", "0"}, site.ServeArgs...),
 	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("start the swarm: %w", err)
@@ -69,7 +74,7 @@ func Local(ctx context.Context, site Site, opts Options) error {
 	n := &nemesis{round: newRound(history.Run{Seed: opts.Seed, Nodes: urls}, opts), swarm: s, nodes: s.Nodes(), site: site}
 	mistreat := n.mistreat
 	if site.Story != "" {
-		n.hauling, mistreat = make([]atomic.Bool, len(urls)), n.tell
+		n.hauling, n.weight, mistreat = make([]atomic.Bool, len(urls)), site.weight(), n.tell
 	}
 	err = n.play(ctx, func(load context.Context) error { return mistreat(ctx, load) })
 	return errors.Join(err, n.crashes(), n.unmet)

@@ -44,7 +44,7 @@ func (s *story) glimpse() error {
 	}
 	for range 1 + s.rand.IntN(3) {
 		s.part(others)
-		s.awaitTraffic(away[:1], s.logUniform(8<<10, 400<<10))
+		s.awaitTraffic(away[:1], s.bytes(8<<10, 400<<10))
 		s.part(others, away[:1])
 		s.pause(0, 2*time.Second)
 	}
@@ -114,7 +114,7 @@ func (s *story) outage(away []int, withRestart bool) error {
 func (s *story) troubledReturn(away []int) error {
 	for range s.rand.IntN(4) {
 		s.part()
-		s.awaitTraffic(away, s.logUniform(8<<10, 800<<10))
+		s.awaitTraffic(away, s.bytes(8<<10, 800<<10))
 		var err error
 		switch s.rand.IntN(6) {
 		case 0:
@@ -134,7 +134,7 @@ func (s *story) troubledReturn(away []int) error {
 	}
 	s.part()
 	// A node that is slow to catch up is struck all the same. It is for the audit to say if it never does.
-	_ = until(s.load, 10*time.Second, func() error {
+	_ = until(s.load, 10*time.Second+s.greeting(), func() error {
 		if state := s.state(away[0]); state != "current" {
 			return errors.New(state)
 		}
@@ -227,10 +227,14 @@ func (s *story) awaitTraffic(nodes []int, bytes int64) {
 		}
 		return all
 	}
-	goal, deadline := sent()+bytes, s.now()+5*time.Second
+	goal, deadline := sent()+bytes, s.now()+5*time.Second+s.greeting()
 	for sent() < goal && s.now() < deadline && sleep(s.load, 2*time.Millisecond) {
 	}
 }
+
+// greeting allows for the round trips that pass before a backlog begins to flow. Without it,
+// a return over a long path would always be struck before it had sent anything.
+func (s *story) greeting() time.Duration { return 12 * s.site.RoundTrip }
 
 // minority picks up to just under half of the nodes, and most often that many. It spares the last, as strike does.
 func (s *story) minority() []int {
@@ -241,12 +245,13 @@ func (s *story) minority() []int {
 func (s *story) some(nodes []int) []int { return nodes[s.rand.IntN(len(nodes)):] }
 
 func (s *story) slowLinks(least, most float64) {
-	up := s.logUniform(least, most)
+	up := s.bytes(least, most)
 	s.swarm.Shape(swarm.Link{UpBytesPerSec: up, DownBytesPerSec: 6 * up, RoundTrip: s.site.RoundTrip})
 }
 
-func (s *story) logUniform(least, most float64) int64 {
-	return int64(least * math.Pow(most/least, s.rand.Float64()))
+// bytes draws an amount, evenly on a log scale, and multiplies it by the cargo's weight.
+func (s *story) bytes(least, most float64) int64 {
+	return int64(s.weight) * int64(least*math.Pow(most/least, s.rand.Float64()))
 }
 
 func (s *story) pause(least, most time.Duration) { sleep(s.load, between(s.rand, least, most)) }

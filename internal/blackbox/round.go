@@ -56,6 +56,7 @@ type round struct {
 	deleting  sync.Map      // the Doomed and Tally keys that have their one deleter
 	quiet     sync.RWMutex  // each step of the load holds it for reading, so that a lull can stop them all
 	hauling   []atomic.Bool // by node: whether it is building up a backlog. Nil in a round with no cargo
+	weight    int           // multiplies the bytes of the cargo
 
 	load, writing context.Context // the first ends the load; the second, its last retries
 	crews         []crew          // by node
