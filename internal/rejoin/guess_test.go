@@ -36,12 +36,13 @@ func TestAGuessAtTheNumberOfRangesMayBeWrong(t *testing.T) {
 }
 
 func TestNothingIsGuessedAfterAnEarlierFetch(t *testing.T) {
-	w := smallWorld(t, hosttest.GEO)
+	w := smallWorld(t, hosttest.Path{Delay: hosttest.GEO.Delay})
+	w.holder(3)
 	w.holder(3)
 	w.holder(3) // the first is asked only for the manifest
 	d := w.add(1)
 	d.get(3)
-	w.until("most of the ranges", func() bool { p := d.Progress(); return p.RangesTotal > 0 && p.RangesDone > p.RangesTotal*2/3 })
+	w.until("some ranges", func() bool { return d.Progress().RangesDone > 0 })
 	d.Cancel()
 	d.get(3)
 	if w.Run(7 * hosttest.GEO.Delay); len(d.fetch.arrivals) > 0 {

@@ -235,6 +235,9 @@ func TestAPromiseMayBeBroken(t *testing.T) {
 			}
 			trouble(s)
 			s.Run(3 * time.Second)
+			if name == "the source is killed" && last.byWriter[s.nodes[0].writer].coming != nil {
+				t.Error("the promise still stands")
+			}
 			s.nodes[1].refuse = nil
 			last.join(spare)
 			s.await(s.nodes[1:], 20*time.Second)
