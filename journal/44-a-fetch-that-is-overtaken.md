@@ -20,4 +20,4 @@ The last was an older flaw, which a crash between finishing and adopting would a
 
 Our test of the second row first capped the fetcher's downlink, and failed. We took that for the test's fault and capped the sources' uplinks instead. The review showed that the draft was right to fail: on a downlink
 thinner than the node knows, a second source is asked before the first chunk has come, and the two copies share the link. With twelve sources on 10 KiB/s the fetch had not ended after 106 simulated minutes.
-A range is now asked of two sources at most, and each stall makes the next wait longer, so it ends. **It still takes about twice its floor,** against 1.03 to 1.15 with no hedging; that is not fixed.
+A range is now asked of two sources at most, and each stall makes the next wait longer, so it ends. **It still takes about twice its floor,** against 1.03 to 1.15 with no hedging; that was [fixed later](46-a-long-path.md#a-thin-downlink-again).

@@ -49,5 +49,7 @@ of writing, mostly on a shared machine; the [README](../README.md) has the curre
 | 43 | [Concurrent discards](43-concurrent-discards.md) | a discarded tally that came back, and what a pool's size proves |
 | 44 | [A fetch that is overtaken](44-a-fetch-that-is-overtaken.md) | three tries at letting a slow link finish |
 | 45 | [First things first, on one core](45-first-things-first.md) | the builder before the backlog, unpacking off the loop, and why clients still wait |
+| 46 | [A fetch on a long path](46-a-long-path.md) | `geo` with real TCP: guessing ranges, steadier windows, and BBR's pauses |
+| 47 | [Passing a run on as it comes](47-passing-a-run-on.md) | seven seconds a hop, and a promise that went round for ever |
 | 48 | [What grows](48-what-grows.md) | differences and memory level off, writers do not; `scatter` at full size |
 | 49 | [A number as one symbol](49-a-number-as-one-symbol.md) | quicker unpacking, and a rebuild that would go no faster |

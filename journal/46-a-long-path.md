@@ -1,0 +1,47 @@
+# A fetch on a long path
+
+2027-01-04
+
+**The problem.** On `geo` a rejoin took [87.2 s](../docs/scale.md#other-cases), with cores idle. The simulators could not show why, as they have no TCP.
+
+**How we measured.** Sixty real nodes on one shared machine, each in a network namespace, behind a small program that delays, limits and loses their packets (the queue is 200 ms unless said).
+The bytes are those that the real run's floor implies: a difference of 12 MB in 1,800 ranges, 20 backlogs of 280 kB, and 3,000 writes a second. But the documents are few, and sleeps stand for
+building and scanning, so **this says nothing about the processor.** The old build took 94.0 and 92.5 s there, in the same shape as on VMs. Like runs differ by about 4 s. The rig is not in the repository.
+
+| Seconds until the slowest has all | Before | After this and [the next entry](47-passing-a-run-on.md) |
+|---|---|---|
+| `geo`, each alone | 94.0, 92.5 | 64.0, 64.5, 63.5 |
+| … with queues of 1 s, and of 50 ms | | 59.5, 69.5 |
+| `geo`, in touch | 84.5 | 57.0, 60.0, 61.0 |
+| `leo` (22 MB and 570 kB), each alone | 23.0, 24.5, 29.0 | 22.5, 23.5 |
+| `leo`, in touch | 25.0 | 21.5 |
+
+**So `geo` still misses, by about four seconds.** At that rate the bytes alone need about 36 s. The last swap came down from 62 s to 35.
+
+## What the time was
+- **Six seconds for the manifest,** on one cold connection, while the others stayed cold. A range can be asked for by its number, so the fetch now guesses that it lacks them all, and asks with its hello.
+  Splitting the manifest among sources was not built: by our estimate it would start three seconds later, and could not say who had sent a wrong part.
+- **Windows collapsed.** They shrank by one for each late piece, and one lost packet makes a whole window late. A window is now what its source delivers in two and a half round trips.
+  Then they overshot, having grown on a stretch of small ranges, and the endgame repeated 2.7 MB of 13. So a source's ranges are scattered. That costs holders a seventh more differences in [the simulated storm](11-the-fetch-storm.md).
+- **Eight connections start slowly.** Beyond half a second of round trip a node has three times the links, dialled at once. That is the best round trip seen, or a busy core would pass for a long path.
+- **BBR shuts a connection to four packets every ten seconds,** for two round trips. Links that were made together did so together, and then overran the queue. Setting BBR anew every eight seconds prevents it.
+  That takes away part of its restraint, so it is done only beyond 300 ms, and only with `--uplink`, which paces the node anyway.
+
+Each of these was taken out in turn from a build that took 67.5 s twice. They are single runs, and * marks those made while the machine was overloaded.
+
+| Without | Swaps: median, last | All done |
+|---|---|---|
+| nothing | 32.5, 35 | 67.5 |
+| the guess | 38.5, 41 | 72.5 |
+| restarting BBR | 37.5, 39.5 * | 72.5 * (two earlier pairs: 81 against 73, and 76.5 against 71.5) |
+| 16 sources, but 12 | 33.5, 37 | 68.5 |
+| counting packets' headers, and larger receive buffers | 34, 36 | 69.5; left out |
+| writing to the socket in 4 kB slices | 32.5, 35 | 67.0; left out |
+| nothing, and the route's `initcwnd` raised to 60 | 29.5, 33 | 64.5; it needs root, so it is the operator's |
+
+Giving half of the fetchers three times the sources of the rest, so that some would swap early, gained nothing that we could see (66.5 s).
+In the simulated storms the slowest went from 21.6 s to 17.9 on `geo`, and from 3.7, 10.5, 28.6 and 42.5 to 3.4, 10.3, 28.9 and 42.3 on `leo`.
+
+## A thin downlink, again
+[A second copy of a large piece](44-a-fetch-that-is-overtaken.md) doubled the time on a downlink that the node did not know. Now a large piece begins with small chunks, so it is soon seen to be coming; one race is run at a time;
+and the second source is hung up on unless it is twice as fast. The two cases in the test are within 1.25 of their floors. The one trial still costs a window's worth of bytes.
