@@ -40,15 +40,16 @@ type parkedRun struct {
 	later []merge.Span
 	bytes int // of both
 
-	unpacked bool
-	span     merge.Span
-	err      error
+	unpacked *unpacked // nil until it is
+}
+
+type unpacked struct {
+	merge.Span
+	err error
 }
 
 // swamped reports whether the node should ask for no more runs.
-func (r *Relay) swamped() bool {
-	return r.parked.bytes > min(aheadBytes, r.cfg.RunBytes) || r.store.BusyForRuns()
-}
+func (r *Relay) swamped() bool { return r.parked.bytes > aheadBytes || r.store.BusyForRuns() }
 
 // park reports whether the run must wait. A small one is not worth a job.
 func (r *Relay) park(p *peer, s *stream, packed []byte) bool {
@@ -87,10 +88,10 @@ func (r *Relay) parkLater(spans []merge.Span) []merge.Span {
 	})
 }
 
-// makeRoom counts bytes as parked, if they are within the bound. If not, they are
-// dropped, and the stream asks again once its runs have been applied.
+// makeRoom counts bytes as parked, unless they pass the bound while the store can take
+// none. Then they are dropped, and the stream asks again once its runs have been applied.
 func (r *Relay) makeRoom(s *stream, bytes int) (ok bool) {
-	if r.parked.bytes > 2*r.cfg.RunBytes {
+	if r.parked.bytes > 2*r.cfg.RunBytes && r.store.BusyForRuns() {
 		s.leave()
 		return false
 	}
@@ -98,22 +99,23 @@ func (r *Relay) makeRoom(s *stream, bytes int) (ok bool) {
 	return true
 }
 
-// unpark applies the runs that have been unpacked, and starts on the next.
+// unpark applies the runs that have been unpacked, and starts on the next. If the job
+// has fallen far behind, the loop does its work: that slows the links, and wastes nothing.
 func (r *Relay) unpark() {
 	k := &r.parked
-	for len(k.runs) > 0 && !k.unpacking && !r.store.BusyForRuns() {
+	for len(k.runs) > 0 && !r.store.BusyForRuns() {
 		u := k.runs[0]
-		if !u.unpacked {
-			r.startUnpacking()
-			return
+		if u.unpacked == nil {
+			if k.bytes-len(u.packed) <= r.cfg.RunBytes {
+				r.startUnpacking()
+				return
+			}
+			u.unpacked = unpack(u.packed)
 		}
 		k.runs, k.bytes = slices.Delete(k.runs, 0, 1), k.bytes-u.bytes
 		u.stream.parked = slices.Delete(u.stream.parked, 0, 1)
 		// They came from a neighbour on this node's epoch, and a swap since changes nothing.
-		err := u.err
-		if err == nil {
-			err = r.takeRun(u.from, true, u.span, u.packed)
-		}
+		err := r.takeRun(u.from, true, u.unpacked, u.packed)
 		if err == nil {
 			err = r.takeSpans(u.from, true, u.later)
 		}
@@ -125,23 +127,30 @@ func (r *Relay) unpark() {
 }
 
 func (r *Relay) startUnpacking() {
+	if r.parked.unpacking {
+		return
+	}
 	var runs []*parkedRun
 	for i, bytes := 0, 0; i < len(r.parked.runs) && bytes < unpackBytes; i++ {
 		runs, bytes = append(runs, r.parked.runs[i]), bytes+len(r.parked.runs[i].packed)
 	}
 	r.parked.unpacking = true
+	var results []*unpacked
 	r.host.Go(func(context.Context) {
 		for i, bytes := 0, 0; i < len(runs) && bytes < unpackedBytes; i++ {
-			u := runs[i]
-			u.span, u.err = unpack(u.packed)
-			u.unpacked, bytes = true, bytes+len(u.span.Rows)
+			results = append(results, unpack(runs[i].packed))
+			bytes += len(results[i].Rows)
 		}
 	}, func() {
 		r.parked.unpacking = false
+		for i, result := range results {
+			runs[i].unpacked = result
+		}
 		r.unpark()
 	})
 }
 
-func unpack(packed []byte) (merge.Span, error) {
-	return codec.Unpack(string(packed), codec.MaxRunBytes)
+func unpack(packed []byte) *unpacked {
+	span, err := codec.Unpack(string(packed), codec.MaxRunBytes)
+	return &unpacked{span, err}
 }

@@ -134,21 +134,41 @@ func TestLiveChangesPassARunThatIsBeingUnpacked(t *testing.T) {
 	}
 }
 
-func TestWhatIsParkedHasABound(t *testing.T) {
+func TestWhatIsParkedForABusyStoreHasABound(t *testing.T) {
 	const bound = 50_000
 	s := newSwarm(t, 1, 2, hosttest.LEO, Config{RunBytes: bound / 2})
 	source, slow := s.nodes[0], s.nodes[1]
 	s.seed(s.nodes[:1], bound/2, false)
 	slow.jobTime = 20 * time.Second
 	slow.join(source)
+	s.RunUntil(func() bool { return slow.parked.bytes > 0 }, time.Minute)
+	slow.busy = true
 	stop := s.load(s.nodes[:1], 200)
 	s.Run(15 * time.Second)
 	stop()
 	if got := slow.parked.bytes; got < bound || got > bound+1000 {
 		t.Errorf("%d bytes are parked", got)
 	}
-	slow.jobTime = 0
+	slow.busy, slow.jobTime = false, 0
 	s.await(s.nodes, time.Minute)
+}
+
+func TestTheLoopTakesOverFromAJobThatIsFarBehind(t *testing.T) {
+	const bound = 25_000
+	s := newSwarm(t, 1, 2, hosttest.LEO, Config{RunBytes: bound})
+	source, slow := s.nodes[0], s.nodes[1]
+	s.seed(s.nodes[:1], bound, false)
+	slow.jobTime = 20 * time.Second
+	slow.join(source)
+	stop := s.load(s.nodes[:1], 200)
+	most := 0
+	s.RunUntil(func() bool { most = max(most, slow.parked.bytes); return false }, 15*time.Second)
+	stop()
+	s.await(s.nodes, time.Second)
+	s.Run(slow.jobTime) // the job's late result must change nothing
+	if got := slow.Stats(); most < bound || most > 5*bound/2 || got.RunsIn != 1 || got.WastedSpans != 0 {
+		t.Errorf("%d bytes were parked: %+v", most, got)
+	}
 }
 
 func TestADepotDoesNotSendEveryPieceToEveryNeighbour(t *testing.T) {

@@ -78,14 +78,14 @@ func (r *Relay) receiveRun(p *peer, current bool, writer clock.WriterID, packed 
 	if current && r.park(p, r.byWriter[writer], packed) {
 		return nil
 	}
-	span, err := unpack(packed)
-	if err != nil {
-		return err
-	}
-	return r.takeRun(p, current, span, packed)
+	return r.takeRun(p, current, unpack(packed), packed)
 }
 
-func (r *Relay) takeRun(p *peer, current bool, span merge.Span, packed []byte) error {
+func (r *Relay) takeRun(p *peer, current bool, u *unpacked, packed []byte) error {
+	if u.err != nil {
+		return u.err
+	}
+	span := u.Span
 	r.stats.RunsIn++
 	if taken, err := r.apply(p, current, []merge.Span{span}); len(taken) == 0 {
 		r.stats.WastedRunBytes += uint64(len(packed))
