@@ -49,6 +49,8 @@ const (
 type Store interface {
 	// Clock returns a copy of what the node holds.
 	Clock() clock.Vector
+	// CatchingUp reports that neighbours are bringing the node a backlog.
+	CatchingUp() bool
 	// NextVoters lists the members, in order of name.
 	NextVoters() []epoch.Voter
 	// Holds reports whether the snapshot is verified and durable here.

@@ -192,6 +192,19 @@ func TestVotersWhoCannotFoldFetch(t *testing.T) {
 	}
 }
 
+func TestVotersWhoAreCatchingUpWaitBeforeTheyFetch(t *testing.T) {
+	s := newSwarm(t, 9, 3, hosttest.LAN, 0)
+	s.depots[1].catchingUp, s.depots[2].catchingUp = true, true
+	s.depots[0].write() // which never reaches the others
+	a := s.depots[0].request()
+	if s.Run(backlogWait - time.Second); s.sum(fetches) != 0 {
+		t.Error("they fetched the candidate beside the backlog")
+	}
+	if s.awaitEpoch(2, 3*time.Second); a.err != nil {
+		t.Error(a.err)
+	}
+}
+
 func TestLateNeighbourCompletesTheQuorum(t *testing.T) {
 	s := newSwarm(t, 10, 2, hosttest.LAN, 0)
 	s.depots[1].powerOff()

@@ -117,6 +117,10 @@ func (c *Compact) build(now time.Time) {
 		case c.folding != nil: // wait for the fold of an earlier draft
 		case c.store.Clock().Includes(d.value.Advance):
 			c.fold(d, now)
+		case c.store.CatchingUp() && now.Sub(d.heardAt) < backlogWait:
+			// The candidate would bring the same changes again, from the same few
+			// uplinks, and ahead of the backlog that everyone is waiting for.
+			c.raisePulse(now)
 		case named && now.Sub(d.heardAt) >= c.cutWait():
 			d.tried = c.seen.Ballot
 		}

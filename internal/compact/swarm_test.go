@@ -51,9 +51,10 @@ type depot struct {
 	index int
 	peers []*depot // that it dials
 
-	foldTime time.Duration
-	faulty   bool // its folds give the wrong hash
-	inexact  bool // its folds fail
+	foldTime   time.Duration
+	faulty     bool // its folds give the wrong hash
+	inexact    bool // its folds fail
+	catchingUp bool
 
 	// These survive a restart.
 	fs    *vfs.Mem
@@ -302,6 +303,8 @@ func (d *depot) available(id epoch.ID) bool {
 		return o.shelf[id] && o.Running() && d.swarm.Reaches(o.Node, d.Node)
 	})
 }
+
+func (d *depot) CatchingUp() bool { return d.catchingUp }
 
 func (d *depot) Fetch(id epoch.ID, done func(error)) {
 	d.fetches++

@@ -21,6 +21,8 @@ const (
 	// for a neighbour to reach a new epoch. If epochs came faster than it can fetch
 	// them, it would never arrive, and its writes would never leave it.
 	rejoinWait = 30 * time.Second
+	// backlogWait is how long a node that is catching up waits for a cut's changes.
+	backlogWait = 30 * time.Second
 	// errorPause follows a failed save or fetch.
 	errorPause = time.Second
 	// maxRoundTrip caps a measurement, which may have spanned a pause.

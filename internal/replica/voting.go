@@ -51,6 +51,10 @@ func (r candidates) Clock() clock.Vector    { return r.store.Clock() }
 func (r candidates) Pin() (release func())  { return r.store.Pin() }
 func (r candidates) Holds(id epoch.ID) bool { return r.holds(id) }
 
+func (r candidates) CatchingUp() bool {
+	return !r.relay.CaughtUp() && r.relay.Stats().Neighbours > 0
+}
+
 func (r candidates) NextVoters() []epoch.Voter {
 	if voters := r.members.list.Voters(); len(voters) > 0 {
 		return voters
