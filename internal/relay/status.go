@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline/internal/clock"
+	"tideline/internal/host"
 )
 
 const (
@@ -52,6 +53,15 @@ func (r *Relay) Stats() Stats {
 // received all that they held when they met. It stays true through ordinary
 // traffic, new links and a rollout, and turns false at a large gap.
 func (r *Relay) CaughtUp() bool { return r.caughtUp }
+
+// LevelWith reports whether the store shows all that a neighbour held when
+// they met on this epoch, and shows by now.
+func (r *Relay) LevelWith(link host.Link) bool {
+	p := r.peer(link)
+	return p != nil && r.inStep(p) && p.clockEpoch == r.epoch.Number && !slices.ContainsFunc(p.theirNames, func(t *tie) bool {
+		return min(t.hadFirst, t.lastShown) > t.stream.have-r.withheld(t.stream)
+	})
+}
 
 // Lag is how long the node has been waiting for the oldest change that it knows
 // a neighbour on its epoch to have.

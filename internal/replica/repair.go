@@ -3,8 +3,11 @@ package replica
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"tideline/api"
+	"tideline/internal/mesh"
 	"tideline/internal/store"
 )
 
@@ -14,6 +17,7 @@ import (
 const (
 	settleRepair = 2 * time.Second
 	settleJoin   = 200 * time.Millisecond
+	maxLevelWait = 10 * time.Second
 )
 
 func (r *Replica) joining() bool {
@@ -44,10 +48,29 @@ func (r *Replica) repair() {
 
 func (r *Replica) dropDamage() {
 	c := &r.chores
-	c.dropping, c.calmSince = true, time.Time{}
+	c.dropping, c.calmSince, c.levelAt = true, time.Time{}, time.Time{}
 	c.anchor.start(r, "drop a damaged overlay", func(context.Context) error { return r.store.DropDamage() }, func(err error) {
 		c.dropping = err != nil
 		r.resync()
+	})
+}
+
+// longLevel reports that a joining node has for maxLevelWait been as good as some
+// neighbour that serves. Returning depots' backlogs, and the epochs that fold them, may
+// keep it behind the rest for minutes more. It does better to serve meanwhile, marked stale.
+func (r *Replica) longLevel() bool {
+	c := &r.chores
+	if c.levelAt.IsZero() && r.newest() == r.epoch && slices.ContainsFunc(r.mesh.Neighbours(), func(n mesh.Neighbour) bool {
+		return r.relay.LevelWith(n.Link) && r.serves(n.Name)
+	}) {
+		c.levelAt = r.host.Now()
+	}
+	return !c.levelAt.IsZero() && r.host.Now().Sub(c.levelAt) >= maxLevelWait
+}
+
+func (r *Replica) serves(name string) bool {
+	return slices.ContainsFunc(r.mesh.Presence(), func(p mesh.Presence) bool {
+		return p.Name == name && (p.State == api.StateCurrent || p.State == api.StateRejoining)
 	})
 }
 
@@ -63,7 +86,7 @@ func (r *Replica) resume() {
 	if r.joining() {
 		// By then the node's place on the roster has spread, so a compaction
 		// asked for as soon as it is ready will make it a voter.
-		patience, calm = settleJoin, r.newest() == r.epoch && r.synced() && r.announced() && r.knowsAVoter()
+		patience, calm = settleJoin, (r.longLevel() || r.newest() == r.epoch && r.synced()) && r.announced() && r.knowsAVoter()
 	}
 	if !calm {
 		c.calmSince = time.Time{}

@@ -12,6 +12,7 @@ import (
 	"tideline/internal/merge"
 	"tideline/internal/overlay"
 	"tideline/internal/rejoin"
+	"tideline/internal/vfs"
 )
 
 // They may lie for hours, long after the tail has dropped them, and every node that starts asks for them.
@@ -149,5 +150,31 @@ func TestFlushesMergesAndScrubsWaitForABacklogUnlessTheDiskFails(t *testing.T) {
 	a.disk.FailSyncs()
 	if fill(); a.pressed() {
 		t.Error("upkeep waits although the disk is failing")
+	}
+}
+
+func TestAnEmptyDiskWaitsToBeLevelWithANeighbourButNotForEveryBacklog(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c", "d", "e")
+	a, returner, empty := s[0], s[3], s[4]
+	a.world.Isolate(returner.node, empty.node)
+	a.world.Run(time.Minute) // so that the links close
+	for i := range 10_000 {
+		returner.increment(fmt.Sprint("k", i))
+		a.increment(fmt.Sprint("j", i))
+	}
+	awaitCurrent(s[:3]...)
+	empty.node.Crash()
+	empty.disk = vfs.NewMem(2)
+	returner.busyFor = time.Hour // so its run never comes
+	a.world.Heal()
+	empty.start()
+	empty.await("it has an epoch", func() bool { return empty.manifest != nil })
+	for _, d := range s[:3] {
+		d.busyFor = 20 * time.Second
+	}
+	empty.await("it serves", func() bool { return !empty.joining() })
+	a.world.Run(time.Second)
+	if doc, view := empty.get("j9999"); doc != `{"n":1}` || !view.Stale || !empty.relay.Offered(returner.sync.self) {
+		t.Errorf("it shows %s in %+v", doc, view)
 	}
 }
