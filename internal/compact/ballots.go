@@ -39,7 +39,7 @@ func (c *Compact) open(now time.Time) {
 			return
 		}
 		round++
-	case c.requested(quiet) || c.timerDue(now):
+	case c.requested(now, quiet) || c.timerDue(now):
 		round += roundsPerAttempt - round%roundsPerAttempt
 	default:
 		return
@@ -71,7 +71,10 @@ func (c *Compact) backOff() time.Duration {
 }
 
 // requested reports whether a request calls for a new ballot.
-func (c *Compact) requested(quiet time.Duration) bool {
+func (c *Compact) requested(now time.Time, quiet time.Duration) bool {
+	if c.defersRequests(now) {
+		return false
+	}
 	if c.leading && c.node.Owns() && !c.seen.Drafted() {
 		return false // promises that are still to come will count for this one
 	}
@@ -101,6 +104,11 @@ func (c *Compact) timerDue(now time.Time) bool {
 // and the epoch young enough to wait for it.
 func (c *Compact) awaitsRejoiner(now time.Time) bool {
 	return now.Sub(c.began) < rejoinWait && slices.ContainsFunc(c.links, func(l *link) bool { return l.epoch.Number < c.parent.Number })
+}
+
+// defersRequests keeps requests that follow one another from outrunning that neighbour.
+func (c *Compact) defersRequests(now time.Time) bool {
+	return c.awaitsRejoiner(now) && now.Sub(c.began) < rejoinTrips*c.roundTrip
 }
 
 // lead takes this node's own ballot as far as it can go.

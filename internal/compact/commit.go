@@ -83,7 +83,7 @@ func (c *Compact) expireRequests(now time.Time) {
 		return
 	}
 	promised := c.node.Rule().Met(c.seen.Promises)
-	stalled := now.Sub(c.activeAt) >= c.stallWait() && !c.rescuable()
+	stalled := now.Sub(c.activeAt) >= c.stallWait() && !c.rescuable() && !c.defersRequests(now)
 	expired := c.takeRequests(func(r *request) bool {
 		if promised || c.awaitsRejoiner(now) { // its promise may complete the quorum
 			r.hopeful = now

@@ -205,6 +205,21 @@ func TestVotersWhoAreCatchingUpWaitBeforeTheyFetch(t *testing.T) {
 	}
 }
 
+func TestARequestWaitsSomeRoundTripsForANeighbourThatIsBehind(t *testing.T) {
+	s := newSwarm(t, 10, 3, hosttest.GEO, 0)
+	first := s.depots[0]
+	s.depots[2].foldTime = time.Hour
+	first.request()
+	s.await("an epoch", 3*time.Minute, func() bool { return first.epoch.Number == 2 })
+	a := first.request()
+	if s.Run(15 * time.Second); len(s.chain) != 2 {
+		t.Error("the next epoch did not wait")
+	}
+	if s.Run(20 * time.Second); len(s.chain) != 3 || a.err != nil {
+		t.Errorf("there are %d epochs, and the answer is %v", len(s.chain), a.err)
+	}
+}
+
 func TestLateNeighbourCompletesTheQuorum(t *testing.T) {
 	s := newSwarm(t, 10, 2, hosttest.LAN, 0)
 	s.depots[1].powerOff()

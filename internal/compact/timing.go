@@ -21,6 +21,9 @@ const (
 	// for a neighbour to reach a new epoch. If epochs came faster than it can fetch
 	// them, it would never arrive, and its writes would never leave it.
 	rejoinWait = 30 * time.Second
+	// rejoinTrips is how long any request waits so. An epoch can be agreed in three round
+	// trips, but fetching even a small one takes six, and the last fetch must end first.
+	rejoinTrips = 16
 	// backlogWait is how long a node that is catching up waits for a cut's changes.
 	backlogWait = 30 * time.Second
 	// errorPause follows a failed save or fetch.
