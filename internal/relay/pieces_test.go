@@ -166,7 +166,7 @@ func TestTheLoopTakesOverFromAJobThatIsFarBehind(t *testing.T) {
 	stop()
 	s.await(s.nodes, time.Second)
 	s.Run(slow.jobTime) // the job's late result must change nothing
-	if got := slow.Stats(); most < bound || most > 5*bound/2 || got.RunsIn != 1 || got.WastedSpans != 0 {
+	if got := slow.Stats(); most < bound || most > 2*bound+1000 || got.RunsIn != 1 || got.WastedSpans != 0 {
 		t.Errorf("%d bytes were parked: %+v", most, got)
 	}
 }

@@ -34,3 +34,21 @@ func TestAChangeIsNotKnownToShowBeforeItsNeedIsOffered(t *testing.T) {
 		t.Errorf("it was known to show when only %d of the %d changes before it were on offer", has, shower.clock[shower.writer])
 	}
 }
+
+func TestANodeIsLevelOnceItShowsWhatItsNeighbourDoes(t *testing.T) {
+	s := newSwarm(t, 1, 2, hosttest.LEO, Config{})
+	joiner, source := s.nodes[0], s.nodes[1]
+	level := func() bool { return len(joiner.peers) > 0 && joiner.LevelWith(joiner.peers[0].link) }
+	source.write()
+	joiner.withholds = source.writer
+	joiner.join(source)
+	if s.RunUntil(level, time.Minute) || joiner.clock[source.writer] == 0 {
+		t.Fatalf("it holds %v and shows none of it; level is %v", joiner.clock, level())
+	}
+	source.withholds = source.writer
+	source.NoteShown()
+	source.write()
+	if !s.RunUntil(level, time.Minute) {
+		t.Error("it waits to show what its neighbour does not")
+	}
+}
