@@ -12,7 +12,6 @@ import (
 	"tideline/internal/merge"
 	"tideline/internal/overlay"
 	"tideline/internal/rejoin"
-	"tideline/internal/vfs"
 )
 
 // They may lie for hours, long after the tail has dropped them, and every node that starts asks for them.
@@ -153,28 +152,21 @@ func TestFlushesMergesAndScrubsWaitForABacklogUnlessTheDiskFails(t *testing.T) {
 	}
 }
 
-func TestAnEmptyDiskWaitsToBeLevelWithANeighbourButNotForEveryBacklog(t *testing.T) {
-	s := newSwarm(t, "a", "b", "c", "d", "e")
-	a, returner, empty := s[0], s[3], s[4]
-	a.world.Isolate(returner.node, empty.node)
-	a.world.Run(time.Minute) // so that the links close
+func TestOnlyANodeThatIsOfferedABacklogIsCatchingUp(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, c := s[0], s[2]
+	a.world.Isolate(c.node)
 	for i := range 10_000 {
-		returner.increment(fmt.Sprint("k", i))
-		a.increment(fmt.Sprint("j", i))
+		c.increment(fmt.Sprint("k", i))
 	}
-	awaitCurrent(s[:3]...)
-	empty.node.Crash()
-	empty.disk = vfs.NewMem(2)
-	returner.busyFor = time.Hour // so its run never comes
+	a.world.Run(time.Minute)
+	if current, alone := (candidates{a.Replica}).CatchingUp(), (candidates{c.Replica}).CatchingUp(); current || alone {
+		t.Errorf("a current node says %v, and one that is alone %v", current, alone)
+	}
+	c.busyFor = time.Hour // so its run never comes
 	a.world.Heal()
-	empty.start()
-	empty.await("it has an epoch", func() bool { return empty.manifest != nil })
-	for _, d := range s[:3] {
-		d.busyFor = 20 * time.Second
-	}
-	empty.await("it serves", func() bool { return !empty.joining() })
-	a.world.Run(time.Second)
-	if doc, view := empty.get("j9999"); doc != `{"n":1}` || !view.Stale || !empty.relay.Offered(returner.sync.self) {
-		t.Errorf("it shows %s in %+v", doc, view)
+	a.await("it is behind", func() bool { return a.state == api.StateRejoining })
+	if !(candidates{a.Replica}).CatchingUp() {
+		t.Error("it would fetch a candidate beside the backlog")
 	}
 }
