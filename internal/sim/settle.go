@@ -31,7 +31,7 @@ func (s *swarm) settle() {
 			owed.Merge(d.clock)
 		}
 	}
-	s.await("promise 5: the swarm did not converge", s.converged)
+	s.awaitConvergence()
 	if k := s.harm.rotting; k != nil && !k.lostWrites {
 		owed.Merge(k.acked)
 	}
@@ -50,6 +50,29 @@ func (s *swarm) settle() {
 	for _, d := range s.depots {
 		s.marks.count(d.replica.Stats())
 	}
+}
+
+// awaitConvergence allows for one thing. An epoch may be known only to a depot that was then
+// destroyed, and the rest be a bare majority that has restarted. They must still agree with
+// one another in time, and all ask for the operator; then they must reach that very epoch.
+func (s *swarm) awaitConvergence() {
+	const otherwise = "promise 5: the swarm did not converge"
+	deadline := s.now() + settleWithin
+	s.awaitFor(settleWithin, otherwise, func() bool {
+		return s.converged() || s.now() >= deadline && s.convergedOn(s.model.newest().Number-1) && s.allAskForVouching()
+	})
+	if !s.converged() {
+		s.vouchAndCompact(s.depots[0])
+		s.await(otherwise+" after vouching", s.converged)
+	}
+}
+
+func (s *swarm) allAskForVouching() bool {
+	return !slices.ContainsFunc(s.depots, func(d *depot) bool {
+		status := d.replica.Status(false)
+		asks := slices.ContainsFunc(status.Alarms, func(alarm string) bool { return strings.Contains(alarm, "members vouch") })
+		return !asks || status.Compaction.Promised >= status.Compaction.Needed
+	})
 }
 
 func (s *swarm) heal() {
@@ -88,11 +111,13 @@ func (s *swarm) awaitFor(patience time.Duration, otherwise string, done func() b
 
 // converged reports that all depots are current and sound, on the newest epoch,
 // with the same changes.
-func (s *swarm) converged() bool {
+func (s *swarm) converged() bool { return s.convergedOn(s.model.newest().Number) }
+
+func (s *swarm) convergedOn(number uint64) bool {
 	first := s.depots[0].replica.Store().Clock().Fingerprint()
 	return !slices.ContainsFunc(s.depots, func(d *depot) bool {
 		st := d.replica.Store()
-		if d.jobs.abandon != nil || d.disk.epoch != s.model.newest().Number || st.Clock().Fingerprint() != first || d.replica.Status(false).Stale {
+		if d.jobs.abandon != nil || d.disk.epoch != number || st.Clock().Fingerprint() != first || d.replica.Status(false).Stale {
 			return true
 		}
 		// Reading everything shows the depot any rot that its scrub has yet to reach.
@@ -106,8 +131,12 @@ func (s *swarm) compactAtLast() {
 	if s.compactAndWait(operator) == nil {
 		return
 	}
-	s.marks[markVouched]++
 	s.await("promise 5: the swarm did not stay converged", s.converged)
+	s.vouchAndCompact(operator)
+}
+
+func (s *swarm) vouchAndCompact(operator *depot) {
+	s.marks[markVouched]++
 	for _, d := range s.depots {
 		if d.disk != s.harm.forgetful || s.model.newest().Number > s.harm.forgotIn {
 			if err := d.replica.Front().Vouch(context.Background(), d.Name); err != nil {
