@@ -45,3 +45,11 @@ On the 30, halving the runs and [sharing the uplink better](32-who-gets-the-upli
 On the 60, depots in touch took 69.1 s. **A wrong guess:** the profile showed a census of conflicts using as much processor as the snapshot's builder, so we stopped it and expected to pass.
 The next round took 82.5 s. The census was a real flaw, but the time goes after the swaps, in spreading the backlog, which we had not profiled in that case. The rounds also differ in the swarm's age,
 which doubles the differences. We should have run each case on a fresh swarm and on an old one.
+
+## 600 nodes at last, on 75 machines
+
+A fourth request for 600 VMs was refused, with the advice to ask for fewer. We had 75 of eight cores, and gave each node a core and a capped link of its own. That keeps the target's clients, writers, voters and hops, which standing for ten had not.
+We expected more hops and a slower slowest node to cost time. It took [24 to 37 s](../docs/scale.md#600-nodes), less than on 60: a depot's own clients are a tenth of the work, and these were faster cores. We cannot say how much is due to which.
+
+Nine tenths of the first round's slow reads came within four seconds of the downloads' start. We first blamed the builder's writes, but those went on for ten. Traces showed the whole process off its core, and the kernel's showed the VM's one tunnel
+busy for two thirds of the time, on the nodes' cores. With the returning depots spread over the VMs, reads' p99.9 went from 158 ms to 34 and 41. That changed the rig and not the system, so both are reported.

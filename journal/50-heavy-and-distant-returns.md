@@ -19,7 +19,7 @@ A story also waits twelve round trips longer for a return's bytes before it stri
 
 ## What it found
 
-No round broke any of the twenty checks of the record. Two seeds left **an empty disk still joining after 60 s.** That limit is the check's, and no promise, as writes and compactions go on. Neither flaw is new, and **neither is fixed.**
+No round broke any of the twenty checks of the record. Two seeds left **an empty disk still joining after 60 s.** That limit is the check's, and no promise, as writes and compactions go on. Neither flaw is new, and [the next entry](51-joining-in-a-storm.md) mends both.
 
 | `--story glimpse` with | What was seen | Played again on the new build | On `f368d61` |
 |---|---|---|---|

@@ -54,3 +54,4 @@ of writing, mostly on a shared machine; the [README](../README.md) has the curre
 | 48 | [What grows](48-what-grows.md) | differences and memory level off, writers do not; `scatter` at full size |
 | 49 | [A number as one symbol](49-a-number-as-one-symbol.md) | quicker unpacking, and a rebuild that would go no faster |
 | 50 | [Heavy and distant returns](50-heavy-and-distant-returns.md) | the outside check with backlogs of megabytes and long paths, and two ways for a disk not to join |
+| 51 | [Joining in a storm](51-joining-in-a-storm.md) | when an empty disk may serve, and requests that outran a fetch |

@@ -1,0 +1,30 @@
+# Joining in a storm, and two more seeds
+
+2027-01-05
+
+**The problem.** [The outside check](50-heavy-and-distant-returns.md) found two ways to keep an empty disk answering 503 for over a minute. The check was left as it was. A seed does not fix the interleaving, so each build played it many times, on a shared machine.
+
+## Thin links and returning depots (seed 782022621)
+
+| Build | Failed |
+|---|---|
+| before | 2 of 5 |
+| A node that is taking in a backlog waits 30 s for it, before it fetches a candidate that holds it | 2 of 8 |
+| … and an empty disk serves once it is level with most of its neighbours (not committed) | 2 of 12, and 3 of 12 with logging |
+| **… once it has been level with any one that serves, and 10 s have passed** | 0 of 16 |
+
+**The first was a wrong guess,** or not enough: the candidate did take the uplinks from the backlog, but these runs show no gain. We kept it, as the same bytes would otherwise cross twice at once.
+The log of the second showed the real trouble. The node held a verified snapshot after 26 s. Three of its six neighbours had the backlog and three did not; by the time it had caught up, the swarm had moved to an epoch that it had to fetch, and then another.
+All that time it had as good a view as its neighbours, who were serving, marked stale. Now it does too. **That loosens "until it has caught up",** and [the promises](../docs/promises.md) say how.
+Serving as soon as there is a snapshot would be simpler, but at full size would show a view up to an hour old when ten more seconds would bring the rest.
+
+## A long path and eager operators (seed 125160871)
+
+Requests made an epoch every three round trips, and the smallest fetch takes six. Only the timer waited for a neighbour that was behind. Now a request does too, for 16 round trips: 20 s on `geo`, and under 2 on `leo`.
+It had failed 4 times of 4, and then passed 6 of 6. A request made at a depot that is not the laggard's neighbour still does not wait.
+
+## From the simulator
+
+- **Seed 9009396 was our own regression.** [Unpacking in a job](45-first-things-first.md) dropped runs that passed its bound, and asked again. Each time cost a round trip, and a joining node never caught a busy writer. The loop now takes over from a job that is far behind.
+- **Seed 9048875 was the check's fault.** A clone committed an epoch and was destroyed, and the three voters left had all restarted. They agreed with one another, and asked to be vouched for, as they should. The check demanded the lost epoch of them first.
+  Now they must agree within 60 s and all ask, and then reach that very epoch. Someone else reviewed the change.
