@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -324,4 +325,39 @@ func TestSlowBeatsDoNotPutOffStaleness(t *testing.T) {
 		s.world.RunUntil(func() bool { return s.now()-c.heardAt > staleWithin }, time.Minute)
 		c.serve(c.get)
 	})
+}
+
+// Seed 9048875. Of three voters, the two that are left need vouching; of five, the four do not.
+func TestAnEpochOutlivesTheOnlyDepotThatKnewOfIt(t *testing.T) {
+	for _, voters := range []int{3, 5} {
+		t.Run(fmt.Sprint(voters), func(t *testing.T) {
+			script(t, func(s *swarm) {
+				s.found(voters)
+				for _, d := range s.depots[3:] {
+					d.noVote = false
+					d.restart(false)
+				}
+				s.form()
+				s.mustCompact(s.depots[0])
+				s.await("the swarm did not converge", s.converged)
+				next := s.model.newest().Number + 1
+				var knower *depot
+				s.ambush(logCommitted, 0, func(d *depot) {
+					knower = d
+					s.partitionFor(forGood, d)
+					for _, other := range s.others(d) {
+						other.stop(true, forGood)
+					}
+				})
+				s.compact(s.depots[0])
+				s.await("nobody adopted the epoch", func() bool {
+					if knower != nil {
+						knower.observe()
+					}
+					return s.model.newest().Number == next
+				})
+				s.destroy(knower)
+			})
+		})
+	}
 }

@@ -59,12 +59,35 @@ func (s *swarm) awaitConvergence() {
 	const otherwise = "promise 5: the swarm did not converge"
 	deadline := s.now() + settleWithin
 	s.awaitFor(settleWithin, otherwise, func() bool {
-		return s.converged() || s.now() >= deadline && s.convergedOn(s.model.newest().Number-1) && s.allAskForVouching()
+		lost := s.model.newest().Number
+		return s.converged() ||
+			s.now() >= deadline && s.convergedOn(lost-1) && s.lacksQuorum(lost-1) && s.allAskForVouching()
 	})
 	if !s.converged() {
 		s.vouchAndCompact(s.depots[0])
 		s.await(otherwise+" after vouching", s.converged)
 	}
+}
+
+// lacksQuorum works out from the history alone that an epoch's voters need vouching. The
+// replicas' word will not do: a voter that abstained for no reason would excuse itself.
+func (s *swarm) lacksQuorum(number uint64) bool {
+	epochs := s.model.epochs[:number]
+	voters := epochs[number-1].Voters
+	able, unsure := 0, 0
+	for _, d := range s.depots {
+		seat := epoch.Seat(voters, d.Name)
+		named := slices.ContainsFunc(epochs, func(e *modelEpoch) bool {
+			return slices.ContainsFunc(e.Voters, func(v epoch.Voter) bool { return slices.Contains(d.disk.writers, v.Writer) })
+		})
+		if seat < 0 || !named {
+			continue
+		}
+		if able++; voters[seat].Writer != d.writer {
+			unsure++
+		}
+	}
+	return able < min(len(voters), len(voters)/2+1+min(unsure, max(1, len(voters)/10)))
 }
 
 func (s *swarm) allAskForVouching() bool {
