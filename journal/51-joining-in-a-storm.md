@@ -28,3 +28,5 @@ It had failed 4 times of 4, and then passed 6 of 6. A request made at a depot th
 - **Seed 9009396 was our own regression.** [Unpacking in a job](45-first-things-first.md) dropped runs that passed its bound, and asked again. Each time cost a round trip, and a joining node never caught a busy writer. The loop now takes over from a job that is far behind.
 - **Seed 9048875 was the check's fault.** A clone committed an epoch and was destroyed, and the three voters left had all restarted. They agreed with one another, and asked to be vouched for, as they should. The check demanded the lost epoch of them first.
   Now they must agree within 60 s and all ask, and then reach that very epoch. Someone else reviewed the change.
+- **Seed 9087493 still fails.** Rot in a table and then in the ledger took a running node's own unshared writes, and it raised the alarm. Its next change would leave a gap, so it refuses writes, and tells its clients that it must be restarted.
+  It should take a new writer by itself. That touches the store, the relay and the vote, and is not built.
