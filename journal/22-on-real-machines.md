@@ -52,4 +52,4 @@ A fourth request for 600 VMs was refused, with the advice to ask for fewer. We h
 We expected more hops and a slower slowest node to cost time. It took [24 to 37 s](../docs/scale.md#600-nodes), less than on 60: a depot's own clients are a tenth of the work, and these were faster cores. We cannot say how much is due to which.
 
 Nine tenths of the first round's slow reads came within four seconds of the downloads' start. We first blamed the builder's writes, but those went on for ten. Traces showed the whole process off its core, and the kernel's showed the VM's one tunnel
-busy for two thirds of the time, on the nodes' cores. With the returning depots spread over the VMs, reads' p99.9 went from 158 ms to 34 and 41. That changed the rig and not the system, so both are reported.
+busy for two thirds of the time, on the nodes' cores. With the returning depots spread over the VMs, reads' p99.9 went from 158 ms to 34 and 41. That fits, without proving it. It changed the rig and not the system, so both are reported.

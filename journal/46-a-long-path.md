@@ -16,7 +16,7 @@ building and scanning, so **this says nothing about the processor.** The old bui
 | `leo` (22 MB and 570 kB), each alone | 23.0, 24.5, 29.0 | 22.5, 23.5 |
 | `leo`, in touch | 25.0 | 21.5 |
 
-**So `geo` still misses, by about four seconds.** At that rate the bytes alone need about 36 s. The last swap came down from 62 s to 35.
+**So `geo` still misses, by about four seconds.** (Later, 600 real nodes took 64.1 s, and 60 VMs 53.1.) At that rate the bytes alone need about 36 s. The last swap came down from 62 s to 35.
 
 ## What the time was
 - **Six seconds for the manifest,** on one cold connection, while the others stayed cold. A range can be asked for by its number, so the fetch now guesses that it lacks them all, and asks with its hello.

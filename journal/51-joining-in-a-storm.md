@@ -30,3 +30,8 @@ It had failed 4 times of 4, and then passed 6 of 6. A request made at a depot th
   Now they must agree within 60 s and all ask, and then reach that very epoch. Someone else reviewed the change.
 - **Seed 9087493 still fails.** Rot in a table and then in the ledger took a running node's own unshared writes, and it raised the alarm. Its next change would leave a gap, so it refuses writes, and tells its clients that it must be restarted.
   It should take a new writer by itself. That touches the store, the relay and the vote, and is not built.
+
+## The last checks
+
+At `f74ded5`, after which only tests and documents changed. Of 100,000 histories from seed 9000000, all passed but the last two above. From outside, 38 rounds passed, with 520,651 writes, 275 cuts and 229 kills; two of them were the seeds above.
+So did `tables`, `orphans`, and [twelve real power cuts](../docs/scale.md#real-power-cuts). All 17 planted bugs are caught.
