@@ -134,7 +134,7 @@ func (r *Relay) sendBatch(p *peer) int {
 
 // serveFetches gives the spare uplink to the neighbours in turn, and a turn lasts
 // for a whole run. Sharing it chunk by chunk would finish all runs last, and a
-// run can be passed on only once it is whole.
+// run can be applied only once it is whole.
 func (r *Relay) serveFetches(now time.Time) {
 	for _, p := range r.peers {
 		// Live frames wait behind whatever is queued, so the queue is kept to what

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
@@ -115,6 +116,15 @@ func (d *depot) increment(key string) api.Receipt {
 	receipt, err := d.Front().Write(d.t.Context(), []api.Edit{{Op: api.Increment, Key: key, Doc: []byte(`{"n":1}`)}}, "")
 	must(d.t, err)
 	return receipt
+}
+
+// writeBacklogAlone cuts the depot off, and has it write enough to travel as a run.
+func (d *depot) writeBacklogAlone() {
+	d.t.Helper()
+	d.world.Isolate(d.node)
+	for i := range 10_000 {
+		d.increment(fmt.Sprint("k", i))
+	}
 }
 
 func (d *depot) get(key string) (string, api.View) {

@@ -95,10 +95,7 @@ func TestAFellowsBacklogWaitsForTheBuilder(t *testing.T) {
 func TestUpkeepWaitsForABacklogButNotForEver(t *testing.T) {
 	s := newSwarm(t, "a", "b", "c")
 	a, c := s[0], s[2]
-	a.world.Isolate(c.node)
-	for i := range 10_000 {
-		c.increment(fmt.Sprint("k", i))
-	}
+	c.writeBacklogAlone()
 	a.world.Run(checkpointEvery / 2)
 	checkpoint := &a.chores.checkpoint
 	c.busyFor = time.Hour // so its run never comes
@@ -122,10 +119,7 @@ func TestFlushesMergesAndScrubsWaitForABacklogUnlessTheDiskFails(t *testing.T) {
 	a.overlay = overlay.Options{MemtableChanges: memtable, MergeTables: 2}
 	a.start()
 	awaitCurrent(s...)
-	a.world.Isolate(c.node)
-	for i := range 10_000 {
-		c.increment(fmt.Sprint("k", i))
-	}
+	c.writeBacklogAlone()
 	a.world.Run(time.Minute)
 	c.busyFor = time.Hour // so its run never comes
 	a.world.Heal()
@@ -155,10 +149,7 @@ func TestFlushesMergesAndScrubsWaitForABacklogUnlessTheDiskFails(t *testing.T) {
 func TestOnlyANodeThatIsOfferedABacklogIsCatchingUp(t *testing.T) {
 	s := newSwarm(t, "a", "b", "c")
 	a, c := s[0], s[2]
-	a.world.Isolate(c.node)
-	for i := range 10_000 {
-		c.increment(fmt.Sprint("k", i))
-	}
+	c.writeBacklogAlone()
 	a.world.Run(time.Minute)
 	if current, alone := (candidates{a.Replica}).CatchingUp(), (candidates{c.Replica}).CatchingUp(); current || alone {
 		t.Errorf("a current node says %v, and one that is alone %v", current, alone)
