@@ -6,7 +6,7 @@ RUN go mod download
 COPY . .
 ARG TARGETARCH VERSION=dev
 RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath -o /out/tideline \
-      -ldflags "-s -w -X tideline/internal/cli.release=$VERSION" ./cmd/tideline && mkdir /out/state
+      -ldflags "-s -w -X github.com/tidewater-freight/tideline/internal/cli.release=$VERSION" ./cmd/tideline && mkdir /out/state
 
 FROM scratch
 COPY --from=build /out/tideline /usr/bin/tideline

@@ -1,4 +1,4 @@
-module tideline
+module github.com/tidewater-freight/tideline
 
 go 1.26.0
 

@@ -24,7 +24,7 @@ import (
 	"strings"
 	"time"
 
-	"tideline/api"
+	"github.com/tidewater-freight/tideline/api"
 )
 
 const (

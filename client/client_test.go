@@ -10,9 +10,9 @@ import (
 	"slices"
 	"testing"
 
-	"tideline/api"
-	"tideline/client"
-	"tideline/internal/nodetest"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
 func check(t *testing.T) func(any, error) {

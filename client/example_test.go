@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"log"
 
-	"tideline/api"
-	"tideline/client"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
 )
 
 func Example() {

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"tideline/internal/nodetest"
+	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
 // nodeURL is a real node, for the examples.

@@ -7,7 +7,7 @@ import (
 	"net/url"
 	"strconv"
 
-	"tideline/api"
+	"github.com/tidewater-freight/tideline/api"
 )
 
 // Get reads a document, and says from which view. If there is none the error

@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"net/url"
 
-	"tideline/api"
+	"github.com/tidewater-freight/tideline/api"
 )
 
 // Status describes the node. It works in every state.

@@ -13,7 +13,7 @@ import (
 	"strconv"
 	"time"
 
-	"tideline/api"
+	"github.com/tidewater-freight/tideline/api"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"net/url"
 	"unicode/utf8"
 
-	"tideline/api"
+	"github.com/tidewater-freight/tideline/api"
 )
 
 // WriteOption adds a condition or an idempotency key to a write.

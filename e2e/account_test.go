@@ -8,7 +8,7 @@ import (
 	"maps"
 	"strings"
 
-	"tideline/internal/swarm"
+	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
 // account waits for the nodes to converge. Each must then hold every

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"testing"
 
-	"tideline/api"
-	"tideline/client"
-	"tideline/internal/swarm"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
 func TestAConditionalPatchSendsOnlyItsOwnFields(t *testing.T) {

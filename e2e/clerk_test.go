@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"tideline/api"
-	"tideline/internal/swarm"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
 // A cell is one field of one document. All values are positive integers, so

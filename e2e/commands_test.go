@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"tideline/client"
-	"tideline/internal/swarm"
-	"tideline/internal/workload"
+	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/dev/swarm"
+	"github.com/tidewater-freight/tideline/lab/workload"
 )
 
 func run(ctx context.Context, binary, args string) (string, error) {

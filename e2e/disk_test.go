@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tideline/internal/swarm"
+	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
 func TestOldEpochsLeaveTheDisk(t *testing.T) {

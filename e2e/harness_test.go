@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"tideline/api"
-	"tideline/internal/swarm"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
 // patience only turns a hang into a failure that says what was awaited.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"tideline/internal/nodetest"
-	"tideline/internal/swarm"
+	"github.com/tidewater-freight/tideline/internal/dev/swarm"
+	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
 func TestRedisWritesSurviveAKillAndReplicate(t *testing.T) {

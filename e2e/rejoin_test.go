@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tideline/api"
-	"tideline/internal/swarm"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
 // slowLink stretches a rejoin, so that many requests fall inside each step.

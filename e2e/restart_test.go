@@ -4,8 +4,8 @@ import (
 	"context"
 	"testing"
 
-	"tideline/api"
-	"tideline/internal/swarm"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
 // readBack checks that a node shows its clients all that it has acknowledged.

@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"testing"
 
-	"tideline/internal/nodetest"
+	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
 // steps matches what a page tells its reader to run, and the comments in which

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tideline/client"
-	"tideline/internal/swarm"
+	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
 // write makes a number of changes on each of the nodes.

@@ -8,7 +8,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"tideline/internal/cli"
+	"github.com/tidewater-freight/tideline/internal/cli"
 )
 
 func main() {

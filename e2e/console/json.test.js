@@ -3,7 +3,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
 // Older versions of Node would take the file itself for CommonJS.
-const source = readFileSync(new URL("../../internal/console/static/json.js", import.meta.url));
+const source = readFileSync(new URL("../../internal/server/console/static/json.js", import.meta.url));
 const { parse, stringify } = await import(`data:text/javascript;base64,${source.toString("base64")}`);
 
 test("values come back as they were written", () => {

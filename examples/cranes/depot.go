@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"tideline/api"
-	"tideline/client"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
 )
 
 // A crane is held while its document under this prefix exists.

@@ -14,9 +14,9 @@ import (
 	"os/signal"
 	"time"
 
-	"tideline/api"
-	"tideline/client"
-	"tideline/internal/swarm"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
 func main() {

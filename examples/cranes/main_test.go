@@ -20,7 +20,7 @@ func TestPrintsWhatTheGuideShows(t *testing.T) {
 		t.Fatal(err)
 	}
 	binary := filepath.Join(t.TempDir(), "tideline")
-	if out, err := exec.Command("go", "build", "-o", binary, "tideline/cmd/tideline").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-o", binary, "github.com/tidewater-freight/tideline/cmd/tideline").CombinedOutput(); err != nil {
 		t.Fatalf("build tideline: %v\n%s", err, out)
 	}
 	var story strings.Builder

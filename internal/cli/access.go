@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"tideline/internal/httpapi"
-	"tideline/internal/resp"
-	"tideline/internal/token"
+	"github.com/tidewater-freight/tideline/internal/server/httpapi"
+	"github.com/tidewater-freight/tideline/internal/server/resp"
+	"github.com/tidewater-freight/tideline/internal/server/token"
 )
 
 // access decides who may reach a node's client listeners, and how.

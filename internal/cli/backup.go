@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/internal/backup"
-	"tideline/internal/node"
-	"tideline/internal/view"
+	"github.com/tidewater-freight/tideline/internal/daemon/node"
+	"github.com/tidewater-freight/tideline/internal/storage/backup"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
 func backupCommand() *cobra.Command {

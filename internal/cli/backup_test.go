@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/nodetest"
-	"tideline/internal/vfs"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
 func TestBackupRestoreAndVerify(t *testing.T) {

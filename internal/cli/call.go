@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/api"
-	"tideline/client"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
 )
 
 // defaultAPI is where serve listens for clients, and where they look for it.

@@ -10,8 +10,8 @@ import (
 	"sync"
 	"testing"
 
-	"tideline/api"
-	"tideline/internal/nodetest"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
 // shell runs command lines, each with the same flags at its end.

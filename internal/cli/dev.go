@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/internal/demo"
-	"tideline/internal/swarm"
+	"github.com/tidewater-freight/tideline/internal/dev/demo"
+	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
 func devCommand() *cobra.Command {
@@ -30,7 +30,7 @@ func devCommand() *cobra.Command {
 				return err
 			}
 			cmd.PrintErrf("Starting %d nodes...\n", cfg.Nodes)
-			return inScratch(cmd.Context(), "", func(dir string) error {
+			return swarm.InScratch(cmd.Context(), "", func(dir string) error {
 				cfg.Dir = dir
 				return runDev(cmd.Context(), cfg, story, cmd.OutOrStdout())
 			})
@@ -69,20 +69,4 @@ func runDev(ctx context.Context, cfg swarm.Config, story bool, out io.Writer) er
 		return nil // the way that dev is meant to end
 	}
 	return err
-}
-
-// inScratch gives f a new folder under parent. It is deleted afterwards, unless
-// f failed and the nodes' logs may say why.
-func inScratch(ctx context.Context, parent string, f func(dir string) error) error {
-	dir, err := os.MkdirTemp(parent, "tideline-")
-	if err != nil {
-		return err
-	}
-	if err = f(dir); err != nil && ctx.Err() == nil {
-		if os.Remove(dir) == nil { // it was still empty
-			return err
-		}
-		return fmt.Errorf("%w\nThe nodes' logs and data are kept in %s", err, dir)
-	}
-	return errors.Join(err, os.RemoveAll(dir))
 }

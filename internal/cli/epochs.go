@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/api"
+	"github.com/tidewater-freight/tideline/api"
 )
 
 func epochsCommand() *cobra.Command {

@@ -8,13 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/api"
-	"tideline/client"
-	"tideline/internal/backup"
-	"tideline/internal/importer"
-	"tideline/internal/snapshot"
-	"tideline/internal/store"
-	"tideline/internal/vfs"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/storage/backup"
+	"github.com/tidewater-freight/tideline/internal/storage/importer"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // Exit codes are a contract with scripts; docs/cli.md lists them.

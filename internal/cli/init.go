@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/api"
-	"tideline/internal/node"
-	"tideline/internal/view"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/node"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
 func initCommand() *cobra.Command {

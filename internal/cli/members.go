@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/api"
+	"github.com/tidewater-freight/tideline/api"
 )
 
 func membersCommand() *cobra.Command {

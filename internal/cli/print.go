@@ -13,7 +13,7 @@ import (
 	"time"
 	"unicode"
 
-	"tideline/api"
+	"github.com/tidewater-freight/tideline/api"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/api"
-	"tideline/client"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
 )
 
 func getCommand() *cobra.Command {

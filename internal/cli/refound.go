@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/internal/node"
+	"github.com/tidewater-freight/tideline/internal/daemon/node"
 )
 
 func refoundCommand() *cobra.Command {

@@ -63,7 +63,6 @@ or in the file named by --config. Flags win over variables, and those over the f
 		conflictsCommand(),
 		quarantineCommand(),
 		membersCommand(),
-		benchCommand(),
 	)
 	group("Back up and recover",
 		backupCommand(),

@@ -16,11 +16,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"tideline/internal/console"
-	"tideline/internal/httpapi"
-	"tideline/internal/metrics"
-	"tideline/internal/node"
-	"tideline/internal/resp"
+	"github.com/tidewater-freight/tideline/internal/daemon/node"
+	"github.com/tidewater-freight/tideline/internal/server/console"
+	"github.com/tidewater-freight/tideline/internal/server/httpapi"
+	"github.com/tidewater-freight/tideline/internal/server/metrics"
+	"github.com/tidewater-freight/tideline/internal/server/resp"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/nodetest"
+	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
 // loopbackCertificate borrows the one that httptest has for 127.0.0.1.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/internal/credential"
+	"github.com/tidewater-freight/tideline/internal/daemon/credential"
 )
 
 func swarmCommand() *cobra.Command {

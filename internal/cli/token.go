@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/internal/token"
+	"github.com/tidewater-freight/tideline/internal/server/token"
 )
 
 func tokenCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/api"
-	"tideline/internal/importer"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/storage/importer"
 )
 
 const (

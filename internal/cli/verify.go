@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/internal/backup"
-	"tideline/internal/node"
-	"tideline/internal/store"
-	"tideline/internal/view"
+	"github.com/tidewater-freight/tideline/internal/daemon/node"
+	"github.com/tidewater-freight/tideline/internal/storage/backup"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
 func verifyCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 
 // release is set by the linker in a packaged build:
 //
-//	-ldflags "-X tideline/internal/cli.release=v1.2.3"
+//	-ldflags "-X github.com/tidewater-freight/tideline/internal/cli.release=v1.2.3"
 var release string
 
 // version falls back on what the go command derived from the repository.

@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"tideline/internal/codec/codectest"
-	"tideline/internal/merge"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/lab/codectest"
 )
 
 // link makes the batches of one link that carries 75 of 600 depots, each
@@ -27,7 +27,7 @@ func newLink(first int, scatter bool) *link {
 	return l
 }
 
-func (l *link) batch(ms int) (spans []merge.Span) {
+func (l *link) batch(ms int) (spans []crdt.Span) {
 	l.now += float64(ms)
 	for i, d := range l.depots {
 		for ; l.next[i] < l.now; l.next[i] += 20 * l.rand.ExpFloat64() {
@@ -49,7 +49,7 @@ func BenchmarkLinks(b *testing.B) {
 			for i := range links {
 				links[i] = newLink(75*i, c.workload == "scatter")
 			}
-			var batches [][]merge.Span
+			var batches [][]crdt.Span
 			for i := range len(links) * 120_000 / c.ms {
 				batches = append(batches, links[i%len(links)].batch(c.ms))
 			}

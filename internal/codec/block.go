@@ -4,9 +4,9 @@ import (
 	"math"
 	"sync"
 
-	"tideline/internal/arith"
-	"tideline/internal/clock"
-	"tideline/internal/merge"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/codec/arith"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
 // maxFieldOdds bounds the fields that have odds of their own. Later ones share the last.
@@ -14,7 +14,7 @@ const maxFieldOdds = 64
 
 type row struct {
 	key string
-	merge.Entry
+	crdt.Entry
 }
 
 // block codes some rows of a run, in either direction. Each of its methods
@@ -22,7 +22,7 @@ type row struct {
 type block struct {
 	*arith.Coder
 	*blockBuffers
-	run merge.Span
+	run crdt.Span
 	// room is how many more bytes of rows a decoder may make. It is charged before
 	// anything is allocated, and is negative once the block has proved malformed.
 	room int
@@ -69,7 +69,7 @@ type blockBuffers struct {
 
 var spareBuffers = sync.Pool{New: func() any { return new(blockBuffers) }}
 
-func newBlock(c *arith.Coder, run merge.Span) *block {
+func newBlock(c *arith.Coder, run crdt.Span) *block {
 	b := &block{Coder: c, blockBuffers: spareBuffers.Get().(*blockBuffers), run: run, room: math.MaxInt}
 	if !c.Decoding() {
 		b.fieldIndex, b.writerIndex = map[fieldName]int{}, map[clock.WriterID]int{}
@@ -92,8 +92,8 @@ func (b *block) fits(r *row) bool {
 
 // fieldName is all that the rows of one field have in common.
 type fieldName struct {
-	path    merge.Path
-	kind    merge.Kind
+	path    crdt.Path
+	kind    crdt.Kind
 	guarded bool
 }
 
@@ -120,7 +120,7 @@ type fieldOdds struct {
 }
 
 func (b *block) code() {
-	last, lastOdds := &row{Entry: merge.Entry{Seq: b.run.To}}, new(fieldOdds)
+	last, lastOdds := &row{Entry: crdt.Entry{Seq: b.run.To}}, new(fieldOdds)
 	for i := 0; i < len(b.rows) && b.room >= 0; i++ {
 		r := &b.rows[i]
 		newKey, next := b.Flag(&lastOdds.endsKey, r.key != last.key), &lastOdds.nextField
@@ -159,9 +159,9 @@ func (b *block) field(odds *arith.Number, r *row) *fieldOdds {
 	name := fieldName{r.Path, r.Kind, r.Guarded}
 	n := b.Number(odds, uint64(b.fieldIndex[name]))
 	if n == 0 || n > uint64(len(b.fields)) {
-		name.kind = merge.Kind(b.Bits(4, uint64(name.kind)))
+		name.kind = crdt.Kind(b.Bits(4, uint64(name.kind)))
 		name.guarded = b.Bits(1, uint64(index(name.guarded))) != 0
-		name.path = merge.Path(b.literal(&b.valueText, &b.pathLength, string(name.path)))
+		name.path = crdt.Path(b.literal(&b.valueText, &b.pathLength, string(name.path)))
 		if len(b.fieldOdds) < maxFieldOdds {
 			b.fieldOdds = append(b.fieldOdds, new(fieldOdds))
 		}

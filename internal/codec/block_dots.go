@@ -1,8 +1,8 @@
 package codec
 
 import (
-	"tideline/internal/arith"
-	"tideline/internal/clock"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/codec/arith"
 )
 
 // seqOdds is what has been learnt about change numbers that differ from the

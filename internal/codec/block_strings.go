@@ -3,9 +3,9 @@ package codec
 import (
 	"strings"
 
-	"tideline/internal/arith"
-	"tideline/internal/merge"
-	"tideline/internal/wire"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/codec/arith"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
 // text holds what could not be guessed, for zstd.
@@ -75,7 +75,7 @@ type valueOdds struct {
 }
 
 func (b *block) value(odds *valueOdds, r *row) {
-	if r.Kind == merge.Tally && b.tally(odds, r) {
+	if r.Kind == crdt.Tally && b.tally(odds, r) {
 		return
 	}
 	n, known := odds.wordIndex[r.Value]
@@ -104,7 +104,7 @@ func (b *block) tally(odds *valueOdds, r *row) (ok bool) {
 	var count uint64
 	var sum int64
 	if !b.Decoding() {
-		count, sum, ok = merge.ParseTally(r.Value)
+		count, sum, ok = crdt.ParseTally(r.Value)
 	}
 	if !b.Flag(&odds.isTally, ok) {
 		return false
@@ -112,7 +112,7 @@ func (b *block) tally(odds *valueOdds, r *row) (ok bool) {
 	count = b.Number(&odds.count[b.area()], count)
 	sum = int64(count) + b.Signed(&odds.surplus, sum-int64(count))
 	if b.Decoding() {
-		b.spelt = merge.AppendTally(b.spelt[:0], count, sum)
+		b.spelt = crdt.AppendTally(b.spelt[:0], count, sum)
 		r.Value = b.made.keep(b.spelt)
 	}
 	return true

@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"tideline/internal/arith"
+	"github.com/tidewater-freight/tideline/internal/codec/arith"
 )
 
 // gapSizes is how many sizes of gap between change numbers have odds of their own.

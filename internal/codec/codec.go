@@ -14,11 +14,11 @@
 // every part is guessed from the rows before it, and only the surprise is sent.
 //
 // Decoding never panics, bounds what it allocates, and yields only spans that
-// keep the invariants of [merge.Span]. docs/formats/relay.md has the format of
+// keep the invariants of [crdt.Span]. docs/formats/relay.md has the format of
 // batches, and docs/formats/runs.md that of runs.
 package codec
 
-import "tideline/internal/merge"
+import "github.com/tidewater-freight/tideline/internal/crdt"
 
 const (
 	// MaxBatchBytes bounds the total [Size] of the spans in one batch.
@@ -32,7 +32,7 @@ const (
 )
 
 // Size is the memory that a span takes.
-func Size(s merge.Span) int { return len(s.Rows) + spanOverheadBytes }
+func Size(s crdt.Span) int { return len(s.Rows) + spanOverheadBytes }
 
 // The columns of a batch, in the order in which they are sent.
 const (

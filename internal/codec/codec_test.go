@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/clock"
-	"tideline/internal/merge"
-	"tideline/internal/wire"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
 // awkward values look like numbers or tallies, but must come back as they are.
@@ -24,34 +24,34 @@ var awkward = []string{
 func pick[T any](r *rand.Rand, of ...T) T { return of[r.IntN(len(of))] }
 
 // randomSpan draws from enough names that every dictionary both hits and overflows.
-func randomSpan(r *rand.Rand, seqs clock.Vector) merge.Span {
+func randomSpan(r *rand.Rand, seqs clock.Vector) crdt.Span {
 	w := clock.WriterID(1 + r.IntN(3))
-	s := merge.Span{Writer: w, From: pick(r, seqs[w], seqs[w], seqs[w], clock.Seq(r.Uint64()>>1))}
+	s := crdt.Span{Writer: w, From: pick(r, seqs[w], seqs[w], seqs[w], clock.Seq(r.Uint64()>>1))}
 	s.To = s.From + pick[clock.Seq](r, 1, 1, 2, 1000)
 	seqs[w] = s.To
 	var rows []byte
 	for range r.IntN(4) {
-		e := merge.Entry{
+		e := crdt.Entry{
 			Life:   clock.Dot{Writer: pick(r, w, 0, 77), Seq: pick[clock.Seq](r, 1, math.MaxUint64)},
 			Writer: w, Seq: s.To - clock.Seq(r.Uint64N(uint64(s.To-s.From))),
 			Time: pick(r, 0, r.Int64N(1000), math.MinInt64, math.MaxInt64),
-			Kind: merge.Kind(r.IntN(int(merge.Kinds))), Guarded: r.IntN(4) == 0,
+			Kind: crdt.Kind(r.IntN(int(crdt.Kinds))), Guarded: r.IntN(4) == 0,
 			Value: pick(r, pick(r, awkward...), fmt.Sprint(r.IntN(99)), fmt.Sprintf(`"%d"`, r.IntN(3000))),
 		}
 		e.Tag = pick(r, 0, 5, uint64(e.Seq), r.Uint64())
-		if e.Kind >= merge.Value {
-			e.Path = merge.Path("").Member(pick(r, "a", fmt.Sprint(r.IntN(3000)), pick(r, awkward...)))
+		if e.Kind >= crdt.Value {
+			e.Path = crdt.Path("").Member(pick(r, "a", fmt.Sprint(r.IntN(3000)), pick(r, awkward...)))
 		}
 		for m := range pick[clock.WriterID](r, 0, 0, 1, 6) {
 			e.Marks = append(e.Marks, clock.Dot{Writer: m, Seq: clock.Seq(r.Uint64())})
 		}
-		rows = merge.AppendRow(rows, pick(r, "k", fmt.Sprint("key/", r.IntN(2000)), pick(r, awkward...)), &e)
+		rows = crdt.AppendRow(rows, pick(r, "k", fmt.Sprint("key/", r.IntN(2000)), pick(r, awkward...)), &e)
 	}
 	s.Rows = string(rows)
 	return s
 }
 
-func roundTrip(t *testing.T, enc *Encoder, dec *Decoder, spans []merge.Span) (bytes int) {
+func roundTrip(t *testing.T, enc *Encoder, dec *Decoder, spans []crdt.Span) (bytes int) {
 	t.Helper()
 	batch, err := enc.Append(nil, spans)
 	if err != nil {
@@ -73,7 +73,7 @@ func TestAnySpansComeBackExactly(t *testing.T) {
 	var enc Encoder
 	var dec Decoder
 	for range 200 {
-		spans := make([]merge.Span, pick(r, 0, 1, 10, 200))
+		spans := make([]crdt.Span, pick(r, 0, 1, 10, 200))
 		for i := range spans {
 			spans[i] = randomSpan(r, seqs)
 		}
@@ -108,9 +108,9 @@ func TestMemoryIsBoundedAndFreed(t *testing.T) {
 	for w := clock.WriterID(1); w <= 900; w++ {
 		var rows []byte
 		for i := range 45 {
-			rows = merge.AppendRow(rows, strings.Repeat("k", 990)+fmt.Sprint(i), &merge.Entry{Writer: w, Seq: 1})
+			rows = crdt.AppendRow(rows, strings.Repeat("k", 990)+fmt.Sprint(i), &crdt.Entry{Writer: w, Seq: 1})
 		}
-		roundTrip(t, &enc, &dec, []merge.Span{{Writer: w, To: 1, Rows: string(rows)}})
+		roundTrip(t, &enc, &dec, []crdt.Span{{Writer: w, To: 1, Rows: string(rows)}})
 		most = max(most, dec.bytes)
 	}
 	if most < maxMemoryBytes || most > maxMemoryBytes+2*maxItemBytes {
@@ -130,8 +130,8 @@ func TestForgettingAtTheBoundKeepsBothEndsInStep(t *testing.T) {
 	var enc Encoder
 	var dec Decoder
 	for w := clock.WriterID(1); dec.bytes <= maxMemoryBytes; w++ {
-		row := merge.AppendRow(nil, strings.Repeat("k", 1<<20), &merge.Entry{Writer: w, Seq: 1})
-		roundTrip(t, &enc, &dec, []merge.Span{{Writer: w, To: 1, Rows: string(row)}})
+		row := crdt.AppendRow(nil, strings.Repeat("k", 1<<20), &crdt.Entry{Writer: w, Seq: 1})
+		roundTrip(t, &enc, &dec, []crdt.Span{{Writer: w, To: 1, Rows: string(row)}})
 	}
 	enc.Forget(1)
 	roundTrip(t, &enc, &dec, nil)
@@ -139,24 +139,24 @@ func TestForgettingAtTheBoundKeepsBothEndsInStep(t *testing.T) {
 
 func TestEncoderRefusesBadSpansAndCarriesOn(t *testing.T) {
 	t.Parallel()
-	row := string(merge.AppendRow(nil, "k", &merge.Entry{Writer: 1, Seq: 2}))
-	good := merge.Span{Writer: 1, From: 1, To: 2, Rows: row}
+	row := string(crdt.AppendRow(nil, "k", &crdt.Entry{Writer: 1, Seq: 2}))
+	good := crdt.Span{Writer: 1, From: 1, To: 2, Rows: row}
 	var enc Encoder
 	var dec Decoder
-	for name, bad := range map[string]merge.Span{
+	for name, bad := range map[string]crdt.Span{
 		"another writer's row": {Writer: 2, From: 1, To: 2, Rows: row},
 		"row before the span":  {Writer: 1, From: 2, To: 3, Rows: row},
 		"row after the span":   {Writer: 1, From: 0, To: 1, Rows: row},
 		"torn row":             {Writer: 1, From: 1, To: 2, Rows: row[:len(row)-1]},
 		"no changes":           {Writer: 1, From: 2, To: 2},
 	} {
-		if _, err := enc.Append(nil, []merge.Span{good, bad}); !errors.Is(err, wire.ErrMalformed) {
+		if _, err := enc.Append(nil, []crdt.Span{good, bad}); !errors.Is(err, wire.ErrMalformed) {
 			t.Errorf("%s: Append gave %v", name, err)
 		}
 		if _, err := Pack(bad); !errors.Is(err, wire.ErrMalformed) {
 			t.Errorf("%s: Pack gave %v", name, err)
 		}
-		roundTrip(t, &enc, &dec, []merge.Span{good})
+		roundTrip(t, &enc, &dec, []crdt.Span{good})
 	}
 }
 
@@ -165,10 +165,10 @@ func TestPackTakesSpansOfAnySize(t *testing.T) {
 	for _, n := range []int{0, 1, MaxBatchBytes/100_000 + 20} {
 		var rows []byte
 		for i := range n {
-			e := merge.Entry{Writer: 1, Seq: clock.Seq(6 + i), Value: strings.Repeat(fmt.Sprintf("%010d", i), 10_000)}
-			rows = merge.AppendRow(rows, fmt.Sprint(i), &e)
+			e := crdt.Entry{Writer: 1, Seq: clock.Seq(6 + i), Value: strings.Repeat(fmt.Sprintf("%010d", i), 10_000)}
+			rows = crdt.AppendRow(rows, fmt.Sprint(i), &e)
 		}
-		span := merge.Span{Writer: 1, From: 5, To: 1000, Rows: string(rows)}
+		span := crdt.Span{Writer: 1, From: 5, To: 1000, Rows: string(rows)}
 		packed := string(must(Pack(span)))
 		if got, err := Unpack(packed, len(rows)); err != nil || !cameBack(got, span, packed) {
 			t.Errorf("%d rows came back changed; error: %v", n, err)
@@ -194,7 +194,7 @@ func FuzzDecode(f *testing.F) {
 	r, seqs := rand.New(rand.NewPCG(1, 2)), clock.Vector{}
 	for _, n := range []int{1, 2, 3, 30} {
 		var enc Encoder
-		spans := make([]merge.Span, n)
+		spans := make([]crdt.Span, n)
 		for i := range spans {
 			spans[i] = randomSpan(r, seqs)
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/zstd"
 
-	"tideline/internal/wire"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
 // How a column is stored.

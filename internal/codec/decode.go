@@ -6,9 +6,9 @@ import (
 	"strings"
 	"sync"
 
-	"tideline/internal/clock"
-	"tideline/internal/merge"
-	"tideline/internal/wire"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
 // maxColumnBytes bounds a batch's columns, all together, once decompressed.
@@ -19,7 +19,7 @@ type Decoder struct{ memory }
 
 // Decode reads one batch. The spans' rows share one allocation, and nothing
 // with the input. An error wraps [wire.ErrMalformed], and ends the decoder's use.
-func (d *Decoder) Decode(batch string) ([]merge.Span, error) {
+func (d *Decoder) Decode(batch string) ([]crdt.Span, error) {
 	r := wire.NewReader(batch)
 	head := r.Byte()
 	if head&flagRestart != 0 {
@@ -39,9 +39,9 @@ func (d *Decoder) Decode(batch string) ([]merge.Span, error) {
 	if r.Done() != nil || !x.batch() {
 		return nil, fmt.Errorf("decode a batch of changes: %w", wire.ErrMalformed)
 	}
-	spans, rows, start := make([]merge.Span, len(x.spans)), string(x.rows), 0
+	spans, rows, start := make([]crdt.Span, len(x.spans)), string(x.rows), 0
 	for i, s := range x.spans {
-		spans[i], start = merge.Span{Writer: s.writer, From: s.from, To: s.to, Rows: rows[start:s.end]}, s.end
+		spans[i], start = crdt.Span{Writer: s.writer, From: s.from, To: s.to, Rows: rows[start:s.end]}, s.end
 	}
 	return spans, nil
 }
@@ -172,9 +172,9 @@ func (x *batchReader) row(w *writer, from, to clock.Seq) (ok bool) {
 	if field == "" {
 		return false
 	}
-	e := merge.Entry{
-		Life: x.life, Path: merge.Path(field[1:]), Writer: w.id, Seq: to,
-		Kind: merge.Kind(field[0] &^ guardedField), Guarded: field[0]&guardedField != 0,
+	e := crdt.Entry{
+		Life: x.life, Path: crdt.Path(field[1:]), Writer: w.id, Seq: to,
+		Kind: crdt.Kind(field[0] &^ guardedField), Guarded: field[0]&guardedField != 0,
 		Value: x.value(number, head), Time: x.lastTime(w) + x.cols[colTimes].Varint(),
 	}
 	w.time, x.time = e.Time, e.Time
@@ -201,7 +201,7 @@ func (x *batchReader) row(w *writer, from, to clock.Seq) (ok bool) {
 		}
 		e.Marks = x.marks
 	}
-	x.rows = merge.AppendRow(x.rows, x.key, &e)
+	x.rows = crdt.AppendRow(x.rows, x.key, &e)
 	return from < e.Seq && e.Seq <= to && e.WellFormed()
 }
 
@@ -249,7 +249,7 @@ func (x *batchReader) value(field uint64, head byte) string {
 		x.item = strconv.AppendInt(x.item[:0], *last, 10)
 	case valueTally:
 		count := x.cols[colTallies].Uvarint()
-		x.item = merge.AppendTally(x.item[:0], count, int64(count)+x.cols[colTallies].Varint())
+		x.item = crdt.AppendTally(x.item[:0], count, int64(count)+x.cols[colTallies].Varint())
 	}
 	start := x.numbers.Len()
 	x.numbers.Write(x.item)

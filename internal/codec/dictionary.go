@@ -5,7 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"tideline/internal/clock"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"sync"
 
-	"tideline/internal/clock"
-	"tideline/internal/merge"
-	"tideline/internal/wire"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
 // Encoder is the sending end of a link. Its zero value is ready for use.
@@ -35,7 +35,7 @@ func (e *Encoder) Forgetful() bool { return len(e.forgotten) > 0 }
 // Append adds one batch to b. It is shortest when each writer's spans stand
 // together and in order. After an error the batch must not be sent, but the
 // encoder may still be used.
-func (e *Encoder) Append(b []byte, spans []merge.Span) ([]byte, error) {
+func (e *Encoder) Append(b []byte, spans []crdt.Span) ([]byte, error) {
 	head := byte(version)
 	if e.restart || e.bytes > maxMemoryBytes {
 		*e, head = Encoder{}, version|flagRestart
@@ -111,7 +111,7 @@ func (x *batchWriter) writer(col int, id clock.WriterID) *writer {
 	return x.byID[id]
 }
 
-func (x *batchWriter) batch(spans []merge.Span) error {
+func (x *batchWriter) batch(spans []crdt.Span) error {
 	x.uvarint(colGroups, uint64(len(x.forgotten)))
 	for _, w := range x.forgotten {
 		x.uvarint(colGroups, uint64(w.number+1))
@@ -138,17 +138,17 @@ func (x *batchWriter) batch(spans []merge.Span) error {
 }
 
 // group writes consecutive spans of one writer.
-func (x *batchWriter) group(spans []merge.Span) error {
+func (x *batchWriter) group(spans []crdt.Span) error {
 	w := x.writer(colGroups, spans[0].Writer)
 	x.varint(colGroups, int64(spans[0].From-w.seq))
 	x.uvarint(colGroups, uint64(len(spans)))
 	x.hasDoc = false
 	before := w.bytes()
-	var e merge.Entry
+	var e crdt.Entry
 	for _, s := range spans {
 		r, rows := wire.NewReader(s.Rows), uint64(0)
 		for ; r.Len() > 0; rows++ {
-			key := merge.ReadRow(r, &e)
+			key := crdt.ReadRow(r, &e)
 			if r.Err() != nil || e.Writer != s.Writer || e.Seq <= s.From || e.Seq > s.To {
 				r.Fail()
 				break
@@ -170,7 +170,7 @@ func (x *batchWriter) group(spans []merge.Span) error {
 	return nil
 }
 
-func (x *batchWriter) row(w *writer, to clock.Seq, key string, e *merge.Entry) {
+func (x *batchWriter) row(w *writer, to clock.Seq, key string, e *crdt.Entry) {
 	head := x.doc(w, key, e.Life)
 
 	kind := byte(e.Kind)
@@ -226,9 +226,9 @@ func (x *batchWriter) doc(w *writer, key string, life clock.Dot) (head byte) {
 	return docNew
 }
 
-func (x *batchWriter) value(field uint64, e *merge.Entry) (head byte) {
-	if e.Kind == merge.Tally {
-		if count, sum, ok := merge.ParseTally(e.Value); ok {
+func (x *batchWriter) value(field uint64, e *crdt.Entry) (head byte) {
+	if e.Kind == crdt.Tally {
+		if count, sum, ok := crdt.ParseTally(e.Value); ok {
 			x.uvarint(colTallies, count)
 			x.varint(colTallies, sum-int64(count)) // most counters count by ones
 			return valueTally

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"strings"
 
-	"tideline/internal/arith"
-	"tideline/internal/clock"
-	"tideline/internal/merge"
-	"tideline/internal/wire"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/codec/arith"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 
 // Pack encodes a span of any size so that it can be read with no other state.
 // It is shortest when the rows are in key order, as a run's are.
-func Pack(s merge.Span) ([]byte, error) {
+func Pack(s crdt.Span) ([]byte, error) {
 	var blocks []byte
 	r := wire.NewReader(s.Rows)
 	for r.Len() > 0 {
@@ -41,12 +41,12 @@ func Pack(s merge.Span) ([]byte, error) {
 }
 
 // packBlock takes rows from r, and fails it if one does not belong in the run.
-func packBlock(packed []byte, run merge.Span, r *wire.Reader) []byte {
+func packBlock(packed []byte, run crdt.Span, r *wire.Reader) []byte {
 	b := newBlock(arith.NewEncoder(), run)
 	defer b.release()
 	for start := r.Len(); r.Len() > 0 && start-r.Len() < blockBytes && len(b.rows) < blockRows; {
 		var next row
-		next.key = merge.ReadRow(r, &next.Entry)
+		next.key = crdt.ReadRow(r, &next.Entry)
 		if r.Err() != nil || !b.fits(&next) || start-r.Len() > MaxBatchBytes {
 			r.Fail()
 			return nil
@@ -63,9 +63,9 @@ func packBlock(packed []byte, run merge.Span, r *wire.Reader) []byte {
 
 // Unpack is the inverse of [Pack], and gives the span an outline. It refuses more
 // than limit bytes of rows, or than [MaxRunBytes].
-func Unpack(packed string, limit int) (merge.Span, error) {
+func Unpack(packed string, limit int) (crdt.Span, error) {
 	r := wire.NewReader(packed)
-	format, run := r.Byte(), merge.ReadSpan(r)
+	format, run := r.Byte(), crdt.ReadSpan(r)
 	wellFormed := r.Done() == nil && format == RunVersion && run.From < run.To && limit >= 0
 	if r = wire.NewReader(run.Rows); !wellFormed {
 		r.Fail()
@@ -75,15 +75,15 @@ func Unpack(packed string, limit int) (merge.Span, error) {
 		u.block(r, min(min(limit, MaxRunBytes)-u.bytes, MaxBatchBytes))
 	}
 	if err := r.Err(); err != nil {
-		return merge.Span{}, fmt.Errorf("unpack a run: %w", err)
+		return crdt.Span{}, fmt.Errorf("unpack a run: %w", err)
 	}
-	run.Rows, run.Outline = strings.Join(u.blocks, ""), &merge.Outline{Packed: packed, Ends: u.ends, Needs: u.needs.Dots()}
+	run.Rows, run.Outline = strings.Join(u.blocks, ""), &crdt.Outline{Packed: packed, Ends: u.ends, Needs: u.needs.Dots()}
 	return run, nil
 }
 
 // unpacker gathers a run's rows and their outline, block by block.
 type unpacker struct {
-	run      merge.Span
+	run      crdt.Span
 	blocks   []string
 	bytes    int // in blocks
 	ends     []uint32
@@ -109,7 +109,7 @@ func (u *unpacker) block(r *wire.Reader, limit int) {
 	b.spelt, u.ends = b.spelt[:0], slices.Grow(u.ends, len(b.rows))
 	for i := 0; ok && i < len(b.rows); i++ {
 		next := &b.rows[i]
-		b.spelt = merge.AppendRow(b.spelt, next.key, &next.Entry)
+		b.spelt = crdt.AppendRow(b.spelt, next.key, &next.Entry)
 		u.outline(&next.Entry, len(b.spelt))
 		ok = b.fits(next) && len(b.spelt) <= limit
 	}
@@ -121,7 +121,7 @@ func (u *unpacker) block(r *wire.Reader, limit int) {
 }
 
 // outline notes a row that ends so far into its block.
-func (u *unpacker) outline(e *merge.Entry, end int) {
+func (u *unpacker) outline(e *crdt.Entry, end int) {
 	u.ends = append(u.ends, uint32(u.bytes+end))
 	for d := range e.Needs() {
 		if d.Writer != u.run.Writer && d != u.lastNeed {

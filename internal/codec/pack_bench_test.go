@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/clock"
-	"tideline/internal/codec/codectest"
-	"tideline/internal/merge"
-	"tideline/internal/wire"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/lab/codectest"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 
 // otherFleet makes a run that is nothing like the workloads: n documents with
 // one field each, written in no order.
-func otherFleet(n int, key, value func(r *rand.Rand) string) merge.Span {
+func otherFleet(n int, key, value func(r *rand.Rand) string) crdt.Span {
 	r := rand.New(rand.NewPCG(3, 3))
 	keys := make([]string, n)
 	for i := range keys {
@@ -30,12 +30,12 @@ func otherFleet(n int, key, value func(r *rand.Rand) string) merge.Span {
 	var rows []byte
 	for i, seq := range r.Perm(n) {
 		life := clock.Dot{Writer: clock.WriterID(1+r.IntN(20)) * importer, Seq: clock.Seq(r.IntN(1e6))}
-		rows = merge.AppendRow(rows, keys[i], &merge.Entry{
-			Life: life, Path: "\x00v", Kind: merge.Value, Value: value(r), Marks: []clock.Dot{life},
+		rows = crdt.AppendRow(rows, keys[i], &crdt.Entry{
+			Life: life, Path: "\x00v", Kind: crdt.Value, Value: value(r), Marks: []clock.Dot{life},
 			Writer: importer, Seq: clock.Seq(seq + 1), Time: startMillis + int64(1000*seq+r.IntN(1000)),
 		})
 	}
-	return merge.Span{Writer: importer, To: clock.Seq(n), Rows: string(rows)}
+	return crdt.Span{Writer: importer, To: clock.Seq(n), Rows: string(rows)}
 }
 
 func uuid(r *rand.Rand) string {
@@ -48,9 +48,9 @@ func date(r *rand.Rand) string {
 	return time.UnixMilli(startMillis + r.Int64N(1e9)).UTC().Format(`"2006-01-02T15:04:05Z"`)
 }
 
-func countRows(s merge.Span) (n int) {
+func countRows(s crdt.Span) (n int) {
 	for r := wire.NewReader(s.Rows); r.Len() > 0; n++ {
-		merge.ReadRow(r, new(merge.Entry))
+		crdt.ReadRow(r, new(crdt.Entry))
 	}
 	return n
 }
@@ -87,7 +87,7 @@ func BenchmarkPack(b *testing.B) {
 	b.Run("other/ten-rows", func(b *testing.B) { measurePack(b, otherFleet(10, orderKey, product)) })
 }
 
-func measurePack(b *testing.B, run merge.Span) (bytes int) {
+func measurePack(b *testing.B, run crdt.Span) (bytes int) {
 	var packed string
 	var packing time.Duration
 	for b.Loop() {

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/clock"
-	"tideline/internal/codec/codectest"
-	"tideline/internal/merge"
-	"tideline/internal/wire"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/lab/codectest"
 )
 
 // randomShape draws strings that mostly differ only in their digits, with every
@@ -27,19 +27,19 @@ func randomShape(r *rand.Rand) string {
 }
 
 // randomRun gives the rows of random spans to one writer.
-func randomRun(r *rand.Rand, rows int) merge.Span {
-	run := merge.Span{Writer: 2, From: clock.Seq(r.Uint64N(1000))}
+func randomRun(r *rand.Rand, rows int) crdt.Span {
+	run := crdt.Span{Writer: 2, From: clock.Seq(r.Uint64N(1000))}
 	run.To = pick(r, run.From+1, run.From+100_000, math.MaxUint64)
 	var b []byte
-	var e merge.Entry
+	var e crdt.Entry
 	for key := ""; rows > 0; {
 		for in := wire.NewReader(randomSpan(r, clock.Vector{}).Rows); in.Len() > 0; rows-- {
-			key = pick(r, key, merge.ReadRow(in, &e), randomShape(r))
+			key = pick(r, key, crdt.ReadRow(in, &e), randomShape(r))
 			e.Writer, e.Seq = run.Writer, pick(r, run.To, run.From+1, run.To-clock.Seq(r.Uint64N(uint64(run.To-run.From))))
 			e.Value, e.Tag = pick(r, e.Value, randomShape(r)), pick(r, e.Tag, uint64(e.Seq))
 			e.Life = pick(r, e.Life, e.Life, e.Dot())
 			e.Marks = pick(r, e.Marks, e.Marks, []clock.Dot{e.Life})
-			b = merge.AppendRow(b, key, &e)
+			b = crdt.AppendRow(b, key, &e)
 		}
 	}
 	run.Rows = string(b)
@@ -47,12 +47,12 @@ func randomRun(r *rand.Rand, rows int) merge.Span {
 }
 
 // cameBack reports whether got is the run, with the outline that reading its rows gives.
-func cameBack(got, run merge.Span, packed string) bool {
-	run.Outline = &merge.Outline{Packed: packed}
+func cameBack(got, run crdt.Span, packed string) bool {
+	run.Outline = &crdt.Outline{Packed: packed}
 	needs := clock.Vector{}
-	var e merge.Entry
+	var e crdt.Entry
 	for r := wire.NewReader(run.Rows); r.Len() > 0; {
-		merge.ReadRow(r, &e)
+		crdt.ReadRow(r, &e)
 		run.Outline.Ends = append(run.Outline.Ends, uint32(len(run.Rows)-r.Len()))
 		for d := range e.Needs() {
 			needs.Raise(d)
@@ -63,7 +63,7 @@ func cameBack(got, run merge.Span, packed string) bool {
 	return reflect.DeepEqual(got, run)
 }
 
-func packedSize(t *testing.T, run merge.Span) int {
+func packedSize(t *testing.T, run crdt.Span) int {
 	t.Helper()
 	packed := string(must(Pack(run)))
 	if got, err := Unpack(packed, len(run.Rows)); err != nil || !cameBack(got, run, packed) {
@@ -103,14 +103,14 @@ func TestUnpackRefusesWhatIsCutShort(t *testing.T) {
 
 func TestUnpackStopsAtItsLimit(t *testing.T) { // not parallel: it counts the process's allocations
 	var rows []byte
-	e := merge.Entry{Writer: 1, Seq: 1}
+	e := crdt.Entry{Writer: 1, Seq: 1}
 	for i := range 1000 {
 		e.Marks = append(e.Marks, clock.Dot{Writer: clock.WriterID(i)})
 	}
 	for range 400 {
-		rows = merge.AppendRow(rows, "k", &e)
+		rows = crdt.AppendRow(rows, "k", &e)
 	}
-	packed := string(must(Pack(merge.Span{Writer: 1, To: 1, Rows: string(rows)})))
+	packed := string(must(Pack(crdt.Span{Writer: 1, To: 1, Rows: string(rows)})))
 	runtime.GC() // twice empties the pools, so that this is the worst case every time
 	runtime.GC()
 	var before, after runtime.MemStats

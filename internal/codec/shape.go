@@ -3,7 +3,7 @@ package codec
 import (
 	"strconv"
 
-	"tideline/internal/arith"
+	"github.com/tidewater-freight/tideline/internal/codec/arith"
 )
 
 const (

@@ -14,42 +14,42 @@ import (
 	"testing"
 )
 
-// layers runs from the bottom up. A package may import only those in lower
-// layers, so no two in one layer can come to depend on each other.
+const module = "github.com/tidewater-freight/tideline/"
+
+// layers lists the folders from the bottom up. A package may import those in its
+// own folder and those in folders listed before it.
 var layers = []string{
-	"api wire host vfs token credential console history workload",
-	"arith clock client wal importer watch transport hosttest",
-	"epoch merge receipt loop httpapi swarm",
-	"agree codec codectest gate ledger overlay snapshot demo blackbox",
-	"mesh relay compact rejoin view",
-	"store roster",
-	"backup resp",
-	"front",
-	"replica",
-	"node sim metrics standin",
-	"bench nodetest",
-	"cli",
+	"api", "client",
+	"internal/base", "internal/crdt", "internal/codec", "internal/storage", "internal/protocol",
+	"internal/replica", "internal/daemon", "internal/server", "internal/dev", "internal/cli",
+	"cmd",
+	"lab", // last, so that no part of a depot's program can import it
 }
 
-// simulated packages run inside the simulator, which can replay a history only
+// simulated folders run inside the simulator, which can replay a history only
 // if time, chance and concurrency all reach them from outside.
-var simulated = strings.Fields(`agree arith backup clock codec compact epoch front gate ledger merge mesh overlay
-	receipt rejoin relay replica roster snapshot store view wal watch wire`)
+var simulated = strings.Fields("internal/base internal/crdt internal/codec internal/storage internal/protocol internal/replica")
 
-func layerOf(pkg string) int {
-	return slices.IndexFunc(layers, func(l string) bool { return slices.Contains(strings.Fields(l), pkg) })
+// realWorld are the packages in those folders whose job is to touch the real world.
+var realWorld = strings.Fields("internal/base/vfs internal/base/host internal/storage/importer")
+
+func within(pkg string) func(folder string) bool {
+	return func(folder string) bool { return pkg == folder || strings.HasPrefix(pkg, folder+"/") }
 }
 
-// each visits the files, other than tests, of the packages that make up a node.
+func layerOf(pkg string) int { return slices.IndexFunc(layers, within(pkg)) }
+
+// each visits the files, other than tests, of every package in a layer.
+// It names a package by its folder, such as internal/storage/wal.
 func each(t *testing.T, visit func(pkg, name string, file *ast.File)) {
-	for _, root := range []string{"../../api", "../../client", ".."} {
-		err := filepath.WalkDir(root, func(name string, _ fs.DirEntry, err error) error {
-			if err != nil || !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") || strings.Contains(name, "testdata") {
+	for _, root := range []string{"api", "client", "internal", "cmd", "lab"} {
+		err := filepath.WalkDir(filepath.Join("../..", root), func(name string, _ fs.DirEntry, err error) error {
+			if err != nil || !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") || strings.Contains(name, "testdata") || strings.Contains(name, "node_modules") {
 				return err
 			}
 			file, err := parser.ParseFile(token.NewFileSet(), name, nil, parser.ParseComments)
 			if err == nil {
-				visit(file.Name.Name, name, file)
+				visit(path.Dir(strings.TrimPrefix(filepath.ToSlash(name), "../../")), name, file)
 			}
 			return err
 		})
@@ -74,8 +74,9 @@ func TestImportsPointDown(t *testing.T) {
 			return
 		}
 		for _, p := range imports(file) {
-			if strings.HasPrefix(p, "tideline/") && layerOf(path.Base(p)) >= layerOf(pkg) {
-				t.Errorf("%s imports %s, which is not beneath it", name, p)
+			imported, ours := strings.CutPrefix(p, module)
+			if ours && layerOf(imported) > layerOf(pkg) {
+				t.Errorf("%s imports %s, which is in a higher layer", name, imported)
 			}
 		}
 	})
@@ -84,7 +85,7 @@ func TestImportsPointDown(t *testing.T) {
 func TestSimulatedCodeHasNoWorldOfItsOwn(t *testing.T) {
 	forbidden := strings.Fields("time.Now time.Since time.Sleep time.After time.AfterFunc time.NewTimer time.NewTicker net.Dial net.Listen")
 	each(t, func(pkg, name string, file *ast.File) {
-		if !slices.Contains(simulated, pkg) {
+		if !slices.ContainsFunc(simulated, within(pkg)) || slices.Contains(realWorld, pkg) {
 			return
 		}
 		if slices.Contains(imports(file), "os") {

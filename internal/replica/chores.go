@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"tideline/api"
-	"tideline/internal/epoch"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 const (

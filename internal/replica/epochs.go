@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"tideline/internal/epoch"
-	"tideline/internal/rejoin"
-	"tideline/internal/snapshot"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
 // epochs is the node's way to the newest epoch. However the node came by that

@@ -5,33 +5,33 @@ import (
 	"fmt"
 	"iter"
 
-	"tideline/internal/clock"
-	"tideline/internal/epoch"
-	"tideline/internal/importer"
-	"tideline/internal/merge"
-	"tideline/internal/roster"
-	"tideline/internal/store"
-	"tideline/internal/view"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/replica/roster"
+	"github.com/tidewater-freight/tideline/internal/storage/importer"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
 // Found starts a swarm on an empty disk, with the documents, which must come in
 // rising order of key. Genesis must be random: it tells this swarm from any other.
 func Found(ctx context.Context, cfg store.Config, genesis epoch.Hash, docs iter.Seq2[importer.Document, error]) (epoch.ID, error) {
 	founder, now, votes := clock.Dot{Writer: cfg.Writer, Seq: 1}, cfg.Wall().UnixMilli(), true
-	return store.Init(ctx, cfg, genesis, func(yield func(merge.Doc, error) bool) {
+	return store.Init(ctx, cfg, genesis, func(yield func(crdt.Doc, error) bool) {
 		create := func(key string, doc []byte) bool {
-			entries, err := merge.Create(doc, founder, now)
+			entries, err := crdt.Create(doc, founder, now)
 			if err != nil {
 				err = fmt.Errorf("import %q: %w", key, err)
 			}
-			return yield(merge.Doc{Key: key, Entries: entries}, err) && err == nil
+			return yield(crdt.Doc{Key: key, Entries: entries}, err) && err == nil
 		}
 		for d, err := range docs {
 			if err == nil {
 				err = store.CheckKey(d.Key)
 			}
 			if err != nil {
-				yield(merge.Doc{}, err)
+				yield(crdt.Doc{}, err)
 				return
 			}
 			if !create(d.Key, d.Doc) {

@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tideline/api"
-	"tideline/internal/clock"
-	"tideline/internal/epoch"
-	"tideline/internal/host"
-	"tideline/internal/mesh"
-	"tideline/internal/roster"
-	"tideline/internal/snapshot"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
+	"github.com/tidewater-freight/tideline/internal/replica/roster"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
 // announceEvery bounds how often a node corrects its own listing, so that two

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 
-	"tideline/internal/epoch"
-	"tideline/internal/merge"
-	"tideline/internal/roster"
-	"tideline/internal/snapshot"
-	"tideline/internal/store"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/replica/roster"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // When most voters are gone for good, no epoch can follow. The way out is a new
@@ -67,7 +67,7 @@ func (t Ticket) admits(m *snapshot.Manifest) error {
 // Refound makes a stopped node the founder of a new swarm, with all that it holds.
 // If it is interrupted, run it again.
 func Refound(ctx context.Context, cfg store.Config) (_ Ticket, err error) {
-	cfg.Applied = func([]merge.Span) {}
+	cfg.Applied = func([]crdt.Span) {}
 	s, err := store.Open(ctx, cfg)
 	if err != nil {
 		return Ticket{}, err

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"tideline/api"
-	"tideline/internal/mesh"
-	"tideline/internal/store"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // A store turns clients away while it lacks changes that they are owed: on an

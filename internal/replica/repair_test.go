@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/mesh"
-	"tideline/internal/vfs"
+	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
+	"github.com/tidewater-freight/tideline/lab/memfs"
 )
 
 func TestAnEmptyDiskWaitsToBeLevelWithANeighbourButNotForEveryBacklog(t *testing.T) {
@@ -21,7 +21,7 @@ func TestAnEmptyDiskWaitsToBeLevelWithANeighbourButNotForEveryBacklog(t *testing
 	}
 	awaitCurrent(s[:3]...)
 	empty.node.Crash()
-	empty.disk = vfs.NewMem(2)
+	empty.disk = memfs.New(2)
 	returner.busyFor = time.Hour // so its run never comes
 	a.world.Heal()
 	empty.start()
@@ -51,7 +51,7 @@ func TestEmptyDisksDoNotServeForBeingLevelWithEachOther(t *testing.T) {
 	}
 	a.world.Run(time.Minute)
 	for _, d := range empty {
-		d.disk = vfs.NewMem(2)
+		d.disk = memfs.New(2)
 		d.start()
 	}
 	a.await("one has an epoch", func() bool { return empty[0].manifest != nil || empty[1].manifest != nil })
@@ -90,7 +90,7 @@ func TestAnEmptyDiskThatAnEpochOvertakesServesStaleAndKeepsItsWrites(t *testing.
 	}
 	a.increment("before")
 	empty.node.Crash()
-	empty.disk = vfs.NewMem(2)
+	empty.disk = memfs.New(2)
 	const late = 30 * time.Second
 	returner.busyFor = late
 	a.world.Heal()
@@ -130,7 +130,7 @@ func TestAnEmptyDiskDoesNotServeForBeingLevelOnAnEpochThatHasPassed(t *testing.T
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	a, laggard, empty := s[0], s[3], s[4]
 	empty.node.Crash()
-	empty.disk = vfs.NewMem(2)
+	empty.disk = memfs.New(2)
 	empty.start()
 	empty.await("it has an epoch", func() bool { return empty.manifest != nil })
 	a.world.Isolate(empty.node)

@@ -28,16 +28,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tideline/internal/compact"
-	"tideline/internal/epoch"
-	"tideline/internal/front"
-	"tideline/internal/host"
-	"tideline/internal/mesh"
-	"tideline/internal/rejoin"
-	"tideline/internal/relay"
-	"tideline/internal/snapshot"
-	"tideline/internal/store"
-	"tideline/internal/watch"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/protocol/compact"
+	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
+	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
+	"github.com/tidewater-freight/tideline/internal/protocol/relay"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/replica/watch"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // Config describes a node.

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"tideline/api"
-	"tideline/internal/clock"
-	"tideline/internal/epoch"
-	"tideline/internal/host"
-	"tideline/internal/snapshot"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
 func TestThoseInTouchFoldAndTheOneAwayFetches(t *testing.T) {

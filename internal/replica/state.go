@@ -3,10 +3,10 @@ package replica
 import (
 	"errors"
 
-	"tideline/api"
-	"tideline/internal/mesh"
-	"tideline/internal/store"
-	"tideline/internal/view"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
 // updateState decides what the node is, and tells clients and peers.

@@ -8,13 +8,13 @@ import (
 	"strings"
 	"time"
 
-	"tideline/api"
-	"tideline/internal/clock"
-	"tideline/internal/compact"
-	"tideline/internal/rejoin"
-	"tideline/internal/relay"
-	"tideline/internal/store"
-	"tideline/internal/view"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/protocol/compact"
+	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
+	"github.com/tidewater-freight/tideline/internal/protocol/relay"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
 // Status is the node's account of itself.

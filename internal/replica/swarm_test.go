@@ -8,15 +8,15 @@ import (
 	"testing"
 	"time"
 
-	"tideline/api"
-	"tideline/internal/clock"
-	"tideline/internal/epoch"
-	"tideline/internal/host/hosttest"
-	"tideline/internal/importer"
-	"tideline/internal/overlay"
-	"tideline/internal/relay"
-	"tideline/internal/store"
-	"tideline/internal/vfs"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/protocol/relay"
+	"github.com/tidewater-freight/tideline/internal/storage/importer"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/lab/memfs"
+	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
 // These tests pin down single decisions. Package sim holds whole swarms to the promises.
@@ -24,9 +24,9 @@ import (
 type depot struct {
 	*Replica
 	t     *testing.T
-	world *hosttest.World
-	node  *hosttest.Node
-	disk  *vfs.Mem
+	world *simnet.World
+	node  *simnet.Node
+	disk  *memfs.FS
 	// busyFor holds up every job that gives way to clients.
 	busyFor      time.Duration
 	compactEvery time.Duration
@@ -36,7 +36,7 @@ type depot struct {
 
 // core is a depot's host.
 type core struct {
-	*hosttest.Node
+	*simnet.Node
 	d *depot
 }
 
@@ -50,10 +50,10 @@ func (c core) Go(work func(context.Context), done func()) {
 
 // newSwarm returns depots that are all current, and all voters.
 func newSwarm(t *testing.T, names ...string) []*depot {
-	world := hosttest.NewWorld(1, hosttest.Config{Path: hosttest.LEO})
+	world := simnet.NewWorld(1, simnet.Config{Path: simnet.LEO})
 	var swarm []*depot
 	for _, name := range names {
-		swarm = append(swarm, &depot{t: t, world: world, node: world.AddNode(name, name+":7300"), disk: vfs.NewMem(1)})
+		swarm = append(swarm, &depot{t: t, world: world, node: world.AddNode(name, name+":7300"), disk: memfs.New(1)})
 	}
 	founder := swarm[0]
 	_, err := Found(t.Context(), founder.storeConfig(), epoch.Hash{1}, func(func(importer.Document, error) bool) {})

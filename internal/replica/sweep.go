@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tideline/internal/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 const sweepEvery = 30 * time.Second

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"tideline/api"
-	"tideline/internal/clock"
-	"tideline/internal/gate"
-	"tideline/internal/merge"
-	"tideline/internal/store"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/causal"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // syncStore is the store as the relay sees it. Clients write without waiting for
@@ -22,7 +22,7 @@ type syncStore struct {
 	published clock.Seq
 	building  func() bool // a fetched snapshot
 	// gate has what the relay has received, and the store cannot show yet.
-	gate    gate.Gate
+	gate    causal.Gate
 	ungated bool
 	// awaited is nil, or the only writers that a crowded gate has room for.
 	awaited map[clock.WriterID]bool
@@ -47,7 +47,7 @@ const (
 )
 
 // Apply implements [relay.Store].
-func (s *syncStore) Apply(spans []merge.Span) error {
+func (s *syncStore) Apply(spans []crdt.Span) error {
 	if s.ungated {
 		return s.Store.Apply(spans)
 	}
@@ -64,7 +64,7 @@ func (s *syncStore) BusyForRuns() bool { return s.building() || s.Store.BusyForR
 
 // Runs implements [relay.Store]. The relay offers its neighbours what waits in the
 // gate, so that must be served too, or each hop would add a wait of its own.
-func (s *syncStore) Runs(ctx context.Context, after []clock.Dot) ([]merge.Span, error) {
+func (s *syncStore) Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error) {
 	runs, err := s.Store.Runs(ctx, after)
 	if err != nil {
 		return nil, err
@@ -73,7 +73,7 @@ func (s *syncStore) Runs(ctx context.Context, after []clock.Dot) ([]merge.Span, 
 	defer s.gateMu.Unlock()
 	for _, d := range after {
 		next, waiting := s.gate.Next(d)
-		if waiting && !slices.ContainsFunc(runs, func(run merge.Span) bool { return run.Writer == d.Writer }) {
+		if waiting && !slices.ContainsFunc(runs, func(run crdt.Span) bool { return run.Writer == d.Writer }) {
 			runs = append(runs, next)
 		}
 	}
@@ -136,8 +136,8 @@ func (r *Replica) releaseWaiting() {
 	held, release := r.store.Held()
 	defer release()
 	r.sync.gateMu.Lock()
-	prospect := gate.Prospect{Offered: r.relay.Offered, Patience: r.gatePatience(), Shown: r.relay.Shown}
-	err := r.sync.gate.Release(held, r.sync.gateTime, prospect, func(spans []merge.Span) error {
+	prospect := causal.Prospect{Offered: r.relay.Offered, Patience: r.gatePatience(), Shown: r.relay.Shown}
+	err := r.sync.gate.Release(held, r.sync.gateTime, prospect, func(spans []crdt.Span) error {
 		r.relay.NoteShown()
 		return r.store.ApplyTogether(spans)
 	})
@@ -153,7 +153,7 @@ func (r *Replica) gatePatience() time.Duration {
 	if r.relay.CaughtUp() && r.host.Now().Sub(r.sync.behindSince) >= longRejoin {
 		return latePatience
 	}
-	return gate.Patience
+	return causal.Patience
 }
 
 // synced reports whether the relay has caught up, and the store shows all that it
@@ -172,7 +172,7 @@ func (r *Replica) synced() bool {
 // resync has the relay start again from what the store really holds.
 func (r *Replica) resync() {
 	r.sync.gateMu.Lock()
-	r.sync.gate = gate.Gate{MaxBytes: r.cfg.GateBytes}
+	r.sync.gate = causal.Gate{MaxBytes: r.cfg.GateBytes}
 	r.sync.gateMu.Unlock()
 	r.publishOwn()
 	r.relay.Reset()

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"tideline/api"
-	"tideline/internal/clock"
-	"tideline/internal/host/hosttest"
-	"tideline/internal/merge"
-	"tideline/internal/overlay"
-	"tideline/internal/rejoin"
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
 // They may lie for hours, long after the tail has dropped them, and every node that starts asks for them.
@@ -25,10 +25,10 @@ func TestManyDormantChangesDoNotKeepARestartedNodeStale(t *testing.T) {
 
 	const editor, changes = 7, 10_000
 	birth := clock.Dot{Writer: 8, Seq: 1}
-	var edits []merge.Span
+	var edits []crdt.Span
 	for n := range clock.Seq(changes) {
-		e := merge.Entry{Life: birth, Path: merge.Path("").Member("f"), Kind: merge.Value, Writer: editor, Seq: n + 1, Value: "1"}
-		edits = append(edits, merge.Span{Writer: editor, From: n, To: n + 1, Rows: string(merge.AppendRow(nil, "k", &e))})
+		e := crdt.Entry{Life: birth, Path: crdt.Path("").Member("f"), Kind: crdt.Value, Writer: editor, Seq: n + 1, Value: "1"}
+		edits = append(edits, crdt.Span{Writer: editor, From: n, To: n + 1, Rows: string(crdt.AppendRow(nil, "k", &e))})
 	}
 	must(t, a.sync.Apply(edits))
 	a.relay.Publish(edits)
@@ -36,14 +36,14 @@ func TestManyDormantChangesDoNotKeepARestartedNodeStale(t *testing.T) {
 	if !b.world.RunUntil(b.synced, time.Minute) {
 		t.Fatal("b is still catching up")
 	}
-	must(t, a.Feed([]merge.Span{{Writer: birth.Writer, To: birth.Seq}}))
+	must(t, a.Feed([]crdt.Span{{Writer: birth.Writer, To: birth.Seq}}))
 	b.await("it shows them", func() bool { return b.store.Seq(editor) == changes })
 	if got, want := b.entries("k"), a.entries("k"); len(got) != 1 || !reflect.DeepEqual(got, want) {
 		t.Errorf("b has %+v, and a has %+v", got, want)
 	}
 }
 
-func (d *depot) entries(key string) []merge.Entry {
+func (d *depot) entries(key string) []crdt.Entry {
 	v, err := d.store.RawView()
 	must(d.t, err)
 	defer v.Close()
@@ -55,8 +55,8 @@ func (d *depot) entries(key string) []merge.Entry {
 func TestAFellowsBacklogWaitsForTheBuilder(t *testing.T) {
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	a, d, e := s[0], s[3], s[4]
-	stayed := []*hosttest.Node{a.node, s[1].node, s[2].node}
-	a.world.Partition(stayed, []*hosttest.Node{d.node}, []*hosttest.Node{e.node})
+	stayed := []*simnet.Node{a.node, s[1].node, s[2].node}
+	a.world.Partition(stayed, []*simnet.Node{d.node}, []*simnet.Node{e.node})
 	const backlog = 10_000
 	for range backlog {
 		d.increment("backlog")
@@ -68,7 +68,7 @@ func TestAFellowsBacklogWaitsForTheBuilder(t *testing.T) {
 	}
 
 	a.world.Heal()
-	a.world.Partition(append(stayed, e.node), []*hosttest.Node{d.node})
+	a.world.Partition(append(stayed, e.node), []*simnet.Node{d.node})
 	e.await("it has sources", func() bool { return e.rejoin.Progress().Phase == rejoin.Fetching })
 	e.busyFor = 25 * time.Second
 	e.await("it has only the building left", e.rejoin.Building)
@@ -76,7 +76,7 @@ func TestAFellowsBacklogWaitsForTheBuilder(t *testing.T) {
 		t.Error("upkeep does not wait for the builder")
 	}
 	a.world.Heal()
-	a.world.Cut(stayed, []*hosttest.Node{d.node})
+	a.world.Cut(stayed, []*simnet.Node{d.node})
 	e.await("it is offered the backlog", func() bool { return e.relay.Offered(d.sync.self) })
 	e.await("it swaps", func() bool {
 		if e.epoch != a.epoch && e.store.Seq(d.sync.self) >= backlog {

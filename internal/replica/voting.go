@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"tideline/internal/clock"
-	"tideline/internal/compact"
-	"tideline/internal/epoch"
-	"tideline/internal/roster"
-	"tideline/internal/snapshot"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/protocol/compact"
+	"github.com/tidewater-freight/tideline/internal/replica/roster"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
 // Compact asks for a new epoch that holds all that this node does.

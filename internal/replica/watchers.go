@@ -5,13 +5,13 @@ import (
 	"iter"
 	"slices"
 
-	"tideline/internal/merge"
-	"tideline/internal/roster"
-	"tideline/internal/wire"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/replica/roster"
 )
 
 // applied hears from the store, on any goroutine, of every span that has become visible.
-func (r *Replica) applied(spans []merge.Span) {
+func (r *Replica) applied(spans []crdt.Span) {
 	if slices.ContainsFunc(spans, roster.Touches) {
 		r.members.changed.Store(true)
 	}
@@ -26,14 +26,14 @@ func (r *Replica) applied(spans []merge.Span) {
 }
 
 // keysOf yields the clients' keys that spans change, some perhaps more than once.
-func keysOf(spans []merge.Span) iter.Seq[string] {
+func keysOf(spans []crdt.Span) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		var e merge.Entry
+		var e crdt.Entry
 		for _, span := range spans {
 			last := ""
 			for r := wire.NewReader(span.Rows); r.Len() > 0; {
-				key := merge.ReadRow(r, &e)
-				if key != last && key < merge.SystemPrefix && !yield(key) {
+				key := crdt.ReadRow(r, &e)
+				if key != last && key < crdt.SystemPrefix && !yield(key) {
 					return
 				}
 				last = key

@@ -17,7 +17,7 @@ import (
 	"strconv"
 	"time"
 
-	"tideline/internal/swarm"
+	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
 // patience bounds the start, and each command.

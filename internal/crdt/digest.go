@@ -1,0 +1,85 @@
+package crdt
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// Digest sums a hash of every value, conflict and quarantined value in a store.
+// Being a sum, it follows a change without reading what the change left alone.
+type Digest [2]uint64
+
+// Add returns the digest of both contents together.
+func (d Digest) Add(o Digest) Digest { return Digest{d[0] + o[0], d[1] + o[1]} }
+
+func (d Digest) String() string { return fmt.Sprintf("%016x%016x", d[0], d[1]) }
+
+// DigestChange is what to add to a digest when a document goes from one state
+// to another. Load fetches a far value; one that both states share is not needed.
+func DigestChange(key string, before, after *State, load func(far uint32) (string, error)) (Digest, error) {
+	if strings.HasPrefix(key, SystemPrefix) {
+		return Digest{}, nil
+	}
+	const add, subtract = 1, ^uint64(0)
+	d := digester{load: load}
+	scope := wire.AppendString(make([]byte, 0, 256), key)
+	old, now := before.leaves, after.leaves
+	for len(old) > 0 || len(now) > 0 {
+		switch {
+		case len(old) > 0 && len(now) > 0 && old[0].sameFact(&now[0]):
+			old, now = old[1:], now[1:]
+		case len(now) == 0 || len(old) > 0 && old[0].path <= now[0].path:
+			d.leaf(subtract, scope, &old[0])
+			old = old[1:]
+		default:
+			d.leaf(add, scope, &now[0])
+			now = now[1:]
+		}
+	}
+	d.frame(subtract, scope, before)
+	d.frame(add, scope, after)
+	return d.sum, d.err
+}
+
+func (l *leaf) sameFact(o *leaf) bool {
+	return l.beaten == o.beaten && l.far == o.far && l.path == o.path && l.text == o.text
+}
+
+type digester struct {
+	sum  Digest
+	load func(far uint32) (string, error)
+	err  error
+}
+
+func (d *digester) fact(sign uint64, fact []byte) {
+	h := xxh3.Hash128(fact)
+	d.sum = d.sum.Add(Digest{sign * h.Hi, sign * h.Lo})
+}
+
+func (d *digester) leaf(sign uint64, scope []byte, l *leaf) {
+	text := l.text
+	if l.far != 0 && text == "" && d.err == nil {
+		text, d.err = d.load(l.far)
+	}
+	d.fact(sign, append(wire.AppendString(wire.AppendBool(scope, l.beaten), string(l.path)), text...))
+}
+
+// frame digests all but the document's own leaves: that it exists, and its quarantine.
+func (d *digester) frame(sign uint64, scope []byte, s *State) {
+	if s.Exists() {
+		d.fact(sign, scope)
+	}
+	for _, h := range s.Quarantine() {
+		const quarantined = 2 // where a leaf has 0 or 1
+		held := wire.AppendUint64(h.Life.Append(append(scope, quarantined)), uint64(h.Writer))
+		held = append(held, byte(h.Reason))
+		d.fact(sign, held)
+		for i := range h.leaves {
+			d.leaf(sign, held, &h.leaves[i])
+		}
+	}
+}

@@ -1,0 +1,179 @@
+package crdt
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// Limits on one edit.
+const (
+	MaxDocBytes = 1 << 20
+	MaxDepth    = 64
+	// maxPathBytes bounds the paths of all an edit's fields together. Every
+	// entry spells out its path, so a long name over many members would
+	// otherwise turn one mebibyte into gigabytes.
+	maxPathBytes = 32 << 20
+)
+
+// Why an edit may be refused.
+var (
+	ErrBadDocument = errors.New("bad document")
+	ErrTooLarge    = errors.New("document too large")
+	ErrNotCounter  = errors.New("not a counter")
+	ErrOverflow    = errors.New("counter would pass 64 bits")
+)
+
+// Op is a kind of edit.
+type Op uint8
+
+// The edits. Patch follows RFC 7396, and Increment is nested like it.
+const (
+	Put Op = iota
+	Patch
+	Increment
+	Delete
+)
+
+// Edit is a checked request to change one document.
+type Edit struct {
+	op     Op
+	fields []field
+	// Claim makes a put or patch exclusive: of concurrent claims, one stands.
+	// The caller has checked the condition itself.
+	Claim bool
+}
+
+// field is one member of an edit's body.
+type field struct {
+	name    string
+	form    form // formAbsent removes, and formCount increments
+	text    string
+	added   amount
+	members []field // in name order
+}
+
+// ParseEdit checks an edit's body, which a Delete does not have.
+func ParseEdit(op Op, body []byte) (Edit, error) {
+	if op == Delete {
+		return Edit{op: op}, nil
+	}
+	var compact bytes.Buffer
+	if err := json.Compact(&compact, body); err != nil {
+		return Edit{}, fmt.Errorf("%w: %w", ErrBadDocument, err)
+	}
+	switch text := compact.Bytes(); {
+	case len(text) > MaxDocBytes:
+		return Edit{}, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrTooLarge, len(text), MaxDocBytes)
+	case text[0] != '{':
+		return Edit{}, fmt.Errorf("%w: it must be a JSON object", ErrBadDocument)
+	case !utf8.Valid(text):
+		return Edit{}, fmt.Errorf("%w: it must be UTF-8", ErrBadDocument)
+	}
+	p := parser{op: op, rest: compact.String()}
+	fields, err := p.object(1, 0)
+	return Edit{op: op, fields: fields}, err
+}
+
+// parser splits compact JSON, which is known to be valid, into fields. Unlike
+// a general decoder it keeps the text of arrays and scalars as they were sent.
+type parser struct {
+	op        Op
+	rest      string
+	pathBytes int
+}
+
+var errTooDeep = fmt.Errorf("%w: nested more than %d levels deep", ErrBadDocument, MaxDepth)
+
+func (p *parser) object(depth, pathBytes int) ([]field, error) {
+	if depth > MaxDepth {
+		return nil, errTooDeep
+	}
+	var fields []field
+	for p.rest = p.rest[1:]; p.rest[0] != '}'; p.rest = strings.TrimPrefix(p.rest, ",") {
+		f, err := p.member(depth, pathBytes)
+		if err != nil {
+			return nil, err
+		}
+		fields = append(fields, f)
+	}
+	p.rest = p.rest[1:]
+	// Of members with one name the last counts, as in most JSON readers.
+	slices.Reverse(fields)
+	slices.SortStableFunc(fields, func(a, b field) int { return strings.Compare(a.name, b.name) })
+	return slices.CompactFunc(fields, func(a, b field) bool { return a.name == b.name }), nil
+}
+
+func (p *parser) member(depth, pathBytes int) (f field, err error) {
+	n := stringLen(p.rest)
+	f.name = p.rest[1 : n-1]
+	if strings.Contains(f.name, `\`) {
+		quoted := []byte(p.rest[:n])
+		if err := json.Unmarshal(quoted, &f.name); err != nil {
+			return f, fmt.Errorf("%w: %w", ErrBadDocument, err)
+		}
+		if wire.AlteredByJSON(f.name, quoted) {
+			return f, fmt.Errorf("%w: the name %.80s has half of a surrogate pair", ErrBadDocument, quoted)
+		}
+	}
+	p.rest = p.rest[n+1:]
+	pathBytes += 1 + len(f.name)
+	if p.pathBytes += pathBytes; p.pathBytes > maxPathBytes {
+		return f, fmt.Errorf("%w: the full paths of its fields pass %d bytes", ErrTooLarge, maxPathBytes)
+	}
+	if p.rest[0] == '{' {
+		f.form = formObject
+		f.members, err = p.object(depth+1, pathBytes)
+		return f, err
+	}
+	if f.text, err = p.value(depth); err != nil {
+		return f, err
+	}
+	if p.op == Patch && f.text == "null" {
+		f.form = formAbsent
+	} else if p.op == Increment {
+		n, ok := integer(f.text)
+		if !ok {
+			return f, fmt.Errorf("%w: the increment of %q must be a 64-bit integer", ErrBadDocument, f.name)
+		}
+		f.form, f.added = formCount, oneIncrement(n)
+	}
+	return f, nil
+}
+
+// value takes an array or scalar whole.
+func (p *parser) value(depth int) (string, error) {
+	for i, open := 0, 0; ; i++ {
+		switch c := p.rest[i]; {
+		case c == '"':
+			i += stringLen(p.rest[i:]) - 1
+		case c == '[' || c == '{':
+			if open++; depth+open > MaxDepth {
+				return "", errTooDeep
+			}
+		case open == 0 && (c == ',' || c == '}'):
+			text := p.rest[:i]
+			p.rest = p.rest[i:]
+			return text, nil
+		case c == ']' || c == '}':
+			open--
+		}
+	}
+}
+
+// stringLen is the length of the JSON string that s starts with, quotes included.
+func stringLen(s string) int {
+	i := 1
+	for ; s[i] != '"'; i++ {
+		if s[i] == '\\' {
+			i++
+		}
+	}
+	return i + 1
+}

@@ -1,0 +1,38 @@
+package crdt
+
+import "strings"
+
+// Path names a field. Each member name follows a zero byte, with bytes 0 and 1
+// escaped, so that in byte order an object is directly followed by its members.
+// The empty path is the document itself.
+type Path string
+
+var (
+	escapeName    = strings.NewReplacer("\x00", "\x01\x01", "\x01", "\x01\x02")
+	unescapeName  = strings.NewReplacer("\x01\x01", "\x00", "\x01\x02", "\x01")
+	escapePointer = strings.NewReplacer("~", "~0", "/", "~1", "\x00", "/", "\x01\x01", "\x00", "\x01\x02", "\x01")
+)
+
+// Member is the path of one of p's members.
+func (p Path) Member(name string) Path { return p + "\x00" + Path(escapeName.Replace(name)) }
+
+// Pointer is the path as an RFC 6901 JSON pointer.
+func (p Path) Pointer() string { return escapePointer.Replace(string(p)) }
+
+// within reports whether p is q, or lies beneath it.
+func (p Path) within(q Path) bool {
+	return strings.HasPrefix(string(p), string(q)) && (len(p) == len(q) || p[len(q)] == 0)
+}
+
+// toward is the member of p that leads to q, which must lie beneath p.
+func (p Path) toward(q Path) Path {
+	if i := strings.IndexByte(string(q[len(p)+1:]), 0); i >= 0 {
+		return q[:len(p)+1+i]
+	}
+	return q
+}
+
+// name is the last member name in p.
+func (p Path) name() string {
+	return unescapeName.Replace(string(p[strings.LastIndexByte(string(p), 0)+1:]))
+}

@@ -1,0 +1,133 @@
+package crdt
+
+import (
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// Span is the net effect of one writer's changes From+1 through To, and the
+// unit that is logged, sent and applied: all of it shows, or none.
+//
+// One edit is a span of one change, and a batch has a change for each edit. A
+// run, made for a peer that is far behind, covers any number. Anyone whose
+// clock for Writer is at least From can apply it.
+type Span struct {
+	Writer   clock.WriterID
+	From, To clock.Seq
+	// Rows is a sequence of [AppendRow]. Invariant: every entry is Writer's,
+	// with From < Seq <= To. It may be empty.
+	Rows string
+	// Outline is nil, unless the span came as a packed run. It is no part of the
+	// span's encoding.
+	Outline *Outline
+}
+
+// Outline is what unpacking a run found out, so that nobody need read all its rows
+// again. Invariant: the rows are well formed, and keep the span's invariant.
+type Outline struct {
+	Packed string      // the run as it came
+	Ends   []uint32    // where each row ends
+	Needs  []clock.Dot // the last that the rows need of each other writer, in order
+}
+
+// Append adds the span's plain encoding to b.
+func (s Span) Append(b []byte) []byte {
+	b = clock.Dot{Writer: s.Writer, Seq: s.From}.Append(b)
+	return wire.AppendString(wire.AppendUvarint(b, uint64(s.To-s.From)), s.Rows)
+}
+
+// ReadSpan is the inverse of [Span.Append]. It does not look inside the rows.
+func ReadSpan(r *wire.Reader) Span {
+	from := clock.ReadDot(r)
+	return Span{Writer: from.Writer, From: from.Seq, To: from.Seq + clock.Seq(r.Uvarint()), Rows: r.Text()}
+}
+
+// An entry's first byte is its kind and these flags.
+const (
+	kindMask    = 0x0f
+	flagGuarded = 0x10
+	flagTag     = 0x20
+	flagMarks   = 0x40
+	flagOwnLife = 0x80 // the life's writer is the entry's
+)
+
+// AppendRow adds a key and one of its entries to b.
+func AppendRow(b []byte, key string, e *Entry) []byte {
+	return AppendEntry(wire.AppendString(b, key), e)
+}
+
+// ReadRow is the inverse of [AppendRow].
+func ReadRow(r *wire.Reader, e *Entry) (key string) {
+	key = r.Text()
+	ReadEntry(r, e)
+	return key
+}
+
+// AppendEntry adds an entry's plain encoding to b.
+func AppendEntry(b []byte, e *Entry) []byte {
+	at := len(b)
+	b = e.Dot().Append(append(b, byte(e.Kind)))
+	if e.Life.Writer == e.Writer {
+		b[at] |= flagOwnLife
+		b = wire.AppendUvarint(b, uint64(e.Life.Seq))
+	} else {
+		b = e.Life.Append(b)
+	}
+	b = wire.AppendString(b, string(e.Path))
+	b = wire.AppendString(wire.AppendVarint(b, e.Time), e.Value)
+	if e.Guarded {
+		b[at] |= flagGuarded
+	}
+	if e.Tag != 0 {
+		b[at] |= flagTag
+		b = wire.AppendUvarint(b, e.Tag)
+	}
+	if len(e.Marks) > 0 {
+		b[at] |= flagMarks
+		b = clock.AppendDots(b, e.Marks)
+	}
+	return b
+}
+
+// ReadEntry is the inverse of [AppendEntry]. Strings share the reader's memory.
+func ReadEntry(r *wire.Reader, e *Entry) {
+	head := r.Byte()
+	dot := clock.ReadDot(r)
+	*e = Entry{Kind: Kind(head & kindMask), Guarded: head&flagGuarded != 0, Writer: dot.Writer, Seq: dot.Seq}
+	if head&flagOwnLife != 0 {
+		e.Life = clock.Dot{Writer: e.Writer, Seq: clock.Seq(r.Uvarint())}
+	} else {
+		e.Life = clock.ReadDot(r)
+	}
+	e.Path, e.Time, e.Value = Path(r.Text()), r.Varint(), r.Text()
+	if head&flagTag != 0 {
+		e.Tag = r.Uvarint()
+	}
+	if head&flagMarks != 0 {
+		e.Marks = clock.ReadDots(r)
+	}
+	if !e.WellFormed() {
+		r.Fail()
+	}
+}
+
+// PeekDot returns the change that wrote an encoded entry, and reads no further.
+func PeekDot(entry string) clock.Dot {
+	r := wire.NewReader(entry)
+	r.Byte()
+	return clock.ReadDot(r)
+}
+
+// WellFormed reports whether the entry keeps the invariants that merging
+// relies on. Every decoder of bytes from outside must check it.
+func (e *Entry) WellFormed() bool {
+	for i := 1; i < len(e.Marks); i++ {
+		if e.Marks[i-1].Writer >= e.Marks[i].Writer {
+			return false
+		}
+	}
+	if e.Kind < Value {
+		return e.Path == ""
+	}
+	return e.Kind < Kinds && e.Path != "" && e.Path[0] == 0
+}

@@ -1,0 +1,581 @@
+package crdt
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// Each story is a row of the README's table, or a bug that was once here. A line is a
+// replica's number and what it does; "heal => x" syncs all and expects x.
+var stories = map[string]string{
+	"creations merge": `
+		1 put {"a":1,"set":{"x":true}}
+		2 put {"a":2,"set":{"y":true}}
+		heal => conflict /a=1; {"a":2,"set":{"x":true,"y":true}}
+		1 patch {"a":3}
+		heal => {"a":3,"set":{"x":true,"y":true}}`,
+	"a removal takes only what it saw": `
+		1 put {"a":1,"b":1}
+		heal
+		2 patch {"a":2}
+		1 put {}
+		heal => {"a":2}`,
+	"an object stays when its members are removed from two sides": `
+		1 put {"set":{"x":1,"y":1}}
+		heal
+		1 patch {"set":{"x":null}}
+		2 patch {"set":{"y":null}}
+		heal => {"set":{}}`,
+	"a scalar against an edit inside the object": `
+		1 put {"a":{"x":1}}
+		heal
+		2 patch {"a":{"y":2}}
+		1 patch {"a":5}
+		heal => conflict /a/y=2; {"a":5}`,
+	"quarantine holds the increment that the delete missed, not the total": `
+		2 increment {"n":100}
+		heal
+		1 delete
+		1 compact
+		1 compact
+		2 increment {"n":1}
+		heal => deleted 2 {"n":1}
+		1 retry
+		2 retry
+		heal => {"n":1}`,
+	"a retry repeated epochs later takes effect once": `
+		1 put {}
+		heal
+		1 delete
+		2 increment {"n":7}
+		heal
+		1 retry
+		1 compact
+		1 compact
+		2 retry
+		heal => {"n":7}`,
+	"an empty claim is quarantined too": `
+		1 claim-put {}
+		2 claim-put {}
+		heal => lost-claim 2 {}; {}
+		1 discard
+		heal => {}`,
+	"a committed claim beats an earlier one": `
+		2 claim-put {"by":2}
+		1 claim-put {"by":1}
+		1 compact
+		heal => lost-claim 2 {"by":2}; {"by":1}`,
+	"a loser stands if the winner let go unawares": `
+		1 claim-put {"by":1}
+		2 claim-put {"by":2}
+		1 delete
+		heal => {"by":2}`,
+	"a losing patch loses whole, and stays lost": `
+		1 put {"note":"old"}
+		heal
+		1 claim-patch {"by":1}
+		2 claim-patch {"by":2,"note":"new"}
+		heal => lost-claim 2 {"by":2,"note":"new"}; {"by":1,"note":"old"}
+		1 patch {"by":null}
+		heal => lost-claim 2 {"by":2,"note":"new"}; {"note":"old"}`,
+	"a holder renews past a rival": `
+		1 put {}
+		heal
+		1 claim-patch {"by":1}
+		2 claim-patch {"by":2}
+		1 claim-patch {"by":11}
+		heal => lost-claim 2 {"by":2}; {"by":11}`,
+	"a late discard does not empty a final claim": `
+		2 claim-put {"by":2}
+		1 increment {"n":6}
+		2 hears 1
+		1 compact
+		2 discard
+		heal => lost-claim 2 {"by":2}; {"n":6}`,
+	"a forgotten loser keeps its reason": `
+		1 claim-put {}
+		2 claim-put {}
+		1 hears 2
+		1 discard
+		1 compact
+		2 patch {"late":1}
+		heal => lost-claim 2 {"late":1}; {}`,
+	"a late verdict does not change why a forgotten life ended": `
+		2 claim-put {}
+		1 claim-put {}
+		3 hears 1
+		2 hears 1
+		2 patch {"saw":"it-lose"}
+		1 compact
+		1 delete
+		1 compact
+		3 patch {"late":1}
+		heal => deleted 3 {"late":1}; {"saw":"it-lose"}`,
+	"discarding an orphan does not delete its document": `
+		1 put {"a":1}
+		2 hears 1
+		2 patch {"b":2}
+		3 overhears 2
+		3 discard
+		3 compact
+		heal => {"a":1}`,
+	"an empty orphan can be discarded": `
+		1 put {"a":1}
+		heal
+		1 delete
+		2 hears 1
+		2 put {}
+		3 overhears 2
+		3 shows orphaned 2 {}; {"a":1}
+		3 discard
+		3 compact
+		3 shows {"a":1}
+		heal => {}`,
+	"a retry that is itself orphaned, and retried, counts once": `
+		1 put {}
+		heal
+		1 delete
+		3 increment {"n":7}
+		2 hears 1
+		2 hears 3
+		2 retry
+		3 overhears 2
+		3 shows orphaned 2 {"n":7}
+		3 retry
+		heal => {"n":7}`,
+	"a void retry's increments are not taken by the next": `
+		1 put {}
+		heal
+		1 delete
+		2 increment {"n":1}
+		3 increment {"n":100}
+		1 hears 2
+		1 retry
+		2 increment {"n":10}
+		2 overhears 3
+		2 trails 1
+		2 retry
+		2 retry
+		heal => deleted 2 {"n":10}; {"n":101}`,
+	"orphans that are pooled while two depots retry them count once": `
+		1 put {}
+		2 hears 1
+		3 hears 1
+		2 increment {"n":1}
+		3 increment {"n":10}
+		4 overhears 2
+		5 overhears 3
+		4 retry
+		5 retry
+		1 hears 2
+		1 hears 3
+		1 pools
+		heal => {"n":11}`,
+	"a retried orphan is not pooled, so a late set cannot hide that it was taken": `
+		1 put {}
+		2 hears 1
+		3 hears 1
+		2 increment {"n":1}
+		3 increment {"n":10}
+		3 increment {"n":100}
+		1 hears 3
+		3 put {}
+		4 overhears 2
+		4 retry
+		1 hears 2
+		1 hears 4
+		1 pools
+		heal => {"n":1}`,
+	"increments that are pooled while two depots retry them after a delete stay in quarantine": `
+		1 put {}
+		heal
+		4 delete
+		5 hears 4
+		2 increment {"n":1}
+		3 increment {"n":10}
+		4 hears 2
+		5 hears 3
+		4 retry
+		5 retry
+		1 hears 2
+		1 hears 3
+		1 pools
+		heal => deleted 0 {"n":11}; {}
+		1 retry
+		heal => {"n":11}`,
+	"an epoch that lacks the delete leaves a lone tally in its writer's entry": `
+		1 put {}
+		heal
+		2 delete
+		3 increment {"n":1}
+		3 patch {"a":1}
+		2 hears 3
+		2 shows deleted 3 {"a":1,"n":1}
+		1 hears 3
+		1 pools
+		heal => deleted 3 {"a":1,"n":1}`,
+	"an epoch that lacks the delete pools two tallies, though they were listed by writer": `
+		1 put {}
+		heal
+		2 delete
+		3 increment {"n":1}
+		4 increment {"n":10}
+		2 hears 3
+		2 hears 4
+		2 shows deleted 3 {"n":1}; deleted 4 {"n":10}
+		1 hears 3
+		1 hears 4
+		1 pools
+		heal => deleted 0 {"n":11}`,
+	"a discarded tally does not lend the pool its time": `
+		1 put {}
+		heal
+		2 delete
+		3 increment {"n":1}
+		4 increment {"n":10}
+		1 hears 3
+		1 hears 4
+		1 pools
+		5 increment {"n":100}
+		heal => deleted 0 {"n":11}; deleted 5 {"n":100}
+		1 discard last
+		1 keeps-times
+		heal => deleted 0 {"n":11}`,
+	"two writers' entries, discarded at once and then pooled, both stay gone": `
+		1 put {}
+		heal
+		2 delete
+		3 increment {"n":1}
+		4 increment {"n":10}
+		5 increment {"n":100}
+		1 hears 3
+		1 hears 4
+		1 hears 5
+		3 hears 2
+		4 hears 2
+		3 discard
+		4 discard
+		1 pools
+		heal => deleted 0 {"n":100}`,
+	"the pool and a writer's entry, discarded at once and then pooled together, both stay gone": poolBesideTwoTallies + `
+		3 discard
+		4 discard last
+		1 pools
+		heal => deleted 0 {"n":1000}`,
+	"discards that each land in a fold of their own both hold": poolBesideTwoTallies + `
+		3 discard
+		4 discard last
+		1 pools
+		4 adopts
+		4 compact
+		3 adopts
+		3 compact
+		heal => deleted 0 {"n":1000}`,
+	"a tally that is discarded and folded does not come back with a late discard of the pool": poolBesideTwoTallies + `
+		3 discard
+		4 discard last
+		4 pools
+		heal => deleted 3 {"n":1000}`,
+	"a discard of the pool cannot tell whether it took what an older epoch's discard named": poolBesideTwoTallies + `
+		4 discard last
+		1 pools-only 3
+		3 adopts
+		3 discard
+		1 pools
+		heal => deleted 0 {"n":100}`,
+	"orphans that are discarded at once stay gone when their birth comes, and they are pooled": `
+		1 put {}
+		2 hears 1
+		3 hears 1
+		2 increment {"n":1}
+		3 increment {"n":10}
+		4 overhears 2
+		5 overhears 3
+		4 discard
+		5 discard
+		1 increment {"n":100}
+		1 hears 3
+		1 hears 4
+		1 pools
+		heal => {"n":100}`,
+	"a reading that a discard only repeats does not come into force by being pooled": `
+		1 put {}
+		2 hears 1
+		3 hears 1
+		2 increment {"n":1}
+		3 increment {"n":10}
+		5 overhears 2
+		5 discard
+		4 overhears 2
+		4 overhears 3
+		4 overhears 5
+		4 discard
+		1 hears 2
+		1 hears 3
+		1 overhears 4
+		1 pools
+		1 shows {"n":1}
+		heal => {}`,
+	"a late retry does not copy a final claim's increments": `
+		2 claim-put {}
+		1 increment {"n":6}
+		2 hears 1
+		1 compact
+		2 retry
+		heal => lost-claim 2 {}; {"n":6}`,
+	"a retry of a void retry's increments is void": `
+		1 put {}
+		heal
+		1 delete
+		3 increment {"n":7}
+		2 hears 1
+		2 hears 3
+		1 hears 3
+		1 retry
+		2 retry
+		3 overhears 2
+		3 retry
+		heal => {"n":7}`,
+	"a discard does not take what a void retry had copied": `
+		1 put {}
+		heal
+		1 delete
+		3 increment {"n":1}
+		1 hears 3
+		1 retry
+		3 increment {"n":10}
+		2 hears 3
+		2 trails 1
+		2 retry
+		3 increment {"n":100}
+		2 hears 3
+		2 discard
+		heal => deleted 3 {"n":110}; {"n":1}`,
+	"sums keep their digits past 64 bits": `
+		1 increment {"n":9223372036854775807}
+		2 increment {"n":9223372036854775807}
+		heal => {"n":18446744073709551614}`,
+}
+
+// poolBesideTwoTallies leaves 3 and 4 on one epoch, with a delete that 1 has yet to hear of.
+const poolBesideTwoTallies = `
+		1 put {}
+		heal
+		3 increment {"n":1}
+		4 increment {"n":10}
+		1 hears 3
+		1 hears 4
+		1 pools
+		2 delete
+		3 adopts
+		4 adopts
+		3 increment {"n":1000}
+		4 increment {"n":100}
+		1 hears 3
+		1 hears 4
+		2 adopts
+		3 hears 2
+		4 hears 3
+		4 shows deleted 0 {"n":11}; deleted 3 {"n":1000}; deleted 4 {"n":100}`
+
+// pool compacts as if every writer had since incremented something else.
+func (s *swarm) pool(r *replica) {
+	s.compact(r)
+	for _, other := range s.replicas {
+		s.newest.eras[other.writer] = s.newest.number
+	}
+	s.compact(r)
+}
+
+func TestStories(t *testing.T) {
+	ops := map[string]Op{"put": Put, "patch": Patch, "increment": Increment, "delete": Delete}
+	for name, story := range stories {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 1, 5)
+			for line := range strings.Lines(strings.TrimSpace(story)) {
+				words := append(strings.Fields(line), "", "")
+				if words[0] == "heal" {
+					_, want, check := strings.Cut(strings.TrimSpace(line), "=> ")
+					if got := describe(s.heal()); check && got != want {
+						t.Fatalf("got  %s\nwant %s", got, want)
+					}
+					continue
+				}
+				r := s.replicas[words[0][0]-'1']
+				switch verb, claim := strings.CutPrefix(words[1], "claim-"); verb {
+				case "compact":
+					s.compact(r)
+				case "pools":
+					s.pool(r)
+				case "pools-only": // as if that writer alone had moved on
+					s.compact(r)
+					s.newest.eras[clock.WriterID(words[2][0]-'0')] = s.newest.number
+					s.compact(r)
+				case "adopts":
+					r.adopt(s.newest)
+				case "keeps-times": // of its quarantine entries, as it pools
+					before := r.state().Quarantine()
+					if s.pool(r); !slices.EqualFunc(before, r.state().Quarantine(), func(a, b Held) bool { return a.Time == b.Time }) {
+						t.Fatalf("%+v became %+v", before, r.state().Quarantine())
+					}
+				case "hears":
+					s.sync(s.replicas[words[2][0]-'1'], r)
+				case "overhears": // that replica's own changes, and not what they build on
+					from := s.replicas[words[2][0]-'1']
+					s.send(from, r, from.writer, true)
+				case "trails": // only the next of that replica's own changes
+					next := clock.Dot{Writer: clock.WriterID(words[2][0] - '0')}
+					next.Seq = r.clock[next.Writer] + 1
+					r.receive(next, s.changes[next])
+				case "shows":
+					if _, want, _ := strings.Cut(strings.TrimSpace(line), "shows "); describe(r.state()) != want {
+						t.Fatalf("got  %s\nwant %s", describe(r.state()), want)
+					}
+				case "retry", "discard":
+					state, by := r.state(), s.author(r)
+					settle := map[string]func(*Held, Author) []Entry{"retry": state.Retry, "discard": state.Discard}[verb]
+					held := state.Quarantine()
+					if words[2] == "last" {
+						held = held[len(held)-1:]
+					}
+					s.commit(r, by, settle(&held[0], by))
+				default:
+					if _, err := s.write(r, ops[verb], words[2], claim); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestTalliesDoNotPileUp(t *testing.T) {
+	s := newSwarm(t, 1, 4)
+	s.must(s.replicas[0], Put, `{}`)
+	for range 50 {
+		s.heal()
+		for _, r := range s.replicas {
+			s.must(r, Increment, `{"n":1}`)
+		}
+		s.heal()
+		s.compact(s.replicas[0])
+	}
+	if got := s.heal(); string(got.JSON()) != `{"n":200}` || len(got.entries) > 2+2*len(s.replicas) {
+		t.Errorf("%s takes %d entries", got.JSON(), len(got.entries))
+	}
+}
+
+func TestADeletedDocumentIsForgotten(t *testing.T) {
+	s := newSwarm(t, 1, 1)
+	r := s.replicas[0]
+	s.must(r, Increment, `{"n":1}`)
+	s.must(r, Delete, ``)
+	s.compact(r)
+	if !r.state().Unsettled() {
+		t.Fatal("a tally that may still grow was not kept for a later fold")
+	}
+	s.newest.eras[r.writer]++ // it has gone on to increment something else
+	if s.compact(r); len(s.newest.entries) > 0 {
+		t.Errorf("left behind: %+v", s.newest.entries)
+	}
+}
+
+func TestAHotFieldNamesNobodyUntilItIsQuiet(t *testing.T) {
+	s := newSwarm(t, 1, 40)
+	first := s.replicas[0]
+	s.must(first, Put, `{}`)
+	s.heal()
+	for i, r := range s.replicas {
+		s.now = 1_000_000
+		s.must(r, Patch, fmt.Sprintf(`{"f":%d}`, i))
+	}
+	s.heal()
+	s.now = 1_000_000
+	if by := s.must(first, Patch, `{"f":"hot"}`); len(s.changes[by.Dot][0].Marks) > 0 || string(first.state().JSON()) != `{"f":"hot"}` {
+		t.Errorf("wrote %+v, and shows %s", s.changes[by.Dot], first.state().JSON())
+	}
+	s.must(first, Patch, `{"f":"quiet"}`)
+	if got := describe(s.heal()); got != `{"f":"quiet"}` {
+		t.Error(got)
+	}
+}
+
+func TestEditsAreChecked(t *testing.T) {
+	nest := func(n int) string { return strings.Repeat(`{"a":`, n) + "1" + strings.Repeat("}", n) }
+	wide := `{"` + strings.Repeat("x", 500_000) + `":{`
+	for i := range 100 {
+		wide += fmt.Sprintf(`"%d":0,`, i)
+	}
+	for body, want := range map[string]error{
+		nest(MaxDepth): nil, nest(MaxDepth + 1): ErrBadDocument,
+		`{"a":` + strings.Repeat("[", MaxDepth) + strings.Repeat("]", MaxDepth) + `}`: ErrBadDocument,
+		`[]`: ErrBadDocument, ``: ErrBadDocument, "{\"\xff\":1}": ErrBadDocument, `{} {}`: ErrBadDocument,
+		`{"\ud800":1,"\ud801":2}`: ErrBadDocument, `{"\ud83d\ude00":"\ud800","\ufffd":2}`: nil,
+		`{"a":"` + strings.Repeat("x", MaxDocBytes) + `"}`: ErrTooLarge, wide + `"":0}}`: ErrTooLarge,
+	} {
+		if _, err := ParseEdit(Put, []byte(body)); !errors.Is(err, want) {
+			t.Errorf("%.40s: got %v, want %v", body, err, want)
+		}
+	}
+	s := newSwarm(t, 1, 1)
+	s.must(s.replicas[0], Put, `{"n":`+strconv.Itoa(math.MaxInt64)+`,"x":1.0}`)
+	for body, want := range map[string]error{`{"n":1}`: ErrOverflow, `{"x":1}`: ErrNotCounter, `{"x":{"y":1}}`: ErrNotCounter} {
+		if _, err := s.write(s.replicas[0], Increment, body, false); !errors.Is(err, want) {
+			t.Errorf("%s: got %v, want %v", body, err, want)
+		}
+	}
+}
+
+func FuzzPut(f *testing.F) {
+	f.Add(`{"a\u0000/~":{"":[1,{"x":"]"}],"b":1.50e+3},"\u0001":null,"q\"":"\\"}`)
+	f.Fuzz(func(t *testing.T, body string) {
+		entries, err := Create([]byte(body), clock.Dot{Writer: 1, Seq: 1}, 0)
+		if err != nil {
+			return
+		}
+		got := Resolve(entries, clock.Vector{1: 1}).JSON()
+		if fmt.Sprint(decodeExactly(t, string(got))) != fmt.Sprint(decodeExactly(t, body)) {
+			t.Errorf("put %s, and got %s", body, got)
+		}
+	})
+}
+
+// FuzzEntries feeds whatever decodes to everything that interprets entries.
+func FuzzEntries(f *testing.F) {
+	s := newSwarm(&testing.T{}, 3, 3)
+	for range 40 {
+		r := s.anyone()
+		op, body, claim := s.randomEdit(true)
+		_, _ = s.write(r, op, body, claim) // some increments are refused
+		s.sync(s.anyone(), r)
+		var b []byte
+		for i := range r.overlay {
+			b = AppendEntry(b, &r.overlay[i])
+		}
+		f.Add(b)
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var entries []Entry
+		for r := wire.NewReader(string(b)); r.Len() > 0; {
+			var e Entry
+			if ReadEntry(r, &e); r.Err() == nil {
+				entries = append(entries, e)
+			}
+		}
+		known := clock.Vector{1: 9, 2: 9}
+		state := Resolve(Squash(entries), known)
+		describe(state)
+		describe(Resolve(Fold(state.entries, known, Eras{1: 2}), known))
+		for _, h := range state.Quarantine() {
+			state.Retry(&h, Author{Dot: clock.Dot{Writer: 1, Seq: 10}})
+		}
+	})
+}

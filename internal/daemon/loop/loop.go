@@ -1,0 +1,207 @@
+// Package loop is the real [host.Host]: one goroutine that feeds a handler with
+// ticks, network events and the results of background work.
+//
+// The methods of [host.Host] may be called only on the loop, or before
+// [Loop.Run]. Other goroutines come in through [Loop.Do] and [Loop.Post].
+package loop
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/daemon/transport"
+)
+
+const (
+	// eventsPerTurn bounds how long the network can keep a tick or a call waiting.
+	eventsPerTurn = 16
+	// maxCalls is how many calls may wait for the loop. More block their callers.
+	maxCalls = 256
+)
+
+// ErrStopped means that the loop has ended.
+var ErrStopped = errors.New("the node is stopping")
+
+// Loop drives a [host.Handler].
+type Loop struct {
+	net   *transport.Transport
+	rand  *rand.Rand
+	calls chan func()
+
+	ctx     context.Context // of jobs; ends with Run
+	stop    context.CancelFunc
+	running bool
+	early   []func() // jobs asked for before Run, which would have no owner yet
+	jobs    sync.WaitGroup
+}
+
+var _ host.Host = (*Loop)(nil)
+
+// New makes a loop over t. The caller closes t once Run has returned.
+func New(t *transport.Transport) *Loop {
+	l := &Loop{
+		net:   t,
+		rand:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		calls: make(chan func(), maxCalls),
+	}
+	l.ctx, l.stop = context.WithCancel(context.Background())
+	return l
+}
+
+// Run drives h until ctx ends, then cancels the jobs and waits for them. Their
+// done functions are not called. A Loop runs once.
+func (l *Loop) Run(ctx context.Context, h host.Handler) {
+	defer l.jobs.Wait()
+	defer l.stop()
+	l.running = true
+	for _, job := range l.early {
+		l.jobs.Go(job)
+	}
+	l.early = nil
+
+	ticker := time.NewTicker(host.TickEvery)
+	defer ticker.Stop()
+	h.Tick()
+	for {
+		l.net.Flush()
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			h.Tick()
+		case call := <-l.calls:
+			call()
+		case <-l.net.Ready():
+			l.dispatch(h)
+		}
+	}
+}
+
+func (l *Loop) dispatch(h host.Handler) {
+	for range eventsPerTurn {
+		event, ok := l.net.Next()
+		if !ok {
+			return
+		}
+		switch event.Kind {
+		case transport.Up:
+			h.LinkUp(event.Link, *event.Peer)
+		case transport.Received:
+			h.Receive(event.Link, event.Frame)
+		case transport.Down:
+			h.LinkDown(event.Link)
+		}
+	}
+}
+
+// Post queues f for the loop, and waits only if the queue is full. One
+// goroutine's calls run in order; those still queued at the end never run.
+// It must not be called on the loop.
+func (l *Loop) Post(ctx context.Context, f func()) error {
+	if l.ctx.Err() != nil {
+		return ErrStopped
+	}
+	select {
+	case l.calls <- f:
+		return nil
+	case <-l.ctx.Done():
+		return ErrStopped
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Do runs f on the loop and waits for it. After an error f has not run and never
+// will, so f may write to the caller's variables. It must not be called on the loop.
+func (l *Loop) Do(ctx context.Context, f func()) error {
+	var once sync.Once // won by the loop, or by the caller giving up
+	done := make(chan struct{})
+	err := l.Post(ctx, func() {
+		once.Do(func() {
+			f()
+			close(done)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	var cause error
+	select {
+	case <-done:
+	case <-l.ctx.Done():
+		cause = ErrStopped
+	case <-ctx.Done():
+		cause = ctx.Err()
+	}
+	once.Do(func() { err = cause })
+	return err
+}
+
+// Go implements [host.Host].
+func (l *Loop) Go(work func(context.Context), done func()) {
+	l.GoUrgently(func(ctx context.Context) { awaitInBackground(func() { work(ctx) }) }, done)
+}
+
+// GoUrgently implements [host.Host].
+func (l *Loop) GoUrgently(work func(context.Context), done func()) {
+	job := func() {
+		work(l.ctx)
+		if done != nil {
+			_ = l.Post(context.Background(), done) // fails only once nobody is left to tell
+		}
+	}
+	if l.running {
+		l.jobs.Go(job)
+	} else {
+		l.early = append(l.early, job)
+	}
+}
+
+// asides bounds the jobs that requests can start at once. Each may take a thread
+// for good, and Go ends a program that has ten thousand.
+var asides = make(chan struct{}, 4)
+
+// Aside runs f as a background job, for any goroutine, and waits for it. If many
+// are running it waits its turn, for as long as ctx allows.
+func Aside[T any](ctx context.Context, f func(context.Context) (T, error)) (result T, err error) {
+	select {
+	case asides <- struct{}{}:
+		defer func() { <-asides }()
+		awaitInBackground(func() { result, err = f(ctx) })
+		return result, err
+	case <-ctx.Done():
+		return result, ctx.Err()
+	}
+}
+
+func awaitInBackground(f func()) {
+	done := make(chan struct{})
+	inBackground(func() {
+		defer close(done)
+		f()
+	})
+	<-done
+}
+
+// Now implements [host.Host]. Differences use Go's monotonic clock, so setting
+// the wall clock does not disturb them.
+func (l *Loop) Now() time.Time { return time.Now() }
+
+// Rand implements [host.Host].
+func (l *Loop) Rand() *rand.Rand { return l.rand }
+
+// Dial implements [host.Host].
+func (l *Loop) Dial(addr string, class host.Class) host.Link { return l.net.Dial(addr, class) }
+
+// Send implements [host.Host].
+func (l *Loop) Send(link host.Link, frame host.Frame) { l.net.Send(link, frame) }
+
+// Queued implements [host.Host].
+func (l *Loop) Queued(link host.Link) int { return l.net.Queued(link) }
+
+// Close implements [host.Host].
+func (l *Loop) Close(link host.Link) { l.net.CloseLink(link) }

@@ -1,0 +1,130 @@
+package loop
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/daemon/credential"
+	"github.com/tidewater-freight/tideline/internal/daemon/transport"
+)
+
+// echo answers on the links that it accepts, and hangs up on an answer.
+type echo struct {
+	*Loop
+	addr    string
+	halt    func() // ends the loop and waits for it
+	dialled host.Link
+	ticks   int
+	seen    chan string
+}
+
+func (e *echo) Tick() { e.ticks++ }
+
+func (e *echo) LinkUp(link host.Link, peer host.Peer) {
+	e.seen <- "up " + peer.Name
+	if peer.Dialled {
+		e.dialled = link
+		e.Send(link, host.Frame{Topic: host.TopicMesh, Body: []byte("one")})
+		e.Send(link, host.Frame{Topic: host.TopicMesh, Body: []byte("two")})
+	}
+}
+
+func (e *echo) LinkDown(host.Link) { e.seen <- "down" }
+
+func (e *echo) Receive(link host.Link, f host.Frame) {
+	e.seen <- string(f.Body)
+	if link == e.dialled {
+		e.Close(link)
+	} else {
+		e.Send(link, f)
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func start(t *testing.T, before func(*Loop), names ...string) (nodes []*echo) {
+	dir := t.TempDir()
+	check(t, errors.Join(credential.NewSwarm(dir), credential.Enroll(dir, names...)))
+	for _, name := range names {
+		c, err := credential.Load(filepath.Join(dir, name+".pem"))
+		check(t, err)
+		net, err := transport.Listen(transport.Config{Credential: c, Listen: "127.0.0.1:0"})
+		check(t, err)
+		ctx, cancel := context.WithCancel(t.Context())
+		ended := make(chan struct{})
+		e := &echo{Loop: New(net), addr: net.Addr(), seen: make(chan string, 16), halt: func() { cancel(); <-ended }}
+		before(e.Loop)
+		go func() {
+			defer close(ended)
+			e.Run(ctx, e)
+		}()
+		t.Cleanup(func() { e.halt(); check(t, net.Close()) })
+		nodes = append(nodes, e)
+	}
+	return nodes
+}
+
+func nothing(*Loop) {}
+
+func TestNoFrameFollowsClose(t *testing.T) {
+	nodes := start(t, nothing, "a", "b")
+	a, b := nodes[0], nodes[1]
+	check(t, a.Do(t.Context(), func() { a.Dial(b.addr, host.Live) }))
+	for e, want := range map[*echo][]string{a: {"up b", "one", "down"}, b: {"up a", "one", "two", "down"}} {
+		var got []string
+		for range want {
+			got = append(got, <-e.seen)
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("saw %q, want %q", got, want)
+		}
+	}
+}
+
+func TestJobsRunBesideTheLoopAndEndWithIt(t *testing.T) {
+	ended, early := false, make(chan struct{})
+	a := start(t, func(l *Loop) {
+		l.Go(func(ctx context.Context) { <-ctx.Done(); ended = true }, func() { t.Error("done ran after the end") })
+		l.Go(func(context.Context) {}, func() { close(early) })
+	}, "a")[0]
+	<-early
+	for ticks := 0; ticks < 2; {
+		check(t, a.Do(t.Context(), func() { ticks = a.ticks }))
+	}
+	if a.halt(); !ended {
+		t.Error("Run did not wait for its job")
+	}
+	if err := a.Do(t.Context(), func() { t.Error("ran after the end") }); !errors.Is(err, ErrStopped) {
+		t.Errorf("Do after the end gave %v", err)
+	}
+}
+
+func TestACallGivenUpNeverRuns(t *testing.T) {
+	a := start(t, nothing, "a")[0]
+	ctx, cancel := context.WithCancel(t.Context())
+	blocked, release := make(chan struct{}), make(chan struct{})
+	check(t, a.Post(ctx, func() {
+		close(blocked)
+		for len(a.calls) == 0 {
+			runtime.Gosched()
+		}
+		cancel()
+		<-release
+	}))
+	<-blocked
+	if err := a.Do(ctx, func() { t.Error("it ran") }); !errors.Is(err, context.Canceled) {
+		t.Errorf("Do gave %v", err)
+	}
+	close(release)
+	check(t, a.Do(t.Context(), func() {}))
+}

@@ -1,0 +1,143 @@
+package node_test
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/node"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+func TestABackupUnderWritesAndSwapsIsOneMoment(t *testing.T) {
+	a := newSwarm(t, 1)[0]
+	var acknowledged atomic.Int64
+	var done atomic.Bool
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer done.Store(true)
+	repeat := func(f func() error) {
+		load.Go(func() {
+			for !done.Load() {
+				if err := f(); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	pair := []api.Edit{{Op: api.Increment, Key: "from", Doc: []byte(`{"n":1}`)}, {Op: api.Increment, Key: "to", Doc: []byte(`{"n":1}`)}}
+	move := func() error {
+		_, err := a.Write(t.Context(), pair, "")
+		acknowledged.Add(1)
+		return err
+	}
+	must(t, move())
+	repeat(move)
+	repeat(move)
+	repeat(func() error { _, err := a.Compact(t.Context()); return err })
+
+	for round := 0; (round < 10 || a.status().Epoch.Number < 6) && !t.Failed(); round++ {
+		owed := acknowledged.Load()
+		// Under another authority the copy cannot top itself up from the original.
+		restored := enroll(t, newAuthority(t), "b").restore(a.backup()).start()
+		from, _, err := restored.Get(t.Context(), "from")
+		must(t, err)
+		var count struct{ N int64 }
+		if must(t, json.Unmarshal(from.Doc, &count)); count.N < owed {
+			t.Errorf("the backup has %d of the %d writes acknowledged before it", count.N, owed)
+		}
+		restored.has("to", string(from.Doc))
+		restored.stop()
+	}
+}
+
+func TestWritesThatOnlyABackupHoldsReachTheSwarm(t *testing.T) {
+	s := newSwarm(t, 3)
+	a, b, c := s[0], s[1], s[2]
+	a.write(api.Put, "dock", `{}`)
+	converge(s...)
+	a.stop()
+	b.stop()
+	c.write(api.Increment, "crane", `{"moves":1}`)
+	c.write(api.Patch, "dock", `{"ship":"Ada"}`)
+	saved := c.backup()
+	c.stop()
+	c.cfg.DataDir = t.TempDir() // the disk is lost
+
+	a.start().write(api.Delete, "dock", "")
+	b.start().write(api.Increment, "crane", `{"moves":10}`)
+	vouch(a, b)
+	compact(a, b)
+	compact(a, b)
+
+	// The same backup starts two depots, and its writes still count once.
+	again := *saved
+	d := a.recruit("d").restore(&again).start()
+	c.restore(saved).start().write(api.Increment, "crane", `{"moves":100}`)
+	converge(a, b, c, d)
+	a.has("crane", `{"moves":111}`)
+	if held := a.has("dock", "").Quarantined; len(held) != 1 {
+		t.Errorf("the quarantine has %v", held)
+	}
+}
+
+func TestASeededDepotFetchesOnlyTheDifference(t *testing.T) {
+	t.Parallel()
+	var lines strings.Builder
+	for i := range 4000 {
+		fmt.Fprintf(&lines, `{"key":"box/%d","doc":{"seal":"%s"}}`+"\n", i, rand.Text()+rand.Text()+rand.Text())
+	}
+	a := enroll(t, newAuthority(t), "a").found(lines.String())
+	drive := a.backup()
+	for i := range 20 {
+		a.write(api.Patch, fmt.Sprint("box/", 200*i), `{"open":true}`)
+	}
+	compact(a)
+	seeded, empty := a.recruit("b").restore(drive).start(), a.recruit("c").start()
+	converge(a, seeded, empty)
+	fetched := func(d *depot) int64 {
+		stats, _, err := d.Stats(t.Context())
+		must(t, err)
+		return stats.Rejoin.FetchedBytes
+	}
+	t.Logf("fetched: seeded %d bytes, empty %d", fetched(seeded), fetched(empty))
+	if fetched(seeded) == 0 || fetched(seeded) > fetched(empty)/20 {
+		t.Error("the seeded depot fetched more than the difference")
+	}
+}
+
+// The advice that comes with ErrNoAnchor must work.
+func TestAPeersAnchorSavesAFolderThatLostItsOwn(t *testing.T) {
+	a := newSwarm(t, 1)[0]
+	b := a.recruit("b")
+	b.cfg.NoVote = true
+	converge(a, b.start())
+	a.stop()
+	b.write(api.Put, "in a table", `{}`)
+	b.stop()
+	b.start().write(api.Put, "in the log", `{}`)
+	b.stop()
+	a.start().write(api.Put, "later", `{}`)
+	compact(a)
+
+	anchor := filepath.Join(b.cfg.DataDir, "anchor")
+	must(t, errors.Join(os.Remove(anchor), os.Remove(anchor+".copy")))
+	if _, err := node.Start(b.cfg); !errors.Is(err, store.ErrNoAnchor) {
+		t.Fatalf("starting without an anchor gave %v", err)
+	}
+	text, err := os.ReadFile(filepath.Join(a.cfg.DataDir, "anchor"))
+	must(t, errors.Join(err, os.WriteFile(anchor, text, 0o600)))
+	converge(a, b.start())
+	for _, key := range []string{"in a table", "in the log", "later"} {
+		a.has(key, `{}`)
+	}
+}

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"io"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/daemon/credential"
+	"github.com/tidewater-freight/tideline/internal/replica"
+	"github.com/tidewater-freight/tideline/internal/storage/importer"
+)
+
+// InitConfig describes the start of a swarm.
+type InitConfig struct {
+	DataDir, CredentialFile string
+	// Import has one {"key", "doc"} a line, in any order. It may be nil.
+	Import io.Reader
+}
+
+// Init writes a swarm's first epoch to an empty data folder.
+func Init(ctx context.Context, cfg InitConfig) (epoch.ID, error) {
+	cred, err := credential.Load(cfg.CredentialFile)
+	if err != nil {
+		return epoch.ID{}, err
+	}
+	disk, unlock, err := vfs.OS(cfg.DataDir)
+	if err != nil {
+		return epoch.ID{}, err
+	}
+	defer unlock.Close()
+	if cfg.Import == nil {
+		cfg.Import = strings.NewReader("")
+	}
+	var genesis epoch.Hash
+	rand.Read(genesis[:])
+	return replica.Found(ctx, storeConfig(disk, cred.Name(), nil), genesis, importer.Sorted(ctx, disk, cfg.Import))
+}

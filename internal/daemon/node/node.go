@@ -1,0 +1,168 @@
+// Package node runs a replica on a real disk, a real network and a real clock.
+// It is wiring: it starts things, stops them, and decides nothing.
+//
+// Every function here locks the data folder for as long as it uses it. The
+// caller must close a [Node] that it started.
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/daemon/credential"
+	"github.com/tidewater-freight/tideline/internal/daemon/loop"
+	"github.com/tidewater-freight/tideline/internal/daemon/transport"
+	"github.com/tidewater-freight/tideline/internal/replica"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/replica/watch"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// Config describes a node.
+type Config struct {
+	DataDir, CredentialFile string
+	// Listen is where peers connect, and Advertise what they should dial, if different.
+	Listen, Advertise string
+	// Seeds are other nodes' addresses. Any one that is live is enough.
+	Seeds []string
+	// CompactEvery is the time between epochs. Zero compacts only on request.
+	CompactEvery time.Duration
+	// The link's capacity. Zero means unknown.
+	UplinkBytesPerSec, DownlinkBytesPerSec int64
+	NoVote                                 bool
+	// Follow, if set, is the refounded swarm that the node is in, or must cross to.
+	Follow replica.Ticket
+	Log    *slog.Logger
+}
+
+// Node is a running replica. It is safe for concurrent use.
+type Node struct {
+	*front.Front
+
+	replica   *replica.Replica
+	loop      *loop.Loop
+	transport *transport.Transport
+	unlock    io.Closer
+	stop      context.CancelFunc
+	stopped   chan struct{}
+}
+
+// Start recovers the node from its data folder, and sets it going.
+func Start(cfg Config) (*Node, error) {
+	cred, err := credential.Load(cfg.CredentialFile)
+	if err != nil {
+		return nil, err
+	}
+	disk, unlock, err := vfs.OS(cfg.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	sc := storeConfig(disk, cred.Name(), cfg.Log)
+	n := &Node{unlock: unlock, stopped: make(chan struct{})}
+	n.transport, err = transport.Listen(transport.Config{
+		Credential: cred, Listen: cfg.Listen, Log: sc.Log,
+		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
+	})
+	if err != nil {
+		return nil, errors.Join(err, unlock.Close())
+	}
+	n.loop = loop.New(n.transport)
+	n.replica, err = replica.Open(context.Background(), n.loop, replica.Config{
+		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow,
+		CompactEvery: cfg.CompactEvery, Hub: watch.NewHub(),
+		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
+	})
+	if err != nil {
+		return nil, errors.Join(err, n.transport.Close(), unlock.Close())
+	}
+	n.Front = n.replica.Front()
+
+	var ctx context.Context
+	ctx, n.stop = context.WithCancel(context.Background())
+	go func() {
+		defer close(n.stopped)
+		n.loop.Run(ctx, n.replica)
+	}()
+	return n, nil
+}
+
+// storeConfig draws the writer that the node is known by until it stops.
+func storeConfig(disk vfs.FS, name string, log *slog.Logger) store.Config {
+	var b [8]byte
+	rand.Read(b[:])
+	writer := clock.WriterID(max(binary.LittleEndian.Uint64(b[:]), 1))
+	return store.Config{FS: disk, Name: name, Writer: writer, Now: time.Now, Wall: time.Now, Log: cmp.Or(log, slog.Default())}
+}
+
+// Close stops the node. Clients' requests must have ended.
+func (n *Node) Close() error {
+	n.stop()
+	<-n.stopped
+	return errors.Join(n.transport.Close(), n.replica.Close(), n.unlock.Close())
+}
+
+func (n *Node) onLoop(ctx context.Context, f func()) error {
+	if err := n.loop.Do(ctx, f); err != nil {
+		return api.Errorf(api.CodeUnavailable, "%v", err)
+	}
+	return nil
+}
+
+// Status is the node's account of itself.
+func (n *Node) Status(ctx context.Context, fullClock bool) (s api.Status, err error) {
+	err = n.onLoop(ctx, func() { s = n.replica.Status(fullClock) })
+	return s, err
+}
+
+// Members lists the roster.
+func (n *Node) Members(ctx context.Context) (members []api.Member, err error) {
+	err = n.onLoop(ctx, func() { members = n.replica.Members() })
+	return members, err
+}
+
+// Stats returns what the node has done since it started.
+func (n *Node) Stats(ctx context.Context) (s replica.Stats, links transport.Stats, err error) {
+	err = n.onLoop(ctx, func() { s = n.replica.Stats() })
+	return s, n.transport.Stats(), err
+}
+
+// Digest reads the whole overlay, so it gives way to other requests.
+func (n *Node) Digest(ctx context.Context) (api.Digest, error) {
+	return loop.Aside(ctx, n.Front.Digest)
+}
+
+// Census does too.
+func (n *Node) Census(ctx context.Context) (view.Census, error) {
+	return loop.Aside(ctx, n.Front.Census)
+}
+
+// Compact returns once a new epoch holds all that this node does now.
+func (n *Node) Compact(ctx context.Context) (api.Epoch, error) {
+	type result struct {
+		id  epoch.ID
+		err error
+	}
+	done := make(chan result, 1)
+	if err := n.onLoop(ctx, func() { n.replica.Compact(func(id epoch.ID, err error) { done <- result{id, err} }) }); err != nil {
+		return api.Epoch{}, err
+	}
+	select {
+	case r := <-done:
+		return view.APIEpoch(r.id), front.Problem(r.err)
+	case <-ctx.Done():
+		return api.Epoch{}, ctx.Err()
+	case <-n.stopped:
+		return api.Epoch{}, api.Errorf(api.CodeUnavailable, "%v", loop.ErrStopped)
+	}
+}

@@ -1,0 +1,57 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/daemon/credential"
+	"github.com/tidewater-freight/tideline/internal/replica"
+	"github.com/tidewater-freight/tideline/internal/storage/backup"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+// Restore fills an empty data folder from a backup.
+func Restore(ctx context.Context, dataDir string, in io.Reader) (backup.Summary, error) {
+	disk, unlock, err := vfs.OS(dataDir)
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	defer unlock.Close()
+	return backup.Restore(ctx, store.Config{FS: disk}, in)
+}
+
+// Verify reads all of a stopped node's data folder, and changes nothing.
+func Verify(ctx context.Context, dataDir string, progress func(store.Finding)) (epoch.ID, error) {
+	disk, unlock, err := openExisting(dataDir)
+	if err != nil {
+		return epoch.ID{}, err
+	}
+	defer unlock.Close()
+	return store.Inspect(ctx, disk, progress)
+}
+
+// Refound makes a stopped node the founder of a new swarm, with all that it holds.
+func Refound(ctx context.Context, dataDir, credentialFile string, log *slog.Logger) (replica.Ticket, error) {
+	cred, err := credential.Load(credentialFile)
+	if err != nil {
+		return replica.Ticket{}, err
+	}
+	disk, unlock, err := openExisting(dataDir)
+	if err != nil {
+		return replica.Ticket{}, err
+	}
+	defer unlock.Close()
+	return replica.Refound(ctx, storeConfig(disk, cred.Name(), log))
+}
+
+func openExisting(dataDir string) (vfs.FS, io.Closer, error) {
+	if _, err := os.Stat(dataDir); err != nil {
+		return nil, nil, fmt.Errorf("open data folder: %w", err)
+	}
+	return vfs.OS(dataDir)
+}

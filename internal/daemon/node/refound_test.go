@@ -1,0 +1,143 @@
+package node_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/node"
+	"github.com/tidewater-freight/tideline/internal/replica"
+)
+
+func (d *depot) refound() replica.Ticket {
+	d.stop()
+	ticket, err := node.Refound(d.t.Context(), d.cfg.DataDir, d.cfg.CredentialFile, d.cfg.Log)
+	must(d.t, err)
+	d.follow(ticket)
+	return ticket
+}
+
+func (d *depot) follow(ticket replica.Ticket) *depot {
+	d.stop()
+	d.cfg.Follow = ticket
+	return d.start()
+}
+
+// alone runs f on a stopped depot while the rest are stopped too, as if cut off.
+func (d *depot) alone(f func()) {
+	d.start()
+	f()
+	d.stop()
+}
+
+func stopAll(depots []*depot) {
+	for _, d := range depots {
+		d.stop()
+	}
+}
+
+// stranded returns seven stopped voters. The first is two epochs behind the
+// rest, and the second one behind. Each epoch added 1 to the crane's moves.
+func stranded(t *testing.T) []*depot {
+	s := newSwarm(t, 7)
+	s[0].write(api.Put, "dock", `{}`)
+	s[0].write(api.Put, "crane", `{"status":"idle"}`)
+	converge(s...)
+	for i := range 2 {
+		s[i].stop()
+		s[i+1].write(api.Increment, "crane", `{"moves":1}`)
+		compact(s[i+1:]...)
+	}
+	stopAll(s)
+	return s
+}
+
+func TestSurvivorsOnThreeEpochsLoseNothing(t *testing.T) {
+	s := stranded(t)
+	a, b, c := s[0], s[1], s[2]
+	a.alone(func() {
+		a.write(api.Increment, "crane", `{"moves":10}`)
+		a.write(api.Patch, "dock", `{"ship":"Ada"}`)
+	})
+	b.alone(func() {
+		b.write(api.Increment, "crane", `{"moves":100}`)
+		b.write(api.Patch, "crane", `{"status":"held"}`)
+	})
+	c.alone(func() {
+		c.write(api.Delete, "dock", "")
+		c.write(api.Patch, "crane", `{"status":"down"}`)
+	})
+
+	ticket := c.refound()
+	converge(c, b.follow(ticket))
+	compact(c, b)
+	compact(c, b)
+	// The last survivor is heard from only now, and gets nothing until it follows.
+	a.start().awaitAlarm("another swarm")
+	a.has("crane", `{"moves":10,"status":"idle"}`)
+	converge(a.follow(ticket), b, c)
+	compact(a, b, c)
+
+	for _, d := range []*depot{a, b, c} {
+		if conflicts := d.has("crane", `{"moves":112,"status":"down"}`).Conflicts["/status"]; len(conflicts) != 1 || conflicts[0].Node != "b" {
+			t.Errorf("the conflicts are %v", conflicts)
+		}
+		if held := d.has("dock", "").Quarantined; len(held) != 1 {
+			t.Errorf("the quarantine has %v", held)
+		}
+		if voters := d.status().Voters; !slices.Equal(voters, []string{"a", "b", "c"}) {
+			t.Errorf("the voters are %v", voters)
+		}
+	}
+}
+
+func TestTheOldMajorityReturnsAndTheSwarmsStayApart(t *testing.T) {
+	s := newSwarm(t, 3)
+	a, b, c := s[0], s[1], s[2]
+	stopAll(s)
+	a.refound()
+	a.write(api.Put, "new", `{}`)
+	b.start()
+	c.start().write(api.Put, "old", `{}`)
+	vouch(b, c)
+	compact(b, c) // now higher than any epoch of the new swarm
+	a.awaitAlarm("another swarm")
+	a.has("old", "")
+	b.has("new", "")
+	if got := a.status(); got.Epoch.Number != 3 || got.Stale {
+		t.Errorf("the new swarm was disturbed: %+v", got)
+	}
+}
+
+func TestRefoundingAgainMendsTheWrongChoice(t *testing.T) {
+	s := stranded(t)
+	a, b, c := s[0], s[1], s[2]
+	wrong := b.refound()
+	converge(a.follow(wrong), b)
+	a.write(api.Increment, "crane", `{"moves":10}`)
+	b.write(api.Increment, "crane", `{"moves":100}`)
+
+	c.cfg.Follow = wrong
+	if _, err := node.Start(c.cfg); err == nil || !strings.Contains(err.Error(), "`tideline refound` here") {
+		t.Fatalf("following from a later epoch gave %v", err)
+	}
+	right := c.refound()
+	converge(a.follow(right), b.follow(right), c)
+	compact(a, b, c)
+	a.has("crane", `{"moves":112,"status":"idle"}`)
+}
+
+func TestADepotNeverCrossesOverAtTheCostOfFoldedWrites(t *testing.T) {
+	s := newSwarm(t, 2)
+	a, b := s[0], s[1]
+	stopAll(s)
+	a.refound()
+	a.write(api.Put, "folded", `{}`)
+	compact(a)
+	a.stop()
+	b.refound()
+	compact(b)
+	a.follow(b.refound()).awaitAlarm("refusing epoch")
+	a.has("folded", `{}`)
+}

@@ -1,0 +1,157 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/daemon/credential"
+)
+
+const (
+	// Each timeout covers a 1.3 s round trip and two losses in a row.
+	connectTimeout   = 10 * time.Second
+	handshakeTimeout = 15 * time.Second
+	// maxHandshakes bounds unproven connections. More wait in the kernel's backlog.
+	maxHandshakes = 512
+	// maxAccepted bounds the accepted links of each class, so that neither can
+	// shut the other out. A whole swarm may dial one seed at once.
+	maxAccepted = 1024
+	// acceptPause follows a failed accept, such as for lack of file descriptors.
+	acceptPause = 100 * time.Millisecond
+)
+
+// protocols are the ALPN names, by class. They carry the version of everything
+// spoken on the link, so agreeing on it costs no round trip.
+var protocols = [classes]string{host.Live: "tideline/5/live", host.Bulk: "tideline/5/bulk"}
+
+func (t *Transport) dial(l *link, addr string) {
+	defer t.retire(l)
+	raw, err := t.connect(l.ctx, addr)
+	if err != nil {
+		t.log.Debug("cannot reach a peer", "addr", addr, "error", err)
+		return
+	}
+	s := &socket{TCPConn: raw}
+	conn, peer, err := t.handshake(l.ctx, s, tls.Client, protocols[l.class])
+	if err != nil {
+		t.refused(addr, err)
+		return
+	}
+	peer.Addr, peer.Dialled = addr, true
+	l.run(conn, s, peer)
+}
+
+func (t *Transport) acceptAll() {
+	slots := make(chan struct{}, maxHandshakes)
+	for t.ctx.Err() == nil {
+		raw, err := t.listener.Accept()
+		if err != nil {
+			if sleep(t.ctx, acceptPause) {
+				t.warnRefused.Do(func() { t.log.Warn("cannot accept peers", "error", err) })
+			}
+			continue
+		}
+		slots <- struct{}{} // handshakes end with t.ctx, so this cannot hang
+		t.tasks.Go(func() {
+			s := &socket{TCPConn: raw.(*net.TCPConn)}
+			conn, peer, err := t.handshake(t.ctx, s, tls.Server, protocols[:]...)
+			<-slots
+			if err == nil {
+				err = t.admit(conn, s, peer)
+			}
+			if err != nil {
+				t.refused(raw.RemoteAddr().String(), err)
+			}
+		})
+	}
+}
+
+// admit runs an accepted link to its end, if there is room for it.
+func (t *Transport) admit(conn *tls.Conn, s *socket, peer host.Peer) error {
+	t.mu.Lock()
+	if t.accepted[peer.Class] >= maxAccepted {
+		t.mu.Unlock()
+		s.close()
+		return fmt.Errorf("%d links are open already", maxAccepted)
+	}
+	t.accepted[peer.Class]++
+	l := t.addLink(peer.Class)
+	t.mu.Unlock()
+
+	l.run(conn, s, peer)
+	t.mu.Lock()
+	t.accepted[peer.Class]--
+	t.mu.Unlock()
+	t.retire(l)
+	return nil
+}
+
+// retire ends a link whose connection is closed, or never opened.
+func (t *Transport) retire(l *link) {
+	l.abort()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.end(l)
+}
+
+// handshake proves both ends to each other, or closes s.
+func (t *Transport) handshake(ctx context.Context, s *socket, side func(net.Conn, *tls.Config) *tls.Conn, offer ...string) (*tls.Conn, host.Peer, error) {
+	peer := host.Peer{Addr: s.RemoteAddr().String()}
+	conn := side(s, &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		NextProtos: offer,
+		// The default post-quantum hybrid adds over a kilobyte each way.
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return t.certificate(), nil },
+		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return t.certificate(), nil },
+		// The standard check wants a host name and a right clock, and depots have
+		// neither. VerifyConnection replaces it, on both sides.
+		InsecureSkipVerify: true,
+		ClientAuth:         tls.RequireAnyClientCert,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			class := slices.Index(protocols[:], state.NegotiatedProtocol)
+			if class < 0 || len(state.PeerCertificates) == 0 {
+				return errors.New("it does not speak this version of the peer protocol")
+			}
+			id, err := t.credential.Verify(state.PeerCertificates[0])
+			peer.Name, peer.Serial, peer.Class = id.Name, id.Serial, host.Class(class)
+			return err
+		},
+	})
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		s.close()
+		return nil, host.Peer{}, fmt.Errorf("handshake: %w", err)
+	}
+	return conn, peer, nil
+}
+
+// certificate looks at the file on every handshake, so renewal needs no restart.
+func (t *Transport) certificate() *tls.Certificate {
+	if err := t.credential.Reload(); err != nil {
+		t.warnStale.Do(func() { t.log.Warn("keeping the credential already loaded", "error", err) })
+	}
+	return t.credential.Certificate()
+}
+
+// refused tells the operator of a failed handshake, unless the network caused it.
+func (t *Transport) refused(addr string, err error) {
+	t.counters.refused.Add(1)
+	var op *net.OpError
+	if errors.Is(err, credential.ErrForeign) || errors.As(err, &op) && op.Op == "remote error" {
+		t.warnRefused.Do(func() {
+			t.log.Warn("cannot link with a peer; check that both were enrolled in one swarm and run compatible versions", "addr", addr, "error", err)
+		})
+		return
+	}
+	t.log.Debug("cannot link with a peer", "addr", addr, "error", err)
+}

@@ -1,0 +1,210 @@
+// Package transport carries frames between depots over mutual TLS on TCP.
+//
+// It keeps the promises of [host.Host] about links: a dial is answered within a
+// bounded time, frames arrive in order, and each link ends with exactly one
+// Down event. No call blocks on the network. Every queue is bounded: a slow
+// consumer slows each sender alone, and a peer that stops reading is cut off.
+//
+// One goroutine drives a Transport: it waits on [Transport.Ready], takes events
+// with [Transport.Next], and calls [Transport.Flush] after it has sent frames.
+//
+// Lock order: Transport.mu and link.mu are never held together.
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/daemon/credential"
+)
+
+// classes is the number of values of [host.Class].
+const classes = 2
+
+// Config says who a node is and what its link can carry.
+type Config struct {
+	Credential *credential.Credential
+	Listen     string
+	// The capacity of the node's link. Zero means unknown: bulk links then run
+	// at full speed for as long as they do not delay the live ones.
+	UplinkBytesPerSec, DownlinkBytesPerSec int64
+	Log                                    *slog.Logger
+}
+
+// Transport is a node's listener and all its links.
+type Transport struct {
+	credential *credential.Credential
+	log        *slog.Logger
+	listener   net.Listener
+	up, down   *pacer
+	maxPace    int64 // of any one socket, in bytes a second; zero if the uplink is not known
+	counters   counters
+
+	ctx   context.Context // ends at Close
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+
+	warnBBR                sync.Once
+	warnRefused, warnStale rate.Sometimes
+
+	ready chan struct{}
+
+	mu       sync.Mutex
+	lastID   host.Link
+	links    map[host.Link]*link // until the Down event is taken
+	accepted [classes]int
+	turns    []*link // those with a non-empty inbox, in the order they are served
+	unsent   []*link // those to wake at the next Flush
+}
+
+// Listen starts accepting peers.
+func Listen(cfg Config) (*Transport, error) {
+	if cfg.Credential == nil {
+		return nil, errors.New("listen for peers: no credential")
+	}
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	t := &Transport{
+		credential:  cfg.Credential,
+		log:         cfg.Log,
+		maxPace:     int64(linkShare * float64(cfg.UplinkBytesPerSec)),
+		up:          newPacer(cfg.UplinkBytesPerSec),
+		down:        newPacer(cfg.DownlinkBytesPerSec),
+		warnRefused: rate.Sometimes{Interval: time.Minute},
+		warnStale:   rate.Sometimes{Interval: time.Minute},
+		ready:       make(chan struct{}, 1),
+		links:       make(map[host.Link]*link),
+	}
+	// Accepted sockets inherit the listener's options. Multipath TCP, which Go
+	// would choose, supports only some of them.
+	config := net.ListenConfig{Control: t.tuneSocket}
+	config.SetMultipathTCP(false)
+	var err error
+	if t.listener, err = config.Listen(context.Background(), "tcp", cfg.Listen); err != nil {
+		return nil, fmt.Errorf("listen for peers: %w", err)
+	}
+	t.ctx, t.stop = context.WithCancel(context.Background())
+	t.tasks.Go(t.acceptAll)
+	if cfg.UplinkBytesPerSec == 0 {
+		t.tasks.Go(func() { t.govern(t.up) })
+	} else {
+		t.tasks.Go(t.keepLongPathsOpen)
+	}
+	if cfg.DownlinkBytesPerSec == 0 {
+		t.tasks.Go(func() { t.govern(t.down) })
+	}
+	return t, nil
+}
+
+// Addr is where the node listens, with the port filled in.
+func (t *Transport) Addr() string { return t.listener.Addr().String() }
+
+// Close drops every link and waits for all goroutines. It may be called twice.
+func (t *Transport) Close() error {
+	t.mu.Lock()
+	t.stop() // under the lock, so that Dial starts nothing once we are waiting
+	t.mu.Unlock()
+	err := t.listener.Close()
+	t.tasks.Wait()
+	if err != nil && !errors.Is(err, net.ErrClosed) {
+		return fmt.Errorf("stop listening for peers: %w", err)
+	}
+	return nil
+}
+
+// Dial is [host.Host.Dial].
+func (t *Transport) Dial(addr string, class host.Class) host.Link {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l := t.addLink(class)
+	if t.ctx.Err() != nil {
+		t.end(l)
+	} else {
+		t.tasks.Go(func() { t.dial(l, addr) })
+	}
+	return l.id
+}
+
+// Send queues a frame until the next [Transport.Flush].
+func (t *Transport) Send(id host.Link, frame host.Frame) {
+	t.mu.Lock()
+	l := t.links[id]
+	if l == nil || l.ended {
+		t.mu.Unlock()
+		return
+	}
+	if !l.unsent {
+		l.unsent = true
+		t.unsent = append(t.unsent, l)
+	}
+	t.mu.Unlock()
+	if err := l.enqueue(frame); err != nil {
+		t.log.Warn("closing a link", "link", id, "error", err)
+		l.abort()
+	}
+}
+
+// Flush starts sending. Waiting for it lets the frames of one turn of the loop
+// share a TLS record and a packet, which cost 74 bytes more than their content.
+func (t *Transport) Flush() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, l := range t.unsent {
+		l.unsent = false
+		signal(l.wake)
+	}
+	clear(t.unsent)
+	t.unsent = t.unsent[:0]
+}
+
+// Queued is [host.Host.Queued]. The kernel may hold about [notSentBytes] more.
+func (t *Transport) Queued(id host.Link) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if l := t.links[id]; l != nil {
+		return int(l.queuedBytes.Load())
+	}
+	return 0
+}
+
+// CloseLink is [host.Host.Close].
+func (t *Transport) CloseLink(id host.Link) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l := t.links[id]
+	if l == nil || l.dismissed {
+		return
+	}
+	l.dismissed = true
+	t.end(l)
+	if l.socket == nil {
+		l.abort() // still dialling
+	} else {
+		close(l.closing)
+	}
+}
+
+// addLink needs t.mu.
+func (t *Transport) addLink(class host.Class) *link {
+	t.lastID++
+	l := newLink(t, t.lastID, class)
+	t.links[l.id] = l
+	return l
+}
+
+// signal wakes whoever waits on c, which has room for one, without blocking.
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,103 @@
+package compact
+
+import (
+	"fmt"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
+)
+
+const frameVersion = 1
+
+// The flags of a frame. Its parts follow in this order.
+const (
+	flagPing = 1 << iota
+	flagPong
+	flagValue
+	flagNews
+	flagPulse
+	flagWitnesses
+	flagsEnd
+)
+
+// message is a frame, as docs/formats/compact.md lays it out. Every part but
+// the parent is optional.
+type message struct {
+	parent     epoch.ID
+	ping, pong bool
+	value      *paxos.Value
+	news       paxos.News
+	pulse      uint64
+	draft      paxos.ValueID // that the witnesses folded
+	witnesses  []witness
+}
+
+func (m message) encode() []byte {
+	const flags = 1 // their offset
+	b := m.parent.Append(append(make([]byte, 0, 128), frameVersion, 0))
+	if m.ping {
+		b[flags] |= flagPing
+	}
+	if m.pong {
+		b[flags] |= flagPong
+	}
+	if m.value != nil {
+		b[flags] |= flagValue
+		b = m.value.Append(b)
+	}
+	if m.news != (paxos.News{}) {
+		b[flags] |= flagNews
+		b = m.news.Append(b)
+	}
+	if m.pulse > 0 {
+		b[flags] |= flagPulse
+		b = wire.AppendUvarint(b, m.pulse)
+	}
+	if len(m.witnesses) > 0 {
+		b[flags] |= flagWitnesses
+		b = wire.AppendUvarint(append(b, m.draft[:]...), uint64(len(m.witnesses)))
+		for _, w := range m.witnesses {
+			b = append(wire.AppendUint64(b, uint64(w.writer)), w.hash[:]...)
+		}
+	}
+	return b
+}
+
+// decode reads a frame for a node at parent, which has so many voters. Of a
+// frame about any other epoch it reads only which.
+func decode(body []byte, parent epoch.ID, voters int) (message, error) {
+	r := wire.NewReader(string(body))
+	if version := r.Byte(); version != frameVersion {
+		return message{}, fmt.Errorf("%w: version %d (this build reads %d)", wire.ErrMalformed, version, frameVersion)
+	}
+	flags := r.Byte()
+	m := message{parent: epoch.ReadID(r)}
+	if flags >= flagsEnd {
+		r.Fail()
+	}
+	if m.parent != parent {
+		return m, r.Err()
+	}
+	m.ping, m.pong = flags&flagPing != 0, flags&flagPong != 0
+	if flags&flagValue != 0 {
+		m.value = new(paxos.ReadValue(r))
+	}
+	if flags&flagNews != 0 {
+		m.news = paxos.ReadNews(r, voters)
+	}
+	if flags&flagPulse != 0 {
+		m.pulse = r.Uvarint()
+	}
+	if flags&flagWitnesses != 0 {
+		m.draft = paxos.ReadValueID(r)
+		for range r.Count(8 + len(epoch.Hash{})) {
+			m.witnesses = append(m.witnesses, witness{clock.WriterID(r.Uint64()), epoch.ReadHash(r)})
+		}
+		if len(m.witnesses) == 0 || len(m.witnesses) > maxWitnesses {
+			r.Fail()
+		}
+	}
+	return m, r.Done()
+}

@@ -1,0 +1,295 @@
+package mesh
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/lab/simnet"
+)
+
+func alarmed(word string) func(*testNode) bool {
+	return func(n *testNode) bool { return strings.Contains(strings.Join(n.mesh.Alarms(), "\n"), word) }
+}
+
+func alone(n *testNode) bool { return len(n.told) == 0 }
+
+// requireStill fails if any link is made, or any node lacks some, for a minute.
+func (s *swarm) requireStill(nodes []*testNode, degree int) {
+	s.t.Helper()
+	ups, _, _ := totals(nodes)
+	s.hold("linked", time.Minute, nodes, degreeAtLeast(degree))
+	if after, _, _ := totals(nodes); after != ups {
+		s.t.Fatalf("%d new links", after-ups)
+	}
+}
+
+func TestCrossedDialsLeaveOneLink(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		for _, path := range []simnet.Path{simnet.LAN, simnet.LEO, simnet.GEO} {
+			s := newSwarm(t, seed, 6, path)
+			s.start()
+			s.Run(25 * time.Second)
+			s.hold("one link a pair", 10*time.Second, s.nodes, func(n *testNode) bool { return len(n.told) == 5 && n.Links() == 5 })
+			if ups, _, _ := totals(s.nodes); path.Loss == 0 && ups != 30 {
+				t.Errorf("seed %d: 30 ends of links were announced %d times", seed, ups)
+			}
+		}
+	}
+}
+
+func TestRestartReplacesTheDeadLink(t *testing.T) {
+	t.Parallel()
+	for victim := range 2 {
+		s := settledSwarm(t, 1, 2, simnet.LAN)
+		n, other := s.nodes[victim], s.nodes[1-victim]
+		old := other.mesh.Neighbours()[0].Link
+		n.Crash()
+		n.start()
+		s.await("linked", 100*time.Millisecond, []*testNode{n}, degreeAtLeast(1))
+		if now := other.mesh.Neighbours(); len(now) != 1 || now[0].Link == old {
+			t.Fatalf("neighbours after a restart: %v", now)
+		}
+	}
+}
+
+func TestClonesDoNotOustEachOther(t *testing.T) {
+	t.Parallel()
+	for _, sameAddr := range []bool{false, true} {
+		s := settledSwarm(t, 1, 3, simnet.LAN)
+		original := s.nodes[1]
+		clone := s.add(original.Name)
+		clone.adopt(1, s.voters)
+		if sameAddr {
+			clone.cfg.Advertise = original.Addr
+		}
+		clone.start()
+		s.Run(15 * time.Second)
+		s.requireStill(s.nodes, 2)
+		s.await("alarmed", 0, s.nodes[:1], alarmed("two running nodes"))
+	}
+}
+
+func TestResumedNodeKeepsLinksThatStillWork(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		s := settledSwarm(t, seed, 4, simnet.LAN)
+		for _, n := range s.nodes { // as when the machine that runs them all sleeps
+			n.Pause()
+			s.After(time.Minute, n.Resume)
+		}
+		s.Run(time.Minute - time.Second)
+		s.requireStill(s.nodes, 3)
+	}
+}
+
+func TestBusyLinkIsNotSilent(t *testing.T) {
+	t.Parallel()
+	s := settledSwarm(t, 1, 2, simnet.LAN)
+	n := s.nodes[0]
+	link := n.mesh.Neighbours()[0].Link
+	s.Cut(hosts(s.nodes[1:]), hosts(s.nodes[:1]))
+	s.hold("linked", 20*time.Second, s.nodes[:1], func(n *testNode) bool {
+		n.mesh.Heard(link)
+		return len(n.told) == 1
+	})
+	s.await("alone", 5*time.Second, s.nodes[:1], alone)
+}
+
+func TestIsolatedNodeKeepsFewFreshDials(t *testing.T) {
+	t.Parallel()
+	s := settledSwarm(t, 1, 20, simnet.LEO)
+	n := s.nodes[7]
+	s.Isolate(n.Node)
+	s.await("alone", 8*time.Second, []*testNode{n}, alone)
+	s.Run(10 * time.Second)
+	for range 60 {
+		n.Dials = 0
+		s.Run(1100 * time.Millisecond)
+		if n.Dials < 1 || n.Dials > 8 || n.Links() > maxDials {
+			t.Fatalf("%d dials in a second, %d outstanding", n.Dials, n.Links())
+		}
+	}
+}
+
+func TestUnspecifiedHostIsFilledIn(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, 1, 4, simnet.LAN)
+	s.members = nil
+	for _, n := range s.nodes {
+		n.cfg.Advertise = "0.0.0.0:7000"
+	}
+	s.start()
+	s.await("fully linked", 2*time.Second, s.nodes, degreeAtLeast(3))
+	var all []string
+	for _, n := range s.nodes {
+		all = append(all, n.Addr)
+	}
+	for _, n := range s.nodes {
+		got := append(n.mesh.Addrs(), n.mesh.Addr())
+		if slices.Sort(got); n.mesh.Addr() != n.Addr || !slices.Equal(got, all) {
+			t.Errorf("%s is at %s and knows %v", n.Addr, n.mesh.Addr(), got)
+		}
+	}
+}
+
+func TestStrangersGetNothing(t *testing.T) {
+	t.Parallel()
+	for word, spoil := range map[string]func(*testNode){
+		"another swarm": func(n *testNode) { n.self.Genesis = epoch.Hash{2} },
+		"another version": func(n *testNode) {
+			n.swarm.Alter = func(from, to *simnet.Node, f host.Frame) host.Frame {
+				if f.Topic == host.TopicMesh && f.Body[0] == kindHello && (from == n.Node || to == n.Node) {
+					f.Body = []byte{kindHello, protocolVersion + 1, 0xff}
+				}
+				return f
+			}
+		},
+	} {
+		s := settledSwarm(t, 1, 3, simnet.LAN)
+		s.members = nil
+		n := s.add("stranger")
+		n.adopt(9, nil)
+		spoil(n)
+		n.start()
+		s.Run(2 * time.Minute)
+		s.await("alarmed", 0, []*testNode{n, s.nodes[0]}, alarmed(word))
+		seed := s.nodes[0].mesh
+		if n.ups > 0 || len(n.mesh.Presence()) > 1 || n.Dials > 6 || seed.Newest() != epochID(1) || seed.Admits(host.Peer{Name: n.Name}) {
+			t.Errorf("%s: %d links, %d dials, knows %v", word, n.ups, n.Dials, n.mesh.Presence())
+		}
+	}
+}
+
+func TestRemovalAndRevocationCloseLinks(t *testing.T) {
+	t.Parallel()
+	s := settledSwarm(t, 1, 5, simnet.LAN)
+	s.members[3].Removed = true
+	s.members[4].RevokedSerials = []string{s.nodes[4].Serial}
+	good, bad := s.nodes[:3], s.nodes[3:]
+	for _, n := range good {
+		n.mesh.SetMembers(s.members)
+	}
+	s.hold("shut out", time.Minute, good, func(n *testNode) bool {
+		return linksInto(good, bad) == 0 && !n.mesh.Admits(host.Peer{Name: bad[0].Name}) &&
+			!n.mesh.Admits(host.Peer{Name: bad[1].Name, Serial: "1"})
+	})
+	s.await("told why", 0, bad, alarmed("removed"))
+	bad[1].Serial = "2"
+	s.await("linked again", 2*time.Second, good, degreeAtLeast(3))
+}
+
+func TestForkRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
+	s := settledSwarm(t, 1, 3, simnet.LAN)
+	s.hold("calm", 0, s.nodes, func(n *testNode) bool { return len(n.mesh.Alarms()) == 0 })
+	n := s.nodes[2]
+	n.self.Epoch.Hash[9] = 1
+	n.mesh.SetSelf(n.self)
+	s.await("alarmed", time.Second, s.nodes, alarmed("fork"))
+	if list := s.nodes[0].mesh.Holders(epochID(1)); !slices.Equal(list, []string{s.nodes[1].Addr}) {
+		t.Errorf("holders: %v", list)
+	}
+}
+
+func TestPresenceIsFreshAndTheDeadGrowOld(t *testing.T) {
+	t.Parallel()
+	s := settledSwarm(t, 1, 20, simnet.LAN)
+	slow, dead := s.nodes[3], s.nodes[4]
+	slow.self.State, slow.self.Lag = "rejoining", 7*time.Second
+	slow.mesh.SetSelf(slow.self)
+	s.await("told", 2*time.Second, s.nodes, func(n *testNode) bool {
+		p := n.mesh.Presence()[3]
+		return p.State == "rejoining" && p.Lag == 7*time.Second && p.EpochNumber == 1 && p.Addr == slow.Addr
+	})
+	dead.Crash()
+	died := s.Now()
+	s.Run(time.Minute)
+	for _, n := range s.nodes[5:] {
+		if p := n.mesh.Presence()[4]; p.Neighbour || p.LastHeard.Sub(died).Abs() > 2*time.Second {
+			t.Errorf("%s says %+v of a node that died at %v", n.Name, p, died)
+		}
+	}
+}
+
+// The test nodes check throughout that an epoch is announced before it is used.
+func TestChaosEndsFullyLinkedAndReplays(t *testing.T) {
+	t.Parallel()
+	history := func(seed uint64) int64 {
+		s := newSwarm(t, seed, 6, simnet.LEO)
+		s.start()
+		for range 60 {
+			n := s.nodes[s.Rand().IntN(len(s.nodes))]
+			switch s.Rand().IntN(6) {
+			case 0:
+				n.Crash()
+				n.start()
+			case 1:
+				n.Kill()
+				n.start()
+			case 2:
+				s.Cut([]*simnet.Node{n.Node}, hosts(s.nodes[:3]))
+			case 3:
+				s.Heal()
+			default:
+				n.adopt(n.self.Epoch.Number+1, s.voters)
+			}
+			s.Run(time.Duration(s.Rand().Int64N(int64(time.Second))))
+		}
+		s.Heal()
+		s.Run(10 * time.Second)
+		s.hold("whole", 5*time.Second, s.nodes, func(n *testNode) bool { return len(n.told) == 5 && inMajority(n) })
+		_, _, bytes := totals(s.nodes)
+		return bytes
+	}
+	for seed := range uint64(20) {
+		if a, b := history(seed), history(seed); a != b {
+			t.Fatalf("seed %d sent %d bytes, then %d", seed, a, b)
+		}
+	}
+}
+
+func TestNoLinkIsShedJustAfterASwap(t *testing.T) {
+	s := settledSwarm(t, 1, 60, simnet.LEO)
+	back, stayed := s.nodes[40:], s.nodes[:40]
+	for _, n := range back {
+		s.Isolate(n.Node)
+	}
+	for _, n := range stayed {
+		n.adopt(2, s.voters)
+	}
+	s.Run(time.Minute)
+	s.Heal()
+	s.Run(20 * time.Second)
+	links := func() (sum int) {
+		for _, n := range s.nodes {
+			sum += len(n.told)
+		}
+		return sum
+	}
+	for _, n := range back {
+		n.adopt(2, s.voters)
+	}
+	before := links()
+	if s.Run(settleTime - time.Second); links() < before {
+		t.Errorf("%d ends of links are left of %d", links(), before)
+	}
+	if s.Run(time.Minute); links() >= before {
+		t.Errorf("none of %d was ever shed", before)
+	}
+}
+
+func TestTheRoundTripIsThePathsAndNotTheQueues(t *testing.T) {
+	s := settledSwarm(t, 1, 10, simnet.LEO)
+	for _, n := range s.nodes {
+		n.Path.Jitter = time.Second
+	}
+	s.Run(20 * time.Second)
+	if got, want := s.nodes[0].mesh.RoundTrip(), 2*simnet.LEO.Delay; got < want*9/10 || got > 2*want {
+		t.Errorf("got %v on a path of %v", got, want)
+	}
+}

@@ -1,0 +1,63 @@
+package mesh
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/lab/simnet"
+)
+
+func sampleMessages() []message {
+	s := status{epoch.Hash{1}, epochID(1), epochID(2), 3, 4, "current"}
+	rows := []row{{true, epochState{1, "current"}, time.Second, 0}, {}, {true, epochState{2, ""}, time.Hour, time.Minute}}
+	records := []record{{"a", "a:1", rows[0]}, {"b", "", rows[0]}}
+	return []message{
+		&hello{protocolVersion, 7, "a:1", "b", time.Second, true, s, records},
+		&goodbye{noRoom, s, records},
+		&goodbye{reason: otherSwarm},
+		&s,
+		&beat{time.Hour, time.Minute, 8, time.Second, call{9, 8, time.Second, []byte{5}}},
+		&news{4, rows, records},
+	}
+}
+
+func TestMessagesRoundTrip(t *testing.T) {
+	for _, msg := range sampleMessages() {
+		body := msg.appendTo(nil)
+		if got, err := decode(body); err != nil || !reflect.DeepEqual(got, msg) {
+			t.Errorf("%+v came back as %+v, %v", msg, got, err)
+		}
+		for n := range body {
+			if _, err := decode(body[:n]); err == nil {
+				t.Errorf("%T decodes from %d of %d bytes", msg, n, len(body))
+			}
+		}
+	}
+}
+
+// FuzzReceive requires that what decodes also encodes again, and that a mesh
+// which is sent it carries on, and sends only frames that its peers can read.
+func FuzzReceive(f *testing.F) {
+	for _, msg := range sampleMessages() {
+		f.Add(msg.appendTo(nil))
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		msg, err := decode(body)
+		if err != nil {
+			return
+		}
+		if again, err := decode(msg.appendTo(nil)); err != nil || !reflect.DeepEqual(again, msg) {
+			t.Fatalf("%+v came back as %+v, %v", msg, again, err)
+		}
+		s := newSwarm(t, 1, 3, simnet.LAN)
+		s.start()
+		s.await("linked", time.Second, s.nodes, degreeAtLeast(2))
+		n := s.nodes[0]
+		if link := n.mesh.Neighbours()[0].Link; n.mesh.Receive(link, body) != nil {
+			n.Close(link)
+		}
+		s.Run(2 * time.Second)
+	})
+}

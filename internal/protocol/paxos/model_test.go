@@ -1,0 +1,296 @@
+package paxos
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+)
+
+// The model explores every history of a small swarm of real Nodes.
+//
+// The network is the set of all news ever sent: any of it may reach anyone, at
+// any time, any number of times, or never. A node's memory is only some of that
+// set merged, so the model keeps none. For each step it starts a Node from a
+// disk, lets it hear what the step chooses, and adds what it says to the set.
+// A crash between saving and sending is news that never arrives. Promises and
+// accepts are kept apart, as they may travel, and promises are dropped once
+// their ballot has a proposal.
+//
+// Every ballot drafts a different value and names a different hash, which is
+// the worst that rival proposers and faulty folds can do.
+type model struct {
+	voters    [][]int // the machines that vote, in each epoch
+	ballots   []int   // how many may be opened, in each epoch
+	slack     int
+	rollbacks int  // restarts that return a disk to any earlier state
+	forgetful bool // planted bug: machine 0 speaks without saving
+
+	said    table[saying]
+	records table[Record]
+	// Most steps recur in many states, so each is put to a Node only once.
+	replies   map[stimulus]reply
+	decisions map[set]Proposal
+	proposals map[proposing][]int
+}
+
+// stimulus is all that a voter's step depends on, and reply is what comes of it.
+type stimulus struct {
+	parent        epoch.ID
+	start, prompt int
+	named         bool
+	disk          uint16
+}
+
+type reply struct {
+	due             bool
+	disk            uint16
+	promise, accept int // in model.said; accept is -1 if there is none
+}
+
+// proposing is all that an owner's step depends on.
+type proposing struct {
+	promises set
+	start    [maxMachines]uint8
+}
+
+const maxMachines, maxBallots = 4, 3
+
+// world is one state of the search.
+type world struct {
+	said      set
+	disk      [maxMachines]uint16 // in model.records
+	backups   [maxMachines]string // likewise, a rune each; kept only while a rollback is left
+	start     [maxMachines]uint8
+	rollbacks uint8
+}
+
+type saying struct {
+	parent epoch.ID
+	news   News
+}
+
+func (s *saying) proposal() bool { return !s.promise() && !s.accept() }
+func (s *saying) accept() bool   { return s.news.Accepts != Tally{} }
+func (s *saying) promise() bool  { return s.news.Promises != Tally{} }
+
+type outcome struct {
+	states  int
+	fork    bool // two successors of one epoch
+	commits int  // the longest chain of epochs committed
+}
+
+func (m *model) explore() (out outcome) {
+	m.records.id(Record{})
+	m.replies, m.decisions, m.proposals = map[stimulus]reply{}, map[set]Proposal{}, map[proposing][]int{}
+	start := world{rollbacks: uint8(m.rollbacks)}
+	seen := map[world]struct{}{start: {}}
+	for frontier := []world{start}; len(frontier) > 0 && !out.fork; {
+		var next []world
+		for _, w := range frontier {
+			epochs, commits, fork := m.history(w)
+			out.fork, out.commits = out.fork || fork, max(out.commits, commits)
+			visit := func(after world) {
+				if _, old := seen[after]; !old {
+					seen[after], next = struct{}{}, append(next, after)
+				}
+			}
+			for _, e := range epochs {
+				m.propose(w, e, visit)
+				m.vote(w, e, visit)
+			}
+		}
+		frontier = next
+	}
+	out.states = len(seen)
+	return out
+}
+
+// history returns the epochs in which there is voting, how many votes have been
+// decided, and whether any two learners could disagree.
+func (m *model) history(w world) (epochs []Config, commits int, fork bool) {
+	parent, starts := epoch.ID{Number: 1}, [maxMachines]uint8{}
+	for i, machines := range m.voters {
+		e := Config{Parent: parent, Slack: m.slack}
+		for _, x := range machines {
+			e.Voters = append(e.Voters, epoch.Voter{Name: nameOf(x), Writer: writerOf(x, starts[x])})
+		}
+		epochs = append(epochs, e)
+		var chosen Proposal
+		for round := range uint64(m.ballots[i]) {
+			if p := m.learn(e, m.filter(w, e, round+1, (*saying).accept)); p != (Proposal{}) {
+				if chosen != (Proposal{}) && chosen.Hash != p.Hash {
+					return epochs, commits, true
+				}
+				chosen = p
+			}
+		}
+		if chosen == (Proposal{}) {
+			break
+		}
+		commits++
+		parent, starts = epoch.ID{Number: parent.Number + 1, Hash: chosen.Hash}, [maxMachines]uint8(chosen.Value[1:])
+	}
+	return epochs, commits, false
+}
+
+func (m *model) learn(e Config, accepts set) Proposal {
+	decided, known := m.decisions[accepts]
+	if !known {
+		learner := New(e, Record{})
+		for i := range accepts.all {
+			learner.Hear(m.said.items[i].news)
+		}
+		decided, _ = learner.Decided()
+		m.decisions[accepts] = decided
+	}
+	return decided
+}
+
+// propose lets each ballot's owner hear any subset of the promises to it.
+func (m *model) propose(w world, e Config, visit func(world)) {
+	for round := range uint64(m.ballots[e.Parent.Number-1]) {
+		step := proposing{promises: m.filter(w, e, round+1, (*saying).promise)}
+		if int(e.Parent.Number) < len(m.voters) {
+			step.start = w.start // the next epoch names the writers of the moment
+		}
+		proposals, known := m.proposals[step]
+		if !known {
+			proposals = m.possibleProposals(e, round+1, step)
+			m.proposals[step] = proposals
+		}
+		for _, p := range proposals {
+			after := w
+			after.said = w.said.without(step.promises).with(p)
+			visit(after)
+		}
+	}
+}
+
+func (m *model) possibleProposals(e Config, round uint64, step proposing) (proposals []int) {
+	e.Writer = proposer
+	promises := slices.Collect(step.promises.all)
+	value := ValueID{byte(round)}
+	copy(value[1:], step.start[:])
+	for subset := range 1 << len(promises) {
+		n := New(e, Record{})
+		n.Open(round)
+		for i, p := range promises {
+			if subset>>i&1 == 1 {
+				n.Hear(m.said.items[p].news)
+			}
+		}
+		n.Draft(func() ValueID { return value })
+		if n.Name(epoch.Hash{byte(round)}); n.News().Named() {
+			proposals = append(proposals, m.said.id(saying{e.Parent, News{Ballot: n.News().Ballot, Proposal: n.News().Proposal}}))
+		}
+	}
+	slices.Sort(proposals)
+	return slices.Compact(proposals)
+}
+
+// vote lets each voter hear of any ballot or any proposal. It may do so in any
+// committed epoch, as an old disk can put it back in one.
+func (m *model) vote(w world, e Config, visit func(world)) {
+	var prompts set
+	var proposed [maxBallots + 1]bool
+	for round := uint64(1); round <= uint64(m.ballots[e.Parent.Number-1]); round++ {
+		prompts = prompts.with(m.said.id(saying{e.Parent, News{Ballot: Ballot{round, proposer}}}))
+		for p := range m.filter(w, e, round, (*saying).proposal).all {
+			prompts, proposed[round] = prompts.with(p), true
+		}
+	}
+	for seat, x := range m.voters[e.Parent.Number-1] {
+		named := e.Voters[seat].Writer
+		for _, before := range restarts(w, x, named == writerOf(x, w.start[x])) {
+			e.Name, e.Writer = nameOf(x), writerOf(x, before.start[x])
+			for prompt := range prompts.all {
+				r := m.ask(e, stimulus{e.Parent, int(e.Writer), prompt, named == e.Writer, before.disk[x]})
+				if r.due {
+					visit(m.cast(before, x, r, proposed[m.records.items[r.disk].Promised.Round]))
+				}
+			}
+		}
+	}
+}
+
+func (m *model) ask(e Config, s stimulus) reply {
+	r, known := m.replies[s]
+	if known {
+		return r
+	}
+	n := New(e, m.records.items[s.disk])
+	n.Hear(m.said.items[s.prompt].news)
+	if record, due := n.Vote(func(epoch.Hash) bool { return true }); due {
+		n.Saved(record)
+		news := n.News()
+		r = reply{due: true, disk: uint16(m.records.id(record)), accept: -1}
+		r.promise = m.said.id(saying{e.Parent, News{Ballot: news.Ballot, Promises: news.Promises, Prior: news.Prior}})
+		if news.Accepts != (Tally{}) {
+			r.accept = m.said.id(saying{e.Parent, News{Ballot: news.Proposal.Ballot, Proposal: news.Proposal, Accepts: news.Accepts}})
+		}
+	}
+	m.replies[s] = r
+	return r
+}
+
+func (m *model) cast(w world, x int, r reply, proposed bool) world {
+	if !proposed {
+		w.said = w.said.with(r.promise)
+	}
+	if r.accept >= 0 {
+		w.said = w.said.with(r.accept)
+	}
+	if w.disk[x] != r.disk && (!m.forgetful || x != 0) {
+		// In one epoch all machines are alike, so only the first few need roll back.
+		if w.rollbacks > 0 && (x < m.rollbacks || len(m.voters) > 1) {
+			w.backups[x] += string(rune(w.disk[x]))
+		}
+		w.disk[x] = r.disk
+	}
+	return w
+}
+
+// restarts lists what may befall a machine just before it votes, which is the
+// first that anyone could notice: nothing, a restart, or a rollback. A plain
+// restart matters only if this epoch names the present writer. A rollback always
+// starts a new writer, which the next epoch may have been counting on.
+func restarts(w world, x int, named bool) []world {
+	all := []world{w}
+	after := w
+	if after.start[x]++; named {
+		all = append(all, after)
+	}
+	if after.rollbacks--; after.rollbacks == 0 {
+		after.backups = [maxMachines]string{}
+	}
+	for _, backup := range w.backups[x] {
+		after.disk[x] = uint16(backup)
+		all = append(all, after)
+	}
+	return all
+}
+
+// filter returns what has been said of one kind in one ballot.
+func (m *model) filter(w world, e Config, round uint64, kind func(*saying) bool) (found set) {
+	for i := range w.said.all {
+		if s := &m.said.items[i]; s.news.Ballot.Round == round && kind(s) && s.parent == e.Parent {
+			found = found.with(i)
+		}
+	}
+	return found
+}
+
+const proposer clock.WriterID = 1 << 32
+
+func nameOf(machine int) string { return "abcd"[machine : machine+1] }
+
+func writerOf(machine int, start uint8) clock.WriterID {
+	return clock.WriterID(1 + machine<<8 + int(start))
+}
+
+func (m *model) String() string {
+	return fmt.Sprintf("voters %v ballots %v slack %d rollbacks %d forgetful %v",
+		m.voters, m.ballots, m.slack, m.rollbacks, m.forgetful)
+}

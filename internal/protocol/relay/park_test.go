@@ -1,0 +1,175 @@
+package relay
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/lab/simnet"
+)
+
+// withAParkedRun returns a node that was caught up, and now has all of a backlog, still packed.
+func withAParkedRun(t *testing.T) (s *swarm, returner, slow *node) {
+	s = newSwarm(t, 1, 3, simnet.LEO, Config{})
+	returner, source, slow := s.nodes[0], s.nodes[1], s.nodes[2]
+	s.seed(s.nodes[:1], 200_000, false)
+	slow.join(source)
+	if !s.RunUntil(slow.CaughtUp, time.Minute) {
+		t.Fatal("it never caught up")
+	}
+	slow.jobTime = 10 * time.Second
+	returner.join(source)
+	if !s.RunUntil(func() bool { return len(slow.parked.runs) > 0 }, time.Minute) {
+		t.Fatal("nothing was parked")
+	}
+	s.Run(time.Second)
+	return s, returner, slow
+}
+
+func TestANodeIsNotCaughtUpWhileABacklogIsParked(t *testing.T) {
+	s, _, slow := withAParkedRun(t)
+	if slow.CaughtUp() {
+		t.Errorf("it is caught up with %v of %v", slow.clock, s.all())
+	}
+	s.await(s.nodes, slow.jobTime)
+	if s.Run(time.Second); !slow.CaughtUp() {
+		t.Error("it is not caught up in the end")
+	}
+}
+
+// Otherwise the gate would give up on a need that has already arrived.
+func TestAParkedRunIsOnOfferThoughItsSourceHasGone(t *testing.T) {
+	s, returner, slow := withAParkedRun(t)
+	slow.swap(2, nil)
+	if !slow.Offered(returner.writer) {
+		t.Error("it is not on offer")
+	}
+	if s.await(s.nodes, slow.jobTime); slow.Offered(returner.writer) {
+		t.Error("it is still on offer")
+	}
+}
+
+func TestRunsThatPackWellAreUnpackedAFewAtATime(t *testing.T) {
+	const backlogs = 6
+	s := newSwarm(t, 1, backlogs+1, simnet.LEO, Config{})
+	slow := s.nodes[backlogs]
+	slow.busy = true
+	for _, n := range s.nodes[:backlogs] {
+		entry := crdt.Entry{Writer: n.writer, Seq: 1, Value: strings.Repeat("x", unpackedBytes/2)}
+		n.record(crdt.Span{Writer: n.writer, To: 1, Rows: string(crdt.AppendRow(nil, "blob", &entry))})
+		n.Reset()
+		n.join(slow)
+	}
+	if !s.RunUntil(func() bool { return len(slow.parked.runs) == backlogs }, time.Minute) {
+		t.Fatalf("they were not all parked: %+v", slow.Stats())
+	}
+	slow.busy, slow.jobTime = false, 10*time.Second
+	if s.Run(slow.jobTime * 3 / 2); slow.Stats().RunsIn != 2 {
+		t.Errorf("one job unpacked %d runs", slow.Stats().RunsIn)
+	}
+	s.await([]*node{slow}, time.Minute)
+}
+
+// Jobs here are slow enough for every kind of fault to find runs parked, and spans behind them.
+func TestWhatIsParkedComesThroughAnything(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSwarm(t, seed, 5, simnet.LEO, Config{TailBytes: 300 << (seed % 8), RunBytes: 200 << (seed % 7), ChunkBytes: 64, SmallGap: 1 << (seed % 5)})
+			s.ring(s.nodes)
+			cuts := []clock.Vector{nil, nil}
+			stopLoad, stopFaults := s.load(s.nodes, 8), s.every(8, func() {
+				r := s.Rand()
+				switch n := s.nodes[r.IntN(len(s.nodes))]; r.IntN(6) {
+				case 0:
+					n.busy = r.IntN(3) == 0
+				case 1:
+					n.jobTime = time.Duration(r.IntN(1500)) * time.Millisecond
+				case 2:
+					n.Confine([]map[clock.WriterID]bool{nil, nil, {s.nodes[0].writer: true}}[r.IntN(3)])
+				default:
+					cuts = s.fault(cuts)
+				}
+			})
+			s.Run(12 * time.Second)
+			stopLoad()
+			stopFaults()
+			s.Heal()
+			for _, n := range s.nodes {
+				n.refuse, n.noRuns, n.busy, n.jobTime = nil, nil, false, 0
+				n.Confine(nil)
+				if newest := uint64(len(cuts) - 1); n.epoch.Number < newest {
+					n.swap(newest, cuts[newest])
+				}
+			}
+			s.ring(s.nodes)
+			s.await(s.nodes, 10*time.Second)
+			s.Run(2 * time.Second)
+			for _, n := range s.nodes {
+				if !n.CaughtUp() || n.Stats().Fetching != 0 || len(n.parked.runs) != 0 || n.parked.bytes != 0 {
+					t.Errorf("%s has everything, yet: caught up %v, %+v, %+v", n.Name, n.CaughtUp(), n.parked, n.Stats())
+				}
+			}
+		})
+	}
+}
+
+func TestASlowCoreAsksForFewRunsAhead(t *testing.T) {
+	const backlogs, runBytes = 24, aheadBytes / 2
+	s := newSwarm(t, 1, backlogs+2, simnet.LEO, Config{})
+	source, slow := s.nodes[backlogs], s.nodes[backlogs+1]
+	s.seed(s.nodes[:backlogs], runBytes, false)
+	source.clock = s.all()
+	source.Reset()
+	slow.jobTime = 30 * time.Second
+	slow.join(source)
+	if s.Run(slow.jobTime); len(slow.parked.runs) == 0 || len(slow.parked.runs) > backlogs/3 {
+		t.Errorf("%d runs are parked", len(slow.parked.runs))
+	}
+	slow.jobTime = 0
+	s.await([]*node{slow}, time.Minute)
+}
+
+func TestASlowCoreStopsABacklogInManyPieces(t *testing.T) {
+	const pieces = 12
+	s := newSwarm(t, 1, 2, simnet.LEO, Config{})
+	slow := s.nodes[1]
+	s.backlog(pieces, aheadBytes)
+	slow.jobTime = 30 * time.Second
+	slow.join(s.nodes[0])
+	if s.Run(slow.jobTime); len(slow.parked.runs) == 0 || len(slow.parked.runs) > pieces/3 {
+		t.Errorf("%d pieces are parked", len(slow.parked.runs))
+	}
+	slow.jobTime = 0
+	s.await(s.nodes, time.Minute)
+}
+
+func TestAParkedRunIsNotAskedOfAnother(t *testing.T) {
+	s, returner, slow := withAParkedRun(t)
+	slow.join(returner)
+	s.await(s.nodes, slow.jobTime)
+	if got := slow.Stats(); got.RunsParked != 1 || got.Stalls != 0 {
+		t.Errorf("in the end: %+v", got)
+	}
+}
+
+func TestABadRunClosesItsLinkThoughItWasParked(t *testing.T) {
+	s := newSwarm(t, 1, 2, simnet.LEO, Config{})
+	source, asker := s.nodes[0], s.nodes[1]
+	s.seed(s.nodes[:1], 200_000, false)
+	asker.join(source)
+	s.RunUntil(func() bool { return asker.Stats().RunBytesIn > 0 }, time.Minute)
+	asker.busy = true
+	s.RunUntil(func() bool { return len(asker.parked.runs) > 0 }, time.Minute)
+	asker.parked.runs[0].packed[0]++
+	asker.busy = false
+	if s.Run(time.Second); len(asker.links) != 0 {
+		t.Error("the link is still up")
+	}
+	asker.join(source)
+	s.await(s.nodes, time.Minute)
+}

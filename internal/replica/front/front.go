@@ -1,0 +1,68 @@
+// Package front is a node's face to its clients: every read and write that
+// package httpapi or resp accepts comes here, and goes straight to the store.
+//
+// Nothing here waits for the protocols' loop, or can reach it: that is why a
+// rejoin or a vote cannot stop clients. The loop's only say is a [Freshness].
+//
+// Every answer names the one view that it came from. What a client should see
+// of a failure comes back as an [*api.Error].
+package front
+
+import (
+	"errors"
+	"sync"
+	"syscall"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/protocol/compact"
+	"github.com/tidewater-freight/tideline/internal/replica/watch"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// Front answers clients, from any goroutine.
+type Front struct {
+	store *store.Store
+	fresh *Freshness
+	hub   *watch.Hub
+
+	// amending lets each change to the roster see the one before it.
+	amending sync.Mutex
+}
+
+// New returns the front of a store. The caller keeps fresh and hub up to date.
+func New(s *store.Store, fresh *Freshness, hub *watch.Hub) *Front {
+	return &Front{store: s, fresh: fresh, hub: hub}
+}
+
+// Watch returns the hub that changes are published to.
+func (f *Front) Watch() *watch.Hub { return f.hub }
+
+// describe says what an answer from that epoch's view was read from.
+func (f *Front) describe(id epoch.ID) api.View {
+	return api.View{Epoch: view.APIEpoch(id), Stale: f.fresh.stale(id.Number)}
+}
+
+// Problem turns the failures that a client should understand into coded errors.
+func Problem(err error) error {
+	var code api.Code
+	switch {
+	case errors.Is(err, store.ErrJoining):
+		code = api.CodeJoining
+	case errors.Is(err, store.ErrRepairing), errors.Is(err, vfs.ErrDamaged):
+		code = api.CodeRepairing
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		code = api.CodeDiskFull
+	case errors.Is(err, store.ErrDisk):
+		code = api.CodeDiskFailed
+	case errors.Is(err, compact.ErrNoQuorum):
+		code = api.CodeNoQuorum
+	case errors.Is(err, store.ErrBusy), errors.Is(err, compact.ErrBusy):
+		code = api.CodeUnavailable
+	default:
+		return err
+	}
+	return api.Errorf(code, "%v", err)
+}

@@ -1,0 +1,69 @@
+package front
+
+import (
+	"context"
+	"math/big"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/replica/roster"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// RemoveMember shuts a depot out of the swarm. What it has written stays. Unless
+// forced, it refuses to leave too few voters, as far as this node knows of removals.
+func (f *Front) RemoveMember(ctx context.Context, name string, force bool) error {
+	return f.amend(ctx, name, func(list roster.Roster, voters []epoch.Voter) (roster.Member, error) {
+		if !force && list.NeedsVoter(voters, name) {
+			return roster.Member{}, api.Errorf(api.CodeConflict, "without %s too few of this epoch's voters would be left ever to agree on the next. "+
+				"Compact first if others were removed, or restart it with --no-vote and compact. "+
+				"If it must go now, and you will then refound, force the removal", name)
+		}
+		return roster.Member{Name: name, Removed: true}, nil
+	})
+}
+
+// maxSerialBits is RFC 5280's bound.
+const maxSerialBits = 160
+
+// Revoke shuts out one of a depot's certificates, named by its serial number in
+// hex. The depot stays a member, and comes back with any other.
+func (f *Front) Revoke(ctx context.Context, name, serial string) error {
+	// Tools differ over case, colons and leading zeros.
+	n, ok := new(big.Int).SetString(strings.ReplaceAll(serial, ":", ""), 16)
+	if !ok || n.Sign() <= 0 || n.BitLen() > maxSerialBits {
+		return api.Errorf(api.CodeBadRequest, "serial must be a certificate's serial number, in hex")
+	}
+	return f.amend(ctx, name, func(roster.Roster, []epoch.Voter) (roster.Member, error) {
+		return roster.Member{Name: name, Revoked: map[string]bool{n.Text(16): true}}, nil
+	})
+}
+
+// Vouch declares that a depot's present writer started from its genuine disk.
+func (f *Front) Vouch(ctx context.Context, name string) error {
+	return f.amend(ctx, name, func(list roster.Roster, _ []epoch.Voter) (roster.Member, error) {
+		return roster.Member{Name: name, Vouched: list.Find(name).Writer}, nil
+	})
+}
+
+// amend writes the patch that decide makes of a member, given the roster and the epoch's voters.
+func (f *Front) amend(ctx context.Context, name string, decide func(roster.Roster, []epoch.Voter) (roster.Member, error)) error {
+	f.amending.Lock()
+	defer f.amending.Unlock()
+	_, err := f.read(func(v *view.View) error {
+		list, err := roster.Read(ctx, v)
+		if err != nil {
+			return err
+		}
+		if list.Find(name).Name == "" {
+			return api.Errorf(api.CodeNotFound, "no member is named %q", name)
+		}
+		patch, err := decide(list, v.Snapshot.Manifest().Voters)
+		if err == nil {
+			_, err = f.store.WriteSystem(patch.Patch())
+		}
+		return err
+	})
+	return err
+}

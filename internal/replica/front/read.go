@@ -1,0 +1,132 @@
+package front
+
+import (
+	"context"
+	"io"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/backup"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// read runs a query on one view.
+func (f *Front) read(query func(*view.View) error) (api.View, error) {
+	v, err := f.store.View()
+	if err != nil {
+		return api.View{}, Problem(err)
+	}
+	defer v.Close()
+	about := f.describe(v.Epoch())
+	return about, Problem(query(v))
+}
+
+// Get returns a document. With not_found, the result still lists the key's quarantine.
+func (f *Front) Get(_ context.Context, key string) (doc api.Doc, about api.View, err error) {
+	if err := store.CheckKey(key); err != nil {
+		return doc, about, err
+	}
+	about, err = f.read(func(v *view.View) (err error) {
+		if doc, err = v.Get(key); err == nil && doc.Doc == nil {
+			return api.Errorf(api.CodeNotFound, "no document has the key %q", key)
+		}
+		return err
+	})
+	return doc, about, err
+}
+
+// Look shows each step its document, all from one view. It makes no edits.
+func (f *Front) Look(steps []store.Step) (api.View, error) {
+	return f.read(func(v *view.View) error {
+		for _, step := range steps {
+			if err := store.CheckKey(step.Key); err != nil {
+				return err
+			}
+			doc, err := v.Get(step.Key)
+			if err == nil {
+				_, err = step.See(doc.Doc)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Scan returns a page of documents.
+func (f *Front) Scan(ctx context.Context, q api.Query) (api.Page, error) {
+	return f.page(ctx, q, (*view.View).Scan)
+}
+
+// Conflicts returns a page of the documents that have conflicts.
+func (f *Front) Conflicts(ctx context.Context, q api.Query) (api.Page, error) {
+	return f.page(ctx, q, (*view.View).Conflicts)
+}
+
+func (f *Front) page(ctx context.Context, q api.Query, list func(*view.View, context.Context, api.Query) (api.Page, error)) (page api.Page, err error) {
+	about, err := f.read(func(v *view.View) (err error) {
+		page, err = list(v, ctx, q)
+		return err
+	})
+	page.View = about
+	return page, err
+}
+
+// Quarantine returns a page of quarantine entries.
+func (f *Front) Quarantine(ctx context.Context, q api.Query) (page api.QuarantinePage, err error) {
+	after, ok := view.ParseQuarantineID(q.After)
+	if !ok && q.After != "" {
+		return page, api.Errorf(api.CodeBadRequest, "after must be the id of a quarantine entry")
+	}
+	about, err := f.read(func(v *view.View) (err error) {
+		page, err = v.Quarantine(ctx, q.Prefix, after, q.Limit)
+		return err
+	})
+	page.View = about
+	return page, err
+}
+
+// Digest sums the node's content.
+func (f *Front) Digest(ctx context.Context) (api.Digest, error) {
+	var sum crdt.Digest
+	about, err := f.read(func(v *view.View) (err error) {
+		sum, err = v.Digest(ctx)
+		return err
+	})
+	return api.Digest{Digest: sum.String(), View: about}, err
+}
+
+// Census counts what waits for an operator. It costs as much as a digest.
+func (f *Front) Census(ctx context.Context) (census view.Census, err error) {
+	_, err = f.read(func(v *view.View) (err error) {
+		census, err = v.Census(ctx)
+		return err
+	})
+	return census, err
+}
+
+// Backup streams all that the node holds now.
+func (f *Front) Backup(ctx context.Context, w io.Writer) error {
+	_, err := f.read(func(v *view.View) error { return backup.Write(ctx, w, v) })
+	return err
+}
+
+// Epochs lists the chain as far back as the manifest remembers, oldest first.
+func (f *Front) Epochs(context.Context) ([]api.Epoch, error) {
+	id, m := f.store.Epoch()
+	if m == nil {
+		return nil, Problem(store.ErrJoining)
+	}
+	chain := []api.Epoch{view.APIEpoch(id)}
+	for i, parent := range m.Ancestors {
+		chain[i].Parent = parent.String()
+		if id.Number--; id.Number == 1 || i+1 < len(m.Ancestors) { // else its own parent is forgotten
+			chain = append(chain, api.Epoch{Number: id.Number, Hash: parent.String()})
+		}
+	}
+	slices.Reverse(chain)
+	return chain, nil
+}

@@ -1,0 +1,47 @@
+package front
+
+import (
+	"context"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// Write makes the edits, all or none, durably.
+func (f *Front) Write(_ context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error) {
+	return f.receipt(f.store.Write(edits, idempotencyKey))
+}
+
+// Retry writes a quarantine entry afresh.
+func (f *Front) Retry(_ context.Context, id, idempotencyKey string) (api.Receipt, error) {
+	return f.receipt(f.store.Retry(id, idempotencyKey))
+}
+
+// Discard drops a quarantine entry.
+func (f *Front) Discard(_ context.Context, id, idempotencyKey string) (api.Receipt, error) {
+	return f.receipt(f.store.Discard(id, idempotencyKey))
+}
+
+func (f *Front) receipt(r store.Receipt, err error) (api.Receipt, error) {
+	out := api.Receipt{View: f.describe(r.Epoch)}
+	if err != nil {
+		return out, Problem(err)
+	}
+	out.Change = r.Change.String()
+	if r.Version != 0 {
+		out.Version = view.FormatVersion(r.Version)
+	}
+	return out, nil
+}
+
+// Transact runs transactions as [store.Store.Transact] does, and returns the
+// view that each was checked against.
+func (f *Front) Transact(transactions []*store.Transaction) []api.View {
+	f.store.Transact(transactions)
+	views := make([]api.View, len(transactions))
+	for i, t := range transactions {
+		views[i], t.Err = f.describe(t.Epoch), Problem(t.Err)
+	}
+	return views
+}

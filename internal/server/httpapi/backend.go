@@ -1,0 +1,57 @@
+// Package httpapi serves a node's HTTP API. It parses, authorises and renders;
+// what a request means is decided by the [Backend].
+//
+// Every body and every wait on a client is bounded, every refusal is a problem
+// document with a stable code, and documents pass through byte for byte. A request
+// that has arrived is answered however long the backend takes, unless the server stops.
+package httpapi
+
+import (
+	"context"
+	"io"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/replica/watch"
+)
+
+// Backend is the node behind the API. Its methods are called concurrently.
+//
+// It returns an [*api.Error] for whatever a client should see; any other error
+// is logged and answered with a 500. A result's View is the one that it was
+// read from, and is set beside errors such as not_found and precondition_failed
+// too. Nil slices and maps are fine: they are sent as empty ones.
+type Backend interface {
+	// Get fails with not_found if the key has no document. The Doc then still
+	// lists the key's quarantine entries.
+	Get(ctx context.Context, key string) (api.Doc, api.View, error)
+	// Scan, Conflicts and Quarantine are given a Limit from 1 to api.MaxPageLimit.
+	Scan(ctx context.Context, q api.Query) (api.Page, error)
+	Conflicts(ctx context.Context, q api.Query) (api.Page, error)
+	Quarantine(ctx context.Context, q api.Query) (api.QuarantinePage, error)
+	Digest(ctx context.Context) (api.Digest, error)
+
+	// Write validates keys, documents and limits, checks each edit's conditions
+	// (see [api.Edit.Allows]), and returns once all the edits are durable.
+	// Deleting an absent document succeeds. An empty idempotencyKey means none.
+	Write(ctx context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error)
+	Retry(ctx context.Context, id, idempotencyKey string) (api.Receipt, error)
+	Discard(ctx context.Context, id, idempotencyKey string) (api.Receipt, error)
+
+	// Status works in every state. It fills in Applied only if fullClock is set.
+	Status(ctx context.Context, fullClock bool) (api.Status, error)
+	// Epochs lists the chain as far back as the node knows it, oldest first.
+	Epochs(ctx context.Context) ([]api.Epoch, error)
+	// Compact returns once a new epoch is committed, or fails with no_quorum.
+	Compact(ctx context.Context) (api.Epoch, error)
+
+	Members(ctx context.Context) ([]api.Member, error)
+	// RemoveMember fails with conflict if no epoch could follow, unless forced.
+	RemoveMember(ctx context.Context, name string, force bool) error
+	Revoke(ctx context.Context, name, serial string) error
+	Vouch(ctx context.Context, name string) error
+	Backup(ctx context.Context, w io.Writer) error
+
+	// Watch returns the hub that the node publishes its changes to. The hub's
+	// view must be kept current; its epoch is zero while the node is joining.
+	Watch() *watch.Hub
+}

@@ -1,0 +1,148 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+func (s *Server) get(w http.ResponseWriter, r *http.Request, key string) error {
+	doc, view, err := s.backend.Get(r.Context(), key)
+	if problem, ok := errors.AsType[*api.Error](err); ok && problem.Code == api.CodeNotFound {
+		absent := *problem
+		absent.Quarantined = orEmpty(doc.Quarantined)
+		err = &absent
+	}
+	if err != nil {
+		return inView(err, view)
+	}
+	setETag(w, doc.Version)
+	sendAppended(w, view, func(b []byte) []byte { return appendDoc(b, &doc) })
+	return nil
+}
+
+func setETag(w http.ResponseWriter, version string) {
+	w.Header()["Etag"] = []string{`"` + version + `"`}
+}
+
+// list serves a page of documents from the given source.
+func (s *Server) list(read func(context.Context, api.Query) (api.Page, error)) handler {
+	return func(w http.ResponseWriter, r *http.Request, _ string) error {
+		q, err := parseQuery(r)
+		if err != nil {
+			return err
+		}
+		page, err := read(r.Context(), q)
+		if err != nil {
+			return inView(err, page.View)
+		}
+		sendAppended(w, page.View, func(b []byte) []byte {
+			b = append(b, `"docs":[`...)
+			for i := range page.Docs {
+				// Each is as a GET would give it, view included.
+				b = appendDoc(append(comma(b, i), '{'), &page.Docs[i])
+				b = append(appendView(b, page.View), '}')
+			}
+			if page.Next == nil {
+				return append(b, `],"next":null`...)
+			}
+			return appendString(append(b, `],"next":`...), *page.Next)
+		})
+		return nil
+	}
+}
+
+// edit serves one kind of write to one document.
+func (s *Server) edit(op api.Op) handler {
+	return func(w http.ResponseWriter, r *http.Request, key string) (err error) {
+		edits := []api.Edit{{Op: op, Key: key}}
+		if op != api.Delete {
+			if edits[0].Doc, err = s.readBody(w, r, api.MaxDocBytes); err != nil {
+				return err
+			}
+		}
+		if err := readConditions(r.Header, &edits[0]); err != nil {
+			return err
+		}
+		return s.write(w, r, edits)
+	}
+}
+
+func (s *Server) batch(w http.ResponseWriter, r *http.Request, _ string) error {
+	body, err := s.readBody(w, r, api.MaxBatchBytes)
+	if err != nil {
+		return err
+	}
+	if r.Header["If-Match"] != nil || r.Header["If-None-Match"] != nil {
+		return api.Errorf(api.CodeBadRequest, `a batch takes its conditions in each edit, as "if_match" or "if_absent"`)
+	}
+	edits, err := parseBatch(body)
+	if err != nil {
+		return err
+	}
+	return s.write(w, r, edits)
+}
+
+func (s *Server) write(w http.ResponseWriter, r *http.Request, edits []api.Edit) error {
+	once, err := idempotencyKey(r.Header)
+	if err != nil {
+		return err
+	}
+	receipt, err := s.backend.Write(r.Context(), edits, once)
+	if err != nil {
+		return inView(err, receipt.View)
+	}
+	if len(edits) == 1 && edits[0].Op != api.Delete {
+		setETag(w, receipt.Version)
+	}
+	sendReceipt(w, receipt)
+	return nil
+}
+
+func sendReceipt(w http.ResponseWriter, receipt api.Receipt) {
+	sendAppended(w, receipt.View, func(b []byte) []byte {
+		b = appendString(append(b, `"change":`...), receipt.Change)
+		return appendString(append(b, `,"version":`...), receipt.Version)
+	})
+}
+
+func (s *Server) quarantine(w http.ResponseWriter, r *http.Request, _ string) error {
+	q, err := parseQuery(r)
+	if err != nil {
+		return err
+	}
+	page, err := s.backend.Quarantine(r.Context(), q)
+	if err != nil {
+		return inView(err, page.View)
+	}
+	page.Entries = orEmpty(page.Entries)
+	setView(w, page.View)
+	return sendJSON(w, page)
+}
+
+// settle serves a retry or a discard of a quarantine entry.
+func (s *Server) settle(act func(ctx context.Context, id, idempotencyKey string) (api.Receipt, error)) handler {
+	return func(w http.ResponseWriter, r *http.Request, id string) error {
+		once, err := idempotencyKey(r.Header)
+		if err != nil {
+			return err
+		}
+		receipt, err := act(r.Context(), id, once)
+		if err != nil {
+			return inView(err, receipt.View)
+		}
+		sendReceipt(w, receipt)
+		return nil
+	}
+}
+
+func (s *Server) digest(w http.ResponseWriter, r *http.Request, _ string) error {
+	digest, err := s.backend.Digest(r.Context())
+	if err != nil {
+		return inView(err, digest.View)
+	}
+	setView(w, digest.View)
+	return sendJSON(w, digest)
+}

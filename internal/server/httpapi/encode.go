@@ -1,0 +1,87 @@
+package httpapi
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+// The busy answers are written by hand: encoding/json would parse every
+// document again only to copy it. A fuzz test holds these functions to it.
+
+// appendDoc appends a document's members, without the braces around them.
+func appendDoc(b []byte, d *api.Doc) []byte {
+	b = appendString(append(b, `"key":`...), d.Key)
+	b = appendRaw(append(b, `,"doc":`...), d.Doc)
+	b = appendString(append(b, `,"version":`...), d.Version)
+	b = appendConflicts(append(b, `,"conflicts":`...), d.Conflicts)
+	b = appendStrings(append(b, `,"quarantined":`...), d.Quarantined)
+	return strconv.AppendBool(append(b, `,"final":`...), d.Final)
+}
+
+func appendConflicts(b []byte, conflicts map[string][]api.Conflict) []byte {
+	if len(conflicts) == 0 {
+		return append(b, "{}"...)
+	}
+	b = append(b, '{')
+	for i, field := range slices.Sorted(maps.Keys(conflicts)) {
+		b = append(appendString(comma(b, i), field), ":["...)
+		for j, c := range conflicts[field] {
+			b = appendRaw(append(comma(b, j), `{"value":`...), c.Value)
+			b = appendString(append(b, `,"node":`...), c.Node)
+			b = c.Time.UTC().AppendFormat(append(b, `,"time":"`...), time.RFC3339Nano)
+			b = append(b, `"}`...)
+		}
+		b = append(b, ']')
+	}
+	return append(b, '}')
+}
+
+// appendView appends a view's members after at least one other.
+func appendView(b []byte, v api.View) []byte {
+	b = strconv.AppendUint(append(b, `,"epoch":{"number":`...), v.Epoch.Number, 10)
+	b = appendString(append(b, `,"hash":`...), v.Epoch.Hash)
+	return strconv.AppendBool(append(b, `},"stale":`...), v.Stale)
+}
+
+func appendRaw(b, value []byte) []byte {
+	if len(value) == 0 {
+		return append(b, "null"...)
+	}
+	return append(b, value...)
+}
+
+func appendStrings(b []byte, list []string) []byte {
+	b = append(b, '[')
+	for i, s := range list {
+		b = appendString(comma(b, i), s)
+	}
+	return append(b, ']')
+}
+
+// appendString quotes valid UTF-8, escaping only what JSON requires.
+func appendString(b []byte, s string) []byte {
+	const hex = "0123456789abcdef"
+	b = append(b, '"')
+	plain := 0
+	for i := range len(s) {
+		switch c := s[i]; {
+		case c == '"' || c == '\\':
+			b, plain = append(append(b, s[plain:i]...), '\\', c), i+1
+		case c < ' ':
+			b, plain = append(append(b, s[plain:i]...), '\\', 'u', '0', '0', hex[c>>4], hex[c&15]), i+1
+		}
+	}
+	return append(append(b, s[plain:]...), '"')
+}
+
+// comma separates element i of a list from the one before.
+func comma(b []byte, i int) []byte {
+	if i == 0 {
+		return b
+	}
+	return append(b, ',')
+}

@@ -1,0 +1,126 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+// Header values shared by all answers, to spare an allocation each.
+var (
+	jsonType    = []string{"application/json"}
+	problemType = []string{"application/problem+json"}
+	noStore     = []string{"no-store"}
+	booleans    = map[bool][]string{false: {"false"}, true: {"true"}}
+)
+
+// send writes a whole answer. A client that has gone needs no report.
+func send(w http.ResponseWriter, status int, contentType []string, body []byte) {
+	h := w.Header()
+	h["Content-Type"] = contentType
+	h["Cache-Control"] = noStore
+	h["Content-Length"] = []string{strconv.Itoa(len(body))}
+	beginAnswer(w)
+	w.WriteHeader(status)
+	_, _ = w.Write(body)
+}
+
+// maxPooledBytes keeps the rare large answer from pinning its buffer.
+const maxPooledBytes = 64 << 10
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func recycle(buf *[]byte) {
+	if cap(*buf) <= maxPooledBytes {
+		buffers.Put(buf)
+	}
+}
+
+// sendAppended answers 200 with a JSON object: the members that fill appends,
+// and then the view.
+func sendAppended(w http.ResponseWriter, view api.View, fill func([]byte) []byte) {
+	buf := buffers.Get().(*[]byte)
+	*buf = append(appendView(fill(append((*buf)[:0], '{')), view), '}', '\n')
+	setView(w, view)
+	send(w, http.StatusOK, jsonType, *buf)
+	recycle(buf)
+}
+
+// sendJSON answers by reflection, which suits all but the busiest routes.
+func sendJSON(w http.ResponseWriter, v any) error {
+	body, err := marshal(v)
+	if err == nil {
+		send(w, http.StatusOK, jsonType, body)
+	}
+	return err
+}
+
+func marshal(v any) ([]byte, error) {
+	var buf bytes.Buffer
+	enc := json.NewEncoder(&buf)
+	enc.SetEscapeHTML(false)
+	if err := enc.Encode(v); err != nil {
+		return nil, fmt.Errorf("encode the answer: %w", err)
+	}
+	return buf.Bytes(), nil
+}
+
+func setView(w http.ResponseWriter, view api.View) {
+	h := w.Header()
+	values := []string{strconv.FormatUint(view.Epoch.Number, 10), view.Epoch.Hash}
+	h[api.HeaderEpoch], h[api.HeaderEpochHash] = values[:1:1], values[1:]
+	h[api.HeaderStale] = booleans[view.Stale]
+}
+
+// inView marks a problem with the view that gave rise to it, if any did.
+func inView(err error, view api.View) error {
+	problem, ok := errors.AsType[*api.Error](err)
+	if !ok || view.Epoch.Number == 0 {
+		return err
+	}
+	marked := *problem // the backend may share its errors between requests
+	marked.Epoch, marked.Stale = &view.Epoch, &view.Stale
+	return &marked
+}
+
+// refuse answers with a problem document.
+func (s *Server) refuse(w http.ResponseWriter, r *http.Request, err error) {
+	problem, ok := errors.AsType[*api.Error](err)
+	switch {
+	case ok:
+	case errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded):
+		problem = api.Errorf(api.CodeUnavailable, "the request was cut short, and may or may not take effect")
+	default:
+		s.opts.Log.Error("request failed", "method", r.Method, "path", r.URL.Path, "error", err)
+		problem = api.Errorf(api.CodeInternal, "the node failed; its log says why")
+	}
+	if s.opts.Refused != nil {
+		s.opts.Refused(problem.Code)
+	}
+	if problem.Epoch != nil && problem.Stale != nil {
+		setView(w, api.View{Epoch: *problem.Epoch, Stale: *problem.Stale})
+	}
+	switch problem.Status {
+	case http.StatusUnauthorized:
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	case http.StatusServiceUnavailable:
+		w.Header().Set("Retry-After", "1")
+	}
+	body, _ := marshal(problem) // strings and numbers always encode
+	send(w, problem.Status, problemType, body)
+}
+
+// orEmpty makes a nil list encode as [] and not as null.
+func orEmpty[T any](list []T) []T {
+	if list == nil {
+		return []T{}
+	}
+	return list
+}

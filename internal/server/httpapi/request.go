@@ -1,0 +1,125 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+const (
+	// smallBodyBytes is the most that is allocated on a client's word alone.
+	smallBodyBytes = 64 << 10
+	// largeBodiesBytes bounds all the other bodies together. The next one waits.
+	largeBodiesBytes = 128 << 20
+)
+
+// readBody returns a request's body, whatever its Content-Type claims.
+func (s *Server) readBody(w http.ResponseWriter, r *http.Request, limit int64) (body []byte, err error) {
+	switch size := r.ContentLength; {
+	case size > limit:
+		err = &http.MaxBytesError{Limit: limit}
+	case size >= 0 && size <= smallBodyBytes:
+		body = make([]byte, size)
+		_, err = io.ReadFull(r.Body, body)
+	default:
+		if size < 0 {
+			size = limit
+		}
+		if err := s.largeBodies.Acquire(r.Context(), size); err != nil {
+			return nil, err
+		}
+		context.AfterFunc(r.Context(), func() { s.largeBodies.Release(size) })
+		// The wait was ours, and must not use up the client's time.
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
+		body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
+	}
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		// A client that is still sending would see a broken connection and not
+		// the answer, so hear it out, within reason.
+		if r.Header["Expect"] == nil {
+			_, _ = io.CopyN(io.Discard, r.Body, 2*api.MaxBatchBytes)
+		}
+		return nil, api.Errorf(api.CodeTooLarge, "the body is over %d bytes", limit)
+	}
+	if err != nil {
+		return nil, api.Errorf(api.CodeBadRequest, "read the body: %v", err)
+	}
+	return body, nil
+}
+
+// readConditions copies If-Match and If-None-Match into an edit.
+func readConditions(h http.Header, e *api.Edit) (err error) {
+	if values := h["If-Match"]; values != nil {
+		if e.IfMatch, err = parseVersions(strings.Join(values, ",")); err != nil {
+			return api.Errorf(api.CodeBadRequest, "If-Match: %v", err)
+		}
+	}
+	if values := h["If-None-Match"]; values != nil {
+		if len(values) != 1 || values[0] != "*" {
+			return api.Errorf(api.CodeBadRequest, "on a write, If-None-Match can only be *")
+		}
+		e.IfAbsent = true
+	}
+	return nil
+}
+
+// parseVersions takes versions bare, quoted or weak. A proxy may weaken an ETag
+// when it compresses, but the version inside still names exactly one state.
+func parseVersions(list string) (string, error) {
+	var versions []string
+	for tag := range strings.SplitSeq(list, ",") {
+		if tag = strings.Trim(strings.TrimPrefix(strings.TrimSpace(tag), "W/"), `"`); tag != "" {
+			versions = append(versions, tag)
+		}
+	}
+	if versions == nil {
+		return "", errors.New("the condition names no version")
+	}
+	return strings.Join(versions, ","), nil
+}
+
+func idempotencyKey(h http.Header) (string, error) {
+	values := h[api.HeaderIdempotencyKey]
+	if values == nil {
+		return "", nil
+	}
+	if len(values) != 1 || values[0] == "" || len(values[0]) > api.MaxIdempotencyKeyBytes {
+		return "", api.Errorf(api.CodeBadRequest, "send one Idempotency-Key of 1 to %d bytes", api.MaxIdempotencyKeyBytes)
+	}
+	return values[0], nil
+}
+
+// parameters parses a query. Unlike URL.Query it refuses what it cannot parse:
+// a dropped prefix would select every key.
+func parameters(r *http.Request) (url.Values, error) {
+	values, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return nil, api.Errorf(api.CodeBadRequest, "parse the query: %v", err)
+	}
+	if !utf8.ValidString(values.Get("prefix")) || !utf8.ValidString(values.Get("after")) {
+		return nil, api.Errorf(api.CodeBadRequest, "prefix and after must be UTF-8")
+	}
+	return values, nil
+}
+
+func parseQuery(r *http.Request) (api.Query, error) {
+	values, err := parameters(r)
+	if err != nil {
+		return api.Query{}, err
+	}
+	q := api.Query{Prefix: values.Get("prefix"), After: values.Get("after"), Limit: api.DefaultPageLimit}
+	if limit := values.Get("limit"); limit != "" {
+		if q.Limit, err = strconv.Atoi(limit); err != nil || q.Limit < 1 || q.Limit > api.MaxPageLimit {
+			return q, api.Errorf(api.CodeBadRequest, "limit must be from 1 to %d, not %q", api.MaxPageLimit, limit)
+		}
+	}
+	return q, nil
+}

@@ -1,0 +1,175 @@
+package httpapi
+
+import (
+	_ "embed"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/server/token"
+)
+
+// handler answers a request, or returns the error to answer with. arg is the
+// part of the path that its route leaves open.
+type handler func(w http.ResponseWriter, r *http.Request, arg string) error
+
+// route is one operation. Its path may have one {placeholder}, which matches
+// anything, slashes included. That is why http.ServeMux is not used: it would
+// redirect the keys "a//b" and "a/../b" to other keys.
+type route struct {
+	method string
+	path   string
+	role   token.Role
+	handle handler
+
+	before, after string // the path around its placeholder
+}
+
+const watchPath = "/v1/watch"
+
+func (s *Server) table() []route {
+	var routes []route
+	add := func(method, path string, role token.Role, handle handler) {
+		before, rest, _ := strings.Cut(path, "{")
+		_, after, _ := strings.Cut(rest, "}")
+		routes = append(routes, route{method, path, role, handle, before, after})
+	}
+	add("GET", "/v1/docs/{key}", token.Read, s.get)
+	add("PATCH", "/v1/docs/{key}", token.Write, s.edit(api.Patch))
+	add("POST", "/v1/increment/{key}", token.Write, s.edit(api.Increment))
+	add("PUT", "/v1/docs/{key}", token.Write, s.edit(api.Put))
+	add("DELETE", "/v1/docs/{key}", token.Write, s.edit(api.Delete))
+	add("POST", "/v1/batch", token.Write, s.batch)
+	add("GET", "/v1/docs", token.Read, s.list(s.backend.Scan))
+	add("GET", watchPath, token.Read, s.watch)
+	add("GET", "/v1/conflicts", token.Read, s.list(s.backend.Conflicts))
+	add("GET", "/v1/quarantine", token.Read, s.quarantine)
+	add("POST", "/v1/quarantine/{id}/retry", token.Write, s.settle(s.backend.Retry))
+	add("DELETE", "/v1/quarantine/{id}", token.Write, s.settle(s.backend.Discard))
+	add("GET", "/v1/status", token.Read, s.status)
+	add("GET", "/v1/digest", token.Read, s.digest)
+	add("GET", "/v1/epochs", token.Read, s.epochs)
+	add("POST", "/v1/epochs", token.Admin, s.compact)
+	add("GET", "/v1/members", token.Read, s.members)
+	add("DELETE", "/v1/members/{name}", token.Admin, s.remove)
+	add("POST", "/v1/members/{name}/vouch", token.Admin, s.member(s.backend.Vouch))
+	add("POST", "/v1/members/{name}/revoke", token.Admin, s.revoke)
+	add("GET", "/v1/backup", token.Admin, s.backup)
+	add("GET", "/healthz", token.None, healthy)
+	add("GET", "/readyz", token.None, s.ready)
+	add("GET", "/openapi.json", token.None, describe)
+	add("GET", "/debug/pprof/", token.Admin, profile)
+	add("GET", "/debug/pprof/{profile}", token.Admin, profile)
+	if s.opts.Metrics != nil {
+		add("GET", "/metrics", token.Read, mount(s.opts.Metrics))
+	}
+	return routes
+}
+
+func (rt *route) match(path string) (arg string, ok bool) {
+	if rt.before == rt.path {
+		return "", path == rt.path
+	}
+	if arg, ok = strings.CutPrefix(path, rt.before); !ok {
+		return "", false
+	}
+	return strings.CutSuffix(arg, rt.after)
+}
+
+// ServeHTTP answers one request.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	defer s.answerPanic(w, r)
+	if err := s.dispatch(w, r); err != nil {
+		s.refuse(w, r, err)
+	}
+}
+
+// answerPanic answers 500 where net/http would only hang up, unless an answer has begun.
+func (s *Server) answerPanic(w http.ResponseWriter, r *http.Request) {
+	if w.Header()["Content-Type"] != nil {
+		return
+	}
+	if p := recover(); p != nil {
+		s.refuse(w, r, fmt.Errorf("panic: %v\n%s", p, debug.Stack()))
+	}
+}
+
+func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) error {
+	if err := s.checkCaller(w, r); err != nil {
+		return err
+	}
+	method, path := r.Method, r.URL.Path
+	if method == http.MethodHead && path != watchPath {
+		method = http.MethodGet
+	}
+	for i := range s.routes {
+		rt := &s.routes[i]
+		if rt.method != method {
+			continue
+		}
+		if arg, ok := rt.match(path); ok {
+			if err := s.authorize(r, rt.role); err != nil {
+				return err
+			}
+			return rt.handle(w, r, arg)
+		}
+	}
+	if allowed := strings.Join(s.methods(path), ", "); allowed != "" {
+		w.Header().Set("Allow", allowed)
+		if method == http.MethodOptions {
+			return preflight(w, allowed)
+		}
+		return api.Errorf(api.CodeMethodNotAllowed, "%s is not allowed here; use %s", r.Method, allowed)
+	}
+	if s.opts.Console != nil && method == http.MethodGet && !strings.HasPrefix(path, "/v1/") {
+		return mount(s.opts.Console)(w, r, "")
+	}
+	return api.Errorf(api.CodeUnknownRoute, "nothing is served at %q; see /openapi.json", path)
+}
+
+func (s *Server) methods(path string) (methods []string) {
+	for _, rt := range s.routes {
+		if _, ok := rt.match(path); ok {
+			methods = append(methods, rt.method)
+		}
+	}
+	slices.Sort(methods)
+	return slices.Compact(methods)
+}
+
+func mount(h http.Handler) handler {
+	return func(w http.ResponseWriter, r *http.Request, _ string) error {
+		beginAnswer(w)
+		h.ServeHTTP(w, r)
+		return nil
+	}
+}
+
+//go:embed openapi.json
+var description []byte
+
+func describe(w http.ResponseWriter, _ *http.Request, _ string) error {
+	send(w, http.StatusOK, jsonType, description)
+	return nil
+}
+
+func profile(w http.ResponseWriter, r *http.Request, name string) error {
+	// A profile is sent only after it has been taken.
+	seconds, _ := strconv.Atoi(r.FormValue("seconds"))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(time.Duration(seconds)*time.Second + writeTimeout))
+	switch name {
+	case "profile":
+		pprof.Profile(w, r)
+	case "trace":
+		pprof.Trace(w, r)
+	default:
+		pprof.Index(w, r)
+	}
+	return nil
+}

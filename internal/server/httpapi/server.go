@@ -1,0 +1,141 @@
+package httpapi
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/server/token"
+)
+
+// Bounds on what one client can make the server hold, and for how long.
+const (
+	maxHeaderBytes = 64 << 10
+	// bodyTimeout is for a whole request, and for the first runs from the dial.
+	// A shorter one for headers closes connections that a client's pool has opened
+	// and not yet used, and a write sent at that moment gets no answer.
+	bodyTimeout    = 2 * time.Minute
+	writeTimeout   = 2 * time.Minute  // to take a whole answer, or each piece of a stream
+	idleTimeout    = 5 * time.Minute  // between requests
+	compactTimeout = 15 * time.Minute // for an epoch to be folded and agreed
+	stopGrace      = 5 * time.Second  // for requests in flight when the server stops
+)
+
+// Options configure a [Server]. The zero value is an API for the loopback interface.
+type Options struct {
+	// Tokens, if not nil, are required of every client.
+	Tokens *token.Set
+	// AnyHost lets clients without tokens reach the API under any name, not
+	// only a loopback one.
+	AnyHost bool
+	// TLS, if not nil, is spoken by Serve.
+	TLS *tls.Config
+	// Metrics, if not nil, answers /metrics, to the read role.
+	Metrics http.Handler
+	// Console, if not nil, answers GET for / and every other path outside the
+	// API. It needs no token, so it must serve static files only.
+	Console http.Handler
+	// Refused, if not nil, hears of every problem document that is sent.
+	Refused func(api.Code)
+	Log     *slog.Logger
+}
+
+// Server is the API of one node.
+type Server struct {
+	backend Backend
+	opts    Options
+	routes  []route
+
+	largeBodies *semaphore.Weighted // in bytes
+
+	// streams ends the requests that would otherwise never let the server stop.
+	streams     context.Context
+	stopStreams context.CancelFunc
+}
+
+// New returns the API of a backend.
+func New(backend Backend, opts Options) *Server {
+	if opts.Log == nil {
+		opts.Log = slog.New(slog.DiscardHandler)
+	}
+	s := &Server{backend: backend, opts: opts, largeBodies: semaphore.NewWeighted(largeBodiesBytes)}
+	s.streams, s.stopStreams = context.WithCancel(context.Background())
+	s.routes = s.table()
+	return s
+}
+
+// Serve answers requests on l until ctx ends. Then it ends the watches, gives
+// other requests a moment to finish, and returns nil. Call it at most once.
+func (s *Server) Serve(ctx context.Context, l net.Listener) error {
+	server := &http.Server{
+		Handler:        s,
+		TLSConfig:      s.opts.TLS,
+		MaxHeaderBytes: maxHeaderBytes,
+		ReadTimeout:    bodyTimeout,
+		IdleTimeout:    idleTimeout,
+		ErrorLog:       slog.NewLogLogger(s.opts.Log.Handler(), slog.LevelWarn),
+	}
+	failed := make(chan error, 1)
+	go func() {
+		if s.opts.TLS != nil {
+			failed <- server.ServeTLS(l, "", "")
+		} else {
+			failed <- server.Serve(l)
+		}
+	}()
+	select {
+	case err := <-failed:
+		s.stopStreams()
+		return errors.Join(fmt.Errorf("serve the API on %s: %w", l.Addr(), err), server.Close())
+	case <-ctx.Done():
+	}
+	s.stopStreams()
+	grace, cancel := context.WithTimeout(context.Background(), stopGrace)
+	defer cancel()
+	if server.Shutdown(grace) != nil {
+		server.Close()
+	}
+	<-failed
+	return nil
+}
+
+// openEnded lifts the server's deadline from a request that may rightly take
+// long. The context that it returns ends with the request, or when the server stops.
+func (s *Server) openEnded(w http.ResponseWriter, r *http.Request) (context.Context, context.CancelFunc) {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // fails only if w has none to lift
+	ctx, cancel := context.WithCancel(r.Context())
+	detach := context.AfterFunc(s.streams, cancel)
+	return ctx, func() { detach(); cancel() }
+}
+
+// beginAnswer gives the client writeTimeout from now to take what is written. The
+// server's own WriteTimeout would count from the request, and so hang up on a
+// write that had waited for the disk, with no word of whether it took effect.
+func beginAnswer(w http.ResponseWriter) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
+}
+
+// stream writes a long answer. Each piece is sent at once, and a client that
+// stops taking them is dropped.
+type stream struct {
+	w       http.ResponseWriter
+	started bool
+}
+
+func (s *stream) Write(p []byte) (int, error) {
+	s.started = true
+	beginAnswer(s.w)
+	n, err := s.w.Write(p)
+	if err != nil {
+		return n, err
+	}
+	return n, http.NewResponseController(s.w).Flush()
+}

@@ -1,0 +1,105 @@
+package httpapi_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/server/httpapi"
+)
+
+// writer is a backend that only writes, by calling a function.
+type writer struct {
+	httpapi.Backend
+	write func()
+}
+
+func (w writer) Write(context.Context, []api.Edit, string) (api.Receipt, error) {
+	w.write()
+	return api.Receipt{}, nil
+}
+
+// pipes is a listener in memory, so that minutes can pass in no time.
+type pipes chan net.Conn
+
+func (p pipes) Addr() net.Addr { return &net.TCPAddr{} }
+func (p pipes) Close() error   { close(p); return nil }
+
+func (p pipes) Accept() (net.Conn, error) {
+	if conn, ok := <-p; ok {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (p pipes) dial(context.Context, string, string) (net.Conn, error) {
+	client, server := net.Pipe()
+	p <- server
+	return client, nil
+}
+
+func serveInMemory(t *testing.T, write func()) pipes {
+	listener, served := make(pipes), make(chan error)
+	go func() { served <- httpapi.New(writer{write: write}, httpapi.Options{}).Serve(t.Context(), listener) }()
+	t.Cleanup(func() { <-served })
+	return listener
+}
+
+// batch sends a body of unknown length, and requires an answer with that status.
+func (p pipes) batch(t *testing.T, status int) {
+	client := http.Client{Transport: &http.Transport{DialContext: p.dial, DisableKeepAlives: true}}
+	body := io.MultiReader(strings.NewReader(`{"edits": [{"op": "delete", "key": "k"}]}`))
+	resp, err := client.Post("http://localhost/v1/batch", "application/json", body)
+	if err != nil {
+		t.Errorf("no answer: %v", err)
+		return
+	}
+	defer resp.Body.Close()
+	if text, _ := io.ReadAll(resp.Body); resp.StatusCode != status {
+		t.Errorf("answered %s, want %d: %s", resp.Status, status, text)
+	}
+}
+
+func TestAWriteIsAnsweredHoweverLongTheDiskTakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		serveInMemory(t, func() { time.Sleep(time.Hour) }).batch(t, http.StatusOK)
+	})
+}
+
+func TestWaitingForMemoryIsNotTheClientsFault(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := serveInMemory(t, func() { time.Sleep(time.Hour) })
+		var clients sync.WaitGroup
+		for range 20 { // each may be 16 MiB, so only eight are read at once
+			clients.Go(func() { server.batch(t, http.StatusOK) })
+		}
+		clients.Wait()
+	})
+}
+
+func TestAPanicIsAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		serveInMemory(t, func() { panic("a broken invariant") }).batch(t, http.StatusInternalServerError)
+	})
+}
+
+func TestAClientThatTakesNoAnswerIsDropped(t *testing.T) {
+	for _, line := range []string{"GET /healthz", "OPTIONS /v1/batch", "GET /debug/pprof/"} {
+		synctest.Test(t, func(t *testing.T) {
+			conn, _ := serveInMemory(t, nil).dial(t.Context(), "", "")
+			defer conn.Close()
+			io.WriteString(conn, line+" HTTP/1.1\r\nHost: localhost\r\n\r\n")
+			time.Sleep(time.Hour)
+			if n, err := conn.Read(make([]byte, 1)); err != io.EOF {
+				t.Errorf("%s: after an hour the connection gave %d bytes and %v", line, n, err)
+			}
+		})
+	}
+}

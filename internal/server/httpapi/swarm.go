@@ -1,0 +1,98 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+func (s *Server) status(w http.ResponseWriter, r *http.Request, _ string) error {
+	status, err := s.backend.Status(r.Context(), r.URL.Query().Get("clock") == "full")
+	if err != nil {
+		return err
+	}
+	status.Voters, status.Neighbours, status.Alarms = orEmpty(status.Voters), orEmpty(status.Neighbours), orEmpty(status.Alarms)
+	setView(w, status.View)
+	return sendJSON(w, status)
+}
+
+func (s *Server) epochs(w http.ResponseWriter, r *http.Request, _ string) error {
+	epochs, err := s.backend.Epochs(r.Context())
+	if err != nil {
+		return err
+	}
+	return sendJSON(w, api.Epochs{Epochs: orEmpty(epochs)})
+}
+
+func (s *Server) compact(w http.ResponseWriter, r *http.Request, _ string) error {
+	ctx, done := s.openEnded(w, r)
+	defer done()
+	ctx, cancel := context.WithTimeout(ctx, compactTimeout)
+	defer cancel()
+	epoch, err := s.backend.Compact(ctx)
+	if err != nil {
+		return err
+	}
+	return sendJSON(w, api.Compacted{Epoch: epoch})
+}
+
+func (s *Server) members(w http.ResponseWriter, r *http.Request, _ string) error {
+	members, err := s.backend.Members(r.Context())
+	if err != nil {
+		return err
+	}
+	return sendJSON(w, api.Members{Members: orEmpty(members)})
+}
+
+// member serves an operator's verdict on one member.
+func (s *Server) member(act func(ctx context.Context, name string) error) handler {
+	return func(w http.ResponseWriter, r *http.Request, name string) error {
+		if err := act(r.Context(), name); err != nil {
+			return err
+		}
+		return sendJSON(w, map[string]string{"name": name})
+	}
+}
+
+func (s *Server) remove(w http.ResponseWriter, r *http.Request, name string) error {
+	return s.member(func(ctx context.Context, name string) error {
+		return s.backend.RemoveMember(ctx, name, r.URL.Query().Get("force") == "true")
+	})(w, r, name)
+}
+
+func (s *Server) revoke(w http.ResponseWriter, r *http.Request, name string) error {
+	return s.member(func(ctx context.Context, name string) error {
+		return s.backend.Revoke(ctx, name, r.URL.Query().Get("serial"))
+	})(w, r, name)
+}
+
+func (s *Server) backup(w http.ResponseWriter, r *http.Request, _ string) error {
+	ctx, done := s.openEnded(w, r)
+	defer done()
+	w.Header().Set("Content-Type", "application/octet-stream")
+	out := &stream{w: w}
+	err := s.backend.Backup(ctx, out)
+	if err != nil && out.started {
+		// Too late for a problem document. Break the connection, so that the
+		// client cannot take half a backup for a whole one.
+		s.opts.Log.Warn("backup cut short", "error", err)
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}
+
+var okBody = []byte(`{"ok":true}` + "\n")
+
+func healthy(w http.ResponseWriter, _ *http.Request, _ string) error {
+	send(w, http.StatusOK, jsonType, okBody)
+	return nil
+}
+
+// ready asks the question itself, "would a read be answered?", by reading.
+func (s *Server) ready(w http.ResponseWriter, r *http.Request, _ string) error {
+	if _, _, err := s.backend.Get(r.Context(), "readyz"); err != nil && api.CodeOf(err) != api.CodeNotFound {
+		return err
+	}
+	return healthy(w, r, "")
+}

@@ -1,0 +1,168 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/replica/watch"
+	"github.com/tidewater-freight/tideline/internal/server/token"
+)
+
+const (
+	// keepAlive is the longest that a watch stays silent. Clients may take a
+	// few times as long for a dead connection.
+	keepAlive = 5 * time.Second
+	// eventDocBytes is the size at which an event with documents is split.
+	eventDocBytes = 256 << 10
+)
+
+func (s *Server) watch(w http.ResponseWriter, r *http.Request, _ string) error {
+	params, err := parameters(r)
+	if err != nil {
+		return err
+	}
+	withDocs, err := strconv.ParseBool(cmp.Or(params.Get("docs"), "false"))
+	if err != nil {
+		return api.Errorf(api.CodeBadRequest, "docs must be true or false")
+	}
+	if len(params.Get("prefix")) > api.MaxKeyBytes {
+		return api.Errorf(api.CodeBadRequest, "the prefix is longer than any key")
+	}
+	hub := s.backend.Watch()
+	if hub.View().Epoch.Number == 0 {
+		return api.Errorf(api.CodeJoining, "this node has no data yet; try again once it has joined")
+	}
+	// A browser sends the header when it reconnects, so that is the newer one.
+	lastID := cmp.Or(r.Header.Get("Last-Event-ID"), params.Get("last_event_id"))
+	watcher, first, err := hub.Subscribe(params.Get("prefix"), lastID)
+	if err != nil {
+		return api.Errorf(api.CodeUnavailable, "start a watch: %v", err)
+	}
+	defer watcher.Close()
+
+	ctx, done := s.openEnded(w, r)
+	defer done()
+	setView(w, first.View)
+	w.Header().Set("Content-Type", "text/event-stream")
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Accel-Buffering", "no") // or nginx would hold events back
+	f := feed{out: &stream{w: w}, backend: s.backend, withDocs: withDocs}
+	f.authorize = func() error { return s.authorize(r, token.Read) }
+	// Whatever ends the feed, the client resumes from the last id that it got,
+	// so an error costs it nothing and is of no interest here.
+	_ = f.run(ctx, watcher, first)
+	return nil
+}
+
+// feed writes one watcher's events.
+type feed struct {
+	out      io.Writer
+	backend  Backend
+	withDocs bool
+	lastID   string // of the last event sent whole
+	// authorize is asked again before all that is sent, as tokens can be revoked.
+	authorize func() error
+}
+
+func (f *feed) run(ctx context.Context, watcher *watch.Watcher, first api.Event) error {
+	if err := f.send(first, nil); err != nil {
+		return err
+	}
+	timer := time.NewTimer(keepAlive)
+	defer timer.Stop()
+	for {
+		quiet := false
+		select {
+		case <-watcher.Woken():
+		case <-timer.C:
+			quiet = true
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		err := f.authorize()
+		if err != nil {
+			return err
+		}
+		switch event, ok := watcher.Poll(); {
+		case ok && f.withDocs && event.Type == api.EventChange:
+			err = f.sendWithDocs(ctx, event)
+		case ok:
+			err = f.send(event, nil)
+		case quiet:
+			_, err = io.WriteString(f.out, ": keep-alive\n\n")
+		default:
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		timer.Reset(watcher.Pause())
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+		timer.Reset(keepAlive)
+	}
+}
+
+// sendWithDocs reads an event's documents and sends them, in as many events as
+// keep each small and within one view. Only the last bears the new id, so that
+// a client cut off in between gets them all again.
+func (f *feed) sendWithDocs(ctx context.Context, event api.Event) error {
+	part := api.Event{Type: api.EventChange, ID: f.lastID}
+	var docs []byte
+	for _, key := range event.Keys {
+		doc, view, err := f.backend.Get(ctx, key)
+		deleted := api.CodeOf(err) == api.CodeNotFound
+		if err != nil && !deleted {
+			return err
+		}
+		if len(docs) > 0 && (view != part.View || len(docs) > eventDocBytes) {
+			if err := f.send(part, docs); err != nil {
+				return err
+			}
+			part.Keys, docs = part.Keys[:0], docs[:0]
+		}
+		doc.Key = key
+		docs = appendDoc(append(comma(docs, len(part.Keys)), '{'), &doc)
+		docs = append(strconv.AppendBool(append(docs, `,"deleted":`...), deleted), '}')
+		part.Keys, part.View = append(part.Keys, key), view
+	}
+	part.ID = event.ID
+	return f.send(part, docs)
+}
+
+func (f *feed) send(event api.Event, docs []byte) error {
+	buf := buffers.Get().(*[]byte)
+	b := append(append((*buf)[:0], "id: "...), event.ID...)
+	b = append(append(b, "\nevent: "...), event.Type...)
+	b = appendString(append(b, "\ndata: {\"type\":"...), string(event.Type))
+	b = appendString(append(b, `,"id":`...), event.ID)
+	if event.Type == api.EventChange {
+		b = appendStrings(append(b, `,"keys":`...), event.Keys)
+	}
+	if docs != nil {
+		b = append(append(append(b, `,"docs":[`...), oneLine(docs)...), ']')
+	}
+	*buf = append(appendView(b, event.View), "}\n\n"...)
+	_, err := f.out.Write(*buf)
+	recycle(buf)
+	f.lastID = event.ID
+	return err
+}
+
+// oneLine blanks the line breaks in JSON, where they can only be white space,
+// because in an event they would end the data.
+func oneLine(json []byte) []byte {
+	for i, c := range json {
+		if c == '\n' || c == '\r' {
+			json[i] = ' '
+		}
+	}
+	return json
+}

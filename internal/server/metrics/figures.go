@@ -1,0 +1,120 @@
+package metrics
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/daemon/transport"
+	"github.com/tidewater-freight/tideline/internal/replica"
+)
+
+// standing is the node's place in the swarm.
+func (out sink) standing(status api.Status, members []api.Member) {
+	for _, state := range []string{api.StateJoining, api.StateCurrent, api.StateOffline, api.StateRejoining} {
+		out.flag("tideline_state", "1 for the state that the node is in.", status.State == state, "state", state)
+	}
+	out.flag("tideline_stale", "1 while the node marks its answers stale.", status.Stale)
+	out.gauge("tideline_lag_seconds", "How long the node has waited for the oldest change that a neighbour has.", status.LagSeconds)
+	out.gauge("tideline_alarms", "Alarms listed in the node's status.", float64(len(status.Alarms)))
+	out.gauge("tideline_neighbours", "Peers that the node syncs with directly.", float64(len(status.Neighbours)))
+
+	var all, silent, votersInTouch float64
+	for _, m := range members {
+		if m.Removed {
+			continue
+		}
+		if all++; !m.InTouch {
+			silent++
+		} else if m.Voter {
+			votersInTouch++
+		}
+	}
+	out.gauge("tideline_members", "Depots on the roster.", all)
+	out.gauge("tideline_members_silent", "Depots that the node has lost word of.", silent)
+	out.gauge("tideline_voters", "Voters named by the node's epoch.", float64(len(status.Voters)))
+	out.gauge("tideline_voters_in_touch", "Voters that the node has word of.", votersInTouch)
+}
+
+// changes is what has become of the writes.
+func (out sink) changes(stats replica.Stats, t *tally) {
+	out.counter("tideline_changes_written_total", "Changes made durable at this node. Each edit in a batch is one.", float64(stats.Own))
+	out.counter("tideline_changes_applied_total", "Changes shown by live sync or written here.", float64(stats.Applied))
+	out.gauge("tideline_changes_unshared", "Changes made since the node started that no epoch or other node is known to hold.", float64(stats.Own-stats.Shared))
+	out.counter("tideline_sync_stalls_total", "Times that live sync left a source that was not delivering.", float64(stats.Relay.Stalls))
+	if t == nil {
+		return // no figure is better than a false zero
+	}
+	const entries = "Quarantine entries, at the last census."
+	out.gauge("tideline_quarantine_entries", entries, float64(t.Deleted), "reason", api.ReasonDeleted)
+	out.gauge("tideline_quarantine_entries", entries, float64(t.LostClaims), "reason", api.ReasonLostClaim)
+	out.gauge("tideline_quarantine_entries", entries, float64(t.Orphans), "reason", api.ReasonOrphaned)
+	out.gauge("tideline_conflicted_documents", "Documents with conflicts, at the last census.", float64(t.Conflicted))
+	out.gauge("tideline_census_age_seconds", "Time since the last census began.", time.Since(t.began).Seconds())
+	out.gauge("tideline_census_seconds", "How long the last census took.", t.took.Seconds())
+}
+
+func (out sink) epochs(status api.Status, stats replica.Stats) {
+	epoch, vote := status.Epoch, status.Compaction
+	out.gauge("tideline_epoch", "The number of the node's epoch; 0 with an empty disk.", float64(epoch.Number))
+	out.gauge("tideline_epoch_info", "The node's epoch.", 1, "number", strconv.FormatUint(epoch.Number, 10), "hash", epoch.Hash)
+	out.gauge("tideline_writers_withheld", "Writers whose changes wait for those that they build on.", float64(stats.Withheld))
+	out.gauge("tideline_epochs_rejected", "Epochs refused for not descending from the node's.", float64(stats.RejectedEpochs))
+	out.gauge("tideline_votes_needed", "The quorum, in the last ballot.", float64(vote.Needed))
+	out.gauge("tideline_voters_unsure", "Voters in the last ballot that had restarted since the epoch named them.", float64(vote.Unsure))
+
+	const folds = "Attempts to build the next epoch from the node's own data."
+	out.counter("tideline_folds_total", folds, float64(stats.Folds), "result", "built")
+	out.counter("tideline_folds_total", folds, float64(stats.FailedFolds), "result", "failed")
+	out.gauge("tideline_last_fold_seconds", "How long the last fold took.", stats.LastFold.Seconds())
+	out.counter("tideline_swaps_total", "Swaps to a new or repaired snapshot.", float64(stats.Swaps))
+	out.gauge("tideline_last_swap_pause_seconds", "How long the last swap held up writers.", stats.LastSwapPause.Seconds())
+	out.gauge("tideline_longest_swap_pause_seconds", "The longest that a swap has held up writers.", stats.LongestSwapPause.Seconds())
+}
+
+func (out sink) rejoin(progress *api.Rejoin, stats replica.Stats) {
+	left := 0
+	if progress != nil {
+		left = progress.RangesTotal - progress.RangesDone
+	}
+	out.gauge("tideline_rejoin_ranges_left", "Key ranges that the present fetch still lacks.", float64(left))
+	out.counter("tideline_rejoin_fetches_total", "Snapshots fetched from peers.", float64(stats.Rejoin.Fetches))
+	out.counter("tideline_rejoin_bad_pieces_total", "Fetched pieces that failed their hash, and were not used.", float64(stats.Rejoin.BadPieces))
+	out.counter("tideline_rejoin_duplicate_bytes_total", "Bytes of pieces that came from a second source too.", float64(stats.Rejoin.DuplicateBytes))
+	out.gauge("tideline_rejoin_fetchers", "Peers that are fetching from this node.", float64(stats.Rejoin.Fetchers))
+}
+
+func (out sink) disk(stats replica.Stats) {
+	store := stats.Store
+	const used = "Disk used, apart from the log."
+	out.gauge("tideline_disk_bytes", used, float64(store.SnapshotBytes), "part", "snapshots")
+	out.gauge("tideline_disk_bytes", used, float64(store.Overlay.DiskBytes), "part", "overlay")
+	out.gauge("tideline_overlay_memory_bytes", "Memory held by the changes beyond the epoch.", float64(store.Overlay.MemBytes))
+	out.flag("tideline_disk_failed", "1 while the disk is full or failing, so that writes are refused.", store.Failure != nil)
+	out.flag("tideline_disk_damaged", "1 while damaged data waits to be fetched from peers.", stats.Damaged)
+	out.gauge("tideline_damage_alarms", "Damage reported since the node started, repaired or not.", float64(len(store.Alarms)))
+}
+
+var (
+	classNames = map[host.Class]string{host.Live: "live", host.Bulk: "bulk"}
+	topicNames = map[host.Topic]string{host.TopicMesh: "mesh", host.TopicRelay: "relay", host.TopicCompact: "compact", host.TopicRejoin: "rejoin"}
+)
+
+func (out sink) links(links transport.Stats, stats replica.Stats) {
+	const onWire, inFrames = "Bytes on peer links as the kernel counts them, with TLS, TCP and IP. Linux only.", "Bytes in frames, by protocol."
+	for class, name := range classNames {
+		wire := links.Wire[class]
+		out.counter("tideline_link_bytes_total", onWire, float64(wire.SentBytes+wire.SentPackets*transport.PacketHeaderBytes), "class", name, "direction", "out")
+		out.counter("tideline_link_bytes_total", onWire, float64(wire.ReceivedBytes+wire.ReceivedPackets*transport.PacketHeaderBytes), "class", name, "direction", "in")
+		out.counter("tideline_link_resent_bytes_total", "Bytes that TCP sent again.", float64(wire.ResentBytes), "class", name)
+		out.gauge("tideline_links", "Peer links that are up.", float64(links.Links[class]), "class", name)
+	}
+	for topic, name := range topicNames {
+		out.counter("tideline_frame_bytes_total", inFrames, float64(links.SentBytes[topic]), "topic", name, "direction", "out")
+		out.counter("tideline_frame_bytes_total", inFrames, float64(links.ReceivedBytes[topic]), "topic", name, "direction", "in")
+	}
+	out.flag("tideline_bbr", "0 once the kernel has refused BBR for a link.", links.BBR)
+	out.counter("tideline_handshakes_refused_total", "Peer connections refused at the handshake.", float64(links.RefusedHandshakes))
+	out.counter("tideline_bad_frames_total", "Links closed for sending a frame that made no sense.", float64(stats.BadFrames))
+}

@@ -1,0 +1,94 @@
+// Package metrics shows a node to Prometheus: a figure for each promise, and for
+// each guard that keeps one. They are described in docs/monitoring.md.
+//
+// Only clients' requests are measured as they happen (requests.go). The rest is
+// read at a scrape from what the node counts anyway (figures.go), except for the
+// counts that take a scan, which are rationed (census.go). A node that nobody
+// scrapes pays for neither. No label names a peer, a writer or a key, so the
+// number of series does not grow with the swarm.
+//
+// The caller must keep [Meter.Run] going while it serves [Meter.Handler].
+package metrics
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/transport"
+	"github.com/tidewater-freight/tideline/internal/replica"
+	"github.com/tidewater-freight/tideline/internal/server/httpapi"
+	"github.com/tidewater-freight/tideline/internal/server/resp"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// maxScrapes bounds the scrapes in progress. A further one is answered 503.
+const maxScrapes = 8
+
+// Backend is a node as its clients' protocols see it.
+type Backend interface {
+	httpapi.Backend
+	resp.Backend
+}
+
+// Node is what is measured.
+type Node interface {
+	Backend
+	Stats(context.Context) (replica.Stats, transport.Stats, error)
+	Census(context.Context) (view.Census, error)
+}
+
+// Meter measures one node. It is safe for concurrent use.
+type Meter struct {
+	registry *prometheus.Registry
+	requests *requests
+	census   *census
+	refused  *prometheus.CounterVec
+}
+
+// New returns the meter of a node that runs the given version of the program.
+func New(node Node, version string, log *slog.Logger) *Meter {
+	registry := prometheus.NewRegistry()
+	auto := promauto.With(registry)
+	m := &Meter{
+		registry: registry,
+		requests: newRequests(node, auto),
+		census:   newCensus(unlessRejoining(node), log),
+		refused: auto.NewCounterVec(prometheus.CounterOpts{
+			Name: "tideline_http_errors_total", Help: "HTTP requests answered with a problem document.",
+		}, []string{"code"}),
+	}
+	// A series that first appears at 1 shows no increase, and so fires no alert.
+	for _, code := range []api.Code{api.CodeInternal, api.CodeUnauthorized, api.CodeForbidden} {
+		m.refused.WithLabelValues(string(code))
+	}
+	auto.NewGauge(prometheus.GaugeOpts{
+		Name: "tideline_build_info", Help: "The program's version.", ConstLabels: prometheus.Labels{"version": version},
+	}).Set(1)
+	registry.MustRegister(
+		scraper{node, m.census},
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		collectors.NewGoCollector(),
+	)
+	return m
+}
+
+// Backend is the node, with its clients' reads and writes measured.
+func (m *Meter) Backend() Backend { return m.requests }
+
+// Refused counts a problem document.
+func (m *Meter) Refused(code api.Code) { m.refused.WithLabelValues(string(code)).Inc() }
+
+// Handler answers scrapes.
+func (m *Meter) Handler() http.Handler {
+	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
+}
+
+// Run does the counting that scrapes ask for, until ctx ends.
+func (m *Meter) Run(ctx context.Context) { m.census.run(ctx) }

@@ -1,0 +1,146 @@
+package resp
+
+import (
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+// reading makes a command that answers from the hash that its first argument names.
+func reading(answer func(r *reply, h hash, names []string)) func(*request, []string) error {
+	return func(r *request, args []string) error {
+		r.Steps = append(r.Steps, store.Step{Key: args[0], See: func(doc []byte) (bool, error) {
+			answer(&r.reply, hashOf(doc), args[1:])
+			return false, r.checkSize()
+		}})
+		return nil
+	}
+}
+
+func hget(r *reply, h hash, names []string) {
+	if value, ok := h.get(names[0]); ok {
+		r.text(value)
+	} else {
+		r.null()
+	}
+}
+
+func hmget(r *reply, h hash, names []string) {
+	r.array(len(names))
+	// One large field may be named any number of times.
+	for ; len(names) > 0 && r.checkSize() == nil; names = names[1:] {
+		hget(r, h, names)
+	}
+}
+
+func hgetall(r *reply, h hash, _ []string) {
+	r.pairs(len(h))
+	for _, f := range h {
+		r.text(f.name)
+		r.text(f.value)
+	}
+}
+
+func hkeys(r *reply, h hash, _ []string) {
+	r.array(len(h))
+	for _, f := range h {
+		r.text(f.name)
+	}
+}
+
+func hvals(r *reply, h hash, _ []string) {
+	r.array(len(h))
+	for _, f := range h {
+		r.text(f.value)
+	}
+}
+
+func hexists(r *reply, h hash, names []string) { r.integer(h.count(names)) }
+func hlen(r *reply, h hash, _ []string)        { r.integer(int64(len(h))) }
+
+func typeOf(r *reply, h hash, _ []string) {
+	if h == nil {
+		r.status("none")
+	} else {
+		r.status("hash")
+	}
+}
+
+func exists(r *request, keys []string) error { return r.countKeys(keys, "") }
+func del(r *request, keys []string) error    { return r.countKeys(keys, api.Delete) }
+
+// countKeys answers how many of the keys have a document, and does op to those.
+func (r *request) countKeys(keys []string, op api.Op) error {
+	if len(keys) > api.MaxBatchEdits {
+		return api.Errorf(api.CodeTooLarge, "a command takes at most %d keys", api.MaxBatchEdits)
+	}
+	var found int64
+	for i, key := range keys {
+		r.Steps = append(r.Steps, store.Step{Key: key, Op: op, See: func(doc []byte) (bool, error) {
+			if doc != nil {
+				found++
+			}
+			if i == len(keys)-1 {
+				r.integer(found)
+			}
+			return doc != nil, nil
+		}})
+	}
+	return nil
+}
+
+// edit adds a step that makes the patch, if answer says to.
+func (r *request) edit(key string, op api.Op, p *patch, answer func(before hash, names []string) bool) error {
+	body, names, err := p.finish()
+	if err != nil {
+		return err
+	}
+	r.Steps = append(r.Steps, store.Step{Key: key, Op: op, Doc: body, See: func(doc []byte) (bool, error) {
+		return answer(hashOf(doc), names), nil
+	}})
+	return nil
+}
+
+func hset(r *request, args []string) error {
+	if len(args)%2 == 0 {
+		return wrongArguments("hset")
+	}
+	var p patch
+	for i := 1; i < len(args); i += 2 {
+		p.set(args[i], args[i+1])
+	}
+	return r.edit(args[0], api.Patch, &p, func(before hash, names []string) bool {
+		r.integer(int64(len(names)) - before.count(names))
+		return true
+	})
+}
+
+// hdel leaves an empty document where Redis would delete the key. A delete would
+// quarantine whatever other depots were adding to it just then.
+func hdel(r *request, args []string) error {
+	var p patch
+	for _, name := range args[1:] {
+		p.remove(name)
+	}
+	return r.edit(args[0], api.Patch, &p, func(before hash, names []string) bool {
+		removed := before.count(names)
+		r.integer(removed)
+		return removed > 0 // else the patch could only create the document
+	})
+}
+
+func hincrby(r *request, args []string) error {
+	amount, ok := parseInteger(args[2])
+	if !ok {
+		return errNotInteger
+	}
+	var p patch
+	p.set(args[1], args[2])
+	return r.edit(args[0], api.Increment, &p, func(before hash, names []string) bool {
+		// If the field is no counter, or would overflow, the store refuses the edit
+		// and this answer is never sent.
+		value, _ := before.get(names[0])
+		n, _ := parseInteger(value)
+		r.integer(n + amount)
+		return true
+	})
+}

@@ -1,0 +1,180 @@
+package resp
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/server/token"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+const (
+	// readBytes is the most read at once, which bounds how many pipelined writes
+	// share an fsync: a few hundred small ones.
+	readBytes = 16 << 10
+	// flushBytes of replies are sent before another command runs.
+	flushBytes = 64 << 10
+	// maxCommandBytes fits a whole document and its framing.
+	maxCommandBytes = 2 * api.MaxDocBytes
+	// Until it has given a token, a client may hold this much, for this long.
+	maxStrangerBytes = readBytes
+	strangerTimeout  = time.Minute
+
+	writeTimeout = 30 * time.Second
+	stopGrace    = time.Second
+)
+
+// session is one client's connection. It belongs to one goroutine.
+type session struct {
+	*Server
+	ctx  context.Context
+	conn net.Conn
+
+	secret string
+	out    reply
+	multi  *multi     // nil outside MULTI
+	view   api.View   // of the latest answer about documents
+	writes []*request // yet to be made. Invariant: their replies come after all of out.
+	ended  bool
+}
+
+func (s *Server) newSession(ctx context.Context, conn net.Conn) *session {
+	return &session{Server: s, ctx: ctx, conn: conn}
+}
+
+// role is looked up afresh, so that revoking a token takes effect at once.
+func (s *session) role() token.Role { return s.opts.Tokens.Role(s.secret) }
+
+func (s *session) run() {
+	defer s.conn.Close()
+	defer context.AfterFunc(s.ctx, func() {
+		s.conn.SetReadDeadline(time.Now())
+		s.conn.SetWriteDeadline(time.Now().Add(stopGrace))
+	})()
+	strangerUntil := time.Now().Add(strangerTimeout)
+	var in []byte
+	for !s.ended {
+		limit, deadline := maxCommandBytes, time.Time{}
+		if s.role() == token.None {
+			limit, deadline = maxStrangerBytes, strangerUntil
+		}
+		// Checking ctx second means that a stop's deadline is never overwritten unseen.
+		if s.conn.SetReadDeadline(deadline) != nil || s.ctx.Err() != nil {
+			return
+		}
+		if len(in) >= limit {
+			s.hangUp(refusef("ERR Protocol error: a command may have at most %d bytes", limit))
+			return
+		}
+		in = slices.Grow(in, readBytes)
+		n, err := s.conn.Read(in[len(in) : len(in)+readBytes])
+		if err != nil {
+			return
+		}
+		in = keep(in, s.consume(in[:len(in)+n]))
+	}
+}
+
+// consume runs and answers every whole command in data, and returns the rest.
+func (s *session) consume(data []byte) []byte {
+	for !s.ended {
+		args, rest, err := nextCommand(data)
+		if err != nil {
+			s.hangUp(err)
+			return nil
+		}
+		if len(rest) == len(data) {
+			break
+		}
+		if data = rest; len(args) > 0 {
+			s.dispatch(args)
+		}
+		if len(s.out.bytes) >= flushBytes {
+			s.flush()
+		}
+	}
+	s.commit()
+	s.flush()
+	return data
+}
+
+// keep moves rest to the start of buf, or lets go of a buf that has grown large.
+func keep(buf, rest []byte) []byte {
+	if cap(buf) > 2*flushBytes && len(rest) < readBytes {
+		buf = nil
+	}
+	return append(buf[:0], rest...)
+}
+
+// submit runs a request. A write waits for those that follow it in the pipeline.
+func (s *session) submit(r *request) {
+	if r.writes() {
+		s.writes = append(s.writes, r)
+		// Only a transaction can have a large reply, and they must not pile up.
+		if r.isExec {
+			s.commit()
+		}
+		return
+	}
+	s.commit()
+	view, err := s.backend.Look(r.Steps)
+	s.answer(r, view, err)
+}
+
+// commit makes the waiting writes durable, and answers them.
+func (s *session) commit() {
+	if len(s.writes) == 0 {
+		return
+	}
+	transactions := make([]*store.Transaction, len(s.writes))
+	for i, r := range s.writes {
+		transactions[i] = &r.Transaction
+	}
+	for i, view := range s.backend.Transact(transactions) {
+		s.answer(s.writes[i], view, s.writes[i].Err)
+	}
+	s.writes = nil
+}
+
+func (s *session) answer(r *request, view api.View, err error) {
+	s.view = view
+	switch {
+	case err == nil:
+		s.out.bytes = append(s.out.bytes, r.bytes...)
+	case r.isExec && api.CodeOf(err).Status() < 500:
+		s.out.error("EXECABORT Transaction discarded because of: " + s.explain(err))
+	default:
+		s.out.error(s.explain(err))
+	}
+}
+
+// refuse answers the latest command with an error, after the writes before it.
+func (s *session) refuse(err error) {
+	s.commit()
+	s.out.error(s.explain(err))
+}
+
+func (s *session) hangUp(err error) {
+	s.refuse(err)
+	s.flush()
+	s.ended = true
+}
+
+func (s *session) flush() {
+	if len(s.out.bytes) == 0 {
+		return
+	}
+	timeout := writeTimeout
+	if s.ctx.Err() != nil {
+		timeout, s.ended = stopGrace, true
+	}
+	err := s.conn.SetWriteDeadline(time.Now().Add(timeout))
+	if _, sendErr := s.conn.Write(s.out.bytes); errors.Join(err, sendErr) != nil {
+		s.ended = true
+	}
+	s.out.bytes = keep(s.out.bytes, nil)
+}

@@ -1,0 +1,148 @@
+// Package backup copies a live node to a stream, and makes a data folder of one.
+//
+// A backup is one view: its snapshot, as the whole ranges that a joining peer
+// would fetch, and its overlay, as the runs that a lagging peer would. So it
+// holds the writes that have reached no other node, and restoring checks it as
+// strictly as a peer's word. It carries no identity, votes or receipts: any
+// depot may start from it. docs/formats/backup.md gives the bytes.
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// Write streams the view.
+func Write(ctx context.Context, out io.Writer, v *view.View) error {
+	w := &writer{out: out}
+	m := v.Snapshot.Manifest()
+	w.start()
+	w.part(append(v.Epoch().Append(nil), m.Encode()...))
+	for i := 0; i < len(m.Ranges) && w.err == nil; i++ {
+		whole, err := v.Snapshot.Difference(ctx, i, 0)
+		if err != nil {
+			return err
+		}
+		w.part(whole)
+	}
+	after := v.Overlay.Clock().Beyond(m.Cut).Dots()
+	for i, d := range after {
+		after[i].Seq = m.Cut[d.Writer]
+	}
+	for len(after) > 0 && w.err == nil {
+		runs, err := v.Overlay.Runs(ctx, after)
+		if err != nil {
+			return err
+		}
+		for i, run := range runs { // none is skipped, as each writer has more
+			after[i].Seq = run.To
+			w.part(run.Append(nil))
+		}
+		after = slices.DeleteFunc(after, func(d clock.Dot) bool { return d.Seq == v.Overlay.Seq(d.Writer) })
+	}
+	w.part(nil)
+	return w.err
+}
+
+// Summary says what a backup, or a restored folder, holds.
+type Summary struct {
+	Epoch epoch.ID
+	// Changes counts those beyond the epoch, whoever made them.
+	Changes uint64
+}
+
+// Check reads a whole backup and tests its checksums, which finds any accident.
+// Only [Restore] also rebuilds the snapshot and tests its hashes.
+func Check(in io.Reader) (Summary, error) {
+	r := newReader(in)
+	m, err := r.manifest()
+	for i := 0; err == nil && i < len(m.Ranges); i++ {
+		_, err = r.part()
+	}
+	if err != nil {
+		return Summary{}, err
+	}
+	for _, err := range r.runs {
+		if err != nil {
+			return Summary{}, err
+		}
+	}
+	return r.summary, nil
+}
+
+// Restore fills an empty disk from a backup. The node that starts on it is an
+// old replica like any other, and rejoins by fetching the difference.
+func Restore(ctx context.Context, cfg store.Config, in io.Reader) (Summary, error) {
+	r := newReader(in)
+	m, err := r.manifest()
+	if err != nil {
+		return Summary{}, err
+	}
+	build := func(shelf *snapshot.Shelf) (*snapshot.Snapshot, error) { return r.snapshot(ctx, m, shelf) }
+	if err := store.Restore(ctx, cfg, build, r.runs); err != nil {
+		return Summary{}, err
+	}
+	return r.summary, nil
+}
+
+func (r *reader) manifest() (*snapshot.Manifest, error) {
+	if err := r.start(); err != nil {
+		return nil, err
+	}
+	part, err := r.part()
+	if err != nil {
+		return nil, err
+	}
+	head := wire.NewReader(string(part))
+	r.summary.Epoch = epoch.ReadID(head)
+	return snapshot.DecodeManifest([]byte(head.Rest()), r.summary.Epoch)
+}
+
+func (r *reader) snapshot(ctx context.Context, m *snapshot.Manifest, shelf *snapshot.Shelf) (*snapshot.Snapshot, error) {
+	b, err := shelf.Build(ctx, m, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer b.Close()
+	for i := range m.Ranges {
+		part, err := r.part()
+		if err == nil {
+			err = b.Apply(ctx, i, 0, part)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("restore range %d of %d: %w", i+1, len(m.Ranges), err)
+		}
+	}
+	return b.Finish(ctx)
+}
+
+// runs yields what follows the snapshot, and makes sure that it is all there.
+func (r *reader) runs(yield func(crdt.Span, error) bool) {
+	for {
+		part, err := r.part()
+		if err == nil && len(part) == 0 {
+			if err = r.end(); err == nil {
+				return
+			}
+		}
+		text := wire.NewReader(string(part))
+		run := crdt.ReadSpan(text)
+		if err == nil && text.Done() != nil {
+			err = fmt.Errorf("%w: a run is malformed", ErrDamaged)
+		}
+		r.summary.Changes += uint64(run.To - run.From)
+		if !yield(run, err) || err != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,145 @@
+// Package importer reads a file of documents, one {"key", "doc"} a line, and
+// returns them in key order. The file may be far larger than memory: it is
+// sorted a part at a time, and the parts, spilled to disk, are then merged.
+//
+// [Read] is the only parser of such files. It refuses a key that is not Unicode,
+// where encoding/json would repair it, and its errors name the line.
+package importer
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// spillBytes is how much is sorted in memory at a time.
+var spillBytes = 128 << 20
+
+// Sorted yields the documents in key order. A key that appears twice is an
+// error. It uses scratch for its spills, and leaves nothing there.
+func Sorted(ctx context.Context, scratch vfs.FS, in io.Reader) iter.Seq2[Document, error] {
+	return func(yield func(Document, error) bool) {
+		spills, err := split(ctx, scratch, in)
+		defer func() {
+			for _, p := range spills {
+				p.file.Close()
+			}
+		}()
+		if err == nil {
+			err = mergeSpills(slices.Clone(spills), yield)
+		}
+		if err != nil {
+			yield(Document{}, err)
+		}
+	}
+}
+
+func split(ctx context.Context, scratch vfs.FS, in io.Reader) (spills []*spill, err error) {
+	var docs []Document
+	size := 0
+	flush := func() error {
+		p, err := writeSpill(scratch, docs)
+		if err != nil {
+			return fmt.Errorf("sort the import on disk: %w", err)
+		}
+		spills, docs, size = append(spills, p), docs[:0], 0
+		return nil
+	}
+	for d, err := range Read(in) {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return spills, fmt.Errorf("import: %w", err)
+		}
+		const overhead = 64 // of a Document in memory
+		if docs, size = append(docs, d), size+len(d.Key)+len(d.Doc)+overhead; size >= spillBytes {
+			if err := flush(); err != nil {
+				return spills, err
+			}
+		}
+	}
+	if size > 0 {
+		err = flush()
+	}
+	return spills, err
+}
+
+// spill is some sorted documents in a file that has no name, so that not even a
+// crash leaves it behind.
+type spill struct {
+	file vfs.File
+	in   *s2.Reader
+	head Document
+}
+
+func writeSpill(scratch vfs.FS, docs []Document) (*spill, error) {
+	const name = "import.tmp"
+	f, err := scratch.Create(name)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(docs, func(a, b Document) int { return strings.Compare(a.Key, b.Key) })
+	err = scratch.Remove(name)
+	out := s2.NewWriter(f)
+	var b []byte
+	for i := 0; i < len(docs) && err == nil; i++ {
+		b = wire.AppendString(wire.AppendString(b[:0], docs[i].Key), []byte(docs[i].Doc))
+		_, err = out.Write(b)
+	}
+	if err = errors.Join(err, out.Close()); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return &spill{file: f, in: s2.NewReader(io.NewSectionReader(f, 0, math.MaxInt64))}, nil
+}
+
+func (p *spill) next() error {
+	key, err := p.text()
+	if p.head.Key = string(key); err == nil {
+		p.head.Doc, err = p.text()
+	}
+	return err
+}
+
+func (p *spill) text() ([]byte, error) {
+	n, err := binary.ReadUvarint(p.in)
+	if err != nil {
+		return nil, err
+	}
+	b := make([]byte, n)
+	_, err = io.ReadFull(p.in, b)
+	return b, err
+}
+
+func mergeSpills(spills []*spill, yield func(Document, error) bool) error {
+	for _, p := range spills {
+		if err := p.next(); err != nil {
+			return err
+		}
+	}
+	for last := ""; len(spills) > 0; {
+		// There are some thirty spills in a full depot, too few to need a heap.
+		p := slices.MinFunc(spills, func(a, b *spill) int { return strings.Compare(a.head.Key, b.head.Key) })
+		if p.head.Key == last {
+			return fmt.Errorf("import: the key %q appears twice", last)
+		}
+		if last = p.head.Key; !yield(p.head, nil) {
+			return nil
+		}
+		if err := p.next(); err == io.EOF {
+			spills = slices.DeleteFunc(spills, func(q *spill) bool { return q == p })
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}

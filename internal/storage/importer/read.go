@@ -1,0 +1,62 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"unicode/utf8"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+const maxLineBytes = 8 * api.MaxDocBytes // room for whitespace
+
+// ErrBadLine marks a line that is not a document.
+var ErrBadLine = errors.New("bad line")
+
+// Document is a key with a JSON object.
+type Document struct {
+	Key string          `json:"key"`
+	Doc json.RawMessage `json:"doc"`
+}
+
+// Read yields the documents in the file's own order. An error ends the sequence.
+func Read(in io.Reader) iter.Seq2[Document, error] {
+	return func(yield func(Document, error) bool) {
+		lines := bufio.NewScanner(in)
+		lines.Buffer(make([]byte, 0, 1<<20), maxLineBytes)
+		n := 1
+		for ; lines.Scan(); n++ {
+			if len(bytes.TrimSpace(lines.Bytes())) == 0 {
+				continue
+			}
+			d, err := parse(lines.Bytes())
+			if err != nil {
+				err = fmt.Errorf("%w %d: %w", ErrBadLine, n, err)
+			}
+			if !yield(d, err) || err != nil {
+				return
+			}
+		}
+		if err := lines.Err(); err != nil {
+			yield(Document{}, fmt.Errorf("read line %d: %w", n, err))
+		}
+	}
+}
+
+func parse(line []byte) (d Document, err error) {
+	switch err := json.Unmarshal(line, &d); {
+	case err != nil:
+		return d, err
+	case !utf8.Valid(line), wire.AlteredByJSON(d.Key, line):
+		return d, errors.New("it must be UTF-8")
+	case d.Key == "" || d.Doc == nil:
+		return d, errors.New(`it needs a "key" and a "doc"`)
+	}
+	return d, nil
+}

@@ -1,0 +1,114 @@
+package overlay
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// window chooses the entries that a read wants. The zero window has them all,
+// but none of a memtable's records.
+type window struct {
+	cut    clock.Vector // entries that it covers are left out
+	wanted extent       // if not nil, the only changes to keep
+
+	// The rest applies to memtables.
+	floor, limit position // records outside [floor, limit) are left out
+	raw          bool     // joined records are too, as they may hide wanted rows
+	// If shown is set, records from unsettled on may belong to an Apply that has
+	// not finished. Only the raw rows that shown covers count there.
+	unsettled position
+	shown     *frontier
+}
+
+func (w *window) keeps(e *crdt.Entry) bool {
+	if w.wanted != nil {
+		return w.wanted.contains(e.Dot())
+	}
+	return !w.cut.Covers(e.Dot())
+}
+
+// decode appends to dst the entries of an encoded list that the window keeps.
+func (w *window) decode(dst []crdt.Entry, list string) ([]crdt.Entry, error) {
+	r := wire.NewReader(list)
+	for r.Len() > 0 {
+		dst = slices.Grow(dst, 1)[:len(dst)+1]
+		e := &dst[len(dst)-1]
+		if crdt.ReadEntry(r, e); !w.keeps(e) {
+			dst = dst[:len(dst)-1]
+		}
+	}
+	return dst, r.Err()
+}
+
+// shows reports whether a record is a raw row of a change that f covers.
+func (f *frontier) shows(r record) bool {
+	d := crdt.PeekDot(r.entries)
+	return !r.joined && d.Seq <= f.seq(d.Writer)
+}
+
+// insertEntries is the longest list that takes new slots by insertion.
+const insertEntries = 32
+
+// joiner turns a memtable's chain into a document. It keeps its buffers from
+// one call to the next.
+//
+// A long chain nearly always writes a few slots over and over. So the joiner
+// looks each row up in the sorted result, and sorts only rows of new slots.
+type joiner struct {
+	sorted, unsorted, spare []crdt.Entry
+	records                 []record
+	bytes                   []byte
+}
+
+// chain returns the join of the records from head back. The result is valid
+// until the next call.
+func (j *joiner) chain(a *arena, head position, w window) []crdt.Entry {
+	j.records, j.sorted, j.unsorted = j.records[:0], j.sorted[:0], j.unsorted[:0]
+	for at := head; at != 0 && at >= w.floor; {
+		r := a.read(at)
+		if at < w.limit && !(r.joined && w.raw) && (w.shown == nil || at < w.unsettled || w.shown.shows(r)) {
+			if j.records = append(j.records, r); r.joined {
+				break
+			}
+		}
+		at = r.prev
+	}
+
+	var e crdt.Entry
+	for _, r := range slices.Backward(j.records) {
+		if r.joined {
+			j.sorted, _ = w.decode(j.sorted, r.entries) // Apply has checked all rows
+		} else if crdt.ReadEntry(wire.NewReader(r.entries), &e); w.keeps(&e) {
+			j.add(&e)
+		}
+	}
+	j.settle()
+	return j.sorted
+}
+
+func (j *joiner) add(e *crdt.Entry) {
+	i, found := sort.Find(len(j.sorted), func(i int) int { return crdt.CompareSlot(e, &j.sorted[i]) })
+	switch {
+	case found && len(j.sorted[i].Marks) == 0 && j.sorted[i].Seq < e.Seq:
+		j.sorted[i] = *e
+	case found:
+		var room [2]crdt.Entry
+		j.sorted[i] = crdt.Join(room[:0], j.sorted[i:i+1], []crdt.Entry{*e})[0]
+	case len(j.unsorted) == 0 && (i == len(j.sorted) || len(j.sorted) < insertEntries):
+		j.sorted = slices.Insert(j.sorted, i, *e)
+	default:
+		if j.unsorted = append(j.unsorted, *e); len(j.unsorted) > len(j.sorted) {
+			j.settle()
+		}
+	}
+}
+
+func (j *joiner) settle() {
+	if len(j.unsorted) > 0 {
+		j.sorted, j.unsorted, j.spare = crdt.Join(j.spare[:0], j.sorted, crdt.Squash(j.unsorted)), j.unsorted[:0], j.sorted
+	}
+}

@@ -1,0 +1,207 @@
+package overlay
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"unsafe"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// memtable holds recent rows as they arrived, chained by key. Adding one is a
+// hash lookup and an append: joining is left to whoever reads. Since nothing is
+// overwritten, a view is just a position, and any recent cut can be taken.
+type memtable struct {
+	start     frontier // the clock before its first change
+	chainRows int
+
+	// mu guards the index and the lengths of the lists. Readers hold it only to
+	// find the heads of chains, and walk those without it.
+	mu         sync.RWMutex
+	cut        clock.Vector // the overlay's, for as long as rows are added
+	arena      arena
+	keys       keyIndex
+	wide       []wideSpan
+	milestones []milestone
+	rows       int
+	changes    int
+	rowBytes   map[clock.WriterID]int
+	heaviest   int // of rowBytes
+	scratch    joiner
+}
+
+// wideSpan is a span of several changes, which no cut may divide.
+type wideSpan struct {
+	writer clock.WriterID
+	interval
+}
+
+// milestone says that the clock covers every row below a position.
+type milestone struct {
+	at    position
+	clock frontier
+}
+
+func newMemtable(start frontier, chainRows int) *memtable {
+	return &memtable{start: start, cut: start.cut, chainRows: chainRows, rowBytes: map[clock.WriterID]int{}}
+}
+
+func (m *memtable) advance(cut clock.Vector) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.cut = cut
+}
+
+// add appends a row. It needs mu.
+func (m *memtable) add(r *row) {
+	c := m.keys.ensure(r.key, r.hash)
+	c.head = m.arena.append(record{prev: c.head, entries: r.entry})
+	c.rows++
+	m.rows++
+
+	// Cap a long chain with the join of all that is in it, where readers can
+	// stop. Waiting for twice as many rows as the last join had entries keeps
+	// the cost for each row constant, however large the document is.
+	if int(c.rows) < max(m.chainRows, 2*int(c.joined)) {
+		return
+	}
+	// A swap may have left a gap between the rows that it covers and later ones.
+	entries := m.scratch.chain(&m.arena, c.head, window{cut: m.cut, limit: noLimit})
+	b := m.scratch.bytes[:0]
+	for i := range entries {
+		b = crdt.AppendEntry(b, &entries[i])
+	}
+	m.scratch.bytes = b
+	c.head = m.arena.append(record{prev: c.head, joined: true, entries: share(b)})
+	c.rows, c.joined = 0, uint32(len(entries))
+}
+
+// noteSpan records a span whose rows have been added. It needs mu.
+func (m *memtable) noteSpan(w clock.WriterID, i interval, rows, bytes int) {
+	bytes += m.rowBytes[w]
+	m.rowBytes[w], m.heaviest = bytes, max(m.heaviest, bytes)
+	// A run may stand for far more changes than it costs to replay.
+	m.changes += int(min(i.to-i.from, clock.Seq(max(1, rows))))
+	if i.to-i.from > 1 {
+		m.wide = append(m.wide, wideSpan{w, i})
+	}
+}
+
+// milestone notes a clock that covers all below at, once for each chunk. It needs mu.
+func (m *memtable) milestone(at position, now frontier) {
+	if n := len(m.milestones); n == 0 || m.milestones[n-1].at>>chunkBits < at>>chunkBits {
+		m.milestones = append(m.milestones, milestone{at, now})
+	}
+}
+
+// floor returns a position below which there are none of the wanted changes.
+func (m *memtable) floor(wanted extent) position {
+	m.mu.RLock()
+	milestones := m.milestones
+	m.mu.RUnlock()
+	for _, s := range slices.Backward(milestones) {
+		if !wanted.begunBy(s.clock) {
+			return s.at
+		}
+	}
+	return 0
+}
+
+// splits reports whether an interval of wanted ends inside a span.
+func (m *memtable) splits(wanted extent) bool {
+	m.mu.RLock()
+	wide := m.wide
+	m.mu.RUnlock()
+	return slices.ContainsFunc(wide, func(s wideSpan) bool { return s.straddles(wanted[s.writer].to) })
+}
+
+type memtableSize struct{ bytes, rows, changes, heaviest int }
+
+func (m *memtable) size() memtableSize {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return memtableSize{m.arena.bytes + m.keys.bytes() + cap(m.wide)*int(unsafe.Sizeof(wideSpan{})), m.rows, m.changes, m.heaviest}
+}
+
+// weights returns the bytes of each writer's rows.
+func (m *memtable) weights() map[clock.WriterID]int {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return maps.Clone(m.rowBytes)
+}
+
+// get returns a key's entries, in the joiner's memory.
+func (m *memtable) get(j *joiner, key string, w window) []crdt.Entry {
+	m.mu.RLock()
+	head, arena := m.keys.head(key), m.arena
+	m.mu.RUnlock()
+	return j.chain(&arena, head, w)
+}
+
+// keysPerBatch is how many chains a cursor looks up, and warms, at once.
+const keysPerBatch = 256
+
+// memCursor is a [cursor] over a memtable, which may still be growing.
+type memCursor struct {
+	mem    *memtable
+	window window
+	keys   keyWalk
+
+	arena  arena
+	batch  []keyHead
+	next   int
+	joiner joiner
+}
+
+type keyHead struct {
+	listedKey
+	head position
+}
+
+func (m *memtable) cursor(from string, w window) *memCursor {
+	if w.wanted != nil {
+		w.floor = m.floor(w.wanted)
+	}
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return &memCursor{mem: m, window: w, keys: m.keys.walk(from)}
+}
+
+func (c *memCursor) advance() (string, bool, error) {
+	if c.next == len(c.batch) {
+		if c.keys.done() {
+			return "", false, nil
+		}
+		c.refill()
+	}
+	c.next++
+	return c.keys.text.at(c.batch[c.next-1].key), true, nil
+}
+
+func (c *memCursor) refill() {
+	c.batch, c.next = c.batch[:0], 0
+	for len(c.batch) < keysPerBatch && !c.keys.done() {
+		c.batch = append(c.batch, keyHead{listedKey: c.keys.next()})
+	}
+	c.mem.mu.RLock()
+	c.arena = c.mem.arena
+	for i := range c.batch {
+		c.batch[i].head = c.mem.keys.chain(c.batch[i].chain).head
+	}
+	c.mem.mu.RUnlock()
+
+	heads := make([]position, 0, keysPerBatch)
+	for _, k := range c.batch {
+		if k.head >= c.window.floor {
+			heads = append(heads, k.head)
+		}
+	}
+	c.arena.warm(heads, c.window.floor)
+}
+
+func (c *memCursor) entries() ([]crdt.Entry, int, error) {
+	entries := c.joiner.chain(&c.arena, c.batch[c.next-1].head, c.window)
+	return entries, len(c.joiner.records) + len(entries), nil
+}

@@ -1,0 +1,282 @@
+// Package overlay holds every change that the adopted snapshot does not: for
+// each writer, its latest word in each slot beyond the snapshot's cut.
+//
+// It is a small log-structured merge tree whose merge operator is [crdt.Join].
+// Changes land in a memtable; a full memtable is frozen, then flushed to a
+// sorted table; and neighbouring tables are merged. Each of these layers knows
+// its extent: exactly which changes of which writers it accounts for. That
+// buys what a general store cannot give:
+//
+//   - The swap to a new epoch, [Overlay.Advance], touches no entry. Readers
+//     ignore what the cut covers, and a later merge deletes it.
+//   - A fold can ask for exactly the changes up to a recent cut ([View.Upto]),
+//     although newer ones have since been written over them.
+//   - Damage costs only the layers from the bad one on, and leaves a clock that
+//     says precisely what to fetch again.
+//   - A writer's backlog of any size can be handed over in pieces ([View.Runs]),
+//     each of which leaves its receiver in a state that the writer was once in.
+//
+// A [View] never changes, and shows all of an [Overlay.Apply] or none of it.
+// An entry may carry the marks of earlier entries of its slot that the cut
+// covers. That is harmless, as the snapshot has already obeyed those marks.
+//
+// The overlay starts no goroutines. Its caller must:
+//
+//   - run Freeze and Truncate alone, with no Apply or Advance, and never apply
+//     one writer's new changes from two goroutines at once (everything else may
+//     run at any time, on any goroutine);
+//   - log spans before applying them, keep the log from the position that Flush
+//     last returned, and apply it again after Open;
+//   - make a cut durable before giving it to Advance;
+//   - Freeze when Full, Flush after Freeze, and Merge when NeedsMerge; and stop
+//     applying while frozen memtables pile up, for nothing else bounds them.
+//
+// docs/formats/overlay.md gives the bytes on disk.
+package overlay
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+)
+
+var (
+	// ErrGap means that a span starts beyond what is held of its writer.
+	ErrGap = errors.New("span leaves a gap")
+	// ErrBehind means that a cut names changes that are not held yet.
+	ErrBehind = errors.New("cut is ahead of the clock")
+	// ErrInexact means that changes on both sides of a cut have been joined.
+	ErrInexact = errors.New("cut falls among joined changes")
+	// ErrClosed means that the overlay was closed.
+	ErrClosed = errors.New("overlay is closed")
+)
+
+// Options are the overlay's size thresholds. Zero means the default.
+type Options struct {
+	// A memtable is full at either of these: by default 80 MiB or a million
+	// changes. They bound memory, and how much log a restart must replay.
+	MemtableBytes, MemtableChanges int
+	// PinnedMemtables is how many more flushed memtables a Pin keeps (2).
+	PinnedMemtables int
+	// ChainRows is the fewest rows of one key that are worth joining in the
+	// memtable, to spare its readers the work (256).
+	ChainRows int
+	// BlockBytes is the least size of a table's blocks, uncompressed (4 KiB).
+	BlockBytes int
+	// MergeTables is the fewest tables that are merged for their number (4).
+	MergeTables int
+	// RunBytes is the memory budget of one call of Runs (64 MiB).
+	RunBytes int
+	// PieceBytes is about the most of one writer that is joined, in a table or in
+	// a run (32 MiB). Half of it, from one writer, fills a memtable.
+	PieceBytes int
+}
+
+func (o Options) withDefaults() Options {
+	return Options{
+		MemtableBytes:   cmp.Or(o.MemtableBytes, 80<<20),
+		MemtableChanges: cmp.Or(o.MemtableChanges, 1_000_000),
+		PinnedMemtables: cmp.Or(o.PinnedMemtables, 2),
+		ChainRows:       cmp.Or(o.ChainRows, 256),
+		BlockBytes:      cmp.Or(o.BlockBytes, 4<<10),
+		MergeTables:     max(2, cmp.Or(o.MergeTables, 4)),
+		RunBytes:        cmp.Or(o.RunBytes, 64<<20),
+		PieceBytes:      cmp.Or(o.PieceBytes, 32<<20),
+	}
+}
+
+// Overlay is the changes beyond a cut.
+type Overlay struct {
+	opts Options
+
+	// Lock order: flushing or merging, then catalog.mu, then mu, then a
+	// memtable's. The last two are never held while reading or writing.
+	flushing, merging sync.Mutex
+	catalog           catalog
+
+	mu      sync.Mutex
+	version *version
+	active  *memtable
+	limit   position // no published record of the active memtable lies beyond it
+	// underway has, for each unfinished Apply, the limit when it began. It is in order.
+	underway []position
+	clock    frontier // Invariant: its cut is the version's
+	rank     rank
+	pins     int
+}
+
+// View returns the present state, in constant time. The caller must close it.
+func (o *Overlay) View() *View {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.version.refs.Add(1)
+	return &View{version: o.version, active: o.active, limit: o.limit, settled: o.settled(), clock: o.clock, rank: o.rank, opts: &o.opts}
+}
+
+// Advance adopts a later cut. The clock rises to include it, and later views
+// ignore all that it covers. It does no I/O, and its cost depends only on the
+// number of writers.
+func (o *Overlay) Advance(cut clock.Vector) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.clock = o.clock.advance(cut)
+	o.rank.swaps++
+	o.active.advance(o.clock.cut)
+	o.install(o.version.layers)
+}
+
+// Full reports whether it is time to Freeze.
+func (o *Overlay) Full() bool {
+	byMemory, byWriter := o.Fullness()
+	return max(byMemory, byWriter) >= 1
+}
+
+// Fullness measures the memtable in two ways, each of which is 1 when it is Full: by the
+// memory that it has used, and by its heaviest writer, whose runs cannot divide it.
+func (o *Overlay) Fullness() (byMemory, byWriter float64) {
+	size := o.activeSize()
+	return o.Memtables(size.bytes, size.changes), float64(2*size.heaviest) / float64(o.opts.PieceBytes)
+}
+
+// Memtables is about how many memtables so many bytes and rows would fill.
+func (o *Overlay) Memtables(bytes, rows int) float64 {
+	return max(float64(bytes)/float64(o.opts.MemtableBytes), float64(rows)/float64(o.opts.MemtableChanges))
+}
+
+// Share is the part of the memtable's rows, by size, that are one writer's.
+func (o *Overlay) Share(w clock.WriterID) float64 {
+	o.mu.Lock()
+	active := o.active
+	o.mu.Unlock()
+	weights, total := active.weights(), 0
+	for _, bytes := range weights {
+		total += bytes
+	}
+	return float64(weights[w]) / float64(max(total, 1))
+}
+
+func (o *Overlay) activeSize() memtableSize {
+	o.mu.Lock()
+	active := o.active
+	o.mu.Unlock()
+	return active.size()
+}
+
+// Freeze sets the memtable aside for Flush, and starts a new one. The log position is
+// the caller's name for this point in its log.
+func (o *Overlay) Freeze(logPos uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	frozen := layer{mem: o.active, extent: o.clock.since(o.active.start), logPos: logPos}
+	o.install(append(slices.Clone(o.version.layers), frozen))
+	o.active, o.limit = newMemtable(o.clock, o.opts.ChainRows), 0
+}
+
+// Pin keeps the cuts that are exact now exact for later views too, until it is
+// released or [Options.PinnedMemtables] more memtables have been flushed.
+func (o *Overlay) Pin() (release func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.pins++
+	return sync.OnceFunc(func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.pins--
+		o.install(o.version.layers)
+	})
+}
+
+// Damaged reports whether a read has met damage in a table that is still in
+// use. It stays true until [Overlay.Truncate].
+func (o *Overlay) Damaged() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.ContainsFunc(o.version.layers, layer.damaged)
+}
+
+// Stats describes the overlay's size.
+type Stats struct {
+	MemBytes  int64 // memtables, and the indexes of tables
+	DiskBytes int64
+	Entries   int64 // a slot counts once for each time that it is stored
+	Frozen    int   // memtables that wait for Flush
+	Tables    int
+}
+
+// Stats leaves out what only open views keep alive.
+func (o *Overlay) Stats() Stats {
+	o.mu.Lock()
+	layers, active := o.version.layers, o.active
+	o.mu.Unlock()
+
+	size := active.size()
+	s := Stats{MemBytes: int64(size.bytes), Entries: int64(size.rows)}
+	for _, l := range layers {
+		if l.mem != nil {
+			size = l.mem.size()
+			s.MemBytes += int64(size.bytes)
+		}
+		if l.table == nil {
+			s.Frozen++
+			s.Entries += int64(size.rows)
+			continue
+		}
+		s.Tables++
+		s.Entries += l.table.entries
+		s.DiskBytes += l.table.fileBytes
+		s.MemBytes += l.table.memBytes()
+	}
+	return s
+}
+
+// Close releases the tables, without flushing. Open views stay usable until
+// they are closed; later ones fail with ErrClosed.
+func (o *Overlay) Close() {
+	o.catalog.mu.Lock()
+	defer o.catalog.mu.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.version.release()
+	o.version = newVersion(o.clock.cut, nil, ErrClosed)
+}
+
+// Recovered is what Open found.
+type Recovered struct {
+	// LogPos is that of the last flushed memtable; zero if unknown.
+	LogPos uint64
+	// Damaged means that changes from before LogPos are lost. Every Open says so
+	// again, until the first Flush or Merge.
+	Damaged bool
+	// Floor is the clock that the lost tables had reached; nil if unknown.
+	Floor clock.Vector
+}
+
+// Open loads the overlay in dir, or starts an empty one. The cut is that of the
+// adopted epoch, and may be ahead of the tables. Open checks each table's
+// index, and keeps those before the first bad one; blocks are checked when
+// they are read. A cut older than one given before counts as damage, since
+// the changes between the two may have been deleted.
+func Open(fs vfs.FS, dir string, cut clock.Vector, opts Options) (*Overlay, Recovered, error) {
+	o := &Overlay{opts: opts.withDefaults(), catalog: catalog{fs: fs, dir: dir}}
+	layers, recovered, err := o.catalog.load(cut)
+	if err != nil {
+		return nil, Recovered{}, err
+	}
+	o.version = newVersion(cut.Clone(), layers, nil)
+	o.restart()
+	for _, l := range layers {
+		l.table.release()
+	}
+	return o, recovered, nil
+}
+
+// restart sets the clock to what the tables hold, with an empty memtable.
+func (o *Overlay) restart() {
+	o.rank.swaps++
+	o.clock = frontier{}.advance(o.version.cut).raise(reach(o.version.layers).Dots())
+	o.active, o.limit = newMemtable(o.clock, o.opts.ChainRows), 0
+}

@@ -1,0 +1,72 @@
+package overlay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+)
+
+// Verify reads back all that is on disk. It returns the first damage that it
+// meets in a table, which also sets [Overlay.Damaged]. A bad list of tables is
+// simply written again.
+func (o *Overlay) Verify(ctx context.Context) error {
+	v := o.acquire()
+	defer v.release()
+	if v.err != nil {
+		return v.err
+	}
+	for _, l := range v.layers {
+		if l.frozen() {
+			break
+		}
+		if _, err := l.table.readIndex(); err != nil {
+			return err
+		}
+		for _, err := range scan(ctx, []excerpt{{table: l.table}}, "") {
+			if err != nil {
+				return err
+			}
+		}
+	}
+
+	c := &o.catalog
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, err := c.readList()
+	if errors.Is(err, vfs.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+		if len(c.saved.tables) == 0 && c.saved.logPos == 0 {
+			return nil // nothing has been flushed, or Open has reported this
+		}
+		return c.save(c.saved)
+	}
+	return err
+}
+
+// Truncate keeps only the tables before the first that is known to be damaged,
+// and drops all memtables. The clock falls back to what remains, and the log position
+// stays. The result is durable; after an error, nothing has changed in memory.
+func (o *Overlay) Truncate() error {
+	o.catalog.mu.Lock()
+	defer o.catalog.mu.Unlock()
+	v := o.acquire()
+	defer v.release()
+	if v.err != nil {
+		return v.err
+	}
+	keep := slices.IndexFunc(v.layers, func(l layer) bool { return l.frozen() || l.damaged() })
+	if keep < 0 {
+		keep = len(v.layers)
+	}
+	if err := o.catalog.save(listOf(o.catalog.saved.logPos, v.cut, v.layers[:keep])); err != nil {
+		return fmt.Errorf("truncate overlay: %w", err)
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.install(o.version.layers[:keep])
+	o.restart()
+	return nil
+}

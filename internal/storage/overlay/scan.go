@@ -1,0 +1,149 @@
+package overlay
+
+import (
+	"context"
+	"iter"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// cursor walks one layer in key order. It starts before its first key.
+type cursor interface {
+	// advance moves to the next key, if there is one.
+	advance() (key string, ok bool, err error)
+	// entries returns that key's entries, which may be none and are valid until
+	// the next call, and roughly how many it looked at to find them.
+	entries() (entries []crdt.Entry, work int, err error)
+}
+
+// excerpt is a layer as one read sees it: a table or a memtable, and a window.
+type excerpt struct {
+	table  *table
+	mem    *memtable
+	window window
+}
+
+// excerpt prefers the table, in which the joining has been done already.
+func (l layer) excerpt(w window) excerpt {
+	if l.frozen() {
+		w.limit = noLimit
+		return excerpt{mem: l.mem, window: w}
+	}
+	return excerpt{table: l.table, window: w}
+}
+
+func (s excerpt) cursor(from string) cursor {
+	if s.table != nil {
+		return s.table.cursor(from, s.window)
+	}
+	return s.mem.cursor(from, s.window)
+}
+
+// workPerCheck is about a millisecond of entries, after which a scan looks at its context.
+const workPerCheck = 4096
+
+// scan joins the excerpts into documents, in key order, leaving out those that
+// have no entries. Each document's slice is valid until the next; the strings
+// and marks in it are for keeps. An error is the last thing that it yields.
+func scan(ctx context.Context, excerpts []excerpt, from string) iter.Seq2[crdt.Doc, error] {
+	return func(yield func(crdt.Doc, error) bool) {
+		s := scanner{ctx: ctx, work: workPerCheck}
+		for _, excerpt := range excerpts {
+			s.heads = append(s.heads, head{cursor: excerpt.cursor(from), spent: true})
+		}
+		for {
+			doc, ok, err := s.next()
+			if err != nil {
+				yield(crdt.Doc{}, err)
+			}
+			if !ok || len(doc.Entries) > 0 && !yield(doc, nil) {
+				return
+			}
+		}
+	}
+}
+
+// pruned is a scan for excerpts that will be read only up to their end, and can
+// therefore do without what their writers deleted. See [crdt.Prune].
+func pruned(ctx context.Context, excerpts []excerpt, cut clock.Vector) iter.Seq2[crdt.Doc, error] {
+	return func(yield func(crdt.Doc, error) bool) {
+		for doc, err := range scan(ctx, excerpts, "") {
+			if doc.Entries = crdt.Prune(doc.Entries, cut); !yield(doc, err) {
+				return
+			}
+		}
+	}
+}
+
+// scanner merges cursors. They are few, so it does without a heap.
+type scanner struct {
+	ctx    context.Context
+	heads  []head
+	work   int
+	joined pile
+}
+
+type head struct {
+	cursor
+	key   string
+	spent bool // the key has been used
+}
+
+func (s *scanner) next() (doc crdt.Doc, ok bool, err error) {
+	if s.work >= workPerCheck {
+		if err := s.ctx.Err(); err != nil {
+			return doc, false, err
+		}
+		s.work = 0
+	}
+
+	live := s.heads[:0]
+	for _, h := range s.heads {
+		if h.spent {
+			if h.key, ok, err = h.advance(); err != nil {
+				return doc, false, err
+			} else if !ok {
+				continue
+			}
+		}
+		if len(live) == 0 || h.key < doc.Key {
+			doc.Key = h.key
+		}
+		live = append(live, h)
+	}
+	s.heads = live
+
+	s.joined.reset()
+	for i := range s.heads {
+		h := &s.heads[i]
+		if h.spent = h.key == doc.Key; h.spent {
+			entries, work, err := h.entries()
+			if err != nil {
+				return doc, false, err
+			}
+			s.joined.add(entries)
+			s.work += 1 + work
+		}
+	}
+	doc.Entries = s.joined.entries
+	return doc, len(s.heads) > 0, nil
+}
+
+// pile joins lists of entries, one after another. It borrows the first list
+// until a second comes.
+type pile struct {
+	entries []crdt.Entry
+	buffers [2][]crdt.Entry
+}
+
+func (p *pile) reset() { p.entries = nil }
+
+func (p *pile) add(entries []crdt.Entry) {
+	if len(p.entries) == 0 {
+		p.entries = entries
+	} else if len(entries) > 0 {
+		p.entries = crdt.Join(p.buffers[0][:0], p.entries, entries)
+		p.buffers[0], p.buffers[1] = p.buffers[1], p.entries
+	}
+}

@@ -1,0 +1,53 @@
+package overlay
+
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// Moment names a view. It keeps its clock alive, but none of its changes.
+type Moment struct {
+	rank    rank
+	version uint64
+	settled position
+	clock   frontier
+}
+
+// rank puts views in order.
+type rank struct {
+	swaps   uint64 // and repairs, after either of which changes may be gone
+	applies uint64
+}
+
+// Bytes is the most that it keeps alive by itself.
+func (m Moment) Bytes() int { return len(m.clock.pages) * int(unsafe.Sizeof(*m.clock.pages[0])) }
+
+// Moment is for [View.Since].
+func (v *View) Moment() Moment { return Moment{v.rank, v.version.serial, v.settled, v.clock} }
+
+// Follows reports whether this view has all that the one at m had. It does not
+// if it is older, or if a swap or a repair has come between.
+func (v *View) Follows(m Moment) bool {
+	return v.version.err == nil && v.rank.swaps == m.rank.swaps && v.rank.applies >= m.rank.applies
+}
+
+// Since returns what must be joined to a key's entries in a view that this one
+// [View.Follows] to give those in this one. It reads only the layers that are new.
+func (v *View) Since(m Moment, key string) ([]crdt.Entry, error) {
+	if v.version.serial == m.version {
+		return get(key, slices.Values([]excerpt{{mem: v.active, window: v.bound(window{cut: v.clock.cut, floor: m.settled})}}))
+	}
+	wanted := v.clock.since(m.clock)
+	excerpts, err := v.exactly(wanted) // never inexact: the intervals end with the clock
+	if err != nil {
+		return nil, err
+	}
+	for i := range excerpts {
+		if s := &excerpts[i]; s.table == nil {
+			s.window.floor = s.mem.floor(wanted)
+		}
+	}
+	return get(key, slices.Values(excerpts))
+}

@@ -1,0 +1,273 @@
+package overlay
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sort"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"unsafe"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+const (
+	tableVersion = 2
+	footerBytes  = 8
+	// Snappy's format cannot expand more than 22 times, so a block that claims
+	// more is refused before anything is allocated for it.
+	maxExpansion = 32
+)
+
+// table is an immutable file of documents in key order, with its index.
+type table struct {
+	number    uint64
+	name      string
+	file      vfs.File // closed by the last release
+	fileBytes int64
+	tableIndex
+
+	refs    atomic.Int32
+	damaged atomic.Bool
+}
+
+// tableIndex is the part of a table that is kept in memory.
+type tableIndex struct {
+	extent   extent
+	entries  int64
+	rawBytes int64 // of all blocks, uncompressed
+	samples  []sample
+	blocks   []blockRef
+	encoded  string // the index as stored, which holds the blocks' first keys and prints
+}
+
+// blockRef has no pointers, so that the collector need not visit it.
+type blockRef struct {
+	offset           int64
+	length, checksum uint32
+	first            textRef // at most the block's first key, and above all earlier keys
+	prints           textRef // 16 bits of each key's hash
+}
+
+// openTable reads a table's index. The caller owns one reference.
+func openTable(fsys vfs.FS, name string, number uint64) (*table, error) {
+	file, err := fsys.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("table %s is missing: %w", name, vfs.ErrDamaged)
+	} else if err != nil {
+		return nil, fmt.Errorf("open table: %w", err)
+	}
+	t := &table{number: number, name: name, file: file}
+	if t.fileBytes, err = file.Size(); err == nil {
+		t.tableIndex, err = t.readIndex()
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	t.refs.Store(1)
+	return t, nil
+}
+
+func (t *table) release() {
+	if t.refs.Add(-1) == 0 {
+		_ = t.file.Close() // it was only read
+	}
+}
+
+func (t *table) memBytes() int64 {
+	return int64(len(t.encoded) + len(t.blocks)*int(unsafe.Sizeof(blockRef{})) + len(t.samples)*int(unsafe.Sizeof(sample{})))
+}
+
+// damage flags the table, and returns the error that says so.
+func (t *table) damage(part string, offset int64) error {
+	t.damaged.Store(true)
+	return fmt.Errorf("table %s: %s at byte %d: %w", t.name, part, offset, vfs.ErrDamaged)
+}
+
+// readAt counts a short file and a bad sector as damage: neither will pass.
+func (t *table) readAt(b []byte, offset int64) error {
+	switch n, err := t.file.ReadAt(b, offset); {
+	case n == len(b):
+		return nil
+	case errors.Is(err, io.EOF), errors.Is(err, syscall.EIO):
+		return t.damage("unreadable", offset)
+	default:
+		return fmt.Errorf("read table %s: %w", t.name, err)
+	}
+}
+
+func (t *table) readIndex() (tableIndex, error) {
+	var footer [footerBytes]byte
+	end := t.fileBytes - footerBytes
+	if err := t.readAt(footer[:], max(0, end)); err != nil {
+		return tableIndex{}, err
+	}
+	start := end - int64(binary.LittleEndian.Uint32(footer[:]))
+	if start < 0 || start >= end {
+		return tableIndex{}, t.damage("footer", end)
+	}
+	b := make([]byte, end-start)
+	if err := t.readAt(b, start); err != nil {
+		return tableIndex{}, err
+	}
+	if vfs.Checksum(b) != binary.LittleEndian.Uint32(footer[4:]) {
+		return tableIndex{}, t.damage("index", start)
+	}
+	if b[0] != tableVersion {
+		return tableIndex{}, fmt.Errorf("table %s: %w %d (this build reads %d)", t.name, vfs.ErrVersion, b[0], tableVersion)
+	}
+	index, err := decodeIndex(share(b), t.number, start)
+	if err != nil {
+		return tableIndex{}, t.damage("index", start)
+	}
+	return index, nil
+}
+
+func decodeIndex(encoded string, number uint64, blockBytes int64) (tableIndex, error) {
+	r := wire.NewReader(encoded)
+	if r.Byte() != tableVersion || r.Uvarint() != number {
+		r.Fail()
+	}
+	x := tableIndex{encoded: encoded, extent: readExtent(r), entries: int64(r.Uvarint()), rawBytes: int64(r.Uvarint())}
+	x.samples = readSamples(r)
+	x.blocks = make([]blockRef, r.Count(4))
+	text := func() textRef {
+		n := len(r.Text())
+		return textRef{uint32(len(encoded) - r.Len() - n), uint32(n)}
+	}
+	var offset int64
+	for i := range x.blocks {
+		first := text()
+		x.blocks[i] = blockRef{offset, uint32(r.Uvarint()), uint32(r.Uvarint()), first, text()}
+		offset += int64(x.blocks[i].length)
+	}
+	if offset != blockBytes {
+		r.Fail()
+	}
+	return x, r.Done()
+}
+
+// search returns the block that would hold a key, or -1 if it is below them all.
+func (t *table) search(key string) int {
+	return sort.Search(len(t.blocks), func(i int) bool {
+		first := t.blocks[i].first
+		return t.encoded[first.at:][:first.len] > key
+	}) - 1
+}
+
+// mayHold spares most reads of a block that lacks the key. A large import leaves
+// a table for each piece, and a key is in only one of them.
+func (t *table) mayHold(block int, keyHash uint64) bool {
+	ref := t.blocks[block].prints
+	for p := t.encoded[ref.at:][:ref.len]; len(p) >= 2; p = p[2:] {
+		if uint16(p[0])|uint16(p[1])<<8 == uint16(keyHash) {
+			return true
+		}
+	}
+	return false
+}
+
+// readBlock uses buf for the stored bytes and then the uncompressed ones, and
+// returns both. The block shares that memory.
+func (t *table) readBlock(buf []byte, i int) (block string, _ []byte, err error) {
+	ref := t.blocks[i]
+	buf = slices.Grow(buf[:0], int(ref.length))[:ref.length]
+	if err := t.readAt(buf, ref.offset); err != nil {
+		return "", buf, err
+	}
+	n, err := s2.DecodedLen(buf)
+	if vfs.Checksum(buf) != ref.checksum || err != nil || n > maxExpansion*len(buf) {
+		return "", buf, t.damage("block", ref.offset)
+	}
+	buf = slices.Grow(buf, n)
+	raw, err := s2.Decode(buf[len(buf):][:n], buf)
+	if err != nil {
+		return "", buf, t.damage("block", ref.offset)
+	}
+	return share(raw), buf, nil
+}
+
+// get leaves a key's entries in g.layer.
+func (t *table) get(g *getter, key string, w *window) (err error) {
+	g.layer = g.layer[:0]
+	i := t.search(key)
+	if i < 0 || !t.mayHold(i, xxh3.HashString(key)) {
+		return nil
+	}
+	var block string
+	if block, g.block, err = t.readBlock(g.block, i); err != nil {
+		return err
+	}
+	r := wire.NewReader(block)
+	for r.Len() > 0 {
+		if k, list := r.Text(), r.Text(); k == key {
+			// The entries outlive g.block, so they need bytes of their own.
+			g.layer, err = w.decode(g.layer, strings.Clone(list))
+			break
+		}
+	}
+	if err != nil || r.Err() != nil {
+		return t.damage("document", t.blocks[i].offset)
+	}
+	return nil
+}
+
+// tableCursor is a [cursor] over a table.
+type tableCursor struct {
+	table  *table
+	window window
+	from   string
+	next   int // the block to read when this one is used up
+	stored []byte
+	block  wire.Reader
+	list   string
+	buffer []crdt.Entry
+}
+
+func (t *table) cursor(from string, w window) *tableCursor {
+	return &tableCursor{table: t, window: w, from: from, next: max(0, t.search(from))}
+}
+
+func (c *tableCursor) advance() (key string, ok bool, err error) {
+	for {
+		for c.block.Len() == 0 {
+			if c.next == len(c.table.blocks) {
+				return "", false, nil
+			}
+			var block string
+			if block, c.stored, err = c.table.readBlock(c.stored, c.next); err != nil {
+				return "", false, err
+			}
+			c.block = *wire.NewReader(strings.Clone(block)) // callers keep its strings
+			c.next++
+		}
+		if key, c.list = c.block.Text(), c.block.Text(); c.block.Err() != nil {
+			return "", false, c.damage()
+		}
+		if key >= c.from {
+			return key, true, nil
+		}
+	}
+}
+
+func (c *tableCursor) entries() (_ []crdt.Entry, work int, err error) {
+	if c.buffer, err = c.window.decode(c.buffer[:0], c.list); err != nil {
+		return nil, 0, c.damage()
+	}
+	const typicalEntryBytes = 40
+	return c.buffer, len(c.list) / typicalEntryBytes, nil
+}
+
+func (c *tableCursor) damage() error {
+	return c.table.damage("document", c.table.blocks[c.next-1].offset)
+}

@@ -1,0 +1,98 @@
+package overlay
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// layer is one stretch of history. It begins as a frozen memtable, gains a
+// table when it is flushed, and loses the memtable once newer ones have been.
+// Both hold the same changes, but only the memtable can be cut in the middle.
+type layer struct {
+	mem    *memtable
+	table  *table
+	extent extent
+	logPos uint64 // given to Freeze
+}
+
+func (l layer) frozen() bool  { return l.table == nil }
+func (l layer) damaged() bool { return l.table != nil && l.table.damaged.Load() }
+
+// reach is the last change of each writer in the layers.
+func reach(layers []layer) clock.Vector {
+	v := clock.Vector{}
+	for _, l := range layers {
+		l.extent.raise(v)
+	}
+	return v
+}
+
+// version is an immutable list of layers, which keeps their tables open.
+type version struct {
+	cut clock.Vector
+	// layers is oldest first. Invariant: the cut and any prefix of the layers
+	// together hold each writer's changes without a gap. Layers that have only
+	// a table come first, and those that have only a memtable last.
+	layers []layer
+	err    error // ErrClosed, or nil
+	refs   atomic.Int32
+	serial uint64 // one more than that of the version before
+
+	planned sync.Once
+	plan    []layer // see nextMerge
+}
+
+func newVersion(cut clock.Vector, layers []layer, err error) *version {
+	v := &version{cut: cut, layers: layers, err: err}
+	v.refs.Store(1)
+	for _, l := range layers {
+		if l.table != nil {
+			l.table.refs.Add(1)
+		}
+	}
+	return v
+}
+
+func (v *version) release() {
+	if v.refs.Add(-1) > 0 {
+		return
+	}
+	for _, l := range v.layers {
+		if l.table != nil {
+			l.table.release()
+		}
+	}
+}
+
+// acquire returns the current version, which the caller must release.
+func (o *Overlay) acquire() *version {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.version.refs.Add(1)
+	return o.version
+}
+
+// install makes the layers current, letting go of all but the newest flushed
+// memtables. It needs mu. A caller that drops tables should hold a reference
+// to them, or else their files are closed under the lock.
+func (o *Overlay) install(layers []layer) {
+	keep := 1
+	if o.pins > 0 {
+		keep += o.opts.PinnedMemtables
+	}
+	layers = slices.Clone(layers)
+	for i, l := range slices.Backward(layers) {
+		if !l.frozen() {
+			if keep--; keep < 0 {
+				layers[i].mem = nil
+			}
+		}
+	}
+	old := o.version
+	o.version = newVersion(o.clock.cut, layers, old.err)
+	o.version.serial = old.serial + 1
+	old.release()
+}

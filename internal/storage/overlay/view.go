@@ -1,0 +1,215 @@
+package overlay
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// View is the overlay at one moment. It never changes, and keeps alive all that
+// it refers to. It is safe for concurrent use. Its iterators die when it is
+// closed, but the strings and marks that they gave stay valid.
+//
+// Any read that meets damage returns an error wrapping vfs.ErrDamaged.
+type View struct {
+	version *version
+	active  *memtable
+	limit   position
+	// settled is where the oldest unfinished Apply began, or else limit.
+	settled position
+	clock   frontier
+	rank    rank
+	opts    *Options
+	closed  atomic.Bool
+}
+
+// Close releases the view. Calling it again does nothing.
+func (v *View) Close() {
+	if !v.closed.Swap(true) {
+		v.version.release()
+	}
+}
+
+// Seq is the writer's last change, whether in the overlay or in the cut.
+func (v *View) Seq(w clock.WriterID) clock.Seq { return v.clock.seq(w) }
+
+// Covers reports whether the change is in the overlay or in the cut.
+func (v *View) Covers(d clock.Dot) bool { return d.Seq <= v.clock.seq(d.Writer) }
+
+// Clock returns a fresh copy of the clock, which includes the cut.
+func (v *View) Clock() clock.Vector { return v.clock.vector() }
+
+// getter is the scratch space of one Get.
+type getter struct {
+	joiner joiner
+	block  []byte
+	layer  []crdt.Entry
+	joined [2][]crdt.Entry
+}
+
+var getters = sync.Pool{New: func() any { return new(getter) }}
+
+// Get returns a key's entries in slot order, in a fresh slice.
+func (v *View) Get(key string) ([]crdt.Entry, error) {
+	if v.version.err != nil {
+		return nil, v.version.err
+	}
+	return get(key, v.excerpts)
+}
+
+func get(key string, excerpts iter.Seq[excerpt]) ([]crdt.Entry, error) {
+	g := getters.Get().(*getter)
+	defer getters.Put(g)
+	joined, spare := g.joined[0][:0], g.joined[1]
+	for s := range excerpts {
+		var entries []crdt.Entry
+		if s.table == nil {
+			entries = s.mem.get(&g.joiner, key, s.window)
+		} else if err := s.table.get(g, key, &s.window); err != nil {
+			return nil, err
+		} else {
+			entries = g.layer
+		}
+		if len(entries) > 0 {
+			joined, spare = crdt.Join(spare[:0], joined, entries), joined
+		}
+	}
+	g.joined = [2][]crdt.Entry{joined, spare}
+	return append([]crdt.Entry(nil), joined...), nil
+}
+
+// bound narrows a window on the active memtable to what the view shows.
+func (v *View) bound(w window) window {
+	if w.limit = v.limit; v.settled < v.limit {
+		w.unsettled, w.shown = v.settled, &v.clock
+	}
+	return w
+}
+
+// excerpts yields everything beyond the cut, oldest first.
+func (v *View) excerpts(yield func(excerpt) bool) {
+	for _, l := range v.version.layers {
+		if !yield(l.excerpt(window{cut: v.clock.cut})) {
+			return
+		}
+	}
+	yield(excerpt{mem: v.active, window: v.bound(window{cut: v.clock.cut})})
+}
+
+// Docs yields the documents from a key on, in key order. Each slice of entries
+// is valid until the next iteration.
+func (v *View) Docs(ctx context.Context, from string) iter.Seq2[crdt.Doc, error] {
+	if err := v.version.err; err != nil {
+		return func(yield func(crdt.Doc, error) bool) { yield(crdt.Doc{}, err) }
+	}
+	return scan(ctx, slices.Collect(v.excerpts), from)
+}
+
+// Upto is like Docs, but with exactly the changes that lie beyond the view's
+// cut and within the given one. It fails with ErrBehind if some have yet to
+// arrive, and with ErrInexact if some have been joined with later ones: in a
+// span, or in a table whose memtable is gone.
+func (v *View) Upto(ctx context.Context, cut clock.Vector) (iter.Seq2[crdt.Doc, error], error) {
+	wanted := extent{}
+	for _, d := range cut.Dots() {
+		if !v.Covers(d) {
+			return nil, fmt.Errorf("changes up to %s: %w", d, ErrBehind)
+		}
+		if from := v.clock.cut[d.Writer]; from < d.Seq {
+			wanted[d.Writer] = interval{from, d.Seq}
+		}
+	}
+	excerpts, err := v.exactly(wanted)
+	if err != nil {
+		return nil, err
+	}
+	return scan(ctx, excerpts, ""), nil
+}
+
+// layers returns them all, oldest first, with the active memtable.
+func (v *View) layers() []layer {
+	return append(slices.Clip(v.version.layers), layer{mem: v.active, extent: v.clock.since(v.active.start)})
+}
+
+// exactly returns the excerpts that together hold the wanted changes, with no
+// trace of later ones.
+func (v *View) exactly(wanted extent) ([]excerpt, error) {
+	if v.version.err != nil {
+		return nil, v.version.err
+	}
+	var excerpts []excerpt
+	for _, l := range v.layers() {
+		if !l.extent.overlaps(wanted) {
+			continue
+		}
+		s := l.excerpt(window{wanted: wanted})
+		if l.extent.splits(wanted) {
+			if l.mem == nil || l.mem.splits(wanted) {
+				return nil, ErrInexact
+			}
+			s = excerpt{mem: l.mem, window: window{wanted: wanted, limit: noLimit, raw: true}}
+		}
+		if l.mem == v.active {
+			s.window = v.bound(s.window)
+		}
+		excerpts = append(excerpts, s)
+	}
+	return excerpts, nil
+}
+
+// Runs returns, in one scan, a span for each writer in after that brings it
+// from there (or from the cut, if that is later) to the view's clock. One that
+// would pass [Options.PieceBytes] ends sooner, with a layer, and the caller asks
+// again from there; that reads none of the earlier layers.
+//
+// The spans come in the order asked. Writers with nothing new are left out. So are
+// the last few, whenever the runs pass [Options.RunBytes]; but never the first.
+func (v *View) Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error) {
+	wanted := extent{}
+	var writers []clock.WriterID
+	for _, d := range after {
+		if i := (interval{max(d.Seq, v.clock.cut[d.Writer]), v.Seq(d.Writer)}); i.from < i.to {
+			wanted[d.Writer], writers = i, append(writers, d.Writer)
+		}
+	}
+	wanted = firstPieces(v.layers(), wanted, v.opts.PieceBytes)
+	excerpts, err := v.exactly(wanted) // never inexact: the intervals end with layers
+	if err != nil || len(wanted) == 0 {
+		return nil, err
+	}
+
+	rows := make(map[clock.WriterID]*[]byte, len(writers))
+	for _, w := range writers {
+		rows[w] = new([]byte)
+	}
+	total := 0
+	for doc, err := range pruned(ctx, excerpts, v.clock.cut) {
+		if err != nil {
+			return nil, err
+		}
+		for i := range doc.Entries {
+			b := rows[doc.Entries[i].Writer]
+			total -= cap(*b)
+			*b = crdt.AppendRow(*b, doc.Key, &doc.Entries[i])
+			total += cap(*b)
+		}
+		for total > v.opts.RunBytes && len(writers) > 1 {
+			last := writers[len(writers)-1]
+			writers, total = writers[:len(writers)-1], total-cap(*rows[last])
+			delete(rows, last)
+			delete(wanted, last) // the scan's windows share this map
+		}
+	}
+
+	runs := make([]crdt.Span, len(writers))
+	for i, w := range writers {
+		runs[i] = crdt.Span{Writer: w, From: wanted[w].from, To: wanted[w].to, Rows: share(*rows[w])}
+	}
+	return runs, nil
+}

@@ -1,0 +1,126 @@
+package overlay
+
+import (
+	"encoding/binary"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+const (
+	// maxBlocks gives a huge table larger blocks, so that its index grows only by
+	// two bytes a key however long compaction is put off.
+	maxBlocks = 128 << 10
+	// writeBytes is how much is gathered for one write.
+	writeBytes = 256 << 10
+	// syncBytes bounds the dirty pages that the log's fsync can get stuck behind.
+	syncBytes = 4 << 20
+)
+
+// tableWriter encodes one table. Its first error sticks.
+type tableWriter struct {
+	file       vfs.File
+	blockBytes int
+	sampler    sampler
+
+	list, block, out []byte
+	prints           []byte // of the keys in block
+	unsynced         int
+	lastKey          string
+	err              error
+
+	refs                      []byte // the blocks' part of the index
+	blocks, entries, rawBytes uint64
+}
+
+// fill writes the documents to the file, syncs it and closes it.
+func (w *tableWriter) fill(number uint64, x extent, docs iter.Seq2[crdt.Doc, error]) error {
+	for doc, err := range docs {
+		if w.err = err; err == nil {
+			w.add(doc)
+		}
+		if w.err != nil {
+			return errors.Join(w.err, w.file.Close())
+		}
+	}
+	return w.finish(number, x)
+}
+
+func (w *tableWriter) finish(number uint64, x extent) error {
+	w.endBlock()
+	index := x.append(wire.AppendUvarint([]byte{tableVersion}, number))
+	index = wire.AppendUvarint(wire.AppendUvarint(index, w.entries), w.rawBytes)
+	index = appendSamples(index, w.sampler.samples)
+	index = append(wire.AppendUvarint(index, w.blocks), w.refs...)
+	w.out = binary.LittleEndian.AppendUint32(append(w.out, index...), uint32(len(index)))
+	w.out = binary.LittleEndian.AppendUint32(w.out, vfs.Checksum(index))
+	w.write(true)
+	return errors.Join(w.err, w.file.Close())
+}
+
+func (w *tableWriter) add(doc crdt.Doc) {
+	if len(w.block) == 0 {
+		first := doc.Key
+		if w.blocks > 0 {
+			first = separator(w.lastKey, doc.Key)
+		}
+		w.refs = wire.AppendString(w.refs, first)
+	}
+	hash := xxh3.HashString(doc.Key)
+	w.list, w.prints = w.list[:0], binary.LittleEndian.AppendUint16(w.prints, uint16(hash))
+	for i := range doc.Entries {
+		at := len(w.list)
+		w.list = crdt.AppendEntry(w.list, &doc.Entries[i])
+		w.sampler.offer(hash, &doc.Entries[i], len(doc.Key)+len(w.list)-at)
+	}
+	w.block = wire.AppendString(wire.AppendString(w.block, doc.Key), w.list)
+	w.entries += uint64(len(doc.Entries))
+	w.lastKey = doc.Key
+	if len(w.block) >= w.blockBytes {
+		w.endBlock()
+	}
+}
+
+// separator is the shortest prefix of key that is above the earlier key.
+func separator(earlier, key string) string {
+	i := 0
+	for i < len(earlier) && i < len(key)-1 && earlier[i] == key[i] {
+		i++
+	}
+	return key[:i+1]
+}
+
+func (w *tableWriter) endBlock() {
+	if len(w.block) == 0 {
+		return
+	}
+	w.out = slices.Grow(w.out, s2.MaxEncodedLen(len(w.block)))
+	stored := s2.EncodeSnappy(w.out[len(w.out):cap(w.out)], w.block)
+	w.out = w.out[:len(w.out)+len(stored)]
+	w.refs = wire.AppendUvarint(wire.AppendUvarint(w.refs, uint64(len(stored))), uint64(vfs.Checksum(stored)))
+	w.refs, w.prints = wire.AppendString(w.refs, w.prints), w.prints[:0]
+	w.blocks++
+	w.rawBytes += uint64(len(w.block))
+	w.block = w.block[:0]
+	if len(w.out) >= writeBytes {
+		w.write(w.unsynced+len(w.out) >= syncBytes)
+	}
+}
+
+func (w *tableWriter) write(sync bool) {
+	if w.err == nil {
+		_, w.err = w.file.Write(w.out)
+	}
+	w.unsynced += len(w.out)
+	w.out = w.out[:0]
+	if w.err == nil && sync {
+		w.err, w.unsynced = w.file.Sync(), 0
+	}
+}

@@ -1,0 +1,57 @@
+// Package receipt remembers which idempotency keys have been used, and what
+// each write answered, so that a write sent again takes effect once.
+//
+// A receipt first becomes durable in the same log record as its write. Before
+// that record is deleted, the caller moves it to a file with [Book.Freeze] and
+// [Book.Save]. Age is measured on a steady clock and starts again at a restart,
+// so no wall clock, however wrong, can expire a receipt early.
+package receipt
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// Key is the hash of an idempotency key. The zero Key means none. In a full
+// book, a new key matches an old one by chance once in 2^73 times.
+type Key [12]byte
+
+// KeyOf hashes an idempotency key.
+func KeyOf(key string) Key {
+	if key == "" {
+		return Key{}
+	}
+	sum := sha256.Sum256([]byte(key))
+	return Key(sum[:len(Key{})])
+}
+
+// Outcome is what a write did.
+type Outcome struct {
+	Request uint32 // hash of what was asked, to notice a key that is reused
+	Change  clock.Dot
+	Version uint64
+}
+
+// Receipt is a key with its outcome.
+type Receipt struct {
+	Key Key
+	Outcome
+}
+
+// Append adds the receipt's encoding to b.
+func (r Receipt) Append(b []byte) []byte {
+	b = binary.LittleEndian.AppendUint32(append(b, r.Key[:]...), r.Request)
+	return wire.AppendUint64(r.Change.Append(b), r.Version)
+}
+
+// Read is the inverse of [Receipt.Append].
+func Read(r *wire.Reader) (out Receipt) {
+	copy(out.Key[:], r.Fixed(len(out.Key)))
+	var request [4]byte
+	copy(request[:], r.Fixed(len(request)))
+	out.Outcome = Outcome{binary.LittleEndian.Uint32(request[:]), clock.ReadDot(r), r.Uint64()}
+	return out
+}

@@ -1,0 +1,213 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+var errBuilderClosed = errors.New("the builder is closed")
+
+// Builder puts an epoch together from ranges that peers send, in any order,
+// and serves the ranges that it has verified. It is safe for concurrent use.
+//
+// Once a write has failed, Apply and Finish keep failing. Close the builder and
+// build again: that resumes from the last recorded batch.
+type Builder struct {
+	shelf    *Shelf
+	id       epoch.ID
+	manifest *Manifest
+	primer   func() *primer
+	base     *Snapshot  // may be nil
+	older    []*catalog // unfinished builds of ancestors, newest first
+
+	// writing is held by Apply, Finish and Close. Lock order: writing, then mu.
+	writing  sync.Mutex
+	job      *job
+	recorder recorder
+	failed   error
+	scratch  rewriter // its buffers serve one range after another
+	decoder  deltaDecoder
+
+	mu     sync.Mutex
+	ranges [][]block // nil where missing
+	whole  []bool    // a delta has failed for this range
+	closed bool
+}
+
+// Manifest describes the epoch being built.
+func (b *Builder) Manifest() *Manifest { return b.manifest }
+
+// Has reports whether a range has been verified.
+func (b *Builder) Has(rng int) bool { return b.verified(rng) != nil }
+
+func (b *Builder) verified(rng int) []block {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.closed || rng < 0 || rng >= len(b.ranges) {
+		return nil
+	}
+	return b.ranges[rng]
+}
+
+// Missing lists the ranges that must still be applied.
+func (b *Builder) Missing() []int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	var missing []int
+	for rng, blocks := range b.ranges {
+		if blocks == nil {
+			missing = append(missing, rng)
+		}
+	}
+	return missing
+}
+
+// Since is the number of the newest ancestor of which this disk has all the keys
+// of a range, and so what to ask a [Source] for. It is 0 if there is none, or
+// if a difference has already failed.
+func (b *Builder) Since(rng int) uint64 {
+	b.mu.Lock()
+	whole := b.whole[rng]
+	b.mu.Unlock()
+	if !whole {
+		for c := range b.bases(rng) {
+			return c.manifest.Number
+		}
+	}
+	return 0
+}
+
+// Difference implements [Source]. A range that proves damaged is missing again.
+func (b *Builder) Difference(ctx context.Context, rng int, since uint64) ([]byte, error) {
+	blocks := b.verified(rng)
+	if blocks == nil {
+		return nil, fmt.Errorf("range %d of epoch %s has not been built", rng, b.id)
+	}
+	out, err := difference(&reader{shelf: b.shelf, pace: &pacer{ctx: ctx}}, b.primer(), rng, blocks, since)
+	if errors.Is(err, vfs.ErrDamaged) {
+		b.set(rng, nil)
+	}
+	return out, err
+}
+
+// set records a range's blocks, or with nil that it must be fetched whole.
+func (b *Builder) set(rng int, blocks []block) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.ranges[rng], b.whole[rng] = blocks, blocks == nil
+}
+
+// Apply builds a range from what a [Source] gave for since, and checks its hash.
+// [ErrMismatch] means a bad difference and [vfs.ErrDamaged] a bad base: either
+// way, fetch the range whole.
+func (b *Builder) Apply(ctx context.Context, rng int, since uint64, difference []byte) error {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	if err := b.apply(ctx, rng, since, difference); err != nil {
+		return fmt.Errorf("build range %d of epoch %s: %w", rng, b.id, err)
+	}
+	return nil
+}
+
+func (b *Builder) apply(ctx context.Context, rng int, since uint64, difference []byte) error {
+	if err := errors.Join(b.failed, ctx.Err()); err != nil || b.Has(rng) {
+		return err
+	}
+	if rng < 0 || rng >= len(b.manifest.Ranges) {
+		return ErrMismatch
+	}
+	blocks, err := b.decode(&pacer{ctx: ctx}, rng, since, wire.NewReader(string(difference)))
+	if err == nil && summarise(blocks) != b.manifest.Ranges[rng] {
+		err = ErrMismatch
+	}
+	if err != nil {
+		b.job.discard()
+		if since != 0 && (errors.Is(err, ErrMismatch) || errors.Is(err, vfs.ErrDamaged)) {
+			b.set(rng, nil)
+		}
+		return err
+	}
+	if b.failed = b.job.flush(); b.failed != nil {
+		return b.failed
+	}
+	b.set(rng, blocks)
+	b.failed = b.recorder.add(blocks)
+	return b.failed
+}
+
+func (b *Builder) decode(pace *pacer, rng int, since uint64, in *wire.Reader) ([]block, error) {
+	if in.Byte() != differenceVersion || in.Uvarint() != since || in.Err() != nil {
+		return nil, ErrMismatch
+	}
+	if since == 0 {
+		return applyWhole(in, b.manifest.Ranges[rng], b.job, pace)
+	}
+	for base := range b.bases(rng) {
+		if base.manifest.Number == since {
+			w := &b.scratch
+			r := &reader{shelf: b.shelf, damaged: base.damaged, pace: pace}
+			w.restart(scanner{reader: r, paths: base.manifest.Paths, blocks: base.blocks, sharing: true})
+			return b.decoder.apply(in, b.primer(), rng, since, w)
+		}
+	}
+	return nil, fmt.Errorf("no base numbered %d: %w", since, ErrMismatch)
+}
+
+// Finish puts the epoch on the shelf, durably, once no range is missing. The
+// builder goes on serving until it is closed.
+func (b *Builder) Finish(ctx context.Context) (*Snapshot, error) {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	snap, err := b.finish(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("finish epoch %s: %w", b.id, err)
+	}
+	return snap, nil
+}
+
+func (b *Builder) finish(ctx context.Context) (*Snapshot, error) {
+	if b.failed != nil {
+		return nil, b.failed
+	}
+	b.mu.Lock()
+	ranges := slices.Clone(b.ranges)
+	b.mu.Unlock()
+	if rng := slices.IndexFunc(ranges, func(blocks []block) bool { return blocks == nil }); rng >= 0 {
+		return nil, fmt.Errorf("range %d is missing", rng)
+	}
+	// A rejoin is waiting, so most of any tidying is left to the next fold.
+	r := &reader{shelf: b.shelf, pace: &pacer{ctx: ctx}}
+	snap, err := b.job.publish(r, b.manifest, slices.Concat(ranges...), b.shelf.opts.MoveBytes/4)
+	if b.failed = err; err == nil {
+		b.failed = errors.New("the builder has finished")
+	}
+	return snap, err
+}
+
+// Close records the progress of an unfinished build, if it can, and ends it.
+func (b *Builder) Close() {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	if b.failed == errBuilderClosed {
+		return
+	}
+	if b.failed == nil {
+		_ = b.recorder.commit() // at worst, the last batch is fetched again
+	}
+	b.failed = errBuilderClosed
+	b.mu.Lock()
+	b.closed = true
+	b.mu.Unlock()
+	b.recorder.close()
+	b.job.end()
+	if b.base != nil {
+		b.base.Close()
+	}
+}

@@ -1,0 +1,159 @@
+package snapshot
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// An index file says where a snapshot's blocks are, and a progress file says
+// the same of an unfinished one. Both are a manifest and then ranges, each in a
+// frame of its own, so that damage or a torn tail costs only the frames it hits.
+const (
+	frameMark      = "\xf7TLS" // where to pick up again after a bad frame
+	frameHeadBytes = len(frameMark) + 8
+
+	manifestFrame = 0
+	rangeFrame    = 1
+)
+
+func appendFrame(b []byte, kind byte, fill func([]byte) []byte) []byte {
+	b = append(append(b, frameMark...), make([]byte, 8)...)
+	start := len(b)
+	b = fill(append(b, version, kind))
+	binary.LittleEndian.PutUint32(b[start-8:], uint32(len(b)-start))
+	binary.LittleEndian.PutUint32(b[start-4:], vfs.Checksum(b[start:]))
+	return b
+}
+
+func appendManifestFrame(b []byte, m *Manifest) []byte {
+	return appendFrame(b, manifestFrame, func(b []byte) []byte { return append(b, m.Encode()...) })
+}
+
+func appendRangeFrame(b []byte, blocks []block) []byte {
+	return appendFrame(b, rangeFrame, func(b []byte) []byte {
+		b = wire.AppendUvarint(b, uint64(len(blocks)))
+		for i := range blocks {
+			b = blocks[i].seals.append(blocks[i].hot.append(blocks[i].appendSummary(b)))
+			b = wire.AppendUvarint(b, uint64(len(blocks[i].cold)))
+			for _, x := range blocks[i].cold {
+				b = wire.AppendUvarint(x.place.append(b), uint64(x.rawBytes))
+				b = wire.AppendUvarint(wire.AppendUvarint(b, uint64(x.from)), uint64(x.size))
+			}
+		}
+		return b
+	})
+}
+
+func readRangeFrame(r *wire.Reader) []block {
+	const extentBytes = 7 // at least
+	blocks := make([]block, r.Count(2*len(epoch.Hash{})))
+	for i := range blocks {
+		b := &blocks[i]
+		*b = readSummary(r)
+		b.last = strings.Clone(b.last) // or it would keep the whole file in memory
+		b.hot.place, b.seals.place = readPlace(r), readPlace(r)
+		b.cold = make([]extent, r.Count(extentBytes))
+		for k := range b.cold {
+			x := &b.cold[k]
+			x.place, x.rawBytes, x.from, x.size = readPlace(r), uint32(readSize(r)), uint32(readSize(r)), uint32(readSize(r))
+			if x.isFresh() || x.size == 0 || x.from+x.size > x.rawBytes {
+				r.Fail()
+			}
+		}
+	}
+	return blocks
+}
+
+func (p place) append(b []byte) []byte {
+	b = wire.AppendUvarint(wire.AppendUvarint(b, uint64(p.pack)), uint64(p.offset))
+	return wire.AppendUvarint(wire.AppendUvarint(b, uint64(p.bytes)), uint64(p.crc))
+}
+
+func readPlace(r *wire.Reader) place {
+	return place{serial(r.Uvarint()), uint32(r.Uvarint()), uint32(readSize(r)), uint32(r.Uvarint())}
+}
+
+// nextFrame returns the content of the first intact frame, and what follows it.
+// The content is empty if there is none.
+func nextFrame(data string) (content, rest string) {
+	for {
+		at := strings.Index(data, frameMark)
+		if at < 0 || len(data)-at < frameHeadBytes {
+			return "", ""
+		}
+		head, body := bytesOf(data[at+len(frameMark):]), data[at+frameHeadBytes:]
+		size, crc := int64(binary.LittleEndian.Uint32(head)), binary.LittleEndian.Uint32(head[4:])
+		if size >= 2 && size <= int64(len(body)) && vfs.Checksum(bytesOf(body[:size])) == crc {
+			return body[:size], body[size:]
+		}
+		data = data[at+1:]
+	}
+}
+
+// catalog is what could be read of an index or progress file. Ranges are known
+// by their hashes, computed afresh, so a catalog can be incomplete but not wrong.
+type catalog struct {
+	id       epoch.ID
+	manifest *Manifest // nil if it was damaged
+	ranges   map[Range][]block
+}
+
+func parseCatalog(data string, id epoch.ID, pace *pacer) (*catalog, error) {
+	c := &catalog{id: id, ranges: map[Range][]block{}}
+	for frame, rest := nextFrame(data); frame != ""; frame, rest = nextFrame(rest) {
+		if frame[0] != version {
+			return nil, fmt.Errorf("%w %d", vfs.ErrVersion, frame[0])
+		}
+		switch r := wire.NewReader(frame[2:]); frame[1] {
+		case manifestFrame:
+			if m, err := DecodeManifest(bytesOf(r.Rest()), id); err == nil {
+				c.manifest = m
+			}
+		case rangeFrame:
+			if blocks := readRangeFrame(r); r.Done() == nil {
+				c.ranges[summarise(blocks)] = blocks
+			}
+		}
+		if err := pace.spend(len(frame)); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+// span returns the blocks of ranges first to last, if it has them all.
+func (c *catalog) span(first, last int) ([]block, bool) {
+	count := 0
+	for _, r := range c.manifest.Ranges[first : last+1] {
+		if c.ranges[r] == nil {
+			return nil, false
+		}
+		count += len(c.ranges[r])
+	}
+	blocks := make([]block, 0, count)
+	for _, r := range c.manifest.Ranges[first : last+1] {
+		blocks = append(blocks, c.ranges[r]...)
+	}
+	return blocks, true
+}
+
+// packs is the set of packs that the catalog refers to.
+func (c *catalog) packs() map[serial]bool {
+	packs := map[serial]bool{}
+	for _, blocks := range c.ranges {
+		maps.Copy(packs, packsOf(blocks))
+	}
+	return packs
+}
+
+// complete reports whether the catalog has a manifest and all of its ranges.
+func (c *catalog) complete() bool {
+	return c.manifest != nil && !slices.ContainsFunc(c.manifest.Ranges, func(r Range) bool { return c.ranges[r] == nil })
+}

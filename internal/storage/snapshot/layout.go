@@ -1,0 +1,101 @@
+package snapshot
+
+import (
+	"cmp"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// Layout says where blocks and ranges end. The boundaries follow from the
+// content alone, and mostly from keys' hashes: so every node finds the same
+// ones, and a new document disturbs only the blocks around it.
+type Layout struct {
+	FarBytes    int // a document's first values go to a cold part if longer; at least 24
+	ColdBytes   int // about how much of long values to compress together; no hash depends on this
+	BlockDocs   int // documents in an average block
+	BlockBytes  int // a block ends once its hot part has reached this size
+	RangeBlocks int // past a quarter of RangeBytes, one block in this many ends a range
+	RangeBytes  int // a range ends once it has reached this size, uncompressed
+	SampleBytes int // a fold that creates this much of values learns phrases from them
+}
+
+// minFarBytes is the longest value that merging may need to look at.
+const minFarBytes = 24
+
+func (l *Layout) withDefaults() Layout {
+	return Layout{
+		FarBytes:    max(cmp.Or(l.FarBytes, 32), minFarBytes),
+		ColdBytes:   cmp.Or(l.ColdBytes, 6<<10),
+		BlockDocs:   cmp.Or(l.BlockDocs, 32),
+		BlockBytes:  cmp.Or(l.BlockBytes, 64<<10),
+		RangeBlocks: cmp.Or(l.RangeBlocks, 48),
+		RangeBytes:  cmp.Or(l.RangeBytes, 8<<20),
+		SampleBytes: cmp.Or(l.SampleBytes, 1<<20),
+	}
+}
+
+// isFar reports whether an entry's value belongs in a cold part.
+// A field that has been edited once is likely to be edited again, so it has to
+// be four times as long.
+func (l *Layout) isFar(e *crdt.Entry) bool {
+	size := len(e.Value)
+	return size > l.FarBytes && e.Kind == crdt.Value && (size/4 > l.FarBytes || e.Dot() == e.Life)
+}
+
+// endsBlock reports whether a block of this size ends at the key last.
+// Hot and cold have a cap each, so that an edit to a short value cannot move a
+// boundary that long values set.
+func (l *Layout) endsBlock(last string, docs, hotBytes, coldBytes int) bool {
+	if max(hotBytes, coldBytes/4) >= l.BlockBytes {
+		return true
+	}
+	half := (l.BlockDocs + 1) / 2
+	return docs >= half && uint32(xxh3.HashString(last))%uint32(half) == 0
+}
+
+// ranges groups a snapshot's blocks.
+func (l *Layout) ranges(blocks []block) []Range {
+	var ranges []Range
+	start, bytes := 0, 0
+	for i := range blocks {
+		b := &blocks[i]
+		bytes += b.hotBytes() + b.coldBytes()
+		chosen := bytes >= l.RangeBytes/4 && (xxh3.HashString(b.last)>>32)%uint64(l.RangeBlocks) == 0
+		if chosen || bytes >= l.RangeBytes || i == len(blocks)-1 {
+			ranges = append(ranges, summarise(blocks[start:i+1]))
+			start, bytes = i+1, 0
+		}
+	}
+	return ranges
+}
+
+func (l *Layout) append(b []byte) []byte {
+	for _, v := range [...]int{l.FarBytes, l.ColdBytes, l.BlockDocs, l.BlockBytes, l.RangeBlocks, l.RangeBytes, l.SampleBytes} {
+		b = wire.AppendUvarint(b, uint64(v))
+	}
+	return b
+}
+
+func readLayout(r *wire.Reader) Layout {
+	l := Layout{readSize(r), readSize(r), readSize(r), readSize(r), readSize(r), readSize(r), readSize(r)}
+	if l != l.withDefaults() {
+		r.Fail()
+	}
+	return l
+}
+
+// maxSize bounds every count and length in the formats, so that sums of a few
+// of them cannot overflow.
+const maxSize = 1 << 30
+
+func readSize(r *wire.Reader) int {
+	n := r.Uvarint()
+	if n > maxSize {
+		r.Fail()
+		return 0
+	}
+	return int(n)
+}

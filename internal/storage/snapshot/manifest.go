@@ -1,0 +1,150 @@
+package snapshot
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+const (
+	// version is the first byte of a manifest and an index frame.
+	version = 3
+	// maxAncestors bounds the history that a manifest carries.
+	maxAncestors = 256
+)
+
+// Manifest describes a snapshot, and its hash names the epoch. It is shared,
+// and must not be changed.
+type Manifest struct {
+	Number    uint64
+	Genesis   epoch.Hash   // random; it names the swarm
+	Ancestors []epoch.Hash // parent first, at most 256
+	Cut       clock.Vector // the changes that the snapshot contains
+	Eras      crdt.Eras
+	Voters    []epoch.Voter
+	Digest    crdt.Digest
+	Docs      uint64 // keys stored, with system documents and those that hold only quarantine
+	Layout    Layout
+	Paths     []crdt.Path // those that records name by position
+	Phrases   []string    // those that deltas may name by position
+	Ranges    []Range
+}
+
+// Range is the documents after the previous range's last key, up to its own.
+type Range struct {
+	Last                string
+	Docs                int
+	HotBytes, ColdBytes int // uncompressed
+	Hash                epoch.Hash
+}
+
+// ID hashes the manifest.
+func (m *Manifest) ID() epoch.ID {
+	return epoch.ID{Number: m.Number, Hash: sha256.Sum256(m.Encode())}
+}
+
+// Descends reports whether the manifest lists id among its ancestors.
+func (m *Manifest) Descends(id epoch.ID) bool {
+	return id.Number < m.Number && m.Number-id.Number <= uint64(len(m.Ancestors)) &&
+		m.Ancestors[m.Number-id.Number-1] == id.Hash
+}
+
+// after is the key that range rng starts after. No document has the empty key.
+func (m *Manifest) after(rng int) string {
+	if rng == 0 {
+		return ""
+	}
+	return m.Ranges[rng-1].Last
+}
+
+// Encode returns the bytes that are hashed.
+func (m *Manifest) Encode() []byte {
+	b := wire.AppendUvarint([]byte{version}, m.Number)
+	b = wire.AppendUvarint(append(b, m.Genesis[:]...), uint64(len(m.Ancestors)))
+	for _, h := range m.Ancestors {
+		b = append(b, h[:]...)
+	}
+	b = wire.AppendUvarint(m.Cut.Append(b), uint64(len(m.Eras)))
+	for _, w := range slices.Sorted(maps.Keys(m.Eras)) {
+		b = wire.AppendUvarint(wire.AppendUint64(b, uint64(w)), m.Eras[w])
+	}
+	b = epoch.AppendVoters(b, m.Voters)
+	b = wire.AppendUint64(wire.AppendUint64(b, m.Digest[0]), m.Digest[1])
+	b = m.Layout.append(wire.AppendUvarint(b, m.Docs))
+	b = appendTexts(appendTexts(b, m.Paths), m.Phrases)
+	b = wire.AppendUvarint(b, uint64(len(m.Ranges)))
+	for _, r := range m.Ranges {
+		b = wire.AppendUvarint(wire.AppendString(b, r.Last), uint64(r.Docs))
+		b = wire.AppendUvarint(wire.AppendUvarint(b, uint64(r.HotBytes)), uint64(r.ColdBytes))
+		b = append(b, r.Hash[:]...)
+	}
+	return b
+}
+
+// DecodeManifest is the inverse of [Manifest.Encode]. Anything but the manifest
+// of the epoch want is [ErrMismatch].
+func DecodeManifest(b []byte, want epoch.ID) (*Manifest, error) {
+	if len(b) == 0 || sha256.Sum256(b) != want.Hash {
+		return nil, fmt.Errorf("manifest of epoch %s: %w", want, ErrMismatch)
+	}
+	if b[0] != version {
+		return nil, fmt.Errorf("manifest of epoch %s: %w %d", want, vfs.ErrVersion, b[0])
+	}
+	r := wire.NewReader(string(b[1:]))
+	m := readManifest(r)
+	// Only the canonical encoding is allowed, or ID would give another hash.
+	if r.Done() != nil || m.Number == 0 || m.Number != want.Number || !bytes.Equal(m.Encode(), b) {
+		return nil, fmt.Errorf("manifest of epoch %s: %w: %w", want, wire.ErrMalformed, ErrMismatch)
+	}
+	return m, nil
+}
+
+func readManifest(r *wire.Reader) *Manifest {
+	m := &Manifest{Number: r.Uvarint(), Genesis: epoch.ReadHash(r), Eras: crdt.Eras{}}
+	for range r.Count(sha256.Size) {
+		m.Ancestors = append(m.Ancestors, epoch.ReadHash(r))
+	}
+	m.Cut = clock.ReadVector(r)
+	for range r.Count(9) {
+		w := clock.WriterID(r.Uint64())
+		m.Eras[w] = r.Uvarint()
+	}
+	m.Voters = epoch.ReadVoters(r)
+	m.Digest = crdt.Digest{r.Uint64(), r.Uint64()}
+	m.Docs, m.Layout = r.Uvarint(), readLayout(r)
+	m.Paths, m.Phrases = readTexts[crdt.Path](r, maxPaths, maxPathBytes), readTexts[string](r, maxPhrases, maxPhraseBytes)
+	for i := range r.Count(sha256.Size) {
+		m.Ranges = append(m.Ranges, Range{r.Text(), readSize(r), readSize(r), readSize(r), epoch.ReadHash(r)})
+		if m.Ranges[i].Last <= m.after(i) || m.Ranges[i].Docs == 0 {
+			r.Fail()
+		}
+	}
+	return m
+}
+
+func appendTexts[S ~string](b []byte, texts []S) []byte {
+	b = wire.AppendUvarint(b, uint64(len(texts)))
+	for _, text := range texts {
+		b = wire.AppendString(b, string(text))
+	}
+	return b
+}
+
+func readTexts[S ~string](r *wire.Reader, most, maxBytes int) (texts []S) {
+	for range r.Count(1) {
+		text := r.Text()
+		if texts = append(texts, S(text)); len(texts) > most || len(text) > maxBytes || text == "" {
+			r.Fail()
+			break
+		}
+	}
+	return texts
+}

@@ -1,0 +1,254 @@
+package snapshot
+
+import (
+	"cmp"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// record is one document as it lies in a hot part. It refers to nothing else
+// there, so a document that has not changed is copied without being decoded.
+type record struct {
+	key       string
+	stamp     uint64 // the last epoch that changed anything in the record
+	unsettled bool
+	far       extent // all of its long values
+	seal      extent // their hash, if it has any
+	body      string
+	raw       string // the whole record
+}
+
+// read takes the next record from a hot part. Of the two extents it sets only
+// the size of far.
+func (rec *record) read(r *wire.Reader) {
+	all := r.Rest()
+	rec.key = r.Text()
+	flagged := r.Uvarint()
+	rec.stamp, rec.unsettled = flagged>>1, flagged&1 != 0
+	rec.far.size, rec.body = uint32(readSize(r)), r.Text()
+	rec.raw = all[:len(all)-r.Len()]
+}
+
+func (rec *record) appendHead(b []byte) []byte {
+	flagged := rec.stamp << 1
+	if rec.unsettled {
+		flagged |= 1
+	}
+	return wire.AppendUvarint(wire.AppendUvarint(wire.AppendString(b, rec.key), flagged), uint64(rec.far.size))
+}
+
+// document is a decoded record. Its stamps are epoch numbers. They take the
+// place of tombstones: see [encodeDelta] for what each allows.
+type document struct {
+	key       string
+	unsettled bool
+	stamp     uint64 // the last epoch that changed anything here
+	placed    uint64 // ... that created the key, or removed the one before it
+	shaped    uint64 // ... that added or removed a field
+	entries   []crdt.Entry
+	ages      []age    // one for each entry
+	far, seal extent   // as in the record
+	farEnds   []uint32 // where in far each value ends; an entry's Far is a position here, counting from 1
+}
+
+// farValue is where one of the long values lies.
+func (d *document) farValue(n uint32) extent {
+	var start uint32
+	if n > 1 {
+		start = d.farEnds[n-2]
+	}
+	return extent{d.far.part, d.far.from + start, d.farEnds[n-1] - start}
+}
+
+// age holds an entry's stamps. A field is all entries of one life and path.
+type age struct {
+	field uint64 // the last epoch that changed any entry in the field
+	value uint64 // the last epoch that changed this entry, other than its marks
+}
+
+func (d *document) reset(key string) {
+	*d = document{key: key, entries: d.entries[:0], ages: d.ages[:0], farEnds: d.farEnds[:0]}
+}
+
+// fieldEnd is the index just past the field that starts at entry i.
+func fieldEnd(entries []crdt.Entry, i int) int {
+	first := &entries[i]
+	for i++; i < len(entries) && entries[i].Path == first.Path && entries[i].Life == first.Life; i++ {
+	}
+	return i
+}
+
+// An entry starts with a varint of its kind and these flags. The first three
+// fit in one byte with it, and are all that most entries need.
+const (
+	kindMask = 0x0f
+
+	nextPath  = 1 << (iota + 3) // the path follows, in the manifest's list, the last that was taken from there
+	isFar                       // the value is in the cold part
+	isLater                     // the dot, time or stamps are not those of the life's first entry
+	hasLife                     // a life starts here
+	hasWriter                   // with isLater: the writer is not the life's
+	isOlder                     // with isLater: the value is older than the field
+	hasTag
+	hasMarks
+	isGuarded
+	otherPath // the path is neither that nor the previous entry's
+)
+
+func flagIf(set bool, flag uint64) uint64 {
+	if set {
+		return flag
+	}
+	return 0
+}
+
+// origin is what the entries of a life are coded against. Most fields were
+// written by the change that created the document, and then cost one byte
+// beyond their path and value.
+type origin struct {
+	life  clock.Dot
+	time  int64
+	stamp uint64
+}
+
+// appendBody encodes the document. It also returns the size of its long values,
+// and whether they are just those of d.far.
+func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byte, farBytes uint32, sameFar bool) {
+	sameFar = true
+	var fars uint32
+	b = wire.AppendUvarint(wire.AppendUvarint(b, d.placed), d.shaped)
+	var o origin
+	var path crdt.Path
+	var fields, lastListed int
+	for i := range d.entries {
+		e, a := &d.entries[i], d.ages[i]
+		head, listed := uint64(e.Kind), 0
+		if fields < listedFields && list.isNext(e.Path, lastListed) {
+			head, path, fields, lastListed = head|nextPath, e.Path, fields+1, lastListed+1
+		} else if e.Path != path {
+			if path, fields = e.Path, fields+1; fields <= listedFields && path != "" {
+				listed = list.position(path)
+			}
+			if listed == lastListed+1 { // it has only now been listed
+				head |= nextPath
+			} else {
+				head |= otherPath
+			}
+			lastListed = cmp.Or(listed, lastListed)
+		}
+		if e.Far != 0 || layout.isFar(e) {
+			head |= isFar
+		}
+		if i == 0 || e.Life != o.life {
+			head, o = head|hasLife, origin{e.Life, e.Time, a.value}
+		}
+		if e.Dot() != o.life || e.Time != o.time || a != (age{o.stamp, o.stamp}) {
+			head |= isLater | flagIf(e.Writer != o.life.Writer, hasWriter) | flagIf(a.value != a.field, isOlder)
+		}
+		head |= flagIf(e.Tag != 0, hasTag) | flagIf(len(e.Marks) > 0, hasMarks) | flagIf(e.Guarded, isGuarded)
+
+		b = wire.AppendUvarint(b, head)
+		if head&hasLife != 0 {
+			b = wire.AppendUvarint(wire.AppendVarint(o.life.Append(b), o.time), o.stamp)
+		}
+		if head&otherPath != 0 {
+			if b = wire.AppendUvarint(b, uint64(listed)); listed == 0 {
+				b = wire.AppendString(b, string(path))
+			}
+		}
+		if head&hasWriter != 0 {
+			b = wire.AppendUint64(b, uint64(e.Writer))
+		}
+		if head&isLater != 0 {
+			b = wire.AppendVarint(wire.AppendUvarint(wire.AppendUvarint(b, a.field), uint64(e.Seq)), e.Time-o.time)
+		}
+		if head&isOlder != 0 {
+			b = wire.AppendUvarint(b, a.value)
+		}
+		if head&hasTag != 0 {
+			b = wire.AppendUvarint(b, e.Tag)
+		}
+		if head&hasMarks != 0 {
+			b = clock.AppendDots(b, e.Marks)
+		}
+		if head&isFar == 0 {
+			b = wire.AppendString(b, e.Value)
+			continue
+		}
+		size := uint32(len(e.Value))
+		if e.Far != 0 {
+			size = d.farValue(e.Far).size
+		}
+		fars++
+		b, farBytes, sameFar = wire.AppendUvarint(b, uint64(size)), farBytes+size, sameFar && e.Far == fars
+	}
+	return b, farBytes, sameFar && int(fars) == len(d.farEnds)
+}
+
+// decode is the inverse of appendBody. It reuses d's slices.
+func (d *document) decode(rec *record, paths []crdt.Path) error {
+	d.reset(rec.key)
+	r := wire.NewReader(rec.body)
+	d.stamp, d.unsettled, d.placed, d.shaped = rec.stamp, rec.unsettled, r.Uvarint(), r.Uvarint()
+	var o origin
+	var path crdt.Path
+	d.far, d.seal = rec.far, rec.seal
+	var farEnd, lastListed int
+	for r.Len() > 0 {
+		head := r.Uvarint()
+		if head&hasLife != 0 {
+			o = origin{clock.ReadDot(r), r.Varint(), r.Uvarint()}
+		}
+		if head&(nextPath|otherPath) != 0 {
+			listed := lastListed + 1
+			if head&otherPath != 0 {
+				listed = readSize(r)
+			}
+			switch {
+			case listed == 0:
+				path = crdt.Path(r.Text())
+			case listed <= len(paths):
+				path, lastListed = paths[listed-1], listed
+			default:
+				r.Fail()
+			}
+		}
+		d.entries = append(d.entries, crdt.Entry{})
+		e, a := &d.entries[len(d.entries)-1], age{o.stamp, o.stamp}
+		e.Life, e.Path, e.Writer, e.Seq, e.Time = o.life, path, o.life.Writer, o.life.Seq, o.time
+		e.Kind, e.Guarded = crdt.Kind(head&kindMask), head&isGuarded != 0
+		if head&hasWriter != 0 {
+			e.Writer = clock.WriterID(r.Uint64())
+		}
+		if head&isLater != 0 {
+			a.field, e.Seq, e.Time = r.Uvarint(), clock.Seq(r.Uvarint()), o.time+r.Varint()
+			a.value = a.field
+		}
+		if head&isOlder != 0 {
+			a.value = r.Uvarint()
+		}
+		if head&hasTag != 0 {
+			e.Tag = r.Uvarint()
+		}
+		if head&hasMarks != 0 {
+			e.Marks = clock.ReadDots(r)
+		}
+		if head&isFar == 0 {
+			e.Value = r.Text()
+		} else {
+			farEnd += readSize(r)
+			d.farEnds = append(d.farEnds, uint32(farEnd))
+			e.Far = uint32(len(d.farEnds))
+		}
+		d.ages = append(d.ages, a)
+		if !e.WellFormed() {
+			r.Fail()
+		}
+	}
+	if farEnd != int(rec.far.size) {
+		r.Fail()
+	}
+	return r.Err()
+}

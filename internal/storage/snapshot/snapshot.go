@@ -1,0 +1,106 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// Snapshot is one epoch's documents. It is immutable and safe for concurrent
+// use, and its files stay on disk for as long as anyone has it open.
+type Snapshot struct {
+	shelf    *Shelf
+	id       epoch.ID
+	manifest *Manifest
+	primer   func() *primer
+	blocks   []block
+	starts   []int // each range's first block, and then len(blocks)
+	packs    map[serial]bool
+	opens    atomic.Int64
+	damaged  atomic.Bool
+}
+
+// newSnapshot returns a snapshot that is open once.
+func newSnapshot(shelf *Shelf, id epoch.ID, m *Manifest, blocks []block) *Snapshot {
+	s := &Snapshot{shelf: shelf, id: id, manifest: m, primer: primerOf(m), blocks: blocks, starts: []int{0}, packs: packsOf(blocks)}
+	for _, r := range m.Ranges {
+		s.starts = append(s.starts, findBlock(blocks, r.Last)+1)
+	}
+	return s.Retain()
+}
+
+// ID names the snapshot's epoch.
+func (s *Snapshot) ID() epoch.ID { return s.id }
+
+// Manifest describes the snapshot.
+func (s *Snapshot) Manifest() *Manifest { return s.manifest }
+
+// Retain opens an open snapshot once more, and returns it.
+func (s *Snapshot) Retain() *Snapshot {
+	s.opens.Add(1)
+	return s
+}
+
+// Close undoes one opening. It does no I/O.
+func (s *Snapshot) Close() {
+	if s.opens.Add(-1) < 0 {
+		panic("snapshot: closed more often than opened")
+	}
+}
+
+func (s *Snapshot) isOpen() bool { return s != nil && s.opens.Load() > 0 }
+
+// Damaged reports whether any read of the snapshot has met damage.
+func (s *Snapshot) Damaged() bool { return s.damaged.Load() }
+
+func (s *Snapshot) rangeBlocks(rng int) []block { return s.blocks[s.starts[rng]:s.starts[rng+1]] }
+
+func (s *Snapshot) bulkReader(ctx context.Context) *reader {
+	return &reader{shelf: s.shelf, damaged: &s.damaged, pace: &pacer{ctx: ctx}}
+}
+
+// Get returns a document's entries with all their values, or none if the key is
+// not there. The slice is the caller's.
+func (s *Snapshot) Get(key string) ([]crdt.Entry, error) {
+	c := s.Cursor()
+	if !c.Seek(key) || c.Key() != key {
+		return nil, c.Err()
+	}
+	entries := c.Entries()
+	for i := range entries {
+		if e := &entries[i]; e.Far != 0 {
+			value, err := c.Load(e.Far)
+			if err != nil {
+				return nil, err
+			}
+			e.Value, e.Far = value, 0
+		}
+	}
+	return entries, c.Err()
+}
+
+// Verify reads the whole snapshot from disk and checks it against its hashes.
+func (s *Snapshot) Verify(ctx context.Context) error {
+	err := s.shelf.verifyIndex(ctx, s)
+	if err == nil {
+		err = eachBlock(s.blocks, s.bulkReader(ctx).verify)
+	}
+	if err != nil {
+		return fmt.Errorf("verify epoch %s: %w", s.id, err)
+	}
+	return nil
+}
+
+// Has reports whether rng is one of the snapshot's ranges.
+func (s *Snapshot) Has(rng int) bool { return 0 <= rng && rng < len(s.manifest.Ranges) }
+
+// Difference implements [Source].
+func (s *Snapshot) Difference(ctx context.Context, rng int, since uint64) ([]byte, error) {
+	if !s.Has(rng) {
+		return nil, fmt.Errorf("epoch %s has no range %d", s.id, rng)
+	}
+	return difference(s.bulkReader(ctx), s.primer(), rng, s.rangeBlocks(rng), since)
+}

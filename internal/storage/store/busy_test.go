@@ -1,0 +1,36 @@
+package store_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+func TestPeersCannotUseUpTheClientsRoom(t *testing.T) {
+	d := newDepot(t, 1, func(c *store.Config) { c.Overlay.MemtableChanges = 400 })
+	d.mustMove("first")
+	stalled, cancel := context.WithCancel(t.Context())
+	cancel()
+	if d.Checkpoint(stalled) == nil {
+		t.Fatal("the memtable was flushed")
+	}
+	untilBusy := func(try func(int) error) int {
+		for n := 1; n < 1000; n++ {
+			if err := try(n); errors.Is(err, store.ErrBusy) {
+				return n - 1
+			} else {
+				noError(t, err)
+			}
+		}
+		t.Fatal("memory grows without bound")
+		return 0
+	}
+	untilBusy(d.hear)
+	if moves := untilBusy(func(n int) error { _, err := d.move(n); return err }); moves < 20 {
+		t.Errorf("only %d writes were taken", moves)
+	}
+	noError(t, d.Checkpoint(t.Context()))
+	d.mustMove("last")
+}

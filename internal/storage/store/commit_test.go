@@ -1,0 +1,144 @@
+package store_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+// The simulator has one thread, so this is what meets the store's locks.
+func TestEverythingAtOnce(t *testing.T) {
+	const clients, each = 8, 150
+	d := newDepot(t, 1)
+	var acked, heard, swaps atomic.Int64
+	var stop atomic.Bool
+	var own []crdt.Span
+	var writers, chores sync.WaitGroup
+	for _, chore := range []func() error{
+		func() error { return d.hear(int(heard.Add(1))) },
+		func() error { return d.Checkpoint(t.Context()) },
+		func() error { return d.Merge(t.Context()) },
+		func() error { return d.Verify(t.Context()) },
+		func() error { own = append(own, d.TakeOwn()...); return d.Sync() },
+		func() error {
+			if err := d.compact(); !errors.Is(err, overlay.ErrInexact) { // checkpoints can outrun a pin
+				swaps.Add(1)
+				return err
+			}
+			return nil
+		},
+	} {
+		chores.Go(func() {
+			for last := int64(-1); !stop.Load(); {
+				if last == acked.Load() { // or the peer would drown the clients
+					d.moves()
+				} else if last = acked.Load(); !t.Failed() {
+					if err := chore(); err != nil {
+						t.Error(err)
+					}
+				}
+			}
+		})
+	}
+	for client := range 2 * clients { // in pairs that send the same requests
+		writers.Go(func() {
+			for i := 0; i < each && !t.Failed(); i++ {
+				if _, err := d.move([2]int{client / 2, i}); err != nil {
+					t.Error(err)
+				}
+				if client%2 == 0 {
+					if owed, shown := int(acked.Add(1)), d.moves(); shown < owed {
+						t.Errorf("%d moves are acknowledged, but %d show", owed, shown)
+					}
+				}
+			}
+		})
+	}
+	writers.Wait()
+	stop.Store(true)
+	chores.Wait()
+
+	own = append(own, d.TakeOwn()...)
+	for i := 1; i < len(own); i++ {
+		if own[i].From != own[i-1].To {
+			t.Fatalf("change %d was handed out after %d", own[i].From+1, own[i-1].To)
+		}
+	}
+	noError(t, d.Sync())
+	d.wantMoves(clients * each)
+	d.crash()
+	d.wantMoves(clients * each)
+	if got := d.Clock()[peer]; int64(got) != heard.Load() || swaps.Load() == 0 {
+		t.Errorf("%d of the peer's %d changes are held, after %d swaps", got, heard.Load(), swaps.Load())
+	}
+}
+
+func TestAPanicStrandsNoWriter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // which fails if all are blocked
+		d := newDepot(t, 1)
+		func() {
+			defer func() { _ = recover() }()
+			d.Transact([]*store.Transaction{{Steps: []store.Step{{Key: "a", See: func([]byte) (bool, error) { panic("a bug") }}}}})
+		}()
+		d.mustMove(1)
+	})
+}
+
+// sprawling is 40 kB of JSON that makes 20 MB of rows.
+func sprawling() []byte {
+	members := make([]string, 4000)
+	for i := range members {
+		members[i] = fmt.Sprintf(`"%d":0`, i)
+	}
+	return fmt.Appendf(nil, `{%q:{%s}}`, strings.Repeat("x", 5000), strings.Join(members, ","))
+}
+
+func TestSmallRequestsCannotMakeAHugeRecord(t *testing.T) {
+	var records []int
+	d := newDepot(t, 1, func(cfg *store.Config) {
+		cfg.Applied = func(spans []crdt.Span) { records = append(records, len(spans)) }
+	})
+	d.mustMove(0)
+	var batch []api.Edit
+	var group []*store.Transaction
+	for i := range 8 {
+		batch = append(batch, api.Edit{Op: api.Put, Key: fmt.Sprint(i), Doc: sprawling()})
+		group = append(group, &store.Transaction{Steps: []store.Step{{Key: fmt.Sprint(i), Op: api.Put, Doc: sprawling()}}})
+	}
+	records = nil
+	var refusal *api.Error
+	if _, err := d.Write(batch, ""); !errors.As(err, &refusal) || refusal.Code != api.CodeTooLarge {
+		t.Errorf("the batch got %v", err)
+	}
+	d.Transact(group[:3])
+	noError(t, errors.Join(group[0].Err, group[1].Err, group[2].Err))
+	if !slices.Equal(records, []int{2, 1}) {
+		t.Errorf("the records have %v writes", records)
+	}
+}
+
+func TestARefusedWriteLeavesNoTraceInItsGroup(t *testing.T) {
+	d := newDepot(t, 1)
+	add := func(key string) store.Step { return store.Step{Key: key, Op: api.Increment, Doc: []byte(`{"n":1}`)} }
+	refuse := store.Step{Key: "b", See: func([]byte) (bool, error) { return false, errors.New("no") }}
+	group := []*store.Transaction{
+		{Steps: []store.Step{add("a"), add("b")}},
+		{Steps: []store.Step{add("a"), refuse}},
+		{Steps: []store.Step{add("a"), add("b"), add("a"), add("b")}},
+	}
+	d.Transact(group)
+	if group[0].Err != nil || group[1].Err == nil || group[2].Err != nil {
+		t.Fatal(group[0].Err, group[1].Err, group[2].Err)
+	}
+	d.wantMoves(3)
+}

@@ -1,0 +1,56 @@
+package store
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/codec"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/receipt"
+	"github.com/tidewater-freight/tideline/lab/codectest"
+	"github.com/tidewater-freight/tideline/lab/memfs"
+)
+
+func FuzzRecord(f *testing.F) {
+	seed := record{true, []crdt.Span{{Writer: 7, From: 1, To: 3, Rows: "rows"}}, []receipt.Receipt{{Key: receipt.KeyOf("k")}}}
+	f.Add(seed.encode())
+	packed, _ := codec.Pack(codectest.NewDepot(0, 1).Edit(0))
+	f.Add((&record{spans: []crdt.Span{{Outline: &crdt.Outline{Packed: string(packed)}}}}).encode())
+	f.Add([]byte{0, 0xff, 0xff, 0xff, 0xff, 0x0f})
+	f.Fuzz(func(t *testing.T, b []byte) {
+		rec, err := decodeRecord(string(b))
+		if err != nil {
+			return
+		}
+		if again, err := decodeRecord(string(rec.encode())); err != nil || !reflect.DeepEqual(again, rec) {
+			t.Fatalf("%v became %v: %v", rec, again, err)
+		}
+	})
+}
+
+func FuzzAnchor(f *testing.F) {
+	disk := memfs.New(1)
+	if _, err := Init(f.Context(), Config{FS: disk, Name: "oslo"}, epoch.Hash{1}, func(func(crdt.Doc, error) bool) {}, clock.Dot{Writer: 1, Seq: 1}); err != nil {
+		f.Fatal(err)
+	}
+	seed, _, _ := loadAnchor(disk)
+	seed.unnamed, seed.behind, seed.floor = []clock.WriterID{7}, behindRepairing, clock.Vector{2: 3}
+	_ = seed.save(disk)
+	body, _ := vfs.Load(disk, anchorFiles[0], anchorVersion)
+	f.Add(body)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		disk := memfs.New(1)
+		_ = vfs.Save(disk, anchorFiles[0], anchorVersion, body)
+		a, _, err := loadAnchor(disk)
+		if err != nil {
+			return
+		}
+		_ = a.save(disk)
+		if again, intact, err := loadAnchor(disk); err != nil || !intact || !reflect.DeepEqual(again, a) {
+			t.Fatalf("%v became %v: %v", a, again, err)
+		}
+	})
+}

@@ -1,0 +1,157 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"path"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/ledger"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/wal"
+)
+
+// ErrNotEmpty refuses to start a swarm on a disk that belongs to one.
+var ErrNotEmpty = errors.New("the data folder already holds an epoch")
+
+// ErrNoAnchor refuses a disk that holds changes, but not which epoch they follow.
+var ErrNoAnchor = fmt.Errorf("the data folder is %w: it holds changes, but both of its anchor files are missing", vfs.ErrDamaged)
+
+// Init puts a swarm's first epoch on an empty disk, with the node as its only
+// voter. The documents come in key order, and are the one change that founder made.
+func Init(ctx context.Context, cfg Config, genesis epoch.Hash, docs iter.Seq2[crdt.Doc, error], founder clock.Dot) (epoch.ID, error) {
+	shelf, err := emptyShelf(cfg)
+	if err != nil {
+		return epoch.ID{}, err
+	}
+	defer shelf.Close()
+	voters := []epoch.Voter{{Name: cfg.Name, Writer: founder.Writer}}
+	snap, err := shelf.Import(ctx, genesis, docs, clock.Vector{founder.Writer: founder.Seq}, voters)
+	if err != nil {
+		return epoch.ID{}, err
+	}
+	defer snap.Close()
+	a := anchor{name: cfg.Name}.on(snap)
+	return snap.ID(), a.save(cfg.FS)
+}
+
+// Restore fills an empty disk with a snapshot and the runs beyond it. The anchor
+// is written last, so no node ever starts on part of a backup.
+func Restore(ctx context.Context, cfg Config, build func(*snapshot.Shelf) (*snapshot.Snapshot, error), runs iter.Seq2[crdt.Span, error]) error {
+	shelf, err := emptyShelf(cfg)
+	if err != nil {
+		return err
+	}
+	defer shelf.Close()
+	snap, err := build(shelf)
+	if err != nil {
+		return err
+	}
+	defer snap.Close()
+	if err := restoreOverlay(ctx, cfg, snap.Manifest().Cut, runs); err != nil {
+		return errors.Join(err, clearOverlay(cfg.FS)) // or the next try would not dare to
+	}
+	// With no name, whichever depot starts here knows that it has lost its votes.
+	a := anchor{}.on(snap)
+	return a.save(cfg.FS)
+}
+
+func restoreOverlay(ctx context.Context, cfg Config, cut clock.Vector, runs iter.Seq2[crdt.Span, error]) error {
+	changes, _, err := overlay.Open(cfg.FS, overlayDir, cut, cfg.Overlay)
+	if err != nil {
+		return err
+	}
+	defer changes.Close()
+	flush := func() error {
+		changes.Freeze(0)
+		_, err := changes.Flush(ctx)
+		return err
+	}
+	for run, err := range runs {
+		if err == nil {
+			err = overlay.Check([]crdt.Span{run})
+		}
+		if err == nil {
+			err = changes.Apply([]crdt.Span{run})
+		}
+		if err == nil && changes.Full() {
+			err = flush()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return flush()
+}
+
+// emptyShelf opens the shelf of a disk that holds no epoch, and clears away
+// whatever an earlier try left.
+func emptyShelf(cfg Config) (*snapshot.Shelf, error) {
+	a, _, err := loadAnchor(cfg.FS)
+	if err != nil {
+		return nil, err
+	} else if a.manifest != nil {
+		return nil, ErrNotEmpty
+	}
+	if err := startAfresh(cfg.FS); err != nil {
+		return nil, err
+	}
+	shelf, err := snapshot.OpenShelf(cfg.FS, snapshotDir, cfg.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	if err := shelf.Keep(func(epoch.ID) bool { return false }); err != nil {
+		shelf.Close()
+		return nil, err
+	}
+	return shelf, nil
+}
+
+// startAfresh readies a disk that has no anchor, unless it holds changes.
+func startAfresh(disk vfs.FS) error {
+	if err := checkNoChanges(disk); err != nil {
+		return err
+	}
+	return clearOverlay(disk) // a node that never joined leaves an empty list of tables
+}
+
+// checkNoChanges makes sure that a disk with no anchor is new. A node takes no
+// change before it has an epoch, so one that holds any has lost its anchor, and
+// the changes may be the only copies.
+func checkNoChanges(disk vfs.FS) error {
+	tables, err := readOnly{disk}.List(overlayDir)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(tables, func(name string) bool { return path.Ext(name) == ".table" }) {
+		return ErrNoAnchor
+	}
+	err = ledger.Replay(readOnly{disk}, clock.Vector{}, func([]crdt.Span) error { return ErrNoAnchor })
+	if err != nil {
+		return err
+	}
+	segments, err := listSegments(readOnly{disk})
+	for i := 0; err == nil && i < len(segments); i++ {
+		_, err = wal.Read(readOnly{disk}, segmentName(segments[i]), func(string) error { return ErrNoAnchor })
+	}
+	return err
+}
+
+func clearOverlay(disk vfs.FS) error {
+	err := disk.MkdirAll(overlayDir)
+	if err != nil {
+		return err
+	}
+	names, err := disk.List(overlayDir)
+	for i := 0; err == nil && i < len(names); i++ {
+		err = disk.Remove(overlayDir + "/" + names[i])
+	}
+	return err
+}

@@ -1,0 +1,178 @@
+// Package store is one node's data: a snapshot, the overlay of changes beyond
+// it, and the log that makes those durable.
+//
+// It guarantees that:
+//   - a write shows, and is handed to peers, only once it is durable together
+//     with every remote change that it saw;
+//   - a crash at any moment recovers every acknowledged write;
+//   - swapping to a new epoch copies nothing. The overlay keeps whatever lies
+//     beyond the new cut, whoever wrote it, and that is the whole of replay.
+//
+// The store starts no goroutines. Its owner runs [Store.Sync], [Store.SetAside],
+// [Store.Checkpoint] and [Store.Merge] when they are due, and decides when to swap
+// and to repair.
+//
+// Lock order: checkpointMu, commitMu, applyMu, mu.
+package store
+
+import (
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+	"github.com/tidewater-freight/tideline/internal/storage/receipt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+	"github.com/tidewater-freight/tideline/internal/storage/wal"
+)
+
+// Why the store may have nothing to show, or take nothing.
+var (
+	ErrJoining   = errors.New("this node has an empty disk, and is fetching the data from its peers")
+	ErrRepairing = errors.New("this node found damage on its disk, and is fetching the lost part from its peers")
+	ErrBusy      = errors.New("this node's disk is not keeping up")
+	// ErrDisk wraps the failure that has stopped the log.
+	ErrDisk = errors.New("this node cannot write to its disk")
+)
+
+// Config is what a store is given from outside.
+type Config struct {
+	FS     vfs.FS
+	Name   string
+	Writer clock.WriterID // drawn afresh at each start
+	// Now is steady, and Wall gives writes their timestamps.
+	Now, Wall func() time.Time
+	// Applied is called, on any goroutine, once spans have become visible.
+	Applied func([]crdt.Span)
+	Log     *slog.Logger
+
+	Overlay  overlay.Options
+	Snapshot snapshot.Options
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	cfg      Config
+	shelf    *snapshot.Shelf
+	overlay  *overlay.Overlay
+	receipts *receipt.Book
+	queue    commitQueue
+	names    view.Names
+	recent   view.Recent
+
+	// checkpointMu guards the files that outlive the log.
+	checkpointMu sync.Mutex
+	unflushed    *frozen
+	anchorStale  bool // Open changed the anchor, and it has not been saved since
+
+	// commitMu is held from staging a group of writes until it shows, so that
+	// the log never changes segment between a write's record and its effect.
+	commitMu sync.Mutex
+	seq      clock.Seq   // this writer's last change
+	own      []crdt.Span // this node's changes that the ledger lacks
+
+	// applyMu does the same for peers' changes. Local writes do not take it, so
+	// they never wait for a long run.
+	applyMu sync.Mutex
+	log     *wal.Log // changed under all three locks above, so any one lets it be read
+	segment uint64   // likewise
+
+	unsynced atomic.Bool // the log has grown since [Store.Sync]
+
+	mu       sync.Mutex
+	anchor   anchor
+	snapshot *snapshot.Snapshot // nil if the disk is empty, or the snapshot will not open
+	// failure stops all logging until a checkpoint has made failedIn needless.
+	failure     error
+	failedIn    uint64
+	unpublished []crdt.Span // own changes that [Store.TakeOwn] has yet to return
+	alarms      []string
+	respite     respite
+}
+
+// View returns what clients may read now. The caller must close it.
+func (s *Store) View() (*view.View, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.anchor.behind.err(); err != nil {
+		return nil, err
+	}
+	return s.viewLocked()
+}
+
+// RawView is View, even while the store lacks changes that clients are owed.
+func (s *Store) RawView() (*view.View, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.viewLocked()
+}
+
+func (s *Store) viewLocked() (*view.View, error) {
+	switch {
+	case s.anchor.manifest == nil:
+		return nil, ErrJoining
+	case s.snapshot == nil:
+		return nil, ErrRepairing
+	}
+	return &view.View{Snapshot: s.snapshot.Retain(), Overlay: s.overlay.View(), Names: &s.names, Recent: &s.recent}, nil
+}
+
+// Shelf holds the snapshots on this disk.
+func (s *Store) Shelf() *snapshot.Shelf { return s.shelf }
+
+// Clock returns all the changes held, those in the snapshot included.
+func (s *Store) Clock() clock.Vector {
+	v := s.overlay.View()
+	defer v.Close()
+	return v.Clock()
+}
+
+// Health is the state of the disk, for operators.
+type Health struct {
+	Overlay       overlay.Stats
+	SnapshotBytes int64
+	// Failure is why writes are being refused, if they are.
+	Failure error
+	// Alarms lists the damage found since the store was opened.
+	Alarms []string
+}
+
+// Health is cheap, and does no I/O.
+func (s *Store) Health() Health {
+	h := Health{Overlay: s.overlay.Stats(), SnapshotBytes: s.shelf.DiskBytes()}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h.Failure, h.Alarms = s.failure, s.alarms[:len(s.alarms):len(s.alarms)]
+	return h
+}
+
+// maxAlarms bounds what a failing disk can pile up. The log has them all.
+const maxAlarms = 16
+
+func (s *Store) alarm(text string) {
+	s.cfg.Log.Error(text)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.alarms) < maxAlarms {
+		s.alarms = append(s.alarms, text)
+	}
+}
+
+// Close releases the files. Nothing else may be running.
+func (s *Store) Close() (err error) {
+	if s.log != nil {
+		err = s.log.Close()
+	}
+	s.overlay.Close()
+	if s.snapshot != nil {
+		s.snapshot.Close()
+	}
+	s.shelf.Close()
+	return err
+}

@@ -1,0 +1,82 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+)
+
+// Pin keeps the cuts that can be folded now within reach for a while.
+func (s *Store) Pin() (release func()) { return s.overlay.Pin() }
+
+// Fold builds the candidate that a cut and voters give on top of parent. It
+// fails if the overlay cannot part its changes exactly at the cut.
+func (s *Store) Fold(ctx context.Context, parent epoch.ID, cut clock.Vector, voters []epoch.Voter) (epoch.ID, error) {
+	v, err := s.RawView()
+	if err != nil {
+		return epoch.ID{}, err
+	}
+	defer v.Close()
+	if v.Epoch() != parent {
+		return epoch.ID{}, context.Canceled
+	}
+	changes, err := v.Overlay.Upto(ctx, cut)
+	if err != nil {
+		return epoch.ID{}, err
+	}
+	snap, err := s.shelf.Fold(ctx, v.Snapshot, changes, cut, voters)
+	if err != nil {
+		return epoch.ID{}, err
+	}
+	defer snap.Close()
+	return snap.ID(), nil
+}
+
+// Adopt makes a committed epoch the one that this disk restarts on. Readers and
+// writers go on undisturbed with the old view until [Store.Swap], which must
+// follow before the anchor is changed again.
+//
+// Nothing needs to be replayed first. The log and the overlay mean the same on
+// either epoch, so a crash on either side of this step loses nothing.
+func (s *Store) Adopt(snap *snapshot.Snapshot) error {
+	s.checkpointMu.Lock()
+	defer s.checkpointMu.Unlock()
+	a := s.anchored().on(snap)
+	if err := a.save(s.cfg.FS); err != nil {
+		return err
+	}
+	s.anchorStale = false
+	return nil
+}
+
+// Swap shows an adopted snapshot, which the store takes over, and returns how
+// long writers were held up. It does no I/O, and its cost does not depend on how
+// many changes the overlay carries across.
+func (s *Store) Swap(snap *snapshot.Snapshot) (pause time.Duration) {
+	s.applyMu.Lock()
+	s.mu.Lock()
+	start, old := s.cfg.Now(), s.snapshot
+	s.anchor, s.snapshot = s.anchor.on(snap), snap
+	s.overlay.Advance(snap.Manifest().Cut)
+	s.mu.Unlock()
+	s.applyMu.Unlock()
+	pause = s.cfg.Now().Sub(start)
+	s.recent.Clear()
+	if old != nil {
+		old.Close()
+	}
+	return pause
+}
+
+// Snapshot returns the adopted snapshot, which the caller must close, or nil.
+func (s *Store) Snapshot() *snapshot.Snapshot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.snapshot == nil {
+		return nil
+	}
+	return s.snapshot.Retain()
+}

@@ -1,0 +1,77 @@
+package store
+
+import (
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// Step is one part of a [Transaction]: a look at a document, then perhaps an edit.
+type Step struct {
+	Key string
+	// See is given the document as the earlier steps left it, or nil if there is
+	// none, and says whether to make the edit. An error refuses the transaction.
+	// It may run on another goroutine while all writers wait, so it must be quick.
+	// What it saw is certain only once the transaction has succeeded.
+	See func(doc []byte) (edit bool, err error)
+	// Op and Doc are the edit. With no Op the step only looks.
+	Op  api.Op
+	Doc []byte
+}
+
+// Transaction is a batch whose steps see what they change, for protocols in
+// which a write answers with what it found.
+type Transaction struct {
+	Steps []Step
+	// Epoch and Err are the outcome, as in [Store.Write].
+	Epoch epoch.ID
+	Err   error
+}
+
+// Transact runs the transactions in order, and returns once they are durable.
+// Each succeeds or fails alone, but they share an fsync.
+func (s *Store) Transact(transactions []*Transaction) {
+	var writes []*write
+	var owners []*Transaction
+	for _, t := range transactions {
+		w := new(write)
+		if t.Err = w.transact(t.Steps); t.Err == nil {
+			writes, owners = append(writes, w), append(owners, t)
+		}
+	}
+	s.submitAll(writes)
+	for i, w := range writes {
+		owners[i].Epoch, owners[i].Err = w.receipt.Epoch, w.err
+	}
+}
+
+func (w *write) transact(steps []Step) error {
+	if len(steps) > api.MaxBatchEdits {
+		return api.Errorf(api.CodeTooLarge, "a batch has at most %d edits", api.MaxBatchEdits)
+	}
+	for i, s := range steps {
+		if err := CheckKey(s.Key); err != nil {
+			return err
+		}
+		if s.Op == "" {
+			w.steps = append(w.steps, step{key: s.Key})
+		} else if err := w.edit(&api.Edit{Op: s.Op, Key: s.Key, Doc: s.Doc}); err != nil {
+			return err
+		}
+		w.steps[i].see = s.See
+	}
+	return nil
+}
+
+// look shows a step its document, and reports whether it goes on to change it.
+func (s *step) look(state *crdt.State) (bool, error) {
+	if s.see == nil {
+		return s.make != nil, nil
+	}
+	var doc []byte
+	if state.Exists() {
+		doc = state.JSON()
+	}
+	proceed, err := s.see(doc)
+	return proceed && s.make != nil, err
+}

@@ -1,0 +1,169 @@
+package store
+
+import (
+	"errors"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/receipt"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// Receipt acknowledges a durable write.
+type Receipt struct {
+	Change  clock.Dot // the last, in a batch
+	Version uint64
+	// Epoch is that of the view that the write was checked against. It is set
+	// beside a refusal too.
+	Epoch epoch.ID
+}
+
+// write is one request on its way through the queue.
+type write struct {
+	steps   []step
+	key     receipt.Key
+	request uint64 // see [receipt.Outcome]
+	size    int
+	system  bool
+
+	turn    chan bool // true to lead a group; false once another leader has answered
+	receipt Receipt
+	err     error
+}
+
+// step is one change: it makes entries from its document's state.
+type step struct {
+	key  string
+	make func(*crdt.State, crdt.Author) ([]crdt.Entry, error)
+	// replaces says that the step cannot leave the document larger than its own body.
+	replaces bool
+	// see, if set, is as [Step.See]. A step that only looks has no make.
+	see func(doc []byte) (bool, error)
+}
+
+var ops = map[api.Op]crdt.Op{api.Put: crdt.Put, api.Patch: crdt.Patch, api.Increment: crdt.Increment, api.Delete: crdt.Delete}
+
+// Write makes the edits, all or none, and returns once they are durable. What
+// the client got wrong comes back as an [*api.Error].
+func (s *Store) Write(edits []api.Edit, idempotencyKey string) (Receipt, error) {
+	switch {
+	case len(edits) == 0:
+		return Receipt{}, api.Errorf(api.CodeBadRequest, "a batch needs at least one edit")
+	case len(edits) > api.MaxBatchEdits:
+		return Receipt{}, api.Errorf(api.CodeTooLarge, "a batch has at most %d edits", api.MaxBatchEdits)
+	}
+	w := &write{key: receipt.KeyOf(idempotencyKey)}
+	for i := range edits {
+		if err := CheckKey(edits[i].Key); err != nil {
+			return Receipt{}, err
+		}
+		if err := w.edit(&edits[i]); err != nil {
+			return Receipt{}, err
+		}
+	}
+	return s.submit(w)
+}
+
+// WriteSystem patches one of the swarm's own documents, even while the store
+// is [Store.Behind].
+func (s *Store) WriteSystem(key string, patch []byte) (Receipt, error) {
+	w, err := systemWrite(key, patch)
+	if err != nil {
+		return Receipt{}, err
+	}
+	return s.submit(w)
+}
+
+func systemWrite(key string, patch []byte) (*write, error) {
+	w := &write{system: true}
+	return w, w.edit(&api.Edit{Op: api.Patch, Key: key, Doc: patch})
+}
+
+// CheckKey refuses a key that a client may not use.
+func CheckKey(key string) error {
+	if key == "" || len(key) > api.MaxKeyBytes || !utf8.ValidString(key) {
+		return api.Errorf(api.CodeBadKey, "a key is 1 to %d bytes of UTF-8", api.MaxKeyBytes)
+	}
+	return nil
+}
+
+func (w *write) edit(e *api.Edit) error {
+	op, ok := ops[e.Op]
+	if !ok {
+		return api.Errorf(api.CodeBadRequest, "unknown op %q: use put, patch, increment or delete", e.Op)
+	}
+	edit, err := crdt.ParseEdit(op, e.Doc)
+	if err != nil {
+		return refusal(e.Key, err)
+	}
+	conditional := e.IfMatch != "" || e.IfAbsent
+	edit.Claim = conditional
+	w.note(string(e.Op), e.Key, e.IfMatch, strconv.FormatBool(e.IfAbsent), string(e.Doc))
+	w.steps = append(w.steps, step{key: e.Key, make: func(s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+		if conditional && !e.Allows(s.Exists(), view.FormatVersion(s.Version())) {
+			return nil, api.Errorf(api.CodePreconditionFailed, "the condition on %q does not hold on this node", e.Key)
+		}
+		entries, err := s.Write(edit, by)
+		return entries, refusal(e.Key, err)
+	}, replaces: op == crdt.Put || op == crdt.Delete})
+	return nil
+}
+
+// note adds to what the write asked for.
+func (w *write) note(parts ...string) {
+	for _, part := range parts {
+		w.size += len(part)
+		if w.key != (receipt.Key{}) {
+			w.request = xxh3.Hash(wire.AppendUint64(wire.AppendUint64(nil, w.request), xxh3.HashString(part)))
+		}
+	}
+}
+
+func refusal(key string, err error) error {
+	code := api.CodeBadDocument
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, crdt.ErrTooLarge):
+		code = api.CodeTooLarge
+	case errors.Is(err, crdt.ErrNotCounter):
+		code = api.CodeNotACounter
+	case errors.Is(err, crdt.ErrOverflow):
+		code = api.CodeOverflow
+	}
+	return api.Errorf(code, "%q: %v", key, err)
+}
+
+// Retry writes a quarantine entry afresh.
+func (s *Store) Retry(id, idempotencyKey string) (Receipt, error) {
+	return s.settle("retry", id, idempotencyKey, (*crdt.State).Retry)
+}
+
+// Discard drops a quarantine entry.
+func (s *Store) Discard(id, idempotencyKey string) (Receipt, error) {
+	return s.settle("discard", id, idempotencyKey, (*crdt.State).Discard)
+}
+
+func (s *Store) settle(verb, id, idempotencyKey string, how func(*crdt.State, *crdt.Held, crdt.Author) []crdt.Entry) (Receipt, error) {
+	notFound := api.Errorf(api.CodeNotFound, "this node has no such quarantine entry; it may have been settled already")
+	entry, ok := view.ParseQuarantineID(id)
+	if !ok {
+		return Receipt{}, notFound
+	}
+	w := &write{key: receipt.KeyOf(idempotencyKey)}
+	w.note(verb, id)
+	w.steps = []step{{key: entry.Key, make: func(state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+		if held := entry.In(state); held != nil {
+			return how(state, held, by), nil
+		}
+		return nil, notFound
+	}}}
+	return s.submit(w)
+}

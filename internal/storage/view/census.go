@@ -1,0 +1,38 @@
+package view
+
+import (
+	"context"
+
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// Census counts what waits for an operator.
+type Census struct {
+	Conflicted                   int // documents
+	Deleted, LostClaims, Orphans int // quarantine entries, by reason
+}
+
+// Census reads the overlay and the snapshot's unsettled documents once. Unlike
+// the lists it loads no large values, so its memory does not grow with the count.
+func (v *View) Census(ctx context.Context) (c Census, err error) {
+	for r, err := range v.walk(ctx, "", alsoUnsettled) {
+		if err != nil || r.key >= crdt.SystemPrefix {
+			return c, err
+		}
+		s := crdt.Resolve(r.entries(), v.Overlay)
+		if s.HasConflicts() {
+			c.Conflicted++
+		}
+		for _, h := range s.Quarantine() {
+			switch h.Reason {
+			case crdt.Deleted:
+				c.Deleted++
+			case crdt.LostClaim:
+				c.LostClaims++
+			case crdt.Orphaned:
+				c.Orphans++
+			}
+		}
+	}
+	return c, nil
+}

@@ -1,0 +1,81 @@
+package view
+
+import (
+	"encoding/json"
+	"fmt"
+	"sync"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// Introduction is the document with which a writer's first change says which
+// node it belongs to. Whoever holds any of its values therefore holds this too.
+func Introduction(w clock.WriterID, node string) (key string, doc []byte) {
+	doc, _ = json.Marshal(introduction{node}) // a struct of strings cannot fail
+	return introductionKey(w), doc
+}
+
+type introduction struct {
+	Node string `json:"node"`
+}
+
+func introductionKey(w clock.WriterID) string { return crdt.SystemPrefix + "writer/" + w.String() }
+
+// WritersOf returns those of a node's writers that have changes beyond the cut.
+func (v *View) WritersOf(node string) (clock.Vector, error) {
+	writers := clock.Vector{}
+	for _, d := range v.Overlay.Clock().Beyond(v.Snapshot.Manifest().Cut).Dots() {
+		if name, err := v.nodeOf(d.Writer); err != nil {
+			return nil, err
+		} else if name == node {
+			writers.Raise(d)
+		}
+	}
+	return writers, nil
+}
+
+// nodeOf names a writer. Increments that a fold has pooled have no name.
+func (v *View) nodeOf(w clock.WriterID) (string, error) {
+	if name, ok := v.Names.get(w); ok || w == 0 {
+		return name, nil
+	}
+	entries, err := v.Entries(introductionKey(w))
+	if err != nil {
+		return "", err
+	}
+	var intro introduction
+	if err := json.Unmarshal(crdt.Resolve(entries, v.Overlay).JSON(), &intro); err != nil {
+		return "", fmt.Errorf("name writer %s: %w", w, err)
+	}
+	if intro.Node != "" {
+		v.Names.put(w, intro.Node)
+	}
+	return intro.Node, nil
+}
+
+// maxNames bounds [Names], which starts again from nothing when it is full.
+const maxNames = 1 << 14
+
+// Names remembers which node each writer is, which never changes. One read of a
+// hot field may name hundreds. Its zero value is ready for concurrent use.
+type Names struct {
+	mu    sync.Mutex
+	nodes map[clock.WriterID]string
+}
+
+func (n *Names) get(w clock.WriterID) (node string, ok bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	node, ok = n.nodes[w]
+	return node, ok
+}
+
+func (n *Names) put(w clock.WriterID, node string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.nodes == nil || len(n.nodes) == maxNames {
+		n.nodes = map[clock.WriterID]string{}
+	}
+	n.nodes[w] = node
+}

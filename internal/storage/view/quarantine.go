@@ -1,0 +1,97 @@
+package view
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// QuarantineID names a quarantine entry. It spells out where the entry is, so it is
+// the same on every node, and finding the entry needs no index.
+type QuarantineID struct {
+	Key    string
+	Life   clock.Dot
+	Writer clock.WriterID
+}
+
+func idOf(key string, h *crdt.Held) QuarantineID { return QuarantineID{key, h.Life, h.Writer} }
+
+// idPrefix keeps an ID from starting with a dash, which commands take for a flag.
+const idPrefix = "q"
+
+func (id QuarantineID) String() string {
+	b := id.Life.Append(wire.AppendUint64(nil, uint64(id.Writer)))
+	return idPrefix + base64.RawURLEncoding.EncodeToString(wire.AppendString(b, id.Key))
+}
+
+// ParseQuarantineID is the inverse of [QuarantineID.String].
+func ParseQuarantineID(s string) (id QuarantineID, ok bool) {
+	s, ok = strings.CutPrefix(s, idPrefix)
+	b, err := base64.RawURLEncoding.DecodeString(s)
+	r := wire.NewReader(string(b))
+	id.Writer, id.Life, id.Key = clock.WriterID(r.Uint64()), clock.ReadDot(r), r.Text()
+	return id, ok && err == nil && r.Done() == nil && id.Key != "" && id.Key < crdt.SystemPrefix
+}
+
+func (id QuarantineID) compare(o QuarantineID) int {
+	return cmp.Or(strings.Compare(id.Key, o.Key), id.Life.Compare(o.Life), cmp.Compare(id.Writer, o.Writer))
+}
+
+// In finds the entry in its document's state, or returns nil.
+func (id QuarantineID) In(s *crdt.State) *crdt.Held {
+	held := s.Quarantine()
+	if i := slices.IndexFunc(held, func(h crdt.Held) bool { return h.Life == id.Life && h.Writer == id.Writer }); i >= 0 {
+		return &held[i]
+	}
+	return nil
+}
+
+// Quarantine returns a page of the entries under a prefix of keys, in key
+// order, from just past after.
+func (v *View) Quarantine(ctx context.Context, prefix string, after QuarantineID, limit int) (api.QuarantinePage, error) {
+	var page api.QuarantinePage
+	size := 0
+	for r, err := range v.walk(ctx, max(prefix, after.Key), alsoUnsettled) {
+		if err != nil || r.key >= crdt.SystemPrefix || !strings.HasPrefix(r.key, prefix) {
+			return page, err
+		}
+		if len(crdt.Resolve(r.entries(), v.Overlay).Quarantine()) == 0 {
+			continue
+		}
+		if err := r.loadFar(); err != nil {
+			return page, err
+		}
+		for _, h := range crdt.Resolve(r.entries(), v.Overlay).Quarantine() {
+			if idOf(r.key, &h).compare(after) <= 0 {
+				continue
+			}
+			if n := len(page.Entries); n == limit || size >= maxPageBytes {
+				page.Next = &page.Entries[n-1].ID
+				return page, nil
+			}
+			entry, err := v.presentHeld(r, &h)
+			if err != nil {
+				return page, err
+			}
+			page.Entries, size = append(page.Entries, entry), size+len(entry.Doc)
+		}
+	}
+	return page, nil
+}
+
+func (v *View) presentHeld(r *record, h *crdt.Held) (api.QuarantineEntry, error) {
+	id := idOf(r.key, h)
+	entry := api.QuarantineEntry{ID: id.String(), Key: strings.Clone(r.key), Reason: h.Reason.String(), Doc: h.JSON(), Time: timeOf(h.Time)}
+	committed := id.In(v.committed(r))
+	entry.Final = committed != nil && committed.Reason != crdt.Orphaned && committed.Seq >= h.Seq
+	var err error
+	entry.Node, err = v.nodeOf(h.Writer)
+	return entry, err
+}

@@ -1,0 +1,177 @@
+package view
+
+import (
+	"strings"
+	"sync"
+	"unsafe"
+
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+)
+
+const (
+	recentBytes = 32 << 20
+	// crowdedEntries makes a document worth remembering even if it is only read.
+	crowdedEntries = 256
+	// Once full, a Recent lets in one document of so many. The busiest soon get
+	// their turn, and the many others cannot push them out between two uses.
+	admitOneIn = 16
+	// maxCredit is how many rounds of eviction a document can have earned.
+	maxCredit = 4
+)
+
+// Recent remembers busy documents, decoded. Reading one afresh decodes a snapshot's
+// block, every table's entries and up to thousands of the memtable's rows; bringing
+// it up to date decodes only what has come since.
+//
+// Its zero value is ready for concurrent use, with views of one store.
+type Recent struct {
+	mu     sync.Mutex
+	places map[string]*place
+	queue  []*place // in the order in which they face eviction
+	bytes  int
+	missed int
+}
+
+type place struct {
+	doc    *recentDoc
+	credit int
+}
+
+// recentDoc is never changed, so it is used outside the lock.
+type recentDoc struct {
+	key         string
+	folded, all []crdt.Entry
+	changed     bool // the overlay has some of all
+	at          overlay.Moment
+	// text is the bytes of the strings that it keeps alive, replaced ones included.
+	text, bytes int
+}
+
+// Entries is [View.Entries] for a document that is about to be written, and so
+// may well be again. Nobody may change the result.
+func (r *Recent) Entries(v *View, key string) ([]crdt.Entry, error) {
+	doc, err := r.read(v, key, 0)
+	if err != nil {
+		return nil, err
+	}
+	return doc.all, nil
+}
+
+// read remembers the document if it has at least so many entries.
+func (r *Recent) read(v *View, key string, worthEntries int) (*recentDoc, error) {
+	if known := r.find(key); known != nil && v.Overlay.Follows(known.at) {
+		news, err := v.Overlay.Since(known.at, key)
+		if err != nil {
+			return nil, err
+		}
+		doc := *known
+		if len(news) > 0 {
+			doc.changed, doc.text = true, doc.text+detach(news)
+			if doc.all = crdt.Join(nil, known.all, news); doc.text > textBytes(doc.folded)+4*textBytes(doc.all) {
+				doc.text = textBytes(doc.folded) + detach(doc.all)
+			}
+		}
+		r.keep(&doc, v)
+		return &doc, nil
+	}
+
+	rec, err := v.record(key)
+	if err != nil {
+		return nil, err
+	}
+	doc := &recentDoc{key: key, folded: rec.folded, changed: len(rec.changes) > 0}
+	wanted := len(rec.folded)+len(rec.changes) >= worthEntries && r.admits(key)
+	if wanted {
+		doc.key, doc.text = strings.Clone(key), detach(rec.folded)+detach(rec.changes)
+	}
+	if doc.all = rec.entries(); wanted {
+		r.keep(doc, v)
+	}
+	return doc, nil
+}
+
+func (r *Recent) find(key string) *recentDoc {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := r.places[key]
+	if p == nil {
+		return nil
+	}
+	p.credit = min(p.credit+1, maxCredit)
+	return p.doc
+}
+
+func (r *Recent) admits(key string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.missed++
+	return r.bytes < recentBytes*7/8 || r.missed%admitOneIn == 0 || r.places[key] != nil
+}
+
+// keep takes a document as v shows it.
+func (r *Recent) keep(doc *recentDoc, v *View) {
+	doc.at = v.Overlay.Moment()
+	doc.bytes = int(unsafe.Sizeof(*doc)) + len(doc.key) + doc.at.Bytes() + doc.text + footprint(doc.folded) + footprint(doc.all)
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := r.places[doc.key]
+	if p == nil {
+		if r.places == nil {
+			r.places = map[string]*place{}
+		}
+		p = &place{doc: new(recentDoc)}
+		r.places[doc.key], r.queue = p, append(r.queue, p)
+	}
+	r.bytes, p.doc = r.bytes+doc.bytes-p.doc.bytes, doc
+	for r.bytes > recentBytes {
+		p, r.queue[0], r.queue = r.queue[0], nil, r.queue[1:]
+		if p.credit--; p.credit >= 0 {
+			r.queue = append(r.queue, p)
+		} else {
+			r.bytes -= p.doc.bytes
+			delete(r.places, p.doc.key)
+		}
+	}
+}
+
+// Clear frees what a swap has made useless.
+func (r *Recent) Clear() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.places, r.queue, r.bytes = nil, nil, 0
+}
+
+func footprint(entries []crdt.Entry) int {
+	bytes := cap(entries) * int(unsafe.Sizeof(crdt.Entry{}))
+	for i := range entries {
+		bytes += cap(entries[i].Marks) * int(unsafe.Sizeof(entries[i].Life))
+	}
+	return bytes
+}
+
+func textBytes(entries []crdt.Entry) (n int) {
+	for i := range entries {
+		n += len(entries[i].Path) + len(entries[i].Value)
+	}
+	return n
+}
+
+// detach copies the entries' strings, which would keep whole blocks in memory,
+// and returns their size.
+func detach(entries []crdt.Entry) int {
+	var text strings.Builder
+	text.Grow(textBytes(entries))
+	for i := range entries {
+		text.WriteString(string(entries[i].Path))
+		text.WriteString(entries[i].Value)
+	}
+	copied := wire.NewReader(text.String())
+	for i := range entries {
+		e := &entries[i]
+		e.Path, e.Value = crdt.Path(copied.Fixed(len(e.Path))), copied.Fixed(len(e.Value))
+	}
+	return text.Len()
+}

@@ -1,0 +1,79 @@
+// Package view reads documents from a snapshot with an overlay on top.
+//
+// A [View] never changes and belongs to one epoch, so nothing read from it mixes
+// two epochs or shows part of a batch. It is for one goroutine, and keeps its
+// files alive until it is closed.
+package view
+
+import (
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+)
+
+// View is everything that a node held at one moment.
+type View struct {
+	Snapshot *snapshot.Snapshot
+	Overlay  *overlay.View
+
+	// These are shared by a store's views.
+	Names  *Names
+	Recent *Recent
+}
+
+// Close lets go of the view's files.
+func (v *View) Close() {
+	v.Snapshot.Close()
+	v.Overlay.Close()
+}
+
+// Epoch names the view's snapshot.
+func (v *View) Epoch() epoch.ID { return v.Snapshot.ID() }
+
+// APIEpoch is how clients see an epoch.
+func APIEpoch(id epoch.ID) api.Epoch {
+	if id.Number == 0 {
+		return api.Epoch{}
+	}
+	return api.Epoch{Number: id.Number, Hash: id.Hash.String()}
+}
+
+// record is what the two layers hold for one key.
+type record struct {
+	key             string
+	folded, changes []crdt.Entry
+	// load fetches the far values of folded. It is nil if they are loaded.
+	load func(far uint32) (string, error)
+}
+
+func (r *record) entries() []crdt.Entry {
+	if len(r.changes) == 0 {
+		return r.folded
+	}
+	return crdt.Join(nil, r.folded, r.changes)
+}
+
+func (r *record) loadFar() (err error) {
+	for i := 0; r.load != nil && i < len(r.folded) && err == nil; i++ {
+		if e := &r.folded[i]; e.Far != 0 && e.Value == "" {
+			e.Value, err = r.load(e.Far)
+		}
+	}
+	return err
+}
+
+func (v *View) record(key string) (r record, err error) {
+	r.key = key
+	if r.folded, err = v.Snapshot.Get(key); err == nil {
+		r.changes, err = v.Overlay.Get(key)
+	}
+	return r, err
+}
+
+// Entries returns all that the view holds for a key, with far values loaded.
+func (v *View) Entries(key string) ([]crdt.Entry, error) {
+	r, err := v.record(key)
+	return r.entries(), err
+}

@@ -1,0 +1,85 @@
+package view
+
+import (
+	"context"
+	"iter"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+)
+
+// reach moves a cursor to the next document, at or after a key, that a walk must
+// visit even though the overlay has no changes for it.
+type reach func(c *snapshot.Cursor, key string) bool
+
+var (
+	onlyChanged   reach = func(*snapshot.Cursor, string) bool { return false }
+	alsoUnsettled reach = (*snapshot.Cursor).NextUnsettled
+	everything    reach = (*snapshot.Cursor).Seek
+)
+
+// widen adds to the changes an empty one for each further key within reach.
+func (v *View) widen(changes iter.Seq2[crdt.Doc, error], from string, next reach) iter.Seq2[crdt.Doc, error] {
+	return func(yield func(crdt.Doc, error) bool) {
+		c := v.Snapshot.Cursor()
+		more := next(c, from)
+		for doc, err := range changes {
+			for ; err == nil && more && c.Key() <= doc.Key; more = next(c, c.Key()+"\x00") {
+				if c.Key() < doc.Key && !yield(crdt.Doc{Key: c.Key()}, nil) {
+					return
+				}
+			}
+			if err == nil {
+				err = c.Err()
+			}
+			if !yield(doc, err) || err != nil {
+				return
+			}
+		}
+		for ; more; more = next(c, c.Key()+"\x00") {
+			if !yield(crdt.Doc{Key: c.Key()}, nil) {
+				return
+			}
+		}
+		if err := c.Err(); err != nil {
+			yield(crdt.Doc{}, err)
+		}
+	}
+}
+
+// walk visits records in key order. Each is valid until the next.
+func (v *View) walk(ctx context.Context, from string, next reach) iter.Seq2[*record, error] {
+	return func(yield func(*record, error) bool) {
+		c := v.Snapshot.Cursor()
+		r := record{load: c.Load}
+		for doc, err := range v.widen(v.Overlay.Docs(ctx, from), from, next) {
+			r.key, r.changes, r.folded = doc.Key, doc.Entries, nil
+			if err == nil {
+				if c.Seek(doc.Key) && c.Key() == doc.Key {
+					r.folded = c.Entries()
+				}
+				err = c.Err()
+			}
+			if !yield(&r, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// Contested lists the keys that a swap may have changed, although this node had
+// all that the cut covers: those where something beyond the cut competes with
+// what the new epoch made final.
+func (v *View) Contested(ctx context.Context) ([]string, error) {
+	var keys []string
+	for doc, err := range v.Overlay.Docs(ctx, "") {
+		if err != nil {
+			return nil, err
+		}
+		if doc.Key < crdt.SystemPrefix && crdt.Contests(doc.Entries) {
+			keys = append(keys, strings.Clone(doc.Key))
+		}
+	}
+	return keys, nil
+}

@@ -1,0 +1,121 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+)
+
+// Report says what was wrong with a segment. Any of these may be true together.
+type Report struct {
+	// Torn means that the segment ends in bytes that are unreadable, and that
+	// nothing shows were ever synced. A crash does this, and it is harmless.
+	Torn bool
+	// Damaged means that bytes which had been synced are unreadable, so
+	// acknowledged records may be missing.
+	Damaged bool
+	// Mended means that bytes which had been synced were wrong, and a splint has put
+	// them right. Nothing is missing on that account, but the disk is suspect.
+	Mended bool
+}
+
+// Read calls each with the segment's intact records, in order, and stops with
+// the first error that it returns. It steps over damage, but stops at a tear:
+// unsynced pages reach the disk in any order, and a record that survives
+// beyond a hole may depend on one that fell into it.
+//
+// What Read returns is durable. After a process was killed its last records
+// may be only in the page cache, and a caller that built on those could lose
+// them to a later power cut, so Read syncs the file first. Pages whose earlier
+// fsync failed would pass that one too, so it then reads past the cache.
+func Read(fs vfs.FS, name string, each func(record string) error) (Report, error) {
+	file, err := readDurably(fs, name)
+	if err != nil {
+		return Report{}, fmt.Errorf("read log %s: %w", name, err)
+	}
+	firstMended := mend(file)
+	var synced uint64
+	for _, f := range frames(file) {
+		if !f.found {
+			continue
+		}
+		if f.version != version || f.kind > kindSplint {
+			return Report{}, fmt.Errorf("read log %s: %w %d (this build reads %d)", name, vfs.ErrVersion, f.version, version)
+		}
+		synced = max(synced, f.synced)
+	}
+
+	report := Report{Mended: firstMended < len(file) && uint64(firstMended) < synced}
+	for offset, f := range frames(file) {
+		record, intact := f.unpack(f.body)
+		switch {
+		case f.found && f.kind == kindSplint && uint64(offset) < synced:
+			report.Mended = report.Mended || !intact // a bad splint costs no record
+		case f.found && intact && (f.kind == kindMark || f.kind == kindSplint):
+		case f.found && intact:
+			if err := each(record); err != nil {
+				return report, err
+			}
+		case uint64(offset) < synced:
+			report.Damaged = true
+		default:
+			report.Torn = len(unpadded(file)) > offset
+			return report, nil
+		}
+	}
+	return report, nil
+}
+
+func unpadded(file []byte) []byte {
+	for len(file) > 0 && file[len(file)-1] == vfs.PadByte {
+		file = file[:len(file)-1]
+	}
+	return file
+}
+
+func readDurably(fs vfs.FS, name string) ([]byte, error) {
+	f, err := fs.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(f.Sync(), f.Evict(), f.Close()); err != nil {
+		return nil, err
+	}
+	return vfs.ReadAll(fs, name)
+}
+
+// frame is an intact header and its body, which has not been checked yet.
+// If found is false it is instead a stretch of the file that holds no frame.
+type frame struct {
+	header
+	body  []byte
+	found bool
+}
+
+// frames divides a file into frames and the stretches between, by offset.
+func frames(file []byte) iter.Seq2[int, frame] {
+	return func(yield func(int, frame) bool) {
+		lost := false
+		for offset := 0; offset < len(file); {
+			h, ok := headerAt(file, offset)
+			if !ok {
+				if !lost && !yield(offset, frame{}) {
+					return
+				}
+				lost = true
+				offset++
+				continue
+			}
+			// A body that the file's end cuts short fails its checksum later. Its
+			// header still counts, as evidence of how far the file was synced.
+			start := offset + headerBytes
+			end := start + min(int(h.length), len(file)-start)
+			if !yield(offset, frame{h, file[start:end], true}) {
+				return
+			}
+			offset, lost = end, false
+		}
+	}
+}

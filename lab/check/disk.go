@@ -1,0 +1,153 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tidewater-freight/tideline/lab/check/history"
+)
+
+// diskFaults are taken in turn by consecutive seeds.
+var diskFaults = []history.FaultKind{history.Wipe, history.Restore, history.Flip, history.Clone}
+
+// tamper harms one node's disk, once. Were there a second victim, a write seen
+// by both could rightly vanish, and the checker could no longer say which must not.
+func (n *nemesis) tamper(ctx, load context.Context, rnd *rand.Rand) error {
+	order := rnd.Perm(len(n.nodes) - 1)
+	victim, source := order[0], order[0]
+	fault := &history.Fault{Kind: diskFaults[n.opts.Seed%uint64(len(diskFaults))], Nodes: []int{victim}}
+	if fault.Kind == history.Clone {
+		source = order[1]
+	}
+	sleep(load, between(rnd, n.opts.Length/10, n.opts.Length/4))
+	fault.Copied = n.now()
+	copied := filepath.Join(n.site.Dir, "copy")
+	if err := n.copyLive(source, copied); err != nil {
+		return err
+	}
+	sleep(load, between(rnd, n.opts.Length/10, n.opts.Length/4))
+
+	n.links.Lock()
+	defer n.links.Unlock()
+	n.processes.Lock()
+	defer n.processes.Unlock()
+	heal := func() {}
+	if rnd.IntN(3) > 0 { // so that the disk holds writes which nobody else does
+		heal = n.cut(victim)
+		defer heal()
+		sleep(load, time.Second)
+	}
+	fault.Start = n.now()
+	defer n.finish(fault)
+	node := n.nodes[victim]
+	node.Kill()
+	n.dismiss(victim)
+	fault.Down = n.now()
+	var err error
+	switch fault.Kind {
+	case history.Wipe:
+		err = node.Wipe()
+	case history.Flip:
+		fault.Detail, err = flipBits(node.DataDir, 1+rnd.IntN(3), rnd)
+		if err == nil && strings.Count(fault.Detail, "[anchor") == 2 {
+			err = lendAnchor(n.nodes[len(n.nodes)-1].DataDir, node.DataDir)
+		}
+	default:
+		err = errors.Join(os.RemoveAll(node.DataDir), os.CopyFS(node.DataDir, os.DirFS(copied)))
+	}
+	if err = errors.Join(err, node.Launch()); err != nil {
+		return fmt.Errorf("%s node %d: %w", fault.Kind, victim, err)
+	}
+	n.hire(victim)
+	sleep(load, 2*time.Second)
+	heal()
+	if err := n.awaitServing(ctx, victim); err != nil {
+		return fmt.Errorf("after a %s %s: %w", fault.Kind, fault.Detail, err)
+	}
+	return nil
+}
+
+// rot flips one bit in the log of a node that holds the only copy of its latest writes. Its clients carry on.
+func (n *nemesis) rot(ctx, load context.Context, rnd *rand.Rand) (err error) {
+	sleep(load, between(rnd, n.opts.Length/10, n.opts.Length/2))
+	n.links.Lock()
+	defer n.links.Unlock()
+	n.processes.Lock()
+	defer n.processes.Unlock()
+	victim := rnd.IntN(len(n.nodes) - 1)
+	defer n.cut(victim)()
+	sleep(load, 2*time.Second)
+	fault := &history.Fault{Kind: history.Rot, Nodes: []int{victim}, Span: history.Span{Start: n.now()}}
+	defer n.finish(fault)
+	node := n.nodes[victim]
+	node.Kill()
+	fault.Down = n.now()
+	fault.Detail, err = flipBits(filepath.Join(node.DataDir, "log"), 1, rnd)
+	if err = errors.Join(err, node.Launch()); err != nil {
+		return fmt.Errorf("%s node %d: %w", fault.Kind, victim, err)
+	}
+	return n.awaitServing(ctx, victim)
+}
+
+// copyLive copies a running node's folder as a file system's snapshot would.
+func (n *nemesis) copyLive(node int, to string) error {
+	n.processes.Lock()
+	defer n.processes.Unlock()
+	defer n.finish(&history.Fault{Kind: history.Pause, Nodes: []int{node}, Span: history.Span{Start: n.now()}})
+	return n.paused(node, func() error {
+		time.Sleep(4 * pollEvery) // a signal does not stop a system call under way
+		return os.CopyFS(to, os.DirFS(n.nodes[node].DataDir))
+	})
+}
+
+// lendAnchor follows the runbook for the one damage that is meant to need an operator: that of both anchor files.
+func lendAnchor(from, to string) error {
+	anchor, err := os.ReadFile(filepath.Join(from, "anchor"))
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(filepath.Join(to, "anchor.copy")), os.WriteFile(filepath.Join(to, "anchor"), anchor, 0o600))
+}
+
+// flipBits flips a bit in each of so many files under dir, and says where.
+// It avoids trailing zeros, which may be space set aside and not yet used.
+func flipBits(dir string, files int, rnd *rand.Rand) (where string, err error) {
+	var paths []string
+	err = filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
+		if err == nil && d.Type().IsRegular() {
+			paths = append(paths, path)
+		}
+		return err
+	})
+	if err != nil {
+		return "", err
+	}
+	for _, i := range rnd.Perm(len(paths)) {
+		data, err := os.ReadFile(paths[i])
+		if err != nil {
+			return where, err
+		}
+		used := len(data)
+		for used > 0 && data[used-1] == 0 {
+			used--
+		}
+		if used == 0 || files == 0 {
+			continue
+		}
+		files--
+		at := rnd.IntN(used)
+		data[at] ^= 1 << rnd.IntN(8)
+		where += fmt.Sprintf("[%s, byte %d of %d]", paths[i][len(dir)+1:], at, used)
+		if err := os.WriteFile(paths[i], data, 0o600); err != nil {
+			return where, err
+		}
+	}
+	return where, nil
+}

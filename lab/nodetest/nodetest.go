@@ -1,0 +1,190 @@
+// Package nodetest runs real nodes inside a test's own process, with real
+// sockets and disks, for the packages that sit on top of a node.
+package nodetest
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/daemon/credential"
+	"github.com/tidewater-freight/tideline/internal/daemon/node"
+	"github.com/tidewater-freight/tideline/internal/server/httpapi"
+)
+
+// patience is how long a test waits for what should be prompt.
+const patience = time.Minute
+
+// Depot is one node and its API. It is stopped when the test ends.
+type Depot struct {
+	URL    string // the same after a restart
+	Client *client.Client
+	Node   *node.Node // nil while stopped
+	// Options take effect at the next Start.
+	Options httpapi.Options
+
+	t    testing.TB
+	dir  string // the swarm's authority, and every depot's data
+	api  string
+	cfg  node.Config
+	stop func() error
+}
+
+// Found starts a new swarm's first depot, named "alpha".
+func Found(t testing.TB) *Depot {
+	t.Helper()
+	dir := t.TempDir()
+	must(t, credential.NewSwarm(dir))
+	d := enroll(t, dir, "alpha")
+	_, err := node.Init(t.Context(), node.InitConfig{DataDir: d.cfg.DataDir, CredentialFile: d.cfg.CredentialFile})
+	must(t, err)
+	d.Start()
+	return d
+}
+
+// Join starts another depot with an empty disk. It does not wait for it to catch up.
+func (d *Depot) Join(name string) *Depot {
+	d.t.Helper()
+	joiner := enroll(d.t, d.dir, name)
+	joiner.cfg.Seeds = []string{d.cfg.Listen}
+	joiner.Start()
+	return joiner
+}
+
+func enroll(t testing.TB, dir, name string) *Depot {
+	t.Helper()
+	must(t, credential.Enroll(dir, name))
+	d := &Depot{t: t, dir: dir, api: FreeAddr(t), cfg: node.Config{
+		DataDir:        filepath.Join(dir, name),
+		CredentialFile: filepath.Join(dir, name+".pem"),
+		Listen:         FreeAddr(t),
+		Log:            slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
+	}}
+	d.URL = "http://" + d.api
+	d.Client = client.New(d.URL)
+	t.Cleanup(d.Stop)
+	return d
+}
+
+// Start starts a stopped depot.
+func (d *Depot) Start() {
+	d.t.Helper()
+	l, err := net.Listen("tcp", d.api)
+	must(d.t, err)
+	n, err := node.Start(d.cfg)
+	must(d.t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	served := make(chan error)
+	server := httpapi.New(n, d.Options)
+	go func() { served <- server.Serve(ctx, l) }()
+	d.Node, d.stop = n, func() error {
+		cancel()
+		return errors.Join(<-served, n.Close())
+	}
+}
+
+// Stop stops the depot cleanly, if it is running.
+func (d *Depot) Stop() {
+	d.t.Helper()
+	if d.Node != nil {
+		d.Node = nil
+		must(d.t, d.stop())
+	}
+}
+
+// Raced returns two converged depots that wrote while apart. They were left with
+// a conflict on /status of "crane/1", and with a quarantine entry for each of
+// "dock/1" and "dock/2", which alpha deleted while beta set {"ship":"Ada"}.
+func Raced(t testing.TB) (alpha, beta *Depot) {
+	t.Helper()
+	check := func(_ any, err error) { t.Helper(); must(t, err) }
+	ctx, docks := t.Context(), []string{"dock/1", "dock/2"}
+	alpha = Found(t)
+	for _, key := range append(docks, "crane/1") {
+		check(alpha.Client.Put(ctx, key, json.RawMessage(`{"status":"idle"}`)))
+	}
+	beta = alpha.Join("beta")
+	Converge(t, alpha, beta)
+
+	beta.Stop()
+	check(alpha.Client.Patch(ctx, "crane/1", json.RawMessage(`{"status":"held"}`)))
+	for _, key := range docks {
+		check(alpha.Client.Delete(ctx, key))
+	}
+	alpha.Stop()
+	beta.Start()
+	check(beta.Client.Patch(ctx, "crane/1", json.RawMessage(`{"status":"down"}`)))
+	for _, key := range docks {
+		check(beta.Client.Patch(ctx, key, json.RawMessage(`{"ship":"Ada"}`)))
+	}
+	alpha.Start()
+	Converge(t, alpha, beta)
+	return alpha, beta
+}
+
+// Converge waits until two depots are current, on one epoch with one digest.
+func Converge(t testing.TB, a, b *Depot) {
+	t.Helper()
+	Eventually(t, "the depots converge", func() bool {
+		da, errA := a.Node.Digest(t.Context())
+		db, errB := b.Node.Digest(t.Context())
+		return errA == nil && errB == nil && da == db && !da.Stale
+	})
+}
+
+// Eventually waits until something holds.
+func Eventually(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// Ports come from below the range that kernels hand out, or any connection on
+// the machine might take one while its depot is stopped. Package swarm
+// uses those above.
+const firstPort, portCount = 8000, 4000
+
+var (
+	portOffset = rand.Int64N(portCount) // keeps test processes apart
+	portsTried atomic.Int64
+)
+
+// FreeAddr returns a loopback address on which nothing listens, never the same twice.
+// Until the test ends it holds the UDP port of that number, which tells other test
+// processes to pass it over, even while its depot is stopped.
+func FreeAddr(t testing.TB) string {
+	t.Helper()
+	for n := portsTried.Add(1); n <= portCount; n = portsTried.Add(1) {
+		addr := fmt.Sprintf("127.0.0.1:%d", firstPort+(portOffset+n)%portCount)
+		claim, err := net.ListenPacket("udp", addr)
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { claim.Close() })
+		if l, err := net.Listen("tcp", addr); err == nil {
+			must(t, l.Close())
+			return addr
+		}
+	}
+	t.Fatal("no free port")
+	return ""
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,222 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+	"github.com/tidewater-freight/tideline/lab/memfs"
+)
+
+const (
+	// durableWithin is how soon what a depot has heard from peers must be safe
+	// from a power cut. It may be the only copy by then.
+	durableWithin = 3 * time.Second
+	// staleWithin is how soon a depot that hears nobody must say that it is stale.
+	staleWithin = 15 * time.Second
+)
+
+// observe looks at what the depot holds. Between them, these checks and the
+// last one of [swarm.settle] say that a change can vanish only with its last copy.
+func (d *depot) observe() {
+	s, k, st := d.s, d.disk, d.replica.Store()
+	if d.doubtful != nil && st.Health().Failure == nil {
+		s.model.retract(d.doubtful)
+		d.doubtful = nil
+	}
+	id, manifest := st.Epoch()
+	if id.Number < k.epoch {
+		s.failf("%s went back from epoch %d to %s", d.Name, k.epoch, id)
+	}
+	if manifest != nil {
+		s.decided(id)
+		if err := s.model.adopted(id, manifest); err != nil {
+			s.failf("promise 2: on %s, %v", d.Name, err)
+		}
+	}
+	held := st.Clock()
+	if !k.rotten && !held.Includes(d.clock) {
+		s.failf("promise 1: %s has dropped %v", d.Name, d.clock.Beyond(held).Dots())
+	}
+	if !k.rotten && !held.Includes(k.durable) {
+		s.failf("promise 1: %s restarted without %v", d.Name, k.durable.Beyond(held).Dots())
+	}
+	k.epoch, d.clock = id.Number, held
+}
+
+// decided holds to promise 2 even an epoch that nobody lives to adopt.
+func (s *swarm) decided(id epoch.ID) {
+	if known, ok := s.decisions[id.Number]; ok && known != id {
+		s.failf("promise 2: both %s and %s were committed", known, id)
+	}
+	s.decisions[id.Number] = id
+}
+
+// ripen makes a depot answerable for what it has held for long enough.
+func (d *depot) ripen() {
+	now := d.s.now()
+	if d.disk.troubled(now) {
+		d.ripening = nil
+	} else if d.ripening == nil || now-d.ripeningSince > durableWithin {
+		d.disk.durable.Merge(d.ripening)
+		if w := d.disk.lastWrite.write; w != nil && d.ripening.Covers(w.last()) {
+			d.disk.lastWrite = freshWrite{}
+		}
+		d.ripening, d.ripeningSince = d.replica.Store().Clock(), now
+	}
+}
+
+// excuseLastWrite allows for the one loss that cannot raise an alarm: the power
+// fails just after a write, and what its fsync covered rots past mending. That looks merely torn.
+func (d *depot) excuseLastWrite() {
+	k, held := d.disk, d.replica.Store().Clock()
+	if w := k.lastWrite; w.write != nil && w.mayLookTorn() && !k.lostWrites && !held.Covers(w.last()) {
+		d.s.marks[markPassedForTorn]++
+		k.lastWrite = freshWrite{}
+		if k.acked[w.writer], w.passedForTorn = w.from, true; w.from == 1 {
+			delete(k.acked, w.writer) // its introduction was in the same record
+		}
+	}
+}
+
+func (d *depot) outlook() outlook {
+	return outlook{&d.s.model, d.s.model.epochs[d.disk.epoch-1], d.clock}
+}
+
+// answered reports whether a read was. Promise 3 leaves a depot few excuses.
+func (d *depot) answered(err error) bool {
+	switch code := api.CodeOf(err); {
+	case err == nil:
+		return true
+	case code == api.CodeJoining && d.disk.empty, code == api.CodeRepairing && d.disk.rotten:
+		d.s.marks[refusalMark(code)]++
+	case errors.Is(err, memfs.ErrInjected) && d.disk.readFails != nil:
+		d.s.marks[refusalMark(api.CodeInternal)]++
+	default:
+		d.s.failf("promise 3: %s has no reason to answer: %v", d.Name, err)
+	}
+	return false
+}
+
+// catchUp is what a depot must have before it may say that it is not stale.
+type catchUp struct {
+	epoch uint64
+	clock clock.Vector
+}
+
+// heldByAllOthers is what a depot will get from whichever of them it meets.
+func (d *depot) heldByAllOthers() catchUp {
+	others := d.s.others(d)
+	if len(others) == 0 {
+		return catchUp{}
+	}
+	all := catchUp{others[0].disk.epoch, others[0].disk.durable.Clone()}
+	for _, o := range others {
+		all.epoch = min(all.epoch, o.disk.epoch)
+		for writer, seq := range all.clock {
+			all.clock[writer] = min(seq, o.disk.durable[writer])
+		}
+	}
+	return all
+}
+
+// compact asks for an epoch, which must hold all that the depot does now.
+func (d *depot) compact(done func(error)) {
+	held := d.replica.Store().Clock()
+	d.replica.Compact(func(id epoch.ID, err error) {
+		if _, m := d.replica.Store().Epoch(); err == nil && (m.ID() != id || !m.Cut.Includes(held)) {
+			d.s.failf("%s answers a compaction with %s, which lacks %v", d.Name, id, held.Beyond(m.Cut).Dots())
+		}
+		done(err)
+	})
+}
+
+// checkView holds an answer to promises 3 and 4: it names the epoch that it was
+// read from, admits to being stale, and has all of the depot's own writes.
+func (d *depot) checkView(v api.View) {
+	s, k := d.s, d.disk
+	k.empty, k.served = false, true
+	on := d.outlook().epoch
+	if v.Epoch != view.APIEpoch(on.id) {
+		s.failf("promise 3: %s is on %s and answers for %v", d.Name, on.id, v.Epoch)
+	}
+	if !v.Stale && len(on.Voters) > 1 && (d.heardAt == 0 || s.now()-d.heardAt > staleWithin) {
+		s.failf("promise 3: %s has heard nobody since %v, yet is not stale", d.Name, d.heardAt)
+	}
+	if !v.Stale && len(on.Voters) > 1 && s.harm.rotting == nil && (on.Number < d.owed.epoch || !d.clock.Includes(d.owed.clock)) {
+		s.failf("promise 3: %s is not stale, yet lacks what all others had when it started: epoch %d and %v",
+			d.Name, d.owed.epoch, d.owed.clock.Beyond(d.clock).Dots())
+	}
+	if v.Stale && on != s.model.newest() {
+		s.marks[markServedOldEpoch]++
+	}
+	if !d.clock.Includes(k.acked) && !k.lostWrites {
+		s.failf("promise 4: %s serves without its own writes %v", d.Name, k.acked.Beyond(d.clock).Dots())
+	}
+}
+
+// send makes a request, checks the answer, and reports whether it was a final one.
+func (d *depot) send(r *request) bool {
+	s, k := d.s, d.disk
+	d.observe()
+	planned, refusal := d.outlook().plan(r, d.writer, d.wall().UnixMilli())
+	wasFailing := d.replica.Store().Health().Failure != nil
+	fresh := freshWrite{write: planned, flips: len(k.flippedSinceSync)}
+	got, err := d.call(r)
+	code := api.CodeOf(err)
+	_, _ = s.hash.WriteString(got.Change + got.Version + string(code)) // a hash never fails
+	s.tracef("%s: %v => %s %v", d.Name, r, got.Change, err)
+
+	if code == api.CodeDiskFull || code == api.CodeDiskFailed || code == api.CodeUnavailable {
+		busy := code == api.CodeUnavailable && d.jobs.abandon != nil // a flush is held up, with a memtable of four changes
+		if !k.dead && !k.troubled(s.now()) && !busy {
+			s.failf("promise 3: %s has a sound disk, yet refuses a write: %v", d.Name, err)
+		}
+		s.marks[refusalMark(code)]++
+		if planned != nil && !wasFailing && code != api.CodeUnavailable {
+			d.doubtful = planned
+			s.model.add(planned)
+		}
+		return false
+	}
+	if (err != nil && code.Status() >= 500) && !d.answered(err) {
+		return false
+	}
+	d.checkView(got.View)
+
+	if i := slices.IndexFunc(r.attempts, func(w *write) bool { return w.last().String() == got.Change }); i >= 0 {
+		s.marks[repeatMark(r.attempts[i].writer != d.writer)]++
+		d.acknowledged(r.attempts[i], got)
+		return true
+	}
+	if slices.ContainsFunc(r.attempts, func(w *write) bool { return !w.passedForTorn && d.clock.Covers(w.last()) }) && !k.lostReceipts {
+		s.failf("promise 1: %s took %v afresh, though it had taken effect", d.Name, r)
+	}
+	if code != refusal {
+		s.failf("%s answers %v with %q (%v), and should with %q", d.Name, r, code, err, refusal)
+	}
+	if planned != nil {
+		s.model.add(planned)
+		d.acknowledged(planned, got)
+		k.lastWrite, k.flippedSinceSync = fresh, nil
+		if d.observe(); !k.dead {
+			d.read(pick(s, r.edits...).Key)
+		}
+	}
+	return true
+}
+
+func (d *depot) acknowledged(w *write, got api.Receipt) {
+	if got.Change != w.last().String() || w.version != 0 && got.Version != view.FormatVersion(w.version) {
+		d.s.failf("%s acknowledges %v as %s, version %s; want %s, version %016x", d.Name, w.request, got.Change, got.Version, w.last(), w.version)
+	}
+	d.s.marks[opMark(w.request.edits[0].Op)]++
+	d.disk.acked.Raise(w.last())
+	// A write is useless without the births that it builds on.
+	d.disk.durable.Merge(w.saw)
+	d.disk.durable.Merge(clock.Vector{w.writer: w.to})
+}

@@ -1,0 +1,181 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/lab/memfs"
+)
+
+// recoverWithin is how long a depot may go on refusing writes once its disk works again.
+const recoverWithin = 5 * time.Second
+
+// areas are the parts of a data folder.
+var areas = []string{"log", "overlay", "ledger", "receipts", "snapshots", "anchor", "vote"}
+
+// disk is a data folder, and what the history knows of it. A disk that is
+// wiped or restored is a new disk, which owes nothing to the old one's clients.
+type disk struct {
+	*memfs.FS
+	marks Marks
+
+	// The machine stops just before the fuse'th change to fuseArea. From then
+	// until it is restarted the disk is dead, and nothing more reaches it.
+	// If mild, only that one change fails, and the machine goes on.
+	fuse     int
+	fuseArea string
+	mild     bool
+	dead     bool
+
+	beforeChange func(op, name string) // set while a job runs
+	readFails    func() bool           // nil if reads never do
+
+	faults     int           // that are making it fail now
+	troubledTo time.Duration // when failures must have stopped showing
+
+	empty  bool // it has yet to answer a client
+	served bool
+	rotten bool // a bit has been flipped
+	// flippedSinceSync names a log segment for each flip since its last fsync.
+	flippedSinceSync []string
+	// The depot has raised the alarm that it lost writes, or their receipts.
+	lostWrites, lostReceipts bool
+
+	writers   []clock.WriterID // that have run on it
+	epoch     uint64           // the latest that it has shown
+	acked     clock.Vector     // the writes acknowledged to its clients
+	durable   clock.Vector     // all that a power cut must leave it
+	lastWrite freshWrite
+	// requests carried an idempotency key, and may be sent again.
+	requests []*request
+}
+
+// freshWrite was acknowledged so lately that the log's only proof of that is a
+// mark, which may not be synced yet. The rest says what has happened since.
+type freshWrite struct {
+	*write        // nil if there is none
+	flips    int  // in the log, or just before, in bytes that its fsync may have covered
+	cutShort bool // by a power cut, or a stop on a failing disk
+}
+
+// mayLookTorn takes two flips to defeat its fsync's splint, and a stop that takes its mark.
+func (w freshWrite) mayLookTorn() bool { return w.flips >= 2 && w.cutShort }
+
+func (s *swarm) newDisk() *disk {
+	k := s.diskOf(memfs.New(s.rng.Uint64()))
+	k.empty = true
+	return k
+}
+
+func (s *swarm) diskOf(m *memfs.FS) *disk {
+	return &disk{FS: m, marks: s.marks, acked: clock.Vector{}, durable: clock.Vector{}}
+}
+
+func (k *disk) filesIn(area string) []string {
+	return slices.DeleteFunc(k.Files(), func(name string) bool { return !strings.HasPrefix(name, area) })
+}
+
+func (k *disk) troubled(now time.Duration) bool { return now < k.troubledTo }
+
+func (k *disk) beginTrouble() { k.faults, k.troubledTo = k.faults+1, math.MaxInt64 }
+
+// endTrouble mends the disk once no fault is left.
+func (k *disk) endTrouble(now time.Duration) {
+	if k.faults--; k.faults == 0 {
+		k.Heal()
+		k.SetCapacity(0)
+		k.readFails = nil
+		if k.mild {
+			k.fuse, k.mild = 0, false
+		}
+		k.troubledTo = now + recoverWithin
+	}
+}
+
+// change runs one call that changes the disk.
+func (k *disk) change(op, name string, call func() error) error {
+	if k.beforeChange != nil {
+		k.beforeChange(op, name)
+	}
+	if k.fuse > 0 && strings.HasPrefix(name, k.fuseArea) {
+		if k.fuse--; k.fuse == 0 && k.mild {
+			k.FailAt(1)
+		} else if k.fuse == 0 {
+			k.dead = true
+			k.marks[stepMark(op, name)]++
+		}
+	}
+	if k.dead {
+		return memfs.ErrInjected
+	}
+	return call()
+}
+
+// Create implements [vfs.FS].
+func (k *disk) Create(name string) (vfs.File, error) {
+	f := &file{disk: k, name: name}
+	err := k.change("create", name, func() (err error) {
+		f.File, err = k.FS.Create(name)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// Open implements [vfs.FS].
+func (k *disk) Open(name string) (vfs.File, error) {
+	f, err := k.FS.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return &file{f, k, name}, nil
+}
+
+// Remove implements [vfs.FS].
+func (k *disk) Remove(name string) error {
+	return k.change("remove", name, func() error { return k.FS.Remove(name) })
+}
+
+// Rename implements [vfs.FS].
+func (k *disk) Rename(from, to string) error {
+	return k.change("rename", from, func() error { return k.FS.Rename(from, to) })
+}
+
+// SyncDir implements [vfs.FS].
+func (k *disk) SyncDir(dir string) error {
+	return k.change("syncdir", dir, func() error { return k.FS.SyncDir(dir) })
+}
+
+type file struct {
+	vfs.File
+	disk *disk
+	name string
+}
+
+func (f *file) ReadAt(b []byte, at int64) (int, error) {
+	if f.disk.readFails != nil && f.disk.readFails() {
+		return 0, memfs.ErrInjected
+	}
+	return f.File.ReadAt(b, at)
+}
+
+func (f *file) Write(b []byte) (n int, err error) {
+	err = f.disk.change("write", f.name, func() (err error) {
+		n, err = f.File.Write(b)
+		return err
+	})
+	return n, err
+}
+
+func (f *file) Sync() error {
+	if strings.HasPrefix(f.name, "log") {
+		f.disk.flippedSinceSync = nil
+	}
+	return f.disk.change("sync", f.name, f.File.Sync)
+}

@@ -1,0 +1,181 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/replica"
+)
+
+// Marks counts how often each rare path was reached. A simulator that passes
+// because it never gets anywhere looks just like one that works, but for these.
+type Marks map[string]int
+
+// Paths that the simulator sees for itself.
+const (
+	markStoppedInRecovery = "fault: stopped while recovering"
+	markVoteInterrupted   = "fault: a vote interrupted"
+	markCommitHidden      = "fault: a commit known to one depot"
+	markHeldUp            = "fault: a job held up at a step"
+	markWiped             = "fault: disk wiped"
+	markRolledBack        = "fault: old copy restored"
+	markRestored          = "fault: backup restored"
+	markCloned            = "fault: folder cloned for a new member"
+	markTwin              = "fault: two machines under one name"
+	markDestroyed         = "fault: depot destroyed"
+	markServedOldEpoch    = "client: answered from an old epoch"
+	markOvertaken         = "rejoin: overtaken by a newer epoch"
+	markVouched           = "compact: needed vouching"
+	markPassedForTorn     = "limit: a rotten last write passed for a torn one"
+	markOrphaned          = "client: an edit outlived what it built on, and was quarantined"
+	markDroppedUnlisted   = "limit: a dropped entry took a value that a lost change had replaced"
+)
+
+// Messages that faults lie in wait for.
+const (
+	logProposing = "proposing the next epoch"
+	logFolded    = "folded a candidate"
+	logCommitted = "epoch committed"
+	logFetching  = "fetching an epoch"
+	logSwapped   = "swapped to an epoch"
+)
+
+// logMarks are paths known by a phrase in the replica's log.
+var logMarks = []struct{ phrase, mark string }{
+	{logFolded, "compact: folded"},
+	{logCommitted, "compact: counted a quorum"},
+	{"cannot fold this cut", "compact: could not fold"},
+	{"cannot vote", "compact: could not save a vote"},
+	{"vote file is damaged", "compact: vote damaged"},
+	{"fetched a snapshot", "rejoin: fetched"},
+	{"sent a wrong piece", "rejoin: refused a wrong piece"},
+	{"old snapshot is damaged", "rejoin: base damaged"},
+	{"cannot store a fetched snapshot", "rejoin: could not store"},
+	{"cannot store neighbours' changes", "relay: could not store"},
+	{"will not open", "store: snapshot would not open"},
+	{"overlay was damaged on disk; it will", "store: overlay damage found at the start"},
+	{"overlay was damaged on disk; it is", "store: overlay damage found while running"},
+	{"has been mended", "store: log mended"},
+	{"damaged in the log", "store: log damaged"},
+	{"may take effect twice", "store: receipts damaged"},
+	{"serving reads only", "store: started on a failing disk"},
+	{"could not adopt", "store: could not adopt"},
+	{"could not checkpoint", "store: could not checkpoint"},
+}
+
+// falseAlarms are never true inside the bounds that histories keep to, and the
+// rest only on a disk that has rotted.
+var (
+	falseAlarms = []string{"two successors", "has forked", "where others proposed"}
+	rotAlarms   = []string{"damaged", "will not open"}
+)
+
+func stepMark(op, name string) string {
+	area := "the folder"
+	if i := slices.IndexFunc(areas, func(a string) bool { return strings.HasPrefix(name, a) }); i >= 0 {
+		area = areas[i]
+	}
+	return "stopped at: " + area + " " + op
+}
+
+func refusalMark(code api.Code) string { return "client: refused as " + string(code) }
+func opMark(op api.Op) string          { return "client: " + string(op) }
+
+func repeatMark(restarted bool) string {
+	if restarted {
+		return "client: repeat recognised after a restart"
+	}
+	return "client: repeat recognised"
+}
+
+// count adds the figures of a run that has ended.
+func (m Marks) count(s replica.Stats) {
+	m["relay: runs received"] += int(s.Relay.RunsIn)
+	m["relay: runs parked"] += int(s.Relay.RunsParked)
+	m["relay: stalled sources left"] += int(s.Relay.Stalls)
+	m["rejoin: ranges fetched"] += int(s.Rejoin.FetchedRanges)
+}
+
+// Missed lists the paths that a long series of histories should have reached, and did not.
+func (m Marks) Missed() []string {
+	want := []string{
+		markStoppedInRecovery, markVoteInterrupted, markCommitHidden, markHeldUp, markWiped, markRolledBack, markRestored, markCloned, markTwin, markDestroyed,
+		markServedOldEpoch, markOvertaken, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
+	}
+	counted := Marks{}
+	counted.count(replica.Stats{})
+	for mark := range counted {
+		want = append(want, mark)
+	}
+	for _, l := range logMarks {
+		want = append(want, l.mark)
+	}
+	for _, code := range []api.Code{api.CodeJoining, api.CodeRepairing, api.CodeDiskFull, api.CodeDiskFailed} {
+		want = append(want, refusalMark(code))
+	}
+	for _, area := range areas {
+		want = append(want, stepMark("create", area), stepMark("write", area), stepMark("sync", area))
+	}
+	slices.Sort(want)
+	return slices.DeleteFunc(want, func(mark string) bool { return m[mark] > 0 })
+}
+
+// listener reads a depot's log.
+type listener struct {
+	d        *depot
+	fetching bool
+}
+
+func (d *depot) logger() *slog.Logger { return slog.New(&listener{d: d}) }
+
+func (l *listener) Enabled(_ context.Context, level slog.Level) bool {
+	return level >= slog.LevelInfo || l.d.s.trace != nil
+}
+func (l *listener) WithAttrs([]slog.Attr) slog.Handler { return l }
+func (l *listener) WithGroup(string) slog.Handler      { return l }
+
+func (l *listener) Handle(_ context.Context, r slog.Record) error {
+	d, s := l.d, l.d.s
+	if s.trace != nil {
+		line := r.Message
+		for a := range r.Attrs {
+			line += fmt.Sprint(" ", a)
+		}
+		s.tracef("%s| %s", d.Name, line)
+	}
+	if r.Level < slog.LevelInfo {
+		return nil
+	}
+	says := func(phrase string) bool { return strings.Contains(r.Message, phrase) }
+	if slices.ContainsFunc(falseAlarms, says) || !d.disk.rotten && slices.ContainsFunc(rotAlarms, says) {
+		s.failf("%s raises a false alarm: %s", d.Name, r.Message)
+	}
+	d.disk.lostWrites = d.disk.lostWrites || says("LOST")
+	d.disk.lostReceipts = d.disk.lostReceipts || says("damaged in the log") || says("may take effect twice")
+	for _, m := range logMarks {
+		if says(m.phrase) {
+			s.marks[m.mark]++
+		}
+	}
+	if r.Message == logCommitted {
+		r.Attrs(func(a slog.Attr) bool {
+			if id, ok := a.Value.Any().(epoch.ID); ok {
+				s.decided(id)
+			}
+			return true
+		})
+	}
+	if r.Message == logFetching && l.fetching {
+		s.marks[markOvertaken]++
+	}
+	l.fetching = r.Message == logFetching || l.fetching && r.Message != logSwapped
+	if strike := s.faults.ambushes[r.Message]; strike != nil {
+		strike(d)
+	}
+	return nil
+}

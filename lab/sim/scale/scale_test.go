@@ -1,0 +1,103 @@
+// Package scale plays the main job on hundreds of whole replicas, in simulated
+// time. It is a measurement and takes minutes, so it runs only when asked:
+//
+//	TIDELINE_SCALE='-depots 600' go test ./lab/sim/scale -v -timeout 0
+//
+// docs/scale-simulated.md has the results, and what shrinking distorts.
+package scale
+
+import (
+	"flag"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/lab/simnet"
+)
+
+const (
+	outageHours = 3
+	// settleFor lets the mesh notice a cut and mend itself on both sides.
+	settleFor = 30 * time.Second
+	// warmUp is how long the load runs on shaped links before the heal.
+	warmUp = 10 * time.Second
+	// patience only ends a run that is stuck. The time taken is reported, not judged.
+	patience = 10 * time.Minute
+)
+
+type options struct {
+	depots     int
+	shrink     int // documents, writes and buffers are 1/shrink of full size
+	linkShrink int
+	together   bool
+	seed       uint64
+}
+
+func readOptions(t *testing.T) (o options) {
+	args := strings.Fields(os.Getenv("TIDELINE_SCALE"))
+	if len(args) == 0 {
+		t.Skip("set TIDELINE_SCALE, for example to '-depots 60'")
+	}
+	flags := flag.NewFlagSet("TIDELINE_SCALE", flag.ContinueOnError)
+	flags.IntVar(&o.depots, "depots", 600, "size of the swarm, of which a third are cut off")
+	flags.IntVar(&o.shrink, "shrink", 50, "divides documents and writes; a divisor of 50")
+	flags.IntVar(&o.linkShrink, "link-shrink", 0, "divides the links' speeds (default: as -shrink)")
+	flags.BoolVar(&o.together, "together", false, "those cut off stay in touch with each other")
+	flags.Uint64Var(&o.seed, "seed", 1, "of the workload and the network")
+	if err := flags.Parse(args); err != nil {
+		t.Fatal(err)
+	}
+	if o.linkShrink == 0 {
+		o.linkShrink = o.shrink
+	}
+	return o
+}
+
+func TestAThirdOfTheSwarmReturns(t *testing.T) {
+	s := newSwarm(t, readOptions(t))
+	s.join()
+
+	if s.together {
+		s.world.Partition(nodesOf(s.away), nodesOf(s.stayers))
+	} else {
+		s.world.Isolate(nodesOf(s.away)...)
+	}
+	s.world.Run(settleFor)
+	for hour := range outageHours {
+		s.playHour(hour)
+		s.awaitInStep("the hour's writes to spread", s.stayers)
+		s.compact(s.stayers)
+	}
+	if s.together {
+		s.awaitInStep("those cut off to share their writes", s.away)
+	}
+
+	s.shapeAndLoad()
+	s.measureHeal()
+	s.finish()
+}
+
+// shapeAndLoad ends the part that is played faster than real time.
+func (s *swarm) shapeAndLoad() {
+	for _, d := range s.depots {
+		d.Path = s.path
+	}
+	s.startLoad()
+	s.world.Run(warmUp / 2)
+	s.measureSteadyState(warmUp / 2)
+}
+
+func (s *swarm) finish() {
+	s.loaded = false
+	s.awaitInStep("the last writes to spread", s.depots)
+	s.reportLag("through the heal")
+	s.audit()
+}
+
+func nodesOf(depots []*depot) (nodes []*simnet.Node) {
+	for _, d := range depots {
+		nodes = append(nodes, d.Node)
+	}
+	return nodes
+}

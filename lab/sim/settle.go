@@ -1,0 +1,234 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+)
+
+const (
+	// settleWithin is promise 5's bound.
+	settleWithin = 60 * time.Second
+	// tidyWithin allows for a fetcher that died, which holds an old epoch on its
+	// source's disk for a minute, and for the sweep after that.
+	tidyWithin = 100 * time.Second
+)
+
+// settle ends every fault, and requires the swarm to converge, to compact once
+// more, and to tidy its disks.
+func (s *swarm) settle() {
+	s.heal()
+	owed := clock.Vector{}
+	for _, d := range s.depots {
+		if d.observe(); !d.disk.rotten {
+			owed.Merge(d.clock)
+		}
+	}
+	s.awaitConvergence()
+	if k := s.harm.rotting; k != nil && !k.lostWrites {
+		owed.Merge(k.acked)
+	}
+	if final := s.depots[0].replica.Store().Clock(); !final.Includes(owed) {
+		s.failf("promise 1: the swarm converged without %v", owed.Beyond(final).Dots())
+	}
+	s.audit()
+
+	s.compactAtLast()
+	s.await("promise 5: the swarm did not converge after its last compaction", s.converged)
+	began := s.now()
+	s.awaitEach(settleWithin, "old history did not leave the disks", (*depot).holdsNoOldHistory)
+	s.awaitEach(began+tidyWithin-s.now(), "old epochs did not leave the disks", (*depot).holdsNoOldEpoch)
+	s.await("promise 5: the swarm did not stay converged", s.converged)
+	s.audit()
+	for _, d := range s.depots {
+		s.marks.count(d.replica.Stats())
+	}
+}
+
+// awaitConvergence allows for one thing. An epoch may be known only to a depot that was then
+// destroyed, and the rest be a bare majority that has restarted. They must still agree with
+// one another in time, and all ask for the operator; then they must reach that very epoch.
+func (s *swarm) awaitConvergence() {
+	const otherwise = "promise 5: the swarm did not converge"
+	deadline := s.now() + settleWithin
+	s.awaitFor(settleWithin, otherwise, func() bool {
+		lost := s.model.newest().Number
+		return s.converged() ||
+			s.now() >= deadline && s.convergedOn(lost-1) && s.lacksQuorum(lost-1) && s.allAskForVouching()
+	})
+	if !s.converged() {
+		s.vouchAndCompact(s.depots[0])
+		s.await(otherwise+" after vouching", s.converged)
+	}
+}
+
+// lacksQuorum works out from the history alone that an epoch's voters need vouching. The
+// replicas' word will not do: a voter that abstained for no reason would excuse itself.
+func (s *swarm) lacksQuorum(number uint64) bool {
+	epochs := s.model.epochs[:number]
+	voters := epochs[number-1].Voters
+	able, unsure := 0, 0
+	for _, d := range s.depots {
+		seat := epoch.Seat(voters, d.Name)
+		named := slices.ContainsFunc(epochs, func(e *modelEpoch) bool {
+			return slices.ContainsFunc(e.Voters, func(v epoch.Voter) bool { return slices.Contains(d.disk.writers, v.Writer) })
+		})
+		if seat < 0 || !named {
+			continue
+		}
+		if able++; voters[seat].Writer != d.writer {
+			unsure++
+		}
+	}
+	return able < min(len(voters), len(voters)/2+1+min(unsure, max(1, len(voters)/10)))
+}
+
+func (s *swarm) allAskForVouching() bool {
+	return !slices.ContainsFunc(s.depots, func(d *depot) bool {
+		status := d.replica.Status(false)
+		asks := slices.ContainsFunc(status.Alarms, func(alarm string) bool { return strings.Contains(alarm, "members vouch") })
+		return !asks || status.Compaction.Promised >= status.Compaction.Needed
+	})
+}
+
+func (s *swarm) heal() {
+	s.tracef("all faults end")
+	s.endTwin()
+	s.settling, s.faults = true, faults{}
+	s.world.Heal()
+	for _, d := range s.depots {
+		d.Path, d.disk.fuse = s.path, 0
+		for d.disk.faults > 0 {
+			d.disk.endTrouble(s.now())
+		}
+		d.resume()
+		d.start()
+	}
+}
+
+func (s *swarm) await(otherwise string, done func() bool) { s.awaitFor(settleWithin, otherwise, done) }
+
+// awaitEach does not need all depots to be done at once, as a timer may start new epochs.
+func (s *swarm) awaitEach(patience time.Duration, otherwise string, done func(*depot) bool) {
+	left := slices.Clone(s.depots)
+	s.awaitFor(patience, otherwise, func() bool {
+		left = slices.DeleteFunc(left, done)
+		return len(left) == 0
+	})
+}
+
+func (s *swarm) awaitFor(patience time.Duration, otherwise string, done func() bool) {
+	for limit := s.now() + patience; !done(); s.world.Run(250 * time.Millisecond) {
+		if s.now() >= limit {
+			s.failf("%s:%s", otherwise, s.describe())
+		}
+	}
+}
+
+// converged reports that all depots are current and sound, on the newest epoch,
+// with the same changes.
+func (s *swarm) converged() bool { return s.convergedOn(s.model.newest().Number) }
+
+func (s *swarm) convergedOn(number uint64) bool {
+	first := s.depots[0].replica.Store().Clock().Fingerprint()
+	return !slices.ContainsFunc(s.depots, func(d *depot) bool {
+		st := d.replica.Store()
+		if d.jobs.abandon != nil || d.disk.epoch != number || st.Clock().Fingerprint() != first || d.replica.Status(false).Stale {
+			return true
+		}
+		// Reading everything shows the depot any rot that its scrub has yet to reach.
+		return d.disk.rotten && st.Verify(context.Background()) != nil
+	})
+}
+
+// compactAtLast may need the operator to vouch for disks, and does so truthfully.
+func (s *swarm) compactAtLast() {
+	operator := pick(s, s.depots...)
+	if s.compactAndWait(operator) == nil {
+		return
+	}
+	s.await("promise 5: the swarm did not stay converged", s.converged)
+	s.vouchAndCompact(operator)
+}
+
+func (s *swarm) vouchAndCompact(operator *depot) {
+	s.marks[markVouched]++
+	for _, d := range s.depots {
+		if d.disk != s.harm.forgetful || s.model.newest().Number > s.harm.forgotIn {
+			if err := d.replica.Front().Vouch(context.Background(), d.Name); err != nil {
+				s.failf("vouch for %s: %v", d.Name, err)
+			}
+		}
+	}
+	s.world.Run(2 * time.Second)
+	if err := s.compactAndWait(operator); err != nil {
+		s.failf("the healed swarm cannot compact: %v%s", err, s.describe())
+	}
+}
+
+func (s *swarm) compactAndWait(d *depot) error {
+	s.tracef("%s must compact", d.Name)
+	outcome, answered := errors.New("no answer"), false
+	d.compact(func(err error) { outcome, answered = err, true })
+	s.world.RunUntil(func() bool { return answered }, 2*settleWithin)
+	return outcome
+}
+
+func (d *depot) holdsNoOldEpoch() bool {
+	st := d.replica.Store()
+	id, _ := st.Epoch()
+	return !slices.ContainsFunc(st.Shelf().Held(), func(held epoch.ID) bool { return held.Number < id.Number })
+}
+
+// holdsNoOldHistory reports that the disk has no changes that the newest epoch covers.
+func (d *depot) holdsNoOldHistory() bool {
+	st := d.replica.Store()
+	_, m := st.Epoch()
+	// Writes that follow a lost one stay in the ledger, in case a peer turns up with it.
+	inLedger := slices.ContainsFunc(d.disk.filesIn("ledger"), func(name string) bool {
+		var last clock.Dot
+		_, err := fmt.Sscanf(name, "ledger/%x-%x", &last.Writer, &last.Seq)
+		return err != nil || m.Cut.Covers(last) || !d.disk.lostWrites
+	})
+	return !m.Cut.Includes(st.Clock()) || !inLedger && st.Health().Overlay.Entries == 0
+}
+
+func (s *swarm) describe() string {
+	var b strings.Builder
+	for _, d := range s.depots {
+		status, st := d.replica.Status(false), d.replica.Store()
+		_, behind := st.Behind()
+		fmt.Fprintf(&b, "\n\t%s: %s on %d, clock %s, peers %v, voters %v, votes %+v, shelf %v, ledger %v, overlay %+v, behind %t, alarms %q",
+			d.Name, status.State, status.Epoch.Number, status.Clock[:6], status.Neighbours, status.Voters, status.Compaction,
+			st.Shelf().Held(), d.disk.filesIn("ledger"), st.Health().Overlay, behind != nil, status.Alarms)
+		if status.Rejoin != nil {
+			fmt.Fprintf(&b, ", %s %d/%d", status.Rejoin.Phase, status.Rejoin.RangesDone, status.Rejoin.RangesTotal)
+		}
+	}
+	return b.String()
+}
+
+// audit reads everything on every depot of a converged swarm.
+func (s *swarm) audit() {
+	var docs []api.Doc
+	var entries []api.QuarantineEntry
+	for _, d := range s.depots {
+		d.observe()
+		var scanned, listed bool
+		docs, scanned = d.scan()
+		entries, listed = d.quarantine()
+		if !scanned || !listed {
+			s.failf("promise 5: %s is current, yet does not answer", d.Name)
+		}
+		d.digest()
+		d.watch()
+	}
+	s.account(s.depots[0].clock, docs, entries)
+}

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	firstSeed   = flag.Uint64("seed", 1, "the first history's seed")
+	histories   = flag.Uint64("histories", 0, "how many histories to run; by default, a few seconds' worth")
+	maxFailures = flag.Int("failures", 1, "stop after this many histories have failed")
+	story       = flag.Bool("story", false, "run the one history, and print all that happens in it")
+)
+
+// longRun is enough histories to reach every rare path.
+const longRun = 2000
+
+func TestHistories(t *testing.T) {
+	if *story {
+		if r := Run(*firstSeed, os.Stdout); r.Err != nil {
+			t.Fatal(r.Err)
+		}
+		return
+	}
+	count := *histories
+	if count == 0 {
+		count = usualHistories
+	}
+	var (
+		next           atomic.Uint64
+		workers        sync.WaitGroup
+		mu             sync.Mutex
+		passed, failed int
+		simulated      time.Duration
+		marks          = Marks{}
+	)
+	record := func(seed uint64, r Result) (more bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		for mark, n := range r.Marks {
+			marks[mark] += n
+		}
+		if simulated += r.Elapsed; r.Err == nil {
+			passed++
+		} else {
+			failed++
+			t.Errorf("seed %d: %v\nreplay: go test ./lab/sim -run TestHistories -story -seed %d", seed, r.Err, seed)
+		}
+		return failed < *maxFailures
+	}
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < count && record(*firstSeed+i, Run(*firstSeed+i, nil)); i = next.Add(1) - 1 {
+			}
+		})
+	}
+	workers.Wait()
+
+	t.Logf("%d histories passed and %d failed, in %v of simulated time", passed, failed, simulated.Round(time.Minute))
+	for _, mark := range slices.Sorted(maps.Keys(marks)) {
+		t.Logf("%9d  %s", marks[mark], mark)
+	}
+	if missed := marks.Missed(); passed >= longRun && len(missed) > 0 {
+		t.Errorf("no history reached %q", missed)
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	seen := map[uint64]bool{}
+	for seed := range max(*histories, usualHistories/20+1) {
+		first, again := Run(seed, nil), Run(seed, nil)
+		if first.Hash != again.Hash || !maps.Equal(first.Marks, again.Marks) {
+			t.Errorf("seed %d gave two different histories", seed)
+		}
+		if seen[first.Hash] {
+			t.Errorf("seed %d gave the same history as an earlier one", seed)
+		}
+		seen[first.Hash] = true
+	}
+}

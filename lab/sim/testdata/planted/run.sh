@@ -1,0 +1,25 @@
+#!/bin/sh
+# Plants each bug in turn, and reports how many histories it took to catch it.
+# The tree is never changed: the compiler is handed a patched copy of one file.
+#
+#   lab/sim/testdata/planted/run.sh [PATCH...]
+set -eu
+here=$(cd "$(dirname "$0")" && pwd)
+root=$(cd "$here/../../../.." && pwd)
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+[ $# -gt 0 ] || set -- "$here"/*.patch
+
+missed=0
+for bug in "$@"; do
+	file=$root/$(sed -n 's|^+++ b/||p' "$bug")
+	patch -s -o "$work/planted.go" "$file" "$bug"
+	printf '{"Replace": {"%s": "%s"}}' "$file" "$work/planted.go" >"$work/overlay.json"
+	go -C "$root" test -c -overlay "$work/overlay.json" -o "$work/sim" ./lab/sim
+	"$work/sim" -test.run 'TestHistories$' -test.timeout 1h -histories "${HISTORIES:-5000}" >"$work/out" 2>&1 || true
+	# Seeds count from 1, so the lowest to fail is the number of histories needed.
+	caught=$(sed -n 's/^.*: seed \([0-9]*\): at [^ ]* /\1 /p' "$work/out" | sort -n | head -n 1 | cut -c 1-100)
+	printf '%-32s %s\n' "$(basename "$bug" .patch)" "${caught:-NOT CAUGHT}"
+	[ -n "$caught" ] || missed=1
+done
+exit $missed

@@ -1,0 +1,83 @@
+package simnet
+
+import (
+	"net"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
+)
+
+// firstRetry is when TCP repeats an unanswered opening packet. The wait then
+// doubles, which is why an old dial is slow to notice a heal.
+const firstRetry = time.Second
+
+// Dial implements [host.Host]. The handshakes take two round trips for the
+// dialler, and half of one more for the other side.
+func (n *Node) Dial(addr string, class host.Class) host.Link {
+	n.Dials++
+	p := &pipe{node: n, class: class}
+	n.register(p)
+	n.After(0, func() { n.connect(p, addr, firstRetry) })
+	n.After(n.world.cfg.DialTimeout, func() {
+		if p.back == nil {
+			n.Close(p.link)
+		}
+	})
+	return p.link
+}
+
+func (n *Node) register(p *pipe) {
+	n.lastLink++
+	p.link = n.lastLink
+	n.links[p.link] = p
+}
+
+func (n *Node) connect(p *pipe, addr string, retry time.Duration) {
+	if p.closed {
+		return
+	}
+	w := n.world
+	to := w.byAddr[addr]
+	if to == nil {
+		return
+	}
+	answers := func() bool { return w.Reaches(n, to) && w.Reaches(to, n) && !to.paused }
+	again := func() { n.After(retry, func() { n.connect(p, addr, 2*retry) }) }
+	if !answers() {
+		again()
+		return
+	}
+	var handshake time.Duration
+	for range 4 {
+		handshake += w.transit(n, to, 1)
+	}
+	n.After(handshake, func() {
+		switch {
+		case p.closed:
+		case !answers():
+			again()
+		case !to.Running():
+			n.Close(p.link)
+		default:
+			p.back = &pipe{node: to, class: p.class, back: p, run: to.crashes}
+			p.send(segment{kind: opening})
+			n.handler.LinkUp(p.link, host.Peer{Name: to.Name, Serial: to.Serial, Addr: addr, Class: p.class, Dialled: true})
+		}
+	})
+}
+
+// accept completes a dial at the side that was dialled.
+func (n *Node) accept(p *pipe) {
+	if p.run != n.crashes {
+		p.closed = true
+		return
+	}
+	n.register(p)
+	from := p.back.node
+	// A connection comes from the dialler's host, but not from its listening port.
+	addr := from.Addr
+	if h, _, err := net.SplitHostPort(addr); err == nil {
+		addr = net.JoinHostPort(h, "49152")
+	}
+	n.handler.LinkUp(p.link, host.Peer{Name: from.Name, Serial: from.Serial, Addr: addr, Class: p.class})
+}
