@@ -63,7 +63,7 @@ func TestDevPlaysTheDemoAndStaysUp(t *testing.T) {
 func TestBenchRejoin(t *testing.T) {
 	ctx, binary := prepare(t)
 	dir := t.TempDir()
-	out, err := run(ctx, binary, "bench rejoin --seed 1 --depots 3 --docs 200 --rate 10 --hours 0.5 --compactions 2 --link leo --scratch "+dir+" --out "+dir)
+	out, err := run(ctx, binary+"-lab", "bench rejoin --seed 1 --depots 3 --docs 200 --rate 10 --hours 0.5 --compactions 2 --link leo --scratch "+dir+" --out "+dir)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -93,7 +93,7 @@ func TestBenchDepotsNeedNoCoordinator(t *testing.T) {
 	phase := func(name, args string) {
 		t.Helper()
 		f.must(swarm.Each(ctx, s.Nodes(), func(ctx context.Context, n *swarm.Node) error {
-			_, err := run(ctx, binary, fmt.Sprintf("bench depot %s %s --workload scatter --seed 2 --depots 3 --docs 200 --rate 10 --depot %d --url %s --bookmark %s.bookmark --out %[5]s-%[1]s.json",
+			_, err := run(ctx, binary+"-lab", fmt.Sprintf("bench depot %s %s --workload scatter --seed 2 --depots 3 --docs 200 --rate 10 --depot %d --url %s --bookmark %s.bookmark --out %[5]s-%[1]s.json",
 				name, args, slices.Index(s.Nodes(), n), n.URL, filepath.Join(dir, n.Name)))
 			return err
 		}))
@@ -104,7 +104,7 @@ func TestBenchDepotsNeedNoCoordinator(t *testing.T) {
 	phase("run", fmt.Sprintf("--start %d --heal-at %d --until %d --poll 100ms", now, now+1, now+8))
 	phase("audit", "")
 	// Whether the run was long enough to see convergence depends on the machine.
-	out, _ := run(ctx, binary, "bench report "+dir)
+	out, _ := run(ctx, binary+"-lab", "bench report "+dir)
 	for _, line := range []string{`increments found less sent +0 +0\n`, `different digests at the end +1 +1\n`, `writes audited +2[0-9]{5}\n`} {
 		if !regexp.MustCompile(line).MatchString(out) {
 			t.Errorf("the report lacks %q:\n%s", line, out)
@@ -115,7 +115,7 @@ func TestBenchDepotsNeedNoCoordinator(t *testing.T) {
 	f.must(err)
 	f.must(swarm.Converge(ctx, s.Nodes()))
 	phase("audit", "")
-	if out, err := run(ctx, binary, "bench report "+dir); err == nil || !strings.Contains(out, "lost or doubled") {
+	if out, err := run(ctx, binary+"-lab", "bench report "+dir); err == nil || !strings.Contains(out, "lost or doubled") {
 		t.Errorf("the report passed over a doubled increment:\n%s", out)
 	}
 }
@@ -125,7 +125,7 @@ func TestBenchNodePassesItsOwnChecks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ctx, binary := prepare(t)
 			args := "bench node --seed 1 --depots 10 --docs 200 --epoch 1m --window 2s --epochs 1 --missed 2 --offline 300"
-			out, err := run(ctx, binary, args+" --workload "+name+" --scratch "+t.TempDir())
+			out, err := run(ctx, binary+"-lab", args+" --workload "+name+" --scratch "+t.TempDir())
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -153,13 +153,13 @@ func TestBenchDepotAccountsForEveryWriteOfABatch(t *testing.T) {
 	defer s.Close()
 	now := time.Now().Unix()
 	for i, phase := range []string{fmt.Sprintf("run --batch 20 --start %d --heal-at %d --until %d", now, now+1, now+6), "audit"} {
-		out, err := run(ctx, binary, fmt.Sprintf("bench depot %s --seed 3 --depots 1 --docs 200 --rate 1000 --depot 0 --url %s --bookmark %s/bookmark --out %[3]s/%d.json",
+		out, err := run(ctx, binary+"-lab", fmt.Sprintf("bench depot %s --seed 3 --depots 1 --docs 200 --rate 1000 --depot 0 --url %s --bookmark %s/bookmark --out %[3]s/%d.json",
 			phase, s.Nodes()[0].URL, dir, i))
 		if err != nil {
 			t.Fatal(err, out)
 		}
 	}
-	out, _ := run(ctx, binary, "bench report "+dir)
+	out, _ := run(ctx, binary+"-lab", "bench report "+dir)
 	for _, line := range []string{`20 writes to a request`, `increments found less sent +0 +0\n`, `writes audited +[0-9]*[02468]0\n`} {
 		if !regexp.MustCompile(line).MatchString(out) {
 			t.Errorf("the report lacks %q:\n%s", line, out)

@@ -35,14 +35,14 @@ func TestMain(m *testing.M) {
 var build = sync.OnceValues(func() (string, error) {
 	// go test reuses a result unless a file that the test looked at has changed,
 	// and it cannot see what go build looks at.
-	for _, dir := range []string{"../cmd", "../internal"} {
+	for _, dir := range []string{"../cmd", "../internal", "../lab"} {
 		err := filepath.Walk(dir, func(_ string, _ fs.FileInfo, err error) error { return err })
 		if err != nil {
 			return "", err
 		}
 	}
 	path := filepath.Join(binDir, "tideline")
-	if out, err := exec.Command("go", "build", "-o", path, "../cmd/tideline").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-o", binDir, "../cmd/tideline", "../lab/cmd/tideline-lab").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build tideline: %w\n%s", err, out)
 	}
 	return path, nil
