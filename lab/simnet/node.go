@@ -68,7 +68,7 @@ func (w *World) AddNode(name, addr string) *Node {
 // Start runs h, which may already have called the node while being built.
 func (n *Node) Start(h host.Handler) {
 	if n.Running() {
-		panic("hosttest: " + n.Name + " started twice")
+		panic("simnet: " + n.Name + " started twice")
 	}
 	n.handler = h
 	w, run := n.world, n.crashes

@@ -5,7 +5,7 @@
 // as TCP does: they never reorder or lose part of a stream, so loss and
 // partitions show up as stalls.
 //
-//	w := hosttest.NewWorld(seed, hosttest.Config{Path: hosttest.LEO})
+//	w := simnet.NewWorld(seed, simnet.Config{Path: simnet.LEO})
 //	n := w.AddNode("a", "a:7000")
 //	n.Start(newProtocol(n))
 //	w.RunUntil(converged, time.Minute)
