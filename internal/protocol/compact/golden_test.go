@@ -1,0 +1,28 @@
+package compact
+
+import (
+	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
+	"github.com/tidewater-freight/tideline/lab/golden"
+)
+
+func TestGoldenFramesAndVote(t *testing.T) {
+	news := paxos.News{
+		Ballot: sampleProposal.Ballot, Promises: paxos.Single(1, false), Draft: sampleValue.ID(),
+		Proposal: sampleProposal, Accepts: paxos.Single(1, true),
+	}
+	var frames, vote golden.File
+	frames.Add("ping", message{parent: sampleParent, ping: true, pong: true, pulse: 3}.encode())
+	frames.Add("ballot", message{
+		parent: sampleParent, value: &sampleValue, news: news,
+		draft: sampleValue.ID(), witnesses: []witness{{7, epoch.Hash{2}}},
+	}.encode())
+	frames.Check(t, "frames")
+
+	record := paxos.Record{Parent: sampleParent, Promised: sampleProposal.Ballot, Accepted: sampleProposal}
+	vote.AddLine("version %d", voteVersion)
+	vote.Add("vote", encodeVote(record, &sampleValue))
+	vote.Check(t, "vote")
+}

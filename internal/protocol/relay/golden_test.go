@@ -1,0 +1,34 @@
+package relay
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/lab/golden"
+	"github.com/tidewater-freight/tideline/lab/simnet"
+)
+
+// TestGoldenFrames pins the first frame of each kind that two nodes exchange.
+// Reports carry times, so changing a timer may change this file without changing the format.
+func TestGoldenFrames(t *testing.T) {
+	s := newSwarm(t, 1, 2, simnet.Path{}, Config{TailBytes: 512, SmallGap: 2})
+	var frames golden.File
+	seen := map[byte]bool{}
+	s.Alter = func(_, _ *simnet.Node, f host.Frame) host.Frame {
+		if kind := f.Body[0]; !seen[kind] {
+			seen[kind] = true
+			frames.Add(fmt.Sprint("kind ", kind), f.Body)
+		}
+		return f
+	}
+	for range 100 {
+		s.nodes[0].write()
+	}
+	s.nodes[0].join(s.nodes[1])
+	s.await(s.nodes, time.Minute)
+	s.nodes[0].write()
+	s.await(s.nodes, time.Minute)
+	frames.Check(t, "frames")
+}
