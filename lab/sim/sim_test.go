@@ -15,6 +15,7 @@ import (
 var (
 	firstSeed   = flag.Uint64("seed", 1, "the first history's seed")
 	histories   = flag.Uint64("histories", 0, "how many histories to run; by default, a few seconds' worth")
+	perCore     = flag.Uint64("per-core", 0, "run this many histories for each core, but enough to reach every rare path")
 	maxFailures = flag.Int("failures", 1, "stop after this many histories have failed")
 	story       = flag.Bool("story", false, "run the one history, and print all that happens in it")
 )
@@ -30,6 +31,9 @@ func TestHistories(t *testing.T) {
 		return
 	}
 	count := *histories
+	if *perCore > 0 {
+		count = max(longRun, *perCore*uint64(runtime.GOMAXPROCS(0)))
+	}
 	if count == 0 {
 		count = usualHistories
 	}

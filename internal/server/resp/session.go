@@ -52,8 +52,8 @@ func (s *session) role() token.Role { return s.opts.Tokens.Role(s.secret) }
 func (s *session) run() {
 	defer s.conn.Close()
 	defer context.AfterFunc(s.ctx, func() {
-		s.conn.SetReadDeadline(time.Now())
-		s.conn.SetWriteDeadline(time.Now().Add(stopGrace))
+		_ = s.conn.SetReadDeadline(time.Now())
+		_ = s.conn.SetWriteDeadline(time.Now().Add(stopGrace))
 	})()
 	strangerUntil := time.Now().Add(strangerTimeout)
 	var in []byte
