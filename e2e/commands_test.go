@@ -120,22 +120,6 @@ func TestBenchDepotsNeedNoCoordinator(t *testing.T) {
 	}
 }
 
-func TestBenchNodePassesItsOwnChecks(t *testing.T) {
-	for _, name := range []string{"freight", "churn"} {
-		t.Run(name, func(t *testing.T) {
-			ctx, binary := prepare(t)
-			args := "bench node --seed 1 --depots 10 --docs 200 --epoch 1m --window 2s --epochs 1 --missed 2 --offline 300"
-			out, err := run(ctx, binary+"-lab", args+" --workload "+name+" --scratch "+t.TempDir())
-			if err != nil {
-				t.Fatal(err)
-			}
-			if !strings.Contains(out, "time to rejoin") {
-				t.Errorf("there was no rejoin in:\n%s", out)
-			}
-		})
-	}
-}
-
 func TestBenchDepotAccountsForEveryWriteOfABatch(t *testing.T) {
 	ctx, binary := prepare(t)
 	dir := t.TempDir()

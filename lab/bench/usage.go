@@ -43,18 +43,6 @@ func cpuSeconds(pid int) (seconds float64) {
 	return seconds
 }
 
-// busySeconds is how long one processor has been at work.
-func busySeconds(cpu int) (seconds float64) {
-	for _, line := range procLines("stat") {
-		if rest, ok := strings.CutPrefix(line, fmt.Sprint("cpu", cpu, " ")); ok {
-			for _, i := range []int{0, 1, 2, 5, 6, 7} { // all but idle and waiting for the disk
-				seconds += float64(column(rest, i)) / ticksPerSecond
-			}
-		}
-	}
-	return seconds
-}
-
 // MachineTraffic returns the bytes that have crossed a network interface, or
 // all but loopback if name is empty. It suits a node with a machine to itself.
 func MachineTraffic(name string) (received, sent int64) {

@@ -17,7 +17,7 @@ import (
 
 func benchCommand() *cobra.Command {
 	return parentCommand("bench", "Measure a rejoin, checking every answer",
-		benchRejoinCommand(), benchNodeCommand(), benchDataCommand(), benchDepotCommand(), benchReportCommand())
+		benchRejoinCommand(), benchDataCommand(), benchDepotCommand(), benchReportCommand())
 }
 
 func specFlags(flags *pflag.FlagSet, spec *workload.Spec) {
