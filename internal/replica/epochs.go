@@ -176,5 +176,5 @@ func (r *Replica) enterEpoch() {
 	r.publishOwn()
 	r.relay.SetEpoch(r.epoch, r.manifest.Cut)
 	r.updateStanding()
-	r.compact.SetEpoch(r.epoch, r.manifest.Cut, r.manifest.Voters)
+	r.compact.SetEpoch(r.epoch, r.manifest.Plan())
 }

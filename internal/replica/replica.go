@@ -107,7 +107,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.sync.gate.MaxBytes = cfg.GateBytes
 	_, manifest := r.store.Epoch()
 	if err = cfg.Follow.admits(manifest); err == nil {
-		r.compact, err = compact.New(h, compact.Config{Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Log: sc.Log}, sc.FS, candidates{r})
+		r.compact, err = compact.New(h, compact.Config{Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Wall: sc.Wall, Log: sc.Log}, sc.FS, candidates{r})
 	}
 	if err != nil {
 		_ = r.store.Close() // the first error is the one to report

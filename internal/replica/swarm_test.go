@@ -28,7 +28,9 @@ type depot struct {
 	node  *simnet.Node
 	disk  *memfs.FS
 	// busyFor holds up every job that gives way to clients.
-	busyFor      time.Duration
+	busyFor time.Duration
+	// beforeJob, if set, is called as each such job starts.
+	beforeJob    func()
 	compactEvery time.Duration
 	tailBytes    int
 	overlay      overlay.Options
@@ -41,6 +43,9 @@ type core struct {
 }
 
 func (c core) Go(work func(context.Context), done func()) {
+	if c.d.beforeJob != nil {
+		c.d.beforeJob()
+	}
 	if c.d.busyFor == 0 {
 		c.Node.Go(work, done)
 		return

@@ -69,8 +69,11 @@ func TestAFellowsBacklogWaitsForTheBuilder(t *testing.T) {
 
 	a.world.Heal()
 	a.world.Partition(append(stayed, e.node), []*simnet.Node{d.node})
-	e.await("it has sources", func() bool { return e.rejoin.Progress().Phase == rejoin.Fetching })
-	e.busyFor = 25 * time.Second
+	e.beforeJob = func() { // this phase may begin and end between two ticks
+		if e.rejoin.Progress().Phase == rejoin.Fetching {
+			e.busyFor = 25 * time.Second
+		}
+	}
 	e.await("it has only the building left", e.rejoin.Building)
 	if !e.pressed() {
 		t.Error("upkeep does not wait for the builder")

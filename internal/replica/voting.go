@@ -62,11 +62,13 @@ func (r candidates) NextVoters() []epoch.Voter {
 	return r.manifest.Voters // with none, no epoch could ever follow
 }
 
+func (r candidates) NextFormat() epoch.Format { return r.manifest.Format }
+
 // slowFold is how long a fold may take before the next stops giving way to clients.
 // A node that is still folding at the commit is out of live sync until it has done.
 const slowFold = 20 * time.Second
 
-func (r candidates) Fold(cut clock.Vector, voters []epoch.Voter, done func(epoch.ID, error)) {
+func (r candidates) Fold(plan epoch.Plan, done func(epoch.ID, error)) {
 	r.epochs.folding = true
 	parent := r.epoch
 	r.chores.afterSweep(func() {
@@ -76,7 +78,7 @@ func (r candidates) Fold(cut clock.Vector, voters []epoch.Voter, done func(epoch
 		if r.epochs.slowToFold {
 			run = r.host.GoUrgently
 		}
-		run(func(ctx context.Context) { id, err = r.store.Fold(ctx, parent, cut, voters) }, func() {
+		run(func(ctx context.Context) { id, err = r.store.Fold(ctx, parent, plan) }, func() {
 			r.epochs.folding = false
 			if took := r.host.Now().Sub(start).Round(time.Millisecond); err == nil {
 				r.stats.Folds, r.stats.LastFold = r.stats.Folds+1, took

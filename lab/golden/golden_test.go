@@ -170,7 +170,7 @@ func (d *depot) takeFrom(other *depot) []crdt.Span {
 func (d *depot) compact() {
 	defer d.Pin()()
 	parent, manifest := d.Epoch()
-	id, err := d.Fold(d.t.Context(), parent, d.Clock(), manifest.Voters)
+	id, err := d.Fold(d.t.Context(), parent, epoch.Plan{Cut: d.Clock(), Voters: manifest.Voters, Time: manifest.Time + 3_600_000})
 	must(d.t, err)
 	snap, err := d.Shelf().Open(id)
 	must(d.t, err)

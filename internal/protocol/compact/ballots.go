@@ -116,13 +116,14 @@ func (c *Compact) lead(now time.Time) {
 	if !c.leading || !c.node.Owns() {
 		return
 	}
-	c.node.Draft(c.choose)
+	if !c.awaitsClocks(now) {
+		c.node.Draft(c.choose)
+	}
 	c.notice(now)
 	if d := c.find(c.seen.Draft); d != nil && !c.seen.Named() {
-		alone := !slices.ContainsFunc(c.links, c.inTerm)
 		if hash, ok := d.corroborated(); ok {
 			c.node.Name(hash)
-		} else if len(d.witnesses) > 0 && (alone || now.Sub(c.activeAt) >= c.witnessWait()) {
+		} else if len(d.witnesses) > 0 && (c.alone() || now.Sub(c.activeAt) >= c.witnessWait()) {
 			c.node.Name(d.witnesses[0].hash)
 		}
 		c.notice(now)
@@ -135,5 +136,10 @@ func (c *Compact) choose() paxos.ValueID {
 	if d := c.current; d != nil && (c.folding == d || c.holds(d.result)) {
 		return d.id
 	}
-	return c.learn(paxos.Value{Advance: c.store.Clock().Beyond(c.cut), Voters: c.store.NextVoters()}).id
+	return c.learn(paxos.Value{
+		Advance: c.store.Clock().Beyond(c.cut),
+		Voters:  c.store.NextVoters(),
+		Time:    c.clocks.agreedTime(c.time),
+		Format:  c.store.NextFormat(),
+	}).id
 }

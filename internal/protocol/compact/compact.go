@@ -7,6 +7,7 @@
 // but time:
 //
 //   - ballots.go: who opens a ballot and when; how others finish a stalled one
+//   - clocks.go: the epoch's agreed time
 //   - fold.go: building the candidate, and checking it against other nodes'
 //   - vote.go: the vote on disk
 //   - commit.go: waiting for stragglers; answering requests
@@ -53,13 +54,15 @@ type Store interface {
 	CatchingUp() bool
 	// NextVoters lists the members, in order of name.
 	NextVoters() []epoch.Voter
+	// NextFormat is the newest snapshot format that every member can build.
+	NextFormat() epoch.Format
 	// Holds reports whether the snapshot is verified and durable here.
 	Holds(epoch.ID) bool
 	// Pin keeps history from now on fit to be cut at any point.
 	Pin() (release func())
 	// Fold builds the current epoch's successor, durably, and always calls done.
 	// It is called only once Clock includes the cut.
-	Fold(cut clock.Vector, voters []epoch.Voter, done func(epoch.ID, error))
+	Fold(plan epoch.Plan, done func(epoch.ID, error))
 	// Fetch gets a candidate from other nodes. It need never call done.
 	Fetch(id epoch.ID, done func(error))
 	// Committed names the successor, at most once in an epoch.
@@ -70,7 +73,8 @@ type Store interface {
 type Config struct {
 	Name   string
 	Writer clock.WriterID
-	Every  time.Duration // between epochs; zero compacts only on request
+	Every  time.Duration    // between epochs; zero compacts only on request
+	Wall   func() time.Time // this node's clock, which may be wrong
 	Log    *slog.Logger
 }
 
@@ -100,6 +104,7 @@ type term struct {
 	parent  epoch.ID
 	cut     clock.Vector
 	voters  []epoch.Voter
+	time    int64 // the parent's agreed time
 	node    *paxos.Node
 	turn    int // how many slots this node lets others go first
 	began   time.Time
@@ -113,6 +118,8 @@ type term struct {
 	activeAt time.Time // of the last news of any kind
 	jitter   float64   // in [0, 1), drawn afresh for each ballot
 	leading  bool      // this node opened a ballot and has not given up on it
+
+	clocks clockSample
 
 	drafts   []*draft // oldest first
 	current  *draft   // the latest to be drafted, until the vote goes idle
@@ -138,8 +145,9 @@ func New(h host.Host, cfg Config, fs vfs.FS, s Store) (*Compact, error) {
 	return c, nil
 }
 
-// SetEpoch starts on the successor of id, and drops all work on any other.
-func (c *Compact) SetEpoch(id epoch.ID, cut clock.Vector, voters []epoch.Voter) {
+// SetEpoch starts on the successor of id, which was built to the given plan, and
+// drops all work on any other.
+func (c *Compact) SetEpoch(id epoch.ID, plan epoch.Plan) {
 	if c.term != nil && c.parent == id {
 		return
 	}
@@ -151,9 +159,10 @@ func (c *Compact) SetEpoch(id epoch.ID, cut clock.Vector, voters []epoch.Voter) 
 		c.term = nil
 		return
 	}
+	voters := plan.Voters
 	cfg := paxos.Config{Parent: id, Voters: voters, Slack: paxos.Slack(len(voters)), Name: c.cfg.Name, Writer: c.cfg.Writer}
 	c.term = &term{
-		parent: id, cut: cut.Clone(), voters: voters,
+		parent: id, cut: plan.Cut.Clone(), voters: voters, time: plan.Time,
 		node:  paxos.New(cfg, c.disk.record),
 		turn:  turn(id, voters, c.cfg.Name),
 		began: c.host.Now(),
@@ -245,6 +254,7 @@ func (c *Compact) notice(now time.Time) {
 		c.unpin = release
 	}
 	c.seen = news
+	c.readClock()
 	c.stir(now)
 }
 

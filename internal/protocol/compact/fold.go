@@ -151,7 +151,7 @@ func (c *Compact) raisePulse(now time.Time) {
 func (c *Compact) fold(d *draft, now time.Time) {
 	t := c.term
 	c.folding, d.tried, d.foldBegan = d, c.seen.Ballot, now
-	c.store.Fold(d.value.Cut(c.cut), d.value.Voters, func(id epoch.ID, err error) {
+	c.store.Fold(d.value.Plan(c.cut), func(id epoch.ID, err error) {
 		c.folding = nil
 		if err != nil {
 			c.log.Info("cannot fold this cut; its snapshot will be fetched", "epoch", t.parent, "error", err)

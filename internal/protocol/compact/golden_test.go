@@ -19,6 +19,7 @@ func TestGoldenFramesAndVote(t *testing.T) {
 		parent: sampleParent, value: &sampleValue, news: news,
 		draft: sampleValue.ID(), witnesses: []witness{{7, epoch.Hash{2}}},
 	}.encode())
+	frames.Add("clocks", message{parent: sampleParent, clocks: clockSample{round: 4, readings: []reading{{7, 1_800_000_000_000}}}}.encode())
 	frames.Check(t, "frames")
 
 	record := paxos.Record{Parent: sampleParent, Promised: sampleProposal.Ballot, Accepted: sampleProposal}

@@ -26,6 +26,7 @@ type told struct {
 	values    []paxos.ValueID // the last maxDrafts
 	draft     paxos.ValueID   // that witnesses are of
 	witnesses []witness
+	clocks    clockSample
 
 	// A link is timed once in each round, and never while the vote is idle.
 	pingedIn uint64
@@ -122,6 +123,10 @@ func (c *Compact) Receive(from host.Link, body []byte) error {
 			}
 		}
 	}
+	l.told.clocks.merge(m.clocks)
+	if added := c.clocks.merge(m.clocks); len(added.readings) > 0 {
+		c.unsent = true
+	}
 	l.told.news = l.told.news.Merge(m.news)
 	c.node.Hear(m.news)
 	c.notice(now) // pins now, before the changes that follow this frame
@@ -176,10 +181,13 @@ func (c *Compact) tell(l *link, now time.Time) {
 	if d := c.find(c.seen.Draft); d != nil {
 		m.draft, m.witnesses = d.id, l.told.addWitnesses(d.id, d.witnesses)
 	}
+	if !c.seen.Drafted() {
+		m.clocks = l.told.clocks.merge(c.clocks)
+	}
 	if round := c.seen.Ballot.Round; l.told.pingedIn != round && l.told.pingedAt.IsZero() {
 		m.ping, l.told.pingedIn, l.told.pingedAt = true, round, now
 	}
-	if fresh || m.pulse > 0 || len(m.witnesses) > 0 || m.ping {
+	if fresh || m.pulse > 0 || len(m.witnesses) > 0 || len(m.clocks.readings) > 0 || m.ping {
 		c.send(l, m)
 	}
 }

@@ -87,7 +87,7 @@ var (
 // FuzzReceive checks that what decodes survives re-encoding, and that a node
 // can act on it.
 func FuzzReceive(f *testing.F) {
-	f.Add(message{parent: sampleParent, ping: true, pong: true, pulse: 3}.encode())
+	f.Add(message{parent: sampleParent, ping: true, pong: true, pulse: 3, clocks: clockSample{round: 4, readings: []reading{{7, 1000}}}}.encode())
 	f.Add(message{
 		parent: sampleParent, value: &sampleValue,
 		news: paxos.News{

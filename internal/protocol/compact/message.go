@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
 )
 
-const frameVersion = 1
+const frameVersion = 2
 
 // The flags of a frame. Its parts follow in this order.
 const (
@@ -19,6 +19,7 @@ const (
 	flagNews
 	flagPulse
 	flagWitnesses
+	flagClocks
 	flagsEnd
 )
 
@@ -32,6 +33,7 @@ type message struct {
 	pulse      uint64
 	draft      paxos.ValueID // that the witnesses folded
 	witnesses  []witness
+	clocks     clockSample
 }
 
 func (m message) encode() []byte {
@@ -60,6 +62,15 @@ func (m message) encode() []byte {
 		b = wire.AppendUvarint(append(b, m.draft[:]...), uint64(len(m.witnesses)))
 		for _, w := range m.witnesses {
 			b = append(wire.AppendUint64(b, uint64(w.writer)), w.hash[:]...)
+		}
+	}
+	if len(m.clocks.readings) > 0 {
+		b[flags] |= flagClocks
+		b = wire.AppendUvarint(b, m.clocks.round)
+		b = wire.AppendUvarint(b, uint64(len(m.clocks.readings)))
+		for _, r := range m.clocks.readings {
+			b = wire.AppendUint64(b, uint64(r.writer))
+			b = epoch.AppendTime(b, r.time)
 		}
 	}
 	return b
@@ -96,6 +107,15 @@ func decode(body []byte, parent epoch.ID, voters int) (message, error) {
 			m.witnesses = append(m.witnesses, witness{clock.WriterID(r.Uint64()), epoch.ReadHash(r)})
 		}
 		if len(m.witnesses) == 0 || len(m.witnesses) > maxWitnesses {
+			r.Fail()
+		}
+	}
+	if flags&flagClocks != 0 {
+		m.clocks.round = r.Uvarint()
+		for range r.Count(8 + 1) {
+			m.clocks.readings = append(m.clocks.readings, reading{writer: clock.WriterID(r.Uint64()), time: epoch.ReadTime(r)})
+		}
+		if len(m.clocks.readings) == 0 || len(m.clocks.readings) > maxReadings {
 			r.Fail()
 		}
 	}

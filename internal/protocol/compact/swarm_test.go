@@ -34,13 +34,8 @@ type swarm struct {
 	every  time.Duration
 	depots []*depot
 
-	snapshots map[epoch.ID]snapshot
+	snapshots map[epoch.ID]epoch.Plan
 	chain     []epoch.ID // committed, from number 1
-}
-
-type snapshot struct {
-	cut    clock.Vector
-	voters []epoch.Voter
 }
 
 // depot runs a Compact over a fake store, and stands in for mesh, live sync and
@@ -55,6 +50,7 @@ type depot struct {
 	faulty     bool // its folds give the wrong hash
 	inexact    bool // its folds fail
 	catchingUp bool
+	skew       time.Duration // of its wall clock
 
 	// These survive a restart.
 	fs    *memfs.FS
@@ -95,7 +91,7 @@ func newSwarm(t testing.TB, seed uint64, size int, path simnet.Path, every time.
 			}
 		}
 	}
-	s.chain, s.snapshots = []epoch.ID{first}, map[epoch.ID]snapshot{first: {voters: s.depots[0].NextVoters()}}
+	s.chain, s.snapshots = []epoch.ID{first}, map[epoch.ID]epoch.Plan{first: {Voters: s.depots[0].NextVoters()}}
 	s.sync()
 	for _, d := range s.depots {
 		d.boot()
@@ -159,7 +155,7 @@ func nodes(depots []*depot) (all []*simnet.Node) {
 
 func (d *depot) boot() {
 	var err error
-	if d.compact, err = New(d, Config{Name: d.Name, Writer: d.writer, Every: d.swarm.every}, d.fs, d); err != nil {
+	if d.compact, err = New(d, Config{Name: d.Name, Writer: d.writer, Every: d.swarm.every, Wall: d.wall}, d.fs, d); err != nil {
 		d.swarm.t.Fatal(err)
 	}
 	d.links, d.target, d.pins = map[host.Link]string{}, epoch.ID{}, 0
@@ -198,7 +194,7 @@ type answer struct {
 func (d *depot) request() *answer {
 	a, want := &answer{}, d.Clock()
 	d.compact.Request(func(id epoch.ID, err error) {
-		if a.done || err == nil && !d.swarm.snapshots[id].cut.Includes(want) {
+		if a.done || err == nil && !d.swarm.snapshots[id].Cut.Includes(want) {
 			d.swarm.t.Errorf("%s: answered twice, or with %s which lacks its changes", d.Name, id)
 		}
 		*a = answer{id, err, true}
@@ -211,11 +207,11 @@ func (a *answer) given() bool { return a.done }
 func (d *depot) adopt(id epoch.ID) {
 	snap := d.swarm.snapshots[id]
 	d.epoch, d.adoptedAt = id, d.swarm.Elapsed()
-	d.clock.Merge(snap.cut)
+	d.clock.Merge(snap.Cut)
 	for _, link := range slices.Sorted(maps.Keys(d.links)) {
 		d.announce(link)
 	}
-	d.compact.SetEpoch(id, snap.cut, snap.voters)
+	d.compact.SetEpoch(id, snap)
 }
 
 // collect deletes every candidate that may be deleted, as soon as it may.
@@ -276,24 +272,31 @@ func (d *depot) NextVoters() (voters []epoch.Voter) {
 	return voters
 }
 
+func (d *depot) NextFormat() epoch.Format { return 0 }
+
+func (d *depot) wall() time.Time { return d.swarm.trueTime().Add(d.skew) }
+
+func (s *swarm) trueTime() time.Time { return time.UnixMilli(1_800_000_000_000).Add(s.Elapsed()) }
+
 func (d *depot) Pin() func() {
 	d.pins++
 	return func() { d.pins-- }
 }
 
-func (d *depot) Fold(cut clock.Vector, voters []epoch.Voter, done func(epoch.ID, error)) {
-	if !d.clock.Includes(cut) || !cut.Includes(d.swarm.snapshots[d.epoch].cut) {
+func (d *depot) Fold(plan epoch.Plan, done func(epoch.ID, error)) {
+	cut := plan.Cut
+	if !d.clock.Includes(cut) || !cut.Includes(d.swarm.snapshots[d.epoch].Cut) {
 		d.swarm.t.Errorf("%s: asked to fold a cut beyond its clock or short of its epoch", d.Name)
 	}
 	d.folds++
-	manifest := wire.AppendBool(epoch.AppendVoters(cut.Append(d.epoch.Append(nil)), voters), d.faulty)
+	manifest := wire.AppendBool(epoch.AppendVoters(cut.Append(epoch.AppendTime(d.epoch.Append(nil), plan.Time)), plan.Voters), d.faulty)
 	id := epoch.ID{Number: d.epoch.Number + 1, Hash: sha256.Sum256(manifest)}
 	d.After(d.foldTime, func() {
 		if d.inexact {
 			done(epoch.ID{}, errors.New("a run straddles the cut"))
 			return
 		}
-		d.shelf[id], d.swarm.snapshots[id] = true, snapshot{cut, voters}
+		d.shelf[id], d.swarm.snapshots[id] = true, plan
 		done(id, nil)
 	})
 }

@@ -15,7 +15,7 @@ import (
 
 const (
 	voteName    = "vote"
-	voteVersion = 1
+	voteVersion = 2
 )
 
 // voteFile mirrors the one file that compaction keeps.

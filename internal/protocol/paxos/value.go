@@ -14,6 +14,8 @@ type Value struct {
 	// fall short of its parent's, and finished writers cost nothing to send.
 	Advance clock.Vector
 	Voters  []epoch.Voter // of the epoch after
+	Time    int64         // see [epoch.Plan]
+	Format  epoch.Format
 }
 
 // ValueID stands for a value in votes, which are a thousand times smaller.
@@ -25,18 +27,25 @@ func (v Value) ID() ValueID {
 	return ValueID(sum[:])
 }
 
-// Cut returns the whole cut, given the parent's.
-func (v Value) Cut(parent clock.Vector) clock.Vector {
-	cut := parent.Clone()
+// Plan spells the value out, given the parent's cut.
+func (v Value) Plan(parentCut clock.Vector) epoch.Plan {
+	cut := parentCut.Clone()
 	cut.Merge(v.Advance)
-	return cut
+	return epoch.Plan{Cut: cut, Voters: v.Voters, Time: v.Time, Format: v.Format}
 }
 
 // Append adds the value's canonical encoding to b.
-func (v Value) Append(b []byte) []byte { return epoch.AppendVoters(v.Advance.Append(b), v.Voters) }
+func (v Value) Append(b []byte) []byte {
+	b = v.Advance.Append(b)
+	b = epoch.AppendVoters(b, v.Voters)
+	b = epoch.AppendTime(b, v.Time)
+	return append(b, byte(v.Format))
+}
 
 // ReadValue is the inverse of [Value.Append].
-func ReadValue(r *wire.Reader) Value { return Value{clock.ReadVector(r), epoch.ReadVoters(r)} }
+func ReadValue(r *wire.Reader) Value {
+	return Value{Advance: clock.ReadVector(r), Voters: epoch.ReadVoters(r), Time: epoch.ReadTime(r), Format: epoch.Format(r.Byte())}
+}
 
 // ReadValueID reads 16 bytes.
 func ReadValueID(r *wire.Reader) (id ValueID) {

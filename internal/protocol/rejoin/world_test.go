@@ -76,7 +76,7 @@ func newHistory(s shape, epochs int) *history {
 	}
 	h.makeFirst = func(shelf *snapshot.Shelf) *snapshot.Snapshot {
 		random.Seed([32]byte{})
-		return must(shelf.Import(ctx, epoch.Hash{1}, changes(0), clock.Vector{writer: 1}, nil))
+		return must(shelf.Import(ctx, epoch.Hash{1}, changes(0), epoch.Plan{Cut: clock.Vector{writer: 1}}))
 	}
 	disk := memfs.New(1)
 	shelf := must(snapshot.OpenShelf(disk, "shelf", h.opts))
@@ -85,7 +85,7 @@ func newHistory(s shape, epochs int) *history {
 		if cut := (clock.Vector{writer: clock.Seq(n + 1)}); n == 0 {
 			snap = h.makeFirst(shelf)
 		} else {
-			snap = must(shelf.Fold(ctx, snap, changes(n), cut, nil))
+			snap = must(shelf.Fold(ctx, snap, changes(n), epoch.Plan{Cut: cut}))
 		}
 		h.ids, h.disks = append(h.ids, snap.ID()), append(h.disks, disk.Clone())
 	}

@@ -46,7 +46,7 @@ func BenchmarkEpochs(b *testing.B) {
 	for range b.N {
 		f := &fleet{Workload: w, winners: map[fieldID]clock.Dot{}, lives: map[workload.Doc]clock.Dot{}}
 		ahead, behind := diskShelf(b), diskShelf(b)
-		last := must(ahead.Import(ctx, epoch.Hash{1}, f.initial(), clock.Vector{importer.Writer: importer.Seq}, nil))
+		last := must(ahead.Import(ctx, epoch.Hash{1}, f.initial(), epoch.Plan{Cut: clock.Vector{importer.Writer: importer.Seq}}))
 		var base *Snapshot
 		for hour := range *benchAged + hours {
 			if hour == *benchAged {
@@ -54,7 +54,7 @@ func BenchmarkEpochs(b *testing.B) {
 			}
 			rows, cut := f.play(hour)
 			parent := last
-			b.ReportMetric(cpuSeconds("fold", func() { last = must(ahead.Fold(ctx, parent, docsOf(rows), cut, nil)) }), "fold-s")
+			b.ReportMetric(cpuSeconds("fold", func() { last = must(ahead.Fold(ctx, parent, docsOf(rows), epoch.Plan{Cut: cut})) }), "fold-s")
 			b.ReportMetric(float64(ahead.DiskBytes())/1e6, "fold-disk-MB")
 			parent.Close()
 			if err := ahead.Keep(func(id epoch.ID) bool { return id == last.ID() }); err != nil {

@@ -1,21 +1,22 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
 	"maps"
 	"slices"
 
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
 // Import makes a swarm's first epoch out of documents in key order.
-func (s *Shelf) Import(ctx context.Context, genesis epoch.Hash, docs iter.Seq2[crdt.Doc, error], cut clock.Vector, voters []epoch.Voter) (*Snapshot, error) {
-	nothing := &Snapshot{manifest: &Manifest{Genesis: genesis, Layout: s.opts.Layout}}
-	snap, err := s.fold(ctx, nothing, docs, cut, voters)
+func (s *Shelf) Import(ctx context.Context, genesis epoch.Hash, docs iter.Seq2[crdt.Doc, error], plan epoch.Plan) (*Snapshot, error) {
+	nothing := &Snapshot{manifest: &Manifest{Format: NewestFormat, Genesis: genesis, Layout: s.opts.Layout}}
+	snap, err := s.fold(ctx, nothing, docs, plan)
 	if err != nil {
 		return nil, fmt.Errorf("import the first epoch: %w", err)
 	}
@@ -25,20 +26,23 @@ func (s *Shelf) Import(ctx context.Context, genesis epoch.Hash, docs iter.Seq2[c
 // Fold makes parent's successor. The changes must be in key order, and exactly
 // those between parent's cut and the new one. The result depends on nothing but
 // the arguments, and is durable on return.
-func (s *Shelf) Fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[crdt.Doc, error], cut clock.Vector, voters []epoch.Voter) (*Snapshot, error) {
+func (s *Shelf) Fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[crdt.Doc, error], plan epoch.Plan) (*Snapshot, error) {
 	defer parent.Retain().Close()
-	snap, err := s.fold(ctx, parent, changes, cut, voters)
+	snap, err := s.fold(ctx, parent, changes, plan)
 	if err != nil {
 		return nil, fmt.Errorf("fold the successor of epoch %s: %w", parent.id, err)
 	}
 	return snap, nil
 }
 
-func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[crdt.Doc, error], cut clock.Vector, voters []epoch.Voter) (*Snapshot, error) {
+func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[crdt.Doc, error], plan epoch.Plan) (*Snapshot, error) {
+	if plan.Format != 0 && !Knows(plan.Format) {
+		return nil, fmt.Errorf("snapshot format: %w %d", vfs.ErrVersion, plan.Format)
+	}
 	job := s.startJob()
 	defer job.end()
 	r := &reader{shelf: s, damaged: &parent.damaged, pace: &pacer{ctx: ctx}}
-	f := folder{parent: parent.manifest, child: successor(parent, cut, voters)}
+	f := folder{parent: parent.manifest, child: successor(parent, plan)}
 	f.rewriter = rewriter{
 		scanner: scanner{reader: r, paths: f.parent.Paths, blocks: parent.blocks, sharing: true},
 		layout:  f.child.Layout, list: newPathList(f.parent.Paths, true), job: job, coldMethod: dense, tidyBytes: s.opts.MoveBytes,
@@ -79,11 +83,11 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[cr
 }
 
 // successor starts the manifest that follows parent's.
-func successor(parent *Snapshot, cut clock.Vector, voters []epoch.Voter) *Manifest {
+func successor(parent *Snapshot, plan epoch.Plan) *Manifest {
 	p := parent.manifest
 	m := &Manifest{
-		Number: p.Number + 1, Genesis: p.Genesis, Cut: cut.Clone(), Eras: crdt.Eras{},
-		Voters: slices.Clone(voters), Digest: p.Digest, Layout: p.Layout,
+		Number: p.Number + 1, Genesis: p.Genesis, Cut: plan.Cut.Clone(), Time: plan.Time, Eras: crdt.Eras{},
+		Format: cmp.Or(plan.Format, p.Format), Voters: slices.Clone(plan.Voters), Digest: p.Digest, Layout: p.Layout,
 	}
 	maps.Copy(m.Eras, p.Eras)
 	if p.Number > 0 {

@@ -114,13 +114,13 @@ func TestFoldRefusesBadInput(t *testing.T) {
 		},
 		broken.Error(): func(yield func(crdt.Doc, error) bool) { yield(crdt.Doc{}, broken) },
 	} {
-		if _, err := shelf.Fold(t.Context(), snaps[1], changes, steps[1].cut, nil); err == nil || !strings.Contains(err.Error(), name) {
+		if _, err := shelf.Fold(t.Context(), snaps[1], changes, epoch.Plan{Cut: steps[1].cut}); err == nil || !strings.Contains(err.Error(), name) {
 			t.Errorf("got %v, want %q", err, name)
 		}
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := shelf.Fold(ctx, snaps[1], step{}.docs(), steps[1].cut, nil); !errors.Is(err, context.Canceled) {
+	if _, err := shelf.Fold(ctx, snaps[1], step{}.docs(), epoch.Plan{Cut: steps[1].cut}); !errors.Is(err, context.Canceled) {
 		t.Errorf("cancelled fold gave %v", err)
 	}
 	if held := shelf.Held(); len(held) != 2 {

@@ -15,16 +15,29 @@ import (
 )
 
 const (
-	// version is the first byte of a manifest and an index frame.
+	// version is the first byte of an index frame.
 	version = 3
 	// maxAncestors bounds the history that a manifest carries.
 	maxAncestors = 256
 )
 
+// This build reads and builds the snapshot formats from OldestFormat to NewestFormat.
+// A release that adds one must go on building the one before it, byte for byte: the
+// swarm moves to the new format only in an epoch agreed after every member has upgraded.
+const (
+	OldestFormat epoch.Format = 4
+	NewestFormat epoch.Format = 4
+)
+
+// Knows reports whether this build reads and builds a format.
+func Knows(f epoch.Format) bool { return OldestFormat <= f && f <= NewestFormat }
+
 // Manifest describes a snapshot, and its hash names the epoch. It is shared,
 // and must not be changed.
 type Manifest struct {
+	Format    epoch.Format // the first byte of its encoding
 	Number    uint64
+	Time      int64        // agreed by the voters, in Unix milliseconds; see [epoch.Plan]
 	Genesis   epoch.Hash   // random; it names the swarm
 	Ancestors []epoch.Hash // parent first, at most 256
 	Cut       clock.Vector // the changes that the snapshot contains
@@ -51,6 +64,11 @@ func (m *Manifest) ID() epoch.ID {
 	return epoch.ID{Number: m.Number, Hash: sha256.Sum256(m.Encode())}
 }
 
+// Plan is what the voters agreed on for this epoch.
+func (m *Manifest) Plan() epoch.Plan {
+	return epoch.Plan{Cut: m.Cut, Voters: m.Voters, Time: m.Time, Format: m.Format}
+}
+
 // Descends reports whether the manifest lists id among its ancestors.
 func (m *Manifest) Descends(id epoch.ID) bool {
 	return id.Number < m.Number && m.Number-id.Number <= uint64(len(m.Ancestors)) &&
@@ -67,7 +85,8 @@ func (m *Manifest) after(rng int) string {
 
 // Encode returns the bytes that are hashed.
 func (m *Manifest) Encode() []byte {
-	b := wire.AppendUvarint([]byte{version}, m.Number)
+	b := wire.AppendUvarint([]byte{byte(m.Format)}, m.Number)
+	b = epoch.AppendTime(b, m.Time)
 	b = wire.AppendUvarint(append(b, m.Genesis[:]...), uint64(len(m.Ancestors)))
 	for _, h := range m.Ancestors {
 		b = append(b, h[:]...)
@@ -95,11 +114,12 @@ func DecodeManifest(b []byte, want epoch.ID) (*Manifest, error) {
 	if len(b) == 0 || sha256.Sum256(b) != want.Hash {
 		return nil, fmt.Errorf("manifest of epoch %s: %w", want, ErrMismatch)
 	}
-	if b[0] != version {
+	if !Knows(epoch.Format(b[0])) {
 		return nil, fmt.Errorf("manifest of epoch %s: %w %d", want, vfs.ErrVersion, b[0])
 	}
 	r := wire.NewReader(string(b[1:]))
 	m := readManifest(r)
+	m.Format = epoch.Format(b[0])
 	// Only the canonical encoding is allowed, or ID would give another hash.
 	if r.Done() != nil || m.Number == 0 || m.Number != want.Number || !bytes.Equal(m.Encode(), b) {
 		return nil, fmt.Errorf("manifest of epoch %s: %w: %w", want, wire.ErrMalformed, ErrMismatch)
@@ -108,7 +128,7 @@ func DecodeManifest(b []byte, want epoch.ID) (*Manifest, error) {
 }
 
 func readManifest(r *wire.Reader) *Manifest {
-	m := &Manifest{Number: r.Uvarint(), Genesis: epoch.ReadHash(r), Eras: crdt.Eras{}}
+	m := &Manifest{Number: r.Uvarint(), Time: epoch.ReadTime(r), Genesis: epoch.ReadHash(r), Eras: crdt.Eras{}}
 	for range r.Count(sha256.Size) {
 		m.Ancestors = append(m.Ancestors, epoch.ReadHash(r))
 	}

@@ -51,9 +51,9 @@ func (s step) docs() iter.Seq2[crdt.Doc, error] {
 // fold takes the step, from nothing if parent is nil.
 func (s step) fold(t testing.TB, shelf *Shelf, parent *Snapshot) (*Snapshot, error) {
 	if parent == nil {
-		return shelf.Import(t.Context(), epoch.Hash{7}, s.docs(), s.cut, nil)
+		return shelf.Import(t.Context(), epoch.Hash{7}, s.docs(), epoch.Plan{Cut: s.cut})
 	}
-	return shelf.Fold(t.Context(), parent, s.docs(), s.cut, []epoch.Voter{{Name: "a", Writer: 1}})
+	return shelf.Fold(t.Context(), parent, s.docs(), epoch.Plan{Cut: s.cut, Voters: []epoch.Voter{{Name: "a", Writer: 1}}})
 }
 
 // world makes up a history by real edits, some of which race.

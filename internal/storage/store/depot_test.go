@@ -89,7 +89,7 @@ func (d *depot) hear(n int) error {
 func (d *depot) compact() error {
 	defer d.Pin()()
 	parent, m := d.Epoch()
-	id, err := d.Fold(d.t.Context(), parent, d.Clock(), m.Voters)
+	id, err := d.Fold(d.t.Context(), parent, epoch.Plan{Cut: d.Clock(), Voters: m.Voters})
 	if err != nil {
 		return err
 	}

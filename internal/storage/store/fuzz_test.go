@@ -3,6 +3,7 @@ package store
 import (
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
@@ -33,7 +34,7 @@ func FuzzRecord(f *testing.F) {
 
 func FuzzAnchor(f *testing.F) {
 	disk := memfs.New(1)
-	if _, err := Init(f.Context(), Config{FS: disk, Name: "oslo"}, epoch.Hash{1}, func(func(crdt.Doc, error) bool) {}, clock.Dot{Writer: 1, Seq: 1}); err != nil {
+	if _, err := Init(f.Context(), Config{FS: disk, Name: "oslo", Wall: time.Now}, epoch.Hash{1}, func(func(crdt.Doc, error) bool) {}, clock.Dot{Writer: 1, Seq: 1}); err != nil {
 		f.Fatal(err)
 	}
 	seed, _, _ := loadAnchor(disk)

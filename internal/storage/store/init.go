@@ -33,7 +33,7 @@ func Init(ctx context.Context, cfg Config, genesis epoch.Hash, docs iter.Seq2[cr
 	}
 	defer shelf.Close()
 	voters := []epoch.Voter{{Name: cfg.Name, Writer: founder.Writer}}
-	snap, err := shelf.Import(ctx, genesis, docs, clock.Vector{founder.Writer: founder.Seq}, voters)
+	snap, err := shelf.Import(ctx, genesis, docs, epoch.Plan{Cut: clock.Vector{founder.Writer: founder.Seq}, Voters: voters, Time: cfg.Wall().UnixMilli()})
 	if err != nil {
 		return epoch.ID{}, err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
@@ -12,9 +11,9 @@ import (
 // Pin keeps the cuts that can be folded now within reach for a while.
 func (s *Store) Pin() (release func()) { return s.overlay.Pin() }
 
-// Fold builds the candidate that a cut and voters give on top of parent. It
+// Fold builds the candidate that a plan gives on top of parent. It
 // fails if the overlay cannot part its changes exactly at the cut.
-func (s *Store) Fold(ctx context.Context, parent epoch.ID, cut clock.Vector, voters []epoch.Voter) (epoch.ID, error) {
+func (s *Store) Fold(ctx context.Context, parent epoch.ID, plan epoch.Plan) (epoch.ID, error) {
 	v, err := s.RawView()
 	if err != nil {
 		return epoch.ID{}, err
@@ -23,11 +22,11 @@ func (s *Store) Fold(ctx context.Context, parent epoch.ID, cut clock.Vector, vot
 	if v.Epoch() != parent {
 		return epoch.ID{}, context.Canceled
 	}
-	changes, err := v.Overlay.Upto(ctx, cut)
+	changes, err := v.Overlay.Upto(ctx, plan.Cut)
 	if err != nil {
 		return epoch.ID{}, err
 	}
-	snap, err := s.shelf.Fold(ctx, v.Snapshot, changes, cut, voters)
+	snap, err := s.shelf.Fold(ctx, v.Snapshot, changes, plan)
 	if err != nil {
 		return epoch.ID{}, err
 	}

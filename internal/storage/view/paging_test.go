@@ -28,7 +28,7 @@ func newLayers(t *testing.T) *layers {
 	var err error
 	l.shelf, err = snapshot.OpenShelf(disk, "snapshots", snapshot.Options{})
 	check(t, err)
-	l.snap, err = l.shelf.Import(t.Context(), epoch.Hash{1}, func(func(crdt.Doc, error) bool) {}, nil, nil)
+	l.snap, err = l.shelf.Import(t.Context(), epoch.Hash{1}, func(func(crdt.Doc, error) bool) {}, epoch.Plan{})
 	check(t, err)
 	l.changes, _, err = overlay.Open(disk, "overlay", nil, overlay.Options{})
 	check(t, err)
@@ -46,7 +46,7 @@ func (l *layers) fold() {
 	cut := v.Overlay.Clock()
 	docs, err := v.Overlay.Upto(l.t.Context(), cut)
 	check(l.t, err)
-	l.snap, err = l.shelf.Fold(l.t.Context(), l.snap, docs, cut, nil)
+	l.snap, err = l.shelf.Fold(l.t.Context(), l.snap, docs, epoch.Plan{Cut: cut})
 	check(l.t, err)
 	l.changes.Advance(cut)
 }

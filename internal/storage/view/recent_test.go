@@ -25,7 +25,7 @@ func TestRecentAgreesWithReadingAfresh(t *testing.T) {
 	ctx, disk, dice := t.Context(), memfs.New(1), rand.New(rand.NewPCG(1, 2))
 	shelf, err := snapshot.OpenShelf(disk, "snapshots", snapshot.Options{})
 	check(t, err)
-	snap, err := shelf.Import(ctx, epoch.Hash{1}, func(func(crdt.Doc, error) bool) {}, nil, nil)
+	snap, err := shelf.Import(ctx, epoch.Hash{1}, func(func(crdt.Doc, error) bool) {}, epoch.Plan{})
 	check(t, err)
 	changes, _, err := overlay.Open(disk, "overlay", nil, overlay.Options{ChainRows: 4})
 	check(t, err)
@@ -52,7 +52,7 @@ func TestRecentAgreesWithReadingAfresh(t *testing.T) {
 			cut := v.Overlay.Clock()
 			docs, err := v.Overlay.Upto(ctx, cut)
 			check(t, err)
-			snap, err = shelf.Fold(ctx, snap, docs, cut, nil)
+			snap, err = shelf.Fold(ctx, snap, docs, epoch.Plan{Cut: cut})
 			check(t, err)
 			changes.Advance(cut)
 		case 2:

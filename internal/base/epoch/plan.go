@@ -1,0 +1,44 @@
+package epoch
+
+import (
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// Plan is what the voters agree on before anyone builds an epoch. The epoch's
+// hash depends only on its parent, its plan, and the changes inside the cut.
+type Plan struct {
+	// Cut says which changes the epoch holds.
+	Cut clock.Vector
+	// Voters will choose the epoch's successor. They are in rising order of name.
+	Voters []Voter
+	// Time is the swarm's time when the ballot opened, in Unix milliseconds: the
+	// median of several depots' clocks. The cut is fixed a few seconds later, so it
+	// may hold honest timestamps that are a little past Time. Time is earlier than
+	// the parent's only when most clocks agree that the parent's was far ahead.
+	Time int64
+	// Format is the snapshot format to build in. Zero keeps the parent's.
+	Format Format
+}
+
+// Format numbers a way to build and hash a snapshot. Two builds of the program
+// that both know a format produce the same hash in it.
+type Format uint8
+
+// maxTime is in the year 10889. It keeps arithmetic on times from overflowing.
+const maxTime = 1 << 48
+
+// AppendTime adds a time in Unix milliseconds to b. A time before 1970 becomes zero.
+func AppendTime(b []byte, t int64) []byte {
+	return wire.AppendUvarint(b, uint64(min(max(t, 0), maxTime)))
+}
+
+// ReadTime is the inverse of [AppendTime].
+func ReadTime(r *wire.Reader) int64 {
+	t := r.Uvarint()
+	if t > maxTime {
+		r.Fail()
+		return 0
+	}
+	return int64(t)
+}

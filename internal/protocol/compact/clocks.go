@@ -1,0 +1,107 @@
+package compact
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// Every epoch has an agreed time, which the fold uses to expire documents and to
+// correct timestamps from the future. One depot's clock must not decide it. So each
+// node that hears of a new round reads its clock, the readings spread with the
+// promises, and the proposer takes their median.
+
+const (
+	// maxReadings is how many readings are kept. Up to four of them may be wrong.
+	maxReadings = 9
+	// clocksAgreeWithin is how far apart two readings of sound clocks may be. It
+	// allows for the time that word of a ballot takes to spread.
+	clocksAgreeWithin = 30 * time.Second
+)
+
+// reading is what one node's clock showed when the node first heard of a round.
+type reading struct {
+	writer clock.WriterID
+	time   int64 // Unix milliseconds
+}
+
+// clockSample holds the readings of the nodes with the lowest writer ids, for the
+// highest round heard of. Writer ids are random, so this is a fair sample, and nodes
+// reach the same one whatever the order in which they merge.
+type clockSample struct {
+	round    uint64
+	readings []reading // in rising order of writer
+}
+
+// merge adds another sample, and returns the part of it that was new and is kept.
+func (s *clockSample) merge(other clockSample) (added clockSample) {
+	if other.round < s.round {
+		return added
+	}
+	if other.round > s.round {
+		*s = clockSample{round: other.round}
+	}
+	for _, r := range other.readings {
+		at, known := slices.BinarySearchFunc(s.readings, r, func(a, b reading) int { return cmp.Compare(a.writer, b.writer) })
+		if known || at == maxReadings {
+			continue
+		}
+		s.readings = slices.Insert(s.readings, at, r)
+		s.readings = s.readings[:min(len(s.readings), maxReadings)]
+		added.round = s.round
+		added.readings = append(added.readings, r)
+	}
+	return added
+}
+
+// middle returns the two middle readings, which are one and the same if the number
+// of readings is odd. The sample must not be empty.
+func (s *clockSample) middle() (low, high int64) {
+	times := make([]int64, len(s.readings))
+	for i, r := range s.readings {
+		times[i] = r.time
+	}
+	slices.Sort(times)
+	return times[(len(times)-1)/2], times[len(times)/2]
+}
+
+// conclusive reports whether the median would be right even if any one clock is wrong.
+func (s *clockSample) conclusive() bool {
+	if len(s.readings) < 2 {
+		return false
+	}
+	low, high := s.middle()
+	return high-low <= clocksAgreeWithin.Milliseconds()
+}
+
+// agreedTime is the median, with the parent epoch's time to break a tie. Of two
+// clocks that disagree, the earlier wins: an epoch that is too early only delays
+// expiry, whereas one that is too late expires documents for good.
+//
+// The time goes back only if most readings are well before the parent's. Then the
+// parent's time was wrong, say because the founder's clock was, and keeping it would
+// expire every new document until the calendar caught up.
+func (s *clockSample) agreedTime(parent int64) int64 {
+	low, high := s.middle()
+	if high < parent-clocksAgreeWithin.Milliseconds() {
+		return high
+	}
+	return max(low, parent)
+}
+
+// readClock adds this node's reading to the sample for the present round.
+func (c *Compact) readClock() {
+	own := reading{writer: c.cfg.Writer, time: c.cfg.Wall().UnixMilli()}
+	c.clocks.merge(clockSample{round: c.seen.Ballot.Round, readings: []reading{own}})
+}
+
+// awaitsClocks reports whether the proposer should wait for more readings. It stops
+// waiting when no more are coming, as in a swarm of two.
+func (c *Compact) awaitsClocks(now time.Time) bool {
+	return !c.clocks.conclusive() && !c.alone() && now.Sub(c.activeAt) < c.witnessWait()
+}
+
+// alone reports that no neighbour is on this node's epoch.
+func (c *Compact) alone() bool { return !slices.ContainsFunc(c.links, c.inTerm) }

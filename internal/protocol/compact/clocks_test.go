@@ -1,0 +1,71 @@
+package compact
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/lab/simnet"
+)
+
+const decade = 10 * 365 * 24 * time.Hour
+
+// compactAt has one depot ask for an epoch, and returns how far that epoch's time is
+// from the true time of the request.
+func (s *swarm) compactAt(proposer *depot) time.Duration {
+	s.t.Helper()
+	asked := s.trueTime()
+	a := proposer.request()
+	s.awaitEpoch(proposer.epoch.Number+1, time.Minute)
+	return time.UnixMilli(s.snapshots[a.id].Time).Sub(asked)
+}
+
+func TestOneWrongClockCannotMoveTheEpochsTime(t *testing.T) {
+	for _, size := range []int{3, 4, 5, 30} {
+		for _, skew := range []time.Duration{decade, -decade, 5 * time.Minute, -5 * time.Minute} {
+			for seed := range uint64(6) {
+				s := newSwarm(t, seed, size, simnet.LEO, 0)
+				s.depots[seed%2].skew = skew // the proposer's, or another's
+				if off := s.compactAt(s.depots[0]); off.Abs() > 2*time.Second {
+					t.Errorf("%d depots, seed %d: a clock that is off by %v moved the epoch by %v", size, seed, skew, off)
+				}
+			}
+		}
+	}
+}
+
+// Two promises are a quorum of three voters, but two readings have no median.
+func TestTheProposerWaitsForAThirdClockWhenTwoDisagree(t *testing.T) {
+	s := newSwarm(t, 1, 3, simnet.LAN, 0)
+	s.depots[0].skew = -decade
+	s.depots[2].powerOff()
+	s.depots[0].After(300*time.Millisecond, s.depots[2].restart)
+	if off := s.compactAt(s.depots[0]); off.Abs() > 2*time.Second {
+		t.Errorf("the epoch's time is off by %v", off)
+	}
+}
+
+func TestOfTwoClocksTheEarlierWinsButTimeDoesNotGoBack(t *testing.T) {
+	s := newSwarm(t, 1, 2, simnet.LAN, 0)
+	s.depots[0].skew = decade
+	if off := s.compactAt(s.depots[0]); off.Abs() > 2*time.Second {
+		t.Errorf("a fast clock moved the epoch by %v", off)
+	}
+	s.depots[0].skew = -decade
+	s.compactAt(s.depots[0])
+	if before, after := s.snapshots[s.chain[1]].Time, s.snapshots[s.chain[2]].Time; after != before {
+		t.Errorf("a slow clock moved the time from %d to %d", before, after)
+	}
+}
+
+func TestTimeComesBackOnceMostClocksAreMended(t *testing.T) {
+	s := newSwarm(t, 1, 3, simnet.LAN, 0)
+	for _, d := range s.depots {
+		d.skew = decade
+	}
+	s.compactAt(s.depots[0])
+	s.depots[1].skew = 0
+	s.depots[2].skew = 0
+	if off := s.compactAt(s.depots[0]); off.Abs() > 2*time.Second {
+		t.Errorf("the epoch's time is still off by %v", off)
+	}
+}
