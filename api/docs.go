@@ -52,8 +52,10 @@ type Doc struct {
 	Version string          `json:"version"`
 	// Conflicts holds, by JSON pointer, the concurrent values that do not show.
 	Conflicts map[string][]Conflict `json:"conflicts"`
-	// Quarantined holds the ids of this key's quarantine entries.
-	Quarantined []string `json:"quarantined"`
+	// Quarantined holds the ids of this key's quarantine entries. Over HTTP it has
+	// at most MaxListedQuarantine, and MoreQuarantined counts the rest.
+	Quarantined     []string `json:"quarantined"`
+	MoreQuarantined int      `json:"more_quarantined,omitempty"`
 	// Final says that a committed epoch holds all of this version.
 	Final bool `json:"final"`
 }
@@ -70,6 +72,10 @@ type Query struct {
 	Prefix string // of the keys
 	After  string // start just past this position, the Next of the page before
 	Limit  int
+
+	// These two narrow a list of quarantine entries. No other list takes them.
+	Reason string // one of [Reasons]
+	Node   string // the depot that made the write
 }
 
 // Page is consecutive documents in key order, all from one view. It may be
@@ -137,6 +143,9 @@ const (
 	ReasonLostClaim = "lost-claim" // a rival claim stands
 	ReasonOrphaned  = "orphaned"   // it builds on a change that has not arrived; it lands if that does
 )
+
+// Reasons lists them all.
+var Reasons = []string{ReasonDeleted, ReasonLostClaim, ReasonOrphaned}
 
 // QuarantineEntry is one writer's held-back values for one creation of a document.
 type QuarantineEntry struct {

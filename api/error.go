@@ -77,7 +77,8 @@ type Error struct {
 	Epoch *Epoch `json:"epoch,omitempty"`
 	Stale *bool  `json:"stale,omitempty"`
 	// Quarantined lists the quarantine entries of a key that has no document.
-	Quarantined []string `json:"quarantined,omitzero"`
+	Quarantined     []string `json:"quarantined,omitzero"`
+	MoreQuarantined int      `json:"more_quarantined,omitempty"` // as in [Doc]
 }
 
 // Errorf returns a problem with the given code and detail.

@@ -18,7 +18,7 @@ func (c *Client) Get(ctx context.Context, key string) (api.Doc, api.View, error)
 		api.View
 	}](ctx, c, get(docPath(key)))
 	if problem, ok := errors.AsType[*api.Error](err); ok && problem.Epoch != nil && problem.Stale != nil {
-		answer.Doc = api.Doc{Key: key, Quarantined: problem.Quarantined}
+		answer.Doc = api.Doc{Key: key, Quarantined: problem.Quarantined, MoreQuarantined: problem.MoreQuarantined}
 		answer.View = api.View{Epoch: *problem.Epoch, Stale: *problem.Stale}
 	}
 	return answer.Doc, answer.View, err
@@ -34,15 +34,10 @@ func (c *Client) ConflictsPage(ctx context.Context, q api.Query) (api.Page, erro
 	return call[api.Page](ctx, c, get(listPath("/v1/conflicts", q)))
 }
 
-// QuarantinePage reads one page of quarantine entries.
-func (c *Client) QuarantinePage(ctx context.Context, q api.Query) (api.QuarantinePage, error) {
-	return call[api.QuarantinePage](ctx, c, get(listPath("/v1/quarantine", q)))
-}
-
 // Scan yields the documents under a prefix in key order. It reads a page at a
 // time, so it may see writes made while it runs. An error ends the sequence.
 func (c *Client) Scan(ctx context.Context, prefix string) iter.Seq2[api.Doc, error] {
-	return pages(prefix, func(q api.Query) ([]api.Doc, *string, error) {
+	return pages(api.Query{Prefix: prefix}, func(q api.Query) ([]api.Doc, *string, error) {
 		page, err := c.ScanPage(ctx, q)
 		return page.Docs, page.Next, err
 	})
@@ -50,23 +45,18 @@ func (c *Client) Scan(ctx context.Context, prefix string) iter.Seq2[api.Doc, err
 
 // Conflicts yields the documents that have conflicts, in the manner of [Client.Scan].
 func (c *Client) Conflicts(ctx context.Context) iter.Seq2[api.Doc, error] {
-	return pages("", func(q api.Query) ([]api.Doc, *string, error) {
+	return pages(api.Query{}, func(q api.Query) ([]api.Doc, *string, error) {
 		page, err := c.ConflictsPage(ctx, q)
 		return page.Docs, page.Next, err
 	})
 }
 
-// Quarantine yields the quarantine entries, in the manner of [Client.Scan].
-func (c *Client) Quarantine(ctx context.Context) iter.Seq2[api.QuarantineEntry, error] {
-	return pages("", func(q api.Query) ([]api.QuarantineEntry, *string, error) {
-		page, err := c.QuarantinePage(ctx, q)
-		return page.Entries, page.Next, err
-	})
-}
-
-func pages[T any](prefix string, read func(api.Query) (items []T, next *string, err error)) iter.Seq2[T, error] {
+// pages yields the items of every page of a list, from the page that first names.
+func pages[T any](first api.Query, read func(api.Query) (items []T, next *string, err error)) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		for q := (api.Query{Prefix: prefix, Limit: api.MaxPageLimit}); ; {
+		q := first
+		q.Limit = api.MaxPageLimit
+		for {
 			items, next, err := read(q)
 			if err != nil {
 				yield(*new(T), err)
@@ -86,7 +76,12 @@ func pages[T any](prefix string, read func(api.Query) (items []T, next *string, 
 }
 
 func listPath(path string, q api.Query) string {
-	params := url.Values{"prefix": {q.Prefix}, "after": {q.After}}
+	params := url.Values{"prefix": {q.Prefix}}
+	for name, value := range map[string]string{"after": q.After, "reason": q.Reason, "node": q.Node} {
+		if value != "" {
+			params.Set(name, value)
+		}
+	}
 	if q.Limit != 0 {
 		params.Set("limit", strconv.Itoa(q.Limit))
 	}

@@ -63,16 +63,6 @@ func (c *Client) Batch(ctx context.Context, edits []api.Edit, opts ...WriteOptio
 	return c.writeJSON(ctx, http.MethodPost, "/v1/batch", api.Batch{Edits: edits}, opts)
 }
 
-// Retry writes a quarantine entry's values afresh, and ends the entry.
-func (c *Client) Retry(ctx context.Context, id string, opts ...WriteOption) (api.Receipt, error) {
-	return c.write(ctx, http.MethodPost, "/v1/quarantine/"+url.PathEscape(id)+"/retry", nil, opts)
-}
-
-// Discard drops a quarantine entry and its values.
-func (c *Client) Discard(ctx context.Context, id string, opts ...WriteOption) (api.Receipt, error) {
-	return c.write(ctx, http.MethodDelete, "/v1/quarantine/"+url.PathEscape(id), nil, opts)
-}
-
 func docPath(key string) string { return "/v1/docs/" + url.PathEscape(key) }
 
 func (c *Client) writeJSON(ctx context.Context, method, path string, value any, opts []WriteOption) (api.Receipt, error) {

@@ -30,6 +30,9 @@ func getCommand() *cobra.Command {
 		for _, id := range doc.Quarantined {
 			c.notef("Quarantined: %s (see `tideline quarantine`)", id)
 		}
+		if doc.MoreQuarantined > 0 {
+			c.notef("Quarantined: %d more", doc.MoreQuarantined)
+		}
 		if err != nil {
 			return err
 		}
@@ -160,7 +163,7 @@ func describeChange(change api.Changed) string {
 	if n := len(change.Conflicts); n > 0 {
 		text += fmt.Sprintf("  conflicts=%d", n)
 	}
-	if n := len(change.Quarantined); n > 0 {
+	if n := len(change.Quarantined) + change.MoreQuarantined; n > 0 {
 		text += fmt.Sprintf("  quarantined=%d", n)
 	}
 	return text

@@ -75,20 +75,6 @@ func (f *Front) page(ctx context.Context, q api.Query, list func(*view.View, con
 	return page, err
 }
 
-// Quarantine returns a page of quarantine entries.
-func (f *Front) Quarantine(ctx context.Context, q api.Query) (page api.QuarantinePage, err error) {
-	after, ok := view.ParseQuarantineID(q.After)
-	if !ok && q.After != "" {
-		return page, api.Errorf(api.CodeBadRequest, "after must be the id of a quarantine entry")
-	}
-	about, err := f.read(func(v *view.View) (err error) {
-		page, err = v.Quarantine(ctx, q.Prefix, after, q.Limit)
-		return err
-	})
-	page.View = about
-	return page, err
-}
-
 // Digest sums the node's content.
 func (f *Front) Digest(ctx context.Context) (api.Digest, error) {
 	var sum crdt.Digest

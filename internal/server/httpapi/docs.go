@@ -12,7 +12,7 @@ func (s *Server) get(w http.ResponseWriter, r *http.Request, key string) error {
 	doc, view, err := s.backend.Get(r.Context(), key)
 	if problem, ok := errors.AsType[*api.Error](err); ok && problem.Code == api.CodeNotFound {
 		absent := *problem
-		absent.Quarantined = orEmpty(doc.Quarantined)
+		absent.Quarantined, absent.MoreQuarantined = fewIDs(orEmpty(doc.Quarantined))
 		err = &absent
 	}
 	if err != nil {
@@ -106,36 +106,6 @@ func sendReceipt(w http.ResponseWriter, receipt api.Receipt) {
 		b = appendString(append(b, `"change":`...), receipt.Change)
 		return appendString(append(b, `,"version":`...), receipt.Version)
 	})
-}
-
-func (s *Server) quarantine(w http.ResponseWriter, r *http.Request, _ string) error {
-	q, err := parseQuery(r)
-	if err != nil {
-		return err
-	}
-	page, err := s.backend.Quarantine(r.Context(), q)
-	if err != nil {
-		return inView(err, page.View)
-	}
-	page.Entries = orEmpty(page.Entries)
-	setView(w, page.View)
-	return sendJSON(w, page)
-}
-
-// settle serves a retry or a discard of a quarantine entry.
-func (s *Server) settle(act func(ctx context.Context, id, idempotencyKey string) (api.Receipt, error)) handler {
-	return func(w http.ResponseWriter, r *http.Request, id string) error {
-		once, err := idempotencyKey(r.Header)
-		if err != nil {
-			return err
-		}
-		receipt, err := act(r.Context(), id, once)
-		if err != nil {
-			return inView(err, receipt.View)
-		}
-		sendReceipt(w, receipt)
-		return nil
-	}
 }
 
 func (s *Server) digest(w http.ResponseWriter, r *http.Request, _ string) error {

@@ -18,7 +18,11 @@ func appendDoc(b []byte, d *api.Doc) []byte {
 	b = appendRaw(append(b, `,"doc":`...), d.Doc)
 	b = appendString(append(b, `,"version":`...), d.Version)
 	b = appendConflicts(append(b, `,"conflicts":`...), d.Conflicts)
-	b = appendStrings(append(b, `,"quarantined":`...), d.Quarantined)
+	ids, more := fewIDs(d.Quarantined)
+	b = appendStrings(append(b, `,"quarantined":`...), ids)
+	if more > 0 {
+		b = strconv.AppendInt(append(b, `,"more_quarantined":`...), int64(more), 10)
+	}
 	return strconv.AppendBool(append(b, `,"final":`...), d.Final)
 }
 
@@ -70,9 +74,13 @@ func appendString(b []byte, s string) []byte {
 	for i := range len(s) {
 		switch c := s[i]; {
 		case c == '"' || c == '\\':
-			b, plain = append(append(b, s[plain:i]...), '\\', c), i+1
+			b = append(b, s[plain:i]...)
+			b = append(b, '\\', c)
+			plain = i + 1
 		case c < ' ':
-			b, plain = append(append(b, s[plain:i]...), '\\', 'u', '0', '0', hex[c>>4], hex[c&15]), i+1
+			b = append(b, s[plain:i]...)
+			b = append(b, '\\', 'u', '0', '0', hex[c>>4], hex[c&15])
+			plain = i + 1
 		}
 	}
 	return append(append(b, s[plain:]...), '"')

@@ -1,6 +1,9 @@
 package httpapi
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // Description is the OpenAPI document.
 var Description = description
@@ -24,4 +27,14 @@ func (s *Server) Pattern(method, path string) string {
 		}
 	}
 	return ""
+}
+
+// Parameters returns the names that a route's query may have, sorted.
+func (s *Server) Parameters(method, path string) []string {
+	for _, rt := range s.routes {
+		if rt.method == method && rt.path == path {
+			return slices.Sorted(slices.Values(rt.parameters))
+		}
+	}
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -35,6 +36,16 @@ func TestDescriptionListsExactlyTheRoutes(t *testing.T) {
 	described := map[string]string{}
 	for path, item := range spec().Paths.Map() {
 		for method, op := range item.Operations() {
+			var names []string
+			for _, parameter := range op.Parameters {
+				if parameter.Value.In == openapi3.ParameterInQuery {
+					names = append(names, parameter.Value.Name)
+				}
+			}
+			slices.Sort(names)
+			if taken := router.Parameters(method, path); !slices.Equal(names, taken) {
+				t.Errorf("%s %s is described with the parameters %v, and takes %v", method, path, names, taken)
+			}
 			described[method+" "+path] = op.Extensions["x-role"].(string)
 		}
 	}
@@ -89,6 +100,9 @@ func (c caller) do(line, body string, headers ...string) answer {
 	}
 	if item := spec().Paths.Value(router.Pattern(req.Method, req.URL.Path)); item != nil {
 		route := &routers.Route{Spec: spec(), Operation: item.GetOperation(req.Method)}
+		if route.Operation.Responses.Status(resp.StatusCode) == nil {
+			c.Errorf("%.100s: its description does not list the status %d", line, resp.StatusCode)
+		}
 		input := &openapi3filter.ResponseValidationInput{
 			RequestValidationInput: &openapi3filter.RequestValidationInput{Request: req, Route: route},
 			Status:                 resp.StatusCode,

@@ -5,11 +5,9 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/tidewater-freight/tideline/api"
 )
@@ -76,7 +74,9 @@ func readConditions(h http.Header, e *api.Edit) (err error) {
 func parseVersions(list string) (string, error) {
 	var versions []string
 	for tag := range strings.SplitSeq(list, ",") {
-		if tag = strings.Trim(strings.TrimPrefix(strings.TrimSpace(tag), "W/"), `"`); tag != "" {
+		tag = strings.TrimPrefix(strings.TrimSpace(tag), "W/")
+		tag = strings.Trim(tag, `"`)
+		if tag != "" {
 			versions = append(versions, tag)
 		}
 	}
@@ -97,29 +97,18 @@ func idempotencyKey(h http.Header) (string, error) {
 	return values[0], nil
 }
 
-// parameters parses a query. Unlike URL.Query it refuses what it cannot parse:
-// a dropped prefix would select every key.
-func parameters(r *http.Request) (url.Values, error) {
-	values, err := url.ParseQuery(r.URL.RawQuery)
-	if err != nil {
-		return nil, api.Errorf(api.CodeBadRequest, "parse the query: %v", err)
-	}
-	if !utf8.ValidString(values.Get("prefix")) || !utf8.ValidString(values.Get("after")) {
-		return nil, api.Errorf(api.CodeBadRequest, "prefix and after must be UTF-8")
-	}
-	return values, nil
-}
-
+// parseQuery reads the parameters that select a page.
 func parseQuery(r *http.Request) (api.Query, error) {
-	values, err := parameters(r)
-	if err != nil {
-		return api.Query{}, err
-	}
+	values := r.URL.Query()
 	q := api.Query{Prefix: values.Get("prefix"), After: values.Get("after"), Limit: api.DefaultPageLimit}
-	if limit := values.Get("limit"); limit != "" {
-		if q.Limit, err = strconv.Atoi(limit); err != nil || q.Limit < 1 || q.Limit > api.MaxPageLimit {
-			return q, api.Errorf(api.CodeBadRequest, "limit must be from 1 to %d, not %q", api.MaxPageLimit, limit)
-		}
+	text := values.Get("limit")
+	if text == "" {
+		return q, nil
 	}
+	limit, err := strconv.Atoi(text)
+	if err != nil || limit < 1 || limit > api.MaxPageLimit {
+		return q, api.Errorf(api.CodeBadRequest, "limit must be from 1 to %d, not %q", api.MaxPageLimit, text)
+	}
+	q.Limit = limit
 	return q, nil
 }

@@ -1,15 +1,18 @@
 package httpapi
 
 import (
+	"cmp"
 	_ "embed"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"net/url"
 	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/server/token"
@@ -27,6 +30,8 @@ type route struct {
 	path   string
 	role   token.Role
 	handle handler
+	// parameters are the names that its query may have.
+	parameters []string
 
 	before, after string // the path around its placeholder
 }
@@ -35,10 +40,13 @@ const watchPath = "/v1/watch"
 
 func (s *Server) table() []route {
 	var routes []route
-	add := func(method, path string, role token.Role, handle handler) {
+	// A pattern is a path, and after a question mark the parameters that it takes.
+	add := func(method, pattern string, role token.Role, handle handler) {
+		path, query, _ := strings.Cut(pattern, "?")
+		parameters := strings.FieldsFunc(query, func(r rune) bool { return r == '&' })
 		before, rest, _ := strings.Cut(path, "{")
 		_, after, _ := strings.Cut(rest, "}")
-		routes = append(routes, route{method, path, role, handle, before, after})
+		routes = append(routes, route{method, path, role, handle, parameters, before, after})
 	}
 	add("GET", "/v1/docs/{key}", token.Read, s.get)
 	add("PATCH", "/v1/docs/{key}", token.Write, s.edit(api.Patch))
@@ -46,26 +54,29 @@ func (s *Server) table() []route {
 	add("PUT", "/v1/docs/{key}", token.Write, s.edit(api.Put))
 	add("DELETE", "/v1/docs/{key}", token.Write, s.edit(api.Delete))
 	add("POST", "/v1/batch", token.Write, s.batch)
-	add("GET", "/v1/docs", token.Read, s.list(s.backend.Scan))
-	add("GET", watchPath, token.Read, s.watch)
-	add("GET", "/v1/conflicts", token.Read, s.list(s.backend.Conflicts))
-	add("GET", "/v1/quarantine", token.Read, s.quarantine)
-	add("POST", "/v1/quarantine/{id}/retry", token.Write, s.settle(s.backend.Retry))
-	add("DELETE", "/v1/quarantine/{id}", token.Write, s.settle(s.backend.Discard))
-	add("GET", "/v1/status", token.Read, s.status)
+	add("GET", "/v1/docs?prefix&after&limit", token.Read, s.list(s.backend.Scan))
+	add("GET", watchPath+"?prefix&docs&last_event_id&token", token.Read, s.watch)
+	add("GET", "/v1/conflicts?prefix&after&limit", token.Read, s.list(s.backend.Conflicts))
+	add("GET", "/v1/quarantine?prefix&reason&node&after&limit", token.Read, s.quarantine)
+	add("GET", "/v1/quarantine/counts?prefix&reason&node", token.Read, s.countQuarantine)
+	add("POST", "/v1/quarantine/retry?prefix&reason&node&all&after&limit", token.Write, s.settleMany(s.backend.Retry))
+	add("POST", "/v1/quarantine/discard?prefix&reason&node&all&after&limit", token.Write, s.settleMany(s.backend.Discard))
+	add("POST", "/v1/quarantine/{id}/retry", token.Write, s.settleOne(s.backend.Retry))
+	add("DELETE", "/v1/quarantine/{id}", token.Write, s.settleOne(s.backend.Discard))
+	add("GET", "/v1/status?clock", token.Read, s.status)
 	add("GET", "/v1/digest", token.Read, s.digest)
 	add("GET", "/v1/epochs", token.Read, s.epochs)
 	add("POST", "/v1/epochs", token.Admin, s.compact)
 	add("GET", "/v1/members", token.Read, s.members)
-	add("DELETE", "/v1/members/{name}", token.Admin, s.remove)
+	add("DELETE", "/v1/members/{name}?force", token.Admin, s.remove)
 	add("POST", "/v1/members/{name}/vouch", token.Admin, s.member(s.backend.Vouch))
-	add("POST", "/v1/members/{name}/revoke", token.Admin, s.revoke)
+	add("POST", "/v1/members/{name}/revoke?serial", token.Admin, s.revoke)
 	add("GET", "/v1/backup", token.Admin, s.backup)
 	add("GET", "/healthz", token.None, healthy)
 	add("GET", "/readyz", token.None, s.ready)
 	add("GET", "/openapi.json", token.None, describe)
 	add("GET", "/debug/pprof/", token.Admin, profile)
-	add("GET", "/debug/pprof/{profile}", token.Admin, profile)
+	add("GET", "/debug/pprof/{profile}?seconds&debug&gc", token.Admin, profile)
 	if s.opts.Metrics != nil {
 		add("GET", "/metrics", token.Read, mount(s.opts.Metrics))
 	}
@@ -76,10 +87,35 @@ func (rt *route) match(path string) (arg string, ok bool) {
 	if rt.before == rt.path {
 		return "", path == rt.path
 	}
-	if arg, ok = strings.CutPrefix(path, rt.before); !ok {
+	arg, ok = strings.CutPrefix(path, rt.before)
+	if !ok {
 		return "", false
 	}
 	return strings.CutSuffix(arg, rt.after)
+}
+
+// checkParameters refuses a query that the route would not understand in full.
+// Ignoring part of it would be worse: a misspelt prefix selects every key.
+func (rt *route) checkParameters(r *http.Request) error {
+	if r.URL.RawQuery == "" {
+		return nil
+	}
+	values, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return api.Errorf(api.CodeBadRequest, "parse the query: %v", err)
+	}
+	for name, given := range values {
+		switch {
+		case !slices.Contains(rt.parameters, name):
+			known := cmp.Or(strings.Join(rt.parameters, ", "), "none")
+			return api.Errorf(api.CodeBadRequest, "unknown query parameter %q; this request takes %s", name, known)
+		case len(given) > 1:
+			return api.Errorf(api.CodeBadRequest, "the query parameter %q is given more than once", name)
+		case !utf8.ValidString(given[0]):
+			return api.Errorf(api.CodeBadRequest, "the query parameter %q is not UTF-8", name)
+		}
+	}
+	return nil
 }
 
 // ServeHTTP answers one request.
@@ -115,6 +151,9 @@ func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) error {
 		}
 		if arg, ok := rt.match(path); ok {
 			if err := s.authorize(r, rt.role); err != nil {
+				return err
+			}
+			if err := rt.checkParameters(r); err != nil {
 				return err
 			}
 			return rt.handle(w, r, arg)

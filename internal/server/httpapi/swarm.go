@@ -12,7 +12,9 @@ func (s *Server) status(w http.ResponseWriter, r *http.Request, _ string) error 
 	if err != nil {
 		return err
 	}
-	status.Voters, status.Neighbours, status.Alarms = orEmpty(status.Voters), orEmpty(status.Neighbours), orEmpty(status.Alarms)
+	status.Voters = orEmpty(status.Voters)
+	status.Neighbours = orEmpty(status.Neighbours)
+	status.Alarms = orEmpty(status.Alarms)
 	setView(w, status.View)
 	return sendJSON(w, status)
 }

@@ -22,10 +22,7 @@ const (
 )
 
 func (s *Server) watch(w http.ResponseWriter, r *http.Request, _ string) error {
-	params, err := parameters(r)
-	if err != nil {
-		return err
-	}
+	params := r.URL.Query()
 	withDocs, err := strconv.ParseBool(cmp.Or(params.Get("docs"), "false"))
 	if err != nil {
 		return api.Errorf(api.CodeBadRequest, "docs must be true or false")

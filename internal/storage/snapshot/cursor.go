@@ -73,6 +73,12 @@ func (c *Cursor) NextUnsettled(key string) bool {
 // Key is the current document's key.
 func (c *Cursor) Key() string { return c.scan.rec.key }
 
+// Stamp returns the number of the last epoch that changed the current document,
+// and whether the document has conflicts or quarantine. It decodes nothing.
+func (c *Cursor) Stamp() (stamp uint64, unsettled bool) {
+	return c.scan.rec.stamp, c.scan.rec.unsettled
+}
+
 // documents holds room for decoding, so that a point read allocates its result
 // once instead of growing it.
 var documents = sync.Pool{New: func() any { return new(document) }}

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"net/url"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+// QuarantineFilter selects quarantine entries. Its zero value selects all of them.
+type QuarantineFilter struct {
+	Prefix string // of the keys
+	Reason string // one of [api.Reasons]
+	Node   string // the depot that made the write
+}
+
+func (f QuarantineFilter) query() api.Query {
+	return api.Query{Prefix: f.Prefix, Reason: f.Reason, Node: f.Node}
+}
+
+// QuarantinePage reads one page of quarantine entries.
+func (c *Client) QuarantinePage(ctx context.Context, q api.Query) (api.QuarantinePage, error) {
+	return call[api.QuarantinePage](ctx, c, get(listPath("/v1/quarantine", q)))
+}
+
+// Quarantine yields all the quarantine entries, in the manner of [Client.Scan].
+func (c *Client) Quarantine(ctx context.Context) iter.Seq2[api.QuarantineEntry, error] {
+	return c.QuarantineWhere(ctx, QuarantineFilter{})
+}
+
+// QuarantineWhere yields the quarantine entries that a filter selects.
+func (c *Client) QuarantineWhere(ctx context.Context, filter QuarantineFilter) iter.Seq2[api.QuarantineEntry, error] {
+	return pages(filter.query(), func(q api.Query) ([]api.QuarantineEntry, *string, error) {
+		page, err := c.QuarantinePage(ctx, q)
+		return page.Entries, page.Next, err
+	})
+}
+
+// CountQuarantine counts the entries that a filter selects, by reason, depot and prefix.
+func (c *Client) CountQuarantine(ctx context.Context, filter QuarantineFilter) (api.QuarantineCounts, error) {
+	return call[api.QuarantineCounts](ctx, c, get(listPath("/v1/quarantine/counts", filter.query())))
+}
+
+// Retry writes a quarantine entry's values afresh, and ends the entry.
+func (c *Client) Retry(ctx context.Context, id string, opts ...WriteOption) (api.Receipt, error) {
+	return c.write(ctx, http.MethodPost, "/v1/quarantine/"+url.PathEscape(id)+"/retry", nil, opts)
+}
+
+// Discard drops a quarantine entry and its values.
+func (c *Client) Discard(ctx context.Context, id string, opts ...WriteOption) (api.Receipt, error) {
+	return c.write(ctx, http.MethodDelete, "/v1/quarantine/"+url.PathEscape(id), nil, opts)
+}
+
+// RetryWhere retries every entry that a filter selects, a page at a time. Beside
+// an error it reports what it had done until then, and it is safe to call again.
+func (c *Client) RetryWhere(ctx context.Context, filter QuarantineFilter) (api.Settled, error) {
+	return c.settleWhere(ctx, "/v1/quarantine/retry", filter)
+}
+
+// DiscardWhere is [Client.RetryWhere], but drops the entries and their values.
+func (c *Client) DiscardWhere(ctx context.Context, filter QuarantineFilter) (api.Settled, error) {
+	return c.settleWhere(ctx, "/v1/quarantine/discard", filter)
+}
+
+func (c *Client) settleWhere(ctx context.Context, path string, filter QuarantineFilter) (api.Settled, error) {
+	total := api.Settled{Refused: []api.Refusal{}}
+	q := filter.query()
+	q.Limit = api.MaxPageLimit
+	for {
+		page, err := call[api.Settled](ctx, c, request{method: http.MethodPost, path: listPath(path, q) + "&all=true"})
+		total.Settled += page.Settled
+		total.Refused = append(total.Refused, page.Refused...)
+		if err != nil || page.Next == nil {
+			return total, err
+		}
+		q.After = *page.Next
+	}
+}

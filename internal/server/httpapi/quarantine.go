@@ -1,0 +1,180 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+// settleAtOnce is how many documents a bulk retry or discard writes at a time.
+// Writes that wait together share one fsync.
+const settleAtOnce = 128
+
+// settler retries or discards one quarantine entry.
+type settler func(ctx context.Context, id, idempotencyKey string) (api.Receipt, error)
+
+// parseFilter reads the parameters that select quarantine entries.
+func parseFilter(r *http.Request) (api.Query, error) {
+	q, err := parseQuery(r)
+	if err != nil {
+		return q, err
+	}
+	q.Reason = r.URL.Query().Get("reason")
+	q.Node = r.URL.Query().Get("node")
+	if q.Reason != "" && !slices.Contains(api.Reasons, q.Reason) {
+		return q, api.Errorf(api.CodeBadRequest, "reason must be one of %s", strings.Join(api.Reasons, ", "))
+	}
+	return q, nil
+}
+
+func (s *Server) quarantine(w http.ResponseWriter, r *http.Request, _ string) error {
+	q, err := parseFilter(r)
+	if err != nil {
+		return err
+	}
+	page, err := s.backend.Quarantine(r.Context(), q)
+	if err != nil {
+		return inView(err, page.View)
+	}
+	page.Entries = orEmpty(page.Entries)
+	setView(w, page.View)
+	return sendJSON(w, page)
+}
+
+// countQuarantine adds up pages, so that its memory does not grow with the quarantine.
+func (s *Server) countQuarantine(w http.ResponseWriter, r *http.Request, _ string) error {
+	q, err := parseFilter(r)
+	if err != nil {
+		return err
+	}
+	q.Limit = api.MaxPageLimit
+	var counts api.QuarantineCounts
+	for {
+		page, err := s.backend.Quarantine(r.Context(), q)
+		if err != nil {
+			return inView(err, page.View)
+		}
+		if q.After == "" {
+			counts = api.QuarantineCounts{ByReason: map[string]int{}, ByNode: map[string]int{}, ByPrefix: map[string]int{}, View: page.View}
+		}
+		if page.Epoch != counts.Epoch {
+			q.After = "" // no answer may mix two epochs, so start again
+			continue
+		}
+		for _, entry := range page.Entries {
+			count(&counts, q.Prefix, entry)
+		}
+		if page.Next == nil {
+			setView(w, counts.View)
+			return sendJSON(w, counts)
+		}
+		q.After = *page.Next
+	}
+}
+
+func count(counts *api.QuarantineCounts, prefix string, entry api.QuarantineEntry) {
+	slash := strings.IndexByte(entry.Key[len(prefix):], '/')
+	group := entry.Key[:len(prefix)+slash+1]
+	if counts.ByPrefix[group] == 0 && len(counts.ByPrefix) >= api.MaxCountedPrefixes {
+		group = prefix
+	}
+	counts.Total++
+	counts.ByReason[entry.Reason]++
+	counts.ByNode[entry.Node]++
+	counts.ByPrefix[group]++
+}
+
+// settleOne serves a retry or a discard of one quarantine entry.
+func (s *Server) settleOne(settle settler) handler {
+	return func(w http.ResponseWriter, r *http.Request, id string) error {
+		once, err := idempotencyKey(r.Header)
+		if err != nil {
+			return err
+		}
+		receipt, err := settle(r.Context(), id, once)
+		if err != nil {
+			return inView(err, receipt.View)
+		}
+		sendReceipt(w, receipt)
+		return nil
+	}
+}
+
+// settleMany serves a retry or a discard of one page of the entries that a filter
+// selects. It is safe to send again, since an entry that is settled is no longer listed.
+func (s *Server) settleMany(settle settler) handler {
+	return func(w http.ResponseWriter, r *http.Request, _ string) error {
+		q, err := parseFilter(r)
+		if err != nil {
+			return err
+		}
+		unfiltered := q.Prefix == "" && q.Reason == "" && q.Node == ""
+		if unfiltered && r.URL.Query().Get("all") != "true" {
+			return api.Errorf(api.CodeBadRequest, "select entries by prefix, reason or node, or ask for all=true")
+		}
+		page, err := s.backend.Quarantine(r.Context(), q)
+		if err != nil {
+			return inView(err, page.View)
+		}
+		outcome, err := settleEntries(r.Context(), page.Entries, settle)
+		if err != nil {
+			return err
+		}
+		outcome.Next = page.Next
+		return sendJSON(w, outcome)
+	}
+}
+
+// settleEntries settles each document's entries oldest first, so that of several
+// retried values of one field the latest ends up showing.
+func settleEntries(ctx context.Context, entries []api.QuarantineEntry, settle settler) (api.Settled, error) {
+	byKey := map[string][]api.QuarantineEntry{}
+	for _, entry := range entries {
+		byKey[entry.Key] = append(byKey[entry.Key], entry)
+	}
+	var mu sync.Mutex
+	outcome := api.Settled{Refused: []api.Refusal{}}
+	note := func(id string, err error) error {
+		mu.Lock()
+		defer mu.Unlock()
+		problem, coded := errors.AsType[*api.Error](err)
+		switch {
+		case err == nil:
+			outcome.Settled++
+		case !coded || problem.Status >= http.StatusInternalServerError:
+			return err // the node is in trouble, not the entry
+		case problem.Code != api.CodeNotFound: // which means that it was settled meanwhile
+			outcome.Refused = append(outcome.Refused, api.Refusal{ID: id, Code: problem.Code, Detail: problem.Detail})
+		}
+		return nil
+	}
+	var group errgroup.Group
+	group.SetLimit(settleAtOnce)
+	for _, ofKey := range byKey {
+		slices.SortStableFunc(ofKey, func(a, b api.QuarantineEntry) int { return a.Time.Compare(b.Time) })
+		group.Go(func() error {
+			for _, entry := range ofKey {
+				_, err := settle(ctx, entry.ID, "")
+				if err := note(entry.ID, err); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	return outcome, err
+}
+
+// fewIDs shortens a key's list of quarantine entries, and counts those left out.
+func fewIDs(ids []string) (listed []string, more int) {
+	n := min(len(ids), api.MaxListedQuarantine)
+	return ids[:n], len(ids) - n
+}

@@ -1,0 +1,87 @@
+package httpapi_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/lab/nodetest"
+)
+
+// batchOf makes one edit of each key that a format gives for 0 to count-1.
+func batchOf(op api.Op, format string, count int, doc string) string {
+	var batch api.Batch
+	for i := range count {
+		batch.Edits = append(batch.Edits, api.Edit{Op: op, Key: fmt.Sprintf(format, i), Doc: json.RawMessage(doc)})
+	}
+	text, _ := json.Marshal(batch)
+	return string(text)
+}
+
+func TestQuarantineIsCountedAndSettledByFilter(t *testing.T) {
+	alpha := alone(t)
+	editAll := func(c caller, op api.Op, doc string) {
+		c.do("POST /v1/batch", batchOf(op, "dock/north/%d", 900, doc)).is(200)
+		c.do("POST /v1/batch", batchOf(op, "dock/south/%d", 700, doc)).is(200)
+	}
+	editAll(alpha, api.Put, `{}`)
+	beta := caller{t, alpha.Join("beta")}
+	nodetest.Converge(t, alpha.Depot, beta.Depot)
+	beta.Stop()
+	editAll(alpha, api.Delete, `{}`)
+	alpha.do("PUT /v1/docs/slot", `{"ship":"Ada"}`, "If-None-Match: *").is(200)
+	alpha.Stop()
+	beta.Start()
+	editAll(beta, api.Patch, `{"ship":"Bea"}`)
+	beta.do("PUT /v1/docs/slot", `{"ship":"Bea"}`, "If-None-Match: *").is(200)
+	alpha.Start()
+	nodetest.Converge(t, alpha.Depot, beta.Depot)
+
+	alpha.do("GET /v1/quarantine/counts", "").is(200, `"total":1601`, `{"deleted":1600,"lost-claim":1}`, `{"beta":1601}`, `{"":1,"dock/":1600}`)
+	alpha.do("GET /v1/quarantine/counts?prefix=dock/", "").is(200, `{"dock/north/":900,"dock/south/":700}`)
+	alpha.do("GET /v1/quarantine/counts?node=alpha", "").is(200, `"total":0`)
+	alpha.do("GET /v1/quarantine/counts?reason=lost-claim", "").is(200, `"total":1,`)
+	next := alpha.do("GET /v1/quarantine?reason=deleted&limit=1", "").is(200, `"dock/north/0"`).field("next")
+	alpha.do("GET /v1/quarantine?reason=deleted&limit=1&after="+next, "").is(200, `"dock/north/1"`)
+
+	alpha.do("POST /v1/quarantine/discard?prefix=dock/south/&limit=100", "").is(200, `"settled":100,"refused":[]`)
+	outcome, err := alpha.Client.RetryWhere(t.Context(), client.QuarantineFilter{Reason: api.ReasonDeleted})
+	if err != nil || outcome.Settled != 1500 {
+		t.Fatalf("retried %+v, %v; want 1500", outcome, err)
+	}
+	nodetest.Converge(t, alpha.Depot, beta.Depot)
+	beta.do("GET /v1/quarantine/counts", "").is(200, `"by_reason":{"lost-claim":1}`)
+	beta.do("GET /v1/docs/dock/north/899", "").is(200, `{"ship":"Bea"}`)
+	beta.do("GET /v1/docs/dock/south/0", "").is(404)
+}
+
+func TestReadListsOnlyAFewQuarantineIDs(t *testing.T) {
+	alpha := alone(t)
+	beta := caller{t, alpha.Join("beta")}
+	nodetest.Converge(t, alpha.Depot, beta.Depot)
+	beta.Stop()
+	alpha.do("PUT /v1/docs/slot", `{}`).is(200)
+	alpha.Stop()
+	// Each start is a new writer, and each writer's held-back values are an entry.
+	beta.Start()
+	alpha.Start()
+	nodetest.Converge(t, alpha.Depot, beta.Depot)
+	beta.Stop()
+	alpha.do("DELETE /v1/docs/slot", "").is(200)
+	alpha.Stop()
+	for i := range api.MaxListedQuarantine + 3 {
+		beta.Start()
+		beta.do("PATCH /v1/docs/slot", fmt.Sprintf(`{"f%d":1}`, i)).is(200)
+		beta.Stop()
+	}
+	beta.Start()
+	alpha.Start()
+	nodetest.Converge(t, alpha.Depot, beta.Depot)
+	body := alpha.do("GET /v1/docs/slot", "").is(404, `"more_quarantined":3`).body
+	if got := strings.Count(body, `","q`); got >= api.MaxListedQuarantine {
+		t.Errorf("too many ids: %s", body)
+	}
+}
