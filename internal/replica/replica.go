@@ -30,6 +30,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/compact"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
@@ -119,7 +120,8 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.mesh = mesh.New(h, mesh.Config{Name: sc.Name, Advertise: cfg.Advertise, Seeds: cfg.Seeds, Log: sc.Log}, neighbours{r})
 	r.rejoin = rejoin.New(h, rejoin.Config{
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec, Advertise: cfg.Advertise,
-		Served: r.relay.NoteBulk, RoundTrip: r.mesh.RoundTrip, Log: sc.Log,
+		CheckRoom: func(bytes int64) error { return vfs.CheckRoom(sc.FS, bytes) },
+		Served:    r.relay.NoteBulk, RoundTrip: r.mesh.RoundTrip, Log: sc.Log,
 	}, r.store.Shelf(), r.mesh.Holders)
 	r.sync.building = r.rejoin.Building
 
@@ -211,7 +213,7 @@ func (r *Replica) route(link host.Link, frame host.Frame) error {
 type neighbours struct{ *Replica }
 
 func (r neighbours) NeighbourChanged(n mesh.Neighbour) {
-	r.relay.SetNeighbour(n.Link, n.Epoch)
+	r.relay.SetNeighbour(n.Link, n.Name, n.Epoch)
 	r.compact.SetNeighbour(n.Link, n.Epoch)
 }
 

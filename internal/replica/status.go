@@ -43,6 +43,10 @@ func (r *Replica) Status(fullClock bool) api.Status {
 		s.Alarms = append(s.Alarms, fmt.Sprintf("the last compaction had a majority, but needed more because these voters have restarted: %s. "+
 			"If the missing voters are gone or wiped, and those disks are genuine, run: tideline members vouch NAME", strings.Join(vote.Unsure, ", ")))
 	}
+	s.Alarms = append(s.Alarms, r.relay.Alarms()...)
+	if r.store.RoomForPeers() != nil {
+		s.Alarms = append(s.Alarms, "this node's disk is nearly full, so it takes its clients' writes but no changes from peers. Free some space")
+	}
 	if err := r.rejoin.Progress().Failure; err != nil {
 		s.Alarms = append(s.Alarms, fmt.Sprintf("this node cannot store the epoch that it is fetching, and keeps trying: %v", err))
 	}

@@ -48,6 +48,9 @@ const (
 
 // Apply implements [relay.Store].
 func (s *syncStore) Apply(spans []crdt.Span) error {
+	if err := s.RoomForPeers(); err != nil {
+		return err
+	}
 	if s.ungated {
 		return s.Store.Apply(spans)
 	}

@@ -7,6 +7,8 @@ import (
 	"math"
 	"path"
 	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 )
 
 // ErrInjected is the cause of every failure that a test asked of a [FS],
@@ -73,6 +75,16 @@ func (m *FS) SetCapacity(bytes int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.capacity = bytes
+}
+
+// Space implements [vfs.FS].
+func (m *FS) Space() (vfs.Space, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.capacity == 0 {
+		return vfs.Space{FreeBytes: math.MaxInt64, TotalBytes: math.MaxInt64}, nil
+	}
+	return vfs.Space{FreeBytes: max(0, m.capacity-m.used()), TotalBytes: m.capacity}, nil
 }
 
 // Used is the total size of all files.

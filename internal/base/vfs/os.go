@@ -67,6 +67,15 @@ func (o osFS) Rename(from, to string) error { return os.Rename(o.path(from), o.p
 func (o osFS) MkdirAll(dir string) error    { return mkdirDurably(o.path(dir)) }
 func (o osFS) SyncDir(dir string) error     { return syncDir(o.path(dir)) }
 
+func (o osFS) Space() (Space, error) {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(string(o), &stat); err != nil {
+		return Space{}, &os.PathError{Op: "statfs", Path: string(o), Err: err}
+	}
+	unit := int64(stat.Bsize) //nolint:unconvert // its type differs between systems
+	return Space{FreeBytes: int64(stat.Bavail) * unit, TotalBytes: int64(stat.Blocks) * unit}, nil
+}
+
 func (o osFS) List(dir string) ([]string, error) {
 	entries, err := os.ReadDir(o.path(dir))
 	if err != nil {

@@ -37,6 +37,8 @@ type FS interface {
 	// MkdirAll makes a folder, durably.
 	MkdirAll(dir string) error
 	SyncDir(dir string) error
+	// Space says how much room the disk has.
+	Space() (Space, error)
 }
 
 // File is an open file. Write appends. ReadAt may run beside Write and Sync.

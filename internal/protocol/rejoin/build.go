@@ -104,14 +104,20 @@ func (f *fetch) apply() {
 	n := min(len(f.arrivals), rangesPerJob)
 	batch, builder := slices.Clone(f.arrivals[:n]), f.builder
 	f.arrivals = slices.Delete(f.arrivals, 0, n)
+	var noRoom error
 	errs, began := make([]error, n), f.r.host.Now()
 	f.r.job(&f.r.building, func(ctx context.Context) {
 		for i, a := range batch {
+			rng := builder.Manifest().Ranges[a.rng]
+			if noRoom = f.r.cfg.CheckRoom(int64(rng.HotBytes + rng.ColdBytes)); noRoom != nil {
+				n = i
+				return
+			}
 			errs[i] = builder.Apply(ctx, a.rng, a.since, a.body)
 		}
 	}, func() {
 		f.noteBuilt(n, f.r.host.Now().Sub(began))
-		for i, a := range batch {
+		for i, a := range batch[:n] {
 			f.heldBytes -= len(a.body)
 			switch err := errs[i]; {
 			case err == nil:
@@ -126,6 +132,11 @@ func (f *fetch) apply() {
 				f.fail(fmt.Errorf("build range %d: %w", a.rng, err))
 				return
 			}
+		}
+		if noRoom != nil { // keep the builder and all that has come, and look again later
+			f.arrivals = append(batch[n:], f.arrivals...)
+			f.failure = noRoom
+			f.retryAt = f.r.host.Now().Add(time.Second)
 		}
 		f.settle()
 	})

@@ -32,6 +32,8 @@ type Config struct {
 	// Advertise is where peers can dial this node, so that sources can refer
 	// other fetchers to it. Without a host, they use the one it connects from.
 	Advertise string
+	// CheckRoom, if set, fails unless the disk can spare that many bytes for a snapshot.
+	CheckRoom func(bytes int64) error
 	// Served, if set, is told of the bytes of pieces as they are sent.
 	Served func(bytes int)
 	// RoundTrip, if set, says how far away peers usually are.
@@ -68,6 +70,9 @@ type Rejoin struct {
 func New(h host.Host, cfg Config, shelf *snapshot.Shelf, holders func(epoch.ID) []string) *Rejoin {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	if cfg.CheckRoom == nil {
+		cfg.CheckRoom = func(int64) error { return nil }
 	}
 	r := &Rejoin{host: h, cfg: cfg, shelf: shelf, holders: holders}
 	r.setLimits()

@@ -25,7 +25,7 @@ func (r *Relay) promise(p *peer, from, to clock.Seq) {
 		len(p.arriving) == 0 || p.arrivingSize < minComingChunks*uint64(r.cfg.ChunkBytes) {
 		return
 	}
-	if s.brokePromise && s.source.has < to {
+	if s.brokePromise && s.source.has < to || r.suspects.Suspected(p.name) {
 		return
 	}
 	p.coming = &run{stream: s, from: from, to: to, packed: p.arriving, lacking: int(p.arrivingSize) - len(p.arriving)}
@@ -48,7 +48,7 @@ func (u *run) withdraw() {
 }
 
 // promises reports whether the neighbour has on its way a run that would advance the stream.
-func (r *Relay) promises(t *tie) bool { return t.promised > t.stream.have && r.inStep(t.peer) }
+func (r *Relay) promises(t *tie) bool { return t.promised > t.stream.have && r.mayAsk(t.peer) }
 
 func (r *Relay) anyPromises(s *stream) bool { return slices.ContainsFunc(s.ties, r.promises) }
 

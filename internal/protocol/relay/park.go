@@ -120,8 +120,7 @@ func (r *Relay) unpark() {
 			err = r.takeSpans(u.from, true, u.later)
 		}
 		if err != nil {
-			r.cfg.Log.Warn("closing a link that sent a bad run", "error", err)
-			r.host.Close(u.from.link)
+			r.rejectRun(u.from, u.stream, err)
 		}
 	}
 }

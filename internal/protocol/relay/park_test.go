@@ -157,7 +157,7 @@ func TestAParkedRunIsNotAskedOfAnother(t *testing.T) {
 	}
 }
 
-func TestABadRunClosesItsLinkThoughItWasParked(t *testing.T) {
+func TestABadRunIsBlamedOnItsSourceThoughItWasParked(t *testing.T) {
 	s := newSwarm(t, 1, 2, simnet.LEO, Config{})
 	source, asker := s.nodes[0], s.nodes[1]
 	s.seed(s.nodes[:1], 200_000, false)
@@ -167,9 +167,8 @@ func TestABadRunClosesItsLinkThoughItWasParked(t *testing.T) {
 	s.RunUntil(func() bool { return len(asker.parked.runs) > 0 }, time.Minute)
 	asker.parked.runs[0].packed[0]++
 	asker.busy = false
-	if s.Run(time.Second); len(asker.links) != 0 {
-		t.Error("the link is still up")
+	if s.Run(time.Second); len(asker.Alarms()) != 1 || asker.clock[source.writer] != 0 {
+		t.Errorf("it has %v, and the alarms %q", asker.clock, asker.Alarms())
 	}
-	asker.join(source)
 	s.await(s.nodes, time.Minute)
 }

@@ -25,6 +25,7 @@ const (
 // peer is a neighbour.
 type peer struct {
 	link    host.Link
+	name    string
 	epoch   epoch.ID
 	heardAt time.Time
 

@@ -78,7 +78,23 @@ func (r *Relay) receiveRun(p *peer, current bool, writer clock.WriterID, packed 
 	if current && r.park(p, r.byWriter[writer], packed) {
 		return nil
 	}
-	return r.takeRun(p, current, unpack(packed), packed)
+	err := r.takeRun(p, current, unpack(packed), packed)
+	if s := r.byWriter[writer]; err != nil && s != nil {
+		r.rejectRun(p, s, err)
+		return nil
+	}
+	return err
+}
+
+// rejectRun handles a run that could not be read. A neighbour that only passed
+// it on as it came had not read it either, and is not to blame.
+func (r *Relay) rejectRun(p *peer, s *stream, err error) {
+	if s.tie(p).has > s.have {
+		r.suspects.Blame(p.name, fmt.Errorf("changes of writer %s: %w", s.writer, err))
+	}
+	s.leave()
+	s.brokePromise = true
+	s.lapsed = true
 }
 
 func (r *Relay) takeRun(p *peer, current bool, u *unpacked, packed []byte) error {

@@ -38,6 +38,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 )
 
 // Store is the replica whose changes are relayed.
@@ -122,6 +123,8 @@ type Relay struct {
 	// only, unless it is nil, has the only writers that are asked for.
 	only map[clock.WriterID]bool
 
+	suspects *transfer.Suspects
+
 	caughtUp bool
 	inStepAt time.Time // when a neighbour was last on this epoch
 	stats    Stats
@@ -139,6 +142,7 @@ func New(h host.Host, cfg Config, s Store) *Relay {
 	now := h.Now()
 	return &Relay{
 		host: h, cfg: cfg, store: s, born: now,
+		suspects: transfer.NewSuspects(h, cfg.Log),
 		byWriter: map[clock.WriterID]*stream{},
 		tail:     tail{spanLimit: cfg.TailBytes, runLimit: cfg.RunBytes},
 		uplink:   uplink{capacity: float64(cfg.UplinkBytesPerSec), tickedAt: now},
@@ -197,10 +201,11 @@ func (r *Relay) adopt(held clock.Vector) {
 }
 
 // SetNeighbour adds a neighbour, or notes that its epoch has changed.
-func (r *Relay) SetNeighbour(link host.Link, id epoch.ID) {
+func (r *Relay) SetNeighbour(link host.Link, name string, id epoch.ID) {
 	p := r.peer(link)
 	if p == nil {
 		p = newPeer(link)
+		p.name = name
 		r.peers = append(r.peers, p)
 	}
 	if p.epoch != id {
@@ -255,7 +260,11 @@ func (r *Relay) Receive(link host.Link, body []byte) error {
 		return r.receiveReport(p, number, in)
 	case frameSpans:
 		r.stats.SpanBytesIn += uint64(len(body))
-		return r.receiveSpans(p, current, in.Rest())
+		err := r.receiveSpans(p, current, in.Rest())
+		if err != nil {
+			r.suspects.Blame(p.name, err)
+		}
+		return err
 	case frameChunk:
 		r.stats.RunBytesIn += uint64(len(body))
 		return r.receiveChunk(p, current, in)

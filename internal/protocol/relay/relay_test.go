@@ -156,38 +156,74 @@ func TestLightTrafficCrossesAHopInATick(t *testing.T) {
 	}
 }
 
-// With loss, the worst delivery is a packet lost twice, which may hide what the
-// rollout itself costs. So it is judged again, more tightly, without loss.
+// TestRolloutKeepsTreesAndTail plays 60 rollouts of each kind. None may cost a scan
+// or a stall, or make a node stale.
+//
+// With random loss the worst delivery is luck: a change that is lost twice on its way
+// takes over a second, rollout or not (journal 75). So the tight bounds on the worst
+// are for no loss, and for one loss that is placed in the midst of the rollout.
 func TestRolloutKeepsTreesAndTail(t *testing.T) {
-	for _, c := range []struct {
-		loss  float64
-		limit time.Duration
-	}{{0.01, time.Second}, {0, 700 * time.Millisecond}} {
-		t.Run(fmt.Sprint("loss ", c.loss), func(t *testing.T) {
-			s, _ := busy(t)
-			for _, n := range s.nodes {
-				n.Path.Loss = c.loss
+	for name, c := range map[string]struct {
+		loss        float64
+		oneLoss     bool
+		p999, worst time.Duration
+	}{
+		"no loss":     {0, false, 700 * time.Millisecond, 700 * time.Millisecond},
+		"one loss":    {0, true, time.Second, time.Second},
+		"random loss": {0.01, false, time.Second, 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			pooled := swarm{t: t, lags: make([]int, c.worst/lagGrain)}
+			for seed := uint64(1); seed <= 60; seed++ {
+				s := rollOut(t, seed, c.loss, c.oneLoss)
+				if lag := s.lag(1); lag > c.worst {
+					t.Fatalf("seed %d: a delivery took %v", seed, lag)
+				}
+				for i, count := range s.lags {
+					pooled.lags[i] += count
+				}
+				s.await(s.nodes, time.Second)
 			}
-			s.Run(2 * time.Second)
-			s.watchLag(s.nodes)
-			s.staysCaughtUp(s.nodes)
-			cut, stalls := s.nodes[0].Clock(), s.sum(func(s Stats) uint64 { return s.Stalls })
-			for _, n := range s.nodes {
-				s.After(time.Duration(s.Rand().IntN(300))*time.Millisecond, func() {
-					// A write that the store shows before the relay hears of it.
-					early := n.edit(n.depot)
-					n.swap(2, cut)
-					n.Publish([]crdt.Span{early})
-				})
+			if lag := pooled.lag(0.999); lag > c.p999 {
+				t.Errorf("p99.9 lag %v", lag)
 			}
-			s.Run(4 * time.Second)
-			stalls = s.sum(func(s Stats) uint64 { return s.Stalls }) - stalls
-			if lag := s.lag(1); lag > c.limit || s.sum(scans) != 0 || stalls != 0 {
-				t.Errorf("lag %v, %d scans, %d stalls", lag, s.sum(scans), stalls)
-			}
-			s.await(s.nodes, time.Second)
 		})
 	}
+}
+
+func rollOut(t *testing.T, seed uint64, loss float64, oneLoss bool) *swarm {
+	s := newSwarm(t, seed, 16, simnet.LEO, Config{})
+	s.rings(3, s.nodes)
+	s.load(s.nodes, 5)
+	s.Run(8 * time.Second)
+	for _, n := range s.nodes {
+		n.Path.Loss = loss
+	}
+	s.Run(2 * time.Second)
+	s.watchLag(s.nodes)
+	s.staysCaughtUp(s.nodes)
+	countStalls := func() uint64 { return s.sum(func(s Stats) uint64 { return s.Stalls }) }
+	cut, before := s.nodes[0].Clock(), countStalls()
+	for _, n := range s.nodes {
+		s.After(time.Duration(s.Rand().IntN(300))*time.Millisecond, func() {
+			// A write that the store shows before the relay hears of it.
+			early := n.edit(n.depot)
+			n.swap(2, cut)
+			n.Publish([]crdt.Span{early})
+		})
+	}
+	if oneLoss { // on every link of one node, which TCP mends in its timeout and a round trip
+		s.After(time.Duration(s.Rand().IntN(300))*time.Millisecond, func() {
+			s.Cut([]*simnet.Node{s.nodes[1].Node}, s.Nodes())
+			s.After(200*time.Millisecond+2*simnet.LEO.Delay, s.Heal)
+		})
+	}
+	s.Run(4 * time.Second)
+	if stalls := countStalls() - before; s.sum(scans) != 0 || stalls != 0 {
+		t.Errorf("seed %d: %d scans, %d stalls", seed, s.sum(scans), stalls)
+	}
+	return s
 }
 
 func TestNothingCrossesEpochs(t *testing.T) {

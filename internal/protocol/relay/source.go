@@ -68,7 +68,9 @@ func (r *Relay) consider(t *tie, now time.Time) {
 }
 
 // offers reports whether the neighbour could advance the stream now.
-func (r *Relay) offers(t *tie) bool { return t.has > t.stream.have && r.inStep(t.peer) }
+func (r *Relay) offers(t *tie) bool { return t.has > t.stream.have && r.mayAsk(t.peer) }
+
+func (r *Relay) mayAsk(p *peer) bool { return r.inStep(p) && !r.suspects.BackedOff(p.name) }
 
 // watch has chooseSources look at the stream until no neighbour is ahead.
 func (r *Relay) watch(s *stream, now time.Time) {
@@ -120,7 +122,7 @@ func (r *Relay) survey(s *stream) (most clock.Seq, holders int, anyAhead bool) {
 	for _, t := range s.ties {
 		if t.has > s.have {
 			anyAhead = true
-			if r.inStep(t.peer) {
+			if r.mayAsk(t.peer) {
 				most, holders = max(most, t.has), holders+1
 			}
 		}

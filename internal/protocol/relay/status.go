@@ -130,7 +130,7 @@ func (r *Relay) updateCaughtUp(now time.Time) {
 func (r *Relay) farBehind(now time.Time) bool {
 	return slices.ContainsFunc(r.behind, func(s *stream) bool {
 		following := s.source != nil && !s.fetching && len(s.parked) == 0
-		return s.have < s.wanted && (!following && s.wanted-s.have > r.cfg.SmallGap || now.Sub(s.wantedAt) > maxSteadyLag)
+		return s.have < s.wanted && (!following && s.wanted-s.have > r.cfg.SmallGap || now.Sub(s.wantedAt) > maxSteadyLag) && r.trustedAhead(s)
 	})
 }
 
@@ -157,6 +157,9 @@ func (r *Relay) hasFirstClocks(now time.Time) bool {
 		case !r.inStep(p):
 		case p.clockEpoch == r.epoch.Number:
 			if slices.ContainsFunc(p.theirNames, func(t *tie) bool { return t.hadFirst > t.stream.have }) {
+				if r.suspects.Suspected(p.name) {
+					continue
+				}
 				return false
 			}
 			heard = true
@@ -165,4 +168,13 @@ func (r *Relay) hasFirstClocks(now time.Time) bool {
 		}
 	}
 	return heard
+}
+
+// Alarms names the depots that have lately sent changes which could not be read.
+func (r *Relay) Alarms() []string { return r.suspects.Alarms() }
+
+// trustedAhead reports whether a neighbour that is not a suspect has more of the stream.
+// What only suspects hold may never come, so it must not keep this node stale.
+func (r *Relay) trustedAhead(s *stream) bool {
+	return slices.ContainsFunc(s.ties, func(t *tie) bool { return r.offers(t) && !r.suspects.Suspected(t.peer.name) })
 }

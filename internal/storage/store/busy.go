@@ -1,5 +1,7 @@
 package store
 
+import "fmt"
+
 // While one memtable waits for the disk and the next fills up, taking more would let
 // memory grow without bound. So the store becomes busy: for runs first, then for
 // peers' live changes, and for its clients only if they are part of the cause.
@@ -7,6 +9,17 @@ package store
 // BusyForRuns asks the caller to hold back large spans. They can wait, and runs that
 // piled up in one memtable would be passed on as one, which would grow at each hop.
 func (s *Store) BusyForRuns() bool { return s.overlay.Full() && s.awaitsDisk() }
+
+// RoomForPeers fails once the disk is so full that what is left belongs to
+// clients' writes. Peers' changes may use half of the reserve, so that a
+// snapshot which has used all the rest does not stop live sync as well.
+func (s *Store) RoomForPeers() error {
+	space, err := s.cfg.FS.Space()
+	if err == nil && space.FreeBytes < space.ReserveBytes()/2 {
+		return fmt.Errorf("%w: the disk is nearly full, and the rest is kept for clients' writes", ErrBusy)
+	}
+	return nil
+}
 
 // busyForPeers leaves live changes half a memtable more.
 func (s *Store) busyForPeers() bool {

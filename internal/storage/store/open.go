@@ -41,7 +41,7 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.shelf, err = snapshot.OpenShelf(cfg.FS, snapshotDir, cfg.Snapshot); err != nil {
+	if s.shelf, err = snapshot.OpenShelf(vfs.SparingReserve(cfg.FS), snapshotDir, cfg.Snapshot); err != nil {
 		return nil, err
 	}
 	var found overlay.Recovered

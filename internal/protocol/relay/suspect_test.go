@@ -1,0 +1,49 @@
+package relay
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/lab/simnet"
+)
+
+func TestADepotWhoseRunsAreBadIsNamedAndBackedOff(t *testing.T) {
+	const size, runBytes = 12, 200_000
+	s := newSwarm(t, 1, size, simnet.LEO, Config{})
+	faulty, honest := s.nodes[0], s.nodes[1:]
+	s.rings(2, honest)
+	s.load(honest, 5)
+	s.Run(3 * time.Second)
+	s.seed(s.nodes[:1], runBytes, false)
+	s.Alter = func(from, _ *simnet.Node, f host.Frame) host.Frame {
+		if from == faulty.Node && f.Body[0] == frameChunk {
+			f.Body = slices.Clone(f.Body)
+			clear(f.Body[40:])
+		}
+		return f
+	}
+	for _, n := range honest[:3] {
+		faulty.join(n)
+	}
+	s.Run(5 * time.Second)
+	anyStale := func() bool { return slices.ContainsFunc(honest, func(n *node) bool { return !n.CaughtUp() }) }
+	if s.RunUntil(anyStale, time.Minute) {
+		t.Fatalf("an honest depot is stale at %v", s.Elapsed())
+	}
+
+	for i, n := range honest {
+		alarms := n.Alarms()
+		named := len(alarms) == 1 && strings.Contains(alarms[0], "depot "+faulty.Name+" ")
+		if isNeighbour := i < 3; isNeighbour && !named || !isNeighbour && len(alarms) > 0 {
+			t.Errorf("%s has the alarms %q", n.Name, alarms)
+		}
+		if got := n.Stats().RunBytesIn; got > 10*runBytes {
+			t.Errorf("%s fetched the bad run %d times", n.Name, got/runBytes)
+		}
+	}
+	s.Alter = func(_, _ *simnet.Node, f host.Frame) host.Frame { return f }
+	s.await(honest, 40*time.Second)
+}
