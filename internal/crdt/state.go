@@ -183,6 +183,12 @@ func (s *State) split(cells []int, p Path) (at, beneath []int) {
 // Exists reports whether there is a document to show.
 func (s *State) Exists() bool { return len(s.roots) > 0 }
 
+// Gone reports that there is no document, and that there will be none until another
+// entry for this key arrives or the epoch changes. Scans skip such keys unread.
+func (s *State) Gone() bool {
+	return !slices.ContainsFunc(s.lives, func(l life) bool { return l.fate == standing || l.fate == orphaned || l.early })
+}
+
 // Unsettled reports whether the document has conflicts, or a life that has
 // ended but cannot be forgotten yet. Snapshots flag such documents, so that
 // listing them, and tidying them at a later fold, reads little else.

@@ -28,13 +28,17 @@ type Front struct {
 	fresh *Freshness
 	hub   *watch.Hub
 
+	// pages admits reads of one page, and surveys those that may pass all of the overlay.
+	// They are apart so that a digest, which takes seconds, holds up no page.
+	pages, surveys *lane
+
 	// amending lets each change to the roster see the one before it.
 	amending sync.Mutex
 }
 
 // New returns the front of a store. The caller keeps fresh and hub up to date.
 func New(s *store.Store, fresh *Freshness, hub *watch.Hub) *Front {
-	return &Front{store: s, fresh: fresh, hub: hub}
+	return &Front{store: s, fresh: fresh, hub: hub, pages: newLane(pageSlots(), maxWaitingPages), surveys: newLane(1, maxWaitingSurveys)}
 }
 
 // Watch returns the hub that changes are published to.

@@ -18,7 +18,7 @@ func (f *Front) Quarantine(ctx context.Context, q api.Query) (page api.Quarantin
 	if q.Reason != "" || q.Node != "" {
 		examine = api.MaxPageLimit // a filter may pass over most of them
 	}
-	about, err := f.read(func(v *view.View) (err error) {
+	about, err := f.readIn(ctx, f.surveys, func(v *view.View) (err error) {
 		page, err = v.Quarantine(ctx, q.Prefix, after, examine)
 		return err
 	})

@@ -23,6 +23,17 @@ func (f *Front) read(query func(*view.View) error) (api.View, error) {
 	return about, Problem(query(v))
 }
 
+// readIn is read, for a query that must wait its turn. It takes the view only
+// then, so that queries which wait keep no old memtable or snapshot alive.
+func (f *Front) readIn(ctx context.Context, l *lane, query func(*view.View) error) (api.View, error) {
+	leave, err := l.enter(ctx)
+	if err != nil {
+		return api.View{}, err
+	}
+	defer leave()
+	return f.read(query)
+}
+
 // Get returns a document. With not_found, the result still lists the key's quarantine.
 func (f *Front) Get(_ context.Context, key string) (doc api.Doc, about api.View, err error) {
 	if err := store.CheckKey(key); err != nil {
@@ -67,7 +78,7 @@ func (f *Front) Conflicts(ctx context.Context, q api.Query) (api.Page, error) {
 }
 
 func (f *Front) page(ctx context.Context, q api.Query, list func(*view.View, context.Context, api.Query) (api.Page, error)) (page api.Page, err error) {
-	about, err := f.read(func(v *view.View) (err error) {
+	about, err := f.readIn(ctx, f.pages, func(v *view.View) (err error) {
 		page, err = list(v, ctx, q)
 		return err
 	})
@@ -78,7 +89,7 @@ func (f *Front) page(ctx context.Context, q api.Query, list func(*view.View, con
 // Digest sums the node's content.
 func (f *Front) Digest(ctx context.Context) (api.Digest, error) {
 	var sum crdt.Digest
-	about, err := f.read(func(v *view.View) (err error) {
+	about, err := f.readIn(ctx, f.surveys, func(v *view.View) (err error) {
 		sum, err = v.Digest(ctx)
 		return err
 	})
@@ -87,7 +98,7 @@ func (f *Front) Digest(ctx context.Context) (api.Digest, error) {
 
 // Census counts what waits for an operator. It costs as much as a digest.
 func (f *Front) Census(ctx context.Context) (census view.Census, err error) {
-	_, err = f.read(func(v *view.View) (err error) {
+	_, err = f.readIn(ctx, f.surveys, func(v *view.View) (err error) {
 		census, err = v.Census(ctx)
 		return err
 	})

@@ -108,6 +108,7 @@ func (o *Overlay) settled() position {
 func (o *Overlay) apply(spans []crdt.Span, rows []row) (err error) {
 	o.mu.Lock()
 	mem, before, began, settled := o.active, o.clock, o.limit, o.settled()
+	dead := o.dead
 	o.underway = append(o.underway, began)
 	o.mu.Unlock()
 
@@ -146,8 +147,15 @@ func (o *Overlay) apply(spans []crdt.Span, rows []row) (err error) {
 	limit := mem.arena.end()
 	mem.mu.Unlock()
 
+	for some := range slices.Chunk(rows, rowsPerLock) {
+		dead.revive(some)
+	}
+
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.dead != dead { // a swap has come meanwhile
+		o.dead.revive(rows)
+	}
 	o.rank.applies++
 	i := slices.Index(o.underway, began)
 	o.clock, o.limit, o.underway = o.clock.raise(reached), max(o.limit, limit), slices.Delete(o.underway, i, i+1)

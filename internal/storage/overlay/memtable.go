@@ -140,8 +140,12 @@ func (m *memtable) get(j *joiner, key string, w window) []crdt.Entry {
 	return j.chain(&arena, head, w)
 }
 
-// keysPerBatch is how many chains a cursor looks up, and warms, at once.
-const keysPerBatch = 256
+// A cursor looks up, and warms, a batch of chains at once. Batches start small
+// and double, so that a short page does not pay for a long one.
+const (
+	firstBatchKeys = 8
+	keysPerBatch   = 256
+)
 
 // memCursor is a [cursor] over a memtable, which may still be growing.
 type memCursor struct {
@@ -181,8 +185,9 @@ func (c *memCursor) advance() (string, bool, error) {
 }
 
 func (c *memCursor) refill() {
+	size := min(max(2*len(c.batch), firstBatchKeys), keysPerBatch)
 	c.batch, c.next = c.batch[:0], 0
-	for len(c.batch) < keysPerBatch && !c.keys.done() {
+	for len(c.batch) < size && !c.keys.done() {
 		c.batch = append(c.batch, keyHead{listedKey: c.keys.next()})
 	}
 	c.mem.mu.RLock()

@@ -107,6 +107,7 @@ type Overlay struct {
 	clock    frontier // Invariant: its cut is the version's
 	rank     rank
 	pins     int
+	dead     *deadRanges // replaced whenever rank.swaps rises
 }
 
 // View returns the present state, in constant time. The caller must close it.
@@ -114,7 +115,10 @@ func (o *Overlay) View() *View {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.version.refs.Add(1)
-	return &View{version: o.version, active: o.active, limit: o.limit, settled: o.settled(), clock: o.clock, rank: o.rank, opts: &o.opts}
+	return &View{
+		overlay: o, version: o.version, active: o.active, limit: o.limit, settled: o.settled(),
+		clock: o.clock, rank: o.rank, dead: o.dead,
+	}
 }
 
 // Advance adopts a later cut. The clock rises to include it, and later views
@@ -125,6 +129,7 @@ func (o *Overlay) Advance(cut clock.Vector) {
 	defer o.mu.Unlock()
 	o.clock = o.clock.advance(cut)
 	o.rank.swaps++
+	o.dead = new(deadRanges)
 	o.active.advance(o.clock.cut)
 	o.install(o.version.layers)
 }
@@ -277,6 +282,7 @@ func Open(fs vfs.FS, dir string, cut clock.Vector, opts Options) (*Overlay, Reco
 // restart sets the clock to what the tables hold, with an empty memtable.
 func (o *Overlay) restart() {
 	o.rank.swaps++
+	o.dead = new(deadRanges)
 	o.clock = frontier{}.advance(o.version.cut).raise(reach(o.version.layers).Dots())
 	o.active, o.limit = newMemtable(o.clock, o.opts.ChainRows), 0
 }

@@ -48,6 +48,17 @@ const workPerCheck = 4096
 // and marks in it are for keeps. An error is the last thing that it yields.
 func scan(ctx context.Context, excerpts []excerpt, from string) iter.Seq2[crdt.Doc, error] {
 	return func(yield func(crdt.Doc, error) bool) {
+		for doc, err := range scanKeys(ctx, excerpts, from) {
+			if (err != nil || len(doc.Entries) > 0) && !yield(doc, err) {
+				return
+			}
+		}
+	}
+}
+
+// scanKeys is a scan that leaves out no key of the excerpts.
+func scanKeys(ctx context.Context, excerpts []excerpt, from string) iter.Seq2[crdt.Doc, error] {
+	return func(yield func(crdt.Doc, error) bool) {
 		s := scanner{ctx: ctx, work: workPerCheck}
 		for _, excerpt := range excerpts {
 			s.heads = append(s.heads, head{cursor: excerpt.cursor(from), spent: true})
@@ -57,7 +68,7 @@ func scan(ctx context.Context, excerpts []excerpt, from string) iter.Seq2[crdt.D
 			if err != nil {
 				yield(crdt.Doc{}, err)
 			}
-			if !ok || len(doc.Entries) > 0 && !yield(doc, nil) {
+			if !ok || !yield(doc, nil) {
 				return
 			}
 		}

@@ -18,6 +18,7 @@ import (
 //
 // Any read that meets damage returns an error wrapping vfs.ErrDamaged.
 type View struct {
+	overlay *Overlay
 	version *version
 	active  *memtable
 	limit   position
@@ -25,7 +26,7 @@ type View struct {
 	settled position
 	clock   frontier
 	rank    rank
-	opts    *Options
+	dead    *deadRanges
 	closed  atomic.Bool
 }
 
@@ -111,6 +112,15 @@ func (v *View) Docs(ctx context.Context, from string) iter.Seq2[crdt.Doc, error]
 	return scan(ctx, slices.Collect(v.excerpts), from)
 }
 
+// Keys is like Docs, but also yields the keys whose entries the cut covers, with
+// none. A caller that must bound its work can then count every key that is passed.
+func (v *View) Keys(ctx context.Context, from string) iter.Seq2[crdt.Doc, error] {
+	if v.version.err != nil {
+		return v.Docs(ctx, from)
+	}
+	return scanKeys(ctx, slices.Collect(v.excerpts), from)
+}
+
 // Upto is like Docs, but with exactly the changes that lie beyond the view's
 // cut and within the given one. It fails with ErrBehind if some have yet to
 // arrive, and with ErrInexact if some have been joined with later ones: in a
@@ -178,7 +188,7 @@ func (v *View) Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error)
 			wanted[d.Writer], writers = i, append(writers, d.Writer)
 		}
 	}
-	wanted = firstPieces(v.layers(), wanted, v.opts.PieceBytes)
+	wanted = firstPieces(v.layers(), wanted, v.overlay.opts.PieceBytes)
 	excerpts, err := v.exactly(wanted) // never inexact: the intervals end with layers
 	if err != nil || len(wanted) == 0 {
 		return nil, err
@@ -199,7 +209,7 @@ func (v *View) Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error)
 			*b = crdt.AppendRow(*b, doc.Key, &doc.Entries[i])
 			total += cap(*b)
 		}
-		for total > v.opts.RunBytes && len(writers) > 1 {
+		for total > v.overlay.opts.RunBytes && len(writers) > 1 {
 			last := writers[len(writers)-1]
 			writers, total = writers[:len(writers)-1], total-cap(*rows[last])
 			delete(rows, last)

@@ -12,10 +12,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
-// maxPageBytes ends a page early, so that a thousand large documents cannot
-// take a gigabyte of memory.
-const maxPageBytes = 16 << 20
-
 // FormatVersion is how clients see [crdt.State.Version].
 func FormatVersion(version uint64) string { return fmt.Sprintf("%016x", version) }
 
@@ -72,58 +68,6 @@ func (v *View) committed(r *record) *crdt.State {
 }
 
 func timeOf(ms int64) time.Time { return time.UnixMilli(ms).UTC() }
-
-// Scan returns a page of the clients' documents.
-func (v *View) Scan(ctx context.Context, q api.Query) (api.Page, error) {
-	return v.page(ctx, q, crdt.SystemPrefix, everything, (*crdt.State).Exists)
-}
-
-// Conflicts returns a page of the documents that have conflicts.
-func (v *View) Conflicts(ctx context.Context, q api.Query) (api.Page, error) {
-	return v.page(ctx, q, crdt.SystemPrefix, alsoUnsettled, (*crdt.State).HasConflicts)
-}
-
-// ScanSystem is Scan for a prefix among the swarm's own documents.
-func (v *View) ScanSystem(ctx context.Context, q api.Query) (api.Page, error) {
-	return v.page(ctx, q, q.Prefix+"\xff", everything, (*crdt.State).Exists)
-}
-
-func (v *View) page(ctx context.Context, q api.Query, end string, reach reach, wanted func(*crdt.State) bool) (api.Page, error) {
-	var page api.Page
-	from, size := q.Prefix, 0
-	if q.After >= from && q.After != "" {
-		from = q.After + "\x00"
-	}
-	for r, err := range v.walk(ctx, from, reach) {
-		if err != nil {
-			return page, err
-		}
-		if r.key >= end || !strings.HasPrefix(r.key, q.Prefix) {
-			break
-		}
-		if !wanted(crdt.Resolve(r.entries(), v.Overlay)) {
-			continue
-		}
-		if n := len(page.Docs); n == q.Limit || size >= maxPageBytes {
-			page.Next = &page.Docs[n-1].Key
-			break
-		}
-		if err := r.loadFar(); err != nil {
-			return page, err
-		}
-		doc, err := v.present(r, crdt.Resolve(r.entries(), v.Overlay))
-		if err != nil {
-			return page, err
-		}
-		page.Docs, size = append(page.Docs, doc), size+len(doc.Doc)
-		for _, conflicts := range doc.Conflicts {
-			for _, c := range conflicts {
-				size += len(c.Value)
-			}
-		}
-	}
-	return page, nil
-}
 
 // Digest sums the view's content. It reads only what the overlay touches.
 func (v *View) Digest(ctx context.Context) (crdt.Digest, error) {

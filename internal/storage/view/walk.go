@@ -53,7 +53,7 @@ func (v *View) walk(ctx context.Context, from string, next reach) iter.Seq2[*rec
 	return func(yield func(*record, error) bool) {
 		c := v.Snapshot.Cursor()
 		r := record{load: c.Load}
-		for doc, err := range v.widen(v.Overlay.Docs(ctx, from), from, next) {
+		for doc, err := range v.widen(v.Overlay.Keys(ctx, from), from, next) {
 			r.key, r.changes, r.folded = doc.Key, doc.Entries, nil
 			if err == nil {
 				if c.Seek(doc.Key) && c.Key() == doc.Key {

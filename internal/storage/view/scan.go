@@ -1,0 +1,188 @@
+package view
+
+import (
+	"context"
+	"iter"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+)
+
+// A page ends early at either of these, and its Next says where to go on.
+const (
+	// maxPageBytes keeps a thousand large documents from taking a gigabyte of memory.
+	maxPageBytes = 16 << 20
+	// maxPassedKeys bounds the keys that a page looks at and does not list.
+	// They take one or two microseconds each.
+	maxPassedKeys = 50_000
+)
+
+// Scan returns a page of the clients' documents.
+func (v *View) Scan(ctx context.Context, q api.Query) (api.Page, error) {
+	from, end := bounds(q, crdt.SystemPrefix)
+	return v.page(v.walkLiving(ctx, from, end), q.Limit, (*crdt.State).Exists)
+}
+
+// Conflicts returns a page of the documents that have conflicts.
+func (v *View) Conflicts(ctx context.Context, q api.Query) (api.Page, error) {
+	from, end := bounds(q, crdt.SystemPrefix)
+	return v.page(v.walkResolved(ctx, from, end, alsoUnsettled), q.Limit, (*crdt.State).HasConflicts)
+}
+
+// ScanSystem is Scan for a prefix among the swarm's own documents.
+func (v *View) ScanSystem(ctx context.Context, q api.Query) (api.Page, error) {
+	from, end := bounds(q, q.Prefix+"\xff")
+	return v.page(v.walkLiving(ctx, from, end), q.Limit, (*crdt.State).Exists)
+}
+
+// bounds returns the keys [from, end) that a query covers, up to limit. Keys are
+// UTF-8 after any prefix, so none goes on with the byte 0xff.
+func bounds(q api.Query, limit string) (from, end string) {
+	from = q.Prefix
+	if q.After != "" {
+		from = max(from, q.After+"\x00")
+	}
+	return from, min(limit, q.Prefix+"\xff")
+}
+
+// resolved is a record and what it means. Its long values may not be loaded.
+type resolved struct {
+	*record
+	state *crdt.State
+}
+
+// page lists up to limit of the documents that are wanted.
+func (v *View) page(docs iter.Seq2[resolved, error], limit int, wanted func(*crdt.State) bool) (api.Page, error) {
+	var page api.Page
+	var bytes, passed int
+	for r, err := range docs {
+		if err != nil {
+			return page, err
+		}
+		if !wanted(r.state) {
+			passed++
+			if passed == maxPassedKeys {
+				page.Next = new(strings.Clone(r.key))
+				break
+			}
+			continue
+		}
+		if n := len(page.Docs); n == limit || bytes >= maxPageBytes {
+			page.Next = &page.Docs[n-1].Key
+			break
+		}
+		if err := r.loadFar(); err != nil {
+			return page, err
+		}
+		doc, err := v.present(r.record, r.state.Resolve(r.entries(), v.Overlay))
+		if err != nil {
+			return page, err
+		}
+		page.Docs = append(page.Docs, doc)
+		bytes += sizeOf(&doc)
+	}
+	return page, nil
+}
+
+func sizeOf(doc *api.Doc) int {
+	bytes := len(doc.Doc)
+	for _, conflicts := range doc.Conflicts {
+		for _, c := range conflicts {
+			bytes += len(c.Value)
+		}
+	}
+	return bytes
+}
+
+// walkResolved visits the records in [from, end). Each is valid until the next.
+func (v *View) walkResolved(ctx context.Context, from, end string, next reach) iter.Seq2[resolved, error] {
+	return func(yield func(resolved, error) bool) {
+		state := states.Get().(*crdt.State)
+		defer states.Put(state)
+		for r, err := range v.walk(ctx, from, next) {
+			if err != nil {
+				yield(resolved{}, err)
+				return
+			}
+			if r.key >= end || !yield(resolved{r, state.Resolve(r.entries(), v.Overlay)}, nil) {
+				return
+			}
+		}
+	}
+}
+
+// walkLiving visits every record in [from, end) that has a document, and as few
+// others as it can. It jumps over the overlay's dead ranges, and reports new ones.
+func (v *View) walkLiving(ctx context.Context, from, end string) iter.Seq2[resolved, error] {
+	return func(yield func(resolved, error) bool) {
+		run := deadRun{overlay: v.Overlay, from: from} // so that it touches what the last page noted
+		defer run.end()
+		for jumped := true; jumped && from < end; {
+			jumped = false
+			for r, err := range v.walkResolved(ctx, from, end, everything) {
+				if err == nil && r.state.Gone() {
+					from, jumped = run.pass(r.key)
+				} else {
+					run.end()
+				}
+				if !yield(r, err) {
+					return
+				}
+				if jumped {
+					break
+				}
+			}
+		}
+	}
+}
+
+const (
+	// jumpKeys is about how many dead keys cost as much to pass as one jump does.
+	jumpKeys = 16
+	// reportKeys is the most that are reported at once. See [overlay.View.NoteDead].
+	reportKeys = 4096
+)
+
+// deadRun is the dead keys that a walk has passed since the last living one.
+type deadRun struct {
+	overlay  *overlay.View
+	from, to string // those that are not reported yet; empty before the first
+	keys     int    // how many those are
+	long     bool   // the run has reached jumpKeys, and so is worth reporting
+}
+
+// pass adds a dead key, and says whether the walk should jump from there.
+func (d *deadRun) pass(key string) (target string, jump bool) {
+	if d.from == "" {
+		d.from = key
+	}
+	d.to = key + "\x00"
+	d.keys++
+	if d.keys%jumpKeys != 0 {
+		return "", false
+	}
+	d.long = true
+	target, jump = d.overlay.DeadUntil(key)
+	if jump {
+		d.report()
+		d.from, d.to = target, target
+	} else if d.keys == reportKeys {
+		d.report()
+	}
+	return target, jump
+}
+
+func (d *deadRun) report() {
+	d.overlay.NoteDead(d.from, d.to, d.keys)
+	d.from, d.keys = d.to, 0
+}
+
+// end is for when the walk meets a living key, or stops.
+func (d *deadRun) end() {
+	if d.long && d.keys > 0 {
+		d.report()
+	}
+	*d = deadRun{overlay: d.overlay}
+}
