@@ -56,6 +56,8 @@ type Compaction struct {
 	Promised int `json:"promised"`
 	Accepted int `json:"accepted"`
 	Unsure   int `json:"unsure"` // voters that restarted since the epoch named them
+	// Stalled says that an epoch is wanted and is not coming. An alarm says why.
+	Stalled bool `json:"stalled"`
 }
 
 // Member is a depot on the swarm's roster, as one node last heard of it.

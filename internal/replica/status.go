@@ -5,12 +5,10 @@ import (
 	"maps"
 	"slices"
 	"sort"
-	"strings"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/protocol/compact"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -39,9 +37,9 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	}
 	health := r.store.Health()
 	s.Alarms = slices.Concat(health.Alarms, r.mesh.Alarms(), vote.Alarms, slices.Sorted(maps.Values(r.epochs.rejected)))
-	if vote.Phase == compact.Idle && len(vote.Unsure) > 0 && vote.Promised < vote.Needed && 2*vote.Promised > vote.Voters {
-		s.Alarms = append(s.Alarms, fmt.Sprintf("the last compaction had a majority, but needed more because these voters have restarted: %s. "+
-			"If the missing voters are gone or wiped, and those disks are genuine, run: tideline members vouch NAME", strings.Join(vote.Unsure, ", ")))
+	if vote.Stall != "" && r.newest() == r.epoch { // a node that is behind knows nothing of the swarm's present vote
+		s.Compaction.Stalled = true
+		s.Alarms = append(s.Alarms, vote.Stall)
 	}
 	s.Alarms = append(s.Alarms, r.relay.Alarms()...)
 	if r.store.RoomForPeers() != nil {

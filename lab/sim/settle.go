@@ -155,6 +155,11 @@ func (s *swarm) compactAtLast() {
 		return
 	}
 	s.await("promise 5: the swarm did not stay converged", s.converged)
+	if number := s.model.newest().Number; s.lacksQuorum(number) {
+		s.awaitEach(settleWithin, "compaction has no quorum, and a depot does not say so", func(d *depot) bool {
+			return d.replica.Status(false).Compaction.Stalled || d.disk.epoch > number
+		})
+	}
 	s.vouchAndCompact(operator)
 }
 

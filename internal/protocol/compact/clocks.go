@@ -13,13 +13,8 @@ import (
 // node that hears of a new round reads its clock, the readings spread with the
 // promises, and the proposer takes their median.
 
-const (
-	// maxReadings is how many readings are kept. Up to four of them may be wrong.
-	maxReadings = 9
-	// clocksAgreeWithin is how far apart two readings of sound clocks may be. It
-	// allows for the time that word of a ballot takes to spread.
-	clocksAgreeWithin = 30 * time.Second
-)
+// maxReadings is how many readings are kept. Up to four of them may be wrong.
+const maxReadings = 9
 
 // reading is what one node's clock showed when the node first heard of a round.
 type reading struct {
@@ -100,8 +95,8 @@ func (c *Compact) readClock() {
 // awaitsClocks reports whether the proposer should wait for more readings. It stops
 // waiting when no more are coming, as in a swarm of two.
 func (c *Compact) awaitsClocks(now time.Time) bool {
-	return !c.clocks.conclusive() && !c.alone() && now.Sub(c.activeAt) < c.witnessWait()
+	return !c.clocks.conclusive() && !c.alone() && c.silence(now) < c.witnessTimeout()
 }
 
 // alone reports that no neighbour is on this node's epoch.
-func (c *Compact) alone() bool { return !slices.ContainsFunc(c.links, c.inTerm) }
+func (c *Compact) alone() bool { return !slices.ContainsFunc(c.links, c.onSameEpoch) }

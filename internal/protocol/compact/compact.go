@@ -1,27 +1,33 @@
-// Package compact takes the swarm from one epoch to the next. It drives the
-// vote of package agree over the links between neighbours, and has the store
-// build whatever is voted on.
+// Package compact takes the swarm from one epoch to the next. It runs the vote of
+// package paxos over the links between neighbours, and has the store build the
+// snapshot that is being voted on.
 //
-// Safety is all in agree, and in saving each vote before anyone hears of it.
-// Everything else here decides only when to act, and may guess wrong at no cost
-// but time:
+// This is log compaction with an agreed snapshot point, much like the checkpoints of
+// PBFT (Castro and Liskov, 1999): every replica builds the snapshot for itself, and
+// they compare hashes. Ours differs in having no leader and no single log. Any node
+// may propose, and the snapshot point is a version vector, called the cut.
 //
-//   - ballots.go: who opens a ballot and when; how others finish a stalled one
+// Safety lies wholly in package paxos, and in saving each vote before anyone hears of
+// it. Everything else here decides only when to act. A wrong guess costs time, and
+// nothing more.
+//
+//   - ballots.go: who opens a ballot and when, and how others finish a stalled one
 //   - clocks.go: the epoch's agreed time
-//   - fold.go: building the candidate, and checking it against other nodes'
+//   - fold.go: building the candidate, and checking it against other nodes' folds
 //   - vote.go: the vote on disk
-//   - commit.go: waiting for stragglers; answering requests
+//   - commit.go: announcing the decision, once the slower voters have caught up
+//   - requests.go: operators' requests to compact now
 //   - gossip.go: telling each neighbour what it lacks
-//   - timing.go: every wait, scaled to the delay of the links
+//   - status.go: what operators are told
+//   - tuning.go: every timer, scaled to the delay of the links
 //
 // Every method runs on the loop. The caller must call [Compact.SetEpoch] in the
-// same turn as it announces an epoch to its neighbours, and must keep every
-// snapshot that [Compact.Needs].
+// same turn of the loop as it announces an epoch to its neighbours, and must keep
+// every snapshot that [Compact.Needs].
 package compact
 
 import (
 	"cmp"
-	"errors"
 	"log/slog"
 	"time"
 
@@ -32,14 +38,10 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
 )
 
-// ErrNoQuorum means that too few voters answered. Writes are unaffected, and
-// the epoch may still be committed later.
-var ErrNoQuorum = errors.New("no quorum of voters")
-
 // Standing is what a node knows about its own disk.
 type Standing = paxos.Standing
 
-// The standings, as package agree explains them.
+// The standings, as package paxos explains them.
 const (
 	Normal  = paxos.Normal
 	Abstain = paxos.Abstain
@@ -52,13 +54,14 @@ type Store interface {
 	Clock() clock.Vector
 	// CatchingUp reports that neighbours are bringing the node a backlog.
 	CatchingUp() bool
-	// NextVoters lists the members, in order of name.
+	// NextVoters lists the members that should vote, in order of name.
 	NextVoters() []epoch.Voter
 	// NextFormat is the newest snapshot format that every member can build.
 	NextFormat() epoch.Format
 	// Holds reports whether the snapshot is verified and durable here.
 	Holds(epoch.ID) bool
-	// Pin keeps history from now on fit to be cut at any point.
+	// Pin keeps the changes that arrive from now on apart from one another, so
+	// that a cut can still be made between any two of them.
 	Pin() (release func())
 	// Fold builds the current epoch's successor, durably, and always calls done.
 	// It is called only once Clock includes the cut.
@@ -85,42 +88,56 @@ type Compact struct {
 	log   *slog.Logger
 	store Store
 
-	*term // nil while the node has no epoch
+	*instance // nil while the node has no epoch
 
 	disk       voteFile
 	standing   Standing
-	readySince time.Time // zero while not ready
-	links      []*link   // in order of arrival
-	roundTrip  time.Duration
-	lastRound  uint64 // never opened again, even if the node returns to an epoch
-	requests   []*request
-	folding    *draft // at most one fold runs, and it may outlive its term
-	unpin      func()
-	mismatch   string // an alarm that lasts until a later fold agrees
+	readySince time.Time     // zero while not ready: see [Compact.SetReady]
+	links      []*link       // in order of arrival
+	roundTrip  time.Duration // the median over the links
+	// lastRound is the last that this writer opened. Invariant: it never opens one
+	// twice, even if the node returns to an epoch.
+	lastRound uint64
+	requests  []*request
+	// folding is the draft being folded. At most one fold runs at a time, and it
+	// may outlive the instance that started it.
+	folding *draft
+	// unpin releases the store's pin. It is not nil exactly while a vote is active.
+	unpin         func()
+	mismatchAlarm string // lasts until a later fold agrees with the others
 }
 
-// term is everything that ends with the current epoch.
-type term struct {
-	parent  epoch.ID
-	cut     clock.Vector
-	voters  []epoch.Voter
-	time    int64 // the parent's agreed time
-	node    *paxos.Node
-	turn    int // how many slots this node lets others go first
-	began   time.Time
-	hurried time.Time
-	// lateness is how long after began the latest neighbour reached this epoch.
+// instance is one run of Paxos: the vote on one epoch's successor. It holds all
+// that ends when the node moves to another epoch.
+type instance struct {
+	parent epoch.ID
+	cut    clock.Vector  // the parent's
+	time   int64         // the parent's agreed time
+	voters []epoch.Voter // as the parent names them
+	node   *paxos.Node
+
+	// These decide when the timer opens a ballot.
+	turn      int       // how many slots this node lets others go first
+	began     time.Time // when this node reached the parent
+	hurriedAt time.Time // zero unless [Compact.Hurry] was called
+	// lateness is how long after began the latest neighbour reached the parent.
 	lateness time.Duration
 
-	seen     paxos.News // as of the last call to notice
-	pulse    uint64     // raised by any node at work on the ballot
-	pulsedAt time.Time
-	activeAt time.Time // of the last news of any kind
-	jitter   float64   // in [0, 1), drawn afresh for each ballot
-	leading  bool      // this node opened a ballot and has not given up on it
+	// These follow the highest ballot.
+	seen     paxos.Gossip // as of the last call to observe
+	activeAt time.Time    // when anything was last learned about the vote
+	jitter   float64      // in [0, 1), drawn afresh for each ballot
+	leading  bool         // this node opened a ballot, and has not given up on it
+	clocks   clockSample
+	// progress is a counter that any node raises while the ballot is waiting for its
+	// work. It tells a slow fold from a dead proposer.
+	progress   uint64
+	progressAt time.Time
+	// lastIdle is the vote as it stood when nobody was last working on it. Unless it
+	// is empty or has a quorum, it shows why the last attempt failed.
+	lastIdle paxos.Gossip
 
-	clocks clockSample
-
+	// These concern the candidate snapshot.
 	drafts   []*draft // oldest first
 	current  *draft   // the latest to be drafted, until the vote goes idle
 	fetch    fetch
@@ -129,11 +146,7 @@ type term struct {
 	unsent bool // some neighbour may lack something
 	sentAt time.Time
 
-	decidedAt    time.Time
-	accepts      int // the most that the decision has been seen to have
-	lastAcceptAt time.Time
-	committed    bool
-	forked       bool
+	decision decision
 }
 
 // New reads the node's vote from fs. Nothing happens until [Compact.SetEpoch].
@@ -148,24 +161,26 @@ func New(h host.Host, cfg Config, fs vfs.FS, s Store) (*Compact, error) {
 // SetEpoch starts on the successor of id, which was built to the given plan, and
 // drops all work on any other.
 func (c *Compact) SetEpoch(id epoch.ID, plan epoch.Plan) {
-	if c.term != nil && c.parent == id {
+	if c.instance != nil && c.parent == id {
 		return
 	}
 	c.releasePin()
 	for _, l := range c.links {
-		l.told = told{}
+		l.known = known{}
 	}
 	if id.Number == 0 {
-		c.term = nil
+		c.instance = nil
 		return
 	}
-	voters := plan.Voters
-	cfg := paxos.Config{Parent: id, Voters: voters, Slack: paxos.Slack(len(voters)), Name: c.cfg.Name, Writer: c.cfg.Writer}
-	c.term = &term{
-		parent: id, cut: plan.Cut.Clone(), voters: voters, time: plan.Time,
-		node:  paxos.New(cfg, c.disk.record),
-		turn:  turn(id, voters, c.cfg.Name),
-		began: c.host.Now(),
+	cfg := paxos.Config{Parent: id, Voters: plan.Voters, Slack: paxos.Slack(len(plan.Voters)), Name: c.cfg.Name, Writer: c.cfg.Writer}
+	c.instance = &instance{
+		parent: id,
+		cut:    plan.Cut.Clone(),
+		time:   plan.Time,
+		voters: plan.Voters,
+		node:   paxos.New(cfg, c.disk.record),
+		turn:   turn(id, plan.Voters, c.cfg.Name),
+		began:  c.host.Now(),
 	}
 	c.resumeVote()
 	c.answerRequests()
@@ -174,7 +189,7 @@ func (c *Compact) SetEpoch(id epoch.ID, plan epoch.Plan) {
 // SetStanding says how far this node's disk can be trusted. It starts Normal.
 func (c *Compact) SetStanding(s Standing) {
 	c.standing = s
-	if c.term != nil {
+	if c.instance != nil {
 		c.applyStanding()
 	}
 }
@@ -189,87 +204,110 @@ func (c *Compact) SetReady(ready bool) {
 	}
 }
 
-// Hurry brings this epoch's timer forward to now, if there is a timer.
+// Hurry brings this epoch's timer forward to now. It does nothing on a node that
+// compacts only on request.
 func (c *Compact) Hurry() {
-	if c.term != nil && c.hurried.IsZero() {
-		c.hurried = c.host.Now()
+	if c.instance != nil && c.hurriedAt.IsZero() {
+		c.hurriedAt = c.host.Now()
 	}
 }
 
-// Needs reports whether a snapshot is a candidate that the shelf must keep.
+// Needs reports whether a snapshot is a candidate that must stay on disk.
 func (c *Compact) Needs(id epoch.ID) bool {
+	// A voter that has accepted a snapshot may be the only one left to supply it.
 	for _, r := range []paxos.Record{c.disk.record, c.disk.attempt} {
-		open := c.term == nil || c.parent.Number <= r.Parent.Number
-		if open && r.Accepted != (paxos.Proposal{}) && id == (epoch.ID{Number: r.Parent.Number + 1, Hash: r.Accepted.Hash}) {
+		stillOpen := c.instance == nil || c.parent.Number <= r.Parent.Number
+		accepted := epoch.ID{Number: r.Parent.Number + 1, Hash: r.Accepted.Hash}
+		if stillOpen && r.Accepted != (paxos.Proposal{}) && id == accepted {
 			return true
 		}
 	}
-	if c.term == nil || id != c.candidate(id.Hash) {
+	if c.instance == nil || id != c.candidate(id.Hash) {
 		return false
 	}
 	decided, _ := c.node.Decided()
-	return id.Hash == decided.Hash || id.Hash == c.node.News().Proposal.Hash ||
-		c.current != nil && id.Hash == c.current.result
+	proposed := c.node.Gossip().Proposal
+	foldedHere := c.current != nil && id.Hash == c.current.result
+	return id.Hash == decided.Hash || id.Hash == proposed.Hash || foldedHere
 }
 
 // Tick does whatever is due.
 func (c *Compact) Tick() {
-	if c.term == nil {
+	if c.instance == nil {
 		c.failRequests(func(*request) bool { return true }, ErrNoQuorum)
 		return
 	}
 	now := c.host.Now()
-	c.notice(now)
-	if _, decided := c.node.Decided(); !decided {
-		c.open(now)
-		c.lead(now)
+	c.observe(now)
+	if !c.decided() {
+		c.openBallot(now)
+		c.leadBallot(now)
 	}
 	c.build(now)
-	c.compare()
+	c.compareFold()
 	c.vote(now)
-	c.rest(now)
-	c.gossip(now)
-	c.conclude(now) // last: its callbacks may change the epoch
+	c.endIdleVote(now)
+	c.sendGossipIfDue(now)
+	// These come last, because their callbacks may change the epoch.
+	if c.decided() {
+		c.commit(now)
+	} else {
+		c.expireRequests(now)
+	}
 }
 
-// notice reacts to whatever the vote has gained since the last call.
-func (c *Compact) notice(now time.Time) {
-	news := c.node.News()
-	if news == c.seen {
+// observe reacts to whatever the vote has gained since the last call.
+func (c *Compact) observe(now time.Time) {
+	gossip := c.node.Gossip()
+	if gossip == c.seen {
 		return
 	}
-	if news.Ballot.Round != c.seen.Ballot.Round && !c.awaitsRejoiner(now) {
+	newRound := gossip.Ballot.Round != c.seen.Ballot.Round
+	if newRound && !c.awaitsRejoiner(now) {
 		for _, r := range c.requests {
 			r.rounds++
 		}
 	}
-	if news.Ballot != c.seen.Ballot {
+	if gossip.Ballot != c.seen.Ballot {
 		c.jitter = c.host.Rand().Float64()
 	}
-	// Each new attempt moves the pin up, so that a string of them with no
-	// quorum holds back no more history than one.
-	if c.unpin == nil || news.Ballot.Round != c.seen.Ballot.Round && c.current == nil {
+	// Each new attempt moves the pin up, so that a string of attempts with no
+	// quorum holds back no more history than one does.
+	if !c.active() || newRound && c.current == nil {
 		release := c.store.Pin()
 		c.releasePin()
 		c.unpin = release
 	}
-	c.seen = news
+	c.seen = gossip
 	c.readClock()
-	c.stir(now)
+	c.markActive(now)
 }
 
-// stir notes that there is something to tell, and that the vote is alive.
-func (c *Compact) stir(now time.Time) { c.activeAt, c.unsent = now, true }
+// active reports whether some node is thought to be working on a ballot.
+func (c *Compact) active() bool { return c.unpin != nil }
 
-// rest lets go of a vote that nobody is working on.
-func (c *Compact) rest(now time.Time) {
-	if c.unpin == nil || c.folding != nil || now.Sub(c.activeAt) < c.promiseWait() {
+// markActive notes that the vote is alive, and that there is something to pass on.
+func (c *Compact) markActive(now time.Time) {
+	c.activeAt = now
+	c.unsent = true
+}
+
+// silence is how long nothing has been learned about the vote.
+func (c *Compact) silence(now time.Time) time.Duration { return now.Sub(c.activeAt) }
+
+// endIdleVote lets go of a vote that nobody is working on.
+func (c *Compact) endIdleVote(now time.Time) {
+	if !c.active() || c.folding != nil || c.silence(now) < c.promiseTimeout() {
 		return
 	}
-	if c.committed || c.decidedAt.IsZero() && !c.rescuable() {
-		c.releasePin()
-		c.leading, c.current = false, nil
+	abandoned := c.decision.at.IsZero() && !c.rescuable()
+	if !abandoned && !c.decision.committed {
+		return
 	}
+	c.releasePin()
+	c.leading = false
+	c.current = nil
+	c.lastIdle = c.seen
 }
 
 func (c *Compact) releasePin() {
@@ -279,10 +317,17 @@ func (c *Compact) releasePin() {
 	}
 }
 
-func (t *term) candidate(hash epoch.Hash) epoch.ID {
-	return epoch.ID{Number: t.parent.Number + 1, Hash: hash}
+func (in *instance) decided() bool {
+	_, decided := in.node.Decided()
+	return decided
 }
 
+// candidate names the successor that a hash stands for.
+func (in *instance) candidate(hash epoch.Hash) epoch.ID {
+	return epoch.ID{Number: in.parent.Number + 1, Hash: hash}
+}
+
+// holds reports whether the candidate with that hash is on this node's disk.
 func (c *Compact) holds(hash epoch.Hash) bool {
 	return hash != epoch.Hash{} && c.store.Holds(c.candidate(hash))
 }

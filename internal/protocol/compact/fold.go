@@ -56,6 +56,7 @@ func (d *draft) count(hash epoch.Hash) (n int) {
 	return n
 }
 
+// corroborated returns a hash that enough folds have given.
 func (d *draft) corroborated() (epoch.Hash, bool) {
 	for _, w := range d.witnesses {
 		if d.count(w.hash) >= corroboration {
@@ -65,7 +66,7 @@ func (d *draft) corroborated() (epoch.Hash, bool) {
 	return epoch.Hash{}, false
 }
 
-// attest adds a witness, and reports whether that was news.
+// attest adds a witness, and reports whether it was new.
 func (d *draft) attest(w witness) bool {
 	if len(d.witnesses) == maxWitnesses || d.count(w.hash) >= corroboration || slices.Contains(d.witnesses, w) {
 		return false
@@ -74,8 +75,8 @@ func (d *draft) attest(w witness) bool {
 	return true
 }
 
-func (t *term) find(id paxos.ValueID) *draft {
-	for _, d := range t.drafts {
+func (in *instance) findDraft(id paxos.ValueID) *draft {
+	for _, d := range in.drafts {
 		if d.id == id {
 			return d
 		}
@@ -83,83 +84,98 @@ func (t *term) find(id paxos.ValueID) *draft {
 	return nil
 }
 
-func (t *term) learn(v paxos.Value) *draft {
+// learnValue returns the draft for a value, adding one if the value is new.
+func (in *instance) learnValue(v paxos.Value) *draft {
 	id := v.ID()
-	if d := t.find(id); d != nil {
+	if d := in.findDraft(id); d != nil {
 		return d
 	}
-	if len(t.drafts) == maxDrafts {
-		t.drafts = slices.Delete(t.drafts, 0, 1)
+	if len(in.drafts) == maxDrafts {
+		in.drafts = slices.Delete(in.drafts, 0, 1)
 	}
 	d := &draft{id: id, value: v}
-	t.drafts, t.unsent = append(t.drafts, d), true
+	in.drafts = append(in.drafts, d)
+	in.unsent = true
 	return d
 }
 
-// build works toward holding the highest ballot's candidate: by folding if it
-// can, and otherwise by fetching.
+// build works toward holding the highest ballot's candidate: by folding it if this
+// node can, and otherwise by fetching it.
 func (c *Compact) build(now time.Time) {
-	if c.unpin == nil || c.committed || !c.seen.Drafted() {
+	if !c.active() || c.decision.committed || !c.seen.Drafted() {
 		return
 	}
-	d := c.find(c.seen.Draft)
-	if d != c.current {
-		if c.current = d; d != nil {
-			d.heardAt = now
-		}
+	d := c.findDraft(c.seen.Draft)
+	if d != nil && d != c.current {
+		d.heardAt = now
 	}
-	named := c.seen.Named()
-	if named && c.holds(c.seen.Proposal.Hash) {
+	c.current = d
+	if c.seen.Named() && c.holds(c.seen.Proposal.Hash) {
 		return
 	}
-	if d != nil && c.folding != d && d.tried != c.seen.Ballot && !c.holds(d.result) {
-		switch {
-		case c.folding != nil: // wait for the fold of an earlier draft
-		case c.store.Clock().Includes(d.value.Advance):
-			c.fold(d, now)
-		case c.store.CatchingUp() && now.Sub(d.heardAt) < backlogWait:
-			// The candidate would bring the same changes again, from the same few
-			// uplinks, and ahead of the backlog that everyone is waiting for.
-			c.raisePulse(now)
-		case named && now.Sub(d.heardAt) >= c.cutWait():
-			d.tried = c.seen.Ballot
-		}
+	mayFold := d != nil && c.folding == nil && d.tried != c.seen.Ballot && !c.holds(d.result)
+	if mayFold {
+		c.foldOnceCutArrives(d, now)
 		if c.folding == nil {
 			return
 		}
 	}
 	if c.folding != nil && now.Sub(c.folding.foldBegan) < maxFold {
-		c.raisePulse(now)
-	} else if named {
+		c.reportProgress(now)
+	} else if c.seen.Named() {
 		c.fetchProposal(now)
 	}
 }
 
-// raisePulse holds off rescuers, if this node's fold is what the ballot waits for.
-func (c *Compact) raisePulse(now time.Time) {
-	awaited := c.node.Voting() && c.decidedAt.IsZero()
-	if !c.seen.Named() && c.current != nil {
-		_, done := c.current.corroborated()
-		awaited = !done
+// foldOnceCutArrives starts the fold if this node has all the changes in the cut. If
+// they do not come in time, it gives up folding for this ballot.
+func (c *Compact) foldOnceCutArrives(d *draft, now time.Time) {
+	waited := now.Sub(d.heardAt)
+	switch {
+	case c.store.Clock().Includes(d.value.Advance):
+		c.fold(d, now)
+	case c.store.CatchingUp() && waited < backlogWait:
+		// The candidate would bring the same changes again, from the same few
+		// uplinks, and ahead of the backlog that everyone is waiting for.
+		c.reportProgress(now)
+	case c.seen.Named() && waited >= c.cutTimeout():
+		d.tried = c.seen.Ballot
 	}
-	if awaited && now.Sub(c.pulsedAt) >= pulseEvery {
-		c.pulse, c.pulsedAt = c.pulse+1, now
-		c.stir(now)
+}
+
+// reportProgress holds off rescuers, if the ballot is waiting for this node's fold.
+// Until the hash is named, any node's fold may be the one that corroborates it.
+// After that, only a voter's matters.
+func (c *Compact) reportProgress(now time.Time) {
+	awaited := c.node.Voting() && c.decision.at.IsZero()
+	if !c.seen.Named() && c.current != nil {
+		_, corroborated := c.current.corroborated()
+		awaited = !corroborated
+	}
+	if awaited && now.Sub(c.progressAt) >= progressEvery {
+		c.progress++
+		c.progressAt = now
+		c.markActive(now)
 	}
 }
 
 func (c *Compact) fold(d *draft, now time.Time) {
-	t := c.term
-	c.folding, d.tried, d.foldBegan = d, c.seen.Ballot, now
+	startedIn := c.instance
+	c.folding = d
+	d.tried = c.seen.Ballot
+	d.foldBegan = now
 	c.store.Fold(d.value.Plan(c.cut), func(id epoch.ID, err error) {
 		c.folding = nil
+		if c.instance != startedIn {
+			return
+		}
 		if err != nil {
-			c.log.Info("cannot fold this cut; its snapshot will be fetched", "epoch", t.parent, "error", err)
+			c.log.Info("cannot fold this cut; its snapshot will be fetched", "epoch", c.parent, "error", err)
 			return
 		}
 		d.result = id.Hash
-		if d.attest(witness{c.cfg.Writer, id.Hash}) && c.term == t {
-			c.stir(c.host.Now())
+		if d.attest(witness{writer: c.cfg.Writer, hash: id.Hash}) {
+			c.markActive(c.host.Now())
 		}
 	})
 }
@@ -167,35 +183,36 @@ func (c *Compact) fold(d *draft, now time.Time) {
 // fetchProposal asks once in each attempt, and again after a fetch has ended
 // without leaving the snapshot here.
 func (c *Compact) fetchProposal(now time.Time) {
-	t := c.term
+	in := c.instance
 	want := fetch{hash: c.seen.Proposal.Hash, attempt: c.seen.Ballot.Round / roundsPerAttempt}
-	if t.fetch == want || now.Before(t.fetch.retryAt) {
+	if in.fetch == want || now.Before(in.fetch.retryAt) {
 		return
 	}
-	t.fetch = want
+	in.fetch = want
 	id := c.candidate(want.hash)
 	c.store.Fetch(id, func(err error) {
 		if err != nil {
 			c.log.Warn("cannot fetch the candidate", "epoch", id, "error", err)
 		}
-		if t.fetch == want {
-			t.fetch.retryAt = c.host.Now().Add(errorPause)
+		if in.fetch == want {
+			in.fetch.retryAt = c.host.Now().Add(errorPause)
 		}
 	})
 }
 
-// compare raises an alarm if this node's fold differs from the proposal. Folds
+// compareFold raises an alarm if this node's fold differs from the proposal. Folds
 // are deterministic, so one of the two machines is faulty.
-func (c *Compact) compare() {
+func (c *Compact) compareFold() {
 	p := c.seen.Proposal
-	d := c.find(p.Value)
+	d := c.findDraft(p.Value)
 	if d == nil || d.result == (epoch.Hash{}) || c.compared == p {
 		return
 	}
-	c.compared, c.mismatch = p, ""
+	c.compared = p
+	c.mismatchAlarm = ""
 	if d.result != p.Hash {
-		c.mismatch = fmt.Sprintf("this node folded %s where others proposed %s; check its memory, disk and version",
+		c.mismatchAlarm = fmt.Sprintf("this node folded %s where others proposed %s; check its memory, disk and version",
 			c.candidate(d.result), c.candidate(p.Hash))
-		c.log.Error(c.mismatch, "epoch", c.parent)
+		c.log.Error(c.mismatchAlarm, "epoch", c.parent)
 	}
 }

@@ -9,14 +9,14 @@ import (
 )
 
 func TestGoldenFramesAndVote(t *testing.T) {
-	news := paxos.News{
+	gossip := paxos.Gossip{
 		Ballot: sampleProposal.Ballot, Promises: paxos.Single(1, false), Draft: sampleValue.ID(),
 		Proposal: sampleProposal, Accepts: paxos.Single(1, true),
 	}
 	var frames, vote golden.File
-	frames.Add("ping", message{parent: sampleParent, ping: true, pong: true, pulse: 3}.encode())
+	frames.Add("ping", message{parent: sampleParent, ping: true, pong: true, progress: 3}.encode())
 	frames.Add("ballot", message{
-		parent: sampleParent, value: &sampleValue, news: news,
+		parent: sampleParent, value: &sampleValue, gossip: gossip,
 		draft: sampleValue.ID(), witnesses: []witness{{7, epoch.Hash{2}}},
 	}.encode())
 	frames.Add("clocks", message{parent: sampleParent, clocks: clockSample{round: 4, readings: []reading{{7, 1_800_000_000_000}}}}.encode())

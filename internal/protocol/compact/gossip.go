@@ -15,14 +15,14 @@ type link struct {
 	id        host.Link
 	epoch     epoch.ID
 	roundTrip time.Duration // zero until measured
-	told      told
+	known     known
 }
 
-// told is what a neighbour knows of this term, having said it or been sent it.
+// known is what a neighbour knows of this instance, having said it or been sent it.
 // Links are ordered and lose nothing, so nothing is ever sent twice.
-type told struct {
-	news      paxos.News
-	pulse     uint64
+type known struct {
+	gossip    paxos.Gossip
+	progress  uint64
 	values    []paxos.ValueID // the last maxDrafts
 	draft     paxos.ValueID   // that witnesses are of
 	witnesses []witness
@@ -33,25 +33,26 @@ type told struct {
 	pingedAt time.Time // zero unless an answer is due
 }
 
-func (t *told) addValue(id paxos.ValueID) {
-	if len(t.values) == maxDrafts {
-		t.values = slices.Delete(t.values, 0, 1)
+func (k *known) addValue(id paxos.ValueID) {
+	if len(k.values) == maxDrafts {
+		k.values = slices.Delete(k.values, 0, 1)
 	}
-	t.values = append(t.values, id)
+	k.values = append(k.values, id)
 }
 
 // addWitnesses returns those that the neighbour lacked and has a use for.
-func (t *told) addWitnesses(of paxos.ValueID, all []witness) (added []witness) {
-	if t.draft != of {
-		t.draft, t.witnesses = of, nil
+func (k *known) addWitnesses(of paxos.ValueID, all []witness) (added []witness) {
+	if k.draft != of {
+		k.draft = of
+		k.witnesses = nil
 	}
-	known := draft{witnesses: t.witnesses}
+	theirs := draft{witnesses: k.witnesses}
 	for _, w := range all {
-		if known.attest(w) {
+		if theirs.attest(w) {
 			added = append(added, w)
 		}
 	}
-	t.witnesses = known.witnesses
+	k.witnesses = theirs.witnesses
 	return added
 }
 
@@ -61,13 +62,14 @@ func (c *Compact) SetNeighbour(id host.Link, at epoch.ID) {
 	if l == nil {
 		l = &link{id: id}
 		c.links = append(c.links, l)
-	} else if c.term != nil && !c.inTerm(l) && at == c.parent {
+	} else if c.instance != nil && !c.onSameEpoch(l) && at == c.parent {
 		c.lateness = c.host.Now().Sub(c.began)
 	}
 	if l.epoch != at {
-		l.epoch, l.told = at, told{}
+		l.epoch = at
+		l.known = known{}
 	}
-	if c.term != nil {
+	if c.instance != nil {
 		c.unsent = true
 	}
 }
@@ -86,12 +88,12 @@ func (c *Compact) link(id host.Link) *link {
 	return nil
 }
 
-func (c *Compact) inTerm(l *link) bool { return l.epoch == c.parent }
+func (c *Compact) onSameEpoch(l *link) bool { return l.epoch == c.parent }
 
 // Receive takes a frame. After an error the caller closes the link.
 func (c *Compact) Receive(from host.Link, body []byte) error {
 	l := c.link(from)
-	if l == nil || c.term == nil {
+	if l == nil || c.instance == nil {
 		return nil
 	}
 	m, err := decode(body, c.parent, len(c.voters))
@@ -105,38 +107,42 @@ func (c *Compact) Receive(from host.Link, body []byte) error {
 	if m.ping {
 		c.send(l, message{pong: true})
 	}
-	if m.pong && !l.told.pingedAt.IsZero() {
-		c.timed(l, now)
+	if m.pong && !l.known.pingedAt.IsZero() {
+		c.notePong(l, now)
 	}
 	if m.value != nil {
-		l.told.addValue(c.learn(*m.value).id)
+		l.known.addValue(c.learnValue(*m.value).id)
 	}
-	if l.told.pulse = max(l.told.pulse, m.pulse); m.pulse > c.pulse {
-		c.pulse, c.pulsedAt = m.pulse, now
-		c.stir(now)
+	l.known.progress = max(l.known.progress, m.progress)
+	if m.progress > c.progress {
+		c.progress = m.progress
+		c.progressAt = now
+		c.markActive(now)
 	}
-	if d := c.find(m.draft); d != nil {
-		l.told.addWitnesses(d.id, m.witnesses)
+	if d := c.findDraft(m.draft); d != nil {
+		l.known.addWitnesses(d.id, m.witnesses)
 		for _, w := range m.witnesses {
 			if d.attest(w) {
-				c.stir(now)
+				c.markActive(now)
 			}
 		}
 	}
-	l.told.clocks.merge(m.clocks)
-	if added := c.clocks.merge(m.clocks); len(added.readings) > 0 {
+	l.known.clocks.merge(m.clocks)
+	added := c.clocks.merge(m.clocks)
+	if len(added.readings) > 0 {
 		c.unsent = true
 	}
-	l.told.news = l.told.news.Merge(m.news)
-	c.node.Hear(m.news)
-	c.notice(now) // pins now, before the changes that follow this frame
+	l.known.gossip = l.known.gossip.Merge(m.gossip)
+	c.node.Hear(m.gossip)
+	c.observe(now) // pins now, before the changes that follow this frame
 	return nil
 }
 
-// timed takes the median of the links' round trips, so that one stuck neighbour
+// notePong takes the median of the links' round trips, so that one stuck neighbour
 // does not slow every wait.
-func (c *Compact) timed(l *link, now time.Time) {
-	l.roundTrip, l.told.pingedAt = min(now.Sub(l.told.pingedAt), maxRoundTrip), time.Time{}
+func (c *Compact) notePong(l *link, now time.Time) {
+	l.roundTrip = min(now.Sub(l.known.pingedAt), maxRoundTrip)
+	l.known.pingedAt = time.Time{}
 	var all []time.Duration
 	for _, o := range c.links {
 		if o.roundTrip > 0 || o == l {
@@ -147,47 +153,52 @@ func (c *Compact) timed(l *link, now time.Time) {
 	c.roundTrip = all[len(all)/2]
 }
 
-func (c *Compact) gossip(now time.Time) {
+func (c *Compact) sendGossipIfDue(now time.Time) {
 	if c.unsent && now.Sub(c.sentAt) >= c.sendEvery() {
-		c.sendNews(now)
+		c.sendGossip(now)
 	}
 }
 
-func (c *Compact) sendNews(now time.Time) {
-	c.unsent, c.sentAt = false, now
+func (c *Compact) sendGossip(now time.Time) {
+	c.unsent = false
+	c.sentAt = now
 	for _, l := range c.links {
-		if c.inTerm(l) {
+		if c.onSameEpoch(l) {
 			c.tell(l, now)
 		}
 	}
 }
 
-// tell sends a neighbour what it lacks. Values go before any news that names
+// tell sends a neighbour what it lacks. Values go before any gossip that names
 // them, each in a frame of its own.
 func (c *Compact) tell(l *link, now time.Time) {
 	for _, id := range []paxos.ValueID{c.seen.Draft, c.seen.Prior.Value} {
-		if d := c.find(id); d != nil && !slices.Contains(l.told.values, id) {
-			l.told.addValue(id)
+		if d := c.findDraft(id); d != nil && !slices.Contains(l.known.values, id) {
+			l.known.addValue(id)
 			c.send(l, message{value: &d.value})
 		}
 	}
 	var m message
 	var fresh bool
-	m.news, fresh = c.seen.Beyond(l.told.news)
-	l.told.news = l.told.news.Merge(m.news)
-	if c.pulse > l.told.pulse {
-		m.pulse, l.told.pulse = c.pulse, c.pulse
+	m.gossip, fresh = c.seen.Beyond(l.known.gossip)
+	l.known.gossip = l.known.gossip.Merge(m.gossip)
+	if c.progress > l.known.progress {
+		m.progress = c.progress
+		l.known.progress = c.progress
 	}
-	if d := c.find(c.seen.Draft); d != nil {
-		m.draft, m.witnesses = d.id, l.told.addWitnesses(d.id, d.witnesses)
+	if d := c.findDraft(c.seen.Draft); d != nil {
+		m.draft = d.id
+		m.witnesses = l.known.addWitnesses(d.id, d.witnesses)
 	}
 	if !c.seen.Drafted() {
-		m.clocks = l.told.clocks.merge(c.clocks)
+		m.clocks = l.known.clocks.merge(c.clocks)
 	}
-	if round := c.seen.Ballot.Round; l.told.pingedIn != round && l.told.pingedAt.IsZero() {
-		m.ping, l.told.pingedIn, l.told.pingedAt = true, round, now
+	if round := c.seen.Ballot.Round; l.known.pingedIn != round && l.known.pingedAt.IsZero() {
+		m.ping = true
+		l.known.pingedIn = round
+		l.known.pingedAt = now
 	}
-	if fresh || m.pulse > 0 || len(m.witnesses) > 0 || len(m.clocks.readings) > 0 || m.ping {
+	if fresh || m.progress > 0 || len(m.witnesses) > 0 || len(m.clocks.readings) > 0 || m.ping {
 		c.send(l, m)
 	}
 }

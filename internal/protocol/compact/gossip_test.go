@@ -87,10 +87,10 @@ var (
 // FuzzReceive checks that what decodes survives re-encoding, and that a node
 // can act on it.
 func FuzzReceive(f *testing.F) {
-	f.Add(message{parent: sampleParent, ping: true, pong: true, pulse: 3, clocks: clockSample{round: 4, readings: []reading{{7, 1000}}}}.encode())
+	f.Add(message{parent: sampleParent, ping: true, pong: true, progress: 3, clocks: clockSample{round: 4, readings: []reading{{7, 1000}}}}.encode())
 	f.Add(message{
 		parent: sampleParent, value: &sampleValue,
-		news: paxos.News{
+		gossip: paxos.Gossip{
 			Ballot: sampleProposal.Ballot, Promises: paxos.Single(1, false), Draft: sampleValue.ID(),
 			Proposal: sampleProposal, Accepts: paxos.Single(1, true),
 		},
@@ -112,7 +112,7 @@ func FuzzReceive(f *testing.F) {
 		c.Status()
 		c.build(s.Now())
 		c.vote(s.Now())
-		c.sendNews(s.Now())
+		c.sendGossip(s.Now())
 	})
 }
 

@@ -16,8 +16,8 @@ const (
 	flagPing = 1 << iota
 	flagPong
 	flagValue
-	flagNews
-	flagPulse
+	flagGossip
+	flagProgress
 	flagWitnesses
 	flagClocks
 	flagsEnd
@@ -29,8 +29,8 @@ type message struct {
 	parent     epoch.ID
 	ping, pong bool
 	value      *paxos.Value
-	news       paxos.News
-	pulse      uint64
+	gossip     paxos.Gossip
+	progress   uint64
 	draft      paxos.ValueID // that the witnesses folded
 	witnesses  []witness
 	clocks     clockSample
@@ -49,13 +49,13 @@ func (m message) encode() []byte {
 		b[flags] |= flagValue
 		b = m.value.Append(b)
 	}
-	if m.news != (paxos.News{}) {
-		b[flags] |= flagNews
-		b = m.news.Append(b)
+	if m.gossip != (paxos.Gossip{}) {
+		b[flags] |= flagGossip
+		b = m.gossip.Append(b)
 	}
-	if m.pulse > 0 {
-		b[flags] |= flagPulse
-		b = wire.AppendUvarint(b, m.pulse)
+	if m.progress > 0 {
+		b[flags] |= flagProgress
+		b = wire.AppendUvarint(b, m.progress)
 	}
 	if len(m.witnesses) > 0 {
 		b[flags] |= flagWitnesses
@@ -91,15 +91,16 @@ func decode(body []byte, parent epoch.ID, voters int) (message, error) {
 	if m.parent != parent {
 		return m, r.Err()
 	}
-	m.ping, m.pong = flags&flagPing != 0, flags&flagPong != 0
+	m.ping = flags&flagPing != 0
+	m.pong = flags&flagPong != 0
 	if flags&flagValue != 0 {
 		m.value = new(paxos.ReadValue(r))
 	}
-	if flags&flagNews != 0 {
-		m.news = paxos.ReadNews(r, voters)
+	if flags&flagGossip != 0 {
+		m.gossip = paxos.ReadGossip(r, voters)
 	}
-	if flags&flagPulse != 0 {
-		m.pulse = r.Uvarint()
+	if flags&flagProgress != 0 {
+		m.progress = r.Uvarint()
 	}
 	if flags&flagWitnesses != 0 {
 		m.draft = paxos.ReadValueID(r)

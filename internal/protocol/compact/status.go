@@ -2,6 +2,8 @@ package compact
 
 import (
 	"fmt"
+	"strings"
+	"time"
 
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
 )
@@ -36,40 +38,42 @@ type Status struct {
 	// was made. Vouching for them lowers Needed.
 	Unsure []string
 	Voting bool // this node casts votes
+	// Stall is empty, or says why there is no next epoch and what to do about it.
+	Stall  string
 	Alarms []string
 }
 
 // Status describes the vote.
 func (c *Compact) Status() Status {
-	if c.term == nil {
+	if c.instance == nil {
 		return Status{Phase: Idle}
 	}
-	news := c.node.News()
+	gossip := c.node.Gossip()
 	s := Status{
-		Phase: c.phase(), Voters: len(c.voters), Promised: news.Promises.Count(),
-		Voting: c.node.Voting(), Alarms: c.alarms(),
+		Phase:    c.phase(),
+		Voters:   len(c.voters),
+		Promised: gossip.Promises.Count(),
+		Needed:   c.node.Rule().Needed(gossip.Promises),
+		Unsure:   c.voterNames(gossip.Promises.Unsure),
+		Voting:   c.node.Voting(),
+		Stall:    c.stall(),
+		Alarms:   c.alarms(),
 	}
-	if news.Ballot != (paxos.Ballot{}) {
-		s.Ballot = news.Ballot.String()
+	if gossip.Ballot != (paxos.Ballot{}) {
+		s.Ballot = gossip.Ballot.String()
 	}
-	counting := news.Promises
-	if news.Named() {
-		s.Accepted, counting = news.Accepts.Count(), news.Accepts
-	}
-	s.Needed = c.node.Rule().Needed(counting)
-	for seat, v := range c.voters {
-		if news.Promises.Unsure(seat) {
-			s.Unsure = append(s.Unsure, v.Name)
-		}
+	if gossip.Named() {
+		s.Accepted = gossip.Accepts.Count()
+		s.Needed = c.node.Rule().Needed(gossip.Accepts)
 	}
 	return s
 }
 
 func (c *Compact) phase() Phase {
-	switch _, decided := c.node.Decided(); {
-	case decided:
+	switch {
+	case c.decided():
 		return Decided
-	case c.unpin == nil:
+	case !c.active():
 		return Idle
 	case c.seen.Named():
 		return Accepting
@@ -80,11 +84,11 @@ func (c *Compact) phase() Phase {
 }
 
 func (c *Compact) alarms() (alarms []string) {
-	if c.forked {
+	if c.decision.forked {
 		alarms = append(alarms, forkAlarm)
 	}
-	if c.mismatch != "" {
-		alarms = append(alarms, c.mismatch)
+	if c.mismatchAlarm != "" {
+		alarms = append(alarms, c.mismatchAlarm)
 	}
 	if c.votesLost() {
 		alarms = append(alarms, damagedAlarm)
@@ -93,4 +97,63 @@ func (c *Compact) alarms() (alarms []string) {
 		alarms = append(alarms, fmt.Sprintf("this node cannot vote: %v", c.disk.err))
 	}
 	return alarms
+}
+
+// stall explains why no epoch is coming, if one is wanted. Every node on the epoch hears
+// the same votes, so they all give the same account, whichever of them proposed. Voters
+// that return answer the failed ballot, so the account also ends by itself.
+func (c *Compact) stall() string {
+	if c.decided() {
+		return ""
+	}
+	const stalled = "compaction is stalled: "
+	rule, failed := c.node.Rule(), c.lastIdle
+	quorumNow := rule.Met(c.seen.Promises)
+	switch {
+	case quorumNow && c.active():
+		return "" // the present attempt may well succeed
+	case failed.Ballot != paxos.Ballot{} && !rule.Met(failed.Promises) && !quorumNow:
+		return stalled + c.explainShortfall(failed.Promises)
+	case failed.Drafted():
+		lacking := c.voterNames(func(seat int) bool { return !failed.Named() || !failed.Accepts.Has(seat) })
+		return stalled + fmt.Sprintf("enough voters answered, but too few could build or store the epoch. "+
+			"Look for a full or failing disk in the alarms of %s, and then run: tideline compact", listSome(lacking))
+	}
+	age := c.host.Now().Sub(c.began)
+	if c.cfg.Every > 0 && age > c.cfg.Every+overdueAfter {
+		return stalled + fmt.Sprintf("an epoch is due every %v, and this node has seen none for %v. A node proposes one only while it is current. "+
+			"If only this depot is cut off, mend its link. If half of the voters are out of touch (see: tideline members), "+
+			"bring them back, or run tideline refound if they are gone for good", c.cfg.Every, age.Truncate(time.Minute))
+	}
+	return ""
+}
+
+// explainShortfall says what would turn these promises into a quorum.
+func (c *Compact) explainShortfall(promises paxos.VoteSet) string {
+	silent := c.voterNames(func(seat int) bool { return !promises.Has(seat) })
+	text := fmt.Sprintf("%d of %d voters answered, and %d are needed. Bring back %s (out of touch, or on a new disk and abstaining). ",
+		promises.Count(), len(c.voters), c.node.Rule().Needed(promises), listSome(silent))
+	if 2*promises.Count() <= len(c.voters) {
+		return text + "If they are gone for good, run: tideline refound"
+	}
+	return text + fmt.Sprintf("Or, since a majority would do had these not restarted: %s, "+
+		"run this for each whose disk was never restored or replaced: tideline members vouch NAME", listSome(c.voterNames(promises.Unsure)))
+}
+
+func (c *Compact) voterNames(which func(seat int) bool) (names []string) {
+	for seat, v := range c.voters {
+		if which(seat) {
+			names = append(names, v.Name)
+		}
+	}
+	return names
+}
+
+// listSome keeps an alarm readable when hundreds of depots are away.
+func listSome(names []string) string {
+	const most = 10
+	if len(names) <= most {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
 }

@@ -74,10 +74,10 @@ func decodeVote(body []byte) (paxos.Record, *paxos.Value, error) {
 	return record, value, nil
 }
 
-// resumeVote brings what is on disk into a new term.
+// resumeVote brings what is on disk into a new instance.
 func (c *Compact) resumeVote() {
 	if c.disk.record.Parent == c.parent && c.disk.value != nil {
-		c.learn(*c.disk.value)
+		c.learnValue(*c.disk.value)
 	}
 	if c.disk.damaged && c.disk.lostIn.Number == 0 {
 		c.disk.lostIn = c.parent
@@ -86,7 +86,7 @@ func (c *Compact) resumeVote() {
 	c.applyStanding()
 }
 
-// votesLost reports whether this node may have voted in this term and forgotten.
+// votesLost reports whether this node may have voted in this instance and forgotten.
 func (c *Compact) votesLost() bool {
 	return c.disk.damaged && c.parent.Number <= c.disk.lostIn.Number
 }
@@ -106,7 +106,8 @@ func (c *Compact) applyStanding() {
 
 // vote saves the next record, if one is due and the last is done.
 func (c *Compact) vote(now time.Time) {
-	if c.disk.saving || c.disk.err != nil && now.Sub(c.disk.failedAt) < errorPause {
+	failedLately := c.disk.err != nil && now.Sub(c.disk.failedAt) < errorPause
+	if c.disk.saving || failedLately {
 		return
 	}
 	record, due := c.node.Vote(c.holds)
@@ -122,28 +123,33 @@ func (c *Compact) vote(now time.Time) {
 // accepted. Its promise would force a candidate that perhaps nobody can supply,
 // so the others get the chance to form a quorum without it.
 func (c *Compact) shouldHangBack(r paxos.Record, now time.Time) bool {
-	return r.Accepted != paxos.Proposal{} && !c.seen.Drafted() && !c.holds(r.Accepted.Hash) &&
-		now.Sub(c.activeAt) < c.witnessWait()
+	lostSnapshot := r.Accepted != paxos.Proposal{} && !c.holds(r.Accepted.Hash)
+	return lostSnapshot && !c.seen.Drafted() && c.silence(now) < c.witnessTimeout()
 }
 
 func (c *Compact) save(record paxos.Record) {
 	var value *paxos.Value
-	if d := c.find(record.Accepted.Value); d != nil {
+	if d := c.findDraft(record.Accepted.Value); d != nil {
 		value = &d.value
 	}
-	c.disk.saving, c.disk.attempt = true, record
+	c.disk.saving = true
+	c.disk.attempt = record
 	to, body := c.disk.fs, encodeVote(record, value)
 	var err error
 	c.host.GoUrgently(func(context.Context) { err = vfs.Save(to, voteName, voteVersion, body) }, func() {
 		if err != nil && c.disk.err == nil {
 			c.log.Error("cannot vote", "epoch", record.Parent, "error", err)
 		}
-		if c.disk.saving, c.disk.err = false, err; err != nil {
+		c.disk.saving = false
+		c.disk.err = err
+		if err != nil {
 			c.disk.failedAt = c.host.Now()
 			return
 		}
-		c.disk.record, c.disk.value, c.disk.damaged = record, value, false
-		if c.term != nil && c.parent == record.Parent {
+		c.disk.record = record
+		c.disk.value = value
+		c.disk.damaged = false
+		if c.instance != nil && c.parent == record.Parent {
 			c.node.Saved(record)
 		}
 	})

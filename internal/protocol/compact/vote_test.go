@@ -36,11 +36,11 @@ func TestVotesAreDurableBeforeTheyAreHeard(t *testing.T) {
 			t.Fatal(err)
 		}
 		mine := paxos.Single(d.index, true)
-		if m.news.Promises.Includes(mine) && found.record.Promised != m.news.Ballot {
+		if m.gossip.Promises.Includes(mine) && found.record.Promised != m.gossip.Ballot {
 			t.Errorf("%s sent a promise that a crash would lose", d.Name)
 		}
-		if m.news.Accepts.Includes(mine) {
-			if checked++; found.record.Accepted != m.news.Proposal || !d.shelf[d.compact.candidate(m.news.Proposal.Hash)] {
+		if m.gossip.Accepts.Includes(mine) {
+			if checked++; found.record.Accepted != m.gossip.Proposal || !d.shelf[d.compact.candidate(m.gossip.Proposal.Hash)] {
 				t.Errorf("%s sent an accept that a crash would lose, or of a snapshot that it lacks", d.Name)
 			}
 		}

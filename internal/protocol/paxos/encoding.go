@@ -9,50 +9,65 @@ import (
 // maxRound is beyond any honest count, and leaves room to go on counting.
 const maxRound = 1 << 62
 
-// Append adds the encoding of the news to b.
-func (n News) Append(b []byte) []byte {
-	b = n.Prior.append(n.Promises.append(n.Ballot.append(b)))
-	if b = wire.AppendBool(b, n.Drafted()); n.Drafted() {
-		b = append(b, n.Draft[:]...)
+// Append adds the encoding of the gossip to b.
+func (g Gossip) Append(b []byte) []byte {
+	b = g.Ballot.append(b)
+	b = g.Promises.append(b)
+	b = g.Prior.append(b)
+	b = wire.AppendBool(b, g.Drafted())
+	if g.Drafted() {
+		b = append(b, g.Draft[:]...)
 	}
-	return n.Accepts.append(n.Proposal.append(b))
+	b = g.Proposal.append(b)
+	return g.Accepts.append(b)
 }
 
-// ReadNews is the inverse of [News.Append], for an epoch with so many voters.
-// It refuses news that no node could have made.
-func ReadNews(r *wire.Reader, voters int) News {
-	n := News{Ballot: readBallot(r), Promises: readTally(r, voters), Prior: readProposal(r)}
+// ReadGossip is the inverse of [Gossip.Append], for an epoch with so many voters.
+// It refuses gossip that no node could have made.
+func ReadGossip(r *wire.Reader, voters int) Gossip {
+	g := Gossip{Ballot: readBallot(r), Promises: readVoteSet(r, voters), Prior: readProposal(r)}
 	if r.Bool() {
-		n.Draft = ReadValueID(r)
+		g.Draft = ReadValueID(r)
 	}
-	n.Proposal, n.Accepts = readProposal(r), readTally(r, voters)
-	if n.Ballot == (Ballot{}) && n != (News{}) ||
-		n.Proposal == (Proposal{}) && n.Accepts != (Tally{}) ||
-		n.Prior.Ballot.Compare(n.Ballot) > 0 || n.Proposal.Ballot.Compare(n.Ballot) > 0 {
+	g.Proposal = readProposal(r)
+	g.Accepts = readVoteSet(r, voters)
+
+	lacksBallot := g.Ballot == Ballot{} && g != Gossip{}
+	acceptsNothing := g.Proposal == Proposal{} && g.Accepts != VoteSet{}
+	aboveHighestBallot := g.Prior.Ballot.Compare(g.Ballot) > 0 || g.Proposal.Ballot.Compare(g.Ballot) > 0
+	if lacksBallot || acceptsNothing || aboveHighestBallot {
 		r.Fail()
 	}
-	return n
+	return g
 }
 
 // Append adds the record's encoding to b.
 func (r Record) Append(b []byte) []byte {
-	return r.Accepted.append(r.Promised.append(r.Parent.Append(b)))
+	b = r.Parent.Append(b)
+	b = r.Promised.append(b)
+	return r.Accepted.append(b)
 }
 
 // ReadRecord is the inverse of [Record.Append].
 func ReadRecord(r *wire.Reader) Record {
-	return Record{epoch.ReadID(r), readBallot(r), readProposal(r)}
+	record := Record{Parent: epoch.ReadID(r), Promised: readBallot(r), Accepted: readProposal(r)}
+	if record.Accepted.Ballot.Compare(record.Promised) > 0 {
+		r.Fail()
+	}
+	return record
 }
 
 func (b Ballot) append(to []byte) []byte {
-	if to = wire.AppendUvarint(to, b.Round); b.Round == 0 {
+	to = wire.AppendUvarint(to, b.Round)
+	if b.Round == 0 {
 		return to
 	}
 	return wire.AppendUint64(to, uint64(b.Writer))
 }
 
 func readBallot(r *wire.Reader) (b Ballot) {
-	if b.Round = r.Uvarint(); b.Round > maxRound {
+	b.Round = r.Uvarint()
+	if b.Round > maxRound {
 		r.Fail()
 	}
 	if b.Round != 0 {
@@ -62,27 +77,31 @@ func readBallot(r *wire.Reader) (b Ballot) {
 }
 
 func (p Proposal) append(b []byte) []byte {
-	if b = p.Ballot.append(b); p.Ballot.Round == 0 {
+	b = p.Ballot.append(b)
+	if p.Ballot.Round == 0 {
 		return b
 	}
 	return append(append(b, p.Value[:]...), p.Hash[:]...)
 }
 
 func readProposal(r *wire.Reader) (p Proposal) {
-	if p.Ballot = readBallot(r); p.Ballot.Round != 0 {
-		p.Value, p.Hash = ReadValueID(r), epoch.ReadHash(r)
+	p.Ballot = readBallot(r)
+	if p.Ballot.Round != 0 {
+		p.Value = ReadValueID(r)
+		p.Hash = epoch.ReadHash(r)
 	}
 	return p
 }
 
-func (t Tally) append(b []byte) []byte {
-	return wire.AppendString(wire.AppendString(b, string(t.sure)), string(t.unsure))
+func (v VoteSet) append(b []byte) []byte {
+	return wire.AppendString(wire.AppendString(b, string(v.sure)), string(v.unsure))
 }
 
-func readTally(r *wire.Reader, voters int) Tally {
-	t := Tally{bitmap(r.Text()), bitmap(r.Text())}
-	if !t.sure.fits(voters) || !t.unsure.fits(voters) || union(t.unsure, "", t.sure) != t.unsure {
+func readVoteSet(r *wire.Reader, voters int) VoteSet {
+	v := VoteSet{bitmap(r.Text()), bitmap(r.Text())}
+	disjoint := union(v.unsure, "", v.sure) == v.unsure
+	if !v.sure.fits(voters) || !v.unsure.fits(voters) || !disjoint {
 		r.Fail()
 	}
-	return t
+	return v
 }

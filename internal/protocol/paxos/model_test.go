@@ -10,11 +10,11 @@ import (
 
 // The model explores every history of a small swarm of real Nodes.
 //
-// The network is the set of all news ever sent: any of it may reach anyone, at
+// The network is the set of all gossip ever sent: any of it may reach anyone, at
 // any time, any number of times, or never. A node's memory is only some of that
 // set merged, so the model keeps none. For each step it starts a Node from a
 // disk, lets it hear what the step chooses, and adds what it says to the set.
-// A crash between saving and sending is news that never arrives. Promises and
+// A crash between saving and sending is gossip that never arrives. Promises and
 // accepts are kept apart, as they may travel, and promises are dropped once
 // their ballot has a proposal.
 //
@@ -68,12 +68,12 @@ type world struct {
 
 type saying struct {
 	parent epoch.ID
-	news   News
+	gossip Gossip
 }
 
 func (s *saying) proposal() bool { return !s.promise() && !s.accept() }
-func (s *saying) accept() bool   { return s.news.Accepts != Tally{} }
-func (s *saying) promise() bool  { return s.news.Promises != Tally{} }
+func (s *saying) accept() bool   { return s.gossip.Accepts != VoteSet{} }
+func (s *saying) promise() bool  { return s.gossip.Promises != VoteSet{} }
 
 type outcome struct {
 	states  int
@@ -140,7 +140,7 @@ func (m *model) learn(e Config, accepts set) Proposal {
 	if !known {
 		learner := New(e, Record{})
 		for i := range accepts.all {
-			learner.Hear(m.said.items[i].news)
+			learner.Hear(m.said.items[i].gossip)
 		}
 		decided, _ = learner.Decided()
 		m.decisions[accepts] = decided
@@ -178,12 +178,12 @@ func (m *model) possibleProposals(e Config, round uint64, step proposing) (propo
 		n.Open(round)
 		for i, p := range promises {
 			if subset>>i&1 == 1 {
-				n.Hear(m.said.items[p].news)
+				n.Hear(m.said.items[p].gossip)
 			}
 		}
 		n.Draft(func() ValueID { return value })
-		if n.Name(epoch.Hash{byte(round)}); n.News().Named() {
-			proposals = append(proposals, m.said.id(saying{e.Parent, News{Ballot: n.News().Ballot, Proposal: n.News().Proposal}}))
+		if n.Name(epoch.Hash{byte(round)}); n.Gossip().Named() {
+			proposals = append(proposals, m.said.id(saying{e.Parent, Gossip{Ballot: n.Gossip().Ballot, Proposal: n.Gossip().Proposal}}))
 		}
 	}
 	slices.Sort(proposals)
@@ -196,7 +196,7 @@ func (m *model) vote(w world, e Config, visit func(world)) {
 	var prompts set
 	var proposed [maxBallots + 1]bool
 	for round := uint64(1); round <= uint64(m.ballots[e.Parent.Number-1]); round++ {
-		prompts = prompts.with(m.said.id(saying{e.Parent, News{Ballot: Ballot{round, proposer}}}))
+		prompts = prompts.with(m.said.id(saying{e.Parent, Gossip{Ballot: Ballot{round, proposer}}}))
 		for p := range m.filter(w, e, round, (*saying).proposal).all {
 			prompts, proposed[round] = prompts.with(p), true
 		}
@@ -221,14 +221,14 @@ func (m *model) ask(e Config, s stimulus) reply {
 		return r
 	}
 	n := New(e, m.records.items[s.disk])
-	n.Hear(m.said.items[s.prompt].news)
+	n.Hear(m.said.items[s.prompt].gossip)
 	if record, due := n.Vote(func(epoch.Hash) bool { return true }); due {
 		n.Saved(record)
-		news := n.News()
+		gossip := n.Gossip()
 		r = reply{due: true, disk: uint16(m.records.id(record)), accept: -1}
-		r.promise = m.said.id(saying{e.Parent, News{Ballot: news.Ballot, Promises: news.Promises, Prior: news.Prior}})
-		if news.Accepts != (Tally{}) {
-			r.accept = m.said.id(saying{e.Parent, News{Ballot: news.Proposal.Ballot, Proposal: news.Proposal, Accepts: news.Accepts}})
+		r.promise = m.said.id(saying{e.Parent, Gossip{Ballot: gossip.Ballot, Promises: gossip.Promises, Prior: gossip.Prior}})
+		if gossip.Accepts != (VoteSet{}) {
+			r.accept = m.said.id(saying{e.Parent, Gossip{Ballot: gossip.Proposal.Ballot, Proposal: gossip.Proposal, Accepts: gossip.Accepts}})
 		}
 	}
 	m.replies[s] = r
@@ -275,7 +275,7 @@ func restarts(w world, x int, named bool) []world {
 // filter returns what has been said of one kind in one ballot.
 func (m *model) filter(w world, e Config, round uint64, kind func(*saying) bool) (found set) {
 	for i := range w.said.all {
-		if s := &m.said.items[i]; s.news.Ballot.Round == round && kind(s) && s.parent == e.Parent {
+		if s := &m.said.items[i]; s.gossip.Ballot.Round == round && kind(s) && s.parent == e.Parent {
 			found = found.with(i)
 		}
 	}

@@ -1,26 +1,3 @@
-// Package paxos chooses an epoch's one successor. It is single-decree Paxos,
-// spoken as gossip, with no I/O and no time.
-//
-// Nobody addresses anybody. Each [Node] holds [News], the sum of what it has
-// heard, and neighbours merge each other's in any order, any number of times.
-// A ballot goes through four stages:
-//
-//  1. Any node opens it, and voters promise to accept nothing lower.
-//  2. With a quorum of promises, its owner drafts a [Value], for all to fold.
-//  3. Its owner names the hash that the fold gave.
-//  4. Voters who hold that snapshot accept it. Whoever counts a quorum of
-//     accepts knows the successor.
-//
-// What Paxos chooses is the hash. The draft only lets everyone start work
-// early. If voters chose the draft and each accepted its own fold of it, a
-// faulty fold could give one draft two hashes, and two ballots two successors.
-//
-// At most one hash is ever decided, so long as no more than [Slack] voters
-// silently lose votes in one epoch, and the caller keeps to this order:
-//
-//  1. Ask [Node.Vote] for a record.
-//  2. Make it durable, asking for no other meanwhile.
-//  3. Call [Node.Saved], which alone puts votes in the news.
 package paxos
 
 import (
@@ -52,22 +29,27 @@ type Config struct {
 // Node is one node's part in the vote on one epoch's successor. One that is
 // not a voter still relays, proposes and learns. A copy is independent.
 type Node struct {
-	rule     Rule
-	writer   clock.WriterID
-	seat     int  // position among the voters, or -1
-	named    bool // the parent knew this writer, so no earlier one has voted on it
-	standing Standing
+	rule   Rule
+	writer clock.WriterID
+	seat   int // position among the voters, or noSeat
+	// namedByParent says that the parent epoch lists this very writer. The node has
+	// then been running since before the vote began, and cannot have forgotten any of it.
+	namedByParent bool
+	standing      Standing
 
-	// record is on disk. Invariant: news.Ballot is not below record.Promised.
+	// record is on disk. Invariant: gossip.Ballot is not below record.Promised.
 	record  Record
-	news    News
+	gossip  Gossip
 	decided Proposal
 }
+
+// noSeat is the seat of a node that may not vote.
+const noSeat = -1
 
 // New starts from the last record that this node saved, for whichever epoch.
 func New(cfg Config, stored Record) *Node {
 	n := &Node{
-		rule:   Rule{len(cfg.Voters), cfg.Slack},
+		rule:   Rule{Voters: len(cfg.Voters), Slack: cfg.Slack},
 		writer: cfg.Writer,
 		seat:   epoch.Seat(cfg.Voters, cfg.Name),
 		record: Record{Parent: cfg.Parent},
@@ -75,11 +57,11 @@ func New(cfg Config, stored Record) *Node {
 	switch {
 	case stored.Parent == cfg.Parent:
 		n.record = stored
-		n.news.Ballot = stored.Promised
+		n.gossip.Ballot = stored.Promised
 	case stored.Parent.Number >= cfg.Parent.Number:
-		n.seat = -1 // a later vote has overwritten whatever it said here
+		n.seat = noSeat // a later vote has overwritten whatever it said here
 	}
-	n.named = n.seat >= 0 && cfg.Voters[n.seat].Writer == cfg.Writer
+	n.namedByParent = n.seat != noSeat && cfg.Voters[n.seat].Writer == cfg.Writer
 	return n
 }
 
@@ -87,16 +69,16 @@ func New(cfg Config, stored Record) *Node {
 func (n *Node) SetStanding(s Standing) { n.standing = s }
 
 // Voting reports whether this node casts votes.
-func (n *Node) Voting() bool { return n.seat >= 0 && n.standing != Abstain }
+func (n *Node) Voting() bool { return n.seat != noSeat && n.standing != Abstain }
 
 // sure reports whether its votes count as sure.
-func (n *Node) sure() bool { return n.Voting() && (n.named || n.standing == Vouched) }
+func (n *Node) sure() bool { return n.Voting() && (n.namedByParent || n.standing == Vouched) }
 
 // Rule says what makes a quorum in this epoch.
 func (n *Node) Rule() Rule { return n.rule }
 
-// News is everything that this node may tell others.
-func (n *Node) News() News { return n.news }
+// Gossip is everything that this node may tell others.
+func (n *Node) Gossip() Gossip { return n.gossip }
 
 // Record is the node's durable vote in this epoch.
 func (n *Node) Record() Record { return n.record }
@@ -104,46 +86,48 @@ func (n *Node) Record() Record { return n.record }
 // Decided is the first proposal that was seen to have a quorum of accepts.
 func (n *Node) Decided() (Proposal, bool) { return n.decided, n.decided != Proposal{} }
 
-// Hear takes in news from another node in the same epoch.
-func (n *Node) Hear(news News) {
-	n.news = n.news.Merge(news)
-	if n.decided == (Proposal{}) && n.rule.Met(n.news.Accepts) {
-		n.decided = n.news.Proposal
+// Hear takes in gossip from another node in the same epoch.
+func (n *Node) Hear(gossip Gossip) {
+	n.gossip = n.gossip.Merge(gossip)
+	if n.decided == (Proposal{}) && n.rule.Met(n.gossip.Accepts) {
+		n.decided = n.gossip.Proposal
 	}
 }
 
 // Open starts a ballot. The round must be above any that this writer has used or
 // heard of in this epoch.
 func (n *Node) Open(round uint64) {
-	if round <= n.news.Ballot.Round {
-		panic("agree: ballot opened in a past round")
+	if round <= n.gossip.Ballot.Round {
+		panic("paxos: ballot opened in a past round")
 	}
-	n.Hear(News{Ballot: Ballot{round, n.writer}})
+	n.Hear(Gossip{Ballot: Ballot{Round: round, Writer: n.writer}})
 }
 
 // Owns reports whether the highest ballot is this node's.
-func (n *Node) Owns() bool { return n.news.Ballot.Writer == n.writer }
+func (n *Node) Owns() bool { return n.gossip.Ballot.Writer == n.writer }
 
 // Draft says what this node's ballot is about, if it has a quorum of promises
 // and no draft yet. If any who promised had accepted a proposal, the highest of
 // those may have been decided, and is made again. Otherwise choose is asked.
 func (n *Node) Draft(choose func() ValueID) {
-	if !n.Owns() || n.news.Drafted() || !n.rule.Met(n.news.Promises) {
+	if !n.Owns() || n.gossip.Drafted() || !n.rule.Met(n.gossip.Promises) {
 		return
 	}
-	if prior := n.news.Prior; prior != (Proposal{}) {
-		n.news.Draft = prior.Value
+	if prior := n.gossip.Prior; prior != (Proposal{}) {
+		n.gossip.Draft = prior.Value
 		n.Name(prior.Hash)
 		return
 	}
-	n.news.Draft = choose()
+	n.gossip.Draft = choose()
 }
 
 // Name proposes a hash for this node's draft, unless it already has one.
 func (n *Node) Name(hash epoch.Hash) {
-	if n.Owns() && n.news.Drafted() && !n.news.Named() {
-		n.Hear(News{Ballot: n.news.Ballot, Proposal: Proposal{n.news.Ballot, n.news.Draft, hash}})
+	if !n.Owns() || !n.gossip.Drafted() || n.gossip.Named() {
+		return
 	}
+	proposal := Proposal{Ballot: n.gossip.Ballot, Value: n.gossip.Draft, Hash: hash}
+	n.Hear(Gossip{Ballot: n.gossip.Ballot, Proposal: proposal})
 }
 
 // Vote returns a record to save, if this node owes a vote. holds says whether
@@ -152,29 +136,41 @@ func (n *Node) Name(hash epoch.Hash) {
 // A restarted node saves its record again before it repeats its votes: what it
 // read may have been written but never synced.
 func (n *Node) Vote(holds func(epoch.Hash) bool) (Record, bool) {
-	if !n.Voting() || n.news.Ballot == (Ballot{}) {
+	if !n.Voting() || n.gossip.Ballot == (Ballot{}) {
 		return Record{}, false
 	}
 	next := n.record
-	next.Promised = n.news.Ballot
+	next.Promised = n.gossip.Ballot
 	mine := Single(n.seat, n.sure())
-	if n.news.Named() && !n.news.Accepts.Includes(mine) && holds(n.news.Proposal.Hash) {
-		next.Accepted = n.news.Proposal
+	owesAccept := n.gossip.Named() && !n.gossip.Accepts.Includes(mine)
+	if owesAccept && holds(n.gossip.Proposal.Hash) {
+		next.Accepted = n.gossip.Proposal
 		return next, true
 	}
-	return next, !n.news.Promises.Includes(mine)
+	owesPromise := !n.gossip.Promises.Includes(mine)
+	return next, owesPromise
 }
 
 // Saved casts the votes in a record from [Node.Vote], now that it is durable.
 func (n *Node) Saved(r Record) {
+	// "One successor" rests on these: a voter never takes back a promise or an
+	// accept, and never accepts a ballot above the one that it has promised.
+	if r.Promised.Compare(n.record.Promised) < 0 || r.Accepted.Ballot.Compare(n.record.Accepted.Ballot) < 0 {
+		panic("paxos: a saved vote goes back on an earlier one")
+	}
+	if r.Accepted.Ballot.Compare(r.Promised) > 0 {
+		panic("paxos: a saved vote accepts a ballot that it has not promised")
+	}
 	n.record = r
-	news := News{Ballot: r.Promised}
+	gossip := Gossip{Ballot: r.Promised}
 	if n.Voting() && r.Promised != (Ballot{}) {
 		mine := Single(n.seat, n.sure())
-		news.Promises, news.Prior = mine, r.Accepted
+		gossip.Promises = mine
+		gossip.Prior = r.Accepted
 		if r.Accepted != (Proposal{}) {
-			news.Proposal, news.Accepts = r.Accepted, mine
+			gossip.Proposal = r.Accepted
+			gossip.Accepts = mine
 		}
 	}
-	n.Hear(news)
+	n.Hear(gossip)
 }

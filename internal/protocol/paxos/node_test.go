@@ -56,7 +56,7 @@ func TestQuorumsOverlap(t *testing.T) {
 	for _, voters := range []int{2, 3, 4, 5, 19, 20, 61, 200} {
 		rule := Rule{voters, Slack(voters)}
 		majority := voters/2 + 1
-		var sure Tally
+		var sure VoteSet
 		for sures := 0; sures <= voters; sures++ {
 			tally := sure
 			for size := sures; size <= voters; size++ {
@@ -74,21 +74,21 @@ func TestQuorumsOverlap(t *testing.T) {
 const someVoters = 11
 
 // someNews could all be heard in one vote: a ballot has one draft and proposal.
-func someNews(r *rand.Rand) News {
+func someNews(r *rand.Rand) Gossip {
 	proposal := func(round int) (p Proposal) {
 		if round > 0 {
 			p = Proposal{Ballot{uint64(round), 7}, ValueID{byte(round)}, epoch.Hash{byte(round)}}
 		}
 		return p
 	}
-	tally := func() (t Tally) {
+	tally := func() (t VoteSet) {
 		for range r.IntN(4) {
 			t = t.Merge(Single(r.IntN(someVoters), r.IntN(2) == 0))
 		}
 		return t
 	}
 	round := 1 + r.IntN(3)
-	n := News{Ballot: proposal(round).Ballot, Promises: tally(), Prior: proposal(r.IntN(round))}
+	n := Gossip{Ballot: proposal(round).Ballot, Promises: tally(), Prior: proposal(r.IntN(round))}
 	if n.Proposal = proposal(r.IntN(round + 1)); n.Proposal != (Proposal{}) {
 		n.Accepts = tally()
 	}
@@ -109,11 +109,11 @@ func TestGossipLosesNothing(t *testing.T) {
 			t.Fatalf("merging depends on order:\n%+v\n%+v\n%+v", a, b, c)
 		}
 		part, fresh := b.Beyond(a)
-		if a.Merge(part) != sum || fresh != (sum != a) || part.Promises != (Tally{}) && part.Prior != b.Prior {
+		if a.Merge(part) != sum || fresh != (sum != a) || part.Promises != (VoteSet{}) && part.Prior != b.Prior {
 			t.Fatalf("%+v beyond %+v is not %+v", b, a, part)
 		}
 		reader := wire.NewReader(string(part.Append(nil)))
-		if got := ReadNews(reader, someVoters); got != part || reader.Done() != nil {
+		if got := ReadGossip(reader, someVoters); got != part || reader.Done() != nil {
 			t.Fatalf("%+v was read as %+v, %v", part, got, reader.Err())
 		}
 	}
@@ -158,11 +158,11 @@ func FuzzReadNews(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, s string) {
 		reader := wire.NewReader(s)
-		n := ReadNews(reader, someVoters)
+		n := ReadGossip(reader, someVoters)
 		if reader.Err() != nil {
 			return
 		}
-		if again := ReadNews(wire.NewReader(string(n.Append(nil))), someVoters); again != n {
+		if again := ReadGossip(wire.NewReader(string(n.Append(nil))), someVoters); again != n {
 			t.Fatalf("%+v came back as %+v", n, again)
 		}
 		if n.Promises.Count() > someVoters || n.Accepts.Count() > someVoters {

@@ -36,66 +36,73 @@ type Record struct {
 	Accepted Proposal
 }
 
-// News is what is known of a vote. It has a fixed size however many ballots
-// there have been, because forgetting a lower one is only a lost message.
-type News struct {
-	Ballot   Ballot // the highest
-	Promises Tally  // to Ballot
+// Gossip is a node's gossip state: all that it knows of the vote. It keeps only the
+// highest ballot and the highest proposal, so it does not grow. Forgetting a lower one
+// is the same as losing a message, which Paxos allows.
+type Gossip struct {
+	Ballot   Ballot  // the highest
+	Promises VoteSet // to Ballot
 	// Prior is the highest proposal that any in Promises had accepted.
 	// Invariant: promises never travel without it.
 	Prior Proposal
 	Draft ValueID // Ballot's, once its owner has chosen
 
 	Proposal Proposal // the highest, which may be of an earlier ballot
-	Accepts  Tally    // of Proposal
+	Accepts  VoteSet  // of Proposal
 }
 
 // Drafted reports whether the highest ballot has a value.
-func (n News) Drafted() bool { return n.Draft != ValueID{} }
+func (g Gossip) Drafted() bool { return g.Draft != ValueID{} }
 
 // Named reports whether the highest ballot has a hash.
-func (n News) Named() bool { return n.Ballot != Ballot{} && n.Proposal.Ballot == n.Ballot }
+func (g Gossip) Named() bool { return g.Ballot != Ballot{} && g.Proposal.Ballot == g.Ballot }
 
 // Merge returns the sum of both. Order, grouping and repeats do not matter.
-func (n News) Merge(o News) News {
-	switch n.Ballot.Compare(o.Ballot) {
+func (g Gossip) Merge(o Gossip) Gossip {
+	switch g.Ballot.Compare(o.Ballot) {
 	case -1:
-		n.Ballot, n.Promises, n.Prior, n.Draft = o.Ballot, o.Promises, o.Prior, o.Draft
+		g.Ballot = o.Ballot
+		g.Promises = o.Promises
+		g.Prior = o.Prior
+		g.Draft = o.Draft
 	case 0:
-		n.Promises = n.Promises.Merge(o.Promises)
-		n.Draft = cmp.Or(n.Draft, o.Draft)
-		if n.Prior.Ballot.Compare(o.Prior.Ballot) < 0 {
-			n.Prior = o.Prior
+		g.Promises = g.Promises.Merge(o.Promises)
+		g.Draft = cmp.Or(g.Draft, o.Draft)
+		if g.Prior.Ballot.Compare(o.Prior.Ballot) < 0 {
+			g.Prior = o.Prior
 		}
 	}
-	if n.Proposal == o.Proposal {
-		n.Accepts = n.Accepts.Merge(o.Accepts)
-	} else if n.Proposal.Ballot.Compare(o.Proposal.Ballot) < 0 {
-		n.Proposal, n.Accepts = o.Proposal, o.Accepts
+	if g.Proposal == o.Proposal {
+		g.Accepts = g.Accepts.Merge(o.Accepts)
+	} else if g.Proposal.Ballot.Compare(o.Proposal.Ballot) < 0 {
+		g.Proposal = o.Proposal
+		g.Accepts = o.Accepts
 	}
-	if n.Named() {
-		n.Draft = n.Proposal.Value
+	if g.Named() {
+		g.Draft = g.Proposal.Value
 	}
-	return n
+	return g
 }
 
-// Beyond leaves out the parts of n that add nothing to known, and reports
-// whether anything is left. Merging the result into known equals merging n.
-func (n News) Beyond(known News) (News, bool) {
-	sum := known.Merge(n)
+// Beyond leaves out the parts of g that add nothing to known, and reports
+// whether anything is left. Merging the result into known equals merging g.
+func (g Gossip) Beyond(known Gossip) (Gossip, bool) {
+	sum := known.Merge(g)
 	if sum == known {
-		return News{}, false
+		return Gossip{}, false
 	}
 	if sum.Ballot == known.Ballot {
 		if sum.Promises == known.Promises && sum.Prior == known.Prior {
-			n.Promises, n.Prior = Tally{}, Proposal{}
+			g.Promises = VoteSet{}
+			g.Prior = Proposal{}
 		}
 		if sum.Draft == known.Draft {
-			n.Draft = ValueID{}
+			g.Draft = ValueID{}
 		}
 	}
 	if sum.Proposal == known.Proposal && sum.Accepts == known.Accepts {
-		n.Proposal, n.Accepts = Proposal{}, Tally{}
+		g.Proposal = Proposal{}
+		g.Accepts = VoteSet{}
 	}
-	return n, true
+	return g, true
 }

@@ -1,0 +1,101 @@
+package compact
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+)
+
+const (
+	// maxRequests bounds those waiting. Any more are refused with ErrBusy.
+	maxRequests = 1024
+	// maxEpochsPerRequest is how many epochs may pass a request by. Two are enough
+	// unless this node is far behind.
+	maxEpochsPerRequest = 8
+)
+
+var (
+	// ErrNoQuorum means that too few voters answered. Writes are unaffected, and
+	// the epoch may still be committed later.
+	ErrNoQuorum = errors.New("no quorum of voters")
+	// ErrBusy means that a request was given up although there may be a quorum.
+	ErrBusy = errors.New("compaction is busy")
+)
+
+type request struct {
+	want clock.Vector // the changes that the epoch must hold
+	done func(epoch.ID, error)
+	// waitingSince is when the request was made, or last had reason to expect a quorum.
+	waitingSince time.Time
+	rounds       int // opened since then, in this instance
+	epochs       int // that have passed it by
+}
+
+// Request compacts now. done gets the first epoch that this node adopts whose
+// cut includes all that it holds now, or else an error. Requests share ballots.
+func (c *Compact) Request(done func(epoch.ID, error)) {
+	if len(c.requests) == maxRequests {
+		done(epoch.ID{}, ErrBusy)
+		return
+	}
+	c.requests = append(c.requests, &request{want: c.store.Clock(), done: done, waitingSince: c.host.Now()})
+}
+
+// expireRequests fails those that found no quorum, or whose ballots all stalled.
+func (c *Compact) expireRequests(now time.Time) {
+	if len(c.requests) == 0 {
+		return
+	}
+	// The promise of a neighbour that is rejoining may yet complete the quorum.
+	if c.node.Rule().Met(c.seen.Promises) || c.awaitsRejoiner(now) {
+		for _, r := range c.requests {
+			r.waitingSince = now
+		}
+	}
+	stalled := c.silence(now) >= c.requestTimeout() && !c.rescuable() && !c.defersRequests(now)
+	expired := c.takeRequests(func(r *request) bool { return stalled || now.Sub(r.waitingSince) >= c.promiseTimeout() })
+	if len(c.requests) == 0 && !c.seen.Drafted() {
+		c.leading = false // a quorum that turns up now must not start a compaction
+	}
+	for _, r := range expired {
+		r.done(epoch.ID{}, ErrNoQuorum)
+	}
+}
+
+// answerRequests settles those that a new epoch serves. The rest go again.
+func (c *Compact) answerRequests() {
+	id, cut := c.parent, c.cut // a callback may change both
+	for _, r := range c.requests {
+		r.waitingSince = c.began
+		r.rounds = 0
+		r.epochs++
+	}
+	for _, r := range c.takeRequests(func(r *request) bool { return cut.Includes(r.want) }) {
+		r.done(id, nil)
+	}
+	// A node that has since lost changes to damage cannot propose them. Trying would
+	// make epoch after epoch, faster than the laggard that has them can fetch.
+	c.failRequests(func(r *request) bool { return r.epochs >= maxEpochsPerRequest || !c.store.Clock().Includes(r.want) }, ErrBusy)
+}
+
+func (c *Compact) failRequests(which func(*request) bool, err error) {
+	for _, r := range c.takeRequests(which) {
+		r.done(epoch.ID{}, err)
+	}
+}
+
+// takeRequests removes requests before any is answered, since an answer may
+// well make another.
+func (c *Compact) takeRequests(which func(*request) bool) (taken []*request) {
+	c.requests = slices.DeleteFunc(c.requests, func(r *request) bool {
+		if !which(r) {
+			return false
+		}
+		taken = append(taken, r)
+		return true
+	})
+	return taken
+}

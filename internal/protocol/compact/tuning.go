@@ -1,0 +1,80 @@
+package compact
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
+)
+
+// These are all of compaction's timers. None affects safety. The numbers in brackets
+// are those of the journal entries that set them.
+const (
+	// progressEvery is how often a node that is at work on a ballot says so [8].
+	progressEvery = 500 * time.Millisecond
+	// maxFold is how long a fold counts as work. After that it may have hung [8].
+	maxFold = 5 * time.Minute
+	// retryEvery spaces the timer's attempts while they fail [8].
+	retryEvery = 30 * time.Second
+	// rejoinWait is how long the timer, and a request that lacks a quorum, wait
+	// for a neighbour to reach a new epoch. If epochs came faster than it can fetch
+	// them, it would never arrive, and its writes would never leave it [13].
+	rejoinWait = 30 * time.Second
+	// rejoinTrips is how many round trips any request waits for such a neighbour. An epoch
+	// can be agreed in three, and fetching even a small one takes longer [51].
+	rejoinTrips = 16
+	// backlogWait is how long a node that is catching up waits for a cut's changes [51].
+	backlogWait = 30 * time.Second
+	// errorPause follows a failed save or fetch.
+	errorPause = time.Second
+	// maxRoundTrip caps a measurement, which may have spanned a pause.
+	maxRoundTrip = 5 * time.Second
+
+	// The commit waits for the next straggler between these bounds, and for all
+	// of them together at most maxCommitDelay [8].
+	minStragglerWait = 150 * time.Millisecond
+	maxStragglerWait = 30 * time.Second
+	maxCommitDelay   = 2 * time.Minute
+
+	// clocksAgreeWithin is how far apart two readings of sound clocks may be. It
+	// allows for the time that word of a ballot takes to spread [56].
+	clocksAgreeWithin = 30 * time.Second
+	// overdueAfter is how long past its time an epoch may be before that is an alarm.
+	// It covers every node's turn to propose, and an ordinary fold [55].
+	overdueAfter = 2 * time.Minute
+)
+
+// sendEvery is how long gossip gathers before it is sent. Few voters make little
+// gossip, and need not wait [8].
+func (c *Compact) sendEvery() time.Duration {
+	return time.Duration(min(len(c.voters), 100)) * time.Millisecond
+}
+
+// spreadTime estimates how long gossip takes to reach every node. The timeouts
+// below are multiples of it, so that they suit both a LAN and a satellite link [8].
+func (c *Compact) spreadTime() time.Duration {
+	hops := 2 + bits.Len(uint(len(c.voters)))/3 // about eight neighbours each
+	return time.Duration(hops) * (c.roundTrip/2 + c.sendEvery() + host.TickEvery)
+}
+
+// turnLength is how long one node has to propose, before the next in line does.
+func (c *Compact) turnLength() time.Duration {
+	return min(c.cfg.Every/4, 2*time.Second) + 2*c.spreadTime()
+}
+
+// witnessTimeout is the silence which shows that no other fold is running.
+func (c *Compact) witnessTimeout() time.Duration { return 2*progressEvery + 2*c.spreadTime() }
+
+// ballotTimeout is the silence which shows that a ballot has stalled. It exceeds
+// witnessTimeout by more than spreadTime, so an owner that is alive is heard in time.
+func (c *Compact) ballotTimeout() time.Duration { return 4*progressEvery + 3*c.spreadTime() }
+
+// cutTimeout is how long live sync gets to bring a cut's changes.
+func (c *Compact) cutTimeout() time.Duration { return time.Second + 3*c.spreadTime() }
+
+// promiseTimeout is how long a quorum of promises may take to show.
+func (c *Compact) promiseTimeout() time.Duration { return 5*time.Second + 3*c.spreadTime() }
+
+// requestTimeout is how long a request outlasts its last ballot, for the sake of
+// voters that are still fetching.
+func (c *Compact) requestTimeout() time.Duration { return 20*time.Second + 10*c.spreadTime() }
