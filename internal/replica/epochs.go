@@ -15,10 +15,10 @@ import (
 // epoch's snapshot, by folding it or by fetching it, what follows is the same:
 // adopt it on disk, then swap it in.
 type epochs struct {
-	committed  epoch.ID            // learned by counting votes
-	rejected   map[epoch.ID]string // not our descendants, and why
-	folding    bool                // a candidate, which may turn out to be the next epoch
-	slowToFold bool                // see slowFold
+	committed epoch.ID            // learned by counting votes
+	rejected  map[epoch.ID]string // not our descendants, and why
+	folding   bool                // a candidate, which may turn out to be the next epoch
+	stopFold  context.CancelFunc  // of the latest fold
 	// fetching says that the present fetch is of a committed epoch.
 	fetching bool
 	// leeway is how long a promising fetch may last before it is
@@ -41,6 +41,9 @@ func (r *Replica) newest() epoch.ID {
 }
 
 // advance takes the next step toward a sound copy of the newest epoch.
+//
+// A node trades no changes with the swarm until it gets there. So if it is still folding
+// that epoch, it fetches the epoch as well, and takes whichever is done first.
 func (r *Replica) advance() {
 	target := r.newest()
 	damaged, _ := r.store.Damage()
@@ -51,8 +54,6 @@ func (r *Replica) advance() {
 		// The disk is busy with what must come first.
 	case target != r.epoch && r.holds(target):
 		r.adopt(target, nil)
-	case r.epochs.folding && target.Number == r.epoch.Number+1:
-		// Finishing our own fold of it costs the links nothing.
 	case r.epochs.fetching && (r.rejoin.Target() == target || r.worthFinishing()):
 		// The present fetch goes on.
 	default:
@@ -158,6 +159,9 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 	r.members.changed.Store(true)
 	if repaired {
 		return
+	}
+	if r.epochs.folding {
+		r.epochs.stopFold()
 	}
 	r.enterEpoch()
 	r.chores.swapped()

@@ -145,20 +145,6 @@ func TestATicketHasOneSpelling(t *testing.T) {
 	}
 }
 
-func TestASlowFoldIsNotRepeated(t *testing.T) {
-	a := newSwarm(t, "a")[0]
-	a.busyFor = slowFold + time.Second
-	for _, wantSlow := range []bool{true, false} {
-		a.increment("crane")
-		before := a.epoch
-		a.Compact(func(epoch.ID, error) {})
-		swapped := a.world.RunUntil(func() bool { return a.epoch != before }, time.Minute)
-		if took := a.Stats().LastFold; !swapped || took > slowFold != wantSlow {
-			t.Errorf("the fold after epoch %s took %v; swapped: %t", before, took, swapped)
-		}
-	}
-}
-
 func TestALargeOverlayHurriesOneCompaction(t *testing.T) {
 	a := newSwarm(t, "a")[0]
 	for i := range 1000 {

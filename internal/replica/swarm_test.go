@@ -30,7 +30,10 @@ type depot struct {
 	// busyFor holds up every job that gives way to clients.
 	busyFor time.Duration
 	// beforeJob, if set, is called as each such job starts.
-	beforeJob    func()
+	beforeJob func()
+	// foldTakes is added to the time of each fold, however urgently it runs.
+	foldTakes    time.Duration
+	foldBegun    bool
 	compactEvery time.Duration
 	tailBytes    int
 	overlay      overlay.Options
@@ -46,11 +49,35 @@ func (c core) Go(work func(context.Context), done func()) {
 	if c.d.beforeJob != nil {
 		c.d.beforeJob()
 	}
+	if c.slowsFold(work, done) {
+		return
+	}
 	if c.d.busyFor == 0 {
 		c.Node.Go(work, done)
 		return
 	}
 	c.After(c.d.busyFor, func() { c.Node.Go(work, done) })
+}
+
+func (c core) GoUrgently(work func(context.Context), done func()) {
+	if !c.slowsFold(work, done) {
+		c.Node.GoUrgently(work, done)
+	}
+}
+
+// slowsFold takes over the job if it is a fold that should be slow. The first job to
+// start once the replica says that it is folding is the fold.
+func (c core) slowsFold(work func(context.Context), done func()) bool {
+	d := c.d
+	if d.foldTakes == 0 || d.foldBegun || !d.epochs.folding || d.chores.sweep.running {
+		return false
+	}
+	d.foldBegun = true
+	c.After(d.foldTakes, func() {
+		d.foldBegun = false
+		c.Node.Go(work, done)
+	})
+	return true
 }
 
 // newSwarm returns depots that are all current, and all voters.

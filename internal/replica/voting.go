@@ -64,37 +64,42 @@ func (r candidates) NextVoters() []epoch.Voter {
 
 func (r candidates) NextFormat() epoch.Format { return r.manifest.Format }
 
-// slowFold is how long a fold may take before the next stops giving way to clients.
-// A node that is still folding at the commit is out of live sync until it has done.
-const slowFold = 20 * time.Second
-
 func (r candidates) Fold(plan epoch.Plan, done func(epoch.ID, error)) {
+	ctx, stop := context.WithCancel(context.Background())
 	r.epochs.folding = true
+	r.epochs.stopFold = stop
 	parent := r.epoch
 	r.chores.afterSweep(func() {
 		var id epoch.ID
 		var err error
-		start, run := r.host.Now(), r.host.Go
-		if r.epochs.slowToFold {
-			run = r.host.GoUrgently
-		}
-		run(func(ctx context.Context) { id, err = r.store.Fold(ctx, parent, plan) }, func() {
-			r.epochs.folding = false
-			if took := r.host.Now().Sub(start).Round(time.Millisecond); err == nil {
-				r.stats.Folds, r.stats.LastFold = r.stats.Folds+1, took
-				r.epochs.slowToFold = took > slowFold || r.epochs.slowToFold && took > slowFold/2
-				r.log.Info("folded a candidate", "epoch", id, "took", took)
-				// Peers are served from a fetch in preference to the shelf, and it has less.
-				if r.rejoin.Target() == id && !r.epochs.fetching {
-					r.rejoin.Cancel()
-				}
-			} else {
-				r.stats.FailedFolds++
-			}
+		start := r.host.Now()
+		r.host.Go(func(node context.Context) {
+			defer context.AfterFunc(node, stop)()
+			id, err = r.store.Fold(ctx, parent, plan)
+		}, func() {
+			stop()
+			r.foldEnded(id, r.host.Now().Sub(start), err)
 			done(id, err)
 			r.advance()
 		})
 	})
+}
+
+func (r *Replica) foldEnded(id epoch.ID, took time.Duration, err error) {
+	r.epochs.folding = false
+	if err != nil {
+		r.stats.FailedFolds++
+		return
+	}
+	r.stats.Folds++
+	r.stats.LastFold = took.Round(time.Millisecond)
+	r.log.Info("folded a candidate", "epoch", id, "took", r.stats.LastFold)
+	// The fold has won the race. Peers are served from a fetch in preference to a
+	// finished snapshot, and the fetch has less to give them.
+	if r.rejoin.Target() == id {
+		r.rejoin.Cancel()
+		r.epochs.fetching = false
+	}
 }
 
 func (r candidates) Fetch(id epoch.ID, done func(error)) {

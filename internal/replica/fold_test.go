@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+)
+
+// slowFoldCost plays one compaction on seven depots, whose folds take 5 s but for one.
+// Another depot writes ten times a second. It returns the longest that a write took to show
+// on the slow depot, the time to the commit, and the bytes that the slow depot fetched.
+func slowFoldCost(t *testing.T, slowFold, otherJobs time.Duration) (lag, commit time.Duration, fetched int64) {
+	s := newSwarm(t, "a", "b", "c", "d", "e", "f", "g")
+	a, slow := s[0], s[6]
+	for i := range 2000 {
+		a.increment(fmt.Sprint("k", i))
+	}
+	awaitCurrent(s...)
+	for _, d := range s {
+		d.foldTakes = 5 * time.Second
+	}
+	slow.foldTakes = slowFold
+	slow.busyFor = otherJobs
+	began, fetchedBefore := a.world.Now(), slow.Stats().Rejoin.FetchedBytes
+	a.Compact(func(_ epoch.ID, err error) {
+		must(t, err)
+		commit = a.world.Now().Sub(began)
+	})
+	writer := a.cfg.Store.Writer
+	first := a.store.Clock()[writer]
+	var writtenAt []time.Time
+	for a.world.Now().Sub(began) < slowFold+30*time.Second {
+		a.increment("live")
+		writtenAt = append(writtenAt, a.world.Now())
+		a.world.Run(100 * time.Millisecond)
+		if shown := int(slow.store.Clock()[writer] - first); shown < len(writtenAt) {
+			lag = max(lag, a.world.Now().Sub(writtenAt[shown]))
+		}
+	}
+	awaitCurrent(s...)
+	return lag, commit, slow.Stats().Rejoin.FetchedBytes - fetchedBefore
+}
+
+func TestANodeWithASlowFoldFetchesTheEpochInstead(t *testing.T) {
+	lag, commit, fetched := slowFoldCost(t, 2*time.Minute, time.Second)
+	if lag > 5*time.Second || commit > 10*time.Second || fetched == 0 {
+		t.Errorf("writes took up to %v to show, the commit took %v, and it fetched %d bytes", lag, commit, fetched)
+	}
+}
+
+func TestTheCommitWaitsForAFoldThatIsALittleSlow(t *testing.T) {
+	if lag, _, fetched := slowFoldCost(t, 7*time.Second, time.Second); lag > time.Second || fetched != 0 {
+		t.Errorf("writes took up to %v to show, and it fetched %d bytes", lag, fetched)
+	}
+}
