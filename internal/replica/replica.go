@@ -53,6 +53,8 @@ type Config struct {
 	// CompactEvery is the time between epochs. Zero compacts only on request.
 	CompactEvery                           time.Duration
 	UplinkBytesPerSec, DownlinkBytesPerSec int64
+	// Cores is how many the node may use. With the uplink, it sets how many depots a hub serves.
+	Cores int
 	// Hub, if set, is told of every change.
 	Hub *watch.Hub
 	// Relay may set that protocol's sizes, and its own idea of the uplink.
@@ -117,8 +119,11 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	rc := cfg.Relay
 	rc.Self, rc.UplinkBytesPerSec, rc.Log = sc.Writer, cmp.Or(rc.UplinkBytesPerSec, cfg.UplinkBytesPerSec), sc.Log
 	r.relay = relay.New(h, rc, &r.sync)
-	r.mesh = mesh.New(h, mesh.Config{Name: sc.Name, Advertise: cfg.Advertise, Seeds: cfg.Seeds, Log: sc.Log}, neighbours{r})
-	r.rejoin = rejoin.New(h, rejoin.Config{
+	r.mesh = mesh.New(h, mesh.Config{
+		Name: sc.Name, Advertise: cfg.Advertise, Seeds: cfg.Seeds,
+		UplinkBytesPerSec: cfg.UplinkBytesPerSec, Cores: cfg.Cores, Wall: sc.Wall, Log: sc.Log,
+	}, neighbours{r})
+	r.rejoin = rejoin.New(bulkHost{h, r.mesh}, rejoin.Config{
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec, Advertise: cfg.Advertise,
 		CheckRoom: func(bytes int64) error { return vfs.CheckRoom(sc.FS, bytes) },
 		Served:    r.relay.NoteBulk, RoundTrip: r.mesh.RoundTrip, Log: sc.Log,
@@ -208,6 +213,14 @@ func (r *Replica) route(link host.Link, frame host.Frame) error {
 	}
 	return fmt.Errorf("unknown topic %d", frame.Topic)
 }
+
+// bulkHost makes a fetch's links through the mesh, which reaches a neighbour without dialling it.
+type bulkHost struct {
+	host.Host
+	mesh *mesh.Mesh
+}
+
+func (h bulkHost) Dial(addr string, _ host.Class) host.Link { return h.mesh.DialBulk(addr) }
 
 // neighbours passes the mesh's news to the protocols that use its links.
 type neighbours struct{ *Replica }

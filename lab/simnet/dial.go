@@ -2,6 +2,7 @@ package simnet
 
 import (
 	"net"
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
@@ -15,7 +16,7 @@ const firstRetry = time.Second
 // dialler, and half of one more for the other side.
 func (n *Node) Dial(addr string, class host.Class) host.Link {
 	n.Dials++
-	p := &pipe{node: n, class: class}
+	p := &pipe{node: n, class: class, run: n.crashes}
 	n.register(p)
 	n.After(0, func() { n.connect(p, addr, firstRetry) })
 	n.After(n.world.cfg.DialTimeout, func() {
@@ -41,7 +42,7 @@ func (n *Node) connect(p *pipe, addr string, retry time.Duration) {
 	if to == nil {
 		return
 	}
-	answers := func() bool { return w.Reaches(n, to) && w.Reaches(to, n) && !to.paused }
+	answers := func() bool { return w.Reaches(n, to) && w.Reaches(to, n) && !to.paused && !to.DialOnly }
 	again := func() { n.After(retry, func() { n.connect(p, addr, 2*retry) }) }
 	if !answers() {
 		again()
@@ -59,25 +60,83 @@ func (n *Node) connect(p *pipe, addr string, retry time.Duration) {
 		case !to.Running():
 			n.Close(p.link)
 		default:
-			p.back = &pipe{node: to, class: p.class, back: p, run: to.crashes}
+			p.peer = host.Peer{Name: to.Name, Serial: to.Serial, Addr: addr, Class: p.class, Dialled: true, Version: commonVersion(n, to)}
+			seen := host.Peer{Name: n.Name, Serial: n.Serial, Addr: n.sourceAddr(), Class: p.class, Version: p.peer.Version}
+			p.back = &pipe{node: to, class: p.class, back: p, run: to.crashes, peer: seen}
 			p.send(segment{kind: opening})
-			n.handler.LinkUp(p.link, host.Peer{Name: to.Name, Serial: to.Serial, Addr: addr, Class: p.class, Dialled: true})
+			n.handler.LinkUp(p.link, p.peer)
 		}
 	})
 }
 
+func commonVersion(a, b *Node) host.Version {
+	version := min(a.NewestVersion, b.NewestVersion)
+	if version < max(a.OldestVersion, b.OldestVersion) {
+		return host.NoVersion
+	}
+	return version
+}
+
+// sourceAddr is where the node's connections come from: its host, but not its listening port.
+func (n *Node) sourceAddr() string {
+	if h, _, err := net.SplitHostPort(n.Addr); err == nil {
+		return net.JoinHostPort(h, "49152")
+	}
+	return n.Addr
+}
+
+// OpenChannel implements [host.Host]. A channel here is a pipe of its own that
+// needs no handshake, so a packet lost on it does not hold up the live link's
+// frames, as it would on a real connection.
+func (n *Node) OpenChannel(live host.Link) host.Link {
+	carrier := n.links[live]
+	p := &pipe{node: n, class: host.Bulk, run: n.crashes, carrier: carrier}
+	n.register(p)
+	n.After(0, func() {
+		if p.closed {
+			return
+		}
+		if carrier == nil || carrier.back == nil || carrier.class != host.Live {
+			n.Close(p.link)
+			return
+		}
+		far := carrier.back
+		p.peer = channelPeer(carrier.peer, true)
+		p.back = &pipe{node: far.node, class: host.Bulk, back: p, run: far.run, carrier: far, peer: channelPeer(far.peer, false)}
+		p.send(segment{kind: opening})
+		n.handler.LinkUp(p.link, p.peer)
+	})
+	return p.link
+}
+
+func channelPeer(peer host.Peer, opened bool) host.Peer {
+	peer.Class = host.Bulk
+	peer.Dialled = opened
+	return peer
+}
+
+// closeChannels ends the channels of a live link that has ended.
+func (n *Node) closeChannels(carrier *pipe) {
+	var channels []host.Link
+	for link, p := range n.links {
+		if p.carrier == carrier {
+			channels = append(channels, link)
+		}
+	}
+	slices.Sort(channels)
+	for _, link := range channels {
+		n.links[link].discard()
+		n.Close(link)
+	}
+}
+
 // accept completes a dial at the side that was dialled.
 func (n *Node) accept(p *pipe) {
-	if p.run != n.crashes {
+	carrierGone := p.carrier != nil && p.carrier.closed
+	if p.run != n.crashes || carrierGone {
 		p.closed = true
 		return
 	}
 	n.register(p)
-	from := p.back.node
-	// A connection comes from the dialler's host, but not from its listening port.
-	addr := from.Addr
-	if h, _, err := net.SplitHostPort(addr); err == nil {
-		addr = net.JoinHostPort(h, "49152")
-	}
-	n.handler.LinkUp(p.link, host.Peer{Name: from.Name, Serial: from.Serial, Addr: addr, Class: p.class})
+	n.handler.LinkUp(p.link, p.peer)
 }

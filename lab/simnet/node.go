@@ -16,6 +16,11 @@ type Node struct {
 	Addr   string
 	Serial string // of its certificate; "1" at first
 	Path   Path   // may be changed at any time
+	// DialOnly drops every attempt to connect to the node in silence, as a NAT
+	// does. Links that are open already stay. It may be changed at any time.
+	DialOnly bool
+	// The versions of the peer protocol that it speaks; at first, this release's.
+	OldestVersion, NewestVersion host.Version
 
 	// Sent and Received count the bytes of frames' bodies, as they are handed
 	// to Send and to the handler. Dials counts calls of Dial. Tests may reset them.
@@ -56,6 +61,7 @@ func (t *Traffic) count(f host.Frame) {
 func (w *World) AddNode(name, addr string) *Node {
 	n := &Node{
 		Name: name, Addr: addr, Serial: "1", Path: w.cfg.Path,
+		OldestVersion: host.OldestVersion, NewestVersion: host.NewestVersion,
 		world: w, index: int32(len(w.nodes)), links: map[host.Link]*pipe{},
 	}
 	n.uplink.init(w, &n.Path.UplinkBytesPerSec, (*pipe).beginSend, (*pipe).endSend)
@@ -212,4 +218,5 @@ func (n *Node) Close(link host.Link) {
 		})
 	}
 	n.After(0, func() { n.handler.LinkDown(link) })
+	n.closeChannels(p)
 }

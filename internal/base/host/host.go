@@ -20,6 +20,19 @@ const TickEvery = 20 * time.Millisecond
 // MaxFrameBytes bounds a frame's body. A longer one closes the link.
 const MaxFrameBytes = 1 << 20
 
+// Version numbers the peer protocol: everything that is said on a link, by all
+// the topics together. The two ends use the newest version that both speak.
+type Version uint32
+
+// This release speaks every version from OldestVersion to NewestVersion.
+const (
+	OldestVersion Version = 6
+	NewestVersion Version = 6
+	// NoVersion marks a live link whose ends have no version in common. Such a
+	// link proves the peer's name, so that an alarm can give it, and carries nothing.
+	NoVersion Version = 0
+)
+
 // Link is one connection: ordered, authenticated, and liable to go silent at
 // any moment. Numbers start at 1 and are never reused.
 type Link uint64
@@ -57,7 +70,8 @@ type Peer struct {
 	Serial  string // of that certificate
 	Addr    string // as dialled, or else where the connection came from
 	Class   Class
-	Dialled bool // by this node
+	Dialled bool    // by this node; for a channel, opened by this node
+	Version Version // agreed in the handshake
 }
 
 // Host is what a protocol may ask for. No method calls back before it returns.
@@ -68,6 +82,10 @@ type Host interface {
 
 	// Dial is answered by LinkUp or, within a bounded time, by LinkDown.
 	Dial(addr string, class Class) Link
+	// OpenChannel makes a bulk link that travels inside a live link, whichever
+	// end dialled that. It costs no round trip, and works where the peer cannot be
+	// dialled. It is answered as Dial is, and ends when the live link does.
+	OpenChannel(live Link) Link
 	// Send queues a frame, or drops it if the link is gone. Callers keep the
 	// queue short by watching Queued; a link whose queue runs away is closed.
 	Send(Link, Frame)

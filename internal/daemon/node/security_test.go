@@ -35,7 +35,7 @@ func (d *depot) dial(as *credential.Credential, protocol string) (*tls.Conn, err
 // askForSnapshot opens a bulk link, as someone who knows the epoch's hash. It
 // returns nil if the node closes the link without sending a byte.
 func (d *depot) askForSnapshot(as *credential.Credential) *tls.Conn {
-	conn, err := d.dial(as, "tideline/5/bulk")
+	conn, err := d.dial(as, "tideline/6/bulk")
 	if err != nil {
 		return nil
 	}
@@ -133,7 +133,7 @@ func TestAnotherAuthorityGetsNothing(t *testing.T) {
 		t.Errorf("the stranger got in: %+v", got)
 	}
 	// That stranger distrusts the node too. This one does not care who answers.
-	conn, err := a.dial(stranger.credential(), "tideline/5/live")
+	conn, err := a.dial(stranger.credential(), "tideline/6/live")
 	if err == nil {
 		defer conn.Close()
 		_, err = conn.Read(make([]byte, 1))

@@ -2,14 +2,6 @@ package transport
 
 import "github.com/tidewater-freight/tideline/internal/base/host"
 
-const (
-	// maxInboxBytes is how far a link's reader may run ahead of the consumer, give
-	// or take one frame. Then it stops reading, and TCP holds the sender back.
-	maxInboxBytes = 256 << 10
-	// frameCostBytes is charged on top of each body, so that empty frames count.
-	frameCostBytes = 128
-)
-
 // Kind says what happened on a link.
 type Kind uint8
 
@@ -42,7 +34,8 @@ func (t *Transport) Next() (Event, bool) {
 		if len(l.inbox) > 0 {
 			t.turns = append(t.turns, l)
 		}
-		if l.inboxBytes -= cost(event); l.inboxBytes < maxInboxBytes {
+		l.inboxBytes -= cost(event)
+		if l.inboxBytes < maxInboxBytes {
 			signal(l.room)
 		}
 		if event.Kind == Down {
@@ -60,23 +53,33 @@ func (t *Transport) Next() (Event, bool) {
 
 // deliver hands over a frame, then waits until the inbox has room for another.
 func (t *Transport) deliver(l *link, frame host.Frame) {
+	t.counters.received[frame.Topic].Add(int64(len(frame.Body)))
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.post(l, Event{Kind: Received, Frame: frame})
-	for l.inboxBytes >= maxInboxBytes && l.ctx.Err() == nil {
+	for l.inboxBytes >= maxInboxBytes && l.conn.ctx.Err() == nil {
 		t.mu.Unlock()
 		select {
 		case <-l.room:
-		case <-l.ctx.Done():
+		case <-l.conn.ctx.Done():
 		}
 		t.mu.Lock()
 	}
 }
 
-// end posts the link's one Down event. It needs t.mu.
+// end posts the link's one Down event, and those of the channels inside it. It needs t.mu.
 func (t *Transport) end(l *link) {
 	t.post(l, Event{Kind: Down})
 	l.ended = true
+	c := l.conn
+	if l != c.main {
+		delete(c.channels, l.channel)
+		return
+	}
+	for _, channel := range c.channels {
+		c.dropQueued(channel)
+		t.end(channel)
+	}
 }
 
 // post needs t.mu.
@@ -99,6 +102,7 @@ func cost(event Event) int { return len(event.Frame.Body) + frameCostBytes }
 func shift[T any](queue *[]T) T {
 	var zero T
 	first := (*queue)[0]
-	(*queue)[0], *queue = zero, (*queue)[1:]
+	(*queue)[0] = zero
+	*queue = (*queue)[1:]
 	return first
 }

@@ -13,7 +13,8 @@ import (
 
 func TestGoldenFraming(t *testing.T) {
 	var file golden.File
-	file.AddLine("protocols %q", protocols)
+	release := &Transport{oldestVersion: host.OldestVersion, newestVersion: host.NewestVersion}
+	file.AddLine("protocols %q", alpnNames(release.protocolsFor(host.Live, host.Bulk)))
 	for _, size := range []int{0, 15, 16, 2048} {
 		var stream bytes.Buffer
 		w := bufio.NewWriter(&stream)

@@ -7,44 +7,27 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
 )
 
-const (
-	// Each timeout covers a 1.3 s round trip and two losses in a row.
-	connectTimeout   = 10 * time.Second
-	handshakeTimeout = 15 * time.Second
-	// maxHandshakes bounds unproven connections. More wait in the kernel's backlog.
-	maxHandshakes = 512
-	// maxAccepted bounds the accepted links of each class, so that neither can
-	// shut the other out. A whole swarm may dial one seed at once.
-	maxAccepted = 1024
-	// acceptPause follows a failed accept, such as for lack of file descriptors.
-	acceptPause = 100 * time.Millisecond
-)
-
-// protocols are the ALPN names, by class. They carry the version of everything
-// spoken on the link, so agreeing on it costs no round trip.
-var protocols = [classes]string{host.Live: "tideline/5/live", host.Bulk: "tideline/5/bulk"}
-
-func (t *Transport) dial(l *link, addr string) {
-	defer t.retire(l)
-	raw, err := t.connect(l.ctx, addr)
+func (t *Transport) dial(c *connection, addr string) {
+	defer t.retire(c)
+	raw, err := t.connect(c.ctx, addr)
 	if err != nil {
 		t.log.Debug("cannot reach a peer", "addr", addr, "error", err)
 		return
 	}
-	s := &socket{TCPConn: raw}
-	conn, peer, err := t.handshake(l.ctx, s, tls.Client, protocols[l.class])
+	s := &socket{TCPConn: raw, counters: &t.counters}
+	conn, peer, err := t.handshake(c.ctx, s, tls.Client, t.protocolsFor(c.main.class))
 	if err != nil {
 		t.refused(addr, err)
 		return
 	}
-	peer.Addr, peer.Dialled = addr, true
-	l.run(conn, s, peer)
+	peer.Addr = addr
+	peer.Dialled = true
+	c.run(conn, s, peer)
 }
 
 func (t *Transport) acceptAll() {
@@ -59,8 +42,8 @@ func (t *Transport) acceptAll() {
 		}
 		slots <- struct{}{} // handshakes end with t.ctx, so this cannot hang
 		t.tasks.Go(func() {
-			s := &socket{TCPConn: raw.(*net.TCPConn)}
-			conn, peer, err := t.handshake(t.ctx, s, tls.Server, protocols[:]...)
+			s := &socket{TCPConn: raw.(*net.TCPConn), counters: &t.counters}
+			conn, peer, err := t.handshake(t.ctx, s, tls.Server, t.protocolsFor(host.Live, host.Bulk))
 			<-slots
 			if err == nil {
 				err = t.admit(conn, s, peer)
@@ -81,31 +64,32 @@ func (t *Transport) admit(conn *tls.Conn, s *socket, peer host.Peer) error {
 		return fmt.Errorf("%d links are open already", maxAccepted)
 	}
 	t.accepted[peer.Class]++
-	l := t.addLink(peer.Class)
+	c := t.addConnection(peer.Class)
 	t.mu.Unlock()
 
-	l.run(conn, s, peer)
+	c.run(conn, s, peer)
 	t.mu.Lock()
 	t.accepted[peer.Class]--
 	t.mu.Unlock()
-	t.retire(l)
+	t.retire(c)
 	return nil
 }
 
-// retire ends a link whose connection is closed, or never opened.
-func (t *Transport) retire(l *link) {
-	l.abort()
+// retire ends the links of a connection that is closed, or never opened.
+func (t *Transport) retire(c *connection) {
+	c.abort()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.end(l)
+	t.end(c.main)
 }
 
 // handshake proves both ends to each other, or closes s.
-func (t *Transport) handshake(ctx context.Context, s *socket, side func(net.Conn, *tls.Config) *tls.Conn, offer ...string) (*tls.Conn, host.Peer, error) {
+func (t *Transport) handshake(ctx context.Context, s *socket, side func(net.Conn, *tls.Config) *tls.Conn, offer []protocol) (*tls.Conn, host.Peer, error) {
 	peer := host.Peer{Addr: s.RemoteAddr().String()}
+	names := alpnNames(offer)
 	conn := side(s, &tls.Config{
 		MinVersion: tls.VersionTLS13,
-		NextProtos: offer,
+		NextProtos: names,
 		// The default post-quantum hybrid adds over a kilobyte each way.
 		CurvePreferences:            []tls.CurveID{tls.X25519},
 		SessionTicketsDisabled:      true,
@@ -117,12 +101,15 @@ func (t *Transport) handshake(ctx context.Context, s *socket, side func(net.Conn
 		InsecureSkipVerify: true,
 		ClientAuth:         tls.RequireAnyClientCert,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			class := slices.Index(protocols[:], state.NegotiatedProtocol)
-			if class < 0 || len(state.PeerCertificates) == 0 {
-				return errors.New("it does not speak this version of the peer protocol")
+			chosen := slices.Index(names, state.NegotiatedProtocol)
+			if chosen < 0 || len(state.PeerCertificates) == 0 {
+				return errors.New("it does not speak the peer protocol")
 			}
 			id, err := t.credential.Verify(state.PeerCertificates[0])
-			peer.Name, peer.Serial, peer.Class = id.Name, id.Serial, host.Class(class)
+			peer.Name = id.Name
+			peer.Serial = id.Serial
+			peer.Class = offer[chosen].class
+			peer.Version = offer[chosen].version
 			return err
 		},
 	})
@@ -132,6 +119,7 @@ func (t *Transport) handshake(ctx context.Context, s *socket, side func(net.Conn
 		s.close()
 		return nil, host.Peer{}, fmt.Errorf("handshake: %w", err)
 	}
+	s.class = peer.Class
 	return conn, peer, nil
 }
 
@@ -147,7 +135,8 @@ func (t *Transport) certificate() *tls.Certificate {
 func (t *Transport) refused(addr string, err error) {
 	t.counters.refused.Add(1)
 	var op *net.OpError
-	if errors.Is(err, credential.ErrForeign) || errors.As(err, &op) && op.Op == "remote error" {
+	peerRefused := errors.As(err, &op) && op.Op == "remote error"
+	if peerRefused || errors.Is(err, credential.ErrForeign) {
 		t.warnRefused.Do(func() {
 			t.log.Warn("cannot link with a peer; check that both were enrolled in one swarm and run compatible versions", "addr", addr, "error", err)
 		})

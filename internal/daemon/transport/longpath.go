@@ -7,16 +7,13 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
-// Every ten seconds BBR cuts a connection to four packets, to measure its round trip with no queue.
-// That lasts two round trips, so on a long path a link is shut for a fifth of the time, and then sends what
-// has piled up at once. A node that knows its uplink keeps the queue short by itself, and has no use for
-// the measurement. BBR has no option to skip it, but starts its ten seconds again if it is set anew.
-const (
-	restartEvery = 8 * time.Second
-	// longPath is the round trip from which the cut costs over a twentieth.
-	longPath = 300 * time.Millisecond
-)
-
+// keepLongPathsOpen stops BBR from pausing the node's distant connections.
+//
+// Every ten seconds BBR cuts a connection to four packets, to measure its round trip
+// with no queue. That lasts two round trips, so on a long path a link is shut for a
+// fifth of the time, and then sends what has piled up at once. A node that knows its
+// uplink keeps the queue short by itself, and has no use for the measurement. BBR has
+// no option to skip it, but starts its ten seconds again if it is set anew.
 func (t *Transport) keepLongPathsOpen() {
 	for sleep(t.ctx, restartEvery) {
 		t.restartBBR(longPath)

@@ -3,17 +3,21 @@ package transport
 import (
 	"sync"
 	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
-const (
-	// linkShare leaves room for packet headers (3.5%) and for resending.
-	linkShare = 0.9
-	// burst is how much unused time bulk may catch up on, as after a late timer.
-	burst = 50 * time.Millisecond
-	// maxLiveDebt is how far ahead live traffic can book the link. If live sync
-	// fills it alone, each bulk link still sends a record this often.
-	maxLiveDebt = time.Second
-)
+// charge spends n bytes of a frame from the pacer of the direction that it travels in,
+// and TCP's acknowledgements from the other. It says how long the frame must wait.
+func charge(forward, back *pacer, class host.Class, n int) time.Duration {
+	now := time.Now()
+	back.note(now, n/bytesPerAckByte)
+	if class == host.Live || n <= requestBytes {
+		forward.note(now, n)
+		return 0
+	}
+	return forward.reserve(now, n)
+}
 
 // pacer is a token bucket for one direction of the node's link. All traffic
 // spends from it, but only bulk waits, so bulk gets what live traffic leaves.
@@ -36,10 +40,13 @@ func (p *pacer) note(now time.Time, n int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.liveBytes += n
-	if limit := now.Add(maxLiveDebt); p.free.Before(limit) {
-		if p.book(now, n); p.free.After(limit) {
-			p.free = limit
-		}
+	limit := now.Add(maxLiveDebt)
+	if !p.free.Before(limit) {
+		return
+	}
+	p.book(now, n)
+	if p.free.After(limit) {
+		p.free = limit
 	}
 }
 

@@ -37,9 +37,10 @@ func (s *socket) kernelStats() (stats kernelStats, ok bool) {
 		return stats, false
 	}
 	var info *unix.TCPInfo
-	if raw.Control(func(fd uintptr) {
+	controlErr := raw.Control(func(fd uintptr) {
 		info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-	}) != nil || err != nil {
+	})
+	if controlErr != nil || err != nil {
 		return stats, false
 	}
 	return kernelStats{
@@ -53,16 +54,6 @@ func (s *socket) kernelStats() (stats kernelStats, ok bool) {
 		rtt:    time.Duration(info.Rtt) * time.Microsecond,
 		minRTT: time.Duration(info.Min_rtt) * time.Microsecond,
 	}, true
-}
-
-// setWakeAt says how many bytes must have come before a waiting read is woken.
-func (s *socket) setWakeAt(bytes int) error {
-	raw, err := s.SyscallConn()
-	if err != nil {
-		return err
-	}
-	controlErr := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, bytes) })
-	return errors.Join(controlErr, err)
 }
 
 // restartBBR keeps the connection's window. Setting BBR where it is set already would do nothing.

@@ -11,6 +11,4 @@ func tune(syscall.RawConn, int64) error { return errors.ErrUnsupported }
 
 func (s *socket) kernelStats() (kernelStats, bool) { return kernelStats{}, false }
 
-func (s *socket) setWakeAt(int) error { return nil }
-
 func (s *socket) restartBBR() error { return nil }

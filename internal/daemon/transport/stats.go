@@ -14,7 +14,8 @@ const PacketHeaderBytes = 52
 type Stats struct {
 	// SentBytes and ReceivedBytes count frames' bodies, by [host.Topic].
 	SentBytes, ReceivedBytes [topics]int64
-	// Wire and Links are by [host.Class].
+	// Wire and Links are by the [host.Class] of a connection. Channels count as part
+	// of the live connection that they travel in.
 	Wire  [classes]Wire
 	Links [classes]int
 
@@ -77,14 +78,14 @@ func (t *Transport) Stats() Stats {
 	return stats
 }
 
-// sockets lists the links of a class that are up.
+// sockets lists the connections of a class that are up.
 func (t *Transport) sockets(class host.Class) []*socket {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var sockets []*socket
 	for _, l := range t.links {
-		if l.class == class && l.socket != nil && !l.ended {
-			sockets = append(sockets, l.socket)
+		if l.class == class && l.channel == 0 && l.conn.socket != nil && !l.ended {
+			sockets = append(sockets, l.conn.socket)
 		}
 	}
 	return sockets

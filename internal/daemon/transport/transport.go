@@ -1,17 +1,29 @@
-// Package transport carries frames between depots over mutual TLS on TCP.
+// Package transport carries frames between depots over mutual TLS 1.3 on TCP.
 //
 // It keeps the promises of [host.Host] about links: a dial is answered within a
 // bounded time, frames arrive in order, and each link ends with exactly one
 // Down event. No call blocks on the network. Every queue is bounded: a slow
 // consumer slows each sender alone, and a peer that stops reading is cut off.
 //
+// There are two classes of link. Live links join neighbours, and never wait. Bulk
+// links carry snapshots, and get the bandwidth that live links leave. A bulk link is
+// a connection of its own, or a channel inside a live link's connection (channel.go).
+//
+// Bulk is paced by a token bucket for each direction (pacer.go). If the operator has
+// not said how fast the link is, a governor slows bulk whenever round trips grow, as
+// LEDBAT does (RFC 6817). LEDBAT is one connection's congestion control. Ours sets one
+// rate for all of a node's connections, and leaves congestion control to the kernel's
+// BBR, which does not mistake a satellite link's lost packets for congestion.
+//
 // One goroutine drives a Transport: it waits on [Transport.Ready], takes events
 // with [Transport.Next], and calls [Transport.Flush] after it has sent frames.
+// The bytes are specified in docs/formats/transport.md.
 //
-// Lock order: Transport.mu and link.mu are never held together.
+// Lock order: Transport.mu, then pacer.mu. The lock of the counters is held alone.
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +48,10 @@ type Config struct {
 	// The capacity of the node's link. Zero means unknown: bulk links then run
 	// at full speed for as long as they do not delay the live ones.
 	UplinkBytesPerSec, DownlinkBytesPerSec int64
-	Log                                    *slog.Logger
+	// The versions of the peer protocol to speak. Zero means this release's.
+	OldestVersion, NewestVersion host.Version
+
+	Log *slog.Logger
 }
 
 // Transport is a node's listener and all its links.
@@ -48,6 +63,8 @@ type Transport struct {
 	maxPace    int64 // of any one socket, in bytes a second; zero if the uplink is not known
 	counters   counters
 
+	oldestVersion, newestVersion host.Version
+
 	ctx   context.Context // ends at Close
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
@@ -57,12 +74,12 @@ type Transport struct {
 
 	ready chan struct{}
 
-	mu       sync.Mutex
-	lastID   host.Link
-	links    map[host.Link]*link // until the Down event is taken
-	accepted [classes]int
-	turns    []*link // those with a non-empty inbox, in the order they are served
-	unsent   []*link // those to wake at the next Flush
+	mu        sync.Mutex
+	lastID    host.Link
+	links     map[host.Link]*link // until the Down event is taken
+	accepted  [classes]int
+	turns     []*link       // those with a non-empty inbox, in the order they are served
+	unflushed []*connection // those to wake at the next Flush
 }
 
 // Listen starts accepting peers.
@@ -83,15 +100,19 @@ func Listen(cfg Config) (*Transport, error) {
 		warnStale:   rate.Sometimes{Interval: time.Minute},
 		ready:       make(chan struct{}, 1),
 		links:       make(map[host.Link]*link),
+
+		oldestVersion: cmp.Or(cfg.OldestVersion, host.OldestVersion),
+		newestVersion: cmp.Or(cfg.NewestVersion, host.NewestVersion),
 	}
 	// Accepted sockets inherit the listener's options. Multipath TCP, which Go
 	// would choose, supports only some of them.
 	config := net.ListenConfig{Control: t.tuneSocket}
 	config.SetMultipathTCP(false)
-	var err error
-	if t.listener, err = config.Listen(context.Background(), "tcp", cfg.Listen); err != nil {
+	listener, err := config.Listen(context.Background(), "tcp", cfg.Listen)
+	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
+	t.listener = listener
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.tasks.Go(t.acceptAll)
 	if cfg.UplinkBytesPerSec == 0 {
@@ -125,31 +146,30 @@ func (t *Transport) Close() error {
 func (t *Transport) Dial(addr string, class host.Class) host.Link {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	l := t.addLink(class)
+	c := t.addConnection(class)
 	if t.ctx.Err() != nil {
-		t.end(l)
+		t.end(c.main)
 	} else {
-		t.tasks.Go(func() { t.dial(l, addr) })
+		t.tasks.Go(func() { t.dial(c, addr) })
 	}
-	return l.id
+	return c.main.id
 }
 
 // Send queues a frame until the next [Transport.Flush].
 func (t *Transport) Send(id host.Link, frame host.Frame) {
 	t.mu.Lock()
+	defer t.mu.Unlock()
 	l := t.links[id]
 	if l == nil || l.ended {
-		t.mu.Unlock()
 		return
 	}
-	if !l.unsent {
-		l.unsent = true
-		t.unsent = append(t.unsent, l)
+	err := checkFrame(frame.Topic, len(frame.Body))
+	if err == nil {
+		err = t.enqueue(l, frame)
 	}
-	t.mu.Unlock()
-	if err := l.enqueue(frame); err != nil {
+	if err != nil {
 		t.log.Warn("closing a link", "link", id, "error", err)
-		l.abort()
+		l.conn.abort()
 	}
 }
 
@@ -158,12 +178,12 @@ func (t *Transport) Send(id host.Link, frame host.Frame) {
 func (t *Transport) Flush() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, l := range t.unsent {
-		l.unsent = false
-		signal(l.wake)
+	for _, c := range t.unflushed {
+		c.unflushed = false
+		signal(c.wake)
 	}
-	clear(t.unsent)
-	t.unsent = t.unsent[:0]
+	clear(t.unflushed)
+	t.unflushed = t.unflushed[:0]
 }
 
 // Queued is [host.Host.Queued]. The kernel may hold about [notSentBytes] more.
@@ -185,20 +205,21 @@ func (t *Transport) CloseLink(id host.Link) {
 		return
 	}
 	l.dismissed = true
-	t.end(l)
-	if l.socket == nil {
-		l.abort() // still dialling
-	} else {
-		close(l.closing)
+	if l.ended {
+		return
 	}
-}
-
-// addLink needs t.mu.
-func (t *Transport) addLink(class host.Class) *link {
-	t.lastID++
-	l := newLink(t, t.lastID, class)
-	t.links[l.id] = l
-	return l
+	t.end(l)
+	c := l.conn
+	switch {
+	case l != c.main:
+		if t.enqueue(l, host.Frame{Topic: fragmentClose}) != nil {
+			c.abort()
+		}
+	case c.socket == nil:
+		c.abort() // still dialling
+	default:
+		close(c.closing)
+	}
 }
 
 // signal wakes whoever waits on c, which has room for one, without blocking.

@@ -91,7 +91,7 @@ func TestBothEndsLearnNameAndClass(t *testing.T) {
 	a, b := pair(t)
 	for _, class := range []host.Class{host.Live, host.Bulk} {
 		atA, atB := connect(t, a, b, class)
-		want := host.Peer{Name: "b", Serial: b.credential.Identity().Serial, Addr: b.Addr(), Class: class, Dialled: true}
+		want := host.Peer{Name: "b", Serial: b.credential.Identity().Serial, Addr: b.Addr(), Class: class, Dialled: true, Version: host.NewestVersion}
 		if *atA.Peer != want {
 			t.Errorf("the dialler sees %+v, want %+v", *atA.Peer, want)
 		}
@@ -135,10 +135,11 @@ func TestStrangersGetNoLink(t *testing.T) {
 	friend, err := credential.Load(filepath.Join(dir, "b.pem"))
 	check(t, err)
 	stolen := tls.Certificate{Certificate: friend.Certificate().Certificate, PrivateKey: stranger.credential.Certificate().PrivateKey}
+	live := []string{protocol{host.NewestVersion, host.Live}.String()}
 	for name, config := range map[string]*tls.Config{
-		"another swarm":     {NextProtos: protocols[:1], Certificates: []tls.Certificate{*stranger.credential.Certificate()}},
-		"no certificate":    {NextProtos: protocols[:1]},
-		"not its own key":   {NextProtos: protocols[:1], Certificates: []tls.Certificate{stolen}},
+		"another swarm":     {NextProtos: live, Certificates: []tls.Certificate{*stranger.credential.Certificate()}},
+		"no certificate":    {NextProtos: live},
+		"not its own key":   {NextProtos: live, Certificates: []tls.Certificate{stolen}},
 		"another version":   {NextProtos: []string{"tideline/1/live"}, Certificates: []tls.Certificate{*friend.Certificate()}},
 		"no version at all": {Certificates: []tls.Certificate{*friend.Certificate()}},
 	} {

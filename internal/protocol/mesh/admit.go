@@ -9,11 +9,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
-const (
-	refusalLasts = 2 * retryAlien // so that one which is repeated never lapses
-	maxRefusals  = 64             // one more replaces the oldest
-)
-
 // refusal remembers a peer that holds a good certificate but does not belong.
 type refusal struct {
 	name   string
@@ -21,40 +16,48 @@ type refusal struct {
 	at     time.Time
 }
 
+func (r refusal) inForce(now time.Time) bool { return r.reason != 0 && now.Sub(r.at) < refusalLasts }
+
 // Admits reports whether a peer may be served: it is not removed, its
 // certificate is not revoked, and it was not lately found to be of another
 // swarm or protocol version.
 func (m *Mesh) Admits(peer host.Peer) bool {
 	now := m.host.Now()
-	return m.credentialStands(peer) && !slices.ContainsFunc(m.refusals, func(r refusal) bool {
-		return r.name == peer.Name && now.Sub(r.at) < refusalLasts
-	})
+	refused := slices.ContainsFunc(m.refusals, func(r refusal) bool { return r.name == peer.Name && r.inForce(now) })
+	return !refused && m.credentialStands(peer)
 }
 
-func (m *Mesh) credentialStands(peer host.Peer) bool {
+// Removed reports whether a node of this swarm has turned this one away because its
+// name is removed from the roster. Once true, it stays so until the node stops.
+func (m *Mesh) Removed() bool { return m.removed }
+
+func (m *Mesh) credentialStands(peer host.Peer) bool { return m.credentialFault(peer) == 0 }
+
+// credentialFault is why the roster shuts a peer out, or zero.
+func (m *Mesh) credentialFault(peer host.Peer) reason {
 	d := m.directory.byName[peer.Name]
-	return d == nil || !d.removed && !slices.Contains(d.revoked, peer.Serial)
-}
-
-func (m *Mesh) foreign(s status) bool {
-	var none epoch.Hash
-	return s.genesis != m.announced.genesis && s.genesis != none && m.announced.genesis != none
-}
-
-// objection is why a hello must be refused, or zero.
-func (m *Mesh) objection(h *hello) reason {
 	switch {
-	case h.version != protocolVersion:
-		return otherVersion
-	case m.foreign(h.status):
-		return otherSwarm
+	case d == nil:
+		return 0
+	case d.removed:
+		return nameRemoved
+	case slices.Contains(d.revoked, peer.Serial):
+		return certificateRevoked
 	}
 	return 0
 }
 
+// foreign reports whether a genesis is known to be another swarm's.
+func (m *Mesh) foreign(genesis epoch.Hash) bool {
+	var unknown epoch.Hash
+	ours := m.announced.genesis
+	return genesis != ours && genesis != unknown && ours != unknown
+}
+
+// refuse ends a link for a reason that only an operator can mend.
 func (m *Mesh) refuse(l *link, why reason, now time.Time) {
-	r := refusal{l.peer.Name, why, now}
-	if m.Admits(l.peer) {
+	r := refusal{name: l.peer.Name, reason: why, at: now}
+	if m.Admits(l.peer) { // log it only the first time
 		m.log.Warn(r.String(), "peer", r.name)
 	}
 	m.pardon(r.name)
@@ -74,8 +77,10 @@ func (m *Mesh) pardon(name string) {
 
 func (r refusal) String() string {
 	switch r.reason {
-	case shutOut:
-		return r.name + " says that this node has been removed, or its certificate revoked. Its new writes reach nobody."
+	case nameRemoved:
+		return r.name + " says that this node has been removed from the swarm. Its new writes reach nobody."
+	case certificateRevoked:
+		return r.name + " says that this node's certificate has been revoked. Its new writes reach nobody until it is enrolled again."
 	case otherSwarm:
 		return r.name + " belongs to another swarm. Check the peer addresses, and that init was run only once."
 	}
@@ -83,28 +88,32 @@ func (r refusal) String() string {
 }
 
 // Alarms lists what an operator must look into, in plain words.
-func (m *Mesh) Alarms() (alarms []string) {
+func (m *Mesh) Alarms() []string {
+	var alarms []string
 	now := m.host.Now()
 	for i, l := range m.neighbours {
-		if theirs, ours := l.status.epoch, m.self.Epoch; theirs.Number == ours.Number && theirs != ours {
+		theirs, ours := l.status.epoch, m.self.Epoch
+		if theirs.Number == ours.Number && theirs != ours {
 			alarms = append(alarms, fmt.Sprintf(
 				"fork: %s is on epoch %s and this node on %s, so they exchange no changes. Back up both before mending either.",
 				l.peer.Name, theirs, ours))
 		}
 		// An older link that is still heard well after this one came up is no dead instance's.
-		if slices.ContainsFunc(m.neighbours[:i], func(o *link) bool {
-			return o.depot == l.depot && o.beatAt.Sub(l.since) > silenceLimit
-		}) {
+		liveTwin := func(o *link) bool { return o.depot == l.depot && o.heartbeatAt.Sub(l.since) > silenceLimit }
+		if l.depot.links > 1 && slices.ContainsFunc(m.neighbours[:i], liveTwin) {
 			alarms = append(alarms, fmt.Sprintf("two running nodes are named %s. Enroll one under a name of its own.", l.peer.Name))
 		}
 	}
-	if r := m.turnedAway; r.reason != 0 && now.Sub(r.at) < refusalLasts {
-		alarms = append(alarms, r.String())
+	if m.shutOutBy.inForce(now) {
+		alarms = append(alarms, m.shutOutBy.String())
 	}
 	for _, r := range m.refusals {
-		if now.Sub(r.at) < refusalLasts {
+		if r.inForce(now) {
 			alarms = append(alarms, r.String())
 		}
+	}
+	if shortage := m.shortageAlarm(now); shortage != "" {
+		alarms = append(alarms, shortage)
 	}
 	return alarms
 }

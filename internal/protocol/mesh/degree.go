@@ -5,88 +5,156 @@ import (
 	"time"
 )
 
-// How many neighbours a node has. The gaps between these are what keeps links
-// still: nobody dials above the first, and nobody drops at or below the second.
-const (
-	wantDegree = 8  // dial while below this
-	easyDegree = 12 // accept anyone while below this; shed slowly while above
-	maxDegree  = 16 // the rest is room for nodes in need
-	wantNewest = 4  // of the neighbours, how many should be on the newest epoch
+// degrees says how many links to hubs a node keeps. Links from dial-only depots are
+// counted apart, against hubLoad.share.
+type degrees struct {
+	want   int // dial while below this
+	easy   int // accept a casual link while below this; shed slowly while above
+	max    int // accept a wanted link while below this
+	newest int // how many neighbours should be on the newest epoch
+}
 
-	trimEvery = 4 * time.Second
-	// settleTime is how long nothing is shed after this node or a neighbour has swapped. Links
-	// between epochs then become surplus all at once, just as they begin to carry a backlog.
-	settleTime = 45 * time.Second
-	// healTime is how long after regaining a majority a node takes all the
-	// links that it is offered, so that two halves are joined by many.
-	healTime = 10 * time.Second
+func (m *Mesh) degrees() degrees {
+	if m.Reachable() {
+		return degrees{want: wantDegree, easy: easyDegree, max: maxDegree, newest: wantNewest}
+	}
+	return degrees{want: hubsPerDepot, easy: hubsPerDepot + 1, max: 2 * hubsPerDepot, newest: hubsPerDepot - 1}
+}
+
+// need says how much the sender of a hello needs the link.
+type need uint8
+
+const (
+	// casual: it has enough neighbours, and was only looking for a missing node.
+	casual need = iota
+	// wanted: it has too few neighbours.
+	wanted
+	// vital: it has no other way to the swarm. Such a link is never refused.
+	vital
 )
+
+func (l *link) toHub() bool      { return l.status.isHub() }
+func (l *link) toDialOnly() bool { return !l.status.isHub() }
+
+// lasting reports whether the link leads to a hub that has not asked this node to move.
+func (l *link) lasting() bool { return l.toHub() && !l.askedToMove }
 
 // steady reports whether this node has been with the majority for some time.
 func (m *Mesh) steady(now time.Time) bool {
-	return m.roll.holds(now) && now.Sub(m.roll.regained) > healTime
+	return m.lease.holds(now) && now.Sub(m.lease.regained) > healTime
 }
 
+// stranded reports whether this node has no neighbours, or only some that are cut off
+// with it, such as two depots behind one NAT.
+func (m *Mesh) stranded(now time.Time) bool { return len(m.neighbours) == 0 || !m.lease.holds(now) }
+
 // onNewest counts the neighbours that are on the newest epoch.
-func (m *Mesh) onNewest() (n int) {
-	for _, l := range m.neighbours {
-		if l.status.epoch == m.announced.newest {
-			n++
-		}
+func (m *Mesh) onNewest() int {
+	return countLinks(m.neighbours, func(l *link) bool { return l.status.epoch == m.announced.newest })
+}
+
+// needFor is what to say in the hello on a link that this node has dialled.
+func (m *Mesh) needFor(l *link, now time.Time) need {
+	switch {
+	case m.stranded(now) && !slices.ContainsFunc(m.pending, (*link).greeting):
+		return vital
+	case l.probe && m.steady(now):
+		return casual
 	}
-	return n
+	return wanted
 }
 
 // stillWants reports whether a dial that has just connected is still of use.
 // After a heal, many that were stuck connect together.
 func (m *Mesh) stillWants(l *link) bool {
-	degree := len(m.neighbours)
-	for _, o := range m.pending {
-		if o.greeting() {
-			degree++
-		}
-	}
-	return l.probe || degree < wantDegree || m.onNewest() < wantNewest && degree < maxDegree+wantNewest
+	limits := m.degrees()
+	degree := countLinks(m.neighbours, (*link).lasting) + countLinks(m.pending, (*link).greeting)
+	lacksNewest := m.onNewest() < limits.newest && degree < limits.max+limits.newest
+	return l.probe || degree < limits.want || lacksNewest
 }
 
-// findRoom reports whether l may become a neighbour. The only link that is
-// ever given up for it is a laggard's, and only for one that live sync needs.
+// findRoom reports whether l may become a neighbour. The only link that is ever
+// given up for it is to a node on an old epoch, and only for one that live sync needs.
 func (m *Mesh) findRoom(l *link, h *hello, now time.Time) bool {
-	limit := maxDegree
-	if !l.peer.Dialled && h.casual && m.steady(now) {
-		limit = easyDegree
-	}
-	if len(m.neighbours) < limit {
+	if h.need == vital || l.ownNeed == vital {
 		return true
 	}
-	newest := m.announced.newest
-	if h.status.epoch.Number < newest.Number || m.onNewest() >= wantNewest {
+	if !h.status.isHub() {
+		return countLinks(m.neighbours, (*link).toDialOnly) < m.load.share
+	}
+	limits := m.degrees()
+	limit := limits.max
+	if !l.peer.Dialled && h.need == casual && m.steady(now) {
+		limit = limits.easy
+	}
+	if countLinks(m.neighbours, (*link).lasting) < limit {
+		return true
+	}
+
+	newest := m.announced.newest.Number
+	if h.status.epoch.Number < newest || m.onNewest() >= limits.newest {
 		return false
 	}
-	i := slices.IndexFunc(m.neighbours, func(o *link) bool { return o.status.epoch.Number < newest.Number })
-	if i >= 0 {
-		m.dismiss(m.neighbours[i], now)
+	behind := slices.IndexFunc(m.neighbours, func(o *link) bool {
+		return o.toHub() && o.wellConnected() && o.status.epoch.Number < newest
+	})
+	if behind < 0 {
+		return false
 	}
-	return i >= 0
+	m.dismiss(m.neighbours[behind], now)
+	return true
 }
 
-// trim sheds one surplus link to a node on the same epoch that can spare it.
-// The oldest goes, because the youngest may be what joins two halves.
-func (m *Mesh) trim(now time.Time) {
-	if len(m.neighbours) <= easyDegree || now.Before(m.nextTrim) {
-		return
+// wellConnected reports whether the neighbour has enough links to be a way to the whole swarm.
+func (l *link) wellConnected() bool { return l.degree >= wantDegree }
+
+// balance moves load off crowded hubs, and sheds links that nobody needs.
+//
+// A crowded hub never hangs up, since it cannot know whether a neighbour has anywhere
+// else to go. It asks some to move, and each leaves once it has another way to the swarm.
+func (m *Mesh) balance(now time.Time) {
+	limit := maxDegree
+	if m.onNewest() < len(m.neighbours) {
+		limit += roomForReturns
 	}
-	m.nextTrim = now.Add(m.jitter(trimEvery))
-	var spare *link
-	peers := 0
-	for _, l := range m.neighbours {
-		if l.status.epoch == m.self.Epoch {
-			if peers++; spare == nil && l.degree > wantDegree {
-				spare = l
+	m.askToMove((*link).toHub, limit)
+	m.askToMove((*link).toDialOnly, m.load.share)
+
+	hasAnotherWay := slices.ContainsFunc(m.neighbours, func(l *link) bool {
+		return l.lasting() && !l.askingToMove && l.wellConnected()
+	})
+	if hasAnotherWay {
+		for _, l := range slices.Clone(m.neighbours) {
+			if l.askedToMove && l.stage == established {
+				m.dismiss(l, now)
 			}
 		}
 	}
-	if peers > easyDegree && spare != nil {
-		m.dismiss(spare, now)
+	m.trim(now)
+}
+
+// askToMove marks as many links of one kind as there are beyond the limit. It takes the
+// oldest, because the youngest may be what joins two halves of the swarm.
+func (m *Mesh) askToMove(ofKind func(*link) bool, limit int) {
+	excess := countLinks(m.neighbours, ofKind) - limit
+	for _, l := range m.neighbours {
+		if ofKind(l) {
+			l.askingToMove = excess > 0
+			excess--
+		}
+	}
+}
+
+// trim sheds the oldest surplus link to a hub on the same epoch that can spare it.
+func (m *Mesh) trim(now time.Time) {
+	inStep := func(l *link) bool { return l.lasting() && l.status.epoch == m.self.Epoch }
+	if now.Before(m.nextTrim) || countLinks(m.neighbours, inStep) <= m.degrees().easy {
+		return
+	}
+	m.nextTrim = now.Add(m.jitter(trimEvery))
+	// No hub depends on a link from a dial-only depot.
+	spare := slices.IndexFunc(m.neighbours, func(l *link) bool { return inStep(l) && (l.hasSurplus || !m.Reachable()) })
+	if spare >= 0 {
+		m.dismiss(m.neighbours[spare], now)
 	}
 }

@@ -7,25 +7,10 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
-const (
-	planEvery  = 100 * time.Millisecond
-	probeEvery = time.Second
-	retryDial  = time.Second      // the same address, after no answer
-	retryFull  = 5 * time.Second  // after "no room"
-	retryAlien = 30 * time.Second // after a refusal that an operator must mend
-
-	// maxDials bounds the unanswered dials; one more replaces the oldest.
-	maxDials = 32
-	// Once nobody has answered for outageAfter, only outageDials are started
-	// in each retryDial, however many neighbours are wanted.
-	outageAfter = 3 * time.Second
-	outageDials = 3
-)
-
-// patience is how long a dial is counted on. It is left running after that,
+// dialTimeout is how long a dial is counted on. It is left running after that,
 // but TCP backs off, so only a fresh dial finds a healed path at once. A node
 // with no neighbour has nothing better to do, however slow its path.
-func (m *Mesh) patience() time.Duration {
+func (m *Mesh) dialTimeout() time.Duration {
 	if len(m.neighbours) == 0 {
 		return retryDial
 	}
@@ -34,44 +19,77 @@ func (m *Mesh) patience() time.Duration {
 
 // fill dials for the neighbours that this node lacks.
 func (m *Mesh) fill(now time.Time) {
-	lack, lackNewest := wantDegree-len(m.neighbours), 0
+	limits := m.degrees()
+	underWay := countLinks(m.pending, func(l *link) bool {
+		return l.target != nil && !l.probe && now.Sub(l.since) < m.dialTimeout()
+	})
+	// lack is how many more neighbours of any kind are wanted, and dials how many to start.
+	lack := limits.want - countLinks(m.neighbours, (*link).lasting) - underWay
+	dials := lack
 	if now.After(m.rolloutEnds) {
-		lackNewest = wantNewest - m.onNewest()
+		dials = max(dials, limits.newest-m.onNewest()-underWay)
 	}
-	want := max(lack, lackNewest)
 	if now.Sub(m.lastAnswer) > outageAfter {
-		want = min(want, outageDials)
+		dials = min(dials, outageDials-underWay)
 	}
-	for _, l := range m.pending {
-		if l.target != nil && !l.probe && now.Sub(l.since) < m.patience() {
-			want, lack = want-1, lack-1
-		}
-	}
-	if want <= 0 {
+	if dials <= 0 {
 		return
 	}
 
 	c := m.takeCensus(now)
 	// If the newest epoch is rare, its holders have no room for all who lag.
-	if m.self.Epoch == m.announced.newest || c.holderCount*wantDegree >= c.presentCount {
-		for _, d := range pick(m, c.holders, want) {
-			m.dial(d, false, now)
-			want, lack = want-1, lack-1
-		}
+	holdersHaveRoom := c.holderCount*wantDegree >= c.hubCount
+	if m.self.Epoch == m.announced.newest || holdersHaveRoom {
+		started := m.dialSome(c.holders, dials, now)
+		dials -= started
+		lack -= started
 	}
+	dials = min(dials, lack)
+
 	// Nobody knows which side of a heal it will be, so a node that is alone
-	// draws from everyone. Otherwise the present are the better bet.
+	// draws from all the hubs. Otherwise those in touch are the better bet.
+	choices := [][]*depot{c.presentHubs, c.missingHubs}
 	if len(m.neighbours) == 0 {
-		c.present, c.missing = append(c.present, c.missing...), nil
+		choices = [][]*depot{slices.Concat(c.presentHubs, c.missingHubs)}
 	}
-	want = min(want, lack)
-	for _, group := range [][]*depot{c.present, c.missing} {
-		group = slices.DeleteFunc(group, func(d *depot) bool { return now.Before(d.nextDial) })
-		for _, d := range pick(m, group, want) {
-			m.dial(d, false, now)
-			want--
+	if m.stranded(now) {
+		choices = append(choices, c.others)
+	}
+	for _, group := range choices {
+		dials -= m.dialSome(group, dials, now)
+	}
+}
+
+// dialSome dials up to n of a group, and says how many. Each is drawn with a chance in
+// proportion to its capacity, if this node is dial-only: that is what spreads the load.
+func (m *Mesh) dialSome(group []*depot, n int, now time.Time) int {
+	weight := func(d *depot) int64 {
+		switch {
+		case now.Before(d.nextDial):
+			return 0
+		case m.Reachable():
+			return 1
+		}
+		return max(d.capacity/capacityUnit, 1)
+	}
+	for started := range n {
+		var total int64
+		for _, d := range group {
+			total += weight(d)
+		}
+		if total == 0 {
+			return started
+		}
+		drawn := m.host.Rand().Int64N(total)
+		for _, d := range group {
+			drawn -= weight(d)
+			if drawn < 0 {
+				m.dial(d, false, now)
+				break
+			}
 		}
 	}
+	return max(n, 0)
 }
 
 // probe looks for the missing, however well connected this node is.
@@ -80,7 +98,8 @@ func (m *Mesh) fill(now time.Time) {
 // node is tried about once a second by the whole swarm: a lone node is not
 // stampeded when it returns, while two halves are tried by nearly everyone. In
 // a large swarm it takes a minute to know who is missing, so till then a node
-// tries the neighbours that it lost itself.
+// tries the neighbours that it lost itself. Depots that seemed dial-only are tried
+// too, since one may have been lost before anybody had dialled it back.
 func (m *Mesh) probe(now time.Time) {
 	c := m.takeCensus(now)
 	group := c.lost
@@ -92,65 +111,125 @@ func (m *Mesh) probe(now time.Time) {
 	}
 }
 
-// census sorts the depots that may be dialled now.
+// census sorts the depots that may be dialled now. A depot is present if it has been
+// heard of lately, and missing otherwise.
 type census struct {
-	present, missing []*depot
-	holders          []*depot // of the present, those on the newest epoch
-	lost             []*depot // of the missing, recent neighbours
+	// For fill, each depot is in one of these three.
+	presentHubs []*depot
+	missingHubs []*depot // and seeds, which an operator named because they can be dialled
+	others      []*depot // never heard of, or dial-only
+	holders     []*depot // of presentHubs, those on the newest epoch
 
-	presentCount, holderCount int // whether or not they may be dialled
+	// For probe.
+	missing []*depot
+	lost    []*depot // of the missing, recent neighbours
+
+	// Of the present, whether or not they may be dialled now.
+	presentCount, hubCount, holderCount int
 }
 
-func (m *Mesh) takeCensus(now time.Time) (c census) {
+func (m *Mesh) takeCensus(now time.Time) census {
+	var c census
 	horizon := m.horizon()
+	stranded := m.stranded(now)
+	m.countSeeds(&c, now)
 	for _, d := range m.directory.all {
 		if d.removed || d.name == m.cfg.Name {
 			continue
 		}
 		present := d.present(now, horizon)
-		holds := present && d.epoch == m.announced.newest.Number
+		presentHub := present && d.isHub()
+		holds := presentHub && d.epoch == m.announced.newest.Number
 		if present {
 			c.presentCount++
+		}
+		if presentHub {
+			c.hubCount++
 		}
 		if holds {
 			c.holderCount++
 		}
+
+		resting := present && !stranded && now.Before(d.restUntil)
+		if d.links > 0 || d.addr == "" || now.Before(d.nextDial) || resting {
+			continue
+		}
 		switch {
-		case d.links > 0 || now.Before(d.nextDial) || d.addr == "":
-		case holds:
-			c.holders, c.present = append(c.holders, d), append(c.present, d)
-		case present:
-			c.present = append(c.present, d)
-		case d.lost.After(d.heard) && now.Sub(d.lost) < horizon:
-			c.lost, c.missing = append(c.lost, d), append(c.missing, d)
+		case presentHub:
+			c.presentHubs = append(c.presentHubs, d)
+		case !present && (d.isHub() || d.seeded):
+			c.missingHubs = append(c.missingHubs, d)
 		default:
+			c.others = append(c.others, d)
+		}
+		if holds {
+			c.holders = append(c.holders, d)
+		}
+		if !present {
 			c.missing = append(c.missing, d)
 		}
-	}
-	// A seed is worth trying unless it is just a way to a node that is in touch.
-	for _, s := range m.directory.seeds {
-		d := m.directory.behind(s)
-		known := d != nil && (d.removed || d.name == m.cfg.Name || d.links > 0 || d.addr == s.addr ||
-			len(m.neighbours) > 0 && d.present(now, horizon))
-		if !known && !now.Before(s.nextDial) {
-			c.missing = append(c.missing, s)
+		if d.lost.After(d.heard) && now.Sub(d.lost) < horizon {
+			c.lost = append(c.lost, d)
 		}
 	}
 	return c
 }
 
-func (m *Mesh) dial(d *depot, probe bool, now time.Time) {
-	unanswered := func(l *link) bool { return l.peer.Name == "" }
-	dials := 0
-	for _, l := range m.pending {
-		if unanswered(l) {
-			dials++
+// countSeeds adds the seeds that are worth dialling as addresses. If the directory has
+// the same address under a name, that entry stands for the seed.
+func (m *Mesh) countSeeds(c *census, now time.Time) {
+	for _, seed := range m.directory.seeds {
+		d := m.directory.behind(seed)
+		if d != nil && d.addr == seed.addr {
+			d.seeded = true
+			continue
+		}
+		useless := d != nil && (d.removed || d.name == m.cfg.Name || d.links > 0)
+		inTouch := d != nil && !m.stranded(now) && d.present(now, m.horizon())
+		if useless || now.Before(seed.nextDial) || (inTouch && now.Before(seed.restUntil)) {
+			continue
+		}
+		c.missingHubs = append(c.missingHubs, seed)
+		if !inTouch {
+			c.missing = append(c.missing, seed)
 		}
 	}
-	if dials >= maxDials {
+}
+
+func (m *Mesh) dial(d *depot, probe bool, now time.Time) {
+	unanswered := func(l *link) bool { return l.stage == dialling }
+	if countLinks(m.pending, unanswered) >= maxDials {
 		m.drop(m.pending[slices.IndexFunc(m.pending, unanswered)])
 	}
-	d.nextDial = now.Add(m.jitter(m.patience()))
-	l := m.open(m.host.Dial(d.addr, host.Live), now)
-	l.target, l.probe = d, probe
+	d.nextDial = now.Add(m.jitter(m.dialTimeout()))
+	if !d.failingSince.IsZero() {
+		m.backOff(d, now) // this dial will take many seconds to fail, and is likely to
+	}
+	l := m.open(m.host.Dial(d.addr, host.Live), dialling, now)
+	l.target = d
+	l.probe = probe
+}
+
+// backOff notes that a node did not take our link. If it is known to be alive, it is
+// full or cannot be dialled from here, and neither changes quickly. A node that is
+// missing never rests, since each second's rest would delay a heal.
+func (m *Mesh) backOff(d *depot, now time.Time) {
+	node := d
+	if d.name == "" {
+		node = m.directory.behind(d)
+	}
+	if node == nil || node.links > 0 || !node.present(now, m.horizon()) {
+		d.resetBackOff()
+		return
+	}
+	if d.failingSince.IsZero() {
+		d.failingSince = now
+	}
+	failingFor := max(now.Sub(d.failingSince), 0) // a caller's now may be a moment old
+	d.restUntil = now.Add(m.jitter(min(failingFor/restDivisor, maxRest)))
+}
+
+func (d *depot) resetBackOff() {
+	d.failingSince = time.Time{}
+	d.restUntil = time.Time{}
 }

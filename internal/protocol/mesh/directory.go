@@ -6,17 +6,16 @@ import (
 	"slices"
 	"strings"
 	"time"
-)
 
-// maxDepots bounds the directory. Beyond it, only members are added.
-const maxDepots = 20_000
+	"github.com/tidewater-freight/tideline/internal/base/host"
+)
 
 // directory is every node that this one knows of. Nothing leaves it.
 type directory struct {
 	byName  map[string]*depot
 	all     []*depot // in the order met
 	members []*depot // those on the roster and not removed, by name
-	seeds   []*depot // addresses only
+	seeds   []*depot // addresses only; they have no name, and are not in all
 }
 
 // depot is what is known of one node.
@@ -24,31 +23,54 @@ type depot struct {
 	name, addr string
 	sighting
 
+	// From the roster.
 	member, removed bool
 	rosterAddr      string
 	revoked         []string
 
 	links            int       // how many neighbours have its name
-	nextDial         time.Time // not before
 	lost             time.Time // when it last vanished as a neighbour
+	seeded           bool      // its address is one of the seeds
 	answersAs        string    // the name found at addr
 	replacedInstance uint64    // see displaceRivals
+
+	nextDial time.Time // it is not dialled before this
+	// See backOff.
+	failingSince time.Time
+	restUntil    time.Time
 }
 
 // sighting is the freshest word of a node.
 type sighting struct {
-	epoch uint64
-	state string
+	profile
 	lag   time.Duration
 	heard time.Time // on this node's clock; zero if never
 }
 
+// profile is the part of a sighting that many nodes have in common.
+type profile struct {
+	epoch    uint64
+	state    string
+	capacity int64        // in bytes a second; zero if the node is dial-only
+	version  host.Version // the newest that it speaks
+}
+
+func (s status) profile() profile {
+	return profile{epoch: s.epoch.Number, state: s.state, capacity: s.capacity, version: s.version}
+}
+
+func (p profile) isHub() bool { return p.capacity > 0 }
+
+// present reports whether the node is a neighbour, or has been heard of within the
+// horizon and since it last vanished as one.
 func (d *depot) present(now time.Time, horizon time.Duration) bool {
-	// Gossip about nodes off the roster is sparse, so it must last longer.
+	if d.links > 0 {
+		return true
+	}
 	if !d.member {
 		horizon *= strangerHorizons
 	}
-	return d.links > 0 || d.heard.After(d.lost) && d.heard.After(now.Add(-horizon))
+	return d.heard.After(d.lost) && d.heard.After(now.Add(-horizon))
 }
 
 func newDirectory(self string, seeds []string) directory {
@@ -70,7 +92,7 @@ func (dir *directory) add(name string) *depot {
 	return d
 }
 
-// find is add for a name that came from outside. It may return nil.
+// find is add for a name that came from outside. It returns nil if the directory is full.
 func (dir *directory) find(name string) *depot {
 	if len(dir.all) >= maxDepots {
 		return dir.byName[name]
@@ -81,7 +103,8 @@ func (dir *directory) find(name string) *depot {
 // behind is the node that a seed leads to, or nil if that is not known.
 func (dir *directory) behind(seed *depot) *depot {
 	if seed.answersAs == "" {
-		if i := slices.IndexFunc(dir.all, func(d *depot) bool { return d.addr == seed.addr }); i >= 0 {
+		i := slices.IndexFunc(dir.all, func(d *depot) bool { return d.addr == seed.addr })
+		if i >= 0 {
 			seed.answersAs = dir.all[i].name
 		}
 	}
@@ -94,22 +117,26 @@ func (d *depot) moveTo(addr string) {
 	}
 }
 
-// meet notes a node's own word about itself.
+// meet notes a node's own word about itself. It returns nil if the directory is full.
 func (m *Mesh) meet(name, addr string, s status, now time.Time) *depot {
 	d := m.directory.find(name)
-	if d != nil {
-		d.moveTo(addr)
-		d.epoch, d.state, d.heard = s.epoch.Number, s.state, now
-		m.pardon(name)
+	if d == nil {
+		return nil
 	}
+	d.moveTo(addr)
+	d.profile = s.profile()
+	d.heard = now
+	m.pardon(name)
 	return d
 }
 
 // present lists the other nodes that are in touch, have an address and match.
-func (m *Mesh) present(now time.Time, match func(*depot) bool) (list []*depot) {
+func (m *Mesh) present(now time.Time, match func(*depot) bool) []*depot {
+	var list []*depot
 	horizon := m.horizon()
 	for _, d := range m.directory.all {
-		if match(d) && d.addr != "" && !d.removed && d.name != m.cfg.Name && d.present(now, horizon) {
+		other := !d.removed && d.name != m.cfg.Name
+		if other && d.addr != "" && match(d) && d.present(now, horizon) {
 			list = append(list, d)
 		}
 	}
@@ -118,16 +145,27 @@ func (m *Mesh) present(now time.Time, match func(*depot) bool) (list []*depot) {
 
 // SetMembers gives the whole roster. Links that it no longer allows are closed.
 func (m *Mesh) SetMembers(members []Member) {
-	dir := &m.directory
+	m.directory.setMembers(members)
+	m.dropIf(func(l *link) bool { return l.stage != dialling && !m.credentialStands(l.peer) })
+	s := m.announced
+	s.roster = fingerprint(m.directory.members, func(d *depot) string { return d.name })
+	m.announce(s)
+}
+
+func (dir *directory) setMembers(members []Member) {
 	for _, d := range dir.all {
-		d.member, d.removed, d.revoked = false, false, nil
+		d.member = false
+		d.removed = false
+		d.revoked = nil
 	}
 	dir.members = dir.members[:0]
 	for _, member := range members {
 		d := dir.add(member.Name)
-		d.removed, d.revoked = member.Removed, member.RevokedSerials
-		// The roster may be older than what the node has said itself since.
-		if member.Addr != d.rosterAddr && (d.rosterAddr != "" || d.addr == "") {
+		d.removed = member.Removed
+		d.revoked = member.RevokedSerials
+		// On first reading, the roster may be older than what the node has said itself.
+		heardFirst := d.rosterAddr == "" && d.addr != ""
+		if member.Addr != d.rosterAddr && !heardFirst {
 			d.moveTo(member.Addr)
 		}
 		d.rosterAddr = member.Addr
@@ -137,47 +175,32 @@ func (m *Mesh) SetMembers(members []Member) {
 		}
 	}
 	slices.SortFunc(dir.members, func(a, b *depot) int { return strings.Compare(a.name, b.name) })
-	m.dropIf(func(l *link) bool { return l.peer.Name != "" && !m.credentialStands(l.peer) })
-	s := m.announced
-	s.roster = fingerprint(dir.members, func(d *depot) string { return d.name })
-	m.announce(s)
-}
-
-// Addrs lists the address of every other node known, and the seeds.
-func (m *Mesh) Addrs() []string {
-	var addrs []string
-	for _, d := range slices.Concat(m.directory.all, m.directory.seeds) {
-		if d.addr != "" && !d.removed && d.name != m.cfg.Name && d.answersAs != m.cfg.Name {
-			addrs = append(addrs, d.addr)
-		}
-	}
-	slices.Sort(addrs)
-	return slices.Compact(addrs)
 }
 
 // learnOwnHost completes an advertised address that has no host. The first
 // answer stands, unless it was only good on this machine.
 func (m *Mesh) learnOwnHost(seenAs string) {
-	if ip, _ := netip.ParseAddr(hostOf(m.addr)); unspecified(m.addr) || ip.IsLoopback() {
+	ip, _ := netip.ParseAddr(hostOf(m.addr)) // a name is no loopback address
+	if unspecified(m.addr) || ip.IsLoopback() {
 		m.addr = withHost(m.cfg.Advertise, seenAs)
 	}
 }
 
 func hostOf(addr string) string {
-	host, _, _ := net.SplitHostPort(addr) // "" is the right answer for a bad address
-	return host
+	name, _, _ := net.SplitHostPort(addr) // "" is the right answer for a bad address
+	return name
 }
 
 func unspecified(addr string) bool {
-	host, _, err := net.SplitHostPort(addr)
-	return err == nil && (host == "" || host == "0.0.0.0" || host == "::")
+	name, _, err := net.SplitHostPort(addr)
+	return err == nil && (name == "" || name == "0.0.0.0" || name == "::")
 }
 
 // withHost fills in addr's host if it is unspecified.
-func withHost(addr, host string) string {
-	if !unspecified(addr) || host == "" {
+func withHost(addr, name string) string {
+	if !unspecified(addr) || name == "" {
 		return addr
 	}
 	_, port, _ := net.SplitHostPort(addr)
-	return net.JoinHostPort(host, port)
+	return net.JoinHostPort(name, port)
 }

@@ -7,15 +7,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
-)
-
-const (
-	// rolloutTime, plus two round trips, is how long a new epoch is given to
-	// reach the neighbours before a node looks for better ones.
-	rolloutTime = 5 * time.Second
-	maxHolders  = 128 // that Holders takes from gossip
-	holderHints = 8   // passed on with word of a newer epoch
 )
 
 // SetSelf says what this node is now. A new epoch or state is sent at once, so
@@ -23,12 +16,17 @@ const (
 // to call on every tick.
 func (m *Mesh) SetSelf(self Self) {
 	now := m.host.Now()
-	old, s := m.self, m.announced
+	old := m.self
 	m.self = self
-	s.epoch, s.state = self.Epoch, self.State
-	moved := self.Genesis != epoch.Hash{} && self.Genesis != s.genesis
-	if moved {
-		s.genesis, s.newest = self.Genesis, epoch.ID{}
+
+	s := m.announced
+	s.epoch = self.Epoch
+	s.state = self.State
+	s.joining = self.Joining
+	changedSwarm := self.Genesis != epoch.Hash{} && self.Genesis != s.genesis
+	if changedSwarm {
+		s.genesis = self.Genesis
+		s.newest = epoch.ID{}
 	}
 	if self.Epoch.Number >= s.newest.Number {
 		s.newest = self.Epoch
@@ -39,16 +37,25 @@ func (m *Mesh) SetSelf(self Self) {
 			m.nextTrim = now.Add(settleTime)
 		}
 	}
+
 	if !slices.Equal(self.Voters, old.Voters) {
-		if voters := fingerprint(self.Voters, func(v epoch.Voter) string { return v.Name }); voters != s.voters {
-			s.voters = voters
-			m.roll.setVoters(self.Voters, m.cfg.Name, now, m.pace())
-		}
+		s.voters = fingerprint(self.Voters, func(v epoch.Voter) string { return v.Name })
 	}
+	if s.voters != m.announced.voters || self.Joining != old.Joining {
+		m.lease.setVoters(self.Voters, m.ownSeat(), now, m.pace())
+	}
+
 	m.announce(s)
-	if moved {
-		m.dropIf(func(l *link) bool { return l.neighbour && m.foreign(l.status) })
+	if changedSwarm {
+		m.dropIf(func(l *link) bool { return l.stage == established && m.foreign(l.status.genesis) })
 	}
+}
+
+func (m *Mesh) ownSeat() int {
+	if m.self.Joining {
+		return noSeat
+	}
+	return epoch.Seat(m.self.Voters, m.cfg.Name)
 }
 
 func (m *Mesh) announce(s status) {
@@ -68,18 +75,23 @@ func (m *Mesh) expectRollout(now time.Time) {
 }
 
 func (m *Mesh) onStatus(l *link, s status, now time.Time) {
-	if m.foreign(s) {
+	if m.foreign(s.genesis) {
 		m.refuse(l, otherSwarm, now)
 		return
 	}
-	moved := s.epoch != l.status.epoch
-	if s.voters != l.status.voters {
-		l.sentRoll = -1
-	}
+	old := l.status
 	l.status = s
+	if s.voters != old.voters {
+		l.sentSignatures = neverSent
+	}
 	m.meet(l.peer.Name, "", s, now)
+	if s.isHub() && !old.isHub() {
+		// It now wants more neighbours. When a whole swarm starts at once, there
+		// were no hubs to name in the hello.
+		m.send(l, &gossip{records: m.referrals(now)})
+	}
 	m.learnNewest(s, now)
-	if moved {
+	if s.epoch != old.epoch {
 		m.nextTrim = now.Add(settleTime)
 		m.observer.NeighbourChanged(l.describe())
 	}
@@ -93,9 +105,10 @@ func (m *Mesh) learnNewest(from status, now time.Time) {
 	if from.newest.Number <= s.newest.Number {
 		return
 	}
-	s.genesis, s.newest = from.genesis, from.newest
+	s.genesis = from.genesis
+	s.newest = from.newest
 	m.expectRollout(now)
-	hints := news{records: m.records(pick(m, m.holders(s.newest.Number, now), holderHints), now)}
+	hints := gossip{records: m.records(pick(m, m.holders(s.newest.Number, now), holderHints), now)}
 	for _, l := range m.neighbours {
 		if l.status.newest.Number < s.newest.Number {
 			m.send(l, &hints)
@@ -107,16 +120,16 @@ func (m *Mesh) learnNewest(from status, now time.Time) {
 // Newest is the newest epoch that this node is on or has heard of.
 func (m *Mesh) Newest() epoch.ID { return m.announced.newest }
 
-// Holders lists addresses to ask for a snapshot, likeliest first: neighbours
-// on that epoch, others said to be on it (in random order), and then the other
-// neighbours, who may be fetching it or have folded it as a candidate.
+// Holders lists addresses to ask for a snapshot, likeliest first: neighbours on that
+// epoch, other hubs said to be on it (in random order), and then the other neighbours,
+// who may be fetching it or have folded it as a candidate. Pass them to [Mesh.DialBulk].
 func (m *Mesh) Holders(id epoch.ID) []string {
 	var sure, maybe []string
 	for _, l := range m.neighbours {
 		if l.status.epoch == id {
-			sure = append(sure, l.addr)
+			sure = append(sure, l.route())
 		} else if l.status.epoch.Number != id.Number {
-			maybe = append(maybe, l.addr)
+			maybe = append(maybe, l.route())
 		}
 	}
 	others := slices.DeleteFunc(m.holders(id.Number, m.host.Now()), func(d *depot) bool { return d.links > 0 })
@@ -126,8 +139,28 @@ func (m *Mesh) Holders(id epoch.ID) []string {
 	return append(sure, maybe...)
 }
 
+// route is how Holders names a neighbour. Depots behind NAT may all have the same address.
+func (l *link) route() string {
+	if l.toHub() {
+		return l.addr
+	}
+	return "@" + l.peer.Name
+}
+
+// DialBulk makes a bulk link to an address from Holders. To a neighbour, that is a
+// channel in the live link, which takes no round trip and works behind NAT.
+func (m *Mesh) DialBulk(addr string) host.Link {
+	for _, l := range m.neighbours {
+		if l.route() == addr {
+			return m.host.OpenChannel(l.id)
+		}
+	}
+	return m.host.Dial(addr, host.Bulk)
+}
+
+// holders lists the hubs that are said to be on an epoch.
 func (m *Mesh) holders(number uint64, now time.Time) []*depot {
-	return m.present(now, func(d *depot) bool { return d.epoch == number })
+	return m.present(now, func(d *depot) bool { return d.isHub() && d.epoch == number })
 }
 
 // fingerprint lets two nodes check that they have the same list of names, and

@@ -9,77 +9,108 @@ import (
 
 // LinkUp handles a new live link. The side that dialled says hello, and the
 // other answers with its own hello, or with a goodbye that names other nodes.
+// So two nodes are neighbours three round trips after a dial, TCP and TLS included.
 func (m *Mesh) LinkUp(id host.Link, peer host.Peer) {
 	now := m.host.Now()
 	l := m.links[id]
-	if l == nil {
-		if peer.Dialled {
-			return // given up already
-		}
-		l = m.open(id, now)
+	if l == nil && peer.Dialled {
+		m.host.Close(id) // a dial back, which has now done its work
+		return
 	}
-	if l.target != nil {
+	if l == nil {
+		l = m.open(id, awaitingHello, now)
+	} else {
 		l.target.answersAs = peer.Name
-		l.roundTrip = min(now.Sub(l.since)/2, maxRoundTrip) // TCP and TLS take a round trip each
-		// A dial that waited out a cut says nothing about the path.
-		if m.roundTrip > 0 {
-			l.roundTrip = min(l.roundTrip, 2*m.roundTrip)
-		}
+		l.roundTrip = m.roundTripOfDial(now.Sub(l.since))
+	}
+
+	fault := m.credentialFault(peer)
+	if fault != 0 && !peer.Dialled && peer.Version != host.NoVersion {
+		m.send(l, &goodbye{reason: fault, genesis: m.announced.genesis}) // it has no other way to learn this
 	}
 	redundant := peer.Dialled && (m.linkedTo(peer.Name) || !m.stillWants(l))
-	if !peer.Dialled && !m.credentialStands(peer) {
-		m.send(l, &goodbye{reason: shutOut}) // it has no other way to learn this
-	}
-	if peer.Name == m.cfg.Name || !m.credentialStands(peer) || redundant {
+	if fault != 0 || peer.Name == m.cfg.Name || redundant {
 		m.drop(l)
 		return
 	}
-	l.peer, l.since, m.lastAnswer = peer, now, now
-	if peer.Dialled {
-		m.sendHello(l, nil, now)
+
+	l.peer = peer
+	l.since = now
+	if peer.Version == host.NoVersion {
+		m.refuse(l, otherVersion, now)
+		return
 	}
+	m.lastAnswer = now
+	if !peer.Dialled {
+		m.becomeHub()
+		return
+	}
+	l.ownNeed = m.needFor(l, now)
+	l.stage = awaitingAnswer
+	m.sendHello(l, nil, now)
 }
 
-func (m *Mesh) open(id host.Link, now time.Time) *link {
-	l := &link{id: id, since: now, sentRoll: -1}
+// roundTripOfDial estimates a round trip from how long a dial took to connect.
+func (m *Mesh) roundTripOfDial(took time.Duration) time.Duration {
+	estimate := min(took/2, maxRoundTrip) // TCP and TLS take a round trip each
+	if m.roundTrip > 0 {
+		// A dial that waited out a cut says nothing about the path.
+		estimate = min(estimate, 2*m.roundTrip)
+	}
+	return estimate
+}
+
+func (m *Mesh) open(id host.Link, stage stage, now time.Time) *link {
+	l := &link{id: id, stage: stage, since: now, sentSignatures: neverSent}
 	m.links[id] = l
 	m.pending = append(m.pending, l)
 	return l
 }
 
 func (m *Mesh) linkedTo(name string) bool {
-	return slices.ContainsFunc(m.neighbours, func(l *link) bool { return l.peer.Name == name }) ||
-		slices.ContainsFunc(m.pending, func(l *link) bool { return l.greeting() && l.peer.Name == name })
+	named := func(l *link) bool { return l.peer.Name == name }
+	greeted := func(l *link) bool { return l.greeting() && named(l) }
+	return slices.ContainsFunc(m.neighbours, named) || slices.ContainsFunc(m.pending, greeted)
 }
 
 func (m *Mesh) sendHello(l *link, referrals []record, now time.Time) {
-	l.status = m.announced // see promote
+	l.helloStatus = m.announced
+	l.helloAt = now
 	m.send(l, &hello{
-		version: protocolVersion, instance: m.instance,
-		addr: m.cfg.Advertise, seenAs: hostOf(l.peer.Addr), roundTrip: l.roundTrip,
-		casual:    (l.probe && m.steady(now)) || !l.peer.Dialled,
+		instance:  m.instance,
+		addr:      m.cfg.Advertise,
+		seenAs:    hostOf(l.peer.Addr),
+		roundTrip: l.roundTrip,
+		need:      l.ownNeed,
 		status:    m.announced,
 		referrals: referrals,
 	})
 }
 
 func (m *Mesh) onHello(l *link, h *hello, now time.Time) {
-	if why := m.objection(h); why != 0 {
-		m.send(l, &goodbye{reason: why})
-		m.refuse(l, why, now)
+	if m.foreign(h.status.genesis) {
+		m.send(l, &goodbye{reason: otherSwarm})
+		m.refuse(l, otherSwarm, now)
 		return
 	}
 	m.learnOwnHost(h.seenAs)
-	l.instance, l.addr = h.instance, withHost(h.addr, hostOf(l.peer.Addr))
+	l.instance = h.instance
+	l.addr = withHost(h.addr, hostOf(l.peer.Addr))
 	if !l.peer.Dialled {
 		l.roundTrip = min(h.roundTrip, maxRoundTrip)
 	}
-	if l.depot = m.meet(l.peer.Name, l.addr, h.status, now); l.depot == nil {
+	l.depot = m.meet(l.peer.Name, l.addr, h.status, now)
+	if l.depot == nil {
 		m.drop(l)
 		return
 	}
 	m.absorb(h.referrals, l.roundTrip, now)
-	if !m.displaceRivals(l, now) || !m.findRoom(l, h, now) {
+
+	accepted := m.displaceRivals(l, now)
+	if accepted {
+		accepted = m.findRoom(l, h, now)
+	}
+	if !accepted {
 		m.dismiss(l, now)
 		m.learnNewest(h.status, now)
 		return
@@ -92,22 +123,28 @@ func (m *Mesh) onHello(l *link, h *hello, now time.Time) {
 
 // promote makes a neighbour of a link on which both hellos have been sent.
 func (m *Mesh) promote(l *link, h *hello, now time.Time) {
-	// Until now l.status has held what our hello said. A dialler may send
-	// nothing while it waits, so a change since then goes out here, still
-	// ahead of any other protocol's frame.
-	if l.status != m.announced {
+	// A dialler may send nothing while it waits for the answer, so a change since
+	// its hello goes out here, still ahead of any other protocol's frame.
+	if l.helloStatus != m.announced {
 		m.send(l, &m.announced)
 	}
 	m.pending = without(m.pending, l)
 	m.neighbours = append(m.neighbours, l)
-	l.neighbour, l.since, l.status, l.bestTrip = true, now, h.status, l.roundTrip
+	l.stage = established
+	l.since = now
+	l.status = h.status
+	l.bestTrip = l.roundTrip
 	l.depot.links++
+	l.depot.resetBackOff()
 	m.roundTrip = max(m.roundTrip, l.roundTrip)
-	m.nextDial = now
-	m.sendBeat(l, now)
-	if !h.casual || !m.steady(now) {
-		m.send(l, m.newsFor(l, now)) // one of the two has been away
+	m.nextFill = now
+
+	m.sendHeartbeat(l, now)
+	oneWasAway := h.need != casual || !m.steady(now)
+	if oneWasAway {
+		m.send(l, m.gossipFor(l, now))
 	}
+	m.dialBackIfDue(l, now)
 	m.learnNewest(h.status, now)
 	m.log.Debug("neighbour up", "peer", l.peer.Name, "epoch", l.status.epoch)
 	m.observer.NeighbourChanged(l.describe())
@@ -121,18 +158,19 @@ func (m *Mesh) promote(l *link, h *hello, now time.Time) {
 func (m *Mesh) displaceRivals(l *link, now time.Time) bool {
 	name := l.peer.Name
 	crossed := func(o *link) bool {
-		return o != l && o.peer.Name == name && o.peer.Dialled && (o.greeting() || o.instance == l.instance) &&
-			now.Sub(o.since) < time.Second+2*l.roundTrip
+		ourDial := o != l && o.peer.Name == name && o.peer.Dialled
+		sameProcess := o.greeting() || o.instance == l.instance
+		return ourDial && sameProcess && now.Sub(o.since) < crossingTime+2*l.roundTrip
 	}
-	if !l.peer.Dialled && m.cfg.Name < name &&
-		(slices.ContainsFunc(m.pending, crossed) || slices.ContainsFunc(m.neighbours, crossed)) {
+	oursWouldWin := !l.peer.Dialled && m.cfg.Name < name
+	if oursWouldWin && (slices.ContainsFunc(m.pending, crossed) || slices.ContainsFunc(m.neighbours, crossed)) {
 		return false
 	}
 	m.dropIf(func(o *link) bool {
 		switch {
 		case o == l || o.peer.Name != name:
 			return false
-		case !o.neighbour:
+		case o.stage != established:
 			return o.greeting()
 		case o.instance == l.instance:
 			return true
@@ -157,27 +195,30 @@ func (m *Mesh) dismiss(l *link, now time.Time) {
 }
 
 func (m *Mesh) onGoodbye(l *link, g *goodbye, now time.Time) {
-	if g.reason == noRoom && m.foreign(g.status) {
-		g.reason = otherSwarm
-	}
-	if g.reason == shutOut {
-		m.turnedAway = refusal{l.peer.Name, shutOut, now}
+	switch {
+	case g.reason == otherSwarm || m.foreign(g.status.genesis) || m.foreign(g.genesis):
+		m.refuse(l, otherSwarm, now)
+	case g.reason == noRoom:
+		m.onNoRoom(l, g, now)
+	default:
+		m.shutOutBy = refusal{name: l.peer.Name, reason: g.reason, at: now}
+		if g.reason == nameRemoved && g.genesis == m.announced.genesis {
+			m.removed = true
+		}
 		m.drop(l)
-		return
 	}
-	if g.reason != noRoom {
-		m.refuse(l, g.reason, now)
-		return
-	}
-	again := now.Add(m.jitter(retryFull))
-	if l.target != nil {
-		l.target.nextDial = again
-	}
-	if d := m.meet(l.peer.Name, "", g.status, now); d != nil {
-		d.nextDial = again
-	}
+}
+
+func (m *Mesh) onNoRoom(l *link, g *goodbye, now time.Time) {
 	m.drop(l)
+	// The two differ if the address that we dialled was a seed.
+	for _, d := range []*depot{m.meet(l.peer.Name, "", g.status, now), l.target} {
+		if d != nil {
+			d.nextDial = now.Add(m.jitter(retryFull))
+			m.backOff(d, now)
+		}
+	}
 	m.absorb(g.referrals, l.roundTrip, now)
 	m.learnNewest(g.status, now)
-	m.nextDial = now
+	m.nextFill = now
 }

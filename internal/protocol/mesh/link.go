@@ -8,47 +8,81 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
+// stage is how far a link has come. One that this node dials goes from dialling through
+// awaitingAnswer to established, and one that it accepts from awaitingHello to established.
+type stage uint8
+
 const (
-	beatEvery = 500 * time.Millisecond
-	// A link is dropped after this much silence plus silentTrips round trips:
-	// enough for TCP to lose one packet twice.
-	silenceLimit = 4 * time.Second
-	silentTrips  = 4
-	// handshakeLimit ends a link that has not become a neighbour.
-	handshakeLimit = 15 * time.Second
-	maxRoundTrip   = 5 * time.Second
+	dialling       stage = iota // no connection yet
+	awaitingAnswer              // this node has said hello
+	awaitingHello               // the peer has dialled, and has yet to speak
+	established                 // the peer is a neighbour
+	ended                       // the mesh has forgotten the link
 )
 
-// link is a live link at any stage: dialling, greeting, or a neighbour.
+// neverSent is a link's sentSignatures until it has been sent any.
+const neverSent = -1
+
+// link is a live link at any stage.
 type link struct {
-	id        host.Link
-	target    *depot    // whom this node dialled; nil if it was dialled
-	probe     bool      // dialled to find the missing, not for want of neighbours
-	peer      host.Peer // zero until the link is up
-	neighbour bool
-	since     time.Time // start of the present stage
-	heard     time.Time
+	id    host.Link
+	stage stage
+	since time.Time // when the present stage began
+	heard time.Time // when the last frame came
+	peer  host.Peer // zero while dialling
 
-	// What a neighbour has said.
-	depot    *depot
-	addr     string
-	instance uint64
-	status   status
-	degree   int
-	beatSent time.Duration // of its last beat, which came at beatAt
+	// If this node dialled.
+	target  *depot
+	probe   bool // to find a missing node, not for want of neighbours
+	ownNeed need
 
-	beatAt    time.Time
+	// What this node has sent.
+	helloStatus    status
+	helloAt        time.Time
+	sentSignatures int       // the lease's revision when its bitmap was last sent
+	nextWallClock  time.Time // when a heartbeat should next carry the time of day
+	nextDialBack   time.Time
+	askingToMove   bool // this node is crowded, and would like the neighbour to leave
+
+	// What the neighbour has said.
+	depot         *depot
+	addr          string
+	instance      uint64
+	status        status
+	degree        int
+	hasSurplus    bool // it has more links to hubs than it wants
+	askedToMove   bool // it is crowded, and would like this node to leave
+	heardMajority time.Time
+	clockOffset   time.Duration
+	heartbeatSent time.Duration // on its clock, of the last heartbeat
+	heartbeatAt   time.Time     // when that came
+
 	roundTrip time.Duration // smoothed
 	bestTrip  time.Duration // the path alone, without queues or a busy core
 	lastTrip  time.Duration // the latest sample: no frame just read is older
-	sentRoll  int           // the roll's revision when its bitmap was last sent
 }
 
-func (l *link) describe() Neighbour { return Neighbour{l.id, l.peer.Name, l.addr, l.status.epoch} }
+func (l *link) describe() Neighbour {
+	n := Neighbour{
+		Link:        l.id,
+		Name:        l.peer.Name,
+		Addr:        l.addr,
+		Epoch:       l.status.epoch,
+		State:       l.status.state,
+		Joining:     l.status.joining,
+		Reachable:   l.toHub(),
+		Version:     l.peer.Version,
+		ClockOffset: l.clockOffset,
+	}
+	if !n.Joining {
+		n.HeardMajority = l.heardMajority
+	}
+	return n
+}
 
-// greeting reports whether this node has sent its hello and awaits the answer.
-func (l *link) greeting() bool { return l.peer.Dialled && !l.neighbour }
+func (l *link) greeting() bool { return l.stage == awaitingAnswer }
 
+// send returns the size of the frame.
 func (m *Mesh) send(l *link, msg message) int {
 	body := msg.appendTo(nil)
 	m.host.Send(l.id, host.Frame{Topic: host.TopicMesh, Body: body})
@@ -73,13 +107,20 @@ func (m *Mesh) LinkDown(id host.Link) {
 
 // suspect notes that a neighbour went without a goodbye.
 func (m *Mesh) suspect(l *link) {
-	if l.neighbour {
-		l.depot.lost = m.host.Now()
+	if l.stage != established {
+		return
+	}
+	l.depot.lost = m.host.Now()
+	if l.toHub() {
+		// The network has changed, and the other hubs' shares have grown.
+		for _, d := range slices.Concat(m.directory.all, m.directory.seeds) {
+			d.resetBackOff()
+		}
 	}
 }
 
 func (m *Mesh) drop(l *link) {
-	if m.links[l.id] != nil {
+	if l.stage != ended {
 		m.host.Close(l.id)
 		m.forget(l)
 	}
@@ -88,20 +129,28 @@ func (m *Mesh) drop(l *link) {
 // dropIf drops each link for which bad is true.
 func (m *Mesh) dropIf(bad func(*link) bool) {
 	for _, l := range slices.Concat(m.pending, m.neighbours) {
-		if bad(l) {
+		if l.stage != ended && bad(l) {
 			m.drop(l)
 		}
 	}
 }
 
 func (m *Mesh) forget(l *link) {
+	was := l.stage
+	l.stage = ended
 	delete(m.links, l.id)
-	if !l.neighbour {
+	if was == dialling {
+		m.backOff(l.target, m.host.Now())
+	}
+	if was != established {
 		m.pending = without(m.pending, l)
 		return
 	}
 	m.neighbours = without(m.neighbours, l)
 	l.depot.links--
+	if l.depot.links < 0 {
+		panic("mesh: more links to " + l.peer.Name + " have ended than were made")
+	}
 	m.log.Debug("neighbour down", "peer", l.peer.Name)
 	m.observer.NeighbourDown(l.id)
 }
@@ -112,8 +161,8 @@ func without(links []*link, l *link) []*link {
 
 func (m *Mesh) dropSilent(now time.Time) {
 	m.dropIf(func(l *link) bool {
-		if !l.neighbour {
-			return now.Sub(l.since) > handshakeLimit
+		if l.stage != established {
+			return now.Sub(l.since) > handshakeTimeout
 		}
 		silent := now.Sub(l.heard) > silenceLimit+silentTrips*l.roundTrip
 		if silent {
@@ -126,69 +175,114 @@ func (m *Mesh) dropSilent(now time.Time) {
 // excuseOwnStall keeps a node that was paused or starved from blaming its
 // neighbours, whose frames may be waiting to be read.
 func (m *Mesh) excuseOwnStall(now time.Time) {
-	stall := now.Sub(m.lastTick) - beatEvery
+	stall := now.Sub(m.lastTick) - heartbeatEvery
 	m.lastTick = now
 	if stall <= 0 {
 		return
 	}
 	for _, l := range m.neighbours {
-		if l.heard = l.heard.Add(stall); l.heard.After(now) {
-			l.heard = now
-		}
+		l.heard = earlier(l.heard.Add(stall), now)
 	}
 }
 
-func (m *Mesh) beatAll(now time.Time) {
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+func (m *Mesh) sendHeartbeats(now time.Time) {
 	if len(m.neighbours) > 0 {
 		m.roundTrip = 0
 	}
 	for _, l := range m.neighbours {
 		m.roundTrip = max(m.roundTrip, l.roundTrip)
-		m.sendBeat(l, now)
+		m.sendHeartbeat(l, now)
 	}
 }
 
-func (m *Mesh) sendBeat(l *link, now time.Time) {
-	b := beat{
-		sent:   now.Sub(m.started),
-		degree: len(m.neighbours),
-		lag:    m.self.Lag,
-		call:   m.roll.report(now),
+func (m *Mesh) sendHeartbeat(l *link, now time.Time) {
+	h := heartbeat{
+		sent:       now.Sub(m.started),
+		degree:     len(m.neighbours),
+		hasSurplus: countLinks(m.neighbours, (*link).lasting) > m.degrees().want,
+		pleaseMove: l.askingToMove,
+		lag:        m.self.Lag,
+		lease:      m.lease.report(now),
 	}
-	if !l.beatAt.IsZero() {
-		b.echo = l.beatSent + now.Sub(l.beatAt)
+	if !l.heartbeatAt.IsZero() {
+		h.echo = l.heartbeatSent + now.Sub(l.heartbeatAt)
 	}
-	if l.sentRoll == m.roll.revision || l.status.voters != m.announced.voters {
-		b.call.signed = nil
+	if !now.Before(l.nextWallClock) {
+		h.wallClock = m.cfg.Wall()
+		l.nextWallClock = now.Add(wallClockEvery)
 	}
-	l.sentRoll = m.roll.revision
-	m.send(l, &b)
+	hasTheseSignatures := l.sentSignatures == m.lease.revision
+	if hasTheseSignatures || l.status.voters != m.announced.voters {
+		h.lease.signed = nil
+	}
+	l.sentSignatures = m.lease.revision
+	m.send(l, &h)
 }
 
-func (m *Mesh) onBeat(l *link, b *beat, now time.Time) {
-	l.beatSent, l.beatAt, l.degree = b.sent, now, b.degree
-	if b.echo > 0 {
-		l.lastTrip = max(0, now.Sub(m.started)-b.echo)
-		l.bestTrip = min(l.bestTrip, l.lastTrip)
-		// One stall must not stretch every limit, so a sample can only double the estimate.
-		l.roundTrip += (min(l.lastTrip, 2*l.roundTrip+100*time.Millisecond, maxRoundTrip) - l.roundTrip) / 8
-	}
-	l.depot.sighting = sighting{l.status.epoch.Number, l.status.state, b.lag, now}
+func (m *Mesh) onHeartbeat(l *link, h *heartbeat, now time.Time) {
+	l.heartbeatSent = h.sent
+	l.heartbeatAt = now
+	l.degree = h.degree
+	l.hasSurplus = h.hasSurplus
+	l.askedToMove = h.pleaseMove
+	l.depot.sighting = sighting{profile: l.status.profile(), lag: h.lag, heard: now}
 
+	// The heartbeat left after the neighbour had read what it echoes, or else our hello.
+	// Everything in it is dated from then, which can only make it seem older than it is.
+	notBefore := l.helloAt
+	if h.echo > 0 {
+		l.sampleRoundTrip(max(0, now.Sub(m.started)-h.echo))
+		notBefore = now.Add(-l.lastTrip)
+	}
+	if h.lease.heardMajority {
+		l.heardMajority = later(l.heardMajority, notBefore.Add(-h.lease.majorityAge))
+	}
+	if !h.wallClock.IsZero() && now.Sub(notBefore) <= maxRoundTrip {
+		l.clockOffset = h.wallClock.Add(now.Sub(notBefore) / 2).Sub(m.cfg.Wall())
+	}
+	m.renewLease(l, h.lease, notBefore, now)
+}
+
+func (l *link) sampleRoundTrip(sample time.Duration) {
+	l.lastTrip = sample
+	l.bestTrip = min(l.bestTrip, sample)
+	// One stall must not stretch every limit, so a sample counts as at most about twice the estimate.
+	bounded := min(sample, 2*l.roundTrip+100*time.Millisecond, maxRoundTrip)
+	l.roundTrip += (bounded - l.roundTrip) / 8
+}
+
+// renewLease takes in what a neighbour says of the majority, in a report made after notBefore.
+func (m *Mesh) renewLease(l *link, report leaseReport, notBefore, now time.Time) {
 	pace := m.pace()
-	if l.lastTrip > pace.window {
+	if l.lastTrip > pace.duration {
 		return // held up by a cut or a pause: it says nothing about the present
 	}
-	held := m.roll.holds(now)
-	b.call.proofAge += max(0, l.lastTrip-l.roundTrip)
+	held := m.lease.holds(now)
+	report.proofAge += max(0, l.lastTrip-l.roundTrip)
 	switch {
 	case l.status.voters == m.announced.voters:
-		m.roll.merge(b.call, now, pace)
+		m.lease.merge(report, notBefore, now, pace)
 	case l.status.epoch.Number > m.self.Epoch.Number:
-		m.roll.borrow(b.call, now, pace)
+		m.lease.borrow(report, notBefore, now, pace)
 	}
-	m.roll.sign(epoch.Seat(m.roll.voters, l.peer.Name), now, pace)
-	if !held && m.roll.holds(now) {
-		m.nextBeat = now // those behind this node are waiting for the same news
+	if !l.status.joining {
+		m.lease.sign(epoch.Seat(m.lease.voters, l.peer.Name), notBefore, now, pace)
+	}
+	if !held && m.lease.holds(now) {
+		m.nextHeartbeat = now // those behind this node are waiting for the same word
 	}
 }

@@ -1,11 +1,30 @@
 // Package mesh finds the swarm and keeps a node tied into it.
 //
-// From one live address, a node comes to have about eight neighbours and never
-// more than sixteen. Together the links form a random graph, so any two nodes
-// are a few hops apart. Nobody is given up for dead, so the parts of a split
-// swarm meet again. Over the same links nodes learn whether a majority of
-// voters is within reach, which epoch is the newest, and who holds it. None of
-// this needs synchronised clocks, and its cost hardly grows with the swarm.
+// It is a membership protocol with partial views, like HyParView (Leitão, Pereira and
+// Rodrigues, DSN 2007): each node keeps connections to a few others, its neighbours,
+// and knows of more that it can dial when one fails. Ours differs in three ways.
+//
+//   - A node knows of every member, not a sample, and never gives one up for dead. It
+//     keeps dialling the missing, so the parts of a split swarm meet again.
+//   - Most depots may be behind NAT, so the graph has two tiers, as Gnutella's had. A hub
+//     is any node that another has managed to dial. Each hub links to about eight other
+//     hubs at random. Every other node is dial-only, and links to three hubs. Where all
+//     can be dialled, all are hubs. A hub has no authority, and holds nothing special.
+//   - Over the same links nodes learn whether a majority of the voters is within reach,
+//     which epoch is the newest, and who holds it.
+//
+// None of this needs synchronised clocks, and its cost hardly grows with the swarm.
+//
+//	handshake.go  how a connection becomes a neighbour
+//	admit.go      who is refused, and the alarms
+//	dial.go       whom to dial
+//	degree.go     how many neighbours to keep, and which to let go
+//	hubs.go       who is a hub, and what share of the dial-only depots it takes
+//	link.go       heartbeats, and noticing that a link is dead
+//	lease.go      the quorum lease: whether a majority has been heard lately
+//	epochs.go     word of the newest epoch
+//	gossip.go     word of every other node, kept in directory.go
+//	tuning.go     every timer and size
 //
 // A Mesh is a state machine on the loop of package host. Its caller must:
 //
@@ -35,7 +54,14 @@ type Config struct {
 	Name      string
 	Advertise string   // where it can be dialled; peers fill in an unspecified host
 	Seeds     []string // one live address is enough
-	Log       *slog.Logger
+	// UplinkBytesPerSec and Cores decide what share of the dial-only depots the node
+	// takes, if it turns out to be a hub. Zero is an unknown uplink, and one core.
+	UplinkBytesPerSec int64
+	Cores             int
+	// Wall reads the time of day, which is only ever compared with the neighbours'.
+	// If it is nil, the host's clock stands in.
+	Wall func() time.Time
+	Log  *slog.Logger
 }
 
 // Member is a depot on the swarm's durable roster.
@@ -48,12 +74,18 @@ type Member struct {
 // Self is what a node tells others about itself.
 type Self struct {
 	Genesis epoch.Hash
-	Epoch   epoch.ID // zero while joining
+	Epoch   epoch.ID // zero on an empty disk
 	// Voters are those who count toward a majority, in rising order of name. The
 	// list may change within an epoch, but never in place.
 	Voters []epoch.Voter
-	State  string
-	Lag    time.Duration
+	// Joining says that the node has yet to make up for an empty disk. It passes on
+	// word of other voters, but nobody counts it toward a majority.
+	Joining bool
+	State   string
+	Lag     time.Duration
+	// LiveBytes counts the bytes of live changes that the node has received since it
+	// started. Their rate is what each dial-only depot needs from the hubs.
+	LiveBytes uint64
 }
 
 // Neighbour is the node at the far end of a working link.
@@ -61,6 +93,19 @@ type Neighbour struct {
 	Link       host.Link
 	Name, Addr string
 	Epoch      epoch.ID
+	State      string
+	Joining    bool
+	// Reachable says that the neighbour is a hub. If not, Addr is of no use.
+	Reachable bool
+	// Version is that of the peer protocol on this link.
+	Version host.Version
+	// HeardMajority is a moment, on this node's host clock, since which the neighbour
+	// has heard from a majority of the voters. It errs early, never late. It is zero if
+	// there is no such moment, or the neighbour is joining.
+	HeardMajority time.Time
+	// ClockOffset is the neighbour's time of day less this node's. It is good to about
+	// a round trip, and zero until the first heartbeat.
+	ClockOffset time.Duration
 }
 
 // Observer is told about neighbours. It may call the Mesh back.
@@ -77,42 +122,59 @@ type Mesh struct {
 	log      *slog.Logger
 	observer Observer
 	instance uint64    // tells this start of the node from others, and from clones
-	started  time.Time // the zero of its beats' times
+	started  time.Time // the zero of its heartbeats' times
 	addr     string
 
 	self      Self
-	announced status // what every greeted link has been told
+	announced status // what every neighbour has been told
 
+	// Invariant: each of links is in exactly one of neighbours and pending.
 	links      map[host.Link]*link
 	neighbours []*link // oldest first
-	pending    []*link // dialling or greeting, oldest first
+	pending    []*link // not yet neighbours, oldest first
 	// roundTrip is that of the slowest neighbour, and outlasts the neighbours. They
 	// are a random sample, so it stands for the swarm's slow paths.
 	roundTrip time.Duration
 
-	directory  directory
-	roll       roll
-	refusals   []refusal
-	turnedAway refusal // the last time that a peer said this node is shut out
+	directory directory
+	lease     lease
+	load      hubLoad
+	refusals  []refusal
+	shutOutBy refusal // the last time that a peer said this node is removed or revoked
+	removed   bool    // see [Mesh.Removed]
 
-	lastTick, lastAnswer                    time.Time
-	nextBeat, nextDial, nextProbe, nextTrim time.Time
-	rolloutEnds                             time.Time // till then, neighbours on other epochs are no cause to dial
-	gossipCredit, gossipTurn                int       // bytes; index into neighbours
+	lastTick   time.Time
+	lastAnswer time.Time // when a connection last came up
+	// When each periodic duty is next due.
+	nextHeartbeat, nextFill, nextProbe, nextTrim time.Time
+	// rolloutEnds is when neighbours on other epochs again become a reason to dial.
+	rolloutEnds time.Time
+
+	gossipCredit int // in bytes
+	gossipTurn   int // an index into neighbours
 }
 
 // New makes a mesh, which starts dialling at its first Tick.
 func New(h host.Host, cfg Config, o Observer) *Mesh {
+	if cfg.Wall == nil {
+		cfg.Wall = h.Now
+	}
 	now := h.Now()
 	return &Mesh{
-		host: h, cfg: cfg, observer: o,
-		log:       cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
-		instance:  h.Rand().Uint64(),
-		addr:      cfg.Advertise,
-		links:     map[host.Link]*link{},
-		directory: newDirectory(cfg.Name, cfg.Seeds),
-		roll:      roll{own: -1},
-		started:   now, lastTick: now, lastAnswer: now,
+		host:       h,
+		cfg:        cfg,
+		log:        cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
+		observer:   o,
+		instance:   h.Rand().Uint64(),
+		started:    now,
+		addr:       cfg.Advertise,
+		announced:  status{version: host.NewestVersion},
+		links:      map[host.Link]*link{},
+		directory:  newDirectory(cfg.Name, cfg.Seeds),
+		lease:      lease{own: noSeat},
+		load:       hubLoad{sampled: now},
+		lastTick:   now,
+		lastAnswer: now,
 	}
 }
 
@@ -120,16 +182,18 @@ func New(h host.Host, cfg Config, o Observer) *Mesh {
 func (m *Mesh) Tick() {
 	now := m.host.Now()
 	m.excuseOwnStall(now)
-	if !now.Before(m.nextBeat) {
-		m.nextBeat = now.Add(beatEvery)
+	if !now.Before(m.nextHeartbeat) {
+		m.nextHeartbeat = now.Add(heartbeatEvery)
 		m.dropSilent(now)
-		m.trim(now)
-		m.roll.tick(now, m.pace())
-		m.beatAll(now)
+		m.weighLoad(now)
+		m.balance(now)
+		m.dialBack(now)
+		m.lease.tick(now, m.pace())
+		m.sendHeartbeats(now)
 		m.gossip(now)
 	}
-	if !now.Before(m.nextDial) {
-		m.nextDial = now.Add(planEvery)
+	if !now.Before(m.nextFill) {
+		m.nextFill = now.Add(fillEvery)
 		m.fill(now)
 	}
 	if !now.Before(m.nextProbe) {
@@ -157,32 +221,25 @@ func (m *Mesh) Receive(id host.Link, body []byte) error {
 }
 
 func (m *Mesh) handle(l *link, msg message, now time.Time) error {
+	// A goodbye may come at any time, a hello only first, and the rest only after it.
+	_, isGoodbye := msg.(*goodbye)
+	_, isHello := msg.(*hello)
+	if !isGoodbye && isHello == (l.stage == established) {
+		return fmt.Errorf("%T is out of turn", msg)
+	}
 	switch msg := msg.(type) {
 	case *hello:
-		if !l.neighbour {
-			m.onHello(l, msg, now)
-			return nil
-		}
+		m.onHello(l, msg, now)
 	case *goodbye:
 		m.onGoodbye(l, msg, now)
-		return nil
 	case *status:
-		if l.neighbour {
-			m.onStatus(l, *msg, now)
-			return nil
-		}
-	case *beat:
-		if l.neighbour {
-			m.onBeat(l, msg, now)
-			return nil
-		}
-	case *news:
-		if l.neighbour {
-			m.onNews(l, msg, now)
-			return nil
-		}
+		m.onStatus(l, *msg, now)
+	case *heartbeat:
+		m.onHeartbeat(l, msg, now)
+	case *gossip:
+		m.onGossip(l, msg, now)
 	}
-	return fmt.Errorf("%T is out of turn", msg)
+	return nil
 }
 
 // Neighbours lists the working links, oldest first.
@@ -200,21 +257,21 @@ func (m *Mesh) Addr() string { return m.addr }
 
 // RoundTrip is the best seen to the median neighbour, or zero if there is none.
 func (m *Mesh) RoundTrip() time.Duration {
-	var buffer [maxDegree]time.Duration
-	trips := buffer[:0]
+	if len(m.neighbours) == 0 {
+		return 0
+	}
+	trips := make([]time.Duration, 0, maxDegree)
 	for _, l := range m.neighbours {
 		trips = append(trips, l.bestTrip)
 	}
-	if slices.Sort(trips); len(trips) == 0 {
-		return 0
-	}
+	slices.Sort(trips)
 	return trips[(len(trips)-1)/2]
 }
 
 // InMajority reports whether a majority of the voters has lately been heard,
 // directly or through others. "Lately" is four seconds in a small, fast swarm,
 // and grows with the round trip and the number of hops.
-func (m *Mesh) InMajority() bool { return m.roll.holds(m.host.Now()) }
+func (m *Mesh) InMajority() bool { return m.lease.holds(m.host.Now()) }
 
 // jitter shortens d by up to a quarter, so that nodes do not act in step.
 func (m *Mesh) jitter(d time.Duration) time.Duration {
@@ -229,4 +286,15 @@ func pick[T any](m *Mesh, items []T, n int) []T {
 		items[i], items[j] = items[j], items[i]
 	}
 	return items[:n]
+}
+
+// countLinks counts the links that match.
+func countLinks(links []*link, match func(*link) bool) int {
+	n := 0
+	for _, l := range links {
+		if match(l) {
+			n++
+		}
+	}
+	return n
 }

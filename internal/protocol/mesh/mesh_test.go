@@ -130,8 +130,11 @@ func TestUnspecifiedHostIsFilledIn(t *testing.T) {
 		all = append(all, n.Addr)
 	}
 	for _, n := range s.nodes {
-		got := append(n.mesh.Addrs(), n.mesh.Addr())
-		if slices.Sort(got); n.mesh.Addr() != n.Addr || !slices.Equal(got, all) {
+		var got []string
+		for _, p := range n.mesh.Presence() {
+			got = append(got, p.Addr)
+		}
+		if n.mesh.Addr() != n.Addr || !slices.Equal(got, all) {
 			t.Errorf("%s is at %s and knows %v", n.Addr, n.mesh.Addr(), got)
 		}
 	}
@@ -140,15 +143,8 @@ func TestUnspecifiedHostIsFilledIn(t *testing.T) {
 func TestStrangersGetNothing(t *testing.T) {
 	t.Parallel()
 	for word, spoil := range map[string]func(*testNode){
-		"another swarm": func(n *testNode) { n.self.Genesis = epoch.Hash{2} },
-		"another version": func(n *testNode) {
-			n.swarm.Alter = func(from, to *simnet.Node, f host.Frame) host.Frame {
-				if f.Topic == host.TopicMesh && f.Body[0] == kindHello && (from == n.Node || to == n.Node) {
-					f.Body = []byte{kindHello, protocolVersion + 1, 0xff}
-				}
-				return f
-			}
-		},
+		"another swarm":   func(n *testNode) { n.self.Genesis = epoch.Hash{2} },
+		"another version": func(n *testNode) { n.OldestVersion, n.NewestVersion = host.NewestVersion+1, host.NewestVersion+2 },
 	} {
 		s := settledSwarm(t, 1, 3, simnet.LAN)
 		s.members = nil
@@ -178,7 +174,11 @@ func TestRemovalAndRevocationCloseLinks(t *testing.T) {
 		return linksInto(good, bad) == 0 && !n.mesh.Admits(host.Peer{Name: bad[0].Name}) &&
 			!n.mesh.Admits(host.Peer{Name: bad[1].Name, Serial: "1"})
 	})
-	s.await("told why", 0, bad, alarmed("removed"))
+	s.await("told why", 0, bad[:1], alarmed("removed"))
+	s.await("told why", 0, bad[1:], alarmed("revoked"))
+	if !bad[0].mesh.Removed() || bad[1].mesh.Removed() {
+		t.Error("a revoked certificate is not told from a removed name")
+	}
 	bad[1].Serial = "2"
 	s.await("linked again", 2*time.Second, good, degreeAtLeast(3))
 }

@@ -2,49 +2,78 @@ package mesh
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
-const protocolVersion = 1
-
-// A frame's first byte.
+// A frame's first byte. The version of these frames is the link's.
 const (
 	kindHello = iota + 1
 	kindGoodbye
 	kindStatus
-	kindBeat
-	kindNews
+	kindHeartbeat
+	kindGossip
 )
 
 const (
 	maxTextBytes = 512 // a name, an address or a state
 	maxDuration  = 50 * 365 * 24 * time.Hour
 	maxRound     = 1 << 62 // leaves room to count on
+	// capacityUnit is in bytes a second. It is coarse, so that many hubs share a profile.
+	capacityUnit = 12_500 // 0.1 Mbit/s
 )
 
 type message interface{ appendTo([]byte) []byte }
 
 // hello opens a link, and accepts it.
 type hello struct {
-	version   uint64
 	instance  uint64
 	addr      string        // as advertised
 	seenAs    string        // the receiver's host, as the sender sees it
 	roundTrip time.Duration // the dialler's first estimate
-	casual    bool          // the sender can do without this link
+	need      need          // casual in an answer
 	status    status
 	referrals []record
+}
+
+func (h *hello) appendTo(b []byte) []byte {
+	b = append(b, kindHello)
+	b = wire.AppendUint64(b, h.instance)
+	b = wire.AppendString(b, h.addr)
+	b = wire.AppendString(b, h.seenAs)
+	b = appendDuration(b, h.roundTrip, time.Millisecond)
+	b = append(b, byte(h.need))
+	b = h.status.appendFields(b)
+	return appendRecords(b, h.referrals)
+}
+
+func readHello(r *wire.Reader) *hello {
+	h := &hello{
+		instance:  r.Uint64(),
+		addr:      readText(r),
+		seenAs:    readText(r),
+		roundTrip: readDuration(r, time.Millisecond),
+		need:      need(r.Byte()),
+		status:    readStatus(r),
+		referrals: readRecords(r),
+	}
+	if h.need > vital {
+		r.Fail()
+	}
+	return h
 }
 
 // goodbye declines a link, or ends one.
 type goodbye struct {
 	reason    reason
-	status    status   // only with noRoom
-	referrals []record // only with noRoom
+	status    status     // only with noRoom
+	referrals []record   // only with noRoom
+	genesis   epoch.Hash // the sender's; only with nameRemoved and certificateRevoked
 }
 
 type reason uint8
@@ -52,9 +81,37 @@ type reason uint8
 const (
 	noRoom reason = iota + 1
 	otherSwarm
-	otherVersion
-	shutOut // removed, or its certificate is revoked
+	otherVersion // never sent: both ends learn it from the transport
+	nameRemoved
+	certificateRevoked
 )
+
+func (g *goodbye) appendTo(b []byte) []byte {
+	b = append(b, kindGoodbye, byte(g.reason))
+	switch g.reason {
+	case noRoom:
+		b = g.status.appendFields(b)
+		b = appendRecords(b, g.referrals)
+	case nameRemoved, certificateRevoked:
+		b = append(b, g.genesis[:]...)
+	}
+	return b
+}
+
+func readGoodbye(r *wire.Reader) *goodbye {
+	g := &goodbye{reason: reason(r.Byte())}
+	switch g.reason {
+	case noRoom:
+		g.status = readStatus(r)
+		g.referrals = readRecords(r)
+	case nameRemoved, certificateRevoked:
+		g.genesis = epoch.ReadHash(r)
+	case otherSwarm:
+	default:
+		r.Fail()
+	}
+	return g
+}
 
 // status is what changes rarely, and is sent as soon as it does.
 type status struct {
@@ -62,89 +119,128 @@ type status struct {
 	epoch, newest  epoch.ID
 	voters, roster uint64 // fingerprints
 	state          string
-}
-
-// beat is a heartbeat.
-type beat struct {
-	sent   time.Duration // the sender's clock
-	echo   time.Duration // the receiver's last sent, plus how long it was held; 0 if none
-	degree int
-	lag    time.Duration
-	call   call
-}
-
-func (h *hello) appendTo(b []byte) []byte {
-	b = wire.AppendUvarint(append(b, kindHello), h.version)
-	b = wire.AppendUint64(b, h.instance)
-	b = wire.AppendString(wire.AppendString(b, h.addr), h.seenAs)
-	b = wire.AppendBool(appendDuration(b, h.roundTrip, time.Millisecond), h.casual)
-	return appendRecords(h.status.appendFields(b), h.referrals)
-}
-
-func readHello(r *wire.Reader) *hello {
-	h := &hello{version: r.Uvarint()}
-	if h.version != protocolVersion {
-		r.Fixed(r.Len()) // the rest is for that version to define
-		return h
-	}
-	h.instance, h.addr, h.seenAs = r.Uint64(), readText(r), readText(r)
-	h.roundTrip, h.casual = readDuration(r, time.Millisecond), r.Bool()
-	h.status, h.referrals = readStatus(r), readRecords(r)
-	return h
-}
-
-func (g *goodbye) appendTo(b []byte) []byte {
-	b = append(b, kindGoodbye, byte(g.reason))
-	if g.reason != noRoom {
-		return b
-	}
-	return appendRecords(g.status.appendFields(b), g.referrals)
-}
-
-func readGoodbye(r *wire.Reader) *goodbye {
-	g := &goodbye{reason: reason(r.Byte())}
-	switch g.reason {
-	case noRoom:
-		g.status, g.referrals = readStatus(r), readRecords(r)
-	case otherSwarm, otherVersion, shutOut:
-	default:
-		r.Fail()
-	}
-	return g
+	joining        bool
+	capacity       int64        // in bytes a second; zero until somebody has dialled the node
+	version        host.Version // the newest that it speaks
 }
 
 func (s *status) appendTo(b []byte) []byte { return s.appendFields(append(b, kindStatus)) }
 
 func (s *status) appendFields(b []byte) []byte {
-	b = s.newest.Append(s.epoch.Append(append(b, s.genesis[:]...)))
-	return wire.AppendString(wire.AppendUint64(wire.AppendUint64(b, s.voters), s.roster), s.state)
+	b = append(b, s.genesis[:]...)
+	b = s.epoch.Append(b)
+	b = s.newest.Append(b)
+	b = wire.AppendUint64(b, s.voters)
+	b = wire.AppendUint64(b, s.roster)
+	b = wire.AppendString(b, s.state)
+	b = wire.AppendBool(b, s.joining)
+	b = appendCapacity(b, s.capacity)
+	return wire.AppendUvarint(b, uint64(s.version))
 }
 
 func readStatus(r *wire.Reader) status {
-	return status{epoch.ReadHash(r), epoch.ReadID(r), epoch.ReadID(r), r.Uint64(), r.Uint64(), readText(r)}
-}
-
-func (h *beat) appendTo(b []byte) []byte {
-	b = appendDuration(append(b, kindBeat), h.sent, time.Millisecond)
-	b = appendDuration(b, h.echo, time.Millisecond)
-	b = appendDuration(append(b, byte(h.degree)), h.lag, time.Millisecond)
-	b = wire.AppendUvarint(wire.AppendUvarint(b, h.call.round), h.call.round-h.call.proven)
-	return wire.AppendString(appendDuration(b, h.call.proofAge, time.Millisecond), h.call.signed)
-}
-
-func readBeat(r *wire.Reader) *beat {
-	b := &beat{sent: readDuration(r, time.Millisecond), echo: readDuration(r, time.Millisecond)}
-	b.degree, b.lag = int(r.Byte()), readDuration(r, time.Millisecond)
-	round, unproven := r.Uvarint(), r.Uvarint()
-	if round > maxRound || unproven > round {
-		r.Fail()
+	return status{
+		genesis:  epoch.ReadHash(r),
+		epoch:    epoch.ReadID(r),
+		newest:   epoch.ReadID(r),
+		voters:   r.Uint64(),
+		roster:   r.Uint64(),
+		state:    readText(r),
+		joining:  r.Bool(),
+		capacity: readCapacity(r),
+		version:  readVersion(r),
 	}
-	b.call = call{round, round - unproven, readDuration(r, time.Millisecond), []byte(r.Text())}
+}
+
+// heartbeat shows that a link works, measures its round trip, and carries the quorum lease.
+type heartbeat struct {
+	sent       time.Duration // the sender's steady clock
+	echo       time.Duration // the receiver's last sent, plus how long it was held; 0 if none
+	wallClock  time.Time     // the sender's time of day; zero in most
+	degree     int           // how many neighbours the sender has
+	hasSurplus bool          // it has more links to hubs than it wants
+	pleaseMove bool          // it is crowded, and would like the receiver to leave
+	lag        time.Duration
+	lease      leaseReport
+}
+
+// The bits of a heartbeat's flags.
+const (
+	flagSurplus = 1 << iota
+	flagPleaseMove
+	flagWallClock
+	flagHeardMajority
+	allFlags = 1<<iota - 1
+)
+
+func flagIf(set bool, flag byte) byte {
+	if set {
+		return flag
+	}
+	return 0
+}
+
+func (h *heartbeat) appendTo(b []byte) []byte {
+	flags := flagIf(h.hasSurplus, flagSurplus) | flagIf(h.pleaseMove, flagPleaseMove) |
+		flagIf(!h.wallClock.IsZero(), flagWallClock) | flagIf(h.lease.heardMajority, flagHeardMajority)
+	b = append(b, kindHeartbeat, flags)
+	b = appendDuration(b, h.sent, time.Millisecond)
+	b = appendDuration(b, h.echo, time.Millisecond)
+	b = wire.AppendUvarint(b, uint64(h.degree))
+	b = appendDuration(b, h.lag, time.Millisecond)
+	if flags&flagWallClock != 0 {
+		b = wire.AppendVarint(b, h.wallClock.UnixMilli())
+	}
+
+	b = wire.AppendUvarint(b, h.lease.round)
+	b = wire.AppendUvarint(b, h.lease.round-h.lease.proven)
+	b = appendDuration(b, h.lease.proofAge, time.Millisecond)
+	if flags&flagHeardMajority != 0 {
+		b = appendDuration(b, h.lease.majorityAge, time.Millisecond)
+	}
+	b = wire.AppendString(b, h.lease.signed)
+	if len(h.lease.signed) > 0 {
+		b = appendDuration(b, h.lease.signedAge, time.Millisecond)
+	}
 	return b
 }
 
-func decode(body []byte) (msg message, err error) {
+func readHeartbeat(r *wire.Reader) *heartbeat {
+	flags := r.Byte()
+	h := &heartbeat{
+		hasSurplus: flags&flagSurplus != 0,
+		pleaseMove: flags&flagPleaseMove != 0,
+		sent:       readDuration(r, time.Millisecond),
+		echo:       readDuration(r, time.Millisecond),
+		degree:     int(min(r.Uvarint(), maxDepots)),
+		lag:        readDuration(r, time.Millisecond),
+	}
+	if flags&flagWallClock != 0 {
+		if wall := time.UnixMilli(r.Varint()); !wall.IsZero() {
+			h.wallClock = wall
+		}
+	}
+
+	round := r.Uvarint()
+	unproven := r.Uvarint()
+	if flags > allFlags || round > maxRound || unproven > round {
+		r.Fail()
+	}
+	h.lease = leaseReport{round: round, proven: round - unproven, proofAge: readDuration(r, time.Millisecond)}
+	if flags&flagHeardMajority != 0 {
+		h.lease.heardMajority = true
+		h.lease.majorityAge = readDuration(r, time.Millisecond)
+	}
+	h.lease.signed = []byte(r.Text())
+	if len(h.lease.signed) > 0 {
+		h.lease.signedAge = readDuration(r, time.Millisecond)
+	}
+	return h
+}
+
+func decode(body []byte) (message, error) {
 	r := wire.NewReader(string(body))
+	var msg message
 	kind := r.Byte()
 	switch kind {
 	case kindHello:
@@ -154,10 +250,10 @@ func decode(body []byte) (msg message, err error) {
 	case kindStatus:
 		s := readStatus(r)
 		msg = &s
-	case kindBeat:
-		msg = readBeat(r)
-	case kindNews:
-		msg = readNews(r)
+	case kindHeartbeat:
+		msg = readHeartbeat(r)
+	case kindGossip:
+		msg = readGossip(r)
 	default:
 		r.Fail()
 	}
@@ -169,12 +265,24 @@ func decode(body []byte) (msg message, err error) {
 
 // appendDuration adds d as a number of units, rounded up.
 func appendDuration(b []byte, d, unit time.Duration) []byte {
-	return wire.AppendUvarint(b, uint64((min(max(d, 0), maxDuration)+unit-1)/unit))
+	d = min(max(d, 0), maxDuration)
+	return wire.AppendUvarint(b, uint64((d+unit-1)/unit))
 }
 
 func readDuration(r *wire.Reader, unit time.Duration) time.Duration {
 	return time.Duration(min(r.Uvarint(), uint64(maxDuration/unit))) * unit
 }
+
+func appendCapacity(b []byte, bytesPerSec int64) []byte {
+	return wire.AppendUvarint(b, uint64(bytesPerSec/capacityUnit))
+}
+
+// readCapacity bounds its result, so that a whole swarm's can be added up.
+func readCapacity(r *wire.Reader) int64 {
+	return int64(min(r.Uvarint(), math.MaxUint32)) * capacityUnit
+}
+
+func readVersion(r *wire.Reader) host.Version { return host.Version(min(r.Uvarint(), math.MaxUint32)) }
 
 // readText copies, so that keeping the text does not keep the whole frame.
 func readText(r *wire.Reader) string {

@@ -10,16 +10,19 @@ import (
 )
 
 func sampleMessages() []message {
-	s := status{epoch.Hash{1}, epochID(1), epochID(2), 3, 4, "current"}
-	rows := []row{{true, epochState{1, "current"}, time.Second, 0}, {}, {true, epochState{2, ""}, time.Hour, time.Minute}}
+	s := status{epoch.Hash{1}, epochID(1), epochID(2), 3, 4, "current", true, 150 * capacityUnit, 6}
+	rows := []row{{true, s.profile(), time.Second, 0}, {}, {true, profile{epoch: 2}, time.Hour, time.Minute}}
 	records := []record{{"a", "a:1", rows[0]}, {"b", "", rows[0]}}
+	report := leaseReport{9, 8, time.Second, true, 2 * time.Second, []byte{5}, 3 * time.Second}
 	return []message{
-		&hello{protocolVersion, 7, "a:1", "b", time.Second, true, s, records},
-		&goodbye{noRoom, s, records},
+		&hello{7, "a:1", "b", time.Second, vital, s, records},
+		&goodbye{reason: noRoom, status: s, referrals: records},
 		&goodbye{reason: otherSwarm},
+		&goodbye{reason: nameRemoved, genesis: epoch.Hash{1}},
 		&s,
-		&beat{time.Hour, time.Minute, 8, time.Second, call{9, 8, time.Second, []byte{5}}},
-		&news{4, rows, records},
+		&heartbeat{time.Hour, time.Minute, time.UnixMilli(1_800_000_000_000), 300, true, true, time.Second, report},
+		&heartbeat{lease: leaseReport{signed: []byte{}}},
+		&gossip{4, rows, records},
 	}
 }
 

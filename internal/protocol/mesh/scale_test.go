@@ -47,6 +47,8 @@ func TestOneSeedIsEnough(t *testing.T) {
 		upsAfter, laterAfter, _ := totals(s.nodes)
 		t.Logf("settled in %v with %d dials a node, diameter %d; in the second half minute, %d dials and %d new links",
 			took, dials/size, hops, laterAfter-later, (upsAfter-ups)/2)
+		s.hold("within bounds", 0, s.nodes[1:], func(n *testNode) bool { return len(n.told) <= maxDegree })
+		s.hold("within bounds", 0, s.nodes[:1], func(n *testNode) bool { return len(n.told) <= maxDegree+roomForReturns })
 		if hops > 6 || upsAfter-ups > size/5 {
 			t.Error("the graph is too wide, or restless")
 		}
@@ -78,7 +80,7 @@ func TestHealthySwarmIsStillAndCheap(t *testing.T) {
 				hops := diameter(s.nodes)
 				t.Logf("%d B/s a node; degree %d/%d/%d; diameter %d; presence median %v, oldest %v; %d dials, %d new links",
 					rate, degrees[0], degrees[size/2], degrees[size-1], hops, ages[size/2], ages[size-1], dialsAfter-dials, (upsAfter-ups)/2)
-				if rate > 4000 || degrees[0] < wantDegree || hops > 5 || ages[size-1] > 90*time.Second {
+				if rate > 4000 || degrees[0] < wantDegree || degrees[size-1] > maxDegree || hops > 5 || ages[size-1] > 90*time.Second {
 					t.Error("a figure is out of bounds")
 				}
 				if dialsAfter-dials > size/20 {

@@ -43,8 +43,8 @@ func (n *testNode) NeighbourChanged(nb Neighbour) {
 		n.speak(nb.Link)
 	}
 	n.told[nb.Link] = nb
-	if len(n.told) > maxDegree || nb.Name == n.Name {
-		n.swarm.t.Errorf("%s has %d neighbours, the last %s", n.Name, len(n.told), nb.Name)
+	if nb.Name == n.Name {
+		n.swarm.t.Errorf("%s is its own neighbour", n.Name)
 	}
 }
 

@@ -86,7 +86,7 @@ func (s *source) offers(rng int) bool {
 
 func (f *fetch) greet(s *source, peer host.Peer) {
 	s.name, s.home, s.greeted = peer.Name, xxh3.HashString(peer.Name), f.r.host.Now()
-	s.roundTrip = s.greeted.Sub(s.heard) / 2 // TCP and TLS take one each
+	s.roundTrip = max(s.greeted.Sub(s.heard)/2, f.r.usualTrip()) // TCP and TLS take one each, and a channel none
 	f.r.send(s.link, hello{f.id, f.r.cfg.Advertise})
 	if f.builder == nil && !s.referred {
 		f.askUnanswered(s)

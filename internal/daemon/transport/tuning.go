@@ -1,0 +1,91 @@
+package transport
+
+import "time"
+
+// These are all the transport's timers and sizes. Each group names the journal
+// entry that explains it.
+
+// Making and ending connections (journal 10).
+const (
+	// Each timeout covers a 1.3 s round trip and two lost packets in a row.
+	connectTimeout   = 10 * time.Second
+	handshakeTimeout = 15 * time.Second
+	// linger is how long a closed link may try to deliver what was queued.
+	linger = 5 * time.Second
+	// acceptPause follows a failed accept, such as for lack of file descriptors.
+	acceptPause = 100 * time.Millisecond
+	// maxHandshakes bounds the connections that have yet to prove who they are.
+	// More wait in the kernel's backlog.
+	maxHandshakes = 512
+	// maxAccepted bounds the accepted connections of each class, so that neither
+	// class can shut the other out. It is far above the largest swarm that we have
+	// run, because every depot may depend on one hub (journal 80).
+	maxAccepted = 8192
+)
+
+// Queues (journal 10).
+const (
+	// maxQueuedBytes closes a link whose sender ignores Queued.
+	maxQueuedBytes = 64 << 20
+	// maxInboxBytes is how far a link's reader may run ahead of the consumer, give
+	// or take one frame. Then it stops reading, and TCP holds the sender back.
+	maxInboxBytes = 256 << 10
+	// frameCostBytes is charged on top of each queued body, so that empty frames count.
+	frameCostBytes = 128
+	// notSentBytes is how much the kernel takes before it can send it. Left alone it
+	// would take megabytes, which Queued could not see. The kernel may send that much
+	// at once on every link, so a thin uplink gets less, down to minNotSentBytes (journal 32).
+	notSentBytes    = 32 << 10
+	minNotSentBytes = 6 << 10
+)
+
+// Channels (journal 81).
+const (
+	// maxChannels bounds the open channels of one connection.
+	maxChannels = 32
+	// fragmentBytes is the most of a channel's frame that is sent at once, and so
+	// the most that a live frame waits behind. With its headers it fits one TLS record.
+	fragmentBytes = recordBytes - 32
+)
+
+// Pacing (journal 10).
+const (
+	// linkShare is how much of a link's capacity frames may use. The rest is for
+	// packet headers (3.5%) and for sending lost packets again.
+	linkShare = 0.9
+	// burst is how much unused time bulk may catch up on, as after a late timer.
+	burst = 50 * time.Millisecond
+	// maxLiveDebt is how far ahead live traffic can book the link. If live sync
+	// fills the link alone, each bulk link still sends a frame this often.
+	maxLiveDebt = time.Second
+	// requestBytes is the size up to which a bulk frame is taken for a request, and
+	// does not wait. Holding requests behind our uploads would stall our downloads.
+	requestBytes = 512
+	// bytesPerAckByte accounts for TCP's acknowledgements: every two full packets draw
+	// 66 bytes the other way. So a 100 Mbit/s download takes 2 Mbit/s of the uplink.
+	bytesPerAckByte = 44
+)
+
+// The governor, which finds a rate when none is configured (journal 10).
+const (
+	governEvery = 500 * time.Millisecond
+	// maxQueueing is above what jitter and delayed acknowledgements add to a
+	// round trip, and small beside the seconds that live sync may take.
+	maxQueueing = 100 * time.Millisecond
+	// At each look the rate is multiplied by slowDown if there is a queue. Otherwise it
+	// is multiplied by creep, or by leap once calmLooks in a row have found no queue.
+	slowDown  = 0.8
+	creep     = 1.04
+	leap      = 1.2
+	calmLooks = 16
+	// minBulkBytesPerSec keeps a rejoin going even if live sync fills the link.
+	minBulkBytesPerSec = 64 << 10
+)
+
+// Keeping BBR from pausing on a long path (journal 46).
+const (
+	// restartEvery is just under the ten seconds after which BBR would pause.
+	restartEvery = 8 * time.Second
+	// longPath is the round trip from which the pause costs over a twentieth.
+	longPath = 300 * time.Millisecond
+)

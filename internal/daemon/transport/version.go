@@ -1,0 +1,47 @@
+package transport
+
+import (
+	"fmt"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
+)
+
+// protocol is what a TLS handshake agrees on by ALPN (RFC 7301): the version of all
+// that will be said, and what the link is for. So neither costs a round trip.
+type protocol struct {
+	version host.Version
+	class   host.Class
+}
+
+var classNames = [classes]string{host.Live: "live", host.Bulk: "bulk"}
+
+// String is the protocol's ALPN name, such as "tideline/6/live".
+func (p protocol) String() string {
+	return fmt.Sprintf("tideline/%d/%s", p.version, classNames[p.class])
+}
+
+// protocolsFor lists what a node offers for links of these classes, newest first.
+// The listening end picks the first of its own that the dialling end has offered.
+//
+// The last for a live link is [host.NoVersion], which every release offers. With
+// no name in common the handshake would fail before either end knew who the other was.
+func (t *Transport) protocolsFor(wanted ...host.Class) []protocol {
+	var offer []protocol
+	for _, class := range wanted {
+		for version := t.newestVersion; version >= t.oldestVersion; version-- {
+			offer = append(offer, protocol{version, class})
+		}
+		if class == host.Live {
+			offer = append(offer, protocol{host.NoVersion, class})
+		}
+	}
+	return offer
+}
+
+func alpnNames(offer []protocol) []string {
+	names := make([]string, len(offer))
+	for i, p := range offer {
+		names[i] = p.String()
+	}
+	return names
+}

@@ -1,0 +1,167 @@
+package mesh
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
+)
+
+// Presence is the latest word of one node.
+type Presence struct {
+	Name, Addr  string
+	EpochNumber uint64
+	State       string
+	Lag         time.Duration
+	LastHeard   time.Time // on the host's clock; zero if never
+	Neighbour   bool
+	// InTouch says that the word is no older than gossip can explain.
+	InTouch bool
+	// Reachable says that the node is a hub.
+	Reachable bool
+	// Version is the newest of the peer protocol that the node speaks; zero if never heard.
+	Version host.Version
+}
+
+// Presence lists every node known and not removed, this one too, by name. The
+// word is about a second old in a small swarm, and tens of seconds in a large.
+func (m *Mesh) Presence() []Presence {
+	now := m.host.Now()
+	horizon := m.horizon()
+	m.sightSelf(now)
+	list := make([]Presence, 0, len(m.directory.all))
+	for _, d := range m.directory.all {
+		if d.removed {
+			continue
+		}
+		list = append(list, Presence{
+			Name:        d.name,
+			Addr:        d.addr,
+			EpochNumber: d.epoch,
+			State:       d.state,
+			Lag:         d.lag,
+			LastHeard:   d.heard,
+			Neighbour:   d.links > 0,
+			InTouch:     d.present(now, horizon),
+			Reachable:   d.isHub(),
+			Version:     d.version,
+		})
+	}
+	slices.SortFunc(list, func(a, b Presence) int { return strings.Compare(a.Name, b.Name) })
+	return list
+}
+
+func (m *Mesh) sightSelf(now time.Time) {
+	d := m.directory.byName[m.cfg.Name]
+	d.moveTo(m.addr)
+	d.sighting = sighting{profile: m.announced.profile(), lag: m.self.Lag, heard: now}
+}
+
+// horizon is how long a member can go unheard before it counts as missing.
+func (m *Mesh) horizon() time.Duration {
+	timePerTable := time.Duration(len(m.directory.all)*rowBytes) * time.Second / gossipBytesPerSec
+	return m.pace().duration + horizonTables*timePerTable
+}
+
+// gossip tells the neighbours in turn what this node has heard of all the others, as
+// far as its budget goes. A hub's budget grows with its neighbours, so that each hears
+// from it as often as from any other node.
+func (m *Mesh) gossip(now time.Time) {
+	shares := max(len(m.neighbours), m.degrees().easy)
+	budget := int(gossipBytesPerSec*heartbeatEvery/time.Second) * shares / easyDegree
+	m.gossipCredit = min(m.gossipCredit+budget, budget)
+	if m.allAreNeighbours() {
+		return // heartbeats already say all there is to say
+	}
+	for range min(len(m.neighbours), gossipsPerHeartbeat*shares/easyDegree) {
+		if m.gossipCredit <= 0 {
+			return
+		}
+		m.gossipTurn = (m.gossipTurn + 1) % len(m.neighbours)
+		l := m.neighbours[m.gossipTurn]
+		m.gossipCredit -= m.send(l, m.gossipFor(l, now))
+	}
+}
+
+// allAreNeighbours reports whether every node seems to be linked to every other.
+func (m *Mesh) allAreNeighbours() bool {
+	hasFewer := func(l *link) bool { return l.degree < len(m.neighbours) }
+	return len(m.neighbours) >= len(m.directory.all)-1 && !slices.ContainsFunc(m.neighbours, hasFewer)
+}
+
+// gossipFor is a table of all members if the neighbour has the same roster, and
+// a sample, by name, of whomever that leaves out.
+func (m *Mesh) gossipFor(l *link, now time.Time) *gossip {
+	m.sightSelf(now)
+	g := &gossip{}
+	sameRoster := l.status.roster == m.announced.roster
+	if sameRoster {
+		g.roster = m.announced.roster
+		g.table = make([]row, len(m.directory.members))
+		for i, d := range m.directory.members {
+			g.table[i] = d.row(now)
+		}
+	}
+	leftOut := m.present(now, func(d *depot) bool { return !sameRoster || !d.member })
+	g.records = m.records(pick(m, leftOut, maxRecords), now)
+	return g
+}
+
+// referrals are hubs for a newcomer to dial or fetch from: some neighbours, of
+// whom the word is exact, and some others, which keeps the graph random.
+func (m *Mesh) referrals(now time.Time) []record {
+	linked := m.present(now, func(d *depot) bool { return d.isHub() && d.links > 0 })
+	others := m.present(now, func(d *depot) bool { return d.isHub() && d.links == 0 })
+	return m.records(slices.Concat(pick(m, linked, maxRecords), pick(m, others, maxRecords)), now)
+}
+
+func (m *Mesh) records(depots []*depot, now time.Time) []record {
+	records := make([]record, len(depots))
+	for i, d := range depots {
+		records[i] = record{name: d.name, addr: d.addr, row: d.row(now)}
+	}
+	return records
+}
+
+func (d *depot) row(now time.Time) row {
+	if d.heard.IsZero() {
+		return row{}
+	}
+	return row{known: true, profile: d.profile, age: now.Sub(d.heard), lag: d.lag}
+}
+
+func (m *Mesh) onGossip(l *link, g *gossip, now time.Time) {
+	delay := max(l.roundTrip, l.lastTrip)
+	members := m.directory.members
+	if g.roster == m.announced.roster && len(g.table) == len(members) {
+		for i, r := range g.table {
+			members[i].update(r, delay, now)
+		}
+	}
+	m.absorb(g.records, delay, now)
+}
+
+func (m *Mesh) absorb(records []record, delay time.Duration, now time.Time) {
+	for _, r := range records {
+		d := m.directory.find(r.name)
+		if d == nil {
+			continue
+		}
+		fresher := d.update(r.row, delay, now)
+		if fresher || d.addr == "" {
+			d.moveTo(r.addr)
+		}
+	}
+}
+
+// update takes a row if it is the fresher word. Ages are rounded up and charged
+// a whole round trip, so that word of a dead node cannot stay young by travelling.
+func (d *depot) update(r row, delay time.Duration, now time.Time) bool {
+	heard := now.Add(-r.age - delay)
+	fresher := r.known && d.links == 0 && heard.After(d.heard)
+	if fresher {
+		d.sighting = sighting{profile: r.profile, lag: r.lag, heard: heard}
+	}
+	return fresher
+}
