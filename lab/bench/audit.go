@@ -2,18 +2,28 @@ package bench
 
 import (
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/tidwall/gjson"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/lab/workload"
 )
 
-// A Tally sums increments. Over the whole swarm, what depots sent must equal
-// what owners found: that is how increments made by visitors are checked.
+// agreeWithin is how long the nodes have to agree, once each holds every write.
+const agreeWithin = time.Minute
+
+// A Tally sums increments. Over the whole swarm, what the depots sent must equal
+// what the owners found.
 type Tally struct {
 	Count    int64  `json:"count"`
 	Checksum uint64 `json:"checksum"` // each weighted by its document, modulo 2^64
+	Doubtful int64  `json:"doubtful"` // how much of Count was never acknowledged
 }
 
 func (t *Tally) add(count int64, weight uint64) {
@@ -24,93 +34,202 @@ func (t *Tally) add(count int64, weight uint64) {
 func (t *Tally) merge(other Tally) {
 	t.Count += other.Count
 	t.Checksum += other.Checksum
+	t.Doubtful += other.Doubtful
 }
 
-// Audited is the record of an Audit.
-type Audited struct {
-	Writes      int64  `json:"writes"` // that the depot has made in all
-	Sent        Tally  `json:"sent"`
-	Doubtful    int64  `json:"doubtful"` // how much of Sent.Count was not acknowledged
-	Found       Tally  `json:"found"`    // in the depot's own documents
-	Quarantined int64  `json:"quarantined"`
-	Digest      string `json:"digest"`
-	Epoch       uint64 `json:"epoch"`
-	Usage       Usage  `json:"usage"`
+// An Audit is what a depot found once all writes had stopped and spread.
+type Audit struct {
+	Sent  Tally `json:"sent"`
+	Found Tally `json:"found"` // in the depot's own documents
+	// Depot 0 alone fills in these, for the traced bays.
+	Bays       map[int]BayView `json:"bays,omitempty"`
+	LostClaims []Berth         `json:"lost_claims,omitempty"`
 }
 
-// Audit checks every document that the depot owns, on its own node. It is meant
-// for when all writes have stopped and spread; equal digests then extend its
-// findings to every node. pid is the node's process, or 0 if that is not known.
-func (d *Depot) Audit(ctx context.Context, pid int) (*Part, error) {
-	part := d.newPart()
-	a := &Audited{Writes: d.bookmark.Next}
-	part.Audited = a
-
-	// These come first, so that they do not count the audit's own work.
-	var err error
-	if a.Usage, err = d.usage(ctx, pid); err != nil {
-		return nil, err
-	}
-	digest, err := d.node.Digest(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("get the digest: %w", err)
-	}
-	a.Digest, a.Epoch = digest.Digest, digest.Epoch.Number
-
-	expected := d.bookmark.expectations(d.work)
-	for doc, e := range expected {
-		a.Sent.add(e.added, d.work.Weight(doc))
-	}
-	for _, w := range d.bookmark.Doubtful {
-		a.Doubtful += w.By
-	}
-	if err := d.auditDocuments(ctx, expected, part); err != nil {
-		return nil, err
-	}
-	for _, err := range d.node.Quarantine(ctx) {
-		if err != nil {
-			return nil, fmt.Errorf("list the quarantine: %w", err)
+// audit has each depot check its own documents on its own node. Equal digests
+// extend what it finds to every node.
+func (d *depot) audit() {
+	d.say("auditing")
+	d.enter(Audited)
+	d.compareDigests()
+	d.step("audit", func() error {
+		audit := &Audit{Sent: d.book.sent}
+		d.auditWatch()
+		err := errors.Join(d.auditDocuments(audit), d.auditTraces())
+		if d.index == 0 {
+			err = errors.Join(err, d.auditQuarantine(), d.auditBays(audit), d.auditImport())
 		}
-		a.Quarantined++
-	}
-	d.bookmark.Audited = d.bookmark.Next
-	return part, nil
+		if err == nil {
+			d.note(func(r *Record) { r.Audit = audit })
+		}
+		return err
+	})
+	d.observer.end()
+	d.stopNode(false) // the floor takes a while, and can use its processor
+	d.measureNetChange()
 }
 
-func (d *Depot) auditDocuments(ctx context.Context, expected map[workload.Doc]expectation, part *Part) error {
-	unseen := map[string]workload.Doc{}
-	for number := range d.work.Docs {
-		doc := workload.Doc{Depot: int32(d.bookmark.Depot), Number: int32(number)}
-		unseen[d.work.Key(doc)] = doc
-	}
-	for doc := range expected {
-		if int(doc.Depot) == d.bookmark.Depot {
-			unseen[d.work.Key(doc)] = doc
-		}
-	}
-	audit := func(key string, body json.RawMessage) {
-		doc, ok := unseen[key]
-		if !ok {
-			part.Wrong.add(fmt.Errorf("%s is listed twice, or nobody wrote it", key))
+func (d *depot) compareDigests() {
+	began := time.Now()
+	for try := 0; d.halted == nil; try++ {
+		var digest api.Digest
+		asked := time.Now()
+		d.step("take the digests", func() error {
+			return d.await(func() error { return d.getJSON(d.ctx, "/v1/digest", &digest) })
+		})
+		all := share(d, "share the digests", fmt.Sprint("epoch ", digest.Epoch.Number, " digest ", digest.Digest))
+		slices.Sort(all)
+		all = slices.Compact(all)
+		if len(all) <= 1 {
+			if try > 0 && d.Stopped {
+				d.note(func(r *Record) { r.ConvergedMs = asked.UnixMilli() })
+			}
 			return
 		}
-		delete(unseen, key)
-		count, err := d.check(doc, body, expected[doc], true)
-		if err != nil {
-			part.Wrong.add(fmt.Errorf("%s: %w", key, err))
+		if d.greatest("share the time", int64(asked.Sub(began))) > int64(agreeWithin) {
+			if d.index == 0 {
+				d.broke(Converges, "the nodes hold the same writes, and are in %d states: %.200q", len(all), all)
+			}
+			return
 		}
-		part.Audited.Found.add(count, d.work.Weight(doc))
+		sleep(d.ctx, time.Second)
 	}
-	err := d.scan(ctx, workload.Prefix(d.bookmark.Depot), func(page api.Page) {
-		for _, doc := range page.Docs {
-			audit(doc.Key, doc.Doc)
-		}
+}
+
+func (d *depot) auditDocuments(audit *Audit) error {
+	found := map[workload.Doc]bool{}
+	err := d.scan(d.ctx, workload.Prefix(d.index), func(page api.Page, start readStart) {
+		d.checkPage("", page.Docs, start, func(doc workload.Doc, count int64) {
+			found[doc] = true
+			audit.Found.add(count, d.work.Weight(doc))
+		})
 	})
 	if err != nil {
 		return err
 	}
-	for key := range unseen {
-		audit(key, nil)
+	start := d.beginRead()
+	for _, doc := range d.book.owned() {
+		if !found[doc] {
+			d.checkDoc(doc, nil, start)
+		}
 	}
 	return nil
+}
+
+// auditTraces reads what the node shows and lists of each traced document.
+func (d *depot) auditTraces() error {
+	docs := []workload.Doc{workload.Board}
+	for owner := range int32(d.Spec.Depots) {
+		for number := range int32(d.Spec.Docs) {
+			if doc := (workload.Doc{Depot: owner, Number: number}); d.isTraced(doc) && !d.work.Deletable(doc) {
+				docs = append(docs, doc)
+			}
+		}
+	}
+	for _, doc := range docs {
+		if err := d.auditTrace(d.work.Key(doc)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *depot) auditTrace(key string) error {
+	ctx, cancel := context.WithTimeout(d.ctx, d.Patience)
+	defer cancel()
+	doc, _, err := d.api.Get(ctx, key)
+	if api.CodeOf(err) == api.CodeNotFound {
+		return nil // it is the board, which most workloads lack, or else its owner reports it
+	}
+	if err != nil {
+		return err
+	}
+	var listed [workload.Fields][]workload.Value
+	for f := range workload.Fields {
+		for _, conflict := range doc.Conflicts["/"+f.String()] {
+			listed[f] = append(listed[f], d.work.ParseValue(f, conflict.Value))
+		}
+	}
+	err = d.quarantine(url.Values{"reason": {"superseded"}, "prefix": {key}}, func(entry api.QuarantineEntry) {
+		for f, v := range d.values(entry.Doc) {
+			if v != 0 && entry.Key == key {
+				listed[f] = append(listed[f], v)
+			}
+		}
+	})
+	if problem, ok := errors.AsType[*api.Error](err); ok && problem.Status == http.StatusBadRequest {
+		err = nil // this build has no such list, so it must keep every beaten value as a conflict
+	}
+	d.note(func(r *Record) {
+		if d.index == 0 {
+			r.trace(key).Shown = &Shown{d.values(doc.Doc), gjson.GetBytes(doc.Doc, workload.Counter).Int()}
+		}
+		if slices.ContainsFunc(listed[:], func(values []workload.Value) bool { return len(values) > 0 }) {
+			r.trace(key).Listed = listed
+		}
+	})
+	return err
+}
+
+func (d *depot) values(body []byte) (values [workload.Fields]workload.Value) {
+	for f := range workload.Fields {
+		values[f] = d.work.ParseValue(f, []byte(gjson.GetBytes(body, f.String()).Raw))
+	}
+	return values
+}
+
+// auditQuarantine checks that nothing but bookings is in quarantine. No other
+// write of any workload races a delete or a claim.
+func (d *depot) auditQuarantine() error {
+	for _, prefix := range []string{workload.DocumentsPrefix, beaconPrefix, importPrefix, d.work.Key(workload.Board)} {
+		err := d.quarantine(url.Values{"prefix": {prefix}}, func(entry api.QuarantineEntry) {
+			d.broke(NoNeedlessQuarantine, "%s is quarantined as %s: %.80s", entry.Key, entry.Reason, entry.Doc)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *depot) auditBays(audit *Audit) error {
+	audit.Bays = map[int]BayView{}
+	for bay := range d.work.Bays() {
+		if !d.work.Contended() || !d.isTracedBay(bay) {
+			continue
+		}
+		view, err := d.readBay(bay)
+		if err != nil {
+			return err
+		}
+		audit.Bays[bay] = view.BayView
+		err = d.quarantine(url.Values{"prefix": {workload.BayPrefix(bay)}}, func(entry api.QuarantineEntry) {
+			berth, _ := berthOf(entry.Key)
+			if id := gjson.GetBytes(entry.Doc, "booking").Int(); id != 0 {
+				audit.LostClaims = append(audit.LostClaims, Berth{id, berth})
+			}
+			if entry.Reason == api.ReasonOrphaned {
+				d.broke(NoNeedlessQuarantine, "%s is still orphaned, though no disk was lost", entry.Key)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *depot) auditImport() error {
+	var whole int64
+	err := d.scan(d.ctx, importPrefix, func(page api.Page, _ readStart) {
+		for _, doc := range page.Docs {
+			if text := gjson.GetBytes(doc.Doc, "text").Str; len(text) == importDocBytes {
+				whole++
+			}
+		}
+	})
+	if err == nil && whole != d.importDocs() {
+		d.broke(NothingLost, "%d of the import's %d documents arrived whole", whole, d.importDocs())
+	}
+	return err
 }

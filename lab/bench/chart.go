@@ -7,8 +7,7 @@ import (
 	"strings"
 )
 
-// Charts are drawn by hand: a plotting library and its fonts would add
-// megabytes to the binary that every depot runs.
+// Charts are drawn by hand, since a plotting library would be larger than this whole program.
 const (
 	chartWidth, chartHeight = 720, 300
 	plotLeft, plotRight     = 60.0, 700.0
@@ -23,11 +22,6 @@ type point struct{ x, y float64 }
 type series struct {
 	name   string
 	points []point
-}
-
-type bar struct {
-	name  string
-	value float64
 }
 
 type canvas struct{ strings.Builder }
@@ -105,23 +99,6 @@ func lineChart(title string, all ...series) string {
 		}
 		c.line(colours[i], 2, placed...)
 		c.text(plotLeft+150*float64(i), plotTop-14, "start", colours[i], "— "+s.name)
-	}
-	return c.finish()
-}
-
-func barChart(title string, bars ...bar) string {
-	const labelWidth, valueWidth = 190.0, 60.0
-	longest := math.SmallestNonzeroFloat64
-	for _, b := range bars {
-		longest = max(longest, b.value)
-	}
-	c := newCanvas(title)
-	for i, b := range bars {
-		y := plotTop + (plotBottom-plotTop)*(float64(i)+0.5)/float64(len(bars))
-		end := labelWidth + (plotRight-valueWidth-labelWidth)*b.value/longest
-		c.text(labelWidth-10, y+4, "end", "#444", b.name)
-		c.line(colours[len(colours)-1-i], 28, point{labelWidth, y}, point{end, y})
-		c.text(end+8, y+4, "start", "#444", figure(b.value))
 	}
 	return c.finish()
 }

@@ -1,78 +1,175 @@
-// Package bench measures a swarm from outside, through the HTTP API alone, so
-// that any two versions of Tideline can be compared.
-//
-// A Depot plays one depot's share of a workload against its node, in phases:
-// Play writes hours of history as fast as it can, Start applies open-loop load
-// at the real rate, and Audit checks what the node holds afterwards. Each phase
-// yields a Part. Depots never talk to one another, except by the beacon
-// documents that they write, so they can run on separate machines. Merge turns
-// their Parts into a Result. Rejoin does all of this on a local swarm.
 package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
+	"net/http"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
-	"github.com/tidewater-freight/tideline/lab/workload"
+	"github.com/tidewater-freight/tideline/lab/bench/link"
+	"github.com/tidewater-freight/tideline/lab/bench/meeting"
 )
 
-// requestTimeout is when a request that has had no answer counts as refused.
-const requestTimeout = 30 * time.Second
+// A depot is one node, its link and its clients.
+type depot struct {
+	*site
+	index int
+	ctx   context.Context // ends if the run is interrupted, or a node on this machine crashes
+	seat  *meeting.Seat
+	port  *link.Port
+	http  *http.Client
+	api   *client.Client // never retries, so that no refusal is hidden
+	book  *book
 
-// A Depot drives one node. Its phases must run one at a time, and nothing else
-// may write as that depot.
-type Depot struct {
-	work     *workload.Workload
-	node     *client.Client
-	bookmark *Bookmark
+	// These belong to the script's goroutine.
+	halted   error // why the script cannot go on; all depots halt at the same step
+	hour     int   // of the outage; -1 before and after it
+	marks    int   // how many each depot has written
+	observer *activity
+	beacons  *activity
+	readers  *activity
+	writers  *activity
+
+	// next is the number of the depot's next write. The script hands it to the
+	// load, and takes it back when that ends.
+	next int64
+
+	process atomic.Pointer[process]
+	// upSince is when the node last came back from being stopped on purpose, in
+	// Unix nanoseconds. Requests that were due before then may fail.
+	upSince    atomic.Int64
+	requests   atomic.Uint32 // counts the writes, to name them
+	liveWrites atomic.Int64
+
+	mu       sync.Mutex
+	phase    Phase
+	record   *Record
+	seen     sighting
+	epoch    uint64    // the newest that any read has come from
+	cutOffAt time.Time // when it lost its majority; zero while it has one
+	held     []*Booking
+	watched  watched
 }
 
-// NewDepot returns a Depot that goes on from where bookmark says it was, and keeps
-// bookmark up to date. The client must not retry: that would hide refusals.
-func NewDepot(work *workload.Workload, node *client.Client, bookmark *Bookmark) *Depot {
-	return &Depot{work: work, node: node, bookmark: bookmark}
-}
-
-func (d *Depot) newPart() *Part {
-	return &Part{Version: partVersion, Spec: d.work.Spec, Depot: d.bookmark.Depot}
-}
-
-func (d *Depot) edit(w workload.Write) api.Edit {
-	return api.Edit{Op: api.Op(w.Op), Key: d.work.Key(w.Doc), Doc: d.work.Body(w)}
-}
-
-// write sends an edit the way that an application would, not as a batch.
-func (d *Depot) write(ctx context.Context, e api.Edit) (err error) {
-	switch e.Op {
-	case api.Put:
-		_, err = d.node.Put(ctx, e.Key, e.Doc)
-	case api.Patch:
-		_, err = d.node.Patch(ctx, e.Key, e.Doc)
-	case api.Increment:
-		_, err = d.node.Increment(ctx, e.Key, e.Doc)
-	case api.Delete:
-		_, err = d.node.Delete(ctx, e.Key)
-	}
+// runDepot follows the script. It returns all the records to depot 0.
+func runDepot(ctx context.Context, s *site, index int, seat *meeting.Seat) ([]*Record, error) {
+	port, err := link.Open(index, s.listenAddr(index))
 	if err != nil {
-		return fmt.Errorf("%s %s: %w", e.Op, e.Key, err)
+		return nil, err
 	}
-	return nil
+	defer port.Close()
+	transport := &http.Transport{DialContext: port.Dial, MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute}
+	defer transport.CloseIdleConnections()
+
+	d := &depot{
+		site: s, index: index, ctx: ctx, seat: seat, port: port, hour: -1,
+		http: &http.Client{Transport: transport}, book: newBook(s.work, index), record: newRecord(),
+	}
+	d.api = client.New(apiAddr, client.WithHTTPClient(d.http), client.WithRetryFor(0))
+	d.script()
+
+	for _, a := range []*activity{d.writers, d.readers, d.beacons, d.observer} {
+		a.end()
+	}
+	d.stopNode(false)
+	if errors.Is(d.halted, meeting.ErrEnded) {
+		return nil, d.halted
+	}
+	if d.halted != nil {
+		d.record.Halted = d.halted.Error()
+	}
+	return meeting.Collect(seat, "collect the records", d.record)
 }
 
-// scan calls each for every page of documents under prefix.
-func (d *Depot) scan(ctx context.Context, prefix string, each func(api.Page)) error {
-	for query := (api.Query{Prefix: prefix, Limit: api.MaxPageLimit}); ; {
-		page, err := d.node.ScanPage(ctx, query)
-		if err != nil {
-			return fmt.Errorf("scan %s: %w", prefix, err)
+// step has every depot do something, and waits for them all. If any fails, all
+// halt: this and later steps then do nothing.
+func (d *depot) step(name string, do func() error) {
+	if d.halted != nil {
+		return
+	}
+	var problem string
+	if err := do(); err != nil {
+		if d.ctx.Err() != nil {
+			err = context.Cause(d.ctx)
 		}
-		each(page)
-		if page.Next == nil {
+		problem = fmt.Sprintf("%s: depot %d: %v", name, d.index, err)
+	}
+	for _, p := range share(d, name, problem) {
+		if p != "" && d.halted == nil {
+			d.halted = errors.New(p)
+			d.say("halting: %s", p)
+		}
+	}
+}
+
+// share returns a value from every depot, or nothing if they have halted.
+func share[T any](d *depot, name string, value T) []T {
+	if d.halted != nil {
+		return nil
+	}
+	var all []T
+	all, d.halted = meeting.Share(d.seat, name, value)
+	return all
+}
+
+// greatest returns the greatest of the values that the depots give.
+func (d *depot) greatest(name string, value int64) int64 {
+	for _, other := range share(d, name, value) {
+		value = max(value, other)
+	}
+	return value
+}
+
+// await calls check until it returns nil, and gives up when patience runs out.
+func (d *depot) await(check func() error) error {
+	deadline := time.Now().Add(d.Patience)
+	for {
+		err := check()
+		if err == nil {
 			return nil
 		}
-		query.After = *page.Next
+		if time.Now().After(deadline) || !sleep(d.ctx, 50*time.Millisecond) {
+			return fmt.Errorf("after %v: %w", d.Patience, err)
+		}
+	}
+}
+
+// whileDown excuses the requests that fail while f has the node stopped.
+func (d *depot) whileDown(f func()) {
+	d.upSince.Store(math.MaxInt64)
+	f()
+	d.upSince.Store(time.Now().UnixNano())
+}
+
+func (d *depot) wasDown(due time.Time) bool { return due.UnixNano() < d.upSince.Load() }
+
+func (d *depot) enter(phase Phase) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.phase = phase
+}
+
+// note changes the record under the lock.
+func (d *depot) note(change func(*Record)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	change(d.record)
+}
+
+// broke records that the swarm broke a rule. The caller must not hold mu.
+func (d *depot) broke(rule Rule, format string, args ...any) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.record.Broken.add(rule, "depot %d at %s, %v: %s", d.index, time.Now().Format(time.TimeOnly), d.phase, fmt.Sprintf(format, args...))
+}
+
+func (d *depot) say(format string, args ...any) {
+	if d.index == 0 {
+		fmt.Fprintf(d.Progress, "%6.1fs  %s\n", time.Since(d.began).Seconds(), fmt.Sprintf(format, args...))
 	}
 }

@@ -2,249 +2,203 @@ package bench
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/lab/workload"
 )
 
-// maxInFlight bounds a depot's unanswered requests. When it is reached the next
-// ones wait, and that wait counts toward their latency like any other.
-const maxInFlight = 1000
+const (
+	// maxInFlight bounds the unanswered requests of one stream. When it is reached
+	// the next ones wait, and that wait counts toward their latency like any other.
+	maxInFlight = 500
+	// One read in scanEvery is a page of a scan.
+	scanEvery = 20
+	pageDocs  = 100
+)
 
-// LoadConfig says how a depot's load is run.
-type LoadConfig struct {
-	// Start is when the load begins. It must be the same for all depots.
-	Start time.Time
-	// Away says that this depot is one of those cut off.
-	Away bool
-	// Batch is how many writes go in each request, with one read for each request;
-	// 0 means 1. A depot that stands for several can thus give the swarm all their
-	// writes, and its own node only one depot's requests.
-	Batch int
-	// Poll is how often the depot writes its beacon and reads the others'.
-	// Lags and times to converge are overstated by up to twice this.
-	Poll time.Duration
-	// Traffic returns the bytes that the node has exchanged with its peers.
-	Traffic func() (received, sent int64)
-}
+// The load is open-loop: requests fall due at a fixed rate, whether or not the
+// earlier ones have been answered.
+//
+// A depot may stand for several, to give a few nodes a large swarm's writes. Its
+// own clients still make one real depot's requests, a write to each, and it is
+// their waits that the guards judge. The other depots' writes go in batches.
 
-// A Load is a depot's reads and writes, arriving at the real rate whether or
-// not earlier ones have been answered. It must be stopped.
-type Load struct {
-	*Depot
-	cfg            LoadConfig
-	slots          chan struct{}
-	writes, others activity
-	announced      role // in the last beacon that was acknowledged
+// ownRate returns how many writes the depot's own clients make in a second.
+func (s *Scenario) ownRate() int { return min(s.Spec.Rate, workload.FullRate) }
 
-	mu    sync.Mutex
-	part  *Part
-	docs  map[workload.Doc]expectation
-	queue map[workload.Doc]chan struct{} // closed when the document's last pending write ends
-	turns map[workload.Doc]int           // counts the writes begun on each document
-	epoch uint64                         // the newest that any read has come from
-}
-
-// An activity is a set of goroutines that stop together.
-type activity struct {
-	sync.WaitGroup
-	stop context.CancelFunc
-}
-
-func (a *activity) end() {
-	a.stop()
-	a.Wait()
-}
-
-// Start begins the load. Requests that are under way end early only if ctx does.
-func (d *Depot) Start(ctx context.Context, cfg LoadConfig) *Load {
-	cfg.Batch = max(1, cfg.Batch)
-	l := &Load{
-		Depot: d, cfg: cfg, part: d.newPart(), slots: make(chan struct{}, maxInFlight),
-		docs: d.bookmark.expectations(d.work), queue: map[workload.Doc]chan struct{}{}, turns: map[workload.Doc]int{},
-	}
-	first := d.bookmark.Next
-	l.part.Run = &Run{Start: cfg.Start.UnixMilli(), Away: cfg.Away, Batch: cfg.Batch, Since: d.bookmark.Audited, From: first, WindowMs: 1000}
-
-	var writing, running context.Context
-	writing, l.writes.stop = context.WithCancel(ctx)
-	running, l.others.stop = context.WithCancel(ctx)
-	period := time.Duration(cfg.Batch) * time.Second / time.Duration(d.work.Rate)
-	l.writes.Go(func() {
-		l.pace(writing, period, 0, func(due time.Time) { l.beginWrite(ctx, due) })
-	})
-	l.others.Go(func() {
-		index := first
-		l.pace(running, period, period/2, func(due time.Time) {
-			doc := d.work.Read(d.bookmark.Depot, index)
-			index++
-			l.request(ctx, &l.others, func(ctx context.Context) { l.read(ctx, doc, due) })
-		})
-	})
-	l.writes.Go(func() { l.every(writing, 0, func() { l.shine(ctx, false) }) })
-	l.others.Go(func() { l.every(running, cfg.Poll/2, func() { l.observe(ctx) }) })
-	return l
-}
-
-// Quiet stops the writes, and returns once all have been answered and the last
-// beacon says so. Reads go on.
-func (l *Load) Quiet(ctx context.Context) {
-	l.writes.end()
-	l.shine(ctx, true)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.part.Run.QuietMs = l.since(time.Now())
-}
-
-// Stop ends the load and returns its record.
-func (l *Load) Stop() *Part {
-	l.writes.end()
-	l.others.end()
-	l.part.Run.To = l.bookmark.Next
-	return l.part
-}
-
-// pace calls f once a period until ctx ends, catching up if it falls behind.
-// Depots are spread over the period, so that a swarm does not act in step.
-func (l *Load) pace(ctx context.Context, period, offset time.Duration, f func(due time.Time)) {
-	due := l.cfg.Start.Add(offset + period*time.Duration(l.bookmark.Depot)/time.Duration(l.work.Depots))
-	if late := time.Since(due); late > 0 {
-		due = due.Add(late.Truncate(period) + period) // our own late start is not the node's doing
-	}
-	for ; sleepUntil(ctx, due) == nil; due = due.Add(period) {
-		f(due)
-	}
-}
-
-// every calls f once a poll, skipping the turns that it is too late for.
-func (l *Load) every(ctx context.Context, offset time.Duration, f func()) {
-	l.pace(ctx, l.cfg.Poll, offset, func(due time.Time) {
-		if time.Since(due) < l.cfg.Poll {
-			f()
+// every calls f once a period until ctx ends, skipping the turns that it is too late for.
+func (d *depot) every(ctx context.Context, period time.Duration, f func()) {
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		f()
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
 		}
-	})
+	}
 }
 
-func (l *Load) request(ctx context.Context, a *activity, f func(context.Context)) {
-	l.slots <- struct{}{}
+// pace starts perSecond requests a second until the activity ends. prepare is
+// called for each in turn, and returns what is to be run beside the others.
+func (d *depot) pace(a *activity, perSecond int, prepare func(due time.Time) func()) {
+	period := time.Second / time.Duration(perSecond)
+	// Depots are spread over the period, so that a swarm does not act in step.
+	due := time.Now().Add(period * time.Duration(d.index) / time.Duration(d.Spec.Depots))
+	slots := make(chan struct{}, maxInFlight)
 	a.Go(func() {
-		defer func() { <-l.slots }()
-		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		f(ctx)
-	})
-}
-
-// beginWrite sends the next request's writes once earlier ones to their documents
-// have been answered. Otherwise nobody could say which value ought to show.
-func (l *Load) beginWrite(ctx context.Context, due time.Time) {
-	done := make(chan struct{})
-	writes := make([]workload.Write, l.cfg.Batch)
-	var earlier []chan struct{}
-	l.mu.Lock()
-	for i := range writes {
-		w := l.work.Write(l.bookmark.Depot, l.bookmark.Next)
-		l.bookmark.Next++
-		if pending := l.queue[w.Doc]; pending != nil && pending != done {
-			earlier = append(earlier, pending)
-		}
-		writes[i], l.queue[w.Doc] = w, done
-		l.turns[w.Doc]++
-	}
-	l.mu.Unlock()
-
-	l.request(ctx, &l.writes, func(ctx context.Context) {
-		defer close(done)
-		for _, pending := range earlier {
-			<-pending
-		}
-		err := l.send(ctx, writes)
-		took := time.Since(due)
-
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.window(due).Writes.add(took)
-		if err != nil {
-			l.bookmark.Doubtful = append(l.bookmark.Doubtful, writes...)
-			l.refuse(due, err)
-		}
-		for _, w := range writes {
-			if l.queue[w.Doc] == done {
-				delete(l.queue, w.Doc)
-			}
-			e := l.docs[w.Doc]
-			e.apply(w)
-			e.doubtful = e.doubtful || err != nil
-			l.docs[w.Doc] = e
+		for ; sleep(a.ctx, time.Until(due)); due = due.Add(period) {
+			slots <- struct{}{}
+			request := prepare(due)
+			a.Go(func() {
+				request()
+				<-slots
+			})
 		}
 	})
 }
 
-// send makes one request of writes.
-func (l *Load) send(ctx context.Context, writes []workload.Write) error {
-	if len(writes) == 1 {
-		return l.write(ctx, l.edit(writes[0]))
+// startLoad begins the writes at their real rate.
+func (d *depot) startLoad(phase Phase) {
+	d.step("start the load", func() error {
+		d.enter(phase)
+		d.writers = newActivity(d.ctx)
+		if d.work.Contended() {
+			d.pace(d.writers, d.Spec.Rate, d.nextBookingStep)
+		} else {
+			d.paceWrites()
+		}
+		return nil
+	})
+}
+
+// stopLoad returns once every write has been answered.
+func (d *depot) stopLoad() {
+	d.writers.end()
+	// Played hours need all depots to be at the same write, so some skip a few.
+	d.next = d.greatest("stop the load", d.next)
+}
+
+// take moves past the depot's next write, and returns its number.
+func (d *depot) take() int64 {
+	d.next++
+	d.note(func(r *Record) { r.Written = d.next })
+	return d.next - 1
+}
+
+// paceWrites alternates a write of the depot's own clients with a batch of the others'.
+func (d *depot) paceWrites() {
+	own := d.ownRate()
+	turn, owed := 0, 0 // owed counts the others' writes, in units of 1/own
+	d.pace(d.writers, 2*own, func(due time.Time) func() {
+		kind, count := Write, 1
+		turn++
+		if turn%2 == 0 {
+			owed += d.Spec.Rate - own
+			kind, count = Batch, owed/own
+			owed %= own
+		}
+		writes := make([]workload.Write, count)
+		for i := range writes {
+			writes[i] = d.work.Write(d.index, d.take())
+		}
+		return func() {
+			// A failure is on record as a refusal, and its writes as in doubt.
+			_ = d.send(writes, func(edits []api.Edit) error { return d.liveWrite(due, kind, edits...) })
+		}
+	})
+}
+
+// send has the workload's writes made in one request, and keeps account of them.
+func (d *depot) send(writes []workload.Write, request func([]api.Edit) error) error {
+	if len(writes) == 0 {
+		return nil
 	}
 	edits := make([]api.Edit, len(writes))
 	for i, w := range writes {
-		edits[i] = l.edit(w)
+		edits[i] = api.Edit{Op: api.Op(w.Op), Key: d.work.Key(w.Doc), Doc: d.work.Body(w)}
 	}
-	if _, err := l.node.Batch(ctx, edits); err != nil {
-		return fmt.Errorf("batch: %w", err)
-	}
-	return nil
+	d.book.begin(writes)
+	sent := time.Now()
+	err := request(edits)
+	d.book.end(writes, err == nil)
+	d.trace(writes, sent, err == nil)
+	return err
 }
 
-func (l *Load) read(ctx context.Context, doc workload.Doc, due time.Time) {
-	l.mu.Lock()
-	want, turn, idle, epoch := l.docs[doc], l.turns[doc], l.queue[doc] == nil, l.epoch
-	l.mu.Unlock()
-
-	key := l.work.Key(doc)
-	got, view, err := l.node.Get(ctx, key)
-	took := time.Since(due)
-
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.window(due).Reads.add(took)
-	var body json.RawMessage
-	var backward error
-	switch {
-	case err == nil:
-		body, l.epoch = got.Doc, max(l.epoch, view.Epoch.Number)
-		if view.Epoch.Number < epoch {
-			backward = fmt.Errorf("answered from epoch %d after epoch %d", view.Epoch.Number, epoch)
+// startReaders begins the reads, the scans and the watch. They last through the
+// played hours too.
+func (d *depot) startReaders() {
+	d.readers = newActivity(d.ctx)
+	d.observer.Go(d.watch)
+	count := int64(0)
+	d.pace(d.readers, d.ownRate(), func(due time.Time) func() {
+		count++
+		// Reads follow the writes from one hour's busy documents to the next's.
+		var index int64
+		d.note(func(r *Record) { index = r.Written + count%1000 })
+		if count%scanEvery == 0 {
+			return func() { d.readPage(due, index) }
 		}
-	case api.CodeOf(err) != api.CodeNotFound:
-		l.refuse(due, fmt.Errorf("get %s: %w", key, err))
+		return func() { d.read(due, d.work.Read(d.index, index)) }
+	})
+}
+
+func (d *depot) read(due time.Time, doc workload.Doc) {
+	ctx, cancel := context.WithTimeout(d.ctx, requestTimeout)
+	defer cancel()
+	key := d.work.Key(doc)
+	start := d.beginRead()
+	got, view, err := d.api.Get(ctx, key)
+	d.waited(due, Read)
+	if err != nil && api.CodeOf(err) != api.CodeNotFound {
+		d.refused(due, fmt.Errorf("get %s: %w", key, err))
 		return
 	}
-	_, err = l.check(doc, body, want, idle && turn == l.turns[doc])
-	if err := errors.Join(err, backward); err != nil {
-		l.part.Wrong.add(fmt.Errorf("get %s at %s: %w", key, due.Format(time.TimeOnly), err))
+	d.checkView(start, view)
+	d.checkDoc(doc, got.Doc, start)
+}
+
+func (d *depot) readPage(due time.Time, index int64) {
+	prefix, after := d.work.Scan(d.index, index)
+	page, start, err := d.page(d.ctx, api.Query{Prefix: prefix, After: after, Limit: pageDocs})
+	d.waited(due, Scan)
+	if err != nil {
+		d.refused(due, err)
+		return
+	}
+	d.checkPage(after, page.Docs, start, func(workload.Doc, int64) {})
+}
+
+// checkPage checks each document of a page, and that none is missing between
+// them. It calls found with each document and its counter.
+func (d *depot) checkPage(after string, docs []api.Doc, start readStart, found func(workload.Doc, int64)) {
+	previous, known := d.work.ParseKey(after)
+	known = known && int(previous.Number) < d.Spec.Docs
+	for _, got := range docs {
+		doc, ok := d.work.ParseKey(got.Key)
+		if !ok {
+			d.broke(NothingInvented, "nobody wrote %s", got.Key)
+			continue
+		}
+		found(doc, d.checkDoc(doc, got.Doc, start))
+		if int(doc.Number) >= d.Spec.Docs {
+			continue // created documents are not numbered in the order of their keys
+		}
+		for number := previous.Number + 1; known && number < doc.Number; number++ {
+			d.checkDoc(workload.Doc{Depot: doc.Depot, Number: number}, nil, start)
+		}
+		previous, known = doc, true
 	}
 }
 
-// refuse notes a failed request. The caller holds mu.
-func (l *Load) refuse(due time.Time, err error) {
-	l.window(due).Refused++
-	l.part.Refused.add(err)
-}
-
-// window returns the record of the second that t falls in. The caller holds mu.
-func (l *Load) window(t time.Time) *Window {
-	run := l.part.Run
-	at := int(max(0, l.since(t)) / run.WindowMs)
-	for len(run.Windows) <= at {
-		run.Windows = append(run.Windows, Window{})
+// checkDoc holds a document to the depot's book, and returns its counter.
+func (d *depot) checkDoc(doc workload.Doc, body []byte, start readStart) int64 {
+	count, flaw := d.book.check(doc, body, start.turn)
+	if flaw != nil {
+		d.broke(flaw.rule, "%s: %s", d.work.Key(doc), flaw.text)
 	}
-	return &run.Windows[at]
+	return count
 }
-
-// since returns t in milliseconds after the start.
-func (l *Load) since(t time.Time) int64 { return t.UnixMilli() - l.cfg.Start.UnixMilli() }

@@ -1,102 +1,121 @@
 package bench
 
 import (
-	"context"
+	"encoding/base64"
 	"fmt"
-	"sync"
+	"math/rand/v2"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/lab/workload"
 )
 
 const (
-	// playLanes is how many requests Play has in flight. Each document keeps to
+	// playLanes is how many played requests are in flight. Each document keeps to
 	// one lane, so its writes stay in order.
-	playLanes = 8
-	// batchBytes ends a batch early when its values are large.
-	batchBytes = 1 << 20
+	playLanes = 4
+	// playBatch is how many played writes go in one request.
+	playBatch = 100
+	// Bookings have no net effect to send in their place, since each depends on
+	// the answer to the last. Played hours make one in so many of them.
+	playedBookingsEvery = 30
 )
 
-// PlayConfig says how history is played.
-type PlayConfig struct {
-	Hours float64 `json:"hours"`
-	// NetEffect sends only what each hour's writes leave behind. The documents
-	// end up the same, for a small fraction of the work.
-	NetEffect bool `json:"net_effect"`
-	// Batch is the most writes that go in one request, and so in one change.
-	Batch int `json:"batch"`
-}
-
-// Played is the record of a Play.
-type Played struct {
-	PlayConfig
-	Writes  int64   `json:"writes"`
-	Sent    int64   `json:"sent"` // fewer than Writes with NetEffect
-	Seconds float64 `json:"seconds"`
-}
-
-// Play makes the depot's next hours of writes as fast as the node takes them.
-// The bookmark stays true even if ctx ends.
-func (d *Depot) Play(ctx context.Context, cfg PlayConfig) (*Part, error) {
-	if cfg.Batch < 1 || cfg.Batch > api.MaxBatchEdits {
-		return nil, fmt.Errorf("a batch has 1 to %d writes, not %d", api.MaxBatchEdits, cfg.Batch)
-	}
-	began, hour := time.Now(), d.work.WritesPerHour()
-	part := d.newPart()
-	part.Played = &Played{PlayConfig: cfg, Writes: int64(cfg.Hours * float64(hour))}
-	for end := d.bookmark.Next + part.Played.Writes; d.bookmark.Next < end && ctx.Err() == nil; {
-		from, to := d.bookmark.Next, min(end, d.bookmark.Next+hour)
-		var writes []workload.Write
-		if cfg.NetEffect {
-			writes = d.work.NetEffect(d.bookmark.Depot, from, to)
-		} else {
-			for index := from; index < to; index++ {
-				writes = append(writes, d.work.Write(d.bookmark.Depot, index))
-			}
+// playUntil makes the writes up to some hours after write number 0, as fast as
+// the node takes them, and waits until they have spread through the depot's
+// group. folded says that the node will compact before the heal, so that what
+// leaves no trace in an epoch need not be sent.
+func (d *depot) playUntil(hours float64, folded bool) {
+	from := d.next
+	to := max(from, int64(hours*float64(d.work.WritesPerHour())))
+	d.step("play", func() error {
+		switch {
+		case d.work.Contended():
+			return d.playBookings(from, to)
+		case folded:
+			net := d.work.NetEffect(d.index, from, to)
+			return d.play(d.work.DropReplaced(net, d.index, d.inTouch(d.index, d.hour), from, to))
 		}
-		d.sendAll(ctx, writes, cfg.Batch, &part.Refused)
-		d.bookmark.Next = to
-		part.Played.Sent += int64(len(writes))
-	}
-	part.Played.Seconds = time.Since(began).Seconds()
-	return part, ctx.Err()
+		return d.play(d.work.NetEffectWithDeletes(d.index, from, to))
+	})
+	d.next = to
+	d.note(func(r *Record) { r.Written = to })
+	d.settle()
 }
 
-func (d *Depot) sendAll(ctx context.Context, writes []workload.Write, batch int, refused *Faults) {
-	var lanes [playLanes][]workload.Write
-	for _, w := range writes {
-		lane := w.Doc.Number % playLanes
-		lanes[lane] = append(lanes[lane], w)
-	}
-	var mu sync.Mutex
-	var wg sync.WaitGroup
-	for _, rest := range lanes {
-		wg.Go(func() {
-			for len(rest) > 0 {
-				sent, err := d.sendBatch(ctx, rest[:min(batch, len(rest))])
-				if err != nil {
-					mu.Lock()
-					refused.add(fmt.Errorf("batch: %w", err))
-					d.bookmark.Doubtful = append(d.bookmark.Doubtful, rest[:sent]...)
-					mu.Unlock()
+func (d *depot) play(writes []workload.Write) error {
+	var lanes errgroup.Group
+	for lane := range int32(playLanes) {
+		lanes.Go(func() error {
+			var batch []workload.Write
+			for i, w := range writes {
+				if w.Doc.Number%playLanes == lane {
+					batch = append(batch, w)
 				}
-				rest = rest[sent:]
+				if len(batch) < playBatch && i+1 < len(writes) {
+					continue
+				}
+				if err := d.send(batch, func(edits []api.Edit) error { return d.write(time.Now(), edits...) }); err != nil {
+					return err
+				}
+				batch = batch[:0]
 			}
+			return nil
 		})
 	}
-	wg.Wait()
+	return lanes.Wait()
 }
 
-// sendBatch sends as many of writes as fit in one request.
-func (d *Depot) sendBatch(ctx context.Context, writes []workload.Write) (sent int, err error) {
-	var edits []api.Edit
-	for size := 0; len(edits) < len(writes) && size < batchBytes; {
-		edit := d.edit(writes[len(edits)])
-		edits, size = append(edits, edit), size+len(edit.Doc)
+func (d *depot) playBookings(from, to int64) error {
+	var lanes errgroup.Group
+	var taken atomic.Int64
+	for range playLanes {
+		lanes.Go(func() error {
+			for d.ctx.Err() == nil {
+				index := from + (taken.Add(1)-1)*playedBookingsEvery
+				if index >= to {
+					return nil
+				}
+				d.bookingStep(index, time.Now(), func(edits []api.Edit) error { return d.write(time.Now(), edits...) })
+			}
+			return d.ctx.Err()
+		})
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	_, err = d.node.Batch(ctx, edits)
-	return len(edits), err
+	return lanes.Wait()
+}
+
+// An import is random text under random keys, so that nothing in it compresses
+// much and every part of it spans all its keys.
+const (
+	importPrefix    = "import/"
+	importDocBytes  = 4 << 10
+	importBatchDocs = 50
+)
+
+func (s *Scenario) importDocs() int64 {
+	return s.ImportBytes / (importDocBytes * importBatchDocs) * importBatchDocs
+}
+
+// takeImport has the last depot take its bulk import.
+func (d *depot) takeImport() error {
+	if d.index != d.Spec.Depots-1 {
+		return nil
+	}
+	r := rand.NewChaCha8([32]byte{})
+	noise := make([]byte, importDocBytes*3/4)
+	for range d.importDocs() / importBatchDocs {
+		edits := make([]api.Edit, importBatchDocs)
+		for i := range edits {
+			_, _ = r.Read(noise) // never fails
+			doc := fmt.Appendf(nil, `{"text":"%s"}`, base64.StdEncoding.EncodeToString(noise))
+			edits[i] = api.Edit{Op: api.Put, Key: fmt.Sprintf("%s%016x", importPrefix, r.Uint64()), Doc: doc}
+		}
+		if err := d.write(time.Now(), edits...); err != nil {
+			return err
+		}
+	}
+	return nil
 }

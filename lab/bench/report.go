@@ -1,188 +1,174 @@
 package bench
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 )
 
-// A row is one line of a report: a figure for each Round, and its bound if any.
-type row struct {
-	name  string
-	bound string
-	cell  func(*Round) string
-}
+// The bounds that a run is held to. Missing one is reported, but breaks no rule.
+const (
+	convergeBound       = time.Minute
+	convergeBoundBytes  = 100e6 // of net change; beyond it, the bound is twice the floor
+	clientWaitBoundMs   = 50
+	swapPauseBoundMs    = 5
+	visibleWithinBoundS = 5
+)
 
-var rows = []row{
-	{"seconds to converge", "", func(r *Round) string {
-		if r.HealGuessed {
-			return fmt.Sprintf("%.2f from first contact", r.Seconds)
+// Describe names the scenario in a few words.
+func (s *Scenario) Describe() string {
+	words := []string{s.Spec.Name, string(s.Outage)}
+	for word, applies := range map[string]bool{"flap": s.Flap, "kill": s.Kill, "clocks": s.WrongClocks, "hubs": s.Hubs > 0, "stopped": s.Stopped} {
+		if applies {
+			words = append(words, word)
 		}
-		return fmt.Sprintf("%.2f", r.Seconds)
-	}},
-	{"floor, seconds", "", func(r *Round) string { return figure(r.FloorSeconds) }},
-	{"depots returning", "", func(r *Round) string { return fmt.Sprint(r.Away) }},
-	{"depots converged", "all", func(r *Round) string { return fmt.Sprint(len(r.Converged)) }},
-	{"net change for each, MB", "", func(r *Round) string { return megabytes(r.NetChange.Stamped) }},
-	{"... without writers and times, MB", "", func(r *Round) string { return megabytes(r.NetChange.Values) }},
-	{"a returning depot received, MB", "", func(r *Round) string { return r.ReturnedReceived.megabytes() }},
-	{"a returning depot sent, MB", "", func(r *Round) string { return r.ReturnedSent.megabytes() }},
-	{"a depot that stayed received, MB", "", func(r *Round) string { return r.StayedReceived.megabytes() }},
-	{"a depot that stayed sent, MB", "", func(r *Round) string { return r.StayedSent.megabytes() }},
-	{"peak memory, MB", "", func(r *Round) string { return megabytes(r.Audit.Peak.PeakRSSBytes) }},
-	{"most CPU since start, seconds", "", func(r *Round) string { return figure(r.Audit.Peak.CPUSeconds) }},
-	{"writes audited", "", func(r *Round) string { return fmt.Sprint(r.Audit.Writes) }},
-	{"increments found less sent", "0", func(r *Round) string { return fmt.Sprint(r.Audit.Found.Count - r.Audit.Sent.Count) }},
-	{"writes quarantined", "0", func(r *Round) string { return fmt.Sprint(r.Audit.Quarantined) }},
-	{"different digests at the end", "1", func(r *Round) string { return fmt.Sprint(len(r.Audit.Digests)) }},
-	{"requests refused", "0", func(r *Round) string { return fmt.Sprintf("%d of %d", r.Overall.Refused, r.Overall.Requests) }},
-	guard("read while rejoining, p99.9 ms", 50, func(r *Round) float64 { return r.Rejoining.ReadP999 }),
-	guard("write while rejoining, p99.9 ms", 50, func(r *Round) float64 { return r.Rejoining.WriteP999 }),
-	guard("read on any depot, p99.9 ms", 50, func(r *Round) float64 { return r.Overall.ReadP999 }),
-	guard("write on any depot, p99.9 ms", 50, func(r *Round) float64 { return r.Overall.WriteP999 }),
-	{"longest wait, ms", "", func(r *Round) string { return figure(r.Overall.Longest) }},
-	guard("writers paused by a swap, ms", 5, func(r *Round) float64 { return r.Audit.Peak.SwapPauseMs }),
-	guard("write to visible elsewhere, p99 ms", 5000, func(r *Round) float64 { return r.Overall.LagP99 }),
+	}
+	slices.Sort(words[2:])
+	return strings.Join(words, " ")
 }
 
-func guard(name string, bound float64, value func(*Round) float64) row {
-	return row{name, figure(bound), func(r *Round) string {
-		if value(r) > bound {
-			return figure(value(r)) + " MISSED"
+// Report returns the Result as text. Its last line sums it up for scripts.
+func (r *Result) Report() string {
+	var out strings.Builder
+	w := tabwriter.NewWriter(&out, 0, 0, 2, ' ', 0)
+	line := func(format string, args ...any) { fmt.Fprintf(w, format+"\n", args...) }
+	s, worst := &r.Scenario, r.Worst()
+	mbit := func(bytesPerSec int64) float64 { return float64(bytesPerSec) * 8 / 1e6 }
+
+	line("%s, seed %d: %d depots, %d documents, %d writes a second", s.Describe(), s.Spec.Seed, s.Spec.Depots, s.Spec.Depots*s.Spec.Docs, s.Spec.Depots*s.Spec.Rate)
+	line("%d hours old; %d depots away for %d hours; healed %.0f minutes into an epoch", s.AgeHours, s.Spec.Depots-s.firstAway(), s.Hours, 60*s.Moment)
+	line("links of %.4g/%.4g Mbit/s, %v, %g%% loss; transfers carried %.3g/%.3g", mbit(s.Link.DownBytesPerSec), mbit(s.Link.UpBytesPerSec),
+		s.Link.RoundTrip, 100*s.Link.Loss, mbit(r.Link.DownBytesPerSec), mbit(r.Link.UpBytesPerSec))
+	if s.Flap || s.Kill {
+		line("the faults went on for up to %v after the heal, which counts toward the time", s.FaultsFor)
+	}
+	line("")
+
+	bound := convergeBound.Seconds()
+	if r.NetChangeBytes > convergeBoundBytes {
+		bound = 2 * r.FloorSeconds
+	}
+	if r.Seconds == 0 {
+		line("seconds to converge\tonly %d of %d did\tMISSED", len(r.Converged), s.Spec.Depots)
+	} else {
+		line("seconds to converge\t%.1f\t%s", r.Seconds, verdict(r.Seconds, bound))
+	}
+	line("floor, seconds\t%.1f\tfor a net change of %.1f MB", r.FloorSeconds, float64(r.NetChangeBytes)/1e6)
+	line("converged: first, median, last\t%s\t", firstMedianLast(r.Converged))
+	line("swapped: first, median, last\t%s\t", firstMedianLast(r.Swapped))
+	line("read, p99.9 ms\t%.1f\t%s", worst.ReadP999, verdict(worst.ReadP999, clientWaitBoundMs))
+	line("write, p99.9 ms\t%.1f\t%s", worst.WriteP999, verdict(worst.WriteP999, clientWaitBoundMs))
+	line("write to visible, p99 s\t%.2f\t%s", worst.LagP99/1000, verdict(worst.LagP99/1000, visibleWithinBoundS))
+	line("writers paused by a swap, ms\t%.2f\t%s", r.SwapPauseMs, verdict(r.SwapPauseMs, swapPauseBoundMs))
+	line("peak memory, MiB\t%d\t", worst.MemoryBytes>>20)
+	line("a compaction under load, seconds\t%.1f\t", r.RolloutSeconds)
+	line("")
+
+	sides := []struct {
+		name string
+		Side
+	}{{"stayed", r.Stayed}, {"returned", r.Returned}}
+	line("a depot during the return (median, most)\treceived, MB\tsent, MB\tprocessor, s")
+	for _, side := range sides {
+		line("%s\t%s\t%s\t%s", side.name, side.ReceivedBytes.text(1e6), side.SentBytes.text(1e6), side.CPUMs.text(1e3))
+	}
+	line("")
+	line("p99.9, ms\t\tread\twrite\tscan\tbatch\tlongest\tlag, p99\tMiB")
+	for _, side := range sides {
+		for _, g := range side.Phases {
+			line("%s\t%v\t%.1f\t%.1f\t%.1f\t%.1f\t%.0f\t%.0f\t%d", side.name, g.Phase, g.ReadP999, g.WriteP999, g.ScanP999, g.BatchP999, g.Longest, g.LagP99, g.MemoryBytes>>20)
 		}
-		return figure(value(r))
-	}}
-}
-
-// figure shows three digits, or a dash for what was not measured.
-func figure(x float64) string {
-	switch {
-	case x == 0:
-		return "-"
-	case x >= 100:
-		return fmt.Sprintf("%.0f", x)
 	}
-	return fmt.Sprintf("%.3g", x)
-}
+	line("")
 
-func megabytes(n int64) string { return figure(float64(n) / 1e6) }
-
-func (s Spread) megabytes() string { return megabytes(s.Median) + " (most " + megabytes(s.Max) + ")" }
-
-func (r *Result) headline() string {
-	link := "unshaped links"
-	if r.Link.DownBytesPerSec > 0 {
-		link = fmt.Sprintf("links of %.3g/%.3g Mbit/s and %v", float64(r.Link.DownBytesPerSec)*8/1e6, float64(r.Link.UpBytesPerSec)*8/1e6, r.Link.RoundTrip)
+	line("%d writes were made, and %d played requests were shed. Traced: %d documents with %d beaten values; %d bookings with %d berths lost and %d final.",
+		r.Acknowledged, r.Shed, r.TracedDocs, r.BeatenValues, r.TracedBookings, r.LostClaims, r.FinalClaims)
+	_ = w.Flush() // a Builder never fails
+	if r.Halted != "" {
+		fmt.Fprintf(&out, "HALTED at %s\n", r.Halted)
 	}
-	return fmt.Sprintf("%s, seed %d: %d depots with %d documents and %d writes/s each, on %s.", r.Spec.Name, r.Spec.Seed, r.Spec.Depots, r.Spec.Docs, r.Spec.Rate, link)
-}
-
-func (r *Result) table() [][]string {
-	head := []string{"", "bound"}
-	for _, round := range r.Rounds {
-		head = append(head, round.Name)
-	}
-	table := [][]string{head}
-	for _, row := range rows {
-		cells := []string{row.name, row.bound}
-		for _, round := range r.Rounds {
-			cells = append(cells, row.cell(round))
+	for _, rule := range slices.Sorted(maps.Keys(r.Broken)) {
+		fmt.Fprintf(&out, "BROKEN %s, %d times, such as:\n", rule, r.Broken[rule].Count)
+		for _, example := range r.Broken[rule].Examples {
+			fmt.Fprintf(&out, "    %.400s\n", example)
 		}
-		table = append(table, cells)
 	}
-	return table
+	fmt.Fprintf(&out, "rejoin_seconds=%.1f floor=%.1f read_ms=%.1f write_ms=%.1f lag_s=%.2f memory_mib=%d sound=%t\n",
+		r.Seconds, r.FloorSeconds, worst.ReadP999, worst.WriteP999, worst.LagP99/1000, worst.MemoryBytes>>20, r.Sound())
+	return out.String()
 }
 
-// Print writes the result for a terminal. If it is sound, the last line is
-// "rejoin_seconds=" and the number, for scripts.
-func (r *Result) Print(out io.Writer) error {
-	w := tabwriter.NewWriter(out, 0, 0, 3, ' ', 0)
-	fmt.Fprintf(w, "%s\n%s\n\n", r.headline(), strings.Join(r.Notes, "\n"))
-	for _, cells := range r.table() {
-		fmt.Fprintln(w, strings.Join(cells, "\t"))
+func verdict(value, bound float64) string {
+	if value > bound {
+		return fmt.Sprintf("MISSED %.0f", bound)
 	}
-	fmt.Fprintln(w)
-	failures := r.Failures()
-	for _, failure := range failures {
-		fmt.Fprintln(w, "FAILED:", failure)
-	}
-	if len(failures) == 0 {
-		fmt.Fprintf(w, "rejoin_seconds=%.3f\n", r.Seconds())
-	}
-	return w.Flush()
+	return fmt.Sprintf("within %.0f", bound)
 }
 
-// Save writes result.json, report.md and the report's plots into dir.
+func firstMedianLast(sorted []float64) string {
+	if len(sorted) == 0 {
+		return "none"
+	}
+	return fmt.Sprintf("%.1f, %.1f, %.1f", sorted[0], sorted[len(sorted)/2], sorted[len(sorted)-1])
+}
+
+func (s Spread) text(unit float64) string {
+	return fmt.Sprintf("%.1f, %.1f", float64(s.Median)/unit, float64(s.Max)/unit)
+}
+
+// Save writes the report, the Result as JSON, each depot's Samples, and two plots.
 func (r *Result) Save(dir string) error {
-	var md strings.Builder
-	fmt.Fprintf(&md, "# Rejoin benchmark\n\n%s\n%s\n\n", r.headline(), strings.Join(r.Notes, "\n"))
-	for _, failure := range r.Failures() {
-		fmt.Fprintf(&md, "**Failed:** %s\n\n", failure)
-	}
-	for i, cells := range r.table() {
-		if fmt.Fprintf(&md, "| %s |\n", strings.Join(cells, " | ")); i == 0 {
-			fmt.Fprintf(&md, "%s|\n", strings.Repeat("|---", len(cells)))
-		}
-	}
-	result, err := json.MarshalIndent(r, "", " ")
-	if err != nil {
-		return err
-	}
-	files := map[string]string{"result.json": string(result) + "\n"}
-	for i, round := range r.Rounds {
-		fmt.Fprintf(&md, "\n## Round %d: %s\n\n", i+1, round.Name)
-		for _, p := range round.plots() {
-			name := fmt.Sprintf("%d-%s.svg", i+1, p.name)
-			files[name] = p.svg
-			fmt.Fprintf(&md, "![%s](%s)\n", p.name, name)
-		}
-	}
-	files["report.md"] = md.String()
-
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
-	for name, text := range files {
-		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o644); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-type plot struct{ name, svg string }
-
-func (r *Round) plots() []plot {
-	over := func(name string, y func(Moment) float64) series {
-		s := series{name: name}
-		for _, m := range r.Timeline {
-			if y(m) > 0 {
-				s.points = append(s.points, point{m.At, y(m)})
-			}
-		}
-		return s
-	}
-	converged := series{"depots", []point{{0, 0}}}
+	encoded, err := json.MarshalIndent(r, "", " ")
+	converged := series{name: "depots"}
 	for i, at := range r.Converged {
 		converged.points = append(converged.points, point{at, float64(i)}, point{at, float64(i + 1)})
 	}
-	return []plot{
-		{"converged", lineChart("Depots that hold the newest epoch and every write made before the heal", converged)},
-		{"latency", lineChart("A client's wait, p99.9, in ms",
-			over("returning: write", func(m Moment) float64 { return m.Returned.WriteP999 }),
-			over("returning: read", func(m Moment) float64 { return m.Returned.ReadP999 }),
-			over("stayed: write", func(m Moment) float64 { return m.Stayed.WriteP999 }),
-			over("stayed: read", func(m Moment) float64 { return m.Stayed.ReadP999 }))},
-		{"lag", lineChart("Write to visible elsewhere, p99, in ms",
-			over("among depots that stayed", func(m Moment) float64 { return m.Stayed.LagP99 }))},
-		{"bytes", barChart("MB for a returning depot, from the heal until all converged",
-			bar{"net change: values alone", float64(r.NetChange.Values) / 1e6},
-			bar{"net change: the floor", float64(r.NetChange.Stamped) / 1e6},
-			bar{"received, median", float64(r.ReturnedReceived.Median) / 1e6},
-			bar{"received, most", float64(r.ReturnedReceived.Max) / 1e6})},
+	for name, content := range map[string][]byte{
+		"report.txt":    []byte(r.Report()),
+		"result.json":   encoded,
+		"timeline.csv":  r.timeline(),
+		"converged.svg": []byte(lineChart("Depots that hold the newest epoch and every write made before the heal", converged)),
+		"lag.svg":       []byte(lineChart("Write to visible among depots that stayed up, in seconds", r.worstLags())),
+	} {
+		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name), content, 0o644))
 	}
+	return err
+}
+
+func (r *Result) timeline() []byte {
+	var out bytes.Buffer
+	out.WriteString("depot,seconds_after_heal,phase,state,epoch,lag_ms,received_kb,sent_kb,cpu_ms,memory_mib\n")
+	for depot, record := range r.records {
+		for i := 1; i < len(record.Samples); i++ {
+			before, s := record.Samples[i-1], record.Samples[i]
+			fmt.Fprintf(&out, "%d,%.1f,%v,%s,%d,%d,%d,%d,%d,%d\n", depot, float64(s.UnixMs-record.Heal.UnixMs)/1000, s.Phase, s.State, s.Epoch,
+				s.LagMs, (s.Received-before.Received)/1000, (s.Sent-before.Sent)/1000, max(0, s.CPUMs-before.CPUMs), s.MemoryBytes>>20)
+		}
+	}
+	return out.Bytes()
+}
+
+// worstLags returns the worst lag of each second around the heal.
+func (r *Result) worstLags() series {
+	worst := map[int64]int64{}
+	for _, record := range r.records {
+		for _, s := range record.Samples {
+			if second := (s.UnixMs - record.Heal.UnixMs) / 1000; s.Phase >= Offline && s.Phase <= After {
+				worst[second] = max(worst[second], s.LagMs)
+			}
+		}
+	}
+	lags := series{name: "the worst"}
+	for _, second := range slices.Sorted(maps.Keys(worst)) {
+		lags.points = append(lags.points, point{float64(second), float64(worst[second]) / 1000})
+	}
+	return lags
 }

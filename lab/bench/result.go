@@ -1,162 +1,227 @@
 package bench
 
 import (
-	"fmt"
-	"maps"
 	"slices"
-	"time"
-
-	"github.com/tidewater-freight/tideline/internal/dev/swarm"
-	"github.com/tidewater-freight/tideline/lab/workload"
 )
 
-// Links are the satellite links that the target is stated for.
-var Links = map[string]swarm.Link{
-	"none": {},
-	"leo":  {DownBytesPerSec: 100e6 / 8, UpBytesPerSec: 15e6 / 8, RoundTrip: 90 * time.Millisecond},
-	"geo":  {DownBytesPerSec: 20e6 / 8, UpBytesPerSec: 3e6 / 8, RoundTrip: 1260 * time.Millisecond},
-}
-
-// A Result is what a whole swarm's Parts say.
+// A Result is what all the depots' records say together.
 type Result struct {
-	Spec   workload.Spec `json:"spec"`
-	Link   swarm.Link    `json:"link"`
-	Notes  []string      `json:"notes"` // how this differs from the real thing
-	Rounds []*Round      `json:"rounds"`
-	// Refused and Wrong cover every phase.
-	Refused Faults `json:"refused"`
-	Wrong   Faults `json:"wrong"`
+	Scenario Scenario  `json:"scenario"`
+	Link     LinkCheck `json:"link_check"`
+	// Halted says why the run ended early, if it did.
+	Halted string `json:"halted,omitempty"`
+	Broken Broken `json:"broken"`
+
+	// Seconds is the main number: from the heal until the slowest node had the
+	// newest epoch and every write made before the heal. It is 0 if one never did.
+	Seconds float64 `json:"seconds"`
+	// Converged holds that time for each node that did, in order.
+	Converged []float64 `json:"converged"`
+	// Swapped holds when each returning node first showed a newer epoch, to the second.
+	Swapped        []float64 `json:"swapped"`
+	NetChangeBytes int64     `json:"net_change_bytes"` // the most that any depot missed
+	FloorSeconds   float64   `json:"floor_seconds"`
+	RolloutSeconds float64   `json:"rollout_seconds"`
+	SwapPauseMs    float64   `json:"swap_pause_ms"`
+	Stayed         Side      `json:"stayed"`
+	Returned       Side      `json:"returned"`
+
+	Acknowledged   int64 `json:"acknowledged"`
+	Shed           int64 `json:"shed"`
+	TracedDocs     int   `json:"traced_docs"`
+	BeatenValues   int   `json:"beaten_values"` // among those documents, that had to be listed
+	TracedBookings int   `json:"traced_bookings"`
+	LostClaims     int   `json:"lost_claims"` // among their berths
+	FinalClaims    int   `json:"final_claims"`
+
+	records []*Record
 }
 
-// MergeConfig says what the Parts do not.
-type MergeConfig struct {
-	Link swarm.Link // for the floor
-	// HealAt, if set, is when the links healed in the run that spans it,
-	// whatever the depots were told.
-	HealAt time.Time
+// A Side is the figures of the depots that stayed, or of those that returned.
+type Side struct {
+	// These are for one depot, from the heal until all had converged.
+	ReceivedBytes Spread  `json:"received_bytes"`
+	SentBytes     Spread  `json:"sent_bytes"`
+	CPUMs         Spread  `json:"cpu_ms"`
+	Phases        []Guard `json:"phases"`
 }
 
-// Merge combines the Parts of one swarm. Runs with the same start are a Round.
-// Missing Parts are not an error, but a Result that lacks any is not sound.
-func Merge(parts []*Part, cfg MergeConfig) (*Result, error) {
-	result := &Result{Spec: parts[0].Spec, Link: cfg.Link}
-	work, err := workload.New(result.Spec)
-	if err != nil {
-		return nil, err
+// A Spread summarises one figure for each depot.
+type Spread struct {
+	Median int64 `json:"median"`
+	Max    int64 `json:"max"`
+}
+
+func spreadOf(values []int64) Spread {
+	if len(values) == 0 {
+		return Spread{}
 	}
-	type position struct {
-		depot  int
-		writes int64
+	slices.Sort(values)
+	return Spread{values[len(values)/2], values[len(values)-1]}
+}
+
+// A Guard is what clients met in one phase. Times are in milliseconds.
+type Guard struct {
+	Phase       Phase   `json:"phase"`
+	ReadP999    float64 `json:"read_p999"`
+	WriteP999   float64 `json:"write_p999"`
+	ScanP999    float64 `json:"scan_p999"`
+	BatchP999   float64 `json:"batch_p999"`
+	Longest     float64 `json:"longest"`
+	LagP99      float64 `json:"lag_p99"`
+	MemoryBytes int64   `json:"memory_bytes"`
+}
+
+// A judge makes a Result.
+type judge struct {
+	*Result
+	groupsByHour [][]int
+}
+
+func newResult(scenario Scenario, records []*Record) *Result {
+	j := &judge{groupsByHour: scenario.groupsByHour(), Result: &Result{
+		Scenario: scenario, Broken: Broken{}, records: records,
+		Halted: records[0].Halted, Link: records[0].Link, RolloutSeconds: records[0].RolloutSeconds,
+	}}
+	for _, record := range records {
+		for rule, breaches := range record.Broken {
+			j.Broken.merge(rule, breaches)
+		}
+		j.Acknowledged += record.Acknowledged
+		j.Shed += record.Shed
+		j.SwapPauseMs = max(j.SwapPauseMs, record.SwapPauseMs)
 	}
-	runs, audits, notes := map[int64]map[int]*Run{}, map[position]*Audited{}, map[string]bool{}
-	for _, p := range parts {
-		if p.Spec != result.Spec {
-			return nil, fmt.Errorf("the records are of two benchmarks: %+v and %+v", result.Spec, p.Spec)
+	j.timeReturn()
+	j.NetChangeBytes, j.FloorSeconds = scenario.floor(records)
+	j.Stayed = j.side(records[:scenario.firstAway()])
+	j.Returned = j.side(records[scenario.firstAway():])
+	j.judgeEpochs()
+	if j.Halted == "" {
+		j.judgeTallies()
+		j.judgeTraces()
+		j.judgeBookings()
+	}
+	return j.Result
+}
+
+func (j *judge) timeReturn() {
+	for depot, record := range j.records {
+		since := func(ms int64) float64 { return float64(ms-record.Heal.UnixMs) / 1000 }
+		if record.ConvergedMs != 0 {
+			j.Converged = append(j.Converged, since(record.ConvergedMs))
 		}
-		result.Refused.merge(p.Depot, p.Refused)
-		result.Wrong.merge(p.Depot, p.Wrong)
-		if p.Run != nil && p.Run.Batch > 1 {
-			notes[fmt.Sprintf("The load sent %d writes to a request, and one read for each request.", p.Run.Batch)] = true
-		}
-		switch {
-		case p.Played != nil:
-			notes[p.Played.describe()] = true
-		case p.Audited != nil:
-			audits[position{p.Depot, p.Audited.Writes}] = p.Audited
-		case p.Run != nil && runs[p.Run.Start] == nil:
-			runs[p.Run.Start] = map[int]*Run{p.Depot: p.Run}
-		case p.Run != nil:
-			runs[p.Run.Start][p.Depot] = p.Run
+		before := record.sampleAt(record.Heal.UnixMs).Epoch
+		swap := slices.IndexFunc(record.Samples, func(s Sample) bool { return s.Epoch > before })
+		if swap >= 0 && j.Scenario.leaves(depot) {
+			j.Swapped = append(j.Swapped, since(record.Samples[swap].UnixMs))
 		}
 	}
-	result.Notes = slices.Sorted(maps.Keys(notes))
-	for _, start := range slices.Sorted(maps.Keys(runs)) {
-		round := newRound(work, runs[start], cfg)
-		for depot, run := range runs[start] {
-			if a := audits[position{depot, run.To}]; a != nil {
-				round.Audit.add(a)
+	slices.Sort(j.Converged)
+	slices.Sort(j.Swapped)
+	if len(j.Converged) == len(j.records) {
+		j.Seconds = j.Converged[len(j.Converged)-1]
+	}
+}
+
+// sampleAt returns the first Sample that was taken at or after a time, or else the last.
+func (r *Record) sampleAt(ms int64) (found Sample) {
+	for _, found = range r.Samples {
+		if found.UnixMs >= ms {
+			break
+		}
+	}
+	return found
+}
+
+func (j *judge) side(records []*Record) Side {
+	var received, sent, cpu []int64
+	var waits [phases][requestKinds]Histogram
+	var memory [phases]int64
+	for _, record := range records {
+		endMs := record.Heal.UnixMs + int64(1000*j.Seconds)
+		if j.Seconds == 0 {
+			endMs += j.Scenario.Patience.Milliseconds()
+		}
+		end := record.sampleAt(endMs)
+		received = append(received, end.Received-record.ReceivedAtHeal)
+		sent = append(sent, end.Sent-record.SentAtHeal)
+		cpu = append(cpu, record.cpuMsBetween(record.Heal.UnixMs, end.UnixMs))
+		for _, s := range record.Samples {
+			memory[s.Phase] = max(memory[s.Phase], s.MemoryBytes)
+		}
+		for phase := range phases {
+			for kind := range requestKinds {
+				waits[phase][kind].merge(record.Waits[phase][kind])
 			}
 		}
-		result.Rounds = append(result.Rounds, round)
 	}
-	if len(result.Rounds) == 0 {
-		return nil, fmt.Errorf("none of the %d records is of a run", len(parts))
+	side := Side{ReceivedBytes: spreadOf(received), SentBytes: spreadOf(sent), CPUMs: spreadOf(cpu)}
+	for phase := Played; phase <= After; phase++ {
+		w := waits[phase]
+		side.Phases = append(side.Phases, Guard{
+			Phase: phase, MemoryBytes: memory[phase], LagP99: w[Lag].quantile(0.99),
+			ReadP999: w[Read].quantile(0.999), WriteP999: w[Write].quantile(0.999),
+			ScanP999: w[Scan].quantile(0.999), BatchP999: w[Batch].quantile(0.999),
+			Longest: max(w[Read].quantile(1), w[Write].quantile(1), w[Scan].quantile(1), w[Batch].quantile(1)),
+		})
 	}
-	return result, nil
+	return side
 }
 
-func (p *Played) describe() string {
-	what := "every write"
-	if p.NetEffect {
-		what = "only each hour's net effect"
-	}
-	return fmt.Sprintf("The outage was played faster than real time, sending %s, up to %d writes to a change.", what, p.Batch)
-}
-
-// Seconds is the number: the longest that any Round took to converge.
-func (r *Result) Seconds() (seconds float64) {
-	for _, round := range r.Rounds {
-		seconds = max(seconds, round.Seconds)
-	}
-	return seconds
-}
-
-// Failures lists the ways in which the swarm broke a promise, or in which the
-// records cannot show that it did not. Being slow is not among them.
-func (r *Result) Failures() []string {
-	var failures []string
-	fail := func(broken bool, format string, args ...any) {
-		if broken {
-			failures = append(failures, fmt.Sprintf(format, args...))
+// cpuMsBetween sums the steps between Samples, since a restart begins the count again.
+func (r *Record) cpuMsBetween(fromMs, toMs int64) (sum int64) {
+	for i := 1; i < len(r.Samples); i++ {
+		if s := r.Samples[i]; s.UnixMs > fromMs && s.UnixMs <= toMs {
+			sum += max(0, s.CPUMs-r.Samples[i-1].CPUMs)
 		}
 	}
-	fail(r.Refused.Count > 0, "%d requests were refused, such as %q", r.Refused.Count, r.Refused.Examples)
-	fail(r.Wrong.Count > 0, "%d answers were wrong, such as %q", r.Wrong.Count, r.Wrong.Examples)
-	for _, round := range r.Rounds {
-		a, depots := round.Audit, r.Spec.Depots
-		fail(len(round.Converged) < depots, "%s: only %d of %d depots were seen to converge", round.Name, len(round.Converged), depots)
-		fail(a.Depots < depots, "%s: only %d of %d depots were audited", round.Name, a.Depots, depots)
-		fail(a.Depots == depots && !a.balanced(), "%s: increments were lost or doubled: sent %+v, of which %d are in doubt; found %+v", round.Name, a.Sent, a.Doubtful, a.Found)
-		fail(a.Quarantined > 0, "%s: %d writes were quarantined, though none raced a delete", round.Name, a.Quarantined)
-		fail(len(a.Digests) > 1, "%s: the depots ended in %d different states", round.Name, len(a.Digests))
-	}
-	return failures
+	return sum
 }
 
-// SwarmAudit sums the audits that followed a Round.
-type SwarmAudit struct {
-	Depots      int            `json:"depots"`
-	Writes      int64          `json:"writes"`
-	Sent        Tally          `json:"sent"`
-	Doubtful    int64          `json:"doubtful"`
-	Found       Tally          `json:"found"`
-	Quarantined int64          `json:"quarantined"` // the most on any node
-	Digests     map[string]int `json:"digests"`     // how many nodes ended on each epoch and digest
-	Peak        Usage          `json:"peak"`        // the most of each by any node
-}
-
-func (s *SwarmAudit) add(a *Audited) {
-	if s.Depots++; s.Digests == nil {
-		s.Digests = map[string]int{}
-	}
-	s.Writes += a.Writes
-	s.Sent.merge(a.Sent)
-	s.Doubtful += a.Doubtful
-	s.Found.merge(a.Found)
-	s.Quarantined = max(s.Quarantined, a.Quarantined)
-	s.Digests[fmt.Sprint(a.Epoch, "/", a.Digest)]++
-	s.Peak = Usage{
-		PeakRSSBytes: max(s.Peak.PeakRSSBytes, a.Usage.PeakRSSBytes),
-		CPUSeconds:   max(s.Peak.CPUSeconds, a.Usage.CPUSeconds),
-		SwapPauseMs:  max(s.Peak.SwapPauseMs, a.Usage.SwapPauseMs),
+func (j *judge) judgeEpochs() {
+	hashes := map[uint64]string{}
+	for depot, record := range j.records {
+		for number, hash := range record.Epochs {
+			if known, ok := hashes[number]; ok && known != hash {
+				j.Broken.add(OneSuccessor, "epoch %d is %s at depot %d, and %s at another", number, hash, depot, known)
+			}
+			hashes[number] = hash
+		}
 	}
 }
 
-// balanced reports whether each increment counted exactly once, or at most
-// once if it was never acknowledged.
-func (s *SwarmAudit) balanced() bool {
-	if s.Doubtful > 0 {
-		return s.Sent.Count-s.Doubtful <= s.Found.Count && s.Found.Count <= s.Sent.Count
+// judgeTallies checks that each increment counted exactly once, or at most once
+// if it was never acknowledged.
+func (j *judge) judgeTallies() {
+	var sent, found Tally
+	for _, record := range j.records {
+		sent.merge(record.Audit.Sent)
+		found.merge(record.Audit.Found)
 	}
-	return s.Sent == s.Found
+	switch {
+	case found.Count < sent.Count-sent.Doubtful:
+		j.Broken.add(NothingLost, "increments of %d were acknowledged, and the counters sum to %d", sent.Count-sent.Doubtful, found.Count)
+	case found.Count > sent.Count:
+		j.Broken.add(NothingInvented, "increments of %d were sent, and the counters sum to %d", sent.Count, found.Count)
+	case sent.Doubtful == 0 && found.Checksum != sent.Checksum:
+		j.Broken.add(NothingLost, "the counters have the right sum, but some have too much and others too little")
+	}
 }
+
+// Worst returns the worst of each figure over the phases that the guards apply to.
+func (r *Result) Worst() (worst Guard) {
+	for _, g := range slices.Concat(r.Stayed.Phases, r.Returned.Phases) {
+		if g.Phase != Played {
+			worst.ReadP999 = max(worst.ReadP999, g.ReadP999)
+			worst.WriteP999 = max(worst.WriteP999, g.WriteP999)
+			worst.ScanP999 = max(worst.ScanP999, g.ScanP999)
+			worst.LagP99 = max(worst.LagP99, g.LagP99)
+			worst.MemoryBytes = max(worst.MemoryBytes, g.MemoryBytes)
+		}
+	}
+	return worst
+}
+
+// Sound reports whether the run was played to its end, and broke no rule. Being
+// slow breaks none.
+func (r *Result) Sound() bool { return r.Halted == "" && len(r.Broken) == 0 }

@@ -16,6 +16,10 @@ const (
 	forDocument
 	forValue
 	forWeight
+	forShape
+	forKey
+	forScan
+	forClaim
 )
 
 func (w *Workload) dice(p purpose, depot int, index int64) dice {

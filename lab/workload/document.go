@@ -16,21 +16,6 @@ type Doc struct {
 // Board is the document that every depot writes in the hotfield workload.
 var Board = Doc{Depot: -1}
 
-// Prefix returns what the keys of a depot's documents start with.
-func Prefix(depot int) string { return string(appendPadded([]byte("depot-"), depot, 4)) + "/" }
-
-// Key returns a document's key. Created ones fall among their depot's others.
-func (w *Workload) Key(d Doc) string {
-	if d == Board {
-		return "board"
-	}
-	key := append([]byte(Prefix(int(d.Depot))), "lot-"...)
-	if nth := int(d.Number) - w.Docs; nth >= 0 {
-		return string(append(appendPadded(key, nth*7919%w.Docs, 6), '.')) + strconv.Itoa(nth)
-	}
-	return string(appendPadded(key, int(d.Number), 6))
-}
-
 // Weight returns an odd number peculiar to d. Summing weight times counter over
 // all documents gives a checksum in which a lost increment on one document and
 // a doubled one on another do not cancel.
@@ -70,9 +55,10 @@ func (w *Workload) AppendDocument(b []byte, d Doc) []byte {
 	id(",TGHU", 7)
 	id(",SEAL-", 8)
 	b = strconv.AppendUint(strconv.AppendUint(append(b, `","customs":"`...), r.next(), 16), r.next(), 16)
+	scale := w.shape.textScale(&r)
 	for _, text := range texts {
 		b = append(appendName(append(b, `",`...), text.name), '"')
-		b = w.prose.append(b, &r, text.bytes)
+		b = w.prose.append(b, &r, int(scale*float64(text.bytes)))
 	}
 	return append(b, `"}`...)
 }

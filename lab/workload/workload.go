@@ -2,9 +2,8 @@
 // measured with.
 //
 // Everything is a pure function of a Spec: write number i of depot d is the
-// same on any machine, and can be computed without those before it. So depots
-// on separate machines need no coordinator, and an audit needs no record of
-// what was sent beyond a count.
+// same on any machine, and can be computed without those before it. So any
+// depot can work out what the others send, and how many bytes that must cost.
 //
 // Two choices make every write accountable. Deletes take only finished
 // documents, which nobody edits, so nothing may ever be quarantined. And a
@@ -24,7 +23,7 @@ const (
 )
 
 // Names lists the workloads.
-var Names = []string{"freight", "scatter", "hotfield", "large", "churn"}
+var Names = []string{"freight", "scatter", "hotfield", "large", "churn", "contend"}
 
 // A Spec names a workload at one scale.
 type Spec struct {
@@ -33,6 +32,20 @@ type Spec struct {
 	Depots int    `json:"depots"`
 	Docs   int    `json:"docs"` // owned by each depot
 	Rate   int    `json:"rate"` // writes a second by each depot, and as many reads
+	// Varied draws the shape of keys and the sizes of documents from the seed too.
+	Varied bool `json:"varied"`
+}
+
+// RateShare returns the share of the full rate that a workload is run at. Live
+// sync could not carry more of the heavier ones on a satellite link.
+func RateShare(name string) float64 {
+	switch name {
+	case "large":
+		return 0.01
+	case "churn", "contend":
+		return 0.1
+	}
+	return 1
 }
 
 const (
@@ -51,9 +64,12 @@ type Workload struct {
 	turnover   int64   // one write in so many creates, and as many delete
 	boardShare float64 // of edits that go to the field that all depots write
 	largeShare float64 // of edits that set a large value
+	queued     bool    // created documents have neighbouring keys, as in a queue of jobs
+	shape      shape
 
 	live     []int32   // a depot's unfinished documents, shuffled
 	finished []int32   // the others, in the order they are deleted
+	doomable []bool    // by number, whether it is among finished
 	popular  []float64 // cumulative Zipf weights of the first ranks
 	ranks    int       // how many documents the Zipf law ranges over
 	total    float64   // the weight of all ranks
@@ -81,6 +97,11 @@ func New(spec Spec) (*Workload, error) {
 		order[i], order[j] = order[j], int32(i)
 	}
 	w.finished, w.live = order[:spec.Docs/finishedEvery], order[spec.Docs/finishedEvery:]
+	w.doomable = make([]bool, spec.Docs)
+	for _, number := range w.finished {
+		w.doomable[number] = true
+	}
+	w.shape = w.drawShape()
 
 	switch spec.Name {
 	case "scatter":
@@ -91,6 +112,7 @@ func New(spec Spec) (*Workload, error) {
 		w.largeShare = 0.01
 	case "churn":
 		w.turnover = 4
+		w.queued = true
 	}
 	w.weighRanks()
 	return w, nil

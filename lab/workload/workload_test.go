@@ -30,7 +30,7 @@ func near(t *testing.T, what string, got, want, tolerance float64) {
 
 func TestDataIsSortedAndLooksLikeFreight(t *testing.T) {
 	var data bytes.Buffer
-	if _, err := mustNew(t, Spec{"hotfield", 1, 3, 700, FullRate}).WriteTo(&data); err != nil {
+	if _, err := mustNew(t, Spec{Name: "hotfield", Seed: 1, Depots: 3, Docs: 700, Rate: FullRate}).WriteTo(&data); err != nil {
 		t.Fatal(err)
 	}
 	var docs, docBytes, packed int
@@ -60,7 +60,7 @@ func TestDataIsSortedAndLooksLikeFreight(t *testing.T) {
 }
 
 func TestFreightMix(t *testing.T) {
-	w := mustNew(t, Spec{"freight", 2, 600, FullDocs, FullRate})
+	w := mustNew(t, Spec{Name: "freight", Seed: 2, Depots: 600, Docs: FullDocs, Rate: FullRate})
 	const depot = 17
 	hour := w.WritesPerHour()
 	ops, visits := map[Op]float64{}, 0.0
@@ -98,7 +98,7 @@ func zipfSum(n int) (sum float64) {
 }
 
 func TestZipfTailMatchesTheExactLaw(t *testing.T) {
-	w := mustNew(t, Spec{"scatter", 3, 100, FullDocs, FullRate})
+	w := mustNew(t, Spec{Name: "scatter", Seed: 3, Depots: 100, Docs: FullDocs, Rate: FullRate})
 	const draws, head = 200_000, 20_000
 	r, within := dice(1), 0.0
 	for range draws {
@@ -112,7 +112,7 @@ func TestZipfTailMatchesTheExactLaw(t *testing.T) {
 // The audit demands an empty quarantine, which is fair only if this holds.
 func TestDeletesRaceNothing(t *testing.T) {
 	for _, name := range Names {
-		w := mustNew(t, Spec{name, 4, 3, 100, 1})
+		w := mustNew(t, Spec{Name: name, Seed: 4, Depots: 3, Docs: 100, Rate: 1})
 		edited, created, deleted := map[Doc]bool{}, map[Doc]bool{}, map[Doc]bool{}
 		keys := map[string]Doc{}
 		for i := range int64(45_000) {
@@ -146,7 +146,7 @@ func TestDeletesRaceNothing(t *testing.T) {
 
 func TestNetEffectLeavesTheSameDocuments(t *testing.T) {
 	for _, name := range Names {
-		w := mustNew(t, Spec{name, 5, 3, 200, 1})
+		w := mustNew(t, Spec{Name: name, Seed: 5, Depots: 3, Docs: 200, Rate: 1})
 		type state struct {
 			set   [Fields]Value
 			count int64
@@ -180,7 +180,7 @@ func TestNetEffectLeavesTheSameDocuments(t *testing.T) {
 }
 
 func TestValuesRoundTripAndShowTheirWriter(t *testing.T) {
-	w := mustNew(t, Spec{"large", 6, 3, 200, 1})
+	w := mustNew(t, Spec{Name: "large", Seed: 6, Depots: 3, Docs: 200, Rate: 1})
 	for i := range int64(3000) {
 		write := w.Write(0, i)
 		var body map[string]json.RawMessage
@@ -203,7 +203,7 @@ func TestValuesRoundTripAndShowTheirWriter(t *testing.T) {
 }
 
 func TestNetChangeFollowsFieldsNotHistory(t *testing.T) {
-	w := mustNew(t, Spec{"freight", 7, 2, 1000, FullRate})
+	w := mustNew(t, Spec{Name: "freight", Seed: 7, Depots: 2, Docs: 1000, Rate: FullRate})
 	short := w.NetChange([]Stretch{{0, 0, 3000}}).Values
 	repeated := w.NetChange([]Stretch{{0, 0, 4900}}).Values
 	twoDepots := w.NetChange([]Stretch{{0, 0, 3000}, {1, 3000, 6000}}).Values
@@ -213,14 +213,14 @@ func TestNetChangeFollowsFieldsNotHistory(t *testing.T) {
 }
 
 func BenchmarkWrite(b *testing.B) {
-	w := mustNew(b, Spec{"freight", 1, 600, FullDocs, FullRate})
+	w := mustNew(b, Spec{Name: "freight", Seed: 1, Depots: 600, Docs: FullDocs, Rate: FullRate})
 	for i := int64(0); b.Loop(); i++ {
 		w.Write(0, i)
 	}
 }
 
 func BenchmarkData(b *testing.B) {
-	w := mustNew(b, Spec{"freight", 1, 60, FullDocs, FullRate})
+	w := mustNew(b, Spec{Name: "freight", Seed: 1, Depots: 60, Docs: FullDocs, Rate: FullRate})
 	for b.Loop() {
 		n, _ := w.WriteTo(io.Discard)
 		b.SetBytes(n)

@@ -1,9 +1,6 @@
 package workload
 
-import (
-	"slices"
-	"strconv"
-)
+import "strconv"
 
 // An Op is a kind of write, spelt as in a batch.
 type Op string
@@ -22,7 +19,12 @@ type Write struct {
 	Doc Doc
 	Set [Fields]Value // of a Patch; zero where it leaves a field alone
 	By  int64         // what an Increment adds to Counter
+	// Stub makes a Create send StubBody in place of the document.
+	Stub bool
 }
+
+// StubBody stands for a document that is about to be deleted again.
+const StubBody = `{"` + Counter + `":0}`
 
 const (
 	patchShare = 0.7
@@ -70,6 +72,30 @@ func (w *Workload) Read(depot int, index int64) Doc {
 	return w.busy(depot, index, &r)
 }
 
+// Scan returns the page that a depot reads in place of read number index: the
+// documents under prefix that follow the key after.
+func (w *Workload) Scan(depot int, index int64) (prefix, after string) {
+	r := w.dice(forScan, depot, index)
+	doc := w.busy(depot, index, &r)
+	prefix = Prefix(int(doc.Depot))
+	if w.queued && r.intN(2) == 0 {
+		return prefix, "" // the head of the queue, where all the deletes have been
+	}
+	return prefix, w.Key(doc)
+}
+
+// Deletable reports whether some write may delete a document.
+func (w *Workload) Deletable(d Doc) bool {
+	if d == Board {
+		return false
+	}
+	if int(d.Number) >= w.Docs {
+		return true
+	}
+	turn := int(d.Depot) * 7919 % w.Docs // undoes placed
+	return w.doomable[(int(d.Number)+w.Docs-turn)%w.Docs]
+}
+
 // busy draws a document for a depot to work on.
 func (w *Workload) busy(depot int, index int64, r *dice) Doc {
 	rank := w.rank(r)
@@ -106,6 +132,9 @@ func (w *Workload) doomed(depot, nth int) Doc {
 func (w *Workload) Body(write Write) []byte {
 	switch write.Op {
 	case Create:
+		if write.Stub {
+			return []byte(StubBody)
+		}
 		return w.AppendDocument(nil, write.Doc)
 	case Increment:
 		return append(strconv.AppendInt([]byte(`{"`+Counter+`":`), write.By, 10), '}')
@@ -120,38 +149,4 @@ func (w *Workload) Body(write Write) []byte {
 		return body
 	}
 	return nil
-}
-
-// NetEffect returns few writes that leave the same documents as a depot's
-// writes in [from, to): the last value of each field, the sum of each counter,
-// and no document that was both created and deleted.
-func (w *Workload) NetEffect(depot int, from, to int64) []Write {
-	type slot struct {
-		doc Doc
-		op  Op
-	}
-	var net []Write
-	places := map[slot]int{}
-	for index := from; index < to; index++ {
-		write := w.Write(depot, index)
-		if write.Op == Delete {
-			if at, ok := places[slot{write.Doc, Create}]; ok {
-				net[at].Op = ""
-				continue
-			}
-		}
-		at, ok := places[slot{write.Doc, write.Op}]
-		if !ok {
-			places[slot{write.Doc, write.Op}] = len(net)
-			net = append(net, write)
-			continue
-		}
-		net[at].By += write.By
-		for f, v := range write.Set {
-			if v != 0 {
-				net[at].Set[f] = v
-			}
-		}
-	}
-	return slices.DeleteFunc(net, func(write Write) bool { return write.Op == "" })
 }

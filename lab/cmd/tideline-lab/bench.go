@@ -3,97 +3,182 @@ package main
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 	"github.com/tidewater-freight/tideline/lab/bench"
+	"github.com/tidewater-freight/tideline/lab/bench/link"
 	"github.com/tidewater-freight/tideline/lab/workload"
 )
 
+// The target's swarm, which --scale is a share of.
+const (
+	fullDocs = 600 * workload.FullDocs
+	fullRate = 600 * workload.FullRate
+)
+
 func benchCommand() *cobra.Command {
-	return parentCommand("bench", "Measure a rejoin, checking every answer",
-		benchRejoinCommand(), benchDataCommand(), benchDepotCommand(), benchReportCommand())
+	return parentCommand("bench", "Measure a rejoin, checking every answer", benchRejoinCommand(), benchDataCommand())
 }
 
-func specFlags(flags *pflag.FlagSet, spec *workload.Spec) {
-	flags.StringVar(&spec.Name, "workload", "freight", "one of "+strings.Join(workload.Names, ", "))
-	flags.Uint64Var(&spec.Seed, "seed", 0, "picks the documents and the requests")
-	flags.IntVar(&spec.Depots, "depots", 5, "how many depots the swarm has")
-	flags.IntVar(&spec.Docs, "docs", workload.FullDocs, "how many documents each depot owns")
-	flags.IntVar(&spec.Rate, "rate", workload.FullRate, "each depot's writes a second; it makes as many reads")
-}
-
-func playFlags(flags *pflag.FlagSet, cfg *bench.PlayConfig, hours float64) {
-	flags.Float64Var(&cfg.Hours, "hours", hours, "how many hours of writes to play")
-	flags.BoolVar(&cfg.NetEffect, "net-effect", false, "send only what each hour's writes leave behind")
-	flags.IntVar(&cfg.Batch, "batch", 100, "the most writes in one request; 1 makes each a change of its own")
-}
-
-func linkNamed(name string) (swarm.Link, error) {
-	link, ok := bench.Links[name]
-	if !ok {
-		return link, fmt.Errorf("--link is none, leo or geo, not %q", name)
-	}
-	return link, nil
+// benchFlags are the flags of bench rejoin that are not fields of a Scenario or a Machine.
+type benchFlags struct {
+	scenario  bench.Scenario
+	machine   bench.Machine
+	scale     float64
+	rate      int
+	linkName  string
+	linkScale float64
+	outage    []string
+	importMB  int64
+	scratch   string
+	keep      bool
 }
 
 func benchRejoinCommand() *cobra.Command {
-	var cfg bench.RejoinConfig
-	var link, writes, scratch, out string
+	var b benchFlags
 	cmd := &cobra.Command{
 		Use:   "rejoin",
-		Short: "Start a local swarm, cut some depots off, and time their return",
-		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if cfg.Link, err = linkNamed(link); err != nil {
+		Short: "Start a swarm, cut some depots off, and time their return",
+		Long: "Start a swarm, cut some depots off, and time their return. It needs Linux and root.\n\n" +
+			"On many machines, run the same command on each, with the same --seed and --hosts, and its own --self.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := errors.Join(b.completeScenario(cmd.Flags()), b.completeMachine()); err != nil {
 				return err
 			}
-			if cfg.Swarm.Binary == "" {
-				if cfg.Swarm.Binary, err = productBinary(); err != nil {
-					return err
-				}
-			}
-			if !cmd.Flags().Changed("seed") {
-				cfg.Spec.Seed = rand.Uint64N(1e9)
-			}
-			if cfg.Away == 0 {
-				cfg.Away = (cfg.Spec.Depots + 1) / 3
-			}
-			cfg.Stopped, cfg.Running = writes == "stopped" || writes == "both", writes == "running" || writes == "both"
-			if !cfg.Stopped && !cfg.Running {
-				return fmt.Errorf("--writes is stopped, running or both, not %q", writes)
-			}
-			cfg.Progress = cmd.ErrOrStderr()
-			return swarm.InScratch(cmd.Context(), scratch, func(dir string) error {
-				cfg.Swarm.Dir = dir
-				result, err := bench.Rejoin(cmd.Context(), cfg)
-				if err != nil {
-					return err
-				}
-				return publish(cmd, result, out)
-			})
+			return b.run(cmd)
 		},
 	}
-	flags := cmd.Flags()
-	specFlags(flags, &cfg.Spec)
-	playFlags(flags, &cfg.Outage, 3)
-	flags.Lookup("seed").Usage += " (default a new one)"
-	flags.IntVar(&cfg.Away, "away", 0, "how many depots are cut off (default a third)")
-	flags.BoolVar(&cfg.Together, "together", false, "those cut off still reach one another")
-	flags.IntVar(&cfg.Compactions, "compactions", 3, "how many compactions they miss")
-	flags.StringVar(&link, "link", "none", "each depot's link at the heal: none, leo or geo")
-	flags.StringVar(&writes, "writes", "both", "whether writes are stopped at the heal, or running, or both in turn")
-	flags.DurationVar(&cfg.Patience, "patience", 10*time.Minute, "how long to wait for the swarm to converge")
-	flags.StringVar(&cfg.Swarm.Binary, "binary", "", "the tideline to measure (default this one)")
-	flags.IntSliceVar(&cfg.Swarm.CPUs, "cpus", nil, "hold each node to one of these processors, in turn")
-	flags.StringVar(&scratch, "scratch", "", "a `folder` on the disk that the nodes should use (default the temporary one)")
-	flags.StringVar(&out, "out", "", "a `folder` for the JSON result and the report with plots")
+	flags, s, m := cmd.Flags(), &b.scenario, &b.machine
+	flags.SortFlags = false
+	flags.StringVar(&s.Spec.Name, "workload", "freight", "one of "+strings.Join(workload.Names, ", "))
+	flags.StringSliceVar(&b.outage, "outage", nil, "alone (the default), together, staggered or split; and any of flap, kill, clocks, stopped")
+	flags.Uint64Var(&s.Spec.Seed, "seed", 0, "picks the documents, the requests and the faults (default a new one)")
+	flags.IntVar(&s.Spec.Depots, "depots", 6, "how many nodes share the swarm's documents and writes")
+	flags.Float64Var(&b.scale, "scale", 0.1, "the share of 3 million documents, of 30,000 writes a second, and of the links' speed")
+	flags.IntVar(&b.rate, "rate", 0, "the swarm's writes a second (default by the scale, the workload and the link)")
+	flags.StringVar(&b.linkName, "link", "leo", "each depot's link: none, leo or geo")
+	flags.Float64Var(&b.linkScale, "link-scale", 0, "the share of that link's speed (default --scale)")
+	flags.IntVar(&s.Away, "away", 0, "how many depots are cut off (default a third)")
+	flags.IntVar(&s.Hours, "hours", 3, "how long the outage lasts; there is a compaction in each hour")
+	flags.Float64Var(&s.Moment, "moment", 0, "how far into an epoch the heal comes, from 0 to 1 (default by the seed)")
+	flags.IntVar(&s.AgeHours, "age", 24, "the swarm's age at the outage, in hours")
+	flags.IntVar(&s.Hubs, "hubs", 0, "let only this many depots be dialled, and give them fast links")
+	flags.Int64Var(&b.importMB, "import-mb", 0, "have one depot import this much random text while it is cut off")
+	flags.DurationVar(&s.Margin, "margin", 15*time.Second, "how long the load runs before the heal, and after convergence")
+	flags.DurationVar(&s.FaultsFor, "faults-for", 30*time.Second, "how long after the heal links flap and nodes are killed")
+	flags.DurationVar(&s.Patience, "patience", 5*time.Minute, "how long to wait for the swarm at each step")
+	flags.IntVar(&s.FalseAckEvery, "plant-false-ack", 0, "test the benchmark: acknowledge one in this many of a depot's writes, and drop it")
+	flags.StringVar(&m.Binary, "binary", "", "the tideline to measure (default the one beside this program)")
+	flags.StringVar(&m.SkewedBinary, "skewed-binary", "", "for the outage clocks: a tideline made by scripts/build-skewed")
+	flags.StringSliceVar(&m.ServeArgs, "serve", nil, "more flags for each node, such as --serve=--log-level=debug")
+	flags.IntSliceVar(&m.CPUs, "cpus", nil, "hold each of this machine's nodes to one of these processors, in turn")
+	flags.BoolVar(&m.Profile, "profile", false, "save profiles of the return on one depot that stayed and one that left")
+	flags.StringVar(&m.OutDir, "out", "", "a `folder` for the report, the timeline and the nodes' logs (default a new one)")
+	flags.StringVar(&b.scratch, "scratch", "", "a `folder` on the disk that the nodes should use (default the temporary one)")
+	flags.BoolVar(&b.keep, "keep", false, "keep the nodes' data")
+	flags.StringSliceVar(&m.Hosts, "hosts", nil, "the `addresses` of all the machines; the first one reports")
+	flags.IntVar(&m.Self, "self", 0, "this machine's place among --hosts, from 0")
+	flags.IntVar(&m.Port, "port", 7500, "the first of the ports that the machines use; they need one more for each depot")
 	return cmd
+}
+
+func (b *benchFlags) completeScenario(flags *pflag.FlagSet) error {
+	s := &b.scenario
+	s.Outage = bench.Alone
+	options := map[string]*bool{"flap": &s.Flap, "kill": &s.Kill, "clocks": &s.WrongClocks, "stopped": &s.Stopped}
+	for _, word := range b.outage {
+		switch {
+		case options[word] != nil:
+			*options[word] = true
+		case slices.Contains(bench.Outages, bench.Outage(word)):
+			s.Outage = bench.Outage(word)
+		default:
+			return fmt.Errorf("--outage does not take %q", word)
+		}
+	}
+	shape, ok := link.Named[b.linkName]
+	if !ok {
+		return fmt.Errorf("--link is none, leo or geo, not %q", b.linkName)
+	}
+	if s.Spec.Depots < 1 || !flags.Changed("seed") && len(b.machine.Hosts) > 1 {
+		return errors.New("a swarm needs depots, and on many machines a --seed")
+	}
+
+	if !flags.Changed("seed") {
+		s.Spec.Seed = rand.Uint64N(1e6)
+	}
+	if !flags.Changed("moment") {
+		s.Moment = math.Round(100*rand.New(rand.NewPCG(s.Spec.Seed, 0)).Float64()) / 100
+	}
+	if !flags.Changed("away") {
+		s.Away = (s.Spec.Depots + 1) / 3
+	}
+	if !flags.Changed("link-scale") {
+		b.linkScale = b.scale
+	}
+	if !flags.Changed("rate") {
+		b.rate = int(fullRate * b.scale * workload.RateShare(s.Spec.Name))
+		if b.linkName == "geo" {
+			b.rate /= 10 // the full rate would fill its uplinks
+		}
+	}
+	s.Link = shape.Scaled(b.linkScale)
+	s.Spec.Docs = int(fullDocs*b.scale) / s.Spec.Depots
+	s.Spec.Rate = max(1, b.rate/s.Spec.Depots)
+	s.Spec.Varied = true
+	s.ImportBytes = b.importMB << 20
+	return nil
+}
+
+func (b *benchFlags) completeMachine() (err error) {
+	m := &b.machine
+	if b.scenario.WrongClocks && m.SkewedBinary == "" {
+		return errors.New("the outage clocks needs --skewed-binary")
+	}
+	if m.Binary == "" {
+		m.Binary, err = productBinary()
+	}
+	return err
+}
+
+func (b *benchFlags) run(cmd *cobra.Command) (err error) {
+	m := &b.machine
+	m.Progress = cmd.ErrOrStderr()
+	if m.OutDir == "" {
+		if m.OutDir, err = os.MkdirTemp("", "tideline-report-"); err != nil {
+			return err
+		}
+	}
+	if m.DataDir, err = os.MkdirTemp(b.scratch, "tideline-bench-"); err != nil {
+		return err
+	}
+	if b.keep {
+		cmd.PrintErrln("the nodes' data is in", m.DataDir)
+	} else {
+		defer os.RemoveAll(m.DataDir)
+	}
+	cmd.PrintErrf("%s, seed %d; the logs and the report go to %s\n", b.scenario.Describe(), b.scenario.Spec.Seed, m.OutDir)
+
+	result, err := bench.Run(cmd.Context(), b.scenario, *m)
+	if result == nil {
+		return err
+	}
+	fmt.Fprint(cmd.OutOrStdout(), result.Report())
+	err = result.Save(m.OutDir)
+	if !result.Sound() {
+		cmd.SilenceErrors = err == nil // the report has said it, and ends with the line for scripts
+		return errors.Join(err, errors.New("the run halted, or the swarm broke a rule"))
+	}
+	return err
 }
 
 func benchDataCommand() *cobra.Command {
@@ -111,45 +196,9 @@ func benchDataCommand() *cobra.Command {
 			return err
 		},
 	}
-	specFlags(cmd.Flags(), &spec)
+	spec.Name, spec.Rate = "freight", workload.FullRate
+	cmd.Flags().Uint64Var(&spec.Seed, "seed", 0, "picks the documents")
+	cmd.Flags().IntVar(&spec.Depots, "depots", 5, "how many depots own documents")
+	cmd.Flags().IntVar(&spec.Docs, "docs", workload.FullDocs, "how many documents each depot owns")
 	return cmd
-}
-
-func benchReportCommand() *cobra.Command {
-	var cfg bench.MergeConfig
-	var link, out string
-	cmd := &cobra.Command{
-		Use:   "report DIR...",
-		Short: "Merge the files that bench depot wrote",
-		Args:  cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, dirs []string) (err error) {
-			if cfg.Link, err = linkNamed(link); err != nil {
-				return err
-			}
-			parts, err := bench.LoadParts(dirs...)
-			if err != nil {
-				return err
-			}
-			result, err := bench.Merge(parts, cfg)
-			if err != nil {
-				return err
-			}
-			return publish(cmd, result, out)
-		},
-	}
-	cmd.Flags().Var((*unixTime)(&cfg.HealAt), "heal-at", "when the links really healed, whatever the depots were told")
-	cmd.Flags().StringVar(&link, "link", "none", "the link that the depots had, for the floor: none, leo or geo")
-	cmd.Flags().StringVar(&out, "out", "", "a `folder` for the JSON result and the report with plots")
-	return cmd
-}
-
-func publish(cmd *cobra.Command, result *bench.Result, dir string) error {
-	err := result.Print(cmd.OutOrStdout())
-	if dir != "" {
-		err = errors.Join(err, result.Save(dir))
-	}
-	if len(result.Failures()) > 0 {
-		err = errors.Join(err, errors.New("the benchmark's checks failed"))
-	}
-	return err
 }

@@ -187,12 +187,3 @@ func productBinary() (string, error) {
 	}
 	return exec.LookPath("tideline")
 }
-
-// require marks flags that must be given.
-func require(cmd *cobra.Command, names ...string) {
-	for _, name := range names {
-		if err := cmd.MarkFlagRequired(name); err != nil {
-			panic(err)
-		}
-	}
-}

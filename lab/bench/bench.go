@@ -1,0 +1,225 @@
+// Package bench plays Tideline's main job against real nodes, times it, and
+// checks every answer. It knows a node only by its command line and its HTTP
+// API, so any two builds can be compared. docs/bench.md is the user's guide.
+//
+// A run has one goroutine for each depot, on one machine or spread over many.
+// Each of them starts its own node behind its own link (package link), and
+// follows the same script (script.go), keeping in step with the others through
+// package meeting. The script ages the swarm, cuts depots off, plays hours of
+// writes, and heals the links under load.
+//
+// Answers are checked in three ways:
+//
+//  1. Each read is held to what the reading depot has had acknowledged (book.go).
+//  2. A sample of documents and bookings is traced through every acknowledged
+//     write at every depot, and judged at the end (trace.go, booking.go).
+//  3. An audit reads every document, sums every counter, and compares the
+//     nodes' digests (audit.go).
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/tidewater-freight/tideline/lab/bench/link"
+	"github.com/tidewater-freight/tideline/lab/bench/meeting"
+	"github.com/tidewater-freight/tideline/lab/workload"
+)
+
+// A Scenario says what is played. It must be the same on every machine.
+type Scenario struct {
+	Spec workload.Spec `json:"spec"`
+	Link link.Shape    `json:"link"`
+	// AgeHours is how much history the swarm is given before the outage.
+	AgeHours int `json:"age_hours"`
+
+	Outage Outage `json:"outage"`
+	// Away is how many depots are cut off. A Split ignores it.
+	Away int `json:"away"`
+	// Hours is how long the outage lasts. The others compact once in each hour.
+	Hours int `json:"hours"`
+	// Moment is how far into an epoch the outage begins and ends, from 0 to 1.
+	Moment float64 `json:"moment"`
+	// ImportBytes is the size of a bulk import that one depot takes while it is cut off.
+	ImportBytes int64 `json:"import_bytes"`
+
+	// Flap takes the returning depots' links up and down after the heal.
+	Flap bool `json:"flap"`
+	// Kill kills and restarts some nodes after the heal.
+	Kill bool `json:"kill"`
+	// WrongClocks has one depot in five run [Machine.SkewedBinary].
+	WrongClocks bool `json:"wrong_clocks"`
+	// Hubs, unless it is 0, is how many depots can be dialled. They have fast links.
+	Hubs int `json:"hubs"`
+	// Stopped stops the writes just before the heal.
+	Stopped bool `json:"stopped"`
+
+	// Margin is how long the load runs before the heal, and again after convergence.
+	Margin time.Duration `json:"margin_ns"`
+	// FaultsFor is how long after the heal links flap and nodes are killed.
+	FaultsFor time.Duration `json:"faults_for_ns"`
+	// Patience bounds each wait for the swarm.
+	Patience time.Duration `json:"patience_ns"`
+	// FalseAckEvery tests the benchmark itself. Unless it is 0, one in so many of
+	// the last depot's live writes is acknowledged without reaching the node.
+	FalseAckEvery int `json:"false_ack_every"`
+}
+
+// A Machine says how this machine takes part.
+type Machine struct {
+	// Hosts lists all the machines, or is empty if this is the only one.
+	// Depot i runs on Hosts[i%len(Hosts)].
+	Hosts []string
+	Self  int // this machine's place among Hosts
+	// Port is where the first machine holds the meeting. Depot i uses Port+1+i.
+	Port int
+
+	Binary       string
+	SkewedBinary string   // a build whose clock is wrong
+	ServeArgs    []string // added to each node's command line
+	// CPUs, if set, holds this machine's nodes to one processor each, in turn.
+	CPUs []int
+
+	DataDir string // an empty folder for the nodes' data
+	OutDir  string // for their logs and profiles
+	// Profile saves profiles of the return on one depot that stayed and one that left.
+	Profile  bool
+	Progress io.Writer
+}
+
+// A site is the part of a run that the depots on one machine share.
+type site struct {
+	Scenario
+	Machine
+	work  *workload.Workload
+	began time.Time
+	// abandon ends the work of all these depots, when one of their nodes has crashed.
+	abandon context.CancelCauseFunc
+}
+
+// Run plays this machine's part. Only the first machine gets a Result. An error
+// means that nothing could be measured; the Result says what the swarm got wrong.
+func Run(ctx context.Context, scenario Scenario, machine Machine) (*Result, error) {
+	work, err := workload.New(scenario.Spec)
+	if err == nil {
+		err = errors.Join(scenario.validate(), os.MkdirAll(machine.OutDir, 0o755))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(machine.Hosts) == 0 {
+		machine.Hosts = []string{"127.0.0.1"}
+		machine.Port = 0
+	}
+	if machine.Self < 0 || machine.Self >= len(machine.Hosts) || len(machine.Hosts) > scenario.Spec.Depots {
+		return nil, errors.New("this machine must be one of the hosts, and each host needs a depot")
+	}
+	s := &site{Scenario: scenario, Machine: machine, work: work, began: time.Now()}
+	return s.run(ctx)
+}
+
+func (s *site) run(ctx context.Context) (*Result, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	terms, err := json.Marshal(s.Scenario)
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	var firstErr error
+	fail := func(err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		// That the meeting has ended is only a consequence of some other error.
+		if err != nil && (firstErr == nil || errors.Is(firstErr, meeting.ErrEnded)) {
+			firstErr = err
+			cancel()
+		}
+	}
+
+	var running sync.WaitGroup
+	meetingAddr := net.JoinHostPort(s.Hosts[0], strconv.Itoa(s.Port))
+	if s.Self == 0 {
+		listener, err := net.Listen("tcp4", s.listenAddr(-1))
+		if err != nil {
+			return nil, err
+		}
+		if s.Port == 0 {
+			meetingAddr = listener.Addr().String()
+		}
+		running.Go(func() { fail(meeting.Host(ctx, listener, s.Spec.Depots, string(terms))) })
+	}
+
+	var working context.Context
+	working, s.abandon = context.WithCancelCause(ctx)
+	defer s.abandon(nil)
+	var records []*Record
+	for index := s.Self; index < s.Spec.Depots; index += len(s.Hosts) {
+		running.Go(func() {
+			seat, err := meeting.Join(ctx, meetingAddr, index, string(terms))
+			if err != nil {
+				fail(err)
+				return
+			}
+			defer seat.Close()
+			all, err := runDepot(working, s, index, seat)
+			fail(err)
+			if index == 0 {
+				records = all
+			}
+		})
+	}
+	running.Wait()
+	if firstErr != nil || s.Self != 0 {
+		return nil, firstErr
+	}
+	return newResult(s.Scenario, records), nil
+}
+
+// listenAddr returns where a depot listens for other machines; -1 is the meeting.
+func (s *site) listenAddr(depot int) string {
+	if s.Port == 0 {
+		return "127.0.0.1:0"
+	}
+	return fmt.Sprint(":", s.Port+1+depot)
+}
+
+func (s *site) hostOf(depot int) string { return s.Hosts[depot%len(s.Hosts)] }
+
+// sleep waits, and reports false if ctx ends first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// An activity is a set of goroutines that stop together.
+type activity struct {
+	sync.WaitGroup
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func newActivity(ctx context.Context) *activity {
+	a := new(activity)
+	a.ctx, a.cancel = context.WithCancel(ctx)
+	return a
+}
+
+// end may be called twice, or on nil.
+func (a *activity) end() {
+	if a != nil {
+		a.cancel()
+		a.Wait()
+	}
+}

@@ -1,0 +1,151 @@
+package bench
+
+import (
+	"archive/tar"
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+
+	"github.com/tidewater-freight/tideline/lab/bench/meeting"
+)
+
+// Depot 0 makes the credentials and the first epoch in one folder. Each machine
+// passes that folder to the next as it arrives, and each depot then copies the
+// data. That is much quicker than having every node join with an empty disk.
+
+func (s *site) firstDir(name string) string { return filepath.Join(s.DataDir, "first", name) }
+
+func (s *site) credentialFile(depot int) string {
+	return filepath.Join(s.firstDir("authority"), nameOf(depot)+".pem")
+}
+
+func (d *depot) makeFirstEpoch() error {
+	if d.index != 0 {
+		return nil
+	}
+	data := d.work.Data()
+	defer data.Close()
+	enroll := []string{"swarm", "enroll", d.firstDir("authority")}
+	for depot := range d.Spec.Depots {
+		enroll = append(enroll, nameOf(depot))
+	}
+	if err := os.MkdirAll(d.firstDir(""), 0o700); err != nil {
+		return err
+	}
+	if err := d.command(nil, "swarm", "new", d.firstDir("authority")); err != nil {
+		return err
+	}
+	if err := d.command(nil, enroll...); err != nil {
+		return err
+	}
+	return d.command(data, "init", "--data", d.firstDir("data"), "--credential", d.credentialFile(0), "--import", "-")
+}
+
+func (d *depot) command(stdin io.Reader, args ...string) error {
+	cmd := exec.CommandContext(d.ctx, d.Binary, args...)
+	cmd.Stdin = stdin
+	cmd.Env = environment()
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("tideline %s: %w: %s", args[0], err, out)
+	}
+	return nil
+}
+
+// passFirstEpoch is done by the first depot of each machine.
+func (d *depot) passFirstEpoch() error {
+	if len(d.Hosts) == 1 || d.index >= len(d.Hosts) {
+		return nil
+	}
+	onward := io.Discard
+	if next := d.index + 1; next < len(d.Hosts) {
+		conn, err := meeting.Dial(d.ctx, net.JoinHostPort(d.Hosts[next], strconv.Itoa(d.Port+1+next)))
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		onward = conn
+	}
+	if d.index == 0 {
+		archive := tar.NewWriter(onward)
+		return errors.Join(archive.AddFS(os.DirFS(d.firstDir(""))), archive.Close())
+	}
+	listener, err := net.Listen("tcp4", d.listenAddr(d.index))
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	ctx, cancel := context.WithTimeout(d.ctx, d.Patience)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	conn, err := listener.Accept()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	return unpack(d.firstDir(""), bufio.NewReaderSize(io.TeeReader(conn, onward), 1<<20))
+}
+
+func unpack(dir string, from io.Reader) error {
+	archive := tar.NewReader(from)
+	for {
+		header, err := archive.Next()
+		if err == io.EOF {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if !filepath.IsLocal(header.Name) {
+			return fmt.Errorf("%q lies outside the folder", header.Name)
+		}
+		path := filepath.Join(dir, header.Name)
+		if header.Typeflag == tar.TypeDir {
+			err = os.MkdirAll(path, 0o700)
+		} else {
+			err = writeFile(path, archive)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// writeFile syncs what it writes, so that writing it back cannot slow a measurement.
+func writeFile(path string, from io.Reader) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, from)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// copyFirstEpoch gives the depot its data folder.
+func (d *depot) copyFirstEpoch() error {
+	first := d.firstDir("data")
+	if len(d.Hosts) == d.Spec.Depots {
+		return os.Rename(first, d.dataDir()) // no other depot on this machine needs it
+	}
+	return fs.WalkDir(os.DirFS(first), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if entry.IsDir() {
+			return os.MkdirAll(filepath.Join(d.dataDir(), name), 0o700)
+		}
+		file, err := os.Open(filepath.Join(first, name))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		return writeFile(filepath.Join(d.dataDir(), name), file)
+	})
+}

@@ -1,0 +1,65 @@
+package bench
+
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/lab/workload"
+)
+
+// The floor is the least time in which the links could carry what had to move.
+// Each depot needs the net change of the writes that it could not hear. That is
+// worked out from the workload, and owes nothing to how a node encodes it.
+
+// cohort returns the lowest depot that missed much the same as this one: one of
+// the same group, or one that left by itself in the same hour.
+func (s *Scenario) cohort(depot int) int {
+	if !s.leaves(depot) {
+		return 0
+	}
+	return s.firstAway() + s.leavesInHour(depot)
+}
+
+// measureNetChange has the first depot of each cohort work out what it missed.
+func (d *depot) measureNetChange() {
+	d.step("measure the net change", func() error {
+		if d.cohort(d.index) != d.index || d.work.Contended() {
+			return nil
+		}
+		var missed []workload.Stretch
+		for other := range d.Spec.Depots {
+			hour := slices.IndexFunc(d.groupsByHour(), func(groups []int) bool { return groups[other] != groups[d.index] })
+			if hour >= 0 {
+				missed = append(missed, workload.Stretch{Depot: other, From: d.record.Hours[hour].Write, To: d.record.Heal.Write})
+			}
+		}
+		d.record.Missed = d.work.NetChange(missed)
+		return nil
+	})
+}
+
+func (s *Scenario) groupsByHour() [][]int {
+	all := make([][]int, s.Hours)
+	for hour := range all {
+		all[hour] = s.groups(hour)
+	}
+	return all
+}
+
+// floor returns the most bytes that any depot needs, and the seconds that the
+// slowest downlink, or else all uplinks together, need for what all depots do.
+func (s *Scenario) floor(records []*Record) (mostBytes int64, seconds float64) {
+	var allBytes, allUplinks int64
+	for depot := range records {
+		bytes := records[s.cohort(depot)].Missed.Stamped
+		if last := s.Spec.Depots - 1; s.groups(s.Hours - 1)[depot] != s.groups(s.Hours - 1)[last] {
+			bytes += s.importDocs() * importDocBytes * 3 / 4
+		}
+		mostBytes = max(mostBytes, bytes)
+		allBytes += bytes
+		allUplinks += s.linkOf(depot).UpBytesPerSec
+	}
+	if allUplinks == 0 {
+		return mostBytes, 0
+	}
+	return mostBytes, max(float64(mostBytes)/float64(s.Link.DownBytesPerSec), float64(allBytes)/float64(allUplinks))
+}

@@ -1,0 +1,65 @@
+package link
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+)
+
+const (
+	// maxHeld is more packets than the fastest link has in flight.
+	maxHeld = 16 << 10
+	// A modem's buffer holds one round trip of traffic, and at least this many packets.
+	minBufferPackets = 32
+)
+
+type packet struct {
+	data []byte
+	to   netip.AddrPort
+	due  time.Time
+}
+
+// A queue is one direction of a link. Packets leave it in the order they came.
+type queue struct {
+	packets chan packet
+	// idleAt is when the modem will have sent all that it has been given.
+	idleAt time.Time
+}
+
+func newQueue() *queue { return &queue{packets: make(chan packet, maxHeld)} }
+
+// transmit returns when the modem will have sent a packet, or false if its
+// buffer is full and the packet is dropped.
+func (q *queue) transmit(size int, bytesPerSec int64, roundTrip time.Duration) (done time.Time, fits bool) {
+	now := time.Now()
+	if bytesPerSec == 0 {
+		return now, true
+	}
+	timeFor := func(size int) time.Duration { return time.Duration(size) * time.Second / time.Duration(bytesPerSec) }
+	if q.idleAt.Before(now) {
+		q.idleAt = now
+	}
+	if q.idleAt.Sub(now) > max(roundTrip, timeFor(minBufferPackets*mtu)) {
+		return now, false
+	}
+	q.idleAt = q.idleAt.Add(timeFor(size))
+	return q.idleAt, true
+}
+
+// flight draws how long one packet takes from depot to depot, and whether it arrives.
+func (s Shape) flight() (delay time.Duration, arrives bool) {
+	return (s.RoundTrip + rand.N(s.Jitter+1)) / 2, rand.Float64() >= s.Loss
+}
+
+func (q *queue) hold(data []byte, to netip.AddrPort, due time.Time) {
+	q.packets <- packet{bytes.Clone(data), to, due}
+}
+
+// drain delivers each packet when it is due, until the queue is closed.
+func (q *queue) drain(deliver func(packet)) {
+	for pk := range q.packets {
+		time.Sleep(time.Until(pk.due))
+		deliver(pk)
+	}
+}

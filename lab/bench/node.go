@@ -1,0 +1,172 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/lab/bench/link"
+)
+
+// Each node has a namespace to itself, so all use the same ports.
+const (
+	apiAddr  = "127.0.0.1:7400"
+	peerPort = 7300
+)
+
+// A process is one life of a node.
+type process struct {
+	*os.Process
+	exited  chan struct{}
+	stopped atomic.Bool // on purpose
+}
+
+func nameOf(depot int) string { return fmt.Sprintf("depot-%04d", depot) }
+
+func peerAddr(depot int) string { return fmt.Sprint(link.Addr(depot), ":", peerPort) }
+
+func (d *depot) dataDir() string { return filepath.Join(d.DataDir, nameOf(d.index)) }
+
+func (d *depot) outFile(suffix string) string { return filepath.Join(d.OutDir, nameOf(d.index)+suffix) }
+
+// serveCommand returns the node's command line. With paced set, it tells the node its link's speed.
+func (d *depot) serveCommand(paced bool) []string {
+	var argv []string
+	if len(d.CPUs) > 0 && d.index >= d.Hubs {
+		cpu := d.CPUs[d.index/len(d.Hosts)%len(d.CPUs)]
+		argv = []string{"taskset", "--cpu-list", fmt.Sprint(cpu)}
+	}
+	binary := d.Binary
+	if d.hasWrongClock(d.index) {
+		binary = d.SkewedBinary
+	}
+	argv = append(argv, binary, "serve", "--data", d.dataDir(), "--credential", d.credentialFile(d.index),
+		"--api", apiAddr, "--listen", peerAddr(d.index))
+	for seed := range 2 {
+		if seed != d.index && (d.Hubs == 0 || seed < d.Hubs) {
+			argv = append(argv, "--peer", peerAddr(seed))
+		}
+	}
+	if shape := d.linkOf(d.index); paced && shape.UpBytesPerSec > 0 {
+		kbit := func(bytesPerSec int64) string { return fmt.Sprint(bytesPerSec*8/1000, "kbit") }
+		argv = append(argv, "--uplink", kbit(shape.UpBytesPerSec), "--downlink", kbit(shape.DownBytesPerSec))
+	}
+	return append(argv, d.ServeArgs...)
+}
+
+// environment is this process's, less the settings that are not meant for a node.
+func environment() []string {
+	return slices.DeleteFunc(os.Environ(), func(setting string) bool {
+		name, _, _ := strings.Cut(strings.ToUpper(setting), "=")
+		return strings.HasPrefix(name, "TIDELINE_") || strings.HasSuffix(name, "_PROXY")
+	})
+}
+
+// startNode runs the node, and returns once it serves.
+func (d *depot) startNode(ctx context.Context, paced bool) error {
+	log, err := os.OpenFile(d.outFile(".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	argv := d.serveCommand(paced)
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Env = environment()
+	cmd.SysProcAttr = dieWithParent()
+
+	p := &process{exited: make(chan struct{})}
+	started := make(chan error, 1)
+	go func() {
+		// The kernel kills the node when the thread that started it ends, so that thread waits.
+		err := d.port.Inside(func() error {
+			if err := cmd.Start(); err != nil {
+				return err
+			}
+			started <- nil
+			err := cmd.Wait()
+			if !p.stopped.Load() {
+				d.abandon(fmt.Errorf("%s exited by itself (%v); its log ends:\n%s", nameOf(d.index), err, tail(log.Name())))
+			}
+			close(p.exited)
+			return nil
+		})
+		if err != nil {
+			started <- err
+		}
+	}()
+	if err := <-started; err != nil {
+		return err
+	}
+	p.Process = cmd.Process
+	d.process.Store(p)
+	return d.await(func() error {
+		status, err := d.status(ctx)
+		if err == nil && status.State == api.StateJoining {
+			return fmt.Errorf("the node is still %s", status.State)
+		}
+		return err
+	})
+}
+
+// stopNode ends the node if it is running: gracefully, or else as a crash would.
+func (d *depot) stopNode(gracefully bool) {
+	p := d.process.Swap(nil)
+	if p == nil {
+		return
+	}
+	p.stopped.Store(true)
+	// A signal fails only if the process has exited already.
+	if gracefully {
+		_ = p.Signal(syscall.SIGTERM)
+		select {
+		case <-p.exited:
+		case <-time.After(time.Minute):
+		}
+	}
+	_ = p.Kill()
+	<-p.exited
+}
+
+// tail returns the end of a log. After a panic that is the panic's start.
+func tail(path string) string {
+	const most = 2000
+	log, err := os.ReadFile(path)
+	if err != nil {
+		return err.Error()
+	}
+	text := string(log)
+	if at := max(strings.Index(text, "\npanic: "), strings.Index(text, "\nfatal error: ")); at >= 0 {
+		return text[at:min(len(text), at+most)]
+	}
+	return text[max(0, len(text)-most):]
+}
+
+// saveProfiles keeps what the node spends its processor and memory on during the return.
+func (d *depot) saveProfiles() {
+	for _, p := range []struct{ path, suffix string }{
+		{"/debug/pprof/profile?seconds=20", ".cpu.pprof"},
+		{"/debug/pprof/heap", ".heap.pprof"},
+		{"/metrics", ".metrics"},
+	} {
+		err := d.get(d.ctx, p.path, func(body io.Reader) error {
+			data, err := io.ReadAll(body)
+			if err != nil {
+				return err
+			}
+			return os.WriteFile(d.outFile(p.suffix), data, 0o644)
+		})
+		if err != nil {
+			fmt.Fprintf(d.Progress, "%s: no %s: %v\n", nameOf(d.index), p.path, err)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package bench
+
+import (
+	"fmt"
+
+	"github.com/tidewater-freight/tideline/lab/workload"
+)
+
+// A Phase is a part of a run.
+type Phase int
+
+// The phases. The guards apply to those from Rollout to After, when the load
+// comes at its real rate.
+const (
+	Setup   Phase = iota
+	Played        // hours of writes come as fast as the nodes take them, while clients read
+	Rollout       // the last compaction of the outage
+	Offline       // just before the heal
+	Return        // from the heal until every node has converged
+	After
+	Audited
+	phases
+)
+
+func (p Phase) String() string {
+	return [phases]string{"setup", "played hours", "rollout", "before the heal", "return", "after", "audit"}[p]
+}
+
+// A RequestKind is a thing that is timed.
+type RequestKind int
+
+// The kinds of request, and Lag, which is the time from a write to its being visible elsewhere.
+const (
+	Read RequestKind = iota
+	Write
+	Scan
+	Batch // the writes of the other depots that one stands for
+	Lag
+	requestKinds
+)
+
+// A Rule is one thing that a swarm must do. docs/bench.md says how each is checked.
+type Rule string
+
+// The rules. Those that the outside check has too go by its names.
+const (
+	NothingLost          Rule = "nothing-lost"
+	NothingInvented      Rule = "nothing-doubled-or-invented"
+	BeatenValuesListed   Rule = "beaten-values-listed"
+	LaterWriteWins       Rule = "later-write-wins"
+	ReadYourWrites       Rule = "read-your-writes"
+	NoNeedlessQuarantine Rule = "no-needless-quarantine"
+	BatchesAtomic        Rule = "batches-atomic"
+	ClaimBatchesWhole    Rule = "claim-batches-whole"
+	OneClaimStands       Rule = "one-claim-stands"
+	FinalIsFinal         Rule = "final-is-final"
+	OneSuccessor         Rule = "one-successor"
+	EpochsAdvance        Rule = "epochs-advance"
+	StaleMarked          Rule = "stale-marked"
+	NoSilentGap          Rule = "no-silent-gap"
+	WellFormed           Rule = "well-formed"
+	KeepsServing         Rule = "keeps-serving"
+	Converges            Rule = "converges"
+)
+
+// maxExamples bounds how many breaches of one rule are described.
+const maxExamples = 4
+
+// Breaches counts the times that one rule was broken, and describes the first few.
+type Breaches struct {
+	Count    int64    `json:"count"`
+	Examples []string `json:"examples"`
+}
+
+// Broken holds the rules that were broken.
+type Broken map[Rule]Breaches
+
+func (b Broken) add(rule Rule, format string, args ...any) {
+	b.merge(rule, Breaches{1, []string{fmt.Sprintf(format, args...)}})
+}
+
+func (b Broken) merge(rule Rule, more Breaches) {
+	all := b[rule]
+	all.Count += more.Count
+	all.Examples = append(all.Examples, more.Examples[:min(len(more.Examples), maxExamples-len(all.Examples))]...)
+	b[rule] = all
+}
+
+// A Moment is a point in a run, by the clock and by the depot's count of writes.
+type Moment struct {
+	UnixMs int64 `json:"unix_ms"`
+	Write  int64 `json:"write"`
+}
+
+// A Record is one depot's account of a run. Its times are Unix milliseconds.
+type Record struct {
+	Halted string `json:"halted,omitempty"` // why the run ended early
+	Broken Broken `json:"broken"`
+
+	Hours       []Moment `json:"hours"` // when each hour of the outage began
+	Heal        Moment   `json:"heal"`
+	ConvergedMs int64    `json:"converged"` // 0 if it never did
+	SilentMs    int64    `json:"silent"`    // when the depot stopped writing
+
+	Written      int64 `json:"written"`      // how far it is through its workload
+	Acknowledged int64 `json:"acknowledged"` // how many writes it really made
+	Shed         int64 `json:"shed"`         // requests that got a 503 in the played hours
+
+	Waits          [phases][requestKinds]Histogram `json:"waits"`
+	Samples        []Sample                        `json:"samples"`
+	RolloutSeconds float64                         `json:"rollout_seconds"`
+	SwapPauseMs    float64                         `json:"swap_pause_ms"` // by the node's own account
+	ReceivedAtHeal int64                           `json:"received_at_heal"`
+	SentAtHeal     int64                           `json:"sent_at_heal"`
+	Link           LinkCheck                       `json:"link"`
+	Missed         workload.NetChange              `json:"missed"`
+
+	Epochs   map[uint64]string `json:"epochs"` // the hash of each that an answer named
+	Traces   map[string]*Trace `json:"traces"`
+	Bookings []*Booking        `json:"bookings"`
+	BayViews []BayView         `json:"bay_views"`
+	Audit    *Audit            `json:"audit"`
+}
+
+func newRecord() *Record {
+	return &Record{Broken: Broken{}, Epochs: map[uint64]string{}, Traces: map[string]*Trace{}}
+}

@@ -1,0 +1,274 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/lab/bench/link"
+)
+
+// script is the whole run, as every depot follows it.
+func (d *depot) script() {
+	d.connect()
+	d.found()
+	d.age()
+	d.declareLinks()
+	d.outage()
+	d.heal()
+	d.audit()
+}
+
+// connect tells the depot's link where the others are.
+func (d *depot) connect() {
+	ports := share(d, "share the ports", d.port.UDPPort())
+	d.step("find the hosts", func() error {
+		var peers []netip.AddrPort
+		for other, port := range ports {
+			addrs, err := net.DefaultResolver.LookupNetIP(d.ctx, "ip4", d.hostOf(other))
+			if err != nil {
+				return err
+			}
+			peers = append(peers, netip.AddrPortFrom(addrs[0].Unmap(), port))
+		}
+		d.port.Change(func(c *link.Conditions) {
+			c.Peers = peers
+			c.DialOnly = d.Hubs > 0 && d.index >= d.Hubs
+		})
+		return nil
+	})
+}
+
+// found starts the nodes on copies of the first epoch, and makes them all voters.
+func (d *depot) found() {
+	d.say("importing %d documents", d.Spec.Depots*d.Spec.Docs)
+	d.step("make the first epoch", d.makeFirstEpoch)
+	d.say("copying them to %d depots", d.Spec.Depots)
+	d.step("pass on the first epoch", d.passFirstEpoch)
+	d.step("copy the first epoch", d.copyFirstEpoch)
+	d.step("start the nodes", func() error { return d.startNode(d.ctx, false) })
+	d.observer, d.beacons = newActivity(d.ctx), newActivity(d.ctx)
+	d.observer.Go(d.observe)
+	d.observer.Go(d.sample)
+	d.enlistVoters()
+}
+
+func (d *depot) enlistVoters() {
+	const mostTries = 10
+	for try := 1; d.halted == nil; try++ {
+		d.settle()
+		d.compact()
+		missing := 0
+		d.step("count the voters", func() error {
+			status, err := d.status(d.ctx)
+			missing = d.Spec.Depots - len(status.Voters)
+			if err == nil && missing > 0 && try == mostTries {
+				return fmt.Errorf("the only voters are %v", status.Voters)
+			}
+			return err
+		})
+		if d.greatest("share the count", int64(missing)) == 0 {
+			return
+		}
+	}
+}
+
+// age gives the swarm a history, in two epochs. declareLinks ends the second.
+func (d *depot) age() {
+	if d.AgeHours == 0 {
+		return
+	}
+	d.say("playing %d hours of history", d.AgeHours)
+	half := d.AgeHours / 2
+	d.step("play old history", func() error { return d.play(d.work.History(d.index, 0, half)) })
+	d.settle()
+	d.compact()
+	d.step("play recent history", func() error { return d.play(d.work.History(d.index, half, d.AgeHours-half)) })
+	d.settle()
+}
+
+// declareLinks shapes the links, and restarts the nodes knowing their speed. Had
+// they known it from the start, they would have paced their history to it.
+func (d *depot) declareLinks() {
+	d.say("shaping the links")
+	d.step("stop the nodes", func() error {
+		d.stopNode(true)
+		d.port.Change(func(c *link.Conditions) { c.Shape = d.linkOf(d.index) })
+		return nil
+	})
+	d.measureLink()
+	d.step("restart the nodes", func() error { return d.startNode(d.ctx, true) })
+	d.enlistVoters() // a voter that has restarted counts for less until the next epoch
+	d.step("start the readers", func() error {
+		d.enter(Played)
+		d.startReaders()
+		d.beacons.Go(d.writeBeacons)
+		return nil
+	})
+}
+
+// outage plays from the start of the epoch in which depots leave until just
+// before the heal. Compactions come on the hour, and the last is under live load.
+func (d *depot) outage() {
+	d.say("playing %.0f minutes of the epoch in which depots leave", 60*d.Moment)
+	d.playUntil(d.Moment, d.Outage != Split)
+	for hour := range d.Hours {
+		d.cut(hour)
+		d.say("outage: playing hour %d of %d", hour+1, d.Hours)
+		compacts := d.Outage != Split
+		d.playUntil(float64(hour+1), compacts && d.inMainGroup())
+		switch {
+		case compacts && hour+1 < d.Hours:
+			d.compact()
+		case compacts:
+			d.rollout()
+		}
+	}
+	d.say("outage: playing the last %.0f minutes", 60*d.Moment)
+	d.step("take the import", d.takeImport)
+	d.playUntil(float64(d.Hours)+d.Moment, false)
+}
+
+func (d *depot) inMainGroup() bool { return d.groups(d.hour)[d.index] == 0 }
+
+// cut parts the depots as they are in an hour of the outage.
+func (d *depot) cut(hour int) {
+	d.step("cut the links", func() error {
+		d.hour = hour
+		d.port.Change(func(c *link.Conditions) { c.Groups = d.groups(hour) })
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.cutOffAt.IsZero() && (d.Outage == Split || !d.inMainGroup()) {
+			d.cutOffAt = time.Now()
+		}
+		d.record.Hours = append(d.record.Hours, Moment{UnixMs: time.Now().UnixMilli(), Write: d.next})
+		return nil
+	})
+}
+
+// compact has depot 0 ask for an epoch, and waits until all that it reaches have it.
+func (d *depot) compact() {
+	var number uint64
+	d.step("compact", func() error {
+		if d.index != 0 {
+			return nil
+		}
+		before := d.lastSeen().epoch
+		return d.await(func() error {
+			// An earlier request may have outlasted its answer.
+			if number = d.lastSeen().epoch; number > before {
+				return nil
+			}
+			ctx, cancel := context.WithTimeout(d.ctx, d.Patience)
+			defer cancel()
+			epoch, err := d.api.Compact(ctx)
+			number = epoch.Number
+			if api.CodeOf(err) == api.CodeNoQuorum {
+				sleep(d.ctx, time.Second)
+			}
+			return err
+		})
+	})
+	number = uint64(d.greatest("share the epoch", int64(number)))
+	d.step("reach the new epoch", func() error {
+		if !d.inMainGroup() {
+			return nil
+		}
+		_, err := d.awaitSeen(nil, number)
+		return err
+	})
+}
+
+// rollout is a compaction under live load.
+func (d *depot) rollout() {
+	d.say("outage: compacting under live load")
+	d.startLoad(Rollout)
+	d.pause(d.Margin / 3)
+	began := time.Now()
+	d.compact()
+	d.note(func(r *Record) { r.RolloutSeconds = time.Since(began).Seconds() })
+	d.pause(d.Margin / 3)
+	d.stopLoad()
+	d.enter(Played)
+}
+
+func (d *depot) pause(length time.Duration) {
+	d.step("pause", func() error {
+		sleep(d.ctx, length)
+		return d.ctx.Err()
+	})
+}
+
+// heal joins the links under load, and waits for every node to converge.
+func (d *depot) heal() {
+	d.say("outage: running the load at its real rate")
+	d.startLoad(Offline)
+	d.pause(d.Margin)
+	if d.Stopped {
+		d.stopLoad()
+		d.step("mark the last write", d.silence)
+	}
+	newest := uint64(d.greatest("share the newest epoch", int64(d.lastSeen().epoch)))
+	const notice = 500 // milliseconds, for all to hear of the moment in time
+	healAt := time.UnixMilli(d.greatest("agree on the heal", time.Now().UnixMilli()+notice))
+
+	d.say("healing")
+	d.step("converge", func() error {
+		sleep(d.ctx, time.Until(healAt))
+		d.joinLinks(healAt)
+		if !d.Stopped {
+			if err := d.mark(); err != nil {
+				return err
+			}
+		}
+		faults := d.startFaults(healAt)
+		defer faults.end()
+		at, err := d.awaitSeen(d.inTouch(d.index, -1), newest)
+		if err == nil {
+			d.note(func(r *Record) { r.ConvergedMs = at.UnixMilli() })
+			faults.Wait()
+		}
+		return err
+	})
+	d.enter(After)
+	if !d.Stopped {
+		d.say("converged: running on")
+		d.pause(d.Margin)
+		d.stopLoad()
+		d.step("mark the last write", d.silence)
+		d.step("spread the last writes", func() error {
+			_, err := d.awaitSeen(d.inTouch(d.index, -1), newest)
+			return err
+		})
+	}
+	d.readers.end()
+}
+
+func (d *depot) joinLinks(at time.Time) {
+	d.hour = -1
+	d.mu.Lock()
+	d.phase = Return
+	d.cutOffAt = time.Time{}
+	d.record.Heal = Moment{UnixMs: at.UnixMilli(), Write: d.record.Written}
+	d.record.ReceivedAtHeal, d.record.SentAtHeal = d.port.Traffic()
+	d.mu.Unlock()
+	d.port.Change(func(c *link.Conditions) { c.Groups = nil })
+}
+
+// startFaults begins whatever befalls the depot during the return.
+func (d *depot) startFaults(healAt time.Time) *activity {
+	faults := newActivity(d.ctx)
+	if d.Flap && d.leaves(d.index) {
+		faults.Go(func() { d.flap(faults, healAt.Add(d.FaultsFor)) })
+	}
+	if d.isKilled(d.index) {
+		faults.Go(func() { d.crash(faults) })
+	}
+	if d.Profile && (d.index == d.firstAway()-1 || d.index == d.Spec.Depots-1) {
+		d.observer.Go(d.saveProfiles)
+	}
+	return faults
+}
