@@ -1,0 +1,153 @@
+package model
+
+import "slices"
+
+// hasCauseToFall reports whether a conditional write raced anything that could make it lose.
+func (o *outcomes) hasCauseToFall(w *write) bool {
+	return slices.ContainsFunc(w.edits, func(e *edit) bool {
+		if o.mayLoseItsDocument(e) {
+			return true
+		}
+		return slices.ContainsFunc(o.history.edits[e.Key], func(other *edit) bool {
+			if other.write == w || !o.holds(other) {
+				return false
+			}
+			// A loser stays one once a later writer has seen it lose.
+			return other.outcomeThen(e).fell || e.Conditional && (o.mayOust(other, e) || o.mayHaveBuiltOnALoser(e, other))
+		})
+	})
+}
+
+// mayOust reports whether the other edit is a rival of a conditional one, and is not known to have lost.
+func (o *outcomes) mayOust(other, e *edit) bool {
+	rival := other.overlapsClaimOf(e) && !e.saw(other) && !other.saw(e)
+	return rival && !o.knownToHaveLost(other)
+}
+
+// knownToHaveLost goes by the entries alone, so that it can be asked of a later write.
+func (o *outcomes) knownToHaveLost(e *edit) bool {
+	return o.listedAsLost(e) || slices.ContainsFunc(e.write.edits, o.conditionListedAsFallen)
+}
+
+func (o *outcomes) conditionListedAsFallen(e *edit) bool { return e.Conditional && o.listedAsLost(e) }
+
+// mayHaveBuiltOnALoser reports whether e's condition was checked with the other edit in force, which may since have lost.
+func (o *outcomes) mayHaveBuiltOnALoser(e, other *edit) bool {
+	if e.missed(other) {
+		return false
+	}
+	now := o.of(other)
+	return now.fell || now.mayFall
+}
+
+// mayLoseItsDocument reports whether the creation that an edit builds on may have lost to a claim.
+// Then even a plain edit may be quarantined as a lost claim.
+func (o *outcomes) mayLoseItsDocument(e *edit) bool {
+	return slices.ContainsFunc(e.basis(), func(c *edit) bool {
+		if c.write != e.write && o.mayHaveBuiltOnALoser(e, c) {
+			return true
+		}
+		return slices.ContainsFunc(o.history.edits[e.Key], func(other *edit) bool {
+			if other.write == c.write || !o.holds(other) {
+				return false
+			}
+			rivalCreation := other.creates() && (other.Conditional || c.Conditional) && !c.saw(other) && !other.saw(c)
+			sawItLose := !c.Conditional && other.outcomeThen(c).quarantined
+			return rivalCreation && !o.knownToHaveLost(other) || sawItLose || other.ends() && o.mayHaveBuiltOnALoser(c, other)
+		})
+	})
+}
+
+func (k *key) checkClaims() {
+	for _, e := range k.edits {
+		if !e.write.isClaim() {
+			continue
+		}
+		k.checkWhole(e)
+		k.checkFinalOutcome(e)
+		if e.Conditional && k.stands(e) {
+			k.checkRivals(e)
+			k.checkBase(e)
+		}
+	}
+}
+
+// checkWhole requires that no part of a conditional write shows while another is
+// listed as lost, and that one which lost is listed on each of its keys.
+func (k *key) checkWhole(e *edit) {
+	w := e.write
+	if k.shows(e) && slices.ContainsFunc(w.edits, k.listedAsFallen) {
+		k.fail(BatchIsWhole, "%v shows, though its write is listed as lost", e)
+	}
+	if !k.of(e).fell {
+		return
+	}
+	if !k.hasCauseToFall(w) {
+		k.fail(ListedForACause, "%v has lost, though it had no rival and built on no loser", e)
+	}
+	if !k.mayHaveFallenUnlisted(e) {
+		k.fail(BatchIsWhole, "%v has lost, but is not listed", e)
+	}
+}
+
+func (k *key) checkFinalOutcome(e *edit) {
+	w, now := e.write, k.of(e)
+	if w.finalIn == 0 || w.finalIn > k.Epoch || now.mayFall {
+		return
+	}
+	if now.fell != w.fellForGood {
+		k.fail(FinalIsFinal, "%v was final in epoch %d (lost: %t), and is now the opposite", e, w.finalIn, w.fellForGood)
+	}
+}
+
+// checkRivals requires that no rival of a standing claim stands too, unless one of them has let go.
+func (k *key) checkRivals(e *edit) {
+	for _, other := range k.edits {
+		concurrent := other.write != e.write && e.missed(other) && other.missed(e)
+		if !concurrent || !e.overlapsClaimOf(other) || !k.stands(other) {
+			continue
+		}
+		bothCreate := e.creates() && other.creates()
+		rivals := other.Conditional && (bothCreate || e.sameDocument(other)) || bothCreate && k.shows(other)
+		if rivals && !k.letGo(e, other) && !k.letGo(other, e) {
+			k.fail(OneClaimStands, "%v and %v both stand", e, other)
+		}
+	}
+}
+
+// letGo reports whether what e claimed was given up without sight of its rival, which may then stand after all.
+func (k *key) letGo(e, rival *edit) bool {
+	isRelease := e.deletes() || !e.creates() && len(e.removals) > 0
+	if isRelease && slices.ContainsFunc(k.edits, func(c *edit) bool {
+		return c.overlapsClaimOf(e) && !e.missed(c) && !rival.saw(c)
+	}) {
+		return true // it released a claim that the rival did not build on
+	}
+	return slices.ContainsFunc(k.edits, func(r *edit) bool {
+		sawRivalLose := r.outcomeThen(rival).fell && len(rival.write.edits) == 1
+		if r.missed(e) || !k.mayStand(r) || sawRivalLose {
+			return false
+		}
+		if r.ends() || !r.existed && r.creates() {
+			return true
+		}
+		return !e.creates() && !e.deletes() && slices.ContainsFunc(e.claimed, func(p path) bool {
+			return overlapsAny(rival.claimed, p) && (overlapsAny(r.changes, p) || overlapsAny(r.mayChange, p) || r.removes(p))
+		})
+	}) || k.mayHaveExpired(e)
+}
+
+// checkBase requires that a standing claim was not made on the strength of one that has lost.
+func (k *key) checkBase(e *edit) {
+	for _, base := range k.edits {
+		if base.write == e.write || !k.of(base).fell {
+			continue
+		}
+		for _, v := range base.values {
+			onlySource := !slices.ContainsFunc(k.sources[v.atom], func(s *value) bool { return s != v && e.holds(s.edit) })
+			if e.holds(base) && e.shown[v.atom] && onlySource && overlapsAny(e.claimed, v.path) {
+				k.fail(FallsWithItsBase, "%v stands, though it built on %v, which has lost", e, base)
+			}
+		}
+	}
+}

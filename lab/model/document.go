@@ -1,0 +1,62 @@
+package model
+
+import "slices"
+
+func (k *key) checkDocument() {
+	k.checkExistence()
+	k.checkFinalFlag()
+	for _, e := range k.edits {
+		k.checkEmptyPut(e)
+	}
+}
+
+// checkExistence requires that there is a document just if some write made one that no delete has taken.
+func (k *key) checkExistence() {
+	if k.Doc != "" {
+		survives := func(e *edit) bool {
+			writes := !e.deletes() && e.Op != Discard
+			ended := slices.ContainsFunc(e.endedBy, func(d *edit) bool { return d.ends() && k.stands(d) })
+			return writes && k.mayStand(e) && !ended && k.deleteThatRaced(e) == nil
+		}
+		if !slices.ContainsFunc(k.edits, survives) {
+			k.fail(StaysDeleted, "there is a document, though every write to it was deleted or has lost")
+		}
+		return
+	}
+	for _, e := range k.edits {
+		if e.creates() && k.stands(e) && !k.mayBeQuarantined(e) {
+			k.fail(NothingLost, "there is no document, though nothing deleted what %v created", e)
+		}
+	}
+}
+
+// checkEmptyPut requires that even a put which changed nothing is quarantined, if it raced a delete.
+func (k *key) checkEmptyPut(e *edit) {
+	if e.Op != Put || !k.stands(e) || k.deleteThatRaced(e) == nil {
+		return
+	}
+	listed := slices.ContainsFunc(k.Entries, func(entry Entry) bool { return entry.Reason != Superseded })
+	mayHaveBeenTaken := slices.ContainsFunc(k.edits, func(later *edit) bool {
+		return later.holds(e) && (later.ends() || later.settles())
+	})
+	if !listed && !mayHaveBeenTaken && len(e.changes) == 0 {
+		k.fail(StaysDeleted, "%v raced a delete, and is not in quarantine", e)
+	}
+}
+
+func (k *key) checkFinalFlag() {
+	if k.Doc == "" {
+		return
+	}
+	if !k.Final {
+		if !slices.ContainsFunc(k.edits, func(e *edit) bool { return !k.decided(e.write) }) {
+			k.fail(FinalIsTrue, "epoch %d holds every write, yet the document is not final", k.Epoch)
+		}
+		return
+	}
+	for _, a := range k.shown {
+		if !slices.ContainsFunc(k.sources[a], func(v *value) bool { return k.inCut.has(v.edit.write) }) {
+			k.fail(FinalIsTrue, "the document is final, yet epoch %d lacks %v", k.Epoch, a)
+		}
+	}
+}

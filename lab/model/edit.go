@@ -1,0 +1,333 @@
+package model
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+)
+
+// writeSet is a set of writes, by index.
+type writeSet struct{ bits big.Int }
+
+func (s *writeSet) has(w *write) bool { return s.bits.Bit(w.index) == 1 }
+func (s *writeSet) add(w *write)      { s.bits.SetBit(&s.bits, w.index, 1) }
+
+// addCommon adds the writes that are in both a and b.
+func (s *writeSet) addCommon(a, b *writeSet) { s.bits.Or(&s.bits, new(big.Int).And(&a.bits, &b.bits)) }
+
+func (s *writeSet) within(o *writeSet) bool { return new(big.Int).AndNot(&s.bits, &o.bits).Sign() == 0 }
+
+// write is a [Write], with what follows from the history before it.
+type write struct {
+	Write
+	index     int
+	change    string // its ID, as entries spell it
+	edits     []*edit
+	retracted bool
+	held      *writeSet // by its depot, when it was made
+	// needs are the writes that it may have to wait for: those to its keys that its
+	// depot held, and those that they need in turn.
+	needs writeSet
+	// finalIn is the earliest epoch in which a view showed its outcome to be final,
+	// or zero. That outcome was to stand, unless fellForGood.
+	finalIn     uint64
+	fellForGood bool
+}
+
+func (w *write) isClaim() bool {
+	return slices.ContainsFunc(w.Edits, func(e Edit) bool { return e.Conditional })
+}
+
+// edit is an [Edit], with what its writer knew of the key.
+type edit struct {
+	Edit
+	write *write
+	index int // among the key's edits
+
+	existed bool // the key had a document
+	// before says what had become of each earlier edit of the key, at the writer's depot.
+	before []outcome
+	// shown and quarantined are the atoms that the writer could read. Conflicts count as shown.
+	shown, quarantined map[atom]bool
+	// found is the creations that may have made the document that it found, and
+	// version is that document's, if known.
+	found   []*edit
+	version string
+
+	values []*value
+	named  []path // in its body
+	// changes are the paths that it writes or removes, and removals the latter alone.
+	// It may also write the paths in mayChange.
+	changes, removals, mayChange []path
+	// claimed are the paths that its condition protects.
+	claimed []path
+	// unreliableTime says that a wrong clock may have set its timestamp.
+	unreliableTime bool
+	// endedBy are the later edits that deleted its document, or found it gone.
+	endedBy []*edit
+}
+
+// value is one atom, as written by one edit.
+type value struct {
+	atom
+	edit *edit
+	// optional values need not have been written. See [edit.describePut].
+	optional bool
+	// mayReplace are the later edits that wrote over it and may have known of it.
+	// Those in replace were shown it, and so must replace it.
+	mayReplace, replace []*edit
+	// settledBy are the retries and discards of entries that listed it.
+	settledBy []*edit
+	// copies are later values that carry it on: those of a retry, or of a put that left it as it was.
+	copies []*value
+}
+
+func (e *edit) String() string {
+	condition := ""
+	if e.Conditional {
+		condition = "conditional "
+	}
+	return fmt.Sprintf("#%d (%s%s %s at %s)", e.index, condition, e.Op, e.Doc+e.Entry.Doc, e.write.Before.Depot)
+}
+
+func (e *edit) time() int64   { return e.write.Before.Now }
+func (e *edit) settles() bool { return e.Op == Retry || e.Op == Discard }
+func (e *edit) deletes() bool { return e.Op == Delete || e.Op == Retry && e.Entry.Op == Delete }
+
+// ends reports whether the edit does away with the document that it found.
+func (e *edit) ends() bool { return e.existed && (e.deletes() || e.Op == Put && e.Conditional) }
+
+// creates reports whether the edit starts a new document.
+func (e *edit) creates() bool {
+	return !e.deletes() && e.Op != Discard && (!e.existed || e.ends())
+}
+
+// outcomeThen is what had become of another edit of the key, for all that e's writer knew.
+func (e *edit) outcomeThen(other *edit) outcome {
+	if other.index >= e.index {
+		return outcome{}
+	}
+	return e.before[other.index]
+}
+
+// holds reports whether e's depot had received the other edit. It need not have been showing it.
+func (e *edit) holds(other *edit) bool { return e.outcomeThen(other).held }
+
+// saw reports whether the other edit had surely taken effect at e's depot.
+func (e *edit) saw(other *edit) bool {
+	then := e.outcomeThen(other)
+	return then.stands() && !then.quarantined
+}
+
+// missed reports whether the other edit had surely not taken effect at e's depot.
+func (e *edit) missed(other *edit) bool { return !e.outcomeThen(other).mayStand() }
+
+func overlapsAny(paths []path, p path) bool { return slices.ContainsFunc(paths, p.overlaps) }
+
+// overlapsClaimOf reports whether the two edits quarrel over the same key or field.
+func (e *edit) overlapsClaimOf(other *edit) bool {
+	return slices.ContainsFunc(e.claimed, func(p path) bool { return overlapsAny(other.claimed, p) })
+}
+
+// removes reports whether the edit leaves no value at a path. A put does so for
+// every path that it leaves out, whether or not its writer knew of that path.
+func (e *edit) removes(p path) bool {
+	leftOut := e.Op == Put && !overlapsAny(e.named, p)
+	return e.deletes() || leftOut || overlapsAny(e.removals, p)
+}
+
+// newEdit relates an edit to the key's earlier ones. Doc is the document that it found.
+func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *edit {
+	earlier, answer := h.edits[asked.Key], before.keys[asked.Key]
+	e := &edit{Edit: asked, write: w, index: len(earlier), existed: doc != "", shown: map[atom]bool{}, quarantined: answer.quarantined}
+	found := fields(doc)
+	for _, a := range append(atomsOf(found), answer.conflicts...) {
+		e.shown[a] = true
+	}
+	provisional := false
+	for _, other := range earlier {
+		then := outcome{held: true} // an earlier edit of the same batch
+		if other.write != w {
+			then = before.of(other)
+		}
+		e.before = append(e.before, then)
+		if then.held && other.write != w {
+			w.needs.add(other.write)
+			w.needs.addCommon(&other.write.needs, w.held)
+			mayBeUndone := other.write.isClaim() || other.Op == Retry
+			provisional = provisional || mayBeUndone && !before.decided(other.write)
+		}
+	}
+	e.describe(found, provisional || w.isClaim())
+	if doc == answer.Doc {
+		e.version = answer.Version
+	}
+	for _, c := range earlier {
+		if e.existed && c.creates() && !e.missed(c) && !slices.ContainsFunc(c.endedBy, e.saw) {
+			e.found = append(e.found, c)
+		}
+	}
+	e.unreliableTime = h.timeIsUnreliable(e, earlier)
+	for _, other := range earlier {
+		if e.holds(other) {
+			e.relateTo(other)
+		}
+	}
+	return e
+}
+
+// describe works out the values and paths that the edit writes.
+func (e *edit) describe(found map[path]string, provisional bool) {
+	body := fields(e.Doc)
+	if e.Op == Retry {
+		body = fields(e.Entry.Doc)
+	}
+	for p := range body {
+		e.named = append(e.named, p)
+	}
+	slices.Sort(e.named)
+	switch {
+	case e.ends() || e.deletes():
+		e.changes = []path{"/"}
+		e.addValues(atomsOf(body), false)
+	case e.Op == Put:
+		e.describePut(body, found, provisional)
+	case e.Op == Increment:
+		e.addValues(atomsOf(body), false)
+	case e.Op != Discard:
+		e.describePatch(body, found)
+	}
+	if e.Conditional {
+		e.claimed = e.named
+	}
+	if e.ends() || e.creates() {
+		e.claimed = []path{"/"}
+	}
+}
+
+// describePut follows the rule that a put writes only the fields that it changes.
+// But if a claim that may yet fall is involved, the field might come to differ, so
+// the put is allowed to write it all the same.
+func (e *edit) describePut(body, found map[path]string, provisional bool) {
+	for _, p := range e.named {
+		atoms := atomsOf(map[path]string{p: body[p]})
+		if found[p] != body[p] {
+			e.changes = append(e.changes, p)
+			e.addValues(atoms, false)
+		} else if provisional {
+			e.mayChange = append(e.mayChange, p)
+			e.addValues(atoms, true)
+		}
+	}
+	for p := range found {
+		if !overlapsAny(e.named, p) {
+			e.changes = append(e.changes, p)
+		}
+	}
+}
+
+// describePatch follows the rule that a patch writes all that it names.
+// A retry is a patch, except that it adds the increments that its entry held.
+func (e *edit) describePatch(body, found map[path]string) {
+	for _, p := range e.named {
+		atoms := atomsOf(map[path]string{p: body[p]})
+		e.addValues(atoms, false)
+		onlyAdds := len(atoms) > 0 && atoms[0].increment
+		if onlyAdds || body[p] == "{}" {
+			e.mayChange = append(e.mayChange, p)
+			continue
+		}
+		e.changes = append(e.changes, p)
+		if body[p] == "null" {
+			e.removals = append(e.removals, p)
+		}
+	}
+	// A patch that makes an object of a scalar starts that object afresh.
+	for p, text := range found {
+		if text != "{}" && overlapsAny(e.named, p) {
+			e.mayChange = append(e.mayChange, p)
+		}
+	}
+}
+
+func (e *edit) addValues(atoms []atom, optional bool) {
+	for _, a := range atoms {
+		e.values = append(e.values, &value{atom: a, edit: e, optional: optional})
+	}
+}
+
+// basis is the creations that may have made the document that the edit writes to.
+func (e *edit) basis() []*edit {
+	if e.creates() {
+		return []*edit{e}
+	}
+	return e.found
+}
+
+// timeIsUnreliable allows for a write's timestamp having to pass all that it saw.
+// So a wrong clock taints later writes, until an epoch agreed with right clocks holds them.
+func (h *History) timeIsUnreliable(e *edit, earlier []*edit) bool {
+	epochs := h.epochs[:e.write.Before.Epoch]
+	if e.write.WrongClock || len(epochs) > 0 && epochs[len(epochs)-1].WrongClock {
+		return true
+	}
+	return slices.ContainsFunc(earlier, func(other *edit) bool {
+		mended := len(epochs) > 0 && epochs[len(epochs)-1].Cut.Covers(other.write.ID)
+		return e.holds(other) && other.unreliableTime && !mended
+	})
+}
+
+// relateTo notes what e does to an earlier edit that its depot held.
+func (e *edit) relateTo(other *edit) {
+	then := e.outcomeThen(other)
+	if (e.ends() || !e.existed && e.creates()) && then.mayStand() && !then.mayWait && !then.quarantined {
+		other.endedBy = append(other.endedBy, e)
+	}
+	listed := atomsOf(fields(e.Entry.Doc))
+	for _, v := range other.values {
+		if slices.Contains(listed, v.atom) {
+			v.settledBy = append(v.settledBy, e)
+		}
+		own := slices.IndexFunc(e.values, func(c *value) bool { return c.atom == v.atom })
+		if own >= 0 && (e.Op == Retry || e.values[own].optional) {
+			v.copies = append(v.copies, e.values[own])
+			continue
+		}
+		if e.writesOver(v) && e.knowsOf(v) {
+			v.mayReplace = append(v.mayReplace, e)
+		}
+		wasOnShow := e.shown[v.atom] && !e.quarantined[v.atom] && !then.fell && !then.mayWait
+		if wasOnShow && overlapsAny(e.changes, v.path) {
+			v.replace = append(v.replace, e)
+		}
+	}
+}
+
+// writesOver reports whether the edit may replace a value, if it knows of it. A put
+// that leaves a field as it was may still settle the conflicts in that field.
+func (e *edit) writesOver(v *value) bool {
+	if e.Op == Put && !e.ends() {
+		return !slices.Contains(atomsOf(fields(e.Doc)), v.atom) || overlapsAny(e.changes, v.path)
+	}
+	return overlapsAny(e.changes, v.path) || !v.increment && overlapsAny(e.mayChange, v.path)
+}
+
+// knowsOf reports whether the writer was shown a value, or wrote it, or held a write that replaced it.
+func (e *edit) knowsOf(v *value) bool {
+	if e.shown[v.atom] {
+		return true
+	}
+	sameDepot := e.write.Before.Depot == v.edit.write.Before.Depot
+	return !e.quarantined[v.atom] && (sameDepot || slices.ContainsFunc(v.mayReplace, e.holds))
+}
+
+// sameDocument reports whether e found nothing but the document that the other edit found.
+func (e *edit) sameDocument(other *edit) bool {
+	if !e.existed || !other.existed {
+		return false
+	}
+	if e.version != "" && e.version == other.version {
+		return true
+	}
+	return len(e.found) > 0 && !slices.ContainsFunc(e.found, func(c *edit) bool { return !slices.Contains(other.found, c) || !other.saw(c) })
+}

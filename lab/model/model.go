@@ -1,0 +1,247 @@
+// Package model says whether a replica's answers are allowed by the rules for
+// concurrent writes in docs/promises.md.
+//
+// It was written from those rules alone. It knows nothing of how a replica merges,
+// and imports nothing that does, so the two cannot share a mistake. It is given a
+// [History]: every write, with what its depot showed just before it, and the cut
+// of every epoch. [History.Check] then judges one [View], which is what one
+// depot answers at one moment.
+//
+// The rules leave some things open, such as which of two rival claims stands. So
+// the model does not compute the one right answer. It reads from the answers what
+// has become of each write, and checks that this outcome is consistent and that
+// each part of it has a cause. Where the answers do not show what became of a
+// write, that write may excuse other things, but obliges nothing.
+//
+// To make answers traceable, a history must choose its numbers as [SetUnit]
+// describes. Then a counter's total says exactly which set and which increments
+// it is made of. Most other values should be unique, and every claim but a delete
+// should write one that is.
+//
+//	atom.go      a document, taken apart into traceable values
+//	edit.go      what one write does to one key, and what it had seen
+//	outcome.go   what has become of each write, in one view
+//	claims.go    the rules for conditional writes and batches
+//	values.go    the rules for values: nothing lost, invented or brought back
+//	document.go  the rules for a document as a whole
+//	expiry.go    the rules for documents that expire
+package model
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// Op is a kind of edit.
+type Op string
+
+// The kinds of edit. The last two act on a quarantine entry.
+const (
+	Put       Op = "put"
+	Patch     Op = "patch"
+	Increment Op = "increment"
+	Delete    Op = "delete"
+	Retry     Op = "retry"
+	Discard   Op = "discard"
+)
+
+// Edit is what a client asked for one key.
+type Edit struct {
+	Op          Op
+	Key         string
+	Doc         string // JSON
+	Conditional bool
+	TTL         int64 // in milliseconds; zero if the edit sets none
+	Entry       Entry // for a retry or a discard: the entry, as it was listed
+}
+
+// Write is one request that a depot took: a single edit, or a batch.
+type Write struct {
+	// ID is the change that the write was acknowledged as.
+	ID    clock.Dot
+	Edits []Edit
+	// Before is what the depot showed of the write's keys just before it. It also
+	// gives the write's depot, its timestamp, and the changes that it may have seen.
+	Before View
+	// WrongClock says that the depot's wall clock was not right.
+	WrongClock bool
+}
+
+// View is what one depot answers about some keys at one moment.
+type View struct {
+	Depot string
+	Epoch uint64
+	Now   int64        // the depot's wall clock, in Unix milliseconds
+	Clock clock.Vector // the changes that the depot holds
+	Keys  map[string]Answer
+}
+
+// Answer is all that a depot says about one key.
+type Answer struct {
+	Doc       string // JSON; empty if there is no document
+	Version   string
+	Final     bool
+	Expires   int64               // Unix milliseconds; zero for never
+	Conflicts map[string][]string // JSON values, by JSON pointer
+	// Entries are the key's quarantine entries, and the superseded values that this depot lists.
+	Entries []Entry
+}
+
+// Reason is why a write is in quarantine.
+type Reason string
+
+// The reasons.
+const (
+	Deleted    Reason = "deleted"
+	LostClaim  Reason = "lost-claim"
+	Orphaned   Reason = "orphaned"
+	Expired    Reason = "expired"
+	Superseded Reason = "superseded"
+)
+
+// Entry is one entry of the quarantine.
+type Entry struct {
+	ID     string
+	Reason Reason
+	Doc    string // JSON
+	Op     Op     // of the edit that it holds, if it says
+	Change string // the write that it holds, if it says
+	Depot  string // that made the write
+	Final  bool
+}
+
+// Epoch is one committed compaction.
+type Epoch struct {
+	Cut  clock.Vector
+	Time int64 // that its voters agreed on, in Unix milliseconds
+	// WrongClock says that some depot's wall clock may not have been right when it was agreed.
+	WrongClock bool
+}
+
+// Rule names one of the things that the model checks.
+type Rule string
+
+// The rules.
+const (
+	NothingInvented  Rule = "a value comes from a write that the depot holds"
+	NothingLost      Rule = "no write is silently lost"
+	LaterShows       Rule = "a value shows unless a later one beat it"
+	NothingComesBack Rule = "what a write replaced does not come back"
+	CounterAddsUp    Rule = "a counter is its latest set and the increments that this had not seen"
+	EqualIsNoRival   Rule = "equal values are no conflict"
+	ListedForACause  Rule = "only a write that raced something is listed"
+	StaysDeleted     Rule = "an edit that raced a delete is quarantined"
+	SupersededIsKept Rule = "a superseded value is listed at some depot"
+	ReadYourWrites   Rule = "a depot shows its own writes"
+	OneClaimStands   Rule = "of rival claims only one stands"
+	BatchIsWhole     Rule = "a conditional write stands or falls whole"
+	FallsWithItsBase Rule = "a claim falls with the claim that it built on"
+	FinalIsFinal     Rule = "a final outcome never changes"
+	FinalIsTrue      Rule = "final says that an epoch holds the version"
+	SettledIsGone    Rule = "a retried or discarded entry is gone"
+	Expires          Rule = "a document expires when it says"
+)
+
+// Violation is an answer that the rules do not allow.
+type Violation struct {
+	Rule   Rule
+	Key    string
+	Detail string
+}
+
+func (v *Violation) Error() string { return fmt.Sprintf("%s: %s: %s", v.Rule, v.Key, v.Detail) }
+
+// History is the writes and epochs so far. The zero History is empty.
+type History struct {
+	writes []*write           // in the order that they were made
+	edits  map[string][]*edit // likewise, by key
+	epochs []Epoch            // epochs[i] is number i+1
+}
+
+// AddEpoch records the next epoch.
+func (h *History) AddEpoch(e Epoch) { h.epochs = append(h.epochs, e) }
+
+// Add records a write. It must be added before any view that holds it is checked.
+func (h *History) Add(w Write) {
+	if h.edits == nil {
+		h.edits = map[string][]*edit{}
+	}
+	before := h.read(w.Before)
+	added := &write{Write: w, index: len(h.writes), change: w.ID.String(), held: before.held}
+	docs := map[string]string{} // as each edit of a batch leaves them for the next
+	for key, answer := range w.Before.Keys {
+		docs[key] = answer.Doc
+	}
+	for _, asked := range w.Edits {
+		e := h.newEdit(added, asked, before, docs[asked.Key])
+		docs[asked.Key] = apply(docs[asked.Key], asked)
+		added.edits = append(added.edits, e)
+		h.edits[e.Key] = append(h.edits[e.Key], e)
+	}
+	h.writes = append(h.writes, added)
+}
+
+// Retract records that a write never took effect, or that no copy of it is left.
+// From then on no view holds it, whatever its clock says.
+func (h *History) Retract(id clock.Dot) {
+	for _, w := range h.writes {
+		w.retracted = w.retracted || w.ID == id
+	}
+}
+
+// Check returns a [*Violation] if the rules do not allow the view. It remembers
+// the outcomes that the view shows to be final, and holds later views to them.
+func (h *History) Check(v View) error {
+	o := h.read(v)
+	for _, key := range slices.Sorted(maps.Keys(v.Keys)) {
+		k := o.keys[key]
+		k.checkClaims()
+		k.checkShown()
+		k.checkValues()
+		k.checkListed()
+		k.checkDocument()
+		k.checkExpiry()
+	}
+	if o.violation != nil {
+		return o.violation
+	}
+	o.rememberFinalOutcomes()
+	return nil
+}
+
+// CheckKept requires that every superseded value is listed. The view must be that
+// of a converged swarm, with every depot's superseded values among its entries.
+// Excused says whether a depot's list may have been lost with its disk.
+func (h *History) CheckKept(v View, excused func(Write) bool) error {
+	o := h.read(v)
+	for _, key := range slices.Sorted(maps.Keys(v.Keys)) {
+		o.keys[key].checkSupersededAreListed(excused)
+	}
+	if o.violation != nil {
+		return o.violation
+	}
+	return nil
+}
+
+// CheckResult requires that a write did to each document just what was asked.
+// After is the same depot's view, with nothing but that write added.
+func CheckResult(w Write, after View) error {
+	for _, key := range slices.Sorted(maps.Keys(after.Keys)) {
+		want := w.Before.Keys[key].Doc
+		for _, e := range w.Edits {
+			if e.Key == key && (e.Op == Retry || e.Op == Discard) {
+				return nil // what these do depends on the entry, and is for Check to judge
+			}
+			if e.Key == key {
+				want = apply(want, e)
+			}
+		}
+		if got := after.Keys[key].Doc; canonical(got) != canonical(want) {
+			return &Violation{ReadYourWrites, key, fmt.Sprintf("%s turned %q into %q, not %q", w.ID, w.Before.Keys[key].Doc, got, want)}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,304 @@
+package model
+
+import "slices"
+
+// checkListed requires that each conflict and entry comes from a write, and is there for a cause.
+func (k *key) checkListed() {
+	for _, a := range k.conflicts {
+		if !a.increment && slices.Contains(k.shown, a) {
+			k.fail(EqualIsNoRival, "%v is in conflict with itself", a)
+		}
+		k.checkSuperseded(a)
+	}
+	for _, l := range k.listed {
+		if l.entry.Reason == Superseded {
+			k.checkSuperseded(l.atom)
+		} else {
+			k.checkQuarantined(l)
+		}
+	}
+	for _, entry := range k.Entries {
+		hasCause := func(e *edit) bool { return k.mayBeQuarantinedAs(e, entry.Reason) }
+		if entry.Reason != Superseded && !slices.ContainsFunc(k.edits, hasCause) {
+			k.fail(ListedForACause, "no write could be listed as %+v", entry)
+		}
+	}
+}
+
+// sourcesOf returns the values that an atom may have come from, and fails if there are none.
+func (k *key) sourcesOf(a atom) []*value {
+	if len(k.sources[a]) == 0 {
+		k.fail(NothingInvented, "no write that the depot holds has %v", a)
+	}
+	return k.sources[a]
+}
+
+// checkShown requires that each atom of the document comes from a value that is allowed to show.
+func (k *key) checkShown() {
+	mayShow := func(v *value) bool {
+		rule, _ := k.whatHides(v)
+		return rule == ""
+	}
+	for _, a := range k.shown {
+		if sources := k.sourcesOf(a); len(sources) > 0 && !slices.ContainsFunc(sources, mayShow) {
+			last := sources[len(sources)-1]
+			rule, culprit := k.whatHides(last)
+			k.fail(rule, "%v of %v shows in spite of %v", a, last.edit, culprit)
+		}
+	}
+}
+
+// whatHides returns the rule that forbids a value to show, and the edit that is the cause, if any.
+func (k *key) whatHides(v *value) (Rule, *edit) {
+	if k.of(v.edit).fell {
+		return BatchIsWhole, v.edit
+	}
+	if d := k.deleteThatRaced(v.edit); d != nil {
+		return StaysDeleted, d
+	}
+	for _, r := range v.replace {
+		if !k.stands(r) {
+			continue
+		}
+		if !v.increment || r.ends() {
+			return NothingComesBack, r
+		}
+		if !k.mayBeRecounted(v, r) {
+			return CounterAddsUp, r
+		}
+	}
+	return "", nil
+}
+
+// mayBeRecounted reports whether an increment that one set or removal saw may count
+// all the same, because the one that stands is another, which had not seen it.
+func (k *key) mayBeRecounted(v *value, r *edit) bool {
+	if sets := k.shownSets(v.path); len(sets) > 0 {
+		return slices.ContainsFunc(sets, func(set *value) bool { return !slices.Contains(v.replace, set.edit) })
+	}
+	return slices.ContainsFunc(k.edits, func(other *edit) bool {
+		return other.removes(v.path) && !other.ends() && k.mayStand(other) && !r.saw(other) && !slices.Contains(v.replace, other)
+	})
+}
+
+// shownSets returns the values that a counter's standing set may be. There are none if it has only increments.
+func (k *key) shownSets(p path) []*value {
+	for _, a := range k.shown {
+		if a.path == p && !a.increment {
+			return k.sources[a]
+		}
+	}
+	return nil
+}
+
+// deleteThatRaced returns a delete or a conditional put that must have quarantined the edit, or nil.
+func (k *key) deleteThatRaced(e *edit) *edit {
+	if e.creates() {
+		return nil
+	}
+	for _, d := range k.edits {
+		if d.ends() && d.write != e.write && !d.holds(e) && !e.holds(d) && e.sameDocument(d) && k.stands(d) {
+			return d
+		}
+	}
+	return nil
+}
+
+// checkSuperseded requires that a value in conflict, or listed as superseded, was beaten or replaced.
+func (k *key) checkSuperseded(a atom) {
+	sources := k.sourcesOf(a)
+	beaten := func(v *value) bool {
+		return k.mayStand(v.edit) && (len(k.beaters(v)) > 0 || slices.ContainsFunc(v.mayReplace, k.mayStand))
+	}
+	// An increment is listed only as a part of the number that some put or retry set.
+	if len(sources) > 0 && !slices.ContainsFunc(sources, beaten) && !a.increment {
+		k.fail(ListedForACause, "%v is listed as beaten, though nothing beat it", a)
+	}
+}
+
+func (k *key) checkQuarantined(l listing) {
+	rule := ListedForACause
+	for _, v := range k.sourcesOf(l.atom) {
+		seenByADelete := slices.ContainsFunc(v.replace, func(d *edit) bool { return d.ends() && k.stands(d) })
+		if !k.mayBeQuarantinedAs(v.edit, l.entry.Reason) || l.entry.Reason == Deleted && seenByADelete && !v.increment {
+			continue
+		}
+		settled := slices.ContainsFunc(v.settledBy, func(s *edit) bool { return s.Entry.ID == l.entry.ID && k.stands(s) })
+		if !settled {
+			return
+		}
+		rule = SettledIsGone
+	}
+	k.fail(rule, "%v is listed as %s", l.atom, l.entry.Reason)
+}
+
+func (k *key) mayBeQuarantinedAs(e *edit, reason Reason) bool {
+	now := k.of(e)
+	switch reason {
+	case Deleted:
+		return slices.ContainsFunc(k.edits, func(d *edit) bool {
+			return d.ends() && d != e && !e.saw(d) && k.mayStand(d)
+		})
+	case LostClaim:
+		return now.fell || now.mayFall && !e.settles() || k.mayLoseItsDocument(e)
+	case Orphaned:
+		return now.mayWait && k.inCut.has(e.write)
+	case Expired:
+		return k.mayHaveExpired(e)
+	}
+	return false
+}
+
+func (k *key) mayBeQuarantined(e *edit) bool {
+	return slices.ContainsFunc([]Reason{Deleted, LostClaim, Orphaned, Expired}, func(r Reason) bool { return k.mayBeQuarantinedAs(e, r) })
+}
+
+// beaters returns the concurrent edits that may keep a value from showing.
+func (k *key) beaters(v *value) (beaters []*edit) {
+	if v.increment && v.edit.Op == Increment {
+		return nil // an increment is added to whichever set stands
+	}
+	// Each write may have had to add a millisecond, to pass the one before it.
+	earliest := v.edit.time() - int64(len(k.edits))
+	for _, other := range k.edits {
+		if other.write == v.edit.write || v.edit.saw(other) || other.ends() {
+			continue
+		}
+		writes := overlapsAny(other.changes, v.path) || overlapsAny(other.mayChange, v.path)
+		addsWithin := slices.ContainsFunc(other.named, func(p path) bool { return p != v.path && p.overlaps(v.path) })
+		later := other.time() >= earliest || other.unreliableTime || v.edit.unreliableTime
+		if (other.removes(v.path) || (writes || addsWithin) && later) && k.mayStand(other) {
+			beaters = append(beaters, other)
+		}
+	}
+	return beaters
+}
+
+// checkValues starts from the writes. Each value must show, or have a cause not to, and then be kept.
+func (k *key) checkValues() {
+	for _, e := range k.edits {
+		now := k.of(e)
+		if now.mayFall || now.mayWait && !k.inCut.has(e.write) {
+			continue
+		}
+		for _, v := range e.values {
+			if !v.optional && !slices.Contains(k.shown, v.atom) && !k.mayBeGone(v) {
+				k.checkHidden(v)
+			}
+		}
+	}
+}
+
+// checkHidden is for a value that nothing has replaced, and yet does not show.
+func (k *key) checkHidden(v *value) {
+	now := k.of(v.edit)
+	if k.quarantined[v.atom] && k.mayBeQuarantinedWithCopies(v) {
+		return
+	}
+	beaters := k.beatersWithCopies(v)
+	switch {
+	case now.fell:
+		k.fail(NothingLost, "%v of %v has lost, but is not in quarantine", v.atom, v.edit)
+	case len(beaters) == 0 && k.isListed(v.atom) && !k.showsAt(v.path):
+		k.fail(ListedForACause, "%v of %v is listed, though it raced nothing", v.atom, v.edit)
+	case len(beaters) == 0 && v.increment:
+		k.fail(CounterAddsUp, "%v of %v is not counted", v.atom, v.edit)
+	case len(beaters) == 0 && k.showsAt(v.path):
+		k.fail(LaterShows, "%v of %v does not show, though no later write beat it", v.atom, v.edit)
+	case len(beaters) == 0:
+		k.fail(NothingLost, "%v of %v is gone, though no write that saw it replaced it", v.atom, v.edit)
+	case !k.showsAt(v.path) && !k.mayBeEmptied(v, beaters):
+		k.fail(LaterShows, "%v of %v is beaten, but nothing shows in its place", v.atom, v.edit)
+	case v.edit.write.Before.Depot == k.Depot && !k.inCut.has(v.edit.write) && !k.isListed(v.atom) && !k.mayYieldToItsEqual(v):
+		k.fail(ReadYourWrites, "%v of %v is beaten, and its own depot does not list it", v.atom, v.edit)
+	}
+}
+
+func (k *key) mayBeQuarantinedWithCopies(v *value) bool {
+	return k.mayBeQuarantined(v.edit) || slices.ContainsFunc(v.copies, func(c *value) bool {
+		return k.holds(c.edit) && k.mayBeQuarantinedWithCopies(c)
+	})
+}
+
+func (k *key) beatersWithCopies(v *value) []*edit {
+	beaters := k.beaters(v)
+	for _, c := range v.copies {
+		if k.mayStand(c.edit) {
+			beaters = append(beaters, k.beaters(c)...)
+		}
+	}
+	return beaters
+}
+
+func (k *key) isListed(a atom) bool {
+	return slices.Contains(k.conflicts, a) || slices.ContainsFunc(k.listed, func(l listing) bool { return l.atom == a })
+}
+
+func (k *key) showsAt(p path) bool {
+	for at := range fields(k.Doc) {
+		if at.overlaps(p) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayBeEmptied reports whether whatever beat a value may itself have gone, leaving nothing in the field.
+func (k *key) mayBeEmptied(v *value, beaters []*edit) bool {
+	return k.mayBeQuarantined(v.edit) || slices.ContainsFunc(beaters, func(b *edit) bool {
+		return b.removes(v.path) || k.mayBeQuarantined(b) || slices.ContainsFunc(b.values, k.mayBeGoneOtherwiseThanBeaten)
+	})
+}
+
+// mayBeGoneOtherwiseThanBeaten reports whether a value may have been removed, or discarded.
+func (k *key) mayBeGoneOtherwiseThanBeaten(v *value) bool {
+	return slices.ContainsFunc(v.settledBy, k.holds) || slices.ContainsFunc(v.mayReplace, func(r *edit) bool {
+		return k.mayStand(r) && (r.ends() || r.removes(v.path))
+	})
+}
+
+// mayYieldToItsEqual reports whether a concurrent write of the very same value may have stood in for this one.
+func (k *key) mayYieldToItsEqual(v *value) bool {
+	return slices.ContainsFunc(k.sources[v.atom], func(twin *value) bool {
+		return twin != v && !v.edit.saw(twin.edit) && k.mayStand(twin.edit) && k.mayBeGone(twin)
+	})
+}
+
+// mayBeGone reports whether a value need not be anywhere: it was written over, discarded or has expired.
+func (k *key) mayBeGone(v *value) bool {
+	discarded := slices.ContainsFunc(v.settledBy, func(s *edit) bool { return s.Op == Discard && k.holds(s) })
+	if discarded || slices.ContainsFunc(v.mayReplace, func(r *edit) bool { return k.mayHaveReplaced(r, v) }) {
+		return true
+	}
+	return k.mayHaveGoneWithItsDocument(v.edit) || slices.ContainsFunc(v.copies, func(c *value) bool {
+		return k.holds(c.edit) && (k.mayBeGone(c) || k.of(c.edit).mayWait)
+	})
+}
+
+func (k *key) mayHaveReplaced(r *edit, v *value) bool {
+	if !k.mayStand(r) {
+		// A loser replaces nothing, except in the quarantine.
+		return k.holds(r) && k.mayBeQuarantined(v.edit)
+	}
+	sets := k.shownSets(v.path)
+	if !v.increment || r.ends() || len(sets) == 0 || k.mayBeQuarantined(v.edit) {
+		return true
+	}
+	// An increment is taken away only by the set that stands.
+	return slices.ContainsFunc(sets, func(set *value) bool { return set.edit == r || set.edit.holds(r) })
+}
+
+// checkSupersededAreListed is for a view whose entries include every depot's superseded values.
+func (k *key) checkSupersededAreListed(excused func(Write) bool) {
+	for _, e := range k.edits {
+		if !k.stands(e) || excused(e.write.Write) {
+			continue
+		}
+		for _, v := range e.values {
+			kept := slices.Contains(k.shown, v.atom) || k.isListed(v.atom)
+			if !kept && !v.optional && !k.mayBeGone(v) && !k.mayYieldToItsEqual(v) {
+				k.fail(SupersededIsKept, "%v of %v is beaten, and no depot lists it", v.atom, e)
+			}
+		}
+	}
+}
