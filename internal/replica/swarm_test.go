@@ -24,7 +24,7 @@ import (
 type depot struct {
 	*Replica
 	t     *testing.T
-	world *simnet.World
+	world *simnet.Swarm[*depot]
 	node  *simnet.Node
 	disk  *memfs.FS
 	// busyFor holds up every job that gives way to clients.
@@ -82,7 +82,7 @@ func (c core) slowsFold(work func(context.Context), done func()) bool {
 
 // newSwarm returns depots that are all current, and all voters.
 func newSwarm(t *testing.T, names ...string) []*depot {
-	world := simnet.NewWorld(1, simnet.Config{Path: simnet.LEO})
+	world := simnet.NewSwarm[*depot](t, 1, simnet.Config{Path: simnet.LEO})
 	var swarm []*depot
 	for _, name := range names {
 		swarm = append(swarm, &depot{t: t, world: world, node: world.AddNode(name, name+":7300"), disk: memfs.New(1)})
@@ -119,10 +119,11 @@ func (d *depot) start() {
 
 func (d *depot) await(what string, holds func() bool) {
 	d.t.Helper()
-	if !d.world.RunUntil(holds, time.Minute) {
-		d.t.Fatalf("%s gave up waiting until %s: %+v", d.node.Name, what, d.Status(false))
-	}
+	d.world.Await(what, time.Minute, []*depot{d}, func(*depot) bool { return holds() })
 }
+
+func (d *depot) Machine() *simnet.Node { return d.node }
+func (d *depot) Describe() string      { return fmt.Sprintf("%+v", d.Status(false)) }
 
 // awaitCurrent waits until the depots are all current at once, with the same epoch and changes.
 func awaitCurrent(swarm ...*depot) {

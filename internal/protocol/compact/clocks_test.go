@@ -24,8 +24,8 @@ func TestOneWrongClockCannotMoveTheEpochsTime(t *testing.T) {
 		for _, skew := range []time.Duration{decade, -decade, 5 * time.Minute, -5 * time.Minute} {
 			for seed := range uint64(6) {
 				s := newSwarm(t, seed, size, simnet.LEO, 0)
-				s.depots[seed%2].skew = skew // the proposer's, or another's
-				if off := s.compactAt(s.depots[0]); off.Abs() > 2*time.Second {
+				s.Members[seed%2].skew = skew // the proposer's, or another's
+				if off := s.compactAt(s.Members[0]); off.Abs() > 2*time.Second {
 					t.Errorf("%d depots, seed %d: a clock that is off by %v moved the epoch by %v", size, seed, skew, off)
 				}
 			}
@@ -36,22 +36,22 @@ func TestOneWrongClockCannotMoveTheEpochsTime(t *testing.T) {
 // Two promises are a quorum of three voters, but two readings have no median.
 func TestTheProposerWaitsForAThirdClockWhenTwoDisagree(t *testing.T) {
 	s := newSwarm(t, 1, 3, simnet.LAN, 0)
-	s.depots[0].skew = -decade
-	s.depots[2].powerOff()
-	s.depots[0].After(300*time.Millisecond, s.depots[2].restart)
-	if off := s.compactAt(s.depots[0]); off.Abs() > 2*time.Second {
+	s.Members[0].skew = -decade
+	s.Members[2].powerOff()
+	s.Members[0].After(300*time.Millisecond, s.Members[2].restart)
+	if off := s.compactAt(s.Members[0]); off.Abs() > 2*time.Second {
 		t.Errorf("the epoch's time is off by %v", off)
 	}
 }
 
 func TestOfTwoClocksTheEarlierWinsButTimeDoesNotGoBack(t *testing.T) {
 	s := newSwarm(t, 1, 2, simnet.LAN, 0)
-	s.depots[0].skew = decade
-	if off := s.compactAt(s.depots[0]); off.Abs() > 2*time.Second {
+	s.Members[0].skew = decade
+	if off := s.compactAt(s.Members[0]); off.Abs() > 2*time.Second {
 		t.Errorf("a fast clock moved the epoch by %v", off)
 	}
-	s.depots[0].skew = -decade
-	s.compactAt(s.depots[0])
+	s.Members[0].skew = -decade
+	s.compactAt(s.Members[0])
 	if before, after := s.snapshots[s.chain[1]].Time, s.snapshots[s.chain[2]].Time; after != before {
 		t.Errorf("a slow clock moved the time from %d to %d", before, after)
 	}
@@ -59,13 +59,13 @@ func TestOfTwoClocksTheEarlierWinsButTimeDoesNotGoBack(t *testing.T) {
 
 func TestTimeComesBackOnceMostClocksAreMended(t *testing.T) {
 	s := newSwarm(t, 1, 3, simnet.LAN, 0)
-	for _, d := range s.depots {
+	for _, d := range s.Members {
 		d.skew = decade
 	}
-	s.compactAt(s.depots[0])
-	s.depots[1].skew = 0
-	s.depots[2].skew = 0
-	if off := s.compactAt(s.depots[0]); off.Abs() > 2*time.Second {
+	s.compactAt(s.Members[0])
+	s.Members[1].skew = 0
+	s.Members[2].skew = 0
+	if off := s.compactAt(s.Members[0]); off.Abs() > 2*time.Second {
 		t.Errorf("the epoch's time is still off by %v", off)
 	}
 }

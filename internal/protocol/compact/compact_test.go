@@ -14,14 +14,14 @@ import (
 func TestRequestCommitsAndFallsSilent(t *testing.T) {
 	for _, size := range []int{1, 2, 3, 5, 20} {
 		s := newSwarm(t, 1, size, simnet.LAN, 0)
-		first, second := s.depots[0].request(), s.depots[0].request()
+		first, second := s.Members[0].request(), s.Members[0].request()
 		s.awaitEpoch(2, 700*time.Millisecond)
 		if first.id != s.chain[1] || *second != *first {
 			t.Errorf("%d depots: answers %+v and %+v, want %s", size, first, second, s.chain[1])
 		}
 		s.Run(time.Second)
 		before := s.sum(bytesSent)
-		s.depots[0].compact.Hurry()
+		s.Members[0].compact.Hurry()
 		s.Run(time.Minute)
 		if s.sum(bytesSent) != before || s.sum(pins) != 0 || s.sum(folds) != size || s.sum(fetches) != 0 {
 			t.Errorf("%d depots: %d bytes while idle, %d pins, %d folds, %d fetches",
@@ -34,14 +34,14 @@ func TestRivalRequestsAreAllServed(t *testing.T) {
 	for seed := range uint64(20) {
 		s := newSwarm(t, seed, 5, simnet.LEO, 0)
 		var answers []*answer
-		for _, d := range s.depots {
+		for _, d := range s.Members {
 			d.write()
 			answers = append(answers, d.request())
 			s.Run(time.Duration(s.Rand().IntN(100)) * time.Millisecond)
 		}
 		s.sync()
 		for _, a := range answers {
-			if s.await("an answer", 5*time.Second, a.given); a.err != nil {
+			if s.AwaitThat("an answer", 5*time.Second, a.given); a.err != nil {
 				t.Fatalf("seed %d: %v", seed, a.err)
 			}
 		}
@@ -55,9 +55,9 @@ func TestOthersFinishForADeadProposer(t *testing.T) {
 	for _, phase := range []Phase{Building, Accepting} {
 		s := newSwarm(t, 2, 5, simnet.LAN, 0)
 		s.slowFolds(3*time.Second, 4*time.Second)
-		proposer := s.depots[0]
+		proposer := s.Members[0]
 		proposer.request()
-		s.await(string(phase), 5*time.Second, func() bool { return s.depots[1].compact.Status().Phase == phase })
+		s.AwaitThat(string(phase), 5*time.Second, func() bool { return s.Members[1].compact.Status().Phase == phase })
 		proposer.powerOff()
 		s.awaitEpoch(2, 8*time.Second)
 		if n := s.sum(folds); n != 5 {
@@ -68,10 +68,10 @@ func TestOthersFinishForADeadProposer(t *testing.T) {
 
 func TestCutThatDiedWithItsProposerIsReplaced(t *testing.T) {
 	s := newSwarm(t, 3, 3, simnet.LAN, 0)
-	proposer := s.depots[0]
+	proposer := s.Members[0]
 	proposer.write()
 	proposer.request()
-	s.await("a proposal", 5*time.Second, func() bool { return s.depots[1].compact.Status().Phase == Accepting })
+	s.AwaitThat("a proposal", 5*time.Second, func() bool { return s.Members[1].compact.Status().Phase == Accepting })
 	proposer.powerOff()
 	s.awaitEpoch(2, 8*time.Second)
 }
@@ -79,12 +79,12 @@ func TestCutThatDiedWithItsProposerIsReplaced(t *testing.T) {
 func TestSlowFoldsAreNotPreempted(t *testing.T) {
 	s := newSwarm(t, 4, 20, simnet.GEO, 0)
 	s.slowFolds(40*time.Second, time.Minute)
-	a := s.depots[0].request()
+	a := s.Members[0].request()
 	s.Run(20 * time.Second)
-	ballot := s.depots[0].compact.Status().Ballot
-	b := s.depots[1].request()
-	s.await("a decision", time.Minute, func() bool { return s.depots[0].compact.Status().Phase == Decided })
-	if got := s.depots[0].compact.Status().Ballot; got != ballot {
+	ballot := s.Members[0].compact.Status().Ballot
+	b := s.Members[1].request()
+	s.AwaitThat("a decision", time.Minute, func() bool { return s.Members[0].compact.Status().Phase == Decided })
+	if got := s.Members[0].compact.Status().Ballot; got != ballot {
 		t.Errorf("ballot %s was displaced by %s", ballot, got)
 	}
 	s.awaitEpoch(2, 20*time.Second)
@@ -96,49 +96,49 @@ func TestSlowFoldsAreNotPreempted(t *testing.T) {
 func TestCommitWaitsForStragglersButNotForEver(t *testing.T) {
 	s := newSwarm(t, 5, 5, simnet.LAN, 0)
 	s.slowFolds(10*time.Second, 10*time.Second)
-	s.depots[4].foldTime = 13 * time.Second
-	s.depots[0].request()
+	s.Members[4].foldTime = 13 * time.Second
+	s.Members[0].request()
 	s.awaitEpoch(2, 14*time.Second)
-	if apart := (s.depots[4].adoptedAt - s.depots[0].adoptedAt).Abs(); apart > 100*time.Millisecond {
+	if apart := (s.Members[4].adoptedAt - s.Members[0].adoptedAt).Abs(); apart > 100*time.Millisecond {
 		t.Errorf("the swaps were %v apart", apart)
 	}
-	s.depots[4].foldTime = time.Hour
-	s.await("the commit", 16*time.Second, s.depots[0].request().given)
+	s.Members[4].foldTime = time.Hour
+	s.AwaitThat("the commit", 16*time.Second, s.Members[0].request().given)
 }
 
 func TestCommitWaitsWhileStragglersKeepComing(t *testing.T) {
 	s := newSwarm(t, 5, 7, simnet.LAN, 0)
 	s.slowFolds(10*time.Second, 10*time.Second)
-	for i, d := range s.depots[4:] {
+	for i, d := range s.Members[4:] {
 		d.foldTime = time.Duration(14+4*i) * time.Second
 	}
-	s.depots[0].request()
+	s.Members[0].request()
 	s.awaitEpoch(2, 23*time.Second)
-	if apart := (s.depots[6].adoptedAt - s.depots[0].adoptedAt).Abs(); apart > 100*time.Millisecond {
+	if apart := (s.Members[6].adoptedAt - s.Members[0].adoptedAt).Abs(); apart > 100*time.Millisecond {
 		t.Errorf("the swaps were %v apart", apart)
 	}
 }
 
 func TestARequestForLostChangesMakesOneEpoch(t *testing.T) {
 	s := newSwarm(t, 5, 3, simnet.LAN, 0)
-	d := s.depots[0]
+	d := s.Members[0]
 	const lost = 999
 	d.clock[lost] = 1
 	a := d.request()
 	delete(d.clock, lost)
-	if s.await("an answer", time.Minute, a.given); !errors.Is(a.err, ErrBusy) || d.epoch.Number != 2 {
+	if s.AwaitThat("an answer", time.Minute, a.given); !errors.Is(a.err, ErrBusy) || d.epoch.Number != 2 {
 		t.Errorf("got %+v on epoch %s", a, d.epoch)
 	}
 }
 
 func TestMinorityGivesUpWithoutFolding(t *testing.T) {
 	s := newSwarm(t, 6, 5, simnet.LAN, 0)
-	s.Partition(nodes(s.depots[:2]), nodes(s.depots[2:]))
-	a := s.depots[0].request()
-	if s.await("a refusal", 6*time.Second, a.given); !errors.Is(a.err, ErrNoQuorum) {
+	s.Split(s.Members[:2], s.Members[2:])
+	a := s.Members[0].request()
+	if s.AwaitThat("a refusal", 6*time.Second, a.given); !errors.Is(a.err, ErrNoQuorum) {
 		t.Fatalf("got %+v", a)
 	}
-	if got := s.depots[0].compact.Status(); got.Promised != 2 || got.Needed != 3 {
+	if got := s.Members[0].compact.Status(); got.Promised != 2 || got.Needed != 3 {
 		t.Errorf("status %+v", got)
 	}
 	s.Heal()
@@ -146,36 +146,36 @@ func TestMinorityGivesUpWithoutFolding(t *testing.T) {
 	if s.sum(folds) != 0 || s.sum(pins) != 0 {
 		t.Errorf("%d folds and %d pins after the request had failed", s.sum(folds), s.sum(pins))
 	}
-	s.depots[0].request()
+	s.Members[0].request()
 	s.awaitEpoch(2, time.Second)
 }
 
 func TestSwarmGivesUpWhenNobodyCanBuild(t *testing.T) {
 	s := newSwarm(t, 7, 5, simnet.LAN, 0)
-	for _, d := range s.depots {
+	for _, d := range s.Members {
 		d.inexact = true
 	}
-	a := s.depots[0].request()
-	if s.await("a refusal", 2*time.Minute, a.given); !errors.Is(a.err, ErrNoQuorum) {
+	a := s.Members[0].request()
+	if s.AwaitThat("a refusal", 2*time.Minute, a.given); !errors.Is(a.err, ErrNoQuorum) {
 		t.Fatalf("got %+v", a)
 	}
 	before := s.sum(bytesSent)
 	if s.Run(5 * time.Minute); s.sum(bytesSent) != before || s.sum(pins) != 0 {
 		t.Error("the swarm is still trying")
 	}
-	s.depots[3].inexact = false
-	s.depots[0].request()
+	s.Members[3].inexact = false
+	s.Members[0].request()
 	s.awaitEpoch(2, 3*time.Second)
 }
 
 func TestFaultyProposerIsOutvotedAndAlarmed(t *testing.T) {
 	s := newSwarm(t, 8, 3, simnet.LAN, 0)
 	s.slowFolds(5*time.Second, 5*time.Second)
-	faulty := s.depots[0]
+	faulty := s.Members[0]
 	faulty.faulty, faulty.foldTime = true, 10*time.Millisecond
 	faulty.request()
 	s.awaitEpoch(2, 6*time.Second)
-	for _, d := range s.depots {
+	for _, d := range s.Members {
 		if alarms := d.compact.Status().Alarms; (len(alarms) > 0) != d.faulty || (d.fetches > 0) != d.faulty {
 			t.Errorf("%s: %d fetches, alarms %q", d.Name, d.fetches, alarms)
 		}
@@ -184,8 +184,8 @@ func TestFaultyProposerIsOutvotedAndAlarmed(t *testing.T) {
 
 func TestVotersWhoCannotFoldFetch(t *testing.T) {
 	s := newSwarm(t, 9, 3, simnet.LAN, 0)
-	s.depots[0].write() // which never reaches the others
-	s.depots[0].request()
+	s.Members[0].write() // which never reaches the others
+	s.Members[0].request()
 	s.awaitEpoch(2, 2*time.Second)
 	if s.sum(folds) != 1 || s.sum(fetches) != 2 {
 		t.Errorf("%d folds and %d fetches", s.sum(folds), s.sum(fetches))
@@ -194,9 +194,9 @@ func TestVotersWhoCannotFoldFetch(t *testing.T) {
 
 func TestVotersWhoAreCatchingUpWaitBeforeTheyFetch(t *testing.T) {
 	s := newSwarm(t, 9, 3, simnet.LAN, 0)
-	s.depots[1].catchingUp, s.depots[2].catchingUp = true, true
-	s.depots[0].write() // which never reaches the others
-	a := s.depots[0].request()
+	s.Members[1].catchingUp, s.Members[2].catchingUp = true, true
+	s.Members[0].write() // which never reaches the others
+	a := s.Members[0].request()
 	if s.Run(backlogWait - time.Second); s.sum(fetches) != 0 {
 		t.Error("they fetched the candidate beside the backlog")
 	}
@@ -207,10 +207,10 @@ func TestVotersWhoAreCatchingUpWaitBeforeTheyFetch(t *testing.T) {
 
 func TestARequestWaitsSomeRoundTripsForANeighbourThatIsBehind(t *testing.T) {
 	s := newSwarm(t, 10, 3, simnet.GEO, 0)
-	first := s.depots[0]
-	s.depots[2].foldTime = time.Hour
+	first := s.Members[0]
+	s.Members[2].foldTime = time.Hour
 	first.request()
-	s.await("an epoch", 3*time.Minute, func() bool { return first.epoch.Number == 2 })
+	s.AwaitThat("an epoch", 3*time.Minute, func() bool { return first.epoch.Number == 2 })
 	a := first.request()
 	if s.Run(15 * time.Second); len(s.chain) != 2 {
 		t.Error("the next epoch did not wait")
@@ -222,10 +222,10 @@ func TestARequestWaitsSomeRoundTripsForANeighbourThatIsBehind(t *testing.T) {
 
 func TestLateNeighbourCompletesTheQuorum(t *testing.T) {
 	s := newSwarm(t, 10, 2, simnet.LAN, 0)
-	s.depots[1].powerOff()
-	a := s.depots[0].request()
+	s.Members[1].powerOff()
+	a := s.Members[0].request()
 	s.Run(3 * time.Second)
-	s.depots[1].restart()
+	s.Members[1].restart()
 	if s.awaitEpoch(2, time.Second); a.err != nil {
 		t.Error(a.err)
 	}
@@ -235,7 +235,7 @@ func TestTimerGoesByTurns(t *testing.T) {
 	const epochs = 10
 	s := newSwarm(t, 11, 30, simnet.LEO, 20*time.Second)
 	for i := 0; i < 30; i += 3 {
-		s.depots[i].powerOff()
+		s.Members[i].powerOff()
 	}
 	rivalries := 0
 	for n := uint64(2); n < 2+epochs; n++ {
@@ -243,8 +243,8 @@ func TestTimerGoesByTurns(t *testing.T) {
 			t.Fatalf("epoch %d came early", n)
 		}
 		owners := map[*depot]bool{}
-		s.await("the timer", 20*time.Second, func() bool {
-			for _, d := range s.depots {
+		s.AwaitThat("the timer", 20*time.Second, func() bool {
+			for _, d := range s.Members {
 				if d.Running() && d.compact.leading && d.epoch.Number < n {
 					owners[d] = true
 				}
@@ -261,7 +261,7 @@ func TestTimerGoesByTurns(t *testing.T) {
 
 func TestHurryWaitsUntilReady(t *testing.T) {
 	s := newSwarm(t, 12, 3, simnet.LAN, time.Hour)
-	d := s.depots[1]
+	d := s.Members[1]
 	d.compact.SetReady(false)
 	d.compact.Hurry()
 	if s.Run(time.Minute); len(s.chain) != 1 {
@@ -281,14 +281,14 @@ func TestChaos(t *testing.T) {
 		s := newSwarm(t, seed, 3+int(seed%3), simnet.LEO, 3*time.Second)
 		s.slowFolds(0, time.Second)
 		for range 60 {
-			d := s.depots[s.Rand().IntN(len(s.depots))]
+			d := s.Members[s.Rand().IntN(len(s.Members))]
 			switch fault := s.Rand().IntN(10); {
 			case !d.Running() || fault == 0:
 				d.restart()
 			case fault == 1:
 				d.powerOff()
 			case fault == 2:
-				s.Cut(nodes([]*depot{d}), s.Nodes())
+				s.Cut(simnet.Machines(d), s.Nodes())
 			case fault == 3:
 				d.fs.FailAt(1 + s.Rand().IntN(6))
 			case fault == 4:
@@ -305,14 +305,14 @@ func TestChaos(t *testing.T) {
 		epochs += len(s.chain) - 1
 		s.Heal()
 		s.sync()
-		for _, d := range s.depots {
+		for _, d := range s.Members {
 			if d.faulty, d.inexact = false, false; !d.Running() {
 				d.restart()
 			}
 		}
 		s.awaitEpoch(uint64(len(s.chain)+2), 90*time.Second)
-		s.await("every request answered", time.Minute, func() bool {
-			return !slices.ContainsFunc(s.depots, func(d *depot) bool { return len(d.compact.requests) > 0 })
+		s.AwaitThat("every request answered", time.Minute, func() bool {
+			return !slices.ContainsFunc(s.Members, func(d *depot) bool { return len(d.compact.requests) > 0 })
 		})
 	}
 	if epochs < 2*seeds {

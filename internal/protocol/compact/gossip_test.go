@@ -32,14 +32,14 @@ func measureRollout(t testing.TB, seed uint64, size int, path simnet.Path, least
 		return f
 	}
 	began := s.Elapsed()
-	a := s.depots[0].request()
+	a := s.Members[0].request()
 	if s.awaitEpoch(2, 3*time.Minute); a.err != nil {
 		t.Fatal(a.err)
 	}
 	if ends := s.sum(func(d *depot) int { return d.Links() }); values >= ends {
 		t.Errorf("the value was sent %d times over %d links", values, ends/2)
 	}
-	for _, d := range s.depots {
+	for _, d := range s.Members {
 		r.spread = max(r.spread, s.Elapsed()-d.adoptedAt)
 		if d.compact.lastRound > 0 {
 			r.proposers++
@@ -105,7 +105,7 @@ func FuzzReceive(f *testing.F) {
 			t.Fatalf("%+v came back as %+v, %v", m, again, err)
 		}
 		s := newSwarm(t, 1, 3, simnet.LAN, 0)
-		c := s.depots[0].compact
+		c := s.Members[0].compact
 		if err := c.Receive(c.links[0].id, body); err != nil {
 			t.Fatal(err)
 		}

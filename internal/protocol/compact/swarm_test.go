@@ -29,10 +29,9 @@ func scale(quick, long int) int {
 // swarm is a simulated network of depots. It fails the test if an epoch gets
 // two successors, or one that nobody holds.
 type swarm struct {
-	*simnet.World
-	t      testing.TB
-	every  time.Duration
-	depots []*depot
+	*simnet.Swarm[*depot]
+	t     testing.TB
+	every time.Duration
 
 	snapshots map[epoch.ID]epoch.Plan
 	chain     []epoch.ID // committed, from number 1
@@ -68,7 +67,7 @@ type depot struct {
 }
 
 func newSwarm(t testing.TB, seed uint64, size int, path simnet.Path, every time.Duration) *swarm {
-	s := &swarm{World: simnet.NewWorld(seed, simnet.Config{Path: path}), t: t, every: every}
+	s := &swarm{Swarm: simnet.NewSwarm[*depot](t, seed, simnet.Config{Path: path}), t: t, every: every}
 	first := epoch.ID{Number: 1, Hash: epoch.Hash{byte(seed), 1}}
 	for i := range size {
 		name := fmt.Sprintf("depot-%03d", i)
@@ -78,22 +77,22 @@ func newSwarm(t testing.TB, seed uint64, size int, path simnet.Path, every time.
 			writer: clock.WriterID(s.Rand().Uint64()),
 		}
 		d.clock = clock.Vector{d.writer: 1}
-		s.depots = append(s.depots, d)
+		s.Members = append(s.Members, d)
 	}
-	for i, d := range s.depots {
-		d.peers = s.depots[:i]
+	for i, d := range s.Members {
+		d.peers = s.Members[:i]
 		if size > 9 { // a ring and three chords: eight neighbours on average
-			d.peers = []*depot{s.depots[(i+1)%size]}
+			d.peers = []*depot{s.Members[(i+1)%size]}
 			for len(d.peers) < 4 {
-				if p := s.depots[s.Rand().IntN(size)]; p != d {
+				if p := s.Members[s.Rand().IntN(size)]; p != d {
 					d.peers = append(d.peers, p)
 				}
 			}
 		}
 	}
-	s.chain, s.snapshots = []epoch.ID{first}, map[epoch.ID]epoch.Plan{first: {Voters: s.depots[0].NextVoters()}}
+	s.chain, s.snapshots = []epoch.ID{first}, map[epoch.ID]epoch.Plan{first: {Voters: s.Members[0].NextVoters()}}
 	s.sync()
-	for _, d := range s.depots {
+	for _, d := range s.Members {
 		d.boot()
 	}
 	s.Run(100*time.Millisecond + 8*path.Delay)
@@ -103,39 +102,31 @@ func newSwarm(t testing.TB, seed uint64, size int, path simnet.Path, every time.
 // sync gives every depot every change.
 func (s *swarm) sync() {
 	all := clock.Vector{}
-	for _, d := range s.depots {
+	for _, d := range s.Members {
 		all.Merge(d.clock)
 	}
-	for _, d := range s.depots {
+	for _, d := range s.Members {
 		d.clock = all.Clone()
 	}
 }
 
 func (s *swarm) slowFolds(least, most time.Duration) {
-	for _, d := range s.depots {
+	for _, d := range s.Members {
 		d.foldTime = least + time.Duration(s.Rand().Int64N(int64(most-least)+1))
 	}
 }
 
-func (s *swarm) await(what string, limit time.Duration, cond func() bool) {
-	s.t.Helper()
-	if !s.RunUntil(cond, limit) {
-		for _, d := range s.depots[:min(9, len(s.depots))] {
-			s.t.Logf("%s running=%v at %s: %+v", d.Name, d.Running(), d.epoch, d.compact.Status())
-		}
-		s.t.Fatalf("%s: not within %v", what, limit)
-	}
+func (d *depot) Describe() string {
+	return fmt.Sprintf("running=%v at %s: %+v", d.Running(), d.epoch, d.compact.Status())
 }
 
 func (s *swarm) awaitEpoch(number uint64, limit time.Duration) {
 	s.t.Helper()
-	s.await(fmt.Sprint("epoch ", number), limit, func() bool {
-		return !slices.ContainsFunc(s.depots, func(d *depot) bool { return d.Running() && d.epoch.Number < number })
-	})
+	s.Await(fmt.Sprint("epoch ", number), limit, s.Members, func(d *depot) bool { return !d.Running() || d.epoch.Number >= number })
 }
 
 func (s *swarm) sum(of func(*depot) int) (n int) {
-	for _, d := range s.depots {
+	for _, d := range s.Members {
 		n += of(d)
 	}
 	return n
@@ -145,13 +136,6 @@ func folds(d *depot) int     { return d.folds }
 func fetches(d *depot) int   { return d.fetches }
 func pins(d *depot) int      { return d.pins }
 func bytesSent(d *depot) int { return int(d.Sent[host.TopicCompact]) }
-
-func nodes(depots []*depot) (all []*simnet.Node) {
-	for _, d := range depots {
-		all = append(all, d.Node)
-	}
-	return all
-}
 
 func (d *depot) boot() {
 	var err error
@@ -266,7 +250,7 @@ func (d *depot) Clock() clock.Vector    { return d.clock.Clone() }
 func (d *depot) Holds(id epoch.ID) bool { return d.shelf[id] }
 
 func (d *depot) NextVoters() (voters []epoch.Voter) {
-	for _, o := range d.swarm.depots {
+	for _, o := range d.swarm.Members {
 		voters = append(voters, epoch.Voter{Name: o.Name, Writer: o.writer})
 	}
 	return voters
@@ -302,7 +286,7 @@ func (d *depot) Fold(plan epoch.Plan, done func(epoch.ID, error)) {
 }
 
 func (d *depot) available(id epoch.ID) bool {
-	return slices.ContainsFunc(d.swarm.depots, func(o *depot) bool {
+	return slices.ContainsFunc(d.swarm.Members, func(o *depot) bool {
 		return o.shelf[id] && o.Running() && d.swarm.Reaches(o.Node, d.Node)
 	})
 }
@@ -326,7 +310,7 @@ func (d *depot) Committed(id epoch.ID) {
 	s := d.swarm
 	if int(id.Number) > len(s.chain) {
 		s.chain = append(s.chain, id)
-		if !slices.ContainsFunc(s.depots, func(o *depot) bool { return o.shelf[id] }) {
+		if !slices.ContainsFunc(s.Members, func(o *depot) bool { return o.shelf[id] }) {
 			s.t.Errorf("nobody holds committed epoch %s", id)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 func (s *swarm) refused(d *depot) {
 	s.t.Helper()
 	a := d.request()
-	if s.await("a refusal", 10*time.Second, a.given); !errors.Is(a.err, ErrNoQuorum) {
+	if s.AwaitThat("a refusal", 10*time.Second, a.given); !errors.Is(a.err, ErrNoQuorum) {
 		s.t.Fatalf("got %+v, want no quorum", a)
 	}
 }
@@ -24,7 +24,7 @@ func TestVotesAreDurableBeforeTheyAreHeard(t *testing.T) {
 	s := newSwarm(t, 1, 3, simnet.LAN, 0)
 	checked := 0
 	s.Alter = func(from, _ *simnet.Node, f host.Frame) host.Frame {
-		d := s.depots[slices.Index(s.Nodes(), from)]
+		d := s.Members[slices.Index(s.Nodes(), from)]
 		m, err := decode(f.Body, s.chain[0], 3)
 		if f.Topic != host.TopicCompact || err != nil {
 			return f
@@ -46,7 +46,7 @@ func TestVotesAreDurableBeforeTheyAreHeard(t *testing.T) {
 		}
 		return f
 	}
-	s.depots[0].request()
+	s.Members[0].request()
 	if s.awaitEpoch(2, time.Second); checked == 0 {
 		t.Error("no accept was seen")
 	}
@@ -54,50 +54,50 @@ func TestVotesAreDurableBeforeTheyAreHeard(t *testing.T) {
 
 func TestFailedSaveIsNoVote(t *testing.T) {
 	s := newSwarm(t, 2, 2, simnet.LAN, 0)
-	s.depots[1].fs.FailSyncs()
-	s.refused(s.depots[0])
-	if got := s.depots[1].compact.Status(); got.Promised != 1 || len(got.Alarms) != 1 {
+	s.Members[1].fs.FailSyncs()
+	s.refused(s.Members[0])
+	if got := s.Members[1].compact.Status(); got.Promised != 1 || len(got.Alarms) != 1 {
 		t.Errorf("status %+v", got)
 	}
-	s.depots[1].fs.Heal()
-	s.depots[0].request()
+	s.Members[1].fs.Heal()
+	s.Members[0].request()
 	s.awaitEpoch(2, 5*time.Second)
 }
 
 func TestRestartedVoterCountsOnceVouchedFor(t *testing.T) {
 	s := newSwarm(t, 3, 3, simnet.LAN, 0)
-	s.depots[2].powerOff()
-	s.depots[1].restart()
-	s.refused(s.depots[0])
-	if got := s.depots[0].compact.Status(); got.Needed != 3 || !slices.Equal(got.Unsure, []string{"depot-001"}) {
+	s.Members[2].powerOff()
+	s.Members[1].restart()
+	s.refused(s.Members[0])
+	if got := s.Members[0].compact.Status(); got.Needed != 3 || !slices.Equal(got.Unsure, []string{"depot-001"}) {
 		t.Errorf("status %+v", got)
 	}
-	s.depots[1].compact.SetStanding(Vouched)
-	s.depots[0].request()
+	s.Members[1].compact.SetStanding(Vouched)
+	s.Members[0].request()
 	s.awaitEpoch(2, time.Second)
 
-	s.depots[1].compact.SetStanding(Abstain)
-	s.refused(s.depots[0])
-	s.depots[1].compact.SetStanding(Normal) // epoch 2 names its writer
-	s.depots[0].request()
+	s.Members[1].compact.SetStanding(Abstain)
+	s.refused(s.Members[0])
+	s.Members[1].compact.SetStanding(Normal) // epoch 2 names its writer
+	s.Members[0].request()
 	s.awaitEpoch(3, time.Second)
 }
 
 func TestAcceptedCandidateOutlivesEveryNode(t *testing.T) {
 	s := newSwarm(t, 4, 3, simnet.LAN, 0)
-	s.depots[2].foldTime = time.Minute
-	s.depots[0].request()
-	s.await("a decision", time.Second, func() bool { return s.depots[0].compact.Status().Phase == Decided })
-	chosen := s.depots[0].compact.Status()
-	decided, _ := s.depots[0].compact.node.Decided()
-	for _, d := range s.depots {
+	s.Members[2].foldTime = time.Minute
+	s.Members[0].request()
+	s.AwaitThat("a decision", time.Second, func() bool { return s.Members[0].compact.Status().Phase == Decided })
+	chosen := s.Members[0].compact.Status()
+	decided, _ := s.Members[0].compact.node.Decided()
+	for _, d := range s.Members {
 		d.restart()
 		d.write()
 	}
-	s.depots[2].foldTime = time.Millisecond
+	s.Members[2].foldTime = time.Millisecond
 	s.sync()
-	a := s.depots[2].request()
-	if s.await("an answer", 10*time.Second, a.given); s.chain[1].Hash != decided.Hash || a.id.Number != 3 {
+	a := s.Members[2].request()
+	if s.AwaitThat("an answer", 10*time.Second, a.given); s.chain[1].Hash != decided.Hash || a.id.Number != 3 {
 		t.Errorf("chain %v and answer %+v after %+v", s.chain, a, chosen)
 	}
 	if s.sum(fetches) != 0 {
@@ -109,19 +109,19 @@ func TestAcceptedCandidateOutlivesEveryNode(t *testing.T) {
 // so it must not wait for the next request, which may never come.
 func TestAnAcceptedCandidateIsFinishedOnceAQuorumIsBack(t *testing.T) {
 	s := newSwarm(t, 4, 3, simnet.LAN, 0)
-	away := s.depots[2]
+	away := s.Members[2]
 	away.foldTime = time.Minute
-	s.depots[0].request()
-	s.await("a decision", time.Second, func() bool { return s.depots[0].compact.Status().Phase == Decided })
-	decided, _ := s.depots[0].compact.node.Decided()
+	s.Members[0].request()
+	s.AwaitThat("a decision", time.Second, func() bool { return s.Members[0].compact.Status().Phase == Decided })
+	decided, _ := s.Members[0].compact.node.Decided()
 	away.powerOff()
-	for _, d := range s.depots[:2] {
+	for _, d := range s.Members[:2] {
 		d.restart() // so that a quorum takes all three
 	}
 	s.Run(time.Minute)
-	s.refused(s.depots[0])
+	s.refused(s.Members[0])
 	s.Run(time.Minute)
-	s.depots[0].restart()
+	s.Members[0].restart()
 	away.foldTime = time.Millisecond
 	away.restart()
 	if s.awaitEpoch(2, 10*time.Second); s.chain[1].Hash != decided.Hash {
@@ -131,20 +131,20 @@ func TestAnAcceptedCandidateIsFinishedOnceAQuorumIsBack(t *testing.T) {
 
 func TestLostCandidateDoesNotBlockTheOthers(t *testing.T) {
 	s := newSwarm(t, 5, 3, simnet.LAN, 0)
-	unlucky := s.depots[0]
+	unlucky := s.Members[0]
 	unlucky.write()
-	s.depots[1].inexact, s.depots[2].inexact = true, true
+	s.Members[1].inexact, s.Members[2].inexact = true, true
 	unlucky.request()
-	s.await("an accept", 3*time.Second, func() bool { return unlucky.compact.Status().Accepted == 1 })
+	s.AwaitThat("an accept", 3*time.Second, func() bool { return unlucky.compact.Status().Accepted == 1 })
 	clear(unlucky.shelf)
-	unlucky.inexact, s.depots[1].inexact, s.depots[2].inexact = true, false, false
+	unlucky.inexact, s.Members[1].inexact, s.Members[2].inexact = true, false, false
 	s.awaitEpoch(2, 10*time.Second)
 }
 
 func TestVouchingNeverMakesALostVoteSure(t *testing.T) {
 	s := newSwarm(t, 6, 3, simnet.LAN, 0)
-	s.depots[1].powerOff()
-	d := s.depots[2]
+	s.Members[1].powerOff()
+	d := s.Members[2]
 	d.powerOff()
 	if err := errors.Join(vfs.Save(d.fs, voteName, voteVersion, encodeVote(paxos.Record{}, nil)), d.fs.FlipBit(voteName, 20)); err != nil {
 		t.Fatal(err)
@@ -153,16 +153,16 @@ func TestVouchingNeverMakesALostVoteSure(t *testing.T) {
 	for range 2 { // the second time, a promise has replaced the damaged file
 		d.compact.SetStanding(Normal)
 		d.compact.SetStanding(Vouched)
-		s.refused(s.depots[0])
+		s.refused(s.Members[0])
 	}
-	s.depots[1].restart()
-	s.depots[0].request()
+	s.Members[1].restart()
+	s.Members[0].request()
 	s.awaitEpoch(2, 10*time.Second) // which takes all three
 }
 
 func TestDamagedVoteSitsOutOneEpoch(t *testing.T) {
 	s := newSwarm(t, 6, 3, simnet.LAN, 0)
-	d := s.depots[2]
+	d := s.Members[2]
 	d.powerOff()
 	if err := errors.Join(vfs.Save(d.fs, voteName, voteVersion, encodeVote(paxos.Record{}, nil)), d.fs.FlipBit(voteName, 20)); err != nil {
 		t.Fatal(err)
@@ -171,7 +171,7 @@ func TestDamagedVoteSitsOutOneEpoch(t *testing.T) {
 	if got := d.compact.Status(); got.Voting || len(got.Alarms) != 1 {
 		t.Errorf("status %+v", got)
 	}
-	s.depots[0].request()
+	s.Members[0].request()
 	s.awaitEpoch(2, time.Second)
 	s.Run(time.Second)
 	d.restart()

@@ -19,13 +19,13 @@ type star struct {
 // newStar gives each hub eight cores and a fast link. The first hub is everyone's one seed.
 func newStar(t testing.TB, seed uint64, size, hubs int, path simnet.Path) star {
 	s := newSwarm(t, seed, size, path)
-	for _, n := range s.nodes[:hubs] {
+	for _, n := range s.Members[:hubs] {
 		n.setCapacity(gigabit, 8)
 	}
-	for _, n := range s.nodes[hubs:] {
+	for _, n := range s.Members[hubs:] {
 		n.DialOnly = true
 	}
-	return star{s, s.nodes[:hubs], s.nodes[hubs:]}
+	return star{s, s.Members[:hubs], s.Members[hubs:]}
 }
 
 func (n *testNode) setCapacity(bytesPerSec int64, cores int) {
@@ -48,10 +48,10 @@ func TestOneReachableNodeIsEnough(t *testing.T) {
 		s := newStar(t, 1, size, 1, simnet.LEO)
 		s.hubs[0].setCapacity(100e6/8, 1)
 		s.start()
-		took := s.await("linked, and in a majority", 5*time.Second, s.nodes, inMajority)
+		took := s.Await("linked, and in a majority", 5*time.Second, s.Members, inMajority)
 		s.Run(2 * time.Minute)
 		_, dials, _ := totals(s.depots)
-		s.hold("in a majority", time.Minute, s.nodes, func(n *testNode) bool { return inMajority(n) && n.mesh.Reachable() != n.DialOnly })
+		s.Hold("in a majority", time.Minute, s.Members, func(n *testNode) bool { return inMajority(n) && n.mesh.Reachable() != n.DialOnly })
 		_, later, _ := totals(s.depots)
 		t.Logf("all were in a majority in %v; %d dials in a minute at rest", took, later-dials)
 		if later > dials {
@@ -64,16 +64,16 @@ func TestOneReachableNodeIsEnough(t *testing.T) {
 func TestASwarmThatBecomesAStarStrandsNobody(t *testing.T) {
 	t.Parallel()
 	s := settledSwarm(t, 1, 60, simnet.LEO)
-	spokes := s.nodes[1:]
+	spokes := s.Members[1:]
 	s.Partition(func() (sides [][]*simnet.Node) {
 		for pair := range slices.Chunk(spokes, 2) { // each pair shares a network of its own
-			sides = append(sides, hosts(pair))
+			sides = append(sides, simnet.Machines(pair...))
 		}
 		return sides
 	}()...)
 	s.Run(15 * time.Second)
-	s.await("in a majority", 45*time.Second, s.nodes, inMajority)
-	s.hold("in a majority", 10*time.Minute, s.nodes, inMajority)
+	s.Await("in a majority", 45*time.Second, s.Members, inMajority)
+	s.Hold("in a majority", 10*time.Minute, s.Members, inMajority)
 	_, dials, _ := totals(spokes)
 	s.Run(time.Minute)
 	_, later, _ := totals(spokes)
@@ -92,10 +92,10 @@ func TestLoadFollowsCapacityAndSurvivesAHubsDeath(t *testing.T) {
 				seed, thin := s.hubs[0], s.hubs[1]
 				thin.setCapacity(15e6/8, 1)
 				s.start()
-				linked := s.await("linked to three hubs", time.Minute, s.depots, degreeAtLeast(hubsPerDepot))
+				linked := s.Await("linked to three hubs", time.Minute, s.depots, degreeAtLeast(hubsPerDepot))
 				s.Run(time.Minute)
 				ups, _, bytes := totals(s.depots)
-				s.hold("in touch", time.Minute, s.nodes, func(n *testNode) bool { return inMajority(n) && len(n.told) >= hubsPerDepot })
+				s.Hold("in touch", time.Minute, s.Members, func(n *testNode) bool { return inMajority(n) && len(n.told) >= hubsPerDepot })
 				upsAfter, _, bytesAfter := totals(s.depots)
 				loads := s.loads()
 				missing := 0
@@ -113,13 +113,13 @@ func TestLoadFollowsCapacityAndSurvivesAHubsDeath(t *testing.T) {
 
 				seed.Crash()
 				died := s.Elapsed()
-				rest := s.nodes[1:]
-				s.hold("in a majority", 5*time.Second, rest, inMajority)
-				s.await("linked to three live hubs", 30*time.Second, s.depots, func(n *testNode) bool {
+				rest := s.Members[1:]
+				s.Hold("in a majority", 5*time.Second, rest, inMajority)
+				s.Await("linked to three live hubs", 30*time.Second, s.depots, func(n *testNode) bool {
 					return inMajority(n) && linksInto([]*testNode{n}, s.hubs[1:]) >= hubsPerDepot
 				})
 				t.Logf("%v after the seed died, every depot had three other hubs: loads %v", s.Elapsed()-died, s.loads()[1:])
-				s.hold("calm", time.Minute, rest, func(n *testNode) bool { return inMajority(n) && calm(n) })
+				s.Hold("calm", time.Minute, rest, func(n *testNode) bool { return inMajority(n) && calm(n) })
 			})
 		})
 	}
@@ -132,14 +132,14 @@ func TestDialOnlyDepotsReturnTogether(t *testing.T) {
 		s.start()
 		s.Run(time.Minute)
 		away := s.depots[:size/3]
-		s.Isolate(hosts(away)...)
+		s.CutOff(away...)
 		s.Run(3 * time.Minute)
 		for _, n := range slices.Concat(s.hubs, s.depots[size/3:]) {
 			n.adopt(4, s.voters)
 		}
 		s.Run(2 * time.Second)
 		s.Heal()
-		took := s.await("linked to three hubs on the newest epoch", 4*time.Second, away, func(n *testNode) bool {
+		took := s.Await("linked to three hubs on the newest epoch", 4*time.Second, away, func(n *testNode) bool {
 			return n.mesh.Newest() == epochID(4) && n.mesh.onNewest() >= hubsPerDepot
 		})
 		t.Logf("in %v; loads %v", took, s.loads())
@@ -156,7 +156,7 @@ func TestTheAlarmSaysHowManyHubsAreLacking(t *testing.T) {
 	for _, n := range slices.Concat(s.hubs[:1], s.depots) {
 		n.start()
 	}
-	s.hold("calm while nobody writes", 2*time.Minute, s.hubs[:1], calm)
+	s.Hold("calm while nobody writes", 2*time.Minute, s.hubs[:1], calm)
 
 	var receive func()
 	receive = func() {
@@ -165,16 +165,16 @@ func TestTheAlarmSaysHowManyHubsAreLacking(t *testing.T) {
 		s.After(time.Second, receive)
 	}
 	receive()
-	s.await("alarmed", 2*time.Minute, s.hubs[:1], alarmed("too few hubs"))
+	s.Await("alarmed", 2*time.Minute, s.hubs[:1], alarmed("too few hubs"))
 	s.Run(5 * time.Minute)
-	s.await("told how many", 0, s.hubs[:1], alarmed("Add 3 more"))
-	s.await("nobody is turned away", 0, s.depots, inMajority)
+	s.Await("told how many", 0, s.hubs[:1], alarmed("Add 3 more"))
+	s.Await("nobody is turned away", 0, s.depots, inMajority)
 
 	s.hubs[1].start()
 	s.hubs[2].start()
-	s.await("told how many", 10*time.Second, s.hubs[:1], alarmed("Add 1 more"))
+	s.Await("told how many", 10*time.Second, s.hubs[:1], alarmed("Add 1 more"))
 	s.hubs[3].start()
-	s.await("calm", 10*time.Second, s.hubs, calm)
+	s.Await("calm", 10*time.Second, s.hubs, calm)
 	s.Run(time.Minute)
 	if loads := s.loads(); slices.Min(loads) == 0 {
 		t.Errorf("a new hub was given no load: %v", loads)
@@ -187,7 +187,7 @@ func TestADepotThatBecomesReachableBecomesAHub(t *testing.T) {
 	s.start()
 	s.Run(time.Hour)
 	s.depots[0].DialOnly = false
-	s.await("linked to both hubs", maxDialBackPause+10*time.Second, s.nodes, degreeAtLeast(2))
+	s.Await("linked to both hubs", maxDialBackPause+10*time.Second, s.Members, degreeAtLeast(2))
 }
 
 func TestAJoiningHubPassesOnWordButIsNotCounted(t *testing.T) {
@@ -195,12 +195,12 @@ func TestAJoiningHubPassesOnWordButIsNotCounted(t *testing.T) {
 	s := newStar(t, 1, 5, 1, simnet.LEO)
 	hub := s.hubs[0]
 	hub.self.Joining = true
-	for _, n := range s.nodes[:3] {
+	for _, n := range s.Members[:3] {
 		n.start()
 	}
-	s.hold("two of five are no majority", time.Minute, s.nodes[:3], cutOff)
-	s.nodes[3].start()
-	s.await("three of five are", 3*time.Second, s.nodes[:4], inMajority)
+	s.Hold("two of five are no majority", time.Minute, s.Members[:3], cutOff)
+	s.Members[3].start()
+	s.Await("three of five are", 3*time.Second, s.Members[:4], inMajority)
 }
 
 func TestWordOfAMajorityIsNeverDatedTooLate(t *testing.T) {
@@ -215,12 +215,12 @@ func TestWordOfAMajorityIsNeverDatedTooLate(t *testing.T) {
 					return slices.ContainsFunc(n.mesh.Neighbours(), func(nb Neighbour) bool { return nb.HeardMajority.After(moment) })
 				}
 			}
-			s.await("heard from a majority", 20*time.Second, s.nodes, heardSince(s.Now()))
-			for _, n := range s.nodes[3:] {
+			s.Await("heard from a majority", 20*time.Second, s.Members, heardSince(s.Now()))
+			for _, n := range s.Members[3:] {
 				n.Crash()
 			}
 			heard := heardSince(s.Now())
-			s.hold("no word from after the crash", time.Minute, s.nodes[:3], func(n *testNode) bool { return !heard(n) })
+			s.Hold("no word from after the crash", time.Minute, s.Members[:3], func(n *testNode) bool { return !heard(n) })
 		}
 	}
 }
@@ -229,12 +229,12 @@ func TestNeighboursCompareClocks(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t, 1, 2, simnet.GEO)
 	skew := time.Duration(0)
-	s.nodes[1].cfg.Wall = func() time.Time { return s.Now().Add(skew) }
+	s.Members[1].cfg.Wall = func() time.Time { return s.Now().Add(skew) }
 	s.start()
 	s.Run(10 * time.Second)
 	skew = -time.Hour
 	s.Run(10 * time.Second)
-	if got := s.nodes[0].mesh.Neighbours()[0].ClockOffset; (got - skew).Abs() > time.Second {
+	if got := s.Members[0].mesh.Neighbours()[0].ClockOffset; (got - skew).Abs() > time.Second {
 		t.Errorf("the offset is %v, want %v", got, skew)
 	}
 }

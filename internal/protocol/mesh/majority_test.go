@@ -12,20 +12,20 @@ func TestMajorityFollowsCutsAndHeals(t *testing.T) {
 	for seed := range uint64(20) {
 		s := newSwarm(t, seed, 5, simnet.LAN)
 		s.start()
-		s.await("in a majority at start", time.Second, s.nodes, inMajority)
-		few, many := s.nodes[:2], s.nodes[2:]
+		s.Await("in a majority at start", time.Second, s.Members, inMajority)
+		few, many := s.Members[:2], s.Members[2:]
 		for _, cut := range []func(){
-			func() { s.Partition(hosts(few), hosts(many)) },
-			func() { s.Isolate(hosts(few)...) },
-			func() { s.Cut(hosts(many), hosts(few)) },
+			func() { s.Split(few, many) },
+			func() { s.CutOff(few...) },
+			func() { s.Cut(simnet.Machines(many...), simnet.Machines(few...)) },
 		} {
-			s.await("fully linked", 6*time.Second, s.nodes, degreeAtLeast(4))
-			s.hold("in a majority", time.Duration(seed)*130*time.Millisecond, s.nodes, inMajority)
+			s.Await("fully linked", 6*time.Second, s.Members, degreeAtLeast(4))
+			s.Hold("in a majority", time.Duration(seed)*130*time.Millisecond, s.Members, inMajority)
 			cut()
-			s.hold("still in a majority", 5*time.Second, many, inMajority)
-			s.hold("cut off", 30*time.Second, few, cutOff)
+			s.Hold("still in a majority", 5*time.Second, many, inMajority)
+			s.Hold("cut off", 30*time.Second, few, cutOff)
 			s.Heal()
-			s.await("in a majority again", 1200*time.Millisecond, s.nodes, inMajority)
+			s.Await("in a majority again", 1200*time.Millisecond, s.Members, inMajority)
 		}
 	}
 }
@@ -33,44 +33,44 @@ func TestMajorityFollowsCutsAndHeals(t *testing.T) {
 func TestEvenSplitLeavesNoMajority(t *testing.T) {
 	t.Parallel()
 	s := settledSwarm(t, 1, 4, simnet.LAN)
-	s.Partition(hosts(s.nodes[:2]), hosts(s.nodes[2:]))
+	s.Split(s.Members[:2], s.Members[2:])
 	s.Run(5 * time.Second)
-	s.hold("cut off", time.Minute, s.nodes, cutOff)
+	s.Hold("cut off", time.Minute, s.Members, cutOff)
 	s.Heal()
-	s.await("in a majority", 1200*time.Millisecond, s.nodes, inMajority)
+	s.Await("in a majority", 1200*time.Millisecond, s.Members, inMajority)
 }
 
 func TestSignaturesDoNotAddUpOverHours(t *testing.T) {
 	t.Parallel()
 	s := settledSwarm(t, 1, 5, simnet.LAN)
-	a, b, c := s.nodes[0], s.nodes[1], s.nodes[2]
-	s.Isolate(hosts(s.nodes[2:])...)
+	a, b, c := s.Members[0], s.Members[1], s.Members[2]
+	s.CutOff(s.Members[2:]...)
 	s.Run(time.Minute)
 	a.Crash()
 	s.Run(time.Minute)
 	s.Heal()
-	s.Isolate(hosts(s.nodes[3:])...)
-	s.hold("cut off", 20*time.Second, []*testNode{b, c}, cutOff)
+	s.CutOff(s.Members[3:]...)
+	s.Hold("cut off", 20*time.Second, []*testNode{b, c}, cutOff)
 }
 
 func TestMajorityHoldsWhileVotersChange(t *testing.T) {
 	t.Parallel()
 	for _, path := range []simnet.Path{simnet.LEO, simnet.GEO} {
 		s := newSwarm(t, 1, 30, path)
-		for _, n := range s.nodes {
+		for _, n := range s.Members {
 			n.adopt(1, s.voters[:1])
 		}
 		s.start()
-		s.await("in a majority", 20*time.Second, s.nodes, inMajority)
+		s.Await("in a majority", 20*time.Second, s.Members, inMajority)
 		s.Run(30 * time.Second)
-		ups, _, _ := totals(s.nodes)
+		ups, _, _ := totals(s.Members)
 		for i, voters := range []int{30, 17, 30} {
-			for _, n := range s.nodes {
+			for _, n := range s.Members {
 				s.After(time.Duration(s.Rand().Int64N(int64(4*time.Second))), func() { n.adopt(uint64(2+i), s.voters[:voters]) })
 			}
-			s.hold("in a majority", 30*time.Second, s.nodes, inMajority)
+			s.Hold("in a majority", 30*time.Second, s.Members, inMajority)
 		}
-		if after, _, _ := totals(s.nodes); after != ups {
+		if after, _, _ := totals(s.Members); after != ups {
 			t.Errorf("rollouts made %d links", (after-ups)/2)
 		}
 	}
@@ -79,13 +79,13 @@ func TestMajorityHoldsWhileVotersChange(t *testing.T) {
 func TestNewVotersCountBeforeTheyHaveTheEpoch(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t, 1, 5, simnet.LAN)
-	for _, n := range s.nodes {
+	for _, n := range s.Members {
 		n.adopt(1, s.voters[:1])
 	}
 	s.start()
 	s.Run(5 * time.Second)
-	s.nodes[0].adopt(2, s.voters)
-	s.hold("in a majority", time.Minute, s.nodes, inMajority)
+	s.Members[0].adopt(2, s.voters)
+	s.Hold("in a majority", time.Minute, s.Members, inMajority)
 }
 
 // Members count before an epoch makes them voters, so the list changes within an epoch.
@@ -93,16 +93,16 @@ func TestNewVotersCountBeforeTheyHaveTheEpoch(t *testing.T) {
 func TestMajorityHoldsWhenOneVoterReplacesAnother(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t, 1, 60, simnet.LAN)
-	for _, n := range s.nodes {
+	for _, n := range s.Members {
 		n.adopt(1, s.voters[:59])
 	}
 	s.start()
 	s.Run(40 * time.Second)
-	for _, n := range s.nodes[:50] {
+	for _, n := range s.Members[:50] {
 		n.adopt(1, s.voters)
 	}
-	for _, n := range s.nodes {
+	for _, n := range s.Members {
 		n.adopt(1, s.voters[1:])
 	}
-	s.hold("in a majority", time.Minute, s.nodes, inMajority)
+	s.Hold("in a majority", time.Minute, s.Members, inMajority)
 }

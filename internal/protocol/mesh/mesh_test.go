@@ -21,7 +21,7 @@ func alone(n *testNode) bool { return len(n.told) == 0 }
 func (s *swarm) requireStill(nodes []*testNode, degree int) {
 	s.t.Helper()
 	ups, _, _ := totals(nodes)
-	s.hold("linked", time.Minute, nodes, degreeAtLeast(degree))
+	s.Hold("linked", time.Minute, nodes, degreeAtLeast(degree))
 	if after, _, _ := totals(nodes); after != ups {
 		s.t.Fatalf("%d new links", after-ups)
 	}
@@ -34,8 +34,8 @@ func TestCrossedDialsLeaveOneLink(t *testing.T) {
 			s := newSwarm(t, seed, 6, path)
 			s.start()
 			s.Run(25 * time.Second)
-			s.hold("one link a pair", 10*time.Second, s.nodes, func(n *testNode) bool { return len(n.told) == 5 && n.Links() == 5 })
-			if ups, _, _ := totals(s.nodes); path.Loss == 0 && ups != 30 {
+			s.Hold("one link a pair", 10*time.Second, s.Members, func(n *testNode) bool { return len(n.told) == 5 && n.Links() == 5 })
+			if ups, _, _ := totals(s.Members); path.Loss == 0 && ups != 30 {
 				t.Errorf("seed %d: 30 ends of links were announced %d times", seed, ups)
 			}
 		}
@@ -46,11 +46,11 @@ func TestRestartReplacesTheDeadLink(t *testing.T) {
 	t.Parallel()
 	for victim := range 2 {
 		s := settledSwarm(t, 1, 2, simnet.LAN)
-		n, other := s.nodes[victim], s.nodes[1-victim]
+		n, other := s.Members[victim], s.Members[1-victim]
 		old := other.mesh.Neighbours()[0].Link
 		n.Crash()
 		n.start()
-		s.await("linked", 100*time.Millisecond, []*testNode{n}, degreeAtLeast(1))
+		s.Await("linked", 100*time.Millisecond, []*testNode{n}, degreeAtLeast(1))
 		if now := other.mesh.Neighbours(); len(now) != 1 || now[0].Link == old {
 			t.Fatalf("neighbours after a restart: %v", now)
 		}
@@ -61,7 +61,7 @@ func TestClonesDoNotOustEachOther(t *testing.T) {
 	t.Parallel()
 	for _, sameAddr := range []bool{false, true} {
 		s := settledSwarm(t, 1, 3, simnet.LAN)
-		original := s.nodes[1]
+		original := s.Members[1]
 		clone := s.add(original.Name)
 		clone.adopt(1, s.voters)
 		if sameAddr {
@@ -69,8 +69,8 @@ func TestClonesDoNotOustEachOther(t *testing.T) {
 		}
 		clone.start()
 		s.Run(15 * time.Second)
-		s.requireStill(s.nodes, 2)
-		s.await("alarmed", 0, s.nodes[:1], alarmed("two running nodes"))
+		s.requireStill(s.Members, 2)
+		s.Await("alarmed", 0, s.Members[:1], alarmed("two running nodes"))
 	}
 }
 
@@ -78,34 +78,34 @@ func TestResumedNodeKeepsLinksThatStillWork(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {
 		s := settledSwarm(t, seed, 4, simnet.LAN)
-		for _, n := range s.nodes { // as when the machine that runs them all sleeps
+		for _, n := range s.Members { // as when the machine that runs them all sleeps
 			n.Pause()
 			s.After(time.Minute, n.Resume)
 		}
 		s.Run(time.Minute - time.Second)
-		s.requireStill(s.nodes, 3)
+		s.requireStill(s.Members, 3)
 	}
 }
 
 func TestBusyLinkIsNotSilent(t *testing.T) {
 	t.Parallel()
 	s := settledSwarm(t, 1, 2, simnet.LAN)
-	n := s.nodes[0]
+	n := s.Members[0]
 	link := n.mesh.Neighbours()[0].Link
-	s.Cut(hosts(s.nodes[1:]), hosts(s.nodes[:1]))
-	s.hold("linked", 20*time.Second, s.nodes[:1], func(n *testNode) bool {
+	s.Cut(simnet.Machines(s.Members[1:]...), simnet.Machines(s.Members[:1]...))
+	s.Hold("linked", 20*time.Second, s.Members[:1], func(n *testNode) bool {
 		n.mesh.Heard(link)
 		return len(n.told) == 1
 	})
-	s.await("alone", 5*time.Second, s.nodes[:1], alone)
+	s.Await("alone", 5*time.Second, s.Members[:1], alone)
 }
 
 func TestIsolatedNodeKeepsFewFreshDials(t *testing.T) {
 	t.Parallel()
 	s := settledSwarm(t, 1, 20, simnet.LEO)
-	n := s.nodes[7]
+	n := s.Members[7]
 	s.Isolate(n.Node)
-	s.await("alone", 8*time.Second, []*testNode{n}, alone)
+	s.Await("alone", 8*time.Second, []*testNode{n}, alone)
 	s.Run(10 * time.Second)
 	for range 60 {
 		n.Dials = 0
@@ -120,16 +120,16 @@ func TestUnspecifiedHostIsFilledIn(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t, 1, 4, simnet.LAN)
 	s.members = nil
-	for _, n := range s.nodes {
+	for _, n := range s.Members {
 		n.cfg.Advertise = "0.0.0.0:7000"
 	}
 	s.start()
-	s.await("fully linked", 2*time.Second, s.nodes, degreeAtLeast(3))
+	s.Await("fully linked", 2*time.Second, s.Members, degreeAtLeast(3))
 	var all []string
-	for _, n := range s.nodes {
+	for _, n := range s.Members {
 		all = append(all, n.Addr)
 	}
-	for _, n := range s.nodes {
+	for _, n := range s.Members {
 		var got []string
 		for _, p := range n.mesh.Presence() {
 			got = append(got, p.Addr)
@@ -153,8 +153,8 @@ func TestStrangersGetNothing(t *testing.T) {
 		spoil(n)
 		n.start()
 		s.Run(2 * time.Minute)
-		s.await("alarmed", 0, []*testNode{n, s.nodes[0]}, alarmed(word))
-		seed := s.nodes[0].mesh
+		s.Await("alarmed", 0, []*testNode{n, s.Members[0]}, alarmed(word))
+		seed := s.Members[0].mesh
 		if n.ups > 0 || len(n.mesh.Presence()) > 1 || n.Dials > 6 || seed.Newest() != epochID(1) || seed.Admits(host.Peer{Name: n.Name}) {
 			t.Errorf("%s: %d links, %d dials, knows %v", word, n.ups, n.Dials, n.mesh.Presence())
 		}
@@ -165,33 +165,33 @@ func TestRemovalAndRevocationCloseLinks(t *testing.T) {
 	t.Parallel()
 	s := settledSwarm(t, 1, 5, simnet.LAN)
 	s.members[3].Removed = true
-	s.members[4].RevokedSerials = []string{s.nodes[4].Serial}
-	good, bad := s.nodes[:3], s.nodes[3:]
+	s.members[4].RevokedSerials = []string{s.Members[4].Serial}
+	good, bad := s.Members[:3], s.Members[3:]
 	for _, n := range good {
 		n.mesh.SetMembers(s.members)
 	}
-	s.hold("shut out", time.Minute, good, func(n *testNode) bool {
+	s.Hold("shut out", time.Minute, good, func(n *testNode) bool {
 		return linksInto(good, bad) == 0 && !n.mesh.Admits(host.Peer{Name: bad[0].Name}) &&
 			!n.mesh.Admits(host.Peer{Name: bad[1].Name, Serial: "1"})
 	})
-	s.await("told why", 0, bad[:1], alarmed("removed"))
-	s.await("told why", 0, bad[1:], alarmed("revoked"))
+	s.Await("told why", 0, bad[:1], alarmed("removed"))
+	s.Await("told why", 0, bad[1:], alarmed("revoked"))
 	if !bad[0].mesh.Removed() || bad[1].mesh.Removed() {
 		t.Error("a revoked certificate is not told from a removed name")
 	}
 	bad[1].Serial = "2"
-	s.await("linked again", 2*time.Second, good, degreeAtLeast(3))
+	s.Await("linked again", 2*time.Second, good, degreeAtLeast(3))
 }
 
 func TestForkRaisesAnAlarm(t *testing.T) {
 	t.Parallel()
 	s := settledSwarm(t, 1, 3, simnet.LAN)
-	s.hold("calm", 0, s.nodes, func(n *testNode) bool { return len(n.mesh.Alarms()) == 0 })
-	n := s.nodes[2]
+	s.Hold("calm", 0, s.Members, func(n *testNode) bool { return len(n.mesh.Alarms()) == 0 })
+	n := s.Members[2]
 	n.self.Epoch.Hash[9] = 1
 	n.mesh.SetSelf(n.self)
-	s.await("alarmed", time.Second, s.nodes, alarmed("fork"))
-	if list := s.nodes[0].mesh.Holders(epochID(1)); !slices.Equal(list, []string{s.nodes[1].Addr}) {
+	s.Await("alarmed", time.Second, s.Members, alarmed("fork"))
+	if list := s.Members[0].mesh.Holders(epochID(1)); !slices.Equal(list, []string{s.Members[1].Addr}) {
 		t.Errorf("holders: %v", list)
 	}
 }
@@ -199,17 +199,17 @@ func TestForkRaisesAnAlarm(t *testing.T) {
 func TestPresenceIsFreshAndTheDeadGrowOld(t *testing.T) {
 	t.Parallel()
 	s := settledSwarm(t, 1, 20, simnet.LAN)
-	slow, dead := s.nodes[3], s.nodes[4]
+	slow, dead := s.Members[3], s.Members[4]
 	slow.self.State, slow.self.Lag = "rejoining", 7*time.Second
 	slow.mesh.SetSelf(slow.self)
-	s.await("told", 2*time.Second, s.nodes, func(n *testNode) bool {
+	s.Await("told", 2*time.Second, s.Members, func(n *testNode) bool {
 		p := n.mesh.Presence()[3]
 		return p.State == "rejoining" && p.Lag == 7*time.Second && p.EpochNumber == 1 && p.Addr == slow.Addr
 	})
 	dead.Crash()
 	died := s.Now()
 	s.Run(time.Minute)
-	for _, n := range s.nodes[5:] {
+	for _, n := range s.Members[5:] {
 		if p := n.mesh.Presence()[4]; p.Neighbour || p.LastHeard.Sub(died).Abs() > 2*time.Second {
 			t.Errorf("%s says %+v of a node that died at %v", n.Name, p, died)
 		}
@@ -223,7 +223,7 @@ func TestChaosEndsFullyLinkedAndReplays(t *testing.T) {
 		s := newSwarm(t, seed, 6, simnet.LEO)
 		s.start()
 		for range 60 {
-			n := s.nodes[s.Rand().IntN(len(s.nodes))]
+			n := s.Members[s.Rand().IntN(len(s.Members))]
 			switch s.Rand().IntN(6) {
 			case 0:
 				n.Crash()
@@ -232,7 +232,7 @@ func TestChaosEndsFullyLinkedAndReplays(t *testing.T) {
 				n.Kill()
 				n.start()
 			case 2:
-				s.Cut([]*simnet.Node{n.Node}, hosts(s.nodes[:3]))
+				s.Cut([]*simnet.Node{n.Node}, simnet.Machines(s.Members[:3]...))
 			case 3:
 				s.Heal()
 			default:
@@ -242,8 +242,8 @@ func TestChaosEndsFullyLinkedAndReplays(t *testing.T) {
 		}
 		s.Heal()
 		s.Run(10 * time.Second)
-		s.hold("whole", 5*time.Second, s.nodes, func(n *testNode) bool { return len(n.told) == 5 && inMajority(n) })
-		_, _, bytes := totals(s.nodes)
+		s.Hold("whole", 5*time.Second, s.Members, func(n *testNode) bool { return len(n.told) == 5 && inMajority(n) })
+		_, _, bytes := totals(s.Members)
 		return bytes
 	}
 	for seed := range uint64(20) {
@@ -255,7 +255,7 @@ func TestChaosEndsFullyLinkedAndReplays(t *testing.T) {
 
 func TestNoLinkIsShedJustAfterASwap(t *testing.T) {
 	s := settledSwarm(t, 1, 60, simnet.LEO)
-	back, stayed := s.nodes[40:], s.nodes[:40]
+	back, stayed := s.Members[40:], s.Members[:40]
 	for _, n := range back {
 		s.Isolate(n.Node)
 	}
@@ -266,7 +266,7 @@ func TestNoLinkIsShedJustAfterASwap(t *testing.T) {
 	s.Heal()
 	s.Run(20 * time.Second)
 	links := func() (sum int) {
-		for _, n := range s.nodes {
+		for _, n := range s.Members {
 			sum += len(n.told)
 		}
 		return sum
@@ -285,11 +285,11 @@ func TestNoLinkIsShedJustAfterASwap(t *testing.T) {
 
 func TestTheRoundTripIsThePathsAndNotTheQueues(t *testing.T) {
 	s := settledSwarm(t, 1, 10, simnet.LEO)
-	for _, n := range s.nodes {
+	for _, n := range s.Members {
 		n.Path.Jitter = time.Second
 	}
 	s.Run(20 * time.Second)
-	if got, want := s.nodes[0].mesh.RoundTrip(), 2*simnet.LEO.Delay; got < want*9/10 || got > 2*want {
+	if got, want := s.Members[0].mesh.RoundTrip(), 2*simnet.LEO.Delay; got < want*9/10 || got > 2*want {
 		t.Errorf("got %v on a path of %v", got, want)
 	}
 }

@@ -56,8 +56,8 @@ func FuzzReceive(f *testing.F) {
 		}
 		s := newSwarm(t, 1, 3, simnet.LAN)
 		s.start()
-		s.await("linked", time.Second, s.nodes, degreeAtLeast(2))
-		n := s.nodes[0]
+		s.Await("linked", time.Second, s.Members, degreeAtLeast(2))
+		n := s.Members[0]
 		if link := n.mesh.Neighbours()[0].Link; n.mesh.Receive(link, body) != nil {
 			n.Close(link)
 		}

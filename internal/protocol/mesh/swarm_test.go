@@ -82,22 +82,21 @@ func (n *testNode) adopt(number uint64, voters []epoch.Voter) {
 func epochID(number uint64) epoch.ID { return epoch.ID{Number: number, Hash: epoch.Hash{byte(number)}} }
 
 type swarm struct {
-	*simnet.World
+	*simnet.Swarm[*testNode]
 	t       testing.TB
-	nodes   []*testNode
 	members []Member
 	voters  []epoch.Voter
 }
 
 // newSwarm makes size members and voters on epoch 1, not yet started.
 func newSwarm(t testing.TB, seed uint64, size int, path simnet.Path) *swarm {
-	s := &swarm{World: simnet.NewWorld(seed, simnet.Config{Path: path}), t: t}
+	s := &swarm{Swarm: simnet.NewSwarm[*testNode](t, seed, simnet.Config{Path: path}), t: t}
 	for i := range size {
 		n := s.add(fmt.Sprintf("depot-%04d", i))
 		s.members = append(s.members, Member{Name: n.Name, Addr: n.Addr})
 		s.voters = append(s.voters, epoch.Voter{Name: n.Name})
 	}
-	for _, n := range s.nodes {
+	for _, n := range s.Members {
 		n.adopt(1, s.voters)
 	}
 	return s
@@ -113,35 +112,17 @@ func settledSwarm(t testing.TB, seed uint64, size int, path simnet.Path) *swarm 
 
 // add makes a node with an empty disk, whose one seed is the first node.
 func (s *swarm) add(name string) *testNode {
-	i := len(s.nodes)
+	i := len(s.Members)
 	addr := fmt.Sprintf("10.0.%d.%d:7000", i/250, i%250+1)
 	n := &testNode{Node: s.AddNode(name, addr), swarm: s}
 	n.cfg = Config{Name: name, Advertise: addr, Seeds: []string{"10.0.0.1:7000"}}
-	s.nodes = append(s.nodes, n)
+	s.Members = append(s.Members, n)
 	return n
 }
 
 func (s *swarm) start() {
-	for _, n := range s.nodes {
+	for _, n := range s.Members {
 		n.start()
-	}
-}
-
-// await returns how long it took until ok held for all the nodes at once.
-func (s *swarm) await(what string, limit time.Duration, nodes []*testNode, ok func(*testNode) bool) time.Duration {
-	s.t.Helper()
-	from := s.Elapsed()
-	if !s.RunUntil(func() bool { return count(nodes, ok) == len(nodes) }, limit) {
-		s.t.Fatalf("%s: only %d of %d nodes after %v", what, count(nodes, ok), len(nodes), limit)
-	}
-	return s.Elapsed() - from
-}
-
-// hold lets d pass, and requires ok of all the nodes throughout.
-func (s *swarm) hold(what string, d time.Duration, nodes []*testNode, ok func(*testNode) bool) {
-	s.t.Helper()
-	if s.RunUntil(func() bool { return count(nodes, ok) < len(nodes) }, d) {
-		s.t.Fatalf("%s: only %d of %d nodes at %v", what, count(nodes, ok), len(nodes), s.Elapsed())
 	}
 }
 
@@ -159,13 +140,6 @@ func cutOff(n *testNode) bool     { return !n.mesh.InMajority() }
 
 func degreeAtLeast(d int) func(*testNode) bool {
 	return func(n *testNode) bool { return len(n.told) >= d }
-}
-
-func hosts(nodes []*testNode) (list []*simnet.Node) {
-	for _, n := range nodes {
-		list = append(list, n.Node)
-	}
-	return list
 }
 
 // totals adds up the links made, dials started and mesh bytes sent so far.

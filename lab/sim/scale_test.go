@@ -1,10 +1,11 @@
-// Package scale plays the main job on hundreds of whole replicas, in simulated
-// time. It is a measurement and takes minutes, so it runs only when asked:
+// The scale_ tests play the main job on hundreds of whole replicas, in simulated
+// time. They are measurements and take minutes, so they run only when asked:
 //
-//	TIDELINE_SCALE='-depots 600' go test ./lab/sim/scale -v -timeout 0
+//	TIDELINE_SCALE='-depots 600' go test ./lab/sim -run AThird -v -timeout 0
 //
 // docs/scale-simulated.md has the results, and what shrinking distorts.
-package scale
+
+package sim_test
 
 import (
 	"flag"
@@ -12,8 +13,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
 const (
@@ -59,9 +58,9 @@ func TestAThirdOfTheSwarmReturns(t *testing.T) {
 	s.join()
 
 	if s.together {
-		s.world.Partition(nodesOf(s.away), nodesOf(s.stayers))
+		s.world.Split(s.away, s.stayers)
 	} else {
-		s.world.Isolate(nodesOf(s.away)...)
+		s.world.CutOff(s.away...)
 	}
 	s.world.Run(settleFor)
 	for hour := range outageHours {
@@ -93,11 +92,4 @@ func (s *swarm) finish() {
 	s.awaitInStep("the last writes to spread", s.depots)
 	s.reportLag("through the heal")
 	s.audit()
-}
-
-func nodesOf(depots []*depot) (nodes []*simnet.Node) {
-	for _, d := range depots {
-		nodes = append(nodes, d.Node)
-	}
-	return nodes
 }

@@ -1,4 +1,4 @@
-package scale
+package sim_test
 
 import (
 	"fmt"
@@ -27,7 +27,7 @@ type swarm struct {
 	options
 	t     *testing.T
 	began time.Time // real time, for progress alone
-	world *simnet.World
+	world *simnet.Swarm[*depot]
 	path  simnet.Path // leo, shrunk
 	work  *workload.Workload
 
@@ -52,7 +52,7 @@ func newSwarm(t *testing.T, o options) *swarm {
 	s.path.DownlinkBytesPerSec /= int64(o.linkShrink)
 	unshaped := s.path
 	unshaped.UplinkBytesPerSec, unshaped.DownlinkBytesPerSec = 0, 0
-	s.world = simnet.NewWorld(o.seed, simnet.Config{Path: unshaped})
+	s.world = simnet.NewSwarm[*depot](t, o.seed, simnet.Config{Path: unshaped})
 	for i := range o.depots {
 		node := s.world.AddNode(fmt.Sprintf("depot-%04d", i), fmt.Sprintf("10.0.%d.%d:7000", i/250, i%250+1))
 		d := newDepot(s, node, i)
@@ -145,16 +145,11 @@ func (s *swarm) every(period time.Duration, f func()) {
 
 // await lets time pass until done has held for each of the depots.
 func (s *swarm) await(what string, depots []*depot, done func(*depot) bool) {
-	left, since := slices.Clone(depots), s.world.Elapsed()
-	for len(left) > 0 {
-		if s.world.Elapsed()-since > patience {
-			s.t.Fatalf("gave up waiting for %s at %d depots, such as %+v", what, len(left), left[0].replica.Status(false))
-		}
-		s.world.Run(pollEvery)
-		left = slices.DeleteFunc(left, done)
-	}
-	s.logf("waited %v for %s", s.world.Elapsed()-since, what)
+	s.logf("waited %v for %s", s.world.AwaitEach(what, patience, depots, done), what)
 }
+
+// Describe is what a wait that runs out says of the depot.
+func (d *depot) Describe() string { return fmt.Sprintf("%+v", d.replica.Status(false)) }
 
 func (s *swarm) awaitInStep(what string, depots []*depot) {
 	all := heldBy(depots)

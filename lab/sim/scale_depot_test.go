@@ -1,4 +1,4 @@
-package scale
+package sim_test
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package scale
+package sim_test
 
 import (
 	"slices"
@@ -16,7 +16,7 @@ func TestThreeEpochsWithFlappingLinks(t *testing.T) {
 	s.join()
 	for hour, part := range [][]*depot{s.away[:len(s.away)/2], s.away[len(s.away)/2:]} {
 		connected := slices.Concat(s.stayers, s.away[(hour+1)*len(s.away)/2:])
-		s.world.Partition(nodesOf(part), nodesOf(connected))
+		s.world.Split(part, connected)
 		s.world.Run(settleFor)
 		s.playHour(hour)
 		s.awaitInStep("the hour's writes to spread", connected)
@@ -40,7 +40,7 @@ func TestThreeEpochsWithFlappingLinks(t *testing.T) {
 	for s.world.Elapsed() < end {
 		s.world.Heal()
 		rng.Shuffle(len(flapping), func(i, j int) { flapping[i], flapping[j] = flapping[j], flapping[i] })
-		s.world.Isolate(nodesOf(flapping[:len(flapping)/3])...)
+		s.world.CutOff(flapping[:len(flapping)/3]...)
 		s.world.Run(time.Second + time.Duration(rng.Int64N(int64(7*time.Second))))
 	}
 	epochs := map[uint64]int{}
@@ -75,7 +75,7 @@ func TestARolloutAndThenATenthIsLost(t *testing.T) {
 	report()
 	s.reportLag("through a rollout")
 
-	s.world.Isolate(nodesOf(lost)...)
+	s.world.CutOff(lost...)
 	s.world.Run(watchFor)
 	s.reportLag("as a tenth go silent")
 	s.world.Heal()
