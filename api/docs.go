@@ -83,6 +83,8 @@ type Query struct {
 type Page struct {
 	Docs []Doc   `json:"docs"`
 	Next *string `json:"next"`
+	// Index names the index that a query used, if it used one.
+	Index string `json:"index,omitempty"`
 	View
 }
 

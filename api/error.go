@@ -25,6 +25,7 @@ const (
 	CodePreconditionFailed  Code = "precondition_failed"
 	CodeTooLarge            Code = "too_large"
 	CodeIdempotencyMismatch Code = "idempotency_mismatch"
+	CodeCursorGone          Code = "cursor_gone" // start the change feed again, with no cursor
 )
 
 // The node's troubles.
@@ -53,6 +54,8 @@ func (c Code) Status() int {
 		return http.StatusMethodNotAllowed
 	case CodeNotACounter, CodeOverflow, CodeConflict:
 		return http.StatusConflict
+	case CodeCursorGone:
+		return http.StatusGone
 	case CodePreconditionFailed:
 		return http.StatusPreconditionFailed
 	case CodeTooLarge:

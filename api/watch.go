@@ -31,4 +31,7 @@ type Changed struct {
 	Doc
 	// Deleted says that the key has no document. It may have quarantine entries.
 	Deleted bool `json:"deleted"`
+	// Unmatched says, on a watch with a selector, that the document does not match
+	// any more, or is deleted. Its content is then left out.
+	Unmatched bool `json:"unmatched,omitempty"`
 }

@@ -68,12 +68,15 @@ func WithRetryFor(d time.Duration) Option {
 }
 
 // defaultHTTP keeps enough idle connections for a busy application; the
-// standard library's default keeps two.
+// standard library's default keeps two. It does not ask for gzip, since the node is
+// usually at the same site. For one across a slow link, pass [http.DefaultClient]
+// to [WithHTTPClient].
 var defaultHTTP = &http.Client{Transport: &http.Transport{
 	Proxy:               http.ProxyFromEnvironment,
 	DialContext:         (&net.Dialer{Timeout: 10 * time.Second}).DialContext,
 	TLSHandshakeTimeout: 10 * time.Second,
 	MaxIdleConnsPerHost: 256,
+	DisableCompression:  true,
 	IdleConnTimeout:     90 * time.Second,
 }}
 

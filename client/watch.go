@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -27,6 +29,12 @@ type WatchOptions struct {
 	Prefix string
 	Docs   bool   // add each changed document to its event
 	After  string // the ID of an event to resume after
+	// Fields, if any, are all that is sent of each document. It implies Docs.
+	Fields []string
+	// Where makes the watch a live query, with a selector as in [api.Search]. Start
+	// with nothing on the first event and on each reset: the documents that match
+	// follow as changes. One that stops matching comes once more, marked Unmatched.
+	Where json.RawMessage
 }
 
 // Watch yields events until ctx ends or the node refuses, and then one error.
@@ -43,7 +51,8 @@ func (c *Client) Watch(ctx context.Context, opts WatchOptions) iter.Seq2[api.Eve
 		deadline := time.Now().Add(c.retryFor)
 		for attempt := 0; ; attempt++ {
 			err := c.follow(ctx, opts, func(event api.Event) bool {
-				opts.After, attempt = event.ID, 0
+				opts.After = event.ID
+				attempt = 0
 				if begun && event.Type == api.EventReady {
 					event.Type = api.EventView // a resumption is no news, but its view may be
 				}
@@ -73,7 +82,14 @@ func (c *Client) follow(ctx context.Context, opts WatchOptions, each func(api.Ev
 	silence := time.AfterFunc(maxSilence, cancel)
 	defer silence.Stop()
 
-	req := get("/v1/watch?" + url.Values{"prefix": {opts.Prefix}, "docs": {strconv.FormatBool(opts.Docs)}}.Encode())
+	params := url.Values{"prefix": {opts.Prefix}, "docs": {strconv.FormatBool(opts.Docs)}}
+	if len(opts.Where) > 0 {
+		params.Set("where", string(opts.Where))
+	}
+	if len(opts.Fields) > 0 {
+		params.Set("fields", strings.Join(opts.Fields, ","))
+	}
+	req := get("/v1/watch?" + params.Encode())
 	if opts.After != "" {
 		req.header = http.Header{}
 		req.header.Set("Last-Event-ID", opts.After)
@@ -105,8 +121,6 @@ func (c *Client) follow(ctx context.Context, opts WatchOptions, each func(api.Ev
 		}
 		silence.Reset(maxSilence)
 	}
-	if err = lines.Err(); err == nil {
-		err = io.ErrUnexpectedEOF
-	}
+	err = cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
 	return fmt.Errorf("%w: the watch broke off: %w", ErrUnreachable, err)
 }

@@ -93,6 +93,13 @@ func TestDocumentCommands(t *testing.T) {
 	if got := sh.run(`scan a/ --after a/1 --limit 1`, exitOK); got != "KEY      DOCUMENT\n\"a/2\\t\"  {\"s\":\"<>\"}\n" {
 		t.Errorf("scan gave\n%s", got)
 	}
+	sh.run(`index create by-n a/ n`, exitOK, "declared by-n")
+	sh.run(`index list`, exitOK, "by-n  a/")
+	sh.run(`query a/ {"n":{"$gte":1}} --fields n`, exitOK, `a/1  {"n":1.0}`)
+	sh.run(`query a/ {"n":{"$near":1}}`, exitUsage, "no such operator")
+	sh.run(`index drop by-n`, exitOK)
+	sh.run(`index drop by-n`, exitNotFound)
+	sh.run(`changes a/`, exitOK, "a/3  {}", "Next time: --since c1-")
 	sh.run(`compact`, exitOK, "committed epoch 2")
 	sh.run(`epochs --json`, exitOK, `{"number":2,`)
 	sh.run(`digest --json`, exitOK, `"digest":"`)

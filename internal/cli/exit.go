@@ -48,6 +48,8 @@ func explain(ctx context.Context, cmd *cobra.Command, err error) (code int, advi
 		return exitUsage, ""
 	case api.CodeNotFound:
 		return exitNotFound, ""
+	case api.CodeCursorGone:
+		return exitNotFound, "Run it again without --since, and replace your copy with what it prints."
 	case api.CodePreconditionFailed:
 		return exitCondition, "Nothing was written. Read the document again, and decide afresh."
 	case api.CodeUnauthorized, api.CodeForbidden:

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -65,31 +66,42 @@ func scanCommand() *cobra.Command {
 		Args:  cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, c *call) error {
 		q.Prefix = c.optional(0, "")
-		docs := func(yield func(api.Doc, error) bool) {
-			for count := 0; limit <= 0 || count < limit; {
-				if q.Limit = api.MaxPageLimit; limit > 0 {
-					q.Limit = min(q.Limit, limit-count)
-				}
-				page, err := c.node.ScanPage(ctx, q)
-				if count == 0 {
-					c.noteIfStale(page.View)
-				}
-				for doc, err := range listed(page.Docs, err) {
-					if count++; !yield(doc, err) {
-						return
-					}
-				}
-				if page.Next == nil {
-					return
-				}
-				q.After = *page.Next
-			}
-		}
-		return printList(c, docs, "KEY\tDOCUMENT", func(d api.Doc) []string { return []string{d.Key, brief(d.Doc)} })
+		return printDocs(c, q.After, limit, func(after string, limit int) (api.Page, error) {
+			q.After = after
+			q.Limit = limit
+			return c.node.ScanPage(ctx, q)
+		})
 	})
 	cmd.Flags().StringVar(&q.After, "after", "", "start just past this `key`")
 	cmd.Flags().IntVar(&limit, "limit", 0, "the most documents to list (default all)")
 	return cmd
+}
+
+// printDocs prints page after page, up to limit documents if that is above zero.
+func printDocs(c *call, after string, limit int, read func(after string, limit int) (api.Page, error)) error {
+	left := limit
+	if limit <= 0 {
+		left = math.MaxInt
+	}
+	docs := func(yield func(api.Doc, error) bool) {
+		for first := true; left > 0; first = false {
+			page, err := read(after, min(left, api.MaxPageLimit))
+			if first {
+				c.noteIfStale(page.View)
+			}
+			for doc, err := range listed(page.Docs, err) {
+				if !yield(doc, err) {
+					return
+				}
+			}
+			if page.Next == nil {
+				return
+			}
+			left -= len(page.Docs)
+			after = *page.Next
+		}
+	}
+	return printList(c, docs, "KEY\tDOCUMENT", func(d api.Doc) []string { return []string{d.Key, brief(d.Doc)} })
 }
 
 func conflictsCommand() *cobra.Command {
@@ -107,12 +119,14 @@ func conflictsCommand() *cobra.Command {
 
 func watchCommand() *cobra.Command {
 	var opts client.WatchOptions
+	var where string
 	cmd := clientCommand(&cobra.Command{
 		Use:   "watch [PREFIX]",
 		Short: "Print keys as they change, until interrupted",
 		Args:  cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, c *call) error {
 		opts.Prefix = c.optional(0, "")
+		opts.Where = json.RawMessage(where)
 		var view api.View
 		for event, err := range c.node.Watch(ctx, opts) {
 			if ctx.Err() != nil {
@@ -135,6 +149,8 @@ func watchCommand() *cobra.Command {
 		return nil
 	})
 	cmd.Flags().BoolVar(&opts.Docs, "docs", false, "print the documents too")
+	cmd.Flags().StringVar(&where, "where", "", "print the documents that match this `selector`, and then keep them up to date")
+	cmd.Flags().StringSliceVar(&opts.Fields, "fields", nil, "print only these `fields` of each document")
 	cmd.Flags().StringVar(&opts.After, "after", "", "resume after the event with this `id`")
 	return cmd
 }
@@ -157,6 +173,9 @@ func printEvent(c *call, event api.Event) error {
 
 func describeChange(change api.Changed) string {
 	text := string(change.Doc.Doc)
+	if change.Unmatched {
+		text = "no longer matches"
+	}
 	if change.Deleted {
 		text = "deleted"
 	}

@@ -51,7 +51,10 @@ or in the file named by --config. Flags win over variables, and those over the f
 		incrementCommand(),
 		deleteCommand(),
 		scanCommand(),
+		queryCommand(),
+		indexCommand(),
 		watchCommand(),
+		changesCommand(),
 		importCommand(),
 		exportCommand(),
 	)

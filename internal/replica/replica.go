@@ -134,6 +134,9 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	// The roster comes first, or a founder would count itself a majority for a while.
 	r.members.list, _ = r.readRoster(ctx) // after an error, a later tick tries again
 	r.enterEpoch()
+	if cfg.Hub != nil {
+		cfg.Hub.Swapped(r.epoch.Number, r.store.Clock())() // nobody was watching before this
+	}
 	r.setRoster(r.members.list)
 	r.updateState()
 	return r, nil

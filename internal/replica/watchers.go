@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
@@ -22,6 +23,18 @@ func (r *Replica) applied(spans []crdt.Span) {
 	r.changes.Add(changes)
 	if r.cfg.Hub != nil {
 		r.cfg.Hub.Publish(keysOf(spans))
+		r.cfg.Hub.Published(endsOf(spans))
+	}
+}
+
+// endsOf yields the last change of each span.
+func endsOf(spans []crdt.Span) iter.Seq[clock.Dot] {
+	return func(yield func(clock.Dot) bool) {
+		for i := range spans {
+			if !yield(clock.Dot{Writer: spans[i].Writer, Seq: spans[i].To}) {
+				return
+			}
+		}
 	}
 }
 
@@ -49,16 +62,20 @@ func (r *Replica) tellWatchers(folded bool) {
 		return
 	}
 	r.updateState()
+	told := hub.Swapped(r.epoch.Number, r.manifest.Cut)
 	if !folded || !hub.Watched() { // finding the keys takes a scan of the overlay
 		hub.Reset()
+		told()
 		return
 	}
 	v, err := r.store.RawView()
 	if err != nil {
 		hub.Reset()
+		told()
 		return
 	}
 	r.host.Go(func(ctx context.Context) {
+		defer told()
 		defer v.Close()
 		if keys, err := v.Contested(ctx); err != nil {
 			hub.Reset()

@@ -188,3 +188,25 @@ func must(t testing.TB, err error) {
 		t.Fatal(err)
 	}
 }
+
+// DataDir is the depot's data folder.
+func (d *Depot) DataDir() string { return d.cfg.DataDir }
+
+// Three returns three converged depots, all of them voters, so that any two can compact.
+func Three(t testing.TB) (alpha, beta, gamma *Depot) {
+	t.Helper()
+	alpha = Found(t)
+	beta = alpha.Join("beta")
+	gamma = alpha.Join("gamma")
+	Converge(t, alpha, beta)
+	Converge(t, alpha, gamma)
+	Eventually(t, "all three vote", func() bool {
+		_, err := alpha.Client.Compact(t.Context())
+		must(t, err)
+		status, err := alpha.Client.Status(t.Context())
+		return err == nil && len(status.Voters) == 3
+	})
+	Converge(t, alpha, beta)
+	Converge(t, alpha, gamma)
+	return alpha, beta, gamma
+}

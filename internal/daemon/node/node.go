@@ -13,7 +13,9 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"path/filepath"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -21,6 +23,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
+	"github.com/tidewater-freight/tideline/internal/daemon/derived"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
 	"github.com/tidewater-freight/tideline/internal/daemon/transport"
 	"github.com/tidewater-freight/tideline/internal/replica"
@@ -50,6 +53,7 @@ type Config struct {
 // Node is a running replica. It is safe for concurrent use.
 type Node struct {
 	*front.Front
+	*derived.Tables
 
 	replica   *replica.Replica
 	loop      *loop.Loop
@@ -57,6 +61,7 @@ type Node struct {
 	unlock    io.Closer
 	stop      context.CancelFunc
 	stopped   chan struct{}
+	tending   sync.WaitGroup // the derived tables
 }
 
 // Start recovers the node from its data folder, and sets it going.
@@ -88,6 +93,10 @@ func Start(cfg Config) (*Node, error) {
 		return nil, errors.Join(err, n.transport.Close(), unlock.Close())
 	}
 	n.Front = n.replica.Front()
+	n.Tables = derived.New(derived.Config{
+		Dir: filepath.Join(cfg.DataDir, "derived"), Front: n.Front, View: n.replica.Store().View, Log: sc.Log,
+		Rejoining: n.rejoining, HasRoom: func() error { return vfs.CheckRoom(disk, 0) },
+	})
 
 	var ctx context.Context
 	ctx, n.stop = context.WithCancel(context.Background())
@@ -95,6 +104,7 @@ func Start(cfg Config) (*Node, error) {
 		defer close(n.stopped)
 		n.loop.Run(ctx, n.replica)
 	}()
+	n.tending.Go(func() { n.Tables.Run(ctx) })
 	return n, nil
 }
 
@@ -110,6 +120,7 @@ func storeConfig(disk vfs.FS, name string, log *slog.Logger) store.Config {
 func (n *Node) Close() error {
 	n.stop()
 	<-n.stopped
+	n.tending.Wait()
 	return errors.Join(n.transport.Close(), n.replica.Close(), n.unlock.Close())
 }
 
@@ -124,6 +135,15 @@ func (n *Node) onLoop(ctx context.Context, f func()) error {
 func (n *Node) Status(ctx context.Context, fullClock bool) (s api.Status, err error) {
 	err = n.onLoop(ctx, func() { s = n.replica.Status(fullClock) })
 	return s, err
+}
+
+// rejoining reports whether the node is fetching an epoch, or catching up after one.
+func (n *Node) rejoining(ctx context.Context) bool {
+	if !n.Watch().View().Stale {
+		return false // without troubling the loop
+	}
+	status, err := n.Status(ctx, false)
+	return err == nil && status.Rejoin != nil
 }
 
 // Members lists the roster.

@@ -44,8 +44,8 @@ func New(s *store.Store, fresh *Freshness, hub *watch.Hub) *Front {
 // Watch returns the hub that changes are published to.
 func (f *Front) Watch() *watch.Hub { return f.hub }
 
-// describe says what an answer from that epoch's view was read from.
-func (f *Front) describe(id epoch.ID) api.View {
+// Describe says what an answer from that epoch's view was read from.
+func (f *Front) Describe(id epoch.ID) api.View {
 	return api.View{Epoch: view.APIEpoch(id), Stale: f.fresh.stale(id.Number)}
 }
 

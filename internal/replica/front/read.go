@@ -19,7 +19,7 @@ func (f *Front) read(query func(*view.View) error) (api.View, error) {
 		return api.View{}, Problem(err)
 	}
 	defer v.Close()
-	about := f.describe(v.Epoch())
+	about := f.Describe(v.Epoch())
 	return about, Problem(query(v))
 }
 
@@ -32,6 +32,12 @@ func (f *Front) readIn(ctx context.Context, l *lane, query func(*view.View) erro
 	}
 	defer leave()
 	return f.read(query)
+}
+
+// AwaitPageTurn is for a read of one page that does not go through the front. It
+// waits in the same queue as scans do. The caller must call leave afterwards.
+func (f *Front) AwaitPageTurn(ctx context.Context) (leave func(), err error) {
+	return f.pages.enter(ctx)
 }
 
 // Get returns a document. With not_found, the result still lists the key's quarantine.

@@ -24,7 +24,7 @@ func (f *Front) Discard(_ context.Context, id, idempotencyKey string) (api.Recei
 }
 
 func (f *Front) receipt(r store.Receipt, err error) (api.Receipt, error) {
-	out := api.Receipt{View: f.describe(r.Epoch)}
+	out := api.Receipt{View: f.Describe(r.Epoch)}
 	if err != nil {
 		return out, Problem(err)
 	}
@@ -41,7 +41,7 @@ func (f *Front) Transact(transactions []*store.Transaction) []api.View {
 	f.store.Transact(transactions)
 	views := make([]api.View, len(transactions))
 	for i, t := range transactions {
-		views[i], t.Err = f.describe(t.Epoch), Problem(t.Err)
+		views[i], t.Err = f.Describe(t.Epoch), Problem(t.Err)
 	}
 	return views
 }

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
 // DefaultRingBytes holds about twenty seconds of a full-size swarm's keys.
@@ -32,13 +33,14 @@ type Hub struct {
 	idPrefix string // makes the ids of other hubs, such as that before a restart, invalid here
 	ring     ring
 	watchers index
+	progress progress
 }
 
 // NewHub returns a hub with a ring of [DefaultRingBytes].
 func NewHub() *Hub { return newHub(DefaultRingBytes) }
 
 func newHub(ringBytes int) *Hub {
-	h := &Hub{ring: ring{limit: ringBytes}}
+	h := &Hub{ring: ring{limit: ringBytes}, progress: progress{changes: clock.Vector{}}}
 	h.view.Store(new(api.View))
 	return h
 }

@@ -30,6 +30,13 @@ type Backend interface {
 	Quarantine(ctx context.Context, q api.Query) (api.QuarantinePage, error)
 	Digest(ctx context.Context) (api.Digest, error)
 
+	// Query and Changes are given a Limit likewise. The cursor of Changes is in q.After.
+	Query(ctx context.Context, q api.Search) (api.Page, error)
+	Changes(ctx context.Context, q api.Query) (api.Changes, error)
+	Indexes(ctx context.Context) ([]api.Index, error)
+	PutIndex(ctx context.Context, name string, spec api.IndexSpec) error
+	DeleteIndex(ctx context.Context, name string) error
+
 	// Write validates keys, documents and limits, checks each edit's conditions
 	// (see [api.Edit.Allows]), and returns once all the edits are durable.
 	// Deleting an absent document succeeds. An empty idempotencyKey means none.

@@ -38,20 +38,28 @@ func (s *Server) list(read func(context.Context, api.Query) (api.Page, error)) h
 		if err != nil {
 			return inView(err, page.View)
 		}
-		sendAppended(w, page.View, func(b []byte) []byte {
-			b = append(b, `"docs":[`...)
-			for i := range page.Docs {
-				// Each is as a GET would give it, view included.
-				b = appendDoc(append(comma(b, i), '{'), &page.Docs[i])
-				b = append(appendView(b, page.View), '}')
-			}
-			if page.Next == nil {
-				return append(b, `],"next":null`...)
-			}
-			return appendString(append(b, `],"next":`...), *page.Next)
-		})
+		sendPage(w, r, page)
 		return nil
 	}
+}
+
+func sendPage(w http.ResponseWriter, r *http.Request, page api.Page) {
+	sendAppended(compressing(w, r), page.View, func(b []byte) []byte {
+		b = append(b, `"docs":[`...)
+		for i := range page.Docs {
+			// Each is as a GET would give it, view included.
+			b = appendDoc(append(comma(b, i), '{'), &page.Docs[i])
+			b = append(appendView(b, page.View), '}')
+		}
+		b = append(b, ']')
+		if page.Index != "" {
+			b = appendString(append(b, `,"index":`...), page.Index)
+		}
+		if page.Next == nil {
+			return append(b, `,"next":null`...)
+		}
+		return appendString(append(b, `,"next":`...), *page.Next)
+	})
 }
 
 // edit serves one kind of write to one document.

@@ -24,6 +24,10 @@ var (
 // send writes a whole answer. A client that has gone needs no report.
 func send(w http.ResponseWriter, status int, contentType []string, body []byte) {
 	h := w.Header()
+	if _, accepted := w.(gzipAccepted); accepted && len(body) >= minGzipBytes {
+		h.Set("Content-Encoding", "gzip")
+		body = gzipped(body)
+	}
 	h["Content-Type"] = contentType
 	h["Cache-Control"] = noStore
 	h["Content-Length"] = []string{strconv.Itoa(len(body))}

@@ -47,8 +47,8 @@ func (s *Server) members(w http.ResponseWriter, r *http.Request, _ string) error
 	return sendJSON(w, api.Members{Members: orEmpty(members)})
 }
 
-// member serves an operator's verdict on one member.
-func (s *Server) member(act func(ctx context.Context, name string) error) handler {
+// named serves an action on one thing that has a name, such as a member or an index.
+func (s *Server) named(act func(ctx context.Context, name string) error) handler {
 	return func(w http.ResponseWriter, r *http.Request, name string) error {
 		if err := act(r.Context(), name); err != nil {
 			return err
@@ -58,13 +58,13 @@ func (s *Server) member(act func(ctx context.Context, name string) error) handle
 }
 
 func (s *Server) remove(w http.ResponseWriter, r *http.Request, name string) error {
-	return s.member(func(ctx context.Context, name string) error {
+	return s.named(func(ctx context.Context, name string) error {
 		return s.backend.RemoveMember(ctx, name, r.URL.Query().Get("force") == "true")
 	})(w, r, name)
 }
 
 func (s *Server) revoke(w http.ResponseWriter, r *http.Request, name string) error {
-	return s.member(func(ctx context.Context, name string) error {
+	return s.named(func(ctx context.Context, name string) error {
 		return s.backend.Revoke(ctx, name, r.URL.Query().Get("serial"))
 	})(w, r, name)
 }

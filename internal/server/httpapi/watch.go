@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/selector"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
 	"github.com/tidewater-freight/tideline/internal/server/token"
 )
@@ -30,17 +31,32 @@ func (s *Server) watch(w http.ResponseWriter, r *http.Request, _ string) error {
 	if len(params.Get("prefix")) > api.MaxKeyBytes {
 		return api.Errorf(api.CodeBadRequest, "the prefix is longer than any key")
 	}
+	live, err := parseLiveQuery(params)
+	if err != nil {
+		return err
+	}
+	fields, err := parseFields(params)
+	if err != nil {
+		return err
+	}
 	hub := s.backend.Watch()
 	if hub.View().Epoch.Number == 0 {
 		return api.Errorf(api.CodeJoining, "this node has no data yet; try again once it has joined")
 	}
 	// A browser sends the header when it reconnects, so that is the newer one.
 	lastID := cmp.Or(r.Header.Get("Last-Event-ID"), params.Get("last_event_id"))
+	restarts := live != nil && lastID != "" // what a live query's client held is forgotten
+	if restarts {
+		lastID = ""
+	}
 	watcher, first, err := hub.Subscribe(params.Get("prefix"), lastID)
 	if err != nil {
 		return api.Errorf(api.CodeUnavailable, "start a watch: %v", err)
 	}
 	defer watcher.Close()
+	if restarts {
+		first.Type = api.EventReset
+	}
 
 	ctx, done := s.openEnded(w, r)
 	defer done()
@@ -48,26 +64,29 @@ func (s *Server) watch(w http.ResponseWriter, r *http.Request, _ string) error {
 	w.Header().Set("Content-Type", "text/event-stream")
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Accel-Buffering", "no") // or nginx would hold events back
-	f := feed{out: &stream{w: w}, backend: s.backend, withDocs: withDocs}
+	f := eventStream{out: &stream{w: w}, backend: s.backend, withDocs: withDocs || live != nil || fields != nil, fields: fields, live: live}
 	f.authorize = func() error { return s.authorize(r, token.Read) }
-	// Whatever ends the feed, the client resumes from the last id that it got,
+	// Whatever ends the stream, the client resumes from the last id that it got,
 	// so an error costs it nothing and is of no interest here.
 	_ = f.run(ctx, watcher, first)
 	return nil
 }
 
-// feed writes one watcher's events.
-type feed struct {
+// eventStream writes one watcher's events.
+type eventStream struct {
 	out      io.Writer
 	backend  Backend
 	withDocs bool
-	lastID   string // of the last event sent whole
+	fields   []selector.Path // of each document; all if none
+	live     *liveQuery      // nil unless the watch has a selector
+	lastID   string          // of the last event sent whole
+	sentAt   time.Time
 	// authorize is asked again before all that is sent, as tokens can be revoked.
 	authorize func() error
 }
 
-func (f *feed) run(ctx context.Context, watcher *watch.Watcher, first api.Event) error {
-	if err := f.send(first, nil); err != nil {
+func (f *eventStream) run(ctx context.Context, watcher *watch.Watcher, first api.Event) error {
+	if err := f.deliver(ctx, first); err != nil {
 		return err
 	}
 	timer := time.NewTimer(keepAlive)
@@ -86,12 +105,10 @@ func (f *feed) run(ctx context.Context, watcher *watch.Watcher, first api.Event)
 			return err
 		}
 		switch event, ok := watcher.Poll(); {
-		case ok && f.withDocs && event.Type == api.EventChange:
-			err = f.sendWithDocs(ctx, event)
 		case ok:
-			err = f.send(event, nil)
+			err = f.deliver(ctx, event)
 		case quiet:
-			_, err = io.WriteString(f.out, ": keep-alive\n\n")
+			err = f.keepAlive()
 		default:
 			continue
 		}
@@ -107,10 +124,31 @@ func (f *feed) run(ctx context.Context, watcher *watch.Watcher, first api.Event)
 	}
 }
 
+func (f *eventStream) keepAlive() error {
+	f.sentAt = time.Now()
+	_, err := io.WriteString(f.out, ": keep-alive\n\n")
+	return err
+}
+
+// deliver sends an event, with whatever the watch has asked to go with it.
+func (f *eventStream) deliver(ctx context.Context, event api.Event) error {
+	if f.withDocs && event.Type == api.EventChange {
+		return f.sendWithDocs(ctx, event)
+	}
+	if err := f.send(event, nil); err != nil {
+		return err
+	}
+	startsAfresh := event.Type == api.EventReady || event.Type == api.EventReset
+	if f.live != nil && startsAfresh {
+		return f.sendMatching(ctx)
+	}
+	return nil
+}
+
 // sendWithDocs reads an event's documents and sends them, in as many events as
 // keep each small and within one view. Only the last bears the new id, so that
 // a client cut off in between gets them all again.
-func (f *feed) sendWithDocs(ctx context.Context, event api.Event) error {
+func (f *eventStream) sendWithDocs(ctx context.Context, event api.Event) error {
 	part := api.Event{Type: api.EventChange, ID: f.lastID}
 	var docs []byte
 	for _, key := range event.Keys {
@@ -119,22 +157,51 @@ func (f *feed) sendWithDocs(ctx context.Context, event api.Event) error {
 		if err != nil && !deleted {
 			return err
 		}
+		doc.Key = key
+		matches, tell := true, true
+		if f.live != nil {
+			matches, tell = f.live.judge(doc)
+		}
+		if !tell {
+			continue
+		}
 		if len(docs) > 0 && (view != part.View || len(docs) > eventDocBytes) {
 			if err := f.send(part, docs); err != nil {
 				return err
 			}
-			part.Keys, docs = part.Keys[:0], docs[:0]
+			part.Keys = part.Keys[:0]
+			docs = docs[:0]
 		}
-		doc.Key = key
-		docs = appendDoc(append(comma(docs, len(part.Keys)), '{'), &doc)
-		docs = append(strconv.AppendBool(append(docs, `,"deleted":`...), deleted), '}')
-		part.Keys, part.View = append(part.Keys, key), view
+		docs = f.appendChanged(comma(docs, len(part.Keys)), doc, deleted, matches)
+		part.Keys = append(part.Keys, key)
+		part.View = view
 	}
-	part.ID = event.ID
-	return f.send(part, docs)
+	switch {
+	case len(part.Keys) > 0:
+		part.ID = event.ID
+		return f.send(part, docs)
+	case time.Since(f.sentAt) >= keepAlive:
+		return f.keepAlive() // much is changing, but nothing that the selector wants
+	}
+	return nil
 }
 
-func (f *feed) send(event api.Event, docs []byte) error {
+// appendChanged appends an [api.Changed].
+func (f *eventStream) appendChanged(b []byte, doc api.Doc, deleted, matches bool) []byte {
+	b = append(b, '{')
+	if !matches {
+		b = append(b, `"unmatched":true,`...)
+		doc.Doc = nil
+		doc.Conflicts = nil
+	} else if !deleted {
+		doc.Doc = selector.Project(doc.Doc, f.fields)
+	}
+	b = appendDoc(b, &doc)
+	b = strconv.AppendBool(append(b, `,"deleted":`...), deleted)
+	return append(b, '}')
+}
+
+func (f *eventStream) send(event api.Event, docs []byte) error {
 	buf := buffers.Get().(*[]byte)
 	b := append(append((*buf)[:0], "id: "...), event.ID...)
 	b = append(append(b, "\nevent: "...), event.Type...)
@@ -150,6 +217,7 @@ func (f *feed) send(event api.Event, docs []byte) error {
 	_, err := f.out.Write(*buf)
 	recycle(buf)
 	f.lastID = event.ID
+	f.sentAt = time.Now()
 	return err
 }
 

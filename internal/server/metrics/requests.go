@@ -68,6 +68,13 @@ func (r *requests) Scan(ctx context.Context, q api.Query) (api.Page, error) {
 	return page, err
 }
 
+func (r *requests) Query(ctx context.Context, q api.Search) (api.Page, error) {
+	began := time.Now()
+	page, err := r.Backend.Query(ctx, q)
+	r.scan.note(began, page.View, err)
+	return page, err
+}
+
 func (r *requests) Write(ctx context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error) {
 	began := time.Now()
 	receipt, err := r.Backend.Write(ctx, edits, idempotencyKey)

@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"iter"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+// QueryPage reads one page of the documents that match, from one view. The node
+// bounds its work, so a page may be short, or empty, and still have a Next.
+func (c *Client) QueryPage(ctx context.Context, q api.Search) (api.Page, error) {
+	body, err := json.Marshal(q)
+	if err != nil {
+		return api.Page{}, api.Errorf(api.CodeBadRequest, "encode the query: %v", err)
+	}
+	return call[api.Page](ctx, c, request{method: http.MethodPost, path: "/v1/query", body: body})
+}
+
+// Query yields all the documents that match, in the manner of [Client.Scan]. It ignores q.Limit.
+func (c *Client) Query(ctx context.Context, q api.Search) iter.Seq2[api.Doc, error] {
+	return pages(api.Query{After: q.After}, func(at api.Query) ([]api.Doc, *string, error) {
+		search := q
+		search.After = at.After
+		search.Limit = at.Limit
+		page, err := c.QueryPage(ctx, search)
+		return page.Docs, page.Next, err
+	})
+}
+
+// PutIndex declares an index for the whole swarm. Each node then builds it in the
+// background. It changes how fast a query is answered, never the answer.
+func (c *Client) PutIndex(ctx context.Context, name string, spec api.IndexSpec) (api.Index, error) {
+	body, _ := json.Marshal(spec) // strings always encode
+	return call[api.Index](ctx, c, request{method: http.MethodPut, path: indexPath(name), body: body})
+}
+
+// Index describes an index, and how far this node has built it.
+func (c *Client) Index(ctx context.Context, name string) (api.Index, error) {
+	return call[api.Index](ctx, c, get(indexPath(name)))
+}
+
+// Indexes describes all the indexes.
+func (c *Client) Indexes(ctx context.Context) ([]api.Index, error) {
+	answer, err := call[api.Indexes](ctx, c, get("/v1/indexes"))
+	return answer.Indexes, err
+}
+
+// DeleteIndex drops an index from the whole swarm.
+func (c *Client) DeleteIndex(ctx context.Context, name string) error {
+	_, err := call[struct{}](ctx, c, request{method: http.MethodDelete, path: indexPath(name)})
+	return err
+}
+
+func indexPath(name string) string { return "/v1/indexes/" + url.PathEscape(name) }
+
+// Changes reads one page of the net change under a prefix since a cursor, which is
+// the Next of an earlier page. With an empty cursor it starts with every document.
+// A zero limit means the default.
+//
+// A cursor is good at the node that issued it, for at least seven days, through
+// restarts, compactions and rejoins. Otherwise the error is [api.CodeCursorGone].
+func (c *Client) Changes(ctx context.Context, prefix, since string, limit int) (api.Changes, error) {
+	params := url.Values{"prefix": {prefix}, "since": {since}}
+	if limit != 0 {
+		params.Set("limit", strconv.Itoa(limit))
+	}
+	return call[api.Changes](ctx, c, get("/v1/changes?"+params.Encode()))
+}

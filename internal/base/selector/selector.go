@@ -1,0 +1,288 @@
+// Package selector decides which JSON documents a query asks for.
+//
+// The language is the selector syntax of CouchDB's Mango queries
+// (https://docs.couchdb.org/en/stable/api/database/find.html#selector-syntax):
+//
+//	{"ship": "Ada", "tons": {"$gt": 5}}
+//
+// Ours differs in three ways. Strings are ordered by code point, not by ICU's
+// rules. Numbers are compared by their exact digits. And $not and $nor are plain
+// negations, so they match a document that lacks the field.
+//
+// The package also serves indexes: [AppendSortKey] orders values as bytes, and
+// [Selector.Ranges] says which of those bytes a matching document can have.
+package selector
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidwall/gjson"
+)
+
+// maxDepth bounds how deeply selectors nest.
+const maxDepth = 64
+
+// Selector is a parsed selector. It is safe for concurrent use.
+type Selector struct {
+	test test
+	// ranges holds, by field, where that field's sort key must lie for a document
+	// to match. It comes only from conditions that every match must meet.
+	ranges map[string][]Range
+}
+
+// test judges one value. A field that is absent is a value that does not Exist.
+type test func(gjson.Result) bool
+
+// Parse reads a selector. An empty text, like {}, selects every document.
+func Parse(text []byte) (*Selector, error) {
+	if len(text) == 0 || string(text) == "null" {
+		text = []byte("{}")
+	}
+	if !gjson.ValidBytes(text) {
+		return nil, errors.New("the selector is not JSON")
+	}
+	s := &Selector{ranges: map[string][]Range{}}
+	var err error
+	s.test, err = s.parse(gjson.ParseBytes(text), place{required: true})
+	return s, err
+}
+
+// Matches reports whether a document is selected.
+func (s *Selector) Matches(doc []byte) bool { return s.test(gjson.ParseBytes(doc)) }
+
+// place says where in the whole selector a part of it stands.
+type place struct {
+	path  Path // of the field that the part judges
+	depth int
+	// required is true if no document can match unless this part does.
+	required bool
+}
+
+func (p place) optional() place { return place{depth: p.depth} }
+
+// parse reads an object, all of whose members must hold.
+func (s *Selector) parse(object gjson.Result, at place) (test, error) {
+	if !object.IsObject() {
+		return nil, fmt.Errorf("a selector is an object, not %.40s", object.Raw)
+	}
+	at.depth++
+	if at.depth > maxDepth {
+		return nil, fmt.Errorf("the selector is nested more than %d deep", maxDepth)
+	}
+	var tests []test
+	for name, argument := range object.ForEach {
+		parseMember := s.parseField
+		if strings.HasPrefix(name.Str, "$") {
+			parseMember = s.parseOperator
+		}
+		t, err := parseMember(name.Str, argument, at)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name.Str, err)
+		}
+		tests = append(tests, t)
+	}
+	return allOf(tests), nil
+}
+
+func (s *Selector) parseField(name string, argument gjson.Result, at place) (test, error) {
+	path, err := ParsePath(name)
+	if err != nil {
+		return nil, err
+	}
+	at.path = slices.Concat(at.path, path)
+	var inner test
+	if argument.IsObject() && len(argument.Map()) > 0 {
+		inner, err = s.parse(argument, at)
+	} else {
+		inner, err = s.parseOperator("$eq", argument, at)
+	}
+	return func(v gjson.Result) bool { return inner(path.find(v)) }, err
+}
+
+func (s *Selector) parseOperator(operator string, argument gjson.Result, at place) (test, error) {
+	switch operator {
+	case "$and", "$or", "$nor":
+		return s.parseCombination(operator, argument, at)
+	case "$not":
+		inner, err := s.parse(argument, at.optional())
+		return not(inner), err
+	case "$elemMatch", "$allMatch", "$keyMapMatch":
+		inner, err := s.parse(argument, at.optional())
+		return overMembers(operator, inner), err
+	case "$exists":
+		if !argument.IsBool() {
+			return nil, errors.New("takes true or false")
+		}
+		return func(v gjson.Result) bool { return v.Exists() == argument.Bool() }, nil
+	}
+	inner, err := condition(operator, argument)
+	if err != nil {
+		return nil, err
+	}
+	if at.required {
+		s.narrow(at.path, operator, argument)
+	}
+	return func(v gjson.Result) bool { return v.Exists() && inner(v) }, nil
+}
+
+func (s *Selector) parseCombination(operator string, argument gjson.Result, at place) (test, error) {
+	if !argument.IsArray() {
+		return nil, errors.New("takes a list of selectors")
+	}
+	if operator != "$and" {
+		at = at.optional()
+	}
+	var tests []test
+	for _, part := range argument.Array() {
+		t, err := s.parse(part, at)
+		if err != nil {
+			return nil, err
+		}
+		tests = append(tests, t)
+	}
+	switch operator {
+	case "$and":
+		return allOf(tests), nil
+	case "$or":
+		return anyOf(tests), nil
+	}
+	return not(anyOf(tests)), nil
+}
+
+func not(t test) test { return func(v gjson.Result) bool { return !t(v) } }
+
+func anyOf(tests []test) test {
+	return func(v gjson.Result) bool {
+		return slices.ContainsFunc(tests, func(t test) bool { return t(v) })
+	}
+}
+
+func allOf(tests []test) test {
+	return func(v gjson.Result) bool {
+		return !slices.ContainsFunc(tests, func(t test) bool { return !t(v) })
+	}
+}
+
+// overMembers applies a test to the elements of an array, or the names in an object.
+func overMembers(operator string, inner test) test {
+	return func(v gjson.Result) bool {
+		switch {
+		case operator == "$elemMatch" && v.IsArray():
+			return slices.ContainsFunc(v.Array(), inner)
+		case operator == "$allMatch" && v.IsArray():
+			elements := v.Array()
+			return len(elements) > 0 && !slices.ContainsFunc(elements, not(inner))
+		case operator == "$keyMapMatch" && v.IsObject():
+			for name := range v.ForEach {
+				if inner(name) {
+					return true
+				}
+			}
+		}
+		return false
+	}
+}
+
+// comparisons says which results of [compare] each operator accepts.
+var comparisons = map[string][]int{"$lt": {-1}, "$lte": {-1, 0}, "$eq": {0}, "$ne": {-1, 1}, "$gte": {0, 1}, "$gt": {1}}
+
+// condition returns the test of an operator that judges a value which exists.
+func condition(operator string, argument gjson.Result) (test, error) {
+	if accepted, ok := comparisons[operator]; ok {
+		return func(v gjson.Result) bool { return slices.Contains(accepted, compare(v, argument)) }, nil
+	}
+	switch operator {
+	case "$in", "$nin", "$all":
+		if !argument.IsArray() {
+			return nil, errors.New("takes a list")
+		}
+		return listCondition(operator, argument.Array()), nil
+	case "$type", "$beginsWith", "$regex":
+		if argument.Type != gjson.String {
+			return nil, errors.New("takes a string")
+		}
+		return textCondition(operator, argument.Str)
+	case "$size":
+		size, ok := integer(argument)
+		if !ok || size < 0 {
+			return nil, errors.New("takes a whole number")
+		}
+		return func(v gjson.Result) bool { return v.IsArray() && int64(len(v.Array())) == size }, nil
+	case "$mod":
+		return modulo(argument)
+	}
+	return nil, errors.New("there is no such operator")
+}
+
+func listCondition(operator string, list []gjson.Result) test {
+	listed := func(v gjson.Result) bool { return contains(list, v) }
+	// As in CouchDB, an array is in a list if any of its elements is.
+	in := func(v gjson.Result) bool {
+		if v.IsArray() {
+			return slices.ContainsFunc(v.Array(), listed)
+		}
+		return listed(v)
+	}
+	switch operator {
+	case "$in":
+		return in
+	case "$nin":
+		return not(in)
+	}
+	return func(v gjson.Result) bool {
+		elements := v.Array()
+		lacks := func(wanted gjson.Result) bool { return !contains(elements, wanted) }
+		return v.IsArray() && len(list) > 0 && !slices.ContainsFunc(list, lacks)
+	}
+}
+
+func contains(list []gjson.Result, v gjson.Result) bool {
+	return slices.ContainsFunc(list, func(element gjson.Result) bool { return compare(element, v) == 0 })
+}
+
+var typeNames = map[string][]rank{
+	"null": {rankNull}, "boolean": {rankFalse, rankTrue}, "number": {rankNumber},
+	"string": {rankString}, "array": {rankArray}, "object": {rankObject},
+}
+
+func textCondition(operator, text string) (test, error) {
+	switch operator {
+	case "$type":
+		ranks, ok := typeNames[text]
+		if !ok {
+			return nil, errors.New("takes null, boolean, number, string, array or object")
+		}
+		return func(v gjson.Result) bool { return slices.Contains(ranks, rankOf(v)) }, nil
+	case "$beginsWith":
+		return func(v gjson.Result) bool { return v.Type == gjson.String && strings.HasPrefix(v.Str, text) }, nil
+	}
+	pattern, err := regexp.Compile(text)
+	return func(v gjson.Result) bool { return v.Type == gjson.String && pattern.MatchString(v.Str) }, err
+}
+
+func modulo(argument gjson.Result) (test, error) {
+	misuse := errors.New("takes [divisor, remainder]: two integers, the first not 0")
+	pair := argument.Array()
+	if len(pair) != 2 {
+		return nil, misuse
+	}
+	divisor, divisorOK := integer(pair[0])
+	remainder, remainderOK := integer(pair[1])
+	if !divisorOK || !remainderOK || divisor == 0 {
+		return nil, misuse
+	}
+	return func(v gjson.Result) bool {
+		n, ok := integer(v)
+		return ok && n%divisor == remainder
+	}, nil
+}
+
+func integer(v gjson.Result) (int64, bool) {
+	n, err := strconv.ParseInt(v.Raw, 10, 64)
+	return n, err == nil
+}

@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+func queryCommand() *cobra.Command {
+	var search api.Search
+	var limit int
+	cmd := clientCommand(&cobra.Command{
+		Use:     "query PREFIX SELECTOR",
+		Short:   "List the documents that match a Mango selector",
+		Example: `  tideline query manifest/ '{"ship": "Ada", "tons": {"$gt": 5}}' --fields ship,tons`,
+		Args:    cobra.ExactArgs(2),
+	}, func(ctx context.Context, c *call) error {
+		search.Prefix = c.args[0]
+		search.Where = json.RawMessage(c.args[1])
+		return printDocs(c, search.After, limit, func(after string, limit int) (api.Page, error) {
+			search.After = after
+			search.Limit = limit
+			return c.node.QueryPage(ctx, search)
+		})
+	})
+	cmd.Flags().StringSliceVar(&search.Fields, "fields", nil, "print only these `fields` of each document")
+	cmd.Flags().StringVar(&search.After, "after", "", "start just past this `key`")
+	cmd.Flags().IntVar(&limit, "limit", 0, "the most documents to list (default all)")
+	return cmd
+}
+
+func indexCommand() *cobra.Command {
+	create := clientCommand(&cobra.Command{
+		Use:     "create NAME PREFIX FIELD...",
+		Short:   "Declare an index, which every node then builds",
+		Example: "  tideline index create by-ship manifest/ ship tons",
+		Args:    cobra.MinimumNArgs(3),
+	}, func(ctx context.Context, c *call) error {
+		index, err := c.node.PutIndex(ctx, c.args[0], api.IndexSpec{Prefix: c.args[1], Fields: c.args[2:]})
+		if err != nil {
+			return err
+		}
+		return c.result(index, "declared %s; `tideline index list` shows its progress", index.Name)
+	})
+	list := clientCommand(&cobra.Command{
+		Use:   "list",
+		Short: "List the indexes, and how far this node has built each",
+		Args:  cobra.NoArgs,
+	}, func(ctx context.Context, c *call) error {
+		return printList(c, listed(c.node.Indexes(ctx)), "NAME\tPREFIX\tFIELDS\tSTATE\tBUILT", func(x api.Index) []string {
+			return []string{x.Name, x.Prefix, strings.Join(x.Fields, ", "), x.State, fmt.Sprintf("%.0f%%", 100*x.Progress)}
+		})
+	})
+	drop := clientCommand(&cobra.Command{
+		Use:   "drop NAME",
+		Short: "Drop an index from every node",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, c *call) error {
+		if err := c.node.DeleteIndex(ctx, c.args[0]); err != nil {
+			return err
+		}
+		return c.result(map[string]string{"name": c.args[0]}, "dropped %s", c.args[0])
+	})
+	return parentCommand("index", "Make queries faster", create, list, drop)
+}
+
+func changesCommand() *cobra.Command {
+	var since string
+	cmd := clientCommand(&cobra.Command{
+		Use:   "changes [PREFIX]",
+		Short: "Print the net change since a cursor, and the next cursor",
+		Long:  "Print the net change since a cursor, and the next cursor. Without --since, print every document.\nWith --json, each line is one page.",
+		Args:  cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, c *call) error {
+		for {
+			page, err := c.node.Changes(ctx, c.optional(0, ""), since, api.MaxPageLimit)
+			if err != nil {
+				return err
+			}
+			if err := printChanges(c, page); err != nil {
+				return err
+			}
+			since = page.Next
+			if !page.More {
+				c.noteIfStale(page.View)
+				c.notef("Next time: --since %s", since)
+				return nil
+			}
+		}
+	})
+	cmd.Flags().StringVar(&since, "since", "", "the `cursor` that the last run printed")
+	return cmd
+}
+
+func printChanges(c *call, page api.Changes) error {
+	if c.json {
+		return printJSON(c.stdout, page)
+	}
+	var lines strings.Builder
+	for _, change := range page.Changes {
+		text := brief(change.Doc)
+		if change.Deleted {
+			text = "deleted"
+		}
+		fmt.Fprintf(&lines, "%s  %s\n", printable(change.Key), text)
+	}
+	_, err := fmt.Fprint(c.stdout, lines.String())
+	return err
+}

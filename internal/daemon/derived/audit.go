@@ -1,0 +1,166 @@
+package derived
+
+import (
+	"context"
+	"iter"
+	"strings"
+	"time"
+
+	"github.com/syndtr/goleveldb/leveldb"
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// audit is a walk over a table's rows and the documents together, which mends the
+// rows that differ. It builds a new table too. It goes in steps, each with a view of
+// its own; a key that changes behind it becomes pending in the usual way.
+type audit struct {
+	state auditState
+	from  string // the next key to look at
+}
+
+type auditState uint8
+
+const (
+	auditNone    auditState = iota // the table's invariant holds
+	auditDue                       // changes were missed, and no keys are being collected
+	auditRunning                   // the invariant holds for the keys before audit.from
+)
+
+// stepAudit moves a running audit on.
+func (t *table) stepAudit(ctx context.Context, v *view.View, commit func(*leveldb.Batch) error) error {
+	t.mu.Lock()
+	before := t.audit
+	t.mu.Unlock()
+	if before.state != auditRunning {
+		return nil
+	}
+	var b leveldb.Batch
+	after, failure := t.compare(ctx, &b, v, before.from)
+	if err := commit(&b); err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if failure == nil && t.audit == before { // or else more was missed meanwhile, and it starts again
+		t.audit = after
+	}
+	return failure
+}
+
+// compare mends the rows from a key on, for one step's time, and says how far it got.
+func (t *table) compare(ctx context.Context, b *leveldb.Batch, v *view.View, from string) (audit, error) {
+	deadline := time.Now().Add(stepTime)
+	rows := t.db.NewIterator(between(t.rowKey(from), t.rowKey(t.prefix+"\xff")), nil)
+	defer rows.Release()
+	rowsLeft := rows.Next()
+	docs := newKeyWalk(ctx, v, t.prefix, from)
+	defer docs.close()
+	keyStart := len(t.rowKey(""))
+
+	for looked := 0; rowsLeft || docs.key != ""; looked++ {
+		if docs.err != nil || rows.Error() != nil {
+			break
+		}
+		key := docs.key
+		var old row
+		if rowsLeft && (key == "" || string(rows.Key()[keyStart:]) <= key) {
+			key = string(rows.Key()[keyStart:])
+			old = decodeRow(rows.Value())
+			rowsLeft = rows.Next()
+		}
+		if looked%16 == 15 && time.Now().After(deadline) {
+			return audit{state: auditRunning, from: key}, nil
+		}
+		if key != docs.key {
+			t.update(b, key, old, api.Doc{}, 0) // the view has nothing under this key
+			continue
+		}
+		if docs.revision == 0 || docs.revision != old.revision {
+			doc, err := v.Get(key)
+			if err != nil {
+				return audit{}, err
+			}
+			t.update(b, key, old, doc, docs.revision)
+		}
+		docs.next()
+	}
+	if docs.err != nil {
+		return audit{}, docs.err
+	}
+	return audit{state: auditNone}, t.db.fail(rows.Error())
+}
+
+// keyWalk visits the keys that a view holds anything for, without reading their documents.
+type keyWalk struct {
+	key string // empty at the end
+	// revision is the same in two views only if the document is. It is zero if that
+	// cannot be told, because the snapshot alone does not decide what shows.
+	revision uint64
+	err      error
+
+	next  func()
+	close func()
+}
+
+func newKeyWalk(ctx context.Context, v *view.View, prefix, from string) *keyWalk {
+	w := new(keyWalk)
+	end := prefix + "\xff" // beyond every client's key with the prefix, and before the swarm's own
+	// A refounded swarm may use an epoch's number again, so a stamp alone is not enough.
+	genesis := v.Snapshot.Manifest().Genesis
+	swarm := xxh3.Hash(genesis[:])
+	folded := v.Snapshot.Cursor()
+	foldedLeft := folded.Seek(from)
+	pullChanged, stop := iter.Pull2(v.Overlay.Docs(ctx, from))
+	changed, changedErr, changedLeft := pullChanged()
+
+	w.close = stop
+	w.next = func() {
+		w.key = ""
+		w.revision = 0
+		if changedErr != nil {
+			w.err = changedErr
+			return
+		}
+		w.err = folded.Err()
+		switch {
+		case w.err != nil:
+		case changedLeft && (!foldedLeft || changed.Key <= folded.Key()):
+			w.key = strings.Clone(changed.Key)
+			changed, changedErr, changedLeft = pullChanged()
+		case foldedLeft:
+			w.key = strings.Clone(folded.Key())
+			if stamp, unsettled := folded.Stamp(); !unsettled {
+				w.revision = swarm + stamp
+			}
+		}
+		if foldedLeft && folded.Key() == w.key {
+			foldedLeft = folded.Next()
+		}
+		if w.key >= end {
+			w.key = ""
+		}
+	}
+	w.next()
+	return w
+}
+
+// progress estimates how much of a prefix lies before a key, from the sizes of the snapshot's ranges.
+func progress(v *view.View, prefix, key string) float64 {
+	done, all := 0, 1
+	for _, r := range v.Snapshot.Manifest().Ranges {
+		if r.Last < prefix {
+			continue
+		}
+		all += r.Docs
+		if r.Last < key {
+			done += r.Docs
+		}
+		if !strings.HasPrefix(r.Last, prefix) {
+			break
+		}
+	}
+	return float64(done) / float64(all)
+}

@@ -1,0 +1,156 @@
+// Package derived answers queries and change feeds, from tables that each node
+// derives from its own documents. The tables are no part of any epoch: they can be
+// deleted at any time, at the cost of rebuilding indexes and restarting feeds.
+//
+// Both kinds of table are materialised views, kept up to date in the manner of
+// CouchDB's view indexes and its by-sequence index
+// (https://docs.couchdb.org/en/stable/ddocs/views/intro.html). Ours differ in never
+// being written with the document, since a write or a swap may not wait for them:
+//
+//   - A table has a row for each document under its prefix (table.go).
+//   - The watch hub names the keys that change. They are pending until their rows
+//     have been worked out again, in the background or when a client asks.
+//   - When keys may have been missed, as after a restart or a rejoin, an audit walks
+//     the rows and the documents side by side, and mends whatever differs (audit.go).
+//
+// So a table needs no log of its own, and no crash can leave it wrong for good.
+// An index (index.go) only proposes keys: a query (query.go) reads each of them,
+// and each pending key, from one view. A feed (feed.go) numbers the rows in the
+// order in which they changed, and keeps those of documents that have gone.
+//
+// Lock order: Tables.mu, feed.turn, tables.mu, table.mu, database.mu.
+package derived
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// Config is what the tables need of their node.
+type Config struct {
+	// Dir is made when the first table is.
+	Dir   string
+	Front *front.Front
+	// View returns what clients may read now.
+	View func() (*view.View, error)
+	// Rejoining reports whether the node is catching up, which then comes first.
+	Rejoining func(context.Context) bool
+	// HasRoom returns an error if the disk is too full for anything but clients' writes.
+	HasRoom func() error
+	Log     *slog.Logger
+}
+
+// Tables is all of one node's indexes and feeds. It is safe for concurrent use.
+type Tables struct {
+	cfg  Config
+	wake chan struct{}
+
+	// mu is held for reading while open is in use, and for writing to replace it.
+	mu   sync.RWMutex
+	open *tables // nil until a table is needed, and after a failure
+}
+
+// New returns a node's tables. The caller must keep [Tables.Run] going while it uses them.
+func New(cfg Config) *Tables {
+	return &Tables{cfg: cfg, wake: make(chan struct{}, 1)}
+}
+
+// Run looks after the tables until ctx ends, and then closes them.
+func (t *Tables) Run(ctx context.Context) {
+	defer t.close()
+	for {
+		rest := tendEvery
+		if err := t.tend(ctx); err != nil && ctx.Err() == nil {
+			t.cfg.Log.Warn("indexes and change feeds are out of use for now; queries scan meanwhile", "error", err)
+			t.close()
+			rest = retryAfter
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-t.wake:
+		case <-time.After(rest):
+		}
+	}
+}
+
+// tend makes the indexes agree with the swarm's declarations, and frees what has lapsed.
+func (t *Tables) tend(ctx context.Context) error {
+	declared, err := t.declared()
+	if err != nil {
+		return nil // the node has no data yet, or is repairing it, and says so itself
+	}
+	t.mu.RLock()
+	unused := t.open == nil && len(declared) == 0 && !exists(t.cfg.Dir)
+	t.mu.RUnlock()
+	if unused {
+		return nil
+	}
+	return t.use(func(open *tables) error {
+		if err := open.db.failure(); err != nil {
+			return err
+		}
+		return errors.Join(open.declare(declared), open.tidy(ctx))
+	})
+}
+
+// use runs f on the open tables, opening them first if need be.
+func (t *Tables) use(f func(*tables) error) error {
+	t.mu.RLock()
+	if t.open == nil {
+		t.mu.RUnlock()
+		if err := t.reopen(); err != nil {
+			return err
+		}
+		t.mu.RLock()
+	}
+	defer t.mu.RUnlock()
+	if t.open == nil {
+		return api.Errorf(api.CodeUnavailable, "this node's indexes and feeds are closed")
+	}
+	return f(t.open)
+}
+
+// ifOpen runs f if the tables can be had without waiting.
+func (t *Tables) ifOpen(f func(*tables)) {
+	if !t.mu.TryRLock() {
+		return
+	}
+	defer t.mu.RUnlock()
+	if t.open != nil {
+		f(t.open)
+	}
+}
+
+func (t *Tables) reopen() (err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.open == nil {
+		t.open, err = openTables(&t.cfg)
+	}
+	return err
+}
+
+func (t *Tables) close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.open != nil {
+		t.open.close()
+		t.open = nil
+	}
+}
+
+// sleep waits for d, or until ctx ends.
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

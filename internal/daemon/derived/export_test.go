@@ -1,0 +1,21 @@
+package derived
+
+import (
+	"context"
+	"time"
+)
+
+// Age makes the tables older, as if the node had run for that long.
+func (t *Tables) Age(ctx context.Context, d time.Duration) error {
+	t.mu.Lock() // keeps Run out, whose work this is
+	defer t.mu.Unlock()
+	return t.open.grow(ctx, int64(d/ageStep))
+}
+
+// Keys counts what the database holds for all its tables.
+func (t *Tables) Keys() (n int) {
+	t.ifOpen(func(open *tables) {
+		_ = open.db.each(open.db, withPrefix(tablePrefix), func(_, _ []byte) bool { n++; return true })
+	})
+	return n
+}

@@ -1,0 +1,317 @@
+package derived
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/syndtr/goleveldb/leveldb"
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/loop"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// feed is a table whose row is a hash of the document, and a serial number that is
+// drawn afresh whenever that hash changes. Beside the rows it lists the keys by
+// serial number, and a cursor is a place in that list. The row of a document that
+// has gone stays, as a tombstone, until every cursor that is still valid has passed it.
+//
+// A feed does its steps only when a client asks, so one that nobody reads costs little.
+type feed struct {
+	table
+
+	// turn admits one request at a time, and guards the rest.
+	turn    chan struct{}
+	state   feedState
+	retired bool // every cursor has lapsed, and the table is dropped
+}
+
+// feedState is stored with every commit.
+type feedState struct {
+	Prefix string  `json:"prefix"`
+	Serial uint64  `json:"serial"` // the last one drawn
+	Leases []lease `json:"leases"`
+	Purged uint64  `json:"purged"` // no tombstone is left up to this serial number
+}
+
+// feedRow is a row's data.
+type feedRow struct {
+	serial uint64
+	hash   uint64 // zero in a tombstone
+}
+
+func decodeFeedRow(b []byte) feedRow {
+	if b == nil {
+		return feedRow{}
+	}
+	return feedRow{serial: binary.BigEndian.Uint64(b), hash: binary.BigEndian.Uint64(b[8:])}
+}
+
+func (r feedRow) encode() []byte {
+	b := binary.BigEndian.AppendUint64(nil, r.serial)
+	return binary.BigEndian.AppendUint64(b, r.hash)
+}
+
+// The value of an item in the list is one of these bytes, and then the key.
+const (
+	listedLive      = 'd'
+	listedTombstone = 'x'
+)
+
+func newFeed(ts *tables, id string, state feedState) *feed {
+	f := &feed{state: state, turn: make(chan struct{}, 1)}
+	f.init(ts, id, state.Prefix)
+	f.derive = f.deriveRow
+	return f
+}
+
+func (f *feed) listKey(serial uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(f.section("s")), serial))
+}
+
+// listAfter visits the list beyond a serial number.
+func (f *feed) listAfter(serial uint64, visit func(serial uint64, key string, tombstone bool) bool) error {
+	return f.db.each(f.db, between(f.listKey(serial+1), f.listKey(f.state.Serial+1)), func(listKey, value []byte) bool {
+		return visit(binary.BigEndian.Uint64(listKey[len(listKey)-8:]), string(value[1:]), value[0] == listedTombstone)
+	})
+}
+
+func (f *feed) deriveRow(b *leveldb.Batch, key string, data []byte, doc api.Doc) []byte {
+	old := decodeFeedRow(data)
+	var hash uint64
+	kind := byte(listedTombstone)
+	if doc.Doc != nil {
+		hash = max(xxh3.Hash(doc.Doc), 1)
+		kind = listedLive
+	}
+	if hash == old.hash {
+		return data
+	}
+	if data != nil {
+		b.Delete([]byte(f.listKey(old.serial)))
+	}
+	f.state.Serial++
+	b.Put([]byte(f.listKey(f.state.Serial)), append([]byte{kind}, key...))
+	return feedRow{serial: f.state.Serial, hash: hash}.encode()
+}
+
+// commit stores the feed's state along with a batch, if that has anything in it.
+func (f *feed) commit(b *leveldb.Batch) error {
+	if b.Len() > 0 {
+		putAbout(b, f.id, about{Feed: &f.state})
+	}
+	return f.db.commit(b)
+}
+
+func (f *feed) takeTurn(ctx context.Context) (release func(), err error) {
+	select {
+	case f.turn <- struct{}{}:
+		return func() { <-f.turn }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// Changes returns what the keys under q.Prefix hold now, for those that have changed
+// since the cursor q.After. With no cursor it starts with every document.
+func (t *Tables) Changes(ctx context.Context, q api.Query) (page api.Changes, err error) {
+	if err := checkPrefix(q.Prefix); err != nil {
+		return page, err
+	}
+	since, err := parseCursor(q.After)
+	if err != nil {
+		return page, err
+	}
+	if _, err := t.declared(); err != nil {
+		return page, err // the node has nothing to show, so it makes no table
+	}
+	var rest time.Duration
+	err = t.use(func(open *tables) error {
+		f, err := open.feed(q.Prefix, since)
+		if err != nil {
+			return err
+		}
+		release, err := f.takeTurn(ctx)
+		if err != nil {
+			return err
+		}
+		defer release()
+		began := time.Now()
+		page, err = loop.Aside(ctx, func(ctx context.Context) (api.Changes, error) { return f.serve(ctx, since, q.Limit) })
+		if failure := open.db.failure(); failure != nil && !errors.Is(failure, syscall.ENOSPC) {
+			return api.Errorf(api.CodeUnavailable, "this node cannot keep its change feeds just now: %v", failure)
+		}
+		if page.More {
+			rest = f.restAfter(ctx, time.Since(began))
+		}
+		return err
+	})
+	sleep(ctx, rest) // or the client would be back at once
+	return page, front.Problem(err)
+}
+
+// feed finds the feed that a cursor belongs to, or with no cursor makes one if need be.
+func (ts *tables) feed(prefix string, since *cursor) (*feed, error) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	f := ts.feeds[prefix]
+	if since != nil && (f == nil || f.id != since.feed) {
+		for _, other := range ts.feeds {
+			if other.id == since.feed {
+				return nil, api.Errorf(api.CodeBadRequest, "this cursor was issued for another prefix")
+			}
+		}
+		return nil, errGone
+	}
+	if f == nil {
+		if len(ts.feeds) >= api.MaxFeeds {
+			return nil, api.Errorf(api.CodeConflict, "this node keeps change feeds for %d prefixes already. One is dropped after %d days unread", api.MaxFeeds, cursorDays+1)
+		}
+		f = newFeed(ts, newID(), feedState{Prefix: prefix})
+		ts.feeds[prefix] = f
+	}
+	return f, nil
+}
+
+// serve answers one request. The caller has the turn.
+func (f *feed) serve(ctx context.Context, since *cursor, limit int) (api.Changes, error) {
+	switch {
+	case since != nil && !f.honours(*since):
+		return api.Changes{}, errGone
+	case f.retired:
+		return api.Changes{}, api.Errorf(api.CodeUnavailable, "this feed is being dropped; ask again")
+	}
+	if err := f.follow(); err != nil {
+		return api.Changes{}, err
+	}
+	// A client that has plenty left to read need not wait for more to be listed.
+	plentyListed := since != nil && f.state.Serial-since.after > uint64(2*limit)
+	if !plentyListed {
+		f.prepare()
+	}
+	v, err := f.cfg.View()
+	if err != nil {
+		return api.Changes{}, err
+	}
+	defer v.Close()
+	level := false
+	if !plentyListed {
+		level, err = f.catchUp(ctx, v)
+	}
+	if err != nil {
+		return api.Changes{}, err
+	}
+	at := cursor{feed: f.id, began: f.state.Serial}
+	if since != nil {
+		at = *since
+	}
+	page, err := f.page(v, at, limit)
+	page.More = page.More || !level
+	page.View = f.cfg.Front.Describe(v.Epoch())
+	return page, err
+}
+
+// catchUp does a step, and reports whether every row is now as v shows it.
+func (f *feed) catchUp(ctx context.Context, v *view.View) (level bool, err error) {
+	if err := f.step(ctx, v, f.commit); err != nil {
+		return false, err
+	}
+	published := f.awaitPublished(v)
+	f.mu.Lock()
+	f.collect()
+	nearly := published && f.audit.state == auditNone && len(f.queue) == 0 && len(f.named) <= api.MaxPageLimit
+	var late []string
+	if nearly {
+		late = f.pending()
+	}
+	f.mu.Unlock()
+
+	// These were named after the step's keys were taken, so v may or may not show
+	// their changes. They stay pending, for a later view.
+	var b leveldb.Batch
+	for i := 0; i < len(late) && err == nil; i++ {
+		_, err = f.refresh(&b, v, late[i])
+	}
+	return nearly, errors.Join(err, f.commit(&b))
+}
+
+// page reads the documents that are listed after a cursor.
+func (f *feed) page(v *view.View, at cursor, limit int) (api.Changes, error) {
+	page := api.Changes{Changes: []api.Change{}}
+	end := f.state.Serial
+	var b leveldb.Batch
+	var failure error
+	examined, size := 0, 0
+	err := f.listAfter(at.after, func(serial uint64, key string, tombstone bool) bool {
+		if len(page.Changes) == limit || size >= maxPageBytes || examined == maxExamined {
+			page.More = true
+			return false
+		}
+		examined++
+		at.after = serial
+		if tombstone && serial <= at.began {
+			return true // it had gone before this client began
+		}
+		// The document may have changed since it was listed. The row must then say what
+		// the client is given, or a change back would go unnoticed.
+		var doc api.Doc
+		doc, failure = f.refresh(&b, v, key)
+		page.Changes = append(page.Changes, api.Change{Key: key, Doc: doc.Doc, Deleted: doc.Doc == nil})
+		size += len(doc.Doc)
+		return failure == nil
+	})
+	if err := errors.Join(err, failure); err != nil {
+		return api.Changes{}, err
+	}
+	if !page.More {
+		at.after = end
+	}
+	page.Next = f.issue(&b, at)
+	return page, f.commit(&b)
+}
+
+// lapse forgets old cursors and the tombstones that only they needed. With the last cursor the feed goes.
+func (f *feed) lapse(ctx context.Context) error {
+	release, err := f.takeTurn(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	f.state.Leases = slices.DeleteFunc(f.state.Leases, func(l lease) bool { return l.Day+cursorDays < f.today() })
+	if len(f.state.Leases) == 0 {
+		f.retired = true
+		f.tables.mu.Lock()
+		delete(f.feeds, f.prefix)
+		f.tables.mu.Unlock()
+		return f.drop(&f.table)
+	}
+	oldest := f.state.Serial
+	for _, l := range f.state.Leases {
+		oldest = min(oldest, l.Oldest)
+	}
+	var b leveldb.Batch
+	examined := 0
+	err = f.listAfter(f.state.Purged, func(serial uint64, key string, tombstone bool) bool {
+		if serial > oldest || examined == maxIndexEntries {
+			return false
+		}
+		if tombstone {
+			b.Delete([]byte(f.listKey(serial)))
+			b.Delete([]byte(f.rowKey(key)))
+		}
+		examined++
+		f.state.Purged = serial
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	putAbout(&b, f.id, about{Feed: &f.state})
+	return f.commit(&b)
+}

@@ -1,0 +1,220 @@
+package derived
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"maps"
+	"regexp"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/syndtr/goleveldb/leveldb"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/selector"
+	"github.com/tidewater-freight/tideline/internal/daemon/loop"
+)
+
+// index is a table whose row is the sort keys of a document's fields. Beside each
+// row it keeps an entry, those sort keys followed by the document's key, which is
+// what queries search. A document that lacks the first field has no entry.
+type index struct {
+	table
+	fields []selector.Path
+}
+
+func startIndex(ts *tables, id string, spec api.IndexSpec) *index {
+	x := new(index)
+	x.init(ts, id, spec.Prefix)
+	x.fields, _ = selector.ParsePaths(spec.Fields) // checkSpec has passed them
+	x.derive = x.deriveRow
+	x.running.Go(x.keepUp)
+	return x
+}
+
+func (x *index) entryKey(sortKeys, key string) string { return x.section("e") + sortKeys + key }
+
+func (x *index) deriveRow(b *leveldb.Batch, key string, old []byte, doc api.Doc) []byte {
+	sortKeys := x.sortKeys(doc.Doc)
+	if bytes.Equal(sortKeys, old) {
+		return sortKeys
+	}
+	if len(old) > 0 {
+		b.Delete([]byte(x.entryKey(string(old), key)))
+	}
+	if len(sortKeys) > 0 {
+		b.Put([]byte(x.entryKey(string(sortKeys), key)), binary.AppendUvarint(nil, uint64(len(key))))
+	}
+	return sortKeys
+}
+
+// sortKeys is nil if there is no document, and empty if it lacks the first field.
+func (x *index) sortKeys(doc []byte) []byte {
+	if doc == nil {
+		return nil
+	}
+	keys, present := selector.AppendSortKey(nil, doc, x.fields[0])
+	if !present {
+		return []byte{}
+	}
+	for _, field := range x.fields[1:] {
+		keys, _ = selector.AppendSortKey(keys, doc, field)
+	}
+	return keys
+}
+
+// keepUp does the index's steps, in the background, until it is stopped.
+func (x *index) keepUp() {
+	for x.ctx.Err() == nil {
+		if x.follow() != nil {
+			sleep(x.ctx, retryAfter)
+			continue
+		}
+		if !x.prepare() {
+			select {
+			case <-x.ctx.Done():
+			case <-x.changed:
+			}
+			continue
+		}
+		began := time.Now()
+		_, err := loop.Aside(x.ctx, func(ctx context.Context) (struct{}, error) {
+			v, err := x.cfg.View()
+			if err != nil {
+				return struct{}{}, err
+			}
+			defer v.Close()
+			return struct{}{}, x.step(ctx, v, x.db.commit)
+		})
+		if err != nil {
+			// The store or the database has reported it, and nothing pending was dropped.
+			sleep(x.ctx, tendEvery)
+		}
+		sleep(x.ctx, x.restAfter(x.ctx, time.Since(began)))
+	}
+}
+
+// indexSettings is the group of the swarm's settings that declares indexes.
+const indexSettings = "indexes"
+
+var indexName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
+
+func specText(spec api.IndexSpec) string {
+	text, _ := json.Marshal(spec) // strings always encode
+	return string(text)
+}
+
+func checkSpec(spec api.IndexSpec) error {
+	if len(spec.Fields) == 0 || len(spec.Fields) > api.MaxIndexFields {
+		return api.Errorf(api.CodeBadRequest, "an index has 1 to %d fields", api.MaxIndexFields)
+	}
+	if len(specText(spec)) > 4*api.MaxKeyBytes {
+		return api.Errorf(api.CodeTooLarge, "the index's prefix and fields are too long")
+	}
+	if _, err := selector.ParsePaths(spec.Fields); err != nil {
+		return api.Errorf(api.CodeBadRequest, "%v", err)
+	}
+	return checkPrefix(spec.Prefix)
+}
+
+func checkPrefix(prefix string) error {
+	if len(prefix) > api.MaxKeyBytes || !utf8.ValidString(prefix) {
+		return api.Errorf(api.CodeBadRequest, "a prefix is at most %d bytes of UTF-8", api.MaxKeyBytes)
+	}
+	return nil
+}
+
+// declared returns the swarm's indexes by name. It passes over any that this build does not understand.
+func (t *Tables) declared() (map[string]api.IndexSpec, error) {
+	settings, err := t.cfg.Front.Settings(indexSettings)
+	specs := map[string]api.IndexSpec{}
+	for name, text := range settings {
+		var spec api.IndexSpec
+		if json.Unmarshal([]byte(text), &spec) == nil && checkSpec(spec) == nil {
+			specs[name] = spec
+		}
+	}
+	return specs, err
+}
+
+// PutIndex declares an index for the whole swarm, or replaces the one of that name.
+func (t *Tables) PutIndex(_ context.Context, name string, spec api.IndexSpec) error {
+	if !indexName.MatchString(name) {
+		return api.Errorf(api.CodeBadRequest, "an index's name is 1 to 64 letters, digits, dots, dashes and underscores")
+	}
+	if err := checkSpec(spec); err != nil {
+		return err
+	}
+	return t.redeclare(func(settings map[string]string) (map[string]*string, error) {
+		old, replaces := settings[name]
+		switch {
+		case old == specText(spec):
+			return nil, nil
+		case !replaces && len(settings) >= api.MaxIndexes:
+			return nil, api.Errorf(api.CodeConflict, "a swarm has at most %d indexes", api.MaxIndexes)
+		}
+		return map[string]*string{name: new(specText(spec))}, nil
+	})
+}
+
+// DeleteIndex drops an index from the whole swarm.
+func (t *Tables) DeleteIndex(_ context.Context, name string) error {
+	return t.redeclare(func(settings map[string]string) (map[string]*string, error) {
+		if _, ok := settings[name]; !ok {
+			return nil, api.Errorf(api.CodeNotFound, "no index is named %q", name)
+		}
+		return map[string]*string{name: nil}, nil
+	})
+}
+
+func (t *Tables) redeclare(decide func(map[string]string) (map[string]*string, error)) error {
+	err := t.cfg.Front.ChangeSettings(indexSettings, decide)
+	select {
+	case t.wake <- struct{}{}:
+	default:
+	}
+	return err
+}
+
+// Indexes lists the swarm's indexes by name, with how far this node has built each.
+func (t *Tables) Indexes(context.Context) ([]api.Index, error) {
+	specs, err := t.declared()
+	if err != nil {
+		return nil, err
+	}
+	var list []api.Index
+	for _, name := range slices.Sorted(maps.Keys(specs)) {
+		described := api.Index{Name: name, IndexSpec: specs[name], State: api.IndexBuilding}
+		t.ifOpen(func(open *tables) {
+			if x := open.index(specs[name]); x != nil {
+				x.describe(&described)
+			}
+		})
+		list = append(list, described)
+	}
+	return list, nil
+}
+
+// index returns nil if this node has not begun to build such an index.
+func (ts *tables) index(spec api.IndexSpec) *index {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	return ts.indexes[specText(spec)]
+}
+
+func (x *index) describe(into *api.Index) {
+	x.mu.Lock()
+	x.collect()
+	audit := x.audit
+	x.mu.Unlock()
+	if audit.state == auditNone {
+		into.State = api.IndexReady
+		into.Progress = 1
+	} else if v, err := x.cfg.View(); err == nil {
+		into.Progress = progress(v, x.prefix, audit.from)
+		v.Close()
+	}
+}

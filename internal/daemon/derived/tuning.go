@@ -1,0 +1,42 @@
+package derived
+
+import "time"
+
+// Journal 84 has the reasons for these.
+const (
+	// tendEvery is how soon a node notices an index that another depot declared.
+	tendEvery = time.Second
+	// retryAfter is the wait before tables whose files failed are opened again.
+	retryAfter = 10 * time.Second
+
+	// stepTime bounds one step of work, and so how long it keeps a view open.
+	stepTime = 25 * time.Millisecond
+	// gatherTime lets changes collect, so that a busy key is read once for many of them.
+	gatherTime = 20 * time.Millisecond
+	// rejoinRest is how many times as long as a step took its table then rests, while
+	// the node is rejoining. That leaves the rejoin nine tenths of the spare processor.
+	rejoinRest = 9
+
+	// publishPatience is how long a reader waits for the hub to name the keys of a
+	// change that its view already shows. It usually takes microseconds. A query that
+	// gives up scans, and a feed says that there is more; neither answer is wrong.
+	publishPatience = 50 * time.Millisecond
+
+	// maxPendingBytes bounds one table's pending keys. Beyond it they are forgotten,
+	// and an audit finds them again. All tables together have maxAllPendingBytes.
+	maxPendingBytes    = 16 << 20
+	maxAllPendingBytes = 64 << 20
+
+	// maxExamined bounds the documents that one page of a query or a feed reads.
+	maxExamined = 5_000
+	// maxIndexEntries bounds what one page reads of an index. If a range has more, then
+	// matches are common enough for a scan to find a page of them soon.
+	maxIndexEntries = 100_000
+	// maxPageBytes ends a page of large documents early.
+	maxPageBytes = 16 << 20
+
+	// A cursor lasts cursorDays days of the node's running time. That is counted in
+	// steps of ageStep on the steady clock, so that a wrong wall clock expires nothing.
+	cursorDays = 7
+	ageStep    = 10 * time.Minute
+)

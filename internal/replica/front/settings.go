@@ -1,0 +1,49 @@
+package front
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// A setting is a named text that holds for the whole swarm, such as the declaration
+// of an index. Each group of settings is one of the swarm's own documents, with a
+// field for each name. So settings spread and merge as any write does, and two
+// depots that set one name at once end up with one whole value, never a mixture.
+
+func settingsKey(group string) string { return crdt.SystemPrefix + "settings/" + group }
+
+// Settings returns a group's settings by name.
+func (f *Front) Settings(group string) (settings map[string]string, err error) {
+	_, err = f.read(func(v *view.View) error {
+		doc, err := v.Get(settingsKey(group))
+		if err != nil || doc.Doc == nil {
+			return err
+		}
+		if err := json.Unmarshal(doc.Doc, &settings); err != nil {
+			return fmt.Errorf("read the swarm's %s: %w", group, err)
+		}
+		return nil
+	})
+	return settings, err
+}
+
+// ChangeSettings shows decide a group's settings, and durably writes those that it
+// returns. A nil value removes a setting.
+func (f *Front) ChangeSettings(group string, decide func(map[string]string) (map[string]*string, error)) error {
+	f.amending.Lock()
+	defer f.amending.Unlock()
+	settings, err := f.Settings(group)
+	if err != nil {
+		return err
+	}
+	changes, err := decide(settings)
+	if err != nil || len(changes) == 0 {
+		return err
+	}
+	patch, _ := json.Marshal(changes) // strings always encode
+	_, err = f.store.WriteSystem(settingsKey(group), patch)
+	return Problem(err)
+}

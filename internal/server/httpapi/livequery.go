@@ -1,0 +1,89 @@
+package httpapi
+
+import (
+	"context"
+	"net/url"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/selector"
+)
+
+// maxRemembered bounds the keys that one live query remembers having sent.
+const maxRemembered = 10_000
+
+// liveQuery is a watch with a selector. Its client must hear when a document stops
+// matching, so the server has to know what the client holds. That is why the server
+// sends the matching documents itself, at the start and after each reset: a client
+// that ran the query on its own could hold a document that the server never saw match.
+type liveQuery struct {
+	search api.Search
+	where  *selector.Selector
+	// sent is the keys that the client holds. If there come to be too many it is nil,
+	// and then the client is told of every changed document that does not match.
+	sent map[string]struct{}
+}
+
+// parseLiveQuery returns nil if the watch has no selector.
+func parseLiveQuery(params url.Values) (*liveQuery, error) {
+	if !params.Has("where") {
+		return nil, nil
+	}
+	text := []byte(params.Get("where"))
+	where, err := selector.Parse(text)
+	if err != nil {
+		return nil, api.Errorf(api.CodeBadRequest, "where: %v", err)
+	}
+	return &liveQuery{search: api.Search{Prefix: params.Get("prefix"), Where: text, Limit: api.MaxPageLimit}, where: where}, nil
+}
+
+func parseFields(params url.Values) ([]selector.Path, error) {
+	if !params.Has("fields") {
+		return nil, nil
+	}
+	fields, err := selector.ParsePaths(strings.Split(params.Get("fields"), ","))
+	if err != nil {
+		return nil, api.Errorf(api.CodeBadRequest, "fields: %v", err)
+	}
+	return fields, nil
+}
+
+// judge reports whether a changed document matches, and whether the client must be told of it.
+func (l *liveQuery) judge(doc api.Doc) (matches, tell bool) {
+	matches = doc.Doc != nil && l.where.Matches(doc.Doc)
+	if l.sent == nil {
+		return matches, true
+	}
+	_, held := l.sent[doc.Key]
+	switch {
+	case !matches:
+		delete(l.sent, doc.Key)
+	case len(l.sent) < maxRemembered:
+		l.sent[doc.Key] = struct{}{}
+	case !held:
+		l.sent = nil
+	}
+	return matches, matches || held
+}
+
+// sendMatching sends all that a live query matches now, to a client that holds nothing.
+func (f *eventStream) sendMatching(ctx context.Context) error {
+	f.live.sent = map[string]struct{}{}
+	for q := f.live.search; ; {
+		page, err := f.backend.Query(ctx, q)
+		if err != nil {
+			return err
+		}
+		if err := f.authorize(); err != nil {
+			return err
+		}
+		event := api.Event{ID: f.lastID}
+		for _, doc := range page.Docs {
+			event.Keys = append(event.Keys, doc.Key)
+		}
+		if err := f.sendWithDocs(ctx, event); err != nil || page.Next == nil {
+			return err
+		}
+		q.After = *page.Next
+	}
+}

@@ -1,0 +1,104 @@
+package httpapi
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+// readObject decodes a small body. A member that it does not know is refused, not ignored.
+func (s *Server) readObject(w http.ResponseWriter, r *http.Request, into any) error {
+	body, err := s.readBody(w, r, api.MaxSearchBytes)
+	if err != nil {
+		return err
+	}
+	if !utf8.Valid(body) {
+		return api.Errorf(api.CodeBadRequest, "the body is not UTF-8")
+	}
+	dec := strictDecoder(body)
+	if err := dec.Decode(into); err != nil {
+		return api.Errorf(api.CodeBadRequest, "read the body: %v", err)
+	}
+	if _, err := dec.Token(); err != io.EOF {
+		return api.Errorf(api.CodeBadRequest, "more follows the body's object")
+	}
+	return nil
+}
+
+func (s *Server) query(w http.ResponseWriter, r *http.Request, _ string) error {
+	q := api.Search{Limit: api.DefaultPageLimit}
+	if err := s.readObject(w, r, &q); err != nil {
+		return err
+	}
+	if q.Limit < 1 || q.Limit > api.MaxPageLimit {
+		return api.Errorf(api.CodeBadRequest, "limit must be from 1 to %d", api.MaxPageLimit)
+	}
+	page, err := s.backend.Query(r.Context(), q)
+	if err != nil {
+		return inView(err, page.View)
+	}
+	sendPage(w, r, page)
+	return nil
+}
+
+func (s *Server) changes(w http.ResponseWriter, r *http.Request, _ string) error {
+	q, err := parseQuery(r)
+	if err != nil {
+		return err
+	}
+	q.After = r.URL.Query().Get("since")
+	page, err := s.backend.Changes(r.Context(), q)
+	if err != nil {
+		return inView(err, page.View)
+	}
+	sendAppended(compressing(w, r), page.View, func(b []byte) []byte {
+		b = append(b, `"changes":[`...)
+		for i, change := range page.Changes {
+			b = appendString(append(comma(b, i), `{"key":`...), change.Key)
+			if change.Deleted {
+				b = append(b, `,"deleted":true`...)
+			} else {
+				b = appendRaw(append(b, `,"doc":`...), change.Doc)
+			}
+			b = append(b, '}')
+		}
+		b = appendString(append(b, `],"next":`...), page.Next)
+		return strconv.AppendBool(append(b, `,"more":`...), page.More)
+	})
+	return nil
+}
+
+func (s *Server) indexes(w http.ResponseWriter, r *http.Request, _ string) error {
+	list, err := s.backend.Indexes(r.Context())
+	if err != nil {
+		return err
+	}
+	return sendJSON(w, api.Indexes{Indexes: orEmpty(list)})
+}
+
+func (s *Server) index(w http.ResponseWriter, r *http.Request, name string) error {
+	list, err := s.backend.Indexes(r.Context())
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(list, func(x api.Index) bool { return x.Name == name })
+	if i < 0 {
+		return api.Errorf(api.CodeNotFound, "no index is named %q", name)
+	}
+	return sendJSON(w, list[i])
+}
+
+func (s *Server) putIndex(w http.ResponseWriter, r *http.Request, name string) error {
+	var spec api.IndexSpec
+	if err := s.readObject(w, r, &spec); err != nil {
+		return err
+	}
+	if err := s.backend.PutIndex(r.Context(), name, spec); err != nil {
+		return err
+	}
+	return s.index(w, r, name)
+}
