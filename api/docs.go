@@ -20,6 +20,10 @@ const (
 	MaxPageLimit           = 1000
 	DefaultPageLimit       = 100
 	MaxIdempotencyKeyBytes = 255
+	MaxCopies              = 1000
+	// A request waits DefaultWait for other depots, or as long as it says, up to MaxWait.
+	DefaultWait = 5 * time.Second
+	MaxWait     = time.Minute
 )
 
 // Headers that Tideline gives a meaning to.
@@ -28,6 +32,7 @@ const (
 	HeaderEpochHash      = "Tideline-Epoch-Hash" // and its hash
 	HeaderStale          = "Tideline-Stale"      // "true" or "false"
 	HeaderIdempotencyKey = "Idempotency-Key"
+	HeaderAfter          = "Tideline-After" // a write's Change, which the node must show before it answers
 )
 
 // Epoch names one agreed snapshot. The first is number 1.
@@ -136,6 +141,8 @@ type Batch struct {
 type Receipt struct {
 	Change  string `json:"change"`  // names the change for ever
 	Version string `json:"version"` // of the document afterwards; in a batch, of the last one edited
+	// Copies is how many depots are known to have the write on disk, if that was asked.
+	Copies int `json:"copies,omitempty"`
 	View
 }
 

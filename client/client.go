@@ -34,7 +34,7 @@ const (
 	// an idempotency key.
 	maxRetryFor = 5 * time.Minute
 
-	attemptTimeout  = time.Minute
+	attemptTimeout  = time.Minute + api.MaxWait
 	firstBackoff    = 25 * time.Millisecond
 	maxBackoff      = time.Second
 	maxProblemBytes = 1 << 20
@@ -49,6 +49,7 @@ type Client struct {
 	token    string
 	http     *http.Client
 	retryFor time.Duration
+	after    string // see [Client.After]
 }
 
 // Option configures a [Client].
@@ -91,6 +92,15 @@ func New(url string, opts ...Option) *Client {
 		opt(c)
 	}
 	return c
+}
+
+// After returns a client whose requests are answered only once the node shows a write,
+// named by its receipt's Change. So a user who wrote at one depot can read it at another.
+// If the write does not arrive, a request fails with unavailable after its retries.
+func (c *Client) After(change string) *Client {
+	waiting := *c
+	waiting.after = change
+	return &waiting
 }
 
 // request is what is needed to send a request any number of times.
@@ -147,6 +157,9 @@ func (c *Client) open(ctx context.Context, req request) (io.ReadCloser, error) {
 	if req.body != nil {
 		r.Header.Set("Content-Type", "application/json")
 	}
+	if c.after != "" {
+		r.Header.Set(api.HeaderAfter, c.after)
+	}
 	if c.token != "" {
 		r.Header.Set("Authorization", "Bearer "+c.token)
 	}
@@ -157,7 +170,7 @@ func (c *Client) open(ctx context.Context, req request) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
-	if resp.StatusCode == http.StatusOK {
+	if resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusAccepted {
 		return resp.Body, nil
 	}
 	defer resp.Body.Close()

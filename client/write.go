@@ -7,29 +7,46 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"strconv"
+	"time"
 	"unicode/utf8"
 
 	"github.com/tidewater-freight/tideline/api"
 )
 
-// WriteOption adds a condition or an idempotency key to a write.
-type WriteOption func(http.Header)
+// WriteOption changes how a write is made.
+type WriteOption func(*writeOptions)
+
+type writeOptions struct {
+	header http.Header
+	query  url.Values
+}
 
 // IfMatch makes a write conditional on the document's version. If the node has
 // another, the write fails with precondition_failed.
 func IfMatch(version string) WriteOption {
-	return func(h http.Header) { h.Set("If-Match", `"`+version+`"`) }
+	return func(o *writeOptions) { o.header.Set("If-Match", `"`+version+`"`) }
 }
 
 // IfAbsent makes a write conditional on there being no such document.
 func IfAbsent() WriteOption {
-	return func(h http.Header) { h.Set("If-None-Match", "*") }
+	return func(o *writeOptions) { o.header.Set("If-None-Match", "*") }
 }
 
 // IdempotencyKey names a write, so that it takes effect once even if the
 // application itself sends it again, within ten minutes and to the same node.
 func IdempotencyKey(key string) WriteOption {
-	return func(h http.Header) { h.Set(api.HeaderIdempotencyKey, key) }
+	return func(o *writeOptions) { o.header.Set(api.HeaderIdempotencyKey, key) }
+}
+
+// Copies makes a write wait until n depots, this one included, have it on disk.
+// If the wait runs out first there is no error, since the write stands and will
+// go on spreading: look at the receipt's Copies.
+func Copies(n int, wait time.Duration) WriteOption {
+	return func(o *writeOptions) {
+		o.query.Set("copies", strconv.Itoa(n))
+		o.query.Set("wait", wait.String())
+	}
 }
 
 // Put replaces or creates a document. Here and in the other writes, the value
@@ -76,12 +93,15 @@ func (c *Client) writeJSON(ctx context.Context, method, path string, value any, 
 }
 
 func (c *Client) write(ctx context.Context, method, path string, body []byte, opts []WriteOption) (api.Receipt, error) {
-	header := http.Header{}
+	o := writeOptions{header: http.Header{}, query: url.Values{}}
 	if c.retryFor > 0 {
-		header.Set(api.HeaderIdempotencyKey, rand.Text())
+		o.header.Set(api.HeaderIdempotencyKey, rand.Text())
 	}
 	for _, opt := range opts {
-		opt(header)
+		opt(&o)
 	}
-	return call[api.Receipt](ctx, c, request{method, path, header, body})
+	if len(o.query) > 0 {
+		path += "?" + o.query.Encode()
+	}
+	return call[api.Receipt](ctx, c, request{method, path, o.header, body})
 }

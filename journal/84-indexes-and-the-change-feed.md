@@ -42,3 +42,19 @@ in silence, which would lose a commit from the middle, so each commit leaves a n
 
 A cursor must last seven days, and tombstones must not last for ever. Each day's cursors are covered by a lease that holds their lowest position, and tombstones below every lease are deleted. Days are counted in running time,
 on the steady clock, so a wrong wall clock expires nothing. A lease also names the session that issued it. That catches a disk put back from an older copy, which would otherwise give the same serial numbers to other changes.
+
+## What it costs
+
+One node with 3 million documents of 1.3 KB under one prefix, no peers and no other load, on three cores of a shared machine. One run of
+`go test ./internal/daemon/derived -run none -bench Tables -benchtime 1x -docs 3000000`, timed inside the process, so without HTTP.
+
+| | |
+|---|--:|
+| a query for 200 documents, with no index | 21.8 s, in 600 pages |
+| the same with an index, each time for documents that are not cached: median, and 99th percentile | 7.5 ms, 12.2 ms |
+| building the index | 30.7 s |
+| the first reading of a feed, of every document | 50.7 s |
+| the feed after 1,000 documents changed | 36 ms |
+| the audit after a restart: of the index, and of the feed | 1.4 s, 1.7 s |
+
+One thing was worse than expected. While the two tables were built, LevelDB's own compactions took 58 s of processor time beside the 80 s of our steps, and they do not run at background priority as our steps do.

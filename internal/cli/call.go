@@ -45,6 +45,7 @@ func clientCommand(cmd *cobra.Command, run func(context.Context, *call) error) *
 	secret := flags.String("token", "", "an API token; TIDELINE_TOKEN keeps it out of the process list")
 	ca := flags.String("ca", "", "a PEM `file` of the authorities to trust for https, instead of the system's")
 	retryFor := flags.Duration("retry-for", 3*time.Second, "how long to retry a node that is down or joining")
+	after := flags.String("after-change", "", "first wait until the node shows the write with this `change`")
 	cmd.ValidArgsFunction = cobra.NoFileCompletions
 	return command(cmd, func(ctx context.Context, c *call) error {
 		opts := []client.Option{client.WithToken(*secret), client.WithRetryFor(*retryFor)}
@@ -55,7 +56,7 @@ func clientCommand(cmd *cobra.Command, run func(context.Context, *call) error) *
 			}
 			opts = append(opts, client.WithHTTPClient(trusting))
 		}
-		c.node = client.New(*url, opts...)
+		c.node = client.New(*url, opts...).After(*after)
 		return run(ctx, c)
 	})
 }

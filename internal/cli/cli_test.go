@@ -82,6 +82,8 @@ func TestDocumentCommands(t *testing.T) {
 	}
 	sh.run(`delete crane/7 --if-match `+doc.Version, exitOK)
 	sh.run(`scan`, exitOK, "None.")
+	sh.run(`delete crane/7 --copies 2 --copies-wait 10ms`, exitUnavailable, "only 1 of 2")
+	sh.run(`scan --after-change soon`, exitUsage)
 
 	const lines = `{"key":"a/1","doc":{"n":1.0}}` + "\n" + `{"key":"a/2\t","doc":{"s":"<>"}}` + "\n" + `{"key":"a/3","doc":{}}` + "\n"
 	sh.fed(lines).run(`import`, exitOK, "imported 3")

@@ -63,6 +63,8 @@ func writeCommand(cmd *cobra.Command, write func(context.Context, *call, []clien
 	ifMatch := flags.String("if-match", "", "write only if the document has this `version`")
 	ifAbsent := flags.Bool("if-absent", false, "write only if there is no such document")
 	once := flags.String("idempotency-key", "", "run again with the same `key`, the write takes effect once")
+	copies := flags.Int("copies", 0, "wait until this `many` depots have the write on disk")
+	wait := flags.Duration("copies-wait", api.DefaultWait, "how long to wait for --copies")
 	return clientCommand(cmd, func(ctx context.Context, c *call) error {
 		var opts []client.WriteOption
 		if flags.Changed("if-match") { // an unset shell variable must not drop the condition
@@ -74,6 +76,9 @@ func writeCommand(cmd *cobra.Command, write func(context.Context, *call, []clien
 		if flags.Changed("idempotency-key") {
 			opts = append(opts, client.IdempotencyKey(*once))
 		}
+		if *copies != 0 {
+			opts = append(opts, client.Copies(*copies, *wait))
+		}
 		receipt, err := write(ctx, c, opts)
 		if err != nil {
 			return err
@@ -81,9 +86,19 @@ func writeCommand(cmd *cobra.Command, write func(context.Context, *call, []clien
 		if receipt.Stale {
 			c.notef("Stale: the write is durable here, and will spread once this node is current.")
 		}
-		if receipt.Version == "" {
-			return c.result(receipt, "ok: epoch %d", receipt.Epoch.Number)
+		if err := printReceipt(c, receipt); err != nil {
+			return err
 		}
-		return c.result(receipt, "ok: version %s, epoch %d", receipt.Version, receipt.Epoch.Number)
+		if receipt.Copies < *copies {
+			return fmt.Errorf("the write stands, but only %d of %d depots are known to have it: %w", receipt.Copies, *copies, context.DeadlineExceeded)
+		}
+		return nil
 	})
+}
+
+func printReceipt(c *call, receipt api.Receipt) error {
+	if receipt.Version == "" {
+		return c.result(receipt, "ok: epoch %d", receipt.Epoch.Number)
+	}
+	return c.result(receipt, "ok: version %s, epoch %d", receipt.Version, receipt.Epoch.Number)
 }

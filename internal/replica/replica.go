@@ -32,6 +32,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/compact"
+	"github.com/tidewater-freight/tideline/internal/protocol/copies"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
@@ -79,6 +80,7 @@ type Replica struct {
 	relay   *relay.Relay
 	compact *compact.Compact
 	rejoin  *rejoin.Rejoin
+	copies  *copies.Copies
 	links   map[host.Link]host.Peer
 
 	// epoch and manifest change only in the turn of the loop that swaps the
@@ -105,6 +107,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	if r.store, err = store.Open(ctx, sc); err != nil {
 		return nil, err
 	}
+	r.copies = r.newCopies()
 	r.front = front.New(r.store, r.fresh, cfg.Hub)
 	r.sync = syncStore{Store: r.store, self: sc.Writer, ungated: cfg.Ungated, gateTime: h.Now(), tickedAt: h.Now(), behindSince: h.Now()}
 	r.sync.gate.MaxBytes = cfg.GateBytes
@@ -158,6 +161,7 @@ func (r *Replica) Tick() {
 	r.mesh.Tick()
 	r.relay.Tick()
 	r.compact.Tick()
+	r.copies.Tick()
 	r.rejoin.Tick()
 	r.advance()
 	r.tendRoster()
@@ -205,6 +209,8 @@ func (r *Replica) route(link host.Link, frame host.Frame) error {
 	case host.TopicRelay:
 		r.mesh.Heard(link)
 		return r.relay.Receive(link, frame.Body)
+	case host.TopicCopies:
+		return r.copies.Receive(link, frame.Body)
 	case host.TopicCompact:
 		r.mesh.Heard(link)
 		return r.compact.Receive(link, frame.Body)
@@ -231,9 +237,11 @@ type neighbours struct{ *Replica }
 func (r neighbours) NeighbourChanged(n mesh.Neighbour) {
 	r.relay.SetNeighbour(n.Link, n.Name, n.Epoch)
 	r.compact.SetNeighbour(n.Link, n.Epoch)
+	r.copies.SetNeighbour(n.Link)
 }
 
 func (r neighbours) NeighbourDown(link host.Link) {
 	r.relay.DropNeighbour(link)
 	r.compact.DropNeighbour(link)
+	r.copies.DropNeighbour(link)
 }

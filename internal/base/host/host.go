@@ -56,6 +56,8 @@ const (
 	TopicRelay
 	TopicCompact
 	TopicRejoin
+
+	TopicCopies Topic = 6
 )
 
 // Frame is one message. Nobody may change Body once it is sent.

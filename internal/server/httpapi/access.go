@@ -75,7 +75,7 @@ func secretOf(r *http.Request) string {
 // itself: only checkCaller allows an origin.
 func preflight(w http.ResponseWriter, methods string) error {
 	w.Header().Set("Access-Control-Allow-Methods", methods)
-	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Last-Event-ID")
+	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Last-Event-ID, Tideline-After")
 	beginAnswer(w)
 	w.WriteHeader(http.StatusNoContent)
 	return nil

@@ -9,6 +9,7 @@ package httpapi
 import (
 	"context"
 	"io"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
@@ -43,6 +44,10 @@ type Backend interface {
 	Write(ctx context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error)
 	Retry(ctx context.Context, id, idempotencyKey string) (api.Receipt, error)
 	Discard(ctx context.Context, id, idempotencyKey string) (api.Receipt, error)
+	// AwaitCopies returns how many depots have a write on disk, once want do or the wait is over.
+	AwaitCopies(ctx context.Context, change string, want int, wait time.Duration) (int, error)
+	// AwaitChange fails with unavailable if the node does not show a write within the wait.
+	AwaitChange(ctx context.Context, change string, wait time.Duration) error
 
 	// Status works in every state. It fills in Applied only if fullClock is set.
 	Status(ctx context.Context, fullClock bool) (api.Status, error)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
 
 	"github.com/tidewater-freight/tideline/api"
 )
@@ -19,7 +20,7 @@ func (s *Server) get(w http.ResponseWriter, r *http.Request, key string) error {
 		return inView(err, view)
 	}
 	setETag(w, doc.Version)
-	sendAppended(w, view, func(b []byte) []byte { return appendDoc(b, &doc) })
+	sendAppended(w, http.StatusOK, view, func(b []byte) []byte { return appendDoc(b, &doc) })
 	return nil
 }
 
@@ -44,7 +45,7 @@ func (s *Server) list(read func(context.Context, api.Query) (api.Page, error)) h
 }
 
 func sendPage(w http.ResponseWriter, r *http.Request, page api.Page) {
-	sendAppended(compressing(w, r), page.View, func(b []byte) []byte {
+	sendAppended(compressing(w, r), http.StatusOK, page.View, func(b []byte) []byte {
 		b = append(b, `"docs":[`...)
 		for i := range page.Docs {
 			// Each is as a GET would give it, view included.
@@ -98,6 +99,10 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, edits []api.Edit)
 	if err != nil {
 		return err
 	}
+	copies, wait, err := parseCopies(r)
+	if err != nil {
+		return err
+	}
 	receipt, err := s.backend.Write(r.Context(), edits, once)
 	if err != nil {
 		return inView(err, receipt.View)
@@ -105,14 +110,28 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, edits []api.Edit)
 	if len(edits) == 1 && edits[0].Op != api.Delete {
 		setETag(w, receipt.Version)
 	}
-	sendReceipt(w, receipt)
+	status := http.StatusOK
+	if copies > 0 {
+		ctx, done := s.openEnded(w, r)
+		defer done()
+		// The write stands whatever becomes of the wait, so an error only ends it early.
+		receipt.Copies, _ = s.backend.AwaitCopies(ctx, receipt.Change, copies, wait)
+		if receipt.Copies < copies {
+			status = http.StatusAccepted
+		}
+	}
+	sendReceipt(w, status, receipt)
 	return nil
 }
 
-func sendReceipt(w http.ResponseWriter, receipt api.Receipt) {
-	sendAppended(w, receipt.View, func(b []byte) []byte {
+func sendReceipt(w http.ResponseWriter, status int, receipt api.Receipt) {
+	sendAppended(w, status, receipt.View, func(b []byte) []byte {
 		b = appendString(append(b, `"change":`...), receipt.Change)
-		return appendString(append(b, `,"version":`...), receipt.Version)
+		b = appendString(append(b, `,"version":`...), receipt.Version)
+		if receipt.Copies > 0 {
+			b = strconv.AppendInt(append(b, `,"copies":`...), int64(receipt.Copies), 10)
+		}
+		return b
 	})
 }
 

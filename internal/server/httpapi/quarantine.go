@@ -102,7 +102,7 @@ func (s *Server) settleOne(settle settler) handler {
 		if err != nil {
 			return inView(err, receipt.View)
 		}
-		sendReceipt(w, receipt)
+		sendReceipt(w, http.StatusOK, receipt)
 		return nil
 	}
 }

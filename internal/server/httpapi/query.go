@@ -55,7 +55,7 @@ func (s *Server) changes(w http.ResponseWriter, r *http.Request, _ string) error
 	if err != nil {
 		return inView(err, page.View)
 	}
-	sendAppended(compressing(w, r), page.View, func(b []byte) []byte {
+	sendAppended(compressing(w, r), http.StatusOK, page.View, func(b []byte) []byte {
 		b = append(b, `"changes":[`...)
 		for i, change := range page.Changes {
 			b = appendString(append(comma(b, i), `{"key":`...), change.Key)

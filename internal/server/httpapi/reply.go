@@ -47,13 +47,13 @@ func recycle(buf *[]byte) {
 	}
 }
 
-// sendAppended answers 200 with a JSON object: the members that fill appends,
+// sendAppended answers with a JSON object: the members that fill appends,
 // and then the view.
-func sendAppended(w http.ResponseWriter, view api.View, fill func([]byte) []byte) {
+func sendAppended(w http.ResponseWriter, status int, view api.View, fill func([]byte) []byte) {
 	buf := buffers.Get().(*[]byte)
 	*buf = append(appendView(fill(append((*buf)[:0], '{')), view), '}', '\n')
 	setView(w, view)
-	send(w, http.StatusOK, jsonType, *buf)
+	send(w, status, jsonType, *buf)
 	recycle(buf)
 }
 

@@ -48,15 +48,15 @@ func (s *Server) table() []route {
 		_, after, _ := strings.Cut(rest, "}")
 		routes = append(routes, route{method, path, role, handle, parameters, before, after})
 	}
-	add("GET", "/v1/docs/{key}", token.Read, s.get)
-	add("PATCH", "/v1/docs/{key}", token.Write, s.edit(api.Patch))
-	add("POST", "/v1/increment/{key}", token.Write, s.edit(api.Increment))
-	add("PUT", "/v1/docs/{key}", token.Write, s.edit(api.Put))
-	add("DELETE", "/v1/docs/{key}", token.Write, s.edit(api.Delete))
-	add("POST", "/v1/batch", token.Write, s.batch)
-	add("GET", "/v1/docs?prefix&after&limit", token.Read, s.list(s.backend.Scan))
+	add("GET", "/v1/docs/{key}?wait", token.Read, s.get)
+	add("PATCH", "/v1/docs/{key}?copies&wait", token.Write, s.edit(api.Patch))
+	add("POST", "/v1/increment/{key}?copies&wait", token.Write, s.edit(api.Increment))
+	add("PUT", "/v1/docs/{key}?copies&wait", token.Write, s.edit(api.Put))
+	add("DELETE", "/v1/docs/{key}?copies&wait", token.Write, s.edit(api.Delete))
+	add("POST", "/v1/batch?copies&wait", token.Write, s.batch)
+	add("GET", "/v1/docs?prefix&after&limit&wait", token.Read, s.list(s.backend.Scan))
 	add("GET", watchPath+"?prefix&docs&where&fields&last_event_id&token", token.Read, s.watch)
-	add("POST", "/v1/query", token.Read, s.query)
+	add("POST", "/v1/query?wait", token.Read, s.query)
 	add("GET", "/v1/changes?prefix&since&limit", token.Read, s.changes)
 	add("GET", "/v1/indexes", token.Read, s.indexes)
 	add("GET", "/v1/indexes/{name}", token.Read, s.index)
@@ -160,6 +160,9 @@ func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) error {
 				return err
 			}
 			if err := rt.checkParameters(r); err != nil {
+				return err
+			}
+			if err := s.awaitAfter(r); err != nil {
 				return err
 			}
 			return rt.handle(w, r, arg)

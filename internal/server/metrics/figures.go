@@ -99,7 +99,7 @@ func (out sink) disk(stats replica.Stats) {
 
 var (
 	classNames = map[host.Class]string{host.Live: "live", host.Bulk: "bulk"}
-	topicNames = map[host.Topic]string{host.TopicMesh: "mesh", host.TopicRelay: "relay", host.TopicCompact: "compact", host.TopicRejoin: "rejoin"}
+	topicNames = map[host.Topic]string{host.TopicMesh: "mesh", host.TopicRelay: "relay", host.TopicCompact: "compact", host.TopicRejoin: "rejoin", host.TopicCopies: "copies"}
 )
 
 func (out sink) links(links transport.Stats, stats replica.Stats) {

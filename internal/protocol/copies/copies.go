@@ -1,0 +1,233 @@
+// Package copies finds out how many depots have a change on their disks, for a
+// client that wants to wait until its write has left its own depot.
+//
+// It moves no data: the relay spreads every change anyway. It is an expanding ring
+// search (as in AODV, RFC 3561 section 6.4), whose answers go back along the path of
+// the question. Ours widens by the number of depots asked and not by hops, so that
+// a hub with hundreds of neighbours passes a question on to only a few of them.
+//
+//  1. The node asks a few neighbours. A question has a budget of depots, and each
+//     depot shares what is left of it among some of its own neighbours.
+//  2. Each depot waits until it holds the change, syncs its log, and answers with its name.
+//  3. If too few names have come, the node asks again with twice the budget.
+//
+// A name is counted once, and only after its depot's fsync. So a lost frame or a
+// broken link can make the count too low, never too high.
+package copies
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// Config is what the protocol needs of its node.
+type Config struct {
+	Name string
+	// Seq returns a writer's last change that the node has logged.
+	Seq func(clock.WriterID) clock.Seq
+	// Sync makes all that is logged durable. It is called off the loop.
+	Sync func() error
+}
+
+// Copies is one node's part in the protocol. Its methods belong to the loop.
+type Copies struct {
+	host       host.Host
+	cfg        Config
+	neighbours []host.Link
+
+	searches  []*search
+	questions map[uint64]*question
+	unheld    []*question // others' questions about changes that have not come yet
+	syncing   bool
+	sweptAt   time.Time
+}
+
+// search is one client's wait.
+type search struct {
+	change   clock.Dot
+	want     int
+	holders  map[string]bool // with this node
+	deadline time.Time
+	done     func(copies int) // nil once called
+
+	budget    int // of the next round
+	nextRound time.Time
+}
+
+// question is one round of a search, as one node knows it.
+type question struct {
+	id      uint64
+	change  clock.Dot
+	expires time.Time
+	// Answers go to the search if it is this node's own, and otherwise back over the link.
+	search *search
+	from   host.Link
+}
+
+// The kinds of frame. docs/formats/copies.md has their fields.
+const (
+	frameAsk = 1 + iota
+	frameHave
+)
+
+// New returns the protocol's state for one node.
+func New(h host.Host, cfg Config) *Copies {
+	return &Copies{host: h, cfg: cfg, questions: map[uint64]*question{}}
+}
+
+// SetNeighbour notes a link over which questions may be asked.
+func (c *Copies) SetNeighbour(link host.Link) {
+	if !slices.Contains(c.neighbours, link) {
+		c.neighbours = append(c.neighbours, link)
+	}
+}
+
+// DropNeighbour is the opposite of [Copies.SetNeighbour].
+func (c *Copies) DropNeighbour(link host.Link) {
+	c.neighbours = slices.DeleteFunc(c.neighbours, func(l host.Link) bool { return l == link })
+}
+
+// Await calls done, on a later turn of the loop, once want depots have a change on
+// disk or the wait is over. The change must be durable here, and this depot counts as one.
+func (c *Copies) Await(change clock.Dot, want int, wait time.Duration, done func(copies int)) {
+	c.searches = append(c.searches, &search{
+		change: change, want: want, done: done, deadline: c.host.Now().Add(wait),
+		holders: map[string]bool{c.cfg.Name: true},
+		budget:  min(want+spareAsked, maxBudget),
+	})
+}
+
+// Tick starts rounds, ends searches, and answers for the changes that have come.
+func (c *Copies) Tick() {
+	now := c.host.Now()
+	for _, s := range c.searches {
+		switch {
+		case len(s.holders) >= s.want || !now.Before(s.deadline):
+			s.finish()
+		case !now.Before(s.nextRound) && len(c.neighbours) > 0:
+			c.startRound(s, now)
+		}
+	}
+	c.searches = slices.DeleteFunc(c.searches, func(s *search) bool { return s.done == nil })
+	c.answer(now)
+	if now.Sub(c.sweptAt) >= roundEvery {
+		c.sweptAt = now
+		for id, q := range c.questions {
+			if now.After(q.expires) {
+				delete(c.questions, id)
+			}
+		}
+	}
+}
+
+func (s *search) finish() {
+	if s.done != nil {
+		s.done(len(s.holders))
+		s.done = nil
+	}
+}
+
+func (c *Copies) startRound(s *search, now time.Time) {
+	q := &question{id: c.host.Rand().Uint64(), change: s.change, expires: now.Add(questionLife), search: s}
+	c.questions[q.id] = q
+	c.passOn(q, s.budget)
+	s.budget = min(2*s.budget, maxBudget)
+	s.nextRound = now.Add(roundEvery)
+}
+
+// passOn asks so many more depots, by way of randomly chosen neighbours.
+func (c *Copies) passOn(q *question, budget int) {
+	links := slices.DeleteFunc(slices.Clone(c.neighbours), func(l host.Link) bool { return l == q.from })
+	c.host.Rand().Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
+	links = links[:min(len(links), budget)]
+	for i, link := range links {
+		share := budget / (len(links) - i)
+		budget -= share
+		body := q.change.Append(wire.AppendUint64([]byte{frameAsk}, q.id))
+		c.host.Send(link, host.Frame{Topic: host.TopicCopies, Body: wire.AppendUvarint(body, uint64(share))})
+	}
+}
+
+// answer syncs once for all the questions whose changes are now held, and then says so.
+func (c *Copies) answer(now time.Time) {
+	if c.syncing {
+		return
+	}
+	var held []*question
+	c.unheld = slices.DeleteFunc(c.unheld, func(q *question) bool {
+		if c.cfg.Seq(q.change.Writer) < q.change.Seq {
+			return now.After(q.expires)
+		}
+		held = append(held, q)
+		return true
+	})
+	if len(held) == 0 {
+		return
+	}
+	c.syncing = true
+	var err error
+	c.host.GoUrgently(func(context.Context) { err = c.cfg.Sync() }, func() {
+		c.syncing = false
+		if err != nil {
+			return // the store has raised the alarm, and this depot is not counted
+		}
+		for _, q := range held {
+			c.report(q, c.cfg.Name)
+		}
+	})
+}
+
+// report sends a holder's name one step toward whoever asked.
+func (c *Copies) report(q *question, holder string) {
+	if q.search == nil {
+		body := wire.AppendString(wire.AppendUint64([]byte{frameHave}, q.id), holder)
+		c.host.Send(q.from, host.Frame{Topic: host.TopicCopies, Body: body})
+		return
+	}
+	q.search.holders[holder] = true
+	if len(q.search.holders) >= q.search.want {
+		q.search.finish()
+	}
+}
+
+var errBadFrame = errors.New("malformed frame about copies")
+
+// Receive takes a frame from a neighbour. After an error the link should be closed.
+func (c *Copies) Receive(link host.Link, body []byte) error {
+	r := wire.NewReader(string(body))
+	kind := r.Byte()
+	id := r.Uint64()
+	known := c.questions[id]
+	switch kind {
+	case frameAsk:
+		change := clock.ReadDot(r)
+		budget := r.Uvarint()
+		if r.Done() != nil || budget == 0 || budget > maxBudget {
+			return errBadFrame
+		}
+		if known != nil || len(c.questions) >= maxQuestions || !slices.Contains(c.neighbours, link) {
+			return nil // a later round will ask somebody else
+		}
+		q := &question{id: id, change: change, expires: c.host.Now().Add(questionLife), from: link}
+		c.questions[id] = q
+		c.unheld = append(c.unheld, q)
+		c.passOn(q, int(budget)-1)
+	case frameHave:
+		holder := r.Text()
+		if r.Done() != nil {
+			return errBadFrame
+		}
+		if known != nil {
+			c.report(known, holder)
+		}
+	default:
+		return errBadFrame
+	}
+	return nil
+}

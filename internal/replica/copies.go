@@ -1,0 +1,25 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/protocol/copies"
+)
+
+func (r *Replica) newCopies() *copies.Copies {
+	return copies.New(r.host, copies.Config{Name: r.cfg.Store.Name, Seq: r.store.Seq, Sync: func() error {
+		if err := r.store.Sync(); err != nil {
+			return err
+		}
+		return r.store.Health().Failure // after one failed sync, a later success proves nothing
+	}})
+}
+
+// AwaitCopies is [copies.Copies.Await]. The zero change stands for this writer's latest.
+func (r *Replica) AwaitCopies(change clock.Dot, want int, wait time.Duration, done func(copies int)) {
+	if change == (clock.Dot{}) {
+		change = clock.Dot{Writer: r.cfg.Store.Writer, Seq: r.store.Seq(r.cfg.Store.Writer)}
+	}
+	r.copies.Await(change, want, wait, done)
+}

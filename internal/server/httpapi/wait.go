@@ -1,0 +1,57 @@
+package httpapi
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+// parseWait reads how long a request may wait for other depots.
+func parseWait(r *http.Request) (time.Duration, error) {
+	text := r.URL.Query().Get("wait")
+	if text == "" {
+		return api.DefaultWait, nil
+	}
+	wait, err := time.ParseDuration(text)
+	if err != nil || wait < 0 || wait > api.MaxWait {
+		return 0, api.Errorf(api.CodeBadRequest, "wait must be a time such as 5s, of at most %v", api.MaxWait)
+	}
+	return wait, nil
+}
+
+// parseCopies reads how many depots must have a write before it is answered. Zero means that it was not asked.
+func parseCopies(r *http.Request) (want int, wait time.Duration, err error) {
+	if r.URL.RawQuery == "" {
+		return 0, 0, nil
+	}
+	if values := r.URL.Query(); values.Has("copies") {
+		want, err = strconv.Atoi(values.Get("copies"))
+		if err != nil || want < 1 || want > api.MaxCopies {
+			return 0, 0, api.Errorf(api.CodeBadRequest, "copies must be from 1 to %d", api.MaxCopies)
+		}
+	}
+	wait, err = parseWait(r)
+	return want, wait, err
+}
+
+// awaitAfter holds a request until the node shows the writes that its Tideline-After names.
+func (s *Server) awaitAfter(r *http.Request) error {
+	values := r.Header[api.HeaderAfter]
+	if values == nil {
+		return nil
+	}
+	wait, err := parseWait(r)
+	if err != nil {
+		return err
+	}
+	deadline := time.Now().Add(wait)
+	for change := range strings.SplitSeq(strings.Join(values, ","), ",") {
+		if err := s.backend.AwaitChange(r.Context(), strings.TrimSpace(change), time.Until(deadline).Round(time.Millisecond)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
