@@ -33,6 +33,7 @@ const (
 	CodeInternal    Code = "internal"
 	CodeJoining     Code = "joining"
 	CodeRepairing   Code = "repairing"
+	CodeRemoved     Code = "removed" // from the swarm: the depot will never take another write
 	CodeNoQuorum    Code = "no_quorum"
 	CodeUnavailable Code = "unavailable" // stopping, or too busy
 	CodeDiskFailed  Code = "disk_failed"
@@ -62,7 +63,7 @@ func (c Code) Status() int {
 		return http.StatusRequestEntityTooLarge
 	case CodeIdempotencyMismatch:
 		return http.StatusUnprocessableEntity
-	case CodeJoining, CodeRepairing, CodeNoQuorum, CodeUnavailable, CodeDiskFailed:
+	case CodeJoining, CodeRepairing, CodeRemoved, CodeNoQuorum, CodeUnavailable, CodeDiskFailed:
 		return http.StatusServiceUnavailable
 	case CodeDiskFull:
 		return http.StatusInsufficientStorage

@@ -27,6 +27,8 @@ type Status struct {
 	Rejoin     *Rejoin           `json:"rejoin,omitempty"`
 	Compaction Compaction        `json:"compaction"`
 	Alarms     []string          `json:"alarms"` // what needs an operator, in plain words
+	// Format is the snapshot format of the node's epoch, or 0 on an empty disk.
+	Format int `json:"format"`
 	// LongestSwapSeconds is the longest that a change of epoch has paused
 	// writers since the node started.
 	LongestSwapSeconds float64 `json:"longest_swap_seconds"`
@@ -69,6 +71,9 @@ type Member struct {
 	Epoch      uint64  `json:"epoch"`
 	State      string  `json:"state"`
 	LagSeconds float64 `json:"lag_seconds"`
+	// NewestFormat is the newest snapshot format that its release can build. The
+	// swarm moves to a format once every member has listed it.
+	NewestFormat int `json:"newest_format"`
 	// LastHeard is zero if the node has not heard of it since starting.
 	LastHeard time.Time `json:"last_heard,omitzero"`
 	Neighbour bool      `json:"neighbour"`

@@ -75,6 +75,11 @@ type fleet struct {
 func newFleet(t *testing.T, nodes int) *fleet {
 	t.Helper()
 	ctx, binary := prepare(t)
+	return newFleetOf(ctx, t, binary, nodes)
+}
+
+func newFleetOf(ctx context.Context, t *testing.T, binary string, nodes int) *fleet {
+	t.Helper()
 	dir := t.ArtifactDir() // go test -artifacts keeps it
 	s, err := swarm.Start(ctx, swarm.Config{Binary: binary, Dir: dir, Nodes: nodes, Args: []string{"--compact-every", "0"}})
 	if err != nil {

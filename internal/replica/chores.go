@@ -68,7 +68,6 @@ type chores struct {
 	waiting    []func()   // for the sweep to end
 	dropping   bool       // DropDamage has been tried, and has yet to succeed
 	calmSince  time.Time  // peers have had nothing more for us since
-	levelAt    time.Time  // when, joining, it was first level with one of them
 	hurryAt    int64      // hurryAtBytes, but for tests
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
@@ -19,6 +20,9 @@ type epochs struct {
 	rejected  map[epoch.ID]string // not our descendants, and why
 	folding   bool                // a candidate, which may turn out to be the next epoch
 	stopFold  context.CancelFunc  // of the latest fold
+	// unreadable is an alarm, once an epoch has proved to be in a later release's format. No
+	// later epoch goes back to an older one, so the node stays where it is, and is stale.
+	unreadable string
 	// fetching says that the present fetch is of a committed epoch.
 	fetching bool
 	// leeway is how long a promising fetch may last before it is
@@ -50,6 +54,8 @@ func (r *Replica) advance() {
 	switch {
 	case target == r.epoch && !damaged:
 		r.epochs.leeway = 0 // there is nowhere to go
+	case r.epochs.unreadable != "":
+		// Only an upgrade can help.
 	case !r.chores.anchor.ready(r), r.chores.sweep.running:
 		// The disk is busy with what must come first.
 	case target != r.epoch && r.holds(target):
@@ -109,6 +115,11 @@ func vet(ours, next *snapshot.Manifest, follow Ticket) error {
 }
 
 func (r *Replica) reject(id epoch.ID, why error) {
+	if errors.Is(why, vfs.ErrVersion) {
+		r.epochs.unreadable = fmt.Sprintf("the swarm has moved to a snapshot format that this release cannot read (%v). Upgrade this depot", why)
+		r.log.Error(r.epochs.unreadable)
+		return
+	}
 	r.epochs.rejected[id] = fmt.Sprintf("refusing epoch %s: %v. The swarm has forked; this node keeps its data and will not follow", id, why)
 	r.log.Error(r.epochs.rejected[id])
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -17,7 +18,8 @@ import (
 // Found starts a swarm on an empty disk, with the documents, which must come in
 // rising order of key. Genesis must be random: it tells this swarm from any other.
 func Found(ctx context.Context, cfg store.Config, genesis epoch.Hash, docs iter.Seq2[importer.Document, error]) (epoch.ID, error) {
-	founder, now, votes := clock.Dot{Writer: cfg.Writer, Seq: 1}, cfg.Wall().UnixMilli(), true
+	founder := clock.Dot{Writer: cfg.Writer, Seq: 1}
+	now := cfg.Wall().UnixMilli()
 	return store.Init(ctx, cfg, genesis, func(yield func(crdt.Doc, error) bool) {
 		create := func(key string, doc []byte) bool {
 			entries, err := crdt.Create(doc, founder, now)
@@ -38,7 +40,7 @@ func Found(ctx context.Context, cfg store.Config, genesis epoch.Hash, docs iter.
 				return
 			}
 		}
-		_ = create(roster.Member{Name: cfg.Name, Writer: roster.Writer(cfg.Writer), Votes: &votes}.Patch()) &&
+		_ = create(roster.Member{Name: cfg.Name, Writer: roster.Writer(cfg.Writer), Votes: true, Format: snapshot.NewestFormat}.Introduction()) &&
 			create(view.Introduction(cfg.Writer, cfg.Name))
 	}, founder)
 }

@@ -17,10 +17,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
-// announceEvery bounds how often a node corrects its own listing, so that two
-// clones under one name do not fill the log with their quarrel.
-const announceEvery = 10 * time.Second
-
 // members is the node's copy of the roster, and its own listing in it.
 type members struct {
 	list roster.Roster
@@ -29,22 +25,36 @@ type members struct {
 	// counted is who counts toward the majority that keeps a node from being
 	// stale: the voters, and those whom the next epoch will make voters.
 	counted []epoch.Voter
+	// removed says that this depot has learned of its removal from the swarm.
+	removed bool
 
 	read, announce chore
-	announcement   clock.Dot
+	// announcement is the change by which this writer last corrected its listing,
+	// and announcedAs is what that change said.
+	announcement clock.Dot
+	announcedAs  roster.Member
+	// quietUntil spaces announcements that say the same, so that two clones under
+	// one name do not fill the log with their quarrel.
+	quietUntil time.Time
 }
 
 func (m *members) countVoters(manifest *snapshot.Manifest) {
 	if manifest == nil {
 		return
 	}
-	all := slices.Concat(manifest.Voters, m.list.Voters())
+	all := slices.Concat(manifest.Voters, m.list.NextVoters(manifest.Voters))
 	slices.SortStableFunc(all, func(a, b epoch.Voter) int { return strings.Compare(a.Name, b.Name) })
 	m.counted = slices.CompactFunc(all, func(a, b epoch.Voter) bool { return a.Name == b.Name })
 }
 
 // alone reports that the swarm has never had a second member.
 func (m *members) alone() bool { return len(m.list) == 1 }
+
+// listing is what the roster says of this depot.
+func (r *Replica) listing() roster.Member { return r.members.list.Find(r.cfg.Store.Name) }
+
+// vouchedFor reports whether an operator has declared this node's present disk genuine.
+func (r *Replica) vouchedFor() bool { return r.listing().Vouched == roster.Writer(r.cfg.Store.Writer) }
 
 func (r *Replica) readRoster(ctx context.Context) (roster.Roster, error) {
 	r.members.changed.Store(false)
@@ -74,57 +84,93 @@ func (r *Replica) setRoster(list roster.Roster) {
 			r.host.Close(link)
 		}
 	}
+	r.noticeRemoval()
 	r.updateStanding()
 }
 
-// tendRoster keeps the copy fresh, and this node's listing true.
+// noticeRemoval stops clients' writes once the node knows that they would reach nobody.
+// A depot that was away when it was removed learns of it when a peer turns it away.
+func (r *Replica) noticeRemoval() {
+	if r.members.removed || !r.listing().Removed && !r.mesh.Removed() {
+		return
+	}
+	r.members.removed = true
+	r.front.Retire()
+	r.log.Error("this depot has been removed from the swarm, and takes no more writes")
+}
+
+// tendRoster keeps the copy of the roster fresh, and this node's listing true.
 func (r *Replica) tendRoster() {
+	r.noticeRemoval()
 	m := &r.members
-	if r.manifest == nil || !m.read.ready(r) {
-		return
-	}
-	if m.changed.Load() {
-		var list roster.Roster
-		m.read.start(r, "read the roster", func(ctx context.Context) (err error) {
-			list, err = r.readRoster(ctx)
-			return err
-		}, func(err error) {
-			if err == nil {
-				r.setRoster(list)
-				// Reading costs more as the roster grows, and changes come in crowds.
-				m.read.notBefore = r.host.Now().Add(time.Duration(len(list)) * time.Millisecond)
-			}
-		})
-		return
-	}
-	votes := !r.cfg.NoVote
-	want := roster.Member{Name: r.cfg.Store.Name, Addr: r.mesh.Addr(), Writer: roster.Writer(r.cfg.Store.Writer), Votes: &votes}
-	have := m.list.Find(want.Name)
-	dismissed := votes && !have.Removed && !have.Voting() // by a refounding
-	if m.announce.ready(r) && (have.Writer != want.Writer || have.Addr != want.Addr || dismissed) {
-		var change clock.Dot
-		m.announce.start(r, "put this node on the roster", func(context.Context) error {
-			receipt, err := r.store.WriteSystem(want.Patch())
-			change = receipt.Change
-			return err
-		}, func(err error) {
-			if err == nil {
-				m.announcement, m.announce.notBefore = change, r.host.Now().Add(announceEvery)
-			}
-		})
+	switch {
+	case r.manifest == nil || !m.read.ready(r):
+	case m.changed.Load():
+		r.rereadRoster()
+	case m.announce.ready(r):
+		r.correctListing()
 	}
 }
 
-// announced reports whether this writer's listing has reached another node.
+func (r *Replica) rereadRoster() {
+	var list roster.Roster
+	r.members.read.start(r, "read the roster", func(ctx context.Context) (err error) {
+		list, err = r.readRoster(ctx)
+		return err
+	}, func(err error) {
+		if err != nil {
+			return
+		}
+		r.setRoster(list)
+		// Reading costs more as the roster grows, and changes come in crowds.
+		r.members.read.notBefore = r.host.Now().Add(time.Duration(len(list)) * rosterPausePerMember)
+	})
+}
+
+// correctListing writes this node's listing, if the roster has it wrong.
+func (r *Replica) correctListing() {
+	m := &r.members
+	have := r.listing()
+	want := roster.Member{
+		Name:    r.cfg.Store.Name,
+		Addr:    r.mesh.Addr(),
+		Writer:  roster.Writer(r.cfg.Store.Writer),
+		Votes:   !r.cfg.NoVote,
+		Joining: !r.stage.caughtUp(),
+		Format:  snapshot.NewestFormat,
+	}
+	key, patch := want.Introduction()
+	switch {
+	case have.Removed:
+		return
+	case m.removed:
+		key, patch = roster.Removal(want.Name) // so that a restart does not forget it
+	case have.Says(want) && r.stage != enlisting:
+		return
+	case want.Says(m.announcedAs) && r.host.Now().Before(m.quietUntil):
+		return
+	}
+	var change clock.Dot
+	m.announce.start(r, "put this node on the roster", func(context.Context) error {
+		receipt, err := r.store.WriteSystem(key, patch)
+		change = receipt.Change
+		return err
+	}, func(err error) {
+		if err != nil {
+			return
+		}
+		m.announcement = change
+		m.announcedAs = want
+		m.quietUntil = r.host.Now().Add(announceEvery)
+	})
+}
+
+// announced reports whether this writer's listing, for its present stage of joining,
+// has reached another node.
 func (r *Replica) announced() bool {
 	dot := r.members.announcement
-	return dot.Seq > 0 && (r.manifest.Cut.Covers(dot) || r.relay.Acked(dot))
-}
-
-// knowsAVoter reports whether the roster says where any voter is. The first epoch
-// does not, and joiners that had heard only each other would be a swarm apart.
-func (r *Replica) knowsAVoter() bool {
-	return slices.ContainsFunc(r.manifest.Voters, func(v epoch.Voter) bool { return r.members.list.Find(v.Name).Addr != "" })
+	current := dot.Seq > 0 && r.members.announcedAs.Joining != r.stage.caughtUp()
+	return current && (r.manifest.Cut.Covers(dot) || r.relay.Acked(dot))
 }
 
 // Members is the roster, with the latest word of each member.
@@ -139,7 +185,7 @@ func (r *Replica) Members() []api.Member {
 		p := heard[m.Name]
 		_, voter := slices.BinarySearch(voters, m.Name)
 		out[i] = api.Member{
-			Name: m.Name, Addr: m.Addr, Voter: voter, Removed: m.Removed,
+			Name: m.Name, Addr: m.Addr, Voter: voter, Removed: m.Removed, NewestFormat: int(m.Format),
 			Epoch: p.EpochNumber, State: p.State, LagSeconds: p.Lag.Seconds(), Neighbour: p.Neighbour, InTouch: p.InTouch,
 		}
 		if !p.LastHeard.IsZero() {

@@ -94,8 +94,8 @@ func dismissVoters(ctx context.Context, s *store.Store, founder string) error {
 	defer v.Close()
 	list, err := roster.Read(ctx, v)
 	for i := 0; err == nil && i < len(list); i++ {
-		if m := list[i]; m.Name != founder && m.Voting() {
-			_, err = s.WriteSystem(roster.Member{Name: m.Name, Votes: new(false)}.Patch())
+		if m := list[i]; m.Name != founder && m.Votes && !m.Removed {
+			_, err = s.WriteSystem(roster.Dismissal(m.Name))
 		}
 	}
 	return err

@@ -13,6 +13,8 @@
 //	epochs.go    which epoch to move to, and the swap
 //	voting.go    this node's part in choosing the next
 //	state.go     whether the node is current or stale
+//	join.go      when a node with an empty disk may serve, with goals.go
+//	alarms.go    what needs an operator, with status.go
 //	members.go   the roster, and this node's listing in it
 //	chores.go    upkeep of the disk, with sweep.go and repair.go
 //	watchers.go  who is told of a change
@@ -28,6 +30,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -49,6 +52,9 @@ type Config struct {
 	Advertise string
 	Seeds     []string
 	NoVote    bool
+	// JoinWithoutMajority lets an empty disk serve, marked stale, once it is level with
+	// any neighbour that serves. It may then lack committed writes.
+	JoinWithoutMajority bool
 	// Follow, if set, is the refounded swarm that the node is in, or must cross to.
 	Follow Ticket
 	// CompactEvery is the time between epochs. Zero compacts only on request.
@@ -88,10 +94,15 @@ type Replica struct {
 	epoch    epoch.ID
 	manifest *snapshot.Manifest
 
-	sync    syncStore
-	epochs  epochs
-	members members
-	chores  chores
+	sync      syncStore
+	epochs    epochs
+	members   members
+	chores    chores
+	stage     joinStage
+	goals     map[host.Link]*goal // while it has yet to catch up
+	startedAt time.Time
+	// shared is, for each of this disk's writers, the last change known to be elsewhere too.
+	shared  clock.Vector
 	state   string
 	stats   Stats
 	changes atomic.Uint64 // that have become visible, whoever made them
@@ -101,6 +112,8 @@ type Replica struct {
 func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	sc := cfg.Store
 	r := &Replica{chores: newChores(), cfg: cfg, host: h, log: sc.Log, fresh: front.NewFreshness(sc.Now), links: map[host.Link]host.Peer{}}
+	r.startedAt = h.Now()
+	r.goals = map[host.Link]*goal{}
 	sc.Applied = r.applied
 
 	var err error
@@ -136,6 +149,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.epochs.rejected = map[epoch.ID]string{}
 	// The roster comes first, or a founder would count itself a majority for a while.
 	r.members.list, _ = r.readRoster(ctx) // after an error, a later tick tries again
+	r.stage = r.stageAtStart()
 	r.enterEpoch()
 	if cfg.Hub != nil {
 		cfg.Hub.Swapped(r.epoch.Number, r.store.Clock())() // nobody was watching before this
@@ -166,6 +180,7 @@ func (r *Replica) Tick() {
 	r.advance()
 	r.tendRoster()
 	r.tendDisk()
+	r.join()
 	r.updateState()
 }
 
@@ -214,6 +229,9 @@ func (r *Replica) route(link host.Link, frame host.Frame) error {
 	case host.TopicCompact:
 		r.mesh.Heard(link)
 		return r.compact.Receive(link, frame.Body)
+	case host.TopicJoin:
+		r.mesh.Heard(link)
+		return r.receiveJoin(link, frame.Body)
 	case host.TopicRejoin:
 		if !r.mesh.Admits(peer) {
 			return fmt.Errorf("%s is no longer a member", peer.Name)
@@ -244,4 +262,5 @@ func (r neighbours) NeighbourDown(link host.Link) {
 	r.relay.DropNeighbour(link)
 	r.compact.DropNeighbour(link)
 	r.copies.DropNeighbour(link)
+	delete(r.goals, link)
 }

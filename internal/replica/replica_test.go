@@ -27,8 +27,8 @@ func TestThoseInTouchFoldAndTheOneAwayFetches(t *testing.T) {
 		a.compactNow()
 		awaitCurrent(a, b)
 	}
-	if stats := c.Stats(); stats.Own-stats.Shared != 1 {
-		t.Errorf("%d changes are unshared, want 1", stats.Own-stats.Shared)
+	if stats := c.Stats(); stats.Unshared != 1 {
+		t.Errorf("%d changes are unshared, want 1", stats.Unshared)
 	}
 
 	c.world.Heal()

@@ -16,8 +16,10 @@ func (r *Replica) updateState() {
 	switch {
 	case errors.Is(behind, store.ErrJoining):
 		state = api.StateJoining
-	case !r.mesh.InMajority():
+	case !r.mesh.InMajority() || r.members.removed:
 		state = api.StateOffline
+	case r.stage != joined:
+		state = api.StateRejoining
 	case behind != nil || r.cfg.Follow.leadsFrom(r.manifest) || newest != r.epoch || !r.upToDate() || r.store.Health().Failure != nil || r.damaged():
 		state = api.StateRejoining
 	}
@@ -54,6 +56,7 @@ func (r *Replica) upToDate() bool {
 
 func (r *Replica) describeSelf() {
 	self := mesh.Self{Epoch: r.epoch, Voters: r.members.counted, State: r.state, Lag: r.relay.Lag(), LiveBytes: r.relay.Stats().SpanBytesIn}
+	self.Joining = !r.stage.caughtUp()
 	if r.cfg.Follow.leadsFrom(r.manifest) {
 		self.Genesis = r.cfg.Follow.genesis()
 	} else if r.manifest != nil {

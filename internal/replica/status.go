@@ -2,9 +2,7 @@ package replica
 
 import (
 	"fmt"
-	"maps"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -26,6 +24,9 @@ func (r *Replica) Status(fullClock bool) api.Status {
 		Compaction: api.Compaction{Needed: vote.Needed, Promised: vote.Promised, Accepted: vote.Accepted, Unsure: len(vote.Unsure)},
 		Rejoin:     r.progress(), LongestSwapSeconds: r.stats.LongestSwapPause.Seconds(),
 	}
+	if r.manifest != nil {
+		s.Format = int(r.manifest.Format)
+	}
 	for _, n := range r.mesh.Neighbours() {
 		s.Neighbours = append(s.Neighbours, api.Neighbour{Name: n.Name, Addr: n.Addr, Epoch: n.Epoch.Number})
 	}
@@ -36,7 +37,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 		}
 	}
 	health := r.store.Health()
-	s.Alarms = slices.Concat(health.Alarms, r.mesh.Alarms(), vote.Alarms, slices.Sorted(maps.Values(r.epochs.rejected)))
+	s.Alarms = slices.Concat(health.Alarms, r.mesh.Alarms(), vote.Alarms, r.ownAlarms())
 	if vote.Stall != "" && r.newest() == r.epoch { // a node that is behind knows nothing of the swarm's present vote
 		s.Compaction.Stalled = true
 		s.Alarms = append(s.Alarms, vote.Stall)
@@ -83,9 +84,13 @@ type Stats struct {
 
 	// Applied counts the changes that have become visible, whoever made them.
 	Applied uint64
-	// Own is this writer's last change, and Shared the last of them that was ever
-	// seen to be in an epoch or on a neighbour.
-	Own, Shared    clock.Seq
+	// Own is this writer's last change.
+	Own clock.Seq
+	// Unshared counts the changes made on this disk, in this start of the node or an
+	// earlier one, that no epoch or neighbour is known to hold.
+	Unshared uint64
+	// ClockOffset is how far this node's clock is ahead of most of its neighbours'.
+	ClockOffset    time.Duration
 	RejectedEpochs int
 	Withheld       int  // writers whose changes wait in the gate
 	Damaged        bool // part of the disk waits for repair
@@ -97,17 +102,11 @@ type Stats struct {
 
 // Stats returns the present figures.
 func (r *Replica) Stats() Stats {
-	self := r.cfg.Store.Writer
-	own, shared := r.store.Clock()[self], r.stats.Shared
-	if r.manifest != nil {
-		shared = max(shared, r.manifest.Cut[self])
-	}
-	r.stats.Shared = shared + clock.Seq(sort.Search(int(max(own, shared)-shared), func(i int) bool {
-		return !r.relay.Acked(clock.Dot{Writer: self, Seq: shared + clock.Seq(i) + 1})
-	}))
-
 	s := r.stats
-	s.Own, s.Applied = max(own, s.Shared), r.changes.Load()
+	s.Own = r.store.Clock()[r.cfg.Store.Writer]
+	s.Unshared = r.unshared()
+	s.ClockOffset = r.clockOffset()
+	s.Applied = r.changes.Load()
 	s.RejectedEpochs, s.Withheld, s.Damaged = len(r.epochs.rejected), r.sync.gate.Waiting(), r.damaged()
 	s.Store, s.Relay, s.Rejoin = r.store.Health(), r.relay.Stats(), r.rejoin.Stats()
 	return s

@@ -32,11 +32,14 @@ type depot struct {
 	// beforeJob, if set, is called as each such job starts.
 	beforeJob func()
 	// foldTakes is added to the time of each fold, however urgently it runs.
-	foldTakes    time.Duration
-	foldBegun    bool
-	compactEvery time.Duration
-	tailBytes    int
-	overlay      overlay.Options
+	foldTakes       time.Duration
+	foldBegun       bool
+	compactEvery    time.Duration
+	tailBytes       int
+	withoutMajority bool
+	skew            time.Duration // of its wall clock
+	seed            *depot        // whom it dials first, if not the founder
+	overlay         overlay.Options
 }
 
 // core is a depot's host.
@@ -101,17 +104,21 @@ func newSwarm(t *testing.T, names ...string) []*depot {
 
 func (d *depot) storeConfig() store.Config {
 	return store.Config{
-		FS: d.disk, Name: d.node.Name, Writer: clock.WriterID(d.world.Rand().Uint64() | 1), Now: d.node.Now, Wall: d.node.Now,
+		FS: d.disk, Name: d.node.Name, Writer: clock.WriterID(d.world.Rand().Uint64() | 1), Now: d.node.Now, Wall: func() time.Time { return d.node.Now().Add(d.skew) },
 		Overlay: d.overlay,
 		Log:     slog.New(slog.NewTextHandler(d.t.Output(), nil)).With("node", d.node.Name),
 	}
 }
 
 func (d *depot) start() {
+	seed := d.world.Nodes()[0].Addr
+	if d.seed != nil {
+		seed = d.seed.node.Addr
+	}
 	var err error
 	d.Replica, err = Open(d.t.Context(), core{d.node, d}, Config{
-		Store: d.storeConfig(), Advertise: d.node.Addr, Seeds: []string{d.world.Nodes()[0].Addr}, CompactEvery: d.compactEvery,
-		Relay: relay.Config{TailBytes: d.tailBytes},
+		Store: d.storeConfig(), Advertise: d.node.Addr, Seeds: []string{seed}, CompactEvery: d.compactEvery,
+		JoinWithoutMajority: d.withoutMajority, Relay: relay.Config{TailBytes: d.tailBytes},
 	})
 	must(d.t, err)
 	d.node.Start(d.Replica)

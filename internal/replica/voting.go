@@ -7,7 +7,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/compact"
-	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
@@ -22,12 +21,14 @@ func (r *Replica) Compact(done func(epoch.ID, error)) {
 
 // updateStanding tells the vote how far this node may be trusted.
 func (r *Replica) updateStanding() {
-	switch self := r.cfg.Store; {
+	switch {
 	case r.newest() != r.epoch: // there is nothing left to vote on
 		r.compact.SetStanding(compact.Abstain)
 	case r.cfg.Follow.leadsFrom(r.manifest): // it has left the swarm of that epoch
 		r.compact.SetStanding(compact.Abstain)
-	case r.members.list.Find(self.Name).Vouched == roster.Writer(self.Writer):
+	case !r.stage.caughtUp():
+		r.compact.SetStanding(compact.Abstain)
+	case r.vouchedFor():
 		r.compact.SetStanding(compact.Vouched)
 	case r.store.RemembersVotes() && !r.mightDecideAlone():
 		r.compact.SetStanding(compact.Normal)
@@ -56,13 +57,16 @@ func (r candidates) CatchingUp() bool {
 }
 
 func (r candidates) NextVoters() []epoch.Voter {
-	if voters := r.members.list.Voters(); len(voters) > 0 {
+	if voters := r.members.list.NextVoters(r.manifest.Voters); len(voters) > 0 {
 		return voters
 	}
 	return r.manifest.Voters // with none, no epoch could ever follow
 }
 
-func (r candidates) NextFormat() epoch.Format { return r.manifest.Format }
+// NextFormat never goes back to an older format, even if a member does.
+func (r candidates) NextFormat() epoch.Format {
+	return max(r.manifest.Format, r.members.list.CommonFormat(snapshot.NewestFormat))
+}
 
 func (r candidates) Fold(plan epoch.Plan, done func(epoch.ID, error)) {
 	ctx, stop := context.WithCancel(context.Background())

@@ -79,3 +79,23 @@ func (s *swarm) overtakeRejoin(d *depot) {
 		s.compact(pick(s, s.others(d)...))
 	})
 }
+
+// wipeBesideLaggards cuts off as many depots as can be spared, and compacts without them.
+// Then one of the others loses its disk, and can reach only them. With it they may be a majority.
+func (s *swarm) wipeBesideLaggards(d *depot) {
+	laggards := s.others(d)
+	s.rng.Shuffle(len(laggards), func(i, j int) { laggards[i], laggards[j] = laggards[j], laggards[i] })
+	laggards = laggards[:len(laggards)/2]
+	mend := s.partitionFor(10*time.Second, laggards...)
+	s.ambush(logSwapped, time.Second, func(*depot) {
+		if !s.mayForget(d) {
+			return
+		}
+		s.marks[markWipedBesideLaggards]++
+		s.wipe(d)
+		s.partitionFor(s.between(5*time.Second, 20*time.Second), append(laggards, d)...)
+		mend()
+		d.start()
+	})
+	s.compact(d)
+}

@@ -124,6 +124,24 @@ func (d *depot) heldByAllOthers() catchUp {
 	return all
 }
 
+// epochInEveryMajority is the newest epoch that a depot with an empty disk cannot fail to
+// hear of, if it waits for a majority that leaves it out: the depots behind that epoch are
+// too few to be a majority of the voters of any epoch that they are on, or may come to.
+func (d *depot) epochInEveryMajority() uint64 {
+	for number := uint64(len(d.s.model.epochs)); number > 1; number-- {
+		behind := slices.DeleteFunc(d.s.others(d), func(o *depot) bool { return o.disk.epoch >= number })
+		oldest := number
+		for _, o := range behind {
+			oldest = min(oldest, max(o.disk.epoch, 1))
+		}
+		couldBeMajority := func(e *modelEpoch) bool { return 2*len(behind) > len(e.Voters) }
+		if !slices.ContainsFunc(d.s.model.epochs[oldest-1:number-1], couldBeMajority) {
+			return number
+		}
+	}
+	return 0
+}
+
 // compact asks for an epoch, which must hold all that the depot does now.
 func (d *depot) compact(done func(error)) {
 	held := d.replica.Store().Clock()
@@ -141,6 +159,9 @@ func (d *depot) checkView(v api.View) {
 	s, k := d.s, d.disk
 	k.empty, k.served = false, true
 	on := d.outlook().epoch
+	if on.Number < k.owedEpoch {
+		s.failf("%s had an empty disk, and serves epoch %d though every majority knew of %d", d.Name, on.Number, k.owedEpoch)
+	}
 	if v.Epoch != view.APIEpoch(on.id) {
 		s.failf("promise 3: %s is on %s and answers for %v", d.Name, on.id, v.Epoch)
 	}

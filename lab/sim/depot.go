@@ -27,6 +27,8 @@ type depot struct {
 	disk   *disk
 	skew   time.Duration // of its wall clock
 	noVote bool
+	// waived lets it join without hearing from a majority.
+	waived bool
 	// pausedAt is when its latest pause began.
 	pausedAt time.Duration
 	*run     // nil while it is down
@@ -113,7 +115,7 @@ func (d *depot) start() {
 		return
 	}
 	cfg := replica.Config{
-		Store: d.storeConfig(d.disk), Advertise: d.Addr, Seeds: d.seeds(), NoVote: d.noVote, CompactEvery: s.compactEvery,
+		Store: d.storeConfig(d.disk), Advertise: d.Addr, Seeds: d.seeds(), NoVote: d.noVote, JoinWithoutMajority: d.waived, CompactEvery: s.compactEvery,
 		UplinkBytesPerSec: s.path.UplinkBytesPerSec, DownlinkBytesPerSec: s.path.DownlinkBytesPerSec, Hub: watch.NewHub(),
 		Ungated: s.ungated, GateBytes: s.gateBytes,
 		Relay: relay.Config{
@@ -123,6 +125,9 @@ func (d *depot) start() {
 	}
 	s.tracef("%s starts as %s", d.Name, cfg.Store.Writer)
 	d.run = &run{writer: cfg.Store.Writer, owed: d.heldByAllOthers()}
+	if d.disk.Used() == 0 && !d.waived {
+		d.disk.owedEpoch = d.epochInEveryMajority()
+	}
 	d.disk.writers = append(d.disk.writers, d.writer)
 	r, err := replica.Open(context.Background(), d, cfg)
 	// Trouble that has only just ended excuses a failure, except at the last start: no other follows it.

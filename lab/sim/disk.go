@@ -52,6 +52,9 @@ type disk struct {
 	lastWrite freshWrite
 	// requests carried an idempotency key, and may be sent again.
 	requests []*request
+
+	// owedEpoch is the oldest epoch that it may serve, if it began empty.
+	owedEpoch uint64
 }
 
 // freshWrite was acknowledged so lately that the log's only proof of that is a

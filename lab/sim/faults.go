@@ -27,7 +27,7 @@ func (s *swarm) startFaults() {
 		kinds = append(kinds, s.flipBit, s.flipBit, s.flipBit, s.flipBit, s.flipBit, s.flipBit)
 	case 2, 3:
 		s.harm.forgetting = true
-		kinds = append(kinds, s.wipe, s.wipe, s.restoreCopy, s.restoreCopy, s.restoreBackup, s.startTwin, s.destroyWithHeir)
+		kinds = append(kinds, s.wipe, s.wipe, s.wipeBesideLaggards, s.restoreCopy, s.restoreCopy, s.restoreBackup, s.startTwin, s.destroyWithHeir)
 	}
 	kinds = slices.DeleteFunc(kinds, func(func(*depot)) bool { return s.oneIn(2) })
 	kinds = append(kinds, s.isolate, s.crashAtStep)
@@ -45,8 +45,7 @@ func (s *swarm) startFaults() {
 func (s *swarm) form() {
 	joined := func() bool {
 		return !slices.ContainsFunc(s.depots, func(d *depot) bool {
-			_, behind := d.replica.Store().Behind()
-			return behind != nil
+			return d.replica.Status(false).Stale
 		})
 	}
 	if !s.world.RunUntil(joined, settleWithin) {

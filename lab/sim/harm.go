@@ -96,6 +96,7 @@ func (s *swarm) replaceDisk(d *depot, k *disk, mark string) {
 // waiveCatchUp is for when a disk turns up that lacks what all the others had.
 func (s *swarm) waiveCatchUp() {
 	for _, d := range s.depots {
+		d.disk.owedEpoch = 0
 		if d.run != nil {
 			d.owed = catchUp{}
 		}

@@ -18,22 +18,23 @@ type Marks map[string]int
 
 // Paths that the simulator sees for itself.
 const (
-	markStoppedInRecovery = "fault: stopped while recovering"
-	markVoteInterrupted   = "fault: a vote interrupted"
-	markCommitHidden      = "fault: a commit known to one depot"
-	markHeldUp            = "fault: a job held up at a step"
-	markWiped             = "fault: disk wiped"
-	markRolledBack        = "fault: old copy restored"
-	markRestored          = "fault: backup restored"
-	markCloned            = "fault: folder cloned for a new member"
-	markTwin              = "fault: two machines under one name"
-	markDestroyed         = "fault: depot destroyed"
-	markServedOldEpoch    = "client: answered from an old epoch"
-	markOvertaken         = "rejoin: overtaken by a newer epoch"
-	markVouched           = "compact: needed vouching"
-	markPassedForTorn     = "limit: a rotten last write passed for a torn one"
-	markOrphaned          = "client: an edit outlived what it built on, and was quarantined"
-	markDroppedUnlisted   = "limit: a dropped entry took a value that a lost change had replaced"
+	markStoppedInRecovery   = "fault: stopped while recovering"
+	markVoteInterrupted     = "fault: a vote interrupted"
+	markCommitHidden        = "fault: a commit known to one depot"
+	markWipedBesideLaggards = "fault: an empty disk among laggards"
+	markHeldUp              = "fault: a job held up at a step"
+	markWiped               = "fault: disk wiped"
+	markRolledBack          = "fault: old copy restored"
+	markRestored            = "fault: backup restored"
+	markCloned              = "fault: folder cloned for a new member"
+	markTwin                = "fault: two machines under one name"
+	markDestroyed           = "fault: depot destroyed"
+	markServedOldEpoch      = "client: answered from an old epoch"
+	markOvertaken           = "rejoin: overtaken by a newer epoch"
+	markVouched             = "compact: needed vouching"
+	markPassedForTorn       = "limit: a rotten last write passed for a torn one"
+	markOrphaned            = "client: an edit outlived what it built on, and was quarantined"
+	markDroppedUnlisted     = "limit: a dropped entry took a value that a lost change had replaced"
 )
 
 // Messages that faults lie in wait for.
@@ -104,7 +105,7 @@ func (m Marks) count(s replica.Stats) {
 // Missed lists the paths that a long series of histories should have reached, and did not.
 func (m Marks) Missed() []string {
 	want := []string{
-		markStoppedInRecovery, markVoteInterrupted, markCommitHidden, markHeldUp, markWiped, markRolledBack, markRestored, markCloned, markTwin, markDestroyed,
+		markStoppedInRecovery, markVoteInterrupted, markCommitHidden, markHeldUp, markWiped, markWipedBesideLaggards, markRolledBack, markRestored, markCloned, markTwin, markDestroyed,
 		markServedOldEpoch, markOvertaken, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
 	}
 	counted := Marks{}

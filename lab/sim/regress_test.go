@@ -293,6 +293,7 @@ func TestADepotHasNotCaughtUpWhileItsGateHoldsChanges(t *testing.T) {
 		a, b, c := s.three()
 		s.world.Run(2 * time.Second)
 		newcomer := s.addDepot(s.freshName(), s.newDisk())
+		newcomer.waived = true // its one neighbour is no majority
 		s.partitionFor(forGood, a)
 		s.partitionFor(forGood, b)
 		// Its one neighbour has an edit without the birth, so the gate will hold that.

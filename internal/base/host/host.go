@@ -56,8 +56,8 @@ const (
 	TopicRelay
 	TopicCompact
 	TopicRejoin
-
-	TopicCopies Topic = 6
+	TopicJoin
+	TopicCopies
 )
 
 // Frame is one message. Nobody may change Body once it is sent.

@@ -45,6 +45,8 @@ type Config struct {
 	// The link's capacity. Zero means unknown.
 	UplinkBytesPerSec, DownlinkBytesPerSec int64
 	NoVote                                 bool
+	// JoinWithoutMajority is as [replica.Config] explains.
+	JoinWithoutMajority bool
 	// Follow, if set, is the refounded swarm that the node is in, or must cross to.
 	Follow replica.Ticket
 	Log    *slog.Logger
@@ -86,7 +88,7 @@ func Start(cfg Config) (*Node, error) {
 	n.loop = loop.New(n.transport)
 	n.replica, err = replica.Open(context.Background(), n.loop, replica.Config{
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow,
-		CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(),
+		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(),
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 	})
 	if err != nil {

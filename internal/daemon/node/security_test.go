@@ -81,7 +81,9 @@ func TestRemovalIsSwarmWideAndKeepsTheWrites(t *testing.T) {
 	gone.stop()
 	converge(away.start(), s[0])
 
-	gone.start().write(api.Put, "after", `{}`)
+	// A depot that knows of its removal refuses writes, but a stolen one need not be so polite.
+	_, err := gone.start().Store().Write([]api.Edit{{Op: api.Put, Key: "after", Doc: []byte(`{}`)}}, "")
+	must(t, err)
 	s[0].write(api.Put, "secret", `{}`)
 	compact(s[:4]...)
 	for _, d := range s[:4] {

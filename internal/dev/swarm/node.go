@@ -26,11 +26,13 @@ type Node struct {
 	Client  *client.Client // never retries, so that no failure is hidden
 	DataDir string
 	LogFile string
+	Binary  string   // the program that its next start runs
 	Args    []string // added to this node's serve command at its next start
 
 	credential string
 	listen     string
 	seed       string
+	launcher   []string // a command that runs Binary, if any
 	argv, env  []string
 	site       *site
 
@@ -70,11 +72,11 @@ func (n *Node) Launch() error {
 	}
 	defer log.Close()
 
-	args := slices.Concat(n.argv[1:], n.Args)
+	args := slices.Concat(n.launcher, []string{n.Binary}, n.argv, n.Args)
 	if n.seed != "" {
 		args = append(args, "--peer", n.seed)
 	}
-	cmd := exec.Command(n.argv[0], args...)
+	cmd := exec.Command(args[0], args[1:]...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(environment(), n.env...)
 	cmd.SysProcAttr = childAttributes()

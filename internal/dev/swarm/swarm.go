@@ -111,6 +111,7 @@ func (s *Swarm) enroll(ctx context.Context) (*Node, error) {
 	}
 	n := &Node{
 		Name:       name,
+		Binary:     s.cfg.Binary,
 		URL:        "http://" + api,
 		DataDir:    filepath.Join(s.cfg.Dir, name),
 		LogFile:    filepath.Join(s.cfg.Dir, name+".log"),
@@ -121,9 +122,9 @@ func (s *Swarm) enroll(ctx context.Context) (*Node, error) {
 	}
 	n.Client = client.New(n.URL, client.WithRetryFor(0))
 	if len(s.cfg.CPUs) > 0 {
-		n.argv = []string{"taskset", "--cpu-list", fmt.Sprint(s.cfg.CPUs[index%len(s.cfg.CPUs)])}
+		n.launcher = []string{"taskset", "--cpu-list", fmt.Sprint(s.cfg.CPUs[index%len(s.cfg.CPUs)])}
 	}
-	n.argv = append(n.argv, s.cfg.Binary, "serve", "--data", n.DataDir, "--credential", n.credential, "--api", api, "--listen", listen)
+	n.argv = []string{"serve", "--data", n.DataDir, "--credential", n.credential, "--api", api, "--listen", listen}
 	n.argv = append(n.argv, s.cfg.Args...)
 	s.nodes = append(s.nodes, n)
 

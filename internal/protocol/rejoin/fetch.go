@@ -17,15 +17,16 @@ type fetch struct {
 	vet  func(*snapshot.Manifest) error
 	done func(*snapshot.Snapshot, error)
 
-	phase    Phase
-	started  time.Time
-	meter    meter
-	shelved  bool // the shelf may hold the snapshot already
-	manifest *snapshot.Manifest
-	encoded  []byte // the manifest as it is sent
-	vetted   bool
-	builder  *snapshot.Builder
-	result   *snapshot.Snapshot
+	phase      Phase
+	started    time.Time
+	meter      meter
+	shelved    bool // the shelf may hold the snapshot already
+	manifest   *snapshot.Manifest
+	encoded    []byte // the manifest as it is sent
+	vetted     bool
+	unreadable error // the manifest is in a later release's format
+	builder    *snapshot.Builder
+	result     *snapshot.Snapshot
 
 	// After a local failure, the build starts again from what is on disk.
 	failure  error
@@ -146,6 +147,11 @@ func (f *fetch) learn(m *snapshot.Manifest, encoded []byte) {
 // check makes the calls back to the caller, who may start another fetch in them.
 func (f *fetch) check() {
 	r := f.r
+	if f.unreadable != nil {
+		r.Cancel()
+		f.done(nil, f.unreadable)
+		return
+	}
 	if f.manifest != nil && !f.vetted {
 		err := f.vet(f.manifest)
 		if r.fetch != f {

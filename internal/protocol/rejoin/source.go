@@ -1,6 +1,7 @@
 package rejoin
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
@@ -181,6 +183,10 @@ func (f *fetch) receiveManifest(s *source, body []byte) {
 		return
 	}
 	m, err := snapshot.DecodeManifest(body, f.id)
+	if errors.Is(err, vfs.ErrVersion) { // the bytes did match the hash, so the source is not at fault
+		f.unreadable = err
+		return
+	}
 	if err != nil {
 		f.r.stats.BadPieces++
 		f.shun(s, err)

@@ -11,6 +11,7 @@ package front
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -31,6 +32,9 @@ type Front struct {
 	// pages admits reads of one page, and surveys those that may pass all of the overlay.
 	// They are apart so that a digest, which takes seconds, holds up no page.
 	pages, surveys *lane
+
+	// retired says that the depot has been removed from the swarm.
+	retired atomic.Bool
 
 	// amending lets each change to the roster see the one before it.
 	amending sync.Mutex

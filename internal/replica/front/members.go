@@ -11,16 +11,24 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
+func errRemoved() error {
+	return api.Errorf(api.CodeRemoved, "this depot has been removed from the swarm, so a write here would reach nobody. Send it to another depot")
+}
+
+// Retire refuses all writes from now on, for a depot that has been removed. Reads go on.
+func (f *Front) Retire() { f.retired.Store(true) }
+
 // RemoveMember shuts a depot out of the swarm. What it has written stays. Unless
 // forced, it refuses to leave too few voters, as far as this node knows of removals.
 func (f *Front) RemoveMember(ctx context.Context, name string, force bool) error {
-	return f.amend(ctx, name, func(list roster.Roster, voters []epoch.Voter) (roster.Member, error) {
+	return f.amend(ctx, name, func(list roster.Roster, voters []epoch.Voter) (key string, patch []byte, err error) {
 		if !force && list.NeedsVoter(voters, name) {
-			return roster.Member{}, api.Errorf(api.CodeConflict, "without %s too few of this epoch's voters would be left ever to agree on the next. "+
+			return "", nil, api.Errorf(api.CodeConflict, "without %s too few of this epoch's voters would be left ever to agree on the next. "+
 				"Compact first if others were removed, or restart it with --no-vote and compact. "+
 				"If it must go now, and you will then refound, force the removal", name)
 		}
-		return roster.Member{Name: name, Removed: true}, nil
+		key, patch = roster.Removal(name)
+		return key, patch, nil
 	})
 }
 
@@ -35,20 +43,25 @@ func (f *Front) Revoke(ctx context.Context, name, serial string) error {
 	if !ok || n.Sign() <= 0 || n.BitLen() > maxSerialBits {
 		return api.Errorf(api.CodeBadRequest, "serial must be a certificate's serial number, in hex")
 	}
-	return f.amend(ctx, name, func(roster.Roster, []epoch.Voter) (roster.Member, error) {
-		return roster.Member{Name: name, Revoked: map[string]bool{n.Text(16): true}}, nil
+	return f.amend(ctx, name, func(roster.Roster, []epoch.Voter) (key string, patch []byte, err error) {
+		key, patch = roster.Revocation(name, n.Text(16))
+		return key, patch, nil
 	})
 }
 
 // Vouch declares that a depot's present writer started from its genuine disk.
 func (f *Front) Vouch(ctx context.Context, name string) error {
-	return f.amend(ctx, name, func(list roster.Roster, _ []epoch.Voter) (roster.Member, error) {
-		return roster.Member{Name: name, Vouched: list.Find(name).Writer}, nil
+	return f.amend(ctx, name, func(list roster.Roster, _ []epoch.Voter) (key string, patch []byte, err error) {
+		key, patch = roster.Vouching(name, list.Find(name).Writer)
+		return key, patch, nil
 	})
 }
 
 // amend writes the patch that decide makes of a member, given the roster and the epoch's voters.
-func (f *Front) amend(ctx context.Context, name string, decide func(roster.Roster, []epoch.Voter) (roster.Member, error)) error {
+func (f *Front) amend(ctx context.Context, name string, decide func(roster.Roster, []epoch.Voter) (key string, patch []byte, err error)) error {
+	if f.retired.Load() {
+		return errRemoved()
+	}
 	f.amending.Lock()
 	defer f.amending.Unlock()
 	_, err := f.read(func(v *view.View) error {
@@ -59,9 +72,9 @@ func (f *Front) amend(ctx context.Context, name string, decide func(roster.Roste
 		if list.Find(name).Name == "" {
 			return api.Errorf(api.CodeNotFound, "no member is named %q", name)
 		}
-		patch, err := decide(list, v.Snapshot.Manifest().Voters)
+		key, patch, err := decide(list, v.Snapshot.Manifest().Voters)
 		if err == nil {
-			_, err = f.store.WriteSystem(patch.Patch())
+			_, err = f.store.WriteSystem(key, patch)
 		}
 		return err
 	})

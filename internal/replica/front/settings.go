@@ -33,6 +33,9 @@ func (f *Front) Settings(group string) (settings map[string]string, err error) {
 // ChangeSettings shows decide a group's settings, and durably writes those that it
 // returns. A nil value removes a setting.
 func (f *Front) ChangeSettings(group string, decide func(map[string]string) (map[string]*string, error)) error {
+	if f.retired.Load() {
+		return errRemoved()
+	}
 	f.amending.Lock()
 	defer f.amending.Unlock()
 	settings, err := f.Settings(group)

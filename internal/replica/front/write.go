@@ -10,20 +10,25 @@ import (
 
 // Write makes the edits, all or none, durably.
 func (f *Front) Write(_ context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error) {
-	return f.receipt(f.store.Write(edits, idempotencyKey))
+	return f.write(func() (store.Receipt, error) { return f.store.Write(edits, idempotencyKey) })
 }
 
 // Retry writes a quarantine entry afresh.
 func (f *Front) Retry(_ context.Context, id, idempotencyKey string) (api.Receipt, error) {
-	return f.receipt(f.store.Retry(id, idempotencyKey))
+	return f.write(func() (store.Receipt, error) { return f.store.Retry(id, idempotencyKey) })
 }
 
 // Discard drops a quarantine entry.
 func (f *Front) Discard(_ context.Context, id, idempotencyKey string) (api.Receipt, error) {
-	return f.receipt(f.store.Discard(id, idempotencyKey))
+	return f.write(func() (store.Receipt, error) { return f.store.Discard(id, idempotencyKey) })
 }
 
-func (f *Front) receipt(r store.Receipt, err error) (api.Receipt, error) {
+// write makes a write to the store, unless the depot has been removed.
+func (f *Front) write(do func() (store.Receipt, error)) (api.Receipt, error) {
+	if f.retired.Load() {
+		return api.Receipt{}, errRemoved()
+	}
+	r, err := do()
 	out := api.Receipt{View: f.Describe(r.Epoch)}
 	if err != nil {
 		return out, Problem(err)
@@ -38,7 +43,13 @@ func (f *Front) receipt(r store.Receipt, err error) (api.Receipt, error) {
 // Transact runs transactions as [store.Store.Transact] does, and returns the
 // view that each was checked against.
 func (f *Front) Transact(transactions []*store.Transaction) []api.View {
-	f.store.Transact(transactions)
+	if f.retired.Load() {
+		for _, t := range transactions {
+			t.Err = errRemoved()
+		}
+	} else {
+		f.store.Transact(transactions)
+	}
 	views := make([]api.View, len(transactions))
 	for i, t := range transactions {
 		views[i], t.Err = f.Describe(t.Epoch), Problem(t.Err)

@@ -1,8 +1,13 @@
 // Package roster says who belongs to the swarm.
 //
-// Each member is one of the swarm's own documents, so the roster is durable,
-// replicated and merged by the same means as everything else. A node writes its
-// own address and writer; operators write the other fields, from any node.
+// Each member has a listing, which is one of the swarm's own documents. So the roster is
+// made durable, replicated and merged by the same means as everything else. A node writes
+// the fields that describe it, and operators write the others, from any node.
+//
+// The roster is only eventually consistent, so no quorum is ever counted from it. It says
+// who should vote, and a proposer copies that list into the next epoch. This is Paxos
+// reconfiguration as in Lamport, Malkhi and Zhou, "Reconfiguring a State Machine" (2010):
+// each decision names the voters on the one after it.
 package roster
 
 import (
@@ -22,13 +27,20 @@ import (
 
 const prefix = crdt.SystemPrefix + "member/"
 
-// Member is one depot. As a patch, its empty fields are left alone.
+// Member is one depot's listing.
 type Member struct {
-	Name   string `json:"-"`
-	Addr   string `json:"addr,omitempty"`
-	Writer Writer `json:"writer,omitempty"` // its latest
-	Votes  *bool  `json:"votes,omitempty"`
+	Name string `json:"-"`
 
+	// The depot writes these itself.
+	Addr   string `json:"addr"`
+	Writer Writer `json:"writer"` // its latest
+	Votes  bool   `json:"votes"`  // it is willing to
+	// Joining says that it started on an empty disk, and has yet to catch up.
+	Joining bool `json:"joining"`
+	// Format is the newest snapshot format that its release can build.
+	Format epoch.Format `json:"format"`
+
+	// Operators write these. None is ever taken back, so a depot's own patch omits them.
 	Removed bool `json:"removed,omitempty"`
 	// Revoked is the set of serial numbers whose certificates no longer prove the name.
 	Revoked map[string]bool `json:"revoked,omitempty"`
@@ -49,14 +61,38 @@ func (w *Writer) UnmarshalText(text []byte) error {
 	return err
 }
 
-// Patch is the write that records the member's non-empty fields.
-func (m Member) Patch() (key string, doc []byte) {
-	doc, _ = json.Marshal(m) // none of its fields can fail
-	return prefix + m.Name, doc
+// Introduction is the patch by which a depot describes itself.
+func (m Member) Introduction() (key string, doc []byte) { return patch(m.Name, m) }
+
+// Says reports whether two listings agree in all that a depot writes about itself.
+func (m Member) Says(o Member) bool {
+	return m.Addr == o.Addr && m.Writer == o.Writer && m.Votes == o.Votes && m.Joining == o.Joining && m.Format == o.Format
 }
 
-// Voting reports whether the next epoch should make the member a voter.
-func (m Member) Voting() bool { return m.Votes != nil && *m.Votes && !m.Removed }
+// Removal is the patch that shuts a depot out for good.
+func Removal(name string) (key string, doc []byte) {
+	return patch(name, map[string]any{"removed": true})
+}
+
+// Dismissal is the patch that takes a depot's vote away, until it asks for it again.
+func Dismissal(name string) (key string, doc []byte) {
+	return patch(name, map[string]any{"votes": false})
+}
+
+// Revocation is the patch that shuts out one certificate, named by its serial number in hex.
+func Revocation(name, serial string) (key string, doc []byte) {
+	return patch(name, map[string]any{"revoked": map[string]bool{serial: true}})
+}
+
+// Vouching is the patch that declares the disk genuine from which a writer started.
+func Vouching(name string, w Writer) (key string, doc []byte) {
+	return patch(name, map[string]any{"vouched": w})
+}
+
+func patch(name string, fields any) (key string, doc []byte) {
+	doc, _ = json.Marshal(fields) // none of the fields can fail
+	return prefix + name, doc
+}
 
 // Roster is the members, in name order.
 type Roster []Member
@@ -94,23 +130,39 @@ func (r Roster) Find(name string) Member {
 	return Member{}
 }
 
-// Voters lists who should vote on the epoch after next: everyone, present or
-// not, since dropping the absent would shrink the quorum at every split.
-func (r Roster) Voters() []epoch.Voter {
+// NextVoters lists whom the next epoch should name as voters, given the present ones.
+// It keeps those that are away, since dropping them would shrink the quorum at every
+// split. It adds nobody who is still joining: a joining node counts toward no majority,
+// so a crowd of them could leave the swarm without the majority that lets them in.
+func (r Roster) NextVoters(present []epoch.Voter) []epoch.Voter {
 	var voters []epoch.Voter
 	for _, m := range r {
-		if m.Voting() {
+		newcomer := m.Joining && epoch.Seat(present, m.Name) < 0
+		if m.Votes && !m.Removed && !newcomer {
 			voters = append(voters, epoch.Voter{Name: m.Name, Writer: clock.WriterID(m.Writer)})
 		}
 	}
 	return voters
 }
 
+// CommonFormat is the newest snapshot format, up to limit, that every member can build.
+// A depot that is away counts with the release that it last ran, so it holds the swarm to
+// a format that it can fetch when it returns.
+func (r Roster) CommonFormat(limit epoch.Format) epoch.Format {
+	for _, m := range r {
+		if !m.Removed {
+			limit = min(limit, m.Format)
+		}
+	}
+	return limit
+}
+
 // NeedsVoter reports whether an epoch with these voters could have no successor
 // without the named one. A removed voter cannot vote, yet counts toward the
 // majority until an epoch drops it.
 func (r Roster) NeedsVoter(voters []epoch.Voter, name string) bool {
-	others, votes := 0, false
+	others := 0
+	votes := false
 	for _, v := range voters {
 		switch {
 		case r.Find(v.Name).Removed:

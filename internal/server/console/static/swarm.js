@@ -28,7 +28,7 @@ function unsharedVerdict() {
   const say = (tone, detail) => verdict("div", {}, "Writes held only here", tone, count(unshared), detail);
   if (!live.status.stale) return say("good", unshared > 0 ? "Safe on this disk, and on their way" : "None waits to be sent");
   // The count starts again with the node, so it is no reassurance after a restart.
-  return unshared > 0 ? say("warn", "Safe on this disk, and sent once it is back") : say("muted", "None made since this node started");
+  return unshared > 0 ? say("warn", "Safe on this disk, and sent once it is back") : say("muted", "None waits to be sent");
 }
 
 function censusVerdict(page, label, none, some) {

@@ -1,0 +1,178 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/dev/swarm"
+)
+
+// releases returns two programs: a release, and the one after it. If PREVIOUS_TIDELINE
+// names an earlier release's program, this tree is the one after. Otherwise this tree is
+// the earlier, and the later is built from it with a newer protocol and snapshot format.
+func releases(ctx context.Context, t *testing.T, thisTree string) (previous, next string) {
+	if path := os.Getenv("PREVIOUS_TIDELINE"); path != "" {
+		return path, thisTree
+	}
+	dir := t.TempDir()
+	replace := map[string]string{}
+	for file, constant := range map[string]string{
+		"../internal/base/host/host.go":            "NewestVersion",
+		"../internal/storage/snapshot/manifest.go": "NewestFormat",
+	} {
+		path, err := filepath.Abs(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		replace[path] = filepath.Join(dir, filepath.Base(path))
+		if err := copyRaising(replace[path], path, constant); err != nil {
+			t.Fatal(err)
+		}
+	}
+	overlay, _ := json.Marshal(map[string]any{"Replace": replace})
+	if err := os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	next = filepath.Join(dir, "tideline")
+	build := exec.CommandContext(ctx, "go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", next, "../cmd/tideline")
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("build the next release: %v\n%s", err, out)
+	}
+	return thisTree, next
+}
+
+// copyRaising copies a Go file, adding one to a constant in it.
+func copyRaising(to, from, constant string) error {
+	source, err := os.ReadFile(from)
+	if err != nil {
+		return err
+	}
+	at := regexp.MustCompile(`\n\t` + constant + ` +[\w.]+ += (\d+)`).FindSubmatchIndex(source)
+	if at == nil {
+		return fmt.Errorf("%s does not define %s", from, constant)
+	}
+	n, _ := strconv.Atoi(string(source[at[2]:at[3]]))
+	return os.WriteFile(to, slices.Concat(source[:at[2]], []byte(strconv.Itoa(n+1)), source[at[3]:]), 0o600)
+}
+
+func (f *fleet) restartAs(n *swarm.Node, binary string) {
+	f.t.Helper()
+	f.must(n.Stop(f.ctx))
+	n.Binary = binary
+	f.must(n.Start(f.ctx))
+}
+
+func (f *fleet) expectFormat(want int, nodes ...*swarm.Node) {
+	f.t.Helper()
+	for _, n := range nodes {
+		if s := f.status(n); s.Format != want || len(s.Alarms) > 0 {
+			f.t.Fatalf("%s is on format %d with the alarms %q; want format %d and none", n.Name, s.Format, s.Alarms, want)
+		}
+	}
+}
+
+func TestUpgradeOneDepotAtATime(t *testing.T) {
+	ctx, thisTree := prepare(t)
+	previous, next := releases(ctx, t, thisTree)
+	f := newFleetOf(ctx, t, previous, 5)
+	all := f.Nodes()
+	stay, ship := all[:4], all[4]
+	oldFormat := f.status(ship).Format
+	f.write(500, all...)
+
+	// One depot is away for the whole rollout, on the old release.
+	f.isolate(ship)
+	f.write(5000, ship)
+
+	// The others go one at a time, while the rest take writes and compact. Each
+	// release proposes epochs that the other must fold to the same hash.
+	for i, n := range stay {
+		others := slices.Delete(slices.Clone(stay), i, i+1)
+		work := f.startShift(0, others...)
+		f.write(200, n) // these are still in its log when the new release opens the folder
+		f.restartAs(n, next)
+		f.write(200, n)
+		f.compact(append(others, n)...)
+		work.await(0)
+		work.end()
+		f.expectFormat(oldFormat, stay...)
+	}
+
+	// It returns on the old release, four epochs behind, with writes that nobody else has.
+	newest := f.status(stay[0]).Epoch.Number
+	work := f.startShift(newest, all...)
+	f.Heal(ship)
+	work.await(newest)
+	f.compact(all...)
+	work.end()
+	f.account(all...)
+	f.expectFormat(oldFormat, all...)
+
+	// It is upgraded at sea, again with writes that nobody else has.
+	f.isolate(ship)
+	f.write(2000, ship)
+	f.restartAs(ship, next)
+	f.write(200, ship)
+	f.compact(stay...)
+	f.expectFormat(oldFormat, stay...)
+	f.Heal(ship)
+	f.account(all...)
+
+	// Now every member has listed the new format, so the next epoch is in it. A depot
+	// that misses that epoch fetches it onto a snapshot in the old format.
+	members, err := ship.Client.Members(ctx)
+	f.must(err)
+	newFormat := members[0].NewestFormat
+	if next != thisTree && newFormat != oldFormat+1 {
+		t.Fatalf("the new release lists format %d, and the old had %d", newFormat, oldFormat)
+	}
+	work = f.startShift(0, all...)
+	f.Cut(ship)
+	newest = f.compact(stay...)
+	f.Heal(ship)
+	work.await(newest)
+	work.end()
+	f.account(all...)
+	f.expectFormat(newFormat, all...)
+
+	if newFormat != oldFormat {
+		f.expectOldReleaseToRefuse(ship, previous, next)
+		f.account(all...)
+	}
+}
+
+// expectOldReleaseToRefuse checks that going back too late does no harm to the data folder.
+func (f *fleet) expectOldReleaseToRefuse(n *swarm.Node, previous, next string) {
+	f.t.Helper()
+	f.isolate(n)
+	f.write(100, n)
+	f.must(n.Stop(f.ctx))
+	n.Binary = previous
+	if err := n.Start(f.ctx); err == nil || !strings.Contains(n.LogTail(), "unknown format version") {
+		f.t.Fatalf("the old release started on the new format with %v, and logged:\n%s", err, n.LogTail())
+	}
+	n.Kill()
+	n.Binary = next
+	f.must(n.Start(f.ctx))
+	f.Heal(n)
+
+	// An empty disk on the old release cannot join either, and must say why.
+	f.account(f.Nodes()...)
+	f.must(n.Wipe())
+	n.Binary = previous
+	f.must(n.Launch())
+	f.must(swarm.Await(f.ctx, []*swarm.Node{n}, func(s api.Status) bool {
+		return slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.Contains(alarm, "Upgrade this depot") })
+	}))
+	f.restartAs(n, next)
+}

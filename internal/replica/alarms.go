@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// ownAlarms lists what the replica itself has for an operator, beside the alarms of its parts.
+func (r *Replica) ownAlarms() []string {
+	alarms := slices.Sorted(maps.Values(r.epochs.rejected))
+	alarms = append(alarms, r.epochs.unreadable, r.joinAlarm(), r.removalAlarm(), r.clockAlarm())
+	return slices.DeleteFunc(alarms, func(alarm string) bool { return alarm == "" })
+}
+
+func (r *Replica) removalAlarm() string {
+	if !r.members.removed {
+		return ""
+	}
+	return fmt.Sprintf("this depot has been removed from the swarm, so it refuses writes. Up to %d of its changes exist nowhere else. "+
+		"To bring them in, enroll a new name, and start this same data folder with that credential", r.unshared())
+}
+
+// clockOffset is how far this node's clock is ahead of its neighbours', going by their
+// median. Where there are two middle ones it goes by the nearer, so that it takes most
+// neighbours to call a clock wrong.
+func (r *Replica) clockOffset() time.Duration {
+	var offsets []time.Duration
+	for _, n := range r.mesh.Neighbours() {
+		offsets = append(offsets, -n.ClockOffset)
+	}
+	if len(offsets) == 0 {
+		return 0
+	}
+	slices.Sort(offsets)
+	low, high := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
+	return max(low, min(high, 0))
+}
+
+func (r *Replica) clockAlarm() string {
+	offset := r.clockOffset()
+	if offset.Abs() <= maxClockOffset {
+		return ""
+	}
+	direction := "ahead of"
+	if offset < 0 {
+		direction = "behind"
+	}
+	return fmt.Sprintf("this node's clock is %v %s its neighbours', so the wrong one of two concurrent writes may win. "+
+		"Check the time service here, or at the neighbour if there is only one", offset.Abs().Round(time.Second), direction)
+}
+
+// unshared counts the changes made on this disk that no epoch or neighbour is known to
+// hold, whichever start of the node made them. An operator decides by it whether the disk
+// may be wiped, so it may overstate, but never understate. What neighbours have said is
+// not kept on disk: after a restart, all changes since the epoch count until one is met.
+func (r *Replica) unshared() (count uint64) {
+	if r.manifest == nil {
+		return 0
+	}
+	held := r.store.Clock()
+	shared := clock.Vector{}
+	for _, writer := range []clock.WriterID{r.cfg.Store.Writer} {
+		known := max(r.shared[writer], r.manifest.Cut[writer])
+		inDoubt := int(max(held[writer], known) - known)
+		acked := sort.Search(inDoubt, func(i int) bool {
+			return !r.relay.Acked(clock.Dot{Writer: writer, Seq: known + clock.Seq(i) + 1})
+		})
+		shared[writer] = known + clock.Seq(acked)
+		count += uint64(inDoubt - acked)
+	}
+	r.shared = shared
+	return count
+}

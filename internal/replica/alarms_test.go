@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+func (d *depot) hasAlarm(phrase string) bool {
+	return slices.ContainsFunc(d.Status(false).Alarms, func(alarm string) bool { return strings.Contains(alarm, phrase) })
+}
+
+func (d *depot) refusesWrites() bool {
+	_, err := d.Front().Write(d.t.Context(), []api.Edit{{Op: api.Put, Key: "late", Doc: []byte(`{}`)}}, "")
+	transaction := &store.Transaction{}
+	d.Front().Transact([]*store.Transaction{transaction})
+	return api.CodeOf(err) == api.CodeRemoved && api.CodeOf(transaction.Err) == api.CodeRemoved
+}
+
+func TestARemovedDepotRefusesWritesAndItsFolderCanBringInTheEarlierOnes(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c", "d")
+	a, gone := s[0], s[3]
+	a.world.Isolate(gone.node)
+	must(t, a.Front().RemoveMember(t.Context(), "d", false))
+	for range 2 {
+		a.increment("k")
+		a.compactNow()
+	}
+	for range 20 {
+		gone.increment("k") // it does not know yet
+	}
+	a.world.Heal()
+	gone.await("it is told", func() bool { return gone.hasAlarm("enroll a new name") })
+	if !gone.refusesWrites() {
+		t.Fatal("it takes writes, knowing that they reach nobody")
+	}
+	a.world.Run(time.Second)
+	a.world.Isolate(gone.node)
+	gone.node.Crash()
+	gone.start()
+	if doc, view := gone.get("k"); !gone.refusesWrites() || doc != `{"n":20}` || !view.Stale {
+		t.Fatalf("after a restart it takes writes, or shows %s in %+v", doc, view)
+	}
+
+	gone.node.Crash()
+	heir := &depot{t: t, world: a.world, node: a.world.AddNode("d2", "d2:7300"), disk: gone.disk}
+	heir.start()
+	heir.increment("k")
+	awaitCurrent(a, s[1], s[2], heir)
+	if doc, _ := a.get("k"); doc != `{"n":23}` {
+		t.Errorf("the swarm shows %s, want every increment once", doc)
+	}
+}
+
+// It comes back with a renewed credential, and its writes then spread.
+func TestADepotWithARevokedCertificateGoesOnTakingWrites(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, c := s[0], s[2]
+	c.node.Crash()
+	c.node.Serial = "ab"
+	must(t, a.Front().Revoke(t.Context(), "c", "ab"))
+	a.world.Run(10 * time.Second)
+	c.start()
+	c.await("it is turned away", func() bool { return c.hasAlarm("revoked") })
+	a.world.Run(time.Second)
+	c.increment("k")
+}
+
+func TestOnlyTheNodeWithAWrongClockRaisesTheAlarm(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	for _, skew := range []time.Duration{5 * time.Minute, -10 * 365 * 24 * time.Hour, 10 * time.Second, 0} {
+		s[2].skew = skew
+		s[2].world.Run(15 * time.Second)
+		for _, d := range s {
+			if want := d.skew.Abs() > time.Minute; d.hasAlarm("clock") != want {
+				t.Errorf("with c off by %v, %s has the alarms %q", skew, d.node.Name, d.Status(false).Alarms)
+			}
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"context"
+	"time"
+
+	"testing"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+// The audit at the end of the script finds each write that the depot took before it knew.
+func TestARemovedDepotsWritesComeInUnderANewName(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, _, gone := s.three()
+		mend := s.partitionFor(forGood, gone)
+		gone.mustSend(increment("n"))
+		if err := a.replica.Front().RemoveMember(context.Background(), gone.Name, false); err != nil {
+			s.failf("remove %s: %v", gone.Name, err)
+		}
+		s.mustCompact(a)
+		a.mustSend(increment("n"))
+		gone.mustSend(increment("n"))
+		s.mustCompact(a)
+
+		mend()
+		s.world.Run(30 * time.Second)
+		for range 2 {
+			if _, err := gone.replica.Front().Write(context.Background(), increment("n").edits, ""); api.CodeOf(err) != api.CodeRemoved {
+				s.failf("%s has been told of its removal, and answers a write with %v", gone.Name, err)
+			}
+			s.partitionFor(time.Minute, gone)
+			gone.restart(true)
+		}
+		s.destroy(gone)
+		s.addDepot(s.freshName(), gone.disk).start()
+	})
+}
+
+func TestAnEmptyDiskAmongLaggards(t *testing.T) {
+	script(t, func(s *swarm) {
+		s.found(5)
+		for _, d := range s.depots[3:] {
+			d.noVote = false
+			d.restart(false)
+		}
+		s.form()
+		s.await("the swarm did not converge", s.converged)
+		wiped := s.depots[0]
+		wiped.mustSend(increment("n"))
+		s.wipeBesideLaggards(wiped)
+		for range 100 {
+			s.world.Run(100 * time.Millisecond)
+			wiped.serve(wiped.get)
+		}
+		if s.marks[markWipedBesideLaggards] != 1 {
+			s.failf("the fault did not strike")
+		}
+	})
+}
