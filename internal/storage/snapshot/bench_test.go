@@ -26,14 +26,14 @@ import (
 )
 
 var (
-	benchDepots    = flag.Int("depots", 6, "depots in BenchmarkEpochs; 600 is full size, and needs 6 GB of disk")
-	benchWorkload  = flag.String("workload", "freight", "workload in BenchmarkEpochs")
-	benchEvery     = flag.Int("every", 1, "in BenchmarkEpochs, keep one depot's documents in so many; all depots still write")
-	benchAged      = flag.Int("aged", 0, "hours that BenchmarkEpochs folds before the second disk joins; freight is steady from 21")
-	benchFarBytes  = flag.Int("far-bytes", 0, "Layout.FarBytes in BenchmarkEpochs")
-	benchColdBytes = flag.Int("cold-bytes", 0, "Layout.ColdBytes in BenchmarkEpochs")
-	benchBlockDocs = flag.Int("block-docs", 0, "Layout.BlockDocs in BenchmarkEpochs")
-	benchUncached  = flag.Bool("uncached", false, "in BenchmarkEpochs, drop the old snapshot from the page cache before the rejoin")
+	benchDepots      = flag.Int("depots", 6, "depots in BenchmarkEpochs; 600 is full size, and needs 6 GB of disk")
+	benchWorkload    = flag.String("workload", "freight", "workload in BenchmarkEpochs")
+	benchEvery       = flag.Int("every", 1, "in BenchmarkEpochs, keep one depot's documents in so many; all depots still write")
+	benchAged        = flag.Int("aged", 0, "hours that BenchmarkEpochs folds before the second disk joins; freight is steady from 21")
+	benchInlineBytes = flag.Int("inline-bytes", 0, "Layout.InlineBytes in BenchmarkEpochs")
+	benchColdBytes   = flag.Int("cold-bytes", 0, "Layout.ColdBytes in BenchmarkEpochs")
+	benchBlockDocs   = flag.Int("block-docs", 0, "Layout.BlockDocs in BenchmarkEpochs")
+	benchUncached    = flag.Bool("uncached", false, "in BenchmarkEpochs, drop the old snapshot from the page cache before the rejoin")
 )
 
 // BenchmarkEpochs imports a fleet's documents, has a second disk join, folds three
@@ -86,7 +86,7 @@ func diskShelf(b *testing.B) *Shelf {
 	if err != nil {
 		b.Fatal(err)
 	}
-	shelf := must(OpenShelf(disk, "snapshots", Options{Layout: Layout{FarBytes: *benchFarBytes, ColdBytes: *benchColdBytes, BlockDocs: *benchBlockDocs}}))
+	shelf := must(OpenShelf(disk, "snapshots", Options{Layout: Layout{InlineBytes: *benchInlineBytes, ColdBytes: *benchColdBytes, BlockDocs: *benchBlockDocs}}))
 	b.Cleanup(func() { shelf.Close(); lock.Close() })
 	return shelf
 }

@@ -11,12 +11,16 @@ import (
 // block is what stays in memory of a few dozen consecutive documents.
 type block struct {
 	last      string // the greatest key
-	stamp     uint64 // the greatest stamp
+	stamp     uint64 // the greatest stamp of a record
+	cellStamp uint64 // the greatest stamp of a cell; 0 if there are none
 	docs      int32
 	unsettled bool // some document has conflicts or quarantine
 
-	hot, seals         part       // the documents' records, and the hashes of their long values
-	hotHash, sealsHash epoch.Hash // of the uncompressed bytes, so that compressors are free to differ
+	hot         part // the documents' records
+	cells       part // the short fields that have changed since those were written
+	valueHashes part // the hashes of their long values
+	// These are of the uncompressed bytes, so that compressors are free to differ.
+	hotHash, cellsHash, valuesHash epoch.Hash
 	// cold has the long values end to end. One document's never span two extents.
 	// Snapshots share these slices, so they are never changed in place.
 	cold []extent
@@ -53,13 +57,16 @@ func (p place) follows(o place) bool { return p.pack == o.pack && p.offset == o.
 
 // parts lists every part that the block refers to.
 func (b *block) parts(yield func(*part) bool) {
-	more := yield(&b.hot) && (b.seals.rawBytes == 0 || yield(&b.seals))
+	more := yield(&b.hot) && (b.cells.rawBytes == 0 || yield(&b.cells)) && (b.valueHashes.rawBytes == 0 || yield(&b.valueHashes))
 	for i := 0; more && i < len(b.cold); i++ {
 		more = yield(&b.cold[i].part)
 	}
 }
 
 func (b *block) hotBytes() int { return int(b.hot.rawBytes) }
+
+// bytes is the size of all but the value hashes, uncompressed.
+func (b *block) bytes() int { return b.hotBytes() + int(b.cells.rawBytes) + b.coldBytes() }
 
 func (b *block) coldBytes() (n int) {
 	for i := range b.cold {
@@ -70,7 +77,9 @@ func (b *block) coldBytes() (n int) {
 
 // note counts a record, which must follow those counted before.
 func (b *block) note(r *record) {
-	b.last, b.stamp, b.unsettled = r.key, max(b.stamp, r.stamp), b.unsettled || r.unsettled
+	b.last = r.key
+	b.stamp = max(b.stamp, r.stamp)
+	b.unsettled = b.unsettled || r.unsettled
 	b.docs++
 }
 
@@ -79,13 +88,22 @@ func (b *block) appendSummary(out []byte) []byte {
 	out = wire.AppendUvarint(wire.AppendString(out, b.last), b.stamp)
 	out = wire.AppendBool(wire.AppendUvarint(out, uint64(b.docs)), b.unsettled)
 	out = append(wire.AppendUvarint(out, uint64(b.hot.rawBytes)), b.hotHash[:]...)
-	return append(wire.AppendUvarint(out, uint64(b.seals.rawBytes)), b.sealsHash[:]...)
+	out = append(wire.AppendUvarint(out, uint64(b.valueHashes.rawBytes)), b.valuesHash[:]...)
+	out = wire.AppendUvarint(out, b.cellStamp)
+	if b.cellStamp == 0 {
+		return out
+	}
+	return append(wire.AppendUvarint(out, uint64(b.cells.rawBytes)), b.cellsHash[:]...)
 }
 
 func readSummary(r *wire.Reader) block {
 	b := block{last: r.Text(), stamp: r.Uvarint(), docs: int32(readSize(r)), unsettled: r.Bool()}
 	b.hot.rawBytes, b.hotHash = uint32(readSize(r)), epoch.ReadHash(r)
-	b.seals.rawBytes, b.sealsHash = uint32(readSize(r)), epoch.ReadHash(r)
+	b.valueHashes.rawBytes, b.valuesHash = uint32(readSize(r)), epoch.ReadHash(r)
+	b.cellStamp = r.Uvarint()
+	if b.cellStamp != 0 {
+		b.cells.rawBytes, b.cellsHash = uint32(readSize(r)), epoch.ReadHash(r)
+	}
 	return b
 }
 
@@ -99,6 +117,7 @@ func summarise(blocks []block) Range {
 		r.Last = b.last
 		r.Docs += int(b.docs)
 		r.HotBytes += b.hotBytes()
+		r.CellBytes += int(b.cells.rawBytes)
 		r.ColdBytes += b.coldBytes()
 		buf = b.appendSummary(buf[:0])
 		hash.Write(buf)

@@ -23,7 +23,7 @@ type Builder struct {
 	shelf    *Shelf
 	id       epoch.ID
 	manifest *Manifest
-	primer   func() *primer
+	primer   *primer
 	base     *Snapshot  // may be nil
 	older    []*catalog // unfinished builds of ancestors, newest first
 
@@ -33,7 +33,9 @@ type Builder struct {
 	recorder recorder
 	failed   error
 	scratch  rewriter // its buffers serve one range after another
-	decoder  deltaDecoder
+	reader   reader
+	records  recordDecoder
+	cells    cellDecoder
 
 	mu     sync.Mutex
 	ranges [][]block // nil where missing
@@ -90,11 +92,15 @@ func (b *Builder) Difference(ctx context.Context, rng int, since uint64) ([]byte
 	if blocks == nil {
 		return nil, fmt.Errorf("range %d of epoch %s has not been built", rng, b.id)
 	}
-	out, err := difference(&reader{shelf: b.shelf, pace: &pacer{ctx: ctx}}, b.primer(), rng, blocks, since)
+	out, err := difference(b.newReader(ctx), b.primer, rng, blocks, since)
 	if errors.Is(err, vfs.ErrDamaged) {
 		b.set(rng, nil)
 	}
 	return out, err
+}
+
+func (b *Builder) newReader(ctx context.Context) *reader {
+	return &reader{shelf: b.shelf, pace: &pacer{ctx: ctx}, phrases: b.primer.phrases}
 }
 
 // set records a range's blocks, or with nil that it must be fetched whole.
@@ -146,18 +152,40 @@ func (b *Builder) decode(pace *pacer, rng int, since uint64, in *wire.Reader) ([
 	if in.Byte() != differenceVersion || in.Uvarint() != since || in.Err() != nil {
 		return nil, ErrMismatch
 	}
-	if since == 0 {
-		return applyWhole(in, b.manifest.Ranges[rng], b.job, pace)
+	old, ok := b.basisOf(rng, since)
+	if !ok {
+		return nil, fmt.Errorf("no base numbered %d: %w", since, ErrMismatch)
 	}
-	for base := range b.bases(rng) {
-		if base.manifest.Number == since {
-			w := &b.scratch
-			r := &reader{shelf: b.shelf, damaged: base.damaged, pace: pace}
-			w.restart(scanner{reader: r, paths: base.manifest.Paths, blocks: base.blocks, sharing: true})
-			return b.decoder.apply(in, b.primer(), rng, since, w)
+	// The reader keeps its buffers from range to range, but nothing that it has read.
+	w, r := &b.scratch, &b.reader
+	r.forget()
+	r.pace, r.damaged = pace, old.damaged
+	w.restart(scanner{reader: r, manifest: old.manifest, blocks: old.blocks, sharing: true})
+
+	b.cells.start(in, b.primer, b.manifest.Ranges[rng])
+	var err error
+	if since == 0 {
+		err = applyWhole(in, b.manifest.Ranges[rng], w)
+	} else {
+		err = b.records.apply(in, b.primer, rng, w)
+	}
+	if err == nil && (in.Err() != nil || !b.cells.done()) {
+		err = ErrMismatch
+	}
+	return w.out, err
+}
+
+// basisOf finds what a difference since that epoch applies to. For 0 it is nothing.
+func (b *Builder) basisOf(rng int, since uint64) (basis, bool) {
+	if since == 0 {
+		return basis{}, true
+	}
+	for old := range b.bases(rng) {
+		if old.manifest.Number == since {
+			return old, true
 		}
 	}
-	return nil, fmt.Errorf("no base numbered %d: %w", since, ErrMismatch)
+	return basis{}, false
 }
 
 // Finish puts the epoch on the shelf, durably, once no range is missing. The
@@ -183,8 +211,7 @@ func (b *Builder) finish(ctx context.Context) (*Snapshot, error) {
 		return nil, fmt.Errorf("range %d is missing", rng)
 	}
 	// A rejoin is waiting, so most of any tidying is left to the next fold.
-	r := &reader{shelf: b.shelf, pace: &pacer{ctx: ctx}}
-	snap, err := b.job.publish(r, b.manifest, slices.Concat(ranges...), b.shelf.opts.MoveBytes/4)
+	snap, err := b.job.publish(b.newReader(ctx), b.manifest, slices.Concat(ranges...), b.shelf.opts.MoveBytes/4)
 	if b.failed = err; err == nil {
 		b.failed = errors.New("the builder has finished")
 	}

@@ -163,7 +163,7 @@ func TestAlteredDifferencesAreRefused(t *testing.T) {
 // expectRange fails unless the builder's disk has what the manifest says.
 func expectRange(t *testing.T, b *Builder, rng int) {
 	t.Helper()
-	check(t, eachBlock(b.verified(rng), (&reader{shelf: b.shelf}).verify))
+	check(t, eachBlock(b.verified(rng), b.newReader(t.Context()).verify))
 	if summarise(b.verified(rng)) != b.Manifest().Ranges[rng] {
 		t.Fatalf("range %d was accepted with the wrong hash", rng)
 	}
@@ -174,7 +174,7 @@ func TestBuilderServesWhileItBuilds(t *testing.T) {
 	_, base := diskWith(t, 4, snaps[0])
 	_, farBase := diskWith(t, 5, snaps[1])
 	near := must(base.shelf.Build(t.Context(), snaps[2].Manifest(), base))
-	far := must(farBase.shelf.Build(t.Context(), near.Manifest(), farBase))
+	long := must(farBase.shelf.Build(t.Context(), near.Manifest(), farBase))
 	if _, err := near.Difference(t.Context(), near.Missing()[0], 0); err == nil {
 		t.Fatal("a missing range was served")
 	}
@@ -182,7 +182,7 @@ func TestBuilderServesWhileItBuilds(t *testing.T) {
 	for rng := range near.Manifest().Ranges {
 		must(fill(t, near, snaps[2], []int{rng}))
 		wg.Go(func() {
-			must(fill(t, far, near, []int{rng}))
+			must(fill(t, long, near, []int{rng}))
 			if err := base.shelf.Keep(only(base.ID())); err != nil {
 				t.Error(err)
 			}
@@ -190,7 +190,7 @@ func TestBuilderServesWhileItBuilds(t *testing.T) {
 	}
 	wg.Wait()
 	steps[2].expect(t, must(near.Finish(t.Context())))
-	steps[2].expect(t, must(far.Finish(t.Context())))
+	steps[2].expect(t, must(long.Finish(t.Context())))
 }
 
 // abandon builds the first half of an epoch on an empty disk, and restarts.

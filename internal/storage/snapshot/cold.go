@@ -5,13 +5,14 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
-// A block's long values are hashed document by document, and the hashes, called
-// seals, make up a part of their own. No hash says which values are compressed
-// together. So a new or deleted document changes its block's seals, and its
+// A block's long values are hashed document by document, and those value hashes
+// make up a part of their own. No hash says which values are compressed together.
+// So a new or deleted document changes its block's value hashes, and its
 // neighbours' values can stay where they are, unread.
-const sealBytes = sha256.Size
+const valueHashBytes = sha256.Size
 
 // draft is a sequence of bytes that may never have to be put together.
 type draft struct {
@@ -38,25 +39,25 @@ func (d *draft) added(start int) {
 	d.extents = append(d.extents, extent{from: uint32(start), size: uint32(len(d.fresh) - start)})
 }
 
-// putValues gives a document's long values, old and new, a new place and seal.
+// putValues gives a document's long values, old and new, a new place and value hash.
 func (w *rewriter) putValues(d *document) error {
 	start := len(w.values.fresh)
 	for i := range d.entries {
 		switch e := &d.entries[i]; {
 		case e.Far != 0:
-			value, err := w.value(d.farValue(e.Far))
+			value, err := w.value(d.longValue(e.Far))
 			if err != nil {
 				return err
 			}
 			w.values.fresh = append(w.values.fresh, value...)
-		case w.layout.isFar(e):
+		case w.layout.isLong(e):
 			w.values.fresh = append(w.values.fresh, e.Value...)
 		}
 	}
 	w.values.added(start)
-	seal := sha256.Sum256(w.values.fresh[start:])
-	w.seals.fresh = append(w.seals.fresh, seal[:]...)
-	w.seals.added(len(w.seals.fresh) - sealBytes)
+	valueHash := sha256.Sum256(w.values.fresh[start:])
+	w.valueHashes.fresh = append(w.valueHashes.fresh, valueHash[:]...)
+	w.valueHashes.added(len(w.valueHashes.fresh) - valueHashBytes)
 	return nil
 }
 
@@ -77,17 +78,17 @@ func (w *rewriter) assemble(d *draft, extents []extent) error {
 	return nil
 }
 
-// storeSeals gives a block the seals that have been drafted.
-func (w *rewriter) storeSeals(b *block) (err error) {
-	if old := w.lastRead; old != nil && len(w.seals.extents) == 1 && w.seals.extents[0] == old.seals.whole() {
-		b.seals, b.sealsHash = old.seals, old.sealsHash
+// storeValueHashes gives a block the value hashes that have been drafted.
+func (w *rewriter) storeValueHashes(b *block) (err error) {
+	if old := w.lastRead; old != nil && len(w.valueHashes.extents) == 1 && w.valueHashes.extents[0] == old.valueHashes.whole() {
+		b.valueHashes, b.valuesHash = old.valueHashes, old.valuesHash
 		return nil
 	}
-	if err := w.assemble(&w.seals, w.seals.extents); err != nil {
+	if err := w.assemble(&w.valueHashes, w.valueHashes.extents); err != nil {
 		return err
 	}
-	if b.sealsHash = sha256.Sum256(w.scratch); len(w.scratch) > 0 {
-		b.seals, err = w.store(&w.job.seals, w.scratch, plain)
+	if b.valuesHash = sha256.Sum256(w.scratch); len(w.scratch) > 0 {
+		b.valueHashes, err = w.store(&w.job.valueHashes, w.scratch, column.Plain)
 	}
 	return err
 }
@@ -110,10 +111,7 @@ func (w *rewriter) storeValues(b *block) error {
 		}
 		x := rest[0]
 		if n > 1 || moves(&x) && !x.isWhole() {
-			if err := w.assemble(&w.values, rest[:n]); err != nil {
-				return err
-			}
-			p, err := w.store(&w.job.cold, w.scratch, w.coldMethod)
+			p, err := w.storeCold(rest[:n], size)
 			if err != nil {
 				return err
 			}
@@ -129,25 +127,65 @@ func (w *rewriter) storeValues(b *block) error {
 	return nil
 }
 
-// sealsOf hashes the long values that a hot part's records call for. The next
+// storeCold writes some of the drafted values, of that size in all, as one part.
+func (w *rewriter) storeCold(extents []extent, size uint32) (part, error) {
+	spliced, err := w.splice(extents)
+	if err != nil {
+		return part{}, err
+	}
+	if spliced && len(w.scratch) <= int(size)/2 {
+		return part{size, w.job.cold.addStored(w.scratch)}, w.job.spill()
+	}
+	if err := w.assemble(&w.values, extents); err != nil {
+		return part{}, err
+	}
+	return w.store(&w.job.cold, w.scratch, w.coldMethod)
+}
+
+// splice puts values together in w.scratch, in stored form, without compressing the
+// old ones again. It reports false unless there are old ones, and all allow that.
+func (w *rewriter) splice(extents []extent) (bool, error) {
+	if w.phrases == nil || !slices.ContainsFunc(extents, func(x extent) bool { return !x.isFresh() }) {
+		return false, nil
+	}
+	w.scratch = append(w.scratch[:0], byte(column.Sliceable))
+	for _, x := range extents {
+		if x.isFresh() {
+			w.scratch = w.phrases.AppendCodes(w.scratch, column.StringOf(w.values.fresh[x.from:][:x.size]))
+			continue
+		}
+		stored, err := w.stored(&x.part)
+		if err != nil {
+			return false, err
+		}
+		var ok bool
+		w.scratch, ok = w.phrases.AppendSlice(w.scratch, stored, int(x.from), int(x.from+x.size))
+		if !ok {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// valueHashesOf hashes the long values that a hot part's records call for. The next
 // function gives the block's cold extents in turn, and then the empty string.
 // The result is false unless the records take up exactly those.
-func sealsOf(hot string, next func() string) (seals []byte, ok bool) {
+func valueHashesOf(hot string, next func() string) (valueHashes []byte, ok bool) {
 	var rec record
 	var cold string
 	r := wire.NewReader(hot)
 	for r.Len() > 0 {
-		if rec.read(r); rec.far.size == 0 {
+		if rec.read(r); rec.long.size == 0 {
 			continue
 		}
 		if cold == "" {
 			cold = next()
 		}
-		if int(rec.far.size) > len(cold) {
+		if int(rec.long.size) > len(cold) {
 			return nil, false
 		}
-		seal := sha256.Sum256(bytesOf(cold[:rec.far.size]))
-		seals, cold = append(seals, seal[:]...), cold[rec.far.size:]
+		valueHash := sha256.Sum256(column.BytesOf(cold[:rec.long.size]))
+		valueHashes, cold = append(valueHashes, valueHash[:]...), cold[rec.long.size:]
 	}
-	return seals, r.Err() == nil && cold == "" && next() == ""
+	return valueHashes, r.Err() == nil && cold == "" && next() == ""
 }

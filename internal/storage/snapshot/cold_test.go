@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 )
 
@@ -48,10 +49,10 @@ func churned(t *testing.T) (steps []step, snaps []*Snapshot, gone string) {
 }
 
 // holdsText reports whether any part that the blocks refer to has the text.
-func holdsText(shelf *Shelf, blocks []block, text string) bool {
+func holdsText(r *reader, blocks []block, text string) bool {
 	for i := range blocks {
 		for p := range blocks[i].parts {
-			if strings.Contains(must((&reader{shelf: shelf}).raw(p, nil)), text) {
+			if strings.Contains(must(r.raw(p, nil)), text) {
 				return true
 			}
 		}
@@ -66,20 +67,20 @@ func TestBuildLeavesNeighboursAloneAndFoldTidies(t *testing.T) {
 	base.shelf.opts.MoveBytes = 1
 	b := must(base.shelf.Build(t.Context(), snaps[1].Manifest(), base))
 	must(fill(t, b, snaps[1], b.Missing()))
-	if stored := disk.Used() - before; stored > 5000 || !holdsText(base.shelf, b.verified(0), gone) {
+	if stored := disk.Used() - before; stored > 5000 || !holdsText(b.newReader(t.Context()), b.verified(0), gone) {
 		t.Fatalf("one document of 1,600 bytes took %d to store", stored)
 	}
 	built := must(b.Finish(t.Context()))
 	steps[1].expect(t, built)
 
-	if _, copied := diskWith(t, 2, built); holdsText(copied.shelf, copied.blocks, gone) {
+	if _, copied := diskWith(t, 2, built); holdsText(copied.bulkReader(t.Context()), copied.blocks, gone) {
 		t.Fatal("a deleted value was sent to a peer")
 	}
 
 	base.shelf.opts.MoveBytes = 100_000 // too little for emptying the pack
 	folded := must(steps[2].fold(t, base.shelf, built))
 	steps[2].expect(t, folded)
-	if folded.ID() != snaps[2].ID() || len(folded.blocks[0].cold) != 1 || holdsText(base.shelf, folded.blocks, gone) {
+	if folded.ID() != snaps[2].ID() || len(folded.blocks[0].cold) != 1 || holdsText(folded.bulkReader(t.Context()), folded.blocks, gone) {
 		t.Fatalf("the fold left epoch %s in %v", folded.ID(), folded.blocks[0].cold)
 	}
 }
@@ -88,7 +89,7 @@ func TestSmallBuildKeepsNoDeletedValue(t *testing.T) {
 	steps, snaps, gone := churned(t)
 	_, base := diskWith(t, 1, snaps[0])
 	built := must(fetch(t, base.shelf, snaps[1], base))
-	if steps[1].expect(t, built); holdsText(base.shelf, built.blocks, gone) {
+	if steps[1].expect(t, built); holdsText(built.bulkReader(t.Context()), built.blocks, gone) {
 		t.Fatal("the deleted value is still there")
 	}
 }
@@ -99,7 +100,7 @@ func TestWrongValueWithARightChecksumIsFound(t *testing.T) {
 	snap, j := snaps[0], snaps[0].shelf.startJob()
 	x := &snap.blocks[0].cold[0]
 	wrong := bytes.Replace([]byte(must(snap.bulkReader(t.Context()).value(*x))), []byte(gone[:16]), slices.Repeat([]byte("x"), 16), 1)
-	*x = j.cold.compress(wrong, fast).whole()
+	*x = j.cold.compress(wrong, column.Fast, nil).whole()
 	check(t, j.flush())
 
 	if _, err := fetch(t, memShelf(memfs.New(1)), snap, nil); !errors.Is(err, ErrMismatch) {

@@ -21,8 +21,8 @@ type Cursor struct {
 
 // Cursor returns a cursor that is on no document yet.
 func (s *Snapshot) Cursor() *Cursor {
-	c := &Cursor{blocks: s.blocks, reader: reader{shelf: s.shelf, damaged: &s.damaged, cache: &s.shelf.cache}}
-	c.scan = scanner{reader: &c.reader, paths: s.manifest.Paths, blocks: s.blocks}
+	c := &Cursor{blocks: s.blocks, reader: reader{shelf: s.shelf, damaged: &s.damaged, cache: &s.shelf.cache, phrases: s.primer.phrases}}
+	c.scan = scanner{reader: &c.reader, manifest: s.manifest, blocks: s.blocks}
 	return c
 }
 
@@ -35,7 +35,7 @@ func (c *Cursor) Seek(key string) bool {
 // aim goes back to the start if the scanner may have passed key.
 func (c *Cursor) aim(key string) {
 	if key < c.sought && c.scan.err == nil {
-		c.scan = scanner{reader: &c.reader, paths: c.scan.paths, blocks: c.blocks}
+		c.scan = scanner{reader: &c.reader, manifest: c.scan.manifest, blocks: c.blocks}
 	}
 	c.sought = key
 }
@@ -74,9 +74,13 @@ func (c *Cursor) NextUnsettled(key string) bool {
 func (c *Cursor) Key() string { return c.scan.rec.key }
 
 // Stamp returns the number of the last epoch that changed the current document,
-// and whether the document has conflicts or quarantine. It decodes nothing.
+// and whether the document has conflicts or quarantine. It decodes nothing, but may
+// have to read: an error stops the cursor, and its next move says so.
 func (c *Cursor) Stamp() (stamp uint64, unsettled bool) {
-	return c.scan.rec.stamp, c.scan.rec.unsettled
+	if !c.scan.peeked {
+		return 0, false
+	}
+	return max(c.scan.rec.stamp, newestStamp(c.scan.currentCells())), c.scan.rec.unsettled
 }
 
 // documents holds room for decoding, so that a point read allocates its result
@@ -91,16 +95,16 @@ func (c *Cursor) Entries() []crdt.Entry {
 	if !c.scan.peeked || !c.scan.decode(d) {
 		return nil
 	}
-	c.doc.far, c.doc.farEnds = d.far, append(c.doc.farEnds[:0], d.farEnds...)
+	c.doc.long, c.doc.longEnds = d.long, append(c.doc.longEnds[:0], d.longEnds...)
 	return slices.Clone(d.entries)
 }
 
-// Load returns a long value of the document that Entries returned last.
-func (c *Cursor) Load(far uint32) (string, error) {
-	if far == 0 || int(far) > len(c.doc.farEnds) {
-		return "", fmt.Errorf("document %q has no long value %d", c.Key(), far)
+// Load follows a value pointer of the document that Entries returned last.
+func (c *Cursor) Load(pointer uint32) (string, error) {
+	if pointer == 0 || int(pointer) > len(c.doc.longEnds) {
+		return "", fmt.Errorf("document %q has no long value %d", c.Key(), pointer)
 	}
-	return c.reader.value(c.doc.farValue(far))
+	return c.reader.value(c.doc.longValue(pointer))
 }
 
 // Err is the error that stopped the cursor, if any.

@@ -4,79 +4,77 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
-// maxDeltaGrowth bounds a delta's columns, as a multiple of the range's own size.
+// maxDeltaGrowth bounds a delta's columns, as a multiple of the size of what they describe.
 const maxDeltaGrowth = 8
 
-// apply is the inverse of encodeDelta. The rewriter's old blocks must
-// cover the range's keys. The caller checks the range's hash; the checks here
-// only keep a wrong delta from taking more memory or time than a right one.
-func (dec *deltaDecoder) apply(in *wire.Reader, p *primer, rng int, since uint64, w *rewriter) ([]block, error) {
-	want := p.Ranges[rng]
-	room := want.HotBytes + want.ColdBytes
-	if !dec.read(in, maxDeltaGrowth*room, p.phrases) {
-		return nil, ErrMismatch
-	}
-	dec.start(p)
-	dec.since, dec.key, dec.entriesLeft, dec.shapes = since, p.after(rng), want.HotBytes/2, [groups][]shape{}
-	packed := &dec.cols[bitColumn]
-	dec.bits = bitReader{in: bytesOf(packed.Fixed(packed.Len()))}
-	w.seek(p.after(rng) + "\x00")
-	ok := true
-	for skips := &dec.cols[skipColumn]; ok && w.err == nil && skips.Len() > 0; {
-		position := w.docs + readSize(skips)
-		w.copyUntil(min(position, want.Docs))
-		if ok = w.docs == position && position < want.Docs && w.bytes < room && dec.document(w); ok {
-			w.put(&dec.new)
-			if err := w.pace.spend(len(dec.new.entries) * entryCostBytes); err != nil {
-				return nil, err
-			}
-		}
-	}
-	if ok {
-		w.copyUntil(want.Docs)
-		w.endBlock()
-	}
-	if w.err != nil {
-		return nil, w.err
-	}
-	for i := range dec.cols {
-		ok = ok && dec.cols[i].Done() == nil
-	}
-	if !ok || !dec.bits.done() {
-		return nil, ErrMismatch
-	}
-	return w.out, nil
-}
-
-// deltaDecoder's memory serves one range after another.
-type deltaDecoder struct {
-	dictionary
-	columnReader
-	since       uint64
+// recordDecoder is the inverse of [recordEncoder]. Its memory serves one range after another.
+type recordDecoder struct {
+	primer      *primer
 	key         string // the last one sent
-	bits        bitReader
+	in          column.Readers
+	bits        column.BitReader
+	dots        primedDots
+	values      column.ValueDecoder
 	entriesLeft int // no entry of the range takes less than two bytes
 	old, new    document
 	fields      []crdt.Entry // the new document's lives and paths
-	shapes      [groups][]shape
-	made        []byte // its values that were not sent as they are
+	made        []byte       // its values that were not sent as they are
+}
+
+// apply has w write a range. Its old blocks must cover the range's keys. The
+// caller checks the range's hash; the checks here only keep a wrong delta from
+// taking more memory or time than a right one.
+func (dec *recordDecoder) apply(in *wire.Reader, p *primer, rng int, w *rewriter) error {
+	want := p.Ranges[rng]
+	// Paths are sent spelt out, and a record may name one in no bytes of its own.
+	dec.in.Read(in, maxDeltaGrowth*want.bytes()+maxPathBytes*want.HotBytes/2, p.phrases)
+	if in.Done() != nil {
+		return ErrMismatch
+	}
+	dec.primer = p
+	dec.key = p.after(rng)
+	dec.entriesLeft = want.HotBytes / 2
+	dec.bits = dec.in.Bits(recordBits)
+	dec.dots.start(p)
+	dec.values.Reset()
+
+	w.seek(p.after(rng) + "\x00")
+	for skips := &dec.in.Cols[recordSkips]; skips.Len() > 0; {
+		position := w.docs + readSize(skips)
+		w.copyUntil(min(position, want.Docs))
+		w.stopBorrowing()
+		plausible := w.docs == position && position < want.Docs && w.bytes < want.bytes()
+		if !plausible || !dec.document(w) {
+			return w.errOr(ErrMismatch)
+		}
+		w.put(&dec.new)
+		if err := w.errOr(w.pace.spend(len(dec.new.entries) * entryCostBytes)); err != nil {
+			return err
+		}
+	}
+	w.copyUntil(want.Docs)
+	w.finish()
+	if !dec.in.Done() || !dec.bits.Done() {
+		return w.errOr(ErrMismatch)
+	}
+	return w.err
 }
 
 // document decodes the next changed document into dec.new, and moves w beyond
 // the old ones that it replaces. It reports whether the delta made sense.
-func (dec *deltaDecoder) document(w *rewriter) bool {
-	old, d, names, stamps := &dec.old, &dec.new, &dec.cols[nameColumn], &dec.cols[stampColumn]
-	flags := dec.cols[docColumn].Uvarint()
-	stamp := dec.primer.Number - flags>>3
+func (dec *recordDecoder) document(w *rewriter) bool {
+	old, d, stamps := &dec.old, &dec.new, &dec.in.Cols[recordStamps]
+	flags := dec.in.Cols[recordFlags].Uvarint()
+	stamp := dec.primer.Number - flags>>docFlagBits
 	if flags&docPlaced != 0 {
-		shared := readSize(names)
-		if shared > len(dec.key) {
+		if !dec.name() {
 			return false
 		}
-		dec.key = dec.key[:shared] + names.Text()
-		if old.reset(dec.key); w.seek(dec.key) && w.rec.key == dec.key {
+		old.reset(dec.key)
+		if w.seek(dec.key) && w.rec.key == dec.key {
 			w.take(old)
 		}
 		old.placed = stamp - stamps.Uvarint()
@@ -85,48 +83,112 @@ func (dec *deltaDecoder) document(w *rewriter) bool {
 	}
 	*d = document{
 		key: old.key, unsettled: flags&docUnsettled != 0, stamp: stamp, placed: old.placed, shaped: old.shaped,
-		entries: d.entries[:0], ages: d.ages[:0], far: old.far, seal: old.seal, farEnds: old.farEnds,
+		entries: d.entries[:0], ages: d.ages[:0], long: old.long, valueHash: old.valueHash, longEnds: old.longEnds,
 	}
-
 	dec.made = dec.made[:0]
-	list := old.entries
+	fields := old.entries
 	if flags&docShaped != 0 {
 		d.shaped = stamp - stamps.Uvarint()
-		list = dec.fieldNames()
+		fields = dec.fieldNames()
 	}
+
 	var mask byte
-	for n, i, start, end := 0, 0, 0, 0; i < len(list); n++ {
-		field := &list[i]
-		if flags&docShaped != 0 {
-			start, end = old.findField(end, field)
-			i++
-		} else {
-			start, end = i, fieldEnd(list, i)
-			i = end
-		}
-		if n == 0 {
-			mask = dec.cols[maskColumn].Byte()
-		} else if n%8 == 0 {
-			mask = dec.cols[laterMaskColumn].Byte()
+	var start, end int // of the old field
+	for n, i := 0, 0; i < len(fields); n++ {
+		start, end = old.findField(end, &fields[i])
+		if n%8 == 0 {
+			mask = dec.in.Cols[recordMasks].Byte()
 		}
 		if mask&(1<<(n%8)) == 0 {
-			d.entries, d.ages = append(d.entries, old.entries[start:end]...), append(d.ages, old.ages[start:end]...)
-		} else if !dec.field(field, dec.group(field.Path, flags&docShaped != 0), start, end) {
+			d.entries = append(d.entries, old.entries[start:end]...)
+			d.ages = append(d.ages, old.ages[start:end]...)
+		} else if !dec.field(&fields[i], start, end) {
+			return false
+		}
+		i = fieldEnd(fields, i)
+	}
+	return w.err == nil
+}
+
+func (dec *recordDecoder) name() bool {
+	names := &dec.in.Cols[recordNames]
+	shared := readSize(names)
+	if shared > len(dec.key) {
+		return false
+	}
+	dec.key = dec.key[:shared] + names.Text()
+	return true
+}
+
+func (dec *recordDecoder) fieldNames() []crdt.Entry {
+	names := &dec.in.Cols[recordNames]
+	dec.fields = dec.fields[:0]
+	var life clock.Dot
+	for code := names.Byte(); code != noMoreFields && len(dec.fields) < dec.entriesLeft; code = names.Byte() {
+		if code == otherLife {
+			life = clock.ReadDot(&dec.in.Cols[recordExtras])
+		}
+		dec.fields = append(dec.fields, crdt.Entry{Life: life, Path: crdt.Path(names.Text())})
+	}
+	return dec.fields
+}
+
+// field decodes a changed field, whose old entries are those from start to end.
+func (dec *recordDecoder) field(field *crdt.Entry, start, end int) bool {
+	d, extras := &dec.new, &dec.in.Cols[recordExtras]
+	stamp := d.stamp - dec.in.Cols[recordStamps].Uvarint()
+	for head := byte(entryNotLast); head&entryNotLast != 0; {
+		head = dec.in.Cols[recordHeads].Byte()
+		d.entries = append(d.entries, crdt.Entry{Life: field.Life, Path: field.Path})
+		e, a := &d.entries[len(d.entries)-1], age{field: stamp}
+		setHead(e, head)
+		if head&entryTagged != 0 {
+			e.Tag = extras.Uvarint()
+		}
+		if head&entryMarked != 0 {
+			e.Marks = clock.ReadDots(extras)
+		}
+		if code := dec.in.Cols[recordAges].Uvarint(); code != valueHeld {
+			a.value = stamp - code/valueCodes
+			e.Value = dec.value(code % valueCodes)
+			dec.change(e, a.value)
+		} else {
+			e.Writer = clock.WriterID(extras.Uint64())
+			i, found := dec.old.findSlot(start, end, e)
+			if !found {
+				return false
+			}
+			held := &dec.old.entries[i]
+			e.Seq, e.Time = held.Seq, held.Time
+			e.Value, e.Far = held.Value, held.Far
+			a.value = dec.old.ages[i].value
+			start = i + 1 // so that one long value cannot be made into many
+		}
+		d.ages = append(d.ages, a)
+		dec.entriesLeft--
+		if dec.entriesLeft < 0 {
 			return false
 		}
 	}
 	return true
 }
 
-func (dec *deltaDecoder) fieldNames() []crdt.Entry {
-	names := &dec.cols[nameColumn]
-	dec.fields = dec.fields[:0]
-	var life clock.Dot
-	for code := names.Uvarint(); code != noMoreFields && len(dec.fields) < dec.entriesLeft; code = names.Uvarint() {
-		if code == otherLife {
-			life = dec.plainDot(0)
-		}
-		dec.fields = append(dec.fields, crdt.Entry{Life: life, Path: crdt.Path(names.Text())})
+func (dec *recordDecoder) value(code uint64) string {
+	switch code {
+	case valueProse:
+		return dec.in.Cols[recordProse].Text()
+	case valueShort:
+		start := len(dec.made)
+		dec.made = dec.values.Append(dec.made, dec.in.Cols[recordValues:], &dec.bits)
+		return column.StringOf(dec.made[start:])
 	}
-	return dec.fields
+	return dec.in.Cols[recordExtras].Text()
+}
+
+func (dec *recordDecoder) change(e *crdt.Entry, stamp uint64) {
+	change := dec.dots.Get(&dec.in.Cols[recordWriters], dec.in.Cols[recordDots:], &dec.bits, stamp)
+	e.Seq, e.Time = change.Seq, change.Time
+	if change.Writer > 0 {
+		e.Writer = dec.primer.Writers[change.Writer-1]
+	}
 }

@@ -2,17 +2,90 @@ package snapshot
 
 import (
 	"strings"
-	"sync"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
-// encodeDelta describes a range to someone who holds the ancestor numbered
+// A delta carries the records that are newer than the receiver's epoch, in these columns.
+const (
+	recordBits   = iota // what no compressor would shrink
+	recordNames         // keys, lives and paths
+	recordProse         // the values that documents were created with, and long ones
+	recordExtras        // whatever is rare, or is not JSON
+	recordStamps
+	recordSkips
+	recordFlags
+	recordMasks
+	recordHeads
+	recordAges
+	recordWriters
+	recordDots
+	recordValues  = recordDots + column.DotColumns
+	recordColumns = recordValues + column.ValueColumns
+)
+
+func recordMethod(col int) column.Method {
+	switch col {
+	case recordBits:
+		return column.Plain
+	case recordProse:
+		return column.Text
+	case recordNames, recordExtras, recordValues + column.SpeltColumn:
+		return column.Dense
+	}
+	return column.Entropy
+}
+
+// Flags in recordFlags, beneath the age of the record's stamp.
+const (
+	docPlaced = 1 << iota
+	docShaped
+	docUnsettled
+	docFlagBits = iota
+)
+
+// Codes in recordNames, before each path.
+const (
+	noMoreFields = iota
+	sameLife
+	otherLife
+)
+
+// Codes in recordAges, one for each entry.
+const (
+	valueHeld  = iota // the receiver has the entry, but for its marks
+	valueProse        // its value is in recordProse
+	valueShort        // in recordValues
+	valueOther        // in recordExtras
+	valueCodes        // this times the field's stamp less the value's is added
+)
+
+// maxShortBytes is the longest edited value that is coded by its shape.
+const maxShortBytes = 40
+
+// entryCostBytes is what coding one entry costs, in the pacer's terms.
+const entryCostBytes = 32
+
+// recordEncoder's memory serves one range after another.
+type recordEncoder struct {
+	*reader
+	number, since uint64
+	key           string // the last one sent
+	cols          [recordColumns]column.Writer
+	bits          column.BitWriter
+	dots          primedDots
+	values        column.ValueEncoder
+	doc           document
+}
+
+// encode describes a range's records to someone who holds the ancestor numbered
 // since. The snapshot has forgotten what was removed, but a stamp that is no
-// later than since proves that the receiver has the same thing:
+// later than since proves that the receiver has the same thing, in its record or
+// in its cells:
 //
-//   - a document's stamp: all of it. It is only counted.
+//   - a record's stamp: all of it. It is only counted.
 //   - placed: the key, with no other key between it and its predecessor here.
 //     So the document is the receiver's next one, and needs no name. Otherwise
 //     the key is sent, and the receiver drops whatever it has before that.
@@ -20,17 +93,9 @@ import (
 //     Otherwise the list is sent, and the receiver drops any others.
 //   - a field's stamp: all of its entries. Otherwise they are listed.
 //   - a value's stamp: that entry, so only its slot and marks are sent.
-func encodeDelta(out []byte, r *reader, p *primer, rng int, blocks []block, since uint64) ([]byte, error) {
-	enc := spareEncoders.Get().(*deltaEncoder)
-	defer spareEncoders.Put(enc)
-	enc.reader, enc.since, enc.key, enc.known = r, since, p.after(rng), [groups]map[shape]byte{}
-	enc.start(p)
-	for i, col := range enc.cols {
-		enc.cols[i] = col[:0]
-	}
-	enc.bits = bitWriter{out: enc.cols[bitColumn]}
-	s := scanner{reader: r, paths: p.Paths, blocks: blocks}
-	var d document
+func (enc *recordEncoder) encode(out []byte, r *reader, p *primer, rng int, blocks []block, since uint64) ([]byte, error) {
+	enc.start(r, p, rng, since)
+	s := scanner{reader: r, manifest: p.Manifest, blocks: blocks}
 	for skipped := uint64(0); len(s.blocks) > 0; {
 		if b := s.untouched(); b != nil && b.stamp <= since {
 			skipped += uint64(b.docs)
@@ -42,10 +107,10 @@ func encodeDelta(out []byte, r *reader, p *primer, rng int, blocks []block, sinc
 		}
 		if s.rec.stamp <= since {
 			skipped++
-		} else if s.decode(&d) {
-			enc.uvarint(skipColumn, skipped)
+		} else if s.decodeRecord(&enc.doc) {
+			enc.cols[recordSkips].Uvarint(skipped)
 			skipped = 0
-			if err := enc.document(&d); err != nil {
+			if err := enc.document(&enc.doc); err != nil {
 				return nil, err
 			}
 		} else {
@@ -56,100 +121,120 @@ func encodeDelta(out []byte, r *reader, p *primer, rng int, blocks []block, sinc
 	if s.err != nil {
 		return nil, s.err
 	}
-	enc.cols[bitColumn] = enc.bits.finish()
-	return appendColumns(out, &enc.cols, p, r.pace)
+	enc.cols[recordBits].Bytes = enc.bits.Finish()
+	return column.AppendAll(out, enc.cols[:], recordMethod, p.phrases), nil
 }
 
-// spareEncoders saves growing hundreds of slices afresh for each of a thousand ranges.
-var spareEncoders = sync.Pool{New: func() any { return new(deltaEncoder) }}
-
-type deltaEncoder struct {
-	*reader
-	dictionary
-	since uint64
-	key   string // the last one sent
-	cols  [columns][]byte
-	bits  bitWriter
-	known [groups]map[shape]byte // each group's shapes, numbered from 1
-}
-
-func (enc *deltaEncoder) uvarint(col int, v uint64) {
-	for ; v >= 0x80; v >>= 7 {
-		enc.byte(col, byte(v)|0x80)
+func (enc *recordEncoder) start(r *reader, p *primer, rng int, since uint64) {
+	enc.reader = r
+	enc.number, enc.since = p.Number, since
+	enc.key = p.after(rng)
+	for i := range enc.cols {
+		enc.cols[i].Bytes = enc.cols[i].Bytes[:0]
 	}
-	enc.byte(col, byte(v))
+	enc.bits.Reset()
+	enc.dots.start(p)
+	enc.values.Reset()
 }
 
-// byte appends in place, which unlike wire's helpers writes no pointer.
-func (enc *deltaEncoder) byte(col int, b byte) {
-	c := &enc.cols[col]
-	*c = append(*c, b)
-}
-
-func (enc *deltaEncoder) document(d *document) error {
+func (enc *recordEncoder) document(d *document) error {
+	stamps, masks := &enc.cols[recordStamps], &enc.cols[recordMasks]
 	flags := flagIf(d.placed > enc.since, docPlaced) | flagIf(d.shaped > enc.since, docShaped) | flagIf(d.unsettled, docUnsettled)
-	enc.uvarint(docColumn, flags|(enc.primer.Number-d.stamp)<<3)
+	enc.cols[recordFlags].Uvarint(flags | (enc.number-d.stamp)<<docFlagBits)
 	if flags&docPlaced != 0 {
-		shared := 0
-		for shared < min(len(d.key), len(enc.key)) && d.key[shared] == enc.key[shared] {
-			shared++
-		}
-		enc.uvarint(stampColumn, d.stamp-d.placed)
-		enc.uvarint(nameColumn, uint64(shared))
-		enc.cols[nameColumn], enc.key = wire.AppendString(enc.cols[nameColumn], d.key[shared:]), strings.Clone(d.key)
+		stamps.Uvarint(d.stamp - d.placed)
+		enc.name(d.key)
 	}
 	if flags&docShaped != 0 {
-		enc.uvarint(stampColumn, d.stamp-d.shaped)
+		stamps.Uvarint(d.stamp - d.shaped)
 		enc.fieldNames(d)
 	}
 
-	masks := &enc.cols[maskColumn]
-	for n, start, end := 0, 0, 0; start < len(d.entries); n, start = n+1, end {
-		end = fieldEnd(d.entries, start)
-		if n == 8 {
-			masks = &enc.cols[laterMaskColumn]
-		}
+	for n, start := 0, 0; start < len(d.entries); n++ {
+		end := fieldEnd(d.entries, start)
 		if n%8 == 0 {
-			*masks = append(*masks, 0)
+			masks.Byte(0)
 		}
-		if d.ages[start].field <= enc.since {
-			continue
-		}
-		(*masks)[len(*masks)-1] |= 1 << (n % 8)
-		first := &d.entries[start]
-		f := enc.context(enc.group(first.Path, flags&docShaped != 0), first.Life.Writer, end-start)
-		enc.uvarint(f.group+countColumn, uint64(end-start))
-		enc.uvarint(stampColumn, d.stamp-d.ages[start].field)
-		for i := start; i < end; i++ {
-			if err := enc.entry(d, i, &f); err != nil {
-				return err
+		if stamp := d.ages[start].field; stamp > enc.since {
+			masks.Bytes[len(masks.Bytes)-1] |= 1 << (n % 8)
+			stamps.Uvarint(d.stamp - stamp)
+			for i := start; i < end; i++ {
+				if err := enc.entry(d, i, i == end-1); err != nil {
+					return err
+				}
 			}
 		}
+		start = end
 	}
 	return enc.pace.spend(len(d.entries) * entryCostBytes)
 }
 
-// entryCostBytes is what coding one entry costs, in the pacer's terms.
-const entryCostBytes = 32
+// name sends a key, as what it adds to a prefix of the last.
+func (enc *recordEncoder) name(key string) {
+	shared := 0
+	for shared < min(len(key), len(enc.key)) && key[shared] == enc.key[shared] {
+		shared++
+	}
+	enc.cols[recordNames].Uvarint(uint64(shared))
+	enc.cols[recordNames].Text(key[shared:])
+	enc.key = strings.Clone(key)
+}
 
-// Codes in nameColumn, before each path.
-const (
-	noMoreFields = iota
-	sameLife
-	otherLife
-)
-
-func (enc *deltaEncoder) fieldNames(d *document) {
+func (enc *recordEncoder) fieldNames(d *document) {
+	names, extras := &enc.cols[recordNames], &enc.cols[recordExtras]
 	var life clock.Dot
 	for i := 0; i < len(d.entries); i = fieldEnd(d.entries, i) {
 		e := &d.entries[i]
 		if e.Life == life {
-			enc.uvarint(nameColumn, sameLife)
+			names.Byte(sameLife)
 		} else {
-			enc.uvarint(nameColumn, otherLife)
-			enc.plainDot(e.Life, 0)
+			names.Byte(otherLife)
+			life = e.Life
+			extras.Bytes = life.Append(extras.Bytes)
 		}
-		enc.cols[nameColumn], life = wire.AppendString(enc.cols[nameColumn], string(e.Path)), e.Life
+		names.Text(string(e.Path))
 	}
-	enc.uvarint(nameColumn, noMoreFields)
+	names.Byte(noMoreFields)
+}
+
+// entry sends the ith entry of a document, whose field has changed.
+func (enc *recordEncoder) entry(d *document, i int, last bool) error {
+	e, a, extras := &d.entries[i], d.ages[i], &enc.cols[recordExtras]
+	head := headOf(e, last)
+	enc.cols[recordHeads].Byte(head)
+	if head&entryTagged != 0 {
+		extras.Uvarint(e.Tag)
+	}
+	if head&entryMarked != 0 {
+		extras.Bytes = clock.AppendDots(extras.Bytes, e.Marks)
+	}
+	if a.value <= enc.since {
+		enc.cols[recordAges].Uvarint(valueHeld)
+		extras.Bytes = wire.AppendUint64(extras.Bytes, uint64(e.Writer))
+		return nil
+	}
+
+	value := e.Value
+	if e.Far != 0 {
+		var err error
+		if value, err = enc.value(d.longValue(e.Far)); err != nil {
+			return err
+		}
+	}
+	var code uint64
+	switch {
+	case !isJSON(head):
+		code = valueOther
+		extras.Text(value)
+	case e.Dot() == e.Life || len(value) > maxShortBytes:
+		code = valueProse
+		enc.cols[recordProse].Text(value)
+	default:
+		code = valueShort
+		enc.values.Put(enc.cols[recordValues:], &enc.bits, value)
+	}
+	enc.cols[recordAges].Uvarint(code + valueCodes*(a.field-a.value))
+	change := column.Change{Writer: enc.dots.writers.positions[e.Writer], Seq: e.Seq, Time: e.Time}
+	enc.dots.Put(&enc.cols[recordWriters], enc.cols[recordDots:], &enc.bits, change, a.value)
+	return nil
 }

@@ -1,12 +1,20 @@
 // Package snapshot stores epochs: immutable, sorted sets of documents, each
 // named by the hash of its content. The formats are in docs/formats/snapshot.md.
 //
-// Documents lie in key order in blocks. A block's hot part has their keys,
-// metadata and short values; cold parts have their long values, which most
-// changes leave alone, and its seals are those values' hashes.
-// Blocks make up ranges, the unit of transfer, and the
-// [Manifest] lists the ranges' hashes. Snapshots on one [Shelf] share the
-// parts that they have in common.
+// A snapshot is a Merkle tree of three levels, whose nodes end where the keys' own
+// hashes say, as in a Prolly tree (Noms and Dolt). So equal content gives an equal
+// tree, however it came about. Documents lie in key order in blocks. Blocks make up
+// ranges, the unit of transfer, and the [Manifest] lists the ranges' hashes.
+//
+// Unlike a Prolly tree's leaf, a block is split by how often its bytes change,
+// because an hour of writes touches nearly every block:
+//
+//   - Its cells are the short fields that have been edited. Most changes touch only these.
+//   - Its hot part has a record for each document: the key, metadata and short values.
+//   - Its cold parts have the long values. Records point to them, as in WiscKey
+//     (Lu and others, 2016), and a fourth part has their hashes.
+//
+// Snapshots on one [Shelf] share the parts that they have in common.
 //
 // An epoch comes about in one of two ways, which give the same bytes:
 // [Shelf.Fold] merges changes into its parent, and a [Builder] applies

@@ -10,12 +10,15 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
 // Import makes a swarm's first epoch out of documents in key order.
 func (s *Shelf) Import(ctx context.Context, genesis epoch.Hash, docs iter.Seq2[crdt.Doc, error], plan epoch.Plan) (*Snapshot, error) {
-	nothing := &Snapshot{manifest: &Manifest{Format: NewestFormat, Genesis: genesis, Layout: s.opts.Layout}}
+	none := &Manifest{Format: NewestFormat, Genesis: genesis, Layout: s.opts.Layout}
+	nothing := &Snapshot{shelf: s, manifest: none, primer: newPrimer(none)}
 	snap, err := s.fold(ctx, nothing, docs, plan)
 	if err != nil {
 		return nil, fmt.Errorf("import the first epoch: %w", err)
@@ -41,11 +44,11 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[cr
 	}
 	job := s.startJob()
 	defer job.end()
-	r := &reader{shelf: s, damaged: &parent.damaged, pace: &pacer{ctx: ctx}}
-	f := folder{parent: parent.manifest, child: successor(parent, plan)}
+	r := parent.bulkReader(ctx)
+	f := folder{parent: parent.manifest, child: successor(parent, plan), writers: newWriterList(parent.manifest.Writers)}
 	f.rewriter = rewriter{
-		scanner: scanner{reader: r, paths: f.parent.Paths, blocks: parent.blocks, sharing: true},
-		layout:  f.child.Layout, list: newPathList(f.parent.Paths, true), job: job, coldMethod: dense, tidyBytes: s.opts.MoveBytes,
+		scanner: scanner{reader: r, manifest: f.parent, blocks: parent.blocks, sharing: true},
+		layout:  f.child.Layout, list: newPathList(f.parent.Paths, true), job: job, coldMethod: column.Sliceable, tidyBytes: s.opts.MoveBytes,
 	}
 	f.out = make([]block, 0, len(parent.blocks)+len(parent.blocks)/64)
 
@@ -68,17 +71,12 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[cr
 	if err := f.advance(""); err != nil {
 		return nil, err
 	}
-	if f.endBlock(); f.err != nil {
+	f.finish()
+	if f.err != nil {
 		return nil, f.err
 	}
-	// Every delta to this epoch will carry the sample, so the phrases pay their way.
-	if len(f.sample) >= f.layout.SampleBytes && f.parent.Number > 0 {
-		var err error
-		if f.child.Phrases, err = learnPhrases(stringOf(f.sample), f.pace); err != nil {
-			return nil, err
-		}
-	}
-	f.child.Docs, f.child.Paths, f.child.Ranges = uint64(f.docs), f.list.paths, f.layout.ranges(f.out)
+	f.child.Docs, f.child.Ranges = uint64(f.docs), f.layout.ranges(f.out)
+	f.child.Paths, f.child.Writers = f.list.paths, f.writers.writers
 	return job.publish(r, f.child, f.out, s.opts.MoveBytes)
 }
 
@@ -87,7 +85,7 @@ func successor(parent *Snapshot, plan epoch.Plan) *Manifest {
 	p := parent.manifest
 	m := &Manifest{
 		Number: p.Number + 1, Genesis: p.Genesis, Cut: plan.Cut.Clone(), Time: plan.Time, Eras: crdt.Eras{},
-		Format: cmp.Or(plan.Format, p.Format), Voters: slices.Clone(plan.Voters), Digest: p.Digest, Layout: p.Layout,
+		Format: cmp.Or(plan.Format, p.Format), Voters: slices.Clone(plan.Voters), Digest: p.Digest, Layout: p.Layout, Phrases: p.Phrases,
 	}
 	maps.Copy(m.Eras, p.Eras)
 	if p.Number > 0 {
@@ -100,12 +98,15 @@ func successor(parent *Snapshot, plan epoch.Plan) *Manifest {
 type folder struct {
 	rewriter
 	parent, child *Manifest
+	writers       *writerList
 	gap           bool // a key has vanished since the last document written
 	old, new      document
-	sample        []byte // see noteBirths
+	sample        []byte // see learnPhrases
 	// Scratch space: allocating these for each document would keep the collector busy.
 	joined, folded []crdt.Entry
 	before, after  crdt.State
+	edits          []cellEdit
+	fresh, amended []byte
 }
 
 // mergeCostBytes is what merging one entry costs, in the pacer's terms.
@@ -136,7 +137,7 @@ func (f *folder) advance(limit string) error {
 func (f *folder) merge(change crdt.Doc) error {
 	old := &f.old
 	old.reset(change.Key)
-	existed := f.peek() && f.rec.key == change.Key && f.take(old)
+	existed := f.peek() && f.rec.key == change.Key && f.decode(old)
 	if f.err != nil {
 		return f.err
 	}
@@ -146,28 +147,72 @@ func (f *folder) merge(change crdt.Doc) error {
 	f.folded = f.after.Fold(f.folded, f.joined, f.child.Cut, f.parent.Eras)
 	state := f.after.Resolve(f.folded, f.child.Cut)
 	digestChange, err := crdt.DigestChange(change.Key, f.before.Resolve(old.entries, f.parent.Cut), state,
-		func(far uint32) (string, error) { return f.value(old.farValue(far)) })
+		func(pointer uint32) (string, error) { return f.value(old.longValue(pointer)) })
 	if err != nil {
 		return err
 	}
 	f.child.Digest = f.child.Digest.Add(digestChange)
-
-	if len(f.folded) == 0 {
-		f.gap = f.gap || existed
-	} else {
-		f.new.succeed(old, f.folded, state.Unsettled(), f.child.Number)
-		f.noteBirths(&f.new)
-		f.write(&f.new, !existed)
-	}
-	if f.err != nil {
-		return f.err
-	}
-	return f.pace.spend(mergeCostBytes * len(f.joined))
+	f.replace(existed, f.folded, state.Unsettled())
+	return f.errOr(f.pace.spend(mergeCostBytes * len(f.joined)))
 }
 
+// replace writes the entries in place of f.old, which is the current old document if it existed.
+func (f *folder) replace(existed bool, entries []crdt.Entry, unsettled bool) {
+	if !existed && len(entries) == 0 {
+		return
+	}
+	if existed && !f.gap && unsettled == f.old.unsettled && f.amend(entries) {
+		f.keepRecord(column.StringOf(f.amended))
+		return
+	}
+	f.stopBorrowing()
+	if existed && f.peek() {
+		f.pass()
+	}
+	if len(entries) == 0 {
+		f.gap = true
+		return
+	}
+	f.new.succeed(&f.old, entries, unsettled, f.child.Number)
+	f.learnPhrases(&f.new)
+	f.write(&f.new, !existed)
+}
+
+// write gives a document a new record.
 func (f *folder) write(d *document, created bool) {
+	d.stamp = f.child.Number
 	if created || f.gap {
-		d.placed, d.stamp, f.gap = f.child.Number, f.child.Number, false
+		d.placed, f.gap = f.child.Number, false
+	}
+	for i := range d.entries {
+		f.writers.position(d.entries[i].Writer) // deltas name writers by position
 	}
 	f.put(d)
+}
+
+// maxSampledBytes keeps large values from crowding the rest out of the sample.
+const maxSampledBytes = 4 << 10
+
+// learnPhrases samples the values that documents were created with in this epoch,
+// and extends the manifest's phrases once it has enough. It looks at what the fold
+// keeps: what it was given may differ from node to node in values since replaced.
+func (f *folder) learnPhrases(d *document) {
+	if len(f.sample) >= f.layout.SampleBytes {
+		return
+	}
+	for i := 0; i < len(d.entries) && len(f.sample) < f.layout.SampleBytes; i++ {
+		e := &d.entries[i]
+		if d.ages[i].value == f.child.Number && e.Kind == crdt.Value && e.Dot() == e.Life && e.Far == 0 {
+			f.sample = wire.AppendString(f.sample, e.Value[:min(len(e.Value), maxSampledBytes)])
+		}
+	}
+	if len(f.sample) < f.layout.SampleBytes {
+		return
+	}
+	list, err := column.ExtendPhrases(f.pace.ctx, f.parent.Phrases, column.StringOf(f.sample))
+	if err != nil {
+		f.fail(err)
+		return
+	}
+	f.child.Phrases, f.phrases = list, column.NewPhrases(list)
 }

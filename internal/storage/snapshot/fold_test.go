@@ -34,17 +34,6 @@ func TestFoldAgreesWithAPlainMap(t *testing.T) {
 	}
 }
 
-// A cut can bring what a life was waiting for, and change no entry of its document.
-func TestBecomingUnsettledIsAChange(t *testing.T) {
-	old := document{stamp: 1, entries: []crdt.Entry{{Kind: crdt.Birth}}, ages: []age{{1, 1}}}
-	for unsettled, want := range map[bool]uint64{false: 1, true: 5} {
-		var d document
-		if d.succeed(&old, old.entries, unsettled, 5); d.stamp != want {
-			t.Errorf("unsettled %v: stamp %d, want %d", unsettled, d.stamp, want)
-		}
-	}
-}
-
 func TestCursorMovesLikeASortedList(t *testing.T) {
 	for seed := range uint64(10) {
 		steps, snaps := history(t, seed, 60, 3)

@@ -1,13 +1,13 @@
 package snapshot
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
 func FuzzManifest(f *testing.F) {
@@ -38,7 +38,7 @@ func FuzzHotPart(f *testing.F) {
 				continue
 			}
 			for _, e := range d.entries {
-				if e.Far != 0 && d.farValue(e.Far).from+d.farValue(e.Far).size > rec.far.size {
+				if e.Far != 0 && d.longValue(e.Far).from+d.longValue(e.Far).size > rec.long.size {
 					t.Fatalf("%v reaches outside its document", e)
 				}
 			}
@@ -65,7 +65,7 @@ func FuzzDifference(f *testing.F) {
 	target := snaps[2]
 	for rng := range target.Manifest().Ranges {
 		f.Add(uint8(rng), false, must(target.Difference(f.Context(), rng, 0)))
-		f.Add(uint8(rng), true, uncompressed(must(target.Difference(f.Context(), rng, 1)), target.manifest.Phrases))
+		f.Add(uint8(rng), true, uncompressed(must(target.Difference(f.Context(), rng, 1)), target.primer.phrases))
 	}
 	f.Fuzz(func(t *testing.T, rng uint8, delta bool, difference []byte) {
 		_, base := diskWith(t, 1, snaps[0])
@@ -79,44 +79,36 @@ func FuzzDifference(f *testing.F) {
 	})
 }
 
-func FuzzDecompress(f *testing.F) {
-	text := bytes.Repeat([]byte("some text, and some more"), 10)
-	methods := []method{plain, fast, dense, entropy, denser}
-	for _, how := range methods {
-		f.Add(compress(nil, text, how), uint16(len(text)))
-	}
-	f.Fuzz(func(t *testing.T, data []byte, size uint16) {
-		if raw, err := decompress(nil, data, int(size)); err == nil && len(raw) != int(size) {
-			t.Fatalf("got %d bytes, want %d", len(raw), size)
-		}
-		// The coders are shared, so they must be none the worse for that.
-		how := methods[int(size)%len(methods)]
-		if raw, err := decompress(nil, compress(nil, data, how), len(data)); err != nil || raw != string(data) {
-			t.Fatalf("method %d gave back %q, %v", how, raw, err)
-		}
-	})
-}
-
-func FuzzShape(f *testing.F) {
-	for _, value := range []string{"", "0", "007", "120", "-5", "1.05", "1e09", `"B0042"`, `"held"`, "12345678901234567890", "[1,20]"} {
-		f.Add(value)
-	}
-	f.Fuzz(func(t *testing.T, value string) {
-		if s, number := shapeOf(value); string(s.append(nil, number)) != value || s.digits == 0 && s.after != value {
-			t.Fatalf("%q is not %+v with %d", value, s, number)
-		}
-	})
-}
-
 // uncompressed spells a delta's columns out, so that mutations reach their content.
-func uncompressed(delta []byte, phrases []string) []byte {
-	var cols columnReader
-	cols.read(wire.NewReader(string(delta[2:])), maxSize, newPhraseTable(phrases))
-	out := delta[:10:10]
-	for _, col := range cols.cols {
-		if col.Len() > 0 {
-			out = wire.AppendString(wire.AppendUvarint(out, uint64(col.Len())), string([]byte{byte(plain)})+col.Rest())
+func uncompressed(delta []byte, phrases *column.Phrases) []byte {
+	out, in := delta[:2:2], wire.NewReader(string(delta[2:]))
+	for range 2 { // the cells, and the records
+		var read column.Readers
+		read.Read(in, maxSize, phrases)
+		cols := make([]column.Writer, len(read.Cols))
+		for i := range cols {
+			cols[i].Bytes = []byte(read.Cols[i].Rest())
 		}
+		out = column.AppendAll(out, cols, func(int) column.Method { return column.Plain }, nil)
 	}
 	return out
+}
+
+func FuzzCells(f *testing.F) {
+	_, snaps := history(f, 1, 20, 3)
+	m := snaps[2].manifest
+	for c := snaps[2].Cursor(); c.Next(); {
+		f.Add(c.scan.rec.raw, c.scan.currentCells())
+	}
+	f.Fuzz(func(t *testing.T, raw, cells string) {
+		var rec record
+		var d document
+		rec.read(wire.NewReader(raw))
+		if d.decode(&rec, m.Paths) == nil && d.applyCells(cells, m) == nil && len(d.ages) != len(d.entries) {
+			t.Fatalf("%d entries have %d ages", len(d.entries), len(d.ages))
+		}
+		if merged := string(mergeCells(nil, raw, cells)); len(merged) > len(raw)+len(cells) {
+			t.Fatalf("merging gave %q", merged)
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
 // An index file says where a snapshot's blocks are, and a progress file says
@@ -40,7 +41,8 @@ func appendRangeFrame(b []byte, blocks []block) []byte {
 	return appendFrame(b, rangeFrame, func(b []byte) []byte {
 		b = wire.AppendUvarint(b, uint64(len(blocks)))
 		for i := range blocks {
-			b = blocks[i].seals.append(blocks[i].hot.append(blocks[i].appendSummary(b)))
+			b = blocks[i].hot.append(blocks[i].appendSummary(b))
+			b = blocks[i].valueHashes.append(blocks[i].cells.append(b))
 			b = wire.AppendUvarint(b, uint64(len(blocks[i].cold)))
 			for _, x := range blocks[i].cold {
 				b = wire.AppendUvarint(x.place.append(b), uint64(x.rawBytes))
@@ -58,11 +60,14 @@ func readRangeFrame(r *wire.Reader) []block {
 		b := &blocks[i]
 		*b = readSummary(r)
 		b.last = strings.Clone(b.last) // or it would keep the whole file in memory
-		b.hot.place, b.seals.place = readPlace(r), readPlace(r)
+		b.hot.place = readPlace(r)
+		b.cells.place = readPlace(r)
+		b.valueHashes.place = readPlace(r)
 		b.cold = make([]extent, r.Count(extentBytes))
 		for k := range b.cold {
 			x := &b.cold[k]
-			x.place, x.rawBytes, x.from, x.size = readPlace(r), uint32(readSize(r)), uint32(readSize(r)), uint32(readSize(r))
+			x.place, x.rawBytes = readPlace(r), uint32(readSize(r))
+			x.from, x.size = uint32(readSize(r)), uint32(readSize(r))
 			if x.isFresh() || x.size == 0 || x.from+x.size > x.rawBytes {
 				r.Fail()
 			}
@@ -88,9 +93,9 @@ func nextFrame(data string) (content, rest string) {
 		if at < 0 || len(data)-at < frameHeadBytes {
 			return "", ""
 		}
-		head, body := bytesOf(data[at+len(frameMark):]), data[at+frameHeadBytes:]
+		head, body := column.BytesOf(data[at+len(frameMark):]), data[at+frameHeadBytes:]
 		size, crc := int64(binary.LittleEndian.Uint32(head)), binary.LittleEndian.Uint32(head[4:])
-		if size >= 2 && size <= int64(len(body)) && vfs.Checksum(bytesOf(body[:size])) == crc {
+		if size >= 2 && size <= int64(len(body)) && vfs.Checksum(column.BytesOf(body[:size])) == crc {
 			return body[:size], body[size:]
 		}
 		data = data[at+1:]
@@ -113,7 +118,7 @@ func parseCatalog(data string, id epoch.ID, pace *pacer) (*catalog, error) {
 		}
 		switch r := wire.NewReader(frame[2:]); frame[1] {
 		case manifestFrame:
-			if m, err := DecodeManifest(bytesOf(r.Rest()), id); err == nil {
+			if m, err := DecodeManifest(column.BytesOf(r.Rest()), id); err == nil {
 				c.manifest = m
 			}
 		case rangeFrame:

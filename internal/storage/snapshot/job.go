@@ -5,20 +5,22 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
 // spillBytes is how much a fold lets wait in memory before it writes.
 const spillBytes = 256 << 10
 
-// job is a fold or build under way, and the packs that it writes. Hot and cold
-// parts go to separate packs because they die at different ages: a hot pack is
-// usually all garbage one epoch later, and is then deleted with no copying.
-// Seals have packs of their own because a rebuild reads half of them, and among
-// gigabytes of cold parts each would be a trip to the disk.
+// job is a fold or build under way, and the packs that it writes. Each kind of
+// part has packs of its own, because they die at different ages: a pack of cells
+// is usually all garbage one epoch later, and is then deleted with no copying.
+// It also lets a fold or rebuild read each kind in order. Among gigabytes of
+// cold parts, each value hash would be a trip to the disk.
 type job struct {
-	shelf            *Shelf
-	hot, seals, cold packWriter
-	written          int
+	shelf                         *Shelf
+	hot, cells, valueHashes, cold packWriter
+	written                       int
 	// holding keeps parts in memory until an explicit flush, however many.
 	holding bool
 
@@ -38,7 +40,9 @@ func (s *Shelf) startJob() *job {
 	return j
 }
 
-func (j *job) writers() [3]*packWriter { return [...]*packWriter{&j.hot, &j.seals, &j.cold} }
+func (j *job) writers() [4]*packWriter {
+	return [...]*packWriter{&j.hot, &j.cells, &j.valueHashes, &j.cold}
+}
 
 // end leaves whatever was not published or recorded for Keep to delete.
 func (j *job) end() {
@@ -61,7 +65,11 @@ func (j *job) newPack() (serial, *pack) {
 }
 
 func (j *job) spill() error {
-	if j.holding || len(j.hot.waiting)+len(j.seals.waiting)+len(j.cold.waiting) < min(spillBytes, j.shelf.opts.PackBytes) {
+	waiting := 0
+	for _, w := range j.writers() {
+		waiting += len(w.waiting)
+	}
+	if j.holding || waiting < min(spillBytes, j.shelf.opts.PackBytes) {
 		return nil
 	}
 	return j.flush()
@@ -84,7 +92,7 @@ func (j *job) discard() {
 
 // sync makes every part durable, which it must be before any file names it.
 func (j *job) sync() error {
-	for _, step := range []func() error{j.flush, j.hot.sync, j.seals.sync, j.cold.sync, j.shelf.syncDir} {
+	for _, step := range []func() error{j.flush, j.hot.sync, j.cells.sync, j.valueHashes.sync, j.cold.sync, j.shelf.syncDir} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -146,11 +154,11 @@ func (j *job) wasteful(blocks []block, budget int64) map[serial]bool {
 
 // vacate copies the blocks' parts out of the chosen packs.
 func (j *job) vacate(r *reader, blocks []block, chosen map[serial]bool) error {
-	move := func(x *extent, to *packWriter) error {
+	move := func(x *extent, to *packWriter, how column.Method) error {
 		if !chosen[x.pack] {
 			return nil
 		}
-		stored, err := r.alone(x, dense)
+		stored, err := r.alone(x, how)
 		if err != nil {
 			return err
 		}
@@ -159,15 +167,18 @@ func (j *job) vacate(r *reader, blocks []block, chosen map[serial]bool) error {
 	}
 	for i := 0; i < len(blocks) && len(chosen) > 0; i++ {
 		b := &blocks[i]
-		hot, seals := b.hot.whole(), b.seals.whole()
-		if err := cmp.Or(move(&hot, &j.hot), move(&seals, &j.seals)); err != nil {
+		hot, cells, valueHashes := b.hot.whole(), b.cells.whole(), b.valueHashes.whole()
+		err := cmp.Or(move(&hot, &j.hot, column.Fast), move(&cells, &j.cells, column.Plain), move(&valueHashes, &j.valueHashes, column.Plain))
+		if err != nil {
 			return err
 		}
-		b.hot, b.seals = hot.part, seals.part
+		b.hot = hot.part
+		b.cells = cells.part
+		b.valueHashes = valueHashes.part
 		if slices.ContainsFunc(b.cold, func(x extent) bool { return chosen[x.pack] }) {
 			b.cold = slices.Clone(b.cold)
 			for k := range b.cold {
-				if err := move(&b.cold[k], &j.cold); err != nil {
+				if err := move(&b.cold[k], &j.cold, column.Sliceable); err != nil {
 					return err
 				}
 			}
@@ -182,8 +193,11 @@ func liveBytes(blocks []block) map[serial]int64 {
 	for i := range blocks {
 		b := &blocks[i]
 		live[b.hot.pack] += int64(b.hot.bytes)
-		if b.seals.rawBytes > 0 {
-			live[b.seals.pack] += int64(b.seals.bytes)
+		if b.cells.rawBytes > 0 {
+			live[b.cells.pack] += int64(b.cells.bytes)
+		}
+		if b.valueHashes.rawBytes > 0 {
+			live[b.valueHashes.pack] += int64(b.valueHashes.bytes)
 		}
 		for k := range b.cold {
 			live[b.cold[k].pack] += b.cold[k].share()

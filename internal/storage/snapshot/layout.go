@@ -13,21 +13,21 @@ import (
 // content alone, and mostly from keys' hashes: so every node finds the same
 // ones, and a new document disturbs only the blocks around it.
 type Layout struct {
-	FarBytes    int // a document's first values go to a cold part if longer; at least 24
+	InlineBytes int // a document's first values go to a cold part if longer; at least 24
 	ColdBytes   int // about how much of long values to compress together; no hash depends on this
 	BlockDocs   int // documents in an average block
 	BlockBytes  int // a block ends once its hot part has reached this size
 	RangeBlocks int // past a quarter of RangeBytes, one block in this many ends a range
 	RangeBytes  int // a range ends once it has reached this size, uncompressed
-	SampleBytes int // a fold that creates this much of values learns phrases from them
+	SampleBytes int // a fold that creates this much of values may learn phrases from them
 }
 
-// minFarBytes is the longest value that merging may need to look at.
-const minFarBytes = 24
+// minInlineBytes is the longest value that merging may need to look at.
+const minInlineBytes = 24
 
 func (l *Layout) withDefaults() Layout {
 	return Layout{
-		FarBytes:    max(cmp.Or(l.FarBytes, 32), minFarBytes),
+		InlineBytes: max(cmp.Or(l.InlineBytes, 32), minInlineBytes),
 		ColdBytes:   cmp.Or(l.ColdBytes, 6<<10),
 		BlockDocs:   cmp.Or(l.BlockDocs, 32),
 		BlockBytes:  cmp.Or(l.BlockBytes, 64<<10),
@@ -37,12 +37,12 @@ func (l *Layout) withDefaults() Layout {
 	}
 }
 
-// isFar reports whether an entry's value belongs in a cold part.
+// isLong reports whether an entry's value belongs in a cold part.
 // A field that has been edited once is likely to be edited again, so it has to
 // be four times as long.
-func (l *Layout) isFar(e *crdt.Entry) bool {
+func (l *Layout) isLong(e *crdt.Entry) bool {
 	size := len(e.Value)
-	return size > l.FarBytes && e.Kind == crdt.Value && (size/4 > l.FarBytes || e.Dot() == e.Life)
+	return size > l.InlineBytes && e.Kind == crdt.Value && (size/4 > l.InlineBytes || e.Dot() == e.Life)
 }
 
 // endsBlock reports whether a block of this size ends at the key last.
@@ -62,7 +62,7 @@ func (l *Layout) ranges(blocks []block) []Range {
 	start, bytes := 0, 0
 	for i := range blocks {
 		b := &blocks[i]
-		bytes += b.hotBytes() + b.coldBytes()
+		bytes += b.bytes()
 		chosen := bytes >= l.RangeBytes/4 && (xxh3.HashString(b.last)>>32)%uint64(l.RangeBlocks) == 0
 		if chosen || bytes >= l.RangeBytes || i == len(blocks)-1 {
 			ranges = append(ranges, summarise(blocks[start:i+1]))
@@ -73,7 +73,7 @@ func (l *Layout) ranges(blocks []block) []Range {
 }
 
 func (l *Layout) append(b []byte) []byte {
-	for _, v := range [...]int{l.FarBytes, l.ColdBytes, l.BlockDocs, l.BlockBytes, l.RangeBlocks, l.RangeBytes, l.SampleBytes} {
+	for _, v := range [...]int{l.InlineBytes, l.ColdBytes, l.BlockDocs, l.BlockBytes, l.RangeBlocks, l.RangeBytes, l.SampleBytes} {
 		b = wire.AppendUvarint(b, uint64(v))
 	}
 	return b

@@ -12,11 +12,12 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
 const (
 	// version is the first byte of an index frame.
-	version = 3
+	version = 4
 	// maxAncestors bounds the history that a manifest carries.
 	maxAncestors = 256
 )
@@ -25,8 +26,8 @@ const (
 // A release that adds one must go on building the one before it, byte for byte: the
 // swarm moves to the new format only in an epoch agreed after every member has upgraded.
 const (
-	OldestFormat epoch.Format = 4
-	NewestFormat epoch.Format = 4
+	OldestFormat epoch.Format = 5
+	NewestFormat epoch.Format = 5
 )
 
 // Knows reports whether this build reads and builds a format.
@@ -46,18 +47,23 @@ type Manifest struct {
 	Digest    crdt.Digest
 	Docs      uint64 // keys stored, with system documents and those that hold only quarantine
 	Layout    Layout
-	Paths     []crdt.Path // those that records name by position
-	Phrases   []string    // those that deltas may name by position
-	Ranges    []Range
+	// These three lists start with the parent's, so that stored bytes can name
+	// their items by position and still mean the same in later epochs.
+	Paths   []crdt.Path
+	Writers []clock.WriterID // of the entries
+	Phrases []string         // for compressing long values
+	Ranges  []Range
 }
 
 // Range is the documents after the previous range's last key, up to its own.
 type Range struct {
-	Last                string
-	Docs                int
-	HotBytes, ColdBytes int // uncompressed
-	Hash                epoch.Hash
+	Last                           string
+	Docs                           int
+	HotBytes, CellBytes, ColdBytes int // uncompressed
+	Hash                           epoch.Hash
 }
+
+func (r Range) bytes() int { return r.HotBytes + r.CellBytes + r.ColdBytes }
 
 // ID hashes the manifest.
 func (m *Manifest) ID() epoch.ID {
@@ -73,6 +79,13 @@ func (m *Manifest) Plan() epoch.Plan {
 func (m *Manifest) Descends(id epoch.ID) bool {
 	return id.Number < m.Number && m.Number-id.Number <= uint64(len(m.Ancestors)) &&
 		m.Ancestors[m.Number-id.Number-1] == id.Hash
+}
+
+// canRead reports whether the parts that a disk stored for another manifest can be
+// decompressed with this one. An ancestor's always can.
+func (m *Manifest) canRead(other *Manifest) bool {
+	n := len(other.Phrases)
+	return n <= len(m.Phrases) && slices.Equal(m.Phrases[:n], other.Phrases)
 }
 
 // after is the key that range rng starts after. No document has the empty key.
@@ -99,10 +112,16 @@ func (m *Manifest) Encode() []byte {
 	b = wire.AppendUint64(wire.AppendUint64(b, m.Digest[0]), m.Digest[1])
 	b = m.Layout.append(wire.AppendUvarint(b, m.Docs))
 	b = appendTexts(appendTexts(b, m.Paths), m.Phrases)
+	b = wire.AppendUvarint(b, uint64(len(m.Writers)))
+	for _, w := range m.Writers {
+		b = wire.AppendUint64(b, uint64(w))
+	}
 	b = wire.AppendUvarint(b, uint64(len(m.Ranges)))
 	for _, r := range m.Ranges {
 		b = wire.AppendUvarint(wire.AppendString(b, r.Last), uint64(r.Docs))
-		b = wire.AppendUvarint(wire.AppendUvarint(b, uint64(r.HotBytes)), uint64(r.ColdBytes))
+		for _, bytes := range [...]int{r.HotBytes, r.CellBytes, r.ColdBytes} {
+			b = wire.AppendUvarint(b, uint64(bytes))
+		}
 		b = append(b, r.Hash[:]...)
 	}
 	return b
@@ -140,9 +159,15 @@ func readManifest(r *wire.Reader) *Manifest {
 	m.Voters = epoch.ReadVoters(r)
 	m.Digest = crdt.Digest{r.Uint64(), r.Uint64()}
 	m.Docs, m.Layout = r.Uvarint(), readLayout(r)
-	m.Paths, m.Phrases = readTexts[crdt.Path](r, maxPaths, maxPathBytes), readTexts[string](r, maxPhrases, maxPhraseBytes)
+	m.Paths, m.Phrases = readTexts[crdt.Path](r, maxPaths), readTexts[string](r, column.MaxPhrases)
+	if !column.ValidPhrases(m.Phrases) {
+		r.Fail()
+	}
+	for range r.Count(8) {
+		m.Writers = append(m.Writers, clock.WriterID(r.Uint64()))
+	}
 	for i := range r.Count(sha256.Size) {
-		m.Ranges = append(m.Ranges, Range{r.Text(), readSize(r), readSize(r), readSize(r), epoch.ReadHash(r)})
+		m.Ranges = append(m.Ranges, Range{r.Text(), readSize(r), readSize(r), readSize(r), readSize(r), epoch.ReadHash(r)})
 		if m.Ranges[i].Last <= m.after(i) || m.Ranges[i].Docs == 0 {
 			r.Fail()
 		}
@@ -158,13 +183,14 @@ func appendTexts[S ~string](b []byte, texts []S) []byte {
 	return b
 }
 
-func readTexts[S ~string](r *wire.Reader, most, maxBytes int) (texts []S) {
-	for range r.Count(1) {
-		text := r.Text()
-		if texts = append(texts, S(text)); len(texts) > most || len(text) > maxBytes || text == "" {
-			r.Fail()
-			break
-		}
+func readTexts[S ~string](r *wire.Reader, most int) (texts []S) {
+	count := r.Count(1)
+	if count > most {
+		r.Fail()
+		return nil
+	}
+	for range count {
+		texts = append(texts, S(r.Text()))
 	}
 	return texts
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
 // serial numbers a shelf's pack and progress files. Zero is none.
@@ -84,8 +85,8 @@ func (w *packWriter) add(fill func([]byte) []byte) place {
 	return place{w.serial, uint32(int(w.pack.size.Load()) + start), uint32(len(stored)), vfs.Checksum(stored)}
 }
 
-func (w *packWriter) compress(raw []byte, how method) part {
-	return part{uint32(len(raw)), w.add(func(buf []byte) []byte { return compress(buf, raw, how) })}
+func (w *packWriter) compress(raw []byte, how column.Method, phrases *column.Phrases) part {
+	return part{uint32(len(raw)), w.add(func(buf []byte) []byte { return column.Compress(buf, raw, how, phrases) })}
 }
 
 func (w *packWriter) addStored(stored []byte) place {
@@ -140,5 +141,5 @@ func (w *packWriter) close() {
 	if w.file != nil {
 		w.file.Close() // whatever matters has been synced
 	}
-	w.serial, w.pack, w.file, w.unsynced = 0, nil, nil, 0
+	*w = packWriter{job: w.job, waiting: w.waiting}
 }

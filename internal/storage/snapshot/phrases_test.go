@@ -58,33 +58,14 @@ func TestPhrasesIgnoreWhatTheFoldDrops(t *testing.T) {
 	}
 }
 
-func FuzzPhrases(f *testing.F) {
-	sample := strings.Repeat("the tide comes in, the tide goes out. ", 50)
-	stored, _ := newPhrasebook(must(learnPhrases(sample, nil))).compress(nil, sample)
-	f.Add(sample, "the tide is \x00\xff out", uint16(0))
-	f.Add(sample, string(stored[1:]), uint16(len(sample)))
-	f.Fuzz(func(t *testing.T, sample, text string, size uint16) {
-		phrases := must(learnPhrases(sample, nil))
-		table := newPhraseTable(phrases)
-		var room []byte
-		if raw, err := table.expand(&room, text, int(size)); err == nil && len(raw) != int(size) {
-			t.Fatalf("got %d bytes, want %d", len(raw), size)
-		}
-		stored, ok := newPhrasebook(phrases).compress(nil, text)
-		if raw, err := table.expand(&room, string(stored[1:]), len(text)); !ok || err != nil || raw != text {
-			t.Fatalf("%q came back as %q, %v", text, raw, err)
-		}
-	})
-}
-
 // One node may have had every change, and another a run without the deleted values.
 func TestPhrasesOweNothingToDeletedValues(t *testing.T) {
-	w, shelf := newWorld(1, 0), memShelf(memfs.New(1))
+	w, shelf := newWorld(1, 0), must(OpenShelf(memfs.New(1), "snapshots", proseOptions))
 	w.edit(1, false, "first", crdt.Put, `{"a":1}`, false)
 	first := must(w.endEpoch().fold(t, shelf, nil))
-	for i := range 100 {
+	for i := range 500 {
 		key := fmt.Sprint("key", i)
-		if w.edit(1, false, key, crdt.Put, fmt.Sprintf(`{"text":"number %d of a hundred"}`, i), false); i%2 == 0 {
+		if w.edit(1, false, key, crdt.Put, fmt.Sprintf(`{"text":"number %d of the five hundred"}`, i), false); i%2 == 0 {
 			w.edit(1, false, key, crdt.Delete, "", false)
 		}
 	}
@@ -96,4 +77,61 @@ func TestPhrasesOweNothingToDeletedValues(t *testing.T) {
 	if pruned := must(s.fold(t, shelf, first)).Manifest(); pruned.ID() != whole.ID() || len(whole.Phrases) == 0 {
 		t.Errorf("the folds are %s with %d phrases, and %s with %d", whole.ID(), len(whole.Phrases), pruned.ID(), len(pruned.Phrases))
 	}
+}
+
+// prose writes documents whose long values are made of a few words.
+func (w *world) prose(prefix string, docs int, words ...string) {
+	for i := range docs {
+		var text strings.Builder
+		for range 60 {
+			text.WriteString(words[w.IntN(len(words))])
+		}
+		w.edit(1, false, fmt.Sprint(prefix, i), crdt.Put, `{"text":"`+text.String()+`"}`, false)
+	}
+}
+
+var proseOptions = Options{Layout: Layout{ColdBytes: 2000, BlockDocs: 8, RangeBlocks: 2, RangeBytes: 8000, SampleBytes: 4000}}
+
+func TestValuesStoredAsPhrasesOutliveChangesToTheirNeighbours(t *testing.T) {
+	w, shelf := newWorld(1, 0), must(OpenShelf(memfs.New(1), "snapshots", proseOptions))
+	w.prose("a", 100, "harbour ", "container ", "manifest ")
+	snap := must(w.endEpoch().fold(t, shelf, nil))
+	_, base := diskWith(t, 2, snap)
+	for _, words := range [][]string{{"harbour ", "manifest "}, {"QUAY/", "BOLLARD/", "DERRICK/"}} {
+		before := len(snap.manifest.Phrases)
+		w.prose(fmt.Sprint("a", 1+w.IntN(9), "/"), 30, words...)
+		for range 20 {
+			w.edit(1, false, fmt.Sprint("a", w.IntN(100)), crdt.Delete, "", false)
+		}
+		snap = must(w.endEpoch().fold(t, shelf, snap))
+		w.last.expect(t, snap)
+		if grew := len(snap.manifest.Phrases) > before; before == 0 || grew != (len(words) == 3) {
+			t.Fatalf("%q took the list from %d phrases to %d", words, before, len(snap.manifest.Phrases))
+		}
+	}
+	built := must(fetch(t, base.shelf, snap, base))
+	_, copied := diskWith(t, 3, built)
+	w.last.expect(t, built)
+	w.last.expect(t, copied)
+}
+
+// Two candidates for one epoch have most ranges in common, and different phrases.
+func TestALosingCandidatesPhrasesAreNotMixedUp(t *testing.T) {
+	var candidates []*Snapshot
+	var last step
+	for _, words := range [][]string{{"harbour ", "crane "}, {"crane ", "container ", "harbour "}} {
+		w := newWorld(1, 0)
+		w.prose("z", 100, "harbour ", "crane ")
+		w.prose("a", 20, words...)
+		last = w.endEpoch()
+		candidates = append(candidates, must(last.fold(t, must(OpenShelf(memfs.New(1), "snapshots", proseOptions)), nil)))
+	}
+	_, loser := diskWith(t, 1, candidates[0])
+	last.expect(t, must(fetch(t, loser.shelf, candidates[1], loser)))
+
+	shelf := memShelf(memfs.New(1))
+	b := must(shelf.Build(t.Context(), candidates[0].Manifest(), nil))
+	must(fill(t, b, candidates[0], b.Missing()))
+	b.Close()
+	last.expect(t, must(fetch(t, shelf, candidates[1], nil)))
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
 // reader fetches and checks parts for one goroutine.
@@ -20,13 +21,20 @@ type reader struct {
 	damaged *atomic.Bool // set on meeting damage; may be nil
 	cache   *cache       // nil for bulk work, which would only flush it
 	pace    *pacer
+	phrases *column.Phrases // those of the snapshot, or of a descendant
 
-	buf, hotRoom, coldRoom []byte
-	coldOf                 part // the cold part that was read last
-	coldText               string
+	buf, sliced                 []byte
+	hotRoom, cellRoom, coldRoom []byte
+	coldOf                      part // the cold part that was read last
+	coldText                    string
 
-	ahead   []byte // see readAhead
-	aheadAt place
+	hotAhead, cellsAhead readAhead
+}
+
+// forget drops what the reader has read, and keeps its memory.
+func (r *reader) forget() {
+	r.coldOf = part{}
+	r.hotAhead.at, r.cellsAhead.at = place{}, place{}
 }
 
 // damage records that a part is bad, and returns the error that says so.
@@ -45,8 +53,8 @@ func (r *reader) stored(p *part) ([]byte, error) {
 	if err := r.pace.spend(int(p.bytes)); err != nil {
 		return nil, err
 	}
-	if r.isAhead(p.place) {
-		if stored := r.ahead[p.offset-r.aheadAt.offset:][:p.bytes]; vfs.Checksum(stored) == p.crc {
+	for _, ahead := range [...]*readAhead{&r.hotAhead, &r.cellsAhead} {
+		if stored := ahead.find(p.place); stored != nil && vfs.Checksum(stored) == p.crc {
 			return stored, nil
 		}
 	}
@@ -71,28 +79,60 @@ func (r *reader) stored(p *part) ([]byte, error) {
 // aheadBytes makes a system call's cost small beside that of the copy.
 const aheadBytes = 64 << 10
 
-// readAhead reads the hot parts of the first few blocks at once, as far as they
-// lie end to end. If anything is wrong, reading the one part will tell what.
-func (r *reader) readAhead(blocks []block) {
-	at := blocks[0].hot.place
-	if r.isAhead(at) {
+// readAhead is a stretch of a pack, read for the sake of several parts.
+type readAhead struct {
+	at    place
+	bytes []byte
+}
+
+// find returns nil if the part is not within the stretch.
+func (a *readAhead) find(p place) []byte {
+	start := int64(p.offset) - int64(a.at.offset)
+	if p.pack != a.at.pack || start < 0 || start+int64(p.bytes) > int64(a.at.bytes) {
+		return nil
+	}
+	return a.bytes[start:][:p.bytes]
+}
+
+// fill reads one kind of part of the first few blocks at once, as far as they lie
+// end to end. If anything is wrong, reading the one part will tell what.
+func (a *readAhead) fill(shelf *Shelf, blocks []block, kind func(*block) *part) {
+	at := kind(&blocks[0]).place
+	if a.find(at) != nil {
 		return
 	}
-	for i := 1; i < len(blocks) && at.bytes < aheadBytes && blocks[i].hot.follows(at); i++ {
-		at.bytes += blocks[i].hot.bytes
+	for i := 1; i < len(blocks) && at.bytes < aheadBytes && kind(&blocks[i]).follows(at); i++ {
+		at.bytes += kind(&blocks[i]).bytes
 	}
-	r.aheadAt = place{}
-	if pk := r.shelf.pack(at.pack); pk.holds(at) {
-		r.ahead = slices.Grow(r.ahead[:0], int(at.bytes))[:at.bytes]
-		if pk.read(r.ahead, int64(at.offset)) == nil {
-			r.aheadAt = at
+	if at.bytes == kind(&blocks[0]).bytes {
+		return // what was read before may serve the next block
+	}
+	a.at = place{}
+	if pk := shelf.pack(at.pack); pk.holds(at) {
+		a.bytes = slices.Grow(a.bytes[:0], int(at.bytes))[:at.bytes]
+		if pk.read(a.bytes, int64(at.offset)) == nil {
+			a.at = at
 		}
 	}
 }
 
-func (r *reader) isAhead(p place) bool {
-	a := r.aheadAt
-	return p.pack == a.pack && p.offset >= a.offset && int64(p.offset-a.offset)+int64(p.bytes) <= int64(a.bytes)
+// recordsOf returns the first block's hot part. Bulk work reads ahead in the others.
+func (r *reader) recordsOf(blocks []block) (string, error) {
+	if r.cache == nil {
+		r.hotAhead.fill(r.shelf, blocks, func(b *block) *part { return &b.hot })
+	}
+	return r.raw(&blocks[0].hot, &r.hotRoom)
+}
+
+// cellsOf does the same for its cells, which may be none.
+func (r *reader) cellsOf(blocks []block) (string, error) {
+	if blocks[0].cells.rawBytes == 0 {
+		return "", nil
+	}
+	if r.cache == nil {
+		r.cellsAhead.fill(r.shelf, blocks, func(b *block) *part { return &b.cells })
+	}
+	return r.raw(&blocks[0].cells, &r.cellRoom)
 }
 
 // raw returns a part uncompressed. Bulk work reads gigabytes, so unless there is
@@ -108,7 +148,7 @@ func (r *reader) raw(p *part, room *[]byte) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	text, err := decompress(room, stored, int(p.rawBytes))
+	text, err := column.Decompress(room, stored, int(p.rawBytes), r.phrases)
 	if err != nil {
 		return "", r.damage(p, "does not decompress")
 	}
@@ -129,18 +169,27 @@ func (r *reader) value(x extent) (string, error) {
 	return r.coldText[x.from : x.from+x.size], nil
 }
 
-// alone returns an extent in stored form, with nothing else of its part. That
-// takes compressing only if the part has something else. The result is valid
-// until the next read.
-func (r *reader) alone(x *extent, how method) ([]byte, error) {
-	if x.isWhole() {
-		return r.stored(&x.part)
+// alone returns an extent in stored form, with nothing else of its part. It
+// compresses, by the method given, only what is stored plain or cannot be cut out
+// as it is. The result is valid until the next read.
+func (r *reader) alone(x *extent, how column.Method) ([]byte, error) {
+	stored, err := r.stored(&x.part)
+	if err != nil {
+		return nil, err
+	}
+	if x.isWhole() && (how == column.Plain || column.MethodOf(stored) != column.Plain) {
+		return stored, nil
+	}
+	var ok bool
+	r.sliced, ok = r.phrases.AppendSlice(append(r.sliced[:0], byte(column.Sliceable)), stored, int(x.from), int(x.from+x.size))
+	if ok && len(r.sliced) <= int(x.size) {
+		return r.sliced, nil
 	}
 	text, err := r.value(*x)
 	if err != nil {
 		return nil, err
 	}
-	r.buf = compress(r.buf[:0], bytesOf(text), how)
+	r.buf = column.Compress(r.buf[:0], column.BytesOf(text), how, r.phrases)
 	return r.buf, nil
 }
 
@@ -150,20 +199,25 @@ func (r *reader) verify(b *block) error {
 	if err != nil {
 		return err
 	}
-	if b.seals.rawBytes > 0 {
-		if _, err := r.hashed(&b.seals, b.sealsHash); err != nil {
+	if b.cells.rawBytes > 0 {
+		if _, err := r.hashed(&b.cells, b.cellsHash); err != nil {
+			return err
+		}
+	}
+	if b.valueHashes.rawBytes > 0 {
+		if _, err := r.hashed(&b.valueHashes, b.valuesHash); err != nil {
 			return err
 		}
 	}
 	left := b.cold
-	seals, ok := sealsOf(hot, func() (text string) {
+	valueHashes, ok := valueHashesOf(hot, func() (text string) {
 		if len(left) > 0 {
 			text, err = r.value(left[0])
 			left = left[1:]
 		}
 		return text
 	})
-	if err == nil && (!ok || sha256.Sum256(seals) != b.sealsHash) {
+	if err == nil && (!ok || sha256.Sum256(valueHashes) != b.valuesHash) {
 		for p := range b.parts { // the culprit could be any of them
 			err = r.damage(p, "has values that fail their hash")
 		}
@@ -173,7 +227,7 @@ func (r *reader) verify(b *block) error {
 
 func (r *reader) hashed(p *part, want epoch.Hash) (string, error) {
 	text, err := r.raw(p, nil)
-	if err == nil && sha256.Sum256(bytesOf(text)) != want {
+	if err == nil && sha256.Sum256(column.BytesOf(text)) != want {
 		return "", r.damage(p, "fails its hash")
 	}
 	return text, err

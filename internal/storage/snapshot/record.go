@@ -12,22 +12,22 @@ import (
 // there, so a document that has not changed is copied without being decoded.
 type record struct {
 	key       string
-	stamp     uint64 // the last epoch that changed anything in the record
+	stamp     uint64 // the last epoch that wrote it
 	unsettled bool
-	far       extent // all of its long values
-	seal      extent // their hash, if it has any
+	long      extent // all of its long values
+	valueHash extent // their hash, if it has any
 	body      string
 	raw       string // the whole record
 }
 
 // read takes the next record from a hot part. Of the two extents it sets only
-// the size of far.
+// the size of long.
 func (rec *record) read(r *wire.Reader) {
 	all := r.Rest()
 	rec.key = r.Text()
 	flagged := r.Uvarint()
 	rec.stamp, rec.unsettled = flagged>>1, flagged&1 != 0
-	rec.far.size, rec.body = uint32(readSize(r)), r.Text()
+	rec.long.size, rec.body = uint32(readSize(r)), r.Text()
 	rec.raw = all[:len(all)-r.Len()]
 }
 
@@ -36,30 +36,31 @@ func (rec *record) appendHead(b []byte) []byte {
 	if rec.unsettled {
 		flagged |= 1
 	}
-	return wire.AppendUvarint(wire.AppendUvarint(wire.AppendString(b, rec.key), flagged), uint64(rec.far.size))
+	return wire.AppendUvarint(wire.AppendUvarint(wire.AppendString(b, rec.key), flagged), uint64(rec.long.size))
 }
 
-// document is a decoded record. Its stamps are epoch numbers. They take the
-// place of tombstones: see [encodeDelta] for what each allows.
+// document is a decoded record, usually with its cells. Its stamps are epoch numbers. They take the
+// place of tombstones: see [recordEncoder.encode] for what each allows.
 type document struct {
-	key       string
-	unsettled bool
-	stamp     uint64 // the last epoch that changed anything here
-	placed    uint64 // ... that created the key, or removed the one before it
-	shaped    uint64 // ... that added or removed a field
-	entries   []crdt.Entry
-	ages      []age    // one for each entry
-	far, seal extent   // as in the record
-	farEnds   []uint32 // where in far each value ends; an entry's Far is a position here, counting from 1
+	key             string
+	unsettled       bool
+	stamp           uint64    // the last epoch that wrote the record
+	placed          uint64    // ... that created the key, or removed the one before it
+	shaped          uint64    // ... that added or removed a field
+	life            clock.Dot // the one that its cells belong to; set by applyCells
+	entries         []crdt.Entry
+	ages            []age    // one for each entry
+	long, valueHash extent   // as in the record
+	longEnds        []uint32 // where in long each value ends; an entry's Far is a position here, counting from 1
 }
 
-// farValue is where one of the long values lies.
-func (d *document) farValue(n uint32) extent {
+// longValue is where one of the long values lies.
+func (d *document) longValue(n uint32) extent {
 	var start uint32
 	if n > 1 {
-		start = d.farEnds[n-2]
+		start = d.longEnds[n-2]
 	}
-	return extent{d.far.part, d.far.from + start, d.farEnds[n-1] - start}
+	return extent{d.long.part, d.long.from + start, d.longEnds[n-1] - start}
 }
 
 // age holds an entry's stamps. A field is all entries of one life and path.
@@ -69,7 +70,7 @@ type age struct {
 }
 
 func (d *document) reset(key string) {
-	*d = document{key: key, entries: d.entries[:0], ages: d.ages[:0], farEnds: d.farEnds[:0]}
+	*d = document{key: key, entries: d.entries[:0], ages: d.ages[:0], longEnds: d.longEnds[:0]}
 }
 
 // fieldEnd is the index just past the field that starts at entry i.
@@ -86,7 +87,7 @@ const (
 	kindMask = 0x0f
 
 	nextPath  = 1 << (iota + 3) // the path follows, in the manifest's list, the last that was taken from there
-	isFar                       // the value is in the cold part
+	isLong                      // the value is in the cold part
 	isLater                     // the dot, time or stamps are not those of the life's first entry
 	hasLife                     // a life starts here
 	hasWriter                   // with isLater: the writer is not the life's
@@ -114,10 +115,10 @@ type origin struct {
 }
 
 // appendBody encodes the document. It also returns the size of its long values,
-// and whether they are just those of d.far.
-func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byte, farBytes uint32, sameFar bool) {
-	sameFar = true
-	var fars uint32
+// and whether they are just those of d.long.
+func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byte, longBytes uint32, sameLong bool) {
+	sameLong = true
+	var pointers uint32
 	b = wire.AppendUvarint(wire.AppendUvarint(b, d.placed), d.shaped)
 	var o origin
 	var path crdt.Path
@@ -138,8 +139,8 @@ func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byt
 			}
 			lastListed = cmp.Or(listed, lastListed)
 		}
-		if e.Far != 0 || layout.isFar(e) {
-			head |= isFar
+		if e.Far != 0 || layout.isLong(e) {
+			head |= isLong
 		}
 		if i == 0 || e.Life != o.life {
 			head, o = head|hasLife, origin{e.Life, e.Time, a.value}
@@ -173,18 +174,18 @@ func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byt
 		if head&hasMarks != 0 {
 			b = clock.AppendDots(b, e.Marks)
 		}
-		if head&isFar == 0 {
+		if head&isLong == 0 {
 			b = wire.AppendString(b, e.Value)
 			continue
 		}
 		size := uint32(len(e.Value))
 		if e.Far != 0 {
-			size = d.farValue(e.Far).size
+			size = d.longValue(e.Far).size
 		}
-		fars++
-		b, farBytes, sameFar = wire.AppendUvarint(b, uint64(size)), farBytes+size, sameFar && e.Far == fars
+		pointers++
+		b, longBytes, sameLong = wire.AppendUvarint(b, uint64(size)), longBytes+size, sameLong && e.Far == pointers
 	}
-	return b, farBytes, sameFar && int(fars) == len(d.farEnds)
+	return b, longBytes, sameLong && int(pointers) == len(d.longEnds)
 }
 
 // decode is the inverse of appendBody. It reuses d's slices.
@@ -194,8 +195,8 @@ func (d *document) decode(rec *record, paths []crdt.Path) error {
 	d.stamp, d.unsettled, d.placed, d.shaped = rec.stamp, rec.unsettled, r.Uvarint(), r.Uvarint()
 	var o origin
 	var path crdt.Path
-	d.far, d.seal = rec.far, rec.seal
-	var farEnd, lastListed int
+	d.long, d.valueHash = rec.long, rec.valueHash
+	var longEnd, lastListed int
 	for r.Len() > 0 {
 		head := r.Uvarint()
 		if head&hasLife != 0 {
@@ -235,19 +236,19 @@ func (d *document) decode(rec *record, paths []crdt.Path) error {
 		if head&hasMarks != 0 {
 			e.Marks = clock.ReadDots(r)
 		}
-		if head&isFar == 0 {
+		if head&isLong == 0 {
 			e.Value = r.Text()
 		} else {
-			farEnd += readSize(r)
-			d.farEnds = append(d.farEnds, uint32(farEnd))
-			e.Far = uint32(len(d.farEnds))
+			longEnd += readSize(r)
+			d.longEnds = append(d.longEnds, uint32(longEnd))
+			e.Far = uint32(len(d.longEnds))
 		}
 		d.ages = append(d.ages, a)
 		if !e.WellFormed() {
 			r.Fail()
 		}
 	}
-	if farEnd != int(rec.far.size) {
+	if longEnd != int(rec.long.size) {
 		r.Fail()
 	}
 	return r.Err()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
 // Build starts on the epoch that m describes. The base is the newest epoch that
@@ -24,13 +25,17 @@ import (
 // with the ranges that pass their hashes, and Finish replaces the old copy.
 func (s *Shelf) Build(ctx context.Context, m *Manifest, base *Snapshot) (*Builder, error) {
 	b := &Builder{
-		shelf: s, id: m.ID(), manifest: m, primer: primerOf(m), job: s.startJob(),
+		shelf: s, id: m.ID(), manifest: m, primer: newPrimer(m), job: s.startJob(),
 		ranges: make([][]block, len(m.Ranges)), whole: make([]bool, len(m.Ranges)),
 	}
 	b.job.holding = true
-	b.scratch = rewriter{layout: m.Layout, list: newPathList(m.Paths, false), job: b.job, coldMethod: fast, hurryBytes: s.opts.HurryBytes}
+	b.reader = *b.newReader(ctx)
+	b.scratch = rewriter{
+		layout: m.Layout, list: newPathList(m.Paths, false), job: b.job, newCells: &b.cells,
+		coldMethod: column.Fast, hurryBytes: s.opts.HurryBytes,
+	}
 	b.recorder = recorder{job: b.job, id: b.id, manifest: m}
-	if base != nil {
+	if base != nil && m.canRead(base.manifest) {
 		b.base = base.Retain()
 	}
 	if err := b.resume(ctx); err != nil {
@@ -60,7 +65,7 @@ func (b *Builder) resume(ctx context.Context) error {
 		catalogs = append(catalogs, c)
 	}
 
-	r := &reader{shelf: b.shelf, pace: &pacer{ctx: ctx}}
+	r := b.newReader(ctx)
 	check := r.vouch
 	if repair {
 		check = r.verify
@@ -106,6 +111,10 @@ func (b *Builder) borrowCatalogs(ctx context.Context) (catalogs []*catalog, repa
 			continue // it would only have saved some fetching
 		} else if err != nil {
 			return nil, false, err
+		}
+		// A candidate that lost may have the same range, compressed with other phrases.
+		if c.id != b.id && (c.manifest == nil || !b.manifest.canRead(c.manifest)) {
+			continue
 		}
 		packs := slices.Collect(maps.Keys(c.packs()))
 		s.mu.Lock()

@@ -1,64 +1,94 @@
 package snapshot
 
 import (
+	"cmp"
 	"crypto/sha256"
 
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
 // rewriter makes new blocks out of old ones and changed documents. Folding and
 // building both go through it, which is why they arrive at the same bytes. It
-// does as little as it can: a block with no change is shared unread, a record
-// with no change is copied undecoded, and long values stay where they are even
-// though their block is new.
+// does as little as it can:
+//
+//   - A block with no change is shared unread.
+//   - A block in which only cells change shares all of its other parts.
+//   - A record with no change is copied undecoded.
+//   - Long values stay where they are, even though their block is new.
 type rewriter struct {
 	scanner // the old blocks; its err is the rewriter's too
 	layout  Layout
 	list    *pathList // for the new blocks
 	job     *job
+	// newCells amends each block as it is finished. It is nil in a fold, which gives
+	// each document its cells as it goes.
+	newCells *cellDecoder
 	// coldMethod is for new cold parts. They last for many epochs, so a fold takes
 	// the time to make them small. A builder has a rejoin waiting, and does not.
-	coldMethod method
+	coldMethod column.Method
 	tidyBytes  int // how much more may be compressed again for tidiness: none, in a builder
 	hurryBytes int // how much more of hot parts may go uncompressed: none, in a fold
 
 	out   []block
-	docs  int // written so far
-	bytes int // ... and their size, uncompressed
+	docs  int // written so long
+	bytes int // of the records and long values that were written afresh or copied
 
+	// borrowing means that the block being filled is so long the current old block,
+	// record for record. Its records have been counted, but not copied.
+	borrowing bool
 	// The block being filled, and what its parts are to hold.
-	next          block
-	lastKey, hot  []byte
-	values, seals draft
-	scratch       []byte
+	next                block
+	lastKey, hot, cells []byte
+	values, valueHashes draft
+	scratch             []byte
 }
 
 // restart forgets all that was written, and turns to other old blocks.
 func (w *rewriter) restart(old scanner) {
-	w.scanner, w.out, w.docs, w.bytes = old, nil, 0, 0
+	w.scanner, w.out = old, nil
+	w.docs, w.bytes = 0, 0
 	w.startBlock()
 }
 
 func (w *rewriter) startBlock() {
-	w.next, w.hot = block{}, w.hot[:0]
+	w.next, w.borrowing = block{}, false
+	w.hot, w.cells = w.hot[:0], w.cells[:0]
 	w.values.reset()
-	w.seals.reset()
+	w.valueHashes.reset()
 }
 
-// shareBlock takes over the current old block as it is, if that gives the same
-// result as copying its records would.
+// errOr returns the error that stopped the rewriter, or else the one given.
+func (w *rewriter) errOr(err error) error { return cmp.Or(w.err, err) }
+
+// canShare reports whether copying all of an old block's records, starting now,
+// would give that very block.
+func (w *rewriter) canShare(b *block) bool {
+	return w.next.docs == 0 && w.layout.endsBlock(b.last, int(b.docs), b.hotBytes(), b.coldBytes())
+}
+
+// shareBlock takes over the current old block without reading its records, if it can.
 func (w *rewriter) shareBlock(b *block) bool {
-	if w.next.docs > 0 || !w.layout.endsBlock(b.last, int(b.docs), b.hotBytes(), b.coldBytes()) {
+	if !w.canShare(b) {
 		return false
 	}
 	if err := w.vouch(b); err != nil {
 		return w.fail(err)
 	}
-	w.out = append(w.out, *b)
 	w.docs += int(b.docs)
-	w.bytes += b.hotBytes() + b.coldBytes()
+	if !w.newCells.touches(w.docs) {
+		w.out = append(w.out, *b)
+		w.skipBlocks(1)
+		return true
+	}
+	cells, err := w.cellsOf(w.blocks)
+	if err != nil {
+		return w.fail(err)
+	}
 	w.skipBlocks(1)
-	return true
+	w.emit(*b, cells)
+	return w.err == nil
 }
 
 // copySettled copies the old documents that come before key, or with the empty
@@ -71,7 +101,7 @@ func (w *rewriter) copySettled(key string) {
 		if !w.peek() || w.rec.unsettled || !before(w.rec.key, key) {
 			return
 		}
-		w.copyRecord()
+		w.keepRecord(w.currentCells())
 	}
 }
 
@@ -87,14 +117,51 @@ func (w *rewriter) copyUntil(docs int) {
 		if !w.peek() {
 			return
 		}
+		w.keepRecord(w.currentCells())
+	}
+}
+
+// keepRecord writes the old record that peek found, with these cells.
+func (w *rewriter) keepRecord(cells string) {
+	if w.err != nil {
+		return
+	}
+	b := &w.blocks[0]
+	if w.passed == 0 {
+		w.borrowing = w.canShare(b)
+	}
+	w.cells = appendDoc(w.cells, cells)
+	if !w.borrowing {
+		w.copyRecord()
+		return
+	}
+	w.docs++
+	w.pass()
+	if w.passed == 0 { // that was the block's last record
+		w.emit(*b, column.StringOf(w.cells))
+	}
+}
+
+// stopBorrowing must come before any record is written afresh, or dropped. It
+// copies the records that were only counted. The caller must peek again.
+func (w *rewriter) stopBorrowing() {
+	if !w.borrowing || w.err != nil {
+		return
+	}
+	counted := w.passed
+	w.borrowing = false
+	w.docs -= int(counted)
+	w.rewind()
+	for w.passed < counted && w.peek() {
 		w.copyRecord()
 	}
 }
 
 func (w *rewriter) copyRecord() {
-	if w.hot = append(w.hot, w.rec.raw...); w.rec.far.size > 0 {
-		w.values.keep(&w.rec.far)
-		w.seals.keep(&w.rec.seal)
+	w.hot = append(w.hot, w.rec.raw...)
+	if w.rec.long.size > 0 {
+		w.values.keep(&w.rec.long)
+		w.valueHashes.keep(&w.rec.valueHash)
 	}
 	w.pass()
 	w.added(&w.rec, len(w.rec.raw))
@@ -109,18 +176,25 @@ func (w *rewriter) take(d *document) bool {
 	return true
 }
 
-// put writes a document.
+// put writes a document as a record with no cells.
 func (w *rewriter) put(d *document) {
+	if w.err != nil {
+		return
+	}
+	if w.borrowing {
+		panic("snapshot: a record was written into a borrowed block")
+	}
 	rec := record{key: d.key, stamp: d.stamp, unsettled: d.unsettled}
-	var sameFar bool
-	w.scratch, rec.far.size, sameFar = d.appendBody(w.scratch[:0], &w.layout, w.list)
+	var sameLong bool
+	w.scratch, rec.long.size, sameLong = d.appendBody(w.scratch[:0], &w.layout, w.list)
 	start := len(w.hot)
 	w.hot = wire.AppendString(rec.appendHead(w.hot), w.scratch)
+	w.cells = appendDoc(w.cells, "")
 	switch {
-	case rec.far.size == 0:
-	case sameFar:
-		w.values.keep(&d.far)
-		w.seals.keep(&d.seal)
+	case rec.long.size == 0:
+	case sameLong:
+		w.values.keep(&d.long)
+		w.valueHashes.keep(&d.valueHash)
 	default:
 		if err := w.putValues(d); err != nil {
 			w.fail(err)
@@ -133,10 +207,16 @@ func (w *rewriter) added(rec *record, hotBytes int) {
 	w.next.note(rec)
 	w.lastKey = append(w.lastKey[:0], rec.key...)
 	w.docs++
-	w.bytes += hotBytes + int(rec.far.size)
+	w.bytes += hotBytes + int(rec.long.size)
 	if w.layout.endsBlock(rec.key, int(w.next.docs), len(w.hot), w.values.size) {
 		w.endBlock()
 	}
+}
+
+// finish ends the last block, wherever it has got to.
+func (w *rewriter) finish() {
+	w.stopBorrowing()
+	w.endBlock()
 }
 
 // endBlock stores the block being filled, if it has any documents.
@@ -147,13 +227,15 @@ func (w *rewriter) endBlock() {
 	b := w.next
 	b.last = string(w.lastKey) // its old block may be gone
 	b.hotHash = sha256.Sum256(w.hot)
-	hotMethod := fast // nearly every hot part is rewritten by every fold
+	hotMethod := column.Fast // every fold reads nearly every hot part
 	if len(w.hot) <= w.hurryBytes {
-		hotMethod, w.hurryBytes = plain, w.hurryBytes-len(w.hot)
+		hotMethod = column.Plain
+		w.hurryBytes -= len(w.hot)
 	}
 	var err error
-	if b.hot, err = w.store(&w.job.hot, w.hot, hotMethod); err == nil {
-		err = w.storeSeals(&b)
+	b.hot, err = w.store(&w.job.hot, w.hot, hotMethod)
+	if err == nil {
+		err = w.storeValueHashes(&b)
 	}
 	if err == nil {
 		err = w.storeValues(&b)
@@ -162,12 +244,46 @@ func (w *rewriter) endBlock() {
 		w.fail(err)
 		return
 	}
+	w.emit(b, column.StringOf(w.cells))
+}
+
+// emit gives a block its cells, and adds it to the output. Its documents have been counted.
+func (w *rewriter) emit(b block, carried string) {
+	cells := column.BytesOf(carried)
+	if w.newCells.touches(w.docs) {
+		cells = w.newCells.amend(carried, w.docs-int(b.docs), w.docs)
+	}
+	if err := w.storeCells(&b, cells); err != nil {
+		w.fail(err)
+		return
+	}
 	w.out = append(w.out, b)
 	w.startBlock()
 }
 
-func (w *rewriter) store(to *packWriter, raw []byte, how method) (part, error) {
-	p := to.compress(raw, how)
+func (w *rewriter) storeCells(b *block, cells []byte) (err error) {
+	b.cells, b.cellStamp = part{}, 0
+	b.cellsHash = epoch.Hash{}
+	for rest := column.StringOf(cells); rest != ""; {
+		var ofDoc string
+		ofDoc, rest = splitDoc(rest)
+		b.cellStamp = max(b.cellStamp, newestStamp(ofDoc))
+	}
+	if b.cellStamp == 0 {
+		return nil // no document has any
+	}
+	b.cellsHash = sha256.Sum256(cells)
+	if old := w.lastRead; old != nil && old.cellsHash == b.cellsHash {
+		b.cells = old.cells
+		return nil
+	}
+	// Nearly all cell parts are written again by the next fold, and they are mostly noise.
+	b.cells, err = w.store(&w.job.cells, cells, column.Plain)
+	return err
+}
+
+func (w *rewriter) store(to *packWriter, raw []byte, how column.Method) (part, error) {
+	p := to.compress(raw, how, w.phrases)
 	if err := w.job.spill(); err != nil {
 		return p, err
 	}

@@ -1,30 +1,33 @@
 package snapshot
 
-import (
-	"github.com/tidewater-freight/tideline/internal/base/wire"
-	"github.com/tidewater-freight/tideline/internal/crdt"
-)
+import "github.com/tidewater-freight/tideline/internal/base/wire"
 
-// scanner walks the records of consecutive blocks. It reads a block only when
-// asked for one of its records. After an error it has no more of them.
+// scanner walks the records of consecutive blocks. It reads a block's records,
+// and its cells, only when asked for one. After an error it has no more of them.
 //
 // Unless its reader has a cache, the strings of a record, and of a document
 // decoded from it, last only until the next block is read.
 type scanner struct {
 	*reader
-	paths    []crdt.Path // their manifest's
-	blocks   []block     // those left; the first is the current one
-	passed   int32       // records passed in the current block
-	lastRead *block
-	records  wire.Reader // its records after rec
-	cold     []extent    // its cold extents after rec's
-	coldLeft uint32      // bytes of rec's cold extent that come after rec
+	manifest *Manifest // the blocks'
+	blocks   []block   // those left; the first is the current one
+	passed   int32     // records passed in the current block
 	// sharing is set if the blocks' parts may go into a new snapshot.
 	sharing bool
-	loaded  bool // lastRead is the current block
-	peeked  bool // rec is the current record
-	rec     record
 	err     error
+
+	lastRead *block
+	loaded   bool        // lastRead is the current block
+	hotText  string      // all of its records
+	records  wire.Reader // those after rec
+	cold     []extent    // its cold extents after rec's
+	coldLeft uint32      // bytes of rec's cold extent that come after rec
+	peeked   bool        // rec is the current record
+	rec      record
+
+	cellsLoaded bool   // the two below are the current block's
+	cellsLeft   string // its cells, from those of some document on
+	cellsPassed int32  // how many documents come before that one
 }
 
 // peek makes the current record available as rec, if there is one.
@@ -35,21 +38,23 @@ func (s *scanner) peek() bool {
 	if len(s.blocks) == 0 {
 		return false
 	}
-	b, far, seal := &s.blocks[0], &s.rec.far, &s.rec.seal
+	b, long, valueHash := &s.blocks[0], &s.rec.long, &s.rec.valueHash
 	if !s.loaded && !s.load(b) {
 		return false
 	}
-	far.from += far.size
-	if s.rec.read(&s.records); far.size > 0 {
+	long.from += long.size
+	s.rec.read(&s.records)
+	if long.size > 0 {
 		if s.coldLeft == 0 && len(s.cold) > 0 {
-			far.part, far.from, s.coldLeft, s.cold = s.cold[0].part, s.cold[0].from, s.cold[0].size, s.cold[1:]
+			long.part, long.from = s.cold[0].part, s.cold[0].from
+			s.coldLeft, s.cold = s.cold[0].size, s.cold[1:]
 		}
-		seal.from, seal.size = seal.from+seal.size, sealBytes
+		valueHash.from, valueHash.size = valueHash.from+valueHash.size, valueHashBytes
 	}
-	if s.records.Err() != nil || far.size > s.coldLeft || seal.from+seal.size > seal.rawBytes {
+	if s.records.Err() != nil || long.size > s.coldLeft || valueHash.from+valueHash.size > valueHash.rawBytes {
 		return s.fail(s.damage(&b.hot, "is malformed"))
 	}
-	s.coldLeft -= far.size
+	s.coldLeft -= long.size
 	s.peeked = true
 	return true
 }
@@ -60,16 +65,40 @@ func (s *scanner) load(b *block) bool {
 			return s.fail(err)
 		}
 	}
-	if s.cache == nil {
-		s.readAhead(s.blocks)
-	}
-	text, err := s.raw(&b.hot, &s.hotRoom)
+	text, err := s.recordsOf(s.blocks)
 	if err != nil {
 		return s.fail(err)
 	}
-	s.records, s.loaded, s.lastRead, s.cold, s.coldLeft = *wire.NewReader(text), true, b, b.cold, 0
-	s.rec.far, s.rec.seal = extent{}, extent{part: b.seals}
+	s.lastRead, s.loaded = b, true
+	s.hotText = text
+	s.rewind()
 	return true
+}
+
+// rewind goes back to the start of the current block, which must be loaded.
+func (s *scanner) rewind() {
+	s.passed, s.peeked = 0, false
+	s.records = *wire.NewReader(s.hotText)
+	s.cold, s.coldLeft = s.lastRead.cold, 0
+	s.rec.long, s.rec.valueHash = extent{}, extent{part: s.lastRead.valueHashes}
+}
+
+// currentCells returns the cells of the record that peek found. It may fail the scanner.
+func (s *scanner) currentCells() string {
+	if !s.cellsLoaded {
+		text, err := s.cellsOf(s.blocks)
+		if err != nil {
+			s.fail(err)
+			return ""
+		}
+		s.cellsLoaded = true
+		s.cellsLeft, s.cellsPassed = text, 0
+	}
+	for ; s.cellsPassed < s.passed; s.cellsPassed++ {
+		_, s.cellsLeft = splitDoc(s.cellsLeft)
+	}
+	cells, _ := splitDoc(s.cellsLeft)
+	return cells
 }
 
 func (s *scanner) fail(err error) bool {
@@ -78,22 +107,34 @@ func (s *scanner) fail(err error) bool {
 	return false
 }
 
-// decode decodes the record that peek found.
+// decodeRecord decodes the record that peek found, without its cells.
+func (s *scanner) decodeRecord(d *document) bool {
+	return d.decode(&s.rec, s.manifest.Paths) == nil || s.fail(s.damage(&s.lastRead.hot, "is malformed"))
+}
+
+// decode decodes the document that peek found.
 func (s *scanner) decode(d *document) bool {
-	return d.decode(&s.rec, s.paths) == nil || s.fail(s.damage(&s.lastRead.hot, "is malformed"))
+	cells := s.currentCells()
+	if s.err != nil || !s.decodeRecord(d) {
+		return false
+	}
+	return d.applyCells(cells, s.manifest) == nil || s.fail(s.damage(&s.lastRead.cells, "is malformed"))
 }
 
 // pass moves beyond the record that peek found.
 func (s *scanner) pass() {
 	s.peeked = false
-	if s.passed++; s.passed == s.blocks[0].docs {
+	s.passed++
+	if s.passed == s.blocks[0].docs {
 		s.skipBlocks(1)
 	}
 }
 
 // skipBlocks moves to the start of the nth block from the current one.
 func (s *scanner) skipBlocks(n int) {
-	s.blocks, s.passed, s.loaded, s.peeked = s.blocks[n:], 0, false, false
+	s.blocks = s.blocks[n:]
+	s.passed, s.peeked = 0, false
+	s.loaded, s.cellsLoaded = false, false
 }
 
 // untouched is the current block, if none of its records has been passed.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
 // Open returns a snapshot that the shelf holds, or [fs.ErrNotExist], or
@@ -98,7 +99,7 @@ func (s *Shelf) readCatalog(ctx context.Context, l *listing) (*catalog, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) { // a file that is gone lists nothing
 		return nil, fmt.Errorf("read %s: %w", s.path(l.name()), err)
 	}
-	c, err := parseCatalog(stringOf(data), l.id, &pacer{ctx: ctx})
+	c, err := parseCatalog(column.StringOf(data), l.id, &pacer{ctx: ctx})
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", s.path(l.name()), err)
 	}

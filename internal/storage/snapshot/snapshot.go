@@ -15,7 +15,7 @@ type Snapshot struct {
 	shelf    *Shelf
 	id       epoch.ID
 	manifest *Manifest
-	primer   func() *primer
+	primer   *primer
 	blocks   []block
 	starts   []int // each range's first block, and then len(blocks)
 	packs    map[serial]bool
@@ -25,7 +25,7 @@ type Snapshot struct {
 
 // newSnapshot returns a snapshot that is open once.
 func newSnapshot(shelf *Shelf, id epoch.ID, m *Manifest, blocks []block) *Snapshot {
-	s := &Snapshot{shelf: shelf, id: id, manifest: m, primer: primerOf(m), blocks: blocks, starts: []int{0}, packs: packsOf(blocks)}
+	s := &Snapshot{shelf: shelf, id: id, manifest: m, primer: newPrimer(m), blocks: blocks, starts: []int{0}, packs: packsOf(blocks)}
 	for _, r := range m.Ranges {
 		s.starts = append(s.starts, findBlock(blocks, r.Last)+1)
 	}
@@ -59,7 +59,7 @@ func (s *Snapshot) Damaged() bool { return s.damaged.Load() }
 func (s *Snapshot) rangeBlocks(rng int) []block { return s.blocks[s.starts[rng]:s.starts[rng+1]] }
 
 func (s *Snapshot) bulkReader(ctx context.Context) *reader {
-	return &reader{shelf: s.shelf, damaged: &s.damaged, pace: &pacer{ctx: ctx}}
+	return &reader{shelf: s.shelf, damaged: &s.damaged, pace: &pacer{ctx: ctx}, phrases: s.primer.phrases}
 }
 
 // Get returns a document's entries with all their values, or none if the key is
@@ -102,5 +102,5 @@ func (s *Snapshot) Difference(ctx context.Context, rng int, since uint64) ([]byt
 	if !s.Has(rng) {
 		return nil, fmt.Errorf("epoch %s has no range %d", s.id, rng)
 	}
-	return difference(s.bulkReader(ctx), s.primer(), rng, s.rangeBlocks(rng), since)
+	return difference(s.bulkReader(ctx), s.primer, rng, s.rangeBlocks(rng), since)
 }

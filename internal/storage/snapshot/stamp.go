@@ -11,16 +11,14 @@ import (
 func (d *document) succeed(old *document, entries []crdt.Entry, unsettled bool, now uint64) {
 	ages := d.ages[:0]
 	*d = *old
-	d.entries, d.ages, d.unsettled = entries, ages, unsettled
-	if unsettled != old.unsettled {
-		d.stamp = now
-	}
+	d.entries, d.ages = entries, ages
+	d.unsettled = unsettled
 	from := 0 // the first old entry that has not been matched or passed
 	for start, end := 0, 0; start < len(entries); start = end {
 		end = fieldEnd(entries, start)
 		at, to := old.findField(from, &entries[start])
 		if at != from || at == to {
-			d.shaped, d.stamp = now, now
+			d.shaped = now
 		}
 		from = to
 
@@ -35,11 +33,11 @@ func (d *document) succeed(old *document, entries []crdt.Entry, unsettled bool, 
 			d.ages = append(d.ages, a)
 		}
 		for i := start; i < end && !same; i++ {
-			d.ages[i].field, d.stamp = now, now
+			d.ages[i].field = now
 		}
 	}
 	if from < len(old.entries) {
-		d.shaped, d.stamp = now, now
+		d.shaped = now
 	}
 }
 
@@ -68,6 +66,17 @@ func (d *document) findSlot(start, end int, e *crdt.Entry) (int, bool) {
 		}
 	}
 	return 0, false
+}
+
+// samePrefix counts the leading entries that two versions of one field share.
+func samePrefix(a, b []crdt.Entry) int {
+	for i := range min(len(a), len(b)) {
+		x, y := &a[i], &b[i]
+		if x.Writer != y.Writer || x.Tag != y.Tag || !sameValue(x, y) || !slices.Equal(x.Marks, y.Marks) {
+			return i
+		}
+	}
+	return min(len(a), len(b))
 }
 
 // sameValue reports whether two entries of one slot differ at most in their marks.

@@ -24,6 +24,13 @@ var tiny = Options{
 
 func memShelf(disk *memfs.FS) *Shelf { return must(OpenShelf(disk, "snapshots", tiny)) }
 
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
 func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {

@@ -1,0 +1,230 @@
+package column
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// Change says which change wrote a value, and when.
+type Change struct {
+	Writer uint32 // its position in a list that both ends have; 0 is a fold
+	Seq    clock.Seq
+	Time   int64
+}
+
+// A change's writer is one of these codes, in a column that the caller chooses.
+const (
+	sameChange      = iota // all is as in the last change that was spelt out
+	noChange               // all is zero
+	zeroWriter             // a fold
+	favouriteWriter        // see [Dots]
+	otherWriter            // plus the high bits of its position
+
+	// otherWriterBits keeps the table of that column small.
+	otherWriterBits = 5
+)
+
+// The numbers and times of changes take these columns, one after another. Each
+// kind of writer has a pair, because their guesses are not equally good.
+const (
+	byFavourite = 2 * iota
+	byOther
+	byFold
+	DotColumns
+
+	seqColumn, timeColumn = 0, 1
+)
+
+const (
+	minSamples = 3
+	maxSamples = 256
+	maxVotes   = 16
+)
+
+// Dots codes changes by what is wrong with a guess at them. Both ends learn
+// the same things as they go, so a wrong guess costs bits and nothing else.
+//
+//   - Neighbouring keys tend to be one depot's. That is the favourite writer,
+//     chosen by a running vote.
+//   - A lag is a sequence number counted back from the cut. The changes that
+//     survive from one epoch have lags that lie close together.
+//   - A writer's times rise with its numbers, so a time is guessed along the
+//     line through two of its changes that were sent before.
+type Dots struct {
+	writers []writerState  // by position
+	seen    []*writerState // those that have samples
+	lowBits int            // of a position, beneath those that otherWriter carries
+
+	favourite *writerState
+	votes     int
+	lags      [16]uint64 // for each stamp, that of the favourite's last change
+	last      Change
+}
+
+type writerState struct {
+	position uint32
+	cut      clock.Seq
+	samples  []sample // the first maxSamples seen, nearest to the cut first
+	lastTime int64
+}
+
+// sample is when a writer made one of its changes. It keeps the low halves, since
+// only differences are needed, and most of the cost is in moving samples about.
+type sample struct {
+	lag  uint32
+	time int32
+}
+
+// NewDots takes the cut of each writer by position, starting with the fold's 0.
+func NewDots(cuts []clock.Seq) *Dots {
+	d := &Dots{writers: make([]writerState, len(cuts)), lowBits: max(bits.Len(uint(len(cuts)-1))-otherWriterBits, 0)}
+	for i, cut := range cuts {
+		d.writers[i] = writerState{position: uint32(i), cut: cut}
+	}
+	d.Reset()
+	return d
+}
+
+// Reset forgets all that was learnt. The list names every writer that there has
+// ever been, so it visits only those that were seen.
+func (d *Dots) Reset() {
+	for _, w := range d.seen {
+		w.samples = w.samples[:0]
+		w.lastTime = 0
+	}
+	*d = Dots{writers: d.writers, seen: d.seen[:0], lowBits: d.lowBits, favourite: &d.writers[0]}
+}
+
+// Put codes a change that the epoch numbered stamp folded, into codes and the
+// [DotColumns]. Its writer must be in the list.
+func (d *Dots) Put(codes *Writer, cols []Writer, bits *BitWriter, c Change, stamp uint64) {
+	w := &d.writers[c.Writer]
+	switch {
+	case c == Change{}:
+		codes.Byte(noChange)
+		return
+	case c == d.last:
+		codes.Byte(sameChange)
+		return
+	case c.Writer == 0:
+		codes.Byte(zeroWriter)
+	case w == d.favourite:
+		codes.Byte(favouriteWriter)
+	default:
+		codes.Byte(otherWriter + byte(c.Writer>>d.lowBits))
+		bits.Bits(uint64(c.Writer), d.lowBits)
+	}
+	cols = cols[d.pair(w):]
+	cols[seqColumn].Byte(bits.Signed(int64(c.Seq - d.guessSeq(w, stamp))))
+	guess, at := d.guessTime(w, c.Seq)
+	cols[timeColumn].Byte(bits.Signed(c.Time - guess))
+	d.learn(w, at, c, stamp)
+}
+
+// Get is the inverse of Put.
+func (d *Dots) Get(codes *wire.Reader, cols []wire.Reader, bits *BitReader, stamp uint64) Change {
+	w := &d.writers[0]
+	switch code := codes.Byte(); code {
+	case noChange:
+		return Change{}
+	case sameChange:
+		return d.last
+	case zeroWriter:
+	case favouriteWriter:
+		w = d.favourite
+	default:
+		position := uint64(code-otherWriter)<<d.lowBits | bits.Bits(d.lowBits)
+		w = &d.writers[min(position, uint64(len(d.writers)-1))]
+	}
+	cols = cols[d.pair(w):]
+	c := Change{Writer: w.position, Seq: d.guessSeq(w, stamp) + clock.Seq(bits.Signed(cols[seqColumn].Byte()))}
+	guess, at := d.guessTime(w, c.Seq)
+	c.Time = guess + bits.Signed(cols[timeColumn].Byte())
+	d.learn(w, at, c, stamp)
+	return c
+}
+
+func (d *Dots) pair(w *writerState) int {
+	switch {
+	case w.position == 0:
+		return byFold
+	case w == d.favourite:
+		return byFavourite
+	}
+	return byOther
+}
+
+func (d *Dots) guessSeq(w *writerState, stamp uint64) clock.Seq {
+	if w.position == 0 {
+		return 0
+	}
+	return w.cut - clock.Seq(d.lags[stamp%uint64(len(d.lags))])
+}
+
+// guessTime follows the line through the samples on either side of a change, or
+// else through the first and the last. A writer with too few samples is supposed
+// to keep the favourite's pace. It also returns where the change's sample belongs.
+func (d *Dots) guessTime(w *writerState, seq clock.Seq) (time int64, at int) {
+	if w.position == 0 {
+		return w.lastTime, 0
+	}
+	lag := uint32(w.cut - seq)
+	at = locate(w.samples, lag)
+	model, i := w, at
+	if len(w.samples) < minSamples {
+		model = d.favourite
+		if len(model.samples) < minSamples {
+			return d.last.Time, at
+		}
+		i = locate(model.samples, lag)
+	}
+	s := model.samples
+	a, b := s[0], s[len(s)-1]
+	if 0 < i && i < len(s) {
+		a, b = s[i-1], s[i]
+	}
+	timeOfA := model.lastTime + int64(a.time-int32(model.lastTime))
+	return timeOfA + (int64(lag)-int64(a.lag))*int64(b.time-a.time)/int64(b.lag-a.lag), at
+}
+
+// locate counts the samples that lag less.
+func locate(s []sample, lag uint32) (i int) {
+	if len(s) == 0 {
+		return 0
+	}
+	for n := len(s); n > 1; n -= n >> 1 {
+		i += n >> 1 & less(s[i+n>>1].lag, lag)
+	}
+	return i - less(s[i].lag, lag)
+}
+
+// less is all ones if a < b, and otherwise 0. The search runs for every change, and
+// with a branch it would spend most of its time on guessing it wrong.
+func less(a, b uint32) int { return int((int64(a) - int64(b)) >> 63) }
+
+// learn takes in a change that was spelt out.
+func (d *Dots) learn(w *writerState, at int, c Change, stamp uint64) {
+	lag := uint64(w.cut - c.Seq)
+	d.last = c
+	w.lastTime = c.Time
+	if len(w.samples) == 0 {
+		d.seen = append(d.seen, w)
+	}
+	isNew := at == len(w.samples) || w.samples[at].lag != uint32(lag)
+	if isNew && len(w.samples) < maxSamples {
+		w.samples = slices.Insert(w.samples, at, sample{uint32(lag), int32(c.Time)})
+	}
+	switch {
+	case w.position == 0:
+	case w == d.favourite:
+		d.lags[stamp%uint64(len(d.lags))] = lag
+		d.votes = min(d.votes+1, maxVotes)
+	case d.votes > 0:
+		d.votes--
+	default:
+		d.favourite = w
+	}
+}

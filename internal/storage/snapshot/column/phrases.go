@@ -1,0 +1,192 @@
+package column
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+const (
+	// MaxPhrases is what a code of two bytes can name.
+	MaxPhrases     = 1 << 15
+	maxPhraseBytes = 64
+	// The first so many phrases have a code of one byte.
+	shortCodes = 0x80
+)
+
+// Phrases compresses text by naming its phrases in a list that both ends have.
+//
+// Long values are stored a few documents at a time, and a range's difference has
+// a few dozen new ones. That is too little for a general compressor to learn
+// from, but a list learnt once serves even a single document.
+type Phrases struct {
+	text   []byte   // the phrases end to end, with a word to spare; small enough to stay in the cache
+	starts []uint32 // and then the end of the last
+	trie   func() *trie
+}
+
+// word is what one instruction copies. Most phrases are shorter.
+type word [16]byte
+
+// ValidPhrases reports whether [NewPhrases] can use a list: it is empty, or within
+// the limits and has every single byte.
+func ValidPhrases(list []string) bool {
+	var has [256]bool
+	for _, phrase := range list {
+		if phrase == "" || len(phrase) > maxPhraseBytes {
+			return false
+		}
+		if len(phrase) == 1 {
+			has[phrase[0]] = true
+		}
+	}
+	return len(list) == 0 || len(list) <= MaxPhrases && !slices.Contains(has[:], false)
+}
+
+// NewPhrases prepares a valid list for use. It returns nil for an empty one.
+func NewPhrases(list []string) *Phrases {
+	if len(list) == 0 {
+		return nil
+	}
+	p := &Phrases{starts: []uint32{0}, trie: sync.OnceValue(func() *trie { return newTrie(list, len(list)) })}
+	for _, phrase := range list {
+		p.text = append(p.text, phrase...)
+		p.starts = append(p.starts, uint32(len(p.text)))
+	}
+	p.text = append(p.text, new(word)[:]...)
+	return p
+}
+
+// put copies a phrase to raw[at:], and returns where it ends. Both must be in
+// bounds, and raw must have slackBytes after at.
+func (p *Phrases) put(raw []byte, at, phrase int) int {
+	start, end := int(p.starts[phrase]), int(p.starts[phrase+1])
+	if end-start <= len(word{}) {
+		*(*word)(raw[at:]) = word(p.text[start:])
+	} else {
+		copy(raw[at:], p.text[start:end])
+	}
+	return at + end - start
+}
+
+// appendText writes the form [Text]: each position as a width and bits.
+func (p *Phrases) appendText(dst []byte, text string) []byte {
+	trie := p.trie()
+	widths := make([]byte, 0, len(text)/4)
+	bits := BitWriter{out: make([]byte, 0, len(text)/4)}
+	for text != "" {
+		phrase, size := trie.match(text)
+		widths = append(widths, bits.Unsigned(uint64(phrase)))
+		text = text[size:]
+	}
+	dst = wire.AppendString(append(dst, byte(Text)), bits.Finish())
+	return Compress(wire.AppendUvarint(dst, uint64(len(widths))), widths, Entropy, nil)
+}
+
+// expandText fills all of room but its slack.
+func (p *Phrases) expandText(room []byte, body string) ([]byte, error) {
+	in := wire.NewReader(body)
+	bits := BitReader{in: BytesOf(in.Text())}
+	count := readSize(in)
+	if count > len(room) {
+		return nil, wire.ErrMalformed
+	}
+	widths, err := Decompress(nil, BytesOf(in.Rest()), count, nil)
+	if err != nil {
+		return nil, err
+	}
+	size := 0
+	for i := range len(widths) {
+		phrase := bits.Unsigned(widths[i])
+		if phrase >= uint64(len(p.starts)-1) || size >= len(room)-slackBytes {
+			return nil, wire.ErrMalformed
+		}
+		size = p.put(room, size, int(phrase))
+	}
+	if !bits.Done() {
+		return nil, wire.ErrMalformed
+	}
+	return room[:size], nil
+}
+
+// appendSliceable writes the form [Sliceable].
+func (p *Phrases) appendSliceable(dst []byte, text string) []byte {
+	return p.AppendCodes(append(dst, byte(Sliceable)), text)
+}
+
+// AppendCodes adds text to something that is stored in the form [Sliceable].
+func (p *Phrases) AppendCodes(dst []byte, text string) []byte {
+	return p.trie().appendCodes(dst, text)
+}
+
+func (t *trie) appendCodes(dst []byte, text string) []byte {
+	for text != "" {
+		phrase, size := t.match(text)
+		if phrase < shortCodes {
+			dst = append(dst, byte(phrase))
+		} else {
+			dst = append(dst, shortCodes|byte(phrase>>8), byte(phrase))
+		}
+		text = text[size:]
+	}
+	return dst
+}
+
+// readCode returns the phrase that is named at codes[at], and where the next code is.
+func (p *Phrases) readCode(codes []byte, at int) (phrase, next int, ok bool) {
+	phrase, next = int(codes[at]), at+1
+	if phrase >= shortCodes {
+		if next == len(codes) {
+			return 0, 0, false
+		}
+		phrase, next = (phrase-shortCodes)<<8|int(codes[next]), next+1
+	}
+	return phrase, next, phrase < len(p.starts)-1
+}
+
+// expandSliceable fills all of room but its slack.
+func (p *Phrases) expandSliceable(room, codes []byte) ([]byte, error) {
+	size := 0
+	for at := 0; at < len(codes); {
+		phrase, next, ok := p.readCode(codes, at)
+		if !ok || size >= len(room)-slackBytes {
+			return nil, wire.ErrMalformed
+		}
+		size, at = p.put(room, size, phrase), next
+	}
+	return room[:size], nil
+}
+
+// AppendSlice is [Phrases.AppendCodes] for the bytes [from, end) of a stored text.
+// It copies their codes, so that a document can be cut out of a part, or put
+// into one, without compressing its neighbours again. It reports false if the
+// text is not in the form [Sliceable], or is too short.
+func (p *Phrases) AppendSlice(dst, stored []byte, from, end int) (_ []byte, ok bool) {
+	if p == nil || MethodOf(stored) != Sliceable {
+		return dst, false
+	}
+	start := len(dst)
+	copied := 1 // the codes from here on are whole phrases of the slice, and not in dst yet
+	for at, offset := 1, 0; ; {
+		if offset >= end {
+			return append(dst, stored[copied:at]...), true
+		}
+		if at == len(stored) {
+			return dst[:start], false
+		}
+		phrase, next, ok := p.readCode(stored, at)
+		if !ok {
+			return dst[:start], false
+		}
+		size := int(p.starts[phrase+1] - p.starts[phrase])
+		if offset+size <= from {
+			copied = next
+		} else if offset < from || offset+size > end { // the slice has only some of this phrase
+			inside := p.text[p.starts[phrase]:][max(from-offset, 0):min(end-offset, size)]
+			dst = p.AppendCodes(append(dst, stored[copied:at]...), StringOf(inside))
+			copied = next
+		}
+		at, offset = next, offset+size
+	}
+}

@@ -1,0 +1,336 @@
+package snapshot
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
+)
+
+// A difference carries the cells that are newer than the receiver's epoch, in
+// these columns. Most of a rejoin's bytes and time go here.
+const (
+	cellBits     = iota // what no compressor would shrink
+	cellSkips           // how many documents have no new cell, before each that has
+	cellPatterns        // which paths a document's new cells have; see [pattern]
+	cellTags
+	cellExtras // new patterns, and marks
+	cellDots
+
+	// One field's cells look alike, so the first few paths that a range meets get
+	// a group of columns each. The rest share the last.
+	firstGroup  = cellDots + column.DotColumns
+	groups      = 8
+	cellColumns = firstGroup + groups*groupColumns // at most 64
+)
+
+// The columns of a group.
+const (
+	groupHeads = iota
+	groupStamps
+	groupWriters
+	groupValues
+	groupColumns = groupValues + column.ValueColumns
+)
+
+func cellMethod(col int) column.Method {
+	switch {
+	case col == cellBits:
+		return column.Plain
+	case col == cellExtras, col >= firstGroup && (col-firstGroup)%groupColumns == groupValues+column.SpeltColumn:
+		return column.Dense
+	}
+	// Small independent symbols: looking for repeats would find only chance ones.
+	return column.Entropy
+}
+
+// pattern is the labels of one document's new cells, each with its group. Few
+// patterns occur, so each is spelt out once and then named by a byte.
+type pattern []patternField
+
+type patternField struct {
+	label label
+	group int
+}
+
+const maxPatterns = 255
+
+// patterns is what both ends have learnt of one range.
+type patterns struct {
+	known []pattern
+	paths []int // those with a group to themselves
+}
+
+func (p *patterns) reset() { p.known, p.paths = p.known[:0], p.paths[:0] }
+
+// learn takes in a pattern that was spelt out: two bytes for each label.
+func (p *patterns) learn(spelt string) (learnt pattern) {
+	for ; len(spelt) >= 2; spelt = spelt[2:] {
+		l := readLabel(spelt)
+		path := l.path()
+		group := slices.Index(p.paths, path)
+		if group < 0 {
+			group = len(p.paths)
+		}
+		if group == len(p.paths) && group < groups-1 {
+			p.paths = append(p.paths, path)
+		}
+		learnt = append(learnt, patternField{l, group})
+	}
+	if len(p.known) < maxPatterns {
+		p.known = append(p.known, learnt)
+	}
+	return learnt
+}
+
+// cellEncoder's memory serves one range after another.
+type cellEncoder struct {
+	number, since uint64
+	cols          [cellColumns]column.Writer
+	bits          column.BitWriter
+	dots          primedDots
+	values        [groups]column.ValueEncoder
+	patterns      patterns
+	codes         map[string]byte // of the known patterns, from 1
+	spelt         []byte
+	fresh         []cell
+}
+
+// encode appends the blocks' cells whose stamps are later than since.
+func (enc *cellEncoder) encode(out []byte, r *reader, p *primer, blocks []block, since uint64) ([]byte, error) {
+	enc.start(p, since)
+	var skipped uint64
+	for i := range blocks {
+		b := &blocks[i]
+		if b.cellStamp <= since {
+			skipped += uint64(b.docs)
+			continue
+		}
+		rest, err := r.cellsOf(blocks[i:])
+		if err != nil {
+			return nil, err
+		}
+		for range b.docs {
+			var cells string
+			cells, rest = splitDoc(rest)
+			if !enc.choose(cells) {
+				skipped++
+				continue
+			}
+			enc.cols[cellSkips].Uvarint(skipped)
+			skipped = 0
+			if !enc.document() {
+				return nil, r.damage(&b.cells, "is malformed")
+			}
+		}
+	}
+	enc.cols[cellBits].Bytes = enc.bits.Finish()
+	return column.AppendAll(out, enc.cols[:], cellMethod, nil), nil
+}
+
+func (enc *cellEncoder) start(p *primer, since uint64) {
+	enc.number, enc.since = p.Number, since
+	for i := range enc.cols {
+		enc.cols[i].Bytes = enc.cols[i].Bytes[:0]
+	}
+	for i := range enc.values {
+		enc.values[i].Reset()
+	}
+	enc.bits.Reset()
+	enc.dots.start(p)
+	enc.patterns.reset()
+	enc.codes = map[string]byte{}
+}
+
+// choose finds a document's new cells, and reports whether there are any.
+func (enc *cellEncoder) choose(cells string) bool {
+	enc.fresh = enc.fresh[:0]
+	enc.spelt = enc.spelt[:0]
+	for c, rest := splitCell(cells); c != ""; c, rest = splitCell(rest) {
+		if c.stamp() > enc.since {
+			enc.fresh = append(enc.fresh, c)
+			enc.spelt = append(enc.spelt, c[0], c[1])
+		}
+	}
+	return len(enc.fresh) > 0
+}
+
+// document sends the chosen cells, and reports whether they were well formed.
+func (enc *cellEncoder) document() bool {
+	var fields pattern
+	code := enc.codes[string(enc.spelt)]
+	enc.cols[cellPatterns].Byte(code)
+	if code != 0 {
+		fields = enc.patterns.known[code-1]
+	} else {
+		spelt := string(enc.spelt)
+		enc.cols[cellExtras].Text(spelt)
+		fields = enc.patterns.learn(spelt)
+		if len(enc.codes) < maxPatterns {
+			enc.codes[spelt] = byte(len(enc.patterns.known))
+		}
+	}
+	previous := enc.number
+	for i, c := range enc.fresh {
+		if !enc.cell(c, fields[i].group, previous) {
+			return false
+		}
+		previous = c.stamp()
+	}
+	return true
+}
+
+// cell sends one field. Its stamp is likely to be the previous one.
+func (enc *cellEncoder) cell(c cell, group int, previous uint64) bool {
+	cols := enc.cols[firstGroup+group*groupColumns:][:groupColumns]
+	stamp := c.stamp()
+	cols[groupStamps].Varint(int64(previous - stamp))
+	r := c.entries()
+	for r.Len() > 0 {
+		head := r.Byte()
+		cols[groupHeads].Byte(head)
+		writer := r.Uvarint()
+		if writer >= uint64(len(enc.dots.writers.cuts)) {
+			return false
+		}
+		change := column.Change{Writer: uint32(writer), Seq: clock.Seq(r.Uvarint()), Time: int64(r.Uvarint())}
+		enc.dots.Put(&cols[groupWriters], enc.cols[cellDots:], &enc.bits, change, stamp)
+		if head&entryTagged != 0 { // mostly an epoch's number
+			enc.cols[cellTags].Varint(int64(r.Uvarint() - stamp))
+		}
+		if head&entryMarked != 0 {
+			extras := &enc.cols[cellExtras]
+			extras.Bytes = clock.AppendDots(extras.Bytes, clock.ReadDots(&r))
+		}
+		if isJSON(head) {
+			enc.values[group].Put(cols[groupValues:], &enc.bits, r.Text())
+		} else {
+			column.PutBinary(cols[groupValues:], r.Text())
+		}
+	}
+	return r.Err() == nil
+}
+
+// cellDecoder is the inverse of [cellEncoder]. It lays the new cells over the old
+// ones of each block, as a rewriter finishes it. A nil decoder has no new cells.
+type cellDecoder struct {
+	number   uint64
+	in       column.Readers
+	bits     column.BitReader
+	dots     primedDots
+	values   [groups]column.ValueDecoder
+	patterns patterns
+	// next is the position in the range of the next document that has new cells.
+	next       int
+	failed     bool
+	fresh, out []byte
+}
+
+const noDocument = math.MaxInt
+
+// start reads the columns. The caller checks the range's hash; the checks here
+// only keep a wrong difference from taking more memory or time than a right one.
+func (dec *cellDecoder) start(in *wire.Reader, p *primer, want Range) {
+	dec.in.Read(in, maxDeltaGrowth*want.CellBytes, nil)
+	dec.bits = dec.in.Bits(cellBits)
+	dec.number, dec.failed = p.Number, false
+	dec.dots.start(p)
+	dec.patterns.reset()
+	for i := range dec.values {
+		dec.values[i].Reset()
+	}
+	dec.next = -1
+	dec.advance()
+}
+
+func (dec *cellDecoder) advance() {
+	if skips := &dec.in.Cols[cellSkips]; skips.Len() > 0 && !dec.failed {
+		dec.next += 1 + readSize(skips)
+	} else {
+		dec.next = noDocument
+	}
+}
+
+// touches reports whether any document before the position end has new cells.
+func (dec *cellDecoder) touches(end int) bool { return dec != nil && dec.next < end }
+
+// done reports whether the columns made sense, and have been used up.
+func (dec *cellDecoder) done() bool {
+	return !dec.failed && dec.next == noDocument && dec.in.Done() && dec.bits.Done()
+}
+
+// amend returns the cells of the block of the documents from first to end, given
+// its old ones. The result is valid until the next call.
+func (dec *cellDecoder) amend(old string, first, end int) []byte {
+	out := dec.out[:0]
+	for position := first; position < end; position++ {
+		cells, rest := splitDoc(old)
+		old = rest
+		if position != dec.next {
+			out = appendDoc(out, cells)
+			continue
+		}
+		start := len(out)
+		out = mergeCells(appendDoc(out, ""), cells, dec.document())
+		size := len(out) - start - docHeadBytes
+		binary.LittleEndian.PutUint16(out[start:], uint16(size))
+		dec.failed = dec.failed || size > maxDocCellBytes
+		dec.advance()
+	}
+	dec.out = out
+	return out
+}
+
+// document decodes the next document's new cells.
+func (dec *cellDecoder) document() string {
+	var fields pattern
+	if code := int(dec.in.Cols[cellPatterns].Byte()); code == 0 || code > len(dec.patterns.known) {
+		spelt := dec.in.Cols[cellExtras].Text()
+		fields = dec.patterns.learn(spelt[:min(len(spelt), maxDocCellBytes)])
+	} else {
+		fields = dec.patterns.known[code-1]
+	}
+	b, stamp := dec.fresh[:0], dec.number
+	for _, f := range fields {
+		cols := dec.in.Cols[firstGroup+f.group*groupColumns:][:groupColumns]
+		stamp -= uint64(cols[groupStamps].Varint())
+		start := len(b)
+		b = beginCell(b, f.label, stamp)
+		for more := true; more && len(b)-start <= maxCellBytes; {
+			head := cols[groupHeads].Byte()
+			b = dec.entry(b, head, f.group, cols, stamp)
+			more = head&entryNotLast != 0
+		}
+		if !endCell(b, start) {
+			dec.failed = true
+			return ""
+		}
+	}
+	dec.fresh = b
+	return column.StringOf(b)
+}
+
+func (dec *cellDecoder) entry(b []byte, head byte, group int, cols []wire.Reader, stamp uint64) []byte {
+	change := dec.dots.Get(&cols[groupWriters], dec.in.Cols[cellDots:], &dec.bits, stamp)
+	b = appendChange(append(b, head), change.Writer, change.Seq, change.Time)
+	if head&entryTagged != 0 {
+		b = wire.AppendUvarint(b, stamp+uint64(dec.in.Cols[cellTags].Varint()))
+	}
+	if head&entryMarked != 0 {
+		b = clock.AppendDots(b, clock.ReadDots(&dec.in.Cols[cellExtras]))
+	}
+	if !isJSON(head) {
+		return wire.AppendString(b, column.GetBinary(cols[groupValues:]))
+	}
+	// The value's length comes first, and nearly always takes one byte.
+	start := len(b) + 1
+	b = dec.values[group].Append(append(b, 0), cols[groupValues:], &dec.bits)
+	if size := len(b) - start; size >= 0x80 {
+		return wire.AppendString(b[:start-1], string(b[start:]))
+	}
+	b[start-1] = byte(len(b) - start)
+	return b
+}

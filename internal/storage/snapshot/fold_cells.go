@@ -1,0 +1,75 @@
+package snapshot
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
+)
+
+// cellEdit is a cell that is yet to be encoded.
+type cellEdit struct {
+	label   label
+	entries []crdt.Entry
+}
+
+// amend works out f.amended: the cells that give the current old document these
+// entries. It reports false if that takes a new record.
+func (f *folder) amend(entries []crdt.Entry) bool {
+	if !f.findEdits(entries) {
+		return false
+	}
+	slices.SortFunc(f.edits, func(a, b cellEdit) int { return cmp.Compare(a.label.path(), b.label.path()) })
+	f.fresh = f.fresh[:0]
+	for _, edit := range f.edits {
+		var fits bool
+		f.fresh, fits = appendCell(f.fresh, edit.label, f.child.Number, edit.entries, f.writers)
+		if !fits || len(f.fresh) > maxDocCellBytes {
+			return false
+		}
+	}
+	f.amended = mergeCells(f.amended[:0], f.currentCells(), column.StringOf(f.fresh))
+	return len(f.amended) <= maxDocCellBytes
+}
+
+// findEdits lists in f.edits the fields that differ from the old document's. It
+// reports false if one has gone, or cannot be a cell.
+func (f *folder) findEdits(entries []crdt.Entry) bool {
+	old := &f.old
+	f.edits = f.edits[:0]
+	from := 0 // the first old entry that has not been matched
+	for start, end := 0, 0; start < len(entries); start = end {
+		end = fieldEnd(entries, start)
+		at, to := old.findField(from, &entries[start])
+		if at != from {
+			return false
+		}
+		from = to
+		was, field := old.entries[at:to], entries[start:end]
+		same := samePrefix(was, field)
+		if same == len(was) && same == len(field) {
+			continue
+		}
+		// Only the record's own entries can be kept, and a cell has at least one.
+		kept := 0
+		for kept < min(same, len(field)-1, maxKept) && old.ages[at+kept].value <= old.stamp {
+			kept++
+		}
+		path := f.list.positions[field[0].Path]
+		if path == 0 || field[0].Life != old.life || f.hasLong(was[kept:]) || f.hasLong(field[kept:]) {
+			return false
+		}
+		f.edits = append(f.edits, cellEdit{labelOf(path, kept), field[kept:]})
+	}
+	return from == len(old.entries)
+}
+
+func (f *folder) hasLong(field []crdt.Entry) bool {
+	for i := range field {
+		if field[i].Far != 0 || f.layout.isLong(&field[i]) {
+			return true
+		}
+	}
+	return false
+}
