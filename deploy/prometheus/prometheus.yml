@@ -9,7 +9,7 @@ scrape_configs:
   - job_name: tideline
     # Beyond loopback, with a token of the read role:
     # scheme: https
-    # tls_config: {ca_file: /etc/prometheus/api-ca.crt}
+    # tls_config: {ca_file: /etc/prometheus/api-authority.crt}
     # authorization: {credentials_file: /etc/prometheus/tideline.token}
     static_configs:
       - targets: ["127.0.0.1:7400", "127.0.0.1:7401", "127.0.0.1:7402"] # as `tideline dev` runs them

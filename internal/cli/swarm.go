@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -38,14 +39,20 @@ type enrolment struct {
 	File string `json:"file"`
 	// OldSerial is that of the certificate that was renewed, which is valid until revoked.
 	OldSerial string `json:"old_serial,omitempty"`
+	// These are for serve --tls-cert and --tls-key, if --api-host was given.
+	APICert string `json:"api_cert,omitempty"`
+	APIKey  string `json:"api_key,omitempty"`
 }
 
 func enrollCommand() *cobra.Command {
-	return command(&cobra.Command{
+	var apiHosts []string
+	cmd := command(&cobra.Command{
 		Use:   "enroll DIR NAME...",
 		Short: "Write DIR/NAME.pem, all that a depot needs to be let in",
-		Long:  "Write DIR/NAME.pem, all that a depot needs to be let in.\nEnrolling a name again renews its credential.",
-		Args:  cobra.MinimumNArgs(2),
+		Long: "Write DIR/NAME.pem, all that a depot needs to be let in.\nEnrolling a name again renews its credential.\n\n" +
+			"With --api-host it also writes DIR/NAME.api.crt and DIR/NAME.api.key, for serve --tls-cert and --tls-key.\nClients then trust DIR/" + credential.APIAuthorityFile + ".",
+		Example: "  tideline swarm enroll ca oslo bergen --api-host '{name}.example'",
+		Args:    cobra.MinimumNArgs(2),
 	}, func(_ context.Context, c *call) error {
 		dir, names := c.args[0], c.args[1:]
 		enrolments := make([]enrolment, len(names))
@@ -59,6 +66,9 @@ func enrollCommand() *cobra.Command {
 			return err
 		}
 		for _, e := range enrolments {
+			if err := e.issueAPI(dir, apiHosts); err != nil {
+				return err
+			}
 			if err := c.result(e, "%s", e.File); err != nil {
 				return err
 			}
@@ -66,6 +76,23 @@ func enrollCommand() *cobra.Command {
 				c.notef("Once the depot has it, shut the old one out: tideline members revoke %s %s", e.Name, e.OldSerial)
 			}
 		}
+		if len(apiHosts) > 0 {
+			c.notef("Each has NAME.api.crt and NAME.api.key beside it. Clients must trust %s.", filepath.Join(dir, credential.APIAuthorityFile))
+		}
 		return nil
 	})
+	cmd.Flags().StringSliceVar(&apiHosts, "api-host", nil, "also issue a certificate for the API under this `name` or address, in which {name} stands for the depot's; may be repeated")
+	return cmd
+}
+
+func (e *enrolment) issueAPI(dir string, patterns []string) error {
+	if len(patterns) == 0 {
+		return nil
+	}
+	var hosts []string
+	for _, pattern := range patterns {
+		hosts = append(hosts, strings.ReplaceAll(pattern, "{name}", e.Name))
+	}
+	e.APICert, e.APIKey = credential.APIFiles(dir, e.Name)
+	return credential.IssueAPI(dir, e.Name, hosts)
 }

@@ -117,7 +117,10 @@ func writeBundle(path string, place func(from, to string) error, key ed25519.Pri
 		text = append(text, pem.EncodeToMemory(&pem.Block{Type: certBlock, Bytes: cert})...)
 	}
 	text = append(text, pem.EncodeToMemory(&pem.Block{Type: keyBlock, Bytes: keyBytes})...)
+	return writePrivate(path, place, text)
+}
 
+func writePrivate(path string, place func(from, to string) error, text []byte) error {
 	file, err := os.CreateTemp(filepath.Dir(path), ".new-*") // mode 0600
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
