@@ -18,14 +18,15 @@ import (
 // access decides who may reach a node's client listeners, and how.
 type access struct {
 	tokenFile, certFile, keyFile string
-	open                         bool
+	open, requireTokens          bool
 
-	tokens *token.Set // nil without a tokenFile
+	tokens *token.Set // nil if clients need none
 	cert   atomic.Pointer[tls.Certificate]
 }
 
 func (a *access) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&a.tokenFile, "tokens", "", "require of clients a token from this `file` (see tideline token new)")
+	flags.StringVar(&a.tokenFile, "tokens", "", "require of clients a token from this `file`, or a swarm-wide one (see tideline token new)")
+	flags.BoolVar(&a.requireTokens, "require-tokens", false, "require of clients a swarm-wide token, with no file")
 	flags.StringVar(&a.certFile, "tls-cert", "", "serve clients over TLS, with the PEM certificate in this `file`")
 	flags.StringVar(&a.keyFile, "tls-key", "", "the PEM `file` of that certificate's key")
 	flags.BoolVar(&a.open, "insecure-open-api", false, "allow an address beyond loopback without tokens: whoever reaches it is an admin")
@@ -36,10 +37,14 @@ func (a *access) load() (err error) {
 	if (a.certFile == "") != (a.keyFile == "") {
 		return usagef("--tls-cert and --tls-key go together")
 	}
-	if a.tokenFile != "" {
-		if a.tokens, err = token.Load(a.tokenFile); err != nil {
-			return err
-		}
+	switch {
+	case a.tokenFile != "":
+		a.tokens, err = token.Load(a.tokenFile)
+	case a.requireTokens:
+		a.tokens = token.NoFile()
+	}
+	if err != nil {
+		return err
 	}
 	return a.loadCertificate()
 }
@@ -84,7 +89,7 @@ func (a *access) listen(flag, addr string, log *slog.Logger) (net.Listener, erro
 	case a.tokens == nil && !a.open:
 		l.Close()
 		return nil, usagef("--%s %s reaches beyond this machine, and no tokens are set up: "+
-			"make one with `tideline token new` and pass --tokens, or waive them with --insecure-open-api", flag, addr)
+			"make one with `tideline token new` and pass --tokens or --require-tokens, or waive them with --insecure-open-api", flag, addr)
 	case a.tokens == nil:
 		log.Warn("anyone who can reach this address is an admin", flag, addr)
 	case a.certFile == "":

@@ -95,6 +95,12 @@ func TestDocumentCommands(t *testing.T) {
 	if got := sh.run(`scan a/ --after a/1 --limit 1`, exitOK); got != "KEY      DOCUMENT\n\"a/2\\t\"  {\"s\":\"<>\"}\n" {
 		t.Errorf("scan gave\n%s", got)
 	}
+	secret := strings.TrimSpace(sh.run(`token new gate --role read --prefix a/`, exitOK, "tlw_"))
+	sh.run(`token list`, exitOK, "gate  read  a/")
+	sh.run(`scan a/ --token `+secret, exitOK, "a/1")
+	sh.run(`scan --token `+secret, exitDenied)
+	sh.run(`token revoke gate`, exitOK)
+	sh.run(`scan a/ --token `+secret, exitDenied)
 	sh.run(`index create by-n a/ n`, exitOK, "declared by-n")
 	sh.run(`index list`, exitOK, "by-n  a/")
 	sh.run(`query a/ {"n":{"$gte":1}} --fields n`, exitOK, `a/1  {"n":1.0}`)

@@ -37,7 +37,8 @@ type Front struct {
 	retired atomic.Bool
 
 	// amending lets each change to the roster see the one before it.
-	amending sync.Mutex
+	amending        sync.Mutex
+	settingsChanges atomic.Uint64
 }
 
 // New returns the front of a store. The caller keeps fresh and hub up to date.

@@ -48,5 +48,9 @@ func (f *Front) ChangeSettings(group string, decide func(map[string]string) (map
 	}
 	patch, _ := json.Marshal(changes) // strings always encode
 	_, err = f.store.WriteSystem(settingsKey(group), patch)
+	f.settingsChanges.Add(1)
 	return Problem(err)
 }
+
+// SettingsChanges counts the writes of [Front.ChangeSettings], so that a cache can tell when it is out of date.
+func (f *Front) SettingsChanges() uint64 { return f.settingsChanges.Load() }

@@ -46,17 +46,20 @@ func isLoopback(host string) bool {
 	return err == nil && addr.IsLoopback()
 }
 
-func (s *Server) authorize(r *http.Request, need token.Role) error {
-	if s.opts.Tokens == nil || need == token.None {
-		return nil
+// authorize returns what the request's token allows, if that includes the role that is needed.
+func (s *Server) authorize(r *http.Request, need token.Role) (token.Grant, error) {
+	if need == token.None {
+		return token.Grant{}, nil
 	}
-	switch have := s.opts.Tokens.Role(secretOf(r)); {
-	case have == token.None:
-		return api.Errorf(api.CodeUnauthorized, "send a valid token as \"Authorization: Bearer TOKEN\"")
-	case have < need:
-		return api.Errorf(api.CodeForbidden, "this needs the %s role, and the token has %s", need, have)
+	grant, err := s.gate.Grant(secretOf(r))
+	switch {
+	case err != nil:
+	case grant.Role == token.None:
+		err = api.Errorf(api.CodeUnauthorized, "send a valid token as \"Authorization: Bearer TOKEN\"")
+	case grant.Role < need:
+		err = api.Errorf(api.CodeForbidden, "this needs the %s role, and the token has %s", need, grant.Role)
 	}
-	return nil
+	return grant, err
 }
 
 func secretOf(r *http.Request) string {

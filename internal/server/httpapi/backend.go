@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
+	"github.com/tidewater-freight/tideline/internal/server/token"
 )
 
 // Backend is the node behind the API. Its methods are called concurrently.
@@ -22,6 +23,8 @@ import (
 // read from, and is set beside errors such as not_found and precondition_failed
 // too. Nil slices and maps are fine: they are sent as empty ones.
 type Backend interface {
+	token.Settings
+
 	// Get fails with not_found if the key has no document. The Doc then still
 	// lists the key's quarantine entries.
 	Get(ctx context.Context, key string) (api.Doc, api.View, error)

@@ -91,6 +91,13 @@ func (s *Server) batch(w http.ResponseWriter, r *http.Request, _ string) error {
 	if err != nil {
 		return err
 	}
+	keys := make([]string, len(edits))
+	for i := range edits {
+		keys[i] = edits[i].Key
+	}
+	if err := s.checkKeys(r, keys...); err != nil {
+		return err
+	}
 	return s.write(w, r, edits)
 }
 

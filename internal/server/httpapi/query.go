@@ -37,6 +37,9 @@ func (s *Server) query(w http.ResponseWriter, r *http.Request, _ string) error {
 	if q.Limit < 1 || q.Limit > api.MaxPageLimit {
 		return api.Errorf(api.CodeBadRequest, "limit must be from 1 to %d", api.MaxPageLimit)
 	}
+	if err := s.checkKeys(r, q.Prefix); err != nil {
+		return err
+	}
 	page, err := s.backend.Query(r.Context(), q)
 	if err != nil {
 		return inView(err, page.View)

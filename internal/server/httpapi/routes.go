@@ -77,6 +77,9 @@ func (s *Server) table() []route {
 	add("DELETE", "/v1/members/{name}?force", token.Admin, s.remove)
 	add("POST", "/v1/members/{name}/vouch", token.Admin, s.named(s.backend.Vouch))
 	add("POST", "/v1/members/{name}/revoke?serial", token.Admin, s.revoke)
+	add("GET", "/v1/tokens", token.Admin, s.tokens)
+	add("POST", "/v1/tokens", token.Admin, s.issueToken)
+	add("DELETE", "/v1/tokens/{name}", token.Admin, s.named(s.revokeToken))
 	add("GET", "/v1/backup", token.Admin, s.backup)
 	add("GET", "/healthz", token.None, healthy)
 	add("GET", "/readyz", token.None, s.ready)
@@ -156,16 +159,7 @@ func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) error {
 			continue
 		}
 		if arg, ok := rt.match(path); ok {
-			if err := s.authorize(r, rt.role); err != nil {
-				return err
-			}
-			if err := rt.checkParameters(r); err != nil {
-				return err
-			}
-			if err := s.awaitAfter(r); err != nil {
-				return err
-			}
-			return rt.handle(w, r, arg)
+			return s.take(rt, w, r, arg)
 		}
 	}
 	if allowed := strings.Join(s.methods(path), ", "); allowed != "" {
@@ -179,6 +173,26 @@ func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) error {
 		return mount(s.opts.Console)(w, r, "")
 	}
 	return api.Errorf(api.CodeUnknownRoute, "nothing is served at %q; see /openapi.json", path)
+}
+
+// take passes a request through the checks that every route has, and then to its handler.
+func (s *Server) take(rt *route, w http.ResponseWriter, r *http.Request, arg string) error {
+	grant, err := s.authorize(r, rt.role)
+	if err != nil {
+		return err
+	}
+	if err := rt.checkParameters(r); err != nil {
+		return err
+	}
+	if err := rt.checkScope(r, arg, grant); err != nil {
+		return err
+	}
+	if rt.role != token.None {
+		if err := s.awaitAfter(r); err != nil {
+			return err
+		}
+	}
+	return rt.handle(w, r, arg)
 }
 
 func (s *Server) methods(path string) (methods []string) {

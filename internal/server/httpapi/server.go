@@ -53,6 +53,7 @@ type Server struct {
 	backend Backend
 	opts    Options
 	routes  []route
+	gate    *token.Gate
 
 	largeBodies *semaphore.Weighted // in bytes
 
@@ -66,7 +67,7 @@ func New(backend Backend, opts Options) *Server {
 	if opts.Log == nil {
 		opts.Log = slog.New(slog.DiscardHandler)
 	}
-	s := &Server{backend: backend, opts: opts, largeBodies: semaphore.NewWeighted(largeBodiesBytes)}
+	s := &Server{backend: backend, opts: opts, gate: token.NewGate(opts.Tokens, backend), largeBodies: semaphore.NewWeighted(largeBodiesBytes)}
 	s.streams, s.stopStreams = context.WithCancel(context.Background())
 	s.routes = s.table()
 	return s

@@ -11,7 +11,6 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/selector"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
-	"github.com/tidewater-freight/tideline/internal/server/token"
 )
 
 const (
@@ -65,7 +64,7 @@ func (s *Server) watch(w http.ResponseWriter, r *http.Request, _ string) error {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Accel-Buffering", "no") // or nginx would hold events back
 	f := eventStream{out: &stream{w: w}, backend: s.backend, withDocs: withDocs || live != nil || fields != nil, fields: fields, live: live}
-	f.authorize = func() error { return s.authorize(r, token.Read) }
+	f.authorize = func() error { return s.checkKeys(r, params.Get("prefix")) }
 	// Whatever ends the stream, the client resumes from the last id that it got,
 	// so an error costs it nothing and is of no interest here.
 	_ = f.run(ctx, watcher, first)

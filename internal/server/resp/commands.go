@@ -22,19 +22,28 @@ type command struct {
 const many = math.MaxInt
 
 var commands = map[string]command{
-	"hget":    {need: token.Read, min: 2, max: 2, plan: reading(hget)},
-	"hmget":   {need: token.Read, min: 2, max: many, plan: reading(hmget)},
-	"hgetall": {need: token.Read, min: 1, max: 1, plan: reading(hgetall)},
-	"hexists": {need: token.Read, min: 2, max: 2, plan: reading(hexists)},
-	"hkeys":   {need: token.Read, min: 1, max: 1, plan: reading(hkeys)},
-	"hvals":   {need: token.Read, min: 1, max: 1, plan: reading(hvals)},
-	"hlen":    {need: token.Read, min: 1, max: 1, plan: reading(hlen)},
-	"type":    {need: token.Read, min: 1, max: 1, plan: reading(typeOf)},
-	"exists":  {need: token.Read, min: 1, max: many, plan: exists},
-	"hset":    {need: token.Write, min: 3, max: many, plan: hset},
-	"hdel":    {need: token.Write, min: 2, max: many, plan: hdel},
-	"hincrby": {need: token.Write, min: 3, max: 3, plan: hincrby},
-	"del":     {need: token.Write, min: 1, max: many, plan: del},
+	"hget":       {need: token.Read, min: 2, max: 2, plan: reading(hget)},
+	"hmget":      {need: token.Read, min: 2, max: many, plan: reading(hmget)},
+	"hgetall":    {need: token.Read, min: 1, max: 1, plan: reading(hgetall)},
+	"hexists":    {need: token.Read, min: 2, max: 2, plan: reading(hexists)},
+	"hkeys":      {need: token.Read, min: 1, max: 1, plan: reading(hkeys)},
+	"hvals":      {need: token.Read, min: 1, max: 1, plan: reading(hvals)},
+	"hlen":       {need: token.Read, min: 1, max: 1, plan: reading(hlen)},
+	"hstrlen":    {need: token.Read, min: 2, max: 2, plan: reading(hstrlen)},
+	"hscan":      {need: token.Read, min: 2, max: many, plan: hscan},
+	"hrandfield": {need: token.Read, min: 1, max: many, plan: hrandfield},
+	"type":       {need: token.Read, min: 1, max: 1, plan: reading(typeOf)},
+	"exists":     {need: token.Read, min: 1, max: many, plan: exists},
+	"hset":       {need: token.Write, min: 3, max: many, plan: hset},
+	"hmset":      {need: token.Write, min: 3, max: many, plan: hmset},
+	"hsetnx":     {need: token.Write, min: 3, max: 3, plan: hsetnx},
+	"hdel":       {need: token.Write, min: 2, max: many, plan: hdel},
+	"hincrby":    {need: token.Write, min: 3, max: 3, plan: hincrby},
+	"del":        {need: token.Write, min: 1, max: many, plan: del},
+	"unlink":     {need: token.Write, min: 1, max: many, plan: del},
+
+	"hincrbyfloat": {need: token.Write, min: 3, max: 3, run: (*session).hincrbyfloat},
+	"wait":         {need: token.Read, min: 2, max: 2, run: (*session).wait},
 
 	"multi":   {need: token.Read, run: (*session).begin, steers: true},
 	"exec":    {need: token.Read, run: (*session).exec, steers: true},
@@ -67,7 +76,8 @@ func (s *session) dispatch(words [][]byte) {
 	case err != nil:
 	case c.plan != nil:
 		r := s.newRequest()
-		if err = c.plan(r, args); err == nil {
+		err = c.plan(r, args)
+		if err == nil {
 			s.submit(r)
 		}
 	default:
@@ -84,7 +94,7 @@ func (s *session) admit(name string, args int) (command, error) {
 	c, known := commands[name]
 	switch role := s.role(); {
 	case !known:
-		return c, refusef("ERR unknown command '%.64s': Tideline serves hashes only; see docs/redis.md", name)
+		return c, refusef("ERR unknown command '%.64s': docs/redis.md lists those that Tideline serves", name)
 	case role < c.need && role == token.None:
 		return c, errNoAuth
 	case role < c.need:

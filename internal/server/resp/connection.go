@@ -3,7 +3,9 @@ package resp
 import (
 	"fmt"
 	"strings"
+	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/server/token"
 )
 
@@ -21,7 +23,11 @@ func (s *session) auth(args []string) error {
 }
 
 func (s *session) logIn(secret string) error {
-	if s.opts.Tokens.Role(secret) == token.None {
+	grant, err := s.gate.Grant(secret)
+	if err != nil {
+		return err
+	}
+	if grant.Role == token.None {
 		return refusal("WRONGPASS the password is not one of this node's tokens")
 	}
 	s.secret = secret
@@ -97,6 +103,26 @@ func (s *session) client(args []string) error {
 func (s *session) quit([]string) error {
 	s.out.status("OK")
 	s.ended = true
+	return nil
+}
+
+// wait is WAIT replicas milliseconds. It waits for all that this node has written,
+// which includes the connection's own writes, and counts the other depots that have it on disk.
+func (s *session) wait(args []string) error {
+	replicas, replicasOK := parseInteger(args[0])
+	timeout, timeoutOK := parseInteger(args[1])
+	switch {
+	case !replicasOK || !timeoutOK:
+		return errNotInteger
+	case timeout < 0:
+		return refusal("ERR timeout is negative")
+	case timeout == 0 || timeout > api.MaxWait.Milliseconds():
+		timeout = api.MaxWait.Milliseconds()
+	}
+	s.flush() // the earlier replies need not wait
+	want := 1 + int(min(max(replicas, 0), api.MaxCopies))
+	copies, _ := s.backend.AwaitCopies(s.ctx, "", want, time.Duration(timeout)*time.Millisecond) // an error only ends the wait
+	s.out.integer(int64(copies - 1))
 	return nil
 }
 

@@ -57,6 +57,11 @@ func hvals(r *reply, h hash, _ []string) {
 func hexists(r *reply, h hash, names []string) { r.integer(h.count(names)) }
 func hlen(r *reply, h hash, _ []string)        { r.integer(int64(len(h))) }
 
+func hstrlen(r *reply, h hash, names []string) {
+	value, _ := h.get(names[0])
+	r.integer(int64(len(value)))
+}
+
 func typeOf(r *reply, h hash, _ []string) {
 	if h == nil {
 		r.status("none")
@@ -100,17 +105,41 @@ func (r *request) edit(key string, op api.Op, p *patch, answer func(before hash,
 	return nil
 }
 
+// setting returns the patch that sets each name to the value after it.
+func setting(pairs []string) *patch {
+	var p patch
+	for i := 0; i < len(pairs); i += 2 {
+		p.set(pairs[i], pairs[i+1])
+	}
+	return &p
+}
+
 func hset(r *request, args []string) error {
 	if len(args)%2 == 0 {
 		return wrongArguments("hset")
 	}
-	var p patch
-	for i := 1; i < len(args); i += 2 {
-		p.set(args[i], args[i+1])
-	}
-	return r.edit(args[0], api.Patch, &p, func(before hash, names []string) bool {
+	return r.edit(args[0], api.Patch, setting(args[1:]), func(before hash, names []string) bool {
 		r.integer(int64(len(names)) - before.count(names))
 		return true
+	})
+}
+
+func hmset(r *request, args []string) error {
+	if len(args)%2 == 0 {
+		return wrongArguments("hmset")
+	}
+	return r.edit(args[0], api.Patch, setting(args[1:]), func(hash, []string) bool {
+		r.status("OK")
+		return true
+	})
+}
+
+// hsetnx looks only at this node's view. It is no claim.
+func hsetnx(r *request, args []string) error {
+	return r.edit(args[0], api.Patch, setting(args[1:]), func(before hash, names []string) bool {
+		absent := before.count(names) == 0
+		r.boolean(absent)
+		return absent
 	})
 }
 

@@ -60,7 +60,7 @@ func (m *multi) add(c command, args []string) error {
 	m.commands++
 	switch {
 	case c.plan == nil:
-		return refusal("ERR only commands on hashes and keys can be in a MULTI")
+		return refusal("ERR this command cannot be in a MULTI")
 	case m.request == nil:
 		return nil
 	}

@@ -67,14 +67,16 @@ func randomCommand(rng *rand.Rand, inMulti bool) []any {
 		{"HSET", key(), "keep", 1, name(), value(), name(), value()}, {"HDEL", key(), name(), name()},
 		{"HINCRBY", key(), "count", rng.IntN(9) - 4}, {"HGET", key(), name()}, {"HMGET", key(), name(), "count"},
 		{"HGETALL", key()}, {"HKEYS", key()}, {"HVALS", key()}, {"HLEN", key()}, {"HEXISTS", key(), name()},
-		{"EXISTS", key(), key()}, {"TYPE", key()},
+		{"EXISTS", key(), key()}, {"TYPE", key()}, {"HMSET", key(), "keep", 1, name(), value()}, {"HSETNX", key(), "keep", 2},
+		{"HSTRLEN", key(), name()}, {"HSCAN", key(), 0, "MATCH", "k*p"}, {"HRANDFIELD", key(), 100}, {"HRANDFIELD", "absent", -3, "WITHVALUES"},
 	}
 	if rng.IntN(4) == 0 {
 		choices = append(choices, []any{"DEL", key(), key()})
 	}
 	if !inMulti { // where an error would abort ours
 		choices = append(choices, []any{"HINCRBY", key(), "keep", value()}, []any{"HSET", key(), "keep", value()},
-			[]any{"HSET", key(), "a", 1, "b"}, []any{"HGET", key()}, []any{"PING"}, []any{"ECHO", value()}, []any{"EXEC"})
+			[]any{"HSET", key(), "a", 1, "b"}, []any{"HGET", key()}, []any{"PING"}, []any{"ECHO", value()}, []any{"EXEC"},
+			[]any{"HINCRBYFLOAT", key(), "keep", pick("0.1", "2.5e3", "-7", "1e-30", "x", " 1")}, []any{"HRANDFIELD", key(), "x"})
 	}
 	return choices[rng.IntN(len(choices))]
 }
@@ -90,7 +92,7 @@ func play(t *testing.T, c *redis.Client, script [][]any, inMulti bool) (answers 
 	replies, _ := p.Exec(t.Context()) // each has its own error
 	for _, reply := range replies {
 		value, err := reply.(*redis.Cmd).Result()
-		if list, ok := value.([]any); ok && reply.Name() != "hmget" { // Redis has no order of fields
+		if list, ok := value.([]any); ok && reply.Name() != "hmget" && reply.Name() != "hscan" { // Redis has no order of fields
 			width := map[bool]int{false: 1, true: 2}[reply.Name() == "hgetall"]
 			value = slices.SortedFunc(slices.Chunk(list, width), func(a, b []any) int { return strings.Compare(a[0].(string), b[0].(string)) })
 		}

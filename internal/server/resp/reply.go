@@ -26,6 +26,13 @@ func (r *reply) text(s string)   { r.bytes = redcon.AppendBulkString(r.bytes, s)
 func (r *reply) integer(n int64) { r.bytes = redcon.AppendInt(r.bytes, n) }
 func (r *reply) array(n int)     { r.bytes = redcon.AppendArray(r.bytes, n) }
 
+func (r *reply) texts(list []string) {
+	r.array(len(list))
+	for _, s := range list {
+		r.text(s)
+	}
+}
+
 func (r *reply) boolean(b bool) {
 	if b {
 		r.integer(1)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -202,4 +203,50 @@ func TestJoiningNodeIsLoading(t *testing.T) {
 	c := connect(t, redis.Options{Addr: serve(t, alpha.Join("beta").Node, Options{})})
 	refused(t, c.HGet(t.Context(), "a", "x").Err(), "LOADING")
 	refused(t, c.HSet(t.Context(), "a", "x", 1).Err(), "LOADING")
+}
+
+func TestRandomFields(t *testing.T) {
+	ctx, _, c := start(t)
+	must(t, c.HSet(ctx, "k", "a", 1, "b", 2, "c", 3).Err())
+	seen := map[redis.KeyValue]bool{}
+	pairs := c.HRandFieldWithValues(ctx, "k", -200).Val()
+	for _, pair := range pairs {
+		seen[pair] = true
+	}
+	if len(pairs) != 200 || len(seen) != 3 || !seen[redis.KeyValue{Key: "b", Value: "2"}] {
+		t.Errorf("%d fields, of %v", len(pairs), seen)
+	}
+	if two := c.HRandField(ctx, "k", 2).Val(); len(two) != 2 || two[0] == two[1] {
+		t.Errorf("got %v", two)
+	}
+	refused(t, c.HRandField(ctx, "k", -1<<40).Err(), "the reply would pass")
+}
+
+func TestWaitCountsOtherDepots(t *testing.T) {
+	ctx, alpha, c := start(t)
+	must(t, c.HSet(ctx, "k", "a", 1).Err())
+	if got, err := c.Wait(ctx, 1, 50*time.Millisecond).Result(); got != 0 || err != nil {
+		t.Errorf("alone, WAIT gave %d, %v", got, err)
+	}
+	beta := alpha.Join("beta")
+	if got, err := c.Wait(ctx, 1, time.Minute).Result(); got != 1 || err != nil {
+		t.Errorf("WAIT gave %d, %v", got, err)
+	}
+	wantDoc(t, beta, "k", `{"a":1}`)
+}
+
+func TestTokenIsHeldToItsPrefixes(t *testing.T) {
+	ctx, d, admin := start(t)
+	issued, err := d.Client.IssueToken(ctx, api.Token{Name: "gate", Role: "write", Prefixes: []string{"gate/"}})
+	must(t, err)
+	c := connect(t, redis.Options{Addr: admin.Options().Addr, Password: issued.Secret})
+	must(t, c.HSet(ctx, "gate/1", "a", 1).Err())
+	must(t, c.Scan(ctx, 0, "gate/*", 10).Err())
+	refused(t, c.Del(ctx, "gate/1", "crane/1").Err(), "NOPERM")
+	refused(t, c.HIncrByFloat(ctx, "crane/1", "a", 1).Err(), "NOPERM")
+	refused(t, c.Scan(ctx, 0, "*", 10).Err(), "NOPERM")
+	_, err = c.TxPipelined(ctx, func(p redis.Pipeliner) error { return p.HGet(ctx, "crane/1", "a").Err() })
+	refused(t, err, "NOPERM")
+	must(t, d.Client.RevokeToken(ctx, "gate"))
+	refused(t, c.HGet(ctx, "gate/1", "a").Err(), "NOAUTH")
 }

@@ -64,13 +64,14 @@ func (s *session) scan(args []string) (err error) {
 		}
 		switch strings.ToLower(args[0]) {
 		case "match":
-			if q.Prefix, pattern, err = compileGlob(args[1]); err != nil {
+			q.Prefix, pattern, err = compileGlob(args[1])
+			if err != nil {
 				return err
 			}
 		case "count":
-			n, ok := parseInteger(args[1])
-			if !ok || n < 1 {
-				return errSyntax
+			n, err := parseCount(args[1])
+			if err != nil {
+				return err
 			}
 			q.Limit = int(min(n, api.MaxPageLimit))
 		case "type":
@@ -79,8 +80,12 @@ func (s *session) scan(args []string) (err error) {
 			return errSyntax
 		}
 	}
+	if err := s.checkKeys(q.Prefix); err != nil {
+		return err
+	}
 	page, err := s.backend.Scan(s.ctx, q)
-	if s.view = page.View; err != nil {
+	s.view = page.View
+	if err != nil {
 		return err
 	}
 	var next uint64
@@ -95,10 +100,7 @@ func (s *session) scan(args []string) (err error) {
 	}
 	s.out.array(2)
 	s.out.text(strconv.FormatUint(next, 10))
-	s.out.array(len(keys))
-	for _, key := range keys {
-		s.out.text(key)
-	}
+	s.out.texts(keys)
 	return nil
 }
 

@@ -37,6 +37,9 @@ const (
 // Backend is the node behind the protocol. Its methods are called concurrently,
 // and return an [*api.Error] for whatever a client should see.
 type Backend interface {
+	token.Settings
+	// AwaitCopies returns how many depots have a write on disk. An empty change means all of this node's.
+	AwaitCopies(ctx context.Context, change string, want int, wait time.Duration) (int, error)
 	// Look shows each step its document, all from one view.
 	Look(steps []store.Step) (api.View, error)
 	// Transact is [store.Store.Transact], and returns each transaction's view.
@@ -57,12 +60,13 @@ type Server struct {
 	backend Backend
 	opts    Options
 	cursors *cursors
+	gate    *token.Gate
 }
 
 // New returns a server of the backend's documents.
 func New(backend Backend, opts Options) *Server {
 	opts.Log = cmp.Or(opts.Log, slog.Default())
-	return &Server{backend: backend, opts: opts, cursors: newCursors()}
+	return &Server{backend: backend, opts: opts, cursors: newCursors(), gate: token.NewGate(opts.Tokens, backend)}
 }
 
 // Serve answers l's clients until ctx ends. It then closes l, and returns once

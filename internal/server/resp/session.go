@@ -47,7 +47,27 @@ func (s *Server) newSession(ctx context.Context, conn net.Conn) *session {
 }
 
 // role is looked up afresh, so that revoking a token takes effect at once.
-func (s *session) role() token.Role { return s.opts.Tokens.Role(s.secret) }
+func (s *session) role() token.Role {
+	grant, _ := s.gate.Grant(s.secret) // it cannot fail once logging in has succeeded
+	return grant.Role
+}
+
+// checkKeys refuses keys or prefixes that the client's token is not for.
+func (s *session) checkKeys(keys ...string) error {
+	grant, err := s.gate.Grant(s.secret)
+	if err != nil {
+		return err
+	}
+	if grant.Role == token.None {
+		return errNoAuth
+	}
+	for _, key := range keys {
+		if !grant.Covers(key) {
+			return refusef("NOPERM this token is only for keys under %q", grant.Prefixes)
+		}
+	}
+	return nil
+}
 
 func (s *session) run() {
 	defer s.conn.Close()
@@ -90,7 +110,8 @@ func (s *session) consume(data []byte) []byte {
 		if len(rest) == len(data) {
 			break
 		}
-		if data = rest; len(args) > 0 {
+		data = rest
+		if len(args) > 0 {
 			s.dispatch(args)
 		}
 		if len(s.out.bytes) >= flushBytes {
@@ -112,6 +133,14 @@ func keep(buf, rest []byte) []byte {
 
 // submit runs a request. A write waits for those that follow it in the pipeline.
 func (s *session) submit(r *request) {
+	keys := make([]string, len(r.Steps))
+	for i := range r.Steps {
+		keys[i] = r.Steps[i].Key
+	}
+	if err := s.checkKeys(keys...); err != nil {
+		s.refuse(err)
+		return
+	}
 	if r.writes() {
 		s.writes = append(s.writes, r)
 		// Only a transaction can have a large reply, and they must not pile up.
@@ -170,7 +199,8 @@ func (s *session) flush() {
 	}
 	timeout := writeTimeout
 	if s.ctx.Err() != nil {
-		timeout, s.ended = stopGrace, true
+		timeout = stopGrace
+		s.ended = true
 	}
 	err := s.conn.SetWriteDeadline(time.Now().Add(timeout))
 	if _, sendErr := s.conn.Write(s.out.bytes); errors.Join(err, sendErr) != nil {

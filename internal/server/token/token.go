@@ -3,6 +3,9 @@
 // A token file has one token a line: its role, the SHA-256 of its secret in
 // hex, and a name for people. It holds no secrets. A secret has 130 random
 // bits, so a fast hash is enough, and the time of a lookup by hash reveals nothing.
+//
+// A swarm-wide token is kept in the swarm's own data instead, so it is made and
+// revoked once for all depots, and can be limited to key prefixes. A [Gate] checks both kinds.
 package token
 
 import (
@@ -26,7 +29,7 @@ const (
 	None  Role = iota // no token, or an unknown one
 	Read              // documents, watches, status, metrics
 	Write             // documents, and retrying or discarding quarantine entries
-	Admin             // compaction, members, backups, profiles
+	Admin             // compaction, members, indexes, tokens, backups, profiles
 )
 
 var roleNames = [...]string{"none", "read", "write", "admin"}
@@ -63,8 +66,18 @@ func Load(path string) (*Set, error) {
 	return s, nil
 }
 
+// NoFile returns a set with no tokens in it, for a node that requires swarm-wide ones.
+func NoFile() *Set {
+	s := new(Set)
+	s.roles.Store(new(roles))
+	return s
+}
+
 // Reload reads the file again. If that fails, the old tokens stay in force.
 func (s *Set) Reload() error {
+	if s.path == "" {
+		return nil
+	}
 	text, err := os.ReadFile(s.path)
 	if err != nil {
 		return fmt.Errorf("read tokens: %w", err)

@@ -1,0 +1,16 @@
+package api
+
+// Token describes an API token that holds at every depot.
+type Token struct {
+	Name string `json:"name"`
+	Role string `json:"role"` // "read", "write" or "admin"
+	// Prefixes, if any, limit the token to the keys that start with one of them.
+	Prefixes []string `json:"prefixes,omitempty"`
+	// Secret is given once, when the token is made. Nodes keep only its hash.
+	Secret string `json:"secret,omitempty"`
+}
+
+// Tokens answers GET /v1/tokens.
+type Tokens struct {
+	Tokens []Token `json:"tokens"`
+}

@@ -1,0 +1,66 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/server/token"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// checkScope holds a token that is limited to prefixes to them. Whatever is not
+// provided for here is refused, so a new route cannot leak other keys by oversight.
+func (rt *route) checkScope(r *http.Request, arg string, grant token.Grant) error {
+	switch {
+	case grant.Prefixes == nil:
+		return nil
+	case strings.Contains(rt.path, "{key}"):
+		return grant.Check(arg)
+	case slices.Contains(rt.parameters, "prefix"):
+		return grant.Check(r.URL.Query().Get("prefix"))
+	case strings.HasPrefix(rt.path, "/v1/quarantine/{id}"):
+		entry, _ := view.ParseQuarantineID(arg)
+		return grant.Check(entry.Key)
+	}
+	switch rt.path {
+	case "/v1/batch", "/v1/query":
+		return nil // their keys are in the body, so their handlers call checkKeys
+	case "/v1/status", "/v1/epochs":
+		return nil // they show no documents
+	}
+	return api.Errorf(api.CodeForbidden, "this needs a token that is not limited to prefixes")
+}
+
+// checkKeys refuses keys or prefixes that the request's token is not for.
+func (s *Server) checkKeys(r *http.Request, keys ...string) error {
+	grant, err := s.authorize(r, token.Read)
+	for i := 0; i < len(keys) && err == nil; i++ {
+		err = grant.Check(keys[i])
+	}
+	return err
+}
+
+func (s *Server) tokens(w http.ResponseWriter, _ *http.Request, _ string) error {
+	list, err := s.gate.List()
+	if err != nil {
+		return err
+	}
+	return sendJSON(w, api.Tokens{Tokens: orEmpty(list)})
+}
+
+func (s *Server) issueToken(w http.ResponseWriter, r *http.Request, _ string) error {
+	var wanted api.Token
+	if err := s.readObject(w, r, &wanted); err != nil {
+		return err
+	}
+	issued, err := s.gate.Issue(wanted)
+	if err != nil {
+		return err
+	}
+	return sendJSON(w, issued)
+}
+
+func (s *Server) revokeToken(_ context.Context, name string) error { return s.gate.Revoke(name) }

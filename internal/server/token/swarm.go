@@ -1,0 +1,180 @@
+package token
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+	"unicode"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+const (
+	// swarmMark starts the secret of every swarm-wide token. Those in files start with "tl_".
+	swarmMark = "tlw_"
+	// settingsGroup holds each swarm-wide token's description, under the hash of its secret.
+	settingsGroup = "tokens"
+	// rereadEvery is how long a revocation from another depot may go unnoticed, once it is here.
+	rereadEvery = 100 * time.Millisecond
+
+	maxNameBytes = 64
+	maxPrefixes  = 32
+)
+
+// Grant is what the bearer of a secret may do.
+type Grant struct {
+	Role Role
+	// Prefixes is nil if the grant is for all keys.
+	Prefixes []string
+}
+
+// Covers reports whether the grant is for a key, or for all the keys under a prefix.
+func (g Grant) Covers(keyOrPrefix string) bool {
+	return g.Prefixes == nil || slices.ContainsFunc(g.Prefixes, func(p string) bool { return strings.HasPrefix(keyOrPrefix, p) })
+}
+
+// Check is [Grant.Covers], with the refusal that a client should see.
+func (g Grant) Check(keyOrPrefix string) error {
+	if g.Covers(keyOrPrefix) {
+		return nil
+	}
+	return api.Errorf(api.CodeForbidden, "this token is only for keys under %q, not for %q", g.Prefixes, keyOrPrefix)
+}
+
+// Settings is where a node keeps what holds for the whole swarm.
+type Settings interface {
+	Settings(group string) (map[string]string, error)
+	ChangeSettings(group string, decide func(map[string]string) (map[string]*string, error)) error
+	// SettingsChanges counts the calls of ChangeSettings that have written anything.
+	SettingsChanges() uint64
+}
+
+// Gate checks secrets against a node's token file and the swarm's tokens. It is safe for concurrent use.
+type Gate struct {
+	file  *Set
+	swarm Settings
+	known atomic.Pointer[swarmTokens]
+}
+
+// swarmTokens is the swarm's tokens as they were last read.
+type swarmTokens struct {
+	byHash  map[string]api.Token
+	at      time.Time
+	changes uint64
+}
+
+// NewGate returns a gate. With a nil file no token is needed, but a swarm-wide
+// one that is shown is still held to its limits, so that it can be tried out.
+func NewGate(file *Set, swarm Settings) *Gate { return &Gate{file: file, swarm: swarm} }
+
+func hashOf(secret string) string {
+	sum := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(sum[:])
+}
+
+// Grant returns what the bearer of a secret may do. It fails only if the secret is
+// a swarm-wide one, and the node has not yet had any data to check it against.
+func (g *Gate) Grant(secret string) (Grant, error) {
+	if !strings.HasPrefix(secret, swarmMark) {
+		return Grant{Role: g.file.Role(secret)}, nil
+	}
+	known := g.known.Load()
+	changes := g.swarm.SettingsChanges()
+	if known == nil || known.changes != changes || time.Since(known.at) > rereadEvery {
+		// While the node repairs its disk, the tokens that it last read stay in force.
+		settings, err := g.swarm.Settings(settingsGroup)
+		if err == nil {
+			known = &swarmTokens{byHash: decode(settings), at: time.Now(), changes: changes}
+			g.known.Store(known)
+		} else if known == nil {
+			return Grant{}, err
+		}
+	}
+	t := known.byHash[hashOf(secret)]
+	role, _ := ParseRole(t.Role) // None, if there is no such token
+	return Grant{Role: role, Prefixes: t.Prefixes}, nil
+}
+
+func decode(settings map[string]string) map[string]api.Token {
+	byHash := make(map[string]api.Token, len(settings))
+	for hash, text := range settings {
+		var t api.Token
+		if json.Unmarshal([]byte(text), &t) == nil {
+			byHash[hash] = t
+		}
+	}
+	return byHash
+}
+
+// List returns the swarm's tokens by name.
+func (g *Gate) List() ([]api.Token, error) {
+	settings, err := g.swarm.Settings(settingsGroup)
+	var list []api.Token
+	for _, t := range decode(settings) {
+		list = append(list, t)
+	}
+	slices.SortFunc(list, func(a, b api.Token) int { return strings.Compare(a.Name, b.Name) })
+	return list, err
+}
+
+func check(t api.Token) error {
+	role, err := ParseRole(t.Role)
+	switch {
+	case err != nil:
+		return api.Errorf(api.CodeBadRequest, "%v", err)
+	case t.Name == "" || len(t.Name) > maxNameBytes || strings.ContainsFunc(t.Name, unicode.IsControl):
+		return api.Errorf(api.CodeBadRequest, "a token's name is 1 to %d bytes, with no control characters", maxNameBytes)
+	case t.Secret != "":
+		return api.Errorf(api.CodeBadRequest, "the node draws the secret")
+	case t.Prefixes == nil:
+		return nil
+	case role == Admin:
+		return api.Errorf(api.CodeBadRequest, "an admin can take a backup of everything, so it cannot be limited to prefixes")
+	case len(t.Prefixes) == 0 || len(t.Prefixes) > maxPrefixes || slices.Contains(t.Prefixes, ""):
+		return api.Errorf(api.CodeBadRequest, "give 1 to %d prefixes, none of them empty, or leave them out", maxPrefixes)
+	}
+	return nil
+}
+
+// Issue makes a swarm-wide token, and returns it with its secret.
+func (g *Gate) Issue(t api.Token) (api.Token, error) {
+	if err := check(t); err != nil {
+		return api.Token{}, err
+	}
+	text, _ := json.Marshal(t) // strings always encode
+	t.Secret = swarmMark + rand.Text()
+	return t, g.swarm.ChangeSettings(settingsGroup, func(settings map[string]string) (map[string]*string, error) {
+		if len(hashesNamed(settings, t.Name)) > 0 {
+			return nil, api.Errorf(api.CodeConflict, "a token is named %q already", t.Name)
+		}
+		return map[string]*string{hashOf(t.Secret): new(string(text))}, nil
+	})
+}
+
+// Revoke ends the swarm-wide token of that name. If two depots made one each while apart, it ends both.
+func (g *Gate) Revoke(name string) error {
+	return g.swarm.ChangeSettings(settingsGroup, func(settings map[string]string) (map[string]*string, error) {
+		removals := map[string]*string{}
+		for _, hash := range hashesNamed(settings, name) {
+			removals[hash] = nil
+		}
+		if len(removals) == 0 {
+			return nil, api.Errorf(api.CodeNotFound, "no swarm-wide token is named %q", name)
+		}
+		return removals, nil
+	})
+}
+
+func hashesNamed(settings map[string]string, name string) (hashes []string) {
+	for hash, t := range decode(settings) {
+		if t.Name == name {
+			hashes = append(hashes, hash)
+		}
+	}
+	return hashes
+}
