@@ -27,6 +27,8 @@ type Status struct {
 	Rejoin     *Rejoin           `json:"rejoin,omitempty"`
 	Compaction Compaction        `json:"compaction"`
 	Alarms     []string          `json:"alarms"` // what needs an operator, in plain words
+	// Losses is the whole swarm's. Each has an alarm too.
+	Losses []Loss `json:"losses,omitempty"`
 	// Format is the snapshot format of the node's epoch, or 0 on an empty disk.
 	Format int `json:"format"`
 	// LongestSwapSeconds is the longest that a change of epoch has paused

@@ -46,9 +46,9 @@ func TestBackupRestoreAndVerify(t *testing.T) {
 	}
 	sh.run(`verify --data `+data, exitFailed, "Stop the node")
 	unlock.Close()
-	disk.Remove("anchor")
-	sh.run(`verify --json --data `+data, exitDamaged, `"ok":false,"part":"anchor"`, "Do not wipe")
-	disk.Remove("anchor.copy")
+	disk.Remove("superblock")
+	sh.run(`verify --json --data `+data, exitDamaged, `"ok":false,"part":"superblock"`, "Do not wipe")
+	disk.Remove("superblock.copy")
 	sh.run(`verify --data `+data, exitDamaged, "Nothing was deleted")
 	sh.run(`serve --data d --credential c --follow 8-5f0c`, exitUsage, "tideline refound")
 }

@@ -66,8 +66,8 @@ func explain(ctx context.Context, cmd *cobra.Command, err error) (code int, advi
 	switch {
 	case errors.Is(err, importer.ErrBadLine):
 		return exitUsage, ""
-	case errors.Is(err, store.ErrNoAnchor):
-		return exitDamaged, "Nothing was deleted. To keep those changes, copy the file `anchor` from a current depot's folder into this one, and serve.\n" +
+	case errors.Is(err, store.ErrNoSuperblock):
+		return exitDamaged, "Nothing was deleted. To keep those changes, copy the file `superblock` from a current depot's folder into this one, and serve.\n" +
 			"If they are only what an interrupted restore left, empty the folder."
 	case errors.Is(err, vfs.ErrDamaged):
 		return exitDamaged, "Do not wipe the folder: a node repairs itself from its peers, and keeps its own writes. See docs/runbooks/lost-disk.md."

@@ -64,7 +64,7 @@ func (r *Replica) unshared() (count uint64) {
 	}
 	held := r.store.Clock()
 	shared := clock.Vector{}
-	for _, writer := range []clock.WriterID{r.cfg.Store.Writer} {
+	for _, writer := range r.store.OwnWriters() {
 		known := max(r.shared[writer], r.manifest.Cut[writer])
 		inDoubt := int(max(held[writer], known) - known)
 		acked := sort.Search(inDoubt, func(i int) bool {

@@ -12,7 +12,7 @@ const (
 	retryChoreAfter = time.Second
 	// syncEvery bounds how long a peer's change is held only in memory.
 	syncEvery = time.Second
-	// checkpointEvery bounds how long receipts and the ledger wait on a quiet node.
+	// checkpointEvery bounds how long receipts and the own-writes log wait on a quiet node.
 	checkpointEvery = 5 * time.Minute
 	// hurryAtBytes is an overlay so large that compacting early pays.
 	hurryAtBytes = 512 << 20
@@ -56,7 +56,7 @@ func (c *chore) start(r *Replica, what string, work func(context.Context) error,
 
 // chores is the upkeep of the disk.
 type chores struct {
-	sync, checkpoint, merge, scrub, sweep chore
+	sync, checkpoint, merge, scrub, sweep, loss chore
 	// anchor covers all that rewrites the store's anchor: an adoption up to its
 	// swap, and the start and end of a repair.
 	anchor chore
@@ -115,6 +115,7 @@ func (r *Replica) tendDisk() {
 	r.scrub(health.Overlay.DiskBytes + health.SnapshotBytes)
 	r.sweep()
 	r.repair()
+	r.tendLosses()
 }
 
 // pressed reports that a rejoin is waiting for the processor, to build a snapshot or

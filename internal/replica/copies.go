@@ -19,7 +19,8 @@ func (r *Replica) newCopies() *copies.Copies {
 // AwaitCopies is [copies.Copies.Await]. The zero change stands for this writer's latest.
 func (r *Replica) AwaitCopies(change clock.Dot, want int, wait time.Duration, done func(copies int)) {
 	if change == (clock.Dot{}) {
-		change = clock.Dot{Writer: r.cfg.Store.Writer, Seq: r.store.Seq(r.cfg.Store.Writer)}
+		change.Writer = r.store.Writer()
+		change.Seq = r.store.Seq(change.Writer)
 	}
 	r.copies.Await(change, want, wait, done)
 }

@@ -19,7 +19,8 @@ import (
 
 // members is the node's copy of the roster, and its own listing in it.
 type members struct {
-	list roster.Roster
+	list   roster.Roster
+	losses []roster.Reported // those in list
 	// changed says that list may be out of date. Any goroutine may set it.
 	changed atomic.Bool
 	// counted is who counts toward the majority that keeps a node from being
@@ -72,6 +73,7 @@ func (r *Replica) readRoster(ctx context.Context) (roster.Roster, error) {
 
 func (r *Replica) setRoster(list roster.Roster) {
 	r.members.list = list
+	r.members.losses = list.Losses()
 	r.members.countVoters(r.manifest)
 	known := make([]mesh.Member, len(list))
 	for i, m := range list {

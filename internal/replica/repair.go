@@ -47,7 +47,8 @@ func (r *Replica) resume() {
 	if behind == nil || r.joining() {
 		return
 	}
-	calm := r.newest() == r.epoch && (r.synced() && r.mesh.InMajority() || r.members.alone())
+	// A node that is cut off has its own writes, and nobody to wait for. It serves, marked stale.
+	calm := !r.mesh.InMajority() || r.newest() == r.epoch && (r.synced() || r.members.alone())
 	if !calm {
 		c.calmSince = time.Time{}
 	} else if c.calmSince.IsZero() {

@@ -52,6 +52,10 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	if health.Failure != nil {
 		s.Alarms = append(s.Alarms, health.Failure.Error())
 	}
+	s.Losses = r.losses()
+	for _, loss := range s.Losses {
+		s.Alarms = append(s.Alarms, lossAlarm(loss))
+	}
 	if r.damaged() {
 		s.Alarms = append(s.Alarms, "part of this node's data is damaged on disk, and waits to be fetched from peers")
 	}
@@ -103,7 +107,7 @@ type Stats struct {
 // Stats returns the present figures.
 func (r *Replica) Stats() Stats {
 	s := r.stats
-	s.Own = r.store.Clock()[r.cfg.Store.Writer]
+	s.Own = r.store.Clock()[r.store.Writer()]
 	s.Unshared = r.unshared()
 	s.ClockOffset = r.clockOffset()
 	s.Applied = r.changes.Load()

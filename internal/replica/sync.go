@@ -102,7 +102,13 @@ func (s *syncStore) Clock() clock.Vector {
 
 // publishOwn hands the relay what clients have written.
 func (r *Replica) publishOwn() {
-	if own := r.store.TakeOwn(); len(own) > 0 {
+	own := r.store.TakeOwn()
+	if writer := r.store.Writer(); writer != r.sync.self { // a repair has taken a new one
+		r.sync.self = writer
+		r.sync.published = 0
+	}
+	own = slices.DeleteFunc(own, func(span crdt.Span) bool { return span.Writer != r.sync.self })
+	if len(own) > 0 {
 		r.sync.published = own[len(own)-1].To
 		r.relay.Publish(own)
 	}

@@ -56,8 +56,8 @@ func (n *nemesis) tamper(ctx, load context.Context, rnd *rand.Rand) error {
 		err = node.Wipe()
 	case history.Flip:
 		fault.Detail, err = flipBits(node.DataDir, 1+rnd.IntN(3), rnd)
-		if err == nil && strings.Count(fault.Detail, "[anchor") == 2 {
-			err = lendAnchor(n.nodes[len(n.nodes)-1].DataDir, node.DataDir)
+		if err == nil && strings.Count(fault.Detail, "[superblock") == 2 {
+			err = lendSuperblock(n.nodes[len(n.nodes)-1].DataDir, node.DataDir)
 		}
 	default:
 		err = errors.Join(os.RemoveAll(node.DataDir), os.CopyFS(node.DataDir, os.DirFS(copied)))
@@ -107,13 +107,13 @@ func (n *nemesis) copyLive(node int, to string) error {
 	})
 }
 
-// lendAnchor follows the runbook for the one damage that is meant to need an operator: that of both anchor files.
-func lendAnchor(from, to string) error {
-	anchor, err := os.ReadFile(filepath.Join(from, "anchor"))
+// lendSuperblock follows the runbook for the one damage that is meant to need an operator: that of both superblock files.
+func lendSuperblock(from, to string) error {
+	superblock, err := os.ReadFile(filepath.Join(from, "superblock"))
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.Remove(filepath.Join(to, "anchor.copy")), os.WriteFile(filepath.Join(to, "anchor"), anchor, 0o600))
+	return errors.Join(os.Remove(filepath.Join(to, "superblock.copy")), os.WriteFile(filepath.Join(to, "superblock"), superblock, 0o600))
 }
 
 // flipBits flips a bit in each of so many files under dir, and says where.

@@ -66,7 +66,7 @@ func TestGoldenStory(t *testing.T) {
 		differences.Add(fmt.Sprint("range 0 since epoch ", since), difference)
 	}
 
-	// One round of writes goes to a table and the ledger, and one stays in the log.
+	// One round of writes goes to a table and the own-writes log, and one stays in the log.
 	a.writeEverything(2)
 	must(t, a.Checkpoint(t.Context()))
 	a.writeEverything(3)

@@ -111,14 +111,21 @@ func (m *FS) Files() []string {
 // FlipBit inverts one stored bit, counted modulo the file's length in bits.
 // Open handles see it at once. An empty file is an error.
 func (m *FS) FlipBit(name string, bit uint64) error {
+	_, err := m.FlipBitAt(name, bit)
+	return err
+}
+
+// FlipBitAt is FlipBit, and returns the offset of the byte.
+func (m *FS) FlipBitAt(name string, bit uint64) (int, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	f := m.files[path.Clean(name)]
 	if f == nil || len(f.data) == 0 {
-		return pathError("flip a bit of", name, fs.ErrNotExist)
+		return 0, pathError("flip a bit of", name, fs.ErrNotExist)
 	}
-	f.data[bit/8%uint64(len(f.data))] ^= 1 << (bit % 8)
-	return nil
+	at := int(bit / 8 % uint64(len(f.data)))
+	f.data[at] ^= 1 << (bit % 8)
+	return at, nil
 }
 
 // Clone returns an independent disk with the files as they now read, all
@@ -176,5 +183,5 @@ func (m *FS) tear(f *inode) *inode {
 			}
 		}
 	}
-	return &inode{data: data, synced: len(data), padded: f.padded}
+	return &inode{data: data, synced: len(data), padded: f.padded, unreadable: f.unreadable}
 }

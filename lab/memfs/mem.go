@@ -38,6 +38,8 @@ type inode struct {
 	synced int      // data[:synced] survives a crash...
 	lost   [][2]int // ...except for these ranges, whose Sync failed
 	padded int      // padding follows data up to this size, and takes none of the capacity
+	// unreadable has an offset in each bad sector.
+	unreadable []int
 }
 
 // contents may share memory with the file.
@@ -223,6 +225,9 @@ func (f *memFile) ReadAt(b []byte, at int64) (n int, err error) {
 	err = f.do("read", func() error {
 		if at < 0 {
 			return pathError("read", f.name, fs.ErrInvalid)
+		}
+		if slices.ContainsFunc(f.file.unreadable, func(bad int) bool { return at <= int64(bad) && int64(bad) < at+int64(len(b)) }) {
+			return pathError("read", f.name, syscall.EIO)
 		}
 		data := f.file.contents()
 		if n = copy(b, data[min(at, int64(len(data))):]); n < len(b) {

@@ -18,8 +18,8 @@ import (
 // so it would notice a mistake that the model shares with the replicas.
 func (s *swarm) account(final clock.Vector, docs []api.Doc, entries []api.QuarantineEntry) {
 	for _, r := range s.clients.requests {
-		landed := slices.DeleteFunc(slices.Clone(r.attempts), func(w *write) bool { return w.passedForTorn || !final.Covers(w.last()) })
-		if len(landed) > 1 && !r.disk.lostReceipts {
+		landed := slices.DeleteFunc(slices.Clone(r.attempts), func(w *write) bool { return w.receiptAtRisk || !w.landedIn(final) })
+		if len(landed) > 1 {
 			s.failf("promise 1: %v took effect as %s and as %s", r, landed[0].last(), landed[1].last())
 		}
 	}
@@ -29,7 +29,9 @@ func (s *swarm) account(final clock.Vector, docs []api.Doc, entries []api.Quaran
 	}
 	held := map[string][]api.QuarantineEntry{}
 	for _, e := range entries {
-		if !strings.HasPrefix(e.Key, contested) && e.Reason != api.ReasonOrphaned {
+		// With a hole filled, a lost creation looks like one that was deleted long ago.
+		lostItsPast := slices.ContainsFunc(s.model.changes[e.Key], func(c *change) bool { return c.skipped && c.beginsOrEnds() })
+		if !strings.HasPrefix(e.Key, contested) && !lostItsPast && e.Reason != api.ReasonOrphaned {
 			s.failf("%s raced no delete and no claim, yet %s is quarantined", e.Key, e.Doc)
 		}
 		shown[e.Key] += string(e.Doc)
@@ -38,7 +40,7 @@ func (s *swarm) account(final clock.Vector, docs []api.Doc, entries []api.Quaran
 	for _, key := range s.model.keys {
 		var landed, lost []*change
 		for _, c := range s.model.changes[key] {
-			if final.Covers(c.dot) {
+			if c.landedIn(final) {
 				landed = append(landed, c)
 			} else {
 				lost = append(lost, c)
@@ -46,7 +48,7 @@ func (s *swarm) account(final clock.Vector, docs []api.Doc, entries []api.Quaran
 		}
 		s.accountOrphans(held[key], landed, lost)
 		if strings.HasPrefix(key, counter) {
-			s.accountCounter(key, landed, shown[key])
+			s.accountCounter(key, landed, lost, shown[key])
 		} else {
 			s.accountValues(key, landed, lost, shown[key])
 		}
@@ -87,14 +89,23 @@ func (c *change) drops(carrier *change, value string) bool {
 }
 
 // accountCounter requires each increment to count once, on show or in quarantine.
-func (s *swarm) accountCounter(key string, landed []*change, shown string) {
-	want := 0
+// One that was lost in a hole may count too, if its writer's later total includes it.
+func (s *swarm) accountCounter(key string, landed, lost []*change, shown string) {
+	want, mayCount := 0, 0
 	for _, c := range landed {
 		if c.edit.Op == api.Increment {
 			want += sumOf(string(c.edit.Doc))
 		}
 	}
-	if sumOf(shown) != want {
+	for _, l := range lost {
+		carriedOn := func(c *change) bool {
+			return c.writer == l.writer && c.dot.Seq > l.dot.Seq && c.edit.Op == api.Increment
+		}
+		if l.skipped && l.edit.Op == api.Increment && slices.ContainsFunc(landed, carriedOn) {
+			mayCount += sumOf(string(l.edit.Doc))
+		}
+	}
+	if got := sumOf(shown); got < want || got > want+mayCount {
 		s.failf("promise 1: %s shows %s, and its increments add up to %d", key, shown, want)
 	}
 }

@@ -63,23 +63,7 @@ func (d *depot) ripen() {
 		d.ripening = nil
 	} else if d.ripening == nil || now-d.ripeningSince > durableWithin {
 		d.disk.durable.Merge(d.ripening)
-		if w := d.disk.lastWrite.write; w != nil && d.ripening.Covers(w.last()) {
-			d.disk.lastWrite = freshWrite{}
-		}
 		d.ripening, d.ripeningSince = d.replica.Store().Clock(), now
-	}
-}
-
-// excuseLastWrite allows for the one loss that cannot raise an alarm: the power
-// fails just after a write, and what its fsync covered rots past mending. That looks merely torn.
-func (d *depot) excuseLastWrite() {
-	k, held := d.disk, d.replica.Store().Clock()
-	if w := k.lastWrite; w.write != nil && w.mayLookTorn() && !k.lostWrites && !held.Covers(w.last()) {
-		d.s.marks[markPassedForTorn]++
-		k.lastWrite = freshWrite{}
-		if k.acked[w.writer], w.passedForTorn = w.from, true; w.from == 1 {
-			delete(k.acked, w.writer) // its introduction was in the same record
-		}
 	}
 }
 
@@ -175,19 +159,19 @@ func (d *depot) checkView(v api.View) {
 	if v.Stale && on != s.model.newest() {
 		s.marks[markServedOldEpoch]++
 	}
-	if !d.clock.Includes(k.acked) && !k.lostWrites {
-		s.failf("promise 4: %s serves without its own writes %v", d.Name, k.acked.Beyond(d.clock).Dots())
-	}
+	d.checkOwnWrites(func(string) bool { return false })
 }
 
 // send makes a request, checks the answer, and reports whether it was a final one.
 func (d *depot) send(r *request) bool {
 	s, k := d.s, d.disk
 	d.observe()
-	planned, refusal := d.outlook().plan(r, d.writer, d.wall().UnixMilli())
+	planned, refusal := d.outlook().plan(r, d.replica.Store().Writer(), d.wall().UnixMilli())
 	wasFailing := d.replica.Store().Health().Failure != nil
-	fresh := freshWrite{write: planned, flips: len(k.flippedSinceSync)}
+	stored := &storedWrite{write: planned, places: map[string]wound{}}
+	k.storing = stored
 	got, err := d.call(r)
+	k.storing = nil
 	code := api.CodeOf(err)
 	_, _ = s.hash.WriteString(got.Change + got.Version + string(code)) // a hash never fails
 	s.tracef("%s: %v => %s %v", d.Name, r, got.Change, err)
@@ -200,6 +184,7 @@ func (d *depot) send(r *request) bool {
 		s.marks[refusalMark(code)]++
 		if planned != nil && !wasFailing && code != api.CodeUnavailable {
 			d.doubtful = planned
+			k.writes = append(k.writes, stored)
 			s.model.add(planned)
 		}
 		return false
@@ -214,7 +199,7 @@ func (d *depot) send(r *request) bool {
 		d.acknowledged(r.attempts[i], got)
 		return true
 	}
-	if slices.ContainsFunc(r.attempts, func(w *write) bool { return !w.passedForTorn && d.clock.Covers(w.last()) }) && !k.lostReceipts {
+	if slices.ContainsFunc(r.attempts, func(w *write) bool { return !w.receiptAtRisk && d.clock.Covers(w.last()) }) {
 		s.failf("promise 1: %s took %v afresh, though it had taken effect", d.Name, r)
 	}
 	if code != refusal {
@@ -222,8 +207,8 @@ func (d *depot) send(r *request) bool {
 	}
 	if planned != nil {
 		s.model.add(planned)
+		k.writes = append(k.writes, stored)
 		d.acknowledged(planned, got)
-		k.lastWrite, k.flippedSinceSync = fresh, nil
 		if d.observe(); !k.dead {
 			d.read(pick(s, r.edits...).Key)
 		}
@@ -237,6 +222,9 @@ func (d *depot) acknowledged(w *write, got api.Receipt) {
 	}
 	d.s.marks[opMark(w.request.edits[0].Op)]++
 	d.disk.acked.Raise(w.last())
+	for _, stored := range d.disk.writes {
+		stored.acked = stored.acked || stored.write == w
+	}
 	// A write is useless without the births that it builds on.
 	d.disk.durable.Merge(w.saw)
 	d.disk.durable.Merge(clock.Vector{w.writer: w.to})

@@ -129,6 +129,7 @@ func (d *depot) start() {
 		d.disk.owedEpoch = d.epochInEveryMajority()
 	}
 	d.disk.writers = append(d.disk.writers, d.writer)
+	d.disk.assessLog()
 	r, err := replica.Open(context.Background(), d, cfg)
 	// Trouble that has only just ended excuses a failure, except at the last start: no other follows it.
 	if err != nil && !d.disk.dead && (s.settling || !d.disk.troubled(s.now())) {
@@ -143,7 +144,7 @@ func (d *depot) start() {
 	d.replica = r
 	d.mirror.subscribe(s, cfg.Hub)
 	d.Start(d)
-	d.excuseLastWrite()
+	d.checkAlarm()
 	d.observe()
 	if d.disk.epoch > 0 && len(d.outlook().epoch.Voters) == 1 {
 		d.heardAt = s.now() + 1 // a sole voter is a majority from the start
@@ -171,9 +172,6 @@ func (d *depot) stop(powerCut bool, downFor time.Duration) {
 		d.s.marks.count(d.replica.Stats())
 	}
 	d.s.tracef("%s stops (power cut: %t)", d.Name, powerCut)
-	if k := d.disk; powerCut || k.dead || k.troubled(d.s.now()) {
-		k.lastWrite.cutShort = true
-	}
 	d.abandonJob()
 	d.run, d.disk.dead = nil, false
 	if powerCut {

@@ -15,7 +15,7 @@ import (
 const recoverWithin = 5 * time.Second
 
 // areas are the parts of a data folder.
-var areas = []string{"log", "overlay", "ledger", "receipts", "snapshots", "anchor", "vote"}
+var areas = []string{"log", "overlay", "ledger", "receipts", "snapshots", "superblock", "vote"}
 
 // disk is a data folder, and what the history knows of it. A disk that is
 // wiped or restored is a new disk, which owes nothing to the old one's clients.
@@ -39,34 +39,19 @@ type disk struct {
 
 	empty  bool // it has yet to answer a client
 	served bool
-	rotten bool // a bit has been flipped
-	// flippedSinceSync names a log segment for each flip since its last fsync.
-	flippedSinceSync []string
-	// The depot has raised the alarm that it lost writes, or their receipts.
-	lostWrites, lostReceipts bool
+	rotten bool // a file has been damaged
+	damage
 
-	writers   []clock.WriterID // that have run on it
-	epoch     uint64           // the latest that it has shown
-	acked     clock.Vector     // the writes acknowledged to its clients
-	durable   clock.Vector     // all that a power cut must leave it
-	lastWrite freshWrite
+	writers []clock.WriterID // that have run on it
+	epoch   uint64           // the latest that it has shown
+	acked   clock.Vector     // the writes acknowledged to its clients
+	durable clock.Vector     // all that a power cut must leave it
 	// requests carried an idempotency key, and may be sent again.
 	requests []*request
 
 	// owedEpoch is the oldest epoch that it may serve, if it began empty.
 	owedEpoch uint64
 }
-
-// freshWrite was acknowledged so lately that the log's only proof of that is a
-// mark, which may not be synced yet. The rest says what has happened since.
-type freshWrite struct {
-	*write        // nil if there is none
-	flips    int  // in the log, or just before, in bytes that its fsync may have covered
-	cutShort bool // by a power cut, or a stop on a failing disk
-}
-
-// mayLookTorn takes two flips to defeat its fsync's splint, and a stop that takes its mark.
-func (w freshWrite) mayLookTorn() bool { return w.flips >= 2 && w.cutShort }
 
 func (s *swarm) newDisk() *disk {
 	k := s.diskOf(memfs.New(s.rng.Uint64()))
@@ -75,7 +60,7 @@ func (s *swarm) newDisk() *disk {
 }
 
 func (s *swarm) diskOf(m *memfs.FS) *disk {
-	return &disk{FS: m, marks: s.marks, acked: clock.Vector{}, durable: clock.Vector{}}
+	return &disk{FS: m, marks: s.marks, damage: newDamage(), acked: clock.Vector{}, durable: clock.Vector{}}
 }
 
 func (k *disk) filesIn(area string) []string {
@@ -123,6 +108,9 @@ func (k *disk) Create(name string) (vfs.File, error) {
 	f := &file{disk: k, name: name}
 	err := k.change("create", name, func() (err error) {
 		f.File, err = k.FS.Create(name)
+		if err == nil {
+			k.noteCreate(name)
+		}
 		return err
 	})
 	if err != nil {
@@ -142,7 +130,11 @@ func (k *disk) Open(name string) (vfs.File, error) {
 
 // Remove implements [vfs.FS].
 func (k *disk) Remove(name string) error {
-	return k.change("remove", name, func() error { return k.FS.Remove(name) })
+	err := k.change("remove", name, func() error { return k.FS.Remove(name) })
+	if err == nil {
+		k.noteRemove(name)
+	}
+	return err
 }
 
 // Rename implements [vfs.FS].
@@ -171,14 +163,16 @@ func (f *file) ReadAt(b []byte, at int64) (int, error) {
 func (f *file) Write(b []byte) (n int, err error) {
 	err = f.disk.change("write", f.name, func() (err error) {
 		n, err = f.File.Write(b)
+		f.disk.noteWrite(f.name, n)
 		return err
 	})
 	return n, err
 }
 
 func (f *file) Sync() error {
-	if strings.HasPrefix(f.name, "log") {
-		f.disk.flippedSinceSync = nil
+	err := f.disk.change("sync", f.name, f.File.Sync)
+	if err == nil {
+		f.disk.noteSync(f.name)
 	}
-	return f.disk.change("sync", f.name, f.File.Sync)
+	return err
 }

@@ -24,7 +24,7 @@ func (s *swarm) startFaults() {
 	}
 	switch s.rng.IntN(5) {
 	case 0, 1:
-		kinds = append(kinds, s.flipBit, s.flipBit, s.flipBit, s.flipBit, s.flipBit, s.flipBit)
+		kinds = append(kinds, s.damageDisk, s.damageDisk, s.damageDisk, s.damageDisk, s.damageDisk, s.damageDisk, s.punchHole, s.spoilOwnLog)
 	case 2, 3:
 		s.harm.forgetting = true
 		kinds = append(kinds, s.wipe, s.wipe, s.wipeBesideLaggards, s.restoreCopy, s.restoreCopy, s.restoreBackup, s.startTwin, s.destroyWithHeir)

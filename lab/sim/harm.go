@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
@@ -17,8 +16,8 @@ const maxDepots = 7
 // survive any amount of those, so a history keeps to the documented bounds:
 // either one disk rots, or disks forget their past, one at a time.
 type harm struct {
-	rotting       *disk
-	anchorFlipped bool
+	rotting           *disk
+	superblockWounded bool
 
 	forgetting bool // in this history
 	// forgetful is the last disk to have replaced another, when forgotIn was
@@ -33,40 +32,6 @@ func (s *swarm) spareCopy(d *depot) bool {
 	newest := s.model.newest()
 	return newest != nil && len(newest.Voters) >= 3 &&
 		slices.ContainsFunc(s.others(d), func(o *depot) bool { return o.disk.epoch == newest.Number })
-}
-
-func (s *swarm) flipBit(d *depot) {
-	if h := &s.harm; h.rotting != nil {
-		d = s.depots[slices.IndexFunc(s.depots, func(d *depot) bool { return d.disk == h.rotting })]
-	}
-	area := pick(s, append(areas, "overlay", "snapshots")...)
-	files := d.disk.filesIn(area)
-	// The anchor has two copies, and nothing can make up for the loss of both.
-	if len(files) == 0 || !s.spareCopy(d) || area == "anchor" && s.harm.anchorFlipped {
-		return
-	}
-	file, bit := pick(s, files...), s.rng.Uint64()
-	s.flip(d, file, bit)
-	for range 3 { // the log mends one bad sector, so it gets a scatter of them too
-		if area == "log" && !s.oneIn(3) {
-			s.flip(d, file, bit+1+s.rng.Uint64N(8<<10))
-		}
-	}
-	if s.oneIn(3) {
-		s.crash(d)
-	}
-}
-
-func (s *swarm) flip(d *depot, name string, bit uint64) {
-	if d.disk.FlipBit(name, bit) == nil {
-		s.tracef("%s has a bit flipped in %s", d.Name, name)
-		s.harm.rotting, d.disk.rotten = d.disk, true
-		if strings.HasPrefix(name, "log") {
-			d.disk.lastWrite.flips++
-			d.disk.flippedSinceSync = append(d.disk.flippedSinceSync, name)
-		}
-		s.harm.anchorFlipped = s.harm.anchorFlipped || strings.HasPrefix(name, "anchor")
-	}
 }
 
 // mayForget reports whether the swarm has got over the last such loss: all have

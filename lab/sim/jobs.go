@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"iter"
-	"strings"
 	"time"
 )
 
@@ -77,7 +76,7 @@ func (d *depot) begin(work, done func()) {
 // those that sync the log, and those of a repair.
 func (d *depot) mayHoldUp(op, name string, yield func(struct{}) bool) {
 	k := d.disk
-	locksOutWriters := k.rotten || strings.HasPrefix(name, "log") && (op == "write" || op == "sync")
+	locksOutWriters := k.rotten || inLog(name) && (op == "write" || op == "sync")
 	if locksOutWriters || k.dead || !d.s.slowDisks || d.s.settling || !d.s.oneIn(4) {
 		return
 	}

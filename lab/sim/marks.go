@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/replica"
 )
@@ -32,7 +33,8 @@ const (
 	markServedOldEpoch      = "client: answered from an old epoch"
 	markOvertaken           = "rejoin: overtaken by a newer epoch"
 	markVouched             = "compact: needed vouching"
-	markPassedForTorn       = "limit: a rotten last write passed for a torn one"
+	markPassedForTorn       = "limit: a write was lost with the ends of both files of the log"
+	markLost                = "store: a write was lost with every copy, and counted"
 	markOrphaned            = "client: an edit outlived what it built on, and was quarantined"
 	markDroppedUnlisted     = "limit: a dropped entry took a value that a lost change had replaced"
 )
@@ -44,6 +46,7 @@ const (
 	logCommitted = "epoch committed"
 	logFetching  = "fetching an epoch"
 	logSwapped   = "swapped to an epoch"
+	logFilling   = "filling a hole that no member can supply"
 )
 
 // logMarks are paths known by a phrase in the replica's log.
@@ -61,8 +64,11 @@ var logMarks = []struct{ phrase, mark string }{
 	{"will not open", "store: snapshot would not open"},
 	{"overlay was damaged on disk; it will", "store: overlay damage found at the start"},
 	{"overlay was damaged on disk; it is", "store: overlay damage found while running"},
-	{"has been mended", "store: log mended"},
-	{"damaged in the log", "store: log damaged"},
+	{"have been mended", "store: log mended"},
+	{"damage was found in the log", "store: log damaged"},
+	{"damage was found in the own-writes log", "store: own-writes log damaged"},
+	{logFilling, "store: a hole filled"},
+	{"taking a new writer", "store: a new writer taken while running"},
 	{"may take effect twice", "store: receipts damaged"},
 	{"serving reads only", "store: started on a failing disk"},
 	{"could not adopt", "store: could not adopt"},
@@ -106,7 +112,7 @@ func (m Marks) count(s replica.Stats) {
 func (m Marks) Missed() []string {
 	want := []string{
 		markStoppedInRecovery, markVoteInterrupted, markCommitHidden, markHeldUp, markWiped, markWipedBesideLaggards, markRolledBack, markRestored, markCloned, markTwin, markDestroyed,
-		markServedOldEpoch, markOvertaken, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
+		markLost, markServedOldEpoch, markOvertaken, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
 	}
 	counted := Marks{}
 	counted.count(replica.Stats{})
@@ -118,6 +124,9 @@ func (m Marks) Missed() []string {
 	}
 	for _, code := range []api.Code{api.CodeJoining, api.CodeRepairing, api.CodeDiskFull, api.CodeDiskFailed} {
 		want = append(want, refusalMark(code))
+	}
+	for _, how := range damageKinds {
+		want = append(want, damageMark(how))
 	}
 	for _, area := range areas {
 		want = append(want, stepMark("create", area), stepMark("write", area), stepMark("sync", area))
@@ -153,11 +162,19 @@ func (l *listener) Handle(_ context.Context, r slog.Record) error {
 		return nil
 	}
 	says := func(phrase string) bool { return strings.Contains(r.Message, phrase) }
-	if slices.ContainsFunc(falseAlarms, says) || !d.disk.rotten && slices.ContainsFunc(rotAlarms, says) {
+	mayFearLoss := d.disk.holed || d.disk.logWounded // a crash may have torn the log's other file
+	speaksOfDamage := slices.ContainsFunc(rotAlarms, says)
+	if slices.ContainsFunc(falseAlarms, says) || speaksOfDamage && !d.disk.rotten || says("LOST") && !mayFearLoss {
 		s.failf("%s raises a false alarm: %s", d.Name, r.Message)
 	}
-	d.disk.lostWrites = d.disk.lostWrites || says("LOST")
-	d.disk.lostReceipts = d.disk.lostReceipts || says("damaged in the log") || says("may take effect twice")
+	d.disk.alarmed = d.disk.alarmed || speaksOfDamage
+	if r.Message == logFilling {
+		var ends []clock.Dot
+		for a := range r.Attrs {
+			ends = append(ends, a.Value.Any().(clock.Dot))
+		}
+		d.holeFilled(ends[0].Writer, ends[0].Seq, ends[1].Seq)
+	}
 	for _, m := range logMarks {
 		if says(m.phrase) {
 			s.marks[m.mark]++

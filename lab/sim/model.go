@@ -36,7 +36,8 @@ type modelEpoch struct {
 
 // write is one attempt at a request that reached a disk.
 type write struct {
-	passedForTorn bool // its record rotted without an alarm, and took its receipt along
+	receiptAtRisk bool // damage has reached every copy of its receipt
+	skipped       bool // it was lost, and an empty span has taken its place
 
 	request *request
 	writer  clock.WriterID
@@ -48,6 +49,9 @@ type write struct {
 }
 
 func (w *write) last() clock.Dot { return clock.Dot{Writer: w.writer, Seq: w.to} }
+
+// landedIn reports whether a depot with this clock has the write.
+func (w *write) landedIn(held clock.Vector) bool { return held.Covers(w.last()) && !w.skipped }
 
 // change is what a write does to one document.
 type change struct {
@@ -144,7 +148,7 @@ func (m *model) between(key string, after, upto clock.Vector) []crdt.Entry {
 	entries := m.scratch[:0]
 	for _, c := range m.changes[key] {
 		// Going by the write's last change makes part of a batch a mismatch.
-		if last := c.last(); upto.Covers(last) && !after.Covers(last) {
+		if c.landedIn(upto) && !after.Covers(c.last()) {
 			entries = append(entries, c.entries...)
 		}
 	}

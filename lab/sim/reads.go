@@ -26,6 +26,7 @@ func (d *depot) read(key string) {
 		return
 	}
 	d.checkView(about)
+	d.checkOwnWrites(func(written string) bool { return written == key })
 	d.compare(key, spell(doc), expected(key, d.outlook().state(key)))
 }
 
@@ -59,7 +60,11 @@ func (d *depot) pages(list func(context.Context, api.Query) (api.Page, error), b
 }
 
 func (d *depot) scan() ([]api.Doc, bool) {
-	return d.pages(d.replica.Front().Scan, (*crdt.State).Exists)
+	docs, answered := d.pages(d.replica.Front().Scan, (*crdt.State).Exists)
+	if answered {
+		d.checkOwnWrites(func(string) bool { return true })
+	}
+	return docs, answered
 }
 
 func (d *depot) conflicts() { d.pages(d.replica.Front().Conflicts, (*crdt.State).HasConflicts) }

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/causal"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
@@ -71,31 +69,6 @@ func TestADepotWithNoSnapshotIsNotCurrent(t *testing.T) {
 		if _, answered := b.scan(); !answered {
 			s.failf("b is current, and refuses reads")
 		}
-	})
-}
-
-func TestRotInAQuietLogsLastWriteRaisesAnAlarm(t *testing.T) {
-	script(t, func(s *swarm) {
-		a, _, _ := s.three()
-		s.partitionFor(forGood, a)
-		for range 8 { // a power cut may happen to keep what was not synced
-			a.mustSend(increment("last"))
-			s.world.Run(2*durableWithin + time.Second)
-			logs := a.disk.filesIn("log")
-			log, _ := vfs.ReadAll(a.disk, logs[len(logs)-1])
-			at := bytes.Index(log, []byte("counter/last")) // a later match may be in the splint
-			if at < 0 {
-				continue // a checkpoint has taken it
-			}
-			a.stop(true, forGood)
-			s.flip(a, logs[len(logs)-1], uint64(8*at))
-			s.flip(a, logs[len(logs)-1], uint64(8*(len(log)-30))) // or the splint would mend it
-			if a.start(); !a.disk.lostWrites {
-				s.failf("a dropped an acknowledged write without a word")
-			}
-			return
-		}
-		s.failf("no write stayed in the log")
 	})
 }
 

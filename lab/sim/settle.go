@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -32,12 +33,10 @@ func (s *swarm) settle() {
 		}
 	}
 	s.awaitConvergence()
-	if k := s.harm.rotting; k != nil && !k.lostWrites {
-		owed.Merge(k.acked)
-	}
 	if final := s.depots[0].replica.Store().Clock(); !final.Includes(owed) {
 		s.failf("promise 1: the swarm converged without %v", owed.Beyond(final).Dots())
 	}
+	s.accountDamage(s.depots[0].replica.Store().Clock())
 	s.audit()
 
 	s.compactAtLast()
@@ -140,7 +139,7 @@ func (s *swarm) convergedOn(number uint64) bool {
 	first := s.depots[0].replica.Store().Clock().Fingerprint()
 	return !slices.ContainsFunc(s.depots, func(d *depot) bool {
 		st := d.replica.Store()
-		if d.jobs.abandon != nil || d.disk.epoch != number || st.Clock().Fingerprint() != first || d.replica.Status(false).Stale {
+		if d.jobs.abandon != nil || d.disk.epoch != number || st.Clock().Fingerprint() != first || d.replica.Status(false).Stale || d.holdsStranded() {
 			return true
 		}
 		// Reading everything shows the depot any rot that its scrub has yet to reach.
@@ -196,13 +195,8 @@ func (d *depot) holdsNoOldEpoch() bool {
 func (d *depot) holdsNoOldHistory() bool {
 	st := d.replica.Store()
 	_, m := st.Epoch()
-	// Writes that follow a lost one stay in the ledger, in case a peer turns up with it.
-	inLedger := slices.ContainsFunc(d.disk.filesIn("ledger"), func(name string) bool {
-		var last clock.Dot
-		_, err := fmt.Sscanf(name, "ledger/%x-%x", &last.Writer, &last.Seq)
-		return err != nil || m.Cut.Covers(last) || !d.disk.lostWrites
-	})
-	return !m.Cut.Includes(st.Clock()) || !inLedger && st.Health().Overlay.Entries == 0
+	inOwnLog := slices.ContainsFunc(d.disk.filesIn("ledger"), func(name string) bool { return !inLog(name) && path.Ext(name) != ".stray" })
+	return !m.Cut.Includes(st.Clock()) || !inOwnLog && st.Health().Overlay.Entries == 0
 }
 
 func (s *swarm) describe() string {
@@ -210,7 +204,7 @@ func (s *swarm) describe() string {
 	for _, d := range s.depots {
 		status, st := d.replica.Status(false), d.replica.Store()
 		_, behind := st.Behind()
-		fmt.Fprintf(&b, "\n\t%s: %s on %d, clock %s, peers %v, voters %v, votes %+v, shelf %v, ledger %v, overlay %+v, behind %t, alarms %q",
+		fmt.Fprintf(&b, "\n\t%s: %s on %d, clock %s, peers %v, voters %v, votes %+v, shelf %v, own-writes log %v, overlay %+v, behind %t, alarms %q",
 			d.Name, status.State, status.Epoch.Number, status.Clock[:6], status.Neighbours, status.Voters, status.Compaction,
 			st.Shelf().Held(), d.disk.filesIn("ledger"), st.Health().Overlay, behind != nil, status.Alarms)
 		if status.Rejoin != nil {

@@ -13,6 +13,7 @@
 //	network.go the same, on the links
 //	ambush.go  the same, aimed at the middle of a vote or a rejoin
 //	harm.go    loss of what a disk had synced, which is rationed
+//	damage.go  the same, of single files, and what it may cost
 //	client.go  the workload
 //	model.go   what any depot should show, given its epoch and its clock
 //	check.go   the promises, checked at every answer

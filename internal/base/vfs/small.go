@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"path"
+	"strings"
 	"syscall"
 )
 
@@ -15,11 +16,18 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Checksum is the CRC-32C that guards all stored bytes that have no hash.
 func Checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 
+// namedChecksum leaves out the name's extension, which is all that tells copies of a file apart.
+func namedChecksum(name string, b []byte) uint32 {
+	stem := strings.TrimSuffix(name, path.Ext(name))
+	return crc32.Update(Checksum([]byte(stem)), castagnoli, b)
+}
+
 // Save replaces a file in one durable step: after a crash it is wholly old or
-// wholly new. The file holds a version byte, the body, and a checksum of both.
+// wholly new. The file holds a version byte, the body, and a checksum that also
+// covers its name, so that two files that have changed places both read as damaged.
 func Save(fs FS, name string, version byte, body []byte) error {
 	b := append(append(make([]byte, 0, len(body)+5), version), body...)
-	b = binary.LittleEndian.AppendUint32(b, Checksum(b))
+	b = binary.LittleEndian.AppendUint32(b, namedChecksum(name, b))
 	temp := name + ".tmp"
 	f, err := fs.Create(temp)
 	if err == nil {
@@ -41,17 +49,14 @@ func Save(fs FS, name string, version byte, body []byte) error {
 	return nil
 }
 
-// Load returns the body that [Save] stored. A sector that the disk cannot read is
-// [ErrDamaged], like one that it reads wrong: neither will pass.
+// Load returns the body that [Save] stored.
 func Load(fs FS, name string, version byte) ([]byte, error) {
 	b, err := ReadAll(fs, name)
-	if errors.Is(err, syscall.EIO) {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	n := len(b) - 4
-	if n < 1 || Checksum(b[:n]) != binary.LittleEndian.Uint32(b[n:]) {
+	if n < 1 || namedChecksum(name, b[:n]) != binary.LittleEndian.Uint32(b[n:]) {
 		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)
 	}
 	if b[0] != version {
@@ -60,7 +65,13 @@ func Load(fs FS, name string, version byte) ([]byte, error) {
 	return b[1:n], nil
 }
 
-// ReadAll returns a whole file.
+// pageBytes is the least that Linux reads through its cache, and so the least that
+// one bad sector makes unreadable.
+const pageBytes = 4096
+
+// ReadAll returns a whole file. A page that the disk refuses to read (EIO) comes back
+// as zeros. The caller's checksums then treat it like a page that was read wrong, and
+// the rest of the file is not lost with it.
 func ReadAll(fs FS, name string) ([]byte, error) {
 	f, err := fs.Open(name)
 	if err != nil {
@@ -72,8 +83,43 @@ func ReadAll(fs FS, name string) ([]byte, error) {
 		return nil, fmt.Errorf("read %s: %w", name, err)
 	}
 	b := make([]byte, size)
-	if n, err := f.ReadAt(b, 0); n < len(b) || err != nil && err != io.EOF {
+	err = readFull(f, b, 0)
+	if errors.Is(err, syscall.EIO) {
+		err = readByPages(f, b)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", name, err)
 	}
 	return b, nil
+}
+
+func readByPages(f File, b []byte) error {
+	for at := 0; at < len(b); at += pageBytes {
+		page := b[at:min(at+pageBytes, len(b))]
+		err := readFull(f, page, int64(at))
+		if errors.Is(err, syscall.EIO) {
+			clear(page)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func readFull(f File, b []byte, at int64) error {
+	n, err := f.ReadAt(b, at)
+	if n == len(b) && err == io.EOF {
+		return nil
+	}
+	return err
+}
+
+// SizeOf returns a file's length.
+func SizeOf(fs FS, name string) (int64, error) {
+	f, err := fs.Open(name)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	return f.Size()
 }

@@ -115,8 +115,8 @@ func TestASeededDepotFetchesOnlyTheDifference(t *testing.T) {
 	}
 }
 
-// The advice that comes with ErrNoAnchor must work.
-func TestAPeersAnchorSavesAFolderThatLostItsOwn(t *testing.T) {
+// The advice that comes with ErrNoSuperblock must work.
+func TestAPeersSuperblockSavesAFolderThatLostItsOwn(t *testing.T) {
 	a := newSwarm(t, 1)[0]
 	b := a.recruit("b")
 	b.cfg.NoVote = true
@@ -129,13 +129,13 @@ func TestAPeersAnchorSavesAFolderThatLostItsOwn(t *testing.T) {
 	a.start().write(api.Put, "later", `{}`)
 	compact(a)
 
-	anchor := filepath.Join(b.cfg.DataDir, "anchor")
-	must(t, errors.Join(os.Remove(anchor), os.Remove(anchor+".copy")))
-	if _, err := node.Start(b.cfg); !errors.Is(err, store.ErrNoAnchor) {
-		t.Fatalf("starting without an anchor gave %v", err)
+	superblock := filepath.Join(b.cfg.DataDir, "superblock")
+	must(t, errors.Join(os.Remove(superblock), os.Remove(superblock+".copy")))
+	if _, err := node.Start(b.cfg); !errors.Is(err, store.ErrNoSuperblock) {
+		t.Fatalf("starting without a superblock gave %v", err)
 	}
-	text, err := os.ReadFile(filepath.Join(a.cfg.DataDir, "anchor"))
-	must(t, errors.Join(err, os.WriteFile(anchor, text, 0o600)))
+	text, err := os.ReadFile(filepath.Join(a.cfg.DataDir, "superblock"))
+	must(t, errors.Join(err, os.WriteFile(superblock, text, 0o600)))
 	converge(a, b.start())
 	for _, key := range []string{"in a table", "in the log", "later"} {
 		a.has(key, `{}`)

@@ -46,6 +46,8 @@ type Member struct {
 	Revoked map[string]bool `json:"revoked,omitempty"`
 	// Vouched is a writer whose disk an operator has declared genuine.
 	Vouched Writer `json:"vouched,omitempty"`
+	// Losses tells of writes that damage has taken from the member's writers.
+	Losses map[Writer]Loss `json:"losses,omitempty"`
 }
 
 // Writer is a [clock.WriterID] in JSON.

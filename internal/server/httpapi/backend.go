@@ -64,6 +64,7 @@ type Backend interface {
 	RemoveMember(ctx context.Context, name string, force bool) error
 	Revoke(ctx context.Context, name, serial string) error
 	Vouch(ctx context.Context, name string) error
+	ClearLoss(ctx context.Context, id string) error
 	Backup(ctx context.Context, w io.Writer) error
 
 	// Watch returns the hub that the node publishes its changes to. The hub's

@@ -77,6 +77,7 @@ func (s *Server) table() []route {
 	add("DELETE", "/v1/members/{name}?force", token.Admin, s.remove)
 	add("POST", "/v1/members/{name}/vouch", token.Admin, s.named(s.backend.Vouch))
 	add("POST", "/v1/members/{name}/revoke?serial", token.Admin, s.revoke)
+	add("DELETE", "/v1/losses/{id}", token.Admin, s.clearLoss)
 	add("GET", "/v1/tokens", token.Admin, s.tokens)
 	add("POST", "/v1/tokens", token.Admin, s.issueToken)
 	add("DELETE", "/v1/tokens/{name}", token.Admin, s.named(s.revokeToken))

@@ -69,6 +69,13 @@ func (s *Server) revoke(w http.ResponseWriter, r *http.Request, name string) err
 	})(w, r, name)
 }
 
+func (s *Server) clearLoss(w http.ResponseWriter, r *http.Request, id string) error {
+	if err := s.backend.ClearLoss(r.Context(), id); err != nil {
+		return err
+	}
+	return sendJSON(w, map[string]string{"id": id})
+}
+
 func (s *Server) backup(w http.ResponseWriter, r *http.Request, _ string) error {
 	ctx, done := s.openEnded(w, r)
 	defer done()

@@ -18,6 +18,7 @@ func (out sink) standing(status api.Status, members []api.Member) {
 	out.flag("tideline_stale", "1 while the node marks its answers stale.", status.Stale)
 	out.gauge("tideline_lag_seconds", "How long the node has waited for the oldest change that a neighbour has.", status.LagSeconds)
 	out.gauge("tideline_alarms", "Alarms listed in the node's status.", float64(len(status.Alarms)))
+	out.gauge("tideline_losses", "Losses of acknowledged writes, anywhere in the swarm, that no operator has cleared.", float64(len(status.Losses)))
 	out.gauge("tideline_neighbours", "Peers that the node syncs with directly.", float64(len(status.Neighbours)))
 
 	var all, silent, votersInTouch float64

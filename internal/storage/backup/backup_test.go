@@ -221,7 +221,7 @@ func TestNoNodeStartsOnPartOfARestore(t *testing.T) {
 		}
 		disk.Crash()
 		s, err := store.Open(t.Context(), config(disk.Clone(), 9))
-		if errors.Is(err, store.ErrNoAnchor) {
+		if errors.Is(err, store.ErrNoSuperblock) {
 			continue
 		}
 		must(t, err)

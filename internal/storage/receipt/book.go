@@ -3,8 +3,11 @@ package receipt
 import (
 	"errors"
 	"fmt"
-	"path"
+	"io/fs"
+	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,16 +18,37 @@ const (
 	// Lifetime is the least time for which a receipt is kept.
 	Lifetime = 10 * time.Minute
 
-	dir     = "receipts"
-	version = 2
+	// Dir is the book's folder. The book only writes there: its owner lists the
+	// [Book.Files] somewhere safe, and then deletes all others.
+	Dir     = "receipts"
+	version = 3
+
+	// Below smallPage receipts, the files that a start finds are joined into one.
+	// Otherwise a node that restarts over and over would gain a file at each start.
+	smallPage = 2048
 )
+
+// ErrLost means that both copies of a file are damaged or missing.
+var ErrLost = errors.New("receipts are lost")
+
+// File identifies a saved file. The checksum tells it from another node's of the same name.
+type File struct {
+	Number   uint64
+	Checksum uint32
+}
+
+// FileNames are those of the two copies of a file.
+func FileNames(number uint64) [2]string {
+	name := fmt.Sprintf("%s/%016x", Dir, number)
+	return [2]string{name + ".a", name + ".b"}
+}
 
 // maxReceipts bounds memory at about 270 MB. A full book refuses new keys
 // rather than forget old ones.
 var maxReceipts = 8_000_000
 
 // Book is all unexpired receipts. It is safe for concurrent use, except that
-// Freeze, Save and Expire must be called one at a time.
+// Freeze, Save, Verify, Files and Expire must be called one at a time.
 type Book struct {
 	fs  vfs.FS
 	now func() time.Time
@@ -36,50 +60,141 @@ type Book struct {
 
 // page is the receipts of one file, which expire together.
 type page struct {
-	name   string
+	File
 	frozen time.Time
 	// Its receipts move from unsaved to saved. Both are nil if it has none left.
 	unsaved map[Key]Outcome
 	saved   *table
+	// damaged means that a copy on disk is bad, and the next Save must replace it.
+	damaged bool
 }
 
-// Open loads the book. If a file is damaged it returns the rest of the book,
-// and [vfs.ErrDamaged].
-func Open(fs vfs.FS, now func() time.Time) (*Book, error) {
+// Open loads the files in the book's folder, among which must be the listed ones. If a
+// copy is bad it returns the book and [vfs.ErrDamaged], and if both are, [ErrLost] too.
+func Open(fs vfs.FS, now func() time.Time, listed []File) (*Book, error) {
 	b := &Book{fs: fs, now: now, open: map[Key]Outcome{}}
-	if err := fs.MkdirAll(dir); err != nil {
+	if err := fs.MkdirAll(Dir); err != nil {
 		return nil, err
 	}
-	names, err := fs.List(dir)
+	names, err := fs.List(Dir)
 	if err != nil {
 		return nil, err
 	}
-	var damage error
+	checksums := map[uint64]uint32{}
+	for _, f := range listed {
+		checksums[f.Number] = f.Checksum
+	}
+	numbers := slices.Collect(maps.Keys(checksums))
 	for _, name := range names {
-		p := &page{name: path.Join(dir, name), frozen: now()}
-		b.pages = append(b.pages, p)
-		if path.Ext(name) != "" {
-			continue // half written; its receipts are still in the log
+		digits, _, _ := strings.Cut(name, ".")
+		if number, err := strconv.ParseUint(digits, 16, 64); err == nil {
+			numbers = append(numbers, number)
 		}
-		if p.saved, err = load(fs, p.name); errors.Is(err, vfs.ErrDamaged) {
+	}
+	slices.Sort(numbers)
+
+	var allDamage error
+	for _, number := range slices.Compact(numbers) {
+		checksum, isListed := checksums[number]
+		p := &page{File: File{number, checksum}, frozen: now()}
+		damage, err := p.load(fs, isListed)
+		if err != nil {
+			return nil, err
+		}
+		// A crash may leave half of a file that is not listed. Its receipts are still in the log.
+		if isListed {
+			allDamage = errors.Join(allDamage, damage)
+		}
+		if p.saved != nil {
+			b.pages = append(b.pages, p)
+		}
+	}
+	b.reopenSmallPages()
+	return b, allDamage
+}
+
+// reopenSmallPages moves the newest pages' receipts back among those that the next
+// Freeze will file, while they are few.
+func (b *Book) reopenSmallPages() {
+	for len(b.pages) > 0 {
+		p := b.pages[len(b.pages)-1]
+		if len(b.open)+len(p.saved.rows) >= smallPage {
+			return
+		}
+		for i := range p.saved.rows {
+			row := &p.saved.rows[i]
+			if _, newer := b.open[row.key]; !newer {
+				b.open[row.key] = p.saved.outcome(row)
+			}
+		}
+		b.pages = b.pages[:len(b.pages)-1]
+	}
+}
+
+// load takes the page's receipts from whichever copy is sound.
+func (p *page) load(disk vfs.FS, checksumKnown bool) (damage, err error) {
+	for _, name := range FileNames(p.Number) {
+		body, err := p.readCopy(disk, name, checksumKnown)
+		if err == nil && p.saved == nil {
+			p.Checksum = vfs.Checksum(body)
+			p.saved, err = decodeTable(body)
+		}
+		if errors.Is(err, vfs.ErrDamaged) {
 			damage = err
 		} else if err != nil {
 			return nil, err
 		}
 	}
-	return b, damage
+	p.damaged = damage != nil
+	if p.saved == nil {
+		damage = fmt.Errorf("%w: %w", ErrLost, damage)
+	}
+	return damage, nil
 }
 
-func load(fs vfs.FS, name string) (*table, error) {
-	body, err := vfs.Load(fs, name, version)
-	if err != nil {
-		return nil, err
+func (p *page) readCopy(disk vfs.FS, name string, checksumKnown bool) ([]byte, error) {
+	body, err := vfs.Load(disk, name, version)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && checksumKnown && vfs.Checksum(body) != p.Checksum {
+		return nil, fmt.Errorf("%s is missing, so it is %w", name, vfs.ErrDamaged)
 	}
-	t, err := decodeTable(body)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", name, vfs.ErrDamaged)
+	return body, err
+}
+
+// Files returns the files that the book has saved and still needs.
+func (b *Book) Files() (files []File) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, p := range b.pages {
+		if p.saved != nil {
+			files = append(files, p.File)
+		}
 	}
-	return t, nil
+	return files
+}
+
+// Verify reads the files back. The next Save replaces any that it finds damaged.
+func (b *Book) Verify() (damage error) {
+	for _, p := range b.pages {
+		if b.savedOf(p) == nil {
+			continue
+		}
+		for _, name := range FileNames(p.Number) {
+			_, err := p.readCopy(b.fs, name, true)
+			if errors.Is(err, vfs.ErrDamaged) {
+				p.damaged = true
+				damage = err
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return damage
+}
+
+func (b *Book) savedOf(p *page) *table {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return p.saved
 }
 
 // Find returns the outcome of an earlier write with this key.
@@ -104,13 +219,15 @@ func (b *Book) Full() bool {
 	defer b.mu.Unlock()
 	n := len(b.open)
 	for _, p := range b.pages {
-		if n += len(p.unsaved); p.saved != nil {
+		n += len(p.unsaved)
+		if p.saved != nil {
 			n += len(p.saved.rows)
 		}
 	}
 	for i := 0; n >= maxReceipts && i < len(b.pages) && b.expired(b.pages[i]); i++ {
 		if p := b.pages[i]; p.saved != nil {
-			n, p.saved = n-len(p.saved.rows), nil
+			n -= len(p.saved.rows)
+			p.saved = nil
 		}
 	}
 	return n >= maxReceipts
@@ -133,25 +250,32 @@ func (b *Book) Freeze(segment uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.open) > 0 {
-		b.pages = append(b.pages, &page{name: fmt.Sprintf("%s/%016x", dir, segment), frozen: b.now(), unsaved: b.open})
+		b.pages = append(b.pages, &page{File: File{Number: segment}, frozen: b.now(), unsaved: b.open})
 		b.open = map[Key]Outcome{}
 	}
 }
 
-// Save makes all that is frozen durable.
+// Save makes all that is frozen durable, and replaces damaged files.
 func (b *Book) Save() error {
 	for _, p := range b.pages {
-		if p.unsaved == nil {
+		t := b.savedOf(p)
+		if p.unsaved != nil {
+			receipts := make([]Receipt, 0, len(p.unsaved))
+			for key, out := range p.unsaved {
+				receipts = append(receipts, Receipt{key, out})
+			}
+			t = newTable(receipts)
+		} else if t == nil || !p.damaged {
 			continue
 		}
-		receipts := make([]Receipt, 0, len(p.unsaved))
-		for key, out := range p.unsaved {
-			receipts = append(receipts, Receipt{key, out})
+		body := t.encode()
+		for _, name := range FileNames(p.Number) {
+			if err := vfs.Save(b.fs, name, version, body); err != nil {
+				return err
+			}
 		}
-		t := newTable(receipts)
-		if err := vfs.Save(b.fs, p.name, version, t.encode()); err != nil {
-			return err
-		}
+		p.Checksum = vfs.Checksum(body)
+		p.damaged = false
 		b.mu.Lock()
 		p.unsaved, p.saved = nil, t
 		b.mu.Unlock()
@@ -161,10 +285,9 @@ func (b *Book) Save() error {
 
 // Expire forgets the saved receipts that have outlived their promise.
 func (b *Book) Expire() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	for len(b.pages) > 0 && b.expired(b.pages[0]) {
-		_ = b.fs.Remove(b.pages[0].name) // one that stays only lives on after a restart
-		b.mu.Lock()
 		b.pages = slices.Delete(b.pages, 0, 1)
-		b.mu.Unlock()
 	}
 }

@@ -28,7 +28,11 @@ func (d *desk) restart(want error) {
 	d.t.Helper()
 	d.disk.Crash()
 	var err error
-	if d.Book, err = Open(d.disk, func() time.Time { return d.time }); !errors.Is(err, want) {
+	var listed []File
+	if d.Book != nil {
+		listed = d.Files()
+	}
+	if d.Book, err = Open(d.disk, func() time.Time { return d.time }, listed); !errors.Is(err, want) {
 		d.t.Fatal(err)
 	}
 }
@@ -96,15 +100,18 @@ func TestReceiptsLastTheirLifetimeAndAgainAfterARestart(t *testing.T) {
 	wait(1)
 	d.knows(5, 9)
 
-	_ = d.disk.SyncDir(dir)
+	for _, name := range FileNames(1) { // as the book's owner would
+		d.disk.Lose(name)
+	}
 	d.time = d.time.Add(time.Hour)
 	d.restart(nil)
+	d.file(3)
 	wait(Lifetime)
 	d.knows(5, 9)
 	wait(1)
 	d.knows(0, 0)
-	if files := d.disk.Files(); len(files) > 0 {
-		t.Errorf("%q are left", files)
+	if files := d.Files(); len(files) > 0 {
+		t.Errorf("%v are left", files)
 	}
 }
 
@@ -126,15 +133,24 @@ func TestAFullBookMakesRoomOnlyFromWhatHasExpired(t *testing.T) {
 	d.knows(5, 10)
 }
 
-func TestDamageCostsOneFile(t *testing.T) {
-	d := newDesk(t)
-	d.add(0, 5)
-	d.file(1)
-	d.add(5, 9)
-	d.file(2)
-	_ = d.disk.FlipBit(d.disk.Files()[0], 100)
-	d.restart(vfs.ErrDamaged)
-	d.knows(5, 9)
+func TestDamageCostsOneFileAndOnlyIfItTakesBothCopies(t *testing.T) {
+	for _, copies := range []int{1, 2} {
+		d := newDesk(t)
+		d.add(0, 5)
+		d.file(1)
+		d.add(5, 9)
+		d.file(2)
+		for _, name := range d.disk.Files()[:copies] {
+			_ = d.disk.FlipBit(name, 100)
+		}
+		if copies == 1 {
+			d.restart(vfs.ErrDamaged)
+			d.knows(0, 9)
+		} else {
+			d.restart(ErrLost)
+			d.knows(5, 9)
+		}
+	}
 }
 
 func FuzzTable(f *testing.F) {
@@ -157,7 +173,7 @@ func FuzzTable(f *testing.F) {
 
 // BenchmarkNewKey is the look-up that every keyed write makes, in a full book.
 func BenchmarkNewKey(b *testing.B) {
-	book, _ := Open(memfs.New(1), time.Now)
+	book, _ := Open(memfs.New(1), time.Now, nil)
 	for n := range maxReceipts {
 		if book.Add([]Receipt{nth(n)}); (n+1)%500_000 == 0 {
 			book.Freeze(uint64(n))

@@ -3,9 +3,11 @@ package receipt
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
@@ -34,10 +36,13 @@ const (
 func newTable(receipts []Receipt) *table {
 	slices.SortFunc(receipts, func(a, b Receipt) int { return bytes.Compare(a.Key[:], b.Key[:]) })
 	t := &table{rows: make([]row, len(receipts)), starts: make([]uint32, len(receipts)/rowsPerBucket+2)}
+	indexOf := map[clock.WriterID]int{}
 	for i, r := range receipts {
-		w := slices.Index(t.writers, r.Change.Writer) // there is one, or a few after crashes
-		if w < 0 {
-			w, t.writers = len(t.writers), append(t.writers, r.Change.Writer)
+		w, known := indexOf[r.Change.Writer]
+		if !known {
+			w = len(t.writers)
+			indexOf[r.Change.Writer] = w
+			t.writers = append(t.writers, r.Change.Writer)
 		}
 		t.rows[i] = row{r.Key, r.Request, uint64(w)<<seqBits | uint64(r.Change.Seq), r.Version}
 		t.starts[t.bucket(r.Key)+1]++
@@ -79,12 +84,13 @@ func decodeTable(body []byte) (*table, error) {
 	r := wire.NewReader(string(body))
 	for r.Len() > 0 {
 		rec := Read(r)
-		if receipts = append(receipts, rec); rec.Change.Seq >= 1<<seqBits {
+		receipts = append(receipts, rec)
+		if rec.Change.Seq >= 1<<seqBits {
 			r.Fail()
 		}
 	}
 	if r.Err() != nil {
-		return nil, r.Err()
+		return nil, fmt.Errorf("a file of receipts is %w: %w", vfs.ErrDamaged, r.Err())
 	}
 	return newTable(receipts), nil
 }

@@ -5,41 +5,35 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
-	"github.com/tidewater-freight/tideline/internal/storage/ledger"
-	"github.com/tidewater-freight/tideline/internal/storage/wal"
 )
 
 // frozen is what has been set aside, for a checkpoint to make durable.
 type frozen struct {
 	segment uint64 // the last of those that hold it
 	own     []crdt.Span
+	clock   clock.Vector // nil if a repair has dropped the memtables since
 }
 
-// CheckpointDue reports whether the log has failed, or a memtable must be flushed.
+// CheckpointDue reports whether the log has failed, a file must be written afresh, or a
+// memtable must be flushed.
 func (s *Store) CheckpointDue() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.failure != nil || (s.overlay.Full() || s.overlay.Stats().Frozen > 0) && !s.flushCanWait()
+	mustFlush := (s.overlay.Full() || s.overlay.Stats().Frozen > 0) && !s.flushCanWait()
+	return s.failure != nil || s.renewDue.Load() || mustFlush
 }
 
-// Checkpoint moves all that the log holds to the overlay's tables, the ledger
-// and the receipt files, and deletes the log. It stops writers for one fsync.
+// Checkpoint moves all that the log holds to the overlay's tables, the own-writes log
+// and the receipt files, and deletes the log. It stops writers while it closes a segment.
 // After an error, call it again.
 func (s *Store) Checkpoint(ctx context.Context) error {
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
 	rested := s.takeRespite(false)
-	// The anchor goes first: it may record damage, of which a flush wipes the signs.
-	if s.anchorStale {
-		a := s.anchored()
-		if err := a.save(s.cfg.FS); err != nil {
-			return err
-		}
-		s.anchorStale = false
-	}
-	// What a failed call left comes next, or each try would freeze one more memtable.
+	// What a failed call left comes first, or each try would freeze one more memtable.
 	if !rested {
 		if err := s.flush(ctx); err != nil {
 			return err
@@ -53,32 +47,63 @@ func (s *Store) Checkpoint(ctx context.Context) error {
 
 // freeze starts a new segment and a new memtable, at the same point.
 func (s *Store) freeze() error {
-	old, segment := s.log, s.segment
-	next, err := wal.Create(s.cfg.FS, segmentName(segment+1))
-	if err != nil {
+	if err := s.prepareSegment(); err != nil {
 		return err
 	}
+	old := s.log
 	if old != nil {
-		_ = old.Sync() // the bulk of it, before writers wait; Close repeats any error
+		_ = old.main.Sync() // the bulk of it, before writers wait; closing repeats any error
 	}
 	s.commitMu.Lock()
 	defer s.commitMu.Unlock()
 	s.applyMu.Lock()
-	s.overlay.Freeze(segment)
-	s.receipts.Freeze(segment)
+	last := s.next.number - 1
+	s.overlay.Freeze(last)
+	s.receipts.Freeze(last)
 	if s.unflushed == nil {
 		s.unflushed = new(frozen)
 	}
-	*s.unflushed = frozen{segment, append(s.unflushed.own, s.own...)}
-	s.log, s.segment, s.own = next, segment+1, nil
+	*s.unflushed = frozen{segment: last, own: append(s.unflushed.own, s.own...), clock: s.Clock()}
+	s.own = nil
+	s.log, s.next = s.next, nil
 	s.applyMu.Unlock()
 	// The next write may build on a remote change at the end of the old segment.
 	if old != nil {
-		if err := old.Close(); err != nil {
-			_ = s.fail(segment, err) // the flush that follows is the cure
+		if err := s.closeSegment(old); err != nil {
+			_ = s.fail(old.number, err) // the flush that follows is the cure
 		}
 	}
 	return nil
+}
+
+// prepareSegment makes the next segment, and lists it before any write depends on it.
+// That save also records any damage that a start has found, before a flush wipes its signs.
+func (s *Store) prepareSegment() error {
+	if s.next == nil {
+		next, err := createSegment(s.cfg.FS, s.files.folder, s.lastSegment+1)
+		if err != nil {
+			return err
+		}
+		s.next = next
+		s.lastSegment = next.number
+		s.files.segments = append(s.files.segments, listedSegment{number: next.number, durable: next.durable()})
+	}
+	s.files.segments[len(s.files.segments)-1].last = clock.Dot{Writer: s.Writer()}
+	return s.saveSuperblock(s.superblock())
+}
+
+// closeSegment notes in the inventory how the segment ended. The caller holds
+// checkpointMu and commitMu.
+func (s *Store) closeSegment(seg *segment) error {
+	err := seg.close()
+	for i := range s.files.segments {
+		if listed := &s.files.segments[i]; listed.number == seg.number {
+			listed.durable = seg.durable()
+			listed.last = clock.Dot{Writer: s.cfg.Writer, Seq: s.seq}
+			listed.closed = true
+		}
+	}
+	return err
 }
 
 func (s *Store) flush(ctx context.Context) error {
@@ -86,13 +111,14 @@ func (s *Store) flush(ctx context.Context) error {
 	if f == nil {
 		return nil
 	}
-	a := s.anchored()
-	cut := a.cut()
-	f.own = slices.DeleteFunc(f.own, func(span crdt.Span) bool { return span.To <= cut[span.Writer] })
-	if err := ledger.Add(s.cfg.FS, f.own); err != nil {
+	shown := s.superblock()
+	cut := shown.cut()
+	if err := s.keepOwn(f.own, cut); err != nil {
 		return err
 	}
 	f.own = nil
+	s.renewDue.Store(false)
+	s.receipts.Expire()
 	if err := s.receipts.Save(); err != nil {
 		return err
 	}
@@ -103,33 +129,26 @@ func (s *Store) flush(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.dropSegments(f.segment); err != nil {
+	s.renewSuspects(cut)
+
+	s.files.flushed = f.clock.Beyond(cut)
+	s.files.receipts = s.receipts.Files()
+	s.files.segments = slices.DeleteFunc(s.files.segments, func(seg listedSegment) bool { return seg.number <= f.segment })
+	if err := s.saveSuperblock(s.superblock()); err != nil {
+		return err
+	}
+	// A failed segment must be durably gone before its numbers are used again. That the
+	// superblock no longer lists it is not enough, since both may have to be replaced.
+	if err := s.sweep(); err != nil {
 		return err
 	}
 	s.unflushed = nil
-	s.receipts.Expire()
-	return ledger.Trim(s.cfg.FS, cut)
-}
-
-// dropSegments deletes the log through last, and so ends any failure in it.
-//
-// A failed segment must be durably gone before its numbers are used again. The
-// overlay's log position is not enough to keep a restart from reading it: damage may
-// take the log position, and a repair drops the memtable that would have raised it.
-func (s *Store) dropSegments(last uint64) error {
-	segments, err := listSegments(s.cfg.FS)
-	for i := 0; err == nil && i < len(segments) && segments[i] <= last; i++ {
-		err = s.cfg.FS.Remove(segmentName(segments[i]))
-	}
-	if err == nil {
-		err = s.cfg.FS.SyncDir(logDir)
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err == nil && s.failedIn <= last {
+	if s.failedIn <= f.segment {
 		s.failure = nil
 	}
-	return err
+	return nil
 }
 
 // MergeDue reports whether the overlay has too many tables, or old history.

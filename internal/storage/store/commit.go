@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 )
 
@@ -128,13 +127,17 @@ func (s *Store) tryCommit(writes []*write) (done int, err error) {
 	defer v.Close()
 	switch held := v.Overlay.Seq(s.cfg.Writer); {
 	case held < s.seq:
-		return len(writes), fmt.Errorf("%w; if this lasts, restart the node", ErrRepairing)
+		return len(writes), ErrRepairing // until the repair has ended, and taken a new writer
 	case s.busyForClients():
 		return len(writes), ErrBusy
 	}
 	st := s.newStage(v)
 	for ; done < len(writes) && st.bytes < maxStagedBytes; done++ {
-		writes[done].err = st.add(writes[done])
+		w := writes[done]
+		w.err = w.checkWithheld(v.Withheld)
+		if w.err == nil {
+			w.err = st.add(w)
+		}
 	}
 	return done, s.enact(st)
 }
@@ -145,13 +148,8 @@ func (s *Store) enact(st *stage) (err error) {
 		return nil
 	}
 
-	if err := s.appendLocked(st.record.encode()); err != nil {
+	if err := s.logOwn(st.record.encode()); err != nil {
 		return err
-	}
-	// Every remote change in the view was logged before the view was taken, so
-	// this covers all that the writes saw.
-	if err := s.log.Sync(); err != nil {
-		return s.fail(s.segment, err)
 	}
 
 	s.seq = st.seq

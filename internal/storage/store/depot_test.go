@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
-	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -142,14 +141,6 @@ func (d *depot) wantMoves(want int) {
 func (d *depot) rot(part string, bit uint64) {
 	d.t.Helper()
 	noError(d.t, d.disk.FlipBit(d.lastFile(part), bit))
-}
-
-// rotSplint spoils the log's last splint, which would otherwise mend a flipped bit.
-func (d *depot) rotSplint() {
-	d.t.Helper()
-	log, err := vfs.ReadAll(d.disk, d.lastFile("log/"))
-	noError(d.t, err)
-	d.rot("log/", 8*uint64(len(log)-30))
 }
 
 func (d *depot) lastFile(part string) (name string) {

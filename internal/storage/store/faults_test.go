@@ -104,7 +104,7 @@ func TestABadDiskRefusesWritesUntilItIsWell(t *testing.T) {
 	}
 }
 
-// A record whose own fsync never came has no splint and no mark. If it rots, it passes
+// A record whose own fsync never came has no parity frame and no sync marker. If it rots, it passes
 // for a tear, so a restart's finding it in the log is no ground to acknowledge it.
 func TestAWriteInDoubtIsAcknowledgedOnlyOnceItIsSafe(t *testing.T) {
 	d := newDepot(t, 1)
@@ -216,22 +216,6 @@ func TestAFlippedBitInTheLogCostsNoWrite(t *testing.T) {
 	}
 }
 
-func TestADamagedLogRaisesTheAlarm(t *testing.T) {
-	d := newDepot(t, 1)
-	d.mustMove(0)
-	noError(t, d.Checkpoint(t.Context()))
-	d.mustMove(1)
-	noError(t, d.Sync())
-	d.rot("log/", 8*30)
-	d.rotSplint()
-	d.crash()
-	d.wantMoves(1)
-	regained, behind := d.Behind()
-	if alarms := d.Health().Alarms; regained || behind != store.ErrRepairing || len(alarms) != 1 || !strings.Contains(alarms[0], "LOST") {
-		t.Errorf("regained %t, %v, alarms %q", regained, behind, alarms)
-	}
-}
-
 // garbling is a disk that writes the next table wrong.
 type garbling struct {
 	vfs.FS
@@ -264,7 +248,7 @@ func TestATableThatReadsBackWrongIsWrittenAgainAtOnce(t *testing.T) {
 	d.wantMoves(1)
 }
 
-func TestAnEpochNeverRestsOnOneAnchor(t *testing.T) {
+func TestAnEpochNeverRestsOnOneSuperblock(t *testing.T) {
 	for step := 1; ; step++ {
 		d := newDepot(t, 1)
 		d.mustMove(0)
@@ -276,7 +260,7 @@ func TestAnEpochNeverRestsOnOneAnchor(t *testing.T) {
 		d.disk.SetCapacity(1) // so that a start cannot bring the two files into step
 		d.crash()
 		shown, _ := d.Epoch()
-		noError(t, d.disk.FlipBit("anchor", 100))
+		noError(t, d.disk.FlipBit("superblock", 100))
 		d.crash()
 		if now, _ := d.Epoch(); now.Number < shown.Number {
 			t.Fatalf("after a fault at step %d, went back from epoch %s to %s", step, shown, now)

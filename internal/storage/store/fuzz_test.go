@@ -32,26 +32,26 @@ func FuzzRecord(f *testing.F) {
 	})
 }
 
-func FuzzAnchor(f *testing.F) {
+func FuzzSuperblock(f *testing.F) {
 	disk := memfs.New(1)
 	if _, err := Init(f.Context(), Config{FS: disk, Name: "oslo", Wall: time.Now}, epoch.Hash{1}, func(func(crdt.Doc, error) bool) {}, clock.Dot{Writer: 1, Seq: 1}); err != nil {
 		f.Fatal(err)
 	}
-	seed, _, _ := loadAnchor(disk)
+	seed, _, _ := loadSuperblock(disk, "")
 	seed.unnamed, seed.behind, seed.floor = []clock.WriterID{7}, behindRepairing, clock.Vector{2: 3}
-	_ = seed.save(disk)
-	body, _ := vfs.Load(disk, anchorFiles[0], anchorVersion)
-	f.Add(body)
+	seed.losses = []loss{{writer: 7, round: 1, last: 9, filled: []hole{{2, 4}}}}
+	seed.segments, seed.own = []listedSegment{{number: 3}}, []ownFile{{number: 1, last: clock.Vector{7: 9}}}
+	f.Add(seed.encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
-		disk := memfs.New(1)
-		_ = vfs.Save(disk, anchorFiles[0], anchorVersion, body)
-		a, _, err := loadAnchor(disk)
+		disk, name := memfs.New(1), superblockFiles[0]
+		_ = vfs.Save(disk, name, superblockVersion, body)
+		first, err := readSuperblock(disk, name)
 		if err != nil {
 			return
 		}
-		_ = a.save(disk)
-		if again, intact, err := loadAnchor(disk); err != nil || !intact || !reflect.DeepEqual(again, a) {
-			t.Fatalf("%v became %v: %v", a, again, err)
+		_ = vfs.Save(disk, name, superblockVersion, first.encode())
+		if again, err := readSuperblock(disk, name); err != nil || !reflect.DeepEqual(again, first) {
+			t.Fatalf("%v became %v: %v", first, again, err)
 		}
 	})
 }

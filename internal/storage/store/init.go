@@ -12,17 +12,15 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
-	"github.com/tidewater-freight/tideline/internal/storage/ledger"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
-	"github.com/tidewater-freight/tideline/internal/storage/wal"
 )
 
 // ErrNotEmpty refuses to start a swarm on a disk that belongs to one.
 var ErrNotEmpty = errors.New("the data folder already holds an epoch")
 
-// ErrNoAnchor refuses a disk that holds changes, but not which epoch they follow.
-var ErrNoAnchor = fmt.Errorf("the data folder is %w: it holds changes, but both of its anchor files are missing", vfs.ErrDamaged)
+// ErrNoSuperblock refuses a disk that holds changes, but not which epoch they follow.
+var ErrNoSuperblock = fmt.Errorf("the data folder is %w: it holds changes, but both of its superblocks are missing", vfs.ErrDamaged)
 
 // Init puts a swarm's first epoch on an empty disk, with the node as its only
 // voter. The documents come in key order, and are the one change that founder made.
@@ -38,11 +36,11 @@ func Init(ctx context.Context, cfg Config, genesis epoch.Hash, docs iter.Seq2[cr
 		return epoch.ID{}, err
 	}
 	defer snap.Close()
-	a := anchor{name: cfg.Name}.on(snap)
-	return snap.ID(), a.save(cfg.FS)
+	a := superblock{name: cfg.Name}.on(snap.ID(), snap.Manifest())
+	return snap.ID(), a.saveFirst(cfg.FS)
 }
 
-// Restore fills an empty disk with a snapshot and the runs beyond it. The anchor
+// Restore fills an empty disk with a snapshot and the runs beyond it. The superblock
 // is written last, so no node ever starts on part of a backup.
 func Restore(ctx context.Context, cfg Config, build func(*snapshot.Shelf) (*snapshot.Snapshot, error), runs iter.Seq2[crdt.Span, error]) error {
 	shelf, err := emptyShelf(cfg)
@@ -59,9 +57,13 @@ func Restore(ctx context.Context, cfg Config, build func(*snapshot.Shelf) (*snap
 		return errors.Join(err, clearOverlay(cfg.FS)) // or the next try would not dare to
 	}
 	// With no name, whichever depot starts here knows that it has lost its votes.
-	a := anchor{}.on(snap)
-	return a.save(cfg.FS)
+	a := superblock{}.on(snap.ID(), snap.Manifest())
+	return a.saveFirst(cfg.FS)
 }
+
+// saveFirst gives a folder that no node has run on its superblock. A node excuses the
+// absence of the copy after its very first save, so this does not count as that one.
+func (b superblock) saveFirst(disk vfs.FS) error { return b.save(disk, &inventory{saves: 1}) }
 
 func restoreOverlay(ctx context.Context, cfg Config, cut clock.Vector, runs iter.Seq2[crdt.Span, error]) error {
 	changes, _, err := overlay.Open(cfg.FS, overlayDir, cut, cfg.Overlay)
@@ -94,7 +96,7 @@ func restoreOverlay(ctx context.Context, cfg Config, cut clock.Vector, runs iter
 // emptyShelf opens the shelf of a disk that holds no epoch, and clears away
 // whatever an earlier try left.
 func emptyShelf(cfg Config) (*snapshot.Shelf, error) {
-	a, _, err := loadAnchor(cfg.FS)
+	a, _, err := loadSuperblock(cfg.FS, cfg.Name)
 	if err != nil {
 		return nil, err
 	} else if a.manifest != nil {
@@ -114,7 +116,7 @@ func emptyShelf(cfg Config) (*snapshot.Shelf, error) {
 	return shelf, nil
 }
 
-// startAfresh readies a disk that has no anchor, unless it holds changes.
+// startAfresh readies a disk that has no superblock, unless it holds changes.
 func startAfresh(disk vfs.FS) error {
 	if err := checkNoChanges(disk); err != nil {
 		return err
@@ -122,8 +124,8 @@ func startAfresh(disk vfs.FS) error {
 	return clearOverlay(disk) // a node that never joined leaves an empty list of tables
 }
 
-// checkNoChanges makes sure that a disk with no anchor is new. A node takes no
-// change before it has an epoch, so one that holds any has lost its anchor, and
+// checkNoChanges makes sure that a disk with no superblock is new. A node takes no
+// change before it has an epoch, so one that holds any has lost its superblock, and
 // the changes may be the only copies.
 func checkNoChanges(disk vfs.FS) error {
 	tables, err := readOnly{disk}.List(overlayDir)
@@ -131,17 +133,22 @@ func checkNoChanges(disk vfs.FS) error {
 		return err
 	}
 	if slices.ContainsFunc(tables, func(name string) bool { return path.Ext(name) == ".table" }) {
-		return ErrNoAnchor
+		return ErrNoSuperblock
 	}
-	err = ledger.Replay(readOnly{disk}, clock.Vector{}, func([]crdt.Span) error { return ErrNoAnchor })
-	if err != nil {
-		return err
+	for _, dir := range []string{logDir, ownDir} {
+		names, err := readOnly{disk}.List(dir)
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			var anyFolder uint64
+			_, err := readRecords(readOnly{disk}, &anyFolder, path.Join(dir, name), func(record) error { return ErrNoSuperblock })
+			if err != nil {
+				return err
+			}
+		}
 	}
-	segments, err := listSegments(readOnly{disk})
-	for i := 0; err == nil && i < len(segments); i++ {
-		_, err = wal.Read(readOnly{disk}, segmentName(segments[i]), func(string) error { return ErrNoAnchor })
-	}
-	return err
+	return nil
 }
 
 func clearOverlay(disk vfs.FS) error {

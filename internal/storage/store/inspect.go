@@ -1,20 +1,18 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
-	"github.com/tidewater-freight/tideline/internal/storage/ledger"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
-	"github.com/tidewater-freight/tideline/internal/storage/wal"
 )
 
 // ErrEmpty means that a disk holds no epoch.
@@ -31,27 +29,22 @@ type Finding struct {
 // hears of each part as it is done.
 func Inspect(ctx context.Context, disk vfs.FS, progress func(Finding)) (epoch.ID, error) {
 	disk = readOnly{disk}
-	a, intact, err := loadAnchor(disk)
-	if err == nil && a.manifest == nil {
-		if err = checkNoChanges(disk); err == nil {
-			return epoch.ID{}, ErrEmpty
-		}
+	saved, damage, err := loadSuperblock(disk, "")
+	if err == nil && saved.manifest == nil {
+		err = cmp.Or(checkNoChanges(disk), ErrEmpty)
 	}
 	if err != nil {
-		return epoch.ID{}, err // without an anchor, nothing else can be judged
+		return epoch.ID{}, err // without a superblock, nothing else can be judged
 	}
-	if !intact {
-		err = fmt.Errorf("its two copies differ: %w", vfs.ErrDamaged)
-	}
-	progress(Finding{"anchor", err})
-	progress(Finding{"snapshot", inspectSnapshot(ctx, disk, a.id)})
-	logPos, err := inspectOverlay(ctx, disk, &a)
-	progress(Finding{"overlay", err})
-	progress(Finding{"log", inspectLog(disk, logPos)})
-	progress(Finding{"ledger", ledger.Verify(disk)})
-	_, err = receipt.Open(disk, func() time.Time { return time.Time{} })
+	progress(Finding{"superblock", damage})
+	progress(Finding{"snapshot", inspectSnapshot(ctx, disk, saved.id)})
+	progress(Finding{"overlay", inspectOverlay(ctx, disk, &saved)})
+	progress(Finding{"log", inspectLog(disk, &saved.inventory)})
+	progress(Finding{"own-writes", inspectOwnLog(disk, &saved.inventory)})
+	_, err = receipt.Open(disk, func() time.Time { return time.Time{} }, saved.receipts)
 	progress(Finding{"receipts", err})
-	return a.id, ctx.Err()
+	progress(Finding{"vote", saved.checkVote(disk)})
+	return saved.id, ctx.Err()
 }
 
 func inspectSnapshot(ctx context.Context, disk vfs.FS, id epoch.ID) error {
@@ -61,52 +54,47 @@ func inspectSnapshot(ctx context.Context, disk vfs.FS, id epoch.ID) error {
 	}
 	defer shelf.Close()
 	snap, err := shelf.Open(id)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %w", vfs.ErrDamaged, err)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return asDamage(err)
 	}
 	defer snap.Close()
 	return snap.Verify(ctx)
 }
 
-func inspectOverlay(ctx context.Context, disk vfs.FS, a *anchor) (logPos uint64, err error) {
-	changes, found, err := overlay.Open(disk, overlayDir, a.cut(), overlay.Options{})
+func inspectOverlay(ctx context.Context, disk vfs.FS, saved *savedSuperblock) error {
+	changes, found, err := overlay.Open(disk, overlayDir, saved.cut(), overlay.Options{})
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer changes.Close()
+	held := changes.View()
+	defer held.Close()
 	switch {
-	case found.Damaged:
-		err = fmt.Errorf("a table, or the list of them, is missing or unreadable: %w", vfs.ErrDamaged)
-	case a.behind == behindRepairing:
-		err = fmt.Errorf("a repair has yet to fetch back what was %w", vfs.ErrDamaged)
-	default:
-		err = changes.Verify(ctx)
+	case found.Damaged || !held.Clock().Includes(saved.flushed):
+		return fmt.Errorf("a table, or the list of them, is missing or unreadable: %w", vfs.ErrDamaged)
+	case saved.behind == behindRepairing:
+		return fmt.Errorf("a repair has yet to fetch back what was %w", vfs.ErrDamaged)
 	}
-	return found.LogPos, err
+	return changes.Verify(ctx)
 }
 
 // inspectLog reads the segments that a start would replay. A torn end is no
 // damage: it is what a crash leaves, and was never acknowledged.
-func inspectLog(disk vfs.FS, logPos uint64) error {
-	segments, err := listSegments(disk)
-	if err != nil {
-		return err
+func inspectLog(disk vfs.FS, files *inventory) error {
+	segments, err := files.segmentsToReplay(disk)
+	for _, listed := range segments {
+		found, readErr := readSegment(disk, &files.folder, listed, func(record) error { return nil })
+		err = errors.Join(err, cmp.Or(readErr, found.damage()))
 	}
-	for _, segment := range slices.DeleteFunc(segments, func(n uint64) bool { return n <= logPos }) {
-		report, err := wal.Read(disk, segmentName(segment), func(text string) error {
-			_, err := decodeRecord(text)
-			return err
-		})
-		if err == nil && (report.Damaged || report.Mended) {
-			err = vfs.ErrDamaged
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", segmentName(segment), err)
-		}
+	return err
+}
+
+func inspectOwnLog(disk vfs.FS, files *inventory) (err error) {
+	for _, f := range files.own {
+		_, found, readErr := f.read(disk, &files.folder)
+		err = errors.Join(err, cmp.Or(readErr, f.damage(found)))
 	}
-	return nil
+	return err
 }
 
 // readOnly lets the code that recovers a disk read one instead. The tidying

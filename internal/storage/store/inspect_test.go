@@ -69,9 +69,20 @@ func inspect(t *testing.T, disk *memfs.FS) (failed []string, all error) {
 }
 
 func partOf(file string) string {
-	part, _, _ := strings.Cut(strings.TrimSuffix(file, ".copy"), "/")
-	return strings.Replace(part, "snapshots", "snapshot", 1)
+	switch dir, _, _ := strings.Cut(strings.TrimSuffix(file, ".copy"), "/"); {
+	case path.Ext(file) == ".mirror":
+		return "log"
+	case dir == "ledger":
+		return "own-writes"
+	case dir == "snapshots":
+		return "snapshot"
+	default:
+		return dir
+	}
 }
+
+// syncMarkerBytes is the size of a log's last frame, in which a few flipped bits are simply put right.
+const syncMarkerBytes = 23
 
 func TestInspectNamesThePartOfAnyFlippedBit(t *testing.T) {
 	sound := usedDisk(t)
@@ -82,8 +93,8 @@ func TestInspectNamesThePartOfAnyFlippedBit(t *testing.T) {
 		parts = append(parts, partOf(file))
 		b, err := vfs.ReadAll(sound, file)
 		noError(t, err)
-		if partOf(file) == "log" {
-			b = b[:len(b)/2] // its last frame only vouches for the others, and may be torn
+		if partOf(file) == "log" || partOf(file) == "own-writes" {
+			b = b[:len(b)-syncMarkerBytes]
 		}
 		for i := range b {
 			disk := sound.Clone()
@@ -93,30 +104,16 @@ func TestInspectNamesThePartOfAnyFlippedBit(t *testing.T) {
 			}
 		}
 	}
-	if got := strings.Join(slices.Compact(parts), " "); got != "anchor ledger log overlay receipts snapshot" {
+	if got := strings.Join(slices.Compact(parts), " "); got != "own-writes log overlay receipts snapshot superblock" {
 		t.Errorf("the disk has only: %s", got)
-	}
-}
-
-func TestInspectNoticesMissingFiles(t *testing.T) {
-	sound := usedDisk(t)
-	for _, file := range sound.Files() {
-		if !slices.Contains([]string{"anchor", "overlay", "snapshot"}, partOf(file)) {
-			continue // nothing lists the others
-		}
-		disk := sound.Clone()
-		noError(t, disk.Remove(file))
-		if failed, err := inspect(t, disk); !slices.Equal(failed, []string{partOf(file)}) || !errors.Is(err, vfs.ErrDamaged) {
-			t.Errorf("without %s: %v failed: %v", file, failed, err)
-		}
 	}
 	if _, err := inspect(t, memfs.New(1)); !errors.Is(err, store.ErrEmpty) {
 		t.Errorf("an empty disk: %v", err)
 	}
 }
 
-func TestChangesWithNoAnchorAreRefusedAndKept(t *testing.T) {
-	for _, only := range []string{"overlay", "ledger", "log"} {
+func TestChangesWithNoSuperblockAreRefusedAndKept(t *testing.T) {
+	for _, only := range []string{"overlay", "own-writes", "log"} {
 		disk := usedDisk(t)
 		for _, file := range disk.Files() {
 			if partOf(file) != only {
@@ -128,7 +125,7 @@ func TestChangesWithNoAnchorAreRefusedAndKept(t *testing.T) {
 		_, founded := store.Init(t.Context(), plainConfig(disk, 3), epoch.Hash{2}, nil, clock.Dot{})
 		_, inspected := inspect(t, disk)
 		for _, err := range []error{opened, founded, inspected} {
-			if !errors.Is(err, store.ErrNoAnchor) || disk.Ops() != before {
+			if !errors.Is(err, store.ErrNoSuperblock) || disk.Ops() != before {
 				t.Errorf("with only the %s: %v, and %d writes", only, err, disk.Ops()-before)
 			}
 		}
@@ -156,8 +153,9 @@ func relabel(t *testing.T, disk vfs.FS, file string) bool {
 		body, sum = b[end-8-int(le.Uint32(b[end-8:])):end-8], b[end-4:]
 	case path.Ext(file) == ".index":
 		body, sum = b[12:12+le.Uint32(b[4:])], b[8:]
-	case path.Ext(file) == "" && partOf(file) != "log": // package wal tests the log's
-		body, sum = b[:end-4], b[end-4:]
+	case partOf(file) != "log" && partOf(file) != "own-writes" && path.Ext(file) != ".pack": // package wal tests the logs'
+		noError(t, vfs.Save(disk, file, 200, b[1:end-4]))
+		return true
 	default:
 		return false
 	}
@@ -183,9 +181,6 @@ func TestALaterVersionIsRefusedAndNotRepaired(t *testing.T) {
 		}
 		if _, err := inspect(t, disk); !refused(err) {
 			t.Errorf("inspect with a later %s: %v", file, err)
-		}
-		if partOf(file) == "ledger" {
-			continue // a start reads it only if the overlay is damaged
 		}
 		if _, err := store.Open(t.Context(), plainConfig(disk, 3)); !refused(err) {
 			t.Errorf("open with a later %s: %v", file, err)
@@ -220,5 +215,18 @@ func TestARunOfAnotherVersionIsRefusedAndNotRepaired(t *testing.T) {
 	}
 	if !slices.Equal(disk.Files(), files) {
 		t.Errorf("it left the files %v", disk.Files())
+	}
+}
+
+func TestAFolderOfTheFirstReleaseIsRefusedAndKept(t *testing.T) {
+	disk := memfs.New(1)
+	disk.Replace("anchor", []byte("\x01whatever it held"))
+	_, opened := store.Open(t.Context(), plainConfig(disk, 3))
+	_, founded := store.Init(t.Context(), plainConfig(disk, 3), epoch.Hash{2}, nil, clock.Dot{})
+	_, inspected := inspect(t, disk)
+	for _, err := range []error{opened, founded, inspected} {
+		if !errors.Is(err, store.ErrFirstFormat) || disk.Ops() != 0 {
+			t.Errorf("%v, and %d writes", err, disk.Ops())
+		}
 	}
 }

@@ -1,92 +1,83 @@
 package store
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
-	"strconv"
+	"io/fs"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
-	"github.com/tidewater-freight/tideline/internal/base/wire"
-	"github.com/tidewater-freight/tideline/internal/codec"
-	"github.com/tidewater-freight/tideline/internal/crdt"
-	"github.com/tidewater-freight/tideline/internal/storage/receipt"
+	"github.com/tidewater-freight/tideline/internal/storage/wal"
 )
 
-const logDir = "log"
+// The log is a series of segments, and a checkpoint starts the next. A segment is two
+// files. The main file has every change that the node takes. The mirror has this node's
+// own writes again, since no peer may have them: a write is acknowledged only once it
+// is durable in both, so whatever befalls one file costs no write.
+//
+// Each file also bears witness to the other. Read alone, a file that has lost its end
+// looks just like one that a crash has cut short.
+type segment struct {
+	number       uint64
+	main, mirror *wal.Log
+}
 
-func segmentName(n uint64) string { return fmt.Sprintf("%s/%016x", logDir, n) }
+// These index the names and the lengths of a segment's files.
+const (
+	mainFile = iota
+	mirrorFile
+)
 
-// listSegments returns the log's segments, oldest first.
-func listSegments(disk vfs.FS) ([]uint64, error) {
-	if err := disk.MkdirAll(logDir); err != nil {
+const mirrorSuffix = ".mirror"
+
+func segmentNames(number uint64) [2]string {
+	return [2]string{numberedName(logDir, number, ""), numberedName(ownDir, number, mirrorSuffix)}
+}
+
+// listedSegment is what the inventory knows of a segment.
+type listedSegment struct {
+	number  uint64
+	durable lengths
+	// last names the writer that the segment was made for. Once the segment is closed,
+	// it is the last change that had been acknowledged by then.
+	last   clock.Dot
+	closed bool
+}
+
+// createSegment makes both files durable, each with its label.
+func createSegment(disk vfs.FS, folder, number uint64) (*segment, error) {
+	names := segmentNames(number)
+	main, err := createLabelled(disk, folder, names[mainFile])
+	if err != nil {
 		return nil, err
 	}
-	names, err := disk.List(logDir)
-	var segments []uint64
-	for _, name := range names {
-		if n, err := strconv.ParseUint(name, 16, 64); err == nil {
-			segments = append(segments, n)
-		}
+	mirror, err := createLabelled(disk, folder, names[mirrorFile])
+	if err != nil {
+		return nil, errors.Join(err, main.Close())
 	}
-	return segments, err
+	seg := &segment{number, main, mirror}
+	// A sync can succeed and yet leave the file unusable, if its marker could not be written.
+	if err := cmp.Or(main.Sync(), mirror.Sync(), main.Err(), mirror.Err()); err != nil {
+		_ = seg.close() // it would only repeat the error
+		return nil, err
+	}
+	return seg, nil
 }
 
-// record is the unit of the log. A group of local writes is a single record,
-// so a full disk keeps all of it or none.
-type record struct {
-	own      bool
-	spans    []crdt.Span
-	receipts []receipt.Receipt
-}
+func (seg *segment) durable() lengths { return lengths{seg.main.Durable(), seg.mirror.Durable()} }
 
-func (rec *record) encode() []byte {
-	size := 16 + 48*len(rec.receipts)
-	for _, span := range rec.spans {
-		size += 24 + len(logged(span).Rows)
-	}
-	b := wire.AppendUvarint(wire.AppendBool(make([]byte, 0, size), rec.own), uint64(len(rec.spans)))
-	for _, span := range rec.spans {
-		b = logged(span).Append(b)
-	}
-	for _, r := range rec.receipts {
-		b = r.Append(b)
-	}
-	return b
-}
+func (seg *segment) close() error { return errors.Join(seg.main.Close(), seg.mirror.Close()) }
 
-func decodeRecord(text string) (record, error) {
-	r := wire.NewReader(text)
-	rec := record{own: r.Bool(), spans: make([]crdt.Span, r.Count(11))}
-	for i := range rec.spans {
-		var err error
-		if rec.spans[i], err = readLogged(r); err != nil {
-			return record{}, err
-		}
+// sync makes the main file durable, and has each file say how far the other is.
+func (seg *segment) sync() error {
+	if err := seg.main.Append(witnessRecord(seg.mirror.Durable())); err != nil {
+		return err
 	}
-	for r.Len() > 0 {
-		rec.receipts = append(rec.receipts, receipt.Read(r))
+	if err := seg.main.SyncWithMarker(); err != nil {
+		return err
 	}
-	return rec, r.Done()
-}
-
-// logged leaves a run packed, as it came, in a span of no writer. That is far shorter
-// than its rows, and takes no compressing. Only a restart pays, by unpacking it again.
-func logged(span crdt.Span) crdt.Span {
-	if span.Outline == nil {
-		return span
-	}
-	return crdt.Span{Rows: span.Outline.Packed}
-}
-
-func readLogged(r *wire.Reader) (crdt.Span, error) {
-	span := crdt.ReadSpan(r)
-	if span.Writer != 0 || r.Err() != nil {
-		return span, r.Err()
-	}
-	if span.Rows != "" && span.Rows[0] != codec.RunVersion {
-		return crdt.Span{}, fmt.Errorf("a run: %w %d (this build reads %d). Nothing is lost: start the release that wrote it "+
-			"once more, which empties the log, and then stop it", vfs.ErrVersion, span.Rows[0], codec.RunVersion)
-	}
-	return codec.Unpack(span.Rows, codec.MaxRunBytes)
+	return seg.mirror.Append(witnessRecord(seg.main.Durable()))
 }
 
 // appendLocked writes a record without syncing it. The caller holds commitMu or applyMu.
@@ -94,10 +85,49 @@ func (s *Store) appendLocked(encoded []byte) error {
 	if failure := s.failed(); failure != nil {
 		return failure
 	}
-	if err := s.log.Append(encoded); err != nil {
-		return s.fail(s.segment, err)
+	if err := s.log.main.Append(encoded); err != nil {
+		return s.fail(s.log.number, err)
 	}
 	s.unsynced.Store(true)
+	return nil
+}
+
+// logOwn makes a record of this node's writes durable in both files. The caller holds commitMu.
+//
+// The main file goes first. Every peer's change that the writes saw was appended to it
+// before it showed, so that fsync covers them all. A record in the mirror is then proof
+// that the main file held it too, and all that it builds on.
+func (s *Store) logOwn(encoded []byte) error {
+	if err := s.appendLocked(encoded); err != nil {
+		return err
+	}
+	err := s.log.main.Sync()
+	if err == nil {
+		err = s.log.mirror.Append(encoded)
+	}
+	if err == nil {
+		err = s.log.mirror.Sync()
+	}
+	if err != nil {
+		return s.fail(s.log.number, err)
+	}
+	return nil
+}
+
+// SyncDue reports whether anything has been logged since the last Sync.
+func (s *Store) SyncDue() bool { return s.unsynced.Load() }
+
+// Sync makes peers' changes durable. They can usually be fetched again, but their
+// writer may be gone by then, and a node that only listens has no other fsync.
+func (s *Store) Sync() error {
+	s.unsynced.Store(false)
+	s.applyMu.Lock()
+	seg := s.log
+	s.applyMu.Unlock()
+	// A checkpoint that has closed the segment meanwhile has synced it too.
+	if err := seg.sync(); err != nil && !errors.Is(err, fs.ErrClosed) {
+		return s.fail(seg.number, err)
+	}
 	return nil
 }
 
@@ -119,6 +149,7 @@ func (s *Store) fail(segment uint64, cause error) error {
 	if s.failure == nil {
 		s.cfg.Log.Error("refusing writes until the disk can be written again", "error", cause)
 	}
-	s.failure, s.failedIn = fmt.Errorf("%w: %w", ErrDisk, cause), max(s.failedIn, segment)
+	s.failure = fmt.Errorf("%w: %w", ErrDisk, cause)
+	s.failedIn = max(s.failedIn, segment)
 	return s.failure
 }

@@ -2,8 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"math"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -67,24 +65,6 @@ func (s *Store) applySome(spans []crdt.Span) error {
 	s.earnRespite(spans)
 	s.cfg.Applied(spans)
 	return err
-}
-
-// SyncDue reports whether anything has been logged since the last Sync.
-func (s *Store) SyncDue() bool { return s.unsynced.Load() }
-
-// Sync makes peers' changes durable. They can usually be fetched again, but their
-// writer may be gone by then, and a node that only listens has no other fsync.
-// It also leaves proof that the last local write was acknowledged.
-func (s *Store) Sync() error {
-	s.unsynced.Store(false)
-	s.applyMu.Lock()
-	log, segment := s.log, s.segment
-	s.applyMu.Unlock()
-	// A checkpoint that has closed the segment meanwhile has synced it too.
-	if err := log.SyncMark(); err != nil && !errors.Is(err, fs.ErrClosed) {
-		return s.fail(segment, err)
-	}
-	return nil
 }
 
 // Runs returns, for each dot in turn, the net effect of that writer's later changes,

@@ -1,21 +1,72 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 )
 
-// Verify reads the snapshot and the overlay in full. What it finds shows in
-// [Store.Damage] too.
+// Verify reads all that the store has on disk. Damage to the snapshot or the overlay
+// is an error, and shows in [Store.Damage] too. The store mends other files by itself.
 func (s *Store) Verify(ctx context.Context) error {
 	err := s.overlay.Verify(ctx)
 	if snap := s.Snapshot(); snap != nil {
 		defer snap.Close()
 		err = errors.Join(err, snap.Verify(ctx))
 	}
-	return err
+	return errors.Join(err, s.verifySmallFiles(), s.verifyOwnLog(ctx))
+}
+
+// verifySmallFiles checks the files that the next checkpoint replaces, or can replace from memory.
+func (s *Store) verifySmallFiles() error {
+	s.checkpointMu.Lock()
+	defer s.checkpointMu.Unlock()
+	if s.failed() != nil || s.superblock().manifest == nil {
+		return nil
+	}
+	_, damage, err := loadSuperblock(s.cfg.FS, s.cfg.Name)
+	return errors.Join(
+		s.renewIfDamaged("a superblock", cmp.Or(damage, err)),
+		s.renewIfDamaged("the receipts", s.receipts.Verify()),
+		s.renewIfDamaged("the log", checkLengths(s.cfg.FS, segmentNames(s.log.number), s.log.durable())),
+	)
+}
+
+func (s *Store) renewIfDamaged(part string, err error) error {
+	if !errors.Is(err, vfs.ErrDamaged) {
+		return err
+	}
+	s.damageAlarm(part, err)
+	s.renewDue.Store(true)
+	return nil
+}
+
+// verifyOwnLog lets checkpoints in between the files, of which a long outage leaves many.
+func (s *Store) verifyOwnLog(ctx context.Context) error {
+	for i := 0; ctx.Err() == nil; i++ {
+		if more, err := s.verifyOwnFile(i); !more || err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *Store) verifyOwnFile(i int) (exists bool, err error) {
+	s.checkpointMu.Lock()
+	defer s.checkpointMu.Unlock()
+	if i >= len(s.files.own) {
+		return false, nil
+	}
+	f := &s.files.own[i]
+	_, found, err := f.read(s.cfg.FS, &s.files.folder)
+	if err != nil {
+		return true, err
+	}
+	return true, s.reportOwnFile(f, found)
 }
 
 // Damage reports which parts need repair. A snapshot is repaired by fetching
@@ -23,11 +74,11 @@ func (s *Store) Verify(ctx context.Context) error {
 func (s *Store) Damage() (snapshot, overlay bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.anchor.manifest != nil && (s.snapshot == nil || s.snapshot.Damaged()), s.overlay.Damaged()
+	return s.shown.manifest != nil && (s.snapshot == nil || s.snapshot.Damaged()), s.overlay.Damaged()
 }
 
 // DropDamage cuts the overlay back to a sound point, and restores this node's
-// own changes from the ledger. The clock falls, so peers will send the rest
+// own changes from the own-writes log. The clock falls, so peers will send the rest
 // again. Until they have, the store is [Store.Behind].
 func (s *Store) DropDamage() error {
 	s.checkpointMu.Lock()
@@ -37,9 +88,9 @@ func (s *Store) DropDamage() error {
 	s.applyMu.Lock()
 	defer s.applyMu.Unlock()
 
-	a := s.anchored()
-	a.fallBehind(s.Clock())
-	if err := s.setAnchor(a); err != nil {
+	held := s.Clock()
+	s.files.flushed = nil
+	if err := s.amendSuperblock(func(b *superblock) { b.fallBehind(held) }); err != nil {
 		return err
 	}
 	if s.overlay.Damaged() {
@@ -48,23 +99,52 @@ func (s *Store) DropDamage() error {
 			return err
 		}
 	}
-	err := s.replayLedger()
+	inMemory := s.own
 	if s.unflushed != nil {
-		err = errors.Join(err, s.replay(s.unflushed.own))
+		s.unflushed.clock = nil
+		inMemory = slices.Concat(s.unflushed.own, s.own)
 	}
-	return errors.Join(err, s.replay(s.own))
+	r := newRecovery()
+	r.made.Raise(clock.Dot{Writer: s.cfg.Writer, Seq: s.seq})
+	if err := errors.Join(s.replayOwnLog(r), s.replayOwn(r, inMemory)); err != nil {
+		return err
+	}
+	losses, err := s.finishRecovery(r)
+	if err != nil {
+		return err
+	}
+	s.showLosses(losses)
+	if s.Seq(s.cfg.Writer) < s.seq {
+		s.takeNewWriter()
+	}
+	return s.saveSuperblock(s.superblock())
 }
 
-// fallBehind notes that changes up to floor are lost. A nil floor is unknown.
-func (a *anchor) fallBehind(floor clock.Vector) {
-	if floor != nil && (a.behind == notBehind || len(a.floor) > 0) {
-		floor.Merge(a.floor)
-		a.floor = floor
+// takeNewWriter lets writes go on when the present writer's next change would follow a
+// hole. The caller holds checkpointMu and commitMu.
+func (s *Store) takeNewWriter() {
+	next := clock.WriterID(s.draw())
+	s.cfg.Log.Warn("taking a new writer", "writer", next)
+	s.seq = 0
+	s.renewDue.Store(true) // the superblock names each segment's writer
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cfg.Writer = next
+	s.ownWriters = append(s.ownWriters, next)
+	s.unpublished = nil // they are stranded
+}
+
+// fallBehind notes that changes up to floor are gone. A nil floor is unknown.
+func (b *superblock) fallBehind(floor clock.Vector) {
+	earlierFloorKnown := b.behind == notBehind || len(b.floor) > 0
+	if floor != nil && earlierFloorKnown {
+		floor.Merge(b.floor)
+		b.floor = floor
 	} else {
-		a.floor = nil
+		b.floor = nil
 	}
-	if a.behind == notBehind {
-		a.behind = behindRepairing
+	if b.behind == notBehind {
+		b.behind = behindRepairing
 	}
 }
 
@@ -73,7 +153,7 @@ func (a *anchor) fallBehind(floor clock.Vector) {
 // otherwise the owner must judge from its peers. Either way it ends with
 // [Store.Resume].
 func (s *Store) Behind() (regained bool, why error) {
-	a := s.anchored()
+	a := s.superblock()
 	return a.behind != notBehind && len(a.floor) > 0 && s.Clock().Includes(a.floor), a.behind.err()
 }
 
@@ -84,21 +164,11 @@ func (s *Store) Resume() error {
 	if failure := s.Health().Failure; failure != nil {
 		return failure
 	}
-	if err := s.log.Sync(); err != nil {
-		return s.fail(s.segment, err)
+	if err := s.log.main.Sync(); err != nil {
+		return s.fail(s.log.number, err)
 	}
-	a := s.anchored()
-	a.behind, a.floor = notBehind, nil
-	return s.setAnchor(a)
-}
-
-// setAnchor changes the anchor, on disk first. The caller holds checkpointMu.
-func (s *Store) setAnchor(a anchor) error {
-	if err := a.save(s.cfg.FS); err != nil {
-		return err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.anchor, s.anchorStale = a, false
-	return nil
+	return s.amendSuperblock(func(b *superblock) {
+		b.behind = notBehind
+		b.floor = nil
+	})
 }

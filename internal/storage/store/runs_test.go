@@ -46,6 +46,7 @@ func TestARunIsLoggedPackedAndShowsAsItsRowsWould(t *testing.T) {
 	first, second := edits(1, 2000), edits(2, 10)
 	run := unpacked(t, first)
 	d, plain := newDepot(t, 1), newDepot(t, 1)
+	empty := len(d.contents(d.lastFile("log/")))
 	noError(t, d.Apply(first[:5])) // so that some of the run is held already
 	noError(t, d.ApplyTogether(append([]crdt.Span{run}, second...)))
 	noError(t, plain.Apply(append(append(first[:5:5], codectest.Run(first)), second...)))
@@ -57,7 +58,7 @@ func TestARunIsLoggedPackedAndShowsAsItsRowsWould(t *testing.T) {
 	noError(t, d.Sync())
 	log, err := vfs.ReadAll(d.disk, d.lastFile("log/"))
 	noError(t, err)
-	if len(log) > len(run.Outline.Packed)+2000 {
+	if len(log)-empty > len(run.Outline.Packed)+2000 {
 		t.Errorf("the log has %d bytes, for a run of %d", len(log), len(run.Outline.Packed))
 	}
 	d.crash()

@@ -40,7 +40,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 func (s *Store) newStage(v *view.View) *stage {
 	return &stage{
-		record: record{own: true}, store: s, view: v, behind: s.anchored().behind.err(),
+		record: record{own: true}, store: s, view: v, behind: s.superblock().behind.err(),
 		now: s.cfg.Wall().UnixMilli(), seq: s.seq, made: map[string][]crdt.Entry{},
 	}
 }

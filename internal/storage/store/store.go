@@ -5,6 +5,8 @@
 //   - a write shows, and is handed to peers, only once it is durable together
 //     with every remote change that it saw;
 //   - a crash at any moment recovers every acknowledged write;
+//   - until an epoch holds it, such a write is in two files besides the overlay, so
+//     damage to any one costs nothing. All damage raises an alarm;
 //   - swapping to a new epoch copies nothing. The overlay keeps whatever lies
 //     beyond the new cut, whoever wrote it, and that is the whole of replay.
 //
@@ -17,7 +19,10 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,7 +34,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
-	"github.com/tidewater-freight/tideline/internal/storage/wal"
 )
 
 // Why the store may have nothing to show, or take nothing.
@@ -45,7 +49,7 @@ var (
 type Config struct {
 	FS     vfs.FS
 	Name   string
-	Writer clock.WriterID // drawn afresh at each start
+	Writer clock.WriterID // drawn afresh at each start; see [Store.Writer]
 	// Now is steady, and Wall gives writes their timestamps.
 	Now, Wall func() time.Time
 	// Applied is called, on any goroutine, once spans have become visible.
@@ -69,29 +73,37 @@ type Store struct {
 	// checkpointMu guards the files that outlive the log.
 	checkpointMu sync.Mutex
 	unflushed    *frozen
-	anchorStale  bool // Open changed the anchor, and it has not been saved since
+	// files is the inventory that the next superblock will hold.
+	files inventory
+	// adopted has the epoch that the disk restarts on, from [Store.Adopt] on.
+	adopted                  superblock
+	next                     *segment // made, and not yet in use
+	lastSegment, lastOwnFile uint64
+	draws                    uint64
 
 	// commitMu is held from staging a group of writes until it shows, so that
 	// the log never changes segment between a write's record and its effect.
 	commitMu sync.Mutex
 	seq      clock.Seq   // this writer's last change
-	own      []crdt.Span // this node's changes that the ledger lacks
+	own      []crdt.Span // this node's changes that only the log holds
 
 	// applyMu does the same for peers' changes. Local writes do not take it, so
 	// they never wait for a long run.
 	applyMu sync.Mutex
-	log     *wal.Log // changed under all three locks above, so any one lets it be read
-	segment uint64   // likewise
+	log     *segment // changed under all three locks above, so any one lets it be read
 
 	unsynced atomic.Bool // the log has grown since [Store.Sync]
+	renewDue atomic.Bool // a damaged file waits for a checkpoint to replace it
 
 	mu       sync.Mutex
-	anchor   anchor
+	shown    superblock
+	withheld view.Withheld
 	snapshot *snapshot.Snapshot // nil if the disk is empty, or the snapshot will not open
 	// failure stops all logging until a checkpoint has made failedIn needless.
 	failure     error
 	failedIn    uint64
 	unpublished []crdt.Span // own changes that [Store.TakeOwn] has yet to return
+	ownWriters  []clock.WriterID
 	alarms      []string
 	respite     respite
 }
@@ -100,7 +112,7 @@ type Store struct {
 func (s *Store) View() (*view.View, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := s.anchor.behind.err(); err != nil {
+	if err := s.shown.behind.err(); err != nil {
 		return nil, err
 	}
 	return s.viewLocked()
@@ -115,12 +127,20 @@ func (s *Store) RawView() (*view.View, error) {
 
 func (s *Store) viewLocked() (*view.View, error) {
 	switch {
-	case s.anchor.manifest == nil:
+	case s.shown.manifest == nil:
 		return nil, ErrJoining
 	case s.snapshot == nil:
 		return nil, ErrRepairing
 	}
-	return &view.View{Snapshot: s.snapshot.Retain(), Overlay: s.overlay.View(), Names: &s.names, Recent: &s.recent}, nil
+	return &view.View{Snapshot: s.snapshot.Retain(), Overlay: s.overlay.View(), Withheld: s.withheld, Names: &s.names, Recent: &s.recent}, nil
+}
+
+// Writer names this node's next changes. It is that of the [Config], unless damage has
+// since left a hole in that one's changes. It is replaced under commitMu and mu.
+func (s *Store) Writer() clock.WriterID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.cfg.Writer
 }
 
 // Shelf holds the snapshots on this disk.
@@ -159,15 +179,29 @@ func (s *Store) alarm(text string) {
 	s.cfg.Log.Error(text)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.alarms) < maxAlarms {
+	if len(s.alarms) < maxAlarms && !slices.Contains(s.alarms, text) {
 		s.alarms = append(s.alarms, text)
 	}
+}
+
+// damageAlarm tells of damage that has cost no write by itself. If any is lost, [Store.Losses] says so.
+func (s *Store) damageAlarm(part string, damage error) {
+	detail := strings.ReplaceAll(damage.Error(), "\n", "; ")
+	s.alarm(fmt.Sprintf("damage was found in %s (%s). The node is repairing it. Check this depot's disk", part, detail))
 }
 
 // Close releases the files. Nothing else may be running.
 func (s *Store) Close() (err error) {
 	if s.log != nil {
-		err = s.log.Close()
+		// With the log's exact end on record, the next start can tell just what is gone from it.
+		err = s.closeSegment(s.log)
+		if s.failed() == nil {
+			err = errors.Join(err, s.saveSuperblock(s.superblock()))
+		}
+		s.log = nil
+	}
+	if s.next != nil {
+		_ = s.next.close() // it is empty
 	}
 	s.overlay.Close()
 	if s.snapshot != nil {

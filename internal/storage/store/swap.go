@@ -36,18 +36,19 @@ func (s *Store) Fold(ctx context.Context, parent epoch.ID, plan epoch.Plan) (epo
 
 // Adopt makes a committed epoch the one that this disk restarts on. Readers and
 // writers go on undisturbed with the old view until [Store.Swap], which must
-// follow before the anchor is changed again.
+// follow before another is adopted.
 //
 // Nothing needs to be replayed first. The log and the overlay mean the same on
 // either epoch, so a crash on either side of this step loses nothing.
 func (s *Store) Adopt(snap *snapshot.Snapshot) error {
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
-	a := s.anchored().on(snap)
-	if err := a.save(s.cfg.FS); err != nil {
+	s.files.noteVote(s.cfg.FS)
+	next := s.superblock().on(snap.ID(), snap.Manifest())
+	if err := next.save(s.cfg.FS, &s.files); err != nil {
 		return err
 	}
-	s.anchorStale = false
+	s.adopted = next
 	return nil
 }
 
@@ -58,7 +59,8 @@ func (s *Store) Swap(snap *snapshot.Snapshot) (pause time.Duration) {
 	s.applyMu.Lock()
 	s.mu.Lock()
 	start, old := s.cfg.Now(), s.snapshot
-	s.anchor, s.snapshot = s.anchor.on(snap), snap
+	s.shown = s.shown.on(snap.ID(), snap.Manifest())
+	s.snapshot = snap
 	s.overlay.Advance(snap.Manifest().Cut)
 	s.mu.Unlock()
 	s.applyMu.Unlock()

@@ -18,6 +18,9 @@ func FormatVersion(version uint64) string { return fmt.Sprintf("%016x", version)
 // Get returns a key's document. If there is none, the result has a nil Doc, and
 // still lists the key's quarantine entries.
 func (v *View) Get(key string) (api.Doc, error) {
+	if err := v.Withheld.Check(key); err != nil {
+		return api.Doc{}, err
+	}
 	doc, err := v.Recent.read(v, key, crowdedEntries)
 	if err != nil {
 		return api.Doc{}, err

@@ -22,7 +22,11 @@ const (
 // Scan returns a page of the clients' documents.
 func (v *View) Scan(ctx context.Context, q api.Query) (api.Page, error) {
 	from, end := bounds(q, crdt.SystemPrefix)
-	return v.page(v.walkLiving(ctx, from, end), q.Limit, (*crdt.State).Exists)
+	page, err := v.page(v.walkLiving(ctx, from, end), q.Limit, (*crdt.State).Exists)
+	if err != nil {
+		return page, err
+	}
+	return page, v.Withheld.checkPage(q, page)
 }
 
 // Conflicts returns a page of the documents that have conflicts.

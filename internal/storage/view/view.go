@@ -17,6 +17,7 @@ import (
 type View struct {
 	Snapshot *snapshot.Snapshot
 	Overlay  *overlay.View
+	Withheld Withheld
 
 	// These are shared by a store's views.
 	Names  *Names

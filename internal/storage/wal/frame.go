@@ -27,10 +27,10 @@ const (
 type kind byte
 
 const (
-	kindMark       kind = iota // no body: it only says how far the file is synced
+	kindSyncMarker kind = iota // no body: it only says how far the file is synced
 	kindPlain                  // the body is a record
 	kindCompressed             // the body is a Snappy block that holds a record
-	kindSplint                 // the body can mend the bytes before it
+	kindParity                 // the body can mend the bytes before it
 )
 
 // header precedes every body. It has a checksum of its own, so that a damaged
@@ -54,7 +54,8 @@ func pack(buf, record []byte) ([]byte, header) {
 		body = s2.EncodeSnappy(room, record)
 	}
 	if body == nil || len(body) >= len(record) {
-		h.kind, body = kindPlain, append(room[:0], record...)
+		h.kind = kindPlain
+		body = append(room[:0], record...)
 	}
 	h.length, h.checksum = uint32(len(body)), vfs.Checksum(body)
 	return buf[:headerBytes+len(body)], h

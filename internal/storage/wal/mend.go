@@ -10,26 +10,26 @@ import (
 
 // mend puts right what it can of a file, in place. Like the steps that it takes, it
 // returns the first offset that it changed, or else the file's length. The last
-// mark does not count, as nothing shows that it was ever synced.
+// marker does not count, as nothing shows that it was ever synced.
 func mend(file []byte) (first int) {
-	restoreLastMark(file)
-	return min(applySplints(file), restoreSplints(file))
+	restoreLastMarker(file)
+	return min(applyParity(file), restoreParityHeaders(file))
 }
 
-// applySplints goes from the last to the first, since each may have
+// applyParity goes from the last to the first, since each may have
 // restored the one before.
-func applySplints(file []byte) (first int) {
+func applyParity(file []byte) (first int) {
 	first = len(file)
 	var offsets []int
 	for offset, f := range frames(file) {
-		if f.found && f.kind == kindSplint {
+		if f.found && f.kind == kindParity {
 			offsets = append(offsets, offset)
 		}
 	}
 	next := len(file) // stretches never overlap, which keeps this linear
 	for _, offset := range slices.Backward(offsets) {
 		for offset <= next {
-			from, body, ok := splintAt(file, offset)
+			from, body, ok := parityAt(file, offset)
 			if !ok {
 				break
 			}
@@ -42,10 +42,10 @@ func applySplints(file []byte) (first int) {
 	return first
 }
 
-// splintAt returns the start of the stretch and the body, if an intact splint is at offset.
-func splintAt(file []byte, offset int) (from int, body []byte, ok bool) {
+// parityAt returns the start of the stretch and the body, if an intact parity frame is at offset.
+func parityAt(file []byte, offset int) (from int, body []byte, ok bool) {
 	h, ok := headerAt(file, offset)
-	if !ok || h.kind != kindSplint || h.length < 8 || int64(h.length) > int64(len(file)-offset-headerBytes) {
+	if !ok || h.kind != kindParity || h.length < 8 || int64(h.length) > int64(len(file)-offset-headerBytes) {
 		return 0, nil, false
 	}
 	body = file[offset+headerBytes:][:h.length]
@@ -66,7 +66,8 @@ func mendSector(file []byte, from int, body []byte) (first int, mended bool) {
 	wrong, at := 0, 0
 	for i, sum := range found.sums {
 		if sum != binary.LittleEndian.Uint32(body[8+4*i:]) {
-			wrong, at = wrong+1, (from/sectorBytes+i)*sectorBytes
+			wrong++
+			at = (from/sectorBytes + i) * sectorBytes
 		}
 	}
 	if wrong != 1 {
@@ -82,47 +83,47 @@ func mendSector(file []byte, from int, body []byte) (first int, mended bool) {
 	return first, mended
 }
 
-// maxWornBits is how many of a mark's bits may be wrong. Zeros are further than
-// this from any mark by the first byte alone, and so is noise or another header.
+// maxWornBits is how many of a marker's bits may be wrong. Zeros are further than
+// this from any marker by the first byte alone, and so is noise or another header.
 const maxWornBits = 5
 
-// restoreLastMark mends the one frame that no splint covers, and on which the
+// restoreLastMarker mends the one frame that no parity frame covers, and on which the
 // difference between damage and a tear rests. Its every bit follows from its offset.
-func restoreLastMark(file []byte) {
-	end := len(unpadded(file)) // the mark's own last bytes may look like padding
+func restoreLastMarker(file []byte) {
+	end := len(unpadded(file)) // the marker's own last bytes may look like padding
 	for offset := max(end-headerBytes, 0); offset < end && offset+headerBytes <= len(file); offset++ {
-		restoreMark(file, offset)
+		restoreMarker(file, offset)
 	}
 }
 
-func restoreMark(file []byte, offset int) {
-	var mark [headerBytes]byte
-	header{kind: kindMark, synced: uint64(offset)}.put(mark[:], int64(offset))
+func restoreMarker(file []byte, offset int) {
+	var marker [headerBytes]byte
+	header{kind: kindSyncMarker, synced: uint64(offset)}.put(marker[:], int64(offset))
 	worn := 0
-	for i, b := range mark {
+	for i, b := range marker {
 		worn += bits.OnesCount8(b ^ file[offset+i])
 	}
 	if worn <= maxWornBits {
-		copy(file[offset:], mark[:])
+		copy(file[offset:], marker[:])
 	}
 }
 
-// restoreSplints mends a flipped bit in the header of each splint that no later one
+// restoreParityHeaders mends a flipped bit in the header of each parity frame that no later one
 // has mended. No record is missing then, but without the header nothing would show that.
-func restoreSplints(file []byte) (first int) {
+func restoreParityHeaders(file []byte) (first int) {
 	first = len(file)
 	for offset, f := range frames(file) {
-		if !f.found && restoreSplint(file, offset) {
+		if !f.found && restoreParityHeader(file, offset) {
 			first = min(first, offset)
 		}
 	}
 	return first
 }
 
-func restoreSplint(file []byte, offset int) bool {
+func restoreParityHeader(file []byte, offset int) bool {
 	for bit := range 8 * min(headerBytes, len(file)-offset) {
 		file[offset+bit/8] ^= 1 << (bit % 8)
-		if _, _, ok := splintAt(file, offset); ok {
+		if _, _, ok := parityAt(file, offset); ok {
 			return true
 		}
 		file[offset+bit/8] ^= 1 << (bit % 8)

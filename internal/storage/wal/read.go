@@ -16,9 +16,20 @@ type Report struct {
 	// Damaged means that bytes which had been synced are unreadable, so
 	// acknowledged records may be missing.
 	Damaged bool
-	// Mended means that bytes which had been synced were wrong, and a splint has put
+	// Mended means that bytes which had been synced were wrong, and a parity frame has put
 	// them right. Nothing is missing on that account, but the disk is suspect.
 	Mended bool
+}
+
+// Result is what [Read] found.
+type Result struct {
+	Report
+	// End is the offset at which reading stopped: the start of a torn tail or of the
+	// padding, or else the file's length. A file cannot show that it has been cut
+	// short, but a caller that knows how much was durable can tell from this.
+	End int64
+	// LastDamageAt is how many records came before the last damage, if there was any.
+	LastDamageAt int
 }
 
 // Read calls each with the segment's intact records, in order, and stops with
@@ -30,10 +41,10 @@ type Report struct {
 // may be only in the page cache, and a caller that built on those could lose
 // them to a later power cut, so Read syncs the file first. Pages whose earlier
 // fsync failed would pass that one too, so it then reads past the cache.
-func Read(fs vfs.FS, name string, each func(record string) error) (Report, error) {
+func Read(fs vfs.FS, name string, each func(record string) error) (Result, error) {
 	file, err := readDurably(fs, name)
 	if err != nil {
-		return Report{}, fmt.Errorf("read log %s: %w", name, err)
+		return Result{}, fmt.Errorf("read log %s: %w", name, err)
 	}
 	firstMended := mend(file)
 	var synced uint64
@@ -41,31 +52,37 @@ func Read(fs vfs.FS, name string, each func(record string) error) (Report, error
 		if !f.found {
 			continue
 		}
-		if f.version != version || f.kind > kindSplint {
-			return Report{}, fmt.Errorf("read log %s: %w %d (this build reads %d)", name, vfs.ErrVersion, f.version, version)
+		if f.version != version || f.kind > kindParity {
+			return Result{}, fmt.Errorf("read log %s: %w %d (this build reads %d)", name, vfs.ErrVersion, f.version, version)
 		}
 		synced = max(synced, f.synced)
 	}
 
-	report := Report{Mended: firstMended < len(file) && uint64(firstMended) < synced}
+	result := Result{End: int64(len(file))}
+	result.Mended = firstMended < len(file) && uint64(firstMended) < synced
+	records := 0
 	for offset, f := range frames(file) {
 		record, intact := f.unpack(f.body)
+		wasSynced := uint64(offset) < synced
 		switch {
-		case f.found && f.kind == kindSplint && uint64(offset) < synced:
-			report.Mended = report.Mended || !intact // a bad splint costs no record
-		case f.found && intact && (f.kind == kindMark || f.kind == kindSplint):
+		case f.found && f.kind == kindParity && wasSynced:
+			result.Mended = result.Mended || !intact // a bad parity frame costs no record
+		case f.found && intact && (f.kind == kindSyncMarker || f.kind == kindParity):
 		case f.found && intact:
 			if err := each(record); err != nil {
-				return report, err
+				return result, err
 			}
-		case uint64(offset) < synced:
-			report.Damaged = true
+			records++
+		case wasSynced:
+			result.Damaged = true
+			result.LastDamageAt = records
 		default:
-			report.Torn = len(unpadded(file)) > offset
-			return report, nil
+			result.Torn = len(unpadded(file)) > offset
+			result.End = int64(offset)
+			return result, nil
 		}
 	}
-	return report, nil
+	return result, nil
 }
 
 func unpadded(file []byte) []byte {

@@ -1,14 +1,24 @@
-// Package wal stores one segment of the write-ahead log: a file of checksummed
-// records, written once. docs/formats/log.md gives the bytes.
+// Package wal stores one file of a write-ahead log: checksummed records, written
+// once from front to back. docs/formats/log.md gives the bytes.
 //
 // A record is durable once a [Log.Sync] that began after its [Log.Append] has
 // returned nil. After a crash, [Read] returns every durable record, and perhaps
-// some that followed, in order and without a gap. It mends one bad sector among
-// the bytes of each Sync. Of worse damage it tells, and returns what is intact.
+// some that followed, in order and without a gap.
 //
-// The caller names segments and deletes them. It never reopens one to write,
-// and after any error it starts a new one: a failed fsync cannot be retried,
-// because the kernel may have dropped the pages that it could not write.
+// Most logs stop at the first record that fails its checksum, because a crash
+// leaves such a "torn tail". That throws away acknowledged records when the cause
+// is a bad sector instead. Alagappan and others describe the problem in
+// "Protocol-Aware Recovery for Consensus-Based Storage" (FAST 2018), and solve it
+// with the help of replicas. A depot that is cut off has none, so this log carries
+// two more kinds of frame:
+//
+//   - A sync marker follows each fsync, and says how much of the file is durable.
+//     Bad bytes before that point are damage, and reading goes on past them.
+//   - A parity frame ends what each fsync covers, and can rebuild any one sector of it.
+//
+// The caller names files and deletes them. It never reopens one to write, and
+// after any error it starts a new one: a failed fsync cannot be retried, because
+// the kernel may have dropped the pages that it could not write.
 package wal
 
 import (
@@ -32,7 +42,7 @@ type Log struct {
 
 	mu       sync.Mutex
 	size     int64 // bytes written
-	appended int64 // the end of the last record; only splints and marks lie beyond
+	appended int64 // the end of the last record; only parity frames and sync markers lie beyond
 	synced   int64 // bytes known to be durable
 	padded   int64 // where the padding ends
 	stretch  stretch
@@ -94,12 +104,12 @@ func (l *Log) write(frame []byte, h header) error {
 	return l.err
 }
 
-// splint needs mu.
-func (l *Log) splint() error {
+// writeParity ends the current stretch with its parity frame. It needs mu.
+func (l *Log) writeParity() error {
 	frame := l.stretch.appendBody(make([]byte, headerBytes, 2*sectorBytes))
 	body := frame[headerBytes:]
 	l.stretch.restart(l.size)
-	return l.write(frame, header{kind: kindSplint, length: uint32(len(body)), checksum: vfs.Checksum(body)})
+	return l.write(frame, header{kind: kindParity, length: uint32(len(body)), checksum: vfs.Checksum(body)})
 }
 
 const (
@@ -137,7 +147,7 @@ func (l *Log) Sync() error {
 	if l.synced >= needed {
 		return nil
 	}
-	if err := l.splint(); err != nil {
+	if err := l.writeParity(); err != nil {
 		return err
 	}
 	l.pad()
@@ -146,16 +156,16 @@ func (l *Log) Sync() error {
 		return err
 	}
 	l.synced = size
-	// Without the mark, damage to the last records of an idle log would pass for
+	// Without the marker, damage to the last records of an idle log would pass for
 	// a torn tail. They are durable even if it fails; the next call reports that.
-	_ = l.write(make([]byte, headerBytes), header{kind: kindMark})
+	_ = l.write(make([]byte, headerBytes), header{kind: kindSyncMarker})
 	return nil
 }
 
-// SyncMark is Sync, and then makes durable the mark that says so. Until something
-// does, a power cut may take the mark, and damage to the last record would then
+// SyncWithMarker is Sync, and then makes durable the marker that says so. Until something
+// does, a power cut may take the marker, and damage to the last record would then
 // pass for a tear.
-func (l *Log) SyncMark() error {
+func (l *Log) SyncWithMarker() error {
 	if err := l.Sync(); err != nil {
 		return err
 	}
@@ -166,12 +176,12 @@ func (l *Log) SyncMark() error {
 	if l.err != nil || l.synced == l.size {
 		return l.err
 	}
-	size, onlyMark := l.size, l.appended <= l.synced
+	size, onlyMarker := l.size, l.appended <= l.synced
 	if err := l.fsync(); err != nil {
 		return err
 	}
-	if onlyMark { // a newer record still needs a mark of its own
-		l.synced = size // or rot in this mark would pass for a tear, and hide the next record
+	if onlyMarker { // a newer record still needs a marker of its own
+		l.synced = size // or rot in this marker would pass for a tear, and hide the next record
 	}
 	return l.err
 }
@@ -195,6 +205,20 @@ func (l *Log) Size() int64 {
 	return l.size
 }
 
+// Err is the failure that has ended all writing to the file, if there has been one.
+func (l *Log) Err() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.err
+}
+
+// Durable is how many bytes of the file are known to be on the disk.
+func (l *Log) Durable() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.synced
+}
+
 // Close syncs the segment and releases the file, even if it returns an error.
 // Later calls of any kind fail.
 func (l *Log) Close() error {
@@ -205,7 +229,10 @@ func (l *Log) Close() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.err == nil && l.synced < l.size {
-		err = l.file.Sync() // keeps the last mark, which vouches for all the rest
+		err = l.file.Sync() // keeps the last marker, which vouches for all the rest
+		if err == nil {
+			l.synced = l.size
+		}
 	}
 	l.err = fmt.Errorf("log %s: %w", l.name, fs.ErrClosed)
 	return errors.Join(err, l.file.Close())

@@ -29,9 +29,9 @@ func create(t testing.TB, fs vfs.FS) *Log {
 
 func read(t testing.TB, fs vfs.FS) (records []string, report Report) {
 	t.Helper()
-	report, err := Read(fs, "log", func(record string) error { records = append(records, record); return nil })
+	result, err := Read(fs, "log", func(record string) error { records = append(records, record); return nil })
 	must(t, err)
-	return records, report
+	return records, result.Report
 }
 
 func store(t testing.TB, file []byte) *memfs.FS {
@@ -122,17 +122,17 @@ func flipped(t *testing.T, file []byte, bit int) *memfs.FS {
 
 func TestNoFlippedBitCostsARecordEvenIfThePowerIsCut(t *testing.T) {
 	file, records, _ := sample(t)
-	lastMark := len(file) - headerBytes
+	lastMarker := len(file) - headerBytes
 	for bit := range 8 * len(file) {
 		want := Report{Mended: true}
-		if bit/8 >= lastMark {
+		if bit/8 >= lastMarker {
 			want = Report{}
 		}
 		if got, report := read(t, flipped(t, file, bit)); !slices.Equal(got, records) || report != want {
 			t.Fatalf("bit %d: %q, %+v", bit, got, report)
 		}
-		if got, _ := read(t, flipped(t, file[:lastMark], bit)); !slices.Equal(got, records) {
-			t.Fatalf("bit %d, without the last mark: %q", bit, got)
+		if got, _ := read(t, flipped(t, file[:lastMarker], bit)); !slices.Equal(got, records) {
+			t.Fatalf("bit %d, without the last marker: %q", bit, got)
 		}
 	}
 }
@@ -147,7 +147,7 @@ func TestAFlippedBitBeforeATornTailIsNoDamage(t *testing.T) {
 	}
 }
 
-func TestWithoutSplintsAFlippedBitIsReportedAndCostsAtMostOneRecord(t *testing.T) {
+func TestWithoutParityAFlippedBitIsReportedAndCostsAtMostOneRecord(t *testing.T) {
 	file, records, extents := sample(t)
 	for _, i := range []int{1, 3} {
 		file[extents[i][1]+headerBytes+8] ^= 0xff
@@ -162,10 +162,10 @@ func TestWithoutSplintsAFlippedBitIsReportedAndCostsAtMostOneRecord(t *testing.T
 	}
 }
 
-func TestAWornMarkStillTellsDamageFromATear(t *testing.T) {
+func TestAWornMarkerStillTellsDamageFromATear(t *testing.T) {
 	file, records, extents := sample(t)
 	file[extents[3][1]-1] ^= 1             // the last record
-	file[extents[3][1]+headerBytes+8] ^= 1 // its splint
+	file[extents[3][1]+headerBytes+8] ^= 1 // its parity frame
 	for i := range maxWornBits {
 		file[len(file)-1-4*i] ^= 1
 	}
@@ -174,14 +174,14 @@ func TestAWornMarkStillTellsDamageFromATear(t *testing.T) {
 	}
 	clear(file[len(file)-headerBytes:])
 	if _, report := read(t, store(t, file)); report.Damaged || !report.Torn {
-		t.Errorf("with zeros for a mark: %+v", report)
+		t.Errorf("with zeros for a marker: %+v", report)
 	}
 }
 
-func TestPaddingHidesNoWornMark(t *testing.T) {
+func TestPaddingHidesNoWornMarker(t *testing.T) {
 	file, records, extents := sample(t)
 	file[extents[3][1]-1] ^= 1             // the last record
-	file[extents[3][1]+headerBytes+8] ^= 1 // its splint
+	file[extents[3][1]+headerBytes+8] ^= 1 // its parity frame
 	for bit := 8 * (len(file) - headerBytes); bit < 8*len(file); bit++ {
 		fs := flipped(t, slices.Concat(file, slices.Repeat([]byte{vfs.PadByte}, 100)), bit)
 		if got, report := read(t, fs); !slices.Equal(got, records[:3]) || !report.Damaged {
@@ -231,19 +231,19 @@ func TestALostSectorIsMended(t *testing.T) {
 	fs, rng := memfs.New(1), rand.NewChaCha8([32]byte{})
 	l := create(t, fs)
 	var records []string
-	lastSplint := 0
+	lastParity := 0
 	for i := range 40 {
 		record := make([]byte, i*i*7%2000)
 		_, _ = rng.Read(record)
 		records = append(records, string(record))
 		must(t, l.Append(record))
-		if lastSplint = int(l.Size()); i%3 != 1 {
+		if lastParity = int(l.Size()); i%3 != 1 {
 			must(t, l.Sync())
 		}
 	}
 	file, err := vfs.ReadAll(fs, "log")
 	must(t, err)
-	for at := 0; at+sectorBytes <= lastSplint; at += sectorBytes {
+	for at := 0; at+sectorBytes <= lastParity; at += sectorBytes {
 		harmed := slices.Clone(file)
 		clear(harmed[at:][:sectorBytes])
 		if got, report := read(t, store(t, harmed)); !slices.Equal(got, records) || report != (Report{Mended: true}) {
@@ -345,11 +345,11 @@ func TestConcurrentWritersLoseNothing(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	frame, _ := pack(nil, []byte(strings.Repeat("crane ", 50)))
 	f.Add(frame[headerBytes:], []byte("tail"), byte(kindCompressed))
-	f.Add(make([]byte, 8+4+4), []byte("head"), byte(kindSplint))
+	f.Add(make([]byte, 8+4+4), []byte("head"), byte(kindParity))
 	f.Fuzz(func(t *testing.T, body, tail []byte, k byte) {
 		at := 0
-		if kind(k%4) == kindSplint {
-			at = len(tail) // a splint needs something before it
+		if kind(k%4) == kindParity {
+			at = len(tail) // a parity frame needs something before it
 		}
 		file := slices.Concat(tail[:at], make([]byte, headerBytes), body, tail)
 		header{kind: kind(k % 4), length: uint32(len(body)), checksum: vfs.Checksum(body)}.put(file[at:], int64(at))
@@ -379,17 +379,17 @@ func BenchmarkAppend(b *testing.B) {
 	must(b, l.Close())
 }
 
-func TestRotInAVouchedMarkDoesNotHideTheNextRecord(t *testing.T) {
+func TestRotInASyncedMarkerDoesNotHideTheNextRecord(t *testing.T) {
 	fs := memfs.New(1)
 	l := create(t, fs)
 	must(t, l.Append([]byte("first")))
-	must(t, l.SyncMark())
+	must(t, l.SyncWithMarker())
 	must(t, fs.FlipBit("log", uint64(8*(l.Size()-1))))
 	must(t, l.Append([]byte("second")))
 	must(t, l.Sync())
 	file, err := vfs.ReadAll(fs, "log")
 	must(t, err)
-	file[len(file)-headerBytes-1] ^= 1                 // or the last splint would mend it
+	file[len(file)-headerBytes-1] ^= 1                 // or the last parity frame would mend it
 	unmarked := store(t, file[:len(file)-headerBytes]) // as a power cut may leave it
 	if got, report := read(t, unmarked); !slices.Equal(got, []string{"first", "second"}) || !report.Damaged {
 		t.Errorf("read %q, %+v", got, report)

@@ -6,16 +6,16 @@ import (
 	"hash/crc32"
 )
 
-// A splint is the last frame that each fsync covers. It can mend any one sector of
-// its stretch: the splint before it, and all that lies between. An offline node's log
-// is the only copy of its newest writes, and rot in the very last of them cannot
-// even be told from a torn tail; so finding damage is not enough.
+// A parity frame is the last frame that each fsync covers. Its stretch is the parity
+// frame before it and all that lies between. It holds a checksum of each sector of the
+// stretch, to find a bad one, and the XOR of them all, to rebuild it, as RAID 4 does
+// with disks.
 
 const sectorBytes = 512
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// stretch sums up the bytes that the next splint will cover, as they are written.
+// stretch sums up the bytes that the next parity frame will cover, as they are written.
 type stretch struct {
 	from, to int64
 	sums     []uint32          // of the stretch's part of each sector, to find the bad one
@@ -33,11 +33,12 @@ func (s *stretch) add(b []byte) {
 		n := subtle.XORBytes(s.parity[within:], s.parity[within:], b)
 		sum := &s.sums[len(s.sums)-1]
 		*sum = crc32.Update(*sum, castagnoli, b[:n])
-		s.to, b = s.to+int64(n), b[n:]
+		s.to += int64(n)
+		b = b[n:]
 	}
 }
 
-// appendBody adds the splint's body to b. A short stretch has a short parity.
+// appendBody adds the parity frame's body to b. A short stretch has a short parity.
 func (s *stretch) appendBody(b []byte) []byte {
 	b = binary.LittleEndian.AppendUint64(b, uint64(s.from))
 	for _, sum := range s.sums {

@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/replica/roster"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+// When damage has taken every copy of some of a node's own writes, the store records a
+// loss. This file carries it to the swarm, through the roster:
+//
+//  1. The damaged node writes a report. Every node then shows an alarm, until an
+//     operator clears it.
+//  2. If sound writes are stranded behind the lost ones, each other member answers
+//     how much of that writer it holds.
+//  3. The damaged node releases the stranded writes once the lost ones have come back
+//     from a peer, or once the answers show that they never will.
+//
+// No timer takes part, so a depot that was away with the only copy is waited for.
+
+// tendLosses takes at most one of those steps.
+func (r *Replica) tendLosses() {
+	// The roster must show what the last step wrote.
+	rosterFresh := !r.members.changed.Load() && !r.members.read.running
+	if !r.chores.loss.ready(r) || !rosterFresh {
+		return
+	}
+	for _, loss := range r.store.Losses() {
+		if r.tendOwnLoss(loss) {
+			return
+		}
+	}
+	for _, loss := range r.members.losses {
+		if r.answerLoss(loss) {
+			return
+		}
+	}
+}
+
+func (r *Replica) tendOwnLoss(loss store.Loss) (started bool) {
+	want := r.reportOf(loss)
+	listed := want
+	listed.Loss = r.members.list.Find(want.Member).Losses[want.Writer]
+	// A repair may have dropped part of the roster, and with it members that must answer.
+	knowsAllMembers := r.state == api.StateCurrent
+	switch {
+	case loss.Releasable:
+		r.release(loss, false)
+	case listed.Report == nil || *listed.Report != *want.Report:
+		r.writeLoss(want)
+	case loss.Stranded > 0 && knowsAllMembers && !r.awaitsMoreOf(loss.Writer) && r.members.list.NobodyHoldsMore(listed, loss.Held):
+		r.release(loss, true)
+	case loss.Stranded == 0 && !listed.Alarming():
+		r.chores.loss.start(r, "forget a loss", func(context.Context) error { return r.store.Forget(loss) }, nil)
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *Replica) reportOf(loss store.Loss) roster.Reported {
+	report := &roster.Report{
+		Round: roster.Round(loss.Round), Found: loss.Found.UnixMilli(),
+		Lost: loss.Lost, MaybeMore: loss.MaybeMore, Stranded: loss.Stranded,
+	}
+	return roster.Reported{Member: r.cfg.Store.Name, Writer: roster.Writer(loss.Writer), Loss: roster.Loss{Report: report}}
+}
+
+func (r *Replica) writeLoss(l roster.Reported) {
+	r.chores.loss.start(r, "record a loss on the roster", func(context.Context) error {
+		_, err := r.store.WriteSystem(roster.LossPatch(l.Member, l.Writer, l.Loss))
+		return err
+	}, nil)
+}
+
+func (r *Replica) release(loss store.Loss, fill bool) {
+	work := func(context.Context) error { return r.store.Release(loss, fill) }
+	r.chores.loss.start(r, "release stranded writes", work, func(error) { r.resync() })
+}
+
+// answerLoss says how much of a damaged node's writer this one holds, once no more is on its way.
+func (r *Replica) answerLoss(loss roster.Reported) (started bool) {
+	self, writer := r.cfg.Store.Name, clock.WriterID(loss.Writer)
+	if loss.Member == self || loss.Report.Stranded == 0 || r.state != api.StateCurrent || r.awaitsMoreOf(writer) {
+		return false
+	}
+	answer := roster.Answer{Round: loss.Report.Round, Held: r.store.Seq(writer)}
+	if loss.Answers[self] == answer {
+		return false
+	}
+	loss.Loss = roster.Loss{Answers: map[string]roster.Answer{self: answer}}
+	r.writeLoss(loss)
+	return true
+}
+
+// awaitsMoreOf reports that a neighbour has more of a writer's changes, or that some have
+// arrived and are not in the store yet.
+func (r *Replica) awaitsMoreOf(writer clock.WriterID) bool {
+	return r.relay.Offered(writer) || r.sync.gate.Withholds(writer)
+}
+
+// losses lists the swarm's losses that no operator has cleared. This node's own show
+// even if it cannot write its report.
+func (r *Replica) losses() (out []api.Loss) {
+	all := slices.Clone(r.members.losses)
+	for _, loss := range r.store.Losses() {
+		own := r.reportOf(loss)
+		i := slices.IndexFunc(all, func(l roster.Reported) bool { return l.Member == own.Member && l.Writer == own.Writer })
+		if i < 0 {
+			all = append(all, own)
+		} else {
+			all[i].Report = own.Report
+		}
+	}
+	for _, loss := range all {
+		if loss.Alarming() {
+			out = append(out, r.members.list.Describe(loss))
+		}
+	}
+	return out
+}
+
+// namesInAlarm bounds how many depots an alarm lists.
+const namesInAlarm = 5
+
+func lossAlarm(l api.Loss) string {
+	var b strings.Builder
+	switch {
+	case l.MaybeMore && l.Lost == 0:
+		fmt.Fprintf(&b, "damage to the disk of %s may have LOST acknowledged writes that it took just before it stopped, and nothing is left to count them by", l.Node)
+	case l.MaybeMore:
+		fmt.Fprintf(&b, "damage to the disk of %s has LOST %d acknowledged writes, and perhaps more that it took just before it stopped", l.Node, l.Lost)
+	default:
+		fmt.Fprintf(&b, "damage to the disk of %s has LOST %d acknowledged writes", l.Node, l.Lost)
+	}
+	b.WriteString(". Any that another depot holds will come back.")
+	if l.Stranded > 0 {
+		fmt.Fprintf(&b, " %d later writes are sound, and will show once every member has been in touch", l.Stranded)
+		if n := len(l.WaitingFor); n > 0 {
+			fmt.Fprintf(&b, " (%d to go, such as %s)", n, strings.Join(l.WaitingFor[:min(n, namesInAlarm)], ", "))
+		}
+		b.WriteString(".")
+	}
+	fmt.Fprintf(&b, " Check that disk, and then run: tideline losses clear %s", l.ID)
+	return b.String()
+}

@@ -1,0 +1,164 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/storage/receipt"
+)
+
+const (
+	snapshotDir = "snapshots"
+	overlayDir  = "overlay"
+	logDir      = "log"
+	// ownDir holds the own-writes log.
+	ownDir = "ledger"
+	// voteFile belongs to package compact. The store only notices if it goes.
+	voteFile = "vote"
+)
+
+// inventory says which files the data folder should hold. A checksum shows that a file's
+// bytes are wrong, but only a list kept elsewhere shows that the file is gone, has been
+// cut short, or is an older one. A file is made durable before it is listed, and is
+// deleted only once a superblock that does not list it is durable.
+//
+// The snapshot and the overlay keep lists of their own, for which the superblock's
+// epoch and the flushed clock vouch.
+type inventory struct {
+	// saves counts the superblocks that have been saved in full.
+	saves uint64
+	// folder is drawn at random, and labels this folder's logs. It is zero until the first start.
+	folder uint64
+	// flushed is a clock that the overlay's tables and the cut are known to reach.
+	flushed  clock.Vector
+	segments []listedSegment // oldest first
+	own      []ownFile       // oldest first
+	receipts []receipt.File
+	voted    bool // there has been a vote file
+}
+
+func (inv *inventory) append(b []byte) []byte {
+	b = wire.AppendUvarint(b, inv.saves)
+	b = wire.AppendUint64(b, inv.folder)
+	b = inv.flushed.Append(b)
+	b = wire.AppendUvarint(b, uint64(len(inv.segments)))
+	for _, seg := range inv.segments {
+		b = wire.AppendUvarint(b, seg.number)
+		b = seg.durable.append(b)
+		b = seg.last.Append(b)
+		b = wire.AppendBool(b, seg.closed)
+	}
+	b = wire.AppendUvarint(b, uint64(len(inv.own)))
+	for _, f := range inv.own {
+		b = wire.AppendUvarint(b, f.number)
+		b = f.size.append(b)
+		b = f.last.Append(b)
+	}
+	b = wire.AppendUvarint(b, uint64(len(inv.receipts)))
+	for _, f := range inv.receipts {
+		b = wire.AppendUvarint(wire.AppendUvarint(b, f.Number), uint64(f.Checksum))
+	}
+	return wire.AppendBool(b, inv.voted)
+}
+
+func readInventory(r *wire.Reader) inventory {
+	inv := inventory{saves: r.Uvarint(), folder: r.Uint64(), flushed: clock.ReadVector(r)}
+	for range r.Count(4) {
+		inv.segments = append(inv.segments, listedSegment{number: r.Uvarint(), durable: readLengths(r), last: clock.ReadDot(r), closed: r.Bool()})
+	}
+	for range r.Count(4) {
+		inv.own = append(inv.own, ownFile{number: r.Uvarint(), size: readLengths(r), last: clock.ReadVector(r)})
+	}
+	for range r.Count(1) {
+		inv.receipts = append(inv.receipts, receipt.File{Number: r.Uvarint(), Checksum: uint32(r.Uvarint())})
+	}
+	inv.voted = r.Bool()
+	return inv
+}
+
+// lengths has a number of bytes for each of two copies.
+type lengths [2]int64
+
+func (l lengths) append(b []byte) []byte {
+	return wire.AppendUvarint(wire.AppendUvarint(b, uint64(l[0])), uint64(l[1]))
+}
+
+func readLengths(r *wire.Reader) lengths { return lengths{int64(r.Uvarint()), int64(r.Uvarint())} }
+
+func (inv *inventory) noteVote(disk vfs.FS) {
+	if !inv.voted {
+		_, err := vfs.SizeOf(disk, voteFile)
+		inv.voted = err == nil
+	}
+}
+
+// checkVote reports a vote file that is damaged, or that was there and is not.
+func (inv *inventory) checkVote(disk vfs.FS) error {
+	const anyVersion = 0 // the checksum is tested first, and the rest is not the store's business
+	_, err := vfs.Load(disk, voteFile, anyVersion)
+	if errors.Is(err, vfs.ErrVersion) || !inv.voted && !errors.Is(err, vfs.ErrDamaged) {
+		return nil
+	}
+	return asDamage(err)
+}
+
+// listNumbers returns, in order, the numbers of a folder's files that have any of these suffixes.
+func listNumbers(disk vfs.FS, dir string, suffixes ...string) ([]uint64, error) {
+	names, err := readOnly{disk}.List(dir)
+	var numbers []uint64
+	for _, name := range names {
+		if number, suffix, ok := splitName(name); ok && slices.Contains(suffixes, suffix) {
+			numbers = append(numbers, number)
+		}
+	}
+	return slices.Compact(numbers), err
+}
+
+func numberedName(dir string, number uint64, suffix string) string {
+	return fmt.Sprintf("%s/%016x%s", dir, number, suffix)
+}
+
+func splitName(name string) (number uint64, suffix string, ok bool) {
+	digits, _, _ := strings.Cut(name, ".")
+	number, err := strconv.ParseUint(digits, 16, 64)
+	return number, name[len(digits):], err == nil && len(digits) == 16
+}
+
+// sweep deletes the numbered files that the inventory does not list. The inventory
+// must be durable, and the caller holds checkpointMu.
+func (s *Store) sweep() error {
+	listed := map[string]bool{}
+	list := func(names [2]string) { listed[names[0]], listed[names[1]] = true, true }
+	for _, seg := range s.files.segments {
+		list(segmentNames(seg.number))
+	}
+	for _, f := range s.files.own {
+		list(ownFileNames(f.number))
+	}
+	for _, f := range s.files.receipts {
+		list(receipt.FileNames(f.Number))
+	}
+	for _, dir := range []string{logDir, ownDir, receipt.Dir} {
+		names, err := s.cfg.FS.List(dir)
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			_, suffix, numbered := splitName(name)
+			if !numbered || strings.HasSuffix(suffix, straySuffix) || listed[path.Join(dir, name)] {
+				continue
+			}
+			if err := s.cfg.FS.Remove(path.Join(dir, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return s.cfg.FS.SyncDir(logDir)
+}

@@ -1,0 +1,189 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/codec"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/receipt"
+	"github.com/tidewater-freight/tideline/internal/storage/wal"
+)
+
+// record is the unit of the log. A group of local writes is a single record,
+// so a full disk keeps all of it or none.
+type record struct {
+	own      bool
+	spans    []crdt.Span
+	receipts []receipt.Receipt
+}
+
+func (rec *record) encode() []byte {
+	size := 16 + 48*len(rec.receipts)
+	for _, span := range rec.spans {
+		size += 24 + len(logged(span).Rows)
+	}
+	b := wire.AppendUvarint(wire.AppendBool(make([]byte, 0, size), rec.own), uint64(len(rec.spans)))
+	for _, span := range rec.spans {
+		b = logged(span).Append(b)
+	}
+	for _, r := range rec.receipts {
+		b = r.Append(b)
+	}
+	return b
+}
+
+func decodeRecord(text string) (record, error) {
+	r := wire.NewReader(text)
+	rec := record{own: r.Bool(), spans: make([]crdt.Span, r.Count(11))}
+	for i := range rec.spans {
+		var err error
+		if rec.spans[i], err = readLogged(r); err != nil {
+			return record{}, err
+		}
+	}
+	for r.Len() > 0 {
+		rec.receipts = append(rec.receipts, receipt.Read(r))
+	}
+	return rec, r.Done()
+}
+
+// logged leaves a run packed, as it came, in a span of no writer. That is far shorter
+// than its rows, and takes no compressing. Only a restart pays, by unpacking it again.
+func logged(span crdt.Span) crdt.Span {
+	if span.Outline == nil {
+		return span
+	}
+	return crdt.Span{Rows: span.Outline.Packed}
+}
+
+func readLogged(r *wire.Reader) (crdt.Span, error) {
+	span := crdt.ReadSpan(r)
+	if span.Writer != 0 || r.Err() != nil {
+		return span, r.Err()
+	}
+	if span.Rows != "" && span.Rows[0] != codec.RunVersion {
+		return crdt.Span{}, fmt.Errorf("a run: %w %d (this build reads %d). Nothing is lost: start the release that wrote it "+
+			"once more, which empties the log, and then stop it", vfs.ErrVersion, span.Rows[0], codec.RunVersion)
+	}
+	return codec.Unpack(span.Rows, codec.MaxRunBytes)
+}
+
+// A record's first byte is 0 or 1 if it holds changes, and is then [record.own].
+// Two other kinds speak of the files themselves.
+const (
+	// kindLabel starts every file, and names the data folder and the file.
+	kindLabel = 2
+	// kindWitness says how many bytes of the segment's other file were durable.
+	kindWitness = 3
+)
+
+// createLabelled starts a file of records.
+func createLabelled(disk vfs.FS, folder uint64, name string) (*wal.Log, error) {
+	file, err := wal.Create(disk, name)
+	if err != nil {
+		return nil, err
+	}
+	label := wire.AppendString(wire.AppendUint64([]byte{kindLabel}, folder), name)
+	if err := file.Append(label); err != nil {
+		_ = file.Close() // it would only repeat the error
+		return nil, err
+	}
+	return file, nil
+}
+
+func witnessRecord(durable int64) []byte {
+	return wire.AppendUvarint([]byte{kindWitness}, uint64(durable))
+}
+
+// reading is what came of reading one file of records.
+type reading struct {
+	wal.Result
+	name    string
+	missing bool
+	// misplaced means that its label has another name, and stray that it has another
+	// data folder too. A stray file's records are not used.
+	misplaced, stray bool
+	// witnessed is the most that it says was durable in the segment's other file.
+	witnessed int64
+	// damagedAtEnd means that no record of this node's writes follows the last damage.
+	damagedAtEnd bool
+}
+
+var errStray = errors.New("the file belongs to another data folder")
+
+// readRecords passes on the sound records of changes in a file, which need not exist.
+// If the folder's number is not known yet, it is taken from the file's label.
+func readRecords(disk vfs.FS, folder *uint64, name string, each func(record) error) (reading, error) {
+	found := reading{name: name}
+	records, throughLastOwn := 0, 0
+	var err error
+	found.Result, err = wal.Read(disk, name, func(text string) error {
+		records++
+		r := wire.NewReader(text)
+		switch r.Byte() {
+		case kindLabel:
+			labelled := r.Uint64()
+			if *folder == 0 {
+				*folder = labelled
+			}
+			if labelled != *folder {
+				return errStray
+			}
+			found.misplaced = r.Text() != name
+			return r.Done()
+		case kindWitness:
+			found.witnessed = max(found.witnessed, int64(r.Uvarint()))
+			return r.Done()
+		}
+		rec, err := decodeRecord(text)
+		if err != nil {
+			return err
+		}
+		if rec.own {
+			throughLastOwn = records
+		}
+		return each(rec)
+	})
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		found.missing = true
+	case errors.Is(err, errStray):
+		found.stray = true
+	case err != nil:
+		return found, fmt.Errorf("read %s: %w", name, err)
+	}
+	found.damagedAtEnd = found.Damaged && found.LastDamageAt >= throughLastOwn
+	return found, nil
+}
+
+// incomplete reports that records may be absent from a file of which so many bytes were durable.
+func (f *reading) incomplete(durable int64) bool { return f.Damaged || f.endLost(durable) }
+
+// endLost reports that records may be absent after the last one that was read.
+func (f *reading) endLost(durable int64) bool { return f.misplaced || f.stray || f.End < durable }
+
+// damage describes what is wrong with a file of which so many bytes were durable, if anything is.
+func (f *reading) damage(durable int64) error {
+	var problem string
+	switch {
+	case f.missing && durable > 0:
+		problem = "is missing"
+	case f.stray:
+		problem = "has been replaced by a file from another data folder"
+	case f.misplaced:
+		problem = "has been replaced by another file"
+	case f.End < durable:
+		problem = "has lost its end"
+	case f.Damaged:
+		problem = "has bad bytes"
+	case f.Mended:
+		problem = "has bad bytes, which have been mended"
+	default:
+		return nil
+	}
+	return fmt.Errorf("%s %s, so it is %w", f.name, problem, vfs.ErrDamaged)
+}

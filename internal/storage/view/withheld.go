@@ -1,0 +1,39 @@
+package view
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+)
+
+// Withheld lists, in order, the keys of acknowledged writes that a view lacks because
+// damage has stranded them: they follow a change that was lost. To answer for one of these
+// documents would deny a client its own write. It is nearly always empty.
+type Withheld []string
+
+// Check refuses a key that is withheld.
+func (w Withheld) Check(key string) error {
+	if _, found := slices.BinarySearch(w, key); found {
+		return withheldError(key)
+	}
+	return nil
+}
+
+// checkPage refuses a page that would pass over a withheld key.
+func (w Withheld) checkPage(q api.Query, page api.Page) error {
+	first, _ := slices.BinarySearch(w, max(q.Prefix, q.After+"\x00"))
+	if first == len(w) || !strings.HasPrefix(w[first], q.Prefix) {
+		return nil
+	}
+	if page.Next != nil && *page.Next < w[first] {
+		return nil
+	}
+	return withheldError(w[first])
+}
+
+func withheldError(key string) error {
+	return fmt.Errorf("a write to %q follows one that was %w, and waits for word from the other depots", key, vfs.ErrDamaged)
+}

@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+// settled returns three voters, whose every writer an epoch holds.
+func (s *swarm) settled() (a, b, c *depot) {
+	s.ungated = true
+	a, b, c = s.three()
+	s.mustCompact(a)
+	s.await("the swarm did not converge", s.converged)
+	s.world.Run(5 * time.Second)
+	return a, b, c
+}
+
+// writeNotes creates some documents at once, so that they all stay in one segment of the log.
+func (d *depot) writeNotes(n int) (writes []*storedWrite) {
+	for range n {
+		key := fmt.Sprint(plain, "note", len(d.s.clients.requests))
+		r := &request{edits: []api.Edit{{Op: api.Put, Key: key, Doc: []byte(`{"a":` + d.s.token() + `}`)}}}
+		d.s.clients.requests = append(d.s.clients.requests, r)
+		d.mustSend(r)
+		writes = append(writes, d.disk.writes[len(d.disk.writes)-1])
+	}
+	return writes
+}
+
+func (d *depot) mustRead(w *storedWrite, want api.Code) {
+	_, _, err := d.replica.Front().Get(context.Background(), w.request.edits[0].Key)
+	if code := api.CodeOf(err); code != want {
+		d.s.failf("%s answers a read of %v with %q, and should with %q", d.Name, w.request, code, want)
+	}
+}
+
+func (d *depot) mustList(lost, stranded uint64) {
+	d.s.await(fmt.Sprintf("%s does not list %d writes as lost and %d as stranded", d.Name, lost, stranded), func() bool {
+		losses := d.replica.Status(false).Losses
+		return len(losses) == 1 && losses[0].Lost == lost && losses[0].Stranded == stranded
+	})
+}
+
+func TestTheLastWriteOutlivesAPowerCutAndItsPlaceInTheLog(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, _, _ := s.settled()
+		s.partitionFor(forGood, a)
+		last := a.writeNotes(3)[2]
+		a.stop(true, forGood)
+		s.erase(a, last, false)
+		a.start()
+		s.world.Run(5 * time.Second)
+		if a.mustRead(last, ""); !a.disk.alarmed {
+			s.failf("a raised no alarm")
+		}
+	})
+}
+
+func TestAHoleIsFilledOnlyOnceEveryMemberLacksIt(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, c := s.settled()
+		mendA, mendC := s.partitionFor(forGood, a), s.partitionFor(forGood, c)
+		writes := a.writeNotes(5)
+		a.stop(true, forGood)
+		s.erase(a, writes[1], true)
+		a.start()
+		s.world.Run(5 * time.Second)
+		a.mustRead(writes[0], "")
+		a.mustRead(writes[4], api.CodeRepairing)
+		a.writeNotes(1)
+
+		mendA()
+		s.world.Run(time.Minute)
+		b.mustList(1, 3)
+		mendC()
+		c.mustList(1, 0)
+		s.await("the swarm did not converge", s.converged)
+		c.mustRead(writes[4], "")
+
+		// The alarm outlasts restarts and compactions.
+		s.mustCompact(b)
+		for _, d := range s.depots {
+			d.restart(true)
+			d.mustList(1, 0)
+		}
+	})
+}
+
+func TestAHoleWaitsForTheOnlyDepotThatHoldsIt(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, c := s.settled()
+		mendA, mendC := s.partitionFor(forGood, a), s.partitionFor(forGood, c)
+		writes := a.writeNotes(2)
+		c.feedFrom(a)
+		writes = append(writes, a.writeNotes(3)...)
+		a.stop(true, forGood)
+		s.erase(a, writes[1], true)
+		a.start()
+		mendA()
+		b.mustList(1, 3)
+		s.mustCompactBy(a, b)
+		s.world.Run(time.Minute)
+		mendC()
+		s.await("the alarm stayed, though nothing was lost", func() bool { return s.converged() && len(b.replica.Status(false).Losses) == 0 })
+		for _, w := range writes {
+			b.mustRead(w, "")
+		}
+	})
+}
+
+// mustCompactBy has a bare majority compact, of which the first has restarted.
+func (s *swarm) mustCompactBy(restarted, other *depot) {
+	s.await("it did not become current", func() bool { return !restarted.replica.Status(false).Stale })
+	if err := restarted.replica.Front().Vouch(context.Background(), restarted.Name); err != nil {
+		s.failf("vouch for %s: %v", restarted.Name, err)
+	}
+	s.mustCompact(other)
+}
+
+// A history once found a node that went on refusing writes after this, until it was restarted.
+func TestADepotThatLosesItsOwnWritesWhileRunningGoesOnWriting(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, _ := s.settled()
+		mend := s.partitionFor(forGood, a)
+		a.writeNotes(3)
+		if err := a.replica.Store().Checkpoint(context.Background()); err != nil {
+			s.failf("checkpoint: %v", err)
+		}
+		later := a.writeNotes(1)[0]
+		for _, name := range a.disk.filesIn("ledger") {
+			if !inLog(name) {
+				s.damageFile(a, name, vanished)
+			}
+		}
+		s.flipIn(a, "overlay/0")
+		_ = a.replica.Store().Verify(context.Background()) // so that it knows before any peer asks
+		mend()
+		s.await("a took no new writer", func() bool { return a.replica.Store().Writer() != a.writer })
+		s.await("the swarm did not converge", s.converged)
+		fresh := a.writeNotes(1)[0]
+		s.await("the swarm did not converge", s.converged)
+		b.mustRead(later, "")
+		b.mustRead(fresh, "")
+	})
+}
