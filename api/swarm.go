@@ -17,6 +17,9 @@ type Status struct {
 	View
 	Voters     []string    `json:"voters"`
 	Neighbours []Neighbour `json:"peers"`
+	// Reachable says that a peer has dialled this node since it started, which makes
+	// it a hub. Otherwise it is taken to be behind NAT, and only dials out.
+	Reachable bool `json:"reachable"`
 	// Clock is a cheap fingerprint of the changes held, for polling.
 	Clock string `json:"clock"`
 	// Applied is the clock in full: the last change held, by writer. It is
@@ -34,6 +37,7 @@ type Status struct {
 	// LongestSwapSeconds is the longest that a change of epoch has paused
 	// writers since the node started.
 	LongestSwapSeconds float64 `json:"longest_swap_seconds"`
+	Traffic            Traffic `json:"traffic"`
 }
 
 // Neighbour is a peer that the node trades changes with now.
@@ -81,6 +85,8 @@ type Member struct {
 	Neighbour bool      `json:"neighbour"`
 	// InTouch is false once the silence is longer than a swarm of this size explains.
 	InTouch bool `json:"in_touch"`
+	// Reachable says that it was a hub when it was last heard of.
+	Reachable bool `json:"reachable"`
 }
 
 // Members answers GET /v1/members.

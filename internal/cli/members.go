@@ -18,7 +18,7 @@ func membersCommand() *cobra.Command {
 			Short: "List the swarm's depots, and how far behind each is",
 			Args:  cobra.NoArgs,
 		}, func(ctx context.Context, c *call) error {
-			return printList(c, listed(c.node.Members(ctx)), "NAME\tADDRESS\tVOTER\tSTATE\tEPOCH\tLAG\tHEARD", memberRow)
+			return printList(c, listed(c.node.Members(ctx)), "NAME\tADDRESS\tVOTER\tSTATE\tEPOCH\tLAG\tHEARD\tNETWORK", memberRow)
 		})
 	}
 	cmd := list("members")
@@ -94,13 +94,13 @@ func memberRow(m api.Member) []string {
 	voter := yesNo(m.Voter)
 	switch {
 	case m.Removed:
-		return []string{m.Name, m.Addr, voter, "removed", "-", "-", "-"}
+		return []string{m.Name, m.Addr, voter, "removed", "-", "-", "-", "-"}
 	case m.LastHeard.IsZero():
-		return []string{m.Name, m.Addr, voter, "unknown", "-", "-", "never"}
+		return []string{m.Name, m.Addr, voter, "unknown", "-", "-", "never", "-"}
 	}
 	if !m.InTouch {
 		m.State = "silent" // what it last said may no longer be true
 	}
 	heard := seconds(max(0, time.Since(m.LastHeard).Seconds())) + " ago"
-	return []string{m.Name, m.Addr, voter, m.State, fmt.Sprint(m.Epoch), seconds(m.LagSeconds), heard}
+	return []string{m.Name, m.Addr, voter, m.State, fmt.Sprint(m.Epoch), seconds(m.LagSeconds), heard, networkRole(m.Reachable)}
 }

@@ -106,6 +106,11 @@ func printStatus(c *call, s api.Status) error {
 		printRow(table, "voters", someNames(s.Voters))
 	}
 	printRow(table, "neighbours", someNames(neighbours))
+	printRow(table, "network", networkRole(s.Reachable))
+	printRow(table, "sent today", describeBytes(s.Traffic.Today.Sent))
+	printRow(table, "received today", describeBytes(s.Traffic.Today.Received))
+	printRow(table, "yesterday", describeUsage(s.Traffic.Yesterday))
+	printRow(table, "last 30 days", describeUsage(s.Traffic.Last30Days))
 	if v := s.Compaction; v.Promised+v.Accepted > 0 {
 		printRow(table, "compaction", fmt.Sprintf("%d promised and %d accepted of %d needed; %d unsure", v.Promised, v.Accepted, v.Needed, v.Unsure))
 	}
@@ -113,6 +118,40 @@ func printStatus(c *call, s api.Status) error {
 		printRow(table, "ALARM", alarm)
 	}
 	return table.Flush()
+}
+
+func networkRole(reachable bool) string {
+	if reachable {
+		return "hub"
+	}
+	return "dial-only"
+}
+
+func describeUsage(u api.Usage) string {
+	return fmt.Sprintf("%s sent, %s received", byteCount(u.Sent.Total), byteCount(u.Received.Total))
+}
+
+func describeBytes(b api.Bytes) string {
+	var parts []string
+	for _, purpose := range b.Purposes() {
+		parts = append(parts, strings.ReplaceAll(purpose.Name, "_", "-")+" "+byteCount(purpose.Bytes))
+	}
+	return fmt.Sprintf("%s (%s)", byteCount(b.Total), strings.Join(parts, ", "))
+}
+
+// byteCount uses powers of a thousand, as those who bill for links do.
+func byteCount(bytes int64) string {
+	if bytes < 1000 {
+		return fmt.Sprintf("%d B", bytes)
+	}
+	scaled := float64(bytes) / 1000
+	for _, unit := range []string{"kB", "MB", "GB"} {
+		if scaled < 999.95 {
+			return fmt.Sprintf("%.1f %s", scaled, unit)
+		}
+		scaled /= 1000
+	}
+	return fmt.Sprintf("%.2f TB", scaled)
 }
 
 func someNames(names []string) string {

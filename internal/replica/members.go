@@ -189,6 +189,7 @@ func (r *Replica) Members() []api.Member {
 		out[i] = api.Member{
 			Name: m.Name, Addr: m.Addr, Voter: voter, Removed: m.Removed, NewestFormat: int(m.Format),
 			Epoch: p.EpochNumber, State: p.State, LagSeconds: p.Lag.Seconds(), Neighbour: p.Neighbour, InTouch: p.InTouch,
+			Reachable: p.Reachable,
 		}
 		if !p.LastHeard.IsZero() {
 			out[i].LastHeard = r.cfg.Store.Wall().Add(p.LastHeard.Sub(r.host.Now())).UTC()

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,6 +22,10 @@ var diskFaults = []history.FaultKind{history.Wipe, history.Restore, history.Flip
 // by both could rightly vanish, and the checker could no longer say which must not.
 func (n *nemesis) tamper(ctx, load context.Context, rnd *rand.Rand) error {
 	order := rnd.Perm(len(n.nodes) - 1)
+	if n.site.Hubs > 0 {
+		hub := slices.IndexFunc(order, func(node int) bool { return node < n.site.Hubs })
+		order[0], order[hub] = order[hub], order[0]
+	}
 	victim, source := order[0], order[0]
 	fault := &history.Fault{Kind: diskFaults[n.opts.Seed%uint64(len(diskFaults))], Nodes: []int{victim}}
 	if fault.Kind == history.Clone {

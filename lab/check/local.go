@@ -26,6 +26,7 @@ type Site struct {
 	Dir    string // an empty folder for the nodes' data and logs
 	Nodes  int    // at least 3
 
+	Hubs      int           // if set, only so many nodes can be dialled, and the harmed disk is one of theirs
 	CPUs      []int         // if set, each node is held to one of these in turn
 	RoundTrip time.Duration // between nodes
 	Rot       bool          // makes history.Rot the fault of a round's disk, whatever the seed
@@ -45,7 +46,7 @@ func (site Site) start(ctx context.Context) (*swarm.Swarm, []string, error) {
 	ctx, cancel := context.WithTimeout(ctx, comeBackWithin)
 	defer cancel()
 	s, err := swarm.Start(ctx, swarm.Config{
-		Binary: site.Binary, Dir: site.Dir, Nodes: site.Nodes, CPUs: site.CPUs, Import: &ballast,
+		Binary: site.Binary, Dir: site.Dir, Nodes: site.Nodes, Hubs: site.Hubs, CPUs: site.CPUs, Import: &ballast,
 		Args: append([]string{"--compact-every", "0"}, site.ServeArgs...),
 	})
 	if err != nil {

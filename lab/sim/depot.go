@@ -55,6 +55,7 @@ func (s *swarm) addDepot(name string, k *disk) *depot {
 	addr := fmt.Sprintf("10.0.0.%d:7000", len(s.world.Nodes())+1)
 	d := &depot{Node: s.world.AddNode(name, addr), s: s, disk: k}
 	d.Path = s.path
+	d.DialOnly = s.hubs > 0 && len(s.world.Nodes()) > s.hubs
 	s.waiveCatchUp()
 	s.depots = append(s.depots, d)
 	return d

@@ -102,6 +102,9 @@ func (s *swarm) heal() {
 	s.endTwin()
 	s.settling, s.faults = true, faults{}
 	s.world.Heal()
+	if !slices.ContainsFunc(s.depots, func(d *depot) bool { return !d.DialOnly }) {
+		s.depots[0].DialOnly = false // the last hub was destroyed, so the operator opens a port
+	}
 	for _, d := range s.depots {
 		d.Path, d.disk.fuse = s.path, 0
 		for d.disk.faults > 0 {

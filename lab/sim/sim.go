@@ -88,6 +88,7 @@ type swarm struct {
 	// ungated lets changes merge in any order.
 	ungated   bool
 	gateBytes int  // if not zero, bounds what waits
+	hubs      int  // if not zero, how many depots can be dialled; the rest are behind NAT
 	slowDisks bool // hold up jobs: see [jobs]
 
 	faults  faults

@@ -25,6 +25,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
 	"github.com/tidewater-freight/tideline/internal/daemon/derived"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
+	"github.com/tidewater-freight/tideline/internal/daemon/traffic"
 	"github.com/tidewater-freight/tideline/internal/daemon/transport"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
@@ -60,6 +61,7 @@ type Node struct {
 	replica   *replica.Replica
 	loop      *loop.Loop
 	transport *transport.Transport
+	meter     *traffic.Meter
 	unlock    io.Closer
 	stop      context.CancelFunc
 	stopped   chan struct{}
@@ -102,8 +104,12 @@ func Start(cfg Config) (*Node, error) {
 
 	var ctx context.Context
 	ctx, n.stop = context.WithCancel(context.Background())
+	n.meter = traffic.Open(disk, n.transport.Stats, sc.Wall, sc.Log)
 	go func() {
 		defer close(n.stopped)
+		var metering sync.WaitGroup
+		defer metering.Wait()
+		metering.Go(func() { n.meter.Run(ctx) })
 		n.loop.Run(ctx, n.replica)
 	}()
 	n.tending.Go(func() { n.Tables.Run(ctx) })
@@ -136,7 +142,14 @@ func (n *Node) onLoop(ctx context.Context, f func()) error {
 // Status is the node's account of itself.
 func (n *Node) Status(ctx context.Context, fullClock bool) (s api.Status, err error) {
 	err = n.onLoop(ctx, func() { s = n.replica.Status(fullClock) })
-	return s, err
+	if err != nil {
+		return s, err
+	}
+	s.Traffic = n.meter.Report()
+	if alarm := n.meter.Alarm(); alarm != "" {
+		s.Alarms = append(s.Alarms, alarm)
+	}
+	return s, nil
 }
 
 // rejoining reports whether the node is fetching an epoch, or catching up after one.

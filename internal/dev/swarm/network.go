@@ -65,7 +65,8 @@ const mainland = 0
 
 // A site is one node's place on the network.
 type site struct {
-	island         int // sites reach each other only on the same island; guarded by network.mu
+	island         int  // sites reach each other only on the same island; guarded by network.mu
+	dialOnly       bool // dials to it are never answered; guarded by network.mu
 	down, up       *rate.Limiter
 	received, sent atomic.Int64
 }
@@ -124,6 +125,13 @@ func (nw *network) reachable(a, b *site) (bool, <-chan struct{}) {
 	nw.mu.RLock()
 	defer nw.mu.RUnlock()
 	return a.island == b.island, nw.changed
+}
+
+// answers reports whether a dial from one site would reach the other now.
+func (nw *network) answers(from, to *site) bool {
+	nw.mu.RLock()
+	defer nw.mu.RUnlock()
+	return from.island == to.island && !to.dialOnly
 }
 
 // awaitPath blocks while a and b are cut apart. It reports false if ctx ended.

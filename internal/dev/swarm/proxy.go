@@ -85,7 +85,7 @@ func readTarget(conn net.Conn) (addr string, ok bool) {
 // silence until a retry gets through or the caller gives up.
 func (nw *network) knock(caller net.Conn, from, to *site) bool {
 	for wait := firstRetry; ; wait *= 2 {
-		if ok, _ := nw.reachable(from, to); ok {
+		if nw.answers(from, to) {
 			return staysFor(caller, 2*time.Duration(nw.delay.Load()))
 		}
 		if !staysFor(caller, wait) {

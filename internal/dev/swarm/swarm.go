@@ -32,6 +32,8 @@ type Config struct {
 	Import io.Reader // the first epoch's documents, as init --import reads them; may be nil
 	Args   []string  // added to each node's serve command
 	CPUs   []int     // if set, node i is held to CPUs[i%len(CPUs)], using taskset
+	// Hubs, if set, is how many of the first nodes can be dialled. The rest are as if behind NAT.
+	Hubs int
 	// APIPort, if set, is the first node's API port, and the others follow it.
 	APIPort int
 }
@@ -120,6 +122,7 @@ func (s *Swarm) enroll(ctx context.Context) (*Node, error) {
 		site:       s.net.attach(listen, proxy),
 		env:        []string{"ALL_PROXY=socks5://" + proxy.Addr().String(), "NO_PROXY=", "no_proxy="},
 	}
+	s.net.change(func() { n.site.dialOnly = s.cfg.Hubs > 0 && index >= s.cfg.Hubs })
 	n.Client = client.New(n.URL, client.WithRetryFor(0))
 	if len(s.cfg.CPUs) > 0 {
 		n.launcher = []string{"taskset", "--cpu-list", fmt.Sprint(s.cfg.CPUs[index%len(s.cfg.CPUs)])}

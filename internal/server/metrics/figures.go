@@ -20,6 +20,7 @@ func (out sink) standing(status api.Status, members []api.Member) {
 	out.gauge("tideline_alarms", "Alarms listed in the node's status.", float64(len(status.Alarms)))
 	out.gauge("tideline_losses", "Losses of acknowledged writes, anywhere in the swarm, that no operator has cleared.", float64(len(status.Losses)))
 	out.gauge("tideline_neighbours", "Peers that the node syncs with directly.", float64(len(status.Neighbours)))
+	out.flag("tideline_reachable", "1 once a peer has dialled the node, which makes it a hub.", status.Reachable)
 
 	var all, silent, votersInTouch float64
 	for _, m := range members {
@@ -120,4 +121,16 @@ func (out sink) links(links transport.Stats, stats replica.Stats) {
 	out.flag("tideline_bbr", "0 once the kernel has refused BBR for a link.", links.BBR)
 	out.counter("tideline_handshakes_refused_total", "Peer connections refused at the handshake.", float64(links.RefusedHandshakes))
 	out.counter("tideline_bad_frames_total", "Links closed for sending a frame that made no sense.", float64(stats.BadFrames))
+}
+
+// traffic is kept by the node itself, so it is right even where scrapes do not get through.
+func (out sink) traffic(t api.Traffic) {
+	const help = "Bytes exchanged with peers in a period of whole UTC days, across restarts."
+	for period, usage := range map[string]api.Usage{"today": t.Today, "yesterday": t.Yesterday, "last_30_days": t.Last30Days} {
+		for direction, bytes := range map[string]api.Bytes{"out": usage.Sent, "in": usage.Received} {
+			for _, purpose := range bytes.Purposes() {
+				out.gauge("tideline_traffic_bytes", help, float64(purpose.Bytes), "period", period, "purpose", purpose.Name, "direction", direction)
+			}
+		}
+	}
 }

@@ -53,6 +53,7 @@ func (s scraper) collect(out sink) error {
 	out.rejoin(status.Rejoin, stats)
 	out.disk(stats)
 	out.links(links, stats)
+	out.traffic(status.Traffic)
 	return nil
 }
 

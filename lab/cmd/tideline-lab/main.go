@@ -100,6 +100,7 @@ func siteFlags(cmd *cobra.Command) *check.Site {
 	cmd.Flags().StringVar(&site.Binary, "binary", "tideline", "the program to check")
 	cmd.Flags().StringVar(&site.Dir, "dir", "", "where to make the folder for data, logs and the record, which is kept on failure")
 	cmd.Flags().IntVar(&site.Nodes, "nodes", 5, "how many nodes to start")
+	cmd.Flags().IntVar(&site.Hubs, "hubs", 0, "let only so many nodes be dialled, as if the rest were behind NAT")
 	cmd.Flags().IntSliceVar(&site.CPUs, "cpus", nil, "hold each node to one of these processors in turn, with taskset")
 	cmd.Flags().DurationVar(&site.RoundTrip, "round-trip", 0, "the delay between nodes, there and back")
 	cmd.Flags().StringSliceVar(&site.ServeArgs, "serve", nil, "more flags for each node, such as --serve=--uplink=15Mbit")

@@ -71,8 +71,8 @@ function legend(all) {
   }));
 }
 
-function row(d) {
-  const notes = [d.name === live.status.node && "this node", d.neighbour && "neighbour", !d.voter && !d.removed && "no vote"];
+function row(d, someDialOnly) {
+  const notes = [d.name === live.status.node && "this node", d.neighbour && "neighbour", someDialOnly && d.reachable && "hub", !d.voter && !d.removed && "no vote"];
   return h("tr",
     h("td", h("strong", d.name), h("span.aside", notes.filter(Boolean).join(", "))),
     h("td", h(`span.state.${d.condition}`, { title: conditions[d.condition].meaning }, d.condition)),
@@ -89,6 +89,7 @@ const worstFirst = (a, b) => order.indexOf(a.condition) - order.indexOf(b.condit
 export function depotsCard(all) {
   const present = all.filter((d) => !d.removed);
   const named = present.length <= MAX_NAMED_TILES;
+  const someDialOnly = present.some((d) => d.in_touch && !d.reachable); // otherwise every depot is a hub
   const rows = all.filter(matches).sort(worstFirst);
   return h("section.card.depots",
     h("div.heading",
@@ -99,7 +100,7 @@ export function depotsCard(all) {
     h(named ? "div.map.named" : "div.map", { "aria-hidden": "true" }, present.map((d) => tile(d, named))),
     h("div.scroll", { tabindex: 0 }, h("table",
       h("thead", h("tr", h("th", "Depot"), h("th", "State"), h("th.number", "Epoch"), h("th.number", "Lag"), h("th.number", "Last heard"), h("th.address", "Address"))),
-      h("tbody", rows.slice(0, MAX_ROWS).map(row)),
+      h("tbody", rows.slice(0, MAX_ROWS).map((d) => row(d, someDialOnly))),
     )),
     rows.length > MAX_ROWS && h("p.foot", `The worst ${MAX_ROWS} of ${count(rows.length)}. Pick a square, a state or a name to see others.`),
   );

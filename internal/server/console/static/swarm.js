@@ -7,6 +7,7 @@ import { ago, bitRate, bytes, count, duration, plural } from "./format.js";
 import { figure, live, waiting } from "./live.js";
 import { plotsCard } from "./plots.js";
 import { Task } from "./task.js";
+import { trafficCard } from "./traffic.js";
 
 const OLD_COUNT_SECONDS = 30; // a count older than this says so
 
@@ -106,7 +107,7 @@ export const swarmPage = {
         censusVerdict("conflicts", "Documents in conflict", "No field is disputed", "Every rival value is kept"),
       ),
       h("div.column", live.status.rejoin && rejoinCard(live.status.rejoin), depotsCard(all)),
-      h("div.column", plotsCard(), epochsCard(all)),
+      h("div.column", plotsCard(), epochsCard(all), trafficCard()),
     );
   },
 };
