@@ -49,7 +49,7 @@ test("all fit on one screen, with the worst named first", async () => {
   assert.ok(tiles.every((box) => box.width >= 14 && box.right <= 1440 && box.bottom <= 900));
   assert.ok((await boxes(page, ".depots tbody tr"))[4].bottom <= 900);
   await shows(page, ".depots tbody tr:first-child", /depot-777silent2–29 h ago/);
-  assert.deepEqual(await page.locator(".chip").allTextContents(), ["×25 silent", "+1 joining", "↑9 rejoining", "‹1 behind", "~5 lagging", "959 current"]);
+  assert.deepEqual(await page.locator(".depots .chip").allTextContents(), ["×25 silent", "+1 joining", "↑9 rejoining", "‹1 behind", "~5 lagging", "959 current"]);
 });
 
 test("any one can be found by state, square or name", async () => {

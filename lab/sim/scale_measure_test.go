@@ -157,6 +157,9 @@ func (s *swarm) reportFloor() {
 		perReturner = missed
 	}
 	all := perReturner*float64(len(s.away)) + backlog*float64(len(s.stayers))
+	if s.hubs > 0 { // only their uplinks lead to the rest
+		all *= float64(len(s.depots)) / float64(s.hubs*hubSpeedUp)
+	}
 	floor := max(perReturner/float64(s.path.DownlinkBytesPerSec), all/float64(len(s.depots))/float64(s.path.UplinkBytesPerSec))
 	s.logf("net change: stayers' %.0f kB, returners' %.0f kB; floor %.1f s", missed/1e3, backlog/1e3, floor)
 }

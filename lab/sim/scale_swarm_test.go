@@ -57,9 +57,12 @@ func newSwarm(t *testing.T, o options) *swarm {
 		node := s.world.AddNode(fmt.Sprintf("depot-%04d", i), fmt.Sprintf("10.0.%d.%d:7000", i/250, i%250+1))
 		d := newDepot(s, node, i)
 		s.depots = append(s.depots, d)
-		if i%3 == 2 {
+		d.DialOnly = o.hubs > 0 && i >= o.hubs
+		switch {
+		case o.hubDies && i == o.hubs-1: // nothing waits for it
+		case i%3 == 2 && i >= o.hubs:
 			s.away = append(s.away, d)
-		} else {
+		default:
 			s.stayers = append(s.stayers, d)
 		}
 	}
@@ -87,9 +90,10 @@ func (d *depot) start(disk vfs.FS, seed string) {
 	r, err := replica.Open(s.t.Context(), d, replica.Config{
 		Store: d.storeConfig(disk), Advertise: d.Addr, Seeds: []string{seed},
 		// A fetcher takes as many sources as it would on a link of full speed.
-		UplinkBytesPerSec: simnet.LEO.UplinkBytesPerSec, DownlinkBytesPerSec: simnet.LEO.DownlinkBytesPerSec,
+		UplinkBytesPerSec: d.shaped(simnet.LEO).UplinkBytesPerSec, DownlinkBytesPerSec: d.shaped(simnet.LEO).DownlinkBytesPerSec,
+		Cores: 8,
 		Relay: relay.Config{
-			UplinkBytesPerSec: s.path.UplinkBytesPerSec,
+			UplinkBytesPerSec: d.shaped(s.path).UplinkBytesPerSec,
 			TailBytes:         96 << 20 / s.shrink, RunBytes: 64 << 20 / s.shrink,
 			ChunkBytes: 16 << 10 / s.linkShrink, SmallGap: clock.Seq(1024 / s.shrink),
 		},
@@ -109,7 +113,11 @@ func (s *swarm) join() {
 		s.t.Fatalf("found the swarm: %v", err)
 	}
 	for i, d := range s.depots {
-		d.start(disk.Clone(), s.depots[s.world.Rand().IntN(max(i, 1))].Addr)
+		reachable := max(i, 1) // of those that have started
+		if s.hubs > 0 {
+			reachable = min(reachable, s.hubs)
+		}
+		d.start(disk.Clone(), s.depots[s.world.Rand().IntN(reachable)].Addr)
 	}
 	s.await("all to be on the roster", s.depots[:1], func(d *depot) bool { return len(d.replica.Members()) == len(s.depots) })
 	s.awaitInStep("the roster to spread", s.depots)

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
 const (
@@ -21,6 +23,10 @@ const (
 	settleFor = 30 * time.Second
 	// warmUp is how long the load runs on shaped links before the heal.
 	warmUp = 10 * time.Second
+	// hubSpeedUp makes a hub's link 255 Mbit/s each way, which is what eight cores are counted on to send.
+	hubSpeedUp = 17
+	// hubDiesAfter is the time from the heal.
+	hubDiesAfter = 4 * time.Second
 	// patience only ends a run that is stuck. The time taken is reported, not judged.
 	patience = 10 * time.Minute
 )
@@ -30,6 +36,8 @@ type options struct {
 	shrink     int // documents, writes and buffers are 1/shrink of full size
 	linkShrink int
 	together   bool
+	hubs       int // if not zero, the rest are behind NAT
+	hubDies    bool
 	seed       uint64
 }
 
@@ -43,6 +51,8 @@ func readOptions(t *testing.T) (o options) {
 	flags.IntVar(&o.shrink, "shrink", 50, "divides documents and writes; a divisor of 50")
 	flags.IntVar(&o.linkShrink, "link-shrink", 0, "divides the links' speeds (default: as -shrink)")
 	flags.BoolVar(&o.together, "together", false, "those cut off stay in touch with each other")
+	flags.IntVar(&o.hubs, "hubs", 0, "how many nodes can be dialled, and have a fast link (default: all can, and none has)")
+	flags.BoolVar(&o.hubDies, "hub-dies", false, "the last hub goes silent while the others return")
 	flags.Uint64Var(&o.seed, "seed", 1, "of the workload and the network")
 	if err := flags.Parse(args); err != nil {
 		t.Fatal(err)
@@ -73,18 +83,31 @@ func TestAThirdOfTheSwarmReturns(t *testing.T) {
 	}
 
 	s.shapeAndLoad()
+	if s.hubDies {
+		s.world.After(hubDiesAfter, func() { s.world.CutOff(s.depots[s.hubs-1]) })
+	}
 	s.measureHeal()
+	s.world.Heal() // so that a silent hub's own writes can be audited
 	s.finish()
 }
 
 // shapeAndLoad ends the part that is played faster than real time.
 func (s *swarm) shapeAndLoad() {
 	for _, d := range s.depots {
-		d.Path = s.path
+		d.Path = d.shaped(s.path)
 	}
 	s.startLoad()
 	s.world.Run(warmUp / 2)
 	s.measureSteadyState(warmUp / 2)
+}
+
+// shaped is the depot's link, given an ordinary depot's.
+func (d *depot) shaped(path simnet.Path) simnet.Path {
+	if d.index < d.s.hubs {
+		path.UplinkBytesPerSec *= hubSpeedUp
+		path.DownlinkBytesPerSec = path.UplinkBytesPerSec
+	}
+	return path
 }
 
 func (s *swarm) finish() {

@@ -104,10 +104,11 @@ func TestLoadFollowsCapacityAndSurvivesAHubsDeath(t *testing.T) {
 						missing++
 					}
 				}
-				fair := hubsPerDepot * len(s.depots) / (len(s.hubs) - 1)
+				links, strongHubs := hubsPerDepot*len(s.depots), len(s.hubs)-1
+				fair := links / strongHubs
 				t.Logf("linked in %v; loads %v for a fair share of %d; at rest %d new links, %d B/s from a depot, %d seem missing",
 					linked, loads, fair, upsAfter-ups, (bytesAfter-bytes)/60/int64(len(s.depots)), missing)
-				if slices.Max(loads) > fair*5/4+minShare || loads[1] > fair/10+minShare || upsAfter > ups || missing > 0 {
+				if slices.Max(loads) > 5*links/(4*strongHubs)+minShare || loads[1] > fair/10+minShare || upsAfter > ups || missing > 0 {
 					t.Error("the load is uneven, or the swarm is restless")
 				}
 

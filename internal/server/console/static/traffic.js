@@ -27,7 +27,7 @@ export function trafficCard() {
   return h("section.card.traffic",
     h("div.heading",
       h("h2", "Traffic"),
-      h("div.legend", Object.entries(periods).map(([key, label]) => h("button.chip", { "aria-pressed": String(key === period), onclick: choose(key) }, label))),
+      h("div.periods", Object.entries(periods).map(([key, label]) => h("button.chip", { "aria-pressed": String(key === period), onclick: choose(key) }, label))),
     ),
     h("table",
       h("thead", h("tr", h("th", "Purpose"), h("th.number", "Sent"), h("th.number", "Received"))),
