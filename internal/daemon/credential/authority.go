@@ -53,7 +53,8 @@ func NewSwarm(dir string) error {
 	err = writeBundle(filepath.Join(dir, AuthorityFile), os.Link, key, cert)
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s already holds a swarm's authority: %w", dir, fs.ErrExist)
-	} else if err != nil {
+	}
+	if err != nil {
 		return err
 	}
 	return syncDir(dir)
@@ -127,7 +128,8 @@ func writePrivate(path string, place func(from, to string) error, text []byte) e
 	}
 	defer os.Remove(file.Name())
 	_, err = file.Write(text)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	err = errors.Join(err, file.Sync(), file.Close())
+	if err == nil {
 		err = place(file.Name(), path)
 	}
 	if err != nil {

@@ -21,7 +21,12 @@ type bundle struct {
 
 func parseBundle(text []byte, wantCerts int) (bundle, error) {
 	var b bundle
-	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+	for {
+		block, rest := pem.Decode(text)
+		if block == nil {
+			break
+		}
+		text = rest
 		switch block.Type {
 		case certBlock:
 			cert, err := x509.ParseCertificate(block.Bytes)

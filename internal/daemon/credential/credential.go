@@ -2,11 +2,13 @@
 //
 // The operator keeps one authority ([NewSwarm]) and signs a file for each depot
 // ([Enroll]). That file is all a depot needs to prove its name and check others'.
+// This is mutual TLS under a private certificate authority (X.509, RFC 5280), with one
+// level and Ed25519 keys. It differs from the web's in two ways: a certificate names a
+// depot and not a host, so it holds behind NAT, and it never expires.
 //
-// No decision here reads a clock, and certificates do not expire. A depot may
-// return after months with its clock reset to 1970, holding the only copy of its
-// writes, and must be let in. A stolen credential is shut out by name or serial
-// number instead, which is the caller's duty.
+// No decision here reads a clock, because a depot may return after months with its clock
+// reset to 1970, holding the only copy of its writes, and must be let in. A stolen
+// credential is shut out by name or serial number instead, which is the caller's duty.
 package credential
 
 import (
@@ -69,7 +71,8 @@ func parse(text []byte) (*Credential, error) {
 	if err != nil {
 		return nil, err
 	}
-	leaf, c := b.certs[0], &Credential{authority: b.certs[1]}
+	leaf := b.certs[0]
+	c := &Credential{authority: b.certs[1]}
 	if _, err := c.Verify(leaf); err != nil {
 		return nil, err
 	}

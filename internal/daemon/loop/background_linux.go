@@ -9,7 +9,7 @@ import (
 // jobNiceness gives a job a third of another thread's weight. A request is a
 // handful of wake-ups, and each may wait a whole kernel tick for every busy
 // thread of equal weight. Any lower gains nothing, and would let a busy client
-// starve a fold, or a job that holds a lock.
+// starve a fold, or a job that holds a lock (journal 30 and 40).
 const jobNiceness = 5
 
 // idleThreads hands a job to a thread that has finished another.
@@ -36,7 +36,8 @@ func lowThread(job func()) {
 	if priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err == nil {
 		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, 20-priority+jobNiceness) // if it is refused, requests only wait longer
 	}
-	for ; ; job = <-idleThreads {
+	for {
 		job()
+		job = <-idleThreads
 	}
 }

@@ -1,6 +1,12 @@
 // Package loop is the real [host.Host]: one goroutine that feeds a handler with
 // ticks, network events and the results of background work.
 //
+// This is an event loop, or reactor (Schmidt, "Reactor", 1995), as in Redis or Node.js.
+// The protocols that it drives need no locks, and the simulator can run them unchanged,
+// as FoundationDB does with its own. Unlike Redis, clients are not served on the loop:
+// they go straight to the store, so a busy loop delays only sync. Anything slow, such as a
+// disk or a fold, runs as a job on another goroutine, and reports back to the loop.
+//
 // The methods of [host.Host] may be called only on the loop, or before
 // [Loop.Run]. Other goroutines come in through [Loop.Do] and [Loop.Post].
 package loop
@@ -137,6 +143,7 @@ func (l *Loop) Do(ctx context.Context, f func()) error {
 	case <-ctx.Done():
 		cause = ctx.Err()
 	}
+	// If f has run, or is running, this waits for it and leaves err nil.
 	once.Do(func() { err = cause })
 	return err
 }
@@ -170,12 +177,12 @@ var asides = make(chan struct{}, 4)
 func Aside[T any](ctx context.Context, f func(context.Context) (T, error)) (result T, err error) {
 	select {
 	case asides <- struct{}{}:
-		defer func() { <-asides }()
-		awaitInBackground(func() { result, err = f(ctx) })
-		return result, err
 	case <-ctx.Done():
 		return result, ctx.Err()
 	}
+	defer func() { <-asides }()
+	awaitInBackground(func() { result, err = f(ctx) })
+	return result, err
 }
 
 func awaitInBackground(f func()) {
