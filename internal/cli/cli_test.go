@@ -196,6 +196,15 @@ func TestFlagsWinOverVariablesOverTheFile(t *testing.T) {
 	}
 }
 
+func TestMemorySize(t *testing.T) {
+	for text, want := range map[string]memorySize{"512MiB": 512 << 20, "1.5gib": 1536 << 20, "0": 0, "512": -1, "1MiB": -1, "NaNGiB": -1} {
+		got := memorySize(-1)
+		if err := got.Set(text); got != want || (err != nil) != (want < 0) {
+			t.Errorf("%s = %d, %v; want %d", text, got, err, want)
+		}
+	}
+}
+
 func TestLinkRate(t *testing.T) {
 	for text, want := range map[string]linkRate{
 		"15Mbit": 1_875_000, "1.5gbit/s": 187_500_000, "512kbit": 64_000, "0": 0,

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -9,13 +10,13 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
-	"runtime/debug"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewater-freight/tideline/internal/daemon/memory"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
 	"github.com/tidewater-freight/tideline/internal/server/console"
 	"github.com/tidewater-freight/tideline/internal/server/httpapi"
@@ -23,12 +24,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/server/resp"
 )
 
-const (
-	defaultListen = ":7300"
-	// softMemoryLimit makes the collector work harder before a depot's 1.5 GiB
-	// budget is spent.
-	softMemoryLimit = 1200 << 20
-)
+const defaultListen = ":7300"
 
 // server is the settings of serve.
 type server struct {
@@ -61,6 +57,7 @@ With an empty data folder the node joins through any one live peer.`,
 	flags.DurationVar(&s.node.CompactEvery, "compact-every", time.Hour, "the time between epochs; 0 compacts only on request")
 	flags.Var((*linkRate)(&s.node.UplinkBytesPerSec), "uplink", "the link's speed outward, such as 15Mbit")
 	flags.Var((*linkRate)(&s.node.DownlinkBytesPerSec), "downlink", "the link's speed inward, such as 100Mbit")
+	flags.Var((*memorySize)(&s.node.Memory), "memory", "the memory to keep within, such as 512MiB (default by the machine: 768MiB of 4GiB)")
 	flags.BoolVar(&s.node.NoVote, "no-vote", false, "never become a voter")
 	flags.BoolVar(&s.node.JoinWithoutMajority, "join-without-majority", false, "let an empty disk serve stale answers although no majority is in touch")
 	flags.TextVar(&s.node.Follow, "follow", s.node.Follow, "cross over to the swarm that refound made, named by its `ticket`")
@@ -84,7 +81,8 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)
-	tuneRuntime()
+	s.node.Memory = cmp.Or(s.node.Memory, memory.OfMachine())
+	tuneRuntime(ctx, s.node.Memory)
 
 	// Listen first. A bad address then fails before the disk is touched, and a
 	// client that comes while the log is being read waits and is not refused.
@@ -105,7 +103,7 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 	if err != nil {
 		return err
 	}
-	log.Info("serving", "api", listener.Addr().String(), "version", version())
+	log.Info("serving", "api", listener.Addr().String(), "version", version(), "memory", (*memorySize)(&s.node.Memory).String())
 
 	meter := metrics.New(n, version(), log)
 	options := s.access.apiOptions(log)
@@ -168,7 +166,7 @@ func (s *server) logger(w io.Writer) (*slog.Logger, error) {
 	return nil, usagef("--log-format is text or json, not %q", s.logFormat)
 }
 
-func tuneRuntime() {
+func tuneRuntime(ctx context.Context, budget memory.Budget) {
 	// With one processor a fold keeps a request waiting until Go preempts it.
 	// With one to spare for each background job, even on one core, the kernel's
 	// scheduler lets the request in.
@@ -177,6 +175,6 @@ func tuneRuntime() {
 		runtime.GOMAXPROCS(minProcs)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(softMemoryLimit)
+		memory.Hold(ctx, budget)
 	}
 }

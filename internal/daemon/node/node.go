@@ -25,8 +25,10 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
 	"github.com/tidewater-freight/tideline/internal/daemon/derived"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
+	"github.com/tidewater-freight/tideline/internal/daemon/memory"
 	"github.com/tidewater-freight/tideline/internal/daemon/traffic"
 	"github.com/tidewater-freight/tideline/internal/daemon/transport"
+	"github.com/tidewater-freight/tideline/internal/protocol/relay"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
@@ -46,6 +48,8 @@ type Config struct {
 	// The link's capacity. Zero means unknown.
 	UplinkBytesPerSec, DownlinkBytesPerSec int64
 	NoVote                                 bool
+	// Memory sizes the buffers and caches. Zero means [memory.Standard].
+	Memory memory.Budget
 	// JoinWithoutMajority is as [replica.Config] explains.
 	JoinWithoutMajority bool
 	// Follow, if set, is the refounded swarm that the node is in, or must cross to.
@@ -88,10 +92,14 @@ func Start(cfg Config) (*Node, error) {
 		return nil, errors.Join(err, unlock.Close())
 	}
 	n.loop = loop.New(n.transport)
+	shares := cfg.Memory.Shares()
+	sc.Overlay.MemtableBytes = shares.Memtable
+	sc.Snapshot.CacheBytes = shares.BlockCache
 	n.replica, err = replica.Open(context.Background(), n.loop, replica.Config{
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow,
 		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(),
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
+		Relay: relay.Config{TailBytes: shares.Tail, RunBytes: shares.Runs},
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.transport.Close(), unlock.Close())

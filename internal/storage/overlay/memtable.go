@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -16,11 +17,11 @@ import (
 type memtable struct {
 	start     frontier // the clock before its first change
 	chainRows int
+	cut       atomic.Pointer[clock.Vector] // the overlay's, for as long as rows are added
 
 	// mu guards the index and the lengths of the lists. Readers hold it only to
 	// find the heads of chains, and walk those without it.
 	mu         sync.RWMutex
-	cut        clock.Vector // the overlay's, for as long as rows are added
 	arena      arena
 	keys       keyIndex
 	wide       []wideSpan
@@ -45,13 +46,9 @@ type milestone struct {
 }
 
 func newMemtable(start frontier, chainRows int) *memtable {
-	return &memtable{start: start, cut: start.cut, chainRows: chainRows, rowBytes: map[clock.WriterID]int{}}
-}
-
-func (m *memtable) advance(cut clock.Vector) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.cut = cut
+	m := &memtable{start: start, chainRows: chainRows, rowBytes: map[clock.WriterID]int{}}
+	m.cut.Store(&start.cut)
+	return m
 }
 
 // add appends a row. It needs mu.
@@ -68,7 +65,7 @@ func (m *memtable) add(r *row) {
 		return
 	}
 	// A swap may have left a gap between the rows that it covers and later ones.
-	entries := m.scratch.chain(&m.arena, c.head, window{cut: m.cut, limit: noLimit})
+	entries := m.scratch.chain(&m.arena, c.head, window{cut: *m.cut.Load(), limit: noLimit})
 	b := m.scratch.bytes[:0]
 	for i := range entries {
 		b = crdt.AppendEntry(b, &entries[i])

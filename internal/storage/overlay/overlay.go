@@ -57,7 +57,7 @@ var (
 
 // Options are the overlay's size thresholds. Zero means the default.
 type Options struct {
-	// A memtable is full at either of these: by default 80 MiB or a million
+	// A memtable is full at either of these: by default 64 MiB or a million
 	// changes. They bound memory, and how much log a restart must replay.
 	MemtableBytes, MemtableChanges int
 	// PinnedMemtables is how many more flushed memtables a Pin keeps (2).
@@ -78,7 +78,7 @@ type Options struct {
 
 func (o Options) withDefaults() Options {
 	return Options{
-		MemtableBytes:   cmp.Or(o.MemtableBytes, 80<<20),
+		MemtableBytes:   cmp.Or(o.MemtableBytes, 64<<20),
 		MemtableChanges: cmp.Or(o.MemtableChanges, 1_000_000),
 		PinnedMemtables: cmp.Or(o.PinnedMemtables, 2),
 		ChainRows:       cmp.Or(o.ChainRows, 256),
@@ -124,14 +124,26 @@ func (o *Overlay) View() *View {
 // Advance adopts a later cut. The clock rises to include it, and later views
 // ignore all that it covers. It does no I/O, and its cost depends only on the
 // number of writers.
-func (o *Overlay) Advance(cut clock.Vector) {
+func (o *Overlay) Advance(cut clock.Vector) { o.PrepareAdvance(cut)() }
+
+// PrepareAdvance does nearly all the work of [Overlay.Advance], holding no lock, and
+// returns the rest. That takes about a microsecond, unless something was applied in between.
+func (o *Overlay) PrepareAdvance(cut clock.Vector) (advance func()) {
 	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.clock = o.clock.advance(cut)
-	o.rank.swaps++
-	o.dead = new(deadRanges)
-	o.active.advance(o.clock.cut)
-	o.install(o.version.layers)
+	before, rank := o.clock, o.rank
+	o.mu.Unlock()
+	after, dead := before.advance(cut), new(deadRanges)
+	return func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		if o.rank != rank {
+			after = o.clock.advance(cut)
+		}
+		o.clock, o.dead = after, dead
+		o.rank.swaps++
+		o.active.cut.Store(&after.cut)
+		o.install(o.version.layers)
+	}
 }
 
 // Full reports whether it is time to Freeze.

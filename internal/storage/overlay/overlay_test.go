@@ -55,6 +55,17 @@ func TestMalformedSpansChangeNothing(t *testing.T) {
 	}
 }
 
+func TestAChangeBetweenPreparingAndAdvancingIsKept(t *testing.T) {
+	o := openEmpty(t, tiny)
+	must(t, o.Apply([]crdt.Span{set(1, 1, "1", "k")}))
+	advance := o.PrepareAdvance(clock.Vector{1: 1, 2: 5})
+	must(t, o.Apply([]crdt.Span{set(1, 2, "2", "k")}))
+	advance()
+	if got := o.View().Clock(); !maps.Equal(got, clock.Vector{1: 2, 2: 5}) {
+		t.Errorf("the clock is %v", got)
+	}
+}
+
 func TestGapKeepsOnlyEarlierSpans(t *testing.T) {
 	o := openEmpty(t, tiny)
 	err := o.Apply([]crdt.Span{set(1, 1, "1", "k"), set(2, 2, "2", "k"), set(3, 1, "3", "k")})

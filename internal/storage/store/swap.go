@@ -57,11 +57,12 @@ func (s *Store) Adopt(snap *snapshot.Snapshot) error {
 // many changes the overlay carries across.
 func (s *Store) Swap(snap *snapshot.Snapshot) (pause time.Duration) {
 	s.applyMu.Lock()
+	advance := s.overlay.PrepareAdvance(snap.Manifest().Cut)
 	s.mu.Lock()
 	start, old := s.cfg.Now(), s.snapshot
 	s.shown = s.shown.on(snap.ID(), snap.Manifest())
 	s.snapshot = snap
-	s.overlay.Advance(snap.Manifest().Cut)
+	advance()
 	s.mu.Unlock()
 	s.applyMu.Unlock()
 	pause = s.cfg.Now().Sub(start)

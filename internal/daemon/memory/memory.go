@@ -1,0 +1,66 @@
+// Package memory sizes a node's memory from its machine, and holds the process to that.
+//
+// One [Budget] covers everything. The node's buffers and caches each get a share,
+// and together about half. The rest is for what comes and goes, such as a fold's
+// second index and clients' requests, and for the garbage collector, which needs
+// room to spare in order to run seldom.
+//
+// The budget is a target and not a wall: see [Hold].
+package memory
+
+import (
+	"cmp"
+	"runtime"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+// Budget is how many bytes the process should keep resident.
+type Budget int64
+
+const (
+	// Standard is the budget of a depot with one core and 4 GiB. It leaves the rest
+	// to the kernel's cache, which then holds the whole snapshot. See journal 73.
+	Standard Budget = 768 << 20
+	// Least is the smallest budget whose shares are still of use.
+	Least Budget = 192 << 20
+)
+
+// OfMachine returns the budget for this machine, or for this container if that is smaller.
+func OfMachine() Budget {
+	installed, _ := memlimit.FromSystem() // zero if it is unknown
+	if allowed, err := memlimit.FromCgroup(); err == nil {
+		installed = min(allowed, cmp.Or(installed, allowed))
+	}
+	return budgetFor(installed, runtime.NumCPU())
+}
+
+// budgetFor takes the standard share of the memory. It also goes by the cores, because
+// a node that is held to one core of a large machine has to share that machine.
+func budgetFor(installedBytes uint64, cores int) Budget {
+	const standardMachine = 4 << 30
+	if installedBytes == 0 {
+		return Standard
+	}
+	share := float64(installedBytes) / standardMachine
+	return max(Least, Budget(float64(Standard)*min(share, float64(cores))))
+}
+
+// Shares are the sizes, in bytes, of what a node keeps in memory by choice.
+type Shares struct {
+	// Memtable is the overlay's buffer of recent changes. There are two as a rule,
+	// and a third while one is being flushed.
+	Memtable int
+	// BlockCache holds the parts of the snapshot that were read last.
+	BlockCache int
+	// Tail and Runs are the recent changes, and the backlogs, kept ready for neighbours.
+	Tail, Runs int
+}
+
+// Shares divides the budget. Beyond twice the standard, larger buffers gain nothing,
+// and make a restart longer; the rest then goes to the collector and to more neighbours.
+// The zero budget is the standard one.
+func (b Budget) Shares() Shares {
+	bytes := int(min(cmp.Or(b, Standard), 2*Standard))
+	return Shares{Memtable: bytes / 12, BlockCache: bytes / 32, Tail: bytes / 24, Runs: bytes / 16}
+}
