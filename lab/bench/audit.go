@@ -51,7 +51,7 @@ type Audit struct {
 func (d *depot) audit() {
 	d.say("auditing")
 	d.enter(Audited)
-	d.compareDigests()
+	d.compareDigests(d.Stopped)
 	d.step("audit", func() error {
 		audit := &Audit{Sent: d.book.sent}
 		d.auditWatch()
@@ -64,12 +64,11 @@ func (d *depot) audit() {
 		}
 		return err
 	})
-	d.observer.end()
-	d.stopNode(false) // the floor takes a while, and can use its processor
-	d.measureNetChange()
 }
 
-func (d *depot) compareDigests() {
+// compareDigests waits for all nodes to have one digest. If timed is set, the
+// swarm has not converged until they do.
+func (d *depot) compareDigests(timed bool) {
 	began := time.Now()
 	for try := 0; d.halted == nil; try++ {
 		var digest api.Digest
@@ -81,7 +80,7 @@ func (d *depot) compareDigests() {
 		slices.Sort(all)
 		all = slices.Compact(all)
 		if len(all) <= 1 {
-			if try > 0 && d.Stopped {
+			if try > 0 && timed {
 				d.note(func(r *Record) { r.ConvergedMs = asked.UnixMilli() })
 			}
 			return

@@ -61,6 +61,8 @@ type Scenario struct {
 	Hubs int `json:"hubs"`
 	// Stopped stops the writes just before the heal.
 	Stopped bool `json:"stopped"`
+	// Join ends the run by emptying the last depot's disk, and timing its join.
+	Join bool `json:"join"`
 
 	// Margin is how long the load runs before the heal, and again after convergence.
 	Margin time.Duration `json:"margin_ns"`

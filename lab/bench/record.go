@@ -92,6 +92,13 @@ type Moment struct {
 	Write  int64 `json:"write"`
 }
 
+// A Join is what it took for a node with an empty disk to begin serving.
+type Join struct {
+	Seconds       float64 `json:"seconds"`
+	ReceivedBytes int64   `json:"received_bytes"`
+	MemoryBytes   int64   `json:"memory_bytes"`
+}
+
 // A Record is one depot's account of a run. Its times are Unix milliseconds.
 type Record struct {
 	Halted string `json:"halted,omitempty"` // why the run ended early
@@ -113,6 +120,7 @@ type Record struct {
 	ReceivedAtHeal int64                           `json:"received_at_heal"`
 	SentAtHeal     int64                           `json:"sent_at_heal"`
 	Link           LinkCheck                       `json:"link"`
+	Join           Join                            `json:"join"`
 	Missed         workload.NetChange              `json:"missed"`
 
 	Epochs   map[uint64]string `json:"epochs"` // the hash of each that an answer named

@@ -45,8 +45,10 @@ func (r *Result) Report() string {
 
 	line("%s, seed %d: %d depots, %d documents, %d writes a second", s.Describe(), s.Spec.Seed, s.Spec.Depots, s.Spec.Depots*s.Spec.Docs, s.Spec.Depots*s.Spec.Rate)
 	line("%d hours old; %d depots away for %d hours; healed %.0f minutes into an epoch", s.AgeHours, s.Spec.Depots-s.firstAway(), s.Hours, 60*s.Moment)
-	line("links of %.4g/%.4g Mbit/s, %v, %g%% loss; transfers carried %.3g/%.3g", mbit(s.Link.DownBytesPerSec), mbit(s.Link.UpBytesPerSec),
-		s.Link.RoundTrip, 100*s.Link.Loss, mbit(r.Link.DownBytesPerSec), mbit(r.Link.UpBytesPerSec))
+	line("links of %.4g/%.4g Mbit/s, %v, %g%% loss", mbit(s.Link.DownBytesPerSec), mbit(s.Link.UpBytesPerSec), s.Link.RoundTrip, 100*s.Link.Loss)
+	if r.Link != (LinkCheck{}) {
+		line("plain transfers carried %.3g/%.3g Mbit/s", mbit(r.Link.DownBytesPerSec), mbit(r.Link.UpBytesPerSec))
+	}
 	if s.Flap || s.Kill {
 		line("the faults went on for up to %v after the heal, which counts toward the time", s.FaultsFor)
 	}
@@ -70,6 +72,9 @@ func (r *Result) Report() string {
 	line("writers paused by a swap, ms\t%.2f\t%s", r.SwapPauseMs, verdict(r.SwapPauseMs, swapPauseBoundMs))
 	line("peak memory, MiB\t%d\t", worst.MemoryBytes>>20)
 	line("a compaction under load, seconds\t%.1f\t", r.RolloutSeconds)
+	if s.Join {
+		line("an empty disk joined in, seconds\t%.1f\ttaking %.0f MB, with %d MiB of memory", r.Join.Seconds, float64(r.Join.ReceivedBytes)/1e6, r.Join.MemoryBytes>>20)
+	}
 	line("")
 
 	sides := []struct {

@@ -23,6 +23,7 @@ type Result struct {
 	FloorSeconds   float64   `json:"floor_seconds"`
 	RolloutSeconds float64   `json:"rollout_seconds"`
 	SwapPauseMs    float64   `json:"swap_pause_ms"`
+	Join           Join      `json:"join,omitzero"`
 	Stayed         Side      `json:"stayed"`
 	Returned       Side      `json:"returned"`
 
@@ -91,6 +92,7 @@ func newResult(scenario Scenario, records []*Record) *Result {
 		j.Shed += record.Shed
 		j.SwapPauseMs = max(j.SwapPauseMs, record.SwapPauseMs)
 	}
+	j.Join = records[len(records)-1].Join
 	j.timeReturn()
 	j.NetChangeBytes, j.FloorSeconds = scenario.floor(records)
 	j.Stayed = j.side(records[:scenario.firstAway()])

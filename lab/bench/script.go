@@ -2,9 +2,11 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -20,6 +22,10 @@ func (d *depot) script() {
 	d.outage()
 	d.heal()
 	d.audit()
+	d.join()
+	d.observer.end()
+	d.stopNode(false) // the floor takes a while, and can use its processor
+	d.measureNetChange()
 }
 
 // connect tells the depot's link where the others are.
@@ -256,6 +262,30 @@ func (d *depot) joinLinks(at time.Time) {
 	d.record.ReceivedAtHeal, d.record.SentAtHeal = d.port.Traffic()
 	d.mu.Unlock()
 	d.port.Change(func(c *link.Conditions) { c.Groups = nil })
+}
+
+// join empties the last depot's disk, and times its node until it holds everything again.
+func (d *depot) join() {
+	if !d.Join {
+		return
+	}
+	d.say("joining with an empty disk")
+	d.step("join", func() error {
+		if d.index != d.Spec.Depots-1 {
+			return nil
+		}
+		d.observer.end() // its reads would rightly be refused
+		d.stopNode(false)
+		began := time.Now()
+		before, _ := d.port.Traffic()
+		if err := errors.Join(os.RemoveAll(d.dataDir()), d.startNode(d.ctx, true)); err != nil {
+			return err
+		}
+		after, _ := d.port.Traffic()
+		d.record.Join = Join{time.Since(began).Seconds(), after - before, takePeakMemory(d.process.Load().Pid)}
+		return nil
+	})
+	d.compareDigests(false)
 }
 
 // startFaults begins whatever befalls the depot during the return.

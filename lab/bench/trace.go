@@ -13,7 +13,9 @@ import (
 // each of those words must be accounted for.
 
 const (
-	tracedDocs = 2000
+	// About tracedDocs documents are traced, but at most one in leastStride.
+	tracedDocs  = 2000
+	leastStride = 7
 	// clockSlackMs allows for the machines' clocks being a little apart.
 	clockSlackMs = 500
 )
@@ -22,7 +24,7 @@ func (s *Scenario) isTraced(doc workload.Doc) bool {
 	if doc == workload.Board {
 		return true
 	}
-	stride := max(1, s.Spec.Depots*s.Spec.Docs/tracedDocs)
+	stride := max(leastStride, s.Spec.Depots*s.Spec.Docs/tracedDocs)
 	return int(doc.Number) < s.Spec.Docs && (int(doc.Depot)*s.Spec.Docs+int(doc.Number))%stride == 0
 }
 

@@ -226,3 +226,66 @@ func BenchmarkData(b *testing.B) {
 		b.SetBytes(n)
 	}
 }
+
+func TestKeysOfEveryShapeParseAndKeepTheirOrder(t *testing.T) {
+	endings := map[keyEnding]bool{}
+	for seed := range uint64(12) {
+		w := mustNew(t, Spec{Name: []string{"freight", "churn"}[seed%2], Seed: seed, Depots: 2, Docs: 100, Rate: 1, Varied: true})
+		endings[w.shape.keyEnding] = true
+		for number := range int32(150) {
+			doc := Doc{1, number}
+			if got, ok := w.ParseKey(w.Key(doc)); !ok || got != doc {
+				t.Fatalf("%s parses as %v", w.Key(doc), got)
+			}
+			if number < 99 && w.Key(doc) >= w.Key(Doc{1, number + 1}) {
+				t.Fatalf("%s is out of order", w.Key(doc))
+			}
+		}
+		if _, ok := w.ParseKey(w.Key(Doc{1, 5}) + "x"); ok {
+			t.Error("a key that nobody uses parses")
+		}
+		for index := range int64(20_000) {
+			if write := w.Write(1, index); w.Deletable(write.Doc) != (write.Op == Delete || write.Op == Create) {
+				t.Fatalf("Deletable is wrong about %+v", write)
+			}
+		}
+	}
+	if len(endings) != int(keyEndings) {
+		t.Errorf("the seeds drew only the endings %v", endings)
+	}
+}
+
+func TestDropReplacedKeepsEachFieldsLastValue(t *testing.T) {
+	const writes = 3000
+	w := mustNew(t, Spec{Name: "scatter", Seed: 8, Depots: 3, Docs: 200, Rate: 1})
+	type slot struct {
+		doc   Doc
+		field int
+	}
+	each := func(write Write, f func(slot, Value)) {
+		for field, v := range write.Set {
+			if v != 0 {
+				f(slot{write.Doc, field}, v)
+			}
+		}
+	}
+	want, got := map[slot]Value{}, map[slot]Value{}
+	for index := range int64(writes) {
+		for depot := range 3 {
+			each(w.Write(depot, index), func(s slot, v Value) { want[s] = v })
+		}
+	}
+	for depot := range 3 {
+		for _, write := range w.DropReplaced(w.NetEffect(depot, 0, writes), depot, []int{0, 1, 2}, 0, writes) {
+			each(write, func(s slot, v Value) {
+				if got[s] != 0 {
+					t.Fatalf("two depots write %v", s)
+				}
+				got[s] = v
+			})
+		}
+	}
+	if !maps.Equal(got, want) {
+		t.Error("the values differ from those that every write leaves")
+	}
+}

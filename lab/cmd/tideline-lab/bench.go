@@ -72,6 +72,7 @@ func benchRejoinCommand() *cobra.Command {
 	flags.Float64Var(&s.Moment, "moment", 0, "how far into an epoch the heal comes, from 0 to 1 (default by the seed)")
 	flags.IntVar(&s.AgeHours, "age", 24, "the swarm's age at the outage, in hours")
 	flags.IntVar(&s.Hubs, "hubs", 0, "let only this many depots be dialled, and give them fast links")
+	flags.BoolVar(&s.Join, "join", false, "at the end, empty one depot's disk and time its join")
 	flags.Int64Var(&b.importMB, "import-mb", 0, "have one depot import this much random text while it is cut off")
 	flags.DurationVar(&s.Margin, "margin", 15*time.Second, "how long the load runs before the heal, and after convergence")
 	flags.DurationVar(&s.FaultsFor, "faults-for", 30*time.Second, "how long after the heal links flap and nodes are killed")

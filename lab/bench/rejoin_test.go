@@ -1,0 +1,162 @@
+package bench
+
+import (
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/lab/bench/link"
+	"github.com/tidewater-freight/tideline/lab/workload"
+)
+
+// expectedFailures lists the rules of the contract that are not built yet. A
+// run may break them, and says so in its log. Take a rule off once it is built.
+var expectedFailures = []Rule{ClaimBatchesWhole, FinalIsFinal}
+
+var binDir string
+
+func TestMain(m *testing.M) {
+	var err error
+	if binDir, err = os.MkdirTemp("", "tideline-bench-test-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binDir)
+	m.Run()
+}
+
+var build = sync.OnceValues(func() ([]byte, error) {
+	// go test reuses a result unless a file that the test looked at has changed,
+	// and it cannot see what go build looks at.
+	for _, dir := range []string{"../../cmd", "../../internal"} {
+		if err := filepath.Walk(dir, func(_ string, _ fs.FileInfo, err error) error { return err }); err != nil {
+			return nil, err
+		}
+	}
+	return exec.Command("go", "build", "-o", binDir, "../../cmd/tideline").CombinedOutput()
+})
+
+// small is a run of a few seconds. Tests judge its answers and its bytes, never its times.
+func small(name string, outage Outage) Scenario {
+	return Scenario{
+		Spec: workload.Spec{Name: name, Seed: 16, Depots: 4, Docs: 500, Rate: 5, Varied: true},
+		Link: link.Named["leo"], AgeHours: 24, Outage: outage, Away: 1, Hours: 2, Moment: 0.4,
+		Margin: 1500 * time.Millisecond, FaultsFor: 4 * time.Second, Patience: 3 * time.Minute,
+	}
+}
+
+func play(t *testing.T, s Scenario) *Result {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("starts real processes")
+	}
+	port, err := link.Open(0, "127.0.0.1:0")
+	if err != nil {
+		t.Skip(err)
+	}
+	port.Close()
+	t.Parallel()
+	if out, err := build(); err != nil {
+		t.Fatalf("build tideline: %v\n%s", err, out)
+	}
+	machine := Machine{Binary: filepath.Join(binDir, "tideline"), DataDir: t.TempDir(), OutDir: t.ArtifactDir(), Progress: t.Output()}
+	result, err := Run(t.Context(), s, machine)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Log("\n" + result.Report())
+	if err := result.Save(machine.OutDir); err != nil {
+		t.Error(err)
+	}
+	if result.Halted != "" {
+		t.Fatal("the run halted")
+	}
+	return result
+}
+
+func requireSound(t *testing.T, result *Result) {
+	t.Helper()
+	for rule := range result.Broken {
+		if slices.Contains(expectedFailures, rule) {
+			t.Logf("%s is broken, as expected", rule)
+		} else {
+			t.Errorf("%s is broken", rule)
+		}
+	}
+}
+
+func TestAReturnMovesLittleMoreThanTheNetChange(t *testing.T) {
+	s := small("freight", Alone)
+	s.Spec.Docs, s.Spec.Rate = 10_000, 20
+	s.Stopped, s.Join = true, true
+	result := play(t, s)
+	requireSound(t, result)
+	// The allowance is for handshakes, the manifest and heartbeats. The data is 25 MB.
+	const allowance = 300_000
+	if got := result.Returned.ReceivedBytes.Max; got > 3*result.NetChangeBytes+allowance {
+		t.Errorf("the depot received %d bytes for a net change of %d", got, result.NetChangeBytes)
+	}
+}
+
+func TestSharedKeysThroughFlappingLinksAndKills(t *testing.T) {
+	s := small("scatter", Together)
+	s.Spec.Depots, s.Away = 5, 2
+	s.Spec.Rate = 60 // over one depot's rate, so that some writes go in batches
+	s.Flap, s.Kill = true, true
+	result := play(t, s)
+	requireSound(t, result)
+	if result.BeatenValues == 0 {
+		t.Error("no traced value was beaten, so nothing was shown")
+	}
+}
+
+func TestContestedClaims(t *testing.T) {
+	for _, outage := range []Outage{Alone, Split} {
+		t.Run(string(outage), func(t *testing.T) {
+			s := small("contend", outage)
+			s.Flap = true
+			result := play(t, s)
+			requireSound(t, result)
+			if result.LostClaims == 0 || outage == Alone && result.FinalClaims == 0 {
+				t.Error("no claim was lost, or none became final, so nothing was shown")
+			}
+		})
+	}
+}
+
+func TestDeletesWithNoQuorum(t *testing.T) {
+	s := small("churn", Split)
+	s.Spec.Rate = 1
+	requireSound(t, play(t, s))
+}
+
+func TestLargeValuesFromTwoEpochs(t *testing.T) {
+	s := small("large", Staggered)
+	s.Spec.Depots, s.Away = 5, 2
+	s.Spec.Rate = 1
+	s.ImportBytes = 1 << 20
+	requireSound(t, play(t, s))
+}
+
+func TestOneHotFieldAmongDepotsThatOnlyDialOut(t *testing.T) {
+	s := small("hotfield", Alone)
+	s.Hubs = 2
+	requireSound(t, play(t, s))
+}
+
+func TestAFalseAcknowledgementIsCaught(t *testing.T) {
+	for _, name := range []string{"scatter", "contend"} {
+		t.Run(name, func(t *testing.T) {
+			s := small(name, Alone)
+			s.Spec.Rate, s.Hours = 20, 1
+			s.FalseAckEvery = 3
+			if play(t, s).Broken[NothingLost].Count == 0 {
+				t.Error("the lost writes were not noticed")
+			}
+		})
+	}
+}
