@@ -48,6 +48,9 @@ type Scenario struct {
 	Hours int `json:"hours"`
 	// Moment is how far into an epoch the outage begins and ends, from 0 to 1.
 	Moment float64 `json:"moment"`
+	// BookingsEvery makes the played hours take one in so many of the contend
+	// workload's steps. Each depends on the last, so they have no net effect to send.
+	BookingsEvery int `json:"bookings_every"`
 	// ImportBytes is the size of a bulk import that one depot takes while it is cut off.
 	ImportBytes int64 `json:"import_bytes"`
 

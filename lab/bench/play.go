@@ -19,9 +19,6 @@ const (
 	playLanes = 4
 	// playBatch is how many played writes go in one request.
 	playBatch = 100
-	// Bookings have no net effect to send in their place, since each depends on
-	// the answer to the last. Played hours make one in so many of them.
-	playedBookingsEvery = 30
 )
 
 // playUntil makes the writes up to some hours after write number 0, as fast as
@@ -75,7 +72,7 @@ func (d *depot) playBookings(from, to int64) error {
 	for range playLanes {
 		lanes.Go(func() error {
 			for d.ctx.Err() == nil {
-				index := from + (taken.Add(1)-1)*playedBookingsEvery
+				index := from + (taken.Add(1)-1)*int64(max(1, d.BookingsEvery))
 				if index >= to {
 					return nil
 				}

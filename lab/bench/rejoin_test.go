@@ -44,7 +44,7 @@ var build = sync.OnceValues(func() ([]byte, error) {
 func small(name string, outage Outage) Scenario {
 	return Scenario{
 		Spec: workload.Spec{Name: name, Seed: 16, Depots: 4, Docs: 500, Rate: 5, Varied: true},
-		Link: link.Named["leo"], AgeHours: 24, Outage: outage, Away: 1, Hours: 2, Moment: 0.4,
+		Link: link.Named["leo"], AgeHours: 24, Outage: outage, Away: 1, Hours: 2, Moment: 0.4, BookingsEvery: 30,
 		Margin: 1500 * time.Millisecond, FaultsFor: 4 * time.Second, Patience: 3 * time.Minute,
 	}
 }

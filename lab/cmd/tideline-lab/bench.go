@@ -71,6 +71,7 @@ func benchRejoinCommand() *cobra.Command {
 	flags.IntVar(&s.Hours, "hours", 3, "how long the outage lasts; there is a compaction in each hour")
 	flags.Float64Var(&s.Moment, "moment", 0, "how far into an epoch the heal comes, from 0 to 1 (default by the seed)")
 	flags.IntVar(&s.AgeHours, "age", 24, "the swarm's age at the outage, in hours")
+	flags.IntVar(&s.BookingsEvery, "bookings-every", 5, "in the played hours of contend, make one in this many bookings")
 	flags.IntVar(&s.Hubs, "hubs", 0, "let only this many depots be dialled, and give them fast links")
 	flags.BoolVar(&s.Join, "join", false, "at the end, empty one depot's disk and time its join")
 	flags.Int64Var(&b.importMB, "import-mb", 0, "have one depot import this much random text while it is cut off")
