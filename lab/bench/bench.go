@@ -64,6 +64,8 @@ type Scenario struct {
 	Hubs int `json:"hubs"`
 	// Stopped stops the writes just before the heal.
 	Stopped bool `json:"stopped"`
+	// Apps adds an index, and a client of the change feed at each depot.
+	Apps bool `json:"apps"`
 	// Join ends the run by emptying the last depot's disk, and timing its join.
 	Join bool `json:"join"`
 

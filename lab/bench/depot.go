@@ -18,13 +18,14 @@ import (
 // A depot is one node, its link and its clients.
 type depot struct {
 	*site
-	index int
-	ctx   context.Context // ends if the run is interrupted, or a node on this machine crashes
-	seat  *meeting.Seat
-	port  *link.Port
-	http  *http.Client
-	api   *client.Client // never retries, so that no refusal is hidden
-	book  *book
+	index  int
+	ctx    context.Context // ends if the run is interrupted, or a node on this machine crashes
+	seat   *meeting.Seat
+	port   *link.Port
+	http   *http.Client
+	api    *client.Client // never retries, so that no refusal is hidden
+	book   *book
+	mirror mirror
 
 	// These belong to the script's goroutine.
 	halted   error // why the script cannot go on; all depots halt at the same step
@@ -64,6 +65,7 @@ func runDepot(ctx context.Context, s *site, index int, seat *meeting.Seat) ([]*R
 	}
 	defer port.Close()
 	transport := &http.Transport{DialContext: port.Dial, MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute}
+	transport.DisableCompression = true // a client beside its node has no use for it
 	defer transport.CloseIdleConnections()
 
 	d := &depot{

@@ -27,9 +27,9 @@ func (d *depot) measureLink() {
 	const mostSenders = 10
 	server := d.Spec.Depots - 1
 	clients := min(mostSenders, server)
-	// A transfer is timed once it has had some round trips to reach its speed.
-	warmUp := time.Second + 10*d.Link.RoundTrip
-	length := 3 * time.Second
+	// A transfer is timed from its start, so it needs time to reach its speed. Timing
+	// only its end would count bytes that had come earlier and waited behind a loss.
+	length := 5*time.Second + 10*d.Link.RoundTrip
 
 	var listener net.Listener
 	var conns []net.Conn
@@ -73,13 +73,12 @@ func (d *depot) measureLink() {
 		transfers.Go(func() { _, _ = io.Copy(counter{&received}, conn) }) // until it is closed
 	}
 	transfer := func(sends bool) (bytesPerSec int64) {
+		before := received.Load()
 		for _, conn := range conns {
-			if sends && conn.SetWriteDeadline(time.Now().Add(warmUp+length)) == nil {
+			if sends && conn.SetWriteDeadline(time.Now().Add(length)) == nil {
 				transfers.Go(func() { _, _ = io.Copy(conn, zeros{}) }) // until the deadline
 			}
 		}
-		sleep(d.ctx, warmUp)
-		before := received.Load()
 		sleep(d.ctx, length)
 		if !sends {
 			bytesPerSec = int64(float64(received.Load()-before) / length.Seconds())

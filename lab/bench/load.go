@@ -133,6 +133,9 @@ func (d *depot) send(writes []workload.Write, request func([]api.Edit) error) er
 func (d *depot) startReaders() {
 	d.readers = newActivity(d.ctx)
 	d.observer.Go(d.watch)
+	if d.Apps {
+		d.readers.Go(d.keepMirror)
+	}
 	count := int64(0)
 	d.pace(d.readers, d.ownRate(), func(due time.Time) func() {
 		count++

@@ -58,6 +58,7 @@ const (
 	EpochsAdvance        Rule = "epochs-advance"
 	StaleMarked          Rule = "stale-marked"
 	NoSilentGap          Rule = "no-silent-gap"
+	QueryEqualsScan      Rule = "query-equals-scan"
 	WellFormed           Rule = "well-formed"
 	KeepsServing         Rule = "keeps-serving"
 	Converges            Rule = "converges"

@@ -106,7 +106,7 @@ func TestSharedKeysThroughFlappingLinksAndKills(t *testing.T) {
 	s := small("scatter", Together)
 	s.Spec.Depots, s.Away = 5, 2
 	s.Spec.Rate = 60 // over one depot's rate, so that some writes go in batches
-	s.Flap, s.Kill = true, true
+	s.Flap, s.Kill, s.Apps = true, true, true
 	result := play(t, s)
 	requireSound(t, result)
 	if result.BeatenValues == 0 {

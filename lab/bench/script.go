@@ -108,6 +108,7 @@ func (d *depot) declareLinks() {
 	d.measureLink()
 	d.step("restart the nodes", func() error { return d.startNode(d.ctx, true) })
 	d.enlistVoters() // a voter that has restarted counts for less until the next epoch
+	d.startApps()
 	d.step("start the readers", func() error {
 		d.enter(Played)
 		d.startReaders()

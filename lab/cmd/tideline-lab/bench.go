@@ -73,6 +73,7 @@ func benchRejoinCommand() *cobra.Command {
 	flags.IntVar(&s.AgeHours, "age", 24, "the swarm's age at the outage, in hours")
 	flags.IntVar(&s.BookingsEvery, "bookings-every", 5, "in the played hours of contend, make one in this many bookings")
 	flags.IntVar(&s.Hubs, "hubs", 0, "let only this many depots be dialled, and give them fast links")
+	flags.BoolVar(&s.Apps, "apps", false, "keep an index on every node, and have each depot follow the change feed")
 	flags.BoolVar(&s.Join, "join", false, "at the end, empty one depot's disk and time its join")
 	flags.Int64Var(&b.importMB, "import-mb", 0, "have one depot import this much random text while it is cut off")
 	flags.DurationVar(&s.Margin, "margin", 15*time.Second, "how long the load runs before the heal, and after convergence")
