@@ -22,7 +22,7 @@ var layers = []string{
 	"api", "client",
 	"internal/base", "internal/crdt", "internal/codec", "internal/storage", "internal/protocol",
 	"internal/replica", "internal/daemon", "internal/server", "internal/dev", "internal/cli",
-	"cmd",
+	"cmd", "embedded",
 	"lab", // last, so that no part of a depot's program can import it
 }
 
@@ -42,7 +42,7 @@ func layerOf(pkg string) int { return slices.IndexFunc(layers, within(pkg)) }
 // each visits the files, other than tests, of every package in a layer.
 // It names a package by its folder, such as internal/storage/wal.
 func each(t *testing.T, visit func(pkg, name string, file *ast.File)) {
-	for _, root := range []string{"api", "client", "internal", "cmd", "lab"} {
+	for _, root := range []string{"api", "client", "embedded", "internal", "cmd", "lab"} {
 		err := filepath.WalkDir(filepath.Join("../..", root), func(name string, _ fs.DirEntry, err error) error {
 			if err != nil || !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") || strings.Contains(name, "testdata") || strings.Contains(name, "node_modules") {
 				return err

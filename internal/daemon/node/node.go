@@ -132,6 +132,9 @@ func storeConfig(disk vfs.FS, name string, log *slog.Logger) store.Config {
 	return store.Config{FS: disk, Name: name, Writer: writer, Now: time.Now, Wall: time.Now, Log: cmp.Or(log, slog.Default())}
 }
 
+// PeerAddr is the address on which the node listens for peers.
+func (n *Node) PeerAddr() string { return n.transport.Addr() }
+
 // Close stops the node. Clients' requests must have ended.
 func (n *Node) Close() error {
 	n.stop()
