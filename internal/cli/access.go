@@ -17,8 +17,8 @@ import (
 
 // access decides who may reach a node's client listeners, and how.
 type access struct {
-	tokenFile, certFile, keyFile string
-	open, requireTokens          bool
+	tokenFile, certFile, keyFile    string
+	open, requireTokens, localPages bool
 
 	tokens *token.Set // nil if clients need none
 	cert   atomic.Pointer[tls.Certificate]
@@ -29,6 +29,7 @@ func (a *access) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&a.requireTokens, "require-tokens", false, "require of clients a swarm-wide token, with no file")
 	flags.StringVar(&a.certFile, "tls-cert", "", "serve clients over TLS, with the PEM certificate in this `file`")
 	flags.StringVar(&a.keyFile, "tls-key", "", "the PEM `file` of that certificate's key")
+	flags.BoolVar(&a.localPages, "allow-local-pages", false, "without tokens, let web pages from any port of this machine call the API")
 	flags.BoolVar(&a.open, "insecure-open-api", false, "allow an address beyond loopback without tokens: whoever reaches it is an admin")
 }
 
@@ -99,7 +100,7 @@ func (a *access) listen(flag, addr string, log *slog.Logger) (net.Listener, erro
 }
 
 func (a *access) apiOptions(log *slog.Logger) httpapi.Options {
-	return httpapi.Options{Tokens: a.tokens, AnyHost: a.open, TLS: a.tlsConfig(), Log: log}
+	return httpapi.Options{Tokens: a.tokens, AnyHost: a.open, LocalPages: a.localPages, TLS: a.tlsConfig(), Log: log}
 }
 
 func (a *access) redisOptions(log *slog.Logger) resp.Options {

@@ -55,6 +55,7 @@ or in the file named by --config. Flags win over variables, and those over the f
 		indexCommand(),
 		watchCommand(),
 		changesCommand(),
+		sinkCommand(),
 		importCommand(),
 		exportCommand(),
 	)

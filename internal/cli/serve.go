@@ -7,6 +7,8 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/signal"
 	"runtime"
@@ -28,12 +30,13 @@ const defaultListen = ":7300"
 
 // server is the settings of serve.
 type server struct {
-	node      node.Config
-	api       string
-	redis     string
-	access    access
-	logLevel  slog.Level
-	logFormat string
+	node       node.Config
+	api        string
+	redis      string
+	access     access
+	logLevel   slog.Level
+	logFormat  string
+	devControl string // the URL of the `tideline dev` that started this node
 }
 
 func serveCommand() *cobra.Command {
@@ -64,6 +67,8 @@ With an empty data folder the node joins through any one live peer.`,
 	s.access.addFlags(flags)
 	flags.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	flags.StringVar(&s.logFormat, "log-format", "text", "text or json")
+	flags.StringVar(&s.devControl, "dev-control", "", "")
+	flags.Lookup("dev-control").Hidden = true
 	return cmd
 }
 
@@ -108,6 +113,9 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 	meter := metrics.New(n, version(), log)
 	options := s.access.apiOptions(log)
 	options.Metrics, options.Refused, options.Console = meter.Handler(), meter.Refused, console.Handler()
+	if control, err := url.Parse(s.devControl); err == nil && control.Host != "" {
+		options.Dev = httputil.NewSingleHostReverseProxy(control)
+	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { meter.Run(ctx); return nil })

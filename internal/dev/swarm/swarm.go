@@ -34,6 +34,8 @@ type Config struct {
 	CPUs   []int     // if set, node i is held to CPUs[i%len(CPUs)], using taskset
 	// Hubs, if set, is how many of the first nodes can be dialled. The rest are as if behind NAT.
 	Hubs int
+	// NodeArgs, if set, gives more for the node with that index.
+	NodeArgs func(index int) []string
 	// APIPort, if set, is the first node's API port, and the others follow it.
 	APIPort int
 }
@@ -129,6 +131,9 @@ func (s *Swarm) enroll(ctx context.Context) (*Node, error) {
 	}
 	n.argv = []string{"serve", "--data", n.DataDir, "--credential", n.credential, "--api", api, "--listen", listen}
 	n.argv = append(n.argv, s.cfg.Args...)
+	if s.cfg.NodeArgs != nil {
+		n.argv = append(n.argv, s.cfg.NodeArgs(index)...)
+	}
 	s.nodes = append(s.nodes, n)
 
 	// One peer each, as an operator would give. The first node needs its one

@@ -27,6 +27,11 @@ func (s *Server) checkCaller(w http.ResponseWriter, r *http.Request) error {
 	if !s.opts.AnyHost && !isLoopback((&url.URL{Host: r.Host}).Hostname()) {
 		return api.Errorf(api.CodeForbidden, "without tokens this API answers only to a loopback name, not to %q", r.Host)
 	}
+	if origin != nil && s.opts.LocalPages && isLocalPage(origin[0]) {
+		w.Header().Set("Access-Control-Allow-Origin", origin[0])
+		w.Header().Set("Access-Control-Expose-Headers", "*")
+		return nil
+	}
 	if origin != nil && origin[0] != "http://"+r.Host && origin[0] != "https://"+r.Host {
 		return api.Errorf(api.CodeForbidden, "without tokens this API refuses pages from %q", origin[0])
 	}
@@ -35,6 +40,11 @@ func (s *Server) checkCaller(w http.ResponseWriter, r *http.Request) error {
 		return api.Errorf(api.CodeForbidden, "without tokens this API refuses requests from other sites")
 	}
 	return nil
+}
+
+func isLocalPage(origin string) bool {
+	page, err := url.Parse(origin)
+	return err == nil && isLoopback(page.Hostname())
 }
 
 // isLoopback reports whether a host name or address can only mean this machine.

@@ -87,6 +87,10 @@ func (s *Server) table() []route {
 	add("GET", "/openapi.json", token.None, describe)
 	add("GET", "/debug/pprof/", token.Admin, profile)
 	add("GET", "/debug/pprof/{profile}?seconds&debug&gc", token.Admin, profile)
+	if s.opts.Dev != nil {
+		add("GET", "/dev/{path}", token.Admin, mount(s.opts.Dev))
+		add("POST", "/dev/{path}", token.Admin, mount(s.opts.Dev))
+	}
 	if s.opts.Metrics != nil {
 		add("GET", "/metrics", token.Read, mount(s.opts.Metrics))
 	}

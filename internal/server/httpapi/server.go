@@ -36,6 +36,10 @@ type Options struct {
 	// AnyHost lets clients without tokens reach the API under any name, not
 	// only a loopback one.
 	AnyHost bool
+	// LocalPages lets pages served from any port of this machine call an API that has no tokens.
+	LocalPages bool
+	// Dev, if not nil, answers under /dev/, to the admin role.
+	Dev http.Handler
 	// TLS, if not nil, is spoken by Serve.
 	TLS *tls.Config
 	// Metrics, if not nil, answers /metrics, to the read role.

@@ -59,6 +59,11 @@ func TestWebPagesCannotReachAnAPIWithoutTokens(t *testing.T) {
 	} {
 		c.do("PUT /v1/docs/k", `{}`, header).refused(403, "forbidden").has("Access-Control-Allow-Origin", "")
 	}
+	c.restartWith(httpapi.Options{LocalPages: true})
+	c.do("PUT /v1/docs/k", `{}`, "Origin: http://localhost:5173", "Sec-Fetch-Site: cross-site").is(200).has("Access-Control-Allow-Origin", "http://localhost:5173")
+	for _, origin := range []string{"http://localhost.evil.example", "null"} {
+		c.do("PUT /v1/docs/k", `{}`, "Origin: "+origin).is(403)
+	}
 	c.restartWith(httpapi.Options{AnyHost: true})
 	c.do("GET /v1/docs/k", "", "Host: depot.example").is(200)
 	c.do("GET /v1/docs/k", "", "Host: depot.example", "Origin: http://evil.example").is(403)

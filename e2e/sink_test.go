@@ -1,0 +1,199 @@
+package e2e
+
+import (
+	"context"
+	"database/sql"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	_ "github.com/jackc/pgx/v5/stdlib"
+	_ "modernc.org/sqlite"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/dev/swarm"
+	"github.com/tidewater-freight/tideline/lab/nodetest"
+)
+
+// office is a real database for a sink to fill.
+type office struct {
+	address string
+	db      *sql.DB
+	crash   func() // and start again
+}
+
+func sqliteOffice(f *fleet) office {
+	file := filepath.Join(f.t.TempDir(), "office.db")
+	db, err := sql.Open("sqlite", file+"?_pragma=busy_timeout(10000)")
+	f.must(err)
+	return office{address: file, db: db, crash: func() {}} // it lives in the sink's process, and is killed with that
+}
+
+func postgresOffice(f *fleet) office {
+	found, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb")
+	if path, err := exec.LookPath("initdb"); err == nil {
+		path, _ = filepath.EvalSymlinks(path)
+		found = append(found, path)
+	}
+	if len(found) == 0 && os.Getenv("CI") != "true" {
+		f.t.Skip("PostgreSQL is not installed (Debian: apt-get install postgresql)")
+	}
+	dir, err := os.MkdirTemp("", "tideline-postgres-") // a test's own folder is closed to other users
+	f.must(err)
+	f.t.Cleanup(func() { os.RemoveAll(dir) })
+	var as []string
+	if me, _ := user.Current(); me.Uid == "0" { // PostgreSQL refuses to run as root
+		as = []string{"runuser", "-u", "postgres", "--"}
+		f.must(exec.Command("chown", "postgres", dir).Run())
+	}
+	run := func(program string, args ...string) {
+		argv := slices.Concat(as, []string{filepath.Join(filepath.Dir(found[0]), program), "-D", dir + "/data"}, args)
+		cmd := exec.Command(argv[0], argv[1:]...)
+		cmd.Dir = dir
+		if out, err := cmd.CombinedOutput(); err != nil {
+			f.t.Fatalf("%v: %v\n%s", argv, err, out)
+		}
+	}
+	addr := nodetest.FreeAddr(f.t)
+	_, port, _ := net.SplitHostPort(addr)
+	// Without synchronous commits, a crash takes away transactions that the sink saw succeed.
+	options := "-p " + port + " -k " + dir + " -c listen_addresses=127.0.0.1 -c synchronous_commit=off -c wal_writer_delay=10s"
+	start := func() { run("pg_ctl", "start", "-l", dir+"/log", "-o", options) }
+	stop := func() { run("pg_ctl", "stop", "-m", "immediate") }
+	run("initdb", "-U", "office", "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync")
+	start()
+	f.t.Cleanup(stop)
+	address := "postgres://office@" + addr + "/postgres?sslmode=disable"
+	db, err := sql.Open("pgx", address)
+	f.must(err)
+	return office{address: address, db: db, crash: func() { stop(); start() }}
+}
+
+func (o office) rows(ctx context.Context) (map[string]string, error) {
+	rows, err := o.db.QueryContext(ctx, `SELECT key, doc FROM bookings`)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	docs := map[string]string{}
+	for rows.Next() {
+		var key, doc string
+		if err := rows.Scan(&key, &doc); err != nil {
+			return nil, err
+		}
+		docs[strings.ReplaceAll(key, "␀", "\x00")] = doc
+	}
+	return docs, rows.Err()
+}
+
+func TestSinkKeepsATableEqualThroughCrashesAndARejoin(t *testing.T) {
+	for name, open := range map[string]func(*fleet) office{"SQLite": sqliteOffice, "PostgreSQL": postgresOffice} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 3)
+			o := open(f)
+			defer o.db.Close()
+			trySink(f, o)
+		})
+	}
+}
+
+func trySink(f *fleet, o office) {
+	nodes := f.Nodes()
+	home, away := nodes[0], nodes[2]
+	binary, _ := build()
+	rng := rand.New(rand.NewPCG(1, 2))
+	write := func(n *swarm.Node, count int) {
+		var edits []api.Edit
+		for range count {
+			edit := api.Edit{Op: api.Delete, Key: fmt.Sprint("booking/", rng.IntN(2500))}
+			if rng.IntN(3) > 0 {
+				edit.Op = api.Put
+				edit.Doc = fmt.Appendf(nil, `{"tons":%d.50,"odd":"\u0000'","huge":1e999999}`, rng.Int())
+			}
+			edits = append(edits, edit)
+		}
+		for batch := range slices.Chunk(edits, 100) {
+			_, err := n.Client.Batch(f.ctx, batch)
+			f.must(err)
+		}
+	}
+	startSink := func(n *swarm.Node) (kill func()) {
+		cmd := exec.CommandContext(f.ctx, binary, "sink", "booking/", "--url", n.URL, "--database", o.address, "--table", "bookings", "--every", "10ms")
+		cmd.Stderr = f.t.Output()
+		f.must(cmd.Start())
+		kill = func() {
+			_ = cmd.Process.Kill()
+			_ = cmd.Wait()
+		}
+		f.t.Cleanup(kill)
+		return kill
+	}
+	awaitEqual := func(n *swarm.Node) {
+		f.t.Helper()
+		f.must(swarm.Until(f.ctx, nodes, func(ctx context.Context) error {
+			want := map[string]string{}
+			for doc, err := range n.Client.Scan(ctx, "booking/") {
+				f.must(err)
+				want[doc.Key] = string(doc.Doc)
+			}
+			got, err := o.rows(ctx)
+			if err == nil && !maps.Equal(got, want) {
+				err = fmt.Errorf("the table has %d rows, and differs from %s's %d documents", len(got), n.Name, len(want))
+			}
+			return err
+		}))
+	}
+	wantPass := func(want int) {
+		f.t.Helper()
+		var pass int
+		f.must(o.db.QueryRow(`SELECT pass FROM tideline_sinks`).Scan(&pass))
+		if pass != want {
+			f.t.Errorf("the sink has read everything %d times, want %d", pass, want)
+		}
+	}
+
+	for _, key := range []string{"booking/\x00'", "crane/1"} {
+		_, err := home.Client.Put(f.ctx, key, struct{}{})
+		f.must(err)
+	}
+	write(home, 3000)
+	for range 5 {
+		kill := startSink(away)
+		write(home, 500)
+		kill()
+	}
+	kill := startSink(away)
+	f.must(swarm.Converge(f.ctx, nodes))
+	awaitEqual(away)
+	o.crash() // with no later write to jog the sink
+	awaitEqual(away)
+
+	f.isolate(away)
+	write(away, 300)
+	away.Kill()
+	f.must(away.Start(f.ctx))
+	for range 2 {
+		write(home, 1000)
+		f.compact(nodes[:2]...)
+	}
+	awaitEqual(away)
+	f.Heal(away)
+	f.must(swarm.Converge(f.ctx, nodes))
+	awaitEqual(away)
+	wantPass(1)
+
+	// Another node cannot serve the cursor, and has never had some keys that the table has.
+	kill()
+	write(home, 1000)
+	startSink(home)
+	awaitEqual(home)
+	wantPass(2)
+}

@@ -1,0 +1,157 @@
+// Package sink keeps a table in SQLite or PostgreSQL equal to the documents under a prefix.
+//
+// Each page of the node's change feed is applied in one transaction, together with
+// the feed's cursor. So after a crash of the sink, the database or the node, the
+// table and the cursor still belong together, and the sink carries on from there.
+//
+// When the node cannot serve the cursor, the sink reads everything again. It does not
+// empty the table first, which would show readers a swarm with no data. Each row notes
+// the pass that wrote it, and the rows of earlier passes are deleted when a pass is complete.
+package sink
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"strings"
+	"time"
+
+	_ "github.com/jackc/pgx/v5/stdlib" // the driver "pgx"
+	_ "modernc.org/sqlite"             // the driver "sqlite"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
+)
+
+// retryAfter is the wait after the node or the database has failed.
+const retryAfter = time.Second
+
+// Config describes a sink.
+type Config struct {
+	Node   *client.Client
+	Prefix string
+	// Database is a postgres:// URL, or else the name of a SQLite file.
+	Database string
+	Table    string
+	// Every is how long to wait before asking again, once the table is level.
+	Every time.Duration
+	Log   *slog.Logger
+}
+
+// Sink is for one goroutine.
+type Sink struct {
+	cfg      Config
+	db       *sql.DB
+	postgres bool
+	at       position
+}
+
+// position is a table's row in tideline_sinks.
+type position struct {
+	cursor   string
+	pass     int64
+	complete bool // the pass has reached the end of the feed, and older rows are gone
+}
+
+// ErrMisuse marks a failure that trying again will not mend.
+var ErrMisuse = errors.New("the sink is set up wrongly")
+
+var tableName = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,62}$`)
+
+// Open does not connect yet. The caller must close the sink.
+func Open(cfg Config) (*Sink, error) {
+	if !tableName.MatchString(cfg.Table) || cfg.Table == "tideline_sinks" {
+		return nil, fmt.Errorf("%w: a table's name is lower-case letters, digits and underscores, and not tideline_sinks", ErrMisuse)
+	}
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	s := &Sink{cfg: cfg, postgres: strings.HasPrefix(cfg.Database, "postgres://") || strings.HasPrefix(cfg.Database, "postgresql://")}
+	var err error
+	if s.postgres {
+		s.db, err = sql.Open("pgx", cfg.Database)
+	} else {
+		// The write-ahead log lets others read while the sink writes.
+		s.db, err = sql.Open("sqlite", cfg.Database+"?_pragma=busy_timeout(10000)&_pragma=journal_mode(WAL)&_txlock=immediate")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMisuse, err)
+	}
+	return s, nil
+}
+
+// Close lets go of the database.
+func (s *Sink) Close() error { return s.db.Close() }
+
+// Run keeps the table level until ctx ends. It outlasts any outage of the node or the
+// database, and gives up only on a mistake, such as a token that is refused.
+func (s *Sink) Run(ctx context.Context) error {
+	for {
+		rest := s.cfg.Every
+		err := s.CatchUp(ctx)
+		code := api.CodeOf(err)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, ErrMisuse), code != "" && code.Status() < 500:
+			return err
+		case err != nil:
+			s.cfg.Log.Warn("the table is falling behind; trying again", "error", err)
+			rest = retryAfter
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(rest):
+		}
+	}
+}
+
+// CatchUp returns once the table equals the node's documents at some moment since it was called.
+func (s *Sink) CatchUp(ctx context.Context) error {
+	// The position is read afresh each time, since the database may have lost commits or been restored.
+	if err := s.inTransaction(ctx, s.prepare); err != nil {
+		return fmt.Errorf("prepare the table %s: %w", s.cfg.Table, err)
+	}
+	for {
+		more, err := s.step(ctx)
+		if err != nil || !more {
+			return err
+		}
+	}
+}
+
+// step applies one page.
+func (s *Sink) step(ctx context.Context) (more bool, err error) {
+	page, err := s.cfg.Node.Changes(ctx, s.cfg.Prefix, s.at.cursor, api.MaxPageLimit)
+	next := position{cursor: page.Next, pass: s.at.pass, complete: s.at.complete || !page.More}
+	if api.CodeOf(err) == api.CodeCursorGone {
+		s.cfg.Log.Warn("the node cannot serve the cursor, so all documents will be read again")
+		next = position{pass: s.at.pass + 1}
+		page.More = true
+	} else if err != nil {
+		return false, err
+	}
+	if next == s.at {
+		return page.More, nil
+	}
+	err = s.inTransaction(ctx, func(ctx context.Context, tx *sql.Tx) error { return s.apply(ctx, tx, page.Changes, next) })
+	if err != nil {
+		return false, fmt.Errorf("write to the table %s: %w", s.cfg.Table, err)
+	}
+	s.at = next
+	return page.More, nil
+}
+
+func (s *Sink) inTransaction(ctx context.Context, work func(context.Context, *sql.Tx) error) error {
+	tx, err := s.db.BeginTx(ctx, nil)
+	if err != nil {
+		return err
+	}
+	if err := work(ctx, tx); err != nil {
+		_ = tx.Rollback() // the first error is the one to report
+		return err
+	}
+	return tx.Commit()
+}
