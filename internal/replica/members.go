@@ -71,13 +71,29 @@ func (r *Replica) readRoster(ctx context.Context) (roster.Roster, error) {
 	return list, err
 }
 
+// latestRoster is for a proposer, whose list of voters must be as new as its cut. The copy
+// in r.members may be a background job or two behind, and would leave out a depot that
+// has just joined. This reads on the loop, but only once for each ballot.
+func (r *Replica) latestRoster() roster.Roster {
+	m := &r.members
+	if !m.changed.Load() && !m.read.running {
+		return m.list
+	}
+	list, err := r.readRoster(context.Background())
+	m.changed.Store(true) // the copy itself has yet to be renewed
+	if err != nil {
+		return m.list
+	}
+	return list
+}
+
 func (r *Replica) setRoster(list roster.Roster) {
 	r.members.list = list
 	r.members.losses = list.Losses()
 	r.members.countVoters(r.manifest)
 	known := make([]mesh.Member, len(list))
 	for i, m := range list {
-		known[i] = mesh.Member{Name: m.Name, Addr: m.Addr, Removed: m.Removed, RevokedSerials: slices.Sorted(maps.Keys(m.Revoked))}
+		known[i] = mesh.Member{Name: m.Name, Addr: m.Addr, Hub: m.Hub, Removed: m.Removed, RevokedSerials: slices.Sorted(maps.Keys(m.Revoked))}
 	}
 	r.mesh.SetMembers(known)
 	// The mesh has closed its own links. A bulk link may owe many more pieces.
@@ -140,6 +156,7 @@ func (r *Replica) correctListing() {
 		Votes:   !r.cfg.NoVote,
 		Joining: !r.stage.caughtUp(),
 		Format:  snapshot.NewestFormat,
+		Hub:     have.Hub || r.mesh.Reachable(),
 	}
 	key, patch := want.Introduction()
 	switch {

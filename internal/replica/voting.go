@@ -57,7 +57,7 @@ func (r candidates) CatchingUp() bool {
 }
 
 func (r candidates) NextVoters() []epoch.Voter {
-	if voters := r.members.list.NextVoters(r.manifest.Voters); len(voters) > 0 {
+	if voters := r.latestRoster().NextVoters(r.manifest.Voters); len(voters) > 0 {
 		return voters
 	}
 	return r.manifest.Voters // with none, no epoch could ever follow

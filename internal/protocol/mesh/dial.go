@@ -157,7 +157,7 @@ func (m *Mesh) takeCensus(now time.Time) census {
 		switch {
 		case presentHub:
 			c.presentHubs = append(c.presentHubs, d)
-		case !present && (d.isHub() || d.seeded):
+		case !present && (d.isHub() || d.wasHub || d.seeded):
 			c.missingHubs = append(c.missingHubs, d)
 		default:
 			c.others = append(c.others, d)

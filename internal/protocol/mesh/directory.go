@@ -25,6 +25,7 @@ type depot struct {
 
 	// From the roster.
 	member, removed bool
+	wasHub          bool
 	rosterAddr      string
 	revoked         []string
 
@@ -163,6 +164,7 @@ func (dir *directory) setMembers(members []Member) {
 		d := dir.add(member.Name)
 		d.removed = member.Removed
 		d.revoked = member.RevokedSerials
+		d.wasHub = member.Hub
 		// On first reading, the roster may be older than what the node has said itself.
 		heardFirst := d.rosterAddr == "" && d.addr != ""
 		if member.Addr != d.rosterAddr && !heardFirst {

@@ -239,3 +239,15 @@ func TestNeighboursCompareClocks(t *testing.T) {
 		t.Errorf("the offset is %v, want %v", got, skew)
 	}
 }
+
+func TestARestartedDepotFindsAHubThoughItsSeedIsDead(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		s := newStar(t, seed, 600, 2, simnet.LEO)
+		s.members[0].Hub = true
+		s.members[1].Hub = true
+		s.hubs[1].start()
+		s.depots[0].start()
+		s.Await("linked", 2*time.Second, s.depots[:1], degreeAtLeast(1))
+	}
+}

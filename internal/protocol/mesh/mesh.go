@@ -66,8 +66,11 @@ type Config struct {
 
 // Member is a depot on the swarm's durable roster.
 type Member struct {
-	Name, Addr     string
-	Removed        bool
+	Name, Addr string
+	Removed    bool
+	// Hub says that it has been one at some time. Without this, a node that has just started
+	// would have to dial members at random, of which nearly all may be behind NAT.
+	Hub            bool
 	RevokedSerials []string // certificates that no longer prove this name
 }
 

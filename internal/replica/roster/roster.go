@@ -39,6 +39,8 @@ type Member struct {
 	Joining bool `json:"joining"`
 	// Format is the newest snapshot format that its release can build.
 	Format epoch.Format `json:"format"`
+	// Hub says that a peer has dialled it at some time. It is never taken back.
+	Hub bool `json:"hub,omitempty"`
 
 	// Operators write these. None is ever taken back, so a depot's own patch omits them.
 	Removed bool `json:"removed,omitempty"`
@@ -68,7 +70,7 @@ func (m Member) Introduction() (key string, doc []byte) { return patch(m.Name, m
 
 // Says reports whether two listings agree in all that a depot writes about itself.
 func (m Member) Says(o Member) bool {
-	return m.Addr == o.Addr && m.Writer == o.Writer && m.Votes == o.Votes && m.Joining == o.Joining && m.Format == o.Format
+	return m.Addr == o.Addr && m.Hub == o.Hub && m.Writer == o.Writer && m.Votes == o.Votes && m.Joining == o.Joining && m.Format == o.Format
 }
 
 // Removal is the patch that shuts a depot out for good.
