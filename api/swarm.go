@@ -77,6 +77,11 @@ type Member struct {
 	Epoch      uint64  `json:"epoch"`
 	State      string  `json:"state"`
 	LagSeconds float64 `json:"lag_seconds"`
+	// Release is the version of the program that it runs.
+	Release string `json:"release"`
+	// The size of its disk, and how full that is, to within five points. Zero if unknown.
+	DiskBytes       int64 `json:"disk_bytes"`
+	DiskUsedPercent int   `json:"disk_used_percent"`
 	// NewestFormat is the newest snapshot format that its release can build. The
 	// swarm moves to a format once every member has listed it.
 	NewestFormat int `json:"newest_format"`

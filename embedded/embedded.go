@@ -87,7 +87,7 @@ func Start(cfg Config) (*Node, error) {
 	inner, err := node.Start(node.Config{
 		DataDir: cfg.DataDir, CredentialFile: cfg.CredentialFile,
 		Listen: cfg.Listen, Advertise: cfg.Advertise, Seeds: cfg.Peers,
-		CompactEvery: max(cfg.CompactEvery, 0), NoVote: cfg.NoVote, Log: cfg.Log,
+		CompactEvery: max(cfg.CompactEvery, 0), NoVote: cfg.NoVote, Log: cfg.Log, Release: "embedded",
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 	})
 	if err != nil {

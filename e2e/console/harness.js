@@ -6,6 +6,7 @@ import { once } from "node:events";
 import { mkdtempSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import axe from "axe-core";
 import { chromium } from "playwright-core";
 
 const { CONSOLE_SCRATCH: scratch, CONSOLE_SCREENSHOTS: screenshots, CHROME } = process.env;
@@ -65,6 +66,14 @@ export const shows = (scope, selector, hasText) => scope.locator(selector, { has
 
 export const press = (scope, name) => scope.getByRole("button", { name, exact: true }).click();
 
+/** Requires text to stand out as WCAG's level AA asks, in the light and in the dark, and may keep a picture. */
 export async function photograph(page, name) {
+  await page.evaluate(axe.source);
+  const dark = await page.evaluate(() => matchMedia("(prefers-color-scheme: dark)").matches);
+  for (const colorScheme of dark ? ["light", "dark"] : ["dark", "light"]) {
+    await page.emulateMedia({ colorScheme });
+    const { violations } = await page.evaluate(() => window.axe.run({ runOnly: ["color-contrast"] }));
+    assert.deepEqual(violations.flatMap((v) => v.nodes.map((node) => `${node.html}: ${node.failureSummary}`)), []);
+  }
   if (screenshots) await page.screenshot({ path: join(screenshots, `${name}.png`) });
 }

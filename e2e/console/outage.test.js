@@ -73,8 +73,8 @@ test("an outage shows on both sides", async () => {
   await shows(away, ".banner", "This node is stale: it is cut off");
   await shows(away, ".verdict.warn", "Writes held only here48");
   await shows(away, ".depots tbody tr", /this nodeoffline\d+–just now/); // not a lag of 0
-  await shows(home, ".verdict", `${awayName} is silent`);
-  await shows(home, ".depots tbody tr:first-child", new RegExp(`${awayName}.*silent.*\\d+ s ago`));
+  await shows(home, ".verdict", `${awayName} is offline`);
+  await shows(home, ".depots tbody tr:first-child", new RegExp(`${awayName}.*offline.*\\d+ s ago`));
   assert.equal(await home.locator(".banner").count(), 0);
 
   await swarm.write(HOME, [
@@ -218,10 +218,71 @@ test("a bulk discard crosses pages, and allows for another operator", async () =
   assert.match(await swarm.read(AWAY, "docs/booking/44"), /not_found/);
 });
 
+test("a document is created, edited, found by a query and deleted", async () => {
+  await home.goto(`${swarm.urls[HOME]}/#documents`);
+  await press(home, "New");
+  await home.getByLabel("New key").fill("crane/7");
+  await press(home, "Save");
+  await shows(home, ".notice", "has that key already");
+  await home.getByLabel("New key").fill("crane/9");
+  await home.getByLabel("Document", { exact: true }).fill("{seal");
+  await press(home, "Save");
+  await shows(home, ".notice", "not JSON");
+  await home.getByLabel("Document", { exact: true }).fill(`{"seal": ${BIG}, "tons": 1.50}`);
+  await photograph(home, "editor");
+  await press(home, "Save");
+  await shows(home, ".document", BIG);
+
+  await press(home, "Edit");
+  await swarm.write(HOME, [["patch", "crane/9", '{"bay":2}']]);
+  await press(home, "Save");
+  await shows(home, ".notice", "nothing was written");
+  await press(home, "Cancel");
+  await press(home, "Read again");
+  await shows(home, ".document", "bay");
+  await press(home, "Edit");
+  const text = home.getByLabel("Document", { exact: true });
+  await text.fill((await text.inputValue()).replace("1.50", "7.50"));
+  await press(home, "Save");
+  await shows(home, ".notice", "Saved");
+  assert.ok((await swarm.read(HOME, "docs/crane/9")).includes(`{"bay":2,"seal":${BIG},"tons":7.50}`));
+
+  await home.getByLabel("Key prefix").fill("");
+  await home.getByLabel("Selector").fill('{"tons": {"$gt": 5}}');
+  await press(home, "List");
+  await shows(home, ".list li:only-child", "crane/9");
+  await confirmed(home, "Delete", "Delete");
+  await shows(home, ".notice", "Deleted");
+  assert.match(await swarm.read(HOME, "docs/crane/9"), /not_found/);
+});
+
+test("more entries than one listing holds are counted, and settled by filter", async () => {
+  const keys = ["north", "south"].map((side) => range(700).map((i) => `slot/${side}/${i}`));
+  const editAll = async (node, op, doc) => {
+    for (const some of keys) await swarm.write(node, some.map((key) => [op, key, doc]));
+  };
+  await editAll(HOME, "put");
+  await swarm.do("converge");
+  await swarm.do("cut", [AWAY]);
+  await editAll(AWAY, "patch", '{"ship":"Bea"}');
+  await editAll(HOME, "delete");
+  await swarm.do("heal", [AWAY]);
+  await swarm.do("converge");
+  await home.goto(`${swarm.urls[HOME]}/#quarantine?node=${awayName}`);
+  await shows(home, ".counts", `raced a delete1,400Depot${awayName}1,400Prefixslot/1,400`);
+  await home.locator(".counts .chip", { hasText: "slot/" }).click();
+  await shows(home, ".counts", "slot/north/700");
+  await photograph(home, "counts");
+  await confirmed(home, "Discard all that match", "Discard");
+  await shows(home, ".notice", "Discarded 1,400 entries");
+  await swarm.do("converge");
+  assert.deepEqual(await quarantined(), []);
+});
+
 test("a node that stops answering is not shown as current", async () => {
   await swarm.do("stop", [AWAY]);
   await shows(away, ".banner", "This node is not answering");
-  await shows(away, ".self", "silent");
+  await shows(away, ".self", "offline");
 });
 
 test("with tokens it asks for one, and keeps to its role", async () => {
@@ -246,4 +307,13 @@ test("with tokens it asks for one, and keeps to its role", async () => {
   await signIn(admin);
   await compact();
   await shows(away, ".notice", "is committed");
+});
+
+test("a depot's disk is shown, and it can be removed", async () => {
+  await home.goto(`${swarm.urls[HOME]}/#swarm`);
+  await shows(home, ".depots tbody tr", new RegExp(`${awayName}.*\\d+% of [\\d.]+ [MGT]B`));
+  await press(home, awayName);
+  await photograph(home, "member");
+  await confirmed(home, "Remove from the swarm", "Remove");
+  await shows(home, ".depots tbody tr:only-child", "removed");
 });

@@ -48,8 +48,8 @@ test("all fit on one screen, with the worst named first", async () => {
   assert.equal(tiles.length, 1000);
   assert.ok(tiles.every((box) => box.width >= 14 && box.right <= 1440 && box.bottom <= 900));
   assert.ok((await boxes(page, ".depots tbody tr"))[4].bottom <= 900);
-  await shows(page, ".depots tbody tr:first-child", /depot-777silent2–29 h ago/);
-  assert.deepEqual(await page.locator(".depots .chip").allTextContents(), ["×25 silent", "+1 joining", "↑9 rejoining", "‹1 behind", "~5 lagging", "959 current"]);
+  await shows(page, ".depots tbody tr:first-child", /depot-777offline2–29 h ago/);
+  assert.deepEqual(await page.locator(".depots .chip").allTextContents(), ["×25 offline", "+1 joining", "↑9 rejoining", "‹1 behind", "~5 lagging", "959 current"]);
 });
 
 test("any one can be found by state, square or name", async () => {
@@ -62,6 +62,7 @@ test("any one can be found by state, square or name", async () => {
 });
 
 test("left open, it asks for nothing that costs a scan, and keeps the focus", async () => {
+  assert.equal(requests.splice(requests.indexOf("/dev/links"), 1)[0], "/dev/links"); // once, when a depot was first picked
   for (let i = 0; i < 2; i++) await page.waitForRequest("**/v1/members");
   assert.deepEqual([...new Set(requests)].sort(), ["/metrics", "/v1/members", "/v1/status"]);
   assert.equal(await page.evaluate(() => document.activeElement.value), "-1000");

@@ -137,7 +137,8 @@ func TestOperatorCommands(t *testing.T) {
 	listed("yes    current  2")
 	sh.run(`members remove beta`, exitUsage, "too few")
 	beta.Stop()
-	listed("silent")
+	listed("offline")
+	listed("% of ")
 	sh.run(`members remove beta --force`, exitOK)
 	listed("removed")
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ func membersCommand() *cobra.Command {
 			Short: "List the swarm's depots, and how far behind each is",
 			Args:  cobra.NoArgs,
 		}, func(ctx context.Context, c *call) error {
-			return printList(c, listed(c.node.Members(ctx)), "NAME\tADDRESS\tVOTER\tSTATE\tEPOCH\tLAG\tHEARD\tNETWORK", memberRow)
+			return printList(c, listed(c.node.Members(ctx)), "NAME\tADDRESS\tVOTER\tSTATE\tEPOCH\tLAG\tHEARD\tNETWORK\tVERSION\tDISK", memberRow)
 		})
 	}
 	cmd := list("members")
@@ -92,15 +93,19 @@ Renew its credential first: swarm enroll then prints the old serial number.`,
 
 func memberRow(m api.Member) []string {
 	voter := yesNo(m.Voter)
+	release := cmp.Or(m.Release, "-")
+	disk := "-"
+	if m.DiskBytes > 0 {
+		disk = fmt.Sprintf("%d%% of %.0f GB", m.DiskUsedPercent, float64(m.DiskBytes)/1e9)
+	}
 	switch {
 	case m.Removed:
-		return []string{m.Name, m.Addr, voter, "removed", "-", "-", "-", "-"}
+		return []string{m.Name, m.Addr, voter, "removed", "-", "-", "-", "-", "-", "-"}
 	case m.LastHeard.IsZero():
-		return []string{m.Name, m.Addr, voter, "unknown", "-", "-", "never", "-"}
-	}
-	if !m.InTouch {
-		m.State = "silent" // what it last said may no longer be true
+		return []string{m.Name, m.Addr, voter, api.StateOffline, "-", "-", "never", "-", release, disk}
+	case !m.InTouch:
+		m.State = api.StateOffline // what it last said may no longer be true
 	}
 	heard := seconds(max(0, time.Since(m.LastHeard).Seconds())) + " ago"
-	return []string{m.Name, m.Addr, voter, m.State, fmt.Sprint(m.Epoch), seconds(m.LagSeconds), heard, networkRole(m.Reachable)}
+	return []string{m.Name, m.Addr, voter, m.State, fmt.Sprint(m.Epoch), seconds(m.LagSeconds), heard, networkRole(m.Reachable), release, disk}
 }

@@ -104,6 +104,7 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 		defer redisListener.Close()
 	}
 	s.node.Log = log
+	s.node.Release = version()
 	n, err := node.Start(s.node)
 	if err != nil {
 		return err

@@ -158,6 +158,9 @@ func (r *Replica) correctListing() {
 		Format:  snapshot.NewestFormat,
 		Hub:     have.Hub || r.mesh.Reachable(),
 	}
+	if r.cfg.Machine != nil {
+		want.Machine = r.cfg.Machine()
+	}
 	key, patch := want.Introduction()
 	switch {
 	case have.Removed:
@@ -207,6 +210,7 @@ func (r *Replica) Members() []api.Member {
 			Name: m.Name, Addr: m.Addr, Voter: voter, Removed: m.Removed, NewestFormat: int(m.Format),
 			Epoch: p.EpochNumber, State: p.State, LagSeconds: p.Lag.Seconds(), Neighbour: p.Neighbour, InTouch: p.InTouch,
 			Reachable: p.Reachable,
+			Release:   m.Machine.Release, DiskBytes: m.Machine.DiskBytes, DiskUsedPercent: m.Machine.DiskUsedPercent,
 		}
 		if !p.LastHeard.IsZero() {
 			out[i].LastHeard = r.cfg.Store.Wall().Add(p.LastHeard.Sub(r.host.Now())).UTC()

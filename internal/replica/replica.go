@@ -40,6 +40,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -62,6 +63,8 @@ type Config struct {
 	UplinkBytesPerSec, DownlinkBytesPerSec int64
 	// Cores is how many the node may use. With the uplink, it sets how many depots a hub serves.
 	Cores int
+	// Machine, if set, is for the node's listing. It is called on the loop.
+	Machine func() roster.Machine
 	// Hub, if set, is told of every change.
 	Hub *watch.Hub
 	// Relay may set that protocol's sizes, and its own idea of the uplink.

@@ -52,6 +52,8 @@ type Config struct {
 	Memory memory.Budget
 	// JoinWithoutMajority is as [replica.Config] explains.
 	JoinWithoutMajority bool
+	// Release is the program's version, which operators see in the list of members.
+	Release string
 	// Follow, if set, is the refounded swarm that the node is in, or must cross to.
 	Follow replica.Ticket
 	Log    *slog.Logger
@@ -69,7 +71,7 @@ type Node struct {
 	unlock    io.Closer
 	stop      context.CancelFunc
 	stopped   chan struct{}
-	tending   sync.WaitGroup // the derived tables
+	tending   sync.WaitGroup // the derived tables, and the machine
 }
 
 // Start recovers the node from its data folder, and sets it going.
@@ -91,13 +93,14 @@ func Start(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, unlock.Close())
 	}
+	machine := newMachine(cfg.Release, disk)
 	n.loop = loop.New(n.transport)
 	shares := cfg.Memory.Shares()
 	sc.Overlay.MemtableBytes = shares.Memtable
 	sc.Snapshot.CacheBytes = shares.BlockCache
 	n.replica, err = replica.Open(context.Background(), n.loop, replica.Config{
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow,
-		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(),
+		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 		Relay: relay.Config{TailBytes: shares.Tail, RunBytes: shares.Runs},
 	})
@@ -121,6 +124,7 @@ func Start(cfg Config) (*Node, error) {
 		n.loop.Run(ctx, n.replica)
 	}()
 	n.tending.Go(func() { n.Tables.Run(ctx) })
+	n.tending.Go(func() { machine.run(ctx) })
 	return n, nil
 }
 

@@ -40,7 +40,8 @@ type Member struct {
 	// Format is the newest snapshot format that its release can build.
 	Format epoch.Format `json:"format"`
 	// Hub says that a peer has dialled it at some time. It is never taken back.
-	Hub bool `json:"hub,omitempty"`
+	Hub     bool    `json:"hub,omitempty"`
+	Machine Machine `json:"machine,omitzero"`
 
 	// Operators write these. None is ever taken back, so a depot's own patch omits them.
 	Removed bool `json:"removed,omitempty"`
@@ -50,6 +51,22 @@ type Member struct {
 	Vouched Writer `json:"vouched,omitempty"`
 	// Losses tells of writes that damage has taken from the member's writers.
 	Losses map[Writer]Loss `json:"losses,omitempty"`
+}
+
+// Machine is what a depot tells operators about its program and its disk.
+type Machine struct {
+	Release         string `json:"release"`
+	DiskBytes       int64  `json:"disk_bytes"`
+	DiskUsedPercent int    `json:"disk_used_percent"`
+}
+
+// diskStepPercent is how far the use of a disk moves before it is worth a write to every depot.
+const diskStepPercent = 5
+
+// resembles reports whether a listing that says m need not be corrected to o.
+func (m Machine) resembles(o Machine) bool {
+	moved := max(m.DiskUsedPercent-o.DiskUsedPercent, o.DiskUsedPercent-m.DiskUsedPercent)
+	return o == Machine{} || m.Release == o.Release && moved < diskStepPercent
 }
 
 // Writer is a [clock.WriterID] in JSON.
@@ -70,7 +87,8 @@ func (m Member) Introduction() (key string, doc []byte) { return patch(m.Name, m
 
 // Says reports whether two listings agree in all that a depot writes about itself.
 func (m Member) Says(o Member) bool {
-	return m.Addr == o.Addr && m.Hub == o.Hub && m.Writer == o.Writer && m.Votes == o.Votes && m.Joining == o.Joining && m.Format == o.Format
+	sameRole := m.Hub == o.Hub && m.Votes == o.Votes && m.Joining == o.Joining
+	return sameRole && m.Addr == o.Addr && m.Writer == o.Writer && m.Format == o.Format && m.Machine.resembles(o.Machine)
 }
 
 // Removal is the patch that shuts a depot out for good.

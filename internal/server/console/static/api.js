@@ -53,6 +53,13 @@ export async function getDoc(key) {
   return first?.key === key ? first : null;
 }
 
-export function patchDoc(key, doc) {
-  return call("POST", "v1/batch", { body: stringify({ edits: [{ op: "patch", key, doc }] }) });
+export function editDoc(edit) {
+  return call("POST", "v1/batch", { body: stringify({ edits: [edit] }) });
+}
+
+export const patchDoc = (key, doc) => editDoc({ op: "patch", key, doc });
+
+/** Reads one page of the documents that match a selector. */
+export async function search({ prefix, where, after = "" }, limit) {
+  return parse(await call("POST", "v1/query", { body: stringify({ prefix, where, after, limit }) }));
 }

@@ -1,20 +1,24 @@
 // The document browser: all documents, or only those with conflicts.
 
-import { getDoc, list } from "./api.js";
+import { getDoc, list, search } from "./api.js";
 import { disputes, disputeView, resolve } from "./conflicts.js";
-import { h } from "./dom.js";
-import { brief, plural } from "./format.js";
+import { h, redraw } from "./dom.js";
+import { confirmDelete, deleteDoc, Draft, parseObject } from "./editor.js";
+import { brief, moment, plural } from "./format.js";
 import { stringify } from "./json.js";
 import { noteListed } from "./live.js";
 import { Task } from "./task.js";
 
 const PAGE = 50;
+const MAX_EMPTY_PAGES = 20; // a page that finds nothing has still cost the node some work
 
 export function documentsPage({ conflicts }) {
   const name = conflicts ? "conflicts" : "documents";
   const listing = new Task();
   const reading = new Task();
   let typed = ""; // the prefix, until it is submitted
+  let selector = ""; // likewise
+  let draft = null;
   let page = null; // {docs, next, query}
   let asked; // the latest query; answers to earlier ones are dropped
   let open = { key: null }; // doc is undefined until it is read, and null if absent
@@ -24,13 +28,44 @@ export function documentsPage({ conflicts }) {
     if (whole) noteListed("conflicts", page.docs.filter((each) => disputes(each).length > 0).length);
   }
 
+  function readPage({ prefix, selector, after = "" }) {
+    if (selector) return search({ prefix, after, where: parseObject(selector, "The selector") }, PAGE);
+    return list(conflicts ? "conflicts" : "docs", { prefix, after, limit: PAGE });
+  }
+
   const load = (query) => listing.run(async () => {
     asked = query;
-    const { docs, next } = await list(conflicts ? "conflicts" : "docs", { ...query, limit: PAGE });
+    let found = await readPage(query);
+    for (let i = 0; found.docs.length === 0 && found.next && i < MAX_EMPTY_PAGES && asked === query; i++) {
+      found = await readPage({ ...query, after: found.next });
+    }
     if (asked !== query) return;
-    page = { docs, next, query };
+    page = { docs: found.docs, next: found.next, index: found.index, query };
     recount();
   });
+
+  function begin(next) {
+    draft = next;
+    redraw();
+  }
+
+  const save = () => reading.run(async () => {
+    await draft.save();
+    open = { key: draft.key };
+    draft = null;
+    history.replaceState(null, "", `#${name}?${new URLSearchParams(open)}`);
+    await Promise.all([read(open), !conflicts && load(page?.query ?? { prefix: typed })]);
+    return "Saved.";
+  });
+
+  async function remove(doc) {
+    if (!(await confirmDelete(doc))) return;
+    reading.run(async () => {
+      await deleteDoc(doc).finally(() => read(open));
+      if (page) page.docs = page.docs.filter((each) => each.key !== doc.key);
+      return "Deleted.";
+    });
+  }
 
   async function read(target) {
     target.doc = await getDoc(target.key);
@@ -58,45 +93,60 @@ export function documentsPage({ conflicts }) {
   function listCard() {
     const onsubmit = (event) => {
       event.preventDefault();
-      load({ prefix: typed });
+      load({ prefix: typed, selector: selector.trim() });
     };
     return h("section.card.list",
       h("form.heading", { onsubmit },
         h("input", { type: "search", placeholder: "Keys that start with…", "aria-label": "Key prefix", value: typed, oninput: (e) => (typed = e.target.value) }),
-        h("button", { disabled: listing.busy }, listing.busy ? "Reading…" : "List")),
+        h("button", { disabled: listing.busy }, listing.busy ? "Reading…" : "List"),
+        !conflicts && [
+          h("button", { type: "button", onclick: () => begin(new Draft(null, typed)) }, "New"),
+          h("input.selector", { type: "search", placeholder: 'That match, such as {"tons": {"$gt": 5}}', "aria-label": "Selector", value: selector, oninput: (e) => (selector = e.target.value) }),
+        ]),
       listing.notice(),
-      page?.docs.length === 0 && h("p.empty", conflicts ? "No conflicts." : "No documents."),
+      page?.docs.length === 0 && h("p.empty", page.next ? "None so far. Press Next to look further." : conflicts ? "No conflicts." : "No documents."),
       h("ul", page?.docs.map(item)),
+      page?.query.selector && h("p.foot", page.index ? `Found by the index ${page.index}.` : "Found by scanning, with no index."),
       page && (page.next || page.query.after) && h("div.actions",
-        h("button", { disabled: !page.query.after, onclick: () => load({ prefix: page.query.prefix }) }, "First"),
-        h("button", { disabled: !page.next, onclick: () => load({ prefix: page.query.prefix, after: page.next }) }, "Next")),
+        h("button", { disabled: !page.query.after, onclick: () => load({ ...page.query, after: "" }) }, "First"),
+        h("button", { disabled: !page.next, onclick: () => load({ ...page.query, after: page.next }) }, "Next")),
     );
   }
 
   function detailCard() {
     const { key, doc } = open;
+    if (draft) {
+      return h("section.card.detail",
+        h("div.heading", h("h2", draft.shown ? h("code", draft.key) : "A new document")),
+        reading.notice(),
+        draft.view({ busy: reading.busy, onSave: save, onCancel: () => begin(null) }));
+    }
     if (key === null) {
       return h("section.card.detail", h("p.empty", conflicts
         ? "When depots write one field without seeing each other, the latest value shows and the others are kept. Pick a document to choose between them."
         : "Pick a document."));
     }
     return h("section.card.detail",
-      h("div.heading", h("h2", h("code", key)), h("button", { disabled: reading.busy, onclick: () => reading.run(() => read(open)) }, "Read again")),
+      h("div.heading", h("h2", h("code", key)),
+        doc && [h("button", { onclick: () => begin(new Draft(doc)) }, "Edit"), h("button", { disabled: reading.busy, onclick: () => remove(doc) }, "Delete")],
+        h("button", { disabled: reading.busy, onclick: () => reading.run(() => read(open)) }, "Read again")),
       reading.notice(),
       doc === null && h("p.empty", "No document has this key."),
       doc && [
         doc.quarantined.length > 0 && h("p.notice.warn", h("a", { href: `#quarantine?${new URLSearchParams({ key })}` },
-          `This key has ${plural(doc.quarantined.length, "entry", "entries")} in quarantine.`)),
+          `This key has ${plural(doc.quarantined.length + Number(doc.more_quarantined?.digits ?? 0), "entry", "entries")} in quarantine.`)),
         h("div", disputes(doc).map((dispute) => disputeView(dispute, choose(dispute), reading.busy))),
         h("pre.document", stringify(doc.doc, "")),
-        h("p.foot", "Version ", h("code", doc.version), doc.final ? ". A committed epoch holds all of it." : ". Not yet in a committed epoch."),
+        h("p.foot", "Version ", h("code", doc.version), doc.final ? ". A committed epoch holds all of it." : ". Not yet in a committed epoch.",
+          doc.expires && ` It expires at ${moment(doc.expires)}.`),
       ],
     );
   }
 
   return {
     enter(parameters, arriving) {
-      if (arriving) load({ prefix: typed });
+      if (arriving) load({ prefix: typed, selector: selector.trim() });
+      draft = null;
       open = { key: parameters.get("key") };
       reading.run(async () => {
         if (open.key !== null) await read(open);

@@ -50,7 +50,7 @@ function element(parent, node, want) {
   }
   for (const name in { ...had?.attributes, ...want.attributes }) {
     const value = want.attributes[name];
-    if (want.tag === "input" && (name === "value" || name === "checked")) {
+    if (["input", "textarea"].includes(want.tag) && (name === "value" || name === "checked")) {
       if (node[name] !== value) node[name] = value ?? ""; // the user changes these too
     } else if (value === had?.attributes[name]) continue;
     else if (name.startsWith("on")) node[name] = value;

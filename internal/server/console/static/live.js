@@ -50,6 +50,11 @@ function parseMetrics(text) {
 const get = (url) => call("GET", url, { timeoutMs: TIMEOUT_MS });
 let membersAt = 0;
 
+/** Has the next poll read the roster, however large it is. */
+export function refreshMembers() {
+  membersAt = 0;
+}
+
 async function refresh() {
   const status = JSON.parse(await get("v1/status"));
   const moved = status.epoch.hash !== live.epochs.at(-1)?.hash;

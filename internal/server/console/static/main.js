@@ -30,7 +30,7 @@ function navigate() {
 
 function header() {
   const { status, failure } = live;
-  const state = failure ? "silent" : status?.state;
+  const state = failure ? "offline" : status?.state;
   return h("header", h("div.bar",
     h("a.brand", { href: "#swarm" }, h("img", { src: "icon.svg", alt: "" }), "Tideline"),
     h("nav", !session.locked && Array.from(pages, ([name, each]) => {
@@ -76,7 +76,7 @@ function tokenForm() {
   };
   return h("form.card.signin", { onsubmit },
     h("h2", "This node needs a token"),
-    h("p.muted", "A read token shows everything. Resolving conflicts and quarantine entries takes write, and compacting takes admin."),
+    h("p.muted", "A read token shows everything. Changing documents and quarantine entries takes write, and compacting or acting on a depot takes admin."),
     session.token && h("p.notice.bad", { role: "alert" }, "The node does not know that token."),
     h("input", { type: "password", name: "token", "aria-label": "Token", required: true, pattern: "[ -~]+", autofocus: true }),
     h("button.primary", "Sign in"),

@@ -4,14 +4,15 @@ import { call, getDoc, list } from "./api.js";
 import { confirm, h, redraw } from "./dom.js";
 import { brief, count, moment, plural } from "./format.js";
 import { at, leaves, stringify } from "./json.js";
-import { noteListed } from "./live.js";
+import { live, noteListed } from "./live.js";
 import { Task } from "./task.js";
 
-// Listing costs the node a scan. So one listing takes all that the API allows,
-// and filters and pages are worked out here.
+// Listing costs the node a scan. So one listing takes all that the API allows, and
+// pages, and a longer prefix, are worked out here. The counts cover every entry.
 const LISTED = 1000;
 const PAGE = 20;
 const MAX_FIELDS = 30;
+const MAX_GROUPS = 8;
 const MAX_VALUE_LENGTH = 300;
 
 const reasons = {
@@ -22,12 +23,12 @@ const reasons = {
 
 const actions = {
   retry: {
-    verb: "Retry", done: "Retried",
+    path: "retry", verb: "Retry", done: "Retried",
     effect: "The values held back are written afresh on every depot, over those there now. A deleted document comes back with only those values.",
     send: (id) => call("POST", `v1/quarantine/${id}/retry`),
   },
   discard: {
-    verb: "Discard", done: "Discarded",
+    path: "discard", verb: "Discard", done: "Discarded",
     effect: "The values held back are dropped on every depot, for good. The documents stay as they are.",
     send: (id) => call("DELETE", `v1/quarantine/${id}`),
   },
@@ -41,6 +42,8 @@ let entries = null;
 let prefix = ""; // of the listing
 let next = null; // where the listing ended, if there is more
 let offset = 0;
+let counts = null; // of all that the listing's filter selects
+let listings = 0;
 let progress = null; // {done, total, stopped} while entries are being settled
 
 const matching = () => (entries ?? []).filter((e) =>
@@ -55,19 +58,28 @@ async function readCurrent() {
 }
 
 function recount() {
-  if (!next && !prefix) noteListed("quarantine", entries.length);
+  if (!next && !prefix && !filter.node && !filter.reason) noteListed("quarantine", entries.length);
 }
 
+const selection = (under) => ({ prefix: under, node: filter.node, reason: filter.reason });
+const readCounts = async (query) => JSON.parse(await call("GET", `v1/quarantine/counts?${new URLSearchParams(query)}`));
+
 const load = (under, after = "") => task.run(async () => {
+  const mine = ++listings;
   prefix = under;
-  const page = await list("quarantine", { prefix, after, limit: LISTED });
-  if (prefix !== under) return; // a later listing has taken over
+  const query = selection(under);
+  const page = await list("quarantine", { ...query, after, limit: LISTED });
+  if (mine !== listings) return; // a later listing has taken over
   entries = after ? [...entries, ...page.entries] : page.entries;
   next = page.next;
   recount();
   selected.clear();
   current.clear();
   await readCurrent();
+  if (after) return;
+  redraw();
+  const counted = await readCounts(query);
+  if (mine === listings) counts = counted;
 });
 
 function show(from, narrowed = {}) {
@@ -75,6 +87,38 @@ function show(from, narrowed = {}) {
   Object.assign(filter, narrowed);
   if (filter.key.startsWith(prefix)) task.run(readCurrent);
   else load("");
+}
+
+function narrow(to) {
+  offset = 0;
+  Object.assign(filter, to);
+  load(filter.key);
+}
+
+/** Has the node settle all that the filter selects, a page at a time, however many that is. */
+async function settleAll(action) {
+  const query = selection(filter.key);
+  let total;
+  await task.run(async () => void ({ total } = await readCounts(query)));
+  if (total === undefined || !(await confirm(`${action.verb} all ${entriesOf(total)} that match?`, action.effect, action.verb))) return;
+  progress = { done: 0, total };
+  task.run(async () => {
+    let refused = [];
+    try {
+      for (let after = ""; after !== null && !progress.stopped; ) {
+        const page = JSON.parse(await call("POST", `v1/quarantine/${action.path}?${new URLSearchParams({ ...query, all: true, after, limit: LISTED })}`));
+        progress.done += page.settled;
+        refused = refused.concat(page.refused);
+        after = page.next;
+        redraw();
+      }
+      if (refused.length > 0) throw new Error(`${action.done} ${count(progress.done)}, and ${count(refused.length)} stay: ${refused[0].detail}`);
+      return `${action.done} ${entriesOf(progress.done)}.`;
+    } finally {
+      progress = null;
+      await load(query.prefix);
+    }
+  });
 }
 
 /** Goes oldest first, so that of two retries on one field the later write ends on top. */
@@ -104,6 +148,7 @@ async function settle(action, chosen) {
   progress = { done: 0, total: chosen.length };
   task.run(() => settleEach(action, chosen).finally(() => {
     progress = null;
+    counts = null;
     return readCurrent();
   }));
 }
@@ -148,11 +193,24 @@ function entryView(entry) {
   );
 }
 
-function picker(field, label, nameOf) {
-  const values = new Set([filter[field], ...(entries ?? []).map((e) => e[field])].filter(Boolean).sort());
-  return h("select", { "aria-label": label, onchange: (e) => show(0, { [field]: e.target.value }) },
+function picker(field, label, values, nameOf) {
+  return h("select", { "aria-label": label, onchange: (e) => narrow({ [field]: e.target.value }) },
     h("option", { value: "" }, label),
-    Array.from(values, (value) => h("option", { value, selected: value === filter[field] }, nameOf(value))));
+    values.map((value) => h("option", { value, selected: value === filter[field] }, nameOf(value))));
+}
+
+/** The largest groups by reason, depot and prefix. Each narrows the list to itself. */
+function countsView() {
+  const line = (label, groups, field, nameOf = String) => {
+    const largest = Object.entries(groups).filter(([name]) => name).sort((a, b) => b[1] - a[1]);
+    return largest.length > 0 && h("div", h("span.muted", label),
+      largest.slice(0, MAX_GROUPS).map(([name, n]) => h("button.chip", { onclick: () => narrow({ [field]: name }) }, brief(nameOf(name), 40), h("b", count(n)))),
+      largest.length > MAX_GROUPS && `and ${count(largest.length - MAX_GROUPS)} more`);
+  };
+  return h("div.counts",
+    line("Reason", counts.by_reason, "reason", (reason) => reasons[reason].tag),
+    line("Depot", counts.by_node, "node"),
+    line("Prefix", counts.by_prefix, "key"));
 }
 
 function bulkBar(matches) {
@@ -165,13 +223,14 @@ function bulkBar(matches) {
   return h("div.bulk",
     h("label", h("input", { type: "checkbox", checked: chosen.length === matches.length, onchange: (e) => select(matches, e.target.checked) }), `Select all ${count(matches.length)}`),
     h("span.muted", chosen.length > 0 && `${count(chosen.length)} selected`),
-    buttons(chosen, " selected"));
+    buttons(chosen, " selected"),
+    next && Object.values(actions).map((action) => h("button", { disabled: task.busy, onclick: () => settleAll(action) }, `${action.verb} all that match`)));
 }
 
 function whyNone() {
   if (entries === null) return task.busy && "Reading…";
   if (next) return "None of those listed so far matches.";
-  return entries.length > 0 || prefix ? "No entry matches." : "The quarantine is empty: no write is held back.";
+  return entries.length > 0 || prefix || filter.node || filter.reason ? "No entry matches." : "The quarantine is empty: no write is held back.";
 }
 
 function view() {
@@ -180,12 +239,13 @@ function view() {
     h("div.heading",
       h("h2", "Quarantine"),
       h("input", { type: "search", placeholder: "Keys that start with…", "aria-label": "Key prefix", value: filter.key, oninput: (e) => show(0, { key: e.target.value }) }),
-      picker("node", "Any depot", String),
-      picker("reason", "Any reason", (reason) => reasons[reason].tag),
+      picker("node", "Any depot", live.members.map((m) => m.name), String),
+      picker("reason", "Any reason", Object.keys(reasons), (reason) => reasons[reason].tag),
       h("button", { disabled: task.busy, onclick: () => load(filter.key) }, "Read again"),
     ),
     task.notice(),
-    matches.length > 0 && bulkBar(matches),
+    counts?.total > 0 && countsView(),
+    (matches.length > 0 || next) && bulkBar(matches),
     matches.length === 0 && h("p.empty", whyNone()),
     h("div", onShow().map(entryView)),
     (matches.length > PAGE || next) && h("div.actions",
@@ -200,6 +260,8 @@ function view() {
 export const quarantinePage = {
   enter(parameters) {
     filter.key = parameters.get("key") ?? "";
+    filter.node = parameters.get("node") ?? "";
+    filter.reason = parameters.get("reason") ?? "";
     if (!progress) load(filter.key);
   },
   view,

@@ -18,7 +18,7 @@ function verdict(tag, attributes, label, tone, value, detail) {
 function depotsVerdict(all) {
   const members = all.filter((d) => !d.removed);
   const behind = members.filter((d) => d.condition !== "current");
-  const detail = behind.length > 2 ? `${count(behind.length)} are behind or out of touch` : behind.map((d) => `${d.name} is ${d.condition}`).join(", ");
+  const detail = behind.length > 2 ? `${count(behind.length)} are behind or offline` : behind.map((d) => `${d.name} is ${d.condition}`).join(", ");
   return verdict("div", {}, "Depots current", behind.length > 0 ? "warn" : "good",
     [count(members.length - behind.length), h("small", ` of ${count(members.length)}`)],
     members.length === 0 ? "The roster has yet to arrive" : detail || "Nobody is behind");

@@ -1,0 +1,62 @@
+// Creating, editing and deleting one document by hand.
+
+import { editDoc, getDoc } from "./api.js";
+import { confirm, h, redraw } from "./dom.js";
+import { brief } from "./format.js";
+import { isObject, parse, stringify } from "./json.js";
+
+/** Parses what an operator typed, keeping the digits of its numbers. */
+export function parseObject(text, what) {
+  try {
+    JSON.parse(text); // our own parser takes only valid JSON
+  } catch (error) {
+    throw new Error(`${what} is not JSON: ${error.message}`);
+  }
+  const value = parse(text);
+  if (!isObject(value)) throw new Error(`${what} must be an object, in braces.`);
+  return value;
+}
+
+// The console looks before it writes, and does not send a condition. A conditional
+// write is a claim, and would quarantine what other depots were writing just then.
+async function writeIfUnchanged(shown, edit) {
+  const now = await getDoc(edit.key);
+  if (now?.version !== shown?.version) {
+    throw new Error(shown ? "The document has changed since it was shown, so nothing was written." : "A document has that key already, so nothing was written.");
+  }
+  await editDoc(edit);
+}
+
+/** A document that is being typed. shown is the one that it will replace, or null. */
+export class Draft {
+  constructor(shown, key = "") {
+    this.shown = shown;
+    this.key = shown?.key ?? key;
+    this.text = shown ? stringify(shown.doc, "") : "{}";
+  }
+
+  save() {
+    return writeIfUnchanged(this.shown, { op: "put", key: this.key, doc: parseObject(this.text, "The document") });
+  }
+
+  view({ busy, onSave, onCancel }) {
+    const onsubmit = (event) => {
+      event.preventDefault();
+      onSave();
+    };
+    const typing = (field) => (event) => {
+      this[field] = event.target.value;
+      redraw();
+    };
+    return h("form.editor", { onsubmit },
+      !this.shown && h("input", { "aria-label": "New key", placeholder: "Its key, such as crane/7", required: true, value: this.key, oninput: typing("key") }),
+      h("textarea", { "aria-label": "Document", rows: 16, spellcheck: "false", value: this.text, oninput: typing("text") }),
+      h("div.actions", h("button", { type: "button", onclick: onCancel }, "Cancel"), h("button.primary", { disabled: busy }, "Save")),
+    );
+  }
+}
+
+export const confirmDelete = (shown) =>
+  confirm(`Delete ${brief(shown.key, 60)}?`, "It is deleted on every depot. What other depots write to it before they hear of this goes to the quarantine.", "Delete");
+
+export const deleteDoc = (shown) => writeIfUnchanged(shown, { op: "delete", key: shown.key });
