@@ -139,7 +139,8 @@ func (m *meteredReader) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	n, err := m.in.Read(p)
-	if m.bytes += int64(n); time.Since(m.last) >= progressEvery {
+	m.bytes += int64(n)
+	if time.Since(m.last) >= progressEvery {
 		m.last = time.Now()
 		m.call.notef("%.0f MB so far", float64(m.bytes)/1e6)
 	}

@@ -98,7 +98,8 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 	defer listener.Close()
 	var redisListener net.Listener
 	if s.redis != "" {
-		if redisListener, err = s.access.listen("redis", s.redis, log); err != nil {
+		redisListener, err = s.access.listen("redis", s.redis, log)
+		if err != nil {
 			return err
 		}
 		defer redisListener.Close()
@@ -113,7 +114,9 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 
 	meter := metrics.New(n, version(), log)
 	options := s.access.apiOptions(log)
-	options.Metrics, options.Refused, options.Console = meter.Handler(), meter.Refused, console.Handler()
+	options.Metrics = meter.Handler()
+	options.Refused = meter.Refused
+	options.Console = console.Handler()
 	if control, err := url.Parse(s.devControl); err == nil && control.Host != "" {
 		options.Dev = httputil.NewSingleHostReverseProxy(control)
 	}

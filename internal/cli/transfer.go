@@ -83,11 +83,13 @@ func inBatches(in io.Reader, send func([]api.Edit) error) error {
 			return err
 		}
 		edits = append(edits, api.Edit{Op: api.Put, Key: d.Key, Doc: d.Doc})
-		if size += len(d.Key) + len(d.Doc); size >= importBatchBytes || len(edits) == api.MaxBatchEdits {
+		size += len(d.Key) + len(d.Doc)
+		if size >= importBatchBytes || len(edits) == api.MaxBatchEdits {
 			if err := send(edits); err != nil {
 				return err
 			}
-			edits, size = edits[:0], 0
+			edits = edits[:0]
+			size = 0
 		}
 	}
 	if len(edits) == 0 {
@@ -105,7 +107,8 @@ type progress struct {
 }
 
 func (p *progress) add(n int) {
-	if p.count += n; time.Since(p.last) >= progressEvery {
+	p.count += n
+	if time.Since(p.last) >= progressEvery {
 		p.last = time.Now()
 		p.call.notef("%s %d documents so far", p.verb, p.count)
 	}

@@ -36,7 +36,8 @@ func editCommand(name, short, example string, edit editMethod) *cobra.Command {
 	}, func(ctx context.Context, c *call, opts []client.WriteOption) (_ api.Receipt, err error) {
 		doc := json.RawMessage(c.optional(1, "-"))
 		if string(doc) == "-" {
-			if doc, err = io.ReadAll(c.stdin); err != nil {
+			doc, err = io.ReadAll(c.stdin)
+			if err != nil {
 				return api.Receipt{}, fmt.Errorf("read standard input: %w", err)
 			}
 		}

@@ -17,7 +17,8 @@ func (n *Node) AwaitCopies(ctx context.Context, change string, want int, wait ti
 	var dot clock.Dot
 	if change != "" {
 		var err error
-		if dot, err = front.ParseChange(change); err != nil {
+		dot, err = front.ParseChange(change)
+		if err != nil {
 			return 0, err
 		}
 	}

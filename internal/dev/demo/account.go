@@ -16,7 +16,8 @@ type fields struct {
 }
 
 func read(ctx context.Context, n *swarm.Node, key string) (f fields, doc api.Doc, view api.View, err error) {
-	if doc, view, err = n.Client.Get(ctx, key); err != nil {
+	doc, view, err = n.Client.Get(ctx, key)
+	if err != nil {
 		return f, doc, view, fmt.Errorf("read %s at %s: %w", key, n.Name, err)
 	}
 	return f, doc, view, json.Unmarshal(doc.Doc, &f)

@@ -46,7 +46,8 @@ func (f *Front) Get(_ context.Context, key string) (doc api.Doc, about api.View,
 		return doc, about, err
 	}
 	about, err = f.read(func(v *view.View) (err error) {
-		if doc, err = v.Get(key); err == nil && doc.Doc == nil {
+		doc, err = v.Get(key)
+		if err == nil && doc.Doc == nil {
 			return api.Errorf(api.CodeNotFound, "no document has the key %q", key)
 		}
 		return err
@@ -126,7 +127,8 @@ func (f *Front) Epochs(context.Context) ([]api.Epoch, error) {
 	chain := []api.Epoch{view.APIEpoch(id)}
 	for i, parent := range m.Ancestors {
 		chain[i].Parent = parent.String()
-		if id.Number--; id.Number == 1 || i+1 < len(m.Ancestors) { // else its own parent is forgotten
+		id.Number--
+		if id.Number == 1 || i+1 < len(m.Ancestors) { // else its own parent is forgotten
 			chain = append(chain, api.Epoch{Number: id.Number, Hash: parent.String()})
 		}
 	}

@@ -47,7 +47,8 @@ func (r *ring) grow() {
 // forget puts every position handed out so far behind the tail.
 func (r *ring) forget() {
 	r.head++
-	r.tail, r.blocks = r.head, nil
+	r.tail = r.head
+	r.blocks = nil
 }
 
 // from returns the keys from a position to the end of its block, and the

@@ -169,7 +169,8 @@ func (w *Watcher) unread() (records [][]byte, next position) {
 
 // scanFrom records that everything before at has been reported.
 func (w *Watcher) scanFrom(at position) {
-	w.pending, w.scanning = w.pending[:0], false
+	w.pending = w.pending[:0]
+	w.scanning = false
 	if at < w.hub.ring.head {
 		w.note(at)
 		w.scanning = true
@@ -177,7 +178,8 @@ func (w *Watcher) scanFrom(at position) {
 }
 
 func (w *Watcher) event(kind api.EventType, at position) api.Event {
-	w.view, w.reported = w.hub.View(), at
+	w.view = w.hub.View()
+	w.reported = at
 	return api.Event{Type: kind, ID: w.hub.idPrefix + "-" + strconv.FormatUint(uint64(at), 10), View: w.view}
 }
 

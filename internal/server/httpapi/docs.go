@@ -68,7 +68,8 @@ func (s *Server) edit(op api.Op) handler {
 	return func(w http.ResponseWriter, r *http.Request, key string) (err error) {
 		edits := []api.Edit{{Op: op, Key: key}}
 		if op != api.Delete {
-			if edits[0].Doc, err = s.readBody(w, r, api.MaxDocBytes); err != nil {
+			edits[0].Doc, err = s.readBody(w, r, api.MaxDocBytes)
+			if err != nil {
 				return err
 			}
 		}

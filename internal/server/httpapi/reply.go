@@ -79,7 +79,8 @@ func marshal(v any) ([]byte, error) {
 func setView(w http.ResponseWriter, view api.View) {
 	h := w.Header()
 	values := []string{strconv.FormatUint(view.Epoch.Number, 10), view.Epoch.Hash}
-	h[api.HeaderEpoch], h[api.HeaderEpochHash] = values[:1:1], values[1:]
+	h[api.HeaderEpoch] = values[:1:1]
+	h[api.HeaderEpochHash] = values[1:]
 	h[api.HeaderStale] = booleans[view.Stale]
 }
 

@@ -56,7 +56,8 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, limit int64) (
 // readConditions copies If-Match and If-None-Match into an edit.
 func readConditions(h http.Header, e *api.Edit) (err error) {
 	if values := h["If-Match"]; values != nil {
-		if e.IfMatch, err = parseVersions(strings.Join(values, ",")); err != nil {
+		e.IfMatch, err = parseVersions(strings.Join(values, ","))
+		if err != nil {
 			return api.Errorf(api.CodeBadRequest, "If-Match: %v", err)
 		}
 	}

@@ -41,7 +41,8 @@ func (s *session) hello(args []string) error {
 		if args[0] != "2" && args[0] != "3" {
 			return refusal("NOPROTO unsupported protocol version")
 		}
-		resp3, args = args[0] == "3", args[1:]
+		resp3 = args[0] == "3"
+		args = args[1:]
 	}
 	for len(args) > 0 {
 		switch option := strings.ToLower(args[0]); {

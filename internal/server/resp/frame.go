@@ -29,7 +29,8 @@ func nextCommand(data []byte) (args [][]byte, rest []byte, err error) {
 			args, rest, err = nil, nil, errBadLength
 		}
 	}()
-	if _, args, _, rest, err = redcon.ReadNextCommand(data, nil); err != nil {
+	_, args, _, rest, err = redcon.ReadNextCommand(data, nil)
+	if err != nil {
 		return nil, nil, refusef("ERR %v", err)
 	}
 	return args, rest, nil

@@ -122,7 +122,8 @@ func compileGlob(glob string) (prefix string, pattern *regexp.Regexp, err error)
 			continue
 		case inClass && strings.ContainsRune("^-]", c), !inClass && c == '[':
 			expr.WriteRune(c)
-			inClass, wild = c != ']', true
+			inClass = c != ']'
+			wild = true
 			continue
 		case !inClass && (c == '*' || c == '?'):
 			expr.WriteString(map[rune]string{'*': ".*", '?': "."}[c])
@@ -134,7 +135,8 @@ func compileGlob(glob string) (prefix string, pattern *regexp.Regexp, err error)
 			lead.WriteRune(c)
 		}
 	}
-	if pattern, err = regexp.Compile(`(?s)^` + expr.String() + `$`); err != nil || escaped {
+	pattern, err = regexp.Compile(`(?s)^` + expr.String() + `$`)
+	if err != nil || escaped {
 		return "", nil, refusal("ERR invalid pattern")
 	}
 	return lead.String(), pattern, nil

@@ -94,7 +94,8 @@ func (p *patch) remove(name string) {
 }
 
 func (p *patch) member(name string) {
-	p.names, p.body = append(p.names, name), append(p.body, ',')
+	p.names = append(p.names, name)
+	p.body = append(p.body, ',')
 	p.quote(name)
 	p.body = append(p.body, ':')
 }
