@@ -60,36 +60,14 @@ func (m *Mesh) fill(now time.Time) {
 	}
 }
 
-// dialSome dials up to n of a group, and says how many. Each is drawn with a chance in
-// proportion to its capacity, if this node is dial-only: that is what spreads the load.
+// dialSome dials up to n of a group, drawn at random, and says how many.
 func (m *Mesh) dialSome(group []*depot, n int, now time.Time) int {
-	weight := func(d *depot) int64 {
-		switch {
-		case now.Before(d.nextDial):
-			return 0
-		case m.Reachable():
-			return 1
-		}
-		return max(d.capacity/capacityUnit, 1)
+	justDialled := func(d *depot) bool { return now.Before(d.nextDial) }
+	chosen := pick(m, slices.DeleteFunc(group, justDialled), n)
+	for _, d := range chosen {
+		m.dial(d, false, now)
 	}
-	for started := range n {
-		var total int64
-		for _, d := range group {
-			total += weight(d)
-		}
-		if total == 0 {
-			return started
-		}
-		drawn := m.host.Rand().Int64N(total)
-		for _, d := range group {
-			drawn -= weight(d)
-			if drawn < 0 {
-				m.dial(d, false, now)
-				break
-			}
-		}
-	}
-	return max(n, 0)
+	return len(chosen)
 }
 
 // probe looks for the missing, however well connected this node is.

@@ -33,9 +33,6 @@ func (m *Mesh) SetSelf(self Self) {
 	}
 	if self.Epoch != old.Epoch {
 		m.expectRollout(now)
-		if old.Epoch.Number != 0 {
-			m.nextTrim = now.Add(settleTime)
-		}
 	}
 
 	if !slices.Equal(self.Voters, old.Voters) {
@@ -92,7 +89,6 @@ func (m *Mesh) onStatus(l *link, s status, now time.Time) {
 	}
 	m.learnNewest(s, now)
 	if s.epoch != old.epoch {
-		m.nextTrim = now.Add(settleTime)
 		m.observer.NeighbourChanged(l.describe())
 	}
 }

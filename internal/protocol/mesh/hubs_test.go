@@ -77,8 +77,10 @@ func TestASwarmThatBecomesAStarStrandsNobody(t *testing.T) {
 	_, dials, _ := totals(spokes)
 	s.Run(time.Minute)
 	_, later, _ := totals(spokes)
-	if rate := float64(later-dials) / 60 / float64(len(spokes)); rate > 1 {
-		t.Errorf("each spoke still dials %.1f times a second", rate)
+	rate := float64(later-dials) / 60 / float64(len(spokes))
+	t.Logf("each spoke still dials %.1f times a second", rate)
+	if rate > 1 {
+		t.Error("that is too often")
 	}
 }
 

@@ -253,36 +253,6 @@ func TestChaosEndsFullyLinkedAndReplays(t *testing.T) {
 	}
 }
 
-func TestNoLinkIsShedJustAfterASwap(t *testing.T) {
-	s := settledSwarm(t, 1, 60, simnet.LEO)
-	back, stayed := s.Members[40:], s.Members[:40]
-	for _, n := range back {
-		s.Isolate(n.Node)
-	}
-	for _, n := range stayed {
-		n.adopt(2, s.voters)
-	}
-	s.Run(time.Minute)
-	s.Heal()
-	s.Run(20 * time.Second)
-	links := func() (sum int) {
-		for _, n := range s.Members {
-			sum += len(n.told)
-		}
-		return sum
-	}
-	for _, n := range back {
-		n.adopt(2, s.voters)
-	}
-	before := links()
-	if s.Run(settleTime - time.Second); links() < before {
-		t.Errorf("%d ends of links are left of %d", links(), before)
-	}
-	if s.Run(time.Minute); links() >= before {
-		t.Errorf("none of %d was ever shed", before)
-	}
-}
-
 func TestTheRoundTripIsThePathsAndNotTheQueues(t *testing.T) {
 	s := settledSwarm(t, 1, 10, simnet.LEO)
 	for _, n := range s.Members {

@@ -5,7 +5,7 @@ import "time"
 // These are all the mesh's timers and sizes. Each group names the journal entry
 // that explains it.
 
-// How many links a hub keeps to other hubs (journal 9). The gaps between these numbers
+// How many links a hub keeps to other hubs (journal 9 and 82). The gaps between these numbers
 // keep links still: nobody dials above the first, and nobody sheds at or below the second.
 const (
 	wantDegree = 8  // dial while below this
@@ -19,8 +19,6 @@ const (
 
 	// trimEvery is how often one surplus link is shed.
 	trimEvery = 4 * time.Second
-	// settleTime is how long nothing is shed after this node or a neighbour has swapped.
-	settleTime = 45 * time.Second
 	// healTime is how long after regaining a majority a node takes all the
 	// links that it is offered, so that two halves are joined by many.
 	healTime = 10 * time.Second
