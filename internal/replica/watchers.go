@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
+	"github.com/tidewater-freight/tideline/internal/replica/watch"
 )
 
 // applied hears from the store, on any goroutine, of every span that has become visible.
@@ -22,7 +23,7 @@ func (r *Replica) applied(spans []crdt.Span) {
 	}
 	r.changes.Add(changes)
 	if r.cfg.Hub != nil {
-		r.cfg.Hub.Publish(keysOf(spans))
+		r.cfg.Hub.PublishFields(keysOf(spans))
 		r.cfg.Hub.Published(endsOf(spans))
 	}
 }
@@ -38,18 +39,26 @@ func endsOf(spans []crdt.Span) iter.Seq[clock.Dot] {
 	}
 }
 
-// keysOf yields the clients' keys that spans change, some perhaps more than once.
-func keysOf(spans []crdt.Span) iter.Seq[string] {
-	return func(yield func(string) bool) {
+// keysOf yields the keys that spans change, some perhaps more than once, with the fields that change.
+func keysOf(spans []crdt.Span) iter.Seq2[string, watch.Fields] {
+	return func(yield func(string, watch.Fields) bool) {
 		var e crdt.Entry
 		for _, span := range spans {
 			last := ""
+			var fields watch.Fields
 			for r := wire.NewReader(span.Rows); r.Len() > 0; {
 				key := crdt.ReadRow(r, &e)
-				if key != last && key < crdt.SystemPrefix && !yield(key) {
-					return
+				if key != last && last != "" {
+					if !yield(last, fields) {
+						return
+					}
+					fields = 0
 				}
 				last = key
+				fields |= watch.FieldsOf(&e)
+			}
+			if last != "" && !yield(last, fields) {
+				return
 			}
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/selector"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
+	"github.com/tidewater-freight/tideline/internal/replica/watch"
 )
 
 // index is a table whose row is the sort keys of a document's fields. Beside each
@@ -30,6 +31,10 @@ func startIndex(ts *tables, id string, spec api.IndexSpec) *index {
 	x := new(index)
 	x.init(ts, id, spec.Prefix)
 	x.fields, _ = selector.ParsePaths(spec.Fields) // checkSpec has passed them
+	x.reads = 0
+	for _, field := range x.fields {
+		x.reads |= watch.Field(field[0])
+	}
 	x.derive = x.deriveRow
 	x.running.Go(x.keepUp)
 	return x

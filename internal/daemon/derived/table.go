@@ -25,6 +25,7 @@ import (
 type table struct {
 	*tables
 	id, prefix string
+	reads      watch.Fields // the fields on which a row depends
 	// derive returns a key's row, given its present row and document. Either may be
 	// nil. It adds to the batch whatever else must change along with the row.
 	derive func(b *leveldb.Batch, key string, row []byte, doc api.Doc) []byte
@@ -66,6 +67,7 @@ func (t *table) init(ts *tables, id, prefix string) {
 	t.tables = ts
 	t.id = id
 	t.prefix = prefix
+	t.reads = watch.AllFields
 	t.changed = make(chan struct{}, 1)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.named = map[string]struct{}{}
@@ -84,7 +86,7 @@ func (t *table) follow() error {
 	if t.watcher != nil {
 		return nil
 	}
-	watcher, _, err := t.cfg.Front.Watch().Subscribe(t.prefix, "")
+	watcher, err := t.cfg.Front.Watch().SubscribeToFields(t.prefix, t.reads)
 	if err != nil {
 		return api.Errorf(api.CodeUnavailable, "follow the changes: %v", err)
 	}

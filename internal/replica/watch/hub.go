@@ -51,18 +51,33 @@ func (h *Hub) Watched() bool { return h.watched.Load() }
 // Publish reports keys whose changes have become visible. It never blocks on a
 // watcher, and does not retain the strings.
 func (h *Hub) Publish(keys iter.Seq[string]) {
+	h.PublishFields(func(yield func(string, Fields) bool) {
+		for key := range keys {
+			if !yield(key, AllFields) {
+				return
+			}
+		}
+	})
+}
+
+// PublishFields is Publish, for a caller that knows which of each key's fields may have changed.
+func (h *Hub) PublishFields(changes iter.Seq2[string, Fields]) {
 	if !h.watched.Load() {
 		return
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for key := range keys {
+	for key, fields := range changes {
 		if len(key) > 0 && key[0] == systemKey {
 			continue
 		}
 		at := h.ring.head
-		h.ring.append(key)
-		h.watchers.matching(key, func(w *Watcher) { w.note(at) })
+		h.ring.append(key, fields)
+		h.watchers.matching(key, func(w *Watcher) {
+			if w.fields&fields != 0 {
+				w.note(at)
+			}
+		})
 	}
 }
 

@@ -5,6 +5,8 @@ import "encoding/binary"
 // blockBytes is the unit in which the ring grows and forgets. It exceeds any key.
 const blockBytes = 32 << 10
 
+const headerBytes = 6
+
 // position counts the bytes ever appended to a ring, plus one for each forget.
 type position uint64
 
@@ -19,19 +21,21 @@ type ring struct {
 	head   position
 }
 
-// block holds whole keys, each after a two-byte length.
+// block holds whole keys, each after a header: its length in two bytes, and its [Fields] in four.
 type block struct {
 	start position
 	data  []byte
 }
 
-func (r *ring) append(key string) {
-	size := 2 + len(key)
+func (r *ring) append(key string, fields Fields) {
+	size := headerBytes + len(key)
 	if n := len(r.blocks); n == 0 || len(r.blocks[n-1].data)+size > blockBytes {
 		r.grow()
 	}
 	last := &r.blocks[len(r.blocks)-1]
-	last.data = append(binary.LittleEndian.AppendUint16(last.data, uint16(len(key))), key...)
+	last.data = binary.LittleEndian.AppendUint16(last.data, uint16(len(key)))
+	last.data = binary.LittleEndian.AppendUint32(last.data, uint32(fields))
+	last.data = append(last.data, key...)
 	r.head += position(size)
 }
 
@@ -81,6 +85,9 @@ func (r *ring) startsKey(at position) bool {
 }
 
 func cutKey(data []byte) (key, rest []byte) {
-	end := 2 + int(binary.LittleEndian.Uint16(data))
-	return data[2:end], data[end:]
+	end := headerBytes + int(binary.LittleEndian.Uint16(data))
+	return data[headerBytes:end], data[end:]
 }
+
+// firstFields returns the fields of the key that data starts with.
+func firstFields(data []byte) Fields { return Fields(binary.LittleEndian.Uint32(data[2:])) }

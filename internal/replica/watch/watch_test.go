@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
 func publish(h *Hub, keys ...string) { h.Publish(slices.Values(keys)) }
@@ -265,5 +266,33 @@ func BenchmarkPublish(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(keys)), "ns/key")
 		})
+	}
+}
+
+func TestWatcherOfSomeFieldsHearsOnlyOfThose(t *testing.T) {
+	h := NewHub()
+	w, err := h.SubscribeToFields("", Field("berth"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer w.Close()
+	berth, moves := crdt.Path("").Member("berth"), crdt.Path("").Member("moves")
+	entries := map[string]crdt.Entry{
+		"counted": {Kind: crdt.Tally, Path: moves},
+		"claimed": {Kind: crdt.Value, Path: moves, Guarded: true},
+		"deleted": {Kind: crdt.End},
+		"moved":   {Kind: crdt.Value, Path: berth.Member("quay")},
+	}
+	for _, times := range []int{1, 2 * maxPending} { // so many that it scans the ring
+		for range times {
+			h.PublishFields(func(yield func(string, Fields) bool) {
+				for key, e := range entries {
+					yield(key, FieldsOf(&e))
+				}
+			})
+		}
+		if event, _ := w.Poll(); !slices.Equal(event.Keys, []string{"claimed", "deleted", "moved"}) {
+			t.Errorf("heard of %v", event.Keys)
+		}
 	}
 }

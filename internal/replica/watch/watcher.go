@@ -33,6 +33,7 @@ var ErrTooMany = errors.New("too many watchers")
 type Watcher struct {
 	hub    *Hub
 	prefix string
+	fields Fields // it hears of no change that leaves all of these alone
 	woken  chan struct{}
 
 	// The rest is guarded by hub.mu.
@@ -50,6 +51,17 @@ type Watcher struct {
 // empty. The event returned is the watch's first: ready, or reset if it cannot
 // resume from there. The caller must close the watcher, once.
 func (h *Hub) Subscribe(prefix, lastID string) (*Watcher, api.Event, error) {
+	return h.subscribe(prefix, AllFields, lastID)
+}
+
+// SubscribeToFields starts a watcher that needs to hear only of changes to some fields,
+// and of documents that come or go. The caller must close it, once.
+func (h *Hub) SubscribeToFields(prefix string, fields Fields) (*Watcher, error) {
+	w, _, err := h.subscribe(prefix, fields, "")
+	return w, err
+}
+
+func (h *Hub) subscribe(prefix string, fields Fields, lastID string) (*Watcher, api.Event, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.watchers.count >= MaxWatchers {
@@ -58,7 +70,7 @@ func (h *Hub) Subscribe(prefix, lastID string) (*Watcher, api.Event, error) {
 	if !h.watched.Swap(true) {
 		h.idPrefix = rand.Text()[:12]
 	}
-	w := &Watcher{hub: h, prefix: prefix, woken: make(chan struct{}, 1)}
+	w := &Watcher{hub: h, prefix: prefix, fields: fields, woken: make(chan struct{}, 1)}
 	h.watchers.add(w)
 	if lastID == "" {
 		return w, w.event(api.EventReady, h.ring.head), nil
@@ -104,9 +116,10 @@ func (w *Watcher) Poll() (api.Event, bool) {
 	event, records := w.take()
 	for _, data := range records {
 		for len(data) > 0 {
+			wanted := firstFields(data)&w.fields != 0
 			var key []byte
 			key, data = cutKey(data)
-			if len(key) >= len(w.prefix) && string(key[:len(w.prefix)]) == w.prefix {
+			if wanted && len(key) >= len(w.prefix) && string(key[:len(w.prefix)]) == w.prefix {
 				event.Keys = append(event.Keys, string(key))
 			}
 		}
