@@ -73,6 +73,9 @@ func explain(ctx context.Context, cmd *cobra.Command, err error) (code int, advi
 		return exitDamaged, "Do not wipe the folder: a node repairs itself from its peers, and keeps its own writes. See docs/runbooks/lost-disk.md."
 	case errors.Is(err, backup.ErrDamaged), errors.Is(err, snapshot.ErrMismatch):
 		return exitDamaged, "Use another copy, or take a new backup."
+	case errors.Is(err, store.ErrFirstFormat):
+		return exitUsage, "Start that build on it again, run `tideline export`, and give the result to `tideline init --import` with an empty folder.\n" +
+			"See \"From a build before 0.2.0\" in docs/runbooks/upgrade.md."
 	case errors.Is(err, vfs.ErrVersion):
 		return exitFailed, "An earlier or later release of tideline wrote this. Use that release, or see CHANGELOG.md."
 	case errors.Is(err, vfs.ErrLocked):

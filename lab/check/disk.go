@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -60,7 +61,9 @@ func (n *nemesis) tamper(ctx, load context.Context, rnd *rand.Rand) error {
 	case history.Wipe:
 		err = node.Wipe()
 	case history.Flip:
-		fault.Detail, err = flipBits(node.DataDir, 1+rnd.IntN(3), rnd)
+		var files []string
+		files, fault.Detail, err = damageFiles(node.DataDir, 1+rnd.IntN(3), rnd, harms)
+		fault.TwoCopies = len(slices.DeleteFunc(files, holdsNoCopyOfWrites)) >= 2
 		if err == nil && strings.Count(fault.Detail, "[superblock") == 2 {
 			err = lendSuperblock(n.nodes[len(n.nodes)-1].DataDir, node.DataDir)
 		}
@@ -121,9 +124,42 @@ func lendSuperblock(from, to string) error {
 	return errors.Join(os.Remove(filepath.Join(to, "superblock.copy")), os.WriteFile(filepath.Join(to, "superblock"), superblock, 0o600))
 }
 
+// holdsNoCopyOfWrites is true of all files but those that docs/formats/store.md gives
+// two copies of: the log, the own-writes log, and the receipts.
+func holdsNoCopyOfWrites(file string) bool {
+	return !slices.Contains([]string{"log", "ledger", "receipts"}, filepath.Dir(file))
+}
+
+// harm damages a file, given its contents and an offset among the bytes in use.
+type harm struct {
+	name  string
+	apply func(path string, data []byte, at int, rnd *rand.Rand) error
+}
+
+var harms = []harm{
+	{"a flipped bit", func(path string, data []byte, at int, rnd *rand.Rand) error {
+		data[at] ^= 1 << rnd.IntN(8)
+		return os.WriteFile(path, data, 0o600)
+	}},
+	{"a zeroed block", func(path string, data []byte, at int, _ *rand.Rand) error {
+		const blockBytes = 4096
+		from := at / blockBytes * blockBytes
+		clear(data[from:min(from+blockBytes, len(data))])
+		return os.WriteFile(path, data, 0o600)
+	}},
+	{"cut short", func(path string, _ []byte, at int, _ *rand.Rand) error { return os.Truncate(path, int64(at)) }},
+	{"deleted", func(path string, _ []byte, _ int, _ *rand.Rand) error { return os.Remove(path) }},
+}
+
 // flipBits flips a bit in each of so many files under dir, and says where.
+func flipBits(dir string, count int, rnd *rand.Rand) (where string, err error) {
+	_, where, err = damageFiles(dir, count, rnd, harms[:1])
+	return where, err
+}
+
+// damageFiles does one of the harms to each of so many files under dir, and says what it did.
 // It avoids trailing zeros, which may be space set aside and not yet used.
-func flipBits(dir string, files int, rnd *rand.Rand) (where string, err error) {
+func damageFiles(dir string, count int, rnd *rand.Rand, harms []harm) (files []string, detail string, err error) {
 	var paths []string
 	err = filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
 		if err == nil && d.Type().IsRegular() {
@@ -132,27 +168,23 @@ func flipBits(dir string, files int, rnd *rand.Rand) (where string, err error) {
 		return err
 	})
 	if err != nil {
-		return "", err
+		return nil, "", err
 	}
 	for _, i := range rnd.Perm(len(paths)) {
 		data, err := os.ReadFile(paths[i])
 		if err != nil {
-			return where, err
+			return files, detail, err
 		}
-		used := len(data)
-		for used > 0 && data[used-1] == 0 {
-			used--
-		}
-		if used == 0 || files == 0 {
+		used := len(bytes.TrimRight(data, "\x00"))
+		if used == 0 || len(files) == count {
 			continue
 		}
-		files--
-		at := rnd.IntN(used)
-		data[at] ^= 1 << rnd.IntN(8)
-		where += fmt.Sprintf("[%s, byte %d of %d]", paths[i][len(dir)+1:], at, used)
-		if err := os.WriteFile(paths[i], data, 0o600); err != nil {
-			return where, err
+		file, at, harm := paths[i][len(dir)+1:], rnd.IntN(used), harms[rnd.IntN(len(harms))]
+		files = append(files, file)
+		detail += fmt.Sprintf("[%s, byte %d of %d: %s]", file, at, used, harm.name)
+		if err := harm.apply(paths[i], data, at, rnd); err != nil {
+			return files, detail, err
 		}
 	}
-	return where, nil
+	return files, detail, nil
 }

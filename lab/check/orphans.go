@@ -57,7 +57,7 @@ func (t *tables) orphans() {
 			}
 		}
 	}
-	t.row("damage that the log cannot mend raises an alarm, and the node answers 503 repairing until it has peers", func() {
+	t.row("damage that the log cannot mend raises an alarm, and the node goes on serving while it is alone", func() {
 		t.ok(0, http.MethodPut, "/v1/docs/re-created", `{"old":1}`)
 		t.compacted()
 		t.converge()
@@ -75,9 +75,10 @@ func (t *tables) orphans() {
 		nodes[editor].Kill()
 		t.must(garblePadding(filepath.Join(nodes[editor].DataDir, "log")))
 		t.must(nodes[editor].Launch())
-		t.await(editor, "/healthz")
-		for _, path := range []string{"/readyz", "/v1/docs/left", "/v1/docs", "/v1/conflicts", "/v1/quarantine", "/v1/digest"} {
-			t.refused(t.ask(editor, http.MethodGet, path, ""), http.StatusServiceUnavailable, "repairing")
+		t.await(editor, "/readyz")
+		for _, path := range []string{"/v1/docs", "/v1/conflicts", "/v1/quarantine", "/v1/digest"} {
+			r := t.ok(editor, http.MethodGet, path, "")
+			t.expect(r.Stale != nil && *r.Stale, "want a stale answer in %v", r.Call)
 		}
 		status := t.ok(editor, http.MethodGet, "/v1/status", "")
 		t.expect(len(status.Alarms) > 0, "want an alarm in %v", status.Call)

@@ -3,6 +3,13 @@
 // A writer is one node, from a start to a stop. It numbers its changes from 1,
 // and every node takes them in that order, so one number for each writer
 // describes everything that a node has.
+//
+// A [Vector] is a version vector (Parker and others, "Detection of Mutual
+// Inconsistency in Distributed Systems", 1983), and a [Dot] is one of its elements,
+// as in dotted version vectors (Preguiça and others, 2010). The usual vector has an
+// element for each node. Ours has one for each start, so that a restored or cloned
+// disk can never give two changes one name. That costs about ten bytes for each
+// start that wrote anything.
 package clock
 
 import (

@@ -29,13 +29,7 @@ func Save(fs FS, name string, version byte, body []byte) error {
 	b := append(append(make([]byte, 0, len(body)+5), version), body...)
 	b = binary.LittleEndian.AppendUint32(b, namedChecksum(name, b))
 	temp := name + ".tmp"
-	f, err := fs.Create(temp)
-	if err == nil {
-		if _, err = f.Write(b); err == nil {
-			err = f.Sync()
-		}
-		err = errors.Join(err, f.Close())
-	}
+	err := writeDurably(fs, temp, b)
 	if err == nil {
 		err = fs.Rename(temp, name)
 	}
@@ -47,6 +41,18 @@ func Save(fs FS, name string, version byte, body []byte) error {
 		return fmt.Errorf("save %s: %w", name, err)
 	}
 	return nil
+}
+
+func writeDurably(fs FS, name string, b []byte) error {
+	f, err := fs.Create(name)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(b)
+	if err == nil {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
 }
 
 // Load returns the body that [Save] stored.

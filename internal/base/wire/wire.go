@@ -53,7 +53,10 @@ func (r *Reader) Len() int { return len(r.input) - r.at }
 func (r *Reader) Rest() string { return r.input[r.at:] }
 
 // Fail marks the input malformed, for rules that only the caller knows.
-func (r *Reader) Fail() { r.at, r.failed = len(r.input), true }
+func (r *Reader) Fail() {
+	r.at = len(r.input)
+	r.failed = true
+}
 
 // Err reports whether any read so far went wrong.
 func (r *Reader) Err() error {

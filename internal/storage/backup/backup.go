@@ -131,7 +131,8 @@ func (r *reader) runs(yield func(crdt.Span, error) bool) {
 	for {
 		part, err := r.part()
 		if err == nil && len(part) == 0 {
-			if err = r.end(); err == nil {
+			err = r.end()
+			if err == nil {
 				return
 			}
 		}

@@ -1,6 +1,7 @@
 // Package importer reads a file of documents, one {"key", "doc"} a line, and
 // returns them in key order. The file may be far larger than memory: it is
-// sorted a part at a time, and the parts, spilled to disk, are then merged.
+// sorted a part at a time, and the parts, spilled to disk, are then merged. This
+// is an external merge sort.
 //
 // [Read] is the only parser of such files. It refuses a key that is not Unicode,
 // where encoding/json would repair it, and its errors name the line.
@@ -54,7 +55,9 @@ func split(ctx context.Context, scratch vfs.FS, in io.Reader) (spills []*spill, 
 		if err != nil {
 			return fmt.Errorf("sort the import on disk: %w", err)
 		}
-		spills, docs, size = append(spills, p), docs[:0], 0
+		spills = append(spills, p)
+		docs = docs[:0]
+		size = 0
 		return nil
 	}
 	for d, err := range Read(in) {
@@ -62,7 +65,9 @@ func split(ctx context.Context, scratch vfs.FS, in io.Reader) (spills []*spill, 
 			return spills, fmt.Errorf("import: %w", err)
 		}
 		const overhead = 64 // of a Document in memory
-		if docs, size = append(docs, d), size+len(d.Key)+len(d.Doc)+overhead; size >= spillBytes {
+		docs = append(docs, d)
+		size += len(d.Key) + len(d.Doc) + overhead
+		if size >= spillBytes {
 			if err := flush(); err != nil {
 				return spills, err
 			}
@@ -96,7 +101,7 @@ func writeSpill(scratch vfs.FS, docs []Document) (*spill, error) {
 		b = wire.AppendString(wire.AppendString(b[:0], docs[i].Key), []byte(docs[i].Doc))
 		_, err = out.Write(b)
 	}
-	if err = errors.Join(err, out.Close()); err != nil {
+	if err := errors.Join(err, out.Close()); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return &spill{file: f, in: s2.NewReader(io.NewSectionReader(f, 0, math.MaxInt64))}, nil
@@ -104,9 +109,11 @@ func writeSpill(scratch vfs.FS, docs []Document) (*spill, error) {
 
 func (p *spill) next() error {
 	key, err := p.text()
-	if p.head.Key = string(key); err == nil {
-		p.head.Doc, err = p.text()
+	if err != nil {
+		return err
 	}
+	p.head.Key = string(key)
+	p.head.Doc, err = p.text()
 	return err
 }
 
@@ -132,7 +139,8 @@ func mergeSpills(spills []*spill, yield func(Document, error) bool) error {
 		if p.head.Key == last {
 			return fmt.Errorf("import: the key %q appears twice", last)
 		}
-		if last = p.head.Key; !yield(p.head, nil) {
+		last = p.head.Key
+		if !yield(p.head, nil) {
 			return nil
 		}
 		if err := p.next(); err == io.EOF {

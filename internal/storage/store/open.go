@@ -53,7 +53,21 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 		s.failure = fmt.Errorf("%w: %w", ErrDisk, err)
 		cfg.Log.Error("serving reads only, until the disk can be written", "error", err)
 	}
+	s.mergeSmallTables(ctx)
 	return s, nil
+}
+
+// mergeSmallTables is for a node that is restarted over and over. Each start flushes a
+// small table, and it stops before its owner gets round to merging them.
+func (s *Store) mergeSmallTables(ctx context.Context) {
+	const manyTables, smallTableBytes = 16, 1 << 20
+	stats := s.overlay.Stats()
+	if stats.Tables < manyTables || stats.DiskBytes > int64(stats.Tables)*smallTableBytes {
+		return
+	}
+	if err := s.Merge(ctx); err != nil {
+		s.cfg.Log.Warn("could not merge the overlay; will try again", "error", err)
+	}
 }
 
 // openSuperblock reads the superblock, and notes this start in it. The first checkpoint saves that.

@@ -167,10 +167,8 @@ func asDamage(err error) error {
 	return err
 }
 
-// ErrFirstFormat refuses a data folder that Tideline 0.1 wrote.
-var ErrFirstFormat = fmt.Errorf("%w: this data folder was written by Tideline 0.1, which this release cannot read. "+
-	"Nothing in it has been changed. Start 0.1 on it again, export the documents, and import them into a new swarm: "+
-	"see docs/runbooks/upgrade.md", vfs.ErrVersion)
+// ErrFirstFormat refuses a data folder from a build before 0.2.0.
+var ErrFirstFormat = errors.New("this data folder was written by a build before 0.2.0, and this release cannot read it. Nothing in it has been changed")
 
 // refuseFirstFormat knows such a folder by the files that came before the superblock.
 func refuseFirstFormat(disk vfs.FS) error {

@@ -38,8 +38,13 @@ var stories = []struct {
 	}},
 	{"damage takes a write and raises no alarm", NothingLost, func(s *story, bad bool) {
 		s.patch(0, "own/k", `{"n":1}`)
-		s.fault(Flip, 0)
+		s.fault(Flip, 0).TwoCopies = true
 		s.call(0, "GET", "/v1/status", 200, pick(bad, `"alarms":["writes were lost"]`, `"alarms":[]`))
+	}},
+	{"damage to one copy takes a write, with an alarm", NothingLost, func(s *story, bad bool) {
+		s.patch(0, "own/k", `{"n":1}`)
+		s.fault(Flip, 0).TwoCopies = !bad
+		s.call(0, "GET", "/v1/status", 200, `"alarms":["writes were lost"]`)
 	}},
 	{"a compaction drops a write", NothingLost, func(s *story, bad bool) {
 		s.patch(0, "own/k", `{"n":1}`)
@@ -106,7 +111,7 @@ var stories = []struct {
 	}},
 	{"a flipped bit in the log takes a write, alarm or no", NothingLost, func(s *story, bad bool) {
 		s.patch(0, "own/k", `{"n":1}`)
-		s.fault(pick(bad, Flip, Rot), 0)
+		s.fault(pick(bad, Flip, Rot), 0).TwoCopies = true
 		s.call(0, "GET", "/v1/status", 200, `"alarms":["writes were lost"]`)
 	}},
 	{"an increment counts twice", NothingInvented, func(s *story, bad bool) {

@@ -237,7 +237,7 @@ func (h *index) atRisk(w *write) bool {
 	case Restore:
 		return !w.acked() || w.result.End >= h.disk.Copied
 	case Flip:
-		return h.alarmed // damage may cost writes, but never silently
+		return h.disk.TwoCopies && h.alarmed // damage to both copies may cost writes, but never silently
 	}
 	return true
 }

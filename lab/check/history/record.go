@@ -111,7 +111,7 @@ const (
 	Wipe    FaultKind = "wipe"    // a restart on an empty disk
 	Restore FaultKind = "restore" // a restart on an old copy of the node's folder
 	Clone   FaultKind = "clone"   // a restart on a copy of another node's folder
-	Flip    FaultKind = "flip"    // a restart with bits flipped in the node's files
+	Flip    FaultKind = "flip"    // a restart with some of the node's files flipped, zeroed in part, cut short or deleted
 	Rot     FaultKind = "rot"     // a Kill with one bit flipped in the node's log, which must cost no more than the kill
 )
 
@@ -127,6 +127,9 @@ type Fault struct {
 	Down time.Duration `json:"down,omitempty"`
 	// Copied is when the copy that a Restore put back was begun.
 	Copied time.Duration `json:"copied,omitempty"`
+	// TwoCopies says that a Flip harmed two of the files that keep the node's writes or
+	// receipts. Nothing less excuses the loss of a write, whatever the node says.
+	TwoCopies bool `json:"two_copies,omitempty"`
 }
 
 // A Notice is one event from a node's watch on the run's prefix.
