@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,31 @@ import (
 
 func (d *depot) hasAlarm(phrase string) bool {
 	return slices.ContainsFunc(d.Status(false).Alarms, func(alarm string) bool { return strings.Contains(alarm, phrase) })
+}
+
+func TestUnsharedWritesAreCountedAcrossRestarts(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	c := s[2]
+	c.world.Isolate(c.node)
+	for restart := range uint64(3) {
+		for i := range 100 {
+			c.increment(fmt.Sprint("k", i))
+		}
+		c.node.Crash()
+		c.disk.Crash()
+		c.start()
+		// Each start makes a few changes of its own, to say who it is.
+		if got, want := c.Stats().Unshared, 100*(restart+1); got < want || got > want+10 {
+			t.Fatalf("it counts %d unshared changes, of %d writes", got, want)
+		}
+	}
+	c.world.Heal()
+	c.await("they are shared", func() bool { return c.Stats().Unshared == 0 })
+	for writer, seq := range c.store.Clock() {
+		if s[0].store.Clock()[writer] < seq && s[1].store.Clock()[writer] < seq {
+			t.Errorf("the count fell to zero while no other depot had all of %s", writer)
+		}
+	}
 }
 
 func (d *depot) refusesWrites() bool {

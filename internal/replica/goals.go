@@ -30,13 +30,13 @@ type goal struct {
 	changes clock.Vector // those beyond that epoch's cut
 }
 
-// askForGoals asks the neighbours on this node's epoch. It asks again now and then, since
+// askForGoals asks the neighbours on the newest epoch. It asks again now and then, since
 // a neighbour does not answer while it is being repaired, and may have lost changes.
 func (r *Replica) askForGoals() {
 	now := r.host.Now()
 	for _, n := range r.mesh.Neighbours() {
 		afterMajority := n.HeardMajority.After(r.startedAt)
-		if n.Epoch != r.epoch || !afterMajority && !r.cfg.JoinWithoutMajority {
+		if n.Epoch != r.newest() || !afterMajority && !r.cfg.JoinWithoutMajority {
 			continue
 		}
 		g := r.goals[n.Link]
@@ -51,10 +51,10 @@ func (r *Replica) askForGoals() {
 	}
 }
 
-// reachedGoal reports whether the node is on the newest epoch that it knows of, and
-// holds all that some neighbour did. Only a waiver can do without afterMajority.
+// reachedGoal reports whether the node has the epoch and all the changes that some
+// neighbour had. Only a waiver can do without afterMajority.
 func (r *Replica) reachedGoal(afterMajority bool) bool {
-	if r.newest() != r.epoch || len(r.goals) == 0 {
+	if len(r.goals) == 0 {
 		return false
 	}
 	held := r.store.Clock()

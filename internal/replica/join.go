@@ -16,14 +16,14 @@ import (
 //  1. The neighbour has heard from a majority since this node started. Word of a new
 //     epoch travels ahead of everything else on a link, so this node now knows of any
 //     epoch that one of that majority knew of.
-//  2. The neighbour is on the newest such epoch, and so is this node.
-//  3. This node holds all that the neighbour held when they met on that epoch: see goals.go.
+//  2. The neighbour is on the newest such epoch.
+//  3. This node holds all that the neighbour held at that moment: see goals.go.
 //
 // Until then the node counts toward no majority. Otherwise two laggards and an empty
 // disk could be three of five, and assure one another that they had missed nothing.
 //
-// One such neighbour is enough. Waiting to be level with all of them would keep a node
-// out for as long as returning depots went on bringing backlogs. See journal 55.
+// One such neighbour is enough, and what comes later does not count. Otherwise a node would
+// be kept out for as long as backlogs or new epochs went on coming. See journal 55.
 
 // joinStage is how far a node has come from an empty disk. It only ever moves forward.
 type joinStage uint8
@@ -65,9 +65,6 @@ func (r *Replica) stageAtStart() joinStage {
 func (r *Replica) join() {
 	switch r.stage {
 	case catchingUp:
-		if r.manifest == nil {
-			return
-		}
 		r.askForGoals()
 		if !r.knowsAVoter() {
 			return
@@ -96,7 +93,7 @@ func (r *Replica) join() {
 // not, and a node that restarted with that alone might never find the swarm again.
 func (r *Replica) knowsAVoter() bool {
 	hasAddress := func(v epoch.Voter) bool { return r.members.list.Find(v.Name).Addr != "" }
-	return slices.ContainsFunc(r.manifest.Voters, hasAddress)
+	return r.manifest != nil && slices.ContainsFunc(r.manifest.Voters, hasAddress)
 }
 
 func (r *Replica) admitClients(next joinStage) {

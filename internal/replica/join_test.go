@@ -2,12 +2,12 @@ package replica
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 	"github.com/tidewater-freight/tideline/lab/simnet"
@@ -135,7 +135,9 @@ func TestAnEmptyDiskDoesNotServeForBeingLevelOnAnEpochThatHasPassed(t *testing.T
 	empty.busyFor = time.Hour
 	a.world.Heal()
 	empty.await("it is level with the laggard, and known", func() bool {
-		return empty.announced() && empty.levelWith(laggard) && empty.hasGoalAfterMajority()
+		return empty.announced() && empty.levelWith(laggard) && slices.ContainsFunc(empty.mesh.Neighbours(), func(n mesh.Neighbour) bool {
+			return n.Name == "d" && n.HeardMajority.After(empty.startedAt)
+		})
 	})
 	if a.world.Run(20 * time.Second); !empty.joining() {
 		t.Errorf("it serves %v, and the swarm is on %v", empty.epoch, a.epoch)
@@ -269,6 +271,25 @@ func TestEpochsDoNotMakeVotersOfThoseStillJoining(t *testing.T) {
 
 func (d *depot) levelWith(o *depot) bool { return d.store.Clock().Includes(o.store.Clock()) }
 
-func (d *depot) hasGoalAfterMajority() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(d.goals)), func(g *goal) bool { return g.afterMajority && g.epoch > 0 })
+// Each fetch takes longer than an epoch lasts, so it is never on the newest.
+func TestAnEmptyDiskServesThoughEpochsKeepOvertakingIt(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, empty := s[0], s[2]
+	empty.increment("mine")
+	awaitCurrent(s...)
+	empty.node.Crash()
+	empty.disk = memfs.New(2)
+	empty.busyFor = 3 * time.Second
+	empty.start()
+	for range 60 {
+		a.increment("k")
+		a.compactNow()
+		if !empty.joining() {
+			if doc, view := empty.get("mine"); doc != `{"n":1}` || !view.Stale {
+				t.Errorf("it shows %s in %+v", doc, view)
+			}
+			return
+		}
+	}
+	t.Errorf("it is still joining, on epoch %s of %s", empty.epoch, a.epoch)
 }

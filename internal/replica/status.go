@@ -94,6 +94,8 @@ type Stats struct {
 	// Unshared counts the changes made on this disk, in this start of the node or an
 	// earlier one, that no epoch or neighbour is known to hold.
 	Unshared uint64
+	// Joined says that the node serves, and that a neighbour has its listing as a full member.
+	Joined bool
 	// ClockOffset is how far this node's clock is ahead of most of its neighbours'.
 	ClockOffset    time.Duration
 	RejectedEpochs int
@@ -110,6 +112,7 @@ func (r *Replica) Stats() Stats {
 	s := r.stats
 	s.Own = r.store.Clock()[r.store.Writer()]
 	s.Unshared = r.unshared()
+	s.Joined = r.stage == joined
 	s.ClockOffset = r.clockOffset()
 	s.Applied = r.changes.Load()
 	s.RejectedEpochs, s.Withheld, s.Damaged = len(r.epochs.rejected), r.sync.gate.Waiting(), r.damaged()

@@ -87,7 +87,7 @@ func (s *swarm) wipeBesideLaggards(d *depot) {
 	s.rng.Shuffle(len(laggards), func(i, j int) { laggards[i], laggards[j] = laggards[j], laggards[i] })
 	laggards = laggards[:len(laggards)/2]
 	mend := s.partitionFor(10*time.Second, laggards...)
-	s.ambush(logSwapped, time.Second, func(*depot) {
+	strike := func() {
 		if !s.mayForget(d) {
 			return
 		}
@@ -96,6 +96,8 @@ func (s *swarm) wipeBesideLaggards(d *depot) {
 		s.partitionFor(s.between(5*time.Second, 20*time.Second), append(laggards, d)...)
 		mend()
 		d.start()
-	})
+	}
+	// By then a second depot has the epoch, and the laggards have yet to notice the cut.
+	s.ambush(logSwapped, 0, func(*depot) { s.after(time.Second, strike) })
 	s.compact(d)
 }

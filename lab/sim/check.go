@@ -48,6 +48,22 @@ func (d *depot) observe() {
 	k.epoch, d.clock = id.Number, held
 }
 
+// checkUnshared is for a depot that has just started, and so has met nobody. For all that
+// it can know, each write that its disk has acknowledged since the epoch exists nowhere else.
+func (d *depot) checkUnshared() {
+	if d.disk.rotten || d.disk.epoch == 0 {
+		return
+	}
+	var unfolded uint64
+	cut := d.outlook().epoch.Cut
+	for writer, seq := range d.disk.acked.Beyond(cut) {
+		unfolded += uint64(seq - cut[writer])
+	}
+	if counted := d.replica.Stats().Unshared; counted < unfolded {
+		d.s.failf("%s restarts with %d changes of its own that no epoch holds, and counts %d as unshared", d.Name, unfolded, counted)
+	}
+}
+
 // decided holds to promise 2 even an epoch that nobody lives to adopt.
 func (s *swarm) decided(id epoch.ID) {
 	if known, ok := s.decisions[id.Number]; ok && known != id {

@@ -147,6 +147,7 @@ func (d *depot) start() {
 	d.Start(d)
 	d.checkAlarm()
 	d.observe()
+	d.checkUnshared()
 	if d.disk.epoch > 0 && len(d.outlook().epoch.Voters) == 1 {
 		d.heardAt = s.now() + 1 // a sole voter is a majority from the start
 	}

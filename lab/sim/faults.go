@@ -45,7 +45,7 @@ func (s *swarm) startFaults() {
 func (s *swarm) form() {
 	joined := func() bool {
 		return !slices.ContainsFunc(s.depots, func(d *depot) bool {
-			return d.replica.Status(false).Stale
+			return !d.replica.Stats().Joined
 		})
 	}
 	if !s.world.RunUntil(joined, settleWithin) {

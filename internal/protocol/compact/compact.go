@@ -133,9 +133,15 @@ type instance struct {
 	// work. It tells a slow fold from a dead proposer.
 	progress   uint64
 	progressAt time.Time
-	// lastIdle is the vote as it stood when nobody was last working on it. Unless it
-	// is empty or has a quorum, it shows why the last attempt failed.
-	lastIdle paxos.Gossip
+
+	// These explain a stall.
+	// shortSince is since when no ballot has had a quorum of promises. It is zero if the
+	// highest has one, or if there has been none.
+	shortSince time.Time
+	// earlierPromises are those of the round before the highest, whose own may still be coming.
+	earlierPromises paxos.VoteSet
+	// unbuilt is the last attempt to have been given up after it had a draft.
+	unbuilt paxos.Gossip
 
 	// These concern the candidate snapshot.
 	drafts   []*draft // oldest first
@@ -278,6 +284,7 @@ func (c *Compact) observe(now time.Time) {
 		c.releasePin()
 		c.unpin = release
 	}
+	c.noteShortfall(gossip, now)
 	c.seen = gossip
 	c.readClock()
 	c.markActive(now)
@@ -307,7 +314,10 @@ func (c *Compact) endIdleVote(now time.Time) {
 	c.releasePin()
 	c.leading = false
 	c.current = nil
-	c.lastIdle = c.seen
+	c.earlierPromises = paxos.VoteSet{}
+	if c.seen.Drafted() {
+		c.unbuilt = c.seen
+	}
 }
 
 func (c *Compact) releasePin() {

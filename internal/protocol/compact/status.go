@@ -99,6 +99,21 @@ func (c *Compact) alarms() (alarms []string) {
 	return alarms
 }
 
+// noteShortfall follows whether ballots are finding a quorum. It goes by time and not by
+// the end of an attempt, since requests may keep opening new ones.
+func (c *Compact) noteShortfall(next paxos.Gossip, now time.Time) {
+	rule := c.node.Rule()
+	switch {
+	case rule.Met(next.Promises):
+		c.shortSince = time.Time{}
+		c.earlierPromises = paxos.VoteSet{}
+	case c.shortSince.IsZero():
+		c.shortSince = now
+	case next.Ballot.Round != c.seen.Ballot.Round:
+		c.earlierPromises = c.seen.Promises
+	}
+}
+
 // stall explains why no epoch is coming, if one is wanted. Every node on the epoch hears
 // the same votes, so they all give the same account, whichever of them proposed. Voters
 // that return answer the failed ballot, so the account also ends by itself.
@@ -107,15 +122,18 @@ func (c *Compact) stall() string {
 		return ""
 	}
 	const stalled = "compaction is stalled: "
-	rule, failed := c.node.Rule(), c.lastIdle
-	quorumNow := rule.Met(c.seen.Promises)
+	short := !c.shortSince.IsZero()
 	switch {
-	case quorumNow && c.active():
+	case short && c.host.Now().Sub(c.shortSince) >= c.promiseTimeout():
+		promises := c.seen.Promises
+		if c.earlierPromises.Count() > promises.Count() {
+			promises = c.earlierPromises
+		}
+		return stalled + c.explainShortfall(promises)
+	case !short && c.active():
 		return "" // the present attempt may well succeed
-	case failed.Ballot != paxos.Ballot{} && !rule.Met(failed.Promises) && !quorumNow:
-		return stalled + c.explainShortfall(failed.Promises)
-	case failed.Drafted():
-		lacking := c.voterNames(func(seat int) bool { return !failed.Named() || !failed.Accepts.Has(seat) })
+	case c.unbuilt.Drafted():
+		lacking := c.voterNames(func(seat int) bool { return !c.unbuilt.Named() || !c.unbuilt.Accepts.Has(seat) })
 		return stalled + fmt.Sprintf("enough voters answered, but too few could build or store the epoch. "+
 			"Look for a full or failing disk in the alarms of %s, and then run: tideline compact", listSome(lacking))
 	}

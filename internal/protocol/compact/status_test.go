@@ -78,3 +78,17 @@ func TestAnOverdueEpochIsAStall(t *testing.T) {
 	}
 	s.AwaitThat("the alarm", 3*time.Minute, func() bool { return allSay(s.Members, "has seen none", "tideline members") })
 }
+
+func TestRequestsThatKeepComingDoNotHideAStall(t *testing.T) {
+	s := newSwarm(t, 1, 5, simnet.LEO, 0)
+	for _, d := range s.Members[2:] {
+		d.powerOff()
+	}
+	for i := range 30 {
+		s.Members[i%2].request()
+		s.Run(time.Second)
+		if i >= 10 && !allSay(s.Members, "2 of 5 voters") {
+			t.Fatalf("after %d s a depot says %q", i, s.Members[0].compact.Status().Stall)
+		}
+	}
+}
