@@ -18,6 +18,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses an epoch that does not descend from its own."
 
+      # Every depot lists the whole swarm's losses, so this is one alert and not one for each.
+      - alert: TidelineWritesLost
+        expr: max(tideline_losses) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A damaged disk has lost acknowledged writes. `tideline losses` says where, and how many."
+
       - alert: TidelineDiskFailed
         expr: tideline_disk_failed == 1
         for: 1m

@@ -39,6 +39,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -97,6 +98,7 @@ type Overlay struct {
 	// memtable's. The last two are never held while reading or writing.
 	flushing, merging sync.Mutex
 	catalog           catalog
+	listRenewed       atomic.Bool
 
 	mu      sync.Mutex
 	version *version

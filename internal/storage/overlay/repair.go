@@ -41,10 +41,14 @@ func (o *Overlay) Verify(ctx context.Context) error {
 		if len(c.saved.tables) == 0 && c.saved.logPos == 0 {
 			return nil // nothing has been flushed, or Open has reported this
 		}
+		o.listRenewed.Store(true)
 		return c.save(c.saved)
 	}
 	return err
 }
+
+// ListRenewed reports, once, that [Overlay.Verify] has had to write the list of tables again.
+func (o *Overlay) ListRenewed() bool { return o.listRenewed.Swap(false) }
 
 // Truncate keeps only the tables before the first that is known to be damaged,
 // and drops all memtables. The clock falls back to what remains, and the log position

@@ -176,11 +176,11 @@ func TestAnyHarmToOneFileIsNoticedAndCostsNoWrite(t *testing.T) {
 }
 
 func TestTheScrubRenewsAFileThatGoesWhileTheNodeRuns(t *testing.T) {
-	for _, part := range []string{"log/", ".mirror", "ledger/0000000000000002.a", "receipts/", "superblock.copy"} {
+	for _, part := range []string{"log/", ".mirror", "ledger/0000000000000002.a", "receipts/", "superblock.copy", "overlay/tables"} {
 		d := busyDepot(t, 1000)
 		d.disk.Lose(d.lastFile(part))
 		noError(t, d.Verify(t.Context()))
-		if len(d.Health().Alarms) != 1 || !d.CheckpointDue() {
+		if len(d.Health().Alarms) != 1 || !d.CheckpointDue() && part != "overlay/tables" { // which is renewed at once
 			t.Fatalf("without %s the alarms are %q", part, d.Health().Alarms)
 		}
 		noError(t, d.Checkpoint(t.Context()))

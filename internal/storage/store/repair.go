@@ -14,6 +14,9 @@ import (
 // is an error, and shows in [Store.Damage] too. The store mends other files by itself.
 func (s *Store) Verify(ctx context.Context) error {
 	err := s.overlay.Verify(ctx)
+	if s.overlay.ListRenewed() {
+		s.damageAlarm("the overlay's list of tables", vfs.ErrDamaged)
+	}
 	if snap := s.Snapshot(); snap != nil {
 		defer snap.Close()
 		err = errors.Join(err, snap.Verify(ctx))
