@@ -140,7 +140,8 @@ func (b *Builder) apply(ctx context.Context, rng int, since uint64, difference [
 		}
 		return err
 	}
-	if b.failed = b.job.flush(); b.failed != nil {
+	b.failed = b.job.flush()
+	if b.failed != nil {
 		return b.failed
 	}
 	b.set(rng, blocks)
@@ -210,9 +211,9 @@ func (b *Builder) finish(ctx context.Context) (*Snapshot, error) {
 	if rng := slices.IndexFunc(ranges, func(blocks []block) bool { return blocks == nil }); rng >= 0 {
 		return nil, fmt.Errorf("range %d is missing", rng)
 	}
-	// A rejoin is waiting, so most of any tidying is left to the next fold.
-	snap, err := b.job.publish(b.newReader(ctx), b.manifest, slices.Concat(ranges...), b.shelf.opts.MoveBytes/4)
-	if b.failed = err; err == nil {
+	snap, err := b.job.publish(b.newReader(ctx), b.manifest, slices.Concat(ranges...), b.shelf.opts.MoveBytes/4, buildGarbage)
+	b.failed = err
+	if err == nil {
 		b.failed = errors.New("the builder has finished")
 	}
 	return snap, err

@@ -208,7 +208,7 @@ func (enc *cellEncoder) cell(c cell, group int, previous uint64) bool {
 		if isJSON(head) {
 			enc.values[group].Put(cols[groupValues:], &enc.bits, r.Text())
 		} else {
-			column.PutBinary(cols[groupValues:], r.Text())
+			column.PutBinary(cols[groupValues:], &enc.bits, r.Text())
 		}
 	}
 	return r.Err() == nil
@@ -322,12 +322,14 @@ func (dec *cellDecoder) entry(b []byte, head byte, group int, cols []wire.Reader
 	if head&entryMarked != 0 {
 		b = clock.AppendDots(b, clock.ReadDots(&dec.in.Cols[cellExtras]))
 	}
-	if !isJSON(head) {
-		return wire.AppendString(b, column.GetBinary(cols[groupValues:]))
-	}
 	// The value's length comes first, and nearly always takes one byte.
-	start := len(b) + 1
-	b = dec.values[group].Append(append(b, 0), cols[groupValues:], &dec.bits)
+	b = append(b, 0)
+	start := len(b)
+	if isJSON(head) {
+		b = dec.values[group].Append(b, cols[groupValues:], &dec.bits)
+	} else {
+		b = column.AppendBinary(b, cols[groupValues:], &dec.bits)
+	}
 	if size := len(b) - start; size >= 0x80 {
 		return wire.AppendString(b[:start-1], string(b[start:]))
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // differenceVersion is a difference's first byte. No hash or file depends on it.
-const differenceVersion = 5
+const differenceVersion = 6
 
 // Source is a snapshot that peers can fetch from, finished or not.
 type Source interface {

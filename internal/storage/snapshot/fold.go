@@ -77,7 +77,7 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[cr
 	}
 	f.child.Docs, f.child.Ranges = uint64(f.docs), f.layout.ranges(f.out)
 	f.child.Paths, f.child.Writers = f.list.paths, f.writers.writers
-	return job.publish(r, f.child, f.out, s.opts.MoveBytes)
+	return job.publish(r, f.child, f.out, s.opts.MoveBytes, foldGarbage)
 }
 
 // successor starts the manifest that follows parent's.

@@ -101,12 +101,12 @@ func (j *job) sync() error {
 }
 
 // publish puts a snapshot on the shelf. It takes over blocks.
-func (j *job) publish(r *reader, m *Manifest, blocks []block, moveBytes int) (*Snapshot, error) {
+func (j *job) publish(r *reader, m *Manifest, blocks []block, moveBytes int, minGarbage float64) (*Snapshot, error) {
 	j.holding = false
 	if err := j.flush(); err != nil {
 		return nil, err
 	}
-	if err := j.vacate(r, blocks, j.wasteful(blocks, int64(moveBytes))); err != nil {
+	if err := j.vacate(r, blocks, j.wasteful(blocks, int64(moveBytes), minGarbage)); err != nil {
 		return nil, fmt.Errorf("move blocks out of old packs: %w", err)
 	}
 	if err := j.sync(); err != nil {
@@ -122,11 +122,18 @@ func (j *job) publish(r *reader, m *Manifest, blocks []block, moveBytes int) (*S
 	return snap, nil
 }
 
+// A pack is worth emptying once this share of it is garbage. A builder has a
+// rejoin waiting, and leaves most of that to the next fold.
+const (
+	foldGarbage  = 0.25
+	buildGarbage = 0.9
+)
+
 // wasteful chooses the old packs that a new snapshot should stop using, those
-// with most garbage first. A quarter of garbage is worth the whole budget. A
+// with most garbage first. A share of minGarbage is worth the whole budget. A
 // sixteenth of the budget goes on any garbage at all, and on small packs: so a
 // small data set keeps no deleted value on disk, and files do not pile up.
-func (j *job) wasteful(blocks []block, budget int64) map[serial]bool {
+func (j *job) wasteful(blocks []block, budget int64, minGarbage float64) map[serial]bool {
 	live := liveBytes(blocks)
 	for _, n := range j.own {
 		delete(live, n)
@@ -143,7 +150,7 @@ func (j *job) wasteful(blocks []block, budget int64) map[serial]bool {
 	worstFirst := func(a, b serial) int { return cmp.Or(cmp.Compare(garbage[b], garbage[a]), cmp.Compare(a, b)) }
 	chosen, spare := map[serial]bool{}, budget/16
 	for _, n := range slices.SortedFunc(maps.Keys(garbage), worstFirst) {
-		if garbage[n] >= 0.25 && live[n] <= budget {
+		if garbage[n] >= minGarbage && live[n] <= budget {
 			chosen[n], budget = true, budget-live[n]
 		} else if live[n] <= spare {
 			chosen[n], spare = true, spare-live[n]

@@ -2,8 +2,11 @@ package column
 
 import (
 	"context"
+	"math"
 	"strings"
 	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
 var (
@@ -79,6 +82,24 @@ func FuzzShape(f *testing.F) {
 	f.Fuzz(func(t *testing.T, value string) {
 		if s, number := shapeOf(value); string(s.append(nil, uint64(number))) != value || s.digits == 0 && s.after != value {
 			t.Fatalf("%q is not %+v with %d", value, s, number)
+		}
+	})
+}
+
+func FuzzBinary(f *testing.F) {
+	for _, value := range []string{"", "\x00\x00", "\x03\x06", "\x83\x00\x06", "\x01", "\x01\x02\x03", string(appendPair(nil, math.MaxUint64, math.MinInt64))} {
+		f.Add(value)
+	}
+	f.Fuzz(func(t *testing.T, value string) {
+		var cols [ValueColumns]Writer
+		var bits BitWriter
+		PutBinary(cols[:], &bits, value)
+		var in [ValueColumns]wire.Reader
+		for i, col := range cols {
+			in[i] = *wire.NewReader(string(col.Bytes))
+		}
+		if got := AppendBinary(nil, in[:], &BitReader{in: bits.Finish()}); string(got) != value {
+			t.Fatalf("%q came back as %q", value, got)
 		}
 	})
 }

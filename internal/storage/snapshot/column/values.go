@@ -1,6 +1,7 @@
 package column
 
 import (
+	"encoding/binary"
 	"strconv"
 	"strings"
 
@@ -103,15 +104,34 @@ func (d *ValueDecoder) Append(dst []byte, cols []wire.Reader, bits *BitReader) [
 }
 
 // PutBinary adds a short value that is not JSON to a field's [ValueColumns].
-// Such values are mostly varints, whose bytes are best coded by their frequency.
-func PutBinary(cols []Writer, value string) {
-	cols[shapeColumn].Uvarint(uint64(len(value)))
-	cols[numberColumn].Bytes = append(cols[numberColumn].Bytes, value...)
+//
+// Nearly all such values are a counter's: two varints, which say how many increments
+// there were, and their sum. Most counters count by ones, so the sum is sent as its
+// difference from the count. Anything else is spelt out.
+func PutBinary(cols []Writer, bits *BitWriter, value string) {
+	r := wire.NewReader(value)
+	count, sum := r.Uvarint(), r.Varint()
+	var room [2 * binary.MaxVarintLen64]byte
+	if count == 0 || string(appendPair(room[:0], count, sum)) != value {
+		cols[shapeColumn].Byte(0)
+		cols[SpeltColumn].Text(value)
+		return
+	}
+	cols[shapeColumn].Byte(bits.Unsigned(count))
+	cols[numberColumn].Byte(bits.Signed(sum - int64(count)))
 }
 
-// GetBinary is the inverse of [PutBinary].
-func GetBinary(cols []wire.Reader) string {
-	return cols[numberColumn].Fixed(readSize(&cols[shapeColumn]))
+// AppendBinary is the inverse of [PutBinary]. It adds the value to dst.
+func AppendBinary(dst []byte, cols []wire.Reader, bits *BitReader) []byte {
+	count := bits.Unsigned(cols[shapeColumn].Byte())
+	if count == 0 {
+		return append(dst, cols[SpeltColumn].Text()...)
+	}
+	return appendPair(dst, count, int64(count)+bits.Signed(cols[numberColumn].Byte()))
+}
+
+func appendPair(b []byte, count uint64, sum int64) []byte {
+	return wire.AppendVarint(wire.AppendUvarint(b, count), sum)
 }
 
 // shapeOf splits a value of at most maxShapeBytes.
