@@ -166,7 +166,8 @@ func (b *block) field(odds *arith.Number, r *row) *fieldOdds {
 			b.fieldOdds = append(b.fieldOdds, new(fieldOdds))
 		}
 		b.fields = append(b.fields, &field{name, b.fieldOdds[len(b.fieldOdds)-1]})
-		if n = uint64(len(b.fields)); !b.Decoding() {
+		n = uint64(len(b.fields))
+		if !b.Decoding() {
 			b.fieldIndex[name] = len(b.fields)
 		}
 	}

@@ -61,7 +61,8 @@ func (b *block) markList(f *fieldOdds, last, r *row) {
 		clear(r.Marks)
 	}
 	for i, m := range r.Marks {
-		if b.marks.wasLife = b.Flag(&f.marksLife[index(b.marks.wasLife)], m == r.Life); b.marks.wasLife {
+		b.marks.wasLife = b.Flag(&f.marksLife[index(b.marks.wasLife)], m == r.Life)
+		if b.marks.wasLife {
 			r.Marks[i] = r.Life
 		} else {
 			r.Marks[i] = b.dot(&b.marks, m)
@@ -93,12 +94,14 @@ func (b *block) dot(odds *dotOdds, d clock.Dot) clock.Dot {
 	}
 	if n == 0 || n > uint64(len(b.writers)) {
 		b.writers = append(b.writers, namedWriter{id: clock.WriterID(b.Bits(64, uint64(d.Writer)))})
-		if n = uint64(len(b.writers)); !b.Decoding() {
+		n = uint64(len(b.writers))
+		if !b.Decoding() {
 			b.writerIndex[d.Writer] = len(b.writers)
 		}
 	}
 	w := &b.writers[n-1]
-	if odds.last = n; !b.Flag(&odds.sameSeq, d.Seq == w.seq) {
+	odds.last = n
+	if !b.Flag(&odds.sameSeq, d.Seq == w.seq) {
 		w.seq = clock.Seq(b.Series(&odds.seq, uint64(w.seq), uint64(d.Seq)))
 	}
 	return clock.Dot{Writer: w.id, Seq: w.seq}

@@ -1,17 +1,19 @@
-// Package codec turns spans into few bytes, and back.
+// Package codec turns spans into few bytes, and back. It has two formats.
 //
-// A change is some hundred bytes of rows, and nearly all of them repeat what
-// the link has carried before. So the two ends of a link remember the writers,
-// documents, fields and short values that they have seen, and name them by
-// number. What is left is sorted into columns of like things, each compressed
-// alone.
+// A batch carries live changes over one link. A change is some hundred bytes of rows,
+// and nearly all of them repeat what the link has carried before. So both ends keep
+// a dictionary of the writers, documents, fields and short values that they have
+// seen, and name those by number, as HTTP/2 does with headers (HPACK, RFC 7541).
+// What is left is sorted into columns of like things, each compressed alone, as in
+// Automerge's binary format. An [Encoder] and its [Decoder] must see the same batches
+// in the same order: a batch that is not wanted must still be decoded.
 //
-// An [Encoder] and its [Decoder] must see the same batches in the same order:
-// a batch that is not wanted must still be decoded.
-//
-// A run is another matter: it is long, in key order, and crosses every link as
-// it is. So [Pack] and [Unpack] share no state, and spend more time on each row:
-// every part is guessed from the rows before it, and only the surprise is sent.
+// A run carries one writer's backlog. It is long, in key order, and crosses every
+// link as it is. So [Pack] and [Unpack] share no state, and spend more time on each
+// row. They use adaptive arithmetic coding with contexts, as LZMA and CABAC do: every
+// part of a row is guessed from the rows before it, and only the surprise is sent.
+// Unlike those, the contexts know what a row means. For example, a change's time is
+// guessed from that of the change numbered just before it, and the writer's pace.
 //
 // Decoding never panics, bounds what it allocates, and yields only spans that
 // keep the invariants of [crdt.Span]. docs/formats/relay.md has the format of

@@ -39,7 +39,8 @@ func (d *Decoder) Decode(batch string) ([]crdt.Span, error) {
 	if r.Done() != nil || !x.batch() {
 		return nil, fmt.Errorf("decode a batch of changes: %w", wire.ErrMalformed)
 	}
-	spans, rows, start := make([]crdt.Span, len(x.spans)), string(x.rows), 0
+	spans := make([]crdt.Span, len(x.spans))
+	rows, start := string(x.rows), 0
 	for i, s := range x.spans {
 		spans[i], start = crdt.Span{Writer: s.writer, From: s.from, To: s.to, Rows: rows[start:s.end]}, s.end
 	}
@@ -145,7 +146,8 @@ func (x *batchReader) group() (ok bool) {
 	x.hasDoc = false
 	before := w.bytes()
 	for range groups.Uvarint() {
-		shape, from, to := spans.Uvarint(), w.seq, w.seq+1
+		shape := spans.Uvarint()
+		from, to := w.seq, w.seq+1
 		if shape&1 != 0 {
 			to = from + clock.Seq(spans.Uvarint())
 		}

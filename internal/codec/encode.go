@@ -211,7 +211,8 @@ func (x *batchWriter) doc(w *writer, key string, life clock.Dot) (head byte) {
 	if x.hasDoc && life == x.life && key == x.key {
 		return docSame
 	}
-	x.key, x.life, x.hasDoc = key, life, true
+	x.key, x.life = key, life
+	x.hasDoc = true
 	x.item = append(life.Append(x.item[:0]), key...)
 	if n, known := w.docs.intern(x.item); known {
 		x.uvarint(colDocs, uint64(n))

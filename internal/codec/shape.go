@@ -42,7 +42,9 @@ func (p *shape) parse(s string) (ok bool) {
 		for ; at < len(s) && s[at]-'0' <= 9 && at-start < maxIntegerDigits; at++ {
 			n = n*10 + uint64(s[at]-'0')
 		}
-		p.between[p.count], p.numbers[p.count], p.widths[p.count] = s[end:start], n, uint8(at-start)
+		p.between[p.count] = s[end:start]
+		p.numbers[p.count] = n
+		p.widths[p.count] = uint8(at - start)
 		p.count, end = p.count+1, at
 	}
 	p.between[p.count] = s[end:]
@@ -148,6 +150,7 @@ func (b *block) numbers(o *shapes, p, given *shape) {
 			*odds = new(arith.Series)
 		}
 		n := b.Series(*odds, o.last[i], given.numbers[i])
-		p.numbers[i], o.last[i], changed = n, n, changed || n != o.last[i]
+		changed = changed || n != o.last[i]
+		p.numbers[i], o.last[i] = n, n
 	}
 }

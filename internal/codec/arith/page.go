@@ -34,7 +34,8 @@ func (c *Coder) put(l *lane, symbol byte) {
 		l.page = new([]byte)
 		c.pages = append(c.pages, l.page)
 	}
-	if *l.page = append(*l.page, symbol); len(*l.page) == pageSymbols {
+	*l.page = append(*l.page, symbol)
+	if len(*l.page) == pageSymbols {
 		l.page = nil
 	}
 }

@@ -107,7 +107,8 @@ func (o *Overlay) settled() position {
 
 func (o *Overlay) apply(spans []crdt.Span, rows []row) (err error) {
 	o.mu.Lock()
-	mem, before, began, settled := o.active, o.clock, o.limit, o.settled()
+	mem, before := o.active, o.clock
+	began, settled := o.limit, o.settled()
 	dead := o.dead
 	o.underway = append(o.underway, began)
 	o.mu.Unlock()
@@ -158,6 +159,8 @@ func (o *Overlay) apply(spans []crdt.Span, rows []row) (err error) {
 	}
 	o.rank.applies++
 	i := slices.Index(o.underway, began)
-	o.clock, o.limit, o.underway = o.clock.raise(reached), max(o.limit, limit), slices.Delete(o.underway, i, i+1)
+	o.underway = slices.Delete(o.underway, i, i+1)
+	o.clock = o.clock.raise(reached)
+	o.limit = max(o.limit, limit)
 	return err
 }

@@ -77,7 +77,8 @@ func beyond(cut clock.Vector, layers ...layer) extent {
 			if earlier, ok := x[w]; ok {
 				i.from = earlier.from
 			}
-			if i.from = max(i.from, cut[w]); i.from < i.to {
+			i.from = max(i.from, cut[w])
+			if i.from < i.to {
 				x[w] = i
 			}
 		}

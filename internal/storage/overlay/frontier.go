@@ -81,7 +81,8 @@ func (f frontier) edit() draft {
 func (d *draft) set(w clock.WriterID, seq clock.Seq) {
 	i, ok := d.slots[w]
 	if !ok {
-		if i = len(d.slots); i == len(d.origin.slots) {
+		i = len(d.slots)
+		if i == len(d.origin.slots) {
 			d.slots = make(map[clock.WriterID]int, i+1)
 			maps.Copy(d.slots, d.origin.slots)
 		}

@@ -67,11 +67,15 @@ type joiner struct {
 // chain returns the join of the records from head back. The result is valid
 // until the next call.
 func (j *joiner) chain(a *arena, head position, w window) []crdt.Entry {
-	j.records, j.sorted, j.unsorted = j.records[:0], j.sorted[:0], j.unsorted[:0]
+	j.records = j.records[:0]
+	j.sorted, j.unsorted = j.sorted[:0], j.unsorted[:0]
 	for at := head; at != 0 && at >= w.floor; {
 		r := a.read(at)
-		if at < w.limit && !(r.joined && w.raw) && (w.shown == nil || at < w.unsettled || w.shown.shows(r)) {
-			if j.records = append(j.records, r); r.joined {
+		published := at < w.limit && (w.shown == nil || at < w.unsettled || w.shown.shows(r))
+		mayHideRows := r.joined && w.raw
+		if published && !mayHideRows {
+			j.records = append(j.records, r)
+			if r.joined {
 				break
 			}
 		}
@@ -101,7 +105,8 @@ func (j *joiner) add(e *crdt.Entry) {
 	case len(j.unsorted) == 0 && (i == len(j.sorted) || len(j.sorted) < insertEntries):
 		j.sorted = slices.Insert(j.sorted, i, *e)
 	default:
-		if j.unsorted = append(j.unsorted, *e); len(j.unsorted) > len(j.sorted) {
+		j.unsorted = append(j.unsorted, *e)
+		if len(j.unsorted) > len(j.sorted) {
 			j.settle()
 		}
 	}
@@ -109,6 +114,8 @@ func (j *joiner) add(e *crdt.Entry) {
 
 func (j *joiner) settle() {
 	if len(j.unsorted) > 0 {
-		j.sorted, j.unsorted, j.spare = crdt.Join(j.spare[:0], j.sorted, crdt.Squash(j.unsorted)), j.unsorted[:0], j.sorted
+		joined := crdt.Join(j.spare[:0], j.sorted, crdt.Squash(j.unsorted))
+		j.sorted, j.spare = joined, j.sorted
+		j.unsorted = j.unsorted[:0]
 	}
 }

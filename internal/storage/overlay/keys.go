@@ -57,7 +57,9 @@ func (t *keyText) add(key string) textRef {
 	// Pages double up to their full size. A key too long for that has one to itself.
 	if last < 0 || t.used+len(key) >= min(len(t.pages[last]), 1<<textPageBits) {
 		size := max(len(key), min(max(firstChunkBytes, t.bytes), 1<<textPageBits))
-		t.pages, t.used, t.bytes = append(t.pages, make([]byte, size)), 0, t.bytes+size
+		t.pages = append(t.pages, make([]byte, size))
+		t.used = 0
+		t.bytes += size
 		last++
 	}
 	ref := textRef{uint32(last<<textPageBits + t.used), uint32(len(key))}

@@ -1,11 +1,15 @@
 // Package overlay holds every change that the adopted snapshot does not: for
 // each writer, its latest word in each slot beyond the snapshot's cut.
 //
-// It is a small log-structured merge tree whose merge operator is [crdt.Join].
-// Changes land in a memtable; a full memtable is frozen, then flushed to a
-// sorted table; and neighbouring tables are merged. Each of these layers knows
-// its extent: exactly which changes of which writers it accounts for. That
-// buys what a general store cannot give:
+// It is a small log-structured merge tree (O'Neil and others, 1996), like LevelDB,
+// with [crdt.Join] as what RocksDB calls a merge operator. Changes land in a memtable.
+// A full memtable is frozen, and then flushed to a sorted table. Neighbouring tables
+// are merged when there are several of about one size.
+//
+// It differs from those in one way. Each memtable and table, called a layer, knows its
+// extent: exactly which changes of which writers it accounts for. For example, a table
+// may hold changes 101 to 250 of one writer and 7 to 9 of another. That gives us
+// what a general store cannot:
 //
 //   - The swap to a new epoch, [Overlay.Advance], touches no entry. Readers
 //     ignore what the cut covers, and a later merge deletes it.

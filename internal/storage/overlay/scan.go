@@ -128,7 +128,8 @@ func (s *scanner) next() (doc crdt.Doc, ok bool, err error) {
 	s.joined.reset()
 	for i := range s.heads {
 		h := &s.heads[i]
-		if h.spent = h.key == doc.Key; h.spent {
+		h.spent = h.key == doc.Key
+		if h.spent {
 			entries, work, err := h.entries()
 			if err != nil {
 				return doc, false, err

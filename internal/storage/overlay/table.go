@@ -251,7 +251,8 @@ func (c *tableCursor) advance() (key string, ok bool, err error) {
 			c.block = *wire.NewReader(strings.Clone(block)) // callers keep its strings
 			c.next++
 		}
-		if key, c.list = c.block.Text(), c.block.Text(); c.block.Err() != nil {
+		key, c.list = c.block.Text(), c.block.Text()
+		if c.block.Err() != nil {
 			return "", false, c.damage()
 		}
 		if key >= c.from {

@@ -86,7 +86,8 @@ func (o *Overlay) install(layers []layer) {
 	layers = slices.Clone(layers)
 	for i, l := range slices.Backward(layers) {
 		if !l.frozen() {
-			if keep--; keep < 0 {
+			keep--
+			if keep < 0 {
 				layers[i].mem = nil
 			}
 		}

@@ -87,7 +87,8 @@ func get(key string, excerpts iter.Seq[excerpt]) ([]crdt.Entry, error) {
 
 // bound narrows a window on the active memtable to what the view shows.
 func (v *View) bound(w window) window {
-	if w.limit = v.limit; v.settled < v.limit {
+	w.limit = v.limit
+	if v.settled < v.limit {
 		w.unsettled, w.shown = v.settled, &v.clock
 	}
 	return w

@@ -21,7 +21,8 @@ func (c *cache) get(at place) (string, bool) {
 	defer c.mu.Unlock()
 	text, ok := c.young[at]
 	if !ok {
-		if text, ok = c.old[at]; ok {
+		text, ok = c.old[at]
+		if ok {
 			c.add(at, text)
 		}
 	}
@@ -39,7 +40,8 @@ func (c *cache) put(at place, text string) {
 
 func (c *cache) add(at place, text string) {
 	if c.young == nil || c.youngBytes+len(text) > c.budget/2 {
-		c.young, c.old, c.youngBytes = map[place]string{}, c.young, 0
+		c.old = c.young
+		c.young, c.youngBytes = map[place]string{}, 0
 	}
 	c.young[at] = text
 	c.youngBytes += len(text)

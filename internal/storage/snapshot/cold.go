@@ -87,7 +87,8 @@ func (w *rewriter) storeValueHashes(b *block) (err error) {
 	if err := w.assemble(&w.valueHashes, w.valueHashes.extents); err != nil {
 		return err
 	}
-	if b.valuesHash = sha256.Sum256(w.scratch); len(w.scratch) > 0 {
+	b.valuesHash = sha256.Sum256(w.scratch)
+	if len(w.scratch) > 0 {
 		b.valueHashes, err = w.store(&w.job.valueHashes, w.scratch, column.Plain)
 	}
 	return err

@@ -81,7 +81,8 @@ func (p *pacer) spend(bytes int) error {
 	if p == nil {
 		return nil
 	}
-	if p.spent += bytes; p.spent >= checkBytes {
+	p.spent += bytes
+	if p.spent >= checkBytes {
 		p.spent = 0
 		return p.ctx.Err()
 	}

@@ -127,9 +127,14 @@ func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byt
 		e, a := &d.entries[i], d.ages[i]
 		head, listed := uint64(e.Kind), 0
 		if fields < listedFields && list.isNext(e.Path, lastListed) {
-			head, path, fields, lastListed = head|nextPath, e.Path, fields+1, lastListed+1
+			head |= nextPath
+			path = e.Path
+			fields++
+			lastListed++
 		} else if e.Path != path {
-			if path, fields = e.Path, fields+1; fields <= listedFields && path != "" {
+			path = e.Path
+			fields++
+			if fields <= listedFields && path != "" {
 				listed = list.position(path)
 			}
 			if listed == lastListed+1 { // it has only now been listed
@@ -155,7 +160,8 @@ func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byt
 			b = wire.AppendUvarint(wire.AppendVarint(o.life.Append(b), o.time), o.stamp)
 		}
 		if head&otherPath != 0 {
-			if b = wire.AppendUvarint(b, uint64(listed)); listed == 0 {
+			b = wire.AppendUvarint(b, uint64(listed))
+			if listed == 0 {
 				b = wire.AppendString(b, string(path))
 			}
 		}
@@ -183,7 +189,9 @@ func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byt
 			size = d.longValue(e.Far).size
 		}
 		pointers++
-		b, longBytes, sameLong = wire.AppendUvarint(b, uint64(size)), longBytes+size, sameLong && e.Far == pointers
+		b = wire.AppendUvarint(b, uint64(size))
+		longBytes += size
+		sameLong = sameLong && e.Far == pointers
 	}
 	return b, longBytes, sameLong && int(pointers) == len(d.longEnds)
 }
@@ -192,7 +200,8 @@ func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byt
 func (d *document) decode(rec *record, paths []crdt.Path) error {
 	d.reset(rec.key)
 	r := wire.NewReader(rec.body)
-	d.stamp, d.unsettled, d.placed, d.shaped = rec.stamp, rec.unsettled, r.Uvarint(), r.Uvarint()
+	d.stamp, d.unsettled = rec.stamp, rec.unsettled
+	d.placed, d.shaped = r.Uvarint(), r.Uvarint()
 	var o origin
 	var path crdt.Path
 	d.long, d.valueHash = rec.long, rec.valueHash
@@ -218,13 +227,16 @@ func (d *document) decode(rec *record, paths []crdt.Path) error {
 		}
 		d.entries = append(d.entries, crdt.Entry{})
 		e, a := &d.entries[len(d.entries)-1], age{o.stamp, o.stamp}
-		e.Life, e.Path, e.Writer, e.Seq, e.Time = o.life, path, o.life.Writer, o.life.Seq, o.time
+		e.Life, e.Path = o.life, path
+		e.Writer, e.Seq = o.life.Writer, o.life.Seq
+		e.Time = o.time
 		e.Kind, e.Guarded = crdt.Kind(head&kindMask), head&isGuarded != 0
 		if head&hasWriter != 0 {
 			e.Writer = clock.WriterID(r.Uint64())
 		}
 		if head&isLater != 0 {
-			a.field, e.Seq, e.Time = r.Uvarint(), clock.Seq(r.Uvarint()), o.time+r.Varint()
+			a.field = r.Uvarint()
+			e.Seq, e.Time = clock.Seq(r.Uvarint()), o.time+r.Varint()
 			a.value = a.field
 		}
 		if head&isOlder != 0 {

@@ -168,7 +168,8 @@ func (s *Shelf) writeDraft(snap *Snapshot, pace *pacer) (size int64, err error) 
 		if _, err := file.Write(buf); err != nil {
 			return 0, err
 		}
-		if size += int64(len(buf)); !snap.Has(rng) {
+		size += int64(len(buf))
+		if !snap.Has(rng) {
 			return size, file.Sync()
 		}
 		if size-synced >= int64(s.opts.SyncBytes) {
