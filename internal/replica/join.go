@@ -34,7 +34,7 @@ const (
 	// waived serves on an operator's word, without having caught up. It is stale.
 	waived
 	// enlisting has caught up, and serves. It is stale until its place on the roster has
-	// reached a neighbour, so that the first epoch after it is current makes it a voter.
+	// spread, so that the first epoch after it is current makes it a voter.
 	enlisting
 	// joined is every other node.
 	joined
@@ -82,7 +82,11 @@ func (r *Replica) join() {
 			r.enterStage(enlisting)
 		}
 	case enlisting:
-		if r.announced() {
+		// One neighbour's word that it has the listing is all that this node will get.
+		// The rest of the swarm is given a few hops' time to have it too.
+		if !r.announced() {
+			r.unlistedAt = r.host.Now()
+		} else if r.host.Now().Sub(r.unlistedAt) >= listingSpread+r.mesh.RoundTrip() {
 			r.enterStage(joined)
 		}
 	case joined:

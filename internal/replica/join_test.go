@@ -124,11 +124,8 @@ func TestAnEmptyDiskThatAnEpochOvertakesServesStaleAndKeepsItsWrites(t *testing.
 func TestAnEmptyDiskDoesNotServeForBeingLevelOnAnEpochThatHasPassed(t *testing.T) {
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	a, laggard, empty := s[0], s[3], s[4]
-	empty.node.Crash()
-	empty.disk = memfs.New(2)
-	empty.start()
-	empty.await("it has an epoch", func() bool { return empty.manifest != nil })
-	a.world.Isolate(empty.node)
+	wipeBeside([]*depot{laggard}, empty)
+	empty.await("it has an epoch", func() bool { return empty.manifest != nil && empty.levelWith(laggard) })
 	laggard.busyFor = time.Hour // so it stays on that epoch
 	a.compactNow()
 	a.world.Run(time.Minute)

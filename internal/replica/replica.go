@@ -97,13 +97,14 @@ type Replica struct {
 	epoch    epoch.ID
 	manifest *snapshot.Manifest
 
-	sync      syncStore
-	epochs    epochs
-	members   members
-	chores    chores
-	stage     joinStage
-	goals     map[host.Link]*goal // while it has yet to catch up
-	startedAt time.Time
+	sync       syncStore
+	epochs     epochs
+	members    members
+	chores     chores
+	stage      joinStage
+	goals      map[host.Link]*goal // while it has yet to catch up
+	unlistedAt time.Time           // the last moment, while enlisting, that no neighbour had its listing
+	startedAt  time.Time
 	// shared is, for each of this disk's writers, the last change known to be elsewhere too.
 	shared  clock.Vector
 	state   string

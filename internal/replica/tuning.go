@@ -9,6 +9,8 @@ const (
 	announceEvery = 10 * time.Second
 	// rosterPausePerMember, times the number of members, passes between readings of the roster.
 	rosterPausePerMember = time.Millisecond
+	// listingSpread, and a round trip, is how long a new member's listing is given to spread [55].
+	listingSpread = 200 * time.Millisecond
 	// askGoalEvery spaces a joining node's questions to one neighbour [55].
 	askGoalEvery = 5 * time.Second
 	// joinAlarmAfter is long enough to hear a majority over geostationary links [55].

@@ -45,6 +45,7 @@ func TestAnEmptyDiskAmongLaggards(t *testing.T) {
 			d.restart(false)
 		}
 		s.form()
+		s.mustCompact(s.depots[0]) // so that all five are voters
 		s.await("the swarm did not converge", s.converged)
 		wiped := s.depots[0]
 		wiped.mustSend(increment("n"))
