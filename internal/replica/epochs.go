@@ -16,22 +16,23 @@ import (
 // epoch's snapshot, by folding it or by fetching it, what follows is the same:
 // adopt it on disk, then swap it in.
 type epochs struct {
-	committed epoch.ID            // learned by counting votes
-	rejected  map[epoch.ID]string // not our descendants, and why
-	folding   bool                // a candidate, which may turn out to be the next epoch
-	stopFold  context.CancelFunc  // of the latest fold
+	// committed is the latest epoch that this node learned of by counting votes.
+	committed epoch.ID
+	// rejected has an alarm for each epoch that does not descend from this node's.
+	rejected map[epoch.ID]string
+	// folding says that a candidate is being folded, which stopFold can end early.
+	folding  bool
+	stopFold context.CancelFunc
 	// unreadable is an alarm, once an epoch has proved to be in a later release's format. No
 	// later epoch goes back to an older one, so the node stays where it is, and is stale.
 	unreadable string
-	// fetching says that the present fetch is of a committed epoch.
+	// fetching says that the present fetch is of a committed epoch, and not of a candidate.
 	fetching bool
 	// leeway is how long a promising fetch may last before it is
 	// given up for a newer epoch. It doubles each time, or a depot on a slow link
 	// could chase a swarm that compacts often, and never finish anything.
 	leeway time.Duration
 }
-
-const firstLeeway = 10 * time.Second
 
 // newest is the latest epoch known to be committed.
 func (r *Replica) newest() epoch.ID {
@@ -63,29 +64,39 @@ func (r *Replica) advance() {
 	case r.epochs.fetching && (r.rejoin.Target() == target || r.worthFinishing()):
 		// The present fetch goes on.
 	default:
-		if r.epochs.fetching && r.rejoin.Promising() {
-			r.epochs.leeway = max(2*r.epochs.leeway, firstLeeway)
-		}
-		r.log.Info("fetching an epoch", "epoch", target, "have", r.epoch)
-		r.epochs.fetching = true
-		r.fetch(target, func(snap *snapshot.Snapshot, err error) {
-			r.epochs.fetching = false
-			if err != nil {
-				r.reject(target, err)
-			} else if r.chores.anchor.running || r.chores.sweep.running {
-				snap.Close() // it is on the shelf, for a later turn
-			} else {
-				r.adopt(target, snap)
-			}
-		})
+		r.fetchCommitted(target)
 	}
 }
 
-// worthFinishing is asked of a fetch that a newer epoch has overtaken. Verified ranges
-// count toward the newer one, so it is usually not; but a few large pieces may be all there is.
+// fetchCommitted starts to fetch an epoch, in place of any fetch under way, and then adopts it.
+func (r *Replica) fetchCommitted(target epoch.ID) {
+	if r.epochs.fetching && r.rejoin.Promising() {
+		r.epochs.leeway = max(2*r.epochs.leeway, firstLeeway)
+	}
+	r.log.Info("fetching an epoch", "epoch", target, "have", r.epoch)
+	r.epochs.fetching = true
+	r.fetch(target, func(snap *snapshot.Snapshot, err error) {
+		r.epochs.fetching = false
+		switch {
+		case err != nil:
+			r.reject(target, err)
+		case r.chores.anchor.running || r.chores.sweep.running:
+			snap.Close() // it stays on disk, and a later tick adopts it
+		default:
+			r.adopt(target, snap)
+		}
+	})
+}
+
+// worthFinishing decides whether to go on with a fetch that a newer epoch has overtaken.
+// The ranges that it has verified count toward the newer epoch, so turning usually wastes
+// little. But the fetch may consist of a few large pieces, none of them complete.
 func (r *Replica) worthFinishing() bool {
 	p := r.rejoin.Progress()
-	return r.rejoin.Promising() && (p.Phase == rejoin.Finishing || p.Elapsed < r.epochs.leeway || 4*p.BytesUnverified > p.BytesFetched)
+	nearlyDone := p.Phase == rejoin.Finishing
+	withinLeeway := p.Elapsed < r.epochs.leeway
+	wouldWasteMuch := 4*p.BytesUnverified > p.BytesFetched
+	return r.rejoin.Promising() && (nearlyDone || withinLeeway || wouldWasteMuch)
 }
 
 func (r *Replica) fetch(id epoch.ID, done func(*snapshot.Snapshot, error)) {
@@ -107,8 +118,10 @@ func vet(ours, next *snapshot.Manifest, follow Ticket) error {
 	if follow.leadsFrom(ours) && !follow.leadsFrom(next) && next.Cut.Includes(ours.Cut) {
 		return nil
 	}
-	remembered := next.Number-ours.Number <= uint64(len(next.Ancestors))
-	if next.Genesis != ours.Genesis || !next.Cut.Includes(ours.Cut) || remembered && !next.Descends(ours.ID()) {
+	// A manifest lists only its latest ancestors. Beyond those, the cut has to do as proof.
+	listsOurNumber := next.Number-ours.Number <= uint64(len(next.Ancestors))
+	otherAncestor := listsOurNumber && !next.Descends(ours.ID())
+	if next.Genesis != ours.Genesis || !next.Cut.Includes(ours.Cut) || otherAncestor {
 		return errForeign
 	}
 	return nil
@@ -129,11 +142,13 @@ func (r *Replica) adopt(id epoch.ID, snap *snapshot.Snapshot) {
 	ours := r.manifest
 	r.chores.anchor.start(r, "adopt an epoch", func(context.Context) (err error) {
 		if snap == nil {
-			if snap, err = r.store.Shelf().Open(id); err != nil {
+			snap, err = r.store.Shelf().Open(id)
+			if err != nil {
 				return err
 			}
 		}
-		if err = vet(ours, snap.Manifest(), r.cfg.Follow); err == nil {
+		err = vet(ours, snap.Manifest(), r.cfg.Follow)
+		if err == nil {
 			err = r.store.Adopt(snap)
 		}
 		if err != nil {
@@ -153,6 +168,14 @@ func (r *Replica) adopt(id epoch.ID, snap *snapshot.Snapshot) {
 // swap shows an adopted snapshot, and moves the protocols to its epoch.
 func (r *Replica) swap(snap *snapshot.Snapshot) {
 	repaired := snap.ID() == r.epoch
+	// The promises rest on these: a node never goes back an epoch, and never to a
+	// snapshot that lacks changes which its overlay has already let go of.
+	if !repaired && snap.ID().Number <= r.epoch.Number {
+		panic("replica: swapping to an epoch that is not newer")
+	}
+	if r.manifest != nil && !snap.Manifest().Cut.Includes(r.manifest.Cut) {
+		panic("replica: swapping to an epoch that lacks folded changes")
+	}
 	// Holding all of the cut is not enough to know what changes: an epoch that was
 	// skipped may have made final a claim that, here, had lost.
 	folded := snap.ID().Number <= r.epoch.Number+1 && r.store.Clock().Includes(snap.Manifest().Cut)
@@ -160,7 +183,8 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 		r.fresh.Revoke() // before any client can read the new view
 	}
 	pause := r.store.Swap(snap)
-	r.stats.Swaps, r.stats.LongestSwapPause = r.stats.Swaps+1, max(r.stats.LongestSwapPause, pause)
+	r.stats.Swaps++
+	r.stats.LongestSwapPause = max(r.stats.LongestSwapPause, pause)
 	r.stats.LastSwapPause = pause
 	r.log.Info("swapped to an epoch", "epoch", snap.ID(), "from", r.epoch, "pause", pause)
 	if r.rejoin.Target().Number <= snap.ID().Number {

@@ -93,10 +93,16 @@ func dismissVoters(ctx context.Context, s *store.Store, founder string) error {
 	}
 	defer v.Close()
 	list, err := roster.Read(ctx, v)
-	for i := 0; err == nil && i < len(list); i++ {
-		if m := list[i]; m.Name != founder && m.Votes && !m.Removed {
-			_, err = s.WriteSystem(roster.Dismissal(m.Name))
+	if err != nil {
+		return err
+	}
+	for _, m := range list {
+		if m.Name == founder || !m.Votes || m.Removed {
+			continue
+		}
+		if _, err := s.WriteSystem(roster.Dismissal(m.Name)); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }

@@ -5,10 +5,6 @@ import (
 	"time"
 )
 
-// settleRepair is how long peers must have had nothing more to give, before a store
-// that lost changes to damage lets clients in without knowing that it has them all.
-const settleRepair = 2 * time.Second
-
 // damaged reports that some reads will fail until peers have made up for the disk.
 func (r *Replica) damaged() bool {
 	snapshot, overlay := r.store.Damage()
@@ -23,7 +19,9 @@ func (r *Replica) repair() {
 		return
 	}
 	// Cut off, a node does better to serve what is undamaged than nothing.
-	if _, damaged := r.store.Damage(); c.dropping || damaged && (len(r.mesh.Neighbours()) > 0 || r.members.alone()) {
+	_, overlayDamaged := r.store.Damage()
+	cutOff := len(r.mesh.Neighbours()) == 0 && !r.members.alone()
+	if c.dropping || overlayDamaged && !cutOff {
 		r.dropDamage()
 	} else {
 		r.resume()

@@ -19,6 +19,11 @@
 //	chores.go    upkeep of the disk, with sweep.go and repair.go
 //	watchers.go  who is told of a change
 //
+// The design is that of Bayou (Terry and others, 1995): every replica takes writes at
+// once, holds them as tentative, and later learns which are committed. Bayou has a primary
+// commit them, and replays the rest on top. Here a quorum commits whole epochs, and nothing
+// is replayed, because a change means the same on every epoch.
+//
 // Its methods belong to the loop. Clients go through [Replica.Front] instead.
 package replica
 

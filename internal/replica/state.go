@@ -9,20 +9,29 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
-// updateState decides what the node is, and tells clients and peers.
-func (r *Replica) updateState() {
+// decideState works out what the node is. It is current only if nothing says otherwise.
+func (r *Replica) decideState() string {
 	_, behind := r.store.Behind()
-	newest, state := r.newest(), api.StateCurrent
 	switch {
 	case errors.Is(behind, store.ErrJoining):
-		state = api.StateJoining
+		return api.StateJoining
 	case !r.mesh.InMajority() || r.members.removed:
-		state = api.StateOffline
+		return api.StateOffline
 	case r.stage != joined:
-		state = api.StateRejoining
-	case behind != nil || r.cfg.Follow.leadsFrom(r.manifest) || newest != r.epoch || !r.upToDate() || r.store.Health().Failure != nil || r.damaged():
-		state = api.StateRejoining
+		return api.StateRejoining
+	case r.newest() != r.epoch || r.cfg.Follow.leadsFrom(r.manifest): // it has an epoch to move to
+		return api.StateRejoining
+	case behind != nil || r.store.Health().Failure != nil || r.damaged(): // its disk is in trouble
+		return api.StateRejoining
+	case !r.upToDate():
+		return api.StateRejoining
 	}
+	return api.StateCurrent
+}
+
+// updateState tells clients, peers and the vote what the node is.
+func (r *Replica) updateState() {
+	state := r.decideState()
 	if state != r.state {
 		r.log.Info("the node is "+state, "epoch", r.epoch)
 		r.state = state
@@ -47,11 +56,15 @@ func (r *Replica) caughtUp() bool {
 	return r.synced() || r.relay.Stats().Neighbours == 0
 }
 
-// upToDate is caughtUp, but takes having nobody to compare with for an answer only
-// from a node that was current already, or that is a majority by itself.
+// upToDate is caughtUp, but stricter about a node with no neighbour on its epoch to compare
+// with. That one is up to date only if it was current already, as when it is the first to
+// swap, or if it is a majority by itself.
 func (r *Replica) upToDate() bool {
-	sole := len(r.members.counted) == 1 && r.members.counted[0].Name == r.cfg.Store.Name
-	return r.synced() || r.caughtUp() && (sole || r.state == api.StateCurrent)
+	if r.synced() {
+		return true
+	}
+	soleVoter := len(r.members.counted) == 1 && r.members.counted[0].Name == r.cfg.Store.Name
+	return r.caughtUp() && (soleVoter || r.state == api.StateCurrent)
 }
 
 func (r *Replica) describeSelf() {

@@ -16,7 +16,8 @@ import (
 // Status is the node's account of itself.
 func (r *Replica) Status(fullClock bool) api.Status {
 	r.updateState()
-	held, vote := r.store.Clock(), r.compact.Status()
+	held := r.store.Clock()
+	vote := r.compact.Status()
 	s := api.Status{
 		Node: r.cfg.Store.Name, Writer: r.cfg.Store.Writer.String(), State: r.state,
 		View:   api.View{Epoch: view.APIEpoch(r.epoch), Stale: r.state != api.StateCurrent},
@@ -69,8 +70,11 @@ func (r *Replica) progress() *api.Rejoin {
 	}
 	out := &api.Rejoin{Phase: "catching up", Target: view.APIEpoch(r.newest())}
 	if p := r.rejoin.Progress(); p.Phase != rejoin.Idle {
-		out.Phase, out.Bytes, out.BytesPerSecond = string(p.Phase), p.BytesFetched, float64(p.BytesPerSec)
-		out.RangesDone, out.RangesTotal = p.RangesDone, p.RangesTotal
+		out.Phase = string(p.Phase)
+		out.Bytes = p.BytesFetched
+		out.BytesPerSecond = float64(p.BytesPerSec)
+		out.RangesDone = p.RangesDone
+		out.RangesTotal = p.RangesTotal
 		if p.RangesDone > 0 {
 			out.SecondsLeft = p.Elapsed.Seconds() * float64(p.RangesTotal-p.RangesDone) / float64(p.RangesDone)
 		}

@@ -3,31 +3,32 @@ package replica
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
-const sweepEvery = 30 * time.Second
-
 // sweep deletes old epochs, and candidates that came to nothing.
 func (r *Replica) sweep() {
 	c := &r.chores
-	busy := r.epochs.folding || c.anchor.running || r.rejoin.Target().Number > 0 || r.newest() != r.epoch
-	if busy || !c.sweep.ready(r) || r.host.Now().Sub(c.sweep.ended) < sweepEvery {
+	building := r.epochs.folding || r.rejoin.Target().Number > 0
+	moving := c.anchor.running || r.newest() != r.epoch
+	due := c.sweep.ready(r) && r.host.Now().Sub(c.sweep.ended) >= sweepEvery
+	if building || moving || !due {
 		return
 	}
 	current := r.epoch
 	needed := func(id epoch.ID) bool { return id == current || r.compact.Needs(id) }
 	doomed := slices.DeleteFunc(slices.Clone(r.store.Shelf().Held()), needed)
 	c.sweeping = doomed
+	// A later snapshot that appears while this runs is not among the doomed, and is kept.
 	c.sweep.start(r, "delete old epochs", func(context.Context) error {
 		return r.store.Shelf().Keep(func(id epoch.ID) bool {
 			return id == current || id.Number > current.Number && !slices.Contains(doomed, id)
 		})
 	}, func(error) {
 		waiting := c.waiting
-		c.sweeping, c.waiting = nil, nil
+		c.sweeping = nil
+		c.waiting = nil
 		for _, f := range waiting {
 			f()
 		}

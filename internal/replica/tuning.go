@@ -5,12 +5,19 @@ import "time"
 // These are the replica's timers. The numbers in brackets are those of the journal
 // entries that set them.
 const (
-	// announceEvery spaces a node's attempts to correct its listing on the roster [13].
+	// announceEvery spaces a node's attempts to correct its listing on the roster.
 	announceEvery = 10 * time.Second
 	// rosterPausePerMember, times the number of members, passes between readings of the roster.
 	rosterPausePerMember = time.Millisecond
 	// listingSpread, and a round trip, is how long a new member's listing is given to spread [55].
 	listingSpread = 200 * time.Millisecond
+	// firstLeeway is how long a fetch may go on after one before it was overtaken by a newer epoch [44].
+	firstLeeway = 10 * time.Second
+	// sweepEvery spaces the searches for snapshots that nobody needs.
+	sweepEvery = 30 * time.Second
+	// settleRepair is how long peers must have had nothing more to give, before a store
+	// that lost changes to damage lets clients in without knowing that it has them all.
+	settleRepair = 2 * time.Second
 	// askGoalEvery spaces a joining node's questions to one neighbour [55].
 	askGoalEvery = 5 * time.Second
 	// joinAlarmAfter is long enough to hear a majority over geostationary links [55].
