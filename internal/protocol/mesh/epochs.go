@@ -82,11 +82,6 @@ func (m *Mesh) onStatus(l *link, s status, now time.Time) {
 		l.sentSignatures = neverSent
 	}
 	m.meet(l.peer.Name, "", s, now)
-	if s.isHub() && !old.isHub() {
-		// It now wants more neighbours. When a whole swarm starts at once, there
-		// were no hubs to name in the hello.
-		m.send(l, &gossip{records: m.referrals(now)})
-	}
 	m.learnNewest(s, now)
 	if s.epoch != old.epoch {
 		m.observer.NeighbourChanged(l.describe())

@@ -108,6 +108,19 @@ func (m *Mesh) gossipFor(l *link, now time.Time) *gossip {
 	return g
 }
 
+// introduceHubs tells each neighbour that may have too few links of the hubs that have
+// turned up since it was last told. Gossip would too, but in a large swarm only after a minute.
+func (m *Mesh) introduceHubs(now time.Time) {
+	worthTelling := min(m.load.hubs, maxRecords)
+	for _, l := range m.neighbours {
+		mayLack := l.degree < hubsPerDepot || (l.toHub() && !l.hasSurplus)
+		if mayLack && l.toldOfHubs < worthTelling {
+			l.toldOfHubs = worthTelling
+			m.send(l, &gossip{records: m.referrals(now)})
+		}
+	}
+}
+
 // referrals are hubs for a newcomer to dial or fetch from: some neighbours, of
 // whom the word is exact, and some others, which keeps the graph random.
 func (m *Mesh) referrals(now time.Time) []record {

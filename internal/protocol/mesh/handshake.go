@@ -76,6 +76,7 @@ func (m *Mesh) linkedTo(name string) bool {
 func (m *Mesh) sendHello(l *link, referrals []record, now time.Time) {
 	l.helloStatus = m.announced
 	l.helloAt = now
+	l.toldOfHubs = len(referrals)
 	m.send(l, &hello{
 		instance:  m.instance,
 		addr:      m.cfg.Advertise,

@@ -41,6 +41,7 @@ type link struct {
 	helloAt        time.Time
 	sentSignatures int       // the lease's revision when its bitmap was last sent
 	nextWallClock  time.Time // when a heartbeat should next carry the time of day
+	toldOfHubs     int       // how many this node knew of when it last named some
 	nextDialBack   time.Time
 	askingToMove   bool // this node is crowded, and would like the neighbour to leave
 

@@ -193,6 +193,7 @@ func (m *Mesh) Tick() {
 		m.dialBack(now)
 		m.lease.tick(now, m.pace())
 		m.sendHeartbeats(now)
+		m.introduceHubs(now)
 		m.gossip(now)
 	}
 	if !now.Before(m.nextFill) {
