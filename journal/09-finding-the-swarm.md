@@ -1,5 +1,9 @@
 # Finding the swarm
 
+**Status:** in use, among the nodes that can be dialled. [Entry 80](80-hubs-and-dial-only-depots.md) adds those that cannot, and lifts the limit of 16 neighbours. The *roll call* is now called the quorum lease.
+
+**Summary:** each node keeps about eight neighbours, drawn at random. Over those links it learns whether a majority is in reach, with no synchronised clocks, at a cost that hardly grows with the swarm.
+
 2027-01-04
 
 ## The problem

@@ -1,5 +1,9 @@
 # The transport, and the loop that it feeds
 
+**Status:** in use. [Entry 30](30-waits-on-one-core.md) reversed its last section: on a single core, jobs now run at a slightly lower priority.
+
+**Summary:** peers talk TLS over TCP with BBR, which does not mistake loss for congestion. Certificates never expire. Bulk transfers get what live sync leaves.
+
 2027-01-04. All figures are from a shared, busy machine.
 
 ## TLS over TCP, with BBR
