@@ -74,5 +74,8 @@ func (r *Replica) unshared() (count uint64) {
 		count += uint64(inDoubt - acked)
 	}
 	r.shared = shared
+	for _, loss := range r.store.Losses() {
+		count += loss.Stranded
+	}
 	return count
 }

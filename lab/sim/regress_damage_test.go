@@ -72,6 +72,9 @@ func TestAHoleIsFilledOnlyOnceEveryMemberLacksIt(t *testing.T) {
 		a.mustRead(writes[0], "")
 		a.mustRead(writes[4], api.CodeRepairing)
 		a.writeNotes(1)
+		if unshared := a.replica.Stats().Unshared; unshared < 8 { // two notes, three stranded, and the new writer's name, listing and report
+			s.failf("a counts only %d changes as unshared", unshared)
+		}
 
 		mendA()
 		s.world.Run(time.Minute)
