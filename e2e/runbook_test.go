@@ -99,7 +99,7 @@ func TestReadmeExamples(t *testing.T) {
 	script := `
 		tideline dev --demo --port 0 >told & dev=$!
 		until grep -q Ctrl-C told; do kill -0 $dev; sleep 0.2; done
-		mapfile -t ports < <(sed -nE 's#.*http://127.0.0.1:([0-9]+)  log.*#\1#p' told)
+		mapfile -t ports < <(sed -nE 's#.*http://127.0.0.1:([0-9]+)  redis.*#\1#p' told)
 	` + regexp.MustCompile(`:740(\d)`).ReplaceAllString(commandsOf(t, "../README.md"), ":$${ports[$1]}") + `
 		kill -INT $dev && wait $dev`
 	// Single quotes would keep the port from being filled in.
