@@ -33,8 +33,7 @@ func (d *depot) playUntil(hours float64, folded bool) {
 		case d.work.Contended():
 			return d.playBookings(from, to)
 		case folded:
-			net := d.work.NetEffect(d.index, from, to)
-			return d.play(d.work.DropReplaced(net, d.index, d.inTouch(d.index, d.hour), from, to))
+			return d.play(d.work.GroupEffect(d.index, d.inTouch(d.index, d.hour), from, to))
 		}
 		return d.play(d.work.NetEffectWithDeletes(d.index, from, to))
 	})

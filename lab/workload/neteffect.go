@@ -27,47 +27,80 @@ func (w *Workload) NetEffectWithDeletes(depot int, from, to int64) []Write {
 // History returns the net effect of the edits in some hours before write number
 // 0, so that a swarm can be made to look old. It takes only the first two
 // minutes of each hour, which reach most of that hour's busy documents.
+//
+// Where any depot writes any key, even that would be tens of millions of edits.
+// So each depot edits its own documents, as in freight, and adds four seconds
+// of each hour's writes to the others'.
 func (w *Workload) History(depot, firstHour, hours int) []Write {
 	const longAgo = 1000 // these hours are numbered apart from any that a run reaches
 	s := newSummary()
-	for hour := range hours {
-		from := int64(longAgo+firstHour+hour) * w.WritesPerHour()
-		for index := from; index < from+w.WritesPerHour()/30; index++ {
-			if write := w.Write(depot, index); write.Op == Patch || write.Op == Increment {
-				s.add(write)
-			}
-		}
-	}
-	return s.writes
-}
-
-// DropReplaced takes out of a depot's net effect of [from, to) each value that
-// another depot of the group replaces later in that stretch. Among depots that
-// are in touch such a value leaves no trace in the next epoch.
-func (w *Workload) DropReplaced(net []Write, depot int, group []int, from, to int64) []Write {
-	if !w.anywhere || len(group) < 2 {
-		return net // there would be next to nothing to drop
-	}
-	lastWriter := make([][Fields]uint16, w.Depots*w.Docs)
-	place := func(d Doc) *[Fields]uint16 { return &lastWriter[int(d.Depot)*w.Docs+int(d.Number)] }
-	for index := from; index < to; index++ {
-		for _, writer := range group {
-			write := w.Write(writer, index)
-			for f, v := range write.Set {
-				if v != 0 {
-					place(write.Doc)[f] = uint16(writer)
+	take := func(from *Workload, seconds int) {
+		for hour := range hours {
+			first := int64(longAgo+firstHour+hour) * w.WritesPerHour()
+			for i := range int64(seconds * w.Rate) {
+				if write := from.Write(depot, first+i); write.Op == Patch || write.Op == Increment {
+					s.add(write)
 				}
 			}
 		}
 	}
-	for i, write := range net {
-		for f, v := range write.Set {
-			if v != 0 && int(place(write.Doc)[f]) != depot {
-				net[i].Set[f] = 0
+	own := *w
+	if w.anywhere {
+		take(w, 4)
+		own.anywhere = false
+		own.weighRanks(w.Docs / busyEvery)
+	}
+	take(&own, 120)
+	return s.writes
+}
+
+// GroupEffect returns a depot's share of what a group's writes in [from, to)
+// leave in the next epoch, if its depots are in touch. Each field is sent only
+// by the last of them to write it, and each counter's whole sum by the last to add to it.
+func (w *Workload) GroupEffect(depot int, group []int, from, to int64) []Write {
+	net := w.NetEffect(depot, from, to)
+	if !w.anywhere || len(group) < 2 {
+		return net // there would be next to nothing to leave out
+	}
+	type effect struct {
+		lastWriter [Fields]uint16
+		lastAdder  uint16
+		added      int32
+	}
+	effects := make([]effect, w.Depots*w.Docs)
+	effectOn := func(d Doc) *effect { return &effects[int(d.Depot)*w.Docs+int(d.Number)] }
+	for index := from; index < to; index++ {
+		for _, writer := range group {
+			write := w.Write(writer, index)
+			if write.Op == Increment {
+				effectOn(write.Doc).lastAdder = uint16(writer)
+				effectOn(write.Doc).added += int32(write.By)
+			}
+			for f, v := range write.Set {
+				if v != 0 {
+					effectOn(write.Doc).lastWriter[f] = uint16(writer)
+				}
 			}
 		}
 	}
-	return slices.DeleteFunc(net, func(write Write) bool { return write.Op == Patch && write.Set == [Fields]Value{} })
+
+	var share []Write
+	for _, write := range net {
+		for f, v := range write.Set {
+			if v != 0 && int(effectOn(write.Doc).lastWriter[f]) != depot {
+				write.Set[f] = 0
+			}
+		}
+		if write.Op == Increment {
+			write.By = int64(effectOn(write.Doc).added)
+		}
+		replaced := write.Op == Patch && write.Set == [Fields]Value{}
+		leftToAnother := write.Op == Increment && int(effectOn(write.Doc).lastAdder) != depot
+		if !replaced && !leftToAnother {
+			share = append(share, write)
+		}
+	}
+	return share
 }
 
 // A summary has one write of each kind for each document, in the order that they began.

@@ -54,7 +54,9 @@ const (
 	// finishedEvery makes one document in so many finished: enough for five
 	// hours of deletes at full size. After that a depot deletes what it created.
 	finishedEvery = 50
-	zipfExponent  = 0.99
+	// A depot works on one in busyEvery of its documents at a time.
+	busyEvery    = 10
+	zipfExponent = 0.99
 )
 
 // A Workload is a Spec made ready to use. It is safe for concurrent use.
@@ -88,7 +90,7 @@ func New(spec Spec) (*Workload, error) {
 	case spec.Rate < 1:
 		return nil, fmt.Errorf("a depot makes at least one write a second, not %d", spec.Rate)
 	}
-	w := &Workload{Spec: spec, turnover: 10_000, ranks: spec.Docs / 10, prose: newProse()}
+	w := &Workload{Spec: spec, turnover: 10_000, prose: newProse()}
 
 	order := make([]int32, spec.Docs)
 	r := w.dice(forLayout, 0, 0)
@@ -103,9 +105,11 @@ func New(spec Spec) (*Workload, error) {
 	}
 	w.shape = w.drawShape()
 
+	ranks := spec.Docs / busyEvery
 	switch spec.Name {
 	case "scatter":
-		w.anywhere, w.ranks = true, len(w.live)*spec.Depots
+		w.anywhere = true
+		ranks = len(w.live) * spec.Depots
 	case "hotfield":
 		w.boardShare = 0.1
 	case "large":
@@ -114,7 +118,7 @@ func New(spec Spec) (*Workload, error) {
 		w.turnover = 4
 		w.queued = true
 	}
-	w.weighRanks()
+	w.weighRanks(ranks)
 	return w, nil
 }
 
@@ -125,7 +129,10 @@ func (w *Workload) WritesPerHour() int64 { return int64(w.Rate) * 3600 }
 // replaced by its integral, which there is right to seven digits.
 const tabledRanks = 1024
 
-func (w *Workload) weighRanks() {
+func (w *Workload) weighRanks(ranks int) {
+	w.ranks = ranks
+	w.popular = nil
+	w.total = 0
 	for rank := range min(w.ranks, tabledRanks) {
 		w.total += math.Pow(float64(rank+1), -zipfExponent)
 		w.popular = append(w.popular, w.total)

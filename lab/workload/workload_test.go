@@ -255,7 +255,7 @@ func TestKeysOfEveryShapeParseAndKeepTheirOrder(t *testing.T) {
 	}
 }
 
-func TestDropReplacedKeepsEachFieldsLastValue(t *testing.T) {
+func TestGroupEffectKeepsEachFieldsLastValueAndEachCountersSum(t *testing.T) {
 	const writes = 3000
 	w := mustNew(t, Spec{Name: "scatter", Seed: 8, Depots: 3, Docs: 200, Rate: 1})
 	type slot struct {
@@ -269,20 +269,29 @@ func TestDropReplacedKeepsEachFieldsLastValue(t *testing.T) {
 			}
 		}
 	}
+	owed := map[Doc]int64{}
 	want, got := map[slot]Value{}, map[slot]Value{}
 	for index := range int64(writes) {
 		for depot := range 3 {
-			each(w.Write(depot, index), func(s slot, v Value) { want[s] = v })
+			write := w.Write(depot, index)
+			owed[write.Doc] += write.By
+			each(write, func(s slot, v Value) { want[s] = v })
 		}
 	}
 	for depot := range 3 {
-		for _, write := range w.DropReplaced(w.NetEffect(depot, 0, writes), depot, []int{0, 1, 2}, 0, writes) {
+		for _, write := range w.GroupEffect(depot, []int{0, 1, 2}, 0, writes) {
+			owed[write.Doc] -= write.By
 			each(write, func(s slot, v Value) {
 				if got[s] != 0 {
 					t.Fatalf("two depots write %v", s)
 				}
 				got[s] = v
 			})
+		}
+	}
+	for doc, amount := range owed {
+		if amount != 0 {
+			t.Fatalf("the counter of %v is short by %d", doc, amount)
 		}
 	}
 	if !maps.Equal(got, want) {
