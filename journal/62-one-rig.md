@@ -52,6 +52,8 @@ With ten edits to a request, that queue was most of the measured wait. Now the d
 - **The first check of the link gave 16.2 Mbit/s on an uplink of 15.** The cap was right. We had timed the last three seconds of a transfer, and TCP delivers bytes in order, so
   some that had arrived earlier were counted then. It is now timed from its start.
 - **Playing one booking in thirty was too gentle.** At full size it showed torn batches, and nothing else. The default is now one in five.
+- **The bays filled up.** A depot forgot a booking once a rival had ousted it. But part of it might still show, or all of it stand later, and then nobody released it. In a small run every berth
+  was soon taken, and the load made no writes at all. We noticed because the planted false acknowledgement was not caught: there had been nothing to acknowledge. Depots now take such bookings back.
 - **A day of `scatter` could not be played,** even at two minutes of each hour. Every depot had a word on most documents, and after six minutes 30 VMs had not got through the first half.
   Now it is aged mostly as `freight` is, and in an hour that will be folded each field is sent by its last writer alone.
 - **We expected each machine to import the first epoch for itself.** Two imports of the same documents have different hashes, so the first machine imports, and the rest pass the

@@ -31,6 +31,9 @@ type Booking struct {
 	// ReleaseSentMs is set from when a release is sent, unless that is refused.
 	ReleaseSentMs int64 `json:"release_sent,omitempty"`
 	Released      bool  `json:"released,omitempty"`
+	// Torn says that its depot saw only a part of it, and released that. This has
+	// been reported already, and its later life is not judged.
+	Torn bool `json:"torn,omitempty"`
 }
 
 // berthDoc is what a booking writes in each of its berths.
@@ -120,16 +123,25 @@ func (d *depot) bookingStep(index int64, due time.Time, write func([]api.Edit) e
 	}
 	view, err := d.readBay(wish.Bay)
 	d.waited(due, Scan)
-	switch {
-	case err != nil:
+	if err != nil {
 		d.refused(due, err)
 		d.hold(oldest)
+		return
+	}
+	d.takeBackOusted(&view.BayView)
+	switch {
 	case oldest == nil:
 		d.claim(&Booking{ID: 1 + index*int64(d.Spec.Depots) + int64(d.index), Bay: wish.Bay}, wish.Berths, &view, write)
 	case view.shows(oldest.ID, oldest.Berths):
 		d.renewOrRelease(oldest, wish.Renew, &view, write)
+	case slices.Contains(view.Holders[:], oldest.ID):
+		d.releaseRemains(oldest, &view, write)
+		d.setOusted(oldest)
+	case oldest.Torn:
+		d.setOusted(oldest) // what showed of it has been released
 	default:
 		// A rival has ousted it, so there is nothing to release. It must be in quarantine.
+		defer d.setOusted(oldest)
 		for _, berth := range oldest.Berths {
 			if holder := view.Holders[berth]; holder != 0 && holder != oldest.ID && len(view.docs[berth].Quarantined) == 0 {
 				d.broke(ReadYourWrites, "%s shows booking %d, and no quarantine entry for this depot's booking %d", view.docs[berth].Key, holder, oldest.ID)
@@ -156,6 +168,38 @@ func (d *depot) hold(b *Booking) {
 	if b != nil {
 		d.held = append(d.held, b)
 	}
+}
+
+// setOusted remembers a booking that does not show. It may yet stand, if its rival falls.
+func (d *depot) setOusted(b *Booking) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.ousted[b.ID] = b
+}
+
+// takeBackOusted holds again the bookings that stand after all. If nobody
+// released them, the bays would slowly fill, and the contest would end.
+func (d *depot) takeBackOusted(view *BayView) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, holder := range view.Holders {
+		if b := d.ousted[holder]; b != nil {
+			delete(d.ousted, holder)
+			d.held = append(d.held, b)
+		}
+	}
+}
+
+// releaseRemains frees what shows of a booking that is not whole, for the same reason.
+func (d *depot) releaseRemains(b *Booking, view *bayPage, write func([]api.Edit) error) {
+	var edits []api.Edit
+	for berth, doc := range view.docs {
+		if view.Holders[berth] == b.ID {
+			edits = append(edits, api.Edit{Op: api.Delete, Key: doc.Key, IfMatch: doc.Version})
+		}
+	}
+	b.Torn = true
+	_ = write(edits) // if it fails, the booking is taken back and tried again
 }
 
 // claim books those of the wanted berths that look free.
@@ -248,6 +292,9 @@ func (j *judge) judgeBookings() {
 	}
 	for depot, record := range j.records {
 		for _, b := range record.Bookings {
+			if b.Torn {
+				continue
+			}
 			j.TracedBookings++
 			for _, berth := range b.Berths {
 				claim := Berth{b.ID, berth}

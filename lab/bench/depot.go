@@ -51,9 +51,10 @@ type depot struct {
 	phase    Phase
 	record   *Record
 	seen     sighting
-	epoch    uint64    // the newest that any read has come from
-	cutOffAt time.Time // when it lost its majority; zero while it has one
-	held     []*Booking
+	epoch    uint64     // the newest that any read has come from
+	cutOffAt time.Time  // when it lost its majority; zero while it has one
+	held     []*Booking // oldest first
+	ousted   map[int64]*Booking
 	watched  watched
 }
 
@@ -70,11 +71,14 @@ func runDepot(ctx context.Context, s *site, index int, seat *meeting.Seat) ([]*R
 
 	d := &depot{
 		site: s, index: index, ctx: ctx, seat: seat, port: port, hour: -1,
-		http: &http.Client{Transport: transport}, book: newBook(s.work, index), record: newRecord(),
+		http: &http.Client{Transport: transport}, book: newBook(s.work, index), record: newRecord(), ousted: map[int64]*Booking{},
 	}
 	d.api = client.New(apiAddr, client.WithHTTPClient(d.http), client.WithRetryFor(0))
 	d.script()
 
+	if d.halted != nil {
+		d.abandon(context.Canceled) // so that writes to a stalled node are not sent again
+	}
 	for _, a := range []*activity{d.writers, d.readers, d.beacons, d.observer} {
 		a.end()
 	}
@@ -103,8 +107,8 @@ func (d *depot) step(name string, do func() error) {
 	}
 	for _, p := range share(d, name, problem) {
 		if p != "" && d.halted == nil {
-			d.halted = errors.New(p)
 			d.say("halting: %s", p)
+			d.halted = errors.New(p)
 		}
 	}
 }
@@ -171,7 +175,7 @@ func (d *depot) broke(rule Rule, format string, args ...any) {
 }
 
 func (d *depot) say(format string, args ...any) {
-	if d.index == 0 {
+	if d.index == 0 && d.halted == nil {
 		fmt.Fprintf(d.Progress, "%6.1fs  %s\n", time.Since(d.began).Seconds(), fmt.Sprintf(format, args...))
 	}
 }

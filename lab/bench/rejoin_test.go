@@ -121,6 +121,9 @@ func TestContestedClaims(t *testing.T) {
 			s.Flap = true
 			result := play(t, s)
 			requireSound(t, result)
+			if result.Worst().WriteP999 == 0 {
+				t.Error("the bays had filled, and the live load made no write")
+			}
 			if result.LostClaims == 0 || outage == Alone && result.FinalClaims == 0 {
 				t.Error("no claim was lost, or none became final, so nothing was shown")
 			}
