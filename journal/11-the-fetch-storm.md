@@ -7,7 +7,7 @@ A depot downloads seven times as fast as it uploads. When 200 return at once, ea
 hold the epoch, those five alone would need 43 minutes to serve 595. And a difference is not a file: its source must compute it, at a few milliseconds a range.
 
 ## The design
-It is BitTorrent's, less the incentives, with pieces that are computed ([the messages](../docs/formats/rejoin.md)). No library fits: ours must run inside the
+It is BitTorrent's, less the incentives, with pieces that are computed ([the messages](../docs/formats/transfer.md)). No library fits: ours must run inside the
 simulator, and a piece is checked by what it rebuilds, not by its bytes.
 
 - A source admits 16 fetchers and a fetcher takes 12 sources, so places remain even when all are fetching. Every answer names others who want the same snapshot.

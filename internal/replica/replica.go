@@ -5,6 +5,7 @@
 //	relay    trades changes with the neighbours on the same epoch
 //	compact  agrees on the next epoch, which every node folds for itself
 //	rejoin   fetches an epoch that this node could not fold
+//	transfer moves the bulk data of relay and rejoin
 //
 // A [Replica] is a [host.Handler], so the daemon and the simulator run the same
 // one. It decides only what lies between the protocols:
@@ -44,6 +45,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
+	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
@@ -72,8 +74,9 @@ type Config struct {
 	Machine func() roster.Machine
 	// Hub, if set, is told of every change.
 	Hub *watch.Hub
-	// Relay may set that protocol's sizes, and its own idea of the uplink.
-	Relay relay.Config
+	// Relay and Transfer may set those protocols' sizes, and another idea of the uplink.
+	Relay    relay.Config
+	Transfer transfer.Config
 	// Ungated applies changes as they come, without waiting for those that they
 	// build on. The state at convergence must be the same.
 	Ungated bool
@@ -90,12 +93,13 @@ type Replica struct {
 	front *front.Front
 	fresh *front.Freshness
 
-	mesh    *mesh.Mesh
-	relay   *relay.Relay
-	compact *compact.Compact
-	rejoin  *rejoin.Rejoin
-	copies  *copies.Copies
-	links   map[host.Link]host.Peer
+	mesh     *mesh.Mesh
+	relay    *relay.Relay
+	compact  *compact.Compact
+	rejoin   *rejoin.Rejoin
+	transfer *transfer.Transfer
+	copies   *copies.Copies
+	links    map[host.Link]host.Peer
 
 	// epoch and manifest change only in the turn of the loop that swaps the
 	// store, so no protocol ever acts for one epoch on the data of another.
@@ -141,18 +145,23 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		_ = r.store.Close() // the first error is the one to report
 		return nil, err
 	}
+	tc := cfg.Transfer
+	tc.UplinkBytesPerSec = cmp.Or(tc.UplinkBytesPerSec, cfg.UplinkBytesPerSec)
+	tc.Log = sc.Log
+	r.transfer = transfer.New(h, tc)
 	rc := cfg.Relay
-	rc.Self, rc.UplinkBytesPerSec, rc.Log = sc.Writer, cmp.Or(rc.UplinkBytesPerSec, cfg.UplinkBytesPerSec), sc.Log
-	r.relay = relay.New(h, rc, &r.sync)
+	rc.Self = sc.Writer
+	rc.Log = sc.Log
+	r.relay = relay.New(h, rc, &r.sync, r.transfer)
 	r.mesh = mesh.New(h, mesh.Config{
 		Name: sc.Name, Advertise: cfg.Advertise, Seeds: cfg.Seeds,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, Cores: cfg.Cores, Wall: sc.Wall, Log: sc.Log,
 	}, neighbours{r})
-	r.rejoin = rejoin.New(bulkHost{h, r.mesh}, rejoin.Config{
-		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec, Advertise: cfg.Advertise,
+	r.rejoin = rejoin.New(h, rejoin.Config{
+		Holders:   r.mesh.Holders,
 		CheckRoom: func(bytes int64) error { return vfs.CheckRoom(sc.FS, bytes) },
-		Served:    r.relay.NoteBulk, RoundTrip: r.mesh.RoundTrip, Log: sc.Log,
-	}, r.store.Shelf(), r.mesh.Holders)
+		Log:       sc.Log,
+	}, r.store.Shelf(), r.transfer)
 	r.sync.building = r.rejoin.Building
 
 	r.epochs.rejected = map[epoch.ID]string{}
@@ -182,6 +191,7 @@ func (r *Replica) Tick() {
 	r.publishOwn()
 	r.openGate()
 	r.mesh.Tick()
+	r.transfer.Tick()
 	r.relay.Tick()
 	r.compact.Tick()
 	r.copies.Tick()
@@ -224,7 +234,7 @@ func (r *Replica) Receive(link host.Link, frame host.Frame) {
 
 func (r *Replica) route(link host.Link, frame host.Frame) error {
 	peer := r.links[link]
-	if bulk := peer.Class == host.Bulk; bulk != (frame.Topic == host.TopicRejoin) {
+	if peer.Class == host.Bulk && frame.Topic != host.TopicRejoin {
 		return fmt.Errorf("topic %d does not belong on this link", frame.Topic)
 	}
 	switch frame.Topic {
@@ -245,30 +255,25 @@ func (r *Replica) route(link host.Link, frame host.Frame) error {
 		if !r.mesh.Admits(peer) {
 			return fmt.Errorf("%s is no longer a member", peer.Name)
 		}
+		r.mesh.Heard(link)
 		return r.rejoin.Receive(link, frame.Body)
 	}
 	return fmt.Errorf("unknown topic %d", frame.Topic)
 }
-
-// bulkHost makes a fetch's links through the mesh, which reaches a neighbour without dialling it.
-type bulkHost struct {
-	host.Host
-	mesh *mesh.Mesh
-}
-
-func (h bulkHost) Dial(addr string, _ host.Class) host.Link { return h.mesh.DialBulk(addr) }
 
 // neighbours passes the mesh's news to the protocols that use its links.
 type neighbours struct{ *Replica }
 
 func (r neighbours) NeighbourChanged(n mesh.Neighbour) {
 	r.relay.SetNeighbour(n.Link, n.Name, n.Epoch)
+	r.rejoin.SetNeighbour(n.Link, n.Name, n.Addr, n.Epoch)
 	r.compact.SetNeighbour(n.Link, n.Epoch)
 	r.copies.SetNeighbour(n.Link)
 }
 
 func (r neighbours) NeighbourDown(link host.Link) {
 	r.relay.DropNeighbour(link)
+	r.rejoin.LinkDown(link)
 	r.compact.DropNeighbour(link)
 	r.copies.DropNeighbour(link)
 	delete(r.goals, link)

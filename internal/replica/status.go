@@ -44,7 +44,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 		s.Compaction.Stalled = true
 		s.Alarms = append(s.Alarms, vote.Stall)
 	}
-	s.Alarms = append(s.Alarms, r.relay.Alarms()...)
+	s.Alarms = append(s.Alarms, r.transfer.Suspects.Alarms()...)
 	if r.store.RoomForPeers() != nil {
 		s.Alarms = append(s.Alarms, "this node's disk is nearly full, so it takes its clients' writes but no changes from peers. Free some space")
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
+	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
@@ -119,11 +120,10 @@ func (d *depot) start() {
 		Store: d.storeConfig(d.disk), Advertise: d.Addr, Seeds: d.seeds(), NoVote: d.noVote, JoinWithoutMajority: d.waived, CompactEvery: s.compactEvery,
 		UplinkBytesPerSec: s.path.UplinkBytesPerSec, DownlinkBytesPerSec: s.path.DownlinkBytesPerSec, Hub: watch.NewHub(),
 		Ungated: s.ungated, GateBytes: s.gateBytes,
-		Relay: relay.Config{
-			TailBytes: pick(s, 512, 4096, 1<<20), RunBytes: pick(s, 512, 1<<20),
-			ChunkBytes: pick(s, 100, 4096), SmallGap: pick[clock.Seq](s, 2, 16, 1024),
-		},
+		Relay:    relay.Config{TailBytes: pick(s, 512, 4096, 1<<20), RunBytes: pick(s, 512, 1<<20)},
+		Transfer: transfer.Config{BlockBytes: pick(s, 100, 4096)},
 	}
+	cfg.Relay.SmallGap = pick[clock.Seq](s, 2, 16, 1024)
 	s.tracef("%s starts as %s", d.Name, cfg.Store.Writer)
 	d.run = &run{writer: cfg.Store.Writer, owed: d.heldByAllOthers()}
 	if d.disk.Used() == 0 && !d.waived {

@@ -103,7 +103,7 @@ func repeatMark(restarted bool) string {
 // count adds the figures of a run that has ended.
 func (m Marks) count(s replica.Stats) {
 	m["relay: runs received"] += int(s.Relay.RunsIn)
-	m["relay: runs parked"] += int(s.Relay.RunsParked)
+	m["relay: runs unpacked by a job"] += int(s.Relay.UnpackJobs)
 	m["relay: stalled sources left"] += int(s.Relay.Stalls)
 	m["rejoin: ranges fetched"] += int(s.Rejoin.FetchedRanges)
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
+	"github.com/tidewater-freight/tideline/lab/codectest"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
@@ -89,7 +91,7 @@ func (s *swarm) degrade(d *depot) {
 	s.after(s.spell(), func() { d.Path = s.path })
 }
 
-// garbleRejoins stands for peers that serve wrong bytes. TLS guards the links,
+// garbleRejoins stands for peers that serve wrong snapshots and runs. TLS guards the links,
 // so nothing else that arrives is ever altered.
 func (s *swarm) garbleRejoins(*depot) {
 	s.faults.garbling++
@@ -97,9 +99,16 @@ func (s *swarm) garbleRejoins(*depot) {
 }
 
 func (s *swarm) garble(f host.Frame) host.Frame {
-	if s.faults.garbling > 0 && f.Topic == host.TopicRejoin && len(f.Body) > 0 && s.rng.IntN(len(f.Body)+300) > 290 && s.oneIn(2) {
-		f.Body = slices.Clone(f.Body)
-		f.Body[s.rng.IntN(len(f.Body))] ^= 1 << s.rng.IntN(8)
+	isBulk := f.Topic == host.TopicRejoin || f.Topic == host.TopicRelay && transfer.Carries(f.Body)
+	if s.faults.garbling == 0 || !isBulk || len(f.Body) == 0 || s.rng.IntN(len(f.Body)+300) <= 290 || !s.oneIn(2) {
+		return f
 	}
+	// Most wrong pieces have checksums to match, so that only the hashes can catch them.
+	if block, isWhole := codectest.ReadWholeBlock(f.Body); isWhole && !s.oneIn(4) {
+		f.Body = block.Forge(s.rng.IntN(8 * len(block.Data)))
+		return f
+	}
+	f.Body = slices.Clone(f.Body)
+	f.Body[s.rng.IntN(len(f.Body))] ^= 1 << s.rng.IntN(8)
 	return f
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
+	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
@@ -89,14 +90,11 @@ func (d *depot) start(disk vfs.FS, seed string) {
 	s := d.s
 	r, err := replica.Open(s.t.Context(), d, replica.Config{
 		Store: d.storeConfig(disk), Advertise: d.Addr, Seeds: []string{seed},
-		// A fetcher takes as many sources as it would on a link of full speed.
+		// A node takes as many neighbours as it would on a link of full speed.
 		UplinkBytesPerSec: d.shaped(simnet.LEO).UplinkBytesPerSec, DownlinkBytesPerSec: d.shaped(simnet.LEO).DownlinkBytesPerSec,
-		Cores: 8,
-		Relay: relay.Config{
-			UplinkBytesPerSec: d.shaped(s.path).UplinkBytesPerSec,
-			TailBytes:         96 << 20 / s.shrink, RunBytes: 64 << 20 / s.shrink,
-			ChunkBytes: 16 << 10 / s.linkShrink, SmallGap: clock.Seq(1024 / s.shrink),
-		},
+		Cores:    8,
+		Relay:    relay.Config{TailBytes: 32 << 20 / s.shrink, RunBytes: 48 << 20 / s.shrink, SmallGap: clock.Seq(1024 / s.shrink)},
+		Transfer: transfer.Config{UplinkBytesPerSec: d.shaped(s.path).UplinkBytesPerSec, BlockBytes: 16 << 10 / s.linkShrink},
 	})
 	if err != nil {
 		s.t.Fatalf("start %s: %v", d.Name, err)

@@ -50,7 +50,7 @@ const (
 // Topic says which protocol a frame belongs to.
 type Topic uint8
 
-// The topics. Only TopicRejoin travels on bulk links.
+// The topics. Only TopicRejoin may travel on bulk links.
 const (
 	TopicMesh Topic = iota + 1
 	TopicRelay

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"hash/crc32"
 	"io"
 	"os"
 	"slices"
@@ -44,7 +45,9 @@ func (d *depot) askForSnapshot(as *credential.Credential) *tls.Conn {
 	id := epoch.ID{Number: e.Number}
 	_, err = hex.Decode(id.Hash[:], []byte(e.Hash))
 	must(d.t, err)
-	hello := wire.AppendString(id.Append([]byte{1}), "")
+	const frameControl, join = 4, 1 // see docs/formats/transfer.md
+	hello := wire.AppendString([]byte{frameControl, join}, id.Append(nil))
+	hello = binary.LittleEndian.AppendUint32(hello, crc32.Checksum(hello, crc32.MakeTable(crc32.Castagnoli)))
 	_, _ = conn.Write(append(binary.AppendUvarint(nil, uint64(len(hello))<<3|uint64(host.TopicRejoin)), hello...)) // the read tells
 	if _, err := conn.Read(make([]byte, 1)); err != nil {
 		return nil

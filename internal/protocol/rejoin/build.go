@@ -8,25 +8,9 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
-
-const (
-	// rangesPerJob spreads a job's cost, yet keeps others from waiting long for
-	// a range that has been verified.
-	rangesPerJob = 8
-	// badDifferencesToShun: one wrong difference may be our base's fault.
-	badDifferencesToShun = 3
-
-	firstRetry, longestRetry = 250 * time.Millisecond, 8 * time.Second
-)
-
-// arrival is a piece that has been received, but not verified.
-type arrival struct {
-	piece
-	body []byte
-	from *source
-}
 
 // build starts the client's next job. There is only ever one, so an old builder
 // is closed, with its ranges safe on disk, before the next looks for them.
@@ -50,93 +34,136 @@ func (r *Rejoin) build() {
 	}
 }
 
-// openShelved spares a fetch whose snapshot was finished just before a crash.
-func (f *fetch) openShelved() {
-	var found *snapshot.Snapshot
-	var encoded []byte
-	f.r.job(&f.r.building, func(context.Context) {
-		if s, err := f.r.shelf.Open(f.id); err == nil && s.Damaged() {
-			s.Close()
-		} else if err == nil {
-			found, encoded = s, s.Manifest().Encode()
-		}
-	}, func() {
-		f.shelved = false
-		if f.result = found; found != nil {
-			f.learn(found.Manifest(), encoded)
+// job is [Rejoin.job] for a fetch that may have been retired by the time that the work ends.
+// Keep runs in any case, to take charge of what the work opened.
+func (f *fetch) job(work func(context.Context), keep, carryOn func()) {
+	f.r.job(&f.r.building, work, func() {
+		keep()
+		if f.offer != nil {
+			carryOn()
 		}
 	})
 }
 
+// openShelved spares a fetch whose snapshot was finished just before a crash.
+func (f *fetch) openShelved() {
+	var found *snapshot.Snapshot
+	var encoded transfer.Blob
+	f.job(func(context.Context) {
+		s, err := f.r.shelf.Open(f.id)
+		if err == nil && s.Damaged() {
+			s.Close()
+		} else if err == nil {
+			found = s
+			encoded = encodeManifest(s)
+		}
+	}, func() { f.result = found }, func() {
+		f.shelved = false
+		if found != nil {
+			f.learn(found.Manifest(), encoded)
+		} else {
+			f.offer.set.Want(transfer.Piece{Index: manifestIndex})
+		}
+	})
+}
+
+// prepare makes a builder, which finds the ranges that are on disk already.
 func (f *fetch) prepare() {
 	f.phase = Preparing
 	old, manifest := f.builder, f.manifest
 	f.builder = nil
 	var (
 		builder *snapshot.Builder
-		ranges  []rangeState
+		missing = map[int]uint64{} // the epoch to build on, by range
 		err     error
 	)
-	f.r.job(&f.r.building, func(ctx context.Context) {
+	f.job(func(ctx context.Context) {
 		if old != nil {
 			old.Close()
 		}
-		if builder, err = f.r.shelf.Build(ctx, manifest, f.base); err != nil {
+		builder, err = f.r.shelf.Build(ctx, manifest, f.base)
+		if err != nil {
+			builder = nil
 			return
 		}
-		ranges = slices.Repeat([]rangeState{{status: verified}}, len(manifest.Ranges))
 		for _, rng := range builder.Missing() {
-			ranges[rng] = rangeState{since: builder.Since(rng)}
+			missing[rng] = builder.Since(rng)
 		}
-	}, func() {
+	}, func() { f.builder = builder }, func() {
 		if err != nil {
 			f.fail(fmt.Errorf("prepare to build: %w", err))
 			return
 		}
-		f.builder, f.phase = builder, Fetching
-		f.correct(ranges)
-		f.unannounced = f.holdings().ranges
+		f.phase = Fetching
+		f.wantMissing(missing)
 		f.settle()
 	})
 }
 
+// wantMissing replaces what was guessed of the ranges with what a builder has found.
+// Requests stay open, and pieces that have come are kept, if they are of use.
+func (f *fetch) wantMissing(missing map[int]uint64) {
+	set := f.offer.set
+	f.left = len(missing)
+	arrived := map[int]bool{}
+	f.arrivals = slices.DeleteFunc(f.arrivals, func(a arrival) bool {
+		since, isMissing := missing[rangeOf(a.piece)]
+		if isMissing && since == a.piece.Base {
+			arrived[rangeOf(a.piece)] = true
+			return false
+		}
+		f.heldBytes -= len(a.blob.Body)
+		return true
+	})
+	for rng, summary := range f.manifest.Ranges {
+		since, isMissing := missing[rng]
+		piece := pieceOf(rng, since)
+		switch {
+		case !isMissing:
+			set.Unwant(piece.Index)
+			set.Have(piece.Index)
+		case !arrived[rng]:
+			set.Want(piece)
+		}
+		if f.base == nil {
+			set.PieceBytes = max(set.PieceBytes, diskBytes(summary)/4)
+		}
+	}
+	for rng := len(f.manifest.Ranges); rng < f.guessed; rng++ {
+		set.Unwant(pieceOf(rng, 0).Index)
+	}
+}
+
+// diskBytes is the most that building a range can write.
+func diskBytes(r snapshot.Range) int { return r.HotBytes + r.ColdBytes }
+
+// apply builds the next few ranges, as far as the disk has room.
 func (f *fetch) apply() {
-	n := min(len(f.arrivals), rangesPerJob)
-	batch, builder := slices.Clone(f.arrivals[:n]), f.builder
-	f.arrivals = slices.Delete(f.arrivals, 0, n)
+	batch := slices.Clone(f.arrivals[:min(len(f.arrivals), rangesPerJob)])
+	f.arrivals = slices.Delete(f.arrivals, 0, len(batch))
+	builder, began := f.builder, f.r.host.Now()
+	var results []error
 	var noRoom error
-	errs, began := make([]error, n), f.r.host.Now()
-	f.r.job(&f.r.building, func(ctx context.Context) {
-		for i, a := range batch {
-			rng := builder.Manifest().Ranges[a.rng]
-			if noRoom = f.r.cfg.CheckRoom(int64(rng.HotBytes + rng.ColdBytes)); noRoom != nil {
-				n = i
+	f.job(func(ctx context.Context) {
+		for _, a := range batch {
+			rng := rangeOf(a.piece)
+			noRoom = f.r.cfg.CheckRoom(int64(diskBytes(builder.Manifest().Ranges[rng])))
+			if noRoom != nil {
 				return
 			}
-			errs[i] = builder.Apply(ctx, a.rng, a.since, a.body)
+			results = append(results, builder.Apply(ctx, rng, a.piece.Base, []byte(a.blob.Body)))
 		}
-	}, func() {
-		f.noteBuilt(n, f.r.host.Now().Sub(began))
-		for i, a := range batch[:n] {
-			f.heldBytes -= len(a.body)
-			switch err := errs[i]; {
-			case err == nil:
-				f.accept(a)
-			case errors.Is(err, snapshot.ErrMismatch):
-				f.reject(a, err)
-			case errors.Is(err, vfs.ErrDamaged) && a.since != 0:
-				f.r.cfg.Log.Warn("the old snapshot is damaged; fetching a range whole", "epoch", f.id, "range", a.rng, "error", err)
-				f.ranges[a.rng].since = 0
-				f.want(a.rng)
-			default:
-				f.fail(fmt.Errorf("build range %d: %w", a.rng, err))
+	}, func() {}, func() {
+		f.noteBuilt(len(results), f.r.host.Now().Sub(began))
+		for i, result := range results {
+			if err := f.judge(batch[i], result); err != nil {
+				f.fail(err)
 				return
 			}
 		}
-		if noRoom != nil { // keep the builder and all that has come, and look again later
-			f.arrivals = append(batch[n:], f.arrivals...)
-			f.failure = noRoom
-			f.retryAt = f.r.host.Now().Add(time.Second)
+		if noRoom != nil { // the builder is sound, so keep it and all that has come
+			f.arrivals = append(batch[len(results):], f.arrivals...)
+			f.pause(noRoom)
 		}
 		f.settle()
 	})
@@ -144,21 +171,41 @@ func (f *fetch) apply() {
 
 // noteBuilt averages over some dozens of ranges, so that one slow fsync counts for little.
 func (f *fetch) noteBuilt(ranges int, took time.Duration) {
-	f.buildTime += (took - time.Duration(ranges)*f.buildTime) / (8 * rangesPerJob)
+	if ranges > 0 {
+		f.buildTime += (took - time.Duration(ranges)*f.buildTime) / (8 * rangesPerJob)
+	}
+}
+
+// judge acts on the result of building a range. It returns an error if the fault is this node's.
+func (f *fetch) judge(a arrival, result error) error {
+	f.heldBytes -= len(a.blob.Body)
+	rng := rangeOf(a.piece)
+	switch {
+	case result == nil:
+		f.accept(a)
+	case errors.Is(result, snapshot.ErrMismatch):
+		f.reject(a, result)
+	case errors.Is(result, vfs.ErrDamaged) && a.piece.Base != 0:
+		f.r.cfg.Log.Warn("the old snapshot is damaged; fetching a range whole", "epoch", f.id, "range", rng, "error", result)
+		f.offer.set.Want(pieceOf(rng, 0))
+	default:
+		return result
+	}
+	return nil
 }
 
 func (f *fetch) accept(a arrival) {
-	f.ranges[a.rng].status = verified
 	f.left--
-	f.failure, f.failures = nil, 0
+	f.failure = nil
+	f.failures = 0
 	f.r.stats.FetchedRanges++
-	if a.since != 0 {
-		f.goodDifferences++
-		a.from.contact.goodDifferences++
+	if a.piece.Base != 0 {
+		f.good[a.depot]++
+		f.allGood++
 	}
 	// Those who were cut off with us will ask for these very bytes.
-	f.r.cache.put(cacheKey{f.id, a.piece}, a.body, f.r.host.Now())
-	f.unannounced = append(f.unannounced, a.rng)
+	f.r.cache.put(cacheKey{f.id, a.piece}, a.blob, f.r.host.Now())
+	f.offer.set.Have(a.piece.Index)
 }
 
 // reject handles a range that rebuilt to the wrong hash. A whole range can only
@@ -166,23 +213,22 @@ func (f *fetch) accept(a arrival) {
 // blamed only if it fails often, and others do not.
 func (f *fetch) reject(a arrival, err error) {
 	f.r.stats.BadPieces++
-	f.ranges[a.rng].since, f.ranges[a.rng].suspect = 0, a.from.addr
-	f.want(a.rng)
-	c := a.from.contact
-	c.badPieces++
-	if a.since == 0 || c.badPieces >= badDifferencesToShun && c.badPieces > c.goodDifferences && f.goodDifferences > c.goodDifferences {
-		f.shun(a.from, fmt.Errorf("range %d: %w", a.rng, err))
+	f.offer.set.Want(pieceOf(rangeOf(a.piece), 0))
+	f.offer.set.Avoid(a.depot, a.piece.Index)
+	f.bad[a.depot]++
+	good, bad := f.good[a.depot], f.bad[a.depot]
+	failsOften := bad >= badDifferencesToBlame && bad > good
+	othersSucceed := f.allGood > good
+	if a.piece.Base == 0 || failsOften && othersSucceed {
+		f.r.transfer.Suspects.Blame(a.depot, err)
 	}
 }
 
 // settle moves on once every range is verified.
 func (f *fetch) settle() {
-	if f == f.r.fetch {
-		f.announce(f.r.host.Now())
-	}
 	if f.left == 0 {
 		f.phase = Finishing
-		f.dropSources()
+		f.hangUp()
 	}
 }
 
@@ -190,21 +236,31 @@ func (f *fetch) finish() {
 	builder := f.builder
 	var result *snapshot.Snapshot
 	var err error
-	f.r.job(&f.r.building, func(ctx context.Context) { result, err = builder.Finish(ctx) }, func() {
+	f.job(func(ctx context.Context) { result, err = builder.Finish(ctx) }, func() {
+		if err == nil {
+			f.result = result
+		}
+	}, func() {
 		if err != nil {
 			f.fail(fmt.Errorf("finish: %w", err))
-		} else {
-			f.result = result
 		}
 	})
 }
 
-// fail handles trouble on this node, such as a full disk. It frees our places at
-// the sources, and forgets all that is not on disk.
-func (f *fetch) fail(err error) {
-	f.r.cfg.Log.Warn("cannot store a fetched snapshot; will try again", "epoch", f.id, "error", err)
-	f.dropSources()
-	f.phase, f.failure, f.retryAt = Waiting, err, f.r.backOff(firstRetry, longestRetry, f.failures)
+// pause holds the build back for a while, and raises the alarm meanwhile.
+func (f *fetch) pause(err error) {
+	if f.failures == 0 {
+		f.r.cfg.Log.Warn("cannot store a fetched snapshot; will try again", "epoch", f.id, "error", err)
+	}
+	f.failure = err
+	f.retryAt = f.r.backOff(firstRetry, longestRetry, f.failures)
 	f.failures++
-	f.wanted, f.arrivals, f.heldBytes = nil, nil, 0
+}
+
+// fail handles trouble that has spoilt the builder. The build starts again from what is on disk.
+func (f *fetch) fail(err error) {
+	f.pause(err)
+	f.phase = Waiting
+	f.hangUp()
+	f.dropPieces()
 }

@@ -1,13 +1,25 @@
 package rejoin
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
+
+// The manifest is piece 0 of a snapshot's set, and range n is piece n+1.
+const manifestIndex = 0
+
+func pieceOf(rng int, since uint64) transfer.Piece {
+	return transfer.Piece{Index: rng + 1, Base: since}
+}
+
+func rangeOf(p transfer.Piece) int { return p.Index - 1 }
 
 // fetch is the pursuit of one snapshot.
 type fetch struct {
@@ -16,93 +28,115 @@ type fetch struct {
 	base *snapshot.Snapshot // nil on an empty disk
 	vet  func(*snapshot.Manifest) error
 	done func(*snapshot.Snapshot, error)
+	// offer has the snapshot's set. It is nil once the fetch has been retired, though a job may still end then.
+	offer *offer
 
 	phase      Phase
 	started    time.Time
 	meter      meter
-	shelved    bool // the shelf may hold the snapshot already
+	shelved    bool // the store may hold the snapshot already
 	manifest   *snapshot.Manifest
-	encoded    []byte // the manifest as it is sent
+	encoded    transfer.Blob // the manifest as it is sent
 	vetted     bool
 	unreadable error // the manifest is in a later release's format
 	builder    *snapshot.Builder
 	result     *snapshot.Snapshot
 
-	// After a local failure, the build starts again from what is on disk.
+	// After a local failure, nothing is built before retryAt.
 	failure  error
 	failures int
 	retryAt  time.Time
 
-	manifestAsk     asking
-	ranges          []rangeState  // a guess, or empty, until there is a builder
-	wanted          bitset        // the missing ranges that nobody has been asked for
-	left            int           // ranges not verified
-	arrivals        []arrival     // waiting to be applied, oldest first
-	heldBytes       int           // of arrivals, and of those being applied
-	pieceBytes      int           // a running average
-	buildTime       time.Duration // of one range, by the clock; a running average
-	goodDifferences int           // differences that rebuilt to the right hash
-
-	unannounced []int // verified, and not yet offered to our own fetchers
-	announceAt  time.Time
+	guessed   int           // ranges asked for before the manifest came
+	left      int           // ranges not verified; zero until there is a builder
+	arrivals  []arrival     // waiting to be applied, oldest first
+	heldBytes int           // of arrivals, and of those being applied
+	buildTime time.Duration // of one range, by the clock; a running average
+	// good and bad count the differences from each depot, by whether they rebuilt to the right hash.
+	good, bad map[string]int
+	allGood   int
 
 	search
 }
 
-type status uint8
-
-const (
-	missing status = iota
-	arrived
-	verified
-)
-
-type rangeState struct {
-	asking
-	status status
-	since  uint64
-	// suspect is the address whose copy was wrong. It is not asked again while
-	// another source has the range.
-	suspect string
-}
-
-// asking tracks the requests for one piece, of which there may be several.
-type asking struct {
-	sources int
-	latest  time.Time
+// arrival is a range that has been received, but not verified.
+type arrival struct {
+	piece transfer.Piece
+	blob  transfer.Blob
+	depot string
 }
 
 // Fetch gets the snapshot id, building on base if that is not nil, and keeps
 // trying until it has. It replaces any earlier fetch, whose done is never called.
 //
-// Vet sees the manifest before anything is built. Its error, and no other, ends
-// the fetch. Done is called once, from a later event, and owns the snapshot.
+// Vet sees the manifest before anything is built. Its error ends the fetch, and so
+// does a manifest in an unknown format. Done is called once, from a later event, and owns the snapshot.
 // The caller keeps its own reference to base.
 func (r *Rejoin) Fetch(id epoch.ID, base *snapshot.Snapshot, vet func(*snapshot.Manifest) error, done func(*snapshot.Snapshot, error)) {
 	if f := r.fetch; f != nil && f.id == id && idOf(f.base) == idOf(base) {
-		f.vet, f.done, f.vetted = vet, done, false
+		f.vet = vet
+		f.done = done
+		f.vetted = false
 		return
 	}
 	r.Cancel()
-	r.setLimits()
 	now := r.host.Now()
-	f := &fetch{r: r, id: id, vet: vet, done: done, phase: Searching, started: now, meter: meter{at: now}}
+	f := &fetch{
+		r: r, id: id, vet: vet, done: done, offer: r.offerOf(id), phase: Searching,
+		started: now, meter: meter{at: now}, good: map[string]int{}, bad: map[string]int{},
+	}
 	r.fetch = f
+	f.offer.becomeFetched(f)
+	f.meter.before, _ = f.offer.set.Received()
 	if base != nil {
 		f.base = base.Retain()
 	}
-	if base != nil && base.ID() == id { // a repair
-		f.learn(base.Manifest(), base.Manifest().Encode())
-	} else {
-		f.shelved = slices.Contains(r.shelf.Held(), id)
-		// After an earlier fetch, the disk may have much that a guess would ask for.
-		if base != nil && base.ID() != r.lastBase {
-			f.guess(len(base.Manifest().Ranges))
-		}
+	switch {
+	case idOf(base) == id: // a repair
+		f.learn(base.Manifest(), encodeManifest(base))
+	case slices.Contains(r.shelf.Held(), id):
+		f.shelved = true
+	default:
+		f.askBlind()
 	}
 	r.lastBase = idOf(base)
+	for _, n := range r.neighbours {
+		f.enlist(n)
+	}
 	f.seek(now)
 	r.build()
+	r.transfer.Advance()
+}
+
+// askBlind asks for the manifest, and for ranges too. A range can be asked for by its
+// number alone, and waiting for the manifest would leave the links idle for round trips.
+// So the fetch guesses that the target has as many ranges as its base, and that all
+// have changed. [fetch.wantMissing] puts that right. See journal 46.
+func (f *fetch) askBlind() {
+	f.offer.set.Want(transfer.Piece{Index: manifestIndex})
+	// After an earlier fetch, the disk may have much that a guess would ask for.
+	if f.base == nil || f.base.ID() == f.r.lastBase {
+		return
+	}
+	f.guess(len(f.base.Manifest().Ranges))
+}
+
+func (f *fetch) guess(ranges int) {
+	f.guessed = ranges
+	for rng := range ranges {
+		f.offer.set.Want(pieceOf(rng, f.base.ID().Number))
+	}
+}
+
+// enlist tells a neighbour of the fetch. One that is on that epoch can be asked at once.
+func (f *fetch) enlist(n neighbour) {
+	set := f.offer.set
+	if !set.Told(n.link) {
+		set.Tell(n.link)
+	}
+	if n.epoch == f.id {
+		set.Assume(n.link)
+	}
 }
 
 func idOf(s *snapshot.Snapshot) epoch.ID {
@@ -112,15 +146,21 @@ func idOf(s *snapshot.Snapshot) epoch.ID {
 	return s.ID()
 }
 
+func encodeManifest(s *snapshot.Snapshot) transfer.Blob {
+	return transfer.NewBlob(string(s.Manifest().Encode()))
+}
+
 // Cancel ends the fetch, if any, without calling its done.
 func (r *Rejoin) Cancel() {
 	f := r.fetch
 	if f == nil {
 		return
 	}
-	f.dropSources()
-	r.fetch, r.retired = nil, append(r.retired, f)
-	r.withdraw(f.id)
+	f.hangUp()
+	f.offer.becomeUnfetched()
+	f.offer = nil
+	r.fetch = nil
+	r.retired = append(r.retired, f)
 }
 
 // Target is what is being fetched, or the zero ID.
@@ -131,21 +171,55 @@ func (r *Rejoin) Target() epoch.ID {
 	return r.fetch.id
 }
 
-func (f *fetch) tick(now time.Time) {
-	f.meter.sample(now)
-	f.dropIdlers(now)
-	f.seek(now)
-	f.hedge(now)
-	f.announce(now)
+// accepts reports whether there is room for more pieces.
+func (f *fetch) accepts() bool {
+	set := f.offer.set
+	if f.heldBytes > 0 && f.heldBytes+set.Asked()*set.PieceBytes >= maxHeldBytes {
+		return false
+	}
+	builderIsBehind := len(f.arrivals) > rangesPerJob
+	return !builderIsBehind || time.Duration(len(f.arrivals)+set.Asked())*f.buildTime < lead
+}
+
+// receive takes a piece that has passed its checksum.
+func (f *fetch) receive(p transfer.Piece, blob transfer.Blob, depot string) {
+	if p.Index != manifestIndex {
+		f.arrivals = append(f.arrivals, arrival{p, blob, depot})
+		f.heldBytes += len(blob.Body)
+		return
+	}
+	m, err := snapshot.DecodeManifest([]byte(blob.Body), f.id)
+	if err == nil {
+		f.learn(m, blob)
+		return
+	}
+	if errors.Is(err, vfs.ErrVersion) { // the bytes did match the hash, so the source is not at fault
+		f.unreadable = err
+		return
+	}
+	f.r.stats.BadPieces++
+	f.r.transfer.Suspects.Blame(depot, fmt.Errorf("the manifest of epoch %s: %w", f.id, err))
+	// Ranges are of no use without it, and must not use up the room that it needs.
+	f.dropPieces()
+	f.offer.set.Want(p)
+}
+
+// dropPieces forgets all that has been asked for, or has come and is not on disk.
+func (f *fetch) dropPieces() {
+	f.offer.set.WantNothing()
+	f.arrivals = nil
+	f.heldBytes = 0
 }
 
 // learn takes a manifest that is known to be the target's.
-func (f *fetch) learn(m *snapshot.Manifest, encoded []byte) {
-	f.manifest, f.encoded, f.phase = m, encoded, Preparing
+func (f *fetch) learn(m *snapshot.Manifest, encoded transfer.Blob) {
+	f.manifest = m
+	f.encoded = encoded
+	f.phase = Preparing
 }
 
-// check makes the calls back to the caller, who may start another fetch in them.
-func (f *fetch) check() {
+// callBack makes the calls to the caller, who may start another fetch in them.
+func (f *fetch) callBack() {
 	r := f.r
 	if f.unreadable != nil {
 		r.Cancel()
@@ -163,37 +237,22 @@ func (f *fetch) check() {
 			return
 		}
 		f.vetted = true
-		r.announce(f.id, f.holdings())
+		f.offer.set.Have(manifestIndex)
 	}
 	if result := f.result; result != nil {
 		f.result = nil
 		r.stats.Fetches++
-		r.cfg.Log.Info("fetched a snapshot", "epoch", f.id, "bytes", f.meter.total, "took", r.host.Now().Sub(f.started))
-		r.complete(result, f.encoded)
+		r.cfg.Log.Info("fetched a snapshot", "epoch", f.id, "bytes", f.receivedBytes(), "took", r.host.Now().Sub(f.started))
+		f.offer.hold(result.Retain())
+		f.offer.manifest = f.encoded
 		r.Cancel()
 		f.done(result, nil)
 	}
 }
 
-// holdings lists all the ranges that this fetch can serve.
-func (f *fetch) holdings() have {
-	var h have
-	for rng := range f.ranges {
-		if f.ranges[rng].status == verified {
-			h.ranges = append(h.ranges, rng)
-		}
-	}
-	return h
-}
-
-// announceEvery gathers news of verified ranges into fewer packets.
-const announceEvery = 100 * time.Millisecond
-
-func (f *fetch) announce(now time.Time) {
-	if len(f.unannounced) > 0 && !now.Before(f.announceAt) {
-		f.r.announce(f.id, have{ranges: f.unannounced})
-		f.unannounced, f.announceAt = nil, now.Add(announceEvery)
-	}
+func (f *fetch) receivedBytes() int64 {
+	total, _ := f.offer.set.Received()
+	return total - f.meter.before
 }
 
 // release closes the fetch's files. No other build job may be running.
@@ -206,5 +265,7 @@ func (f *fetch) release() {
 			s.Close()
 		}
 	}
-	f.builder, f.result, f.base = nil, nil, nil
+	f.builder = nil
+	f.result = nil
+	f.base = nil
 }

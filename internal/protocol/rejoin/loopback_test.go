@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
 	"github.com/tidewater-freight/tideline/internal/daemon/transport"
+	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
@@ -21,6 +22,11 @@ type process struct {
 	loop *loop.Loop
 	addr string
 	stop func()
+}
+
+func (p *process) Tick() {
+	p.transfer.Tick()
+	p.Rejoin.Tick()
 }
 
 func (p *process) Receive(link host.Link, f host.Frame) {
@@ -33,7 +39,7 @@ func startProcess(c *credential.Credential, h *history, number int, sources []st
 	net := must(transport.Listen(transport.Config{Credential: c, Listen: "127.0.0.1:0"}))
 	p := &process{loop: loop.New(net), addr: net.Addr()}
 	shelf := must(snapshot.OpenShelf(h.disks[number].Clone(), "shelf", h.opts))
-	p.Rejoin = New(p.loop, Config{Advertise: p.addr}, shelf, func(epoch.ID) []string { return sources })
+	p.Rejoin = New(p.loop, Config{Holders: func(epoch.ID) []string { return sources }}, shelf, transfer.New(p.loop, transfer.Config{}))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { p.loop.Run(ctx, p) })

@@ -34,65 +34,75 @@ func (r *Rejoin) Progress() Progress {
 	if f == nil {
 		return Progress{Phase: Idle}
 	}
+	_, unfinished := f.offer.set.Received()
 	p := Progress{
-		Phase:        f.phase,
-		RangesDone:   len(f.ranges) - f.left,
-		BytesFetched: f.meter.total,
-		BytesPerSec:  int64(f.meter.perSec),
-		Elapsed:      r.host.Now().Sub(f.started),
-		Failure:      f.failure,
-	}
-	p.BytesUnverified = int64(f.heldBytes)
-	for _, s := range f.sources {
-		p.BytesUnverified += int64(len(s.incoming))
+		Phase:           f.phase,
+		BytesFetched:    f.receivedBytes(),
+		BytesUnverified: int64(f.heldBytes) + unfinished,
+		BytesPerSec:     int64(f.meter.perSec),
+		Elapsed:         r.host.Now().Sub(f.started),
+		Failure:         f.failure,
 	}
 	if f.manifest != nil {
 		p.RangesTotal = len(f.manifest.Ranges)
 	}
+	if f.builder != nil {
+		p.RangesDone = p.RangesTotal - f.left
+	}
 	return p
 }
 
-// Building reports that the fetch is waiting for this node's processor, and not for its links.
+// Building reports that the fetch is waiting for this node's processor, and not for its links or for disk space.
 func (r *Rejoin) Building() bool {
 	f := r.fetch
-	return f != nil && (f.stocked() || f.phase == Finishing)
+	if f == nil || f.failure != nil {
+		return false
+	}
+	return time.Duration(len(f.arrivals))*f.buildTime > stock || f.phase == Finishing
 }
 
 // Stats holds totals since the start.
 type Stats struct {
 	Fetches        int64 // completed
-	FetchedBytes   int64 // all that sources sent
+	FetchedBytes   int64 // all that peers sent about snapshots
 	FetchedRanges  int64
 	DuplicateBytes int64 // of pieces that came from a second source too
 	BadPieces      int64 // that failed their hash
 
-	ServedBytes     int64 // of pieces
+	ServedBytes     int64 // all that this node sent about snapshots
 	DifferencesMade int64 // other pieces were served from the cache
-	Fetchers        int   // connected now
+	Fetchers        int   // peers that are fetching a snapshot now
 }
 
 // Stats reports on the client and the server.
 func (r *Rejoin) Stats() Stats {
 	stats := r.stats
-	stats.Fetchers = len(r.fetchers)
+	stats.FetchedBytes = r.traffic.BytesIn
+	stats.ServedBytes = r.traffic.BytesOut
+	stats.DuplicateBytes = r.traffic.DuplicateBytes
+	stats.BadPieces += r.traffic.BadPieces
+	for _, o := range r.offers {
+		stats.Fetchers += o.set.Downloaders()
+	}
 	return stats
 }
 
-// meter counts bytes, and smooths their rate.
+// meter smooths the rate of a count of bytes.
 type meter struct {
-	total, sampled int64
-	at             time.Time // of the last sample
-	perSec         float64
+	before  int64 // what the set had received when the fetch began
+	sampled int64
+	at      time.Time // of the last sample
+	perSec  float64
 }
 
-func (m *meter) add(n int) { m.total += int64(n) }
-
-func (m *meter) sample(now time.Time) {
+func (m *meter) sample(now time.Time, total int64) {
 	if elapsed := now.Sub(m.at); elapsed >= time.Second/2 {
-		rate := float64(m.total-m.sampled) / elapsed.Seconds()
+		rate := float64(total-m.sampled) / elapsed.Seconds()
 		if m.sampled > 0 {
 			rate = m.perSec + (rate-m.perSec)/4
 		}
-		m.sampled, m.at, m.perSec = m.total, now, rate
+		m.sampled = total
+		m.at = now
+		m.perSec = rate
 	}
 }

@@ -1,56 +1,59 @@
 // Package rejoin fetches a snapshot from many peers at once, and serves
 // snapshots to others who do the same.
 //
-// A snapshot travels in pieces: its manifest, and for each key range the
-// difference from the epoch that the fetcher has. Nothing is trusted. The
-// manifest must hash to the epoch's ID, each range must rebuild to the hash in
-// the manifest, and only ranges that have done so are offered to others. A fetch
-// outlasts cuts, bad sources and a full disk; the shelf carries its progress
-// across crashes and changes of target.
+// A snapshot is a set of pieces for package transfer. The first piece is its
+// manifest. Each of the others is one key range, as its difference from an epoch
+// that the fetcher already has. The manifest must hash to the epoch's ID, and each
+// range must rebuild to its hash in the manifest. Only ranges that have done so
+// are offered to others.
 //
-// A Rejoin is a state machine in the sense of package host. The caller gives it
-// the events of bulk links and ticks, closes a link when Receive fails, and calls
-// Close once the loop and its jobs have ended. At most two jobs run at once: one
-// that builds, and one that reads for others. The messages are specified in
-// docs/formats/rejoin.md.
+// This is state transfer checked by a Merkle tree, as in PBFT (Castro and Liskov,
+// "Practical Byzantine Fault Tolerance and Proactive Recovery", 2002, section 6.2).
+// Ours has a tree of two levels, and moves the difference within a range instead of
+// the whole range. So a piece is checked by what it rebuilds, and not by its bytes.
+//
+// Pieces come from the node's neighbours. If few of them hold the snapshot, it
+// dials other holders too. A fetch outlasts cuts, bad sources and a full disk; the
+// snapshot store carries its progress across crashes and changes of target.
+//
+// A Rejoin is a state machine on the loop of package host. The caller gives it
+// ticks, neighbours, the events of bulk links and the frames of its topic. It closes
+// a link when Receive fails, and calls Close once the loop and its jobs have ended.
+// At most two jobs run at once: one that builds, and one that reads for others.
 package rejoin
 
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
-// Config describes the node. The transport does the pacing; the link's capacity
-// here only sizes the number of peers, and zero means that it is unknown.
+// Config describes the node.
 type Config struct {
-	UplinkBytesPerSec, DownlinkBytesPerSec int64
-	// Advertise is where peers can dial this node, so that sources can refer
-	// other fetchers to it. Without a host, they use the one it connects from.
-	Advertise string
+	// Holders lists the addresses worth dialling for a snapshot, likeliest first.
+	Holders func(epoch.ID) []string
 	// CheckRoom, if set, fails unless the disk can spare that many bytes for a snapshot.
 	CheckRoom func(bytes int64) error
-	// Served, if set, is told of the bytes of pieces as they are sent.
-	Served func(bytes int)
-	// RoundTrip, if set, says how far away peers usually are.
-	RoundTrip func() time.Duration
 	Log       *slog.Logger
 }
 
 // Rejoin is one node's client and server.
 type Rejoin struct {
-	host    host.Host
-	cfg     Config
-	shelf   *snapshot.Shelf
-	holders func(epoch.ID) []string
-	stats   Stats
-	cache   cache
+	host     host.Host
+	cfg      Config
+	shelf    *snapshot.Shelf
+	transfer *transfer.Transfer
+	traffic  *transfer.Traffic
+	stats    Stats
 
-	sourceLimit, fetcherLimit, dialLimit int
+	neighbours []neighbour
+	guests     []*guest
 
 	// The client.
 	fetch    *fetch   // nil when idle
@@ -59,70 +62,73 @@ type Rejoin struct {
 	building bool     // a job is using a fetch's builder or base
 
 	// The server.
-	fetchers     []*fetcher // in the order that they get their next turn
-	askers       []asker    // the latest to say hello, oldest first
-	reading      bool       // a job is opening a snapshot or making differences
-	lastRotation time.Time
+	offers  []*offer // in the order that they get their next job
+	cache   cache
+	reading bool // a job is opening a snapshot or making differences
 }
 
-// New makes an idle Rejoin. Holders lists the addresses worth trying for a
-// snapshot, likeliest first.
-func New(h host.Host, cfg Config, shelf *snapshot.Shelf, holders func(epoch.ID) []string) *Rejoin {
+type neighbour struct {
+	link  host.Link
+	addr  string
+	epoch epoch.ID
+}
+
+// New makes an idle Rejoin.
+func New(h host.Host, cfg Config, shelf *snapshot.Shelf, t *transfer.Transfer) *Rejoin {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	if cfg.CheckRoom == nil {
 		cfg.CheckRoom = func(int64) error { return nil }
 	}
-	r := &Rejoin{host: h, cfg: cfg, shelf: shelf, holders: holders}
-	r.setLimits()
+	r := &Rejoin{host: h, cfg: cfg, shelf: shelf, transfer: t}
+	r.traffic = t.Register(host.TopicRejoin, r)
 	return r
+}
+
+// SetNeighbour adds a neighbour, or notes that its epoch has changed.
+func (r *Rejoin) SetNeighbour(link host.Link, depot, addr string, id epoch.ID) {
+	r.transfer.AddLink(link, depot)
+	r.neighbours = slices.DeleteFunc(r.neighbours, func(n neighbour) bool { return n.link == link })
+	n := neighbour{link, addr, id}
+	r.neighbours = append(r.neighbours, n)
+	if r.fetch != nil {
+		r.fetch.enlist(n)
+		r.transfer.Advance()
+	}
+}
+
+// LinkDown reports the end of a link, whether to a neighbour or a bulk one.
+func (r *Rejoin) LinkDown(link host.Link) {
+	r.transfer.DropLink(link)
+	r.neighbours = slices.DeleteFunc(r.neighbours, func(n neighbour) bool { return n.link == link })
+	r.guests = slices.DeleteFunc(r.guests, func(g *guest) bool { return g.link == link })
+	if r.fetch != nil {
+		r.fetch.forgetDialled(link)
+	}
 }
 
 // Tick handles timeouts and retries. Transfers themselves are driven by events,
 // so that a fast link does not wait for it.
 func (r *Rejoin) Tick() {
 	now := r.host.Now()
-	r.setLimits()
 	if f := r.fetch; f != nil {
-		f.tick(now)
+		f.meter.sample(now, f.receivedBytes())
+		f.seek(now)
 	}
-	r.dropStuckFetchers(now)
+	for _, o := range slices.Clone(r.offers) {
+		o.refresh(now)
+	}
+	r.dropIdleGuests(now)
 	r.cache.expire(now)
 	r.advance()
-}
-
-// LinkUp reports a new bulk link. Whoever dialled it is the fetcher.
-func (r *Rejoin) LinkUp(link host.Link, peer host.Peer) {
-	if !peer.Dialled {
-		r.fetchers = append(r.fetchers, &fetcher{link: link, peer: peer, active: r.host.Now()})
-	} else if s := r.sourceOn(link); s != nil {
-		r.fetch.greet(s, peer)
-	}
-}
-
-// LinkDown reports the end of a link. Links of other protocols are ignored.
-func (r *Rejoin) LinkDown(link host.Link) {
-	if s := r.sourceOn(link); s != nil {
-		r.fetch.drop(s)
-	} else if c := r.fetcherOn(link); c != nil {
-		r.dropFetcher(c)
-	}
+	r.transfer.Advance()
 }
 
 // Receive handles one frame. After an error the caller closes the link.
 func (r *Rejoin) Receive(link host.Link, body []byte) error {
-	m, err := decode(body)
-	if err != nil {
-		return err
-	}
-	if s := r.sourceOn(link); s != nil {
-		r.stats.FetchedBytes += int64(len(body))
-		r.fetch.meter.add(len(body))
-		err = r.fetch.receive(s, m)
-	} else if c := r.fetcherOn(link); c != nil {
-		err = r.serve(c, m)
-	}
+	r.noteHeard(link)
+	err := r.transfer.Receive(link, host.Frame{Topic: host.TopicRejoin, Body: body})
 	r.advance()
 	return err
 }
@@ -135,26 +141,20 @@ func (r *Rejoin) Close() {
 	for _, f := range r.retired {
 		f.release()
 	}
-	for _, c := range r.fetchers {
-		if c.offer != nil {
-			c.offer.hold(nil)
-		}
+	for _, o := range r.offers {
+		o.hold(nil)
 	}
-	r.fetch, r.retired, r.fetchers = nil, nil, nil
+	r.fetch = nil
+	r.retired = nil
+	r.offers = nil
 }
 
 // advance starts whatever the last event has made possible.
 func (r *Rejoin) advance() {
 	if f := r.fetch; f != nil {
-		f.check()
-	}
-	if f := r.fetch; f != nil {
-		f.ask()
+		f.callBack()
 	}
 	r.build()
-	for _, c := range r.fetchers {
-		r.pump(c)
-	}
 	r.read()
 }
 
@@ -164,12 +164,9 @@ func (r *Rejoin) job(running *bool, work func(context.Context), done func()) {
 	r.host.Go(work, func() {
 		*running = false
 		done()
+		r.transfer.Advance()
 		r.advance()
 	})
-}
-
-func (r *Rejoin) send(link host.Link, m message) {
-	r.host.Send(link, host.Frame{Topic: host.TopicRejoin, Body: m.encode()})
 }
 
 // backOff doubles first for each earlier failure, up to limit, and adds up to

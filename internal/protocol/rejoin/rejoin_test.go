@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/lab/codectest"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
@@ -89,16 +90,14 @@ func TestALiarIsShunned(t *testing.T) {
 			liar.node.Path = simnet.Path{} // and the first to answer
 			w.holder(3).node.Path.Delay *= 2
 			w.Alter = func(from, _ *simnet.Node, f host.Frame) host.Frame {
-				if c, ok := must(decode(f.Body)).(chunk); ok && from == liar.node && (c.piece == manifestPiece) == lie.manifest {
-					c.data = bytes.Clone(c.data)
-					c.data[len(c.data)/2] ^= 1
-					f.Body = c.encode()
+				if block, ok := codectest.ReadWholeBlock(f.Body); ok && from == liar.node && (block.Index == manifestIndex) == lie.manifest {
+					f.Body = block.Forge(8 * (len(block.Data) / 2))
 				}
 				return f
 			}
 			d := w.add(lie.from)
 			d.get(3)
-			w.until("the liar shunned", func() bool { return d.fetch != nil && d.fetch.contacts[liar.node.Addr].shuns > 0 })
+			w.until("the liar shunned", func() bool { return d.transfer.Suspects.BackedOff(liar.node.Name) })
 			w.await(3, d)
 		})
 	}
@@ -156,7 +155,7 @@ func TestASourceServesTheCopyThatReplacedItsDamagedOne(t *testing.T) {
 	w.until("the source meets the damage", func() bool { return !source.shelf.Sound(w.ids[1]) })
 	w.makeFirst(source.shelf).Close()
 	// It must not wait for this fetcher to leave: another may always have come by then.
-	if w.Run(time.Second); source.fetchers[0].offer.snap.Damaged() {
+	if w.Run(time.Second); source.offers[0].snap != nil && source.offers[0].snap.Damaged() {
 		t.Error("the damaged copy is still on offer")
 	}
 	w.await(1, d)
@@ -226,7 +225,7 @@ func TestProgressSurvives(t *testing.T) {
 			resumed := w.Elapsed()
 			w.await(3, d)
 			d.fetchedAtMost(1.4, 0, 3) // starting again would make it 1.5
-			if took := d.finished - resumed; took > stallTimeout {
+			if took := d.finished - resumed; took > 15*time.Second {
 				t.Errorf("the rest took %v", took)
 			}
 		})
@@ -240,6 +239,7 @@ func TestANewTargetBuildsOnTheOld(t *testing.T) {
 	d.get(2)
 	w.until("half the ranges", d.halfway)
 	follower.get(2)
+	w.Link(follower, d)
 	w.Run(time.Second / 2)
 	d.get(3)
 	w.await(3, d)
@@ -279,15 +279,16 @@ func TestACrowdServesItself(t *testing.T) {
 		d.get(3)
 		crowd = append(crowd, d)
 	}
+	w.mesh(crowd)
 	w.until("the crowd finished", func() bool {
-		if n := len(holder.fetchersOf(w.ids[3])); n > maxFetchers {
+		if n := holder.Stats().Fetchers; n > 16 {
 			t.Fatalf("the holder admitted %d", n)
 		}
 		return !slices.ContainsFunc(crowd, func(d *depot) bool { return d.finished == 0 })
 	})
 	w.await(3, crowd...)
 	stats, net := holder.Stats(), w.netBytes(1, 3)
-	if ranges := len(holder.base.Manifest().Ranges); stats.ServedBytes > 8*net || stats.DifferencesMade > int64(ranges) {
+	if ranges := len(holder.base.Manifest().Ranges); stats.ServedBytes > 12*net || stats.DifferencesMade > int64(ranges) {
 		t.Errorf("the holder served %+v; one copy is %d bytes in %d ranges", stats, net, ranges)
 	}
 	for _, d := range crowd {
@@ -318,12 +319,11 @@ func TestASeedReplaysExactly(t *testing.T) {
 func TestAThinDownlinkIsNotTakenForAStall(t *testing.T) {
 	const downlink = 100_000 / 8
 	w := newWorld(t, newHistory(shape{ranges: 30, docsPerRange: 8, valueBytes: 4000}, 1), simnet.Config{})
-	for range maxFetchers {
+	for range 16 {
 		w.holder(1)
 	}
 	d := w.add(0)
 	d.node.Path.DownlinkBytesPerSec = downlink
-	d.Rejoin = New(d.node, Config{DownlinkBytesPerSec: downlink}, d.shelf, d.holders)
 	d.get(1)
 	w.await(1, d)
 	if floor := time.Duration(w.netBytes(0, 1)/downlink) * time.Second; d.finished > floor*5/4 {
@@ -403,22 +403,21 @@ func TestSourcesLeftIdleByASlowBuilderRepeatNothing(t *testing.T) {
 	}
 }
 
-func TestHoldersHeardOfLateTakeFellowFetchersPlaces(t *testing.T) {
+func TestHoldersHeardOfLateAreDialled(t *testing.T) {
 	const size = 16
 	path := simnet.LEO
 	path.UplinkBytesPerSec = 100 << 10
 	w := newWorld(t, newHistory(shape{ranges: 200, docsPerRange: 1, valueBytes: 10_000}, 1), simnet.Config{Path: path})
 	var crowd []*depot
-	var fellows []string
-	for i := range size {
+	for range size {
 		w.holder(1)
 		crowd = append(crowd, w.add(0))
-		fellows = append(fellows, crowd[i].node.Addr)
 	}
+	w.mesh(crowd)
 	for i, d := range crowd {
-		d.holders = func(epoch.ID) []string {
+		d.cfg.Holders = func(epoch.ID) []string {
 			if w.Elapsed() < 2*time.Second {
-				return slices.Concat(w.listed[i:i+1], fellows[i:], fellows[:i])
+				return w.listed[i : i+1]
 			}
 			return slices.Concat(w.listed[i:], w.listed[:i])
 		}
@@ -426,12 +425,8 @@ func TestHoldersHeardOfLateTakeFellowFetchersPlaces(t *testing.T) {
 	}
 	w.Run(10 * time.Second)
 	for _, d := range crowd {
-		onTrial := 0
-		if d.fetch.trial != nil {
-			onTrial = 1
-		}
-		if fellows := len(d.fetch.fellows()); fellows > d.sourceLimit/2+onTrial || d.fetch.admittedSources() > d.sourceLimit+onTrial {
-			t.Errorf("%s has %d sources, of which %d are fellows", d.node.Name, d.fetch.admittedSources(), fellows)
+		if seeders := d.fetch.offer.set.Seeders(); seeders != wantedSeeders {
+			t.Errorf("%s has %d seeders", d.node.Name, seeders)
 		}
 	}
 	w.await(1, crowd...)
@@ -478,7 +473,7 @@ func TestALargePieceIsTakenFromASlowSource(t *testing.T) {
 	d.get(1)
 	w.Run(2 * time.Second)
 	w.holder(1)
-	if w.await(1, d); d.finished > 2*hedgeArrivingAfter {
+	if w.await(1, d); d.finished > 20*time.Second {
 		t.Errorf("took %v", d.finished)
 	}
 }

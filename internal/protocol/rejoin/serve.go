@@ -2,181 +2,235 @@ package rejoin
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
-const (
-	// maxQueuedBytes is enough for a gigabit link from one tick to the next. On
-	// a slow link the fetcher's window keeps the queue far shorter.
-	maxQueuedBytes = 2 << 20
-	// A job for one fetcher ends after this many ranges or bytes.
-	differencesPerJob, differenceBytesPerJob = 16, 1 << 20
-)
+// offer is a snapshot that this node is fetching, or that a peer wants. It is the
+// set's [transfer.Keeper]. It serves from the node's own fetch if there is one, and
+// otherwise from the snapshot store. If neither has the snapshot, it waits unseen
+// by peers: a fold may yet make it.
+type offer struct {
+	r     *Rejoin
+	id    epoch.ID
+	set   *transfer.Set
+	fetch *fetch // nil unless this node is fetching it
 
-// outgoing is what remains to be sent of a piece.
-type outgoing struct {
-	piece
-	rest []byte
-	sent int
+	stored bool // the snapshot store has it, and peers have been told so
+	// snap is opened at the first request, and keeps the store from deleting it.
+	snap     *snapshot.Snapshot
+	manifest transfer.Blob // of snap
+	readAt   time.Time
+
+	// requested waits for a job, oldest first. Failed could not be read, and has yet to be refused.
+	requested, failed []transfer.Piece
 }
 
-func (r *Rejoin) serve(c *fetcher, m message) error {
-	switch m := m.(type) {
-	case hello:
-		if c.offer == nil {
-			r.admit(c, m)
-			return nil
-		}
-	case want:
-		if c.offer != nil && len(c.wants)+len(c.sending)+len(m) <= maxWindow {
-			c.wants, c.active = append(c.wants, m...), r.host.Now()
-			return nil
+// Joined implements [transfer.Protocol].
+func (r *Rejoin) Joined(_ host.Link, name string) error {
+	in := wire.NewReader(name)
+	id := epoch.ReadID(in)
+	if err := in.Done(); err != nil || nameOf(id) != name {
+		return fmt.Errorf("read a snapshot's name: %w", wire.ErrMalformed)
+	}
+	r.offerOf(id).refresh(r.host.Now())
+	return nil
+}
+
+func nameOf(id epoch.ID) string { return string(id.Append(nil)) }
+
+func (r *Rejoin) offerOf(id epoch.ID) *offer {
+	for _, o := range r.offers {
+		if o.id == id {
+			return o
 		}
 	}
-	return errOutOfTurn
+	o := &offer{r: r, id: id}
+	o.set = r.transfer.Open(host.TopicRejoin, nameOf(id), o)
+	o.set.Urgent = true
+	r.offers = append(r.offers, o)
+	return o
 }
 
-// pump sends what is at hand, as far as the link's queue allows.
-func (r *Rejoin) pump(c *fetcher) {
-	for len(c.wants)+len(c.sending) > 0 && r.host.Queued(c.link) < maxQueuedBytes {
-		if len(c.sending) == 0 && !r.takeAtHand(c) {
-			return
-		}
-		out := &c.sending[0]
-		n := min(len(out.rest), chunkBytes)
-		if out.sent+len(out.rest) > chunkBytes {
-			n = min(n, firstChunkBytes+out.sent/8)
-		}
-		out.sent += n
-		m := chunk{out.piece, n == len(out.rest), out.rest[:n]}
-		if out.rest = out.rest[n:]; m.last {
-			c.sending = slices.Delete(c.sending, 0, 1)
-		}
-		r.send(c.link, m)
-		if r.stats.ServedBytes += int64(n); r.cfg.Served != nil {
-			r.cfg.Served(n)
-		}
-		c.active = r.host.Now()
+func (o *offer) becomeFetched(f *fetch) {
+	o.fetch = f
+	o.stored = false
+	o.hold(nil)
+	o.set.HaveNothing()
+	o.set.TellPeers()
+}
+
+func (o *offer) becomeUnfetched() {
+	o.fetch = nil
+	o.set.WantNothing()
+	if o.snap == nil {
+		o.set.Leave()
 	}
+	o.refresh(o.r.host.Now())
 }
 
-// takeAtHand finds a wanted piece that needs no job.
-func (r *Rejoin) takeAtHand(c *fetcher) bool {
-	o := c.offer
-	for _, p := range c.wants {
-		body, ok := r.cache.bodies[cacheKey{o.id, p}]
-		if p == manifestPiece {
-			if body = o.manifest; body == nil && r.fetchOf(o.id) != nil {
-				body = r.fetch.encoded
-			}
-			ok = body != nil
-		}
-		if ok {
-			return c.supply(p, body)
-		}
-	}
-	return false
-}
-
-// supply moves p from wanted to at hand, if it is still wanted.
-func (c *fetcher) supply(p piece, body []byte) bool {
-	ok := c.unwant(p)
-	if ok {
-		c.sending = append(c.sending, outgoing{piece: p, rest: body})
-	}
-	return ok
-}
-
-func (c *fetcher) unwant(p piece) bool {
-	i := slices.Index(c.wants, p)
-	if i >= 0 {
-		c.wants = slices.Delete(c.wants, i, i+1)
-	}
-	return i >= 0
-}
-
-// read starts a job for the first fetcher in line that is ready for more, and
-// sends it to the back. A fetcher that does not take its bytes costs no work.
-func (r *Rejoin) read() {
-	if r.reading {
+// refresh keeps what peers are told in step with the snapshot store, and ends an offer that nobody needs.
+func (o *offer) refresh(now time.Time) {
+	r := o.r
+	if o.fetch != nil {
+		o.set.TellPeers()
 		return
 	}
-	for i, c := range r.fetchers {
-		if c.offer != nil && (c.offer.unopened || r.replaced(c.offer)) {
-			r.open(c.offer)
-			return
-		}
-		if len(c.wants) > 0 && len(c.sending) == 0 && r.host.Queued(c.link) < maxQueuedBytes && r.makeDifferences(c) {
-			r.fetchers = append(slices.Delete(r.fetchers, i, i+1), c)
-			return
-		}
+	if o.set.Downloaders() == 0 {
+		o.hold(nil)
+		o.set.Close()
+		r.offers = slices.DeleteFunc(r.offers, func(other *offer) bool { return other == o })
+		return
+	}
+	// If a damaged copy has been replaced, its readers must not keep it open for ever.
+	replaced := o.snap != nil && o.snap.Damaged() && r.shelf.Sound(o.id)
+	if replaced || now.Sub(o.readAt) > idleTimeout {
+		o.hold(nil)
+	}
+	wasStored := o.stored
+	o.stored = o.snap != nil || slices.Contains(r.shelf.Held(), o.id)
+	if o.stored {
+		o.set.HaveAll()
+		o.set.TellPeers()
+	} else if wasStored {
+		o.set.Leave()
 	}
 }
 
-// replaced reports that an offer's copy is damaged, and that a fold has made a sound
-// one since. If no other node has it, the fetchers would keep the old one open for ever.
-func (r *Rejoin) replaced(o *offer) bool {
-	return o.snap != nil && o.snap.Damaged() && r.shelf.Sound(o.id)
+// hold swaps the reference that the offer owns.
+func (o *offer) hold(snap *snapshot.Snapshot) {
+	if o.snap != nil {
+		o.snap.Close()
+	}
+	o.snap = snap
+	o.readAt = o.r.host.Now()
 }
 
-func (r *Rejoin) open(o *offer) {
-	o.unopened = false
+// Accepts implements [transfer.Keeper]. Pieces are wanted only while there is a fetch.
+func (o *offer) Accepts() bool { return o.fetch != nil && o.fetch.accepts() }
+
+// Began implements [transfer.Keeper].
+func (o *offer) Began() {}
+
+// Damaged implements [transfer.Keeper].
+func (o *offer) Damaged() {}
+
+// Deliver implements [transfer.Keeper].
+func (o *offer) Deliver(p transfer.Piece, blob transfer.Blob, depot string) {
+	o.fetch.receive(p, blob, depot)
+}
+
+// Read implements [transfer.Keeper].
+func (o *offer) Read(p transfer.Piece) (transfer.Blob, transfer.Availability) {
+	o.readAt = o.r.host.Now()
+	if blob, ok := o.atHand(p); ok {
+		return blob, transfer.Ready
+	}
+	if i := slices.Index(o.failed, p); i >= 0 {
+		o.failed = slices.Delete(o.failed, i, i+1)
+		return transfer.Blob{}, transfer.Lacking
+	}
+	if !o.stored && (o.fetch == nil || o.fetch.builder == nil) {
+		return transfer.Blob{}, transfer.Lacking
+	}
+	if !slices.Contains(o.requested, p) {
+		o.requested = append(o.requested, p)
+	}
+	return transfer.Blob{}, transfer.Later
+}
+
+// atHand finds a piece that needs no job.
+func (o *offer) atHand(p transfer.Piece) (transfer.Blob, bool) {
+	switch {
+	case p.Index != manifestIndex:
+		return o.r.cache.get(cacheKey{o.id, p})
+	case o.fetch != nil:
+		return o.fetch.encoded, o.fetch.vetted
+	}
+	return o.manifest, o.snap != nil
+}
+
+// read starts a job for the first offer that has requests, and sends it to the back.
+func (r *Rejoin) read() {
+	i := slices.IndexFunc(r.offers, func(o *offer) bool { return len(o.requested) > 0 })
+	if r.reading || i < 0 {
+		return
+	}
+	o := r.offers[i]
+	r.offers = append(slices.Delete(r.offers, i, i+1), o)
+	switch {
+	case o.fetch != nil && o.fetch.builder != nil:
+		o.makeDifferences(o.fetch.builder, func() {})
+	case o.snap != nil:
+		snap := o.snap.Retain()
+		o.makeDifferences(snap, snap.Close)
+	case o.stored:
+		o.open()
+	default:
+		o.requested = nil
+	}
+}
+
+func (o *offer) open() {
 	var snap *snapshot.Snapshot
-	var manifest []byte
+	var manifest transfer.Blob
 	var err error
-	r.job(&r.reading, func(context.Context) {
-		if snap, err = r.shelf.Open(o.id); err == nil {
-			manifest = snap.Manifest().Encode()
+	o.r.job(&o.r.reading, func(context.Context) {
+		snap, err = o.r.shelf.Open(o.id)
+		if err == nil {
+			manifest = encodeManifest(snap)
 		}
 	}, func() {
-		if err != nil {
-			r.cfg.Log.Warn("cannot open a snapshot for a peer", "epoch", o.id, "error", err)
-			r.withdraw(o.id)
-			return
+		switch {
+		case err != nil:
+			o.r.cfg.Log.Warn("cannot open a snapshot for a peer", "epoch", o.id, "error", err)
+			o.failed = o.requested
+		case o.fetch == nil && slices.Contains(o.r.offers, o):
+			o.hold(snap)
+			o.manifest = manifest
+		default:
+			snap.Close()
 		}
-		r.complete(snap, manifest)
-		snap.Close()
+		o.requested = nil
 	})
 }
 
-// makeDifferences starts making the next differences that c wants, unless our own fetch
-// is between builders. Difference checks what it reads, so damage becomes a lack.
-func (r *Rejoin) makeDifferences(c *fetcher) bool {
-	o := c.offer
-	var from snapshot.Source
-	snap := o.snap
-	if snap != nil {
-		from = snap.Retain()
-	} else if f := r.fetchOf(o.id); f != nil && f.builder != nil {
-		from = f.builder
-	} else {
-		return false
-	}
-
-	pieces := slices.Clone(c.wants[:min(len(c.wants), differencesPerJob)])
-	var bodies [][]byte
+// makeDifferences makes the first few that are requested. A source checks what it
+// reads, so damage on this disk becomes a refusal and is not passed on.
+func (o *offer) makeDifferences(from snapshot.Source, release func()) {
+	r := o.r
+	pieces := slices.Clone(o.requested[:min(len(o.requested), differencesPerJob)])
+	var blobs []transfer.Blob
 	var errs []error
 	r.job(&r.reading, func(ctx context.Context) {
-		if snap != nil {
-			defer snap.Close()
-		}
-		for i, total := 0, 0; i < len(pieces) && total < differenceBytesPerJob; i++ {
-			body, err := from.Difference(ctx, pieces[i].rng, pieces[i].since)
-			bodies, errs, total = append(bodies, body), append(errs, err), total+len(body)
+		defer release()
+		total := 0
+		for _, p := range pieces {
+			body, err := from.Difference(ctx, rangeOf(p), p.Base)
+			blobs = append(blobs, transfer.NewBlob(string(body)))
+			errs = append(errs, err)
+			total += len(body)
+			if total >= differenceBytesPerJob {
+				return
+			}
 		}
 	}, func() {
-		for i, p := range pieces[:len(bodies)] {
-			if errs[i] == nil {
+		o.requested = slices.Delete(o.requested, 0, len(errs))
+		for i, err := range errs {
+			if err == nil {
 				r.stats.DifferencesMade++
-				r.cache.put(cacheKey{o.id, p}, bodies[i], r.host.Now())
-				c.supply(p, bodies[i])
-			} else if o.snap == snap && c.unwant(p) { // a snapshot that came meanwhile gets its own try
-				r.cfg.Log.Debug("cannot serve a range", "epoch", o.id, "range", p.rng, "peer", c.peer.Name, "error", errs[i])
-				r.send(c.link, lack(p))
+				r.cache.put(cacheKey{o.id, pieces[i]}, blobs[i], r.host.Now())
+			} else {
+				r.cfg.Log.Debug("cannot serve a range", "epoch", o.id, "range", rangeOf(pieces[i]), "error", err)
+				o.failed = append(o.failed, pieces[i])
 			}
 		}
 	})
-	return true
 }

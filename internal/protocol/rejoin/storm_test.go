@@ -51,14 +51,18 @@ func (s storm) measure(t *testing.T) {
 	for range s.holders {
 		d := w.addIdle()
 		d.start(shared)
+		d.base = must(shared.Open(w.ids[2]))
 		w.listed = append(w.listed, d.node.Addr)
 	}
 	for range s.fetchers {
 		d := w.add(s.from)
 		mine := slices.Clone(w.listed)
 		w.Rand().Shuffle(len(mine), func(i, j int) { mine[i], mine[j] = mine[j], mine[i] })
-		d.holders = func(epoch.ID) []string { return mine }
-		d.get(2)
+		d.cfg.Holders = func(epoch.ID) []string { return mine }
+		w.After(6*s.path.Delay, func() { d.get(2) }) // when the first neighbours have said hello
+	}
+	for range 4 {
+		w.Ring(w.depots)
 	}
 	holders, fetchers := w.depots[:s.holders], w.depots[s.holders:]
 	w.await(2, fetchers...)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 	"github.com/tidewater-freight/tideline/lab/simnet"
@@ -102,7 +104,7 @@ func (h *history) netBytes(from, to int) (total int64) {
 }
 
 type world struct {
-	*simnet.World
+	*simnet.Swarm[*depot]
 	*history
 	t      *testing.T
 	depots []*depot
@@ -110,7 +112,7 @@ type world struct {
 }
 
 func newWorld(t *testing.T, h *history, cfg simnet.Config) *world {
-	return &world{World: simnet.NewWorld(1, cfg), history: h, t: t}
+	return &world{Swarm: simnet.NewSwarm[*depot](t, 1, cfg), history: h, t: t}
 }
 
 // depot is the least that a Rejoin needs around it.
@@ -124,6 +126,30 @@ type depot struct {
 	got      *snapshot.Snapshot
 	err      error
 	finished time.Duration // 0 until done is called
+}
+
+func (d *depot) Machine() *simnet.Node { return d.node }
+
+func (d *depot) Tick() {
+	d.transfer.Tick()
+	d.Rejoin.Tick()
+}
+
+// LinkUp takes a live link for one to a neighbour, whose epoch is known at once.
+func (d *depot) LinkUp(link host.Link, peer host.Peer) {
+	if peer.Class == host.Bulk {
+		d.Rejoin.LinkUp(link, peer)
+		return
+	}
+	other := d.w.depots[slices.IndexFunc(d.w.depots, func(o *depot) bool { return o.node.Name == peer.Name })]
+	d.SetNeighbour(link, peer.Name, other.node.Addr, idOf(other.base))
+}
+
+// mesh gives each of the depots about six neighbours.
+func (w *world) mesh(depots []*depot) {
+	for range 3 {
+		w.Ring(depots)
+	}
 }
 
 func (d *depot) Receive(link host.Link, f host.Frame) {
@@ -156,7 +182,8 @@ func (d *depot) boot(number int) {
 }
 
 func (d *depot) start(shelf *snapshot.Shelf) {
-	d.Rejoin = New(d.node, Config{Advertise: d.node.Addr}, shelf, func(epoch.ID) []string { return d.w.listed })
+	scheduler := transfer.New(d.node, transfer.Config{})
+	d.Rejoin = New(d.node, Config{Holders: func(epoch.ID) []string { return d.w.listed }}, shelf, scheduler)
 	d.node.Start(d)
 }
 

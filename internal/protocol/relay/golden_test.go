@@ -13,7 +13,7 @@ import (
 // TestGoldenFrames pins the first frame of each kind that two nodes exchange.
 // Reports carry times, so changing a timer may change this file without changing the format.
 func TestGoldenFrames(t *testing.T) {
-	s := newSwarm(t, 1, 2, simnet.Path{}, Config{TailBytes: 512, SmallGap: 2})
+	s := newSwarm(t, 1, 2, simnet.Path{}, sizes{TailBytes: 512, SmallGap: 2})
 	var frames golden.File
 	seen := map[byte]bool{}
 	s.Alter = func(_, _ *simnet.Node, f host.Frame) host.Frame {

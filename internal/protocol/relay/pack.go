@@ -2,71 +2,290 @@ package relay
 
 import (
 	"context"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 )
 
-// Packing a run costs more than reading it, and most of a scan's guesses will reach
-// the neighbours from elsewhere. So a run is packed only once a fetch waits for it.
-
-// packBytes is about the most that one job packs, so that the first run need not wait for the last.
-const packBytes = 1 << 20
-
-// packFirst ends a scan's job by packing the first of the runs that it was begun for.
-// A backlog in small pieces would otherwise pay for two jobs a piece, and might never end.
-func packFirst(spans []crdt.Span, needed map[clock.WriterID]bool) map[clock.WriterID][]byte {
-	packed, bytes := map[clock.WriterID][]byte{}, 0
-	for _, span := range spans {
-		if needed[span.Writer] && bytes < packBytes {
-			packed[span.Writer], bytes = mustEncode(codec.Pack(span)), bytes+len(span.Rows)
-		}
-	}
-	return packed
+// packer makes runs for neighbours, one job at a time. A scan of the store costs
+// nearly the same for one writer as for all, so it reads for all who are waiting.
+// Its runs are then packed a few at a time, so that the first can leave early.
+type packer struct {
+	waiting  []*subscription // longest first; it may list some that have stopped waiting
+	unpacked []scanned       // the last scan's runs that have yet to be packed
+	sequels  []*writerState  // that have one
+	running  bool
+	stale    bool // the store was repaired under the running job
+	scanAt   time.Time
 }
 
-// startPacking packs the runs that fetches are waiting for, one job at a time.
-func (r *Relay) startPacking() {
-	if r.packing {
+// scanned is a run as rows.
+type scanned struct {
+	crdt.Span
+	partial bool
+	// endedEarly is partial, for a run that came from a scan.
+	endedEarly bool
+}
+
+// packed is a run that a job has made.
+type packed struct {
+	name       runName
+	pieces     []transfer.Blob
+	endedEarly bool
+}
+
+// supplyRun offers a neighbour a run from its cursor: one that is held, or else a new one.
+func (o *server) supplyRun(s *subscription) {
+	for _, u := range s.writer.runs {
+		if u.state == held && u.suits(s.cursor) && o.inStep(s.peer) {
+			o.handOver(u, s)
+			return
+		}
+	}
+	s.writer.pinTail(s.writer.have, o.host.Now())
+	s.state = packing
+	s.notice = noticePacking
+	s.mention()
+	if !slices.Contains(o.packer.waiting, s) {
+		o.packer.waiting = append(o.packer.waiting, s)
+	}
+}
+
+// handOver ends a subscription with the offer of a run. The offer is made even if it
+// was made before, as the neighbour may have had no use for it then.
+func (o *server) handOver(u *run, s *subscription) {
+	u.pin()
+	u.set.Tell(s.peer.link)
+	if u.size <= pushBytes && len(u.pieces) == 1 {
+		u.set.Push(s.peer.link, transfer.Piece{}, u.pieces[0])
+	}
+	s.lapse()
+}
+
+func (o *server) discardPacking() {
+	o.packer.stale = o.packer.running
+	o.packer.unpacked = nil
+}
+
+// pack starts the next job, if there is work for one.
+func (o *server) pack(now time.Time) {
+	k := &o.packer
+	k.waiting = slices.DeleteFunc(k.waiting, func(s *subscription) bool { return s.state != packing || o.peer(s.peer.link) == nil })
+	if k.running || len(k.waiting)+len(k.unpacked)+len(k.sequels) == 0 || o.unreadBytes(now) > o.workingBytes() {
 		return
 	}
-	runs := r.nextToPack()
-	if len(runs) == 0 {
+	// A neighbour that has found its run elsewhere has stopped waiting.
+	k.unpacked = slices.DeleteFunc(k.unpacked, func(run scanned) bool { return !o.isAwaited(run.Span) })
+	if len(k.unpacked) > 0 {
+		o.startJob(k.unpacked, nil)
 		return
 	}
-	r.packing = true
-	spans, packed := make([]crdt.Span, len(runs)), make([][]byte, len(runs))
-	for i, u := range runs {
-		spans[i] = crdt.Span{Writer: u.stream.writer, From: u.from, To: u.to, Rows: u.rows}
+	large, after := o.wanted()
+	if len(large) > 0 {
+		o.startJob(large, nil)
+	} else if len(after) > 0 && !now.Before(k.scanAt) {
+		o.stats.Scans++
+		o.startJob(nil, after)
 	}
-	r.host.Go(func(context.Context) {
-		for i, span := range spans {
-			packed[i] = mustEncode(codec.Pack(span))
+}
+
+// unreadBytes is how far packing has run ahead of the links.
+func (o *server) unreadBytes(now time.Time) (bytes int) {
+	for _, u := range o.runs.all {
+		if u.unread && now.Before(u.pinnedUntil) && slices.ContainsFunc(o.peers, u.isOfUseTo) {
+			bytes += u.bytes
 		}
-	}, func() {
-		r.packing = false
-		r.stats.RunsPacked += uint64(len(runs))
-		for i, u := range runs {
-			r.tail.pack(u, packed[i])
-		}
+	}
+	return bytes
+}
+
+func (o *server) isAwaited(run crdt.Span) bool {
+	w := o.writer(run.Writer)
+	return w.sequel != 0 && w.sequel == run.From || slices.ContainsFunc(w.subscriptions, func(s *subscription) bool {
+		return s.state == packing && run.From <= s.cursor && s.cursor < run.To
 	})
 }
 
-// nextToPack takes each neighbour's oldest fetch before anyone's second.
-func (r *Relay) nextToPack() (runs []*run) {
-	chosen, bytes := map[*run]bool{}, 0
-	for i, more := 0, true; more; i++ {
-		more = false
-		for _, p := range r.peers {
-			if i >= len(p.fetches) {
-				continue
-			}
-			more = true
-			if u := p.fetches[i].run; u != nil && u.packed == nil && !chosen[u] && bytes < packBytes {
-				runs, chosen[u], bytes = append(runs, u), true, bytes+len(u.rows)
-			}
+// wanted lists what each writer's longest waiting neighbour needs. That is either one span of
+// the tail that is too large for a live frame, or else a run from a scan of the store.
+//
+// The store may have room for only the first few runs, so those are shuffled: depots that
+// were cut off together all hold the same backlog, and should each read a different part.
+func (o *server) wanted() (large []scanned, after []clock.Dot) {
+	seen := map[*writerState]bool{}
+	for _, s := range o.packer.waiting {
+		w := s.writer
+		if seen[w] || !o.inStep(s.peer) {
+			continue
+		}
+		s.cursor = max(s.cursor, o.cut[w.id])
+		span, inTail := w.spanAfter(s.cursor)
+		switch {
+		case s.cursor >= w.have: // a swap or a repair has come between
+			s.lapse()
+			continue
+		case inTail && codec.Size(span) > maxLiveBytes && !o.isLongGap(w, s.cursor):
+			large = append(large, scanned{Span: span, partial: true})
+		default:
+			after = append(after, clock.Dot{Writer: w.id, Seq: s.cursor})
+		}
+		seen[w] = true
+	}
+	o.host.Rand().Shuffle(len(after), func(i, j int) { after[i], after[j] = after[j], after[i] })
+	o.packer.sequels = slices.DeleteFunc(o.packer.sequels, func(w *writerState) bool {
+		isWanted, isDue := o.judgeSequel(w)
+		if !isWanted {
+			w.sequel = 0
+		} else if isDue && !seen[w] {
+			after = append(after, clock.Dot{Writer: w.id, Seq: w.sequel})
+		}
+		return !isWanted
+	})
+	return large, after
+}
+
+// judgeSequel decides whether to pack the next run of a long backlog before it is asked for.
+// Waiting to be asked would leave the links idle for a round trip and a scan after each run.
+func (o *server) judgeSequel(w *writerState) (isWanted, isDue bool) {
+	if w.sequel >= w.have || w.sequel <= o.cut[w.id] {
+		return false, false
+	}
+	var furthest clock.Seq
+	for _, s := range w.subscriptions {
+		if o.inStep(s.peer) && s.has <= w.sequel {
+			isWanted = true
+			furthest = max(furthest, o.position(s))
 		}
 	}
-	return runs
+	aheadBytes, isTaken := 0, false
+	for _, u := range w.runs {
+		if u.state == held && u.from > furthest {
+			aheadBytes += max(u.size, sequelBytes/maxSequels)
+		}
+		isTaken = isTaken || u.extends(furthest) || u.to == furthest
+	}
+	return isWanted && isTaken, aheadBytes < sequelBytes
+}
+
+// startJob packs the first few of runs. If after is given, it gets them from a scan. Doing both in one
+// job matters for a backlog in many small runs, which might otherwise never gain on a busy writer.
+func (o *server) startJob(runs []scanned, after []clock.Dot) {
+	k := &o.packer
+	k.running = true
+	k.unpacked = nil
+	held := map[clock.WriterID]holding{}
+	for _, d := range after {
+		w := o.byWriter[d.Writer]
+		held[w.id] = holding{have: w.have, tailFrom: w.tailFrom()}
+	}
+	store, pieceBytes, smallGap := o.store, o.transfer.BlockBytes(), o.cfg.SmallGap
+	var made []packed
+	var err error
+	o.host.Go(func(ctx context.Context) {
+		if after != nil {
+			runs, err = scan(ctx, store, after, held, smallGap)
+		}
+		for bytes := 0; len(runs) > 0 && bytes < packBytes; runs = runs[1:] {
+			made = append(made, packRun(runs[0], pieceBytes))
+			bytes += len(runs[0].Rows)
+			runs[0] = scanned{}
+		}
+	}, func() {
+		k.running = false
+		if err != nil {
+			o.cfg.Log.Warn("cannot read changes for a neighbour; will try again", "error", err)
+		}
+		if len(made) == 0 {
+			k.scanAt = o.host.Now().Add(scanRetry)
+		}
+		if k.stale {
+			k.stale = false
+			return
+		}
+		k.unpacked = runs
+		for _, run := range made {
+			o.keep(run)
+		}
+		o.transfer.Advance()
+		o.pack(o.host.Now())
+	})
+}
+
+// holding is how much of a writer the store and the tail held when a scan began.
+type holding struct{ have, tailFrom clock.Seq }
+
+func scan(ctx context.Context, store Store, after []clock.Dot, held map[clock.WriterID]holding, smallGap clock.Seq) ([]scanned, error) {
+	spans, err := store.Runs(ctx, after)
+	if err != nil {
+		return nil, err
+	}
+	runs := make([]scanned, len(spans))
+	for i, span := range spans {
+		// If runs come only a few changes at a time, the tail does better.
+		h := held[span.Writer]
+		tailTakesOver := span.To >= h.tailFrom && span.To-span.From <= smallGap
+		endedEarly := span.To < h.have && !tailTakesOver
+		runs[i] = scanned{span, endedEarly, endedEarly}
+	}
+	return runs, nil
+}
+
+func packRun(run scanned, pieceBytes int) packed {
+	body := string(mustEncode(codec.Pack(run.Span)))
+	name := runName{
+		writer: run.Writer, from: run.From, to: run.To, partial: run.partial,
+		size: len(body), pieceBytes: max(pieceBytes, len(body)/transfer.MaxPieces+1), hash: xxh3.HashString128(body),
+	}
+	pieces := make([]transfer.Blob, name.pieceCount())
+	for i := range pieces {
+		pieces[i] = transfer.NewBlob(name.piece(body, i))
+	}
+	return packed{name, pieces, run.endedEarly}
+}
+
+func (o *server) noteSequel(w *writerState, made packed) {
+	if made.name.from == w.sequel {
+		w.sequel = 0
+	}
+	// A sequel that is held already has had its own packed, if that was wanted.
+	follows := func(u *run) bool { return u.state == held && u.from == made.name.to }
+	if !made.endedEarly || slices.ContainsFunc(w.runs, follows) {
+		return
+	}
+	w.sequel = made.name.to
+	if !slices.Contains(o.packer.sequels, w) {
+		o.packer.sequels = append(o.packer.sequels, w)
+	}
+}
+
+// keep holds a run that has been packed here, and offers it to all who can use it.
+func (o *server) keep(made packed) {
+	o.stats.RunsPacked++
+	w := o.writer(made.name.writer)
+	o.noteSequel(w, made)
+	u := w.runNamed(made.name)
+	if u != nil && u.state != held {
+		o.dropRun(u)
+	}
+	if u == nil || u.state == dropped {
+		u = o.openRun(made.name)
+		u.state = held
+		u.pieces = made.pieces
+		u.addBytes(u.size + runOverheadBytes)
+		u.set.Seed(len(u.pieces), uint64(w.id))
+		u.unread = true
+	}
+	u.pin()
+	for _, s := range w.subscriptions {
+		if s.state == packing && o.inStep(s.peer) && u.extends(s.cursor) {
+			o.handOver(u, s)
+		}
+	}
+	u.offerToAll()
 }

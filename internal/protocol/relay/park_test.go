@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +14,7 @@ import (
 
 // withAParkedRun returns a node that was caught up, and now has all of a backlog, still packed.
 func withAParkedRun(t *testing.T) (s *swarm, returner, slow *node) {
-	s = newSwarm(t, 1, 3, simnet.LEO, Config{})
+	s = newSwarm(t, 1, 3, simnet.LEO, sizes{})
 	returner, source, slow := s.nodes[0], s.nodes[1], s.nodes[2]
 	s.seed(s.nodes[:1], 200_000, false)
 	slow.join(source)
@@ -22,7 +23,7 @@ func withAParkedRun(t *testing.T) (s *swarm, returner, slow *node) {
 	}
 	slow.jobTime = 10 * time.Second
 	returner.join(source)
-	if !s.RunUntil(func() bool { return len(slow.parked.runs) > 0 }, time.Minute) {
+	if !s.RunUntil(func() bool { return len(slow.in.unpacker.queue) > 0 }, time.Minute) {
 		t.Fatal("nothing was parked")
 	}
 	s.Run(time.Second)
@@ -54,21 +55,23 @@ func TestAParkedRunIsOnOfferThoughItsSourceHasGone(t *testing.T) {
 
 func TestRunsThatPackWellAreUnpackedAFewAtATime(t *testing.T) {
 	const backlogs = 6
-	s := newSwarm(t, 1, backlogs+1, simnet.LEO, Config{})
+	s := newSwarm(t, 1, backlogs+1, simnet.LEO, sizes{})
 	slow := s.nodes[backlogs]
-	slow.busy = true
+	slow.jobTime = 10 * time.Second
 	for _, n := range s.nodes[:backlogs] {
-		entry := crdt.Entry{Writer: n.writer, Seq: 1, Value: strings.Repeat("x", unpackedBytes/2)}
+		noise := make([]byte, pushBytes) // or it would not be worth a job
+		rand.NewChaCha8([32]byte{}).Read(noise)
+		entry := crdt.Entry{Writer: n.writer, Seq: 1, Value: string(noise) + strings.Repeat("x", unpackedBytes/2)}
 		n.record(crdt.Span{Writer: n.writer, To: 1, Rows: string(crdt.AppendRow(nil, "blob", &entry))})
 		n.Reset()
 		n.join(slow)
 	}
-	if !s.RunUntil(func() bool { return len(slow.parked.runs) == backlogs }, time.Minute) {
+	if !s.RunUntil(func() bool { return len(slow.in.unpacker.queue) == backlogs }, time.Minute) {
 		t.Fatalf("they were not all parked: %+v", slow.Stats())
 	}
-	slow.busy, slow.jobTime = false, 10*time.Second
-	if s.Run(slow.jobTime * 3 / 2); slow.Stats().RunsIn != 2 {
-		t.Errorf("one job unpacked %d runs", slow.Stats().RunsIn)
+	// The first job began when only one had come.
+	if s.Run(slow.jobTime * 5 / 2); slow.Stats().RunsIn != 1+2 {
+		t.Errorf("two jobs unpacked %d runs", slow.Stats().RunsIn)
 	}
 	s.await([]*node{slow}, time.Minute)
 }
@@ -79,8 +82,8 @@ func TestWhatIsParkedComesThroughAnything(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := newSwarm(t, seed, 5, simnet.LEO, Config{TailBytes: 300 << (seed % 8), RunBytes: 200 << (seed % 7), ChunkBytes: 64, SmallGap: 1 << (seed % 5)})
-			s.ring(s.nodes)
+			s := newSwarm(t, seed, 5, simnet.LEO, sizes{TailBytes: 300 << (seed % 8), RunBytes: 200 << (seed % 7), ChunkBytes: 64, SmallGap: 1 << (seed % 5)})
+			s.Ring(s.nodes)
 			cuts := []clock.Vector{nil, nil}
 			stopLoad, stopFaults := s.load(s.nodes, 8), s.every(8, func() {
 				r := s.Rand()
@@ -106,12 +109,12 @@ func TestWhatIsParkedComesThroughAnything(t *testing.T) {
 					n.swap(newest, cuts[newest])
 				}
 			}
-			s.ring(s.nodes)
+			s.Ring(s.nodes)
 			s.await(s.nodes, 10*time.Second)
 			s.Run(2 * time.Second)
 			for _, n := range s.nodes {
-				if !n.CaughtUp() || n.Stats().Fetching != 0 || len(n.parked.runs) != 0 || n.parked.bytes != 0 {
-					t.Errorf("%s has everything, yet: caught up %v, %+v, %+v", n.Name, n.CaughtUp(), n.parked, n.Stats())
+				if !n.CaughtUp() || n.backfills() != 0 || len(n.in.unpacker.queue) != 0 || n.in.unpacker.queuedBytes != 0 {
+					t.Errorf("%s has everything, yet: caught up %v, %+v, %+v", n.Name, n.CaughtUp(), n.in.unpacker, n.Stats())
 				}
 			}
 		})
@@ -119,16 +122,16 @@ func TestWhatIsParkedComesThroughAnything(t *testing.T) {
 }
 
 func TestASlowCoreAsksForFewRunsAhead(t *testing.T) {
-	const backlogs, runBytes = 24, aheadBytes / 2
-	s := newSwarm(t, 1, backlogs+2, simnet.LEO, Config{})
+	const backlogs, runBytes = 24, 1 << 19
+	s := newSwarm(t, 1, backlogs+2, simnet.LEO, sizes{RunBytes: 4 << 20})
 	source, slow := s.nodes[backlogs], s.nodes[backlogs+1]
 	s.seed(s.nodes[:backlogs], runBytes, false)
 	source.clock = s.all()
 	source.Reset()
 	slow.jobTime = 30 * time.Second
 	slow.join(source)
-	if s.Run(slow.jobTime); len(slow.parked.runs) == 0 || len(slow.parked.runs) > backlogs/3 {
-		t.Errorf("%d runs are parked", len(slow.parked.runs))
+	if s.Run(slow.jobTime); len(slow.in.unpacker.queue) == 0 || len(slow.in.unpacker.queue) > backlogs/3 {
+		t.Errorf("%d runs are parked", len(slow.in.unpacker.queue))
 	}
 	slow.jobTime = 0
 	s.await([]*node{slow}, time.Minute)
@@ -136,13 +139,13 @@ func TestASlowCoreAsksForFewRunsAhead(t *testing.T) {
 
 func TestASlowCoreStopsABacklogInManyPieces(t *testing.T) {
 	const pieces = 12
-	s := newSwarm(t, 1, 2, simnet.LEO, Config{})
+	s := newSwarm(t, 1, 2, simnet.LEO, sizes{RunBytes: 4 << 20})
 	slow := s.nodes[1]
-	s.backlog(pieces, aheadBytes)
+	s.backlog(pieces, 1<<20)
 	slow.jobTime = 30 * time.Second
 	slow.join(s.nodes[0])
-	if s.Run(slow.jobTime); len(slow.parked.runs) == 0 || len(slow.parked.runs) > pieces/3 {
-		t.Errorf("%d pieces are parked", len(slow.parked.runs))
+	if s.Run(slow.jobTime); len(slow.in.unpacker.queue) == 0 || len(slow.in.unpacker.queue) > pieces/3 {
+		t.Errorf("%d pieces are parked", len(slow.in.unpacker.queue))
 	}
 	slow.jobTime = 0
 	s.await(s.nodes, time.Minute)
@@ -152,23 +155,23 @@ func TestAParkedRunIsNotAskedOfAnother(t *testing.T) {
 	s, returner, slow := withAParkedRun(t)
 	slow.join(returner)
 	s.await(s.nodes, slow.jobTime)
-	if got := slow.Stats(); got.RunsParked != 1 || got.Stalls != 0 {
+	if got := slow.Stats(); got.RunsIn != 1 || got.Stalls != 0 {
 		t.Errorf("in the end: %+v", got)
 	}
 }
 
 func TestABadRunIsBlamedOnItsSourceThoughItWasParked(t *testing.T) {
-	s := newSwarm(t, 1, 2, simnet.LEO, Config{})
+	s := newSwarm(t, 1, 2, simnet.LEO, sizes{})
 	source, asker := s.nodes[0], s.nodes[1]
 	s.seed(s.nodes[:1], 200_000, false)
 	asker.join(source)
 	s.RunUntil(func() bool { return asker.Stats().RunBytesIn > 0 }, time.Minute)
 	asker.busy = true
-	s.RunUntil(func() bool { return len(asker.parked.runs) > 0 }, time.Minute)
-	asker.parked.runs[0].packed[0]++
+	s.RunUntil(func() bool { return len(asker.in.unpacker.queue) > 0 }, time.Minute)
+	asker.in.unpacker.queue[0].run.hash.Lo++
 	asker.busy = false
-	if s.Run(time.Second); len(asker.Alarms()) != 1 || asker.clock[source.writer] != 0 {
-		t.Errorf("it has %v, and the alarms %q", asker.clock, asker.Alarms())
+	if s.Run(time.Second); len(asker.transfer.Suspects.Alarms()) != 1 || asker.clock[source.writer] != 0 {
+		t.Errorf("it has %v, and the alarms %q", asker.clock, asker.transfer.Suspects.Alarms())
 	}
 	s.await(s.nodes, time.Minute)
 }

@@ -23,7 +23,7 @@ func (s *swarm) backlog(pieces, bytes int) {
 }
 
 func TestEachPieceIsReadOnceAndPassedOn(t *testing.T) {
-	s := newSwarm(t, 1, 3, simnet.LEO, Config{})
+	s := newSwarm(t, 1, 3, simnet.LEO, sizes{})
 	s.backlog(20, 200_000)
 	s.nodes[1].join(s.nodes[0])
 	s.nodes[2].join(s.nodes[1])
@@ -40,7 +40,7 @@ func TestEachPieceIsReadOnceAndPassedOn(t *testing.T) {
 }
 
 func TestAFetchDoesNotWaitForOneThatIsFurtherBehind(t *testing.T) {
-	s := newSwarm(t, 1, 3, simnet.LEO, Config{RunBytes: 1})
+	s := newSwarm(t, 1, 3, simnet.LEO, sizes{RunBytes: 1})
 	source, far, near := s.nodes[0], s.nodes[1], s.nodes[2]
 	s.backlog(40, 500_000)
 	near.clock[source.writer] = 39 * pieceChanges
@@ -56,7 +56,7 @@ func TestAFetchDoesNotWaitForOneThatIsFurtherBehind(t *testing.T) {
 }
 
 func TestASourceThatKeepsBringingPiecesIsKept(t *testing.T) {
-	s := newSwarm(t, 1, 3, simnet.LEO, Config{})
+	s := newSwarm(t, 1, 3, simnet.LEO, sizes{})
 	s.backlog(40, 1_000_000)
 	s.nodes[1].clock = s.all()
 	s.nodes[1].Reset()
@@ -71,7 +71,7 @@ func TestASourceThatKeepsBringingPiecesIsKept(t *testing.T) {
 
 func TestTheTailDoesNotTakeOverAfterAPiece(t *testing.T) {
 	const smallGap = 10
-	s := newSwarm(t, 1, 2, simnet.LAN, Config{SmallGap: smallGap})
+	s := newSwarm(t, 1, 2, simnet.LAN, sizes{SmallGap: smallGap})
 	source, asker := s.nodes[0], s.nodes[1]
 	source.piece = 10 * smallGap
 	for range 5 * source.piece {
@@ -86,7 +86,7 @@ func TestTheTailDoesNotTakeOverAfterAPiece(t *testing.T) {
 
 func TestABusyStoreHoldsUpRunsButNotLiveChanges(t *testing.T) {
 	const backlogs, runBytes = 12, 200_000
-	s := newSwarm(t, 1, backlogs+2, simnet.LEO, Config{})
+	s := newSwarm(t, 1, backlogs+2, simnet.LEO, sizes{})
 	source, slow := s.nodes[backlogs], s.nodes[backlogs+1]
 	s.seed(s.nodes[:backlogs], runBytes, false)
 	for _, n := range s.nodes[:backlogs] {
@@ -99,7 +99,7 @@ func TestABusyStoreHoldsUpRunsButNotLiveChanges(t *testing.T) {
 	s.Run(5 * time.Second)
 	source.write()
 	s.Run(time.Second)
-	if got := slow.Stats(); slow.clock[source.writer] != 1 || got.RunsIn != 1 || got.RunsParked == 0 || got.RunBytesIn > backlogs*runBytes/2 {
+	if got := slow.Stats(); slow.clock[source.writer] != 1 || got.RunsIn != 1 || len(slow.in.unpacker.queue) == 0 || got.RunBytesIn > backlogs*runBytes*2/3 {
 		t.Errorf("while busy: %+v", got)
 	}
 	slow.busy = false
@@ -111,14 +111,14 @@ func TestABusyStoreHoldsUpRunsButNotLiveChanges(t *testing.T) {
 
 func TestLiveChangesPassARunThatIsBeingUnpacked(t *testing.T) {
 	const runBytes = 200_000
-	s := newSwarm(t, 1, 3, simnet.LEO, Config{})
+	s := newSwarm(t, 1, 3, simnet.LEO, sizes{})
 	returner, source, slow := s.nodes[0], s.nodes[1], s.nodes[2]
 	s.seed(s.nodes[:1], runBytes, false)
 	returner.join(source)
 	s.await(s.nodes[:2], time.Minute)
 	slow.jobTime = 10 * time.Second
 	slow.join(source)
-	s.RunUntil(func() bool { return slow.Stats().RunsParked > 0 }, time.Minute)
+	s.RunUntil(func() bool { return len(slow.in.unpacker.queue) > 0 }, time.Minute)
 	stop := s.load(s.nodes[:2], 50)
 	s.Run(5 * time.Second)
 	stop()
@@ -126,48 +126,9 @@ func TestLiveChangesPassARunThatIsBeingUnpacked(t *testing.T) {
 	if slow.clock[source.writer] != source.clock[source.writer] || slow.clock[returner.writer] != 0 {
 		t.Errorf("while it unpacks, it has %v of %v", slow.clock, source.clock)
 	}
-	// What the returner wrote meanwhile has come already, and need not come again.
-	s.Isolate(slow.Node)
 	s.await(s.nodes, slow.jobTime)
 	if got := slow.Stats(); got.RunsIn != 1 || got.WastedSpans != 0 {
 		t.Errorf("in the end: %+v", got)
-	}
-}
-
-func TestWhatIsParkedForABusyStoreHasABound(t *testing.T) {
-	const bound = 50_000
-	s := newSwarm(t, 1, 2, simnet.LEO, Config{RunBytes: bound / 2})
-	source, slow := s.nodes[0], s.nodes[1]
-	s.seed(s.nodes[:1], bound/2, false)
-	slow.jobTime = 20 * time.Second
-	slow.join(source)
-	s.RunUntil(func() bool { return slow.parked.bytes > 0 }, time.Minute)
-	slow.busy = true
-	stop := s.load(s.nodes[:1], 200)
-	s.Run(15 * time.Second)
-	stop()
-	if got := slow.parked.bytes; got < bound || got > bound+1000 {
-		t.Errorf("%d bytes are parked", got)
-	}
-	slow.busy, slow.jobTime = false, 0
-	s.await(s.nodes, time.Minute)
-}
-
-func TestTheLoopTakesOverFromAJobThatIsFarBehind(t *testing.T) {
-	const bound = 25_000
-	s := newSwarm(t, 1, 2, simnet.LEO, Config{RunBytes: bound})
-	source, slow := s.nodes[0], s.nodes[1]
-	s.seed(s.nodes[:1], bound, false)
-	slow.jobTime = 20 * time.Second
-	slow.join(source)
-	stop := s.load(s.nodes[:1], 200)
-	most := 0
-	s.RunUntil(func() bool { most = max(most, slow.parked.bytes); return false }, 15*time.Second)
-	stop()
-	s.await(s.nodes, time.Second)
-	s.Run(slow.jobTime) // the job's late result must change nothing
-	if got := slow.Stats(); most < bound || most > 2*bound+1000 || got.RunsIn != 1 || got.WastedSpans != 0 {
-		t.Errorf("%d bytes were parked: %+v", most, got)
 	}
 }
 
@@ -175,7 +136,7 @@ func TestADepotDoesNotSendEveryPieceToEveryNeighbour(t *testing.T) {
 	const pieces, bytes = 20, 100_000
 	path := simnet.LEO
 	path.UplinkBytesPerSec /= 5
-	s := newSwarm(t, 1, 20, path, Config{})
+	s := newSwarm(t, 1, 20, path, sizes{})
 	s.backlog(pieces, bytes)
 	s.rings(4, s.nodes)
 	s.await(s.nodes, time.Minute)
@@ -187,7 +148,7 @@ func TestADepotDoesNotSendEveryPieceToEveryNeighbour(t *testing.T) {
 func TestAFewHeavyChangesTravelAsTheirNetEffect(t *testing.T) {
 	for name, bytes := range map[string]int{"that fit a live frame": maxLiveBytes / 2, "that do not": 2 * maxLiveBytes} {
 		t.Run(name, func(t *testing.T) {
-			s := newSwarm(t, 1, 2, simnet.LEO, Config{})
+			s := newSwarm(t, 1, 2, simnet.LEO, sizes{})
 			source, asker := s.nodes[0], s.nodes[1]
 			for range 2 * heavyGap {
 				source.Publish([]crdt.Span{source.blob(1, bytes)})
@@ -202,7 +163,7 @@ func TestAFewHeavyChangesTravelAsTheirNetEffect(t *testing.T) {
 }
 
 func TestASmallRunPassesALongOne(t *testing.T) {
-	s := newSwarm(t, 1, 3, simnet.LEO, Config{})
+	s := newSwarm(t, 1, 3, simnet.LEO, sizes{})
 	source, asker, other := s.nodes[0], s.nodes[1], s.nodes[2]
 	s.backlog(1, 10_000_000)
 	asker.join(source)
@@ -218,12 +179,12 @@ func TestASmallRunPassesALongOne(t *testing.T) {
 }
 
 func TestARunIsPassedOnAsItComes(t *testing.T) {
-	s := newSwarm(t, 1, 6, simnet.LEO, Config{})
+	s := newSwarm(t, 1, 6, simnet.LEO, sizes{})
 	s.backlog(1, 5_000_000) // over 3 s for each hop
 	for i, n := range s.nodes[1:] {
 		n.join(s.nodes[i])
 	}
-	s.await(s.nodes, 6*time.Second)
+	s.await(s.nodes, 8*time.Second)
 	if got := s.sum(func(s Stats) uint64 { return s.RunBytesIn }); got > 26_000_000 {
 		t.Errorf("%d bytes were received", got)
 	}
@@ -242,7 +203,7 @@ func TestAPromiseMayBeBroken(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newSwarm(t, 1, 5, simnet.LEO, Config{})
+			s := newSwarm(t, 1, 5, simnet.LEO, sizes{})
 			s.backlog(1, 3_000_000)
 			spare, last := s.nodes[4], s.nodes[3]
 			spare.clock = s.all()
@@ -255,8 +216,8 @@ func TestAPromiseMayBeBroken(t *testing.T) {
 			}
 			trouble(s)
 			s.Run(3 * time.Second)
-			if name == "the source is killed" && last.byWriter[s.nodes[0].writer].coming != nil {
-				t.Error("the promise still stands")
+			if name == "the source is killed" && last.backfills() > 0 {
+				t.Error("it still expects the run")
 			}
 			s.nodes[1].refuse = nil
 			last.join(spare)

@@ -7,183 +7,235 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
-	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
+// receiver is the half of the relay that brings changes in.
+type receiver struct {
+	*shared
+	// behind lists the writers of which some neighbour may have more.
+	behind   []*writerState
+	unpacker unpacker
+	// abandoned has the runs that were bad or never ended, and until when that counts.
+	abandoned map[runName]time.Time
+	// chosenBytes is the size of the chosen runs that have yet to come, as of the last tick or since.
+	chosenBytes int
+	busy        bool   // the store's BusyForRuns, as of the last tick
+	batches     uint64 // counts those received
+
+	// Nothing is asked for before askAfter, because the store refused changes.
+	askAfter time.Time
+	refusals int
+
+	only map[clock.WriterID]bool // see Confine
+}
+
+// receiveState is how this node is getting one writer's changes.
+//
+//	idle ──▶ streaming ──▶ awaitingRun ──▶ backfilling ──▶ unpacking ──▶ streaming
+//
+// That is the way across a long gap. A writer goes straight to backfilling if a
+// neighbour already offers a run, and back to idle whenever its source fails.
+type receiveState uint8
+
 const (
-	// After the store refuses changes, asking pauses for a time that doubles.
-	firstRefusalPause = 100 * time.Millisecond
-	maxRefusalDoubles = 6
+	idle        receiveState = iota // nobody has been asked
+	streaming                       // the source sends each change as it comes
+	awaitingRun                     // the source is packing a run
+	backfilling                     // a run is on offer, or on its way in
+	unpacking                       // a run has come, and waits to be applied
 )
 
-// receiveSpans applies a batch at once. Senders batch when there is load, so
+func (s receiveState) String() string {
+	return [...]string{"idle", "streaming", "awaiting a run", "backfilling", "unpacking"}[s]
+}
+
+// reception is the receiver's part of a [writerState].
+type reception struct {
+	// Only the become methods change these four.
+	state receiveState
+	// source is the neighbour that was asked. Invariant: it is set exactly while streaming or awaitingRun.
+	source  *subscription
+	request request
+	since   time.Time
+
+	// former is the working source that was given up for this cheaper one, if any.
+	former *subscription
+	// goal ends the gap that the source was asked to close, if that was not small.
+	goal clock.Seq
+	// distance estimates how long the writer's changes take to come here.
+	distance time.Duration
+	// reaskedIn is the last epoch whose arrival made this node drop the source's frames.
+	reaskedIn uint64
+
+	// These three count from the last change that came. Lapses are subscriptions that the
+	// tail could not serve, and timeouts are long waits. Damaged says that bad data came.
+	lapses, timeouts int
+	damaged          bool
+
+	// wanted is what some neighbour was known to have at wantedAt. It moves only
+	// once it is reached, so its age shows a slow source as well as a dead one.
+	wanted     clock.Seq
+	wantedAt   time.Time
+	reviewedAt time.Time
+	isBehind   bool // listed in receiver.behind
+
+	// incoming is what the clock will be if the batch with this number is applied.
+	incoming clock.Seq
+	batch    uint64
+}
+
+// becomeIdle tells the source, if there is one, to stop.
+func (w *writerState) becomeIdle() {
+	if w.source != nil {
+		w.source.sendRequest()
+	}
+	w.state = idle
+	w.source = nil
+	w.former = nil
+}
+
+func (w *writerState) becomeStreaming(source *subscription, r request, now time.Time) {
+	w.becomeIdle()
+	w.state = streaming
+	w.source = source
+	w.request = r
+	w.since = now
+	w.distance = source.distance + source.peer.hop()
+	source.sendRequest()
+}
+
+func (w *writerState) becomeAwaitingRun(now time.Time) {
+	w.state = awaitingRun
+	w.since = now
+}
+
+func (w *writerState) becomeBackfilling(now time.Time) {
+	w.becomeIdle()
+	w.state = backfilling
+	w.since = now
+}
+
+func (w *writerState) becomeUnpacking() {
+	w.becomeIdle()
+	w.state = unpacking
+}
+
+// sendRequest has the next report say what this node now wants of the neighbour.
+func (s *subscription) sendRequest() {
+	s.owesRequest = true
+	s.mention()
+}
+
+// noteProgress is called when changes of the writer have been applied.
+func (w *writerState) noteProgress() {
+	w.lapses = 0
+	w.timeouts = 0
+	w.damaged = false
+}
+
+// receiveBatch applies a batch at once. Senders batch when there is load, so
 // the store gets large batches exactly when that matters.
-func (r *Relay) receiveSpans(p *peer, current bool, batch string) error {
+func (in *receiver) receiveBatch(p *peer, epochNumber uint64, batch string) error {
 	spans, err := p.decoder.Decode(batch)
+	if err == nil {
+		// Either end may have swapped while the frame was on its way.
+		if epochNumber != in.epoch.Number || !in.inStep(p) {
+			in.askAgain(p, spans)
+			return nil
+		}
+		err = in.applyBatch(p, in.useful(spans))
+	}
 	if err != nil {
-		return err
-	}
-	if current {
-		spans = r.parkLater(spans)
-	}
-	return r.takeSpans(p, current, spans)
-}
-
-func (r *Relay) takeSpans(p *peer, current bool, spans []crdt.Span) error {
-	taken, err := r.apply(p, current, spans)
-	var s *stream
-	for _, span := range taken {
-		if s == nil || s.writer != span.Writer {
-			s = r.stream(span.Writer)
+		in.transfer.Suspects.Blame(p.depot, err)
+		for _, w := range in.writers {
+			w.damaged = w.damaged || w.source != nil && w.source.peer == p
 		}
-		r.extend(s, span)
 	}
 	return err
 }
 
-func (r *Relay) receiveChunk(p *peer, current bool, in *wire.Reader) error {
-	writer, size, offset := clock.WriterID(in.Uint64()), in.Uvarint(), in.Uvarint()
-	var from, to clock.Seq
-	if offset == 0 {
-		from, to = clock.Seq(in.Uvarint()), clock.Seq(in.Uvarint())
-	}
-	if in.Err() == nil && offset == 0 && size == uint64(in.Len()) {
-		return r.receiveRun(p, current, writer, []byte(in.Rest()))
-	}
-	if offset == 0 {
-		p.coming.withdraw()
-		p.arriving, p.arrivingSize, p.arrivingFrom, p.coming = nil, size, writer, nil
-	}
-	if in.Err() != nil || size > codec.MaxRunBytes || size != p.arrivingSize || offset != uint64(len(p.arriving)) || offset+uint64(in.Len()) > size {
-		return fmt.Errorf("read part of a run: %w", wire.ErrMalformed)
-	}
-	switch p.arriving = append(p.arriving, in.Rest()...); {
-	case !current:
-		p.coming.withdraw()
-	case offset == 0:
-		r.promise(p, from, to)
-	case p.coming != nil:
-		p.coming.packed, p.coming.lacking = p.arriving, int(size)-len(p.arriving)
-	}
-	if uint64(len(p.arriving)) < size {
-		return nil
-	}
-	packed := p.arriving
-	p.arriving, p.arrivingSize, p.coming = nil, 0, nil
-	return r.receiveRun(p, current, writer, packed)
-}
-
-func (r *Relay) receiveRun(p *peer, current bool, writer clock.WriterID, packed []byte) error {
-	if current && r.park(p, r.byWriter[writer], packed) {
-		return nil
-	}
-	err := r.takeRun(p, current, unpack(packed), packed)
-	if s := r.byWriter[writer]; err != nil && s != nil {
-		r.rejectRun(p, s, err)
-		return nil
-	}
-	return err
-}
-
-// rejectRun handles a run that could not be read. A neighbour that only passed
-// it on as it came had not read it either, and is not to blame.
-func (r *Relay) rejectRun(p *peer, s *stream, err error) {
-	if s.tie(p).has > s.have {
-		r.suspects.Blame(p.name, fmt.Errorf("changes of writer %s: %w", s.writer, err))
-	}
-	s.leave()
-	s.brokePromise = true
-	s.lapsed = true
-}
-
-func (r *Relay) takeRun(p *peer, current bool, u *unpacked, packed []byte) error {
-	if u.err != nil {
-		return u.err
-	}
-	span := u.Span
-	r.stats.RunsIn++
-	if taken, err := r.apply(p, current, []crdt.Span{span}); len(taken) == 0 {
-		r.stats.WastedRunBytes += uint64(len(packed))
-		return err
-	}
-	s := r.stream(span.Writer)
-	r.tail.addRun(&run{stream: s, from: span.From, to: span.To, packed: packed})
-	if s.source != nil && s.source.peer == p {
-		s.fedAt = r.host.Now()
-	} else if s.fetching { // a former source had sent it already, so the present one need not
-		s.source.request()
-	}
-	r.advance(s, span.To)
-	r.announce(s)
-	return nil
-}
-
-// apply gives the store the spans that extend its clock, and returns those that
-// it took. Whenever useful spans are dropped, their sender's cursor has moved
-// past them, so it is asked again or left.
-func (r *Relay) apply(p *peer, current bool, spans []crdt.Span) (taken []crdt.Span, err error) {
-	if !current {
-		for _, span := range spans {
-			if s := r.byWriter[span.Writer]; s != nil && s.source != nil && s.source.peer == p && s.reaskedIn != r.epoch.Number {
-				// Once is enough: the sender hears of the swap before the request.
-				s.reaskedIn = r.epoch.Number
-				s.source.request()
-			}
+// askAgain rewinds the source of spans that had to be dropped, as its cursor has moved past them.
+func (in *receiver) askAgain(p *peer, spans []crdt.Span) {
+	for _, span := range spans {
+		w := in.byWriter[span.Writer]
+		fromSource := w != nil && w.source != nil && w.source.peer == p
+		// Once is enough: the sender hears of the swap before the request.
+		if fromSource && w.reaskedIn != in.epoch.Number {
+			w.reaskedIn = in.epoch.Number
+			w.source.sendRequest()
 		}
-		return nil, nil
-	}
-	if taken = r.useful(spans); len(taken) == 0 {
-		return nil, nil
-	}
-	switch err := r.store.Apply(taken); {
-	case err == nil:
-		r.refusals = 0
-		r.stats.SpansIn += uint64(len(taken))
-		return taken, nil
-	case errors.Is(err, wire.ErrMalformed):
-		return nil, fmt.Errorf("apply a neighbour's changes: %w", err)
-	default:
-		r.backOff(taken, err)
-		return nil, nil
 	}
 }
 
-// useful filters spans in place. One that leaves a gap was sent before its
-// sender heard that it was asked again, and will come a second time.
-func (r *Relay) useful(spans []crdt.Span) []crdt.Span {
-	var s *stream
-	r.batches++
+// useful keeps, in place, the spans that extend the clock. One that leaves a gap was
+// sent before its sender heard that it was asked again, and will come a second time.
+func (in *receiver) useful(spans []crdt.Span) []crdt.Span {
+	in.batches++
+	var w *writerState
 	kept := spans[:0]
 	for _, span := range spans {
-		if s == nil || s.writer != span.Writer {
-			if s = r.byWriter[span.Writer]; s == nil {
-				continue
-			}
-			if s.batch != r.batches {
-				s.batch, s.incoming = r.batches, s.have
-			}
+		if w == nil || w.id != span.Writer {
+			w = in.byWriter[span.Writer]
 		}
-		if span.From <= s.incoming && s.incoming < span.To {
-			kept, s.incoming = append(kept, span), span.To
+		if w == nil {
+			continue
+		}
+		if w.batch != in.batches {
+			w.batch = in.batches
+			w.incoming = w.have
+		}
+		if span.From <= w.incoming && w.incoming < span.To {
+			kept = append(kept, span)
+			w.incoming = span.To
 		}
 	}
-	r.stats.WastedSpans += uint64(len(spans) - len(kept))
+	in.stats.WastedSpans += uint64(len(spans) - len(kept))
 	return kept
 }
 
-// backOff stops the streams that the store refused, for a while.
-func (r *Relay) backOff(refused []crdt.Span, err error) {
-	for _, span := range refused {
-		r.stream(span.Writer).leave()
+func (in *receiver) applyBatch(p *peer, spans []crdt.Span) error {
+	if len(spans) == 0 {
+		return nil
 	}
-	now := r.host.Now()
-	if now.Before(r.askAfter) {
-		return
+	taken, err := in.apply(spans)
+	if err != nil {
+		return err
 	}
-	if r.refusals == 0 {
-		r.cfg.Log.Warn("cannot store neighbours' changes; will ask for them again", "error", err)
+	var w *writerState
+	for _, span := range spans {
+		if w == nil || w.id != span.Writer {
+			w = in.byWriter[span.Writer]
+		}
+		switch {
+		case taken:
+			in.extend(w, span)
+			w.noteProgress()
+		case w.source != nil && w.source.peer == p: // its cursor has moved past them
+			w.becomeIdle()
+		}
 	}
-	r.askAfter = now.Add(firstRefusalPause << min(r.refusals, maxRefusalDoubles))
-	r.refusals++
+	return nil
+}
+
+// apply gives the store spans that extend its clock. If the store cannot take them
+// now, asking pauses. An error means that the spans are bad.
+func (in *receiver) apply(spans []crdt.Span) (taken bool, err error) {
+	err = in.store.Apply(spans)
+	if err == nil {
+		in.refusals = 0
+		in.stats.SpansIn += uint64(len(spans))
+		return true, nil
+	}
+	if errors.Is(err, wire.ErrMalformed) {
+		return false, fmt.Errorf("apply a neighbour's changes: %w", err)
+	}
+	if now := in.host.Now(); !now.Before(in.askAfter) {
+		if in.refusals == 0 {
+			in.cfg.Log.Warn("cannot store neighbours' changes; will ask for them again", "error", err)
+		}
+		in.askAfter = now.Add(min(firstRefusalPause<<min(in.refusals, 16), longestRefusalPause))
+		in.refusals++
+	}
+	return false, nil
 }

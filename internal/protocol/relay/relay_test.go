@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
@@ -19,7 +20,7 @@ func scans(s Stats) uint64    { return s.Scans }
 func bytesOut(s Stats) uint64 { return s.BytesOut }
 
 // line joins the nodes one after another, and lets the links come up.
-func line(t testing.TB, size int, path simnet.Path, cfg Config) *swarm {
+func line(t testing.TB, size int, path simnet.Path, cfg sizes) *swarm {
 	s := newSwarm(t, 1, size, path, cfg)
 	for i := 1; i < size; i++ {
 		s.nodes[i].join(s.nodes[i-1])
@@ -31,7 +32,7 @@ func line(t testing.TB, size int, path simnet.Path, cfg Config) *swarm {
 // busy is a swarm under load, whose trees have settled.
 func busy(t *testing.T) (s *swarm, stop func()) {
 	t.Parallel()
-	s = newSwarm(t, 1, 16, simnet.LEO, Config{})
+	s = newSwarm(t, 1, 16, simnet.LEO, sizes{})
 	s.rings(3, s.nodes)
 	stop = s.load(s.nodes, 5)
 	s.Run(8 * time.Second)
@@ -57,8 +58,8 @@ func TestConvergesThroughAnything(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := newSwarm(t, seed, 6, simnet.LEO, Config{TailBytes: 300 << (seed % 8), RunBytes: 400, ChunkBytes: 64, SmallGap: 1 << (seed % 6)})
-			s.ring(s.nodes)
+			s := newSwarm(t, seed, 6, simnet.LEO, sizes{TailBytes: 300 << (seed % 8), RunBytes: 400, ChunkBytes: 64, SmallGap: 1 << (seed % 6)})
+			s.Ring(s.nodes)
 			cuts := []clock.Vector{nil, nil}
 			stopLoad, stopFaults := s.load(s.nodes, 4), s.every(5, func() { cuts = s.fault(cuts) })
 			s.Run(12 * time.Second)
@@ -71,11 +72,11 @@ func TestConvergesThroughAnything(t *testing.T) {
 					n.swap(newest, cuts[newest])
 				}
 			}
-			s.ring(s.nodes)
+			s.Ring(s.nodes)
 			s.await(s.nodes, 8*time.Second)
 			s.Run(2 * time.Second)
 			for _, n := range s.nodes {
-				if !n.CaughtUp() || n.Lag() != 0 || n.Stats().Fetching != 0 {
+				if !n.CaughtUp() || n.Lag() != 0 || n.backfills() != 0 {
 					t.Errorf("%s has everything, yet: caught up %v, lag %v, %+v", n.Name, n.CaughtUp(), n.Lag(), n.Stats())
 				}
 			}
@@ -141,7 +142,7 @@ func TestEachChangeArrivesOnceAndIdleLinksAreSilent(t *testing.T) {
 }
 
 func TestLightTrafficCrossesAHopInATick(t *testing.T) {
-	s := line(t, 5, simnet.LAN, Config{})
+	s := line(t, 5, simnet.LAN, sizes{})
 	s.nodes[0].write()
 	s.await(s.nodes, time.Second)
 	s.Run(time.Second)
@@ -193,7 +194,7 @@ func TestRolloutKeepsTreesAndTail(t *testing.T) {
 }
 
 func rollOut(t *testing.T, seed uint64, loss float64, oneLoss bool) *swarm {
-	s := newSwarm(t, seed, 16, simnet.LEO, Config{})
+	s := newSwarm(t, seed, 16, simnet.LEO, sizes{})
 	s.rings(3, s.nodes)
 	s.load(s.nodes, 5)
 	s.Run(8 * time.Second)
@@ -227,7 +228,7 @@ func rollOut(t *testing.T, seed uint64, loss float64, oneLoss bool) *swarm {
 }
 
 func TestNothingCrossesEpochs(t *testing.T) {
-	s := line(t, 2, simnet.LEO, Config{})
+	s := line(t, 2, simnet.LEO, sizes{})
 	a, b := s.nodes[0], s.nodes[1]
 	s.load(s.nodes, 100)
 	s.Run(2 * time.Second)
@@ -256,7 +257,7 @@ func TestStuckNeighbourHoldsUpNobody(t *testing.T) {
 }
 
 func TestDeadLinkQueuesLittle(t *testing.T) {
-	s := line(t, 2, simnet.LAN, Config{})
+	s := line(t, 2, simnet.LAN, sizes{})
 	a := s.nodes[0]
 	a.write()
 	s.Run(time.Second)
@@ -274,16 +275,16 @@ func TestDeadLinkQueuesLittle(t *testing.T) {
 
 func TestThinUplinkShedsFollowers(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t, 1, 16, simnet.LEO, Config{})
+	s := newSwarm(t, 1, 16, simnet.LEO, sizes{})
 	thin := s.nodes[0]
-	thin.uplink.capacity = 2000
+	thin.transfer.Uplink = uplink.New(2000, s.Now())
 	s.rings(3, s.nodes)
 	s.load(s.nodes, 5)
 	s.Run(15 * time.Second)
 	relayed := func(n *node) (feeds int) {
-		for _, st := range n.streams {
-			for _, t := range st.ties {
-				if t.feed == feedLive && st.writer != n.writer {
+		for _, w := range n.writers {
+			for _, sub := range w.subscriptions {
+				if sub.state == sending && w.id != n.writer {
 					feeds++
 				}
 			}
@@ -304,7 +305,7 @@ func TestBacklogSpreadsLikeATorrent(t *testing.T) {
 	const size, returning, runBytes, uplink = 24, 12, 40_000, 100_000
 	path := simnet.LEO
 	path.UplinkBytesPerSec = uplink
-	s := newSwarm(t, 1, size, path, Config{ChunkBytes: 2000})
+	s := newSwarm(t, 1, size, path, sizes{ChunkBytes: 2000})
 	back, stayed := s.nodes[:returning], s.nodes[returning:]
 	s.seed(back, runBytes, false)
 	s.rings(2, stayed)
@@ -325,7 +326,7 @@ func TestBacklogSpreadsLikeATorrent(t *testing.T) {
 }
 
 func TestOneScanServesEveryWriter(t *testing.T) {
-	s := newSwarm(t, 1, 30, simnet.LEO, Config{})
+	s := newSwarm(t, 1, 30, simnet.LEO, sizes{})
 	s.seed(s.nodes[:20], 100, true)
 	s.nodes[20].join(s.nodes[0])
 	s.nodes[21].join(s.nodes[0])
@@ -336,7 +337,7 @@ func TestOneScanServesEveryWriter(t *testing.T) {
 }
 
 func TestLargeGapIsSentAsSingleChangesWhileTheTailHasThem(t *testing.T) {
-	s := newSwarm(t, 1, 2, simnet.LEO, Config{})
+	s := newSwarm(t, 1, 2, simnet.LEO, sizes{})
 	for range 3 * defaultSmallGap {
 		s.nodes[0].write()
 	}
@@ -348,7 +349,7 @@ func TestLargeGapIsSentAsSingleChangesWhileTheTailHasThem(t *testing.T) {
 }
 
 func TestLongGapIsSentAsARunThoughTheTailHasIt(t *testing.T) {
-	s := newSwarm(t, 1, 2, simnet.LEO, Config{})
+	s := newSwarm(t, 1, 2, simnet.LEO, sizes{})
 	for range 3 * longGap * defaultSmallGap {
 		s.nodes[0].write()
 	}
@@ -363,7 +364,7 @@ func TestLongGapIsSentAsARunThoughTheTailHasIt(t *testing.T) {
 func TestLongGapIsSentAsARunThoughASwapSpoilsTheFirst(t *testing.T) {
 	spoilt := 0
 	for wait := time.Duration(0); wait < 1500*time.Millisecond; wait += 25 * time.Millisecond {
-		s := newSwarm(t, 1, 2, simnet.LEO, Config{})
+		s := newSwarm(t, 1, 2, simnet.LEO, sizes{})
 		for range 2 * longGap * defaultSmallGap {
 			s.nodes[0].write()
 		}
@@ -387,7 +388,7 @@ func TestLongGapIsSentAsARunThoughASwapSpoilsTheFirst(t *testing.T) {
 }
 
 func TestWorkingSourceIsNotTradedForARun(t *testing.T) {
-	s := newSwarm(t, 1, 3, simnet.LAN, Config{})
+	s := newSwarm(t, 1, 3, simnet.LAN, sizes{})
 	origin, follower, returned := s.nodes[0], s.nodes[1], s.nodes[2]
 	origin.Path.Delay = 400 * time.Millisecond
 	follower.join(origin)
@@ -396,7 +397,7 @@ func TestWorkingSourceIsNotTradedForARun(t *testing.T) {
 	// The returned node is near, and ahead, but has nothing in its tail.
 	returned.clock = origin.Clock()
 	returned.Reset()
-	follower.peers[0].shunnedUntil = s.Now().Add(time.Minute)
+	follower.peers[0].backOffUntil = s.Now().Add(time.Minute)
 	returned.join(follower)
 	s.Run(2 * time.Second)
 	if got := follower.Stats(); got.Switches == 0 || got.RunsIn != 0 {
@@ -405,7 +406,7 @@ func TestWorkingSourceIsNotTradedForARun(t *testing.T) {
 }
 
 func TestSpanLongerThanAFrameNeedsNoScan(t *testing.T) {
-	s := line(t, 3, simnet.LAN, Config{})
+	s := line(t, 3, simnet.LAN, sizes{})
 	a := s.nodes[0]
 	a.write()
 	s.Run(time.Second)
@@ -425,11 +426,11 @@ func TestFetchLeavesANeighbourThatCannotServeIt(t *testing.T) {
 		"a new epoch": func(n *node) { n.swap(2, nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newSwarm(t, 1, 3, simnet.LEO, Config{ChunkBytes: 1000})
+			s := newSwarm(t, 1, 3, simnet.LEO, sizes{ChunkBytes: 1000})
 			bad, good, asker := s.nodes[0], s.nodes[1], s.nodes[2]
 			s.seed(s.nodes[:2], 200_000, true)
 			asker.join(bad)
-			s.RunUntil(func() bool { return asker.Stats().Fetching == 2 }, time.Second)
+			s.RunUntil(func() bool { return asker.backfills() == 2 }, time.Second)
 			spoil(bad)
 			asker.join(good)
 			s.await([]*node{asker}, 15*time.Second)
@@ -438,7 +439,7 @@ func TestFetchLeavesANeighbourThatCannotServeIt(t *testing.T) {
 }
 
 func TestRepairDiscardsTheScanThatItInterrupted(t *testing.T) {
-	s := newSwarm(t, 1, 2, simnet.LAN, Config{})
+	s := newSwarm(t, 1, 2, simnet.LAN, sizes{})
 	a, b := s.nodes[0], s.nodes[1]
 	s.seed(s.nodes[:1], 100, false)
 	a.store = repairedMidScan{a}
@@ -458,7 +459,7 @@ func (r repairedMidScan) Runs(ctx context.Context, after []clock.Dot) ([]crdt.Sp
 }
 
 func TestOnlyMalformedSpansBlameTheLink(t *testing.T) {
-	s := line(t, 2, simnet.LAN, Config{})
+	s := line(t, 2, simnet.LAN, sizes{})
 	a, b := s.nodes[0], s.nodes[1]
 	b.refuse = errors.New("disk full")
 	a.write()
@@ -478,7 +479,7 @@ func TestOnlyMalformedSpansBlameTheLink(t *testing.T) {
 }
 
 func TestFinishedWritersAreForgotten(t *testing.T) {
-	s := line(t, 3, simnet.LAN, Config{})
+	s := line(t, 3, simnet.LAN, sizes{})
 	s.nodes[0].write()
 	for number := uint64(2); number < 7; number++ {
 		s.Run(time.Second)
@@ -501,7 +502,7 @@ func (lenient) Apply([]crdt.Span) error { return nil }
 // FuzzReceive feeds frames to a node that has a tail, a run and a follower.
 func FuzzReceive(f *testing.F) {
 	start := func(t testing.TB, alter func(_, _ *simnet.Node, f host.Frame) host.Frame) *swarm {
-		s := newSwarm(t, 1, 3, simnet.LAN, Config{})
+		s := newSwarm(t, 1, 3, simnet.LAN, sizes{})
 		s.Alter = alter
 		s.seed(s.nodes[1:2], 50, false)
 		s.nodes[0].join(s.nodes[1])

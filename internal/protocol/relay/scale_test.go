@@ -35,7 +35,7 @@ func scaleNodes(t *testing.T) int {
 func shrunk(t *testing.T, size int, path simnet.Path, swarmPerSecond float64) (s *swarm, perSecond float64) {
 	path.UplinkBytesPerSec /= shrink
 	path.DownlinkBytesPerSec /= shrink
-	cfg := Config{TailBytes: defaultTailBytes / shrink, ChunkBytes: defaultChunkBytes / shrink, SmallGap: defaultSmallGap / shrink}
+	cfg := sizes{TailBytes: defaultTailBytes / shrink, ChunkBytes: (16 << 10) / shrink, SmallGap: defaultSmallGap / shrink}
 	return newSwarm(t, 1, size, path, cfg), swarmPerSecond / shrink / float64(size)
 }
 
@@ -134,7 +134,7 @@ func TestScaleBacklog(t *testing.T) {
 			s.Run(12 * time.Second)
 
 			s.load(back, rate)
-			s.ring(s.nodes)
+			s.Ring(s.nodes)
 			for range 2 {
 				for _, n := range back {
 					n.join(stayed[s.Rand().IntN(len(stayed))])
@@ -173,7 +173,7 @@ func TestScaleBytes(t *testing.T) {
 	// A frame has a header and a TLS record; a packet has TCP and IP headers,
 	// and every second one is acknowledged.
 	const frameBytes, packetBytes, packetPayload = 5 + 22, 52 + 26, 1448
-	s := newSwarm(t, 1, 20, simnet.LEO, Config{})
+	s := newSwarm(t, 1, 20, simnet.LEO, sizes{})
 	s.rings(4, s.nodes)
 	depots := make([]*codectest.Depot, writers)
 	for i := range depots {

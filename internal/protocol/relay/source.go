@@ -8,189 +8,224 @@ import (
 )
 
 // Choosing a source rests on one rule: ask only a neighbour that is ahead. One
-// that gets the stream through this node can never be, so a choice closes a
+// that gets the writer's changes through this node can never be, so a choice closes a
 // cycle only if two are made at the same moment. Such a cycle starves, someone
 // outside it is soon ahead, and the stall breaks it.
 
-const (
-	// A working source is left only for one that is cheaper by switchMargin, and
-	// for certain only if by sureMargin. In between it is left to chance, or all
-	// streams would run to the same idle neighbour at once, and then back. Both
-	// grow with the round trip, since a switch repeats that much of the stream.
-	switchMargin = 60 * time.Millisecond
-	sureMargin   = 600 * time.Millisecond
-	// reaskPatiences is how long a source with no rival may sit on a stream.
-	// Asking again repeats whatever is queued, so it must be rare.
-	reaskPatiences = 8
-	// surveyEvery is how often a stream that is being followed is checked for a
-	// stall. Under load nearly all streams are a little behind, all the time.
-	surveyEvery = basePatience / 5
-)
+func (p *peer) measure(trip time.Duration) {
+	if !p.measured {
+		p.roundTrip = trip
+		p.bestTrip = trip
+		p.measured = true
+	}
+	p.roundTrip += (trip - p.roundTrip) / 4
+	p.bestTrip = min(trip, p.bestTrip+(trip-p.bestTrip)/64)
+}
 
-// Confine stops all streams but the given writers', until it is called with nil.
-// The relay still serves what it has, and knows how far behind it is.
-func (r *Relay) Confine(only map[clock.WriterID]bool) {
-	if r.only = only; only == nil {
+// hop is how long a change takes to cross the link when all is well.
+func (p *peer) hop() time.Duration { return hopOverhead + p.bestTrip/2 }
+
+// timeout is how much later than another neighbour p may be. It goes by the
+// path and not by the queues: a neighbour must not earn more time by being slow.
+func (p *peer) timeout() time.Duration { return baseTimeout + 2*p.bestTrip }
+
+// cost ranks the neighbours that could be a source: by how soon they have the
+// changes, and then by how busy they say they are and how full the link proves to be.
+func (s *subscription) cost(now time.Time) time.Duration {
+	p := s.peer
+	cost := s.distance + p.hop() + p.price + max(0, p.roundTrip-p.bestTrip)/2
+	if now.Before(p.backOffUntil) {
+		cost += backOffPrice
+	}
+	return cost
+}
+
+// isAhead reports whether the neighbour could advance the writer now.
+func (c *shared) isAhead(s *subscription) bool { return s.has > s.writer.have && c.inStep(s.peer) }
+
+// consider weighs what a neighbour has just reported about a writer, and may switch to it.
+func (in *receiver) consider(s *subscription, now time.Time) {
+	w := s.writer
+	if s == w.source {
+		w.distance = s.distance + s.peer.hop()
+	}
+	if s.has <= w.have {
 		return
 	}
-	for _, s := range r.streams {
-		if r.excludes(s) {
-			s.leave()
-		}
+	in.watch(w, now)
+	if w.state != streaming || w.source == s || !in.isAhead(s) {
+		return
+	}
+	if s.state != unsubscribed {
+		return // this node is its source
+	}
+	if s.has-w.have > in.cfg.SmallGap || now.Sub(w.since) < w.source.peer.timeout() {
+		return // a switch is only for a stream that has settled
+	}
+	gain := w.source.cost(now) - s.cost(now)
+	trip := s.peer.bestTrip
+	if gain > max(switchMargin, trip/2) && gain > time.Duration(in.host.Rand().Int64N(int64(max(sureMargin, 2*trip)))) {
+		in.stats.Switches++
+		former := w.source
+		w.becomeStreaming(s, requestStream, now)
+		w.former = former
 	}
 }
 
-func (r *Relay) excludes(s *stream) bool { return r.only != nil && !r.only[s.writer] }
-
-// consider weighs what a neighbour has just reported about a stream.
-func (r *Relay) consider(t *tie, now time.Time) {
-	s := t.stream
-	if t == s.source {
-		s.distance = t.distance + t.peer.hop()
-	}
-	if t.reach() <= s.have {
+// heed ignores a notice about a request that has since been withdrawn.
+func (in *receiver) heed(s *subscription, n notice, now time.Time) {
+	w := s.writer
+	if n == noticeNone || w.source != s {
 		return
 	}
-	r.watch(s, now)
-	if s.source == nil || s.source == t || s.fetching || len(s.parked) > 0 || t.feed != feedNothing || !r.offers(t) {
-		return
+	justSwitched := slices.Contains(w.subscriptions, w.former) && now.Sub(w.since) < s.peer.timeout()
+	switch {
+	case n == noticePacking:
+		w.becomeAwaitingRun(now)
+	case justSwitched: // it was ahead only by a run, which would repeat what this node holds
+		w.becomeStreaming(w.former, requestBackfill, now)
+	default:
+		w.becomeIdle()
+		w.lapses++
 	}
-	if t.has-s.have > r.cfg.SmallGap || now.Sub(s.askedAt) < s.source.peer.patience() {
-		return
-	}
-	gain, trip := s.source.cost(now)-t.cost(now), t.peer.bestTrip
-	if gain > max(switchMargin, trip/2) && gain > time.Duration(r.host.Rand().Int64N(int64(max(sureMargin, 2*trip)))) {
-		r.stats.Switches++
-		former := s.source
-		s.ask(t, false, now)
-		s.former = former
-	}
+	in.watch(w, now)
 }
 
-// offers reports whether the neighbour could advance the stream now.
-func (r *Relay) offers(t *tie) bool { return t.has > t.stream.have && r.mayAsk(t.peer) }
-
-func (r *Relay) mayAsk(p *peer) bool { return r.inStep(p) && !r.suspects.BackedOff(p.name) }
-
-// watch has chooseSources look at the stream until no neighbour is ahead.
-func (r *Relay) watch(s *stream, now time.Time) {
-	if !s.isBehind {
-		s.isBehind, s.wanted, s.wantedAt, s.surveyedAt = true, 0, now, time.Time{}
-		r.behind = append(r.behind, s)
+// watch has the writer reviewed at every tick, until no neighbour has more of it.
+func (in *receiver) watch(w *writerState, now time.Time) {
+	if w.isBehind {
+		return
 	}
+	w.isBehind = true
+	w.wanted = 0
+	w.wantedAt = now
+	w.reviewedAt = time.Time{}
+	in.behind = append(in.behind, w)
 }
 
-// chooseSources finds a source for each stream that is behind and has none, or
-// has one that is not delivering.
-func (r *Relay) chooseSources(now time.Time) {
-	var wishes []wish
-	swamped := len(r.behind) > 0 && r.swamped()
-	r.behind = slices.DeleteFunc(r.behind, func(s *stream) bool {
-		if s.source != nil && !s.fetching && now.Sub(s.surveyedAt) < surveyEvery {
-			return false
+func (in *receiver) tick(now time.Time) {
+	if len(in.behind) == 0 {
+		return
+	}
+	in.busy = in.store.BusyForRuns()
+	in.unpack()
+	in.chosenBytes = 0
+	in.behind = slices.DeleteFunc(in.behind, func(w *writerState) bool {
+		if w.state != streaming || now.Sub(w.reviewedAt) >= reviewEvery {
+			w.isBehind = in.review(w, now)
 		}
-		s.surveyedAt = now
-		most, holders, anyAhead := r.survey(s)
-		if most < s.wanted || s.have >= s.wanted {
-			s.wanted, s.wantedAt = most, now
-		}
-		paused := now.Before(r.askAfter) || r.excludes(s) || len(s.parked) > 0
-		switch {
-		case s.source == nil && r.anyPromises(s) && !paused && !swamped:
-			wishes = append(wishes, wish{s, holders})
-		case holders == 0:
-			s.isBehind, s.lapsed = anyAhead, false
-		case paused:
-		case s.fetching:
-			r.checkFetch(s, now)
-		case s.source != nil && !r.stalled(s, now):
-		case s.lapsed || most-s.have > r.cfg.SmallGap:
-			if s.leave(); !swamped || most-s.have <= longGap*r.cfg.SmallGap {
-				wishes = append(wishes, wish{s, holders})
+		for _, u := range w.runs {
+			if u.chosen && u.state < queued {
+				in.chosenBytes += u.size
 			}
-		default:
-			r.follow(s, now)
 		}
-		return !s.isBehind
+		return !w.isBehind
 	})
-	r.openFetches(wishes, now)
 }
 
-// survey finds the most that a neighbour in step has of the stream, and how many
-// are ahead. One on another epoch counts only in anyAhead: it may be back.
-func (r *Relay) survey(s *stream) (most clock.Seq, holders int, anyAhead bool) {
-	for _, t := range s.ties {
-		if t.has > s.have {
-			anyAhead = true
-			if r.mayAsk(t.peer) {
-				most, holders = max(most, t.has), holders+1
-			}
+// review finds a source or a run for a writer that has none, or has one that is not
+// delivering. It reports whether a neighbour may still have more.
+func (in *receiver) review(w *writerState, now time.Time) (stillBehind bool) {
+	w.reviewedAt = now
+	most, anyAhead := in.survey(w)
+	if most < w.wanted || w.have >= w.wanted {
+		w.wanted = most
+		w.wantedAt = now
+	}
+	anyDownloads := in.pruneDownloads(w, now)
+	in.enqueue(w)
+	switch {
+	case w.state == unpacking || now.Before(in.askAfter) || in.excludes(w):
+		return true
+	case slices.ContainsFunc(w.runs, in.isWorthWaitingFor):
+		in.backfill(w, now)
+	case w.state == backfilling, w.state == awaitingRun && most == 0:
+		w.becomeIdle()
+		return true
+	case most == 0:
+	case w.state == idle:
+		in.subscribe(w, in.cheapest(w, now, nil), requestBackfill, now)
+	default:
+		in.checkSource(w, now)
+	}
+	return anyAhead || anyDownloads
+}
+
+// survey finds the most that a neighbour in step has of the writer, or zero if none
+// is ahead. One on another epoch counts only in anyAhead: it may be back.
+func (in *receiver) survey(w *writerState) (most clock.Seq, anyAhead bool) {
+	for _, s := range w.subscriptions {
+		anyAhead = anyAhead || s.has > w.have
+		if in.isAhead(s) {
+			most = max(most, s.has)
 		}
 	}
-	return most, holders, anyAhead
+	return most, anyAhead
 }
 
-// stalled reports whether the stream should give up on the source that it follows.
-func (r *Relay) stalled(s *stream, now time.Time) bool {
-	waited, patience := min(now.Sub(s.wantedAt), now.Sub(s.askedAt)), s.source.peer.patience()
-	if waited <= patience {
-		return false
+// subscribe makes s the writer's source, unless it is nil.
+func (in *receiver) subscribe(w *writerState, s *subscription, r request, now time.Time) {
+	if s == nil {
+		return
 	}
-	if r.cheapest(s, now, func(t *tie) bool { return t != s.source }) == nil && waited <= reaskPatiences*patience {
-		return false
+	w.becomeStreaming(s, r, now)
+	w.goal = 0
+	if s.has > w.have+in.cfg.SmallGap {
+		w.goal = s.has
 	}
-	if s.source.has >= s.wanted && r.inStep(s.source.peer) || now.Sub(s.source.peer.heardAt) > maxClockGap+patience {
-		// The fault is the neighbour's own, and not further up its tree.
-		s.source.peer.shunnedUntil = now.Add(shunFor)
-	}
-	r.stats.Stalls++
-	return true
 }
 
-// follow moves the stream to the cheapest neighbour that is ahead, other than
-// the present source if there is any choice.
-func (r *Relay) follow(s *stream, now time.Time) {
-	t := r.cheapest(s, now, func(t *tie) bool { return t != s.source })
-	if t == nil {
-		t = s.source
+// checkSource leaves a source that another neighbour has been ahead of for too long.
+func (in *receiver) checkSource(w *writerState, now time.Time) {
+	source, p := w.source, w.source.peer
+	waited := min(now.Sub(w.wantedAt), now.Sub(w.since))
+	timeout := p.timeout()
+	isBulk := (w.state == awaitingRun || w.have < w.goal) && in.inStep(p)
+	if isBulk {
+		timeout *= bulkTimeouts << min(w.timeouts, 10)
 	}
-	s.ask(t, false, now)
+	if waited <= timeout {
+		return
+	}
+	next := in.cheapest(w, now, func(s *subscription) bool { return s == source })
+	if next == nil && waited <= soleSourceTimeouts*timeout {
+		return
+	}
+	hasThem := source.has >= w.wanted && in.inStep(p)
+	silent := now.Sub(p.heardAt) > maxClockGap+p.timeout()
+	if hasThem || silent { // the fault is the neighbour's own, and not further up its tree
+		p.backOffUntil = now.Add(backOffTime)
+	}
+	in.stats.Stalls++
+	if isBulk {
+		w.timeouts++
+	}
+	if next == nil {
+		next = source
+	}
+	wasPacking := w.state == awaitingRun
+	in.subscribe(w, next, requestBackfill, now)
+	if wasPacking && next != source { // let it go on, as it may still be the first to have the run
+		source.owesRequest = false
+	}
 }
 
-func (r *Relay) cheapest(s *stream, now time.Time, eligible func(*tie) bool) (best *tie) {
-	for _, t := range s.ties {
-		if r.offers(t) && eligible(t) && (best == nil || t.cost(now) < best.cost(now)) {
-			best = t
+// cheapest picks among the neighbours that are ahead, and that unfit, if given, does not rule out.
+func (in *receiver) cheapest(w *writerState, now time.Time, unfit func(*subscription) bool) (best *subscription) {
+	most, _ := in.survey(w)
+	var bestCost time.Duration
+	for _, s := range w.subscriptions {
+		if !in.isAhead(s) || unfit != nil && unfit(s) || w.damaged && in.transfer.Suspects.BackedOff(s.peer.depot) {
+			continue
+		}
+		cost := s.cost(now)
+		if most-s.has > longGap*in.cfg.SmallGap { // it would leave a long gap to be closed again
+			cost += backOffPrice / 2
+		}
+		if best == nil || cost < bestCost {
+			best = s
+			bestCost = cost
 		}
 	}
 	return best
-}
-
-// heedNotice ignores a notice about a request that has since been replaced.
-func (t *tie) heedNotice(notice verb, now time.Time) (ok bool) {
-	s := t.stream
-	switch notice {
-	case verbNone:
-	case verbLapsed:
-		switch {
-		case s.source != t || s.fetching:
-		case slices.Contains(s.ties, s.former) && now.Sub(s.askedAt) < t.peer.patience():
-			// It was ahead only by a run, which would repeat what this node holds.
-			s.ask(s.former, false, now)
-		default:
-			s.leave()
-			s.lapsed = true
-		}
-	case verbDone:
-		if s.source == t && s.fetching && s.coming != nil && s.coming.lacking > 0 { // it has lost what it was passing on
-			s.leave()
-			s.lapsed = true
-		} else if s.source == t && s.fetching {
-			t.peer.closeFetch(now.Sub(s.askedAt))
-			s.fetching, s.lapsed, s.moves, s.askedAt = false, false, 0, now
-		}
-	default:
-		return false
-	}
-	return true
 }

@@ -8,40 +8,34 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
-const (
-	// rolloutGrace is how long all neighbours may be on another epoch before
-	// that means more than that the swap reached this node first, or last.
-	rolloutGrace = 5 * time.Second
-	// maxSteadyLag is the lag that ends being caught up, however small the gap.
-	maxSteadyLag = 15 * time.Second
-)
-
 // Stats describes the relay. Unsigned fields count from its start; bytes are
 // those of frames' bodies.
 type Stats struct {
 	BytesOut                                uint64
 	ControlBytesIn, SpanBytesIn, RunBytesIn uint64
-	// SpansIn were applied; WastedSpans were repeats, or came out of turn. Both
-	// include runs. RunsIn counts the runs among them.
-	SpansIn, WastedSpans, RunsIn, WastedRunBytes uint64
-	// RunsParked waited for a job to unpack them, or for room in the store.
-	RunsParked uint64
+	// SpansIn were applied, runs included. WastedSpans were repeats, or came out of turn.
+	SpansIn, WastedSpans uint64
+	// RunsIn were downloaded whole. WastedRunBytes came, and were never applied.
+	RunsIn, WastedRunBytes, UnpackJobs uint64
 	// Switches went to a better source; Stalls left one that was not delivering.
 	Switches, Stalls  uint64
 	Scans, RunsPacked uint64
 
 	Neighbours int // on this epoch
 	Writers    int
-	Fetching   int // fetches that this node has open
 	TailBytes  int // spans and runs
 }
 
 // Stats returns the present figures.
 func (r *Relay) Stats() Stats {
 	stats := r.stats
-	stats.Writers, stats.TailBytes = len(r.streams), r.tail.spanBytes+r.tail.packed.bytes+r.tail.unpacked.bytes
+	stats.BytesOut += uint64(r.traffic.BytesOut)
+	stats.RunBytesIn = uint64(r.traffic.BytesIn - r.traffic.ControlBytesIn)
+	stats.ControlBytesIn += uint64(r.traffic.ControlBytesIn)
+	stats.WastedRunBytes += uint64(r.traffic.DuplicateBytes)
+	stats.Writers = len(r.writers)
+	stats.TailBytes = r.tail.bytes + r.runs.bytes
 	for _, p := range r.peers {
-		stats.Fetching += p.fetching
 		if r.inStep(p) {
 			stats.Neighbours++
 		}
@@ -54,62 +48,46 @@ func (r *Relay) Stats() Stats {
 // traffic, new links and a rollout, and turns false at a large gap.
 func (r *Relay) CaughtUp() bool { return r.caughtUp }
 
-// LevelWith reports whether the store shows all that a neighbour held when
-// they met on this epoch, and shows by now.
+// LevelWith reports whether the store holds all that a neighbour did when they met on this epoch.
 func (r *Relay) LevelWith(link host.Link) bool {
 	p := r.peer(link)
-	return p != nil && r.inStep(p) && p.clockEpoch == r.epoch.Number && !slices.ContainsFunc(p.theirNames, func(t *tie) bool {
-		return min(t.hadFirst, t.lastShown) > t.stream.have-r.withheld(t.stream)
-	})
+	lacks := func(s *subscription) bool { return min(s.hadFirst, s.lastShown) > s.writer.have-r.withheld(s.writer) }
+	return p != nil && r.inStep(p) && p.clockEpoch == r.epoch.Number && !slices.ContainsFunc(p.theirNames, lacks)
 }
 
 // Lag is how long the node has been waiting for the oldest change that it knows
 // a neighbour on its epoch to have.
 func (r *Relay) Lag() (lag time.Duration) {
 	now := r.host.Now()
-	for _, s := range r.behind {
-		if s.have < s.wanted {
-			lag = max(lag, now.Sub(s.wantedAt))
+	for _, w := range r.in.behind {
+		if w.have < w.wanted {
+			lag = max(lag, now.Sub(w.wantedAt))
 		}
 	}
 	return lag
 }
 
 // Offered reports whether more of a writer's changes are to be had: a neighbour on this
-// epoch has them, or they are parked here.
-func (r *Relay) Offered(w clock.WriterID) bool {
-	s := r.byWriter[w]
-	return s != nil && (len(s.parked) > 0 || slices.ContainsFunc(s.ties, r.offers))
+// epoch has them, or they have come and wait to be applied.
+func (r *Relay) Offered(id clock.WriterID) bool {
+	w := r.byWriter[id]
+	return w != nil && (w.state == unpacking || slices.ContainsFunc(w.subscriptions, r.isAhead))
 }
 
-// Shown is a writer's last change that a neighbour on this epoch is known to show. It goes
-// by whole clocks alone, so all that the neighbour held by then is [Relay.Offered] too.
-func (r *Relay) Shown(w clock.WriterID) (seq clock.Seq) {
-	if s := r.byWriter[w]; s != nil {
-		for _, t := range s.ties {
-			if r.inStep(t.peer) {
-				seq = max(seq, t.lastShown)
-			}
-		}
-	}
-	return seq
-}
-
-// Acked reports whether some neighbour is known to show the change, and so to have logged it.
+// Acked reports whether some neighbour is known to hold the change, and so to have logged it.
 func (r *Relay) Acked(dot clock.Dot) bool {
 	if r.cut.Covers(dot) && slices.ContainsFunc(r.peers, r.inStep) {
 		return true
 	}
-	s := r.byWriter[dot.Writer]
-	return s != nil && slices.ContainsFunc(s.ties, func(t *tie) bool { return t.shown() >= dot.Seq })
+	w := r.byWriter[dot.Writer]
+	return w != nil && slices.ContainsFunc(w.subscriptions, func(s *subscription) bool { return s.shown() >= dot.Seq })
 }
 
 // Shared reports whether some neighbour is known to hold nearly all that this node does.
 func (r *Relay) Shared() bool {
 	return slices.ContainsFunc(r.peers, func(p *peer) bool {
-		return r.inStep(p) && !slices.ContainsFunc(r.streams, func(s *stream) bool {
-			return s.have > max(s.tie(p).has, r.cut[s.writer])+longGap*r.cfg.SmallGap
-		})
+		lacksMuch := func(w *writerState) bool { return w.have > r.position(w.on(p))+longGap*r.cfg.SmallGap }
+		return r.inStep(p) && !slices.ContainsFunc(r.writers, lacksMuch)
 	})
 }
 
@@ -117,31 +95,61 @@ func (r *Relay) updateCaughtUp(now time.Time) {
 	if slices.ContainsFunc(r.peers, r.inStep) {
 		r.inStepAt = now
 	}
+	isFarBehind := func(w *writerState) bool { return r.isFarBehind(w, now) }
 	switch {
-	case len(r.peers) == 0 || now.Sub(r.inStepAt) > rolloutGrace || r.farBehind(now):
+	case len(r.peers) == 0, now.Sub(r.inStepAt) > rolloutGrace, slices.ContainsFunc(r.in.behind, isFarBehind):
 		r.caughtUp = false
 	case !r.caughtUp:
 		r.caughtUp = r.hasFirstClocks(now)
 	}
 }
 
-// farBehind does not count a stream that is being followed: a fast writer is
-// always many changes ahead, but only for a moment. What is parked may wait far longer.
-func (r *Relay) farBehind(now time.Time) bool {
-	return slices.ContainsFunc(r.behind, func(s *stream) bool {
-		following := s.source != nil && !s.fetching && len(s.parked) == 0
-		return s.have < s.wanted && (!following && s.wanted-s.have > r.cfg.SmallGap || now.Sub(s.wantedAt) > maxSteadyLag) && r.trustedAhead(s)
-	})
+// isFarBehind does not count the changes of a writer that is being streamed: a fast
+// one is always many changes ahead, but only for a moment.
+func (r *Relay) isFarBehind(w *writerState, now time.Time) bool {
+	isComing := func(u *run) bool {
+		return u.chosen && u.to > w.have+r.cfg.SmallGap && (u.state == queued || u.set.Obtainable())
+	}
+	if w.state >= backfilling && !w.damaged && slices.ContainsFunc(w.runs, isComing) {
+		return true
+	}
+	if w.have >= w.wanted {
+		return false
+	}
+	isLive := w.state == streaming && w.have >= w.goal
+	farInChanges := !isLive && w.wanted-w.have > r.cfg.SmallGap
+	farInTime := now.Sub(w.wantedAt) > maxSteadyLag
+	return (farInChanges || farInTime) && !r.isUnreadable(w)
+}
+
+// isUnreadable reports that the writer's next changes came damaged, and that the node is
+// level with its sound neighbours, of which it has at least one. The changes may never
+// come, so they raise an alarm and keep nobody stale.
+func (r *Relay) isUnreadable(w *writerState) bool {
+	if !w.damaged {
+		return false
+	}
+	anySound := false
+	for _, p := range r.peers {
+		if !r.inStep(p) || p.clockEpoch != r.epoch.Number || r.transfer.Suspects.Suspected(p.depot) {
+			continue
+		}
+		if w.on(p).has > w.have {
+			return false
+		}
+		anySound = true
+	}
+	return anySound
 }
 
 // farBeyond reports whether a cut holds much that this node did not.
 func (r *Relay) farBeyond(cut clock.Vector) bool {
-	for w, seq := range cut {
-		have := r.cut[w]
-		if s := r.byWriter[w]; s != nil {
-			have = s.have
+	for id, seq := range cut {
+		have := r.cut[id]
+		if w := r.byWriter[id]; w != nil {
+			have = w.have
 		}
-		if w != r.cfg.Self && seq > have+r.cfg.SmallGap {
+		if id != r.cfg.Self && seq > have+r.cfg.SmallGap {
 			return true
 		}
 	}
@@ -151,30 +159,19 @@ func (r *Relay) farBeyond(cut clock.Vector) bool {
 // hasFirstClocks reports whether the node holds all that its neighbours did at
 // first. It waits for one that has not said, but not for one that is stuck.
 func (r *Relay) hasFirstClocks(now time.Time) bool {
+	lacks := func(s *subscription) bool { return s.hadFirst > s.writer.have && !r.isUnreadable(s.writer) }
 	heard := false
 	for _, p := range r.peers {
 		switch {
 		case !r.inStep(p):
 		case p.clockEpoch == r.epoch.Number:
-			if slices.ContainsFunc(p.theirNames, func(t *tie) bool { return t.hadFirst > t.stream.have }) {
-				if r.suspects.Suspected(p.name) {
-					continue
-				}
+			if slices.ContainsFunc(p.theirNames, lacks) {
 				return false
 			}
 			heard = true
-		case now.Sub(p.heardAt) < p.patience():
+		case now.Sub(p.heardAt) < p.timeout():
 			return false
 		}
 	}
 	return heard
-}
-
-// Alarms names the depots that have lately sent changes which could not be read.
-func (r *Relay) Alarms() []string { return r.suspects.Alarms() }
-
-// trustedAhead reports whether a neighbour that is not a suspect has more of the stream.
-// What only suspects hold may never come, so it must not keep this node stale.
-func (r *Relay) trustedAhead(s *stream) bool {
-	return slices.ContainsFunc(s.ties, func(t *tie) bool { return r.offers(t) && !r.suspects.Suspected(t.peer.name) })
 }

@@ -7,21 +7,22 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
 func TestADepotWhoseRunsAreBadIsNamedAndBackedOff(t *testing.T) {
 	const size, runBytes = 12, 200_000
-	s := newSwarm(t, 1, size, simnet.LEO, Config{})
+	s := newSwarm(t, 1, size, simnet.LEO, sizes{})
 	faulty, honest := s.nodes[0], s.nodes[1:]
 	s.rings(2, honest)
 	s.load(honest, 5)
 	s.Run(3 * time.Second)
 	s.seed(s.nodes[:1], runBytes, false)
 	s.Alter = func(from, _ *simnet.Node, f host.Frame) host.Frame {
-		if from == faulty.Node && f.Body[0] == frameChunk {
+		if from == faulty.Node && transfer.Carries(f.Body) && len(f.Body) > 1000 {
 			f.Body = slices.Clone(f.Body)
-			clear(f.Body[40:])
+			clear(f.Body[100:])
 		}
 		return f
 	}
@@ -35,7 +36,7 @@ func TestADepotWhoseRunsAreBadIsNamedAndBackedOff(t *testing.T) {
 	}
 
 	for i, n := range honest {
-		alarms := n.Alarms()
+		alarms := n.transfer.Suspects.Alarms()
 		named := len(alarms) == 1 && strings.Contains(alarms[0], "depot "+faulty.Name+" ")
 		if isNeighbour := i < 3; isNeighbour && !named || !isNeighbour && len(alarms) > 0 {
 			t.Errorf("%s has the alarms %q", n.Name, alarms)

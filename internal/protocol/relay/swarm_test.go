@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/lab/codectest"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
@@ -22,14 +23,19 @@ import (
 // swarm is relays on a simulated network. It remembers every span written, so
 // a node's store need be no more than a clock that checks what it is given.
 type swarm struct {
-	*simnet.World
+	*simnet.Swarm[*node]
 	t       testing.TB
-	cfg     Config
 	nodes   []*node
 	written map[clock.WriterID][]written
 	// lags counts deliveries by their delay, in lagGrain, for the changes of lagOf.
 	lags  []int
 	lagOf func(writer, reader *node) bool
+}
+
+// sizes are a test's settings for every node. Zero takes the default.
+type sizes struct {
+	TailBytes, RunBytes, ChunkBytes int
+	SmallGap                        clock.Seq
 }
 
 type written struct {
@@ -66,16 +72,16 @@ type node struct {
 
 func epochOf(number uint64) epoch.ID { return epoch.ID{Number: number, Hash: epoch.Hash{byte(number)}} }
 
-func newSwarm(t testing.TB, seed uint64, size int, path simnet.Path, cfg Config) *swarm {
-	s := &swarm{World: simnet.NewWorld(seed, simnet.Config{Path: path}), t: t, cfg: cfg, written: map[clock.WriterID][]written{}}
+func newSwarm(t testing.TB, seed uint64, size int, path simnet.Path, cfg sizes) *swarm {
+	s := &swarm{Swarm: simnet.NewSwarm[*node](t, seed, simnet.Config{Path: path}), t: t, written: map[clock.WriterID][]written{}}
 	for i := range size {
 		name := fmt.Sprint("n", i)
 		n := &node{
 			Node: s.AddNode(name, name), swarm: s, writer: codectest.Writer(i), depot: codectest.NewDepot(i, size),
 			links: map[host.Link]string{}, clock: clock.Vector{},
 		}
-		cfg.Self, cfg.UplinkBytesPerSec = n.writer, path.UplinkBytesPerSec
-		n.Relay = New(slowScans{n.Node, n}, cfg, n)
+		scheduler := transfer.New(n.Node, transfer.Config{UplinkBytesPerSec: path.UplinkBytesPerSec, BlockBytes: cfg.ChunkBytes})
+		n.Relay = New(slowScans{n.Node, n}, Config{Self: n.writer, TailBytes: cfg.TailBytes, RunBytes: cfg.RunBytes, SmallGap: cfg.SmallGap}, n, scheduler)
 		n.Start(n)
 		n.swap(1, nil)
 		s.nodes = append(s.nodes, n)
@@ -106,17 +112,9 @@ func (h slowScans) Go(work func(context.Context), done func()) {
 	})
 }
 
-// ring joins the nodes in a random cycle, which gives each two more neighbours.
-func (s *swarm) ring(nodes []*node) {
-	order := s.Rand().Perm(len(nodes))
-	for i, at := range order {
-		nodes[at].join(nodes[order[(i+1)%len(order)]])
-	}
-}
-
 func (s *swarm) rings(count int, nodes []*node) {
 	for range count {
-		s.ring(nodes)
+		s.Ring(nodes)
 	}
 }
 
@@ -135,6 +133,22 @@ func (n *node) swap(number uint64, cut clock.Vector) {
 
 func (n *node) hello(link host.Link) {
 	n.Send(link, host.Frame{Topic: host.TopicMesh, Body: n.epoch.Append(nil)})
+}
+
+func (n *node) Tick() {
+	n.transfer.Tick()
+	n.Relay.Tick()
+}
+
+// backfills counts the writers for which the node expects a run.
+func (n *node) backfills() (count int) {
+	for _, w := range n.writers {
+		obtainable := slices.ContainsFunc(w.runs, func(u *run) bool { return u.set.Obtainable() })
+		if obtainable || w.state == awaitingRun || w.state == unpacking {
+			count++
+		}
+	}
+	return count
 }
 
 func (n *node) LinkUp(link host.Link, peer host.Peer) {

@@ -1,135 +1,201 @@
 package relay
 
 import (
-	"slices"
+	"iter"
+	"sort"
+	"time"
+	"unsafe"
+
+	"github.com/klauspost/compress/s2"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/codec"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
-// run is a span that can serve any neighbour. A scan leaves it as rows, which
-// give way to the packed form before it is first sent.
-type run struct {
-	stream   *stream
-	from, to clock.Seq
-	rows     string
-	packed   []byte
-	// short says that the store ended it early, and has another to follow it.
-	short  bool
-	copies int // that have been sent
-	// lacking counts the bytes that have yet to come, and lost says that they will not.
-	lacking int
-	lost    bool
-}
-
-func (u *run) serves(cursor clock.Seq) bool {
-	return u != nil && !u.lost && u.from <= cursor && cursor < u.to
-}
-
-func (u *run) isOneChange() bool { return u.to == u.from+1 }
-
-// tail bounds what the streams keep in memory, by dropping the oldest. Runs have
-// a bound of their own, or live changes would flush them out within seconds.
+// tail is the recent changes of all writers, which subscribers are served from.
+//
+// It holds most of a million spans, of which only the newest are ever likely to be
+// read. So each writer's spans lie end to end in pages, with no pointer or index
+// entry of their own, and all but its last two pages are compressed. When the tail
+// is full, the oldest page goes.
 type tail struct {
-	streams              []*stream // that have spans, or nil
-	vacant               []uint32  // the numbers of those that are nil
-	arrivals             []uint32  // the tailNumber of each span's stream, oldest first
-	spanBytes, spanLimit int
-
-	// Each has the same bound, so that a scan's guesses push out nothing that is packed.
-	packed, unpacked runQueue
-	runLimit         int
+	queue             []*writerState // lists a writer once for each of its pages, oldest first
+	bytes, limitBytes int
+	scratch           []byte
 }
 
-type runQueue struct {
-	runs  []*run // oldest first
-	bytes int
+// history is one writer's part of the tail.
+type history struct {
+	pages []*page
+	// The changes beyond pinnedFrom are kept until pinnedUntil, if there is any room.
+	pinnedFrom  clock.Seq
+	pinnedUntil time.Time
 }
 
-func (u *run) size() int {
-	const overheadBytes = 80
-	return len(u.rows) + len(u.packed) + overheadBytes
+// page is some spans of one writer, rising by To. There may be holes between them.
+type page struct {
+	to       clock.Seq // of its last span
+	rowBytes int
+	// data has, for each span, its To, its number of changes and its rows. Bytes are
+	// never overwritten, so the rows that are handed out can share them.
+	data       []byte
+	compressed bool
+	grown      bool // since it took its place in the queue
 }
 
-// remove takes a run out of the queue and its stream, and reports whether it was there.
-func (q *runQueue) remove(u *run) bool {
-	i := slices.Index(q.runs, u)
-	if i < 0 {
-		return false
+const pageOverheadBytes = 96
+
+func (p *page) size() int { return cap(p.data) + pageOverheadBytes }
+
+func (t *tail) add(w *writerState, span crdt.Span, now time.Time) {
+	fullBytes := min(pageBytes, t.limitBytes/16)
+	if len(w.pages) == 0 || len(w.lastPage().data)+len(span.Rows) > fullBytes {
+		t.openPage(w)
+	} else {
+		w.lastPage().grown = true
 	}
-	q.runs, q.bytes = slices.Delete(q.runs, i, i+1), q.bytes-u.size()
-	u.stream.runs = slices.DeleteFunc(u.stream.runs, func(o *run) bool { return o == u })
-	return true
+	p := w.lastPage()
+	t.bytes -= p.size()
+	p.data = wire.AppendUvarint(p.data, uint64(span.To))
+	p.data = wire.AppendUvarint(p.data, uint64(span.To-span.From))
+	p.data = wire.AppendString(p.data, span.Rows)
+	p.to = span.To
+	p.rowBytes += len(span.Rows)
+	t.bytes += p.size()
+	t.trim(now)
 }
 
-func (q *runQueue) clear() {
-	for len(q.runs) > 0 {
-		q.remove(q.runs[0])
+func (w *writerState) lastPage() *page { return w.pages[len(w.pages)-1] }
+
+func (t *tail) openPage(w *writerState) {
+	p := &page{}
+	if n := len(w.pages); n >= 2 {
+		t.compress(w.pages[n-2])
+		p.data = make([]byte, 0, min(pageBytes, t.limitBytes/16)) // a busy writer, which will fill it
 	}
+	w.pages = append(w.pages, p)
+	t.queue = append(t.queue, w)
+	t.bytes += p.size()
 }
 
-func (t *tail) addSpan(s *stream, span crdt.Span) {
-	if s.tailNumber == 0 {
-		t.enrol(s)
+// compress leaves a very large span as it is, which would hold up the loop.
+func (t *tail) compress(p *page) {
+	if p.compressed || len(p.data) > maxLiveBytes {
+		return
 	}
-	s.history.add(span)
-	t.arrivals = append(t.arrivals, s.tailNumber)
-	for t.spanBytes += codec.Size(span); t.spanBytes > t.spanLimit; t.arrivals = t.arrivals[1:] {
-		old := t.streams[t.arrivals[0]-1]
-		if t.spanBytes -= codec.Size(old.dropOldest()); len(old.history.spans) == 0 {
-			t.streams[old.tailNumber-1], t.vacant, old.tailNumber = nil, append(t.vacant, old.tailNumber), 0
+	t.bytes -= p.size()
+	t.scratch = s2.Encode(t.scratch[:cap(t.scratch)], p.data)
+	p.data = append([]byte(nil), t.scratch...)
+	p.compressed = true
+	t.bytes += p.size()
+}
+
+// trim drops old pages while the tail is over its limit. Pinned pages may take it half
+// as far again; it passes over a few of them at each call, to get at the others.
+func (t *tail) trim(now time.Time) {
+	hardLimit := t.limitBytes + max(t.limitBytes/2, leastWorkingBytes)
+	for passed := 0; t.bytes > t.limitBytes && passed < 4; {
+		w := t.queue[0]
+		t.queue[0] = nil
+		t.queue = t.queue[1:]
+		p := w.pages[0]
+		isPinned := p.to > w.pinnedFrom && now.Before(w.pinnedUntil) && t.bytes <= hardLimit
+		// A slow writer's only page may be old and still hold its newest span.
+		isFresh := p.grown && len(w.pages) == 1
+		p.grown = false
+		switch {
+		case isPinned:
+			passed++
+			fallthrough
+		case isFresh:
+			t.queue = append(t.queue, w)
+		default:
+			w.pages[0] = nil
+			w.pages = w.pages[1:]
+			t.bytes -= p.size()
 		}
 	}
 }
 
-func (t *tail) enrol(s *stream) {
-	if len(t.vacant) == 0 {
-		t.streams = append(t.streams, nil)
-		t.vacant = append(t.vacant, uint32(len(t.streams)))
+// pinTail keeps the changes beyond from for a while. A neighbour that is getting
+// a run will ask for those that follow it, and would otherwise need a second run.
+func (w *writerState) pinTail(from clock.Seq, now time.Time) {
+	if now.After(w.pinnedUntil) || from < w.pinnedFrom {
+		w.pinnedFrom = from
 	}
-	last := len(t.vacant) - 1
-	s.tailNumber, t.vacant = t.vacant[last], t.vacant[:last]
-	t.streams[s.tailNumber-1] = s
-}
-
-// addRun keeps the newest run whatever its size: it is about to be asked for.
-func (t *tail) addRun(u *run) {
-	q := &t.packed
-	if u.packed == nil {
-		q = &t.unpacked
-	}
-	u.stream.runs, q.runs, q.bytes = append(u.stream.runs, u), append(q.runs, u), q.bytes+u.size()
-	for q.bytes > t.runLimit && len(q.runs) > 1 {
-		q.remove(q.runs[0])
-	}
-}
-
-// pack replaces a run's rows. One that has been dropped meanwhile serves only those who hold it.
-func (t *tail) pack(u *run, packed []byte) {
-	kept := t.unpacked.remove(u)
-	if u.rows, u.packed = "", packed; kept {
-		t.addRun(u)
-	}
+	w.pinnedUntil = now.Add(pinTime)
 }
 
 func (t *tail) clear() {
-	for _, s := range t.streams {
-		if s != nil {
-			s.history, s.tailNumber = history{}, 0
-		}
+	for _, w := range t.queue {
+		w.pages = nil
 	}
-	t.packed.clear()
-	t.unpacked.clear()
-	*t = tail{spanLimit: t.spanLimit, runLimit: t.runLimit}
+	*t = tail{limitBytes: t.limitBytes}
 }
 
-// runAfter returns the kept run that repeats the least of what cursor covers.
-func (s *stream) runAfter(cursor clock.Seq) (best *run) {
-	for _, u := range s.runs {
-		if u.serves(cursor) && (best == nil || u.from > best.from || u.from == best.from && u.to >= best.to) {
-			best = u
+func (w *writerState) pagesBeyond(cursor clock.Seq) []*page {
+	return w.pages[sort.Search(len(w.pages), func(i int) bool { return w.pages[i].to > cursor }):]
+}
+
+// spansAfter yields the kept spans that go on from cursor, as far as the first hole.
+func (w *writerState) spansAfter(cursor clock.Seq) iter.Seq[crdt.Span] {
+	return func(yield func(crdt.Span) bool) {
+		for _, p := range w.pagesBeyond(cursor) {
+			in := wire.NewReader(p.plain())
+			for in.Len() > 0 {
+				span := crdt.Span{Writer: w.id, To: clock.Seq(in.Uvarint())}
+				span.From = span.To - clock.Seq(in.Uvarint())
+				span.Rows = in.Text()
+				if span.To <= cursor {
+					continue
+				}
+				if span.From > cursor || !yield(span) {
+					return
+				}
+				cursor = span.To
+			}
 		}
 	}
-	return best
+}
+
+// spanAfter is the first of [writerState.spansAfter].
+func (w *writerState) spanAfter(cursor clock.Seq) (span crdt.Span, ok bool) {
+	for span := range w.spansAfter(cursor) {
+		return span, true
+	}
+	return crdt.Span{}, false
+}
+
+// tailFrom is where the oldest kept span begins.
+func (w *writerState) tailFrom() clock.Seq {
+	if len(w.pages) == 0 {
+		return w.have
+	}
+	in := wire.NewReader(w.pages[0].plain())
+	to := in.Uvarint()
+	return clock.Seq(to - in.Uvarint())
+}
+
+func (p *page) plain() string {
+	data := p.data
+	if p.compressed {
+		var err error
+		data, err = s2.Decode(nil, data)
+		if err != nil {
+			panic("relay: the tail is damaged in memory: " + err.Error())
+		}
+	}
+	return unsafe.String(unsafe.SliceData(data), len(data))
+}
+
+// keepsOver reports whether the kept rows beyond cursor come to more than that, give or take a page.
+func (w *writerState) keepsOver(bytes int, cursor clock.Seq) bool {
+	for _, p := range w.pagesBeyond(cursor) {
+		bytes -= p.rowBytes
+		if bytes < 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -10,15 +10,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
-const (
-	// A depot that sent bad data is asked for nothing during a pause that doubles
-	// with each offence. The pause has a limit, because the fault may pass and the
-	// depot may hold the only copy of some writes. See journal 75.
-	firstBackOff, longestBackOff = time.Second, 30 * time.Second
-	// suspicionLasts is how long after its last offence a depot stays in the alarm.
-	suspicionLasts = 10 * time.Minute
-)
-
 // Suspects remembers which depots have lately sent data that failed its checks.
 // TLS guards the links, so the cause is a bug, bad memory or a bad disk at the
 // sender. Depots are known by name, so that a new link does not clear the record.

@@ -1,12 +1,13 @@
-package rejoin
+package transfer
 
 import (
 	"iter"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 )
 
-// bitset is a set of range numbers. It grows as needed.
+// bitset is a set of pieces' indexes. It grows as needed.
 type bitset []uint64
 
 func (b *bitset) add(i int) {
@@ -58,4 +59,25 @@ func (b bitset) from(start int, mask *bitset) iter.Seq[int] {
 			}
 		}
 	}
+}
+
+func (b bitset) count() (n int) {
+	for _, w := range b {
+		n += bits.OnesCount64(w)
+	}
+	return n
+}
+
+// randomMember draws evenly from a set that is not empty.
+func (b bitset) randomMember(random *rand.Rand) int {
+	skip := random.IntN(b.count())
+	i := 0
+	for ; skip >= bits.OnesCount64(b[i]); i++ {
+		skip -= bits.OnesCount64(b[i])
+	}
+	w := b[i]
+	for range skip {
+		w &= w - 1
+	}
+	return i*64 + bits.TrailingZeros64(w)
 }

@@ -1,0 +1,199 @@
+package relay
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/codec"
+	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
+)
+
+// runName identifies a packed run, and says enough for a neighbour to tell whether
+// it wants it. Two nodes that pack the same changes get the same name.
+type runName struct {
+	writer   clock.WriterID
+	from, to clock.Seq
+	// partial says that the store ended the run early, and has another to follow it.
+	partial          bool
+	size, pieceBytes int
+	hash             xxh3.Uint128 // of the packed bytes
+}
+
+func (n runName) encode() string {
+	b := wire.AppendUint64(nil, uint64(n.writer))
+	b = wire.AppendUvarint(b, uint64(n.from))
+	b = wire.AppendUvarint(b, uint64(n.to))
+	b = wire.AppendBool(b, n.partial)
+	b = wire.AppendUvarint(b, uint64(n.size))
+	b = wire.AppendUvarint(b, uint64(n.pieceBytes))
+	b = wire.AppendUint64(b, n.hash.Lo)
+	return string(wire.AppendUint64(b, n.hash.Hi))
+}
+
+func decodeRunName(encoded string) (runName, error) {
+	in := wire.NewReader(encoded)
+	var n runName
+	n.writer = clock.WriterID(in.Uint64())
+	n.from = clock.Seq(in.Uvarint())
+	n.to = clock.Seq(in.Uvarint())
+	n.partial = in.Bool()
+	n.size = int(min(in.Uvarint(), codec.MaxRunBytes))
+	n.pieceBytes = int(min(in.Uvarint(), codec.MaxRunBytes))
+	n.hash.Lo = in.Uint64()
+	n.hash.Hi = in.Uint64()
+	sizesFit := n.size > 0 && n.pieceBytes > 0 && n.pieceCount() <= transfer.MaxPieces
+	if in.Done() != nil || !sizesFit || n.from >= n.to || n.encode() != encoded {
+		return n, fmt.Errorf("read a run's name: %w", wire.ErrMalformed)
+	}
+	return n, nil
+}
+
+func (n runName) pieceCount() int { return (n.size + n.pieceBytes - 1) / n.pieceBytes }
+
+// piece cuts one piece out of the packed bytes.
+func (n runName) piece(packed string, index int) string {
+	return packed[index*n.pieceBytes : min((index+1)*n.pieceBytes, n.size)]
+}
+
+// extends reports whether the run can be applied by a node that holds the changes up to at.
+func (n runName) extends(at clock.Seq) bool { return n.from <= at && at < n.to }
+
+// suits also requires that at least half of the run's changes are new to that node.
+func (n runName) suits(at clock.Seq) bool { return n.extends(at) && at-n.from <= n.to-at }
+
+// runState only ever moves down this list.
+type runState uint8
+
+const (
+	offered     runState = iota // a neighbour has some of it; nothing has been asked for
+	downloading                 // some of its pieces have been asked for
+	downloaded                  // all have come, but it waits for an earlier run
+	queued                      // it waits to be unpacked and applied
+	held                        // it was applied or packed here, and is kept for neighbours
+	dropped
+)
+
+// run is a packed run, as far as this node has it. It is the [transfer.Keeper] of its
+// set; the methods that only a download needs are in backfill.go.
+type run struct {
+	runName
+	c      *shared
+	writer *writerState
+	set    *transfer.Set
+	state  runState
+	pieces []transfer.Blob // nil while it is only offered; empty where missing
+	bytes  int             // in pieces
+	// usedAt is when a piece last came or was read. A pinned run is not evicted.
+	usedAt, pinnedUntil time.Time
+	unread              bool // it was packed here, and no neighbour has begun on it
+
+	download
+}
+
+// runCache bounds the memory that runs take.
+type runCache struct {
+	all       []*run // oldest first
+	bytes     int
+	trimmedAt time.Time
+}
+
+// runOverheadBytes is charged for each run that is held, so that tiny ones count.
+const runOverheadBytes = 1 << 10
+
+// workingBytes bounds the runs that are packed and unread, and likewise those that are on their way in.
+func (c *shared) workingBytes() int { return max(c.cfg.RunBytes, leastWorkingBytes) }
+
+func (c *shared) openRun(name runName) *run {
+	u := &run{runName: name, c: c, writer: c.writer(name.writer), usedAt: c.host.Now()}
+	u.set = c.transfer.Open(host.TopicRelay, name.encode(), u)
+	u.set.PieceBytes = min(name.pieceBytes, name.size)
+	u.writer.runs = append(u.writer.runs, u)
+	c.runs.all = append(c.runs.all, u)
+	return u
+}
+
+func (c *shared) dropRun(u *run) {
+	isThis := func(other *run) bool { return other == u }
+	u.set.Close()
+	u.writer.runs = slices.DeleteFunc(u.writer.runs, isThis)
+	c.runs.all = slices.DeleteFunc(c.runs.all, isThis)
+	c.runs.bytes -= u.bytes
+	u.state = dropped
+}
+
+func (w *writerState) runNamed(name runName) *run {
+	for _, u := range w.runs {
+		if u.runName == name {
+			return u
+		}
+	}
+	return nil
+}
+
+func (u *run) addBytes(n int) {
+	u.bytes += n
+	u.c.runs.bytes += n
+}
+
+// Read implements [transfer.Keeper].
+func (u *run) Read(p transfer.Piece) (transfer.Blob, transfer.Availability) {
+	if p.Base != 0 || p.Index >= len(u.pieces) || u.pieces[p.Index].Body == "" {
+		return transfer.Blob{}, transfer.Lacking
+	}
+	u.pin()
+	u.unread = false
+	return u.pieces[p.Index], transfer.Ready
+}
+
+func (u *run) pin() {
+	u.usedAt = u.c.host.Now()
+	u.pinnedUntil = u.usedAt.Add(pinTime)
+	u.writer.pinTail(u.to, u.usedAt)
+}
+
+// isOfUseTo reports whether a neighbour may want the run, now or after an earlier one.
+func (u *run) isOfUseTo(p *peer) bool {
+	at := u.c.position(u.writer.on(p))
+	return u.c.inStep(p) && (u.suits(at) || at < u.from)
+}
+
+// offer tells a neighbour of the run, if it may want it. Only a neighbour on this epoch
+// is told, so no run ever reaches a node that is on an earlier epoch than its packer was.
+func (u *run) offer(p *peer) {
+	if u.bytes > 0 && !u.unproven && u.isOfUseTo(p) && !u.set.Told(p.link) {
+		u.set.Tell(p.link)
+	}
+}
+
+func (u *run) offerToAll() {
+	for _, p := range u.c.peers {
+		u.offer(p)
+	}
+}
+
+// trimRuns drops the runs that nobody has read for long. While there are too many, it
+// drops those that no neighbour can use, and then the oldest that are not pinned.
+func (c *shared) trimRuns(now time.Time) {
+	if now.Sub(c.runs.trimmedAt) < reviewEvery {
+		return
+	}
+	c.runs.trimmedAt = now
+	for _, onlyUseless := range []bool{true, false} {
+		for _, u := range slices.Clone(c.runs.all) {
+			if u.state != held {
+				continue
+			}
+			expired := now.Sub(u.usedAt) > runLife
+			evictable := c.runs.bytes > c.cfg.RunBytes && (!onlyUseless && now.After(u.pinnedUntil) || !slices.ContainsFunc(c.peers, u.isOfUseTo))
+			if expired || evictable {
+				c.dropRun(u)
+			}
+		}
+	}
+}

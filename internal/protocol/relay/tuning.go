@@ -1,0 +1,104 @@
+package relay
+
+import "time"
+
+// Memory. See journal 77.
+const (
+	defaultTailBytes = 32 << 20
+	defaultRunBytes  = 48 << 20
+	// pageBytes is how much of one writer's rows the tail compresses together.
+	pageBytes = 8 << 10
+	// runLife is how long a run is kept that nobody reads, and an unfinished one that has stopped coming.
+	runLife = time.Minute
+	// pinTime is how long a run that has just been packed or read is safe from eviction.
+	pinTime = 30 * time.Second
+	// leastWorkingBytes of runs may be under way, however few may be kept.
+	leastWorkingBytes = 256 << 10
+	// abandonFor is how long a run that was bad, or never ended, is taken only from a node that has applied it.
+	abandonFor = 10 * time.Minute
+)
+
+// Gaps. See journal 7.
+const (
+	defaultSmallGap = 1024
+	// longGap is how many small gaps make one that a run should close.
+	longGap = 4
+	// So do heavyGap changes that pass heavyGapBytes, as each may be a thousand edits. See journal 78.
+	heavyGap, heavyGapBytes = 16, 1 << 20
+)
+
+// Choosing a source. See journal 7.
+const (
+	// hopOverhead is what each hop is reckoned to add in batching and work.
+	hopOverhead = 100 * time.Millisecond
+	// baseTimeout outlasts a batch and a retransmission on a fast link.
+	baseTimeout = time.Second
+	// assumedRoundTrip stands in until the first has been measured.
+	assumedRoundTrip = 500 * time.Millisecond
+	maxRoundTrip     = time.Minute
+	// For backOffTime, a neighbour that has let this node down costs backOffPrice more, which puts it last.
+	backOffTime, backOffPrice = 10 * time.Second, 10 * time.Second
+
+	// A working source is left only for one that is cheaper by switchMargin, and
+	// for certain only if by sureMargin. In between it is left to chance, or all
+	// writers would run to the same idle neighbour at once, and then back. Both
+	// grow with the round trip, since a switch repeats that much of the stream.
+	switchMargin = 60 * time.Millisecond
+	sureMargin   = 600 * time.Millisecond
+	// soleSourceTimeouts is how long a source with no rival may sit on a writer's changes.
+	// Asking again repeats whatever is queued, so it must be rare.
+	soleSourceTimeouts = 8
+	// bulkTimeouts is how long a gap may take to close before another neighbour is asked too.
+	// It doubles each time, so that a huge run gets through in the end.
+	bulkTimeouts = 4
+	// reviewEvery is how often a writer that is being streamed is checked for a
+	// stall. Under load nearly all of them are a little behind, all the time.
+	reviewEvery = baseTimeout / 5
+
+	// After the store refuses changes, asking pauses for a time that doubles.
+	firstRefusalPause, longestRefusalPause = 100 * time.Millisecond, 6400 * time.Millisecond
+)
+
+// Serving.
+const (
+	// maxLiveBytes bounds a span that is streamed, and is where a batch is closed. So
+	// a batch's rows stay under half a frame, even if they do not compress.
+	maxLiveBytes = 256 << 10
+	// maxLiveQueue is the queue at which a link's live changes wait in the tail. A slow
+	// neighbour thus costs no memory; if it falls off the tail, its subscription lapses.
+	maxLiveQueue = 128 << 10
+	// rowsPerByte is about how much rows shrink on the wire.
+	rowsPerByte = 8
+	// scanRetry is the pause after a scan that failed, or served nobody.
+	scanRetry = time.Second
+	// packBytes is about the most that one job packs, so that the first run need not wait for the last. See journal 38.
+	packBytes = 1 << 20
+	// sequelBytes and maxSequels bound how far a backlog in many runs is packed ahead of the neighbour that is furthest on.
+	sequelBytes, maxSequels = 4 << 20, 32
+	// pushBytes is the longest run that is sent without waiting to be asked for. See journal 79.
+	pushBytes = 1 << 10
+	// unpackBytes is about the most that one job unpacks, and so the loop applies at once. It
+	// ends sooner at unpackedBytes, as a run of a few kilobytes may stand for many megabytes. See journal 45.
+	unpackBytes, unpackedBytes = 128 << 10, 4 << 20
+)
+
+// Reports. See journals 7 and 47.
+const (
+	// A clock is reported less often the more of it moves, so that a link's
+	// control traffic stays level as the swarm grows; and at most twice in a round trip,
+	// since nothing can be done about it any faster.
+	clockGapPerWriter = 2 * time.Millisecond
+	minClockGap       = 100 * time.Millisecond
+	maxClockGap       = 2 * time.Second
+	// maxReportQueue is the queue at which even reports wait for a stuck link.
+	maxReportQueue = 4 << 20
+)
+
+// Being caught up.
+const (
+	// rolloutGrace is how long all neighbours may be on another epoch before
+	// that means more than that the swap reached this node first, or last.
+	rolloutGrace = 5 * time.Second
+	// maxSteadyLag is the lag that ends being caught up, however small the gap.
+	maxSteadyLag = 15 * time.Second
+)

@@ -1,0 +1,178 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/codec"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// writerState is one writer's changes, as this node sees them. A writer that the cut
+// covers needs none until somebody mentions it.
+type writerState struct {
+	id clock.WriterID
+	// have is the store's clock for the writer. Invariant: at least the cut.
+	have          clock.Seq
+	subscriptions []*subscription // at most one for each neighbour
+
+	// What can be served without a scan.
+	history
+	runs []*run // with those that are on offer, or on their way in
+	// sequel, unless it is zero, is where the last run packed here ended early.
+	sequel clock.Seq
+
+	reception
+}
+
+// subscription is one writer on one link, in both directions.
+type subscription struct {
+	peer   *peer
+	writer *writerState
+	withholding
+
+	// What the neighbour has reported.
+	has      clock.Seq
+	hadFirst clock.Seq     // in its first whole clock
+	distance time.Duration // how long the writer's changes take to reach it
+	isNamed  bool          // listed in peer.theirNames
+
+	// What it has been told.
+	number       int // in this node's reports, counting from 1; zero if it has none
+	told         clock.Seq
+	toldDistance uint64
+	// owesRequest and notice wait for the next report. The request is made up
+	// only then, so that it is never out of date.
+	owesRequest bool
+	notice      notice
+	isPending   bool // listed in peer.pending
+
+	// What it has asked for. It holds, or has been sent, everything up to cursor.
+	state    sendState
+	cursor   clock.Seq
+	isQueued bool // listed in peer.live or peer.catchingUp
+}
+
+// peer is a neighbour.
+type peer struct {
+	link    host.Link
+	depot   string
+	epoch   epoch.ID
+	heardAt time.Time
+
+	// Its reports.
+	theirNames []*subscription // by the numbers that it uses
+	clockEpoch uint64          // on which it last sent its whole clock
+	price      time.Duration   // how busy it says that it is
+	unechoed   uint64          // when its last report was sent, if that has not been echoed
+	unechoedAt time.Time
+	// roundTrip is smoothed and includes queues; bestTrip is the path alone.
+	roundTrip, bestTrip time.Duration
+	measured            bool
+
+	// This node's reports.
+	names        int
+	pending      []*subscription
+	owesClock    bool // whole, and with all numbers assigned afresh
+	owesEcho     bool
+	toldAdvances uint64
+	clockDueAt   time.Time
+
+	// The receiving half's.
+	decoder      codec.Decoder
+	backOffUntil time.Time
+
+	// The serving half's. Live and catchingUp list the subscriptions that may have something to be sent.
+	encoder          codec.Encoder
+	live, catchingUp []*subscription
+	liveDueAt        time.Time
+}
+
+func newPeer(link host.Link, depot string) *peer {
+	return &peer{link: link, depot: depot, owesClock: true, roundTrip: assumedRoundTrip, bestTrip: assumedRoundTrip}
+}
+
+func (c *shared) writer(id clock.WriterID) *writerState {
+	w := c.byWriter[id]
+	if w == nil {
+		w = &writerState{id: id, have: c.cut[id]}
+		c.writers = append(c.writers, w)
+		c.byWriter[id] = w
+	}
+	return w
+}
+
+// on returns the writer's subscription on a link, which it makes if need be.
+func (w *writerState) on(p *peer) *subscription {
+	for _, s := range w.subscriptions {
+		if s.peer == p {
+			return s
+		}
+	}
+	s := &subscription{peer: p, writer: w}
+	w.subscriptions = append(w.subscriptions, s)
+	return s
+}
+
+// position is the last of the writer's changes that a neighbour on this epoch is known to hold.
+func (c *shared) position(s *subscription) clock.Seq { return max(s.has, c.cut[s.writer.id]) }
+
+// extend records a span that the store has taken, and keeps it for subscribers.
+func (c *shared) extend(w *writerState, span crdt.Span) {
+	c.tail.add(w, span, c.host.Now())
+	c.advance(w, span.To)
+	c.transfer.Uplink.NoteChange()
+}
+
+func (c *shared) advance(w *writerState, to clock.Seq) {
+	if to <= w.have {
+		panic("relay: a writer's clock must only advance")
+	}
+	if w.have <= c.cut[w.id] {
+		// The writer is new or has been quiet, so it may have no tree yet.
+		c.announce(w)
+	}
+	w.have = to
+	c.advances++
+	c.wakeSubscribers(w)
+}
+
+// announce reports the writer at once, without waiting for the rest of the clock.
+func (c *shared) announce(w *writerState) {
+	for _, p := range c.peers {
+		if c.inStep(p) {
+			w.on(p).mention()
+		}
+	}
+}
+
+// mention puts the writer in the link's next report, and has that sent at the next tick.
+func (s *subscription) mention() {
+	if !s.isPending {
+		s.isPending = true
+		s.peer.pending = append(s.peer.pending, s)
+	}
+}
+
+// retireIdleWriters is called at each swap, while the cut is still the old one.
+// A writer that has not moved for a whole epoch first gives up its source, and
+// is forgotten at a later swap, once no neighbour refers to it any more.
+func (c *shared) retireIdleWriters() {
+	inUse := func(s *subscription) bool {
+		return s.state != unsubscribed || s.isNamed || s.isPending || s.number != 0
+	}
+	c.writers = slices.DeleteFunc(c.writers, func(w *writerState) bool {
+		if w.have > c.cut[w.id] || w.isBehind || len(w.runs) > 0 {
+			return false
+		}
+		w.becomeIdle()
+		if slices.ContainsFunc(w.subscriptions, inUse) {
+			return false
+		}
+		delete(c.byWriter, w.id)
+		return true
+	})
+}

@@ -1,0 +1,173 @@
+package transfer
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+// A request commits this node to one source, so it is made as late as possible: only
+// when that link's window has room. Quick sources come back for more sooner, which
+// balances the load without any word of who is busy.
+
+// ask fills a link's window. In order of preference, the link is asked for:
+//
+//  1. the next block of a piece that it began, as it has those bytes at hand;
+//  2. a new piece;
+//  3. a block of a piece that another link began;
+//  4. a block that is overdue on another link.
+func (t *Transfer) ask(l *link) {
+	if len(l.useful) == 0 || !l.hasRoom() || t.Suspects.BackedOff(l.depot) {
+		return
+	}
+	now := t.host.Now()
+	l.useful = slices.DeleteFunc(l.useful, func(m *member) bool {
+		if !now.Before(m.retryAt) {
+			m.lacks = nil
+		}
+		m.listed = m.isUseful()
+		return !m.listed
+	})
+	for l.hasRoom() {
+		asked := t.continuePiece(l, true, now) || t.beginPiece(l) || t.continuePiece(l, false, now) || t.moveOverdue(l, now)
+		if !asked {
+			return
+		}
+	}
+}
+
+func (l *link) hasRoom() bool { return l.askedBytes < l.window && len(l.requests) < maxRequests }
+
+// continuePiece asks for a block that nobody has been asked for, of a piece that has been begun.
+func (t *Transfer) continuePiece(l *link, onlyItsOwn bool, now time.Time) bool {
+	for _, m := range l.useful {
+		for _, d := range m.set.downloads {
+			if len(d.unasked) == 0 || !m.offers(d.piece.Index) {
+				continue
+			}
+			itsOwn := d.origin == l || d.origin == nil
+			needsHelp := !d.solo || now.Sub(d.gotAt) > restartAfter
+			if itsOwn || needsHelp && !onlyItsOwn {
+				d.request(l, d.unasked[0], 0)
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// beginPiece asks for the first block of the best piece that the link offers.
+func (t *Transfer) beginPiece(l *link) bool {
+	if l.unsizedBytes >= l.window {
+		return false
+	}
+	var best *member
+	bestIndex := 0
+	for _, m := range l.useful {
+		if best != nil && !m.set.goesBefore(best.set) || m.set.keeper == nil || !m.set.keeper.Accepts() {
+			continue
+		}
+		if index, ok := t.rarestPiece(m); ok {
+			best = m
+			bestIndex = index
+		}
+	}
+	if best == nil {
+		return false
+	}
+	best.set.begin(bestIndex).request(l, 0, 0)
+	return true
+}
+
+// goesBefore orders sets. A far shorter one passes a long one. Otherwise one that has been
+// begun is finished first, because a run is of no use until it is whole. Then the rarest goes first: it is what this node's other
+// neighbours lack, so its own uplink will have work too.
+func (s *Set) goesBefore(other *Set) bool {
+	if s.Urgent != other.Urgent {
+		return s.Urgent
+	}
+	if ours, theirs := s.sizeClass(), other.sizeClass(); ours != theirs {
+		return ours < theirs
+	}
+	if s.begun != other.begun {
+		return s.begun
+	}
+	if ours, theirs := s.Peers(), other.Peers(); ours != theirs {
+		return ours < theirs
+	}
+	return s.rank < other.rank
+}
+
+// sizeClass grows by one for each sixteen times as many pieces still to be begun.
+func (s *Set) sizeClass() int { return bits.Len(uint(s.wanted.count()>>1)) / 4 }
+
+// rarestPiece picks a wanted piece that the link offers and few others do. It starts
+// looking at random, so that downloaders draw different pieces from one seeder.
+// But an urgent set's first piece goes first: it describes the others.
+func (t *Transfer) rarestPiece(m *member) (best int, ok bool) {
+	s := m.set
+	if s.wanted.empty() {
+		return 0, false
+	}
+	if s.Urgent && s.wanted.contains(0) && m.offers(0) {
+		return 0, true
+	}
+	fewest := math.MaxInt
+	compared := 0
+	for index := range s.wanted.from(s.wanted.randomMember(t.host.Rand()), m.mask()) {
+		if m.lacks.contains(index) {
+			continue
+		}
+		copies := 0
+		for _, other := range s.members {
+			if other != m && other.held.some.contains(index) {
+				copies++
+			}
+		}
+		if copies < fewest {
+			best = index
+			fewest = copies
+		}
+		compared++
+		if fewest == 0 || compared == pickAmong {
+			break
+		}
+	}
+	return best, compared > 0
+}
+
+// moveOverdue takes a request from a link that is far slower than this one, or dead.
+//
+// The other link may have sent the block already, and then it comes twice. That is
+// the usual case if this node's own downlink is what is slow. So only one request is
+// moved at a time, until moves prove useful: each that does pays for two more.
+func (t *Transfer) moveOverdue(l *link, now time.Time) bool {
+	if t.moveCredit == 0 && now.Before(t.moveDueAt) {
+		return false
+	}
+	expected := l.roundTrip + l.perBlock*time.Duration(len(l.requests)+1)
+	if l.perBlock == 0 {
+		expected += assumedWait
+	}
+	timeout := moveAfter + 2*expected
+	for _, other := range t.links {
+		if other == l || len(other.requests) == 0 || now.Sub(other.requests[0].at) <= timeout {
+			continue
+		}
+		// The latest are the least likely to be on their way already.
+		for _, q := range slices.Backward(other.requests) {
+			d := q.download
+			m := d.set.memberOn(l)
+			if now.Sub(q.at) <= timeout<<q.moves || m == nil || !m.offers(d.piece.Index) {
+				continue
+			}
+			t.moveCredit = max(0, t.moveCredit-1)
+			t.moveDueAt = now.Add((moveAfter + 2*t.took) << t.duplicates)
+			q.cancel()
+			d.request(l, q.offset, min(q.moves+1, 10))
+			return true
+		}
+	}
+	return false
+}

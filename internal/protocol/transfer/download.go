@@ -1,0 +1,282 @@
+package transfer
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
+)
+
+// download is a piece on its way in.
+//
+// Two holders may make different bytes for one piece, if they run different builds.
+// The first block to arrive decides which copy this is, by its checksum. Later
+// requests name that checksum, and a holder of another copy answers that it lacks it.
+type download struct {
+	set   *Set
+	piece Piece
+	// origin sent the first block. Until one has, it is nil and the size is unknown.
+	origin *link
+	size   int
+	sum    uint64
+
+	// Invariant: each block is in exactly one of these three.
+	unasked  []int // offsets
+	requests []*request
+	blocks   []string // by offset, in units of the block size
+
+	gotBytes       int
+	beganAt, gotAt time.Time // of the first block, and the latest
+	restarts       int
+	// helped says that some block came from another link than the origin. If the
+	// piece then fails its checksum, it is fetched again solo to learn whose fault that is.
+	helped, solo bool
+}
+
+// request is a block that a link has been asked for.
+type request struct {
+	download *download
+	link     *link
+	offset   int
+	at       time.Time
+	moves    int // how often this block has been taken from a slow link
+	// chargeBytes is its part of the link's window, and aheadBytes all that was then asked of the link.
+	chargeBytes, aheadBytes int
+	unsizedBytes            int // its part of the link's
+}
+
+func (s *Set) begin(index int) *download {
+	d := &download{set: s, piece: Piece{index, s.bases[index]}, unasked: []int{0}}
+	s.wanted.remove(index)
+	delete(s.bases, index)
+	s.downloads = append(s.downloads, d)
+	s.begun = true
+	s.keeper.Began()
+	return d
+}
+
+func (d *download) request(l *link, offset, moves int) {
+	t := d.set.t
+	now := t.host.Now()
+	if l.pingedAt.IsZero() {
+		l.pingedAt = now
+		l.post(d.set.key.topic, &message{kind: kindPing})
+	}
+	if len(l.requests) == 0 {
+		l.heardAt = now
+	}
+	q := &request{download: d, link: l, offset: offset, at: now, moves: moves}
+	remaining := d.size - offset
+	if d.origin == nil {
+		remaining = max(d.set.PieceBytes, 1)
+		q.unsizedBytes = remaining
+	}
+	q.chargeBytes = min(t.blockBytes, remaining)
+	l.unsizedBytes += q.unsizedBytes
+	l.askedBytes += q.chargeBytes
+	q.aheadBytes = l.askedBytes
+	l.requests = append(l.requests, q)
+	d.requests = append(d.requests, q)
+	d.claim(offset)
+	d.set.post(l, message{kind: kindRequest, piece: d.piece, offset: offset, length: t.blockBytes, sum: d.sum})
+}
+
+// claim takes an offset out of those that are unasked.
+func (d *download) claim(offset int) {
+	if i := slices.Index(d.unasked, offset); i == 0 {
+		d.unasked = d.unasked[1:]
+	} else if i > 0 {
+		d.unasked = slices.Delete(d.unasked, i, i+1)
+	}
+}
+
+// retract ends a request, and makes its block unasked again.
+func (q *request) retract() {
+	isThis := func(other *request) bool { return other == q }
+	d := q.download
+	q.link.requests = slices.DeleteFunc(q.link.requests, isThis)
+	q.link.askedBytes -= q.chargeBytes
+	q.link.unsizedBytes -= q.unsizedBytes
+	d.requests = slices.DeleteFunc(d.requests, isThis)
+	d.unasked = append(d.unasked, q.offset)
+}
+
+// cancel is retract for a request that the peer has yet to answer.
+func (q *request) cancel() {
+	q.retract()
+	q.download.set.post(q.link, message{kind: kindCancel, piece: q.download.piece, offset: q.offset})
+}
+
+func (d *download) requestAt(offset int) *request {
+	for _, q := range d.requests {
+		if q.offset == offset {
+			return q
+		}
+	}
+	return nil
+}
+
+// end forgets the download, finished or not.
+func (d *download) end() {
+	for len(d.requests) > 0 {
+		d.requests[0].cancel()
+	}
+	d.set.downloads = slices.DeleteFunc(d.set.downloads, func(other *download) bool { return other == d })
+}
+
+// restart drops all that has come.
+func (d *download) restart() {
+	for len(d.requests) > 0 {
+		d.requests[0].cancel()
+	}
+	*d = download{set: d.set, piece: d.piece, solo: d.solo, restarts: min(d.restarts+1, 10), unasked: []int{0}}
+}
+
+func (t *Transfer) receiveLack(l *link, s *Set, lack *message) {
+	m := s.memberOn(l)
+	if s == nil {
+		return
+	}
+	d := s.download(lack.piece.Index)
+	if d == nil || d.piece != lack.piece {
+		return
+	}
+	q := d.requestAt(lack.offset)
+	if q == nil || q.link != l {
+		return
+	}
+	now := t.host.Now()
+	l.heardAt = now
+	q.retract()
+	if m != nil && !m.joined { // it was wrong to assume that the peer has the set
+		m.held = holdings{}
+	}
+	if d.origin != nil && d.origin != l && d.isStuck(now) {
+		d.restart() // this link has another copy, so it may be asked at once
+		return
+	}
+	if m != nil {
+		m.noteLack(d.piece.Index)
+	}
+	if d.origin == l {
+		d.restart()
+	}
+}
+
+// isStuck reports that the copy that was begun has stopped coming, or is coming very slowly.
+func (d *download) isStuck(now time.Time) bool {
+	t := d.set.t
+	if t.link(d.origin.id) == nil && len(d.requests) == 0 {
+		return true
+	}
+	timeout := restartAfter << d.restarts
+	return now.Sub(d.gotAt) > timeout+2*t.took || now.Sub(d.beganAt) > timeout && 4*d.gotBytes < d.size
+}
+
+func (t *Transfer) receiveBlock(l *link, topic host.Topic, s *Set, block *message) {
+	now := t.host.Now()
+	t.inflow.Add(len(block.data))
+	l.heardAt = now
+	d := s.downloadFor(block)
+	if d == nil {
+		t.traffic[topic].DuplicateBytes += int64(len(block.data))
+		t.moveCredit = 0
+		t.duplicates = min(t.duplicates+1, 3)
+		return
+	}
+	switch q := d.requestAt(block.offset); {
+	case q == nil:
+	case q.link == l:
+		t.noteAnswer(q, now)
+		q.retract()
+	default: // it was moved from this link too late
+		q.cancel()
+	}
+	d.claim(block.offset)
+	d.store(l, block, now)
+	if d.gotBytes == d.size {
+		d.finish()
+	}
+}
+
+func (t *Transfer) noteAnswer(q *request, now time.Time) {
+	took := now.Sub(q.at)
+	q.link.adaptWindow(q, took, t.blockBytes)
+	t.took = average(t.took, took)
+	if q.moves > 0 {
+		t.moveCredit = min(t.moveCredit+2, maxMoveCredit)
+		t.duplicates = max(0, t.duplicates-1)
+	}
+}
+
+// downloadFor returns the download that needs a block, or nil if none does.
+// A block need not have been asked for: see [Set.Push].
+func (s *Set) downloadFor(block *message) *download {
+	if s == nil || s.keeper == nil {
+		return nil
+	}
+	index, blockBytes := block.piece.Index, s.t.blockBytes
+	if block.offset%blockBytes != 0 || len(block.data) != min(blockBytes, block.size-block.offset) {
+		return nil
+	}
+	d := s.download(index)
+	if d == nil && s.wanted.contains(index) && s.keeper.Accepts() {
+		d = s.begin(index)
+	}
+	switch {
+	case d == nil || d.piece != block.piece:
+		return nil
+	case d.origin == nil && block.offset == 0:
+		return d
+	case d.origin == nil || d.sum != block.sum || d.size != block.size:
+		return nil
+	case block.offset == d.size || d.blocks[block.offset/blockBytes] != "":
+		return nil
+	}
+	return d
+}
+
+func (d *download) store(from *link, block *message, now time.Time) {
+	s := d.set
+	blockBytes := s.t.blockBytes
+	if d.origin == nil {
+		d.origin = from
+		d.beganAt = now
+		d.size = block.size
+		d.sum = block.sum
+		d.blocks = make([]string, d.size/blockBytes+1)
+		for offset := blockBytes; offset < d.size; offset += blockBytes {
+			d.unasked = append(d.unasked, offset)
+		}
+		s.PieceBytes += (d.size - s.PieceBytes) / 4
+	}
+	d.blocks[block.offset/blockBytes] = block.data
+	d.gotBytes += len(block.data)
+	d.gotAt = now
+	d.helped = d.helped || from != d.origin
+	s.receivedBytes += int64(len(block.data))
+}
+
+func (d *download) finish() {
+	s := d.set
+	body := d.blocks[0]
+	if len(body) < d.size {
+		body = strings.Join(d.blocks, "")
+	}
+	if xxh3.HashString(body) == d.sum {
+		d.end()
+		s.keeper.Deliver(d.piece, Blob{body, d.sum}, d.origin.depot)
+		return
+	}
+	s.t.traffic[s.key.topic].BadPieces++
+	if !d.helped {
+		s.t.Suspects.Blame(d.origin.depot, fmt.Errorf("piece %d failed its checksum", d.piece.Index))
+	}
+	d.solo = true
+	d.restart()
+	s.keeper.Damaged()
+}

@@ -1,0 +1,96 @@
+package transfer
+
+import (
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
+)
+
+// link is one connection, on which this node both asks and serves.
+type link struct {
+	id     host.Link
+	depot  string
+	joined int // how many sets the peer has joined
+
+	// outbox has each topic's unsealed control frames. Urgent says that they hold more than news of pieces.
+	outbox    [host.TopicRejoin + 1][][]byte
+	urgent    bool
+	flushedAt time.Time
+
+	// What this node asks of the peer.
+	useful     []*member  // the sets in which the peer may have something wanted
+	requests   []*request // oldest first
+	askedBytes int        // Invariant: the sum of the requests' charges.
+	// unsizedBytes is what the pieces are expected to come to, whose first blocks have been asked for.
+	unsizedBytes int
+	window       int       // bytes
+	heardAt      time.Time // when a request was last answered, or the first fell due
+	pingedAt     time.Time
+	roundTrip    time.Duration // the least seen; zero until one has been
+	// perBlock is what each open request adds to the wait for the last; a running average.
+	perBlock time.Duration
+
+	// What the peer asks of this node.
+	queue []queued // oldest first
+	// turn orders the links: it grows with the bytes served, and the lowest is served next.
+	turn uint64
+	// roomBytes is how far blocks may fill the link's queue.
+	roomBytes int
+	// unsentBytes is the link's queue at the last tick, plus the blocks sent since.
+	unsentBytes int
+}
+
+func newLink(id host.Link, depot string, blockBytes int) *link {
+	return &link{id: id, depot: depot, window: firstWindowBlocks * blockBytes, roomBytes: 2 * blockBytes}
+}
+
+// post adds a control message to the outbox.
+func (l *link) post(topic host.Topic, m *message) {
+	const fullFrameBytes = 64 << 10
+	frames := l.outbox[topic]
+	if len(frames) == 0 || len(frames[len(frames)-1]) > fullFrameBytes {
+		frames = append(frames, append(make([]byte, 0, 128), frameControl))
+	}
+	last := len(frames) - 1
+	frames[last] = m.append(frames[last])
+	l.outbox[topic] = frames
+	if m.kind != kindHave || m.all {
+		l.urgent = true
+	}
+}
+
+func (l *link) noteRoundTrip(trip time.Duration) {
+	if l.roundTrip == 0 || trip < l.roundTrip {
+		l.roundTrip = max(trip, 1)
+	}
+}
+
+// adaptWindow is called when a request has been answered after took. By Little's
+// law the link delivers the bytes that were then asked of it in that time.
+func (l *link) adaptWindow(q *request, took time.Duration, blockBytes int) {
+	l.noteRoundTrip(max(took, l.roundTrip*3/4)) // the pong may have been held up
+	l.perBlock = average(l.perBlock, max(1, (took-l.roundTrip)*time.Duration(q.chargeBytes)/time.Duration(max(q.aheadBytes, 1))))
+	aim := time.Duration(windowTrips*float64(l.roundTrip)) + queueAllowance
+	growth := min(float64(aim)/float64(max(took, 1)), maxGrowth)
+	fits := int(growth * float64(q.aheadBytes))
+	// A late answer to one of a few requests says nothing of what the link could carry.
+	overfull := took > aim && 2*q.aheadBytes >= l.window
+	if overfull || fits > l.window {
+		l.window = max(fits, minWindowBlocks*blockBytes)
+	}
+}
+
+func average(mean, sample time.Duration) time.Duration {
+	if mean == 0 {
+		return sample
+	}
+	return mean + (sample-mean)/4
+}
+
+// sizeRoom is called at each tick. Live frames wait behind whatever is queued, so the
+// queue is kept to what the link has shown that it can send in a few ticks.
+func (l *link) sizeRoom(queuedBytes, blockBytes int) {
+	drained := l.unsentBytes - queuedBytes
+	l.roomBytes = min(max(roomTicks*drained, 2*blockBytes), maxRoomBytes)
+	l.unsentBytes = queuedBytes
+}

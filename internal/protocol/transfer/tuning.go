@@ -1,0 +1,77 @@
+package transfer
+
+import "time"
+
+// These were set by the measurements in journal 76, unless another entry is named.
+const (
+	// A block is about 10 ms of the uplink, within these bounds: a live change may
+	// have to wait behind two of them. See journal 47.
+	minBlockBytes, usualBlockBytes = 4 << 10, 16 << 10
+
+	// A link's window is how many bytes are asked of it at a time. It is what the link
+	// delivers in windowTrips round trips and queueAllowance. A lost packet holds up all
+	// behind it for a round trip more, so a smaller window keeps collapsing (journal 46).
+	// A larger one commits this node to a source that may slow down.
+	windowTrips    = 2.5
+	queueAllowance = 200 * time.Millisecond
+	// A window starts at firstWindowBlocks, and grows at most maxGrowth times in a round trip.
+	firstWindowBlocks, minWindowBlocks, maxGrowth = 4, 2, 4
+	// firstGuessShare says that a piece of unknown size is at first taken for this part of a block.
+	firstGuessShare = 4
+
+	// moveAfter, with twice the time that another link would take, is how long a request
+	// waits before it is moved there. The wait doubles with each move.
+	moveAfter = 300 * time.Millisecond
+	// assumedWait stands in for that time on a link that has yet to send a block.
+	assumedWait = 300 * time.Millisecond
+	// maxMoveCredit bounds how many moves may be under way on the strength of earlier ones.
+	maxMoveCredit = 16
+	// retryLackAfter is how long a link is not asked for a piece that it failed to give.
+	retryLackAfter = time.Second
+	// A seeder refuses to repeat a piece for holdBackFor, while it has minUnsent others that nobody has had.
+	holdBackFor, minUnsent = 3 * time.Second, 8
+	// restartAfter is how long a piece may stand still, or take over its first quarter,
+	// before it is begun again on a peer that has a different copy. It doubles each time.
+	restartAfter = 10 * time.Second
+	// starvedShare of the uplink is the inflow under which a node counts as starved.
+	starvedShare = 0.1
+
+	// announceEvery gathers news of single pieces into fewer packets.
+	announceEvery = 40 * time.Millisecond
+	// pickAmong is how many of a set's pieces are compared to find a rare one.
+	pickAmong = 64
+
+	// A link's queue may hold roomTicks of its sending, up to maxRoomBytes. See journal 7.
+	roomTicks, maxRoomBytes = 4, 2 << 20
+	// lookAhead is how many of a link's requests are read ahead of being sent.
+	lookAhead = 16
+	// urgentWeight is how many times the bandwidth of others an urgent set gets. See journal 32.
+	urgentWeight = 4
+
+	// A depot that sent bad data is asked for no pieces during a pause that doubles
+	// with each offence. The pause has a limit, because the fault may pass and the
+	// depot may hold the only copy of some writes. See journal 75.
+	firstBackOff, longestBackOff = time.Second, 30 * time.Second
+	// suspicionLasts is how long after its last offence a depot stays in the alarm.
+	suspicionLasts = 10 * time.Minute
+)
+
+// These bound what a peer can make this node hold. A frame that passes one closes the link.
+const (
+	// MaxPieces bounds a set.
+	MaxPieces     = 1 << 18
+	maxPieceBytes = 256 << 20
+	maxBlockBytes = 256 << 10
+	maxNameBytes  = 200
+	// maxRequests may be unanswered on a link.
+	maxRequests = 256
+	// maxJoined bounds the sets that a peer has joined on one link.
+	maxJoined = 1 << 17
+)
+
+func blockBytesFor(uplinkBytesPerSec int64) int {
+	if uplinkBytesPerSec == 0 {
+		return usualBlockBytes
+	}
+	return int(min(max(uplinkBytesPerSec/100, minBlockBytes), usualBlockBytes))
+}

@@ -1,0 +1,118 @@
+// Package uplink shares out a node's upload between live changes and bulk data.
+//
+// Live changes are never held back to save bandwidth. Bulk data gets what they
+// leave, through a token bucket that is refilled at every tick. The package also
+// turns the live load into two signals: how long to gather changes before sending
+// them, and how strongly neighbours should prefer another source.
+package uplink
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// usableShare of the uplink is payload. Headers take 5%, resending 1% or more,
+	// and acknowledging a download as fast as the upload up to 5%. Live changes
+	// share their links with bulk data, so any overrun adds to their lag. See journal 32.
+	usableShare = 0.85
+	// leastShare goes to bulk data however heavy the live traffic is.
+	leastShare = 0.1
+	// burst is how much unused time bulk data may make up for.
+	burst = 60 * time.Millisecond
+
+	// maxHold is the longest that live changes wait for company. It is reached when
+	// they would fill heavyShare of the uplink, at bytesPerChange each. See journal 32.
+	maxHold        = 200 * time.Millisecond
+	heavyShare     = 0.1
+	bytesPerChange = 10
+	// typicalCapacity, 15 Mbit/s, stands in for an uplink that is not known. It
+	// also caps a faster one when batching, which saves CPU as well as bytes.
+	typicalCapacity = 15e6 / 8
+
+	// A node's price is evenPrice times its load, which evens out the relaying.
+	// See journal 7.
+	evenPrice    = 600 * time.Millisecond
+	crowdedLoad  = 0.6
+	crowdedPrice = 5 * time.Second
+
+	meterWindow = time.Second
+)
+
+// Uplink is one node's upload. It belongs to the loop.
+type Uplink struct {
+	capacity float64 // bytes a second; zero if unknown
+	live     Meter   // bytes sent, other than bulk data
+	changes  Meter   // changes that have become available to send
+	credit   float64 // bytes of bulk data that may be sent now
+	tickedAt time.Time
+}
+
+// New returns an uplink of that capacity. With zero, nothing is paced.
+func New(bytesPerSec int64, now time.Time) *Uplink {
+	return &Uplink{capacity: float64(bytesPerSec), tickedAt: now}
+}
+
+// Tick refills the bucket.
+func (u *Uplink) Tick(now time.Time) {
+	elapsed := now.Sub(u.tickedAt)
+	u.tickedAt = now
+	u.live.Tick(elapsed)
+	u.changes.Tick(elapsed)
+	spare := max(usableShare*u.capacity-u.live.PerSec, leastShare*u.capacity)
+	depth := max(burst, min(elapsed, meterWindow))
+	u.credit = min(u.credit+spare*elapsed.Seconds(), spare*depth.Seconds())
+}
+
+// NoteLive counts bytes that were sent without waiting for the bucket.
+func (u *Uplink) NoteLive(bytes int) { u.live.Add(bytes) }
+
+// NoteChange counts a change that neighbours may want.
+func (u *Uplink) NoteChange() { u.changes.Add(1) }
+
+// HasSpare reports whether bulk data may be sent now.
+func (u *Uplink) HasSpare() bool { return u.capacity == 0 || u.credit > 0 }
+
+// Spend counts bulk data that has been sent.
+func (u *Uplink) Spend(bytes int) {
+	if u.capacity != 0 {
+		u.credit -= float64(bytes)
+	}
+}
+
+// BytesPerSec is the capacity, or that of a typical satellite link if it is unknown.
+func (u *Uplink) BytesPerSec() float64 {
+	if u.capacity == 0 {
+		return typicalCapacity
+	}
+	return u.capacity
+}
+
+// Hold is the time between live frames on a link. A frame costs a hundred bytes
+// and more before its first change, and a system call at each end. The square root
+// shares a rise in traffic evenly between more frames and fuller ones.
+func (u *Uplink) Hold() time.Duration {
+	heavy := heavyShare * min(u.BytesPerSec(), typicalCapacity) / bytesPerChange
+	return time.Duration(float64(maxHold) * math.Sqrt(min(1, u.changes.PerSec/heavy)))
+}
+
+// Price is the delay that neighbours should accept to spare this node.
+func (u *Uplink) Price() time.Duration {
+	load := min(u.live.PerSec/u.BytesPerSec(), 2)
+	return time.Duration(load*float64(evenPrice) + max(0, load-crowdedLoad)*float64(crowdedPrice))
+}
+
+// Meter is a rate, smoothed over about a second.
+type Meter struct {
+	PerSec float64
+	count  float64
+}
+
+// Add counts n more.
+func (m *Meter) Add(n int) { m.count += float64(n) }
+
+// Tick brings PerSec up to date.
+func (m *Meter) Tick(elapsed time.Duration) {
+	m.PerSec = (m.PerSec*meterWindow.Seconds() + m.count) / (meterWindow + elapsed).Seconds()
+	m.count = 0
+}
