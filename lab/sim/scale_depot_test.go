@@ -125,20 +125,12 @@ func (d *depot) deliver(link host.Link, call func()) {
 
 func (d *depot) Rand() *rand.Rand { return d.rng }
 
+// Dial answers before the network is asked, which numbers a node's links in turn.
 func (d *depot) Dial(addr string, class host.Class) host.Link {
-	return d.openLater(func() host.Link { return d.Node.Dial(addr, class) })
-}
-
-func (d *depot) OpenChannel(live host.Link) host.Link {
-	return d.openLater(func() host.Link { return d.Node.OpenChannel(live) })
-}
-
-// openLater answers before the network is asked, which numbers a node's links in turn.
-func (d *depot) openLater(open func() host.Link) host.Link {
 	d.lastLink++
 	link := d.lastLink
 	d.outbox = append(d.outbox, func() {
-		if got := open(); got != link {
+		if got := d.Node.Dial(addr, class); got != link {
 			d.s.t.Fatalf("%s dialled link %d, and expected %d", d.Name, got, link)
 		}
 	})

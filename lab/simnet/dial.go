@@ -2,7 +2,6 @@ package simnet
 
 import (
 	"net"
-	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
@@ -85,55 +84,9 @@ func (n *Node) sourceAddr() string {
 	return n.Addr
 }
 
-// OpenChannel implements [host.Host]. A channel here is a pipe of its own that
-// needs no handshake, so a packet lost on it does not hold up the live link's
-// frames, as it would on a real connection.
-func (n *Node) OpenChannel(live host.Link) host.Link {
-	carrier := n.links[live]
-	p := &pipe{node: n, class: host.Bulk, run: n.crashes, carrier: carrier}
-	n.register(p)
-	n.After(0, func() {
-		if p.closed {
-			return
-		}
-		if carrier == nil || carrier.back == nil || carrier.class != host.Live {
-			n.Close(p.link)
-			return
-		}
-		far := carrier.back
-		p.peer = channelPeer(carrier.peer, true)
-		p.back = &pipe{node: far.node, class: host.Bulk, back: p, run: far.run, carrier: far, peer: channelPeer(far.peer, false)}
-		p.send(segment{kind: opening})
-		n.handler.LinkUp(p.link, p.peer)
-	})
-	return p.link
-}
-
-func channelPeer(peer host.Peer, opened bool) host.Peer {
-	peer.Class = host.Bulk
-	peer.Dialled = opened
-	return peer
-}
-
-// closeChannels ends the channels of a live link that has ended.
-func (n *Node) closeChannels(carrier *pipe) {
-	var channels []host.Link
-	for link, p := range n.links {
-		if p.carrier == carrier {
-			channels = append(channels, link)
-		}
-	}
-	slices.Sort(channels)
-	for _, link := range channels {
-		n.links[link].discard()
-		n.Close(link)
-	}
-}
-
 // accept completes a dial at the side that was dialled.
 func (n *Node) accept(p *pipe) {
-	carrierGone := p.carrier != nil && p.carrier.closed
-	if p.run != n.crashes || carrierGone {
+	if p.run != n.crashes {
 		p.closed = true
 		return
 	}

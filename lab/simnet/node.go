@@ -218,5 +218,4 @@ func (n *Node) Close(link host.Link) {
 		})
 	}
 	n.After(0, func() { n.handler.LinkDown(link) })
-	n.closeChannels(p)
 }

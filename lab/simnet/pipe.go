@@ -40,9 +40,7 @@ type pipe struct {
 	back   *pipe // the other end; nil while dialling
 	run    int   // the node's count of crashes when the link was made
 	closed bool
-	// carrier is this end of the live link that a channel travels in, or nil.
-	carrier *pipe
-	peer    host.Peer // as the handler is told
+	peer   host.Peer // as the handler is told
 
 	queued      fifo[segment]
 	queuedBytes int
@@ -164,7 +162,6 @@ func (p *pipe) deliver(s segment) {
 		end.discard()
 		delete(to.links, end.link)
 		to.handler.LinkDown(end.link)
-		to.closeChannels(end)
 	case s.kind == frameEnd:
 		to.Received.count(s.frame)
 		to.handler.Receive(end.link, s.frame)

@@ -72,7 +72,7 @@ type Peer struct {
 	Serial  string // of that certificate
 	Addr    string // as dialled, or else where the connection came from
 	Class   Class
-	Dialled bool    // by this node; for a channel, opened by this node
+	Dialled bool    // by this node
 	Version Version // agreed in the handshake
 }
 
@@ -84,10 +84,6 @@ type Host interface {
 
 	// Dial is answered by LinkUp or, within a bounded time, by LinkDown.
 	Dial(addr string, class Class) Link
-	// OpenChannel makes a bulk link that travels inside a live link, whichever
-	// end dialled that. It costs no round trip, and works where the peer cannot be
-	// dialled. It is answered as Dial is, and ends when the live link does.
-	OpenChannel(live Link) Link
 	// Send queues a frame, or drops it if the link is gone. Callers keep the
 	// queue short by watching Queued; a link whose queue runs away is closed.
 	Send(Link, Frame)

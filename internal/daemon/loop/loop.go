@@ -204,9 +204,6 @@ func (l *Loop) Rand() *rand.Rand { return l.rand }
 // Dial implements [host.Host].
 func (l *Loop) Dial(addr string, class host.Class) host.Link { return l.net.Dial(addr, class) }
 
-// OpenChannel implements [host.Host].
-func (l *Loop) OpenChannel(live host.Link) host.Link { return l.net.OpenChannel(live) }
-
 // Send implements [host.Host].
 func (l *Loop) Send(link host.Link, frame host.Frame) { l.net.Send(link, frame) }
 

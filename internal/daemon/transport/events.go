@@ -57,29 +57,20 @@ func (t *Transport) deliver(l *link, frame host.Frame) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.post(l, Event{Kind: Received, Frame: frame})
-	for l.inboxBytes >= maxInboxBytes && l.conn.ctx.Err() == nil {
+	for l.inboxBytes >= maxInboxBytes && l.ctx.Err() == nil {
 		t.mu.Unlock()
 		select {
 		case <-l.room:
-		case <-l.conn.ctx.Done():
+		case <-l.ctx.Done():
 		}
 		t.mu.Lock()
 	}
 }
 
-// end posts the link's one Down event, and those of the channels inside it. It needs t.mu.
+// end posts the link's one Down event. It needs t.mu.
 func (t *Transport) end(l *link) {
 	t.post(l, Event{Kind: Down})
 	l.ended = true
-	c := l.conn
-	if l != c.main {
-		delete(c.channels, l.channel)
-		return
-	}
-	for _, channel := range c.channels {
-		c.dropQueued(channel)
-		t.end(channel)
-	}
 }
 
 // post needs t.mu.

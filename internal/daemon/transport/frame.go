@@ -14,25 +14,18 @@ import (
 const (
 	topicBits = 3
 	topics    = 1 << topicBits
-	// topicChannel is the transport's own: its frames are fragments of channels.
-	topicChannel = topics - 1
 )
 
-// checkFrame says whether a protocol may send, or be given, such a frame.
-func checkFrame(topic host.Topic, length int) error {
-	if topic == 0 || topic >= topicChannel || length > host.MaxFrameBytes {
+func checkHeader(topic host.Topic, length uint64) error {
+	if topic == 0 || topic >= topics || length > host.MaxFrameBytes {
 		return fmt.Errorf("illegal frame of %d bytes on topic %d", length, topic)
 	}
 	return nil
 }
 
-func writeHeader(w *bufio.Writer, topic host.Topic, length int) error {
-	_, err := w.Write(binary.AppendUvarint(w.AvailableBuffer(), uint64(length)<<topicBits|uint64(topic)))
-	return err
-}
-
 func writeFrame(w *bufio.Writer, frame host.Frame) error {
-	if err := writeHeader(w, frame.Topic, len(frame.Body)); err != nil {
+	header := uint64(len(frame.Body))<<topicBits | uint64(frame.Topic)
+	if _, err := w.Write(binary.AppendUvarint(w.AvailableBuffer(), header)); err != nil {
 		return err
 	}
 	_, err := w.Write(frame.Body)
@@ -46,8 +39,8 @@ func readFrame(r *bufio.Reader) (host.Frame, error) {
 		return host.Frame{}, err
 	}
 	topic, length := host.Topic(header%topics), header>>topicBits
-	if topic == 0 || length > host.MaxFrameBytes {
-		return host.Frame{}, fmt.Errorf("illegal frame of %d bytes on topic %d", length, topic)
+	if err := checkHeader(topic, length); err != nil {
+		return host.Frame{}, err
 	}
 	frame := host.Frame{Topic: topic, Body: make([]byte, length)}
 	_, err = io.ReadFull(r, frame.Body)

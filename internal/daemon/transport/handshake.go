@@ -12,22 +12,22 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
 )
 
-func (t *Transport) dial(c *connection, addr string) {
-	defer t.retire(c)
-	raw, err := t.connect(c.ctx, addr)
+func (t *Transport) dial(l *link, addr string) {
+	defer t.retire(l)
+	raw, err := t.connect(l.ctx, addr)
 	if err != nil {
 		t.log.Debug("cannot reach a peer", "addr", addr, "error", err)
 		return
 	}
 	s := &socket{TCPConn: raw, counters: &t.counters}
-	conn, peer, err := t.handshake(c.ctx, s, tls.Client, t.protocolsFor(c.main.class))
+	conn, peer, err := t.handshake(l.ctx, s, tls.Client, t.protocolsFor(l.class))
 	if err != nil {
 		t.refused(addr, err)
 		return
 	}
 	peer.Addr = addr
 	peer.Dialled = true
-	c.run(conn, s, peer)
+	l.run(conn, s, peer)
 }
 
 func (t *Transport) acceptAll() {
@@ -64,23 +64,23 @@ func (t *Transport) admit(conn *tls.Conn, s *socket, peer host.Peer) error {
 		return fmt.Errorf("%d links are open already", maxAccepted)
 	}
 	t.accepted[peer.Class]++
-	c := t.addConnection(peer.Class)
+	l := t.addLink(peer.Class)
 	t.mu.Unlock()
 
-	c.run(conn, s, peer)
+	l.run(conn, s, peer)
 	t.mu.Lock()
 	t.accepted[peer.Class]--
 	t.mu.Unlock()
-	t.retire(c)
+	t.retire(l)
 	return nil
 }
 
-// retire ends the links of a connection that is closed, or never opened.
-func (t *Transport) retire(c *connection) {
-	c.abort()
+// retire ends a link whose connection is closed, or never opened.
+func (t *Transport) retire(l *link) {
+	l.abort()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.end(c.main)
+	t.end(l)
 }
 
 // handshake proves both ends to each other, or closes s.

@@ -14,8 +14,7 @@ const PacketHeaderBytes = 52
 type Stats struct {
 	// SentBytes and ReceivedBytes count frames' bodies, by [host.Topic].
 	SentBytes, ReceivedBytes [topics]int64
-	// Wire and Links are by the [host.Class] of a connection. Channels count as part
-	// of the live connection that they travel in.
+	// Wire and Links are by [host.Class].
 	Wire  [classes]Wire
 	Links [classes]int
 
@@ -84,8 +83,8 @@ func (t *Transport) sockets(class host.Class) []*socket {
 	defer t.mu.Unlock()
 	var sockets []*socket
 	for _, l := range t.links {
-		if l.class == class && l.channel == 0 && l.conn.socket != nil && !l.ended {
-			sockets = append(sockets, l.conn.socket)
+		if l.class == class && l.socket != nil && !l.ended {
+			sockets = append(sockets, l.socket)
 		}
 	}
 	return sockets

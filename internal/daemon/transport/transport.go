@@ -5,9 +5,9 @@
 // Down event. No call blocks on the network. Every queue is bounded: a slow
 // consumer slows each sender alone, and a peer that stops reading is cut off.
 //
-// There are two classes of link. Live links join neighbours, and never wait. Bulk
-// links carry snapshots, and get the bandwidth that live links leave. A bulk link is
-// a connection of its own, or a channel inside a live link's connection (channel.go).
+// There are two classes of link. Live links join neighbours, and never wait here: the
+// protocols pace what they send on them. Bulk links go to extra sources of a snapshot,
+// and get the bandwidth that live links leave.
 //
 // Bulk is paced by a token bucket for each direction (pacer.go). If the operator has
 // not said how fast the link is, a governor slows bulk whenever round trips grow, as
@@ -78,8 +78,8 @@ type Transport struct {
 	lastID    host.Link
 	links     map[host.Link]*link // until the Down event is taken
 	accepted  [classes]int
-	turns     []*link       // those with a non-empty inbox, in the order they are served
-	unflushed []*connection // those to wake at the next Flush
+	turns     []*link // those with a non-empty inbox, in the order they are served
+	unflushed []*link // those to wake at the next Flush
 }
 
 // Listen starts accepting peers.
@@ -146,13 +146,13 @@ func (t *Transport) Close() error {
 func (t *Transport) Dial(addr string, class host.Class) host.Link {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	c := t.addConnection(class)
+	l := t.addLink(class)
 	if t.ctx.Err() != nil {
-		t.end(c.main)
+		t.end(l)
 	} else {
-		t.tasks.Go(func() { t.dial(c, addr) })
+		t.tasks.Go(func() { t.dial(l, addr) })
 	}
-	return c.main.id
+	return l.id
 }
 
 // Send queues a frame until the next [Transport.Flush].
@@ -163,13 +163,10 @@ func (t *Transport) Send(id host.Link, frame host.Frame) {
 	if l == nil || l.ended {
 		return
 	}
-	err := checkFrame(frame.Topic, len(frame.Body))
-	if err == nil {
-		err = t.enqueue(l, frame)
-	}
+	err := l.enqueue(frame)
 	if err != nil {
 		t.log.Warn("closing a link", "link", id, "error", err)
-		l.conn.abort()
+		l.abort()
 	}
 }
 
@@ -178,9 +175,9 @@ func (t *Transport) Send(id host.Link, frame host.Frame) {
 func (t *Transport) Flush() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, c := range t.unflushed {
-		c.unflushed = false
-		signal(c.wake)
+	for _, l := range t.unflushed {
+		l.unflushed = false
+		signal(l.wake)
 	}
 	clear(t.unflushed)
 	t.unflushed = t.unflushed[:0]
@@ -205,20 +202,11 @@ func (t *Transport) CloseLink(id host.Link) {
 		return
 	}
 	l.dismissed = true
-	if l.ended {
-		return
-	}
 	t.end(l)
-	c := l.conn
-	switch {
-	case l != c.main:
-		if t.enqueue(l, host.Frame{Topic: fragmentClose}) != nil {
-			c.abort()
-		}
-	case c.socket == nil:
-		c.abort() // still dialling
-	default:
-		close(c.closing)
+	if l.socket == nil {
+		l.abort() // still dialling
+	} else {
+		close(l.closing)
 	}
 }
 

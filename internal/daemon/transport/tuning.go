@@ -39,15 +39,6 @@ const (
 	minNotSentBytes = 6 << 10
 )
 
-// Channels (journal 81).
-const (
-	// maxChannels bounds the open channels of one connection.
-	maxChannels = 32
-	// fragmentBytes is the most of a channel's frame that is sent at once, and so
-	// the most that a live frame waits behind. With its headers it fits one TLS record.
-	fragmentBytes = recordBytes - 32
-)
-
 // Pacing (journal 10).
 const (
 	// linkShare is how much of a link's capacity frames may use. The rest is for

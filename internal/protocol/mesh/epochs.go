@@ -7,7 +7,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
-	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
@@ -111,42 +110,16 @@ func (m *Mesh) learnNewest(from status, now time.Time) {
 // Newest is the newest epoch that this node is on or has heard of.
 func (m *Mesh) Newest() epoch.ID { return m.announced.newest }
 
-// Holders lists addresses to ask for a snapshot, likeliest first: neighbours on that
-// epoch, other hubs said to be on it (in random order), and then the other neighbours,
-// who may be fetching it or have folded it as a candidate. Pass them to [Mesh.DialBulk].
+// Holders lists addresses to dial for a snapshot, in random order: those of the hubs that
+// are said to be on that epoch. It leaves out neighbours, who can be asked on their links.
 func (m *Mesh) Holders(id epoch.ID) []string {
-	var sure, maybe []string
-	for _, l := range m.neighbours {
-		if l.status.epoch == id {
-			sure = append(sure, l.route())
-		} else if l.status.epoch.Number != id.Number {
-			maybe = append(maybe, l.route())
-		}
-	}
-	others := slices.DeleteFunc(m.holders(id.Number, m.host.Now()), func(d *depot) bool { return d.links > 0 })
+	isNeighbour := func(d *depot) bool { return d.links > 0 }
+	others := slices.DeleteFunc(m.holders(id.Number, m.host.Now()), isNeighbour)
+	var addrs []string
 	for _, d := range pick(m, others, maxHolders) {
-		sure = append(sure, d.addr)
+		addrs = append(addrs, d.addr)
 	}
-	return append(sure, maybe...)
-}
-
-// route is how Holders names a neighbour. Depots behind NAT may all have the same address.
-func (l *link) route() string {
-	if l.toHub() {
-		return l.addr
-	}
-	return "@" + l.peer.Name
-}
-
-// DialBulk makes a bulk link to an address from Holders. To a neighbour, that is a
-// channel in the live link, which takes no round trip and works behind NAT.
-func (m *Mesh) DialBulk(addr string) host.Link {
-	for _, l := range m.neighbours {
-		if l.route() == addr {
-			return m.host.OpenChannel(l.id)
-		}
-	}
-	return m.host.Dial(addr, host.Bulk)
+	return addrs
 }
 
 // holders lists the hubs that are said to be on an epoch.

@@ -191,7 +191,7 @@ func TestForkRaisesAnAlarm(t *testing.T) {
 	n.self.Epoch.Hash[9] = 1
 	n.mesh.SetSelf(n.self)
 	s.Await("alarmed", time.Second, s.Members, alarmed("fork"))
-	if list := s.Members[0].mesh.Holders(epochID(1)); !slices.Equal(list, []string{s.Members[1].Addr}) {
+	if list := s.Members[0].sources(epochID(1)); !slices.Equal(list, []string{s.Members[1].Addr}) {
 		t.Errorf("holders: %v", list)
 	}
 }

@@ -37,7 +37,7 @@ func TestOneSeedIsEnough(t *testing.T) {
 		s.start()
 		took := s.Await("linked, and know the holder", 5*time.Second, s.Members[1:], func(n *testNode) bool {
 			return len(n.told) >= wantDegree && n.mesh.Newest() == epochID(1) &&
-				n.mesh.Holders(epochID(1))[0] == s.Members[0].Addr
+				slices.Equal(n.sources(epochID(1)), []string{s.Members[0].Addr})
 		})
 		hops := diameter(s.Members)
 		_, dials, _ := totals(s.Members)
@@ -166,8 +166,8 @@ func TestFiveHoldersAreFoundAndFindEachOther(t *testing.T) {
 		}
 		knows := func(want int) func(*testNode) bool {
 			return func(n *testNode) bool {
-				list := n.mesh.Holders(epochID(2))
-				return n.mesh.Newest() == epochID(2) && len(list) >= wantDegree &&
+				list := n.sources(epochID(2))
+				return n.mesh.Newest() == epochID(2) && len(n.told) >= wantDegree &&
 					count(holders, func(h *testNode) bool { return slices.Contains(list, h.Addr) }) >= want
 			}
 		}

@@ -79,6 +79,16 @@ func (n *testNode) adopt(number uint64, voters []epoch.Voter) {
 	}
 }
 
+// sources lists where the node could get an epoch: from neighbours, or by dialling.
+func (n *testNode) sources(id epoch.ID) (addrs []string) {
+	for _, nb := range n.mesh.Neighbours() {
+		if nb.Epoch == id {
+			addrs = append(addrs, nb.Addr)
+		}
+	}
+	return append(addrs, n.mesh.Holders(id)...)
+}
+
 func epochID(number uint64) epoch.ID { return epoch.ID{Number: number, Hash: epoch.Hash{byte(number)}} }
 
 type swarm struct {

@@ -2,7 +2,6 @@ package rejoin
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
@@ -110,7 +109,6 @@ func (f *fetch) seek(now time.Time) {
 func (f *fetch) mayDial(addr string, now time.Time) bool {
 	isNeighbour := slices.ContainsFunc(f.r.neighbours, func(n neighbour) bool { return n.addr == addr })
 	isDialled := slices.ContainsFunc(f.dialled, func(d *dialled) bool { return d.addr == addr })
-	isNeighbour = isNeighbour || strings.HasPrefix(addr, "@") // one that cannot be dialled
 	return !isNeighbour && !isDialled && !now.Before(f.rests[addr].until)
 }
 
