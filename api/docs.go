@@ -63,6 +63,8 @@ type Doc struct {
 	MoreQuarantined int      `json:"more_quarantined,omitempty"`
 	// Final says that a committed epoch holds all of this version.
 	Final bool `json:"final"`
+	// Expires is when the document will read as absent, if it has a time to live.
+	Expires *time.Time `json:"expires,omitempty"`
 }
 
 // Conflict is a value that lost to a concurrent write with a later timestamp.
@@ -114,6 +116,31 @@ type Edit struct {
 	IfMatch string `json:"if_match,omitempty"`
 	// IfAbsent requires that the document does not exist.
 	IfAbsent bool `json:"if_absent,omitempty"`
+	// TTL makes the document expire. Without one a put takes any deadline away, and a
+	// patch or increment leaves it as it is.
+	TTL TTL `json:"ttl,omitempty"`
+}
+
+// TTL is a time to live, written as a Go duration such as "30s" or "1h30m".
+type TTL string
+
+// Persist is the TTL that takes a document's deadline away.
+const Persist TTL = "never"
+
+// Millis checks the TTL of an edit. It returns zero if there is none, and -1 for [Persist].
+func (t TTL) Millis(op Op) (int64, error) {
+	d, err := time.ParseDuration(string(t))
+	switch {
+	case t == "":
+		return 0, nil
+	case op == Delete:
+		return 0, Errorf(CodeBadRequest, "a delete cannot have a ttl")
+	case t == Persist:
+		return -1, nil
+	case err != nil || d < time.Millisecond:
+		return 0, Errorf(CodeBadRequest, "ttl must be a positive duration with a unit, such as 30s, or %q; not %q", Persist, t)
+	}
+	return d.Milliseconds(), nil
 }
 
 // Allows reports whether the edit's conditions hold for a document.
@@ -165,6 +192,11 @@ type QuarantineEntry struct {
 	Node   string          `json:"node"`
 	Time   time.Time       `json:"time"`
 	Final  bool            `json:"final"`
+	// Change is the latest of the changes that the entry holds back. Increments
+	// that were folded before a delete arrived have none, and no Node either.
+	Change string `json:"change,omitempty"`
+	// Deletes says that the change was a delete, which a retry would repeat.
+	Deletes bool `json:"deletes,omitempty"`
 }
 
 // QuarantinePage is consecutive quarantine entries, all from one view.

@@ -95,7 +95,8 @@ func TestALostClaimAndItsReceiptSurviveACrashAndARejoin(t *testing.T) {
 		for _, e := range held.Entries {
 			got += fmt.Sprintf(" %s %s %s final=%t", e.Reason, e.Node, e.Doc, e.Final)
 		}
-		const want = `{"bay":4,"holder":"depot-1"} final=true {"bids":2} lost-claim depot-3 {"holder":"depot-3"} final=true`
+		// The loser's increment fell with its batch.
+		const want = `{"bay":4,"holder":"depot-1"} final=true {"bids":1} lost-claim depot-3 {"holder":"depot-3"} final=true`
 		if got != want {
 			t.Errorf("%s shows %s\nwant %s", n.Name, got, want)
 		}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/codec/arith"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -13,7 +12,7 @@ import (
 
 const (
 	// RunVersion is a packed run's first byte. The log holds runs too, so it is part of that format.
-	RunVersion = 3
+	RunVersion = 4
 
 	// A run is packed in blocks that share nothing, which bounds the memory that
 	// either end needs. A block ends with the row that reaches either limit.
@@ -70,25 +69,23 @@ func Unpack(packed string, limit int) (crdt.Span, error) {
 	if r = wire.NewReader(run.Rows); !wellFormed {
 		r.Fail()
 	}
-	u := unpacker{run: run, needs: clock.Vector{}}
+	u := unpacker{run: run}
 	for r.Len() > 0 {
 		u.block(r, min(min(limit, MaxRunBytes)-u.bytes, MaxBatchBytes))
 	}
 	if err := r.Err(); err != nil {
 		return crdt.Span{}, fmt.Errorf("unpack a run: %w", err)
 	}
-	run.Rows, run.Outline = strings.Join(u.blocks, ""), &crdt.Outline{Packed: packed, Ends: u.ends, Needs: u.needs.Dots()}
+	run.Rows, run.Outline = strings.Join(u.blocks, ""), &crdt.Outline{Packed: packed, Ends: u.ends}
 	return run, nil
 }
 
 // unpacker gathers a run's rows and their outline, block by block.
 type unpacker struct {
-	run      crdt.Span
-	blocks   []string
-	bytes    int // in blocks
-	ends     []uint32
-	needs    clock.Vector
-	lastNeed clock.Dot // most rows repeat it
+	run    crdt.Span
+	blocks []string
+	bytes  int // in blocks
+	ends   []uint32
 }
 
 // block fails r if the block is malformed, or its rows pass the limit.
@@ -110,7 +107,7 @@ func (u *unpacker) block(r *wire.Reader, limit int) {
 	for i := 0; ok && i < len(b.rows); i++ {
 		next := &b.rows[i]
 		b.spelt = crdt.AppendRow(b.spelt, next.key, &next.Entry)
-		u.outline(&next.Entry, len(b.spelt))
+		u.ends = append(u.ends, uint32(u.bytes+len(b.spelt)))
 		ok = b.fits(next) && len(b.spelt) <= limit
 	}
 	if !ok {
@@ -118,15 +115,4 @@ func (u *unpacker) block(r *wire.Reader, limit int) {
 		return
 	}
 	u.blocks, u.bytes = append(u.blocks, string(b.spelt)), u.bytes+len(b.spelt)
-}
-
-// outline notes a row that ends so far into its block.
-func (u *unpacker) outline(e *crdt.Entry, end int) {
-	u.ends = append(u.ends, uint32(u.bytes+end))
-	for d := range e.Needs() {
-		if d.Writer != u.run.Writer && d != u.lastNeed {
-			u.needs.Raise(d)
-			u.lastNeed = d
-		}
-	}
 }

@@ -49,17 +49,11 @@ func randomRun(r *rand.Rand, rows int) crdt.Span {
 // cameBack reports whether got is the run, with the outline that reading its rows gives.
 func cameBack(got, run crdt.Span, packed string) bool {
 	run.Outline = &crdt.Outline{Packed: packed}
-	needs := clock.Vector{}
 	var e crdt.Entry
 	for r := wire.NewReader(run.Rows); r.Len() > 0; {
 		crdt.ReadRow(r, &e)
 		run.Outline.Ends = append(run.Outline.Ends, uint32(len(run.Rows)-r.Len()))
-		for d := range e.Needs() {
-			needs.Raise(d)
-		}
 	}
-	delete(needs, run.Writer)
-	run.Outline.Needs = needs.Dots()
 	return reflect.DeepEqual(got, run)
 }
 

@@ -8,171 +8,161 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
-// A counter is a field with tallies. Each is one writer's running total during
-// one era, the time that the writer spent on one epoch, so applying it twice is
-// harmless. Marks cannot replace part of a running total, so a write that sets
-// or removes a counter leaves a Take: its readings of the totals. What shows is
-// each total beyond its highest reading.
+// A counter is a field with increments. The rule is one sentence: the latest set
+// stands, and the increments that it had not seen are added to it.
 //
-// Tallies would pile up for ever, so once two are finished a fold adds them into
-// the pool, a tally of writer zero. A reading that arrives after its tally was
-// pooled counts toward its Take's reading of the pool: see [share].
+// A writer keeps a running total of its increments in a Tally, so applying a change
+// twice is harmless. When a compaction begins, the writer ends all its totals with one
+// [Close], and starts new ones. The fold adds every closed total into the counter's
+// sum, which is a Tally of writer zero. A transaction's increments have a Tally of
+// their own, which joins the sum once an epoch has decided that it stands.
+//
+// Marks cannot replace part of a running total, so a write that sets or removes a
+// counter leaves a Reset: the sum that it saw, and its reading of each open total.
+// Say the sum is 100, A's total is 5, and B sets the counter to 0. If A's total then
+// reaches 8, the counter shows 0 + (100-100) + (8-5) = 3. After a fold the sum is 108
+// and A's total is gone, and it shows 0 + (108-100-5) = 3 as before.
 
-// retryEra is set in the era of a tally that a retry wrote. Such a tally is
-// never pooled, as a missing one might have been void rather than pooled.
-const retryEra = 1 << 62
-
-// Eras holds, for each writer, the latest era in which a snapshot has seen it
-// increment. Its tallies of earlier eras are finished.
+// Eras holds each writer's latest [Close] within a cut. Its totals that began
+// before that change can grow no more.
 type Eras map[clock.WriterID]uint64
 
-// Note raises the eras by a document's entries.
-func (eras Eras) Note(entries []Entry) {
-	for i := range entries {
-		if e := &entries[i]; e.Kind == Tally && !e.Guarded && e.Tag > eras[e.Writer] {
-			eras[e.Writer] = e.Tag
-		}
-	}
-}
-
-// reading is how far a tally had come.
+// reading is how far one running total had come.
 type reading struct {
 	clock.Dot // the last increment seen
-	era       uint64
+	tag       uint64
 	amount
 }
 
-func compareTally(a, b reading) int {
-	return cmp.Or(cmp.Compare(a.Writer, b.Writer), cmp.Compare(a.era, b.era))
+func compareTotals(a, b reading) int {
+	return cmp.Or(cmp.Compare(a.Writer, b.Writer), cmp.Compare(a.tag, b.tag))
 }
 
-func readingOf(e *Entry) reading { return reading{e.Dot(), e.Tag, total(e)} }
+func readingOf(tally *Entry) reading { return reading{tally.Dot(), tally.Tag, total(tally)} }
 
-// readings is a Take's detail. Invariant: in tally order, one for each tally.
-type readings []reading
+// sighting is the detail of a Reset or Taken: the increments that it accounts for.
+type sighting struct {
+	// level is how many increments the writer's snapshot had in the sum. Sightings
+	// of one level agree on which totals were open, so they can be united exactly.
+	level uint64
+	sum   amount
+	open  []reading // Invariant: in order, one for each total
+}
 
-func (rs readings) encode() string {
-	var b []byte
-	for _, r := range rs {
-		b = r.amount.append(wire.AppendUvarint(r.Dot.Append(b), r.era))
+func (v sighting) encode() string {
+	b := v.sum.append(wire.AppendUvarint(nil, v.level))
+	for _, r := range v.open {
+		b = r.amount.append(wire.AppendUvarint(r.Dot.Append(b), r.tag))
 	}
 	return string(b)
 }
 
-func decodeReadings(s string) readings {
-	var rs readings
-	for r := wire.NewReader(s); r.Len() > 0; {
-		rs = append(rs, reading{clock.ReadDot(r), r.Uvarint(), readAmount(r)})
+func sightingOf(e *Entry) sighting {
+	r := wire.NewReader(e.Value)
+	v := sighting{level: r.Uvarint(), sum: readAmount(r)}
+	for r.Len() > 0 {
+		v.open = append(v.open, reading{clock.ReadDot(r), r.Uvarint(), readAmount(r)})
 	}
-	return rs
+	return v
 }
 
-// raised returns rs with r, unless it has a higher reading of that tally.
-func (rs readings) raised(r reading) readings {
-	i, ok := slices.BinarySearchFunc(rs, r, compareTally)
-	switch {
-	case !ok && r.count > 0:
-		return slices.Insert(rs, i, r)
-	case ok && larger(rs[i].amount, r.amount) == r.amount:
-		rs[i] = r
+// raise adds a reading, unless the sighting has a higher one of that total.
+func (v *sighting) raise(r reading) {
+	i, found := slices.BinarySearchFunc(v.open, r, compareTotals)
+	if !found {
+		v.open = slices.Insert(v.open, i, r)
+	} else if r.count > v.open[i].count {
+		v.open[i] = r
 	}
-	return rs
 }
 
-// united returns rs raised by each of others.
-func (rs readings) united(others readings) readings {
-	for _, r := range others {
-		rs = rs.raised(r)
+// of is how much of a tally the sighting accounts for.
+func (v *sighting) of(tally *Entry) amount {
+	if tally.Writer == 0 {
+		return v.sum
 	}
-	return rs
-}
-
-// of is the reading of one tally, or zero.
-func (rs readings) of(tally *Entry) amount { return rs.at(reading{Dot: tally.Dot(), era: tally.Tag}) }
-
-// pool is the reading of the pool, or zero.
-func (rs readings) pool() amount { return rs.at(reading{}) }
-
-// at is the reading of the tally that r reads, or zero.
-func (rs readings) at(r reading) amount {
-	if i, ok := slices.BinarySearchFunc(rs, r, compareTally); ok {
-		return rs[i].amount
+	if i, found := slices.BinarySearchFunc(v.open, reading{Dot: tally.Dot(), tag: tally.Tag}, compareTotals); found {
+		return v.open[i].amount
 	}
 	return amount{}
 }
 
-// taken unites the Takes in force among a field's entries.
-func (s *State) taken(lo, hi int) readings {
-	return s.takenBy(lo, hi, func(*Entry) bool { return true })
-}
-
-func (s *State) takenBy(lo, hi int, counts func(take *Entry) bool) readings {
-	if s.entries[hi-1].Kind != Take {
-		return nil
-	}
-	present := s.totals(lo, hi)
-	var all readings
-	var pooled shares
+// unite joins the sightings of those entries, in the field from lo to hi, that count.
+// A reading of a total that a fold has since added to the sum becomes part of the sum.
+func (s *State) unite(lo, hi int, counts func(i int) bool) (all sighting) {
+	var levels []sighting // of each, the sum and the readings that have joined it since
 	for i := lo; i < hi; i++ {
-		if s.entries[i].Kind != Take || s.status[i] != live || !counts(&s.entries[i]) {
+		e := &s.entries[i]
+		if e.Kind < Reset || !counts(i) {
 			continue
 		}
-		// A discard marks the one writer whose tallies it takes. It repeats other
-		// readings only for the pool's sake: whatever took those may yet be void.
-		only, sh := s.entries[i].Marks, shareOf(&s.entries[i])
-		named := sh.beside
-		sh.beside = named[:0]
-		for _, r := range named {
-			switch {
-			case s.isGone(r, present):
-				if r.era < retryEra {
-					sh.beside = append(sh.beside, r)
-				}
-			case len(only) == 0 || covers(only, r.Dot):
-				all = all.raised(r)
+		v := sightingOf(e)
+		k := slices.IndexFunc(levels, func(l sighting) bool { return l.level == v.level })
+		if k < 0 {
+			k, levels = len(levels), append(levels, sighting{level: v.level})
+		}
+		levels[k].sum = larger(levels[k].sum, v.sum)
+		for _, r := range v.open {
+			_, open := findSlot(s.entries[lo:hi], &Entry{Life: e.Life, Path: e.Path, Kind: Tally, Writer: r.Writer, Tag: r.tag})
+			if open || !s.ctx.Covers(r.Dot) {
+				all.raise(r)
+			} else {
+				levels[k].raise(r)
 			}
 		}
-		pooled = pooled.with(sh)
 	}
-	return all.raised(reading{amount: pooled.taken()})
+	for _, l := range levels {
+		for _, r := range l.open {
+			l.sum = l.sum.plus(r.amount)
+		}
+		all.sum = larger(all.sum, l.sum)
+	}
+	return all
 }
 
-// totals reads every tally among a field's entries, taken or not.
-func (s *State) totals(lo, hi int) readings {
-	var rs readings
+// sumOf is the folded sum of the field from lo to hi.
+func (s *State) sumOf(lo, hi int) amount {
 	for i := lo; i < hi; i++ {
-		if s.entries[i].Kind == Tally && s.status[i] != void {
-			rs = append(rs, readingOf(&s.entries[i]))
+		if e := &s.entries[i]; e.Kind == Tally && e.Writer == 0 {
+			return total(e)
 		}
 	}
-	return rs
+	return amount{}
 }
 
-// applyTakes marks as replaced the tallies in entry i's field that have nothing
-// left. It returns the end of the field.
-func (s *State) applyTakes(i int) int {
-	lo, hi := s.field(i)
-	taken := s.taken(lo, hi)
-	for j := lo; j < hi; j++ {
-		if e := &s.entries[j]; e.Kind == Tally && total(e).count <= taken.of(e).count {
-			s.replace(j)
+// sight is what a set or removal made now accounts for in the field from lo to hi:
+// every increment that has arrived, and those that earlier sets saw and we have not.
+func (s *State) sight(lo, hi int) sighting {
+	v := s.unite(lo, hi, s.inForce)
+	v.sum = s.sumOf(lo, hi)
+	v.level = v.sum.count
+	for i := lo; i < hi; i++ {
+		if e := &s.entries[i]; e.Kind == Tally && e.Writer != 0 && s.inForce(i) {
+			v.raise(readingOf(e))
 		}
 	}
-	return hi
+	return v
 }
 
-// remainder sums what is left of the tallies among cells, which share a path.
-func (s *State) remainder(cells []int) (sum amount) {
-	var taken readings
-	lo, hi := 0, 0
-	for _, i := range cells {
-		if e := &s.entries[i]; e.Kind == Tally {
-			if i < lo || i >= hi {
-				lo, hi = s.field(i)
-				taken = s.taken(lo, hi)
-			}
-			sum = sum.plus(total(e).beyond(taken.of(e)))
+// isCounter reports whether the field that ends at hi has ever been incremented.
+func (s *State) isCounter(hi int) bool { return s.entries[hi-1].Kind >= Tally }
+
+// unseen sums the increments, in the field from lo to hi, that a set had not seen.
+// The set may be nil. It also returns the latest tally, seen or not: a sum cannot tell which.
+func (s *State) unseen(lo, hi int, set *Entry) (sum amount, latest *Entry) {
+	seen := s.unite(lo, hi, func(i int) bool {
+		e := &s.entries[i]
+		return s.inForce(i) && (e.Kind == Taken || set != nil && e.Dot() == set.Dot())
+	})
+	for i := lo; i < hi; i++ {
+		e := &s.entries[i]
+		if e.Kind != Tally || !s.isLive(i) {
+			continue
+		}
+		sum = sum.plus(total(e).beyond(seen.of(e)))
+		if later(e, latest) {
+			latest = e
 		}
 	}
-	return sum
+	return sum, latest
 }

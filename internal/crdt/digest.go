@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
-// Digest sums a hash of every value, conflict and quarantined value in a store.
+// Digest sums a hash of every shown and quarantined value in a store.
 // Being a sum, it follows a change without reading what the change left alone.
 type Digest [2]uint64
 
@@ -61,20 +61,23 @@ func (d *digester) fact(sign uint64, fact []byte) {
 }
 
 func (d *digester) leaf(sign uint64, scope []byte, l *leaf) {
+	if l.beaten { // it may be listed at its own depot instead, so replicas can differ
+		return
+	}
 	text := l.text
 	if l.far != 0 && text == "" && d.err == nil {
 		text, d.err = d.load(l.far)
 	}
-	d.fact(sign, append(wire.AppendString(wire.AppendBool(scope, l.beaten), string(l.path)), text...))
+	d.fact(sign, append(wire.AppendString(append(scope, 0), string(l.path)), text...))
 }
 
 // frame digests all but the document's own leaves: that it exists, and its quarantine.
 func (d *digester) frame(sign uint64, scope []byte, s *State) {
 	if s.Exists() {
-		d.fact(sign, scope)
+		d.fact(sign, wire.AppendVarint(append(scope, 1), s.Expires()))
 	}
 	for _, h := range s.Quarantine() {
-		const quarantined = 2 // where a leaf has 0 or 1
+		const quarantined = 2 // where a leaf has 0
 		held := wire.AppendUint64(h.Life.Append(append(scope, quarantined)), uint64(h.Writer))
 		held = append(held, byte(h.Reason))
 		d.fact(sign, held)

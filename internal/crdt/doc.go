@@ -1,18 +1,38 @@
-// Package crdt decides what a document is, given the entries that a node holds.
+// Package crdt decides what a document is, given the changes that a node holds.
+// Start reading here: everything else in Tideline stores or moves its entries.
 //
-// An [Entry] is one writer's latest word in one slot. Entries [Join] in any
-// order, any grouping and any number of times with the same result, and joining
-// reads nothing else. Everything that a client sees is then derived:
+// # Plain edits
 //
-//   - [Resolve] works out which lives stand and which values nothing has
-//     replaced. A life is one creation of a document, or one conditional patch.
-//     Values in standing lives make up the document. Values in any other life
-//     are quarantined; that one rule covers deletes, lost claims and orphans.
-//   - [State.Write] turns an edit into entries that name what the writer saw.
-//   - [Prune] drops what one writer's own changes have made needless, for a run.
-//   - [Fold] drops what can never matter again, for the next snapshot.
+// A document is a conflict-free replicated data type (CRDT): an observed-remove
+// map whose fields are multi-value registers that show their latest value. A
+// change is a delta of that state, as in Almeida, Shoker and Baquero, "Delta State
+// Replicated Data Types" (2018). The delta is a list of entries, and an [Entry] is
+// one writer's latest word on one field. Entries [Join] in any order, any grouping
+// and any number of times with the same result, so a change is stored the moment
+// it arrives, and nothing ever holds back a writer's stream.
 //
-// All of it is pure: equal entries and equal clocks give equal results.
+// Ours differs from the paper in that nothing assumes causal delivery. An edit
+// names the creation of the document that it edits, its incarnation. Until that
+// creation arrives the edit is merely not shown. If the incarnation was deleted,
+// the edit is quarantined instead of bringing half a document back.
+//
+// # Transactions
+//
+// A conditional write, or claim, cannot be merged: of two claims on one crane, one
+// must lose. So it is a small transaction, as in Terry and others, "Managing Update
+// Conflicts in Bayou" (1995). Its entries count only while it stands, and its
+// [Verdict] is what replaying all transactions in one agreed order gives. [Replay]
+// keeps those verdicts up to date. Where Bayou has a primary server commit the
+// order, an epoch does so here.
+//
+// # The steps
+//
+//   - [Change] turns a client's edits into entries that name what the writer saw.
+//   - [Resolve] works out what a document's entries show, and what they quarantine.
+//   - [Prune] and [State.Compact] drop dead entries without waiting for an epoch.
+//   - [State.Fold] makes verdicts final and keeps only what the next snapshot needs.
+//
+// All of it is pure. No timer, memory limit or order of arrival affects a result.
 package crdt
 
 import "github.com/tidewater-freight/tideline/internal/base/clock"
@@ -22,6 +42,27 @@ import "github.com/tidewater-freight/tideline/internal/base/clock"
 type Known interface {
 	Covers(clock.Dot) bool
 }
+
+// Context is what a replica knows beyond one document's entries.
+type Context interface {
+	Known
+	// Committed reports whether the replica's epoch holds a change.
+	Committed(clock.Dot) bool
+	// Verdict judges a transaction that no epoch has decided.
+	Verdict(txn clock.Dot) Verdict
+}
+
+// Committed is the context of a snapshot with nothing on top of it.
+type Committed clock.Vector
+
+// Covers implements [Known].
+func (c Committed) Covers(d clock.Dot) bool { return clock.Vector(c).Covers(d) }
+
+// Committed implements [Context].
+func (c Committed) Committed(d clock.Dot) bool { return c.Covers(d) }
+
+// Verdict implements [Context]. A fold leaves a transaction undecided only if it waits.
+func (Committed) Verdict(clock.Dot) Verdict { return Waits }
 
 // SystemPrefix starts the keys of the swarm's own documents. It is never valid
 // UTF-8, so no client can name them, and they sort after all that clients can.

@@ -12,14 +12,14 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
-// Limits on one edit.
+// Limits on one edit, and on what it makes of a document.
 const (
 	MaxDocBytes = 1 << 20
 	MaxDepth    = 64
-	// maxPathBytes bounds the paths of all an edit's fields together. Every
+	// MaxPathBytes bounds the paths of all a document's fields together. Every
 	// entry spells out its path, so a long name over many members would
 	// otherwise turn one mebibyte into gigabytes.
-	maxPathBytes = 32 << 20
+	MaxPathBytes = 32 << 20
 )
 
 // Why an edit may be refused.
@@ -45,9 +45,13 @@ const (
 type Edit struct {
 	op     Op
 	fields []field
-	// Claim makes a put or patch exclusive: of concurrent claims, one stands.
+	// Claim makes the edit exclusive: of concurrent claims, one stands.
 	// The caller has checked the condition itself.
 	Claim bool
+	// TTL, if positive, is the number of milliseconds after which the document
+	// expires. If negative, the document no longer expires. With zero, a put clears
+	// the deadline and other edits leave it alone.
+	TTL int64
 }
 
 // field is one member of an edit's body.
@@ -124,8 +128,8 @@ func (p *parser) member(depth, pathBytes int) (f field, err error) {
 	}
 	p.rest = p.rest[n+1:]
 	pathBytes += 1 + len(f.name)
-	if p.pathBytes += pathBytes; p.pathBytes > maxPathBytes {
-		return f, fmt.Errorf("%w: the full paths of its fields pass %d bytes", ErrTooLarge, maxPathBytes)
+	if p.pathBytes += pathBytes; p.pathBytes > MaxPathBytes {
+		return f, fmt.Errorf("%w: the full paths of its fields pass %d bytes", ErrTooLarge, MaxPathBytes)
 	}
 	if p.rest[0] == '{' {
 		f.form = formObject

@@ -11,39 +11,51 @@ import (
 // Kind says what an entry does.
 type Kind uint8
 
-// The first four kinds speak of a whole life and have an empty path.
+// The kinds before Claim have an empty path.
 const (
-	// Birth starts a life. Its marks replace nothing: see [birth].
-	Birth Kind = iota
-	// End ends a life. Its marks replace values in every field of that life.
+	// Create starts an incarnation.
+	Create Kind = iota
+	// End is a document's tombstone. It ends an incarnation, and its marks replace
+	// the values that its writer saw in every field.
 	End
-	// Lost records that a life lost a claim, so that it can never stand again.
-	// A discard's has marks, which act like those of an End.
+	// Lost records that a plain creation or a transaction lost to a claim, so that
+	// it stays lost after the winner has gone.
 	Lost
-	// Retry records that quarantined values of this life were written afresh.
-	Retry
+	// Settle records that an operator retried or discarded a quarantine entry.
+	Settle
+	// Touch is all that is left of a put that changed no value. It gives a
+	// concurrent delete something to quarantine.
+	Touch
+	// Expiry holds the time at which the document expires.
+	Expiry
+	// Record describes a transaction. It lies under [TxnPrefix].
+	Record
+	// Close ends all of its writer's running totals. It lies under [TxnPrefix].
+	Close
+	// Claim says that a transaction holds a field, or with an empty path the key.
+	Claim
 
 	// Value holds a JSON scalar or array.
 	Value
 	// Object says that the path is an object, even if it has no members.
 	Object
-	// Absent is a claim's removal. It shows nothing, yet has rivals like a value.
-	Absent
-	// Removal holds nothing; only its marks matter.
+	// Removal is a field's tombstone. It holds nothing; only its marks matter.
 	Removal
 
-	// Tally is one writer's running total for a counter during one era.
+	// Tally is a shard of a counter: one writer's running total of increments.
 	Tally
-	// Take lists the tallies that a set, removal, delete or discard saw.
-	Take
+	// Reset lists the totals that a set or removal of a counter saw.
+	Reset
+	// Taken lists the totals that a retry or discard took out of quarantine.
+	Taken
 
 	// Kinds is the number of kinds.
 	Kinds
 )
 
-// class groups the kinds that share a slot, and so replace one another.
+// class groups the kinds that share a slot, and so overwrite one another.
 func (k Kind) class() Kind {
-	if Value <= k && k <= Removal {
+	if k == Object {
 		return Value
 	}
 	return k
@@ -52,34 +64,51 @@ func (k Kind) class() Kind {
 // Entry is one writer's latest word in one slot of a document. The slot is
 // (Life, Path, the class of Kind, Writer, Tag).
 type Entry struct {
-	Life   clock.Dot // the change that created the document
+	// Life is the incarnation: the change that created the document. Entries that
+	// speak of a transaction instead have no writer here; see [txnGroup].
+	Life   clock.Dot
 	Path   Path
 	Writer clock.WriterID // zero if a fold wrote it
-	// Tag gives a writer several slots in one field. It is the era of a tally,
-	// the Seq of a guarded entry, and otherwise zero.
+	// Tag gives a writer several slots in one field. In a guarded entry it is the
+	// Seq of the transaction's first change. In any other tally it is the Seq of
+	// the writer's last [Close]. Otherwise it is zero.
 	Tag  uint64
 	Seq  clock.Seq
-	Time int64 // Unix milliseconds; it passes all that the writer saw in the field
-	// Value is JSON text for a Value. Birth, Retry, Tally and Take keep their
-	// details here, so that storage need not know about them.
+	Time int64 // the writer's wall clock, in Unix milliseconds
+	// Value is JSON text for a Value. Other kinds keep their details here, so
+	// that storage need not know about them.
 	Value string
-	// Marks names what the entry replaces: for each writer, everything in this
-	// life and path up to that change. Invariant: sorted, one for each writer.
+	// Marks is the entry's causal context, which names what it replaces: for each
+	// writer, everything in this incarnation and path up to that change.
+	// Invariant: sorted, with one dot for each writer.
 	// Slices are shared between entries, and never changed.
 	Marks []clock.Dot
 	// Far, if not zero, says that a long Value was left on disk, and is the
 	// snapshot's handle for it. It is no part of an entry's encoding.
 	Far  uint32
 	Kind Kind
-	// Guarded entries count only if the claim, retry or discard that wrote them
-	// stands. Each has a slot of its own, so it can be voided alone.
+	// Guarded entries belong to a transaction, and count only while it stands.
+	// They have slots of their own, so they hide nothing for good if it falls.
 	Guarded bool
 }
 
 // Dot is the change that last wrote the entry.
 func (e *Entry) Dot() clock.Dot { return clock.Dot{Writer: e.Writer, Seq: e.Seq} }
 
-// CompareField orders entries by life and path alone.
+// txn names the transaction of a guarded entry.
+func (e *Entry) txn() clock.Dot { return clock.Dot{Writer: e.Writer, Seq: clock.Seq(e.Tag)} }
+
+// together reports whether two entries have one writer and one fate: both are plain,
+// or both belong to the same transaction.
+func together(a, b *Entry) bool {
+	return a.Writer == b.Writer && a.Guarded == b.Guarded && (!a.Guarded || a.Tag == b.Tag)
+}
+
+// txnGroup is the Life of an entry that speaks of one of its subject's transactions.
+// No incarnation can have that name, since no change is made by writer zero.
+func txnGroup(txn clock.Dot) clock.Dot { return clock.Dot{Seq: txn.Seq} }
+
+// CompareField orders entries by incarnation and path alone.
 func CompareField(a, b *Entry) int {
 	if a.Life != b.Life {
 		return a.Life.Compare(b.Life)
@@ -110,51 +139,21 @@ type Doc struct {
 	Entries []Entry
 }
 
-// join keeps the later of two entries in one slot, and all that either replaced.
-// Within one change, a value outranks the removal that made room for it.
+// join keeps the later of two entries in one slot. A removal is for ever, so it
+// also keeps all that the earlier one removed.
 func join(a, b *Entry) Entry {
-	if a.Seq > b.Seq || a.Seq == b.Seq && b.Kind == Removal {
+	if a.Seq > b.Seq {
 		a, b = b, a
 	}
 	e := *b
-	if !supersedes(b, a) {
+	if e.Kind == Removal {
 		e.Marks = joinMarks(a.Marks, b.Marks)
 	}
 	return e
 }
 
-// supersedes reports whether e names an earlier entry of its own slot, and so
-// has repeated those of its marks that still matter. See [editor.shedMarks].
-func supersedes(e, earlier *Entry) bool {
-	return len(earlier.Marks) > 0 && e.Kind.class() == Value && covers(e.Marks, earlier.Dot())
-}
-
-func joinMarks(a, b []clock.Dot) []clock.Dot {
-	if len(a) == 0 {
-		return b
-	}
-	if len(b) == 0 {
-		return a
-	}
-	out := make([]clock.Dot, 0, len(a)+len(b))
-	for len(a) > 0 && len(b) > 0 {
-		switch x, y := a[0], b[0]; {
-		case x.Writer < y.Writer:
-			out, a = append(out, x), a[1:]
-		case x.Writer > y.Writer:
-			out, b = append(out, y), b[1:]
-		default:
-			out, a, b = append(out, clock.Dot{Writer: x.Writer, Seq: max(x.Seq, y.Seq)}), a[1:], b[1:]
-		}
-	}
-	return append(append(out, a...), b...)
-}
-
 // Join appends to dst the merge of two lists in slot order. It is commutative,
 // associative and idempotent, and is all that applying a change ever needs.
-//
-// But never join a writer's changes across a gap. If one in the gap shed marks,
-// they come back, and replicas may then fold differently.
 func Join(dst, a, b []Entry) []Entry {
 	dst = slices.Grow(dst, len(a)+len(b))
 	for len(a) > 0 && len(b) > 0 {
@@ -164,7 +163,8 @@ func Join(dst, a, b []Entry) []Entry {
 		case c > 0:
 			dst, b = append(dst, b[0]), b[1:]
 		default:
-			dst, a, b = append(dst, join(&a[0], &b[0])), a[1:], b[1:]
+			dst = append(dst, join(&a[0], &b[0]))
+			a, b = a[1:], b[1:]
 		}
 	}
 	return append(append(dst, a...), b...)
@@ -172,7 +172,7 @@ func Join(dst, a, b []Entry) []Entry {
 
 // Squash puts entries into slot order, in place, joining those that share a slot.
 func Squash(entries []Entry) []Entry {
-	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Or(CompareSlot(&a, &b), cmp.Compare(a.Seq, b.Seq)) }) // no gaps: see Join
+	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Or(CompareSlot(&a, &b), cmp.Compare(a.Seq, b.Seq)) })
 	out := entries[:0]
 	for i := range entries {
 		if n := len(out) - 1; n >= 0 && CompareSlot(&out[n], &entries[i]) == 0 {
@@ -182,4 +182,22 @@ func Squash(entries []Entry) []Entry {
 		}
 	}
 	return out
+}
+
+// fieldEnd is the index just past the field that entry i is in.
+func fieldEnd(entries []Entry, i int) int {
+	first := &entries[i]
+	for i++; i < len(entries) && entries[i].Path == first.Path && entries[i].Life == first.Life; {
+		i++
+	}
+	return i
+}
+
+// lifeEnd is the index just past the incarnation that entry i is in.
+func lifeEnd(entries []Entry, i int) int {
+	life := entries[i].Life
+	for i++; i < len(entries) && entries[i].Life == life; {
+		i++
+	}
+	return i
 }

@@ -6,182 +6,410 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
-// Fold returns what the next snapshot must keep of a document, given all its
-// entries up to the cut and the parent epoch's eras. It drops replaced values,
-// marks whose targets are inside the cut, and ended lives with nothing left to
-// hold. It makes the outcome of claims final. An empty result forgets the key.
-//
-// The result depends only on which changes the cut covers, and not on whether
-// they came one by one or as runs: a run's entry may repeat marks from before
-// the parent's cut, but those are either dropped here or kept there already.
-func Fold(entries []Entry, cut Known, eras Eras) []Entry {
-	return new(State).Fold(nil, entries, cut, eras)
+// Folding is what a fold knows beyond one document's entries. It is a [Context].
+type Folding struct {
+	// Parent is the cut of the snapshot that is being folded into, and Cut is the new one.
+	Parent, Cut clock.Vector
+	// Eras and Verdicts follow from the entries under [TxnPrefix] that the cut covers.
+	Eras Eras
+	Verdicts
+	// Time is the epoch's agreed time, in Unix milliseconds, or zero if it has none.
+	Time int64
 }
 
-// Fold is the function of that name, for a caller with many documents. It
-// overwrites dst with the result, and s with its working.
-func (s *State) Fold(dst, entries []Entry, cut Known, eras Eras) []Entry {
-	s.weigh(entries, cut)
-	f := folder{s, eras, slices.Grow(dst[:0], len(entries))}
+// Covers implements [Known].
+func (f *Folding) Covers(d clock.Dot) bool { return f.Cut.Covers(d) }
+
+// Committed implements [Context].
+func (f *Folding) Committed(d clock.Dot) bool { return f.Parent.Covers(d) }
+
+// clockSlack is how far past the epoch's time a timestamp may be before the fold pulls
+// it back. The time is read when the ballot opens, and honest writes go on until the cut.
+const clockSlack = 60_000
+
+// Fold returns what the next snapshot must keep of a document, given all its entries
+// up to the cut. It makes verdicts final, adds closed totals into sums, and drops
+// whatever is replaced. An empty result forgets the key. It overwrites dst with the
+// result, and s with its working.
+//
+// The result depends only on which changes the cut covers, and not on whether they came
+// one by one or as pruned runs. That is what lets every node fold the same bytes.
+func (s *State) Fold(dst, entries []Entry, at *Folding) []Entry {
+	s.weigh(entries, at)
+	s.expire(at)
+	f := folder{State: s, at: at, out: slices.Grow(dst[:0], len(entries))}
+	f.waiting = s.hasWaiting()
+	f.keepClaims()
 	for i := range f.lives {
-		f.life(&f.lives[i])
+		f.foldLife(&f.lives[i])
 	}
-	f.retries()
-	if !slices.IsSortedFunc(f.out, func(a, b Entry) int { return CompareSlot(&a, &b) }) {
-		f.out = Squash(f.out)
+	f.undecidedAndFallen()
+	f.settles()
+	f.clampTimes()
+	for i := 1; i < len(f.out); i++ {
+		if CompareSlot(&f.out[i-1], &f.out[i]) >= 0 {
+			return Squash(f.out)
+		}
 	}
 	return f.out
 }
 
+// expire deletes the document if its time has run out, unless a renewal may be waiting.
+func (s *State) expire(at *Folding) {
+	deadline := s.Expires()
+	if deadline == 0 || deadline > at.Time || s.hasWaiting() {
+		return
+	}
+	s.expired = true
+	ed := editor{State: s, change: new(Change), draft: new(draft), by: Author{Time: deadline}}
+	for _, l := range s.roots {
+		ed.end(l, false)
+	}
+	s.weigh(Join(nil, s.entries, Squash(ed.out)), at)
+}
+
+func (s *State) hasWaiting() bool {
+	return s.guarded && slices.ContainsFunc(s.status, func(st status) bool { return st.verdict == Waits })
+}
+
 type folder struct {
 	*State
-	eras Eras
-	out  []Entry
+	at      *Folding
+	out     []Entry
+	waiting bool               // some transaction does
+	repeats map[clock.Dot]bool // see [quarantine.settling]
 }
 
-func (f *folder) life(l *life) {
+// keep carries over an entry that is in force, and is now final.
+func (f *folder) keep(e Entry) {
+	// These kinds can be several to a writer and field, so they keep their own slots.
+	ownSlot := e.Kind == Tally || e.Kind == Taken || e.Kind == Settle || e.Kind == End
+	if e.Guarded && !ownSlot {
+		e.Tag = 0
+	}
+	e.Guarded = false
+	f.out = append(f.out, e)
+}
+
+// awaitsLosers reports whether a delete saw rivals lose that the cut does not hold.
+func (f *folder) awaitsLosers(l *life) bool {
+	for end := range f.ends(l) {
+		if !allKnown(endingOf(end).unshown, f.at) {
+			return true
+		}
+	}
+	return false
+}
+
+// keepClaims keeps the claims that later ones must have seen.
+func (f *folder) keepClaims() {
+	if len(f.entries) == 0 || f.entries[0].Life != (clock.Dot{}) {
+		return
+	}
+	taken := map[Path]bool{}
+	for _, i := range f.claims() {
+		e := &f.entries[i]
+		if e.Kind != Claim || !f.inForce(i) || e.Path.withinAny(taken) {
+			continue
+		}
+		h := holderOf(e)
+		if l := f.life(h.life); l != nil && !h.released && (l.fate == standing || f.awaitsLosers(l)) {
+			taken[e.Path] = true
+			f.keep(*e)
+		}
+	}
+}
+
+// foldLife folds the entries of one incarnation that are in force.
+func (f *folder) foldLife(l *life) {
 	start := len(f.out)
-	if l.born != nil {
-		f.out = append(f.out, *l.born)
+	needed := l.fate == standing || f.awaitsLosers(l)
+	var expiry, touch *Entry
+	lo := l.lo
+	for ; lo < l.hi && f.entries[lo].Path == ""; lo++ {
+		e := &f.entries[lo]
+		live := f.isLive(lo)
+		switch {
+		case e.Kind == Create && (f.inForce(lo) || l.fate == standing):
+			f.keep(*e)
+			needed = needed || live
+		case !f.inForce(lo):
+		case e.Kind == End:
+			f.keep(*e)
+			needed = needed || !allKnown(e.Marks, f.at)
+		case l.fate == standing && e.Kind == Expiry && live:
+			if later(e, expiry) {
+				expiry = e
+			}
+		case l.fate == standing && e.Kind == Touch && live:
+			if later(e, touch) {
+				touch = e
+			}
+		case e.Kind.isContent() && live:
+			f.keep(*e)
+			needed = true
+		case e.Kind == Lost && l.fate == lost && !f.at.Covers(l.id):
+			needed = true
+		}
 	}
-	pending := f.pendingMarks(l)
 	if l.fate == lost {
-		f.out = append(f.out, Entry{Life: l.id, Kind: Lost, Marks: pending})
-	} else if l.ended || len(pending) > 0 {
-		f.out = append(f.out, Entry{Life: l.id, Kind: End, Marks: pending})
+		f.out = append(f.out, Entry{Life: l.id, Kind: Lost})
 	}
-	bare := len(f.out)
-	for i := l.lo; i < l.hi; i++ {
-		if f.status[i] == undecided {
-			f.out = append(f.out, f.entries[i])
+	for _, e := range [...]*Entry{touch, expiry} {
+		if e != nil {
+			f.keep(*e)
 		}
 	}
-	for i := l.lo; i < l.hi; i++ {
-		if kind := f.entries[i].Kind; kind >= Tally {
-			i = f.counter(l, i) - 1
-		} else if kind >= Value {
-			f.value(i)
-		}
+	head := len(f.out)
+	for lo < l.hi {
+		hi := fieldEnd(f.entries, lo)
+		f.field(l, lo, hi)
+		lo = hi
 	}
-	// Forgetting an early birth, even of a life that has ended, would put into force
-	// the entries that it guards.
-	needed := len(f.out) > bare || len(pending) > 0 || !f.known.Covers(l.id) || l.early ||
-		l.fate == orphaned || l.fate == standing && !l.isPatch() || f.birthIsHeld(l)
-	if !needed {
+	// The reason why a transaction's entries are quarantined lies in the incarnation.
+	for i := l.lo; i < l.hi && f.guarded && !needed; i++ {
+		needed = f.outlasts(i)
+	}
+	if !needed && len(f.out) == head && f.at.Covers(l.id) {
 		f.out = f.out[:start]
-		if l.fate == lost && !l.isPatch() { // so that a late edit is listed for the right reason
+		if l.fate == lost && len(f.roots) > 0 { // so that a late edit is listed for the right reason
 			f.out = append(f.out, Entry{Life: l.id, Kind: Lost})
 		}
-	} else if l.born != nil && l.fate != orphaned {
-		b := l.birth
-		b.final = b.final || l.fate == standing
-		if b != decodeBirth(l.born.Value) {
-			f.out[start].Value = b.encode()
-		}
-		f.out[start].Marks = unknown(l.born.Marks, f.known)
 	}
 }
 
-// pendingMarks unites the marks of the life's Ends and Losts whose targets have
-// yet to arrive.
-func (f *folder) pendingMarks(l *life) []clock.Dot {
-	var marks []clock.Dot
-	for i := l.lo; i < l.hi && f.entries[i].Kind <= Lost; i++ {
-		if f.entries[i].Kind != Birth && f.status[i] == live {
-			marks = joinMarks(marks, unknown(f.entries[i].Marks, f.known))
+// field folds the entries from lo to hi, which share a path.
+func (f *folder) field(l *life, lo, hi int) {
+	if e := &f.entries[lo]; hi-lo == 1 && e.Kind.class() == Value && len(e.Marks) == 0 {
+		if f.isLive(lo) {
+			f.keep(*e)
+		}
+		return
+	}
+	// Marks are kept only while what they name is still to come, or to be judged. They
+	// all go into one tombstone, since runs and single changes may hold them differently.
+	var pending []clock.Dot
+	for i := lo; i < hi; i++ {
+		e := f.entries[i]
+		isValue := e.Kind.class() == Value
+		if !f.inForce(i) || !isValue && e.Kind != Removal || isValue && f.removedByItsWriter(i) {
+			continue
+		}
+		for _, m := range e.Marks {
+			if !f.at.Covers(m) {
+				pending = raise(pending, m)
+			}
+			pending = f.nameUndecided(pending, lo, hi, m)
+		}
+		if isValue {
+			pending = f.nameUndecided(pending, lo, hi, clock.Dot{Writer: e.Writer, Seq: e.Seq - 1})
+		}
+		if isValue && f.isLive(i) {
+			e.Marks = nil
+			f.keep(e)
+		}
+	}
+	if len(pending) > 0 {
+		f.out = append(f.out, Entry{Life: l.id, Path: f.entries[lo].Path, Kind: Removal, Marks: pending})
+	}
+	if !f.isCounter(hi) {
+		return
+	}
+	if l.fate == standing {
+		f.standingCounter(lo, hi)
+	} else {
+		f.endedCounter(l, lo, hi)
+	}
+}
+
+// nameUndecided adds to marks the waiting entries from lo to hi that m covers.
+func (f *folder) nameUndecided(marks []clock.Dot, lo, hi int, m clock.Dot) []clock.Dot {
+	for i := lo; i < hi && f.waiting; i++ {
+		if e := &f.entries[i]; f.status[i].verdict == Waits && e.Writer == m.Writer && e.Seq <= m.Seq {
+			marks = raise(marks, e.Dot())
 		}
 	}
 	return marks
 }
 
-func (f *folder) value(i int) {
-	if f.status[i] > replaced {
+// isClosed reports whether a tally that is in force can grow no more.
+func (f *folder) isClosed(tally *Entry) bool {
+	return tally.Writer == 0 || tally.Guarded || tally.Tag < f.at.Eras[tally.Writer]
+}
+
+// standingCounter adds the closed totals into the sum. The sum stays even when a removal
+// has taken all of it, since a set that arrives late will subtract what it saw.
+func (f *folder) standingCounter(lo, hi int) {
+	taken := f.unite(lo, hi, func(i int) bool { return f.entries[i].Kind == Taken && f.inForce(i) })
+	sum := Entry{Life: f.entries[lo].Life, Path: f.entries[lo].Path, Kind: Tally}
+	sumAt := len(f.out)
+	var added amount
+	var summed sighting
+	for i := lo; i < hi; i++ {
+		e := &f.entries[i]
+		switch {
+		case e.Kind != Tally || !f.inForce(i):
+		case f.isLive(i) && f.isClosed(e) && (e.Writer == 0 || taken.of(e).count == 0):
+			added = added.plus(total(e))
+			sum.Time = max(sum.Time, e.Time)
+			summed.open = append(summed.open, readingOf(e))
+		case f.isLive(i):
+			f.keep(*e)
+		}
+	}
+	if added.count > 0 {
+		sum.Value = string(added.append(nil))
+		f.out = slices.Insert(f.out, sumAt, sum)
+	}
+	for i := lo; i < hi; i++ {
+		e := f.entries[i]
+		if e.Kind < Reset || !f.isLive(i) {
+			continue
+		}
+		v := f.unite(lo, hi, func(j int) bool { return j == i })
+		v.level = added.count
+		v.open = slices.DeleteFunc(v.open, func(r reading) bool {
+			_, joined := slices.BinarySearchFunc(summed.open, r, compareTotals)
+			if joined {
+				v.sum = v.sum.plus(r.amount)
+			}
+			return joined
+		})
+		e.Value = v.encode()
+		f.keep(e)
+	}
+}
+
+// endedCounter keeps a counter of an incarnation that does not stand as it is, so that
+// its increments keep their writers' names, until none is left and none can come.
+func (f *folder) endedCounter(l *life, lo, hi int) {
+	seen := f.unite(lo, hi, f.inForce)
+	spent := l.fate != orphaned && !slices.ContainsFunc(seen.open, func(r reading) bool { return !f.at.Covers(r.Dot) })
+	for i := lo; i < hi && spent; i++ {
+		e := &f.entries[i]
+		if e.Kind == Tally && f.inForce(i) {
+			spent = f.isClosed(e) && total(e).count <= seen.of(e).count
+		} else if e.Kind == Tally {
+			spent = f.status[i].verdict == Falls
+		}
+	}
+	for i := lo; i < hi && !spent; i++ {
+		e := f.entries[i]
+		if e.Kind >= Tally && f.inForce(i) {
+			if e.Kind == Reset && e.Guarded { // every sighting counts here, so none may overwrite another
+				e.Kind = Taken
+			}
+			f.keep(e)
+		}
+	}
+}
+
+// outlasts reports whether entry i belongs to a transaction that does not stand, and
+// must be kept: it waits, or it is in quarantine.
+func (f *folder) outlasts(i int) bool {
+	e, st := &f.entries[i], f.status[i]
+	switch {
+	case st.verdict == Stands:
+		return false
+	case st.verdict == Waits:
+		return e.Kind.class() != Value || !f.removedByItsWriter(i)
+	case e.Kind == Record:
+		return false
+	}
+	return st.wear == live && !f.isRepeat(e.txn())
+}
+
+func (f *folder) isRepeat(txn clock.Dot) bool {
+	if f.repeats == nil {
+		f.repeats = f.settlingTxns()
+	}
+	return f.repeats[txn]
+}
+
+// undecidedAndFallen carries over the transactions that do not stand.
+func (f *folder) undecidedAndFallen() {
+	for i := 0; i < len(f.entries) && f.guarded; i++ {
+		e := f.entries[i]
+		fell := f.status[i].verdict == Falls
+		if f.outlasts(i) {
+			if fell {
+				e.Marks = nil
+			}
+			f.out = append(f.out, e)
+		} else if fell && e.Kind == Tally && f.keepsCounter(&e) {
+			// A set may have seen these increments while they stood. If it arrives later and
+			// finds them gone, it takes them to be part of the sum. So they stay, settled.
+			f.out = append(f.out, e, Entry{Life: txnGroup(e.txn()), Kind: Settle, Writer: e.Writer, Seq: e.Seq, Value: string(e.Dot().Append(nil))})
+		} else {
+			continue
+		}
+		if fell {
+			f.out = append(f.out, Entry{Life: txnGroup(e.txn()), Kind: Lost, Writer: e.Writer})
+		}
+	}
+}
+
+// keepsCounter reports whether anything may yet be counted in a tally's field.
+func (f *folder) keepsCounter(tally *Entry) bool {
+	if l := f.life(tally.Life); l != nil && (l.fate == standing || l.fate == orphaned) {
+		return true
+	}
+	return slices.ContainsFunc(f.out, func(e Entry) bool { return !e.Guarded && e.Kind >= Tally && CompareField(&e, tally) == 0 })
+}
+
+// settles keeps a retry or discard for as long as a repeat of it could find anything.
+func (f *folder) settles() {
+	var kept map[heldID]bool
+	for i := range f.entries {
+		e := &f.entries[i]
+		if e.Kind != Settle || !f.inForce(i) {
+			continue
+		}
+		if kept == nil {
+			kept = map[heldID]bool{}
+			for k := range f.out {
+				if o := &f.out[k]; o.Guarded {
+					kept[heldID{txnGroup(o.txn()), o.Writer}] = true
+				} else {
+					kept[heldID{life: o.Life}] = true
+				}
+			}
+		}
+		upto := settledBy(e)
+		inLife := e.Life.Writer != 0 && kept[heldID{life: e.Life}]
+		if inLife || kept[heldID{e.Life, upto.Writer}] || !f.at.Covers(upto) {
+			f.keep(*e)
+		}
+	}
+}
+
+// clampTimes pulls timestamps from a wrong clock back to the epoch's time, so that later
+// writes win again. It keeps their order, and so what the document shows.
+func (f *folder) clampTimes() {
+	limit := f.at.Time + clockSlack
+	ranked := func(e *Entry) bool { return e.Time > limit && (e.Kind >= Value || e.Kind == Touch) && !e.Guarded }
+	var future []int64
+	for i := 0; i < len(f.out) && f.at.Time != 0; i++ {
+		if e := &f.out[i]; ranked(e) {
+			future = append(future, e.Time)
+		}
+	}
+	if len(future) == 0 {
 		return
 	}
-	e := f.entries[i]
-	e.Marks = unknown(e.Marks, f.known)
-	if f.status[i] == replaced {
-		e.Kind, e.Value, e.Far = Removal, "", 0
-	}
-	if e.Kind != Removal || len(e.Marks) > 0 {
-		f.out = append(f.out, e)
-	}
-}
-
-// counter folds the tallies and takes of the field that has entry i, and
-// returns the end of that field.
-//
-// A standing life keeps its pool for good, even when all of it is taken: a late
-// Take will read it from the beginning. A life that has ended pools no more, so that
-// what remains keeps its writer's name in quarantine. While its pool is held it drops no
-// spent tally either, which a late Take would look for there. What a [retry] has copied
-// is never pooled.
-func (f *folder) counter(l *life, i int) int {
-	lo, hi := f.field(i)
-	taken := f.taken(lo, hi)
-	ended := l.fate == deleted || l.fate == lost
-	poolHeld := f.entries[i].Kind == Tally && f.entries[i].Writer == 0 && f.status[i] == live
-	gathers := l.fate == standing && f.poolSavesRoom(lo, hi)
-	pool := Entry{Life: l.id, Path: f.entries[i].Path, Kind: Tally}
-	var pooled, poolTaken amount
-	poolAt := len(f.out)
-	keep := slices.DeleteFunc(slices.Clone(taken), func(r reading) bool { return r.Writer == 0 })
-	for ; i < hi && f.entries[i].Kind == Tally; i++ {
-		if f.status[i] > replaced {
-			continue
-		}
-		e := &f.entries[i]
-		spent := ended && f.status[i] == replaced && (e.Guarded || !poolHeld)
-		if e.Writer == 0 || gathers && f.poolable(e) {
-			pooled, poolTaken, pool.Time = pooled.plus(total(e)), poolTaken.plus(taken.of(e)), max(pool.Time, e.Time)
-		} else if !spent || !f.finished(e) {
-			f.out = append(f.out, *e)
-			continue
-		}
-		keep = slices.DeleteFunc(keep, func(r reading) bool { return r.Writer == e.Writer && r.era == e.Tag })
-	}
-	if pooled.count > poolTaken.count || pooled.count > 0 && l.fate == standing {
-		pool.Value = string(pooled.append(nil))
-		f.out = slices.Insert(f.out, poolAt, pool)
-		keep = keep.raised(reading{amount: poolTaken})
-	}
-	if len(keep) > 0 {
-		f.out = append(f.out, Entry{Life: l.id, Path: pool.Path, Kind: Take, Value: keep.encode()})
-	}
-	if len(taken) > 0 && (poolHeld || !ended) {
-		f.shares(lo, hi, taken, ended)
-	}
-	return hi
-}
-
-// finished reports whether a tally can grow no more.
-func (f *folder) finished(tally *Entry) bool {
-	return tally.Guarded || tally.Tag < f.eras[tally.Writer]
-}
-
-// poolable reports whether a writer's tally may go into a pool.
-func (f *folder) poolable(tally *Entry) bool {
-	return !tally.Guarded && f.finished(tally) && !f.copied(tally)
-}
-
-// poolSavesRoom reports whether a field's pool would stand for two of its entries
-// or more. Pooling forgets whose increments they were, which matters if a delete
-// lies beyond the cut, so it is never done for nothing.
-func (f *folder) poolSavesRoom(lo, hi int) bool {
-	n := 0
-	for i := lo; i < hi && n < 2; i++ {
-		e := &f.entries[i]
-		if e.Kind == Tally && f.status[i] <= replaced && (e.Writer == 0 || f.poolable(e)) {
-			n++
+	// They go just past the epoch's time, and past any honest timestamp that they had beaten.
+	floor := f.at.Time
+	for i := range f.out {
+		if e := &f.out[i]; e.Kind >= Value && e.Time <= limit {
+			floor = max(floor, e.Time)
 		}
 	}
-	return n == 2
-}
-
-// Contests reports whether a fold that leaves these entries out could change
-// what they make of their document: they include a birth, verdict, retry or
-// take, whose effect depends on what is final, or a removal, which may have let
-// go of the claim that another will now have lost to.
-func Contests(entries []Entry) bool {
-	return slices.ContainsFunc(entries, func(e Entry) bool { return e.Kind < Value || e.Kind == Take || e.Kind == Removal })
+	slices.Sort(future)
+	future = slices.Compact(future)
+	for i := range f.out {
+		if e := &f.out[i]; ranked(e) {
+			rank, _ := slices.BinarySearch(future, e.Time)
+			e.Time = floor + 1 + int64(rank)
+		}
+	}
 }

@@ -5,10 +5,18 @@ import (
 	"slices"
 )
 
+// cell is one thing that competes for a place in the document: a live Value or Object,
+// a Reset that removed a counter, or a Tally that stands for all unseen increments.
+type cell struct {
+	*Entry
+	added amount // of a Tally
+}
+
 // leaf is one thing to show: a value, or the start of an object.
 type leaf struct {
 	path Path
-	// from is the entry behind it; for a counter or an object, the latest.
+	// from is the entry behind it: for an object the latest, and for a counter the
+	// set if there is one.
 	from *Entry
 	text string // JSON; empty if the value is far
 	far  uint32
@@ -33,108 +41,167 @@ func later(a, b *Entry) bool {
 	return b == nil || a != nil && cmp.Or(cmp.Compare(a.Time, b.Time), a.Dot().Compare(b.Dot())) > 0
 }
 
-// layout decides, field by field, which of some cells show and which are
-// conflicts. The leaves come in path order, each object before its members.
-func (s *State) layout(dst []leaf, cells []int, showAbsent bool) []leaf {
-	l := layouter{s, slices.Grow(dst, len(cells)), showAbsent}
-	l.members("", cells, false)
-	return l.leaves
+func sortCells(cells []cell) {
+	slices.SortStableFunc(cells, func(a, b cell) int { return cmp.Compare(a.Path, b.Path) })
 }
 
-type layouter struct {
-	*State
-	leaves     []leaf
-	showAbsent bool
-}
-
-// members lays out cells that all lie beneath p.
-func (l *layouter) members(p Path, cells []int, beaten bool) {
-	for len(cells) > 0 {
-		member, n := p.toward(l.entries[cells[0]].Path), 1
-		for n < len(cells) && l.entries[cells[n]].Path.within(member) {
-			n++
-		}
-		if e := &l.entries[cells[0]]; n == 1 && e.Kind == Value && len(e.Path) == len(member) {
-			l.leaves = append(l.leaves, leaf{path: member, from: e, text: e.Value, far: e.Far, beaten: beaten}) // most fields: nothing to decide
-		} else {
-			l.member(member, cells[:n], beaten)
-		}
-		cells = cells[n:]
-	}
-}
-
-// member lays out the field p. It may have been given values, increments and
-// members concurrently; the latest of the three shows, and increments join the
-// latest value that is an integer.
-func (l *layouter) member(p Path, cells []int, beaten bool) {
-	var value, tally, object *Entry
-	hollow := true // the object has no members
-	for _, i := range cells {
-		e, latest := &l.entries[i], &value
-		switch {
-		case e.Kind == Absent && !l.showAbsent:
-			continue
-		case len(e.Path) > len(p):
-			latest, hollow = &object, false
-		case e.Kind == Object:
-			latest = &object
-		case e.Kind == Tally:
-			latest = &tally
-		}
-		if later(e, *latest) {
-			*latest = e
-		}
-	}
-	at, beneath := l.split(cells, p)
-	var count leaf
-	var base *Entry
-	if tally != nil {
-		count, base = l.count(at, tally)
-	}
-	winner := value
-	for _, rival := range [...]*Entry{count.from, object} {
-		if later(rival, winner) {
-			winner = rival
-		}
-	}
-	if tally != nil {
-		count.beaten = beaten || count.from != winner
-		l.leaves = append(l.leaves, count)
-	}
-	for _, i := range at {
-		e := &l.entries[i]
-		switch {
-		case e == base: // shown with the increments
-		case e.Kind == Value:
-			l.leaves = append(l.leaves, leaf{path: p, from: e, text: e.Value, far: e.Far, beaten: beaten || e != winner})
-		case e.Kind == Absent && l.showAbsent:
-			l.leaves = append(l.leaves, leaf{path: p, from: e, text: "null", form: formAbsent, beaten: beaten || e != winner})
-		}
-	}
-	if object != nil {
-		beaten = beaten || object != winner
-		if !beaten || hollow { // a beaten object is listed through its members
-			l.leaves = append(l.leaves, leaf{path: p, from: object, text: "{}", form: formObject, beaten: beaten})
-		}
-		l.members(p, beneath, beaten)
-	}
-}
-
-// count is the leaf for the tallies among a field's own cells, and the value
-// that they are added to, if there is one.
-func (l *layouter) count(cells []int, latest *Entry) (count leaf, base *Entry) {
-	count = leaf{path: latest.Path, from: latest, form: formCount, added: l.remainder(cells)}
-	sum := count.added
-	for _, i := range cells {
-		if e := &l.entries[i]; e.Kind == Value && later(e, base) {
-			if n, ok := integer(e.Value); ok {
-				base, sum, count.form = e, count.added.plus(oneIncrement(n)), formValue
+// gatherCells lists what the standing incarnations hold.
+func (s *State) gatherCells() {
+	s.cells = slices.Grow(s.cells, len(s.entries))
+	counters := false
+	for _, l := range s.roots {
+		for i := l.lo; i < l.hi; i++ {
+			e := &s.entries[i]
+			firstTally := e.Kind == Tally && (len(s.cells) == 0 || s.cells[len(s.cells)-1].Kind != Tally || CompareField(s.cells[len(s.cells)-1].Entry, e) != 0)
+			if (e.Kind.class() == Value || e.Kind == Reset || firstTally) && s.isLive(i) {
+				s.cells = append(s.cells, cell{Entry: e})
+				counters = counters || e.Kind >= Tally
 			}
 		}
 	}
-	if later(base, latest) {
-		count.from = base
+	if len(s.roots) > 1 {
+		sortCells(s.cells)
+	}
+	if counters {
+		s.countIncrements()
+	}
+}
+
+// countIncrements gives each counter one cell for the increments that its latest set
+// had not seen, and keeps a Reset only where the latest set was a removal.
+func (s *State) countIncrements() {
+	out := s.cells[:0]
+	for rest := s.cells; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].Path == rest[0].Path {
+			n++
+		}
+		field := rest[:n]
+		rest = rest[n:]
+
+		var set *Entry
+		for _, c := range field {
+			sameChange := set != nil && c.Dot() == set.Dot()
+			if c.Kind != Tally && (later(c.Entry, set) || sameChange && c.Kind != Reset) {
+				set = c.Entry
+			}
+		}
+		var count cell
+		for _, c := range field {
+			if c.Kind == Tally {
+				lo, _ := s.slot(c.Entry)
+				added, latest := s.unseen(lo, fieldEnd(s.entries, lo), set)
+				count.added = count.added.plus(added)
+				if latest != nil && later(latest, count.Entry) {
+					count.Entry = latest
+				}
+			} else if c.Kind != Reset || c.Entry == set {
+				out = append(out, c)
+			}
+		}
+		if count.added.count > 0 {
+			out = append(out, count)
+		}
+	}
+	s.cells = out
+}
+
+// layout decides, field by field, which cells show and which are conflicts. The
+// leaves come in path order, each object before its members.
+func layout(dst []leaf, cells []cell) []leaf {
+	return layoutMembers(slices.Grow(dst, len(cells)), "", cells, false)
+}
+
+// layoutMembers lays out cells that all lie beneath p.
+func layoutMembers(dst []leaf, p Path, cells []cell, beaten bool) []leaf {
+	for len(cells) > 0 {
+		member, n := p.toward(cells[0].Path), 1
+		for n < len(cells) && cells[n].Path.within(member) {
+			n++
+		}
+		if e := cells[0].Entry; n == 1 && e.Kind == Value && len(e.Path) == len(member) {
+			dst = append(dst, valueLeaf(e, beaten)) // most fields: nothing to decide
+		} else {
+			dst = layoutMember(dst, member, cells[:n], beaten)
+		}
+		cells = cells[n:]
+	}
+	return dst
+}
+
+func valueLeaf(e *Entry, beaten bool) leaf {
+	return leaf{path: e.Path, from: e, text: e.Value, far: e.Far, beaten: beaten}
+}
+
+// layoutMember lays out the field p. It may have been given values, increments and
+// members concurrently, and the latest of the three shows.
+func layoutMember(dst []leaf, p Path, cells []cell, beaten bool) []leaf {
+	var set, object *Entry
+	var increments cell
+	own := 0 // how many cells are at p itself
+	for _, c := range cells {
+		switch atP := len(c.Path) == len(p); {
+		case c.Kind == Reset && !atP: // a removed counter does not keep its parent in being
+		case !atP || c.Kind == Object:
+			if later(c.Entry, object) {
+				object = c.Entry
+			}
+		case c.Kind == Tally:
+			increments = c
+		case later(c.Entry, set):
+			set = c.Entry
+		}
+		if len(c.Path) == len(p) {
+			own++
+		}
+	}
+	// The winner is nil if the latest set removed the counter, and nothing came since.
+	winner := set
+	if set != nil && set.Kind == Reset {
+		winner = nil
+	}
+	var count leaf
+	if increments.Entry != nil {
+		count = countLeaf(increments, winner)
+		if later(increments.Entry, winner) {
+			winner = increments.Entry
+		}
+	}
+	if object != nil && later(object, winner) {
+		winner = object
+	}
+
+	if increments.Entry != nil {
+		count.beaten = beaten || winner != increments.Entry && winner != count.from
+		dst = append(dst, count)
+	}
+	for _, c := range cells[:own] {
+		if c.Kind == Value && c.Entry != count.from {
+			dst = append(dst, valueLeaf(c.Entry, beaten || c.Entry != winner))
+		} else if c.Kind == Removal {
+			dst = append(dst, leaf{path: p, from: c.Entry, text: "null", form: formAbsent, beaten: beaten || c.Entry != winner})
+		}
+	}
+	if object == nil {
+		return dst
+	}
+	beaten = beaten || object != winner
+	if !beaten || own == len(cells) { // a beaten object is listed through its members
+		dst = append(dst, leaf{path: p, from: object, text: "{}", form: formObject, beaten: beaten})
+	}
+	return layoutMembers(dst, p, cells[own:], beaten)
+}
+
+// countLeaf adds increments to the latest set, if that is an integer.
+func countLeaf(increments cell, set *Entry) leaf {
+	count := leaf{path: increments.Path, from: increments.Entry, form: formCount, added: increments.added}
+	sum := count.added
+	if set != nil {
+		if n, ok := integer(set.Value); ok {
+			count.from, count.form = set, formValue
+			sum = sum.plus(oneIncrement(n))
+		}
 	}
 	count.text = sum.String()
-	return count, base
+	return count
 }

@@ -36,3 +36,15 @@ func (p Path) toward(q Path) Path {
 func (p Path) name() string {
 	return unescapeName.Replace(string(p[strings.LastIndexByte(string(p), 0)+1:]))
 }
+
+// withinAny reports whether p is one of the paths, or lies beneath one.
+func (p Path) withinAny(paths map[Path]bool) bool {
+	for len(paths) > 0 && !paths[p] {
+		parent := strings.LastIndexByte(string(p), 0)
+		if parent < 0 {
+			return false
+		}
+		p = p[:parent]
+	}
+	return len(paths) > 0
+}

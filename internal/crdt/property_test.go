@@ -67,6 +67,7 @@ func TestAnyOrder(t *testing.T) {
 		for range 120 {
 			r, dice := s.anyone(), s.rng.IntN(100)
 			before := r.state()
+			s.audit(r)
 			switch held := before.Quarantine(); {
 			case dice < 30:
 				op, body, claim := s.randomEdit(seed%2 == 1)
@@ -83,21 +84,35 @@ func TestAnyOrder(t *testing.T) {
 					t.Fatalf("op %d %s (claim %v) on %s gave %s", op, body, claim, describe(before), describe(after))
 				}
 				forgive(describe(before), describe(after))
+				for _, c := range before.Conflicts() { // an increment writes over its own writer's beaten value
+					if c.Writer == r.writer && op == Increment {
+						forgive(c.Value, "")
+					}
+				}
+				for _, h := range held { // a writer's claim may stand after all, and be written over by this
+					if h.Writer == r.writer && h.Reason == LostClaim && allowed {
+						forgive(string(h.JSON()), "")
+					}
+				}
 				for _, word := range strings.Split(body, `"`) {
 					if len(word) > 1 && word[0] == 'v' && op != Delete {
 						owed[`"`+word+`"`] = true
 					}
 				}
 			case dice < 34 && len(held) > 0:
-				h, by := &held[s.rng.IntN(len(held))], s.author(r)
-				s.commit(r, by, []func(*Held, Author) []Entry{before.Retry, before.Discard}[dice%2](h, by))
+				s.settle(r, "k", &held[s.rng.IntN(len(held))], dice%2 == 0)
 				forgive(describe(before), describe(r.state()))
+				for _, c := range r.state().Conflicts() { // as a retry's increments may
+					if c.Writer == r.writer {
+						forgive(c.Value, "")
+					}
+				}
 			case dice < 88:
 				s.send(s.anyone(), r, s.anyone().writer, false)
 			case dice < 94 && r.epoch == s.newest:
 				s.compact(r)
 			default:
-				r.adopt(s.newest)
+				s.catchUp(r)
 			}
 		}
 		end := describe(s.heal())
@@ -138,7 +153,7 @@ func TestCountersAcrossEpochs(t *testing.T) {
 			case dice < 85 && r.epoch == s.newest:
 				s.compact(r)
 			default:
-				r.adopt(s.newest)
+				s.catchUp(r)
 			}
 		}
 		for _, n := range added {
@@ -192,15 +207,14 @@ func TestOrphanedIncrementsCountOnce(t *testing.T) {
 				s.must(r, Increment, fmt.Sprintf(`{"n":%d}`, n))
 				sum += n
 			case dice < 50 && len(held) > 0:
-				by := s.author(r)
-				s.commit(r, by, r.state().Retry(&held[s.rng.IntN(len(held))], by))
+				s.settle(r, "k", &held[s.rng.IntN(len(held))], true)
 				retries++
 			case dice < 90:
 				s.send(s.anyone(), r, s.anyone().writer, false)
 			case dice < 94 && r.epoch == s.newest:
 				s.compact(r)
 			default:
-				r.adopt(s.newest)
+				s.catchUp(r)
 			}
 		}
 		if got, want := describe(s.heal()), fmt.Sprintf(`{"n":%d}`, sum); sum > 0 && got != want {
@@ -239,19 +253,23 @@ func TestNoIncrementCountsTwice(t *testing.T) {
 					}
 				}
 			case dice < 25 && len(held) > 0:
-				h, by, settle := &held[s.rng.IntN(len(held))], s.author(r), state.Retry
-				if dice < 16 && seed%2 == 1 {
-					settle, owed = state.Discard, owed&^number(h.JSON())
+				h, discard := &held[s.rng.IntN(len(held))], dice < 16 && seed%2 == 1
+				if discard {
+					owed &^= number(h.JSON())
 				}
-				carried[by.Dot] = number(h.JSON())
-				s.commit(r, by, settle(h, by))
+				for by, n := range carried {
+					if removes := h.Deletes || strings.Contains(string(h.JSON()), "null"); removes && !discard && r.clock.Covers(by) {
+						owed &^= n
+					}
+				}
+				carried[s.settle(r, "k", h, !discard).Dot] = number(h.JSON())
 			case dice < 85:
 				s.send(s.anyone(), r, s.anyone().writer, s.rng.IntN(2) == 0)
 			case r.writer > 2 && dice < 98: // it lags
 			case r.epoch == s.newest:
 				s.compact(r)
 			default:
-				r.adopt(s.newest)
+				s.catchUp(r)
 			}
 		}
 		end := s.heal()
@@ -260,4 +278,68 @@ func TestNoIncrementCountsTwice(t *testing.T) {
 			t.Fatalf("counted too often %#x, lost %#x: %s", total&^made, owed&^total, describe(end))
 		}
 	})
+}
+
+// TestADiscardTakesOnlyWhatItLists lets each writer's changes travel alone, so that cuts fall
+// anywhere. In even seeds the discards follow a delete; in odd ones they are of orphans.
+func TestADiscardTakesOnlyWhatItLists(t *testing.T) {
+	seeds(t, 1000, func(t *testing.T, seed uint64) {
+		s := newSwarm(t, seed, 6)
+		first, deletes := s.replicas[0], seed%2 == 0
+		if s.must(first, Put, `{}`); deletes {
+			s.heal()
+		}
+		var owed, made uint64
+		for step, next := 0, uint64(1); step < 400; step++ {
+			r, dice := s.anyone(), s.rng.IntN(100)
+			state, writer := r.state(), s.anyone().writer
+			switch held := state.Quarantine(); {
+			case deletes && step == 100:
+				owed &^= counted(first.state())
+				s.must(first, Delete, ``)
+			case dice < 12 && next < digitLimit && state.Exists() && (deletes || r != first):
+				s.must(r, Increment, fmt.Sprintf(`{"n":%d}`, next))
+				owed, made, next = owed|next, made|next, next*4
+			case dice < 20 && len(held) > 0:
+				h := &held[s.rng.IntN(len(held))]
+				owed &^= number(h.JSON())
+				s.settle(r, "k", h, false)
+			case dice < 80:
+				// The first replica's birth or delete keeps away from some.
+				if writer != first.writer || step > 300 || deletes && step < 100 || r.writer < 4 {
+					s.send(s.anyone(), r, writer, true)
+				}
+			case r.epoch == s.newest && (!deletes || state.Exists() || step > 300):
+				s.compact(r)
+			case r.writer%2 == 1 || dice < 85:
+				s.catchUp(r)
+			}
+		}
+		end := s.heal()
+		total := counted(end)
+		if total&^made != 0 || owed&^total != 0 {
+			t.Fatalf("counted %#x, and should count %#x: %s", total, owed, describe(end))
+		}
+	})
+}
+
+// digitLimit bounds increments that are digits in base 4.
+const digitLimit = 1 << 52
+
+// number is the counter n in a document.
+func number(doc []byte) uint64 {
+	var fields struct{ N int64 }
+	if err := json.Unmarshal(doc, &fields); err != nil {
+		panic(err)
+	}
+	return uint64(fields.N)
+}
+
+// counted adds up the counter n, wherever it shows or is listed.
+func counted(s *State) uint64 {
+	total := number(s.JSON())
+	for _, h := range s.Quarantine() {
+		total += number(h.JSON())
+	}
+	return total
 }

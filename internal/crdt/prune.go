@@ -7,69 +7,99 @@ import (
 )
 
 // Prune takes out of a document's entries, in place, the values that their own
-// writer went on to delete. The entries must be the join of consecutive changes
+// writer went on to remove. The entries must be the join of consecutive changes
 // of each writer, and are inseparable from then on: a reader may skip a writer's
-// earlier changes, but not its later ones. Every reader must hold the cut.
+// earlier changes, but not its later ones.
 //
 // Whatever else a replica holds or lacks, it shows and folds the same with the
 // result as with the changes. That is why so much stays:
 //
-//   - What another writer's delete took. A cut may hold one writer and not the other.
-//   - Ends, Removals in standing lives, and Takes. They may be passed on to a
-//     replica that stopped listening halfway, and still shows what they take.
-//   - Tallies, as a Take would read a missing one as pooled.
-//   - Births. A rival's verdict counts only against a birth that is remembered.
-//   - What a conditional patch, retry or discard replaced, as those may yet lose.
-func Prune(entries []Entry, cut Known) []Entry {
-	if !slices.ContainsFunc(entries, func(e Entry) bool { return e.Kind == End }) {
+//   - What another writer removed. A cut may hold one writer and not the other.
+//   - What a transaction removed, unless it is that transaction's own. It may yet fall.
+//   - Tombstones. They may be passed on to a replica that stopped listening halfway,
+//     and still shows what they take away.
+//   - Tallies, as a Reset would take a missing one to be part of the sum.
+func Prune(entries []Entry) []Entry {
+	if !slices.ContainsFunc(entries, func(e Entry) bool { return e.Kind == End || e.Kind == Removal }) {
 		return entries
 	}
-	// Ends are judged first, since one may be guarded by a birth anywhere in the list.
-	var ends []Entry
+	dead := make([]bool, 0, 64)
 	for i := range entries {
-		if e := &entries[i]; e.Kind == End && inForceEverywhere(e, entries, cut) {
-			ends = append(ends, *e)
-		}
+		dead = append(dead, entries[i].Kind.class() == Value && removedByItsWriter(entries, &entries[i]))
 	}
 	out := entries[:0]
-	var born clock.Dot
-	for _, e := range entries {
-		for len(ends) > 0 && ends[0].Life.Compare(e.Life) < 0 {
-			ends = ends[1:]
+	for i := range entries {
+		if !dead[i] {
+			out = append(out, entries[i])
 		}
-		if e.Kind == Birth {
-			born = e.Life
-		}
-		if e.Kind.class() == Value && !e.Guarded && endedByItsWriter(&e, ends) {
-			// A fold keeps marks whose targets are late, under the slot's last number. Only
-			// when we have the slot from its birth do we know that it never had any.
-			if len(e.Marks) == 0 && born == e.Life && born.Writer == e.Writer {
-				continue
-			}
-			e.Kind, e.Value = Removal, ""
-		}
-		out = append(out, e)
 	}
 	return out
 }
 
-// inForceEverywhere reports whether an End is a delete's, or that of a conditional
-// put that waits for nothing. Such a put ends the old life even if it loses.
-func inForceEverywhere(end *Entry, entries []Entry, cut Known) bool {
-	if !end.Guarded {
-		return true
-	}
-	slot := Entry{Life: end.Dot(), Kind: Birth, Writer: end.Writer}
-	i, ok := (&State{entries: entries}).slot(&slot)
-	return ok && decodeBirth(entries[i].Value).claim && len(unknown(entries[i].Marks, cut)) == 0
-}
-
-// endedByItsWriter looks among the leading ends, which are those of e's life if it has any.
-func endedByItsWriter(e *Entry, ends []Entry) bool {
-	for i := 0; i < len(ends) && ends[i].Life == e.Life; i++ {
-		if ends[i].Writer == e.Writer && covers(ends[i].Marks, e.Dot()) {
-			return true
+// Compact returns the entries without the removed fields and deleted incarnations that
+// can never matter again on this replica, or nil if there are none. It is for a cache:
+// a depot that cannot compact for days still reads and writes a busy document as fast as
+// on the first. The result must never be joined with a change that it already holds, and
+// must not outlive the epoch.
+func (s *State) Compact() []Entry {
+	// A new incarnation names each writer's last creation and delete, so those stay.
+	var lastLives, lastEnds []clock.Dot
+	for i := range s.lives {
+		lastLives = raise(lastLives, s.lives[i].id)
+		for end := range s.ends(&s.lives[i]) {
+			lastEnds = raise(lastEnds, end.Dot())
 		}
 	}
-	return false
+	out := make([]Entry, 0, len(s.entries))
+	done := 0
+	drop := func(lo, hi int) {
+		out = append(out, s.entries[done:lo]...)
+		done = hi
+	}
+	for i := range s.lives {
+		l := &s.lives[i]
+		if s.isForgettable(l, lastLives, lastEnds) {
+			drop(l.lo, l.hi)
+			continue
+		}
+		for lo := l.lo; lo < l.hi; {
+			hi := fieldEnd(s.entries, lo)
+			if s.entries[hi-1].Kind == Removal && s.isSpent(lo, hi, &Entry{}) {
+				drop(lo, hi)
+			}
+			lo = hi
+		}
+	}
+	if done == 0 {
+		return nil
+	}
+	return slices.Clip(append(out, s.entries[done:]...))
+}
+
+func (s *State) isForgettable(l *life, lastLives, lastEnds []clock.Dot) bool {
+	if l.fate != deleted || l.created == nil || slices.Contains(lastLives, l.id) || s.ctx.Committed(l.id) {
+		return false
+	}
+	for end := range s.ends(l) {
+		if slices.Contains(lastEnds, end.Dot()) {
+			return false
+		}
+	}
+	return s.isSpent(l.lo, l.hi, l.created)
+}
+
+// isSpent reports whether the entries from lo to hi are tombstones and what those have
+// removed, with nothing more to come. They must be plain, or all in one's transaction.
+func (s *State) isSpent(lo, hi int, one *Entry) bool {
+	for i := lo; i < hi; i++ {
+		e := &s.entries[i]
+		if e.Guarded != one.Guarded || e.Guarded && e.txn() != one.txn() || !allKnown(e.Marks, s.ctx) {
+			return false
+		}
+		isTombstone := e.Kind == Removal || e.Kind == End && len(endingOf(e).unshown) == 0
+		if !isTombstone && s.status[i].wear != removed {
+			return false
+		}
+	}
+	return true
 }

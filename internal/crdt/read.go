@@ -1,9 +1,7 @@
 package crdt
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"sort"
 
 	"github.com/zeebo/xxh3"
@@ -15,10 +13,21 @@ import (
 // JSON is the document, with members in name order. Far values must be loaded.
 func (s *State) JSON() []byte { return render(s.leaves) }
 
-// Exceeds reports whether [State.JSON] is longer than limit.
+// Exceeds reports whether [State.Size] is over limit. It is cheap for a small document.
 func (s *State) Exceeds(limit int) bool {
 	const escaped = 6 // the most bytes that one byte of a name can become
-	return roughSize(s.leaves)*escaped > limit && len(s.JSON()) > limit
+	return roughSize(s.leaves)*escaped > limit && s.Size() > limit
+}
+
+// Size is how far the document is from its limits: the length of its JSON, or the
+// share of [MaxPathBytes] that its fields' paths take, whichever is nearer.
+func (s *State) Size() int { return max(len(s.JSON()), s.pathBytes()/(MaxPathBytes/MaxDocBytes)) }
+
+func (s *State) pathBytes() (n int) {
+	for i := range s.leaves {
+		n += len(s.leaves[i].path)
+	}
+	return n
 }
 
 func roughSize(leaves []leaf) int {
@@ -84,16 +93,27 @@ func (s *State) shown(p Path) *leaf {
 
 // Conflict is a value that a concurrent one has beaten.
 type Conflict struct {
-	Path   Path
-	Value  string // JSON
-	Writer clock.WriterID
-	Time   int64
+	Path  Path
+	Value string // JSON
+	clock.Dot
+	Time int64
 }
 
-// HasConflicts reports whether [State.Conflicts] would list any.
+// isConflict reports whether a leaf is beaten by a value that differs from it.
+// A far value that is not loaded is taken to differ.
+func (s *State) isConflict(l *leaf) bool {
+	if !l.beaten {
+		return false
+	}
+	winner := s.shown(l.path)
+	return winner == nil || l.text == "" || winner.text != l.text
+}
+
+// HasConflicts reports whether [State.Conflicts] may list any. It is exact once far
+// values are loaded.
 func (s *State) HasConflicts() bool {
 	for i := range s.leaves {
-		if s.leaves[i].beaten {
+		if s.isConflict(&s.leaves[i]) {
 			return true
 		}
 	}
@@ -104,16 +124,15 @@ func (s *State) HasConflicts() bool {
 func (s *State) Conflicts() []Conflict {
 	var out []Conflict
 	for i := range s.leaves {
-		if l := &s.leaves[i]; l.beaten {
-			out = append(out, Conflict{l.path, l.text, l.from.Writer, l.from.Time})
+		if l := &s.leaves[i]; s.isConflict(l) {
+			out = append(out, Conflict{l.path, l.text, l.from.Dot(), l.from.Time})
 		}
 	}
 	return out
 }
 
-// Version identifies the writes that make up the document. It is the same on
-// every replica that shows them, and no fold changes it. It is zero if there is
-// no document.
+// Version identifies the writes that the document shows. It is the same on every
+// replica that shows them, and no fold changes it. It is zero if there is no document.
 func (s *State) Version() uint64 {
 	if !s.Exists() {
 		return 0
@@ -123,92 +142,40 @@ func (s *State) Version() uint64 {
 	for _, l := range s.roots {
 		sum += xxh3.Hash(l.id.Append(b))
 	}
-	for _, i := range s.cells {
-		if e := &s.entries[i]; e.Kind != Tally {
-			sum += xxh3.Hash(append(e.Dot().Append(b), e.Path...))
-		}
+	if e := s.latestExpiry(); e != nil {
+		sum += xxh3.Hash(append(e.Dot().Append(b), byte(Expiry)))
 	}
-	// A fold pools tallies, so a counter is known by its increments instead.
 	for i := range s.leaves {
-		if l := &s.leaves[i]; l.added.count > 0 {
-			sum += xxh3.Hash(l.added.append(wire.AppendString(b, string(l.path))))
+		l := &s.leaves[i]
+		if l.beaten {
+			continue
 		}
+		// A fold forgets who made increments, so they are known by their amount.
+		fact := l.added.append(wire.AppendString(b, string(l.path)))
+		hollow := i+1 == len(s.leaves) || !s.leaves[i+1].path.within(l.path)
+		if l.form == formValue || l.form == formObject && hollow {
+			fact = l.from.Dot().Append(fact)
+		}
+		sum += xxh3.Hash(fact)
 	}
 	return max(sum, 1)
 }
 
-// Reason is why a life does not stand.
-type Reason uint8
-
-const (
-	// Deleted lives were deleted or replaced.
-	Deleted Reason = iota
-	// LostClaim lives lost to a rival.
-	LostClaim
-	// Orphaned lives build on a change that has not arrived, and may never.
-	Orphaned
-)
-
-// String is the reason as clients know it.
-func (r Reason) String() string { return [...]string{"deleted", "lost-claim", "orphaned"}[r] }
-
-var reasons = [...]Reason{deleted: Deleted, lost: LostClaim, orphaned: Orphaned}
-
-// Held is a quarantine entry: one writer's values in a life that does not stand.
-type Held struct {
-	Life clock.Dot
-	// Writer is zero for increments that were pooled before the delete arrived.
-	Writer clock.WriterID
-	Reason Reason
-	// Seq and Time are those of the latest value.
-	Seq  clock.Seq
-	Time int64
-
-	cells  []int
-	leaves []leaf
+// Provisional reports whether a transaction that may yet fall is in force.
+func (s *State) Provisional() bool {
+	for i := 0; s.guarded && i < len(s.entries); i++ {
+		if s.entries[i].Guarded && s.inForce(i) {
+			return true
+		}
+	}
+	return false
 }
 
-// JSON is the values held back. Far values must be loaded.
-func (h *Held) JSON() []byte { return render(h.leaves) }
+// IsFinal reports whether an epoch holds all of this version, given the document as the snapshot has it.
+func (s *State) IsFinal(committed *State) bool { return committed.Version() == s.Version() }
 
-// Quarantine lists the document's quarantine entries, by life and then writer.
-func (s *State) Quarantine() []Held {
-	var out []Held
-	for i := range s.lives {
-		l := &s.lives[i]
-		if l.fate == standing {
-			continue
-		}
-		first := len(out)
-		holder := func(e *Entry) *Held {
-			at, ok := slices.BinarySearchFunc(out[first:], e.Writer, func(h Held, w clock.WriterID) int { return cmp.Compare(h.Writer, w) })
-			if !ok {
-				out = slices.Insert(out, first+at, Held{Life: l.id, Writer: e.Writer, Reason: reasons[l.fate]})
-			}
-			h := &out[first+at]
-			h.Seq, h.Time = max(h.Seq, e.Seq), max(h.Time, e.Time)
-			return h
-		}
-		if s.birthIsHeld(l) {
-			holder(l.born)
-		}
-		for _, c := range s.appendCells(nil, l) {
-			h := holder(&s.entries[c])
-			h.cells = append(h.cells, c)
-		}
-	}
-	for i := range out {
-		out[i].leaves = s.layout(nil, out[i].cells, true)
-	}
-	return out
-}
-
-// birthIsHeld reports whether a losing or orphaned creation is quarantined for
-// its own sake: one with no fields is still a write that someone made.
-func (s *State) birthIsHeld(l *life) bool {
-	if l.fate == orphaned && l.early {
-		_, settled := s.lastLinks[chain{l.id, l.id.Writer}]
-		return !settled
-	}
-	return l.fate == lost && l.born != nil && !l.isPatch() && !l.spent
+// Patch is the merge patch that would write the value again.
+func (c Conflict) Patch() []byte {
+	cells := []cell{{Entry: &Entry{Path: c.Path, Kind: Value, Value: c.Value}}}
+	return render(layout(nil, cells))
 }

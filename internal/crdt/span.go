@@ -25,9 +25,8 @@ type Span struct {
 // Outline is what unpacking a run found out, so that nobody need read all its rows
 // again. Invariant: the rows are well formed, and keep the span's invariant.
 type Outline struct {
-	Packed string      // the run as it came
-	Ends   []uint32    // where each row ends
-	Needs  []clock.Dot // the last that the rows need of each other writer, in order
+	Packed string   // the run as it came
+	Ends   []uint32 // where each row ends
 }
 
 // Append adds the span's plain encoding to b.
@@ -126,8 +125,11 @@ func (e *Entry) WellFormed() bool {
 			return false
 		}
 	}
-	if e.Kind < Value {
+	if e.Kind < Claim {
 		return e.Path == ""
+	}
+	if e.Kind == Claim && e.Path == "" {
+		return true
 	}
 	return e.Kind < Kinds && e.Path != "" && e.Path[0] == 0
 }

@@ -1,203 +1,229 @@
 package crdt
 
 import (
-	"cmp"
 	"slices"
 	"sort"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// wear is how thoroughly an entry has been replaced. Each step implies the last.
+type wear uint8
+
+const (
+	live wear = iota
+	// A shadowed entry is replaced only by a transaction that may yet fall.
+	shadowed
+	// A replaced entry is named by a later value. That value's writer may write
+	// again and stop naming it; it then comes back, but only as a beaten value.
+	replaced
+	// A removed entry is gone for good.
+	removed
 )
 
 // status is what resolving made of one entry.
-type status uint8
-
-const (
-	live      status = iota
-	replaced         // its value is gone, but its marks still count
-	undecided        // guarded by a claim that is orphaned
-	void             // guarded by a claim or retry that lost
-)
+type status struct {
+	verdict Verdict // of its transaction. A plain entry stands, and so does one that has landed.
+	wear    wear
+	mayFall bool
+}
 
 // State is one document, resolved. It is not safe for concurrent use.
 type State struct {
 	entries []Entry
-	known   Known
+	ctx     Context
 	status  []status // by entry
 	lives   []life   // in entry order
-	roots   []*life  // the standing creations, in rank order
-	// lastLinks has the last retry of each quarantine entry that took effect.
-	lastLinks map[chain]link
-	// cells are the entries that hold the document's values, in path order.
-	cells []int
-	// leaves is how they are shown; see [State.layout].
-	leaves []leaf
-	named  namedTable // scratch
+	roots   []*life  // the incarnations that stand; the first takes new values
+	guarded bool     // some entry is
+	expired bool     // see [State.At]
+	cells   []cell   // what the standing incarnations hold, in path order
+	leaves  []leaf   // how that is shown; see [layout]
+
+	named map[clock.WriterID]reach // scratch
 }
+
+// reach is, for each wear, the last change of one writer that is worn at least so far.
+type reach [removed + 1]clock.Seq
 
 // Resolve interprets a document's entries, which must be in slot order and
 // must not change while the State is in use.
-func Resolve(entries []Entry, known Known) *State { return new(State).Resolve(entries, known) }
+func Resolve(entries []Entry, ctx Context) *State { return new(State).Resolve(entries, ctx) }
 
 // Resolve makes s the state of another document, in the memory that it has.
-func (s *State) Resolve(entries []Entry, known Known) *State {
-	s.weigh(entries, known)
-	s.cells = slices.Grow(s.cells, len(entries))
-	lives := 0
-	for i := range s.lives {
-		if l := &s.lives[i]; l.fate == standing {
-			s.cells = s.appendCells(s.cells, l)
-			lives++
-		}
-	}
-	if lives > 1 {
-		slices.SortStableFunc(s.cells, func(a, b int) int { return cmp.Compare(entries[a].Path, entries[b].Path) })
-	}
-	s.leaves = s.layout(s.leaves, s.cells, false)
+func (s *State) Resolve(entries []Entry, ctx Context) *State {
+	s.weigh(entries, ctx)
+	s.gatherCells()
+	s.leaves = layout(s.leaves, s.cells)
 	return s
 }
 
-// weigh gives every entry its status and every life its fate.
-func (s *State) weigh(entries []Entry, known Known) {
+// weigh gives every entry its status and every incarnation its fate.
+func (s *State) weigh(entries []Entry, ctx Context) {
 	*s = State{
-		entries: entries, known: known, status: append(s.status[:0], make([]status, len(entries))...),
+		entries: entries, ctx: ctx, status: append(s.status[:0], make([]status, len(entries))...),
 		lives: s.lives[:0], roots: s.roots[:0], cells: s.cells[:0], leaves: s.leaves[:0], named: s.named,
 	}
-	s.findLives()
-	s.applyGuards()
-	for i := 0; i < len(entries); i++ {
-		if crowded(entries[i:]) {
-			i = s.applyCrowdsMarks(i) - 1
-		} else if s.status[i] <= replaced {
-			s.applyMarks(i)
+	s.applyVerdicts()
+	for lo := 0; lo < len(entries); {
+		hi := lifeEnd(entries, lo)
+		if entries[lo].Life.Writer != 0 {
+			s.weighLife(lo, hi)
 		}
+		lo = hi
 	}
-	for i := range s.lives {
-		s.applyEnds(&s.lives[i])
-	}
-	s.judge()
-	for i := 0; i < len(entries); i++ {
-		if entries[i].Kind == Take {
-			i = s.applyTakes(i) - 1
-		}
-	}
+	s.applySettles()
+	s.chooseRoots()
 }
 
-// applyGuards sets aside the entries of retries that lost, and of claims that
-// have yet to be judged.
-func (s *State) applyGuards() {
-	if !slices.ContainsFunc(s.entries, func(e Entry) bool { return e.Guarded }) {
-		return
-	}
-	effective := s.judgeRetries()
+func (s *State) applyVerdicts() {
+	var last *Entry
+	var verdict Verdict
 	for i := range s.entries {
 		e := &s.entries[i]
 		if !e.Guarded {
 			continue
 		}
-		if took, isRetry := effective[e.Dot()]; isRetry && !took {
-			s.status[i] = void
-		} else if l := s.life(e.Dot()); l != nil && (l.early && l.claim || l.isPatch()) {
-			s.status[i] = undecided
+		if last == nil || !together(last, e) {
+			last, verdict = e, s.verdictOf(e.txn())
+		}
+		if verdict != Landed {
+			s.status[i] = status{verdict: verdict, mayFall: true}
+		}
+		s.guarded = true
+	}
+}
+
+// verdictOf prefers the verdict that a fold has left in the document.
+func (s *State) verdictOf(txn clock.Dot) Verdict {
+	if s.ctx.Committed(txn) {
+		if _, fell := s.slot(&Entry{Life: txnGroup(txn), Kind: Lost, Writer: txn.Writer}); fell {
+			return Falls
 		}
 	}
+	return s.ctx.Verdict(txn)
 }
 
-// enact puts a guarded entry into force.
-func (s *State) enact(i int) {
-	s.status[i] = live
-	s.applyMarks(i)
-}
+// inForce reports whether entry i is plain, or its transaction stands.
+func (s *State) inForce(i int) bool { return s.status[i].verdict == Stands }
 
-// applyMarks replaces the values in its own field that entry i names.
-func (s *State) applyMarks(i int) {
-	e := &s.entries[i]
-	if len(e.Marks) == 0 || e.Kind.class() != Value {
-		return
+// isLive reports whether entry i is in force, and nothing has replaced it.
+func (s *State) isLive(i int) bool { return s.inForce(i) && s.status[i].wear == live }
+
+func (s *State) wearDown(i int, w wear) { s.status[i].wear = max(s.status[i].wear, w) }
+
+// applyMarks replaces what the entries of one field, from lo to hi, name.
+//
+// It reads each mark once and each entry twice, so that a field with hundreds of
+// writers, or thousands of claims, costs no more than its size.
+func (s *State) applyMarks(lo, hi int) {
+	if s.named == nil {
+		s.named = map[clock.WriterID]reach{}
 	}
-	lo, hi := s.field(i)
-	hi = lo + sort.Search(hi-lo, func(k int) bool { return s.entries[lo+k].Kind.class() > Value })
-	for _, m := range e.Marks {
-		lo += sort.Search(hi-lo, func(k int) bool { return s.entries[lo+k].Writer >= m.Writer })
-		for j := lo; j < hi && s.entries[j].Writer == m.Writer; j++ {
-			if s.entries[j].Seq <= m.Seq {
-				s.replace(j)
+	clear(s.named)
+	name := func(d clock.Dot, w wear) {
+		r := s.named[d.Writer]
+		r[w] = max(r[w], d.Seq)
+		s.named[d.Writer] = r
+	}
+	for i := lo; i < hi; i++ {
+		e := &s.entries[i]
+		isValue := e.Kind.class() == Value
+		// Prune may have dropped a value that its own writer removed, so such a
+		// value's marks must not count where it happens to have been kept.
+		if isValue && s.removedByItsWriter(i) {
+			s.wearDown(i, removed)
+			continue
+		}
+		if !s.inForce(i) || !isValue && e.Kind != Removal {
+			continue
+		}
+		w := removed
+		if e.Guarded {
+			w = shadowed
+		} else if isValue {
+			w = replaced
+		}
+		for _, m := range e.Marks {
+			name(m, w)
+		}
+		if isValue && s.guarded { // only then can a writer have two values in one field
+			name(clock.Dot{Writer: e.Writer, Seq: e.Seq - 1}, w)
+		}
+	}
+	for i := lo; i < hi && len(s.named) > 0; i++ {
+		e := &s.entries[i]
+		if !s.inForce(i) || e.Kind.class() != Value && e.Kind != Reset || e.Writer == 0 {
+			continue
+		}
+		for w, upto := range s.named[e.Writer] {
+			if e.Seq <= upto {
+				s.wearDown(i, wear(w))
 			}
 		}
 	}
 }
 
-func (s *State) replace(i int) {
-	if s.status[i] == live {
-		s.status[i] = replaced
-	}
+// removedByItsWriter reports whether a value is named by a tombstone that stands
+// or falls with it.
+func (s *State) removedByItsWriter(i int) bool {
+	return removedByItsWriter(s.entries, &s.entries[i])
 }
 
-// field returns the bounds of the entries that share entry i's life and path.
-func (s *State) field(i int) (lo, hi int) {
-	e := &s.entries[i]
-	same := func(k int) bool { return s.entries[k].Path == e.Path && s.entries[k].Life == e.Life }
-	lo, hi = i, i+1
-	// Most fields have one entry; a contended one has hundreds.
-	if lo > 0 && same(lo-1) {
-		lo = sort.Search(i, same)
+func removedByItsWriter(entries []Entry, e *Entry) bool {
+	for _, tombstone := range [...]Entry{{Kind: Removal, Path: e.Path}, {Kind: End}} {
+		tombstone.Life, tombstone.Writer = e.Life, e.Writer
+		if e.Guarded {
+			tombstone.Tag = e.Tag
+		}
+		if i, found := findSlot(entries, &tombstone); found && together(&entries[i], e) && covers(entries[i].Marks, e.Dot()) {
+			return true
+		}
 	}
-	if hi < len(s.entries) && same(hi) {
-		hi += sort.Search(len(s.entries)-hi, func(k int) bool { return !same(i + 1 + k) })
-	}
-	return lo, hi
+	return false
 }
 
 // slot returns where the entry in e's slot is, or would be.
-func (s *State) slot(e *Entry) (i int, found bool) {
-	return sort.Find(len(s.entries), func(i int) int { return CompareSlot(e, &s.entries[i]) })
+func (s *State) slot(e *Entry) (i int, found bool) { return findSlot(s.entries, e) }
+
+func findSlot(entries []Entry, e *Entry) (i int, found bool) {
+	return sort.Find(len(entries), func(i int) int { return CompareSlot(e, &entries[i]) })
 }
 
-// isCell reports whether entry i holds a value that nothing has taken away.
-func (s *State) isCell(i int) bool {
-	k := s.entries[i].Kind
-	return s.status[i] == live && (k == Value || k == Object || k == Absent || k == Tally)
-}
-
-func (s *State) appendCells(cells []int, l *life) []int {
-	for i := l.lo; i < l.hi; i++ {
-		if s.isCell(i) {
-			cells = append(cells, i)
-		}
-	}
-	return cells
-}
-
-// within narrows cells, which are in path order, to p and all beneath it.
-func (s *State) within(cells []int, p Path) []int {
-	cells = cells[sort.Search(len(cells), func(k int) bool { return s.entries[cells[k]].Path >= p }):]
-	return cells[:sort.Search(len(cells), func(k int) bool { return !s.entries[cells[k]].Path.within(p) })]
-}
-
-// split parts cells within p into those at p and those beneath it.
-func (s *State) split(cells []int, p Path) (at, beneath []int) {
-	n := 0
-	for n < len(cells) && len(s.entries[cells[n]].Path) == len(p) {
-		n++
-	}
-	return cells[:n], cells[n:]
+// subtree returns the bounds of an incarnation's entries at p and beneath it.
+func (s *State) subtree(l *life, p Path) (lo, hi int) {
+	lo = l.lo + sort.Search(l.hi-l.lo, func(k int) bool { return s.entries[l.lo+k].Path >= p })
+	hi = lo + sort.Search(l.hi-lo, func(k int) bool { return !s.entries[lo+k].Path.within(p) })
+	return lo, hi
 }
 
 // Exists reports whether there is a document to show.
-func (s *State) Exists() bool { return len(s.roots) > 0 }
+func (s *State) Exists() bool { return len(s.roots) > 0 && !s.expired }
 
 // Gone reports that there is no document, and that there will be none until another
 // entry for this key arrives or the epoch changes. Scans skip such keys unread.
 func (s *State) Gone() bool {
-	return !slices.ContainsFunc(s.lives, func(l life) bool { return l.fate == standing || l.fate == orphaned || l.early })
+	mayYetStand := func(l life) bool { return l.fate == standing || l.fate == orphaned }
+	return !s.guarded && !slices.ContainsFunc(s.lives, mayYetStand)
 }
 
-// Unsettled reports whether the document has conflicts, or a life that has
-// ended but cannot be forgotten yet. Snapshots flag such documents, so that
-// listing them, and tidying them at a later fold, reads little else.
+// Unsettled reports whether a snapshot's document has conflicts or quarantine
+// entries, or holds something that a later fold can drop even if nobody writes to it
+// again. Snapshots flag such documents, so that listing and tidying them reads little else.
 func (s *State) Unsettled() bool {
-	for i := range s.lives {
-		l := &s.lives[i]
-		if l.fate != standing && slices.ContainsFunc(s.entries[l.lo:l.hi], func(e Entry) bool { return e.Kind != Retry && (e.Kind != Lost || len(e.Marks) > 0) }) {
+	holdsLeftovers := func(l life) bool { return l.fate != standing && (l.hi-l.lo > 1 || s.entries[l.lo].Kind != Lost) }
+	if slices.ContainsFunc(s.lives, holdsLeftovers) || s.Expires() != 0 || s.HasConflicts() {
+		return true
+	}
+	for i := range s.entries {
+		e := &s.entries[i]
+		// A few open totals are left until the counter is next written. They cost less
+		// than sending the document again in the next difference would.
+		const few = 4
+		manyTotals := e.Kind == Tally && i > few && s.entries[i-few-1].Kind == Tally && CompareField(e, &s.entries[i-few-1]) == 0
+		if manyTotals || e.Guarded && s.status[i].wear != removed {
 			return true
 		}
 	}
-	return s.HasConflicts()
+	return false
 }

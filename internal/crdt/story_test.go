@@ -76,7 +76,7 @@ var stories = map[string]string{
 	"a loser stands if the winner let go unawares": `
 		1 claim-put {"by":1}
 		2 claim-put {"by":2}
-		1 delete
+		1 claim-delete
 		heal => {"by":2}`,
 	"a losing patch loses whole, and stays lost": `
 		1 put {"note":"old"}
@@ -124,6 +124,7 @@ var stories = map[string]string{
 		2 hears 1
 		2 patch {"b":2}
 		3 overhears 2
+		3 compact
 		3 discard
 		3 compact
 		heal => {"a":1}`,
@@ -134,12 +135,14 @@ var stories = map[string]string{
 		2 hears 1
 		2 put {}
 		3 overhears 2
+		3 shows {"a":1}
+		3 compact
 		3 shows orphaned 2 {}; {"a":1}
 		3 discard
 		3 compact
 		3 shows {"a":1}
 		heal => {}`,
-	"a retry that is itself orphaned, and retried, counts once": `
+	"a retry waits for the delete that it follows, and counts once": `
 		1 put {}
 		heal
 		1 delete
@@ -148,8 +151,8 @@ var stories = map[string]string{
 		2 hears 3
 		2 retry
 		3 overhears 2
-		3 shows orphaned 2 {"n":7}
-		3 retry
+		3 compact
+		3 shows {"n":7}
 		heal => {"n":7}`,
 	"a void retry's increments are not taken by the next": `
 		1 put {}
@@ -172,9 +175,12 @@ var stories = map[string]string{
 		2 increment {"n":1}
 		3 increment {"n":10}
 		4 overhears 2
-		5 overhears 3
+		4 overhears 3
+		4 compact
+		1 adopts
+		5 adopts
 		4 retry
-		5 retry
+		5 retry last
 		1 hears 2
 		1 hears 3
 		1 pools
@@ -189,12 +195,14 @@ var stories = map[string]string{
 		1 hears 3
 		3 put {}
 		4 overhears 2
+		4 compact
 		4 retry
-		1 hears 2
+		1 adopts
+		3 adopts
 		1 hears 4
 		1 pools
 		heal => {"n":1}`,
-	"increments that are pooled while two depots retry them after a delete stay in quarantine": `
+	"increments that are pooled while two depots retry them after a delete count once": `
 		1 put {}
 		heal
 		4 delete
@@ -208,10 +216,8 @@ var stories = map[string]string{
 		1 hears 2
 		1 hears 3
 		1 pools
-		heal => deleted 0 {"n":11}; {}
-		1 retry
 		heal => {"n":11}`,
-	"an epoch that lacks the delete leaves a lone tally in its writer's entry": `
+	"an epoch that lacks the delete forgets who made the increments": `
 		1 put {}
 		heal
 		2 delete
@@ -221,7 +227,7 @@ var stories = map[string]string{
 		2 shows deleted 3 {"a":1,"n":1}
 		1 hears 3
 		1 pools
-		heal => deleted 3 {"a":1,"n":1}`,
+		heal => deleted 0 {"n":1}; deleted 3 {"a":1}`,
 	"an epoch that lacks the delete pools two tallies, though they were listed by writer": `
 		1 put {}
 		heal
@@ -298,24 +304,29 @@ var stories = map[string]string{
 		2 increment {"n":1}
 		3 increment {"n":10}
 		4 overhears 2
-		5 overhears 3
+		4 overhears 3
+		4 compact
+		1 adopts
+		5 adopts
 		4 discard
-		5 discard
+		5 discard last
 		1 increment {"n":100}
-		1 hears 3
 		1 hears 4
+		1 hears 5
 		1 pools
 		heal => {"n":100}`,
-	"a reading that a discard only repeats does not come into force by being pooled": `
+	"a late discard of an orphan is void once an epoch shows it": `
 		1 put {}
 		2 hears 1
 		3 hears 1
 		2 increment {"n":1}
 		3 increment {"n":10}
 		5 overhears 2
+		5 overhears 3
+		5 compact
+		1 adopts
+		4 adopts
 		5 discard
-		4 overhears 2
-		4 overhears 3
 		4 overhears 5
 		4 discard
 		1 hears 2
@@ -323,7 +334,7 @@ var stories = map[string]string{
 		1 overhears 4
 		1 pools
 		1 shows {"n":1}
-		heal => {}`,
+		heal => {"n":1}`,
 	"a late retry does not copy a final claim's increments": `
 		2 claim-put {}
 		1 increment {"n":6}
@@ -331,7 +342,7 @@ var stories = map[string]string{
 		1 compact
 		2 retry
 		heal => lost-claim 2 {}; {"n":6}`,
-	"a retry of a void retry's increments is void": `
+	"a retry that is repeated before either has spread takes effect once": `
 		1 put {}
 		heal
 		1 delete
@@ -342,7 +353,6 @@ var stories = map[string]string{
 		1 retry
 		2 retry
 		3 overhears 2
-		3 retry
 		heal => {"n":7}`,
 	"a discard does not take what a void retry had copied": `
 		1 put {}
@@ -386,13 +396,20 @@ const poolBesideTwoTallies = `
 		4 hears 3
 		4 shows deleted 0 {"n":11}; deleted 3 {"n":1000}; deleted 4 {"n":100}`
 
-// pool compacts as if every writer had since incremented something else.
-func (s *swarm) pool(r *replica) {
+// pool has writers close their totals, and compacts so that a replica adds up those that it holds.
+func (s *swarm) pool(r *replica, writers ...*replica) {
 	s.compact(r)
-	for _, other := range s.replicas {
-		s.newest.eras[other.writer] = s.newest.number
+	for _, w := range writers {
+		s.newest.eras[w.writer] = uint64(w.closed) + 1
+		w.closed = 1000 + clock.Seq(s.newest.number) // no change has that number
 	}
-	s.compact(r)
+	r.overlay["k"] = s.newest.docs["k"] // so that the fold visits the document again
+	s.compactUnchecked(r)
+}
+
+func (s *swarm) compactUnchecked(r *replica) {
+	s.newest = s.fold(r.overlay, r.clock)
+	r.adopt(s.newest)
 }
 
 func TestStories(t *testing.T) {
@@ -414,16 +431,14 @@ func TestStories(t *testing.T) {
 				case "compact":
 					s.compact(r)
 				case "pools":
-					s.pool(r)
+					s.pool(r, s.replicas...)
 				case "pools-only": // as if that writer alone had moved on
-					s.compact(r)
-					s.newest.eras[clock.WriterID(words[2][0]-'0')] = s.newest.number
-					s.compact(r)
+					s.pool(r, s.replicas[words[2][0]-'1'])
 				case "adopts":
 					r.adopt(s.newest)
 				case "keeps-times": // of its quarantine entries, as it pools
 					before := r.state().Quarantine()
-					if s.pool(r); !slices.EqualFunc(before, r.state().Quarantine(), func(a, b Held) bool { return a.Time == b.Time }) {
+					if s.pool(r, s.replicas...); !slices.EqualFunc(before, r.state().Quarantine(), func(a, b Held) bool { return a.Time == b.Time }) {
 						t.Fatalf("%+v became %+v", before, r.state().Quarantine())
 					}
 				case "hears":
@@ -440,13 +455,14 @@ func TestStories(t *testing.T) {
 						t.Fatalf("got  %s\nwant %s", describe(r.state()), want)
 					}
 				case "retry", "discard":
-					state, by := r.state(), s.author(r)
-					settle := map[string]func(*Held, Author) []Entry{"retry": state.Retry, "discard": state.Discard}[verb]
-					held := state.Quarantine()
+					held := r.state().Quarantine()
+					if len(held) == 0 {
+						t.Fatalf("nothing to settle at %q", line)
+					}
 					if words[2] == "last" {
 						held = held[len(held)-1:]
 					}
-					s.commit(r, by, settle(&held[0], by))
+					s.settle(r, "k", &held[0], verb == "retry")
 				default:
 					if _, err := s.write(r, ops[verb], words[2], claim); err != nil {
 						t.Fatal(err)
@@ -464,11 +480,12 @@ func TestTalliesDoNotPileUp(t *testing.T) {
 		s.heal()
 		for _, r := range s.replicas {
 			s.must(r, Increment, `{"n":1}`)
+			s.closeTotals(r)
 		}
 		s.heal()
 		s.compact(s.replicas[0])
 	}
-	if got := s.heal(); string(got.JSON()) != `{"n":200}` || len(got.entries) > 2+2*len(s.replicas) {
+	if got := s.heal(); string(got.JSON()) != `{"n":200}` || len(got.entries) > 2 {
 		t.Errorf("%s takes %d entries", got.JSON(), len(got.entries))
 	}
 }
@@ -482,29 +499,66 @@ func TestADeletedDocumentIsForgotten(t *testing.T) {
 	if !r.state().Unsettled() {
 		t.Fatal("a tally that may still grow was not kept for a later fold")
 	}
-	s.newest.eras[r.writer]++ // it has gone on to increment something else
-	if s.compact(r); len(s.newest.entries) > 0 {
-		t.Errorf("left behind: %+v", s.newest.entries)
+	s.closeTotals(r)
+	if s.compact(r); len(s.newest.docs) > 0 {
+		t.Errorf("left behind: %+v", s.newest.docs)
 	}
 }
 
-func TestAHotFieldNamesNobodyUntilItIsQuiet(t *testing.T) {
+func TestACrowdedFieldCostsLittleToWriteAndToKeep(t *testing.T) {
 	s := newSwarm(t, 1, 40)
 	first := s.replicas[0]
 	s.must(first, Put, `{}`)
 	s.heal()
 	for i, r := range s.replicas {
-		s.now = 1_000_000
 		s.must(r, Patch, fmt.Sprintf(`{"f":%d}`, i))
 	}
 	s.heal()
-	s.now = 1_000_000
-	if by := s.must(first, Patch, `{"f":"hot"}`); len(s.changes[by.Dot][0].Marks) > 0 || string(first.state().JSON()) != `{"f":"hot"}` {
-		t.Errorf("wrote %+v, and shows %s", s.changes[by.Dot], first.state().JSON())
+	by := s.must(first, Patch, `{"f":"last"}`)
+	if made := s.changes[by.Dot]["k"]; len(made) != 1 || len(made[0].Marks) > maxValueMarks {
+		t.Errorf("wrote %+v", made)
 	}
-	s.must(first, Patch, `{"f":"quiet"}`)
-	if got := describe(s.heal()); got != `{"f":"quiet"}` {
-		t.Error(got)
+	owed := len(s.heal().Conflicts())
+	for _, r := range s.replicas {
+		s.withdraw(r, "k")
+		owed -= len(r.listed["k"])
+	}
+	end := s.heal()
+	if string(end.JSON()) != `{"f":"last"}` || len(end.Conflicts()) != owed {
+		t.Errorf("%d values are neither listed nor shown in %s", owed-len(end.Conflicts()), describe(end))
+	}
+	if s.compact(first); len(s.newest.docs["k"]) > 1+manyRivals {
+		t.Errorf("the snapshot keeps %+v", s.newest.docs["k"])
+	}
+}
+
+// A depot that cannot fold must not get slower, so what its cache keeps must not grow.
+func TestLongChainsOfEditsStaySmall(t *testing.T) {
+	for name, turn := range map[string]func(s *swarm, r *replica, i int){
+		"conditional patches":      func(s *swarm, r *replica, i int) { s.mustClaim(r, Patch, fmt.Sprintf(`{"n":%d}`, i)) },
+		"conditional puts":         func(s *swarm, r *replica, i int) { s.mustClaim(r, Put, fmt.Sprintf(`{"n":%d}`, i)) },
+		"claims and releases":      func(s *swarm, r *replica, _ int) { s.mustClaim(r, Delete, ``); s.mustClaim(r, Put, `{"n":1}`) },
+		"creations and deletes":    func(s *swarm, r *replica, _ int) { s.must(r, Delete, ``); s.must(r, Put, `{"n":1}`) },
+		"added and removed fields": func(s *swarm, r *replica, i int) { s.must(r, Patch, fmt.Sprintf(`{"%d":1,"%d":null}`, i, i-1)) },
+	} {
+		s := newSwarm(t, 1, 1)
+		r := s.replicas[0]
+		s.must(r, Put, `{}`)
+		for i := range 200 {
+			turn(s, r, i)
+			if kept := r.state().Compact(); kept != nil {
+				r.overlay["k"] = kept
+			}
+		}
+		if n := len(r.entries("k")); n > 12 || r.replay.Len() > 1 {
+			t.Errorf("%s: %d entries and %d transactions after 200 turns", name, n, r.replay.Len())
+		}
+	}
+}
+
+func (s *swarm) mustClaim(r *replica, op Op, body string) {
+	if _, err := s.write(r, op, body, true); err != nil {
+		s.t.Fatal(err)
 	}
 }
 
@@ -537,11 +591,11 @@ func TestEditsAreChecked(t *testing.T) {
 func FuzzPut(f *testing.F) {
 	f.Add(`{"a\u0000/~":{"":[1,{"x":"]"}],"b":1.50e+3},"\u0001":null,"q\"":"\\"}`)
 	f.Fuzz(func(t *testing.T, body string) {
-		entries, err := Create([]byte(body), clock.Dot{Writer: 1, Seq: 1}, 0)
+		entries, err := Import([]byte(body), clock.Dot{Writer: 1, Seq: 1}, 0)
 		if err != nil {
 			return
 		}
-		got := Resolve(entries, clock.Vector{1: 1}).JSON()
+		got := Resolve(entries, Committed{1: 1}).JSON()
 		if fmt.Sprint(decodeExactly(t, string(got))) != fmt.Sprint(decodeExactly(t, body)) {
 			t.Errorf("put %s, and got %s", body, got)
 		}
@@ -557,8 +611,8 @@ func FuzzEntries(f *testing.F) {
 		_, _ = s.write(r, op, body, claim) // some increments are refused
 		s.sync(s.anyone(), r)
 		var b []byte
-		for i := range r.overlay {
-			b = AppendEntry(b, &r.overlay[i])
+		for _, e := range r.overlay["k"] {
+			b = AppendEntry(b, &e)
 		}
 		f.Add(b)
 	}
@@ -570,12 +624,12 @@ func FuzzEntries(f *testing.F) {
 				entries = append(entries, e)
 			}
 		}
-		known := clock.Vector{1: 9, 2: 9}
+		known := Committed{1: 9, 2: 9}
 		state := Resolve(Squash(entries), known)
 		describe(state)
-		describe(Resolve(Fold(state.entries, known, Eras{1: 2}), known))
+		describe(Resolve(new(State).Fold(nil, state.entries, &Folding{Cut: clock.Vector(known), Eras: Eras{1: 2}}), known))
 		for _, h := range state.Quarantine() {
-			state.Retry(&h, Author{Dot: clock.Dot{Writer: 1, Seq: 10}})
+			NewChange(true).Retry("k", state, &h, Author{Dot: clock.Dot{Writer: 1, Seq: 10}})
 		}
 	})
 }

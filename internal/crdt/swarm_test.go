@@ -13,33 +13,95 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
-// The tests play histories of one document on a few replicas, with no I/O.
+// The tests play histories of a few documents on a few replicas, with no I/O. Each
+// writer's changes travel alone, singly or as pruned runs, so that edits overtake the
+// creations that they build on, and cuts fall between them.
+
+// docs holds entries by key.
+type docs map[string][]Entry
+
+func (d docs) join(other docs) {
+	for key, entries := range other {
+		if len(entries) > 0 {
+			d[key] = Join(nil, d[key], entries)
+		}
+	}
+}
+
+// without returns the entries that are not unwanted.
+func (d docs) without(unwanted func(e Entry) bool) docs {
+	out := docs{}
+	for key, entries := range d {
+		if kept := slices.DeleteFunc(slices.Clone(entries), unwanted); len(kept) > 0 {
+			out[key] = kept
+		}
+	}
+	return out
+}
+
+func (d docs) records() (records []Entry) {
+	for _, key := range slices.Sorted(maps.Keys(d)) {
+		for _, e := range d[key] {
+			if IsRecord(key, &e) {
+				records = append(records, e)
+			}
+		}
+	}
+	return records
+}
 
 type testEpoch struct {
-	number  uint64
-	cut     clock.Vector
-	eras    Eras
-	entries []Entry
+	number uint64
+	cut    clock.Vector
+	eras   Eras
+	docs   docs
 }
 
+func (e *testEpoch) get(key string) ([]Entry, error) { return e.docs[key], nil }
+
+// replay judges changes afresh, all at once.
+func (e *testEpoch) replay(changes docs, known Known) *Replay {
+	replay := NewReplay(e.cut)
+	_, _ = replay.Add(append(e.docs.records(), changes.records()...), known, e.get) // get cannot fail
+	return replay
+}
+
+// replica is a [Context].
 type replica struct {
-	writer  clock.WriterID
-	epoch   *testEpoch
-	clock   clock.Vector
-	overlay []Entry
+	writer   clock.WriterID
+	closed   clock.Seq
+	epoch    *testEpoch
+	clock    clock.Vector
+	overlay  docs
+	replay   *Replay
+	verdicts Verdicts
+	skew     int64
+	listed   map[string][]Conflict // what it has withdrawn
 }
 
-func (r *replica) state() *State { return Resolve(Join(nil, r.epoch.entries, r.overlay), r.clock) }
+func (r *replica) Covers(d clock.Dot) bool       { return r.clock.Covers(d) }
+func (r *replica) Committed(d clock.Dot) bool    { return r.epoch.cut.Covers(d) }
+func (r *replica) Verdict(txn clock.Dot) Verdict { return r.verdicts.Verdict(txn) }
 
-func (r *replica) receive(upto clock.Dot, entries []Entry) {
-	r.overlay = Join(nil, r.overlay, entries)
+func (r *replica) entries(key string) []Entry { return Join(nil, r.epoch.docs[key], r.overlay[key]) }
+func (r *replica) stateOf(key string) *State  { return Resolve(r.entries(key), r) }
+func (r *replica) state() *State              { return r.stateOf("k") }
+
+// receive keeps the replay up to date one arrival at a time, as a node does.
+func (r *replica) receive(upto clock.Dot, changes docs) {
+	changes = changes.without(func(e Entry) bool { return r.clock.Covers(e.Dot()) })
+	r.overlay.join(changes)
 	r.clock.Raise(upto)
+	_, _ = r.replay.Add(changes.records(), r.clock, r.epoch.get) // get cannot fail
+	r.verdicts = r.replay.Verdicts()
 }
 
 func (r *replica) adopt(e *testEpoch) {
 	r.epoch = e
-	r.overlay = slices.DeleteFunc(slices.Clone(r.overlay), func(x Entry) bool { return e.cut.Covers(x.Dot()) })
+	r.overlay = r.overlay.without(func(x Entry) bool { return e.cut.Covers(x.Dot()) })
 	r.clock.Merge(e.cut)
+	r.replay = e.replay(r.overlay, r.clock)
+	r.verdicts = r.replay.Verdicts()
 }
 
 type swarm struct {
@@ -47,20 +109,21 @@ type swarm struct {
 	rng      *rand.Rand
 	replicas []*replica
 	newest   *testEpoch
-	changes  map[clock.Dot][]Entry
-	now      int64
-	pools    bool
-	// onRun, if set, may change a run on its way.
-	onRun func(from *replica, run []Entry) []Entry
+	// changes has each write under its last change.
+	changes map[clock.Dot]docs
+	keys    []string
+	now     int64
 }
 
 func newSwarm(t *testing.T, seed uint64, size int) *swarm {
 	s := &swarm{
-		t: t, rng: rand.New(rand.NewPCG(seed, 0)), changes: map[clock.Dot][]Entry{}, pools: true,
+		t: t, rng: rand.New(rand.NewPCG(seed, 0)), changes: map[clock.Dot]docs{}, keys: []string{"k"}, now: 1e9,
 		newest: &testEpoch{number: 1, cut: clock.Vector{}, eras: Eras{}},
 	}
 	for w := range clock.WriterID(size) {
-		s.replicas = append(s.replicas, &replica{writer: w + 1, epoch: s.newest, clock: clock.Vector{}})
+		r := &replica{writer: w + 1, clock: clock.Vector{}, listed: map[string][]Conflict{}}
+		r.adopt(s.newest)
+		s.replicas = append(s.replicas, r)
 	}
 	return s
 }
@@ -68,71 +131,147 @@ func newSwarm(t *testing.T, seed uint64, size int) *swarm {
 func (s *swarm) anyone() *replica { return s.replicas[s.rng.IntN(len(s.replicas))] }
 
 func (s *swarm) author(r *replica) Author {
-	s.now += 10_000
-	return Author{clock.Dot{Writer: r.writer, Seq: r.clock[r.writer] + 1}, r.epoch.number, s.now}
+	s.now += 1000
+	return Author{Dot: clock.Dot{Writer: r.writer, Seq: r.clock[r.writer] + 1}, Closed: r.closed, Time: s.now + r.skew}
 }
 
-func (s *swarm) commit(r *replica, by Author, entries []Entry) {
-	for i := range entries {
-		if !entries[i].WellFormed() {
-			s.t.Fatalf("wrote a malformed entry: %+v", entries[i])
+func (s *swarm) commit(r *replica, by Author, made docs) {
+	for _, entries := range made {
+		for i := range entries {
+			if !entries[i].WellFormed() {
+				s.t.Fatalf("wrote a malformed entry: %+v", entries[i])
+			}
 		}
 	}
-	s.changes[by.Dot] = entries
-	defer s.trace("writes", r, entries)
-	r.receive(by.Dot, entries)
+	s.changes[by.Dot] = made
+	r.receive(by.Dot, made)
+	s.trace("writes", r, made)
 }
 
-var firstSeed = flag.Uint64("first", 0, "the first seed")
+var (
+	firstSeed = flag.Uint64("first", 0, "the first seed")
+	effort    = flag.Uint64("effort", 1, "play this many times more histories")
+	playAll = flag.Bool("all", false, "go on after a seed has failed")
+	tracing   = flag.Bool("story", false, "print each write and fold; use it with -run for one seed")
+)
 
-var effort = flag.Uint64("effort", 1, "play this many times more histories")
+var kindNames = strings.Fields("Create End Lost Settle Touch Expiry Record Close Claim Value Object Removal Tally Reset Taken")
 
-var tracing = flag.Bool("story", false, "print each write and fold; use it with -run for one seed")
-
-func (s *swarm) trace(verb string, r *replica, entries []Entry) {
+func (s *swarm) trace(verb string, r *replica, made docs) {
 	if !*tracing {
 		return
 	}
-	text := fmt.Sprintf("%d %s, holding %v, and shows %s", r.writer, verb, r.clock, describe(r.state()))
-	for _, e := range entries {
-		text += fmt.Sprintf("\n  life %v %s kind %d by %v tag %d %q marks %v", e.Life, e.Path.Pointer(), e.Kind, e.Dot(), e.Tag, e.Value, e.Marks)
+	text := fmt.Sprintf("%d %s on epoch %d, holding %v", r.writer, verb, r.epoch.number, r.clock)
+	for _, key := range slices.Sorted(maps.Keys(made)) {
+		if key < SystemPrefix {
+			text += fmt.Sprintf("\n  %s shows %s", key, describe(r.stateOf(key)))
+		}
+		for _, e := range made[key] {
+			if e.Kind == Record {
+				rec, _ := recordOf(&e)
+				text += fmt.Sprintf("\n  record %+v", rec)
+				continue
+			}
+			text += fmt.Sprintf("\n    life %v %s %s by %v tag %d %v %q marks %v", e.Life, e.Path.Pointer(), kindNames[e.Kind], e.Dot(), e.Tag, e.Guarded, e.Value, e.Marks)
+		}
 	}
 	s.t.Log(strings.ReplaceAll(text, "000000000000000", ""))
 }
 
-func (s *swarm) write(r *replica, op Op, body string, claim bool) (Author, error) {
+// step is one edit of a write.
+type step struct {
+	key  string
+	make func(*Change, *State, Author) ([]Entry, error)
+}
+
+// run makes a write in the way that a store does.
+func (s *swarm) run(r *replica, claims bool, steps ...step) (Author, error) {
+	change, first := NewChange(claims), s.author(r)
+	staged := stagedContext{r}
+	for {
+		by, made := first, docs{}
+		for i, step := range steps {
+			by.Seq = first.Seq + clock.Seq(i)
+			entries, err := step.make(change, Resolve(Join(nil, r.entries(step.key), made[step.key]), staged).At(by.Time), by)
+			if err != nil {
+				return by, err
+			}
+			made.join(docs{step.key: entries})
+		}
+		if again, _ := change.Revise(staged, func(key string) ([]Entry, error) { return r.entries(key), nil }); again {
+			continue
+		}
+		for _, doc := range change.Finish() {
+			made.join(docs{doc.Key: doc.Entries})
+		}
+		s.commit(r, by, made)
+		return by, nil
+	}
+}
+
+type stagedContext struct{ *replica }
+
+func (c stagedContext) Covers(d clock.Dot) bool { return d.Writer == c.writer || c.replica.Covers(d) }
+
+func (s *swarm) edit(key string, op Op, body string, claim bool, ttl int64) step {
 	edit, err := ParseEdit(op, []byte(body))
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	edit.Claim = claim
-	by := s.author(r)
-	entries, err := r.state().Write(edit, by)
-	if err == nil {
-		s.commit(r, by, entries)
-	}
-	return by, err
+	edit.Claim, edit.TTL = claim, ttl
+	return step{key, func(c *Change, state *State, by Author) ([]Entry, error) { return c.Edit(key, state, edit, by) }}
 }
 
-// send passes on some of one writer's changes: a few, with a repeat, or a run.
+func (s *swarm) write(r *replica, op Op, body string, claim bool) (Author, error) {
+	return s.run(r, claim, s.edit("k", op, body, claim, 0))
+}
+
+// settle retries or discards a quarantine entry.
+func (s *swarm) settle(r *replica, key string, h *Held, retry bool) Author {
+	by, _ := s.run(r, true, step{key, func(c *Change, state *State, by Author) ([]Entry, error) {
+		held := state.Quarantine()
+		h := &held[slices.IndexFunc(held, func(x Held) bool { return x.Life == h.Life && x.Writer == h.Writer })]
+		if retry {
+			return c.Retry(key, state, h, by), nil
+		}
+		return c.Discard(key, state, h, by), nil
+	}})
+	return by
+}
+
+func (s *swarm) closeTotals(r *replica) {
+	by := s.author(r)
+	doc := CloseTotals(by)
+	r.closed = by.Seq
+	s.commit(r, by, docs{doc.Key: doc.Entries})
+}
+
+func (s *swarm) withdraw(r *replica, key string) {
+	by := s.author(r)
+	if entries, listed := r.stateOf(key).Withdraw(func(w clock.WriterID) bool { return w == r.writer }, by); len(entries) > 0 {
+		r.listed[key] = append(r.listed[key], listed...)
+		s.commit(r, by, docs{key: entries})
+	}
+}
+
+// send passes on some of one writer's changes: one, all with a repeat, or a pruned run.
 func (s *swarm) send(from, to *replica, w clock.WriterID, all bool) {
 	have, upto := to.clock[w], from.clock[w]
 	if from.epoch != to.epoch || have >= upto {
 		return
 	}
 	if s.rng.IntN(2) == 0 {
-		run := slices.DeleteFunc(slices.Clone(from.overlay), func(e Entry) bool { return e.Writer != w || e.Seq <= have })
-		if s.onRun != nil {
-			run = s.onRun(from, run)
+		run := from.overlay.without(func(e Entry) bool { return e.Writer != w })
+		for key := range run {
+			run[key] = Prune(run[key])
 		}
 		to.receive(clock.Dot{Writer: w, Seq: upto}, run)
 		return
 	}
-	if !all {
-		upto = have + 1
-	}
-	for seq := max(have, to.epoch.cut[w]+1); seq <= upto; seq++ {
-		to.receive(clock.Dot{Writer: w, Seq: seq}, s.changes[clock.Dot{Writer: w, Seq: seq}])
+	for seq := have + 1; seq <= upto && (all || to.clock[w] == have); seq++ {
+		if made, ok := s.changes[clock.Dot{Writer: w, Seq: seq}]; ok {
+			to.receive(clock.Dot{Writer: w, Seq: seq}, made)
+		}
 	}
 }
 
@@ -142,36 +281,80 @@ func (s *swarm) sync(from, to *replica) {
 	}
 }
 
-// compact commits the replica's clock as the next epoch, and checks the fold.
-func (s *swarm) compact(r *replica) {
-	old, before := s.newest, r.state()
-	next := &testEpoch{number: old.number + 1, cut: r.clock.Clone(), eras: maps.Clone(old.eras)}
-	next.entries = Fold(before.entries, next.cut, old.eras)
-	if s.pools {
-		next.eras.Note(r.overlay)
-	}
-
-	// Another node may have had every change singly, where this one had runs.
-	var singly []Entry
-	for dot, entries := range s.changes {
-		if next.cut.Covers(dot) && !old.cut.Covers(dot) {
-			singly = Join(nil, singly, entries)
+func (s *swarm) fold(changes docs, cut clock.Vector) *testEpoch {
+	old := s.newest
+	next := &testEpoch{number: old.number + 1, cut: cut.Clone(), eras: maps.Clone(old.eras), docs: docs{}}
+	for _, entries := range changes {
+		if e := entries[0]; e.Kind == Close {
+			next.eras[e.Writer] = uint64(e.Seq)
 		}
 	}
-	if other := Fold(Join(nil, old.entries, singly), next.cut, old.eras); !reflect.DeepEqual(other, next.entries) {
-		s.t.Fatalf("two folds of one cut differ:\n%+v\n%+v", other, next.entries)
+	at := &Folding{Parent: old.cut, Cut: cut, Eras: next.eras, Verdicts: old.replay(changes, cut).Verdicts(), Time: s.now}
+	for key, entries := range old.docs {
+		if next.docs[key] = entries; Resolve(entries, Committed(old.cut)).Unsettled() && changes[key] == nil {
+			next.docs[key] = new(State).Fold(nil, entries, at)
+		}
 	}
-	after := Resolve(next.entries, next.cut)
-	change, _ := DigestChange("k", before, after, nil)
-	if a, b := describe(before), describe(after); a != b || before.Version() != after.Version() || change != (Digest{}) {
-		s.t.Fatalf("the fold changed the document:\n%s\n%s", a, b)
+	for key, entries := range changes {
+		next.docs[key] = new(State).Fold(nil, Join(nil, old.docs[key], entries), at)
+	}
+	maps.DeleteFunc(next.docs, func(_ string, entries []Entry) bool { return len(entries) == 0 })
+	return next
+}
+
+// compact commits the replica's clock as the next epoch, and checks the fold.
+func (s *swarm) compact(r *replica) {
+	old, next := s.newest, s.fold(r.overlay, r.clock)
+
+	// Another node may have had every change singly, where this one had runs.
+	singly := docs{}
+	for dot, made := range s.changes {
+		if next.cut.Covers(dot) && !old.cut.Covers(dot) {
+			singly.join(made)
+		}
+	}
+	if other := s.fold(singly, r.clock); !reflect.DeepEqual(other.docs, next.docs) {
+		s.t.Fatalf("two folds of one cut differ:\n%+v\n%+v", other.docs, next.docs)
+	}
+	before := map[string]*State{}
+	for _, key := range s.keys {
+		before[key] = r.stateOf(key)
+	}
+	// The fold lists what waits, forgets who made increments, and ends what has expired.
+	outline := func(state *State) string {
+		return fmt.Sprintf("%s %x %v", state.JSON(), state.Version(), state.Exists())
+	}
+	want := map[string]string{}
+	for key, state := range before {
+		want[key] = outline(state.At(s.now))
 	}
 	s.newest = next
 	r.adopt(next)
-	s.trace("compacts", r, next.entries)
+	s.trace("compacts", r, next.docs)
+	for _, key := range s.keys {
+		if got := outline(r.stateOf(key).At(s.now)); got != want[key] {
+			s.t.Fatalf("the fold changed %s:\n%s\n%s", key, want[key], got)
+		}
+	}
 }
 
-// heal brings every replica to the same changes, and requires the same document.
+// audit requires that a replica shows the same whether its verdicts were kept up to date
+// or worked out afresh, and whether or not its cache has been compacted.
+func (s *swarm) audit(r *replica) {
+	afresh := *r
+	afresh.verdicts = r.epoch.replay(r.overlay, r.clock).Verdicts()
+	for _, key := range s.keys {
+		state := r.stateOf(key)
+		if a, b := describe(state), describe(afresh.stateOf(key)); a != b {
+			s.t.Fatalf("the verdicts on %s depend on the order of arrival:\n%s\n%s", key, a, b)
+		}
+		if kept := state.Compact(); kept != nil && describe(Resolve(kept, r)) != describe(state) {
+			s.t.Fatalf("compacting %s changed it:\n%s\n%s", key, describe(state), describe(Resolve(kept, r)))
+		}
+	}
+}
+
+// heal brings every replica to the same changes, and requires the same documents.
 func (s *swarm) heal() *State {
 	for _, r := range s.replicas {
 		r.adopt(s.newest)
@@ -181,13 +364,15 @@ func (s *swarm) heal() *State {
 			s.sync(from, to)
 		}
 	}
-	first := s.replicas[0].state()
-	for _, r := range s.replicas {
-		if a, b := describe(first), describe(r.state()); a != b || first.Version() != r.state().Version() {
-			s.t.Fatalf("replicas differ:\n%s\n%s", a, b)
+	for _, key := range s.keys {
+		first := s.replicas[0].stateOf(key)
+		for _, r := range s.replicas {
+			if a, b := describe(first), describe(r.stateOf(key)); a != b || first.Version() != r.stateOf(key).Version() {
+				s.t.Fatalf("replicas differ on %s:\n%s\n%s", key, a, b)
+			}
 		}
 	}
-	return first
+	return s.replicas[0].state()
 }
 
 // describe is all that a client can see.
@@ -236,8 +421,16 @@ func (s *swarm) randomEdit(claims bool) (op Op, body string, claim bool) {
 func seeds(t *testing.T, n uint64, play func(t *testing.T, seed uint64)) {
 	n *= *effort
 	for seed := *firstSeed; seed < *firstSeed+n; seed++ {
-		if !t.Run(fmt.Sprint("seed", seed), func(t *testing.T) { play(t, seed) }) {
+		if !t.Run(fmt.Sprint("seed", seed), func(t *testing.T) { play(t, seed) }) && !*playAll {
 			return
 		}
+	}
+}
+
+// catchUp moves a replica to the newest epoch, and has it close its totals as a node would.
+func (s *swarm) catchUp(r *replica) {
+	if r.epoch != s.newest || s.rng.IntN(4) == 0 {
+		r.adopt(s.newest)
+		s.closeTotals(r)
 	}
 }

@@ -1,148 +1,242 @@
 package crdt
 
 import (
+	"slices"
+
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
-// Author is who makes a change, and when.
-type Author struct {
-	clock.Dot
-	Epoch uint64 // the number of the epoch that the writer is on; it never falls
-	Time  int64  // wall clock, Unix milliseconds
-}
-
-// Create returns the entries of a new document, for the first epoch.
-func Create(doc []byte, birth clock.Dot, timeMs int64) ([]Entry, error) {
+// Import returns the entries of a new document, for the first epoch.
+func Import(doc []byte, created clock.Dot, timeMs int64) ([]Entry, error) {
 	edit, err := ParseEdit(Put, doc)
 	if err != nil {
 		return nil, err
 	}
-	cut := clock.Vector{birth.Writer: birth.Seq}
-	entries, err := Resolve(nil, cut).Write(edit, Author{Dot: birth, Time: timeMs})
-	return Fold(entries, cut, nil), err
+	return NewChange(false).Edit("", Resolve(nil, Committed{}), edit, Author{Dot: created, Time: timeMs})
 }
 
-// Write returns the entries that make an edit, in slot order. Joined with the
+// Edit returns the entries that make one edit, in slot order. Joined with the
 // state's own they show exactly the edit applied to what the state showed.
-func (s *State) Write(edit Edit, by Author) ([]Entry, error) {
-	ed := s.newEditor(by)
-	cells := s.cells
-	switch {
-	case edit.op == Delete:
-		ed.endAll()
-		return ed.finish(), nil
-	case !s.Exists():
-		ed.create(edit.Claim && edit.op != Increment)
-	case edit.op == Put && edit.Claim:
-		ed.guardRemovals = true // the old life stays on show until the new one can be
-		ed.endAll()
-		ed.create(true)
-		cells = nil
-	case edit.op == Patch && edit.Claim:
-		ed.claimFields()
+func (c *Change) Edit(key string, s *State, edit Edit, by Author) ([]Entry, error) {
+	ed := c.editor(key, s, by)
+	claimsKey := edit.Claim && (edit.op == Put || edit.op == Delete || !s.Exists())
+	if claimsKey {
+		if !s.Exists() && len(ed.draft.paths) == 0 {
+			ed.draft.flags |= foundEmpty
+		}
+		if s.expired {
+			ed.draft.expiry = s.latestExpiry().Time
+		}
+		ed.claim("")
+		ed.followLosers()
+	} else if edit.Claim {
+		ed.claimFields(edit.fields)
 	}
+
+	if edit.op == Delete || claimsKey || s.expired {
+		ed.endAll(claimsKey)
+	}
+	if edit.op == Delete {
+		if ed.draft.claimsKey() || slices.Contains(ed.draft.paths, "") {
+			ed.draft.flags |= leavesEmpty
+		}
+		return ed.finish(), nil
+	}
+	if claimsKey || !s.Exists() {
+		ed.create()
+	}
+	ed.draft.life = ed.into
+
 	if edit.op == Put {
-		ed.put(edit.fields, cells)
-	} else if err := ed.patch("", edit.fields, cells); err != nil {
+		ed.put("", edit.fields)
+	} else if err := ed.patch("", edit.fields); err != nil {
 		return nil, err
+	}
+	if edit.TTL > 0 {
+		ed.setExpiry(by.Time + edit.TTL)
+	} else if ed.Expires() != 0 && (edit.TTL < 0 || edit.op == Put) {
+		ed.setExpiry(0)
+	}
+	wroteContent := slices.ContainsFunc(ed.out, func(e Entry) bool { return e.Kind.isContent() })
+	if edit.op == Put && !wroteContent {
+		ed.emit(Entry{Life: ed.into, Kind: Touch, Time: by.Time})
 	}
 	return ed.finish(), nil
 }
 
-// editor gathers the entries of one change. What it does to lives is here; to
-// fields, in write_field.go; and to counters, in write_counter.go.
+// editor gathers the entries of one edit. What it does to incarnations is here, and
+// what it does to fields is in write_field.go.
 type editor struct {
 	*State
-	by   Author
-	into clock.Dot // the life that takes new values
-	out  []Entry
-
-	guardValues, guardRemovals bool
-	claimsFields               bool
+	found *State // the document as the edit found it
+	change *Change
+	draft  *draft
+	by     Author
+	into   clock.Dot // the incarnation that takes new values
+	out    []Entry
+	// retrying makes an increment replace a field that it cannot add to.
+	retrying bool
 }
 
-func (s *State) newEditor(by Author) *editor {
-	ed := &editor{State: s, by: by}
-	if s.Exists() {
-		ed.into = s.roots[0].id
-	}
-	// Once a writer has seen a claim lose, that claim must not come back merely
-	// because this write, or a later one, lets go of the winner.
-	for i := range s.lives {
-		if l := &s.lives[i]; l.fate == lost && !l.judged {
-			ed.emit(Entry{Life: l.id, Kind: Lost, Time: by.Time}, false)
-		}
-	}
-	return ed
-}
-
-func (ed *editor) emit(e Entry, guarded bool) {
-	e.Writer, e.Seq, e.Guarded = ed.by.Writer, ed.by.Seq, guarded
-	if guarded {
-		e.Tag |= uint64(e.Seq)
+func (ed *editor) emit(e Entry) {
+	e.Writer, e.Seq = ed.by.Writer, ed.by.Seq
+	if ed.change.txn {
+		e.Guarded, e.Tag = true, uint64(ed.change.rec.id.Seq)
 	}
 	ed.out = append(ed.out, e)
 }
 
-// finish joins what the change wrote to one slot twice.
+// finish makes the write depend on the creation of each incarnation that it edits.
 func (ed *editor) finish() []Entry {
-	out := Squash(ed.out)
-	for i := range out {
-		ed.shedMarks(&out[i])
+	out, edited := Squash(ed.out), 0
+	needs := mustStand
+	if ed.draft.is(settles) { // if what it writes to falls, its values are quarantined with that
+		needs = anyVerdict
 	}
+	for lo := 0; lo < len(out); lo = lifeEnd(out, lo) {
+		if l := ed.found.life(out[lo].Life); l != nil && l.fate == standing {
+			ed.change.dependOn(ed.found, l.created, needs)
+			edited++
+		}
+	}
+	// An edit of one incarnation is hidden until that arrives. An edit of two is not.
+	ed.change.waits = ed.change.waits || edited > 1
 	return out
 }
 
-// bear starts a life, ranked after those that the writer has seen.
-func (ed *editor) bear(b birth, marks markSet) {
-	at := ed.by.Time
+// claimFields claims every field that a patch or increment names.
+func (ed *editor) claimFields(fields []field) {
+	paths := leafPaths(nil, "", fields)
+	if len(paths) == 0 {
+		paths = []Path{Path("").Member("")} // a claim must hold something
+	}
+	ed.claim(paths...)
+}
+
+func leafPaths(dst []Path, parent Path, fields []field) []Path {
+	for i := range fields {
+		p := parent.Member(fields[i].name)
+		if len(fields[i].members) == 0 {
+			dst = append(dst, p)
+		}
+		dst = leafPaths(dst, p, fields[i].members)
+	}
+	return dst
+}
+
+// create starts an incarnation. From here on the editor sees an empty document.
+func (ed *editor) create() {
+	d, c := ed.draft, ed.change
+	claimed := slices.Contains(d.paths, "")
+	if c.claims && !claimed && !d.is(settles) {
+		d.flags |= createsPlain
+		ed.claim()
+	}
+	d.flags &^= leavesEmpty
+
+	// A replica that lacks the delete still shows the old incarnation. The new one
+	// would merge with it or lose to it, so it must wait.
+	latest := map[clock.WriterID]int{}
+	var ends []*Entry
 	for i := range ed.lives {
-		if born := ed.lives[i].born; born != nil {
-			at = max(at, born.Time+1)
-		}
-	}
-	b.epoch, ed.into = ed.by.Epoch, ed.by.Dot
-	ed.emit(Entry{Life: ed.into, Kind: Birth, Time: at, Value: b.encode(), Marks: marks.list()}, false)
-}
-
-func (ed *editor) create(claim bool) {
-	ends := markSet{}
-	for i := range ed.entries {
-		if e := &ed.entries[i]; (e.Kind == End || e.Kind == Lost) && e.Writer != ed.by.Writer {
-			ends.add(e.Dot())
-		}
-	}
-	ed.bear(birth{claim: claim}, ends)
-}
-
-func (ed *editor) claimFields() {
-	seen := markSet{}
-	for i := range ed.lives {
-		if l := &ed.lives[i]; l.isPatch() || l.born == nil {
-			seen.add(l.id)
-		}
-	}
-	ed.bear(birth{claim: true, parent: ed.into}, seen)
-	ed.guardRemovals, ed.claimsFields = true, true
-}
-
-// endAll ends every standing life, and takes away what it sees of each.
-func (ed *editor) endAll() {
-	for k := range ed.lives {
-		l := &ed.lives[k]
-		if l.fate != standing {
-			continue
-		}
-		seen, counted := markSet{}, 0
-		for i := l.lo; i < l.hi; i++ {
-			e := &ed.entries[i]
-			seen.add(e.Dot())
-			if e.Kind == Tally && ed.isCell(i) && i >= counted {
-				var lo int
-				lo, counted = ed.field(i)
-				ed.take(e, ed.totals(lo, counted))
+		for end := range ed.ends(&ed.lives[i]) {
+			k, seen := latest[end.Writer]
+			switch {
+			case c.claims && end.Guarded && endingOf(end).claimed: // it follows that claim already
+			case !seen:
+				latest[end.Writer], ends = len(ends), append(ends, end)
+			case end.Seq > ends[k].Seq:
+				ends[k] = end
 			}
 		}
-		ed.emit(Entry{Life: l.id, Kind: End, Time: ed.by.Time, Marks: seen.list()}, ed.guardRemovals)
 	}
+	for _, end := range ends {
+		c.dependOn(ed.State, end, mustStand)
+		c.waits = true
+	}
+
+	ed.into = ed.by.Dot
+	e := Entry{Life: ed.into, Kind: Create, Time: ed.by.Time}
+	if claimed {
+		e.Value = exclusive
+	}
+	ed.emit(e)
+	ed.State = Resolve(nil, ed.ctx)
+}
+
+// endAll ends every standing incarnation, and takes away what it sees of each.
+func (ed *editor) endAll(claimed bool) {
+	for k := range ed.lives {
+		l := &ed.lives[k]
+		switch {
+		case l.fate == standing:
+			ed.draft.life = l.id
+			ed.end(l, claimed)
+		case l.provisional && !claimed && len(ed.roots) > 0: // it must not come back if the claim that ended it falls
+			ed.endAgain(l)
+		case ed.lostToRoot(l): // nor must a creation that we saw lose, now that the winner goes
+			ed.emit(Entry{Life: l.id, Kind: Lost, Time: ed.by.Time})
+		}
+	}
+}
+
+// lostToRoot reports whether only the standing claim keeps a plain creation from standing.
+func (s *State) lostToRoot(l *life) bool {
+	if l.fate != lost || l.created == nil || !s.inForce(l.lo) && !s.outlivesRetry(l) {
+		return false
+	}
+	for i := l.lo; i < l.hi && s.entries[i].Kind <= Lost; i++ {
+		if e := &s.entries[i]; e.Kind == Lost && !e.Guarded {
+			return false
+		}
+	}
+	return true
+}
+
+// endAgain takes away for good what transactions have taken from an incarnation.
+// What they had not seen stays in quarantine.
+func (ed *editor) endAgain(l *life) {
+	end := Entry{Life: l.id, Kind: End, Time: ed.by.Time}
+	var detail ending
+	for earlier := range ed.ends(l) {
+		end.Marks = joinMarks(end.Marks, earlier.Marks)
+		detail.unshown = append(detail.unshown, endingOf(earlier).unshown...)
+	}
+	end.Value = detail.encode()
+	ed.emit(end)
+	for lo := l.lo; lo < l.hi; lo = fieldEnd(ed.entries, lo) {
+		if hi := fieldEnd(ed.entries, lo); ed.isCounter(hi) {
+			seen := ed.unite(lo, hi, func(i int) bool { return ed.inForce(i) && ed.entries[i].Kind == Reset })
+			seen.level = ed.sumOf(lo, hi).count
+			ed.emit(Entry{Life: l.id, Path: ed.entries[lo].Path, Kind: Reset, Time: ed.by.Time, Value: seen.encode()})
+		}
+	}
+}
+
+func (ed *editor) end(l *life, claimed bool) {
+	end := Entry{Life: l.id, Kind: End, Time: ed.by.Time}
+	detail := ending{claimed: claimed, expired: ed.expired}
+	for lo := l.lo; lo < l.hi; {
+		hi := fieldEnd(ed.entries, lo)
+		for i := lo; i < hi; i++ {
+			if e := &ed.entries[i]; e.Kind.isContent() && ed.inForce(i) {
+				end.Marks = raise(end.Marks, e.Dot())
+			}
+		}
+		if ed.isCounter(hi) {
+			ed.reset(lo, hi)
+		}
+		lo = hi
+	}
+	for i := 0; i < len(ed.entries) && ed.guarded; i++ {
+		e := &ed.entries[i]
+		misnamed := e.Life == l.id && e.Kind.isContent() && covers(end.Marks, e.Dot())
+		// Naming the rivals that lost keeps the winner in the snapshot until they are in it too.
+		loser := !claimed && l.fate == standing && e.Kind == Claim && e.Path == "" && !ed.ctx.Committed(e.Dot())
+		if !ed.inForce(i) && (misnamed || loser) && !slices.Contains(detail.unshown, e.Dot()) {
+			detail.unshown = append(detail.unshown, e.Dot())
+		}
+	}
+	end.Value = detail.encode()
+	ed.emit(end)
 }

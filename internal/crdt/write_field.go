@@ -1,64 +1,86 @@
 package crdt
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
-// A field is hot while this many other writers have values in it that are this
-// fresh. Naming them all in every write would swamp the links, so a write to a
-// hot field names none, and they stay listed as conflicts until it is quiet.
-const (
-	hotWriters = 16
-	hotMillis  = 2000
-)
+// maxValueMarks is the most rivals that a value names. On a field that hundreds of
+// depots write at once, naming them all would make each write hundreds of times
+// larger. The rest are older, so the new value beats them by its timestamp, and their
+// own depots list and withdraw them: see [State.Withdraw].
+const maxValueMarks = 4
 
-// put replaces the whole document, field by field.
-func (ed *editor) put(fields []field, cells []int) {
-	var leftOut []int
-	for i := range fields {
-		p := Path("").Member(fields[i].name)
-		for len(cells) > 0 && ed.entries[cells[0]].Path < p {
-			leftOut, cells = append(leftOut, cells[0]), cells[1:]
+// put makes the object at parent have exactly these fields, and writes only those that differ.
+func (ed *editor) put(parent Path, fields []field) {
+	for _, l := range ed.roots {
+		lo, hi := ed.subtree(l, parent)
+		for lo < hi {
+			if len(ed.entries[lo].Path) == len(parent) {
+				lo++
+				continue
+			}
+			member := parent.toward(ed.entries[lo].Path)
+			_, end := ed.subtree(l, member)
+			_, kept := slices.BinarySearchFunc(fields, member.name(), func(f field, name string) int { return cmp.Compare(f.name, name) })
+			if !kept {
+				ed.removeFields(lo, end)
+			}
+			lo = end
 		}
-		old := ed.within(cells, p)
-		ed.overwrite(p, &fields[i], old)
-		cells = cells[len(old):]
 	}
-	ed.remove(append(leftOut, cells...))
-}
-
-// patch merges fields into the object at parent, beneath which cells lie.
-func (ed *editor) patch(parent Path, fields []field, cells []int) error {
 	for i := range fields {
 		f := &fields[i]
 		p := parent.Member(f.name)
-		old := ed.within(cells, p)
-		var shown *leaf
-		if len(old) > 0 {
-			shown = ed.shown(p)
-		}
-		var err error
-		switch {
-		case f.form == formCount:
-			err = ed.increment(p, f, old, shown)
-		case f.form != formObject:
-			ed.overwrite(p, f, old)
-		case shown != nil && shown.form == formObject:
-			at, beneath := ed.split(old, p)
-			// Values that the object has beaten go now, or removing its latest
-			// member could bring one of them back.
-			if len(at) == 0 || slices.ContainsFunc(at, func(i int) bool { return ed.entries[i].Kind != Object }) {
-				ed.overwrite(p, &field{form: formObject}, at)
+		switch shown := ed.shown(p); {
+		case shown == nil || (shown.form == formObject) != (f.form == formObject):
+			ed.overwrite(p, f)
+		case f.form == formObject:
+			before := len(ed.out)
+			ed.put(p, f.members)
+			if len(ed.out) > before || ed.restsOnClaim(p) {
+				ed.assertObject(p)
 			}
-			err = ed.patch(p, f.members, beneath)
-		case shown != nil && !ed.guardValues && increments(f.members):
+		case shown.text != f.text || ed.restsOnClaim(p):
+			ed.overwrite(p, f)
+		}
+	}
+}
+
+// restsOnClaim reports whether the field at p would change if a transaction fell.
+func (ed *editor) restsOnClaim(p Path) bool {
+	for k := 0; k < len(ed.roots) && ed.guarded; k++ {
+		lo, hi := ed.subtree(ed.roots[k], p)
+		for i := lo; i < hi && ed.entries[i].Path == p; i++ {
+			if st := ed.status[i]; st.mayFall && ed.inForce(i) && st.wear <= shadowed && !ed.change.rec.owns(ed.entries[i].Dot()) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// patch merges fields into the object at parent.
+func (ed *editor) patch(parent Path, fields []field) error {
+	for i := range fields {
+		f := &fields[i]
+		p := parent.Member(f.name)
+		var err error
+		switch shown := ed.shown(p); {
+		case f.form == formCount:
+			err = ed.increment(p, f, shown)
+		case f.form != formObject:
+			ed.overwrite(p, f)
+		case shown != nil && shown.form == formObject:
+			ed.assertObject(p)
+			err = ed.patch(p, f.members)
+		case shown != nil && !ed.retrying && increments(f.members):
 			err = fmt.Errorf("%w: %s is not an object", ErrNotCounter, p.Pointer())
 		default:
-			ed.overwrite(p, &field{form: formObject}, old)
-			err = ed.patch(p, f.members, nil)
+			ed.overwrite(p, f)
 		}
 		if err != nil {
 			return err
@@ -67,89 +89,201 @@ func (ed *editor) patch(parent Path, fields []field, cells []int) error {
 	return nil
 }
 
-// overwrite puts f at p in place of the old cells.
-func (ed *editor) overwrite(p Path, f *field, old []int) {
-	at := ed.after(old)
-	if f.form != formValue || !ed.hot(p, old) {
-		ed.remove(old)
-	}
-	ed.set(p, f, at)
+func increments(fields []field) bool {
+	return slices.ContainsFunc(fields, func(f field) bool { return f.form == formCount || increments(f.members) })
 }
 
-func (ed *editor) set(p Path, f *field, at int64) {
-	e := Entry{Life: ed.into, Path: p, Kind: Value, Time: at, Value: f.text}
+// assertObject makes sure that p, which shows as an object, stays one when its members
+// go. Otherwise it might vanish with them, or a value that it had beaten come back.
+func (ed *editor) assertObject(p Path) {
+	firm, rivalled := false, false
+	for _, c := range ed.cellsAt(p) {
+		firm = firm || c.Kind == Object && !ed.restsOnClaim(p)
+		rivalled = rivalled || c.Kind != Object
+	}
+	if !firm || rivalled {
+		ed.set(p, &field{form: formObject})
+	}
+}
+
+// overwrite puts f at p in place of all that is there and beneath.
+func (ed *editor) overwrite(p Path, f *field) {
+	written := map[Path]bool{}
+	ed.setAll(p, f, written)
+	for _, l := range ed.roots {
+		lo, hi := ed.subtree(l, p)
+		for lo < hi {
+			end := fieldEnd(ed.entries, lo)
+			if !written[ed.entries[lo].Path] {
+				ed.removeFields(lo, end)
+			}
+			lo = end
+		}
+	}
+}
+
+func (ed *editor) setAll(p Path, f *field, written map[Path]bool) {
 	switch f.form {
 	case formAbsent:
-		if !ed.claimsFields {
-			return
-		}
-		e.Kind, e.Value = Absent, ""
-	case formObject:
+		return
+	case formCount: // on a field that is being cleared, so it adds to nothing
+		ed.add(p, f.added)
+		return
+	}
+	if len(ed.roots) > 0 {
+		written[p] = true
+	}
+	ed.set(p, f)
+	for i := range f.members {
+		ed.setAll(p.Member(f.members[i].name), &f.members[i], written)
+	}
+}
+
+// set writes one value or object in place of those at p itself.
+func (ed *editor) set(p Path, f *field) {
+	e := Entry{Life: ed.into, Path: p, Kind: Value, Time: ed.by.Time, Value: f.text}
+	if f.form == formObject {
 		e.Kind, e.Value = Object, ""
 	}
-	ed.emit(e, ed.guardValues)
-	for i := range f.members {
-		ed.set(p.Member(f.members[i].name), &f.members[i], at)
-	}
-}
-
-// after is a timestamp that beats the cells. Only this field is dragged along by
-// a wrong clock. A writer's own later change wins a tie, so that writing more
-// than once a millisecond does not run ahead of the wall clock.
-func (ed *editor) after(cells []int) int64 {
-	at := ed.by.Time
-	for _, i := range cells {
-		if e := &ed.entries[i]; e.Writer == ed.by.Writer || e.Kind == Tally {
-			at = max(at, e.Time)
+	for _, l := range ed.roots {
+		lo, hi := ed.subtree(l, p)
+		if lo == hi || ed.entries[lo].Path != p {
+			continue
+		}
+		hi = fieldEnd(ed.entries, lo)
+		if l.id == ed.into {
+			e.Marks = ed.nameRivals(lo, hi)
 		} else {
-			at = max(at, e.Time+1)
+			ed.remove(lo, hi, true)
+		}
+		if ed.isCounter(hi) {
+			ed.reset(lo, hi)
 		}
 	}
-	return at
+	ed.emit(e)
 }
 
-func (ed *editor) hot(p Path, cells []int) bool {
-	if len(cells) < hotWriters || ed.guardRemovals {
-		return false
+// nameRivals returns the marks for a new value in the field from lo to hi.
+//
+// A write's timestamp is its writer's clock and is never pushed forward, so that a
+// wrong clock cannot infect others. The write must replace what it saw all the same.
+// So whatever is not older than it is also named by a Removal, which is for ever.
+func (ed *editor) nameRivals(lo, hi int) (marks []clock.Dot) {
+	var inherited, notOlder []clock.Dot
+	for i := lo; i < hi; i++ {
+		if e := &ed.entries[i]; e.Writer == ed.by.Writer && e.Kind.class() == Value && ed.inForce(i) {
+			inherited = e.Marks // the new value takes over its slot, or hides it
+			if !e.Guarded {
+				break
+			}
+		}
 	}
-	fresh := 0
-	for _, i := range cells {
+	var rivals []*Entry
+	for i := lo; i < hi; i++ {
+		e, worn := &ed.entries[i], ed.status[i].wear
+		if e.Kind.class() != Value && e.Kind != Reset || e.Writer == ed.by.Writer || !ed.inForce(i) || worn == removed {
+			continue
+		}
+		if e.Time >= ed.by.Time {
+			notOlder = raise(notOlder, e.Dot())
+		} else if worn <= shadowed || covers(inherited, e.Dot()) {
+			rivals = append(rivals, e)
+		}
+	}
+	if len(notOlder) > 0 {
+		ed.emit(Entry{Life: ed.into, Path: ed.entries[lo].Path, Kind: Removal, Time: ed.by.Time, Marks: notOlder})
+	}
+	slices.SortFunc(rivals, func(a, b *Entry) int { return cmp.Or(cmp.Compare(b.Time, a.Time), b.Dot().Compare(a.Dot())) })
+	for _, e := range rivals {
+		if _, named := findMark(marks, e.Writer); named || len(marks) < maxValueMarks {
+			marks = raise(marks, e.Dot())
+		}
+	}
+	return marks
+}
+
+// removeFields removes whatever the fields from lo to hi show, or might show.
+func (ed *editor) removeFields(lo, hi int) {
+	for lo < hi {
+		end, p := fieldEnd(ed.entries, lo), ed.entries[lo].Path
+		// A counter that shows nothing has been removed already.
+		holdsSomething := func(c cell) bool { return c.Kind != Reset }
+		resets := ed.isCounter(end) && (slices.ContainsFunc(ed.cellsAt(p), holdsSomething) || ed.restsOnClaim(p))
+		ed.remove(lo, end, resets)
+		if resets {
+			ed.reset(lo, end)
+		}
+		lo = end
+	}
+}
+
+// remove names every value in the field from lo to hi that could still show. If the
+// caller resets the field's counter, it names the earlier resets too.
+func (ed *editor) remove(lo, hi int, resets bool) {
+	var marks []clock.Dot
+	for i := lo; i < hi; i++ {
 		e := &ed.entries[i]
-		if e.Kind != Value || e.Path != p || ed.life(e.Life).isPatch() {
-			return false
-		}
-		if age := ed.by.Time - e.Time; e.Writer != ed.by.Writer && -hotMillis < age && age < hotMillis {
-			fresh++
+		if (e.Kind.class() == Value || resets && e.Kind == Reset) && ed.inForce(i) && ed.status[i].wear != removed {
+			marks = raise(marks, e.Dot())
 		}
 	}
-	return fresh >= hotWriters
+	if len(marks) > 0 {
+		ed.emit(Entry{Life: ed.entries[lo].Life, Path: ed.entries[lo].Path, Kind: Removal, Time: ed.by.Time, Marks: marks})
+	}
 }
 
-// remove replaces cells, which hold all that is live in their fields.
-func (ed *editor) remove(cells []int) {
-	for len(cells) > 0 {
-		first := &ed.entries[cells[0]]
-		lo, hi := ed.field(cells[0])
-		var marks []clock.Dot
-		values, tallies := false, false
-		for ; len(cells) > 0 && lo <= cells[0] && cells[0] < hi; cells = cells[1:] {
-			e := &ed.entries[cells[0]]
-			if e.Kind == Tally {
-				tallies = true
-				continue
-			}
-			values = true
-			if n := len(marks) - 1; n >= 0 && marks[n].Writer == e.Writer {
-				marks[n].Seq = max(marks[n].Seq, e.Seq)
-			} else if e.Writer != ed.by.Writer || e.Guarded || ed.guardRemovals { // else its slot is reused
-				marks = append(marks, e.Dot())
-			}
-		}
-		if values {
-			ed.emit(Entry{Life: first.Life, Path: first.Path, Kind: Removal, Time: ed.by.Time, Marks: marks}, ed.guardRemovals)
-		}
-		if tallies {
-			ed.take(first, ed.totals(lo, hi))
+// cellsAt returns the cells at p itself.
+func (ed *editor) cellsAt(p Path) []cell {
+	lo, _ := slices.BinarySearchFunc(ed.cells, p, func(c cell, p Path) int { return cmp.Compare(c.Path, p) })
+	hi := lo
+	for hi < len(ed.cells) && ed.cells[hi].Path == p {
+		hi++
+	}
+	return ed.cells[lo:hi]
+}
+
+// reset takes away the increments that the writer sees in the field from lo to hi.
+func (ed *editor) reset(lo, hi int) {
+	in := &ed.entries[lo]
+	ed.emit(Entry{Life: in.Life, Path: in.Path, Kind: Reset, Time: ed.by.Time, Value: ed.sight(lo, hi).encode()})
+}
+
+// increment adds to the counter at p, where shown is what the field shows.
+func (ed *editor) increment(p Path, f *field, shown *leaf) error {
+	var err error
+	if shown != nil {
+		n, isInteger := integer(shown.text)
+		switch {
+		case isInteger && !oneIncrement(n).plus(f.added).fitsInt64():
+			err = ErrOverflow
+		case !isInteger && shown.added.count > 0:
+			err = ErrOverflow // concurrent increments have passed the limit already
+		case !isInteger:
+			err = ErrNotCounter
 		}
 	}
+	switch {
+	case ed.retrying && err == ErrNotCounter:
+		ed.overwrite(p, &field{text: f.text})
+	case ed.retrying || err == nil:
+		ed.add(p, f.added)
+	default:
+		return fmt.Errorf("%w: %s", err, p.Pointer())
+	}
+	return nil
+}
+
+// add raises the writer's running total at p.
+func (ed *editor) add(p Path, added amount) {
+	tally := Entry{Life: ed.into, Path: p, Kind: Tally, Writer: ed.by.Writer, Tag: uint64(ed.by.Closed), Time: ed.by.Time}
+	if ed.change.txn {
+		tally.Tag = uint64(ed.change.rec.id.Seq)
+	}
+	if i, found := ed.slot(&tally); found {
+		added = added.plus(total(&ed.entries[i]))
+		tally.Time = max(tally.Time, ed.entries[i].Time)
+	}
+	tally.Value = string(added.append(nil))
+	ed.emit(tally)
+	ed.change.increments = true
 }

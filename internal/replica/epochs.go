@@ -192,6 +192,7 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 		r.epochs.fetching = false
 	}
 	r.members.changed.Store(true)
+	r.store.Rejudge()
 	if repaired {
 		return
 	}
@@ -200,6 +201,7 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 	}
 	r.enterEpoch()
 	r.chores.swapped()
+	r.tidying.swapped(r.epoch)
 	r.tellWatchers(folded)
 }
 

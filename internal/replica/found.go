@@ -22,7 +22,7 @@ func Found(ctx context.Context, cfg store.Config, genesis epoch.Hash, docs iter.
 	now := cfg.Wall().UnixMilli()
 	return store.Init(ctx, cfg, genesis, func(yield func(crdt.Doc, error) bool) {
 		create := func(key string, doc []byte) bool {
-			entries, err := crdt.Create(doc, founder, now)
+			entries, err := crdt.Import(doc, founder, now)
 			if err != nil {
 				err = fmt.Errorf("import %q: %w", key, err)
 			}

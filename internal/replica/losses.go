@@ -102,7 +102,7 @@ func (r *Replica) answerLoss(loss roster.Reported) (started bool) {
 // awaitsMoreOf reports that a neighbour has more of a writer's changes, or that some have
 // arrived and are not in the store yet.
 func (r *Replica) awaitsMoreOf(writer clock.WriterID) bool {
-	return r.relay.Offered(writer) || r.sync.gate.Withholds(writer)
+	return r.relay.Offered(writer)
 }
 
 // losses lists the swarm's losses that no operator has cleared. This node's own show

@@ -10,7 +10,7 @@
 // A [Replica] is a [host.Handler], so the daemon and the simulator run the same
 // one. It decides only what lies between the protocols:
 //
-//	sync.go      changes, between the relay, the gate and the store
+//	sync.go      changes, between the relay and the store
 //	epochs.go    which epoch to move to, and the swap
 //	voting.go    this node's part in choosing the next
 //	state.go     whether the node is current or stale
@@ -77,11 +77,6 @@ type Config struct {
 	// Relay and Transfer may set those protocols' sizes, and another idea of the uplink.
 	Relay    relay.Config
 	Transfer transfer.Config
-	// Ungated applies changes as they come, without waiting for those that they
-	// build on. The state at convergence must be the same.
-	Ungated bool
-	// GateBytes, if not zero, bounds the changes that wait.
-	GateBytes int
 }
 
 // Replica is a node's state machine.
@@ -110,6 +105,7 @@ type Replica struct {
 	epochs     epochs
 	members    members
 	chores     chores
+	tidying    tidying
 	stage      joinStage
 	goals      map[host.Link]*goal // while it has yet to catch up
 	unlistedAt time.Time           // the last moment, while enlisting, that no neighbour had its listing
@@ -127,7 +123,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r := &Replica{chores: newChores(), cfg: cfg, host: h, log: sc.Log, fresh: front.NewFreshness(sc.Now), links: map[host.Link]host.Peer{}}
 	r.startedAt = h.Now()
 	r.goals = map[host.Link]*goal{}
-	sc.Applied = r.applied
+	sc.Applied, sc.Rejudged = r.applied, r.rejudged
 
 	var err error
 	if r.store, err = store.Open(ctx, sc); err != nil {
@@ -135,8 +131,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	}
 	r.copies = r.newCopies()
 	r.front = front.New(r.store, r.fresh, cfg.Hub)
-	r.sync = syncStore{Store: r.store, self: sc.Writer, ungated: cfg.Ungated, gateTime: h.Now(), tickedAt: h.Now(), behindSince: h.Now()}
-	r.sync.gate.MaxBytes = cfg.GateBytes
+	r.sync = syncStore{Store: r.store, self: sc.Writer, behindSince: h.Now()}
 	_, manifest := r.store.Epoch()
 	if err = cfg.Follow.admits(manifest); err == nil {
 		r.compact, err = compact.New(h, compact.Config{Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Wall: sc.Wall, Log: sc.Log}, sc.FS, candidates{r})
@@ -189,7 +184,8 @@ func (r *Replica) Close() error {
 // Tick implements [host.Handler].
 func (r *Replica) Tick() {
 	r.publishOwn()
-	r.openGate()
+	r.noteBehind()
+	r.tendMerge()
 	r.mesh.Tick()
 	r.transfer.Tick()
 	r.relay.Tick()

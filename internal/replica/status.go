@@ -103,7 +103,7 @@ type Stats struct {
 	// ClockOffset is how far this node's clock is ahead of most of its neighbours'.
 	ClockOffset    time.Duration
 	RejectedEpochs int
-	Withheld       int  // writers whose changes wait in the gate
+	Undecided      int  // transactions that no epoch has made final
 	Damaged        bool // part of the disk waits for repair
 
 	Store  store.Health
@@ -119,7 +119,7 @@ func (r *Replica) Stats() Stats {
 	s.Joined = r.stage == joined
 	s.ClockOffset = r.clockOffset()
 	s.Applied = r.changes.Load()
-	s.RejectedEpochs, s.Withheld, s.Damaged = len(r.epochs.rejected), r.sync.gate.Waiting(), r.damaged()
+	s.RejectedEpochs, s.Undecided, s.Damaged = len(r.epochs.rejected), r.store.Undecided(), r.damaged()
 	s.Store, s.Relay, s.Rejoin = r.store.Health(), r.relay.Stats(), r.rejoin.Stats()
 	return s
 }

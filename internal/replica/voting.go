@@ -49,7 +49,6 @@ func (r *Replica) mightDecideAlone() bool {
 type candidates struct{ *Replica }
 
 func (r candidates) Clock() clock.Vector    { return r.store.Clock() }
-func (r candidates) Pin() (release func())  { return r.store.Pin() }
 func (r candidates) Holds(id epoch.ID) bool { return r.holds(id) }
 
 func (r candidates) CatchingUp() bool {
@@ -119,3 +118,9 @@ func (r candidates) Fetch(id epoch.ID, done func(error)) {
 }
 
 func (r candidates) Committed(id epoch.ID) { r.epochs.committed = id }
+
+func (r candidates) Pin() (release func()) {
+	r.tidying.ballotHeard(r.epoch)
+	r.tendMerge()
+	return r.store.Pin()
+}

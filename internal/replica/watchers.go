@@ -93,3 +93,10 @@ func (r *Replica) tellWatchers(folded bool) {
 		}
 	}, func() {})
 }
+
+// rejudged hears from the store of keys on which a transaction's verdict has changed.
+func (r *Replica) rejudged(keys []string) {
+	if r.cfg.Hub != nil {
+		r.cfg.Hub.Publish(slices.Values(keys))
+	}
+}

@@ -36,7 +36,7 @@ func NewOutage(name string, depots int, seconds int64) *Outage {
 		}
 	}
 	for doc, entries := range o.docs {
-		o.docs[doc] = crdt.Fold(entries, o.clock, nil)
+		o.docs[doc] = o.state.Fold(nil, entries, &crdt.Folding{Cut: o.clock})
 	}
 	o.from = o.clock[Writer(o.depot)]
 	return o
@@ -46,12 +46,12 @@ func (o *Outage) write(depot int, w workload.Write, millis int64) {
 	entries, ok := o.docs[w.Doc]
 	if !ok && w.Op != workload.Create {
 		birth := clock.Dot{Writer: importer, Seq: 1}
-		entries = must(crdt.Create([]byte(`{"moves":0,"slot":"B0002","status":"booked","weight":2}`), birth, startMs))
+		entries = must(crdt.Import([]byte(`{"moves":0,"slot":"B0002","status":"booked","weight":2}`), birth, startMs))
 	}
 	op := map[workload.Op]crdt.Op{workload.Patch: crdt.Patch, workload.Increment: crdt.Increment, workload.Create: crdt.Put, workload.Delete: crdt.Delete}[w.Op]
 	writer := Writer(depot)
-	by := crdt.Author{Dot: clock.Dot{Writer: writer, Seq: o.clock[writer] + 1}, Epoch: 2, Time: startMs + 1000 + millis}
-	made := must(o.state.Resolve(entries, o.clock).Write(must(crdt.ParseEdit(op, o.work.Body(w))), by))
+	by := crdt.Author{Dot: clock.Dot{Writer: writer, Seq: o.clock[writer] + 1}, Time: startMs + 1000 + millis}
+	made := must(crdt.NewChange(false).Edit("", o.state.Resolve(entries, crdt.Committed(o.clock)), must(crdt.ParseEdit(op, o.work.Body(w))), by))
 	o.docs[w.Doc], o.clock[writer] = crdt.Join(nil, entries, made), by.Seq
 }
 
@@ -105,7 +105,7 @@ func (o *Outage) Run() crdt.Span {
 	}
 	var rows []byte
 	for _, key := range slices.Sorted(maps.Keys(byKey)) {
-		for _, e := range crdt.Prune(slices.Clone(byKey[key]), clock.Vector{}) {
+		for _, e := range crdt.Prune(slices.Clone(byKey[key])) {
 			if e.Writer == writer && e.Seq > o.from {
 				rows = crdt.AppendRow(rows, key, &e)
 			}

@@ -74,7 +74,7 @@ func newModel() model {
 
 func (m *model) found(docs []importer.Document, birth clock.Dot, timeMs int64) {
 	for _, doc := range docs {
-		m.first[doc.Key], _ = crdt.Create(doc.Doc, birth, timeMs) // the swarm has just taken it
+		m.first[doc.Key], _ = crdt.Import(doc.Doc, birth, timeMs) // the swarm has just taken it
 		m.addKey(doc.Key)
 	}
 }

@@ -60,7 +60,7 @@ func newHistory(s shape, epochs int) *history {
 				if n > 0 && i%s.changeEvery != n%s.changeEvery {
 					continue
 				}
-				entries := must(crdt.Create([]byte(`{"v":`+value()+`}`), clock.Dot{Writer: writer, Seq: 1}, 1))
+				entries := must(crdt.Import([]byte(`{"v":`+value()+`}`), clock.Dot{Writer: writer, Seq: 1}, 1))
 				if n > 0 {
 					entries = entries[len(entries)-1:]
 					entries[0].Seq = clock.Seq(n + 1)
@@ -87,7 +87,7 @@ func newHistory(s shape, epochs int) *history {
 		if cut := (clock.Vector{writer: clock.Seq(n + 1)}); n == 0 {
 			snap = h.makeFirst(shelf)
 		} else {
-			snap = must(shelf.Fold(ctx, snap, changes(n), epoch.Plan{Cut: cut}))
+			snap = must(shelf.Fold(ctx, snap, changes(n), nil, epoch.Plan{Cut: cut}))
 		}
 		h.ids, h.disks = append(h.ids, snap.ID()), append(h.disks, disk.Clone())
 	}

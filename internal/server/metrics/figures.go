@@ -62,7 +62,7 @@ func (out sink) epochs(status api.Status, stats replica.Stats) {
 	epoch, vote := status.Epoch, status.Compaction
 	out.gauge("tideline_epoch", "The number of the node's epoch; 0 with an empty disk.", float64(epoch.Number))
 	out.gauge("tideline_epoch_info", "The node's epoch.", 1, "number", strconv.FormatUint(epoch.Number, 10), "hash", epoch.Hash)
-	out.gauge("tideline_writers_withheld", "Writers whose changes wait for those that they build on.", float64(stats.Withheld))
+	out.gauge("tideline_transactions_undecided", "Conditional writes, retries and waiting batches that no epoch has made final.", float64(stats.Undecided))
 	out.gauge("tideline_epochs_rejected", "Epochs refused for not descending from the node's.", float64(stats.RejectedEpochs))
 	out.gauge("tideline_votes_needed", "The quorum, in the last ballot.", float64(vote.Needed))
 	out.flag("tideline_compaction_stalled", "1 while an epoch is wanted and is not coming. An alarm says what to do.", vote.Stalled)

@@ -65,7 +65,7 @@ func sample(t testing.TB) ([]byte, content) {
 	disk, founder := memfs.New(1), clock.Dot{Writer: 1, Seq: 1}
 	_, err := store.Init(t.Context(), config(disk, 1), epoch.Hash{1}, func(yield func(crdt.Doc, error) bool) {
 		for i := range 12 {
-			entries, err := crdt.Create(fmt.Appendf(nil, `{"n":%d,"note":"%040d"}`, i, i), founder, 1)
+			entries, err := crdt.Import(fmt.Appendf(nil, `{"n":%d,"note":"%040d"}`, i, i), founder, 1)
 			if !yield(crdt.Doc{Key: fmt.Sprintf("crane/%02d", i), Entries: entries}, err) {
 				return
 			}

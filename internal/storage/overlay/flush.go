@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
 // errOvertaken means that the layers being rewritten were truncated meanwhile.
@@ -123,7 +121,7 @@ func (o *Overlay) rewrite(ctx context.Context, v *version, inputs []layer) error
 	if err != nil {
 		return err
 	}
-	t, err := o.build(ctx, number, v.cut, x, inputs)
+	t, err := o.build(ctx, number, x, inputs)
 	if err == nil {
 		defer t.release()
 		err = o.replace(inputs, t)
@@ -135,7 +133,7 @@ func (o *Overlay) rewrite(ctx context.Context, v *version, inputs []layer) error
 }
 
 // build writes a table, durable under its name, and opens it.
-func (o *Overlay) build(ctx context.Context, number uint64, cut clock.Vector, x extent, inputs []layer) (*table, error) {
+func (o *Overlay) build(ctx context.Context, number uint64, x extent, inputs []layer) (*table, error) {
 	var excerpts []excerpt
 	var rawBytes int64
 	for _, l := range inputs {
@@ -151,7 +149,7 @@ func (o *Overlay) build(ctx context.Context, number uint64, cut clock.Vector, x 
 			file: file, blockBytes: max(o.opts.BlockBytes, int(rawBytes/maxBlocks)),
 			sampler: sampler{grain: o.opts.PieceBytes / samplesPerPiece},
 		}
-		err = w.fill(number, x, pruned(ctx, excerpts, cut))
+		err = w.fill(number, x, pruned(ctx, excerpts))
 	}
 	if err == nil {
 		err = fs.SyncDir(o.catalog.dir)

@@ -18,7 +18,7 @@ func TestDeletedValuesReachNoRunOrTable(t *testing.T) {
 		edit, err := crdt.ParseEdit(op, []byte(`{"cargo":"bananas"}`))
 		must(t, err)
 		span := crdt.Span{Writer: 1, From: clock.Seq(i), To: clock.Seq(i + 1)}
-		entries, err = crdt.Resolve(entries, clock.Vector{1: span.From}).Write(edit, crdt.Author{Dot: clock.Dot{Writer: 1, Seq: span.To}})
+		entries, err = crdt.NewChange(false).Edit("", crdt.Resolve(entries, crdt.Committed(clock.Vector{1: span.From})), edit, crdt.Author{Dot: clock.Dot{Writer: 1, Seq: span.To}})
 		must(t, err)
 		for _, e := range entries {
 			span.Rows += string(crdt.AppendRow(nil, "k", &e))
@@ -38,14 +38,14 @@ func TestDeletedValuesReachNoRunOrTable(t *testing.T) {
 	must(t, err)
 	after := o.View()
 	defer after.Close()
-	if got, err := after.Get("k"); err != nil || len(got) != 2 || got[0].Kind != crdt.Birth || got[1].Kind != crdt.End {
+	if got, err := after.Get("k"); err != nil || len(got) != 2 || got[0].Kind != crdt.Create || got[1].Kind != crdt.End {
 		t.Errorf("the table has %+v, %v", got, err)
 	}
 
 	// A cut between the two changes needs the value, and finds it in the pinned memtable.
 	upto, err := after.Upto(t.Context(), clock.Vector{1: 1})
 	must(t, err)
-	if got := crdt.Resolve(collect(t, upto)["k"], clock.Vector{1: 1}).JSON(); string(got) != `{"cargo":"bananas"}` {
+	if got := crdt.Resolve(collect(t, upto)["k"], crdt.Committed(clock.Vector{1: 1})).JSON(); string(got) != `{"cargo":"bananas"}` {
 		t.Errorf("before the delete it was %s", got)
 	}
 }

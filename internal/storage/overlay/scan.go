@@ -4,7 +4,6 @@ import (
 	"context"
 	"iter"
 
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -77,10 +76,10 @@ func scanKeys(ctx context.Context, excerpts []excerpt, from string) iter.Seq2[cr
 
 // pruned is a scan for excerpts that will be read only up to their end, and can
 // therefore do without what their writers deleted. See [crdt.Prune].
-func pruned(ctx context.Context, excerpts []excerpt, cut clock.Vector) iter.Seq2[crdt.Doc, error] {
+func pruned(ctx context.Context, excerpts []excerpt) iter.Seq2[crdt.Doc, error] {
 	return func(yield func(crdt.Doc, error) bool) {
 		for doc, err := range scan(ctx, excerpts, "") {
-			if doc.Entries = crdt.Prune(doc.Entries, cut); !yield(doc, err) {
+			if doc.Entries = crdt.Prune(doc.Entries); !yield(doc, err) {
 				return
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -51,3 +52,9 @@ func (v *View) Since(m Moment, key string) ([]crdt.Entry, error) {
 	}
 	return get(key, slices.Values(excerpts))
 }
+
+// IsAt reports whether nothing has been applied since m, which this view [View.Follows].
+func (v *View) IsAt(m Moment) bool { return v.rank == m.rank }
+
+// Covers reports whether the view at that moment had a change.
+func (m Moment) Covers(d clock.Dot) bool { return d.Seq <= m.clock.seq(d.Writer) }

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	tableVersion = 2
+	tableVersion = 3
 	footerBytes  = 8
 	// Snappy's format cannot expand more than 22 times, so a block that claims
 	// more is refused before anything is allocated for it.

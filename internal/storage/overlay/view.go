@@ -127,6 +127,11 @@ func (v *View) Keys(ctx context.Context, from string) iter.Seq2[crdt.Doc, error]
 // arrive, and with ErrInexact if some have been joined with later ones: in a
 // span, or in a table whose memtable is gone.
 func (v *View) Upto(ctx context.Context, cut clock.Vector) (iter.Seq2[crdt.Doc, error], error) {
+	return v.UptoFrom(ctx, cut, "")
+}
+
+// UptoFrom is Upto, from a key on.
+func (v *View) UptoFrom(ctx context.Context, cut clock.Vector, from string) (iter.Seq2[crdt.Doc, error], error) {
 	wanted := extent{}
 	for _, d := range cut.Dots() {
 		if !v.Covers(d) {
@@ -140,7 +145,7 @@ func (v *View) Upto(ctx context.Context, cut clock.Vector) (iter.Seq2[crdt.Doc, 
 	if err != nil {
 		return nil, err
 	}
-	return scan(ctx, excerpts, ""), nil
+	return scan(ctx, excerpts, from), nil
 }
 
 // layers returns them all, oldest first, with the active memtable.
@@ -200,7 +205,7 @@ func (v *View) Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error)
 		rows[w] = new([]byte)
 	}
 	total := 0
-	for doc, err := range pruned(ctx, excerpts, v.clock.cut) {
+	for doc, err := range pruned(ctx, excerpts) {
 		if err != nil {
 			return nil, err
 		}

@@ -54,7 +54,7 @@ func BenchmarkEpochs(b *testing.B) {
 			}
 			rows, cut := f.play(hour)
 			parent := last
-			b.ReportMetric(cpuSeconds("fold", func() { last = must(ahead.Fold(ctx, parent, docsOf(rows), epoch.Plan{Cut: cut})) }), "fold-s")
+			b.ReportMetric(cpuSeconds("fold", func() { last = must(ahead.Fold(ctx, parent, docsOf(rows), nil, epoch.Plan{Cut: cut})) }), "fold-s")
 			b.ReportMetric(float64(ahead.DiskBytes())/1e6, "fold-disk-MB")
 			parent.Close()
 			if err := ahead.Keep(func(id epoch.ID) bool { return id == last.ID() }); err != nil {
@@ -205,7 +205,7 @@ func (f *fleet) initial() iter.Seq2[crdt.Doc, error] {
 				if !isKept(doc) {
 					break
 				}
-				entries, err := crdt.Create(f.AppendDocument(nil, doc), importer, importTime)
+				entries, err := crdt.Import(f.AppendDocument(nil, doc), importer, importTime)
 				if !yield(crdt.Doc{Key: f.Key(doc), Entries: entries}, err) {
 					return
 				}
@@ -282,7 +282,7 @@ func (f *fleet) entries(w lastWrite, era uint64) []crdt.Entry {
 	e := crdt.Entry{Life: life, Writer: w.dot.Writer, Seq: w.dot.Seq, Time: w.time}
 	switch w.field {
 	case birthField:
-		return must(crdt.Create(f.AppendDocument(nil, w.doc), w.dot, w.time))
+		return must(crdt.Import(f.AppendDocument(nil, w.doc), w.dot, w.time))
 	case endField:
 		e.Kind, e.Marks = crdt.End, []clock.Dot{life}
 	case counterField:

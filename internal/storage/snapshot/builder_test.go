@@ -67,7 +67,7 @@ func TestLongValuesAreNotSentTwice(t *testing.T) {
 	w.last = unaware
 	s := w.endEpoch()
 	third := must(s.fold(t, shelf, second))
-	if !crdt.Resolve(must(third.Get("k")), s.cut).HasConflicts() {
+	if !crdt.Resolve(must(third.Get("k")), crdt.Committed(s.cut)).HasConflicts() {
 		t.Fatal("the long value did not survive")
 	}
 

@@ -19,7 +19,7 @@ import (
 func (s *Shelf) Import(ctx context.Context, genesis epoch.Hash, docs iter.Seq2[crdt.Doc, error], plan epoch.Plan) (*Snapshot, error) {
 	none := &Manifest{Format: NewestFormat, Genesis: genesis, Layout: s.opts.Layout}
 	nothing := &Snapshot{shelf: s, manifest: none, primer: newPrimer(none)}
-	snap, err := s.fold(ctx, nothing, docs, plan)
+	snap, err := s.fold(ctx, nothing, docs, plan, crdt.Verdicts{}, nil)
 	if err != nil {
 		return nil, fmt.Errorf("import the first epoch: %w", err)
 	}
@@ -28,17 +28,22 @@ func (s *Shelf) Import(ctx context.Context, genesis epoch.Hash, docs iter.Seq2[c
 
 // Fold makes parent's successor. The changes must be in key order, and exactly
 // those between parent's cut and the new one. The result depends on nothing but
-// the arguments, and is durable on return.
-func (s *Shelf) Fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[crdt.Doc, error], plan epoch.Plan) (*Snapshot, error) {
+// the arguments, and is durable on return. Txns is the same changes from
+// [crdt.TxnPrefix] on, which are read first, or nil if there are none.
+func (s *Shelf) Fold(ctx context.Context, parent *Snapshot, changes, txns iter.Seq2[crdt.Doc, error], plan epoch.Plan) (*Snapshot, error) {
 	defer parent.Retain().Close()
-	snap, err := s.fold(ctx, parent, changes, plan)
+	replay, closed, err := parent.Replay(txns, plan.Cut)
+	var snap *Snapshot
+	if err == nil {
+		snap, err = s.fold(ctx, parent, changes, plan, replay.Verdicts(), closed)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("fold the successor of epoch %s: %w", parent.id, err)
 	}
 	return snap, nil
 }
 
-func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[crdt.Doc, error], plan epoch.Plan) (*Snapshot, error) {
+func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[crdt.Doc, error], plan epoch.Plan, verdicts crdt.Verdicts, closed crdt.Eras) (*Snapshot, error) {
 	if plan.Format != 0 && !Knows(plan.Format) {
 		return nil, fmt.Errorf("snapshot format: %w %d", vfs.ErrVersion, plan.Format)
 	}
@@ -46,6 +51,8 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[cr
 	defer job.end()
 	r := parent.bulkReader(ctx)
 	f := folder{parent: parent.manifest, child: successor(parent, plan), writers: newWriterList(parent.manifest.Writers)}
+	maps.Copy(f.child.Eras, closed)
+	f.at = crdt.Folding{Parent: f.parent.Cut, Cut: f.child.Cut, Eras: f.child.Eras, Verdicts: verdicts, Time: f.child.Time}
 	f.rewriter = rewriter{
 		scanner: scanner{reader: r, manifest: f.parent, blocks: parent.blocks, sharing: true},
 		layout:  f.child.Layout, list: newPathList(f.parent.Paths, true), job: job, coldMethod: column.Sliceable, tidyBytes: s.opts.MoveBytes,
@@ -99,6 +106,7 @@ type folder struct {
 	rewriter
 	parent, child *Manifest
 	writers       *writerList
+	at            crdt.Folding
 	gap           bool // a key has vanished since the last document written
 	old, new      document
 	sample        []byte // see learnPhrases
@@ -142,11 +150,10 @@ func (f *folder) merge(change crdt.Doc) error {
 		return f.err
 	}
 
-	f.child.Eras.Note(change.Entries)
 	f.joined = crdt.Join(f.joined[:0], old.entries, change.Entries)
-	f.folded = f.after.Fold(f.folded, f.joined, f.child.Cut, f.parent.Eras)
-	state := f.after.Resolve(f.folded, f.child.Cut)
-	digestChange, err := crdt.DigestChange(change.Key, f.before.Resolve(old.entries, f.parent.Cut), state,
+	f.folded = f.after.Fold(f.folded, f.joined, &f.at)
+	state := f.after.Resolve(f.folded, crdt.Committed(f.child.Cut))
+	digestChange, err := crdt.DigestChange(change.Key, f.before.Resolve(old.entries, crdt.Committed(f.parent.Cut)), state,
 		func(pointer uint32) (string, error) { return f.value(old.longValue(pointer)) })
 	if err != nil {
 		return err

@@ -24,7 +24,7 @@ func TestFoldAgreesWithAPlainMap(t *testing.T) {
 			s.expect(t, snaps[i])
 			var digest crdt.Digest
 			for key, entries := range s.want {
-				digest = digest.Add(must(crdt.DigestChange(key, crdt.Resolve(nil, s.cut), crdt.Resolve(entries, s.cut), nil)))
+				digest = digest.Add(must(crdt.DigestChange(key, crdt.Resolve(nil, crdt.Committed(s.cut)), crdt.Resolve(entries, crdt.Committed(s.cut)), nil)))
 			}
 			m := must(DecodeManifest(snaps[i].Manifest().Encode(), snaps[i].ID()))
 			if m.Digest != digest || i > 0 && !m.Descends(snaps[0].ID()) {
@@ -47,7 +47,7 @@ func TestCursorMovesLikeASortedList(t *testing.T) {
 				at, ok = at+1, c.Next()
 			case move == 1:
 				at, _ = slices.BinarySearch(keys, key)
-				for at < len(keys) && !crdt.Resolve(s.want[keys[at]], s.cut).Unsettled() {
+				for at < len(keys) && !crdt.Resolve(s.want[keys[at]], crdt.Committed(s.cut)).Unsettled() {
 					at++
 				}
 				ok = c.NextUnsettled(key)
@@ -103,13 +103,13 @@ func TestFoldRefusesBadInput(t *testing.T) {
 		},
 		broken.Error(): func(yield func(crdt.Doc, error) bool) { yield(crdt.Doc{}, broken) },
 	} {
-		if _, err := shelf.Fold(t.Context(), snaps[1], changes, epoch.Plan{Cut: steps[1].cut}); err == nil || !strings.Contains(err.Error(), name) {
+		if _, err := shelf.Fold(t.Context(), snaps[1], changes, nil, epoch.Plan{Cut: steps[1].cut}); err == nil || !strings.Contains(err.Error(), name) {
 			t.Errorf("got %v, want %q", err, name)
 		}
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := shelf.Fold(ctx, snaps[1], step{}.docs(), epoch.Plan{Cut: steps[1].cut}); !errors.Is(err, context.Canceled) {
+	if _, err := shelf.Fold(ctx, snaps[1], step{}.docs(), nil, epoch.Plan{Cut: steps[1].cut}); !errors.Is(err, context.Canceled) {
 		t.Errorf("cancelled fold gave %v", err)
 	}
 	if held := shelf.Held(); len(held) != 2 {

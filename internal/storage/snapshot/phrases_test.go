@@ -72,7 +72,7 @@ func TestPhrasesOweNothingToDeletedValues(t *testing.T) {
 	s := w.endEpoch()
 	whole := must(s.fold(t, shelf, first)).Manifest()
 	for key, entries := range s.changes {
-		s.changes[key] = crdt.Prune(entries, s.cut)
+		s.changes[key] = crdt.Prune(entries)
 	}
 	if pruned := must(s.fold(t, shelf, first)).Manifest(); pruned.ID() != whole.ID() || len(whole.Phrases) == 0 {
 		t.Errorf("the folds are %s with %d phrases, and %s with %d", whole.ID(), len(whole.Phrases), pruned.ID(), len(pruned.Phrases))

@@ -60,7 +60,7 @@ func (s step) fold(t testing.TB, shelf *Shelf, parent *Snapshot) (*Snapshot, err
 	if parent == nil {
 		return shelf.Import(t.Context(), epoch.Hash{7}, s.docs(), epoch.Plan{Cut: s.cut})
 	}
-	return shelf.Fold(t.Context(), parent, s.docs(), epoch.Plan{Cut: s.cut, Voters: []epoch.Voter{{Name: "a", Writer: 1}}})
+	return shelf.Fold(t.Context(), parent, s.docs(), nil, epoch.Plan{Cut: s.cut, Voters: []epoch.Voter{{Name: "a", Writer: 1}}})
 }
 
 // world makes up a history by real edits, some of which race.
@@ -68,7 +68,6 @@ type world struct {
 	*rand.Rand
 	keys    int
 	epoch   uint64
-	eras    crdt.Eras
 	last    step
 	changes map[string][]crdt.Entry
 	clock   clock.Vector
@@ -78,7 +77,7 @@ type world struct {
 const lateWriter = 9
 
 func newWorld(seed uint64, keys int) *world {
-	return &world{Rand: rand.New(rand.NewPCG(seed, 0)), keys: keys, eras: crdt.Eras{}, clock: clock.Vector{}, changes: map[string][]crdt.Entry{}}
+	return &world{Rand: rand.New(rand.NewPCG(seed, 0)), keys: keys, clock: clock.Vector{}, changes: map[string][]crdt.Entry{}}
 }
 
 func (w *world) edit(writer clock.WriterID, racing bool, key string, op crdt.Op, body string, claim bool) {
@@ -90,8 +89,9 @@ func (w *world) edit(writer clock.WriterID, racing bool, key string, op crdt.Op,
 	}
 	edit := must(crdt.ParseEdit(op, []byte(body)))
 	edit.Claim = claim
-	by := crdt.Author{Dot: clock.Dot{Writer: writer, Seq: w.clock[writer] + 1}, Epoch: w.epoch, Time: int64(w.epoch)*1000 + w.Int64N(2000)}
-	if entries, err := crdt.Resolve(seen, w.clock).Write(edit, by); err == nil && len(entries) > 0 {
+	by := crdt.Author{Dot: clock.Dot{Writer: writer, Seq: w.clock[writer] + 1}, Time: int64(w.epoch)*1000 + w.Int64N(2000)}
+	change := crdt.NewChange(claim)
+	if entries, err := change.Edit(key, crdt.Resolve(seen, &crdt.Folding{Parent: w.last.cut, Cut: w.clock}), edit, by); err == nil && len(entries) > 0 {
 		w.clock.Raise(by.Dot)
 		// Name a change beyond the cut, so that a later fold alters only the marks.
 		if e := &entries[0]; e.Kind == crdt.Value && w.IntN(4) == 0 {
@@ -99,6 +99,11 @@ func (w *world) edit(writer clock.WriterID, racing bool, key string, op crdt.Op,
 			slices.SortFunc(e.Marks, clock.Dot.Compare)
 		}
 		w.changes[key] = crdt.Join(nil, w.changes[key], entries)
+		for _, doc := range change.Finish() {
+			if doc.Key == key { // without its record, every claim stands
+				w.changes[key] = crdt.Join(nil, w.changes[key], doc.Entries)
+			}
+		}
 	}
 }
 
@@ -146,15 +151,12 @@ func (w *world) endEpoch() step {
 	next := step{changes: w.changes, cut: w.clock.Clone(), want: map[string][]crdt.Entry{}}
 	for _, key := range slices.Concat(slices.Collect(maps.Keys(w.last.want)), slices.Collect(maps.Keys(w.changes))) {
 		entries := w.last.want[key]
-		if w.changes[key] != nil || crdt.Resolve(entries, w.last.cut).Unsettled() {
-			entries = crdt.Fold(crdt.Join(nil, entries, w.changes[key]), next.cut, w.eras)
+		if w.changes[key] != nil || crdt.Resolve(entries, crdt.Committed(w.last.cut)).Unsettled() {
+			entries = new(crdt.State).Fold(nil, crdt.Join(nil, entries, w.changes[key]), &crdt.Folding{Parent: w.last.cut, Cut: next.cut})
 		}
 		if len(entries) > 0 {
 			next.want[key] = entries
 		}
-	}
-	for _, entries := range w.changes {
-		w.eras.Note(entries)
 	}
 	w.last, w.changes = next, map[string][]crdt.Entry{}
 	w.epoch++

@@ -16,7 +16,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
-	"github.com/tidewater-freight/tideline/internal/protocol/causal"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/codectest"
 )
@@ -148,13 +147,7 @@ func takeIn(s *store.Store, packed string) error {
 	if err != nil {
 		return err
 	}
-	held, release := s.Held()
-	defer release()
-	var g causal.Gate
-	if err = g.Admit([]crdt.Span{run}, held, time.Time{}, s.Apply); err == nil && g.Waiting() > 0 {
-		err = fmt.Errorf("the run of %s is held back", run.Writer)
-	}
-	return err
+	return s.Apply([]crdt.Span{run})
 }
 
 func processorTime(f func()) time.Duration {

@@ -152,9 +152,9 @@ func (s *Store) enact(st *stage) (err error) {
 		return err
 	}
 
-	s.seq = st.seq
+	s.seq, s.totals = st.seq, st.totals
 	s.receipts.Add(st.receipts)
-	err = s.overlay.Apply(st.spans)
+	err = s.show(st.spans)
 	s.own = append(s.own, st.spans...)
 	s.mu.Lock()
 	s.unpublished = append(s.unpublished, st.spans...)
@@ -162,6 +162,6 @@ func (s *Store) enact(st *stage) (err error) {
 	if err != nil {
 		panic(errors.Join(errors.New("store: the overlay refused a durable local write"), err))
 	}
-	s.cfg.Applied(st.spans)
+	s.announce(st.spans)
 	return nil
 }

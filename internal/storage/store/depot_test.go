@@ -36,7 +36,7 @@ func newDepot(t *testing.T, seed uint64, adjust ...func(*store.Config)) *depot {
 	for _, f := range adjust {
 		f(&d.cfg)
 	}
-	entries, err := crdt.Create([]byte(`{}`), founder, 1)
+	entries, err := crdt.Import([]byte(`{}`), founder, 1)
 	noError(t, err)
 	_, err = store.Init(t.Context(), d.cfg, epoch.Hash{1}, func(yield func(crdt.Doc, error) bool) {
 		_ = yield(crdt.Doc{Key: "a", Entries: entries}, nil) && yield(crdt.Doc{Key: "b", Entries: entries}, nil)
@@ -74,9 +74,9 @@ func (d *depot) mustMove(id any) {
 
 // hear applies the peer's nth change, which creates a document of its own.
 func (d *depot) hear(n int) error {
-	by := crdt.Author{Dot: clock.Dot{Writer: peer, Seq: clock.Seq(n)}, Epoch: 1, Time: 1}
+	by := crdt.Author{Dot: clock.Dot{Writer: peer, Seq: clock.Seq(n)}, Time: 1}
 	edit, _ := crdt.ParseEdit(crdt.Put, []byte(`{"n":1}`))
-	made, _ := crdt.Resolve(nil, clock.Vector{}).Write(edit, by)
+	made, _ := crdt.NewChange(false).Edit("", crdt.Resolve(nil, crdt.Committed(clock.Vector{})), edit, by)
 	var rows []byte
 	for i := range made {
 		rows = crdt.AppendRow(rows, fmt.Sprint("peer/", n), &made[i])

@@ -38,7 +38,7 @@ func plainConfig(disk vfs.FS, writer clock.WriterID) store.Config {
 func usedDisk(t *testing.T) *memfs.FS {
 	disk, founder := memfs.New(1), clock.Dot{Writer: 1, Seq: 1}
 	_, err := store.Init(t.Context(), plainConfig(disk, 1), epoch.Hash{1}, func(yield func(crdt.Doc, error) bool) {
-		entries, err := crdt.Create([]byte(`{"note":"`+strings.Repeat("long ", 9)+`"}`), founder, 1)
+		entries, err := crdt.Import([]byte(`{"note":"`+strings.Repeat("long ", 9)+`"}`), founder, 1)
 		yield(crdt.Doc{Key: "crane/0", Entries: entries}, err)
 	}, founder)
 	noError(t, err)

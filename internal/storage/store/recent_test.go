@@ -125,8 +125,8 @@ func (c *crowd) write() {
 	edit, err := crdt.ParseEdit(op, []byte(body))
 	noError(c.t, err)
 	c.clock[w]++
-	by := crdt.Author{Dot: clock.Dot{Writer: w, Seq: c.clock[w]}, Epoch: v.Epoch().Number, Time: int64(len(c.sent))}
-	made, err := crdt.Resolve(entries, v.Overlay).Write(edit, by)
+	by := crdt.Author{Dot: clock.Dot{Writer: w, Seq: c.clock[w]}, Time: int64(len(c.sent))}
+	made, err := crdt.NewChange(false).Edit("", crdt.Resolve(entries, v), edit, by)
 	noError(c.t, err)
 	var rows []byte
 	for i := range made {

@@ -259,11 +259,11 @@ func (s *Store) replayOwn(r *recovery, spans []crdt.Span) error {
 // replay applies those spans that follow on from what is held, and returns the rest.
 // They come after something that a crash tore or damage took.
 func (s *Store) replay(spans []crdt.Span) (skipped []crdt.Span, err error) {
-	if err := s.overlay.Apply(spans); !errors.Is(err, overlay.ErrGap) {
+	if err := s.show(spans); !errors.Is(err, overlay.ErrGap) {
 		return nil, err
 	}
 	for i := range spans {
-		err := s.overlay.Apply(spans[i : i+1])
+		err := s.show(spans[i : i+1])
 		if errors.Is(err, overlay.ErrGap) {
 			skipped = append(skipped, spans[i])
 		} else if err != nil {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"math"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -16,15 +15,6 @@ const applyBytes = 128 << 10
 // the disk: a local write's fsync covers them, or else the next [Store.Sync].
 // After an error, some of the leading spans may have been applied.
 func (s *Store) Apply(spans []crdt.Span) error { return s.applyBy(applyBytes, spans) }
-
-// ApplyTogether is Apply, for spans that must show in one step.
-func (s *Store) ApplyTogether(spans []crdt.Span) error { return s.applyBy(math.MaxInt, spans) }
-
-// Held returns a test for which changes the store holds now, and its release.
-func (s *Store) Held() (held crdt.Known, release func()) {
-	v := s.overlay.View()
-	return v, v.Close
-}
 
 // Seq is a writer's last change that the store holds.
 func (s *Store) Seq(w clock.WriterID) clock.Seq {
@@ -60,10 +50,10 @@ func (s *Store) applySome(spans []crdt.Span) error {
 		s.applyMu.Unlock()
 		return err
 	}
-	err := s.overlay.Apply(spans)
+	err := s.show(spans)
 	s.applyMu.Unlock()
 	s.earnRespite(spans)
-	s.cfg.Applied(spans)
+	s.announce(spans)
 	return err
 }
 

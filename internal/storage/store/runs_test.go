@@ -48,7 +48,7 @@ func TestARunIsLoggedPackedAndShowsAsItsRowsWould(t *testing.T) {
 	d, plain := newDepot(t, 1), newDepot(t, 1)
 	empty := len(d.contents(d.lastFile("log/")))
 	noError(t, d.Apply(first[:5])) // so that some of the run is held already
-	noError(t, d.ApplyTogether(append([]crdt.Span{run}, second...)))
+	noError(t, d.Apply(append([]crdt.Span{run}, second...)))
 	noError(t, plain.Apply(append(append(first[:5:5], codectest.Run(first)), second...)))
 	want := plain.overlayDocs()
 	if !reflect.DeepEqual(d.overlayDocs(), want) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -24,6 +25,7 @@ type stage struct {
 	behind error
 	now    int64
 	seq    clock.Seq
+	totals totals
 	bytes  int // of rows
 	// made is what the group has written. Whole documents would cost a gigabyte
 	// for a batch of small edits to large ones.
@@ -39,13 +41,22 @@ type scratch struct {
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 func (s *Store) newStage(v *view.View) *stage {
+	if s.totals.writer != s.cfg.Writer {
+		s.totals = totals{writer: s.cfg.Writer}
+	}
 	return &stage{
 		record: record{own: true}, store: s, view: v, behind: s.superblock().behind.err(),
-		now: s.cfg.Wall().UnixMilli(), seq: s.seq, made: map[string][]crdt.Entry{},
+		now: s.cfg.Wall().UnixMilli(), seq: s.seq, totals: s.totals, made: map[string][]crdt.Entry{},
 	}
 }
 
-// Covers implements [crdt.Known].
+// Committed implements [crdt.Context].
+func (st *stage) Committed(d clock.Dot) bool { return st.view.Committed(d) }
+
+// Verdict implements [crdt.Context]. A staged transaction stands, as it follows all that its writer holds.
+func (st *stage) Verdict(txn clock.Dot) crdt.Verdict { return st.view.Verdict(txn) }
+
+// Covers implements [crdt.Context].
 func (st *stage) Covers(d clock.Dot) bool {
 	return d.Writer == st.store.cfg.Writer || st.view.Overlay.Covers(d)
 }
@@ -54,6 +65,10 @@ func (st *stage) Covers(d clock.Dot) bool {
 func (st *stage) add(w *write) error {
 	if st.behind != nil && !w.system {
 		return st.behind
+	}
+	if w.closes {
+		st.closeTotals()
+		return nil
 	}
 	w.receipt.Epoch = st.view.Epoch()
 	keyed := w.key != receipt.Key{}
@@ -89,22 +104,11 @@ func (st *stage) add(w *write) error {
 	return nil
 }
 
-// introduce stages the writer's first change. It names the node, and needs all
-// of the node's earlier writers, so that no replica shows its writes out of order.
+// introduce stages the writer's first change, which says what node it belongs to.
 func (st *stage) introduce() error {
-	cfg := &st.store.cfg
-	earlier, err := st.view.WritersOf(cfg.Name)
+	intro, err := systemWrite(view.Introduction(st.store.cfg.Writer, st.store.cfg.Name))
 	if err != nil {
 		return err
-	}
-	intro, err := systemWrite(view.Introduction(cfg.Writer, cfg.Name))
-	if err != nil {
-		return err
-	}
-	create := intro.steps[0].make
-	intro.steps[0].make = func(s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
-		entries, err := create(s, by)
-		return crdt.Squash(append(entries, crdt.After(by, earlier))), err
 	}
 	return st.addSpan(intro)
 }
@@ -118,57 +122,112 @@ func (st *stage) find(key receipt.Key) (receipt.Outcome, bool) {
 	return st.store.receipts.Find(key)
 }
 
+// author is the writer at its last staged change.
+func (st *stage) author() crdt.Author {
+	return crdt.Author{Dot: clock.Dot{Writer: st.store.cfg.Writer, Seq: st.seq}, Closed: st.totals.closed, Time: st.now}
+}
+
+// addRows stages the writer's changes up to by.
+func (st *stage) addRows(by crdt.Author, rows []byte) {
+	st.spans = append(st.spans, crdt.Span{Writer: by.Writer, From: st.seq, To: by.Seq, Rows: string(rows)})
+	st.seq = by.Seq
+	st.bytes += len(rows)
+}
+
+// entries returns a key's entries as the group's earlier writes have left them.
+func (st *stage) entries(key string) ([]crdt.Entry, error) {
+	stored, err := st.view.Entries(key)
+	return joined(stored, st.made[key]), err
+}
+
+// attempt is one try at turning a write's steps into rows. See [crdt.Change.Revise].
+type attempt struct {
+	by      crdt.Author
+	rows    []byte
+	touched map[string][]crdt.Entry // what the group and this write have made of each key
+	version uint64                  // of the last document that it changed
+}
+
+func (a *attempt) add(key string, earlier, made []crdt.Entry) {
+	a.touched[key] = joined(earlier, made)
+	for i := range made {
+		a.rows = crdt.AppendRow(a.rows, key, &made[i])
+	}
+}
+
 func (st *stage) addSpan(w *write) error {
-	by := crdt.Author{Dot: clock.Dot{Writer: st.store.cfg.Writer, Seq: st.seq}, Epoch: st.view.Epoch().Number, Time: st.now}
-	touched := make(map[string][]crdt.Entry, len(w.steps))
-	room := scratches.Get().(*scratch)
-	defer scratches.Put(room)
-	var rows []byte
-	var after *crdt.State
-	for _, step := range w.steps {
-		if len(rows) > maxBatchRowBytes {
-			return api.Errorf(api.CodeTooLarge, "this batch changes too many fields, or their keys and names are too long; split it")
+	change := crdt.NewChange(w.claims)
+	steps := slices.Clone(w.steps)
+	for {
+		a, err := st.attempt(change, steps)
+		if err != nil || a.by.Seq == st.seq { // perhaps every step only looked
+			return err
 		}
-		stored, err := st.store.recent.Entries(st.view, step.key)
+		again, err := change.Revise(st, st.entries)
 		if err != nil {
 			return err
 		}
-		staged, ok := touched[step.key]
+		if again {
+			continue
+		}
+		for _, doc := range change.Finish() {
+			earlier, ok := a.touched[doc.Key]
+			if !ok {
+				earlier = st.made[doc.Key]
+			}
+			a.add(doc.Key, earlier, doc.Entries)
+		}
+		maps.Copy(st.made, a.touched)
+		st.addRows(a.by, a.rows)
+		st.totals.open = st.totals.open || change.Increments()
+		w.receipt.Change, w.receipt.Version = a.by.Dot, a.version
+		return nil
+	}
+}
+
+func (st *stage) attempt(change *crdt.Change, steps []step) (*attempt, error) {
+	a := &attempt{by: st.author(), touched: make(map[string][]crdt.Entry, len(steps))}
+	room := scratches.Get().(*scratch)
+	defer scratches.Put(room)
+	for i := range steps {
+		step := &steps[i]
+		if len(a.rows) > maxBatchRowBytes {
+			return nil, api.Errorf(api.CodeTooLarge, "this batch changes too many fields, or their keys and names are too long; split it")
+		}
+		stored, err := st.store.recent.Entries(st.view, step.key)
+		if err != nil {
+			return nil, err
+		}
+		staged, ok := a.touched[step.key]
 		if !ok {
 			staged = st.made[step.key]
 		}
 		entries := joined(stored, staged)
-		before := room.before.Resolve(entries, st)
-		if proceed, err := step.look(before); err != nil {
-			return err
-		} else if !proceed {
+		before := room.before.Resolve(entries, st).At(st.now)
+		proceed, err := step.look(before)
+		if err != nil {
+			return nil, err
+		}
+		step.see = nil // a second attempt would show it the same
+		if !proceed {
+			step.make = nil
 			continue
 		}
-		by.Seq++
-		made, err := step.make(before, by)
+		a.by.Seq++
+		made, err := step.make(change, before, a.by)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		touched[step.key] = joined(staged, made)
 		room.written = crdt.Join(room.written[:0], entries, made)
-		after = room.after.Resolve(room.written, st)
-		// Concurrent patches can make a document too large; it must still be
-		// possible to edit it, so only growth is refused.
-		if !step.replaces && after.Exceeds(crdt.MaxDocBytes) && len(after.JSON()) > len(before.JSON()) {
-			return api.Errorf(api.CodeTooLarge, "%q would pass %d bytes", step.key, crdt.MaxDocBytes)
+		after := room.after.Resolve(room.written, st)
+		// Concurrent writes can make a document too large. It then takes only those that shrink it.
+		if !step.replaces && after.Exceeds(crdt.MaxDocBytes) && after.Size() >= before.Size() {
+			return nil, api.Errorf(api.CodeTooLarge, "%q would pass %d bytes, or its fields' paths %d", step.key, crdt.MaxDocBytes, crdt.MaxPathBytes)
 		}
-		for i := range made {
-			rows = crdt.AppendRow(rows, step.key, &made[i])
-		}
+		a.add(step.key, staged, made)
+		a.version = after.Version()
 	}
-	if after == nil {
-		return nil // every step only looked
-	}
-	maps.Copy(st.made, touched)
-	st.spans = append(st.spans, crdt.Span{Writer: by.Writer, From: st.seq, To: by.Seq, Rows: string(rows)})
-	st.seq, st.bytes = by.Seq, st.bytes+len(rows)
-	w.receipt.Change, w.receipt.Version = by.Dot, after.Version()
-	return nil
+	return a, nil
 }
 
 // joined is [crdt.Join], but may return one of its arguments.

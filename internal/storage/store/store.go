@@ -14,7 +14,7 @@
 // [Store.Checkpoint] and [Store.Merge] when they are due, and decides when to swap
 // and to repair.
 //
-// Lock order: checkpointMu, commitMu, applyMu, mu.
+// Lock order: checkpointMu, commitMu, applyMu, the judge's, mu.
 package store
 
 import (
@@ -54,7 +54,10 @@ type Config struct {
 	Now, Wall func() time.Time
 	// Applied is called, on any goroutine, once spans have become visible.
 	Applied func([]crdt.Span)
-	Log     *slog.Logger
+	// Rejudged, if set, is called just before Applied with other keys that may have
+	// changed: those of transactions whose verdicts the spans have changed.
+	Rejudged func(keys []string)
+	Log      *slog.Logger
 
 	Overlay  overlay.Options
 	Snapshot snapshot.Options
@@ -69,6 +72,7 @@ type Store struct {
 	queue    commitQueue
 	names    view.Names
 	recent   view.Recent
+	judge    view.Judge
 
 	// checkpointMu guards the files that outlive the log.
 	checkpointMu sync.Mutex
@@ -84,7 +88,8 @@ type Store struct {
 	// commitMu is held from staging a group of writes until it shows, so that
 	// the log never changes segment between a write's record and its effect.
 	commitMu sync.Mutex
-	seq      clock.Seq   // this writer's last change
+	seq      clock.Seq // this writer's last change
+	totals   totals
 	own      []crdt.Span // this node's changes that only the log holds
 
 	// applyMu does the same for peers' changes. Local writes do not take it, so
@@ -110,19 +115,23 @@ type Store struct {
 
 // View returns what clients may read now. The caller must close it.
 func (s *Store) View() (*view.View, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err := s.shown.behind.err(); err != nil {
-		return nil, err
-	}
-	return s.viewLocked()
+	return s.judge.View(func() (*view.View, error) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if err := s.shown.behind.err(); err != nil {
+			return nil, err
+		}
+		return s.viewLocked()
+	})
 }
 
 // RawView is View, even while the store lacks changes that clients are owed.
 func (s *Store) RawView() (*view.View, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.viewLocked()
+	return s.judge.View(func() (*view.View, error) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.viewLocked()
+	})
 }
 
 func (s *Store) viewLocked() (*view.View, error) {
@@ -132,7 +141,7 @@ func (s *Store) viewLocked() (*view.View, error) {
 	case s.snapshot == nil:
 		return nil, ErrRepairing
 	}
-	return &view.View{Snapshot: s.snapshot.Retain(), Overlay: s.overlay.View(), Withheld: s.withheld, Names: &s.names, Recent: &s.recent}, nil
+	return &view.View{Snapshot: s.snapshot.Retain(), Overlay: s.overlay.View(), Withheld: s.withheld, Names: &s.names, Recent: &s.recent, Now: s.cfg.Wall().UnixMilli()}, nil
 }
 
 // Writer names this node's next changes. It is that of the [Config], unless damage has

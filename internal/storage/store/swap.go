@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
@@ -26,7 +27,11 @@ func (s *Store) Fold(ctx context.Context, parent epoch.ID, plan epoch.Plan) (epo
 	if err != nil {
 		return epoch.ID{}, err
 	}
-	snap, err := s.shelf.Fold(ctx, v.Snapshot, changes, plan)
+	txns, err := v.Overlay.UptoFrom(ctx, plan.Cut, crdt.TxnPrefix)
+	if err != nil {
+		return epoch.ID{}, err
+	}
+	snap, err := s.shelf.Fold(ctx, v.Snapshot, changes, txns, plan)
 	if err != nil {
 		return epoch.ID{}, err
 	}
@@ -41,6 +46,9 @@ func (s *Store) Fold(ctx context.Context, parent epoch.ID, plan epoch.Plan) (epo
 // Nothing needs to be replayed first. The log and the overlay mean the same on
 // either epoch, so a crash on either side of this step loses nothing.
 func (s *Store) Adopt(snap *snapshot.Snapshot) error {
+	// If this fails, the first view after the swap does the work instead.
+	_ = s.judge.Prepare(context.Background(), snap, s.overlay)
+
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
 	s.files.noteVote(s.cfg.FS)

@@ -32,6 +32,8 @@ type write struct {
 	request uint64 // see [receipt.Outcome]
 	size    int
 	system  bool
+	claims  bool // it has a condition, or settles a quarantine entry
+	closes  bool // see [Store.CloseTotals]
 
 	turn    chan bool // true to lead a group; false once another leader has answered
 	receipt Receipt
@@ -41,7 +43,7 @@ type write struct {
 // step is one change: it makes entries from its document's state.
 type step struct {
 	key  string
-	make func(*crdt.State, crdt.Author) ([]crdt.Entry, error)
+	make func(*crdt.Change, *crdt.State, crdt.Author) ([]crdt.Entry, error)
 	// replaces says that the step cannot leave the document larger than its own body.
 	replaces bool
 	// see, if set, is as [Step.See]. A step that only looks has no make.
@@ -105,12 +107,16 @@ func (w *write) edit(e *api.Edit) error {
 	}
 	conditional := e.IfMatch != "" || e.IfAbsent
 	edit.Claim = conditional
-	w.note(string(e.Op), e.Key, e.IfMatch, strconv.FormatBool(e.IfAbsent), string(e.Doc))
-	w.steps = append(w.steps, step{key: e.Key, make: func(s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+	w.claims = w.claims || conditional
+	if edit.TTL, err = e.TTL.Millis(e.Op); err != nil {
+		return err
+	}
+	w.note(string(e.Op), e.Key, e.IfMatch, strconv.FormatBool(e.IfAbsent), string(e.Doc), string(e.TTL))
+	w.steps = append(w.steps, step{key: e.Key, make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 		if conditional && !e.Allows(s.Exists(), view.FormatVersion(s.Version())) {
 			return nil, api.Errorf(api.CodePreconditionFailed, "the condition on %q does not hold on this node", e.Key)
 		}
-		entries, err := s.Write(edit, by)
+		entries, err := c.Edit(e.Key, s, edit, by)
 		return entries, refusal(e.Key, err)
 	}, replaces: op == crdt.Put || op == crdt.Delete})
 	return nil
@@ -143,27 +149,27 @@ func refusal(key string, err error) error {
 
 // Retry writes a quarantine entry afresh.
 func (s *Store) Retry(id, idempotencyKey string) (Receipt, error) {
-	return s.settle("retry", id, idempotencyKey, (*crdt.State).Retry)
+	return s.settle("retry", id, idempotencyKey, (*crdt.Change).Retry)
 }
 
 // Discard drops a quarantine entry.
 func (s *Store) Discard(id, idempotencyKey string) (Receipt, error) {
-	return s.settle("discard", id, idempotencyKey, (*crdt.State).Discard)
+	return s.settle("discard", id, idempotencyKey, (*crdt.Change).Discard)
 }
 
-func (s *Store) settle(verb, id, idempotencyKey string, how func(*crdt.State, *crdt.Held, crdt.Author) []crdt.Entry) (Receipt, error) {
+func (s *Store) settle(verb, id, idempotencyKey string, how func(*crdt.Change, string, *crdt.State, *crdt.Held, crdt.Author) []crdt.Entry) (Receipt, error) {
 	notFound := api.Errorf(api.CodeNotFound, "this node has no such quarantine entry; it may have been settled already")
 	entry, ok := view.ParseQuarantineID(id)
 	if !ok {
 		return Receipt{}, notFound
 	}
-	w := &write{key: receipt.KeyOf(idempotencyKey)}
+	w := &write{key: receipt.KeyOf(idempotencyKey), claims: true}
 	w.note(verb, id)
-	w.steps = []step{{key: entry.Key, make: func(state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+	w.steps = []step{{key: entry.Key, make: func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 		if held := entry.In(state); held != nil {
-			return how(state, held, by), nil
+			return how(c, entry.Key, state, held, by), nil
 		}
 		return nil, notFound
-	}}}
+	}, replaces: verb == "discard"}}
 	return s.submit(w)
 }

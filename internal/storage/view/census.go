@@ -19,13 +19,13 @@ func (v *View) Census(ctx context.Context) (c Census, err error) {
 		if err != nil || r.key >= crdt.SystemPrefix {
 			return c, err
 		}
-		s := crdt.Resolve(r.entries(), v.Overlay)
+		s := crdt.Resolve(r.entries(), v)
 		if s.HasConflicts() {
 			c.Conflicted++
 		}
 		for _, h := range s.Quarantine() {
 			switch h.Reason {
-			case crdt.Deleted:
+			case crdt.Deleted, crdt.Expired:
 				c.Deleted++
 			case crdt.LostClaim:
 				c.LostClaims++

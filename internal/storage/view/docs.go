@@ -31,7 +31,7 @@ func (v *View) Get(key string) (api.Doc, error) {
 	}
 	state := states.Get().(*crdt.State)
 	defer states.Put(state)
-	return v.present(&r, state.Resolve(doc.all, v.Overlay))
+	return v.present(&r, state.Resolve(doc.all, v).At(v.Now))
 }
 
 var states = sync.Pool{New: func() any { return new(crdt.State) }}
@@ -46,7 +46,10 @@ func (v *View) present(r *record, s *crdt.State) (api.Doc, error) {
 	}
 	version := s.Version()
 	doc.Doc, doc.Version = s.JSON(), FormatVersion(version)
-	doc.Final = len(r.changes) == 0 || v.committed(r).Version() == version
+	doc.Final = len(r.changes) == 0 && !s.Provisional() || v.committed(r).Version() == version
+	if deadline := s.Expires(); deadline != 0 {
+		doc.Expires = new(timeOf(deadline))
+	}
 	var path crdt.Path
 	var at string
 	for _, c := range s.Conflicts() {
@@ -67,7 +70,7 @@ func (v *View) present(r *record, s *crdt.State) (api.Doc, error) {
 
 // committed is the document as the epoch holds it.
 func (v *View) committed(r *record) *crdt.State {
-	return crdt.Resolve(r.folded, v.Snapshot.Manifest().Cut)
+	return crdt.Resolve(r.folded, crdt.Committed(v.Snapshot.Manifest().Cut))
 }
 
 func timeOf(ms int64) time.Time { return time.UnixMilli(ms).UTC() }
@@ -75,11 +78,15 @@ func timeOf(ms int64) time.Time { return time.UnixMilli(ms).UTC() }
 // Digest sums the view's content. It reads only what the overlay touches.
 func (v *View) Digest(ctx context.Context) (crdt.Digest, error) {
 	sum := v.Snapshot.Manifest().Digest
-	for r, err := range v.walk(ctx, "", onlyChanged) {
+	reach := onlyChanged
+	if v.verdicts.Carried {
+		reach = alsoUnsettled
+	}
+	for r, err := range v.walk(ctx, "", reach) {
 		if err != nil {
 			return sum, err
 		}
-		change, err := crdt.DigestChange(r.key, v.committed(r), crdt.Resolve(r.entries(), v.Overlay), r.load)
+		change, err := crdt.DigestChange(r.key, v.committed(r), crdt.Resolve(r.entries(), v), r.load)
 		if err != nil {
 			return sum, err
 		}

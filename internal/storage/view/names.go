@@ -22,19 +22,6 @@ type introduction struct {
 
 func introductionKey(w clock.WriterID) string { return crdt.SystemPrefix + "writer/" + w.String() }
 
-// WritersOf returns those of a node's writers that have changes beyond the cut.
-func (v *View) WritersOf(node string) (clock.Vector, error) {
-	writers := clock.Vector{}
-	for _, d := range v.Overlay.Clock().Beyond(v.Snapshot.Manifest().Cut).Dots() {
-		if name, err := v.nodeOf(d.Writer); err != nil {
-			return nil, err
-		} else if name == node {
-			writers.Raise(d)
-		}
-	}
-	return writers, nil
-}
-
 // nodeOf names a writer. Increments that a fold has pooled have no name.
 func (v *View) nodeOf(w clock.WriterID) (string, error) {
 	if name, ok := v.Names.get(w); ok || w == 0 {
@@ -45,7 +32,7 @@ func (v *View) nodeOf(w clock.WriterID) (string, error) {
 		return "", err
 	}
 	var intro introduction
-	if err := json.Unmarshal(crdt.Resolve(entries, v.Overlay).JSON(), &intro); err != nil {
+	if err := json.Unmarshal(crdt.Resolve(entries, v).JSON(), &intro); err != nil {
 		return "", fmt.Errorf("name writer %s: %w", w, err)
 	}
 	if intro.Node != "" {

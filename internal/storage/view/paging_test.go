@@ -36,7 +36,10 @@ func newLayers(t *testing.T) *layers {
 }
 
 func (l *layers) view() *View {
-	v := &View{Snapshot: l.snap.Retain(), Overlay: l.changes.View(), Names: new(Names), Recent: new(Recent)}
+	v, err := new(Judge).View(func() (*View, error) {
+		return &View{Snapshot: l.snap.Retain(), Overlay: l.changes.View(), Names: new(Names), Recent: new(Recent)}, nil
+	})
+	check(l.t, err)
 	l.t.Cleanup(v.Close)
 	return v
 }
@@ -46,27 +49,37 @@ func (l *layers) fold() {
 	cut := v.Overlay.Clock()
 	docs, err := v.Overlay.Upto(l.t.Context(), cut)
 	check(l.t, err)
-	l.snap, err = l.shelf.Fold(l.t.Context(), l.snap, docs, epoch.Plan{Cut: cut})
+	txns, err := v.Overlay.UptoFrom(l.t.Context(), cut, crdt.TxnPrefix)
+	check(l.t, err)
+	l.snap, err = l.shelf.Fold(l.t.Context(), l.snap, docs, txns, epoch.Plan{Cut: cut})
 	check(l.t, err)
 	l.changes.Advance(cut)
 }
 
-// race has several writers make the same edit, none having seen the others.
+// race has several writers make the same edit, none having seen the others. The last
+// one wins. Equal values are no conflict, so the others' plain values differ a little.
 func (l *layers) race(writers clock.WriterID, op crdt.Op, claim bool, body string, keys ...string) {
-	edit, err := crdt.ParseEdit(op, []byte(body))
-	check(l.t, err)
-	edit.Claim = claim
 	for _, key := range keys {
 		v := l.view()
 		entries, err := v.Entries(key)
 		check(l.t, err)
 		for w := clock.WriterID(1); w <= writers; w++ {
-			by := crdt.Author{Dot: clock.Dot{Writer: w, Seq: v.Overlay.Seq(w) + 1}, Epoch: v.Epoch().Number, Time: 1}
-			made, err := crdt.Resolve(entries, v.Overlay).Write(edit, by)
+			by := crdt.Author{Dot: clock.Dot{Writer: w, Seq: v.Overlay.Seq(w) + 1}, Time: 1}
+			own := body
+			if w < writers && !claim {
+				own = strings.Replace(body, `"f":"`, fmt.Sprintf(`"f":"%d`, w), 1)
+			}
+			edit, err := crdt.ParseEdit(op, []byte(own))
+			check(l.t, err)
+			edit.Claim = claim
+			change := crdt.NewChange(claim)
+			made, err := change.Edit(key, crdt.Resolve(entries, v), edit, by)
 			check(l.t, err)
 			var rows []byte
-			for i := range made {
-				rows = crdt.AppendRow(rows, key, &made[i])
+			for _, doc := range append(change.Finish(), crdt.Doc{Key: key, Entries: made}) {
+				for i := range doc.Entries {
+					rows = crdt.AppendRow(rows, doc.Key, &doc.Entries[i])
+				}
 			}
 			check(l.t, l.changes.Apply([]crdt.Span{{Writer: w, From: by.Seq - 1, To: by.Seq, Rows: string(rows)}}))
 		}
@@ -99,7 +112,7 @@ func TestPagesAtEveryEdge(t *testing.T) {
 	l.race(3, crdt.Put, true, body, "b/2", crdt.SystemPrefix+"y")
 	l.fold()
 	l.race(1, crdt.Delete, false, "", "b/0", "b/5")
-	l.race(1, crdt.Put, false, body, "b\x00", "b/6")
+	l.race(1, crdt.Patch, false, body, "b\x00", "b/6")
 	l.race(2, crdt.Put, false, body, "b/3", "c")
 	l.race(3, crdt.Put, true, body, "b/4", "d")
 	docs := []string{"a", "b", "b\x00", "b/1", "b/2", "b/3", "b/4", "b/6", "b0", "c", "d", "\U0010ffff"}

@@ -62,13 +62,13 @@ func (v *View) Quarantine(ctx context.Context, prefix string, after QuarantineID
 		if err != nil || r.key >= crdt.SystemPrefix || !strings.HasPrefix(r.key, prefix) {
 			return page, err
 		}
-		if len(crdt.Resolve(r.entries(), v.Overlay).Quarantine()) == 0 {
+		if len(crdt.Resolve(r.entries(), v).Quarantine()) == 0 {
 			continue
 		}
 		if err := r.loadFar(); err != nil {
 			return page, err
 		}
-		for _, h := range crdt.Resolve(r.entries(), v.Overlay).Quarantine() {
+		for _, h := range crdt.Resolve(r.entries(), v).Quarantine() {
 			if idOf(r.key, &h).compare(after) <= 0 {
 				continue
 			}
@@ -89,6 +89,10 @@ func (v *View) Quarantine(ctx context.Context, prefix string, after QuarantineID
 func (v *View) presentHeld(r *record, h *crdt.Held) (api.QuarantineEntry, error) {
 	id := idOf(r.key, h)
 	entry := api.QuarantineEntry{ID: id.String(), Key: strings.Clone(r.key), Reason: h.Reason.String(), Doc: h.JSON(), Time: timeOf(h.Time)}
+	entry.Deletes = h.Deletes
+	if h.Writer != 0 {
+		entry.Change = clock.Dot{Writer: h.Writer, Seq: h.Seq}.String()
+	}
 	committed := id.In(v.committed(r))
 	entry.Final = committed != nil && committed.Reason != crdt.Orphaned && committed.Seq >= h.Seq
 	var err error

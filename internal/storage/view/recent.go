@@ -1,6 +1,7 @@
 package view
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"unsafe"
@@ -47,6 +48,21 @@ type recentDoc struct {
 	at          overlay.Moment
 	// text is the bytes of the strings that it keeps alive, replaced ones included.
 	text, bytes int
+	// compacted is how many entries it had after it was last compacted.
+	compacted int
+}
+
+// compact drops what is dead, each time that the document has grown by half. A depot
+// that cannot fold would otherwise get slower with each field that it adds and removes.
+func (d *recentDoc) compact(v *View) {
+	const worthwhile = 32 // entries; fewer take less time to read than to compact
+	if len(d.all) < d.compacted+d.compacted/2+worthwhile {
+		return
+	}
+	if kept := crdt.Resolve(d.all, v).Compact(); kept != nil {
+		d.all = kept
+	}
+	d.compacted = len(d.all)
 }
 
 // Entries is [View.Entries] for a document that is about to be written, and so
@@ -66,6 +82,8 @@ func (r *Recent) read(v *View, key string, worthEntries int) (*recentDoc, error)
 		if err != nil {
 			return nil, err
 		}
+		// Some may be known already, and would come back if they have been compacted away.
+		news = slices.DeleteFunc(news, func(e crdt.Entry) bool { return known.at.Covers(e.Dot()) })
 		doc := *known
 		if len(news) > 0 {
 			doc.changed, doc.text = true, doc.text+detach(news)
@@ -73,6 +91,7 @@ func (r *Recent) read(v *View, key string, worthEntries int) (*recentDoc, error)
 				doc.text = textBytes(doc.folded) + detach(doc.all)
 			}
 		}
+		doc.compact(v)
 		r.keep(&doc, v)
 		return &doc, nil
 	}
@@ -87,6 +106,7 @@ func (r *Recent) read(v *View, key string, worthEntries int) (*recentDoc, error)
 		doc.key, doc.text = strings.Clone(key), detach(rec.folded)+detach(rec.changes)
 	}
 	if doc.all = rec.entries(); wanted {
+		doc.compact(v)
 		r.keep(doc, v)
 	}
 	return doc, nil

@@ -52,16 +52,16 @@ func TestRecentAgreesWithReadingAfresh(t *testing.T) {
 			cut := v.Overlay.Clock()
 			docs, err := v.Overlay.Upto(ctx, cut)
 			check(t, err)
-			snap, err = shelf.Fold(ctx, snap, docs, epoch.Plan{Cut: cut})
+			snap, err = shelf.Fold(ctx, snap, docs, nil, epoch.Plan{Cut: cut})
 			check(t, err)
 			changes.Advance(cut)
 		case 2:
 			err = changes.Truncate()
 		default:
 			w := clock.WriterID(1 + dice.IntN(3))
-			by := crdt.Author{Dot: clock.Dot{Writer: w, Seq: v.Overlay.Seq(w) + 1}, Epoch: v.Epoch().Number, Time: int64(i)}
+			by := crdt.Author{Dot: clock.Dot{Writer: w, Seq: v.Overlay.Seq(w) + 1}, Time: int64(i)}
 			edit, _ := crdt.ParseEdit(crdt.Patch, fmt.Appendf(nil, `{"f%d":"%030d"}`, dice.IntN(3), i))
-			made, _ := crdt.Resolve(entries, v.Overlay).Write(edit, by)
+			made, _ := crdt.NewChange(false).Edit("", crdt.Resolve(entries, v), edit, by)
 			var rows []byte
 			for i := range made {
 				rows = crdt.AppendRow(rows, key, &made[i])

@@ -80,7 +80,10 @@ func (v *View) page(docs iter.Seq2[resolved, error], limit int, wanted func(*crd
 		if err := r.loadFar(); err != nil {
 			return page, err
 		}
-		doc, err := v.present(r.record, r.state.Resolve(r.entries(), v.Overlay))
+		if !wanted(r.state.Resolve(r.entries(), v).At(v.Now)) {
+			continue // two long values have turned out to be equal
+		}
+		doc, err := v.present(r.record, r.state)
 		if err != nil {
 			return page, err
 		}
@@ -110,7 +113,7 @@ func (v *View) walkResolved(ctx context.Context, from, end string, next reach) i
 				yield(resolved{}, err)
 				return
 			}
-			if r.key >= end || !yield(resolved{r, state.Resolve(r.entries(), v.Overlay)}, nil) {
+			if r.key >= end || !yield(resolved{r, state.Resolve(r.entries(), v).At(v.Now)}, nil) {
 				return
 			}
 		}

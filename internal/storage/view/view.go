@@ -7,6 +7,7 @@ package view
 
 import (
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
@@ -22,6 +23,11 @@ type View struct {
 	// These are shared by a store's views.
 	Names  *Names
 	Recent *Recent
+
+	// Now is the node's wall clock in Unix milliseconds, by which documents expire.
+	Now int64
+
+	verdicts crdt.Verdicts // see [Judge]
 }
 
 // Close lets go of the view's files.
@@ -32,6 +38,15 @@ func (v *View) Close() {
 
 // Epoch names the view's snapshot.
 func (v *View) Epoch() epoch.ID { return v.Snapshot.ID() }
+
+// Covers implements [crdt.Context].
+func (v *View) Covers(d clock.Dot) bool { return v.Overlay.Covers(d) }
+
+// Committed implements [crdt.Context].
+func (v *View) Committed(d clock.Dot) bool { return v.Snapshot.Manifest().Cut.Covers(d) }
+
+// Verdict implements [crdt.Context].
+func (v *View) Verdict(txn clock.Dot) crdt.Verdict { return v.verdicts.Verdict(txn) }
 
 // APIEpoch is how clients see an epoch.
 func APIEpoch(id epoch.ID) api.Epoch {

@@ -68,18 +68,28 @@ func (v *View) walk(ctx context.Context, from string, next reach) iter.Seq2[*rec
 	}
 }
 
-// Contested lists the keys that a swap may have changed, although this node had
-// all that the cut covers: those where something beyond the cut competes with
-// what the new epoch made final.
+// Contested lists the keys that a swap may have changed, although this node had all that
+// the cut covers. Something beyond the cut may compete with what the new epoch made final,
+// and the fold may have listed an orphan, or added a quarantined total into a sum.
 func (v *View) Contested(ctx context.Context) ([]string, error) {
 	var keys []string
-	for doc, err := range v.Overlay.Docs(ctx, "") {
-		if err != nil {
-			return nil, err
+	for r, err := range v.walk(ctx, "", v.justUnsettled) {
+		if err != nil || r.key >= crdt.SystemPrefix {
+			return keys, err
 		}
-		if doc.Key < crdt.SystemPrefix && crdt.Contests(doc.Entries) {
-			keys = append(keys, strings.Clone(doc.Key))
+		if len(r.changes) > 0 || len(v.committed(r).Quarantine()) > 0 {
+			keys = append(keys, strings.Clone(r.key))
 		}
 	}
 	return keys, nil
+}
+
+// justUnsettled reaches the unsettled documents that the view's own epoch changed.
+func (v *View) justUnsettled(c *snapshot.Cursor, key string) bool {
+	for more := c.NextUnsettled(key); more; more = c.NextUnsettled(c.Key() + "\x00") {
+		if stamp, _ := c.Stamp(); stamp == v.Epoch().Number {
+			return true
+		}
+	}
+	return false
 }

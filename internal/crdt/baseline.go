@@ -1,0 +1,67 @@
+package crdt
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// baseline is what a snapshot says of one key, as far as a [Replay] cares. All of
+// it is final, and so comes before every transaction that is still to be judged.
+type baseline struct {
+	holders []holder    // newest first
+	alive   []clock.Dot // the incarnations that have been created and not ended
+	fallen  []clock.Dot // the transactions that are in quarantine
+	// held has the first change of each quarantine entry.
+	held   map[Path]clock.Seq
+	expiry int64 // the Time of the document's deadline
+}
+
+func (s *State) baseline() *baseline {
+	b := new(baseline)
+	for i := range s.lives {
+		l := &s.lives[i]
+		if l.fate == standing || l.fate == orphaned && l.created != nil {
+			b.alive = append(b.alive, l.id)
+		}
+		if l.fate == standing && l.created.Value != exclusive {
+			b.holders = append(b.holders, holder{dot: l.id, life: l.id, shared: true})
+		}
+	}
+	for h := range s.holders(s.claims()) {
+		h.path = Path(strings.Clone(string(h.path))) // it would keep a whole block in memory
+		b.holders = append(b.holders, h)
+	}
+	for i := 0; i < len(s.entries) && s.entries[i].Life.Writer == 0; i++ {
+		if e := &s.entries[i]; e.Kind == Lost {
+			b.fallen = append(b.fallen, clock.Dot{Writer: e.Writer, Seq: e.Life.Seq})
+		}
+	}
+	for _, h := range s.Quarantine() {
+		if b.held == nil {
+			b.held = map[Path]clock.Seq{}
+		}
+		b.held[settlePath(h.Life, h.Writer)] = h.oldest
+	}
+	if e := s.latestExpiry(); e != nil {
+		b.expiry = e.Time
+	}
+	return b
+}
+
+// allows checks that what a claim is about has not gone with an epoch. A snapshot
+// keeps no tombstones, so absence is all the evidence that there is: if the cut covers
+// a change and the snapshot lacks it, then something has since taken it away.
+func (b *baseline) allows(p *part, cut clock.Vector) bool {
+	isAlive := func(life clock.Dot) bool { return slices.Contains(b.alive, life) }
+	switch {
+	case p.is(settles):
+		oldest, held := b.held[settlePath(p.group, p.oldest.Writer)]
+		return !cut.Covers(p.oldest) || held && oldest <= p.oldest.Seq || slices.ContainsFunc(p.lives, isAlive)
+	case p.is(foundEmpty):
+		renewed := p.expiry != 0 && b.expiry > p.expiry && slices.ContainsFunc(p.lives, isAlive)
+		return !renewed
+	}
+	return !slices.ContainsFunc(p.lives, func(life clock.Dot) bool { return cut.Covers(life) && !isAlive(life) })
+}

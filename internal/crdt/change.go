@@ -1,0 +1,328 @@
+package crdt
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// Author is who makes a change, and when.
+type Author struct {
+	clock.Dot
+	Closed clock.Seq // the writer's last [Close], or zero
+	Time   int64     // wall clock, Unix milliseconds
+}
+
+// CloseTotals returns the change that ends all of a writer's running totals.
+func CloseTotals(by Author) Doc {
+	e := Entry{Life: clock.Dot{Writer: by.Writer}, Kind: Close, Writer: by.Writer, Seq: by.Seq}
+	return Doc{Key: TxnKey(e.Life), Entries: []Entry{e}}
+}
+
+// Change turns one write, which is one edit or a batch, into entries. The caller must:
+//
+//  1. give each edit to [Change.Edit], with the document as the earlier edits left it;
+//  2. call [Change.Revise], and if it says so throw the entries away and repeat step 1;
+//  3. add the entries of [Change.Finish], and store them all as one span.
+type Change struct {
+	txn   bool // its entries are guarded
+	rec   record
+	parts map[string]*draft
+	// claims says that some edit has a condition.
+	claims bool
+	// waits says that a plain write would mislead without its dependencies.
+	waits      bool
+	increments bool
+	// extended is the record that this change continues, if any.
+	extended *record
+}
+
+// draft is a part, with what finishing it needs.
+type draft struct {
+	part
+	at     int64  // the Time for its claims
+	newest *Entry // the document's latest claim, whatever its verdict
+	order  int
+}
+
+// NewChange starts a write. Claims says whether any of its edits has a condition, or
+// settles a quarantine entry.
+func NewChange(claims bool) *Change {
+	return &Change{txn: claims, claims: claims, parts: map[string]*draft{}}
+}
+
+// Increments reports whether the write has added to a counter.
+func (c *Change) Increments() bool { return c.increments }
+
+// editor starts on the next of the write's edits.
+func (c *Change) editor(key string, s *State, by Author) *editor {
+	if c.rec.id == (clock.Dot{}) {
+		c.rec.id, c.rec.time = by.Dot, by.Time
+	}
+	c.rec.last = by.Seq
+	d := c.parts[key]
+	if d == nil {
+		d = &draft{part: part{key: key}, order: len(c.parts)}
+		c.parts[key] = d
+	}
+	ed := &editor{State: s, found: s, change: c, draft: d, by: by}
+	if s.Exists() {
+		ed.into = s.roots[0].id
+	}
+	return ed
+}
+
+// dependOn makes the write wait for an entry's change, unless every replica that can
+// get the write is sure to show that change already.
+func (c *Change) dependOn(s *State, e *Entry, needs need) {
+	ownAndPlain := e.Writer == c.rec.id.Writer && !e.Guarded
+	if c.rec.owns(e.Dot()) || ownAndPlain || !e.Guarded && s.ctx.Committed(e.Dot()) {
+		return
+	}
+	d := dependency{Dot: e.Dot()}
+	if e.Guarded {
+		d.first = clock.Seq(e.Tag)
+		if c.claims {
+			d.needs = needs
+		}
+	}
+	for i := range c.rec.after {
+		if known := &c.rec.after[i]; known.txn() == d.txn() {
+			known.Seq, known.needs = max(known.Seq, d.Seq), max(known.needs, d.needs)
+			return
+		}
+	}
+	c.rec.after = append(c.rec.after, d)
+}
+
+// Revise reports whether the edits must be made again, because it has turned out that
+// they belong in a transaction, or in an earlier one. Read returns a key's entries.
+//
+// A depot may renew one claim thousands of times between two epochs. So a claim
+// that follows only its own writer's last one, on the same paths, extends that
+// transaction and writes over its slots. The extended transaction stands or falls as
+// one, except that an epoch decides the part that lies within its cut.
+func (c *Change) Revise(ctx Context, read func(key string) ([]Entry, error)) (again bool, err error) {
+	if !c.txn {
+		if len(c.rec.after) == 0 || !c.waits && len(c.parts) == 1 {
+			return false, nil
+		}
+		*c = Change{txn: true, parts: map[string]*draft{}}
+		return true, nil
+	}
+	// A total that grew after an epoch had added it to the sum would count twice.
+	if !c.claims || c.extended != nil || c.increments || c.rec.id.Seq != c.rec.last {
+		return false, nil
+	}
+	d := c.drafts()[0]
+	last := d.newest
+	if last == nil || !last.Guarded || last.Writer != c.rec.id.Writer || ctx.Committed(last.txn()) {
+		return false, nil
+	}
+	entries, err := read(TxnKey(last.txn()))
+	if err != nil || len(entries) != 1 {
+		return false, err
+	}
+	earlier, err := recordOf(&entries[0])
+	if err != nil || !earlier.absorbs(c.rec.after, &d.part) {
+		return false, err
+	}
+	*c = Change{txn: true, claims: true, parts: map[string]*draft{}, extended: &earlier}
+	c.rec.id, c.rec.time = earlier.id, earlier.time
+	return true, nil
+}
+
+// absorbs reports whether a claim needs nothing that the transaction did not.
+func (r *record) absorbs(after []dependency, p *part) bool {
+	if len(r.parts) != 1 {
+		return false
+	}
+	own := &r.parts[0]
+	newDependency := func(d dependency) bool { return d.txn() != r.id && !slices.Contains(r.after, d) }
+	newLife := func(life clock.Dot) bool { return !r.owns(life) && !slices.Contains(own.lives, life) }
+	return slices.Equal(p.paths, own.paths) && slices.Equal(p.follows, []clock.Dot{r.dot()}) &&
+		!own.is(createsPlain|settles) && p.expiry == 0 &&
+		!slices.ContainsFunc(after, newDependency) && !slices.ContainsFunc(p.lives, newLife)
+}
+
+func (c *Change) drafts() []*draft {
+	drafts := make([]*draft, len(c.parts))
+	for _, d := range c.parts {
+		drafts[d.order] = d
+	}
+	return drafts
+}
+
+// Finish returns what a transaction adds to its edits: its claims, and its record.
+func (c *Change) Finish() []Doc {
+	if !c.txn {
+		return nil
+	}
+	var docs []Doc
+	for _, d := range c.drafts() {
+		d.paths = outermost(d.paths)
+		c.rec.parts = append(c.rec.parts, d.part)
+		if len(d.paths) == 0 || d.is(settles) {
+			continue
+		}
+		doc := Doc{Key: d.key}
+		for _, path := range d.paths {
+			e := claimEntry(holder{life: d.life, path: path, released: d.is(leavesEmpty)})
+			e.Writer, e.Seq = c.rec.id.Writer, c.rec.last
+			e.Guarded, e.Tag = true, uint64(c.rec.id.Seq)
+			e.Time = d.at
+			doc.Entries = append(doc.Entries, e)
+		}
+		docs = append(docs, doc)
+	}
+	if c.extended != nil {
+		now, p := &c.rec.parts[0], &c.extended.parts[0]
+		if p.is(leavesEmpty) {
+			p.flags |= everReleased
+		}
+		p.life, p.flags = now.life, p.flags&^leavesEmpty|now.flags&leavesEmpty
+		c.extended.last = c.rec.last
+		c.rec = *c.extended
+	}
+	return append(docs, Doc{Key: TxnKey(c.rec.id), Entries: []Entry{c.rec.entry()}})
+}
+
+// outermost sorts paths, and drops those that lie within another.
+func outermost(paths []Path) []Path {
+	slices.SortFunc(paths, cmp.Compare)
+	out := paths[:0]
+	for _, p := range paths {
+		if len(out) == 0 || !p.within(out[len(out)-1]) {
+			out = append(out, p)
+		}
+	}
+	return out
+}
+
+// claim notes that the edit claims some paths, and which claims it follows there.
+// With no paths it notes only what a plain creation would displace.
+func (ed *editor) claim(paths ...Path) {
+	d, c := ed.draft, ed.change
+	if ed.Exists() || ed.expired {
+		for _, l := range ed.roots {
+			c.dependOn(ed.State, l.created, mustStand)
+			if !c.rec.owns(l.id) && !slices.Contains(d.lives, l.id) {
+				d.lives = append(d.lives, l.id)
+			}
+		}
+	}
+	ed.noteDead()
+	d.paths = append(d.paths, paths...)
+	ed.restOn(paths)
+	if len(paths) == 0 {
+		paths = []Path{""}
+	}
+	ed.follow(paths)
+}
+
+// restOn makes a claim fall with any transaction whose unconditional edits of the paths it
+// has read. Transactions that claimed them too are reached through [editor.follow].
+func (ed *editor) restOn(paths []Path) {
+	if !ed.guarded {
+		return
+	}
+	claimed := map[clock.Dot][]Path{}
+	for i := 0; i < len(ed.entries) && ed.entries[i].Life == (clock.Dot{}); i++ {
+		if e := &ed.entries[i]; e.Guarded && e.Kind == Claim {
+			claimed[e.txn()] = append(claimed[e.txn()], e.Path)
+		}
+	}
+	for _, l := range ed.roots {
+		for _, p := range paths {
+			lo, hi := ed.subtree(l, p)
+			for i := lo; i < hi; i++ {
+				e := &ed.entries[i]
+				if e.Guarded && ed.isLive(i) && e.Kind != Object && !slices.ContainsFunc(claimed[e.txn()], e.Path.within) {
+					ed.change.dependOn(ed.State, e, mustStand)
+				}
+			}
+		}
+	}
+}
+
+// follow names the standing claims on the paths as those that the edit comes after.
+func (ed *editor) follow(paths []Path) {
+	d, claims := ed.draft, ed.claims()
+	d.at = ed.by.Time
+	if len(claims) > 0 {
+		d.newest = new(ed.entries[claims[0]])
+		d.at = max(d.at, d.newest.Time+1)
+	}
+	// A claim may have found the key released by a writer that it never heard of. So their
+	// Times say nothing, but whatever holds a standing incarnation must have come last.
+	var holding, past []int
+	keyIsHeld := false
+	for _, i := range claims {
+		e := &ed.entries[i]
+		if e.Kind != Claim || !ed.inForce(i) {
+			continue
+		}
+		if l := ed.life(holderOf(e).life); l != nil && l.fate == standing {
+			holding, keyIsHeld = append(holding, i), keyIsHeld || e.Path == ""
+		} else {
+			past = append(past, i)
+		}
+	}
+	claims = append(holding, past...)
+	at := 0
+	for h := range rivals(ed.holders(claims), paths) {
+		for ed.entries[claims[at]].Dot() != h.dot {
+			at++
+		}
+		ed.followClaim(&ed.entries[claims[at]])
+	}
+	// For the same reason, any writer's last release may be the one before a plain creation.
+	var named []clock.WriterID
+	for k := 0; k < len(past) && ed.Exists() && !keyIsHeld; k++ {
+		if e := &ed.entries[past[k]]; e.Path == "" && !slices.Contains(named, e.Writer) {
+			ed.followClaim(e)
+			named = append(named, e.Writer)
+		}
+	}
+}
+
+func (ed *editor) followClaim(e *Entry) {
+	d, life := ed.draft, holderOf(e).life
+	needs := mustStand
+	if covers(d.dead, life) && !slices.Contains(d.lives, life) {
+		needs = anyVerdict
+	}
+	ed.change.dependOn(ed.State, e, needs)
+	if !slices.Contains(d.follows, e.Dot()) {
+		d.follows = append(d.follows, e.Dot())
+	}
+}
+
+// noteDead lists the incarnations that no claim of the whole key has ended.
+func (ed *editor) noteDead() {
+	for i := range ed.lives {
+		l := &ed.lives[i]
+		for end := range ed.ends(l) {
+			if !end.Guarded || !endingOf(end).claimed {
+				ed.draft.dead = raise(ed.draft.dead, l.id)
+			}
+		}
+	}
+}
+
+// followLosers makes a release come after the rivals that it saw lose. Otherwise they
+// could find the key free at their turn, and stand after all.
+func (ed *editor) followLosers() {
+	var named []clock.WriterID
+	for _, i := range ed.claims() {
+		e := &ed.entries[i]
+		if ed.inForce(i) && e.Guarded && e.Path == "" && e.Kind == Claim {
+			return // the claim that we release; whatever is older lost before its turn
+		}
+		if ed.status[i].verdict == Falls && !ed.ctx.Committed(e.Dot()) && !slices.Contains(named, e.Writer) {
+			ed.change.dependOn(ed.State, e, anyVerdict)
+			named = append(named, e.Writer)
+		}
+	}
+}

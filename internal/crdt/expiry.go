@@ -1,0 +1,45 @@
+package crdt
+
+import "github.com/tidewater-freight/tideline/internal/base/wire"
+
+// A document expires in two steps. Once a node's own clock passes the deadline, that
+// node reads the document as absent, and changes nothing. Once an epoch's agreed time
+// passes it, the fold deletes the document. So one wrong clock destroys no data.
+
+// latestExpiry is the entry that sets the document's deadline, or nil.
+func (s *State) latestExpiry() (latest *Entry) {
+	for _, l := range s.roots {
+		for i := l.lo; i < l.hi && s.entries[i].Kind <= Expiry; i++ {
+			if e := &s.entries[i]; e.Kind == Expiry && s.isLive(i) && later(e, latest) {
+				latest = e
+			}
+		}
+	}
+	return latest
+}
+
+// Expires is the document's deadline in Unix milliseconds, or zero if it has none.
+func (s *State) Expires() int64 {
+	if e := s.latestExpiry(); e != nil {
+		return wire.NewReader(e.Value).Varint()
+	}
+	return 0
+}
+
+// At hides the document if its deadline is not after now. A write to it then ends
+// the expired incarnation, and starts another.
+func (s *State) At(now int64) *State {
+	if deadline := s.Expires(); deadline != 0 && deadline <= now {
+		s.expired, s.leaves = true, s.leaves[:0]
+	}
+	return s
+}
+
+// setExpiry gives the document a deadline, or with zero takes it away.
+func (ed *editor) setExpiry(deadline int64) {
+	e := Entry{Life: ed.into, Kind: Expiry, Value: string(wire.AppendVarint(nil, deadline)), Time: ed.by.Time}
+	if seen := ed.latestExpiry(); seen != nil {
+		e.Time = max(e.Time, seen.Time+1)
+	}
+	ed.emit(e)
+}

@@ -1,0 +1,183 @@
+package crdt
+
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// An incarnation is one creation of a document and all that was written into it.
+// Deleting a key and creating it again starts a new one, and so does a conditional
+// put. Values in a standing incarnation make up the document. Values in any other
+// are quarantined, unless whatever ended it had seen them.
+
+// fate is what has become of an incarnation.
+type fate uint8
+
+const (
+	// An orphaned incarnation waits for its creation to arrive, or to be judged.
+	orphaned fate = iota
+	standing
+	deleted
+	// A lost incarnation was a claim that fell, or a plain creation that met a claim.
+	lost
+)
+
+// life is the entries that share one Life.
+type life struct {
+	id      clock.Dot
+	lo, hi  int    // its entries
+	created *Entry // nil before the creation arrives, and after a fold forgets it
+	fate    fate
+	// provisional says that only transactions have ended it, so it may stand again.
+	provisional bool
+}
+
+// exclusive is the Value of a Create that a claim made. Plain creations of one key
+// merge with each other, but not with such a one.
+const exclusive = "x"
+
+// ending is the detail of an End.
+type ending struct {
+	claimed bool // the delete or put was conditional
+	expired bool // the document's time had run out
+	// unshown lists changes that the writer held but did not show, because their
+	// transactions waited or had fallen. The End's marks do not replace those.
+	unshown []clock.Dot
+}
+
+func (d ending) encode() string {
+	if !d.claimed && !d.expired && len(d.unshown) == 0 {
+		return ""
+	}
+	return string(clock.AppendDots(wire.AppendBool(wire.AppendBool(nil, d.claimed), d.expired), d.unshown))
+}
+
+func endingOf(e *Entry) ending {
+	if e.Value == "" {
+		return ending{}
+	}
+	r := wire.NewReader(e.Value)
+	return ending{claimed: r.Bool(), expired: r.Bool(), unshown: clock.ReadDots(r)}
+}
+
+// isContent reports whether entries of this kind are something that a client wrote,
+// which a delete either takes away or quarantines. Increments have their own rules.
+func (k Kind) isContent() bool {
+	return k == Create || k == Touch || k == Expiry || k == Value || k == Object
+}
+
+// weighLife applies the marks among the entries from lo to hi, and adds their incarnation.
+func (s *State) weighLife(lo, hi int) {
+	l := life{id: s.entries[lo].Life, lo: lo, hi: hi}
+	for i := lo; i < hi; {
+		end := fieldEnd(s.entries, i)
+		if end-i > 1 && s.entries[i].Path != "" {
+			s.applyMarks(i, end)
+		}
+		i = end
+	}
+	var ended, endedForGood, foundLost, sawLost bool
+	for i := lo; i < hi && s.entries[i].Kind <= Lost; i++ {
+		switch e := &s.entries[i]; {
+		case e.Kind == Create:
+			l.created = e
+		case e.Kind == End:
+			s.applyEnd(&l, i)
+			withCreation := l.created != nil && l.created.Guarded && together(e, l.created)
+			ended = ended || s.inForce(i)
+			endedForGood = endedForGood || !s.status[i].mayFall || withCreation && s.inForce(i)
+		case s.inForce(i):
+			foundLost = foundLost || e.Writer == 0
+			sawLost = true
+		}
+	}
+	// A writer's word that a creation lost is overruled by an epoch in which it stood.
+	final := l.created != nil && !l.created.Guarded && s.ctx.Committed(l.id)
+	switch {
+	case foundLost:
+		l.fate = lost
+	case endedForGood:
+		l.fate = deleted
+	case sawLost && !final:
+		l.fate = lost
+	case l.created == nil && s.ctx.Covers(l.id):
+		l.fate = deleted // only an incarnation that has ended is ever forgotten
+	case l.created == nil || s.status[lo].verdict == Waits:
+		l.fate = orphaned
+	case s.status[lo].verdict == Falls && !s.outlivesRetry(&l):
+		l.fate = lost
+	case ended:
+		l.fate, l.provisional = deleted, true
+	default:
+		l.fate = standing
+	}
+	s.lives = append(s.lives, l)
+}
+
+// outlivesRetry reports whether an incarnation was created by a retry that turned out
+// to be a repeat, and has since been written to. Those writes raced nothing.
+func (s *State) outlivesRetry(l *life) bool {
+	if !s.isSettling(l.created.txn()) {
+		return false
+	}
+	for i := l.lo; i < l.hi; i++ {
+		if s.inForce(i) {
+			return true
+		}
+	}
+	return false
+}
+
+// applyEnd replaces the values that the End at i saw.
+func (s *State) applyEnd(l *life, i int) {
+	end := &s.entries[i]
+	unshown := endingOf(end).unshown
+	for j := l.lo; j < l.hi; j++ {
+		e := &s.entries[j]
+		switch {
+		case !e.Kind.isContent() || !covers(end.Marks, e.Dot()) || slices.Contains(unshown, e.Dot()):
+		case together(end, e):
+			s.wearDown(j, removed)
+		case !s.inForce(i) || !s.inForce(j):
+		case end.Guarded:
+			s.wearDown(j, shadowed)
+		default:
+			s.wearDown(j, removed)
+		}
+	}
+}
+
+// chooseRoots lets an exclusive incarnation oust the others that stand.
+func (s *State) chooseRoots() {
+	winner := slices.IndexFunc(s.lives, func(l life) bool { return l.fate == standing && l.created.Value == exclusive })
+	for i := range s.lives {
+		switch l := &s.lives[i]; {
+		case l.fate != standing:
+		case winner < 0 || i == winner:
+			s.roots = append(s.roots, l)
+		default:
+			l.fate = lost
+		}
+	}
+}
+
+func (s *State) life(id clock.Dot) *life {
+	i, found := slices.BinarySearchFunc(s.lives, id, func(l life, id clock.Dot) int { return l.id.Compare(id) })
+	if !found {
+		return nil
+	}
+	return &s.lives[i]
+}
+
+// ends yields the Ends of an incarnation that are in force.
+func (s *State) ends(l *life) func(yield func(*Entry) bool) {
+	return func(yield func(*Entry) bool) {
+		for i := l.lo; i < l.hi && s.entries[i].Kind <= End; i++ {
+			if s.entries[i].Kind == End && s.inForce(i) && !yield(&s.entries[i]) {
+				return
+			}
+		}
+	}
+}

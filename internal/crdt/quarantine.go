@@ -1,0 +1,475 @@
+package crdt
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// The quarantine is not stored. It is whatever a document's entries hold that neither
+// shows nor has been replaced: the part of a transaction that fell, or one writer's
+// values in an incarnation that does not stand. So it is the same on every replica.
+
+// Reason is why values are quarantined.
+type Reason uint8
+
+const (
+	// Deleted values were written to a document that was deleted or replaced.
+	Deleted Reason = iota
+	// LostClaim values lost to a rival claim, or built on a claim that did.
+	LostClaim
+	// Orphaned values build on a change that their epoch lacks, and that may never come.
+	Orphaned
+	// Expired values renewed a document too late.
+	Expired
+)
+
+// String is the reason as clients know it.
+func (r Reason) String() string {
+	return [...]string{"deleted", "lost-claim", "orphaned", "expired"}[r]
+}
+
+// Held is a quarantine entry.
+type Held struct {
+	// Life is the incarnation, or the [txnGroup] of a transaction.
+	Life clock.Dot
+	// Writer is zero for increments that were folded before the delete arrived.
+	Writer clock.WriterID
+	Reason Reason
+	// Seq and Time are those of the latest change.
+	Seq  clock.Seq
+	Time int64
+	// Deletes says that the change was a delete.
+	Deletes bool
+
+	oldest clock.Seq
+	cells  []cell
+	leaves []leaf
+	ttl    int64 // what a renewal asked for
+}
+
+// JSON is the values held back. Far values must be loaded.
+func (h *Held) JSON() []byte { return render(h.leaves) }
+
+func (h *Held) txn() (id clock.Dot, ok bool) {
+	return clock.Dot{Writer: h.Writer, Seq: h.Life.Seq}, h.Life.Writer == 0
+}
+
+// Quarantine lists the document's quarantine entries, by Life and then by Writer.
+func (s *State) Quarantine() []Held {
+	if !s.guarded && len(s.roots) == len(s.lives) {
+		return nil
+	}
+	q := quarantine{State: s, index: map[heldID]int{}}
+	for i := range s.lives {
+		if l := &s.lives[i]; l.fate != standing {
+			q.addLife(l)
+		}
+	}
+	for i := 0; i < len(s.entries) && s.guarded; i++ {
+		if !s.inForce(i) && s.status[i].wear == live {
+			q.addFromTxn(i)
+		}
+	}
+	for i := range q.held {
+		q.finish(&q.held[i])
+	}
+	// A change that waits is merely on its way, until an epoch holds it and it still waits.
+	q.held = slices.DeleteFunc(q.held, func(h Held) bool {
+		return h.Reason == Orphaned && !s.ctx.Committed(clock.Dot{Writer: h.Writer, Seq: h.oldest})
+	})
+	slices.SortFunc(q.held, func(a, b Held) int { return cmp.Or(a.Life.Compare(b.Life), cmp.Compare(a.Writer, b.Writer)) })
+	return q.held
+}
+
+type heldID struct {
+	life   clock.Dot
+	writer clock.WriterID
+}
+
+type quarantine struct {
+	*State
+	held  []Held
+	index map[heldID]int
+	// settling has the transactions that are retries or discards. One that falls was a
+	// repeat, and is not listed: its values are still where it found them.
+	settling map[clock.Dot]bool
+}
+
+// add counts an entry toward a quarantine entry, which it returns.
+func (q *quarantine) add(group clock.Dot, e *Entry, reason Reason, added amount) *Held {
+	id := heldID{group, e.Writer}
+	i, found := q.index[id]
+	if !found {
+		i = len(q.held)
+		q.index[id] = i
+		q.held = append(q.held, Held{Life: group, Writer: e.Writer, Reason: reason, oldest: e.Seq})
+	}
+	h := &q.held[i]
+	h.oldest, h.Seq = min(h.oldest, e.Seq), max(h.Seq, e.Seq)
+	if e.Kind != Claim { // its Time is only an order
+		h.Time = max(h.Time, e.Time)
+	}
+	if e.Kind == Expiry {
+		h.ttl = max(wire.NewReader(e.Value).Varint()-e.Time, 0)
+	}
+	if e.Kind.class() == Value || e.Kind == Tally {
+		h.cells = append(h.cells, cell{e, added})
+	}
+	return h
+}
+
+// addLife adds what is left in an incarnation that does not stand.
+func (q *quarantine) addLife(l *life) {
+	reason := [...]Reason{orphaned: Orphaned, deleted: Deleted, lost: LostClaim}[l.fate]
+	for lo := l.lo; lo < l.hi; {
+		hi := fieldEnd(q.entries, lo)
+		var seen sighting
+		if q.isCounter(hi) {
+			seen = q.unite(lo, hi, q.inForce)
+		}
+		for i := lo; i < hi; i++ {
+			e := &q.entries[i]
+			if !q.isLive(i) {
+				continue
+			}
+			if e.Kind.isContent() {
+				h := q.add(l.id, e, reason, amount{})
+				if e.Kind == Expiry && q.ranOut(l) {
+					h.Reason = Expired
+				}
+			} else if e.Kind == Tally && total(e).count > seen.of(e).count {
+				q.add(l.id, e, reason, total(e).beyond(seen.of(e)))
+			}
+		}
+		lo = hi
+	}
+}
+
+// ranOut reports whether an incarnation expired, as far as can still be told.
+func (s *State) ranOut(l *life) bool {
+	for end := range s.ends(l) {
+		if endingOf(end).expired {
+			return true
+		}
+	}
+	return l.fate == deleted && l.created == nil
+}
+
+// addFromTxn adds entry i, whose transaction does not stand.
+func (q *quarantine) addFromTxn(i int) {
+	e := &q.entries[i]
+	if q.settling == nil {
+		q.settling = q.settlingTxns()
+	}
+	if q.settling[e.txn()] || e.Kind == Lost || e.Kind == Reset {
+		return
+	}
+	reason := LostClaim
+	if q.status[i].verdict == Waits {
+		reason = Orphaned
+	}
+	var added amount
+	if e.Kind == Tally {
+		added = total(e)
+	}
+	h := q.add(txnGroup(e.txn()), e, reason, added)
+	switch {
+	case e.Kind == Claim && e.Path == "":
+		h.Deletes = holderOf(e).released
+	case e.Kind == End && e.Seq == h.Seq && !endingOf(e).claimed:
+		h.Deletes = true
+	case e.Kind == Claim || e.Kind == Removal:
+		h.cells = append(h.cells, cell{Entry: &Entry{Path: e.Path, Kind: Removal, Writer: e.Writer, Seq: e.Seq}})
+	}
+}
+
+// finish lays an entry out, and gives a transaction's the most telling reason.
+func (q *quarantine) finish(h *Held) {
+	sortCells(h.cells)
+	h.cells = mergeCells(h.cells)
+	h.leaves = layout(nil, h.cells)
+
+	txn, isTxn := h.txn()
+	for k := 0; k < len(q.lives) && isTxn; k++ {
+		l := &q.lives[k]
+		if l.created != nil && l.created.Guarded && l.created.txn() == txn {
+			h.Deletes = h.Deletes && q.status[l.lo].wear == removed // else it created the document again
+			continue
+		}
+		for i := l.lo; i < l.hi && l.fate == deleted && h.Reason != Orphaned; i++ {
+			e := &q.entries[i]
+			switch {
+			case !e.Guarded || e.txn() != txn || q.status[i].wear != live:
+			case h.ttl != 0 && q.ranOut(l) && !(e.Kind == End && endingOf(e).expired):
+				h.Reason = Expired
+			case h.Reason == LostClaim && (e.Kind.isContent() || e.Kind == Tally) && q.racedPlainDelete(l, e):
+				h.Reason = Deleted
+			}
+		}
+	}
+}
+
+// racedPlainDelete reports whether an unconditional delete ended an incarnation without
+// having seen an entry in it. Of a forgotten incarnation that can only be supposed.
+func (s *State) racedPlainDelete(l *life, e *Entry) bool {
+	raced := l.created == nil
+	for end := range s.ends(l) {
+		if endingOf(end).claimed || end.Writer == e.Writer || covers(end.Marks, e.Dot()) {
+			return false
+		}
+		raced = true
+	}
+	return raced && (l.created == nil || s.inForce(l.lo))
+}
+
+// mergeCells adds up a writer's totals in each field, and keeps a removal only where
+// the writer put nothing in its place. The cells must be in path order.
+func mergeCells(cells []cell) []cell {
+	filled := map[Path]bool{} // nothing beneath these was removed in its own right
+	for _, c := range cells {
+		if c.Kind != Removal && c.Kind != Object {
+			filled[c.Path] = true
+		}
+	}
+	var out []cell
+	for len(cells) > 0 {
+		p, n := cells[0].Path, 1
+		for n < len(cells) && cells[n].Path == p {
+			n++
+		}
+		var count cell
+		before := len(out)
+		for _, c := range cells[:n] {
+			if c.Kind == Tally {
+				count = cell{c.Entry, count.added.plus(c.added)}
+			} else if c.Kind != Removal {
+				out = append(out, c)
+			}
+		}
+		if count.Entry != nil {
+			out = append(out, count)
+		}
+		if len(out) == before && !p.withinAny(filled) {
+			out, filled[p] = append(out, cells[0]), true
+		}
+		cells = cells[n:]
+	}
+	return out
+}
+
+// settlePath is what a retry or discard claims. No field has such a path. Folded
+// increments may include any writer's, so their path contains all the others.
+func settlePath(group clock.Dot, writer clock.WriterID) Path {
+	p := "\x01" + Path(group.String())
+	if writer != 0 {
+		p += "\x00" + Path(strconv.FormatUint(uint64(writer), 36))
+	}
+	return p
+}
+
+// settledBy is the last change that a Settle entry takes out of quarantine.
+func settledBy(e *Entry) clock.Dot { return clock.ReadDot(wire.NewReader(e.Value)) }
+
+// holdsNothing reports whether an entry is a discard that claimed nothing.
+func holdsNothing(e *Entry) bool {
+	r := wire.NewReader(e.Value)
+	clock.ReadDot(r)
+	return e.Kind == Settle && !r.Bool()
+}
+
+func (s *State) settlingTxns() map[clock.Dot]bool {
+	txns := map[clock.Dot]bool{}
+	for i := range s.entries {
+		if e := &s.entries[i]; e.Kind == Settle && e.Guarded {
+			txns[e.txn()] = true
+		}
+	}
+	return txns
+}
+
+func (s *State) isSettling(txn clock.Dot) bool {
+	return slices.ContainsFunc(s.entries, func(e Entry) bool { return e.Kind == Settle && e.Guarded && e.txn() == txn })
+}
+
+// applySettles takes away what retries and discards have dealt with.
+func (s *State) applySettles() {
+	var settled map[heldID]reach
+	for i := range s.entries {
+		e := &s.entries[i]
+		if e.Kind != Settle || !s.inForce(i) {
+			continue
+		}
+		if settled == nil {
+			settled = map[heldID]reach{}
+		}
+		upto, w := settledBy(e), removed
+		if e.Guarded {
+			w = shadowed
+		}
+		r := settled[heldID{e.Life, upto.Writer}]
+		r[w] = max(r[w], upto.Seq)
+		settled[heldID{e.Life, upto.Writer}] = r
+	}
+	for i := 0; i < len(s.entries) && settled != nil; i++ {
+		e := &s.entries[i]
+		var inLife, inTxn reach
+		if e.Kind.isContent() && s.inForce(i) {
+			inLife = settled[heldID{e.Life, e.Writer}]
+		}
+		if e.Guarded && (e.Kind != Tally || !s.inForce(i)) { // an increment that counts is Taken instead
+			inTxn = settled[heldID{txnGroup(e.txn()), e.Writer}]
+		}
+		for w := shadowed; w <= removed; w++ {
+			if e.Writer != 0 && e.Seq <= max(inLife[w], inTxn[w]) {
+				s.wearDown(i, w)
+			}
+		}
+	}
+}
+
+// Discard returns the entries that drop a quarantine entry of this state.
+func (c *Change) Discard(key string, s *State, h *Held, by Author) []Entry {
+	ed := c.editor(key, s, by)
+	ed.settle(h)
+	return ed.finish()
+}
+
+// Retry returns the entries that write a quarantine entry afresh, as a patch and
+// increments or as a delete, and drop it. Far values must be loaded.
+func (c *Change) Retry(key string, s *State, h *Held, by Author) []Entry {
+	ed := c.editor(key, s, by)
+	ed.retrying = true
+	ed.settle(h)
+	if h.Deletes || s.expired {
+		ed.endAll(false)
+	}
+	if h.Deletes {
+		return ed.finish()
+	}
+	if !s.Exists() {
+		ed.create()
+	}
+	body, _ := fieldsOf("", slices.DeleteFunc(slices.Clone(h.leaves), func(l leaf) bool { return l.beaten }))
+	if err := ed.patch("", body); err != nil {
+		panic("crdt: a retry replaces what it cannot add to, yet: " + err.Error())
+	}
+	if h.ttl > 0 {
+		ed.setExpiry(by.Time + h.ttl)
+	}
+	return ed.finish()
+}
+
+// fieldsOf turns the leading leaves that lie beneath p back into an edit's fields.
+func fieldsOf(p Path, leaves []leaf) (fields []field, rest []leaf) {
+	for len(leaves) > 0 && leaves[0].path.within(p) {
+		l := &leaves[0]
+		f := field{name: l.path.name(), form: l.form, text: l.text, added: l.added}
+		leaves = leaves[1:]
+		if l.form == formObject {
+			f.members, leaves = fieldsOf(l.path, leaves)
+		}
+		fields = append(fields, f)
+	}
+	return fields, leaves
+}
+
+// settle takes a quarantine entry's values away. That rests on whatever put them in
+// quarantine: if it is undone, so is the retry or discard.
+//
+// A retry also claims the entry, so that it takes effect once. Discarding twice does no
+// harm, so a discard claims only an orphan, which may have come to show meanwhile.
+func (ed *editor) settle(h *Held) {
+	d, c := ed.draft, ed.change
+	d.flags, d.at = settles, ed.by.Time
+	d.group, d.oldest = h.Life, clock.Dot{Writer: h.Writer, Seq: h.oldest}
+	paths := []Path{settlePath(h.Life, h.Writer)}
+	if l := ed.life(h.Life); l != nil {
+		// Another replica may list a transaction's values by themselves: if it falls, or waits there.
+		for i := l.lo; i < l.hi; i++ {
+			if e := &ed.entries[i]; e.Guarded && e.Writer == h.Writer && ed.isLive(i) && (e.Kind.isContent() || e.Kind == Tally) {
+				c.dependOn(ed.State, e, mustStand)
+				paths = append(paths, settlePath(txnGroup(e.txn()), e.Writer))
+			}
+		}
+	}
+	claims := ed.retrying || h.Reason == Orphaned
+	if claims {
+		d.paths = paths
+	}
+	for _, i := range ed.claims() {
+		e := &ed.entries[i]
+		d.at = max(d.at, e.Time+1)
+		other := holderOf(e).path
+		overlaps := func(p Path) bool { return p.within(other) || other.within(p) }
+		if e.Kind == Settle && ed.inForce(i) && slices.ContainsFunc(paths, overlaps) {
+			c.dependOn(ed.State, e, mustStand)
+			d.follows = append(d.follows, e.Dot())
+		}
+	}
+	upto := clock.Dot{Writer: h.Writer, Seq: h.Seq}
+	ed.emit(Entry{Life: h.Life, Kind: Settle, Time: d.at, Value: string(wire.AppendBool(upto.Append(nil), claims))})
+
+	if txn, isTxn := h.txn(); isTxn {
+		if h.Reason != Orphaned && !ed.ctx.Committed(upto) {
+			c.dependOn(ed.State, &Entry{Writer: h.Writer, Seq: h.Seq, Guarded: true, Tag: uint64(txn.Seq)}, mustFall)
+		}
+		for i := 0; i < len(ed.entries) && h.Reason == Orphaned; i++ {
+			if e := &ed.entries[i]; e.Kind == Tally && e.Guarded && e.txn() == txn {
+				lo, _ := ed.slot(&Entry{Life: e.Life, Path: e.Path})
+				v := sighting{level: ed.sumOf(lo, fieldEnd(ed.entries, lo)).count, open: []reading{readingOf(e)}}
+				ed.emit(Entry{Life: e.Life, Path: e.Path, Kind: Taken, Time: ed.by.Time, Value: v.encode()})
+			}
+		}
+		return
+	}
+	l := ed.life(h.Life)
+	if l.fate != orphaned {
+		d.lives = []clock.Dot{l.id}
+	}
+	for end := range ed.ends(l) {
+		c.dependOn(ed.State, end, mustStand)
+	}
+	if ed.lostToRoot(l) {
+		ed.emit(Entry{Life: l.id, Kind: Lost, Time: ed.by.Time})
+		for _, winner := range ed.roots {
+			c.dependOn(ed.State, winner.created, mustStand)
+		}
+	} else if l.fate == lost && l.created != nil && l.created.Guarded && !ed.ctx.Committed(l.id) {
+		c.dependOn(ed.State, l.created, mustFall)
+	}
+	for _, held := range h.cells {
+		if held.Kind == Tally {
+			lo, _ := ed.slot(&Entry{Life: l.id, Path: held.Path})
+			ed.take(lo, fieldEnd(ed.entries, lo), h.Writer)
+		}
+	}
+}
+
+// take accounts for one writer's increments in the field from lo to hi.
+func (ed *editor) take(lo, hi int, writer clock.WriterID) {
+	// It repeats what is accounted for already, so that a later sum can be set against it
+	// alone. Other retries are left out, as they may prove to be repeats.
+	v := ed.unite(lo, hi, func(i int) bool { return ed.inForce(i) && (ed.entries[i].Kind == Reset || !ed.entries[i].Guarded) })
+	sum := ed.sumOf(lo, hi)
+	v.level = sum.count
+	if writer == 0 {
+		v.sum = sum
+	}
+	for i := lo; i < hi && writer != 0; i++ {
+		if e := &ed.entries[i]; e.Kind == Tally && e.Writer == writer && ed.inForce(i) {
+			v.raise(readingOf(e))
+		}
+	}
+	ed.emit(Entry{Life: ed.entries[lo].Life, Path: ed.entries[lo].Path, Kind: Taken, Time: ed.by.Time, Value: v.encode()})
+}
+
+// IsFinal reports whether an epoch holds all of the entry, given the document as the snapshot has it.
+func (h *Held) IsFinal(committed *State) bool {
+	return slices.ContainsFunc(committed.Quarantine(), func(c Held) bool {
+		return c.Life == h.Life && c.Writer == h.Writer && c.Reason != Orphaned && c.Seq >= h.Seq
+	})
+}

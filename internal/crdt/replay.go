@@ -1,0 +1,409 @@
+package crdt
+
+import (
+	"cmp"
+	"container/heap"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/btree"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// Replay judges the transactions that one epoch has not decided.
+//
+// The verdicts are those of playing every transaction once, in an order that all
+// replicas agree on: first what the snapshot holds, then the rest by timestamp, each
+// after those that it builds on. A transaction stands if at its turn it has seen every
+// claim that then holds what it wants. Otherwise it falls, and holds nothing.
+//
+// Playing them all again for each arrival would take too long. So each key keeps its
+// transactions in order, and an arrival replays only those that come after it on its
+// keys, and then on the keys of any whose verdict changed.
+//
+// A Replay is not safe for concurrent use, but the [Verdicts] that it gives are.
+type Replay struct {
+	cut  clock.Vector
+	txns map[clock.Dot]*txn
+	keys map[string]*lineup
+	// A transaction that waits is parked under the first thing that it lacks.
+	lacksChange map[clock.WriterID]*parked
+	lacksTurn   map[*txn][]*txn
+
+	verdicts *btree.BTreeG[judged]
+	carried  int
+	queue    turns
+	replayed map[*lineup]bool // the keys on which all later transactions need judging
+	changed  []string
+}
+
+// txn is a transaction in a replay. Its record stays encoded, as a node may hold millions.
+type txn struct {
+	id      clock.Dot
+	last    clock.Seq
+	rank    int64 // its timestamp; once it has a turn, past the ranks of its dependencies
+	encoded string
+	verdict Verdict
+	// carried says that the snapshot holds it undecided.
+	carried         bool
+	hasTurn, queued bool
+	// grown says that its holders are not those that later transactions were judged by.
+	grown bool
+}
+
+func (t *txn) record() record {
+	// A record that does not decode has no parts, on every replica alike.
+	rec, _ := recordOf(&Entry{Writer: t.id.Writer, Tag: uint64(t.id.Seq), Seq: t.last, Value: t.encoded})
+	return rec
+}
+
+func compareTurns(a, b *txn) int { return cmp.Or(cmp.Compare(a.rank, b.rank), a.id.Compare(b.id)) }
+
+// lineup is one key's transactions that have a turn, in order, and what came before them.
+type lineup struct {
+	base  *baseline
+	turns []*txn
+}
+
+// NewReplay starts from the snapshot with this cut.
+func NewReplay(cut clock.Vector) *Replay {
+	r := &Replay{
+		cut: cut, txns: map[clock.Dot]*txn{}, keys: map[string]*lineup{}, replayed: map[*lineup]bool{},
+		lacksChange: map[clock.WriterID]*parked{}, lacksTurn: map[*txn][]*txn{},
+	}
+	r.verdicts = btree.NewBTreeGOptions(func(a, b judged) bool { return a.id.Compare(b.id) < 0 }, btree.Options{NoLocks: true})
+	return r
+}
+
+// Len is the number of transactions that are not final.
+func (r *Replay) Len() int { return len(r.txns) }
+
+// Keys lists, in order, the keys that those transactions write.
+func (r *Replay) Keys() []string { return slices.Sorted(maps.Keys(r.keys)) }
+
+// Add takes in Record entries, from the snapshot or from beyond its cut, and brings the
+// verdicts up to date. It must be given every record that known covers. Folded reads a key
+// from the snapshot. If that fails, no verdict has changed.
+//
+// It returns the keys that may show something else because a verdict changed.
+func (r *Replay) Add(records []Entry, known Known, folded func(key string) ([]Entry, error)) ([]string, error) {
+	for i := range records {
+		if err := r.prepare(&records[i], folded); err != nil {
+			return nil, err
+		}
+	}
+	var ready []*txn
+	for i := range records {
+		if t := r.admit(&records[i]); t != nil {
+			ready = append(ready, t)
+		}
+	}
+	for w, p := range r.lacksChange {
+		if known.Covers(clock.Dot{Writer: w, Seq: p.soonest}) {
+			ready = append(ready, p.txns...)
+			delete(r.lacksChange, w)
+		}
+	}
+	for len(ready) > 0 {
+		t := ready[len(ready)-1]
+		ready = ready[:len(ready)-1]
+		if r.giveTurn(t, known) {
+			ready = append(ready, r.lacksTurn[t]...)
+			delete(r.lacksTurn, t)
+		}
+	}
+	r.play()
+	changed := r.changed
+	r.changed = nil
+	return changed, nil
+}
+
+// prepare reads what the snapshot says of each key that a record has a condition on.
+func (r *Replay) prepare(e *Entry, folded func(key string) ([]Entry, error)) error {
+	rec, _ := recordOf(e)
+	for i := range rec.parts {
+		p := &rec.parts[i]
+		line := r.keys[p.key]
+		if line == nil {
+			line = new(lineup)
+			r.keys[strings.Clone(p.key)] = line
+		}
+		if line.base == nil && rec.conditional() {
+			entries, err := folded(p.key)
+			if err != nil {
+				return err
+			}
+			line.base = Resolve(entries, Committed(r.cut)).baseline()
+		}
+	}
+	return nil
+}
+
+// admit returns the record's transaction, if that is new.
+func (r *Replay) admit(e *Entry) *txn {
+	t := r.txns[e.txn()]
+	if t == nil {
+		t = &txn{id: e.txn(), last: e.Seq, rank: e.Time, encoded: strings.Clone(e.Value), carried: r.cut.Covers(e.Dot())}
+		if t.carried {
+			r.carried++
+		}
+		r.txns[t.id] = t
+		r.set(t, Waits)
+		return t
+	}
+	if e.Seq > t.last { // its writer has extended it
+		t.last, t.encoded = e.Seq, strings.Clone(e.Value)
+		if t.hasTurn {
+			t.grown = true
+			r.enqueue(t)
+		}
+	}
+	return nil
+}
+
+// undecided returns a dependency's transaction, unless it is plain or final.
+func (r *Replay) undecided(d dependency) *txn {
+	t := r.txns[d.txn()]
+	if t == nil || r.cut.Covers(d.Dot) && !t.carried {
+		return nil
+	}
+	return t
+}
+
+// giveTurn puts a transaction in its keys' lineups, or parks it until it may have a turn.
+func (r *Replay) giveTurn(t *txn, known Known) bool {
+	rec, rank := t.record(), t.rank
+	for _, d := range rec.after {
+		earlier := r.undecided(d)
+		switch {
+		case !known.Covers(d.Dot):
+			r.park(t, d.Dot)
+			return false
+		case earlier == nil:
+		case !earlier.hasTurn:
+			r.lacksTurn[earlier] = append(r.lacksTurn[earlier], t)
+			return false
+		default:
+			rank = max(rank, earlier.rank+1)
+		}
+	}
+	t.rank, t.hasTurn = rank, true
+	for i := range rec.parts {
+		line := r.keys[rec.parts[i].key]
+		line.turns = slices.Insert(line.turns, line.find(t), t)
+	}
+	r.enqueue(t)
+	return true
+}
+
+// parked is the transactions that wait for changes of one writer.
+type parked struct {
+	soonest clock.Seq
+	txns    []*txn
+}
+
+func (r *Replay) park(t *txn, lacks clock.Dot) {
+	p := r.lacksChange[lacks.Writer]
+	if p == nil {
+		p = &parked{soonest: lacks.Seq}
+		r.lacksChange[lacks.Writer] = p
+	}
+	p.soonest, p.txns = min(p.soonest, lacks.Seq), append(p.txns, t)
+}
+
+func (l *lineup) find(t *txn) int {
+	i, _ := slices.BinarySearchFunc(l.turns, t, compareTurns)
+	return i
+}
+
+func (r *Replay) enqueue(t *txn) {
+	if !t.queued {
+		t.queued = true
+		heap.Push(&r.queue, t)
+	}
+}
+
+// play judges the queued transactions in order, and all that their verdicts bear on.
+func (r *Replay) play() {
+	for len(r.queue) > 0 {
+		t := heap.Pop(&r.queue).(*txn)
+		rec := t.record()
+		verdict := Stands
+		if !rec.conditional() {
+			verdict = Landed
+		} else if !r.stands(t, &rec) {
+			verdict = Falls
+		}
+		changed := verdict != t.verdict
+		// One that arrives and falls holds nothing, and nothing that needs it had a turn.
+		matters := changed && (verdict == Stands || t.verdict == Stands) || t.grown
+		t.queued, t.grown = false, false
+		r.set(t, verdict)
+		for i := range rec.parts {
+			key := rec.parts[i].key
+			line := r.keys[key]
+			if changed {
+				r.changed = append(r.changed, key)
+			}
+			if matters {
+				r.replayed[line] = true
+			}
+			if next := line.find(t) + 1; r.replayed[line] && next < len(line.turns) {
+				r.enqueue(line.turns[next])
+			}
+		}
+	}
+	clear(r.replayed)
+}
+
+func (r *record) conditional() bool {
+	return slices.ContainsFunc(r.parts, func(p part) bool { return len(p.paths) > 0 || p.is(settles) })
+}
+
+// stands checks a transaction's conditions at its turn.
+func (r *Replay) stands(t *txn, rec *record) bool {
+	fellBefore := func(id clock.Dot) bool {
+		return slices.ContainsFunc(rec.parts, func(p part) bool { return slices.Contains(r.keys[p.key].base.fallen, id) })
+	}
+	// An epoch may have decided the first part of a transaction that was then extended.
+	// The rest follows that part, which has met the original conditions.
+	resumed := r.cut.Covers(t.id) && !t.carried
+	if resumed && fellBefore(t.id) {
+		return false
+	}
+	for _, d := range rec.after {
+		if d.needs == anyVerdict || d.first == 0 || resumed {
+			continue
+		}
+		fell := fellBefore(d.txn())
+		if earlier := r.undecided(d); earlier != nil {
+			fell = earlier.verdict == Falls
+		}
+		if fell != (d.needs == mustFall) {
+			return false
+		}
+	}
+	for i := range rec.parts {
+		if !r.holds(t, rec, &rec.parts[i], resumed) {
+			return false
+		}
+	}
+	return true
+}
+
+// holds checks one part of a transaction.
+func (r *Replay) holds(t *txn, rec *record, p *part, resumed bool) bool {
+	line := r.keys[p.key]
+	holders := line.holdersBefore(t, p.key)
+	if p.is(createsPlain) {
+		for h := range rivals(holders, []Path{""}) {
+			if h.path == "" && !h.shared && !p.allows(h) {
+				return false
+			}
+		}
+	}
+	if len(p.paths) == 0 {
+		return true
+	}
+	if resumed {
+		p.flags &^= foundEmpty
+	}
+	followsItself := false
+	for h := range rivals(holders, p.paths) {
+		followsItself = followsItself || rec.owns(h.dot)
+		if !rec.owns(h.dot) && !p.allows(h) {
+			return false
+		}
+	}
+	if resumed {
+		return followsItself || p.is(everReleased)
+	}
+	return line.base.allows(p, r.cut)
+}
+
+// holdersBefore yields the claims on a key that stand before t's turn, newest first.
+func (l *lineup) holdersBefore(t *txn, key string) iter.Seq[holder] {
+	return func(yield func(holder) bool) {
+		for _, earlier := range slices.Backward(l.turns[:l.find(t)]) {
+			if earlier.verdict != Stands {
+				continue
+			}
+			rec := earlier.record()
+			p := &rec.parts[slices.IndexFunc(rec.parts, func(p part) bool { return p.key == key })]
+			if p.is(createsPlain) && !yield(holder{dot: p.life, life: p.life, shared: true}) {
+				return
+			}
+			for _, path := range p.paths {
+				if !yield(holder{dot: rec.dot(), life: p.life, path: path, released: p.is(leavesEmpty)}) {
+					return
+				}
+			}
+		}
+		for _, h := range l.base.holders {
+			if !yield(h) {
+				return
+			}
+		}
+	}
+}
+
+// turns is a heap of transactions, earliest first.
+type turns []*txn
+
+func (q turns) Len() int           { return len(q) }
+func (q turns) Less(i, j int) bool { return compareTurns(q[i], q[j]) < 0 }
+func (q turns) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *turns) Push(t any)        { *q = append(*q, t.(*txn)) }
+
+func (q *turns) Pop() any {
+	t := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return t
+}
+
+// judged is a transaction whose verdict is not the usual one, Stands.
+type judged struct {
+	id      clock.Dot
+	verdict Verdict
+}
+
+func (r *Replay) set(t *txn, verdict Verdict) {
+	switch {
+	case verdict == t.verdict:
+	case verdict == Stands:
+		r.verdicts.Delete(judged{id: t.id})
+	default:
+		r.verdicts.Set(judged{t.id, verdict})
+	}
+	t.verdict = verdict
+}
+
+// Verdicts is a replay's result at one moment. It never changes. In its zero value
+// every transaction stands.
+type Verdicts struct {
+	others *btree.BTreeG[judged]
+	// Carried says that the snapshot holds transactions that it left undecided. Their
+	// documents can change without any entry for them arriving.
+	Carried bool
+}
+
+// Verdicts returns the present verdicts, in constant time.
+func (r *Replay) Verdicts() Verdicts {
+	v := Verdicts{Carried: r.carried > 0}
+	if r.verdicts.Len() > 0 {
+		v.others = r.verdicts.Copy()
+	}
+	return v
+}
+
+// Verdict implements part of [Context].
+func (v Verdicts) Verdict(txn clock.Dot) Verdict {
+	if v.others == nil {
+		return Stands
+	}
+	j, _ := v.others.Get(judged{id: txn})
+	return j.verdict
+}

@@ -1,0 +1,307 @@
+package crdt
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// Three kinds of write are transactions:
+//
+//   - A write with a condition. It stands only if no rival came first.
+//   - A retry or discard of a quarantine entry. It is a claim on that entry, so that
+//     it takes effect once.
+//   - A plain write that would mislead if it were shown before another writer's
+//     creation or delete had arrived: a batch, or the re-creation of a deleted key.
+//     It has no condition, so it never falls. It only waits.
+//
+// Besides its guarded entries, each leaves one Record in a key of its own. The
+// verdicts follow from those records and the snapshot alone.
+
+// TxnPrefix starts the keys that hold Record and Close entries.
+const TxnPrefix = SystemPrefix + "txn/"
+
+// TxnKey is the key of a transaction's Record. With Seq zero, it is that of the writer's Close.
+func TxnKey(txn clock.Dot) string {
+	b := binary.BigEndian.AppendUint64([]byte(TxnPrefix), uint64(txn.Writer))
+	return string(wire.AppendUvarint(b, uint64(txn.Seq)))
+}
+
+// Verdict is what has become of a transaction so far.
+type Verdict uint8
+
+const (
+	// Stands means that all of its entries count.
+	Stands Verdict = iota
+	// Waits means that something that it builds on has not arrived. None of it shows.
+	Waits
+	// Falls means that it lost, and is quarantined whole.
+	Falls
+	// Landed means that it stands and, having no condition, always will.
+	Landed
+)
+
+// record describes one transaction.
+type record struct {
+	id   clock.Dot // its first change
+	last clock.Seq
+	time int64
+	// after lists the changes that it builds on, other than those of its writer's epoch.
+	after []dependency
+	parts []part // one for each key that it writes
+}
+
+func (r *record) dot() clock.Dot { return clock.Dot{Writer: r.id.Writer, Seq: r.last} }
+
+// owns reports whether a change is one of the transaction's own.
+func (r *record) owns(d clock.Dot) bool {
+	return d.Writer == r.id.Writer && r.id.Seq <= d.Seq && d.Seq <= r.last
+}
+
+// dependency is a change that a transaction waits for.
+type dependency struct {
+	clock.Dot
+	first clock.Seq // of that change's transaction; zero if it is plain
+	needs need
+}
+
+func (d dependency) txn() clock.Dot { return clock.Dot{Writer: d.Writer, Seq: d.first} }
+
+// need is the verdict that a transaction needs a dependency to have.
+type need uint8
+
+const (
+	anyVerdict need = iota
+	mustStand
+	mustFall
+)
+
+// part is what a transaction does to one key, and what it takes for granted there.
+type part struct {
+	key string
+	// paths is what it claims, in order, with none inside another. The empty path
+	// is the whole key. An edit without a condition claims nothing.
+	paths []Path
+	// follows lists the claims on those paths that its writer saw standing.
+	follows []clock.Dot
+	// lives is the incarnations that the writer saw standing. For each writer, dead is
+	// the last incarnation that it saw ended by an unconditional delete.
+	lives, dead []clock.Dot
+	// life is the incarnation that its claims belong to.
+	life clock.Dot
+	// In a retry or discard, group is the quarantine entry's Life, and oldest its first change.
+	group, oldest clock.Dot
+	// expiry is, if the writer found the document expired, the Time of that deadline.
+	expiry int64
+	flags  partFlags
+}
+
+type partFlags uint8
+
+const (
+	foundEmpty   partFlags = 1 << iota // the claim was made on an absent document
+	leavesEmpty                        // the claim leaves it absent: a release
+	everReleased                       // see [Change.Revise]
+	createsPlain                       // an edit without a condition created the document
+	settles                            // the path is that of a quarantine entry
+)
+
+func (p *part) is(f partFlags) bool { return p.flags&f != 0 }
+func (p *part) claimsKey() bool     { return len(p.paths) > 0 && p.paths[0] == "" }
+
+func (r *record) entry() Entry {
+	b := wire.AppendUvarint(nil, uint64(len(r.after)))
+	for _, d := range r.after {
+		b = append(wire.AppendUvarint(d.Dot.Append(b), uint64(d.first)), byte(d.needs))
+	}
+	for i := range r.parts {
+		b = r.parts[i].append(b)
+	}
+	return Entry{Life: r.id, Kind: Record, Writer: r.id.Writer, Tag: uint64(r.id.Seq), Guarded: true, Seq: r.last, Time: r.time, Value: string(b)}
+}
+
+func (p *part) append(b []byte) []byte {
+	b = wire.AppendUvarint(append(wire.AppendString(b, p.key), byte(p.flags)), uint64(len(p.paths)))
+	if len(p.paths) == 0 && p.flags == 0 {
+		return b
+	}
+	for _, path := range p.paths {
+		b = wire.AppendString(b, string(path))
+	}
+	b = clock.AppendDots(clock.AppendDots(clock.AppendDots(b, p.follows), p.lives), p.dead)
+	b = wire.AppendVarint(p.life.Append(b), p.expiry)
+	if p.is(settles) {
+		b = p.oldest.Append(p.group.Append(b))
+	}
+	return b
+}
+
+// recordOf decodes a Record entry. Its strings share the entry's memory.
+func recordOf(e *Entry) (record, error) {
+	rec := record{id: e.txn(), last: e.Seq, time: e.Time}
+	r := wire.NewReader(e.Value)
+	for range r.Count(11) {
+		rec.after = append(rec.after, dependency{clock.ReadDot(r), clock.Seq(r.Uvarint()), need(r.Byte())})
+	}
+	for r.Len() > 0 {
+		rec.parts = append(rec.parts, readPart(r))
+	}
+	if err := r.Err(); err != nil {
+		return record{id: rec.id, last: rec.last}, fmt.Errorf("transaction %s: %w", rec.id, err)
+	}
+	return rec, nil
+}
+
+func readPart(r *wire.Reader) part {
+	p := part{key: r.Text(), flags: partFlags(r.Byte())}
+	for range r.Count(1) {
+		p.paths = append(p.paths, Path(r.Text()))
+	}
+	if len(p.paths) == 0 && p.flags == 0 {
+		return p
+	}
+	p.follows = clock.ReadDots(r)
+	p.lives = clock.ReadDots(r)
+	p.dead = clock.ReadDots(r)
+	p.life, p.expiry = clock.ReadDot(r), r.Varint()
+	if p.is(settles) {
+		p.group = clock.ReadDot(r)
+p.oldest = clock.ReadDot(r)
+	}
+	return p
+}
+
+// IsRecord reports whether an entry of this key describes a transaction.
+func IsRecord(key string, e *Entry) bool {
+	return e.Kind == Record && e.Guarded && key == TxnKey(e.txn())
+}
+
+// Records yields the Record entries among a span's rows. It decodes only a span that may have some.
+func Records(span Span) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		if !strings.Contains(span.Rows, TxnPrefix) {
+			return
+		}
+		var e Entry
+		for r := wire.NewReader(span.Rows); r.Len() > 0; {
+			key := ReadRow(r, &e)
+			if r.Err() == nil && IsRecord(key, &e) && !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// holder is a standing claim on one path.
+type holder struct {
+	dot      clock.Dot // the last change of its transaction
+	life     clock.Dot
+	path     Path
+	released bool
+	// shared marks a plain creation. It is a rival only of claims on the whole key.
+	shared bool
+}
+
+// rivals yields those of the holders, given newest first, that a claim on the paths
+// must have seen. A claim displaces all earlier ones on its path and beneath it,
+// since it has been checked against those itself.
+func rivals(holders iter.Seq[holder], paths []Path) iter.Seq[holder] {
+	return func(yield func(holder) bool) {
+		var taken map[Path]bool
+		uncovered := len(paths)
+		for h := range holders {
+			if h.shared {
+				if paths[0] == "" && !yield(h) {
+					return
+				}
+				continue
+			}
+			if h.path.withinAny(taken) {
+				continue
+			}
+			at, _ := slices.BinarySearch(paths, h.path)
+			overlaps := at > 0 && h.path.within(paths[at-1])
+			for ; at < len(paths) && paths[at].within(h.path); at++ {
+				overlaps = true
+				if !paths[at].withinAny(taken) {
+					uncovered--
+				}
+			}
+			if !overlaps {
+				continue
+			}
+			if !yield(h) || uncovered == 0 {
+				return
+			}
+			if taken == nil {
+				taken = map[Path]bool{}
+			}
+			taken[h.path] = true
+		}
+	}
+}
+
+// allows reports whether a part may stand although h came before it.
+func (p *part) allows(h holder) bool {
+	switch sawStanding := slices.Contains(p.lives, h.life); {
+	case slices.Contains(p.follows, h.dot):
+		return true
+	case h.shared && sawStanding:
+		return true
+	case covers(p.dead, h.life) && !sawStanding:
+		return true // an unconditional delete has made that claim moot
+	}
+	return h.released && p.is(foundEmpty|createsPlain)
+}
+
+// claimEntry is how a holder is kept in its document.
+func claimEntry(h holder) Entry {
+	return Entry{Kind: Claim, Path: h.path, Value: string(wire.AppendBool(h.life.Append(nil), h.released))}
+}
+
+// holderOf reads a Claim or Settle entry.
+func holderOf(e *Entry) holder {
+	if e.Kind == Settle {
+		return holder{dot: e.Dot(), path: settlePath(e.Life, settledBy(e).Writer)}
+	}
+	r := wire.NewReader(e.Value)
+	return holder{dot: e.Dot(), path: e.Path, life: clock.ReadDot(r), released: r.Bool()}
+}
+
+// claims lists the document's Claim and Settle entries, newest first. A claim's Time
+// passes that of every claim that its writer held, so of two that overlap and both
+// stand, the later one comes first.
+func (s *State) claims() []int {
+	var found []int
+	for i := range s.entries {
+		if k := s.entries[i].Kind; k == Claim || k == Settle {
+			found = append(found, i)
+		}
+	}
+	slices.SortFunc(found, func(a, b int) int {
+		if later(&s.entries[a], &s.entries[b]) {
+			return -1
+		}
+		if later(&s.entries[b], &s.entries[a]) {
+			return 1
+		}
+		return a - b
+	})
+	return found
+}
+
+// holders yields those of the claims that stand.
+func (s *State) holders(claims []int) iter.Seq[holder] {
+	return func(yield func(holder) bool) {
+		for _, i := range claims {
+			if e := &s.entries[i]; s.inForce(i) && !holdsNothing(e) && !yield(holderOf(e)) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package crdt
+
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// A beaten value is a conflict on every replica until its own depot has listed it
+// durably and withdrawn it. Withdrawing is an ordinary Removal, so nothing is ever
+// dropped before it is listed, and a value whose depot is destroyed simply stays.
+
+// manyRivals is how many later values make a field too crowded to keep an earlier one.
+// A few conflicts are left in place, since they show on every replica for nothing.
+const manyRivals = 4
+
+// Withdraw returns the entries that withdraw a depot's beaten values, and those of the
+// values that it must list first. Own says which writers are the depot's. Far values
+// must be loaded.
+//
+// A value is withdrawn if an epoch has beaten it before it could spread, as happens to a
+// depot that was offline, or if it has many rivals. Rivals that may yet fall do not count.
+func (s *State) Withdraw(own func(clock.WriterID) bool, by Author) (entries []Entry, listed []Conflict) {
+	for lo := 0; lo < len(s.leaves); {
+		hi := lo + 1
+		for hi < len(s.leaves) && s.leaves[hi].path == s.leaves[lo].path {
+			hi++
+		}
+		for i := lo; i < hi && hi-lo > 1; i++ {
+			l := &s.leaves[i]
+			isPlainValue := l.from.Kind == Value && !l.from.Guarded && l.added.count == 0
+			if !l.beaten || !isPlainValue || !own(l.from.Writer) || !s.isHopeless(l.from, s.leaves[lo:hi]) {
+				continue
+			}
+			entries = append(entries, s.withdrawal(l.from, by))
+			if s.isConflict(l) {
+				listed = append(listed, Conflict{l.path, l.text, l.from.Dot(), l.from.Time})
+			}
+		}
+		lo = hi
+	}
+	return Squash(entries), listed
+}
+
+func (s *State) isHopeless(e *Entry, field []leaf) bool {
+	rivals := 0
+	for i := range field {
+		rival := field[i].from
+		// A rival in another incarnation may yet be deleted alone.
+		if rival.Kind != Value || rival.Guarded || rival.Life != e.Life || !later(rival, e) {
+			continue
+		}
+		rivals++
+		if rivals == manyRivals || s.ctx.Committed(rival.Dot()) && !s.ctx.Committed(e.Dot()) {
+			return true
+		}
+	}
+	return false
+}
+
+// withdrawal removes a value, and goes on replacing what that value replaced.
+func (s *State) withdrawal(e *Entry, by Author) Entry {
+	lo, _ := s.slot(&Entry{Life: e.Life, Path: e.Path})
+	field := s.entries[lo:fieldEnd(s.entries, lo)]
+	self := e.Dot()
+	// Naming all of the writer's earlier changes makes every row of a long withdrawal alike.
+	if e.Writer == by.Writer && !s.guarded {
+		self.Seq = by.Seq - 1
+	}
+	marks := []clock.Dot{self}
+	for _, m := range e.Marks {
+		if slices.ContainsFunc(field, func(t Entry) bool { return t.Writer == m.Writer && t.Seq <= m.Seq }) {
+			marks = raise(marks, m)
+		}
+	}
+	return Entry{Life: e.Life, Path: e.Path, Kind: Removal, Writer: by.Writer, Seq: by.Seq, Time: by.Time, Marks: marks}
+}

@@ -1,0 +1,47 @@
+package snapshot
+
+import (
+	"iter"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// Replay judges the transactions that this snapshot left undecided, and those among some
+// changes beyond it. The changes start at [crdt.TxnPrefix], and are exactly those that
+// known covers; nil means none. It also returns the running totals that they close.
+func (s *Snapshot) Replay(changes iter.Seq2[crdt.Doc, error], known crdt.Known) (*crdt.Replay, crdt.Eras, error) {
+	var records []crdt.Entry
+	closed := crdt.Eras{}
+	note := func(key string, entries []crdt.Entry) {
+		for _, e := range entries {
+			if e.Kind == crdt.Close {
+				closed[e.Writer] = max(closed[e.Writer], uint64(e.Seq))
+			} else if crdt.IsRecord(key, &e) {
+				e.Value = strings.Clone(e.Value)
+				records = append(records, e)
+			}
+		}
+	}
+	c := s.Cursor()
+	for more := c.Seek(crdt.TxnPrefix); more && strings.HasPrefix(c.Key(), crdt.TxnPrefix); more = c.Seek(c.Key() + "\x00") {
+		note(c.Key(), c.Entries())
+	}
+	if err := c.Err(); err != nil {
+		return nil, nil, err
+	}
+	if changes != nil {
+		for doc, err := range changes {
+			if err != nil {
+				return nil, nil, err
+			}
+			if !strings.HasPrefix(doc.Key, crdt.TxnPrefix) {
+				break
+			}
+			note(doc.Key, doc.Entries)
+		}
+	}
+	replay := crdt.NewReplay(s.manifest.Cut)
+	_, err := replay.Add(records, known, s.Get)
+	return replay, closed, err
+}
