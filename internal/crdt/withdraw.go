@@ -10,16 +10,16 @@ import (
 // durably and withdrawn it. Withdrawing is an ordinary Removal, so nothing is ever
 // dropped before it is listed, and a value whose depot is destroyed simply stays.
 
-// manyRivals is how many later values make a field too crowded to keep an earlier one.
-// A few conflicts are left in place, since they show on every replica for nothing.
+// manyRivals is how many later values make a field too crowded to keep an earlier one
+// until the next epoch. Fewer cost little, and show on every replica meanwhile.
 const manyRivals = 4
 
 // Withdraw returns the entries that withdraw a depot's beaten values, and those of the
 // values that it must list first. Own says which writers are the depot's. Far values
 // must be loaded.
 //
-// A value is withdrawn if an epoch has beaten it before it could spread, as happens to a
-// depot that was offline, or if it has many rivals. Rivals that may yet fall do not count.
+// A value is withdrawn once an epoch holds a rival that beats it, or before that if it
+// has many. Rivals that may yet fall do not count.
 func (s *State) Withdraw(own func(clock.WriterID) bool, by Author) (entries []Entry, listed []Conflict) {
 	for lo := 0; lo < len(s.leaves); {
 		hi := lo + 1
@@ -51,7 +51,7 @@ func (s *State) isHopeless(e *Entry, field []leaf) bool {
 			continue
 		}
 		rivals++
-		if rivals == manyRivals || s.ctx.Committed(rival.Dot()) && !s.ctx.Committed(e.Dot()) {
+		if rivals == manyRivals || s.ctx.Committed(rival.Dot()) {
 			return true
 		}
 	}

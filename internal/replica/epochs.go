@@ -193,6 +193,7 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 	}
 	r.members.changed.Store(true)
 	r.store.Rejudge()
+	r.sync.sifting.due.Store(!folded)
 	if repaired {
 		return
 	}

@@ -17,6 +17,7 @@ type syncStore struct {
 	self      clock.WriterID
 	published clock.Seq
 	building  func() bool // a fetched snapshot
+	sifting   sifting
 	// behindSince is when the node, with a peer in reach, last began to join or rejoin.
 	behindSince time.Time
 }

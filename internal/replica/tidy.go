@@ -2,18 +2,33 @@ package replica
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
-// tidying is the changes that a node makes by itself, so that the cost of a document
-// does not grow with the number of depots that write it.
+// A node makes two kinds of change by itself, so that the cost of a document does not grow
+// with the number of depots that write it. It closes its running totals, which lets a fold
+// add them into one sum. And it withdraws its own values that others have beaten.
+
+// withdrawEvery is how long a value on a crowded field waits before its depot looks at it
+// again. It is well over the time that rivals take to arrive. See journal 66.
+const withdrawEvery = 10 * time.Second
+
 type tidying struct {
-	close chore
+	close, withdraw chore
 	// A writer closes its running totals once in each epoch. Doing so more often would
 	// give every busy counter more totals in the overlay.
 	closeDue bool
 	closedIn uint64
+
+	surveyDue bool     // a new epoch may have beaten any of this depot's values
+	contested []string // keys written during the last wait
 }
 
 // ballotHeard is the best moment to close: the cut that follows will hold the change.
@@ -23,9 +38,10 @@ func (t *tidying) ballotHeard(now epoch.ID) {
 	}
 }
 
-// swapped closes the totals of a node that missed the ballot.
 func (t *tidying) swapped(now epoch.ID) {
-	t.closeDue = t.closeDue || t.closedIn+1 != now.Number
+	missedBallot := t.closedIn+1 != now.Number
+	t.closeDue = t.closeDue || missedBallot
+	t.surveyDue = true
 }
 
 func (r *Replica) tendMerge() {
@@ -34,4 +50,38 @@ func (r *Replica) tendMerge() {
 		t.closeDue, t.close.urgent = false, true
 		t.close.start(r, "close the running totals", func(context.Context) error { return r.store.CloseTotals() }, nil)
 	}
+	// Withdrawing can wait for a rejoin to end, and is no use to a node that is alone.
+	if r.state != api.StateCurrent || !t.withdraw.ready(r) || r.host.Now().Sub(t.withdraw.ended) < withdrawEvery {
+		return
+	}
+	keys, survey := t.contested, t.surveyDue
+	t.contested, t.surveyDue = r.store.TakeContested(), false
+	if len(keys) == 0 && !survey {
+		t.withdraw.ended = r.host.Now()
+		return
+	}
+	t.withdraw.start(r, "withdraw beaten values", func(ctx context.Context) error {
+		if survey {
+			return r.store.WithdrawBeaten(ctx, true)
+		}
+		return r.store.WithdrawFrom(ctx, keys)
+	}, func(err error) { t.surveyDue = t.surveyDue || survey && err != nil })
+}
+
+// sifting withdraws a returning depot's beaten values before its backlog is first
+// sent. A run holds only net effects, so those values then never cross a link.
+type sifting struct {
+	mu  sync.Mutex
+	due atomic.Bool // the node has fetched an epoch, and not sifted against it
+}
+
+// Runs implements [relay.Store].
+func (s *syncStore) Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error) {
+	s.sifting.mu.Lock()
+	if s.sifting.due.Swap(false) {
+		// If this fails the values travel, and are withdrawn later.
+		_ = s.WithdrawBeaten(ctx, false)
+	}
+	s.sifting.mu.Unlock()
+	return s.Store.Runs(ctx, after)
 }

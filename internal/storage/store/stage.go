@@ -94,6 +94,9 @@ func (st *stage) add(w *write) error {
 			return err
 		}
 	}
+	if w.withdraws != nil {
+		return st.withdraw(w)
+	}
 	if err := st.addSpan(w); err != nil {
 		return err
 	}
@@ -212,6 +215,9 @@ func (st *stage) attempt(change *crdt.Change, steps []step) (*attempt, error) {
 		if !proceed {
 			step.make = nil
 			continue
+		}
+		if before.HasConflicts() {
+			st.store.noteContested(step.key)
 		}
 		a.by.Seq++
 		made, err := step.make(change, before, a.by)

@@ -57,7 +57,10 @@ type Config struct {
 	// Rejudged, if set, is called just before Applied with other keys that may have
 	// changed: those of transactions whose verdicts the spans have changed.
 	Rejudged func(keys []string)
-	Log      *slog.Logger
+	// Superseded lists some of this depot's beaten values, and returns once that is durable.
+	// It may be given a value twice. If it is nil, beaten values stay in their documents.
+	Superseded func([]Superseded) error
+	Log        *slog.Logger
 
 	Overlay  overlay.Options
 	Snapshot snapshot.Options
@@ -107,7 +110,8 @@ type Store struct {
 	// failure stops all logging until a checkpoint has made failedIn needless.
 	failure     error
 	failedIn    uint64
-	unpublished []crdt.Span // own changes that [Store.TakeOwn] has yet to return
+	contested   map[string]bool // see [Store.TakeContested]
+	unpublished []crdt.Span     // own changes that [Store.TakeOwn] has yet to return
 	ownWriters  []clock.WriterID
 	alarms      []string
 	respite     respite

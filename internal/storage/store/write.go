@@ -34,6 +34,9 @@ type write struct {
 	system  bool
 	claims  bool // it has a condition, or settles a quarantine entry
 	closes  bool // see [Store.CloseTotals]
+	// withdraws has the keys from which it withdraws beaten values, if they are listed.
+	withdraws []string
+	listed    map[Superseded]bool
 
 	turn    chan bool // true to lead a group; false once another leader has answered
 	receipt Receipt
