@@ -151,7 +151,7 @@ func (s *swarm) commit(r *replica, by Author, made docs) {
 var (
 	firstSeed = flag.Uint64("first", 0, "the first seed")
 	effort    = flag.Uint64("effort", 1, "play this many times more histories")
-	playAll = flag.Bool("all", false, "go on after a seed has failed")
+	playAll   = flag.Bool("all", false, "go on after a seed has failed")
 	tracing   = flag.Bool("story", false, "print each write and fold; use it with -run for one seed")
 )
 

@@ -171,7 +171,7 @@ func readPart(r *wire.Reader) part {
 	p.life, p.expiry = clock.ReadDot(r), r.Varint()
 	if p.is(settles) {
 		p.group = clock.ReadDot(r)
-p.oldest = clock.ReadDot(r)
+		p.oldest = clock.ReadDot(r)
 	}
 	return p
 }

@@ -68,7 +68,7 @@ func (c *Change) Edit(key string, s *State, edit Edit, by Author) ([]Entry, erro
 // what it does to fields is in write_field.go.
 type editor struct {
 	*State
-	found *State // the document as the edit found it
+	found  *State // the document as the edit found it
 	change *Change
 	draft  *draft
 	by     Author

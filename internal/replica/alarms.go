@@ -13,7 +13,7 @@ import (
 // ownAlarms lists what the replica itself has for an operator, beside the alarms of its parts.
 func (r *Replica) ownAlarms() []string {
 	alarms := slices.Sorted(maps.Values(r.epochs.rejected))
-	alarms = append(alarms, r.epochs.unreadable, r.joinAlarm(), r.removalAlarm(), r.clockAlarm())
+	alarms = append(alarms, r.epochs.unreadable, r.joinAlarm(), r.removalAlarm(), r.clockAlarm(), r.sizeAlarm())
 	return slices.DeleteFunc(alarms, func(alarm string) bool { return alarm == "" })
 }
 
@@ -23,6 +23,15 @@ func (r *Replica) removalAlarm() string {
 	}
 	return fmt.Sprintf("this depot has been removed from the swarm, so it refuses writes. Up to %d of its changes exist nowhere else. "+
 		"To bring them in, enroll a new name, and start this same data folder with that credential", r.unshared())
+}
+
+func (r *Replica) sizeAlarm() string {
+	keys := r.store.Oversized()
+	if len(keys) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("concurrent writes have taken these documents past the size limit: %.300q. "+
+		"They can be read, but take only writes that shrink them", keys)
 }
 
 // clockOffset is how far this node's clock is ahead of its neighbours', going by their

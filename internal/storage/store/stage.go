@@ -228,8 +228,10 @@ func (st *stage) attempt(change *crdt.Change, steps []step) (*attempt, error) {
 		after := room.after.Resolve(room.written, st)
 		// Concurrent writes can make a document too large. It then takes only those that shrink it.
 		if !step.replaces && after.Exceeds(crdt.MaxDocBytes) && after.Size() >= before.Size() {
+			st.store.oversized.Note(step.key, before)
 			return nil, api.Errorf(api.CodeTooLarge, "%q would pass %d bytes, or its fields' paths %d", step.key, crdt.MaxDocBytes, crdt.MaxPathBytes)
 		}
+		st.store.oversized.Note(step.key, after)
 		a.add(step.key, staged, made)
 		a.version = after.Version()
 	}

@@ -68,14 +68,15 @@ type Config struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	cfg      Config
-	shelf    *snapshot.Shelf
-	overlay  *overlay.Overlay
-	receipts *receipt.Book
-	queue    commitQueue
-	names    view.Names
-	recent   view.Recent
-	judge    view.Judge
+	cfg       Config
+	shelf     *snapshot.Shelf
+	overlay   *overlay.Overlay
+	receipts  *receipt.Book
+	queue     commitQueue
+	names     view.Names
+	recent    view.Recent
+	oversized view.Oversized
+	judge     view.Judge
 
 	// checkpointMu guards the files that outlive the log.
 	checkpointMu sync.Mutex
@@ -145,7 +146,7 @@ func (s *Store) viewLocked() (*view.View, error) {
 	case s.snapshot == nil:
 		return nil, ErrRepairing
 	}
-	return &view.View{Snapshot: s.snapshot.Retain(), Overlay: s.overlay.View(), Withheld: s.withheld, Names: &s.names, Recent: &s.recent, Now: s.cfg.Wall().UnixMilli()}, nil
+	return &view.View{Snapshot: s.snapshot.Retain(), Overlay: s.overlay.View(), Withheld: s.withheld, Names: &s.names, Recent: &s.recent, Oversized: &s.oversized, Now: s.cfg.Wall().UnixMilli()}, nil
 }
 
 // Writer names this node's next changes. It is that of the [Config], unless damage has

@@ -176,3 +176,6 @@ func (s *Store) settle(verb, id, idempotencyKey string, how func(*crdt.Change, s
 	}, replaces: verb == "discard"}}
 	return s.submit(w)
 }
+
+// Oversized lists some documents that concurrent writes have taken past the limits.
+func (s *Store) Oversized() []string { return s.oversized.Keys() }

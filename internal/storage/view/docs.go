@@ -41,6 +41,7 @@ func (v *View) present(r *record, s *crdt.State) (api.Doc, error) {
 	for _, h := range s.Quarantine() {
 		doc.Quarantined = append(doc.Quarantined, idOf(r.key, &h).String())
 	}
+	v.Oversized.Note(r.key, s)
 	if !s.Exists() {
 		return doc, nil
 	}

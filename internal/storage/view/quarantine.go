@@ -93,8 +93,7 @@ func (v *View) presentHeld(r *record, h *crdt.Held) (api.QuarantineEntry, error)
 	if h.Writer != 0 {
 		entry.Change = clock.Dot{Writer: h.Writer, Seq: h.Seq}.String()
 	}
-	committed := id.In(v.committed(r))
-	entry.Final = committed != nil && committed.Reason != crdt.Orphaned && committed.Seq >= h.Seq
+	entry.Final = h.IsFinal(v.committed(r))
 	var err error
 	entry.Node, err = v.nodeOf(h.Writer)
 	return entry, err

@@ -21,8 +21,9 @@ type View struct {
 	Withheld Withheld
 
 	// These are shared by a store's views.
-	Names  *Names
-	Recent *Recent
+	Names     *Names
+	Recent    *Recent
+	Oversized *Oversized // may be nil
 
 	// Now is the node's wall clock in Unix milliseconds, by which documents expire.
 	Now int64

@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+func (d *depot) patch(key, body string) error {
+	_, err := d.front.Write(d.t.Context(), []api.Edit{{Op: api.Patch, Key: key, Doc: []byte(body)}}, "")
+	return err
+}
+
+// Every entry spells out its path, so many fields under one long name cost far more than their JSON.
+func TestLimitsApplyToWhatWritesMakeOfADocument(t *testing.T) {
+	a := newSwarm(t, "a")[0]
+	wide := func(n int) string {
+		var members []string
+		for i := range 700 {
+			members = append(members, fmt.Sprintf(`"%d-%d":1`, n, i))
+		}
+		return fmt.Sprintf(`{%q:{%s}}`, strings.Repeat("x", 30_000), strings.Join(members, ","))
+	}
+	must(t, a.patch("k", wide(1)))
+	if err := a.patch("k", wide(2)); api.CodeOf(err) != api.CodeTooLarge {
+		t.Errorf("a second patch that is within the limits by itself gave %v", err)
+	}
+}
+
+func TestADocumentThatAMergeTakesPastTheLimitOnlyShrinks(t *testing.T) {
+	s := newSwarm(t, "a", "b")
+	a, b := s[0], s[1]
+	large := strings.Repeat("x", 700_000)
+	must(t, a.patch("k", fmt.Sprintf(`{"a":%q,"n":1}`, large)))
+	must(t, b.patch("k", fmt.Sprintf(`{"b":%q}`, large)))
+	awaitCurrent(s...)
+
+	alarmed := func() bool { return strings.Contains(fmt.Sprint(a.Status(false).Alarms), "size limit") }
+	if doc, _ := a.get("k"); len(doc) < 2*len(large) || !alarmed() {
+		t.Fatalf("it reads as %d bytes, with the alarms %q", len(doc), a.Status(false).Alarms)
+	}
+	for _, body := range []string{`{"c":1}`, `{"n":2}`} {
+		if err := a.patch("k", body); api.CodeOf(err) != api.CodeTooLarge {
+			t.Errorf("%s, which does not shrink it, gave %v", body, err)
+		}
+	}
+	must(t, a.patch("k", `{"n":null}`))
+	must(t, a.patch("k", `{"b":null}`))
+	if alarmed() {
+		t.Error("the alarm outlasted its cause")
+	}
+}
