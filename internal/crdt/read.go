@@ -97,6 +97,16 @@ type Conflict struct {
 	Value string // JSON
 	clock.Dot
 	Time int64
+	// Winner wrote what shows instead. It is zero if that is a sum, or not at the same path.
+	Winner clock.WriterID
+}
+
+func (s *State) conflict(l *leaf) Conflict {
+	c := Conflict{Path: l.path, Value: l.text, Dot: l.from.Dot(), Time: l.from.Time}
+	if winner := s.shown(l.path); winner != nil {
+		c.Winner = winner.from.Writer
+	}
+	return c
 }
 
 // isConflict reports whether a leaf is beaten by a value that differs from it.
@@ -125,7 +135,7 @@ func (s *State) Conflicts() []Conflict {
 	var out []Conflict
 	for i := range s.leaves {
 		if l := &s.leaves[i]; s.isConflict(l) {
-			out = append(out, Conflict{l.path, l.text, l.from.Dot(), l.from.Time})
+			out = append(out, s.conflict(l))
 		}
 	}
 	return out

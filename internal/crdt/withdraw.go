@@ -34,7 +34,7 @@ func (s *State) Withdraw(own func(clock.WriterID) bool, by Author) (entries []En
 			}
 			entries = append(entries, s.withdrawal(l.from, by))
 			if s.isConflict(l) {
-				listed = append(listed, Conflict{l.path, l.text, l.from.Dot(), l.from.Time})
+				listed = append(listed, s.conflict(l))
 			}
 		}
 		lo = hi

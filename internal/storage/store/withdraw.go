@@ -22,6 +22,14 @@ type Superseded struct {
 	Value  string // JSON
 	Change clock.Dot
 	Time   int64
+	By     string // the depot whose value shows instead; empty if that is not known
+}
+
+// valueID names a value among all that were ever written.
+type valueID struct {
+	key    string
+	path   crdt.Path
+	change clock.Dot
 }
 
 const (
@@ -98,9 +106,9 @@ func (s *Store) withdraw(ctx context.Context, keys []string) error {
 	if err == nil && len(list) > 0 {
 		err = s.cfg.Superseded(list)
 	}
-	listed := make(map[Superseded]bool, len(list))
+	listed := make(map[valueID]bool, len(list))
 	for _, value := range list {
-		listed[value] = true
+		listed[valueID{value.Key, value.Path, value.Change}] = true
 	}
 	for group := range slices.Chunk(keys, keysPerWithdrawal) {
 		if err == nil {
@@ -134,14 +142,12 @@ func (s *Store) findBeaten(ctx context.Context, keys []string) (beaten []string,
 			beaten = append(beaten, key)
 		}
 		for _, c := range values {
-			list = append(list, superseded(key, c))
+			by, _ := v.NodeOf(c.Winner) // the value is listed all the same
+			path, value := crdt.Path(strings.Clone(string(c.Path))), strings.Clone(c.Value)
+			list = append(list, Superseded{Key: key, Path: path, Value: value, Change: c.Dot, Time: c.Time, By: by})
 		}
 	}
 	return beaten, list, nil
-}
-
-func superseded(key string, c crdt.Conflict) Superseded {
-	return Superseded{Key: key, Path: crdt.Path(strings.Clone(string(c.Path))), Value: strings.Clone(c.Value), Change: c.Dot, Time: c.Time}
 }
 
 // withdraw stages one change that withdraws from all of a write's keys. It leaves alone a
@@ -158,7 +164,7 @@ func (st *stage) withdraw(w *write) error {
 			return err
 		}
 		withdrawals, values := state.Resolve(entries, st).Withdraw(own, by)
-		if slices.ContainsFunc(values, func(c crdt.Conflict) bool { return !w.listed[superseded(key, c)] }) {
+		if slices.ContainsFunc(values, func(c crdt.Conflict) bool { return !w.listed[valueID{key, c.Path, c.Dot}] }) {
 			continue
 		}
 		for i := range withdrawals {

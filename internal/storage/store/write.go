@@ -36,7 +36,7 @@ type write struct {
 	closes  bool // see [Store.CloseTotals]
 	// withdraws has the keys from which it withdraws beaten values, if they are listed.
 	withdraws []string
-	listed    map[Superseded]bool
+	listed    map[valueID]bool
 
 	turn    chan bool // true to lead a group; false once another leader has answered
 	receipt Receipt

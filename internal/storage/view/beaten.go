@@ -17,7 +17,7 @@ func (v *View) WritersOf(node string) func(clock.WriterID) bool {
 	return func(w clock.WriterID) bool {
 		own, ok := known[w]
 		if !ok {
-			name, err := v.nodeOf(w)
+			name, err := v.NodeOf(w)
 			own = err == nil && name == node
 			known[w] = own
 		}

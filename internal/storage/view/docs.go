@@ -54,7 +54,7 @@ func (v *View) present(r *record, s *crdt.State) (api.Doc, error) {
 	var path crdt.Path
 	var at string
 	for _, c := range s.Conflicts() {
-		node, err := v.nodeOf(c.Writer)
+		node, err := v.NodeOf(c.Writer)
 		if err != nil {
 			return doc, err
 		}

@@ -22,8 +22,8 @@ type introduction struct {
 
 func introductionKey(w clock.WriterID) string { return crdt.SystemPrefix + "writer/" + w.String() }
 
-// nodeOf names a writer. Increments that a fold has pooled have no name.
-func (v *View) nodeOf(w clock.WriterID) (string, error) {
+// NodeOf names a writer. Increments that a fold has pooled have no name.
+func (v *View) NodeOf(w clock.WriterID) (string, error) {
 	if name, ok := v.Names.get(w); ok || w == 0 {
 		return name, nil
 	}

@@ -95,6 +95,6 @@ func (v *View) presentHeld(r *record, h *crdt.Held) (api.QuarantineEntry, error)
 	}
 	entry.Final = h.IsFinal(v.committed(r))
 	var err error
-	entry.Node, err = v.nodeOf(h.Writer)
+	entry.Node, err = v.NodeOf(h.Writer)
 	return entry, err
 }
