@@ -178,10 +178,13 @@ const (
 	ReasonDeleted   = "deleted"    // it raced a delete or a conditional put
 	ReasonLostClaim = "lost-claim" // a rival claim stands
 	ReasonOrphaned  = "orphaned"   // it builds on a change that has not arrived; it lands if that does
+	ReasonExpired   = "expired"    // it renewed a document too late
+	// ReasonSuperseded is for a value that a concurrent one beat. These are listed only on request.
+	ReasonSuperseded = "superseded"
 )
 
 // Reasons lists them all.
-var Reasons = []string{ReasonDeleted, ReasonLostClaim, ReasonOrphaned}
+var Reasons = []string{ReasonDeleted, ReasonLostClaim, ReasonOrphaned, ReasonExpired, ReasonSuperseded}
 
 // QuarantineEntry is one writer's held-back values for one creation of a document.
 type QuarantineEntry struct {

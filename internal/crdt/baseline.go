@@ -12,6 +12,9 @@ import (
 type baseline struct {
 	holders []holder    // newest first
 	alive   []clock.Dot // the incarnations that have been created and not ended
+	// awaited has those that only unconditional deletes have ended, while a transaction waits.
+	// Such a delete may have come after that transaction, and must not make it fall.
+	awaited []clock.Dot
 	fallen  []clock.Dot // the transactions that are in quarantine
 	// held has the first change of each quarantine entry.
 	held   map[Path]clock.Seq
@@ -24,6 +27,9 @@ func (s *State) baseline() *baseline {
 		l := &s.lives[i]
 		if l.fate == standing || l.fate == orphaned && l.created != nil {
 			b.alive = append(b.alive, l.id)
+		}
+		if l.fate == deleted && l.created != nil && s.hasWaiting() && s.onlyDeletedPlainly(l) {
+			b.awaited = append(b.awaited, l.id)
 		}
 		if l.fate == standing && l.created.Value != exclusive {
 			b.holders = append(b.holders, holder{dot: l.id, life: l.id, shared: true})
@@ -63,5 +69,17 @@ func (b *baseline) allows(p *part, cut clock.Vector) bool {
 		renewed := p.expiry != 0 && b.expiry > p.expiry && slices.ContainsFunc(p.lives, isAlive)
 		return !renewed
 	}
-	return !slices.ContainsFunc(p.lives, func(life clock.Dot) bool { return cut.Covers(life) && !isAlive(life) })
+	isGone := func(life clock.Dot) bool {
+		return cut.Covers(life) && !isAlive(life) && !slices.Contains(b.awaited, life)
+	}
+	return !slices.ContainsFunc(p.lives, isGone)
+}
+
+func (s *State) onlyDeletedPlainly(l *life) bool {
+	for end := range s.ends(l) {
+		if detail := endingOf(end); detail.claimed || detail.expired {
+			return false
+		}
+	}
+	return true
 }

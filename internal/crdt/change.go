@@ -141,7 +141,8 @@ func (r *record) absorbs(after []dependency, p *part) bool {
 	own := &r.parts[0]
 	newDependency := func(d dependency) bool { return d.txn() != r.id && !slices.Contains(r.after, d) }
 	newLife := func(life clock.Dot) bool { return !r.owns(life) && !slices.Contains(own.lives, life) }
-	return slices.Equal(p.paths, own.paths) && slices.Equal(p.follows, []clock.Dot{r.dot()}) &&
+	deletedSince := p.is(foundEmpty) && !own.is(leavesEmpty)
+	return slices.Equal(p.paths, own.paths) && !deletedSince && slices.Equal(p.follows, []clock.Dot{r.dot()}) &&
 		!own.is(createsPlain|settles) && p.expiry == 0 &&
 		!slices.ContainsFunc(after, newDependency) && !slices.ContainsFunc(p.lives, newLife)
 }
@@ -301,28 +302,63 @@ func (ed *editor) followClaim(e *Entry) {
 
 // noteDead lists the incarnations that no claim of the whole key has ended.
 func (ed *editor) noteDead() {
+	d, c := ed.draft, ed.change
 	for i := range ed.lives {
 		l := &ed.lives[i]
-		for end := range ed.ends(l) {
-			if !end.Guarded || !endingOf(end).claimed {
-				ed.draft.dead = raise(ed.draft.dead, l.id)
-			}
+		if !ed.endedPlainly(l) {
+			continue
+		}
+		d.dead = raise(d.dead, l.id)
+		// Whatever the clocks say, a batch that created it must have its turn before ours.
+		if l.created != nil && l.created.Value != exclusive && ed.status[l.lo].mayFall && ed.inForce(l.lo) {
+			c.dependOn(ed.State, l.created, anyVerdict)
 		}
 	}
+	// The list names only each writer's last, and so covers that writer's earlier ones too.
+	// If it is a verdict that keeps one of those from standing, the claim rests on that verdict.
+	for i := range ed.lives {
+		l := &ed.lives[i]
+		if !covers(d.dead, l.id) || l.created == nil || ed.endedPlainly(l) {
+			continue
+		}
+		if ed.status[l.lo].verdict == Falls && !ed.ctx.Committed(l.id) {
+			c.dependOn(ed.State, l.created, mustFall)
+		}
+		for end := range ed.ends(l) {
+			c.dependOn(ed.State, end, mustStand)
+		}
+	}
+}
+
+// endedPlainly reports whether an unconditional delete has ended an incarnation.
+func (s *State) endedPlainly(l *life) bool {
+	for end := range s.ends(l) {
+		if !end.Guarded || !endingOf(end).claimed {
+			return true
+		}
+	}
+	return false
 }
 
 // followLosers makes a release come after the rivals that it saw lose. Otherwise they
 // could find the key free at their turn, and stand after all.
 func (ed *editor) followLosers() {
 	var named []clock.WriterID
-	for _, i := range ed.claims() {
+	follow := func(i int) {
 		e := &ed.entries[i]
-		if ed.inForce(i) && e.Guarded && e.Path == "" && e.Kind == Claim {
-			return // the claim that we release; whatever is older lost before its turn
-		}
 		if ed.status[i].verdict == Falls && !ed.ctx.Committed(e.Dot()) && !slices.Contains(named, e.Writer) {
 			ed.change.dependOn(ed.State, e, anyVerdict)
 			named = append(named, e.Writer)
+		}
+	}
+	for _, i := range ed.claims() {
+		follow(i)
+	}
+	// A plain creation in a conditional batch is a rival too, though it claims nothing.
+	named = nil
+	for _, l := range slices.Backward(ed.lives) {
+		if l.created != nil && l.created.Value != exclusive {
+			follow(l.lo)
 		}
 	}
 }

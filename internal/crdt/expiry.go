@@ -37,9 +37,17 @@ func (s *State) At(now int64) *State {
 
 // setExpiry gives the document a deadline, or with zero takes it away.
 func (ed *editor) setExpiry(deadline int64) {
-	e := Entry{Life: ed.into, Kind: Expiry, Value: string(wire.AppendVarint(nil, deadline)), Time: ed.by.Time}
+	ttl := max(deadline-ed.by.Time, 0) // a retry needs it, and the entry's Time may be raised
+	e := Entry{Life: ed.into, Kind: Expiry, Value: string(wire.AppendVarint(wire.AppendVarint(nil, deadline), ttl)), Time: ed.by.Time}
 	if seen := ed.latestExpiry(); seen != nil {
 		e.Time = max(e.Time, seen.Time+1)
 	}
 	ed.emit(e)
+}
+
+// ttlOf is the time to live that an Expiry entry's writer asked for, or zero.
+func ttlOf(e *Entry) int64 {
+	r := wire.NewReader(e.Value)
+	r.Varint() // the deadline
+	return r.Varint()
 }

@@ -65,6 +65,11 @@ func (s *State) expire(at *Folding) {
 	for _, l := range s.roots {
 		ed.end(l, false)
 	}
+	for i := range s.lives { // a creation that lost to this one must not stand in its place
+		if l := &s.lives[i]; s.lostToRoot(l) {
+			ed.emit(Entry{Life: l.id, Kind: Lost})
+		}
+	}
 	s.weigh(Join(nil, s.entries, Squash(ed.out)), at)
 }
 
@@ -328,8 +333,14 @@ func (f *folder) isRepeat(txn clock.Dot) bool {
 
 // undecidedAndFallen carries over the transactions that do not stand.
 func (f *folder) undecidedAndFallen() {
-	for i := 0; i < len(f.entries) && f.guarded; i++ {
-		e := f.entries[i]
+	if !f.guarded {
+		return
+	}
+	reasons := map[heldID]string{}
+	for _, h := range f.Quarantine() {
+		reasons[heldID{h.Life, h.Writer}] = string([]byte{byte(h.Reason)})
+	}
+	for i, e := range f.entries {
 		fell := f.status[i].verdict == Falls
 		if f.outlasts(i) {
 			if fell {
@@ -344,7 +355,8 @@ func (f *folder) undecidedAndFallen() {
 			continue
 		}
 		if fell {
-			f.out = append(f.out, Entry{Life: txnGroup(e.txn()), Kind: Lost, Writer: e.Writer})
+			id := heldID{txnGroup(e.txn()), e.Writer}
+			f.out = append(f.out, Entry{Life: id.life, Kind: Lost, Writer: id.writer, Value: reasons[id]})
 		}
 	}
 }

@@ -114,7 +114,7 @@ func (q *quarantine) add(group clock.Dot, e *Entry, reason Reason, added amount)
 		h.Time = max(h.Time, e.Time)
 	}
 	if e.Kind == Expiry {
-		h.ttl = max(wire.NewReader(e.Value).Varint()-e.Time, 0)
+		h.ttl = ttlOf(e)
 	}
 	if e.Kind.class() == Value || e.Kind == Tally {
 		h.cells = append(h.cells, cell{e, added})
@@ -168,6 +168,9 @@ func (q *quarantine) addFromTxn(i int) {
 	if q.settling[e.txn()] || e.Kind == Lost || e.Kind == Reset {
 		return
 	}
+	if e.Kind == Tally && q.endedByItsTxn(e) {
+		return
+	}
 	reason := LostClaim
 	if q.status[i].verdict == Waits {
 		reason = Orphaned
@@ -185,6 +188,12 @@ func (q *quarantine) addFromTxn(i int) {
 	case e.Kind == Claim || e.Kind == Removal:
 		h.cells = append(h.cells, cell{Entry: &Entry{Path: e.Path, Kind: Removal, Writer: e.Writer, Seq: e.Seq}})
 	}
+}
+
+// endedByItsTxn reports whether a guarded entry's transaction went on to end its incarnation.
+func (s *State) endedByItsTxn(e *Entry) bool {
+	i, found := s.slot(&Entry{Life: e.Life, Kind: End, Writer: e.Writer, Tag: e.Tag})
+	return found && s.entries[i].Guarded && s.entries[i].Seq > e.Seq
 }
 
 // finish lays an entry out, and gives a transaction's the most telling reason.
@@ -210,6 +219,13 @@ func (q *quarantine) finish(h *Held) {
 				h.Reason = Deleted
 			}
 		}
+	}
+	if h.Deletes {
+		h.cells, h.leaves = nil, nil
+	}
+	// A fold may forget what the reason was worked out from, so it writes the reason down.
+	if i, found := q.slot(&Entry{Life: h.Life, Kind: Lost, Writer: h.Writer}); isTxn && found && q.entries[i].Value != "" {
+		h.Reason = min(Reason(q.entries[i].Value[0]), Expired)
 	}
 }
 
@@ -438,7 +454,7 @@ func (ed *editor) settle(h *Held) {
 		for _, winner := range ed.roots {
 			c.dependOn(ed.State, winner.created, mustStand)
 		}
-	} else if l.fate == lost && l.created != nil && l.created.Guarded && !ed.ctx.Committed(l.id) {
+	} else if l.fate == lost && l.created != nil && ed.status[l.lo].verdict == Falls && !ed.ctx.Committed(l.id) {
 		c.dependOn(ed.State, l.created, mustFall)
 	}
 	for _, held := range h.cells {

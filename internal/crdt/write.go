@@ -170,7 +170,9 @@ func (ed *editor) endAll(claimed bool) {
 		l := &ed.lives[k]
 		switch {
 		case l.fate == standing:
-			ed.draft.life = l.id
+			if len(ed.roots) == 1 { // else deleting just one of them would make this claim moot
+				ed.draft.life = l.id
+			}
 			ed.end(l, claimed)
 		case l.provisional && !claimed && len(ed.roots) > 0: // it must not come back if the claim that ended it falls
 			ed.endAgain(l)

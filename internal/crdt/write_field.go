@@ -77,7 +77,10 @@ func (ed *editor) patch(parent Path, fields []field) error {
 		case shown != nil && shown.form == formObject:
 			ed.assertObject(p)
 			err = ed.patch(p, f.members)
-		case shown != nil && !ed.retrying && increments(f.members):
+		case shown == nil: // what a claim has removed from beneath p must come back if that falls
+			ed.set(p, &field{form: formObject})
+			err = ed.patch(p, f.members)
+		case !ed.retrying && increments(f.members):
 			err = fmt.Errorf("%w: %s is not an object", ErrNotCounter, p.Pointer())
 		default:
 			ed.overwrite(p, f)
