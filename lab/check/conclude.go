@@ -109,18 +109,23 @@ func (r *round) audit(ctx context.Context, phase history.Phase) []history.Entry 
 		wait.End = r.now()
 		var entries []history.Entry
 		pages := make([][]reply, len(r.run.Nodes))
+		statuses := r.statuses(ctx)
 		r.everyNode(func(node int) {
+			const superseded = "/v1/quarantine?limit=97&reason=superseded"
+			another := statuses[(node+1)%len(statuses)].Name
 			for _, path := range []string{
-				"/v1/status", "/v1/digest", "/v1/epochs", "/v1/docs?limit=97&prefix=" + r.run.Prefix, "/v1/conflicts?limit=97", "/v1/quarantine?limit=97", "/v1/status",
+				"/v1/status", "/v1/digest", "/v1/epochs", "/v1/docs?limit=97&prefix=" + r.run.Prefix, "/v1/conflicts?limit=97",
+				"/v1/quarantine?limit=97", superseded, superseded + "&node=" + another, "/v1/status",
 			} {
 				pages[node] = append(pages[node], r.listing(ctx, node, path)...)
 			}
 		})
 		// A compaction asked for earlier may commit only now, and oust provisional
-		// claims between two pages. Then the reading does not count as the audit.
+		// claims between two pages, or a node may withdraw a beaten value. Then the reading does not count as the audit.
 		all := slices.Concat(pages...)
 		moved := slices.ContainsFunc(all, func(page reply) bool {
-			return page.Epoch != nil && all[0].Epoch != nil && page.Epoch.Number != all[0].Epoch.Number
+			newEpoch := page.Epoch != nil && all[0].Epoch != nil && page.Epoch.Number != all[0].Epoch.Number
+			return newEpoch || page.Clock != "" && page.Clock != all[0].Clock
 		})
 		done := !moved || err != nil || wait.End-wait.Start > history.ConvergeWithin
 		if done {

@@ -54,6 +54,7 @@ type round struct {
 	loadBegan time.Duration
 	streams   atomic.Uint64 // random streams handed out
 	deleting  sync.Map      // the Doomed and Tally keys that have their one deleter
+	meterings sync.Map      // by Meter key: how many writes it has been given, as an *atomic.Int64
 	quiet     sync.RWMutex  // each step of the load holds it for reading, so that a lull can stop them all
 	hauling   []atomic.Bool // by node: whether it is building up a backlog. Nil in a round with no cargo
 	weight    int           // multiplies the bytes of the cargo
@@ -128,7 +129,7 @@ func (r *round) play(ctx context.Context, mistreat func(load context.Context) er
 	return ctx.Err()
 }
 
-// prepare creates the Hold, Doomed and Tally keys, once the watches are open, and waits until all nodes have them.
+// prepare creates the Hold, Doomed, Taken and Tally keys, once the watches are open, and waits until all nodes have them.
 func (r *round) prepare(ctx context.Context, watches []*watch) error {
 	ctx, cancel := context.WithTimeout(ctx, comeBackWithin)
 	defer cancel()
@@ -143,10 +144,11 @@ func (r *round) prepare(ctx context.Context, watches []*watch) error {
 		for _, family := range []history.Family{history.Hold, history.Doomed} {
 			edits = append(edits, object{"op": "put", "key": r.slotKey(family, slot), "doc": object{"base": true}})
 		}
+		edits = append(edits, object{"op": "put", "key": r.slotKey(history.Taken, slot), "doc": object{"base": true, "n": 0}})
 		if r.opts.Tally && slot%slotsPerTallyKey == 0 {
 			edits = append(edits, object{"op": "put", "key": r.slotKey(history.Tally, slot/slotsPerTallyKey), "doc": object{"base": true}})
 		}
-		if len(edits) > maxBatch-3 || slot == r.lastSlot() {
+		if len(edits) > maxBatch-4 || slot == r.lastSlot() {
 			if reply := setup.write(ctx, http.MethodPost, "/v1/batch", object{"edits": edits}, nil); !reply.ok() {
 				return fmt.Errorf("create the contested keys: %v", reply.Call)
 			}
@@ -196,7 +198,7 @@ func (r *round) hire(node int) {
 	for i := range writersPerNode {
 		w := r.newWriter(node, i)
 		c.working.Go(func() {
-			w.work(r.load, giveUp, w.editOwn, w.editOwn, w.batch, w.share, w.share, w.replay, w.sameField, w.claim, w.hold, w.doom)
+			w.work(r.load, giveUp, w.editOwn, w.editOwn, w.batch, w.share, w.share, w.replay, w.sameField, w.claim, w.hold, w.doom, w.take, w.book, w.meter)
 		})
 	}
 	if r.opts.Crowd {
@@ -223,7 +225,7 @@ func (r *round) dismiss(node int) {
 
 // browse reads, at one node, what everybody writes.
 func (r *round) browse(node int, rnd *rand.Rand) {
-	contested := []history.Family{history.Same, history.Claim, history.Hold, history.Doomed}
+	contested := []history.Family{history.Same, history.Claim, history.Hold, history.Doomed, history.Taken}
 	for sleep(r.load, r.pace(rnd)/2) {
 		path := "/v1/status"
 		switch n := rnd.IntN(20); {
@@ -231,6 +233,8 @@ func (r *round) browse(node int, rnd *rand.Rand) {
 			path = "/v1/docs?prefix=" + r.key(history.Own, fmt.Sprintf("n%d.", rnd.IntN(len(r.run.Nodes))))
 		case n < 10:
 			path = "/v1/docs/" + r.slotKey(history.Shared, max(0, r.slot()/slotsPerSharedKey-rnd.IntN(2)))
+		case n < 12:
+			path = "/v1/docs?prefix=" + r.slotKey(history.Booking, max(0, r.slot()-rnd.IntN(30))) + "/"
 		case n < 18:
 			family := contested[rnd.IntN(len(contested))]
 			path = "/v1/docs?limit=4&prefix=" + r.key(family, "") + "&after=" + r.slotKey(family, max(0, r.slot()-rnd.IntN(30)))

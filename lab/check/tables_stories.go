@@ -33,8 +33,9 @@ func (t *tables) ties() {
 		t.swarm.Cut(nodes[1])
 		t.swarm.Cut(nodes[2])
 		for i := range pairs {
+			t.atOnce(2, http.MethodPatch, fmt.Sprintf("/v1/docs/tie/%03d", i), func(node int) string { return fmt.Sprintf(`{"v":%d}`, node) })
 			t.atOnce(2, http.MethodPost, "/v1/batch", func(node int) string {
-				return fmt.Sprintf(`{"edits":[{"op":"patch","key":"tie/%03d","doc":{"v":%d}},{"op":"put","key":"tied-claim/%03[1]d","doc":{"v":%[2]d},"if_absent":true}]}`, i, node)
+				return fmt.Sprintf(`{"edits":[{"op":"put","key":"tied-claim/%03d","doc":{"v":%d},"if_absent":true}]}`, i, node)
 			})
 		}
 		time.Sleep(2 * time.Millisecond)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-freight/tideline/lab/check/history"
@@ -191,5 +192,60 @@ func (w *writer) doom(ctx context.Context) {
 	default:
 		w.write(ctx, http.MethodPost, "/v1/increment/"+key, object{w.name: 1}, nil)
 	}
+	w.read(ctx, key)
+}
+
+// take makes one of the four kinds of claim. All of them are rivals.
+func (w *writer) take(ctx context.Context) {
+	key, _, first := w.enter(history.Taken)
+	r := w.read(ctx, key)
+	if !first || history.Canonical(r.Value) != `{"base":true,"n":0}` {
+		return
+	}
+	op := []string{"put", "patch", "increment", "delete"}[w.rand.IntN(4)]
+	var doc any = object{"n": 1, w.name: 1}
+	if op == "delete" {
+		// An entry names only the node of a delete, so each node makes at most one.
+		if !w.mayDelete(fmt.Sprint(key, " at ", w.node)) {
+			return
+		}
+		doc = nil
+	}
+	method, path := route(op, key)
+	w.write(ctx, method, path, doc, map[string]string{"If-Match": r.Version})
+	w.read(ctx, key)
+}
+
+// book claims a crane, and in the same batch notes a slot and counts the booking.
+func (w *writer) book(ctx context.Context) {
+	group, _, first := w.enter(history.Booking)
+	if !first {
+		return
+	}
+	w.write(ctx, http.MethodPost, "/v1/batch", object{"edits": []object{
+		{"op": "put", "key": group + "/crane", "doc": object{"holder": w.name}, "if_absent": true},
+		{"op": "put", "key": group + "/slot/" + w.name, "doc": object{"booked": true}},
+		{"op": "increment", "key": group + "/count", "doc": object{w.name: 1}},
+	}}, nil)
+	page := get(w.node, "/v1/docs?prefix="+group+"/")
+	page.Client = w.name
+	w.do(context.WithoutCancel(ctx), page)
+}
+
+// meter sets or increments a counter, between two reads that bound what the write had seen.
+func (w *writer) meter(ctx context.Context) {
+	key, _, first := w.enter(history.Meter)
+	if !first {
+		return
+	}
+	made, _ := w.meterings.LoadOrStore(key, new(atomic.Int64))
+	turn := made.(*atomic.Int64).Add(1)
+	op, n := "patch", turn*history.MeterUnit
+	if turn < 40 && w.rand.IntN(3) > 0 {
+		op, n = "increment", 1<<turn
+	}
+	w.read(ctx, key)
+	method, path := route(op, key)
+	w.write(ctx, method, path, object{"n": n, "by": object{w.name: 1}}, nil)
 	w.read(ctx, key)
 }

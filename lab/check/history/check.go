@@ -15,6 +15,8 @@ const (
 	NothingInvented    Promise = "nothing-doubled-or-invented"
 	NoNeedlessHoldback Promise = "no-needless-quarantine"
 	RacesQuarantined   Promise = "races-quarantined"
+	LaterShows         Promise = "later-write-shows"
+	SupersededKept     Promise = "superseded-is-kept"
 	OneSuccessor       Promise = "one-successor"
 	EpochsAdvance      Promise = "epochs-advance"
 	NoMixedEpochs      Promise = "no-mixed-epochs"
@@ -35,7 +37,7 @@ const (
 
 // Promises lists all that Check looks at.
 var Promises = []Promise{
-	NothingLost, NothingInvented, NoNeedlessHoldback, RacesQuarantined, OneSuccessor, EpochsAdvance,
+	NothingLost, NothingInvented, NoNeedlessHoldback, RacesQuarantined, LaterShows, SupersededKept, OneSuccessor, EpochsAdvance,
 	NoMixedEpochs, StaleMarked, KeepsServing, EmptyDiskJoins, ReadYourWrites, BatchesAtomic, OneClaimStands, FinalIsFinal,
 	Idempotent, RetriedOnce, NoSilentGap, UnsharedCounted, Converges, WellFormed,
 }

@@ -9,11 +9,14 @@ import (
 )
 
 var (
-	aHolds   = doc("claim/k", `{"holder":"a"}`, `"quarantined":["e"]`)
-	bLost    = entry("claim/k", "lost-claim", `{"holder":"b"}`)
-	bDeleted = entry("doomed/k", "deleted", `{"b":1}`)
-	pooled   = entry("tally/k", "deleted", `{"total":6,"b":2,"c":4}`)
-	one, two = doc("own/k", `{"n":1}`), doc("own/k", `{"n":2}`)
+	aHolds      = doc("claim/k", `{"holder":"a"}`, `"quarantined":["e"]`)
+	bLost       = entry("claim/k", "lost-claim", `{"holder":"b"}`)
+	bDeleted    = entry("doomed/k", "deleted", `{"b":1}`)
+	pooled      = entry("tally/k", "deleted", `{"total":6,"b":2,"c":4}`)
+	bShows      = doc("same/k", `{"v":"b","by":{"a":true,"b":true}}`, `"quarantined":["e"]`)
+	aTook       = doc("taken/k", `{"base":true,"n":1,"a":1}`)
+	bDeleteLost = `{"id":"e","key":"taken/k","reason":"lost-claim","doc":{},"node":"b"}`
+	one, two    = doc("own/k", `{"n":1}`), doc("own/k", `{"n":2}`)
 )
 
 // Each story is told twice, with and without one flaw. One that does not end itself ends empty.
@@ -51,11 +54,61 @@ var stories = []struct {
 		s.audit(Settled, one, "")
 		s.close(pick(bad, one, ""), "")
 	}},
-	{"a concurrent value is not kept as a conflict", NothingLost, func(s *story, bad bool) {
+	{"a concurrent value is not kept as a conflict", SupersededKept, func(s *story, bad bool) {
 		s.patch(0, "same/k", `{"v":"a","by":{"a":true}}`)
 		s.patch(1, "same/k", `{"v":"b","by":{"b":true}}`)
 		s.read(1, "same/k", pick(bad, `{"v":"b","by":{"a":true,"b":true}}`, `{"v":"b","by":{"b":true}}`))
 		s.end(doc("same/k", `{"v":"b","by":{"a":true,"b":true}}`), "")
+	}},
+	{"no node lists a superseded value", SupersededKept, func(s *story, bad bool) {
+		if s.raceSame(); !bad {
+			s.list("same/k", `{"v":"a"}`)
+		}
+		s.end(bShows, "")
+	}},
+	{"a superseded value cannot be found from another node", SupersededKept, func(s *story, bad bool) {
+		s.raceSame()
+		s.list("same/k", `{"v":"a"}`)
+		s.afar = pick(bad, s.afar, "")
+		s.end(bShows, "")
+	}},
+	{"a compaction drops a superseded value", SupersededKept, func(s *story, bad bool) {
+		s.raceSame()
+		s.list("same/k", `{"v":"a"}`)
+		if s.audit(Settled, bShows, ""); bad {
+			s.superseded, s.afar = "", ""
+		}
+		s.close(bShows, "")
+	}},
+	{"a node does not tell its client of a superseded write", ReadYourWrites, func(s *story, bad bool) {
+		s.raceSame()
+		s.read(0, "same/k", `{"v":"b","by":{"a":true,"b":true}}`, pick(bad, `"quarantined":["e"]`, `"quarantined":[]`))
+		s.list("same/k", `{"v":"a"}`)
+		s.end(bShows, "")
+	}},
+	{"the earlier of two values shows", LaterShows, func(s *story, bad bool) {
+		s.raceSame()
+		s.list("same/k", pick(bad, `{"v":"a"}`, `{"v":"b"}`))
+		s.end(pick(bad, bShows, doc("same/k", `{"v":"a","by":{"a":true,"b":true}}`)), "")
+	}},
+	{"a set takes an increment that it had not seen", NothingLost, func(s *story, bad bool) { s.raceMeter(pick(bad, 4, 0)) }},
+	{"an increment outlives the set that saw it", NothingInvented, func(s *story, bad bool) { s.raceMeter(pick(bad, 4, 6)) }},
+	{"a conditional delete that lost is not listed", OneClaimStands, func(s *story, bad bool) {
+		s.raceTaken()
+		s.end(aTook, pick(bad, bDeleteLost, ""))
+	}},
+	{"a conditional delete undoes a final claim", FinalIsFinal, func(s *story, bad bool) {
+		s.raceTaken()
+		s.read(0, "taken/k", `{"base":true,"n":1,"a":1}`, pick(bad, `"final":false`, `"final":true`))
+		s.end("", entry("taken/k", "lost-claim", `{"n":1,"a":1}`))
+	}},
+	{"the plain edits of a lost batch stand", BatchesAtomic, func(s *story, bad bool) {
+		s.book(0)
+		s.book(1)
+		docs := doc("booking/1/count", pick(bad, `{"a":1}`, `{"a":1,"b":1}`)) + "," +
+			doc("booking/1/crane", `{"holder":"a"}`, `"quarantined":["e"]`) + "," + doc("booking/1/slot/a", `{}`)
+		s.end(docs, entry("booking/1/count", "lost-claim", `{"b":1}`)+","+
+			entry("booking/1/crane", "lost-claim", `{"holder":"b"}`)+","+entry("booking/1/slot/b", "lost-claim", `{}`))
 	}},
 	{"a lost claim vanishes", NothingLost, func(s *story, bad bool) {
 		s.raceClaims()
@@ -65,7 +118,7 @@ var stories = []struct {
 		s.raceDelete()
 		s.end("", pick(bad, bDeleted, ""))
 	}},
-	{"a crowded field drops a concurrent value", NothingLost, func(s *story, bad bool) {
+	{"a crowded field drops a concurrent value", SupersededKept, func(s *story, bad bool) {
 		const both = `{"v":"b/1","a":{"n":1},"b":{"n":1}}`
 		s.hammer(0, 1, `{"v":"a/1","a":{"n":1}}`)
 		s.hammer(1, 1, pick(bad, both, `{"v":"b/1","b":{"n":1}}`))
@@ -268,7 +321,7 @@ var stories = []struct {
 	{"the majority does not converge while a node is away", Converges, func(s *story, bad bool) {
 		s.Settles = append(s.Settles, &Settle{Span: s.tick(), Phase: Load, Error: pick(bad, "", "node 1 is rejoining")})
 	}},
-	{"a listing has an orphan for a while", NoNeedlessHoldback, func(s *story, bad bool) {
+	{"a listing has an orphan that no epoch could have made", NoNeedlessHoldback, func(s *story, bad bool) {
 		s.call(0, "GET", "/v1/quarantine", 200, `"entries":[`+entry("doomed/k", pick(bad, "deleted", "orphaned"), `{}`)+`]`)
 	}},
 	{"a page has a batch on one shared key and not on another", BatchesAtomic, func(s *story, bad bool) {

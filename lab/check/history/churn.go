@@ -25,7 +25,7 @@ func (r race) checkChurn() {
 	for _, w := range r.rivals {
 		for field := range versions[pin{w.Client, w.Header["If-Match"]}] {
 			mayBeGone[field] = true
-			if w.Method == http.MethodDelete && w.acked() && !r.atRisk(w) {
+			if w.Method == http.MethodDelete && w.acked() && !r.atRisk(w) && !r.mayHaveLost(w) {
 				deletedBy[field] = w
 			}
 		}
@@ -36,7 +36,7 @@ func (r race) checkChurn() {
 	}
 	for _, e := range r.entries {
 		r.count("entries left by churn: " + e.Reason)
-		if e.Reason != "deleted" && e.Reason != "lost-claim" {
+		if e.Reason != "deleted" && e.Reason != "lost-claim" && !(e.orphaned() && r.disk != nil) {
 			r.violate(NoNeedlessHoldback, "no change to %s was lost, yet it has the entry %s", r.key, Canonical(e))
 		}
 		for field, v := range e.Value {
@@ -66,6 +66,14 @@ func (r race) checkChurn() {
 	if len(kept) > 0 {
 		r.violate(NothingInvented, "%s has fields that were never accepted: %v", r.key, kept)
 	}
+}
+
+// mayHaveLost reports whether a conditional delete may be among the lost claims. Its
+// entry has no values, or those of the claims that its node made just before or after it.
+func (r race) mayHaveLost(w *write) bool {
+	return slices.ContainsFunc(r.entries, func(e Entry) bool {
+		return e.Node == r.nodeName(w.Node) && (e.lostClaim() || len(e.Value) == 0)
+	})
 }
 
 // mayBeOusted reports whether a race of claims explains how the last compaction changed a Churn key.
@@ -137,11 +145,16 @@ func (r race) knewOf(w, other *write) bool {
 
 // follows reports whether w is a later change by the other's writer. Every node applies those in order.
 func (w *write) follows(other *write) bool {
-	if !w.acked() || !other.acked() {
-		return false
+	return w.acked() && other.acked() && w.writer() == other.writer() && other.result.End <= w.Start
+}
+
+// writer names the process that acknowledged w. It is empty if none did.
+func (w *write) writer() string {
+	if !w.acked() {
+		return ""
 	}
-	writer, _, _ := strings.Cut(other.result.answer.Change, "-")
-	return strings.HasPrefix(w.result.answer.Change, writer+"-") && other.result.End <= w.Start
+	writer, _, _ := strings.Cut(w.result.answer.Change, "-")
+	return writer
 }
 
 // showsIn reports whether the document has the field that a write to a Churn key added.

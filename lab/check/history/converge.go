@@ -17,14 +17,22 @@ type state struct {
 	epoch      uint64
 	docs       map[string]Doc
 	entries    map[string][]Entry // by key
+	superseded map[string][]Entry // likewise
 	conflicted map[string]bool    // the keys that /v1/conflicts listed
 	finished   map[string]bool    // the listings that were read to their ends
 }
 
 func (h *index) stateOf(node int, phase Phase) *state {
-	s := &state{docs: map[string]Doc{}, entries: map[string][]Entry{}, conflicted: map[string]bool{}, finished: map[string]bool{}}
+	s := &state{docs: map[string]Doc{}, entries: map[string][]Entry{}, superseded: map[string][]Entry{}, conflicted: map[string]bool{}, finished: map[string]bool{}}
 	for _, x := range h.exchanges {
 		if x.Node != node || x.Phase != phase || x.Status != http.StatusOK {
+			continue
+		}
+		if x.superseded {
+			if !strings.Contains(x.Path, "node=") {
+				s.finished["superseded"] = x.answer.Next == nil
+				addByKey(s.superseded, x.answer.Entries)
+			}
 			continue
 		}
 		s.finished[x.route] = x.answer.Next == nil
@@ -41,15 +49,34 @@ func (h *index) stateOf(node int, phase Phase) *state {
 				s.conflicted[doc.Key] = true
 			}
 		}
-		for _, e := range x.answer.Entries {
-			s.entries[e.Key] = append(s.entries[e.Key], e)
-		}
+		addByKey(s.entries, x.answer.Entries)
 	}
 	return s
 }
 
+func addByKey(byKey map[string][]Entry, entries []Entry) {
+	for _, e := range entries {
+		byKey[e.Key] = append(byKey[e.Key], e)
+	}
+}
+
+// checkFoundFromAfar requires that a node's superseded values could be read at another node too.
+func (h *index) checkFoundFromAfar(node int, phase Phase, own map[string][]Entry) {
+	found := map[string][]Entry{}
+	for _, x := range h.exchanges {
+		_, asked, _ := strings.Cut(x.Path, "&node=")
+		asked, _, _ = strings.Cut(asked, "&")
+		if x.Phase == phase && x.superseded && asked != "" && asked == h.nodeName(node) {
+			addByKey(found, x.answer.Entries)
+		}
+	}
+	if h.nodeName(node) != "" && Canonical(found) != Canonical(own) {
+		h.violate(SupersededKept, "node %d lists the superseded values %.300s, but another node finds %.300s", node, Canonical(own), Canonical(found))
+	}
+}
+
 // checkConvergence requires that all nodes were alike in the phase. It returns
-// the first one's state, or nil if there is none to judge the writes by.
+// the first one's state, with every node's superseded values, or nil if there is none to judge the writes by.
 func (h *index) checkConvergence(phase Phase) *state {
 	i := slices.IndexFunc(h.Settles, func(s *Settle) bool { return s.Phase == phase })
 	if i < 0 {
@@ -62,12 +89,22 @@ func (h *index) checkConvergence(phase Phase) *state {
 	var first *state
 	for node := range h.Run.Nodes {
 		s := h.stateOf(node, phase)
-		if s.digest == "" || !s.finished["/v1/docs"] || !s.finished["/v1/quarantine"] || !s.finished["/v1/conflicts"] {
+		if s.digest == "" || !s.finished["/v1/docs"] || !s.finished["/v1/quarantine"] || !s.finished["/v1/conflicts"] || !s.finished["superseded"] {
 			h.violate(Converges, "node %d could not be read in full in the %s phase", node, phase)
 			continue
 		}
+		h.checkFoundFromAfar(node, phase, s.superseded)
 		if first == nil {
 			first = s
+		} else {
+			for _, entries := range s.superseded {
+				addByKey(first.superseded, entries)
+			}
+		}
+		for _, entries := range s.entries {
+			if h.disk == nil && slices.ContainsFunc(entries, Entry.orphaned) {
+				h.violate(NoNeedlessHoldback, "no disk was lost, yet node %d ends with an orphan: %s", node, Canonical(entries))
+			}
 		}
 		if s.digest != first.digest {
 			h.violate(Converges, "node %d's digest differs in the %s phase: %s, not %s", node, phase, s.digest, first.digest)
@@ -97,7 +134,15 @@ func (h *index) checkLulls() {
 	}
 }
 
-func (s *state) of(key string) string { return s.docs[key].content() + Canonical(s.entries[key]) }
+// of is what must be the same on every node. Superseded values need not be.
+func (s *state) of(key string) string {
+	doc := s.docs[key]
+	doc.Conflicts = nil
+	doc.Quarantined = slices.DeleteFunc(slices.Clone(doc.Quarantined), func(id string) bool {
+		return !slices.ContainsFunc(s.entries[key], func(e Entry) bool { return e.ID == id })
+	})
+	return doc.content() + Canonical(s.entries[key])
+}
 
 // checkOperations requires that the closing state differs from the settled one
 // by exactly what the operator did: each entry retried, at however many nodes,
@@ -128,10 +173,13 @@ func (h *index) checkOperations(before, after *state) {
 		if h.writesOf[key][0].Phase != Load {
 			continue
 		}
-		if f := h.family(key); (f == Claim || f == Hold) && !before.docs[key].Final && before.of(key) != after.of(key) {
+		if h.family(key).hasConflicts() {
+			h.race(key, after).checkUnclaimed() // the compaction must have kept what was superseded
+		}
+		if h.mayBeProvisional(key, before, after) && before.of(key) != after.of(key) {
 			// The compaction may finish an old proposal that held only a rival claim.
 			h.count("provisional claims ousted by the last compaction")
-			h.race(key, after).checkClaims()
+			h.checkRace(key, after)
 			continue
 		}
 		if h.family(key) == Churn && before.of(key) != after.of(key) && h.race(key, after).mayBeOusted(before, after) {
@@ -160,4 +208,18 @@ func (h *index) checkOperations(before, after *state) {
 			h.violate(RetriedOnce, "%s went from %s to %s, not to %s%s", key, before.of(key), after.of(key), Canonical(want), Canonical(left))
 		}
 	}
+}
+
+// mayBeProvisional reports whether the key's one round of claims had yet to be decided when the swarm first settled.
+func (h *index) mayBeProvisional(key string, before, after *state) bool {
+	switch doc := before.docs[key]; h.family(key) {
+	case Claim, Hold:
+		return !doc.Final
+	case Taken:
+		return !doc.Final && after.epoch >= before.epoch+2
+	case Booking:
+		slot, _, _ := strings.Cut(strings.TrimPrefix(key, h.Run.Prefix+"booking/"), "/")
+		return !before.docs[h.Run.Prefix+"booking/"+slot+"/crane"].Final
+	}
+	return false
 }

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 )
 
 // A Family is a way of using keys, chosen so that the right outcome follows
@@ -37,17 +38,33 @@ const (
 	// Tally keys begin as {"base": true}. All increment {"total": N, CLIENT: N}, through several
 	// epochs. One client deletes each with If-Match, and any may retry its entries.
 	Tally Family = "tally"
+	// Taken keys begin as {"base": true, "n": 0}. A client that reads them so makes one claim
+	// with If-Match: a delete, or a put, patch or increment of {"n": 1, CLIENT: 1}.
+	Taken Family = "taken"
+	// Booking keys come in groups. A client's one batch for a group creates NAME/crane, if absent,
+	// as {"holder": CLIENT}. It also puts NAME/slot/CLIENT, and increments NAME/count by {CLIENT: 1}.
+	Booking Family = "booking"
+	// Meter keys get one write from each client, {"n": N, "by": {CLIENT: 1}}. It is a patch with
+	// a multiple of [MeterUnit], or an increment by a power of two below that. No two have the same N.
+	Meter Family = "meter"
 )
 
-// Setup is the client that creates the Hold, Doomed and Tally keys before the load.
+// hasConflicts reports whether the family's writes may give one field different values concurrently.
+func (f Family) hasConflicts() bool { return f == Same || f == Hot || f == Meter }
+
+// MeterUnit lets the number in a Meter key say which set and which increments it is made of.
+const MeterUnit = 1 << 40
+
+// Setup is the client that creates the Hold, Doomed, Taken and Tally keys before the load.
 const Setup = "setup"
 
 // An exchange is a call with its answer parsed.
 type exchange struct {
 	*Call
-	answer Answer
-	route  string // the path, without its query
-	life   int    // 1 once the node's disk has been tampered with, and until then 0
+	answer     Answer
+	route      string // the path, without its query
+	superseded bool   // it asks for the superseded values, and not for the rest of the quarantine
+	life       int    // 1 once the node's disk has been tampered with, and until then 0
 }
 
 func (x *exchange) aboutDocs() bool {
@@ -84,11 +101,12 @@ type index struct {
 	readsOf   map[string][]*read
 	disk      *Fault // the fault that tampered with a disk, if any
 	alarmed   bool   // the node with that disk raised an alarm afterwards
+	names     map[int]string
 	report    *Report
 }
 
 func newIndex(rec *Record) *index {
-	h := &index{Record: rec, writesOf: map[string][]*write{}, readsOf: map[string][]*read{}, report: &Report{Seen: map[string]int{}}}
+	h := &index{Record: rec, names: map[int]string{}, writesOf: map[string][]*write{}, readsOf: map[string][]*read{}, report: &Report{Seen: map[string]int{}}}
 	for _, f := range rec.Faults {
 		h.count("faults: " + string(f.Kind))
 		if f.Kind == Cut && f.End-f.Start > WaitForCauses {
@@ -116,6 +134,7 @@ func newIndex(rec *Record) *index {
 func (h *index) indexCall(c *Call) {
 	x := &exchange{Call: c}
 	x.route, _, _ = strings.Cut(c.Path, "?")
+	x.superseded = strings.Contains(c.Path, "reason=superseded")
 	if c.Status != 0 {
 		if err := Decode(c.Answer, &x.answer); err != nil {
 			h.violate(WellFormed, "an answer is not the documented JSON (%v): %v", err, c)
@@ -128,6 +147,9 @@ func (h *index) indexCall(c *Call) {
 		}
 		x.life = 1
 		h.alarmed = h.alarmed || len(x.answer.Alarms) > 0
+	}
+	if x.route == "/v1/status" && x.answer.Name != "" {
+		h.names[x.Node] = x.answer.Name
 	}
 	h.exchanges = append(h.exchanges, x)
 }
@@ -215,6 +237,20 @@ func (r Run) Family(key string) Family {
 }
 
 func (h *index) family(key string) Family { return h.Run.Family(key) }
+
+// nodeName is the name that a node's status gave.
+func (h *index) nodeName(node int) string { return h.names[node] }
+
+// listMayBeLost reports whether w's node lost its disk, and with it the superseded values that it listed.
+// A round is shorter than the ten minutes after which those must be safe.
+func (h *index) listMayBeLost(w *write) bool { return h.tampered(w.Node) }
+
+// surelyEarlier reports whether a had an earlier timestamp than b. The margin is for timestamps that
+// were raised to pass others. Nodes that someone else runs may not share a clock.
+func (h *index) surelyEarlier(a, b *write) bool {
+	const margin = 100 * time.Millisecond
+	return !h.Run.OutsideFaults && a.acked() && a.result.End+margin < b.Start
+}
 
 func (h *index) tampered(node int) bool {
 	return h.disk != nil && slices.Contains(h.disk.Nodes, node)

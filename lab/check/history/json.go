@@ -59,6 +59,8 @@ type Entry struct {
 
 func (e Entry) lostClaim() bool { return e.Reason == "lost-claim" }
 
+func (e Entry) orphaned() bool { return e.Reason == "orphaned" }
+
 // An Epoch names a committed snapshot.
 type Epoch struct {
 	Number uint64 `json:"number"`

@@ -12,10 +12,12 @@ type race struct {
 	rivals  []*write // those not refused; each client has at most one, but on Churn keys
 	doc     Doc
 	entries []Entry
+	// superseded are the values that any node lists as such.
+	superseded []Entry
 }
 
 func (h *index) race(key string, end *state) race {
-	r := race{index: h, key: key, doc: end.docs[key], entries: end.entries[key]}
+	r := race{index: h, key: key, doc: end.docs[key], entries: end.entries[key], superseded: end.superseded[key]}
 	for _, w := range h.writesOf[key] {
 		if w.Client != Setup && !w.rejected() {
 			r.rivals = append(r.rivals, w)
@@ -26,24 +28,59 @@ func (h *index) race(key string, end *state) race {
 
 func (h *index) checkRaces(end *state) {
 	for _, key := range h.keys {
-		switch r := h.race(key, end); h.family(key) {
-		case Claim, Hold:
-			r.checkClaims()
-		case Doomed:
-			r.checkDelete()
-		case Churn:
-			r.checkChurn()
-		case Tally:
-			r.checkTally()
-		case Same:
-			r.checkSameField()
-			fallthrough
-		default:
-			if len(r.entries) > 0 {
-				r.fail(NoNeedlessHoldback, "nobody deleted or claimed it", nil)
-			}
+		h.checkRace(key, end)
+	}
+}
+
+func (h *index) checkRace(key string, end *state) {
+	r := h.race(key, end)
+	if len(r.superseded) > 0 && !h.family(key).hasConflicts() {
+		r.fail(NoNeedlessHoldback, "no two writes gave one field different values", Canonical(r.superseded))
+	}
+	switch h.family(key) {
+	case Claim, Hold:
+		r.checkClaims()
+	case Doomed:
+		r.checkDelete()
+	case Churn:
+		r.checkChurn()
+	case Tally:
+		r.checkTally()
+	case Taken:
+		r.checkTaken()
+	case Booking:
+		r.checkBooking(end)
+	default:
+		r.checkUnclaimed()
+	}
+}
+
+// checkUnclaimed is for the keys that nobody deleted or claimed concurrently.
+func (r race) checkUnclaimed() {
+	if len(r.entries) > 0 {
+		r.fail(NoNeedlessHoldback, "nobody deleted or claimed it", nil)
+	}
+	switch r.family(r.key) {
+	case Same:
+		r.checkSameField()
+	case Meter:
+		r.checkMeter()
+	case Hot:
+		r.checkHotIsKept()
+	}
+}
+
+// beaten returns a top-level field's conflicts, and the values of it that any node lists as superseded.
+func (r race) beaten(field string) (values []any) {
+	for _, c := range r.doc.Conflicts["/"+field] {
+		values = append(values, c.Value)
+	}
+	for _, e := range r.superseded {
+		if v := e.Value[field]; v != nil {
+			values = append(values, v)
 		}
 	}
+	return values
 }
 
 func (r race) fail(p Promise, what string, evidence any) {
@@ -115,43 +152,51 @@ func (r race) checkClaims() {
 		if !final.doc.Final || final.doc.Value["holder"] == nil {
 			continue
 		}
-		for _, rd := range r.readsOf[r.key] {
-			if rd.epoch >= final.epoch && rd.doc.Value["holder"] != final.doc.Value["holder"] {
-				r.violate(FinalIsFinal, "%s has another holder in %v than in %v", r.key, rd, final)
-				return
-			}
-		}
+		r.checkStaysFinal(final, func(d Doc) bool { return d.Value["holder"] == final.doc.Value["holder"] })
 	}
 }
 
 func (r race) checkSameField() {
-	for i, v := range r.doc.values() {
-		if i > 0 {
-			r.count("values kept as conflicts")
-		}
-		if r.doc.Value != nil && (r.rival(v) == nil || slices.Index(r.doc.values(), v) != i) {
-			r.fail(NothingInvented, "a value shows twice, or was never accepted", v)
+	beaten := r.beaten("v")
+	for _, v := range append(beaten, r.doc.Value["v"]) {
+		if r.doc.Value != nil && r.rival(v) == nil {
+			r.fail(NothingInvented, "a value was never accepted", v)
 			return
 		}
 	}
+	for i, v := range r.doc.values() {
+		if r.doc.Value != nil && slices.Index(r.doc.values(), v) != i {
+			r.fail(NothingInvented, "a value shows twice", v)
+		}
+	}
+	r.report.Seen["values kept as conflicts"] += len(r.doc.Conflicts["/v"])
+	r.report.Seen["values listed as superseded"] += len(r.superseded)
+	winner := r.rival(r.doc.Value["v"])
 	for _, w := range r.rivals {
-		marked := func(d Doc) bool { return object(d.Value["by"])[w.Client] != nil }
+		marked := func(d Doc) bool { return marks(d, w) }
 		// A write can only have been replaced by one that may have seen it.
 		kept := func(d Doc) bool {
 			return slices.Contains(d.values(), any(w.Client)) || slices.ContainsFunc(r.rivals, func(other *write) bool {
-				if other == w || object(d.Value["by"])[other.Client] == nil || other.acked() && other.result.End < w.Start {
+				if other == w || !marks(d, other) || other.acked() && other.result.End < w.Start {
 					return false
 				}
 				back := r.readBack(other)
 				return back == nil || marked(back.doc)
 			})
 		}
-		if r.owed(w, marked) && !(marked(r.doc) && kept(r.doc)) {
-			r.fail(NothingLost, "a value is gone, though no write saw it", w)
+		listed := slices.Contains(beaten, any(w.Client)) || r.listMayBeLost(w)
+		switch {
+		case !r.owed(w, marked):
+		case !marked(r.doc) || winner == nil:
+			r.fail(NothingLost, "a write is gone", w)
+		case r.surelyEarlier(winner, w):
+			r.fail(LaterShows, "an earlier value shows in place of this", w)
+		case !kept(r.doc) && !listed:
+			r.fail(SupersededKept, "a value is gone, though no write saw it", w)
 		}
 		for _, rd := range r.readsOf[r.key] {
-			if rd.follows(w) && !(marked(rd.doc) && kept(rd.doc)) {
-				r.violate(ReadYourWrites, "%v is neither the value nor a conflict in %v", w, rd)
+			if rd.follows(w) && (!marked(rd.doc) || !kept(rd.doc) && len(rd.doc.Quarantined) == 0) {
+				r.violate(ReadYourWrites, "%v is neither the value, nor a conflict, nor listed in %v", w, rd)
 			}
 		}
 	}

@@ -45,8 +45,9 @@ func (h *index) checkRegisters() {
 		for _, s := range seen {
 			pages[s.exchange] = append(pages[s.exchange], s)
 		}
+		mayBeOrphaned := h.mayBeOrphaned(key)
 		for _, r := range h.readsOf[key] {
-			if len(r.doc.Conflicts) > 0 || len(r.doc.Quarantined) > 0 {
+			if len(r.doc.Conflicts) > 0 || len(r.doc.Quarantined) > 0 && (r.Phase != Load || !mayBeOrphaned) {
 				h.violate(NoNeedlessHoldback, "no write to %s raced another, yet a read shows %s: %v", key, r.doc.content(), r)
 			}
 		}
@@ -56,15 +57,29 @@ func (h *index) checkRegisters() {
 	}
 }
 
-// checkListings requires that no listing of the quarantine, at any time, has an orphan or an entry for a register.
+// checkListings requires that no listing of the quarantine, at any time, has an entry for a key that
+// nobody deleted or claimed concurrently. An orphan may be listed until its cause has come.
 func (h *index) checkListings() {
 	for _, x := range h.exchanges {
 		for _, e := range x.answer.Entries {
-			if f := h.family(e.Key); f == Own || f == Shared || e.Reason == "orphaned" {
+			f := h.family(e.Key)
+			switch {
+			case x.superseded != (e.Reason == "superseded"):
+				h.violate(WellFormed, "%s does not belong in %v", Canonical(e), x)
+			case e.orphaned() && h.mayBeOrphaned(e.Key):
+				h.count("orphans listed")
+			case e.orphaned() || f == Own || f == Shared || f.hasConflicts() && !x.superseded:
 				h.violate(NoNeedlessHoldback, "%s raced nothing, yet is listed by %v", Canonical(e), x)
 			}
 		}
 	}
+}
+
+// mayBeOrphaned reports whether an epoch could hold a write to the key without an earlier one.
+// A writer's changes come in order, so that takes two writers.
+func (h *index) mayBeOrphaned(key string) bool {
+	writes := slices.DeleteFunc(slices.Clone(h.writesOf[key]), (*write).rejected)
+	return slices.ContainsFunc(writes, func(w *write) bool { return !w.acked() || w.writer() != writes[0].writer() })
 }
 
 func (h *index) checkShared(key string) (seen []sighting) {

@@ -14,6 +14,8 @@ type story struct {
 	phase Phase
 	epoch int
 	stale bool
+	// superseded are the entries that node 0 lists as such in an audit, and afar those of them that node 2 finds.
+	superseded, afar string
 }
 
 func newStory() *story {
@@ -83,6 +85,9 @@ func (s *story) audit(phase Phase, docs, entries string) {
 		conflicted = docs
 	}
 	for node := range s.Run.Nodes {
+		s.call(node, "GET", "/v1/status", 200, fmt.Sprintf(`"node":%q`, s.Run.Nodes[node]))
+		s.call(node, "GET", "/v1/quarantine?reason=superseded", 200, `"entries":[`+pick(node != 0, s.superseded, "")+`]`)
+		s.call(node, "GET", "/v1/quarantine?reason=superseded&node="+s.Run.Nodes[(node+1)%3], 200, `"entries":[`+pick(node != 2, s.afar, "")+`]`)
 		s.call(node, "GET", "/v1/digest", 200, `"digest":"d"`)
 		s.call(node, "GET", "/v1/docs", 200, `"docs":[`+docs+`]`)
 		s.call(node, "GET", "/v1/conflicts", 200, `"docs":[`+conflicted+`]`)
@@ -127,6 +132,43 @@ func (s *story) raceTally() {
 func (s *story) raceClaims() {
 	s.write(0, "PUT", "/v1/docs/claim/k", `{"holder":"a"}`)
 	s.write(1, "PUT", "/v1/docs/claim/k", `{"holder":"b"}`)
+}
+
+// list has node 0 list a superseded value.
+func (s *story) list(key, value string) {
+	s.superseded = entry(key, "superseded", value)
+	s.afar = s.superseded
+}
+
+// raceSame has nodes 0 and 1 write one field, in that order, without sight of each other.
+func (s *story) raceSame() {
+	s.patch(0, "same/k", `{"v":"a","by":{"a":true}}`)
+	s.read(0, "same/k", `{"v":"a","by":{"a":true}}`)
+	s.patch(1, "same/k", `{"v":"b","by":{"b":true}}`)
+	s.read(1, "same/k", `{"v":"b","by":{"b":true}}`)
+}
+
+// raceTaken has node 0 claim a Taken key by a patch, and node 1 by a delete.
+func (s *story) raceTaken() {
+	s.patch(0, "taken/k", `{"base":true,"n":0}`).Client = Setup
+	s.patch(0, "taken/k", `{"n":1,"a":1}`)
+	s.write(1, "DELETE", "/v1/docs/taken/k", "")
+}
+
+// book has a node send its batch for a Booking.
+func (s *story) book(node int) {
+	s.write(node, "POST", "/v1/batch", fmt.Sprintf(`{"edits":[{"op":"put","key":"booking/1/crane","doc":{"holder":"%c"}},
+		{"op":"put","key":"booking/1/slot/%[1]c","doc":{}},{"op":"increment","key":"booking/1/count","doc":{"%[1]c":1}}]}`, 'a'+node))
+}
+
+// raceMeter has node 2 set a Meter key to one unit, having seen the first of two increments, and end with n more.
+func (s *story) raceMeter(n int) {
+	s.increment(0, "meter/k", `{"n":2,"by":{"a":1}}`)
+	s.increment(1, "meter/k", `{"n":4,"by":{"b":1}}`)
+	s.read(2, "meter/k", `{"n":2,"by":{"a":1}}`)
+	s.patch(2, "meter/k", fmt.Sprintf(`{"n":%d,"by":{"c":1}}`, MeterUnit))
+	s.read(2, "meter/k", fmt.Sprintf(`{"n":%d,"by":{"a":1,"c":1}}`, MeterUnit))
+	s.end(doc("meter/k", fmt.Sprintf(`{"n":%d,"by":{"a":1,"b":1,"c":1}}`, MeterUnit+n)), "")
 }
 
 // hammer has a node patch a Hot key, and read back the given document.
