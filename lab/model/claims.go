@@ -4,13 +4,16 @@ import "slices"
 
 // hasCauseToFall reports whether a conditional write raced anything that could make it lose.
 func (o *outcomes) hasCauseToFall(w *write) bool {
-	return slices.ContainsFunc(w.edits, func(e *edit) bool {
-		if o.mayLoseItsDocument(e) {
+	return o.touchedByLoss(w) || slices.ContainsFunc(w.edits, func(e *edit) bool {
+		if o.mayLoseItsDocument(e) || e.Conditional && slices.ContainsFunc(e.found, o.mayLoseItsDocument) {
 			return true
 		}
 		return slices.ContainsFunc(o.history.edits[e.Key], func(other *edit) bool {
 			if other.write == w || !o.holds(other) {
 				return false
+			}
+			if e.Conditional && other.TTL > 0 && other.deadline() <= o.horizon(e.Key) {
+				return true
 			}
 			// A loser stays one once a later writer has seen it lose.
 			return other.outcomeThen(e).fell || e.Conditional && (o.mayOust(other, e) || o.mayHaveBuiltOnALoser(e, other))
@@ -51,7 +54,7 @@ func (o *outcomes) mayLoseItsDocument(e *edit) bool {
 			if other.write == c.write || !o.holds(other) {
 				return false
 			}
-			rivalCreation := other.creates() && (other.Conditional || c.Conditional) && !c.saw(other) && !other.saw(c)
+			rivalCreation := other.creates() && (other.write.isClaim() || c.write.isClaim()) && !c.saw(other) && !other.saw(c)
 			sawItLose := !c.Conditional && other.outcomeThen(c).quarantined
 			return rivalCreation && !o.knownToHaveLost(other) || sawItLose || other.ends() && o.mayHaveBuiltOnALoser(c, other)
 		})

@@ -15,13 +15,15 @@ func (s *writeSet) add(w *write)      { s.bits.SetBit(&s.bits, w.index, 1) }
 // addCommon adds the writes that are in both a and b.
 func (s *writeSet) addCommon(a, b *writeSet) { s.bits.Or(&s.bits, new(big.Int).And(&a.bits, &b.bits)) }
 
+func (s *writeSet) meets(o *writeSet) bool { return new(big.Int).And(&s.bits, &o.bits).Sign() != 0 }
+
 func (s *writeSet) within(o *writeSet) bool { return new(big.Int).AndNot(&s.bits, &o.bits).Sign() == 0 }
 
 // write is a [Write], with what follows from the history before it.
 type write struct {
 	Write
 	index     int
-	change    string // its ID, as entries spell it
+	changes   []string // as entries spell them
 	edits     []*edit
 	retracted bool
 	held      *writeSet // by its depot, when it was made
@@ -65,6 +67,10 @@ type edit struct {
 	unreliableTime bool
 	// endedBy are the later edits that deleted its document, or found it gone.
 	endedBy []*edit
+	// settledBy are the retries and discards of entries that held some of it.
+	settledBy []*edit
+	// settled are the values that it retries or discards.
+	settled []*value
 }
 
 // value is one atom, as written by one edit.
@@ -93,6 +99,8 @@ func (e *edit) String() string {
 func (e *edit) time() int64   { return e.write.Before.Now }
 func (e *edit) settles() bool { return e.Op == Retry || e.Op == Discard }
 func (e *edit) deletes() bool { return e.Op == Delete || e.Op == Retry && e.Entry.Op == Delete }
+
+func (e *edit) sameDepot(other *edit) bool { return e.write.Before.Depot == other.write.Before.Depot }
 
 // ends reports whether the edit does away with the document that it found.
 func (e *edit) ends() bool { return e.existed && (e.deletes() || e.Op == Put && e.Conditional) }
@@ -168,9 +176,17 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 		}
 	}
 	e.unreliableTime = h.timeIsUnreliable(e, earlier)
+	sources := map[atom]int{}
+	for _, other := range earlier {
+		for _, v := range other.values {
+			if e.holds(other) {
+				sources[v.atom]++
+			}
+		}
+	}
 	for _, other := range earlier {
 		if e.holds(other) {
-			e.relateTo(other)
+			e.relateTo(other, sources)
 		}
 	}
 	return e
@@ -278,25 +294,36 @@ func (h *History) timeIsUnreliable(e *edit, earlier []*edit) bool {
 }
 
 // relateTo notes what e does to an earlier edit that its depot held.
-func (e *edit) relateTo(other *edit) {
+// Sources counts, for each atom, the values with it that the depot held.
+func (e *edit) relateTo(other *edit, sources map[atom]int) {
 	then := e.outcomeThen(other)
 	if (e.ends() || !e.existed && e.creates()) && then.mayStand() && !then.mayWait && !then.quarantined {
 		other.endedBy = append(other.endedBy, e)
 	}
 	listed := atomsOf(fields(e.Entry.Doc))
+	isListed := func(v *value) bool { return slices.Contains(listed, v.atom) }
+	if e.Entry.names(other) || slices.ContainsFunc(other.values, isListed) {
+		other.settledBy = append(other.settledBy, e)
+	}
+	if e.Op == Retry && e.Entry.names(other) {
+		e.TTL = other.TTL
+	}
 	for _, v := range other.values {
-		if slices.Contains(listed, v.atom) {
+		if isListed(v) {
 			v.settledBy = append(v.settledBy, e)
+			e.settled = append(e.settled, v)
 		}
 		own := slices.IndexFunc(e.values, func(c *value) bool { return c.atom == v.atom })
 		if own >= 0 && (e.Op == Retry || e.values[own].optional) {
 			v.copies = append(v.copies, e.values[own])
 			continue
 		}
+		// If several writes had the atom, the writer may have been shown another's.
+		mayBeAnothers := sources[v.atom] > 1 && (!e.saw(other) || slices.ContainsFunc(v.mayReplace, e.holds) || !other.allFoundBy(e))
+		wasOnShow := e.shown[v.atom] && !mayBeAnothers
 		if e.writesOver(v) && e.knowsOf(v) {
 			v.mayReplace = append(v.mayReplace, e)
 		}
-		wasOnShow := e.shown[v.atom] && !e.quarantined[v.atom] && !then.fell && !then.mayWait
 		if wasOnShow && overlapsAny(e.changes, v.path) {
 			v.replace = append(v.replace, e)
 		}
@@ -312,13 +339,19 @@ func (e *edit) writesOver(v *value) bool {
 	return overlapsAny(e.changes, v.path) || !v.increment && overlapsAny(e.mayChange, v.path)
 }
 
+func (e *edit) wasShown(v *value) bool { return e.shown[v.atom] }
+
 // knowsOf reports whether the writer was shown a value, or wrote it, or held a write that replaced it.
 func (e *edit) knowsOf(v *value) bool {
 	if e.shown[v.atom] {
 		return true
 	}
-	sameDepot := e.write.Before.Depot == v.edit.write.Before.Depot
-	return !e.quarantined[v.atom] && (sameDepot || slices.ContainsFunc(v.mayReplace, e.holds))
+	return !e.quarantined[v.atom] && (e.sameDepot(v.edit) || slices.ContainsFunc(v.mayReplace, e.holds))
+}
+
+// allFoundBy reports whether the document that e wrote to was part of the one that a later edit found.
+func (e *edit) allFoundBy(later *edit) bool {
+	return !slices.ContainsFunc(e.basis(), func(c *edit) bool { return !slices.Contains(later.found, c) })
 }
 
 // sameDocument reports whether e found nothing but the document that the other edit found.
@@ -329,5 +362,9 @@ func (e *edit) sameDocument(other *edit) bool {
 	if e.version != "" && e.version == other.version {
 		return true
 	}
-	return len(e.found) > 0 && !slices.ContainsFunc(e.found, func(c *edit) bool { return !slices.Contains(other.found, c) || !other.saw(c) })
+	mayNotHaveFound := func(c *edit) bool {
+		mayHaveEnded := slices.ContainsFunc(c.endedBy, func(d *edit) bool { return !other.missed(d) })
+		return !slices.Contains(other.found, c) || !other.saw(c) || mayHaveEnded
+	}
+	return len(e.found) > 0 && !slices.ContainsFunc(e.found, mayNotHaveFound)
 }

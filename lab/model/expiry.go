@@ -5,14 +5,16 @@ import "slices"
 // deadline is when the edit asks for its document to expire.
 func (e *edit) deadline() int64 { return e.time() + e.TTL }
 
-// horizon is the latest time that any depot is known to have reached, as far as this key goes.
-func (k *key) horizon() int64 {
-	latest := k.Now
-	for _, epoch := range k.history.epochs[:k.Epoch] {
+// horizon is the latest time that any depot is known to have reached, as far as one key goes.
+func (o *outcomes) horizon(key string) int64 {
+	latest := o.Now
+	for _, epoch := range o.history.epochs[:o.Epoch] {
 		latest = max(latest, epoch.Time)
 	}
-	for _, e := range k.edits {
-		latest = max(latest, e.time())
+	for _, e := range o.history.edits[key] {
+		if o.holds(e) {
+			latest = max(latest, e.time())
+		}
 	}
 	return latest
 }
@@ -21,15 +23,16 @@ func (k *key) horizon() int64 {
 func (k *key) renewedInTime(e *edit) bool {
 	someRenewalWasLate := slices.ContainsFunc(k.Entries, func(entry Entry) bool { return entry.Reason == Expired }) ||
 		slices.ContainsFunc(k.edits, func(s *edit) bool { return s.Entry.Reason == Expired })
-	return !someRenewalWasLate && slices.ContainsFunc(k.edits, func(r *edit) bool {
-		return r.TTL > 0 && r.existed && r.saw(e) && k.stands(r) && !k.of(r).quarantined
+	foundExpired := slices.ContainsFunc(e.endedBy, func(c *edit) bool { return !c.existed && k.holds(c) })
+	return !someRenewalWasLate && !foundExpired && slices.ContainsFunc(k.edits, func(r *edit) bool {
+		return r.TTL > 0 && r.saw(e) && slices.ContainsFunc(e.values, r.wasShown) && k.stands(r) && !k.of(r).quarantined
 	})
 }
 
 // mayHaveExpired reports whether the document that an edit wrote to may have passed a deadline.
 func (k *key) mayHaveExpired(e *edit) bool {
 	return slices.ContainsFunc(k.edits, func(t *edit) bool {
-		if t.TTL == 0 || !k.mayStand(t) || t.deadline() > k.horizon() || k.renewedInTime(t) {
+		if t.TTL == 0 || !k.mayStand(t) || t.deadline() > k.horizon(k.name) || k.renewedInTime(t) {
 			return false
 		}
 		return slices.ContainsFunc(e.basis(), func(c *edit) bool { return c == t || c.existed || !c.saw(t) })
@@ -43,7 +46,7 @@ func (k *key) mayHaveGoneWithItsDocument(e *edit) bool {
 		return false
 	}
 	return slices.ContainsFunc(k.edits, func(t *edit) bool {
-		return t.TTL > 0 && t.deadline() <= k.horizon() && (e.TTL == 0 || !e.saw(t))
+		return t.TTL > 0 && t.deadline() <= k.horizon(k.name) && (e.TTL == 0 || !e.saw(t))
 	})
 }
 

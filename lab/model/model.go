@@ -60,7 +60,7 @@ type Edit struct {
 
 // Write is one request that a depot took: a single edit, or a batch.
 type Write struct {
-	// ID is the change that the write was acknowledged as.
+	// ID is the change that the write was acknowledged as. A batch has a change for each edit, and this is the last.
 	ID    clock.Dot
 	Edits []Edit
 	// Before is what the depot showed of the write's keys just before it. It also
@@ -150,6 +150,8 @@ type Violation struct {
 	Rule   Rule
 	Key    string
 	Detail string
+	// Kind is the same for violations that differ only in their keys, writes and values.
+	Kind string
 }
 
 func (v *Violation) Error() string { return fmt.Sprintf("%s: %s: %s", v.Rule, v.Key, v.Detail) }
@@ -158,7 +160,8 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s: %s: %s", v.Rule, v.
 type History struct {
 	writes []*write           // in the order that they were made
 	edits  map[string][]*edit // likewise, by key
-	epochs []Epoch            // epochs[i] is number i+1
+	lost   writeSet
+	epochs []Epoch // epochs[i] is number i+1
 }
 
 // AddEpoch records the next epoch.
@@ -170,7 +173,10 @@ func (h *History) Add(w Write) {
 		h.edits = map[string][]*edit{}
 	}
 	before := h.read(w.Before)
-	added := &write{Write: w, index: len(h.writes), change: w.ID.String(), held: before.held}
+	added := &write{Write: w, index: len(h.writes), held: before.held}
+	for i := range w.Edits {
+		added.changes = append(added.changes, clock.Dot{Writer: w.ID.Writer, Seq: w.ID.Seq - clock.Seq(i)}.String())
+	}
 	docs := map[string]string{} // as each edit of a batch leaves them for the next
 	for key, answer := range w.Before.Keys {
 		docs[key] = answer.Doc
@@ -184,8 +190,17 @@ func (h *History) Add(w Write) {
 	h.writes = append(h.writes, added)
 }
 
-// Retract records that a write never took effect, or that no copy of it is left.
-// From then on no view holds it, whatever its clock says.
+// Lose records that damage has taken every copy of a write, though clocks will come to cover it.
+// Nothing is owed of it, but it may have left traces in its depot's later writes.
+func (h *History) Lose(id clock.Dot) {
+	for _, w := range h.writes {
+		if w.ID == id {
+			h.lost.add(w)
+		}
+	}
+}
+
+// Retract records that a write never took effect. Another may be given its number.
 func (h *History) Retract(id clock.Dot) {
 	for _, w := range h.writes {
 		w.retracted = w.retracted || w.ID == id
@@ -240,7 +255,7 @@ func CheckResult(w Write, after View) error {
 			}
 		}
 		if got := after.Keys[key].Doc; canonical(got) != canonical(want) {
-			return &Violation{ReadYourWrites, key, fmt.Sprintf("%s turned %q into %q, not %q", w.ID, w.Before.Keys[key].Doc, got, want)}
+			return &Violation{Rule: ReadYourWrites, Key: key, Detail: fmt.Sprintf("a write turned [%s] into [%s], not [%s]", w.Before.Keys[key].Doc, got, want)}
 		}
 	}
 	return nil

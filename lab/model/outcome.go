@@ -28,6 +28,7 @@ type outcomes struct {
 	inCut     *writeSet // of the view's epoch
 	keys      map[string]*key
 	byWrite   map[*write]outcome
+	byEdit    map[*edit]outcome
 	violation *Violation // the first that was found
 }
 
@@ -42,6 +43,7 @@ type key struct {
 
 	shown, conflicts []atom
 	listed           []listing
+	holding          map[*edit][]*Entry
 	quarantined      map[atom]bool // for any reason but being superseded
 }
 
@@ -52,7 +54,7 @@ type listing struct {
 }
 
 func (h *History) read(v View) *outcomes {
-	o := &outcomes{View: v, history: h, held: new(writeSet), inCut: new(writeSet), keys: map[string]*key{}, byWrite: map[*write]outcome{}}
+	o := &outcomes{View: v, history: h, held: new(writeSet), inCut: new(writeSet), keys: map[string]*key{}, byWrite: map[*write]outcome{}, byEdit: map[*edit]outcome{}}
 	for _, w := range slices.Backward(h.writes) {
 		if w.retracted || !v.Clock.Covers(w.ID) {
 			continue
@@ -69,7 +71,7 @@ func (h *History) read(v View) *outcomes {
 }
 
 func (o *outcomes) readKey(name string, answer Answer) *key {
-	k := &key{outcomes: o, Answer: answer, name: name, sources: map[atom][]*value{}, quarantined: map[atom]bool{}}
+	k := &key{outcomes: o, Answer: answer, name: name, sources: map[atom][]*value{}, quarantined: map[atom]bool{}, holding: map[*edit][]*Entry{}}
 	for _, e := range o.history.edits[name] {
 		if !o.held.has(e.write) {
 			continue
@@ -92,6 +94,7 @@ func (o *outcomes) readKey(name string, answer Answer) *key {
 			k.quarantined[a] = k.quarantined[a] || entry.Reason != Superseded
 		}
 	}
+	k.attributeEntries()
 	return k
 }
 
@@ -104,17 +107,29 @@ func (k *key) fail(rule Rule, format string, args ...any) {
 			}
 		}
 		answer := fmt.Sprintf("\n\t%s is on epoch %d, lacks edits %v, and answers %+v", k.Depot, k.Epoch, lacks, k.Answer)
-		k.violation = &Violation{rule, k.name, fmt.Sprintf(format, args...) + answer}
+		k.violation = &Violation{Rule: rule, Key: k.name, Detail: fmt.Sprintf(format, args...) + answer, Kind: format}
 	}
 }
 
 // decided reports whether the view's epoch holds a write, and all that it builds on.
-func (o *outcomes) decided(w *write) bool { return o.inCut.has(w) && w.needs.within(o.inCut) }
+func (o *outcomes) decided(w *write) bool {
+	return o.inCut.has(w) && w.needs.within(o.inCut) && !o.touchedByLoss(w)
+}
+
+func (o *outcomes) lacksANeed(w *write) bool { return !w.needs.within(o.held) || o.touchedByLoss(w) }
+
+// touchedByLoss reports whether damage has taken the write, or one that it builds on.
+func (o *outcomes) touchedByLoss(w *write) bool {
+	return o.history.lost.has(w) || w.needs.meets(&o.history.lost)
+}
 
 // of returns an edit's outcome.
 func (o *outcomes) of(e *edit) outcome {
 	if !o.held.has(e.write) {
 		return outcome{}
+	}
+	if out, known := o.byEdit[e]; known {
+		return out
 	}
 	out, known := o.byWrite[e.write]
 	if !known {
@@ -123,9 +138,10 @@ func (o *outcomes) of(e *edit) outcome {
 	}
 	if k := o.keys[e.Key]; k != nil {
 		// A batch may show on other keys while this one has no document at all.
-		out.mayWait = out.mayWait || k.Doc == "" && !e.write.needs.within(o.held)
-		out.quarantined = len(k.entriesOf(e)) > 0
+		out.mayWait = out.mayWait || k.Doc == "" && o.lacksANeed(e.write)
+		out.quarantined = len(k.entriesOf(e)) > 0 || k.wasSettled(e) || k.mayHaveLostUnnamed(e)
 	}
+	o.byEdit[e] = out
 	return out
 }
 
@@ -136,8 +152,10 @@ func (o *outcomes) mayStand(e *edit) bool { return o.of(e).mayStand() }
 // It asks only about writes that were made earlier, so it always comes to an end.
 func (o *outcomes) infer(w *write) outcome {
 	showing := slices.ContainsFunc(w.edits, o.shows)
-	out := outcome{held: true, mayWait: !showing && !w.needs.within(o.held)}
+	out := outcome{held: true, mayWait: !showing && o.lacksANeed(w)}
 	switch {
+	case o.history.lost.has(w):
+		out.mayWait, out.mayFall = true, true
 	case showing:
 	case w.edits[0].settles():
 		out.mayFall = o.mayBeVoid(w.edits[0])
@@ -162,31 +180,57 @@ func (o *outcomes) shows(e *edit) bool {
 	})
 }
 
+// inDocument is like shows, but leaves out the conflicts.
+func (k *key) inDocument(e *edit) bool {
+	return slices.ContainsFunc(e.values, func(v *value) bool { return k.isOnlySource(v) && slices.Contains(k.shown, v.atom) })
+}
+
 func (k *key) isOnlySource(v *value) bool { return len(k.sources[v.atom]) == 1 }
 
 // entriesOf returns the quarantine entries that can only be holding this edit.
-func (k *key) entriesOf(e *edit) (entries []*Entry) {
+func (k *key) entriesOf(e *edit) []*Entry { return k.holding[e] }
+
+// attributeEntries finds the edits that each entry is holding, where that is certain.
+func (k *key) attributeEntries() {
+	byChange := map[string][]*Entry{}
 	for i := range k.Entries {
-		if entry := &k.Entries[i]; entry.Reason != Superseded && entry.names(e) {
-			entries = append(entries, entry)
+		if entry := &k.Entries[i]; entry.Reason != Superseded {
+			byChange[entry.Change] = append(byChange[entry.Change], entry)
+		}
+	}
+	for _, e := range k.edits {
+		for _, change := range e.write.changes {
+			if entries := byChange[change]; entries != nil {
+				k.holding[e] = append(k.holding[e], entries...)
+			}
 		}
 	}
 	for _, l := range k.listed {
-		sources := k.sources[l.atom]
-		if l.entry.Reason != Superseded && len(sources) == 1 && sources[0].edit == e {
-			entries = append(entries, l.entry)
+		if sources := k.sources[l.atom]; l.entry.Reason != Superseded && len(sources) == 1 {
+			k.holding[sources[0].edit] = append(k.holding[sources[0].edit], l.entry)
 		}
 	}
-	return entries
 }
 
+// mayHaveLostUnnamed reports whether a plain creation may have lost to a claim, though no entry
+// names it. An entry names only the latest of the writes that it holds.
+func (k *key) mayHaveLostUnnamed(e *edit) bool {
+	return e.creates() && !e.Conditional && !k.shows(e) && k.mayLoseItsDocument(e) && slices.ContainsFunc(k.edits, func(later *edit) bool {
+		return slices.Contains(later.found, e) && (k.listedAsLost(later) || k.wasSettled(later))
+	})
+}
+
+// wasSettled reports whether an entry that held the edit has been retried or discarded.
+func (k *key) wasSettled(e *edit) bool { return slices.ContainsFunc(e.settledBy, k.holds) }
+
 // names reports whether the entry says that it holds the edit's write.
-func (entry *Entry) names(e *edit) bool { return entry.Change != "" && entry.Change == e.write.change }
+func (entry *Entry) names(e *edit) bool { return slices.Contains(e.write.changes, entry.Change) }
 
 // listedAsFallen reports whether an entry says that the edit's whole write has lost.
-// A plain edit in a conditional batch may instead have lost a race of its own.
+// But the document that it wrote to may instead have lost a race of its own.
 func (o *outcomes) listedAsFallen(e *edit) bool {
-	return o.listedAsLost(e) && (e.Conditional || !o.mayLoseItsDocument(e))
+	onAClaim := !slices.ContainsFunc(e.basis(), func(c *edit) bool { return !c.Conditional })
+	return o.listedAsLost(e) && (e.Conditional && onAClaim || !o.mayLoseItsDocument(e))
 }
 
 func (o *outcomes) listedAsLost(e *edit) bool {
@@ -200,12 +244,13 @@ func (o *outcomes) mayHaveFallenUnlisted(e *edit) bool {
 	if k == nil || len(k.entriesOf(e)) > 0 {
 		return true
 	}
-	if slices.ContainsFunc(k.edits, func(s *edit) bool { return s.settles() && s.Entry.names(e) }) {
+	if k.wasSettled(e) {
 		return true
 	}
 	if len(e.values) == 0 {
-		// Only the entry itself would tell of it, and a delete that saw it may have taken that.
-		return !e.Conditional || slices.ContainsFunc(e.endedBy, o.holds)
+		// Only an entry would tell of it, and that may list its depot's next claim in its place.
+		followed := slices.ContainsFunc(k.edits, func(next *edit) bool { return next.Conditional && next.sameDepot(e) && next.holds(e) })
+		return !e.Conditional || followed
 	}
 	return !slices.ContainsFunc(e.values, func(v *value) bool {
 		gone := slices.ContainsFunc(v.mayReplace, o.holds) || slices.ContainsFunc(v.settledBy, o.holds)
@@ -216,10 +261,11 @@ func (o *outcomes) mayHaveFallenUnlisted(e *edit) bool {
 func (o *outcomes) holds(e *edit) bool { return o.held.has(e.write) }
 
 // mayBeVoid reports whether a retry or a discard may have come to nothing: because
-// another depot settled the entry too, or because the write in it stood after all.
+// another depot settled the entry too or replaced its values, or because the write in it stood after all.
 func (o *outcomes) mayBeVoid(e *edit) bool {
 	rivalled := slices.ContainsFunc(o.history.edits[e.Key], func(other *edit) bool {
-		return other != e && other.settles() && o.holds(other) && !e.holds(other) && !other.holds(e)
+		concurrent := other != e && o.holds(other) && !e.holds(other) && !other.holds(e)
+		return concurrent && (other.settles() || slices.ContainsFunc(e.settled, func(v *value) bool { return slices.Contains(v.mayReplace, other) }))
 	})
 	return rivalled || !e.Entry.Final && e.Entry.Reason != Superseded
 }
@@ -233,7 +279,7 @@ func (o *outcomes) rememberFinalOutcomes() {
 				continue
 			}
 			finalEntry := slices.ContainsFunc(k.entriesOf(e), func(entry *Entry) bool { return entry.Final })
-			if o.decided(w) || k.Final && o.shows(e) || out.fell && finalEntry {
+			if o.decided(w) || k.Final && k.inDocument(e) || out.fell && finalEntry {
 				w.finalIn = o.Epoch
 				w.fellForGood = out.fell
 			}

@@ -5,7 +5,7 @@ import "slices"
 // checkListed requires that each conflict and entry comes from a write, and is there for a cause.
 func (k *key) checkListed() {
 	for _, a := range k.conflicts {
-		if !a.increment && slices.Contains(k.shown, a) {
+		if !a.increment && fields(k.Doc)[a.path] == a.text {
 			k.fail(EqualIsNoRival, "%v is in conflict with itself", a)
 		}
 		k.checkSuperseded(a)
@@ -77,7 +77,9 @@ func (k *key) mayBeRecounted(v *value, r *edit) bool {
 		return slices.ContainsFunc(sets, func(set *value) bool { return !slices.Contains(v.replace, set.edit) })
 	}
 	return slices.ContainsFunc(k.edits, func(other *edit) bool {
-		return other.removes(v.path) && !other.ends() && k.mayStand(other) && !r.saw(other) && !slices.Contains(v.replace, other)
+		// A set that is quarantined may still have taken away what it saw.
+		removes := other.removes(v.path) || overlapsAny(other.changes, v.path) && k.mayBeQuarantined(other)
+		return removes && !other.ends() && k.mayStand(other) && !r.saw(other) && !slices.Contains(v.replace, other)
 	})
 }
 
@@ -119,7 +121,7 @@ func (k *key) checkSuperseded(a atom) {
 func (k *key) checkQuarantined(l listing) {
 	rule := ListedForACause
 	for _, v := range k.sourcesOf(l.atom) {
-		seenByADelete := slices.ContainsFunc(v.replace, func(d *edit) bool { return d.ends() && k.stands(d) })
+		seenByADelete := k.stands(v.edit) && slices.ContainsFunc(v.replace, func(d *edit) bool { return d.ends() && k.stands(d) })
 		if !k.mayBeQuarantinedAs(v.edit, l.entry.Reason) || l.entry.Reason == Deleted && seenByADelete && !v.increment {
 			continue
 		}
@@ -133,18 +135,27 @@ func (k *key) checkQuarantined(l listing) {
 }
 
 func (k *key) mayBeQuarantinedAs(e *edit, reason Reason) bool {
+	if k.touchedByLoss(e.write) {
+		return true // a lost change looks like one that was deleted, or that lost, long ago
+	}
 	now := k.of(e)
 	switch reason {
 	case Deleted:
-		return slices.ContainsFunc(k.edits, func(d *edit) bool {
-			return d.ends() && d != e && !e.saw(d) && k.mayStand(d)
+		// Once a document is forgotten, nobody can tell whether it was deleted or had lost.
+		return k.mayLoseItsDocument(e) || slices.ContainsFunc(k.edits, func(d *edit) bool {
+			return (d.ends() || d.deletes()) && d != e && !e.saw(d) && k.mayStand(d)
 		})
 	case LostClaim:
 		return now.fell || now.mayFall && !e.settles() || k.mayLoseItsDocument(e)
 	case Orphaned:
-		return now.mayWait && k.inCut.has(e.write)
+		// A depot's writes to one key may be listed together.
+		inCut := func(own *edit) bool {
+			return k.inCut.has(own.write) && (own == e || own.sameDepot(e) && e.holds(own))
+		}
+		return now.mayWait && slices.ContainsFunc(k.edits, inCut)
 	case Expired:
-		return k.mayHaveExpired(e)
+		lostToARival := e.TTL > 0 && (k.mayBeQuarantinedAs(e, Deleted) || k.mayBeQuarantinedAs(e, LostClaim))
+		return lostToARival || k.mayHaveExpired(e)
 	}
 	return false
 }
@@ -161,13 +172,14 @@ func (k *key) beaters(v *value) (beaters []*edit) {
 	// Each write may have had to add a millisecond, to pass the one before it.
 	earliest := v.edit.time() - int64(len(k.edits))
 	for _, other := range k.edits {
-		if other.write == v.edit.write || v.edit.saw(other) || other.ends() {
+		sawInPlace := v.edit.saw(other) && !k.lacksANeed(v.edit.write) && (v.edit.existed && other.allFoundBy(v.edit) || len(other.values) == 0)
+		if other.write == v.edit.write || sawInPlace || other.ends() && !v.edit.holds(other) {
 			continue
 		}
 		writes := overlapsAny(other.changes, v.path) || overlapsAny(other.mayChange, v.path)
 		addsWithin := slices.ContainsFunc(other.named, func(p path) bool { return p != v.path && p.overlaps(v.path) })
 		later := other.time() >= earliest || other.unreliableTime || v.edit.unreliableTime
-		if (other.removes(v.path) || (writes || addsWithin) && later) && k.mayStand(other) {
+		if (other.removes(v.path) && !v.edit.saw(other) || (writes || addsWithin) && later) && k.mayStand(other) {
 			beaters = append(beaters, other)
 		}
 	}
@@ -197,7 +209,7 @@ func (k *key) checkHidden(v *value) {
 	}
 	beaters := k.beatersWithCopies(v)
 	switch {
-	case now.fell:
+	case now.fell && !slices.ContainsFunc(v.copies, func(c *value) bool { return k.mayStand(c.edit) }):
 		k.fail(NothingLost, "%v of %v has lost, but is not in quarantine", v.atom, v.edit)
 	case len(beaters) == 0 && k.isListed(v.atom) && !k.showsAt(v.path):
 		k.fail(ListedForACause, "%v of %v is listed, though it raced nothing", v.atom, v.edit)
@@ -209,7 +221,7 @@ func (k *key) checkHidden(v *value) {
 		k.fail(NothingLost, "%v of %v is gone, though no write that saw it replaced it", v.atom, v.edit)
 	case !k.showsAt(v.path) && !k.mayBeEmptied(v, beaters):
 		k.fail(LaterShows, "%v of %v is beaten, but nothing shows in its place", v.atom, v.edit)
-	case v.edit.write.Before.Depot == k.Depot && !k.inCut.has(v.edit.write) && !k.isListed(v.atom) && !k.mayYieldToItsEqual(v):
+	case v.edit.write.Before.Depot == k.Depot && !k.inCut.has(v.edit.write) && !k.isListed(v.atom) && !k.needsNoListing(v):
 		k.fail(ReadYourWrites, "%v of %v is beaten, and its own depot does not list it", v.atom, v.edit)
 	}
 }
@@ -257,8 +269,12 @@ func (k *key) mayBeGoneOtherwiseThanBeaten(v *value) bool {
 	})
 }
 
-// mayYieldToItsEqual reports whether a concurrent write of the very same value may have stood in for this one.
-func (k *key) mayYieldToItsEqual(v *value) bool {
+// needsNoListing reports whether a beaten value may be dropped: because its own depot has
+// written over it, or because a concurrent write of the very same value stood in for it.
+func (k *key) needsNoListing(v *value) bool {
+	if slices.ContainsFunc(k.beaters(v), func(b *edit) bool { return b.sameDepot(v.edit) && b.holds(v.edit) }) {
+		return true
+	}
 	return slices.ContainsFunc(k.sources[v.atom], func(twin *value) bool {
 		return twin != v && !v.edit.saw(twin.edit) && k.mayStand(twin.edit) && k.mayBeGone(twin)
 	})
@@ -276,9 +292,15 @@ func (k *key) mayBeGone(v *value) bool {
 }
 
 func (k *key) mayHaveReplaced(r *edit, v *value) bool {
+	if !k.holds(r) {
+		// A write that has not arrived may still act through a later one that saw it.
+		return slices.ContainsFunc(k.edits, func(later *edit) bool {
+			dropsItsEntry := later.settles() && k.mayBeQuarantined(v.edit)
+			return later.holds(r) && (dropsItsEntry || later.writesOver(v) && k.mayStand(later))
+		})
+	}
 	if !k.mayStand(r) {
-		// A loser replaces nothing, except in the quarantine.
-		return k.holds(r) && k.mayBeQuarantined(v.edit)
+		return k.mayBeQuarantined(v.edit) // a loser replaces nothing, except in the quarantine
 	}
 	sets := k.shownSets(v.path)
 	if !v.increment || r.ends() || len(sets) == 0 || k.mayBeQuarantined(v.edit) {
@@ -296,7 +318,7 @@ func (k *key) checkSupersededAreListed(excused func(Write) bool) {
 		}
 		for _, v := range e.values {
 			kept := slices.Contains(k.shown, v.atom) || k.isListed(v.atom)
-			if !kept && !v.optional && !k.mayBeGone(v) && !k.mayYieldToItsEqual(v) {
+			if !kept && !v.optional && !k.mayBeGone(v) && !k.needsNoListing(v) {
 				k.fail(SupersededIsKept, "%v of %v is beaten, and no depot lists it", v.atom, e)
 			}
 		}

@@ -2,12 +2,14 @@ package sim
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 )
@@ -24,9 +26,8 @@ const (
 // last one of [swarm.settle] say that a change can vanish only with its last copy.
 func (d *depot) observe() {
 	s, k, st := d.s, d.disk, d.replica.Store()
-	if d.doubtful != nil && st.Health().Failure == nil {
-		s.model.retract(d.doubtful)
-		d.doubtful = nil
+	if len(d.doubtful) > 0 && st.Health().Failure == nil {
+		d.settleDoubts(st.Clock())
 	}
 	id, manifest := st.Epoch()
 	if id.Number < k.epoch {
@@ -34,8 +35,12 @@ func (d *depot) observe() {
 	}
 	if manifest != nil {
 		s.decided(id)
+		isNew := id.Number > uint64(len(s.model.epochs))
 		if err := s.model.adopted(id, manifest); err != nil {
 			s.failf("promise 2: on %s, %v", d.Name, err)
+		}
+		if isNew {
+			s.recordEpoch(manifest)
 		}
 	}
 	held := st.Clock()
@@ -84,7 +89,38 @@ func (d *depot) ripen() {
 }
 
 func (d *depot) outlook() outlook {
-	return outlook{&d.s.model, d.s.model.epochs[d.disk.epoch-1], d.clock}
+	m, on := &d.s.model, d.s.model.epochs[d.disk.epoch-1]
+	if last := d.lastOutlook; last.epoch != on || last.madeAt != m.revision || !maps.Equal(last.clock, d.clock) {
+		d.lastOutlook = m.outlook(on, d.clock)
+	}
+	d.lastOutlook.now = d.wall().UnixMilli()
+	return d.lastOutlook
+}
+
+// staged hears of the depot's own changes just before they go to its log.
+func (d *depot) staged(spans []crdt.Span) {
+	d.settleDoubts(d.replica.Store().Clock())
+	for _, span := range spans {
+		w := &write{writer: span.Writer, from: span.From, to: span.To}
+		if sending := d.sending; sending.write != nil && sending.last() == w.last() {
+			w = sending.write
+			d.s.addToRules(w, sending.described)
+			d.disk.writes = append(d.disk.writes, d.disk.storing)
+		}
+		d.s.model.add(w, span.Rows)
+		d.doubtful = append(d.doubtful, w)
+	}
+}
+
+// settleDoubts takes back the doubtful writes that the depot's clock lacks, now that its log works.
+func (d *depot) settleDoubts(held clock.Vector) {
+	for _, w := range d.doubtful {
+		if !held.Covers(w.last()) {
+			d.s.model.retract(w)
+			d.s.rules.Retract(w.last())
+		}
+	}
+	d.doubtful = nil
 }
 
 // answered reports whether a read was. Promise 3 leaves a depot few excuses.
@@ -182,11 +218,13 @@ func (d *depot) checkView(v api.View) {
 func (d *depot) send(r *request) bool {
 	s, k := d.s, d.disk
 	d.observe()
-	planned, refusal := d.outlook().plan(r, d.replica.Store().Writer(), d.wall().UnixMilli())
-	wasFailing := d.replica.Store().Health().Failure != nil
-	stored := &storedWrite{write: planned, places: map[string]wound{}}
-	k.storing = stored
+	planned, refusal := d.outlook().plan(r, d.replica.Store().Writer())
+	described := d.asWrite(r)
+	earlier := slices.Clone(r.attempts)
+	d.sending = sending{planned, described}
+	k.storing = &storedWrite{write: planned, places: map[string]wound{}}
 	got, err := d.call(r)
+	d.sending = sending{}
 	k.storing = nil
 	code := api.CodeOf(err)
 	_, _ = s.hash.WriteString(got.Change + got.Version + string(code)) // a hash never fails
@@ -198,11 +236,6 @@ func (d *depot) send(r *request) bool {
 			s.failf("promise 3: %s has a sound disk, yet refuses a write: %v", d.Name, err)
 		}
 		s.marks[refusalMark(code)]++
-		if planned != nil && !wasFailing && code != api.CodeUnavailable {
-			d.doubtful = planned
-			k.writes = append(k.writes, stored)
-			s.model.add(planned)
-		}
 		return false
 	}
 	if (err != nil && code.Status() >= 500) && !d.answered(err) {
@@ -210,22 +243,24 @@ func (d *depot) send(r *request) bool {
 	}
 	d.checkView(got.View)
 
-	if i := slices.IndexFunc(r.attempts, func(w *write) bool { return w.last().String() == got.Change }); i >= 0 {
-		s.marks[repeatMark(r.attempts[i].writer != d.writer)]++
-		d.acknowledged(r.attempts[i], got)
+	earlier = slices.DeleteFunc(earlier, func(w *write) bool { return !slices.Contains(r.attempts, w) })
+	if i := slices.IndexFunc(earlier, func(w *write) bool { return w.last().String() == got.Change }); i >= 0 {
+		s.marks[repeatMark(earlier[i].writer != d.writer)]++
+		d.acknowledged(earlier[i], got)
 		return true
 	}
-	if slices.ContainsFunc(r.attempts, func(w *write) bool { return !w.receiptAtRisk && d.clock.Covers(w.last()) }) {
+	if slices.ContainsFunc(earlier, func(w *write) bool { return !w.receiptAtRisk && d.clock.Covers(w.last()) }) {
 		s.failf("promise 1: %s took %v afresh, though it had taken effect", d.Name, r)
 	}
 	if code != refusal {
 		s.failf("%s answers %v with %q (%v), and should with %q", d.Name, r, code, err, refusal)
 	}
 	if planned != nil {
-		s.model.add(planned)
-		k.writes = append(k.writes, stored)
+		planned.version = got.Version
 		d.acknowledged(planned, got)
-		if d.observe(); !k.dead {
+		d.observe()
+		d.judgeResult(described, got)
+		if !k.dead {
 			d.read(pick(s, r.edits...).Key)
 		}
 	}
@@ -233,8 +268,8 @@ func (d *depot) send(r *request) bool {
 }
 
 func (d *depot) acknowledged(w *write, got api.Receipt) {
-	if got.Change != w.last().String() || w.version != 0 && got.Version != view.FormatVersion(w.version) {
-		d.s.failf("%s acknowledges %v as %s, version %s; want %s, version %016x", d.Name, w.request, got.Change, got.Version, w.last(), w.version)
+	if got.Change != w.last().String() || got.Version != w.version && w.version != "" {
+		d.s.failf("%s acknowledges %v as %s, version %s; want %s, version %s", d.Name, w.request, got.Change, got.Version, w.last(), w.version)
 	}
 	d.s.marks[opMark(w.request.edits[0].Op)]++
 	d.disk.acked.Raise(w.last())

@@ -8,16 +8,6 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/storage/importer"
-	"github.com/tidewater-freight/tideline/internal/storage/view"
-)
-
-// The kinds of key. Only contested ones are ever deleted or claimed, and
-// counters are only ever incremented, so more is known about the other two.
-const (
-	contested = "contested/"
-	counter   = "counter/"
-	plain     = "plain/"
 )
 
 // The two writes that are not edits.
@@ -28,9 +18,7 @@ const (
 
 // clients is the workload's state.
 type clients struct {
-	contestedKeys, plainKeys int
-	serial                   int
-	requests                 []*request
+	requests []*request
 }
 
 // request is what a client asks, perhaps more than once.
@@ -41,76 +29,6 @@ type request struct {
 	// attempts have taken effect, or may have.
 	attempts []*write
 	disk     *disk
-}
-
-// token is a value that no other write has. Some are long enough for a snapshot to keep apart.
-func (s *swarm) token() string {
-	s.clients.serial++
-	return fmt.Sprintf(`"v%d%s"`, s.clients.serial, strings.Repeat("~", pick(s, 0, 0, 0, 40, 150)))
-}
-
-func (s *swarm) firstDocuments() (docs []importer.Document) {
-	s.clients.contestedKeys, s.clients.plainKeys = pick(s, 2, 5, 12), pick(s, 6, 24)
-	for i := range s.clients.plainKeys - 2 {
-		docs = append(docs, importer.Document{Key: fmt.Sprintf("%s%02d", plain, i), Doc: s.body(false)})
-	}
-	return docs
-}
-
-func (s *swarm) anyKey() string {
-	switch s.rng.IntN(5) {
-	case 0:
-		return fmt.Sprintf("%s%02d", counter, s.rng.IntN(3))
-	case 1, 2:
-		return fmt.Sprintf("%s%02d", plain, s.rng.IntN(s.clients.plainKeys))
-	}
-	return fmt.Sprintf("%s%02d", contested, s.rng.IntN(s.clients.contestedKeys))
-}
-
-// body draws an object. Field n is a number, and o is mostly an object.
-func (s *swarm) body(removes bool) []byte {
-	var fields []string
-	for _, name := range []string{"a", "b", "n", "o"} {
-		var value string
-		switch {
-		case !s.oneIn(3):
-			continue
-		case removes && s.oneIn(5):
-			value = "null"
-		case name == "n":
-			value = fmt.Sprint(s.rng.IntN(100))
-		case name == "o" && !s.oneIn(5):
-			value = fmt.Sprintf(`{%q:%s}`, pick(s, "x", "y"), s.token())
-		default:
-			value = s.token()
-		}
-		fields = append(fields, fmt.Sprintf("%q:%s", name, value))
-	}
-	return []byte("{" + strings.Join(fields, ",") + "}")
-}
-
-func (s *swarm) anyEdit(o outlook) api.Edit {
-	key := s.anyKey()
-	isContested := strings.HasPrefix(key, contested)
-	var e api.Edit
-	switch roll := s.rng.IntN(10); {
-	case roll < 2 || strings.HasPrefix(key, counter):
-		return api.Edit{Op: api.Increment, Key: key, Doc: fmt.Appendf(nil, `{"n":%d}`, 1+s.rng.IntN(1000))}
-	case roll < 4 && isContested:
-		return api.Edit{Op: api.Delete, Key: key}
-	case roll < 6:
-		e = api.Edit{Op: api.Put, Key: key, Doc: s.body(false)}
-	default:
-		e = api.Edit{Op: api.Patch, Key: key, Doc: s.body(true)}
-	}
-	if isContested && s.oneIn(3) {
-		if state := o.state(key); state.Exists() && !s.oneIn(8) {
-			e.IfMatch = view.FormatVersion(state.Version())
-		} else {
-			e.IfAbsent = true
-		}
-	}
-	return e
 }
 
 func (s *swarm) startClients() {
@@ -141,11 +59,7 @@ func (d *depot) edit() {
 		d.get() // which must say that it is joining
 		return
 	}
-	r := &request{}
-	for range pick(d.s, 1, 1, 1, 2, 4) {
-		r.edits = append(r.edits, d.s.anyEdit(d.outlook()))
-	}
-	d.submit(r)
+	d.submit(&request{edits: d.s.anyEdits(d.outlook())})
 }
 
 func (d *depot) settleEntry() {
@@ -153,7 +67,7 @@ func (d *depot) settleEntry() {
 		return
 	}
 	key := d.s.anyKey()
-	if entries := expectedEntries(key, d.outlook().state(key)); len(entries) > 0 {
+	if entries := d.outlook().quarantine(key); len(entries) > 0 {
 		op := pick(d.s, opRetry, opDiscard)
 		if strings.HasPrefix(key, counter) {
 			op = opRetry // so that every increment is owed

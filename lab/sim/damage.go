@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
 // This file damages one disk, and works out what that may cost. It goes by the faults
@@ -275,8 +276,7 @@ func (s *swarm) mayWound(d *depot, name string) bool {
 	stranger := func(o *depot) bool {
 		return !slices.ContainsFunc(o.disk.writers, func(w clock.WriterID) bool { return s.model.newest().Cut[w] > 1 })
 	}
-	// A causal buffer would hold a later writer's changes for ever, waiting for lost ones.
-	return len(d.disk.wounds[otherCopy(name)]) == 0 || s.ungated && !slices.ContainsFunc(s.depots, stranger)
+	return len(d.disk.wounds[otherCopy(name)]) == 0 || !slices.ContainsFunc(s.depots, stranger)
 }
 
 func (s *swarm) damageFile(d *depot, name, how string) {
@@ -360,7 +360,7 @@ func (d *depot) checkOwnWrites(answeredFor func(key string) bool) {
 		if !w.acked || d.clock.Covers(w.last()) || k.mayBeLost(w) {
 			continue
 		}
-		if !k.holed || slices.ContainsFunc(w.changes, func(c *change) bool { return len(c.entries) > 0 && answeredFor(c.edit.Key) }) {
+		if !k.holed || slices.ContainsFunc(w.changes, func(c *change) bool { return c.key < crdt.SystemPrefix && answeredFor(c.key) }) {
 			d.s.failf("promise 4: %s serves without its own write %s", d.Name, w.last())
 		}
 	}
@@ -390,8 +390,12 @@ func (d *depot) holeFilled(writer clock.WriterID, from, to clock.Seq) {
 				s.failf("promise 1: %s has given up %s, which %s holds", d.Name, w.last(), o.Name)
 			}
 		}
-		w.skipped = true
+		s.rules.Lose(w.last())
 	}
+	for _, w := range s.model.writes[writer] {
+		w.skipped = w.skipped || from < w.to && w.to <= to
+	}
+	s.model.revision++
 }
 
 // holdsStranded reports that the depot has yet to release some writes that follow a hole.

@@ -42,9 +42,11 @@ type run struct {
 	clock   clock.Vector // as last observed
 	jobs    jobs
 	heardAt time.Duration // of the last frame; zero if none
-	// doubtful is a write that failed after it had reached the disk. It may yet
+	// doubtful are the writes that last went to the log. If that failed they may yet
 	// take effect, but only if the process stops before the log has recovered.
-	doubtful *write
+	doubtful    []*write
+	sending     sending
+	lastOutlook outlook
 	// ripening was held at ripeningSince, and is soon owed across a power cut.
 	ripening      clock.Vector
 	ripeningSince time.Duration
@@ -83,6 +85,7 @@ func (s *swarm) found(n int) {
 		s.failf("found the swarm: %v", err)
 	}
 	s.model.found(docs, clock.Dot{Writer: cfg.Writer, Seq: 1}, cfg.Wall().UnixMilli())
+	s.recordFirstDocuments(docs, clock.Dot{Writer: cfg.Writer, Seq: 1}, cfg.Wall().UnixMilli())
 	founder.disk.empty = false
 	for _, d := range s.depots {
 		d.start()
@@ -96,7 +99,7 @@ func (d *depot) storeConfig(k *disk) store.Config {
 	s := d.s
 	writer := clock.WriterID(s.rng.Uint64() | 1)
 	return store.Config{
-		FS: k, Name: d.Name, Writer: writer, Now: d.Now, Wall: d.wall, Log: d.logger(),
+		FS: k, Name: d.Name, Writer: writer, Now: d.Now, Wall: d.wall, Log: d.logger(), Staged: d.staged,
 		Overlay: overlay.Options{
 			MemtableChanges: pick(s, 4, 16, 64, 1000), PinnedMemtables: pick(s, 1, 2), ChainRows: pick(s, 2, 8, 256),
 			BlockBytes: pick(s, 64, 512), MergeTables: pick(s, 2, 4), RunBytes: pick(s, 256, 1<<20),
@@ -119,7 +122,6 @@ func (d *depot) start() {
 	cfg := replica.Config{
 		Store: d.storeConfig(d.disk), Advertise: d.Addr, Seeds: d.seeds(), NoVote: d.noVote, JoinWithoutMajority: d.waived, CompactEvery: s.compactEvery,
 		UplinkBytesPerSec: s.path.UplinkBytesPerSec, DownlinkBytesPerSec: s.path.DownlinkBytesPerSec, Hub: watch.NewHub(),
-		Ungated: s.ungated, GateBytes: s.gateBytes,
 		Relay:    relay.Config{TailBytes: pick(s, 512, 4096, 1<<20), RunBytes: pick(s, 512, 1<<20)},
 		Transfer: transfer.Config{BlockBytes: pick(s, 100, 4096)},
 	}

@@ -21,7 +21,8 @@ var areas = []string{"log", "overlay", "ledger", "receipts", "snapshots", "super
 // wiped or restored is a new disk, which owes nothing to the old one's clients.
 type disk struct {
 	*memfs.FS
-	marks Marks
+	marks  Marks
+	serial int // tells it from the history's other disks
 
 	// The machine stops just before the fuse'th change to fuseArea. From then
 	// until it is restarted the disk is dead, and nothing more reaches it.
@@ -60,7 +61,8 @@ func (s *swarm) newDisk() *disk {
 }
 
 func (s *swarm) diskOf(m *memfs.FS) *disk {
-	return &disk{FS: m, marks: s.marks, damage: newDamage(), acked: clock.Vector{}, durable: clock.Vector{}}
+	s.disks++
+	return &disk{FS: m, serial: s.disks, marks: s.marks, damage: newDamage(), acked: clock.Vector{}, durable: clock.Vector{}}
 }
 
 func (k *disk) filesIn(area string) []string {

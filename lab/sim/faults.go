@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -92,7 +93,22 @@ func (d *depot) resume() {
 func (s *swarm) jumpClock(d *depot) {
 	far := pick(s, time.Second, time.Hour, 10*365*24*time.Hour)
 	d.skew = s.between(-far, far)
+	if !s.oneIn(3) {
+		s.after(s.spell(), d.mendClock)
+	}
+	s.wrongClockIn = math.MaxUint64
 	s.tracef("%s has its wall clock off by %v", d.Name, d.skew)
+}
+
+func (d *depot) mendClock() {
+	s := d.s
+	s.tracef("%s has its wall clock mended", d.Name)
+	d.skew = 0
+	allRight := !slices.ContainsFunc(s.depots, func(o *depot) bool { return o.skew != 0 })
+	if allRight && s.wrongClockIn == math.MaxUint64 {
+		// The next epoch may have been proposed already.
+		s.wrongClockIn = uint64(len(s.decisions)) + 1
+	}
 }
 
 func (s *swarm) crash(d *depot) { d.stop(!s.oneIn(3), s.spell()) }

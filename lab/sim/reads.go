@@ -27,7 +27,8 @@ func (d *depot) read(key string) {
 	}
 	d.checkView(about)
 	d.checkOwnWrites(func(written string) bool { return written == key })
-	d.compare(key, spell(doc), expected(key, d.outlook().state(key)))
+	d.compare(key, spell(doc), spell(d.outlook().doc(key)))
+	d.s.judge(d.view(key))
 }
 
 // pages reads a whole list, and checks it against the keys that belong on it.
@@ -49,7 +50,7 @@ func (d *depot) pages(list func(context.Context, api.Query) (api.Page, error), b
 	}
 	for _, key := range d.s.model.keys {
 		if state := d.outlook().state(key); belongs(state) {
-			want = append(want, key, expected(key, state))
+			want = append(want, key, spell(d.outlook().doc(key)))
 		}
 	}
 	for i := range min(len(got), len(want)) {
@@ -63,6 +64,7 @@ func (d *depot) scan() ([]api.Doc, bool) {
 	docs, answered := d.pages(d.replica.Front().Scan, (*crdt.State).Exists)
 	if answered {
 		d.checkOwnWrites(func(string) bool { return true })
+		d.s.judge(d.view(d.s.model.keys...))
 	}
 	return docs, answered
 }
@@ -83,7 +85,7 @@ func (d *depot) quarantine() (entries []api.QuarantineEntry, ok bool) {
 	}
 	var want []api.QuarantineEntry
 	for _, key := range d.s.model.keys {
-		want = append(want, expectedEntries(key, d.outlook().state(key))...)
+		want = append(want, d.outlook().quarantine(key)...)
 	}
 	d.compare("its quarantine", spellEntries(entries), spellEntries(want))
 	return entries, true
@@ -99,7 +101,7 @@ func (d *depot) digest() {
 	d.checkView(got.View)
 	var want crdt.Digest
 	for _, key := range d.s.model.keys {
-		whole, _ := crdt.DigestChange(key, crdt.Resolve(nil, d.clock), d.outlook().state(key), nil) // the model has no far values
+		whole, _ := crdt.DigestChange(key, crdt.Resolve(nil, crdt.Committed{}), d.outlook().stored(key), nil) // the model has no far values
 		want = want.Add(whole)
 	}
 	d.compare("its digest", got.Digest, want.String())
@@ -107,8 +109,9 @@ func (d *depot) digest() {
 
 // mirror is a client that keeps a copy of everything, by watching.
 type mirror struct {
-	watcher *watch.Watcher
-	copies  map[string]string // nil until it has read afresh
+	watcher   *watch.Watcher
+	copies    map[string]string // nil until it has read afresh
+	deadlines map[string]int64
 }
 
 func (m *mirror) subscribe(s *swarm, hub *watch.Hub) {
@@ -131,12 +134,15 @@ func (d *depot) watch() {
 			m.copies = nil
 		}
 	}
-	copies := map[string]string{}
+	copies, deadlines := map[string]string{}, map[string]int64{}
 	for _, key := range d.s.model.keys {
-		copies[key] = everything(key, d.outlook().state(key))
-		if m.copies != nil && !slices.Contains(told, key) && m.copies[key] != copies[key] {
+		copies[key] = everything(key, d.outlook().stored(key))
+		deadlines[key] = d.outlook().stored(key).Expires()
+		// Watchers hear of expiry from a timer in the daemon, which is no part of a replica.
+		expired := m.deadlines[key] != 0 && m.deadlines[key] <= d.outlook().epoch.Time
+		if m.copies != nil && !expired && !slices.Contains(told, key) && m.copies[key] != copies[key] {
 			d.s.failf("%s told no watcher that %s went from\n\t%s\nto\n\t%s", d.Name, key, m.copies[key], copies[key])
 		}
 	}
-	m.copies = copies
+	m.copies, m.deadlines = copies, deadlines
 }

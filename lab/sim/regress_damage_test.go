@@ -11,7 +11,6 @@ import (
 
 // settled returns three voters, whose every writer an epoch holds.
 func (s *swarm) settled() (a, b, c *depot) {
-	s.ungated = true
 	a, b, c = s.three()
 	s.mustCompact(a)
 	s.await("the swarm did not converge", s.converged)

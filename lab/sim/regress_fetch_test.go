@@ -100,7 +100,7 @@ func TestASlowRejoinIsNotFollowedByAFullWaitForALostBirth(t *testing.T) {
 		}
 		s.mustCompact(a)
 		s.world.Run(time.Second)
-		// Only what a wrote after its restart outlives it, so that waits in every gate.
+		// Only what a wrote after its restart outlives it, so that has to wait at every depot.
 		s.partitionFor(forGood, a)
 		a.mustSend(increment("n"))
 		a.restart(false)

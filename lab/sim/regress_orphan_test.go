@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/protocol/causal"
 )
 
 // orphan has b build on a's write while both are cut off, and only b's reach c.
@@ -22,7 +21,8 @@ func (s *swarm) orphan(first, second api.Edit) (a, b, c *depot) {
 	b.feedFrom(a)
 	b.mustSend(&request{edits: []api.Edit{second}})
 	c.feedFrom(b)
-	s.world.Run(causal.Patience + 10*time.Second)
+	s.world.Run(longWait + 10*time.Second)
+	s.mustCompact(c) // a write is listed as an orphan only once an epoch holds it
 	return a, b, c
 }
 
@@ -53,7 +53,7 @@ func TestAWriteThatOutlivesWhatItBuiltOnIsQuarantined(t *testing.T) {
 				s.mustCompact(c)
 				entry := c.mustListOrphan(string(edits[1].Doc))
 				c.mustSend(&request{edits: []api.Edit{{Op: opRetry, Key: entry.Key}}, entry: entry.ID})
-				s.awaitFor(causal.Patience/2, "the retry waited for what is lost", s.converged)
+				s.awaitFor(longWait/2, "the retry waited for what is lost", s.converged)
 				c.observe()
 				if state := c.outlook().state(entry.Key); len(state.Quarantine()) > 0 || !strings.Contains(string(state.JSON()), strings.Trim(string(entry.Doc), "{}")) {
 					s.failf("the retry left %s", everything(entry.Key, state))
@@ -73,6 +73,37 @@ func TestAnOrphanCountsOnceWhenItsBirthTurnsUp(t *testing.T) {
 					c.mustSend(&request{edits: []api.Edit{{Op: opRetry, Key: entry.Key}}, entry: entry.ID})
 				}
 				s.mustCompact(c)
+			})
+		})
+	}
+}
+
+// The system is right in this story, and the model must know it.
+func TestADroppedEntryTakesAValueThatALostChangeHadReplaced(t *testing.T) {
+	for _, drop := range []api.Op{opDiscard, opRetry} {
+		t.Run(string(drop), func(t *testing.T) {
+			script(t, func(s *swarm) {
+				a, b, c := s.three()
+				const key = contested + "berth"
+				write := func(d *depot, op api.Op, doc string) {
+					d.mustSend(&request{edits: []api.Edit{{Op: op, Key: key, Doc: []byte(doc)}}})
+					s.world.Run(time.Second)
+				}
+				write(a, api.Put, `{}`)
+				// An edit races a delete. Only b knows that it removed one of the edit's values.
+				s.partitionFor(forGood, b, c)
+				write(a, api.Delete, ``)
+				write(c, api.Patch, `{"a":"v1","b":"v2"}`)
+				s.partitionFor(forGood, b)
+				write(b, api.Patch, `{"a":null}`)
+				// Under a new writer it drops the entry, and only that change outlives it.
+				b.restart(false)
+				b.feedFrom(a)
+				b.observe()
+				entry := b.outlook().quarantine(key)[0]
+				b.mustSend(&request{edits: []api.Edit{{Op: drop, Key: key}}, entry: entry.ID})
+				a.feedFrom(b)
+				s.destroy(b)
 			})
 		})
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/protocol/causal"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
@@ -232,11 +231,11 @@ func TestAFoldKeepsTheBirthThatGuardsAReplacement(t *testing.T) {
 		c.feedFrom(b)
 		// The next epoch has all of that, but not a's delete.
 		s.compact(c)
-		s.world.Run(causal.Patience)
+		s.world.Run(longWait)
 	})
 }
 
-func TestWhatWaitsInAGateIsPassedOn(t *testing.T) {
+func TestAWaitingChangeIsPassedOn(t *testing.T) {
 	script(t, func(s *swarm) {
 		s.found(5)
 		s.form()
@@ -255,13 +254,13 @@ func TestWhatWaitsInAGateIsPassedOn(t *testing.T) {
 			s.world.Run(10 * time.Millisecond)
 		}
 		mend()
-		s.awaitFor(causal.Patience+20*time.Second, "the edits waited at each hop", func() bool {
+		s.awaitFor(longWait+20*time.Second, "the edits waited at each hop", func() bool {
 			return e.replica.Store().Clock().Includes(c.replica.Store().Clock())
 		})
 	})
 }
 
-func TestADepotHasNotCaughtUpWhileItsGateHoldsChanges(t *testing.T) {
+func TestANewcomerServesOnlyOnceItHoldsWhatWaitsAtItsNeighbour(t *testing.T) {
 	script(t, func(s *swarm) {
 		a, b, c := s.three()
 		s.world.Run(2 * time.Second)
@@ -269,7 +268,7 @@ func TestADepotHasNotCaughtUpWhileItsGateHoldsChanges(t *testing.T) {
 		newcomer.waived = true // its one neighbour is no majority
 		s.partitionFor(forGood, a)
 		s.partitionFor(forGood, b)
-		// Its one neighbour has an edit without the birth, so the gate will hold that.
+		// Its one neighbour has an edit without the birth, so that edit has to wait.
 		a.mustSend(increment("n"))
 		b.feedFrom(a)
 		b.mustSend(increment("n"))

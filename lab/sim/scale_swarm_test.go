@@ -173,9 +173,7 @@ func heldBy(depots []*depot) []clock.Dot {
 
 // holds reports whether the depot's clients can see all of the changes.
 func (d *depot) holds(dots []clock.Dot) bool {
-	held, release := d.replica.Store().Held()
-	defer release()
-	return !slices.ContainsFunc(dots, func(dot clock.Dot) bool { return !held.Covers(dot) })
+	return !slices.ContainsFunc(dots, func(dot clock.Dot) bool { return d.replica.Store().Seq(dot.Writer) < dot.Seq })
 }
 
 func (s *swarm) logf(format string, args ...any) {

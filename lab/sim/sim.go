@@ -37,6 +37,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/lab/model"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
@@ -52,10 +53,7 @@ type Result struct {
 
 // Run plays the history that a seed names. Trace, if not nil, gets its story.
 func Run(seed uint64, trace io.Writer) Result {
-	return play(seed, trace, func(s *swarm) {
-		s.ungated = pick(s, false, false, true)
-		s.history()
-	})
+	return play(seed, trace, (*swarm).history)
 }
 
 // history founds a swarm, loads and harms it at random, and lets it settle.
@@ -80,20 +78,22 @@ type swarm struct {
 	world     *simnet.World
 	rng       *rand.Rand
 	depots    []*depot // those not destroyed
-	model     model
+	disks     int      // made so far
+	model     reference
+	rules     model.History
 	decisions map[uint64]epoch.ID
 	path      simnet.Path
 	// compactEvery is the depots' timer; at zero, only clients compact.
 	compactEvery time.Duration
-	// ungated lets changes merge in any order.
-	ungated   bool
-	gateBytes int  // if not zero, bounds what waits
-	hubs      int  // if not zero, how many depots can be dialled; the rest are behind NAT
-	slowDisks bool // hold up jobs: see [jobs]
+	hubs         int // if not zero, how many depots can be dialled; the rest are behind NAT
+	// wrongClockIn is the last epoch that may have been agreed while some wall clock was wrong.
+	wrongClockIn uint64
+	slowDisks    bool // hold up jobs: see [jobs]
 
-	faults  faults
-	harm    harm
-	clients clients
+	faults   faults
+	harm     harm
+	clients  clients
+	workload workload
 	// settling ends the faults and the workload.
 	settling bool
 
@@ -123,7 +123,7 @@ func play(seed uint64, trace io.Writer, story func(*swarm)) (r Result) {
 }
 
 func newSwarm(seed uint64, trace io.Writer) *swarm {
-	s := &swarm{rng: rand.New(rand.NewPCG(seed, 1)), trace: trace, hash: xxh3.New(), marks: Marks{}, model: newModel(), decisions: map[uint64]epoch.ID{}}
+	s := &swarm{rng: rand.New(rand.NewPCG(seed, 1)), trace: trace, hash: xxh3.New(), marks: Marks{}, model: newReference(), decisions: map[uint64]epoch.ID{}}
 	s.path = pick(s, simnet.LAN, simnet.LAN, simnet.LEO, simnet.LEO, simnet.GEO)
 	s.compactEvery = pick(s, 0, 0, 3*time.Second, 10*time.Second)
 	s.world = simnet.NewWorld(seed, simnet.Config{

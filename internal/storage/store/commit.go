@@ -147,7 +147,9 @@ func (s *Store) enact(st *stage) (err error) {
 	if len(st.spans) == 0 {
 		return nil
 	}
-
+	if s.cfg.Staged != nil && s.failed() == nil {
+		s.cfg.Staged(st.spans)
+	}
 	if err := s.logOwn(st.record.encode()); err != nil {
 		return err
 	}

@@ -54,6 +54,9 @@ type Config struct {
 	Now, Wall func() time.Time
 	// Applied is called, on any goroutine, once spans have become visible.
 	Applied func([]crdt.Span)
+	// Staged, if set, is told of this node's own changes before they are logged, and so
+	// also of those that a failing disk leaves in doubt. The simulator needs to know them.
+	Staged func([]crdt.Span)
 	// Rejudged, if set, is called just before Applied with other keys that may have
 	// changed: those of transactions whose verdicts the spans have changed.
 	Rejudged func(keys []string)

@@ -8,8 +8,23 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/protocol/causal"
 )
+
+// longWait is long enough for any timer that might make a depot give up on a missing change.
+const longWait = 20 * time.Second
+
+// mustHide requires that the depot holds an edit of the counter n, but shows no such document.
+func (d *depot) mustHide(edit clock.Dot) {
+	d.observe()
+	d.read(counter + "n")
+	if doc := d.outlook().doc(counter + "n"); !d.clock.Covers(edit) || doc.Doc != nil {
+		d.s.failf("%s should hold %s and show nothing of it, but holds %v and shows %s", d.Name, edit, d.clock, doc.Doc)
+	}
+}
+
+func (d *depot) lastChange() clock.Dot {
+	return clock.Dot{Writer: d.writer, Seq: d.replica.Store().Seq(d.writer)}
+}
 
 func TestALoneDepotDoesNotTireOfWaitingForABirth(t *testing.T) {
 	script(t, func(s *swarm) {
@@ -26,10 +41,8 @@ func TestALoneDepotDoesNotTireOfWaitingForABirth(t *testing.T) {
 		c.feedFrom(b)
 		s.world.Run(2 * time.Second)
 		s.partitionFor(forGood, d)
-		s.world.Run(3*causal.Patience + time.Second)
-		if d.replica.Stats().Relay.SpansIn == 0 || d.replica.Store().Clock().Includes(c.replica.Store().Clock()) {
-			s.failf("the edit shows without its document's birth")
-		}
+		s.world.Run(3*longWait + time.Second)
+		d.mustHide(b.lastChange())
 	})
 }
 
@@ -57,24 +70,24 @@ func TestADepotDoesNotTireOfWaitingForABirthThatIsOnItsWay(t *testing.T) {
 		a, b, c, d := s.depots[0], s.depots[1], s.depots[2], s.depots[3]
 		s.world.Run(time.Second)
 		s.partitionFor(forGood, b)
-		// The birth is behind a backlog that takes a's uplink twice the gate's patience.
+		// The birth is behind a backlog that takes a's uplink twice the long wait.
 		const bytesPerSec = 20 << 10
 		a.Path.UplinkBytesPerSec = bytesPerSec
-		a.writeNoise(bytesPerSec, int(2*causal.Patience/time.Second))
+		a.writeNoise(bytesPerSec, int(2*longWait/time.Second))
 		a.mustSend(increment("n"))
 		birth := clock.Dot{Writer: a.writer, Seq: a.replica.Store().Clock()[a.writer]}
 		b.feedFrom(a)
 		b.mustSend(increment("n"))
 		c.feedFrom(b)
 		began := s.now()
-		s.awaitFor(10*causal.Patience, "the birth never came", func() bool {
+		s.awaitFor(10*longWait, "the birth never came", func() bool {
 			held := d.replica.Store().Clock()
 			if !held.Covers(birth) && held[b.writer] == b.replica.Store().Clock()[b.writer] {
-				s.failf("the edit shows without its document's birth")
+				d.mustHide(b.lastChange())
 			}
 			return held.Covers(birth)
 		})
-		if s.now()-began < causal.Patience {
+		if s.now()-began < longWait {
 			s.failf("the birth was not slow")
 		}
 	})
@@ -108,20 +121,24 @@ func TestNoDepotGivesUpOnABirthThatIsOnlyOutOfReach(t *testing.T) {
 				mendB()
 				mendOther := s.partitionFor(forGood, map[*depot]*depot{a: b, b: a}[e])
 				s.await("the edit never left", func() bool {
-					return slices.ContainsFunc(stayers, func(d *depot) bool { return d.replica.Stats().Withheld > 0 })
+					return slices.ContainsFunc(stayers, func(d *depot) bool { return d.replica.Store().Clock().Covers(edit) })
 				})
 				mendEditor := s.partitionFor(forGood, e)
-				for range 4 * causal.Patience / time.Second {
+				for range 4 * longWait / time.Second {
 					s.world.Run(time.Second)
 					for _, d := range stayers {
-						if held := d.replica.Store().Clock(); held.Covers(birth) || held.Covers(edit) {
-							s.failf("%s has the birth (%t), or shows the edit without it", d.Name, held.Covers(birth))
+						held := d.replica.Store().Clock()
+						if held.Covers(birth) {
+							s.failf("%s has the birth, which was meant to be out of reach", d.Name)
+						}
+						if held.Covers(edit) {
+							d.mustHide(edit)
 						}
 					}
 				}
 				// What lies dormant holds nobody back, not even a depot that comes by it afresh.
 				stayers[0].restart(false)
-				s.awaitFor(2*causal.Patience, "a depot is stale for want of the birth", func() bool {
+				s.awaitFor(2*longWait, "a depot is stale for want of the birth", func() bool {
 					return !slices.ContainsFunc(stayers, func(d *depot) bool { return d.replica.Status(false).Stale })
 				})
 				e.Path = s.path
@@ -141,4 +158,63 @@ func (d *depot) writeNoise(bytes, docs int) {
 		}
 		d.mustSend(&request{edits: []api.Edit{{Op: api.Put, Key: fmt.Sprintf("%sbulk/%x", plain, noise[:4]), Doc: fmt.Appendf(nil, `{"n":"%x"}`, noise)}}})
 	}
+}
+
+// flood has the depot write a kilobyte that does not pack, ten times a second.
+func (d *depot) flood(length time.Duration, check func()) {
+	for range 10 * length / time.Second {
+		noise := make([]byte, 512)
+		for i := range noise {
+			noise[i] = byte(d.s.rng.Uint32())
+		}
+		d.mustSend(&request{edits: []api.Edit{{Op: api.Put, Key: fmt.Sprintf("%sbulk/%x", plain, noise[:4]), Doc: fmt.Appendf(nil, `{"n":"%x"}`, noise)}}})
+		d.s.world.Run(time.Second / 10)
+		check()
+	}
+}
+
+// editOutOfReach has b edit a document whose birth only a and b hold.
+// Both are cut off, so the others hear of b's writes only if c is fed them.
+func (s *swarm) editOutOfReach() (a, b, c, d *depot) {
+	s.found(7)
+	s.form()
+	s.await("the swarm did not converge", s.converged)
+	a, b, c, d = s.depots[0], s.depots[1], s.depots[2], s.depots[3]
+	s.world.Run(time.Second)
+	s.partitionFor(forGood, a)
+	s.partitionFor(forGood, b)
+	a.mustSend(increment("n"))
+	b.feedFrom(a)
+	b.mustSend(increment("n"))
+	return a, b, c, d
+}
+
+func TestAWaitingEditHoldsBackNoneOfTheFloodBehindIt(t *testing.T) {
+	script(t, func(s *swarm) {
+		_, b, c, d := s.editOutOfReach()
+		edit := b.lastChange()
+		b.flood(longWait*3/4, func() {
+			c.feedFrom(b)
+			if d.replica.Store().Clock().Covers(edit) {
+				d.mustHide(edit)
+			}
+		})
+		s.awaitFor(5*time.Second, "the flood was held back", func() bool { return d.replica.Store().Clock().Covers(b.lastChange()) })
+		d.mustHide(edit)
+		d.scan() // the model requires every other document to show
+	})
+}
+
+func TestAFloodBehindALostChangeDoesNotDelayConvergence(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, c, _ := s.editOutOfReach()
+		b.flood(longWait/4, func() { c.feedFrom(b) })
+		for range 2000 { // so many that the others know themselves to be far behind
+			b.mustSend(increment("m"))
+		}
+		c.feedFrom(b)
+		s.destroy(a)
+		s.destroy(b)
+		s.awaitFor(settleWithin, "promise 5: the swarm did not converge", s.converged)
+	})
 }

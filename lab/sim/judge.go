@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/storage/importer"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/lab/model"
+)
+
+// The reference shows that a depot answers as package crdt says it should. Package
+// model shares no code with either, and shows that this is what the documents promise.
+
+// traceable reports whether package model can judge a key.
+func traceable(key string) bool { return !strings.HasPrefix(key, counter) }
+
+// view is what the depot should now answer about the keys.
+func (d *depot) view(keys ...string) model.View { return d.outlook().view(d.identity(), keys...) }
+
+func (o outlook) view(depot string, keys ...string) model.View {
+	v := model.View{Depot: depot, Epoch: o.epoch.Number, Now: o.now, Clock: o.clock, Keys: map[string]model.Answer{}}
+	for _, key := range keys {
+		v.Keys[key] = o.answer(key)
+	}
+	return v
+}
+
+// judge holds a view to the rules for concurrent writes.
+func (s *swarm) judge(v model.View) {
+	for key := range v.Keys {
+		if !traceable(key) {
+			delete(v.Keys, key)
+		}
+	}
+	if err := s.rules.Check(v); err != nil {
+		s.failRule(err)
+	}
+}
+
+// asWrite describes a request to package model, just before the depot takes it.
+func (d *depot) asWrite(r *request) model.Write {
+	var keys []string
+	for _, e := range r.edits {
+		keys = append(keys, e.Key)
+	}
+	return describe(r, d.view(keys...), d.skew != 0)
+}
+
+func describe(r *request, before model.View, wrongClock bool) model.Write {
+	w := model.Write{Before: before, WrongClock: wrongClock}
+	for _, e := range r.edits {
+		edit := model.Edit{Op: model.Op(e.Op), Key: e.Key, Doc: string(e.Doc), Conditional: isConditional(e)}
+		edit.TTL, _ = e.TTL.Millis(e.Op) // the workload's are valid
+		if !traceable(e.Key) {
+			edit.Doc = "{}"
+		}
+		w.Edits = append(w.Edits, edit)
+	}
+	for _, entry := range before.Keys[r.edits[0].Key].Entries {
+		if entry.ID == r.entry {
+			w.Edits[0].Entry = entry
+		}
+	}
+	return w
+}
+
+// identity names a depot together with its disk, since only that disk owes its clients their writes.
+func (d *depot) identity() string { return fmt.Sprint(d.Name, " on disk ", d.disk.serial) }
+
+// sending is the request that a depot is in the middle of.
+type sending struct {
+	*write    // nil if there is none, or if it should be refused
+	described model.Write
+}
+
+func (s *swarm) addToRules(w *write, described model.Write) {
+	described.ID = w.last()
+	s.rules.Add(described)
+}
+
+func (s *swarm) recordFirstDocuments(docs []importer.Document, birth clock.Dot, timeMs int64) {
+	for _, doc := range docs {
+		s.rules.Add(model.Write{
+			ID:     birth,
+			Edits:  []model.Edit{{Op: model.Put, Key: doc.Key, Doc: string(doc.Doc)}},
+			Before: model.View{Depot: "the import", Now: timeMs, Keys: map[string]model.Answer{doc.Key: {}}},
+		})
+	}
+}
+
+func (s *swarm) recordEpoch(m *snapshot.Manifest) {
+	s.rules.AddEpoch(model.Epoch{Cut: m.Cut, Time: m.Time, WrongClock: m.Number <= s.wrongClockIn})
+}
+
+// judgeResult requires that a write has done just what was asked, and nothing against the rules.
+func (d *depot) judgeResult(w model.Write, got api.Receipt) {
+	after := d.view(slices.Collect(maps.Keys(w.Before.Keys))...)
+	d.s.judge(after)
+	if err := model.CheckResult(w, after); err != nil {
+		d.s.failRule(err)
+	}
+	if last := after.Keys[w.Edits[len(w.Edits)-1].Key]; last.Doc != "" && last.Version != got.Version {
+		d.s.failf("%s acknowledges %+v with version %s, and shows %s", d.Name, w.Edits, got.Version, last.Version)
+	}
+}
+
+// failRule ends the history, and tells the part of it that bears on the broken rule.
+func (s *swarm) failRule(err error) {
+	var v *model.Violation
+	if errors.As(err, &v) {
+		s.failf("%v\n%s", err, s.rules.Story(v.Key))
+	}
+	s.failf("%v", err)
+}
+
+// answer is what a depot should say about a key, in the terms of package model.
+func (o outlook) answer(key string) model.Answer {
+	doc := o.doc(key)
+	a := model.Answer{Doc: string(doc.Doc), Version: doc.Version, Final: doc.Final, Conflicts: map[string][]string{}}
+	if doc.Expires != nil {
+		a.Expires = doc.Expires.UnixMilli()
+	}
+	for at, conflicts := range doc.Conflicts {
+		for _, c := range conflicts {
+			a.Conflicts[at] = append(a.Conflicts[at], string(c.Value))
+		}
+	}
+	for _, e := range o.quarantine(key) {
+		a.Entries = append(a.Entries, asEntry(e))
+	}
+	return a
+}
+
+func asEntry(e api.QuarantineEntry) model.Entry {
+	entry := model.Entry{ID: e.ID, Reason: model.Reason(e.Reason), Doc: string(e.Doc), Change: e.Change, Final: e.Final}
+	if e.Deletes {
+		entry.Op = model.Delete
+	}
+	return entry
+}

@@ -1,0 +1,450 @@
+package sim
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+	"github.com/tidewater-freight/tideline/lab/model"
+)
+
+// A tale is a short history of the merge alone, with no disks, network or protocols.
+// It is a list of steps, any of which can be left out. So a tale that breaks a rule
+// can be shrunk to a few lines, which a whole history cannot.
+
+var tales = flag.Uint64("tales", usualHistories*10, "how many tales of the merge alone to tell")
+
+func TestTales(t *testing.T) {
+	var mu sync.Mutex
+	shortest := map[string]tale{} // by kind of failure
+	failures := map[string]int{}
+	var workers sync.WaitGroup
+	cores := uint64(runtime.GOMAXPROCS(0))
+	for core := range cores {
+		workers.Go(func() {
+			for seed := *firstSeed + core; seed < *firstSeed+*tales; seed += cores {
+				steps, err := drawTale(seed)
+				if err == nil {
+					continue
+				}
+				kind := kindOf(err)
+				mu.Lock()
+				failures[kind]++
+				worthShrinking := failures[kind] <= 10
+				mu.Unlock()
+				if !worthShrinking {
+					continue
+				}
+				steps = steps.shrink(kind)
+				mu.Lock()
+				if known, ok := shortest[kind]; !ok || len(steps) < len(known) {
+					shortest[kind] = steps
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	for _, kind := range slices.Sorted(maps.Keys(shortest)) {
+		var story strings.Builder
+		err := shortest[kind].tell(&story)
+		t.Errorf("%d tales failed like this one:\n%s%v", failures[kind], &story, err)
+	}
+}
+
+// kindOf tells failures apart, so that shrinking does not turn one into another.
+func kindOf(err error) string {
+	var v *model.Violation
+	if errors.As(err, &v) {
+		return string(v.Rule) + v.Kind
+	}
+	kind, _, _ := strings.Cut(err.Error(), " ")
+	return kind
+}
+
+type tale []step
+
+type verb uint8
+
+const (
+	verbWrite    verb = iota
+	verbSettle        // retries or discards the key's nth quarantine entry
+	verbSync          // takes all that the other depot holds, and its epoch
+	verbHear          // takes only the next write of the other depot's own
+	verbCompact       // takes the newest epoch, and makes the next from all that it holds
+	verbClose         // closes its running totals
+	verbWithdraw      // lists and withdraws its beaten values
+	verbRestart       // takes a new writer
+	verbSkew          // sets its clock off by so much, or right
+)
+
+type step struct {
+	verb      verb
+	at, other int
+	edits     []api.Edit
+	nth       int
+	skew      time.Duration
+}
+
+// teller plays a tale.
+type teller struct {
+	*swarm // for its reference, its rules and its workload
+	actors []*actor
+	nowMs  int64
+	madeOn map[*write]*modelEpoch
+	story  *strings.Builder // nil if nobody is reading
+}
+
+// actor is all that a tale needs of a depot.
+type actor struct {
+	name       string
+	writers    []clock.WriterID // the last is in use
+	closed     clock.Seq
+	clock      clock.Vector
+	epoch      *modelEpoch
+	skew       time.Duration
+	superseded map[string][]model.Entry
+}
+
+func (a *actor) writer() clock.WriterID { return a.writers[len(a.writers)-1] }
+
+func (a *actor) adopt(e *modelEpoch) {
+	if e.Number > a.epoch.Number {
+		a.epoch = e
+		a.clock.Merge(e.Cut)
+	}
+}
+
+func newTeller(seed uint64) *teller {
+	t := &teller{swarm: newSwarm(seed, nil), nowMs: 1_000_000, madeOn: map[*write]*modelEpoch{}}
+	first := &modelEpoch{Manifest: &snapshot.Manifest{Number: 1, Cut: clock.Vector{}}, docs: map[string][]crdt.Entry{}, eras: crdt.Eras{}}
+	t.model.epochs = append(t.model.epochs, first)
+	t.rules.AddEpoch(model.Epoch{Cut: first.Cut})
+	for i, name := range []string{"a", "b", "c", "d"} {
+		writers := []clock.WriterID{clock.WriterID(0xa0 + 0x10*i)}
+		t.actors = append(t.actors, &actor{name: name, writers: writers, clock: clock.Vector{}, epoch: first, superseded: map[string][]model.Entry{}})
+	}
+	return t
+}
+
+// drawTale makes up steps and plays them, until one breaks a rule.
+func drawTale(seed uint64) (steps tale, err error) {
+	t := newTeller(seed)
+	t.workload = workload{
+		contestedKeys: pick(t.swarm, 1, 1, 2, 3), plainKeys: 1, contestedInTen: pick(t.swarm, 0, 7, 10, 10),
+		claimsInTen: pick(t.swarm, 0, 3, 6, 10), leases: t.oneIn(2), increments: map[string]int{},
+	}
+	actors, skews := 2+t.rng.IntN(3), t.oneIn(4)
+	for range pick(t.swarm, 10, 25, 60, 100) {
+		s := step{at: t.rng.IntN(actors), other: t.rng.IntN(actors), nth: t.rng.IntN(6)}
+		s.verb = pick(t.swarm, verbWrite, verbWrite, verbWrite, verbWrite, verbWrite, verbWrite, verbWrite, verbSettle, verbSettle,
+			verbSync, verbSync, verbSync, verbHear, verbHear, verbHear, verbCompact, verbClose, verbWithdraw, verbRestart, verbSkew)
+		switch {
+		case s.verb == verbWrite:
+			s.edits = slices.DeleteFunc(t.anyEdits(t.outlookOf(t.actors[s.at])), func(e api.Edit) bool { return !traceable(e.Key) })
+		case s.verb == verbSettle:
+			s.edits = []api.Edit{{Op: pick(t.swarm, opRetry, opDiscard), Key: t.anyKey()}}
+		case s.verb == verbSkew && skews:
+			s.skew = pick(t.swarm, 0, 0, time.Hour, -time.Hour)
+		}
+		steps = append(steps, s)
+		if err := t.play(s); err != nil {
+			return steps, err
+		}
+	}
+	return steps, t.conclude()
+}
+
+func (steps tale) tell(story *strings.Builder) error {
+	t := newTeller(0)
+	t.story = story
+	for _, s := range steps {
+		if err := t.play(s); err != nil {
+			return err
+		}
+	}
+	return t.conclude()
+}
+
+// shrink leaves out every step, edit and field that the failure does not need.
+func (steps tale) shrink(kind string) tale {
+	for shrunk := true; shrunk; {
+		shrunk = false
+		for i := len(steps) - 1; i >= 0; i-- {
+			for _, simpler := range steps[i].simpler() {
+				shorter := slices.Concat(steps[:i], simpler, steps[i+1:])
+				if err := shorter.tell(nil); err != nil && kindOf(err) == kind {
+					steps, shrunk = shorter, true
+					break
+				}
+			}
+		}
+	}
+	return steps
+}
+
+// simpler lists what might take the step's place, starting with nothing.
+func (s step) simpler() []tale {
+	options := []tale{nil}
+	with := func(i int, edits ...api.Edit) {
+		changed := s
+		changed.edits = slices.Concat(s.edits[:i], edits, s.edits[i+1:])
+		options = append(options, tale{changed})
+	}
+	for i, e := range s.edits {
+		with(i)
+		fields := parseBody(string(e.Doc))
+		for _, name := range slices.Sorted(maps.Keys(fields)) {
+			fewer := maps.Clone(fields)
+			delete(fewer, name)
+			// The model follows a claim by its unique value.
+			if e.Doc = fewer.json(); !isConditional(e) || strings.Contains(string(e.Doc), `"v`) {
+				with(i, e)
+			}
+		}
+	}
+	return options
+}
+
+func (t *teller) say(format string, args ...any) {
+	if t.story != nil {
+		t.story.WriteString(strings.ReplaceAll(fmt.Sprintf("\t"+format+"\n", args...), "~", ""))
+	}
+}
+
+func (t *teller) outlookOf(a *actor) outlook {
+	o := t.model.outlook(a.epoch, a.clock.Clone())
+	o.now = t.nowMs + a.skew.Milliseconds()
+	return o
+}
+
+func (t *teller) viewOf(a *actor, keys ...string) model.View {
+	v := t.outlookOf(a).view(a.name, keys...)
+	for key, answer := range v.Keys {
+		answer.Entries = append(answer.Entries, a.superseded[key]...)
+		v.Keys[key] = answer
+	}
+	return v
+}
+
+// play takes one step, and judges all that its depot then shows.
+func (t *teller) play(s step) (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("panic: %v", p)
+		}
+	}()
+	t.nowMs += 500
+	a, other := t.actors[s.at], t.actors[s.other]
+	switch s.verb {
+	case verbWrite, verbSettle:
+		err = t.write(a, s)
+	case verbSync:
+		if !a.clock.Includes(other.clock) || other.epoch.Number > a.epoch.Number {
+			t.say("%s takes all that %s holds", a.name, other.name)
+		}
+		a.clock.Merge(other.clock)
+		a.adopt(other.epoch)
+	case verbHear:
+		writer := other.writers[len(other.writers)-1-s.nth%len(other.writers)]
+		if i := slices.IndexFunc(t.model.writes[writer], func(w *write) bool { return !a.clock.Covers(w.last()) }); i >= 0 {
+			w := t.model.writes[writer][i]
+			a.adopt(t.madeOn[w]) // no change reaches a depot on an earlier epoch
+			a.clock.Raise(w.last())
+			t.say("%s takes %s alone, on epoch %d", a.name, w.last(), a.epoch.Number)
+		}
+	case verbCompact:
+		err = t.compact(a)
+	case verbClose:
+		t.say("%s closes its totals", a.name)
+		by := t.nextChange(a)
+		a.closed = by.Seq
+		t.store(a, by.Seq, crdt.CloseTotals(by))
+	case verbWithdraw:
+		t.withdraw(a)
+	case verbRestart:
+		t.say("%s restarts", a.name)
+		a.writers = append(a.writers, a.writer()+1)
+		a.closed = 0
+	case verbSkew:
+		t.say("%s has its clock off by %v", a.name, s.skew)
+		a.skew = s.skew
+	}
+	if err != nil {
+		return err
+	}
+	v := t.viewOf(a, t.model.keys...)
+	err = t.rules.Check(v)
+	if err != nil && len(v.Keys) > 1 {
+		t.say("%s answers %+v", a.name, v.Keys)
+	}
+	return err
+}
+
+func (t *teller) nextChange(a *actor) crdt.Author {
+	return crdt.Author{Dot: clock.Dot{Writer: a.writer(), Seq: a.clock[a.writer()] + 1}, Closed: a.closed, Time: t.nowMs + a.skew.Milliseconds()}
+}
+
+// store records the depot's changes up to last.
+func (t *teller) store(a *actor, last clock.Seq, docs ...crdt.Doc) *write {
+	var rows []byte
+	for _, doc := range docs {
+		for i := range doc.Entries {
+			rows = crdt.AppendRow(rows, doc.Key, &doc.Entries[i])
+		}
+	}
+	w := &write{writer: a.writer(), from: a.clock[a.writer()], to: last}
+	t.model.add(w, string(rows))
+	t.madeOn[w] = a.epoch
+	a.clock.Raise(w.last())
+	return w
+}
+
+func (t *teller) write(a *actor, s step) error {
+	o := t.outlookOf(a)
+	r := &request{edits: slices.Clone(s.edits)}
+	var keys []string
+	for i, e := range r.edits {
+		r.edits[i] = o.withoutUntraceableCounts(e, slices.Contains(keys, e.Key))
+		if e.Op == api.Delete && isConditional(e) && o.doc(e.Key).Doc == nil {
+			return nil // no client would ask for that
+		}
+		keys = append(keys, e.Key)
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	if s.verb == verbSettle {
+		entries := o.quarantine(keys[0])
+		if len(entries) == 0 {
+			return nil
+		}
+		r.entry = entries[s.nth%len(entries)].ID
+	}
+	described := describe(r, t.viewOf(a, keys...), a.skew != 0)
+	docs, last, err := t.stage(a, o, r)
+	if err != nil {
+		return err
+	}
+	w := t.store(a, last, docs...)
+	t.addToRules(w, described)
+	after := t.viewOf(a, keys...)
+	for _, e := range described.Edits {
+		t.say("%s: %s %s%s %s%s %s => %s", a.name, w.last(), e.Op, map[bool]string{true: "!"}[e.Conditional], e.Key,
+			map[bool]string{true: fmt.Sprintf(" for %d ms", e.TTL)}[e.TTL > 0], e.Doc+e.Entry.Doc, after.Keys[e.Key].Doc)
+	}
+	if id := (clock.Dot{Writer: w.writer, Seq: w.from + 1}); t.outlookOf(a).Verdict(id) == crdt.Falls {
+		return fmt.Errorf("stillborn: %s fell at once, at its own depot", id)
+	}
+	return model.CheckResult(described, after)
+}
+
+// writing is a depot's context while it makes a write.
+type writing struct {
+	outlook
+	self clock.WriterID
+}
+
+func (w writing) Covers(d clock.Dot) bool { return d.Writer == w.self || w.outlook.Covers(d) }
+
+// stage turns a request into entries, by the steps that [crdt.Change] asks for.
+func (t *teller) stage(a *actor, o outlook, r *request) (docs []crdt.Doc, last clock.Seq, err error) {
+	ops := map[api.Op]crdt.Op{api.Put: crdt.Put, api.Patch: crdt.Patch, api.Increment: crdt.Increment, api.Delete: crdt.Delete}
+	ctx := writing{o, a.writer()}
+	change := crdt.NewChange(r.entry != "" || slices.ContainsFunc(r.edits, isConditional))
+	for again := true; again && err == nil; {
+		docs = nil
+		by, staged := t.nextChange(a), map[string][]crdt.Entry{}
+		for _, e := range r.edits {
+			state := crdt.Resolve(crdt.Join(nil, o.entries(e.Key), staged[e.Key]), ctx).At(o.now)
+			id, _ := view.ParseQuarantineID(r.entry) // an edit names none
+			var made []crdt.Entry
+			switch e.Op {
+			case opRetry:
+				made = change.Retry(e.Key, state, id.In(state), by)
+			case opDiscard:
+				made = change.Discard(e.Key, state, id.In(state), by)
+			default:
+				edit, _ := crdt.ParseEdit(ops[e.Op], e.Doc) // the workload's edits are valid
+				edit.Claim = isConditional(e)
+				edit.TTL, _ = e.TTL.Millis(e.Op)
+				if made, err = change.Edit(e.Key, state, edit, by); err != nil {
+					return nil, 0, err
+				}
+			}
+			staged[e.Key] = crdt.Join(nil, staged[e.Key], made)
+			docs = append(docs, crdt.Doc{Key: e.Key, Entries: made})
+			last = by.Seq
+			by.Seq++
+		}
+		again, err = change.Revise(ctx, func(key string) ([]crdt.Entry, error) { return o.entries(key), nil })
+	}
+	return append(docs, change.Finish()...), last, err
+}
+
+func (t *teller) withdraw(a *actor) {
+	own := func(w clock.WriterID) bool { return slices.Contains(a.writers, w) }
+	for _, key := range t.model.keys {
+		by := t.nextChange(a)
+		entries, listed := t.outlookOf(a).stored(key).Withdraw(own, by)
+		for _, c := range listed {
+			t.say("%s lists and withdraws %s=%s of %s", a.name, c.Path.Pointer(), c.Value, key)
+			doc := c.Value
+			for _, name := range slices.Backward(strings.Split(c.Path.Pointer(), "/")[1:]) {
+				doc = fmt.Sprintf(`{%q:%s}`, name, doc)
+			}
+			a.superseded[key] = append(a.superseded[key], model.Entry{Reason: model.Superseded, Doc: doc})
+		}
+		if len(entries) > 0 {
+			t.store(a, by.Seq, crdt.Doc{Key: key, Entries: entries})
+		}
+	}
+}
+
+func (t *teller) compact(a *actor) error {
+	parent := t.model.newest()
+	a.clock.Merge(parent.Cut)
+	next := &modelEpoch{Manifest: &snapshot.Manifest{Number: parent.Number + 1, Cut: a.clock.Clone(), Time: t.nowMs}}
+	next.id = epoch.ID{Number: next.Number}
+	t.say("%s takes epoch %d, and folds all that it holds into epoch %d", a.name, parent.Number, next.Number)
+	if err := t.model.fold(parent, next); err != nil {
+		return err
+	}
+	t.model.epochs = append(t.model.epochs, next)
+	t.rules.AddEpoch(model.Epoch{Cut: next.Cut, Time: next.Time})
+	a.epoch = next
+	return nil
+}
+
+// conclude brings all changes together, and requires that every beaten value is listed.
+func (t *teller) conclude() error {
+	var ending tale
+	for i := range t.actors[1:] {
+		ending = append(ending, step{verb: verbSync, other: i + 1})
+	}
+	for _, s := range append(ending, step{verb: verbCompact}, step{verb: verbCompact}) {
+		if err := t.play(s); err != nil {
+			return err
+		}
+	}
+	all := t.actors[0]
+	for _, a := range t.actors[1:] {
+		for key, entries := range a.superseded {
+			all.superseded[key] = append(all.superseded[key], entries...)
+		}
+	}
+	return t.rules.CheckKept(t.viewOf(all, t.model.keys...), func(model.Write) bool { return false })
+}
