@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -179,6 +180,15 @@ var stories = []struct {
 		s.increment(0, "own/k", `{"n":1}`)
 		s.increment(0, "own/k", `{"n":2}`)
 		s.read(1, "own/k", pick(bad, `{"n":1}`, `{"n":2}`))
+		s.end(doc("own/k", `{"n":3}`), "")
+	}},
+	{"a write overtakes one that another node had shown, though its own node restarted in between", NothingInvented, func(s *story, bad bool) {
+		s.increment(0, "own/k", `{"n":1}`)
+		s.read(pick(bad, 2, 1), "own/k", `{"n":1}`)
+		s.fault(Kill, 0)
+		second := s.increment(0, "own/k", `{"n":2}`)
+		second.Answer = bytes.Replace(second.Answer, []byte(`"change":"0-`), []byte(`"change":"9-`), 1)
+		s.read(1, "own/k", `{"n":2}`)
 		s.end(doc("own/k", `{"n":3}`), "")
 	}},
 	{"a lone writer is quarantined for a moment", NoNeedlessHoldback, func(s *story, bad bool) {

@@ -12,9 +12,10 @@ import (
 // it, on any node, can be placed in its history.
 type register struct {
 	key    string
-	writes []*write         // writes[i] turns state i into state i+1
-	value  Object           // the last state
-	states map[string][]int // the numbers of the states with each canonical value
+	part   func(Object) Object // picks the register out of the document
+	writes []*write            // writes[i] turns state i into state i+1
+	value  Object              // the last state
+	states map[string][]int    // the numbers of the states with each canonical value
 }
 
 // A sighting is a read placed in a register's history. A value can recur, as
@@ -107,7 +108,7 @@ func (h *index) checkShared(key string) (seen []sighting) {
 
 // newRegister replays one client's writes to key. part picks the register out of the document.
 func newRegister(key string, writes []*write, part func(Object) Object) *register {
-	reg := &register{key: key, states: map[string][]int{"null": {0}}}
+	reg := &register{key: key, part: part, states: map[string][]int{"null": {0}}}
 	for _, w := range writes {
 		if w.rejected() {
 			continue
@@ -132,11 +133,16 @@ func (reg *register) prefix(ok func(*write) bool) int {
 func (h *index) checkRegister(reg *register, part func(Object) Object) []sighting {
 	var seen []sighting
 	owed := reg.prefix(func(w *write) bool { return w.Phase == Load && w.acked() && !h.atRisk(w) })
+	latest := map[int]sighting{} // by node
 	for _, r := range h.readsOf[reg.key] {
 		value := Canonical(part(r.doc.Value))
 		sent := reg.prefix(func(w *write) bool { return w.Start <= r.End })
 		states := reg.states[value]
 		states = states[:sort.SearchInts(states, sent+1)]
+		if len(states) == 0 && h.mayLackAnEarlierWriter(reg, r, sent, latest[r.Node]) && reg.hasEachValue(part(r.doc.Value), sent) {
+			h.count("reads with a restarted node's writes, but not yet all from before its restart")
+			continue
+		}
 		if len(states) == 0 {
 			h.violate(NothingInvented, "the writes sent so far never make %s of %s: %v", value, reg.key, r)
 			continue
@@ -149,6 +155,7 @@ func (h *index) checkRegister(reg *register, part func(Object) Object) []sightin
 			owed = max(owed, s.first)
 		}
 		seen = append(seen, s)
+		latest[r.Node] = s
 	}
 	for _, s := range seen {
 		if s.Phase != Settled {
@@ -162,6 +169,58 @@ func (h *index) checkRegister(reg *register, part func(Object) Object) []sightin
 	}
 	h.checkViews(seen)
 	return seen
+}
+
+// mayLackAnEarlierWriter reports whether a read may have writes that a node took after a restart
+// without some from before it. Each process's changes travel in order, but apart from any other's.
+// Latest is the last read at the same node that showed an unbroken series of the writes.
+func (h *index) mayLackAnEarlierWriter(reg *register, r *read, sent int, latest sighting) bool {
+	complete := 0
+	if latest.read != nil && !h.restarted(r.Node, Span{latest.Start, r.End}) {
+		complete = latest.first
+	}
+	for i := complete + 1; i < sent; i++ {
+		earlier := reg.writes[i-1]
+		if earlier.writer() != reg.writes[i].writer() && !r.follows(earlier) && (r.Phase == Load || h.atRisk(earlier)) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasEachValue reports whether each field of a value was set by one of the first writes, or
+// is a counter that has no more than they added.
+func (reg *register) hasEachValue(value Object, sent int) bool {
+	set, added := map[string]bool{}, map[string]int64{}
+	for _, w := range reg.writes[:sent] {
+		for _, e := range w.edits {
+			if e.Key != reg.key {
+				continue
+			}
+			eachLeaf("", reg.part(e.Doc), func(path string, v any) {
+				if e.Op == "increment" {
+					added[path] += integer(v)
+				} else {
+					set[path+"="+Canonical(v)] = true
+				}
+			})
+		}
+	}
+	all := true
+	eachLeaf("", value, func(path string, v any) {
+		all = all && (set[path+"="+Canonical(v)] || 0 < integer(v) && integer(v) <= added[path])
+	})
+	return all
+}
+
+func eachLeaf(path string, doc Object, visit func(path string, v any)) {
+	for name, v := range doc {
+		if inner, isObject := v.(Object); isObject {
+			eachLeaf(path+"/"+name, inner, visit)
+		} else {
+			visit(path+"/"+name, v)
+		}
+	}
 }
 
 // checkViews holds reads to the epochs that they name. A final read tells what
@@ -216,7 +275,7 @@ func (h *index) checkBatches(page []sighting) {
 				if w.Start > newest.Start {
 					break
 				}
-				if slices.ContainsFunc(w.edits, func(e edit) bool { return e.Key == ahead.of.key }) {
+				if w.writer() == newest.writer() && slices.ContainsFunc(w.edits, func(e edit) bool { return e.Key == ahead.of.key }) {
 					h.violate(BatchesAtomic, "%v shows on %s but not on %s in %v", w, ahead.of.key, behind.of.key, ahead.read)
 				}
 			}
