@@ -24,7 +24,6 @@ func DigestChange(key string, before, after *State, load func(far uint32) (strin
 	if strings.HasPrefix(key, SystemPrefix) {
 		return Digest{}, nil
 	}
-	const add, subtract = 1, ^uint64(0)
 	d := digester{load: load}
 	scope := wire.AppendString(make([]byte, 0, 256), key)
 	old, now := before.leaves, after.leaves
@@ -49,6 +48,9 @@ func (l *leaf) sameFact(o *leaf) bool {
 	return l.beaten == o.beaten && l.far == o.far && l.path == o.path && l.text == o.text
 }
 
+// The signs with which a fact enters a digest.
+const add, subtract = 1, ^uint64(0)
+
 type digester struct {
 	sum  Digest
 	load func(far uint32) (string, error)
@@ -69,6 +71,12 @@ func (d *digester) leaf(sign uint64, scope []byte, l *leaf) {
 		text, d.err = d.load(l.far)
 	}
 	d.fact(sign, append(wire.AppendString(append(scope, 0), string(l.path)), text...))
+}
+
+// replace digests a shown value's change from one text to another.
+func (d *digester) replace(scope []byte, path Path, before, after string) {
+	d.leaf(subtract, scope, &leaf{path: path, text: before})
+	d.leaf(add, scope, &leaf{path: path, text: after})
 }
 
 // frame digests all but the document's own leaves: that it exists, and its quarantine.

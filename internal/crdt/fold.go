@@ -238,8 +238,8 @@ func (f *folder) nameUndecided(marks []clock.Dot, lo, hi int, m clock.Dot) []clo
 }
 
 // isClosed reports whether a tally that is in force can grow no more.
-func (f *folder) isClosed(tally *Entry) bool {
-	return tally.Writer == 0 || tally.Guarded || tally.Tag < f.at.Eras[tally.Writer]
+func (f *Folding) isClosed(tally *Entry) bool {
+	return tally.Writer == 0 || tally.Guarded || tally.Tag < f.Eras[tally.Writer]
 }
 
 // standingCounter adds the closed totals into the sum. The sum stays even when a removal
@@ -254,7 +254,7 @@ func (f *folder) standingCounter(lo, hi int) {
 		e := &f.entries[i]
 		switch {
 		case e.Kind != Tally || !f.inForce(i):
-		case f.isLive(i) && f.isClosed(e) && (e.Writer == 0 || taken.of(e).count == 0):
+		case f.isLive(i) && f.at.isClosed(e) && (e.Writer == 0 || taken.of(e).count == 0):
 			added = added.plus(total(e))
 			sum.Time = max(sum.Time, e.Time)
 			summed.open = append(summed.open, readingOf(e))
@@ -293,7 +293,7 @@ func (f *folder) endedCounter(l *life, lo, hi int) {
 	for i := lo; i < hi && spent; i++ {
 		e := &f.entries[i]
 		if e.Kind == Tally && f.inForce(i) {
-			spent = f.isClosed(e) && total(e).count <= seen.of(e).count
+			spent = f.at.isClosed(e) && total(e).count <= seen.of(e).count
 		} else if e.Kind == Tally {
 			spent = f.status[i].verdict == Falls
 		}

@@ -36,6 +36,7 @@ type State struct {
 	lives   []life   // in entry order
 	roots   []*life  // the incarnations that stand; the first takes new values
 	guarded bool     // some entry is
+	removes bool     // some entry is a tombstone
 	expired bool     // see [State.At]
 	cells   []cell   // what the standing incarnations hold, in path order
 	leaves  []leaf   // how that is shown; see [layout]
@@ -81,6 +82,7 @@ func (s *State) applyVerdicts() {
 	var verdict Verdict
 	for i := range s.entries {
 		e := &s.entries[i]
+		s.removes = s.removes || e.Kind == End || e.Kind == Removal
 		if !e.Guarded {
 			continue
 		}
@@ -167,7 +169,7 @@ func (s *State) applyMarks(lo, hi int) {
 // removedByItsWriter reports whether a value is named by a tombstone that stands
 // or falls with it.
 func (s *State) removedByItsWriter(i int) bool {
-	return removedByItsWriter(s.entries, &s.entries[i])
+	return s.removes && removedByItsWriter(s.entries, &s.entries[i])
 }
 
 func removedByItsWriter(entries []Entry, e *Entry) bool {
@@ -216,12 +218,21 @@ func (s *State) Unsettled() bool {
 		return true
 	}
 	for i := range s.entries {
-		e := &s.entries[i]
-		// A few open totals are left until the counter is next written. They cost less
-		// than sending the document again in the next difference would.
-		const few = 4
-		manyTotals := e.Kind == Tally && i > few && s.entries[i-few-1].Kind == Tally && CompareField(e, &s.entries[i-few-1]) == 0
-		if manyTotals || e.Guarded && s.status[i].wear != removed {
+		if s.entries[i].Guarded && s.status[i].wear != removed {
+			return true
+		}
+	}
+	return hasManyTotals(s.entries)
+}
+
+// hasManyTotals reports whether some counter has more than a few open totals. A few
+// are left until the counter is next written: they cost less than sending the
+// document again in the next difference would.
+func hasManyTotals(entries []Entry) bool {
+	const few = 4
+	for i := few + 1; i < len(entries); i++ {
+		e, earlier := &entries[i], &entries[i-few-1]
+		if e.Kind == Tally && earlier.Kind == Tally && CompareField(e, earlier) == 0 {
 			return true
 		}
 	}

@@ -292,11 +292,11 @@ func (s *swarm) fold(changes docs, cut clock.Vector) *testEpoch {
 	at := &Folding{Parent: old.cut, Cut: cut, Eras: next.eras, Verdicts: old.replay(changes, cut).Verdicts(), Time: s.now}
 	for key, entries := range old.docs {
 		if next.docs[key] = entries; Resolve(entries, Committed(old.cut)).Unsettled() && changes[key] == nil {
-			next.docs[key] = new(State).Fold(nil, entries, at)
+			next.docs[key] = foldBothWays(s.t, key, entries, nil, at)
 		}
 	}
 	for key, entries := range changes {
-		next.docs[key] = new(State).Fold(nil, Join(nil, old.docs[key], entries), at)
+		next.docs[key] = foldBothWays(s.t, key, old.docs[key], entries, at)
 	}
 	maps.DeleteFunc(next.docs, func(_ string, entries []Entry) bool { return len(entries) == 0 })
 	return next

@@ -54,7 +54,7 @@ func BenchmarkEpochs(b *testing.B) {
 			}
 			rows, cut := f.play(hour)
 			parent := last
-			b.ReportMetric(cpuSeconds("fold", func() { last = must(ahead.Fold(ctx, parent, docsOf(rows), nil, epoch.Plan{Cut: cut})) }), "fold-s")
+			b.ReportMetric(cpuSeconds("fold", func() { last = must(ahead.Fold(ctx, parent, docsOf(rows), closes(cut), epoch.Plan{Cut: cut})) }), "fold-s")
 			b.ReportMetric(float64(ahead.DiskBytes())/1e6, "fold-disk-MB")
 			parent.Close()
 			if err := ahead.Keep(func(id epoch.ID) bool { return id == last.ID() }); err != nil {
@@ -313,4 +313,13 @@ func docsOf(rows string) iter.Seq2[crdt.Doc, error] {
 		}
 		yield(doc, nil)
 	}
+}
+
+// closes has every writer close its running totals just inside the cut, as it does on hearing a ballot.
+func closes(cut clock.Vector) iter.Seq2[crdt.Doc, error] {
+	doc := crdt.Doc{Key: crdt.TxnPrefix}
+	for _, d := range cut.Dots() {
+		doc.Entries = append(doc.Entries, crdt.Entry{Kind: crdt.Close, Writer: d.Writer, Seq: d.Seq})
+	}
+	return func(yield func(crdt.Doc, error) bool) { yield(doc, nil) }
 }

@@ -111,8 +111,7 @@ type folder struct {
 	old, new      document
 	sample        []byte // see learnPhrases
 	// Scratch space: allocating these for each document would keep the collector busy.
-	joined, folded []crdt.Entry
-	before, after  crdt.State
+	merger         crdt.Folder
 	edits          []cellEdit
 	fresh, amended []byte
 }
@@ -150,17 +149,14 @@ func (f *folder) merge(change crdt.Doc) error {
 		return f.err
 	}
 
-	f.joined = crdt.Join(f.joined[:0], old.entries, change.Entries)
-	f.folded = f.after.Fold(f.folded, f.joined, &f.at)
-	state := f.after.Resolve(f.folded, crdt.Committed(f.child.Cut))
-	digestChange, err := crdt.DigestChange(change.Key, f.before.Resolve(old.entries, crdt.Committed(f.parent.Cut)), state,
+	folded, err := f.merger.Fold(change.Key, old.entries, change.Entries, &f.at,
 		func(pointer uint32) (string, error) { return f.value(old.longValue(pointer)) })
 	if err != nil {
 		return err
 	}
-	f.child.Digest = f.child.Digest.Add(digestChange)
-	f.replace(existed, f.folded, state.Unsettled())
-	return f.errOr(f.pace.spend(mergeCostBytes * len(f.joined)))
+	f.child.Digest = f.child.Digest.Add(folded.Digest)
+	f.replace(existed, folded.Entries, folded.Unsettled)
+	return f.errOr(f.pace.spend(mergeCostBytes * (len(old.entries) + len(change.Entries))))
 }
 
 // replace writes the entries in place of f.old, which is the current old document if it existed.

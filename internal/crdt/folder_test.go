@@ -1,0 +1,108 @@
+package crdt
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// compareWays fails if the short cut applies to a document, and gives another result than the long way.
+func compareWays(t *testing.T, key string, old, changes []Entry, at *Folding) (want Folded, short bool) {
+	t.Helper()
+	want, _ = new(Folder).foldAny(key, old, changes, at, func(uint32) (string, error) { return `"long"`, nil })
+	got, short := new(Folder).foldPlain(key, old, changes, at)
+	if short && !reflect.DeepEqual(got, want) {
+		t.Fatalf("folding\n%+v\ninto\n%+v\nthe short cut gave\n%+v\nand the long way\n%+v", changes, old, got, want)
+	}
+	return want, short
+}
+
+// foldBothWays is how every history in these tests is folded.
+func foldBothWays(t *testing.T, key string, old, changes []Entry, at *Folding) []Entry {
+	folded, _ := compareWays(t, key, old, changes, at)
+	return folded.Entries
+}
+
+// The entries are made up, and now and then spoilt in some way, so that each reason
+// to give up is met. Many are not what any writer would have made.
+func TestTheShortCutAgreesWithTheLongWay(t *testing.T) {
+	const documents = 100_000
+	life := clock.Dot{Writer: 1, Seq: 1}
+	paths := []Path{"\x00a", "\x00a\x00x", "\x00b", "\x00n"}
+	shortCuts := 0
+	for seed := range uint64(documents) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		rarely := func() bool { return random.IntN(60) == 0 }
+		at := &Folding{Parent: clock.Vector{}, Cut: clock.Vector{}, Eras: Eras{}, Time: 1000 * random.Int64N(2)}
+		for w := range clock.WriterID(8) {
+			at.Parent[w+1], at.Cut[w+1] = 10, 20
+			at.Eras[w+1] = random.Uint64N(3)
+		}
+		writer := func() clock.WriterID { return clock.WriterID(1 + random.IntN(8)) }
+		entry := func(path Path, kind Kind, after clock.Seq) Entry {
+			e := Entry{Life: life, Path: path, Kind: kind, Writer: writer(), Seq: after + 1 + clock.Seq(random.IntN(10)), Time: random.Int64N(1000)}
+			switch {
+			case rarely():
+				e.Kind = Kind(random.IntN(int(Kinds)))
+			case rarely():
+				e.Time = 10 * clockSlack
+			case rarely():
+				e.Guarded, e.Tag = true, uint64(e.Seq)
+			case rarely():
+				e.Life.Writer = writer()
+			case rarely():
+				e.Marks = []clock.Dot{{Writer: writer(), Seq: 15 + clock.Seq(random.IntN(10))}}
+			}
+			if e.Kind == Value {
+				e.Value = []string{"0", "-0", "7", "9223372036854775807", `"text"`}[random.IntN(5)]
+			} else if e.Kind == Tally {
+				e.Tag = max(e.Tag, random.Uint64N(2))
+				e.Value = string(AppendTally(nil, uint64(random.IntN(40)), random.Int64N(9)-4))
+			} else if e.Kind < Claim {
+				e.Path = ""
+			}
+			return e
+		}
+
+		old := []Entry{{Life: life, Kind: Create, Writer: life.Writer, Seq: life.Seq}}
+		var changes []Entry
+		for _, path := range paths {
+			last := entry(path, Value, 0)
+			if path == paths[0] && !rarely() {
+				last.Kind, last.Path = Object, path
+				last.Value = ""
+			} else if last.Kind == Value && rarely() {
+				last.Value, last.Far = "", 1
+			}
+			if path != paths[3] && !rarely() || random.IntN(2) == 0 {
+				old = append(old, last)
+			}
+			switch {
+			case path == paths[3] || rarely():
+				for range random.IntN(3) {
+					old = append(old, entry(path, Tally, 0))
+				}
+				for range random.IntN(9) {
+					changes = append(changes, entry(path, Tally, 10))
+				}
+			case path != paths[0] || rarely():
+				for range random.IntN(4) {
+					e := entry(path, Value, 10)
+					if e.Writer != last.Writer && e.Marks == nil && !rarely() {
+						e.Marks = []clock.Dot{last.Dot()}
+					}
+					changes, last = append(changes, e), e
+				}
+			}
+		}
+		if _, short := compareWays(t, "k", Squash(old), Squash(slices.Clip(changes)), at); short {
+			shortCuts++
+		}
+	}
+	if shortCuts < documents/20 {
+		t.Errorf("only %d of %d documents took the short cut", shortCuts, documents)
+	}
+}
