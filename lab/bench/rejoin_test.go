@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -13,10 +12,6 @@ import (
 	"github.com/tidewater-freight/tideline/lab/bench/link"
 	"github.com/tidewater-freight/tideline/lab/workload"
 )
-
-// expectedFailures lists the rules of the contract that are not built yet. A
-// run may break them, and says so in its log. Take a rule off once it is built.
-var expectedFailures = []Rule{ClaimBatchesWhole, FinalIsFinal}
 
 var binDir string
 
@@ -81,11 +76,7 @@ func play(t *testing.T, s Scenario) *Result {
 func requireSound(t *testing.T, result *Result) {
 	t.Helper()
 	for rule := range result.Broken {
-		if slices.Contains(expectedFailures, rule) {
-			t.Logf("%s is broken, as expected", rule)
-		} else {
-			t.Errorf("%s is broken", rule)
-		}
+		t.Errorf("%s is broken", rule)
 	}
 }
 
