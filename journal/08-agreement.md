@@ -2,6 +2,8 @@
 
 2027-01-04
 
+**Status:** in use. The packages are now `protocol/paxos` and `protocol/compact`. [Entry 56](56-an-agreed-time.md) adds a time to the value, and [entry 57](57-when-to-compact.md) stops a slow fold from keeping a node out of live sync.
+
 An epoch may have only one successor. The voters are up to a thousand depots with eight neighbours each, a round trip may take
 1.26 s, a fold may take a minute, and a depot restored from a backup looks healthy from inside. We use single-decree Paxos, spread
 as gossip: `internal/agree` is the rules, `internal/compact` the timing.

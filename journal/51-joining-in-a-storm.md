@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Status:** reversed in part. Letting an empty disk serve after 10 s let it deny committed writes, and [entry 55](55-who-may-answer-and-who-counts.md) restores the rule.
+
 **The problem.** [The outside check](50-heavy-and-distant-returns.md) found two ways to keep an empty disk answering 503 for over a minute. The check was left as it was. A seed does not fix the interleaving, so each build played it many times, on a shared machine.
 
 ## Thin links and returning depots (seed 782022621)

@@ -14,8 +14,6 @@ const (
 	syncEvery = time.Second
 	// checkpointEvery bounds how long receipts and the own-writes log wait on a quiet node.
 	checkpointEvery = 5 * time.Minute
-	// hurryAtBytes is an overlay so large that compacting early pays.
-	hurryAtBytes = 512 << 20
 	// The scrub reads the disk at this average rate: a full depot in four hours.
 	scrubBytesPerSec = 100 << 10
 	minScrubPause    = 20 * time.Second
@@ -63,17 +61,17 @@ type chores struct {
 
 	stopScrub context.CancelFunc
 
-	oldHistory bool       // the log may hold what the epoch's cut covers
-	sweeping   []epoch.ID // being deleted: nobody may count on them
-	waiting    []func()   // for the sweep to end
-	dropping   bool       // DropDamage has been tried, and has yet to succeed
-	calmSince  time.Time  // peers have had nothing more for us since
-	hurryAt    int64      // hurryAtBytes, but for tests
+	oldHistory   bool       // the log may hold what the epoch's cut covers
+	dropsHistory bool       // the checkpoint that clears that is running
+	sweeping     []epoch.ID // being deleted: nobody may count on them
+	waiting      []func()   // for the sweep to end
+	dropping     bool       // DropDamage has been tried, and has yet to succeed
+	calmSince    time.Time  // peers have had nothing more for us since
 }
 
 func newChores() chores {
 	urgent := chore{urgent: true}
-	return chores{sync: urgent, checkpoint: urgent, anchor: urgent, sweep: urgent, hurryAt: hurryAtBytes}
+	return chores{sync: urgent, checkpoint: urgent, anchor: urgent, sweep: urgent}
 }
 
 func (c *chores) swapped() {
@@ -98,8 +96,9 @@ func (r *Replica) tendDisk() {
 		c.checkpoint.start(r, "set the memtable aside", func(context.Context) error { return r.store.SetAside() }, nil)
 	}
 	if c.checkpoint.ready(r) && (r.store.CheckpointDue() || c.oldHistory && calm || !pressed && now.Sub(c.checkpoint.ended) > checkpointEvery) {
+		c.dropsHistory = c.oldHistory
 		c.oldHistory = false
-		c.checkpoint.start(r, "checkpoint the log", r.store.Checkpoint, nil)
+		c.checkpoint.start(r, "checkpoint the log", r.store.Checkpoint, func(error) { c.dropsHistory = false })
 	}
 	if c.merge.ready(r) && !c.oldHistory && !pressed && r.store.MergeDue() {
 		c.merge.start(r, "merge the overlay", r.store.Merge, nil)
@@ -108,10 +107,6 @@ func (r *Replica) tendDisk() {
 		return
 	}
 	health := r.store.Health()
-	// A cut that nobody else can fold would have them fetch the backlog a second time.
-	if health.Overlay.DiskBytes > c.hurryAt && !r.store.HoldsOldHistory() && (r.relay.Shared() || r.members.alone()) {
-		r.compact.Hurry()
-	}
 	r.scrub(health.Overlay.DiskBytes + health.SnapshotBytes)
 	r.sweep()
 	r.repair()

@@ -26,6 +26,8 @@ type epochs struct {
 	// unreadable is an alarm, once an epoch has proved to be in a later release's format. No
 	// later epoch goes back to an older one, so the node stays where it is, and is stale.
 	unreadable string
+	// storm says that many neighbours are returning from earlier epochs.
+	storm bool
 	// fetching says that the present fetch is of a committed epoch, and not of a candidate.
 	fetching bool
 	// leeway is how long a promising fetch may last before it is

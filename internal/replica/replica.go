@@ -13,6 +13,7 @@
 //	sync.go      changes, between the relay and the store
 //	epochs.go    which epoch to move to, and the swap
 //	voting.go    this node's part in choosing the next
+//	early.go     when to compact ahead of the timer
 //	state.go     whether the node is current or stale
 //	join.go      when a node with an empty disk may serve, with goals.go
 //	alarms.go    what needs an operator, with status.go
@@ -72,6 +73,8 @@ type Config struct {
 	Cores int
 	// Machine, if set, is for the node's listing. It is called on the loop.
 	Machine func() roster.Machine
+	// MaxUndecided, if not zero, is how many undecided transactions bring an epoch forward.
+	MaxUndecided int
 	// Hub, if set, is told of every change.
 	Hub *watch.Hub
 	// Relay and Transfer may set those protocols' sizes, and another idea of the uplink.
@@ -196,6 +199,7 @@ func (r *Replica) Tick() {
 	r.tendRoster()
 	r.tendDisk()
 	r.join()
+	r.compactEarly()
 	r.updateState()
 }
 

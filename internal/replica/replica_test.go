@@ -153,7 +153,7 @@ func TestALargeOverlayHurriesOneCompaction(t *testing.T) {
 	a.node.Crash()
 	a.compactEvery = time.Hour
 	a.start() // which flushes those to a table
-	a.chores.hurryAt = a.store.Health().Overlay.DiskBytes / 2
+	a.cfg.DownlinkBytesPerSec = a.store.Health().Overlay.DiskBytes / int64(2*largeOverlay/time.Second)
 	before := a.epoch.Number
 	a.world.Run(10 * time.Minute)
 	if made := a.epoch.Number - before; made != 1 {

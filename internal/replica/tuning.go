@@ -18,6 +18,11 @@ const (
 	// settleRepair is how long peers must have had nothing more to give, before a store
 	// that lost changes to damage lets clients in without knowing that it has them all.
 	settleRepair = 2 * time.Second
+	// An overlay brings the next epoch forward if it would take this long to cross a
+	// depot's downlink: largeOverlay at any time, and stormOverlay when many depots begin
+	// to return. The second is about what a compaction takes [57].
+	largeOverlay = 40 * time.Second
+	stormOverlay = 10 * time.Second
 	// askGoalEvery spaces a joining node's questions to one neighbour [55].
 	askGoalEvery = 5 * time.Second
 	// joinAlarmAfter is long enough to hear a majority over geostationary links [55].

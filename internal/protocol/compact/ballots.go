@@ -52,6 +52,22 @@ func (c *Compact) openBallot(now time.Time) {
 	default:
 		return
 	}
+	c.open(round, now)
+}
+
+// ProposeNow opens a ballot without waiting for this node's turn, unless one has been
+// opened in this epoch. Many nodes may do so at once; the highest ballot wins. It does
+// nothing on a node that is not ready, or that compacts only on request.
+func (c *Compact) ProposeNow() {
+	if c.instance == nil || c.cfg.Every <= 0 || c.readySince.IsZero() {
+		return
+	}
+	if c.node.Gossip().Ballot == (paxos.Ballot{}) {
+		c.open(roundsPerAttempt, c.host.Now())
+	}
+}
+
+func (c *Compact) open(round uint64, now time.Time) {
 	for round <= c.lastRound {
 		round += roundsPerAttempt
 	}
