@@ -15,7 +15,7 @@ type baseline struct {
 	// awaited has those that only unconditional deletes have ended, while a transaction waits.
 	// Such a delete may have come after that transaction, and must not make it fall.
 	awaited []clock.Dot
-	fallen  []clock.Dot // the transactions that are in quarantine
+	fallen  map[clock.Dot]bool // the transactions that are in quarantine
 	// held has the first change of each quarantine entry.
 	held   map[Path]clock.Seq
 	expiry int64 // the Time of the document's deadline
@@ -41,7 +41,10 @@ func (s *State) baseline() *baseline {
 	}
 	for i := 0; i < len(s.entries) && s.entries[i].Life.Writer == 0; i++ {
 		if e := &s.entries[i]; e.Kind == Lost {
-			b.fallen = append(b.fallen, clock.Dot{Writer: e.Writer, Seq: e.Life.Seq})
+			if b.fallen == nil {
+				b.fallen = map[clock.Dot]bool{}
+			}
+			b.fallen[clock.Dot{Writer: e.Writer, Seq: e.Life.Seq}] = true
 		}
 	}
 	for _, h := range s.Quarantine() {

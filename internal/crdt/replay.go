@@ -36,8 +36,12 @@ type Replay struct {
 	verdicts *btree.BTreeG[judged]
 	carried  int
 	queue    turns
-	replayed map[*lineup]bool // the keys on which all later transactions need judging
-	changed  []string
+	replayed []*lineup
+	changed  []*lineup
+
+	// Scratch space: for the record in hand, its keys' lineups, and an earlier record.
+	inHand, earlier recordDecoder
+	lines           []*lineup
 }
 
 // txn is a transaction in a replay. Its record stays encoded, as a node may hold millions.
@@ -54,9 +58,9 @@ type txn struct {
 	grown bool
 }
 
-func (t *txn) record() record {
+func (t *txn) record(d *recordDecoder) *record {
 	// A record that does not decode has no parts, on every replica alike.
-	rec, _ := recordOf(&Entry{Writer: t.id.Writer, Tag: uint64(t.id.Seq), Seq: t.last, Value: t.encoded})
+	rec, _ := d.decode(&Entry{Writer: t.id.Writer, Tag: uint64(t.id.Seq), Seq: t.last, Value: t.encoded})
 	return rec
 }
 
@@ -64,14 +68,20 @@ func compareTurns(a, b *txn) int { return cmp.Or(cmp.Compare(a.rank, b.rank), a.
 
 // lineup is one key's transactions that have a turn, in order, and what came before them.
 type lineup struct {
+	key   string
 	base  *baseline
 	turns []*txn
+	// holders is those of the turns that stand, and so may hold something. After an outage
+	// most have fallen, and each would otherwise look back over all the others.
+	holders []*txn
+	// replayed says that all later turns need judging, and changed that a verdict has.
+	replayed, changed bool
 }
 
 // NewReplay starts from the snapshot with this cut.
 func NewReplay(cut clock.Vector) *Replay {
 	r := &Replay{
-		cut: cut, txns: map[clock.Dot]*txn{}, keys: map[string]*lineup{}, replayed: map[*lineup]bool{},
+		cut: cut, txns: map[clock.Dot]*txn{}, keys: map[string]*lineup{},
 		lacksChange: map[clock.WriterID]*parked{}, lacksTurn: map[*txn][]*txn{},
 	}
 	r.verdicts = btree.NewBTreeGOptions(func(a, b judged) bool { return a.id.Compare(b.id) < 0 }, btree.Options{NoLocks: true})
@@ -80,6 +90,12 @@ func NewReplay(cut clock.Vector) *Replay {
 
 // Len is the number of transactions that are not final.
 func (r *Replay) Len() int { return len(r.txns) }
+
+// Has reports whether a Record entry has been added already.
+func (r *Replay) Has(e *Entry) bool {
+	t := r.txns[e.txn()]
+	return t != nil && t.last >= e.Seq
+}
 
 // Keys lists, in order, the keys that those transactions write.
 func (r *Replay) Keys() []string { return slices.Sorted(maps.Keys(r.keys)) }
@@ -116,20 +132,23 @@ func (r *Replay) Add(records []Entry, known Known, folded func(key string) ([]En
 		}
 	}
 	r.play()
-	changed := r.changed
-	r.changed = nil
+	var changed []string
+	for _, line := range r.changed {
+		changed, line.changed = append(changed, line.key), false
+	}
+	r.changed = r.changed[:0]
 	return changed, nil
 }
 
 // prepare reads what the snapshot says of each key that a record has a condition on.
 func (r *Replay) prepare(e *Entry, folded func(key string) ([]Entry, error)) error {
-	rec, _ := recordOf(e)
+	rec, _ := r.inHand.decode(e)
 	for i := range rec.parts {
 		p := &rec.parts[i]
 		line := r.keys[p.key]
 		if line == nil {
-			line = new(lineup)
-			r.keys[strings.Clone(p.key)] = line
+			line = &lineup{key: strings.Clone(p.key)}
+			r.keys[line.key] = line
 		}
 		if line.base == nil && rec.conditional() {
 			entries, err := folded(p.key)
@@ -175,7 +194,7 @@ func (r *Replay) undecided(d dependency) *txn {
 
 // giveTurn puts a transaction in its keys' lineups, or parks it until it may have a turn.
 func (r *Replay) giveTurn(t *txn, known Known) bool {
-	rec, rank := t.record(), t.rank
+	rec, rank := t.record(&r.inHand), t.rank
 	for _, d := range rec.after {
 		earlier := r.undecided(d)
 		switch {
@@ -193,7 +212,7 @@ func (r *Replay) giveTurn(t *txn, known Known) bool {
 	t.rank, t.hasTurn = rank, true
 	for i := range rec.parts {
 		line := r.keys[rec.parts[i].key]
-		line.turns = slices.Insert(line.turns, line.find(t), t)
+		line.turns = slices.Insert(line.turns, place(line.turns, t), t)
 	}
 	r.enqueue(t)
 	return true
@@ -214,8 +233,9 @@ func (r *Replay) park(t *txn, lacks clock.Dot) {
 	p.soonest, p.txns = min(p.soonest, lacks.Seq), append(p.txns, t)
 }
 
-func (l *lineup) find(t *txn) int {
-	i, _ := slices.BinarySearchFunc(l.turns, t, compareTurns)
+// place is where t is among some turns, or would be.
+func place(turns []*txn, t *txn) int {
+	i, _ := slices.BinarySearchFunc(turns, t, compareTurns)
 	return i
 }
 
@@ -230,33 +250,53 @@ func (r *Replay) enqueue(t *txn) {
 func (r *Replay) play() {
 	for len(r.queue) > 0 {
 		t := heap.Pop(&r.queue).(*txn)
-		rec := t.record()
+		rec := t.record(&r.inHand)
+		r.lines = r.lines[:0]
+		for i := range rec.parts {
+			r.lines = append(r.lines, r.keys[rec.parts[i].key])
+		}
 		verdict := Stands
 		if !rec.conditional() {
 			verdict = Landed
-		} else if !r.stands(t, &rec) {
+		} else if !r.stands(t, rec) {
 			verdict = Falls
 		}
 		changed := verdict != t.verdict
+		holdersChange := changed && (verdict == Stands || t.verdict == Stands)
 		// One that arrives and falls holds nothing, and nothing that needs it had a turn.
-		matters := changed && (verdict == Stands || t.verdict == Stands) || t.grown
+		matters := holdersChange || t.grown
 		t.queued, t.grown = false, false
 		r.set(t, verdict)
-		for i := range rec.parts {
-			key := rec.parts[i].key
-			line := r.keys[key]
-			if changed {
-				r.changed = append(r.changed, key)
+		for _, line := range r.lines {
+			if changed && !line.changed {
+				line.changed, r.changed = true, append(r.changed, line)
 			}
-			if matters {
-				r.replayed[line] = true
+			if holdersChange {
+				line.seat(t)
 			}
-			if next := line.find(t) + 1; r.replayed[line] && next < len(line.turns) {
+			if matters && !line.replayed {
+				line.replayed, r.replayed = true, append(r.replayed, line)
+			}
+			if next := place(line.turns, t) + 1; line.replayed && next < len(line.turns) {
 				r.enqueue(line.turns[next])
 			}
 		}
 	}
-	clear(r.replayed)
+	for _, line := range r.replayed {
+		line.replayed = false
+	}
+	r.replayed = r.replayed[:0]
+}
+
+// seat adds t to the holders or takes it away, as its verdict says.
+func (l *lineup) seat(t *txn) {
+	i := place(l.holders, t)
+	seated := i < len(l.holders) && l.holders[i] == t
+	if t.verdict == Stands && !seated {
+		l.holders = slices.Insert(l.holders, i, t)
+	} else if t.verdict != Stands && seated {
+		l.holders = slices.Delete(l.holders, i, i+1)
+	}
 }
 
 func (r *record) conditional() bool {
@@ -266,7 +306,7 @@ func (r *record) conditional() bool {
 // stands checks a transaction's conditions at its turn.
 func (r *Replay) stands(t *txn, rec *record) bool {
 	fellBefore := func(id clock.Dot) bool {
-		return slices.ContainsFunc(rec.parts, func(p part) bool { return slices.Contains(r.keys[p.key].base.fallen, id) })
+		return slices.ContainsFunc(r.lines, func(l *lineup) bool { return l.base.fallen[id] })
 	}
 	// An epoch may have decided the first part of a transaction that was then extended.
 	// The rest follows that part, which has met the original conditions.
@@ -287,7 +327,7 @@ func (r *Replay) stands(t *txn, rec *record) bool {
 		}
 	}
 	for i := range rec.parts {
-		if !r.holds(t, rec, &rec.parts[i], resumed) {
+		if !r.holds(t, rec, &rec.parts[i], r.lines[i], resumed) {
 			return false
 		}
 	}
@@ -295,9 +335,8 @@ func (r *Replay) stands(t *txn, rec *record) bool {
 }
 
 // holds checks one part of a transaction.
-func (r *Replay) holds(t *txn, rec *record, p *part, resumed bool) bool {
-	line := r.keys[p.key]
-	holders := line.holdersBefore(t, p.key)
+func (r *Replay) holds(t *txn, rec *record, p *part, line *lineup, resumed bool) bool {
+	holders := line.holdersBefore(t, &r.earlier)
 	if p.is(createsPlain) {
 		for h := range rivals(holders, []Path{""}) {
 			if h.path == "" && !h.shared && !p.allows(h) {
@@ -325,14 +364,11 @@ func (r *Replay) holds(t *txn, rec *record, p *part, resumed bool) bool {
 }
 
 // holdersBefore yields the claims on a key that stand before t's turn, newest first.
-func (l *lineup) holdersBefore(t *txn, key string) iter.Seq[holder] {
+func (l *lineup) holdersBefore(t *txn, d *recordDecoder) iter.Seq[holder] {
 	return func(yield func(holder) bool) {
-		for _, earlier := range slices.Backward(l.turns[:l.find(t)]) {
-			if earlier.verdict != Stands {
-				continue
-			}
-			rec := earlier.record()
-			p := &rec.parts[slices.IndexFunc(rec.parts, func(p part) bool { return p.key == key })]
+		for _, earlier := range slices.Backward(l.holders[:place(l.holders, t)]) {
+			rec := earlier.record(d)
+			p := &rec.parts[slices.IndexFunc(rec.parts, func(p part) bool { return p.key == l.key })]
 			if p.is(createsPlain) && !yield(holder{dot: p.life, life: p.life, shared: true}) {
 				return
 			}

@@ -143,37 +143,62 @@ func (p *part) append(b []byte) []byte {
 
 // recordOf decodes a Record entry. Its strings share the entry's memory.
 func recordOf(e *Entry) (record, error) {
-	rec := record{id: e.txn(), last: e.Seq, time: e.Time}
-	r := wire.NewReader(e.Value)
-	for range r.Count(11) {
-		rec.after = append(rec.after, dependency{clock.ReadDot(r), clock.Seq(r.Uvarint()), need(r.Byte())})
-	}
-	for r.Len() > 0 {
-		rec.parts = append(rec.parts, readPart(r))
-	}
-	if err := r.Err(); err != nil {
-		return record{id: rec.id, last: rec.last}, fmt.Errorf("transaction %s: %w", rec.id, err)
-	}
-	return rec, nil
+	rec, err := new(recordDecoder).decode(e)
+	return *rec, err
 }
 
-func readPart(r *wire.Reader) part {
-	p := part{key: r.Text(), flags: partFlags(r.Byte())}
-	for range r.Count(1) {
-		p.paths = append(p.paths, Path(r.Text()))
+// recordDecoder keeps its memory from one record to the next, since a replay decodes millions.
+type recordDecoder struct {
+	record
+	dots  []clock.Dot
+	paths []Path
+}
+
+// decode returns a record that is valid until the next call. After an error it has no parts.
+func (d *recordDecoder) decode(e *Entry) (*record, error) {
+	d.record = record{id: e.txn(), last: e.Seq, time: e.Time, after: d.after[:0], parts: d.parts[:0]}
+	d.dots, d.paths = d.dots[:0], d.paths[:0]
+	r := wire.NewReader(e.Value)
+	for range r.Count(11) {
+		d.after = append(d.after, dependency{clock.ReadDot(r), clock.Seq(r.Uvarint()), need(r.Byte())})
 	}
+	for r.Len() > 0 {
+		d.parts = append(d.parts, d.readPart(r))
+	}
+	if err := r.Err(); err != nil {
+		d.after, d.parts = nil, nil
+		return &d.record, fmt.Errorf("transaction %s: %w", d.id, err)
+	}
+	return &d.record, nil
+}
+
+func (d *recordDecoder) readPart(r *wire.Reader) part {
+	p := part{key: r.Text(), flags: partFlags(r.Byte())}
+	first := len(d.paths)
+	for range r.Count(1) {
+		d.paths = append(d.paths, Path(r.Text()))
+	}
+	p.paths = slices.Clip(d.paths[first:])
 	if len(p.paths) == 0 && p.flags == 0 {
 		return p
 	}
-	p.follows = clock.ReadDots(r)
-	p.lives = clock.ReadDots(r)
-	p.dead = clock.ReadDots(r)
+	p.follows = d.readDots(r)
+	p.lives = d.readDots(r)
+	p.dead = d.readDots(r)
 	p.life, p.expiry = clock.ReadDot(r), r.Varint()
 	if p.is(settles) {
 		p.group = clock.ReadDot(r)
 		p.oldest = clock.ReadDot(r)
 	}
 	return p
+}
+
+func (d *recordDecoder) readDots(r *wire.Reader) []clock.Dot {
+	first := len(d.dots)
+	for range r.Count(9) {
+		d.dots = append(d.dots, clock.ReadDot(r))
+	}
+	return slices.Clip(d.dots[first:])
 }
 
 // IsRecord reports whether an entry of this key describes a transaction.

@@ -5,7 +5,8 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
-// show adds spans to the overlay. Nothing else may, or views could miss their transactions.
+// show adds spans to the overlay. The judge must hear of them first, or views
+// could miss their transactions.
 func (s *Store) show(spans []crdt.Span) error {
 	s.judge.Expect(spans)
 	return s.overlay.Apply(spans)

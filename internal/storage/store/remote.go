@@ -50,7 +50,7 @@ func (s *Store) applySome(spans []crdt.Span) error {
 		s.applyMu.Unlock()
 		return err
 	}
-	err := s.show(spans)
+	err := s.judge.Admit(spans, s.layers, s.overlay.Apply)
 	s.applyMu.Unlock()
 	s.earnRespite(spans)
 	s.announce(spans)

@@ -135,11 +135,14 @@ func (s *Store) View() (*view.View, error) {
 
 // RawView is View, even while the store lacks changes that clients are owed.
 func (s *Store) RawView() (*view.View, error) {
-	return s.judge.View(func() (*view.View, error) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		return s.viewLocked()
-	})
+	return s.judge.View(s.layers)
+}
+
+// layers is a view that has no verdicts yet.
+func (s *Store) layers() (*view.View, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.viewLocked()
 }
 
 func (s *Store) viewLocked() (*view.View, error) {

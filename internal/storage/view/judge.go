@@ -30,22 +30,31 @@ type Judge struct {
 
 // session is the replay on top of one snapshot.
 type session struct {
-	epoch    epoch.ID
-	replay   *crdt.Replay // nil while it is being loaded
-	verdicts crdt.Verdicts
-	at       overlay.Moment // the last view that it was brought up to
-	expected []crdt.Entry   // records that no view has shown yet
+	epoch     epoch.ID
+	replay    *crdt.Replay // nil while it is being loaded
+	verdicts  crdt.Verdicts
+	undecided int
+	at        overlay.Moment // the last view that it was brought up to
+	expected  []crdt.Entry   // records that no view has shown yet
+	// ahead is set while the replay is taking in spans that the overlay does not show yet.
+	// It is the last change of one of them.
+	ahead clock.Dot
 }
 
 // Expect must be given spans before the overlay is.
-func (j *Judge) Expect(spans []crdt.Span) {
-	var records []crdt.Entry
+func (j *Judge) Expect(spans []crdt.Span) { j.expect(recordsOf(spans)) }
+
+func recordsOf(spans []crdt.Span) (records []crdt.Entry) {
 	for _, span := range spans {
 		for e := range crdt.Records(span) {
 			e.Value = strings.Clone(e.Value) // or it would keep the whole span in memory
 			records = append(records, e)
 		}
 	}
+	return records
+}
+
+func (j *Judge) expect(records []crdt.Entry) {
 	if len(records) == 0 {
 		return
 	}
@@ -61,13 +70,85 @@ func (j *Judge) Expect(spans []crdt.Span) {
 	}
 }
 
+// Admit is Expect followed by apply, for a peer's spans. It judges them before they show,
+// and without holding readers up: a backlog may have a second's worth of transactions.
+//
+// Views that are taken meanwhile keep the old verdicts. Those are right for this node's own
+// new transactions too, each of which stands because it follows all that its view showed.
+// Only one Admit may run at a time, and no swap beside it.
+func (j *Judge) Admit(spans []crdt.Span, take func() (*View, error), apply func([]crdt.Span) error) error {
+	records := recordsOf(spans)
+	var v *View
+	var s *session
+	var after either
+	if len(records) > 0 {
+		v, s, after = j.goAhead(spans, take)
+	}
+	j.expect(records)
+	if s == nil {
+		return apply(spans)
+	}
+	defer v.Close()
+	records = slices.DeleteFunc(records, func(e crdt.Entry) bool { return v.Covers(e.Dot()) })
+	changed, judgeErr := s.replay.Add(records, after, v.Snapshot.Get)
+	err := apply(spans)
+
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	s.ahead = clock.Dot{}
+	j.changed = append(j.changed, changed...)
+	if err != nil || judgeErr != nil { // the replay may not match the overlay
+		j.retire()
+		s.replay = nil
+	}
+	return err
+}
+
+// goAhead returns the present view, its session, and what will be known once the spans
+// are applied. The session is nil if they cannot be judged in advance.
+func (j *Judge) goAhead(spans []crdt.Span, take func() (*View, error)) (*View, *session, either) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	v, err := j.viewLocked(take)
+	if err != nil {
+		return nil, nil, either{}
+	}
+	reached := clock.Vector{}
+	var last clock.Dot
+	for _, span := range spans {
+		if start := (clock.Dot{Writer: span.Writer, Seq: span.From}); !v.Covers(start) && !reached.Covers(start) {
+			last = clock.Dot{} // the overlay will stop at this gap
+			break
+		}
+		if end := (clock.Dot{Writer: span.Writer, Seq: span.To}); !v.Covers(end) {
+			reached.Raise(end)
+			last = end
+		}
+	}
+	if last == (clock.Dot{}) {
+		v.Close()
+		return nil, nil, either{}
+	}
+	j.current.ahead = last
+	return v, j.current, either{v.Overlay, reached}
+}
+
 // View calls take for the store's present layers, and adds the verdicts to them.
 func (j *Judge) View(take func() (*View, error)) (*View, error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	return j.viewLocked(take)
+}
+
+func (j *Judge) viewLocked(take func() (*View, error)) (*View, error) {
 	v, err := take()
 	if err != nil {
 		return nil, err
+	}
+	// Once the overlay shows the spans, the replay has finished with them.
+	if s := j.current; s != nil && s.ahead != (clock.Dot{}) && !v.Covers(s.ahead) {
+		v.verdicts = s.verdicts
+		return v, nil
 	}
 	if err := j.catchUp(v); err != nil {
 		v.Close()
@@ -104,7 +185,7 @@ func (j *Judge) catchUp(v *View) error {
 	for _, e := range s.expected {
 		if !v.Overlay.Covers(e.Dot()) {
 			later = append(later, e)
-		} else if !v.Committed(e.Dot()) {
+		} else if !v.Committed(e.Dot()) && !s.replay.Has(&e) {
 			shown = append(shown, e)
 		}
 	}
@@ -114,6 +195,7 @@ func (j *Judge) catchUp(v *View) error {
 		return err
 	}
 	s.expected, s.at, s.verdicts = later, v.Overlay.Moment(), s.replay.Verdicts()
+	s.undecided = s.replay.Len()
 	j.changed = append(j.changed, changed...)
 	return nil
 }
@@ -167,7 +249,7 @@ func (j *Judge) Idle() bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	s := j.current
-	return len(j.changed) == 0 && (s == nil || len(s.expected) == 0 && (s.replay == nil || s.replay.Len() == 0))
+	return len(j.changed) == 0 && (s == nil || len(s.expected) == 0 && (s.undecided == 0))
 }
 
 // TakeChanged returns the keys on which a verdict has changed since the last call.
@@ -183,8 +265,8 @@ func (j *Judge) TakeChanged() []string {
 func (j *Judge) Undecided() int {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.current == nil || j.current.replay == nil {
+	if j.current == nil {
 		return 0
 	}
-	return j.current.replay.Len()
+	return j.current.undecided
 }
