@@ -314,6 +314,14 @@ func (ed *editor) noteDead() {
 			c.dependOn(ed.State, l.created, anyVerdict)
 		}
 	}
+	// A replica that lacks those deletes still has the claims that they made moot.
+	for _, id := range d.dead {
+		if l := ed.life(id); l != nil {
+			for end := range ed.ends(l) {
+				c.dependOn(ed.State, end, anyVerdict)
+			}
+		}
+	}
 	// The list names only each writer's last, and so covers that writer's earlier ones too.
 	// If it is a verdict that keeps one of those from standing, the claim rests on that verdict.
 	for i := range ed.lives {

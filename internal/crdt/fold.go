@@ -350,7 +350,7 @@ func (f *folder) undecidedAndFallen() {
 		} else if fell && e.Kind == Tally && f.keepsCounter(&e) {
 			// A set may have seen these increments while they stood. If it arrives later and
 			// finds them gone, it takes them to be part of the sum. So they stay, settled.
-			f.out = append(f.out, e, Entry{Life: txnGroup(e.txn()), Kind: Settle, Writer: e.Writer, Seq: e.Seq, Value: string(e.Dot().Append(nil))})
+			f.out = append(f.out, e, Entry{Life: txnGroup(e.txn()), Kind: Settle, Writer: e.Writer, Seq: e.Seq, Value: settling{upto: e.Dot()}.encode()})
 		} else {
 			continue
 		}
@@ -387,7 +387,7 @@ func (f *folder) settles() {
 				}
 			}
 		}
-		upto := settledBy(e)
+		upto := settlingOf(e).upto
 		inLife := e.Life.Writer != 0 && kept[heldID{life: e.Life}]
 		if inLife || kept[heldID{e.Life, upto.Writer}] || !f.at.Covers(upto) {
 			f.keep(*e)

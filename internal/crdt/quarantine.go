@@ -287,15 +287,25 @@ func settlePath(group clock.Dot, writer clock.WriterID) Path {
 	return p
 }
 
-// settledBy is the last change that a Settle entry takes out of quarantine.
-func settledBy(e *Entry) clock.Dot { return clock.ReadDot(wire.NewReader(e.Value)) }
+// settling is the detail of a Settle entry.
+type settling struct {
+	upto   clock.Dot // the last change that it takes out of quarantine
+	claims bool      // it is a retry, or the discard of an orphan
+	// unshown lists earlier changes that it leaves, because their transactions did not stand.
+	unshown []clock.Dot
+}
+
+func (d settling) encode() string {
+	return string(clock.AppendDots(wire.AppendBool(d.upto.Append(nil), d.claims), d.unshown))
+}
+
+func settlingOf(e *Entry) settling {
+	r := wire.NewReader(e.Value)
+	return settling{upto: clock.ReadDot(r), claims: r.Bool(), unshown: clock.ReadDots(r)}
+}
 
 // holdsNothing reports whether an entry is a discard that claimed nothing.
-func holdsNothing(e *Entry) bool {
-	r := wire.NewReader(e.Value)
-	clock.ReadDot(r)
-	return e.Kind == Settle && !r.Bool()
-}
+func holdsNothing(e *Entry) bool { return e.Kind == Settle && !settlingOf(e).claims }
 
 func (s *State) settlingTxns() map[clock.Dot]bool {
 	txns := map[clock.Dot]bool{}
@@ -313,36 +323,36 @@ func (s *State) isSettling(txn clock.Dot) bool {
 
 // applySettles takes away what retries and discards have dealt with.
 func (s *State) applySettles() {
-	var settled map[heldID]reach
+	var settles map[heldID][]int
 	for i := range s.entries {
-		e := &s.entries[i]
-		if e.Kind != Settle || !s.inForce(i) {
-			continue
+		if e := &s.entries[i]; e.Kind == Settle && s.inForce(i) {
+			if settles == nil {
+				settles = map[heldID][]int{}
+			}
+			id := heldID{e.Life, settlingOf(e).upto.Writer}
+			settles[id] = append(settles[id], i)
 		}
-		if settled == nil {
-			settled = map[heldID]reach{}
-		}
-		upto, w := settledBy(e), removed
-		if e.Guarded {
-			w = shadowed
-		}
-		r := settled[heldID{e.Life, upto.Writer}]
-		r[w] = max(r[w], upto.Seq)
-		settled[heldID{e.Life, upto.Writer}] = r
 	}
-	for i := 0; i < len(s.entries) && settled != nil; i++ {
+	take := func(i int, group clock.Dot) {
 		e := &s.entries[i]
-		var inLife, inTxn reach
+		for _, k := range settles[heldID{group, e.Writer}] {
+			by := settlingOf(&s.entries[k])
+			switch {
+			case e.Seq > by.upto.Seq || slices.Contains(by.unshown, e.Dot()):
+			case s.entries[k].Guarded:
+				s.wearDown(i, shadowed)
+			default:
+				s.wearDown(i, removed)
+			}
+		}
+	}
+	for i := 0; i < len(s.entries) && settles != nil; i++ {
+		e := &s.entries[i]
 		if e.Kind.isContent() && s.inForce(i) {
-			inLife = settled[heldID{e.Life, e.Writer}]
+			take(i, e.Life)
 		}
 		if e.Guarded && (e.Kind != Tally || !s.inForce(i)) { // an increment that counts is Taken instead
-			inTxn = settled[heldID{txnGroup(e.txn()), e.Writer}]
-		}
-		for w := shadowed; w <= removed; w++ {
-			if e.Writer != 0 && e.Seq <= max(inLife[w], inTxn[w]) {
-				s.wearDown(i, w)
-			}
+			take(i, txnGroup(e.txn()))
 		}
 	}
 }
@@ -427,7 +437,13 @@ func (ed *editor) settle(h *Held) {
 		}
 	}
 	upto := clock.Dot{Writer: h.Writer, Seq: h.Seq}
-	ed.emit(Entry{Life: h.Life, Kind: Settle, Time: d.at, Value: string(wire.AppendBool(upto.Append(nil), claims))})
+	detail := settling{upto: upto, claims: claims}
+	for i := 0; i < len(ed.entries) && ed.guarded; i++ {
+		if e := &ed.entries[i]; e.Life == h.Life && e.Writer == h.Writer && e.Seq < h.Seq && !ed.inForce(i) && !slices.Contains(detail.unshown, e.Dot()) {
+			detail.unshown = append(detail.unshown, e.Dot())
+		}
+	}
+	ed.emit(Entry{Life: h.Life, Kind: Settle, Time: d.at, Value: detail.encode()})
 
 	if txn, isTxn := h.txn(); isTxn {
 		if h.Reason != Orphaned && !ed.ctx.Committed(upto) {

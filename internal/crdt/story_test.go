@@ -369,6 +369,19 @@ var stories = map[string]string{
 		2 hears 3
 		2 discard
 		heal => deleted 3 {"n":110}; {"n":1}`,
+	"a retry does not take a claim that had fallen, and then stands after all": `
+		1 put {}
+		heal
+		4 claim-patch {"a":4}
+		2 claim-patch {"a":2}
+		2 patch {"b":2}
+		1 delete
+		1 hears 4
+		1 hears 2
+		1 shows deleted 2 {"a":2}; deleted 2 {"b":2}; deleted 4 {"a":4}
+		1 retry last-but-one
+		2 compact
+		heal => deleted 2 {"a":2}; deleted 4 {"a":4}; {"b":2}`,
 	"sums keep their digits past 64 bits": `
 		1 increment {"n":9223372036854775807}
 		2 increment {"n":9223372036854775807}
@@ -459,9 +472,7 @@ func TestStories(t *testing.T) {
 					if len(held) == 0 {
 						t.Fatalf("nothing to settle at %q", line)
 					}
-					if words[2] == "last" {
-						held = held[len(held)-1:]
-					}
+					held = held[map[string]int{"last": len(held) - 1, "last-but-one": len(held) - 2}[words[2]]:]
 					s.settle(r, "k", &held[0], verb == "retry")
 				default:
 					if _, err := s.write(r, ops[verb], words[2], claim); err != nil {

@@ -292,7 +292,7 @@ func claimEntry(h holder) Entry {
 // holderOf reads a Claim or Settle entry.
 func holderOf(e *Entry) holder {
 	if e.Kind == Settle {
-		return holder{dot: e.Dot(), path: settlePath(e.Life, settledBy(e).Writer)}
+		return holder{dot: e.Dot(), path: settlePath(e.Life, settlingOf(e).upto.Writer)}
 	}
 	r := wire.NewReader(e.Value)
 	return holder{dot: e.Dot(), path: e.Path, life: clock.ReadDot(r), released: r.Bool()}
