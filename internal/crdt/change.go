@@ -83,7 +83,8 @@ func (c *Change) dependOn(s *State, e *Entry, needs need) {
 	d := dependency{Dot: e.Dot()}
 	if e.Guarded {
 		d.first = clock.Seq(e.Tag)
-		if c.claims {
+		// An incarnation may stand although the retry that created it was a repeat, and fell.
+		if c.claims && (needs != mustStand || s.verdictOf(e.txn()) != Falls) {
 			d.needs = needs
 		}
 	}
