@@ -62,6 +62,9 @@ At 600 nodes, of which 30 are hubs (`9fc3da0`; simulated seconds):
 A third of the depots, returning at once, each had three hubs on the newest epoch in 1.3 s. With a single hub, all 600 were in a majority 0.9 s after starting. Where all can be dialled,
 the figures of entry 9 still hold, and 1,000 nodes now settle in 2.6 s and not 3.6.
 
+The whole job was played too, on 600 simulated replicas with [a fiftieth of the data](../docs/scale-simulated.md#behind-nat). A third of the dial-only depots returned, and one of the 30 hubs went silent
+4 s later. All had converged 25.9 s after the heal, for a floor of 7.6 s.
+
 ## What went wrong
 
 - **We left the discovery of hubs to gossip.** At 120 nodes that took 6 s and looked fine. At 600 it took 52 s, and on another run over a minute, because a hub with 570 neighbours comes round to each only
@@ -70,6 +73,8 @@ the figures of entry 9 still hold, and 1,000 nodes now settle in 2.6 s and not 3
 - That extra write to the roster uncovered an older fault. A proposer named the next voters from a copy of the roster that could be older than its cut, and so left out a depot that had just joined.
 - **The first run of real processes crashed,** although the simulator had passed. Code had mixed the time at which a tick began with the time now, and got a negative duration. Simulated time stands still within a call, so only a real clock could show it.
 - We expected a star to need a longer quorum lease, for its extra hop. It does not, as the hub hears everyone directly. The longer lease only made a cut-off node slower to call itself stale, and a test said so.
+- **A star hides nothing.** With eight neighbours, one link that crawls goes unnoticed. With one, it fails promise 5. Of the first 2,000 simulated histories in a star on the new bulk scheduler, three did not converge. Two had
+  a link whose estimate of the round trip could only fall, so that its window stayed at two blocks. In the third, a wrong piece kept coming back to the hub from depots that had it half fetched.
 
 ## Limits
 

@@ -3,7 +3,7 @@
 **Status:** both are removed. This reverses one part each of [entry 40](40-a-core-with-nothing-to-spare.md) and [entry 47](47-passing-a-run-on.md).
 
 **Summary:** two special cases had been added for good reasons, but neither had been measured alone on a whole rejoin. Waking a link's reader once for each TLS record saved a
-little processor and no time. Shedding no links for 45 s after a swap made returns a fifth slower.
+little processor and no time. Shedding no links for 45 s after a swap made simulated returns slower at first, and later made no clear difference.
 
 ## One wake-up for each TLS record
 
@@ -32,6 +32,9 @@ replicas, in simulated time, with links thin enough to be the limit (`TIDELINE_S
 
 Live lag was the same. We had expected no difference, and not a loss. The likely reason is that every link costs reports and heartbeats. Those do not shrink with the links, so this test
 overstates their weight; but the pause gained nothing that could make up for them. It went in `f54bb52`.
+
+Snapshots then moved onto the neighbours' own links, where shedding one might cost more. So we put the pause back and ran the first case again, at `7f22022`: 63.8 and 66.7 s with it, and 54.9 and 68.6 s without.
+That is no clear difference either way, so it stays out.
 
 ## One that stays
 

@@ -20,6 +20,7 @@ We did not build the first two; the reasons against them needed no measuring.
 
 **What is counted.** A carrier bills whole packets, so frames alone would understate the cost. In a swarm that writes almost nothing, headers and acknowledgements were over half of all bytes. So the total
 comes from the kernel's count for each socket, and *overhead* is what the frames leave of it. It omits the first packets of dials that nobody answers, and takes every header for IPv4's.
+On four nodes that exchanged 2.6 MB each, the totals were within 0.05% of their network interfaces' own counts.
 
 **Wrong clocks.** Days are kept in the order that they were last used, not by date. Otherwise a clock that jumped ten years ahead for a moment would make every real day look old, and drop them all.
 
