@@ -39,6 +39,17 @@ func IdempotencyKey(key string) WriteOption {
 	return func(o *writeOptions) { o.header.Set(api.HeaderIdempotencyKey, key) }
 }
 
+// TTL makes the document expire after a time. It then reads as absent, and can be claimed.
+// Without this or [Persist], a put takes any deadline away, and other writes leave it as it is.
+func TTL(d time.Duration) WriteOption {
+	return func(o *writeOptions) { o.query.Set("ttl", d.String()) }
+}
+
+// Persist takes the document's deadline away.
+func Persist() WriteOption {
+	return func(o *writeOptions) { o.query.Set("ttl", string(api.Persist)) }
+}
+
 // Copies makes a write wait until n depots, this one included, have it on disk.
 // If the wait runs out first there is no error, since the write stands and will
 // go on spreading: look at the receipt's Copies.

@@ -74,6 +74,10 @@ func TestDocumentCommands(t *testing.T) {
 	sh.fed(`{"status": "held"}`).run(`patch crane/7`, exitOK)
 	sh.run(`increment crane/7 {"moves":1} --idempotency-key one`, exitOK)
 	sh.run(`increment crane/7 {"moves":1} --idempotency-key one`, exitOK)
+	sh.run(`patch crane/7 {} --ttl 30`, exitUsage)
+	sh.run(`patch crane/7 {} --ttl 1h`, exitOK)
+	sh.run(`get crane/7`, exitOK, "Expires: ")
+	sh.run(`patch crane/7 {} --ttl never`, exitOK)
 	sh.run(`get crane/7`, exitOK, "{\n  \"moves\": 1,\n  \"status\": \"held\"\n}\n")
 
 	var doc api.Doc

@@ -31,6 +31,9 @@ func getCommand() *cobra.Command {
 		for _, id := range doc.Quarantined {
 			c.notef("Quarantined: %s (see `tideline quarantine`)", id)
 		}
+		if doc.Expires != nil {
+			c.notef("Expires: %s", timestamp(*doc.Expires))
+		}
 		if doc.MoreQuarantined > 0 {
 			c.notef("Quarantined: %d more", doc.MoreQuarantined)
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,7 +28,8 @@ func incrementCommand() *cobra.Command {
 type editMethod func(*client.Client, context.Context, string, any, ...client.WriteOption) (api.Receipt, error)
 
 func editCommand(name, short, example string, edit editMethod) *cobra.Command {
-	return writeCommand(&cobra.Command{
+	var ttl ttlFlag
+	cmd := writeCommand(&cobra.Command{
 		Use:     name + " KEY [JSON]",
 		Short:   short,
 		Long:    short + ".\nWithout JSON, or with -, the object is read from standard input.",
@@ -44,8 +46,30 @@ func editCommand(name, short, example string, edit editMethod) *cobra.Command {
 		if err := json.Unmarshal(doc, new(json.RawMessage)); err != nil {
 			return api.Receipt{}, usagef("the document is not JSON: %w", err)
 		}
-		return edit(c.node, ctx, c.args[0], doc, opts...)
+		return edit(c.node, ctx, c.args[0], doc, append(opts, ttl.options...)...)
 	})
+	cmd.Flags().Var(&ttl, "ttl", "make the document expire after this `time`, such as 30s; never takes its deadline away")
+	return cmd
+}
+
+// ttlFlag is the value of --ttl.
+type ttlFlag struct {
+	text    string
+	options []client.WriteOption
+}
+
+func (f *ttlFlag) String() string { return f.text }
+func (f *ttlFlag) Type() string   { return "time" }
+
+func (f *ttlFlag) Set(text string) error {
+	f.text = text
+	if api.TTL(text) == api.Persist {
+		f.options = []client.WriteOption{client.Persist()}
+		return nil
+	}
+	d, err := time.ParseDuration(text)
+	f.options = []client.WriteOption{client.TTL(d)}
+	return err
 }
 
 func deleteCommand() *cobra.Command {

@@ -98,6 +98,12 @@ func (e *Entry) Dot() clock.Dot { return clock.Dot{Writer: e.Writer, Seq: e.Seq}
 // txn names the transaction of a guarded entry.
 func (e *Entry) txn() clock.Dot { return clock.Dot{Writer: e.Writer, Seq: clock.Seq(e.Tag)} }
 
+// Waits reports whether an entry cannot show until a change that it builds on has arrived.
+func (e *Entry) Waits(ctx Context) bool {
+	lacksCreation := e.Life.Writer != 0 && !ctx.Covers(e.Life)
+	return lacksCreation || e.Guarded && ctx.Verdict(e.txn()) == Waits
+}
+
 // together reports whether two entries have one writer and one fate: both are plain,
 // or both belong to the same transaction.
 func together(a, b *Entry) bool {

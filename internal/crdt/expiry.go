@@ -51,3 +51,11 @@ func ttlOf(e *Entry) int64 {
 	r.Varint() // the deadline
 	return r.Varint()
 }
+
+// Deadline is the time in an [Expiry] entry. It is zero for any other entry, and for one that takes a deadline away.
+func (e *Entry) Deadline() int64 {
+	if e.Kind != Expiry {
+		return 0
+	}
+	return wire.NewReader(e.Value).Varint()
+}

@@ -114,10 +114,11 @@ type Replica struct {
 	unlistedAt time.Time           // the last moment, while enlisting, that no neighbour had its listing
 	startedAt  time.Time
 	// shared is, for each of this disk's writers, the last change known to be elsewhere too.
-	shared  clock.Vector
-	state   string
-	stats   Stats
-	changes atomic.Uint64 // that have become visible, whoever made them
+	shared         clock.Vector
+	deadlineSearch chore
+	state          string
+	stats          Stats
+	changes        atomic.Uint64 // that have become visible, whoever made them
 }
 
 // Open recovers a node from its disk.
@@ -197,6 +198,7 @@ func (r *Replica) Tick() {
 	r.rejoin.Tick()
 	r.advance()
 	r.tendRoster()
+	r.tendDeadlines()
 	r.tendDisk()
 	r.join()
 	r.compactEarly()

@@ -23,7 +23,11 @@ func (r *Replica) applied(spans []crdt.Span) {
 	}
 	r.changes.Add(changes)
 	if r.cfg.Hub != nil {
-		r.cfg.Hub.PublishFields(keysOf(spans))
+		var expiring []expiry
+		r.cfg.Hub.PublishFields(keysOf(spans, &expiring))
+		for _, e := range expiring {
+			r.cfg.Hub.ExpiresAt(e.key, e.at)
+		}
 		r.cfg.Hub.Published(endsOf(spans))
 	}
 }
@@ -39,8 +43,15 @@ func endsOf(spans []crdt.Span) iter.Seq[clock.Dot] {
 	}
 }
 
+// expiry is a deadline that a change gives a key.
+type expiry struct {
+	key string
+	at  int64
+}
+
 // keysOf yields the keys that spans change, some perhaps more than once, with the fields that change.
-func keysOf(spans []crdt.Span) iter.Seq2[string, watch.Fields] {
+// It collects the deadlines that it passes.
+func keysOf(spans []crdt.Span, expiring *[]expiry) iter.Seq2[string, watch.Fields] {
 	return func(yield func(string, watch.Fields) bool) {
 		var e crdt.Entry
 		for _, span := range spans {
@@ -56,6 +67,9 @@ func keysOf(spans []crdt.Span) iter.Seq2[string, watch.Fields] {
 				}
 				last = key
 				fields |= watch.FieldsOf(&e)
+				if at := e.Deadline(); at != 0 {
+					*expiring = append(*expiring, expiry{key, at})
+				}
 			}
 			if last != "" && !yield(last, fields) {
 				return
@@ -99,4 +113,36 @@ func (r *Replica) rejudged(keys []string) {
 	if r.cfg.Hub != nil {
 		r.cfg.Hub.Publish(slices.Values(keys))
 	}
+}
+
+// tendDeadlines has watchers told of the documents that expire.
+func (r *Replica) tendDeadlines() {
+	hub := r.cfg.Hub
+	if hub == nil {
+		return
+	}
+	hub.Tick(r.cfg.Store.Wall().UnixMilli())
+	if r.manifest == nil || !r.deadlineSearch.ready(r) {
+		return
+	}
+	from, due := hub.BeginSearch()
+	if !due {
+		return
+	}
+	r.deadlineSearch.start(r, "look for documents that will expire", func(ctx context.Context) error {
+		v, err := r.store.RawView()
+		if err != nil {
+			return err
+		}
+		defer v.Close()
+		return v.Deadlines(ctx, func(key string, at int64) {
+			if at >= from {
+				hub.ExpiresAt(key, at)
+			}
+		})
+	}, func(err error) {
+		if err != nil {
+			hub.Reset()
+		}
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/internal/base/selector"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
@@ -402,5 +403,26 @@ func TestDamagedTablesNeverGiveAWrongAnswer(t *testing.T) {
 		d.awaitIndexes(2)
 		d.checkQueries(true)
 		newDepot(t, d.Depot).checkFeed()
+	}
+}
+
+func TestExpiryReachesTheFeedAndTheIndex(t *testing.T) {
+	t.Parallel()
+	d := newDepot(t, nodetest.Found(t))
+	d.declare("by-ship", "ship", "tons")
+	d.declare("by-moves", "moves")
+	d.awaitIndexes(2)
+	d.pull()
+	for _, restart := range []bool{false, true} {
+		d.must(d.Client.Put(t.Context(), "m/1", json.RawMessage(`{"ship":"Ada"}`), client.TTL(time.Second)))
+		d.pull()
+		if restart {
+			d.Stop()
+			d.Start()
+			d.pull()
+		}
+		nodetest.Eventually(t, "the hold expires", func() bool { return len(d.scan()) == 0 })
+		d.checkQueries(false)
+		nodetest.Eventually(t, "the feed reports it", func() bool { d.pull(); return len(d.copy) == 0 })
 	}
 }

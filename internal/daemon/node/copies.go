@@ -43,18 +43,18 @@ func (n *Node) AwaitCopies(ctx context.Context, change string, want int, wait ti
 const lookEvery = 10 * time.Millisecond
 
 // AwaitChange waits until this node shows a write that any node acknowledged.
-func (n *Node) AwaitChange(ctx context.Context, change string, wait time.Duration) error {
+func (n *Node) AwaitChange(ctx context.Context, change string, scope front.Scope, wait time.Duration) error {
 	dot, err := front.ParseChange(change)
 	if err != nil {
 		return err
 	}
 	for deadline := time.Now().Add(wait); ; {
-		shown, err := n.Shows(dot)
+		shown, err := n.Shows(ctx, dot, scope)
 		if shown || err != nil {
 			return err
 		}
 		if !time.Now().Before(deadline) {
-			return api.Errorf(api.CodeUnavailable, "the write %s has not reached this node within %v", change, wait)
+			return api.Errorf(api.CodeUnavailable, "the write %s has not shown on this node within %v", change, wait)
 		}
 		select {
 		case <-ctx.Done():

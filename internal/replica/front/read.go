@@ -63,6 +63,9 @@ func (f *Front) Look(steps []store.Step) (api.View, error) {
 				return err
 			}
 			doc, err := v.Get(step.Key)
+			if step.Expires != nil && doc.Expires != nil {
+				*step.Expires = doc.Expires.UnixMilli()
+			}
 			if err == nil {
 				_, err = step.See(doc.Doc)
 			}

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -19,11 +20,35 @@ func ParseChange(text string) (clock.Dot, error) {
 	return dot, nil
 }
 
-// Shows reports whether reads now take account of a change.
-func (f *Front) Shows(change clock.Dot) (shown bool, err error) {
-	_, err = f.read(func(v *view.View) error {
-		shown = v.Overlay.Covers(change)
-		return nil
+// Scope is the documents that a request reads: one key, or all those under a prefix. The zero Scope has none.
+type Scope struct {
+	Key      string
+	IsPrefix bool
+}
+
+// Shows reports whether a read of some documents would now take account of a change.
+// It is not enough that the change has arrived, since what it builds on may not have.
+func (f *Front) Shows(ctx context.Context, change clock.Dot, scope Scope) (shown bool, err error) {
+	_, err = f.read(func(v *view.View) (err error) {
+		waits := !v.Covers(change)
+		switch {
+		case waits:
+		case scope.IsPrefix:
+			waits, err = f.waitsUnder(ctx, v, change.Writer, scope.Key)
+		case scope.Key != "":
+			waits, err = v.Waits(change.Writer, scope.Key)
+		}
+		shown = !waits
+		return err
 	})
 	return shown, err
+}
+
+func (f *Front) waitsUnder(ctx context.Context, v *view.View, w clock.WriterID, prefix string) (bool, error) {
+	leave, err := f.surveys.enter(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer leave()
+	return v.WaitsUnder(ctx, w, prefix)
 }

@@ -29,11 +29,12 @@ type Hub struct {
 	watched atomic.Bool
 	view    atomic.Pointer[api.View]
 
-	mu       sync.Mutex
-	idPrefix string // makes the ids of other hubs, such as that before a restart, invalid here
-	ring     ring
-	watchers index
-	progress progress
+	mu        sync.Mutex
+	idPrefix  string // makes the ids of other hubs, such as that before a restart, invalid here
+	ring      ring
+	watchers  index
+	progress  progress
+	deadlines deadlines
 }
 
 // NewHub returns a hub with a ring of [DefaultRingBytes].
@@ -68,17 +69,22 @@ func (h *Hub) PublishFields(changes iter.Seq2[string, Fields]) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for key, fields := range changes {
-		if len(key) > 0 && key[0] == systemKey {
-			continue
-		}
-		at := h.ring.head
-		h.ring.append(key, fields)
-		h.watchers.matching(key, func(w *Watcher) {
-			if w.fields&fields != 0 {
-				w.note(at)
-			}
-		})
+		h.publish(key, fields)
 	}
+}
+
+// publish needs h.mu.
+func (h *Hub) publish(key string, fields Fields) {
+	if len(key) > 0 && key[0] == systemKey {
+		return
+	}
+	at := h.ring.head
+	h.ring.append(key, fields)
+	h.watchers.matching(key, func(w *Watcher) {
+		if w.fields&fields != 0 {
+			w.note(at)
+		}
+	})
 }
 
 // systemKey starts the keys of the swarm's own documents, which clients never see.
@@ -90,6 +96,7 @@ func (h *Hub) Reset() {
 	defer h.mu.Unlock()
 	at := h.ring.head
 	h.ring.forget()
+	h.deadlines.forget()
 	h.watchers.each(func(w *Watcher) { w.note(at) })
 }
 

@@ -296,3 +296,72 @@ func TestWatcherOfSomeFieldsHearsOnlyOfThose(t *testing.T) {
 		}
 	}
 }
+
+// clockwork drives a hub's deadlines as a replica does, over a store of its own.
+type clockwork struct {
+	*Hub
+	store    map[string]int64
+	watcher  *Watcher
+	searches int
+}
+
+// tick returns the keys that are published when the clock is set to now.
+func (c *clockwork) tick(now int64) (keys []string) {
+	c.Tick(now)
+	if from, due := c.BeginSearch(); due {
+		c.searches++
+		for key, at := range c.store {
+			if at >= from {
+				c.ExpiresAt(key, at)
+			}
+		}
+	}
+	for event, ok := c.watcher.Poll(); ok; event, ok = c.watcher.Poll() {
+		keys = append(keys, event.Keys...)
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+func newClockwork(store map[string]int64) *clockwork {
+	c := &clockwork{Hub: NewHub(), store: store}
+	c.Tick(100)
+	c.watcher, _ = c.SubscribeToFields("", AllFields)
+	return c
+}
+
+func TestKeysArePublishedAsTheyExpireAndWhenTheClockIsPutBack(t *testing.T) {
+	c := newClockwork(map[string]int64{"old": 50, "a": 200, "b": 300})
+	want := func(now int64, keys ...string) {
+		t.Helper()
+		if got := c.tick(now); !slices.Equal(got, keys) {
+			t.Errorf("at %d: %v, want %v", now, got, keys)
+		}
+	}
+	want(199)
+	want(200, "a")
+	want(150, "a")
+	want(250, "a")
+	c.store["rejoined"] = 280
+	c.Reset()
+	want(260)
+	want(1000, "b", "rejoined")
+}
+
+func TestMoreDeadlinesThanFitAreFoundAgain(t *testing.T) {
+	const count, steps = 40_000, 10
+	store := map[string]int64{}
+	for i := range count {
+		store[fmt.Sprintf("%0900d", i)] = int64(1001 + i)
+	}
+	c := newClockwork(store)
+	c.tick(1000)
+	for step := range steps {
+		if got := len(c.tick(int64(1000 + (step+1)*count/steps))); got != count/steps || c.deadlines.bytes > maxDeadlineBytes {
+			t.Fatalf("step %d: %d keys, and %d bytes held", step, got, c.deadlines.bytes)
+		}
+	}
+	if c.searches < 2 {
+		t.Error("they all fitted")
+	}
+}

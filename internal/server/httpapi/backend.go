@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
 	"github.com/tidewater-freight/tideline/internal/server/token"
 )
@@ -50,7 +51,7 @@ type Backend interface {
 	// AwaitCopies returns how many depots have a write on disk, once want do or the wait is over.
 	AwaitCopies(ctx context.Context, change string, want int, wait time.Duration) (int, error)
 	// AwaitChange fails with unavailable if the node does not show a write within the wait.
-	AwaitChange(ctx context.Context, change string, wait time.Duration) error
+	AwaitChange(ctx context.Context, change string, scope front.Scope, wait time.Duration) error
 
 	// Status works in every state. It fills in Applied only if fullClock is set.
 	Status(ctx context.Context, fullClock bool) (api.Status, error)

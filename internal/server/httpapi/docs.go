@@ -73,6 +73,12 @@ func (s *Server) edit(op api.Op) handler {
 				return err
 			}
 		}
+		if r.URL.RawQuery != "" && r.URL.Query().Has("ttl") {
+			edits[0].TTL = api.TTL(r.URL.Query().Get("ttl"))
+			if edits[0].TTL == "" {
+				return api.Errorf(api.CodeBadRequest, "ttl is empty") // perhaps an unset variable, which must not make a hold last for ever
+			}
+		}
 		if err := readConditions(r.Header, &edits[0]); err != nil {
 			return err
 		}

@@ -23,6 +23,10 @@ func appendDoc(b []byte, d *api.Doc) []byte {
 	if more > 0 {
 		b = strconv.AppendInt(append(b, `,"more_quarantined":`...), int64(more), 10)
 	}
+	if d.Expires != nil {
+		b = d.Expires.UTC().AppendFormat(append(b, `,"expires":"`...), time.RFC3339Nano)
+		b = append(b, '"')
+	}
 	return strconv.AppendBool(append(b, `,"final":`...), d.Final)
 }
 

@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
 )
 
 // readObject decodes a small body. A member that it does not know is refused, not ignored.
@@ -38,6 +39,9 @@ func (s *Server) query(w http.ResponseWriter, r *http.Request, _ string) error {
 		return api.Errorf(api.CodeBadRequest, "limit must be from 1 to %d", api.MaxPageLimit)
 	}
 	if err := s.checkKeys(r, q.Prefix); err != nil {
+		return err
+	}
+	if err := s.awaitAfter(r, front.Scope{Key: q.Prefix, IsPrefix: true}); err != nil {
 		return err
 	}
 	page, err := s.backend.Query(r.Context(), q)

@@ -49,9 +49,9 @@ func (s *Server) table() []route {
 		routes = append(routes, route{method, path, role, handle, parameters, before, after})
 	}
 	add("GET", "/v1/docs/{key}?wait", token.Read, s.get)
-	add("PATCH", "/v1/docs/{key}?copies&wait", token.Write, s.edit(api.Patch))
-	add("POST", "/v1/increment/{key}?copies&wait", token.Write, s.edit(api.Increment))
-	add("PUT", "/v1/docs/{key}?copies&wait", token.Write, s.edit(api.Put))
+	add("PATCH", "/v1/docs/{key}?ttl&copies&wait", token.Write, s.edit(api.Patch))
+	add("POST", "/v1/increment/{key}?ttl&copies&wait", token.Write, s.edit(api.Increment))
+	add("PUT", "/v1/docs/{key}?ttl&copies&wait", token.Write, s.edit(api.Put))
 	add("DELETE", "/v1/docs/{key}?copies&wait", token.Write, s.edit(api.Delete))
 	add("POST", "/v1/batch?copies&wait", token.Write, s.batch)
 	add("GET", "/v1/docs?prefix&after&limit&wait", token.Read, s.list(s.backend.Scan))
@@ -192,8 +192,9 @@ func (s *Server) take(rt *route, w http.ResponseWriter, r *http.Request, arg str
 	if err := rt.checkScope(r, arg, grant); err != nil {
 		return err
 	}
-	if rt.role != token.None {
-		if err := s.awaitAfter(r); err != nil {
+	awaitsByItself := rt.path == "/v1/query" // once it has read its prefix from the body
+	if r.Header[api.HeaderAfter] != nil && rt.role != token.None && !awaitsByItself {
+		if err := s.awaitAfter(r, rt.scope(r, arg)); err != nil {
 			return err
 		}
 	}

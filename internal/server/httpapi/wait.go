@@ -2,11 +2,13 @@ package httpapi
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
 )
 
 // parseWait reads how long a request may wait for other depots.
@@ -38,7 +40,7 @@ func parseCopies(r *http.Request) (want int, wait time.Duration, err error) {
 }
 
 // awaitAfter holds a request until the node shows the writes that its Tideline-After names.
-func (s *Server) awaitAfter(r *http.Request) error {
+func (s *Server) awaitAfter(r *http.Request, scope front.Scope) error {
 	values := r.Header[api.HeaderAfter]
 	if values == nil {
 		return nil
@@ -49,9 +51,20 @@ func (s *Server) awaitAfter(r *http.Request) error {
 	}
 	deadline := time.Now().Add(wait)
 	for change := range strings.SplitSeq(strings.Join(values, ","), ",") {
-		if err := s.backend.AwaitChange(r.Context(), strings.TrimSpace(change), time.Until(deadline).Round(time.Millisecond)); err != nil {
+		if err := s.backend.AwaitChange(r.Context(), strings.TrimSpace(change), scope, time.Until(deadline).Round(time.Millisecond)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// scope is the documents that a request reads, as far as its URL says.
+func (rt *route) scope(r *http.Request, arg string) front.Scope {
+	switch {
+	case strings.Contains(rt.path, "{key}"):
+		return front.Scope{Key: arg}
+	case slices.Contains(rt.parameters, "prefix"):
+		return front.Scope{Key: r.URL.Query().Get("prefix"), IsPrefix: true}
+	}
+	return front.Scope{}
 }

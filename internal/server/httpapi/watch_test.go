@@ -120,3 +120,30 @@ func TestWatchShowsRemoteChangesAndQuarantine(t *testing.T) {
 		t.Errorf("after a delete: %+v", got)
 	}
 }
+
+func TestExpiryIsShownAndWatched(t *testing.T) {
+	c := alone(t)
+	for _, bad := range []string{"PUT /v1/docs/k?ttl=5", "PUT /v1/docs/k?ttl=", "PATCH /v1/docs/k?ttl=-1s", "DELETE /v1/docs/k?ttl=5s"} {
+		c.do(bad, `{}`).refused(400, "bad_request")
+	}
+	c.do("POST /v1/batch", `{"edits":[{"op":"put","key":"k","doc":{},"ttl":"1h"}]}`).is(200)
+	c.do("GET /v1/docs/k", "").is(200, `"expires":"`)
+	c.do("PATCH /v1/docs/k?ttl=never", `{}`).is(200)
+	if body := c.do("GET /v1/docs/k", "").body; strings.Contains(body, "expires") {
+		t.Errorf("the deadline stayed: %s", body)
+	}
+
+	// One deadline is in the snapshot before anybody watches, and one is written afterwards.
+	c.do("PUT /v1/docs/hold/1?ttl=2s", `{}`).is(200)
+	c.do("POST /v1/epochs", "").is(200)
+	events := c.watch("prefix=hold/&docs=true")
+	events.expect(api.EventReady)
+	held := map[string]bool{"hold/1": c.do("GET /v1/docs/hold/1", "").status == 200, "hold/2": true}
+	c.do("PUT /v1/docs/hold/2?ttl=500ms", `{}`).is(200)
+	for held["hold/1"] || held["hold/2"] {
+		for _, change := range events.expect(api.EventChange).Docs {
+			held[change.Key] = !change.Deleted
+		}
+	}
+	c.do("PUT /v1/docs/hold/1", `{}`, "If-None-Match: *").is(200)
+}

@@ -42,6 +42,16 @@ var commands = map[string]command{
 	"del":        {need: token.Write, min: 1, max: many, plan: del},
 	"unlink":     {need: token.Write, min: 1, max: many, plan: del},
 
+	"expire":      {need: token.Write, min: 2, max: many, plan: inSeconds.expire},
+	"pexpire":     {need: token.Write, min: 2, max: many, plan: inMillis.expire},
+	"expireat":    {need: token.Write, min: 2, max: many, plan: atSeconds.expire},
+	"pexpireat":   {need: token.Write, min: 2, max: many, plan: atMillis.expire},
+	"persist":     {need: token.Write, min: 1, max: 1, plan: persist},
+	"ttl":         {need: token.Read, min: 1, max: 1, plan: inSeconds.ttl},
+	"pttl":        {need: token.Read, min: 1, max: 1, plan: inMillis.ttl},
+	"expiretime":  {need: token.Read, min: 1, max: 1, plan: atSeconds.ttl},
+	"pexpiretime": {need: token.Read, min: 1, max: 1, plan: atMillis.ttl},
+
 	"hincrbyfloat": {need: token.Write, min: 3, max: 3, run: (*session).hincrbyfloat},
 	"wait":         {need: token.Read, min: 2, max: 2, run: (*session).wait},
 

@@ -68,6 +68,7 @@ func randomCommand(rng *rand.Rand, inMulti bool) []any {
 		{"HINCRBY", key(), "count", rng.IntN(9) - 4}, {"HGET", key(), name()}, {"HMGET", key(), name(), "count"},
 		{"HGETALL", key()}, {"HKEYS", key()}, {"HVALS", key()}, {"HLEN", key()}, {"HEXISTS", key(), name()},
 		{"EXISTS", key(), key()}, {"TYPE", key()}, {"HMSET", key(), "keep", 1, name(), value()}, {"HSETNX", key(), "keep", 2},
+		{"EXPIRE", key(), 3600, pick("NX", "XX")}, {"PERSIST", key()}, {"EXPIREAT", key(), pick("4000000000", "1"), "NX"},
 		{"HSTRLEN", key(), name()}, {"HSCAN", key(), 0, "MATCH", "k*p"}, {"HRANDFIELD", key(), 100}, {"HRANDFIELD", "absent", -3, "WITHVALUES"},
 	}
 	if rng.IntN(4) == 0 {

@@ -250,3 +250,28 @@ func TestTokenIsHeldToItsPrefixes(t *testing.T) {
 	must(t, d.Client.RevokeToken(ctx, "gate"))
 	refused(t, c.HGet(ctx, "gate/1", "a").Err(), "NOAUTH")
 }
+
+func TestExpiry(t *testing.T) {
+	ctx, d, c := start(t)
+	wantTTL := func(low, high time.Duration) {
+		t.Helper()
+		if got := c.TTL(ctx, "k").Val(); got < low || got > high {
+			t.Errorf("TTL is %v, want %v to %v", got, low, high)
+		}
+	}
+	wantTTL(-2, -2)
+	must(t, c.HSet(ctx, "k", "a", 1).Err())
+	wantTTL(-1, -1)
+	if c.ExpireGT(ctx, "k", time.Hour).Val() || !c.ExpireLT(ctx, "k", time.Hour).Val() || c.ExpireLT(ctx, "k", 2*time.Hour).Val() {
+		t.Error("GT and LT were not obeyed")
+	}
+	must(t, c.HIncrBy(ctx, "k", "a", 1).Err())
+	_, err := d.Client.Compact(ctx)
+	must(t, err)
+	wantTTL(50*time.Minute, time.Hour)
+	must(t, c.PExpire(ctx, "k", 20*time.Millisecond).Err())
+	nodetest.Eventually(t, "the key expires", func() bool { return c.Exists(ctx, "k").Val() == 0 })
+	must(t, c.HSet(ctx, "k", "b", 1).Err())
+	wantDoc(t, d, "k", `{"b":1}`)
+	wantTTL(-1, -1)
+}

@@ -21,6 +21,9 @@ func (s *Store) announce(spans []crdt.Span) {
 // Rejudge brings the verdicts up to date, so that no reader has to, and reports the keys on
 // which any changed. The owner must call it after a swap.
 func (s *Store) Rejudge() {
+	// Callers take turns, so that none returns while another has yet to report its keys.
+	s.rejudgeMu.Lock()
+	defer s.rejudgeMu.Unlock()
 	if s.judge.Idle() {
 		return
 	}

@@ -81,6 +81,8 @@ type Store struct {
 	oversized view.Oversized
 	judge     view.Judge
 
+	rejudgeMu sync.Mutex // see [Store.Rejudge]
+
 	// checkpointMu guards the files that outlive the log.
 	checkpointMu sync.Mutex
 	unflushed    *frozen

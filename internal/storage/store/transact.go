@@ -14,9 +14,13 @@ type Step struct {
 	// It may run on another goroutine while all writers wait, so it must be quick.
 	// What it saw is certain only once the transaction has succeeded.
 	See func(doc []byte) (edit bool, err error)
-	// Op and Doc are the edit. With no Op the step only looks.
+	// Expires, if set, is given the document's deadline before See is called: in Unix
+	// milliseconds, or zero if it has none.
+	Expires *int64
+	// Op, Doc and TTL are the edit. With no Op the step only looks.
 	Op  api.Op
 	Doc []byte
+	TTL api.TTL
 }
 
 // Transaction is a batch whose steps see what they change, for protocols in
@@ -55,10 +59,11 @@ func (w *write) transact(steps []Step) error {
 		}
 		if s.Op == "" {
 			w.steps = append(w.steps, step{key: s.Key})
-		} else if err := w.edit(&api.Edit{Op: s.Op, Key: s.Key, Doc: s.Doc}); err != nil {
+		} else if err := w.edit(&api.Edit{Op: s.Op, Key: s.Key, Doc: s.Doc, TTL: s.TTL}); err != nil {
 			return err
 		}
 		w.steps[i].see = s.See
+		w.steps[i].expires = s.Expires
 	}
 	return nil
 }
@@ -71,6 +76,9 @@ func (s *step) look(state *crdt.State) (bool, error) {
 	var doc []byte
 	if state.Exists() {
 		doc = state.JSON()
+	}
+	if s.expires != nil {
+		*s.expires = state.Expires()
 	}
 	proceed, err := s.see(doc)
 	return proceed && s.make != nil, err

@@ -50,7 +50,8 @@ type step struct {
 	// replaces says that the step cannot leave the document larger than its own body.
 	replaces bool
 	// see, if set, is as [Step.See]. A step that only looks has no make.
-	see func(doc []byte) (bool, error)
+	see     func(doc []byte) (bool, error)
+	expires *int64 // as [Step.Expires]
 }
 
 var ops = map[api.Op]crdt.Op{api.Put: crdt.Put, api.Patch: crdt.Patch, api.Increment: crdt.Increment, api.Delete: crdt.Delete}

@@ -36,7 +36,13 @@ export class Draft {
   }
 
   save() {
-    return writeIfUnchanged(this.shown, { op: "put", key: this.key, doc: parseObject(this.text, "The document") });
+    return writeIfUnchanged(this.shown, { op: "put", key: this.key, doc: parseObject(this.text, "The document"), ...this.#keptDeadline() });
+  }
+
+  /** A put would take the document's deadline away, so it is given again. */
+  #keptDeadline() {
+    if (!this.shown?.expires) return {};
+    return { ttl: `${Math.max(1, Date.parse(this.shown.expires) - Date.now())}ms` };
   }
 
   view({ busy, onSave, onCancel }) {

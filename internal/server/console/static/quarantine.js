@@ -18,6 +18,7 @@ const MAX_VALUE_LENGTH = 300;
 const reasons = {
   deleted: { tag: "raced a delete", story: (who) => `${who} edited this document while another depot deleted or replaced it. Neither had seen the other’s write.` },
   "lost-claim": { tag: "lost a claim", story: (who) => `${who} claimed this while another depot did too, and the other’s claim stands.` },
+  expired: { tag: "came too late", story: (who) => `${who} wrote this, but before it arrived the document had expired, or had been claimed by another depot.` },
   orphaned: { tag: "orphaned", story: (who) => `${who} wrote this on top of a creation or delete that no depot in reach has. If that turns up, this lands by itself.` },
 };
 
@@ -174,7 +175,7 @@ function comparison(entry) {
     h("tbody",
       fields.slice(0, MAX_FIELDS).map(([path, value]) => h("tr", h("td", path.join(" › ")), cell(value), now(path))),
       fields.length > MAX_FIELDS && h("tr", h("td.muted", { colspan: 3 }, `and ${plural(fields.length - MAX_FIELDS, "more field")}`)),
-      fields.length === 0 && h("tr", h("td.muted", { colspan: 3 }, "An empty document: only the key was claimed.")),
+      fields.length === 0 && h("tr", h("td.muted", { colspan: 3 }, entry.deletes ? "A delete, which a retry would repeat." : "An empty document: only the key was claimed.")),
     ),
   );
 }
