@@ -1,0 +1,217 @@
+// Package ask carries a request to one named depot, and its answer back, so that an
+// operator at any node can see what only that depot holds.
+//
+// Most depots cannot be dialled, so requests travel over the links between neighbours.
+// The route is found on demand, as in AODV (RFC 3561): a search is flooded, each node
+// remembers the link on which it first heard it, and the depot's answer leaves a route
+// behind as it goes back along those links. Ours has no sequence numbers for routes,
+// since a request that meets a node twice is dropped, and one that gets no answer
+// starts a new search.
+//
+// A request may arrive more than once, so it must be safe to repeat.
+package ask
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// MaxBytes bounds a request, and an answer. Either is one frame, which live changes wait behind.
+const MaxBytes = 256 << 10
+
+// ErrNoAnswer means that the depot could not be reached in time.
+var ErrNoAnswer = errors.New("no answer")
+
+// The kinds of frame. They share a topic with package copies, which has 1 and 2.
+const (
+	frameRequest = 3 + iota
+	frameAnswer
+)
+
+// Owns reports whether a frame of the shared topic is this protocol's.
+func Owns(body []byte) bool { return len(body) > 0 && body[0] >= frameRequest }
+
+// Config is what the protocol needs of its node.
+type Config struct {
+	Name string
+	// Answer serves another depot's request, off the loop. Its result has at most MaxBytes.
+	Answer func(ctx context.Context, request []byte) []byte
+}
+
+// Ask is one node's part in the protocol. Its methods belong to the loop.
+type Ask struct {
+	host       host.Host
+	cfg        Config
+	neighbours []host.Link
+	routes     map[string]host.Link // toward each depot that has answered through this node
+	// passed is the requests and searches that this node has sent or passed on lately, by id.
+	passed  map[uint64]passage
+	calls   []*call
+	serving int
+	sweptAt time.Time
+}
+
+// passage says where a request's answer must go.
+type passage struct {
+	depot   string
+	expires time.Time
+	search  bool
+	// The answer is for the call if it is this node's own, and otherwise goes back over the link.
+	call *call
+	from host.Link
+}
+
+// call is one use of [Ask.Ask].
+type call struct {
+	depot    string
+	request  []byte
+	deadline time.Time
+	retryAt  time.Time
+	done     func([]byte, error) // nil once called
+}
+
+func (c *call) finish(answer []byte, err error) {
+	if c.done != nil {
+		c.done(answer, err)
+		c.done = nil
+	}
+}
+
+// New returns the protocol's state for one node.
+func New(h host.Host, cfg Config) *Ask {
+	return &Ask{host: h, cfg: cfg, routes: map[string]host.Link{}, passed: map[uint64]passage{}}
+}
+
+// SetNeighbour notes a link over which requests may travel.
+func (a *Ask) SetNeighbour(link host.Link, name string) {
+	if !slices.Contains(a.neighbours, link) {
+		a.neighbours = append(a.neighbours, link)
+	}
+	a.routes[name] = link
+}
+
+// DropNeighbour is the opposite of [Ask.SetNeighbour].
+func (a *Ask) DropNeighbour(link host.Link) {
+	a.neighbours = slices.DeleteFunc(a.neighbours, func(l host.Link) bool { return l == link })
+	maps.DeleteFunc(a.routes, func(_ string, l host.Link) bool { return l == link })
+}
+
+// Ask sends another depot a request of 1 to MaxBytes bytes. It calls done on a later
+// turn of the loop, with the answer or else, after the wait, with [ErrNoAnswer].
+func (a *Ask) Ask(depot string, request []byte, wait time.Duration, done func(answer []byte, err error)) {
+	c := &call{depot: depot, request: request, deadline: a.host.Now().Add(wait), done: done}
+	a.calls = append(a.calls, c)
+	if _, known := a.routes[depot]; known {
+		a.start(c, request)
+	}
+}
+
+// start sends a call's request, or with none a search for its depot.
+func (a *Ask) start(c *call, request []byte) {
+	now := a.host.Now()
+	c.retryAt = now.Add(retryAfter)
+	id := a.host.Rand().Uint64()
+	a.passed[id] = passage{depot: c.depot, expires: now.Add(passageLife), search: len(request) == 0, call: c}
+	a.forward(id, c.depot, request, 0)
+}
+
+// forward sends a request one step along its route, and a search to every neighbour but one.
+func (a *Ask) forward(id uint64, depot string, request []byte, except host.Link) {
+	body := wire.AppendString(wire.AppendUint64([]byte{frameRequest}, id), depot)
+	frame := host.Frame{Topic: host.TopicCopies, Body: wire.AppendString(body, string(request))}
+	for _, link := range a.neighbours {
+		if link != except && (len(request) == 0 || link == a.routes[depot]) {
+			a.host.Send(link, frame)
+		}
+	}
+}
+
+// Tick searches for the depots that have not answered, and gives up on them in the end.
+func (a *Ask) Tick() {
+	now := a.host.Now()
+	for _, c := range a.calls {
+		switch {
+		case c.done == nil:
+		case !now.Before(c.deadline):
+			c.finish(nil, ErrNoAnswer)
+		case !now.Before(c.retryAt) && len(a.neighbours) > 0:
+			a.start(c, nil)
+		}
+	}
+	a.calls = slices.DeleteFunc(a.calls, func(c *call) bool { return c.done == nil })
+	if now.Sub(a.sweptAt) >= retryAfter {
+		a.sweptAt = now
+		maps.DeleteFunc(a.passed, func(_ uint64, p passage) bool { return now.After(p.expires) })
+	}
+}
+
+var errBadFrame = errors.New("malformed request or answer for another depot")
+
+// Receive takes a frame from a neighbour. After an error the link should be closed.
+func (a *Ask) Receive(link host.Link, body []byte) error {
+	r := wire.NewReader(string(body))
+	kind := r.Byte()
+	id := r.Uint64()
+	var depot string
+	if kind == frameRequest {
+		depot = r.Text()
+	}
+	content := []byte(r.Text())
+	switch {
+	case r.Done() != nil || kind > frameAnswer || len(content) > MaxBytes:
+		return errBadFrame
+	case !slices.Contains(a.neighbours, link):
+	case kind == frameRequest:
+		a.takeRequest(link, id, depot, content)
+	default:
+		a.takeAnswer(link, id, content)
+	}
+	return nil
+}
+
+func (a *Ask) takeRequest(link host.Link, id uint64, depot string, request []byte) {
+	if _, met := a.passed[id]; met || len(a.passed) >= maxPassages {
+		return
+	}
+	a.passed[id] = passage{depot: depot, expires: a.host.Now().Add(passageLife), from: link}
+	switch {
+	case depot != a.cfg.Name:
+		a.forward(id, depot, request, link)
+	case len(request) == 0:
+		a.sendAnswer(link, id, nil)
+	case a.serving < maxServing && a.cfg.Answer != nil: // or else it will come again
+		a.serving++
+		var answer []byte
+		a.host.Go(func(ctx context.Context) { answer = a.cfg.Answer(ctx, request) }, func() {
+			a.serving--
+			a.sendAnswer(link, id, answer)
+		})
+	}
+}
+
+func (a *Ask) sendAnswer(link host.Link, id uint64, answer []byte) {
+	body := wire.AppendString(wire.AppendUint64([]byte{frameAnswer}, id), string(answer))
+	a.host.Send(link, host.Frame{Topic: host.TopicCopies, Body: body})
+}
+
+func (a *Ask) takeAnswer(link host.Link, id uint64, answer []byte) {
+	p, known := a.passed[id]
+	if !known {
+		return
+	}
+	a.routes[p.depot] = link
+	switch {
+	case p.call == nil:
+		a.sendAnswer(p.from, id, answer)
+	case !p.search:
+		p.call.finish(answer, nil)
+	case p.call.done != nil:
+		a.start(p.call, p.call.request)
+	}
+}

@@ -1,0 +1,99 @@
+package ask
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/lab/simnet"
+)
+
+type depot struct {
+	*simnet.Node
+	protocol *Ask
+	frames   int
+}
+
+func (d *depot) Tick()                              { d.protocol.Tick() }
+func (d *depot) LinkUp(link host.Link, p host.Peer) { d.protocol.SetNeighbour(link, p.Name) }
+func (d *depot) LinkDown(link host.Link)            { d.protocol.DropNeighbour(link) }
+
+func (d *depot) Receive(link host.Link, f host.Frame) {
+	d.frames++
+	if err := d.protocol.Receive(link, f.Body); err != nil {
+		panic(err)
+	}
+}
+
+type swarm struct{ *simnet.Swarm[*depot] }
+
+// newRing links each depot to the next, so that there are just two ways to any other.
+func newRing(t simnet.Tester, size int) swarm {
+	s := swarm{simnet.NewSwarm[*depot](t, 1, simnet.Config{Path: simnet.LEO})}
+	for i := range size {
+		name := fmt.Sprint("depot-", i)
+		d := &depot{Node: s.AddNode(name, name)}
+		d.protocol = New(d.Node, Config{Name: name, Answer: func(_ context.Context, request []byte) []byte {
+			return fmt.Appendf(nil, "%s heard %s", name, request)
+		}})
+		d.Start(d)
+		s.Members = append(s.Members, d)
+	}
+	for i, d := range s.Members {
+		s.Link(d, s.Members[(i+1)%size])
+	}
+	s.Run(5 * time.Second)
+	return s
+}
+
+func (s swarm) ask(depot string) (answer string, err error) {
+	ended := false
+	s.Members[0].protocol.Ask(depot, []byte("hello"), 20*time.Second, func(b []byte, failure error) {
+		answer = string(b)
+		err = failure
+		ended = true
+	})
+	s.AwaitThat("the call ends", time.Minute, func() bool { return ended })
+	return answer, err
+}
+
+func TestRouteIsFoundKeptAndMended(t *testing.T) {
+	s := newRing(t, 12)
+	wantAnswer := func() {
+		t.Helper()
+		if answer, err := s.ask("depot-3"); answer != "depot-3 heard hello" || err != nil {
+			t.Fatalf("got %q, %v", answer, err)
+		}
+	}
+	wantAnswer()
+	s.Run(5 * time.Second)
+	bystander := s.Members[8]
+	before := bystander.frames
+	wantAnswer()
+	if bystander.frames != before {
+		t.Error("the second request did not follow the first one's route")
+	}
+	s.CutOff(s.Members[2]) // silently, so that the route still looks sound
+	wantAnswer()
+	if _, err := s.ask("depot-2"); !errors.Is(err, ErrNoAnswer) {
+		t.Errorf("a depot that is cut off gave %v", err)
+	}
+	s.Run(2 * passageLife)
+	if left := len(bystander.protocol.passed); left > 0 {
+		t.Errorf("%d requests are still remembered", left)
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	f.Add([]byte("\x03request-\x07depot-0\x01x"))
+	f.Add([]byte("\x04request-\x01x"))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		s := newRing(t, 3)
+		first := s.Members[0].protocol
+		_ = first.Receive(first.neighbours[0], body)
+		s.Run(time.Second)
+	})
+}

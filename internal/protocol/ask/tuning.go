@@ -1,0 +1,16 @@
+package ask
+
+import "time"
+
+// These change how soon an answer comes and what it costs, never what it is. See journal 86.
+const (
+	// retryAfter is how long a request or a search goes unanswered before a new search
+	// starts. An answer that is merely slow still counts when it comes.
+	retryAfter = 3 * time.Second
+	// passageLife is how long the way back is remembered. It outlasts any caller's wait.
+	passageLife = time.Minute
+	// maxPassages bounds what a node remembers for others.
+	maxPassages = 1 << 16
+	// maxServing bounds the requests that a node works on at once.
+	maxServing = 8
+)
