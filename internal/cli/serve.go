@@ -58,6 +58,7 @@ With an empty data folder the node joins through any one live peer.`,
 	flags.StringVar(&s.node.Advertise, "advertise", "", "the `address` at which peers reach this node, if not --listen")
 	flags.StringSliceVar(&s.node.Seeds, "peer", nil, "the `address` of another node; may be repeated")
 	flags.DurationVar(&s.node.CompactEvery, "compact-every", time.Hour, "the time between epochs; 0 compacts only on request")
+	flags.DurationVar(&s.node.Superseded.KeepFor, "keep-superseded", superseded.DefaultKeepFor, "how long to keep this depot's values that lost to a later write")
 	flags.Var((*linkRate)(&s.node.UplinkBytesPerSec), "uplink", "the link's speed outward, such as 15Mbit")
 	flags.Var((*linkRate)(&s.node.DownlinkBytesPerSec), "downlink", "the link's speed inward, such as 100Mbit")
 	flags.Var((*memorySize)(&s.node.Memory), "memory", "the memory to keep within, such as 512MiB (default by the machine: 768MiB of 4GiB)")
@@ -154,6 +155,9 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 func (s *server) check() error {
 	if s.node.CompactEvery < 0 {
 		return usagef("--compact-every cannot be negative")
+	}
+	if s.node.Superseded.KeepFor < time.Hour {
+		return usagef("--keep-superseded is at least 1h")
 	}
 	addrs := s.node.Seeds
 	if s.node.Advertise != "" {

@@ -24,3 +24,8 @@ func (r *Replica) AwaitCopies(change clock.Dot, want int, wait time.Duration, do
 	}
 	r.copies.Await(change, want, wait, done)
 }
+
+// Ask is [ask.Ask.Ask].
+func (r *Replica) Ask(depot string, request []byte, wait time.Duration, done func(answer []byte, err error)) {
+	r.ask.Ask(depot, request, wait, done)
+}

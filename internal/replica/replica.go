@@ -41,6 +41,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 	"github.com/tidewater-freight/tideline/internal/protocol/compact"
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
@@ -75,6 +76,8 @@ type Config struct {
 	Machine func() roster.Machine
 	// MaxUndecided, if not zero, is how many undecided transactions bring an epoch forward.
 	MaxUndecided int
+	// Answer, if set, serves what other depots send by [Replica.Ask]. It is called off the loop.
+	Answer func(ctx context.Context, request []byte) []byte
 	// Hub, if set, is told of every change.
 	Hub *watch.Hub
 	// Relay and Transfer may set those protocols' sizes, and another idea of the uplink.
@@ -97,6 +100,7 @@ type Replica struct {
 	rejoin   *rejoin.Rejoin
 	transfer *transfer.Transfer
 	copies   *copies.Copies
+	ask      *ask.Ask
 	links    map[host.Link]host.Peer
 
 	// epoch and manifest change only in the turn of the loop that swaps the
@@ -134,6 +138,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	r.copies = r.newCopies()
+	r.ask = ask.New(h, ask.Config{Name: sc.Name, Answer: cfg.Answer})
 	r.front = front.New(r.store, r.fresh, cfg.Hub)
 	r.sync = syncStore{Store: r.store, self: sc.Writer, behindSince: h.Now()}
 	_, manifest := r.store.Epoch()
@@ -195,6 +200,7 @@ func (r *Replica) Tick() {
 	r.relay.Tick()
 	r.compact.Tick()
 	r.copies.Tick()
+	r.ask.Tick()
 	r.rejoin.Tick()
 	r.advance()
 	r.tendRoster()
@@ -246,6 +252,9 @@ func (r *Replica) route(link host.Link, frame host.Frame) error {
 		r.mesh.Heard(link)
 		return r.relay.Receive(link, frame.Body)
 	case host.TopicCopies:
+		if ask.Owns(frame.Body) {
+			return r.ask.Receive(link, frame.Body)
+		}
 		return r.copies.Receive(link, frame.Body)
 	case host.TopicCompact:
 		r.mesh.Heard(link)
@@ -271,6 +280,7 @@ func (r neighbours) NeighbourChanged(n mesh.Neighbour) {
 	r.rejoin.SetNeighbour(n.Link, n.Name, n.Addr, n.Epoch)
 	r.compact.SetNeighbour(n.Link, n.Epoch)
 	r.copies.SetNeighbour(n.Link)
+	r.ask.SetNeighbour(n.Link, n.Name)
 }
 
 func (r neighbours) NeighbourDown(link host.Link) {
@@ -278,5 +288,6 @@ func (r neighbours) NeighbourDown(link host.Link) {
 	r.rejoin.LinkDown(link)
 	r.compact.DropNeighbour(link)
 	r.copies.DropNeighbour(link)
+	r.ask.DropNeighbour(link)
 	delete(r.goals, link)
 }

@@ -67,6 +67,7 @@ func enroll(t testing.TB, dir, name string) *Depot {
 		DataDir:        filepath.Join(dir, name),
 		CredentialFile: filepath.Join(dir, name+".pem"),
 		Listen:         FreeAddr(t),
+		Superseded: superseded.Config{CopyEvery: 50 * time.Millisecond},
 		Log:            slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
 	}}
 	d.URL = "http://" + d.api

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
@@ -53,7 +54,7 @@ func (t *table) stepAudit(ctx context.Context, v *view.View, commit func(*leveld
 // compare mends the rows from a key on, for one step's time, and says how far it got.
 func (t *table) compare(ctx context.Context, b *leveldb.Batch, v *view.View, from string) (audit, error) {
 	deadline := time.Now().Add(stepTime)
-	rows := t.db.NewIterator(between(t.rowKey(from), t.rowKey(t.prefix+"\xff")), nil)
+	rows := t.db.NewIterator(localdb.Between(t.rowKey(from), t.rowKey(t.prefix+"\xff")), nil)
 	defer rows.Release()
 	rowsLeft := rows.Next()
 	docs := newKeyWalk(ctx, v, t.prefix, from)
@@ -90,7 +91,7 @@ func (t *table) compare(ctx context.Context, b *leveldb.Batch, v *view.View, fro
 	if docs.err != nil {
 		return audit{}, docs.err
 	}
-	return audit{state: auditNone}, t.db.fail(rows.Error())
+	return audit{state: auditNone}, t.db.Fail(rows.Error())
 }
 
 // keyWalk visits the keys that a view holds anything for, without reading their documents.

@@ -15,6 +15,7 @@ import (
 	"github.com/syndtr/goleveldb/leveldb"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
 )
 
 // tables is one opening of the database, with the indexes and feeds in it.
@@ -61,13 +62,13 @@ func openTables(cfg *Config) (*tables, error) {
 }
 
 func (ts *tables) load() error {
-	stored, err := ts.db.get(ageKey)
+	stored, err := ts.db.Find(ageKey)
 	if err != nil {
 		return err
 	}
 	age, _ := binary.Varint(stored)
 	ts.age.Store(age)
-	return ts.db.each(ts.db, withPrefix(aboutPrefix), func(key, value []byte) bool {
+	return ts.db.Each(ts.db, localdb.WithPrefix(aboutPrefix), func(key, value []byte) bool {
 		id := string(key[len(aboutPrefix):])
 		var a about
 		switch err := json.Unmarshal(value, &a); {
@@ -157,7 +158,7 @@ func (ts *tables) tidy(ctx context.Context) error {
 	const keysAtOnce = 20_000
 	id := ts.dropped[0]
 	var b leveldb.Batch
-	err := ts.db.each(ts.db, withPrefix(tablePrefix+id), func(key, _ []byte) bool {
+	err := ts.db.Each(ts.db, localdb.WithPrefix(tablePrefix+id), func(key, _ []byte) bool {
 		b.Delete(key)
 		return b.Len() < keysAtOnce
 	})

@@ -29,6 +29,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -88,13 +89,13 @@ func (t *Tables) tend(ctx context.Context) error {
 		return nil // the node has no data yet, or is repairing it, and says so itself
 	}
 	t.mu.RLock()
-	unused := t.open == nil && len(declared) == 0 && !exists(t.cfg.Dir)
+	unused := t.open == nil && len(declared) == 0 && !localdb.Exists(t.cfg.Dir)
 	t.mu.RUnlock()
 	if unused {
 		return nil
 	}
 	return t.use(func(open *tables) error {
-		if err := open.db.failure(); err != nil {
+		if err := open.db.Failure(); err != nil {
 			return err
 		}
 		return errors.Join(open.declare(declared), open.tidy(ctx))

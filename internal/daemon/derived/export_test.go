@@ -3,6 +3,8 @@ package derived
 import (
 	"context"
 	"time"
+
+	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
 )
 
 // Age makes the tables older, as if the node had run for that long.
@@ -15,7 +17,7 @@ func (t *Tables) Age(ctx context.Context, d time.Duration) error {
 // Keys counts what the database holds for all its tables.
 func (t *Tables) Keys() (n int) {
 	t.ifOpen(func(open *tables) {
-		_ = open.db.each(open.db, withPrefix(tablePrefix), func(_, _ []byte) bool { n++; return true })
+		_ = open.db.Each(open.db, localdb.WithPrefix(tablePrefix), func(_, _ []byte) bool { n++; return true })
 	})
 	return n
 }

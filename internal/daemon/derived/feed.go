@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -77,7 +78,7 @@ func (f *feed) listKey(serial uint64) string {
 
 // listAfter visits the list beyond a serial number.
 func (f *feed) listAfter(serial uint64, visit func(serial uint64, key string, tombstone bool) bool) error {
-	return f.db.each(f.db, between(f.listKey(serial+1), f.listKey(f.state.Serial+1)), func(listKey, value []byte) bool {
+	return f.db.Each(f.db, localdb.Between(f.listKey(serial+1), f.listKey(f.state.Serial+1)), func(listKey, value []byte) bool {
 		return visit(binary.BigEndian.Uint64(listKey[len(listKey)-8:]), string(value[1:]), value[0] == listedTombstone)
 	})
 }
@@ -144,7 +145,7 @@ func (t *Tables) Changes(ctx context.Context, q api.Query) (page api.Changes, er
 		defer release()
 		began := time.Now()
 		page, err = loop.Aside(ctx, func(ctx context.Context) (api.Changes, error) { return f.serve(ctx, since, q.Limit) })
-		if failure := open.db.failure(); failure != nil && !errors.Is(failure, syscall.ENOSPC) {
+		if failure := open.db.Failure(); failure != nil && !errors.Is(failure, syscall.ENOSPC) {
 			return api.Errorf(api.CodeUnavailable, "this node cannot keep its change feeds just now: %v", failure)
 		}
 		if page.More {

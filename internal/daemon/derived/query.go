@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/selector"
+	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -254,13 +255,13 @@ func (p plan) lookUp(entries *leveldb.Snapshot, s *search, into *proposal) (ok b
 		// Entries with the same sort keys are in key order. So a page can start in
 		// the middle of them, and stop once it has enough, with a horizon.
 		inKeyOrder := r.Low == r.High && p.fields == len(x.fields)
-		span := between(x.entryKey(r.Low, ""), x.entryKey(r.High, "\xff"))
+		span := localdb.Between(x.entryKey(r.Low, ""), x.entryKey(r.High, "\xff"))
 		if inKeyOrder {
-			span = between(x.entryKey(r.Low, max(s.Prefix, s.After)), x.entryKey(r.Low, s.Prefix+"\xff"))
+			span = localdb.Between(x.entryKey(r.Low, max(s.Prefix, s.After)), x.entryKey(r.Low, s.Prefix+"\xff"))
 		}
 		found := 0
 		last := ""
-		err := x.db.each(entries, span, func(entry, value []byte) bool {
+		err := x.db.Each(entries, span, func(entry, value []byte) bool {
 			keyBytes, _ := binary.Uvarint(value)
 			key := string(entry[len(entry)-int(keyBytes):])
 			read++

@@ -240,7 +240,7 @@ func (t *table) finish(done int) {
 
 // refresh reads a key's document, and brings its row up to date. A batch may take each key only once.
 func (t *table) refresh(b *leveldb.Batch, v *view.View, key string) (api.Doc, error) {
-	stored, err := t.db.get(t.rowKey(key))
+	stored, err := t.db.Find(t.rowKey(key))
 	if err != nil {
 		return api.Doc{}, err
 	}

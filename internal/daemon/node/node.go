@@ -52,6 +52,8 @@ type Config struct {
 	Memory memory.Budget
 	// JoinWithoutMajority is as [replica.Config] explains.
 	JoinWithoutMajority bool
+	// Superseded may set how long this depot's superseded values are kept, and how often they are copied.
+	Superseded superseded.Config
 	// Release is the program's version, which operators see in the list of members.
 	Release string
 	// Follow, if set, is the refounded swarm that the node is in, or must cross to.
@@ -65,13 +67,14 @@ type Node struct {
 	*derived.Tables
 
 	replica   *replica.Replica
+	superseded *superseded.List
 	loop      *loop.Loop
 	transport *transport.Transport
 	meter     *traffic.Meter
 	unlock    io.Closer
 	stop      context.CancelFunc
 	stopped   chan struct{}
-	tending   sync.WaitGroup // the derived tables, and the machine
+	tending   sync.WaitGroup // what runs beside the loop
 }
 
 // Start recovers the node from its data folder, and sets it going.
@@ -86,12 +89,20 @@ func Start(cfg Config) (*Node, error) {
 	}
 	sc := storeConfig(disk, cred.Name(), cfg.Log)
 	n := &Node{unlock: unlock, stopped: make(chan struct{})}
+	hasRoom := func() error { return vfs.CheckRoom(disk, 0) }
+	n.superseded, err = superseded.Open(superseded.Config{
+		Name: sc.Name, Dir: filepath.Join(cfg.DataDir, "superseded"), HasRoom: hasRoom, Log: sc.Log,
+		KeepFor: cfg.Superseded.KeepFor, CopyEvery: cfg.Superseded.CopyEvery,
+	})
+	if err != nil {
+		return nil, errors.Join(err, unlock.Close())
+	}
 	n.transport, err = transport.Listen(transport.Config{
 		Credential: cred, Listen: cfg.Listen, Log: sc.Log,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 	})
 	if err != nil {
-		return nil, errors.Join(err, unlock.Close())
+		return nil, errors.Join(err, n.superseded.Close(), unlock.Close())
 	}
 	machine := newMachine(cfg.Release, disk)
 	n.loop = loop.New(n.transport)
@@ -100,18 +111,19 @@ func Start(cfg Config) (*Node, error) {
 	sc.Snapshot.CacheBytes = shares.BlockCache
 	n.replica, err = replica.Open(context.Background(), n.loop, replica.Config{
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow,
-		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe,
+		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe, Answer: n.superseded.Answer,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 		Relay: relay.Config{TailBytes: shares.Tail, RunBytes: shares.Runs},
 	})
 	if err != nil {
-		return nil, errors.Join(err, n.transport.Close(), unlock.Close())
+		return nil, errors.Join(err, n.transport.Close(), n.superseded.Close(), unlock.Close())
 	}
 	n.Front = n.replica.Front()
 	n.Tables = derived.New(derived.Config{
 		Dir: filepath.Join(cfg.DataDir, "derived"), Front: n.Front, View: n.replica.Store().View, Log: sc.Log,
-		Rejoining: n.rejoining, HasRoom: func() error { return vfs.CheckRoom(disk, 0) },
+		Rejoining: n.rejoining, HasRoom: hasRoom,
 	})
+	n.superseded.Attach(superseded.Node{Front: n.Front, Ask: n.ask, Members: n.Members, Rejoining: n.rejoining})
 
 	var ctx context.Context
 	ctx, n.stop = context.WithCancel(context.Background())
@@ -125,6 +137,7 @@ func Start(cfg Config) (*Node, error) {
 	}()
 	n.tending.Go(func() { n.Tables.Run(ctx) })
 	n.tending.Go(func() { machine.run(ctx) })
+	n.tending.Go(func() { n.superseded.Run(ctx) })
 	return n, nil
 }
 
@@ -144,7 +157,7 @@ func (n *Node) Close() error {
 	n.stop()
 	<-n.stopped
 	n.tending.Wait()
-	return errors.Join(n.transport.Close(), n.replica.Close(), n.unlock.Close())
+	return errors.Join(n.transport.Close(), n.replica.Close(), n.superseded.Close(), n.unlock.Close())
 }
 
 func (n *Node) onLoop(ctx context.Context, f func()) error {
@@ -160,6 +173,9 @@ func (n *Node) Status(ctx context.Context, fullClock bool) (s api.Status, err er
 	if err != nil {
 		return s, err
 	}
+	if alarm, raised := n.superseded.Alarm(); raised {
+		s.Alarms = append(s.Alarms, alarm)
+	}
 	s.Traffic = n.meter.Report()
 	if alarm := n.meter.Alarm(); alarm != "" {
 		s.Alarms = append(s.Alarms, alarm)
@@ -169,7 +185,7 @@ func (n *Node) Status(ctx context.Context, fullClock bool) (s api.Status, err er
 
 // rejoining reports whether the node is fetching an epoch, or catching up after one.
 func (n *Node) rejoining(ctx context.Context) bool {
-	if !n.Watch().View().Stale {
+	if about := n.Watch().View(); !about.Stale && about.Epoch.Number > 0 {
 		return false // without troubling the loop
 	}
 	status, err := n.Status(ctx, false)

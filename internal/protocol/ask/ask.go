@@ -22,8 +22,9 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
-// MaxBytes bounds a request, and an answer. Either is one frame, which live changes wait behind.
-const MaxBytes = 256 << 10
+// MaxBytes bounds a request, and an answer. Either is one frame, which live changes
+// wait behind, so callers should usually send far less. A longer one is not sent.
+const MaxBytes = host.MaxFrameBytes - 1024
 
 // ErrNoAnswer means that the depot could not be reached in time.
 var ErrNoAnswer = errors.New("no answer")
@@ -40,7 +41,7 @@ func Owns(body []byte) bool { return len(body) > 0 && body[0] >= frameRequest }
 // Config is what the protocol needs of its node.
 type Config struct {
 	Name string
-	// Answer serves another depot's request, off the loop. Its result has at most MaxBytes.
+	// Answer serves another depot's request, off the loop.
 	Answer func(ctx context.Context, request []byte) []byte
 }
 
@@ -123,6 +124,9 @@ func (a *Ask) start(c *call, request []byte) {
 
 // forward sends a request one step along its route, and a search to every neighbour but one.
 func (a *Ask) forward(id uint64, depot string, request []byte, except host.Link) {
+	if len(request) > MaxBytes {
+		return
+	}
 	body := wire.AppendString(wire.AppendUint64([]byte{frameRequest}, id), depot)
 	frame := host.Frame{Topic: host.TopicCopies, Body: wire.AppendString(body, string(request))}
 	for _, link := range a.neighbours {
@@ -188,7 +192,7 @@ func (a *Ask) takeRequest(link host.Link, id uint64, depot string, request []byt
 	case a.serving < maxServing && a.cfg.Answer != nil: // or else it will come again
 		a.serving++
 		var answer []byte
-		a.host.Go(func(ctx context.Context) { answer = a.cfg.Answer(ctx, request) }, func() {
+		a.host.GoUrgently(func(ctx context.Context) { answer = a.cfg.Answer(ctx, request) }, func() {
 			a.serving--
 			a.sendAnswer(link, id, answer)
 		})
@@ -196,6 +200,9 @@ func (a *Ask) takeRequest(link host.Link, id uint64, depot string, request []byt
 }
 
 func (a *Ask) sendAnswer(link host.Link, id uint64, answer []byte) {
+	if len(answer) > MaxBytes {
+		return
+	}
 	body := wire.AppendString(wire.AppendUint64([]byte{frameAnswer}, id), string(answer))
 	a.host.Send(link, host.Frame{Topic: host.TopicCopies, Body: body})
 }

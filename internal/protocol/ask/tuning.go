@@ -12,5 +12,5 @@ const (
 	// maxPassages bounds what a node remembers for others.
 	maxPassages = 1 << 16
 	// maxServing bounds the requests that a node works on at once.
-	maxServing = 8
+	maxServing = 256
 )

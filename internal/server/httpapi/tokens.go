@@ -22,6 +22,9 @@ func (rt *route) checkScope(r *http.Request, arg string, grant token.Grant) erro
 	case slices.Contains(rt.parameters, "prefix"):
 		return grant.Check(r.URL.Query().Get("prefix"))
 	case strings.HasPrefix(rt.path, "/v1/quarantine/{id}"):
+		if value, ok := superseded.ParseID(arg); ok {
+			return grant.Check(value.Key())
+		}
 		entry, _ := view.ParseQuarantineID(arg)
 		return grant.Check(entry.Key)
 	}

@@ -1,0 +1,196 @@
+// Package localdb is a sorted store on disk, for what a node keeps beside its
+// documents. It is LevelDB, with two things added: a commit that was lost from the
+// middle of the log is noticed, and the first failure stops all later commits.
+package localdb
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/syndtr/goleveldb/leveldb"
+	dberrors "github.com/syndtr/goleveldb/leveldb/errors"
+	"github.com/syndtr/goleveldb/leveldb/iterator"
+	"github.com/syndtr/goleveldb/leveldb/opt"
+	"github.com/syndtr/goleveldb/leveldb/util"
+
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+)
+
+// Each commit leaves a mark with its own number, and deletes the one before. LevelDB
+// skips a damaged stretch of its log without a word, and two marks are the sign of that.
+// A mark's value is the format's version. No other key may start with markPrefix.
+const markPrefix = "c"
+
+// Config describes a database.
+type Config struct {
+	Dir     string
+	Version string // of the caller's format
+	// ReadOnly opens a database without writing to its disk.
+	ReadOnly bool
+}
+
+// DB is safe for concurrent use, except that nothing may run beside Close.
+type DB struct {
+	*leveldb.DB
+	version string
+	failed  atomic.Pointer[error]
+
+	mu      sync.Mutex
+	commits uint64
+}
+
+// Exists reports whether a database has been made in dir.
+func Exists(dir string) bool {
+	_, err := os.Stat(dir)
+	return err == nil
+}
+
+// IsDamage reports whether an error means that stored bytes are wrong or missing.
+func IsDamage(err error) bool {
+	for ; err != nil; err = errors.Unwrap(err) {
+		if err == vfs.ErrDamaged || dberrors.IsCorrupted(err) {
+			return true
+		}
+	}
+	return false
+}
+
+func options(cfg Config) *opt.Options {
+	return &opt.Options{OpenFilesCacheCapacity: 128, CompactionTableSize: 4 << 20, ReadOnly: cfg.ReadOnly}
+}
+
+// Open makes the database if need be. One of another version gives [vfs.ErrVersion].
+func Open(cfg Config) (*DB, error) {
+	inner, err := leveldb.OpenFile(cfg.Dir, options(cfg))
+	if err != nil {
+		return nil, err
+	}
+	db := &DB{DB: inner, version: cfg.Version}
+	marks, err := db.readMarks()
+	if err == nil && len(marks) > 1 {
+		err = fmt.Errorf("a commit is missing: %w", vfs.ErrDamaged)
+	}
+	if err != nil {
+		_ = inner.Close() // the first error is the one to report
+		return nil, err
+	}
+	return db, nil
+}
+
+// Salvage opens a damaged database, with whatever can still be read of it. In the same
+// commit that makes it count as sound again, it lets mend note that something was lost.
+func Salvage(cfg Config, mend func(*DB, *leveldb.Batch) error) (*DB, error) {
+	inner, err := leveldb.RecoverFile(cfg.Dir, options(cfg))
+	if err != nil {
+		return nil, err
+	}
+	db := &DB{DB: inner, version: cfg.Version}
+	var b leveldb.Batch
+	marks, err := db.readMarks()
+	for _, mark := range marks {
+		b.Delete([]byte(mark))
+	}
+	if err == nil {
+		err = mend(db, &b)
+	}
+	if err == nil {
+		err = db.Commit(&b)
+	}
+	if err != nil {
+		_ = inner.Close() // the first error is the one to report
+		return nil, err
+	}
+	return db, nil
+}
+
+func (db *DB) readMarks() (marks []string, err error) {
+	foreign := false
+	err = db.Each(db, WithPrefix(markPrefix), func(key, value []byte) bool {
+		marks = append(marks, string(key))
+		db.commits = binary.BigEndian.Uint64(key[len(markPrefix):])
+		foreign = foreign || string(value) != db.version
+		return true
+	})
+	if foreign {
+		return nil, vfs.ErrVersion
+	}
+	return marks, err
+}
+
+// Fail records an error of the database itself, and returns it.
+func (db *DB) Fail(err error) error {
+	if err != nil {
+		db.failed.CompareAndSwap(nil, &err)
+	}
+	return err
+}
+
+// Failure is the database's first error. The owner should then close it, and open it again.
+func (db *DB) Failure() error {
+	if err := db.failed.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Commit makes a batch durable, all or nothing, and empties it. After a failure it
+// refuses all others, since the owner's state in memory may be ahead of the disk.
+func (db *DB) Commit(b *leveldb.Batch) error {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	if err := db.Failure(); err != nil || b.Len() == 0 {
+		return err
+	}
+	b.Delete(binary.BigEndian.AppendUint64([]byte(markPrefix), db.commits))
+	db.commits++
+	b.Put(binary.BigEndian.AppendUint64([]byte(markPrefix), db.commits), []byte(db.version))
+	err := db.Write(b, &opt.WriteOptions{Sync: true})
+	b.Reset()
+	return db.Fail(err)
+}
+
+// CommitLazily is Commit without waiting for the disk, for a batch whose loss would do no harm.
+func (db *DB) CommitLazily(b *leveldb.Batch) error {
+	if err := db.Failure(); err != nil {
+		return err
+	}
+	return db.Fail(db.Write(b, nil))
+}
+
+// Find returns nil if there is no such key.
+func (db *DB) Find(key string) ([]byte, error) {
+	value, err := db.Get([]byte(key), nil)
+	if errors.Is(err, leveldb.ErrNotFound) {
+		return nil, nil
+	}
+	return value, db.Fail(err)
+}
+
+// Iterable is the database, or a snapshot of it.
+type Iterable interface {
+	NewIterator(*util.Range, *opt.ReadOptions) iterator.Iterator
+}
+
+// Each visits the keys in a range until visit returns false. Its arguments last only until it returns.
+func (db *DB) Each(from Iterable, keys *util.Range, visit func(key, value []byte) bool) error {
+	it := from.NewIterator(keys, nil)
+	defer it.Release()
+	for it.Next() {
+		if !visit(it.Key(), it.Value()) {
+			break
+		}
+	}
+	return db.Fail(it.Error())
+}
+
+// WithPrefix is the range of keys that start with a prefix.
+func WithPrefix(prefix string) *util.Range { return util.BytesPrefix([]byte(prefix)) }
+
+// Between is the range of keys from start, up to but without limit.
+func Between(start, limit string) *util.Range {
+	return &util.Range{Start: []byte(start), Limit: []byte(limit)}
+}

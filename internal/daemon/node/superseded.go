@@ -1,0 +1,153 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/loop"
+	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+// These methods are the front's, with this depot's superseded values taken into account.
+
+// Superseded is the node's list of them.
+func (n *Node) Superseded() *superseded.List { return n.superseded }
+
+// Get is [front.Front.Get].
+func (n *Node) Get(ctx context.Context, key string) (api.Doc, api.View, error) {
+	doc, about, err := n.Front.Get(ctx, key)
+	if err == nil {
+		err = n.superseded.AddConflicts(&doc)
+	}
+	return doc, about, err
+}
+
+// Scan is [front.Front.Scan].
+func (n *Node) Scan(ctx context.Context, q api.Query) (api.Page, error) {
+	return n.withSuperseded(n.Front.Scan(ctx, q))
+}
+
+// Conflicts is [front.Front.Conflicts]. It lists no document for its superseded values alone.
+func (n *Node) Conflicts(ctx context.Context, q api.Query) (api.Page, error) {
+	return n.withSuperseded(n.Front.Conflicts(ctx, q))
+}
+
+// Query is [derived.Tables.Query].
+func (n *Node) Query(ctx context.Context, q api.Search) (api.Page, error) {
+	return n.withSuperseded(n.Tables.Query(ctx, q))
+}
+
+func (n *Node) withSuperseded(page api.Page, err error) (api.Page, error) {
+	for i := 0; i < len(page.Docs) && err == nil; i++ {
+		err = n.superseded.AddConflicts(&page.Docs[i])
+	}
+	return page, err
+}
+
+// overwritten returns the superseded values that an edit would write over. A list that cannot be read keeps them.
+func (n *Node) overwritten(op api.Op, key string, doc []byte) []superseded.Value {
+	values, _ := n.superseded.Of(key)
+	return slices.DeleteFunc(values, func(v superseded.Value) bool { return !superseded.Overwrites(op, doc, v) })
+}
+
+// Write is [front.Front.Write].
+func (n *Node) Write(ctx context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error) {
+	var overwritten []superseded.Value
+	for _, e := range edits {
+		overwritten = append(overwritten, n.overwritten(e.Op, e.Key, e.Doc)...)
+	}
+	if len(overwritten) == 0 {
+		return n.Front.Write(ctx, edits, idempotencyKey)
+	}
+	before := n.replica.Store().Clock()
+	receipt, err := n.Front.Write(ctx, edits, idempotencyKey)
+	// A write that is sent again takes no effect, and may be the very one that was superseded.
+	if change, unnamed := front.ParseChange(receipt.Change); err == nil && unnamed == nil && !before.Covers(change) {
+		n.superseded.Forget(overwritten)
+	}
+	return receipt, err
+}
+
+// Transact is [front.Front.Transact].
+func (n *Node) Transact(transactions []*store.Transaction) []api.View {
+	overwritten := make([][]superseded.Value, len(transactions))
+	for i, t := range transactions {
+		for j, step := range t.Steps {
+			if step.Op == "" {
+				continue
+			}
+			values := n.overwritten(step.Op, step.Key, step.Doc)
+			if len(values) == 0 || step.See == nil {
+				overwritten[i] = append(overwritten[i], values...)
+				continue
+			}
+			t.Steps[j].See = func(doc []byte) (bool, error) {
+				edits, err := step.See(doc)
+				if edits {
+					overwritten[i] = append(overwritten[i], values...)
+				}
+				return edits, err
+			}
+		}
+	}
+	views := n.Front.Transact(transactions)
+	for i, t := range transactions {
+		if t.Err == nil {
+			n.superseded.Forget(overwritten[i])
+		}
+	}
+	return views
+}
+
+// Quarantine is [front.Front.Quarantine]. Superseded values are listed only when they are asked for.
+func (n *Node) Quarantine(ctx context.Context, q api.Query) (api.QuarantinePage, error) {
+	if q.Reason == api.ReasonSuperseded {
+		return n.superseded.Page(ctx, q)
+	}
+	return n.Front.Quarantine(ctx, q)
+}
+
+// Retry is [front.Front.Retry].
+func (n *Node) Retry(ctx context.Context, id, idempotencyKey string) (api.Receipt, error) {
+	if value, ok := superseded.ParseID(id); ok {
+		return n.superseded.Restore(ctx, value, idempotencyKey)
+	}
+	return n.Front.Retry(ctx, id, idempotencyKey)
+}
+
+// Discard is [front.Front.Discard].
+func (n *Node) Discard(ctx context.Context, id, idempotencyKey string) (api.Receipt, error) {
+	if value, ok := superseded.ParseID(id); ok {
+		return n.superseded.Discard(ctx, value)
+	}
+	return n.Front.Discard(ctx, id, idempotencyKey)
+}
+
+// askWait allows for a search and a request, each over several geostationary hops.
+const askWait = 20 * time.Second
+
+// ask sends another depot a request about its superseded values.
+func (n *Node) ask(ctx context.Context, depot string, request []byte) ([]byte, error) {
+	type result struct {
+		answer []byte
+		err    error
+	}
+	done := make(chan result, 1)
+	err := n.onLoop(ctx, func() {
+		n.replica.Ask(depot, request, askWait, func(answer []byte, err error) { done <- result{answer, err} })
+	})
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case r := <-done:
+		return r.answer, r.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-n.stopped:
+		return nil, loop.ErrStopped
+	}
+}

@@ -1,0 +1,137 @@
+package superseded
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+// ID names a superseded value as a quarantine entry. It spells out whose list the value is in, and where.
+type ID struct {
+	owner, place string
+}
+
+// idPrefix tells these from the ids of other quarantine entries.
+const idPrefix = "s"
+
+func (id ID) String() string {
+	return idPrefix + base64.RawURLEncoding.EncodeToString([]byte(id.owner+" "+id.place))
+}
+
+// Key is that of the value's document.
+func (id ID) Key() string { return keyAt(id.place) }
+
+// ParseID is the inverse of [ID.String].
+func ParseID(text string) (id ID, ok bool) {
+	encoded, hasPrefix := strings.CutPrefix(text, idPrefix)
+	decoded, err := base64.RawURLEncoding.DecodeString(encoded)
+	id.owner, id.place, ok = strings.Cut(string(decoded), " ")
+	return id, hasPrefix && err == nil && ok
+}
+
+// patch is the value in a document of its own.
+func (v *Value) patch() []byte {
+	doc := []byte(v.Value)
+	for _, name := range slices.Backward(names(v.Field)) {
+		doc = slices.Concat([]byte("{"), bytes.TrimSpace(marshal(name)), []byte(":"), doc, []byte("}"))
+	}
+	return doc
+}
+
+// askAbout puts a request to a list's owner or, if that is out of touch, to the keeper of its copy.
+func (l *List) askAbout(ctx context.Context, owner string, q request) (answer, error) {
+	if owner == l.cfg.Name {
+		return l.ask(ctx, owner, q)
+	}
+	members, err := l.node.Members(ctx)
+	if err != nil {
+		return answer{}, err
+	}
+	if !slices.ContainsFunc(members, func(m api.Member) bool { return m.Name == owner }) {
+		return answer{}, api.Errorf(api.CodeNotFound, "no member is named %q", owner)
+	}
+	if inTouch(members, owner) {
+		return l.ask(ctx, owner, q)
+	}
+	copies, err := l.copiesOf(owner)
+	if err != nil {
+		return answer{}, err
+	}
+	for _, c := range copies {
+		if c.keeper == l.cfg.Name || inTouch(members, c.keeper) {
+			q.Copy = c.id
+			return l.ask(ctx, c.keeper, q)
+		}
+	}
+	return answer{}, api.Errorf(api.CodeUnavailable, "%s is offline, and no depot in touch has a copy of its superseded values", owner)
+}
+
+// Page lists the superseded values of the depot q.Node, or else of this one.
+func (l *List) Page(ctx context.Context, q api.Query) (page api.QuarantinePage, err error) {
+	owner := cmp.Or(q.Node, l.cfg.Name)
+	after, ok := ParseID(q.After)
+	if !ok && q.After != "" {
+		return page, api.Errorf(api.CodeBadRequest, "after must be the id of a superseded value")
+	}
+	page.View, err = l.node.Front.Look(nil)
+	if err != nil {
+		return page, err
+	}
+	a, err := l.askAbout(ctx, owner, request{Op: opPage, Prefix: q.Prefix, After: []byte(after.place), Limit: q.Limit})
+	for _, v := range a.Values {
+		page.Entries = append(page.Entries, api.QuarantineEntry{
+			ID: ID{owner, v.place()}.String(), Key: v.Key, Reason: api.ReasonSuperseded, Doc: v.patch(),
+			Node: owner, Time: time.UnixMilli(v.Time).UTC(), Final: true, Change: v.Change, By: v.By,
+		})
+	}
+	if a.Next != nil {
+		page.Next = new(ID{owner, string(a.Next)}.String())
+	}
+	return page, err
+}
+
+func (l *List) lookUp(ctx context.Context, id ID) (Value, error) {
+	a, err := l.askAbout(ctx, id.owner, request{Op: opFind, Place: []byte(id.place)})
+	if err != nil {
+		return Value{}, err
+	}
+	if len(a.Values) == 0 {
+		return Value{}, api.Errorf(api.CodeNotFound, "%s has no such superseded value; it may have been settled already", id.owner)
+	}
+	return a.Values[0], nil
+}
+
+// Restore writes a value afresh, at this node, and then takes it off its list.
+func (l *List) Restore(ctx context.Context, id ID, idempotencyKey string) (api.Receipt, error) {
+	v, err := l.lookUp(ctx, id)
+	if err != nil {
+		return api.Receipt{}, err
+	}
+	if string(v.Value) == "null" {
+		return api.Receipt{}, api.Errorf(api.CodeConflict, "a patch cannot write null: put the whole document, and discard this entry")
+	}
+	receipt, err := l.node.Front.Write(ctx, []api.Edit{{Op: api.Patch, Key: v.Key, Doc: v.patch()}}, idempotencyKey)
+	if err != nil {
+		return receipt, err
+	}
+	// The write stands whatever comes of this. If it fails, the value merely stays listed too.
+	_, _ = l.askAbout(ctx, id.owner, request{Op: opDiscard, Place: []byte(id.place)})
+	return receipt, nil
+}
+
+// Discard takes a value off its list. That is no change to the swarm's data, so the receipt names none.
+func (l *List) Discard(ctx context.Context, id ID) (receipt api.Receipt, err error) {
+	receipt.View, err = l.node.Front.Look(nil)
+	if err == nil {
+		_, err = l.lookUp(ctx, id)
+	}
+	if err == nil {
+		_, err = l.askAbout(ctx, id.owner, request{Op: opDiscard, Place: []byte(id.place)})
+	}
+	return receipt, err
+}

@@ -1,0 +1,165 @@
+package superseded
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/syndtr/goleveldb/leveldb"
+	"github.com/syndtr/goleveldb/leveldb/util"
+	"github.com/tidwall/gjson"
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
+)
+
+// keyFilter is a Bloom filter of 2 MiB. With a million keys in it, one other key in 80 passes.
+type keyFilter struct{ words [1 << 18]atomic.Uint64 }
+
+func (f *keyFilter) bit(hash uint64) (*atomic.Uint64, uint64) {
+	return &f.words[(hash>>6)%uint64(len(f.words))], 1 << (hash % 64)
+}
+
+func (f *keyFilter) add(key string) {
+	hash := xxh3.HashString(key)
+	for _, half := range [...]uint64{hash, hash >> 32} {
+		word, bit := f.bit(half)
+		word.Or(bit)
+	}
+}
+
+func (f *keyFilter) has(key string) bool {
+	hash := xxh3.HashString(key)
+	for _, half := range [...]uint64{hash, hash >> 32} {
+		if word, bit := f.bit(half); word.Load()&bit == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// Of returns this depot's superseded values of one key.
+func (l *List) Of(key string) (values []Value, err error) {
+	if !l.mayHave.has(key) {
+		return nil, nil
+	}
+	err = l.read(func(db *localdb.DB) error {
+		return eachRecord(db, localdb.WithPrefix(ownPrefix+key+"\xff"), func(r record) bool {
+			if !r.gone() {
+				values = append(values, r.Value)
+			}
+			return true
+		})
+	})
+	if err != nil {
+		return nil, api.Errorf(api.CodeRepairing, "this node cannot read its list of superseded values just now: %v", err)
+	}
+	return values, nil
+}
+
+func eachRecord(db *localdb.DB, keys *util.Range, visit func(record) bool) error {
+	var failure error
+	err := db.Each(db, keys, func(_, text []byte) bool {
+		var r record
+		failure = unmarshal(db, text, &r)
+		return failure == nil && visit(r)
+	})
+	return errors.Join(err, failure)
+}
+
+// AddConflicts puts this depot's superseded values among a document's conflicts, so that
+// a client always finds its own write in a read. The document must have been read first:
+// a value is listed before it is withdrawn, so in this order it cannot be missed in both places.
+func (l *List) AddConflicts(doc *api.Doc) error {
+	values, err := l.Of(doc.Key)
+	for _, v := range values {
+		alreadyShown := slices.ContainsFunc(doc.Conflicts[v.Field], func(c api.Conflict) bool {
+			return c.Node == l.cfg.Name && bytes.Equal(c.Value, v.Value)
+		})
+		if alreadyShown || valueAt(doc.Doc, v.Field).Raw == string(v.Value) {
+			continue
+		}
+		if doc.Conflicts == nil {
+			doc.Conflicts = map[string][]api.Conflict{}
+		}
+		doc.Conflicts[v.Field] = append(doc.Conflicts[v.Field], api.Conflict{Value: v.Value, Node: l.cfg.Name, Time: time.UnixMilli(v.Time).UTC()})
+	}
+	return err
+}
+
+var unescapePointer = strings.NewReplacer("~1", "/", "~0", "~")
+
+// names splits a JSON pointer.
+func names(pointer string) []string {
+	parts := strings.Split(pointer, "/")[1:]
+	for i, part := range parts {
+		parts[i] = unescapePointer.Replace(part)
+	}
+	return parts
+}
+
+func member(object gjson.Result, name string) gjson.Result {
+	if object.IsObject() {
+		for key, value := range object.ForEach {
+			if key.Str == name {
+				return value
+			}
+		}
+	}
+	return gjson.Result{}
+}
+
+func valueAt(doc []byte, pointer string) gjson.Result {
+	at := gjson.ParseBytes(doc)
+	for _, name := range names(pointer) {
+		at = member(at, name)
+	}
+	return at
+}
+
+// Overwrites reports whether an edit that this depot made writes over a value's field.
+func Overwrites(op api.Op, doc []byte, v Value) bool {
+	if op == api.Put || op == api.Delete {
+		return true
+	}
+	at := gjson.ParseBytes(doc)
+	for _, name := range names(v.Field) {
+		if !at.IsObject() {
+			break // the edit replaces or removes an object that the field is in
+		}
+		at = member(at, name)
+	}
+	return at.Exists()
+}
+
+// Forget takes values off the list, because this depot has written over them. If that
+// fails they stay listed, which is allowed, so it reports nothing.
+func (l *List) Forget(values []Value) {
+	if len(values) == 0 {
+		return
+	}
+	var keys []string
+	_ = l.change(lazily, func(db *localdb.DB, b *leveldb.Batch) error {
+		for _, v := range values {
+			old, found, err := find(db, ownPrefix+v.place())
+			if err != nil {
+				return err
+			}
+			if found && !old.gone() {
+				l.dropOwn(b, old)
+				keys = append(keys, v.Key)
+			}
+		}
+		return nil
+	})
+	l.conflictsChanged(keys...)
+}
+
+// conflictsChanged tells watchers of keys whose reads now differ.
+func (l *List) conflictsChanged(keys ...string) {
+	keys = slices.DeleteFunc(keys, func(key string) bool { return len(key) > api.MaxKeyBytes }) // they may come from a peer
+	l.node.Front.Watch().Publish(slices.Values(keys))
+}

@@ -1,0 +1,214 @@
+package superseded
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/syndtr/goleveldb/leveldb"
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
+)
+
+// The first byte of each key in the database. docs/formats/superseded.md has the rest.
+const (
+	stateKey       = "a"
+	copyPrefix     = "k" // then another depot's list id, and a place
+	ownPrefix      = "o" // then a place
+	progressPrefix = "p" // then another depot's list id
+	serialPrefix   = "s" // then a serial number
+)
+
+const formatVersion = "1"
+
+// Value is one superseded value.
+type Value struct {
+	Key    string          `json:"key"`
+	Field  string          `json:"field"` // a JSON pointer
+	Value  json.RawMessage `json:"value,omitempty"`
+	Change string          `json:"change"`
+	Time   int64           `json:"time"`         // of the write, in Unix milliseconds
+	By     string          `json:"by,omitempty"` // the depot whose value beat it
+}
+
+// gone reports whether this only says that a value has left the list.
+func (v *Value) gone() bool { return len(v.Value) == 0 }
+
+// place is where a value lies in a list. It starts with the key, and no key has the byte after it.
+func (v *Value) place() string {
+	sum := xxh3.HashString128(v.Change + v.Field).Bytes()
+	return v.Key + "\xff" + string(sum[:])
+}
+
+func keyAt(place string) string {
+	key, _, _ := strings.Cut(place, "\xff")
+	return key
+}
+
+// record is a value as it is stored.
+type record struct {
+	Value
+	// Serial orders the changes to this depot's own list, so that its keeper can be sent just the new ones.
+	Serial uint64 `json:"serial,omitempty"`
+	Age    int64  `json:"age"` // the list's, when the record was stored
+}
+
+func marshal(v any) []byte {
+	var text bytes.Buffer
+	enc := json.NewEncoder(&text)
+	enc.SetEscapeHTML(false)
+	if err := enc.Encode(v); err != nil {
+		panic(err) // a value's text was valid JSON when it was written
+	}
+	return text.Bytes()
+}
+
+func unmarshal(db *localdb.DB, text []byte, into any) error {
+	if err := json.Unmarshal(text, into); err != nil {
+		return db.Fail(fmt.Errorf("%w: %w", vfs.ErrDamaged, err))
+	}
+	return nil
+}
+
+// find returns the zero record if there is none.
+func find(db *localdb.DB, key string) (r record, found bool, err error) {
+	text, err := db.Find(key)
+	if err != nil || text == nil {
+		return r, false, err
+	}
+	err = unmarshal(db, text, &r)
+	return r, err == nil, err
+}
+
+// state is what the list knows about itself.
+type state struct {
+	Age    int64  `json:"age"`    // how long the node has run with this list, in steps of ageStep
+	Serial uint64 `json:"serial"` // the last one drawn
+
+	// ID names the copy that Keeper has. Sent is the highest serial number that it may have.
+	ID     string `json:"id"`
+	Keeper string `json:"keeper"`
+	Sent   uint64 `json:"sent"`
+	// Absorbed names earlier copies that have nothing that this list lacks.
+	Absorbed []string `json:"absorbed"`
+}
+
+func readState(db *localdb.DB) (s state, err error) {
+	text, err := db.Find(stateKey)
+	if err != nil || text == nil {
+		return state{ID: newListID()}, err
+	}
+	err = unmarshal(db, text, &s)
+	return s, err
+}
+
+func (s *state) put(b *leveldb.Batch) { b.Put([]byte(stateKey), marshal(s)) }
+
+// renew starts a new copy, at a keeper that is yet to be chosen.
+func (s *state) renew() {
+	s.ID = newListID()
+	s.Keeper = ""
+	s.Sent = 0
+}
+
+func serialKey(serial uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(serialPrefix), serial))
+}
+
+func serialOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(serialPrefix):]) }
+
+// putOwn stores a value in this depot's list, in place of the record old. The caller holds l.writing.
+func (l *List) putOwn(b *leveldb.Batch, v Value, old record) {
+	if old.Serial != 0 {
+		b.Delete([]byte(serialKey(old.Serial)))
+	}
+	l.state.Serial++
+	l.mayHave.add(v.Key)
+	b.Put([]byte(serialKey(l.state.Serial)), []byte(v.place()))
+	b.Put([]byte(ownPrefix+v.place()), marshal(record{Value: v, Serial: l.state.Serial, Age: l.state.Age}))
+}
+
+// dropOwn leaves a record of a value's going, for the keeper. The caller holds l.writing.
+func (l *List) dropOwn(b *leveldb.Batch, old record) {
+	l.putOwn(b, Value{Key: old.Key, Field: old.Field, Change: old.Change}, old)
+}
+
+// Add lists values, and returns once they are durable. A value may be given twice.
+func (l *List) Add(values []Value) error {
+	if len(values) == 0 {
+		return nil
+	}
+	if err := l.cfg.HasRoom(); err != nil {
+		return err
+	}
+	return l.change(durably, func(db *localdb.DB, b *leveldb.Batch) error {
+		for _, v := range values {
+			old, found, err := find(db, ownPrefix+v.place())
+			if err != nil {
+				return err
+			}
+			if !found {
+				l.putOwn(b, v, old)
+			}
+		}
+		return nil
+	})
+}
+
+// grow makes the list older by some steps, and lets go of what has been kept long enough.
+func (l *List) grow(steps int64) error {
+	if l.current().ID == "" {
+		return nil // there is no list
+	}
+	if err := l.alter(func(s *state) { s.Age += steps }); err != nil {
+		return err
+	}
+	// A record may have been stored at the very end of a step, so it gets one more.
+	keep := int64(l.cfg.KeepFor/ageStep) + 1
+	for _, prefix := range []string{ownPrefix, copyPrefix} {
+		for from := prefix; from != ""; {
+			err := l.change(lazily, func(db *localdb.DB, b *leveldb.Batch) (err error) {
+				from, err = l.sweep(db, b, from, keep)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// sweep looks at some records from a key on, and returns where to go on from, if anywhere.
+func (l *List) sweep(db *localdb.DB, b *leveldb.Batch, from string, keep int64) (next string, err error) {
+	const atOnce = 500 // clients' writes may be waiting for the list
+	own := strings.HasPrefix(from, ownPrefix)
+	examined := 0
+	var failure error
+	err = db.Each(db, localdb.Between(from, from[:1]+"\xff"), func(key, text []byte) bool {
+		if examined == atOnce {
+			next = string(key)
+			return false
+		}
+		examined++
+		var r record
+		failure = unmarshal(db, text, &r)
+		age := l.state.Age - r.Age
+		switch {
+		case failure != nil:
+		case own && r.gone() && age >= 2: // the keeper has heard by now, or has been replaced
+			b.Delete([]byte(serialKey(r.Serial)))
+			b.Delete(key)
+		case own && !r.gone() && age >= keep:
+			l.dropOwn(b, r)
+		case !own && age >= 2*keep: // its owner has gone, or has another keeper, or it would have said
+			b.Delete(key)
+		}
+		return failure == nil
+	})
+	return next, errors.Join(err, failure)
+}

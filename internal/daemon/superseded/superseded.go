@@ -1,0 +1,287 @@
+// Package superseded keeps the values that this depot wrote, and that lost to a
+// concurrent write with a later timestamp.
+//
+// Such a value starts as a conflict that every depot holds. If that went on, a document
+// that all depots write would cost each of them 600 values. So its own depot lists it
+// here, durably, and then withdraws it from the swarm's data. The list is like the
+// "lost and found" of a last-writer-wins directory service, but is kept by the loser.
+//
+//   - A read at this depot still shows the value among the document's conflicts (reads.go).
+//   - An operator at any node can list it, restore it or discard it (operator.go).
+//   - One other depot, its keeper, has a copy of the list, in case this disk is lost (keeper.go).
+//   - It leaves the list when it is discarded, when this depot writes that field again, or by age.
+//
+// Lock order: List.mu, List.writing.
+package superseded
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/syndtr/goleveldb/leveldb"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
+)
+
+// Config is what the list needs of its node.
+type Config struct {
+	Name string
+	// Dir is made when there is first something to keep.
+	Dir string
+	// KeepFor is how long a value stays, in the node's running time. Zero means [DefaultKeepFor].
+	KeepFor time.Duration
+	// CopyEvery is the time between two visits to the keeper. Zero means a minute.
+	CopyEvery time.Duration
+	// HasRoom returns an error if the disk is too full for anything but clients' writes.
+	HasRoom func() error
+	Log     *slog.Logger
+}
+
+// Node is the rest of the node, which starts after the list has opened.
+type Node struct {
+	Front *front.Front
+	// Ask sends another depot's [List.Answer] a request.
+	Ask     func(ctx context.Context, depot string, request []byte) ([]byte, error)
+	Members func(context.Context) ([]api.Member, error)
+	// Rejoining reports whether the node is joining, or catching up.
+	Rejoining func(context.Context) bool
+}
+
+// List is this depot's superseded values, and its copies of other depots'. It is safe for concurrent use.
+type List struct {
+	cfg  Config
+	node Node
+	// mayHave spares most reads a look into the database.
+	mayHave keyFilter
+	alarm   atomic.Pointer[string]
+
+	// mu is held for reading while db is in use, and for writing to replace it.
+	mu sync.RWMutex
+	db *localdb.DB // nil until there is something to keep, or if it will not open
+
+	// writing is held to change the database, and guards state.
+	writing sync.Mutex
+	state   state
+}
+
+// Open fails only if the list is of a format that this release does not know. Any
+// other trouble raises an alarm, and the node goes on without withdrawing values.
+func Open(cfg Config) (*List, error) {
+	if cfg.KeepFor == 0 {
+		cfg.KeepFor = DefaultKeepFor
+	}
+	if cfg.CopyEvery == 0 {
+		cfg.CopyEvery = defaultCopyEvery
+	}
+	l := &List{cfg: cfg}
+	if localdb.Exists(cfg.Dir) {
+		if err := l.reopen(); errors.Is(err, vfs.ErrVersion) {
+			return nil, fmt.Errorf("open %s: %w", cfg.Dir, err)
+		}
+	}
+	return l, nil
+}
+
+// Attach must be called before anything but [List.Add].
+func (l *List) Attach(node Node) { l.node = node }
+
+// Run keeps the copy at the keeper up to date, and lets old values go, until ctx ends.
+func (l *List) Run(ctx context.Context) {
+	agedAt := time.Now()
+	var keeper keeperVisits
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(l.cfg.CopyEvery):
+		}
+		err := l.mend()
+		if err == nil {
+			err = keeper.visit(ctx, l)
+		}
+		if time.Since(agedAt) >= ageStep {
+			agedAt = time.Now()
+			err = errors.Join(err, l.grow(1))
+		}
+		if err != nil && ctx.Err() == nil {
+			l.cfg.Log.Warn("could not look after the superseded values; trying again later", "error", err)
+		}
+	}
+}
+
+// Close may be called once nothing else is running.
+func (l *List) Close() error {
+	if l.db == nil {
+		return nil
+	}
+	return l.db.Close()
+}
+
+// Alarm says what an operator should know, if anything.
+func (l *List) Alarm() (text string, raised bool) {
+	if text := l.alarm.Load(); text != nil {
+		return *text, true
+	}
+	return "", false
+}
+
+func (l *List) raise(format string, args ...any) {
+	text := fmt.Sprintf(format, args...)
+	l.cfg.Log.Error(text)
+	l.alarm.Store(&text)
+}
+
+// mend opens the database again after a failure.
+func (l *List) mend() error {
+	l.mu.RLock()
+	failed := l.db != nil && l.db.Failure() != nil || l.db == nil && localdb.Exists(l.cfg.Dir)
+	l.mu.RUnlock()
+	if !failed {
+		return nil
+	}
+	return l.reopen()
+}
+
+func (l *List) reopen() (err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.db != nil {
+		err = l.db.Failure()
+		if err == nil {
+			return nil // somebody else has opened it
+		}
+		_ = l.db.Close() // its failure is known already
+		l.db = nil
+	}
+	described := localdb.Config{Dir: l.cfg.Dir, Version: formatVersion}
+	if !localdb.IsDamage(err) {
+		l.db, err = localdb.Open(described)
+	}
+	if err == nil {
+		err = l.load()
+	}
+	if localdb.IsDamage(err) {
+		l.raise("the list of superseded values was damaged on disk (%v). What another depot has a copy of will be fetched back; the rest of the damaged part is lost", err)
+		err = l.salvage(described)
+	}
+	if err != nil && l.db == nil && !errors.Is(err, vfs.ErrVersion) {
+		// The disk may only be full, and reads must still show these values.
+		described.ReadOnly = true
+		l.db, _ = localdb.Open(described)
+		if l.db == nil || l.load() != nil {
+			l.raise("the list of superseded values cannot be read, so reads do not show them: %v", err)
+		} else {
+			_ = l.db.Fail(err)
+		}
+	}
+	return err
+}
+
+// salvage keeps what can be read. A new id makes the list fetch the rest back from its keeper,
+// and with no record of how far they had got, other depots send their lists again.
+func (l *List) salvage(described localdb.Config) (err error) {
+	if l.db != nil {
+		_ = l.db.Close() // its failure is known already
+	}
+	l.db, err = localdb.Salvage(described, func(db *localdb.DB, b *leveldb.Batch) error {
+		s, err := readState(db)
+		if err != nil {
+			return err
+		}
+		s.renew()
+		s.Absorbed = nil
+		// The stored serial number may have been lost while later values were not.
+		err = db.Each(db, localdb.WithPrefix(serialPrefix), func(key, _ []byte) bool {
+			s.Serial = max(s.Serial, serialOf(key))
+			return true
+		})
+		s.put(b)
+		return errors.Join(err, db.Each(db, localdb.WithPrefix(progressPrefix), func(key, _ []byte) bool {
+			b.Delete(key)
+			return true
+		}))
+	})
+	if err != nil {
+		return err
+	}
+	return l.load()
+}
+
+// load reads the state, and every own value's key.
+func (l *List) load() (err error) {
+	l.state, err = readState(l.db)
+	if err != nil {
+		return err
+	}
+	return l.db.Each(l.db, localdb.WithPrefix(ownPrefix), func(key, _ []byte) bool {
+		l.mayHave.add(keyAt(string(key[len(ownPrefix):])))
+		return true
+	})
+}
+
+// read runs f on the database, unless there is none.
+func (l *List) read(f func(*localdb.DB) error) error {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if l.db == nil {
+		return nil
+	}
+	return f(l.db)
+}
+
+// change lets f fill a batch and alter the state, and commits both. It makes the database if need be.
+func (l *List) change(commit func(*localdb.DB, *leveldb.Batch) error, f func(*localdb.DB, *leveldb.Batch) error) error {
+	l.mu.RLock()
+	if l.db == nil {
+		l.mu.RUnlock()
+		if err := l.reopen(); err != nil {
+			return err
+		}
+		l.mu.RLock()
+	}
+	defer l.mu.RUnlock()
+	if l.db == nil {
+		return errors.New("the list of superseded values is closed")
+	}
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	var b leveldb.Batch
+	if err := f(l.db, &b); err != nil {
+		return err
+	}
+	l.state.put(&b)
+	return commit(l.db, &b)
+}
+
+var (
+	durably = (*localdb.DB).Commit
+	lazily  = (*localdb.DB).CommitLazily
+)
+
+// alter changes only the state, durably.
+func (l *List) alter(f func(*state)) error {
+	return l.change(durably, func(*localdb.DB, *leveldb.Batch) error {
+		f(&l.state)
+		return nil
+	})
+}
+
+// current returns a copy of the state, which is zero if there is no database.
+func (l *List) current() state {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	return l.state
+}
+
+func newListID() string { return rand.Text()[:12] }

@@ -1,0 +1,22 @@
+package superseded
+
+import "time"
+
+// Journal 86 has the reasons for these.
+const (
+	// DefaultKeepFor is how long a value stays listed.
+	DefaultKeepFor = 30 * 24 * time.Hour
+	// ageStep is the unit in which running time is counted. It is counted on the steady
+	// clock, so that a wrong wall clock makes no value leave.
+	ageStep = time.Hour
+
+	// defaultCopyEvery leaves room for several failed visits in the ten minutes within which a copy is promised.
+	defaultCopyEvery = time.Minute
+	// keeperPatience is how many visits in a row may fail before another keeper is chosen.
+	keeperPatience = 3
+
+	// pageBytes is about how much one request or answer carries, before it is compressed.
+	pageBytes = 256 << 10
+	// maxExamined bounds the records that one page or one commit looks at.
+	maxExamined = 10_000
+)
