@@ -198,6 +198,8 @@ type QuarantineEntry struct {
 	// Change is the latest of the changes that the entry holds back. Increments
 	// that were folded before a delete arrived have none, and no Node either.
 	Change string `json:"change,omitempty"`
+	// By is the depot whose value beat a superseded one, if that is known.
+	By string `json:"by,omitempty"`
 	// Deletes says that the change was a delete, which a retry would repeat.
 	Deletes bool `json:"deletes,omitempty"`
 }

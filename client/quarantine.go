@@ -5,6 +5,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 )
@@ -77,4 +78,15 @@ func (c *Client) settleWhere(ctx context.Context, path string, filter Quarantine
 		}
 		q.After = *page.Next
 	}
+}
+
+// OutcomePage reads one page of what a depot kept, lost or overwrote. Any node can say.
+// To bring a value back, give its ID to [Client.Retry].
+func (c *Client) OutcomePage(ctx context.Context, q api.OutcomeQuery) (api.OutcomePage, error) {
+	more := url.Values{"outcome": {q.Outcome}}
+	if !q.Since.IsZero() {
+		more.Set("since", q.Since.Format(time.RFC3339Nano))
+	}
+	path := listPath(memberPath(q.Node)+"/writes", api.Query{Prefix: q.Prefix, After: q.After, Limit: q.Limit})
+	return call[api.OutcomePage](ctx, c, get(path+"&"+more.Encode()))
 }

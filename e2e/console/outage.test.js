@@ -279,6 +279,25 @@ test("more entries than one listing holds are counted, and settled by filter", a
   assert.deepEqual(await quarantined(), []);
 });
 
+test("what a returning depot lost is listed at another, and restored", async () => {
+  await swarm.do("cut", [AWAY]);
+  await swarm.write(AWAY, [["patch", "container/01", '{"slot":"quay"}'], ["patch", "container/02", '{"slot":"yard"}']]);
+  await swarm.write(HOME, [["patch", "container/01", '{"slot":"ship"}']]);
+  await swarm.do("compact", [HOME, OTHER]);
+  await swarm.do("heal", [AWAY]);
+  await swarm.do("converge");
+  await home.goto(`${swarm.urls[HOME]}/#outcome?node=${awayName}`);
+  await home.getByLabel("Key prefix").fill("container/");
+  await home.getByLabel("Key prefix").blur();
+  await shows(home, ".outcome tbody tr:only-child", /container\/01.*quay.*lost to depot-1/);
+  await photograph(home, "outcome");
+  await confirmed(home, "Restore", "Restore");
+  await shows(home, ".notice", "Restored");
+  assert.match(await swarm.read(HOME, "docs/container/01"), /"doc":\{"slot":"quay"\}/);
+  await press(home, "Kept");
+  await shows(home, ".outcome tbody tr:only-child", /container\/02.*yard.*showing/);
+});
+
 test("a node that stops answering is not shown as current", async () => {
   await swarm.do("stop", [AWAY]);
   await shows(away, ".banner", "This node is not answering");

@@ -66,6 +66,7 @@ or in the file named by --config. Flags win over variables, and those over the f
 		compactCommand(),
 		conflictsCommand(),
 		quarantineCommand(),
+		outcomeCommand(),
 		membersCommand(),
 		lossesCommand(),
 	)

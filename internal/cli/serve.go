@@ -20,6 +20,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/daemon/memory"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
+	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
 	"github.com/tidewater-freight/tideline/internal/server/console"
 	"github.com/tidewater-freight/tideline/internal/server/httpapi"
 	"github.com/tidewater-freight/tideline/internal/server/metrics"

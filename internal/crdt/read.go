@@ -111,6 +111,18 @@ func (s *State) conflict(l *leaf) Conflict {
 
 // isConflict reports whether a leaf is beaten by a value that differs from it.
 // A far value that is not loaded is taken to differ.
+// Showing lists the values that show, in the form of conflicts that nothing has beaten.
+// It leaves out counters, which have no one writer.
+func (s *State) Showing() []Conflict {
+	var out []Conflict
+	for i := range s.leaves {
+		if l := &s.leaves[i]; !l.beaten && l.from.Kind == Value && l.added.count == 0 {
+			out = append(out, Conflict{Path: l.path, Value: l.text, Dot: l.from.Dot(), Time: l.from.Time})
+		}
+	}
+	return out
+}
+
 func (s *State) isConflict(l *leaf) bool {
 	if !l.beaten {
 		return false

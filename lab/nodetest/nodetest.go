@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
+	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
 	"github.com/tidewater-freight/tideline/internal/server/httpapi"
 )
 
@@ -67,7 +68,7 @@ func enroll(t testing.TB, dir, name string) *Depot {
 		DataDir:        filepath.Join(dir, name),
 		CredentialFile: filepath.Join(dir, name+".pem"),
 		Listen:         FreeAddr(t),
-		Superseded: superseded.Config{CopyEvery: 50 * time.Millisecond},
+		Superseded:     superseded.Config{CopyEvery: 50 * time.Millisecond},
 		Log:            slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
 	}}
 	d.URL = "http://" + d.api

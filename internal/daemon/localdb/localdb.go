@@ -4,10 +4,12 @@
 package localdb
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -36,8 +38,8 @@ type Config struct {
 // DB is safe for concurrent use, except that nothing may run beside Close.
 type DB struct {
 	*leveldb.DB
-	version string
-	failed  atomic.Pointer[error]
+	dir, version string
+	failed       atomic.Pointer[error]
 
 	mu      sync.Mutex
 	commits uint64
@@ -69,8 +71,11 @@ func Open(cfg Config) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	db := &DB{DB: inner, version: cfg.Version}
+	db := &DB{DB: inner, dir: cfg.Dir, version: cfg.Version}
 	marks, err := db.readMarks()
+	if err == nil && !cfg.ReadOnly {
+		err = syncDir(filepath.Dir(cfg.Dir)) // the folder may be new
+	}
 	if err == nil && len(marks) > 1 {
 		err = fmt.Errorf("a commit is missing: %w", vfs.ErrDamaged)
 	}
@@ -81,30 +86,72 @@ func Open(cfg Config) (*DB, error) {
 	return db, nil
 }
 
-// Salvage opens a damaged database, with whatever can still be read of it. In the same
-// commit that makes it count as sound again, it lets mend note that something was lost.
+func syncDir(dir string) error {
+	file, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// Salvage replaces a damaged database by a new one, with whatever can still be read of it.
+// Before the new one takes its place, mend may add to it, to note that something was lost.
+// The damaged folder is left beside it, until the next salvage.
+//
+// LevelDB's own repair is not used. In goleveldb it writes tables that panic when they are read.
 func Salvage(cfg Config, mend func(*DB, *leveldb.Batch) error) (*DB, error) {
-	inner, err := leveldb.RecoverFile(cfg.Dir, options(cfg))
+	fresh := Config{Dir: cfg.Dir + ".new", Version: cfg.Version}
+	aside := cfg.Dir + ".damaged"
+	if err := errors.Join(os.RemoveAll(fresh.Dir), os.RemoveAll(aside)); err != nil {
+		return nil, err
+	}
+	db, err := Open(fresh)
 	if err != nil {
 		return nil, err
 	}
-	db := &DB{DB: inner, version: cfg.Version}
 	var b leveldb.Batch
-	marks, err := db.readMarks()
-	for _, mark := range marks {
-		b.Delete([]byte(mark))
-	}
+	err = db.copyReadable(cfg)
 	if err == nil {
 		err = mend(db, &b)
 	}
 	if err == nil {
 		err = db.Commit(&b)
 	}
-	if err != nil {
-		_ = inner.Close() // the first error is the one to report
+	if err := errors.Join(err, db.Close()); err != nil {
 		return nil, err
 	}
-	return db, nil
+	if err := errors.Join(os.Rename(cfg.Dir, aside), os.Rename(fresh.Dir, cfg.Dir)); err != nil {
+		return nil, err
+	}
+	return Open(cfg)
+}
+
+// copyReadable copies another database, but for its marks and the blocks that fail their checksums.
+func (db *DB) copyReadable(from Config) error {
+	lenient := options(from)
+	lenient.Strict = opt.StrictJournalChecksum | opt.StrictBlockChecksum
+	damaged, err := leveldb.OpenFile(from.Dir, lenient)
+	if IsDamage(err) {
+		return nil // its list of files is unreadable, and so all of it is
+	} else if err != nil {
+		return err
+	}
+	defer damaged.Close()
+	it := damaged.NewIterator(nil, nil)
+	defer it.Release()
+	var b leveldb.Batch
+	for it.Next() && err == nil {
+		if !bytes.HasPrefix(it.Key(), []byte(markPrefix)) {
+			b.Put(it.Key(), it.Value())
+		}
+		if len(b.Dump()) >= 1<<20 {
+			err = db.Commit(&b)
+		}
+	}
+	if err == nil && !IsDamage(it.Error()) {
+		err = it.Error()
+	}
+	return errors.Join(err, db.Commit(&b))
 }
 
 func (db *DB) readMarks() (marks []string, err error) {
@@ -150,6 +197,9 @@ func (db *DB) Commit(b *leveldb.Batch) error {
 	b.Put(binary.BigEndian.AppendUint64([]byte(markPrefix), db.commits), []byte(db.version))
 	err := db.Write(b, &opt.WriteOptions{Sync: true})
 	b.Reset()
+	if err == nil {
+		err = syncDir(db.dir) // goleveldb does not, when it starts a new log
+	}
 	return db.Fail(err)
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/derived"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
 	"github.com/tidewater-freight/tideline/internal/daemon/memory"
+	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
 	"github.com/tidewater-freight/tideline/internal/daemon/traffic"
 	"github.com/tidewater-freight/tideline/internal/daemon/transport"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
@@ -66,15 +67,15 @@ type Node struct {
 	*front.Front
 	*derived.Tables
 
-	replica   *replica.Replica
+	replica    *replica.Replica
 	superseded *superseded.List
-	loop      *loop.Loop
-	transport *transport.Transport
-	meter     *traffic.Meter
-	unlock    io.Closer
-	stop      context.CancelFunc
-	stopped   chan struct{}
-	tending   sync.WaitGroup // what runs beside the loop
+	loop       *loop.Loop
+	transport  *transport.Transport
+	meter      *traffic.Meter
+	unlock     io.Closer
+	stop       context.CancelFunc
+	stopped    chan struct{}
+	tending    sync.WaitGroup // what runs beside the loop
 }
 
 // Start recovers the node from its data folder, and sets it going.
@@ -97,6 +98,7 @@ func Start(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, unlock.Close())
 	}
+	sc.Superseded = n.listSuperseded
 	n.transport, err = transport.Listen(transport.Config{
 		Credential: cred, Listen: cfg.Listen, Log: sc.Log,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -15,6 +16,15 @@ import (
 
 // Superseded is the node's list of them.
 func (n *Node) Superseded() *superseded.List { return n.superseded }
+
+// listSuperseded is for the store, which withdraws the values once it has returned nil.
+func (n *Node) listSuperseded(beaten []store.Superseded) error {
+	values := make([]superseded.Value, len(beaten))
+	for i, b := range beaten {
+		values[i] = superseded.Value{Key: b.Key, Field: b.Path.Pointer(), Value: []byte(b.Value), Change: b.Change.String(), Time: b.Time, By: b.By}
+	}
+	return n.superseded.Add(values)
+}
 
 // Get is [front.Front.Get].
 func (n *Node) Get(ctx context.Context, key string) (api.Doc, api.View, error) {
@@ -108,6 +118,11 @@ func (n *Node) Quarantine(ctx context.Context, q api.Query) (api.QuarantinePage,
 		return n.superseded.Page(ctx, q)
 	}
 	return n.Front.Quarantine(ctx, q)
+}
+
+// Outcome is [superseded.List.Outcome].
+func (n *Node) Outcome(ctx context.Context, q api.OutcomeQuery) (api.OutcomePage, error) {
+	return n.superseded.Outcome(ctx, q)
 }
 
 // Retry is [front.Front.Retry].

@@ -2,6 +2,7 @@ package superseded
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"slices"
@@ -41,6 +42,13 @@ func (v *Value) patch() []byte {
 		doc = slices.Concat([]byte("{"), bytes.TrimSpace(marshal(name)), []byte(":"), doc, []byte("}"))
 	}
 	return doc
+}
+
+func (v *Value) entry(owner string) api.QuarantineEntry {
+	return api.QuarantineEntry{
+		ID: ID{owner, v.place()}.String(), Key: v.Key, Reason: api.ReasonSuperseded, Doc: v.patch(),
+		Node: owner, Time: time.UnixMilli(v.Time).UTC(), Final: true, Change: v.Change, By: v.By,
+	}
 }
 
 // askAbout puts a request to a list's owner or, if that is out of touch, to the keeper of its copy.
@@ -84,15 +92,26 @@ func (l *List) Page(ctx context.Context, q api.Query) (page api.QuarantinePage, 
 	}
 	a, err := l.askAbout(ctx, owner, request{Op: opPage, Prefix: q.Prefix, After: []byte(after.place), Limit: q.Limit})
 	for _, v := range a.Values {
-		page.Entries = append(page.Entries, api.QuarantineEntry{
-			ID: ID{owner, v.place()}.String(), Key: v.Key, Reason: api.ReasonSuperseded, Doc: v.patch(),
-			Node: owner, Time: time.UnixMilli(v.Time).UTC(), Final: true, Change: v.Change, By: v.By,
-		})
+		page.Entries = append(page.Entries, v.entry(owner))
 	}
 	if a.Next != nil {
 		page.Next = new(ID{owner, string(a.Next)}.String())
 	}
 	return page, err
+}
+
+// findConflict looks for a value in its document, where it is until its depot has listed it.
+func (l *List) findConflict(ctx context.Context, id ID) (v Value, found bool) {
+	doc, _, _ := l.node.Front.Get(ctx, id.Key()) // after an error it has no conflicts
+	for field, conflicts := range doc.Conflicts {
+		for _, c := range conflicts {
+			v = Value{Key: doc.Key, Field: field, Value: c.Value}
+			if (ID{c.Node, v.place()}) == id {
+				return v, true
+			}
+		}
+	}
+	return Value{}, false
 }
 
 func (l *List) lookUp(ctx context.Context, id ID) (Value, error) {
@@ -108,15 +127,19 @@ func (l *List) lookUp(ctx context.Context, id ID) (Value, error) {
 
 // Restore writes a value afresh, at this node, and then takes it off its list.
 func (l *List) Restore(ctx context.Context, id ID, idempotencyKey string) (api.Receipt, error) {
-	v, err := l.lookUp(ctx, id)
-	if err != nil {
-		return api.Receipt{}, err
+	v, isConflict := l.findConflict(ctx, id)
+	if !isConflict {
+		var err error
+		v, err = l.lookUp(ctx, id)
+		if err != nil {
+			return api.Receipt{}, err
+		}
 	}
 	if string(v.Value) == "null" {
 		return api.Receipt{}, api.Errorf(api.CodeConflict, "a patch cannot write null: put the whole document, and discard this entry")
 	}
 	receipt, err := l.node.Front.Write(ctx, []api.Edit{{Op: api.Patch, Key: v.Key, Doc: v.patch()}}, idempotencyKey)
-	if err != nil {
+	if err != nil || isConflict {
 		return receipt, err
 	}
 	// The write stands whatever comes of this. If it fails, the value merely stays listed too.
@@ -129,6 +152,9 @@ func (l *List) Discard(ctx context.Context, id ID) (receipt api.Receipt, err err
 	receipt.View, err = l.node.Front.Look(nil)
 	if err == nil {
 		_, err = l.lookUp(ctx, id)
+	}
+	if _, isConflict := l.findConflict(ctx, id); isConflict && api.CodeOf(err) == api.CodeNotFound {
+		err = api.Errorf(api.CodeConflict, "that value is still a conflict in its document; to settle it, write the field")
 	}
 	if err == nil {
 		_, err = l.askAbout(ctx, id.owner, request{Op: opDiscard, Place: []byte(id.place)})

@@ -2,6 +2,7 @@ package superseded
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -148,7 +149,7 @@ func (l *List) Forget(values []Value) {
 			if err != nil {
 				return err
 			}
-			if found && !old.gone() {
+			if found && !old.gone() && old.Change == v.Change {
 				l.dropOwn(b, old)
 				keys = append(keys, v.Key)
 			}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -28,19 +29,28 @@ const formatVersion = "1"
 // Value is one superseded value.
 type Value struct {
 	Key    string          `json:"key"`
-	Field  string          `json:"field"` // a JSON pointer
+	Field  string          `json:"field,omitempty"` // a JSON pointer
 	Value  json.RawMessage `json:"value,omitempty"`
 	Change string          `json:"change"`
 	Time   int64           `json:"time"`         // of the write, in Unix milliseconds
 	By     string          `json:"by,omitempty"` // the depot whose value beat it
+	// Left, if set, is the place of a value that has left the list. There is then no Field or Value.
+	Left []byte `json:"left,omitempty"`
 }
 
 // gone reports whether this only says that a value has left the list.
-func (v *Value) gone() bool { return len(v.Value) == 0 }
+func (v *Value) gone() bool { return v.Left != nil }
 
-// place is where a value lies in a list. It starts with the key, and no key has the byte after it.
+// place is where a value lies in a list.
 func (v *Value) place() string {
-	sum := xxh3.HashString128(v.Change + v.Field).Bytes()
+	if v.gone() {
+		return string(v.Left)
+	}
+	// It starts with the key, and no key has the byte after it. The rest comes from the field
+	// and the value alone, so a value has the same id in the list as it had as a conflict.
+	var compact bytes.Buffer
+	_ = json.Compact(&compact, v.Value) // as storing it does; it is valid JSON
+	sum := xxh3.HashString128(v.Field + "\xff" + compact.String()).Bytes()
 	return v.Key + "\xff" + string(sum[:])
 }
 
@@ -128,13 +138,14 @@ func (l *List) putOwn(b *leveldb.Batch, v Value, old record) {
 	}
 	l.state.Serial++
 	l.mayHave.add(v.Key)
-	b.Put([]byte(serialKey(l.state.Serial)), []byte(v.place()))
-	b.Put([]byte(ownPrefix+v.place()), marshal(record{Value: v, Serial: l.state.Serial, Age: l.state.Age}))
+	place := v.place()
+	b.Put([]byte(serialKey(l.state.Serial)), []byte(place))
+	b.Put([]byte(ownPrefix+place), marshal(record{Value: v, Serial: l.state.Serial, Age: l.state.Age}))
 }
 
 // dropOwn leaves a record of a value's going, for the keeper. The caller holds l.writing.
 func (l *List) dropOwn(b *leveldb.Batch, old record) {
-	l.putOwn(b, Value{Key: old.Key, Field: old.Field, Change: old.Change}, old)
+	l.putOwn(b, Value{Key: old.Key, Change: old.Change, Time: old.Time, Left: []byte(old.place())}, old)
 }
 
 // Add lists values, and returns once they are durable. A value may be given twice.
@@ -151,7 +162,8 @@ func (l *List) Add(values []Value) error {
 			if err != nil {
 				return err
 			}
-			if !found {
+			writtenAgain := v.Change != old.Change && v.Time >= old.Time
+			if !found || writtenAgain {
 				l.putOwn(b, v, old)
 			}
 		}
@@ -200,7 +212,7 @@ func (l *List) sweep(db *localdb.DB, b *leveldb.Batch, from string, keep int64) 
 		age := l.state.Age - r.Age
 		switch {
 		case failure != nil:
-		case own && r.gone() && age >= 2: // the keeper has heard by now, or has been replaced
+		case own && r.gone() && (r.Serial <= l.state.Sent || age >= keep): // it was only for the keeper
 			b.Delete([]byte(serialKey(r.Serial)))
 			b.Delete(key)
 		case own && !r.gone() && age >= keep:

@@ -4,8 +4,8 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -25,6 +25,8 @@ type request struct {
 	Prefix string `json:"prefix,omitempty"`
 	After  []byte `json:"after,omitempty"`
 	Limit  int    `json:"limit,omitempty"`
+	By     string `json:"by,omitempty"`
+	Since  int64  `json:"since,omitempty"`
 	// For opFind and opDiscard.
 	Place []byte `json:"place,omitempty"`
 	// For opKeep: the changes to the owner's list with serial numbers beyond From, up to To.
@@ -151,7 +153,8 @@ func page(db *localdb.DB, section string, q request) (a answer, err error) {
 		}
 		examined++
 		last = r.place()
-		if !r.gone() {
+		beatenAsAsked := q.By == "" || r.By == q.By
+		if !r.gone() && beatenAsAsked && r.Time >= q.Since {
 			a.Values = append(a.Values, r.Value)
 			size += r.size()
 		}

@@ -96,6 +96,16 @@ func (f *Front) page(ctx context.Context, q api.Query, list func(*view.View, con
 	return page, err
 }
 
+// Outcome returns a page of those of a depot's values, or its rivals', that are still in their documents.
+func (f *Front) Outcome(ctx context.Context, q api.OutcomeQuery) (page api.OutcomePage, err error) {
+	about, err := f.readIn(ctx, f.surveys, func(v *view.View) (err error) {
+		page, err = v.Outcome(ctx, q)
+		return err
+	})
+	page.View = about
+	return page, err
+}
+
 // Digest sums the node's content.
 func (f *Front) Digest(ctx context.Context) (api.Digest, error) {
 	var sum crdt.Digest

@@ -33,6 +33,7 @@ type Backend interface {
 	Scan(ctx context.Context, q api.Query) (api.Page, error)
 	Conflicts(ctx context.Context, q api.Query) (api.Page, error)
 	Quarantine(ctx context.Context, q api.Query) (api.QuarantinePage, error)
+	Outcome(ctx context.Context, q api.OutcomeQuery) (api.OutcomePage, error)
 	Digest(ctx context.Context) (api.Digest, error)
 
 	// Query and Changes are given a Limit likewise. The cursor of Changes is in q.After.

@@ -163,6 +163,11 @@ func TestConflictsAndQuarantine(t *testing.T) {
 	c.do("GET /v1/docs/crane/1", "").is(200, `{"status":"down"}`, conflict)
 	c.do("GET /v1/conflicts", "").is(200, `"key":"crane/1"`, conflict)
 
+	c.do("GET /v1/members/beta/writes?outcome=overwrote", "").is(200, `"value":"held","node":"alpha"`, `"fate":"conflict","by":"beta"`)
+	c.do("GET /v1/members/beta/writes", "").refused(400, "bad_request")
+	c.do("GET /v1/members/nobody/writes?outcome=kept", "").refused(404, "not_found")
+	c.do("GET /v1/quarantine?reason=superseded&node=nobody", "").refused(404, "not_found")
+
 	var page api.QuarantinePage
 	list := c.do("GET /v1/quarantine", "").is(200, `"key":"dock/1","reason":"deleted","doc":{"ship":"Ada"},"node":"beta"`)
 	if err := json.Unmarshal([]byte(list.body), &page); err != nil || len(page.Entries) != 2 {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
 	"github.com/tidewater-freight/tideline/internal/server/token"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )

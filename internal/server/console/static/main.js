@@ -6,6 +6,7 @@ import { documentsPage } from "./documents.js";
 import { h, mount, redraw } from "./dom.js";
 import { ago, count } from "./format.js";
 import { figure, live, poll, waiting } from "./live.js";
+import { outcomePage } from "./outcome.js";
 import { quarantinePage } from "./quarantine.js";
 import { swarmPage } from "./swarm.js";
 
@@ -15,6 +16,7 @@ const pages = new Map([
   ["documents", { title: "Documents", ...documentsPage({ conflicts: false }) }],
   ["conflicts", { title: "Conflicts", ...documentsPage({ conflicts: true }) }],
   ["quarantine", { title: "Quarantine", ...quarantinePage }],
+  ["outcome", { title: "Outcome", ...outcomePage }],
 ]);
 
 let page;

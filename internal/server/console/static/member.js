@@ -50,7 +50,7 @@ export function memberPanel(depot) {
   return h("div.member",
     task.notice(),
     !depot.removed && h("div.actions",
-      h("a", { href: `#quarantine?${new URLSearchParams({ node: name })}` }, "Its writes in quarantine"),
+      h("a", { href: `#outcome?${new URLSearchParams({ node: name })}` }, "What became of its writes"),
       cutOff && linkButton(name),
       depot.voter && live.status.compaction.unsure > 0 && h("button", { disabled: task.busy, onclick: vouch(name) }, "Vouch for its disk"),
       h("button", { disabled: task.busy, onclick: remove(name) }, "Remove from the swarm"),

@@ -19,6 +19,7 @@ const reasons = {
   deleted: { tag: "raced a delete", story: (who) => `${who} edited this document while another depot deleted or replaced it. Neither had seen the other’s write.` },
   "lost-claim": { tag: "lost a claim", story: (who) => `${who} claimed this while another depot did too, and the other’s claim stands.` },
   expired: { tag: "came too late", story: (who) => `${who} wrote this, but before it arrived the document had expired, or had been claimed by another depot.` },
+  superseded: { tag: "lost to a later write", story: (who) => `${who} wrote this while another depot wrote the same field later. Only ${who} and one other depot keep it, for a limited time.` },
   orphaned: { tag: "orphaned", story: (who) => `${who} wrote this on top of a creation or delete that no depot in reach has. If that turns up, this lands by itself.` },
 };
 

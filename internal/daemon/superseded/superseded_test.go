@@ -1,0 +1,303 @@
+package superseded_test
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	mathrand "math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/lab/nodetest"
+)
+
+// swarm is three depots. Gamma is the one whose values lose.
+type swarm struct {
+	*testing.T
+	alpha, beta, gamma *nodetest.Depot
+}
+
+func newSwarm(t *testing.T) swarm {
+	t.Parallel()
+	s := swarm{T: t}
+	s.alpha, s.beta, s.gamma = nodetest.Three(t)
+	return s
+}
+
+func (s swarm) must(_ any, err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s swarm) patch(d *nodetest.Depot, key, doc string, opts ...client.WriteOption) {
+	s.Helper()
+	s.must(d.Client.Patch(s.Context(), key, json.RawMessage(doc), opts...))
+}
+
+func (s swarm) converge() {
+	s.Helper()
+	nodetest.Converge(s, s.alpha, s.beta)
+	nodetest.Converge(s, s.alpha, s.gamma)
+}
+
+func (s swarm) conflicts(d *nodetest.Depot, key string) (values []string) {
+	s.Helper()
+	doc, _, err := d.Client.Get(s.Context(), key)
+	s.must(nil, err)
+	for field, conflicts := range doc.Conflicts {
+		for _, c := range conflicts {
+			values = append(values, fmt.Sprintf("%s=%s by %s", field, c.Value, c.Node))
+		}
+	}
+	slices.Sort(values)
+	return values
+}
+
+// listed returns gamma's superseded values as a depot sees them, or false if it cannot just now.
+func (s swarm) listed(at *nodetest.Depot) (entries []api.QuarantineEntry, ok bool) {
+	for entry, err := range client.New(at.URL, client.WithRetryFor(0)).QuarantineWhere(s.Context(), client.QuarantineFilter{Reason: api.ReasonSuperseded, Node: "gamma"}) {
+		if err != nil {
+			return nil, false
+		}
+		entries = append(entries, entry)
+	}
+	return entries, true
+}
+
+func (s swarm) awaitListed(at *nodetest.Depot, count int) (entries []api.QuarantineEntry) {
+	s.Helper()
+	nodetest.Eventually(s, fmt.Sprint(count, " values are listed"), func() (ok bool) {
+		entries, ok = s.listed(at)
+		return ok && len(entries) == count
+	})
+	return entries
+}
+
+// awaitCopied returns gamma's keeper, and the other depot.
+func (s swarm) awaitCopied() (keeper, other *nodetest.Depot) {
+	s.Helper()
+	var name string
+	nodetest.Eventually(s, "the keeper has the list", func() (ok bool) {
+		name, ok = s.gamma.Node.Superseded().Copied()
+		return ok
+	})
+	s.must(s.gamma.Client.Put(s.Context(), "flush", struct{}{}, client.Copies(3, time.Minute))) // and the word of where it is
+	if name == "alpha" {
+		return s.alpha, s.beta
+	}
+	return s.beta, s.alpha
+}
+
+// list puts values straight into gamma's list.
+func (s swarm) list(prefix string, count int) {
+	var values []superseded.Value
+	for i := range count {
+		values = append(values, superseded.Value{Key: fmt.Sprint(prefix, i), Field: "/seal", Value: []byte(`"` + rand.Text() + `"`), Change: fmt.Sprint("1-", i)})
+	}
+	s.must(nil, s.gamma.Node.Superseded().Add(values))
+}
+
+func (s swarm) outcome(at *nodetest.Depot, outcome string) (lines []string, ids map[string]string) {
+	s.Helper()
+	ids = map[string]string{}
+	for q := (api.OutcomeQuery{Node: "gamma", Outcome: outcome, Limit: 1}); ; {
+		page, err := at.Client.OutcomePage(s.Context(), q)
+		s.must(nil, err)
+		for _, v := range page.Values {
+			lines = append(lines, strings.TrimSpace(fmt.Sprintf("%s %s %s %s %s", v.Key, v.Doc, v.Node, v.Fate, v.By)))
+			ids[v.Key] = v.ID
+		}
+		if page.Next == nil {
+			slices.Sort(lines)
+			return lines, ids
+		}
+		q.After = *page.Next
+	}
+}
+
+func (s swarm) awaitOutcome(at *nodetest.Depot, outcome string, want ...string) (ids map[string]string) {
+	s.Helper()
+	var got []string
+	defer func() {
+		if s.Failed() {
+			s.Logf("%s: got %q, want %q", outcome, got, want)
+		}
+	}()
+	nodetest.Eventually(s, "the outcome is as expected", func() bool {
+		got, ids = s.outcome(at, outcome)
+		return slices.Equal(got, want)
+	})
+	return ids
+}
+
+func TestReturningDepotsLossesAreListedShownAndRestored(t *testing.T) {
+	s := newSwarm(t)
+	for _, key := range []string{"a", "b", "c", "d", "e", "gone"} {
+		s.patch(s.alpha, key, `{"at":{"bay":0}}`)
+	}
+	s.converge()
+
+	// Gamma is away. Alpha's write to d comes before gamma's, and its others after.
+	s.gamma.Stop()
+	s.patch(s.alpha, "d", `{"ship":"early"}`)
+	s.alpha.Stop()
+	s.beta.Stop()
+	s.gamma.Start()
+	for _, key := range []string{"a", "b", "c"} {
+		s.patch(s.gamma, key, `{"at":{"bay":3}}`, client.IdempotencyKey(key))
+	}
+	for _, key := range []string{"d", "e", "gone"} {
+		s.patch(s.gamma, key, `{"ship":"Bea"}`)
+	}
+	s.gamma.Stop()
+	s.alpha.Start()
+	s.beta.Start()
+	for _, key := range []string{"a", "b", "c"} {
+		s.patch(s.alpha, key, `{"at":{"bay":1}}`)
+	}
+	s.must(s.alpha.Client.Delete(t.Context(), "gone"))
+	s.must(nil, s.alpha.Client.Vouch(t.Context(), "alpha"))
+	s.must(nil, s.beta.Client.Vouch(t.Context(), "beta"))
+	nodetest.Converge(t, s.alpha, s.beta)
+	s.must(s.alpha.Client.Compact(t.Context()))
+	s.gamma.Start()
+	s.converge()
+
+	s.awaitOutcome(s.beta, api.OutcomeKept, `d {"ship":"Bea"} gamma showing`, `e {"ship":"Bea"} gamma showing`)
+	asConflict := s.awaitOutcome(s.beta, api.OutcomeOverwrote, `d {"ship":"early"} alpha conflict gamma`)
+	ids := s.awaitOutcome(s.beta, api.OutcomeLost,
+		`a {"at":{"bay":3}} gamma superseded alpha`, `b {"at":{"bay":3}} gamma superseded alpha`,
+		`c {"at":{"bay":3}} gamma superseded alpha`, `gone {"ship":"Bea"} gamma deleted`)
+	if here, there := s.conflicts(s.gamma, "a"), s.conflicts(s.beta, "a"); !slices.Equal(here, []string{"/at/bay=3 by gamma"}) || there != nil {
+		t.Errorf("its own depot shows %v, and another %v", here, there)
+	}
+
+	// Neither a write that is sent again, nor one to another field, is a new word on that field.
+	s.patch(s.gamma, "a", `{"at":{"bay":3}}`, client.IdempotencyKey("a"))
+	s.patch(s.gamma, "a", `{"at":{"row":1}}`)
+	s.gamma.Node.Transact([]*store.Transaction{{Steps: []store.Step{{Key: "a", Op: api.Delete, See: func([]byte) (bool, error) { return false, nil }}}}})
+	s.awaitListed(s.beta, 3)
+	s.patch(s.gamma, "a", `{"at":{"bay":4}}`)
+	if left := s.conflicts(s.gamma, "a"); left != nil {
+		t.Errorf("after the field was written, %v", left)
+	}
+	s.must(s.beta.Client.Retry(t.Context(), ids["b"]))
+	s.must(s.alpha.Client.Discard(t.Context(), ids["c"]))
+	s.awaitListed(s.alpha, 0)
+	if _, err := s.alpha.Client.Retry(t.Context(), ids["c"]); api.CodeOf(err) != api.CodeNotFound {
+		t.Errorf("a discarded value was retried: %v", err)
+	}
+
+	// Once an epoch holds gamma's write, the value that it overwrote goes home to alpha.
+	s.converge()
+	s.must(s.alpha.Client.Compact(t.Context()))
+	s.awaitOutcome(s.gamma, api.OutcomeOverwrote, `d {"ship":"early"} alpha superseded gamma`)
+	s.must(s.gamma.Client.Retry(t.Context(), asConflict["d"]))
+	s.converge()
+	for key, want := range map[string]string{"b": `"bay":3`, "c": `"bay":1`, "d": "early"} {
+		if doc, _, err := s.alpha.Client.Get(t.Context(), key); err != nil || !strings.Contains(string(doc.Doc), want) {
+			t.Errorf("%s is %s, %v", key, doc.Doc, err)
+		}
+	}
+}
+
+func TestListOutlivesAnyOneDisk(t *testing.T) {
+	s := newSwarm(t)
+	const count = 5000 // several messages
+	s.list("k/", count)
+	largest := make([]rune, api.MaxDocBytes/4-10)
+	for i := range largest {
+		largest[i] = 0x10000 + mathrand.N[rune](0x100000)
+	}
+	s.must(nil, s.gamma.Node.Superseded().Add([]superseded.Value{{Key: "large", Field: "/text", Value: []byte(`"` + string(largest) + `"`)}}))
+	keeper, other := s.awaitCopied()
+
+	keeper.Stop()
+	s.must(nil, os.RemoveAll(filepath.Join(keeper.DataDir(), "superseded")))
+	keeper.Start()
+	s.must(other.Client.Discard(t.Context(), s.awaitListed(other, count+1)[0].ID))
+	s.awaitCopied()
+
+	s.gamma.Stop()
+	s.must(nil, os.RemoveAll(s.gamma.DataDir()))
+	nodetest.Eventually(t, "gamma is seen to be away", func() bool {
+		members, _ := other.Client.Members(t.Context())
+		return !members[2].InTouch
+	})
+	s.awaitListed(other, count)
+	s.gamma.Start()
+	s.awaitListed(s.gamma, count)
+}
+
+func TestListIsMendedFromItsCopy(t *testing.T) {
+	s := newSwarm(t)
+	dir, older := filepath.Join(s.gamma.DataDir(), "superseded"), filepath.Join(t.TempDir(), "older")
+	s.list("first/", 500)
+	s.awaitCopied()
+	s.gamma.Stop()
+	s.must(nil, os.CopyFS(older, os.DirFS(dir)))
+	s.gamma.Start()
+	s.list("second/", 500)
+	s.awaitCopied()
+
+	s.gamma.Stop()
+	s.must(nil, os.RemoveAll(dir))
+	s.must(nil, os.CopyFS(dir, os.DirFS(older)))
+	s.gamma.Start()
+	s.list("third/", 600) // which takes the serial numbers that the second lot had
+	s.awaitListed(s.gamma, 1600)
+	s.awaitCopied()
+
+	for _, pattern := range []string{"*.log", "*.ldb"} {
+		s.gamma.Stop()
+		files, _ := filepath.Glob(filepath.Join(dir, pattern))
+		content, err := os.ReadFile(files[0])
+		s.must(nil, err)
+		content[len(content)/3] ^= 1
+		s.must(nil, os.WriteFile(files[0], content, 0o600))
+		s.gamma.Start()
+		s.awaitListed(s.gamma, 1600)
+		s.awaitCopied()
+		if status, _ := s.gamma.Client.Status(t.Context()); !strings.Contains(fmt.Sprint(status.Alarms), "superseded values was damaged") {
+			t.Errorf("after damage to %s, the alarms are %q", pattern, status.Alarms)
+		}
+	}
+}
+
+func TestValuesStayForThirtyDays(t *testing.T) {
+	s := newSwarm(t)
+	const day = 24 * time.Hour
+	list := s.gamma.Node.Superseded()
+	s.list("old/", 1200)
+	s.must(nil, list.Age(10*day))
+	s.list("new/", 1)
+	s.must(nil, list.Age(20*day))
+	s.awaitListed(s.alpha, 1201)
+	s.must(nil, list.Age(time.Hour))
+	s.awaitListed(s.alpha, 1)
+}
+
+func TestValueThatLosesAgainIsListedAgain(t *testing.T) {
+	s := newSwarm(t)
+	list := s.gamma.Node.Superseded()
+	first := superseded.Value{Key: "k", Field: "/status", Value: []byte(`"held"`), Change: "1-1", Time: 1}
+	second := first
+	second.Change = "1-2"
+	s.must(nil, list.Add([]superseded.Value{first}))
+	list.Forget([]superseded.Value{first})
+	s.must(nil, list.Add([]superseded.Value{first})) // the store may give a value twice
+	s.awaitListed(s.gamma, 0)
+	s.must(nil, list.Add([]superseded.Value{second}))
+	list.Forget([]superseded.Value{first})
+	s.awaitListed(s.gamma, 1)
+}

@@ -1,0 +1,46 @@
+package store_test
+
+import (
+	"testing"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+// A client that has written at one depot may ask another to wait for that write. Its
+// having arrived is not enough, if the creation of its document has not.
+func TestChangeWaitsUntilWhatItBuildsOnHasArrived(t *testing.T) {
+	creator, editor, reader := newDepot(t, 1), newDepot(t, 2, writingAs(20)), newDepot(t, 3, writingAs(30))
+	_, err := creator.Write([]api.Edit{{Op: api.Put, Key: "crane/7", Doc: []byte(`{}`)}}, "")
+	noError(t, err)
+	creation := creator.TakeOwn()
+	noError(t, editor.Apply(creation))
+	receipt, err := editor.Write([]api.Edit{{Op: api.Patch, Key: "crane/7", Doc: []byte(`{"held":true}`)}}, "")
+	noError(t, err)
+
+	wantWaiting := func(want bool) {
+		t.Helper()
+		v, err := reader.View()
+		noError(t, err)
+		defer v.Close()
+		doc, _ := v.Get("crane/7")
+		onKey, _ := v.Waits(receipt.Change.Writer, "crane/7")
+		underPrefix, _ := v.WaitsUnder(t.Context(), receipt.Change.Writer, "crane/")
+		elsewhere, _ := v.WaitsUnder(t.Context(), receipt.Change.Writer, "b")
+		if !v.Covers(receipt.Change) || (doc.Doc == nil) != want || onKey != want || underPrefix != want || elsewhere {
+			t.Errorf("the document is %s, and waits: %t, %t, %t", doc.Doc, onKey, underPrefix, elsewhere)
+		}
+	}
+	noError(t, reader.Apply(editor.TakeOwn()))
+	wantWaiting(true)
+	noError(t, reader.Apply(creation))
+	wantWaiting(false)
+}
+
+func writingAs(w clock.WriterID) func(*store.Config) {
+	return func(cfg *store.Config) {
+		cfg.Writer = w
+		cfg.Name = w.String()
+	}
+}
