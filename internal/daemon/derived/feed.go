@@ -149,7 +149,7 @@ func (t *Tables) Changes(ctx context.Context, q api.Query) (page api.Changes, er
 			return api.Errorf(api.CodeUnavailable, "this node cannot keep its change feeds just now: %v", failure)
 		}
 		if page.More {
-			rest = f.restAfter(ctx, time.Since(began))
+			rest = f.restAfter(ctx, time.Since(began), 0)
 		}
 		return err
 	})

@@ -98,7 +98,7 @@ func (x *index) keepUp() {
 			// The store or the database has reported it, and nothing pending was dropped.
 			sleep(x.ctx, tendEvery)
 		}
-		sleep(x.ctx, x.restAfter(x.ctx, time.Since(began)))
+		sleep(x.ctx, x.restAfter(x.ctx, time.Since(began), upkeepRest))
 	}
 }
 

@@ -276,10 +276,10 @@ func (t *table) awaitPublished(v *view.View) bool {
 	return true
 }
 
-// restAfter is how long to rest after a step, in order to give way to a rejoin.
-func (t *table) restAfter(ctx context.Context, took time.Duration) time.Duration {
+// restAfter is how long to rest after a step: so many times as long as it took, or more to give way to a rejoin.
+func (t *table) restAfter(ctx context.Context, took time.Duration, times int) time.Duration {
 	if t.cfg.Rejoining(ctx) {
-		return rejoinRest * min(took, 4*stepTime) // the rest of it was spent waiting for the processor
+		times = rejoinRest
 	}
-	return 0
+	return time.Duration(times) * min(took, 4*stepTime) // the rest of it was spent waiting for the processor
 }

@@ -32,6 +32,7 @@ func (h *Hub) Swapped(epoch uint64, cut clock.Vector) (done func()) {
 	defer h.mu.Unlock()
 	h.progress.epoch = epoch
 	h.progress.openSwaps++
+	h.deadlines.forget() // a fold may bring forward a deadline that a wrong clock wrote
 	for writer, seq := range cut {
 		h.progress.changes.Raise(clock.Dot{Writer: writer, Seq: seq})
 	}
