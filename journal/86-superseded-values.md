@@ -35,3 +35,5 @@ goleveldb also does not sync its folder after it starts a new log, so each commi
 
 A value first had one id as a conflict and another in the list. The browser test lost that race at once: it listed a returning depot's losses, the depot withdrew them a moment later, and Restore got a 404.
 The id now comes from the depot, the key, the field and the value, and is looked for in both places.
+
+The list of documents with conflicts first left out those that had only superseded values, although a read of one showed them. The check from outside found the disagreement.

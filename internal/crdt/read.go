@@ -109,8 +109,6 @@ func (s *State) conflict(l *leaf) Conflict {
 	return c
 }
 
-// isConflict reports whether a leaf is beaten by a value that differs from it.
-// A far value that is not loaded is taken to differ.
 // Showing lists the values that show, in the form of conflicts that nothing has beaten.
 // It leaves out counters, which have no one writer.
 func (s *State) Showing() []Conflict {
@@ -123,6 +121,8 @@ func (s *State) Showing() []Conflict {
 	return out
 }
 
+// isConflict reports whether a leaf is beaten by a value that differs from it.
+// A far value that is not loaded is taken to differ.
 func (s *State) isConflict(l *leaf) bool {
 	if !l.beaten {
 		return false

@@ -227,6 +227,9 @@ type Iterable interface {
 
 // Each visits the keys in a range until visit returns false. Its arguments last only until it returns.
 func (db *DB) Each(from Iterable, keys *util.Range, visit func(key, value []byte) bool) error {
+	if keys.Limit != nil && bytes.Compare(keys.Start, keys.Limit) >= 0 {
+		return nil // goleveldb may panic on such a range
+	}
 	it := from.NewIterator(keys, nil)
 	defer it.Release()
 	for it.Next() {

@@ -40,9 +40,9 @@ func (n *Node) Scan(ctx context.Context, q api.Query) (api.Page, error) {
 	return n.withSuperseded(n.Front.Scan(ctx, q))
 }
 
-// Conflicts is [front.Front.Conflicts]. It lists no document for its superseded values alone.
+// Conflicts is [superseded.List.Conflicts].
 func (n *Node) Conflicts(ctx context.Context, q api.Query) (api.Page, error) {
-	return n.withSuperseded(n.Front.Conflicts(ctx, q))
+	return n.superseded.Conflicts(ctx, q)
 }
 
 // Query is [derived.Tables.Query].

@@ -2,6 +2,7 @@ package superseded
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -48,7 +49,7 @@ func (l *List) Of(key string) (values []Value, err error) {
 		return nil, nil
 	}
 	err = l.read(func(db *localdb.DB) error {
-		return eachRecord(db, localdb.WithPrefix(ownPrefix+key+"\xff"), func(r record) bool {
+		return eachRecord(db, localdb.WithPrefix(ownPrefix+placesOf(key)), func(r record) bool {
 			if !r.gone() {
 				values = append(values, r.Value)
 			}
@@ -89,6 +90,41 @@ func (l *List) AddConflicts(doc *api.Doc) error {
 		doc.Conflicts[v.Field] = append(doc.Conflicts[v.Field], api.Conflict{Value: v.Value, Node: l.cfg.Name, Time: time.UnixMilli(v.Time).UTC()})
 	}
 	return err
+}
+
+// Conflicts returns a page of the documents that a read at this depot shows with conflicts.
+func (l *List) Conflicts(ctx context.Context, q api.Query) (api.Page, error) {
+	page, err := l.node.Front.ConflictsAnd(ctx, q, func() ([]string, *string, error) { return l.keys(q) })
+	for i := 0; i < len(page.Docs) && err == nil; i++ {
+		err = l.AddConflicts(&page.Docs[i])
+	}
+	page.Docs = slices.DeleteFunc(page.Docs, func(doc api.Doc) bool { return len(doc.Conflicts) == 0 })
+	return page, err
+}
+
+// keys returns a page of the keys that have superseded values, and where the next page starts, if there is one.
+func (l *List) keys(q api.Query) (keys []string, next *string, err error) {
+	places := localdb.WithPrefix(ownPrefix + escapeKey(q.Prefix))
+	if q.After != "" {
+		places.Start = []byte(max(string(places.Start), ownPrefix+escapeKey(q.After)+"\x00\x02")) // just past its places
+	}
+	examined := 0
+	last := ""
+	err = l.read(func(db *localdb.DB) error {
+		return eachRecord(db, places, func(r record) bool {
+			if r.Key != last && (len(keys) == q.Limit || examined >= maxExamined) {
+				next = &last
+				return false
+			}
+			examined++
+			last = r.Key
+			if !r.gone() && (len(keys) == 0 || keys[len(keys)-1] != r.Key) {
+				keys = append(keys, r.Key)
+			}
+			return true
+		})
+	})
+	return keys, next, err
 }
 
 var unescapePointer = strings.NewReplacer("~1", "/", "~0", "~")

@@ -46,17 +46,25 @@ func (v *Value) place() string {
 	if v.gone() {
 		return string(v.Left)
 	}
-	// It starts with the key, and no key has the byte after it. The rest comes from the field
-	// and the value alone, so a value has the same id in the list as it had as a conflict.
+	// After the key it comes from the field and the value alone,
+	// so a value has the same id in the list as it had as a conflict.
 	var compact bytes.Buffer
 	_ = json.Compact(&compact, v.Value) // as storing it does; it is valid JSON
 	sum := xxh3.HashString128(v.Field + "\xff" + compact.String()).Bytes()
-	return v.Key + "\xff" + string(sum[:])
+	return placesOf(v.Key) + string(sum[:])
 }
 
+// A place starts with its key, ended and escaped so that places are in the order of their keys.
+const keyEnd = "\x00\x01"
+
+func escapeKey(key string) string { return strings.ReplaceAll(key, "\x00", "\x00\xff") }
+
+// placesOf is how the places of all of a key's values start.
+func placesOf(key string) string { return escapeKey(key) + keyEnd }
+
 func keyAt(place string) string {
-	key, _, _ := strings.Cut(place, "\xff")
-	return key
+	escaped, _, _ := strings.Cut(place, keyEnd)
+	return strings.ReplaceAll(escaped, "\x00\xff", "\x00")
 }
 
 // record is a value as it is stored.

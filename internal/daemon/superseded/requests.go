@@ -139,7 +139,7 @@ func (l *List) serve(q request) (a answer, err error) {
 func (v *Value) size() int { return len(v.Key) + len(v.Field) + len(v.Value) + 100 }
 
 func page(db *localdb.DB, section string, q request) (a answer, err error) {
-	keys := localdb.WithPrefix(section + q.Prefix)
+	keys := localdb.WithPrefix(section + escapeKey(q.Prefix))
 	if len(q.After) > 0 {
 		keys.Start = []byte(max(string(keys.Start), section+string(q.After)+"\x00"))
 	}

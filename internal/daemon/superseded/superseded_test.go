@@ -182,6 +182,19 @@ func TestReturningDepotsLossesAreListedShownAndRestored(t *testing.T) {
 		t.Errorf("its own depot shows %v, and another %v", here, there)
 	}
 
+	var conflicted []string
+	for after := new(""); after != nil; {
+		page, err := s.gamma.Client.ConflictsPage(t.Context(), api.Query{After: *after, Limit: 1})
+		s.must(nil, err)
+		for _, doc := range page.Docs {
+			conflicted = append(conflicted, doc.Key)
+		}
+		after = page.Next
+	}
+	if !slices.Equal(conflicted, []string{"a", "b", "c", "d"}) {
+		t.Errorf("its own depot lists conflicts on %v", conflicted)
+	}
+
 	// Neither a write that is sent again, nor one to another field, is a new word on that field.
 	s.patch(s.gamma, "a", `{"at":{"bay":3}}`, client.IdempotencyKey("a"))
 	s.patch(s.gamma, "a", `{"at":{"row":1}}`)

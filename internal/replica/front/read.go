@@ -87,6 +87,48 @@ func (f *Front) Conflicts(ctx context.Context, q api.Query) (api.Page, error) {
 	return f.page(ctx, q, (*view.View).Conflicts)
 }
 
+// ConflictsAnd is Conflicts, with the documents of some other keys too, from the same view.
+// It calls others once that view is open, for a page of sorted keys and where that page ends.
+func (f *Front) ConflictsAnd(ctx context.Context, q api.Query, others func() (keys []string, next *string, err error)) (api.Page, error) {
+	return f.page(ctx, q, func(v *view.View, ctx context.Context, q api.Query) (api.Page, error) {
+		conflicted, err := v.Conflicts(ctx, q)
+		if err != nil {
+			return conflicted, err
+		}
+		keys, next, err := others()
+		if err != nil {
+			return conflicted, err
+		}
+		for _, doc := range conflicted.Docs {
+			keys = append(keys, doc.Key)
+		}
+		slices.Sort(keys)
+		page := api.Page{Next: next} // the earlier of the two ends
+		if next == nil || conflicted.Next != nil && *conflicted.Next < *next {
+			page.Next = conflicted.Next
+		}
+		size := 0
+		for _, key := range slices.Compact(keys) {
+			if page.Next != nil && key > *page.Next {
+				break
+			}
+			if n := len(page.Docs); n == q.Limit || size >= api.MaxBatchBytes {
+				page.Next = new(page.Docs[n-1].Key)
+				break
+			}
+			doc, err := v.Get(key)
+			if err != nil {
+				return page, err
+			}
+			if doc.Doc != nil {
+				page.Docs = append(page.Docs, doc)
+				size += len(doc.Doc)
+			}
+		}
+		return page, nil
+	})
+}
+
 func (f *Front) page(ctx context.Context, q api.Query, list func(*view.View, context.Context, api.Query) (api.Page, error)) (page api.Page, err error) {
 	about, err := f.readIn(ctx, f.pages, func(v *view.View) (err error) {
 		page, err = list(v, ctx, q)
