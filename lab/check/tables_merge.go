@@ -142,9 +142,13 @@ func (t *tables) play(node int, key string, writes []string) {
 func (t *tables) outcome(node int, key string) string {
 	r := t.ask(node, http.MethodGet, "/v1/docs/"+key, "")
 	var parts []string
+	inRead := map[[2]string]bool{} // by the depot that wrote it, and the value
 	for path, conflicts := range r.Conflicts {
 		for _, c := range conflicts {
-			parts = append(parts, pointers(path, c.Value)...)
+			for _, leaf := range pointers(path, c.Value) {
+				parts = append(parts, leaf)
+				inRead[[2]string{c.Node, leaf}] = true
+			}
 		}
 	}
 	named := 0
@@ -159,7 +163,12 @@ func (t *tables) outcome(node int, key string) string {
 	}
 	for lister := range t.run.Nodes {
 		for _, e := range t.superseded(lister, key) {
-			parts = append(parts, pointers("", e.Value)...)
+			for _, leaf := range pointers("", e.Value) {
+				// A depot's read shows the values in its own list too. That is one value, seen twice.
+				if lister != node || !inRead[[2]string{e.Node, leaf}] {
+					parts = append(parts, leaf)
+				}
+			}
 			if lister == node && slices.Contains(r.Quarantined, e.ID) {
 				named++
 			}
