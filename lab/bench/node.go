@@ -157,15 +157,16 @@ func (d *depot) saveProfiles() {
 		{"/debug/pprof/profile?seconds=20", ".cpu.pprof"},
 		{"/debug/pprof/heap", ".heap.pprof"},
 		{"/metrics", ".metrics"},
+		{"/debug/pprof/profile?seconds=20", ".later.cpu.pprof"},
 	} {
-		err := d.get(d.ctx, p.path, func(body io.Reader) error {
+		err := d.get(d.observer.ctx, p.path, func(body io.Reader) error {
 			data, err := io.ReadAll(body)
 			if err != nil {
 				return err
 			}
 			return os.WriteFile(d.outFile(p.suffix), data, 0o644)
 		})
-		if err != nil {
+		if err != nil && d.observer.ctx.Err() == nil {
 			fmt.Fprintf(d.Progress, "%s: no %s: %v\n", nameOf(d.index), p.path, err)
 		}
 	}

@@ -109,6 +109,7 @@ type Record struct {
 	Heal        Moment   `json:"heal"`
 	ConvergedMs int64    `json:"converged"` // 0 if it never did
 	SilentMs    int64    `json:"silent"`    // when the depot stopped writing
+	DrainedMs   int64    `json:"drained"`   // when it held every depot's last write, if the load ran on
 
 	Written      int64 `json:"written"`      // how far it is through its workload
 	Acknowledged int64 `json:"acknowledged"` // how many writes it really made

@@ -67,8 +67,8 @@ func play(t *testing.T, s Scenario) *Result {
 	if err := result.Save(machine.OutDir); err != nil {
 		t.Error(err)
 	}
-	if result.Halted != "" {
-		t.Fatal("the run halted")
+	if result.Halted != "" || result.Seconds == 0 {
+		t.Fatal("the run halted, or some node did not converge under load")
 	}
 	return result
 }

@@ -59,7 +59,7 @@ func (r *Result) Report() string {
 		bound = 2 * r.FloorSeconds
 	}
 	if r.Seconds == 0 {
-		line("seconds to converge\tonly %d of %d did\tMISSED", len(r.Converged), s.Spec.Depots)
+		line("seconds to converge\tonly %d of %d did in %v\tMISSED", len(r.Converged), s.Spec.Depots, s.Patience)
 	} else {
 		line("seconds to converge\t%.1f\t%s", r.Seconds, verdict(r.Seconds, bound))
 	}
@@ -71,6 +71,7 @@ func (r *Result) Report() string {
 	line("write to visible, p99 s\t%.2f\t%s", worst.LagP99/1000, verdict(worst.LagP99/1000, visibleWithinBoundS))
 	line("writers paused by a swap, ms\t%.2f\t%s", r.SwapPauseMs, verdict(r.SwapPauseMs, swapPauseBoundMs))
 	line("peak memory, MiB\t%d\t", worst.MemoryBytes>>20)
+	line("from the last write until all had it, seconds\t%.1f\t%s", r.DrainSeconds, verdict(r.DrainSeconds, convergeBound.Seconds()))
 	line("a compaction under load, seconds\t%.1f\t", r.RolloutSeconds)
 	if s.Join {
 		line("an empty disk joined in, seconds\t%.1f\ttaking %.0f MB, with %d MiB of memory", r.Join.Seconds, float64(r.Join.ReceivedBytes)/1e6, r.Join.MemoryBytes>>20)

@@ -21,11 +21,13 @@ type Result struct {
 	Swapped        []float64 `json:"swapped"`
 	NetChangeBytes int64     `json:"net_change_bytes"` // the most that any depot missed
 	FloorSeconds   float64   `json:"floor_seconds"`
-	RolloutSeconds float64   `json:"rollout_seconds"`
-	SwapPauseMs    float64   `json:"swap_pause_ms"`
-	Join           Join      `json:"join,omitzero"`
-	Stayed         Side      `json:"stayed"`
-	Returned       Side      `json:"returned"`
+	// DrainSeconds is from the load's end until every node held all of it.
+	DrainSeconds   float64 `json:"drain_seconds"`
+	RolloutSeconds float64 `json:"rollout_seconds"`
+	SwapPauseMs    float64 `json:"swap_pause_ms"`
+	Join           Join    `json:"join,omitzero"`
+	Stayed         Side    `json:"stayed"`
+	Returned       Side    `json:"returned"`
 
 	Acknowledged   int64 `json:"acknowledged"`
 	Shed           int64 `json:"shed"`
@@ -89,6 +91,7 @@ func newResult(scenario Scenario, records []*Record) *Result {
 			j.Broken.merge(rule, breaches)
 		}
 		j.Acknowledged += record.Acknowledged
+		j.DrainSeconds = max(j.DrainSeconds, float64(record.DrainedMs-record.SilentMs)/1000)
 		j.Shed += record.Shed
 		j.SwapPauseMs = max(j.SwapPauseMs, record.SwapPauseMs)
 	}
@@ -224,6 +227,6 @@ func (r *Result) Worst() (worst Guard) {
 	return worst
 }
 
-// Sound reports whether the run was played to its end, and broke no rule. Being
-// slow breaks none.
-func (r *Result) Sound() bool { return r.Halted == "" && len(r.Broken) == 0 }
+// Sound reports whether every node converged within the run's patience, and no
+// rule was broken. Being slow breaks none.
+func (r *Result) Sound() bool { return r.Halted == "" && r.Seconds > 0 && len(r.Broken) == 0 }

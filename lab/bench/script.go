@@ -238,16 +238,20 @@ func (d *depot) heal() {
 			d.note(func(r *Record) { r.ConvergedMs = at.UnixMilli() })
 			faults.Wait()
 		}
+		if !d.Stopped {
+			return d.ctx.Err() // it may yet converge once the load stops, and can then be audited
+		}
 		return err
 	})
 	d.enter(After)
 	if !d.Stopped {
-		d.say("converged: running on")
+		d.say("running on")
 		d.pause(d.Margin)
 		d.stopLoad()
 		d.step("mark the last write", d.silence)
 		d.step("spread the last writes", func() error {
-			_, err := d.awaitSeen(d.inTouch(d.index, -1), newest)
+			at, err := d.awaitSeen(d.inTouch(d.index, -1), newest)
+			d.note(func(r *Record) { r.DrainedMs = at.UnixMilli() })
 			return err
 		})
 	}
