@@ -17,8 +17,10 @@ type baseline struct {
 	awaited []clock.Dot
 	fallen  map[clock.Dot]bool // the transactions that are in quarantine
 	// held has the first change of each quarantine entry.
-	held   map[Path]clock.Seq
-	expiry int64 // the Time of the document's deadline
+	held map[Path]clock.Seq
+	// orphans are the entries that a replica with more changes may list in another way.
+	orphans []Held
+	expiry  int64 // the Time of the document's deadline
 }
 
 func (s *State) baseline() *baseline {
@@ -52,6 +54,9 @@ func (s *State) baseline() *baseline {
 			b.held = map[Path]clock.Seq{}
 		}
 		b.held[settlePath(h.Life, h.Writer)] = h.oldest
+		if h.Reason == Orphaned {
+			b.orphans = append(b.orphans, Held{Writer: h.Writer, Seq: h.Seq, oldest: h.oldest})
+		}
 	}
 	if e := s.latestExpiry(); e != nil {
 		b.expiry = e.Time
@@ -67,7 +72,10 @@ func (b *baseline) allows(p *part, cut clock.Vector) bool {
 	switch {
 	case p.is(settles):
 		oldest, held := b.held[settlePath(p.group, p.oldest.Writer)]
-		return !cut.Covers(p.oldest) || held && oldest <= p.oldest.Seq || slices.ContainsFunc(p.lives, isAlive)
+		orphaned := slices.ContainsFunc(b.orphans, func(h Held) bool {
+			return h.Writer == p.oldest.Writer && h.oldest <= p.oldest.Seq && p.oldest.Seq <= h.Seq
+		})
+		return !cut.Covers(p.oldest) || orphaned || held && oldest <= p.oldest.Seq || slices.ContainsFunc(p.lives, isAlive)
 	case p.is(foundEmpty):
 		renewed := p.expiry != 0 && b.expiry > p.expiry && slices.ContainsFunc(p.lives, isAlive)
 		return !renewed

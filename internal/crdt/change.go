@@ -83,8 +83,9 @@ func (c *Change) dependOn(s *State, e *Entry, needs need) {
 	d := dependency{Dot: e.Dot()}
 	if e.Guarded {
 		d.first = clock.Seq(e.Tag)
-		// An incarnation may stand although the retry that created it was a repeat, and fell.
-		if c.claims && (needs != mustStand || s.verdictOf(e.txn()) != Falls) {
+		// An incarnation that a retry made outlives that retry, once it has been written to.
+		outlives := needs == mustStand && e.Kind == Create && s.isSettling(e.txn())
+		if c.claims && !outlives {
 			d.needs = needs
 		}
 	}
@@ -310,6 +311,11 @@ func (ed *editor) noteDead() {
 			continue
 		}
 		d.dead = raise(d.dead, l.id)
+		for end := range ed.ends(l) {
+			if l.provisional && !endingOf(end).claimed { // a plain delete in a conditional batch
+				c.dependOn(ed.State, end, mustStand)
+			}
+		}
 		// Whatever the clocks say, a batch that created it must have its turn before ours.
 		if l.created != nil && l.created.Value != exclusive && ed.status[l.lo].mayFall && ed.inForce(l.lo) {
 			c.dependOn(ed.State, l.created, anyVerdict)
@@ -355,7 +361,11 @@ func (ed *editor) followLosers() {
 	var named []clock.WriterID
 	follow := func(i int) {
 		e := &ed.entries[i]
-		if ed.status[i].verdict == Falls && !ed.ctx.Committed(e.Dot()) && !slices.Contains(named, e.Writer) {
+		if ed.status[i].verdict != Falls || ed.ctx.Committed(e.Dot()) || e.Path != "" {
+			return
+		}
+		// A writer's earlier rivals have had their turns by then, unless a clock was wrong.
+		if !slices.Contains(named, e.Writer) || e.Time > ed.by.Time {
 			ed.change.dependOn(ed.State, e, anyVerdict)
 			named = append(named, e.Writer)
 		}

@@ -104,7 +104,7 @@ func (s *State) unite(lo, hi int, counts func(i int) bool) (all sighting) {
 		levels[k].sum = larger(levels[k].sum, v.sum)
 		for _, r := range v.open {
 			_, open := findSlot(s.entries[lo:hi], &Entry{Life: e.Life, Path: e.Path, Kind: Tally, Writer: r.Writer, Tag: r.tag})
-			if open || !s.ctx.Covers(r.Dot) {
+			if open || !s.ctx.Committed(r.Dot) {
 				all.raise(r)
 			} else {
 				levels[k].raise(r)

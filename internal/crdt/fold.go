@@ -274,11 +274,16 @@ func (f *folder) standingCounter(lo, hi int) {
 		v := f.unite(lo, hi, func(j int) bool { return j == i })
 		v.level = added.count
 		v.open = slices.DeleteFunc(v.open, func(r reading) bool {
-			_, joined := slices.BinarySearchFunc(summed.open, r, compareTotals)
+			at, joined := slices.BinarySearchFunc(summed.open, r, compareTotals)
 			if joined {
+				// Damage may have taken the last increments that were read. The sum lacks those.
+				if summed.open[at].count < r.count {
+					r = summed.open[at]
+				}
 				v.sum = v.sum.plus(r.amount)
 			}
-			return joined
+			_, kept := findSlot(f.entries[lo:hi], &Entry{Life: e.Life, Path: e.Path, Kind: Tally, Writer: r.Writer, Tag: r.tag})
+			return joined || !kept && f.at.Covers(r.Dot)
 		})
 		e.Value = v.encode()
 		f.keep(e)

@@ -308,6 +308,10 @@ func (r *Replay) stands(t *txn, rec *record) bool {
 	fellBefore := func(id clock.Dot) bool {
 		return slices.ContainsFunc(r.lines, func(l *lineup) bool { return l.base.fallen[id] })
 	}
+	holdsStill := func(claim clock.Dot) bool {
+		isIt := func(h holder) bool { return h.dot == claim }
+		return slices.ContainsFunc(rec.parts, func(p part) bool { return slices.ContainsFunc(r.keys[p.key].base.holders, isIt) })
+	}
 	// An epoch may have decided the first part of a transaction that was then extended.
 	// The rest follows that part, which has met the original conditions.
 	resumed := r.cut.Covers(t.id) && !t.carried
@@ -318,7 +322,8 @@ func (r *Replay) stands(t *txn, rec *record) bool {
 		if d.needs == anyVerdict || d.first == 0 || resumed {
 			continue
 		}
-		fell := fellBefore(d.txn())
+		// If a snapshot still has the claim, what fell was a later extension of it.
+		fell := fellBefore(d.txn()) && !holdsStill(d.Dot)
 		if earlier := r.undecided(d); earlier != nil {
 			fell = earlier.verdict == Falls
 		}
