@@ -12,6 +12,9 @@ func (o *outcomes) hasCauseToFall(w *write) bool {
 			if other.write == w || !o.holds(other) {
 				return false
 			}
+			if o.touchedByLoss(other.write) {
+				return true
+			}
 			if e.Conditional && other.TTL > 0 && other.deadline() <= o.horizon(e.Key) {
 				return true
 			}
@@ -54,7 +57,9 @@ func (o *outcomes) mayLoseItsDocument(e *edit) bool {
 			if other.write == c.write || !o.holds(other) {
 				return false
 			}
-			rivalCreation := other.creates() && (other.write.isClaim() || c.write.isClaim()) && !c.saw(other) && !other.saw(c)
+			// A later creation is a rival too, for as long as the delete in between has yet to take effect.
+			concurrent := !c.saw(other) && (!other.saw(c) || o.lacksANeed(other.write))
+			rivalCreation := other.creates() && (other.write.isClaim() || c.write.isClaim()) && concurrent
 			sawItLose := !c.Conditional && other.outcomeThen(c).quarantined
 			return rivalCreation && !o.knownToHaveLost(other) || sawItLose || other.ends() && o.mayHaveBuiltOnALoser(c, other)
 		})

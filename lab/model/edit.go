@@ -167,7 +167,7 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 		}
 	}
 	e.describe(found, provisional || w.isClaim())
-	if doc == answer.Doc {
+	if len(earlier) == 0 || earlier[len(earlier)-1].write != w {
 		e.version = answer.Version
 	}
 	for _, c := range earlier {
@@ -297,7 +297,8 @@ func (h *History) timeIsUnreliable(e *edit, earlier []*edit) bool {
 // Sources counts, for each atom, the values with it that the depot held.
 func (e *edit) relateTo(other *edit, sources map[atom]int) {
 	then := e.outcomeThen(other)
-	if (e.ends() || !e.existed && e.creates()) && then.mayStand() && !then.mayWait && !then.quarantined {
+	endedAlready := e.ends() && slices.ContainsFunc(other.endedBy, func(d *edit) bool { return !e.missed(d) })
+	if (e.ends() || !e.existed && e.creates()) && then.mayStand() && !then.mayWait && !then.quarantined && !endedAlready {
 		other.endedBy = append(other.endedBy, e)
 	}
 	listed := atomsOf(fields(e.Entry.Doc))

@@ -17,6 +17,9 @@ func (h *History) Story(key string) string {
 		}
 		before := e.write.Before
 		fmt.Fprintf(&story, "\t%v at %d ms on epoch %d", e, e.time()%1e6, before.Epoch)
+		if h.lost.has(e.write) {
+			story.WriteString(", LOST TO DAMAGE")
+		}
 		if len(e.write.edits) > 1 {
 			fmt.Fprintf(&story, ", in a batch (conditional: %t) with", e.write.isClaim())
 			for _, other := range e.write.edits {

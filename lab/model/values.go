@@ -1,13 +1,18 @@
 package model
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // checkListed requires that each conflict and entry comes from a write, and is there for a cause.
 func (k *key) checkListed() {
-	for _, a := range k.conflicts {
-		if !a.increment && fields(k.Doc)[a.path] == a.text {
-			k.fail(EqualIsNoRival, "%v is in conflict with itself", a)
+	for _, pointer := range slices.Sorted(maps.Keys(k.Conflicts)) {
+		if shown := fields(k.Doc)[path(pointer+"/")]; slices.Contains(k.Conflicts[pointer], shown) {
+			k.fail(EqualIsNoRival, "%s is in conflict with itself at %s", shown, pointer)
 		}
+	}
+	for _, a := range k.conflicts {
 		k.checkSuperseded(a)
 	}
 	for _, l := range k.listed {
@@ -141,8 +146,8 @@ func (k *key) mayBeQuarantinedAs(e *edit, reason Reason) bool {
 	now := k.of(e)
 	switch reason {
 	case Deleted:
-		// Once a document is forgotten, nobody can tell whether it was deleted or had lost.
-		return k.mayLoseItsDocument(e) || slices.ContainsFunc(k.edits, func(d *edit) bool {
+		// Once a document is forgotten, nobody can tell whether it was deleted, had lost or had expired.
+		return k.mayLoseItsDocument(e) || k.mayHaveExpired(e) || slices.ContainsFunc(k.edits, func(d *edit) bool {
 			return (d.ends() || d.deletes()) && d != e && !e.saw(d) && k.mayStand(d)
 		})
 	case LostClaim:

@@ -108,6 +108,7 @@ func (d *depot) staged(spans []crdt.Span) {
 			d.disk.writes = append(d.disk.writes, d.disk.storing)
 		}
 		d.s.model.add(w, span.Rows)
+		d.noteWrite(w)
 		d.doubtful = append(d.doubtful, w)
 	}
 }
@@ -118,6 +119,7 @@ func (d *depot) settleDoubts(held clock.Vector) {
 		if !held.Covers(w.last()) {
 			d.s.model.retract(w)
 			d.s.rules.Retract(w.last())
+			d.s.tale = slices.DeleteFunc(d.s.tale, func(s step) bool { return s.recorded.id == w.last() })
 		}
 	}
 	d.doubtful = nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/lab/model"
@@ -39,6 +40,7 @@ func (s *swarm) judge(v model.View) {
 		}
 	}
 	if err := s.rules.Check(v); err != nil {
+		s.tale = append(s.tale, step{verb: verbLook, recorded: &recorded{depot: v.Depot, holds: v.Clock, epoch: v.Epoch, now: v.Now}})
 		s.failRule(err)
 	}
 }
@@ -86,6 +88,8 @@ func (s *swarm) addToRules(w *write, described model.Write) {
 
 func (s *swarm) recordFirstDocuments(docs []importer.Document, birth clock.Dot, timeMs int64) {
 	for _, doc := range docs {
+		imported := &recorded{depot: "the import", id: birth, holds: clock.Vector{birth.Writer: birth.Seq}, now: timeMs}
+		s.tale = append(s.tale, step{verb: verbWrite, edits: []api.Edit{{Op: api.Put, Key: doc.Key, Doc: doc.Doc}}, recorded: imported})
 		s.rules.Add(model.Write{
 			ID:     birth,
 			Edits:  []model.Edit{{Op: model.Put, Key: doc.Key, Doc: string(doc.Doc)}},
@@ -96,6 +100,7 @@ func (s *swarm) recordFirstDocuments(docs []importer.Document, birth clock.Dot, 
 
 func (s *swarm) recordEpoch(m *snapshot.Manifest) {
 	s.rules.AddEpoch(model.Epoch{Cut: m.Cut, Time: m.Time, WrongClock: m.Number <= s.wrongClockIn})
+	s.tale = append(s.tale, step{verb: verbCompact, recorded: &recorded{depot: "the swarm", holds: m.Cut, epoch: m.Number, now: m.Time}})
 }
 
 // judgeResult requires that a write has done just what was asked, and nothing against the rules.
@@ -114,6 +119,7 @@ func (d *depot) judgeResult(w model.Write, got api.Receipt) {
 func (s *swarm) failRule(err error) {
 	var v *model.Violation
 	if errors.As(err, &v) {
+		s.traceEntries(v.Key)
 		s.failf("%v\n%s", err, s.rules.Story(v.Key))
 	}
 	s.failf("%v", err)
@@ -143,4 +149,22 @@ func asEntry(e api.QuarantineEntry) model.Entry {
 		entry.Op = model.Delete
 	}
 	return entry
+}
+
+// traceEntries tells what the merge made of a key's writes, and what each epoch kept.
+func (s *swarm) traceEntries(key string) {
+	list := func(entries []crdt.Entry) {
+		for _, e := range entries {
+			s.tracef("\tkind %d at %q in %s by %s, tag %d, guarded %t, time %d, marks %v: %q",
+				e.Kind, e.Path.Pointer(), e.Life, e.Dot(), e.Tag, e.Guarded, e.Time%1e6, e.Marks, e.Value)
+		}
+	}
+	for _, c := range s.model.changes[key] {
+		s.tracef("%s wrote to %s:", c.last(), key)
+		list(c.entries)
+	}
+	for _, e := range s.model.epochs {
+		s.tracef("epoch %d holds of %s:", e.Number, key)
+		list(e.docs[key])
+	}
 }

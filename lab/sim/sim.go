@@ -49,6 +49,7 @@ type Result struct {
 	Hash    uint64
 	Marks   Marks
 	Elapsed time.Duration // simulated
+	tale    tale
 }
 
 // Run plays the history that a seed names. Trace, if not nil, gets its story.
@@ -81,6 +82,7 @@ type swarm struct {
 	disks     int      // made so far
 	model     reference
 	rules     model.History
+	tale      tale // its writes and epochs, to be retold if they break a rule
 	decisions map[uint64]epoch.ID
 	path      simnet.Path
 	// compactEvery is the depots' timer; at zero, only clients compact.
@@ -117,6 +119,7 @@ func play(seed uint64, trace io.Writer, story func(*swarm)) (r Result) {
 			r.Err = fmt.Errorf("at %v: panic: %v\n%s", s.now(), p, debug.Stack())
 		}
 		r.Hash, r.Marks, r.Elapsed = s.hash.Sum64(), s.marks, s.now()
+		r.tale = s.tale
 	}()
 	story(s)
 	return r

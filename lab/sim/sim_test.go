@@ -26,7 +26,7 @@ const longRun = 2000
 func TestHistories(t *testing.T) {
 	if *story {
 		if r := Run(*firstSeed, os.Stdout); r.Err != nil {
-			t.Fatal(r.Err)
+			t.Fatalf("%v\nIn short:\n%s", r.Err, r.tale.shortStory())
 		}
 		return
 	}

@@ -1,15 +1,9 @@
 package sim
 
 import (
-	"errors"
-	"flag"
 	"fmt"
-	"maps"
-	"runtime"
 	"slices"
 	"strings"
-	"sync"
-	"testing"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -25,56 +19,6 @@ import (
 // It is a list of steps, any of which can be left out. So a tale that breaks a rule
 // can be shrunk to a few lines, which a whole history cannot.
 
-var tales = flag.Uint64("tales", usualHistories*10, "how many tales of the merge alone to tell")
-
-func TestTales(t *testing.T) {
-	var mu sync.Mutex
-	shortest := map[string]tale{} // by kind of failure
-	failures := map[string]int{}
-	var workers sync.WaitGroup
-	cores := uint64(runtime.GOMAXPROCS(0))
-	for core := range cores {
-		workers.Go(func() {
-			for seed := *firstSeed + core; seed < *firstSeed+*tales; seed += cores {
-				steps, err := drawTale(seed)
-				if err == nil {
-					continue
-				}
-				kind := kindOf(err)
-				mu.Lock()
-				failures[kind]++
-				worthShrinking := failures[kind] <= 10
-				mu.Unlock()
-				if !worthShrinking {
-					continue
-				}
-				steps = steps.shrink(kind)
-				mu.Lock()
-				if known, ok := shortest[kind]; !ok || len(steps) < len(known) {
-					shortest[kind] = steps
-				}
-				mu.Unlock()
-			}
-		})
-	}
-	workers.Wait()
-	for _, kind := range slices.Sorted(maps.Keys(shortest)) {
-		var story strings.Builder
-		err := shortest[kind].tell(&story)
-		t.Errorf("%d tales failed like this one:\n%s%v", failures[kind], &story, err)
-	}
-}
-
-// kindOf tells failures apart, so that shrinking does not turn one into another.
-func kindOf(err error) string {
-	var v *model.Violation
-	if errors.As(err, &v) {
-		return string(v.Rule) + v.Kind
-	}
-	kind, _, _ := strings.Cut(err.Error(), " ")
-	return kind
-}
-
 type tale []step
 
 type verb uint8
@@ -88,6 +32,7 @@ const (
 	verbClose         // closes its running totals
 	verbWithdraw      // lists and withdraws its beaten values
 	verbRestart       // takes a new writer
+	verbLook          // only has what it shows judged
 	verbSkew          // sets its clock off by so much, or right
 )
 
@@ -97,6 +42,7 @@ type step struct {
 	edits     []api.Edit
 	nth       int
 	skew      time.Duration
+	recorded  *recorded // nil unless the step comes from a whole history
 }
 
 // teller plays a tale.
@@ -104,8 +50,12 @@ type teller struct {
 	*swarm // for its reference, its rules and its workload
 	actors []*actor
 	nowMs  int64
-	madeOn map[*write]*modelEpoch
-	story  *strings.Builder // nil if nobody is reading
+	// The names that a whole history gave to the writes and epochs.
+	originals      map[*write]clock.Dot
+	originalEpochs map[*modelEpoch]uint64
+	current        *recorded
+	madeOn         map[*write]*modelEpoch
+	story          *strings.Builder // nil if nobody is reading
 }
 
 // actor is all that a tale needs of a depot.
@@ -130,6 +80,7 @@ func (a *actor) adopt(e *modelEpoch) {
 
 func newTeller(seed uint64) *teller {
 	t := &teller{swarm: newSwarm(seed, nil), nowMs: 1_000_000, madeOn: map[*write]*modelEpoch{}}
+	t.originals, t.originalEpochs = map[*write]clock.Dot{}, map[*modelEpoch]uint64{}
 	first := &modelEpoch{Manifest: &snapshot.Manifest{Number: 1, Cut: clock.Vector{}}, docs: map[string][]crdt.Entry{}, eras: crdt.Eras{}}
 	t.model.epochs = append(t.model.epochs, first)
 	t.rules.AddEpoch(model.Epoch{Cut: first.Cut})
@@ -154,7 +105,7 @@ func drawTale(seed uint64) (steps tale, err error) {
 			verbSync, verbSync, verbSync, verbHear, verbHear, verbHear, verbCompact, verbClose, verbWithdraw, verbRestart, verbSkew)
 		switch {
 		case s.verb == verbWrite:
-			s.edits = slices.DeleteFunc(t.anyEdits(t.outlookOf(t.actors[s.at])), func(e api.Edit) bool { return !traceable(e.Key) })
+			s.edits = t.anyEdits(t.outlookOf(t.actors[s.at]))
 		case s.verb == verbSettle:
 			s.edits = []api.Edit{{Op: pick(t.swarm, opRetry, opDiscard), Key: t.anyKey()}}
 		case s.verb == verbSkew && skews:
@@ -176,53 +127,32 @@ func (steps tale) tell(story *strings.Builder) error {
 			return err
 		}
 	}
+	if len(t.originals) > 0 {
+		return nil
+	}
 	return t.conclude()
-}
-
-// shrink leaves out every step, edit and field that the failure does not need.
-func (steps tale) shrink(kind string) tale {
-	for shrunk := true; shrunk; {
-		shrunk = false
-		for i := len(steps) - 1; i >= 0; i-- {
-			for _, simpler := range steps[i].simpler() {
-				shorter := slices.Concat(steps[:i], simpler, steps[i+1:])
-				if err := shorter.tell(nil); err != nil && kindOf(err) == kind {
-					steps, shrunk = shorter, true
-					break
-				}
-			}
-		}
-	}
-	return steps
-}
-
-// simpler lists what might take the step's place, starting with nothing.
-func (s step) simpler() []tale {
-	options := []tale{nil}
-	with := func(i int, edits ...api.Edit) {
-		changed := s
-		changed.edits = slices.Concat(s.edits[:i], edits, s.edits[i+1:])
-		options = append(options, tale{changed})
-	}
-	for i, e := range s.edits {
-		with(i)
-		fields := parseBody(string(e.Doc))
-		for _, name := range slices.Sorted(maps.Keys(fields)) {
-			fewer := maps.Clone(fields)
-			delete(fewer, name)
-			// The model follows a claim by its unique value.
-			if e.Doc = fewer.json(); !isConditional(e) || strings.Contains(string(e.Doc), `"v`) {
-				with(i, e)
-			}
-		}
-	}
-	return options
 }
 
 func (t *teller) say(format string, args ...any) {
 	if t.story != nil {
 		t.story.WriteString(strings.ReplaceAll(fmt.Sprintf("\t"+format+"\n", args...), "~", ""))
 	}
+}
+
+// lacks says where an actor stands, if the story's steps do not.
+func (t *teller) lacks(a *actor) string {
+	if t.current == nil || t.story == nil {
+		return ""
+	}
+	all := clock.Vector{}
+	for w := range t.originals {
+		all.Raise(w.last())
+	}
+	var lacking []string
+	for _, last := range all.Beyond(a.clock).Dots() {
+		lacking = append(lacking, clock.Dot{Writer: last.Writer, Seq: a.clock[last.Writer] + 1}.String())
+	}
+	return fmt.Sprintf(" (at %d ms on epoch %d, lacking %v)", t.nowMs%1e6, a.epoch.Number, lacking)
 }
 
 func (t *teller) outlookOf(a *actor) outlook {
@@ -249,6 +179,10 @@ func (t *teller) play(s step) (err error) {
 	}()
 	t.nowMs += 500
 	a, other := t.actors[s.at], t.actors[s.other]
+	if s.recorded != nil {
+		a = t.restage(s.recorded)
+	}
+	t.current = s.recorded
 	switch s.verb {
 	case verbWrite, verbSettle:
 		err = t.write(a, s)
@@ -283,7 +217,7 @@ func (t *teller) play(s step) (err error) {
 		t.say("%s has its clock off by %v", a.name, s.skew)
 		a.skew = s.skew
 	}
-	if err != nil {
+	if err != nil || s.recorded != nil && s.verb != verbLook {
 		return err
 	}
 	v := t.viewOf(a, t.model.keys...)
@@ -309,13 +243,16 @@ func (t *teller) store(a *actor, last clock.Seq, docs ...crdt.Doc) *write {
 	w := &write{writer: a.writer(), from: a.clock[a.writer()], to: last}
 	t.model.add(w, string(rows))
 	t.madeOn[w] = a.epoch
+	if t.current != nil {
+		t.originals[w] = t.current.id
+	}
 	a.clock.Raise(w.last())
 	return w
 }
 
 func (t *teller) write(a *actor, s step) error {
 	o := t.outlookOf(a)
-	r := &request{edits: slices.Clone(s.edits)}
+	r := &request{edits: slices.DeleteFunc(slices.Clone(s.edits), func(e api.Edit) bool { return !traceable(e.Key) })}
 	var keys []string
 	for i, e := range r.edits {
 		r.edits[i] = o.withoutUntraceableCounts(e, slices.Contains(keys, e.Key))
@@ -328,7 +265,9 @@ func (t *teller) write(a *actor, s step) error {
 		return nil
 	}
 	if s.verb == verbSettle {
-		entries := o.quarantine(keys[0])
+		entries := slices.DeleteFunc(o.quarantine(keys[0]), func(e api.QuarantineEntry) bool {
+			return s.recorded != nil && !sharesAField(string(e.Doc), s.recorded.entry)
+		})
 		if len(entries) == 0 {
 			return nil
 		}
@@ -343,13 +282,24 @@ func (t *teller) write(a *actor, s step) error {
 	t.addToRules(w, described)
 	after := t.viewOf(a, keys...)
 	for _, e := range described.Edits {
-		t.say("%s: %s %s%s %s%s %s => %s", a.name, w.last(), e.Op, map[bool]string{true: "!"}[e.Conditional], e.Key,
+		t.say("%s%s: %s %s%s %s%s %s => %s", a.name, t.lacks(a), w.last(), e.Op, map[bool]string{true: "!"}[e.Conditional], e.Key,
 			map[bool]string{true: fmt.Sprintf(" for %d ms", e.TTL)}[e.TTL > 0], e.Doc+e.Entry.Doc, after.Keys[e.Key].Doc)
 	}
 	if id := (clock.Dot{Writer: w.writer, Seq: w.from + 1}); t.outlookOf(a).Verdict(id) == crdt.Falls {
 		return fmt.Errorf("stillborn: %s fell at once, at its own depot", id)
 	}
 	return model.CheckResult(described, after)
+}
+
+// sharesAField reports whether an entry may be what shrinking has left of a recorded one.
+func sharesAField(entry, recorded string) bool {
+	was := parseBody(recorded)
+	for name, value := range parseBody(entry) {
+		if string(was[name]) == string(value) {
+			return true
+		}
+	}
+	return entry == "{}" || entry == recorded
 }
 
 // writing is a depot's context while it makes a write.
@@ -419,13 +369,16 @@ func (t *teller) compact(a *actor) error {
 	a.clock.Merge(parent.Cut)
 	next := &modelEpoch{Manifest: &snapshot.Manifest{Number: parent.Number + 1, Cut: a.clock.Clone(), Time: t.nowMs}}
 	next.id = epoch.ID{Number: next.Number}
-	t.say("%s takes epoch %d, and folds all that it holds into epoch %d", a.name, parent.Number, next.Number)
+	t.say("%s takes epoch %d, and folds all that it holds into epoch %d", a.name+t.lacks(a), parent.Number, next.Number)
 	if err := t.model.fold(parent, next); err != nil {
 		return err
 	}
 	t.model.epochs = append(t.model.epochs, next)
 	t.rules.AddEpoch(model.Epoch{Cut: next.Cut, Time: next.Time})
 	a.epoch = next
+	if t.current != nil {
+		t.originalEpochs[next] = t.current.epoch
+	}
 	return nil
 }
 

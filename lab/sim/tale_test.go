@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"flag"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+)
+
+var tales = flag.Uint64("tales", usualHistories*10, "how many tales of the merge alone to tell")
+
+func TestTales(t *testing.T) {
+	var mu sync.Mutex
+	shortest := map[string]tale{} // by kind of failure
+	failures := map[string]int{}
+	var workers sync.WaitGroup
+	cores := uint64(runtime.GOMAXPROCS(0))
+	for core := range cores {
+		workers.Go(func() {
+			for seed := *firstSeed + core; seed < *firstSeed+*tales; seed += cores {
+				steps, err := drawTale(seed)
+				if err == nil {
+					continue
+				}
+				kind := kindOf(err)
+				mu.Lock()
+				failures[kind]++
+				worthShrinking := failures[kind] <= 10
+				mu.Unlock()
+				if !worthShrinking {
+					continue
+				}
+				steps = steps.shrink(kind)
+				mu.Lock()
+				if known, ok := shortest[kind]; !ok || len(steps) < len(known) {
+					shortest[kind] = steps
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	for _, kind := range slices.Sorted(maps.Keys(shortest)) {
+		var story strings.Builder
+		err := shortest[kind].tell(&story)
+		t.Errorf("%d tales failed like this one:\n%s%v", failures[kind], &story, err)
+	}
+}
