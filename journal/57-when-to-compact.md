@@ -34,7 +34,10 @@ We measured `scatter` on one busy machine: six real nodes, 3% of the data, rate 
 
 [Entry 51](51-joining-in-a-storm.md) added a wait of 30 s for this, and could show no gain. We meant to delete it. The second mistake above gave us a whole rejoin with a compaction in the middle of the backlog, so we ran that with the wait and without.
 
-With it the swarm converged in 117 s, and without it in 153 s.
+| Seconds to converge | With the wait | Without |
+|---|---|---|
+| Seed 11, twice | 117 and 111 | 153 and 126 |
+| Seed 12, where no compaction fell in the backlog | 76 | 74 |
 
 So the wait stays. An operator or the timer can still start a compaction at such a moment. `TestVotersWhoAreCatchingUpWaitBeforeTheyFetch` fails without it.
 

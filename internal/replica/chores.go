@@ -33,6 +33,8 @@ type chore struct {
 
 func (c *chore) ready(r *Replica) bool { return !c.running && !r.host.Now().Before(c.notBefore) }
 
+// start runs work off the loop, and then done, if there is one. A failure is logged as
+// "could not <what>", and the chore is not ready again for a while.
 func (c *chore) start(r *Replica, what string, work func(context.Context) error, done func(error)) {
 	var err error
 	c.running = true
@@ -41,7 +43,8 @@ func (c *chore) start(r *Replica, what string, work func(context.Context) error,
 		run = r.host.GoUrgently
 	}
 	run(func(ctx context.Context) { err = work(ctx) }, func() {
-		c.running, c.ended = false, r.host.Now()
+		c.running = false
+		c.ended = r.host.Now()
 		if err != nil {
 			c.notBefore = c.ended.Add(retryChoreAfter)
 			r.log.Warn("could not "+what+"; will try again", "error", err)
@@ -55,9 +58,9 @@ func (c *chore) start(r *Replica, what string, work func(context.Context) error,
 // chores is the upkeep of the disk.
 type chores struct {
 	sync, checkpoint, merge, scrub, sweep, loss chore
-	// anchor covers all that rewrites the store's anchor: an adoption up to its
+	// superblock covers all that rewrites the store's superblock: an adoption up to its
 	// swap, and the start and end of a repair.
-	anchor chore
+	superblock chore
 
 	stopScrub context.CancelFunc
 
@@ -71,11 +74,12 @@ type chores struct {
 
 func newChores() chores {
 	urgent := chore{urgent: true}
-	return chores{sync: urgent, checkpoint: urgent, anchor: urgent, sweep: urgent}
+	return chores{sync: urgent, checkpoint: urgent, superblock: urgent, sweep: urgent}
 }
 
 func (c *chores) swapped() {
-	c.oldHistory, c.sweep.ended = true, time.Time{}
+	c.oldHistory = true
+	c.sweep.ended = time.Time{} // so that a sweep is due
 }
 
 func (r *Replica) tendDisk() {
@@ -156,7 +160,8 @@ func (r *Replica) startScrub() {
 		return nil
 	}, func(error) {
 		if ctx.Err() != nil {
-			c.ended, c.notBefore = lastEnded, c.ended.Add(minScrubPause)
+			c.notBefore = c.ended.Add(minScrubPause)
+			c.ended = lastEnded
 		}
 		stop()
 	})

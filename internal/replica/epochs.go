@@ -59,7 +59,7 @@ func (r *Replica) advance() {
 		r.epochs.leeway = 0 // there is nowhere to go
 	case r.epochs.unreadable != "":
 		// Only an upgrade can help.
-	case !r.chores.anchor.ready(r), r.chores.sweep.running:
+	case !r.chores.superblock.ready(r), r.chores.sweep.running:
 		// The disk is busy with what must come first.
 	case target != r.epoch && r.holds(target):
 		r.adopt(target, nil)
@@ -82,7 +82,7 @@ func (r *Replica) fetchCommitted(target epoch.ID) {
 		switch {
 		case err != nil:
 			r.reject(target, err)
-		case r.chores.anchor.running || r.chores.sweep.running:
+		case r.chores.superblock.running || r.chores.sweep.running:
 			snap.Close() // it stays on disk, and a later tick adopts it
 		default:
 			r.adopt(target, snap)
@@ -139,10 +139,10 @@ func (r *Replica) reject(id epoch.ID, why error) {
 	r.log.Error(r.epochs.rejected[id])
 }
 
-// adopt moves to a committed epoch on the shelf; snap is nil if it is not open yet.
+// adopt moves to a committed epoch that is on disk; snap is nil if it is not open yet.
 func (r *Replica) adopt(id epoch.ID, snap *snapshot.Snapshot) {
 	ours := r.manifest
-	r.chores.anchor.start(r, "adopt an epoch", func(context.Context) (err error) {
+	r.chores.superblock.start(r, "adopt an epoch", func(context.Context) (err error) {
 		if snap == nil {
 			snap, err = r.store.Shelf().Open(id)
 			if err != nil {

@@ -25,7 +25,8 @@ import (
 // One such neighbour is enough, and what comes later does not count. Otherwise a node would
 // be kept out for as long as backlogs or new epochs went on coming. See journal 55.
 
-// joinStage is how far a node has come from an empty disk. It only ever moves forward.
+// joinStage is how far a node has come from an empty disk. Once the roster has been read,
+// it only moves forward.
 type joinStage uint8
 
 const (
@@ -101,7 +102,7 @@ func (r *Replica) knowsAVoter() bool {
 }
 
 func (r *Replica) admitClients(next joinStage) {
-	if !r.chores.anchor.ready(r) || r.chores.dropping || r.damaged() {
+	if !r.chores.superblock.ready(r) || r.chores.dropping || r.damaged() {
 		return
 	}
 	r.resumeStore(func() { r.enterStage(next) })
@@ -109,7 +110,7 @@ func (r *Replica) admitClients(next joinStage) {
 
 // resumeStore has the store take clients again, once what was fetched for them is durable.
 func (r *Replica) resumeStore(then func()) {
-	r.chores.anchor.start(r, "let clients in", func(context.Context) error { return r.store.Resume() }, func(err error) {
+	r.chores.superblock.start(r, "let clients in", func(context.Context) error { return r.store.Resume() }, func(err error) {
 		if err != nil {
 			return
 		}

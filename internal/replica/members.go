@@ -26,6 +26,8 @@ type members struct {
 	// counted is who counts toward the majority that keeps a node from being
 	// stale: the voters, and those whom the next epoch will make voters.
 	counted []epoch.Voter
+	// unread says that the roster has not been read since the node started.
+	unread bool
 	// removed says that this depot has learned of its removal from the swarm.
 	removed bool
 
@@ -139,6 +141,10 @@ func (r *Replica) rereadRoster() {
 		if err != nil {
 			return
 		}
+		if r.members.unread && r.stage == joined && list.Find(r.cfg.Store.Name).Joining {
+			r.stage = waived // the node could not tell at its start
+		}
+		r.members.unread = false
 		r.setRoster(list)
 		// Reading costs more as the roster grows, and changes come in crowds.
 		r.members.read.notBefore = r.host.Now().Add(time.Duration(len(list)) * rosterPausePerMember)

@@ -15,7 +15,7 @@ func (r *Replica) damaged() bool {
 // up for whatever the store lacked.
 func (r *Replica) repair() {
 	c := &r.chores
-	if !c.anchor.ready(r) {
+	if !c.superblock.ready(r) {
 		return
 	}
 	// Cut off, a node does better to serve what is undamaged than nothing.
@@ -32,7 +32,7 @@ func (r *Replica) dropDamage() {
 	c := &r.chores
 	c.dropping = true
 	c.calmSince = time.Time{}
-	c.anchor.start(r, "drop a damaged overlay", func(context.Context) error { return r.store.DropDamage() }, func(err error) {
+	c.superblock.start(r, "drop a damaged overlay", func(context.Context) error { return r.store.DropDamage() }, func(err error) {
 		c.dropping = err != nil
 		r.resync()
 	})

@@ -1,4 +1,4 @@
-// Package replica is one node, less the outside world: a store, and the four
+// Package replica is one node, less the outside world: a store, and the
 // protocols that keep it in step with the swarm.
 //
 //	mesh     finds neighbours, and hears which epoch is newest
@@ -23,8 +23,8 @@
 //
 // The design is that of Bayou (Terry and others, 1995): every replica takes writes at
 // once, holds them as tentative, and later learns which are committed. Bayou has a primary
-// commit them, and replays the rest on top. Here a quorum commits whole epochs, and nothing
-// is replayed, because a change means the same on every epoch.
+// commit them, and replays the rest on top. Here a quorum commits whole epochs, and only
+// conditional writes are judged again, because any other change means the same on every epoch.
 //
 // Its methods belong to the loop. Clients go through [Replica.Front] instead.
 package replica
@@ -170,7 +170,8 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 
 	r.epochs.rejected = map[epoch.ID]string{}
 	// The roster comes first, or a founder would count itself a majority for a while.
-	r.members.list, _ = r.readRoster(ctx) // after an error, a later tick tries again
+	r.members.list, err = r.readRoster(ctx)
+	r.members.unread = err != nil // a later tick tries again
 	r.stage = r.stageAtStart()
 	r.enterEpoch()
 	if cfg.Hub != nil {

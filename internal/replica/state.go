@@ -17,7 +17,7 @@ func (r *Replica) decideState() string {
 		return api.StateJoining
 	case !r.mesh.InMajority() || r.members.removed:
 		return api.StateOffline
-	case r.stage != joined:
+	case r.stage != joined || r.members.unread:
 		return api.StateRejoining
 	case r.newest() != r.epoch || r.cfg.Follow.leadsFrom(r.manifest): // it has an epoch to move to
 		return api.StateRejoining

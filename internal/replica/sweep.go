@@ -11,7 +11,7 @@ import (
 func (r *Replica) sweep() {
 	c := &r.chores
 	building := r.epochs.folding || r.rejoin.Target().Number > 0
-	moving := c.anchor.running || r.newest() != r.epoch
+	moving := c.superblock.running || r.newest() != r.epoch
 	due := c.sweep.ready(r) && r.host.Now().Sub(c.sweep.ended) >= sweepEvery
 	if building || moving || !due {
 		return
@@ -44,7 +44,7 @@ func (c *chores) afterSweep(f func()) {
 	}
 }
 
-// holds reports whether a snapshot is sound, and will stay on the shelf.
+// holds reports whether a snapshot is sound, and will stay on disk.
 func (r *Replica) holds(id epoch.ID) bool {
 	return !slices.Contains(r.chores.sweeping, id) && r.store.Shelf().Sound(id)
 }

@@ -30,8 +30,8 @@ func (s *syncStore) Apply(spans []crdt.Span) error {
 	return s.Store.Apply(spans)
 }
 
-// BusyForRuns implements [relay.Store]. Fellows on the old epoch offer their backlogs,
-// but nobody else can have this node's until it has swapped. So the builder goes first.
+// BusyForRuns implements [relay.Store]. Other returning depots, still on the old epoch, offer
+// their backlogs. But nobody can have this node's until it has swapped, so its snapshot goes first.
 func (s *syncStore) BusyForRuns() bool { return s.building() || s.Store.BusyForRuns() }
 
 // Withheld implements [relay.Store]. Every change enters the store when it arrives.
