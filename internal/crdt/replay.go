@@ -64,13 +64,19 @@ func (t *txn) record(d *recordDecoder) *record {
 	return rec
 }
 
-func compareTurns(a, b *txn) int { return cmp.Or(cmp.Compare(a.rank, b.rank), a.id.Compare(b.id)) }
+func compareTurns(a, b *txn) int {
+	if a.rank != b.rank {
+		return cmp.Compare(a.rank, b.rank)
+	}
+	return a.id.Compare(b.id)
+}
 
 // lineup is one key's transactions that have a turn, in order, and what came before them.
 type lineup struct {
-	key   string
-	base  *baseline
-	turns []*txn
+	key    string
+	base   *baseline
+	turns  []*txn
+	cursor int // where among them the next to be judged probably is
 	// holders is those of the turns that stand, and so may hold something. After an outage
 	// most have fallen, and each would otherwise look back over all the others.
 	holders []*txn
@@ -100,12 +106,14 @@ func (r *Replay) Has(e *Entry) bool {
 // Keys lists, in order, the keys that those transactions write.
 func (r *Replay) Keys() []string { return slices.Sorted(maps.Keys(r.keys)) }
 
-// Add takes in Record entries, from the snapshot or from beyond its cut, and brings the
-// verdicts up to date. It must be given every record that known covers. Folded reads a key
+// Add takes in Record entries, from the snapshot or from beyond its cut, which it may reorder,
+// and brings the verdicts up to date. It must be given every record that known covers. Folded reads a key
 // from the snapshot. If that fails, no verdict has changed.
 //
 // It returns the keys that may show something else because a verdict changed.
 func (r *Replay) Add(records []Entry, known Known, folded func(key string) ([]Entry, error)) ([]string, error) {
+	// Taking them in about the order of their turns lets nearly all go on the end of their lineups.
+	slices.SortStableFunc(records, func(a, b Entry) int { return cmp.Compare(a.Time, b.Time) })
 	for i := range records {
 		if err := r.prepare(&records[i], folded); err != nil {
 			return nil, err
@@ -123,10 +131,8 @@ func (r *Replay) Add(records []Entry, known Known, folded func(key string) ([]En
 			delete(r.lacksChange, w)
 		}
 	}
-	for len(ready) > 0 {
-		t := ready[len(ready)-1]
-		ready = ready[:len(ready)-1]
-		if r.giveTurn(t, known) {
+	for i := 0; i < len(ready); i++ {
+		if t := ready[i]; r.giveTurn(t, known) && len(r.lacksTurn) > 0 {
 			ready = append(ready, r.lacksTurn[t]...)
 			delete(r.lacksTurn, t)
 		}
@@ -170,7 +176,7 @@ func (r *Replay) admit(e *Entry) *txn {
 			r.carried++
 		}
 		r.txns[t.id] = t
-		r.set(t, Waits)
+		t.verdict = Waits // [Replay.giveTurn] records that, if it lasts
 		return t
 	}
 	if e.Seq > t.last { // its writer has extended it
@@ -200,10 +206,12 @@ func (r *Replay) giveTurn(t *txn, known Known) bool {
 		switch {
 		case !known.Covers(d.Dot):
 			r.park(t, d.Dot)
+			r.verdicts.Set(judged{t.id, Waits})
 			return false
 		case earlier == nil:
 		case !earlier.hasTurn:
 			r.lacksTurn[earlier] = append(r.lacksTurn[earlier], t)
+			r.verdicts.Set(judged{t.id, Waits})
 			return false
 		default:
 			rank = max(rank, earlier.rank+1)
@@ -235,6 +243,9 @@ func (r *Replay) park(t *txn, lacks clock.Dot) {
 
 // place is where t is among some turns, or would be.
 func place(turns []*txn, t *txn) int {
+	if n := len(turns); n == 0 || compareTurns(turns[n-1], t) < 0 {
+		return n
+	}
 	i, _ := slices.BinarySearchFunc(turns, t, compareTurns)
 	return i
 }
@@ -242,14 +253,14 @@ func place(turns []*txn, t *txn) int {
 func (r *Replay) enqueue(t *txn) {
 	if !t.queued {
 		t.queued = true
-		heap.Push(&r.queue, t)
+		r.queue.push(t)
 	}
 }
 
 // play judges the queued transactions in order, and all that their verdicts bear on.
 func (r *Replay) play() {
-	for len(r.queue) > 0 {
-		t := heap.Pop(&r.queue).(*txn)
+	for !r.queue.empty() {
+		t := r.queue.pop()
 		rec := t.record(&r.inHand)
 		r.lines = r.lines[:0]
 		for i := range rec.parts {
@@ -277,8 +288,8 @@ func (r *Replay) play() {
 			if matters && !line.replayed {
 				line.replayed, r.replayed = true, append(r.replayed, line)
 			}
-			if next := place(line.turns, t) + 1; line.replayed && next < len(line.turns) {
-				r.enqueue(line.turns[next])
+			if next := line.after(t); line.replayed && next != nil {
+				r.enqueue(next)
 			}
 		}
 	}
@@ -286,6 +297,18 @@ func (r *Replay) play() {
 		line.replayed = false
 	}
 	r.replayed = r.replayed[:0]
+}
+
+// after returns the turn that follows t's, or nil.
+func (l *lineup) after(t *txn) *txn {
+	if l.cursor >= len(l.turns) || l.turns[l.cursor] != t {
+		l.cursor = place(l.turns, t)
+	}
+	l.cursor++
+	if l.cursor == len(l.turns) {
+		return nil
+	}
+	return l.turns[l.cursor]
 }
 
 // seat adds t to the holders or takes it away, as its verdict says.
@@ -391,17 +414,42 @@ func (l *lineup) holdersBefore(t *txn, d *recordDecoder) iter.Seq[holder] {
 	}
 }
 
-// turns is a heap of transactions, earliest first.
-type turns []*txn
+// turns is a priority queue of transactions, earliest first. Most are added in order,
+// and those pass through a plain list rather than the heap.
+type turns struct {
+	inOrder []*txn
+	others  turnHeap
+}
 
-func (q turns) Len() int           { return len(q) }
-func (q turns) Less(i, j int) bool { return compareTurns(q[i], q[j]) < 0 }
-func (q turns) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
-func (q *turns) Push(t any)        { *q = append(*q, t.(*txn)) }
+func (q *turns) empty() bool { return len(q.inOrder)+len(q.others) == 0 }
 
-func (q *turns) Pop() any {
-	t := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
+func (q *turns) push(t *txn) {
+	if n := len(q.inOrder); n == 0 || compareTurns(q.inOrder[n-1], t) < 0 {
+		q.inOrder = append(q.inOrder, t)
+	} else {
+		heap.Push(&q.others, t)
+	}
+}
+
+func (q *turns) pop() *txn {
+	if len(q.inOrder) == 0 || len(q.others) > 0 && compareTurns(q.others[0], q.inOrder[0]) < 0 {
+		return heap.Pop(&q.others).(*txn)
+	}
+	t := q.inOrder[0]
+	q.inOrder = q.inOrder[1:]
+	return t
+}
+
+type turnHeap []*txn
+
+func (h turnHeap) Len() int           { return len(h) }
+func (h turnHeap) Less(i, j int) bool { return compareTurns(h[i], h[j]) < 0 }
+func (h turnHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *turnHeap) Push(t any)        { *h = append(*h, t.(*txn)) }
+
+func (h *turnHeap) Pop() any {
+	t := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
 	return t
 }
 
