@@ -288,7 +288,7 @@ func TestACrowdServesItself(t *testing.T) {
 	})
 	w.await(3, crowd...)
 	stats, net := holder.Stats(), w.netBytes(1, 3)
-	if ranges := len(holder.base.Manifest().Ranges); stats.ServedBytes > 12*net || stats.DifferencesMade > int64(ranges) {
+	if ranges := len(holder.base.Manifest().Ranges); stats.ServedBytes > 9*net || stats.DifferencesMade > int64(ranges) {
 		t.Errorf("the holder served %+v; one copy is %d bytes in %d ranges", stats, net, ranges)
 	}
 	for _, d := range crowd {

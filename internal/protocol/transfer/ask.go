@@ -49,7 +49,7 @@ func (t *Transfer) continuePiece(l *link, onlyItsOwn bool, now time.Time) bool {
 			itsOwn := d.origin == l || d.origin == nil
 			needsHelp := !d.solo || now.Sub(d.gotAt) > restartAfter
 			if itsOwn || needsHelp && !onlyItsOwn {
-				d.request(l, d.unasked[0], 0)
+				d.request(l, d.unasked[0])
 				return true
 			}
 		}
@@ -76,7 +76,7 @@ func (t *Transfer) beginPiece(l *link) bool {
 	if best == nil {
 		return false
 	}
-	best.set.begin(bestIndex).request(l, 0, 0)
+	best.set.begin(bestIndex).request(l, 0)
 	return true
 }
 
@@ -137,36 +137,43 @@ func (t *Transfer) rarestPiece(m *member) (best int, ok bool) {
 	return best, compared > 0
 }
 
-// moveOverdue takes a request from a link that is far slower than this one, or dead.
+// moveOverdue takes a request from a link that is far slower than this one.
 //
-// The other link may have sent the block already, and then it comes twice. That is
-// the usual case if this node's own downlink is what is slow. So only one request is
-// moved at a time, until moves prove useful: each that does pays for two more.
+// That link may have sent the block already. So if it is alive, it is asked to give the
+// request back, and nothing comes twice. A link that has gone silent cannot answer that,
+// and the request is simply made again. But every link looks silent if this node's own
+// downlink is what is slow. So only one request is repeated at a time, until repeats
+// prove useful: each that is answered in half the time that it had waited pays for two more.
 func (t *Transfer) moveOverdue(l *link, now time.Time) bool {
-	if t.moveCredit == 0 && now.Before(t.moveDueAt) {
-		return false
-	}
 	expected := l.roundTrip + l.perBlock*time.Duration(len(l.requests)+1)
 	if l.perBlock == 0 {
 		expected += assumedWait
 	}
 	timeout := moveAfter + 2*expected
+	mayRepeat := t.moveCredit > 0 || !now.Before(t.moveDueAt)
 	for _, other := range t.links {
 		if other == l || len(other.requests) == 0 || now.Sub(other.requests[0].at) <= timeout {
 			continue
 		}
+		silence := now.Sub(other.heardAt)
+		isSilent := silence > max(timeout, 2*t.took)
 		// The latest are the least likely to be on their way already.
 		for _, q := range slices.Backward(other.requests) {
-			d := q.download
-			m := d.set.memberOn(l)
-			if now.Sub(q.at) <= timeout<<q.moves || m == nil || !m.offers(d.piece.Index) {
+			m := q.download.set.memberOn(l)
+			if now.Sub(q.at) <= timeout<<q.moves || m == nil || !m.offers(q.download.piece.Index) {
 				continue
 			}
-			t.moveCredit = max(0, t.moveCredit-1)
-			t.moveDueAt = now.Add((moveAfter + 2*t.took) << t.duplicates)
-			q.cancel()
-			d.request(l, q.offset, min(q.moves+1, 10))
-			return true
+			if mayRepeat && isSilent {
+				t.moveCredit = max(0, t.moveCredit-1)
+				t.moveDueAt = now.Add((moveAfter + 2*t.took) << t.duplicates)
+				q.cancel()
+				q.moveTo(l).waited = silence
+				return true
+			}
+			if !isSilent && q.recalledFor == nil && l.recalls*t.blockBytes < l.window-l.askedBytes {
+				q.recall(l)
+				return true
+			}
 		}
 	}
 	return false

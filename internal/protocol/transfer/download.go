@@ -44,6 +44,10 @@ type request struct {
 	offset   int
 	at       time.Time
 	moves    int // how often this block has been taken from a slow link
+	// waited, if the request is a repeat, is how long the other link had been silent.
+	waited time.Duration
+	// recalledFor is the link that will take the request over, if this one gives it back.
+	recalledFor *link
 	// chargeBytes is its part of the link's window, and aheadBytes all that was then asked of the link.
 	chargeBytes, aheadBytes int
 	unsizedBytes            int // its part of the link's
@@ -59,7 +63,7 @@ func (s *Set) begin(index int) *download {
 	return d
 }
 
-func (d *download) request(l *link, offset, moves int) {
+func (d *download) request(l *link, offset int) *request {
 	t := d.set.t
 	now := t.host.Now()
 	if l.pingedAt.IsZero() {
@@ -69,7 +73,7 @@ func (d *download) request(l *link, offset, moves int) {
 	if len(l.requests) == 0 {
 		l.heardAt = now
 	}
-	q := &request{download: d, link: l, offset: offset, at: now, moves: moves}
+	q := &request{download: d, link: l, offset: offset, at: now}
 	remaining := d.size - offset
 	if d.origin == nil {
 		remaining = max(d.set.PieceBytes, 1)
@@ -83,6 +87,7 @@ func (d *download) request(l *link, offset, moves int) {
 	d.requests = append(d.requests, q)
 	d.claim(offset)
 	d.set.post(l, message{kind: kindRequest, piece: d.piece, offset: offset, length: t.blockBytes, sum: d.sum})
+	return q
 }
 
 // claim takes an offset out of those that are unasked.
@@ -99,6 +104,9 @@ func (q *request) retract() {
 	isThis := func(other *request) bool { return other == q }
 	d := q.download
 	q.link.requests = slices.DeleteFunc(q.link.requests, isThis)
+	if q.recalledFor != nil {
+		q.recalledFor.recalls--
+	}
 	q.link.askedBytes -= q.chargeBytes
 	q.link.unsizedBytes -= q.unsizedBytes
 	d.requests = slices.DeleteFunc(d.requests, isThis)
@@ -109,6 +117,48 @@ func (q *request) retract() {
 func (q *request) cancel() {
 	q.retract()
 	q.download.set.post(q.link, message{kind: kindCancel, piece: q.download.piece, offset: q.offset})
+}
+
+// recall asks the peer to give a request back. Either that or the block will come.
+func (q *request) recall(successor *link) {
+	q.recalledFor = successor
+	successor.recalls++
+	q.download.set.post(q.link, message{kind: kindCancel, piece: q.download.piece, offset: q.offset})
+}
+
+// moveTo makes a request that has been retracted of another link.
+func (q *request) moveTo(l *link) *request {
+	moved := q.download.request(l, q.offset)
+	moved.moves = min(q.moves+1, 10)
+	return moved
+}
+
+// requestFor finds the open request that a peer's message answers, if there is one.
+func (s *Set) requestFor(l *link, m *message) *request {
+	if s == nil {
+		return nil
+	}
+	d := s.download(m.piece.Index)
+	if d == nil || d.piece != m.piece {
+		return nil
+	}
+	if q := d.requestAt(m.offset); q != nil && q.link == l {
+		return q
+	}
+	return nil
+}
+
+func (t *Transfer) receiveCancelled(l *link, s *Set, m *message) {
+	q := s.requestFor(l, m)
+	if q == nil || q.recalledFor == nil {
+		return
+	}
+	q.retract()
+	successor := q.recalledFor
+	if t.link(successor.id) != nil && len(successor.requests) < maxRequests {
+		q.moveTo(successor)
+		t.flush(successor, true)
+	}
 }
 
 func (d *download) requestAt(offset int) *request {
@@ -137,18 +187,11 @@ func (d *download) restart() {
 }
 
 func (t *Transfer) receiveLack(l *link, s *Set, lack *message) {
-	m := s.memberOn(l)
-	if s == nil {
+	q := s.requestFor(l, lack)
+	if q == nil {
 		return
 	}
-	d := s.download(lack.piece.Index)
-	if d == nil || d.piece != lack.piece {
-		return
-	}
-	q := d.requestAt(lack.offset)
-	if q == nil || q.link != l {
-		return
-	}
+	d, m := q.download, s.memberOn(l)
 	now := t.host.Now()
 	l.heardAt = now
 	q.retract()
@@ -184,8 +227,7 @@ func (t *Transfer) receiveBlock(l *link, topic host.Topic, s *Set, block *messag
 	d := s.downloadFor(block)
 	if d == nil {
 		t.traffic[topic].DuplicateBytes += int64(len(block.data))
-		t.moveCredit = 0
-		t.duplicates = min(t.duplicates+1, 3)
+		t.noteDuplicate()
 		return
 	}
 	switch q := d.requestAt(block.offset); {
@@ -194,6 +236,8 @@ func (t *Transfer) receiveBlock(l *link, topic host.Topic, s *Set, block *messag
 		t.noteAnswer(q, now)
 		q.retract()
 	default: // it was moved from this link too late
+		t.took = average(t.took, q.waited+now.Sub(q.at))
+		t.noteDuplicate()
 		q.cancel()
 	}
 	d.claim(block.offset)
@@ -203,11 +247,16 @@ func (t *Transfer) receiveBlock(l *link, topic host.Topic, s *Set, block *messag
 	}
 }
 
+func (t *Transfer) noteDuplicate() {
+	t.moveCredit = 0
+	t.duplicates = min(t.duplicates+1, 3)
+}
+
 func (t *Transfer) noteAnswer(q *request, now time.Time) {
 	took := now.Sub(q.at)
 	q.link.adaptWindow(q, took, t.blockBytes)
 	t.took = average(t.took, took)
-	if q.moves > 0 {
+	if took < q.waited/2 {
 		t.moveCredit = min(t.moveCredit+2, maxMoveCredit)
 		t.duplicates = max(0, t.duplicates-1)
 	}

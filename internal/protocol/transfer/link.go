@@ -20,6 +20,7 @@ type link struct {
 	// What this node asks of the peer.
 	useful     []*member  // the sets in which the peer may have something wanted
 	requests   []*request // oldest first
+	recalls    int        // requests that other links are being asked to give up for this one
 	askedBytes int        // Invariant: the sum of the requests' charges.
 	// unsizedBytes is what the pieces are expected to come to, whose first blocks have been asked for.
 	unsizedBytes int

@@ -25,7 +25,8 @@ const (
 	kindLack                    // it cannot give that block
 	kindPing                    // it asks for a pong, to time the link
 	kindPong
-	kindBlock // in a frame of its own
+	kindCancelled // it had not sent that block, and will not
+	kindBlock     // in a frame of its own
 )
 
 // message is any message. Each kind uses only some of the fields.
@@ -37,7 +38,7 @@ type message struct {
 	all     bool  // have
 	indexes []int // have
 
-	piece  Piece // request, cancel, lack and block
+	piece  Piece // request, cancel, cancelled, lack and block
 	offset int   // the same
 	length int   // request
 	// sum is the whole piece's checksum. In a request it names the copy that
@@ -109,7 +110,7 @@ func readMessage(in *wire.Reader) (m message) {
 	m.piece.Base = in.Uvarint()
 	m.offset = readAtMost(in, maxPieceBytes)
 	switch m.kind {
-	case kindCancel, kindLack:
+	case kindCancel, kindCancelled, kindLack:
 	case kindRequest:
 		m.length = readAtMost(in, maxBlockBytes)
 		if m.offset > 0 {

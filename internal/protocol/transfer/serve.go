@@ -28,9 +28,13 @@ func (l *link) receiveRequest(topic host.Topic, m *message) error {
 }
 
 func (l *link) receiveCancel(topic host.Topic, m *message) {
-	l.queue = slices.DeleteFunc(l.queue, func(q queued) bool {
+	i := slices.IndexFunc(l.queue, func(q queued) bool {
 		return q.set == setKey{topic, m.key} && q.piece == m.piece && q.offset == m.offset
 	})
+	if i >= 0 {
+		l.queue = slices.Delete(l.queue, i, i+1)
+		l.post(topic, &message{kind: kindCancelled, key: m.key, piece: m.piece, offset: m.offset})
+	}
 }
 
 // Push follows [Set.Tell] with a small piece that the peer is about to ask for, which saves a round trip.

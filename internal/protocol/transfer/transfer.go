@@ -183,6 +183,8 @@ func (t *Transfer) handle(l *link, topic host.Topic, m *message) error {
 		return l.receiveRequest(topic, m)
 	case kindCancel:
 		l.receiveCancel(topic, m)
+	case kindCancelled:
+		t.receiveCancelled(l, set, m)
 	case kindLack:
 		t.receiveLack(l, set, m)
 	case kindBlock:
