@@ -34,6 +34,8 @@ type download struct {
 	overdue bool
 	// unproven says that this run was bad before. It is offered to nobody until it has been applied.
 	unproven bool
+	// suppliers are the depots that its pieces came from.
+	suppliers []string
 	// successor is a neighbour that had the whole run before this node did.
 	successor *subscription
 }
@@ -60,6 +62,7 @@ func (in *receiver) Joined(link host.Link, encoded string) error {
 		}
 		u = in.openRun(name)
 		u.download = download{in: in, missing: name.pieceCount(), unproven: wasAbandoned}
+		u.set.SeedersOnly = wasAbandoned // an unfinished copy may still hold what spoilt it
 		for index := range u.missing {
 			u.set.Want(transfer.Piece{Index: index})
 		}
@@ -223,6 +226,9 @@ func (u *run) Deliver(p transfer.Piece, blob transfer.Blob, depot string) {
 		u.Damaged()
 		u.set.Want(p)
 		return
+	}
+	if !slices.Contains(u.suppliers, depot) {
+		u.suppliers = append(u.suppliers, depot)
 	}
 	isFirst := u.bytes == 0
 	u.pieces[p.Index] = blob
@@ -415,11 +421,15 @@ func (in *receiver) hold(u *run, packed string) {
 	in.subscribe(w, u.successor, request, now)
 }
 
-// reject blames a bad run on the neighbours that claim its changes. The others only passed it on.
+// reject blames a bad run on its suppliers, if they all claim to hold its changes. One that
+// does not has only passed it on unread, and the fault may be anywhere. The next try will tell.
 func (in *receiver) reject(u *run, err error) {
-	for _, s := range u.writer.subscriptions {
-		if s.has >= u.to && u.set.IsSeeder(s.peer.link) {
-			in.transfer.Suspects.Blame(s.peer.depot, fmt.Errorf("changes of writer %s: %w", u.writer.id, err))
+	passedItOn := func(depot string) bool {
+		return !slices.ContainsFunc(u.writer.subscriptions, func(s *subscription) bool { return s.peer.depot == depot && s.has >= u.to })
+	}
+	if !slices.ContainsFunc(u.suppliers, passedItOn) {
+		for _, depot := range u.suppliers {
+			in.transfer.Suspects.Blame(depot, fmt.Errorf("changes of writer %s: %w", u.writer.id, err))
 		}
 	}
 	u.writer.damaged = true

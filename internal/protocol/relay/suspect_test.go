@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
+	"github.com/tidewater-freight/tideline/lab/codectest"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
@@ -47,4 +48,29 @@ func TestADepotWhoseRunsAreBadIsNamedAndBackedOff(t *testing.T) {
 	}
 	s.Alter = func(_, _ *simnet.Node, f host.Frame) host.Frame { return f }
 	s.await(honest, 40*time.Second)
+}
+
+// The hub passes a wrong piece on before it can know. Its leaves then offer it back.
+func TestAnUnfinishedCopyDoesNotSpoilARunAgain(t *testing.T) {
+	s := newSwarm(t, 1, 6, simnet.LEO, sizes{})
+	origin, hub := s.nodes[0], s.nodes[1]
+	origin.Path.UplinkBytesPerSec = 20_000
+	s.seed(s.nodes[:1], 100_000, false)
+	forged := false
+	s.Alter = func(from, _ *simnet.Node, f host.Frame) host.Frame {
+		if block, ok := codectest.ReadWholeBlock(f.Body); ok && from == origin.Node && !forged {
+			forged = true
+			f.Body = block.Forge(0)
+		}
+		return f
+	}
+	for _, n := range slices.Concat(s.nodes[:1], s.nodes[2:]) {
+		n.join(hub)
+	}
+	s.await(s.nodes, 30*time.Second)
+	for _, n := range s.nodes[2:] {
+		if hub.transfer.Suspects.Suspected(n.Name) {
+			t.Errorf("%s is blamed", n.Name)
+		}
+	}
 }

@@ -66,7 +66,8 @@ func (s *Set) begin(index int) *download {
 func (d *download) request(l *link, offset int) *request {
 	t := d.set.t
 	now := t.host.Now()
-	if l.pingedAt.IsZero() {
+	if !l.awaitsPong && now.Sub(l.pingedAt) > pingEvery {
+		l.awaitsPong = true
 		l.pingedAt = now
 		l.post(d.set.key.topic, &message{kind: kindPing})
 	}

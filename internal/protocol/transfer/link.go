@@ -26,8 +26,9 @@ type link struct {
 	unsizedBytes int
 	window       int       // bytes
 	heardAt      time.Time // when a request was last answered, or the first fell due
+	awaitsPong   bool
 	pingedAt     time.Time
-	roundTrip    time.Duration // the least seen; zero until one has been
+	roundTrip    time.Duration // zero until it has been measured
 	// perBlock is what each open request adds to the wait for the last; a running average.
 	perBlock time.Duration
 
@@ -60,16 +61,23 @@ func (l *link) post(topic host.Topic, m *message) {
 	}
 }
 
-func (l *link) noteRoundTrip(trip time.Duration) {
-	if l.roundTrip == 0 || trip < l.roundTrip {
-		l.roundTrip = max(trip, 1)
+// notePong estimates the path's round trip without its queues. So the estimate falls
+// at once, and rises only by steps, which still follows a path that has changed.
+func (l *link) notePong(now time.Time) {
+	if !l.awaitsPong {
+		return
 	}
+	l.awaitsPong = false
+	trip := now.Sub(l.pingedAt)
+	if l.roundTrip != 0 {
+		trip = min(trip, l.roundTrip*3/2+trip/8)
+	}
+	l.roundTrip = max(trip, 1)
 }
 
 // adaptWindow is called when a request has been answered after took. By Little's
 // law the link delivers the bytes that were then asked of it in that time.
 func (l *link) adaptWindow(q *request, took time.Duration, blockBytes int) {
-	l.noteRoundTrip(max(took, l.roundTrip*3/4)) // the pong may have been held up
 	l.perBlock = average(l.perBlock, max(1, (took-l.roundTrip)*time.Duration(q.chargeBytes)/time.Duration(max(q.aheadBytes, 1))))
 	aim := time.Duration(windowTrips*float64(l.roundTrip)) + queueAllowance
 	growth := min(float64(aim)/float64(max(took, 1)), maxGrowth)

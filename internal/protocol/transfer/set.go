@@ -64,6 +64,8 @@ type setKey struct {
 type Set struct {
 	// Urgent sets are asked for first, and get most of a contested uplink.
 	Urgent bool
+	// SeedersOnly has nothing asked of peers that hold only part of the set.
+	SeedersOnly bool
 	// PieceBytes is what a piece is expected to come to. The keeper may set it, and
 	// it then follows the pieces that arrive.
 	PieceBytes int
@@ -111,7 +113,9 @@ type member struct {
 	listed  bool // in link.useful
 }
 
-func (m *member) offers(index int) bool { return m.held.contains(index) && !m.lacks.contains(index) }
+func (m *member) offers(index int) bool {
+	return m.held.contains(index) && !m.lacks.contains(index) && (m.held.all || !m.set.SeedersOnly)
+}
 
 // list has the link look at this set when it next has room.
 func (m *member) list() {
@@ -136,6 +140,7 @@ func (t *Transfer) Open(topic host.Topic, name string, keeper Keeper) *Set {
 		panic("transfer: a set was opened twice")
 	}
 	s.keeper = keeper
+	s.SeedersOnly = false
 	s.PieceBytes = t.blockBytes / firstGuessShare
 	return s
 }
@@ -344,6 +349,9 @@ func (s *Set) Obtainable() bool { return slices.ContainsFunc(s.members, (*member
 
 func (m *member) isUseful() bool {
 	s := m.set
+	if s.SeedersOnly && !m.held.all {
+		return false
+	}
 	for range s.wanted.from(0, m.mask()) {
 		return true
 	}

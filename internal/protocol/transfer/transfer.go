@@ -192,7 +192,7 @@ func (t *Transfer) handle(l *link, topic host.Topic, m *message) error {
 	case kindPing:
 		l.post(topic, &message{kind: kindPong})
 	case kindPong:
-		l.noteRoundTrip(t.host.Now().Sub(l.pingedAt))
+		l.notePong(t.host.Now())
 	}
 	return nil
 }

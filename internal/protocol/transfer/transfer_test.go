@@ -298,3 +298,13 @@ func TestSetsAreForgottenOnceAllHaveLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestAWindowFollowsAPathThatHasGrownLonger(t *testing.T) {
+	s := newSwarm(t, 2, simnet.Path{UplinkBytesPerSec: simnet.LEO.UplinkBytesPerSec, Delay: time.Millisecond})
+	asker, sources := s.star()
+	sources[0].hold("a", 3000, 16_000, 0)
+	got := asker.want("a", 3000)
+	s.Run(time.Second)
+	asker.Path.Delay = 600 * time.Millisecond
+	s.await(45*time.Second, got) // the link needs 30 s, and two blocks at a time would need half an hour
+}

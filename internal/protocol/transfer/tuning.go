@@ -36,6 +36,8 @@ const (
 	// starvedShare of the uplink is the inflow under which a node counts as starved.
 	starvedShare = 0.1
 
+	// pingEvery is how often a link is timed while blocks are being asked of it.
+	pingEvery = 2 * time.Second
 	// announceEvery gathers news of single pieces into fewer packets.
 	announceEvery = 40 * time.Millisecond
 	// pickAmong is how many of a set's pieces are compared to find a rare one.
