@@ -34,9 +34,6 @@ func (s *syncStore) Apply(spans []crdt.Span) error {
 // their backlogs. But nobody can have this node's until it has swapped, so its snapshot goes first.
 func (s *syncStore) BusyForRuns() bool { return s.building() || s.Store.BusyForRuns() }
 
-// Withheld implements [relay.Store]. Every change enters the store when it arrives.
-func (s *syncStore) Withheld(clock.WriterID) (shown clock.Seq, ok bool) { return 0, false }
-
 // Clock implements [relay.Store].
 func (s *syncStore) Clock() clock.Vector {
 	c := s.Store.Clock()

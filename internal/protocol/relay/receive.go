@@ -26,8 +26,6 @@ type receiver struct {
 	// Nothing is asked for before askAfter, because the store refused changes.
 	askAfter time.Time
 	refusals int
-
-	only map[clock.WriterID]bool // see Confine
 }
 
 // receiveState is how this node is getting one writer's changes.

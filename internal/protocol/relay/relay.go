@@ -58,8 +58,6 @@ type Store interface {
 	// Apply runs on the loop, and takes all of the spans or none. An error means
 	// "not now", unless it wraps [wire.ErrMalformed], which blames the sender.
 	Apply([]crdt.Span) error
-	// Withheld returns a writer's last change that shows, if Apply has taken later ones that do not yet.
-	Withheld(clock.WriterID) (shown clock.Seq, ok bool)
 	// BusyForRuns reports that the node has room and time for live changes, but for no more runs.
 	BusyForRuns() bool
 	// Runs runs off the loop. For each dot, in order, it returns all of that

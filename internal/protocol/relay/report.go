@@ -43,8 +43,6 @@ func (r *Relay) sendReport(p *peer, now time.Time) {
 	count := min(len(p.pending), maxReportItems)
 	for _, s := range p.pending[:count] {
 		out.items = append(out.items, s.takeItem())
-		s.toldWithheld = r.withheld(s.writer)
-		out.items[len(out.items)-1].withheld = uint64(s.toldWithheld)
 	}
 	p.pending = p.pending[count:]
 	out.whole = inStep && len(p.pending) == 0 && p.toldAdvances == r.advances
@@ -81,7 +79,7 @@ func (r *Relay) startAfresh(p *peer) {
 func (r *Relay) mentionClock(p *peer, now time.Time) {
 	for _, w := range r.writers {
 		s := w.on(p)
-		if w.have > s.told && (s.told > 0 || w.have > r.cut[w.id]) || s.toldWithheld > 0 && s.toldWithheld != r.withheld(w) {
+		if w.have > s.told && (s.told > 0 || w.have > r.cut[w.id]) {
 			s.mention()
 		}
 	}
@@ -142,15 +140,11 @@ func (r *Relay) receiveReport(p *peer, epochNumber uint64, in *wire.Reader) erro
 		}
 		s := p.theirNames[it.number-1]
 		s.isNamed = true
-		s.withheld = clock.Seq(it.withheld)
 		s.has += clock.Seq(it.seqGain)
 		s.distance = delayOf(unitsOf(s.distance) + it.distanceGain)
 		r.out.heed(s, it.request)
 		r.in.heed(s, it.notice, now)
 		r.in.consider(s, now)
-	}
-	for i := 0; got.whole && i < len(p.theirNames); i++ {
-		p.theirNames[i].lastShown = p.theirNames[i].shown()
 	}
 	if got.whole && p.clockEpoch == 0 {
 		p.clockEpoch = epochNumber
@@ -165,8 +159,6 @@ func (p *peer) forgetClock() {
 	for _, s := range p.theirNames {
 		s.has = 0
 		s.hadFirst = 0
-		s.withheld = 0
-		s.lastShown = 0
 		s.distance = 0
 		s.isNamed = false
 	}

@@ -54,7 +54,6 @@ type item struct {
 	writer clock.WriterID
 	// These two are differences from what was last reported, and wrap.
 	seqGain, distanceGain uint64
-	withheld              uint64
 	request               request
 	notice                notice
 }
@@ -102,10 +101,6 @@ func (r *report) append(b []byte, named int) []byte {
 			named++
 		}
 		seqs = wire.AppendUvarint(seqs, it.seqGain)
-		if it.withheld > 0 {
-			seqs = wire.AppendUvarint(seqs, it.withheld)
-			it.request |= flagWithheld
-		}
 		distances = wire.AppendVarint(distances, int64(it.distanceGain))
 		verbs = append(verbs, byte(it.request)|byte(it.notice)<<noticeShift)
 	}
@@ -140,10 +135,6 @@ func (r *report) read(in *wire.Reader, named int) error {
 			named++
 		}
 		verb := verbs.Byte()
-		if verb&flagWithheld != 0 {
-			it.withheld = seqs.Uvarint()
-			verb &^= flagWithheld
-		}
 		it.request = request(verb & (1<<noticeShift - 1))
 		it.notice = notice(verb >> noticeShift)
 		isKnown := 1 <= number && number <= int64(named) && named <= maxNames

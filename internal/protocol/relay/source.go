@@ -135,7 +135,7 @@ func (in *receiver) review(w *writerState, now time.Time) (stillBehind bool) {
 	anyDownloads := in.pruneDownloads(w, now)
 	in.enqueue(w)
 	switch {
-	case w.state == unpacking || now.Before(in.askAfter) || in.excludes(w):
+	case w.state == unpacking || now.Before(in.askAfter):
 		return true
 	case slices.ContainsFunc(w.runs, in.isWorthWaitingFor):
 		in.backfill(w, now)

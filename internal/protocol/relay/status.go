@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
 // Stats describes the relay. Unsigned fields count from its start; bytes are
@@ -48,13 +47,6 @@ func (r *Relay) Stats() Stats {
 // traffic, new links and a rollout, and turns false at a large gap.
 func (r *Relay) CaughtUp() bool { return r.caughtUp }
 
-// LevelWith reports whether the store holds all that a neighbour did when they met on this epoch.
-func (r *Relay) LevelWith(link host.Link) bool {
-	p := r.peer(link)
-	lacks := func(s *subscription) bool { return min(s.hadFirst, s.lastShown) > s.writer.have-r.withheld(s.writer) }
-	return p != nil && r.inStep(p) && p.clockEpoch == r.epoch.Number && !slices.ContainsFunc(p.theirNames, lacks)
-}
-
 // Lag is how long the node has been waiting for the oldest change that it knows
 // a neighbour on its epoch to have.
 func (r *Relay) Lag() (lag time.Duration) {
@@ -80,7 +72,7 @@ func (r *Relay) Acked(dot clock.Dot) bool {
 		return true
 	}
 	w := r.byWriter[dot.Writer]
-	return w != nil && slices.ContainsFunc(w.subscriptions, func(s *subscription) bool { return s.shown() >= dot.Seq })
+	return w != nil && slices.ContainsFunc(w.subscriptions, func(s *subscription) bool { return s.has >= dot.Seq })
 }
 
 // Shared reports whether some neighbour is known to hold nearly all that this node does.

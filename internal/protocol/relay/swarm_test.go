@@ -66,8 +66,6 @@ type node struct {
 	jobTime  time.Duration // of every other job
 	scanned  bool          // by the job that is running
 	blamed   int           // links closed for bad frames
-	// withholds is a writer of whose changes it shows none.
-	withholds clock.WriterID
 }
 
 func epochOf(number uint64) epoch.ID { return epoch.ID{Number: number, Hash: epoch.Hash{byte(number)}} }
@@ -175,8 +173,6 @@ func (n *node) Receive(link host.Link, f host.Frame) {
 func (n *node) Clock() clock.Vector { return n.clock.Clone() }
 
 func (n *node) BusyForRuns() bool { return n.busy }
-
-func (n *node) Withheld(w clock.WriterID) (clock.Seq, bool) { return 0, w == n.withholds }
 
 // Apply insists that each span extends the clock, and is just what was written.
 func (n *node) Apply(spans []crdt.Span) error {

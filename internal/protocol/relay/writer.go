@@ -32,7 +32,6 @@ type writerState struct {
 type subscription struct {
 	peer   *peer
 	writer *writerState
-	withholding
 
 	// What the neighbour has reported.
 	has      clock.Seq

@@ -41,7 +41,6 @@ func TestANodeIsNotCaughtUpWhileABacklogIsParked(t *testing.T) {
 	}
 }
 
-// Otherwise the gate would give up on a need that has already arrived.
 func TestAParkedRunIsOnOfferThoughItsSourceHasGone(t *testing.T) {
 	s, returner, slow := withAParkedRun(t)
 	slow.swap(2, nil)
@@ -92,8 +91,6 @@ func TestWhatIsParkedComesThroughAnything(t *testing.T) {
 					n.busy = r.IntN(3) == 0
 				case 1:
 					n.jobTime = time.Duration(r.IntN(1500)) * time.Millisecond
-				case 2:
-					n.Confine([]map[clock.WriterID]bool{nil, nil, {s.nodes[0].writer: true}}[r.IntN(3)])
 				default:
 					cuts = s.fault(cuts)
 				}
@@ -104,7 +101,6 @@ func TestWhatIsParkedComesThroughAnything(t *testing.T) {
 			s.Heal()
 			for _, n := range s.nodes {
 				n.refuse, n.noRuns, n.busy, n.jobTime = nil, nil, false, 0
-				n.Confine(nil)
 				if newest := uint64(len(cuts) - 1); n.epoch.Number < newest {
 					n.swap(newest, cuts[newest])
 				}
