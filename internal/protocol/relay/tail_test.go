@@ -1,0 +1,90 @@
+package relay
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/lab/codectest"
+)
+
+// fill has that many writers take turns at random, and returns all that each wrote.
+func fill(t *tail, writers []*writerState, changes int) map[*writerState][]crdt.Span {
+	random, written := rand.New(rand.NewPCG(1, 1)), map[*writerState][]crdt.Span{}
+	depots := make([]*codectest.Depot, len(writers))
+	for i := range writers {
+		depots[i] = codectest.NewDepot(i, len(writers))
+		writers[i] = &writerState{id: codectest.Writer(i)}
+	}
+	for n := range changes {
+		i := random.IntN(len(writers))
+		span := depots[i].Edit(int64(n / 30))
+		t.add(writers[i], span, time.Time{})
+		written[writers[i]] = append(written[writers[i]], span)
+	}
+	return written
+}
+
+func TestTheTailKeepsTheNewestSpansCompressed(t *testing.T) {
+	const limit = 1 << 20
+	kept, writers := tail{limitBytes: limit}, make([]*writerState, 10)
+	written := fill(&kept, writers, 100_000)
+	rowBytes := 0
+	for _, w := range writers {
+		all := written[w]
+		from := slices.IndexFunc(all, func(span crdt.Span) bool { return span.From == w.tailFrom() })
+		if from <= 0 || !slices.Equal(slices.Collect(w.spansAfter(all[from].From)), all[from:]) {
+			t.Fatalf("from span %d of %d, the tail has something else", from, len(all))
+		}
+		if _, ok := w.spanAfter(all[from-1].From); ok {
+			t.Error("it serves across a hole")
+		}
+		for _, span := range all[from:] {
+			rowBytes += len(span.Rows)
+		}
+	}
+	if kept.bytes > limit || rowBytes < 3*limit/2 {
+		t.Errorf("it holds %d bytes of rows in %d", rowBytes, kept.bytes)
+	}
+}
+
+func TestAPinnedWriterKeepsWhatFollowsItsRun(t *testing.T) {
+	kept := tail{limitBytes: 4096}
+	pinned, other := &writerState{id: 1}, &writerState{id: 2}
+	var now time.Time
+	pinned.pinTail(0, now.Add(1))
+	add := func(w *writerState, seq clock.Seq) {
+		kept.add(w, crdt.Span{Writer: w.id, From: seq, To: seq + 1, Rows: "some rows of a change"}, now)
+	}
+	for seq := range clock.Seq(1000) {
+		add(pinned, seq)
+		add(other, seq)
+	}
+	if pinned.tailFrom() != 0 || len(other.pages) > 0 && other.tailFrom() == 0 {
+		t.Errorf("they are kept from %d and %d", pinned.tailFrom(), other.tailFrom())
+	}
+	now = now.Add(2 * pinTime)
+	if add(other, 1000); kept.bytes > kept.limitBytes {
+		t.Errorf("once the pin has ended, it holds %d bytes", kept.bytes)
+	}
+}
+
+// BenchmarkTail reports the memory that half a minute of 600 depots' changes takes.
+func BenchmarkTail(b *testing.B) {
+	const changes = 900_000
+	for b.Loop() {
+		var before, after runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&before)
+		kept := tail{limitBytes: 1 << 30}
+		fill(&kept, make([]*writerState, 600), changes)
+		runtime.GC()
+		runtime.ReadMemStats(&after)
+		b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/changes, "heap-B/change")
+		b.ReportMetric(float64(kept.bytes)/changes, "counted-B/change")
+	}
+}
