@@ -28,7 +28,7 @@ lapse. A node backs off from a peer that is known to be alive but does not answe
 shed a depot's two links at once. A pair of depots on one site each looked as if it had another way to the swarm. And the seed, being everybody's oldest link, could shed nobody. We did
 not build it. Instead a crowded hub only *asks* its older neighbours to move, and a depot leaves once it has another well-connected hub. Only the depot knows whether it can.
 
-**How many depots does a hub take?** Not a fixed number for each core, because a quiet swarm needs almost nothing and a busy one 2 Mbit/s for each depot. Capacity only sets a hub's *share*:
+**How many depots does a hub take?** Not a fixed number for each core, because a quiet swarm needs almost nothing and a busy one 2 to 4 Mbit/s for each depot. Capacity only sets a hub's *share*:
 its part of all the hubs' capacity, and a quarter more. Whether the hubs are enough is a separate question. Each hub answers it from the measured rate of live sync, and its alarm says how many more are needed.
 
 A core is counted as 32 Mbit/s. That is an estimate. Encoding and decoding a change took 1.1 to 1.6 µs together, for 6 to 17 bytes, and we allowed for TLS and the kernel.

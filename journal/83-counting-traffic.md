@@ -2,7 +2,7 @@
 
 **Status:** in use. [Networks](../docs/networks.md#what-the-links-carry) is the operator's page.
 
-**Summary:** satellite links are billed by the byte, and at the full rate a depot moves about three quarters of a terabyte a month each way. Nothing showed that. Now each node counts
+**Summary:** satellite links are billed by the byte, and at the full rate a depot moves [around a terabyte a month](../docs/scale.md#what-a-month-costs) each way. Nothing showed that. Now each node counts
 its own bytes a day by purpose, and keeps the count in a small file.
 
 ## The problem
