@@ -33,6 +33,7 @@ func (r *round) conclude(ctx context.Context, watches []*watch) {
 	_ = until(ctx, history.ConvergeWithin, func() error { return r.alike(ctx) })
 	r.everyNode(func(node int) { watches[node].drain(ctx) })
 	r.audit(ctx, history.Closing)
+	_ = r.mirrors[0].client.DeleteIndex(ctx, indexName) // or the next round replaces it
 }
 
 // vouchIfNeeded follows the runbook for the one lack of quorum that is meant to
@@ -109,16 +110,19 @@ func (r *round) audit(ctx context.Context, phase history.Phase) []history.Entry 
 		wait.End = r.now()
 		var entries []history.Entry
 		pages := make([][]reply, len(r.run.Nodes))
+		surveys := make([]*history.Mirror, len(r.run.Nodes))
 		statuses := r.statuses(ctx)
 		r.everyNode(func(node int) {
 			const superseded = "/v1/quarantine?limit=97&reason=superseded"
 			another := statuses[(node+1)%len(statuses)].Name
 			for _, path := range []string{
 				"/v1/status", "/v1/digest", "/v1/epochs", "/v1/docs?limit=97&prefix=" + r.run.Prefix, "/v1/conflicts?limit=97",
-				"/v1/quarantine?limit=97", superseded, superseded + "&node=" + another, "/v1/status",
+				"/v1/quarantine?limit=97", superseded, superseded + "&node=" + another,
 			} {
 				pages[node] = append(pages[node], r.listing(ctx, node, path)...)
 			}
+			surveys[node] = r.mirrors[node].survey(ctx)
+			pages[node] = append(pages[node], r.listing(ctx, node, "/v1/status")...)
 		})
 		// A compaction asked for earlier may commit only now, and oust provisional
 		// claims between two pages, or a node may withdraw a beaten value. Then the reading does not count as the audit.
@@ -140,6 +144,9 @@ func (r *round) audit(ctx context.Context, phase history.Phase) []history.Entry 
 		if done {
 			if err != nil {
 				wait.Error = err.Error()
+			}
+			for _, survey := range surveys {
+				r.record(history.Line{Mirror: survey})
 			}
 			r.record(history.Line{Settle: wait})
 			return entries

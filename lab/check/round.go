@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/lab/check/history"
 )
 
@@ -61,6 +63,7 @@ type round struct {
 
 	load, writing context.Context // the first ends the load; the second, its last retries
 	crews         []crew          // by node
+	mirrors       []*mirror       // by node
 }
 
 // A crew is the writers of one node since its disk was last tampered with.
@@ -95,6 +98,11 @@ func (r *round) play(ctx context.Context, mistreat func(load context.Context) er
 	}
 	if err := r.prepare(ctx, watches); err != nil {
 		return err
+	}
+	for node := range r.run.Nodes {
+		m := r.newMirror(node)
+		r.mirrors = append(r.mirrors, m)
+		watchers.Go(func() { m.follow(ctx) })
 	}
 
 	r.loadBegan = r.now()
@@ -154,6 +162,10 @@ func (r *round) prepare(ctx context.Context, watches []*watch) error {
 			}
 			edits = nil
 		}
+	}
+	spec := api.IndexSpec{Prefix: r.run.Prefix, Fields: []string{history.IndexedField}}
+	if _, err := client.New(r.run.Nodes[0], client.WithToken(r.opts.Token)).PutIndex(ctx, indexName, spec); err != nil {
+		return fmt.Errorf("declare an index: %w", err)
 	}
 	// Only an epoch makes sure that no crash can take them from a node again.
 	if err := r.compact(ctx, comeBackWithin); err != nil {

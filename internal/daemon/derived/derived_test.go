@@ -426,3 +426,31 @@ func TestExpiryReachesTheFeedAndTheIndex(t *testing.T) {
 		nodetest.Eventually(t, "the feed reports it", func() bool { d.pull(); return len(d.copy) == 0 })
 	}
 }
+
+// When a batch loses its claim it falls whole, so documents change that the arriving change does not name.
+func TestFallenBatchReachesTheFeedAndTheIndex(t *testing.T) {
+	t.Parallel()
+	alpha := newDepot(t, nodetest.Found(t))
+	alpha.declare("by-ship", "ship", "tons")
+	alpha.declare("by-moves", "moves")
+	alpha.put("m/manifest", `{"ship":"Ada"}`)
+	beta := newDepot(t, alpha.Join("beta"))
+	nodetest.Converge(t, alpha.Depot, beta.Depot)
+	beta.Stop()
+	alpha.must(alpha.Client.Put(t.Context(), "crane", struct{}{}, client.IfAbsent()))
+	alpha.Stop()
+	beta.Start()
+	beta.must(beta.Client.Batch(t.Context(), []api.Edit{
+		{Op: api.Put, Key: "crane", Doc: []byte(`{}`), IfAbsent: true},
+		{Op: api.Put, Key: "m/slot", Doc: []byte(`{"ship":"Bea"}`)},
+		{Op: api.Patch, Key: "m/manifest", Doc: []byte(`{"ship":"Bea"}`)},
+	}))
+	beta.awaitIndexes(2)
+	beta.checkFeed()
+	alpha.Start()
+	nodetest.Converge(t, alpha.Depot, beta.Depot)
+	beta.checkQueries(true)
+	if named := beta.pull(); !slices.Equal(named, []string{"m/manifest", "m/slot"}) || len(beta.copy) != 1 {
+		t.Errorf("the feed named %v, and leaves %v", named, beta.copy)
+	}
+}

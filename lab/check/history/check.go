@@ -30,6 +30,8 @@ const (
 	Idempotent         Promise = "idempotent-retries"
 	RetriedOnce        Promise = "retried-once"
 	NoSilentGap        Promise = "no-silent-gap"
+	FeedMirrors        Promise = "feed-mirrors"
+	IndexAgrees        Promise = "index-agrees"
 	UnsharedCounted    Promise = "unshared-counted"
 	Converges          Promise = "converges"
 	WellFormed         Promise = "well-formed"
@@ -39,7 +41,7 @@ const (
 var Promises = []Promise{
 	NothingLost, NothingInvented, NoNeedlessHoldback, RacesQuarantined, LaterShows, SupersededKept, OneSuccessor, EpochsAdvance,
 	NoMixedEpochs, StaleMarked, KeepsServing, EmptyDiskJoins, ReadYourWrites, BatchesAtomic, OneClaimStands, FinalIsFinal,
-	Idempotent, RetriedOnce, NoSilentGap, UnsharedCounted, Converges, WellFormed,
+	Idempotent, RetriedOnce, NoSilentGap, FeedMirrors, IndexAgrees, UnsharedCounted, Converges, WellFormed,
 }
 
 // examplesShown bounds the violations that a report prints for each promise.
@@ -64,6 +66,7 @@ func Check(rec *Record) *Report {
 	h.checkRegisters()
 	h.checkListings()
 	h.checkScrapes()
+	h.checkMirrors()
 	h.checkLulls()
 	settled, closing := h.checkConvergence(Settled), h.checkConvergence(Closing)
 	if settled != nil {

@@ -319,6 +319,25 @@ var stories = []struct {
 		scan := s.Calls[len(s.Calls)-3]
 		scan.Answer = []byte(strings.Replace(string(scan.Answer), one, pick(bad, one, ""), 1))
 	}},
+	{"a feed misses a delete", FeedMirrors, func(s *story, bad bool) {
+		m := &Mirror{Copy: map[string]string{"k": "1"}, Scan: map[string]string{"k": "1"}}
+		if bad {
+			m.Copy["gone"] = "2"
+		}
+		s.Mirrors = append(s.Mirrors, m)
+	}},
+	{"a restart loses a feed's cursor", FeedMirrors, func(s *story, bad bool) {
+		if bad {
+			s.Mirrors = append(s.Mirrors, &Mirror{CursorsRefused: 1})
+		}
+	}},
+	{"an index misses a document", IndexAgrees, func(s *story, bad bool) {
+		m := &Mirror{Wanted: []string{"k"}}
+		if !bad {
+			m.Selected = m.Wanted
+		}
+		s.Mirrors = append(s.Mirrors, m)
+	}},
 	{"a node counts as shared a write that nobody else has", UnsharedCounted, func(s *story, bad bool) {
 		s.patch(0, "own/k", `{"n":1}`)
 		s.patch(0, "own/k", `{"n":2}`) // change 1 of writer 0

@@ -31,6 +31,7 @@ type Record struct {
 	Calls   []*Call
 	Faults  []*Fault
 	Notices []*Notice
+	Mirrors []*Mirror
 	Settles []*Settle
 	Scrapes []*Scrape
 }
@@ -43,6 +44,7 @@ type Line struct {
 	Notice *Notice `json:"notice,omitempty"`
 	Settle *Settle `json:"settle,omitempty"`
 	Scrape *Scrape `json:"scrape,omitempty"`
+	Mirror *Mirror `json:"mirror,omitempty"`
 }
 
 // Run opens a record.
@@ -176,6 +178,8 @@ func Read(r io.Reader) (*Record, error) {
 			rec.Calls = append(rec.Calls, line.Call)
 		case line.Fault != nil:
 			rec.Faults = append(rec.Faults, line.Fault)
+		case line.Mirror != nil:
+			rec.Mirrors = append(rec.Mirrors, line.Mirror)
 		case line.Notice != nil:
 			rec.Notices = append(rec.Notices, line.Notice)
 		case line.Settle != nil:
