@@ -209,6 +209,20 @@ func (s *State) Gone() bool {
 	return !s.guarded && !slices.ContainsFunc(s.lives, mayYetStand)
 }
 
+// Waiting reports whether one of these changes wrote to the document and is
+// neither shown nor quarantined, because something that it builds on has not arrived.
+func (s *State) Waiting(among Known) bool {
+	for i := 0; i < len(s.entries) && (s.guarded || len(s.roots) < len(s.lives)); i++ {
+		e := &s.entries[i]
+		l := s.life(e.Life)
+		waits := s.status[i].verdict == Waits || l != nil && l.fate == orphaned
+		if waits && !s.ctx.Committed(e.Dot()) && among.Covers(e.Dot()) {
+			return true
+		}
+	}
+	return false
+}
+
 // Unsettled reports whether a snapshot's document has conflicts or quarantine
 // entries, or holds something that a later fold can drop even if nobody writes to it
 // again. Snapshots flag such documents, so that listing and tidying them reads little else.

@@ -175,6 +175,10 @@ func (r *Replica) correctListing() {
 		key, patch = roster.Removal(want.Name) // so that a restart does not forget it
 	case have.Says(want) && r.stage != enlisting:
 		return
+	case len(r.mesh.Neighbours()) == 0 && !r.mesh.InMajority():
+		// Nobody would hear. A node that restarts over and over while it is cut off
+		// would add a writer to every clock each time, and a layer to its listing.
+		return
 	case want.Says(m.announcedAs) && r.host.Now().Before(m.quietUntil):
 		return
 	}

@@ -76,7 +76,10 @@ func (t *tables) orphans() {
 		t.must(garblePadding(filepath.Join(nodes[editor].DataDir, "log")))
 		t.must(nodes[editor].Launch())
 		t.await(editor, "/readyz")
-		for _, path := range []string{"/v1/docs", "/v1/conflicts", "/v1/quarantine", "/v1/digest"} {
+		for _, path := range []string{"/v1/docs/left", "/v1/docs"} { // they would deny the node's own writes
+			t.refused(t.ask(editor, http.MethodGet, path, ""), http.StatusServiceUnavailable, "repairing")
+		}
+		for _, path := range []string{"/v1/docs?prefix=other", "/v1/quarantine", "/v1/digest"} {
 			r := t.ok(editor, http.MethodGet, path, "")
 			t.expect(r.Stale != nil && *r.Stale, "want a stale answer in %v", r.Call)
 		}

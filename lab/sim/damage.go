@@ -366,6 +366,17 @@ func (d *depot) checkOwnWrites(answeredFor func(key string) bool) {
 	}
 }
 
+// kept covers the acknowledged writes that damage cannot have taken.
+func (k *damage) kept() clock.Vector {
+	kept := clock.Vector{}
+	for _, w := range k.writes {
+		if w.acked && !k.mayBeLost(w) {
+			kept.Raise(w.last())
+		}
+	}
+	return kept
+}
+
 // checkAlarm requires an alarm of a depot that has started without changes that were durable.
 func (d *depot) checkAlarm() {
 	k := d.disk

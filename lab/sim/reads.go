@@ -27,6 +27,9 @@ func (d *depot) read(key string) {
 	}
 	d.checkView(about)
 	d.checkOwnWrites(func(written string) bool { return written == key })
+	if d.disk.rotten && d.outlook().state(key).Waiting(d.disk.kept()) {
+		d.s.failf("promise 4: %s answers for %s while its own write to it waits", d.Name, key)
+	}
 	d.compare(key, spell(doc), spell(d.outlook().doc(key)))
 	d.s.judge(d.view(key))
 }

@@ -71,7 +71,7 @@ func TestAHoleIsFilledOnlyOnceEveryMemberLacksIt(t *testing.T) {
 		a.mustRead(writes[0], "")
 		a.mustRead(writes[4], api.CodeRepairing)
 		a.writeNotes(1)
-		if unshared := a.replica.Stats().Unshared; unshared < 8 { // two notes, three stranded, and the new writer's name, listing and report
+		if unshared := a.replica.Stats().Unshared; unshared < 7 { // two notes, three stranded, and the new writer's name and report
 			s.failf("a counts only %d changes as unshared", unshared)
 		}
 
@@ -147,5 +147,28 @@ func TestADepotThatLosesItsOwnWritesWhileRunningGoesOnWriting(t *testing.T) {
 		s.await("the swarm did not converge", s.converged)
 		b.mustRead(later, "")
 		b.mustRead(fresh, "")
+	})
+}
+
+func TestADamagedDepotThatIsAloneDoesNotDenyAWriteThatLostItsCause(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, _ := s.settled()
+		mend := s.partitionFor(forGood, a)
+		key := b.writeNotes(1)[0].request.edits[0].Key
+		a.feedFrom(b)
+		a.mustSend(&request{edits: []api.Edit{{Op: api.Patch, Key: key, Doc: []byte(`{"b":` + s.token() + `}`)}}})
+		edit, other := a.disk.writes[len(a.disk.writes)-1], a.writeNotes(1)[0]
+		a.stop(true, forGood)
+		s.erase(a, edit, false) // its fsync covered b's change too, which has no second copy here
+		a.start()
+		s.world.Run(5 * time.Second)
+		a.mustRead(other, "")
+		a.mustRead(edit, api.CodeRepairing)
+		if _, answered := a.scan(); answered {
+			s.failf("a scan passed over the document")
+		}
+		mend()
+		s.await("the swarm did not converge", s.converged)
+		a.mustRead(edit, "")
 	})
 }

@@ -20,6 +20,11 @@ func (f *Front) read(query func(*view.View) error) (api.View, error) {
 	}
 	defer v.Close()
 	about := f.Describe(v.Epoch())
+	// Once the node has caught up, what is still missing may never come. One such
+	// document must not then stop every scan.
+	if about.Stale {
+		v.Owed = f.store.OwnChanges()
+	}
 	return about, Problem(query(v))
 }
 
@@ -46,6 +51,7 @@ func (f *Front) Get(_ context.Context, key string) (doc api.Doc, about api.View,
 		return doc, about, err
 	}
 	about, err = f.read(func(v *view.View) (err error) {
+		v.Owed = f.store.OwnChanges()
 		doc, err = v.Get(key)
 		if err == nil && doc.Doc == nil {
 			return api.Errorf(api.CodeNotFound, "no document has the key %q", key)

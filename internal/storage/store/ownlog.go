@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -220,9 +222,20 @@ func (s *Store) setStraysAside(found [2]reading) error {
 	return nil
 }
 
-// OwnWriters lists this disk's writers, past and present, that may have changes beyond the cut.
-func (s *Store) OwnWriters() []clock.WriterID {
+// OwnChanges covers the changes beyond the cut that were made on this disk, and all that
+// the present writer will make. Nobody may change the result.
+func (s *Store) OwnChanges() clock.Vector {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Clip(s.ownWriters)
+	return s.ownChanges
+}
+
+// OwnWriters lists the writers of [Store.OwnChanges], in order.
+func (s *Store) OwnWriters() []clock.WriterID { return slices.Sorted(maps.Keys(s.OwnChanges())) }
+
+// andAllOf returns a copy of v that covers whatever a writer may do.
+func andAllOf(v clock.Vector, w clock.WriterID) clock.Vector {
+	v = v.Clone()
+	v[w] = math.MaxUint64
+	return v
 }

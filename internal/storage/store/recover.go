@@ -60,10 +60,7 @@ func (s *Store) recover(tables overlay.Recovered) error {
 	}
 	s.shown.losses, err = s.finishRecovery(r)
 	s.showLosses(s.shown.losses)
-	for _, last := range r.made.Beyond(s.shown.cut()).Dots() {
-		s.ownWriters = append(s.ownWriters, last.Writer)
-	}
-	s.ownWriters = append(s.ownWriters, s.cfg.Writer)
+	s.ownChanges = andAllOf(r.made.Beyond(s.shown.cut()), s.cfg.Writer)
 	return err
 }
 

@@ -133,7 +133,7 @@ func (s *Store) takeNewWriter() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.cfg.Writer = next
-	s.ownWriters = append(s.ownWriters, next)
+	s.ownChanges = andAllOf(s.ownChanges, next)
 	s.unpublished = nil // they are stranded
 }
 

@@ -118,7 +118,7 @@ type Store struct {
 	failedIn    uint64
 	contested   map[string]bool // see [Store.TakeContested]
 	unpublished []crdt.Span     // own changes that [Store.TakeOwn] has yet to return
-	ownWriters  []clock.WriterID
+	ownChanges  clock.Vector    // replaced, and never changed in place
 	alarms      []string
 	respite     respite
 }

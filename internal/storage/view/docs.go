@@ -31,7 +31,11 @@ func (v *View) Get(key string) (api.Doc, error) {
 	}
 	state := states.Get().(*crdt.State)
 	defer states.Put(state)
-	return v.present(&r, state.Resolve(doc.all, v).At(v.Now))
+	state.Resolve(doc.all, v)
+	if err := v.checkOwed(key, state); err != nil {
+		return api.Doc{}, err
+	}
+	return v.present(&r, state.At(v.Now))
 }
 
 var states = sync.Pool{New: func() any { return new(crdt.State) }}

@@ -65,6 +65,9 @@ func (v *View) page(docs iter.Seq2[resolved, error], limit int, wanted func(*crd
 		if err != nil {
 			return page, err
 		}
+		if err := v.checkOwed(r.key, r.state); err != nil {
+			return page, err
+		}
 		if !wanted(r.state) {
 			passed++
 			if passed == maxPassedKeys {

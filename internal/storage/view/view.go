@@ -19,6 +19,8 @@ type View struct {
 	Snapshot *snapshot.Snapshot
 	Overlay  *overlay.View
 	Withheld Withheld
+	// Owed may be set to the node's own changes. See [View.checkOwed].
+	Owed clock.Vector
 
 	// These are shared by a store's views.
 	Names     *Names

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
 // Withheld lists, in order, the keys of acknowledged writes that a view lacks because
@@ -32,6 +33,15 @@ func (w Withheld) checkPage(q api.Query, page api.Page) error {
 		return nil
 	}
 	return withheldError(w[first])
+}
+
+// checkOwed refuses to answer for a document without a write that the client is owed.
+// A node's own write never waits, unless damage has taken a peer's change that it builds on.
+func (v *View) checkOwed(key string, s *crdt.State) error {
+	if len(v.Owed) > 0 && key < crdt.SystemPrefix && s.Waiting(v.Owed) {
+		return fmt.Errorf("a write to %q builds on a peer's change that was %w, and shows when that is back", key, vfs.ErrDamaged)
+	}
+	return nil
 }
 
 func withheldError(key string) error {
