@@ -2,6 +2,7 @@ package crdt
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strconv"
 
@@ -277,14 +278,45 @@ func mergeCells(cells []cell) []cell {
 	return out
 }
 
-// settlePath is what a retry or discard claims. No field has such a path. Folded
-// increments may include any writer's, so their path contains all the others.
+// settlePath is what a retry or discard claims. No field has such a path.
 func settlePath(group clock.Dot, writer clock.WriterID) Path {
-	p := "\x01" + Path(group.String())
-	if writer != 0 {
-		p += "\x00" + Path(strconv.FormatUint(uint64(writer), 36))
+	return groupPath(group) + "\x00" + Path(strconv.FormatUint(uint64(writer), 36))
+}
+
+// groupPath contains the [settlePath] of every writer in a group.
+func groupPath(group clock.Dot) Path { return "\x01" + Path(group.String()) }
+
+// poolIsFinal is the level of a pool that can gain nothing of interest.
+const poolIsFinal = math.MaxUint64
+
+// poolLevel is how many increments an incarnation's pool had when an entry was retried.
+// The pool is the entry of writer zero: what folds summed before the delete reached them.
+// A retry of the pool and one of a writer's increments can copy the same increments only
+// if the pool grew between the two.
+func (s *State) poolLevel(h *Held) (level uint64) {
+	l := s.life(h.Life)
+	if l == nil || !slices.ContainsFunc(h.cells, func(c cell) bool { return c.Kind == Tally }) {
+		return poolIsFinal
 	}
-	return p
+	for i := l.lo; i < l.hi; i++ {
+		e := &s.entries[i]
+		if (e.Kind == End || e.Kind == Lost) && !e.Guarded && s.ctx.Committed(e.Dot()) {
+			return poolIsFinal
+		}
+		if e.Kind == Tally && e.Writer == 0 {
+			level += total(e).count
+		}
+	}
+	return level
+}
+
+// sharesIncrements reports whether a retry may have copied some of what an earlier one,
+// of another entry, did. See [State.poolLevel].
+func (p *part) sharesIncrements(earlier holder) bool {
+	if earlier.path == settlePath(p.group, 0) {
+		return p.level < earlier.level
+	}
+	return p.oldest.Writer == 0 && earlier.path.within(groupPath(p.group)) && earlier.level < p.level
 }
 
 // settling is the detail of a Settle entry.
@@ -293,15 +325,17 @@ type settling struct {
 	claims bool      // it is a retry, or the discard of an orphan
 	// unshown lists earlier changes that it leaves, because their transactions did not stand.
 	unshown []clock.Dot
+	level   uint64 // see [State.poolLevel]
 }
 
 func (d settling) encode() string {
-	return string(clock.AppendDots(wire.AppendBool(d.upto.Append(nil), d.claims), d.unshown))
+	b := wire.AppendBool(d.upto.Append(nil), d.claims)
+	return string(wire.AppendUvarint(clock.AppendDots(b, d.unshown), d.level))
 }
 
 func settlingOf(e *Entry) settling {
 	r := wire.NewReader(e.Value)
-	return settling{upto: clock.ReadDot(r), claims: r.Bool(), unshown: clock.ReadDots(r)}
+	return settling{upto: clock.ReadDot(r), claims: r.Bool(), unshown: clock.ReadDots(r), level: r.Uvarint()}
 }
 
 // holdsNothing reports whether an entry is a discard that claimed nothing.
@@ -412,6 +446,7 @@ func (ed *editor) settle(h *Held) {
 	d, c := ed.draft, ed.change
 	d.flags, d.at = settles, ed.by.Time
 	d.group, d.oldest = h.Life, clock.Dot{Writer: h.Writer, Seq: h.oldest}
+	d.level = ed.poolLevel(h)
 	paths := []Path{settlePath(h.Life, h.Writer)}
 	if l := ed.life(h.Life); l != nil {
 		// Another replica may list a transaction's values by themselves: if it falls, or waits there.
@@ -429,15 +464,15 @@ func (ed *editor) settle(h *Held) {
 	for _, i := range ed.claims() {
 		e := &ed.entries[i]
 		d.at = max(d.at, e.Time+1)
-		other := holderOf(e).path
-		overlaps := func(p Path) bool { return p.within(other) || other.within(p) }
-		if e.Kind == Settle && ed.inForce(i) && slices.ContainsFunc(paths, overlaps) {
+		other := holderOf(e)
+		sameGroupAsPool := e.Life == h.Life && (h.Writer == 0 || other.path == settlePath(h.Life, 0))
+		if e.Kind == Settle && ed.inForce(i) && (sameGroupAsPool || slices.Contains(paths, other.path)) {
 			c.dependOn(ed.State, e, mustStand)
 			d.follows = append(d.follows, e.Dot())
 		}
 	}
 	upto := clock.Dot{Writer: h.Writer, Seq: h.Seq}
-	detail := settling{upto: upto, claims: claims}
+	detail := settling{upto: upto, claims: claims, level: d.level}
 	for i := 0; i < len(ed.entries) && ed.guarded; i++ {
 		if e := &ed.entries[i]; e.Life == h.Life && e.Writer == h.Writer && e.Seq < h.Seq && !ed.inForce(i) && !slices.Contains(detail.unshown, e.Dot()) {
 			detail.unshown = append(detail.unshown, e.Dot())

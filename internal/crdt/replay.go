@@ -375,6 +375,13 @@ func (r *Replay) holds(t *txn, rec *record, p *part, line *lineup, resumed bool)
 	if len(p.paths) == 0 {
 		return true
 	}
+	if p.is(settles) {
+		for h := range holders {
+			if p.sharesIncrements(h) && !slices.Contains(p.follows, h.dot) {
+				return false
+			}
+		}
+	}
 	if resumed {
 		p.flags &^= foundEmpty
 	}
@@ -401,7 +408,7 @@ func (l *lineup) holdersBefore(t *txn, d *recordDecoder) iter.Seq[holder] {
 				return
 			}
 			for _, path := range p.paths {
-				if !yield(holder{dot: rec.dot(), life: p.life, path: path, released: p.is(leavesEmpty)}) {
+				if !yield(holder{dot: rec.dot(), life: p.life, path: path, released: p.is(leavesEmpty), level: p.level}) {
 					return
 				}
 			}

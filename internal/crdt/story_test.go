@@ -276,6 +276,16 @@ var stories = map[string]string{
 		4 discard last
 		1 pools
 		heal => deleted 0 {"n":1000}`,
+	"the pool and a writer's entry, retried at once, both come back": poolBesideTwoTallies + `
+		3 retry
+		4 retry last
+		heal => deleted 3 {"n":1000}; {"n":111}`,
+	"a retry of the pool does not repeat an older epoch's retry of what has joined it": poolBesideTwoTallies + `
+		4 retry last
+		1 pools
+		3 adopts
+		3 retry
+		heal => deleted 0 {"n":1011}; {"n":100}`,
 	"discards that each land in a fold of their own both hold": poolBesideTwoTallies + `
 		3 discard
 		4 discard last

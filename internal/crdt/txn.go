@@ -96,6 +96,7 @@ type part struct {
 	life clock.Dot
 	// In a retry or discard, group is the quarantine entry's Life, and oldest its first change.
 	group, oldest clock.Dot
+	level         uint64 // see [State.poolLevel]
 	// expiry is, if the writer found the document expired, the Time of that deadline.
 	expiry int64
 	flags  partFlags
@@ -136,7 +137,7 @@ func (p *part) append(b []byte) []byte {
 	b = clock.AppendDots(clock.AppendDots(clock.AppendDots(b, p.follows), p.lives), p.dead)
 	b = wire.AppendVarint(p.life.Append(b), p.expiry)
 	if p.is(settles) {
-		b = p.oldest.Append(p.group.Append(b))
+		b = wire.AppendUvarint(p.oldest.Append(p.group.Append(b)), p.level)
 	}
 	return b
 }
@@ -189,6 +190,7 @@ func (d *recordDecoder) readPart(r *wire.Reader) part {
 	if p.is(settles) {
 		p.group = clock.ReadDot(r)
 		p.oldest = clock.ReadDot(r)
+		p.level = r.Uvarint()
 	}
 	return p
 }
@@ -230,6 +232,7 @@ type holder struct {
 	released bool
 	// shared marks a plain creation. It is a rival only of claims on the whole key.
 	shared bool
+	level  uint64 // of a retry; see [State.poolLevel]
 }
 
 // rivals yields those of the holders, given newest first, that a claim on the paths
@@ -292,7 +295,8 @@ func claimEntry(h holder) Entry {
 // holderOf reads a Claim or Settle entry.
 func holderOf(e *Entry) holder {
 	if e.Kind == Settle {
-		return holder{dot: e.Dot(), path: settlePath(e.Life, settlingOf(e).upto.Writer)}
+		detail := settlingOf(e)
+		return holder{dot: e.Dot(), path: settlePath(e.Life, detail.upto.Writer), level: detail.level}
 	}
 	r := wire.NewReader(e.Value)
 	return holder{dot: e.Dot(), path: e.Path, life: clock.ReadDot(r), released: r.Bool()}

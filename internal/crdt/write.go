@@ -37,6 +37,11 @@ func (c *Change) Edit(key string, s *State, edit Edit, by Author) ([]Entry, erro
 		ed.endAll(claimsKey)
 	}
 	if edit.op == Delete {
+		// This delete has nothing to end. The rest of its batch must not show beside a
+		// document that an earlier delete ended, on a replica that lacks that one.
+		if !s.Exists() && !claimsKey {
+			ed.dependOnDeletes(anyVerdict)
+		}
 		if ed.draft.claimsKey() || slices.Contains(ed.draft.paths, "") {
 			ed.draft.flags |= leavesEmpty
 		}
@@ -136,22 +141,7 @@ func (ed *editor) create() {
 
 	// A replica that lacks the delete still shows the old incarnation. The new one
 	// would merge with it or lose to it, so it must wait.
-	latest := map[clock.WriterID]int{}
-	var ends []*Entry
-	for i := range ed.lives {
-		for end := range ed.ends(&ed.lives[i]) {
-			k, seen := latest[end.Writer]
-			switch {
-			case c.claims && end.Guarded && endingOf(end).claimed: // it follows that claim already
-			case !seen:
-				latest[end.Writer], ends = len(ends), append(ends, end)
-			case end.Seq > ends[k].Seq:
-				ends[k] = end
-			}
-		}
-	}
-	for _, end := range ends {
-		c.dependOn(ed.State, end, mustStand)
+	if ed.dependOnDeletes(mustStand) {
 		c.waits = true
 	}
 
@@ -162,6 +152,29 @@ func (ed *editor) create() {
 	}
 	ed.emit(e)
 	ed.State = Resolve(nil, ed.ctx)
+}
+
+// dependOnDeletes makes the write depend on each writer's last delete of the document.
+// It reports whether there were any.
+func (ed *editor) dependOnDeletes(needs need) bool {
+	latest := map[clock.WriterID]int{}
+	var ends []*Entry
+	for i := range ed.lives {
+		for end := range ed.ends(&ed.lives[i]) {
+			k, seen := latest[end.Writer]
+			switch {
+			case needs == mustStand && ed.change.claims && end.Guarded && endingOf(end).claimed: // it follows that claim already
+			case !seen:
+				latest[end.Writer], ends = len(ends), append(ends, end)
+			case end.Seq > ends[k].Seq:
+				ends[k] = end
+			}
+		}
+	}
+	for _, end := range ends {
+		ed.change.dependOn(ed.State, end, needs)
+	}
+	return len(ends) > 0
 }
 
 // endAll ends every standing incarnation, and takes away what it sees of each.
