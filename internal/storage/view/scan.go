@@ -80,11 +80,13 @@ func (v *View) page(docs iter.Seq2[resolved, error], limit int, wanted func(*crd
 			page.Next = &page.Docs[n-1].Key
 			break
 		}
-		if err := r.loadFar(); err != nil {
-			return page, err
-		}
-		if !wanted(r.state.Resolve(r.entries(), v).At(v.Now)) {
-			continue // two long values have turned out to be equal
+		if r.hasFar() {
+			if err := r.loadFar(); err != nil {
+				return page, err
+			}
+			if !wanted(r.state.Resolve(r.entries(), v).At(v.Now)) {
+				continue // two long values have turned out to be equal
+			}
 		}
 		doc, err := v.present(r.record, r.state)
 		if err != nil {

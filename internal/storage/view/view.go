@@ -6,6 +6,8 @@
 package view
 
 import (
+	"slices"
+
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
@@ -72,6 +74,10 @@ func (r *record) entries() []crdt.Entry {
 		return r.folded
 	}
 	return crdt.Join(nil, r.folded, r.changes)
+}
+
+func (r *record) hasFar() bool {
+	return slices.ContainsFunc(r.folded, func(e crdt.Entry) bool { return e.Far != 0 })
 }
 
 func (r *record) loadFar() (err error) {
