@@ -113,12 +113,13 @@ func (v *View) walkResolved(ctx context.Context, from, end string, next reach) i
 	return func(yield func(resolved, error) bool) {
 		state := states.Get().(*crdt.State)
 		defer states.Put(state)
+		var joined []crdt.Entry
 		for r, err := range v.walk(ctx, from, next) {
 			if err != nil {
 				yield(resolved{}, err)
 				return
 			}
-			if r.key >= end || !yield(resolved{r, state.Resolve(r.entries(), v).At(v.Now)}, nil) {
+			if r.key >= end || !yield(resolved{r, state.Resolve(r.joinInto(&joined), v).At(v.Now)}, nil) {
 				return
 			}
 		}

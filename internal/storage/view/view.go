@@ -69,11 +69,15 @@ type record struct {
 	load func(far uint32) (string, error)
 }
 
-func (r *record) entries() []crdt.Entry {
+func (r *record) entries() []crdt.Entry { return r.joinInto(new([]crdt.Entry)) }
+
+// joinInto returns the entries of both layers. It may overwrite the buffer, and grow it.
+func (r *record) joinInto(buffer *[]crdt.Entry) []crdt.Entry {
 	if len(r.changes) == 0 {
 		return r.folded
 	}
-	return crdt.Join(nil, r.folded, r.changes)
+	*buffer = crdt.Join((*buffer)[:0], r.folded, r.changes)
+	return *buffer
 }
 
 func (r *record) hasFar() bool {
