@@ -79,7 +79,13 @@ func outlined(s crdt.Span, index int, each func(row)) {
 // ends, views tell them apart by their clock.
 func (o *Overlay) Apply(spans []crdt.Span) error {
 	scratch := rowPool.Get().(*[]row)
-	rows := (*scratch)[:0]
+	known := 0 // a run says how many rows it has
+	for _, s := range spans {
+		if s.Outline != nil {
+			known += len(s.Outline.Ends)
+		}
+	}
+	rows := slices.Grow((*scratch)[:0], known)
 	err := parse(spans, func(r row) {
 		r.hash = hashKey(r.key)
 		rows = append(rows, r)

@@ -163,6 +163,7 @@ func (b *Builder) decode(pace *pacer, rng int, since uint64, in *wire.Reader) ([
 	r.pace, r.damaged = pace, old.damaged
 	w.restart(scanner{reader: r, manifest: old.manifest, blocks: old.blocks, sharing: true})
 
+	w.out = slices.Grow(w.out, b.manifest.Ranges[rng].Docs/b.manifest.Layout.BlockDocs*9/8)
 	b.cells.start(in, b.primer, b.manifest.Ranges[rng])
 	var err error
 	if since == 0 {

@@ -2,9 +2,9 @@ package snapshot
 
 import "sync"
 
-// cache keeps recently read parts, by place, so that those which a fold leaves
+// cache keeps recently read records and cells, by place, so that those which a fold leaves
 // alone stay cached across the swap. It has two generations: when the young
-// one has half of the budget, the old one is dropped. A nil cache is empty.
+// one has half of the budget, the old one is dropped.
 type cache struct {
 	budget int
 
@@ -14,9 +14,6 @@ type cache struct {
 }
 
 func (c *cache) get(at place) (string, bool) {
-	if c == nil {
-		return "", false
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	text, ok := c.young[at]
@@ -30,7 +27,7 @@ func (c *cache) get(at place) (string, bool) {
 }
 
 func (c *cache) put(at place, text string) {
-	if c == nil || len(text) > c.budget/2 {
+	if len(text) > c.budget/2 {
 		return
 	}
 	c.mu.Lock()

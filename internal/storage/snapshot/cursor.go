@@ -3,6 +3,7 @@ package snapshot
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -20,11 +21,21 @@ type Cursor struct {
 }
 
 // Cursor returns a cursor that is on no document yet.
-func (s *Snapshot) Cursor() *Cursor {
-	c := &Cursor{blocks: s.blocks, reader: reader{shelf: s.shelf, damaged: &s.damaged, cache: &s.shelf.cache, phrases: s.primer.phrases}}
+func (s *Snapshot) Cursor() *Cursor { return new(Cursor).on(s) }
+
+// on puts the cursor before a snapshot's first document. It keeps its buffers.
+func (c *Cursor) on(s *Snapshot) *Cursor {
+	c.blocks, c.sought = s.blocks, ""
+	c.reader = reader{
+		shelf: s.shelf, damaged: &s.damaged, cache: &s.shelf.cache, phrases: s.primer.phrases,
+		buf: c.reader.buf, coldRoom: c.reader.coldRoom,
+	}
 	c.scan = scanner{reader: &c.reader, manifest: s.manifest, blocks: s.blocks}
 	return c
 }
+
+// spareCursors saves a point read the buffers for reading and decompressing.
+var spareCursors = sync.Pool{New: func() any { return new(Cursor) }}
 
 // Seek moves to the first document at or after key. It is cheapest when keys rise.
 func (c *Cursor) Seek(key string) bool {
@@ -104,7 +115,8 @@ func (c *Cursor) Load(pointer uint32) (string, error) {
 	if pointer == 0 || int(pointer) > len(c.doc.longEnds) {
 		return "", fmt.Errorf("document %q has no long value %d", c.Key(), pointer)
 	}
-	return c.reader.value(c.doc.longValue(pointer))
+	value, err := c.reader.value(c.doc.longValue(pointer))
+	return strings.Clone(value), err
 }
 
 // Err is the error that stopped the cursor, if any.

@@ -53,7 +53,7 @@ type Options struct {
 	BatchBytes int // a builder records its progress after writing this much
 	MoveBytes  int // the most that one fold copies in order to free packs, and again to tidy cold parts
 	HurryBytes int // how much of hot parts a builder leaves uncompressed, for the next fold to rewrite
-	CacheBytes int // uncompressed blocks kept for point reads
+	CacheBytes int // uncompressed records and cells kept for point reads
 }
 
 func (o Options) withDefaults() Options {

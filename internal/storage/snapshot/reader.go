@@ -121,7 +121,7 @@ func (r *reader) recordsOf(blocks []block) (string, error) {
 	if r.cache == nil {
 		r.hotAhead.fill(r.shelf, blocks, func(b *block) *part { return &b.hot })
 	}
-	return r.raw(&blocks[0].hot, &r.hotRoom)
+	return r.cached(&blocks[0].hot, &r.hotRoom)
 }
 
 // cellsOf does the same for its cells, which may be none.
@@ -132,18 +132,27 @@ func (r *reader) cellsOf(blocks []block) (string, error) {
 	if r.cache == nil {
 		r.cellsAhead.fill(r.shelf, blocks, func(b *block) *part { return &b.cells })
 	}
-	return r.raw(&blocks[0].cells, &r.cellRoom)
+	return r.cached(&blocks[0].cells, &r.cellRoom)
 }
 
-// raw returns a part uncompressed. Bulk work reads gigabytes, so unless there is
-// a cache the result lasts only until the same room is used again.
-func (r *reader) raw(p *part, room *[]byte) (string, error) {
-	if r.cache != nil {
-		room = nil
+// cached is raw, but if the reader has a cache the result is kept there, and lasts.
+func (r *reader) cached(p *part, room *[]byte) (string, error) {
+	if r.cache == nil {
+		return r.raw(p, room)
 	}
 	if text, ok := r.cache.get(p.place); ok {
 		return text, nil
 	}
+	text, err := r.raw(p, nil)
+	if err == nil {
+		r.cache.put(p.place, text)
+	}
+	return text, err
+}
+
+// raw returns a part uncompressed. If there is a room, the result lasts only until
+// that is used again.
+func (r *reader) raw(p *part, room *[]byte) (string, error) {
 	stored, err := r.stored(p)
 	if err != nil {
 		return "", err
@@ -152,11 +161,11 @@ func (r *reader) raw(p *part, room *[]byte) (string, error) {
 	if err != nil {
 		return "", r.damage(p, "does not decompress")
 	}
-	r.cache.put(p.place, text)
 	return text, r.pace.spend(len(text))
 }
 
-// value returns an extent's bytes. With no cache, they last until the next call.
+// value returns an extent's bytes, which last until the next call. Cold parts are
+// never cached: each serves few documents, and they would crowd out the others.
 func (r *reader) value(x extent) (string, error) {
 	if r.coldOf != x.part {
 		r.coldOf = part{}

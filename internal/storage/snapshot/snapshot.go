@@ -65,7 +65,8 @@ func (s *Snapshot) bulkReader(ctx context.Context) *reader {
 // Get returns a document's entries with all their values, or none if the key is
 // not there. The slice is the caller's.
 func (s *Snapshot) Get(key string) ([]crdt.Entry, error) {
-	c := s.Cursor()
+	c := spareCursors.Get().(*Cursor).on(s)
+	defer spareCursors.Put(c)
 	if !c.Seek(key) || c.Key() != key {
 		return nil, c.Err()
 	}
