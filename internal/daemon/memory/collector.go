@@ -10,8 +10,10 @@ import (
 const (
 	// programBytes is about what is resident and unknown to Go's runtime: the program itself.
 	programBytes = 48 << 20
-	// The collector always gets this part of the live heap as room to spare.
-	spareDivisor = 4
+	// The collector always gets room to spare: a quarter of the live heap, or twice
+	// what it must scan if that is more. Scanning is its cost, and most of a node's
+	// heap is buffers with no pointers, so the second seldom matters. See journal 73.
+	spareDivisor, sparePerScanned = 4, 2
 )
 
 // Hold has Go's collector keep the process within the budget, until ctx ends.
@@ -31,12 +33,14 @@ func Hold(ctx context.Context, b Budget) {
 
 // use is what the runtime's limit counts, less garbage and free pages.
 type use struct {
-	live  int64 // the heap, at the last collection
-	other int64 // stacks, the runtime's own tables, and gaps between objects
+	live    int64 // the heap, at the last collection
+	scanned int64 // the part of it that has pointers
+	other   int64 // stacks, the runtime's own tables, and gaps between objects
 }
 
 func limitFor(b Budget, u use) int64 {
-	return max(int64(b)-programBytes, u.other+u.live+u.live/spareDivisor)
+	spare := max(u.live/spareDivisor, sparePerScanned*u.scanned)
+	return max(int64(b)-programBytes, u.other+u.live+spare)
 }
 
 func readUse() use {
@@ -46,5 +50,9 @@ func readUse() use {
 		return int64(sample[0].Value.Uint64())
 	}
 	heap := read("/memory/classes/heap/objects:bytes") + read("/memory/classes/heap/free:bytes") + read("/memory/classes/heap/released:bytes")
-	return use{live: read("/gc/heap/live:bytes"), other: max(read("/memory/classes/total:bytes")-heap, 0)}
+	return use{
+		live:    read("/gc/heap/live:bytes"),
+		scanned: read("/gc/scan/heap:bytes"),
+		other:   max(read("/memory/classes/total:bytes")-heap, 0),
+	}
 }

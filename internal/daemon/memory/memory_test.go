@@ -47,5 +47,8 @@ func TestTheLimitMakesRoomForALargeHeapAndFallsAgain(t *testing.T) {
 	heap := make([]byte, 2*Least) // never touched, so it takes no real memory
 	await("rose", func(limit int64) bool { return limit > int64(len(heap))*9/8 })
 	runtime.KeepAlive(heap)
+	pointers := make([]*int, Least/2/8) // half the budget, which would fit if it had none
+	await("made room for scanning", func(limit int64) bool { return int64(Least)*3/2 < limit && limit < int64(Least)*2 })
+	runtime.KeepAlive(pointers)
 	await("fell", func(limit int64) bool { return limit == int64(Least)-programBytes })
 }
