@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
@@ -19,8 +18,6 @@ const (
 	minScrubPause    = 20 * time.Second
 	// maxScrubDelay is how long a fetch may hold it off. One that is cut off can last hours.
 	maxScrubDelay = 10 * time.Minute
-	// maxUpkeepDelay is how long a rejoin may hold off flushes and merges.
-	maxUpkeepDelay = 2 * time.Minute
 )
 
 // chore is a background job of which one runs at a time.
@@ -92,19 +89,13 @@ func (r *Replica) tendDisk() {
 	}
 	// A node that is catching up has better uses for its processor.
 	calm := r.newest() == r.epoch && r.caughtUp()
-	pressed := r.pressed()
-	if pressed {
-		r.store.ExtendRespite()
-	}
-	if c.checkpoint.ready(r) && r.store.SetAsideDue() {
-		c.checkpoint.start(r, "set the memtable aside", func(context.Context) error { return r.store.SetAside() }, nil)
-	}
-	if c.checkpoint.ready(r) && (r.store.CheckpointDue() || c.oldHistory && calm || !pressed && now.Sub(c.checkpoint.ended) > checkpointEvery) {
+	staleLog := c.oldHistory && calm || now.Sub(c.checkpoint.ended) > checkpointEvery
+	if c.checkpoint.ready(r) && (r.store.CheckpointDue() || staleLog) {
 		c.dropsHistory = c.oldHistory
 		c.oldHistory = false
 		c.checkpoint.start(r, "checkpoint the log", r.store.Checkpoint, func(error) { c.dropsHistory = false })
 	}
-	if c.merge.ready(r) && !c.oldHistory && !pressed && r.store.MergeDue() {
+	if c.merge.ready(r) && !c.oldHistory && r.store.MergeDue() {
 		c.merge.start(r, "merge the overlay", r.store.Merge, nil)
 	}
 	if r.manifest == nil {
@@ -117,15 +108,6 @@ func (r *Replica) tendDisk() {
 	r.tendLosses()
 }
 
-// pressed reports that a rejoin is waiting for the processor, to build a snapshot or
-// to take in a backlog. A disk in trouble gets its upkeep all the same.
-func (r *Replica) pressed() bool {
-	if r.state != api.StateRejoining || r.host.Now().Sub(r.sync.behindSince) > maxUpkeepDelay {
-		return false
-	}
-	return (r.rejoin.Building() || r.newest() == r.epoch && !r.relay.CaughtUp()) && r.store.Health().Failure == nil && !r.damaged()
-}
-
 // scrub looks for rot before a client or a peer needs those bytes. A small disk
 // is read as soon as the node starts.
 func (r *Replica) scrub(diskBytes int64) {
@@ -134,14 +116,13 @@ func (r *Replica) scrub(diskBytes int64) {
 	if c.ended.IsZero() && pause > 10*time.Minute {
 		c.ended = r.host.Now().Add(-pause / 2)
 	}
-	// A scrub would halve the share of the processor that builds a snapshot, or unpacks
-	// a backlog, and in a large swarm somebody is always scrubbing.
+	// A scrub would halve the share of the processor that builds a snapshot,
+	// and in a large swarm somebody is always scrubbing.
 	fetching := r.newest() != r.epoch && r.rejoin.Target() != (epoch.ID{}) && r.rejoin.Progress().Elapsed < maxScrubDelay
-	busy := fetching || r.pressed()
 	switch {
-	case busy && c.running:
+	case fetching && c.running:
 		r.chores.stopScrub()
-	case !busy && c.ready(r) && r.host.Now().Sub(c.ended) > max(pause, minScrubPause):
+	case !fetching && c.ready(r) && r.host.Now().Sub(c.ended) > max(pause, minScrubPause):
 		r.startScrub()
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
-	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
@@ -75,9 +74,6 @@ func TestAFellowsBacklogWaitsForTheBuilder(t *testing.T) {
 		}
 	}
 	e.await("it has only the building left", e.rejoin.Building)
-	if !e.pressed() {
-		t.Error("upkeep does not wait for the builder")
-	}
 	a.world.Heal()
 	a.world.Cut(stayed, []*simnet.Node{d.node})
 	e.await("it is offered the backlog", func() bool { return e.relay.Offered(d.sync.self) })
@@ -92,60 +88,6 @@ func TestAFellowsBacklogWaitsForTheBuilder(t *testing.T) {
 	awaitCurrent(s...)
 	if doc, _ := a.get("backlog"); doc != fmt.Sprintf(`{"n":%d}`, backlog) {
 		t.Errorf("the backlog came to %s", doc)
-	}
-}
-
-func TestUpkeepWaitsForABacklogButNotForEver(t *testing.T) {
-	s := newSwarm(t, "a", "b", "c")
-	a, c := s[0], s[2]
-	c.writeBacklogAlone()
-	a.world.Run(checkpointEvery / 2)
-	checkpoint := &a.chores.checkpoint
-	c.busyFor = time.Hour // so its run never comes
-	a.world.Heal()
-	a.await("it is behind", func() bool { return a.state == api.StateRejoining })
-	due := a.world.Now().Add(-checkpointEvery)
-	checkpoint.ended = due
-	if a.world.Run(maxUpkeepDelay - 5*time.Second); checkpoint.ended != due {
-		t.Error("it made a checkpoint in the midst of the backlog")
-	}
-	if a.world.Run(10 * time.Second); checkpoint.ended == due || a.state != api.StateRejoining {
-		t.Errorf("it is %s, and its last checkpoint was at %v", a.state, checkpoint.ended)
-	}
-}
-
-func TestFlushesMergesAndScrubsWaitForABacklogUnlessTheDiskFails(t *testing.T) {
-	const memtable = 100
-	s := newSwarm(t, "a", "b", "c")
-	a, b, c := s[0], s[1], s[2]
-	a.node.Crash()
-	a.overlay = overlay.Options{MemtableChanges: memtable, MergeTables: 2}
-	a.start()
-	awaitCurrent(s...)
-	c.writeBacklogAlone()
-	a.world.Run(time.Minute)
-	c.busyFor = time.Hour // so its run never comes
-	a.world.Heal()
-	a.await("it is behind", func() bool { return a.state == api.StateRejoining && !a.chores.scrub.running })
-	scrubbed := a.chores.scrub.ended
-	fill := func() {
-		for range memtable {
-			b.increment("live")
-		}
-		a.world.Run(5 * time.Second)
-	}
-	if fill(); a.store.Health().Overlay.Frozen != 1 {
-		t.Errorf("a full memtable was not set aside: %+v", a.store.Health().Overlay)
-	}
-	for range 10 {
-		fill()
-	}
-	if !a.store.MergeDue() || a.chores.scrub.ended != scrubbed {
-		t.Errorf("it merged or scrubbed: %+v, %+v", a.store.Health().Overlay, a.chores.scrub)
-	}
-	a.disk.FailSyncs()
-	if fill(); a.pressed() {
-		t.Error("upkeep waits although the disk is failing")
 	}
 }
 

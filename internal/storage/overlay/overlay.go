@@ -162,12 +162,8 @@ func (o *Overlay) Full() bool {
 // memory that it has used, and by its heaviest writer, whose runs cannot divide it.
 func (o *Overlay) Fullness() (byMemory, byWriter float64) {
 	size := o.activeSize()
-	return o.Memtables(size.bytes, size.changes), float64(2*size.heaviest) / float64(o.opts.PieceBytes)
-}
-
-// Memtables is about how many memtables so many bytes and rows would fill.
-func (o *Overlay) Memtables(bytes, rows int) float64 {
-	return max(float64(bytes)/float64(o.opts.MemtableBytes), float64(rows)/float64(o.opts.MemtableChanges))
+	byMemory = max(float64(size.bytes)/float64(o.opts.MemtableBytes), float64(size.changes)/float64(o.opts.MemtableChanges))
+	return byMemory, float64(2*size.heaviest) / float64(o.opts.PieceBytes)
 }
 
 // Share is the part of the memtable's rows, by size, that are one writer's.

@@ -104,9 +104,8 @@ func (k *backlog) measure(b *testing.B, restart bool) {
 		showing += processorTime(func() {
 			for _, packed := range k.packed {
 				check(takeIn(s, packed))
-				if memory = max(memory, s.Health().Overlay.MemBytes); s.SetAsideDue() {
-					check(s.SetAside())
-				} else if s.CheckpointDue() {
+				memory = max(memory, s.Health().Overlay.MemBytes)
+				if s.CheckpointDue() {
 					check(s.Checkpoint(b.Context()))
 				}
 			}

@@ -34,9 +34,5 @@ func (s *Store) busyForClients() bool {
 	return byMemory >= 1 && s.awaitsDisk() && s.overlay.Share(s.cfg.Writer) >= clientsShare
 }
 
-// awaitsDisk reports that a memtable is frozen, and not for a respite.
-func (s *Store) awaitsDisk() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return !s.respite.taken && s.overlay.Stats().Frozen > 0
-}
+// awaitsDisk reports that a memtable is frozen, and has yet to be flushed.
+func (s *Store) awaitsDisk() bool { return s.overlay.Stats().Frozen > 0 }

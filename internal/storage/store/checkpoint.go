@@ -22,7 +22,7 @@ type frozen struct {
 func (s *Store) CheckpointDue() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	mustFlush := (s.overlay.Full() || s.overlay.Stats().Frozen > 0) && !s.flushCanWait()
+	mustFlush := s.overlay.Full() || s.awaitsDisk()
 	return s.failure != nil || s.renewDue.Load() || mustFlush
 }
 
@@ -32,12 +32,9 @@ func (s *Store) CheckpointDue() bool {
 func (s *Store) Checkpoint(ctx context.Context) error {
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
-	rested := s.takeRespite(false)
 	// What a failed call left comes first, or each try would freeze one more memtable.
-	if !rested {
-		if err := s.flush(ctx); err != nil {
-			return err
-		}
+	if err := s.flush(ctx); err != nil {
+		return err
 	}
 	if err := s.freeze(); err != nil {
 		return err

@@ -52,7 +52,6 @@ func (s *Store) applySome(spans []crdt.Span) error {
 	}
 	err := s.judge.Admit(spans, s.layers, s.overlay.Apply)
 	s.applyMu.Unlock()
-	s.earnRespite(spans)
 	s.announce(spans)
 	return err
 }

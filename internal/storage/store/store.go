@@ -10,7 +10,7 @@
 //   - swapping to a new epoch copies nothing. The overlay keeps whatever lies
 //     beyond the new cut, whoever wrote it, and that is the whole of replay.
 //
-// The store starts no goroutines. Its owner runs [Store.Sync], [Store.SetAside],
+// The store starts no goroutines. Its owner runs [Store.Sync],
 // [Store.Checkpoint] and [Store.Merge] when they are due, and decides when to swap
 // and to repair.
 //
@@ -120,7 +120,6 @@ type Store struct {
 	unpublished []crdt.Span     // own changes that [Store.TakeOwn] has yet to return
 	ownChanges  clock.Vector    // replaced, and never changed in place
 	alarms      []string
-	respite     respite
 }
 
 // View returns what clients may read now. The caller must close it.
