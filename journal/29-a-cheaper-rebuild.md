@@ -1,6 +1,6 @@
 # A cheaper rebuild
 
-2027-01-04
+2027-01-04. Edited fields later became [cells](71-cells.md), and phrases are now [stored too](72-phrases-on-disk.md).
 
 ## The problem
 In [the main job](22-on-real-machines.md) a returning depot spent 13 to 19 s fetching and rebuilding, on a core that it shares with everything else.

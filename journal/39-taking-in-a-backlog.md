@@ -1,6 +1,6 @@
 # Taking in a backlog
 
-2027-01-04
+2027-01-04. The respite was later [measured and deleted](74-deferred-flushes.md).
 
 **The problem.** When a third of the depots return, every node takes in about 2.7 million rows. Profiles from one-core VMs put unpacking at 2.7 s, compressing the same rows again for the log at 1.1,
 reading them three more times at 1.2, the memtable at 0.75, and flushing it, in the thick of the storm, at 1.75. We set out to halve the time from a run's arrival until it shows. **We reached 1.5 to 1.8 times.**

@@ -1,6 +1,6 @@
 # First things first, on one core
 
-2027-01-04
+2027-01-04. The fourth change was later [measured and deleted](74-deferred-flushes.md).
 
 **The problem.** On one-core VMs a returning node's builder got a quarter of the core or less, live lag reached 7 s in a storm's worst second, and clients met stalls of up to 500 ms that we could not explain.
 Four kinds of work compete: clients, live changes, the builder, and the backlog with its upkeep. We had ranked them by accident: whatever ran on the loop came first.

@@ -32,7 +32,34 @@ If the record is old, no cell has gone; if it is new, so are all of the cells.
 A block in which only cells change shares its records unread. The coder of records lost its tables for predicting fields, which only cells need now.
 
 ## Results
-RESULTS
+Processor seconds on one core of an otherwise idle machine, from `BenchmarkEpochs` with all 600 writers. Each is the median of three runs, alternating old and new, with the range.
+Each workload kept a share of the keys, and **the figures are scaled up by that share,** which overstates fixed costs. "Before" is `afc515a`. "After" has cells, and also the
+[new merge](65-the-new-merge.md), whose single sum for a counter accounts for much of `scatter`'s gain. The overlay's own scan is not counted in a fold.
+
+| | `freight`, young (a quarter) | `freight`, a day old (a twelfth) | `scatter` (a thirtieth) |
+|---|---|---|---|
+| rebuild after three hours, before | 5.8 (4.9 to 5.9) | 5.4 (5.4 to 7.0) | 17 (15 to 19) |
+| … after | **2.5** (2.4 to 2.6) | **3.1** (2.7 to 3.7) | **5.0** (4.8 to 5.7) |
+| fold an hour, before | 6.9 (6.7 to 7.6) | 8.2 (7.8 to 9.7) | 60 (59 to 67) |
+| … after | 4.6 (4.5 to 5.3) | 6.5 (5.1 to 6.6) | 38 (35 to 38) |
+| serve the differences, before and after | 4.0, 2.9 | 4.0, 2.4 | 17, 6.1 |
+| differences, MB, before and after | 31.1, 25.2 | 35.5, 25.6 | 239, 77 |
+| a whole snapshot, MB, before and after | 1,803, 1,044 | 2,054, 1,120 | 1,803, 1,063 |
+
+The aim was 2 s for a rebuild and for a fold. **Both are missed,** the fold by far.
+
+On one-core VMs, whose memory is slow, a day-old rebuild still took 6.5 s (one profile, with the old merge's larger counters). A third of that was the kernel copying
+files, and the old code took 6.7 s in the 20 s that were profiled. So there the gain may be small: what counts is the bytes read, hashed and written, and those fell less than the decoding did.
+Half of all blocks still have their records written again, because a document was created or deleted in them. Blocks of 16 documents instead of 32 did not help
+(rebuild 0.27 against 0.26 s, fold 0.46 against 0.36 s, at a tenth of the keys, side by side).
+
+### A short cut in the merge
+Folding one document weighed its entries three times: to fold them, and to digest the document before and after. That was half of a fold on `freight`.
+We first made the general code cheaper, by not searching for tombstones in a document that has none. Then we added `crdt.Folder`, which folds a document in one pass
+if its changes only overwrite values and raise counters, and gives up on anything else. A test holds it to the same result as the general code on 100,000 made-up documents and
+on every history that the merge's tests play. We broke ten of its conditions in turn, and the test failed each time.
+
+FOLDER
 
 ## Wrong guesses
 - **A cell was first a whole field.** A counter's field is its starting value and its totals, so every difference sent the starting value again, with its writer and time.
