@@ -104,6 +104,7 @@ func find(db *localdb.DB, key string) (r record, found bool, err error) {
 
 // state is what the list knows about itself.
 type state struct {
+	Owner  string `json:"owner"`
 	Age    int64  `json:"age"`    // how long the node has run with this list, in steps of ageStep
 	Serial uint64 `json:"serial"` // the last one drawn
 

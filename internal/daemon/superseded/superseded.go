@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,8 +74,8 @@ type List struct {
 	state   state
 }
 
-// Open fails only if the list is of a format that this release does not know. Any
-// other trouble raises an alarm, and the node goes on without withdrawing values.
+// Open refuses a list of a format that this release does not know. Damage or a failing
+// disk raises an alarm, and the node goes on without withdrawing values.
 func Open(cfg Config) (*List, error) {
 	if cfg.KeepFor == 0 {
 		cfg.KeepFor = DefaultKeepFor
@@ -87,6 +88,15 @@ func Open(cfg Config) (*List, error) {
 		if err := l.reopen(); errors.Is(err, vfs.ErrVersion) {
 			return nil, fmt.Errorf("open %s: %w", cfg.Dir, err)
 		}
+	}
+	if owner := l.state.Owner; owner != "" && owner != cfg.Name {
+		// The data folder was copied from another depot's, and these are that depot's values.
+		aside := cfg.Dir + "." + owner
+		cfg.Log.Warn("setting aside another depot's list of superseded values", "to", aside)
+		if err := errors.Join(l.Close(), os.RemoveAll(aside), os.Rename(cfg.Dir, aside)); err != nil {
+			return nil, fmt.Errorf("set %s aside: %w", cfg.Dir, err)
+		}
+		return &List{cfg: cfg}, nil
 	}
 	return l, nil
 }
@@ -258,6 +268,7 @@ func (l *List) change(commit func(*localdb.DB, *leveldb.Batch) error, f func(*lo
 	if err := f(l.db, &b); err != nil {
 		return err
 	}
+	l.state.Owner = l.cfg.Name
 	l.state.put(&b)
 	return commit(l.db, &b)
 }

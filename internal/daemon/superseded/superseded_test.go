@@ -314,3 +314,17 @@ func TestValueThatLosesAgainIsListedAgain(t *testing.T) {
 	list.Forget([]superseded.Value{first})
 	s.awaitListed(s.gamma, 1)
 }
+
+func TestCopiedFolderDoesNotPassForAnotherDepotsList(t *testing.T) {
+	s := newSwarm(t)
+	s.list("k/", 1)
+	s.gamma.Stop()
+	s.beta.Stop()
+	theirs := filepath.Join(s.beta.DataDir(), "superseded")
+	s.must(nil, os.RemoveAll(theirs))
+	s.must(nil, os.CopyFS(theirs, os.DirFS(filepath.Join(s.gamma.DataDir(), "superseded"))))
+	s.beta.Start()
+	if values, err := s.beta.Node.Superseded().Of("k/0"); values != nil || err != nil {
+		t.Errorf("beta lists %v, %v", values, err)
+	}
+}
