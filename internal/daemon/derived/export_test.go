@@ -7,6 +7,9 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
 )
 
+// The tests require that queries use their indexes, however busy the machine is.
+func init() { publishPatience = time.Minute }
+
 // Age makes the tables older, as if the node had run for that long.
 func (t *Tables) Age(ctx context.Context, d time.Duration) error {
 	t.mu.Lock() // keeps Run out, whose work this is

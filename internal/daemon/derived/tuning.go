@@ -20,11 +20,6 @@ const (
 	// the node is rejoining. That leaves the rejoin nine tenths of the spare processor.
 	rejoinRest = 9
 
-	// publishPatience is how long a reader waits for the hub to name the keys of a
-	// change that its view already shows. It usually takes microseconds. A query that
-	// gives up scans, and a feed says that there is more; neither answer is wrong.
-	publishPatience = 50 * time.Millisecond
-
 	// maxPendingBytes bounds one table's pending keys. Beyond it they are forgotten,
 	// and an audit finds them again. All tables together have maxAllPendingBytes.
 	maxPendingBytes    = 16 << 20
@@ -43,3 +38,8 @@ const (
 	cursorDays = 7
 	ageStep    = 10 * time.Minute
 )
+
+// publishPatience is how long a reader waits for the hub to name the keys of a
+// change that its view already shows. It usually takes microseconds. A query that
+// gives up scans, and a feed says that there is more; neither answer is wrong.
+var publishPatience = 50 * time.Millisecond
