@@ -252,6 +252,21 @@ func TestOneOfTwoDepotsLosesItsDisk(t *testing.T) {
 	}
 }
 
+// A depot that restarts alone does not list its new writer, so the roster still names the last one.
+func TestVouchingCountsThoughTheRosterHasNotHeardOfTheRestart(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, b := s[0], s[1]
+	for _, d := range s {
+		d.node.Crash()
+	}
+	for _, d := range s[:2] {
+		d.start()
+		must(t, d.Front().Vouch(t.Context(), d.node.Name))
+	}
+	awaitCurrent(a, b)
+	a.compactNow()
+}
+
 // Were they made voters while they joined, the founder would be a minority for good.
 func TestEpochsDoNotMakeVotersOfThoseStillJoining(t *testing.T) {
 	a := newSwarm(t, "a")[0]

@@ -71,7 +71,7 @@ func TestGoldenStory(t *testing.T) {
 	must(t, a.Checkpoint(t.Context()))
 	a.writeEverything(3)
 	var stream bytes.Buffer
-	must(t, front.New(a.Store, front.NewFreshness(now), nil).Backup(t.Context(), &stream))
+	must(t, front.New(epoch.Voter{}, a.Store, front.NewFreshness(now), nil).Backup(t.Context(), &stream))
 	backup.Add("backup", stream.Bytes())
 
 	epochs.Check(t, "epochs")

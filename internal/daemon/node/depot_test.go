@@ -149,18 +149,15 @@ func compact(depots ...*depot) {
 	converge(depots...)
 }
 
-// vouch lets restarted depots vote in full. Each must first have told the roster
-// of its new run, which nothing shows, so it keeps trying until a vote succeeds.
+// vouch lets restarted depots vote in full, and compacts.
 func vouch(depots ...*depot) {
 	t := depots[0].t
 	t.Helper()
+	for _, d := range depots {
+		must(t, d.Vouch(t.Context(), d.status().Node))
+	}
 	converge(depots...)
-	nodetest.Eventually(t, "vouching gives a quorum", func() bool {
-		for _, d := range depots {
-			must(t, d.Vouch(t.Context(), d.status().Node))
-		}
-		_, err := depots[0].Compact(t.Context())
-		return err == nil
-	})
+	_, err := depots[0].Compact(t.Context())
+	must(t, err)
 	converge(depots...)
 }

@@ -25,6 +25,7 @@ import (
 
 // Front answers clients, from any goroutine.
 type Front struct {
+	self  epoch.Voter // this depot, and the writer that it started as
 	store *store.Store
 	fresh *Freshness
 	hub   *watch.Hub
@@ -42,8 +43,8 @@ type Front struct {
 }
 
 // New returns the front of a store. The caller keeps fresh and hub up to date.
-func New(s *store.Store, fresh *Freshness, hub *watch.Hub) *Front {
-	return &Front{store: s, fresh: fresh, hub: hub, pages: newLane(pageSlots(), maxWaitingPages), surveys: newLane(1, maxWaitingSurveys)}
+func New(self epoch.Voter, s *store.Store, fresh *Freshness, hub *watch.Hub) *Front {
+	return &Front{self: self, store: s, fresh: fresh, hub: hub, pages: newLane(pageSlots(), maxWaitingPages), surveys: newLane(1, maxWaitingSurveys)}
 }
 
 // Watch returns the hub that changes are published to.

@@ -52,7 +52,11 @@ func (f *Front) Revoke(ctx context.Context, name, serial string) error {
 // Vouch declares that a depot's present writer started from its genuine disk.
 func (f *Front) Vouch(ctx context.Context, name string) error {
 	return f.amend(ctx, name, func(list roster.Roster, _ []epoch.Voter) (key string, patch []byte, err error) {
-		key, patch = roster.Vouching(name, list.Find(name).Writer)
+		writer := list.Find(name).Writer
+		if name == f.self.Name { // the roster names its last writer until it has met a neighbour
+			writer = roster.Writer(f.self.Writer)
+		}
+		key, patch = roster.Vouching(name, writer)
 		return key, patch, nil
 	})
 }
