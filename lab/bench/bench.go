@@ -58,6 +58,8 @@ type Scenario struct {
 	Flap bool `json:"flap"`
 	// Kill kills and restarts some nodes after the heal.
 	Kill bool `json:"kill"`
+	// Wipe has one depot that stayed go silent after the heal, and return with an empty disk.
+	Wipe bool `json:"wipe"`
 	// WrongClocks has one depot in five run [Machine.SkewedBinary].
 	WrongClocks bool `json:"wrong_clocks"`
 	// Hubs, unless it is 0, is how many depots can be dialled. They have fast links.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/lab/bench/link"
 )
 
@@ -38,6 +39,8 @@ func (s *Scenario) validate() error {
 		return errors.New("an outage lasts at least an hour, and its moment is from 0 to 1")
 	case s.Hubs > 0 && (s.Outage == Together || s.Outage == Split || s.Hubs > s.firstAway()):
 		return errors.New("hubs must stay, and depots that leave have no way to reach one another")
+	case s.Wipe && (s.Kill || s.Stopped || s.Apps || s.Join || s.Outage == Split):
+		return errors.New("wipe does not go with kill, stopped, split, --apps or --join")
 	}
 	return nil
 }
@@ -87,16 +90,23 @@ func (s *Scenario) inTouch(depot, hour int) []int {
 	return reached
 }
 
+// victim is the depot that stayed and is killed or wiped. It is a hub if there are two or more.
+const victim = 1
+
 // isKilled picks a third of the depots that return, and one that stayed.
 func (s *Scenario) isKilled(depot int) bool {
 	if s.leaves(depot) {
 		return s.Kill && (depot-s.firstAway())%3 == 0
 	}
-	return s.Kill && depot == 1
+	return s.Kill && depot == victim
 }
 
+func (s *Scenario) isWiped(depot int) bool { return s.Wipe && depot == victim }
+
 // staysUp reports whether a depot is one of those that live lag is measured among.
-func (s *Scenario) staysUp(depot int) bool { return !s.leaves(depot) && !s.isKilled(depot) }
+func (s *Scenario) staysUp(depot int) bool {
+	return !s.leaves(depot) && !s.isKilled(depot) && !s.isWiped(depot)
+}
 
 func (s *Scenario) hasWrongClock(depot int) bool {
 	return s.WrongClocks && (s.Spec.Depots-1-depot)%5 == 0
@@ -135,6 +145,41 @@ func (d *depot) crash(a *activity) {
 		d.stopNode(false)
 		sleep(a.ctx, share(0.15))
 		if err := d.startNode(a.ctx, true); err != nil {
+			d.abandon(err)
+		}
+	})
+}
+
+// handOver ends the writes of a depot that is to lose its disk, and sees that
+// another has them all. The run can then insist that none of them is lost.
+func (d *depot) handOver() error {
+	if !d.isWiped(d.index) {
+		return nil
+	}
+	d.writers.end()
+	d.beacons.end()
+	if err := d.mark(); err != nil { // the heal's mark, made early
+		return err
+	}
+	written, err := d.api.Patch(d.ctx, beaconKey(d.index), map[string]bool{"last": true}, client.Copies(2, time.Minute))
+	if err == nil && written.Copies < 2 {
+		return errors.New("no other depot took its last write")
+	}
+	return err
+}
+
+// loseDisk has the depot's machine die without closing its connections, and
+// later return with an empty disk.
+func (d *depot) loseDisk(a *activity) {
+	if !sleep(a.ctx, d.FaultsFor/6) {
+		return
+	}
+	d.whileDown(func() {
+		d.port.Change(func(c *link.Conditions) { c.Down = true })
+		d.stopNode(false)
+		sleep(a.ctx, d.FaultsFor/3)
+		d.port.Change(func(c *link.Conditions) { c.Down = false })
+		if err := d.startEmpty(a.ctx); err != nil {
 			d.abandon(err)
 		}
 	})

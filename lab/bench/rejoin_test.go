@@ -142,6 +142,17 @@ func TestOneHotFieldAmongDepotsThatOnlyDialOut(t *testing.T) {
 	requireSound(t, play(t, s))
 }
 
+func TestAHubLosesItsDiskDuringTheReturn(t *testing.T) {
+	s := small("freight", Alone)
+	s.Spec.Depots, s.Away = 5, 2
+	s.Hubs, s.Wipe = 2, true
+	result := play(t, s)
+	requireSound(t, result)
+	if result.Join.ReceivedBytes == 0 {
+		t.Error("the hub fetched nothing")
+	}
+}
+
 func TestAFalseAcknowledgementIsCaught(t *testing.T) {
 	for _, name := range []string{"scatter", "contend"} {
 		t.Run(name, func(t *testing.T) {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"slices"
 )
 
@@ -93,9 +94,9 @@ func newResult(scenario Scenario, records []*Record) *Result {
 		j.Acknowledged += record.Acknowledged
 		j.DrainSeconds = max(j.DrainSeconds, float64(record.DrainedMs-record.SilentMs)/1000)
 		j.Shed += record.Shed
+		j.Join = cmp.Or(j.Join, record.Join)
 		j.SwapPauseMs = max(j.SwapPauseMs, record.SwapPauseMs)
 	}
-	j.Join = records[len(records)-1].Join
 	j.timeReturn()
 	j.NetChangeBytes, j.FloorSeconds = scenario.floor(records)
 	j.Stayed = j.side(records[:scenario.firstAway()])
@@ -110,7 +111,12 @@ func newResult(scenario Scenario, records []*Record) *Result {
 }
 
 func (j *judge) timeReturn() {
+	timed := 0
 	for depot, record := range j.records {
+		if j.Scenario.isWiped(depot) {
+			continue // it has all the data to fetch, and is timed as a join
+		}
+		timed++
 		since := func(ms int64) float64 { return float64(ms-record.Heal.UnixMs) / 1000 }
 		if record.ConvergedMs != 0 {
 			j.Converged = append(j.Converged, since(record.ConvergedMs))
@@ -123,7 +129,7 @@ func (j *judge) timeReturn() {
 	}
 	slices.Sort(j.Converged)
 	slices.Sort(j.Swapped)
-	if len(j.Converged) == len(j.records) {
+	if len(j.Converged) == timed {
 		j.Seconds = j.Converged[len(j.Converged)-1]
 	}
 }

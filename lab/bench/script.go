@@ -218,6 +218,7 @@ func (d *depot) heal() {
 		d.stopLoad()
 		d.step("mark the last write", d.silence)
 	}
+	d.step("hand over the last writes", d.handOver)
 	newest := uint64(d.greatest("share the newest epoch", int64(d.lastSeen().epoch)))
 	const notice = 500 // milliseconds, for all to hear of the moment in time
 	healAt := time.UnixMilli(d.greatest("agree on the heal", time.Now().UnixMilli()+notice))
@@ -226,7 +227,7 @@ func (d *depot) heal() {
 	d.step("converge", func() error {
 		sleep(d.ctx, time.Until(healAt))
 		d.joinLinks(healAt)
-		if !d.Stopped {
+		if !d.Stopped && !d.isWiped(d.index) {
 			if err := d.mark(); err != nil {
 				return err
 			}
@@ -281,16 +282,22 @@ func (d *depot) join() {
 		}
 		d.observer.end() // its reads would rightly be refused
 		d.stopNode(false)
-		began := time.Now()
-		before, _ := d.port.Traffic()
-		if err := errors.Join(os.RemoveAll(d.dataDir()), d.startNode(d.ctx, true)); err != nil {
-			return err
-		}
-		after, _ := d.port.Traffic()
-		d.record.Join = Join{time.Since(began).Seconds(), after - before, takePeakMemory(d.process.Load().Pid)}
-		return nil
+		return d.startEmpty(d.ctx)
 	})
 	d.compareDigests(false)
+}
+
+// startEmpty deletes a stopped node's data, starts it, and times its join.
+func (d *depot) startEmpty(ctx context.Context) error {
+	began := time.Now()
+	before, _ := d.port.Traffic()
+	if err := errors.Join(os.RemoveAll(d.dataDir()), d.startNode(ctx, true)); err != nil {
+		return err
+	}
+	after, _ := d.port.Traffic()
+	join := Join{time.Since(began).Seconds(), after - before, takePeakMemory(d.process.Load().Pid)}
+	d.note(func(r *Record) { r.Join = join })
+	return nil
 }
 
 // startFaults begins whatever befalls the depot during the return.
@@ -301,6 +308,9 @@ func (d *depot) startFaults(healAt time.Time) *activity {
 	}
 	if d.isKilled(d.index) {
 		faults.Go(func() { d.crash(faults) })
+	}
+	if d.isWiped(d.index) {
+		faults.Go(func() { d.loseDisk(faults) })
 	}
 	if d.Profile && (d.index == d.firstAway()-1 || d.index == d.Spec.Depots-1) {
 		d.observer.Go(d.saveProfiles)
