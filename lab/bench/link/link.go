@@ -26,6 +26,10 @@ import (
 // mtu is the largest packet. In its UDP datagram it fills an Ethernet frame.
 const mtu = 1472
 
+// maxDials bounds a Port's dials at one time. Each takes a thread, and Go ends a
+// process that has 10,000, which the clients of many stalled nodes could reach.
+const maxDials = 16
+
 // A Shape describes one depot's link. The zero Shape is a perfect link.
 type Shape struct {
 	DownBytesPerSec int64         `json:"down_bytes_per_sec"`
@@ -90,6 +94,7 @@ type Port struct {
 	udp            *net.UDPConn
 	pumps          sync.WaitGroup
 	received, sent atomic.Int64
+	dials          chan struct{} // holds one value for each dial under way
 
 	changing   sync.Mutex
 	conditions atomic.Pointer[Conditions]
@@ -102,7 +107,7 @@ func Open(depot int, listen string) (*Port, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Port{depot: depot, udp: conn.(*net.UDPConn)}
+	p := &Port{depot: depot, udp: conn.(*net.UDPConn), dials: make(chan struct{}, maxDials)}
 	_ = p.udp.SetReadBuffer(4 << 20) // a smaller buffer only loses more of a burst
 	p.namespace, p.tun, err = newNamespace(Addr(depot))
 	if err != nil {
@@ -143,6 +148,12 @@ func (p *Port) Traffic() (received, sent int64) { return p.received.Load(), p.se
 
 // Dial connects from inside the namespace. The address must not need a lookup.
 func (p *Port) Dial(ctx context.Context, network, addr string) (conn net.Conn, err error) {
+	select {
+	case p.dials <- struct{}{}:
+		defer func() { <-p.dials }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 	err = p.Inside(func() error {
 		conn, err = new(net.Dialer).DialContext(ctx, network, addr)
 		return err
