@@ -167,6 +167,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		Log:       sc.Log,
 	}, r.store.Shelf(), r.transfer)
 	r.sync.building = r.rejoin.Building
+	r.sync.nearSwap = r.nearSwap
 
 	r.epochs.rejected = map[epoch.ID]string{}
 	// The roster comes first, or a founder would count itself a majority for a while.

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -17,6 +18,7 @@ type syncStore struct {
 	self      clock.WriterID
 	published clock.Seq
 	building  func() bool // a fetched snapshot
+	nearSwap  func() bool
 	sifting   sifting
 	// behindSince is when the node, with a peer in reach, last began to join or rejoin.
 	behindSince time.Time
@@ -33,6 +35,19 @@ func (s *syncStore) Apply(spans []crdt.Span) error {
 // BusyForRuns implements [relay.Store]. Other returning depots, still on the old epoch, offer
 // their backlogs. But nobody can have this node's until it has swapped, so its snapshot goes first.
 func (s *syncStore) BusyForRuns() bool { return s.building() || s.Store.BusyForRuns() }
+
+// HoldsBackRuns implements [relay.Store]. A backlog that went to another returning depot before
+// the swap would take its beaten values along, and from there they would reach the whole swarm.
+func (s *syncStore) HoldsBackRuns() bool { return s.nearSwap() }
+
+// nearSwap reports that the node is on its way to a newer epoch, and can expect to get there.
+func (r *Replica) nearSwap() bool {
+	if r.newest() == r.epoch || r.epochs.unreadable != "" || r.rejoin.Progress().Failure != nil {
+		return false
+	}
+	hasIt := func(n mesh.Neighbour) bool { return n.Epoch == r.newest() }
+	return !r.epochs.fetching || r.rejoin.Promising() || slices.ContainsFunc(r.mesh.Neighbours(), hasIt)
+}
 
 // Clock implements [relay.Store].
 func (s *syncStore) Clock() clock.Vector {

@@ -51,6 +51,30 @@ func (d *depot) entries(key string) []crdt.Entry {
 	return entries
 }
 
+// Its beaten values are withdrawn only after the swap, and a fellow would pass them on.
+func TestAReturningDepotKeepsItsBacklogFromFellowsUntilItSwaps(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c", "d", "e")
+	a, d, e := s[0], s[3], s[4]
+	d.writeBacklogAlone()
+	a.world.Isolate(e.node)
+	a.world.Run(time.Minute)
+	a.increment("k")
+	a.compactNow()
+	awaitCurrent(s[:3]...)
+
+	e.busyFor = 5 * time.Second // so that it stays on the old epoch
+	d.busyFor = time.Second
+	a.world.Heal()
+	d.await("it swaps", func() bool {
+		if d.epoch != a.epoch && d.relay.Stats().Scans > 0 {
+			t.Fatal("it read its backlog for a fellow")
+		}
+		return d.epoch == a.epoch
+	})
+	d.busyFor, e.busyFor = 0, 0
+	awaitCurrent(s...)
+}
+
 func TestAFellowsBacklogWaitsForTheBuilder(t *testing.T) {
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	a, d, e := s[0], s[3], s[4]

@@ -60,6 +60,8 @@ type Store interface {
 	Apply([]crdt.Span) error
 	// BusyForRuns reports that the node has room and time for live changes, but for no more runs.
 	BusyForRuns() bool
+	// HoldsBackRuns reports that no run should be read yet, because they will soon be smaller.
+	HoldsBackRuns() bool
 	// Runs runs off the loop. For each dot, in order, it returns all of that
 	// writer's later changes. To bound its memory it may leave out the last
 	// writers, and end a run early.

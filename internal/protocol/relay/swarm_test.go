@@ -174,6 +174,8 @@ func (n *node) Clock() clock.Vector { return n.clock.Clone() }
 
 func (n *node) BusyForRuns() bool { return n.busy }
 
+func (n *node) HoldsBackRuns() bool { return false }
+
 // Apply insists that each span extends the clock, and is just what was written.
 func (n *node) Apply(spans []crdt.Span) error {
 	if n.refuse != nil {
