@@ -99,7 +99,7 @@ func TestABusyStoreHoldsUpRunsButNotLiveChanges(t *testing.T) {
 	s.Run(5 * time.Second)
 	source.write()
 	s.Run(time.Second)
-	if got := slow.Stats(); slow.clock[source.writer] != 1 || got.RunsIn != 1 || len(slow.in.unpacker.queue) == 0 || got.RunBytesIn > backlogs*runBytes*2/3 {
+	if got := slow.Stats(); slow.clock[source.writer] != 1 || got.RunsIn != 1 || len(slow.in.unpacker.queue) == 0 || got.RunBytesIn > backlogs*runBytes/2 {
 		t.Errorf("while busy: %+v", got)
 	}
 	slow.busy = false
@@ -184,7 +184,7 @@ func TestARunIsPassedOnAsItComes(t *testing.T) {
 	for i, n := range s.nodes[1:] {
 		n.join(s.nodes[i])
 	}
-	s.await(s.nodes, 8*time.Second)
+	s.await(s.nodes, 7*time.Second)
 	if got := s.sum(func(s Stats) uint64 { return s.RunBytesIn }); got > 26_000_000 {
 		t.Errorf("%d bytes were received", got)
 	}
