@@ -465,8 +465,7 @@ func (ed *editor) settle(h *Held) {
 		e := &ed.entries[i]
 		d.at = max(d.at, e.Time+1)
 		other := holderOf(e)
-		sameGroupAsPool := e.Life == h.Life && (h.Writer == 0 || other.path == settlePath(h.Life, 0))
-		if e.Kind == Settle && ed.inForce(i) && (sameGroupAsPool || slices.Contains(paths, other.path)) {
+		if e.Kind == Settle && ed.inForce(i) && (d.sharesIncrements(other) || slices.Contains(paths, other.path)) {
 			c.dependOn(ed.State, e, mustStand)
 			d.follows = append(d.follows, e.Dot())
 		}

@@ -280,6 +280,22 @@ var stories = map[string]string{
 		3 retry
 		4 retry last
 		heal => deleted 3 {"n":1000}; {"n":111}`,
+	"a discard of a writer's entry outlives a repeated retry of the pool": poolBesideTwoTallies + `
+		3 retry
+		4 retry
+		4 discard last
+		heal => deleted 3 {"n":1000}; {"n":11}`,
+	"a retry of a writer's entry outlives a repeated retry of the pool": poolBesideTwoTallies + `
+		3 retry
+		4 retry
+		4 retry last
+		heal => deleted 3 {"n":1000}; {"n":111}`,
+	"a discard of the pool outlives a repeated retry of a writer's entry": poolBesideTwoTallies + `
+		3 hears 4
+		3 retry last
+		4 retry last
+		4 discard
+		heal => deleted 3 {"n":1000}; {"n":100}`,
 	"a retry of the pool does not repeat an older epoch's retry of what has joined it": poolBesideTwoTallies + `
 		4 retry last
 		1 pools
