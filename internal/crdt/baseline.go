@@ -15,16 +15,17 @@ type baseline struct {
 	// awaited has those that only unconditional deletes have ended, while a transaction waits.
 	// Such a delete may have come after that transaction, and must not make it fall.
 	awaited []clock.Dot
-	fallen  map[clock.Dot]bool // the transactions that are in quarantine
-	// held has the first change of each quarantine entry.
+	fallen  []clock.Dot // the transactions that are in quarantine, in order
+	// held has the first change of each quarantine entry. A key may have thousands, and only
+	// a retry or discard asks about them, so until then it is nil, and so is orphans.
 	held map[Path]clock.Seq
 	// orphans are the entries that a replica with more changes may list in another way.
 	orphans []Held
 	expiry  int64 // the Time of the document's deadline
 }
 
-func (s *State) baseline() *baseline {
-	b := new(baseline)
+func newBaseline(entries []Entry, cut clock.Vector, withQuarantine bool) *baseline {
+	s, b := Resolve(entries, Committed(cut)), new(baseline)
 	for i := range s.lives {
 		l := &s.lives[i]
 		if l.fate == standing || l.fate == orphaned && l.created != nil {
@@ -43,25 +44,29 @@ func (s *State) baseline() *baseline {
 	}
 	for i := 0; i < len(s.entries) && s.entries[i].Life.Writer == 0; i++ {
 		if e := &s.entries[i]; e.Kind == Lost {
-			if b.fallen == nil {
-				b.fallen = map[clock.Dot]bool{}
-			}
-			b.fallen[clock.Dot{Writer: e.Writer, Seq: e.Life.Seq}] = true
+			b.fallen = append(b.fallen, clock.Dot{Writer: e.Writer, Seq: e.Life.Seq})
 		}
 	}
+	slices.SortFunc(b.fallen, clock.Dot.Compare)
+	if e := s.latestExpiry(); e != nil {
+		b.expiry = e.Time
+	}
+	if !withQuarantine {
+		return b
+	}
+	b.held = map[Path]clock.Seq{}
 	for _, h := range s.Quarantine() {
-		if b.held == nil {
-			b.held = map[Path]clock.Seq{}
-		}
 		b.held[settlePath(h.Life, h.Writer)] = h.oldest
 		if h.Reason == Orphaned {
 			b.orphans = append(b.orphans, Held{Writer: h.Writer, Seq: h.Seq, oldest: h.oldest})
 		}
 	}
-	if e := s.latestExpiry(); e != nil {
-		b.expiry = e.Time
-	}
 	return b
+}
+
+func (b *baseline) fell(txn clock.Dot) bool {
+	_, found := slices.BinarySearchFunc(b.fallen, txn, clock.Dot.Compare)
+	return found
 }
 
 // allows checks that what a claim is about has not gone with an epoch. A snapshot

@@ -2,13 +2,7 @@ package crdt
 
 import (
 	"cmp"
-	"container/heap"
-	"iter"
-	"maps"
 	"slices"
-	"strings"
-
-	"github.com/tidwall/btree"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
@@ -20,305 +14,265 @@ import (
 // after those that it builds on. A transaction stands if at its turn it has seen every
 // claim that then holds what it wants. Otherwise it falls, and holds nothing.
 //
-// Playing them all again for each arrival would take too long. So each key keeps its
-// transactions in order, and an arrival replays only those that come after it on its
-// keys, and then on the keys of any whose verdict changed.
+// Playing them all again for each arrival would take too long. So a transaction is kept
+// where the one thing that can change its verdict will find it:
+//
+//   - If it lacks a change, it is parked under that change's writer.
+//   - If a transaction that it builds on waits, or has the wrong verdict, it sleeps under
+//     that one. After an outage nearly all of a backlog does, at almost no cost.
+//   - Otherwise it is a contender, and has a place in the lineup of each of its keys. When
+//     a key's holders change, the contenders further down its lineup are judged again.
 //
 // A Replay is not safe for concurrent use, but the [Verdicts] that it gives are.
 type Replay struct {
-	cut  clock.Vector
-	txns map[clock.Dot]*txn
-	keys map[string]*lineup
-	// A transaction that waits is parked under the first thing that it lacks.
-	lacksChange map[clock.WriterID]*parked
-	lacksTurn   map[*txn][]*txn
-
-	verdicts *btree.BTreeG[judged]
+	ledger
+	cut      clock.Vector
+	lines    []*lineup // by the ledger's number for their key
+	parked   map[clock.WriterID]*[]parked
+	verdicts verdictTable
 	carried  int
-	queue    turns
+
+	ready    []turn // may be due a turn
+	queue    turns  // due a verdict
 	replayed []*lineup
 	changed  []*lineup
 
-	// Scratch space: for the record in hand, its keys' lineups, and an earlier record.
+	// Scratch space for the record in hand, and an earlier one.
 	inHand, earlier recordDecoder
-	lines           []*lineup
 }
 
-// txn is a transaction in a replay. Its record stays encoded, as a node may hold millions.
-type txn struct {
-	id      clock.Dot
-	last    clock.Seq
-	rank    int64 // its timestamp; once it has a turn, past the ranks of its dependencies
-	encoded string
-	verdict Verdict
-	// carried says that the snapshot holds it undecided.
-	carried         bool
-	hasTurn, queued bool
-	// grown says that its holders are not those that later transactions were judged by.
-	grown bool
+// parked is a transaction that waits for one of a writer's changes.
+type parked struct {
+	lacks clock.Seq
+	txn   txnRef
 }
 
-func (t *txn) record(d *recordDecoder) *record {
-	// A record that does not decode has no parts, on every replica alike.
-	rec, _ := d.decode(&Entry{Writer: t.id.Writer, Tag: uint64(t.id.Seq), Seq: t.last, Value: t.encoded})
-	return rec
-}
+func compareParked(a, b parked) int { return cmp.Compare(a.lacks, b.lacks) }
 
-func compareTurns(a, b *txn) int {
-	if a.rank != b.rank {
-		return cmp.Compare(a.rank, b.rank)
-	}
-	return a.id.Compare(b.id)
-}
-
-// lineup is one key's transactions that have a turn, in order, and what came before them.
+// lineup is one key's contenders, in order, and what came before them.
 type lineup struct {
-	key    string
-	base   *baseline
-	turns  []*txn
-	cursor int // where among them the next to be judged probably is
-	// holders is those of the turns that stand, and so may hold something. After an outage
-	// most have fallen, and each would otherwise look back over all the others.
-	holders []*txn
+	key   string
+	base  *baseline // nil until it has had a contender
+	turns []turn
+	// holders is those of the turns that stand, and so may hold something.
+	holders []turn
 	// replayed says that all later turns need judging, and changed that a verdict has.
 	replayed, changed bool
 }
 
 // NewReplay starts from the snapshot with this cut.
 func NewReplay(cut clock.Vector) *Replay {
-	r := &Replay{
-		cut: cut, txns: map[clock.Dot]*txn{}, keys: map[string]*lineup{},
-		lacksChange: map[clock.WriterID]*parked{}, lacksTurn: map[*txn][]*txn{},
-	}
-	r.verdicts = btree.NewBTreeGOptions(func(a, b judged) bool { return a.id.Compare(b.id) < 0 }, btree.Options{NoLocks: true})
+	r := &Replay{ledger: newLedger(), cut: cut, parked: map[clock.WriterID]*[]parked{}}
+	r.queue.compare = r.compareTurns
 	return r
 }
 
 // Len is the number of transactions that are not final.
-func (r *Replay) Len() int { return len(r.txns) }
+func (r *Replay) Len() int { return len(r.refs) }
 
-// Has reports whether a Record entry has been added already.
-func (r *Replay) Has(e *Entry) bool {
-	t := r.txns[e.txn()]
-	return t != nil && t.last >= e.Seq
-}
+// Keys lists the keys that those transactions write.
+func (r *Replay) Keys() []string { return slices.Clip(r.names.keys) }
 
-// Keys lists, in order, the keys that those transactions write.
-func (r *Replay) Keys() []string { return slices.Sorted(maps.Keys(r.keys)) }
-
-// Add takes in Record entries, from the snapshot or from beyond its cut, which it may reorder,
-// and brings the verdicts up to date. It must be given every record that known covers. Folded reads a key
-// from the snapshot. If that fails, no verdict has changed.
-//
-// It returns the keys that may show something else because a verdict changed.
+// Add is [Replay.Take] for each record, followed by [Replay.Judge].
 func (r *Replay) Add(records []Entry, known Known, folded func(key string) ([]Entry, error)) ([]string, error) {
-	// Taking them in about the order of their turns lets nearly all go on the end of their lineups.
-	slices.SortStableFunc(records, func(a, b Entry) int { return cmp.Compare(a.Time, b.Time) })
 	for i := range records {
-		if err := r.prepare(&records[i], folded); err != nil {
-			return nil, err
-		}
+		r.Take(&records[i])
 	}
-	var ready []*txn
-	for i := range records {
-		if t := r.admit(&records[i]); t != nil {
-			ready = append(ready, t)
-		}
-	}
-	for w, p := range r.lacksChange {
-		if known.Covers(clock.Dot{Writer: w, Seq: p.soonest}) {
-			ready = append(ready, p.txns...)
-			delete(r.lacksChange, w)
-		}
-	}
-	for i := 0; i < len(ready); i++ {
-		if t := ready[i]; r.giveTurn(t, known) && len(r.lacksTurn) > 0 {
-			ready = append(ready, r.lacksTurn[t]...)
-			delete(r.lacksTurn, t)
-		}
-	}
-	r.play()
-	var changed []string
-	for _, line := range r.changed {
-		changed, line.changed = append(changed, line.key), false
-	}
-	r.changed = r.changed[:0]
-	return changed, nil
+	return r.Judge(known, folded)
 }
 
-// prepare reads what the snapshot says of each key that a record has a condition on.
-func (r *Replay) prepare(e *Entry, folded func(key string) ([]Entry, error)) error {
-	rec, _ := r.inHand.decode(e)
-	for i := range rec.parts {
-		p := &rec.parts[i]
-		line := r.keys[p.key]
-		if line == nil {
-			line = &lineup{key: strings.Clone(p.key)}
-			r.keys[line.key] = line
-		}
-		if line.base == nil && rec.conditional() {
-			entries, err := folded(p.key)
-			if err != nil {
-				return err
-			}
-			line.base = Resolve(entries, Committed(r.cut)).baseline()
-		}
-	}
-	return nil
-}
-
-// admit returns the record's transaction, if that is new.
-func (r *Replay) admit(e *Entry) *txn {
-	t := r.txns[e.txn()]
-	if t == nil {
-		t = &txn{id: e.txn(), last: e.Seq, rank: e.Time, encoded: strings.Clone(e.Value), carried: r.cut.Covers(e.Dot())}
-		if t.carried {
+// Take copies in a Record entry, unless it has been taken already. The snapshot's
+// must come before those beyond its cut.
+func (r *Replay) Take(e *Entry) {
+	ref := r.refs[e.txn()]
+	if ref == 0 {
+		ref = r.add(txn{id: e.txn(), rank: e.Time, verdict: Waits, carried: r.cut.Covers(e.Dot())})
+		r.ready = append(r.ready, turn{e.Time, ref})
+		if r.txn(ref).carried {
 			r.carried++
 		}
-		r.txns[t.id] = t
-		t.verdict = Waits // [Replay.giveTurn] records that, if it lasts
-		return t
+	} else if t := r.txn(ref); e.Seq <= t.last {
+		return
+	} else if t.contends { // its writer has extended it
+		t.grown = true
+		r.enqueue(ref)
 	}
-	if e.Seq > t.last { // its writer has extended it
-		t.last, t.encoded = e.Seq, strings.Clone(e.Value)
-		if t.hasTurn {
-			t.grown = true
-			r.enqueue(t)
+	// A record that does not decode has no parts, on every replica alike.
+	rec, _ := r.inHand.decode(e)
+	r.store(r.txn(ref), rec)
+	for _, key := range r.names.keys[len(r.lines):] {
+		r.lines = append(r.lines, &lineup{key: key})
+	}
+}
+
+// Judge brings the verdicts up to date. Every record that known covers must have been
+// taken. Folded reads a key from the snapshot. If that fails, the replay is of no more use.
+//
+// It returns the keys that may show something else because a verdict changed.
+func (r *Replay) Judge(known Known, folded func(key string) ([]Entry, error)) ([]string, error) {
+	for w, list := range r.parked {
+		for len(*list) > 0 && known.Covers(clock.Dot{Writer: w, Seq: (*list)[0].lacks}) {
+			r.makeReady(heapPop(list, compareParked).txn)
+		}
+		if len(*list) == 0 {
+			delete(r.parked, w)
 		}
 	}
-	return nil
-}
-
-// undecided returns a dependency's transaction, unless it is plain or final.
-func (r *Replay) undecided(d dependency) *txn {
-	t := r.txns[d.txn()]
-	if t == nil || r.cut.Covers(d.Dot) && !t.carried {
-		return nil
+	// In about the order of their turns, few find that what they build on has had none yet.
+	slices.SortFunc(r.ready, r.compareTurns)
+	for i := 0; i < len(r.ready); i++ {
+		r.giveTurn(r.ready[i].txn, known)
 	}
-	return t
-}
-
-// giveTurn puts a transaction in its keys' lineups, or parks it until it may have a turn.
-func (r *Replay) giveTurn(t *txn, known Known) bool {
-	rec, rank := t.record(&r.inHand), t.rank
-	for _, d := range rec.after {
-		earlier := r.undecided(d)
-		switch {
-		case !known.Covers(d.Dot):
-			r.park(t, d.Dot)
-			r.verdicts.Set(judged{t.id, Waits})
-			return false
-		case earlier == nil:
-		case !earlier.hasTurn:
-			r.lacksTurn[earlier] = append(r.lacksTurn[earlier], t)
-			r.verdicts.Set(judged{t.id, Waits})
-			return false
-		default:
-			rank = max(rank, earlier.rank+1)
-		}
-	}
-	t.rank, t.hasTurn = rank, true
-	for i := range rec.parts {
-		line := r.keys[rec.parts[i].key]
-		line.turns = slices.Insert(line.turns, place(line.turns, t), t)
-	}
-	r.enqueue(t)
-	return true
-}
-
-// parked is the transactions that wait for changes of one writer.
-type parked struct {
-	soonest clock.Seq
-	txns    []*txn
-}
-
-func (r *Replay) park(t *txn, lacks clock.Dot) {
-	p := r.lacksChange[lacks.Writer]
-	if p == nil {
-		p = &parked{soonest: lacks.Seq}
-		r.lacksChange[lacks.Writer] = p
-	}
-	p.soonest, p.txns = min(p.soonest, lacks.Seq), append(p.txns, t)
-}
-
-// place is where t is among some turns, or would be.
-func place(turns []*txn, t *txn) int {
-	if n := len(turns); n == 0 || compareTurns(turns[n-1], t) < 0 {
-		return n
-	}
-	i, _ := slices.BinarySearchFunc(turns, t, compareTurns)
-	return i
-}
-
-func (r *Replay) enqueue(t *txn) {
-	if !t.queued {
-		t.queued = true
-		r.queue.push(t)
-	}
-}
-
-// play judges the queued transactions in order, and all that their verdicts bear on.
-func (r *Replay) play() {
+	r.ready = nil
 	for !r.queue.empty() {
-		t := r.queue.pop()
-		rec := t.record(&r.inHand)
-		r.lines = r.lines[:0]
-		for i := range rec.parts {
-			r.lines = append(r.lines, r.keys[rec.parts[i].key])
-		}
-		verdict := Stands
-		if !rec.conditional() {
-			verdict = Landed
-		} else if !r.stands(t, rec) {
-			verdict = Falls
-		}
-		changed := verdict != t.verdict
-		holdersChange := changed && (verdict == Stands || t.verdict == Stands)
-		// One that arrives and falls holds nothing, and nothing that needs it had a turn.
-		matters := holdersChange || t.grown
-		t.queued, t.grown = false, false
-		r.set(t, verdict)
-		for _, line := range r.lines {
-			if changed && !line.changed {
-				line.changed, r.changed = true, append(r.changed, line)
-			}
-			if holdersChange {
-				line.seat(t)
-			}
-			if matters && !line.replayed {
-				line.replayed, r.replayed = true, append(r.replayed, line)
-			}
-			if next := line.after(t); line.replayed && next != nil {
-				r.enqueue(next)
-			}
+		if err := r.play(r.queue.pop(), folded); err != nil {
+			return nil, err
 		}
 	}
 	for _, line := range r.replayed {
 		line.replayed = false
 	}
-	r.replayed = r.replayed[:0]
+	changed := make([]string, len(r.changed))
+	for i, line := range r.changed {
+		changed[i], line.changed = line.key, false
+	}
+	r.replayed, r.changed = r.replayed[:0], r.changed[:0]
+	return changed, nil
 }
 
-// after returns the turn that follows t's, or nil.
-func (l *lineup) after(t *txn) *txn {
-	if l.cursor >= len(l.turns) || l.turns[l.cursor] != t {
-		l.cursor = place(l.turns, t)
+// Verdicts returns the present verdicts. It copies nothing.
+func (r *Replay) Verdicts() Verdicts {
+	return Verdicts{rows: r.verdicts.publish(), Carried: r.carried > 0}
+}
+
+func (r *Replay) makeReady(ref txnRef) { r.ready = append(r.ready, turn{r.txn(ref).rank, ref}) }
+
+func (r *Replay) enqueue(ref txnRef) {
+	if t := r.txn(ref); !t.queued {
+		t.queued = true
+		r.queue.push(turn{t.rank, ref})
 	}
-	l.cursor++
-	if l.cursor == len(l.turns) {
+}
+
+// sleep leaves a transaction until something happens to an earlier one.
+func (r *Replay) sleep(ref txnRef, under *txn) {
+	r.txn(ref).nextSleeper, under.sleepers = under.sleepers, ref
+}
+
+func (r *Replay) wakeSleepers(under *txn, then func(txnRef)) {
+	for ref := under.sleepers; ref != 0; ref = r.txn(ref).nextSleeper {
+		then(ref)
+	}
+	under.sleepers = 0
+}
+
+// undecided returns a dependency's transaction, unless it is plain or final.
+func (r *Replay) undecided(d dependency) *txn {
+	ref := r.refs[d.txn()]
+	if ref == 0 || r.cut.Covers(d.Dot) && !r.txn(ref).carried {
 		return nil
 	}
-	return l.turns[l.cursor]
+	return r.txn(ref)
 }
 
-// seat adds t to the holders or takes it away, as its verdict says.
-func (l *lineup) seat(t *txn) {
-	i := place(l.holders, t)
-	seated := i < len(l.holders) && l.holders[i] == t
-	if t.verdict == Stands && !seated {
-		l.holders = slices.Insert(l.holders, i, t)
-	} else if t.verdict != Stands && seated {
-		l.holders = slices.Delete(l.holders, i, i+1)
+// giveTurn fixes a transaction's place in the order, once all that it builds on have theirs.
+func (r *Replay) giveTurn(ref txnRef, known Known) {
+	t := r.txn(ref)
+	rank := t.rank
+	for _, d := range r.dependencies(t, &r.inHand) {
+		if !known.Covers(d.Dot) {
+			if r.parked[d.Writer] == nil {
+				r.parked[d.Writer] = new([]parked)
+			}
+			heapPush(r.parked[d.Writer], parked{d.Seq, ref}, compareParked)
+			r.verdicts.set(t.id, Waits)
+			return
+		}
+		earlier := r.undecided(d)
+		if earlier == nil {
+			continue
+		}
+		if !earlier.hasTurn {
+			r.sleep(ref, earlier)
+			r.verdicts.set(t.id, Waits)
+			return
+		}
+		rank = max(rank, earlier.rank+1)
+	}
+	t.rank, t.hasTurn = rank, true
+	r.enqueue(ref)
+	r.wakeSleepers(t, r.makeReady)
+}
+
+// play judges a transaction, and queues those that its verdict bears on.
+func (r *Replay) play(at turn, folded func(key string) ([]Entry, error)) error {
+	t := r.txn(at.txn)
+	rec := r.record(t, &r.inHand)
+	verdict, contends := Falls, false
+	if !rec.conditional() {
+		verdict = Landed
+	} else if earlier := r.undoneBy(t, rec); earlier != nil {
+		r.sleep(at.txn, earlier)
+	} else if err := r.readBaselines(rec, folded); err != nil {
+		return err
+	} else if contends = true; r.stands(at, rec) {
+		verdict = Stands
+	}
+
+	changed := verdict != t.verdict
+	holdersChange := changed && (verdict == Stands || t.verdict == Stands)
+	for i := range rec.parts {
+		line := r.lines[rec.parts[i].number]
+		if changed && !line.changed {
+			line.changed, r.changed = true, append(r.changed, line)
+		}
+		if contends != t.contends {
+			line.turns = r.seat(line.turns, at, contends)
+		}
+		if holdersChange {
+			line.holders = r.seat(line.holders, at, verdict == Stands)
+		}
+		if (holdersChange || t.grown) && !line.replayed {
+			line.replayed, r.replayed = true, append(r.replayed, line)
+		}
+		if line.replayed {
+			r.enqueueNext(line, at)
+		}
+	}
+	t.verdict, t.contends, t.queued, t.grown = verdict, contends, false, false
+	if changed {
+		r.verdicts.set(t.id, verdict)
+		r.wakeSleepers(t, r.enqueue)
+	}
+	return nil
+}
+
+// place is where a turn is among some others, or would be.
+func (r *Replay) place(turns []turn, at turn) (i int, found bool) {
+	if n := len(turns); n == 0 || turns[n-1].rank < at.rank {
+		return n, false
+	}
+	return slices.BinarySearchFunc(turns, at, r.compareTurns)
+}
+
+// seat adds a turn to some others, or takes it away.
+func (r *Replay) seat(turns []turn, at turn, wanted bool) []turn {
+	switch i, seated := r.place(turns, at); {
+	case wanted && !seated:
+		return slices.Insert(turns, i, at)
+	case seated && !wanted:
+		return slices.Delete(turns, i, i+1)
+	}
+	return turns
+}
+
+func (r *Replay) enqueueNext(line *lineup, after turn) {
+	i, seated := r.place(line.turns, after)
+	if seated {
+		i++
+	}
+	if i < len(line.turns) {
+		r.enqueue(line.turns[i].txn)
 	}
 }
 
@@ -326,36 +280,70 @@ func (r *record) conditional() bool {
 	return slices.ContainsFunc(r.parts, func(p part) bool { return len(p.paths) > 0 || p.is(settles) })
 }
 
-// stands checks a transaction's conditions at its turn.
-func (r *Replay) stands(t *txn, rec *record) bool {
+// resumed reports whether an epoch has decided the first part of a transaction that was
+// then extended. The rest follows that part, which has met the original conditions.
+func (r *Replay) resumed(t *txn) bool { return !t.carried && r.cut.Covers(t.id) }
+
+// needsVerdict reports whether a dependency must do more than arrive.
+func (d dependency) needsVerdict() bool { return d.needs != anyVerdict && d.first != 0 }
+
+// undoneBy returns an undecided transaction that t builds on, and whose verdict makes t fall.
+func (r *Replay) undoneBy(t *txn, rec *record) *txn {
+	if r.resumed(t) {
+		return nil
+	}
+	for _, d := range rec.after {
+		if !d.needsVerdict() {
+			continue
+		}
+		if earlier := r.undecided(d); earlier != nil && (earlier.verdict == Falls) != (d.needs == mustFall) {
+			return earlier
+		}
+	}
+	return nil
+}
+
+// readBaselines reads what the snapshot says of a record's keys.
+func (r *Replay) readBaselines(rec *record, folded func(key string) ([]Entry, error)) error {
+	for i := range rec.parts {
+		p := &rec.parts[i]
+		line := r.lines[p.number]
+		if line.base != nil && (line.base.held != nil || !p.is(settles)) {
+			continue
+		}
+		entries, err := folded(line.key)
+		if err != nil {
+			return err
+		}
+		line.base = newBaseline(entries, r.cut, p.is(settles))
+	}
+	return nil
+}
+
+// stands checks a contender's conditions at its turn.
+func (r *Replay) stands(at turn, rec *record) bool {
 	fellBefore := func(id clock.Dot) bool {
-		return slices.ContainsFunc(r.lines, func(l *lineup) bool { return l.base.fallen[id] })
+		return slices.ContainsFunc(rec.parts, func(p part) bool { return r.lines[p.number].base.fell(id) })
 	}
 	holdsStill := func(claim clock.Dot) bool {
 		isIt := func(h holder) bool { return h.dot == claim }
-		return slices.ContainsFunc(rec.parts, func(p part) bool { return slices.ContainsFunc(r.keys[p.key].base.holders, isIt) })
+		return slices.ContainsFunc(rec.parts, func(p part) bool { return slices.ContainsFunc(r.lines[p.number].base.holders, isIt) })
 	}
-	// An epoch may have decided the first part of a transaction that was then extended.
-	// The rest follows that part, which has met the original conditions.
-	resumed := r.cut.Covers(t.id) && !t.carried
-	if resumed && fellBefore(t.id) {
+	resumed := r.resumed(r.txn(at.txn))
+	if resumed && fellBefore(rec.id) {
 		return false
 	}
 	for _, d := range rec.after {
-		if d.needs == anyVerdict || d.first == 0 || resumed {
+		if resumed || !d.needsVerdict() || r.undecided(d) != nil {
 			continue
 		}
 		// If a snapshot still has the claim, what fell was a later extension of it.
-		fell := fellBefore(d.txn()) && !holdsStill(d.Dot)
-		if earlier := r.undecided(d); earlier != nil {
-			fell = earlier.verdict == Falls
-		}
-		if fell != (d.needs == mustFall) {
+		if fell := fellBefore(d.txn()) && !holdsStill(d.Dot); fell != (d.needs == mustFall) {
 			return false
 		}
 	}
 	for i := range rec.parts {
-		if !r.holds(t, rec, &rec.parts[i], r.lines[i], resumed) {
+		if !r.holds(at, rec, &rec.parts[i], resumed) {
 			return false
 		}
 	}
@@ -363,8 +351,8 @@ func (r *Replay) stands(t *txn, rec *record) bool {
 }
 
 // holds checks one part of a transaction.
-func (r *Replay) holds(t *txn, rec *record, p *part, line *lineup, resumed bool) bool {
-	holders := line.holdersBefore(t, &r.earlier)
+func (r *Replay) holds(at turn, rec *record, p *part, resumed bool) bool {
+	holders := func(yield func(holder) bool) { r.holdersBefore(at, p.number, yield) }
 	if p.is(createsPlain) {
 		for h := range rivals(holders, []Path{""}) {
 			if h.path == "" && !h.shared && !p.allows(h) {
@@ -395,111 +383,28 @@ func (r *Replay) holds(t *txn, rec *record, p *part, line *lineup, resumed bool)
 	if resumed {
 		return followsItself || p.is(everReleased)
 	}
-	return line.base.allows(p, r.cut)
+	return r.lines[p.number].base.allows(p, r.cut)
 }
 
-// holdersBefore yields the claims on a key that stand before t's turn, newest first.
-func (l *lineup) holdersBefore(t *txn, d *recordDecoder) iter.Seq[holder] {
-	return func(yield func(holder) bool) {
-		for _, earlier := range slices.Backward(l.holders[:place(l.holders, t)]) {
-			rec := earlier.record(d)
-			p := &rec.parts[slices.IndexFunc(rec.parts, func(p part) bool { return p.key == l.key })]
-			if p.is(createsPlain) && !yield(holder{dot: p.life, life: p.life, shared: true}) {
-				return
-			}
-			for _, path := range p.paths {
-				if !yield(holder{dot: rec.dot(), life: p.life, path: path, released: p.is(leavesEmpty), level: p.level}) {
-					return
-				}
-			}
+// holdersBefore yields the claims on a key that stand before a turn, newest first.
+func (r *Replay) holdersBefore(at turn, key keyNumber, yield func(holder) bool) {
+	line := r.lines[key]
+	before, _ := r.place(line.holders, at)
+	for _, earlier := range slices.Backward(line.holders[:before]) {
+		t := r.txn(earlier.txn)
+		p := r.part(t, key, &r.earlier)
+		if p.is(createsPlain) && !yield(holder{dot: p.life, life: p.life, shared: true}) {
+			return
 		}
-		for _, h := range l.base.holders {
-			if !yield(h) {
+		for _, path := range p.paths {
+			if !yield(holder{dot: t.dot(), life: p.life, path: path, released: p.is(leavesEmpty), level: p.level}) {
 				return
 			}
 		}
 	}
-}
-
-// turns is a priority queue of transactions, earliest first. Most are added in order,
-// and those pass through a plain list rather than the heap.
-type turns struct {
-	inOrder []*txn
-	others  turnHeap
-}
-
-func (q *turns) empty() bool { return len(q.inOrder)+len(q.others) == 0 }
-
-func (q *turns) push(t *txn) {
-	if n := len(q.inOrder); n == 0 || compareTurns(q.inOrder[n-1], t) < 0 {
-		q.inOrder = append(q.inOrder, t)
-	} else {
-		heap.Push(&q.others, t)
+	for _, h := range line.base.holders {
+		if !yield(h) {
+			return
+		}
 	}
-}
-
-func (q *turns) pop() *txn {
-	if len(q.inOrder) == 0 || len(q.others) > 0 && compareTurns(q.others[0], q.inOrder[0]) < 0 {
-		return heap.Pop(&q.others).(*txn)
-	}
-	t := q.inOrder[0]
-	q.inOrder = q.inOrder[1:]
-	return t
-}
-
-type turnHeap []*txn
-
-func (h turnHeap) Len() int           { return len(h) }
-func (h turnHeap) Less(i, j int) bool { return compareTurns(h[i], h[j]) < 0 }
-func (h turnHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *turnHeap) Push(t any)        { *h = append(*h, t.(*txn)) }
-
-func (h *turnHeap) Pop() any {
-	t := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return t
-}
-
-// judged is a transaction whose verdict is not the usual one, Stands.
-type judged struct {
-	id      clock.Dot
-	verdict Verdict
-}
-
-func (r *Replay) set(t *txn, verdict Verdict) {
-	switch {
-	case verdict == t.verdict:
-	case verdict == Stands:
-		r.verdicts.Delete(judged{id: t.id})
-	default:
-		r.verdicts.Set(judged{t.id, verdict})
-	}
-	t.verdict = verdict
-}
-
-// Verdicts is a replay's result at one moment. It never changes. In its zero value
-// every transaction stands.
-type Verdicts struct {
-	others *btree.BTreeG[judged]
-	// Carried says that the snapshot holds transactions that it left undecided. Their
-	// documents can change without any entry for them arriving.
-	Carried bool
-}
-
-// Verdicts returns the present verdicts, in constant time.
-func (r *Replay) Verdicts() Verdicts {
-	v := Verdicts{Carried: r.carried > 0}
-	if r.verdicts.Len() > 0 {
-		v.others = r.verdicts.Copy()
-	}
-	return v
-}
-
-// Verdict implements part of [Context].
-func (v Verdicts) Verdict(txn clock.Dot) Verdict {
-	if v.others == nil {
-		return Stands
-	}
-	j, _ := v.others.Get(judged{id: txn})
-	return j.verdict
 }

@@ -83,7 +83,8 @@ const (
 
 // part is what a transaction does to one key, and what it takes for granted there.
 type part struct {
-	key string
+	key    string
+	number keyNumber // in a [ledger], instead of the key
 	// paths is what it claims, in order, with none inside another. The empty path
 	// is the whole key. An edit without a condition claims nothing.
 	paths []Path
@@ -116,28 +117,33 @@ func (p *part) is(f partFlags) bool { return p.flags&f != 0 }
 func (p *part) claimsKey() bool     { return len(p.paths) > 0 && p.paths[0] == "" }
 
 func (r *record) entry() Entry {
-	b := wire.AppendUvarint(nil, uint64(len(r.after)))
-	for _, d := range r.after {
-		b = append(wire.AppendUvarint(d.Dot.Append(b), uint64(d.first)), byte(d.needs))
-	}
+	b := r.appendDependencies(nil, nil)
 	for i := range r.parts {
-		b = r.parts[i].append(b)
+		b = r.parts[i].append(b, nil)
 	}
 	return Entry{Life: r.id, Kind: Record, Writer: r.id.Writer, Tag: uint64(r.id.Seq), Guarded: true, Seq: r.last, Time: r.time, Value: string(b)}
 }
 
-func (p *part) append(b []byte) []byte {
-	b = wire.AppendUvarint(append(wire.AppendString(b, p.key), byte(p.flags)), uint64(len(p.paths)))
+func (r *record) appendDependencies(b []byte, names *numbering) []byte {
+	b = wire.AppendUvarint(b, uint64(len(r.after)))
+	for _, d := range r.after {
+		b = append(wire.AppendUvarint(names.appendDot(b, d.Dot), uint64(d.first)), byte(d.needs))
+	}
+	return b
+}
+
+func (p *part) append(b []byte, names *numbering) []byte {
+	b = wire.AppendUvarint(append(names.appendKey(b, p.key), byte(p.flags)), uint64(len(p.paths)))
 	if len(p.paths) == 0 && p.flags == 0 {
 		return b
 	}
 	for _, path := range p.paths {
 		b = wire.AppendString(b, string(path))
 	}
-	b = clock.AppendDots(clock.AppendDots(clock.AppendDots(b, p.follows), p.lives), p.dead)
-	b = wire.AppendVarint(p.life.Append(b), p.expiry)
+	b = names.appendDots(names.appendDots(names.appendDots(b, p.follows), p.lives), p.dead)
+	b = wire.AppendVarint(names.appendDot(b, p.life), p.expiry)
 	if p.is(settles) {
-		b = wire.AppendUvarint(p.oldest.Append(p.group.Append(b)), p.level)
+		b = wire.AppendUvarint(names.appendDot(names.appendDot(b, p.group), p.oldest), p.level)
 	}
 	return b
 }
@@ -157,14 +163,11 @@ type recordDecoder struct {
 
 // decode returns a record that is valid until the next call. After an error it has no parts.
 func (d *recordDecoder) decode(e *Entry) (*record, error) {
-	d.record = record{id: e.txn(), last: e.Seq, time: e.Time, after: d.after[:0], parts: d.parts[:0]}
-	d.dots, d.paths = d.dots[:0], d.paths[:0]
 	r := wire.NewReader(e.Value)
-	for range r.Count(11) {
-		d.after = append(d.after, dependency{clock.ReadDot(r), clock.Seq(r.Uvarint()), need(r.Byte())})
-	}
+	d.begin(r, nil)
+	d.id, d.last, d.time = e.txn(), e.Seq, e.Time
 	for r.Len() > 0 {
-		d.parts = append(d.parts, d.readPart(r))
+		d.readPart(r, nil)
 	}
 	if err := r.Err(); err != nil {
 		d.after, d.parts = nil, nil
@@ -173,8 +176,24 @@ func (d *recordDecoder) decode(e *Entry) (*record, error) {
 	return &d.record, nil
 }
 
-func (d *recordDecoder) readPart(r *wire.Reader) part {
-	p := part{key: r.Text(), flags: partFlags(r.Byte())}
+// begin starts on a record, and reads its dependencies.
+func (d *recordDecoder) begin(r *wire.Reader, names *numbering) {
+	d.after, d.parts, d.dots, d.paths = d.after[:0], d.parts[:0], d.dots[:0], d.paths[:0]
+	for range r.Count(4) {
+		d.after = append(d.after, dependency{names.readDot(r), clock.Seq(r.Uvarint()), need(r.Byte())})
+	}
+}
+
+// readPart adds the next part to the record.
+func (d *recordDecoder) readPart(r *wire.Reader, names *numbering) *part {
+	d.parts = append(d.parts, part{})
+	p := &d.parts[len(d.parts)-1]
+	if names == nil {
+		p.key = r.Text()
+	} else {
+		p.number = keyNumber(r.Uvarint())
+	}
+	p.flags = partFlags(r.Byte())
 	first := len(d.paths)
 	for range r.Count(1) {
 		d.paths = append(d.paths, Path(r.Text()))
@@ -183,22 +202,22 @@ func (d *recordDecoder) readPart(r *wire.Reader) part {
 	if len(p.paths) == 0 && p.flags == 0 {
 		return p
 	}
-	p.follows = d.readDots(r)
-	p.lives = d.readDots(r)
-	p.dead = d.readDots(r)
-	p.life, p.expiry = clock.ReadDot(r), r.Varint()
+	p.follows = d.readDots(r, names)
+	p.lives = d.readDots(r, names)
+	p.dead = d.readDots(r, names)
+	p.life, p.expiry = names.readDot(r), r.Varint()
 	if p.is(settles) {
-		p.group = clock.ReadDot(r)
-		p.oldest = clock.ReadDot(r)
+		p.group = names.readDot(r)
+		p.oldest = names.readDot(r)
 		p.level = r.Uvarint()
 	}
 	return p
 }
 
-func (d *recordDecoder) readDots(r *wire.Reader) []clock.Dot {
+func (d *recordDecoder) readDots(r *wire.Reader, names *numbering) []clock.Dot {
 	first := len(d.dots)
-	for range r.Count(9) {
-		d.dots = append(d.dots, clock.ReadDot(r))
+	for range r.Count(2) {
+		d.dots = append(d.dots, names.readDot(r))
 	}
 	return slices.Clip(d.dots[first:])
 }

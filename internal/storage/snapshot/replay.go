@@ -11,15 +11,14 @@ import (
 // changes beyond it. The changes start at [crdt.TxnPrefix], and are exactly those that
 // known covers; nil means none. It also returns the running totals that they close.
 func (s *Snapshot) Replay(changes iter.Seq2[crdt.Doc, error], known crdt.Known) (*crdt.Replay, crdt.Eras, error) {
-	var records []crdt.Entry
+	replay := crdt.NewReplay(s.manifest.Cut)
 	closed := crdt.Eras{}
 	note := func(key string, entries []crdt.Entry) {
 		for _, e := range entries {
 			if e.Kind == crdt.Close {
 				closed[e.Writer] = max(closed[e.Writer], uint64(e.Seq))
 			} else if crdt.IsRecord(key, &e) {
-				e.Value = strings.Clone(e.Value)
-				records = append(records, e)
+				replay.Take(&e)
 			}
 		}
 	}
@@ -41,7 +40,6 @@ func (s *Snapshot) Replay(changes iter.Seq2[crdt.Doc, error], known crdt.Known) 
 			note(doc.Key, doc.Entries)
 		}
 	}
-	replay := crdt.NewReplay(s.manifest.Cut)
-	_, err := replay.Add(records, known, s.Get)
+	_, err := replay.Judge(known, s.Get)
 	return replay, closed, err
 }

@@ -185,7 +185,7 @@ func (j *Judge) catchUp(v *View) error {
 	for _, e := range s.expected {
 		if !v.Overlay.Covers(e.Dot()) {
 			later = append(later, e)
-		} else if !v.Committed(e.Dot()) && !s.replay.Has(&e) {
+		} else if !v.Committed(e.Dot()) {
 			shown = append(shown, e)
 		}
 	}

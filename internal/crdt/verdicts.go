@@ -1,0 +1,97 @@
+package crdt
+
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// Verdicts is a replay's result at one moment. It never changes. In its zero value
+// every transaction stands.
+type Verdicts struct {
+	rows *verdictList[verdictRow] // by writer
+	// Carried says that the snapshot holds transactions that it left undecided. Their
+	// documents can change without any entry for them arriving.
+	Carried bool
+}
+
+// Verdict implements part of [Context].
+func (v Verdicts) Verdict(txn clock.Dot) Verdict {
+	page := v.rows.find(uint64(txn.Writer)).find(uint64(txn.Seq / pageChanges))
+	if page == nil {
+		return Stands
+	}
+	return Verdict(page.bits[txn.Seq%pageChanges/4] >> (txn.Seq % 4 * 2) & 3)
+}
+
+// verdictTable has two bits for each change, in pages, in a row for each writer. Only a
+// page that has had some other verdict than Stands exists. A million verdicts so fit in
+// the processor's cache, which matters because a read looks up several for each claim.
+//
+// What has been published is copied before it is changed.
+type verdictTable struct {
+	rows    *verdictList[verdictRow]
+	edition uint64 // what has this edition is not published yet
+}
+
+const pageChanges = 4096
+
+type verdictRow = verdictList[verdictPage]
+
+type verdictPage struct {
+	edition uint64
+	bits    [pageChanges / 4]byte
+}
+
+// verdictList is a sorted map. Nil is an empty one.
+type verdictList[T any] struct {
+	edition uint64
+	keys    []uint64
+	items   []*T
+}
+
+func (l *verdictList[T]) find(key uint64) *T {
+	if l == nil {
+		return nil
+	}
+	if i, found := slices.BinarySearch(l.keys, key); found {
+		return l.items[i]
+	}
+	return nil
+}
+
+// slotIn returns where a list keeps a key's item, having made the list safe to change.
+func slotIn[T any](list **verdictList[T], key, edition uint64) **T {
+	l := *list
+	if l == nil {
+		l = &verdictList[T]{edition: edition}
+	} else if l.edition != edition {
+		l = &verdictList[T]{edition, slices.Clip(l.keys), slices.Clone(l.items)}
+	}
+	*list = l
+	i, found := slices.BinarySearch(l.keys, key)
+	if !found {
+		l.keys, l.items = slices.Insert(l.keys, i, key), slices.Insert(l.items, i, nil)
+	}
+	return &l.items[i]
+}
+
+func (t *verdictTable) set(txn clock.Dot, verdict Verdict) {
+	if (Verdicts{rows: t.rows}).Verdict(txn) == verdict {
+		return
+	}
+	row := slotIn(&t.rows, uint64(txn.Writer), t.edition)
+	page := slotIn(row, uint64(txn.Seq/pageChanges), t.edition)
+	if *page == nil {
+		*page = &verdictPage{edition: t.edition}
+	} else if (*page).edition != t.edition {
+		*page = &verdictPage{t.edition, (*page).bits}
+	}
+	four, shift := &(*page).bits[txn.Seq%pageChanges/4], txn.Seq%4*2
+	*four = *four&^(3<<shift) | byte(verdict)<<shift
+}
+
+func (t *verdictTable) publish() *verdictList[verdictRow] {
+	t.edition++
+	return t.rows
+}
