@@ -57,7 +57,7 @@ type Doc struct {
 	Version string          `json:"version"`
 	// Conflicts holds, by JSON pointer, the concurrent values that do not show.
 	Conflicts map[string][]Conflict `json:"conflicts"`
-	// Quarantined holds the ids of this key's quarantine entries. Over HTTP it has
+	// Quarantined holds the ids of this key's quarantine entries. It has
 	// at most MaxListedQuarantine, and MoreQuarantined counts the rest.
 	Quarantined     []string `json:"quarantined"`
 	MoreQuarantined int      `json:"more_quarantined,omitempty"`

@@ -24,8 +24,8 @@ type baseline struct {
 	expiry  int64 // the Time of the document's deadline
 }
 
-func newBaseline(entries []Entry, cut clock.Vector, withQuarantine bool) *baseline {
-	s, b := Resolve(entries, Committed(cut)), new(baseline)
+func (s *State) baseline(withQuarantine bool) *baseline {
+	b := new(baseline)
 	for i := range s.lives {
 		l := &s.lives[i]
 		if l.fate == standing || l.fate == orphaned && l.created != nil {

@@ -127,10 +127,19 @@ func CompareField(a, b *Entry) int {
 
 // CompareSlot is the order of a document's entries, everywhere.
 func CompareSlot(a, b *Entry) int {
-	if c := CompareField(a, b); c != 0 {
-		return c
+	switch {
+	case a.Life.Writer != b.Life.Writer:
+		return cmp.Compare(a.Life.Writer, b.Life.Writer)
+	case a.Life.Seq != b.Life.Seq:
+		return cmp.Compare(a.Life.Seq, b.Life.Seq)
+	case a.Path != b.Path:
+		return strings.Compare(string(a.Path), string(b.Path))
+	case a.Kind.class() != b.Kind.class():
+		return cmp.Compare(a.Kind.class(), b.Kind.class())
+	case a.Writer != b.Writer:
+		return cmp.Compare(a.Writer, b.Writer)
 	}
-	return cmp.Or(cmp.Compare(a.Kind.class(), b.Kind.class()), cmp.Compare(a.Writer, b.Writer), cmp.Compare(a.Tag, b.Tag))
+	return cmp.Compare(a.Tag, b.Tag)
 }
 
 // AppendSlot adds bytes that two entries share just if they are in one slot.
@@ -178,7 +187,7 @@ func Join(dst, a, b []Entry) []Entry {
 
 // Squash puts entries into slot order, in place, joining those that share a slot.
 func Squash(entries []Entry) []Entry {
-	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Or(CompareSlot(&a, &b), cmp.Compare(a.Seq, b.Seq)) })
+	sortEntries(entries)
 	out := entries[:0]
 	for i := range entries {
 		if n := len(out) - 1; n >= 0 && CompareSlot(&out[n], &entries[i]) == 0 {
@@ -188,6 +197,30 @@ func Squash(entries []Entry) []Entry {
 		}
 	}
 	return out
+}
+
+// sortEntries orders entries by slot, and then by change. They are large, so it sorts
+// their positions, and then moves each entry once.
+func sortEntries(entries []Entry) {
+	from := make([]int32, len(entries))
+	for i := range from {
+		from[i] = int32(i)
+	}
+	slices.SortFunc(from, func(i, j int32) int {
+		if c := CompareSlot(&entries[i], &entries[j]); c != 0 {
+			return c
+		}
+		return cmp.Or(cmp.Compare(entries[i].Seq, entries[j].Seq), cmp.Compare(i, j))
+	})
+	for start := range from {
+		first, at := entries[start], int32(start)
+		for from[at] != int32(start) {
+			next := from[at]
+			entries[at], from[at] = entries[next], at
+			at = next
+		}
+		entries[at], from[at] = first, at
+	}
 }
 
 // fieldEnd is the index just past the field that entry i is in.

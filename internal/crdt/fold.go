@@ -1,6 +1,7 @@
 package crdt
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -46,12 +47,17 @@ func (s *State) Fold(dst, entries []Entry, at *Folding) []Entry {
 	f.undecidedAndFallen()
 	f.settles()
 	f.clampTimes()
-	for i := 1; i < len(f.out); i++ {
-		if CompareSlot(&f.out[i-1], &f.out[i]) >= 0 {
-			return Squash(f.out)
+	return inSlotOrder(f.out)
+}
+
+// inSlotOrder is [Squash] for entries that probably are in order already.
+func inSlotOrder(entries []Entry) []Entry {
+	for i := 1; i < len(entries); i++ {
+		if CompareSlot(&entries[i-1], &entries[i]) >= 0 {
+			return Squash(entries)
 		}
 	}
-	return f.out
+	return entries
 }
 
 // expire deletes the document if its time has run out, unless a renewal may be waiting.
@@ -81,8 +87,7 @@ type folder struct {
 	*State
 	at      *Folding
 	out     []Entry
-	waiting bool               // some transaction does
-	repeats map[clock.Dot]bool // see [quarantine.settling]
+	waiting bool // some transaction does
 }
 
 // keep carries over an entry that is in force, and is now final.
@@ -123,6 +128,7 @@ func (f *folder) keepClaims() {
 			f.keep(*e)
 		}
 	}
+	f.out = inSlotOrder(f.out)
 }
 
 // foldLife folds the entries of one incarnation that are in force.
@@ -326,44 +332,61 @@ func (f *folder) outlasts(i int) bool {
 	case e.Kind == Record:
 		return false
 	}
-	return st.wear == live && !f.isRepeat(e.txn())
+	return st.wear == live && !f.guards.list[st.guard].settling
 }
 
-func (f *folder) isRepeat(txn clock.Dot) bool {
-	if f.repeats == nil {
-		f.repeats = f.settlingTxns()
-	}
-	return f.repeats[txn]
-}
-
-// undecidedAndFallen carries over the transactions that do not stand.
+// undecidedAndFallen carries over the transactions that do not stand. A key may have
+// thousands, so it joins them to the rest in order, and leaves little to be sorted.
 func (f *folder) undecidedAndFallen() {
 	if !f.guarded {
 		return
 	}
-	reasons := map[heldID]string{}
-	for _, h := range f.Quarantine() {
-		reasons[heldID{h.Life, h.Writer}] = string([]byte{byte(h.Reason)})
-	}
+	f.out = inSlotOrder(f.out)
+	stood := len(f.out)
+	var settled []Entry
+	var fallen []int32 // positions in the guards
+	noted := make([]bool, len(f.guards.list))
 	for i, e := range f.entries {
-		fell := f.status[i].verdict == Falls
+		st := f.status[i]
+		fell := st.verdict == Falls
 		if f.outlasts(i) {
 			if fell {
 				e.Marks = nil
 			}
-			f.out = append(f.out, e)
 		} else if fell && e.Kind == Tally && f.keepsCounter(&e) {
 			// A set may have seen these increments while they stood. If it arrives later and
 			// finds them gone, it takes them to be part of the sum. So they stay, settled.
-			f.out = append(f.out, e, Entry{Life: txnGroup(e.txn()), Kind: Settle, Writer: e.Writer, Seq: e.Seq, Value: settling{upto: e.Dot()}.encode()})
+			settled = append(settled, Entry{Life: txnGroup(e.txn()), Kind: Settle, Writer: e.Writer, Seq: e.Seq, Value: settling{upto: e.Dot()}.encode()})
 		} else {
 			continue
 		}
-		if fell {
-			id := heldID{txnGroup(e.txn()), e.Writer}
-			f.out = append(f.out, Entry{Life: id.life, Kind: Lost, Writer: id.writer, Value: reasons[id]})
+		f.out = append(f.out, e)
+		if fell && !noted[st.guard] {
+			noted[st.guard], fallen = true, append(fallen, st.guard)
 		}
 	}
+	if len(f.out) == stood {
+		return
+	}
+	f.spare = Join(f.spare[:0], f.out[:stood], f.out[stood:])
+	f.out = Join(f.out[:0], f.spare, inSlotOrder(append(f.verdictsOn(fallen), settled...)))
+}
+
+// verdictsOn returns the entries that say that some transactions fell, and why.
+func (f *folder) verdictsOn(fallen []int32) []Entry {
+	slices.SortFunc(fallen, func(i, j int32) int {
+		a, b := f.guards.list[i].id, f.guards.list[j].id
+		return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Writer, b.Writer))
+	})
+	q, entries := f.gather(false), make([]Entry, len(fallen))
+	for i, guard := range fallen {
+		txn := f.guards.list[guard].id
+		entries[i] = Entry{Life: txnGroup(txn), Kind: Lost, Writer: txn.Writer}
+		if at := q.ofGuard[guard]; at != 0 {
+			entries[i].Value = string([]byte{byte(q.held[at-1].Reason)})
+		}
+	}
+	return entries
 }
 
 // keepsCounter reports whether anything may yet be counted in a tally's field.

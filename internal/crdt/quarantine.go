@@ -61,10 +61,82 @@ func (h *Held) txn() (id clock.Dot, ok bool) {
 
 // Quarantine lists the document's quarantine entries, by Life and then by Writer.
 func (s *State) Quarantine() []Held {
-	if !s.guarded && len(s.roots) == len(s.lives) {
+	q := s.gather(true)
+	if len(q.order) == 0 {
 		return nil
 	}
-	q := quarantine{State: s, index: map[heldID]int{}}
+	slices.SortFunc(q.order, q.compare)
+	held := make([]Held, len(q.order))
+	for i, at := range q.order {
+		held[i] = q.held[at]
+	}
+	return held
+}
+
+// FirstQuarantined yields the start of that list without the entries' values, and
+// counts the rest. Every read needs this much, so it is far cheaper.
+func (s *State) FirstQuarantined(limit int, each func(*Held)) (more int) {
+	q := s.gather(false)
+	first := q.order[:0] // it never overtakes the loop
+	for _, at := range q.order {
+		if len(first) < limit {
+			first = append(first, at)
+		} else if limit == 0 || q.compare(at, first[limit-1]) > 0 {
+			continue
+		}
+		i, _ := slices.BinarySearchFunc(first[:len(first)-1], at, q.compare)
+		copy(first[i+1:], first[i:])
+		first[i] = at
+	}
+	for _, at := range first {
+		each(&q.held[at])
+	}
+	return len(q.order) - len(first)
+}
+
+type heldID struct {
+	life   clock.Dot
+	writer clock.WriterID
+}
+
+// listing is a quarantine being gathered. A State keeps one for its memory.
+type listing struct {
+	held  []Held
+	order []int32 // those of them that are listed
+	// ofGuard has each transaction's entry, if any, counted from 1.
+	ofGuard []int32
+	cells   []heldCell
+}
+
+// heldCell is a value of a quarantine entry.
+type heldCell struct {
+	cell
+	held int32
+}
+
+func (l *listing) compare(i, j int32) int {
+	a, b := &l.held[i], &l.held[j]
+	if a.Life != b.Life {
+		return a.Life.Compare(b.Life)
+	}
+	return cmp.Compare(a.Writer, b.Writer)
+}
+
+type quarantine struct {
+	*State
+	*listing
+	withValues bool
+}
+
+// gather finds the quarantine entries, in no order. They are valid until the next call.
+func (s *State) gather(withValues bool) *listing {
+	l := &s.listing
+	*l = listing{l.held[:0], l.order[:0], l.ofGuard[:0], l.cells[:0]}
+	if !s.guarded && len(s.roots) == len(s.lives) {
+		return l
+	}
+	l.ofGuard = append(l.ofGuard, make([]int32, len(s.guards.list))...)
+	q := quarantine{s, l, withValues}
 	for i := range s.lives {
 		if l := &s.lives[i]; l.fate != standing {
 			q.addLife(l)
@@ -75,41 +147,26 @@ func (s *State) Quarantine() []Held {
 			q.addFromTxn(i)
 		}
 	}
-	for i := range q.held {
-		q.finish(&q.held[i])
+	q.explain()
+	for i := range l.held {
+		// A change that waits is merely on its way, until an epoch holds it and it still waits.
+		if h := &l.held[i]; h.Reason != Orphaned || s.ctx.Committed(clock.Dot{Writer: h.Writer, Seq: h.oldest}) {
+			l.order = append(l.order, int32(i))
+		}
 	}
-	// A change that waits is merely on its way, until an epoch holds it and it still waits.
-	q.held = slices.DeleteFunc(q.held, func(h Held) bool {
-		return h.Reason == Orphaned && !s.ctx.Committed(clock.Dot{Writer: h.Writer, Seq: h.oldest})
-	})
-	slices.SortFunc(q.held, func(a, b Held) int { return cmp.Or(a.Life.Compare(b.Life), cmp.Compare(a.Writer, b.Writer)) })
-	return q.held
+	l.layOut()
+	return l
 }
 
-type heldID struct {
-	life   clock.Dot
-	writer clock.WriterID
-}
-
-type quarantine struct {
-	*State
-	held  []Held
-	index map[heldID]int
-	// settling has the transactions that are retries or discards. One that falls was a
-	// repeat, and is not listed: its values are still where it found them.
-	settling map[clock.Dot]bool
+// open starts a quarantine entry.
+func (l *listing) open(group clock.Dot, e *Entry, reason Reason) int32 {
+	l.held = append(l.held, Held{Life: group, Writer: e.Writer, Reason: reason, oldest: e.Seq})
+	return int32(len(l.held) - 1)
 }
 
 // add counts an entry toward a quarantine entry, which it returns.
-func (q *quarantine) add(group clock.Dot, e *Entry, reason Reason, added amount) *Held {
-	id := heldID{group, e.Writer}
-	i, found := q.index[id]
-	if !found {
-		i = len(q.held)
-		q.index[id] = i
-		q.held = append(q.held, Held{Life: group, Writer: e.Writer, Reason: reason, oldest: e.Seq})
-	}
-	h := &q.held[i]
+func (q *quarantine) add(at int32, e *Entry, added amount) *Held {
+	h := &q.held[at]
 	h.oldest, h.Seq = min(h.oldest, e.Seq), max(h.Seq, e.Seq)
 	if e.Kind != Claim { // its Time is only an order
 		h.Time = max(h.Time, e.Time)
@@ -117,8 +174,8 @@ func (q *quarantine) add(group clock.Dot, e *Entry, reason Reason, added amount)
 	if e.Kind == Expiry {
 		h.ttl = ttlOf(e)
 	}
-	if e.Kind.class() == Value || e.Kind == Tally {
-		h.cells = append(h.cells, cell{e, added})
+	if q.withValues && (e.Kind.class() == Value || e.Kind == Tally) {
+		q.listing.cells = append(q.listing.cells, heldCell{cell{e, added}, at})
 	}
 	return h
 }
@@ -126,6 +183,17 @@ func (q *quarantine) add(group clock.Dot, e *Entry, reason Reason, added amount)
 // addLife adds what is left in an incarnation that does not stand.
 func (q *quarantine) addLife(l *life) {
 	reason := [...]Reason{orphaned: Orphaned, deleted: Deleted, lost: LostClaim}[l.fate]
+	first := len(q.held)
+	add := func(e *Entry, added amount) *Held {
+		at := first + slices.IndexFunc(q.held[first:], func(h Held) bool { return h.Writer == e.Writer })
+		if at < first {
+			at = int(q.open(l.id, e, reason))
+		}
+		return q.add(int32(at), e, added)
+	}
+	if !slices.ContainsFunc(q.status[l.lo:l.hi], func(st status) bool { return st.verdict == Stands && st.wear == live }) {
+		return
+	}
 	for lo := l.lo; lo < l.hi; {
 		hi := fieldEnd(q.entries, lo)
 		var seen sighting
@@ -138,12 +206,12 @@ func (q *quarantine) addLife(l *life) {
 				continue
 			}
 			if e.Kind.isContent() {
-				h := q.add(l.id, e, reason, amount{})
+				h := add(e, amount{})
 				if e.Kind == Expiry && q.ranOut(l) {
 					h.Reason = Expired
 				}
 			} else if e.Kind == Tally && total(e).count > seen.of(e).count {
-				q.add(l.id, e, reason, total(e).beyond(seen.of(e)))
+				add(e, total(e).beyond(seen.of(e)))
 			}
 		}
 		lo = hi
@@ -162,11 +230,9 @@ func (s *State) ranOut(l *life) bool {
 
 // addFromTxn adds entry i, whose transaction does not stand.
 func (q *quarantine) addFromTxn(i int) {
-	e := &q.entries[i]
-	if q.settling == nil {
-		q.settling = q.settlingTxns()
-	}
-	if q.settling[e.txn()] || e.Kind == Lost || e.Kind == Reset {
+	e, guard := &q.entries[i], q.status[i].guard
+	// A retry or discard that falls was a repeat. Its values are still where it found them.
+	if q.guards.list[guard].settling || e.Kind == Lost || e.Kind == Reset {
 		return
 	}
 	if e.Kind == Tally && q.endedByItsTxn(e) {
@@ -180,14 +246,19 @@ func (q *quarantine) addFromTxn(i int) {
 	if e.Kind == Tally {
 		added = total(e)
 	}
-	h := q.add(txnGroup(e.txn()), e, reason, added)
+	if q.ofGuard[guard] == 0 {
+		q.ofGuard[guard] = q.open(txnGroup(e.txn()), e, reason) + 1
+	}
+	at := q.ofGuard[guard] - 1
+	h := q.add(at, e, added)
 	switch {
 	case e.Kind == Claim && e.Path == "":
 		h.Deletes = holderOf(e).released
 	case e.Kind == End && e.Seq == h.Seq && !endingOf(e).claimed:
 		h.Deletes = true
-	case e.Kind == Claim || e.Kind == Removal:
-		h.cells = append(h.cells, cell{Entry: &Entry{Path: e.Path, Kind: Removal, Writer: e.Writer, Seq: e.Seq}})
+	case q.withValues && (e.Kind == Claim || e.Kind == Removal):
+		removal := &Entry{Path: e.Path, Kind: Removal, Writer: e.Writer, Seq: e.Seq}
+		q.listing.cells = append(q.listing.cells, heldCell{cell{Entry: removal}, at})
 	}
 }
 
@@ -197,23 +268,28 @@ func (s *State) endedByItsTxn(e *Entry) bool {
 	return found && s.entries[i].Guarded && s.entries[i].Seq > e.Seq
 }
 
-// finish lays an entry out, and gives a transaction's the most telling reason.
-func (q *quarantine) finish(h *Held) {
-	sortCells(h.cells)
-	h.cells = mergeCells(h.cells)
-	h.leaves = layout(nil, h.cells)
+// ofTxn returns the quarantine entry of entry i's transaction, or nil.
+func (q *quarantine) ofTxn(i int) *Held {
+	if q.inForce(i) || q.ofGuard[q.status[i].guard] == 0 {
+		return nil
+	}
+	return &q.held[q.ofGuard[q.status[i].guard]-1]
+}
 
-	txn, isTxn := h.txn()
-	for k := 0; k < len(q.lives) && isTxn; k++ {
+// explain gives each transaction's entry the most telling reason.
+func (q *quarantine) explain() {
+	for k := 0; k < len(q.lives) && q.guarded && len(q.held) > 0; k++ {
 		l := &q.lives[k]
-		if l.created != nil && l.created.Guarded && l.created.txn() == txn {
-			h.Deletes = h.Deletes && q.status[l.lo].wear == removed // else it created the document again
-			continue
+		var creator *Held
+		if l.created != nil {
+			creator = q.ofTxn(l.lo)
 		}
-		for i := l.lo; i < l.hi && l.fate == deleted && h.Reason != Orphaned; i++ {
-			e := &q.entries[i]
-			switch {
-			case !e.Guarded || e.txn() != txn || q.status[i].wear != live:
+		if creator != nil {
+			creator.Deletes = creator.Deletes && q.status[l.lo].wear == removed // else it created the document again
+		}
+		for i := l.lo; i < l.hi && l.fate == deleted; i++ {
+			switch e, h := &q.entries[i], q.ofTxn(i); {
+			case h == nil || h == creator || h.Reason == Orphaned || q.status[i].wear != live:
 			case h.ttl != 0 && q.ranOut(l) && !(e.Kind == End && endingOf(e).expired):
 				h.Reason = Expired
 			case h.Reason == LostClaim && (e.Kind.isContent() || e.Kind == Tally) && q.racedPlainDelete(l, e):
@@ -221,12 +297,41 @@ func (q *quarantine) finish(h *Held) {
 			}
 		}
 	}
-	if h.Deletes {
-		h.cells, h.leaves = nil, nil
-	}
 	// A fold may forget what the reason was worked out from, so it writes the reason down.
-	if i, found := q.slot(&Entry{Life: h.Life, Kind: Lost, Writer: h.Writer}); isTxn && found && q.entries[i].Value != "" {
-		h.Reason = min(Reason(q.entries[i].Value[0]), Expired)
+	for guard, at := range q.ofGuard {
+		if lost := q.guards.list[guard].lost; at != 0 && lost != 0 && q.entries[lost-1].Value != "" {
+			q.held[at-1].Reason = min(Reason(q.entries[lost-1].Value[0]), Expired)
+		}
+	}
+}
+
+// layOut gives the entries their values. All their cells share one allocation, and their leaves another.
+func (l *listing) layOut() {
+	if len(l.cells) == 0 {
+		return
+	}
+	counts := make([]int32, len(l.held))
+	for _, c := range l.cells {
+		counts[c.held]++
+	}
+	room := make([]cell, len(l.cells))
+	for at, n := range counts {
+		l.held[at].cells, room = room[:0:n], room[n:]
+	}
+	for _, c := range l.cells {
+		l.held[c.held].cells = append(l.held[c.held].cells, c.cell)
+	}
+	leaves := make([]leaf, 0, len(l.cells))
+	for at := range l.held {
+		h := &l.held[at]
+		if h.Deletes {
+			h.cells = nil
+			continue
+		}
+		sortCells(h.cells)
+		h.cells = mergeCells(h.cells)
+		leaves = layout(leaves[len(leaves):], h.cells)
+		h.leaves = slices.Clip(leaves)
 	}
 }
 
@@ -246,6 +351,9 @@ func (s *State) racedPlainDelete(l *life, e *Entry) bool {
 // mergeCells adds up a writer's totals in each field, and keeps a removal only where
 // the writer put nothing in its place. The cells must be in path order.
 func mergeCells(cells []cell) []cell {
+	if !slices.ContainsFunc(cells, func(c cell) bool { return c.Kind == Tally || c.Kind == Removal }) {
+		return cells
+	}
 	filled := map[Path]bool{} // nothing beneath these was removed in its own right
 	for _, c := range cells {
 		if c.Kind != Removal && c.Kind != Object {
@@ -340,20 +448,6 @@ func settlingOf(e *Entry) settling {
 
 // holdsNothing reports whether an entry is a discard that claimed nothing.
 func holdsNothing(e *Entry) bool { return e.Kind == Settle && !settlingOf(e).claims }
-
-func (s *State) settlingTxns() map[clock.Dot]bool {
-	txns := map[clock.Dot]bool{}
-	for i := range s.entries {
-		if e := &s.entries[i]; e.Kind == Settle && e.Guarded {
-			txns[e.txn()] = true
-		}
-	}
-	return txns
-}
-
-func (s *State) isSettling(txn clock.Dot) bool {
-	return slices.ContainsFunc(s.entries, func(e Entry) bool { return e.Kind == Settle && e.Guarded && e.txn() == txn })
-}
 
 // applySettles takes away what retries and discards have dealt with.
 func (s *State) applySettles() {

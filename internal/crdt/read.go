@@ -2,6 +2,7 @@ package crdt
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 
 	"github.com/zeebo/xxh3"
@@ -191,6 +192,11 @@ func (s *State) Provisional() bool {
 		}
 	}
 	return false
+}
+
+// MayBeFinal is a cheap first test for [State.IsFinal]: the epoch holds the document's creation.
+func (s *State) MayBeFinal() bool {
+	return !slices.ContainsFunc(s.roots, func(l *life) bool { return !s.ctx.Committed(l.id) })
 }
 
 // IsFinal reports whether an epoch holds all of this version, given the document as the snapshot has it.

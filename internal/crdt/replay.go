@@ -37,8 +37,9 @@ type Replay struct {
 	replayed []*lineup
 	changed  []*lineup
 
-	// Scratch space for the record in hand, and an earlier one.
+	// Scratch space: for the record in hand, an earlier one, and a snapshot's document.
 	inHand, earlier recordDecoder
+	state           State
 }
 
 // parked is a transaction that waits for one of a writer's changes.
@@ -315,7 +316,7 @@ func (r *Replay) readBaselines(rec *record, folded func(key string) ([]Entry, er
 		if err != nil {
 			return err
 		}
-		line.base = newBaseline(entries, r.cut, p.is(settles))
+		line.base = r.state.Resolve(entries, Committed(r.cut)).baseline(p.is(settles))
 	}
 	return nil
 }

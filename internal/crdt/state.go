@@ -26,6 +26,7 @@ type status struct {
 	verdict Verdict // of its transaction. A plain entry stands, and so does one that has landed.
 	wear    wear
 	mayFall bool
+	guard   int32 // if it is guarded, its position in [guards]
 }
 
 // State is one document, resolved. It is not safe for concurrent use.
@@ -41,7 +42,12 @@ type State struct {
 	cells   []cell   // what the standing incarnations hold, in path order
 	leaves  []leaf   // how that is shown; see [layout]
 
-	named map[clock.WriterID]reach // scratch
+	guards guards
+
+	// Scratch space.
+	named   map[clock.WriterID]reach
+	listing listing
+	spare   []Entry
 }
 
 // reach is, for each wear, the last change of one writer that is worn at least so far.
@@ -64,6 +70,7 @@ func (s *State) weigh(entries []Entry, ctx Context) {
 	*s = State{
 		entries: entries, ctx: ctx, status: append(s.status[:0], make([]status, len(entries))...),
 		lives: s.lives[:0], roots: s.roots[:0], cells: s.cells[:0], leaves: s.leaves[:0], named: s.named,
+		guards: s.guards.emptied(), listing: s.listing, spare: s.spare,
 	}
 	s.applyVerdicts()
 	for lo := 0; lo < len(entries); {
@@ -75,35 +82,6 @@ func (s *State) weigh(entries []Entry, ctx Context) {
 	}
 	s.applySettles()
 	s.chooseRoots()
-}
-
-func (s *State) applyVerdicts() {
-	var last *Entry
-	var verdict Verdict
-	for i := range s.entries {
-		e := &s.entries[i]
-		s.removes = s.removes || e.Kind == End || e.Kind == Removal
-		if !e.Guarded {
-			continue
-		}
-		if last == nil || !together(last, e) {
-			last, verdict = e, s.verdictOf(e.txn())
-		}
-		if verdict != Landed {
-			s.status[i] = status{verdict: verdict, mayFall: true}
-		}
-		s.guarded = true
-	}
-}
-
-// verdictOf prefers the verdict that a fold has left in the document.
-func (s *State) verdictOf(txn clock.Dot) Verdict {
-	if s.ctx.Committed(txn) {
-		if _, fell := s.slot(&Entry{Life: txnGroup(txn), Kind: Lost, Writer: txn.Writer}); fell {
-			return Falls
-		}
-	}
-	return s.ctx.Verdict(txn)
 }
 
 // inForce reports whether entry i is plain, or its transaction stands.

@@ -335,7 +335,13 @@ func spell(doc api.Doc) string {
 			parts = append(parts, at+"="+string(c.Value))
 		}
 	}
-	return strings.Join(append(parts, doc.Quarantined...), " ")
+	// A read names only the first few quarantine entries, and counts the rest.
+	named := min(len(doc.Quarantined), api.MaxListedQuarantine)
+	parts = append(parts, doc.Quarantined[:named]...)
+	if more := len(doc.Quarantined) - named + doc.MoreQuarantined; more > 0 {
+		parts = append(parts, fmt.Sprint("and ", more, " more"))
+	}
+	return strings.Join(parts, " ")
 }
 
 func spellEntries(entries []api.QuarantineEntry) string {

@@ -13,7 +13,7 @@ func (s *Server) get(w http.ResponseWriter, r *http.Request, key string) error {
 	doc, view, err := s.backend.Get(r.Context(), key)
 	if problem, ok := errors.AsType[*api.Error](err); ok && problem.Code == api.CodeNotFound {
 		absent := *problem
-		absent.Quarantined, absent.MoreQuarantined = fewIDs(orEmpty(doc.Quarantined))
+		absent.Quarantined, absent.MoreQuarantined = orEmpty(doc.Quarantined), doc.MoreQuarantined
 		err = &absent
 	}
 	if err != nil {

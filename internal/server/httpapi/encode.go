@@ -18,10 +18,9 @@ func appendDoc(b []byte, d *api.Doc) []byte {
 	b = appendRaw(append(b, `,"doc":`...), d.Doc)
 	b = appendString(append(b, `,"version":`...), d.Version)
 	b = appendConflicts(append(b, `,"conflicts":`...), d.Conflicts)
-	ids, more := fewIDs(d.Quarantined)
-	b = appendStrings(append(b, `,"quarantined":`...), ids)
-	if more > 0 {
-		b = strconv.AppendInt(append(b, `,"more_quarantined":`...), int64(more), 10)
+	b = appendStrings(append(b, `,"quarantined":`...), d.Quarantined)
+	if d.MoreQuarantined > 0 {
+		b = strconv.AppendInt(append(b, `,"more_quarantined":`...), int64(d.MoreQuarantined), 10)
 	}
 	if d.Expires != nil {
 		b = d.Expires.UTC().AppendFormat(append(b, `,"expires":"`...), time.RFC3339Nano)

@@ -172,9 +172,3 @@ func settleEntries(ctx context.Context, entries []api.QuarantineEntry, settle se
 	err := group.Wait()
 	return outcome, err
 }
-
-// fewIDs shortens a key's list of quarantine entries, and counts those left out.
-func fewIDs(ids []string) (listed []string, more int) {
-	n := min(len(ids), api.MaxListedQuarantine)
-	return ids[:n], len(ids) - n
-}

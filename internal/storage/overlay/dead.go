@@ -126,7 +126,7 @@ func (v *View) NoteDead(from, to string, keys int) {
 	if mem.arena.end() == v.settled {
 		return
 	}
-	for walk := mem.keys.walk(from); !walk.done(); {
+	for walk := mem.keys.walk(keyRange{from: from}); !walk.done(); {
 		listed := walk.next()
 		key := walk.text.at(listed.key)
 		if key >= to {

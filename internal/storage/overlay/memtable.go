@@ -153,7 +153,7 @@ type memCursor struct {
 	arena  arena
 	batch  []keyHead
 	next   int
-	joiner joiner
+	joiner *joiner
 }
 
 type keyHead struct {
@@ -161,13 +161,13 @@ type keyHead struct {
 	head position
 }
 
-func (m *memtable) cursor(from string, w window) *memCursor {
+func (m *memtable) cursor(keys keyRange, w window, room *joiner) *memCursor {
 	if w.wanted != nil {
 		w.floor = m.floor(w.wanted)
 	}
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return &memCursor{mem: m, window: w, keys: m.keys.walk(from)}
+	return &memCursor{mem: m, window: w, keys: m.keys.walk(keys), joiner: room}
 }
 
 func (c *memCursor) advance() (string, bool, error) {

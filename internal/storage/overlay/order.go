@@ -21,12 +21,16 @@ type listedKey struct {
 	chain uint32
 }
 
-// sortNewest lists the keys that are in no list yet.
-func (k *keyIndex) sortNewest() []listedKey {
-	first := k.listed
-	list := make([]listedKey, k.count-first)
-	for i := range list {
-		list[i] = listedKey{k.chain(uint32(first + i)).key, uint32(first + i)}
+// sortNewest lists those of some keys that are in no list yet.
+func (k *keyIndex) sortNewest(keys keyRange) (list []listedKey) {
+	if keys == (keyRange{}) {
+		list = make([]listedKey, 0, k.count-k.listed)
+	}
+	for i := uint32(k.listed); i < uint32(k.count); i++ {
+		ref := k.chain(i).key
+		if key := k.text.at(ref); key >= keys.from && !keys.endsBy(key) {
+			list = append(list, listedKey{ref, i})
+		}
 	}
 	slices.SortFunc(list, func(a, b listedKey) int { return strings.Compare(k.text.at(a.key), k.text.at(b.key)) })
 	return list
@@ -37,7 +41,7 @@ func (k *keyIndex) order() {
 	if k.count-k.listed < unsortedKeys {
 		return
 	}
-	list := k.sortNewest()
+	list := k.sortNewest(keyRange{})
 	for n := len(k.lists); n > 0 && len(k.lists[n-1]) == len(list) && len(list) < maxListKeys; n-- {
 		list, k.lists = k.text.merge(k.lists[n-1], list), k.lists[:n-1]
 	}
@@ -66,12 +70,16 @@ type keyWalk struct {
 	lists [][]listedKey // what is left of each; none empty, and ordered by first key
 }
 
-// walk starts at the first key that is at least from.
-func (k *keyIndex) walk(from string) keyWalk {
+func (k *keyIndex) walk(keys keyRange) keyWalk {
 	w := keyWalk{text: k.text}
-	for _, list := range append(slices.Clip(k.lists), k.sortNewest()) {
-		i := sort.Search(len(list), func(i int) bool { return w.text.at(list[i].key) >= from })
-		w.lists = slices.Insert(w.lists, 0, list[i:])
+	for _, list := range append(slices.Clip(k.lists), k.sortNewest(keys)) {
+		i := sort.Search(len(list), func(i int) bool { return w.text.at(list[i].key) >= keys.from })
+		list = list[i:]
+		if len(list) > 0 && keys.endsBy(w.text.at(list[0].key)) {
+			continue
+		}
+		n := sort.Search(len(list), func(i int) bool { return keys.endsBy(w.text.at(list[i].key)) })
+		w.lists = slices.Insert(w.lists, 0, list[:n])
 		w.sink()
 	}
 	return w

@@ -3,6 +3,7 @@ package overlay
 import (
 	"context"
 	"iter"
+	"sync"
 
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
@@ -32,22 +33,28 @@ func (l layer) excerpt(w window) excerpt {
 	return excerpt{table: l.table, window: w}
 }
 
-func (s excerpt) cursor(from string) cursor {
+// keyRange is the keys from one on, and before another unless that is empty.
+type keyRange struct{ from, end string }
+
+func (k keyRange) endsBy(key string) bool { return k.end != "" && key >= k.end }
+
+// cursor works in the joiner's memory.
+func (s excerpt) cursor(keys keyRange, room *joiner) cursor {
 	if s.table != nil {
-		return s.table.cursor(from, s.window)
+		return s.table.cursor(keys, s.window, room)
 	}
-	return s.mem.cursor(from, s.window)
+	return s.mem.cursor(keys, s.window, room)
 }
 
 // workPerCheck is about a millisecond of entries, after which a scan looks at its context.
 const workPerCheck = 4096
 
 // scan joins the excerpts into documents, in key order, leaving out those that
-// have no entries. Each document's slice is valid until the next; the strings
-// and marks in it are for keeps. An error is the last thing that it yields.
+// have no entries. Each document's slice is valid until the loop goes on or ends; the
+// strings and marks in it are for keeps. An error is the last thing that it yields.
 func scan(ctx context.Context, excerpts []excerpt, from string) iter.Seq2[crdt.Doc, error] {
 	return func(yield func(crdt.Doc, error) bool) {
-		for doc, err := range scanKeys(ctx, excerpts, from) {
+		for doc, err := range scanKeys(ctx, excerpts, keyRange{from: from}) {
 			if (err != nil || len(doc.Entries) > 0) && !yield(doc, err) {
 				return
 			}
@@ -56,11 +63,16 @@ func scan(ctx context.Context, excerpts []excerpt, from string) iter.Seq2[crdt.D
 }
 
 // scanKeys is a scan that leaves out no key of the excerpts.
-func scanKeys(ctx context.Context, excerpts []excerpt, from string) iter.Seq2[crdt.Doc, error] {
+func scanKeys(ctx context.Context, excerpts []excerpt, keys keyRange) iter.Seq2[crdt.Doc, error] {
 	return func(yield func(crdt.Doc, error) bool) {
-		s := scanner{ctx: ctx, work: workPerCheck}
-		for _, excerpt := range excerpts {
-			s.heads = append(s.heads, head{cursor: excerpt.cursor(from), spent: true})
+		room := scanRooms.Get().(*scanRoom)
+		defer scanRooms.Put(room)
+		s := scanner{ctx: ctx, work: workPerCheck, joined: &room.joined}
+		for i, excerpt := range excerpts {
+			if i == len(room.cursors) {
+				room.cursors = append(room.cursors, new(joiner))
+			}
+			s.heads = append(s.heads, head{cursor: excerpt.cursor(keys, room.cursors[i]), spent: true})
 		}
 		for {
 			doc, ok, err := s.next()
@@ -73,6 +85,14 @@ func scanKeys(ctx context.Context, excerpts []excerpt, from string) iter.Seq2[cr
 		}
 	}
 }
+
+// scanRoom is a scan's buffers. Growing them afresh took most of a short scan of crowded documents.
+type scanRoom struct {
+	cursors []*joiner
+	joined  pile
+}
+
+var scanRooms = sync.Pool{New: func() any { return new(scanRoom) }}
 
 // pruned is a scan for excerpts that will be read only up to their end, and can
 // therefore do without what their writers deleted. See [crdt.Prune].
@@ -91,7 +111,7 @@ type scanner struct {
 	ctx    context.Context
 	heads  []head
 	work   int
-	joined pile
+	joined *pile
 }
 
 type head struct {

@@ -159,10 +159,13 @@ func decodeIndex(encoded string, number uint64, blockBytes int64) (tableIndex, e
 
 // search returns the block that would hold a key, or -1 if it is below them all.
 func (t *table) search(key string) int {
-	return sort.Search(len(t.blocks), func(i int) bool {
-		first := t.blocks[i].first
-		return t.encoded[first.at:][:first.len] > key
-	}) - 1
+	return sort.Search(len(t.blocks), func(i int) bool { return t.firstKey(i) > key }) - 1
+}
+
+// firstKey is at most a block's first key, and above all earlier keys.
+func (t *table) firstKey(block int) string {
+	first := t.blocks[block].first
+	return t.encoded[first.at:][:first.len]
 }
 
 // mayHold spares most reads of a block that lacks the key. A large import leaves
@@ -226,26 +229,25 @@ func (t *table) get(g *getter, key string, w *window) (err error) {
 type tableCursor struct {
 	table  *table
 	window window
-	from   string
+	keys   keyRange
 	next   int // the block to read when this one is used up
-	stored []byte
 	block  wire.Reader
 	list   string
-	buffer []crdt.Entry
+	room   *joiner // only for its buffers
 }
 
-func (t *table) cursor(from string, w window) *tableCursor {
-	return &tableCursor{table: t, window: w, from: from, next: max(0, t.search(from))}
+func (t *table) cursor(keys keyRange, w window, room *joiner) *tableCursor {
+	return &tableCursor{table: t, window: w, keys: keys, next: max(0, t.search(keys.from)), room: room}
 }
 
 func (c *tableCursor) advance() (key string, ok bool, err error) {
 	for {
 		for c.block.Len() == 0 {
-			if c.next == len(c.table.blocks) {
+			if c.next == len(c.table.blocks) || c.keys.endsBy(c.table.firstKey(c.next)) {
 				return "", false, nil
 			}
 			var block string
-			if block, c.stored, err = c.table.readBlock(c.stored, c.next); err != nil {
+			if block, c.room.bytes, err = c.table.readBlock(c.room.bytes, c.next); err != nil {
 				return "", false, err
 			}
 			c.block = *wire.NewReader(strings.Clone(block)) // callers keep its strings
@@ -255,18 +257,18 @@ func (c *tableCursor) advance() (key string, ok bool, err error) {
 		if c.block.Err() != nil {
 			return "", false, c.damage()
 		}
-		if key >= c.from {
-			return key, true, nil
+		if key >= c.keys.from {
+			return key, !c.keys.endsBy(key), nil
 		}
 	}
 }
 
 func (c *tableCursor) entries() (_ []crdt.Entry, work int, err error) {
-	if c.buffer, err = c.window.decode(c.buffer[:0], c.list); err != nil {
+	if c.room.sorted, err = c.window.decode(c.room.sorted[:0], c.list); err != nil {
 		return nil, 0, c.damage()
 	}
 	const typicalEntryBytes = 40
-	return c.buffer, len(c.list) / typicalEntryBytes, nil
+	return c.room.sorted, len(c.list) / typicalEntryBytes, nil
 }
 
 func (c *tableCursor) damage() error {

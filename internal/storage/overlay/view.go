@@ -113,13 +113,14 @@ func (v *View) Docs(ctx context.Context, from string) iter.Seq2[crdt.Doc, error]
 	return scan(ctx, slices.Collect(v.excerpts), from)
 }
 
-// Keys is like Docs, but also yields the keys whose entries the cut covers, with
-// none. A caller that must bound its work can then count every key that is passed.
-func (v *View) Keys(ctx context.Context, from string) iter.Seq2[crdt.Doc, error] {
+// Keys is like Docs, but stops before end, unless that is empty. It also yields the keys whose
+// entries the cut covers, with none.
+// A caller that must bound its work can then count every key that is passed.
+func (v *View) Keys(ctx context.Context, from, end string) iter.Seq2[crdt.Doc, error] {
 	if v.version.err != nil {
 		return v.Docs(ctx, from)
 	}
-	return scanKeys(ctx, slices.Collect(v.excerpts), from)
+	return scanKeys(ctx, slices.Collect(v.excerpts), keyRange{from, end})
 }
 
 // Upto is like Docs, but with exactly the changes that lie beyond the view's

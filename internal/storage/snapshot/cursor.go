@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 
@@ -100,14 +99,17 @@ var documents = sync.Pool{New: func() any { return new(document) }}
 
 // Entries decodes the current document, leaving its long values on disk. The
 // slice is the caller's. It is nil after an error.
-func (c *Cursor) Entries() []crdt.Entry {
+func (c *Cursor) Entries() []crdt.Entry { return c.EntriesInto(nil) }
+
+// EntriesInto is [Cursor.Entries], but overwrites a buffer, and may grow it.
+func (c *Cursor) EntriesInto(buffer []crdt.Entry) []crdt.Entry {
 	d := documents.Get().(*document)
 	defer documents.Put(d)
 	if !c.scan.peeked || !c.scan.decode(d) {
 		return nil
 	}
 	c.doc.long, c.doc.longEnds = d.long, append(c.doc.longEnds[:0], d.longEnds...)
-	return slices.Clone(d.entries)
+	return append(buffer[:0], d.entries...)
 }
 
 // Load follows a value pointer of the document that Entries returned last.

@@ -42,16 +42,16 @@ var states = sync.Pool{New: func() any { return new(crdt.State) }}
 
 func (v *View) present(r *record, s *crdt.State) (api.Doc, error) {
 	doc := api.Doc{Key: strings.Clone(r.key)}
-	for _, h := range s.Quarantine() {
-		doc.Quarantined = append(doc.Quarantined, idOf(r.key, &h).String())
-	}
+	doc.MoreQuarantined = s.FirstQuarantined(api.MaxListedQuarantine, func(h *crdt.Held) {
+		doc.Quarantined = append(doc.Quarantined, idOf(r.key, h).String())
+	})
 	v.Oversized.Note(r.key, s)
 	if !s.Exists() {
 		return doc, nil
 	}
 	version := s.Version()
 	doc.Doc, doc.Version = s.JSON(), FormatVersion(version)
-	doc.Final = len(r.changes) == 0 && !s.Provisional() || v.committed(r).Version() == version
+	doc.Final = len(r.changes) == 0 && !s.Provisional() || s.MayBeFinal() && v.committedVersion(r) == version
 	if deadline := s.Expires(); deadline != 0 {
 		doc.Expires = new(timeOf(deadline))
 	}
@@ -76,6 +76,12 @@ func (v *View) present(r *record, s *crdt.State) (api.Doc, error) {
 // committed is the document as the epoch holds it.
 func (v *View) committed(r *record) *crdt.State {
 	return crdt.Resolve(r.folded, crdt.Committed(v.Snapshot.Manifest().Cut))
+}
+
+func (v *View) committedVersion(r *record) uint64 {
+	state := states.Get().(*crdt.State)
+	defer states.Put(state)
+	return state.Resolve(r.folded, crdt.Committed(v.Snapshot.Manifest().Cut)).Version()
 }
 
 func timeOf(ms int64) time.Time { return time.UnixMilli(ms).UTC() }

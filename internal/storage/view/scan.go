@@ -113,13 +113,14 @@ func (v *View) walkResolved(ctx context.Context, from, end string, next reach) i
 	return func(yield func(resolved, error) bool) {
 		state := states.Get().(*crdt.State)
 		defer states.Put(state)
-		var joined []crdt.Entry
-		for r, err := range v.walk(ctx, from, next) {
+		joined := buffers.Get().(*[]crdt.Entry)
+		defer buffers.Put(joined)
+		for r, err := range v.walkUntil(ctx, from, end, next) {
 			if err != nil {
 				yield(resolved{}, err)
 				return
 			}
-			if r.key >= end || !yield(resolved{r, state.Resolve(r.joinInto(&joined), v).At(v.Now)}, nil) {
+			if !yield(resolved{r, state.Resolve(r.joinInto(joined), v).At(v.Now)}, nil) {
 				return
 			}
 		}

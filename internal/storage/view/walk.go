@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"strings"
+	"sync"
 
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
@@ -50,14 +51,28 @@ func (v *View) widen(changes iter.Seq2[crdt.Doc, error], from string, next reach
 
 // walk visits records in key order. Each is valid until the next.
 func (v *View) walk(ctx context.Context, from string, next reach) iter.Seq2[*record, error] {
+	return v.walkUntil(ctx, from, "", next)
+}
+
+// buffers saves a short walk from growing its own.
+var buffers = sync.Pool{New: func() any { return new([]crdt.Entry) }}
+
+// walkUntil is a walk that stops before end, unless that is empty.
+func (v *View) walkUntil(ctx context.Context, from, end string, next reach) iter.Seq2[*record, error] {
 	return func(yield func(*record, error) bool) {
+		folded := buffers.Get().(*[]crdt.Entry)
+		defer buffers.Put(folded)
 		c := v.Snapshot.Cursor()
 		r := record{load: c.Load}
-		for doc, err := range v.widen(v.Overlay.Keys(ctx, from), from, next) {
+		for doc, err := range v.widen(v.Overlay.Keys(ctx, from, end), from, next) {
+			if err == nil && end != "" && doc.Key >= end {
+				return
+			}
 			r.key, r.changes, r.folded = doc.Key, doc.Entries, nil
 			if err == nil {
 				if c.Seek(doc.Key) && c.Key() == doc.Key {
-					r.folded = c.Entries()
+					*folded = c.EntriesInto(*folded)
+					r.folded = *folded
 				}
 				err = c.Err()
 			}
