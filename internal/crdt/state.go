@@ -193,7 +193,8 @@ func (s *State) Waiting(among Known) bool {
 	for i := 0; i < len(s.entries) && (s.guarded || len(s.roots) < len(s.lives)); i++ {
 		e := &s.entries[i]
 		l := s.life(e.Life)
-		waits := s.status[i].verdict == Waits || l != nil && l.fate == orphaned
+		settles := e.Kind == Settle || e.Kind == Taken || e.Kind == Lost // an orphan's retry needs no creation
+		waits := s.status[i].verdict == Waits || l != nil && l.fate == orphaned && !settles
 		if waits && !s.ctx.Committed(e.Dot()) && among.Covers(e.Dot()) {
 			return true
 		}
