@@ -21,7 +21,8 @@ func (m *Mesh) LinkUp(id host.Link, peer host.Peer) {
 		l = m.open(id, awaitingHello, now)
 	} else {
 		l.target.answersAs = peer.Name
-		l.roundTrip = m.roundTripOfDial(now.Sub(l.since))
+		l.dialTook = now.Sub(l.since)
+		l.roundTrip = m.roundTripOfDial(l.dialTook)
 	}
 
 	fault := m.credentialFault(peer)
@@ -161,7 +162,9 @@ func (m *Mesh) displaceRivals(l *link, now time.Time) bool {
 	crossed := func(o *link) bool {
 		ourDial := o != l && o.peer.Name == name && o.peer.Dialled
 		sameProcess := o.greeting() || o.instance == l.instance
-		return ourDial && sameProcess && now.Sub(o.since) < crossingTime+2*l.roundTrip
+		// The estimate is too low if this path is much longer than the node's others.
+		twoTrips := max(2*l.roundTrip, min(o.dialTook, 2*maxRoundTrip))
+		return ourDial && sameProcess && now.Sub(o.since) < crossingTime+twoTrips
 	}
 	oursWouldWin := !l.peer.Dialled && m.cfg.Name < name
 	if oursWouldWin && (slices.ContainsFunc(m.pending, crossed) || slices.ContainsFunc(m.neighbours, crossed)) {

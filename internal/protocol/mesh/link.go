@@ -32,9 +32,10 @@ type link struct {
 	peer  host.Peer // zero while dialling
 
 	// If this node dialled.
-	target  *depot
-	probe   bool // to find a missing node, not for want of neighbours
-	ownNeed need
+	target   *depot
+	probe    bool // to find a missing node, not for want of neighbours
+	ownNeed  need
+	dialTook time.Duration
 
 	// What this node has sent.
 	helloStatus    status
