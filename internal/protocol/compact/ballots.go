@@ -121,7 +121,7 @@ func (c *Compact) timerDue(now time.Time) bool {
 	// A neighbour that arrived late has yet to trade the changes since the cut, so it gets as long again.
 	every := max(c.cfg.Every, min(2*c.lateness, rejoinWait))
 
-	expired := firstTurn.Sub(c.began) >= every && !c.awaitsRejoiner(firstTurn)
+	expired := firstTurn.Sub(c.began) >= every && !c.awaitsRejoiner(firstTurn, rejoinWait)
 	hurried := !c.hurriedAt.IsZero() && !firstTurn.Before(c.hurriedAt)
 	rested := c.seen.Ballot.Round == 0 || c.silence(firstTurn) >= c.promiseTimeout()+min(c.cfg.Every, retryEvery)
 	ready := !firstTurn.Before(c.readySince)
@@ -150,14 +150,14 @@ func turn(parent epoch.ID, voters []epoch.Voter, name string) int {
 
 // awaitsRejoiner reports whether a neighbour is still on its way to this epoch,
 // and the epoch is young enough to wait for it.
-func (c *Compact) awaitsRejoiner(now time.Time) bool {
+func (c *Compact) awaitsRejoiner(now time.Time, wait time.Duration) bool {
 	behind := func(l *link) bool { return l.epoch.Number < c.parent.Number }
-	return now.Sub(c.began) < rejoinWait && slices.ContainsFunc(c.links, behind)
+	return now.Sub(c.began) < wait && slices.ContainsFunc(c.links, behind)
 }
 
 // defersRequests keeps requests that follow one another from outrunning that neighbour.
 func (c *Compact) defersRequests(now time.Time) bool {
-	return c.awaitsRejoiner(now) && now.Sub(c.began) < rejoinTrips*c.roundTrip
+	return c.awaitsRejoiner(now, min(rejoinWait, rejoinTrips*c.roundTrip))
 }
 
 // leadBallot takes this node's own ballot as far as it can go.

@@ -269,7 +269,7 @@ func (c *Compact) observe(now time.Time) {
 		return
 	}
 	newRound := gossip.Ballot.Round != c.seen.Ballot.Round
-	if newRound && !c.awaitsRejoiner(now) {
+	if newRound && !c.awaitsRejoiner(now, quorumWait) {
 		for _, r := range c.requests {
 			r.rounds++
 		}

@@ -50,7 +50,7 @@ func (c *Compact) expireRequests(now time.Time) {
 		return
 	}
 	// The promise of a neighbour that is rejoining may yet complete the quorum.
-	if c.node.Rule().Met(c.seen.Promises) || c.awaitsRejoiner(now) {
+	if c.node.Rule().Met(c.seen.Promises) || c.awaitsRejoiner(now, quorumWait) {
 		for _, r := range c.requests {
 			r.waitingSince = now
 		}

@@ -16,10 +16,13 @@ const (
 	maxFold = 5 * time.Minute
 	// retryEvery spaces the timer's attempts while they fail [8].
 	retryEvery = 30 * time.Second
-	// rejoinWait is how long the timer, and a request that lacks a quorum, wait
-	// for a neighbour to reach a new epoch. If epochs came faster than it can fetch
-	// them, it would never arrive, and its writes would never leave it [13].
+	// rejoinWait is how long the timer waits for a neighbour to reach a new epoch.
+	// If epochs came faster than it can fetch them, it would never arrive, and its
+	// writes would never leave it [13].
 	rejoinWait = 30 * time.Second
+	// quorumWait is how long a request that lacks a quorum waits for such a neighbour.
+	// It is all the time that the promise of convergence gives a rejoin [94].
+	quorumWait = time.Minute
 	// rejoinTrips is how many round trips any request waits for such a neighbour. An epoch
 	// can be agreed in three, and fetching even a small one takes longer [51].
 	rejoinTrips = 16
