@@ -30,6 +30,8 @@ type damage struct {
 	storing *storedWrite
 
 	overlayWounded, logWounded bool
+	// logFileGone means that all of some file of the log was taken.
+	logFileGone bool
 	// holed means that both copies of some file of the depot's own writes are damaged.
 	holed bool
 	// alarmed means that the depot has spoken of damage. endWounded means that it need not
@@ -132,6 +134,7 @@ func (s *swarm) wound(d *depot, name string, w wound, how string) {
 	s.harm.superblockWounded = s.harm.superblockWounded || strings.HasPrefix(name, "superblock")
 	k.overlayWounded = k.overlayWounded || strings.HasPrefix(name, "overlay")
 	k.logWounded = k.logWounded || inLog(name)
+	k.logFileGone = k.logFileGone || inLog(name) && w == wholeFile
 	if len(k.wounds[otherCopy(name)]) == 0 {
 		return
 	}
@@ -443,7 +446,8 @@ func (s *swarm) accountDamage(final clock.Vector) {
 			told += loss.Lost
 			maybeMore = maybeMore || loss.MaybeMore
 		}
-		return (told >= lost || maybeMore) && (told == 0 || k.holed)
+		cannotCount := maybeMore && (k.endWounded || k.logFileGone)
+		return (told >= lost || cannotCount) && (told == 0 || k.holed)
 	})
 
 	operator := pick(s, s.depots...)

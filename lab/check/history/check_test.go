@@ -87,6 +87,12 @@ var stories = []struct {
 		s.list("same/k", `{"v":"a"}`)
 		s.end(bShows, "")
 	}},
+	{"a node names some other entry in place of a superseded write", ReadYourWrites, func(s *story, bad bool) {
+		s.raceSame()
+		s.read(0, "same/k", `{"v":"b","by":{"a":true,"b":true}}`, pick(bad, `"quarantined":["e"]`, `"quarantined":["other"]`))
+		s.list("same/k", `{"v":"a"}`)
+		s.end(bShows, "")
+	}},
 	{"the earlier of two values shows", LaterShows, func(s *story, bad bool) {
 		s.raceSame()
 		s.list("same/k", pick(bad, `{"v":"a"}`, `{"v":"b"}`))

@@ -86,6 +86,14 @@ func (hot *hotPatches) missing(d Doc) (patches []patchID) {
 	return patches
 }
 
+// namesSuperseded reports whether a read gives the id under which that value of "v" was listed as superseded.
+func (h *index) namesSuperseded(d Doc, v any) bool {
+	isIt := func(e Entry) bool { return e.Value["v"] == v && slices.Contains(d.Quarantined, e.ID) }
+	return len(d.Quarantined) > 0 && slices.ContainsFunc(h.exchanges, func(x *exchange) bool {
+		return x.superseded && slices.ContainsFunc(x.answer.Entries, isIt)
+	})
+}
+
 // checkHotIsKept requires that some node lists each value that a Hot key has ended without.
 func (r race) checkHotIsKept() {
 	hot := r.hotPatches(r.key)
@@ -116,7 +124,7 @@ func (h *index) checkHot(key string) {
 			}
 		}
 		for _, p := range hot.missing(r.doc) {
-			if r.follows(hot.writes[p]) && len(r.doc.Quarantined) == 0 {
+			if r.follows(hot.writes[p]) && !h.namesSuperseded(r.doc, p.value()) {
 				h.violate(ReadYourWrites, "%v is gone from %s at its own node, though no write saw it: %v", p.value(), r.doc.content(), r)
 			}
 		}

@@ -195,7 +195,7 @@ func (r race) checkSameField() {
 			r.fail(SupersededKept, "a value is gone, though no write saw it", w)
 		}
 		for _, rd := range r.readsOf[r.key] {
-			if rd.follows(w) && (!marked(rd.doc) || !kept(rd.doc) && len(rd.doc.Quarantined) == 0) {
+			if rd.follows(w) && (!marked(rd.doc) || !kept(rd.doc) && !r.namesSuperseded(rd.doc, w.Client)) {
 				r.violate(ReadYourWrites, "%v is neither the value, nor a conflict, nor listed in %v", w, rd)
 			}
 		}
