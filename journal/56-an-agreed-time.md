@@ -33,3 +33,7 @@ The tests skew one clock by five minutes and by ten years, either way, in swarms
 ## The alarm
 
 Heartbeats carry the sender's clock. A node raises an alarm if its own is more than 30 s from those of most of its neighbours. A node with a single neighbour cannot tell which of the two is wrong, and its alarm says so.
+
+An alarm was not enough. The second check from outside wrote a document with `ttl=30m` at a depot whose clock was an hour slow. It was acknowledged, and had expired on every
+other depot before it arrived. So a node with two or more neighbours now stamps its writes and judges deadlines by their median whenever its own clock is over 30 s from it. It keeps that median against its steady clock,
+so setting the wall clock never makes one write wrong. Heartbeats and ballots still carry the machine's own reading, so that the readings stay independent.

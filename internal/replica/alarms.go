@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 )
 
 // ownAlarms lists what the replica itself has for an operator, beside the alarms of its parts.
@@ -37,9 +38,9 @@ func (r *Replica) sizeAlarm() string {
 // clockOffset is how far this node's clock is ahead of its neighbours', going by their
 // median. Where there are two middle ones it goes by the nearer, so that it takes most
 // neighbours to call a clock wrong.
-func (r *Replica) clockOffset() time.Duration {
+func clockOffset(neighbours []mesh.Neighbour) time.Duration {
 	var offsets []time.Duration
-	for _, n := range r.mesh.Neighbours() {
+	for _, n := range neighbours {
 		offsets = append(offsets, -n.ClockOffset)
 	}
 	if len(offsets) == 0 {
@@ -51,7 +52,7 @@ func (r *Replica) clockOffset() time.Duration {
 }
 
 func (r *Replica) clockAlarm() string {
-	offset := r.clockOffset()
+	offset := clockOffset(r.mesh.Neighbours())
 	if offset.Abs() <= maxClockOffset {
 		return ""
 	}
@@ -59,8 +60,8 @@ func (r *Replica) clockAlarm() string {
 	if offset < 0 {
 		direction = "behind"
 	}
-	return fmt.Sprintf("this node's clock is %v %s its neighbours', so the wrong one of two concurrent writes may win. "+
-		"Check the time service here, or at the neighbour if there is only one", offset.Abs().Round(time.Second), direction)
+	return fmt.Sprintf("this node's clock is %v %s its neighbours', so while it has fewer than two of them, the wrong one of "+
+		"two concurrent writes may win, and documents may expire at the wrong time. Check the time service here, or at the neighbour if there is only one", offset.Abs().Round(time.Second), direction)
 }
 
 // unshared counts the changes made on this disk that no epoch or neighbour is known to

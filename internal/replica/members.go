@@ -223,7 +223,7 @@ func (r *Replica) Members() []api.Member {
 			Release:   m.Machine.Release, DiskBytes: m.Machine.DiskBytes, DiskUsedPercent: m.Machine.DiskUsedPercent,
 		}
 		if !p.LastHeard.IsZero() {
-			out[i].LastHeard = r.cfg.Store.Wall().Add(p.LastHeard.Sub(r.host.Now())).UTC()
+			out[i].LastHeard = r.TimeOfDay().Add(p.LastHeard.Sub(r.host.Now())).UTC()
 		}
 	}
 	return out

@@ -117,6 +117,7 @@ type Replica struct {
 	goals      map[host.Link]*goal // while it has yet to catch up
 	unlistedAt time.Time           // the last moment, while enlisting, that no neighbour had its listing
 	startedAt  time.Time
+	timeOfDay  timeOfDay
 	// shared is, for each of this disk's writers, the last change known to be elsewhere too.
 	shared         clock.Vector
 	deadlineSearch chore
@@ -131,7 +132,8 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r := &Replica{chores: newChores(), cfg: cfg, host: h, log: sc.Log, fresh: front.NewFreshness(sc.Now), links: map[host.Link]host.Peer{}}
 	r.startedAt = h.Now()
 	r.goals = map[host.Link]*goal{}
-	sc.Applied, sc.Rejudged = r.applied, r.rejudged
+	r.timeOfDay.own, r.timeOfDay.steady = sc.Wall, sc.Now
+	sc.Applied, sc.Rejudged, sc.Wall = r.applied, r.rejudged, r.TimeOfDay
 
 	var err error
 	if r.store, err = store.Open(ctx, sc); err != nil {
@@ -143,7 +145,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.sync = syncStore{Store: r.store, self: sc.Writer, behindSince: h.Now()}
 	_, manifest := r.store.Epoch()
 	if err = cfg.Follow.admits(manifest); err == nil {
-		r.compact, err = compact.New(h, compact.Config{Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Wall: sc.Wall, Log: sc.Log}, sc.FS, candidates{r})
+		r.compact, err = compact.New(h, compact.Config{Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Wall: r.timeOfDay.own, Log: sc.Log}, sc.FS, candidates{r})
 	}
 	if err != nil {
 		_ = r.store.Close() // the first error is the one to report
@@ -159,7 +161,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.relay = relay.New(h, rc, &r.sync, r.transfer)
 	r.mesh = mesh.New(h, mesh.Config{
 		Name: sc.Name, Advertise: cfg.Advertise, Seeds: cfg.Seeds,
-		UplinkBytesPerSec: cfg.UplinkBytesPerSec, Cores: cfg.Cores, Wall: sc.Wall, Log: sc.Log,
+		UplinkBytesPerSec: cfg.UplinkBytesPerSec, Cores: cfg.Cores, Wall: r.timeOfDay.own, Log: sc.Log,
 	}, neighbours{r})
 	r.rejoin = rejoin.New(h, rejoin.Config{
 		Holders:   r.mesh.Holders,
@@ -206,6 +208,7 @@ func (r *Replica) Tick() {
 	r.rejoin.Tick()
 	r.advance()
 	r.tendRoster()
+	r.readNeighboursClocks()
 	r.tendDeadlines()
 	r.tendDisk()
 	r.join()

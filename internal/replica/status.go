@@ -117,7 +117,7 @@ func (r *Replica) Stats() Stats {
 	s.Own = r.store.Clock()[r.store.Writer()]
 	s.Unshared = r.unshared()
 	s.Joined = r.stage == joined
-	s.ClockOffset = r.clockOffset()
+	s.ClockOffset = clockOffset(r.mesh.Neighbours())
 	s.Applied = r.changes.Load()
 	s.RejectedEpochs, s.Undecided, s.Damaged = len(r.epochs.rejected), r.store.Undecided(), r.damaged()
 	s.Store, s.Relay, s.Rejoin = r.store.Health(), r.relay.Stats(), r.rejoin.Stats()

@@ -121,7 +121,7 @@ func (r *Replica) tendDeadlines() {
 	if hub == nil {
 		return
 	}
-	hub.Tick(r.cfg.Store.Wall().UnixMilli())
+	hub.Tick(r.TimeOfDay().UnixMilli())
 	if r.manifest == nil || !r.deadlineSearch.ready(r) {
 		return
 	}

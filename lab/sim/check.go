@@ -93,7 +93,7 @@ func (d *depot) outlook() outlook {
 	if last := d.lastOutlook; last.epoch != on || last.madeAt != m.revision || !maps.Equal(last.clock, d.clock) {
 		d.lastOutlook = m.outlook(on, d.clock)
 	}
-	d.lastOutlook.now = d.wall().UnixMilli()
+	d.lastOutlook.now = d.replica.TimeOfDay().UnixMilli()
 	return d.lastOutlook
 }
 

@@ -94,6 +94,9 @@ func (s *swarm) found(n int) {
 
 func (d *depot) wall() time.Time { return d.Now().Add(d.skew) }
 
+// misreadsTime reports whether the time that the depot goes by, its own or its neighbours', is wrong.
+func (d *depot) misreadsTime() bool { return !d.replica.TimeOfDay().Equal(d.Now()) }
+
 // storeConfig draws sizes so small that a few hundred writes fill everything.
 func (d *depot) storeConfig(k *disk) store.Config {
 	s := d.s

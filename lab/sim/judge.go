@@ -51,7 +51,7 @@ func (d *depot) asWrite(r *request) model.Write {
 	for _, e := range r.edits {
 		keys = append(keys, e.Key)
 	}
-	return describe(r, d.view(keys...), d.skew != 0)
+	return describe(r, d.view(keys...), d.misreadsTime())
 }
 
 func describe(r *request, before model.View, wrongClock bool) model.Write {

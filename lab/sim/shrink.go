@@ -89,7 +89,7 @@ type recorded struct {
 
 // note records a step that the depot is about to take.
 func (d *depot) note(s step, id clock.Dot) {
-	s.recorded = &recorded{depot: d.identity(), id: id, holds: d.replica.Store().Clock(), epoch: d.disk.epoch, now: d.wall().UnixMilli(), wrongClock: d.skew != 0}
+	s.recorded = &recorded{depot: d.identity(), id: id, holds: d.replica.Store().Clock(), epoch: d.disk.epoch, now: d.replica.TimeOfDay().UnixMilli(), wrongClock: d.misreadsTime()}
 	d.s.tale = append(d.s.tale, s)
 }
 

@@ -55,7 +55,7 @@ type link struct {
 	hasSurplus    bool // it has more links to hubs than it wants
 	askedToMove   bool // it is crowded, and would like this node to leave
 	heardMajority time.Time
-	clockOffset   time.Duration
+	timeOfDay     time.Time     // on its wall clock, when this node started
 	heartbeatSent time.Duration // on its clock, of the last heartbeat
 	heartbeatAt   time.Time     // when that came
 
@@ -66,15 +66,14 @@ type link struct {
 
 func (l *link) describe() Neighbour {
 	n := Neighbour{
-		Link:        l.id,
-		Name:        l.peer.Name,
-		Addr:        l.addr,
-		Epoch:       l.status.epoch,
-		State:       l.status.state,
-		Joining:     l.status.joining,
-		Reachable:   l.toHub(),
-		Version:     l.peer.Version,
-		ClockOffset: l.clockOffset,
+		Link:      l.id,
+		Name:      l.peer.Name,
+		Addr:      l.addr,
+		Epoch:     l.status.epoch,
+		State:     l.status.state,
+		Joining:   l.status.joining,
+		Reachable: l.toHub(),
+		Version:   l.peer.Version,
 	}
 	if !n.Joining {
 		n.HeardMajority = l.heardMajority
@@ -254,7 +253,7 @@ func (m *Mesh) onHeartbeat(l *link, h *heartbeat, now time.Time) {
 		l.heardMajority = later(l.heardMajority, notBefore.Add(-h.lease.majorityAge))
 	}
 	if !h.wallClock.IsZero() && now.Sub(notBefore) <= maxRoundTrip {
-		l.clockOffset = h.wallClock.Add(now.Sub(notBefore) / 2).Sub(m.cfg.Wall())
+		l.timeOfDay = h.wallClock.Add(now.Sub(notBefore)/2 - now.Sub(m.started))
 	}
 	m.renewLease(l, h.lease, notBefore, now)
 }

@@ -249,8 +249,12 @@ func (m *Mesh) handle(l *link, msg message, now time.Time) error {
 // Neighbours lists the working links, oldest first.
 func (m *Mesh) Neighbours() []Neighbour {
 	list := make([]Neighbour, len(m.neighbours))
+	started := m.cfg.Wall().Add(m.started.Sub(m.host.Now())) // by this node's wall clock, as it is set now
 	for i, l := range m.neighbours {
 		list[i] = l.describe()
+		if !l.timeOfDay.IsZero() {
+			list[i].ClockOffset = l.timeOfDay.Sub(started)
+		}
 	}
 	return list
 }
