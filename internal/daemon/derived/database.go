@@ -2,6 +2,7 @@ package derived
 
 import (
 	"errors"
+	"fmt"
 	"os"
 
 	"github.com/syndtr/goleveldb/leveldb"
@@ -40,7 +41,12 @@ func openDatabase(cfg *Config) (*database, error) {
 }
 
 func discard(cfg *Config, why error) {
-	cfg.Log.Error("indexes and change feeds cannot be read from the disk. Indexes will be built again, and feeds' cursors get 410. No document is affected", "error", why)
+	text := fmt.Sprintf("indexes and change feeds could not be read from the disk (%v). Indexes are built again, and feeds' cursors get 410. No document is affected", why)
+	if localdb.IsDamage(why) {
+		cfg.Damaged(text)
+	} else {
+		cfg.Log.Warn(text)
+	}
 	if err := os.RemoveAll(cfg.Dir); err != nil {
 		cfg.Log.Error("could not delete them", "error", err)
 	}

@@ -45,6 +45,8 @@ type Config struct {
 	Rejoining func(context.Context) bool
 	// HasRoom returns an error if the disk is too full for anything but clients' writes.
 	HasRoom func() error
+	// Damaged raises an alarm.
+	Damaged func(string)
 	Log     *slog.Logger
 }
 

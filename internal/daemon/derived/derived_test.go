@@ -403,6 +403,9 @@ func TestDamagedTablesNeverGiveAWrongAnswer(t *testing.T) {
 		d.awaitIndexes(2)
 		d.checkQueries(true)
 		newDepot(t, d.Depot).checkFeed()
+		if status, _ := d.Client.Status(t.Context()); len(status.Alarms) == 0 {
+			t.Errorf("damage to %s raised no alarm", pattern)
+		}
 	}
 }
 

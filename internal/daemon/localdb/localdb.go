@@ -1,6 +1,6 @@
 // Package localdb is a sorted store on disk, for what a node keeps beside its
 // documents. It is LevelDB, with two things added: a commit that was lost from the
-// middle of the log is noticed, and the first failure stops all later commits.
+// log is noticed, and the first failure stops all later commits.
 package localdb
 
 import (
@@ -26,6 +26,11 @@ import (
 // skips a damaged stretch of its log without a word, and two marks are the sign of that.
 // A mark's value is the format's version. No other key may start with markPrefix.
 const markPrefix = "c"
+
+// Marks cannot show that the last commits are gone, as LevelDB takes a damaged end of its
+// log for a write that a crash cut short. So this file has the number of the last commit,
+// twice. It is written after the commit is durable and is never synced, so it may lag.
+const countFile = "COMMITS"
 
 // Config describes a database.
 type Config struct {
@@ -76,7 +81,7 @@ func Open(cfg Config) (*DB, error) {
 	if err == nil && !cfg.ReadOnly {
 		err = syncDir(filepath.Dir(cfg.Dir)) // the folder may be new
 	}
-	if err == nil && len(marks) > 1 {
+	if err == nil && (len(marks) > 1 || db.commits < db.readCount()) {
 		err = fmt.Errorf("a commit is missing: %w", vfs.ErrDamaged)
 	}
 	if err != nil {
@@ -84,6 +89,25 @@ func Open(cfg Config) (*DB, error) {
 		return nil, err
 	}
 	return db, nil
+}
+
+// readCount returns zero if the file is missing or torn.
+func (db *DB) readCount() uint64 {
+	text, _ := os.ReadFile(filepath.Join(db.dir, countFile))
+	if len(text) != 16 || !bytes.Equal(text[:8], text[8:]) {
+		return 0
+	}
+	return binary.BigEndian.Uint64(text)
+}
+
+// writeCount may fail, as on a full disk, since the count may lag.
+func (db *DB) writeCount() {
+	file, err := os.OpenFile(filepath.Join(db.dir, countFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return
+	}
+	_, _ = file.Write(bytes.Repeat(binary.BigEndian.AppendUint64(nil, db.commits), 2))
+	_ = file.Close()
 }
 
 func syncDir(dir string) error {
@@ -199,6 +223,9 @@ func (db *DB) Commit(b *leveldb.Batch) error {
 	b.Reset()
 	if err == nil {
 		err = syncDir(db.dir) // goleveldb does not, when it starts a new log
+	}
+	if err == nil {
+		db.writeCount()
 	}
 	return db.Fail(err)
 }

@@ -52,13 +52,7 @@ func (k *keeperVisits) visit(ctx context.Context, l *List) error {
 	if err != nil {
 		return err
 	}
-	var unfetched error
-	for _, c := range copies {
-		s := l.current()
-		if c.id != s.ID && !slices.Contains(s.Absorbed, c.id) && inTouch(members, c.keeper) {
-			unfetched = errors.Join(unfetched, l.fetchBack(ctx, c))
-		}
-	}
+	unfetched := l.fetchBackAll(ctx)
 	if err := k.choose(l, members); err != nil || l.current().Keeper == "" {
 		return errors.Join(unfetched, err)
 	}
@@ -97,6 +91,28 @@ func (k *keeperVisits) choose(l *List, members []api.Member) error {
 		s.renew()
 		s.Keeper = chosen.Name
 	})
+}
+
+// fetchBackAll completes this depot's list from the copies that an earlier disk left.
+func (l *List) fetchBackAll(ctx context.Context) error {
+	l.fetching.Lock()
+	defer l.fetching.Unlock()
+	copies, err := l.copiesOf(l.cfg.Name)
+	s := l.current()
+	copies = slices.DeleteFunc(copies, func(c listCopy) bool { return c.id == s.ID || slices.Contains(s.Absorbed, c.id) })
+	if err != nil || len(copies) == 0 {
+		return err
+	}
+	members, err := l.node.Members(ctx)
+	for _, c := range copies {
+		switch {
+		case inTouch(members, c.keeper):
+			err = errors.Join(err, l.fetchBack(ctx, c))
+		case slices.ContainsFunc(members, func(m api.Member) bool { return m.Name == c.keeper && !m.Removed }):
+			err = errors.Join(err, api.Errorf(api.CodeUnavailable, "%s has yet to fetch its superseded values back from %s, which is offline", l.cfg.Name, c.keeper))
+		}
+	}
+	return err
 }
 
 // fetchBack adds a copy's values to this depot's list.

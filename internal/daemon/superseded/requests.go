@@ -74,12 +74,12 @@ func unpack(packed []byte, into any) error {
 }
 
 // Answer serves a request from another depot.
-func (l *List) Answer(_ context.Context, packed []byte) []byte {
+func (l *List) Answer(ctx context.Context, packed []byte) []byte {
 	var q request
 	var a answer
 	err := unpack(packed, &q)
 	if err == nil {
-		a, err = l.serve(q)
+		a, err = l.serve(ctx, q)
 	}
 	if err != nil {
 		a = answer{Error: err.Error()}
@@ -90,7 +90,7 @@ func (l *List) Answer(_ context.Context, packed []byte) []byte {
 // ask puts a request to a depot, which may be this one.
 func (l *List) ask(ctx context.Context, depot string, q request) (a answer, err error) {
 	if depot == l.cfg.Name {
-		return l.serve(q)
+		return l.serve(ctx, q)
 	}
 	packed, err := l.node.Ask(ctx, depot, pack(q))
 	if err == nil {
@@ -105,10 +105,12 @@ func (l *List) ask(ctx context.Context, depot string, q request) (a answer, err 
 	return a, nil
 }
 
-func (l *List) serve(q request) (a answer, err error) {
+func (l *List) serve(ctx context.Context, q request) (a answer, err error) {
 	section := ownPrefix
 	if q.Copy != "" {
 		section = copyPrefix + q.Copy
+	} else if err := l.fetchBackAll(ctx); err != nil {
+		return a, err // a list that is short must not pass for the whole
 	}
 	switch q.Op {
 	case opPage:

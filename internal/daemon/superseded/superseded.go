@@ -11,7 +11,7 @@
 //   - One other depot, its keeper, has a copy of the list, in case this disk is lost (keeper.go).
 //   - It leaves the list when it is discarded, when this depot writes that field again, or by age.
 //
-// Lock order: List.mu, List.writing.
+// Lock order: List.fetching, List.mu, List.writing.
 package superseded
 
 import (
@@ -64,6 +64,9 @@ type List struct {
 	// mayHave spares most reads a look into the database.
 	mayHave keyFilter
 	alarm   atomic.Pointer[string]
+
+	// fetching is held while values are fetched back from a keeper.
+	fetching sync.Mutex
 
 	// mu is held for reading while db is in use, and for writing to replace it.
 	mu sync.RWMutex

@@ -287,6 +287,48 @@ func TestListIsMendedFromItsCopy(t *testing.T) {
 	}
 }
 
+// LevelDB by itself takes these for a write that a crash cut short.
+func TestLossOfTheLastValuesRaisesAnAlarm(t *testing.T) {
+	s := newSwarm(t)
+	s.alpha.Stop() // so that no later commit records a keeper
+	s.beta.Stop()
+	for name, harm := range map[string]func(string, int64) error{
+		"cut short": func(file string, size int64) error { return os.Truncate(file, size/2) },
+		"removed":   func(file string, _ int64) error { return os.Remove(file) },
+	} {
+		s.list(name, 100)
+		s.gamma.Stop()
+		files, _ := filepath.Glob(filepath.Join(s.gamma.DataDir(), "superseded", "*.log"))
+		info, err := os.Stat(files[0])
+		s.must(nil, err)
+		s.must(nil, harm(files[0], info.Size()))
+		s.gamma.Start()
+		if _, raised := s.gamma.Node.Superseded().Alarm(); !raised {
+			t.Errorf("the list's log was %s, and there is no alarm", name)
+		}
+	}
+}
+
+func TestListIsNotServedBeforeItIsFetchedBack(t *testing.T) {
+	s := newSwarm(t)
+	s.list("k/", 10)
+	keeper, other := s.awaitCopied()
+	keeper.Stop()
+	s.gamma.Stop()
+	s.must(nil, os.RemoveAll(filepath.Join(s.gamma.DataDir(), "superseded")))
+	s.gamma.Start()
+	nodetest.Converge(s, other, s.gamma)
+	nodetest.Eventually(t, "the keeper is seen to be away", func() bool {
+		members, _ := s.gamma.Client.Members(t.Context())
+		return slices.ContainsFunc(members, func(m api.Member) bool { return !m.InTouch })
+	})
+	if entries, ok := s.listed(s.gamma); ok {
+		t.Fatalf("it lists %d of its 10 values as if they were all", len(entries))
+	}
+	keeper.Start()
+	s.awaitListed(other, 10)
+}
+
 func TestValuesStayForThirtyDays(t *testing.T) {
 	s := newSwarm(t)
 	const day = 24 * time.Hour

@@ -111,7 +111,7 @@ func (s *Store) openSnapshot() (err error) {
 	}
 	s.snapshot, err = s.shelf.Open(s.shown.id)
 	if missingOrDamaged(err) {
-		s.alarm(fmt.Sprintf("the snapshot of epoch %s will not open (%v); it will be fetched from peers. Check this depot's disk", s.shown.id, err))
+		s.Raise(fmt.Sprintf("the snapshot of epoch %s will not open (%v); it will be fetched from peers. Check this depot's disk", s.shown.id, err))
 		return nil
 	}
 	return err
@@ -121,7 +121,7 @@ func (s *Store) openReceipts() (err error) {
 	s.receipts, err = receipt.Open(s.cfg.FS, s.cfg.Now, s.files.receipts)
 	switch {
 	case errors.Is(err, receipt.ErrLost):
-		s.alarm(fmt.Sprintf("%v: a write from before this start may take effect twice if it is sent again", err))
+		s.Raise(fmt.Sprintf("%v: a write from before this start may take effect twice if it is sent again", err))
 	case errors.Is(err, vfs.ErrDamaged):
 		s.damageAlarm("one copy of the receipts", err)
 	case err != nil:

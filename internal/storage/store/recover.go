@@ -49,7 +49,7 @@ func (s *Store) recover(tables overlay.Recovered) error {
 	s.files.folder = cmp.Or(s.files.folder, uint64(s.cfg.Writer))
 
 	if overlayDamaged {
-		s.alarm("part of the overlay was damaged on disk; it will be fetched from peers. Check this depot's disk")
+		s.Raise("part of the overlay was damaged on disk; it will be fetched from peers. Check this depot's disk")
 		s.files.flushed = nil
 	}
 	switch {

@@ -97,7 +97,7 @@ func (s *Store) DropDamage() error {
 		return err
 	}
 	if s.overlay.Damaged() {
-		s.alarm("part of the overlay was damaged on disk; it is being fetched from peers. Check this depot's disk")
+		s.Raise("part of the overlay was damaged on disk; it is being fetched from peers. Check this depot's disk")
 		if err := s.overlay.Truncate(); err != nil {
 			return err
 		}

@@ -196,7 +196,8 @@ func (s *Store) Health() Health {
 // maxAlarms bounds what a failing disk can pile up. The log has them all.
 const maxAlarms = 16
 
-func (s *Store) alarm(text string) {
+// Raise logs an alarm about damage to the disk, and keeps it until the node stops.
+func (s *Store) Raise(text string) {
 	s.cfg.Log.Error(text)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -208,7 +209,7 @@ func (s *Store) alarm(text string) {
 // damageAlarm tells of damage that has cost no write by itself. If any is lost, [Store.Losses] says so.
 func (s *Store) damageAlarm(part string, damage error) {
 	detail := strings.ReplaceAll(damage.Error(), "\n", "; ")
-	s.alarm(fmt.Sprintf("damage was found in %s (%s). The node is repairing it. Check this depot's disk", part, detail))
+	s.Raise(fmt.Sprintf("damage was found in %s (%s). The node is repairing it. Check this depot's disk", part, detail))
 }
 
 // Close releases the files. Nothing else may be running.
