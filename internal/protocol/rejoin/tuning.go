@@ -35,7 +35,7 @@ const (
 	guestBytesPerSec, minGuests = 128 << 10, 4
 )
 
-// Finding holders beyond the neighbours. See journal 76.
+// Finding holders beyond the neighbours. See journal 75.
 const (
 	// wantedSeeders is how many of its links a fetch would like to hold the whole snapshot.
 	wantedSeeders = 6

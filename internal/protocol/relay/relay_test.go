@@ -161,7 +161,7 @@ func TestLightTrafficCrossesAHopInATick(t *testing.T) {
 // or a stall, or make a node stale.
 //
 // With random loss the worst delivery is luck: a change that is lost twice on its way
-// takes over a second, rollout or not (journal 75). So the tight bounds on the worst
+// takes over a second, rollout or not (journal 28). So the tight bounds on the worst
 // are for no loss, and for one loss that is placed in the midst of the rollout.
 func TestRolloutKeepsTreesAndTail(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -297,6 +297,26 @@ func TestThinUplinkShedsFollowers(t *testing.T) {
 	}
 	if mean := all / len(s.nodes); relayed(thin) > mean/4 {
 		t.Errorf("the thin node feeds %d, the mean is %d", relayed(thin), mean)
+	}
+}
+
+// When every uplink is three quarters full, no neighbour is a better source than
+// another. Each needless switch repeats some changes, and so fills the links further.
+func TestSubscriptionsSettleWhenAllUplinksAreBusy(t *testing.T) {
+	t.Parallel()
+	path := simnet.LEO
+	path.UplinkBytesPerSec = 22_000
+	s := newSwarm(t, 1, 30, path, sizes{})
+	s.rings(4, s.nodes)
+	s.load(s.nodes, 40)
+	s.Run(6 * time.Second)
+
+	p := s.period(s.nodes)
+	s.Run(3 * time.Second)
+	_, repeated := p.each(func(s Stats) uint64 { return s.WastedSpans })
+	_, received := p.each(func(s Stats) uint64 { return s.SpansIn })
+	if repeated > 0.03*received {
+		t.Errorf("a node received %.0f spans, of which %.0f were repeats", received, repeated)
 	}
 }
 

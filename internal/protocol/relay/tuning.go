@@ -2,7 +2,7 @@ package relay
 
 import "time"
 
-// Memory. See journal 77.
+// Memory. A node sizes the first two from its budget. See journal 73.
 const (
 	defaultTailBytes = 32 << 20
 	defaultRunBytes  = 48 << 20
@@ -23,7 +23,7 @@ const (
 	defaultSmallGap = 1024
 	// longGap is how many small gaps make one that a run should close.
 	longGap = 4
-	// So do heavyGap changes that pass heavyGapBytes, as each may be a thousand edits. See journal 78.
+	// So do heavyGap changes that pass heavyGapBytes, as each may be a thousand edits. See journals 42 and 75.
 	heavyGap, heavyGapBytes = 16, 1 << 20
 )
 
@@ -75,7 +75,7 @@ const (
 	packBytes = 1 << 20
 	// sequelBytes and maxSequels bound how far a backlog in many runs is packed ahead of the neighbour that is furthest on.
 	sequelBytes, maxSequels = 4 << 20, 32
-	// pushBytes is the longest run that is sent without waiting to be asked for. See journal 79.
+	// pushBytes is the longest run that is sent without waiting to be asked for, which saves a round trip.
 	pushBytes = 1 << 10
 	// unpackBytes is about the most that one job unpacks, and so the loop applies at once. It
 	// ends sooner at unpackedBytes, as a run of a few kilobytes may stand for many megabytes. See journal 45.

@@ -2,7 +2,7 @@ package transfer
 
 import "time"
 
-// These were set by the measurements in journal 76, unless another entry is named.
+// Journal 75 measures these together. Few of them have been measured alone.
 const (
 	// A block is about 10 ms of the uplink, within these bounds: a live change may
 	// have to wait behind two of them. See journal 47.

@@ -31,10 +31,8 @@ const (
 	typicalCapacity = 15e6 / 8
 
 	// A node's price is evenPrice times its load, which evens out the relaying.
-	// See journal 7.
-	evenPrice    = 600 * time.Millisecond
-	crowdedLoad  = 0.6
-	crowdedPrice = 5 * time.Second
+	// A steeper price makes subscribers flap once every uplink is busy. See journals 7 and 75.
+	evenPrice = 600 * time.Millisecond
 
 	meterWindow = time.Second
 )
@@ -99,7 +97,7 @@ func (u *Uplink) Hold() time.Duration {
 // Price is the delay that neighbours should accept to spare this node.
 func (u *Uplink) Price() time.Duration {
 	load := min(u.live.PerSec/u.BytesPerSec(), 2)
-	return time.Duration(load*float64(evenPrice) + max(0, load-crowdedLoad)*float64(crowdedPrice))
+	return time.Duration(load * float64(evenPrice))
 }
 
 // Meter is a rate, smoothed over about a second.
