@@ -1,5 +1,10 @@
 # The job, the target, and why 60 s depends on bandwidth
 
+**Status:** the target still stands. [The results page](../docs/results.md) says how near we are to it.
+
+**Summary:** 200 of 600 depots return at once after three hours, and all must agree again within 60 s. Sending whole snapshots, or the missed history, would take six to ten minutes on satellite uplinks.
+So only the net effect of the missed changes may travel, and every time that we report has a *floor* beside it: the least time in which the links could carry those bytes.
+
 2027-01-04
 
 **The job.** Depots that were cut off through one or more compactions rejoin, keep every write, and keep answering.
@@ -18,7 +23,7 @@ is 750 MB/s at the heal, less what live sync takes.
 |---|---|---|
 | the whole snapshot, compressed | 1.4 GB | 6 minutes |
 | the others' history: 216 million changes at 10 bytes | 2.2 GB | 10 minutes |
-| the net change (early experiments: 25 to 100 MB) | 25 to 100 MB | 7 to 27 s |
+| the net change (25 to 100 MB, in prototypes that were not kept) | 25 to 100 MB | 7 to 27 s |
 
 The other direction is worse, because all 600 need it, and each can on average receive only as fast as it sends. The returning depots'
 history is 108 million changes, 1.1 GB to every node: ten minutes. Its net effect is some tens of megabytes.
@@ -37,4 +42,4 @@ and we report it beside every time. We promise 60 s where the compressed net cha
 
 ## The baseline
 
-`v0.1.0`, commit `967ae79fbb17e24eded1ad81a11e3ac137151a91`, is the first that did all of the job and passed the black-box check. Later versions are timed against it with `tideline bench rejoin`.
+Version 0.1.0, commit `967ae79fbb17e24eded1ad81a11e3ac137151a91`, is the first that did all of the job and passed the black-box check. Later versions are timed against it with [the benchmark](../docs/bench.md).

@@ -1,5 +1,13 @@
 # Merging without history: lives, tallies and claims
 
+**Status:** replaced by [entry 65](65-the-merge.md). Its central idea survives: a change names the values that it replaces, so it means the same on every epoch. Its counters and claims are gone; commit `d43f095` has them.
+
+**Summary:** this was the first set of rules for merging concurrent writes once history has been thrown away. A counter kept a running total for each writer, which later epochs added together.
+A conditional write was judged inside its own document. Both later proved wrong under contention.
+
+**Background.** A *life* is one creation of a document, from its *birth* to its *end*. A value's *marks* name the values that it replaces. A *tally* is one writer's running total for a counter, and a *pool* is a sum of old tallies.
+A set's *readings* are the totals that it saw. [The journal's words](words.md) has the rest.
+
 2027-01-04
 
 **The problem.** A write made on epoch 3 must get the same result on every node when it arrives at epoch 9, although the values that it

@@ -1,9 +1,14 @@
 # An overlay engine of our own
 
+**Status:** in use, as `internal/storage/overlay`. The comparison with Pebble is in commit `f74142b`.
+
+**Summary:** the *overlay* holds the changes that a node has beyond its snapshot. We meant to keep it in Pebble, a well-known key-value store, and wrote a small log-structured tree of our own instead.
+Ours knows which changes each of its layers holds. So it can give an exact cut for a compaction, and a swap to a new epoch takes 0.2 ms where Pebble took 1.4 s or more.
+
 2027-01-04. All figures are from one core of a shared, busy machine (load 20 to 70 on 32 cores), one run each. Trust the ratios more than the digits.
 
 ## The problem
-The overlay takes every change of the swarm, 30,000 a second, for a few percent of a core, in bounded memory. After early experiments
+The overlay takes every change of the swarm, 30,000 a second, for a few percent of a core, in bounded memory. After some prototypes, which were not kept,
 we meant to use Pebble behind a table that combines writes. Working out what the rest of the system asks of it gave three needs that a
 key-value store does not have:
 
@@ -30,7 +35,7 @@ memtables and a 192 MB cache. It favours Pebble, which joins no marks, takes no 
 | `freight`: before the swap can happen | **0.2 ms** | 1.4 s | 2.1 s |
 | afterwards, in the background | 0.27 s | | |
 
-The early experiments had put the combined Pebble at 1.3 µs; this plain Go map did not match that, so a tuned one might draw level on
+The prototypes had put the combined Pebble at 1.3 µs; this plain Go map did not match that, so a tuned one might draw level on
 CPU. The cuts and the swap decide it. We pay with about 2,400 lines to maintain, and with memory: raw rows are what make a cut exact,
 so a hot key takes as much room as any other.
 

@@ -1,7 +1,11 @@
 # The snapshot's layout
 
-2027-01-04. The layout changed again later that day: see [the last section](#seals-a-second-round).
-Paths, and what a builder compresses, changed after that: see [journal 29](29-a-cheaper-rebuild.md).
+**Status:** in use, with later changes: [entry 29](29-a-cheaper-rebuild.md) shortened paths, [entry 71](71-cells.md) keeps edited fields apart as cells, and [entry 72](72-phrases-on-disk.md) stores long values as phrases. *Seals* are now called value hashes.
+
+**Summary:** every node must rewrite a 4 GB snapshot each hour on one core, though only short fields change. So each block of documents keeps its short values (the *hot* part) apart from its long ones (the *cold* parts),
+and a new epoch shares the cold parts unread. That brought an hour's fold from 16.4 s to 6.4 s, and the rebuild after three hours away from 33 s to 6.3 s.
+
+2027-01-04
 
 ## The problem
 An epoch is 4 GB, and every node makes every epoch on one core, beside its clients. An hour of `freight` edits a tenth of the documents, scattered so evenly

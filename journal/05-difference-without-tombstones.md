@@ -1,5 +1,10 @@
 # A difference without tombstones
 
+**Status:** in use. [Entry 71](71-cells.md) changed how a difference is coded, but not how it is found.
+
+**Summary:** a returning depot must fetch only what changed since its epoch, however old that is, yet a snapshot keeps no record of what was removed (no *tombstones*).
+So each fold stamps its epoch's number on whatever it changes, and on the survivor next to whatever it removes. A difference is everything with a newer stamp than the asker's epoch.
+
 2027-01-04
 
 ## The problem

@@ -1,11 +1,16 @@
 # Naming documents on the wire
 
+**Status:** in use for live changes. Backlogs got a format of their own in [entry 28](28-packing-runs.md). The byte counts are from the first merge; [the sizing guide](../docs/scale.md#what-a-month-costs) has the present ones.
+
+**Summary:** most of a small change's hundred bytes went on naming its document. Each link now keeps a dictionary of each writer's recent documents, and sends a number instead.
+With changes sorted into columns and compressed, one took 5.7 bytes, against 7.6 with keys spelled out.
+
 2027-01-04
 
 ## The problem
 Every node receives all 30,000 changes a second, and the budget is 10 bytes each on the link, with clocks, framing, TLS and TCP/IP.
 As rows, a `freight` change is about a hundred bytes, and the largest part is naming its document: a 28-byte key and a life.
-Early experiments gave 23 to 27 bytes for compressed rows, 10 to 12 for columns, and 6 to 8 for columns with short document numbers.
+Prototypes that were not kept gave 23 to 27 bytes for compressed rows, 10 to 12 for columns, and 6 to 8 for columns with short document numbers.
 
 ## What was built
 Both options sort a batch into fourteen columns, and both number writers, fields and short values for each link. They differ only in documents:

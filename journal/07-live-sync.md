@@ -1,5 +1,12 @@
 # Live sync: trees for changes, a torrent for backlogs
 
+**Status:** its live half is in use. Its way of fetching backlogs was replaced by [entry 75](75-one-scheduler.md), which tells live sync as it now is.
+
+**Summary:** every change must reach every node about once, because uplinks are scarce. So for each writer a node subscribes to just one neighbour, and those subscriptions form a tree.
+A node that is far behind fetches a *run*, the net effect of the missing changes, in place of the changes themselves. With 600 simulated nodes, 99% of changes arrived within about a second.
+
+**Background.** To *follow* a writer is to subscribe to it. The *tail* is the recent changes that a node keeps in memory. A *rollout* is the arrival of a new epoch at every node.
+
 2027-01-04
 
 ## The problem

@@ -1,8 +1,11 @@
 # Agreeing on the next epoch
 
-2027-01-04
-
 **Status:** in use. The packages are now `protocol/paxos` and `protocol/compact`. [Entry 56](56-an-agreed-time.md) adds a time to the value, and [entry 57](57-when-to-compact.md) stops a slow fold from keeping a node out of live sync.
+
+**Summary:** with no leader, up to a thousand depots must agree on one successor for each epoch. Every node builds the proposed snapshot for itself, and Paxos, spread as gossip, chooses its hash.
+A voter that has restarted may have lost its vote, so each such voter raises the quorum by one, up to a limit called the *slack*. A search of every state of small votes found two successors only where that limit was passed or the rules were broken.
+
+2027-01-04
 
 An epoch may have only one successor. The voters are up to a thousand depots with eight neighbours each, a round trip may take
 1.26 s, a fold may take a minute, and a depot restored from a backup looks healthy from inside. We use single-decree Paxos, spread
@@ -48,7 +51,7 @@ every ballot. `TIDELINE_LONG=1 go test -v -run Model ./internal/agree` runs all 
 | 3 | 2 | 1 | **2** | 819,555 | **two** |
 | 3, one of which **does not save** | 2 | 1 | 0 | 15,862 | **two** |
 
-"abc, then cd" outgrew the model's tables and was dropped, until a review made room for its 1,146 messages. The model starts a node afresh from its disk for each step; a property test covers
+"abc, then cd" outgrew the model's tables and was dropped, until we made room for its 1,146 messages. The model starts a node afresh from its disk for each step; a property test covers
 what that assumes, that merging news ignores order, grouping and repeats. The model also caught three bugs planted in `agree`: ignoring the prior proposal,
 counting every vote as sure, and forgetting a promise at restart. A fourth, voting in an epoch older than the vote file, only kept the search from
 ending, so it has a test of its own.

@@ -1,5 +1,10 @@
 # The fetch storm
 
+**Status:** its scheduler was replaced by [entry 75](75-one-scheduler.md), which tells the rejoin as it now is. Passing ranges on, and the rule for blame, remain. The old scheduler is at `d43f095`.
+
+**Summary:** when 200 depots want the same new epoch at once, the limit is everyone's uplinks together. So a snapshot is fetched as in BitTorrent: in key ranges, from many sources, with each fetcher passing on the ranges that it has checked.
+In simulation 200 fetchers were done in 10.4 s, where the links needed 7.5.
+
 2027-01-04
 
 ## The problem

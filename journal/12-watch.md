@@ -1,5 +1,10 @@
 # Watches: one ring, a few marks, and a pause that grows
 
+**Status:** in use.
+
+**Summary:** a *watch* tells a client which keys have changed. All watchers share one ring of recent keys, so a slow one costs no memory, and one that falls off the ring is told to read afresh.
+Sending an event costs far more than noting a key, so the pause between events grows with the number of watchers. A thousand then take about a tenth of a core.
+
 2027-01-04
 
 ## The problem

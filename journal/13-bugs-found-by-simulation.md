@@ -1,5 +1,12 @@
 # Bugs found by simulation
 
+**Status:** a record, from the first design. The simulator is now `lab/sim`. Since [entry 65](65-the-merge.md) it judges answers by a model that shares no merge rules with the product, and since [entry 52](52-two-copies-and-an-inventory.md) an alarm no longer excuses a loss.
+
+**Summary:** the simulator runs whole replicas on a simulated network, clock and disk, under random faults, and checks every answer. This entry lists the bugs that it found, among them a fork of the swarm and lost writes,
+and the places where the simulator itself was too kind or simply wrong.
+
+**Background.** The *gate* held a change back until those that it built on had come ([entry 21](21-holding-back.md)). The *ledger* is a node's second copy of its own writes, and the *anchor* is the file that names its epoch. [The journal's words](words.md) has the rest.
+
 2027-01-04
 
 **The problem.** Each package had passed its own tests, and the whole ran. Nothing had yet crashed the whole at every step.

@@ -1,5 +1,10 @@
 # Checking the promises from outside
 
+**Status:** in use, as [`tideline-lab check`](../docs/check.md). The rounds recorded here were of the first design.
+
+**Summary:** the tests were written with the code in view, so they might share its assumptions. This check was written from the documents alone. It records what clients send to real nodes and get back, while those are cut off and killed, and then judges the record.
+It broke three promises at once, all because a change could show before one that it built on.
+
 2027-01-04. All runs were on one shared and very busy machine.
 
 ## The problem
@@ -62,7 +67,7 @@ clocks agree. So the resolution is now documented, and the check waits a millise
 
 ## A second check
 
-Someone who had written neither the store nor the check repeated it with fresh seeds, on three, five and seven nodes. The tie proved common: on `56aca1c` it failed
+The check was then run again, separately from the work on it and on the store, with fresh seeds, on three, five and seven nodes. The tie proved common: on `56aca1c` it failed
 4 of 20 runs of the tables, and each record fits two writes in one millisecond. With the wait (`071d4a7`, the same store), all 233 runs passed. So did all 191 rounds
 under load on those two commits, with 962,269 acknowledged writes, 1,089 cuts, 548 kills and a harmed disk in each. After the last fixes, on `bda6379`,
 all 32 rounds (148,194 acknowledged writes) and all 28 runs of the tables passed. The tables then met no tie; [they now make some on purpose](34-a-third-outside-check.md).

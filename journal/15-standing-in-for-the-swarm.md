@@ -1,5 +1,9 @@
 # Standing in for 599 depots
 
+**Status:** replaced by [entry 62](62-one-rig.md). The stand-ins are at `d43f095`, and what they measured is in [entry 59](59-first-results-one-depot.md).
+
+**Summary:** to measure one node at full size on one machine, we surrounded it with seven light programs that played the other 599 depots' changes. Most of this entry is about ways in which that rig misled us.
+
 2027-01-04
 
 **The problem.** The bars for one depot (a quarter of a core, 1.5 GiB, a fold in 10 s) mean something only with 3 million documents and 599 other
@@ -21,7 +25,7 @@ An hour is 108 million changes, which would take the node six minutes at its bes
 ten minutes is made, with the number and time that it would have had. Sending the net effect through the API instead would have given each batch one
 change number and one time, and made the snapshots' differences look smaller than they are.
 
-**What went wrong.** All on a machine that others were using, with a load average between 20 and 270.
+**What went wrong.** All of this was on a machine that other programs were using, with a load average between 20 and 270.
 
 - *The node sent up to 138% of what it received.* The hub was fed last. Once it had been behind the node it followed it, and following is sticky. Now no
   neighbour runs until all have been fed, and the figure is 98 to 99%. It is printed with every result.

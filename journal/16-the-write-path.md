@@ -1,5 +1,10 @@
 # Keeping busy documents decoded
 
+**Status:** in use, as `view.Recent`.
+
+**Summary:** a write must read its document to know what it replaces, and that read took 29% of the processor. A node now keeps its busy documents decoded, and brings each up to date from where it left off.
+Durable writes on one core rose from 6,800 a second to 10,600. The aim of 15,000 was missed.
+
 2027-01-04
 
 **The problem.** 64 clients got 6,500 to 6,800 durable writes a second from one core, against a bar of 15,000. The disk was not the limit: the node was 94%

@@ -1,5 +1,9 @@
 # Where one core goes
 
+**Status:** a record of one profile. Its last problem, documents that everyone writes, was eased in [entry 30](30-waits-on-one-core.md) and dealt with again by the second merge ([entry 65](65-the-merge.md)).
+
+**Summary:** the first profile of a whole node at full size showed three costs that no package's own benchmark could, and each had a small cure. It also showed that a document which every depot writes becomes very slow to read.
+
 2027-01-04
 
 The first full-size run, on a shared and busy machine, used 29% of the core at 30,000 changes a second, clients included, and 14.8 s to fold an hour. Its
@@ -25,7 +29,7 @@ disk played no part. p99.9 in ms, one run each:
 
 Collecting less often bought nothing clear with eight, and cost 0.4 GiB, so it was dropped. Traces show the two things that can still pass 50 ms. The
 collector marks for 40 to 95 ms, on threads that share the one core with the request. And the log's fsync took up to 47 ms on a disk that the fold, and other
-people, were writing to. A log written over a zero-filled file would keep its fsync out of the file system's journal; that changes how a torn tail is
+programs, were writing to. A log written over a zero-filled file would keep its fsync out of the file system's journal; that changes how a torn tail is
 told from damage, and was not tried.
 
 **Left alone.** A remote row is parsed four times (gate, check, apply, encode). Dropping the check would save 3%, but it is what keeps a malformed span out
@@ -34,6 +38,6 @@ of the log. Looking up a document's number for the wire is 13%, all of it cache 
 **`scatter` is the weak spot that we expected.** Its hottest documents have a value from every writer in every field, and each value gathers a mark for
 nearly every other writer, so one read decodes and applies marks by the hundred thousand. Dropping a mark whose target has since been overwritten would cure
 it, but a run made from such a table could put the mark's writer inside a cut without that later value, and its receiver would fold a different hash. We
-left it, and [the figures](../docs/performance.md) say what it costs.
+left it, and [the figures](59-first-results-one-depot.md) say what it costs.
 Walking to each mark's target before searching for it did halve the resolving: 2.6 ms to 1.3 ms for 600 values with 300 marks each
 (`go test ./internal/merge -bench Contended`).

@@ -1,5 +1,10 @@
 # The console and the metrics
 
+**Status:** in use.
+
+**Summary:** an operator wants to know who is behind and whether anything was lost, and looking must not slow a one-core node. Conflicts and quarantine entries can only be counted by a scan,
+so a node counts them in the background, using at most 1% of a core. The console is plain JavaScript with no build step, and draws its plots from `/metrics`.
+
 2027-01-04. Figures are from a shared, busy machine, on four cores. Each is one run.
 
 ## The problem

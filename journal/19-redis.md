@@ -1,5 +1,10 @@
 # The Redis protocol: a borrowed parser, and writes that see
 
+**Status:** in use. See [the Redis protocol](../docs/redis.md).
+
+**Summary:** a node also speaks the Redis protocol, so that any language has a client. We borrow a library's parser but not its server, whose buffers have no bounds.
+Redis replies say what a write found, so each command reads its document inside the commit. Without pipelines a node served a third to three fifths of Redis's rate to 50 clients.
+
 2027-01-04
 
 ## The problem

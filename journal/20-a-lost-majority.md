@@ -1,5 +1,10 @@
 # A lost majority: a new swarm that descends from the old
 
+**Status:** in use, as `tideline refound`. See [the runbook](../docs/runbooks/lost-majority.md).
+
+**Summary:** if most voters are gone for good, the survivors can never agree on another epoch. Forcing one could fork the swarm, should the others return after all.
+So a survivor founds a new swarm whose first epoch descends from the old one, and the other survivors cross over by an ordinary rejoin, keeping their writes.
+
 2027-01-04
 
 ## The problem

@@ -1,5 +1,10 @@
 # Holding back changes that outrun what they were built on
 
+**Status:** reversed by [entry 65](65-the-merge.md), which removed the gate. It had been patched in entries [26](26-orphans.md), [31](31-corners.md) and [35](35-giving-up-on-evidence.md) first. Commit `d43f095` has it.
+
+**Summary:** changes from different writers travel by different routes, so an edit could show before the creation of its document. We added a *gate* that held a writer's changes back until their causes had come.
+A cause may never come, so the gate needed a time limit and a memory limit, and giving up at either could give a wrong answer.
+
 2027-01-04
 
 **The problem.** Each writer's stream takes its own route, and merging needs no order between writers, so at first there was none. End states were always

@@ -1,9 +1,16 @@
 # On real machines
 
-2027-01-04. The figures are in [A swarm on separate machines](../docs/scale.md).
+**Status:** a record, from the first design. [Entry 54](54-first-results-on-vms.md) has the figures, and [entry 62](62-one-rig.md) the rig that replaced this one.
+
+**Summary:** we could not get 600 machines, so each of 60 VMs stood for ten depots, and later 75 VMs ran eight nodes each. Rejoins took 24 to 83 s.
+We had expected fetching the snapshot to take longest, but spreading the returning depots' own writes did. Slow folds also kept nodes out of live sync, which no simulation had shown.
+
+**Background.** The VMs' network ran through a program on each VM, called *the tunnel* below, which took its share of the processor.
+
+2027-01-04. The figures are in [A swarm on separate machines](54-first-results-on-vms.md).
 
 ## The problem
-The target is 600 one-core machines. We asked for 600, and then 200, and got neither. We could get about 60. A first round on 60 one-core VMs, with 5,000 documents each,
+The target is 600 one-core machines. We could get about 60. A first round on 60 one-core VMs, with 5,000 documents each,
 had taken 10.7 s, but it moved a tenth of the bytes over links of full speed, and so said little about the target.
 
 | Option | |
@@ -33,13 +40,13 @@ in the run before its fold had outlasted the wait. So the fix is shown for nodes
 ## Runs that we spoiled
 - The first rollout after that fix was watched for 52 s, and ended before the commit. Its p99 of 1.6 s shows nothing about the swap.
 - The first `geo` run had no outage left to recover from: its swarm had been healed early, along with another on the same machines. It took 12.8 s, but no log showed a fetch. Done properly, it took 35.2 s.
-- 1,000 nodes came last, 17 to a machine. They joined and compacted, and then our time on the machines was up.
+- 1,000 nodes came last, 17 to a machine. They joined and compacted, and then we ran out of time.
 
 *Later:* on one-core VMs under full load, folds took 12 to 65 s, and the two slowest of 25 outlasted the wait. It is now up to 30 s for each next vote, and two minutes in all. Waiting costs only whoever asked.
 
 ## Again, on one core
 
-A second request for 600 machines was refused, as was one for 60; we had 30, and later 60, this time with one core for the node, its clients and the tunnel together.
+Next we had 30 machines, and later 60, this time with one core for the node, its clients and the tunnel together.
 On the 30, halving the runs and [sharing the uplink better](32-who-gets-the-uplink.md) were among many changes that took a round from 52.2 s to 32.3, one run each, and moved the bottleneck from the links to the processor.
 
 On the 60, depots in touch took 69.1 s. **A wrong guess:** the profile showed a census of conflicts using as much processor as the snapshot's builder, so we stopped it and expected to pass.
@@ -48,8 +55,8 @@ which doubles the differences. We should have run each case on a fresh swarm and
 
 ## 600 nodes at last, on 75 machines
 
-A fourth request for 600 VMs was refused, with the advice to ask for fewer. We had 75 of eight cores, and gave each node a core and a capped link of its own. That keeps the target's clients, writers, voters and hops, which standing for ten had not.
-We expected more hops and a slower slowest node to cost time. It took [24 to 37 s](../docs/scale.md#600-nodes), less than on 60: a depot's own clients are a tenth of the work, and these were faster cores. We cannot say how much is due to which.
+We still could not get 600 VMs. We had 75 of eight cores, and gave each node a core and a capped link of its own. That keeps the target's clients, writers, voters and hops, which standing for ten had not.
+We expected more hops and a slower slowest node to cost time. It took [24 to 37 s](54-first-results-on-vms.md#600-nodes), less than on 60: a depot's own clients are a tenth of the work, and these were faster cores. We cannot say how much is due to which.
 
 Nine tenths of the first round's slow reads came within four seconds of the downloads' start. We first blamed the builder's writes, but those went on for ten. Traces showed the whole process off its core, and the kernel's showed the VM's one tunnel
 busy for two thirds of the time, on the nodes' cores. With the returning depots spread over the VMs, reads' p99.9 went from 158 ms to 34 and 41. That fits, without proving it. It changed the rig and not the system, so both are reported.

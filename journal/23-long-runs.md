@@ -1,6 +1,11 @@
-# 2027-01-04: a backlog of any size
+# A backlog of any size
 
-Figures are from a shared, busy machine (load 25 to 40 on 32 cores), one run each unless a range is given.
+**Status:** in use. The limits that mention the gate ended with it ([entry 65](65-the-merge.md)), and [entry 75](75-one-scheduler.md) changed how runs travel.
+
+**Summary:** a depot that imported 1.5 GiB while cut off could never deliver it, because its whole backlog was built and sent as one run, in memory. A backlog is now a series of runs of about 32 MiB, each ending where a layer of the overlay ends.
+The import then arrived in 37 s, and the sender's peak memory fell from 4,144 MiB to 657.
+
+2027-01-04. Figures are from a shared, busy machine (load 25 to 40 on 32 cores), one run each unless a range is given.
 
 ## The problem
 A run was one writer's whole net effect, built, sent and applied in one piece. We had sized it for many changes to little data.

@@ -1,5 +1,10 @@
 # Letting a client's write overtake a long run
 
+**Status:** in use.
+
+**Summary:** during a rejoin a client's write could wait for a whole backlog to be applied, because both went into the overlay under one lock. Now both append at once, and a reader skips the rows of a backlog that is unfinished.
+The 99.9th percentile of a write's wait fell from about 108 ms to 28.
+
 2027-01-04
 
 **The problem.** On a quiet machine, with each node held to one core, reads during a rejoin took about 20 ms at p99.9 and writes 108 to 158 ms. A gap between reads and

@@ -1,5 +1,9 @@
 # Mending the log
 
+**Status:** in use, and extended by [entry 52](52-two-copies-and-an-inventory.md), which keeps a second copy of the log. A *splint* is now called a parity frame, and a *mark* a sync marker.
+
+**Summary:** one flipped bit in an offline depot's log lost a write for good. Each sync of the log now adds a little parity, from which any one bad sector can be rebuilt. That costs about 550 bytes a sync.
+
 2027-01-04
 
 **The problem.** The simulator had to excuse one loss with no alarm: a bit rots in the log's last write, and a power cut takes the mark that would have shown it was

@@ -1,9 +1,13 @@
 # Reading it afresh
 
+**Status:** a record. Its fixes are in use.
+
+**Summary:** we read the whole tree as a newcomer would, and ran the documents' commands from a fresh clone. That found three ways in which an HTTP request could get no answer, a safety rule that was checked against a stale list,
+two parsers for one file, and a demo that failed one time in four. It also explains why pipelined Redis reads sometimes wait long.
+
 2027-01-04
 
-We read the tree as a newcomer would, and ran the documents' commands from a fresh clone. A write and a rejoin each go one way through the
-packages, so nothing was moved but the rule below. What reading found instead was copies and deadlines that had drifted from their purpose.
+We expected to find code in the wrong package, and moved only one rule. What we found instead was duplicated code, and deadlines that no longer did what they were meant for.
 
 ## Requests that got no answer
 One batch in a trial of 200 processes once got EOF, and was never reproduced. So we looked for every way in which the HTTP server closes a
@@ -20,8 +24,8 @@ when the answer does. **We do not know that any of these was that trial's EOF.**
 connection is closed, and one still running five seconds after the node was told to stop.
 
 ## Removing a member
-The rule that a removal must leave a majority was in `httpapi`, and judged by the list of members. That list is the loop's copy, which trails the store, so a
-script that removed several in a row could pass each time. The rule is now `roster`'s, and `front` applies it to the view that it writes to, one removal at a time.
+An operator may not remove so many depots that no majority would be left. That rule was in the HTTP layer, which judged by its own copy of the list of members. The copy trails the store by a moment, so a
+script that removed several depots in a row could pass the test each time. The rule is now checked against the same view that the removal is written to, one removal at a time.
 Removals made at different depots at once can still add up to too many.
 
 ## Two readers of one file

@@ -1,5 +1,13 @@
 # Packing runs
 
+**Status:** in use. [Entry 49](49-a-number-as-one-symbol.md) made the format quicker to unpack, [entry 33](33-pruning.md) dealt with deleted documents, and [entry 45](45-first-things-first.md) moved unpacking off the loop. The rollout test has since been replaced by one that places its packet loss (`751c5f9`).
+
+**Summary:** every node must receive the whole backlog of the returning depots, and that took three times as many bytes as its net change. We gave backlogs a format of their own, which predicts each value from those before it.
+It halved them, and doubled the time to unpack them. A similar change to live traffic was tried and taken out, and showed that one of our tests passed only by luck.
+
+**Background.** A *run* is one writer's backlog, reduced to its net effect, with one *row* for each field that it changed. A *batch* is the format for live changes ([entry 6](06-naming-documents-on-the-wire.md)). Besides its value, a row has a time, a change number,
+the *life* (creation) of its document, and *marks* that name the values that it replaces. A size in *floors* is a multiple of the compressed net change.
+
 2027-01-04
 
 ## The problem
@@ -56,18 +64,19 @@ Text now goes through a slower level of zstd. We took the third; the fourth was 
 | `large`, ms to pack | 70 | 91 | 103 | 453 |
 
 ## Live batches: tried, and taken out
-On `scatter`, lives and marks were 5.0 of a change's 12.2 bytes. We gave marks two columns of their own, and left out a mark that names the life, and a life that repeats
+On `scatter`, naming lives and replaced values took 5.0 of a live change's 12.2 bytes. We gave marks two columns of their own, and left out any mark or life that could be inferred
 (the commit "codec: give marks their own columns in a batch, and leave out a life that repeats").
 On one link's share of 600 depots, 8 to 12 s after an import, a change went from 5.90 to 5.41 bytes on `freight`, and from 12.19 to 11.45 on `scatter`. So soon after an import many edits are a field's first, which flatters `freight`:
 in `BenchmarkLinks` it stayed at 5.69. We did not try the arithmetic coder here, since a batch is coded afresh for every link.
 
-With that change `TestRolloutKeepsTreesAndTail` failed: at 1% loss the worst delivery took 1.05 s, against a bound of 1 s. Frames of other sizes meet other losses. We played its story on 100 seeds:
+With that change `TestRolloutKeepsTreesAndTail` failed: at 1% loss the worst delivery took 1.05 s, against a bound of 1 s. The simulated network loses packets at random, so frames of other sizes meet other losses. We played its story on 100 seeds:
 36 broke the bound without the change, and 26 with it; the median was 0.93 s both ways, and the worst 1.35 and 1.45 s. So the relay does not keep that bound in general, whatever the codec.
 The gain was too small to hold the work up for, so the change is out, and the test is as it was.
 
 ### Why the bound breaks
 
-Later we played the story on 300 seeds, changing one thing at a time. Times are simulated, and are each seed's worst delivery.
+The test passes a new epoch through a swarm (a *rollout*), and bounds the slowest delivery of a change meanwhile. `basePatience` is how long a node waits before it leaves a silent source.
+Later we played the test on 300 seeds, changing one thing at a time. Times are simulated, and are each seed's worst delivery.
 
 | | Over 1 s | Median | Worst | Seeds with a stall or a scan |
 |---|--:|--:|--:|--:|
@@ -84,7 +93,7 @@ does not keep the bound either, and breaks the test's other demand, that no tree
 The median seed's 99th percentile is 0.47 s. The relay is unchanged, and so is the test, whose own seed takes just 1.00 s: a change to the frames' sizes may trip it again.
 
 ## What it does not do
-- **The swarm's floor is lower than the sum of its depots'.** It counts a field once, but each writer's run must carry that writer's word on it. On `scatter` that gap is large, and no packing closes it.
+- **Many runs together are far larger than the swarm's net change.** The net change counts a field once, but each writer's run must carry that writer's last value for it. On `scatter` that gap is large, and no packing closes it.
 - **A document that was created and deleted within a run still travels whole,** which is `churn`'s 30 floors. A fold drops such values, but it knows which claims are final and a run does not. We left what a run means alone, until [later](33-pruning.md).
 - **Change numbers are now the largest part,** at 15 bits a row. Marks name them, so they must arrive exactly.
 - A run is unpacked on the protocols' loop: about 7 ms for `freight`, and 160 ms for `scatter`.

@@ -1,6 +1,14 @@
 # A cheaper rebuild
 
-2027-01-04. Edited fields later became [cells](71-cells.md), and phrases are now [stored too](72-phrases-on-disk.md).
+**Status:** in use in part. [Entry 71](71-cells.md) replaced its coding of edited fields with cells, and [entry 72](72-phrases-on-disk.md) stores its phrases on disk too.
+
+**Summary:** a returning depot spent 13 to 19 s rebuilding the new snapshot from its old one and the difference. No single step was to blame, so we made four small changes: a table of field paths, putting off compression,
+keeping hashes together on disk, and a list of common phrases. Together they took a quarter off the processor time, and a seventh off the bytes. Folding gained little.
+
+**Background.** A snapshot is stored in blocks of about 32 documents ([entry 4](04-snapshot-layout.md)). A block's *hot part* has its keys and short values, its *cold parts* have the long values, and its *seals* are the hashes of those.
+Parts lie in large files called *packs*. The *manifest* lists the snapshot's key ranges and their hashes. The *builder* is the job that does a rebuild. S2 is a fast compressor, and Zstandard a slower and better one.
+
+2027-01-04
 
 ## The problem
 In [the main job](22-on-real-machines.md) a returning depot spent 13 to 19 s fetching and rebuilding, on a core that it shares with everything else.
@@ -30,8 +38,8 @@ The last two columns fold alike, so their gap is noise. **Folding and serving ga
 gave only 7.5 against 6.9 s for the rebuild, and 8.5 against 7.0 s for the fold.
 
 ## Paths by position (b38b40a)
-The manifest lists paths, and the next one in the list costs a record no bytes. At a tenth, hot parts fell from 75 to 46 MB before compression, and from 28 to 24 after.
-The list only grows, and a path is listed at its first use or never, so that a builder's longer list gives the fold's bytes.
+A *path*, such as `/berth/quay`, names a field, and every document used to spell out all of its own. Now the manifest lists them, and a field whose path is the next in that list spends no bytes on it. At a tenth, hot parts fell from 75 to 46 MB before compression, and from 28 to 24 after.
+The list only grows, and a path is listed at its first use or never, so that a node which rebuilds an epoch writes the same bytes as one which folded it.
 
 We expected a seventh off the rebuild, and got less: S2's time goes by the number of matches, and long repeated paths had been its cheapest bytes.
 
@@ -50,7 +58,7 @@ The benchmark had the old snapshot in the page cache, and real depots do not. Th
 gigabytes of cold parts. With the cache dropped (`-uncached`), a tenth took 1.22 s by the clock before, and 0.56 s after.
 
 ## Phrases (27d0c28)
-A range has about 31 new documents, too few for Zstandard to learn from. Trials on 38 MB of them, in pieces of that size:
+Each key range's difference is compressed alone, and has about 31 new documents, too few for Zstandard to learn from. So we tried having the fold list common pieces of text (*phrases*) in the manifest, for a difference to refer to. Trials on 38 MB of them, in pieces of that size:
 
 | | MB | The same trial on Go's own source |
 |---|---|---|

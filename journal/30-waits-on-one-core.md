@@ -1,5 +1,13 @@
 # Waits on a crowded core, and documents that everyone writes
 
+**Status:** its first half, a lower priority for background jobs, is in use. [Entry 57](57-when-to-compact.md) removed the special case in its last section. Its second half was replaced by [entry 65](65-the-merge.md), in which a value names at most four rivals.
+
+**Summary:** two causes of slow requests. On a single core, requests queued behind background jobs, and running those jobs at a slightly lower priority about halved the waits.
+And a document that all 600 depots wrote took seconds to read, because each value named nearly every other. Having a writer drop the names that no longer mattered brought that to a few hundred milliseconds, which still missed the 50 ms bound.
+
+**Background.** A *slot* is one writer's place in one field. The value there carries *marks*, which name the other writers' values that it has replaced. A mark is *spent* once its target has been overwritten anyway.
+The *stand-in* is the program that played the other depots ([entry 15](15-standing-in-for-the-swarm.md)). A pair such as "50 / 73" is the wait of a read and of a write.
+
 2027-01-04
 
 All figures are single runs on a shared machine with a load average of 45 to 75, and a shared disk. Waits are read / write, in ms.
@@ -35,7 +43,8 @@ That exposed an older flaw: peers and clients were stopped by the same full memt
 
 ## Documents that everyone writes
 
-**The problem.** `scatter` had been played as its net effect, which hides most marks. Played change by change for only five minutes, it waited seconds.
+**The problem.** In `scatter` any depot writes any key. Our benchmark had sent only each hour's net effect, which hides most marks. When it made every change, for only five minutes, requests waited for seconds.
+A field with 600 writers had up to 600 marks on each of its 600 values.
 
 | Option | |
 |---|---|
@@ -44,7 +53,7 @@ That exposed an older flaw: peers and clients were stopped by the same full memt
 | Every write carries all of its slot's marks | Every `freight` write would repeat one, for the sake of a few documents |
 | **The writer sheds them:** a value names its own slot's last entry, and repeats only the marks that still matter | Chosen. It is part of a change, so every fold agrees, and it needs no new field |
 
-Joining is then no longer associative across a gap in one writer's changes. A swap can leave one in the memtable, so its joins now leave out what the cut covers.
+This has a price. Two entries of one slot can now be combined only if none of that writer's changes is missing between them. A swap can leave such a gap in the memtable, so the memtable now ignores what the snapshot already holds.
 With shedding forced at every chance, the merge model and 2,000 simulated histories passed.
 
 | Five minutes of `scatter`, p99.9 | At rest | Folding |

@@ -1,5 +1,13 @@
 # Who gets the uplink in a storm
 
+**Status:** in use in part. Snapshots still go before backlogs, but by a simple weight in the scheduler of [entry 75](75-one-scheduler.md). The 85% share, the cap on each socket and the wait for fuller packets remain. [Entry 45](45-first-things-first.md) replaced the last step.
+
+**Summary:** when many depots return at once, three kinds of traffic compete for each uplink. Sending the new snapshot's differences ahead of the returning depots' backlogs made the whole return an eighth faster in simulation.
+On real machines we then found that we were overrunning the link, sending too many small packets, and receiving backlogs faster than one core could store them.
+
+**Background.** A *difference* brings a returning depot to the new epoch, and it then *swaps* to that epoch. Its *backlog* is its own offline writes, sent as *runs*, which can reach the depots that stayed only after the swap.
+Nodes then had *live* links for changes and runs, and separate *bulk* links for differences. BBR is the TCP congestion control that we use ([entry 10](10-transport.md)).
+
 2027-01-04
 
 **The problem.** Three kinds of traffic share an uplink: live changes, snapshots' differences, and the returning depots' backlog. The backlog travels on live links, so it
@@ -34,7 +42,7 @@ and those who drew busy ones took four times as long as the rest. The simulation
 and one had resent 27% of its bytes. BBR leaves that phase only when it has filled the link for three round trips, and a sender that paces itself never lets it.
 Each socket's pace is now capped at 90% of `--uplink`.
 
-**Small frames.** On 30 one-core VMs at 1,500 writes a second, a node at rest sent 620 packets a second, and they cost more than the changes in them. A link's wait for company
+**Small frames.** On 30 one-core VMs at 1,500 writes a second, a node at rest sent 620 packets a second, and they cost more than the changes in them. A link holds a change briefly, so that others can share its packet. That wait
 grew in proportion to the traffic, so the number of frames was the same at any rate. It now grows with the square root. At 3,000 writes a second in simulation, a change
 costs 16.1 bytes instead of 23.0, and the median lag is 170 ms instead of 140. At the full rate nothing changes.
 
@@ -42,8 +50,8 @@ costs 16.1 bytes instead of 23.0, and the median lag is 170 ms instead of 140. A
 everything, live changes too, and the relay dropped runs that it had already unpacked: 53 refusals on 24 of 30 nodes, and a lag of 6.1 s at p99. Now a crowded node asks for no more runs,
 keeps those on their way packed in memory, and has half a memtable more for live changes.
 
-The next run took 32.3 s against 46.3, with other changes too (flushes at full priority, a cheaper rebuild), and had no refusals. But the lag still reached 7.3 s in its worst second. Live frames were waiting behind runs on the slowest machines' loops. So runs are parked
-too when they have taken more than 60% of the loop's time, provided that there are live changes to make way for. Unpacking them off the loop would not help on one core.
+The next run took 32.3 s against 46.3, with other changes too (flushes at full priority, a cheaper rebuild), and had no refusals. But the lag still reached 7.3 s in its worst second. Live frames were waiting behind runs on the slowest machines' loops. (The *loop* is the one thread that runs a node's protocols.) So runs were also set aside
+when they had taken more than 60% of the loop's time, provided that there are live changes to make way for. Unpacking them off the loop would not help on one core.
 
 **We have no evidence that this last step helped.** The next runs were on 60 slower machines, and their worst seconds were 8.9 and 6.1 s. With so many cores full, a change meets a slow one whichever way it goes.
 

@@ -1,5 +1,13 @@
 # Pruning what a writer deleted
 
+**Status:** in use, as `crdt.Prune`. The rules for what may be dropped were written again for the merge of [entry 65](65-the-merge.md), so the table below is history.
+
+**Summary:** a depot that created and deleted many documents while cut off used to send them all on its return. Now its backlog leaves out the values that it went on to delete itself.
+Little else can safely be left out, and most of this entry says why. On the workload `churn`, six minutes of backlog fell from 1,267 kB to 64.
+
+**Background.** A *run* is a writer's backlog, with its last value for each field (*slot*). A *life* is one creation of a document, from its *Birth* to its *End*. A value's *marks* name what it replaces.
+*Tallies* are a counter's totals by writer, and a *Take* subtracts from them. A size in *floors* is a multiple of the compressed net change.
+
 2027-01-04
 
 ## The problem
@@ -10,14 +18,14 @@ The difficulty is that a run is not for one reader. Whoever gets it passes it on
 All of them must show, list and fold just what the single changes would give.
 
 ## What can go
-Only what an End **of the same writer** names, and only if that End is in force on every replica. The options were judged by counterexample.
+A run may drop only what **its own writer** deleted, and only if that delete is sure to be in force on every replica. We thought of dropping more, and found a counterexample each time.
 
 | Drop also | What breaks |
 |---|---|
-| what another writer deleted | a cut may hold the values and not the delete |
+| what another writer deleted | an epoch may hold the values and not the delete, and a node that lacked them would fold a different snapshot |
 | the whole life, key and all | a peer that heard the birth never hears the end |
-| the Birth, keeping the End | a rival's verdict turns `deleted` into `lost-claim` only while the birth is remembered, and a fold keeps it beside a racing edit |
-| tallies | a Take reads a missing tally as pooled |
+| the Birth, keeping the End | whether a racing edit is quarantined as `deleted` or as `lost-claim` depends on the birth, so replicas would differ |
+| tallies | a missing tally is taken to have gone into the counter's pooled sum |
 | what any conditional put ended | one that waits for another writer's delete leaves the old life standing meanwhile. It is safe once the cut holds what it waits for |
 | what a retry took | the retry may be a repeat, and void |
 | a value's marks | a fold keeps marks whose targets are late. Such a value becomes a bare Removal |
@@ -27,7 +35,7 @@ Only what an End **of the same writer** names, and only if that End is in force 
 
 ## Showing that nothing changes
 `TestPruningLeavesNoTrace` plays each history twice, and compares every read, write, need and fold. We then broke `Prune` in ten ways. Five were caught by seed 9.
-Four survived 2,400 histories, all about marks and repeated retries, and have stories of their own now, which catch them. The tenth, pruning guarded values too, we could not make matter; they stay all the same.
+Four survived 2,400 histories, all about marks and repeated retries, and have stories of their own now, which catch them. The tenth, pruning the values of conditional writes too, we could not make matter; they stay all the same.
 The simulator catches the planted bug, pruning for another writer, in 34 histories.
 
 One thing outside `merge` did look at dropped values: a fold learnt its phrases from its input. It now samples what it keeps, and a test folds with and without pruning.
@@ -49,8 +57,8 @@ Then `bench rejoin --link leo --depots 6 --docs 1000 --seed 7 --writes stopped`,
 | `large`, 5,000 documents each | 0.5 | 17.0 | 5.7 | 17.4 | 24.9 | 7.4 |
 
 ## A run that became a history
-Tracing `hotfield`, we saw a neighbour ask to *follow* a writer from 90,165 changes behind, and be sent them one by one. Its run had arrived just after its swap, and been dropped.
-The notice behind the run, that the gap was closed, had been believed. Now a request to follow across a long gap is told that it has lapsed, and becomes a fetch again.
+While tracing `hotfield`, we saw a node subscribe to a writer from 90,165 changes behind, and be sent them one by one. The run that should have closed that gap had arrived just after a swap, and had been dropped.
+But the node had believed the notice that came after it, which said that the gap was closed. Now a request to subscribe across a long gap is refused, and the node asks for a run again.
 In the relay's test that is one span in place of 8,192.
 
 We took that for the whole of `hotfield`'s excess, and it was not: half an hour still cost 0.9 MB at each depot that stayed, against 0.06 for three hours. It seems that so short an outage is played before the

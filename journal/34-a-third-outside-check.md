@@ -1,11 +1,19 @@
 # A third check from outside
 
+**Status:** a record of checks on the first design. The cases that it added are still in [the check](../docs/check.md). The two faults that it found were fixed in entries [35](35-giving-up-on-evidence.md) and [36](36-a-pool-of-one.md).
+
+**Summary:** the store had come to promise more than the black-box check tested, so we listed the promises again and added the missing cases. In some 500 rounds on real nodes, two showed wrong answers:
+a write was quarantined although it had raced nothing, and a quarantined increment lost its writer's name. A third found a node refusing to serve after one flipped bit. No write was lost. The check itself was wrong three times.
+
+**Background.** A *round* starts a small swarm, loads it while faults strike, and judges the record of every request and answer ([entry 14](14-black-box-check.md)). `local` is such a round, `tables` tries each documented rule in turn,
+and `orphans` stages writes whose cause is missing ([entry 26](26-orphans.md)). In the tables below, "Store" is the commit under test.
+
 2027-01-04. All runs were on twelve cores of one shared machine, with a load average of up to 58.
 
 ## The problem
 
 The store had changed much since [the last check](14-black-box-check.md), and promised more. So the promises were listed afresh, from the documents
-alone and by someone who had not read the store's code, and compared with what `tideline-check` judged.
+alone and without reading the store's code, and compared with what `tideline-check` judged.
 
 | Promised, but not judged from outside | Now |
 |---|---|
@@ -21,12 +29,14 @@ The new clients are behind a flag, so that the old rounds keep their requests an
 
 ## How to know the right answer
 
+The check cannot see inside a node. So each case is arranged so that the answers themselves show what each write had seen.
+
 - **A crowded field.** Each patch also raises its writer's own number in the document, so every read says which patches it holds. The reads before and after a patch bound what that had seen.
 - **Churn.** Each write makes a field of its own, and each delete or put has `If-Match`, which pins the fields that it saw. Every other field must be on show or in quarantine, once.
 - **A tie.** A read gives only the losers' timestamps. So two depots merge first, and a third then beats both, which shows both times.
-- **An orphan.** A cut alone cannot make one: a depot that has a write also offers its cause. So the cause is padded until it is nearly all of the editor's log, which is then garbled in the middle.
+- **An orphan.** Cutting a link cannot make one, since a depot that has a write also has its cause. So the check makes the cause so large that it is nearly all of that depot's log, and then garbles the middle of the log.
 
-The checks bite on real nodes: v0.1.0 fails the flipped bit's case, and four of the five rows of `orphans`, for just the flaws that were fixed since.
+The new cases can fail: v0.1.0 fails the flipped bit's case, and four of the five rows of `orphans`, for just the flaws that were fixed since.
 
 ## Every round
 
@@ -56,8 +66,8 @@ The second is a documented limit, but a hard one: **a depot that is offline, wit
 | `9b90537` | 67 | 17 | 12 | 519,531 | 0 | 0 |
 | `74dbcf7` | 74 | 19 | 14 | 600,267 | **1** | 1 |
 
-**Seed 588078622 broke `no-needless-quarantine`** ([since fixed](35-giving-up-on-evidence.md), by neither cure below). A depot was cut off, restarted twice, connected for about a second, and cut off for 25 s more. It had passed on its newest writer's
-changes, which were at hand in memory, but not its first's, which needed a scan. Twenty-one seconds later two nodes [gave up waiting](../docs/promises.md#waiting), and listed the edits in quarantine until the depot returned.
+**Seed 588078622 broke `no-needless-quarantine`** ([since fixed](35-giving-up-on-evidence.md), by neither cure below). A depot was cut off, restarted twice, connected for about a second, and cut off for 25 s more. Each restart makes a depot a new writer. In that second it had passed on its newest writer's
+changes, which were in memory, but not its first writer's, which had to be read from disk. Twenty-one seconds later two nodes [gave up waiting](21-holding-back.md) for those, and listed the edits in quarantine until the depot returned.
 Nothing was lost. We read this from the record's times and ids. The documents allow for it, but it is a wrong answer.
 
 | Cure | |
@@ -68,10 +78,10 @@ Nothing was lost. We read this from the record's times and ids. The documents al
 **Seed 476585236 was the check's mistake.** The last compaction finished an old proposal, which held a rival claim but not that rival's deletion, and so ousted a provisional document. The check allowed for that only
 if a `lost-claim` entry had been listed beforehand. It now also accepts a recorded rival, if two epochs were committed and every value is kept, and never lets a final document change. A review then found that too loose, as long-replaced creations counted as rivals, and narrowed it (`70ca233`). The same record holds under both.
 
-Real power cuts at `74dbcf7` are in [the results](../docs/scale.md#real-power-cuts).
+Real power cuts at `74dbcf7` are in [the results](54-first-results-on-vms.md#real-power-cuts).
 
 **One more, at `7ba585b`.** After a small change to the codec, 39 `local`, 9 `tables` and 7 `orphans` rounds passed, and a tenth `tables` failed; we stopped it once the cause was plain. Its flipped bit hit the header of the log's
-last splint. No record was missing, but the node could not know that, and answered 503 `repairing` while offline. The log's own test had accepted this. Such a header is now mended, and that test allows no exception.
+last [parity frame](25-mending-the-log.md). No record was missing, but the node could not know that, and answered 503 `repairing` while offline. The log's own test had accepted this. Such a header is now mended, and that test allows no exception.
 
 **On that fix, `60f6b3b`:** 33 `local`, 9 `tables` and 6 `orphans` rounds, of which one failed. **Seed 631672521.** The last compaction moved a quarantined increment out of its writer's entry, into one with no `node`.
-Every value was kept. It looks like the [documented case](../docs/promises.md#rarer-limits) of an increment pooled by an epoch that lacked the delete, which we [later confirmed, and fixed](36-a-pool-of-one.md). The check is unchanged.
+Every value was kept. It looked like a case that we had documented, in which an epoch that lacks the delete adds the increment to the counter's nameless sum, which we [later confirmed, and fixed](36-a-pool-of-one.md). The check is unchanged.

@@ -1,5 +1,13 @@
 # A pool of one
 
+**Status:** replaced by [entry 65](65-the-merge.md), in which a fold always adds increments into one sum. The limit at the end of this entry remains, and is in [the promises](../docs/promises.md#merging).
+
+**Summary:** a compaction made a quarantined increment lose the name of the depot that had made it. A fold added a counter's old totals into one nameless sum, even when there was only one total, which saved nothing.
+We made it do so only when there were two or more. In general, a snapshot of bounded size cannot keep every name.
+
+**Background.** The first merge kept a running total, a *tally*, for each writer of a counter, and a fold added old tallies into the counter's *pool*. If a delete that had not seen them arrives afterwards, the increments are quarantined,
+and those in the pool are listed with no `node`. Here the delete had already been seen by every node, but an epoch that had been proposed earlier did not hold it.
+
 2027-01-04
 
 The [outside check](34-a-third-outside-check.md#on-the-last-fixes) failed on seed 631672521: on a healed and quiet swarm, a compaction moved an increment out of its writer's quarantine entry,
@@ -12,11 +20,11 @@ into one with no `node`. The machine was shared throughout.
 | 16.05 | Depot 5 increments a new field, on epoch 10 |
 | 16.14 | Depot 4, still on epoch 3, deletes the document. It reaches epoch 12 at 20.4 s |
 | 18.4 | Depot 7, which is cut off, opens a ballot for epoch 13 |
-| 21.9 | With the links back, it has its promises, and folds its own clock. The other six cannot part their overlays at that cut, and must fetch the result |
+| 21.9 | With the links back, a majority answers its ballot, and it folds the changes that it holds. The other six cannot fold that exact cut, and must fetch the result |
 | 23.9 | All seven have the delete, are on epoch 12, and list the increment as depot 5's |
 | 26.2 | Epoch 13 is committed, and at 27.1 s epoch 14, which the check had asked for |
 
-Epoch 13's snapshot was gone, but its cut follows from the rest. Epoch 12 still named the writer. Epoch 14 held the delete, and no fold starts a pool in a life that has ended. So 13 pooled the tally, and lacked the delete.
+Epoch 13's snapshot had been deleted by then, so we worked out what it held. Epoch 12 still named the writer. Epoch 14 held the delete, and no fold starts a pool in a deleted document. So it was epoch 13 that pooled the tally, and it lacked the delete.
 We had guessed that an old proposal was rescued; it was the same ballot, merely slow. A story in `internal/merge` gives the same two entries from one fold.
 
 ## The cure

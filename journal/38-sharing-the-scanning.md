@@ -1,8 +1,16 @@
 # Sharing out the scanning
 
+**Status:** reworked in [entry 75](75-one-scheduler.md). Runs are still packed on demand, a little at a time. A node now offers a packed run by name, so the rules here for guessing who has one are gone.
+
+**Summary:** depots that had stayed in touch with each other during an outage took 69 and 83 s to rejoin, where lone ones took 49. Each held the whole group's backlog, and all of them read and packed the same part of it first.
+We had them read different parts, and tell their neighbours which runs were ready. In simulation that took a return from about 30 s to 18.
+
+**Background.** To send a writer's backlog, a node must *scan* its overlay for that writer's rows, and then *pack* (compress) them as a *run*. A scan walks the whole overlay, so it also collects the writers that it guesses will be asked for next, up to 64 MiB.
+A *fetch* is a neighbour's request for a run. A *holder* has the new snapshot, and a *fellow* is another depot that is fetching it.
+
 2027-01-04
 
-**The problem.** Depots that had stayed in touch with one another took [69 and 83 s](../docs/scale.md) to rejoin, where lone ones took 49. We had blamed a metrics scan, fixed it, and got slower.
+**The problem.** Depots that had stayed in touch with one another took [69 and 83 s](54-first-results-on-vms.md) to rejoin, where lone ones took 49. We had blamed a metrics scan, fixed it, and got slower.
 This time we read the profile. After its swap a returning node spent 7 s of processor, and over 30 s by the clock, on reading and packing runs. From the code, three things compounded; the third of a backlog is our estimate, and was not logged:
 
 - Each held the whole group's backlog, but a scan has room for only about a third of it, and kept the writers with the lowest ids. So **all twenty read the same third**, then the next, then the last.
@@ -29,7 +37,7 @@ Not built:
 | A quick scan for one's own writer first | By the profile, only a sixth of a scan is making rows. The rest is walking the overlay, whoever is asked for |
 | Make runs while still cut off, when the processor is idle | It would take the scan out of the rejoin, but must be redone for hours in case the link returns |
 
-**Packing on demand.** A scan's runs stay as rows, within the same 64 MiB bound but apart from the packed ones, until a fetch waits for them or a minute after the last fetch. At first that held for the runs that the scan was begun for, too.
+**Packing on demand.** The runs that a scan has only guessed at stay unpacked until somebody asks for them, and are dropped a minute after the last request. At first even the runs that had been asked for were packed by a separate job.
 The simulator objected (seed 3002808): with two jobs for each tiny piece, two joining depots never caught up with a busy writer. The scan's own job now packs those.
 
 **On real machines** the case then took 31.6 and 35.7 s, but on VMs about 1.5 times as fast and with a smaller difference, so not all of that is this change. (On VMs as slow as the first, the final build took 43.1 s, again with a smaller difference.) They showed one more flaw. A returning depot at first

@@ -1,9 +1,17 @@
 # A core with nothing to spare
 
+**Status:** pacing a fetch and padding the log are in use. Waking once for each TLS record was [measured and removed](82-two-heuristics-measured.md), and pausing the scrub [likewise](74-deferred-flushes.md).
+
+**Summary:** on one-core VMs, a returning depot's writes waited 1 to 3 s, because receiving the snapshot took the processor. Of four remedies tried side by side, only one helped: asking for ranges no faster than they can be rebuilt.
+We also made the log's fsync cheaper. Writes still waited 192 ms at the 99.9th percentile, against a bound of 50, and we could show no gain overall.
+
+**Background.** The *builder* is the job that rebuilds the new snapshot from the differences that arrive. A *holder* has that snapshot, and a *fellow* is another depot that is fetching it. *Stock* is work that is waiting for the builder.
+The *tunnel* is the program that carried each VM's network, on the same core. The *scrub* checks a node's files in the background.
+
 2027-01-04
 
 ## The problem
-On 60 one-core VMs, a returning depot's writes waited 1 to 3 s at p99.9 while it fetched its snapshot, and its reads 61 to 89 ms. Nearly every request of ten edits
+On 60 one-core VMs, a returning depot's writes waited 1 to 3 s at p99.9 while it fetched its snapshot, and its reads 61 to 89 ms. Each VM stood for ten depots, so each request carried ten edits. Nearly every one
 shares a document with the one before, so they go one at a time, and an average above 20 ms becomes a queue.
 
 **We could not reproduce it on one machine.** At full size on a pinned core, with a loop device for a disk and another program taking 30%, the worst write took 13 to 61 ms.
@@ -26,10 +34,10 @@ mistake, so only the fetch counts. These VMs were faster than those above. Figur
 | pause jobs while a write is in hand (`e525248`) | 16.7 / 17.9 | 60 / 61 | 103 / 96 | 22 / 27 |
 | compile with the VMs' own profiles (`-pgo`) | 16.9 / 17.6 | 54 / 70 | 90 / 116 | 23 / 25 |
 
-We kept the first (`98a6163`). The last two happened to fall on slower machines, but neither showed a gain at home: beside a plain build on one core, the profiled one
+We kept the first (`98a6163`). The last two happened to fall on slower machines, but neither showed a gain on our own machine: beside a plain build on one core, the profiled one
 took 15.8% of it against 15.9% to keep up with 30,000 changes a second, and 0.28 s against 0.26 s for a small rebuild.
 
-**The pacing had a flaw, which we landed.** It leaves sources idle, and idle sources repeat overdue requests. Now nothing is repeated while half a second's work is in stock,
+**The pacing had a flaw, which we committed.** It leaves sources idle, and a fetcher asked idle sources again for whatever was overdue elsewhere. Now nothing is repeated while half a second's work is in stock,
 and fellow fetchers are not asked either, since serving costs them the core that they are building on (`659bfdc`). Simulated, with 40 holders and 20 slow builders:
 
 | | Slowest, s | Bytes over the difference | Served by fellows |
@@ -42,8 +50,8 @@ With five holders and 55 fetchers it was 22.7 s before and 22.8 s after, and on 
 
 ## A cheaper fsync (`7e626fa`)
 An fsync that makes a file longer must commit the file system's journal too. Appending 3 kB took 1.06 ms at the median, and overwriting 0.70; on a loop device, 2.91 and 1.22.
-So the log is padded ahead. Each byte is then written twice, so a log whose fsyncs are large is not padded. We first padded with zeros, and a test objected:
-that is what a crash leaves, and a sound log read as torn.
+So the log is padded ahead. Each byte is then written twice, so a log whose fsyncs are large is not padded. We first padded with zeros, and a test objected.
+Zeros are what a crash leaves, so a sound log looked as if its last write had been cut short.
 
 ## One wake-up for each record (`5922419`)
 TLS can do nothing with part of a record, so the socket follows their lengths and sets `SO_RCVLOWAT`. Receiving 5 MB that came a packet at a time took 241 to 265 ms of an idle

@@ -1,10 +1,18 @@
 # Returns, seen from outside
 
+**Status:** a record of checks on the first design. Its stories are still in [the check](../docs/check.md). The faults that it found were fixed in entries [43](43-concurrent-discards.md) and [44](44-a-fetch-that-is-overtaken.md).
+
+**Summary:** random faults seldom reach the moment that matters most, the middle of a depot's return. So we gave the black-box check scripted outages that aim at it.
+They showed that an empty disk on a slow link might never finish joining, and that discarded increments could come back into the quarantine.
+
+**Background.** In a *convoy*, a group of depots stays in touch through an outage, and returns together with large backlogs. In a *glimpse*, a depot is let in just long enough to pass on part of its backlog, and is cut off again.
+With `--tally`, clients increment shared counters through several epochs, so that folds add the writers' totals into one nameless sum, the *pool*. In the table of rounds, "Store" is the commit under test.
+
 2027-01-04. All runs were on twelve cores of one shared machine, with a load average of up to 134.
 
 ## The problem
 
-The promises were listed once more, from the documents alone and by someone who had not read the store's code. What had changed since [the last check](34-a-third-outside-check.md) was just what its rounds seldom or never reached.
+The promises were listed once more, from the documents alone and without reading the store's code. What had changed since [the last check](34-a-third-outside-check.md) was just what its rounds seldom or never reached.
 
 | Promised, but not judged from outside | Now |
 |---|---|
@@ -20,7 +28,7 @@ Old seeds keep their requests and faults.
 ## How to know the right answer
 
 - **A glimpse ends after so many bytes, not seconds.** Links take varying times to come up, so a fixed time would seldom fall in mid-backlog. The report counts the scrapes at which changes were waiting, which shows that the aim is true.
-- **Backlogs are old families of keys, in batches of 400.** So all the old checks judge them. The keys slide along, so that each backlog has creations, and other writers' edits of them.
+- **Backlogs use the same kinds of key as the ordinary load, in batches of 400.** So all the existing checks judge them. New keys keep being added, so that each backlog has creations, and other writers' edits of them.
 - **A tally is judged by sums,** since a pool has no writer. Each increment adds to a common total and to its client's own field, and the one delete pins what it saw.
 - **Unshared writes** are the difference between a node's last acknowledged change and the most that any other node's clock admits to.
 
@@ -38,7 +46,7 @@ The first two came in the first round of their kind. Each was fixed in the store
 ## Where the check was wrong
 
 **Seed 339606730** had a discard take 3,019 more than the audit had listed. Two late epochs had come in between, and pooled three writers' entries into the one discarded. The check now lists the entry again just before,
-and requires that exactly that much goes. An operator runs the same risk, so it is now [a stated limit](../docs/promises.md#rarer-limits): discard only entries that are `final`.
+and requires that exactly that much goes. An operator runs the same risk, so we documented it: discard only entries that are `final`.
 
 ## Every round
 
@@ -56,7 +64,7 @@ and requires that exactly that much goes. An operator runs the same risk, so it 
 
 A batch counts as one write. Of the 77 failures on `7e626fa`, 72 had a pool's time move and 10 a disk that did not join; some had both. The others are the five seeds above, and **seed 741521312 on `b734ca7`:** an empty disk on slow links was again still joining after 60 s of load. That limit is the check's, and no promise; but it showed [a third flaw](44-a-fetch-that-is-overtaken.md), since fixed.
 
-**The glimpse bites.** `60f6b3b`, from before [giving up on evidence](35-giving-up-on-evidence.md), failed 5 of 20: three by needless quarantine, two by understating unshared writes, and two by never joining, with one round doing all three.
+**The glimpse can fail.** `60f6b3b`, from before [giving up on evidence](35-giving-up-on-evidence.md), failed 5 of 20: three by needless quarantine, two by understating unshared writes, and two by never joining, with one round doing all three.
 No later store has shown the first two.
 
 **Later.** `027ae7b` ran 91 rounds of every kind. `af24d9d` ran 87, with 334,469 acknowledged writes, 373 cuts and 226 kills. `f368d61`, which has the store's last change, ran 79. None failed.

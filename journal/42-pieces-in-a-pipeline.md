@@ -1,5 +1,13 @@
 # Pieces in a pipeline
 
+**Status:** replaced by [entry 75](75-one-scheduler.md), in which any run is passed on block by block. The rule that a few heavy changes count as a long gap remains.
+
+**Summary:** a large backlog spread at a quarter of the speed that the links allowed. Its one source served all of its neighbours fairly, a piece each in turn, so no neighbour ever had a piece to give to another.
+Letting one neighbour get ahead, as BitTorrent does for a lone seed, took the workload `large` from about 45 s to 34.
+
+**Background.** A writer's backlog is sent as *runs*, and a large one as a series of them, called *pieces* here ([entry 23](23-long-runs.md)). A node that is only a little behind, across a short *gap*, is sent single changes instead.
+The *floor* is the least time in which the links could carry the bytes.
+
 2027-01-04
 
 **The problem.** `large` converged in 45.5 s against a floor of 10. The bytes said why: each returning depot sent 68 MB, and those who stayed passed on nothing.
@@ -9,7 +17,7 @@
 **A wrong guess.** We thought that its few heavy changes were being followed as live traffic, and weighed a gap in bytes as well as in changes. That gave 46.7 s. A log of every run sent then showed
 the backlog going out in many pieces, **each to every neighbour in turn.** Fairness kept the neighbours level, so none ever had anything to give another. `freight` never showed it, as its backlog is one piece.
 
-**The cure** is BitTorrent's for a lone seed. A source serves first whoever wants the piece that it has sent least, so one neighbour gets ahead. A waiting fetch may now move to that neighbour between pieces, though it has only part.
+**The cure** is BitTorrent's for a lone seed. A source first serves whoever wants the piece that it has sent least often, so one neighbour gets ahead. The others may then ask that neighbour for their next piece, although it has only part of the backlog.
 A fetch that has been put off for 30 s is served anyway.
 
 Simulated seconds for 30 nodes on `leo`, over three seeds:
@@ -22,7 +30,7 @@ Simulated seconds for 30 nodes on `leo`, over three seeds:
 | five depots, one of 4 MB each | 12.5 | 24.2 to 27.0 | 24.4 to 25.1 | |
 | ten depots, one of 1 MB each | 6.3 | 8.9 to 9.2 | 8.7 to 9.0 | |
 
-The real run above fell to 27.8 s (one run, on a shared machine, with the first variant below). Timed alternately on an idle VM, with all of the day's other changes, the gain was less:
+The real run above fell to 27.8 s (one run, on a shared machine, with "rarest first for every run" from the table below). Timed alternately on an idle VM, with all of the day's other changes, the gain was less:
 43.3 to 46.4 s before, and 31.8 to 35.7 after. We did not run that first variant there, so it may be the better one for `large`.
 
 **What it costs elsewhere.** `TestScaleBacklog` at 120 nodes, one seed, has `freight`'s shape:

@@ -1,13 +1,21 @@
 # Concurrent discards
 
+**Status:** replaced by [entry 65](65-the-merge.md). One case like the last section's remains, and is in [the promises](../docs/promises.md#merging).
+
+**Summary:** increments that an operator had discarded could return to the quarantine, if two depots discarded different parts of one counter at the same time. The cure was for a discard to record how large the counter's pooled sum was when it looked.
+That left one rarer case, in which some increments are listed again but never counted twice.
+
+**Background.** The first merge kept one running total, a *tally*, for each writer of a counter. A fold added old tallies into one sum, the *pool*, and forgot whose they were. When a delete races increments,
+each tally and the pool become separate quarantine entries. A discard recorded what it took as a *reading*. Of two readings of the pool, the larger was used, since they might overlap.
+
 2027-01-04
 
-The [outside check](41-returns-seen-from-outside.md) failed on seed 63751908. On one epoch, two depots discarded two entries of one counter: the pool, and one writer's 530. An older proposal, which lacked the delete,
-was then committed and pooled that writer's tally. Both discards were now readings of the pool, the larger was used, and the 530 came back. The machine was shared throughout.
+The [outside check](41-returns-seen-from-outside.md) failed on seed 63751908. Depot A discarded a counter's pool, while depot B discarded one writer's tally of 530. Then an epoch that had been proposed earlier, and that did not hold the delete,
+added the 530 into the pool. Now both discards seemed to describe the pool, so only the larger counted, and the 530 came back. All figures here are from a shared machine.
 
-Reading the code gave a second way, which needs no late epoch. A fold added a discarded tally to the pool of a deleted document, as taken. A concurrent discard of the pool then replaced that reading with its own.
+Reading the code showed a second way, which needs no late epoch. In a deleted document, a fold added a discarded tally to the pool, and noted that so much of the pool had been taken. A concurrent discard of the pool then replaced that note with its own.
 
-[Entry 31](31-corners.md#concurrent-sets) had accepted this for sets, since exactness takes a bit for every writer. We had not noticed that discards pay the same price, though they never overlap and are few.
+[Entry 31](31-corners.md#concurrent-sets) had accepted such inexactness for concurrent sets, since being exact takes a bit for every writer. We had not noticed that discards paid the same price, although they never overlap and are few.
 
 ## The cure
 
@@ -17,15 +25,15 @@ The options were weighed on paper, and only the last was built.
 |---|---|
 | Call a discard void when a retry would be | An operator is told 200, and the entry comes back |
 | Add up discards' readings | A later epoch's pool may contain the tally. It would be taken twice, at the cost of increments that nobody saw |
-| Keep the discards' own entries through folds | They are guarded, so every fold would judge them again, without the retries and claims that it had forgotten |
+| Keep the discards' own entries through folds | They are conditional, so every fold would judge them again, without the retries and claims that it had forgotten |
 | **A discard records the pool's size** | Chosen. A pool only grows, so the tally that a discard names lies outside every pool up to that size |
 
-Two more things make the answer independent of where the folds fall. A fold keeps what discards took, one entry for each size of pool. And a life that has ended pools no more: it keeps its spent tallies while its pool is in quarantine.
-That also did away with the special case for the pool's time. A counter whose document stands, and that nobody has discarded from, is stored in as many bytes as before.
+Two more things make the answer independent of where the folds fall. A fold keeps what discards took, one entry for each size of pool. And a deleted document pools no more tallies: it keeps them apart while its pool is in quarantine.
+That also did away with a special case for the pool's timestamp, which [entry 41](41-returns-seen-from-outside.md) had needed. A counter whose document stands, and that nobody has discarded from, is stored in as many bytes as before.
 
 ## The tests
 
-The model had pooling switched off, and the base-4 test asked only that nothing be lost or doubled. Neither asked that a discarded increment stay gone. Two new tests do, and know only which digits each discard listed.
+Our reference model had pooling switched off, and the test of [entry 31](31-corners.md), in which each increment is a digit of its own, asked only that nothing be lost or doubled. Neither asked that a discarded increment stay gone. Two new tests do, and know only which digits each discard listed.
 
 | | Before | After |
 |---|---|---|

@@ -1,5 +1,13 @@
 # A fetch that is overtaken
 
+**Status:** in use. The rules for asking two sources at once were replaced by [entry 75](75-one-scheduler.md).
+
+**Summary:** a node with an empty disk and a slow link never joined, because each new epoch made it start its fetch again. Now a fetch gets twice as long each time that it is given up, is allowed to finish if much would be wasted,
+and builds on any snapshot that the node has already fetched. It took three tries, each shown up by the same check.
+
+**Background.** A snapshot is fetched in key *ranges*, and a range is *verified* once it matches its hash. A fetch is *overtaken* when a newer epoch is committed before it ends. The *shelf* is the snapshots that a node has on disk.
+To *hedge* is to ask a second source for a range that is late.
+
 2027-01-04
 
 **The problem.** A fetch went straight to each new epoch, and we believed that this cost little, as verified ranges count toward the next. [The outside check](41-returns-seen-from-outside.md) tried an empty disk on links of 45 kB/s, with an epoch

@@ -1,6 +1,14 @@
 # First things first, on one core
 
-2027-01-04. The fourth change was later [measured and deleted](74-deferred-flushes.md).
+**Status:** the first three changes are in use. The fourth was [measured and deleted](74-deferred-flushes.md).
+
+**Summary:** on one core, four kinds of work compete during a rejoin, and we had ranked them by accident. We put rebuilding the snapshot ahead of other depots' backlogs, and moved the unpacking of backlogs off the thread that relays live changes.
+Live changes arrived sooner, but the rejoin was no faster. Clients still waited too long, because a VM whose core is full at times stands still for 100 ms.
+
+**Background.** The *loop* is the one thread that runs a node's protocols, and a *job* is background work beside it. The *builder* is the job that rebuilds the new snapshot. *Fellows* are the other returning depots, and *runs* are their backlogs.
+A run that waits its turn is *parked*. *Lag* is the time from a write until it shows on another depot.
+
+2027-01-04
 
 **The problem.** On one-core VMs a returning node's builder got a quarter of the core or less, live lag reached 7 s in a storm's worst second, and clients met stalls of up to 500 ms that we could not explain.
 Four kinds of work compete: clients, live changes, the builder, and the backlog with its upkeep. We had ranked them by accident: whatever ran on the loop came first.
@@ -13,7 +21,7 @@ Four kinds of work compete: clients, live changes, the builder, and the backlog 
    that passes through a node waits for its loop. The changes that follow a run now wait with it. This replaced the limit on runs' share of the loop, which had never been shown to help.
 3. **A memtable's index grows in small steps** (`3510d0d`). Traces showed reads and writes waiting 20 to 37 ms for its lock. Adding 600,000 keys, the longest hold fell from 20 to 29 ms to 2 to 4, in three runs each.
    A backlog goes in no slower (368 to 466 ns a row, against 379 to 476), and live changes 3 to 6% slower (one run).
-4. **Flushes and merges wait for the rejoin** (`f66c030`), for up to two minutes. In a profile of a returning node they took 1.2 s of 15, and its runs under 1. The store's own respite was meant to prevent that, but it ends at a lull of 2 s, and we suppose that a slow node has many. **We have not measured this change by itself.**
+4. **Flushes and merges wait for the rejoin** (`f66c030`), for up to two minutes. In a profile of a returning node they took 1.2 s of 15, and its runs under 1. The store's own [respite from flushing](39-taking-in-a-backlog.md) was meant to prevent that, but it ends at a lull of 2 s, and we suppose that a slow node has many. **We have not measured this change by itself.**
 
 ## Measured
 

@@ -1,5 +1,13 @@
 # Passing a run on as it comes
 
+**Status:** replaced by [entry 75](75-one-scheduler.md), which passes every run on as it comes and needs no promises. The pause in shedding links was [measured and removed](82-two-heuristics-measured.md).
+
+**Summary:** on geostationary links a backlog took 35 s to spread, where the links needed 14. Each hop cost seven seconds, because a node passed a run on only once it had all of it.
+We let a node announce a run that it was still receiving, and forward its chunks as they came. That saved about five seconds. Our first version could send a dead depot's run round in a circle for ever.
+
+**Background.** A *run* is a writer's packed backlog, sent in *chunks*. A *fetch* is a request for one, and it *moves* when the node gives up on one source and asks another. A source's *line* is its queue of fetches.
+A *promise* here is a node's word that a run is on its way to it, which is known elsewhere as cut-through forwarding. To *shed* a link is to close one that is surplus.
+
 2027-01-04
 
 **The problem.** With [the fetch mended](46-a-long-path.md), the backlog still took 35 s on `geo`, where the links need 14. A log of every fetch showed where they went. All figures are single runs in that entry's rig.
@@ -7,7 +15,7 @@
 - **Each hop took seven seconds:** a round trip to hear and ask, four or five on a cold connection, and one for a loss. A run was passed on only once whole, so those who stayed were idle for 15 s after the swaps.
 - **The mesh cut links that were at work.** At the swap, links between epochs became surplus, and each node shed its oldest. Nothing is shed now for 45 s after a swap.
 - **Fetches moved too readily,** after little more than a round trip, and often just as their source began. A tenth of the bytes were sent twice. A move now waits for eight round trips, and a short line counts in choosing a source.
-- **Small things waited behind large ones:** a run's own tail for a whole round of turns, and another writer's one change for the whole run. Both now pass.
+- **Small things waited behind large ones:** the last few bytes of a run waited for every other run to have a turn, and another writer's single change waited for a whole run. Both now go first.
   The simulator found the second, when a test that had passed by the order of a shuffle stopped doing so.
 - **Clocks were reported eight times a second,** to no purpose. At twice in a round trip, a node at rest sends a quarter less.
 

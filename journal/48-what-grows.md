@@ -1,9 +1,17 @@
 # What grows
 
+**Status:** a record of the first design. Its estimate for `scatter` was one of the reasons for the second merge (entries [65](65-the-merge.md) and [66](66-beaten-values-go-home.md)). The list of writers still grows.
+
+**Summary:** two figures rose from one benchmark round to the next, and might have been leaks: the size of a returning depot's difference, and a node's memory. Both level off.
+One thing does grow for ever, at about 12 bytes for each restart of a node: an epoch names every writer that there has ever been. We also estimated that `scatter` at full size would take 290 s, and that no encoding could mend that.
+
+**Background.** A *tally* was one writer's running total for a counter, and a *pool* the sum of old tallies. A *visitor* is a depot that edits another depot's document. *Hot parts* hold a snapshot's short values.
+An epoch's *cut* says how many of each writer's changes it holds. The relay's *tail* is the recent changes that a node keeps in memory.
+
 2027-01-04
 
 ## The problem
-Two figures [rose from round to round](../docs/scale.md), and either might have been a leak. A returning depot's difference was 23, 26, 28 and 31 MB, and a node's peak memory 277, 299 and 438 MB.
+Two figures [rose from round to round](54-first-results-on-vms.md), and either might have been a leak. A returning depot's difference was 23, 26, 28 and 31 MB, and a node's peak memory 277, 299 and 438 MB.
 **Both level off. One thing does not: the cut names every writer that there has ever been.**
 
 ## The difference
@@ -64,6 +72,6 @@ The backlog's are one depot's run times 200, at `BenchmarkBacklog`'s cost for a 
 | the difference: 45 million entries, nearly all tallies | 236 MB | 13 s to serve, 13 to rebuild |
 | the backlog: 52 million rows, to every depot | 244 MB | 33 s until it shows (45 before [49](49-a-number-as-one-symbol.md)), and 17 to flush |
 
-**We estimate 290 s for the links alone,** by [the formula](../docs/scale.md#sizing). No encoding closes that. The floor counts one value for each field, but each depot that was alone has its own, and the contract keeps
+**We estimate 290 s for the links alone,** by [the formula](54-first-results-on-vms.md#sizing). No encoding closes that. The floor counts one value for each field, but each depot that was alone has its own, and the contract keeps
 them all as conflicts, with their writers and times. One depot's run is already the size of its own net change; 200 of those take 130 s on full uplinks.
 We tried the storm on one real node too, and stopped when the stand-in had taken 42 GB without finishing the first epoch.

@@ -1,5 +1,12 @@
 # A number as one symbol
 
+**Status:** the format for runs is in use. The change to the rebuild was built in `02c98f1` and removed in `32c0f22`; [entry 71](71-cells.md) later found a better way.
+
+**Summary:** unpacking a backlog decoded each number as about eight separate yes-or-no choices. Coding a number as one symbol made unpacking over a third faster, for 1 to 3% more bytes.
+That saves too little to see in a whole rejoin. A second idea, copying a document's unchanged fields during a rebuild, gained 4% at best, and was taken out.
+
+**Background.** A *run* is a writer's packed backlog ([entry 28](28-packing-runs.md)), with one *row* for each field. A *flag* is one yes-or-no choice in an arithmetic code. FSE (finite state entropy) is the table-driven coder inside Zstandard.
+
 2027-01-04
 
 ## The problem

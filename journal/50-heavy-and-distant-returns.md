@@ -1,11 +1,19 @@
 # Heavy and distant returns, seen from outside
 
+**Status:** a record of checks on the first design. What it found was dealt with in [entry 51](51-joining-in-a-storm.md), and then again in [entry 55](55-who-may-answer-and-who-counts.md).
+
+**Summary:** we ran the black-box check with backlogs of megabytes and with geostationary delay. No promise was broken in 162 rounds.
+But two seeds kept a node with an empty disk from joining for over a minute, and one metric proved to overstate. The entry ends with the promises that the check still could not see.
+
+**Background.** In a *convoy*, a group of depots returns together from an outage. In a *glimpse*, a depot is let in briefly, and cut off again ([entry 41](41-returns-seen-from-outside.md)). A *candidate* is a snapshot that has been proposed but not yet committed.
+In the table of rounds, "Store" is the commit under test.
+
 2027-01-05. All runs were on fourteen cores of one shared machine, with a load average of up to 84.
 
 ## The problem
 
-The way that a backlog is taken in, passed on and fetched over long paths had changed since [the last check](41-returns-seen-from-outside.md). Someone who had not read the store's code listed the promises again,
-and asked the nodes' metrics whether the stories reach those paths.
+The way that a backlog is taken in, passed on and fetched over long paths had changed since [the last check](41-returns-seen-from-outside.md). So the promises were listed again, from the documents alone,
+and we used the nodes' metrics to see whether the check's stories reach the changed code.
 
 | Round | Bytes of live sync that a return brought to a depot that stayed | Its longest fold |
 |---|--:|--:|
@@ -14,7 +22,7 @@ and asked the nodes' metrics whether the stories reach those paths.
 | with `--heavy 64` | 6 to 9 MB | 0.3 s |
 | with `--heavy 256` | 14 to 25 MB | 0.4 s |
 
-Each row is from one or two rounds, sampled twice a second. So backlogs were already far over 16 kB, but small beside a memtable. `--heavy` and `--serve` are new; no round had set `--uplink`.
+Each row is from one or two rounds, sampled twice a second. So the old backlogs were large enough to be sent in many chunks, but small beside a node's buffers. `--heavy` and `--serve` are new; no round had set `--uplink`.
 A story also waits twelve round trips longer for a return's bytes before it strikes, so that on a long path the blow can fall in mid-backlog. That changed before any round had failed. No check changed.
 
 ## What it found

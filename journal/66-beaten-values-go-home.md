@@ -8,14 +8,14 @@ from the swarm with an ordinary removal. A depot that returns from an outage doe
 ## The problem
 
 Every beaten value used to travel to every depot and stay in every snapshot, until someone wrote that field again. When any depot edits any key, four documents in five ended a rejoin with conflicts,
-and the backlog was mostly values that nobody would ever see. An earlier experiment at full size, outside this repository, put that backlog at 221 MB, of which 43 MB still mattered.
+and the backlog was mostly values that nobody would ever see. A prototype at full size, which was not kept, put that backlog at 221 MB, of which 43 MB still mattered.
 
 ## The options
 
 **By the writer (chosen).** The merge is unchanged: a beaten value is a conflict until its own depot removes it. The depot lists it durably first, so nothing is ever dropped before it is listed,
 and the values of a depot that is destroyed simply stay as conflicts. A run holds only net effects, so a value and its removal leave just the removal.
 
-**By the merge rule.** The last writer wins, a fold drops the rest, and a returning depot leaves beaten values out of its backlog without a word. This sends the fewest bytes, and it is what that experiment measured.
+**By the merge rule.** The last writer wins, a fold drops the rest, and a returning depot leaves beaten values out of its backlog without a word. This sends the fewest bytes, and it is what that prototype measured.
 We did not build it, because of two counterexamples:
 
 1. Depot W's value `v` is beaten by `u`, so W leaves `v` out. Depot Y was cut off together with W, and has `v` already. Meanwhile someone deletes the document. Y now quarantines `v` as an edit that

@@ -1,6 +1,8 @@
 # Deleted keys, and scans that starved a node
 
-**Status:** built. **Summary:** a node that could not compact grew slower with every key that it deleted, until its scans
+**Status:** in use.
+
+**Summary:** a node that could not compact grew slower with every key that it deleted, until its scans
 starved everything else. Scans now remember the ranges of dead keys that they have passed, a page does bounded work, and pages take turns.
 
 ## The problem

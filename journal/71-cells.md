@@ -1,6 +1,7 @@
 # Edited fields as cells
 
-**Status:** built (`2445b14`). It replaces the coding of differences in [29](29-a-cheaper-rebuild.md), and adds a part to the blocks of [4](04-snapshot-layout.md).
+**Status:** in use (`2445b14`). It replaces the coding of differences in [29](29-a-cheaper-rebuild.md), and adds a part to the blocks of [4](04-snapshot-layout.md).
+
 **Summary:** a rebuild spent most of its time decoding and encoding fields that had not changed. A short edited field is now kept apart from its
 document's record, as a *cell*, and can be replaced without touching anything else.
 
@@ -34,7 +35,7 @@ A block in which only cells change shares its records unread. The coder of recor
 ## Results
 Processor seconds on one core of an otherwise idle machine, from `BenchmarkEpochs` with all 600 writers. Each is the median of three runs, alternating old and new, with the range.
 Each workload kept a share of the keys, and **the figures are scaled up by that share,** which overstates fixed costs. "Before" is `afc515a`. "After" has cells, and also the
-[new merge](65-the-new-merge.md), whose single sum for a counter accounts for much of `scatter`'s gain. The overlay's own scan is not counted in a fold.
+[new merge](65-the-merge.md), whose single sum for a counter accounts for much of `scatter`'s gain. The overlay's own scan is not counted in a fold.
 
 | | `freight`, young (a quarter) | `freight`, a day old (a twelfth) | `scatter` (a thirtieth) |
 |---|---|---|---|
@@ -57,9 +58,7 @@ Half of all blocks still have their records written again, because a document wa
 Folding one document weighed its entries three times: to fold them, and to digest the document before and after. That was half of a fold on `freight`.
 We first made the general code cheaper, by not searching for tombstones in a document that has none. Then we added `crdt.Folder`, which folds a document in one pass
 if its changes only overwrite values and raise counters, and gives up on anything else. A test holds it to the same result as the general code on 100,000 made-up documents and
-on every history that the merge's tests play. We broke ten of its conditions in turn, and the test failed each time.
-
-FOLDER
+on every history that the merge's tests play. We broke ten of its conditions in turn, and the test failed each time. We did not record what the short cut saved by itself.
 
 ## Wrong guesses
 - **A cell was first a whole field.** A counter's field is its starting value and its totals, so every difference sent the starting value again, with its writer and time.

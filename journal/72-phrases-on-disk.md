@@ -1,6 +1,7 @@
 # Long values stored as phrases
 
-**Status:** built (`2445b14`). It extends the phrases of [29](29-a-cheaper-rebuild.md) from differences to the disk.
+**Status:** in use (`2445b14`). It extends the phrases of [29](29-a-cheaper-rebuild.md) from differences to the disk.
+
 **Summary:** an empty disk fetched 1.8 to 2 GB, because long values are compressed a few documents at a time, and a general compressor learns little from 6 kB.
 They are now stored as positions in a list of phrases that the manifest carries. The gain depends on the text.
 

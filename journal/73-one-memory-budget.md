@@ -1,6 +1,8 @@
 # One memory budget
 
-**Status:** built (`e2884f9`). **Summary:** a node's memory was whatever its buffers came to, doubled by the garbage collector, under a fixed limit that could make
+**Status:** in use (`e2884f9`).
+
+**Summary:** a node's memory was whatever its buffers came to, doubled by the garbage collector, under a fixed limit that could make
 the collector thrash. It now has one budget, sized from the machine. Buffers take shares of it, and the collector's limit follows the heap when it has to.
 
 ## The problem

@@ -8,7 +8,7 @@ no other way to the swarm is never refused. Nobody configures any of this.
 
 ## The problem
 
-A review tried the first design with 3 reachable nodes and 37 that could only dial out. Between 11 and 15 depots never found a neighbour, and no alarm was raised.
+We tried the first design with 3 reachable nodes and 37 that could only dial out. Between 11 and 15 depots never found a neighbour, and no alarm was raised.
 A hub that had lost its disk was never refilled, although it had five live neighbours. There were three causes:
 
 1. A node took at most 16 neighbours, and referred the rest to nodes that they could not dial.
@@ -62,7 +62,7 @@ At 600 nodes, of which 30 are hubs (`9fc3da0`; simulated seconds):
 A third of the depots, returning at once, each had three hubs on the newest epoch in 1.3 s. With a single hub, all 600 were in a majority 0.9 s after starting. Where all can be dialled,
 the figures of entry 9 still hold, and 1,000 nodes now settle in 2.6 s and not 3.6.
 
-The whole job was played too, on 600 simulated replicas with [a fiftieth of the data](../docs/scale-simulated.md#behind-nat). A third of the dial-only depots returned, and one of the 30 hubs went silent
+The whole job was played too, on 600 simulated replicas with [a fiftieth of the data](60-first-results-simulated.md#behind-nat). A third of the dial-only depots returned, and one of the 30 hubs went silent
 4 s later. All had converged 25.9 s after the heal, for a floor of 7.6 s.
 
 ## What went wrong

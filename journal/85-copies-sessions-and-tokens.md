@@ -1,6 +1,6 @@
 # Copies, sessions and tokens for the whole swarm
 
-**Status:** built.
+**Status:** in use.
 
 **Summary:** a write can wait until several depots have it on disk. That is found out by a small question-and-answer protocol of its own, which costs nothing unless it is used.
 Tokens that hold for the whole swarm are kept in one of the swarm's own documents, so they need no protocol at all.

@@ -3,7 +3,7 @@
 //
 //	TIDELINE_SCALE='-depots 600' go test ./lab/sim -run AThird -v -timeout 0
 //
-// docs/scale-simulated.md has the results, and what shrinking distorts.
+// journal/60-first-results-simulated.md has the results, and what shrinking distorts.
 
 package sim_test
 

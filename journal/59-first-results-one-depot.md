@@ -1,7 +1,12 @@
-# One depot, at full size
+# Results of the first design: one depot at full size
+
+**Status:** a record of the first design. [The results page](../docs/results.md) has the present figures.
+
+**Summary:** one node with the full data, fed by stand-ins for the other 599 depots, kept up with 30,000 changes a second on a fifth of a core. It missed the aim of 15,000 durable writes a second,
+and clients waited far too long when every depot wrote the same documents. The last section times several builds against the first working one.
 
 One `tideline serve`, held to one core, with 3 million documents (4 GB) and 599 other depots writing 30,000 changes a second between them.
-For the time that a whole swarm takes to rejoin, see [Measuring a rejoin](bench.md).
+For the time that a whole swarm takes to rejoin, see [Measuring a rejoin](../docs/bench.md).
 
 **These figures are of the first design.** The command that took them, `bench node`, stood in for the other depots by speaking the
 peers' protocols itself, so it could not outlive them. It is in commit `d43f095`.
@@ -34,7 +39,7 @@ These are the only two runs of every stage, ten minutes and a few commits apart.
 | restart to serving, after a kill late in an epoch | 5 s | 1.4 | 1.6 | met |
 | durable writes from 64 local clients, /s | 15,000 | 10,700 | 9,600 | **missed** |
 
-A restart in the midst of a storm [takes longer](../journal/39-taking-in-a-backlog.md), and may miss its guard on a slow core.
+A restart in the midst of a storm [takes longer](39-taking-in-a-backlog.md), and may miss its guard on a slow core.
 
 No request was refused and no answer was wrong. A shorter run of the earlier `e186298` was worse in three rows: 208,000 changes a second at 75% of the
 core, a read p99.9 of 341 ms while folding, and a write p99.9 of 89 ms while rejoining. Its clients still shared a process with the stand-in.
@@ -43,16 +48,16 @@ core, a read p99.9 of 341 ms while folding, and a write p99.9 of 89 ms while rej
 
 - **Durable writes** are bound by the processor, not the disk. `net/http` and its system calls take about 35%, and nothing of ours more than 16%. With a
   small data set the rate ranged from 8,300 to 18,000 as other work came and went. On an otherwise idle VM, at full size and alternately, `e3d3597` gave
-  10,634, 9,715 and 10,610 a second, and `789b136` gave 10,703, 10,028 and 10,100, so noise is not the cause. [Journal 16](../journal/16-the-write-path.md).
+  10,634, 9,715 and 10,610 a second, and `789b136` gave 10,703, 10,028 and 10,100, so noise is not the cause. [Journal 16](16-the-write-path.md).
 - **The highest rate** was partly the stand-in's limit, as the node had time to spare. A change costs it 2.7 to 3.1 µs: applying and logging 29%,
   encoding for a neighbour 26%, flushing and merging tables 21%, decoding 13%.
 - **The fold's** largest part is compressing again the long values that lie beside each created or deleted document, about 4 s. The second run has a fix
   that helps with that.
 - **Waits while folding.** There are only some 1,300 requests of each kind, so p99.9 is the second worst. Traces show two causes: the log's fsync on a busy
-  disk, and the collector marking for 40 to 95 ms on the same core. [Journal 17](../journal/17-one-core-under-load.md).
+  disk, and the collector marking for 40 to 95 ms on the same core. [Journal 17](17-one-core-under-load.md).
 - **Bytes to rejoin.** The floor counts a counter as one sum, and gives a value only a writer and a place in the workload. A replica also needs each
   visitor's tally, and each value's change number and time. Against values alone, with no writers or times, the ratio is 2.2 to 2.5.
-  Since these runs the snapshot's own benchmark has gone from 1.48 times the net change to 1.25, and rebuilds in three quarters of the CPU. [Journal 29](../journal/29-a-cheaper-rebuild.md).
+  Since these runs the snapshot's own benchmark has gone from 1.48 times the net change to 1.25, and rebuilds in three quarters of the CPU. [Journal 29](29-a-cheaper-rebuild.md).
 
 ## On a crowded core
 
@@ -71,7 +76,7 @@ The load average was 45 to 75. Read / write, p99.9 in ms, one run each; with 400
 | … to rejoin | 14.5 | 19.6 | 14.6 | 15.5 | |
 
 Reads meet the guard. **Writes are at its edge, and missed it once in each of the last two runs.** We did not trace those two; in other traces the log's fsync, on a disk that
-others were using, was a slow write's largest part. On one core, background jobs run at a lower priority ([journal 30](../journal/30-waits-on-one-core.md)). In the two middle
+others were using, was a slow write's largest part. On one core, background jobs run at a lower priority ([journal 30](30-waits-on-one-core.md)). In the two middle
 builds flushes did too, which may be why the runs took so long. The last run also sustained 374,000 remote changes a second, and made 9,800 durable writes a second: **still a miss.**
 
 ## Other workloads
@@ -96,7 +101,7 @@ Single runs with short epochs. Every answer was right, and none was refused. The
 **`scatter` misses the 50 ms guard by up to five times.** Its hottest documents hold a value from every writer, and a read of one lists up to 1,800 conflicts. At `e50406d` the
 same run waited 3 s at rest and 23 s while folding, as marks grew with the square of the writers. **A whole hour is worse still, so compact such a swarm often.** Change by change at `7ec82bf`,
 it gave waits of 158 / 281 ms at rest and 192 / 341 while folding; the fold took 29 s of processor time in 83 s. Peak memory was 1.17 GiB and disk 4.7 GB, and the audit was clean.
-An earlier hour, at `8f06ec4`, waited up to 7.3 s while folding, and failed its audit on two documents through a fault in the stand-in ([journal 30](../journal/30-waits-on-one-core.md)).
+An earlier hour, at `8f06ec4`, waited up to 7.3 s while folding, and failed its audit on two documents through a fault in the stand-in ([journal 30](30-waits-on-one-core.md)).
 `large` ran at a tenth of the swarm, since the whole would need 60 Mbit/s from every uplink.
 
 A depot that returned with six hours of `large` (66 MB compressed, to each of the others) kept no client on any depot waiting over 50 ms:
@@ -125,7 +130,7 @@ an epoch's end rose from 217 to 273 MB, fell to 239 when old packs were reclaime
 ## What stands in, and what it hides
 
 The node has eight neighbours over real TLS on loopback. One is a whole replica; seven only relay. The node must pass each change on once.
-[Journal 15](../journal/15-standing-in-for-the-swarm.md) has the reasons.
+[Journal 15](15-standing-in-for-the-swarm.md) has the reasons.
 
 - **Hours are played faster than real time,** as the last write to each slot in each ten minutes, with its true number and time, unless `--every-change` is given. What is timed runs at the
   real rate, each change by itself. The node's offline changes are all made, a hundred to a request.
