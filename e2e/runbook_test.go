@@ -95,13 +95,21 @@ func TestRunbooks(t *testing.T) {
 }
 
 func TestReadmeExamples(t *testing.T) {
+	runBesideDev(t, "../README.md", "--demo")
+}
+
+func TestTutorial(t *testing.T) {
+	runBesideDev(t, "../docs/tutorial.md", "")
+}
+
+// runBesideDev runs a page's commands against `tideline dev`, on free ports in place of 7400 and up.
+func runBesideDev(t *testing.T, page, devFlags string) {
 	ctx, binary := prepare(t)
 	script := `
-		tideline dev --demo --port 0 >told & dev=$!
+		tideline dev ` + devFlags + ` --port 0 >told & dev=$!
 		until grep -q Ctrl-C told; do kill -0 $dev; sleep 0.2; done
 		mapfile -t ports < <(sed -nE 's#.*http://127.0.0.1:([0-9]+)  redis.*#\1#p' told)
-	` + regexp.MustCompile(`:740(\d)`).ReplaceAllString(commandsOf(t, "../README.md"), ":$${ports[$1]}") + `
+	` + regexp.MustCompile(`:740(\d)`).ReplaceAllString(commandsOf(t, page), ":$${ports[$1]}") + `
 		kill -INT $dev && wait $dev`
-	// Single quotes would keep the port from being filled in.
-	runShell(ctx, t, binary, regexp.MustCompile(`'(http://[^']*)'`).ReplaceAllString(script, `"$1"`))
+	runShell(ctx, t, binary, script)
 }
