@@ -38,7 +38,7 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 			b.holders = append(b.holders, holder{dot: l.id, life: l.id, shared: true})
 		}
 	}
-	for h := range s.holders(s.claims()) {
+	for h := range s.holders(s.claims(s.inForce)) {
 		h.path = Path(strings.Clone(string(h.path))) // it would keep a whole block in memory
 		b.holders = append(b.holders, h)
 	}

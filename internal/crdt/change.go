@@ -230,18 +230,12 @@ func (ed *editor) restOn(paths []Path) {
 	if !ed.guarded {
 		return
 	}
-	claimed := map[clock.Dot][]Path{}
-	for i := 0; i < len(ed.entries) && ed.entries[i].Life == (clock.Dot{}); i++ {
-		if e := &ed.entries[i]; e.Guarded && e.Kind == Claim {
-			claimed[e.txn()] = append(claimed[e.txn()], e.Path)
-		}
-	}
 	for _, l := range ed.roots {
 		for _, p := range paths {
 			lo, hi := ed.subtree(l, p)
 			for i := lo; i < hi; i++ {
 				e := &ed.entries[i]
-				if e.Guarded && ed.isLive(i) && e.Kind != Object && !slices.ContainsFunc(claimed[e.txn()], e.Path.within) {
+				if e.Guarded && ed.isLive(i) && e.Kind != Object && !ed.claimedByItsTxn(e) {
 					ed.change.dependOn(ed.State, e, mustStand)
 				}
 			}
@@ -249,12 +243,24 @@ func (ed *editor) restOn(paths []Path) {
 	}
 }
 
+// claimedByItsTxn reports whether a guarded entry's transaction claims its path, or one above it.
+func (s *State) claimedByItsTxn(e *Entry) bool {
+	for p := Path(""); ; p = p.toward(e.Path) {
+		if i, found := s.slot(&Entry{Kind: Claim, Path: p, Writer: e.Writer, Tag: e.Tag}); found && s.entries[i].Guarded {
+			return true
+		}
+		if len(p) == len(e.Path) {
+			return false
+		}
+	}
+}
+
 // follow names the standing claims on the paths as those that the edit comes after.
 func (ed *editor) follow(paths []Path) {
-	d, claims := ed.draft, ed.claims()
+	d, claims := ed.draft, ed.claims(ed.inForce)
 	d.at = ed.by.Time
-	if len(claims) > 0 {
-		d.newest = new(ed.entries[claims[0]])
+	if newest := ed.newestClaim(); newest != nil {
+		d.newest = new(*newest)
 		d.at = max(d.at, d.newest.Time+1)
 	}
 	// A claim may have found the key released by a writer that it never heard of. So their
@@ -263,7 +269,7 @@ func (ed *editor) follow(paths []Path) {
 	keyIsHeld := false
 	for _, i := range claims {
 		e := &ed.entries[i]
-		if e.Kind != Claim || !ed.inForce(i) {
+		if e.Kind != Claim {
 			continue
 		}
 		if l := ed.life(holderOf(e).life); l != nil && l.fate == standing {
@@ -359,24 +365,25 @@ func (s *State) endedPlainly(l *life) bool {
 // could find the key free at their turn, and stand after all.
 func (ed *editor) followLosers() {
 	var named []clock.WriterID
+	mayYetStand := func(i int) bool {
+		e := &ed.entries[i]
+		return ed.status[i].verdict == Falls && e.Path == "" && !ed.ctx.Committed(e.Dot())
+	}
 	follow := func(i int) {
 		e := &ed.entries[i]
-		if ed.status[i].verdict != Falls || ed.ctx.Committed(e.Dot()) || e.Path != "" {
-			return
-		}
 		// A writer's earlier rivals have had their turns by then, unless a clock was wrong.
 		if !slices.Contains(named, e.Writer) || e.Time > ed.by.Time {
 			ed.change.dependOn(ed.State, e, anyVerdict)
 			named = append(named, e.Writer)
 		}
 	}
-	for _, i := range ed.claims() {
+	for _, i := range ed.claims(mayYetStand) {
 		follow(i)
 	}
 	// A plain creation in a conditional batch is a rival too, though it claims nothing.
 	named = nil
 	for _, l := range slices.Backward(ed.lives) {
-		if l.created != nil && l.created.Value != exclusive {
+		if l.created != nil && l.created.Value != exclusive && mayYetStand(l.lo) {
 			follow(l.lo)
 		}
 	}

@@ -117,9 +117,9 @@ func (f *folder) keepClaims() {
 		return
 	}
 	taken := map[Path]bool{}
-	for _, i := range f.claims() {
+	for _, i := range f.claims(f.inForce) {
 		e := &f.entries[i]
-		if e.Kind != Claim || !f.inForce(i) || e.Path.withinAny(taken) {
+		if e.Kind != Claim || e.Path.withinAny(taken) {
 			continue
 		}
 		h := holderOf(e)

@@ -50,7 +50,7 @@ func (s *State) Compact() []Entry {
 			lastEnds = raise(lastEnds, end.Dot())
 		}
 	}
-	out := make([]Entry, 0, len(s.entries))
+	var out []Entry
 	done := 0
 	drop := func(lo, hi int) {
 		out = append(out, s.entries[done:lo]...)

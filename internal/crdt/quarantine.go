@@ -555,11 +555,13 @@ func (ed *editor) settle(h *Held) {
 	if claims {
 		d.paths = paths
 	}
-	for _, i := range ed.claims() {
+	if newest := ed.newestClaim(); newest != nil {
+		d.at = max(d.at, newest.Time+1)
+	}
+	for _, i := range ed.claims(ed.inForce) {
 		e := &ed.entries[i]
-		d.at = max(d.at, e.Time+1)
 		other := holderOf(e)
-		if e.Kind == Settle && ed.inForce(i) && (d.sharesIncrements(other) || slices.Contains(paths, other.path)) {
+		if e.Kind == Settle && (d.sharesIncrements(other) || slices.Contains(paths, other.path)) {
 			c.dependOn(ed.State, e, mustStand)
 			d.follows = append(d.follows, e.Dot())
 		}

@@ -321,13 +321,13 @@ func holderOf(e *Entry) holder {
 	return holder{dot: e.Dot(), path: e.Path, life: clock.ReadDot(r), released: r.Bool()}
 }
 
-// claims lists the document's Claim and Settle entries, newest first. A claim's Time
-// passes that of every claim that its writer held, so of two that overlap and both
-// stand, the later one comes first.
-func (s *State) claims() []int {
+// claims lists some of the document's Claim and Settle entries, newest first.
+// A claim's Time passes that of every claim that its writer held, so of two that overlap
+// and both stand, the later one comes first.
+func (s *State) claims(wanted func(i int) bool) []int {
 	var found []int
 	for i := range s.entries {
-		if k := s.entries[i].Kind; k == Claim || k == Settle {
+		if k := s.entries[i].Kind; (k == Claim || k == Settle) && wanted(i) {
 			found = append(found, i)
 		}
 	}
@@ -341,6 +341,16 @@ func (s *State) claims() []int {
 		return a - b
 	})
 	return found
+}
+
+// newestClaim is the latest Claim or Settle entry, whatever its verdict, or nil.
+func (s *State) newestClaim() (newest *Entry) {
+	for i := range s.entries {
+		if e := &s.entries[i]; (e.Kind == Claim || e.Kind == Settle) && later(e, newest) {
+			newest = e
+		}
+	}
+	return newest
 }
 
 // holders yields those of the claims that stand.

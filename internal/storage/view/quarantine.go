@@ -27,8 +27,9 @@ func idOf(key string, h *crdt.Held) QuarantineID { return QuarantineID{key, h.Li
 const idPrefix = "q"
 
 func (id QuarantineID) String() string {
-	b := id.Life.Append(wire.AppendUint64(nil, uint64(id.Writer)))
-	return idPrefix + base64.RawURLEncoding.EncodeToString(wire.AppendString(b, id.Key))
+	b := id.Life.Append(wire.AppendUint64(make([]byte, 0, 96), uint64(id.Writer)))
+	text := append(make([]byte, 0, 128), idPrefix...)
+	return string(base64.RawURLEncoding.AppendEncode(text, wire.AppendString(b, id.Key)))
 }
 
 // ParseQuarantineID is the inverse of [QuarantineID.String].

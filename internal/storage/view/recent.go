@@ -59,7 +59,9 @@ func (d *recentDoc) compact(v *View) {
 	if len(d.all) < d.compacted+d.compacted/2+worthwhile {
 		return
 	}
-	if kept := crdt.Resolve(d.all, v).Compact(); kept != nil {
+	state := states.Get().(*crdt.State)
+	defer states.Put(state)
+	if kept := state.Resolve(d.all, v).Compact(); kept != nil {
 		d.all = kept
 	}
 	d.compacted = len(d.all)
