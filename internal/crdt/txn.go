@@ -230,11 +230,18 @@ func IsRecord(key string, e *Entry) bool {
 // Records yields the Record entries among a span's rows. It decodes only a span that may have some.
 func Records(span Span) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		if !strings.Contains(span.Rows, TxnPrefix) {
+		first := strings.Index(span.Rows, TxnPrefix)
+		if first < 0 {
 			return
 		}
+		rows := span.Rows
+		if span.Outline != nil { // a run is in key order, so its records come after nearly all else
+			if before, _ := slices.BinarySearch(span.Outline.Ends, uint32(first)); before > 0 {
+				rows = rows[span.Outline.Ends[before-1]:]
+			}
+		}
 		var e Entry
-		for r := wire.NewReader(span.Rows); r.Len() > 0; {
+		for r := wire.NewReader(rows); r.Len() > 0; {
 			key := ReadRow(r, &e)
 			if r.Err() == nil && IsRecord(key, &e) && !yield(e) {
 				return
