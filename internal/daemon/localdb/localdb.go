@@ -118,66 +118,6 @@ func syncDir(dir string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// Salvage replaces a damaged database by a new one, with whatever can still be read of it.
-// Before the new one takes its place, mend may add to it, to note that something was lost.
-// The damaged folder is left beside it, until the next salvage.
-//
-// LevelDB's own repair is not used. In goleveldb it writes tables that panic when they are read.
-func Salvage(cfg Config, mend func(*DB, *leveldb.Batch) error) (*DB, error) {
-	fresh := Config{Dir: cfg.Dir + ".new", Version: cfg.Version}
-	aside := cfg.Dir + ".damaged"
-	if err := errors.Join(os.RemoveAll(fresh.Dir), os.RemoveAll(aside)); err != nil {
-		return nil, err
-	}
-	db, err := Open(fresh)
-	if err != nil {
-		return nil, err
-	}
-	var b leveldb.Batch
-	err = db.copyReadable(cfg)
-	if err == nil {
-		err = mend(db, &b)
-	}
-	if err == nil {
-		err = db.Commit(&b)
-	}
-	if err := errors.Join(err, db.Close()); err != nil {
-		return nil, err
-	}
-	if err := errors.Join(os.Rename(cfg.Dir, aside), os.Rename(fresh.Dir, cfg.Dir)); err != nil {
-		return nil, err
-	}
-	return Open(cfg)
-}
-
-// copyReadable copies another database, but for its marks and the blocks that fail their checksums.
-func (db *DB) copyReadable(from Config) error {
-	lenient := options(from)
-	lenient.Strict = opt.StrictJournalChecksum | opt.StrictBlockChecksum
-	damaged, err := leveldb.OpenFile(from.Dir, lenient)
-	if IsDamage(err) {
-		return nil // its list of files is unreadable, and so all of it is
-	} else if err != nil {
-		return err
-	}
-	defer damaged.Close()
-	it := damaged.NewIterator(nil, nil)
-	defer it.Release()
-	var b leveldb.Batch
-	for it.Next() && err == nil {
-		if !bytes.HasPrefix(it.Key(), []byte(markPrefix)) {
-			b.Put(it.Key(), it.Value())
-		}
-		if len(b.Dump()) >= 1<<20 {
-			err = db.Commit(&b)
-		}
-	}
-	if err == nil && !IsDamage(it.Error()) {
-		err = it.Error()
-	}
-	return errors.Join(err, db.Commit(&b))
-}
-
 func (db *DB) readMarks() (marks []string, err error) {
 	foreign := false
 	err = db.Each(db, WithPrefix(markPrefix), func(key, value []byte) bool {
