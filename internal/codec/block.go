@@ -42,7 +42,7 @@ type block struct {
 	areas   [2]areaOdds
 	lives   dotOdds
 	marks   dotOdds
-	// The writers that lives and marks have named.
+	// The writers that incarnations and causal contexts have named.
 	writers     []namedWriter
 	writerIndex map[clock.WriterID]int // only an encoder's
 }
@@ -64,7 +64,7 @@ type blockBuffers struct {
 	order, spare []place
 	millis       []int64
 	spelt        []byte
-	dots         []clock.Dot // backs a decoder's marks
+	dots         []clock.Dot // backs a decoder's causal contexts
 }
 
 var spareBuffers = sync.Pool{New: func() any { return new(blockBuffers) }}

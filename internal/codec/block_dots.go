@@ -42,7 +42,7 @@ func (b *block) life(f *fieldOdds, newKey bool, last, r *row) {
 // markBytes is the least that a mark takes in a row.
 const markBytes = 9
 
-// markList codes a row's marks. Most name the document's birth, which wrote the
+// markList codes a row's causal context. Most of its dots name the document's creation, which wrote the
 // value that they replace.
 func (b *block) markList(f *fieldOdds, last, r *row) {
 	count := b.Number(&f.markCount[index(len(last.Marks) > 0)], uint64(len(r.Marks)))

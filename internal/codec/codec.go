@@ -49,7 +49,7 @@ const (
 	colIntegers        // each integer, less its field's previous one
 	colTallies         // counts and sums
 	colLengths         // of everything in the two text columns
-	colDots            // lives, marks and tags
+	colDots            // incarnations, causal contexts and tags
 	colKeys            // text: the ends of new keys
 	colText            // text: new fields, new words and long values
 	columns

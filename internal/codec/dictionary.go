@@ -115,7 +115,7 @@ type writer struct {
 	seq    clock.Seq // where its last span ended
 	time   int64     // of its last row; zero before the first
 	// Documents are numbered for each writer apart, since a writer keeps to few
-	// of them. An item is the life's dot, then the key.
+	// of them. An item is the incarnation's dot, then the key.
 	docs dictionary
 	// New documents are spelled relative to the last new one.
 	key     []byte

@@ -158,14 +158,6 @@ func (n *Node) Pause() error { return n.signal(syscall.SIGSTOP) }
 // Resume undoes Pause.
 func (n *Node) Resume() error { return n.signal(syscall.SIGCONT) }
 
-// PID returns the node's process id, or 0 if it has been ended.
-func (n *Node) PID() int {
-	if p := n.current(); p != nil {
-		return p.Pid
-	}
-	return 0
-}
-
 // Crashed returns an error, quoting the log, if the node exited unasked.
 func (n *Node) Crashed() error {
 	if p := n.current(); p != nil {

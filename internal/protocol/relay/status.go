@@ -75,14 +75,6 @@ func (r *Relay) Acked(dot clock.Dot) bool {
 	return w != nil && slices.ContainsFunc(w.subscriptions, func(s *subscription) bool { return s.has >= dot.Seq })
 }
 
-// Shared reports whether some neighbour is known to hold nearly all that this node does.
-func (r *Relay) Shared() bool {
-	return slices.ContainsFunc(r.peers, func(p *peer) bool {
-		lacksMuch := func(w *writerState) bool { return w.have > r.position(w.on(p))+longGap*r.cfg.SmallGap }
-		return r.inStep(p) && !slices.ContainsFunc(r.writers, lacksMuch)
-	})
-}
-
 func (r *Relay) updateCaughtUp(now time.Time) {
 	if slices.ContainsFunc(r.peers, r.inStep) {
 		r.inStepAt = now

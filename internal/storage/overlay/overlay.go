@@ -21,8 +21,8 @@
 //     each of which leaves its receiver in a state that the writer was once in.
 //
 // A [View] never changes, and shows all of an [Overlay.Apply] or none of it.
-// An entry may carry the marks of earlier entries of its slot that the cut
-// covers. That is harmless, as the snapshot has already obeyed those marks.
+// An entry may carry the causal contexts of earlier entries of its slot that the cut
+// covers. That is harmless, as the snapshot has already obeyed them.
 //
 // The overlay starts no goroutines. Its caller must:
 //

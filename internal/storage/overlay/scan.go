@@ -51,7 +51,7 @@ const workPerCheck = 4096
 
 // scan joins the excerpts into documents, in key order, leaving out those that
 // have no entries. Each document's slice is valid until the loop goes on or ends; the
-// strings and marks in it are for keeps. An error is the last thing that it yields.
+// strings and causal contexts in it are for keeps. An error is the last thing that it yields.
 func scan(ctx context.Context, excerpts []excerpt, from string) iter.Seq2[crdt.Doc, error] {
 	return func(yield func(crdt.Doc, error) bool) {
 		for doc, err := range scanKeys(ctx, excerpts, keyRange{from: from}) {

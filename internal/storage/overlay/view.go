@@ -14,7 +14,7 @@ import (
 
 // View is the overlay at one moment. It never changes, and keeps alive all that
 // it refers to. It is safe for concurrent use. Its iterators die when it is
-// closed, but the strings and marks that they gave stay valid.
+// closed, but the strings and causal contexts that they gave stay valid.
 //
 // Any read that meets damage returns an error wrapping vfs.ErrDamaged.
 type View struct {

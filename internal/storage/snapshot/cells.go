@@ -21,7 +21,7 @@ import (
 // A cell can be replaced without reading its record, or decoding any other cell.
 // That is all that a rebuild does for most documents.
 //
-// Any other change, such as a removal, a long value or a new life, writes the
+// Any other change, such as a removal, a long value or a new incarnation, writes the
 // record again. The record then takes in all of the document's cells.
 //
 // Invariant: a cell's stamp is later than its record's. So between two epochs
@@ -51,7 +51,7 @@ func appendDoc(block []byte, cells string) []byte {
 	return append(binary.LittleEndian.AppendUint16(block, uint16(len(cells))), cells...)
 }
 
-// cell is one field of a document's main life: a head, a stamp, and the entries.
+// cell is one field of a document's main incarnation: a head, a stamp, and the entries.
 // It is never shorter than its head and one byte.
 type cell string
 
@@ -180,7 +180,7 @@ func appendChange(b []byte, writer uint32, seq clock.Seq, time int64) []byte {
 	return wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(b, uint64(writer)), uint64(seq)), uint64(time))
 }
 
-// mainLife is the life that a record's cells belong to: the first of those that
+// mainLife is the incarnation that a record's cells belong to: the first of those that
 // have the most entries.
 func mainLife(entries []crdt.Entry) (life clock.Dot) {
 	if n := len(entries); n > 0 && entries[0].Life == entries[n-1].Life {
@@ -244,7 +244,7 @@ func (d *document) applyCells(cells string, m *Manifest) error {
 	return nil
 }
 
-// readCellEntry fills in all of e but its life and path, and returns its head.
+// readCellEntry fills in all of e but its incarnation and path, and returns its head.
 func readCellEntry(r *wire.Reader, e *crdt.Entry, writers []clock.WriterID) (head byte) {
 	head = r.Byte()
 	setHead(e, head)

@@ -20,7 +20,7 @@ type recordDecoder struct {
 	values      column.ValueDecoder
 	entriesLeft int // no entry of the range takes less than two bytes
 	old, new    document
-	fields      []crdt.Entry // the new document's lives and paths
+	fields      []crdt.Entry // the new document's incarnations and paths
 	made        []byte       // its values that were not sent as they are
 }
 

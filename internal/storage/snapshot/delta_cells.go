@@ -17,7 +17,7 @@ const (
 	cellSkips           // how many documents have no new cell, before each that has
 	cellPatterns        // which paths a document's new cells have; see [pattern]
 	cellTags
-	cellExtras // new patterns, and marks
+	cellExtras // new patterns, and causal contexts
 	cellDots
 
 	// One field's cells look alike, so the first few paths that a range meets get

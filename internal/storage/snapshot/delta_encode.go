@@ -11,7 +11,7 @@ import (
 // A delta carries the records that are newer than the receiver's epoch, in these columns.
 const (
 	recordBits   = iota // what no compressor would shrink
-	recordNames         // keys, lives and paths
+	recordNames         // keys, incarnations and paths
 	recordProse         // the values that documents were created with, and long ones
 	recordExtras        // whatever is rare, or is not JSON
 	recordStamps
@@ -55,7 +55,7 @@ const (
 
 // Codes in recordAges, one for each entry.
 const (
-	valueHeld  = iota // the receiver has the entry, but for its marks
+	valueHeld  = iota // the receiver has the entry, but for its causal context
 	valueProse        // its value is in recordProse
 	valueShort        // in recordValues
 	valueOther        // in recordExtras
@@ -92,7 +92,7 @@ type recordEncoder struct {
 //   - shaped: the list of fields, so a bit each can say which have changed.
 //     Otherwise the list is sent, and the receiver drops any others.
 //   - a field's stamp: all of its entries. Otherwise they are listed.
-//   - a value's stamp: that entry, so only its slot and marks are sent.
+//   - a value's stamp: that entry, so only its slot and causal contexts are sent.
 func (enc *recordEncoder) encode(out []byte, r *reader, p *primer, rng int, blocks []block, since uint64) ([]byte, error) {
 	enc.start(r, p, rng, since)
 	s := scanner{reader: r, manifest: p.Manifest, blocks: blocks}

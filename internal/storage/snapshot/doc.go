@@ -14,7 +14,7 @@
 //   - Its cold parts have the long values. Records point to them, as in WiscKey
 //     (Lu and others, 2016), and a fourth part has their hashes.
 //
-// Snapshots on one [Shelf] share the parts that they have in common.
+// A [Shelf] stores all of one disk's snapshots, which share the parts that they have in common.
 //
 // An epoch comes about in one of two ways, which give the same bytes:
 // [Shelf.Fold] merges changes into its parent, and a [Builder] applies

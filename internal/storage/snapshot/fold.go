@@ -121,7 +121,7 @@ const mergeCostBytes = 128
 
 // advance carries over the old documents before limit, which have no changes.
 // Unsettled ones are folded all the same: the new cut and eras may let go of an
-// ended life that nobody will ever write to again.
+// ended incarnation that nobody will ever write to again.
 func (f *folder) advance(limit string) error {
 	for {
 		if !f.gap {

@@ -63,10 +63,10 @@ func (d *document) longValue(n uint32) extent {
 	return extent{d.long.part, d.long.from + start, d.longEnds[n-1] - start}
 }
 
-// age holds an entry's stamps. A field is all entries of one life and path.
+// age holds an entry's stamps. A field is all entries of one incarnation and path.
 type age struct {
 	field uint64 // the last epoch that changed any entry in the field
-	value uint64 // the last epoch that changed this entry, other than its marks
+	value uint64 // the last epoch that changed this entry, other than its causal context
 }
 
 func (d *document) reset(key string) {
@@ -88,9 +88,9 @@ const (
 
 	nextPath  = 1 << (iota + 3) // the path follows, in the manifest's list, the last that was taken from there
 	isLong                      // the value is in the cold part
-	isLater                     // the dot, time or stamps are not those of the life's first entry
-	hasLife                     // a life starts here
-	hasWriter                   // with isLater: the writer is not the life's
+	isLater                     // the dot, time or stamps are not those of the incarnation's first entry
+	hasLife                     // an incarnation starts here
+	hasWriter                   // with isLater: the writer is not the incarnation's
 	isOlder                     // with isLater: the value is older than the field
 	hasTag
 	hasMarks
@@ -105,7 +105,7 @@ func flagIf(set bool, flag uint64) uint64 {
 	return 0
 }
 
-// origin is what the entries of a life are coded against. Most fields were
+// origin is what the entries of an incarnation are coded against. Most fields were
 // written by the change that created the document, and then cost one byte
 // beyond their path and value.
 type origin struct {

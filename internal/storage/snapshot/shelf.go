@@ -23,7 +23,7 @@ const (
 	draftName      = "draft" // an index file that is still being written
 )
 
-// Shelf is all the snapshots on one disk. It is safe for concurrent use.
+// Shelf is the snapshot store: all the snapshots on one disk. It is safe for concurrent use.
 type Shelf struct {
 	fs    vfs.FS
 	dir   string

@@ -79,7 +79,7 @@ func samePrefix(a, b []crdt.Entry) int {
 	return min(len(a), len(b))
 }
 
-// sameValue reports whether two entries of one slot differ at most in their marks.
+// sameValue reports whether two entries of one slot differ at most in their causal contexts.
 func sameValue(a, b *crdt.Entry) bool {
 	return a.Seq == b.Seq && a.Time == b.Time && a.Kind == b.Kind && a.Guarded == b.Guarded && a.Far == b.Far && a.Value == b.Value
 }

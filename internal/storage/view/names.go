@@ -22,7 +22,7 @@ type introduction struct {
 
 func introductionKey(w clock.WriterID) string { return crdt.SystemPrefix + "writer/" + w.String() }
 
-// NodeOf names a writer. Increments that a fold has pooled have no name.
+// NodeOf names a writer. Increments that a fold has added into a counter's sum have no name.
 func (v *View) NodeOf(w clock.WriterID) (string, error) {
 	if name, ok := v.Names.get(w); ok || w == 0 {
 		return name, nil

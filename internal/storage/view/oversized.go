@@ -24,7 +24,7 @@ type Oversized struct {
 	any  atomic.Bool
 }
 
-// Note looks at a document, whose far values must be loaded.
+// Note looks at a document, whose long values must be loaded.
 func (o *Oversized) Note(key string, s *crdt.State) {
 	over := s.Exceeds(crdt.MaxDocBytes)
 	if o == nil || !over && !o.any.Load() {

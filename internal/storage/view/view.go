@@ -65,7 +65,7 @@ func APIEpoch(id epoch.ID) api.Epoch {
 type record struct {
 	key             string
 	folded, changes []crdt.Entry
-	// load fetches the far values of folded. It is nil if they are loaded.
+	// load fetches the long values of folded. It is nil if they are loaded.
 	load func(far uint32) (string, error)
 }
 
@@ -101,7 +101,7 @@ func (v *View) record(key string) (r record, err error) {
 	return r, err
 }
 
-// Entries returns all that the view holds for a key, with far values loaded.
+// Entries returns all that the view holds for a key, with long values loaded.
 func (v *View) Entries(key string) ([]crdt.Entry, error) {
 	r, err := v.record(key)
 	return r.entries(), err
