@@ -187,12 +187,11 @@ func addFloat(old string, exists bool, amount *big.Float) (string, error) {
 	if !ok {
 		return "", refusal("ERR hash value is not a float")
 	}
-	const infinite = refusal("ERR increment would produce NaN or Infinity")
-	if sum.IsInf() || amount.IsInf() {
-		return "", infinite
+	if amount.IsInf() {
+		return "", refusal("ERR value is NaN or Infinity")
 	}
-	if sum.Add(sum, amount).MantExp(nil) > maxFloatExp {
-		return "", infinite
+	if sum.Add(sum, amount).IsInf() || sum.MantExp(nil) > maxFloatExp {
+		return "", refusal("ERR increment would produce NaN or Infinity")
 	}
 	text := strings.TrimSuffix(strings.TrimRight(sum.Text('f', 17), "0"), ".")
 	if text == "-0" {
