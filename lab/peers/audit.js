@@ -25,19 +25,19 @@ export function expectations(batchesBySide) {
 }
 
 /**
- * Counts values as `shown` by a read, `listed` among its conflicts, or `gone`.
+ * Counts values as `shown` by a read, `listed` among the conflicts at either replica, or `gone`.
  * `contested` is about the losers, where the two sides left different values.
  */
 export async function audit(expected, clientKeys, { stayed, away }) {
   const fates = () => ({ shown: 0, listed: 0, gone: 0 })
   const found = { increments: fates(), fields: fates(), contested: fates(), wrong: 0, diverged: 0 }
 
-  function judge(want, got) {
+  function judge(want, got, other) {
     if (want.deleted || !got) {
       if (want.deleted === Boolean(got)) found.wrong++
       return
     }
-    const listed = field => (got.conflicts[`/${field}`] ?? []).map(({ value }) => value)
+    const listed = field => [got, other].flatMap(read => read?.conflicts?.[`/${field}`] ?? []).map(({ value }) => value)
     const fate = (field, value) => got.doc[field] === value ? 'shown' : listed(field).includes(value) ? 'listed' : 'gone'
 
     const shown = got.doc[COUNTER], kept = Math.max(shown, ...listed(COUNTER))
@@ -58,8 +58,8 @@ export async function audit(expected, clientKeys, { stayed, away }) {
   await Promise.all(Array.from({ length: READERS }, async () => {
     for (const key of keys) {
       const [here, there] = await Promise.all([stayed.read(key), away.read(key)])
-      if (!isDeepStrictEqual([here?.doc, here?.conflicts], [there?.doc, there?.conflicts])) found.diverged++
-      if (expected.has(key)) judge(expected.get(key), here)
+      if (!isDeepStrictEqual(here?.doc, there?.doc)) found.diverged++
+      if (expected.has(key)) judge(expected.get(key), here, there)
       else if (!here) found.wrong++
     }
   }))

@@ -1,59 +1,47 @@
-// The only way between two replicas: TCP proxies that can be cut, and count bytes.
-import { once } from 'node:events'
-import net from 'node:net'
+// The only way between two replicas: a satellite link of real packets, which
+// the program in sky/ makes. The kernel's TCP runs at both ends.
+import { execFileSync, spawn } from 'node:child_process'
+import readline from 'node:readline'
+
+/** Each replica has a namespace to itself, so both use the same ports. */
+export const API_PORT = 7400, PEER_PORT = 7300
 
 export class Link {
-  /** What each replica has received since the last heal, in bytes of TCP payload. */
-  received = { stayed: 0, away: 0 }
-  /** When the first connection since the last heal was made. */
-  contactAt
-  #up = true
-  #sockets = new Set()
-  #servers = []
+  /** For each replica: its `namespace`, its `address` on the link, and the `clientPort` that leads to its API. */
+  ends
+  /** The link's speeds, as package link gives them. */
+  shape
+  #sky
+  #answers
 
-  /** Returns a port through which the replica called `from` reaches `to`, which listens on `port`. */
-  async route(from, to, port) {
-    const server = net.createServer({ noDelay: true }, caller => {
-      if (!this.#up) return caller.destroy()
-      this.contactAt ??= performance.now()
-      const callee = net.connect({ port, host: '127.0.0.1', noDelay: true })
-      this.#carry(caller, callee, to)
-      this.#carry(callee, caller, from)
-    })
-    this.#servers.push(server)
-    await once(server.listen(0, '127.0.0.1'), 'listening')
-    return server.address().port
+  static async open(program, name) {
+    const link = new Link()
+    link.#sky = spawn(program, ['--link', name, '--api', `127.0.0.1:${API_PORT}`], { stdio: ['pipe', 'pipe', 'inherit'] })
+    link.#answers = readline.createInterface({ input: link.#sky.stdout })[Symbol.asyncIterator]()
+    const { ends: [stayed, away], shape } = await link.#answer()
+    Object.assign(link, { ends: { stayed, away }, shape })
+    // Tideline asks for BBR by itself. With 1% loss, a system left on CUBIC would be measured on that alone.
+    for (const { namespace } of [stayed, away]) {
+      execFileSync('nsenter', [`--net=${namespace}`, 'sh', '-c', 'echo bbr > /proc/sys/net/ipv4/tcp_congestion_control'])
+    }
+    return link
   }
 
-  #carry(source, sink, receiver) {
-    this.#sockets.add(source)
-    source.on('data', chunk => { this.received[receiver] += chunk.length })
-    source.on('error', () => sink.destroy())
-    source.on('close', () => this.#sockets.delete(source))
-    source.pipe(sink)
+  async #answer() {
+    const { value, done } = await this.#answers.next()
+    if (done) throw new Error('the link has ended')
+    return JSON.parse(value)
   }
 
-  cut() {
-    this.#up = false
-    for (const socket of this.#sockets) socket.destroy()
+  /** Returns what each replica has received so far, in bytes of whole packets. */
+  async #tell(command) {
+    this.#sky.stdin.write(`${command}\n`)
+    const [stayed, away] = await this.#answer()
+    return { stayed, away }
   }
 
-  heal() {
-    this.#up = true
-    this.received = { stayed: 0, away: 0 }
-    this.contactAt = undefined
-  }
-
-  close() {
-    this.cut()
-    for (const server of this.#servers) server.close()
-  }
-}
-
-export async function freePort() {
-  const server = net.createServer()
-  await once(server.listen(0, '127.0.0.1'), 'listening')
-  const { port } = server.address()
-  await once(server.close(), 'close')
-  return port
+  cut() { return this.#tell('cut') }
+  heal() { return this.#tell('heal') }
+  received() { return this.#tell('count') }
+  close() { this.#sky.stdin.end() }
 }

@@ -1,4 +1,5 @@
-// A replica as the benchmark sees it: a process on one core, and its HTTP API.
+// A replica as the benchmark sees it: one or two processes on one core, in a network
+// namespace, and their HTTP API.
 import { execFileSync, spawn } from 'node:child_process'
 import { once } from 'node:events'
 import fs from 'node:fs'
@@ -12,19 +13,24 @@ const TICKS_PER_SECOND = 100 // of /proc/PID/stat
 
 export class Replica {
   #agent = new http.Agent({ keepAlive: true, maxSockets: MAX_SOCKETS })
-  #child
+  #site
+  #children = []
 
-  constructor({ name, cpu, dir, apiPort }, argv) {
-    Object.assign(this, { name, dir, apiPort, log: `${dir}.log` })
-    const log = fs.openSync(this.log, 'w')
-    this.#child = spawn('taskset', ['--cpu-list', cpu, ...argv], { stdio: ['ignore', log, log] })
+  constructor(site, ...commands) {
+    Object.assign(this, { name: site.name, dir: site.dir, log: `${site.dir}.log` })
+    this.#site = site
+    const log = fs.openSync(this.log, 'a')
+    for (const argv of commands) {
+      const confined = [`--net=${site.namespace}`, 'taskset', '--cpu-list', site.cpu, 'setpriv', '--pdeathsig', 'KILL', ...argv]
+      const child = spawn('nsenter', confined, { stdio: ['ignore', log, log] })
+      this.#children.push(Object.assign(child, { exited: once(child, 'exit') }))
+    }
     fs.closeSync(log)
-    this.exited = once(this.#child, 'exit')
   }
 
   /** Returns the answer's JSON, or undefined for a 404. */
   async call(method, path, body) {
-    const request = http.request({ agent: this.#agent, host: '127.0.0.1', port: this.apiPort, method, path })
+    const request = http.request({ agent: this.#agent, host: '127.0.0.1', port: this.#site.clientPort, method, path })
     const [response] = await once(request.end(body), 'response')
     const answer = await text(response)
     if (response.statusCode === 404) return undefined
@@ -41,10 +47,10 @@ export class Replica {
   // open its pool during a sync would measure that, and not the sync.
   openConnections() { return Promise.all(Array.from({ length: MAX_SOCKETS }, () => this.read('none/none'))) }
 
-  /** Waits until `check` returns something, for as long as the process lives. */
+  /** Waits until `check` returns something, for as long as the processes live. */
   async until(check) {
     while (!await check()) {
-      if (this.#child.exitCode !== null || this.#child.signalCode) throw new Error(`${this.name} died: see ${this.log}`)
+      if (this.#children.some(child => child.exitCode !== null || child.signalCode)) throw new Error(`${this.name} died: see ${this.log}`)
       await sleep(POLL_MS)
     }
   }
@@ -53,20 +59,24 @@ export class Replica {
   shows(key) { return this.until(() => this.read(key)) }
 
   /** Leaves out mapped files, which are the kernel's cache and can be dropped. */
-  memoryBytes() { return 1024 * this.#proc('status').match(/RssAnon:\s*(\d+)/)[1] }
+  memoryBytes() { return this.#sum('status', status => 1024 * status.match(/RssAnon:\s*(\d+)/)[1]) }
 
   cpuSeconds() {
-    const [user, system] = this.#proc('stat').split(') ')[1].split(' ').slice(11, 13)
-    return (Number(user) + Number(system)) / TICKS_PER_SECOND
+    return this.#sum('stat', stat => {
+      const [user, system] = stat.split(') ')[1].split(' ').slice(11, 13)
+      return (Number(user) + Number(system)) / TICKS_PER_SECOND
+    })
   }
 
   diskBytes() { return fs.existsSync(this.dir) ? parseInt(execFileSync('du', ['-sb', this.dir])) : 0 }
 
-  #proc(file) { return fs.readFileSync(`/proc/${this.#child.pid}/${file}`, 'utf8') }
+  #sum(file, figure) {
+    return this.#children.reduce((sum, { pid }) => sum + figure(fs.readFileSync(`/proc/${pid}/${file}`, 'utf8')), 0)
+  }
 
-  async kill() {
-    this.#child.kill('SIGKILL')
-    await this.exited
+  async stop(signal = 'SIGKILL') {
+    for (const child of this.#children) child.kill(signal)
+    await Promise.all(this.#children.map(child => child.exited))
     this.#agent.destroy()
   }
 }

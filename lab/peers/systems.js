@@ -1,48 +1,82 @@
 // How each system is started, and what it needs when the link returns. `start`
 // leaves two replicas with the same documents; it puts them in `replicas` as they
-// are spawned, so that the caller can kill them whatever happens.
+// are spawned, so that the caller can stop them whatever happens.
 import { execFileSync } from 'node:child_process'
+import fs from 'node:fs'
 import { fileURLToPath } from 'node:url'
+import { API_PORT, PEER_PORT } from './link.js'
 import { Replica } from './process.js'
 
 const HEAP_MB = 14_000 // a million documents take Yjs over 6 GB, and its collector wants room
-const loopback = port => `127.0.0.1:${port}`
+
+const nothing = async () => {}
 
 const tideline = {
-  async start({ binary, dir, documents, sites }, replicas) {
-    const run = (...args) => execFileSync(binary, args, { stdio: 'pipe' })
+  async start({ programs, dir, documents, sites, shape }, replicas) {
+    const run = (...args) => execFileSync(programs.tideline, args, { stdio: 'pipe' })
     const depot = site => ['--data', site.dir, '--credential', `${dir}/swarm/${site.name}.pem`]
-    const serve = (site, ...more) => new Replica(site, [
-      binary, 'serve', ...depot(site), '--compact-every', '0', '--api', loopback(site.apiPort),
-      '--listen', loopback(site.peerPort), '--advertise', loopback(site.linkPort), ...more,
-    ])
+    // With two voters, neither could compact alone.
+    const roles = { stayed: [], away: ['--no-vote', '--peer', `${sites.stayed.address}:${PEER_PORT}`] }
+    async function serve(...more) {
+      for (const site of Object.values(sites)) {
+        const replica = replicas[site.name] = new Replica(site, [
+          programs.tideline, 'serve', ...depot(site), '--compact-every', '0', '--api', `127.0.0.1:${API_PORT}`,
+          '--listen', `${site.address}:${PEER_PORT}`, ...roles[site.name], ...more,
+        ])
+        await replica.serving()
+        await replica.until(async () => (await replica.call('GET', '/v1/status')).state === 'current')
+      }
+    }
     run('swarm', 'new', `${dir}/swarm`)
     run('swarm', 'enroll', `${dir}/swarm`, 'stayed', 'away')
     run('init', ...depot(sites.stayed), '--import', documents)
-    replicas.stayed = serve(sites.stayed)
-    await replicas.stayed.serving()
-    // With two voters, neither could compact alone.
-    replicas.away = serve(sites.away, '--no-vote', '--peer', loopback(sites.stayed.linkPort))
-    await replicas.away.serving()
-    await replicas.away.until(async () => (await replicas.away.call('GET', '/v1/status')).state === 'current')
+    await serve()
+    if (shape.up_bytes_per_sec === 0) return
+    // Had the nodes known the link's speed from the start, they would have paced the first copy to it.
+    await Promise.all(Object.values(replicas).map(replica => replica.stop('SIGTERM')))
+    const kbit = bytesPerSec => `${bytesPerSec * 8 / 1000}kbit`
+    await serve('--uplink', kbit(shape.up_bytes_per_sec), '--downlink', kbit(shape.down_bytes_per_sec))
   },
-  async tidy() {},
-  async reconnect() {}, // it redials by itself
+  tidy: nothing,
+  reconnect: nothing, // it redials by itself
 }
 
-const library = name => ({
-  async start({ documents, sites }, replicas) {
+/** A system that is driven by a file in replica/. `servers` gives the commands to run beside that. */
+const adapted = (name, servers = () => []) => ({
+  async start(setting, replicas) {
     const main = fileURLToPath(new URL('replica/main.js', import.meta.url))
-    for (const site of Object.values(sites)) {
-      replicas[site.name] = new Replica(site, [
-        process.execPath, '--expose-gc', `--max-old-space-size=${HEAP_MB}`, main, name, JSON.stringify({ ...site, documents }),
-      ])
+    for (const site of Object.values(setting.sites)) {
+      const settings = JSON.stringify({ name: site.name, dir: site.dir, documents: setting.documents })
+      const adapter = [process.execPath, '--expose-gc', `--max-old-space-size=${HEAP_MB}`, main, name, settings]
+      replicas[site.name] = new Replica(site, ...servers(site, setting), adapter)
     }
     await Promise.all(Object.values(replicas).map(replica => replica.serving()))
   },
   // So that the outage's garbage counts neither as memory nor as a pause.
   tidy: replica => replica.call('POST', '/collect', '{}'),
-  reconnect: (away, port) => away.call('POST', '/connect', JSON.stringify({ port })),
+  reconnect: (away, address) => away.call('POST', '/connect', JSON.stringify({ address })),
 })
 
-export const systems = { tideline, yjs: library('yjs'), pouchdb: library('pouchdb') }
+// The server that goes away is a leaf node of the other, and each has a JetStream domain of its own.
+// The default timeouts are shorter than a round trip on geo, and the default pings take minutes to notice a cut.
+function natsServer(site, { programs, sites }) {
+  const remote = { url: `nats-leaf://${sites.stayed.address}:${PEER_PORT}`, compression: 's2_best', first_info_timeout: '10s' }
+  const leafnodes = {
+    stayed: { port: PEER_PORT, compression: 's2_best', authorization: { timeout: 10 } },
+    away: { remotes: [remote], dial_timeout: '2s', reconnect: '100ms' },
+  }
+  const config = {
+    server_name: site.name, listen: '127.0.0.1:4222', ping_interval: '10s', write_deadline: '5m', max_pending: 1 << 30,
+    jetstream: { store_dir: site.dir, domain: site.name }, leafnodes: leafnodes[site.name],
+  }
+  fs.writeFileSync(`${site.dir}.conf`, JSON.stringify(config))
+  return [[programs['nats-server'], '--config', `${site.dir}.conf`]]
+}
+
+export const systems = {
+  tideline,
+  yjs: adapted('yjs'),
+  pouchdb: adapted('pouchdb'),
+  crsqlite: adapted('crsqlite'),
+  nats: { ...adapted('nats', natsServer), reconnect: nothing }, // it redials by itself
+}

@@ -134,6 +134,11 @@ func Open(depot int, listen string) (*Port, error) {
 // UDPPort returns the port on which other Ports reach this one.
 func (p *Port) UDPPort() uint16 { return p.udp.LocalAddr().(*net.UDPAddr).AddrPort().Port() }
 
+// Namespace returns a path by which another process can enter the namespace.
+func (p *Port) Namespace() string {
+	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), p.namespace.Fd())
+}
+
 // Change alters the conditions for the packets that follow.
 func (p *Port) Change(alter func(*Conditions)) {
 	p.changing.Lock()

@@ -1,9 +1,10 @@
-// One replica of Yjs or PouchDB, as a process that answers the part of Tideline's
-// HTTP API that the benchmark uses. So one client and one audit serve all three.
+// One replica of another system, as a process that answers the part of Tideline's
+// HTTP API that the benchmark uses. So one client and one audit serve them all.
 //
-//   node replica/main.js SYSTEM '{"name", "dir", "documents", "apiPort", "peerPort"}'
+//   node replica/main.js SYSTEM '{"name", "dir", "documents"}'
 import http from 'node:http'
 import { json } from 'node:stream/consumers'
+import { API_PORT } from '../link.js'
 
 const { open } = await import(`./${process.argv[2]}.js`)
 const settings = JSON.parse(process.argv[3])
@@ -13,7 +14,7 @@ const DOCS = '/v1/docs/'
 const actions = {
   '/v1/batch': ({ edits }) => store.write(edits),
   '/v1/epochs': () => store.compact(),
-  '/connect': ({ port }) => store.connect(port),
+  '/connect': ({ address }) => store.connect(address),
   '/collect': () => globalThis.gc(),
 }
 
@@ -32,4 +33,4 @@ http.createServer(options, async (request, response) => {
   } catch (error) {
     response.writeHead(500).end(JSON.stringify({ detail: error.stack ?? error }))
   }
-}).listen(settings.apiPort, '127.0.0.1')
+}).listen(API_PORT, '127.0.0.1')

@@ -2,16 +2,18 @@
 // express-pouchdb, and the one that returns runs a live, two-way sync.
 import { once } from 'node:events'
 import fs from 'node:fs'
+import http from 'node:http'
 import expressPouchDB from 'express-pouchdb'
 import PouchDB from 'pouchdb'
 import { readLines } from '../lines.js'
+import { PEER_PORT } from '../link.js'
 import { isShare, shareOf, summed } from './counters.js'
 
 const DATABASE = 'freight'
 const IMPORT_BATCH = 1000
 const SYNC_BATCH = Number(process.env.POUCHDB_BATCH_SIZE ?? 500)
 
-export async function open({ name, dir, documents, peerPort }) {
+export async function open({ name, dir, documents }) {
   fs.mkdirSync(dir)
   const Local = PouchDB.defaults({ prefix: `${dir}/` })
   const db = new Local(DATABASE)
@@ -24,7 +26,9 @@ export async function open({ name, dir, documents, peerPort }) {
   }
   await save(pending)
   const imported = (await db.info()).update_seq // where that sync's checkpoint would be
-  await once(expressPouchDB(Local, { mode: 'minimumForPouchDB', inMemoryConfig: true }).listen(peerPort, '127.0.0.1'), 'listening')
+  const server = http.createServer({ keepAliveTimeout: 0 }, expressPouchDB(Local, { mode: 'minimumForPouchDB', inMemoryConfig: true }))
+  await once(server.listen(PEER_PORT), 'listening')
+  await fetch(`http://127.0.0.1:${PEER_PORT}/${DATABASE}`, { method: 'PUT' }) // it serves only what it has been told of
 
   async function save(docs) {
     const refusal = (await db.bulkDocs(docs)).find(result => !result.ok)
@@ -59,8 +63,15 @@ export async function open({ name, dir, documents, peerPort }) {
       await save([...docs.values()])
     },
     compact: () => db.compact({ last_seq: imported }),
-    connect(port) {
-      db.sync(`http://127.0.0.1:${port}/${DATABASE}`, { live: true, retry: true, since: imported, batch_size: SYNC_BATCH })
+    // PouchDB's defaults would spend round trips on a new connection for each request, and on remote checkpoints.
+    connect(address) {
+      const agent = new http.Agent({ keepAlive: true, noDelay: true })
+      const remote = new PouchDB(`http://${address}:${PEER_PORT}/${DATABASE}`, {
+        skip_setup: true, fetch: (url, options) => PouchDB.fetch(url, { ...options, agent }),
+      })
+      const checkpoints = { push: { checkpoint: 'source' }, pull: { checkpoint: 'target' } }
+      db.sync(remote, { live: true, retry: true, since: imported, batch_size: SYNC_BATCH, ...checkpoints })
+        .on('paused', error => { if (error) console.error(error) })
         .on('error', error => { throw error })
     },
   }

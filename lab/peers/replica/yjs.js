@@ -5,18 +5,18 @@
 import { once } from 'node:events'
 import net from 'node:net'
 import { setImmediate as letRequestsIn } from 'node:timers/promises'
-import zlib from 'node:zlib'
 import * as decoding from 'lib0/decoding'
 import * as encoding from 'lib0/encoding'
 import * as Y from 'yjs'
 import { readLines } from '../lines.js'
+import { PEER_PORT } from '../link.js'
 import { shareOf, summed } from './counters.js'
+import { frame, frames } from './frames.js'
 
 const VECTOR = 0, UPDATE = 1
 const IMPORTER = 1, CLIENT_IDS = { stayed: 2, away: 3 }
-const LENGTH_BYTES = 4
 
-export async function open({ name, documents, peerPort }) {
+export async function open({ name, documents }) {
   const depots = new Map()
   let peer // the socket, once connected
   const greeted = new Set() // the depots whose vector has been sent
@@ -36,10 +36,7 @@ export async function open({ name, documents, peerPort }) {
     encoding.writeVarUint(encoder, kind)
     encoding.writeVarString(encoder, depot)
     encoding.writeVarUint8Array(encoder, payload)
-    const body = zlib.deflateRawSync(encoding.toUint8Array(encoder))
-    const length = Buffer.alloc(LENGTH_BYTES)
-    length.writeUInt32BE(body.length)
-    peer.write(Buffer.concat([length, body]))
+    peer.write(frame(encoding.toUint8Array(encoder)))
   }
 
   function greet(depot) {
@@ -53,7 +50,7 @@ export async function open({ name, documents, peerPort }) {
     // Each side answers in the order it was asked, and the last writes must come last.
     for (const depot of [...depots.keys()].sort()) greet(depot)
     for await (const body of frames(socket)) {
-      const decoder = decoding.createDecoder(zlib.inflateRawSync(body))
+      const decoder = decoding.createDecoder(body)
       const kind = decoding.readVarUint(decoder), depot = decoding.readVarString(decoder)
       const payload = decoding.readVarUint8Array(decoder)
       greet(depot) // it may be new to this replica
@@ -83,7 +80,7 @@ export async function open({ name, documents, peerPort }) {
     ydoc.getMap().set(leaf, new Y.Map(Object.entries(doc)))
     ydoc.clientID = CLIENT_IDS[name]
   }
-  await once(net.createServer(sync).listen(peerPort, '127.0.0.1'), 'listening')
+  await once(net.createServer(sync).listen(PEER_PORT), 'listening')
 
   return {
     read(key) {
@@ -99,17 +96,6 @@ export async function open({ name, documents, peerPort }) {
     },
     // Yjs frees overwritten values as it goes, and can drop nothing more.
     compact() {},
-    connect(port) { sync(net.connect(port, '127.0.0.1')) },
-  }
-}
-
-async function* frames(socket) {
-  let held = Buffer.alloc(0)
-  for await (const chunk of socket) {
-    held = Buffer.concat([held, chunk])
-    for (let end; held.length >= LENGTH_BYTES && held.length >= (end = LENGTH_BYTES + held.readUInt32BE());) {
-      yield held.subarray(LENGTH_BYTES, end)
-      held = held.subarray(end)
-    }
+    connect(address) { sync(net.connect(PEER_PORT, address)) },
   }
 }
