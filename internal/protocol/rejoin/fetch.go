@@ -12,7 +12,8 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
-// The manifest is piece 0 of a snapshot's set, and range n is piece n+1.
+// The manifest is piece 0 of a snapshot's set, and range n is piece n+1. The base
+// of the manifest's piece is how many of its phrases the fetcher has already.
 const manifestIndex = 0
 
 func pieceOf(rng int, since uint64) transfer.Piece {
@@ -113,7 +114,11 @@ func (r *Rejoin) Fetch(id epoch.ID, base *snapshot.Snapshot, vet func(*snapshot.
 // So the fetch guesses that the target has as many ranges as its base, and that all
 // have changed. [fetch.wantMissing] puts that right. See journal 46.
 func (f *fetch) askBlind() {
-	f.offer.set.Want(transfer.Piece{Index: manifestIndex})
+	manifest := transfer.Piece{Index: manifestIndex}
+	if f.base != nil {
+		manifest.Base = uint64(len(f.base.Manifest().Phrases))
+	}
+	f.offer.set.Want(manifest)
 	// After an earlier fetch, the disk may have much that a guess would ask for.
 	if f.base == nil || f.base.ID() == f.r.lastBase {
 		return
@@ -188,6 +193,9 @@ func (f *fetch) receive(p transfer.Piece, blob transfer.Blob, depot string) {
 		f.heldBytes += len(blob.Body)
 		return
 	}
+	if p.Base > 0 {
+		blob = transfer.NewBlob(string(f.base.Manifest().Complete([]byte(blob.Body))))
+	}
 	m, err := snapshot.DecodeManifest([]byte(blob.Body), f.id)
 	if err == nil {
 		f.learn(m, blob)
@@ -198,10 +206,12 @@ func (f *fetch) receive(p transfer.Piece, blob transfer.Blob, depot string) {
 		return
 	}
 	f.r.stats.BadPieces++
-	f.r.transfer.Suspects.Blame(depot, fmt.Errorf("the manifest of epoch %s: %w", f.id, err))
+	if p.Base == 0 { // otherwise the base may be no ancestor, and have other phrases
+		f.r.transfer.Suspects.Blame(depot, fmt.Errorf("the manifest of epoch %s: %w", f.id, err))
+	}
 	// Ranges are of no use without it, and must not use up the room that it needs.
 	f.dropPieces()
-	f.offer.set.Want(p)
+	f.offer.set.Want(transfer.Piece{Index: manifestIndex})
 }
 
 // dropPieces forgets all that has been asked for, or has come and is not on disk.

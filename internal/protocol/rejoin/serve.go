@@ -3,6 +3,7 @@ package rejoin
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -148,13 +149,28 @@ func (o *offer) Read(p transfer.Piece) (transfer.Blob, transfer.Availability) {
 
 // atHand finds a piece that needs no job.
 func (o *offer) atHand(p transfer.Piece) (transfer.Blob, bool) {
-	switch {
-	case p.Index != manifestIndex:
-		return o.r.cache.get(cacheKey{o.id, p})
-	case o.fetch != nil:
-		return o.fetch.encoded, o.fetch.vetted
+	key := cacheKey{o.id, p}
+	if blob, ok := o.r.cache.get(key); ok || p.Index != manifestIndex {
+		return blob, ok
 	}
-	return o.manifest, o.snap != nil
+	m, whole := o.knownManifest()
+	if m == nil || p.Base == 0 {
+		return whole, m != nil
+	}
+	abridged := transfer.NewBlob(string(m.Abridge(int(min(p.Base, math.MaxInt32)))))
+	o.r.cache.put(key, abridged, o.r.host.Now())
+	return abridged, true
+}
+
+// knownManifest returns the manifest and its encoding, or nil if it cannot be served yet.
+func (o *offer) knownManifest() (*snapshot.Manifest, transfer.Blob) {
+	switch {
+	case o.fetch != nil && o.fetch.vetted:
+		return o.fetch.manifest, o.fetch.encoded
+	case o.fetch == nil && o.snap != nil:
+		return o.snap.Manifest(), o.manifest
+	}
+	return nil, transfer.Blob{}
 }
 
 // read starts a job for the first offer that has requests, and sends it to the back.

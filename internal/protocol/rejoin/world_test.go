@@ -38,8 +38,9 @@ type history struct {
 
 type shape struct {
 	ranges, docsPerRange int
-	valueBytes           int // incompressible
-	changeEvery          int // each epoch rewrites one document in this many
+	valueBytes           int      // incompressible
+	words                []string // if set, values are made of these instead
+	changeEvery          int      // each epoch rewrites one document in this many
 }
 
 var small = shape{ranges: 60, docsPerRange: 10, valueBytes: 400, changeEvery: 10}
@@ -49,6 +50,13 @@ func newHistory(s shape, epochs int) *history {
 	ctx, random := context.Background(), rand.NewChaCha8([32]byte{})
 	docs := s.ranges * s.docsPerRange
 	value := func() string {
+		if len(s.words) > 0 {
+			text := ""
+			for len(text) < s.valueBytes {
+				text += s.words[random.Uint64()%uint64(len(s.words))] + " "
+			}
+			return `"` + text + `"`
+		}
 		b := make([]byte, s.valueBytes)
 		_, _ = random.Read(b)
 		return `"` + base64.StdEncoding.EncodeToString(b) + `"`
@@ -75,6 +83,9 @@ func newHistory(s shape, epochs int) *history {
 	h.opts = snapshot.Options{
 		Layout:     snapshot.Layout{BlockDocs: 2, RangeBlocks: 1 << 20, RangeBytes: s.docsPerRange * s.valueBytes * 4 / 3},
 		BatchBytes: 4 * s.docsPerRange * s.valueBytes,
+	}
+	if len(s.words) > 0 {
+		h.opts.Layout.SampleBytes = docs * s.valueBytes / 2
 	}
 	h.makeFirst = func(shelf *snapshot.Shelf) *snapshot.Snapshot {
 		random.Seed([32]byte{})

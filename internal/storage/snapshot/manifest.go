@@ -3,6 +3,7 @@ package snapshot
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -123,6 +124,32 @@ func (m *Manifest) Encode() []byte {
 			b = wire.AppendUvarint(b, uint64(bytes))
 		}
 		b = append(b, r.Hash[:]...)
+	}
+	return b
+}
+
+// Abridge is [Manifest.Encode] for a reader that has the first few phrases from
+// an earlier epoch. They are most of a small swarm's manifest, and seldom grow.
+// It gives the offset at which they belong, and then the encoding without them.
+func (m *Manifest) Abridge(phrases int) []byte {
+	whole, known := m.Encode(), m.encodePhrases(phrases)
+	before, after, _ := bytes.Cut(whole, known)
+	return slices.Concat(wire.AppendUvarint(nil, uint64(len(before))), before, after)
+}
+
+// Complete undoes a later manifest's [Manifest.Abridge], with all of m's phrases.
+// Whether they were the right ones is for [DecodeManifest] to find.
+func (m *Manifest) Complete(abridged []byte) []byte {
+	at, size := binary.Uvarint(abridged)
+	if size <= 0 || at > uint64(len(abridged)-size) {
+		return nil
+	}
+	return slices.Concat(abridged[size:][:at], m.encodePhrases(len(m.Phrases)), abridged[size:][at:])
+}
+
+func (m *Manifest) encodePhrases(most int) (b []byte) {
+	for _, phrase := range m.Phrases[:min(most, len(m.Phrases))] {
+		b = wire.AppendString(b, phrase)
 	}
 	return b
 }
