@@ -12,16 +12,19 @@ import (
 type baseline struct {
 	holders []holder    // newest first
 	alive   []clock.Dot // the incarnations that have been created and not ended
-	// awaited has those that only unconditional deletes have ended, while a transaction waits.
-	// Such a delete may have come after that transaction, and must not make it fall.
+	// awaited has those that only unconditional deletes have ended, while a transaction waits or a change
+	// that they saw is yet to come. Such a delete may have come after that one, and must not make it fall.
 	awaited []clock.Dot
 	fallen  []clock.Dot // the transactions that are in quarantine, in order
 	// held has the first change of each quarantine entry. A key may have thousands, and only
-	// a retry or discard asks about them, so until then it is nil, and so is orphans.
+	// a retry or discard asks about them, so until then it is nil, and so are the next two.
 	held map[Path]clock.Seq
-	// orphans are the entries that a replica with more changes may list in another way.
-	orphans []Held
-	expiry  int64 // the Time of the document's deadline
+	// orphans are the changes that wait, which a replica with more changes may list in another way.
+	orphans []clock.Dot
+	// remembered has the incarnations whose creation the snapshot still holds. It then holds their retries too.
+	remembered []clock.Dot
+	expiry     int64     // the Time of the document's deadline
+	expiring   clock.Dot // the incarnation that has it
 }
 
 func (s *State) baseline(withQuarantine bool) *baseline {
@@ -31,11 +34,11 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 		if l.fate == standing || l.fate == orphaned && l.created != nil {
 			b.alive = append(b.alive, l.id)
 		}
-		if l.fate == deleted && l.created != nil && s.hasWaiting() && s.onlyDeletedPlainly(l) {
+		if s.isAwaited(l) {
 			b.awaited = append(b.awaited, l.id)
 		}
 		if l.fate == standing && l.created.Value != exclusive {
-			b.holders = append(b.holders, holder{dot: l.id, life: l.id, shared: true})
+			b.holders = append(b.holders, holder{dot: l.id, life: l.id, shared: true, final: true})
 		}
 	}
 	for h := range s.holders(s.claims(s.inForce)) {
@@ -49,7 +52,7 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 	}
 	slices.SortFunc(b.fallen, clock.Dot.Compare)
 	if e := s.latestExpiry(); e != nil {
-		b.expiry = e.Time
+		b.expiry, b.expiring = e.Time, e.Life
 	}
 	if !withQuarantine {
 		return b
@@ -57,8 +60,14 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 	b.held = map[Path]clock.Seq{}
 	for _, h := range s.Quarantine() {
 		b.held[settlePath(h.Life, h.Writer)] = h.oldest
-		if h.Reason == Orphaned {
-			b.orphans = append(b.orphans, Held{Writer: h.Writer, Seq: h.Seq, oldest: h.oldest})
+	}
+	for i := range s.entries {
+		e := &s.entries[i]
+		if l := s.life(e.Life); s.status[i].verdict == Waits || l != nil && l.fate == orphaned {
+			b.orphans = append(b.orphans, e.Dot())
+		}
+		if e.Kind == Create && s.inForce(i) {
+			b.remembered = append(b.remembered, e.Life)
 		}
 	}
 	return b
@@ -77,12 +86,10 @@ func (b *baseline) allows(p *part, cut clock.Vector) bool {
 	switch {
 	case p.is(settles):
 		oldest, held := b.held[settlePath(p.group, p.oldest.Writer)]
-		orphaned := slices.ContainsFunc(b.orphans, func(h Held) bool {
-			return h.Writer == p.oldest.Writer && h.oldest <= p.oldest.Seq && p.oldest.Seq <= h.Seq
-		})
-		return !cut.Covers(p.oldest) || orphaned || held && oldest <= p.oldest.Seq || slices.ContainsFunc(p.lives, isAlive)
+		stillListed := held && (oldest <= p.oldest.Seq || slices.Contains(b.remembered, p.group))
+		return !cut.Covers(p.oldest) || slices.Contains(b.orphans, p.oldest) || stillListed || slices.ContainsFunc(p.lives, isAlive)
 	case p.is(foundEmpty):
-		renewed := p.expiry != 0 && b.expiry > p.expiry && slices.ContainsFunc(p.lives, isAlive)
+		renewed := p.expiry != 0 && b.expiry > p.expiry && slices.Contains(p.lives, b.expiring)
 		return !renewed
 	}
 	isGone := func(life clock.Dot) bool {
@@ -91,11 +98,17 @@ func (b *baseline) allows(p *part, cut clock.Vector) bool {
 	return !slices.ContainsFunc(p.lives, isGone)
 }
 
-func (s *State) onlyDeletedPlainly(l *life) bool {
+// isAwaited reports whether an incarnation belongs in [baseline.awaited].
+func (s *State) isAwaited(l *life) bool {
+	if l.fate != deleted || l.created == nil {
+		return false
+	}
+	lacksWhatTheySaw := false
 	for end := range s.ends(l) {
 		if detail := endingOf(end); detail.claimed || detail.expired {
 			return false
 		}
+		lacksWhatTheySaw = lacksWhatTheySaw || !allKnown(end.Marks, s.ctx)
 	}
-	return true
+	return lacksWhatTheySaw || s.hasWaiting()
 }

@@ -12,6 +12,8 @@ type Author struct {
 	clock.Dot
 	Closed clock.Seq // the writer's last [Close], or zero
 	Time   int64     // wall clock, Unix milliseconds
+	// Holds returns the last change of a writer that the author's documents reflect. It may be nil.
+	Holds func(clock.WriterID) clock.Seq
 }
 
 // CloseTotals returns the change that ends all of a writer's running totals.
@@ -34,6 +36,7 @@ type Change struct {
 	// waits says that a plain write would mislead without its dependencies.
 	waits      bool
 	increments bool
+	renews     bool // it edits a document that has a deadline
 	// extended is the record that this change continues, if any.
 	extended *record
 }
@@ -113,8 +116,9 @@ func (c *Change) Revise(ctx Context, read func(key string) ([]Entry, error)) (ag
 		*c = Change{txn: true, parts: map[string]*draft{}}
 		return true, nil
 	}
-	// A total that grew after an epoch had added it to the sum would count twice.
-	if !c.claims || c.extended != nil || c.increments || c.rec.id.Seq != c.rec.last {
+	// A total that grew after an epoch had added it to the sum would count twice. And a
+	// renewal needs a turn of its own, since it falls if a rival found the document expired.
+	if !c.claims || c.extended != nil || c.increments || c.renews || c.rec.id.Seq != c.rec.last {
 		return false, nil
 	}
 	d := c.drafts()[0]
@@ -230,13 +234,22 @@ func (ed *editor) restOn(paths []Path) {
 	if !ed.guarded {
 		return
 	}
+	restOn := func(i int) {
+		if e := &ed.entries[i]; e.Guarded && ed.isLive(i) && e.Kind != Object && !ed.claimedByItsTxn(e) {
+			ed.change.dependOn(ed.State, e, mustStand)
+		}
+	}
 	for _, l := range ed.roots {
 		for _, p := range paths {
 			lo, hi := ed.subtree(l, p)
 			for i := lo; i < hi; i++ {
-				e := &ed.entries[i]
-				if e.Guarded && ed.isLive(i) && e.Kind != Object && !ed.claimedByItsTxn(e) {
-					ed.change.dependOn(ed.State, e, mustStand)
+				restOn(i)
+			}
+			// The claim also replaces any value that stands where it needs an object.
+			for above := Path(""); above != p; above = above.toward(p) {
+				lo, hi = ed.subtree(l, above)
+				for i := lo; i < hi && ed.entries[i].Path == above && above != ""; i++ {
+					restOn(i)
 				}
 			}
 		}
@@ -272,20 +285,19 @@ func (ed *editor) follow(paths []Path) {
 		if e.Kind != Claim {
 			continue
 		}
-		if l := ed.life(holderOf(e).life); l != nil && l.fate == standing {
+		// An earlier edit of this batch may have deleted the document that it holds.
+		if l := ed.life(holderOf(e).life); l != nil && (l.fate == standing || slices.Contains(d.lives, l.id)) {
 			holding, keyIsHeld = append(holding, i), keyIsHeld || e.Path == ""
 		} else {
 			past = append(past, i)
 		}
 	}
-	claims = append(holding, past...)
-	at := 0
-	for h := range rivals(ed.holders(claims), paths) {
-		for ed.entries[claims[at]].Dot() != h.dot {
-			at++
-		}
-		ed.followClaim(&ed.entries[claims[at]])
-	}
+	ed.followRivals(append(holding, past...), paths)
+	// A claim on a field holds it even if the creation that it wrote to has since lost.
+	ed.followRivals(slices.DeleteFunc(claims, func(i int) bool {
+		e := &ed.entries[i]
+		return e.Kind != Claim || e.Path == "" && !slices.Contains(holding, i)
+	}), paths)
 	// For the same reason, any writer's last release may be the one before a plain creation.
 	var named []clock.WriterID
 	for k := 0; k < len(past) && ed.Exists() && !keyIsHeld; k++ {
@@ -296,11 +308,24 @@ func (ed *editor) follow(paths []Path) {
 	}
 }
 
+// followRivals follows those of the claims, given newest first, that hold any of the paths.
+func (ed *editor) followRivals(claims []int, paths []Path) {
+	at := 0
+	for h := range rivals(ed.holders(claims), paths) {
+		for ed.entries[claims[at]].Dot() != h.dot {
+			at++
+		}
+		ed.followClaim(&ed.entries[claims[at]])
+	}
+}
+
 func (ed *editor) followClaim(e *Entry) {
 	d, life := ed.draft, holderOf(e).life
 	needs := mustStand
 	if covers(d.dead, life) && !slices.Contains(d.lives, life) {
 		needs = anyVerdict
+	} else if e.Path != "" && slices.Contains(d.lives, life) && ed.Exists() {
+		needs = mustHold
 	}
 	ed.change.dependOn(ed.State, e, needs)
 	if !slices.Contains(d.follows, e.Dot()) {
@@ -342,8 +367,11 @@ func (ed *editor) noteDead() {
 		if !covers(d.dead, l.id) || l.created == nil || ed.endedPlainly(l) {
 			continue
 		}
-		if ed.status[l.lo].verdict == Falls && !ed.ctx.Committed(l.id) {
+		if ed.mayYetStand(l.lo) {
 			c.dependOn(ed.State, l.created, mustFall)
+		} else if l.fate == lost && !ed.ctx.Committed(l.id) && !slices.Contains(d.doubtful, l.id) {
+			d.doubtful = append(d.doubtful, l.id)
+			d.flags |= doubts
 		}
 		for end := range ed.ends(l) {
 			c.dependOn(ed.State, end, mustStand)
@@ -365,10 +393,7 @@ func (s *State) endedPlainly(l *life) bool {
 // could find the key free at their turn, and stand after all.
 func (ed *editor) followLosers() {
 	var named []clock.WriterID
-	mayYetStand := func(i int) bool {
-		e := &ed.entries[i]
-		return ed.status[i].verdict == Falls && e.Path == "" && !ed.ctx.Committed(e.Dot())
-	}
+	mayYetStand := func(i int) bool { return ed.mayYetStand(i) && ed.entries[i].Path == "" }
 	follow := func(i int) {
 		e := &ed.entries[i]
 		// A writer's earlier rivals have had their turns by then, unless a clock was wrong.

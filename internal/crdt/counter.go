@@ -132,17 +132,29 @@ func (s *State) sumOf(lo, hi int) amount {
 
 // sight is what a set or removal made now accounts for in the field from lo to hi:
 // every increment that has arrived, and those that earlier sets saw and we have not.
+// A set that may yet fall does not count, since the increments must then come back.
 func (s *State) sight(lo, hi int) sighting {
-	v := s.unite(lo, hi, s.inForce)
-	v.sum = s.sumOf(lo, hi)
-	v.level = v.sum.count
+	v := s.unite(lo, hi, func(i int) bool { return s.inForce(i) && !s.status[i].mayFall })
+	v.level = s.sumOf(lo, hi).count
 	for i := lo; i < hi; i++ {
-		if e := &s.entries[i]; e.Kind == Tally && e.Writer != 0 && s.inForce(i) {
+		switch e := &s.entries[i]; {
+		case e.Kind != Tally || !s.inForce(i) || s.outlives(e):
+		case e.Writer == 0:
+			v.sum = total(e)
+		default:
 			v.raise(readingOf(e))
 		}
 	}
 	return v
 }
+
+// orphanMark records that an epoch holds some of a running total, but not its document's
+// creation. The total itself stops saying so as soon as it grows. The mark takes nothing.
+func orphanMark(tally *Entry) Entry {
+	return Entry{Life: tally.Life, Path: tally.Path, Kind: Taken, Writer: tally.Writer, Seq: tally.Seq, Value: sighting{}.encode()}
+}
+
+func isOrphanMark(e *Entry) bool { return e.Kind == Taken && e.Tag == 0 }
 
 // isCounter reports whether the field that ends at hi has ever been incremented.
 func (s *State) isCounter(hi int) bool { return s.entries[hi-1].Kind >= Tally }

@@ -30,9 +30,17 @@ func (s *State) Expires() int64 {
 // the expired incarnation, and starts another.
 func (s *State) At(now int64) *State {
 	if deadline := s.Expires(); deadline != 0 && deadline <= now {
-		s.expired, s.leaves = true, s.leaves[:0]
+		s.expired, s.expiredAt = true, deadline
+		s.leaves = s.leaves[:0]
 	}
 	return s
+}
+
+// outlives reports whether an entry of an expired document was written after the deadline.
+// Its writer cannot have known of that deadline, so it is quarantined rather than expired.
+func (s *State) outlives(e *Entry) bool {
+	isWrite := e.Kind.isContent() && e.Kind != Expiry || e.Kind == Tally
+	return s.expiredAt != 0 && isWrite && e.Time >= s.expiredAt
 }
 
 // setExpiry gives the document a deadline, or with zero takes it away.

@@ -66,7 +66,7 @@ func (s *State) expire(at *Folding) {
 	if deadline == 0 || deadline > at.Time || s.hasWaiting() {
 		return
 	}
-	s.expired = true
+	s.At(deadline)
 	ed := editor{State: s, change: new(Change), draft: new(draft), by: Author{Time: deadline}}
 	for _, l := range s.roots {
 		ed.end(l, false)
@@ -111,6 +111,11 @@ func (f *folder) awaitsLosers(l *life) bool {
 	return false
 }
 
+// mayYetBeClaimed reports whether a claim on an incarnation that arrives later will be judged on its merits.
+func (f *folder) mayYetBeClaimed(l *life) bool {
+	return l.fate == standing || f.awaitsLosers(l) || f.isAwaited(l)
+}
+
 // keepClaims keeps the claims that later ones must have seen.
 func (f *folder) keepClaims() {
 	if len(f.entries) == 0 || f.entries[0].Life != (clock.Dot{}) {
@@ -123,7 +128,7 @@ func (f *folder) keepClaims() {
 			continue
 		}
 		h := holderOf(e)
-		if l := f.life(h.life); l != nil && !h.released && (l.fate == standing || f.awaitsLosers(l)) {
+		if l := f.life(h.life); l != nil && !h.released && f.mayYetBeClaimed(l) {
 			taken[e.Path] = true
 			f.keep(*e)
 		}
@@ -141,6 +146,7 @@ func (f *folder) foldLife(l *life) {
 		e := &f.entries[lo]
 		live := f.isLive(lo)
 		switch {
+		case e.Kind == Create && e.Guarded && !live && l.fate == lost: // retried as an orphan; a plain copy would be listed again
 		case e.Kind == Create && (f.inForce(lo) || l.fate == standing):
 			f.keep(*e)
 			needed = needed || live
@@ -274,7 +280,7 @@ func (f *folder) standingCounter(lo, hi int) {
 	}
 	for i := lo; i < hi; i++ {
 		e := f.entries[i]
-		if e.Kind < Reset || !f.isLive(i) {
+		if e.Kind < Reset || !f.isLive(i) || isOrphanMark(&e) {
 			continue
 		}
 		v := f.unite(lo, hi, func(j int) bool { return j == i })
@@ -311,13 +317,30 @@ func (f *folder) endedCounter(l *life, lo, hi int) {
 	}
 	for i := lo; i < hi && !spent; i++ {
 		e := f.entries[i]
-		if e.Kind >= Tally && f.inForce(i) {
-			if e.Kind == Reset && e.Guarded { // every sighting counts here, so none may overwrite another
-				e.Kind = Taken
-			}
-			f.keep(e)
+		if e.Kind < Tally || !f.inForce(i) {
+			continue
 		}
+		if e.Kind == Reset && e.Guarded { // every sighting counts here, so none may overwrite another
+			e.Kind = Taken
+		}
+		if e.Kind != Tally {
+			e.Value = f.withoutLostTotals(&e, lo, hi)
+		} else if l.fate == orphaned && e.Writer != 0 && !e.Guarded {
+			f.keep(orphanMark(&e))
+		}
+		f.keep(e)
 	}
+}
+
+// withoutLostTotals returns a sighting without its readings of totals that this fold should
+// have been given and was not, since damage took them. They would pass for part of the sum.
+func (f *folder) withoutLostTotals(e *Entry, lo, hi int) string {
+	v := sightingOf(e)
+	v.open = slices.DeleteFunc(v.open, func(r reading) bool {
+		_, held := findSlot(f.entries[lo:hi], &Entry{Life: e.Life, Path: e.Path, Kind: Tally, Writer: r.Writer, Tag: r.tag})
+		return !held && f.at.Covers(r.Dot) && !f.at.Committed(r.Dot)
+	})
+	return v.encode()
 }
 
 // outlasts reports whether entry i belongs to a transaction that does not stand, and
@@ -329,7 +352,7 @@ func (f *folder) outlasts(i int) bool {
 		return false
 	case st.verdict == Waits:
 		return e.Kind.class() != Value || !f.removedByItsWriter(i)
-	case e.Kind == Record:
+	case e.Kind == Record || e.Kind == Lost:
 		return false
 	}
 	return st.wear == live && !f.guards.list[st.guard].settling
@@ -357,6 +380,10 @@ func (f *folder) undecidedAndFallen() {
 			// A set may have seen these increments while they stood. If it arrives later and
 			// finds them gone, it takes them to be part of the sum. So they stay, settled.
 			settled = append(settled, Entry{Life: txnGroup(e.txn()), Kind: Settle, Writer: e.Writer, Seq: e.Seq, Value: settling{upto: e.Dot()}.encode()})
+		} else if fell && f.mayBeBuiltOn(i) {
+			// A claim that rests on this edit may be yet to come, and must find that it fell.
+			// So a trace stays, of a kind that the quarantine does not list.
+			e = Entry{Life: e.Life, Kind: Lost, Writer: e.Writer, Tag: e.Tag, Guarded: true, Seq: e.Seq}
 		} else {
 			continue
 		}
@@ -368,8 +395,20 @@ func (f *folder) undecidedAndFallen() {
 	if len(f.out) == stood {
 		return
 	}
-	f.spare = Join(f.spare[:0], f.out[:stood], f.out[stood:])
+	f.spare = Join(f.spare[:0], f.out[:stood], inSlotOrder(f.out[stood:]))
 	f.out = Join(f.out[:0], f.spare, inSlotOrder(append(f.verdictsOn(fallen), settled...)))
+}
+
+// mayBeBuiltOn reports whether entry i is an edit without a condition, in a document that stands.
+// Of an edit with one, the snapshot's claims tell that it fell: see [mustHold].
+func (f *folder) mayBeBuiltOn(i int) bool {
+	e := &f.entries[i]
+	isValue := e.Kind == Value && !f.removedByItsWriter(i) // another node may have pruned such a one
+	isEdit := isValue || e.Kind == Removal || e.Kind == End || e.Kind == Lost
+	if l := f.life(e.Life); !isEdit || l == nil || l.fate != standing {
+		return false
+	}
+	return !f.claimedByItsTxn(e)
 }
 
 // verdictsOn returns the entries that say that some transactions fell, and why.

@@ -86,6 +86,15 @@ func (s *State) verdictOf(g *guard) Verdict {
 	return s.ctx.Verdict(g.id)
 }
 
+// mayYetStand reports whether entry i belongs to a transaction that has fallen, but not for good.
+// An epoch may hold a transaction without having decided it.
+func (s *State) mayYetStand(i int) bool {
+	if s.status[i].verdict != Falls {
+		return false
+	}
+	return s.guards.list[s.status[i].guard].lost == 0 || !s.ctx.Committed(s.entries[i].Dot())
+}
+
 // isSettling reports whether a transaction retries or discards one of the document's quarantine entries.
 func (s *State) isSettling(txn clock.Dot) bool {
 	if len(s.guards.slots) == 0 {

@@ -62,6 +62,11 @@ func endingOf(e *Entry) ending {
 	return ending{claimed: r.Bool(), expired: r.Bool(), unshown: clock.ReadDots(r)}
 }
 
+// spares reports whether a tombstone leaves an entry alone although its marks cover it.
+func spares(tombstone, e *Entry) bool {
+	return tombstone.Kind == End && slices.Contains(endingOf(tombstone).unshown, e.Dot())
+}
+
 // isContent reports whether entries of this kind are something that a client wrote,
 // which a delete either takes away or quarantines. Increments have their own rules.
 func (k Kind) isContent() bool {
@@ -169,6 +174,20 @@ func (s *State) life(id clock.Dot) *life {
 		return nil
 	}
 	return &s.lives[i]
+}
+
+// firmestEnds returns an incarnation's Ends that cannot fall, or if there are none, all that are in force.
+func (s *State) firmestEnds(l *life) []*Entry {
+	var firm []*Entry
+	for i := l.lo; i < l.hi && s.entries[i].Kind <= End; i++ {
+		if s.entries[i].Kind == End && !s.status[i].mayFall {
+			firm = append(firm, &s.entries[i])
+		}
+	}
+	if firm == nil {
+		return slices.Collect(s.ends(l))
+	}
+	return firm
 }
 
 // ends yields the Ends of an incarnation that are in force.

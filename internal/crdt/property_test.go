@@ -133,15 +133,15 @@ func TestCountersAcrossEpochs(t *testing.T) {
 		setter := s.replicas[0]
 		s.must(setter, Put, `{"n":0}`)
 		s.heal()
-		added, base := map[Author]int{}, 0
+		added, base := map[clock.Dot]int{}, 0
 		for range 300 {
 			switch r, dice := s.anyone(), s.rng.IntN(100); {
 			case dice < 35:
 				n := s.rng.IntN(100)
-				added[s.must(r, Increment, fmt.Sprintf(`{"n":%d}`, n))] = n
+				added[s.must(r, Increment, fmt.Sprintf(`{"n":%d}`, n)).Dot] = n
 			case dice < 45 && r == setter:
 				for by := range added {
-					if r.clock.Covers(by.Dot) {
+					if r.clock.Covers(by) {
 						delete(added, by)
 					}
 				}

@@ -42,10 +42,13 @@ func Prune(entries []Entry) []Entry {
 // on the first. The result must never be joined with a change that it already holds, and
 // must not outlive the epoch.
 func (s *State) Compact() []Entry {
-	// A new incarnation names each writer's last creation and delete, so those stay.
-	var lastLives, lastEnds []clock.Dot
+	// A new write names each writer's last creation, last deleted one and last delete, so those stay.
+	var lastLives, lastDead, lastEnds []clock.Dot
 	for i := range s.lives {
 		lastLives = raise(lastLives, s.lives[i].id)
+		if s.endedPlainly(&s.lives[i]) {
+			lastDead = raise(lastDead, s.lives[i].id)
+		}
 		for end := range s.ends(&s.lives[i]) {
 			lastEnds = raise(lastEnds, end.Dot())
 		}
@@ -58,7 +61,7 @@ func (s *State) Compact() []Entry {
 	}
 	for i := range s.lives {
 		l := &s.lives[i]
-		if s.isForgettable(l, lastLives, lastEnds) {
+		if !slices.Contains(lastDead, l.id) && s.isForgettable(l, lastLives, lastEnds) {
 			drop(l.lo, l.hi)
 			continue
 		}
@@ -78,6 +81,10 @@ func (s *State) Compact() []Entry {
 
 func (s *State) isForgettable(l *life, lastLives, lastEnds []clock.Dot) bool {
 	if l.fate != deleted || l.created == nil || slices.Contains(lastLives, l.id) || s.ctx.Committed(l.id) {
+		return false
+	}
+	// A chain of claims may be decided in two parts. Its first incarnation shows that it is a chain.
+	if l.created.Guarded && l.created.txn() == l.id {
 		return false
 	}
 	for end := range s.ends(l) {

@@ -132,13 +132,13 @@ type quarantine struct {
 func (s *State) gather(withValues bool) *listing {
 	l := &s.listing
 	*l = listing{l.held[:0], l.order[:0], l.ofGuard[:0], l.cells[:0]}
-	if !s.guarded && len(s.roots) == len(s.lives) {
+	if !s.guarded && len(s.roots) == len(s.lives) && !s.expired {
 		return l
 	}
 	l.ofGuard = append(l.ofGuard, make([]int32, len(s.guards.list))...)
 	q := quarantine{s, l, withValues}
 	for i := range s.lives {
-		if l := &s.lives[i]; l.fate != standing {
+		if l := &s.lives[i]; l.fate != standing || s.expired {
 			q.addLife(l)
 		}
 	}
@@ -180,9 +180,9 @@ func (q *quarantine) add(at int32, e *Entry, added amount) *Held {
 	return h
 }
 
-// addLife adds what is left in an incarnation that does not stand.
+// addLife adds what is left in an incarnation that does not stand, or has expired.
 func (q *quarantine) addLife(l *life) {
-	reason := [...]Reason{orphaned: Orphaned, deleted: Deleted, lost: LostClaim}[l.fate]
+	reason := [...]Reason{orphaned: Orphaned, standing: Deleted, deleted: Deleted, lost: LostClaim}[l.fate]
 	first := len(q.held)
 	add := func(e *Entry, added amount) *Held {
 		at := first + slices.IndexFunc(q.held[first:], func(h Held) bool { return h.Writer == e.Writer })
@@ -202,7 +202,7 @@ func (q *quarantine) addLife(l *life) {
 		}
 		for i := lo; i < hi; i++ {
 			e := &q.entries[i]
-			if !q.isLive(i) {
+			if !q.isLive(i) || l.fate == standing && !q.outlives(e) {
 				continue
 			}
 			if e.Kind.isContent() {
@@ -211,7 +211,10 @@ func (q *quarantine) addLife(l *life) {
 					h.Reason = Expired
 				}
 			} else if e.Kind == Tally && total(e).count > seen.of(e).count {
-				add(e, total(e).beyond(seen.of(e)))
+				h := add(e, total(e).beyond(seen.of(e)))
+				if mark, found := q.slot(new(orphanMark(e))); found && reason == Orphaned {
+					h.oldest = min(h.oldest, q.entries[mark].Seq)
+				}
 			}
 		}
 		lo = hi
@@ -220,12 +223,14 @@ func (q *quarantine) addLife(l *life) {
 
 // ranOut reports whether an incarnation expired, as far as can still be told.
 func (s *State) ranOut(l *life) bool {
+	forgotten := l.fate == deleted && l.created == nil
 	for end := range s.ends(l) {
 		if endingOf(end).expired {
 			return true
 		}
+		forgotten = false
 	}
-	return l.fate == deleted && l.created == nil
+	return forgotten
 }
 
 // addFromTxn adds entry i, whose transaction does not stand.
@@ -476,6 +481,9 @@ func (s *State) applySettles() {
 	}
 	for i := 0; i < len(s.entries) && settles != nil; i++ {
 		e := &s.entries[i]
+		if l := s.life(e.Life); e.Kind == Expiry && s.inForce(i) && l != nil && l.fate == standing {
+			continue // it was an orphan, and has landed after all. Its document must still expire.
+		}
 		if e.Kind.isContent() && s.inForce(i) {
 			take(i, e.Life)
 		}
@@ -592,7 +600,7 @@ func (ed *editor) settle(h *Held) {
 	if l.fate != orphaned {
 		d.lives = []clock.Dot{l.id}
 	}
-	for end := range ed.ends(l) {
+	for _, end := range ed.firmestEnds(l) {
 		c.dependOn(ed.State, end, mustStand)
 	}
 	if ed.lostToRoot(l) {
@@ -600,7 +608,7 @@ func (ed *editor) settle(h *Held) {
 		for _, winner := range ed.roots {
 			c.dependOn(ed.State, winner.created, mustStand)
 		}
-	} else if l.fate == lost && l.created != nil && ed.status[l.lo].verdict == Falls && !ed.ctx.Committed(l.id) {
+	} else if l.fate == lost && l.created != nil && ed.mayYetStand(l.lo) {
 		c.dependOn(ed.State, l.created, mustFall)
 	}
 	for _, held := range h.cells {

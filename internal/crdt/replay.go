@@ -339,7 +339,8 @@ func (r *Replay) stands(at turn, rec *record) bool {
 			continue
 		}
 		// If a snapshot still has the claim, what fell was a later extension of it.
-		if fell := fellBefore(d.txn()) && !holdsStill(d.Dot); fell != (d.needs == mustFall) {
+		fell := (d.needs == mustHold || fellBefore(d.txn())) && !holdsStill(d.Dot)
+		if fell != (d.needs == mustFall) {
 			return false
 		}
 	}
@@ -371,6 +372,9 @@ func (r *Replay) holds(at turn, rec *record, p *part, resumed bool) bool {
 			}
 		}
 	}
+	if !resumed && p.lostItsDocument(holders) {
+		return false
+	}
 	if resumed {
 		p.flags &^= foundEmpty
 	}
@@ -398,7 +402,7 @@ func (r *Replay) holdersBefore(at turn, key keyNumber, yield func(holder) bool) 
 			return
 		}
 		for _, path := range p.paths {
-			if !yield(holder{dot: t.dot(), life: p.life, path: path, released: p.is(leavesEmpty), level: p.level}) {
+			if !yield(holder{dot: t.dot(), life: p.life, path: path, released: p.is(leavesEmpty), level: p.level, found: p.lives}) {
 				return
 			}
 		}

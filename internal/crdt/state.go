@@ -31,16 +31,17 @@ type status struct {
 
 // State is one document, resolved. It is not safe for concurrent use.
 type State struct {
-	entries []Entry
-	ctx     Context
-	status  []status // by entry
-	lives   []life   // in entry order
-	roots   []*life  // the incarnations that stand; the first takes new values
-	guarded bool     // some entry is
-	removes bool     // some entry is a tombstone
-	expired bool     // see [State.At]
-	cells   []cell   // what the standing incarnations hold, in path order
-	leaves  []leaf   // how that is shown; see [layout]
+	entries   []Entry
+	ctx       Context
+	status    []status // by entry
+	lives     []life   // in entry order
+	roots     []*life  // the incarnations that stand; the first takes new values
+	guarded   bool     // some entry is
+	removes   bool     // some entry is a tombstone
+	expiredAt int64    // the deadline, if it has expired
+	expired   bool     // see [State.At]
+	cells     []cell   // what the standing incarnations hold, in path order
+	leaves    []leaf   // how that is shown; see [layout]
 
 	guards guards
 
@@ -156,7 +157,8 @@ func removedByItsWriter(entries []Entry, e *Entry) bool {
 		if e.Guarded {
 			tombstone.Tag = e.Tag
 		}
-		if i, found := findSlot(entries, &tombstone); found && together(&entries[i], e) && covers(entries[i].Marks, e.Dot()) {
+		i, found := findSlot(entries, &tombstone)
+		if found && together(&entries[i], e) && covers(entries[i].Marks, e.Dot()) && !spares(&entries[i], e) {
 			return true
 		}
 	}
@@ -183,8 +185,8 @@ func (s *State) Exists() bool { return len(s.roots) > 0 && !s.expired }
 // Gone reports that there is no document, and that there will be none until another
 // entry for this key arrives or the epoch changes. Scans skip such keys unread.
 func (s *State) Gone() bool {
-	mayYetStand := func(l life) bool { return l.fate == standing || l.fate == orphaned }
-	return !s.guarded && !slices.ContainsFunc(s.lives, mayYetStand)
+	mayShow := func(l life) bool { return l.fate == standing || l.fate == orphaned }
+	return !s.guarded && !slices.ContainsFunc(s.lives, mayShow)
 }
 
 // Waiting reports whether one of these changes wrote to the document and is
@@ -211,7 +213,7 @@ func (s *State) Unsettled() bool {
 		return true
 	}
 	for i := range s.entries {
-		if s.entries[i].Guarded && s.status[i].wear != removed {
+		if e := &s.entries[i]; e.Guarded && e.Kind != Lost && s.status[i].wear != removed {
 			return true
 		}
 	}

@@ -670,3 +670,41 @@ func FuzzEntries(f *testing.F) {
 		}
 	})
 }
+
+// A node answers 503 for a document while one of its own writes to it waits.
+func TestDiscardingAnOrphanWaitsForNothing(t *testing.T) {
+	s := newSwarm(t, 1, 3)
+	creator, editor, other := s.replicas[0], s.replicas[1], s.replicas[2]
+	s.must(creator, Put, `{}`)
+	s.sync(creator, editor)
+	s.must(editor, Patch, `{"a":1}`)
+	s.send(editor, other, editor.writer, true)
+	s.compact(other)
+	s.settle(other, "k", &other.state().Quarantine()[0], false)
+	if other.state().Waiting(other.clock) {
+		t.Error("the discard counts as a write that waits")
+	}
+}
+
+// The renewals were made in time, but the rival found the hold expired before they arrived.
+func TestARenewalFallsToARivalThatFoundTheHoldExpired(t *testing.T) {
+	for _, op := range []Op{Put, Patch} {
+		s := newSwarm(t, 1, 2)
+		holder, rival := s.replicas[0], s.replicas[1]
+		hold := func(r *replica, op Op, body string, ttl int64) {
+			if _, err := s.run(r, true, s.edit("k", op, body, true, ttl)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		hold(holder, Put, `{"by":"holder"}`, 3000)
+		hold(holder, op, `{"by":"holder"}`, 3000)
+		s.sync(holder, rival)
+		hold(holder, op, `{"by":"holder"}`, 60_000)
+		s.now += 5000
+		hold(rival, Put, `{"by":"rival"}`, 60_000)
+		end := s.heal()
+		if held := end.Quarantine(); string(end.JSON()) != `{"by":"rival"}` || len(held) != 1 || held[0].Reason != Expired {
+			t.Errorf("renewed by op %d: %s", op, describe(end))
+		}
+	}
+}

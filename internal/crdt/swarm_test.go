@@ -132,7 +132,10 @@ func (s *swarm) anyone() *replica { return s.replicas[s.rng.IntN(len(s.replicas)
 
 func (s *swarm) author(r *replica) Author {
 	s.now += 1000
-	return Author{Dot: clock.Dot{Writer: r.writer, Seq: r.clock[r.writer] + 1}, Closed: r.closed, Time: s.now + r.skew}
+	return Author{
+		Dot: clock.Dot{Writer: r.writer, Seq: r.clock[r.writer] + 1}, Closed: r.closed, Time: s.now + r.skew,
+		Holds: func(w clock.WriterID) clock.Seq { return r.clock[w] },
+	}
 }
 
 func (s *swarm) commit(r *replica, by Author, made docs) {

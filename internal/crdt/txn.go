@@ -79,6 +79,9 @@ const (
 	anyVerdict need = iota
 	mustStand
 	mustFall
+	// mustHold is mustStand, for a claim on a field of the document that the writer saw. A snapshot
+	// keeps such a claim until another displaces it, so its absence shows that it fell.
+	mustHold
 )
 
 // part is what a transaction does to one key, and what it takes for granted there.
@@ -93,6 +96,8 @@ type part struct {
 	// lives is the incarnations that the writer saw standing. For each writer, dead is
 	// the last incarnation that it saw ended by an unconditional delete.
 	lives, dead []clock.Dot
+	// doubtful is the earlier incarnations that dead does not speak for, since an epoch may yet let them stand.
+	doubtful []clock.Dot
 	// life is the incarnation that its claims belong to.
 	life clock.Dot
 	// In a retry or discard, group is the quarantine entry's Life, and oldest its first change.
@@ -111,6 +116,7 @@ const (
 	everReleased                       // see [Change.Revise]
 	createsPlain                       // an edit without a condition created the document
 	settles                            // the path is that of a quarantine entry
+	doubts                             // it has a list of doubtful incarnations
 )
 
 func (p *part) is(f partFlags) bool { return p.flags&f != 0 }
@@ -142,6 +148,9 @@ func (p *part) append(b []byte, names *numbering) []byte {
 	}
 	b = names.appendDots(names.appendDots(names.appendDots(b, p.follows), p.lives), p.dead)
 	b = wire.AppendVarint(names.appendDot(b, p.life), p.expiry)
+	if p.is(doubts) {
+		b = names.appendDots(b, p.doubtful)
+	}
 	if p.is(settles) {
 		b = wire.AppendUvarint(names.appendDot(names.appendDot(b, p.group), p.oldest), p.level)
 	}
@@ -206,6 +215,9 @@ func (d *recordDecoder) readPart(r *wire.Reader, names *numbering) *part {
 	p.lives = d.readDots(r, names)
 	p.dead = d.readDots(r, names)
 	p.life, p.expiry = names.readDot(r), r.Varint()
+	if p.is(doubts) {
+		p.doubtful = d.readDots(r, names)
+	}
 	if p.is(settles) {
 		p.group = names.readDot(r)
 		p.oldest = names.readDot(r)
@@ -258,7 +270,10 @@ type holder struct {
 	released bool
 	// shared marks a plain creation. It is a rival only of claims on the whole key.
 	shared bool
+	final  bool   // it is a plain creation, and stands in the snapshot
 	level  uint64 // of a retry; see [State.poolLevel]
+	// found is the incarnations that its writer saw standing. It is valid until the next holder.
+	found []clock.Dot
 }
 
 // rivals yields those of the holders, given newest first, that a claim on the paths
@@ -307,10 +322,32 @@ func (p *part) allows(h holder) bool {
 		return true
 	case h.shared && sawStanding:
 		return true
+	case h.final && slices.Contains(p.doubtful, h.life):
+		return false
 	case covers(p.dead, h.life) && !sawStanding:
 		return true // an unconditional delete has made that claim moot
 	}
 	return h.released && p.is(foundEmpty|createsPlain)
+}
+
+// lostItsDocument reports whether one of the holders, given newest first, has deleted or
+// replaced the document that a claim was made on. [rivals] may stop short of that one,
+// since a later claim on the empty key displaces it without having seen it.
+func (p *part) lostItsDocument(holders iter.Seq[holder]) bool {
+	if p.is(foundEmpty|settles) || len(p.lives) == 0 {
+		return false
+	}
+	for h := range holders {
+		endsIt := slices.ContainsFunc(p.lives, func(life clock.Dot) bool { return slices.Contains(h.found, life) })
+		if h.path == "" && endsIt {
+			return true
+		}
+		createdIt := len(p.lives) == 1 && h.life == p.lives[0]
+		if createdIt || slices.Equal(h.found, p.lives) { // it has been through this check itself
+			return false
+		}
+	}
+	return false
 }
 
 // claimEntry is how a holder is kept in its document.

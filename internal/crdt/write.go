@@ -19,6 +19,7 @@ func Import(doc []byte, created clock.Dot, timeMs int64) ([]Entry, error) {
 // state's own they show exactly the edit applied to what the state showed.
 func (c *Change) Edit(key string, s *State, edit Edit, by Author) ([]Entry, error) {
 	ed := c.editor(key, s, by)
+	c.renews = c.renews || s.Exists() && s.Expires() != 0 && edit.op != Delete
 	claimsKey := edit.Claim && (edit.op == Put || edit.op == Delete || !s.Exists())
 	if claimsKey {
 		if !s.Exists() && len(ed.draft.paths) == 0 {
@@ -26,6 +27,8 @@ func (c *Change) Edit(key string, s *State, edit Edit, by Author) ([]Entry, erro
 		}
 		if s.expired {
 			ed.draft.expiry = s.latestExpiry().Time
+			// It takes its turn as of that deadline's setting, and so before any renewal that it has not seen.
+			c.rec.time = min(c.rec.time, ed.draft.expiry)
 		}
 		ed.claim("")
 		ed.followLosers()
@@ -59,7 +62,7 @@ func (c *Change) Edit(key string, s *State, edit Edit, by Author) ([]Entry, erro
 	}
 	if edit.TTL > 0 {
 		ed.setExpiry(by.Time + edit.TTL)
-	} else if ed.Expires() != 0 && (edit.TTL < 0 || edit.op == Put) {
+	} else if edit.TTL < 0 || edit.op == Put && ed.Expires() != 0 {
 		ed.setExpiry(0)
 	}
 	wroteContent := slices.ContainsFunc(ed.out, func(e Entry) bool { return e.Kind.isContent() })
@@ -139,6 +142,13 @@ func (ed *editor) create() {
 	}
 	d.flags &^= leavesEmpty
 
+	// An expired document must not oust this one, if the claim that cleared it away falls.
+	for i := range ed.lives {
+		if l := &ed.lives[i]; l.provisional && !claimed && ed.ranOut(l) {
+			ed.endAgain(l)
+		}
+	}
+
 	// A replica that lacks the delete still shows the old incarnation. The new one
 	// would merge with it or lose to it, so it must wait.
 	if ed.dependOnDeletes(mustStand) {
@@ -159,11 +169,12 @@ func (ed *editor) create() {
 func (ed *editor) dependOnDeletes(needs need) bool {
 	latest := map[clock.WriterID]int{}
 	var ends []*Entry
+	followsClaims := needs == mustStand && ed.change.claims && !ed.draft.is(settles) // and so depends on conditional deletes already
 	for i := range ed.lives {
 		for end := range ed.ends(&ed.lives[i]) {
 			k, seen := latest[end.Writer]
 			switch {
-			case needs == mustStand && ed.change.claims && end.Guarded && endingOf(end).claimed: // it follows that claim already
+			case followsClaims && end.Guarded && endingOf(end).claimed:
 			case !seen:
 				latest[end.Writer], ends = len(ends), append(ends, end)
 			case end.Seq > ends[k].Seq:
@@ -216,6 +227,7 @@ func (ed *editor) endAgain(l *life) {
 	for earlier := range ed.ends(l) {
 		end.Marks = joinMarks(end.Marks, earlier.Marks)
 		detail.unshown = append(detail.unshown, endingOf(earlier).unshown...)
+		detail.expired = detail.expired || endingOf(earlier).expired
 	}
 	end.Value = detail.encode()
 	ed.emit(end)
@@ -234,7 +246,7 @@ func (ed *editor) end(l *life, claimed bool) {
 	for lo := l.lo; lo < l.hi; {
 		hi := fieldEnd(ed.entries, lo)
 		for i := lo; i < hi; i++ {
-			if e := &ed.entries[i]; e.Kind.isContent() && ed.inForce(i) {
+			if e := &ed.entries[i]; e.Kind.isContent() && ed.inForce(i) && !ed.outlives(e) {
 				end.Marks = raise(end.Marks, e.Dot())
 			}
 		}
@@ -243,12 +255,18 @@ func (ed *editor) end(l *life, claimed bool) {
 		}
 		lo = hi
 	}
-	for i := 0; i < len(ed.entries) && ed.guarded; i++ {
+	// A claim may have written no value. It too must not fall if an epoch holds this delete first.
+	for i := 0; i < len(ed.entries) && ed.entries[i].Life == (clock.Dot{}) && !claimed; i++ {
+		if e := &ed.entries[i]; e.Kind == Claim && e.Guarded && ed.inForce(i) && holderOf(e).life == l.id {
+			end.Marks = raise(end.Marks, e.Dot())
+		}
+	}
+	for i := 0; i < len(ed.entries) && (ed.guarded || ed.expired); i++ {
 		e := &ed.entries[i]
 		misnamed := e.Life == l.id && e.Kind.isContent() && covers(end.Marks, e.Dot())
 		// Naming the rivals that lost keeps the winner in the snapshot until they are in it too.
 		loser := !claimed && l.fate == standing && e.Kind == Claim && e.Path == "" && !ed.ctx.Committed(e.Dot())
-		if !ed.inForce(i) && (misnamed || loser) && !slices.Contains(detail.unshown, e.Dot()) {
+		if (!ed.inForce(i) || ed.outlives(e)) && (misnamed || loser) && !slices.Contains(detail.unshown, e.Dot()) {
 			detail.unshown = append(detail.unshown, e.Dot())
 		}
 	}

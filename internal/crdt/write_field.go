@@ -15,6 +15,7 @@ import (
 const maxValueMarks = 4
 
 // put makes the object at parent have exactly these fields, and writes only those that differ.
+// That holds even for a value that a claim wrote. If the claim falls, the value goes with it.
 func (ed *editor) put(parent Path, fields []field) {
 	for _, l := range ed.roots {
 		lo, hi := ed.subtree(l, parent)
@@ -41,10 +42,10 @@ func (ed *editor) put(parent Path, fields []field) {
 		case f.form == formObject:
 			before := len(ed.out)
 			ed.put(p, f.members)
-			if len(ed.out) > before || ed.restsOnClaim(p) {
+			if len(ed.out) > before {
 				ed.assertObject(p)
 			}
-		case shown.text != f.text || ed.restsOnClaim(p):
+		case shown.text != f.text:
 			ed.overwrite(p, f)
 		}
 	}
@@ -184,12 +185,14 @@ func (ed *editor) nameRivals(lo, hi int) (marks []clock.Dot) {
 	var rivals []*Entry
 	for i := lo; i < hi; i++ {
 		e, worn := &ed.entries[i], ed.status[i].wear
-		if e.Kind.class() != Value && e.Kind != Reset || e.Writer == ed.by.Writer || !ed.inForce(i) || worn == removed {
+		if e.Kind.class() != Value && e.Kind != Reset || e.Writer == ed.by.Writer {
 			continue
 		}
-		if e.Time >= ed.by.Time {
+		// What we replaced before stays named, even if it has since been removed or has
+		// fallen. Another replica may lack that removal, and a verdict may change.
+		if ed.inForce(i) && e.Time >= ed.by.Time && worn != removed {
 			notOlder = raise(notOlder, e.Dot())
-		} else if worn <= shadowed || covers(inherited, e.Dot()) {
+		} else if ed.inForce(i) && worn <= shadowed || covers(inherited, e.Dot()) {
 			rivals = append(rivals, e)
 		}
 	}
@@ -199,10 +202,23 @@ func (ed *editor) nameRivals(lo, hi int) (marks []clock.Dot) {
 	slices.SortFunc(rivals, func(a, b *Entry) int { return cmp.Or(cmp.Compare(b.Time, a.Time), b.Dot().Compare(a.Dot())) })
 	for _, e := range rivals {
 		if _, named := findMark(marks, e.Writer); named || len(marks) < maxValueMarks {
-			marks = raise(marks, e.Dot())
+			marks = raise(marks, ed.cheapName(e))
 		}
 	}
 	return marks
+}
+
+// cheapName returns a mark that covers another writer's value.
+//
+// The value's own change number is all but random, and would be the largest part of
+// a small write. The last change that we hold of that writer names the same value, since
+// it is that writer's latest in the field, and is the same in write after write. This
+// does not hold where a transaction's entries may be held without being shown.
+func (ed *editor) cheapName(e *Entry) clock.Dot {
+	if ed.guarded || ed.by.Holds == nil || e.Dot() == e.Life { // the entry names its incarnation anyway
+		return e.Dot()
+	}
+	return clock.Dot{Writer: e.Writer, Seq: max(e.Seq, ed.by.Holds(e.Writer))}
 }
 
 // removeFields removes whatever the fields from lo to hi show, or might show.
@@ -226,8 +242,15 @@ func (ed *editor) remove(lo, hi int, resets bool) {
 	var marks []clock.Dot
 	for i := lo; i < hi; i++ {
 		e := &ed.entries[i]
-		if (e.Kind.class() == Value || resets && e.Kind == Reset) && ed.inForce(i) && ed.status[i].wear != removed {
-			marks = raise(marks, e.Dot())
+		removable := e.Kind.class() == Value || resets && e.Kind == Reset
+		if !removable || !ed.inForce(i) || ed.status[i].wear == removed {
+			continue
+		}
+		marks = raise(marks, e.Dot())
+		if e.Writer == ed.by.Writer { // its marks will stop counting; see [State.applyMarks]
+			for _, m := range e.Marks {
+				marks = raise(marks, m)
+			}
 		}
 	}
 	if len(marks) > 0 {

@@ -18,6 +18,9 @@ func (o *outcomes) hasCauseToFall(w *write) bool {
 			if e.Conditional && other.TTL > 0 && other.deadline() <= o.horizon(e.Key) {
 				return true
 			}
+			if other.TTL > 0 && other.deadline() <= e.time() && other.index < e.index && o.mayHaveBuiltOnALoser(e, other) {
+				return true // it cleared away a document that had expired, and that has lost
+			}
 			// A loser stays one once a later writer has seen it lose.
 			return other.outcomeThen(e).fell || e.Conditional && (o.mayOust(other, e) || o.mayHaveBuiltOnALoser(e, other))
 		})
@@ -32,10 +35,21 @@ func (o *outcomes) mayOust(other, e *edit) bool {
 
 // knownToHaveLost goes by the entries alone, so that it can be asked of a later write.
 func (o *outcomes) knownToHaveLost(e *edit) bool {
-	return o.listedAsLost(e) || slices.ContainsFunc(e.write.edits, o.conditionListedAsFallen)
+	listed := o.listedAsLost(e) || slices.ContainsFunc(e.write.edits, o.conditionListedAsFallen)
+	return listed && !slices.ContainsFunc(e.write.edits, o.takenWithItsDocument)
 }
 
 func (o *outcomes) conditionListedAsFallen(e *edit) bool { return e.Conditional && o.listedAsLost(e) }
+
+// takenWithItsDocument reports whether a delete saw the plain creation that a claim edits lose.
+// The claim is then listed as lost, whether or not it beat its own rivals.
+func (o *outcomes) takenWithItsDocument(e *edit) bool {
+	return e.Conditional && !e.creates() && slices.ContainsFunc(e.found, func(c *edit) bool {
+		return !c.Conditional && slices.ContainsFunc(o.history.edits[e.Key], func(d *edit) bool {
+			return d.ends() && o.holds(d) && d.outcomeThen(c).quarantined
+		})
+	})
+}
 
 // mayHaveBuiltOnALoser reports whether e's condition was checked with the other edit in force, which may since have lost.
 func (o *outcomes) mayHaveBuiltOnALoser(e, other *edit) bool {
@@ -61,7 +75,8 @@ func (o *outcomes) mayLoseItsDocument(e *edit) bool {
 			concurrent := !c.saw(other) && (!other.saw(c) || o.lacksANeed(other.write))
 			rivalCreation := other.creates() && (other.write.isClaim() || c.write.isClaim()) && concurrent
 			sawItLose := !c.Conditional && other.outcomeThen(c).quarantined
-			return rivalCreation && !o.knownToHaveLost(other) || sawItLose || other.ends() && o.mayHaveBuiltOnALoser(c, other)
+			madeRoom := other.ends() || other.TTL > 0 && other.deadline() <= c.time()
+			return rivalCreation && !o.knownToHaveLost(other) || sawItLose || madeRoom && o.mayHaveBuiltOnALoser(c, other)
 		})
 	})
 }
@@ -84,7 +99,7 @@ func (k *key) checkClaims() {
 // listed as lost, and that one which lost is listed on each of its keys.
 func (k *key) checkWhole(e *edit) {
 	w := e.write
-	if k.shows(e) && slices.ContainsFunc(w.edits, k.listedAsFallen) {
+	if k.shows(e) && slices.ContainsFunc(w.edits, k.listedAsFallen) && !k.touchedByLoss(w) {
 		k.fail(BatchIsWhole, "%v shows, though its write is listed as lost", e)
 	}
 	if !k.of(e).fell {
@@ -132,6 +147,10 @@ func (k *key) letGo(e, rival *edit) bool {
 		return true // it released a claim that the rival did not build on
 	}
 	return slices.ContainsFunc(k.edits, func(r *edit) bool {
+		// A plain delete takes a claim away even without having seen it.
+		if r.ends() && !r.Conditional && r.missed(e) && rival.holds(r) && k.of(e).quarantined {
+			return true
+		}
 		sawRivalLose := r.outcomeThen(rival).fell && len(rival.write.edits) == 1
 		if r.missed(e) || !k.mayStand(r) || sawRivalLose {
 			return false
@@ -152,7 +171,10 @@ func (k *key) checkBase(e *edit) {
 			continue
 		}
 		for _, v := range base.values {
-			onlySource := !slices.ContainsFunc(k.sources[v.atom], func(s *value) bool { return s != v && e.holds(s.edit) })
+			// Its writer may have had the same value from a write that this view lacks.
+			onlySource := !slices.ContainsFunc(k.history.edits[k.name], func(other *edit) bool {
+				return e.holds(other) && slices.ContainsFunc(other.values, func(s *value) bool { return s != v && s.atom == v.atom })
+			})
 			if e.holds(base) && e.shown[v.atom] && onlySource && overlapsAny(e.claimed, v.path) {
 				k.fail(FallsWithItsBase, "%v stands, though it built on %v, which has lost", e, base)
 			}

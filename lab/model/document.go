@@ -39,9 +39,21 @@ func (k *key) checkEmptyPut(e *edit) {
 	mayHaveBeenTaken := slices.ContainsFunc(k.edits, func(later *edit) bool {
 		return later.holds(e) && (later.ends() || later.settles())
 	})
-	if !listed && !mayHaveBeenTaken && len(e.changes) == 0 {
+	// Of the puts that wrote no value, an epoch remembers only the latest.
+	forgotten := k.inCut.has(e.write) && slices.ContainsFunc(k.edits, func(other *edit) bool {
+		return other != e && other.Op == Put && other.existed && len(other.values) == 0 && k.inCut.has(other.write) && !e.saw(other)
+	})
+	if !listed && !mayHaveBeenTaken && !forgotten && len(e.changes) == 0 {
 		k.fail(StaysDeleted, "%v raced a delete, and is not in quarantine", e)
 	}
+}
+
+// mayHaveWithdrawnSince reports whether a depot may have listed a beaten value, and taken it out
+// of the document, after the epoch. That is a change, though it is not among the history's writes.
+func (k *key) mayHaveWithdrawnSince() bool {
+	withdrawable := func(v *value) bool { return !slices.Contains(k.shown, v.atom) && !k.mayBeGone(v) && len(k.beaters(v)) > 0 }
+	return !k.history.epochs[k.Epoch-1].Cut.Includes(k.Clock) &&
+		slices.ContainsFunc(k.edits, func(e *edit) bool { return slices.ContainsFunc(e.values, withdrawable) })
 }
 
 func (k *key) checkFinalFlag() {
@@ -49,7 +61,7 @@ func (k *key) checkFinalFlag() {
 		return
 	}
 	if !k.Final {
-		if !slices.ContainsFunc(k.edits, func(e *edit) bool { return !k.decided(e.write) }) {
+		if !slices.ContainsFunc(k.edits, func(e *edit) bool { return !k.decided(e.write) }) && !k.mayHaveWithdrawnSince() {
 			k.fail(FinalIsTrue, "epoch %d holds every write, yet the document is not final", k.Epoch)
 		}
 		return

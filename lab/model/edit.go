@@ -77,14 +77,12 @@ type edit struct {
 type value struct {
 	atom
 	edit *edit
-	// optional values need not have been written. See [edit.describePut].
-	optional bool
 	// mayReplace are the later edits that wrote over it and may have known of it.
 	// Those in replace were shown it, and so must replace it.
 	mayReplace, replace []*edit
 	// settledBy are the retries and discards of entries that listed it.
 	settledBy []*edit
-	// copies are later values that carry it on: those of a retry, or of a put that left it as it was.
+	// copies are later values that carry it on: those of a retry.
 	copies []*value
 }
 
@@ -152,7 +150,6 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 	for _, a := range append(atomsOf(found), answer.conflicts...) {
 		e.shown[a] = true
 	}
-	provisional := false
 	for _, other := range earlier {
 		then := outcome{held: true} // an earlier edit of the same batch
 		if other.write != w {
@@ -162,11 +159,9 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 		if then.held && other.write != w {
 			w.needs.add(other.write)
 			w.needs.addCommon(&other.write.needs, w.held)
-			mayBeUndone := other.write.isClaim() || other.Op == Retry
-			provisional = provisional || mayBeUndone && !before.decided(other.write)
 		}
 	}
-	e.describe(found, provisional || w.isClaim())
+	e.describe(found)
 	if len(earlier) == 0 || earlier[len(earlier)-1].write != w {
 		e.version = answer.Version
 	}
@@ -193,7 +188,7 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 }
 
 // describe works out the values and paths that the edit writes.
-func (e *edit) describe(found map[path]string, provisional bool) {
+func (e *edit) describe(found map[path]string) {
 	body := fields(e.Doc)
 	if e.Op == Retry {
 		body = fields(e.Entry.Doc)
@@ -205,34 +200,28 @@ func (e *edit) describe(found map[path]string, provisional bool) {
 	switch {
 	case e.ends() || e.deletes():
 		e.changes = []path{"/"}
-		e.addValues(atomsOf(body), false)
+		e.addValues(atomsOf(body))
 	case e.Op == Put:
-		e.describePut(body, found, provisional)
+		e.describePut(body, found)
 	case e.Op == Increment:
-		e.addValues(atomsOf(body), false)
+		e.addValues(atomsOf(body))
 	case e.Op != Discard:
 		e.describePatch(body, found)
 	}
 	if e.Conditional {
 		e.claimed = e.named
 	}
-	if e.ends() || e.creates() {
+	if e.ends() || e.creates() || e.Conditional && e.deletes() {
 		e.claimed = []path{"/"}
 	}
 }
 
 // describePut follows the rule that a put writes only the fields that it changes.
-// But if a claim that may yet fall is involved, the field might come to differ, so
-// the put is allowed to write it all the same.
-func (e *edit) describePut(body, found map[path]string, provisional bool) {
+func (e *edit) describePut(body, found map[path]string) {
 	for _, p := range e.named {
-		atoms := atomsOf(map[path]string{p: body[p]})
 		if found[p] != body[p] {
 			e.changes = append(e.changes, p)
-			e.addValues(atoms, false)
-		} else if provisional {
-			e.mayChange = append(e.mayChange, p)
-			e.addValues(atoms, true)
+			e.addValues(atomsOf(map[path]string{p: body[p]}))
 		}
 	}
 	for p := range found {
@@ -247,7 +236,7 @@ func (e *edit) describePut(body, found map[path]string, provisional bool) {
 func (e *edit) describePatch(body, found map[path]string) {
 	for _, p := range e.named {
 		atoms := atomsOf(map[path]string{p: body[p]})
-		e.addValues(atoms, false)
+		e.addValues(atoms)
 		onlyAdds := len(atoms) > 0 && atoms[0].increment
 		if onlyAdds || body[p] == "{}" {
 			e.mayChange = append(e.mayChange, p)
@@ -266,9 +255,9 @@ func (e *edit) describePatch(body, found map[path]string) {
 	}
 }
 
-func (e *edit) addValues(atoms []atom, optional bool) {
+func (e *edit) addValues(atoms []atom) {
 	for _, a := range atoms {
-		e.values = append(e.values, &value{atom: a, edit: e, optional: optional})
+		e.values = append(e.values, &value{atom: a, edit: e})
 	}
 }
 
@@ -298,7 +287,9 @@ func (h *History) timeIsUnreliable(e *edit, earlier []*edit) bool {
 func (e *edit) relateTo(other *edit, sources map[atom]int) {
 	then := e.outcomeThen(other)
 	endedAlready := e.ends() && slices.ContainsFunc(other.endedBy, func(d *edit) bool { return !e.missed(d) })
-	if (e.ends() || !e.existed && e.creates()) && then.mayStand() && !then.mayWait && !then.quarantined && !endedAlready {
+	// A document that a void retry made is there again once somebody else's write to it arrives.
+	foundItGone := !e.existed && e.creates() && !(other.Op == Retry && then.mayFall)
+	if (e.ends() || foundItGone) && then.mayStand() && !then.mayWait && !then.quarantined && !endedAlready {
 		other.endedBy = append(other.endedBy, e)
 	}
 	listed := atomsOf(fields(e.Entry.Doc))
@@ -315,12 +306,12 @@ func (e *edit) relateTo(other *edit, sources map[atom]int) {
 			e.settled = append(e.settled, v)
 		}
 		own := slices.IndexFunc(e.values, func(c *value) bool { return c.atom == v.atom })
-		if own >= 0 && (e.Op == Retry || e.values[own].optional) {
+		if own >= 0 && e.Op == Retry {
 			v.copies = append(v.copies, e.values[own])
 			continue
 		}
 		// If several writes had the atom, the writer may have been shown another's.
-		mayBeAnothers := sources[v.atom] > 1 && (!e.saw(other) || slices.ContainsFunc(v.mayReplace, e.holds) || !other.allFoundBy(e))
+		mayBeAnothers := sources[v.atom] > 1 && (!e.saw(other) || e.quarantined[v.atom] || slices.ContainsFunc(v.mayReplace, e.holds) || !other.allFoundBy(e))
 		wasOnShow := e.shown[v.atom] && !mayBeAnothers
 		if e.writesOver(v) && e.knowsOf(v) {
 			v.mayReplace = append(v.mayReplace, e)

@@ -40,13 +40,14 @@ func (k *key) mayHaveExpired(e *edit) bool {
 }
 
 // mayHaveGoneWithItsDocument reports whether expiry may have taken an edit without listing it.
-// It may not take a renewal whose own deadline is still to come.
+// It may not take a renewal whose own deadline is still to come, or any write made after the deadline.
 func (k *key) mayHaveGoneWithItsDocument(e *edit) bool {
 	if !k.mayHaveExpired(e) {
 		return false
 	}
 	return slices.ContainsFunc(k.edits, func(t *edit) bool {
-		return t.TTL > 0 && t.deadline() <= k.horizon(k.name) && (e.TTL == 0 || !e.saw(t))
+		inTime := e.time() < t.deadline() || e.unreliableTime || k.foldedAtAWrongTime(e) || t.Op == Retry
+		return t.TTL > 0 && t.deadline() <= k.horizon(k.name) && inTime && (e.TTL == 0 || !e.saw(t))
 	})
 }
 
@@ -82,6 +83,15 @@ func (k *key) checkExpiry() {
 // the renewal itself, and was agreed after every deadline that it held for the key.
 func (k *key) epochExpiredBefore(renewal *edit) bool {
 	return slices.ContainsFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool {
+		// A fold leaves a document alone while any write to it waits, since that may be a renewal.
+		lacksANeed := func(w *write) bool {
+			return !epoch.Cut.Covers(w.ID) && slices.ContainsFunc(k.edits, func(e *edit) bool {
+				return e.write.needs.has(w) && (e == renewal || epoch.Cut.Covers(e.write.ID))
+			})
+		}
+		if slices.ContainsFunc(k.history.writes, lacksANeed) {
+			return false
+		}
 		hadADeadline := false
 		for _, e := range k.edits {
 			inCut := epoch.Cut.Covers(e.write.ID)

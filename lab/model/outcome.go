@@ -254,7 +254,7 @@ func (o *outcomes) mayHaveFallenUnlisted(e *edit) bool {
 	}
 	return !slices.ContainsFunc(e.values, func(v *value) bool {
 		gone := slices.ContainsFunc(v.mayReplace, o.holds) || slices.ContainsFunc(v.settledBy, o.holds)
-		return !gone && !v.optional && !k.quarantined[v.atom]
+		return !gone && !k.quarantined[v.atom]
 	})
 }
 
@@ -264,10 +264,13 @@ func (o *outcomes) holds(e *edit) bool { return o.held.has(e.write) }
 // another depot settled the entry too or replaced its values, or because the write in it stood after all.
 func (o *outcomes) mayBeVoid(e *edit) bool {
 	rivalled := slices.ContainsFunc(o.history.edits[e.Key], func(other *edit) bool {
-		concurrent := other != e && o.holds(other) && !e.holds(other) && !other.holds(e)
+		concurrent := other != e && o.holds(other) && !e.outcomeThen(other).stands() && !other.outcomeThen(e).stands()
 		return concurrent && (other.settles() || slices.ContainsFunc(e.settled, func(v *value) bool { return slices.Contains(v.mayReplace, other) }))
 	})
-	return rivalled || !e.Entry.Final && e.Entry.Reason != Superseded
+	builtOnALoser := slices.ContainsFunc(o.history.edits[e.Key][:e.index], func(other *edit) bool {
+		return other.write.isClaim() && o.mayHaveBuiltOnALoser(e, other)
+	})
+	return rivalled || builtOnALoser || !e.Entry.Final && e.Entry.Reason != Superseded
 }
 
 // rememberFinalOutcomes notes each claim whose outcome this view shows, and shows to be final.

@@ -62,7 +62,7 @@ func (k *key) whatHides(v *value) (Rule, *edit) {
 		return StaysDeleted, d
 	}
 	for _, r := range v.replace {
-		if !k.stands(r) {
+		if !k.stands(r) || v.increment && !r.ends() && k.wasSettled(r) { // a set that was discarded sets nothing
 			continue
 		}
 		if !v.increment || r.ends() {
@@ -183,12 +183,19 @@ func (k *key) beaters(v *value) (beaters []*edit) {
 		}
 		writes := overlapsAny(other.changes, v.path) || overlapsAny(other.mayChange, v.path)
 		addsWithin := slices.ContainsFunc(other.named, func(p path) bool { return p != v.path && p.overlaps(v.path) })
-		later := other.time() >= earliest || other.unreliableTime || v.edit.unreliableTime
+		later := other.time() >= earliest || other.unreliableTime || v.edit.unreliableTime || k.foldedAtAWrongTime(v.edit)
 		if (other.removes(v.path) && !v.edit.saw(other) || (writes || addsWithin) && later) && k.mayStand(other) {
 			beaters = append(beaters, other)
 		}
 	}
 	return beaters
+}
+
+// foldedAtAWrongTime reports whether an epoch may have taken an honest timestamp for one from the future.
+func (k *key) foldedAtAWrongTime(e *edit) bool {
+	return slices.ContainsFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool {
+		return epoch.WrongClock && epoch.Time < e.time() && epoch.Cut.Covers(e.write.ID)
+	})
 }
 
 // checkValues starts from the writes. Each value must show, or have a cause not to, and then be kept.
@@ -199,7 +206,7 @@ func (k *key) checkValues() {
 			continue
 		}
 		for _, v := range e.values {
-			if !v.optional && !slices.Contains(k.shown, v.atom) && !k.mayBeGone(v) {
+			if !slices.Contains(k.shown, v.atom) && !k.mayBeGone(v) {
 				k.checkHidden(v)
 			}
 		}
@@ -291,8 +298,18 @@ func (k *key) mayBeGone(v *value) bool {
 	if discarded || slices.ContainsFunc(v.mayReplace, func(r *edit) bool { return k.mayHaveReplaced(r, v) }) {
 		return true
 	}
-	return k.mayHaveGoneWithItsDocument(v.edit) || slices.ContainsFunc(v.copies, func(c *value) bool {
+	return k.mayHaveGoneWithItsDocument(v.edit) || k.goneWithItsSuccessor(v) || slices.ContainsFunc(v.copies, func(c *value) bool {
 		return k.holds(c.edit) && (k.mayBeGone(c) || k.of(c.edit).mayWait)
+	})
+}
+
+// goneWithItsSuccessor reports whether a claim's own depot wrote the field again, and a write that
+// stands has replaced that. This takes the claim's value too, even if the claim seemed lost at the time.
+func (k *key) goneWithItsSuccessor(v *value) bool {
+	return v.edit.write.isClaim() && !v.increment && slices.ContainsFunc(k.history.edits[k.name], func(next *edit) bool {
+		return next.sameDepot(v.edit) && next.holds(v.edit) && slices.ContainsFunc(next.values, func(n *value) bool {
+			return n.path == v.path && slices.ContainsFunc(n.mayReplace, k.mayStand)
+		})
 	})
 }
 
@@ -301,7 +318,7 @@ func (k *key) mayHaveReplaced(r *edit, v *value) bool {
 		// A write that has not arrived may still act through a later one that saw it.
 		return slices.ContainsFunc(k.edits, func(later *edit) bool {
 			dropsItsEntry := later.settles() && k.mayBeQuarantined(v.edit)
-			return later.holds(r) && (dropsItsEntry || later.writesOver(v) && k.mayStand(later))
+			return later.holds(r) && dropsItsEntry || k.cameAfter(later, r, v) && later.writesOver(v) && k.mayStand(later)
 		})
 	}
 	if !k.mayStand(r) {
@@ -312,7 +329,18 @@ func (k *key) mayHaveReplaced(r *edit, v *value) bool {
 		return true
 	}
 	// An increment is taken away only by the set that stands.
-	return slices.ContainsFunc(sets, func(set *value) bool { return set.edit == r || set.edit.holds(r) })
+	return slices.ContainsFunc(sets, func(set *value) bool { return set.edit == r || k.cameAfter(set.edit, r, v) })
+}
+
+// cameAfter reports whether an edit held an earlier one, or held a write over the value that in turn came after it.
+func (k *key) cameAfter(e, earlier *edit, v *value) bool {
+	after := []*edit{earlier}
+	for _, between := range k.history.edits[k.name][earlier.index:max(e.index, earlier.index)] {
+		if between.writesOver(v) && slices.ContainsFunc(after, between.holds) {
+			after = append(after, between)
+		}
+	}
+	return slices.ContainsFunc(after, e.holds)
 }
 
 // checkSupersededAreListed is for a view whose entries include every depot's superseded values.
@@ -323,7 +351,7 @@ func (k *key) checkSupersededAreListed(excused func(Write) bool) {
 		}
 		for _, v := range e.values {
 			kept := slices.Contains(k.shown, v.atom) || k.isListed(v.atom)
-			if !kept && !v.optional && !k.mayBeGone(v) && !k.needsNoListing(v) {
+			if !kept && !k.mayBeGone(v) && !k.needsNoListing(v) {
 				k.fail(SupersededIsKept, "%v of %v is beaten, and no depot lists it", v.atom, e)
 			}
 		}

@@ -223,6 +223,7 @@ func (d *depot) send(r *request) bool {
 	planned, refusal := d.outlook().plan(r, d.replica.Store().Writer())
 	described := d.asWrite(r)
 	earlier := slices.Clone(r.attempts)
+	d.noteUntraceableCounts(r)
 	d.sending = sending{planned, described}
 	k.storing = &storedWrite{write: planned, places: map[string]wound{}}
 	got, err := d.call(r)

@@ -18,7 +18,8 @@ const (
 
 // clients is the workload's state.
 type clients struct {
-	requests []*request
+	requests    []*request
+	untraceable map[string]bool // see [depot.noteUntraceableCounts]
 }
 
 // request is what a client asks, perhaps more than once.

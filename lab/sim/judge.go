@@ -21,6 +21,20 @@ import (
 // traceable reports whether package model can judge a key.
 func traceable(key string) bool { return !strings.HasPrefix(key, counter) }
 
+// noteUntraceableCounts is told of a request that is about to be sent. Sent again, it may give a
+// counter a total that package model cannot take apart: a put that was refused at first may set a total
+// that is out of date, and an increment whose receipt was damaged in every copy may count again.
+func (d *depot) noteUntraceableCounts(r *request) {
+	receiptAtRisk := slices.ContainsFunc(r.attempts, func(w *write) bool { return w.receiptAtRisk })
+	takesEffect := len(r.attempts) == 0 || receiptAtRisk
+	for _, e := range r.edits {
+		setsAnOldTotal := takesEffect && string(d.outlook().withoutUntraceableCounts(e, false).Doc) != string(e.Doc)
+		if setsAnOldTotal || receiptAtRisk && e.Op == api.Increment {
+			d.s.clients.untraceable[e.Key] = true
+		}
+	}
+}
+
 // view is what the depot should now answer about the keys.
 func (d *depot) view(keys ...string) model.View { return d.outlook().view(d.identity(), keys...) }
 
@@ -35,7 +49,7 @@ func (o outlook) view(depot string, keys ...string) model.View {
 // judge holds a view to the rules for concurrent writes.
 func (s *swarm) judge(v model.View) {
 	for key := range v.Keys {
-		if !traceable(key) {
+		if !traceable(key) || s.clients.untraceable[key] {
 			delete(v.Keys, key)
 		}
 	}

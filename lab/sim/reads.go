@@ -142,7 +142,9 @@ func (d *depot) watch() {
 		copies[key] = everything(key, d.outlook().stored(key))
 		deadlines[key] = d.outlook().stored(key).Expires()
 		// Watchers hear of expiry from a timer in the daemon, which is no part of a replica.
-		expired := m.deadlines[key] != 0 && m.deadlines[key] <= d.outlook().epoch.Time
+		expired := m.deadlines[key] != 0 && slices.ContainsFunc(d.s.model.epochs[:d.disk.epoch], func(e *modelEpoch) bool {
+			return m.deadlines[key] <= e.Time
+		})
 		if m.copies != nil && !expired && !slices.Contains(told, key) && m.copies[key] != copies[key] {
 			d.s.failf("%s told no watcher that %s went from\n\t%s\nto\n\t%s", d.Name, key, m.copies[key], copies[key])
 		}

@@ -211,7 +211,7 @@ func (m *reference) outlook(on *modelEpoch, held clock.Vector) outlook {
 	o := outlook{reference: m, epoch: on, clock: held, madeAt: m.revision, states: map[string]*crdt.State{}}
 	var records []crdt.Entry
 	for _, key := range m.txnKeys {
-		for _, e := range o.entries(key) {
+		for _, e := range slices.Concat(on.docs[key], m.between(key, on.Cut, held)) {
 			if crdt.IsRecord(key, &e) {
 				records = append(records, e)
 			}

@@ -84,7 +84,6 @@ type recorded struct {
 	epoch      uint64       // likewise; for a compaction, the one that it makes
 	now        int64
 	wrongClock bool
-	entry      string // the values of the quarantine entry that it settles
 }
 
 // note records a step that the depot is about to take.
@@ -100,8 +99,7 @@ func (d *depot) noteWrite(w *write) {
 	}
 	switch {
 	case w.request != nil && w.request.entry != "":
-		d.note(step{verb: verbSettle, edits: w.request.edits}, w.last())
-		d.s.tale[len(d.s.tale)-1].recorded.entry = d.sending.described.Edits[0].Entry.Doc
+		d.note(step{verb: verbSettle, edits: w.request.edits, entry: d.sending.described.Edits[0].Entry.Doc}, w.last())
 	case w.request != nil:
 		d.note(step{verb: verbWrite, edits: w.request.edits}, w.last())
 	case hasKind(crdt.Close):

@@ -41,6 +41,7 @@ type step struct {
 	at, other int
 	edits     []api.Edit
 	nth       int
+	entry     string // if not empty, the values of the quarantine entry to settle
 	skew      time.Duration
 	recorded  *recorded // nil unless the step comes from a whole history
 }
@@ -229,7 +230,10 @@ func (t *teller) play(s step) (err error) {
 }
 
 func (t *teller) nextChange(a *actor) crdt.Author {
-	return crdt.Author{Dot: clock.Dot{Writer: a.writer(), Seq: a.clock[a.writer()] + 1}, Closed: a.closed, Time: t.nowMs + a.skew.Milliseconds()}
+	return crdt.Author{
+		Dot: clock.Dot{Writer: a.writer(), Seq: a.clock[a.writer()] + 1}, Closed: a.closed, Time: t.nowMs + a.skew.Milliseconds(),
+		Holds: func(w clock.WriterID) clock.Seq { return a.clock[w] },
+	}
 }
 
 // store records the depot's changes up to last.
@@ -266,7 +270,7 @@ func (t *teller) write(a *actor, s step) error {
 	}
 	if s.verb == verbSettle {
 		entries := slices.DeleteFunc(o.quarantine(keys[0]), func(e api.QuarantineEntry) bool {
-			return s.recorded != nil && !sharesAField(string(e.Doc), s.recorded.entry)
+			return s.entry != "" && !sharesAField(strings.ReplaceAll(string(e.Doc), "~", ""), strings.ReplaceAll(s.entry, "~", ""))
 		})
 		if len(entries) == 0 {
 			return nil
@@ -319,7 +323,12 @@ func (t *teller) stage(a *actor, o outlook, r *request) (docs []crdt.Doc, last c
 		docs = nil
 		by, staged := t.nextChange(a), map[string][]crdt.Entry{}
 		for _, e := range r.edits {
-			state := crdt.Resolve(crdt.Join(nil, o.entries(e.Key), staged[e.Key]), ctx).At(o.now)
+			stored := o.entries(e.Key)
+			// A depot may write to the compacted copy in its cache.
+			if compacted := o.stored(e.Key).Compact(); compacted != nil && by.Seq%2 == 0 {
+				stored = compacted
+			}
+			state := crdt.Resolve(crdt.Join(nil, stored, staged[e.Key]), ctx).At(o.now)
 			id, _ := view.ParseQuarantineID(r.entry) // an edit names none
 			var made []crdt.Entry
 			switch e.Op {

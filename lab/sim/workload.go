@@ -157,7 +157,7 @@ func (o outlook) withoutUntraceableCounts(e api.Edit, editedAlready bool) api.Ed
 		return e
 	}
 	b, current := parseBody(string(e.Doc)), parseBody(string(o.doc(e.Key).Doc))
-	writesAll := editedAlready || isConditional(e) || o.stored(e.Key).Provisional()
+	writesAll := editedAlready || isConditional(e)
 	maps.DeleteFunc(b, func(name string, value json.RawMessage) bool {
 		n, _ := strconv.ParseInt(string(value), 10, 64) // anything else counts as zero
 		return n%model.SetUnit != 0 && (writesAll || string(current[name]) != string(value))

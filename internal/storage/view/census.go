@@ -19,7 +19,7 @@ func (v *View) Census(ctx context.Context) (c Census, err error) {
 		if err != nil || r.key >= crdt.SystemPrefix {
 			return c, err
 		}
-		s := crdt.Resolve(r.entries(), v)
+		s := crdt.Resolve(r.entries(), v).At(v.Now)
 		if s.HasConflicts() {
 			c.Conflicted++
 		}

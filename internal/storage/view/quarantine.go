@@ -63,13 +63,13 @@ func (v *View) Quarantine(ctx context.Context, prefix string, after QuarantineID
 		if err != nil || r.key >= crdt.SystemPrefix || !strings.HasPrefix(r.key, prefix) {
 			return page, err
 		}
-		if len(crdt.Resolve(r.entries(), v).Quarantine()) == 0 {
+		if len(crdt.Resolve(r.entries(), v).At(v.Now).Quarantine()) == 0 {
 			continue
 		}
 		if err := r.loadFar(); err != nil {
 			return page, err
 		}
-		for _, h := range crdt.Resolve(r.entries(), v).Quarantine() {
+		for _, h := range crdt.Resolve(r.entries(), v).At(v.Now).Quarantine() {
 			if idOf(r.key, &h).compare(after) <= 0 {
 				continue
 			}
