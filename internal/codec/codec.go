@@ -49,7 +49,8 @@ const (
 	colIntegers        // each integer, less its field's previous one
 	colTallies         // counts and sums
 	colLengths         // of everything in the two text columns
-	colDots            // incarnations, causal contexts and tags
+	colMarks           // one byte for each dot of a causal context
+	colDots            // incarnations, tags, and what is new in those dots
 	colKeys            // text: the ends of new keys
 	colText            // text: new fields, new words and long values
 	columns
@@ -69,13 +70,21 @@ const (
 	valueMask    = 3 << 2
 
 	tagNone  = 0 << 4
-	tagSame  = 1 << 4 // as the link's last tagGiven
+	tagSame  = 1 << 4 // as the writer's last tagGiven
 	tagSeq   = 2 << 4
 	tagGiven = 3 << 4
 	tagMask  = 3 << 4
 
 	hasMarks = 1 << 6
 	hasSeq   = 1 << 7 // otherwise the row belongs to the span's last change
+)
+
+// A mark's byte says how it differs from what the link has carried before.
+const (
+	markOtherWriter = 1 << 0 // than the last that this row's writer named
+	markOtherSeq    = 1 << 1 // than the last at which anyone named that writer
+	markIsLife      = 1 << 2 // it is the row's incarnation, and changes nothing that is remembered
+	markFollowed    = 1 << 3 // by another of this row's
 )
 
 // guardedField is added to the kind in the first byte of a field's name.

@@ -185,26 +185,47 @@ func (x *batchReader) row(w *writer, from, to clock.Seq) (ok bool) {
 	}
 	switch head & tagMask {
 	case tagGiven:
-		x.tag = dots.Uvarint()
-		e.Tag = x.tag
+		w.tag = uint64(e.Seq) - dots.Uvarint()
+		e.Tag = w.tag
 	case tagSame:
-		e.Tag = x.tag
+		e.Tag = w.tag
 	case tagSeq:
 		e.Tag = uint64(e.Seq)
 	}
 	if head&hasMarks != 0 {
-		x.marks = x.marks[:0]
-		for range dots.Count(2) {
-			m := x.writer(colDots)
-			if m == nil || len(x.marks) >= len(x.writers) {
-				return false
-			}
-			x.marks = append(x.marks, clock.Dot{Writer: m.id, Seq: clock.Seq(dots.Uvarint())})
+		if !x.readMarks(w) {
+			return false
 		}
 		e.Marks = x.marks
 	}
 	x.rows = crdt.AppendRow(x.rows, x.key, &e)
 	return from < e.Seq && e.Seq <= to && e.WellFormed()
+}
+
+// readMarks sets x.marks.
+func (x *batchReader) readMarks(w *writer) (ok bool) {
+	x.marks = x.marks[:0]
+	for differs := byte(markFollowed); differs&markFollowed != 0; {
+		differs = x.cols[colMarks].Byte()
+		if len(x.marks) > len(x.writers) { // a row names a writer only once
+			return false
+		}
+		if differs&markIsLife != 0 {
+			x.marks = append(x.marks, x.life)
+			continue
+		}
+		if differs&markOtherWriter != 0 {
+			w.names = x.writer(colDots)
+		}
+		if w.names == nil {
+			return false
+		}
+		if differs&markOtherSeq != 0 {
+			w.names.namedAt += clock.Seq(x.cols[colDots].Varint())
+		}
+		x.marks = append(x.marks, clock.Dot{Writer: w.names.id, Seq: w.names.namedAt})
+	}
+	return true
 }
 
 // doc sets x.key and x.life.

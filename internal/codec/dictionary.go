@@ -102,7 +102,6 @@ type memory struct {
 	// integers holds the last integer of each field, found by the field's number
 	// plus one, modulo the length. It is only a guess, so sharing does no harm.
 	integers [64]int64
-	tag      uint64
 	time     int64
 	// bytes counts the writers and their documents, which alone can grow large.
 	bytes int
@@ -114,6 +113,10 @@ type writer struct {
 	number int
 	seq    clock.Seq // where its last span ended
 	time   int64     // of its last row; zero before the first
+	tag    uint64
+	// names is the writer that its last mark named, and namedAt is how it was last named itself.
+	names   *writer
+	namedAt clock.Seq
 	// Documents are numbered for each writer apart, since a writer keeps to few
 	// of them. An item is the incarnation's dot, then the key.
 	docs dictionary

@@ -188,23 +188,45 @@ func (x *batchWriter) row(w *writer, to clock.Seq, key string, e *crdt.Entry) {
 	}
 	switch e.Tag {
 	case 0:
-	case x.tag:
+	case w.tag:
 		head |= tagSame
 	case uint64(e.Seq):
 		head |= tagSeq
 	default:
-		head, x.tag = head|tagGiven, e.Tag
-		x.uvarint(colDots, e.Tag)
+		head, w.tag = head|tagGiven, e.Tag
+		x.uvarint(colDots, uint64(e.Seq)-e.Tag)
 	}
 	if len(e.Marks) > 0 {
 		head |= hasMarks
-		x.uvarint(colDots, uint64(len(e.Marks)))
-		for _, m := range e.Marks {
-			x.writer(colDots, m.Writer)
-			x.uvarint(colDots, uint64(m.Seq))
-		}
+		x.marks(w, e)
 	}
 	x.cols[colHeads] = append(x.cols[colHeads], head)
+}
+
+func (x *batchWriter) marks(w *writer, e *crdt.Entry) {
+	for i, m := range e.Marks {
+		differs := byte(markIsLife)
+		if m != e.Life {
+			differs = x.mark(w, m)
+		}
+		if i < len(e.Marks)-1 {
+			differs |= markFollowed
+		}
+		x.cols[colMarks] = append(x.cols[colMarks], differs)
+	}
+}
+
+func (x *batchWriter) mark(w *writer, m clock.Dot) (differs byte) {
+	if w.names == nil || w.names.id != m.Writer {
+		differs |= markOtherWriter
+		w.names = x.writer(colDots, m.Writer)
+	}
+	if m.Seq != w.names.namedAt {
+		differs |= markOtherSeq
+		x.varint(colDots, int64(m.Seq-w.names.namedAt))
+		w.names.namedAt = m.Seq
+	}
+	return differs
 }
 
 func (x *batchWriter) doc(w *writer, key string, life clock.Dot) (head byte) {

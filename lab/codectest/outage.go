@@ -51,6 +51,7 @@ func (o *Outage) write(depot int, w workload.Write, millis int64) {
 	op := map[workload.Op]crdt.Op{workload.Patch: crdt.Patch, workload.Increment: crdt.Increment, workload.Create: crdt.Put, workload.Delete: crdt.Delete}[w.Op]
 	writer := Writer(depot)
 	by := crdt.Author{Dot: clock.Dot{Writer: writer, Seq: o.clock[writer] + 1}, Time: startMs + 1000 + millis}
+	by.Holds = func(w clock.WriterID) clock.Seq { return o.clock[w] }
 	made := must(crdt.NewChange(false).Edit("", o.state.Resolve(entries, crdt.Committed(o.clock)), must(crdt.ParseEdit(op, o.work.Body(w))), by))
 	o.docs[w.Doc], o.clock[writer] = crdt.Join(nil, entries, made), by.Seq
 }

@@ -127,7 +127,8 @@ func (st *stage) find(key receipt.Key) (receipt.Outcome, bool) {
 
 // author is the writer at its last staged change.
 func (st *stage) author() crdt.Author {
-	return crdt.Author{Dot: clock.Dot{Writer: st.store.cfg.Writer, Seq: st.seq}, Closed: st.totals.closed, Time: st.now}
+	last := clock.Dot{Writer: st.store.cfg.Writer, Seq: st.seq}
+	return crdt.Author{Dot: last, Closed: st.totals.closed, Time: st.now, Holds: st.view.Overlay.Seq}
 }
 
 // addRows stages the writer's changes up to by.
