@@ -20,6 +20,13 @@ key-value store does not have:
 
 All three fall out if each layer of a log-structured tree records which changes of which writers it holds.
 
+```
+memtable (in memory)    A: 901 to 950    B: 411 to 430      newest
+table 2                 A: 601 to 900    B: 301 to 410
+table 1                 A: 501 to 600    B: 201 to 300
+the snapshot            A: up to 500     B: up to 200       oldest
+```
+
 ## Ours against Pebble
 Commit `f74142b` has the comparison, in `internal/overlay/versus`: 600 writers, 18.5 million changes, Pebble 2.1.7 with its log off, 64 MB
 memtables and a 192 MB cache. It favours Pebble, which joins no marks, takes no cuts, and reads with its combining map emptied.

@@ -17,6 +17,12 @@ with garbage collection and system calls. They are single runs on a shared machi
 from one time to the next, so trust only the large ratios. "Rebuild" is applying the differences for three hours.
 
 ## What we built
+```
+a block in epoch 7      hot part: keys, short values      cold part      cold part
+                                 │ rewritten                  │ shared       │ shared
+the same in epoch 8     hot part, with the edits          cold part      cold part
+```
+
 - **Hot and cold parts.** A block of about 32 documents has one hot part (keys, metadata, short values; S2) and several cold ones (long values; Zstandard).
   An edit rewrites the hot part and shares the cold ones unread.
 - **Self-contained records.** Nine documents in ten are copied as bytes. That is why there is no table of paths for each block, which we did not build: it would make

@@ -26,6 +26,13 @@ We built only the last. The others fell to reasoning.
 The fold writes its epoch's number on what it changes, and on **the survivor next to what it removes**: on the document that loses a field, and on the key after
 a key that goes. So a removal leaves no record of its own, and nothing ever has to expire. The stamps are hashed with the rest, so every source has the same ones.
 
+```
+epoch 7      crane/1 (stamp 3)    crane/2 (stamp 5)    crane/3 (stamp 2)    crane/4 (stamp 6)
+epoch 8      crane/1 (stamp 3)    deleted              crane/3 (stamp 8)    crane/4 (stamp 6)
+```
+
+A depot on epoch 7 is sent `crane/3`, because its stamp is newer than 7, and so learns that nothing lies between it and `crane/1` any more.
+
 A stamp no later than the asker's epoch proves that the asker has the same thing, and that lets a difference leave out names too. If a key's stamp is old, the
 asker has that key, with nothing between it and its predecessor: so documents are counted off, not named. If a document's list of fields is old, a bit for each
 says which changed. Keys, positions and masks together came to about 4% of a difference.

@@ -1,6 +1,6 @@
 # First things first, on one core
 
-**Status:** the first three changes are in use. The fourth was [measured and deleted](74-deferred-flushes.md).
+**Status:** the first three changes are in use, and since `11c15a4` a returning depot sends no backlog at all until it has swapped. The fourth was [measured and deleted](74-deferred-flushes.md).
 
 **Summary:** on one core, four kinds of work compete during a rejoin, and we had ranked them by accident. We put rebuilding the snapshot ahead of other depots' backlogs, and moved the unpacking of backlogs off the thread that relays live changes.
 Live changes arrived sooner, but the rejoin was no faster. Clients still waited too long, because a VM whose core is full at times stands still for 100 ms.
