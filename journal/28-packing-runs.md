@@ -14,7 +14,7 @@ the *life* (creation) of its document, and *marks* that name the values that it 
 In the main job every node receives, and so on average sends, the whole backlog of the returning depots. [On real machines](22-on-real-machines.md) that was about 30 MB a link,
 for under 10 MB of net change. Runs were packed as live batches are, though they are another kind of thing: long, in key order, and packed once for the whole swarm.
 
-The old benchmark could not have shown it: its changes were made up, with no creations, and marks only from visitors. `BenchmarkPack` now plays three hours of one cut-off depot
+The old benchmark could not have shown it. Its changes were made up: none created a document, and few replaced another writer's value. `BenchmarkPack` now plays three hours of one cut-off depot
 of 600 through the real merge. Half of a `freight` run's 13,462 rows turn out to be the 1% of edits that visit other depots' documents.
 To see where the bytes went, we blanked one part of the rows after another, and packed again. With writes due every 20 ms:
 
@@ -23,14 +23,14 @@ To see where the bytes went, we blanked one part of the rows after another, and 
 | as a batch | 37.2 | 34.5 | 14.2 | 25.0 | 22.5 | 26.4 | 159.7 |
 | now | 3.6 | 25.3 | 5.4 | 19.8 | 13.9 | 10.8 | 78.8 |
 
-No one column was to blame, so tuning one would not do.
+No one part was to blame, so tuning one would not do.
 
 ## What was built
-[A format for runs alone](../docs/formats/runs.md), on an adaptive arithmetic coder (`arith`). A Huffman code spends at least a bit on each byte of each column, and most of a row deserves far less.
+[A format for runs alone](../docs/formats/runs.md), on an adaptive arithmetic coder (`arith`). The batch format's Huffman code spends at least a bit on every byte, but most of a row is so predictable that it should cost far less.
 
 - **Times go last, in the order of the change numbers.** There each follows from the one before, and from the writer's pace.
 - **Strings are cut at their digits.** `depot-0421/lot-001234` and `"B0712"` are a known shape and a number or two. Whatever has no known shape goes to zstd, as before.
-- **Each field learns for itself:** its words, its numbers, which field comes next, and whether its marks just name the document's birth.
+- **The coder keeps statistics for each field:** its usual words and numbers, which field comes next, and whether it usually replaces the value that the document was created with.
 - **One piece of code runs both ways,** so the encoder's guesses and the decoder's cannot differ.
 
 The batch format, which lost, packs runs up to `946fe40`, where the same benchmark runs. The machine was shared and overloaded: bytes are exact, and times moved by
@@ -49,7 +49,7 @@ half from one minute to the next. Each time is the better of two. The floor is t
 | 10,000 decimals; product codes; dates | 183; 172; 213 | 95; 90; 105 | | 0.41–0.58 → 0.87–1.44 |
 | one row; ten rows | 0.086; 0.402 | 0.066; 0.247 | | 1.4 → 8.2; 1.0 → 1.8 |
 
-A run can be under its floor, because that is only zstd on columns.
+A run can be smaller than its floor, because the floor is only what zstd makes of the same values in columns.
 
 ## The price
 Unpacking takes a little over twice as long, and packing a little under. For 200 `freight` runs that comes to about 1.4 s of a core in place of 0.6, against 13 to 16 MB less on each

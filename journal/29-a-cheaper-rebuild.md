@@ -51,7 +51,7 @@ We expected a seventh off the rebuild, and got less: S2's time goes by the numbe
 | the same, with `hotCodec` set to `plain` | 0.46 | 0.69 | 46 |
 
 A builder now leaves up to 512 MiB plain, and the next fold compresses them as it rewrites them. Folds keep S2: they are in less of a hurry, and their output stays.
-It is a bet that the core is scarcer than the disk: at full size it saves 0.55 s of CPU, and writes 220 MB more. This disk wrote and synced that much in about 0.3 s.
+That is a bet that processor time is scarcer than disk: at full size it saves 0.55 s of CPU, and writes 220 MB more. This disk wrote and synced that much in about 0.3 s.
 
 ## Seals in packs of their own (71b2667)
 The benchmark had the old snapshot in the page cache, and real depots do not. Their profiles showed 9% of a rebuild in reading seals, a kilobyte at a time from among
@@ -74,9 +74,9 @@ We took the simplest, from 1 MiB (about 850 documents): 8.1 MB, for 81 kB more o
 made of stock phrases, and on source code there is little or none. So a source tries Zstandard too unless phrases shrink a column fourfold, and a fold that creates
 less than 1 MiB lists no phrases.
 
-- **A bug that we landed.** The sample first came from the fold's input. Two nodes may be given different values that the fold then drops, and would have hashed differently.
+- **A bug that we committed.** The phrases were first learnt from the fold's input. But two nodes' inputs may differ in values that the fold then drops, so they would have listed different phrases, and got different hashes.
   2,000 simulated histories did not show it; reading the code did. The sample is now what the fold keeps (69fb96c), with a test that fails the old way.
-- Our first trie, one hash table of all its edges, took half of a source's time. Most nodes now follow their parents in memory.
+- Phrases are looked up in a trie. Our first, one hash table of all its edges, took half of a source's time. Most of the trie's nodes now lie just after their parents in memory.
 
 ## Tried or weighed, and left
 - Starting write-back after each range (`sync_file_range`): of 240 MB's writing and syncing, 0.35 s became 0.31 s.

@@ -18,10 +18,10 @@ All figures are single runs on a shared machine with a load average of 45 to 75,
 that took 30% of it in small bursts. `e50406d` then missed the 50 ms guard at p99.9: 50 / 73 at rest and 41 / 61 while folding, though with tracing on.
 
 `perf sched` showed why. The kernel takes a core from a busy thread only at its 4 ms tick, a request is half a dozen wake-ups, and each can wait behind every busy thread.
-Our `runtime.Gosched` calls meant nothing to the kernel. The busiest moments were collections: about 50 ms of processor time each, on eight threads, in a heap whose
-relay tail had two pointers for every span.
+Our `runtime.Gosched` calls meant nothing to the kernel. The busiest moments were garbage collections, of about 50 ms of processor time each, on eight threads. They were long because
+the relay's store of recent changes (its *tail*) had two pointers for every change.
 
-**Options,** with a probe at 100 requests a second for 12 s, beside two endless digests:
+**Options.** We sent 100 requests a second for 12 s, while two background jobs computed digests without a pause. *Niceness* is Linux's measure of low priority.
 
 | The background jobs | p90 | p99 |
 |---|---|---|
@@ -33,13 +33,13 @@ relay tail had two pointers for every span.
 | **have threads of their own, at niceness 5** | 6 / 8 | 15 / 19 |
 | … at 15 | 6 / 6 | 15 / 18 |
 
-The others were switches in a throwaway build. Four processors rather than eight were worse (p99 41 / 62 against 37 / 44). We took niceness 5, on one core only, and
+The others were switches in a throwaway build. Four of Go's threads rather than eight were worse (p99 41 / 62 against 37 / 44). We took niceness 5, on one core only, and
 the tail now keeps its rows in pages. With and without the lower priority, `ff140a4` gave 28 / 41 against 89 / 108 while folding, and 28 / 50 against 41 / 89 in a storm.
 The rejoin took 14.6 s against 16.0, and the fold 18.7 s against 14.2, though it also happened to use 7.6 s of processor against 4.9.
 The price is real on a core with nothing to spare: on 25 one-core VMs under full load, two folds outlasted the commit's 45 s wait.
 
 **A wrong guess.** We first lowered every job. The flush then fell behind, and on `churn` 30 writes were refused as busy. Flushes and the log's fsync now keep their priority.
-That exposed an older flaw: peers and clients were stopped by the same full memtable, though peers had filled it. Clients now get an eighth of their own. None was refused after that.
+That exposed an older flaw. When the buffer of recent changes (the *memtable*) was full, clients were refused along with peers, though peers had filled it. Clients now have an eighth of it to themselves. None was refused after that.
 
 ## Documents that everyone writes
 
@@ -64,15 +64,15 @@ With shedding forced at every chance, the merge model and 2,000 simulated histor
 | crowded documents kept decoded, for reads too and across flushes; lower priority (`8f06ec4`) | 108 / 192 | 158 / 281 |
 | a crowd's marks united before they are applied; memory reused (`ff140a4`) | 61 / 192 | 131 / 232 |
 
-The two seconds were meant to keep a replaced value from showing again as a conflict. But in the hottest field everyone has written within two seconds, so nothing was shed.
+The second row's delay of two seconds was meant to keep a replaced value from showing again as a conflict. But in the hottest field everyone has written within two seconds, so nothing was shed.
 The third row also made the stand-in more faithful: it had let every depot hear of a replacement at once, so no field was ever hot.
 
-**The guard is still missed.** Marks no longer grow with time, but a document with 2,400 entries that is not among the remembered takes
+**The guard is still missed.** Marks no longer grow with time, but a document with 2,400 entries that is not in the cache of busy documents takes
 milliseconds to read from every table, and writes queue behind one another. Their garbage brings a collection every three or four seconds.
 After a whole hour (`8f06ec4`) there are more and larger tables: 158 / 192 at rest, and 281 / 7,339 during a fold of 175 s.
 
-That run's audit found two documents showing their imported values again. The stand-in's writers had shed marks that they did not know they had, as it remembers slots
-only once a document is busy. A real writer reads its whole slot. The stand-in now keeps the mark on the imported value; the audit is unchanged.
+The check at the end of that run found two documents showing their first values again. That was the stand-in's fault. It remembers a slot's marks
+only once a document is busy, so its writers had dropped marks that they did not know they had. A real writer reads its whole slot. The stand-in now keeps the mark on the imported value; the audit is unchanged.
 A small swarm (`--depots 100 --docs 50 --rate 200 --epoch 4m`) gave 92 such answers before that, and none after.
 
 ## Durable writes

@@ -35,7 +35,7 @@ Runs went first until `c18ef13`. The last two rows differ in two things, so only
 **A wrong turn.** The first comparison, on links of a fiftieth, showed little: 85.7 s against 91.4. Shrinking a link had also shrunk each fetcher to three sources,
 and those who drew busy ones took four times as long as the rest. The simulation now sizes the number of sources for the real link.
 
-**Runs also overran the link.** They were allowed 92% of it, which forgot the acknowledgements of a download just as fast. On real machines live links had resent
+**Runs also overran the link.** They were allowed 92% of it. We had forgotten that a node is downloading just as fast, and that TCP's acknowledgements for that use the uplink too. On real machines live links had resent
 8 to 14% of their bytes where 1% are lost. The share is now 85%; the table was measured at 92%.
 
 **That was not the whole cause.** The kernel's own account of those links showed most of them still in BBR's first phase, pacing at 30 to 40 Mbit/s into a link of 15,
@@ -47,8 +47,8 @@ grew in proportion to the traffic, so the number of frames was the same at any r
 costs 16.1 bytes instead of 23.0, and the median lag is 170 ms instead of 140. At the full rate nothing changes.
 
 **Then the links outran the processor.** With runs half the size and less resent, one-core VMs received the backlog faster than they could write it out. A store that fell behind refused
-everything, live changes too, and the relay dropped runs that it had already unpacked: 53 refusals on 24 of 30 nodes, and a lag of 6.1 s at p99. Now a crowded node asks for no more runs,
-keeps those on their way packed in memory, and has half a memtable more for live changes.
+everything, live changes too, and the relay dropped runs that it had already unpacked: 53 refusals on 24 of 30 nodes, and a lag of 6.1 s at p99. Now a node that is behind asks for no more runs,
+keeps those on their way packed in memory, and has a reserve of buffer for live changes.
 
 The next run took 32.3 s against 46.3, with other changes too (flushes at full priority, a cheaper rebuild), and had no refusals. But the lag still reached 7.3 s in its worst second. Live frames were waiting behind runs on the slowest machines' loops. (The *loop* is the one thread that runs a node's protocols.) So runs were also set aside
 when they had taken more than 60% of the loop's time, provided that there are live changes to make way for. Unpacking them off the loop would not help on one core.

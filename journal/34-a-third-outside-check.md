@@ -46,8 +46,8 @@ The new cases can fail: v0.1.0 fails the flipped bit's case, and four of the fiv
 | `7e2325c` | 65 | 18 | 12 | 542,188 | 367 | 194 | 0 | 0 |
 | `96238b4` | 135 | 37 | 26 | 1,126,691 | 754 | 381 | 0 | 0 |
 
-The rounds had fresh seeds, three, five or seven nodes, 12 to 100 s of load, and a harmed disk each. Of the 290, 237 had the crowd, 163 held each node to one core, and 84 had
-a rotten log. At least 34 cuts outlasted the 20 s wait. Replaced values lingered as conflicts 44 times in all their reads, as the documents allow.
+The rounds had fresh seeds, three, five or seven nodes, 12 to 100 s of load, and one disk wiped, restored or damaged in each. Of the 290, 237 had the `--crowd` clients, 163 held each node to one core, and 84 had
+a bit flipped in a log. At least 34 cuts outlasted the 20 s wait. Replaced values lingered as conflicts 44 times in all their reads, as the documents allow.
 One `run` against five nodes, which were killed all at once, also passed, as did `go test ./internal/blackbox`, in 59 s on two cores. No power was cut.
 
 ## Where the check was wrong
@@ -57,7 +57,7 @@ One `run` against five nodes, which were killed all at once, also passed, as did
 | Seed 501533577 | A value lost from the crowded field | The write that replaced it had the number 0, which the judge took for no write | Numbers patches from 1 |
 | The first `orphans` | The damaged node never became ready | It was still cut off, and a damaged node answers 503 `repairing` until it has peers | Requires that answer |
 
-The second is a documented limit, but a hard one: **a depot that is offline, with damage that its log cannot mend, serves nothing until its link returns.**
+The second was a documented limit, since [removed](52-two-copies-and-an-inventory.md), but a hard one: **a depot that is offline, with damage that its log cannot mend, serves nothing until its link returns.**
 
 ## On the last fixes
 
@@ -75,8 +75,10 @@ Nothing was lost. We read this from the record's times and ids. The documents al
 | Never give up while the writer's depot is merely out of touch | It cannot be told from one that is destroyed, whose surviving writes would stay hidden until an operator removed it |
 | Offer a neighbour a node's later writers only once it has the earlier | Closes this case, though not a cause that is another depot's. It is the next thing to build |
 
-**Seed 476585236 was the check's mistake.** The last compaction finished an old proposal, which held a rival claim but not that rival's deletion, and so ousted a provisional document. The check allowed for that only
-if a `lost-claim` entry had been listed beforehand. It now also accepts a recorded rival, if two epochs were committed and every value is kept, and never lets a final document change. A review then found that too loose, as long-replaced creations counted as rivals, and narrowed it (`70ca233`). The same record holds under both.
+**Seed 476585236 was the check's mistake.** It expects a compaction of a quiet swarm to change nothing. But this one finished an epoch that had been proposed earlier, which held a rival's claim on a key and not that rival's later release.
+So a claim that was still provisional lost its key, as the rules allow. The check had allowed for that only if the rival had been listed in the quarantine beforehand.
+It now also accepts a rival that is in its own record, if two epochs were committed and every value is kept, and it never lets a final document change.
+A review then found that too loose, as creations that had long been replaced counted as rivals, and narrowed it (`70ca233`). The round's record passes under both rules.
 
 Real power cuts at `74dbcf7` are in [the results](54-first-results-on-vms.md#real-power-cuts).
 

@@ -11,13 +11,13 @@ A *fetch* is a neighbour's request for a run. A *holder* has the new snapshot, a
 2027-01-04
 
 **The problem.** Depots that had stayed in touch with one another took [69 and 83 s](54-first-results-on-vms.md) to rejoin, where lone ones took 49. We had blamed a metrics scan, fixed it, and got slower.
-This time we read the profile. After its swap a returning node spent 7 s of processor, and over 30 s by the clock, on reading and packing runs. From the code, three things compounded; the third of a backlog is our estimate, and was not logged:
+This time we read the profile. After its swap a returning node spent 7 s of processor, and over 30 s by the clock, on reading and packing runs. Reading the code showed three causes. (That a scan had room for a third is our estimate, and was not logged.)
 
 - Each held the whole group's backlog, but a scan has room for only about a third of it, and kept the writers with the lowest ids. So **all twenty read the same third**, then the next, then the last.
 - A scan packed every run that it had guessed at before it sent any.
 - A fetch that was waiting for a scan stayed put, even when another neighbour had since come by the run.
 
-**Options.** In the relay's simulation, a third return with everything, a scan takes 10 s and has room for a third, packing is free, and the links need 7.5 s. Four seeds each:
+**Options.** We simulated the relay alone. A third of the nodes return, each holding the whole backlog. A scan takes 10 s and has room for a third of it, packing is free, and the links need 7.5 s. Each case had four seeds.
 
 | | 60 nodes | 180 nodes (300 in the first row) | Scans for each depot |
 |---|---|---|---|
@@ -41,5 +41,5 @@ Not built:
 The simulator objected (seed 3002808): with two jobs for each tiny piece, two joining depots never caught up with a busy writer. The scan's own job now packs those.
 
 **On real machines** the case then took 31.6 and 35.7 s, but on VMs about 1.5 times as fast and with a smaller difference, so not all of that is this change. (On VMs as slow as the first, the final build took 43.1 s, again with a smaller difference.) They showed one more flaw. A returning depot at first
-knows of one holder and many fellows, gave the fellows its places for sources, and kept them: it sent 17 MB of snapshot while the median holder sent 1.4. It now tries holders as it hears of them, backing off
+knows of one holder and many fellows. It took the fellows as its sources, and kept them. So a returning depot sent 17 MB of snapshot, while the median holder sent 1.4. It now tries holders as it hears of them, backing off
 when they are busy. With 90 simulated depots and two seeds, that took the rejoin from 14.8 and 14.2 s to 13.7, and a returner's uplink from 75% full to 60%.

@@ -15,7 +15,7 @@ reading them three more times at 1.2, the memtable at 0.75, and flushing it, in 
 
 **What was kept.**
 
-1. **An outline** (`cea4a9a`). Unpacking has every row in hand, so it notes where each ends and what they need, and keeps the packed bytes. The gate and the overlay parse nothing, and the log holds the run as it came.
+1. **An outline** (`cea4a9a`). While a run is being unpacked, we note where each row ends and which changes it builds on, and we keep the packed bytes. Later steps then need not parse it again, and the log stores the run as it came.
 2. **A respite** (`9e80028`). While runs pour in, up to three full memtables are frozen and not flushed. Nobody waits for a flush, so this moves it past convergence; it saves no work.
    Freezing was chosen over one large memtable, which would grow its index under the readers' lock, and stay in memory for a whole flush more.
 

@@ -27,7 +27,7 @@ Old seeds keep their requests and faults.
 
 ## How to know the right answer
 
-- **A glimpse ends after so many bytes, not seconds.** Links take varying times to come up, so a fixed time would seldom fall in mid-backlog. The report counts the scrapes at which changes were waiting, which shows that the aim is true.
+- **A glimpse ends after so many bytes, not seconds.** Links take varying times to come up, so a fixed time would seldom fall in mid-backlog. The report counts how often a node's metrics showed changes waiting for their causes, which confirms that the cut does fall in mid-backlog.
 - **Backlogs use the same kinds of key as the ordinary load, in batches of 400.** So all the existing checks judge them. New keys keep being added, so that each backlog has creations, and other writers' edits of them.
 - **A tally is judged by sums,** since a pool has no writer. Each increment adds to a common total and to its client's own field, and the one delete pins what it saw.
 - **Unshared writes** are the difference between a node's last acknowledged change and the most that any other node's clock admits to.
@@ -45,7 +45,7 @@ The first two came in the first round of their kind. Each was fixed in the store
 
 ## Where the check was wrong
 
-**Seed 339606730** had a discard take 3,019 more than the audit had listed. Two late epochs had come in between, and pooled three writers' entries into the one discarded. The check now lists the entry again just before,
+With **seed 339606730,** discarding a quarantine entry removed 3,019 more from a counter than the check had seen in that entry. Two epochs had come in between, and had pooled three other writers' entries into it. The check now lists the entry again just before,
 and requires that exactly that much goes. An operator runs the same risk, so we documented it: discard only entries that are `final`.
 
 ## Every round

@@ -14,7 +14,7 @@ The *floor* is the least time in which the links could carry the bytes.
 
     tideline bench rejoin --workload large --depots 15 --docs 2000 --hours 0.6 --net-effect --link leo --writes stopped --seed 71
 
-**A wrong guess.** We thought that its few heavy changes were being followed as live traffic, and weighed a gap in bytes as well as in changes. That gave 46.7 s. A log of every run sent then showed
+**A wrong guess.** We thought that its few heavy changes were being sent one by one, as live traffic, so we measured a gap in bytes as well as in changes. That gave 46.7 s. A log of every run sent then showed
 the backlog going out in many pieces, **each to every neighbour in turn.** Fairness kept the neighbours level, so none ever had anything to give another. `freight` never showed it, as its backlog is one piece.
 
 **The cure** is BitTorrent's for a lone seed. A source first serves whoever wants the piece that it has sent least often, so one neighbour gets ahead. The others may then ask that neighbour for their next piece, although it has only part of the backlog.

@@ -21,7 +21,7 @@ every seven seconds. The snapshot was a single range, nothing was ever verified,
 
 The last was an older flaw, which a crash between finishing and adopting would also have met.
 
-**Why not always finish?** Sources keep an old epoch only for those who are already connected, so the fetch might end up with one slow source, or with fellow fetchers who all lack the same range.
+**Why not always finish?** A source keeps an old epoch only for the fetchers that are already connected to it, so the fetch might end up with one slow source, or with fellow fetchers who all lack the same range.
 **Why keep the doubling?** Our first rule gave time only to a fetch that was receiving. In simulation the abandoned bytes clogged the link, so the next fetch was overtaken before it had begun to receive.
 
 **What a review then found.** Building on an unadopted ancestor meant reading its index, and an unreadable sector there failed every build. Such an index is now passed over.

@@ -16,7 +16,7 @@ Four kinds of work compete: clients, live changes, the builder, and the backlog 
 ## What we changed
 
 1. **The builder goes before fellows' backlogs** (`8c178a2`). Nobody who stayed can have a depot's writes until it swaps, so unpacking its fellows' runs first only delays that. Holding runs back for the whole fetch would
-   waste idle uplinks where the links are the limit. So they wait only while the builder has work in stock.
+   waste idle uplinks where the links are the limit. So they wait only while the builder has ranges waiting to be built.
 2. **Runs are unpacked by a job** (`43a0440`). We had [passed this over twice](39-taking-in-a-backlog.md), as it saves nothing on one core. But a trace on a slowed core showed calls waiting up to 600 ms for the loop while runs came in, and every live change
    that passes through a node waits for its loop. The changes that follow a run now wait with it. This replaced the limit on runs' share of the loop, which had never been shown to help.
 3. **A memtable's index grows in small steps** (`3510d0d`). Traces showed reads and writes waiting 20 to 37 ms for its lock. Adding 600,000 keys, the longest hold fell from 20 to 29 ms to 2 to 4, in three runs each.
@@ -53,5 +53,5 @@ There is no single stall. In eight seconds of one returning VM's kernel trace, t
 A slow request's thread is ready to run and is not running, a few milliseconds at each of many steps. And **a VM whose core is full loses about a tenth of it to the host, and at times stands still for 100 ms,** as a real-time thread that only sleeps could see.
 At a first look, nearly all slow reads fell in those gaps. No order of work inside the node can cure that. Leaving the core a fifth idle might, but would cost a builder with 28% most of its share. Not built.
 
-**Wrong guesses.** We blamed the collector, and the two small objects that a snapshot keeps for each block. Gathering them took a mark from 3.5 ms to 2.6, and we threw that away uncommitted.
+**Wrong guesses.** We blamed the collector, and the two small objects that a snapshot keeps for each block. Gathering those into arrays took the collector's marking from 3.5 ms to 2.6, and we threw that away uncommitted.
 Go's monitor thread wakes 1,000 times a second on a busy node, for 1.9% of a core; a timer slack of 1 ms made that 0.8%, but the program would have to start itself again to set it.

@@ -29,7 +29,7 @@ building and scanning, so **this says nothing about the processor.** The old bui
 ## What the time was
 - **Six seconds for the manifest,** on one cold connection, while the others stayed cold. A range can be asked for by its number, so the fetch now guesses that it lacks them all, and asks for some in its first message.
   Splitting the manifest among sources was not built: by our estimate it would start three seconds later, and could not say who had sent a wrong part.
-- **Windows collapsed.** They shrank by one for each late piece, and one lost packet makes a whole window late. A window is now what its source delivers in two and a half round trips.
+- **Windows collapsed.** A window shrank by one range for each range that came late, and one lost packet makes a whole window late. A window is now what its source delivers in two and a half round trips.
   Then they overshot, having grown on a stretch of small ranges, and the endgame repeated 2.7 MB of 13. So each source is now asked for ranges from all over the snapshot. That costs holders a seventh more differences in [the simulated storm](11-the-fetch-storm.md).
 - **Eight connections start slowly.** Where the round trip is over half a second, a node now has three times as many links, and dials them all at once. It goes by the best round trip that it has seen, or a busy core would pass for a long path.
 - **BBR shuts a connection to four packets every ten seconds,** for two round trips. Links that were made together did so together, and then overran the queue. Setting BBR anew every eight seconds prevents it.

@@ -12,7 +12,7 @@ A *promise* here is a node's word that a run is on its way to it, which is known
 
 **The problem.** With [the fetch mended](46-a-long-path.md), the backlog still took 35 s on `geo`, where the links need 14. A log of every fetch showed where they went. All figures are single runs in that entry's rig.
 
-- **Each hop took seven seconds:** a round trip to hear and ask, four or five on a cold connection, and one for a loss. A run was passed on only once whole, so those who stayed were idle for 15 s after the swaps.
+- **Each hop took seven seconds:** one round trip to hear of a run and ask for it, four or five for TCP to get up to speed, and one to mend a lost packet. A run was passed on only once whole, so those who stayed were idle for 15 s after the swaps.
 - **The mesh cut links that were at work.** At the swap, links between epochs became surplus, and each node shed its oldest. Nothing is shed now for 45 s after a swap.
 - **Fetches moved too readily,** after little more than a round trip, and often just as their source began. A tenth of the bytes were sent twice. A move now waits for eight round trips, and a short line counts in choosing a source.
 - **Small things waited behind large ones:** the last few bytes of a run waited for every other run to have a turn, and another writer's single change waited for a whole run. Both now go first.

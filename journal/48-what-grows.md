@@ -28,7 +28,7 @@ We folded 48 hours of `freight` at 60 depots, and weighed the difference for the
 |---|---|---|---|---|---|---|---|
 | real nodes' difference, kB | 214 | 237 | 237 | 252 | 272 | 286 | 296 |
 
-**The steps come every ten hours, when the workload returns to its first documents.** Their counters then have old tallies, which a difference lists, and then pools, which it sends. The net change has neither.
+**The steps come every ten hours, when the workload returns to its first documents.** On the second visit their counters have old tallies, which a difference must list, and on the third they have pools, which it must send. The net change counts neither.
 The real nodes also take a step in their second round, with a fifth more documents changed. We put that down to the live load, which leaves later epochs straddling the workload's hours.
 They were still gaining under 1% a round at the end. Some of that is the sums' digits, and we did not account for it all.
 

@@ -13,7 +13,7 @@ That saves too little to see in a whole rejoin. A second idea, copying a documen
 On one core, a rejoin waits for two things: rebuilding the snapshot, and unpacking everyone's runs. We looked for a third off either. **Unpacking lost over a third; the rebuild did not.**
 
 ## Runs
-[Journal 39](39-taking-in-a-backlog.md) found that only fewer flags would help. Most belonged to numbers, each of which walked a tree of about eight.
+[Journal 39](39-taking-in-a-backlog.md) found that only fewer flags would help. Most flags belonged to numbers, each of which took about eight.
 
 Now a number is one symbol, for its length and first bits, and the rest go as they are. Symbols with the same odds are stored together, with a table (FSE), and decoded a page at a time.
 Pages lie in the order in which they are first needed, so [the format](../docs/formats/runs.md) names none, and one piece of code still runs both ways. Flags that are truly yes or no still learn as they go.

@@ -23,7 +23,7 @@ and we used the nodes' metrics to see whether the check's stories reach the chan
 | with `--heavy 256` | 14 to 25 MB | 0.4 s |
 
 Each row is from one or two rounds, sampled twice a second. So the old backlogs were large enough to be sent in many chunks, but small beside a node's buffers. `--heavy` and `--serve` are new; no round had set `--uplink`.
-A story also waits twelve round trips longer for a return's bytes before it strikes, so that on a long path the blow can fall in mid-backlog. That changed before any round had failed. No check changed.
+A story also waits twelve round trips longer before it cuts or kills a returning depot, so that on a long path the fault can still fall in mid-backlog. That changed before any round had failed. No check changed.
 
 ## What it found
 

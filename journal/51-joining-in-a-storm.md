@@ -27,7 +27,7 @@ Serving as soon as there is a snapshot would be simpler, but at full size would 
 
 ## A long path and eager operators (seed 125160871)
 
-Requests made an epoch every three round trips, and the smallest fetch takes six. Only the timer waited for a neighbour that was behind. Now a request does too, for 16 round trips: 20 s on `geo`, and under 2 on `leo`.
+The check kept asking for compactions, and got an epoch every three round trips, while the smallest fetch takes six. A compaction by the timer waited for a neighbour that was behind, but a requested one did not. Now a request does too, for 16 round trips: 20 s on `geo`, and under 2 on `leo`.
 It had failed 4 times of 4, and then passed 6 of 6. (A first draft answered `no_quorum` while it waited. The unit tests caught that, and we stopped its six rounds unfinished.) A request made at a depot that is not the laggard's neighbour still does not wait.
 
 ## From the simulator
