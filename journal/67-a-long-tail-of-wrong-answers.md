@@ -76,7 +76,8 @@ Each of these had made the model refuse an answer that the rules allow. Each all
 | a claim's value is gone once its own depot wrote over it and another write replaced that | it was written over by its own writer |
 | equal values of different writes are not confused, in three places | the model follows writes by their values |
 
-Two allowances are for limits of the system, and are in [the promises](../docs/promises.md#rarer-limits): an epoch remembers only the latest put that wrote no value, and a batch may be split if damage destroys a delete that it built on.
+One allowance is for a limit of the system, and is in [the promises](../docs/promises.md#rarer-limits): an epoch remembers only the latest put that wrote no value.
+We had made a second, for a batch that was split when damage destroyed a delete that it built on. The same fault then overturned a final claim, so we fixed it and took the allowance away.
 
 The model also became stricter. A put may not write an unchanged field, and a write made after a deadline must be listed. Tales now write through the same compacted cache as a real node, which found a fault at once.
 

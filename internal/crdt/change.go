@@ -187,6 +187,7 @@ func (c *Change) Finish() []Doc {
 		now, p := &c.rec.parts[0], &c.extended.parts[0]
 		if p.is(leavesEmpty) {
 			p.flags |= everReleased
+			p.retaken = c.rec.last
 		}
 		p.life, p.flags = now.life, p.flags&^leavesEmpty|now.flags&leavesEmpty
 		c.extended.last = c.rec.last

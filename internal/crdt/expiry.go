@@ -30,7 +30,7 @@ func (s *State) Expires() int64 {
 // the expired incarnation, and starts another.
 func (s *State) At(now int64) *State {
 	if deadline := s.Expires(); deadline != 0 && deadline <= now {
-		s.expired, s.expiredAt = true, deadline
+		s.expired, s.deadline = true, s.latestExpiry()
 		s.leaves = s.leaves[:0]
 	}
 	return s
@@ -39,9 +39,11 @@ func (s *State) At(now int64) *State {
 // outlives reports whether an entry of an expired document was written after the deadline.
 // Its writer cannot have known of that deadline, so it is quarantined rather than expired.
 func (s *State) outlives(e *Entry) bool {
-	isWrite := e.Kind.isContent() && e.Kind != Expiry || e.Kind == Tally
-	return s.expiredAt != 0 && isWrite && e.Time >= s.expiredAt
+	return s.expired && e.isWrite() && e.Time >= s.deadline.Deadline() && !covers(s.deadline.Marks, e.Dot())
 }
+
+// isWrite reports whether an entry puts something in its document.
+func (e *Entry) isWrite() bool { return e.Kind.isContent() && e.Kind != Expiry || e.Kind == Tally }
 
 // setExpiry gives the document a deadline, or with zero takes it away.
 func (ed *editor) setExpiry(deadline int64) {
@@ -49,6 +51,12 @@ func (ed *editor) setExpiry(deadline int64) {
 	e := Entry{Life: ed.into, Kind: Expiry, Value: string(wire.AppendVarint(wire.AppendVarint(nil, deadline), ttl)), Time: ed.by.Time}
 	if seen := ed.latestExpiry(); seen != nil {
 		e.Time = max(e.Time, seen.Time+1)
+	}
+	// A faster clock may have written what we see. That must not pass for a write after the deadline.
+	for i := 0; i < len(ed.entries) && deadline != 0; i++ {
+		if seen := &ed.entries[i]; seen.Time >= deadline && seen.isWrite() && ed.inForce(i) {
+			e.Marks = raise(e.Marks, seen.Dot())
+		}
 	}
 	ed.emit(e)
 }

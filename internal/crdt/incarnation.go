@@ -154,9 +154,16 @@ func (s *State) applyEnd(l *life, i int) {
 	}
 }
 
-// chooseRoots lets an exclusive incarnation oust the others that stand.
+// chooseRoots lets an exclusive incarnation oust the others that stand. There are two only
+// if damage has destroyed the delete between them, and then the later must win.
 func (s *State) chooseRoots() {
-	winner := slices.IndexFunc(s.lives, func(l life) bool { return l.fate == standing && l.created.Value == exclusive })
+	winner := -1
+	for i := range s.lives {
+		l := &s.lives[i]
+		if l.fate == standing && l.created.Value == exclusive && (winner < 0 || later(l.created, s.lives[winner].created)) {
+			winner = i
+		}
+	}
 	for i := range s.lives {
 		switch l := &s.lives[i]; {
 		case l.fate != standing:

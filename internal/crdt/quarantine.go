@@ -183,6 +183,9 @@ func (q *quarantine) add(at int32, e *Entry, added amount) *Held {
 // addLife adds what is left in an incarnation that does not stand, or has expired.
 func (q *quarantine) addLife(l *life) {
 	reason := [...]Reason{orphaned: Orphaned, standing: Deleted, deleted: Deleted, lost: LostClaim}[l.fate]
+	if reason == LostClaim && l.created != nil && l.created.Value == exclusive && q.inForce(l.lo) {
+		reason = Deleted // its claim stands, so it has lost to a delete: see [State.chooseRoots]
+	}
 	first := len(q.held)
 	add := func(e *Entry, added amount) *Held {
 		at := first + slices.IndexFunc(q.held[first:], func(h Held) bool { return h.Writer == e.Writer })

@@ -386,7 +386,8 @@ func (r *Replay) holds(at turn, rec *record, p *part, resumed bool) bool {
 		}
 	}
 	if resumed {
-		return followsItself || p.is(everReleased)
+		// If the chain took the key again after the cut, the rest is a claim on an empty key.
+		return followsItself || p.is(everReleased) && !r.cut.Covers(clock.Dot{Writer: rec.id.Writer, Seq: p.retaken})
 	}
 	return r.lines[p.number].base.allows(p, r.cut)
 }

@@ -31,17 +31,17 @@ type status struct {
 
 // State is one document, resolved. It is not safe for concurrent use.
 type State struct {
-	entries   []Entry
-	ctx       Context
-	status    []status // by entry
-	lives     []life   // in entry order
-	roots     []*life  // the incarnations that stand; the first takes new values
-	guarded   bool     // some entry is
-	removes   bool     // some entry is a tombstone
-	expiredAt int64    // the deadline, if it has expired
-	expired   bool     // see [State.At]
-	cells     []cell   // what the standing incarnations hold, in path order
-	leaves    []leaf   // how that is shown; see [layout]
+	entries  []Entry
+	ctx      Context
+	status   []status // by entry
+	lives    []life   // in entry order
+	roots    []*life  // the incarnations that stand; the first takes new values
+	guarded  bool     // some entry is
+	removes  bool     // some entry is a tombstone
+	deadline *Entry   // that it has passed, if it has expired
+	expired  bool     // see [State.At]
+	cells    []cell   // what the standing incarnations hold, in path order
+	leaves   []leaf   // how that is shown; see [layout]
 
 	guards guards
 

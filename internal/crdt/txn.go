@@ -105,7 +105,9 @@ type part struct {
 	level         uint64 // see [State.poolLevel]
 	// expiry is, if the writer found the document expired, the Time of that deadline.
 	expiry int64
-	flags  partFlags
+	// retaken is, in a chain of claims, the last change that took the key again after a release.
+	retaken clock.Seq
+	flags   partFlags
 }
 
 type partFlags uint8
@@ -148,6 +150,9 @@ func (p *part) append(b []byte, names *numbering) []byte {
 	}
 	b = names.appendDots(names.appendDots(names.appendDots(b, p.follows), p.lives), p.dead)
 	b = wire.AppendVarint(names.appendDot(b, p.life), p.expiry)
+	if p.is(everReleased) {
+		b = wire.AppendUvarint(b, uint64(p.retaken))
+	}
 	if p.is(doubts) {
 		b = names.appendDots(b, p.doubtful)
 	}
@@ -215,6 +220,9 @@ func (d *recordDecoder) readPart(r *wire.Reader, names *numbering) *part {
 	p.lives = d.readDots(r, names)
 	p.dead = d.readDots(r, names)
 	p.life, p.expiry = names.readDot(r), r.Varint()
+	if p.is(everReleased) {
+		p.retaken = clock.Seq(r.Uvarint())
+	}
 	if p.is(doubts) {
 		p.doubtful = d.readDots(r, names)
 	}

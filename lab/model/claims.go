@@ -99,7 +99,7 @@ func (k *key) checkClaims() {
 // listed as lost, and that one which lost is listed on each of its keys.
 func (k *key) checkWhole(e *edit) {
 	w := e.write
-	if k.shows(e) && slices.ContainsFunc(w.edits, k.listedAsFallen) && !k.touchedByLoss(w) {
+	if k.shows(e) && slices.ContainsFunc(w.edits, k.listedAsFallen) {
 		k.fail(BatchIsWhole, "%v shows, though its write is listed as lost", e)
 	}
 	if !k.of(e).fell {

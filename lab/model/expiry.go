@@ -46,7 +46,7 @@ func (k *key) mayHaveGoneWithItsDocument(e *edit) bool {
 		return false
 	}
 	return slices.ContainsFunc(k.edits, func(t *edit) bool {
-		inTime := e.time() < t.deadline() || e.unreliableTime || k.foldedAtAWrongTime(e) || t.Op == Retry
+		inTime := e.time() < t.deadline() || t.holds(e) || e.unreliableTime || k.foldedAtAWrongTime(e) || t.Op == Retry
 		return t.TTL > 0 && t.deadline() <= k.horizon(k.name) && inTime && (e.TTL == 0 || !e.saw(t))
 	})
 }
