@@ -66,6 +66,7 @@ func (s *State) expire(at *Folding) {
 	if deadline == 0 || deadline > at.Time || s.hasWaiting() {
 		return
 	}
+	s.weigh(Prune(slices.Clone(s.entries)), at) // the delete must name the same values on every node
 	s.At(deadline)
 	ed := editor{State: s, change: new(Change), draft: new(draft), by: Author{Time: deadline}}
 	for _, l := range s.roots {

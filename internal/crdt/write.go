@@ -65,8 +65,8 @@ func (c *Change) Edit(key string, s *State, edit Edit, by Author) ([]Entry, erro
 	} else if edit.TTL < 0 || edit.op == Put && ed.Expires() != 0 {
 		ed.setExpiry(0)
 	}
-	wroteContent := slices.ContainsFunc(ed.out, func(e Entry) bool { return e.Kind.isContent() })
-	if edit.op == Put && !wroteContent {
+	wroteValue := slices.ContainsFunc(ed.out, func(e Entry) bool { return e.Kind == Value || e.Kind == Create })
+	if edit.op == Put && !wroteValue {
 		ed.emit(Entry{Life: ed.into, Kind: Touch, Time: by.Time})
 	}
 	return ed.finish(), nil

@@ -153,7 +153,8 @@ func (m *reference) adopted(id epoch.ID, manifest *snapshot.Manifest) error {
 }
 
 // fold makes the next epoch's documents. It requires that this changes nothing
-// that a client can see, but for expiry and the listing of orphans.
+// that a client can see, but for expiry and the listing of orphans, and that a node
+// which was sent the changes as pruned runs would fold the same.
 func (m *reference) fold(parent, next *modelEpoch) error {
 	before := m.outlook(parent, next.Cut)
 	next.docs, next.eras = maps.Clone(parent.docs), maps.Clone(parent.eras)
@@ -169,6 +170,10 @@ func (m *reference) fold(parent, next *modelEpoch) error {
 		changed := len(m.between(key, parent.Cut, next.Cut)) > 0
 		if changed || parent.committed(key).Unsettled() {
 			next.docs[key] = new(crdt.State).Fold(nil, before.entries(key), at)
+			pruned := crdt.Join(nil, parent.docs[key], crdt.Prune(m.between(key, parent.Cut, next.Cut)))
+			if again := new(crdt.State).Fold(nil, pruned, at); !slices.EqualFunc(again, next.docs[key], sameEntry) {
+				return fmt.Errorf("pruning changed how %s folds, from\n\t%+v\nto\n\t%+v", key, next.docs[key], again)
+			}
 		}
 	}
 	after := m.outlook(next, next.Cut)
@@ -182,6 +187,10 @@ func (m *reference) fold(parent, next *modelEpoch) error {
 		}
 	}
 	return nil
+}
+
+func sameEntry(a, b crdt.Entry) bool {
+	return string(crdt.AppendEntry(nil, &a)) == string(crdt.AppendEntry(nil, &b))
 }
 
 // between joins a key's changes that upto covers and after does not.
