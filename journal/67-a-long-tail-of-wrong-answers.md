@@ -36,6 +36,7 @@ Both c's conditional delete and d's batch stood. Each such tale is now a file in
 | A claim fell with no rival | An epoch held a delete but not the claim that the delete had seen | The document's absence was taken for a rival's work |
 | A claim or retry fell on its own depot | Six different ways | The writer works out from one document what the replay will later ask of it, and the two disagreed |
 | A retry or discard was undone | The entry had grown by the next epoch | Its first change number was the evidence that it was still the same entry, and that number moves |
+| Nodes folded different bytes | One node raised an alarm, and fetched the epoch instead | Three parts of the fold looked at values that some nodes had pruned. The fold now prunes its input first |
 | A replaced value came back | On a replica that lacked a third depot's removal | A depot's new value stopped naming what its old one had replaced |
 
 Nearly all need three things at once: a claim that falls, a change that arrives without another that it had seen, and a fold between the two. That is why short runs missed them, and it is just what a storm of returning depots produces.

@@ -36,6 +36,9 @@ const clockSlack = 60_000
 // The result depends only on which changes the cut covers, and not on whether they came
 // one by one or as pruned runs. That is what lets every node fold the same bytes.
 func (s *State) Fold(dst, entries []Entry, at *Folding) []Entry {
+	if slices.ContainsFunc(entries, isTombstone) { // some nodes have pruned them, so all do
+		entries = Prune(slices.Clone(entries))
+	}
 	s.weigh(entries, at)
 	s.expire(at)
 	f := folder{State: s, at: at, out: slices.Grow(dst[:0], len(entries))}
@@ -66,7 +69,6 @@ func (s *State) expire(at *Folding) {
 	if deadline == 0 || deadline > at.Time || s.hasWaiting() {
 		return
 	}
-	s.weigh(Prune(slices.Clone(s.entries)), at) // the delete must name the same values on every node
 	s.At(deadline)
 	ed := editor{State: s, change: new(Change), draft: new(draft), by: Author{Time: deadline}}
 	for _, l := range s.roots {
@@ -210,7 +212,7 @@ func (f *folder) field(l *life, lo, hi int) {
 	for i := lo; i < hi; i++ {
 		e := f.entries[i]
 		isValue := e.Kind.class() == Value
-		if !f.inForce(i) || !isValue && e.Kind != Removal || isValue && f.removedByItsWriter(i) {
+		if !f.inForce(i) || !isValue && e.Kind != Removal {
 			continue
 		}
 		for _, m := range e.Marks {
@@ -352,7 +354,7 @@ func (f *folder) outlasts(i int) bool {
 	case st.verdict == Stands:
 		return false
 	case st.verdict == Waits:
-		return e.Kind.class() != Value || !f.removedByItsWriter(i)
+		return true
 	case e.Kind == Record || e.Kind == Lost:
 		return false
 	}
@@ -404,8 +406,7 @@ func (f *folder) undecidedAndFallen() {
 // Of an edit with one, the snapshot's claims tell that it fell: see [mustHold].
 func (f *folder) mayBeBuiltOn(i int) bool {
 	e := &f.entries[i]
-	isValue := e.Kind == Value && !f.removedByItsWriter(i) // another node may have pruned such a one
-	isEdit := isValue || e.Kind == Removal || e.Kind == End || e.Kind == Lost
+	isEdit := e.Kind == Value || e.Kind == Removal || e.Kind == End || e.Kind == Lost
 	if l := f.life(e.Life); !isEdit || l == nil || l.fate != standing {
 		return false
 	}

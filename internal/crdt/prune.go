@@ -20,7 +20,7 @@ import (
 //     and still shows what they take away.
 //   - Tallies, as a Reset would take a missing one to be part of the sum.
 func Prune(entries []Entry) []Entry {
-	if !slices.ContainsFunc(entries, func(e Entry) bool { return e.Kind == End || e.Kind == Removal }) {
+	if !slices.ContainsFunc(entries, isTombstone) {
 		return entries
 	}
 	dead := make([]bool, 0, 64)
@@ -35,6 +35,8 @@ func Prune(entries []Entry) []Entry {
 	}
 	return out
 }
+
+func isTombstone(e Entry) bool { return e.Kind == End || e.Kind == Removal }
 
 // Compact returns the entries without the removed fields and deleted incarnations that
 // can never matter again on this replica, or nil if there are none. It is for a cache:
@@ -103,8 +105,8 @@ func (s *State) isSpent(lo, hi int, one *Entry) bool {
 		if e.Guarded != one.Guarded || e.Guarded && e.txn() != one.txn() || !allKnown(e.Marks, s.ctx) {
 			return false
 		}
-		isTombstone := e.Kind == Removal || e.Kind == End && len(endingOf(e).unshown) == 0
-		if !isTombstone && s.status[i].wear != removed {
+		isPlainTombstone := e.Kind == Removal || e.Kind == End && len(endingOf(e).unshown) == 0
+		if !isPlainTombstone && s.status[i].wear != removed {
 			return false
 		}
 	}
