@@ -93,6 +93,9 @@ func (d *depot) outlook() outlook {
 	if last := d.lastOutlook; last.epoch != on || last.madeAt != m.revision || !maps.Equal(last.clock, d.clock) {
 		d.lastOutlook = m.outlook(on, d.clock)
 	}
+	if d.s.wrongClockIn == 0 && d.misreadsTime() {
+		d.s.failf("%s goes by the time %v, though no clock has been wrong", d.Name, d.replica.TimeOfDay())
+	}
 	d.lastOutlook.now = d.replica.TimeOfDay().UnixMilli()
 	return d.lastOutlook
 }
