@@ -10,6 +10,7 @@ work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 [ $# -gt 0 ] || set -- "$here"/*.patch
 
+go -C "$root" test -c -o "$work/sound" ./lab/sim
 missed=0
 for bug in "$@"; do
 	file=$root/$(sed -n 's|^+++ b/||p' "$bug")
@@ -19,6 +20,11 @@ for bug in "$@"; do
 	"$work/sim" -test.run 'TestHistories$' -test.timeout 1h -histories "${HISTORIES:-5000}" >"$work/out" 2>&1 || true
 	# Seeds count from 1, so the lowest to fail is the number of histories needed.
 	caught=$(sed -n 's/^.*: seed \([0-9]*\): at [^ ]* /\1 /p' "$work/out" | sort -n | head -n 1 | cut -c 1-100)
+	# A history that fails without the planted bug too shows nothing about it.
+	if [ -n "$caught" ] && ! "$work/sound" -test.run 'TestHistories$' -seed "${caught%% *}" -histories 1 >/dev/null; then
+		echo "seed ${caught%% *} fails with no bug planted" >&2
+		caught=
+	fi
 	printf '%-32s %s\n' "$(basename "$bug" .patch)" "${caught:-NOT CAUGHT}"
 	[ -n "$caught" ] || missed=1
 done
