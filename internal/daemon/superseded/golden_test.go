@@ -1,0 +1,18 @@
+package superseded
+
+import (
+	"testing"
+
+	"github.com/tidewater-freight/tideline/lab/golden"
+)
+
+func TestGoldenRecords(t *testing.T) {
+	value := Value{Key: "crane\x00/1", Field: "/ship", Value: []byte(`{"name": "Ada"}`), Change: "7-3", Time: 1_800_000_000_000, By: "oslo"}
+	var file golden.File
+	file.AddLine("version %s, prefixes %s", formatVersion, stateKey+copyPrefix+ownPrefix+progressPrefix+serialPrefix)
+	file.Add("place", []byte(value.place()))
+	file.AddLine("record %q", marshal(record{Value: value, Serial: 4, Age: 5}))
+	file.AddLine("left %q", marshal(record{Value: Value{Key: value.Key, Left: []byte(value.place())}, Serial: 6}))
+	file.AddLine("state %q", marshal(state{Owner: "bergen", Age: 5, Serial: 6, ID: "id", Keeper: "oslo", Sent: 4, Absorbed: []string{"old"}}))
+	file.Check(t, "records")
+}
