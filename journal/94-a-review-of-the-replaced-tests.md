@@ -1,0 +1,78 @@
+# A review of the replaced tests
+
+**Status:** done on 2027-01-05, for the changes from `d43f095` on.
+
+**Summary:** replacing the merge and the transfer of bulk data removed or renamed 79 tests, and changed many more. We compared each with what took its place. Most are as strict, or went with the part that they tested.
+Three checks and two bounds had become weaker, and were tightened. The first full runs afterwards found six bugs in the product, which were fixed without touching the tests that found them.
+
+## The problem
+
+A fault test that fails must be answered by fixing the system. But a redesign has to change tests, and a bound can slip in such a change without anyone deciding that it should.
+So we listed the test functions at both commits, compared every function that exists in both, and read every rule by which the simulator and the check from outside excuse a node.
+
+## Tests that were removed
+
+| Tests | What took their place | Verdict |
+|---|---|---|
+| The causal gate's 12, and 4 in the simulator | `waiting_test.go` tells the same stories. It requires that the edit is hidden, and that nothing else is held back | As strict, under the new rule |
+| The old merge's model, and its tests of pruning, marks and discards | `lab/model`, which shares no code with the merge and judges every simulated answer; stories in `crdt` | Stricter on claims. See the excuses below |
+| The ledger, the anchor, and damage to the log | `TestAnyHarmToOneFileIsNoticedAndCostsNoWrite` harms every file in six ways, and swaps it with every other | Stricter: a write that could be lost with an alarm must now survive |
+| Deferred flushes (6, in `55c4dc4`) | Nothing, as the feature is gone. Damage while a flush is held up is still a fault in the simulator | Accepted |
+| Parking of live changes behind a run (2) | Nothing is parked now; the changes come from the tail | Accepted |
+| The old benchmark's checks | `TestAFalseAcknowledgementIsCaught`, and the rig's other tests | As strict |
+| Bounds on rejoin's messages | `FuzzMessages` in `transfer`, and a test that any flipped bit is noticed | Accepted, though no test names each bound |
+
+## Tests that were changed
+
+| Test | Change | Verdict |
+|---|---|---|
+| The empty-disk tests | They no longer assert a wait of 10 s. They require that the node never denies a committed write, beside one laggard and beside two | Stricter, as the rule is. One lost the case of an epoch that comes before the node serves, which `TestAnEmptyDiskServesThoughEpochsKeepOvertakingIt` has |
+| `TestRolloutKeepsTreesAndTail` | It plays 60 seeds, and not one. The worst delivery under random loss may take 2 s, where it was 1 s. But 99.9% must take under 1 s, and so must all when one loss is placed in the rollout | Accepted: the old bound failed on 16 of 60 seeds with no rollout at all |
+| The mesh's bound of 16 neighbours | It was checked at every event, and now only once a swarm has settled | Accepted: a hub must now take in a depot that has nowhere else to go |
+| The bound on a hub's load | It is rounded once, where it was rounded twice | Accepted: it differs by at most one link |
+| `TestABusyStoreHoldsUpRunsButNotLiveChanges` | The bound on bytes went from a half to two thirds | **Restored.** It passes |
+| `TestARunIsPassedOnAsItComes` | 6 s became 8 s. The run takes 6.7 s over five hops, where it took 5.7 s | **Now 7 s.** The new scheduler is slower here. Passing on whole runs would take over 15 s |
+| `TestACrowdServesItself` | A lone holder may serve 9 copies, and not 8. It serves 8.2 | Left, as a small loss of efficiency and no fault |
+| `TestLiveChangesPassARunThatIsBeingUnpacked` | The node is no longer cut off before it finishes | Accepted: it went with the parking |
+
+## Excuses
+
+A check may excuse a node only for a fault that was injected, and never on the node's own word.
+
+| Check | Excuse | Verdict |
+|---|---|---|
+| Simulator | A write may be lost if the simulator saw every copy of it damaged | Sound, and stricter than the old excuse, which was the word LOST in a log |
+| Simulator | A node that said "maybe more" could give any count of lost writes | **Tightened.** The end of a log file must have been damaged |
+| Simulator | The model goes by the time of day that the node says it uses | **Tightened.** That must be the true time, until some clock has been set wrong |
+| From outside, `read-your-writes` | Any id under `quarantined` excused a missing own write | **Tightened.** It must be the id of that very value |
+| From outside, `batches-atomic` | It compares writes only if one process took both, and a restarted node's writes may overtake its earlier ones | Accepted. The promises give no order between writers, and each batch is still held to be whole |
+| From outside, claims | A conditional delete may have lost, if its node has a lost claim on that key | Accepted, since such a delete is now a claim. It is coarse, so the family `taken` checks these deletes exactly |
+| From outside, `retried-once` | None was added | It found the second bug below |
+| From outside, damage | A write may be lost only if two files that hold copies of it were harmed | Stricter |
+
+Two planted bugs no longer applied to the code, and were rewritten. The script that plants them now also checks that the history passes without the bug, since two had seemed to be caught by failures that were there anyway.
+
+## What the first full runs found
+
+| Failure | Cause, and fix |
+|---|---|
+| A compaction had no quorum just after vouching | The roster still named the depot's last writer, so the vouching was for that one. A depot now vouches for its own present writer. One test had hidden this by trying again |
+| An acknowledged discard had no effect | It rested on a retry of a different entry, which fell as a repeat. It now rests on one only if they share increments |
+| A sound depot answered 503 after it had retried an orphan | The retry's own record was taken for a write that waits |
+| A depot on a long path never caught up with a fast timer | Two nodes dialled each other, each took the other's dial for the newer one, and both links were dropped. The window for that now follows the time that the dial took |
+| A compaction gave up on voters that were still fetching | It waited 30 s, and a rejoin may take 60 s. It now waits 60 s |
+| Nine returning depots cost a bystander 2,750 kB, where one cost 40 kB | They traded backlogs before withdrawing their beaten values. See below |
+
+**Holding backlogs back is a trade.** A returning depot now reads no backlog for a fellow until it has swapped. The bystander above then receives 107 kB (one run). But where few values are beaten, the uplinks stand idle
+during the fetch. In a simulation of 90 depots on the freight workload, the swarm converged in 15.2 and 15.5 s, against 14.6 and 15.0 s before (two seeds).
+
+One test was at fault itself. It required every query to use an index, though a query waits only 50 ms for word of recent changes, and then scans. The tests now lengthen that wait, and require the same.
+
+## Time
+
+Under the race detector, the merge, the protocols and the simulator took about half of the 84 processor minutes of a full run, though each of their tests has one goroutine. They now run without it.
+
+## What is left
+
+A merge can take a document past its limits, and memory then grows with the document. Six depots that were cut off each wrote a 40 kB patch with 30 MB of field paths.
+The document stayed readable, refused to grow, and could be replaced, but the nodes peaked at 1.1 to 1.7 GiB (one run).
