@@ -159,8 +159,8 @@ func valueAt(doc []byte, pointer string) gjson.Result {
 
 // Overwrites reports whether an edit that this depot made writes over a value's field.
 func Overwrites(op api.Op, doc []byte, v Value) bool {
-	if op == api.Put || op == api.Delete {
-		return true
+	if op != api.Patch {
+		return op != api.Increment // which adds to the value that shows, and replaces nothing
 	}
 	at := gjson.ParseBytes(doc)
 	for _, name := range names(v.Field) {

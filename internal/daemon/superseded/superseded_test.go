@@ -329,6 +329,16 @@ func TestListIsNotServedBeforeItIsFetchedBack(t *testing.T) {
 	s.awaitListed(other, 10)
 }
 
+func TestAnIncrementLeavesASupersededValueListed(t *testing.T) {
+	s := newSwarm(t)
+	s.patch(s.gamma, "k", `{"n":7}`)
+	s.must(nil, s.gamma.Node.Superseded().Add([]superseded.Value{{Key: "k", Field: "/n", Value: []byte("5"), Change: "1-1"}}))
+	s.must(s.gamma.Client.Increment(t.Context(), "k", json.RawMessage(`{"n":1}`)))
+	if got := s.conflicts(s.gamma, "k"); len(got) != 1 {
+		t.Errorf("after an increment, the conflicts are %q", got)
+	}
+}
+
 func TestValuesStayForThirtyDays(t *testing.T) {
 	s := newSwarm(t)
 	const day = 24 * time.Hour
