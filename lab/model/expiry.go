@@ -32,7 +32,9 @@ func (k *key) renewedInTime(e *edit) bool {
 // mayHaveExpired reports whether the document that an edit wrote to may have passed a deadline.
 func (k *key) mayHaveExpired(e *edit) bool {
 	return slices.ContainsFunc(k.edits, func(t *edit) bool {
-		if t.TTL == 0 || !k.mayStand(t) || t.deadline() > k.horizon(k.name) || k.renewedInTime(t) {
+		// A depot may have cleared the document away while the claim that set this deadline still stood.
+		clearedAway := slices.ContainsFunc(t.endedBy, func(c *edit) bool { return !c.existed && k.holds(c) && c.time() >= t.deadline() })
+		if t.TTL == 0 || !k.mayStand(t) && !clearedAway || t.deadline() > k.horizon(k.name) || k.renewedInTime(t) {
 			return false
 		}
 		return slices.ContainsFunc(e.basis(), func(c *edit) bool { return c == t || c.existed || !c.saw(t) })

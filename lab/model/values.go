@@ -303,11 +303,12 @@ func (k *key) mayBeGone(v *value) bool {
 	})
 }
 
-// goneWithItsSuccessor reports whether a claim's own depot wrote the field again, and a write that
-// stands has replaced that. This takes the claim's value too, even if the claim seemed lost at the time.
+// goneWithItsSuccessor reports whether a claim's own depot wrote the field again before any epoch held the claim,
+// and a write that stands has replaced that. This takes the claim's value too, even if the claim seemed lost at the time.
 func (k *key) goneWithItsSuccessor(v *value) bool {
 	return v.edit.write.isClaim() && !v.increment && slices.ContainsFunc(k.history.edits[k.name], func(next *edit) bool {
-		return next.sameDepot(v.edit) && next.holds(v.edit) && slices.ContainsFunc(next.values, func(n *value) bool {
+		undecided := next.write.Before.Epoch == 0 || !k.history.epochs[next.write.Before.Epoch-1].Cut.Covers(v.edit.write.ID)
+		return undecided && next.sameDepot(v.edit) && next.holds(v.edit) && slices.ContainsFunc(next.values, func(n *value) bool {
 			return n.path == v.path && slices.ContainsFunc(n.mayReplace, k.mayStand)
 		})
 	})
