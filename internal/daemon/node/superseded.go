@@ -60,7 +60,14 @@ func (n *Node) withSuperseded(page api.Page, err error) (api.Page, error) {
 // overwritten returns the superseded values that an edit would write over. A list that cannot be read keeps them.
 func (n *Node) overwritten(op api.Op, key string, doc []byte) []superseded.Value {
 	values, _ := n.superseded.Of(key)
-	return slices.DeleteFunc(values, func(v superseded.Value) bool { return !superseded.Overwrites(op, doc, v) })
+	var shown api.Doc
+	if len(values) > 0 && op == api.Put {
+		var err error
+		if shown, _, err = n.Front.Get(context.Background(), key); err != nil {
+			return nil
+		}
+	}
+	return slices.DeleteFunc(values, func(v superseded.Value) bool { return !superseded.Overwrites(op, doc, shown.Doc, v) })
 }
 
 // Write is [front.Front.Write].

@@ -158,9 +158,16 @@ func valueAt(doc []byte, pointer string) gjson.Result {
 }
 
 // Overwrites reports whether an edit that this depot made writes over a value's field.
-func Overwrites(op api.Op, doc []byte, v Value) bool {
-	if op != api.Patch {
-		return op != api.Increment // which adds to the value that shows, and replaces nothing
+// Shown is the document before the edit.
+func Overwrites(op api.Op, doc, shown []byte, v Value) bool {
+	switch op {
+	case api.Delete:
+		return true
+	case api.Increment: // it adds to the value that shows, and replaces nothing
+		return false
+	case api.Put: // it writes only the fields that it changes
+		compact := func(at gjson.Result) string { return at.Get("@ugly").Raw }
+		return compact(valueAt(doc, v.Field)) != compact(valueAt(shown, v.Field))
 	}
 	at := gjson.ParseBytes(doc)
 	for _, name := range names(v.Field) {

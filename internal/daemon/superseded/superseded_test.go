@@ -195,12 +195,15 @@ func TestReturningDepotsLossesAreListedShownAndRestored(t *testing.T) {
 		t.Errorf("its own depot lists conflicts on %v", conflicted)
 	}
 
-	// Neither a write that is sent again, nor one to another field, is a new word on that field.
+	// A write that is sent again, one to another field, and a put that leaves the field as it is are no new word on it.
 	s.patch(s.gamma, "a", `{"at":{"bay":3}}`, client.IdempotencyKey("a"))
 	s.patch(s.gamma, "a", `{"at":{"row":1}}`)
+	s.must(s.gamma.Client.Put(t.Context(), "a", map[string]any{"at": map[string]int{"bay": 1, "row": 2}}))
 	s.gamma.Node.Transact([]*store.Transaction{{Steps: []store.Step{{Key: "a", Op: api.Delete, See: func([]byte) (bool, error) { return false, nil }}}}})
 	s.awaitListed(s.beta, 3)
-	s.patch(s.gamma, "a", `{"at":{"bay":4}}`)
+	s.must(s.gamma.Client.Put(t.Context(), "a", map[string]any{"at": map[string]int{"bay": 4}}))
+	s.list("patched/", 1)
+	s.patch(s.gamma, "patched/0", `{"seal":"new"}`)
 	if left := s.conflicts(s.gamma, "a"); left != nil {
 		t.Errorf("after the field was written, %v", left)
 	}
