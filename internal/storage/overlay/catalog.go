@@ -27,6 +27,8 @@ type list struct {
 	logPos uint64
 	clock  clock.Vector // the cut and all the tables
 	tables []uint64     // oldest first
+	// checksums are those of the tables' indexes. They tell a table from another node's of the same number.
+	checksums []uint32
 }
 
 // listOf describes the layers that have tables.
@@ -34,14 +36,17 @@ func listOf(logPos uint64, cut clock.Vector, layers []layer) list {
 	tables := numbers(layers)
 	l := list{logPos: logPos, clock: reach(layers[:len(tables)]), tables: tables}
 	l.clock.Merge(cut)
+	for i := range tables {
+		l.checksums = append(l.checksums, layers[i].table.checksum)
+	}
 	return l
 }
 
 func (l list) encode() []byte {
 	b := l.clock.Append(wire.AppendUvarint(nil, l.logPos))
 	b = wire.AppendUvarint(b, uint64(len(l.tables)))
-	for _, n := range l.tables {
-		b = wire.AppendUvarint(b, n)
+	for i, n := range l.tables {
+		b = wire.AppendUvarint(wire.AppendUvarint(b, n), uint64(l.checksums[i]))
 	}
 	return b
 }
@@ -49,8 +54,9 @@ func (l list) encode() []byte {
 func decodeList(b []byte) (list, error) {
 	r := wire.NewReader(string(b))
 	l := list{logPos: r.Uvarint(), clock: clock.ReadVector(r)}
-	for range r.Count(1) {
+	for range r.Count(2) {
 		l.tables = append(l.tables, r.Uvarint())
+		l.checksums = append(l.checksums, uint32(r.Uvarint()))
 	}
 	if r.Done() != nil {
 		return list{}, fmt.Errorf("list of tables: %w", vfs.ErrDamaged)
@@ -101,7 +107,7 @@ func (c *catalog) load(cut clock.Vector) ([]layer, Recovered, error) {
 
 	var layers []layer
 	reached := cut.Clone()
-	for _, number := range c.saved.tables {
+	for i, number := range c.saved.tables {
 		t, err := openTable(c.fs, c.tableName(number), number)
 		if errors.Is(err, vfs.ErrDamaged) {
 			break
@@ -111,7 +117,7 @@ func (c *catalog) load(cut clock.Vector) ([]layer, Recovered, error) {
 			}
 			return nil, Recovered{}, fmt.Errorf("open overlay %s: %w", c.dir, err)
 		}
-		if !t.extent.follows(reached) {
+		if t.checksum != c.saved.checksums[i] || !t.extent.follows(reached) {
 			t.release()
 			break
 		}

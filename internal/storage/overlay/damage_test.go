@@ -115,6 +115,30 @@ func TestOpenKeepsTheGoodPrefix(t *testing.T) {
 	}
 }
 
+// The other node's table repeats changes that the first table has. Merging the two would drop some.
+func TestOpenRefusesAnotherNodesTableOfTheSameNumber(t *testing.T) {
+	fill := func(ends ...clock.Seq) *memfs.FS {
+		r, h := newRig(t, 1), newHistory(1)
+		for _, end := range ends {
+			must(t, r.o.Apply([]crdt.Span{h.span(1, r.o.clock.seq(1), end)}))
+			r.o.Freeze(1)
+			_, err := r.o.Flush(t.Context())
+			must(t, err)
+		}
+		return r.fs
+	}
+	ours, theirs := fill(7, 9), fill(3, 5)
+	table, err := vfs.ReadAll(theirs, middleTable)
+	must(t, err)
+	ours.Replace(middleTable, table)
+	o, got, err := Open(ours, "overlay", clock.Vector{}, tiny)
+	must(t, err)
+	defer o.Close()
+	if tables := o.Stats().Tables; !got.Damaged || tables != 1 {
+		t.Fatalf("recovered %+v, with %d tables", got, tables)
+	}
+}
+
 func TestOpenWithAnOlderCutIsDamage(t *testing.T) {
 	r, ends := threeTables(t)
 	r.advance(ends[0])
@@ -148,7 +172,7 @@ func FuzzApply(f *testing.F) {
 }
 
 func FuzzList(f *testing.F) {
-	f.Add(list{logPos: 3, clock: clock.Vector{1: 2}, tables: []uint64{4, 5}}.encode())
+	f.Add(list{logPos: 3, clock: clock.Vector{1: 2}, tables: []uint64{4, 5}, checksums: []uint32{6, 7}}.encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if l, err := decodeList(b); err == nil {
 			again, err := decodeList(l.encode())

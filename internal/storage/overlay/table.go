@@ -49,6 +49,7 @@ type tableIndex struct {
 	samples  []sample
 	blocks   []blockRef
 	encoded  string // the index as stored, which holds the blocks' first keys and prints
+	checksum uint32 // of encoded, which has those of the blocks
 }
 
 // blockRef has no pointers, so that the collector need not visit it.
@@ -120,7 +121,8 @@ func (t *table) readIndex() (tableIndex, error) {
 	if err := t.readAt(b, start); err != nil {
 		return tableIndex{}, err
 	}
-	if vfs.Checksum(b) != binary.LittleEndian.Uint32(footer[4:]) {
+	checksum := vfs.Checksum(b)
+	if checksum != binary.LittleEndian.Uint32(footer[4:]) {
 		return tableIndex{}, t.damage("index", start)
 	}
 	if b[0] != tableVersion {
@@ -130,6 +132,7 @@ func (t *table) readIndex() (tableIndex, error) {
 	if err != nil {
 		return tableIndex{}, t.damage("index", start)
 	}
+	index.checksum = checksum
 	return index, nil
 }
 
