@@ -2,6 +2,8 @@ package crdt
 
 import (
 	"fmt"
+	"runtime"
+	"runtime/metrics"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -88,10 +90,26 @@ func BenchmarkReplayAfterASplit(b *testing.B) {
 		}
 	}
 	nothing := func(string) ([]Entry, error) { return nil, nil }
+	var replay *Replay
 	for b.Loop() {
-		replay := NewReplay(clock.Vector{})
+		replay = NewReplay(clock.Vector{})
 		_, _ = replay.Add(sides[1], clock.Vector{2: txns}, nothing)
 		_, _ = replay.Add(sides[0], clock.Vector{1: txns, 2: txns}, nothing)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/(2*txns), "ns/txn")
+
+	with := heapInUse()
+	runtime.KeepAlive(replay)
+	without := heapInUse()
+	runtime.KeepAlive(sides)
+	b.ReportMetric((with[0]-without[0])/(2*txns), "bytes/txn")
+	b.ReportMetric((with[1]-without[1])/(2*txns), "scanned-bytes/txn")
+}
+
+// heapInUse returns the live bytes, and how many of them the collector must look through.
+func heapInUse() [2]float64 {
+	runtime.GC()
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	metrics.Read(samples)
+	return [2]float64{float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64())}
 }

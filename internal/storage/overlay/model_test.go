@@ -152,6 +152,19 @@ func (h *history) expectView(t *testing.T, v *View, cut, now clock.Vector) {
 	if got := collect(t, v.Docs(t.Context(), from)); !reflect.DeepEqual(got, all) {
 		t.Fatalf("Docs from %q gives\n%v\nwant\n%v", from, got, all)
 	}
+
+	end := modelKeys[h.rng.IntN(len(modelKeys))] + []string{"", "0"}[h.rng.IntN(2)]
+	maps.DeleteFunc(all, func(key string, _ []crdt.Entry) bool { return key >= end })
+	got = docs{}
+	for doc, err := range v.Keys(t.Context(), from, end) {
+		must(t, err)
+		if len(doc.Entries) > 0 || doc.Key >= end {
+			got[doc.Key] = slices.Clone(doc.Entries)
+		}
+	}
+	if !reflect.DeepEqual(got, all) {
+		t.Fatalf("Keys from %q to %q gives\n%v\nwant\n%v", from, end, got, all)
+	}
 }
 
 func must(t testing.TB, err error) {

@@ -1,0 +1,104 @@
+package crdt
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+func TestPublishedVerdictsNeverChange(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	var ids []clock.Dot
+	for range 200 {
+		ids = append(ids, clock.Dot{Writer: clock.WriterID(1 + dice.IntN(9)), Seq: clock.Seq(dice.IntN(8)*pageChanges + dice.IntN(8))})
+	}
+	var table verdictTable
+	now, published := map[clock.Dot]Verdict{}, map[*Verdicts]map[clock.Dot]Verdict{}
+	for range 1000 {
+		id, verdict := ids[dice.IntN(len(ids))], Verdict(dice.IntN(4))
+		table.set(id, verdict)
+		if now[id] = verdict; dice.IntN(3) == 0 {
+			published[&Verdicts{rows: table.publish()}] = maps.Clone(now)
+		}
+	}
+	for verdicts, want := range published {
+		for _, id := range ids {
+			if got := verdicts.Verdict(id); got != want[id] {
+				t.Fatalf("%s has verdict %d, but had %d when it was published", id, got, want[id])
+			}
+		}
+	}
+}
+
+// loseAChain has one depot hold the key, while another claims and releases it many times.
+// The first then hears of all that.
+func loseAChain(t *testing.T, turns int) (s *swarm, winner *replica) {
+	s = newSwarm(t, 1, 2)
+	winner, loser := s.replicas[0], s.replicas[1]
+	winner.skew = -1_000_000
+	s.mustClaim(winner, Put, `{"by":"winner"}`)
+	for i := range turns {
+		// A claim on two keys extends no earlier transaction.
+		body := fmt.Sprintf(`{"turn":%d}`, i)
+		if _, err := s.run(loser, true, s.edit("k", Put, body, true, 0), s.edit("other", Put, body, true, 0)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.feed(winner)
+	return s, winner
+}
+
+func TestWhatBuildsOnALoserIsInNoLineup(t *testing.T) {
+	_, r := loseAChain(t, 50)
+	if held := r.state().Quarantine(); len(held) != 50 {
+		t.Fatalf("%d claims are in quarantine; want 50", len(held))
+	}
+	for _, line := range r.replay.lines {
+		if len(line.turns) > 2 {
+			t.Errorf("a new holder of %q would have %d transactions judged again; want at most the first of each depot", line.key, len(line.turns))
+		}
+	}
+}
+
+func TestAReadNamesTheStartOfTheQuarantine(t *testing.T) {
+	s, r := loseAChain(t, 30)
+	third := newSwarm(t, 2, 3).replicas[2] // its entries sort among the loser's
+	third.adopt(r.epoch)
+	s.replicas = append(s.replicas, third)
+	for range 10 {
+		if _, err := s.run(third, true, s.edit("k", Put, `{}`, true, 0), s.edit("more", Put, `{}`, true, 0)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.feed(r)
+	var all []heldID
+	for _, h := range r.state().Quarantine() {
+		all = append(all, heldID{h.Life, h.Writer})
+	}
+	if len(all) != 40 {
+		t.Fatalf("%d claims are in quarantine; want 40", len(all))
+	}
+	for limit := range len(all) + 2 {
+		var got []heldID
+		more := r.state().FirstQuarantined(limit, func(h *Held) { got = append(got, heldID{h.Life, h.Writer}) })
+		if want := all[:min(limit, len(all))]; !slices.Equal(got, want) || more != len(all)-len(want) {
+			t.Fatalf("the first %d are %v and %d more; all are %v", limit, got, more, all)
+		}
+	}
+}
+
+func TestRenewalsTakeNoMoreOfAReplaysMemory(t *testing.T) {
+	s := newSwarm(t, 1, 1)
+	r := s.replicas[0]
+	s.must(r, Put, `{}`)
+	for i := range 500 {
+		s.mustClaim(r, Patch, fmt.Sprintf(`{"n":%d}`, i))
+	}
+	if text := slices.Concat(r.replay.text...); r.replay.Len() != 1 || len(text) > 100 {
+		t.Errorf("500 renewals left %d transactions, in %d bytes", r.replay.Len(), len(text))
+	}
+}
