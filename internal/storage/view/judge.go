@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -25,7 +26,9 @@ type Judge struct {
 	mu      sync.Mutex
 	current *session
 	next    *session // for an epoch that is about to be swapped in
-	changed []string
+	// admitting is the records of the spans that Admit has in hand. The current session needs no telling of them.
+	admitting []crdt.Entry
+	changed   []string
 }
 
 // session is the replay on top of one snapshot.
@@ -41,15 +44,37 @@ type session struct {
 	ahead clock.Dot
 }
 
+// expect keeps copies, or the records would keep their whole spans in memory.
+func (s *session) expect(records []crdt.Entry) {
+	s.expected = slices.Grow(s.expected, len(records))
+	for _, e := range records {
+		e.Value = strings.Clone(e.Value)
+		s.expected = append(s.expected, e)
+	}
+}
+
+// takeShown removes from the expected records those that a view holds. It returns
+// those of them that lie beyond the session's cut.
+func (s *session) takeShown(v *overlay.View, cut clock.Vector) (shown []crdt.Entry) {
+	var later []crdt.Entry
+	shown = s.expected[:0]
+	for _, e := range s.expected {
+		if !v.Covers(e.Dot()) {
+			later = append(later, e)
+		} else if !cut.Covers(e.Dot()) {
+			shown = append(shown, e)
+		}
+	}
+	s.expected = later
+	return shown
+}
+
 // Expect must be given spans before the overlay is.
 func (j *Judge) Expect(spans []crdt.Span) { j.expect(recordsOf(spans)) }
 
 func recordsOf(spans []crdt.Span) (records []crdt.Entry) {
 	for _, span := range spans {
-		for e := range crdt.Records(span) {
-			e.Value = strings.Clone(e.Value) // or it would keep the whole span in memory
-			records = append(records, e)
-		}
+		records = slices.AppendSeq(records, crdt.Records(span))
 	}
 	return records
 }
@@ -63,10 +88,9 @@ func (j *Judge) expect(records []crdt.Entry) {
 	if j.current == nil {
 		j.current = new(session)
 	}
-	for _, s := range [...]*session{j.current, j.next} {
-		if s != nil {
-			s.expected = append(s.expected, records...)
-		}
+	j.current.expect(records)
+	if j.next != nil {
+		j.next.expect(records)
 	}
 }
 
@@ -82,20 +106,24 @@ func (j *Judge) Admit(spans []crdt.Span, take func() (*View, error), apply func(
 	var s *session
 	var after either
 	if len(records) > 0 {
-		v, s, after = j.goAhead(spans, take)
+		v, s, after = j.goAhead(spans, records, take)
 	}
-	j.expect(records)
 	if s == nil {
+		j.expect(records)
 		return apply(spans)
 	}
 	defer v.Close()
-	records = slices.DeleteFunc(records, func(e crdt.Entry) bool { return v.Covers(e.Dot()) })
-	changed, judgeErr := s.replay.Add(records, after, v.Snapshot.Get)
+	for i := range records {
+		if !v.Covers(records[i].Dot()) {
+			s.replay.Take(&records[i])
+		}
+	}
+	changed, judgeErr := s.replay.Judge(after, v.Snapshot.Get)
 	err := apply(spans)
 
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	s.ahead = clock.Dot{}
+	s.ahead, j.admitting = clock.Dot{}, nil
 	j.changed = append(j.changed, changed...)
 	if err != nil || judgeErr != nil { // the replay may not match the overlay
 		j.retire()
@@ -106,7 +134,7 @@ func (j *Judge) Admit(spans []crdt.Span, take func() (*View, error), apply func(
 
 // goAhead returns the present view, its session, and what will be known once the spans
 // are applied. The session is nil if they cannot be judged in advance.
-func (j *Judge) goAhead(spans []crdt.Span, take func() (*View, error)) (*View, *session, either) {
+func (j *Judge) goAhead(spans []crdt.Span, records []crdt.Entry, take func() (*View, error)) (*View, *session, either) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	v, err := j.viewLocked(take)
@@ -129,7 +157,10 @@ func (j *Judge) goAhead(spans []crdt.Span, take func() (*View, error)) (*View, *
 		v.Close()
 		return nil, nil, either{}
 	}
-	j.current.ahead = last
+	j.current.ahead, j.admitting = last, records
+	if j.next != nil {
+		j.next.expect(records)
+	}
 	return v, j.current, either{v.Overlay, reached}
 }
 
@@ -181,20 +212,12 @@ func (j *Judge) catchUp(v *View) error {
 	}
 	s.at = overlay.Moment{} // until this has succeeded
 
-	var shown, later []crdt.Entry
-	for _, e := range s.expected {
-		if !v.Overlay.Covers(e.Dot()) {
-			later = append(later, e)
-		} else if !v.Committed(e.Dot()) {
-			shown = append(shown, e)
-		}
-	}
-	changed, err := s.replay.Add(shown, v.Overlay, v.Snapshot.Get)
+	changed, err := s.replay.Add(s.takeShown(v.Overlay, v.Snapshot.Manifest().Cut), v.Overlay, v.Snapshot.Get)
 	if err != nil {
 		s.replay = nil
 		return err
 	}
-	s.expected, s.at, s.verdicts = later, v.Overlay.Moment(), s.replay.Verdicts()
+	s.at, s.verdicts = v.Overlay.Moment(), s.replay.Verdicts()
 	s.undecided = s.replay.Len()
 	j.changed = append(j.changed, changed...)
 	return nil
@@ -215,6 +238,7 @@ func (j *Judge) Prepare(ctx context.Context, snap *snapshot.Snapshot, o *overlay
 	if j.current != nil {
 		s.expected = slices.Clone(j.current.expected)
 	}
+	s.expect(j.admitting)
 	j.next = s
 	changes := o.View()
 	j.mu.Unlock()
@@ -230,6 +254,19 @@ func (j *Judge) Prepare(ctx context.Context, snap *snapshot.Snapshot, o *overlay
 		}
 	}
 	replay, _, err := snap.Replay(beyond, either{cut, changes})
+	// That may have taken seconds. Go on with what has come meanwhile, for as long as it gains.
+	for before := math.MaxInt; err == nil; {
+		now := o.View()
+		j.mu.Lock()
+		shown := s.takeShown(now, cut)
+		j.mu.Unlock()
+		_, err = replay.Add(shown, either{cut, now}, snap.Get)
+		now.Close()
+		if len(shown) >= before/2 {
+			break
+		}
+		before = len(shown)
+	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if err != nil {

@@ -88,11 +88,12 @@ func (v *View) walkUntil(ctx context.Context, from, end string, next reach) iter
 // and the fold may have listed an orphan, or added a quarantined total into a sum.
 func (v *View) Contested(ctx context.Context) ([]string, error) {
 	var keys []string
+	state, committed := new(crdt.State), crdt.Committed(v.Snapshot.Manifest().Cut)
 	for r, err := range v.walk(ctx, "", v.justUnsettled) {
 		if err != nil || r.key >= crdt.SystemPrefix {
 			return keys, err
 		}
-		if len(r.changes) > 0 || len(v.committed(r).Quarantine()) > 0 {
+		if len(r.changes) > 0 || state.Resolve(r.folded, committed).FirstQuarantined(0, nil) > 0 {
 			keys = append(keys, strings.Clone(r.key))
 		}
 	}
