@@ -29,7 +29,8 @@ func (e *Encoder) Forget(id clock.WriterID) {
 	}
 }
 
-// Forgetful reports whether the decoder has yet to hear of a Forget.
+// Forgetful reports whether the decoder has yet to hear of a Forget. If so, a batch
+// is worth sending even with no spans, so that the far end can free that writer's state.
 func (e *Encoder) Forgetful() bool { return len(e.forgotten) > 0 }
 
 // Append adds one batch to b. It is shortest when each writer's spans stand

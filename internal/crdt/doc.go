@@ -23,7 +23,7 @@
 // Conflicts in Bayou" (1995). Its entries count only while it stands, and its
 // [Verdict] is what replaying all transactions in one agreed order gives. [Replay]
 // keeps those verdicts up to date. Where Bayou has a primary server commit the
-// order, an epoch does so here.
+// order, an epoch does so here. Two other kinds of write use the same machinery: see txn.go.
 //
 // # The steps
 //

@@ -9,6 +9,11 @@ import (
 )
 
 // Kind says what an entry does.
+//
+// The numbers are stored and sent in four bits, so they cannot change, and only one
+// more is free. Their order matters too. Code tells the three groups below apart by
+// comparing kinds: bookkeeping, then a field's values, then a counter's parts. So a
+// kind added at the end is taken for part of a counter until those tests are changed.
 type Kind uint8
 
 // The kinds before Claim have an empty path.

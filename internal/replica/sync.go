@@ -32,8 +32,8 @@ func (s *syncStore) Apply(spans []crdt.Span) error {
 	return s.Store.Apply(spans)
 }
 
-// BusyForRuns implements [relay.Store]. Other returning depots, still on the old epoch, offer
-// their backlogs. But nobody can have this node's until it has swapped, so its snapshot goes first.
+// BusyForRuns implements [relay.Store]. This node's own backlog cannot leave it until it
+// has swapped. So building the new snapshot goes before taking in other depots' backlogs.
 func (s *syncStore) BusyForRuns() bool { return s.building() || s.Store.BusyForRuns() }
 
 // HoldsBackRuns implements [relay.Store]. A backlog that went to another returning depot before

@@ -44,6 +44,8 @@ func (t *tidying) swapped(now epoch.ID) {
 	t.surveyDue = true
 }
 
+// tendMerge starts the two chores that the merge rules need of a writer: closing its
+// counters' running totals, and withdrawing its beaten values.
 func (r *Replica) tendMerge() {
 	t := &r.tidying
 	if t.closeDue && t.close.ready(r) {
@@ -75,7 +77,8 @@ type sifting struct {
 	due atomic.Bool // the node has fetched an epoch, and not sifted against it
 }
 
-// Runs implements [relay.Store].
+// Runs implements [relay.Store]. The first call after a rejoin also writes: it
+// withdraws this depot's beaten values, so that the runs leave them out.
 func (s *syncStore) Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error) {
 	s.sifting.mu.Lock()
 	if s.sifting.due.Swap(false) {

@@ -55,8 +55,9 @@ import (
 // Store is the replica whose changes are relayed.
 type Store interface {
 	Clock() clock.Vector
-	// Apply runs on the loop, and takes all of the spans or none. An error means
-	// "not now", unless it wraps [wire.ErrMalformed], which blames the sender.
+	// Apply runs on the loop. An error means "not now", unless it wraps
+	// [wire.ErrMalformed], which blames the sender. The store may have taken some
+	// of the spans before it failed, and must ignore those when they come again.
 	Apply([]crdt.Span) error
 	// BusyForRuns reports that the node has room and time for live changes, but for no more runs.
 	BusyForRuns() bool

@@ -27,7 +27,8 @@ func (s *Store) Rejudge() {
 	if s.judge.Idle() {
 		return
 	}
-	if v, err := s.RawView(); err == nil { // after an error, readers meet it too
+	// Taking a view is what makes the judge catch up. After an error, readers meet it too.
+	if v, err := s.RawView(); err == nil {
 		v.Close()
 	}
 	if keys := s.judge.TakeChanged(); len(keys) > 0 && s.cfg.Rejudged != nil {
