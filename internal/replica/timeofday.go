@@ -16,6 +16,9 @@ type timeOfDay struct {
 // when the wall clock is set.
 type clockReading struct{ timeOfDay, at time.Time }
 
+// then is the time of day at a later moment of the steady clock.
+func (c *clockReading) then(later time.Time) time.Time { return c.timeOfDay.Add(later.Sub(c.at)) }
+
 // TimeOfDay is the time by which the node stamps writes and judges deadlines. It is the
 // machine's own, unless most neighbours say that this is wrong. A clock that is an hour
 // slow would otherwise write documents that have expired already, and one that is fast
@@ -24,7 +27,7 @@ func (r *Replica) TimeOfDay() time.Time {
 	t := &r.timeOfDay
 	own := t.own()
 	if reading := t.agreed.Load(); reading != nil {
-		if agreed := reading.timeOfDay.Add(t.steady().Sub(reading.at)); own.Sub(agreed).Abs() > maxClockOffset {
+		if agreed := reading.then(t.steady()); own.Sub(agreed).Abs() > maxClockOffset {
 			return agreed
 		}
 	}
@@ -33,7 +36,8 @@ func (r *Replica) TimeOfDay() time.Time {
 
 func (r *Replica) readNeighboursClocks() {
 	t := &r.timeOfDay
-	if last := t.agreed.Load(); last != nil && t.steady().Sub(last.at) < time.Second {
+	now, last := t.steady(), t.agreed.Load()
+	if last != nil && now.Sub(last.at) < time.Second {
 		return // heartbeats bring little news in less, and a hub has hundreds of neighbours
 	}
 	neighbours := r.mesh.Neighbours()
@@ -42,5 +46,10 @@ func (r *Replica) readNeighboursClocks() {
 		return
 	}
 	// Round drops the steady reading, which a comparison of two times would otherwise go by.
-	t.agreed.Store(&clockReading{t.own().Round(0).Add(-clockOffset(neighbours)), t.steady()})
+	agreed := t.own().Round(0).Add(-clockOffset(neighbours))
+	// Each step back starts a search for documents that are no longer expired, so noise is not followed.
+	if last != nil && last.then(now).Sub(agreed).Abs() < maxClockOffset/10 {
+		agreed = last.then(now)
+	}
+	t.agreed.Store(&clockReading{agreed, now})
 }

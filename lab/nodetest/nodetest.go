@@ -38,6 +38,7 @@ type Depot struct {
 	api  string
 	cfg  node.Config
 	stop func() error
+	skew atomic.Int64
 }
 
 // Found starts a new swarm's first depot, named "alpha".
@@ -71,11 +72,15 @@ func enroll(t testing.TB, dir, name string) *Depot {
 		Superseded:     superseded.Config{CopyEvery: 50 * time.Millisecond},
 		Log:            slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
 	}}
+	d.cfg.Wall = func() time.Time { return time.Now().Add(time.Duration(d.skew.Load())) }
 	d.URL = "http://" + d.api
 	d.Client = client.New(d.URL)
 	t.Cleanup(d.Stop)
 	return d
 }
+
+// SetClock puts the depot's wall clock so far ahead of the true time.
+func (d *Depot) SetClock(ahead time.Duration) { d.skew.Store(int64(ahead)) }
 
 // Start starts a stopped depot.
 func (d *Depot) Start() {

@@ -409,6 +409,27 @@ func TestDamagedTablesNeverGiveAWrongAnswer(t *testing.T) {
 	}
 }
 
+func TestDocumentsThatReturnWithTheClockAreFoundAtOnce(t *testing.T) {
+	t.Parallel()
+	d := newDepot(t, nodetest.Found(t))
+	d.declare("by-ship", "ship", "tons")
+	d.declare("by-moves", "moves")
+	d.must(d.Client.Put(t.Context(), "m/1", json.RawMessage(`{"ship":"Ada"}`), client.TTL(time.Hour)))
+	for range 3 {
+		d.SetClock(2 * time.Hour)
+		d.Stop()
+		d.Start() // which compares the rows with the documents
+		d.awaitIndexes(2)
+		d.pull()
+		d.SetClock(0)
+		page, err := d.Node.Query(t.Context(), api.Search{Prefix: "m/", Where: []byte(`{"ship":"Ada"}`), Limit: 10})
+		if err != nil || len(page.Docs) != 1 {
+			t.Errorf("the query found %d documents by the index %q: %v", len(page.Docs), page.Index, err)
+		}
+		d.checkFeed()
+	}
+}
+
 func TestExpiryReachesTheFeedAndTheIndex(t *testing.T) {
 	t.Parallel()
 	d := newDepot(t, nodetest.Found(t))

@@ -196,7 +196,7 @@ func (f *feed) serve(ctx context.Context, since *cursor, limit int) (api.Changes
 	if !plentyListed {
 		f.prepare()
 	}
-	v, err := f.cfg.View()
+	v, err := f.openView()
 	if err != nil {
 		return api.Changes{}, err
 	}

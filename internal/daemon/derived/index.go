@@ -87,7 +87,7 @@ func (x *index) keepUp() {
 		}
 		began := time.Now()
 		_, err := loop.Aside(x.ctx, func(ctx context.Context) (struct{}, error) {
-			v, err := x.cfg.View()
+			v, err := x.openView()
 			if err != nil {
 				return struct{}{}, err
 			}

@@ -232,7 +232,7 @@ func (x *index) freeze() (entries *leveldb.Snapshot, v *view.View, pending []str
 	if err != nil {
 		return nil, nil, nil
 	}
-	v, err = x.cfg.View()
+	v, err = x.openViewLocked()
 	if err != nil {
 		entries.Release()
 		return nil, nil, nil

@@ -43,6 +43,7 @@ type table struct {
 	taken      map[string]struct{} // never changed, only replaced
 	doneUpTo   string
 	audit      audit
+	viewedAt   int64 // the time of day in the last view
 
 	// queue is the rest of taken, sorted. It belongs to whoever is doing a step.
 	queue []string
@@ -160,6 +161,25 @@ func (t *table) name(keys []string) {
 func (t *table) miss() {
 	t.takeNamed()
 	t.audit = audit{state: auditDue}
+}
+
+// openView returns the view from which to work out rows, or to answer by them.
+func (t *table) openView() (*view.View, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.openViewLocked()
+}
+
+func (t *table) openViewLocked() (*view.View, error) {
+	v, err := t.cfg.View()
+	if err != nil {
+		return nil, err
+	}
+	if v.Now < t.viewedAt {
+		t.miss() // the clock was put back, so documents that had expired show again
+	}
+	t.viewedAt = v.Now
+	return v, nil
 }
 
 func (t *table) takeNamed() map[string]struct{} {

@@ -55,6 +55,8 @@ type Config struct {
 	JoinWithoutMajority bool
 	// Superseded may set how long this depot's superseded values are kept, and how often they are copied.
 	Superseded superseded.Config
+	// Wall, if set, stands in for the machine's time of day.
+	Wall func() time.Time
 	// Release is the program's version, which operators see in the list of members.
 	Release string
 	// Follow, if set, is the refounded swarm that the node is in, or must cross to.
@@ -89,6 +91,9 @@ func Start(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	sc := storeConfig(disk, cred.Name(), cfg.Log)
+	if cfg.Wall != nil {
+		sc.Wall = cfg.Wall
+	}
 	n := &Node{unlock: unlock, stopped: make(chan struct{})}
 	hasRoom := func() error { return vfs.CheckRoom(disk, 0) }
 	n.superseded, err = superseded.Open(superseded.Config{
