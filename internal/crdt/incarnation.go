@@ -62,9 +62,11 @@ func endingOf(e *Entry) ending {
 	return ending{claimed: r.Bool(), expired: r.Bool(), unshown: clock.ReadDots(r)}
 }
 
-// spares reports whether a tombstone leaves an entry alone although its marks cover it.
+// spares reports whether a tombstone that covers an entry leaves it alone, or an earlier one
+// of its writer's. Such an entry must not be pruned, since it may be what hides that one.
 func spares(tombstone, e *Entry) bool {
-	return tombstone.Kind == End && slices.Contains(endingOf(tombstone).unshown, e.Dot())
+	isEarlier := func(d clock.Dot) bool { return d.Writer == e.Writer && d.Seq <= e.Seq }
+	return tombstone.Kind == End && slices.ContainsFunc(endingOf(tombstone).unshown, isEarlier)
 }
 
 // isContent reports whether entries of this kind are something that a client wrote,
