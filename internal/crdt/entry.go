@@ -16,7 +16,8 @@ import (
 // kind added at the end is taken for part of a counter until those tests are changed.
 type Kind uint8
 
-// The kinds before Claim have an empty path.
+// The order of the kinds is part of the format, and the code relies on it. Those before Claim
+// have an empty path, and those from Tally on make up a counter. A kind is stored in four bits.
 const (
 	// Create starts an incarnation.
 	Create Kind = iota
@@ -33,7 +34,7 @@ const (
 	Touch
 	// Expiry holds the time at which the document expires.
 	Expiry
-	// Record describes a transaction. It lies under [TxnPrefix].
+	// Record says what a transaction writes and what it takes for granted. It lies under [TxnPrefix].
 	Record
 	// Close ends all of its writer's running totals. It lies under [TxnPrefix].
 	Close
@@ -69,8 +70,9 @@ func (k Kind) class() Kind {
 // Entry is one writer's latest word in one slot of a document. The slot is
 // (Life, Path, the class of Kind, Writer, Tag).
 type Entry struct {
-	// Life is the incarnation: the change that created the document. Entries that
-	// speak of a transaction instead have no writer here; see [txnGroup].
+	// Life is the incarnation: the change that created the document. Entries that are about
+	// no incarnation use the field to sort apart: a Claim has zero here, a Record has its transaction,
+	// a Close has just its writer, and a Lost or Settle about a transaction has a [txnGroup].
 	Life   clock.Dot
 	Path   Path
 	Writer clock.WriterID // zero if a fold wrote it
@@ -115,8 +117,8 @@ func together(a, b *Entry) bool {
 	return a.Writer == b.Writer && a.Guarded == b.Guarded && (!a.Guarded || a.Tag == b.Tag)
 }
 
-// txnGroup is the Life of an entry that speaks of one of its subject's transactions.
-// No incarnation can have that name, since no change is made by writer zero.
+// txnGroup stands in for an incarnation in an entry that is about a whole transaction. It has only
+// the transaction's number, with writer zero, so it can never be the name of a real incarnation.
 func txnGroup(txn clock.Dot) clock.Dot { return clock.Dot{Seq: txn.Seq} }
 
 // CompareField orders entries by incarnation and path alone.

@@ -7,15 +7,16 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
-// wear is how thoroughly an entry has been replaced. Each step implies the last.
+// wear is how thoroughly an entry has been replaced. The steps are in order, so
+// "wear <= shadowed" means that the entry shows, or would if some transaction fell.
 type wear uint8
 
 const (
 	live wear = iota
 	// A shadowed entry is replaced only by a transaction that may yet fall.
 	shadowed
-	// A replaced entry is named by a later value. That value's writer may write
-	// again and stop naming it; it then comes back, but only as a beaten value.
+	// A replaced entry is named by a later value. A value names only a few others, so its
+	// writer's next one may drop that name. The entry is then listed as a conflict, but never shows.
 	replaced
 	// A removed entry is gone for good.
 	removed
@@ -51,7 +52,8 @@ type State struct {
 	spare   []Entry
 }
 
-// reach is, for each wear, the last change of one writer that is worn at least so far.
+// reach says how far one writer's entries in a field are worn. For example, if
+// reach[removed] is 7, then a tombstone names that writer's changes up to 7.
 type reach [removed + 1]clock.Seq
 
 // Resolve interprets a document's entries, which must be in slot order and

@@ -36,7 +36,7 @@ func TxnKey(txn clock.Dot) string {
 type Verdict uint8
 
 const (
-	// Stands means that all of its entries count.
+	// Stands means that all of its entries count, for now. A rival may yet oust it.
 	Stands Verdict = iota
 	// Waits means that something that it builds on has not arrived. None of it shows.
 	Waits
@@ -93,10 +93,13 @@ type part struct {
 	paths []Path
 	// follows lists the claims on those paths that its writer saw standing.
 	follows []clock.Dot
-	// lives is the incarnations that the writer saw standing. For each writer, dead is
-	// the last incarnation that it saw ended by an unconditional delete.
-	lives, dead []clock.Dot
-	// doubtful is the earlier incarnations that dead does not speak for, since an epoch may yet let them stand.
+	// lives is the incarnations that made up the document that the writer found.
+	lives []clock.Dot
+	// dead has, for each writer, the last of its incarnations that an unconditional
+	// delete was seen to end. Claims on those, and on earlier ones, no longer hold anything.
+	dead []clock.Dot
+	// doubtful is the exceptions to that: earlier incarnations that were seen to lose
+	// to a claim rather than be deleted. An epoch that lacks that claim lets them stand.
 	doubtful []clock.Dot
 	// life is the incarnation that its claims belong to.
 	life clock.Dot
@@ -115,7 +118,7 @@ type partFlags uint8
 const (
 	foundEmpty   partFlags = 1 << iota // the claim was made on an absent document
 	leavesEmpty                        // the claim leaves it absent: a release
-	everReleased                       // see [Change.Revise]
+	everReleased                       // it is a chain of claims that let go and took the key again
 	createsPlain                       // an edit without a condition created the document
 	settles                            // the path is that of a quarantine entry
 	doubts                             // it has a list of doubtful incarnations

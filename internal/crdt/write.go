@@ -241,9 +241,11 @@ func (ed *editor) endAgain(l *life) {
 	}
 }
 
+// end writes the End of an incarnation that stands. It takes away every value that the
+// writer was shown, and resets every counter. Whatever else the incarnation holds, now or
+// later, is quarantined. Claimed says that the delete or put had a condition.
 func (ed *editor) end(l *life, claimed bool) {
 	end := Entry{Life: l.id, Kind: End, Time: ed.by.Time}
-	detail := ending{claimed: claimed, expired: ed.expired}
 	for lo := l.lo; lo < l.hi; {
 		hi := fieldEnd(ed.entries, lo)
 		for i := lo; i < hi; i++ {
@@ -256,21 +258,46 @@ func (ed *editor) end(l *life, claimed bool) {
 		}
 		lo = hi
 	}
-	// A claim may have written no value. It too must not fall if an epoch holds this delete first.
-	for i := 0; i < len(ed.entries) && ed.entries[i].Life == (clock.Dot{}) && !claimed; i++ {
-		if e := &ed.entries[i]; e.Kind == Claim && e.Guarded && ed.inForce(i) && holderOf(e).life == l.id {
-			end.Marks = raise(end.Marks, e.Dot())
-		}
+	if !claimed {
+		end.Marks = ed.nameClaims(end.Marks, l)
 	}
-	for i := 0; i < len(ed.entries) && (ed.guarded || ed.expired); i++ {
-		e := &ed.entries[i]
-		misnamed := e.Life == l.id && e.Kind.isContent() && covers(end.Marks, e.Dot())
-		// Naming the rivals that lost keeps the winner in the snapshot until they are in it too.
-		loser := !claimed && l.fate == standing && e.Kind == Claim && e.Path == "" && !ed.ctx.Committed(e.Dot())
-		if (!ed.inForce(i) || ed.outlives(e)) && (misnamed || loser) && !slices.Contains(detail.unshown, e.Dot()) {
-			detail.unshown = append(detail.unshown, e.Dot())
-		}
+	detail := ending{claimed: claimed, expired: ed.expired}
+	if ed.guarded || ed.expired {
+		detail.unshown = ed.unshown(&end, claimed)
 	}
 	end.Value = detail.encode()
 	ed.emit(end)
+}
+
+// nameClaims makes an unconditional delete name the undecided claims on its incarnation.
+//
+// Say A claims a field, and B sees that and deletes the document. An epoch may hold B's delete
+// but not yet A's claim. The claim must not then fall for having come too late, so the
+// snapshot keeps the incarnation until it holds all that the delete names: see [State.isAwaited].
+func (ed *editor) nameClaims(marks []clock.Dot, l *life) []clock.Dot {
+	for i := 0; i < len(ed.entries) && ed.entries[i].Life == (clock.Dot{}); i++ {
+		if e := &ed.entries[i]; e.Kind == Claim && e.Guarded && ed.inForce(i) && holderOf(e).life == l.id {
+			marks = raise(marks, e.Dot())
+		}
+	}
+	return marks
+}
+
+// unshown lists the changes that the writer of an End holds, but whose values it was not shown.
+func (ed *editor) unshown(end *Entry, claimed bool) (dots []clock.Dot) {
+	for i := range ed.entries {
+		e := &ed.entries[i]
+		if ed.inForce(i) && !ed.outlives(e) {
+			continue
+		}
+		// The End names a later change of the same writer, and so would seem to cover this one.
+		seemsCovered := e.Life == end.Life && e.Kind.isContent() && covers(end.Marks, e.Dot())
+		// This claim lost to the document that is being deleted. If an epoch forgot that document
+		// before it held the claim, the claim would find the key empty: see [folder.awaitsLosers].
+		lostToIt := !claimed && e.Kind == Claim && e.Path == "" && !ed.ctx.Committed(e.Dot())
+		if (seemsCovered || lostToIt) && !slices.Contains(dots, e.Dot()) {
+			dots = append(dots, e.Dot())
+		}
+	}
+	return dots
 }

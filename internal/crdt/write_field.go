@@ -167,7 +167,8 @@ func (ed *editor) set(p Path, f *field) {
 	ed.emit(e)
 }
 
-// nameRivals returns the marks for a new value in the field from lo to hi.
+// nameRivals returns the marks for a new value in the field from lo to hi. To name
+// another writer's value is to say that we saw it, and so replace it instead of conflicting with it.
 //
 // A write's timestamp is its writer's clock and is never pushed forward, so that a
 // wrong clock cannot infect others. The write must replace what it saw all the same.
@@ -208,7 +209,7 @@ func (ed *editor) nameRivals(lo, hi int) (marks []clock.Dot) {
 	return marks
 }
 
-// cheapName returns a mark that covers another writer's value.
+// cheapName returns a mark that covers another writer's value, and that compresses well.
 //
 // The value's own change number is all but random, and would be the largest part of
 // a small write. The last change that we hold of that writer names the same value, since

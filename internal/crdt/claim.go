@@ -1,0 +1,234 @@
+package crdt
+
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// This file works out what a conditional edit takes for granted, and writes it in the
+// transaction's record. [Replay] later checks just that, at the transaction's turn. The two
+// must agree: a record that leaves out a claim which its writer saw would fall at once.
+
+// claim notes that the edit claims some paths, and which claims it follows there.
+// With no paths it notes only what a plain creation would displace.
+func (ed *editor) claim(paths ...Path) {
+	d, c := ed.draft, ed.change
+	if ed.Exists() || ed.expired {
+		for _, l := range ed.roots {
+			c.dependOn(ed.State, l.created, mustStand)
+			if !c.rec.owns(l.id) && !slices.Contains(d.lives, l.id) {
+				d.lives = append(d.lives, l.id)
+			}
+		}
+	}
+	ed.noteDead()
+	d.paths = append(d.paths, paths...)
+	ed.restOn(paths)
+	if len(paths) == 0 {
+		paths = []Path{""}
+	}
+	ed.follow(paths)
+}
+
+// restOn makes a claim fall with any transaction whose unconditional edits of the paths it
+// has read. Transactions that claimed them too are reached through [editor.follow].
+func (ed *editor) restOn(paths []Path) {
+	if !ed.guarded {
+		return
+	}
+	restOn := func(i int) {
+		if e := &ed.entries[i]; e.Guarded && ed.isLive(i) && e.Kind != Object && !ed.claimedByItsTxn(e) {
+			ed.change.dependOn(ed.State, e, mustStand)
+		}
+	}
+	for _, l := range ed.roots {
+		for _, p := range paths {
+			lo, hi := ed.subtree(l, p)
+			for i := lo; i < hi; i++ {
+				restOn(i)
+			}
+			// The claim also replaces any value that stands where it needs an object.
+			for above := Path(""); above != p; above = above.toward(p) {
+				lo, hi = ed.subtree(l, above)
+				for i := lo; i < hi && ed.entries[i].Path == above && above != ""; i++ {
+					restOn(i)
+				}
+			}
+		}
+	}
+}
+
+// claimedByItsTxn reports whether a guarded entry's transaction claims its path, or one above it.
+func (s *State) claimedByItsTxn(e *Entry) bool {
+	for p := Path(""); ; p = p.toward(e.Path) {
+		if i, found := s.slot(&Entry{Kind: Claim, Path: p, Writer: e.Writer, Tag: e.Tag}); found && s.entries[i].Guarded {
+			return true
+		}
+		if len(p) == len(e.Path) {
+			return false
+		}
+	}
+}
+
+// follow names the standing claims on the paths as those that the edit comes after.
+//
+// The replay will check the edit against the latest holder of each path, so that one must be
+// among them. Usually it is the one with the latest Time, as a claim's Time passes all that
+// its writer held. But a claim on an empty key may come after a release that it never heard of.
+// So this names each claim that could be the latest. Naming one too many does no harm.
+func (ed *editor) follow(paths []Path) {
+	d := ed.draft
+	d.at = ed.by.Time
+	if newest := ed.newestClaim(); newest != nil {
+		d.newest = new(*newest)
+		d.at = max(d.at, d.newest.Time+1)
+	}
+	claims := ed.claims(func(i int) bool { return ed.inForce(i) && ed.entries[i].Kind == Claim })
+	onWholeKey := func(i int) bool { return ed.entries[i].Path == "" }
+	var present, past []int // on the document that the writer found, and on earlier ones
+	for _, i := range claims {
+		l := ed.life(holderOf(&ed.entries[i]).life)
+		if l != nil && (l.fate == standing || slices.Contains(d.lives, l.id)) {
+			present = append(present, i)
+		} else {
+			past = append(past, i)
+		}
+	}
+
+	// Claims on the present document came after the others, whatever their Times.
+	ed.followRivals(slices.Concat(present, past), paths)
+
+	// The exception is a claim on a field of a plain creation that was once part of
+	// this document, and has since been deleted alone. It still holds that field.
+	ed.followRivals(slices.DeleteFunc(claims, func(i int) bool { return onWholeKey(i) && !slices.Contains(present, i) }), paths)
+
+	// If no claim created this document, any writer's last release may be the latest claim on the key.
+	if !ed.Exists() || slices.ContainsFunc(present, onWholeKey) {
+		return
+	}
+	var named []clock.WriterID
+	for _, i := range past {
+		if e := &ed.entries[i]; onWholeKey(i) && !slices.Contains(named, e.Writer) {
+			ed.followClaim(e)
+			named = append(named, e.Writer)
+		}
+	}
+}
+
+// followRivals follows those of the claims, given newest first, that hold any of the paths.
+func (ed *editor) followRivals(claims []int, paths []Path) {
+	at := 0
+	for h := range rivals(ed.holders(claims), paths) {
+		for ed.entries[claims[at]].Dot() != h.dot {
+			at++
+		}
+		ed.followClaim(&ed.entries[claims[at]])
+	}
+}
+
+// followClaim makes the edit fall if a claim does, unless a delete has made that claim moot.
+func (ed *editor) followClaim(e *Entry) {
+	d, life := ed.draft, holderOf(e).life
+	needs := mustStand
+	if covers(d.dead, life) && !slices.Contains(d.lives, life) {
+		needs = anyVerdict
+	} else if e.Path != "" && slices.Contains(d.lives, life) && ed.Exists() {
+		needs = mustHold
+	}
+	ed.change.dependOn(ed.State, e, needs)
+	if !slices.Contains(d.follows, e.Dot()) {
+		d.follows = append(d.follows, e.Dot())
+	}
+}
+
+// noteDead records the incarnations that unconditional deletes have ended, and waits for those deletes.
+//
+// Say A claims the key, B deletes the document without a condition, and C claims the empty key. The
+// replay sees only transactions, so it would take A to hold the key still. C's record tells it otherwise.
+func (ed *editor) noteDead() {
+	d, c := ed.draft, ed.change
+	for i := range ed.lives {
+		l := &ed.lives[i]
+		if !ed.endedPlainly(l) {
+			continue
+		}
+		d.dead = raise(d.dead, l.id)
+		for end := range ed.ends(l) {
+			if l.provisional && !endingOf(end).claimed { // a plain delete in a conditional batch
+				c.dependOn(ed.State, end, mustStand)
+			}
+		}
+		// Whatever the clocks say, a batch that created it must have its turn before ours.
+		if l.created != nil && l.created.Value != exclusive && ed.status[l.lo].mayFall && ed.inForce(l.lo) {
+			c.dependOn(ed.State, l.created, anyVerdict)
+		}
+	}
+	// A replica that lacks those deletes still has the claims that they made moot.
+	for _, id := range d.dead {
+		if l := ed.life(id); l != nil {
+			for end := range ed.ends(l) {
+				c.dependOn(ed.State, end, anyVerdict)
+			}
+		}
+	}
+	ed.noteNotDead()
+}
+
+// noteNotDead deals with the incarnations that [part.dead] covers, though no such delete has ended them.
+// It names only each writer's last, and so covers that writer's earlier ones too. If a verdict
+// keeps one of those from standing, the claim rests on that verdict. If only a writer's word does,
+// an epoch may overrule that, and the record lists the incarnation as doubtful.
+func (ed *editor) noteNotDead() {
+	d, c := ed.draft, ed.change
+	for i := range ed.lives {
+		l := &ed.lives[i]
+		if !covers(d.dead, l.id) || l.created == nil || ed.endedPlainly(l) {
+			continue
+		}
+		if ed.mayYetStand(l.lo) {
+			c.dependOn(ed.State, l.created, mustFall)
+		} else if l.fate == lost && !ed.ctx.Committed(l.id) && !slices.Contains(d.doubtful, l.id) {
+			d.doubtful = append(d.doubtful, l.id)
+			d.flags |= doubts
+		}
+		for end := range ed.ends(l) {
+			c.dependOn(ed.State, end, mustStand)
+		}
+	}
+}
+
+// endedPlainly reports whether an unconditional delete has ended an incarnation.
+func (s *State) endedPlainly(l *life) bool {
+	for end := range s.ends(l) {
+		if !end.Guarded || !endingOf(end).claimed {
+			return true
+		}
+	}
+	return false
+}
+
+// followLosers makes a release come after the rivals that it saw lose. Otherwise they
+// could find the key free at their turn, and stand after all.
+func (ed *editor) followLosers() {
+	var named []clock.WriterID
+	mayYetStand := func(i int) bool { return ed.mayYetStand(i) && ed.entries[i].Path == "" }
+	follow := func(i int) {
+		e := &ed.entries[i]
+		// A writer's earlier rivals have had their turns by then, unless a clock was wrong.
+		if !slices.Contains(named, e.Writer) || e.Time > ed.by.Time {
+			ed.change.dependOn(ed.State, e, anyVerdict)
+			named = append(named, e.Writer)
+		}
+	}
+	for _, i := range ed.claims(mayYetStand) {
+		follow(i)
+	}
+	// A plain creation in a conditional batch is a rival too, though it claims nothing.
+	named = nil
+	for _, l := range slices.Backward(ed.lives) {
+		if l.created != nil && l.created.Value != exclusive && mayYetStand(l.lo) {
+			follow(l.lo)
+		}
+	}
+}
