@@ -2,8 +2,10 @@ package crdt
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
+	"sort"
 	"strconv"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -73,8 +75,23 @@ func (s *State) Quarantine() []Held {
 	return held
 }
 
-// FirstQuarantined yields the start of that list without the entries' values, and
-// counts the rest. Every read needs this much, so it is far cheaper.
+// Quarantined yields those entries in no order, and without their values. That is far
+// cheaper. Each is valid until the State is next used.
+func (s *State) Quarantined() iter.Seq[*Held] {
+	return func(yield func(*Held) bool) {
+		q := s.gather(false)
+		for _, at := range q.order {
+			if !yield(&q.held[at]) {
+				return
+			}
+		}
+	}
+}
+
+// HasQuarantine reports whether there are any.
+func (s *State) HasQuarantine() bool { return len(s.gather(false).order) > 0 }
+
+// FirstQuarantined yields the start of the ordered list, likewise, and counts the rest.
 func (s *State) FirstQuarantined(limit int, each func(*Held)) (more int) {
 	q := s.gather(false)
 	first := q.order[:0] // it never overtakes the loop
@@ -114,8 +131,9 @@ type heldCell struct {
 	held int32
 }
 
-func (l *listing) compare(i, j int32) int {
-	a, b := &l.held[i], &l.held[j]
+func (l *listing) compare(i, j int32) int { return compareHeld(&l.held[i], &l.held[j]) }
+
+func compareHeld(a, b *Held) int {
 	if a.Life != b.Life {
 		return a.Life.Compare(b.Life)
 	}
@@ -640,9 +658,8 @@ func (ed *editor) take(lo, hi int, writer clock.WriterID) {
 	ed.emit(Entry{Life: ed.entries[lo].Life, Path: ed.entries[lo].Path, Kind: Taken, Time: ed.by.Time, Value: v.encode()})
 }
 
-// IsFinal reports whether an epoch holds all of the entry, given the document as the snapshot has it.
-func (h *Held) IsFinal(committed *State) bool {
-	return slices.ContainsFunc(committed.Quarantine(), func(c Held) bool {
-		return c.Life == h.Life && c.Writer == h.Writer && c.Reason != Orphaned && c.Seq >= h.Seq
-	})
+// IsFinal reports whether an epoch holds all of the entry, given the document's [State.Quarantine] as the snapshot has it.
+func (h *Held) IsFinal(committed []Held) bool {
+	i, found := sort.Find(len(committed), func(i int) int { return compareHeld(h, &committed[i]) })
+	return found && committed[i].Reason != Orphaned && committed[i].Seq >= h.Seq
 }

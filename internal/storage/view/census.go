@@ -15,15 +15,17 @@ type Census struct {
 // Census reads the overlay and the snapshot's unsettled documents once. Unlike
 // the lists it loads no large values, so its memory does not grow with the count.
 func (v *View) Census(ctx context.Context) (c Census, err error) {
-	for r, err := range v.walk(ctx, "", alsoUnsettled) {
-		if err != nil || r.key >= crdt.SystemPrefix {
+	s := new(crdt.State)
+	var joined []crdt.Entry
+	for r, err := range v.walkUntil(ctx, "", crdt.SystemPrefix, alsoUnsettled) {
+		if err != nil {
 			return c, err
 		}
-		s := crdt.Resolve(r.entries(), v).At(v.Now)
+		s.Resolve(r.joinInto(&joined), v).At(v.Now)
 		if s.HasConflicts() {
 			c.Conflicted++
 		}
-		for _, h := range s.Quarantine() {
+		for h := range s.Quarantined() {
 			switch h.Reason {
 			case crdt.Deleted, crdt.Expired:
 				c.Deleted++

@@ -58,18 +58,20 @@ func (id QuarantineID) In(s *crdt.State) *crdt.Held {
 // order, from just past after.
 func (v *View) Quarantine(ctx context.Context, prefix string, after QuarantineID, limit int) (api.QuarantinePage, error) {
 	var page api.QuarantinePage
-	size := 0
+	size, state := 0, new(crdt.State)
+	var joined []crdt.Entry
 	for r, err := range v.walk(ctx, max(prefix, after.Key), alsoUnsettled) {
 		if err != nil || r.key >= crdt.SystemPrefix || !strings.HasPrefix(r.key, prefix) {
 			return page, err
 		}
-		if len(crdt.Resolve(r.entries(), v).At(v.Now).Quarantine()) == 0 {
+		if !state.Resolve(r.joinInto(&joined), v).At(v.Now).HasQuarantine() {
 			continue
 		}
 		if err := r.loadFar(); err != nil {
 			return page, err
 		}
-		for _, h := range crdt.Resolve(r.entries(), v).At(v.Now).Quarantine() {
+		committed := v.committed(r).Quarantine()
+		for _, h := range state.Resolve(r.joinInto(&joined), v).At(v.Now).Quarantine() {
 			if idOf(r.key, &h).compare(after) <= 0 {
 				continue
 			}
@@ -77,7 +79,7 @@ func (v *View) Quarantine(ctx context.Context, prefix string, after QuarantineID
 				page.Next = &page.Entries[n-1].ID
 				return page, nil
 			}
-			entry, err := v.presentHeld(r, &h)
+			entry, err := v.presentHeld(r.key, &h, committed)
 			if err != nil {
 				return page, err
 			}
@@ -87,14 +89,14 @@ func (v *View) Quarantine(ctx context.Context, prefix string, after QuarantineID
 	return page, nil
 }
 
-func (v *View) presentHeld(r *record, h *crdt.Held) (api.QuarantineEntry, error) {
-	id := idOf(r.key, h)
-	entry := api.QuarantineEntry{ID: id.String(), Key: strings.Clone(r.key), Reason: h.Reason.String(), Doc: h.JSON(), Time: timeOf(h.Time)}
+func (v *View) presentHeld(key string, h *crdt.Held, committed []crdt.Held) (api.QuarantineEntry, error) {
+	id := idOf(key, h)
+	entry := api.QuarantineEntry{ID: id.String(), Key: strings.Clone(key), Reason: h.Reason.String(), Doc: h.JSON(), Time: timeOf(h.Time)}
 	entry.Deletes = h.Deletes
 	if h.Writer != 0 {
 		entry.Change = clock.Dot{Writer: h.Writer, Seq: h.Seq}.String()
 	}
-	entry.Final = h.IsFinal(v.committed(r))
+	entry.Final = h.IsFinal(committed)
 	var err error
 	entry.Node, err = v.NodeOf(h.Writer)
 	return entry, err

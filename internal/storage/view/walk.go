@@ -93,7 +93,7 @@ func (v *View) Contested(ctx context.Context) ([]string, error) {
 		if err != nil || r.key >= crdt.SystemPrefix {
 			return keys, err
 		}
-		if len(r.changes) > 0 || state.Resolve(r.folded, committed).FirstQuarantined(0, nil) > 0 {
+		if len(r.changes) > 0 || state.Resolve(r.folded, committed).HasQuarantine() {
 			keys = append(keys, strings.Clone(r.key))
 		}
 	}
