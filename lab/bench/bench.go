@@ -99,6 +99,8 @@ type Machine struct {
 
 	DataDir string // an empty folder for the nodes' data
 	OutDir  string // for their logs and profiles
+	// ImportsDir, if set, keeps the imported documents for later runs of the same build.
+	ImportsDir string
 	// Profile saves profiles of the return on one depot that stayed and one that left.
 	Profile  bool
 	Progress io.Writer

@@ -12,7 +12,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/tidewater-freight/tideline/lab/bench/meeting"
 )
@@ -21,7 +24,39 @@ import (
 // passes that folder to the next as it arrives, and each depot then copies the
 // data. That is much quicker than having every node join with an empty disk.
 
-func (s *site) firstDir(name string) string { return filepath.Join(s.DataDir, "first", name) }
+func (s *site) firstDir(name string) string {
+	if s.ImportsDir != "" {
+		return filepath.Join(s.ImportsDir, s.work.DataName(), name)
+	}
+	return filepath.Join(s.DataDir, "first", name)
+}
+
+// provideFirstEpoch leaves the folder on every machine, unless an earlier run has done so.
+func (d *depot) provideFirstEpoch() {
+	// Two imports of the same documents differ, so the file says which one this is.
+	finished := d.firstDir("finished")
+	kept, _ := os.ReadFile(finished) // if it cannot be read, the documents are imported again
+	if all := slices.Compact(share(d, "compare the kept imports", string(kept))); len(all) == 1 && all[0] != "" {
+		return
+	}
+	leadsMachine := d.index < len(d.Hosts)
+	d.step("clear the folder", func() error {
+		if !leadsMachine {
+			return nil
+		}
+		return os.RemoveAll(d.firstDir(""))
+	})
+	d.say("importing %d documents", d.Spec.Depots*d.Spec.Docs)
+	d.step("make the first epoch", d.makeFirstEpoch)
+	d.step("pass on the first epoch", d.passFirstEpoch)
+	when := d.greatest("name the import", time.Now().UnixNano())
+	d.step("keep the first epoch", func() error {
+		if !leadsMachine {
+			return nil
+		}
+		return writeFile(finished, strings.NewReader(fmt.Sprint(when)))
+	})
+}
 
 func (s *site) credentialFile(depot int) string {
 	return filepath.Join(s.firstDir("authority"), nameOf(depot)+".pem")
@@ -131,7 +166,7 @@ func writeFile(path string, from io.Reader) error {
 // copyFirstEpoch gives the depot its data folder.
 func (d *depot) copyFirstEpoch() error {
 	first := d.firstDir("data")
-	if len(d.Hosts) == d.Spec.Depots {
+	if len(d.Hosts) == d.Spec.Depots && d.ImportsDir == "" {
 		return os.Rename(first, d.dataDir()) // no other depot on this machine needs it
 	}
 	return fs.WalkDir(os.DirFS(first), ".", func(name string, entry fs.DirEntry, err error) error {

@@ -50,10 +50,8 @@ func (d *depot) connect() {
 
 // found starts the nodes on copies of the first epoch, and makes them all voters.
 func (d *depot) found() {
-	d.say("importing %d documents", d.Spec.Depots*d.Spec.Docs)
-	d.step("make the first epoch", d.makeFirstEpoch)
-	d.say("copying them to %d depots", d.Spec.Depots)
-	d.step("pass on the first epoch", d.passFirstEpoch)
+	d.provideFirstEpoch()
+	d.say("copying the documents to %d depots", d.Spec.Depots)
 	d.step("copy the first epoch", d.copyFirstEpoch)
 	d.step("start the nodes", func() error { return d.startNode(d.ctx, false) })
 	d.observer, d.beacons = newActivity(d.ctx), newActivity(d.ctx)

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"fmt"
 	"io"
 	"runtime"
 	"strconv"
@@ -106,6 +107,11 @@ func (w *Workload) Data() io.ReadCloser {
 		pipe.CloseWithError(err)
 	}()
 	return r
+}
+
+// DataName is the same for two workloads only if their Data is.
+func (w *Workload) DataName() string {
+	return fmt.Sprintf("seed=%d,depots=%d,docs=%d,varied=%t,board=%t", w.Seed, w.Depots, w.Docs, w.Varied, w.boardShare > 0)
 }
 
 func (w *Workload) appendLine(b []byte, d Doc) []byte {
