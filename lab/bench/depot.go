@@ -56,6 +56,8 @@ type depot struct {
 	held     []*Booking // oldest first
 	ousted   map[int64]*Booking
 	watched  watched
+	// longestWait is for the next Sample.
+	longestWait time.Duration
 }
 
 // runDepot follows the script. It returns all the records to depot 0.

@@ -151,12 +151,12 @@ func (r *Result) Save(dir string) error {
 
 func (r *Result) timeline() []byte {
 	var out bytes.Buffer
-	out.WriteString("depot,seconds_after_heal,phase,state,epoch,lag_ms,received_kb,sent_kb,cpu_ms,memory_mib\n")
+	out.WriteString("depot,seconds_after_heal,phase,state,epoch,lag_ms,received_kb,sent_kb,cpu_ms,memory_mib,longest_wait_ms\n")
 	for depot, record := range r.records {
 		for i := 1; i < len(record.Samples); i++ {
 			before, s := record.Samples[i-1], record.Samples[i]
-			fmt.Fprintf(&out, "%d,%.1f,%v,%s,%d,%d,%d,%d,%d,%d\n", depot, float64(s.UnixMs-record.Heal.UnixMs)/1000, s.Phase, s.State, s.Epoch,
-				s.LagMs, (s.Received-before.Received)/1000, (s.Sent-before.Sent)/1000, max(0, s.CPUMs-before.CPUMs), s.MemoryBytes>>20)
+			fmt.Fprintf(&out, "%d,%.1f,%v,%s,%d,%d,%d,%d,%d,%d,%d\n", depot, float64(s.UnixMs-record.Heal.UnixMs)/1000, s.Phase, s.State, s.Epoch,
+				s.LagMs, (s.Received-before.Received)/1000, (s.Sent-before.Sent)/1000, max(0, s.CPUMs-before.CPUMs), s.MemoryBytes>>20, s.WaitMs)
 		}
 	}
 	return out.Bytes()

@@ -89,7 +89,11 @@ func (d *depot) waited(due time.Time, kind RequestKind) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.record.Waits[d.phase][kind].add(time.Since(due))
+	wait := time.Since(due)
+	d.record.Waits[d.phase][kind].add(wait)
+	if kind == Read || kind == Write {
+		d.longestWait = max(d.longestWait, wait)
+	}
 }
 
 // refused notes a failed request, unless the benchmark brought that about.

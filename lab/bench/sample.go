@@ -16,6 +16,8 @@ type Sample struct {
 	Epoch  uint64 `json:"epoch"`
 	// LagMs is how far it is behind the furthest of the depots that stay up, if it is one.
 	LagMs int64 `json:"lag_ms"`
+	// WaitMs is the longest that a read or a single write has waited since the last Sample.
+	WaitMs int64 `json:"wait_ms"`
 	// These count from the start of the run, or for CPUMs of the process.
 	Received int64 `json:"received"`
 	Sent     int64 `json:"sent"`
@@ -55,6 +57,8 @@ func (d *depot) sample() {
 			s.State = latest.State
 			s.Epoch = d.seen.epoch
 			s.LagMs = d.seen.worstLag.Milliseconds()
+			s.WaitMs = d.longestWait.Milliseconds()
+			d.longestWait = 0
 			if s.Phase != Setup {
 				r.Samples = append(r.Samples, s)
 			}
