@@ -110,6 +110,27 @@ func ReadEntry(r *wire.Reader, e *Entry) {
 	}
 }
 
+// SkipEntry passes over an entry, which it does not check.
+func SkipEntry(r *wire.Reader) {
+	head := r.Byte()
+	clock.ReadDot(r)
+	if head&flagOwnLife == 0 {
+		r.Uint64()
+	}
+	r.Uvarint()
+	r.Text()
+	r.Uvarint()
+	r.Text()
+	if head&flagTag != 0 {
+		r.Uvarint()
+	}
+	if head&flagMarks != 0 {
+		for n := r.Uvarint(); n > 0 && r.Err() == nil; n-- {
+			clock.ReadDot(r)
+		}
+	}
+}
+
 // PeekDot returns the change that wrote an encoded entry, and reads no further.
 func PeekDot(entry string) clock.Dot {
 	r := wire.NewReader(entry)

@@ -24,22 +24,24 @@ type window struct {
 	shown     *frontier
 }
 
-func (w *window) keeps(e *crdt.Entry) bool {
+func (w *window) keeps(entry string) bool {
+	d := crdt.PeekDot(entry)
 	if w.wanted != nil {
-		return w.wanted.contains(e.Dot())
+		return w.wanted.contains(d)
 	}
-	return !w.cut.Covers(e.Dot())
+	return !w.cut.Covers(d)
 }
 
 // decode appends to dst the entries of an encoded list that the window keeps.
 func (w *window) decode(dst []crdt.Entry, list string) ([]crdt.Entry, error) {
 	r := wire.NewReader(list)
 	for r.Len() > 0 {
-		dst = slices.Grow(dst, 1)[:len(dst)+1]
-		e := &dst[len(dst)-1]
-		if crdt.ReadEntry(r, e); !w.keeps(e) {
-			dst = dst[:len(dst)-1]
+		if !w.keeps(r.Rest()) {
+			crdt.SkipEntry(r)
+			continue
 		}
+		dst = slices.Grow(dst, 1)[:len(dst)+1]
+		crdt.ReadEntry(r, &dst[len(dst)-1])
 	}
 	return dst, r.Err()
 }
@@ -86,7 +88,8 @@ func (j *joiner) chain(a *arena, head position, w window) []crdt.Entry {
 	for _, r := range slices.Backward(j.records) {
 		if r.joined {
 			j.sorted, _ = w.decode(j.sorted, r.entries) // Apply has checked all rows
-		} else if crdt.ReadEntry(wire.NewReader(r.entries), &e); w.keeps(&e) {
+		} else if w.keeps(r.entries) {
+			crdt.ReadEntry(wire.NewReader(r.entries), &e)
 			j.add(&e)
 		}
 	}

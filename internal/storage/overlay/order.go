@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"runtime"
 	"slices"
 	"sort"
 	"strings"
@@ -90,8 +91,23 @@ func (w *keyWalk) done() bool { return len(w.lists) == 0 }
 func (w *keyWalk) next() listedKey {
 	key := w.lists[0][0]
 	w.lists[0] = w.lists[0][1:]
+	if rest := w.lists[0]; len(rest)%warmKeys == 0 {
+		w.text.warm(rest[:min(len(rest), warmKeys)])
+	}
 	w.sink()
 	return key
+}
+
+// warm brings keys into the cache side by side. They lie in order of arrival, so a walk
+// would otherwise wait for each in turn.
+func (t *keyText) warm(keys []listedKey) {
+	var sum byte
+	for _, k := range keys {
+		if text := t.at(k.key); text != "" {
+			sum += text[0] + text[len(text)-1]
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // sink moves the first list to its place among the others.

@@ -2,7 +2,9 @@ package snapshot
 
 import (
 	"crypto/sha256"
+	"slices"
 	"sort"
+	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
@@ -124,6 +126,26 @@ func summarise(blocks []block) Range {
 	}
 	hash.Sum(r.Hash[:0])
 	return r
+}
+
+// gather moves the blocks' keys into one allocation, and their extents into another. They come
+// scattered over the heap, where the collector would miss the cache twice for each block, each time.
+func gather(blocks []block) {
+	keyBytes, extents := 0, 0
+	for i := range blocks {
+		keyBytes += len(blocks[i].last)
+		extents += len(blocks[i].cold)
+	}
+	var keys strings.Builder
+	keys.Grow(keyBytes)
+	cold := make([]extent, 0, extents)
+	for i := range blocks {
+		b := &blocks[i]
+		keys.WriteString(b.last)
+		b.last = keys.String()[keys.Len()-len(b.last):]
+		cold = append(cold, b.cold...)
+		b.cold = slices.Clip(cold[len(cold)-len(b.cold):])
+	}
 }
 
 // findBlock is the index of the only block that could hold key, or len(blocks).
