@@ -12,6 +12,7 @@ package watch
 
 import (
 	"iter"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -68,10 +69,20 @@ func (h *Hub) PublishFields(changes iter.Seq2[string, Fields]) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	count := 0
 	for key, fields := range changes {
 		h.publish(key, fields)
+		count++
+		if count%keysPerLock == 0 {
+			h.mu.Unlock()
+			runtime.Gosched()
+			h.mu.Lock()
+		}
 	}
 }
+
+// keysPerLock bounds how long a backlog keeps clients' writes waiting: about a millisecond.
+const keysPerLock = 2048
 
 // publish needs h.mu.
 func (h *Hub) publish(key string, fields Fields) {
