@@ -119,7 +119,7 @@ func (in *receiver) backfill(w *writerState, now time.Time) {
 	w.timeouts++
 	w.since = now
 	next := in.cheapest(w, now, func(s *subscription) bool {
-		return slices.ContainsFunc(w.runs, func(u *run) bool { return u.extends(w.have) && u.set.IsSeeder(s.peer.link) })
+		return slices.ContainsFunc(w.runs, func(u *run) bool { return in.isWorthWaitingFor(u) && u.set.IsSeeder(s.peer.link) })
 	})
 	if next == nil {
 		return
@@ -306,7 +306,9 @@ func (in *receiver) unpack() {
 	for len(k.queue) > 0 && !k.running && !in.host.Now().Before(in.askAfter) && !in.store.BusyForRuns() {
 		next := k.queue[0]
 		if !next.done && (len(k.queue) > 1 || next.run.size > pushBytes) {
-			in.startUnpacking()
+			if !in.packingOwn {
+				in.startUnpacking()
+			}
 			return
 		}
 		if !next.done { // it is not worth a job

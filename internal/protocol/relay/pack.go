@@ -179,6 +179,8 @@ func (o *server) startJob(runs []scanned, after []clock.Dot) {
 	k := &o.packer
 	k.running = true
 	k.unpacked = nil
+	o.packingOwn = slices.ContainsFunc(after, func(d clock.Dot) bool { return d.Writer == o.cfg.Self }) ||
+		slices.ContainsFunc(runs, func(run scanned) bool { return run.Writer == o.cfg.Self })
 	held := map[clock.WriterID]holding{}
 	for _, d := range after {
 		w := o.byWriter[d.Writer]
@@ -198,6 +200,7 @@ func (o *server) startJob(runs []scanned, after []clock.Dot) {
 		}
 	}, func() {
 		k.running = false
+		o.packingOwn = false
 		if err != nil {
 			o.cfg.Log.Warn("cannot read changes for a neighbour; will try again", "error", err)
 		}

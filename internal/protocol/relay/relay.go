@@ -118,6 +118,9 @@ type shared struct {
 
 	tail tail
 	runs runCache
+	// packingOwn says that a job is making a run of this node's own changes. Nobody else can,
+	// and the whole swarm may be waiting for it, so unpacking does not compete with it. See journal 78.
+	packingOwn bool
 }
 
 // New returns a relay with no epoch and no neighbours.

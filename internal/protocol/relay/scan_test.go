@@ -53,3 +53,16 @@ func TestAFetchDoesNotWaitForGoodForABusyNeighbourThatHasItAtHand(t *testing.T) 
 		t.Error("a neighbour with nothing to do was never asked")
 	}
 }
+
+func TestADepotPacksItsOwnBacklogBeforeItUnpacksAnother(t *testing.T) {
+	s := newSwarm(t, 1, 2, simnet.LEO, sizes{})
+	slow, quick := s.nodes[0], s.nodes[1]
+	s.seed(s.nodes, 100_000, false)
+	slow.scanTime = 10 * time.Second
+	slow.join(quick)
+	s.Run(slow.scanTime)
+	if w := slow.byWriter[quick.writer]; w.state != unpacking || w.have > 0 {
+		t.Errorf("during its own scan it has %d of the other's changes, and is %v", w.have, w.state)
+	}
+	s.await(s.nodes, 5*time.Second)
+}
