@@ -42,6 +42,26 @@ func (s *State) Withdraw(own func(clock.WriterID) bool, by Author) (entries []En
 	return Squash(entries), listed
 }
 
+// MayWithdraw is false only if [State.Withdraw] would return nothing. It is far cheaper than
+// resolving the entries, and needs no far values.
+func MayWithdraw(entries []Entry, own func(clock.WriterID) bool) bool {
+	for lo, hi := 0, 0; lo < len(entries); lo = hi {
+		hi = fieldEnd(entries, lo)
+		var latest *Entry
+		for i := lo; i < hi; i++ {
+			if e := &entries[i]; e.Kind == Value && later(e, latest) {
+				latest = e
+			}
+		}
+		for i := lo; i < hi; i++ {
+			if e := &entries[i]; e.Kind == Value && e != latest && own(e.Writer) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (s *State) isHopeless(e *Entry, field []leaf) bool {
 	rivals := 0
 	for i := range field {

@@ -13,6 +13,8 @@ const (
 	syncEvery = time.Second
 	// checkpointEvery bounds how long receipts and the own-writes log wait on a quiet node.
 	checkpointEvery = 5 * time.Minute
+	// maxUnmergedTables is how many tables a node that is catching up lets pile up. Each slows its reads a little.
+	maxUnmergedTables = 16
 	// The scrub reads the disk at this average rate: a full depot in four hours.
 	scrubBytesPerSec = 100 << 10
 	minScrubPause    = 20 * time.Second
@@ -79,6 +81,9 @@ func (c *chores) swapped() {
 	c.sweep.ended = time.Time{} // so that a sweep is due
 }
 
+// calm reports that there is time for upkeep. A node that is catching up has better uses for its processor.
+func (r *Replica) calm() bool { return !r.nearSwap() && r.caughtUp() }
+
 func (r *Replica) tendDisk() {
 	c, now := &r.chores, r.host.Now()
 	if c.checkpoint.ended.IsZero() {
@@ -87,15 +92,15 @@ func (r *Replica) tendDisk() {
 	if c.sync.ready(r) && r.store.SyncDue() && now.Sub(c.sync.ended) >= syncEvery {
 		c.sync.start(r, "sync the log", func(context.Context) error { return r.store.Sync() }, nil)
 	}
-	// A node that is catching up has better uses for its processor.
-	calm := r.newest() == r.epoch && r.caughtUp()
+	calm := r.calm()
 	staleLog := c.oldHistory && calm || now.Sub(c.checkpoint.ended) > checkpointEvery
 	if c.checkpoint.ready(r) && (r.store.CheckpointDue() || staleLog) {
 		c.dropsHistory = c.oldHistory
 		c.oldHistory = false
 		c.checkpoint.start(r, "checkpoint the log", r.store.Checkpoint, func(error) { c.dropsHistory = false })
 	}
-	if c.merge.ready(r) && !c.oldHistory && r.store.MergeDue() {
+	mayMerge := !c.oldHistory && (calm || r.store.Health().Overlay.Tables > maxUnmergedTables)
+	if c.merge.ready(r) && mayMerge && r.store.MergeDue() {
 		c.merge.start(r, "merge the overlay", r.store.Merge, nil)
 	}
 	if r.manifest == nil {

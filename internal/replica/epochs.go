@@ -195,7 +195,9 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 	}
 	r.members.changed.Store(true)
 	r.store.Rejudge()
-	r.sync.sifting.due.Store(!folded)
+	if !folded {
+		r.sync.sifting.becomeDue(len(r.members.counted))
+	}
 	if repaired {
 		return
 	}

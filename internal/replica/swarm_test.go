@@ -40,6 +40,7 @@ type depot struct {
 	skew            time.Duration // of its wall clock
 	seed            *depot        // whom it dials first, if not the founder
 	overlay         overlay.Options
+	superseded      []store.Superseded
 }
 
 // core is a depot's host.
@@ -106,7 +107,11 @@ func (d *depot) storeConfig() store.Config {
 	return store.Config{
 		FS: d.disk, Name: d.node.Name, Writer: clock.WriterID(d.world.Rand().Uint64() | 1), Now: d.node.Now, Wall: func() time.Time { return d.node.Now().Add(d.skew) },
 		Overlay: d.overlay,
-		Log:     slog.New(slog.NewTextHandler(d.t.Output(), nil)).With("node", d.node.Name),
+		Superseded: func(list []store.Superseded) error {
+			d.superseded = append(d.superseded, list...)
+			return nil
+		},
+		Log: slog.New(slog.NewTextHandler(d.t.Output(), nil)).With("node", d.node.Name),
 	}
 }
 

@@ -3,6 +3,9 @@ package replica
 import (
 	"fmt"
 	"reflect"
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
@@ -128,5 +132,67 @@ func TestOnlyANodeThatIsOfferedABacklogIsCatchingUp(t *testing.T) {
 	a.await("it is behind", func() bool { return a.state == api.StateRejoining })
 	if !(candidates{a.Replica}).CatchingUp() {
 		t.Error("it would fetch a candidate beside the backlog")
+	}
+}
+
+func TestASmallSwarmWithdrawsOnlyLongValuesBeforeTheyTravel(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, c := s[0], s[2]
+	patch := func(d *depot, key, value string) {
+		_, err := d.Front().Write(t.Context(), []api.Edit{{Op: api.Patch, Key: key, Doc: fmt.Appendf(nil, `{"f":%q}`, value)}}, "")
+		must(t, err)
+	}
+	values := map[string]string{"short": "c", "long": strings.Repeat("c", siftWorthBytes)}
+	for _, key := range []string{"short", "long"} {
+		patch(a, key, "first")
+	}
+	awaitCurrent(s...)
+	c.writeBacklogAlone()
+	patch(c, "short", values["short"])
+	patch(c, "long", values["long"])
+	a.world.Run(time.Minute)
+	for _, key := range []string{"short", "long"} {
+		patch(a, key, "last")
+	}
+	a.compactNow()
+
+	a.world.Heal()
+	a.await("it has the backlog", func() bool { return a.store.Seq(c.sync.self) > 10_000 })
+	for key, travels := range map[string]bool{"short": true, "long": false} {
+		if got := slices.ContainsFunc(a.entries(key), func(e crdt.Entry) bool { return e.Kind == crdt.Value }); got != travels {
+			t.Errorf("whether the %s value travelled: %v", key, got)
+		}
+	}
+	c.await("it has listed both", func() bool { return len(c.superseded) == 2 })
+	for _, listed := range c.superseded {
+		if listed.Value != strconv.Quote(values[listed.Key]) {
+			t.Errorf("it listed %q for %s", listed.Value, listed.Key)
+		}
+	}
+}
+
+func TestMergingWaitsWhileANodeCatchesUpUnlessTablesPileUp(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, c := s[0], s[2]
+	c.node.Crash()
+	a.increment("k")
+	a.compactNow()
+	c.overlay = overlay.Options{MemtableChanges: 10, MergeTables: 2}
+	c.world.Isolate(c.node)
+	c.start()
+	c.world.Run(time.Second)
+	c.busyFor = time.Minute // so that it does not get to its swap
+	c.world.Heal()
+	c.await("it fetches", c.nearSwap)
+
+	for written := 0; !c.chores.merge.running; written++ {
+		if c.store.Health().Overlay.Tables > 2*maxUnmergedTables {
+			t.Fatal("it never merges")
+		}
+		c.increment(fmt.Sprint("k", written))
+		c.world.Run(20 * time.Millisecond)
+	}
+	if tables := c.store.Health().Overlay.Tables; tables <= maxUnmergedTables || c.calm() {
+		t.Errorf("it merged %d tables; calm: %v", tables, c.calm())
 	}
 }

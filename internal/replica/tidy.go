@@ -64,7 +64,7 @@ func (r *Replica) tendMerge() {
 	}
 	t.withdraw.start(r, "withdraw beaten values", func(ctx context.Context) error {
 		if survey {
-			return r.store.WithdrawBeaten(ctx, true)
+			return r.store.WithdrawBeaten(ctx)
 		}
 		return r.store.WithdrawFrom(ctx, keys)
 	}, func(err error) { t.surveyDue = t.surveyDue || survey && err != nil })
@@ -73,17 +73,26 @@ func (r *Replica) tendMerge() {
 // sifting withdraws a returning depot's beaten values before its backlog is first
 // sent. A run holds only net effects, so those values then never cross a link.
 type sifting struct {
-	mu  sync.Mutex
-	due atomic.Bool // the node has fetched an epoch, and not sifted against it
+	mu sync.Mutex
+	// leastBytes is the shortest value that is worth it. It is zero unless the node has
+	// fetched an epoch, and has yet to sift against it.
+	leastBytes atomic.Int64
 }
+
+// siftWorthBytes is what withdrawing a value must save the swarm, to be worth holding the backlog
+// up for. The work falls on one processor, while the saving grows with the number of depots that
+// return together. So a small swarm withdraws its short values later. See journal 78.
+const siftWorthBytes = 400
+
+func (s *sifting) becomeDue(depots int) { s.leastBytes.Store(int64(1 + siftWorthBytes/max(depots, 1))) }
 
 // Runs implements [relay.Store]. The first call after a rejoin also writes: it
 // withdraws this depot's beaten values, so that the runs leave them out.
 func (s *syncStore) Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error) {
 	s.sifting.mu.Lock()
-	if s.sifting.due.Swap(false) {
+	if leastBytes := s.sifting.leastBytes.Swap(0); leastBytes > 0 {
 		// If this fails the values travel, and are withdrawn later.
-		_ = s.WithdrawBeaten(ctx, false)
+		_ = s.WithdrawFromBacklog(ctx, int(leastBytes))
 	}
 	s.sifting.mu.Unlock()
 	return s.Store.Runs(ctx, after)

@@ -122,7 +122,7 @@ func (r *Replica) tendDeadlines() {
 		return
 	}
 	hub.Tick(r.TimeOfDay().UnixMilli())
-	if r.manifest == nil || !r.deadlineSearch.ready(r) {
+	if r.manifest == nil || !r.deadlineSearch.ready(r) || !r.calm() {
 		return
 	}
 	from, due := hub.BeginSearch()

@@ -166,13 +166,20 @@ func (l *List) Add(values []Value) error {
 		return err
 	}
 	return l.change(durably, func(db *localdb.DB, b *leveldb.Batch) error {
-		for _, v := range values {
-			old, found, err := find(db, ownPrefix+v.place())
-			if err != nil {
+		olds := make([]record, len(values)) // all found first, since each put adds to the filter
+		for i, v := range values {
+			if !l.mayHave.has(v.Key) {
+				continue
+			}
+			var err error
+			if olds[i], _, err = find(db, ownPrefix+v.place()); err != nil {
 				return err
 			}
-			writtenAgain := v.Change != old.Change && v.Time >= old.Time
-			if !found || writtenAgain {
+		}
+		for i, v := range values {
+			old := olds[i]
+			isNew, writtenAgain := old.Serial == 0, v.Change != old.Change && v.Time >= old.Time
+			if isNew || writtenAgain {
 				l.putOwn(b, v, old)
 			}
 		}

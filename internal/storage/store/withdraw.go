@@ -2,12 +2,14 @@ package store
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
 // A depot takes its own beaten values out of the swarm's documents in two steps. It
@@ -25,47 +27,31 @@ type Superseded struct {
 	By     string // the depot whose value shows instead; empty if that is not known
 }
 
-// valueID names a value among all that were ever written.
-type valueID struct {
-	key    string
-	path   crdt.Path
-	change clock.Dot
+// withdrawal is some documents whose beaten values have been listed, as a view showed them.
+type withdrawal struct {
+	docs []view.Beaten
+	at   overlay.Moment
 }
 
 const (
-	// keysPerWithdrawal holds clients' writes up for a few milliseconds.
-	keysPerWithdrawal = 256
+	// keysPerWithdrawal holds clients' writes up for about a millisecond.
+	keysPerWithdrawal = 128
 	// keysPerListing share one durable write to the list.
-	keysPerListing = 32 * keysPerWithdrawal
+	keysPerListing = 16 * keysPerWithdrawal
 	// maxContested bounds the keys remembered between passes. The pass after a swap finds the rest.
 	maxContested = 1 << 16
 )
 
-// WithdrawBeaten withdraws this depot's beaten values among its changes beyond the cut, and
-// if asked those in the snapshot too.
-func (s *Store) WithdrawBeaten(ctx context.Context, inSnapshot bool) error {
-	if s.cfg.Superseded == nil {
-		return nil
-	}
-	v, err := s.View()
-	if err != nil {
-		return err
-	}
-	defer v.Close()
-	var keys []string
-	for key, err := range v.Beaten(ctx, s.cfg.Name, inSnapshot) {
-		if err != nil {
-			return err
-		}
-		keys = append(keys, key)
-		if len(keys) == keysPerListing {
-			if err := s.withdraw(ctx, keys); err != nil {
-				return err
-			}
-			keys = keys[:0]
-		}
-	}
-	return s.withdraw(ctx, keys)
+// WithdrawBeaten withdraws all of this depot's beaten values.
+func (s *Store) WithdrawBeaten(ctx context.Context) error {
+	return s.withdrawFound(ctx, func(v *view.View) iter.Seq2[view.Beaten, error] { return v.AllBeaten(ctx, s.cfg.Name) })
+}
+
+// WithdrawFromBacklog withdraws from just the documents that [view.View.BeatenInBacklog] finds.
+func (s *Store) WithdrawFromBacklog(ctx context.Context, leastBytes int) error {
+	return s.withdrawFound(ctx, func(v *view.View) iter.Seq2[view.Beaten, error] {
+		return v.BeatenInBacklog(ctx, s.cfg.Name, leastBytes)
+	})
 }
 
 // TakeContested returns the keys that had conflicts when they were written here, since the last call.
@@ -90,87 +76,90 @@ func (s *Store) noteContested(key string) {
 
 // WithdrawFrom withdraws this depot's beaten values from some documents.
 func (s *Store) WithdrawFrom(ctx context.Context, keys []string) error {
-	for group := range slices.Chunk(keys, keysPerListing) {
-		if err := s.withdraw(ctx, group); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.withdrawFound(ctx, func(v *view.View) iter.Seq2[view.Beaten, error] { return v.BeatenAmong(ctx, s.cfg.Name, keys) })
 }
 
-func (s *Store) withdraw(ctx context.Context, keys []string) error {
-	if len(keys) == 0 || s.cfg.Superseded == nil {
+func (s *Store) withdrawFound(ctx context.Context, find func(*view.View) iter.Seq2[view.Beaten, error]) error {
+	if s.cfg.Superseded == nil {
 		return nil
 	}
-	keys, list, err := s.findBeaten(ctx, keys)
-	if err == nil && len(list) > 0 {
+	v, err := s.View()
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	var docs []view.Beaten
+	for doc, err := range find(v) {
+		if err != nil {
+			return err
+		}
+		docs = append(docs, doc)
+		if len(docs) == keysPerListing {
+			if err := s.withdraw(ctx, v, docs); err != nil {
+				return err
+			}
+			docs = docs[:0]
+		}
+	}
+	return s.withdraw(ctx, v, docs)
+}
+
+func (s *Store) withdraw(ctx context.Context, v *view.View, docs []view.Beaten) (err error) {
+	var list []Superseded
+	for _, doc := range docs {
+		for _, c := range doc.Values {
+			by, _ := v.NodeOf(c.Winner) // the value is listed all the same
+			list = append(list, Superseded{Key: doc.Key, Path: c.Path, Value: c.Value, Change: c.Dot, Time: c.Time, By: by})
+		}
+	}
+	if len(list) > 0 {
 		err = s.cfg.Superseded(list)
 	}
-	listed := make(map[valueID]bool, len(list))
-	for _, value := range list {
-		listed[valueID{value.Key, value.Path, value.Change}] = true
-	}
-	for group := range slices.Chunk(keys, keysPerWithdrawal) {
+	for group := range slices.Chunk(docs, keysPerWithdrawal) {
 		if err == nil {
 			err = ctx.Err()
 		}
 		if err == nil {
-			_, err = s.submit(&write{withdraws: group, listed: listed})
+			_, err = s.submit(&write{withdraws: &withdrawal{docs: group, at: v.Overlay.Moment()}})
 		}
 	}
 	return err
 }
 
-// findBeaten returns those of the keys that have something to withdraw, and what must be listed first.
-func (s *Store) findBeaten(ctx context.Context, keys []string) (beaten []string, list []Superseded, err error) {
-	v, err := s.View()
-	if err != nil {
-		return nil, nil, err
+// entriesSince is [stage.entries] for a document that was read earlier. Clients' writes are
+// waiting, and what has come since is far quicker to find than the document.
+func (st *stage) entriesSince(at overlay.Moment, doc *view.Beaten) ([]crdt.Entry, error) {
+	if !st.view.Overlay.Follows(at) {
+		return st.entries(doc.Key)
 	}
-	defer v.Close()
-	own, state := v.WritersOf(s.cfg.Name), new(crdt.State)
-	for _, key := range keys {
-		entries, err := v.Entries(key)
-		if err == nil {
-			err = ctx.Err()
-		}
-		if err != nil {
-			return nil, nil, err
-		}
-		made, values := state.Resolve(entries, v).Withdraw(own, crdt.Author{})
-		if len(made) > 0 {
-			beaten = append(beaten, key)
-		}
-		for _, c := range values {
-			by, _ := v.NodeOf(c.Winner) // the value is listed all the same
-			path, value := crdt.Path(strings.Clone(string(c.Path))), strings.Clone(c.Value)
-			list = append(list, Superseded{Key: key, Path: path, Value: value, Change: c.Dot, Time: c.Time, By: by})
-		}
-	}
-	return beaten, list, nil
+	news, err := st.view.Overlay.Since(at, doc.Key)
+	return joined(joined(doc.Entries, news), st.made[doc.Key]), err
 }
 
-// withdraw stages one change that withdraws from all of a write's keys. It leaves alone a
-// document in which something has been beaten since the listing.
+// withdraw stages one change that withdraws from all of a write's documents. It leaves alone one
+// in which something has been beaten since the listing.
 func (st *stage) withdraw(w *write) error {
 	by := st.author()
 	by.Seq++
 	own, state := st.view.WritersOf(st.store.cfg.Name), new(crdt.State)
 	made := map[string][]crdt.Entry{}
 	var rows []byte
-	for _, key := range w.withdraws {
-		entries, err := st.entries(key)
+	for _, doc := range w.withdraws.docs {
+		entries, err := st.entriesSince(w.withdraws.at, &doc)
 		if err != nil {
 			return err
 		}
+		isUnlisted := func(c crdt.Conflict) bool {
+			return !slices.ContainsFunc(doc.Values, func(listed crdt.Conflict) bool { return listed.Dot == c.Dot && listed.Path == c.Path })
+		}
 		withdrawals, values := state.Resolve(entries, st).Withdraw(own, by)
-		if slices.ContainsFunc(values, func(c crdt.Conflict) bool { return !w.listed[valueID{key, c.Path, c.Dot}] }) {
+		if slices.ContainsFunc(values, isUnlisted) {
 			continue
 		}
 		for i := range withdrawals {
-			rows = crdt.AppendRow(rows, key, &withdrawals[i])
+			rows = crdt.AppendRow(rows, doc.Key, &withdrawals[i])
 		}
-		made[key] = joined(st.made[key], withdrawals)
+		made[doc.Key] = joined(st.made[doc.Key], withdrawals)
 	}
 	if len(rows) > 0 {
 		maps.Copy(st.made, made)

@@ -34,9 +34,8 @@ type write struct {
 	system  bool
 	claims  bool // it has a condition, or settles a quarantine entry
 	closes  bool // see [Store.CloseTotals]
-	// withdraws has the keys from which it withdraws beaten values, if they are listed.
-	withdraws []string
-	listed    map[valueID]bool
+	// withdraws is set if it withdraws beaten values, and does nothing else.
+	withdraws *withdrawal
 
 	turn    chan bool // true to lead a group; false once another leader has answered
 	receipt Receipt

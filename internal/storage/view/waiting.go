@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -12,19 +13,24 @@ import (
 // Deadlines visits every time, in Unix milliseconds, at which a document may expire.
 // Some of them have been put off by later writes.
 func (v *View) Deadlines(ctx context.Context, visit func(key string, at int64)) error {
-	for r, err := range v.walk(ctx, "", alsoUnsettled) {
-		if err != nil {
-			return err
-		}
-		for _, entries := range [...][]crdt.Entry{r.folded, r.changes} {
-			for i := range entries {
-				if at := entries[i].Deadline(); at != 0 {
-					visit(r.key, at)
-				}
+	visitAll := func(key string, entries []crdt.Entry) {
+		for i := range entries {
+			if at := entries[i].Deadline(); at != 0 {
+				visit(key, at)
 			}
 		}
 	}
-	return nil
+	for doc, err := range v.Overlay.Docs(ctx, "") {
+		if err != nil {
+			return err
+		}
+		visitAll(doc.Key, doc.Entries)
+	}
+	c := v.Snapshot.Cursor() // a document that expires is unsettled
+	for more := c.NextUnsettled(""); more && ctx.Err() == nil; more = c.NextUnsettled(c.Key() + "\x00") {
+		visitAll(c.Key(), c.Entries())
+	}
+	return cmp.Or(c.Err(), ctx.Err())
 }
 
 // Waits reports whether the view holds a change to a key, by some writer, that it
