@@ -101,6 +101,9 @@ type Machine struct {
 	OutDir  string // for their logs and profiles
 	// ImportsDir, if set, keeps the imported documents for later runs of the same build.
 	ImportsDir string
+	// SharePacks has this machine's nodes share the first epoch's files, which never change.
+	// That saves disk, but is kinder than the target, as they share those files' cache too.
+	SharePacks bool
 	// Profile saves profiles of the return on one depot that stayed and one that left.
 	Profile  bool
 	Progress io.Writer

@@ -31,31 +31,29 @@ func (s *site) firstDir(name string) string {
 	return filepath.Join(s.DataDir, "first", name)
 }
 
+// finishedFile is written last, and sorts last. It says when the import was made, since
+// two imports of the same documents differ.
+const finishedFile = "finished"
+
 // provideFirstEpoch leaves the folder on every machine, unless an earlier run has done so.
 func (d *depot) provideFirstEpoch() {
-	// Two imports of the same documents differ, so the file says which one this is.
-	finished := d.firstDir("finished")
-	kept, _ := os.ReadFile(finished) // if it cannot be read, the documents are imported again
-	if all := slices.Compact(share(d, "compare the kept imports", string(kept))); len(all) == 1 && all[0] != "" {
+	kept, _ := os.ReadFile(d.firstDir(finishedFile)) // if it cannot be read, the documents are imported again
+	all := slices.Compact(share(d, "compare the kept imports", string(kept)))
+	if len(all) == 0 || len(all) == 1 && all[0] != "" {
 		return
 	}
-	leadsMachine := d.index < len(d.Hosts)
+	mustImport := all[0] == ""
 	d.step("clear the folder", func() error {
-		if !leadsMachine {
+		if d.index >= len(d.Hosts) || d.index == 0 && !mustImport {
 			return nil
 		}
 		return os.RemoveAll(d.firstDir(""))
 	})
-	d.say("importing %d documents", d.Spec.Depots*d.Spec.Docs)
-	d.step("make the first epoch", d.makeFirstEpoch)
+	if mustImport {
+		d.say("importing %d documents", d.Spec.Depots*d.Spec.Docs)
+		d.step("make the first epoch", d.makeFirstEpoch)
+	}
 	d.step("pass on the first epoch", d.passFirstEpoch)
-	when := d.greatest("name the import", time.Now().UnixNano())
-	d.step("keep the first epoch", func() error {
-		if !leadsMachine {
-			return nil
-		}
-		return writeFile(finished, strings.NewReader(fmt.Sprint(when)))
-	})
 }
 
 func (s *site) credentialFile(depot int) string {
@@ -81,7 +79,10 @@ func (d *depot) makeFirstEpoch() error {
 	if err := d.command(nil, enroll...); err != nil {
 		return err
 	}
-	return d.command(data, "init", "--data", d.firstDir("data"), "--credential", d.credentialFile(0), "--import", "-")
+	if err := d.command(data, "init", "--data", d.firstDir("data"), "--credential", d.credentialFile(0), "--import", "-"); err != nil {
+		return err
+	}
+	return writeFile(d.firstDir(finishedFile), strings.NewReader(time.Now().String()))
 }
 
 func (d *depot) command(stdin io.Reader, args ...string) error {
@@ -175,6 +176,9 @@ func (d *depot) copyFirstEpoch() error {
 		}
 		if entry.IsDir() {
 			return os.MkdirAll(filepath.Join(d.dataDir(), name), 0o700)
+		}
+		if d.SharePacks && filepath.Ext(name) == ".pack" {
+			return os.Link(filepath.Join(first, name), filepath.Join(d.dataDir(), name))
 		}
 		file, err := os.Open(filepath.Join(first, name))
 		if err != nil {

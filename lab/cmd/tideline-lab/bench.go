@@ -88,6 +88,7 @@ func benchRejoinCommand() *cobra.Command {
 	flags.StringVar(&m.OutDir, "out", "", "a `folder` for the report, the timeline and the nodes' logs (default a new one)")
 	flags.StringVar(&b.scratch, "scratch", "", "a `folder` on the disk that the nodes should use (default the temporary one)")
 	flags.StringVar(&m.ImportsDir, "imports", "", "a `folder` that keeps the imported documents for later runs; give each build its own")
+	flags.BoolVar(&m.SharePacks, "share-packs", false, "save disk: let this machine's nodes share the first epoch's files")
 	flags.BoolVar(&b.keep, "keep", false, "keep the nodes' data")
 	flags.StringSliceVar(&m.Hosts, "hosts", nil, "the `addresses` of all the machines; the first one reports")
 	flags.IntVar(&m.Self, "self", 0, "this machine's place among --hosts, from 0")
