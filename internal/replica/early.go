@@ -35,7 +35,8 @@ func (r *Replica) compactEarly() {
 	if r.chores.oldHistory || r.chores.dropsHistory || r.store.HoldsOldHistory() {
 		return
 	}
-	if stormBegins && crossing >= stormOverlay {
+	// An epoch that comes after the returning depots have taken in the overlay only adds to their work.
+	if stormBegins && crossing >= max(stormOverlay, stormFolds*r.stats.LastFold) {
 		r.compact.ProposeNow()
 	}
 	// The overlay may be large because of a backlog that is still spreading. Nodes that

@@ -10,7 +10,7 @@ import (
 
 // epochsMadeByAReturn has one depot of three miss an epoch and then the given number of writes.
 // It returns how many epochs are made from its return until some minutes later.
-func epochsMadeByAReturn(t *testing.T, compactEvery time.Duration, writes int) uint64 {
+func epochsMadeByAReturn(t *testing.T, compactEvery, foldTakes time.Duration, writes int) uint64 {
 	s := newSwarm(t, "a", "b", "c")
 	a, c := s[0], s[2]
 	for _, d := range s {
@@ -22,6 +22,7 @@ func epochsMadeByAReturn(t *testing.T, compactEvery time.Duration, writes int) u
 	a.compactNow() // so that their votes are sure again
 	awaitCurrent(s...)
 	a.world.Isolate(c.node)
+	a.foldTakes, s[1].foldTakes = foldTakes, foldTakes
 	a.compactNow()
 	a.world.Run(time.Minute)
 
@@ -56,14 +57,16 @@ func TestAStormBringsOneCompactionForwardIfMuchHasChanged(t *testing.T) {
 	for _, c := range []struct {
 		name   string
 		every  time.Duration
+		fold   time.Duration
 		writes int
 		want   uint64
 	}{
-		{"much has changed", time.Hour, 1000, 1},
-		{"little has", time.Hour, 10, 0},
-		{"compaction is only on request", 0, 1000, 0},
+		{"much has changed", time.Hour, 0, 1000, 1},
+		{"a fold would come too late", time.Hour, 15 * time.Second, 1000, 0},
+		{"little has", time.Hour, 0, 10, 0},
+		{"compaction is only on request", 0, 0, 1000, 0},
 	} {
-		if made := epochsMadeByAReturn(t, c.every, c.writes); made != c.want {
+		if made := epochsMadeByAReturn(t, c.every, c.fold, c.writes); made != c.want {
 			t.Errorf("%s: %d epochs, want %d", c.name, made, c.want)
 		}
 	}

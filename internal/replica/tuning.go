@@ -23,6 +23,9 @@ const (
 	// to return. The second is about what a compaction takes [57].
 	largeOverlay = 40 * time.Second
 	stormOverlay = 10 * time.Second
+	// In a storm it must also take as long as stormFolds of the node's last fold, which
+	// would now have to share the processor, and then be voted on and fetched [79].
+	stormFolds = 4
 	// askGoalEvery spaces a joining node's questions to one neighbour [55].
 	askGoalEvery = 5 * time.Second
 	// joinAlarmAfter is long enough to hear a majority over geostationary links [55].
