@@ -171,3 +171,37 @@ func TestABadRunIsBlamedOnItsSourceThoughItWasParked(t *testing.T) {
 	}
 	s.await(s.nodes, time.Minute)
 }
+
+// Two nodes each have the start of a run, and offer it to each other. A third has packed another.
+func TestARunThatNobodyCanFinishGivesWayToOneThatIsWhole(t *testing.T) {
+	s := newSwarm(t, 1, 5, simnet.LEO, sizes{})
+	author, b, c, heir, other := s.nodes[0], s.nodes[1], s.nodes[2], s.nodes[3], s.nodes[4]
+	author.blob(10, 4<<20)
+	author.Reset()
+	b.join(author)
+	c.join(b)
+	if !s.RunUntil(func() bool { return c.runs.bytes > 0 }, time.Minute) {
+		t.Fatal("no piece was passed on")
+	}
+	author.Kill()
+	heir.clock[author.writer] = author.blob(10, 1000).To
+	heir.Reset()
+	other.join(heir)
+	s.await([]*node{other}, time.Minute)
+	c.join(heir)
+	s.await(s.nodes[1:], 30*time.Second)
+}
+
+func TestANodeThatHasForgottenItsOffersAsksOnlyOnce(t *testing.T) {
+	s := newSwarm(t, 1, 3, simnet.GEO, sizes{})
+	source, first, late := s.nodes[0], s.nodes[1], s.nodes[2]
+	s.backlog(20, 100)
+	first.join(source)
+	s.await([]*node{first}, time.Minute)
+	late.busy = true
+	late.join(source)
+	s.Run(10 * time.Second)
+	late.busy = false
+	late.Reset()
+	s.await(s.nodes, 20*time.Second)
+}

@@ -45,6 +45,7 @@ func (o *server) supplyRun(s *subscription) {
 	for _, u := range s.writer.runs {
 		if u.state == held && u.suits(s.cursor) && o.inStep(s.peer) {
 			o.handOver(u, s)
+			offerSequels(u, s.peer)
 			return
 		}
 	}
@@ -54,6 +55,16 @@ func (o *server) supplyRun(s *subscription) {
 	s.mention()
 	if !slices.Contains(o.packer.waiting, s) {
 		o.packer.waiting = append(o.packer.waiting, s)
+	}
+}
+
+// offerSequels offers the held runs that go on from u. A neighbour that had to ask for u has
+// forgotten the first offers, and would otherwise ask for each of the others in turn.
+func offerSequels(u *run, p *peer) {
+	for _, later := range u.writer.runs {
+		if later.state == held && later.from >= u.to {
+			later.set.Tell(p.link)
+		}
 	}
 }
 
