@@ -109,9 +109,13 @@ func (r *Replica) tellWatchers(folded bool) {
 }
 
 // rejudged hears from the store of keys on which a transaction's verdict has changed.
-func (r *Replica) rejudged(keys []string) {
-	if r.cfg.Hub != nil {
-		r.cfg.Hub.Publish(slices.Values(keys))
+func (r *Replica) rejudged(keys []string, err error) {
+	switch hub := r.cfg.Hub; {
+	case hub == nil:
+	case err != nil:
+		hub.Reset()
+	default:
+		hub.Publish(slices.Values(keys))
 	}
 }
 

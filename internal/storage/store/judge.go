@@ -27,12 +27,13 @@ func (s *Store) Rejudge() {
 	if s.judge.Idle() {
 		return
 	}
-	// Taking a view is what makes the judge catch up. After an error, readers meet it too.
-	if v, err := s.RawView(); err == nil {
+	// Taking a view is what makes the judge catch up.
+	v, err := s.RawView()
+	if err == nil {
 		v.Close()
 	}
-	if keys := s.judge.TakeChanged(); len(keys) > 0 && s.cfg.Rejudged != nil {
-		s.cfg.Rejudged(keys)
+	if keys := s.judge.TakeChanged(); (len(keys) > 0 || err != nil) && s.cfg.Rejudged != nil {
+		s.cfg.Rejudged(keys, err)
 	}
 }
 

@@ -59,7 +59,8 @@ type Config struct {
 	Staged func([]crdt.Span)
 	// Rejudged, if set, is called just before Applied with other keys that may have
 	// changed: those of transactions whose verdicts the spans have changed.
-	Rejudged func(keys []string)
+	// After an error, any other key may have changed too.
+	Rejudged func(keys []string, err error)
 	// Superseded lists some of this depot's beaten values, and returns once that is durable.
 	// It may be given a value twice. If it is nil, beaten values stay in their documents.
 	Superseded func([]Superseded) error

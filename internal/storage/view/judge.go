@@ -214,6 +214,7 @@ func (j *Judge) catchUp(v *View) error {
 
 	changed, err := s.replay.Add(s.takeShown(v.Overlay, v.Snapshot.Manifest().Cut), v.Overlay, v.Snapshot.Get)
 	if err != nil {
+		j.retire()
 		s.replay = nil
 		return err
 	}
