@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -37,7 +38,7 @@ func (r *Replica) tendLosses() {
 		}
 	}
 	for _, loss := range r.members.losses {
-		if r.answerLoss(loss) {
+		if r.answerLoss(loss) || r.closeReport(loss) {
 			return
 		}
 	}
@@ -74,6 +75,11 @@ func (r *Replica) reportOf(loss store.Loss) roster.Reported {
 
 func (r *Replica) writeLoss(l roster.Reported) {
 	r.chores.loss.start(r, "record a loss on the roster", func(context.Context) error {
+		for _, answer := range l.Answers {
+			if err := r.store.CheckCandidates(clock.Dot{Writer: clock.WriterID(l.Writer), Seq: answer.Held}); err != nil {
+				return err
+			}
+		}
 		_, err := r.store.WriteSystem(roster.LossPatch(l.Member, l.Writer, l.Loss))
 		return err
 	}, nil)
@@ -81,7 +87,26 @@ func (r *Replica) writeLoss(l roster.Reported) {
 
 func (r *Replica) release(loss store.Loss, fill bool) {
 	work := func(context.Context) error { return r.store.Release(loss, fill) }
-	r.chores.loss.start(r, "release stranded writes", work, func(error) { r.resync() })
+	r.chores.loss.start(r, "release stranded writes", work, func(err error) {
+		if !errors.Is(err, store.ErrInCandidate) { // which has changed nothing
+			r.resync()
+		}
+	})
+}
+
+// closeReport stops this depot's report from promising stranded writes that its disk knows
+// nothing of. The disk has been replaced, or damage has taken the report's last revision.
+func (r *Replica) closeReport(loss roster.Reported) (started bool) {
+	isIt := func(l store.Loss) bool { return l.Writer == clock.WriterID(loss.Writer) }
+	if loss.Member != r.cfg.Store.Name || loss.Report.Stranded == 0 || r.state != api.StateCurrent || slices.ContainsFunc(r.store.Losses(), isIt) {
+		return false
+	}
+	closed := *loss.Report
+	closed.Stranded, closed.MaybeMore = 0, true
+	loss.Loss = roster.Loss{Report: &closed}
+	r.chores.loss.notBefore = r.host.Now().Add(announceEvery) // a clone under this name may write it back
+	r.writeLoss(loss)
+	return true
 }
 
 // answerLoss says how much of a damaged node's writer this one holds, once no more is on its way.

@@ -56,6 +56,8 @@ type storedWrite struct {
 	// the damage reached the ends of the files too. goneFromOwnLog means that both copies
 	// of a file of the own-writes log were damaged while it may have held the write.
 	goneFromLog, passesForTorn, goneFromOwnLog bool
+	// followsHole means that the log had lost an earlier write by then, so this one never reached the overlay.
+	followsHole bool
 }
 
 func newDamage() damage {
@@ -64,7 +66,7 @@ func newDamage() damage {
 
 // mayBeLost reports that damage has reached every copy that the write should have had.
 func (k *damage) mayBeLost(w *storedWrite) bool {
-	return w.goneFromLog || w.goneFromOwnLog && k.overlayWounded
+	return w.goneFromLog || w.goneFromOwnLog && (k.overlayWounded || w.followsHole)
 }
 
 func (k *damage) noteCreate(name string) {
@@ -145,6 +147,9 @@ func (s *swarm) wound(d *depot, name string, w wound, how string) {
 			stored.receiptAtRisk = true
 		case !inLog(name):
 			stored.goneFromOwnLog = true
+			stored.followsHole = slices.ContainsFunc(k.writes, func(earlier *storedWrite) bool {
+				return earlier.goneFromLog && earlier.writer == stored.writer && earlier.to < stored.to
+			})
 		}
 	}
 }

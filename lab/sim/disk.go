@@ -38,9 +38,10 @@ type disk struct {
 	faults     int           // that are making it fail now
 	troubledTo time.Duration // when failures must have stopped showing
 
-	empty  bool // it has yet to answer a client
-	served bool
-	rotten bool // a file has been damaged
+	empty    bool // it has yet to answer a client
+	served   bool
+	replaces bool // it has taken the place of a depot's earlier disk
+	rotten   bool // a file has been damaged
 	damage
 
 	writers []clock.WriterID // that have run on it

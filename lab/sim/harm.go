@@ -54,7 +54,7 @@ func (s *swarm) replaceDisk(d *depot, k *disk, mark string) {
 	s.marks[mark]++
 	d.stop(true, s.spell())
 	s.waiveCatchUp()
-	d.disk = k
+	d.disk, k.replaces = k, true
 	s.harm.forgetful, s.harm.forgotIn = k, s.model.newest().Number
 }
 

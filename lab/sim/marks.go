@@ -33,6 +33,7 @@ const (
 	markServedOldEpoch      = "client: answered from an old epoch"
 	markOvertaken           = "rejoin: overtaken by a newer epoch"
 	markVouched             = "compact: needed vouching"
+	markWaived              = "join: needed a waiver"
 	markPassedForTorn       = "limit: a write was lost with the ends of both files of the log"
 	markLost                = "store: a write was lost with every copy, and counted"
 	markOrphaned            = "client: an edit outlived what it built on, and was quarantined"

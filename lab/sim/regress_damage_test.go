@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/replica/roster"
 )
 
 // settled returns three voters, whose every writer an epoch holds.
@@ -170,5 +171,124 @@ func TestADamagedDepotThatIsAloneDoesNotDenyAWriteThatLostItsCause(t *testing.T)
 		mend()
 		s.await("the swarm did not converge", s.converged)
 		a.mustRead(edit, "")
+	})
+}
+
+// A depot folds its unshared writes, accepts the result, and then loses one of them from its log.
+func TestAHoleIsNotFilledWhileACandidateHoldsIt(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, c := s.settled()
+		s.compact(a)
+		s.world.RunUntil(func() bool { return a.replica.Status(false).Compaction.Promised > 0 }, time.Minute)
+		a.Pause()
+		s.world.Run(time.Second) // the others' promises are on their way
+		mendA, mendB := s.cutFor(forGood, []*depot{a}, s.others(a)), s.cutFor(forGood, []*depot{b}, []*depot{c})
+		a.Resume()
+		writes := a.writeNotes(3)
+		s.await("a accepted no candidate", func() bool { return a.replica.Status(false).Compaction.Accepted > 0 })
+		a.stop(true, forGood)
+		s.erase(a, writes[1], true)
+		a.start()
+		mendA()
+		mendB()
+		s.await("the swarm did not converge", s.converged)
+		s.mustCompact(a)
+		s.await("the swarm did not converge", s.converged)
+		b.mustRead(writes[2], "")
+	})
+}
+
+// Stranded writes are in the own-writes log alone, so its two files are all their copies.
+func TestStrandedWritesThatLoseBothCopiesAreCounted(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, _ := s.settled()
+		mend := s.partitionFor(forGood, a)
+		writes := a.writeNotes(4)
+		a.stop(true, forGood)
+		s.erase(a, writes[1], true)
+		a.start()
+		a.stop(true, forGood)
+		for _, name := range a.disk.filesIn("ledger") {
+			if !inLog(name) {
+				s.damageFile(a, name, vanished)
+			}
+		}
+		a.start()
+		s.world.Run(5 * time.Second)
+		a.read(writes[3].request.edits[0].Key)
+		mend()
+		s.await("b does not count the lost writes", func() bool {
+			losses := b.replica.Status(false).Losses
+			return len(losses) == 1 && losses[0].Lost >= 3
+		})
+	})
+}
+
+// An epoch names a new disk before it has caught up, and then a second disk of the three is lost.
+func TestTwoEmptyDisksOfThreeWaitForTheOperator(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, c := s.settled()
+		mend := s.partitionFor(forGood, b)
+		s.wipe(c)
+		c.start()
+		s.world.Run(30 * time.Second)
+		c.stop(true, forGood)
+		mend()
+		for _, d := range []*depot{a, b} {
+			s.await("the rest did not catch up", func() bool { return !d.replica.Status(false).Stale })
+		}
+		s.mustCompact(a)
+		s.await("b did not adopt the epoch", func() bool { return b.disk.epoch == a.disk.epoch })
+		s.partitionFor(forGood, b)
+		s.world.Run(time.Second)
+		c.start()
+		s.await("c did not fetch the epoch", func() bool { return c.disk.epoch == a.disk.epoch })
+		s.wipe(b)
+		s.heal()
+		s.awaitConvergence()
+		if s.marks[markWaived] != 1 {
+			s.failf("%d disks needed a waiver", s.marks[markWaived])
+		}
+	})
+}
+
+// The depot reports a loss, gets the write back, says so, and then loses that last word.
+func TestAReportOfStrandedWritesDoesNotOutliveThem(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, _ := s.settled()
+		stale := roster.Loss{Report: &roster.Report{Round: 1, Lost: 1, Stranded: 2}}
+		if _, err := a.replica.Store().WriteSystem(roster.LossPatch(a.Name, roster.Writer(a.writer), stale)); err != nil {
+			s.failf("report: %v", err)
+		}
+		b.mustList(1, 0)
+	})
+}
+
+func TestWatchersHearOfAClaimThatLostWhileTheDiskCouldNotBeRead(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, c := s.settled()
+		a.restart(false) // to empty its caches
+		s.await("the swarm did not converge", s.converged)
+		for _, d := range s.depots {
+			s.partitionFor(forGood, d)
+		}
+		claim := func(d *depot, key, alongWith string) {
+			d.mustSend(&request{edits: []api.Edit{
+				{Op: api.Put, Key: contested + key, Doc: []byte(`{"a":` + s.token() + `}`), IfAbsent: true},
+				{Op: api.Put, Key: alongWith, Doc: []byte(`{"a":` + s.token() + `}`), IfAbsent: true},
+			}})
+			s.world.Run(time.Second)
+		}
+		claim(b, "berth", plain+"b")
+		claim(a, "berth", plain+"a")
+		claim(c, "crane", meter+"c")
+		a.disk.beginTrouble()
+		a.disk.readFails = func() bool { return true }
+		for _, rival := range []*depot{c, b} {
+			a.watch()
+			a.feedFrom(rival)
+			a.observe()
+		}
+		a.watch()
 	})
 }

@@ -56,6 +56,7 @@ func (s *swarm) settle() {
 // one another in time, and all ask for the operator; then they must reach that very epoch.
 func (s *swarm) awaitConvergence() {
 	const otherwise = "promise 5: the swarm did not converge"
+	s.waiveIfNeeded()
 	deadline := s.now() + settleWithin
 	s.awaitFor(settleWithin, otherwise, func() bool {
 		lost := s.model.newest().Number
@@ -65,6 +66,59 @@ func (s *swarm) awaitConvergence() {
 	if !s.converged() {
 		s.vouchAndCompact(s.depots[0])
 		s.await(otherwise+" after vouching", s.converged)
+	}
+}
+
+// waiveIfNeeded plays the operator if so many voters have lost their disks that the rest are
+// no majority. That happens when one disk is lost before another's replacement has caught up.
+// The empty disks must raise the alarm, and must not have served. The operator then lets one in.
+func (s *swarm) waiveIfNeeded() {
+	voters := s.model.newest().Voters
+	var empty []*depot
+	sound := 0
+	for _, d := range s.depots {
+		if epoch.Seat(voters, d.Name) < 0 {
+			continue
+		}
+		if d.disk.replaces && d.disk.empty {
+			empty = append(empty, d)
+		} else {
+			sound++
+		}
+	}
+	if len(empty) == 0 || 2*sound > len(voters) {
+		return
+	}
+	// A disk may have caught up, though no client has asked it yet.
+	s.await("an empty disk neither joins nor asks for the operator", func() bool {
+		empty = slices.DeleteFunc(empty, func(d *depot) bool {
+			if d.get(); !d.disk.empty {
+				sound++
+			}
+			return !d.disk.empty
+		})
+		return 2*sound > len(voters) || !slices.ContainsFunc(empty, func(d *depot) bool { return !d.asksFor("--join-without-majority") })
+	})
+	for _, d := range empty {
+		if 2*sound <= len(voters) && d.disk != s.harm.forgetful {
+			s.waive(d)
+		}
+	}
+}
+
+// waive follows the runbook. The disk has been named by an epoch, so it has forgotten no vote since.
+func (s *swarm) waive(d *depot) {
+	s.tracef("%s is told to join without a majority", d.Name)
+	s.marks[markWaived]++
+	d.waived, d.disk.owedEpoch = true, 0
+	d.stop(false, 0)
+	d.start()
+	s.await("a waived disk does not serve", func() bool {
+		d.get()
+		return d.disk.served
+	})
+	if err := d.replica.Front().Vouch(context.Background(), d.Name); err != nil {
+		s.failf("vouch for %s: %v", d.Name, err)
 	}
 }
 
@@ -91,10 +145,13 @@ func (s *swarm) lacksQuorum(number uint64) bool {
 
 func (s *swarm) allAskForVouching() bool {
 	return !slices.ContainsFunc(s.depots, func(d *depot) bool {
-		status := d.replica.Status(false)
-		asks := slices.ContainsFunc(status.Alarms, func(alarm string) bool { return strings.Contains(alarm, "members vouch") })
-		return !asks || status.Compaction.Promised >= status.Compaction.Needed
+		votes := d.replica.Status(false).Compaction
+		return !d.asksFor("members vouch") || votes.Promised >= votes.Needed
 	})
+}
+
+func (d *depot) asksFor(remedy string) bool {
+	return slices.ContainsFunc(d.replica.Status(false).Alarms, func(alarm string) bool { return strings.Contains(alarm, remedy) })
 }
 
 func (s *swarm) heal() {

@@ -29,7 +29,8 @@ import (
 //  2. If a peer has the lost changes, they come back like any others, and the stranded
 //     ones are then released.
 //  3. Otherwise the store's owner asks every member how much of that writer it holds.
-//     Once none has more than this node, the hole is filled with an empty span.
+//     Once none has more than this node, even in a candidate for the next epoch, the hole
+//     is filled with an empty span.
 //
 // A loss is the durable record of this, for one writer.
 type loss struct {
@@ -196,6 +197,28 @@ func (w *write) checkWithheld(withheld view.Withheld) error {
 	return nil
 }
 
+// ErrInCandidate means that a vote has yet to decide whether some lost changes come back.
+var ErrInCandidate = errors.New("a candidate for the next epoch holds more of the writer's changes")
+
+// CheckCandidates returns [ErrInCandidate] if a snapshot on this disk goes beyond the given change.
+// A node may have folded its own changes before it lost them, and others may have fetched the result.
+func (s *Store) CheckCandidates(held clock.Dot) error {
+	for _, id := range s.shelf.Held() {
+		snap, err := s.shelf.Open(id)
+		if missingOrDamaged(err) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		hasMore := snap.Manifest().Cut[held.Writer] > held.Seq
+		snap.Close()
+		if hasMore {
+			return ErrInCandidate
+		}
+	}
+	return nil
+}
+
 var errLossChanged = errors.New("more damage has been found meanwhile")
 
 // Release applies the stranded changes that no longer follow a hole. With fill, it first
@@ -209,6 +232,11 @@ func (s *Store) Release(of Loss, fill bool) error {
 	reached := s.Seq(of.Writer)
 	if i < 0 || reached < of.Held {
 		return errLossChanged
+	}
+	if fill {
+		if err := s.CheckCandidates(clock.Dot{Writer: of.Writer, Seq: reached}); err != nil {
+			return err
+		}
 	}
 	l := &losses[i]
 	var spans []crdt.Span
