@@ -105,10 +105,11 @@ func (s *State) isAwaited(l *life) bool {
 	}
 	lacksWhatTheySaw := false
 	for end := range s.ends(l) {
-		if detail := endingOf(end); detail.claimed || detail.expired {
+		detail := endingOf(end)
+		if detail.claimed || detail.expired {
 			return false
 		}
-		lacksWhatTheySaw = lacksWhatTheySaw || !allKnown(end.Marks, s.ctx)
+		lacksWhatTheySaw = lacksWhatTheySaw || !allKnown(end.Marks, s.ctx) || !allKnown(detail.unshown, s.ctx)
 	}
 	return lacksWhatTheySaw || s.hasWaiting()
 }

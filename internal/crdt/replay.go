@@ -328,7 +328,10 @@ func (r *Replay) stands(at turn, rec *record) bool {
 	}
 	holdsStill := func(claim clock.Dot) bool {
 		isIt := func(h holder) bool { return h.dot == claim }
-		return slices.ContainsFunc(rec.parts, func(p part) bool { return slices.ContainsFunc(r.lines[p.number].base.holders, isIt) })
+		return slices.ContainsFunc(rec.parts, func(p part) bool {
+			base := r.lines[p.number].base
+			return slices.ContainsFunc(base.holders, isIt) || slices.Contains(base.alive, claim)
+		})
 	}
 	resumed := r.resumed(r.txn(at.txn))
 	if resumed && fellBefore(rec.id) {
@@ -338,7 +341,7 @@ func (r *Replay) stands(at turn, rec *record) bool {
 		if resumed || !d.needsVerdict() || r.undecided(d) != nil {
 			continue
 		}
-		// If a snapshot still has the claim, what fell was a later extension of it.
+		// If a snapshot still has the claim, or the document that it made, what fell was a later extension of it.
 		fell := (d.needs == mustHold || fellBefore(d.txn())) && !holdsStill(d.Dot)
 		if fell != (d.needs == mustFall) {
 			return false

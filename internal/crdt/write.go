@@ -225,8 +225,9 @@ func (ed *editor) endAgain(l *life) {
 	end := Entry{Life: l.id, Kind: End, Time: ed.by.Time}
 	var detail ending
 	for earlier := range ed.ends(l) {
-		// Naming that transaction too keeps it from falling, if an epoch holds this delete first.
-		end.Marks = joinMarks(joinMarks(end.Marks, earlier.Marks), []clock.Dot{earlier.Dot()})
+		end.Marks = joinMarks(end.Marks, earlier.Marks)
+		// Listing that transaction keeps it from falling, if an epoch holds this delete first.
+		detail.unshown = append(detail.unshown, earlier.Dot())
 		detail.unshown = append(detail.unshown, endingOf(earlier).unshown...)
 		detail.expired = detail.expired || endingOf(earlier).expired
 	}
