@@ -139,6 +139,8 @@ Some numbers were never used.
 | 62 | [One rig for size, hard traffic and faults](62-one-rig.md) | the present benchmark | in use |
 | 65 | [The merge, told whole](65-the-merge.md) | the present rules for concurrent writes | in use |
 | 66 | [Beaten values go home](66-beaten-values-go-home.md) | a value that lost is kept by its own depot alone | in use |
+| 67 | [A long tail of wrong answers in the new merge](67-a-long-tail-of-wrong-answers.md) | what random histories found in the second merge | a record |
+| 69 | [Naming what a value replaces, in one byte](69-naming-what-a-value-replaces.md) | making live changes smaller again | in use |
 | 70 | [Deleted keys, and scans that starved a node](70-dead-keys-and-scans.md) | a node with no quorum must stay fast | in use |
 | 71 | [Edited fields as cells](71-cells.md) | rebuilding only the fields that changed | in use |
 | 72 | [Long values stored as phrases](72-phrases-on-disk.md) | a snapshot two fifths smaller | in use |
@@ -152,3 +154,4 @@ Some numbers were never used.
 | 84 | [Indexes and the change feed](84-indexes-and-the-change-feed.md) | local tables that a write never waits for | in use |
 | 85 | [Copies, sessions and tokens for the whole swarm](85-copies-sessions-and-tokens.md) | waiting for a second depot, and tokens that need no file | in use |
 | 86 | [Where superseded values are kept](86-superseded-values.md) | keeping and finding the values that lost | in use |
+| 94 | [A review of the replaced tests](94-a-review-of-the-replaced-tests.md) | checking that no test became weaker | a record |
