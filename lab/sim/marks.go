@@ -58,7 +58,7 @@ var logMarks = []struct{ phrase, mark string }{
 	{"cannot vote", "compact: could not save a vote"},
 	{"vote file is damaged", "compact: vote damaged"},
 	{"fetched a snapshot", "rejoin: fetched"},
-	{"sent a wrong piece", "rejoin: refused a wrong piece"},
+	{"sent bad data", "transfer: blamed a peer"},
 	{"old snapshot is damaged", "rejoin: base damaged"},
 	{"cannot store a fetched snapshot", "rejoin: could not store"},
 	{"cannot store neighbours' changes", "relay: could not store"},
@@ -107,6 +107,7 @@ func (m Marks) count(s replica.Stats) {
 	m["relay: runs unpacked by a job"] += int(s.Relay.UnpackJobs)
 	m["relay: stalled sources left"] += int(s.Relay.Stalls)
 	m["rejoin: ranges fetched"] += int(s.Rejoin.FetchedRanges)
+	m["rejoin: refused a wrong piece"] += int(s.Rejoin.BadPieces)
 }
 
 // Missed lists the paths that a long series of histories should have reached, and did not.
