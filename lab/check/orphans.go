@@ -3,13 +3,13 @@ package check
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 	"github.com/tidewater-freight/tideline/lab/check/history"
@@ -39,7 +39,7 @@ var orphans = []orphan{
 }
 
 // Orphans starts a swarm, and has writes outlive the change that they build on.
-// It is apart from Tables because it must sit out the wait for causes.
+// It is apart from Tables because it takes time to show that a wait has no limit.
 func Orphans(ctx context.Context, site Site, out io.Writer) error {
 	site.Nodes = max(site.Nodes, orphanNodes)
 	return playCases(ctx, site, out, (*tables).orphans)
@@ -76,7 +76,7 @@ func (t *tables) orphans() {
 		t.must(garblePadding(filepath.Join(nodes[editor].DataDir, "log")))
 		t.must(nodes[editor].Launch())
 		t.await(editor, "/readyz")
-		for _, path := range []string{"/v1/docs/left", "/v1/docs"} { // they would deny the node's own writes
+		for _, path := range []string{"/v1/docs/left", "/v1/docs?after=ballast0", "/v1/docs?prefix=left"} { // they would deny the node's own writes
 			t.refused(t.ask(editor, http.MethodGet, path, ""), http.StatusServiceUnavailable, "repairing")
 		}
 		for _, path := range []string{"/v1/docs?prefix=other", "/v1/quarantine", "/v1/digest"} {
@@ -86,17 +86,15 @@ func (t *tables) orphans() {
 		status := t.ok(editor, http.MethodGet, "/v1/status", "")
 		t.expect(len(status.Alarms) > 0, "want an alarm in %v", status.Call)
 	})
-	t.row("writes wait for a missing cause, and are then orphaned everywhere", func() {
-		healed := t.now()
+	t.row("writes wait for a missing cause with no time limit, and an epoch then lists them as orphaned everywhere", func() {
 		t.swarm.Heal(nodes[editor])
 		t.await(editor, "/readyz")
-		t.must(until(t.ctx, history.ConvergeWithin, func() error {
-			if r := t.send(t.ctx, get(0, "/v1/quarantine")); len(r.Entries) == 0 {
-				return errors.New("want entries from " + r.String())
-			}
-			return nil
-		}))
-		t.expect(t.now()-healed >= history.WaitForCauses, "node 0 gave up after only %v", t.now()-healed)
+		t.convergeAmong(nodes[:creator])
+		for began := t.now(); t.now()-began < history.LongWait && t.ctx.Err() == nil; time.Sleep(time.Second) {
+			r := t.ok(0, http.MethodGet, "/v1/quarantine", "")
+			t.expect(len(r.Entries) == 0, "want no entry before an epoch, in %v", r.Call)
+		}
+		t.compacted()
 		allShow(nodes[:creator], func(o orphan) string { return o.meanwhile })
 	})
 	t.row("orphans outlast compactions, and are never final", func() {

@@ -49,7 +49,7 @@ func (s *story) glimpse() error {
 		s.pause(0, 2*time.Second)
 	}
 	absence := func() {
-		s.pause(history.WaitForCauses+6*time.Second, history.WaitForCauses+8*time.Second)
+		s.pause(history.LongWait+6*time.Second, history.LongWait+8*time.Second)
 		s.lull(away)
 	}
 	if s.rand.IntN(2) == 0 {

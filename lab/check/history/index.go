@@ -109,8 +109,8 @@ func newIndex(rec *Record) *index {
 	h := &index{Record: rec, names: map[int]string{}, writesOf: map[string][]*write{}, readsOf: map[string][]*read{}, report: &Report{Seen: map[string]int{}}}
 	for _, f := range rec.Faults {
 		h.count("faults: " + string(f.Kind))
-		if f.Kind == Cut && f.End-f.Start > WaitForCauses {
-			h.count("cuts that outlasted the wait for causes")
+		if f.Kind == Cut && f.End-f.Start > LongWait {
+			h.count("long cuts")
 		}
 		if f.Kind == Kill && f.Detail == "rejoining" {
 			h.count("kills in the midst of a rejoin")

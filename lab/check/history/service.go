@@ -9,8 +9,8 @@ import (
 // NoticeCutWithin is how long a node may take to learn that it is cut off.
 const NoticeCutWithin = 30 * time.Second
 
-// WaitForCauses is how long a change waits for those it builds on, with no sign of them.
-const WaitForCauses = 20 * time.Second
+// LongWait is long enough to expose a timer in a change's wait for those that it builds on.
+const LongWait = 20 * time.Second
 
 // checkService requires that a running node with a view answers every request about documents.
 func (h *index) checkService() {
