@@ -1,6 +1,6 @@
 # Deferred flushes, measured and deleted
 
-**Status:** deleted. This reverses the *respite* of [39](39-taking-in-a-backlog.md) and the fourth change of [45](45-first-things-first.md).
+**Status:** deleted, though `4f9d668` later made merges of tables wait for a rejoin again. This entry reverses the *respite* of [39](39-taking-in-a-backlog.md) and the fourth change of [45](45-first-things-first.md).
 
 **Summary:** during a storm a node put off flushing its memtables, merging its tables and scrubbing its disk, to leave the processor to the rejoin.
 That had never been measured on a whole rejoin. When it was, it saved no time that we could see, and cost memory.
