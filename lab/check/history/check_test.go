@@ -197,6 +197,13 @@ var stories = []struct {
 		s.read(1, "own/k", `{"n":2}`)
 		s.end(doc("own/k", `{"n":3}`), "")
 	}},
+	{"a write overtakes an earlier one, though no creation is missing", NothingInvented, func(s *story, bad bool) {
+		s.increment(2, "shared/k", `{"total":4,"c":{"sum":4}}`)
+		s.increment(0, "shared/k", `{"total":1,"a":{"sum":1}}`)
+		s.increment(0, "shared/k", `{"total":2,"a":{"sum":2}}`)
+		s.read(1, "shared/k", pick(bad, `{"total":2,"a":{"sum":2}}`, `{"total":6,"a":{"sum":2},"c":{"sum":4}}`))
+		s.end(doc("shared/k", `{"total":7,"a":{"sum":3},"c":{"sum":4}}`), "")
+	}},
 	{"a lone writer is quarantined for a moment", NoNeedlessHoldback, func(s *story, bad bool) {
 		s.patch(0, "own/k", `{"n":1}`)
 		s.read(1, "own/k", `{"n":1}`, pick(bad, `"quarantined":[]`, `"quarantined":["e"]`))

@@ -48,7 +48,9 @@ func (h *index) checkRegisters() {
 		}
 		mayBeOrphaned := h.mayBeOrphaned(key)
 		for _, r := range h.readsOf[key] {
-			if len(r.doc.Conflicts) > 0 || len(r.doc.Quarantined) > 0 && (r.Phase != Load || !mayBeOrphaned) {
+			// A value shows as a conflict while a node lacks the write that replaced it, and has a later one.
+			mayLinger := h.family(key) == Own && h.mayLackARestartedNodesPast(h.writesOf[key][0], r)
+			if len(r.doc.Conflicts) > 0 && !mayLinger || len(r.doc.Quarantined) > 0 && (r.Phase != Load || !mayBeOrphaned) {
 				h.violate(NoNeedlessHoldback, "no write to %s raced another, yet a read shows %s: %v", key, r.doc.content(), r)
 			}
 		}
@@ -139,8 +141,13 @@ func (h *index) checkRegister(reg *register, part func(Object) Object) []sightin
 		sent := reg.prefix(func(w *write) bool { return w.Start <= r.End })
 		states := reg.states[value]
 		states = states[:sort.SearchInts(states, sent+1)]
-		if len(states) == 0 && h.mayLackAnEarlierWriter(reg, r, sent, latest[r.Node]) && reg.hasEachValue(part(r.doc.Value), sent) {
+		shown := h.shownBefore(r, latest[r.Node])
+		if len(states) == 0 && h.mayLackAnEarlierWriter(reg, r, sent, shown) && reg.hasEachValue(part(r.doc.Value), sent) {
 			h.count("reads with a restarted node's writes, but not yet all from before its restart")
+			continue
+		}
+		if len(states) == 0 && sent >= shown+2 && h.mayHideAWaitingWrite(reg, r) && reg.hasEachValue(part(r.doc.Value), sent) {
+			h.count("reads with a client's later writes, while an earlier one waits")
 			continue
 		}
 		if len(states) == 0 {
@@ -171,15 +178,19 @@ func (h *index) checkRegister(reg *register, part func(Object) Object) []sightin
 	return seen
 }
 
+// shownBefore is how many of a register's writes the node had shown, and must still. Latest is the
+// last read at that node that showed an unbroken series of them.
+func (h *index) shownBefore(r *read, latest sighting) int {
+	if latest.read == nil || h.restarted(r.Node, Span{latest.Start, r.End}) {
+		return 0
+	}
+	return latest.first
+}
+
 // mayLackAnEarlierWriter reports whether a read may have writes that a node took after a restart
 // without some from before it. Each process's changes travel in order, but apart from any other's.
-// Latest is the last read at the same node that showed an unbroken series of the writes.
-func (h *index) mayLackAnEarlierWriter(reg *register, r *read, sent int, latest sighting) bool {
-	complete := 0
-	if latest.read != nil && !h.restarted(r.Node, Span{latest.Start, r.End}) {
-		complete = latest.first
-	}
-	for i := complete + 1; i < sent; i++ {
+func (h *index) mayLackAnEarlierWriter(reg *register, r *read, sent, shown int) bool {
+	for i := shown + 1; i < sent; i++ {
 		earlier := reg.writes[i-1]
 		if earlier.writer() != reg.writes[i].writer() && !r.follows(earlier) && (r.Phase == Load || h.atRisk(earlier)) {
 			return true
@@ -187,6 +198,29 @@ func (h *index) mayLackAnEarlierWriter(reg *register, r *read, sent int, latest 
 	}
 	return false
 }
+
+// mayHideAWaitingWrite reports whether a read may show a write without an earlier one that the same
+// process took. The earlier one must then wait for a change that the node lacks. Once an epoch holds
+// both, it is listed as an orphan, so a read that is final and lists nothing has no such excuse.
+func (h *index) mayHideAWaitingWrite(reg *register, r *read) bool {
+	if len(reg.writes) == 0 || r.Phase != Load || r.sharesADisk(reg.writes[0]) || r.doc.Final && len(r.doc.Quarantined) == 0 {
+		return false
+	}
+	if h.family(reg.key) == Own {
+		return h.mayLackARestartedNodesPast(reg.writes[0], r)
+	}
+	// Several clients may have created a shared document, and an edit waits for the creation that it went into.
+	return slices.ContainsFunc(h.writesOf[reg.key], func(w *write) bool {
+		return w.Start <= r.End && (r.doc.Value[w.Client] == nil && w.Client != reg.writes[0].Client || h.mayLackARestartedNodesPast(w, r))
+	})
+}
+
+// mayLackARestartedNodesPast reports whether w's node had restarted by the time of a read at another node.
+func (h *index) mayLackARestartedNodesPast(w *write, r *read) bool {
+	return r.Phase == Load && !r.sharesADisk(w) && (h.Run.OutsideFaults || h.restarted(w.Node, Span{End: r.End}))
+}
+
+func (r *read) sharesADisk(w *write) bool { return r.Node == w.Node && r.life == w.life }
 
 // hasEachValue reports whether each field of a value was set by one of the first writes, or
 // is a counter that has no more than they added.
@@ -275,7 +309,9 @@ func (h *index) checkBatches(page []sighting) {
 				if w.Start > newest.Start {
 					break
 				}
-				if w.writer() == newest.writer() && slices.ContainsFunc(w.edits, func(e edit) bool { return e.Key == ahead.of.key }) {
+				// An earlier batch may wait whole, though the newest write shows.
+				showsOnAhead := w == newest || w.writer() == newest.writer() && !h.mayHideAWaitingWrite(ahead.of, ahead.read)
+				if showsOnAhead && slices.ContainsFunc(w.edits, func(e edit) bool { return e.Key == ahead.of.key }) {
 					h.violate(BatchesAtomic, "%v shows on %s but not on %s in %v", w, ahead.of.key, behind.of.key, ahead.read)
 				}
 			}
