@@ -40,6 +40,9 @@ export async function measure(system, work, { programs, linkName, dir, cpus }) {
     const waits = await client.stop()
     await replicas.away.put('client/last', { done: true })
     await replicas.stayed.shows('client/last')
+    // A document that both sides changed moves to the end of PouchDB's feed, behind last/stayed.
+    await replicas.stayed.put('last/reply', { done: true })
+    await replicas.away.shows('last/reply')
     const survival = await audit(work.expected, [...warmUp.written, ...client.written], replicas)
     return { ...rejoin, waits, waitsBefore, survival, outage, diskBytes }
   } finally {

@@ -1,43 +1,46 @@
-// Turns run.js's lines into a Markdown table, with every run's figure in the file's order.
+// Turns run.js's lines into a Markdown table for each link and size.
 //
-//   node table.js FILE
+//   node table.js FILE...
 import fs from 'node:fs'
 
-const NAMES = { tideline: 'Tideline', yjs: 'Yjs', pouchdb: 'PouchDB' }
+const NAMES = { tideline: 'Tideline', yjs: 'Yjs', crsqlite: 'cr-sqlite', pouchdb: 'PouchDB', nats: 'NATS' }
 
 const figure = n => (n >= 100 ? Math.round(n) : Number(n.toPrecision(n >= 10 ? 3 : 2))).toLocaleString('en')
-const megabytes = bytes => figure(bytes / 1e6)
-const counts = (...numbers) => numbers.map(n => n.toLocaleString('en')).join(' / ')
-const fates = ({ shown, listed, gone }) => counts(shown, listed, gone)
+const sorted = (runs, of) => runs.map(of).sort((a, b) => a - b)
+
+const every = of => runs => sorted(runs, of).map(figure).join('; ')
+const median = of => runs => figure(sorted(runs, of)[runs.length >> 1])
+const megabytes = of => median(run => of(run) / 1e6)
+const totals = (kind, ...fates) => runs =>
+  fates.map(fate => runs.reduce((sum, run) => sum + run.survival[kind][fate], 0).toLocaleString('en')).join(' / ')
 
 const rows = {
-  'Rejoin, s': run => figure(run.seconds),
-  'of which, before the first connection': run => figure(run.redialSeconds),
-  'CPU of both replicas, s': run => figure(run.cpuSeconds.stayed + run.cpuSeconds.away),
-  'Received by the returning replica, MB': run => megabytes(run.receivedBytes.away),
-  'Sent by it, MB': run => megabytes(run.receivedBytes.stayed),
-  'Its peak memory, MB': run => megabytes(run.memoryBytes.away),
-  "The other's peak memory, MB": run => megabytes(run.memoryBytes.stayed),
-  'Longest wait for a read, ms': run => figure(run.waits.read.longest),
-  'Longest wait for a write, ms': run => figure(run.waits.write.longest),
-  'Longest wait just before the rejoin, ms': run => figure(Math.max(run.waitsBefore.read.longest, run.waitsBefore.write.longest)),
-  "The outage's writes, s": run => figure(run.outage.writeSeconds),
-  'Its three compactions, s': run => figure(run.outage.compactSeconds),
-  'Disk after them, MB': run => megabytes(run.diskBytes.stayed),
-  'Increments: shown / listed / gone': run => fates(run.survival.increments),
-  'Uncontested fields: shown / listed / gone': run => fates(run.survival.fields),
-  'Losers in contested fields: listed / gone': ({ survival: { contested } }) => counts(contested.listed, contested.gone),
+  'Rejoin, s (every run)': every(run => run.seconds),
+  'Until a tenth of the bytes had come, s': median(run => run.firstTenthSeconds),
+  'Received by the returning replica, MB': megabytes(run => run.receivedBytes.away),
+  'Sent by it, MB': megabytes(run => run.receivedBytes.stayed),
+  'Longest wait for a read, ms': median(run => run.waits.read.longest),
+  'Longest wait for a write, ms': median(run => run.waits.write.longest),
+  'Processor time of both replicas, s': median(run => run.cpuSeconds.stayed + run.cpuSeconds.away),
+  "The returning replica's peak memory, MB": megabytes(run => run.memoryBytes.away),
+  "The other's peak memory, MB": megabytes(run => run.memoryBytes.stayed),
+  "The outage's writes, s": median(run => run.outage.writeSeconds),
+  'Its three compactions, s': median(run => run.outage.compactSeconds),
+  'Disk after the outage, MB': megabytes(run => run.diskBytes.stayed),
+  'Increments: shown / listed / gone': totals('increments', 'shown', 'listed', 'gone'),
+  'Uncontested fields: shown / listed / gone': totals('fields', 'shown', 'listed', 'gone'),
+  'Losers in contested fields: listed / gone': totals('contested', 'listed', 'gone'),
 }
 
-const runs = fs.readFileSync(process.argv[2], 'utf8').trim().split('\n').map(line => JSON.parse(line))
-const systems = [...new Set(runs.map(run => run.system))]
+const all = process.argv.slice(2).flatMap(file => fs.readFileSync(file, 'utf8').trim().split('\n')).map(line => JSON.parse(line))
+const caseOf = run => `${run.documents.toLocaleString('en')} documents, \`${run.link}\``
 const print = cells => console.log(`| ${cells.join(' | ')} |`)
 
-print(['', ...systems.map(system => NAMES[system])])
-print(['---', ...systems.map(() => '---')])
-for (const [name, show] of Object.entries(rows)) {
-  print([name, ...systems.map(system => {
-    const figures = runs.filter(run => run.system === system).map(show)
-    return new Set(figures).size === 1 ? figures[0] : figures.join('; ')
-  })])
+for (const name of new Set(all.map(caseOf))) {
+  const runsOf = system => all.filter(run => caseOf(run) === name && run.system === system)
+  const systems = Object.keys(NAMES).filter(system => runsOf(system).length > 0)
+  print([name, ...systems.map(system => NAMES[system])])
+  print(['---', ...systems.map(() => '--:')])
+  for (const [row, show] of Object.entries(rows)) print([row, ...systems.map(system => show(runsOf(system)))])
+  console.log()
 }
