@@ -30,4 +30,6 @@ The old release must then refuse the converted folder without harming it, and an
 There is no earlier release that speaks these formats, so the second build is this one with both version numbers raised. That tests negotiation, agreement and refusal. It does not test a conversion between two
 formats that really differ, since there is none to test yet. [The rules for one](../docs/formats/upgrades.md) are written down, and the test takes a real predecessor when there is one.
 
-Data from before 0.2.0 is carried over by an export and an import. We tried that by hand from `d43f095`, on one node with a nested document and a counter.
+Data from before 0.2.0 is carried over by an export and an import. We followed [the runbook](../docs/runbooks/upgrade.md#from-a-build-before-020) by hand, from `d43f095` to `0364104`, on four nodes
+with 20,005 documents, a token file, a conflict and a lost claim. The documents included counters, a value of 1 MB, and numbers that no float can hold. The new swarm's export was the same, byte for byte.
+One depot stayed behind on the old build, and its late write was carried over afterwards.

@@ -1,6 +1,6 @@
 # Fetching over the link that is already there
 
-**Status:** in use. Our first answer, channels, was built in `c3f6f7c` and removed in `7f22022`, in favour of the second.
+**Status:** in use. Our first answer, channels, was built in `c3f6f7c` and removed in `7f22022`, in favour of the second. [Entry 96](96-where-a-long-path-goes.md) counts the round trips again, with real packets.
 
 **Summary:** a returning depot first made a link to a neighbour, and then dialled that same neighbour again to fetch the snapshot. That cost two round trips, and it could not work at all if the neighbour was behind NAT.
 Snapshots now travel on the neighbours' own link, in either direction. A tiny rejoin fell from 9.6 round trips to 5.6, TCP and TLS included.

@@ -22,7 +22,7 @@ const { values: flags } = parseArgs({
     'stayed-writes': text('1000000'),
     link: text('leo'), // or geo, or none
     seed: text('1'),
-    repeats: text('3'),
+    repeats: text('1'),
     systems: text(Object.keys(systems).join()),
     cpus: text('0,1,2'), // for the replica that stays, the one that goes away, and this script with the link
     programs: { type: 'string' }, // a folder that ./build has filled; default: build them now
