@@ -14,7 +14,7 @@ import (
 // cannot judge: requests that were sent again, and counters with any amounts.
 func (s *swarm) account(final clock.Vector, docs []api.Doc, entries []api.QuarantineEntry) {
 	for _, r := range s.clients.requests {
-		landed := slices.DeleteFunc(slices.Clone(r.attempts), func(w *write) bool { return w.receiptAtRisk || !w.landedIn(final) })
+		landed := slices.DeleteFunc(slices.Clone(r.attempts), func(w *write) bool { return w.mayRepeat || !w.landedIn(final) })
 		if len(landed) > 1 {
 			s.failf("promise 1: %v took effect as %s and as %s", r, landed[0].last(), landed[1].last())
 		}

@@ -255,7 +255,7 @@ func (d *depot) send(r *request) bool {
 		d.acknowledged(earlier[i], got)
 		return true
 	}
-	if slices.ContainsFunc(earlier, func(w *write) bool { return !w.receiptAtRisk && d.clock.Covers(w.last()) }) {
+	if slices.ContainsFunc(earlier, func(w *write) bool { return !w.mayRepeat && d.clock.Covers(w.last()) }) {
 		s.failf("promise 1: %s took %v afresh, though it had taken effect", d.Name, r)
 	}
 	if code != refusal {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"maps"
 	"math"
 	"path"
 	"slices"
@@ -144,7 +145,7 @@ func (s *swarm) wound(d *depot, name string, w wound, how string) {
 	for _, stored := range k.writes {
 		switch {
 		case strings.HasPrefix(name, "receipts"):
-			stored.receiptAtRisk = true
+			stored.mayRepeat = stored.mayRepeat || !stored.request.increments()
 		case !inLog(name):
 			stored.goneFromOwnLog = true
 			stored.followsHole = slices.ContainsFunc(k.writes, func(earlier *storedWrite) bool {
@@ -156,6 +157,7 @@ func (s *swarm) wound(d *depot, name string, w wound, how string) {
 
 // assessLog runs before each start, which is when the log is read.
 func (k *damage) assessLog() {
+	maps.Copy(k.written, k.synced) // a start syncs the old files, but that adds no record to them
 	endWounded := func(name string) bool {
 		return slices.ContainsFunc(k.wounds[name], func(w wound) bool { return w != wholeFile && w.to > k.lastSyncFrom[name] })
 	}
@@ -177,8 +179,9 @@ func (k *damage) assessLog() {
 		}
 		// An acknowledged write is owed two copies. One that was refused may have just the first.
 		if wounded >= 2 || wounded == 1 && !w.acked {
-			w.goneFromLog, w.receiptAtRisk = true, true
+			w.goneFromLog = true
 			w.passesForTorn = atEnd > 0 && atEnd+whole == wounded
+			w.mayRepeat = w.mayRepeat || !w.request.increments() || atEnd > 0 || wounded == 1
 		}
 	}
 }

@@ -25,11 +25,11 @@ func traceable(key string) bool { return !strings.HasPrefix(key, counter) }
 // counter a total that package model cannot take apart: a put that was refused at first may set a total
 // that is out of date, and an increment whose receipt was damaged in every copy may count again.
 func (d *depot) noteUntraceableCounts(r *request) {
-	receiptAtRisk := slices.ContainsFunc(r.attempts, func(w *write) bool { return w.receiptAtRisk })
-	takesEffect := len(r.attempts) == 0 || receiptAtRisk
+	mayRepeat := slices.ContainsFunc(r.attempts, func(w *write) bool { return w.mayRepeat })
+	takesEffect := len(r.attempts) == 0 || mayRepeat
 	for _, e := range r.edits {
 		setsAnOldTotal := takesEffect && string(d.outlook().withoutUntraceableCounts(e, false).Doc) != string(e.Doc)
-		if setsAnOldTotal || receiptAtRisk && e.Op == api.Increment {
+		if setsAnOldTotal || mayRepeat && e.Op == api.Increment {
 			d.s.clients.untraceable[e.Key] = true
 		}
 	}

@@ -40,8 +40,10 @@ type modelEpoch struct {
 
 // write is one attempt at a request that reached a disk, or a change that a depot made by itself.
 type write struct {
-	receiptAtRisk bool // damage has reached every copy of its receipt
-	skipped       bool // it was lost, and an empty span has taken its place
+	// mayRepeat means that damage has reached every copy of its receipt. For an increment
+	// it also means that the damage can pass for a crash, or the depot must refuse a repeat.
+	mayRepeat bool
+	skipped   bool // it was lost, and an empty span has taken its place
 
 	request *request // nil if no client asked for it
 	writer  clock.WriterID

@@ -292,3 +292,25 @@ func TestWatchersHearOfAClaimThatLostWhileTheDiskCouldNotBeRead(t *testing.T) {
 		a.watch()
 	})
 }
+
+func TestAnIncrementWhoseReceiptIsLostIsRefusedUntilItsKeyHasExpired(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, _, _ := s.settled()
+		first, fresh := increment("n"), increment("n")
+		first.key, fresh.key = "first", "fresh"
+		a.mustSend(first)
+		a.restart(false)
+		for _, name := range a.disk.filesIn("receipts") {
+			s.damageFile(a, name, vanished)
+		}
+		for range 2 {
+			a.restart(true)
+			if a.send(first) {
+				s.failf("a answered the repeat")
+			}
+		}
+		a.mustSend(increment("n"))
+		s.world.Run(15*time.Minute + 10*time.Second)
+		a.mustSend(fresh)
+	})
+}

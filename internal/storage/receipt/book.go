@@ -212,6 +212,18 @@ func (b *Book) Find(key Key) (Outcome, bool) {
 	return out, ok
 }
 
+// lossKey files the news of a loss like any receipt, so that it is as durable and expires as late.
+var lossKey = Key{0xff}
+
+// NoteLoss records that some receipts are gone. The next Freeze and Save make that durable.
+func (b *Book) NoteLoss() { b.Add([]Receipt{{Key: lossKey}}) }
+
+// Incomplete reports that a key may have been used within its [Lifetime], though Find does not know it.
+func (b *Book) Incomplete() bool {
+	_, lost := b.Find(lossKey)
+	return lost
+}
+
 // Full reports whether new keys must be refused for now. To make room it forgets
 // what has expired, as the next [Book.Expire] may be minutes away.
 func (b *Book) Full() bool {

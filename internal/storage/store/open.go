@@ -121,13 +121,20 @@ func (s *Store) openReceipts() (err error) {
 	s.receipts, err = receipt.Open(s.cfg.FS, s.cfg.Now, s.files.receipts)
 	switch {
 	case errors.Is(err, receipt.ErrLost):
-		s.Raise(fmt.Sprintf("%v: a write from before this start may take effect twice if it is sent again", err))
+		s.loseReceipts(err)
 	case errors.Is(err, vfs.ErrDamaged):
 		s.damageAlarm("one copy of the receipts", err)
 	case err != nil:
 		return err
 	}
 	return nil
+}
+
+// loseReceipts is for damage that may have taken every copy of some. See [stage.add].
+func (s *Store) loseReceipts(damage error) {
+	s.receipts.NoteLoss()
+	s.Raise(fmt.Sprintf("%v. For up to 15 minutes this node refuses increments with an Idempotency-Key that it does not know. "+
+		"Any other write from before this start may take effect twice if it is sent again", damage))
 }
 
 // openVote puts an empty file in place of a vote that has gone. Package compact would take

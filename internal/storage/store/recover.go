@@ -139,6 +139,7 @@ func (s *Store) replayLog(r *recovery, floor clock.Vector) (damaged bool, err er
 		raise(found.own)
 		s.own = append(s.own, found.own...)
 		s.receipts.Add(found.receipts)
+		waiting := len(r.waiting)
 		if err := errors.Join(s.setStraysAside(found.files), s.replayOwn(r, found.own)); err != nil {
 			return false, err
 		}
@@ -150,7 +151,12 @@ func (s *Store) replayLog(r *recovery, floor clock.Vector) (damaged bool, err er
 		if damage := found.damage(); damage != nil {
 			s.damageAlarm("the log", damage)
 		}
-		damaged = damaged || found.files[mainFile].incomplete(found.durable[mainFile])
+		mainIncomplete := found.files[mainFile].incomplete(found.durable[mainFile])
+		damaged = damaged || mainIncomplete
+		leavesHole := len(r.waiting) > waiting
+		if mainIncomplete && (leavesHole || found.files[mirrorFile].incomplete(found.durable[mirrorFile])) {
+			s.loseReceipts(errors.New("both files of the log are damaged"))
+		}
 	}
 	s.files.segments = segments
 	return damaged, nil
