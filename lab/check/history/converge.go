@@ -187,7 +187,9 @@ func (h *index) checkOperations(before, after *state) {
 			h.race(key, after).checkChurn()
 			continue
 		}
-		if h.family(key) == Tally {
+		// An epoch that was under way, and lacks the delete, may pool a Doomed key's increments too.
+		pooled := after.epoch >= before.epoch+2 && slices.ContainsFunc(after.entries[key], func(e Entry) bool { return e.Node == "" })
+		if h.family(key) == Tally || h.family(key) == Doomed && pooled {
 			h.race(key, after).checkSettledTally(before, after, done)
 			continue
 		}
