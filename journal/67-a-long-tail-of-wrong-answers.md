@@ -4,7 +4,7 @@
 
 **Summary:** the new merge passed every scripted test, yet about one simulated history in 440 failed, most of them on a rule of the merge. We played histories on 32 cores, shrank each failure to a few lines,
 and fixed the cause, in rounds. That found more than twenty faults in the merge. Three of them lost acknowledged data. It also found that the model which judges the answers was too strict
-in some places and too lenient in two. This entry lists both kinds, and the two fixes that we built and then took out.
+in some places and too lenient in two. This entry lists both kinds, and three fixes that we built and then took out.
 
 ## How we knew
 
@@ -60,6 +60,8 @@ So a claim that follows another on the same field now requires to find it there.
   over twenty failures, nearly all claims that fell with no rival: a later claimant could not name a competitor that had left no claim behind. We took it out. Such an edit is quarantined with its document, like one that races a delete,
   and [the promises](../docs/promises.md#claims) say so. It was never committed.
 - **A marker made of an ordinary entry and a discard.** It depended on a value that some nodes had already pruned, so nodes folded different bytes. The simulator's check for that failed about one history in 300 within minutes.
+- **A delete that named the earlier delete which it repeats.** A name covers all of that writer's earlier changes, so it also took values out of the quarantine. This one reached the main branch, at `cb2e66e`, for nine minutes.
+  We had run only the saved tales before landing it, and random ones found it in the next round.
 
 ## What was wrong in the model
 
@@ -75,6 +77,7 @@ Each of these had made the model refuse an answer that the rules allow. Each all
 | an honest write loses a race after an epoch whose agreed time was wrong | most clocks were wrong, and the value is listed |
 | a document is not final after a depot has withdrawn a beaten value | a withdrawal is a change, though no client made it |
 | a claim's value is gone once its own depot wrote over it and another write replaced that | it was written over by its own writer |
+| a document that a repeated retry created comes back when a write to it arrives | that write raced nothing, and is like a concurrent creation |
 | equal values of different writes are not confused, in three places | the model follows writes by their values |
 
 One allowance is for a limit of the system, and is in [the promises](../docs/promises.md#rarer-limits): an epoch remembers only the latest put that wrote no value.
