@@ -50,7 +50,7 @@ func (t *Tables) Query(ctx context.Context, q api.Search) (api.Page, error) {
 		return api.Page{}, front.Problem(err)
 	}
 	defer v.Close()
-	s.page.View = t.cfg.Front.Describe(v.Epoch())
+	s.page.View = t.cfg.Front.Prepare(v)
 	if proposed != nil {
 		err = s.read(ctx, proposed)
 	} else {

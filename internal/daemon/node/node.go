@@ -240,3 +240,6 @@ func (n *Node) Compact(ctx context.Context) (api.Epoch, error) {
 		return api.Epoch{}, api.Errorf(api.CodeUnavailable, "%v", loop.ErrStopped)
 	}
 }
+
+// TimeOfDay is [replica.Replica.TimeOfDay].
+func (n *Node) TimeOfDay() time.Time { return n.replica.TimeOfDay() }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -31,6 +32,8 @@ func (n *Node) Get(ctx context.Context, key string) (api.Doc, api.View, error) {
 	doc, about, err := n.Front.Get(ctx, key)
 	if err == nil {
 		err = n.superseded.AddConflicts(&doc)
+	} else if api.CodeOf(err) == api.CodeNotFound {
+		err = cmp.Or(n.superseded.AddQuarantined(&doc), err)
 	}
 	return doc, about, err
 }

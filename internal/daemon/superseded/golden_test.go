@@ -9,7 +9,7 @@ import (
 func TestGoldenRecords(t *testing.T) {
 	value := Value{Key: "crane\x00/1", Field: "/ship", Value: []byte(`{"name": "Ada"}`), Change: "7-3", Time: 1_800_000_000_000, By: "oslo"}
 	var file golden.File
-	file.AddLine("version %s, prefixes %s", formatVersion, stateKey+copyPrefix+ownPrefix+progressPrefix+serialPrefix)
+	file.AddLine("version %s, prefixes %s", formatVersion, stateKey+copyPrefix+discardPrefix+ownPrefix+progressPrefix+serialPrefix)
 	file.Add("place", []byte(value.place()))
 	file.AddLine("record %q", marshal(record{Value: value, Serial: 4, Age: 5}))
 	file.AddLine("left %q", marshal(record{Value: Value{Key: value.Key, Left: []byte(value.place())}, Serial: 6}))

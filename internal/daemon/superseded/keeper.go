@@ -36,7 +36,8 @@ func (l *List) copiesOf(owner string) (copies []listCopy, err error) {
 
 // keeperVisits is what is remembered from one visit to the next.
 type keeperVisits struct {
-	failures int // in a row
+	failures int  // in a row
+	checked  bool // a keeper has confirmed, since the node started, that it has nothing more
 }
 
 // visit fetches back whatever an earlier disk had listed, and brings the keeper's copy up to date.
@@ -60,6 +61,7 @@ func (k *keeperVisits) visit(ctx context.Context, l *List) error {
 	k.failures++
 	if level {
 		k.failures = 0
+		k.checked = true
 		err = l.announce()
 	}
 	return errors.Join(unfetched, err)
@@ -87,7 +89,13 @@ func (k *keeperVisits) choose(l *List, members []api.Member) error {
 	chosen := slices.MinFunc(candidates, func(a, b api.Member) int { return cmp.Compare(rank(a), rank(b)) })
 	k.failures = 0
 	return l.alter(func(s *state) {
-		s.Absorbed = append(slices.Clip(s.Absorbed), s.ID)
+		if k.checked || s.Keeper == "" {
+			s.Absorbed = append(slices.Clip(s.Absorbed), s.ID)
+		} else {
+			unchecked := map[string]uint64{s.ID: s.Sent}
+			maps.Copy(unchecked, s.Unchecked)
+			s.Unchecked = unchecked
+		}
 		s.renew()
 		s.Keeper = chosen.Name
 	})
@@ -105,7 +113,11 @@ func (l *List) fetchBackAll(ctx context.Context) error {
 	}
 	members, err := l.node.Members(ctx)
 	for _, c := range copies {
+		sent, unchecked := s.Unchecked[c.id]
 		switch {
+		case unchecked && inTouch(members, c.keeper):
+			err = errors.Join(err, l.check(ctx, c, sent))
+		case unchecked: // after most restarts nothing is missing, so the list is served meanwhile
 		case inTouch(members, c.keeper):
 			err = errors.Join(err, l.fetchBack(ctx, c))
 		case slices.ContainsFunc(members, func(m api.Member) bool { return m.Name == c.keeper && !m.Removed }):
@@ -113,6 +125,26 @@ func (l *List) fetchBackAll(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// check fetches a copy back only if it goes further than this list knows of.
+func (l *List) check(ctx context.Context, c listCopy, sent uint64) error {
+	a, err := l.ask(ctx, c.keeper, request{Op: opKeep, Copy: c.id})
+	if err != nil {
+		return err
+	}
+	if a.Kept > sent {
+		return l.fetchBack(ctx, c)
+	}
+	return l.absorb(c)
+}
+
+func (l *List) absorb(c listCopy) error {
+	return l.alter(func(s *state) {
+		s.Absorbed = append(slices.Clip(s.Absorbed), c.id)
+		s.Unchecked = maps.Clone(s.Unchecked)
+		delete(s.Unchecked, c.id)
+	})
 }
 
 // fetchBack adds a copy's values to this depot's list.
@@ -131,7 +163,7 @@ func (l *List) fetchBack(ctx context.Context, c listCopy) error {
 		}
 		l.conflictsChanged(keys...)
 		if a.Next == nil {
-			return l.alter(func(s *state) { s.Absorbed = append(slices.Clip(s.Absorbed), c.id) })
+			return l.absorb(c)
 		}
 		q.After = a.Next
 	}
@@ -143,6 +175,7 @@ func (l *List) sendToKeeper(ctx context.Context) (level bool, err error) {
 	// The first request carries nothing, and learns how far the copy goes. The keeper may have lost its disk.
 	for q := (request{Op: opKeep, Copy: s.ID}); ; {
 		a, err := l.ask(ctx, s.Keeper, q)
+		l.Forget(a.Values) // an operator discarded these from the copy, while this depot was away
 		switch {
 		case err != nil:
 			return false, err

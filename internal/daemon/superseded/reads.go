@@ -92,6 +92,20 @@ func (l *List) AddConflicts(doc *api.Doc) error {
 	return err
 }
 
+// AddQuarantined names this depot's superseded values of a document that is gone. With no
+// conflicts to show them among, that is how a client finds its own write.
+func (l *List) AddQuarantined(doc *api.Doc) error {
+	values, err := l.Of(doc.Key)
+	for _, v := range values {
+		if len(doc.Quarantined) < api.MaxListedQuarantine {
+			doc.Quarantined = append(doc.Quarantined, ID{l.cfg.Name, v.place()}.String())
+		} else {
+			doc.MoreQuarantined++
+		}
+	}
+	return err
+}
+
 // Conflicts returns a page of the documents that a read at this depot shows with conflicts.
 func (l *List) Conflicts(ctx context.Context, q api.Query) (api.Page, error) {
 	page, err := l.node.Front.ConflictsAnd(ctx, q, func() ([]string, *string, error) { return l.keys(q) })

@@ -19,6 +19,7 @@ import (
 const (
 	stateKey       = "a"
 	copyPrefix     = "k" // then another depot's list id, and a place
+	discardPrefix  = "d" // likewise
 	ownPrefix      = "o" // then a place
 	progressPrefix = "p" // then another depot's list id
 	serialPrefix   = "s" // then a serial number
@@ -114,6 +115,9 @@ type state struct {
 	Sent   uint64 `json:"sent"`
 	// Absorbed names earlier copies that have nothing that this list lacks.
 	Absorbed []string `json:"absorbed"`
+	// Unchecked has the earlier copies whose keepers were given up unheard, each with its Sent.
+	// If this disk was put back from an older copy, they have values that it lacks.
+	Unchecked map[string]uint64 `json:"unchecked,omitempty"`
 }
 
 func readState(db *localdb.DB) (s state, err error) {
@@ -178,7 +182,8 @@ func (l *List) Add(values []Value) error {
 		}
 		for i, v := range values {
 			old := olds[i]
-			isNew, writtenAgain := old.Serial == 0, v.Change != old.Change && v.Time >= old.Time
+			isNew := old.Serial == 0
+			writtenAgain := v.Change != old.Change && (v.Time >= old.Time || old.gone())
 			if isNew || writtenAgain {
 				l.putOwn(b, v, old)
 			}
@@ -197,7 +202,7 @@ func (l *List) grow(steps int64) error {
 	}
 	// A record may have been stored at the very end of a step, so it gets one more.
 	keep := int64(l.cfg.KeepFor/ageStep) + 1
-	for _, prefix := range []string{ownPrefix, copyPrefix} {
+	for _, prefix := range []string{ownPrefix, copyPrefix, discardPrefix} {
 		for from := prefix; from != ""; {
 			err := l.change(lazily, func(db *localdb.DB, b *leveldb.Batch) (err error) {
 				from, err = l.sweep(db, b, from, keep)

@@ -131,6 +131,9 @@ func (l *List) serve(ctx context.Context, q request) (a answer, err error) {
 		l.conflictsChanged(keyAt(string(q.Place)))
 	case opKeep:
 		a.Kept, err = l.keep(q)
+		if err == nil {
+			a.Values, err = l.takeDiscards(q.Copy)
+		}
 	default:
 		err = fmt.Errorf("this release does not know the request %q", q.Op)
 	}
@@ -175,9 +178,26 @@ func (l *List) discard(section, place string) error {
 			l.dropOwn(b, old)
 		default:
 			b.Delete([]byte(section + place))
+			left := Value{Key: old.Key, Change: old.Change, Left: []byte(place)}
+			b.Put([]byte(discardPrefix+section[len(copyPrefix):]+place), marshal(record{Value: left, Age: l.state.Age}))
 		}
 		return err
 	})
+}
+
+// takeDiscards returns some of the values that were discarded from a copy, for its owner to discard too.
+// If the answer is lost, they are merely listed again.
+func (l *List) takeDiscards(copyID string) (discards []Value, err error) {
+	err = l.change(lazily, func(db *localdb.DB, b *leveldb.Batch) error {
+		size := 0
+		return eachRecord(db, localdb.WithPrefix(discardPrefix+copyID), func(r record) bool {
+			discards = append(discards, r.Value)
+			b.Delete([]byte(discardPrefix + copyID + r.place()))
+			size += r.size() + len(r.Left)
+			return size < pageBytes
+		})
+	})
+	return discards, err
 }
 
 // keep adds to this depot's copy of another's list, if that leaves no gap, and says how far the copy goes.

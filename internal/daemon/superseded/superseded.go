@@ -211,7 +211,7 @@ func (l *List) salvage(described localdb.Config) (err error) {
 			return err
 		}
 		s.renew()
-		s.Absorbed = nil
+		s.Absorbed, s.Unchecked = nil, nil
 		// The stored serial number may have been lost while later values were not.
 		err = db.Each(db, localdb.WithPrefix(serialPrefix), func(key, _ []byte) bool {
 			s.Serial = max(s.Serial, serialOf(key))

@@ -3,6 +3,7 @@ package superseded_test
 import (
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
 	"os"
@@ -246,10 +247,7 @@ func TestListOutlivesAnyOneDisk(t *testing.T) {
 
 	s.gamma.Stop()
 	s.must(nil, os.RemoveAll(s.gamma.DataDir()))
-	nodetest.Eventually(t, "gamma is seen to be away", func() bool {
-		members, _ := other.Client.Members(t.Context())
-		return !members[2].InTouch
-	})
+	s.awaitAway(other, "gamma")
 	s.awaitListed(other, count)
 	s.gamma.Start()
 	s.awaitListed(s.gamma, count)
@@ -381,5 +379,74 @@ func TestCopiedFolderDoesNotPassForAnotherDepotsList(t *testing.T) {
 	s.beta.Start()
 	if values, err := s.beta.Node.Superseded().Of("k/0"); values != nil || err != nil {
 		t.Errorf("beta lists %v, %v", values, err)
+	}
+}
+
+func (s swarm) awaitAway(at *nodetest.Depot, name string) {
+	s.Helper()
+	nodetest.Eventually(s, name+" is seen to be away", func() bool {
+		members, _ := at.Client.Members(s.Context())
+		return slices.ContainsFunc(members, func(m api.Member) bool { return m.Name == name && !m.InTouch })
+	})
+}
+
+func TestRestoredListChecksTheKeeperThatItLeft(t *testing.T) {
+	s := newSwarm(t)
+	dir, older := filepath.Join(s.gamma.DataDir(), "superseded"), filepath.Join(t.TempDir(), "older")
+	s.list("first/", 1)
+	s.awaitCopied()
+	s.gamma.Stop()
+	s.must(nil, os.CopyFS(older, os.DirFS(dir)))
+	s.gamma.Start()
+	s.list("second/", 1)
+	keeper, _ := s.awaitCopied()
+	first, _ := s.gamma.Node.Superseded().Copied()
+
+	s.gamma.Stop()
+	keeper.Stop()
+	s.must(nil, os.RemoveAll(dir))
+	s.must(nil, os.CopyFS(dir, os.DirFS(older)))
+	s.gamma.Start()
+	// That takes three visits, and each waits 20 s for an answer.
+	for deadline := time.Now().Add(5 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		if name, ok := s.gamma.Node.Superseded().Copied(); ok && name != first {
+			break
+		}
+		if time.Now().After(deadline) {
+			t.Fatal("gamma did not choose another keeper")
+		}
+	}
+	s.awaitListed(s.gamma, 1)
+	keeper.Start()
+	s.awaitListed(s.gamma, 2)
+}
+
+func TestDiscardReachesAnOwnerThatWasAway(t *testing.T) {
+	s := newSwarm(t)
+	s.list("k/", 2)
+	_, other := s.awaitCopied()
+	s.gamma.Stop()
+	s.awaitAway(other, "gamma")
+	s.must(other.Client.Discard(t.Context(), s.awaitListed(other, 2)[0].ID))
+	s.gamma.Start()
+	s.awaitListed(s.gamma, 1)
+}
+
+func TestValueIsListedAgainAfterTheClockWentBack(t *testing.T) {
+	s := newSwarm(t)
+	list := s.gamma.Node.Superseded()
+	first := superseded.Value{Key: "k", Field: "/a", Value: []byte("1"), Change: "1-1", Time: 2000}
+	s.must(nil, list.Add([]superseded.Value{first}))
+	list.Forget([]superseded.Value{first})
+	s.must(nil, list.Add([]superseded.Value{{Key: "k", Field: "/a", Value: []byte("1"), Change: "1-2", Time: 1000}}))
+	s.awaitListed(s.gamma, 1)
+}
+
+func TestReadOfADeletedDocumentNamesItsSupersededValues(t *testing.T) {
+	s := newSwarm(t)
+	s.list("gone/", 1)
+	_, _, err := s.gamma.Client.Get(t.Context(), "gone/0")
+	if absent, ok := errors.AsType[*api.Error](err); !ok || !slices.Equal(absent.Quarantined, []string{s.awaitListed(s.gamma, 1)[0].ID}) {
+		t.Errorf("the read answers %+v", absent)
 	}
 }

@@ -19,13 +19,19 @@ func (f *Front) read(query func(*view.View) error) (api.View, error) {
 		return api.View{}, Problem(err)
 	}
 	defer v.Close()
+	about := f.Prepare(v)
+	return about, Problem(query(v))
+}
+
+// Prepare makes a view fit to answer a client, and describes it.
+func (f *Front) Prepare(v *view.View) api.View {
 	about := f.Describe(v.Epoch())
 	// Once the node has caught up, what is still missing may never come. One such
 	// document must not then stop every scan.
 	if about.Stale {
 		v.Owed = f.store.OwnChanges()
 	}
-	return about, Problem(query(v))
+	return about
 }
 
 // readIn is read, for a query that must wait its turn. It takes the view only
@@ -64,6 +70,7 @@ func (f *Front) Get(_ context.Context, key string) (doc api.Doc, about api.View,
 // Look shows each step its document, all from one view. It makes no edits.
 func (f *Front) Look(steps []store.Step) (api.View, error) {
 	return f.read(func(v *view.View) error {
+		v.Owed = f.store.OwnChanges()
 		for _, step := range steps {
 			if err := store.CheckKey(step.Key); err != nil {
 				return err

@@ -45,7 +45,7 @@ func (f timeForm) expire(r *request, args []string) error {
 	if err != nil {
 		return err
 	}
-	now := time.Now().UnixMilli()
+	now := r.clock.TimeOfDay().UnixMilli()
 	deadline := f.origin(now) + max(amount, 0)*f.unitMillis
 	step := store.Step{Key: args[0], Op: api.Delete, Expires: new(int64)}
 	if deadline > now {
@@ -100,7 +100,7 @@ func (f timeForm) ttl(r *request, args []string) error {
 		case *deadline == 0:
 			r.integer(noDeadline)
 		default:
-			millis := max(*deadline-f.origin(time.Now().UnixMilli()), 0)
+			millis := max(*deadline-f.origin(r.clock.TimeOfDay().UnixMilli()), 0)
 			r.integer((millis + f.unitMillis/2) / f.unitMillis)
 		}
 		return false, nil

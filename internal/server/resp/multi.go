@@ -2,6 +2,7 @@ package resp
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -13,9 +14,12 @@ type request struct {
 	store.Transaction
 	reply
 	isExec bool
+	clock  interface{ TimeOfDay() time.Time }
 }
 
-func (s *session) newRequest() *request { return &request{reply: reply{resp3: s.out.resp3}} }
+func (s *session) newRequest() *request {
+	return &request{reply: reply{resp3: s.out.resp3}, clock: s.backend}
+}
 
 func (r *request) writes() bool {
 	return slices.ContainsFunc(r.Steps, func(s store.Step) bool { return s.Op != "" })

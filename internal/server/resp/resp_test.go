@@ -131,6 +131,20 @@ func TestPipelinedWritesShareACommitAndFailAlone(t *testing.T) {
 	}
 }
 
+// slowNode is a node whose neighbours say that it is an hour earlier than this machine thinks.
+type slowNode struct{ Backend }
+
+func (slowNode) TimeOfDay() time.Time { return time.Now().Add(-time.Hour) }
+
+func TestExpireAtGoesByTheNodesTime(t *testing.T) {
+	node := slowNode{nodetest.Found(t).Node}
+	soon := fmt.Sprint(node.TimeOfDay().Add(30 * time.Minute).Unix())
+	got, _ := converse(t, node, encode([]string{"HSET", "a", "f", "1"}, []string{"EXPIREAT", "a", soon}, []string{"EXISTS", "a"}))
+	if got != ":1\r\n:1\r\n:1\r\n" {
+		t.Errorf("a deadline that is still to come gave %q", got)
+	}
+}
+
 func TestScanAcrossConnections(t *testing.T) {
 	ctx, _, c := start(t)
 	other := connect(t, redis.Options{Addr: c.Options().Addr})

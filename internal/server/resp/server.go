@@ -45,6 +45,8 @@ type Backend interface {
 	// Transact is [store.Store.Transact], and returns each transaction's view.
 	Transact(transactions []*store.Transaction) []api.View
 	Scan(ctx context.Context, q api.Query) (api.Page, error)
+	// TimeOfDay is the time by which the node judges deadlines. It may differ from this machine's clock.
+	TimeOfDay() time.Time
 	Status(ctx context.Context, fullClock bool) (api.Status, error)
 }
 
