@@ -287,6 +287,11 @@ func (f *folder) standingCounter(lo, hi int) {
 			continue
 		}
 		v := f.unite(lo, hi, func(j int) bool { return j == i })
+		// A reading of a total that damage took from an earlier epoch passes for part of the sum.
+		// It must not go on to take away increments that join the sum now.
+		if before := f.sumOf(lo, hi); v.sum.count > before.count {
+			v.sum = before
+		}
 		v.level = added.count
 		v.open = slices.DeleteFunc(v.open, func(r reading) bool {
 			at, joined := slices.BinarySearchFunc(summed.open, r, compareTotals)

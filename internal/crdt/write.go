@@ -155,6 +155,11 @@ func (ed *editor) create() {
 		c.waits = true
 	}
 
+	// An epoch that held this creation before an earlier claim on the key would make that claim fall.
+	if !c.claims && ed.dependOnDeletedClaims() {
+		c.waits = true
+	}
+
 	ed.into = ed.by.Dot
 	e := Entry{Life: ed.into, Kind: Create, Time: ed.by.Time}
 	if claimed {
@@ -162,6 +167,22 @@ func (ed *editor) create() {
 	}
 	ed.emit(e)
 	ed.State = Resolve(nil, ed.ctx)
+}
+
+// dependOnDeletedClaims makes the write wait for the undecided claims whose documents
+// unconditional deletes have ended. It reports whether there were any.
+func (ed *editor) dependOnDeletedClaims() bool {
+	var named []clock.WriterID // each writer's last one comes after its others
+	for i := range slices.Backward(ed.lives) {
+		l := &ed.lives[i]
+		undecided := l.created != nil && ed.status[l.lo].mayFall && ed.inForce(l.lo)
+		ownEarlier := l.id.Writer == ed.by.Writer // no replica can hold this write without it
+		if undecided && !ownEarlier && ed.endedPlainly(l) && !slices.Contains(named, l.id.Writer) {
+			ed.change.dependOn(ed.State, l.created, anyVerdict)
+			named = append(named, l.id.Writer)
+		}
+	}
+	return len(named) > 0
 }
 
 // dependOnDeletes makes the write depend on each writer's last delete of the document.

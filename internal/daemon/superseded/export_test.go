@@ -18,3 +18,6 @@ func (l *List) Copied() (keeper string, ok bool) {
 	a, err := l.ask(context.Background(), s.Keeper, request{Op: opKeep, Copy: s.ID})
 	return s.Keeper, err == nil && a.Kept == s.Serial
 }
+
+// Keeper returns the depot that has been chosen to keep a copy.
+func (l *List) Keeper() string { return l.current().Keeper }

@@ -133,6 +133,7 @@ func (l *List) check(ctx context.Context, c listCopy, sent uint64) error {
 	if err != nil {
 		return err
 	}
+	l.Forget(a.Values)
 	if a.Kept > sent {
 		return l.fetchBack(ctx, c)
 	}

@@ -400,7 +400,7 @@ func TestRestoredListChecksTheKeeperThatItLeft(t *testing.T) {
 	s.gamma.Start()
 	s.list("second/", 1)
 	keeper, _ := s.awaitCopied()
-	first, _ := s.gamma.Node.Superseded().Copied()
+	first := s.gamma.Node.Superseded().Keeper()
 
 	s.gamma.Stop()
 	keeper.Stop()
@@ -408,10 +408,7 @@ func TestRestoredListChecksTheKeeperThatItLeft(t *testing.T) {
 	s.must(nil, os.CopyFS(dir, os.DirFS(older)))
 	s.gamma.Start()
 	// That takes three visits, and each waits 20 s for an answer.
-	for deadline := time.Now().Add(5 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
-		if name, ok := s.gamma.Node.Superseded().Copied(); ok && name != first {
-			break
-		}
+	for deadline := time.Now().Add(5 * time.Minute); s.gamma.Node.Superseded().Keeper() == first; time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("gamma did not choose another keeper")
 		}
