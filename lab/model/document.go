@@ -52,7 +52,7 @@ func (k *key) checkEmptyPut(e *edit) {
 // of the document, after the epoch. That is a change, though it is not among the history's writes.
 func (k *key) mayHaveWithdrawnSince() bool {
 	withdrawable := func(v *value) bool {
-		return !slices.Contains(k.shown, v.atom) && !k.mayBeGone(v) && len(k.beaters(v)) > 0
+		return !slices.Contains(k.shown, v.atom) && len(k.beaters(v)) > 0
 	}
 	return !k.history.epochs[k.Epoch-1].Cut.Includes(k.Clock) &&
 		slices.ContainsFunc(k.edits, func(e *edit) bool { return slices.ContainsFunc(e.values, withdrawable) })

@@ -313,7 +313,9 @@ func (e *edit) relateTo(other *edit, sources map[atom]int) {
 		// If several writes had the atom, the writer may have been shown another's.
 		mayBeAnothers := sources[v.atom] > 1 && (!e.saw(other) || e.quarantined[v.atom] || slices.ContainsFunc(v.mayReplace, e.holds) || !other.allFoundBy(e))
 		wasOnShow := e.shown[v.atom] && !mayBeAnothers
-		if e.writesOver(v) && e.knowsOf(v) {
+		// If several writes had the atom, it may be another's that is in quarantine.
+		replacedAlready := sources[v.atom] > 1 && !then.fell && slices.ContainsFunc(v.mayReplace, e.holds)
+		if e.writesOver(v) && (e.knowsOf(v) || replacedAlready) {
 			v.mayReplace = append(v.mayReplace, e)
 		}
 		if wasOnShow && overlapsAny(e.changes, v.path) {
