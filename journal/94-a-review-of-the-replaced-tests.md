@@ -3,7 +3,7 @@
 **Status:** done on 2027-01-05, for the changes from `d43f095` on.
 
 **Summary:** replacing the merge and the transfer of bulk data removed or renamed 79 tests, and changed many more. We compared each with what took its place. Most are as strict, or went with the part that they tested.
-Three checks and two bounds had become weaker, and were tightened. The first full runs afterwards found six bugs in the product, which were fixed without touching the tests that found them.
+Three checks and two bounds had become weaker, and were tightened. The first full runs afterwards found six bugs in the product, which were fixed without touching the tests that found them. They also showed two rules of the outside check to be wrong.
 
 ## The problem
 
@@ -49,6 +49,18 @@ A check may excuse a node only for a fault that was injected, and never on the n
 | From outside, claims | A conditional delete may have lost, if its node has a lost claim on that key | Accepted, since such a delete is now a claim. It is coarse, so the family `taken` checks these deletes exactly |
 | From outside, `retried-once` | None was added | It found the second bug below |
 | From outside, damage | A write may be lost only if two files that hold copies of it were harmed | Stricter |
+
+Later changes were reviewed in the same way. One excuse in `lab/model` let a lost claim's entry vanish once its depot wrote the field again, and it was narrowed to claims that no epoch holds.
+The simulator now plays the operator when empty disks leave no majority, which the promises require.
+
+**Two rules of the outside check were loosened,** because they failed nodes that kept the promises.
+
+- It assumed that one process's writes to a document show in order, as they did behind the causal gate. Now an edit can wait for a missing creation while a later one shows. This failed two rounds in six.
+  Such a read is excused only under load, on another disk, if it is not final, and if the record shows a cause. Each of its fields must still have been written. Sixteen rounds then passed.
+  The documents had said that no node shows a value that its writer never had. For a counter that is no longer so, and they now say that.
+- An epoch that was under way may pool a deleted key's increments after the audit. Such a key is now held to its exact sums, as the tally keys already were.
+
+Both failed the seed with the long path in [entry 51](51-joining-in-a-storm.md). Neither of that entry's two seeds shows a fault in joining.
 
 Two planted bugs no longer applied to the code, and were rewritten. The script that plants them now also checks that the history passes without the bug, since two had seemed to be caught by failures that were there anyway.
 
