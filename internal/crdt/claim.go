@@ -103,13 +103,15 @@ func (ed *editor) follow(paths []Path) {
 	// this document, and has since been deleted alone. It still holds that field.
 	ed.followRivals(slices.DeleteFunc(claims, func(i int) bool { return onWholeKey(i) && !slices.Contains(present, i) }), paths)
 
-	// If no claim created this document, any writer's last release may be the latest claim on the key.
-	if !ed.Exists() || slices.ContainsFunc(present, onWholeKey) {
+	// Unless a claim created this document, any writer's last release may be the latest claim on the key.
+	// A claim on an empty key may pass any release, so it need only be sure to come after them.
+	if slices.ContainsFunc(present, onWholeKey) {
 		return
 	}
 	var named []clock.WriterID
 	for _, i := range past {
-		if e := &ed.entries[i]; onWholeKey(i) && !slices.Contains(named, e.Writer) {
+		e := &ed.entries[i]
+		if onWholeKey(i) && !slices.Contains(named, e.Writer) && (ed.Exists() || e.Time > ed.by.Time) {
 			ed.followClaim(e)
 			named = append(named, e.Writer)
 		}

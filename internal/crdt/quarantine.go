@@ -48,10 +48,11 @@ type Held struct {
 	// Deletes says that the change was a delete.
 	Deletes bool
 
-	oldest clock.Seq
-	cells  []cell
-	leaves []leaf
-	ttl    int64 // what a renewal asked for
+	oldest  clock.Seq
+	cells   []cell
+	leaves  []leaf
+	ttl     int64     // what its latest renewal asked for
+	renewed clock.Seq // that renewal's change
 }
 
 // JSON is the values held back. Far values must be loaded.
@@ -189,8 +190,8 @@ func (q *quarantine) add(at int32, e *Entry, added amount) *Held {
 	if e.Kind != Claim { // its Time is only an order
 		h.Time = max(h.Time, e.Time)
 	}
-	if e.Kind == Expiry {
-		h.ttl = ttlOf(e)
+	if e.Kind == Expiry && e.Seq >= h.renewed {
+		h.ttl, h.renewed = ttlOf(e), e.Seq
 	}
 	if q.withValues && (e.Kind.class() == Value || e.Kind == Tally) {
 		q.listing.cells = append(q.listing.cells, heldCell{cell{e, added}, at})
