@@ -26,7 +26,7 @@ func traceable(key string) bool { return !strings.HasPrefix(key, counter) }
 // that is out of date, and an increment whose receipt was damaged in every copy may count again.
 func (d *depot) noteUntraceableCounts(r *request) {
 	mayRepeat := slices.ContainsFunc(r.attempts, func(w *write) bool { return w.mayRepeat })
-	takesEffect := len(r.attempts) == 0 || mayRepeat
+	takesEffect := mayRepeat || !slices.ContainsFunc(r.attempts, func(w *write) bool { return w.landedIn(d.clock) })
 	for _, e := range r.edits {
 		setsAnOldTotal := takesEffect && string(d.outlook().withoutUntraceableCounts(e, false).Doc) != string(e.Doc)
 		if setsAnOldTotal || mayRepeat && e.Op == api.Increment {
