@@ -2,7 +2,7 @@
 
 **Status:** in use since 2027-01-05.
 
-**Summary:** long series of simulated histories found six faults outside the merge rules, each about once in a thousand histories or less. All six are mended. One needed a decision:
+**Summary:** long series of simulated histories found seven faults outside the merge rules, each about once in a thousand histories or less. All seven are mended. One needed a decision:
 after damage has taken some idempotency keys, a node refuses for a while the increments that might be repeats.
 
 ## What was found
@@ -15,6 +15,7 @@ after damage has taken some idempotency keys, a node refuses for a while the inc
 | A watcher missed a claim that had lost | A read error stopped the judging, and a later reader finished it without telling anybody | Such an error resets the watchers |
 | Two nodes lacked a few changes for minutes | Each held the start of a run whose packer had gone, and offered it to the other | After a timeout they ask any neighbour that is ahead |
 | A repaired node took a minute over a hundred changes | It had forgotten twenty offers of small runs, and asked for one at a time | A neighbour that is asked for a run offers the later ones again |
+| With an epoch every 3 s, a depot behind a geostationary hub took over a minute to join | The timer waited only for neighbours, so another depot at the same hub outran its fetches | A timer of under 30 s waits for every member in touch. In 1,500 simulated joins the slowest took 39 s, and had taken 64 s |
 
 The first of these showed in three different ways, and was at first taken for a fault in the judging of claims. What gave it away was that every such history had the same kind of damage.
 

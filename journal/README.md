@@ -140,7 +140,7 @@ Some numbers were never used.
 | 65 | [The merge, told whole](65-the-merge.md) | the present rules for concurrent writes | in use |
 | 66 | [Beaten values go home](66-beaten-values-go-home.md) | a value that lost is kept by its own depot alone | in use |
 | 67 | [A long tail of wrong answers in the new merge](67-a-long-tail-of-wrong-answers.md) | what random histories found in the second merge | a record |
-| 68 | [Faults that one history in a thousand finds](68-faults-one-in-a-thousand.md) | six rare faults, and a repeat after its key is lost | in use |
+| 68 | [Faults that one history in a thousand finds](68-faults-one-in-a-thousand.md) | seven rare faults, and a repeat after its key is lost | in use |
 | 69 | [Naming what a value replaces, in one byte](69-naming-what-a-value-replaces.md) | making live changes smaller again | in use |
 | 70 | [Deleted keys, and scans that starved a node](70-dead-keys-and-scans.md) | a node with no quorum must stay fast | in use |
 | 71 | [Edited fields as cells](71-cells.md) | rebuilding only the fields that changed | in use |

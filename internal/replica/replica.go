@@ -145,7 +145,9 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.sync = syncStore{Store: r.store, self: sc.Writer, behindSince: h.Now()}
 	_, manifest := r.store.Epoch()
 	if err = cfg.Follow.admits(manifest); err == nil {
-		r.compact, err = compact.New(h, compact.Config{Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Wall: r.timeOfDay.own, Log: sc.Log}, sc.FS, candidates{r})
+		r.compact, err = compact.New(h, compact.Config{
+			Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Wall: r.timeOfDay.own, Log: sc.Log, AnyBehind: r.anyBehind,
+		}, sc.FS, candidates{r})
 	}
 	if err != nil {
 		_ = r.store.Close() // the first error is the one to report

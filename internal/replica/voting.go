@@ -2,11 +2,13 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/compact"
+	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
@@ -43,6 +45,10 @@ func (r *Replica) updateStanding() {
 func (r *Replica) mightDecideAlone() bool {
 	m := r.manifest
 	return m != nil && len(m.Voters) == 1 && m.Voters[0].Writer != r.cfg.Store.Writer && !r.mesh.InMajority()
+}
+
+func (r *Replica) anyBehind(number uint64) bool {
+	return slices.ContainsFunc(r.mesh.Presence(), func(p mesh.Presence) bool { return p.InTouch && p.EpochNumber < number })
 }
 
 // candidates is the store as a vote on the next epoch sees it.

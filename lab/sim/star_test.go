@@ -77,3 +77,19 @@ func TestAHubDiesWhileDepotsRejoinThroughIt(t *testing.T) {
 		s.destroy(doomed)
 	})
 }
+
+func TestAShortTimerWaitsForADepotBehindTheSameHub(t *testing.T) {
+	script(t, func(s *swarm) {
+		s.compactEvery = 3 * time.Second
+		s.star(1, 2)
+		slow := s.depots[2]
+		slow.disk.beginTrouble()
+		slow.disk.SetCapacity(1) // so it can reach no new epoch
+		s.world.Run(15 * time.Second)
+		before := s.model.newest().Number
+		s.world.Run(time.Minute)
+		if made := s.model.newest().Number - before; made == 0 || made > 2 {
+			s.failf("%d epochs were made in a minute", made)
+		}
+	})
+}

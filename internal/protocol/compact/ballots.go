@@ -128,6 +128,16 @@ func (c *Compact) timerDue(now time.Time) bool {
 	return (expired || hurried) && rested && ready
 }
 
+// noteLateness makes a short timer wait for members that are not neighbours. Depots that
+// can only dial a hub are not one another's, so one could otherwise outrun the next for ever.
+func (c *Compact) noteLateness(now time.Time) {
+	age := now.Sub(c.began)
+	shortTimer := 0 < c.cfg.Every && c.cfg.Every < rejoinWait
+	if shortTimer && age < rejoinWait && c.cfg.AnyBehind != nil && c.cfg.AnyBehind(c.parent.Number) {
+		c.lateness = age
+	}
+}
+
 // turn says how many slots the named node lets pass before it proposes. Voters are
 // ranked by a hash that changes with each epoch, and other nodes come last. The first
 // few have a slot each, so that one goes alone even if many are away. The rest share

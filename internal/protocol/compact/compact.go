@@ -79,6 +79,8 @@ type Config struct {
 	Every  time.Duration    // between epochs; zero compacts only on request
 	Wall   func() time.Time // this node's clock, which may be wrong
 	Log    *slog.Logger
+	// AnyBehind, if set, reports whether a member that is in touch has yet to reach the epoch of this number.
+	AnyBehind func(number uint64) bool
 }
 
 // Compact is one node's part in compaction.
@@ -120,7 +122,7 @@ type instance struct {
 	turn      int       // how many slots this node lets others go first
 	began     time.Time // when this node reached the parent
 	hurriedAt time.Time // zero unless [Compact.Hurry] was called
-	// lateness is how long after began the latest neighbour reached the parent.
+	// lateness is how long after began the latest member reached the parent.
 	lateness time.Duration
 
 	// These follow the highest ballot.
@@ -246,6 +248,7 @@ func (c *Compact) Tick() {
 	now := c.host.Now()
 	c.observe(now)
 	if !c.decided() {
+		c.noteLateness(now)
 		c.openBallot(now)
 		c.leadBallot(now)
 	}
