@@ -71,7 +71,7 @@ func (m *Mesh) pace() pace {
 	}
 	period := hops * 2 * heartbeatEvery
 	onTheWire := hops * 3 * min(m.roundTrip, maxLeaseRoundTrip)
-	return pace{period: period, duration: leaseMargin + 2*period + onTheWire}
+	return pace{period: period, duration: min(leaseMargin+2*period+onTheWire, maxLease)}
 }
 
 func (q *lease) soleVoter() bool { return len(q.voters) == 1 && q.own == 0 }
