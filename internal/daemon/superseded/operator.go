@@ -127,6 +127,13 @@ func (l *List) lookUp(ctx context.Context, id ID) (Value, error) {
 
 // Restore writes a value afresh, at this node, and then takes it off its list.
 func (l *List) Restore(ctx context.Context, id ID, idempotencyKey string) (api.Receipt, error) {
+	// If this request has taken effect, the value is no longer listed, so its write cannot be made again.
+	if idempotencyKey != "" {
+		idempotencyKey = id.String() + " " + idempotencyKey
+		if receipt, answered := l.node.Front.Answered(idempotencyKey); answered {
+			return receipt, nil
+		}
+	}
 	v, isConflict := l.findConflict(ctx, id)
 	if !isConflict {
 		var err error

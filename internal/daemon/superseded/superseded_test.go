@@ -447,3 +447,14 @@ func TestReadOfADeletedDocumentNamesItsSupersededValues(t *testing.T) {
 		t.Errorf("the read answers %+v", absent)
 	}
 }
+
+func TestRetrySentAgainGetsItsReceipt(t *testing.T) {
+	s := newSwarm(t)
+	s.list("k/", 1)
+	id := s.awaitListed(s.beta, 1)[0].ID
+	first, err := s.beta.Client.Retry(t.Context(), id, client.IdempotencyKey("once"))
+	s.must(nil, err)
+	if again, err := s.beta.Client.Retry(t.Context(), id, client.IdempotencyKey("once")); err != nil || again.Change != first.Change {
+		t.Errorf("the retry was change %s, and sent again it gives %s, %v", first.Change, again.Change, err)
+	}
+}

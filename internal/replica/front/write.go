@@ -23,6 +23,13 @@ func (f *Front) Discard(_ context.Context, id, idempotencyKey string) (api.Recei
 	return f.write(func() (store.Receipt, error) { return f.store.Discard(id, idempotencyKey) })
 }
 
+// Answered is [store.Store.Answered].
+func (f *Front) Answered(idempotencyKey string) (api.Receipt, bool) {
+	earlier, found := f.store.Answered(idempotencyKey)
+	out, err := f.write(func() (store.Receipt, error) { return earlier, nil })
+	return out, found && err == nil
+}
+
 // write makes a write to the store, unless the depot has been removed.
 func (f *Front) write(do func() (store.Receipt, error)) (api.Receipt, error) {
 	if f.retired.Load() {

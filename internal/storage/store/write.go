@@ -78,6 +78,14 @@ func (s *Store) Write(edits []api.Edit, idempotencyKey string) (Receipt, error) 
 	return s.submit(w)
 }
 
+// Answered returns the receipt of an earlier write with this idempotency key, if it is still remembered.
+func (s *Store) Answered(idempotencyKey string) (r Receipt, found bool) {
+	earlier, found := s.receipts.Find(receipt.KeyOf(idempotencyKey))
+	shown, _ := s.Epoch()
+	// While the disk is failing, that write may be in doubt: see [stage.add].
+	return Receipt{Change: earlier.Change, Version: earlier.Version, Epoch: shown}, found && s.failed() == nil
+}
+
 // WriteSystem patches one of the swarm's own documents, even while the store
 // is [Store.Behind].
 func (s *Store) WriteSystem(key string, patch []byte) (Receipt, error) {
