@@ -133,15 +133,18 @@ type numbering struct {
 	writerNumbers map[clock.WriterID]uint64
 }
 
-func (n *numbering) appendKey(b []byte, key string) []byte {
+// appendKey also gives the part its key's number.
+func (n *numbering) appendKey(b []byte, p *part) []byte {
 	if n == nil {
-		return wire.AppendString(b, key)
+		return wire.AppendString(b, p.key)
 	}
-	number, found := n.keyNumbers[key]
+	number, found := n.keyNumbers[p.key]
 	if !found {
-		number, key = keyNumber(len(n.keys)), strings.Clone(key)
+		key := strings.Clone(p.key)
+		number = keyNumber(len(n.keys))
 		n.keys, n.keyNumbers[key] = append(n.keys, key), number
 	}
+	p.number = number
 	return wire.AppendUvarint(b, uint64(number))
 }
 

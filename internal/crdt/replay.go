@@ -32,8 +32,9 @@ type Replay struct {
 	verdicts verdictTable
 	carried  int
 
-	ready    []turn // may be due a turn
-	queue    turns  // due a verdict
+	unread   []*lineup // lack their baselines
+	ready    []turn    // may be due a turn
+	queue    turns     // due a verdict
 	replayed []*lineup
 	changed  []*lineup
 
@@ -53,10 +54,12 @@ func compareParked(a, b parked) int { return cmp.Compare(a.lacks, b.lacks) }
 // lineup is one key's contenders, in order, and what came before them.
 type lineup struct {
 	key   string
-	base  *baseline // nil until it has had a contender
+	base  *baseline // nil until the key is claimed
 	turns []turn
 	// holders is those of the turns that stand, and so may hold something.
 	holders []turn
+	// claimed says that some transaction with a condition writes the key.
+	claimed bool
 	// replayed says that all later turns need judging, and changed that a verdict has.
 	replayed, changed bool
 }
@@ -104,6 +107,14 @@ func (r *Replay) Take(e *Entry) {
 	for _, key := range r.names.keys[len(r.lines):] {
 		r.lines = append(r.lines, &lineup{key: key})
 	}
+	if !rec.conditional() {
+		return
+	}
+	for i := range rec.parts {
+		if line := r.lines[rec.parts[i].number]; !line.claimed {
+			line.claimed, r.unread = true, append(r.unread, line)
+		}
+	}
 }
 
 // Judge brings the verdicts up to date. Every record that known covers must have been
@@ -111,6 +122,15 @@ func (r *Replay) Take(e *Entry) {
 //
 // It returns the keys that may show something else because a verdict changed.
 func (r *Replay) Judge(known Known, folded func(key string) ([]Entry, error)) ([]string, error) {
+	// In key order, each of the snapshot's blocks is read once. Otherwise it is once for each key.
+	slices.SortFunc(r.unread, func(a, b *lineup) int { return cmp.Compare(a.key, b.key) })
+	for _, line := range r.unread {
+		if err := r.readBaseline(line, false, folded); err != nil {
+			return nil, err
+		}
+	}
+	r.unread = r.unread[:0]
+
 	for w, list := range r.parked {
 		for len(*list) > 0 && known.Covers(clock.Dot{Writer: w, Seq: (*list)[0].lacks}) {
 			r.makeReady(heapPop(list, compareParked).txn)
@@ -214,7 +234,7 @@ func (r *Replay) play(at turn, folded func(key string) ([]Entry, error)) error {
 		verdict = Landed
 	} else if earlier := r.undoneBy(t, rec); earlier != nil {
 		r.sleep(at.txn, earlier)
-	} else if err := r.readBaselines(rec, folded); err != nil {
+	} else if err := r.readQuarantines(rec, folded); err != nil {
 		return err
 	} else if contends = true; r.stands(at, rec) {
 		verdict = Stands
@@ -304,19 +324,24 @@ func (r *Replay) undoneBy(t *txn, rec *record) *txn {
 	return nil
 }
 
-// readBaselines reads what the snapshot says of a record's keys.
-func (r *Replay) readBaselines(rec *record, folded func(key string) ([]Entry, error)) error {
+// readBaseline reads what the snapshot says of a key.
+func (r *Replay) readBaseline(line *lineup, withQuarantine bool, folded func(key string) ([]Entry, error)) error {
+	entries, err := folded(line.key)
+	if err == nil {
+		line.base = r.state.Resolve(entries, Committed(r.cut)).baseline(withQuarantine)
+	}
+	return err
+}
+
+// readQuarantines completes the baselines of the keys on which a record retries or discards something.
+func (r *Replay) readQuarantines(rec *record, folded func(key string) ([]Entry, error)) error {
 	for i := range rec.parts {
 		p := &rec.parts[i]
-		line := r.lines[p.number]
-		if line.base != nil && (line.base.held != nil || !p.is(settles)) {
-			continue
+		if line := r.lines[p.number]; p.is(settles) && line.base.held == nil {
+			if err := r.readBaseline(line, true, folded); err != nil {
+				return err
+			}
 		}
-		entries, err := folded(line.key)
-		if err != nil {
-			return err
-		}
-		line.base = r.state.Resolve(entries, Committed(r.cut)).baseline(p.is(settles))
 	}
 	return nil
 }

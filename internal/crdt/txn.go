@@ -144,7 +144,7 @@ func (r *record) appendDependencies(b []byte, names *numbering) []byte {
 }
 
 func (p *part) append(b []byte, names *numbering) []byte {
-	b = wire.AppendUvarint(append(names.appendKey(b, p.key), byte(p.flags)), uint64(len(p.paths)))
+	b = wire.AppendUvarint(append(names.appendKey(b, p), byte(p.flags)), uint64(len(p.paths)))
 	if len(p.paths) == 0 && p.flags == 0 {
 		return b
 	}

@@ -48,7 +48,14 @@ func (s *Store) Fold(ctx context.Context, parent epoch.ID, plan epoch.Plan) (epo
 func (s *Store) Adopt(snap *snapshot.Snapshot) error {
 	// If this fails, the first view after the swap does the work instead.
 	_ = s.judge.Prepare(context.Background(), snap, s.overlay)
+	if err := s.restartOn(snap); err != nil {
+		return err
+	}
+	s.judge.KeepUp(snap, s.overlay) // saving may have waited for a long flush
+	return nil
+}
 
+func (s *Store) restartOn(snap *snapshot.Snapshot) error {
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
 	s.files.noteVote(s.cfg.FS)

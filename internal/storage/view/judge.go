@@ -255,19 +255,6 @@ func (j *Judge) Prepare(ctx context.Context, snap *snapshot.Snapshot, o *overlay
 		}
 	}
 	replay, _, err := snap.Replay(beyond, either{cut, changes})
-	// That may have taken seconds. Go on with what has come meanwhile, for as long as it gains.
-	for before := math.MaxInt; err == nil; {
-		now := o.View()
-		j.mu.Lock()
-		shown := s.takeShown(now, cut)
-		j.mu.Unlock()
-		_, err = replay.Add(shown, either{cut, now}, snap.Get)
-		now.Close()
-		if len(shown) >= before/2 {
-			break
-		}
-		before = len(shown)
-	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if err != nil {
@@ -276,6 +263,36 @@ func (j *Judge) Prepare(ctx context.Context, snap *snapshot.Snapshot, o *overlay
 	}
 	s.replay = replay
 	return nil
+}
+
+// KeepUp judges what has arrived since [Judge.Prepare] began, which may be seconds ago. It goes
+// on for as long as it gains. It must end before the swap, and should end just before.
+func (j *Judge) KeepUp(snap *snapshot.Snapshot, o *overlay.Overlay) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	s := j.next
+	if s == nil {
+		return
+	}
+	replay, cut := s.replay, snap.Manifest().Cut
+	s.replay = nil // so that no view takes it meanwhile
+	for before := math.MaxInt; ; {
+		now := o.View()
+		shown := s.takeShown(now, cut)
+		j.mu.Unlock()
+		_, err := replay.Add(shown, either{cut, now}, snap.Get)
+		now.Close()
+		j.mu.Lock()
+		if err != nil { // the first view after the swap starts afresh
+			j.next = nil
+			return
+		}
+		if len(shown) >= before/2 {
+			s.replay = replay
+			return
+		}
+		before = len(shown)
+	}
 }
 
 type either [2]crdt.Known
