@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**Status:** in use.
+**Status:** in use. [Entry 79](79-a-compaction-that-comes-too-late.md) narrowed its first rule.
 
 **Summary:** a depot that returns late in an epoch used to pay for that epoch's changes as they were made. The swarm now compacts once as a storm of returns begins, if much has changed.
 And a node whose fold is slow now fetches the epoch at the same time, where it used to drop out of live sync until the fold ended.

@@ -1,7 +1,7 @@
 # The merge, told whole
 
 **Status:** in use since 2027-01-05. It replaces the merge of entries [2](02-merge.md), [21](21-holding-back.md), [26](26-orphans.md), [31](31-corners.md),
-[35](35-giving-up-on-evidence.md), [36](36-a-pool-of-one.md) and [43](43-concurrent-discards.md). The old one is at commit `d43f095`.
+[35](35-giving-up-on-evidence.md), [36](36-a-pool-of-one.md) and [43](43-concurrent-discards.md). The old one is at commit `d43f095`. [Entry 67](67-a-long-tail-of-wrong-answers.md) corrects parts of this one.
 
 **Summary:** the *merge* is the set of rules that turns the changes a replica holds into documents. The first merge lost claims when depots competed for keys, and its cost grew
 with the number of writers. The new one stores every change when it arrives and derives what shows. Plain edits merge as a CRDT. A write with a condition is a small transaction, judged by

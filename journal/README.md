@@ -134,13 +134,13 @@ Some numbers were never used.
 | 53 | [A hole in a writer's changes](53-a-hole-in-a-writer.md) | what happens when both copies are gone | in use |
 | 55 | [Who may answer, and who counts](55-who-may-answer-and-who-counts.md) | empty disks, removed depots and stalled compactions | in use |
 | 56 | [An agreed time for each epoch](56-an-agreed-time.md) | a time that no single wrong clock can move | in use |
-| 57 | [When to compact, and what a slow fold may cost](57-when-to-compact.md) | compacting as a storm begins | in use |
+| 57 | [When to compact, and what a slow fold may cost](57-when-to-compact.md) | compacting as a storm begins | narrowed by 79 |
 | 58 | [Upgrading one depot at a time](58-upgrades.md) | agreeing on when a new format starts | in use |
 | 62 | [One rig for size, hard traffic and faults](62-one-rig.md) | the present benchmark | in use |
 | 65 | [The merge, told whole](65-the-merge.md) | the present rules for concurrent writes | in use |
 | 66 | [Beaten values go home](66-beaten-values-go-home.md) | a value that lost is kept by its own depot alone | in use |
 | 67 | [A long tail of wrong answers in the new merge](67-a-long-tail-of-wrong-answers.md) | what random histories found in the second merge | a record |
-| 68 | [Faults that one history in a thousand finds](68-faults-one-in-a-thousand.md) | seven rare faults, and a repeat after its key is lost | in use |
+| 68 | [Faults that one history in a thousand finds](68-faults-one-in-a-thousand.md) | seven rare faults outside the merge | in use |
 | 69 | [Naming what a value replaces, in one byte](69-naming-what-a-value-replaces.md) | making live changes smaller again | in use |
 | 70 | [Deleted keys, and scans that starved a node](70-dead-keys-and-scans.md) | a node with no quorum must stay fast | in use |
 | 71 | [Edited fields as cells](71-cells.md) | rebuilding only the fields that changed | in use |
@@ -148,6 +148,8 @@ Some numbers were never used.
 | 73 | [One memory budget](73-one-memory-budget.md) | sizing every buffer from the machine | in use |
 | 74 | [Deferred flushes, measured and deleted](74-deferred-flushes.md) | a heuristic that did not earn its place | a record |
 | 75 | [Live sync and the rejoin, told whole: one scheduler for bulk data](75-one-scheduler.md) | how changes, backlogs and snapshots travel now | in use |
+| 78 | [What a returning depot spends its core on](78-a-returning-core.md) | from 55 s to 33, by making other work wait | in use |
+| 79 | [A compaction that comes too late](79-a-compaction-that-comes-too-late.md) | when not to compact in a storm | in use |
 | 80 | [Hubs, and depots that can only dial out](80-hubs-and-dial-only-depots.md) | depots behind NAT | in use |
 | 81 | [Fetching over the link that is already there](81-fewer-round-trips.md) | a small rejoin in 5.6 round trips, from 9.6 | in use |
 | 82 | [Two heuristics of the network, measured alone](82-two-heuristics-measured.md) | two more that did not earn their place | a record |
@@ -156,3 +158,5 @@ Some numbers were never used.
 | 85 | [Copies, sessions and tokens for the whole swarm](85-copies-sessions-and-tokens.md) | waiting for a second depot, and tokens that need no file | in use |
 | 86 | [Where superseded values are kept](86-superseded-values.md) | keeping and finding the values that lost | in use |
 | 94 | [A review of the replaced tests](94-a-review-of-the-replaced-tests.md) | checking that no test became weaker | a record |
+| 95 | [A fair comparison](95-a-fair-comparison.md) | five systems on imitation satellite links | a record |
+| 96 | [Where the time goes on a long path](96-where-a-long-path-goes.md) | round trips and bytes on a geostationary link | in use |
