@@ -16,7 +16,8 @@ const maxValueMarks = 4
 
 // put makes the object at parent have exactly these fields, and writes only those that differ.
 // That holds even for a value that a claim wrote. If the claim falls, the value goes with it.
-func (ed *editor) put(parent Path, fields []field) {
+// It reports whether anything that shows has changed.
+func (ed *editor) put(parent Path, fields []field) (changed bool) {
 	for _, l := range ed.roots {
 		lo, hi := ed.subtree(l, parent)
 		for lo < hi {
@@ -29,6 +30,7 @@ func (ed *editor) put(parent Path, fields []field) {
 			_, kept := slices.BinarySearchFunc(fields, member.name(), func(f field, name string) int { return cmp.Compare(f.name, name) })
 			if !kept {
 				ed.removeFields(lo, end)
+				changed = changed || ed.shown(member) != nil
 			}
 			lo = end
 		}
@@ -39,16 +41,18 @@ func (ed *editor) put(parent Path, fields []field) {
 		switch shown := ed.shown(p); {
 		case shown == nil || (shown.form == formObject) != (f.form == formObject):
 			ed.overwrite(p, f)
+			changed = true
 		case f.form == formObject:
-			before := len(ed.out)
-			ed.put(p, f.members)
-			if len(ed.out) > before {
+			if ed.put(p, f.members) {
 				ed.assertObject(p)
+				changed = true
 			}
 		case shown.text != f.text:
 			ed.overwrite(p, f)
+			changed = true
 		}
 	}
+	return changed
 }
 
 // restsOnClaim reports whether the field at p would change if a transaction fell.
