@@ -103,7 +103,7 @@ A model, written from the documented rules alone ([`lab/model`](../lab/model)), 
 
 - **Size.** The aim was fewer than the 3,300 lines of the old merge and gate. The new package has about 4,600, a fifth of them comments. It does more (whole batches, final deletes, expiry, withdrawal), and the
   rules for counters inside deleted documents remain its hardest part.
-- **Memory follows undecided transactions,** at roughly 200 bytes each by our estimate, until an epoch decides them. A swarm that competes heavily and has no quorum for hours will feel that.
+- **Memory follows undecided transactions,** at [about 190 bytes each](76-what-a-claim-costs.md), until an epoch decides them. A swarm that competes heavily and has no quorum for hours will feel that.
 - **A crowded document is dear until it has been folded.** The overlay keeps entries by writer, because sync and exact cuts need that.
 - **Conditional increments do not extend a transaction.** A total that grew after an epoch had added it to the sum would count twice. A long chain of them grows by two entries a turn.
 - **Some small things stay as long as their document:** the sum of a counter that was removed, the last claim on a field that was removed, a lost increment that was discarded, and the open totals of a writer

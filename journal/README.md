@@ -148,6 +148,7 @@ Some numbers were never used.
 | 73 | [One memory budget](73-one-memory-budget.md) | sizing every buffer from the machine | in use |
 | 74 | [Deferred flushes, measured and deleted](74-deferred-flushes.md) | a heuristic that did not earn its place | a record |
 | 75 | [Live sync and the rejoin, told whole: one scheduler for bulk data](75-one-scheduler.md) | how changes, backlogs and snapshots travel now | in use |
+| 76 | [What a claim costs](76-what-a-claim-costs.md) | reading and judging keys that depots compete for | in use |
 | 78 | [What a returning depot spends its core on](78-a-returning-core.md) | from 55 s to 33, by making other work wait | in use |
 | 79 | [A compaction that comes too late](79-a-compaction-that-comes-too-late.md) | when not to compact in a storm | in use |
 | 80 | [Hubs, and depots that can only dial out](80-hubs-and-dial-only-depots.md) | depots behind NAT | in use |
