@@ -147,7 +147,8 @@ func (r *record) absorbs(after []dependency, p *part) bool {
 	own := &r.parts[0]
 	newDependency := func(d dependency) bool { return d.txn() != r.id && !slices.Contains(r.after, d) }
 	newLife := func(life clock.Dot) bool { return !r.owns(life) && !slices.Contains(own.lives, life) }
-	deletedSince := p.is(foundEmpty) && !own.is(leavesEmpty)
+	newlyDead := func(life clock.Dot) bool { return !covers(own.dead, life) }
+	deletedSince := p.is(foundEmpty) && !own.is(leavesEmpty) || slices.ContainsFunc(p.dead, newlyDead)
 	return slices.Equal(p.paths, own.paths) && !deletedSince && slices.Equal(p.follows, []clock.Dot{r.dot()}) &&
 		!own.is(createsPlain|settles) && p.expiry == 0 &&
 		!slices.ContainsFunc(after, newDependency) && !slices.ContainsFunc(p.lives, newLife)
