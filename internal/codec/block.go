@@ -38,10 +38,10 @@ type block struct {
 
 	keys stringOdds
 	// density is how many rows recent documents have had, times about 16.
-	density int
-	areas   [2]areaOdds
-	lives   dotOdds
-	marks   dotOdds
+	density      int
+	areas        [2]areaOdds
+	incarnations dotOdds
+	context      dotOdds
 	// The writers that incarnations and causal contexts have named.
 	writers     []namedWriter
 	writerIndex map[clock.WriterID]int // only an encoder's
@@ -108,15 +108,15 @@ type fieldOdds struct {
 	endsKey   arith.Flag
 	nextField arith.Number
 
-	sameLife, sameSeq [2]arith.Flag // as the previous row's, by whether the key is new
-	values            valueOdds
+	sameIncarnation, sameSeq [2]arith.Flag // as the previous row's, by whether the key is new
+	values                   valueOdds
 
 	tag             uint64
 	sameTag, seqTag arith.Flag
 	otherTag        arith.Number
 
-	markCount [2]arith.Number // by whether the previous row had any
-	marksLife [2]arith.Flag   // by whether the previous mark did
+	contextSize      [2]arith.Number // by whether the previous row had any
+	namesIncarnation [2]arith.Flag   // by whether the previous dot did
 }
 
 func (b *block) code() {
@@ -132,11 +132,11 @@ func (b *block) code() {
 		}
 		f := b.field(next, r)
 		r.Writer = b.run.Writer
-		b.life(f, newKey, last, r)
+		b.incarnation(f, newKey, last, r)
 		b.seq(f, newKey, last, r)
 		b.tag(f, r)
 		b.value(&f.values, r)
-		b.markList(f, last, r)
+		b.causalContext(f, last, r)
 		b.room -= len(r.key) + len(r.Path) + len(r.Value)
 		last, lastOdds = r, f
 		b.density = min(b.density+1, maxDensity)

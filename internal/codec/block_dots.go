@@ -22,8 +22,8 @@ func (b *block) seq(f *fieldOdds, newKey bool, last, r *row) {
 	switch {
 	case b.Flag(&f.sameSeq[index(newKey)], step == 0):
 		r.Seq = last.Seq
-	case r.Life.Writer == r.Writer && b.Flag(&odds.born, r.Seq == r.Life.Seq):
-		r.Seq = r.Life.Seq
+	case r.Incarnation.Writer == r.Writer && b.Flag(&odds.born, r.Seq == r.Incarnation.Seq):
+		r.Seq = r.Incarnation.Seq
 	case b.Flag(&odds.near, clock.Seq(max(step, -step)) <= (b.run.To-b.run.From)/nearShare):
 		r.Seq = last.Seq + clock.Seq(b.Signed(&odds.step, step))
 	default:
@@ -31,53 +31,53 @@ func (b *block) seq(f *fieldOdds, newKey bool, last, r *row) {
 	}
 }
 
-func (b *block) life(f *fieldOdds, newKey bool, last, r *row) {
-	if b.Flag(&f.sameLife[index(newKey)], r.Life == last.Life) {
-		r.Life = last.Life
+func (b *block) incarnation(f *fieldOdds, newKey bool, last, r *row) {
+	if b.Flag(&f.sameIncarnation[index(newKey)], r.Incarnation == last.Incarnation) {
+		r.Incarnation = last.Incarnation
 	} else {
-		r.Life = b.dot(&b.lives, r.Life)
+		r.Incarnation = b.dot(&b.incarnations, r.Incarnation)
 	}
 }
 
-// markBytes is the least that a mark takes in a row.
-const markBytes = 9
+// dotBytes is the least that a dot of a causal context takes in a row.
+const dotBytes = 9
 
-// markList codes a row's causal context. Most of its dots name the document's creation, which wrote the
+// causalContext codes a row's causal context. Most of its dots name the document's creation, which wrote the
 // value that they replace.
-func (b *block) markList(f *fieldOdds, last, r *row) {
-	count := b.Number(&f.markCount[index(len(last.Marks) > 0)], uint64(len(r.Marks)))
-	if b.room < 0 || count > uint64(b.room/markBytes) {
+func (b *block) causalContext(f *fieldOdds, last, r *row) {
+	count := b.Number(&f.contextSize[index(len(last.CausalContext) > 0)], uint64(len(r.CausalContext)))
+	if b.room < 0 || count > uint64(b.room/dotBytes) {
 		b.fail()
 		return
 	}
-	b.room -= int(count) * markBytes
+	b.room -= int(count) * dotBytes
 	if b.Decoding() && count > 0 {
 		n := int(count)
 		if cap(b.dots)-len(b.dots) < n { // earlier rows keep the old array, so nothing is copied
 			b.dots = make([]clock.Dot, 0, max(n, 2*cap(b.dots)))
 		}
 		b.dots = b.dots[:len(b.dots)+n]
-		r.Marks = b.dots[len(b.dots)-n:]
-		clear(r.Marks)
+		r.CausalContext = b.dots[len(b.dots)-n:]
+		clear(r.CausalContext)
 	}
-	for i, m := range r.Marks {
-		b.marks.wasLife = b.Flag(&f.marksLife[index(b.marks.wasLife)], m == r.Life)
-		if b.marks.wasLife {
-			r.Marks[i] = r.Life
+	for i, m := range r.CausalContext {
+		b.context.wasIncarnation = b.Flag(&f.namesIncarnation[index(b.context.wasIncarnation)], m == r.Incarnation)
+		if b.context.wasIncarnation {
+			r.CausalContext[i] = r.Incarnation
 		} else {
-			r.Marks[i] = b.dot(&b.marks, m)
+			r.CausalContext[i] = b.dot(&b.context, m)
 		}
 	}
 }
 
 // dotOdds is what has been learnt about other changes that rows name.
 type dotOdds struct {
-	wasLife    bool
-	last       uint64 // the previous one's writer, by number
-	sameWriter arith.Flag
-	writer     arith.Number
-	sameSeq    arith.Flag
-	seq        arith.Series
+	wasIncarnation bool
+	last           uint64 // the previous one's writer, by number
+	sameWriter     arith.Flag
+	writer         arith.Number
+	sameSeq        arith.Flag
+	seq            arith.Series
 }
 
 type namedWriter struct {

@@ -69,13 +69,13 @@ type valueOdds struct {
 	isWord    arith.Flag
 	word      arith.Number
 
-	isTally arith.Flag
+	isShard arith.Flag
 	count   [2]arith.Number // by area
 	surplus arith.Signed    // of the sum over the count: most counters count by ones
 }
 
 func (b *block) value(odds *valueOdds, r *row) {
-	if r.Kind == crdt.Tally && b.tally(odds, r) {
+	if r.Kind == crdt.Shard && b.shard(odds, r) {
 		return
 	}
 	n, known := odds.wordIndex[r.Value]
@@ -100,19 +100,19 @@ func (b *block) value(odds *valueOdds, r *row) {
 	}
 }
 
-func (b *block) tally(odds *valueOdds, r *row) (ok bool) {
+func (b *block) shard(odds *valueOdds, r *row) (ok bool) {
 	var count uint64
 	var sum int64
 	if !b.Decoding() {
-		count, sum, ok = crdt.ParseTally(r.Value)
+		count, sum, ok = crdt.ParseShard(r.Value)
 	}
-	if !b.Flag(&odds.isTally, ok) {
+	if !b.Flag(&odds.isShard, ok) {
 		return false
 	}
 	count = b.Number(&odds.count[b.area()], count)
 	sum = int64(count) + b.Signed(&odds.surplus, sum-int64(count))
 	if b.Decoding() {
-		b.spelt = crdt.AppendTally(b.spelt[:0], count, sum)
+		b.spelt = crdt.AppendShard(b.spelt[:0], count, sum)
 		r.Value = b.made.keep(b.spelt)
 	}
 	return true

@@ -47,9 +47,9 @@ const (
 	colSeqs            // how far a row lies before the end of its span
 	colWords           // numbers of short values
 	colIntegers        // each integer, less its field's previous one
-	colTallies         // counts and sums
+	colShards          // counts and sums
 	colLengths         // of everything in the two text columns
-	colMarks           // one byte for each dot of a causal context
+	colContexts        // one byte for each dot of a causal context
 	colDots            // incarnations, tags, and what is new in those dots
 	colKeys            // text: the ends of new keys
 	colText            // text: new fields, new words and long values
@@ -66,7 +66,7 @@ const (
 	valueText    = 0 << 2
 	valueWord    = 1 << 2
 	valueInteger = 2 << 2
-	valueTally   = 3 << 2
+	valueShard   = 3 << 2
 	valueMask    = 3 << 2
 
 	tagNone  = 0 << 4
@@ -75,16 +75,16 @@ const (
 	tagGiven = 3 << 4
 	tagMask  = 3 << 4
 
-	hasMarks = 1 << 6
-	hasSeq   = 1 << 7 // otherwise the row belongs to the span's last change
+	hasContext = 1 << 6
+	hasSeq     = 1 << 7 // otherwise the row belongs to the span's last change
 )
 
-// A mark's byte says how it differs from what the link has carried before.
+// The byte for each dot of a causal context says how it differs from what the link has carried before.
 const (
-	markOtherWriter = 1 << 0 // than the last that this row's writer named
-	markOtherSeq    = 1 << 1 // than the last at which anyone named that writer
-	markIsLife      = 1 << 2 // it is the row's incarnation, and changes nothing that is remembered
-	markFollowed    = 1 << 3 // by another of this row's
+	dotOtherWriter   = 1 << 0 // than the last that this row's writer named
+	dotOtherSeq      = 1 << 1 // than the last at which anyone named that writer
+	dotIsIncarnation = 1 << 2 // it is the row's incarnation, and changes nothing that is remembered
+	dotFollowed      = 1 << 3 // by another of this row's
 )
 
 // guardedField is added to the kind in the first byte of a field's name.

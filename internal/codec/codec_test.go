@@ -14,7 +14,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
-// awkward values look like numbers or tallies, but must come back as they are.
+// awkward values look like numbers or shards, but must come back as they are.
 var awkward = []string{
 	"", "0", "-0", "00", "01", "-", "-1", "1e3", "1.0", "+1", "999999999999999999", "-999999999999999999",
 	"9223372036854775808", "\x01\x02", "\x81\x00\x02", "\x01\x02\x03", "\xff\xff\xff\xff\xff\xff\xff\xff\xff\x7f\x02",
@@ -32,8 +32,8 @@ func randomSpan(r *rand.Rand, seqs clock.Vector) crdt.Span {
 	var rows []byte
 	for range r.IntN(4) {
 		e := crdt.Entry{
-			Life:   clock.Dot{Writer: pick(r, w, 0, 77), Seq: pick[clock.Seq](r, 1, math.MaxUint64)},
-			Writer: w, Seq: s.To - clock.Seq(r.Uint64N(uint64(s.To-s.From))),
+			Incarnation: clock.Dot{Writer: pick(r, w, 0, 77), Seq: pick[clock.Seq](r, 1, math.MaxUint64)},
+			Writer:      w, Seq: s.To - clock.Seq(r.Uint64N(uint64(s.To-s.From))),
 			Time: pick(r, 0, r.Int64N(1000), math.MinInt64, math.MaxInt64),
 			Kind: crdt.Kind(r.IntN(int(crdt.Kinds))), Guarded: r.IntN(4) == 0,
 			Value: pick(r, pick(r, awkward...), fmt.Sprint(r.IntN(99)), fmt.Sprintf(`"%d"`, r.IntN(3000))),
@@ -43,7 +43,7 @@ func randomSpan(r *rand.Rand, seqs clock.Vector) crdt.Span {
 			e.Path = crdt.Path("").Member(pick(r, "a", fmt.Sprint(r.IntN(3000)), pick(r, awkward...)))
 		}
 		for m := range pick[clock.WriterID](r, 0, 0, 1, 6) {
-			e.Marks = append(e.Marks, clock.Dot{Writer: m, Seq: clock.Seq(r.Uint64())})
+			e.CausalContext = append(e.CausalContext, clock.Dot{Writer: m, Seq: clock.Seq(r.Uint64())})
 		}
 		rows = crdt.AppendRow(rows, pick(r, "k", fmt.Sprint("key/", r.IntN(2000)), pick(r, awkward...)), &e)
 	}

@@ -53,13 +53,13 @@ type batchReader struct {
 	cols    [columns]wire.Reader
 	rows    []byte
 	spans   []spanEnd
-	marks   []clock.Dot
+	context []clock.Dot
 	item    []byte
 	numbers strings.Builder // backs the values that are spelled here
 	// The previous row's document, if this group has had a row.
-	key    string
-	life   clock.Dot
-	hasDoc bool
+	key         string
+	incarnation clock.Dot
+	hasDoc      bool
 }
 
 // spanEnd is a span whose rows are still in the buffer.
@@ -72,7 +72,7 @@ type spanEnd struct {
 var batchReaders = sync.Pool{New: func() any { return new(batchReader) }}
 
 func (x *batchReader) release() {
-	*x = batchReader{rows: x.rows[:0], spans: x.spans[:0], marks: x.marks, item: x.item}
+	*x = batchReader{rows: x.rows[:0], spans: x.spans[:0], context: x.context, item: x.item}
 	batchReaders.Put(x)
 }
 
@@ -175,7 +175,7 @@ func (x *batchReader) row(w *writer, from, to clock.Seq) (ok bool) {
 		return false
 	}
 	e := crdt.Entry{
-		Life: x.life, Path: crdt.Path(field[1:]), Writer: w.id, Seq: to,
+		Incarnation: x.incarnation, Path: crdt.Path(field[1:]), Writer: w.id, Seq: to,
 		Kind: crdt.Kind(field[0] &^ guardedField), Guarded: field[0]&guardedField != 0,
 		Value: x.value(number, head), Time: x.lastTime(w) + x.cols[colTimes].Varint(),
 	}
@@ -192,43 +192,43 @@ func (x *batchReader) row(w *writer, from, to clock.Seq) (ok bool) {
 	case tagSeq:
 		e.Tag = uint64(e.Seq)
 	}
-	if head&hasMarks != 0 {
-		if !x.readMarks(w) {
+	if head&hasContext != 0 {
+		if !x.readContext(w) {
 			return false
 		}
-		e.Marks = x.marks
+		e.CausalContext = x.context
 	}
 	x.rows = crdt.AppendRow(x.rows, x.key, &e)
 	return from < e.Seq && e.Seq <= to && e.WellFormed()
 }
 
-// readMarks sets x.marks.
-func (x *batchReader) readMarks(w *writer) (ok bool) {
-	x.marks = x.marks[:0]
-	for differs := byte(markFollowed); differs&markFollowed != 0; {
-		differs = x.cols[colMarks].Byte()
-		if len(x.marks) > len(x.writers) { // a row names a writer only once
+// readContext sets x.context.
+func (x *batchReader) readContext(w *writer) (ok bool) {
+	x.context = x.context[:0]
+	for differs := byte(dotFollowed); differs&dotFollowed != 0; {
+		differs = x.cols[colContexts].Byte()
+		if len(x.context) > len(x.writers) { // a row names a writer only once
 			return false
 		}
-		if differs&markIsLife != 0 {
-			x.marks = append(x.marks, x.life)
+		if differs&dotIsIncarnation != 0 {
+			x.context = append(x.context, x.incarnation)
 			continue
 		}
-		if differs&markOtherWriter != 0 {
+		if differs&dotOtherWriter != 0 {
 			w.names = x.writer(colDots)
 		}
 		if w.names == nil {
 			return false
 		}
-		if differs&markOtherSeq != 0 {
+		if differs&dotOtherSeq != 0 {
 			w.names.namedAt += clock.Seq(x.cols[colDots].Varint())
 		}
-		x.marks = append(x.marks, clock.Dot{Writer: w.names.id, Seq: w.names.namedAt})
+		x.context = append(x.context, clock.Dot{Writer: w.names.id, Seq: w.names.namedAt})
 	}
 	return true
 }
 
-// doc sets x.key and x.life.
+// doc sets x.key and x.incarnation.
 func (x *batchReader) doc(w *writer, head byte) (ok bool) {
 	switch head & docMask {
 	case docSame:
@@ -239,7 +239,7 @@ func (x *batchReader) doc(w *writer, head byte) (ok bool) {
 			return false
 		}
 		r := wire.NewReader(w.docs.item(int(n)))
-		x.life = clock.ReadDot(r)
+		x.incarnation = clock.ReadDot(r)
 		x.key = r.Rest()
 	case docNew:
 		shared := x.cols[colLengths].Uvarint()
@@ -248,9 +248,9 @@ func (x *batchReader) doc(w *writer, head byte) (ok bool) {
 			return false
 		}
 		w.key = append(w.key[:shared], end...)
-		w.lifeSeq += clock.Seq(x.cols[colDots].Varint())
-		x.key, x.life = string(w.key), clock.Dot{Writer: creator.id, Seq: w.lifeSeq}
-		x.item = append(x.life.Append(x.item[:0]), w.key...)
+		w.incarnationSeq += clock.Seq(x.cols[colDots].Varint())
+		x.key, x.incarnation = string(w.key), clock.Dot{Writer: creator.id, Seq: w.incarnationSeq}
+		x.item = append(x.incarnation.Append(x.item[:0]), w.key...)
 		w.docs.add(x.item)
 	default:
 		return false
@@ -270,9 +270,9 @@ func (x *batchReader) value(field uint64, head byte) string {
 		last := x.lastInteger(field)
 		*last += x.cols[colIntegers].Varint()
 		x.item = strconv.AppendInt(x.item[:0], *last, 10)
-	case valueTally:
-		count := x.cols[colTallies].Uvarint()
-		x.item = crdt.AppendTally(x.item[:0], count, int64(count)+x.cols[colTallies].Varint())
+	case valueShard:
+		count := x.cols[colShards].Uvarint()
+		x.item = crdt.AppendShard(x.item[:0], count, int64(count)+x.cols[colShards].Varint())
 	}
 	start := x.numbers.Len()
 	x.numbers.Write(x.item)

@@ -114,15 +114,15 @@ type writer struct {
 	seq    clock.Seq // where its last span ended
 	time   int64     // of its last row; zero before the first
 	tag    uint64
-	// names is the writer that its last mark named, and namedAt is how it was last named itself.
+	// names is the writer that its last causal context named, and namedAt is how it was last named itself.
 	names   *writer
 	namedAt clock.Seq
 	// Documents are numbered for each writer apart, since a writer keeps to few
 	// of them. An item is the incarnation's dot, then the key.
 	docs dictionary
 	// New documents are spelled relative to the last new one.
-	key     []byte
-	lifeSeq clock.Seq
+	key            []byte
+	incarnationSeq clock.Seq
 }
 
 func (w *writer) bytes() int { return w.docs.text.Len() + len(w.key) }

@@ -65,9 +65,9 @@ type batchWriter struct {
 	cols [columns][]byte
 	item []byte
 	// The previous row's document, if this group has had a row.
-	key    string
-	life   clock.Dot
-	hasDoc bool
+	key         string
+	incarnation clock.Dot
+	hasDoc      bool
 }
 
 var batchWriters = sync.Pool{New: func() any { return new(batchWriter) }}
@@ -172,7 +172,7 @@ func (x *batchWriter) group(spans []crdt.Span) error {
 }
 
 func (x *batchWriter) row(w *writer, to clock.Seq, key string, e *crdt.Entry) {
-	head := x.doc(w, key, e.Life)
+	head := x.doc(w, key, e.Incarnation)
 
 	kind := byte(e.Kind)
 	if e.Guarded {
@@ -197,46 +197,46 @@ func (x *batchWriter) row(w *writer, to clock.Seq, key string, e *crdt.Entry) {
 		head, w.tag = head|tagGiven, e.Tag
 		x.uvarint(colDots, uint64(e.Seq)-e.Tag)
 	}
-	if len(e.Marks) > 0 {
-		head |= hasMarks
-		x.marks(w, e)
+	if len(e.CausalContext) > 0 {
+		head |= hasContext
+		x.context(w, e)
 	}
 	x.cols[colHeads] = append(x.cols[colHeads], head)
 }
 
-func (x *batchWriter) marks(w *writer, e *crdt.Entry) {
-	for i, m := range e.Marks {
-		differs := byte(markIsLife)
-		if m != e.Life {
-			differs = x.mark(w, m)
+func (x *batchWriter) context(w *writer, e *crdt.Entry) {
+	for i, m := range e.CausalContext {
+		differs := byte(dotIsIncarnation)
+		if m != e.Incarnation {
+			differs = x.contextDot(w, m)
 		}
-		if i < len(e.Marks)-1 {
-			differs |= markFollowed
+		if i < len(e.CausalContext)-1 {
+			differs |= dotFollowed
 		}
-		x.cols[colMarks] = append(x.cols[colMarks], differs)
+		x.cols[colContexts] = append(x.cols[colContexts], differs)
 	}
 }
 
-func (x *batchWriter) mark(w *writer, m clock.Dot) (differs byte) {
+func (x *batchWriter) contextDot(w *writer, m clock.Dot) (differs byte) {
 	if w.names == nil || w.names.id != m.Writer {
-		differs |= markOtherWriter
+		differs |= dotOtherWriter
 		w.names = x.writer(colDots, m.Writer)
 	}
 	if m.Seq != w.names.namedAt {
-		differs |= markOtherSeq
+		differs |= dotOtherSeq
 		x.varint(colDots, int64(m.Seq-w.names.namedAt))
 		w.names.namedAt = m.Seq
 	}
 	return differs
 }
 
-func (x *batchWriter) doc(w *writer, key string, life clock.Dot) (head byte) {
-	if x.hasDoc && life == x.life && key == x.key {
+func (x *batchWriter) doc(w *writer, key string, incarnation clock.Dot) (head byte) {
+	if x.hasDoc && incarnation == x.incarnation && key == x.key {
 		return docSame
 	}
-	x.key, x.life = key, life
+	x.key, x.incarnation = key, incarnation
 	x.hasDoc = true
-	x.item = append(life.Append(x.item[:0]), key...)
+	x.item = append(incarnation.Append(x.item[:0]), key...)
 	if n, known := w.docs.intern(x.item); known {
 		x.uvarint(colDocs, uint64(n))
 		return docKnown
@@ -244,18 +244,18 @@ func (x *batchWriter) doc(w *writer, key string, life clock.Dot) (head byte) {
 	shared := sharedPrefix(w.key, key)
 	x.uvarint(colLengths, uint64(shared))
 	x.text(colKeys, key[shared:])
-	x.writer(colDots, life.Writer)
-	x.varint(colDots, int64(life.Seq-w.lifeSeq))
-	w.key, w.lifeSeq = append(w.key[:0], key...), life.Seq
+	x.writer(colDots, incarnation.Writer)
+	x.varint(colDots, int64(incarnation.Seq-w.incarnationSeq))
+	w.key, w.incarnationSeq = append(w.key[:0], key...), incarnation.Seq
 	return docNew
 }
 
 func (x *batchWriter) value(field uint64, e *crdt.Entry) (head byte) {
-	if e.Kind == crdt.Tally {
-		if count, sum, ok := crdt.ParseTally(e.Value); ok {
-			x.uvarint(colTallies, count)
-			x.varint(colTallies, sum-int64(count)) // most counters count by ones
-			return valueTally
+	if e.Kind == crdt.Shard {
+		if count, sum, ok := crdt.ParseShard(e.Value); ok {
+			x.uvarint(colShards, count)
+			x.varint(colShards, sum-int64(count)) // most counters count by ones
+			return valueShard
 		}
 	} else if n, ok := parseInteger(e.Value); ok {
 		last := x.lastInteger(field)

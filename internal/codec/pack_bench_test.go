@@ -29,9 +29,9 @@ func otherFleet(n int, key, value func(r *rand.Rand) string) crdt.Span {
 	slices.Sort(keys)
 	var rows []byte
 	for i, seq := range r.Perm(n) {
-		life := clock.Dot{Writer: clock.WriterID(1+r.IntN(20)) * importer, Seq: clock.Seq(r.IntN(1e6))}
+		incarnation := clock.Dot{Writer: clock.WriterID(1+r.IntN(20)) * importer, Seq: clock.Seq(r.IntN(1e6))}
 		rows = crdt.AppendRow(rows, keys[i], &crdt.Entry{
-			Life: life, Path: "\x00v", Kind: crdt.Value, Value: value(r), Marks: []clock.Dot{life},
+			Incarnation: incarnation, Path: "\x00v", Kind: crdt.Value, Value: value(r), CausalContext: []clock.Dot{incarnation},
 			Writer: importer, Seq: clock.Seq(seq + 1), Time: startMillis + int64(1000*seq+r.IntN(1000)),
 		})
 	}

@@ -37,8 +37,8 @@ func randomRun(r *rand.Rand, rows int) crdt.Span {
 			key = pick(r, key, crdt.ReadRow(in, &e), randomShape(r))
 			e.Writer, e.Seq = run.Writer, pick(r, run.To, run.From+1, run.To-clock.Seq(r.Uint64N(uint64(run.To-run.From))))
 			e.Value, e.Tag = pick(r, e.Value, randomShape(r)), pick(r, e.Tag, uint64(e.Seq))
-			e.Life = pick(r, e.Life, e.Life, e.Dot())
-			e.Marks = pick(r, e.Marks, e.Marks, []clock.Dot{e.Life})
+			e.Incarnation = pick(r, e.Incarnation, e.Incarnation, e.Dot())
+			e.CausalContext = pick(r, e.CausalContext, e.CausalContext, []clock.Dot{e.Incarnation})
 			b = crdt.AppendRow(b, key, &e)
 		}
 	}
@@ -99,7 +99,7 @@ func TestUnpackStopsAtItsLimit(t *testing.T) { // not parallel: it counts the pr
 	var rows []byte
 	e := crdt.Entry{Writer: 1, Seq: 1}
 	for i := range 1000 {
-		e.Marks = append(e.Marks, clock.Dot{Writer: clock.WriterID(i)})
+		e.CausalContext = append(e.CausalContext, clock.Dot{Writer: clock.WriterID(i)})
 	}
 	for range 400 {
 		rows = crdt.AppendRow(rows, "k", &e)

@@ -83,20 +83,20 @@ func readAmount(r *wire.Reader) amount {
 	return amount{count, hi>>1 ^ sign, (lo>>1 | hi<<63) ^ sign}
 }
 
-// total is a Tally's running total.
+// total is a Shard's running total.
 func total(e *Entry) amount { return readAmount(wire.NewReader(e.Value)) }
 
-// ParseTally lets a coder take a Tally's detail apart. It accepts only what
-// [AppendTally] gives back byte for byte, so not a sum of over 64 bits.
-func ParseTally(detail string) (count uint64, sum int64, ok bool) {
+// ParseShard lets a coder take a Shard's detail apart. It accepts only what
+// [AppendShard] gives back byte for byte, so not a sum of over 64 bits.
+func ParseShard(detail string) (count uint64, sum int64, ok bool) {
 	r := wire.NewReader(detail)
 	count, sum = r.Uvarint(), r.Varint()
 	var buf [2 * binary.MaxVarintLen64]byte
-	return count, sum, string(AppendTally(buf[:0], count, sum)) == detail
+	return count, sum, string(AppendShard(buf[:0], count, sum)) == detail
 }
 
-// AppendTally is the inverse of [ParseTally].
-func AppendTally(b []byte, count uint64, sum int64) []byte {
+// AppendShard is the inverse of [ParseShard].
+func AppendShard(b []byte, count uint64, sum int64) []byte {
 	return wire.AppendVarint(wire.AppendUvarint(b, count), sum)
 }
 

@@ -29,8 +29,8 @@ type baseline struct {
 
 func (s *State) baseline(withQuarantine bool) *baseline {
 	b := new(baseline)
-	for i := range s.lives {
-		l := &s.lives[i]
+	for i := range s.incarnations {
+		l := &s.incarnations[i]
 		if l.fate == standing || l.fate == orphaned && l.created != nil {
 			b.alive = append(b.alive, l.id)
 		}
@@ -38,36 +38,36 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 			b.awaited = append(b.awaited, l.id)
 		}
 		if l.fate == standing && l.created.Value != exclusive {
-			b.holders = append(b.holders, holder{dot: l.id, life: l.id, shared: true, final: true})
+			b.holders = append(b.holders, holder{dot: l.id, incarnation: l.id, shared: true, final: true})
 		}
 	}
 	for h := range s.holders(s.claims(s.inForce)) {
 		h.path = Path(strings.Clone(string(h.path))) // it would keep a whole block in memory
 		b.holders = append(b.holders, h)
 	}
-	for i := 0; i < len(s.entries) && s.entries[i].Life.Writer == 0; i++ {
+	for i := 0; i < len(s.entries) && s.entries[i].Incarnation.Writer == 0; i++ {
 		if e := &s.entries[i]; e.Kind == Lost {
-			b.fallen = append(b.fallen, clock.Dot{Writer: e.Writer, Seq: e.Life.Seq})
+			b.fallen = append(b.fallen, clock.Dot{Writer: e.Writer, Seq: e.Incarnation.Seq})
 		}
 	}
 	slices.SortFunc(b.fallen, clock.Dot.Compare)
 	if e := s.latestExpiry(); e != nil {
-		b.expiry, b.expiring = e.Time, e.Life
+		b.expiry, b.expiring = e.Time, e.Incarnation
 	}
 	if !withQuarantine {
 		return b
 	}
 	b.held = map[Path]clock.Seq{}
 	for _, h := range s.Quarantine() {
-		b.held[settlePath(h.Life, h.Writer)] = h.oldest
+		b.held[settlePath(h.Incarnation, h.Writer)] = h.oldest
 	}
 	for i := range s.entries {
 		e := &s.entries[i]
-		if l := s.life(e.Life); s.status[i].verdict == Waits || l != nil && l.fate == orphaned {
+		if l := s.incarnation(e.Incarnation); s.status[i].verdict == Waits || l != nil && l.fate == orphaned {
 			b.orphans = append(b.orphans, e.Dot())
 		}
 		if e.Kind == Create && s.inForce(i) {
-			b.remembered = append(b.remembered, e.Life)
+			b.remembered = append(b.remembered, e.Incarnation)
 		}
 	}
 	return b
@@ -82,24 +82,24 @@ func (b *baseline) fell(txn clock.Dot) bool {
 // keeps no tombstones, so absence is all the evidence that there is: if the cut covers
 // a change and the snapshot lacks it, then something has since taken it away.
 func (b *baseline) allows(p *part, cut clock.Vector) bool {
-	isAlive := func(life clock.Dot) bool { return slices.Contains(b.alive, life) }
+	isAlive := func(incarnation clock.Dot) bool { return slices.Contains(b.alive, incarnation) }
 	switch {
 	case p.is(settles):
 		oldest, held := b.held[settlePath(p.group, p.oldest.Writer)]
 		stillListed := held && (oldest <= p.oldest.Seq || slices.Contains(b.remembered, p.group))
-		return !cut.Covers(p.oldest) || slices.Contains(b.orphans, p.oldest) || stillListed || slices.ContainsFunc(p.lives, isAlive)
+		return !cut.Covers(p.oldest) || slices.Contains(b.orphans, p.oldest) || stillListed || slices.ContainsFunc(p.incarnations, isAlive)
 	case p.is(foundEmpty):
-		renewed := p.expiry != 0 && b.expiry > p.expiry && slices.Contains(p.lives, b.expiring)
+		renewed := p.expiry != 0 && b.expiry > p.expiry && slices.Contains(p.incarnations, b.expiring)
 		return !renewed
 	}
-	isGone := func(life clock.Dot) bool {
-		return cut.Covers(life) && !isAlive(life) && !slices.Contains(b.awaited, life)
+	isGone := func(incarnation clock.Dot) bool {
+		return cut.Covers(incarnation) && !isAlive(incarnation) && !slices.Contains(b.awaited, incarnation)
 	}
-	return !slices.ContainsFunc(p.lives, isGone)
+	return !slices.ContainsFunc(p.incarnations, isGone)
 }
 
 // isAwaited reports whether an incarnation belongs in [baseline.awaited].
-func (s *State) isAwaited(l *life) bool {
+func (s *State) isAwaited(l *incarnation) bool {
 	if l.fate != deleted || l.created == nil {
 		return false
 	}
@@ -109,7 +109,7 @@ func (s *State) isAwaited(l *life) bool {
 		if detail.claimed || detail.expired {
 			return false
 		}
-		lacksWhatTheySaw = lacksWhatTheySaw || !allKnown(end.Marks, s.ctx) || !allKnown(detail.unshown, s.ctx)
+		lacksWhatTheySaw = lacksWhatTheySaw || !allKnown(end.CausalContext, s.outlook) || !allKnown(detail.unshown, s.outlook)
 	}
 	return lacksWhatTheySaw || s.hasWaiting()
 }

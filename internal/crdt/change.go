@@ -18,8 +18,8 @@ type Author struct {
 
 // CloseTotals returns the change that ends all of a writer's running totals.
 func CloseTotals(by Author) Doc {
-	e := Entry{Life: clock.Dot{Writer: by.Writer}, Kind: Close, Writer: by.Writer, Seq: by.Seq}
-	return Doc{Key: TxnKey(e.Life), Entries: []Entry{e}}
+	e := Entry{Incarnation: clock.Dot{Writer: by.Writer}, Kind: Close, Writer: by.Writer, Seq: by.Seq}
+	return Doc{Key: TxnKey(e.Incarnation), Entries: []Entry{e}}
 }
 
 // Change turns one write, which is one edit or a batch, into entries. The caller must:
@@ -80,7 +80,7 @@ func (c *Change) editor(key string, s *State, by Author) *editor {
 // get the write is sure to show that change already.
 func (c *Change) dependOn(s *State, e *Entry, needs need) {
 	ownAndPlain := e.Writer == c.rec.id.Writer && !e.Guarded
-	if c.rec.owns(e.Dot()) || ownAndPlain || !e.Guarded && s.ctx.Committed(e.Dot()) {
+	if c.rec.owns(e.Dot()) || ownAndPlain || !e.Guarded && s.outlook.Committed(e.Dot()) {
 		return
 	}
 	d := dependency{Dot: e.Dot()}
@@ -108,7 +108,7 @@ func (c *Change) dependOn(s *State, e *Entry, needs need) {
 // that follows only its own writer's last one, on the same paths, extends that
 // transaction and writes over its slots. The extended transaction stands or falls as
 // one, except that an epoch decides the part that lies within its cut.
-func (c *Change) Revise(ctx Context, read func(key string) ([]Entry, error)) (again bool, err error) {
+func (c *Change) Revise(outlook Outlook, read func(key string) ([]Entry, error)) (again bool, err error) {
 	if !c.txn {
 		if len(c.rec.after) == 0 || !c.waits && len(c.parts) == 1 {
 			return false, nil
@@ -123,7 +123,7 @@ func (c *Change) Revise(ctx Context, read func(key string) ([]Entry, error)) (ag
 	}
 	d := c.drafts()[0]
 	last := d.newest
-	if last == nil || !last.Guarded || last.Writer != c.rec.id.Writer || ctx.Committed(last.txn()) {
+	if last == nil || !last.Guarded || last.Writer != c.rec.id.Writer || outlook.Committed(last.txn()) {
 		return false, nil
 	}
 	entries, err := read(TxnKey(last.txn()))
@@ -146,12 +146,14 @@ func (r *record) absorbs(after []dependency, p *part) bool {
 	}
 	own := &r.parts[0]
 	newDependency := func(d dependency) bool { return d.txn() != r.id && !slices.Contains(r.after, d) }
-	newLife := func(life clock.Dot) bool { return !r.owns(life) && !slices.Contains(own.lives, life) }
-	newlyDead := func(life clock.Dot) bool { return !covers(own.dead, life) }
+	newIncarnation := func(incarnation clock.Dot) bool {
+		return !r.owns(incarnation) && !slices.Contains(own.incarnations, incarnation)
+	}
+	newlyDead := func(incarnation clock.Dot) bool { return !covers(own.dead, incarnation) }
 	deletedSince := p.is(foundEmpty) && !own.is(leavesEmpty) || slices.ContainsFunc(p.dead, newlyDead)
 	return slices.Equal(p.paths, own.paths) && !deletedSince && slices.Equal(p.follows, []clock.Dot{r.dot()}) &&
 		!own.is(createsPlain|settles) && p.expiry == 0 &&
-		!slices.ContainsFunc(after, newDependency) && !slices.ContainsFunc(p.lives, newLife)
+		!slices.ContainsFunc(after, newDependency) && !slices.ContainsFunc(p.incarnations, newIncarnation)
 }
 
 func (c *Change) drafts() []*draft {
@@ -176,7 +178,7 @@ func (c *Change) Finish() []Doc {
 		}
 		doc := Doc{Key: d.key}
 		for _, path := range d.paths {
-			e := claimEntry(holder{life: d.life, path: path, released: d.is(leavesEmpty)})
+			e := claimEntry(holder{incarnation: d.incarnation, path: path, released: d.is(leavesEmpty)})
 			e.Writer, e.Seq = c.rec.id.Writer, c.rec.last
 			e.Guarded, e.Tag = true, uint64(c.rec.id.Seq)
 			e.Time = d.at
@@ -190,7 +192,7 @@ func (c *Change) Finish() []Doc {
 			p.flags |= everReleased
 			p.retaken = c.rec.last
 		}
-		p.life, p.flags = now.life, p.flags&^leavesEmpty|now.flags&leavesEmpty
+		p.incarnation, p.flags = now.incarnation, p.flags&^leavesEmpty|now.flags&leavesEmpty
 		c.extended.last = c.rec.last
 		c.rec = *c.extended
 	}

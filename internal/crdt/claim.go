@@ -17,8 +17,8 @@ func (ed *editor) claim(paths ...Path) {
 	if ed.Exists() || ed.expired {
 		for _, l := range ed.roots {
 			c.dependOn(ed.State, l.created, mustStand)
-			if !c.rec.owns(l.id) && !slices.Contains(d.lives, l.id) {
-				d.lives = append(d.lives, l.id)
+			if !c.rec.owns(l.id) && !slices.Contains(d.incarnations, l.id) {
+				d.incarnations = append(d.incarnations, l.id)
 			}
 		}
 	}
@@ -88,8 +88,8 @@ func (ed *editor) follow(paths []Path) {
 	onWholeKey := func(i int) bool { return ed.entries[i].Path == "" }
 	var present, past []int // on the document that the writer found, and on earlier ones
 	for _, i := range claims {
-		l := ed.life(holderOf(&ed.entries[i]).life)
-		if l != nil && (l.fate == standing || slices.Contains(d.lives, l.id)) {
+		l := ed.incarnation(holderOf(&ed.entries[i]).incarnation)
+		if l != nil && (l.fate == standing || slices.Contains(d.incarnations, l.id)) {
 			present = append(present, i)
 		} else {
 			past = append(past, i)
@@ -131,11 +131,11 @@ func (ed *editor) followRivals(claims []int, paths []Path) {
 
 // followClaim makes the edit fall if a claim does, unless a delete has made that claim moot.
 func (ed *editor) followClaim(e *Entry) {
-	d, life := ed.draft, holderOf(e).life
+	d, incarnation := ed.draft, holderOf(e).incarnation
 	needs := mustStand
-	if covers(d.dead, life) && !slices.Contains(d.lives, life) {
+	if covers(d.dead, incarnation) && !slices.Contains(d.incarnations, incarnation) {
 		needs = anyVerdict
-	} else if e.Path != "" && slices.Contains(d.lives, life) && ed.Exists() {
+	} else if e.Path != "" && slices.Contains(d.incarnations, incarnation) && ed.Exists() {
 		needs = mustHold
 	}
 	ed.change.dependOn(ed.State, e, needs)
@@ -150,8 +150,8 @@ func (ed *editor) followClaim(e *Entry) {
 // replay sees only transactions, so it would take A to hold the key still. C's record tells it otherwise.
 func (ed *editor) noteDead() {
 	d, c := ed.draft, ed.change
-	for i := range ed.lives {
-		l := &ed.lives[i]
+	for i := range ed.incarnations {
+		l := &ed.incarnations[i]
 		if !ed.endedPlainly(l) {
 			continue
 		}
@@ -168,7 +168,7 @@ func (ed *editor) noteDead() {
 	}
 	// A replica that lacks those deletes still has the claims that they made moot.
 	for _, id := range d.dead {
-		if l := ed.life(id); l != nil {
+		if l := ed.incarnation(id); l != nil {
 			for end := range ed.ends(l) {
 				c.dependOn(ed.State, end, anyVerdict)
 			}
@@ -183,14 +183,14 @@ func (ed *editor) noteDead() {
 // an epoch may overrule that, and the record lists the incarnation as doubtful.
 func (ed *editor) noteNotDead() {
 	d, c := ed.draft, ed.change
-	for i := range ed.lives {
-		l := &ed.lives[i]
+	for i := range ed.incarnations {
+		l := &ed.incarnations[i]
 		if !covers(d.dead, l.id) || l.created == nil || ed.endedPlainly(l) {
 			continue
 		}
 		if ed.mayYetStand(l.lo) {
 			c.dependOn(ed.State, l.created, mustFall)
-		} else if l.fate == lost && !ed.ctx.Committed(l.id) && !slices.Contains(d.doubtful, l.id) {
+		} else if l.fate == lost && !ed.outlook.Committed(l.id) && !slices.Contains(d.doubtful, l.id) {
 			d.doubtful = append(d.doubtful, l.id)
 			d.flags |= doubts
 		}
@@ -201,7 +201,7 @@ func (ed *editor) noteNotDead() {
 }
 
 // endedPlainly reports whether an unconditional delete has ended an incarnation.
-func (s *State) endedPlainly(l *life) bool {
+func (s *State) endedPlainly(l *incarnation) bool {
 	for end := range s.ends(l) {
 		if !end.Guarded || !endingOf(end).claimed {
 			return true
@@ -228,7 +228,7 @@ func (ed *editor) followLosers() {
 	}
 	// A plain creation in a conditional batch is a rival too, though it claims nothing.
 	named = nil
-	for _, l := range slices.Backward(ed.lives) {
+	for _, l := range slices.Backward(ed.incarnations) {
 		if l.created != nil && l.created.Value != exclusive && mayYetStand(l.lo) {
 			follow(l.lo)
 		}

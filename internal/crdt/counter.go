@@ -11,21 +11,21 @@ import (
 // A counter is a field with increments. The rule is one sentence: the latest set
 // stands, and the increments that it had not seen are added to it.
 //
-// A writer keeps a running total of its increments in a Tally, so applying a change
+// A writer keeps a running total of its increments in a Shard, so applying a change
 // twice is harmless. When a compaction begins, the writer ends all its totals with one
 // [Close], and starts new ones. The fold adds every closed total into the counter's
-// sum, which is a Tally of writer zero. A transaction's increments have a Tally of
+// sum, which is a Shard of writer zero. A transaction's increments have a Shard of
 // their own, which joins the sum once an epoch has decided that it stands.
 //
-// Marks cannot replace part of a running total, so a write that sets or removes a
+// A causal context cannot replace part of a running total, so a write that sets or removes a
 // counter leaves a Reset: the sum that it saw, and its reading of each open total.
 // Say the sum is 100, A's total is 5, and B sets the counter to 0. If A's total then
 // reaches 8, the counter shows 0 + (100-100) + (8-5) = 3. After a fold the sum is 108
 // and A's total is gone, and it shows 0 + (108-100-5) = 3 as before.
 
-// Eras holds each writer's latest [Close] within a cut. Its totals that began
+// Closes holds each writer's latest [Close] within a cut. Its totals that began
 // before that change can grow no more.
-type Eras map[clock.WriterID]uint64
+type Closes map[clock.WriterID]uint64
 
 // reading is how far one running total had come.
 type reading struct {
@@ -38,7 +38,7 @@ func compareTotals(a, b reading) int {
 	return cmp.Or(cmp.Compare(a.Writer, b.Writer), cmp.Compare(a.tag, b.tag))
 }
 
-func readingOf(tally *Entry) reading { return reading{tally.Dot(), tally.Tag, total(tally)} }
+func readingOf(shard *Entry) reading { return reading{shard.Dot(), shard.Tag, total(shard)} }
 
 // sighting is the detail of a Reset or Taken: the increments that it accounts for.
 type sighting struct {
@@ -76,12 +76,12 @@ func (v *sighting) raise(r reading) {
 	}
 }
 
-// of is how much of a tally the sighting accounts for.
-func (v *sighting) of(tally *Entry) amount {
-	if tally.Writer == 0 {
+// of is how much of a shard the sighting accounts for.
+func (v *sighting) of(shard *Entry) amount {
+	if shard.Writer == 0 {
 		return v.sum
 	}
-	if i, found := slices.BinarySearchFunc(v.open, reading{Dot: tally.Dot(), tag: tally.Tag}, compareTotals); found {
+	if i, found := slices.BinarySearchFunc(v.open, reading{Dot: shard.Dot(), tag: shard.Tag}, compareTotals); found {
 		return v.open[i].amount
 	}
 	return amount{}
@@ -103,8 +103,8 @@ func (s *State) unite(lo, hi int, counts func(i int) bool) (all sighting) {
 		}
 		levels[k].sum = larger(levels[k].sum, v.sum)
 		for _, r := range v.open {
-			_, open := findSlot(s.entries[lo:hi], &Entry{Life: e.Life, Path: e.Path, Kind: Tally, Writer: r.Writer, Tag: r.tag})
-			if open || !s.ctx.Committed(r.Dot) {
+			_, open := findSlot(s.entries[lo:hi], &Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: Shard, Writer: r.Writer, Tag: r.tag})
+			if open || !s.outlook.Committed(r.Dot) {
 				all.raise(r)
 			} else {
 				levels[k].raise(r)
@@ -123,7 +123,7 @@ func (s *State) unite(lo, hi int, counts func(i int) bool) (all sighting) {
 // sumOf is the folded sum of the field from lo to hi.
 func (s *State) sumOf(lo, hi int) amount {
 	for i := lo; i < hi; i++ {
-		if e := &s.entries[i]; e.Kind == Tally && e.Writer == 0 {
+		if e := &s.entries[i]; e.Kind == Shard && e.Writer == 0 {
 			return total(e)
 		}
 	}
@@ -138,7 +138,7 @@ func (s *State) sight(lo, hi int) sighting {
 	v.level = s.sumOf(lo, hi).count
 	for i := lo; i < hi; i++ {
 		switch e := &s.entries[i]; {
-		case e.Kind != Tally || !s.inForce(i) || s.outlives(e):
+		case e.Kind != Shard || !s.inForce(i) || s.outlives(e):
 		case e.Writer == 0:
 			v.sum = total(e)
 		default:
@@ -150,17 +150,17 @@ func (s *State) sight(lo, hi int) sighting {
 
 // orphanMark records that an epoch holds some of a running total, but not its document's
 // creation. The total itself stops saying so as soon as it grows. The mark takes nothing.
-func orphanMark(tally *Entry) Entry {
-	return Entry{Life: tally.Life, Path: tally.Path, Kind: Taken, Writer: tally.Writer, Seq: tally.Seq, Value: sighting{}.encode()}
+func orphanMark(shard *Entry) Entry {
+	return Entry{Incarnation: shard.Incarnation, Path: shard.Path, Kind: Taken, Writer: shard.Writer, Seq: shard.Seq, Value: sighting{}.encode()}
 }
 
 func isOrphanMark(e *Entry) bool { return e.Kind == Taken && e.Tag == 0 }
 
 // isCounter reports whether the field that ends at hi has ever been incremented.
-func (s *State) isCounter(hi int) bool { return s.entries[hi-1].Kind >= Tally }
+func (s *State) isCounter(hi int) bool { return s.entries[hi-1].Kind >= Shard }
 
 // unseen sums the increments, in the field from lo to hi, that a set had not seen.
-// The set may be nil. It also returns the latest tally, seen or not: a sum cannot tell which.
+// The set may be nil. It also returns the latest shard, seen or not: a sum cannot tell which.
 func (s *State) unseen(lo, hi int, set *Entry) (sum amount, latest *Entry) {
 	seen := s.unite(lo, hi, func(i int) bool {
 		e := &s.entries[i]
@@ -168,7 +168,7 @@ func (s *State) unseen(lo, hi int, set *Entry) (sum amount, latest *Entry) {
 	})
 	for i := lo; i < hi; i++ {
 		e := &s.entries[i]
-		if e.Kind != Tally || !s.isLive(i) {
+		if e.Kind != Shard || !s.isLive(i) {
 			continue
 		}
 		sum = sum.plus(total(e).beyond(seen.of(e)))

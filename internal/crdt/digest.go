@@ -19,8 +19,8 @@ func (d Digest) Add(o Digest) Digest { return Digest{d[0] + o[0], d[1] + o[1]} }
 func (d Digest) String() string { return fmt.Sprintf("%016x%016x", d[0], d[1]) }
 
 // DigestChange is what to add to a digest when a document goes from one state
-// to another. Load fetches a far value; one that both states share is not needed.
-func DigestChange(key string, before, after *State, load func(far uint32) (string, error)) (Digest, error) {
+// to another. Load fetches a long value; one that both states share is not needed.
+func DigestChange(key string, before, after *State, load func(valuePointer uint32) (string, error)) (Digest, error) {
 	if strings.HasPrefix(key, SystemPrefix) {
 		return Digest{}, nil
 	}
@@ -45,7 +45,7 @@ func DigestChange(key string, before, after *State, load func(far uint32) (strin
 }
 
 func (l *leaf) sameFact(o *leaf) bool {
-	return l.beaten == o.beaten && l.far == o.far && l.path == o.path && l.text == o.text
+	return l.beaten == o.beaten && l.valuePointer == o.valuePointer && l.path == o.path && l.text == o.text
 }
 
 // The signs with which a fact enters a digest.
@@ -53,7 +53,7 @@ const add, subtract = 1, ^uint64(0)
 
 type digester struct {
 	sum  Digest
-	load func(far uint32) (string, error)
+	load func(valuePointer uint32) (string, error)
 	err  error
 }
 
@@ -67,8 +67,8 @@ func (d *digester) leaf(sign uint64, scope []byte, l *leaf) {
 		return
 	}
 	text := l.text
-	if l.far != 0 && text == "" && d.err == nil {
-		text, d.err = d.load(l.far)
+	if l.valuePointer != 0 && text == "" && d.err == nil {
+		text, d.err = d.load(l.valuePointer)
 	}
 	d.fact(sign, append(wire.AppendString(append(scope, 0), string(l.path)), text...))
 }
@@ -86,7 +86,7 @@ func (d *digester) frame(sign uint64, scope []byte, s *State) {
 	}
 	for _, h := range s.Quarantine() {
 		const quarantined = 2 // where a leaf has 0
-		held := wire.AppendUint64(h.Life.Append(append(scope, quarantined)), uint64(h.Writer))
+		held := wire.AppendUint64(h.Incarnation.Append(append(scope, quarantined)), uint64(h.Writer))
 		held = append(held, byte(h.Reason))
 		d.fact(sign, held)
 		for i := range h.leaves {

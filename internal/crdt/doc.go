@@ -43,8 +43,8 @@ type Known interface {
 	Covers(clock.Dot) bool
 }
 
-// Context is what a replica knows beyond one document's entries.
-type Context interface {
+// Outlook is what a replica knows beyond one document's entries.
+type Outlook interface {
 	Known
 	// Committed reports whether the replica's epoch holds a change.
 	Committed(clock.Dot) bool
@@ -52,16 +52,16 @@ type Context interface {
 	Verdict(txn clock.Dot) Verdict
 }
 
-// Committed is the context of a snapshot with nothing on top of it.
+// Committed is the outlook of a snapshot with nothing on top of it.
 type Committed clock.Vector
 
 // Covers implements [Known].
 func (c Committed) Covers(d clock.Dot) bool { return clock.Vector(c).Covers(d) }
 
-// Committed implements [Context].
+// Committed implements [Outlook].
 func (c Committed) Committed(d clock.Dot) bool { return c.Covers(d) }
 
-// Verdict implements [Context]. A fold leaves a transaction undecided only if it waits.
+// Verdict implements [Outlook]. A fold leaves a transaction undecided only if it waits.
 func (Committed) Verdict(clock.Dot) Verdict { return Waits }
 
 // SystemPrefix starts the keys of the swarm's own documents. It is never valid

@@ -17,11 +17,11 @@ import (
 type Kind uint8
 
 // The order of the kinds is part of the format, and the code relies on it. Those before Claim
-// have an empty path, and those from Tally on make up a counter. A kind is stored in four bits.
+// have an empty path, and those from Shard on make up a counter. A kind is stored in four bits.
 const (
 	// Create starts an incarnation.
 	Create Kind = iota
-	// End is a document's tombstone. It ends an incarnation, and its marks replace
+	// End is a document's tombstone. It ends an incarnation, and its causal context replaces
 	// the values that its writer saw in every field.
 	End
 	// Lost records that a plain creation or a transaction lost to a claim, so that
@@ -45,11 +45,11 @@ const (
 	Value
 	// Object says that the path is an object, even if it has no members.
 	Object
-	// Removal is a field's tombstone. It holds nothing; only its marks matter.
+	// Removal is a field's tombstone. It holds nothing; only its causal context matters.
 	Removal
 
-	// Tally is a shard of a counter: one writer's running total of increments.
-	Tally
+	// Shard is a part of a counter: one writer's running total of increments.
+	Shard
 	// Reset lists the totals that a set or removal of a counter saw.
 	Reset
 	// Taken lists the totals that a retry or discard took out of quarantine.
@@ -68,16 +68,16 @@ func (k Kind) class() Kind {
 }
 
 // Entry is one writer's latest word in one slot of a document. The slot is
-// (Life, Path, the class of Kind, Writer, Tag).
+// (Incarnation, Path, the class of Kind, Writer, Tag).
 type Entry struct {
-	// Life is the incarnation: the change that created the document. Entries that are about
+	// Incarnation is the change that created the document. Entries that are about
 	// no incarnation use the field to sort apart: a Claim has zero here, a Record has its transaction,
 	// a Close has just its writer, and a Lost or Settle about a transaction has a [txnGroup].
-	Life   clock.Dot
-	Path   Path
-	Writer clock.WriterID // zero if a fold wrote it
+	Incarnation clock.Dot
+	Path        Path
+	Writer      clock.WriterID // zero if a fold wrote it
 	// Tag gives a writer several slots in one field. In a guarded entry it is the
-	// Seq of the transaction's first change. In any other tally it is the Seq of
+	// Seq of the transaction's first change. In any other shard it is the Seq of
 	// the writer's last [Close]. Otherwise it is zero.
 	Tag  uint64
 	Seq  clock.Seq
@@ -85,15 +85,15 @@ type Entry struct {
 	// Value is JSON text for a Value. Other kinds keep their details here, so
 	// that storage need not know about them.
 	Value string
-	// Marks is the entry's causal context, which names what it replaces: for each
+	// CausalContext names what the entry replaces: for each
 	// writer, everything in this incarnation and path up to that change.
 	// Invariant: sorted, with one dot for each writer.
 	// Slices are shared between entries, and never changed.
-	Marks []clock.Dot
-	// Far, if not zero, says that a long Value was left on disk, and is the
+	CausalContext []clock.Dot
+	// ValuePointer, if not zero, says that a long Value was left on disk, and is the
 	// snapshot's handle for it. It is no part of an entry's encoding.
-	Far  uint32
-	Kind Kind
+	ValuePointer uint32
+	Kind         Kind
 	// Guarded entries belong to a transaction, and count only while it stands.
 	// They have slots of their own, so they hide nothing for good if it falls.
 	Guarded bool
@@ -106,9 +106,9 @@ func (e *Entry) Dot() clock.Dot { return clock.Dot{Writer: e.Writer, Seq: e.Seq}
 func (e *Entry) txn() clock.Dot { return clock.Dot{Writer: e.Writer, Seq: clock.Seq(e.Tag)} }
 
 // Waits reports whether an entry cannot show until a change that it builds on has arrived.
-func (e *Entry) Waits(ctx Context) bool {
-	lacksCreation := e.Life.Writer != 0 && !ctx.Covers(e.Life)
-	return lacksCreation || e.Guarded && ctx.Verdict(e.txn()) == Waits
+func (e *Entry) Waits(outlook Outlook) bool {
+	lacksCreation := e.Incarnation.Writer != 0 && !outlook.Covers(e.Incarnation)
+	return lacksCreation || e.Guarded && outlook.Verdict(e.txn()) == Waits
 }
 
 // together reports whether two entries have one writer and one fate: both are plain,
@@ -123,8 +123,8 @@ func txnGroup(txn clock.Dot) clock.Dot { return clock.Dot{Seq: txn.Seq} }
 
 // CompareField orders entries by incarnation and path alone.
 func CompareField(a, b *Entry) int {
-	if a.Life != b.Life {
-		return a.Life.Compare(b.Life)
+	if a.Incarnation != b.Incarnation {
+		return a.Incarnation.Compare(b.Incarnation)
 	}
 	if a.Path == b.Path { // the usual case in a large document, and far quicker to find out
 		return 0
@@ -135,10 +135,10 @@ func CompareField(a, b *Entry) int {
 // CompareSlot is the order of a document's entries, everywhere.
 func CompareSlot(a, b *Entry) int {
 	switch {
-	case a.Life.Writer != b.Life.Writer:
-		return cmp.Compare(a.Life.Writer, b.Life.Writer)
-	case a.Life.Seq != b.Life.Seq:
-		return cmp.Compare(a.Life.Seq, b.Life.Seq)
+	case a.Incarnation.Writer != b.Incarnation.Writer:
+		return cmp.Compare(a.Incarnation.Writer, b.Incarnation.Writer)
+	case a.Incarnation.Seq != b.Incarnation.Seq:
+		return cmp.Compare(a.Incarnation.Seq, b.Incarnation.Seq)
 	case a.Path != b.Path:
 		return strings.Compare(string(a.Path), string(b.Path))
 	case a.Kind.class() != b.Kind.class():
@@ -151,7 +151,7 @@ func CompareSlot(a, b *Entry) int {
 
 // AppendSlot adds bytes that two entries share just if they are in one slot.
 func AppendSlot(b []byte, e *Entry) []byte {
-	b = clock.Dot{Writer: e.Writer, Seq: clock.Seq(e.Tag)}.Append(e.Life.Append(b))
+	b = clock.Dot{Writer: e.Writer, Seq: clock.Seq(e.Tag)}.Append(e.Incarnation.Append(b))
 	return append(append(b, byte(e.Kind.class())), e.Path...)
 }
 
@@ -169,7 +169,7 @@ func join(a, b *Entry) Entry {
 	}
 	e := *b
 	if e.Kind == Removal {
-		e.Marks = joinMarks(a.Marks, b.Marks)
+		e.CausalContext = joinContexts(a.CausalContext, b.CausalContext)
 	}
 	return e
 }
@@ -233,16 +233,16 @@ func sortEntries(entries []Entry) {
 // fieldEnd is the index just past the field that entry i is in.
 func fieldEnd(entries []Entry, i int) int {
 	first := &entries[i]
-	for i++; i < len(entries) && entries[i].Path == first.Path && entries[i].Life == first.Life; {
+	for i++; i < len(entries) && entries[i].Path == first.Path && entries[i].Incarnation == first.Incarnation; {
 		i++
 	}
 	return i
 }
 
-// lifeEnd is the index just past the incarnation that entry i is in.
-func lifeEnd(entries []Entry, i int) int {
-	life := entries[i].Life
-	for i++; i < len(entries) && entries[i].Life == life; {
+// incarnationEnd is the index just past the incarnation that entry i is in.
+func incarnationEnd(entries []Entry, i int) int {
+	incarnation := entries[i].Incarnation
+	for i++; i < len(entries) && entries[i].Incarnation == incarnation; {
 		i++
 	}
 	return i

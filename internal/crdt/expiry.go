@@ -39,23 +39,23 @@ func (s *State) At(now int64) *State {
 // outlives reports whether an entry of an expired document was written after the deadline.
 // Its writer cannot have known of that deadline, so it is quarantined rather than expired.
 func (s *State) outlives(e *Entry) bool {
-	return s.expired && e.isWrite() && e.Time >= s.deadline.Deadline() && !covers(s.deadline.Marks, e.Dot())
+	return s.expired && e.isWrite() && e.Time >= s.deadline.Deadline() && !covers(s.deadline.CausalContext, e.Dot())
 }
 
 // isWrite reports whether an entry puts something in its document.
-func (e *Entry) isWrite() bool { return e.Kind.isContent() && e.Kind != Expiry || e.Kind == Tally }
+func (e *Entry) isWrite() bool { return e.Kind.isContent() && e.Kind != Expiry || e.Kind == Shard }
 
 // setExpiry gives the document a deadline, or with zero takes it away.
 func (ed *editor) setExpiry(deadline int64) {
 	ttl := max(deadline-ed.by.Time, 0) // a retry needs it, and the entry's Time may be raised
-	e := Entry{Life: ed.into, Kind: Expiry, Value: string(wire.AppendVarint(wire.AppendVarint(nil, deadline), ttl)), Time: ed.by.Time}
+	e := Entry{Incarnation: ed.into, Kind: Expiry, Value: string(wire.AppendVarint(wire.AppendVarint(nil, deadline), ttl)), Time: ed.by.Time}
 	if seen := ed.latestExpiry(); seen != nil {
 		e.Time = max(e.Time, seen.Time+1)
 	}
 	// A faster clock may have written what we see. That must not pass for a write after the deadline.
 	for i := 0; i < len(ed.entries) && deadline != 0; i++ {
 		if seen := &ed.entries[i]; seen.Time >= deadline && seen.isWrite() && ed.inForce(i) {
-			e.Marks = raise(e.Marks, seen.Dot())
+			e.CausalContext = raise(e.CausalContext, seen.Dot())
 		}
 	}
 	ed.emit(e)

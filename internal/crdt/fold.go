@@ -7,12 +7,12 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
-// Folding is what a fold knows beyond one document's entries. It is a [Context].
+// Folding is what a fold knows beyond one document's entries. It is a [Outlook].
 type Folding struct {
 	// Parent is the cut of the snapshot that is being folded into, and Cut is the new one.
 	Parent, Cut clock.Vector
-	// Eras and Verdicts follow from the entries under [TxnPrefix] that the cut covers.
-	Eras Eras
+	// Closes and Verdicts follow from the entries under [TxnPrefix] that the cut covers.
+	Closes Closes
 	Verdicts
 	// Time is the epoch's agreed time, in Unix milliseconds, or zero if it has none.
 	Time int64
@@ -21,7 +21,7 @@ type Folding struct {
 // Covers implements [Known].
 func (f *Folding) Covers(d clock.Dot) bool { return f.Cut.Covers(d) }
 
-// Committed implements [Context].
+// Committed implements [Outlook].
 func (f *Folding) Committed(d clock.Dot) bool { return f.Parent.Covers(d) }
 
 // clockSlack is how far past the epoch's time a timestamp may be before the fold pulls
@@ -44,8 +44,8 @@ func (s *State) Fold(dst, entries []Entry, at *Folding) []Entry {
 	f := folder{State: s, at: at, out: slices.Grow(dst[:0], len(entries))}
 	f.waiting = s.hasWaiting()
 	f.keepClaims()
-	for i := range f.lives {
-		f.foldLife(&f.lives[i])
+	for i := range f.incarnations {
+		f.foldIncarnation(&f.incarnations[i])
 	}
 	f.undecidedAndFallen()
 	f.settles()
@@ -74,9 +74,9 @@ func (s *State) expire(at *Folding) {
 	for _, l := range s.roots {
 		ed.end(l, false)
 	}
-	for i := range s.lives { // a creation that lost to this one must not stand in its place
-		if l := &s.lives[i]; s.lostToRoot(l) {
-			ed.emit(Entry{Life: l.id, Kind: Lost})
+	for i := range s.incarnations { // a creation that lost to this one must not stand in its place
+		if l := &s.incarnations[i]; s.lostToRoot(l) {
+			ed.emit(Entry{Incarnation: l.id, Kind: Lost})
 		}
 	}
 	s.weigh(Join(nil, s.entries, Squash(ed.out)), at)
@@ -96,7 +96,7 @@ type folder struct {
 // keep carries over an entry that is in force, and is now final.
 func (f *folder) keep(e Entry) {
 	// These kinds can be several to a writer and field, so they keep their own slots.
-	ownSlot := e.Kind == Tally || e.Kind == Taken || e.Kind == Settle || e.Kind == End
+	ownSlot := e.Kind == Shard || e.Kind == Taken || e.Kind == Settle || e.Kind == End
 	if e.Guarded && !ownSlot {
 		e.Tag = 0
 	}
@@ -105,7 +105,7 @@ func (f *folder) keep(e Entry) {
 }
 
 // awaitsLosers reports whether a delete saw rivals lose that the cut does not hold.
-func (f *folder) awaitsLosers(l *life) bool {
+func (f *folder) awaitsLosers(l *incarnation) bool {
 	for end := range f.ends(l) {
 		if !allKnown(endingOf(end).unshown, f.at) {
 			return true
@@ -115,13 +115,13 @@ func (f *folder) awaitsLosers(l *life) bool {
 }
 
 // mayYetBeClaimed reports whether a claim on an incarnation that arrives later will be judged on its merits.
-func (f *folder) mayYetBeClaimed(l *life) bool {
+func (f *folder) mayYetBeClaimed(l *incarnation) bool {
 	return l.fate == standing || f.awaitsLosers(l) || f.isAwaited(l)
 }
 
 // keepClaims keeps the claims that later ones must have seen.
 func (f *folder) keepClaims() {
-	if len(f.entries) == 0 || f.entries[0].Life != (clock.Dot{}) {
+	if len(f.entries) == 0 || f.entries[0].Incarnation != (clock.Dot{}) {
 		return
 	}
 	taken := map[Path]bool{}
@@ -131,7 +131,7 @@ func (f *folder) keepClaims() {
 			continue
 		}
 		h := holderOf(e)
-		if l := f.life(h.life); l != nil && !h.released && f.mayYetBeClaimed(l) {
+		if l := f.incarnation(h.incarnation); l != nil && !h.released && f.mayYetBeClaimed(l) {
 			taken[e.Path] = true
 			f.keep(*e)
 		}
@@ -139,8 +139,8 @@ func (f *folder) keepClaims() {
 	f.out = inSlotOrder(f.out)
 }
 
-// foldLife folds the entries of one incarnation that are in force.
-func (f *folder) foldLife(l *life) {
+// foldIncarnation folds the entries of one incarnation that are in force.
+func (f *folder) foldIncarnation(l *incarnation) {
 	start := len(f.out)
 	needed := l.fate == standing || f.awaitsLosers(l)
 	var expiry, touch *Entry
@@ -156,7 +156,7 @@ func (f *folder) foldLife(l *life) {
 		case !f.inForce(lo):
 		case e.Kind == End:
 			f.keep(*e)
-			needed = needed || !allKnown(e.Marks, f.at)
+			needed = needed || !allKnown(e.CausalContext, f.at)
 		case l.fate == standing && e.Kind == Expiry && live:
 			if later(e, expiry) {
 				expiry = e
@@ -173,7 +173,7 @@ func (f *folder) foldLife(l *life) {
 		}
 	}
 	if l.fate == lost {
-		f.out = append(f.out, Entry{Life: l.id, Kind: Lost})
+		f.out = append(f.out, Entry{Incarnation: l.id, Kind: Lost})
 	}
 	for _, e := range [...]*Entry{touch, expiry} {
 		if e != nil {
@@ -193,21 +193,21 @@ func (f *folder) foldLife(l *life) {
 	if !needed && len(f.out) == head && f.at.Covers(l.id) {
 		f.out = f.out[:start]
 		if l.fate == lost && len(f.roots) > 0 { // so that a late edit is listed for the right reason
-			f.out = append(f.out, Entry{Life: l.id, Kind: Lost})
+			f.out = append(f.out, Entry{Incarnation: l.id, Kind: Lost})
 		}
 	}
 }
 
 // field folds the entries from lo to hi, which share a path.
-func (f *folder) field(l *life, lo, hi int) {
-	if e := &f.entries[lo]; hi-lo == 1 && e.Kind.class() == Value && len(e.Marks) == 0 {
+func (f *folder) field(l *incarnation, lo, hi int) {
+	if e := &f.entries[lo]; hi-lo == 1 && e.Kind.class() == Value && len(e.CausalContext) == 0 {
 		if f.isLive(lo) {
 			f.keep(*e)
 		}
 		return
 	}
-	// Marks are kept only while what they name is still to come, or to be judged. They
-	// all go into one tombstone, since runs and single changes may hold them differently.
+	// A causal context is kept only while what it names is still to come, or to be judged. All
+	// go into one tombstone, since runs and single changes may hold them differently.
 	var pending []clock.Dot
 	for i := lo; i < hi; i++ {
 		e := f.entries[i]
@@ -215,7 +215,7 @@ func (f *folder) field(l *life, lo, hi int) {
 		if !f.inForce(i) || !isValue && e.Kind != Removal {
 			continue
 		}
-		for _, m := range e.Marks {
+		for _, m := range e.CausalContext {
 			if !f.at.Covers(m) {
 				pending = raise(pending, m)
 			}
@@ -225,12 +225,12 @@ func (f *folder) field(l *life, lo, hi int) {
 			pending = f.nameUndecided(pending, lo, hi, clock.Dot{Writer: e.Writer, Seq: e.Seq - 1})
 		}
 		if isValue && f.isLive(i) {
-			e.Marks = nil
+			e.CausalContext = nil
 			f.keep(e)
 		}
 	}
 	if len(pending) > 0 {
-		f.out = append(f.out, Entry{Life: l.id, Path: f.entries[lo].Path, Kind: Removal, Marks: pending})
+		f.out = append(f.out, Entry{Incarnation: l.id, Path: f.entries[lo].Path, Kind: Removal, CausalContext: pending})
 	}
 	if !f.isCounter(hi) {
 		return
@@ -242,33 +242,33 @@ func (f *folder) field(l *life, lo, hi int) {
 	}
 }
 
-// nameUndecided adds to marks the waiting entries from lo to hi that m covers.
-func (f *folder) nameUndecided(marks []clock.Dot, lo, hi int, m clock.Dot) []clock.Dot {
+// nameUndecided adds to a context the waiting entries from lo to hi that m covers.
+func (f *folder) nameUndecided(context []clock.Dot, lo, hi int, m clock.Dot) []clock.Dot {
 	for i := lo; i < hi && f.waiting; i++ {
 		if e := &f.entries[i]; f.status[i].verdict == Waits && e.Writer == m.Writer && e.Seq <= m.Seq {
-			marks = raise(marks, e.Dot())
+			context = raise(context, e.Dot())
 		}
 	}
-	return marks
+	return context
 }
 
-// isClosed reports whether a tally that is in force can grow no more.
-func (f *Folding) isClosed(tally *Entry) bool {
-	return tally.Writer == 0 || tally.Guarded || tally.Tag < f.Eras[tally.Writer]
+// isClosed reports whether a shard that is in force can grow no more.
+func (f *Folding) isClosed(shard *Entry) bool {
+	return shard.Writer == 0 || shard.Guarded || shard.Tag < f.Closes[shard.Writer]
 }
 
 // standingCounter adds the closed totals into the sum. The sum stays even when a removal
 // has taken all of it, since a set that arrives late will subtract what it saw.
 func (f *folder) standingCounter(lo, hi int) {
 	taken := f.unite(lo, hi, func(i int) bool { return f.entries[i].Kind == Taken && f.inForce(i) })
-	sum := Entry{Life: f.entries[lo].Life, Path: f.entries[lo].Path, Kind: Tally}
+	sum := Entry{Incarnation: f.entries[lo].Incarnation, Path: f.entries[lo].Path, Kind: Shard}
 	sumAt := len(f.out)
 	var added amount
 	var summed sighting
 	for i := lo; i < hi; i++ {
 		e := &f.entries[i]
 		switch {
-		case e.Kind != Tally || !f.inForce(i):
+		case e.Kind != Shard || !f.inForce(i):
 		case f.isLive(i) && f.at.isClosed(e) && (e.Writer == 0 || taken.of(e).count == 0):
 			added = added.plus(total(e))
 			sum.Time = max(sum.Time, e.Time)
@@ -302,7 +302,7 @@ func (f *folder) standingCounter(lo, hi int) {
 				}
 				v.sum = v.sum.plus(r.amount)
 			}
-			_, kept := findSlot(f.entries[lo:hi], &Entry{Life: e.Life, Path: e.Path, Kind: Tally, Writer: r.Writer, Tag: r.tag})
+			_, kept := findSlot(f.entries[lo:hi], &Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: Shard, Writer: r.Writer, Tag: r.tag})
 			return joined || !kept && f.at.Covers(r.Dot)
 		})
 		e.Value = v.encode()
@@ -312,26 +312,26 @@ func (f *folder) standingCounter(lo, hi int) {
 
 // endedCounter keeps a counter of an incarnation that does not stand as it is, so that
 // its increments keep their writers' names, until none is left and none can come.
-func (f *folder) endedCounter(l *life, lo, hi int) {
+func (f *folder) endedCounter(l *incarnation, lo, hi int) {
 	seen := f.unite(lo, hi, f.inForce)
 	spent := l.fate != orphaned && !slices.ContainsFunc(seen.open, func(r reading) bool { return !f.at.Covers(r.Dot) })
 	for i := lo; i < hi && spent; i++ {
 		e := &f.entries[i]
-		if e.Kind == Tally && f.inForce(i) {
+		if e.Kind == Shard && f.inForce(i) {
 			spent = f.at.isClosed(e) && total(e).count <= seen.of(e).count
-		} else if e.Kind == Tally {
+		} else if e.Kind == Shard {
 			spent = f.status[i].verdict == Falls
 		}
 	}
 	for i := lo; i < hi && !spent; i++ {
 		e := f.entries[i]
-		if e.Kind < Tally || !f.inForce(i) {
+		if e.Kind < Shard || !f.inForce(i) {
 			continue
 		}
 		if e.Kind == Reset && e.Guarded { // every sighting counts here, so none may overwrite another
 			e.Kind = Taken
 		}
-		if e.Kind != Tally {
+		if e.Kind != Shard {
 			e.Value = f.withoutLostTotals(&e, lo, hi)
 		} else if l.fate == orphaned && e.Writer != 0 && !e.Guarded {
 			f.keep(orphanMark(&e))
@@ -345,7 +345,7 @@ func (f *folder) endedCounter(l *life, lo, hi int) {
 func (f *folder) withoutLostTotals(e *Entry, lo, hi int) string {
 	v := sightingOf(e)
 	v.open = slices.DeleteFunc(v.open, func(r reading) bool {
-		_, held := findSlot(f.entries[lo:hi], &Entry{Life: e.Life, Path: e.Path, Kind: Tally, Writer: r.Writer, Tag: r.tag})
+		_, held := findSlot(f.entries[lo:hi], &Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: Shard, Writer: r.Writer, Tag: r.tag})
 		return !held && f.at.Covers(r.Dot) && !f.at.Committed(r.Dot)
 	})
 	return v.encode()
@@ -382,16 +382,16 @@ func (f *folder) undecidedAndFallen() {
 		fell := st.verdict == Falls
 		if f.outlasts(i) {
 			if fell {
-				e.Marks = nil
+				e.CausalContext = nil
 			}
-		} else if fell && e.Kind == Tally && f.keepsCounter(&e) {
+		} else if fell && e.Kind == Shard && f.keepsCounter(&e) {
 			// A set may have seen these increments while they stood. If it arrives later and
 			// finds them gone, it takes them to be part of the sum. So they stay, settled.
-			settled = append(settled, Entry{Life: txnGroup(e.txn()), Kind: Settle, Writer: e.Writer, Seq: e.Seq, Value: settling{upto: e.Dot()}.encode()})
+			settled = append(settled, Entry{Incarnation: txnGroup(e.txn()), Kind: Settle, Writer: e.Writer, Seq: e.Seq, Value: settling{upto: e.Dot()}.encode()})
 		} else if fell && f.mayBeBuiltOn(i) {
 			// A claim that rests on this edit may be yet to come, and must find that it fell.
 			// So a trace stays, of a kind that the quarantine does not list.
-			e = Entry{Life: e.Life, Kind: Lost, Writer: e.Writer, Tag: e.Tag, Guarded: true, Seq: e.Seq}
+			e = Entry{Incarnation: e.Incarnation, Kind: Lost, Writer: e.Writer, Tag: e.Tag, Guarded: true, Seq: e.Seq}
 		} else {
 			continue
 		}
@@ -412,7 +412,7 @@ func (f *folder) undecidedAndFallen() {
 func (f *folder) mayBeBuiltOn(i int) bool {
 	e := &f.entries[i]
 	isEdit := e.Kind == Value || e.Kind == Removal || e.Kind == End || e.Kind == Lost
-	if l := f.life(e.Life); !isEdit || l == nil || l.fate != standing {
+	if l := f.incarnation(e.Incarnation); !isEdit || l == nil || l.fate != standing {
 		return false
 	}
 	return !f.claimedByItsTxn(e)
@@ -427,7 +427,7 @@ func (f *folder) verdictsOn(fallen []int32) []Entry {
 	q, entries := f.gather(false), make([]Entry, len(fallen))
 	for i, guard := range fallen {
 		txn := f.guards.list[guard].id
-		entries[i] = Entry{Life: txnGroup(txn), Kind: Lost, Writer: txn.Writer}
+		entries[i] = Entry{Incarnation: txnGroup(txn), Kind: Lost, Writer: txn.Writer}
 		if at := q.ofGuard[guard]; at != 0 {
 			entries[i].Value = string([]byte{byte(q.held[at-1].Reason)})
 		}
@@ -435,12 +435,12 @@ func (f *folder) verdictsOn(fallen []int32) []Entry {
 	return entries
 }
 
-// keepsCounter reports whether anything may yet be counted in a tally's field.
-func (f *folder) keepsCounter(tally *Entry) bool {
-	if l := f.life(tally.Life); l != nil && (l.fate == standing || l.fate == orphaned) {
+// keepsCounter reports whether anything may yet be counted in a shard's field.
+func (f *folder) keepsCounter(shard *Entry) bool {
+	if l := f.incarnation(shard.Incarnation); l != nil && (l.fate == standing || l.fate == orphaned) {
 		return true
 	}
-	return slices.ContainsFunc(f.out, func(e Entry) bool { return !e.Guarded && e.Kind >= Tally && CompareField(&e, tally) == 0 })
+	return slices.ContainsFunc(f.out, func(e Entry) bool { return !e.Guarded && e.Kind >= Shard && CompareField(&e, shard) == 0 })
 }
 
 // settles keeps a retry or discard for as long as a repeat of it could find anything.
@@ -457,13 +457,13 @@ func (f *folder) settles() {
 				if o := &f.out[k]; o.Guarded {
 					kept[heldID{txnGroup(o.txn()), o.Writer}] = true
 				} else {
-					kept[heldID{life: o.Life}] = true
+					kept[heldID{incarnation: o.Incarnation}] = true
 				}
 			}
 		}
 		upto := settlingOf(e).upto
-		inLife := e.Life.Writer != 0 && kept[heldID{life: e.Life}]
-		if inLife || kept[heldID{e.Life, upto.Writer}] || !f.at.Covers(upto) {
+		inIncarnation := e.Incarnation.Writer != 0 && kept[heldID{incarnation: e.Incarnation}]
+		if inIncarnation || kept[heldID{e.Incarnation, upto.Writer}] || !f.at.Covers(upto) {
 			f.keep(*e)
 		}
 	}

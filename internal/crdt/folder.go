@@ -32,14 +32,14 @@ type Folder struct {
 
 // Fold merges a document's changes into the entries that the parent snapshot has for it.
 // Load fetches a long value of those. The result is valid until the next call.
-func (f *Folder) Fold(key string, old, changes []Entry, at *Folding, load func(far uint32) (string, error)) (Folded, error) {
+func (f *Folder) Fold(key string, old, changes []Entry, at *Folding, load func(valuePointer uint32) (string, error)) (Folded, error) {
 	if folded, ok := f.foldPlain(key, old, changes, at); ok {
 		return folded, nil
 	}
 	return f.foldAny(key, old, changes, at, load)
 }
 
-func (f *Folder) foldAny(key string, old, changes []Entry, at *Folding, load func(far uint32) (string, error)) (Folded, error) {
+func (f *Folder) foldAny(key string, old, changes []Entry, at *Folding, load func(valuePointer uint32) (string, error)) (Folded, error) {
 	f.joined = Join(f.joined[:0], old, changes)
 	f.out = f.after.Fold(f.out, f.joined, at)
 	state := f.after.Resolve(f.out, Committed(at.Cut))
@@ -54,7 +54,7 @@ func (f *Folder) foldPlain(key string, old, changes []Entry, at *Folding) (_ Fol
 	if len(old) == 0 || old[0].Kind != Create || strings.HasPrefix(key, SystemPrefix) {
 		return Folded{}, false
 	}
-	if !arePlain(old, &old[0], at) || !arePlain(changes, &old[0], at) || len(old[0].Marks) > 0 {
+	if !arePlain(old, &old[0], at) || !arePlain(changes, &old[0], at) || len(old[0].CausalContext) > 0 {
 		return Folded{}, false
 	}
 	f.out = append(f.out[:0], old[0])
@@ -82,11 +82,11 @@ func arePlain(entries []Entry, creation *Entry, at *Folding) bool {
 		limit = at.Time + clockSlack
 	}
 	for i := range entries {
-		if e := &entries[i]; e.Life != creation.Life || e.Guarded || e.Time > limit {
+		if e := &entries[i]; e.Incarnation != creation.Incarnation || e.Guarded || e.Time > limit {
 			return false
 		}
 	}
-	return creation.Life.Writer != 0
+	return creation.Incarnation.Writer != 0
 }
 
 // cutPath takes the leading entries that have a path.
@@ -101,9 +101,9 @@ func cutPath(entries []Entry, path Path) (field, rest []Entry) {
 // foldField folds the edits to a field into what it was, and reports whether the short cut applies.
 func (f *Folder) foldField(was, edits []Entry, hasMembers bool, at *Folding) bool {
 	first := &was[0]
-	isCounter := was[len(was)-1].Kind == Tally || len(edits) > 0 && edits[0].Kind == Tally
+	isCounter := was[len(was)-1].Kind == Shard || len(edits) > 0 && edits[0].Kind == Shard
 	switch {
-	case len(first.Marks) > 0 || hasMembers && (first.Kind != Object || isCounter):
+	case len(first.CausalContext) > 0 || hasMembers && (first.Kind != Object || isCounter):
 		return false
 	case isCounter:
 		return f.foldCounter(was, edits, at)
@@ -113,7 +113,7 @@ func (f *Folder) foldField(was, edits []Entry, hasMembers bool, at *Folding) boo
 		f.out = append(f.out, *first)
 		return true
 	}
-	return first.Kind == Value && first.Far == 0 && f.foldValue(was, edits, at)
+	return first.Kind == Value && first.ValuePointer == 0 && f.foldValue(was, edits, at)
 }
 
 // foldValue keeps the one value that no other names.
@@ -125,7 +125,7 @@ func (f *Folder) foldValue(was, edits []Entry, at *Folding) bool {
 		if e := &values[i]; e.Kind != Value || e.Tag != 0 || e.Writer == 0 {
 			return false
 		}
-		for _, m := range values[i].Marks {
+		for _, m := range values[i].CausalContext {
 			// Each writer has one value, and they are in the order of their writers.
 			found := 0
 			for n := len(values); n > 1; n -= n / 2 {
@@ -138,7 +138,7 @@ func (f *Folder) foldValue(was, edits []Entry, at *Folding) bool {
 				f.named[found] = true
 			}
 			if target.Dot() != m && !at.Covers(m) {
-				return false // the fold must keep this mark
+				return false // the fold must keep this causal context
 			}
 		}
 	}
@@ -147,7 +147,7 @@ func (f *Folder) foldValue(was, edits []Entry, at *Folding) bool {
 		return false
 	}
 	e := values[winner]
-	e.Marks = nil
+	e.CausalContext = nil
 	f.out = append(f.out, e)
 	f.digest.replace(f.scope, e.Path, was[0].Value, e.Value)
 	return true
@@ -157,7 +157,7 @@ func (f *Folder) foldValue(was, edits []Entry, at *Folding) bool {
 func (f *Folder) foldCounter(was, edits []Entry, at *Folding) bool {
 	var start amount
 	totals := was
-	if first := &was[0]; first.Kind != Tally {
+	if first := &was[0]; first.Kind != Shard {
 		n, isInteger := integer(first.Value)
 		if first.Kind != Value || !isInteger {
 			return false
@@ -175,7 +175,7 @@ func (f *Folder) foldCounter(was, edits []Entry, at *Folding) bool {
 	}
 
 	f.joined = Join(f.joined[:0], totals, edits)
-	sum, sumAt := Entry{Life: was[0].Life, Path: was[0].Path, Kind: Tally}, len(f.out)
+	sum, sumAt := Entry{Incarnation: was[0].Incarnation, Path: was[0].Path, Kind: Shard}, len(f.out)
 	var added amount
 	for i := range f.joined {
 		e := &f.joined[i]
@@ -207,7 +207,7 @@ func (f *Folder) foldCounter(was, edits []Entry, at *Folding) bool {
 	return true
 }
 
-// isPlainTotal reports whether an entry is a Tally with no marks, and some increments.
+// isPlainTotal reports whether an entry is a Shard with no causal context, and some increments.
 func isPlainTotal(e *Entry) bool {
-	return e.Kind == Tally && len(e.Marks) == 0 && total(e).count > 0
+	return e.Kind == Shard && len(e.CausalContext) == 0 && total(e).count > 0
 }

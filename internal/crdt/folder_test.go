@@ -30,20 +30,20 @@ func foldBothWays(t *testing.T, key string, old, changes []Entry, at *Folding) [
 // to give up is met. Many are not what any writer would have made.
 func TestTheShortCutAgreesWithTheLongWay(t *testing.T) {
 	const documents = 100_000
-	life := clock.Dot{Writer: 1, Seq: 1}
+	incarnation := clock.Dot{Writer: 1, Seq: 1}
 	paths := []Path{"\x00a", "\x00a\x00x", "\x00b", "\x00n"}
 	shortCuts := 0
 	for seed := range uint64(documents) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		rarely := func() bool { return random.IntN(60) == 0 }
-		at := &Folding{Parent: clock.Vector{}, Cut: clock.Vector{}, Eras: Eras{}, Time: 1000 * random.Int64N(2)}
+		at := &Folding{Parent: clock.Vector{}, Cut: clock.Vector{}, Closes: Closes{}, Time: 1000 * random.Int64N(2)}
 		for w := range clock.WriterID(8) {
 			at.Parent[w+1], at.Cut[w+1] = 10, 20
-			at.Eras[w+1] = random.Uint64N(3)
+			at.Closes[w+1] = random.Uint64N(3)
 		}
 		writer := func() clock.WriterID { return clock.WriterID(1 + random.IntN(8)) }
 		entry := func(path Path, kind Kind, after clock.Seq) Entry {
-			e := Entry{Life: life, Path: path, Kind: kind, Writer: writer(), Seq: after + 1 + clock.Seq(random.IntN(10)), Time: random.Int64N(1000)}
+			e := Entry{Incarnation: incarnation, Path: path, Kind: kind, Writer: writer(), Seq: after + 1 + clock.Seq(random.IntN(10)), Time: random.Int64N(1000)}
 			switch {
 			case rarely():
 				e.Kind = Kind(random.IntN(int(Kinds)))
@@ -52,22 +52,22 @@ func TestTheShortCutAgreesWithTheLongWay(t *testing.T) {
 			case rarely():
 				e.Guarded, e.Tag = true, uint64(e.Seq)
 			case rarely():
-				e.Life.Writer = writer()
+				e.Incarnation.Writer = writer()
 			case rarely():
-				e.Marks = []clock.Dot{{Writer: writer(), Seq: 15 + clock.Seq(random.IntN(10))}}
+				e.CausalContext = []clock.Dot{{Writer: writer(), Seq: 15 + clock.Seq(random.IntN(10))}}
 			}
 			if e.Kind == Value {
 				e.Value = []string{"0", "-0", "7", "9223372036854775807", `"text"`}[random.IntN(5)]
-			} else if e.Kind == Tally {
+			} else if e.Kind == Shard {
 				e.Tag = max(e.Tag, random.Uint64N(2))
-				e.Value = string(AppendTally(nil, uint64(random.IntN(40)), random.Int64N(9)-4))
+				e.Value = string(AppendShard(nil, uint64(random.IntN(40)), random.Int64N(9)-4))
 			} else if e.Kind < Claim {
 				e.Path = ""
 			}
 			return e
 		}
 
-		old := []Entry{{Life: life, Kind: Create, Writer: life.Writer, Seq: life.Seq}}
+		old := []Entry{{Incarnation: incarnation, Kind: Create, Writer: incarnation.Writer, Seq: incarnation.Seq}}
 		var changes []Entry
 		for _, path := range paths {
 			last := entry(path, Value, 0)
@@ -75,7 +75,7 @@ func TestTheShortCutAgreesWithTheLongWay(t *testing.T) {
 				last.Kind, last.Path = Object, path
 				last.Value = ""
 			} else if last.Kind == Value && rarely() {
-				last.Value, last.Far = "", 1
+				last.Value, last.ValuePointer = "", 1
 			}
 			if path != paths[3] && !rarely() || random.IntN(2) == 0 {
 				old = append(old, last)
@@ -83,16 +83,16 @@ func TestTheShortCutAgreesWithTheLongWay(t *testing.T) {
 			switch {
 			case path == paths[3] || rarely():
 				for range random.IntN(3) {
-					old = append(old, entry(path, Tally, 0))
+					old = append(old, entry(path, Shard, 0))
 				}
 				for range random.IntN(9) {
-					changes = append(changes, entry(path, Tally, 10))
+					changes = append(changes, entry(path, Shard, 10))
 				}
 			case path != paths[0] || rarely():
 				for range random.IntN(4) {
 					e := entry(path, Value, 10)
-					if e.Writer != last.Writer && e.Marks == nil && !rarely() {
-						e.Marks = []clock.Dot{last.Dot()}
+					if e.Writer != last.Writer && e.CausalContext == nil && !rarely() {
+						e.CausalContext = []clock.Dot{last.Dot()}
 					}
 					changes, last = append(changes, e), e
 				}

@@ -52,9 +52,9 @@ func (g *guards) slot(id clock.Dot) *int32 {
 
 // applyVerdicts gives each guarded entry its transaction's verdict.
 func (s *State) applyVerdicts() {
-	for i := 0; i < len(s.entries) && s.entries[i].Life.Writer == 0; i++ {
+	for i := 0; i < len(s.entries) && s.entries[i].Incarnation.Writer == 0; i++ {
 		if e := &s.entries[i]; e.Kind == Lost && e.Tag == 0 {
-			at := s.guards.position(clock.Dot{Writer: e.Writer, Seq: e.Life.Seq}, 2*len(s.entries))
+			at := s.guards.position(clock.Dot{Writer: e.Writer, Seq: e.Incarnation.Seq}, 2*len(s.entries))
 			s.guards.list[at].lost = int32(i + 1)
 		}
 	}
@@ -80,10 +80,10 @@ func (s *State) applyVerdicts() {
 
 // verdictOf prefers the verdict that a fold has left in the document.
 func (s *State) verdictOf(g *guard) Verdict {
-	if g.lost != 0 && s.ctx.Committed(g.id) {
+	if g.lost != 0 && s.outlook.Committed(g.id) {
 		return Falls
 	}
-	return s.ctx.Verdict(g.id)
+	return s.outlook.Verdict(g.id)
 }
 
 // mayYetStand reports whether entry i belongs to a transaction that has fallen, but not for good.
@@ -92,7 +92,7 @@ func (s *State) mayYetStand(i int) bool {
 	if s.status[i].verdict != Falls {
 		return false
 	}
-	return s.guards.list[s.status[i].guard].lost == 0 || !s.ctx.Committed(s.entries[i].Dot())
+	return s.guards.list[s.status[i].guard].lost == 0 || !s.outlook.Committed(s.entries[i].Dot())
 }
 
 // isSettling reports whether a transaction retries or discards one of the document's quarantine entries.

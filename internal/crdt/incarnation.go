@@ -24,8 +24,8 @@ const (
 	lost
 )
 
-// life is the entries that share one Life.
-type life struct {
+// incarnation is the entries that share one Incarnation.
+type incarnation struct {
 	id      clock.Dot
 	lo, hi  int    // its entries
 	created *Entry // nil before the creation arrives, and after a fold forgets it
@@ -43,7 +43,7 @@ type ending struct {
 	claimed bool // the delete or put was conditional
 	expired bool // the document's time had run out
 	// unshown lists changes that the writer held but did not show, because their
-	// transactions waited or had fallen. The End's marks do not replace those.
+	// transactions waited or had fallen. The End's causal context does not replace those.
 	unshown []clock.Dot
 }
 
@@ -75,13 +75,13 @@ func (k Kind) isContent() bool {
 	return k == Create || k == Touch || k == Expiry || k == Value || k == Object
 }
 
-// weighLife applies the marks among the entries from lo to hi, and adds their incarnation.
-func (s *State) weighLife(lo, hi int) {
-	l := life{id: s.entries[lo].Life, lo: lo, hi: hi}
+// weighIncarnation applies the causal contexts of the entries from lo to hi, and adds their incarnation.
+func (s *State) weighIncarnation(lo, hi int) {
+	l := incarnation{id: s.entries[lo].Incarnation, lo: lo, hi: hi}
 	for i := lo; i < hi; {
 		end := fieldEnd(s.entries, i)
 		if end-i > 1 && s.entries[i].Path != "" {
-			s.applyMarks(i, end)
+			s.applyContexts(i, end)
 		}
 		i = end
 	}
@@ -101,7 +101,7 @@ func (s *State) weighLife(lo, hi int) {
 		}
 	}
 	// A writer's word that a creation lost is overruled by an epoch in which it stood.
-	final := l.created != nil && !l.created.Guarded && s.ctx.Committed(l.id)
+	final := l.created != nil && !l.created.Guarded && s.outlook.Committed(l.id)
 	switch {
 	case foundLost:
 		l.fate = lost
@@ -109,7 +109,7 @@ func (s *State) weighLife(lo, hi int) {
 		l.fate = deleted
 	case sawLost && !final:
 		l.fate = lost
-	case l.created == nil && s.ctx.Covers(l.id):
+	case l.created == nil && s.outlook.Covers(l.id):
 		l.fate = deleted // only an incarnation that has ended is ever forgotten
 	case l.created == nil || s.status[lo].verdict == Waits:
 		l.fate = orphaned
@@ -120,12 +120,12 @@ func (s *State) weighLife(lo, hi int) {
 	default:
 		l.fate = standing
 	}
-	s.lives = append(s.lives, l)
+	s.incarnations = append(s.incarnations, l)
 }
 
 // outlivesRetry reports whether an incarnation was created by a retry that turned out
 // to be a repeat, and has since been written to. Those writes raced nothing.
-func (s *State) outlivesRetry(l *life) bool {
+func (s *State) outlivesRetry(l *incarnation) bool {
 	if !s.isSettling(l.created.txn()) {
 		return false
 	}
@@ -138,13 +138,13 @@ func (s *State) outlivesRetry(l *life) bool {
 }
 
 // applyEnd replaces the values that the End at i saw.
-func (s *State) applyEnd(l *life, i int) {
+func (s *State) applyEnd(l *incarnation, i int) {
 	end := &s.entries[i]
 	unshown := endingOf(end).unshown
 	for j := l.lo; j < l.hi; j++ {
 		e := &s.entries[j]
 		switch {
-		case !e.Kind.isContent() || !covers(end.Marks, e.Dot()) || slices.Contains(unshown, e.Dot()):
+		case !e.Kind.isContent() || !covers(end.CausalContext, e.Dot()) || slices.Contains(unshown, e.Dot()):
 		case together(end, e):
 			s.wearDown(j, removed)
 		case !s.inForce(i) || !s.inForce(j):
@@ -160,14 +160,14 @@ func (s *State) applyEnd(l *life, i int) {
 // if damage has destroyed the delete between them, and then the later must win.
 func (s *State) chooseRoots() {
 	winner := -1
-	for i := range s.lives {
-		l := &s.lives[i]
-		if l.fate == standing && l.created.Value == exclusive && (winner < 0 || later(l.created, s.lives[winner].created)) {
+	for i := range s.incarnations {
+		l := &s.incarnations[i]
+		if l.fate == standing && l.created.Value == exclusive && (winner < 0 || later(l.created, s.incarnations[winner].created)) {
 			winner = i
 		}
 	}
-	for i := range s.lives {
-		switch l := &s.lives[i]; {
+	for i := range s.incarnations {
+		switch l := &s.incarnations[i]; {
 		case l.fate != standing:
 		case winner < 0 || i == winner:
 			s.roots = append(s.roots, l)
@@ -177,16 +177,16 @@ func (s *State) chooseRoots() {
 	}
 }
 
-func (s *State) life(id clock.Dot) *life {
-	i, found := slices.BinarySearchFunc(s.lives, id, func(l life, id clock.Dot) int { return l.id.Compare(id) })
+func (s *State) incarnation(id clock.Dot) *incarnation {
+	i, found := slices.BinarySearchFunc(s.incarnations, id, func(l incarnation, id clock.Dot) int { return l.id.Compare(id) })
 	if !found {
 		return nil
 	}
-	return &s.lives[i]
+	return &s.incarnations[i]
 }
 
 // firmestEnds returns an incarnation's Ends that cannot fall, or if there are none, all that are in force.
-func (s *State) firmestEnds(l *life) []*Entry {
+func (s *State) firmestEnds(l *incarnation) []*Entry {
 	var firm []*Entry
 	for i := l.lo; i < l.hi && s.entries[i].Kind <= End; i++ {
 		if s.entries[i].Kind == End && !s.status[i].mayFall {
@@ -200,7 +200,7 @@ func (s *State) firmestEnds(l *life) []*Entry {
 }
 
 // ends yields the Ends of an incarnation that are in force.
-func (s *State) ends(l *life) func(yield func(*Entry) bool) {
+func (s *State) ends(l *incarnation) func(yield func(*Entry) bool) {
 	return func(yield func(*Entry) bool) {
 		for i := l.lo; i < l.hi && s.entries[i].Kind <= End; i++ {
 			if s.entries[i].Kind == End && s.inForce(i) && !yield(&s.entries[i]) {

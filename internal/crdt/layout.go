@@ -6,10 +6,10 @@ import (
 )
 
 // cell is one thing that competes for a place in the document: a live Value or Object,
-// a Reset that removed a counter, or a Tally that stands for all unseen increments.
+// a Reset that removed a counter, or a Shard that stands for all unseen increments.
 type cell struct {
 	*Entry
-	added amount // of a Tally
+	added amount // of a Shard
 }
 
 // leaf is one thing to show: a value, or the start of an object.
@@ -17,10 +17,10 @@ type leaf struct {
 	path Path
 	// from is the entry behind it: for an object the latest, and for a counter the
 	// set if there is one.
-	from *Entry
-	text string // JSON; empty if the value is far
-	far  uint32
-	form form
+	from         *Entry
+	text         string // JSON; empty if the value was left on disk
+	valuePointer uint32
+	form         form
 	// beaten leaves are conflicts, and no part of the document.
 	beaten bool
 	// added is the increments among the text, if any.
@@ -52,10 +52,10 @@ func (s *State) gatherCells() {
 	for _, l := range s.roots {
 		for i := l.lo; i < l.hi; i++ {
 			e := &s.entries[i]
-			firstTally := e.Kind == Tally && (len(s.cells) == 0 || s.cells[len(s.cells)-1].Kind != Tally || CompareField(s.cells[len(s.cells)-1].Entry, e) != 0)
-			if (e.Kind.class() == Value || e.Kind == Reset || firstTally) && s.isLive(i) {
+			firstShard := e.Kind == Shard && (len(s.cells) == 0 || s.cells[len(s.cells)-1].Kind != Shard || CompareField(s.cells[len(s.cells)-1].Entry, e) != 0)
+			if (e.Kind.class() == Value || e.Kind == Reset || firstShard) && s.isLive(i) {
 				s.cells = append(s.cells, cell{Entry: e})
-				counters = counters || e.Kind >= Tally
+				counters = counters || e.Kind >= Shard
 			}
 		}
 	}
@@ -82,13 +82,13 @@ func (s *State) countIncrements() {
 		var set *Entry
 		for _, c := range field {
 			sameChange := set != nil && c.Dot() == set.Dot()
-			if c.Kind != Tally && (later(c.Entry, set) || sameChange && c.Kind != Reset) {
+			if c.Kind != Shard && (later(c.Entry, set) || sameChange && c.Kind != Reset) {
 				set = c.Entry
 			}
 		}
 		var count cell
 		for _, c := range field {
-			if c.Kind == Tally {
+			if c.Kind == Shard {
 				lo, _ := s.slot(c.Entry)
 				added, latest := s.unseen(lo, fieldEnd(s.entries, lo), set)
 				count.added = count.added.plus(added)
@@ -130,7 +130,7 @@ func layoutMembers(dst []leaf, p Path, cells []cell, beaten bool) []leaf {
 }
 
 func valueLeaf(e *Entry, beaten bool) leaf {
-	return leaf{path: e.Path, from: e, text: e.Value, far: e.Far, beaten: beaten}
+	return leaf{path: e.Path, from: e, text: e.Value, valuePointer: e.ValuePointer, beaten: beaten}
 }
 
 // layoutMember lays out the field p. It may have been given values, increments and
@@ -146,7 +146,7 @@ func layoutMember(dst []leaf, p Path, cells []cell, beaten bool) []leaf {
 			if later(c.Entry, object) {
 				object = c.Entry
 			}
-		case c.Kind == Tally:
+		case c.Kind == Shard:
 			increments = c
 		case later(c.Entry, set):
 			set = c.Entry

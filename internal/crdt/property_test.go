@@ -125,9 +125,9 @@ func TestAnyOrder(t *testing.T) {
 }
 
 // TestCountersAcrossEpochs has everyone increment, and one replica set the
-// counter, through enough epochs for tallies to be pooled beneath it.
+// counter, through enough epochs for shards to be pooled beneath it.
 func TestCountersAcrossEpochs(t *testing.T) {
-	pooled := 0
+	summed := 0
 	seeds(t, 500, func(t *testing.T, seed uint64) {
 		s := newSwarm(t, seed, 4)
 		setter := s.replicas[0]
@@ -164,13 +164,13 @@ func TestCountersAcrossEpochs(t *testing.T) {
 			t.Fatalf("the counter shows %s, and should show %d", end.JSON(), base)
 		}
 		for _, e := range end.entries {
-			if e.Kind == Tally && e.Writer == 0 {
-				pooled++
+			if e.Kind == Shard && e.Writer == 0 {
+				summed++
 			}
 		}
 	})
-	if pooled == 0 {
-		t.Error("no history pooled a tally")
+	if summed == 0 {
+		t.Error("no history summed a shard")
 	}
 }
 

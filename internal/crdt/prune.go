@@ -18,7 +18,7 @@ import (
 //   - What a transaction removed, unless it is that transaction's own. It may yet fall.
 //   - Tombstones. They may be passed on to a replica that stopped listening halfway,
 //     and still shows what they take away.
-//   - Tallies, as a Reset would take a missing one to be part of the sum.
+//   - Shards, as a Reset would take a missing one to be part of the sum.
 func Prune(entries []Entry) []Entry {
 	if !slices.ContainsFunc(entries, isTombstone) {
 		return entries
@@ -45,13 +45,13 @@ func isTombstone(e Entry) bool { return e.Kind == End || e.Kind == Removal }
 // must not outlive the epoch.
 func (s *State) Compact() []Entry {
 	// A new write names each writer's last creation, last deleted one and last delete, so those stay.
-	var lastLives, lastDead, lastEnds []clock.Dot
-	for i := range s.lives {
-		lastLives = raise(lastLives, s.lives[i].id)
-		if s.endedPlainly(&s.lives[i]) {
-			lastDead = raise(lastDead, s.lives[i].id)
+	var lastIncarnations, lastDead, lastEnds []clock.Dot
+	for i := range s.incarnations {
+		lastIncarnations = raise(lastIncarnations, s.incarnations[i].id)
+		if s.endedPlainly(&s.incarnations[i]) {
+			lastDead = raise(lastDead, s.incarnations[i].id)
 		}
-		for end := range s.ends(&s.lives[i]) {
+		for end := range s.ends(&s.incarnations[i]) {
 			lastEnds = raise(lastEnds, end.Dot())
 		}
 	}
@@ -61,9 +61,9 @@ func (s *State) Compact() []Entry {
 		out = append(out, s.entries[done:lo]...)
 		done = hi
 	}
-	for i := range s.lives {
-		l := &s.lives[i]
-		if !slices.Contains(lastDead, l.id) && s.isForgettable(l, lastLives, lastEnds) {
+	for i := range s.incarnations {
+		l := &s.incarnations[i]
+		if !slices.Contains(lastDead, l.id) && s.isForgettable(l, lastIncarnations, lastEnds) {
 			drop(l.lo, l.hi)
 			continue
 		}
@@ -81,8 +81,8 @@ func (s *State) Compact() []Entry {
 	return slices.Clip(append(out, s.entries[done:]...))
 }
 
-func (s *State) isForgettable(l *life, lastLives, lastEnds []clock.Dot) bool {
-	if l.fate != deleted || l.created == nil || slices.Contains(lastLives, l.id) || s.ctx.Committed(l.id) {
+func (s *State) isForgettable(l *incarnation, lastIncarnations, lastEnds []clock.Dot) bool {
+	if l.fate != deleted || l.created == nil || slices.Contains(lastIncarnations, l.id) || s.outlook.Committed(l.id) {
 		return false
 	}
 	// A chain of claims may be decided in two parts. Its first incarnation shows that it is a chain.
@@ -102,7 +102,7 @@ func (s *State) isForgettable(l *life, lastLives, lastEnds []clock.Dot) bool {
 func (s *State) isSpent(lo, hi int, one *Entry) bool {
 	for i := lo; i < hi; i++ {
 		e := &s.entries[i]
-		if e.Guarded != one.Guarded || e.Guarded && e.txn() != one.txn() || !allKnown(e.Marks, s.ctx) {
+		if e.Guarded != one.Guarded || e.Guarded && e.txn() != one.txn() || !allKnown(e.CausalContext, s.outlook) {
 			return false
 		}
 		isPlainTombstone := e.Kind == Removal || e.Kind == End && len(endingOf(e).unshown) == 0

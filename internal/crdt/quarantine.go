@@ -37,8 +37,8 @@ func (r Reason) String() string {
 
 // Held is a quarantine entry.
 type Held struct {
-	// Life is the incarnation, or the [txnGroup] of a transaction.
-	Life clock.Dot
+	// Incarnation is the one that it lies in, or the [txnGroup] of a transaction.
+	Incarnation clock.Dot
 	// Writer is zero for increments that were folded before the delete arrived.
 	Writer clock.WriterID
 	Reason Reason
@@ -55,14 +55,14 @@ type Held struct {
 	renewed clock.Seq // that renewal's change
 }
 
-// JSON is the values held back. Far values must be loaded.
+// JSON is the values held back. Long values must be loaded.
 func (h *Held) JSON() []byte { return render(h.leaves) }
 
 func (h *Held) txn() (id clock.Dot, ok bool) {
-	return clock.Dot{Writer: h.Writer, Seq: h.Life.Seq}, h.Life.Writer == 0
+	return clock.Dot{Writer: h.Writer, Seq: h.Incarnation.Seq}, h.Incarnation.Writer == 0
 }
 
-// Quarantine lists the document's quarantine entries, by Life and then by Writer.
+// Quarantine lists the document's quarantine entries, by Incarnation and then by Writer.
 func (s *State) Quarantine() []Held {
 	q := s.gather(true)
 	if len(q.order) == 0 {
@@ -113,8 +113,8 @@ func (s *State) FirstQuarantined(limit int, each func(*Held)) (more int) {
 }
 
 type heldID struct {
-	life   clock.Dot
-	writer clock.WriterID
+	incarnation clock.Dot
+	writer      clock.WriterID
 }
 
 // listing is a quarantine being gathered. A State keeps one for its memory.
@@ -135,8 +135,8 @@ type heldCell struct {
 func (l *listing) compare(i, j int32) int { return compareHeld(&l.held[i], &l.held[j]) }
 
 func compareHeld(a, b *Held) int {
-	if a.Life != b.Life {
-		return a.Life.Compare(b.Life)
+	if a.Incarnation != b.Incarnation {
+		return a.Incarnation.Compare(b.Incarnation)
 	}
 	return cmp.Compare(a.Writer, b.Writer)
 }
@@ -151,14 +151,14 @@ type quarantine struct {
 func (s *State) gather(withValues bool) *listing {
 	l := &s.listing
 	*l = listing{l.held[:0], l.order[:0], l.ofGuard[:0], l.cells[:0]}
-	if !s.guarded && len(s.roots) == len(s.lives) && !s.expired {
+	if !s.guarded && len(s.roots) == len(s.incarnations) && !s.expired {
 		return l
 	}
 	l.ofGuard = append(l.ofGuard, make([]int32, len(s.guards.list))...)
 	q := quarantine{s, l, withValues}
-	for i := range s.lives {
-		if l := &s.lives[i]; l.fate != standing || s.expired {
-			q.addLife(l)
+	for i := range s.incarnations {
+		if l := &s.incarnations[i]; l.fate != standing || s.expired {
+			q.addIncarnation(l)
 		}
 	}
 	for i := 0; i < len(s.entries) && s.guarded; i++ {
@@ -169,7 +169,7 @@ func (s *State) gather(withValues bool) *listing {
 	q.explain()
 	for i := range l.held {
 		// A change that waits is merely on its way, until an epoch holds it and it still waits.
-		if h := &l.held[i]; h.Reason != Orphaned || s.ctx.Committed(clock.Dot{Writer: h.Writer, Seq: h.oldest}) {
+		if h := &l.held[i]; h.Reason != Orphaned || s.outlook.Committed(clock.Dot{Writer: h.Writer, Seq: h.oldest}) {
 			l.order = append(l.order, int32(i))
 		}
 	}
@@ -179,7 +179,7 @@ func (s *State) gather(withValues bool) *listing {
 
 // open starts a quarantine entry.
 func (l *listing) open(group clock.Dot, e *Entry, reason Reason) int32 {
-	l.held = append(l.held, Held{Life: group, Writer: e.Writer, Reason: reason, oldest: e.Seq})
+	l.held = append(l.held, Held{Incarnation: group, Writer: e.Writer, Reason: reason, oldest: e.Seq})
 	return int32(len(l.held) - 1)
 }
 
@@ -193,14 +193,14 @@ func (q *quarantine) add(at int32, e *Entry, added amount) *Held {
 	if e.Kind == Expiry && e.Seq >= h.renewed {
 		h.ttl, h.renewed = ttlOf(e), e.Seq
 	}
-	if q.withValues && (e.Kind.class() == Value || e.Kind == Tally) {
+	if q.withValues && (e.Kind.class() == Value || e.Kind == Shard) {
 		q.listing.cells = append(q.listing.cells, heldCell{cell{e, added}, at})
 	}
 	return h
 }
 
-// addLife adds what is left in an incarnation that does not stand, or has expired.
-func (q *quarantine) addLife(l *life) {
+// addIncarnation adds what is left in an incarnation that does not stand, or has expired.
+func (q *quarantine) addIncarnation(l *incarnation) {
 	reason := [...]Reason{orphaned: Orphaned, standing: Deleted, deleted: Deleted, lost: LostClaim}[l.fate]
 	if reason == LostClaim && l.created != nil && l.created.Value == exclusive && q.inForce(l.lo) {
 		reason = Deleted // its claim stands, so it has lost to a delete: see [State.chooseRoots]
@@ -232,7 +232,7 @@ func (q *quarantine) addLife(l *life) {
 				if e.Kind == Expiry && q.ranOut(l) {
 					h.Reason = Expired
 				}
-			} else if e.Kind == Tally && total(e).count > seen.of(e).count {
+			} else if e.Kind == Shard && total(e).count > seen.of(e).count {
 				h := add(e, total(e).beyond(seen.of(e)))
 				if mark, found := q.slot(new(orphanMark(e))); found && reason == Orphaned {
 					h.oldest = min(h.oldest, q.entries[mark].Seq)
@@ -244,7 +244,7 @@ func (q *quarantine) addLife(l *life) {
 }
 
 // ranOut reports whether an incarnation expired, as far as can still be told.
-func (s *State) ranOut(l *life) bool {
+func (s *State) ranOut(l *incarnation) bool {
 	forgotten := l.fate == deleted && l.created == nil
 	for end := range s.ends(l) {
 		if endingOf(end).expired {
@@ -262,7 +262,7 @@ func (q *quarantine) addFromTxn(i int) {
 	if q.guards.list[guard].settling || e.Kind == Lost || e.Kind == Reset {
 		return
 	}
-	if e.Kind == Tally && q.endedByItsTxn(e) {
+	if e.Kind == Shard && q.endedByItsTxn(e) {
 		return
 	}
 	reason := LostClaim
@@ -270,7 +270,7 @@ func (q *quarantine) addFromTxn(i int) {
 		reason = Orphaned
 	}
 	var added amount
-	if e.Kind == Tally {
+	if e.Kind == Shard {
 		added = total(e)
 	}
 	if q.ofGuard[guard] == 0 {
@@ -291,7 +291,7 @@ func (q *quarantine) addFromTxn(i int) {
 
 // endedByItsTxn reports whether a guarded entry's transaction went on to end its incarnation.
 func (s *State) endedByItsTxn(e *Entry) bool {
-	i, found := s.slot(&Entry{Life: e.Life, Kind: End, Writer: e.Writer, Tag: e.Tag})
+	i, found := s.slot(&Entry{Incarnation: e.Incarnation, Kind: End, Writer: e.Writer, Tag: e.Tag})
 	return found && s.entries[i].Guarded && s.entries[i].Seq > e.Seq
 }
 
@@ -305,8 +305,8 @@ func (q *quarantine) ofTxn(i int) *Held {
 
 // explain gives each transaction's entry the most telling reason.
 func (q *quarantine) explain() {
-	for k := 0; k < len(q.lives) && q.guarded && len(q.held) > 0; k++ {
-		l := &q.lives[k]
+	for k := 0; k < len(q.incarnations) && q.guarded && len(q.held) > 0; k++ {
+		l := &q.incarnations[k]
 		var creator *Held
 		if l.created != nil {
 			creator = q.ofTxn(l.lo)
@@ -319,7 +319,7 @@ func (q *quarantine) explain() {
 			case h == nil || h == creator || h.Reason == Orphaned || q.status[i].wear != live:
 			case h.ttl != 0 && q.ranOut(l) && !(e.Kind == End && endingOf(e).expired):
 				h.Reason = Expired
-			case h.Reason == LostClaim && (e.Kind.isContent() || e.Kind == Tally) && q.racedPlainDelete(l, e):
+			case h.Reason == LostClaim && (e.Kind.isContent() || e.Kind == Shard) && q.racedPlainDelete(l, e):
 				h.Reason = Deleted
 			}
 		}
@@ -364,10 +364,10 @@ func (l *listing) layOut() {
 
 // racedPlainDelete reports whether an unconditional delete ended an incarnation without
 // having seen an entry in it. Of a forgotten incarnation that can only be supposed.
-func (s *State) racedPlainDelete(l *life, e *Entry) bool {
+func (s *State) racedPlainDelete(l *incarnation, e *Entry) bool {
 	raced := l.created == nil
 	for end := range s.ends(l) {
-		if endingOf(end).claimed || end.Writer == e.Writer || covers(end.Marks, e.Dot()) {
+		if endingOf(end).claimed || end.Writer == e.Writer || covers(end.CausalContext, e.Dot()) {
 			return false
 		}
 		raced = true
@@ -378,7 +378,7 @@ func (s *State) racedPlainDelete(l *life, e *Entry) bool {
 // mergeCells adds up a writer's totals in each field, and keeps a removal only where
 // the writer put nothing in its place. The cells must be in path order.
 func mergeCells(cells []cell) []cell {
-	if !slices.ContainsFunc(cells, func(c cell) bool { return c.Kind == Tally || c.Kind == Removal }) {
+	if !slices.ContainsFunc(cells, func(c cell) bool { return c.Kind == Shard || c.Kind == Removal }) {
 		return cells
 	}
 	filled := map[Path]bool{} // nothing beneath these was removed in its own right
@@ -396,7 +396,7 @@ func mergeCells(cells []cell) []cell {
 		var count cell
 		before := len(out)
 		for _, c := range cells[:n] {
-			if c.Kind == Tally {
+			if c.Kind == Shard {
 				count = cell{c.Entry, count.added.plus(c.added)}
 			} else if c.Kind != Removal {
 				out = append(out, c)
@@ -421,24 +421,24 @@ func settlePath(group clock.Dot, writer clock.WriterID) Path {
 // groupPath contains the [settlePath] of every writer in a group.
 func groupPath(group clock.Dot) Path { return "\x01" + Path(group.String()) }
 
-// poolIsFinal is the level of a pool that can gain nothing of interest.
-const poolIsFinal = math.MaxUint64
+// sumIsFinal is the level of a sum that can gain nothing of interest.
+const sumIsFinal = math.MaxUint64
 
-// poolLevel is how many increments an incarnation's pool had when an entry was retried.
-// The pool is the entry of writer zero: what folds summed before the delete reached them.
-// A retry of the pool and one of a writer's increments can copy the same increments only
-// if the pool grew between the two.
-func (s *State) poolLevel(h *Held) (level uint64) {
-	l := s.life(h.Life)
-	if l == nil || !slices.ContainsFunc(h.cells, func(c cell) bool { return c.Kind == Tally }) {
-		return poolIsFinal
+// sumLevel is how many increments an incarnation's sum had when an entry was retried.
+// The sum is the entry of writer zero: what folds summed before the delete reached them.
+// A retry of the sum and one of a writer's increments can copy the same increments only
+// if the sum grew between the two.
+func (s *State) sumLevel(h *Held) (level uint64) {
+	l := s.incarnation(h.Incarnation)
+	if l == nil || !slices.ContainsFunc(h.cells, func(c cell) bool { return c.Kind == Shard }) {
+		return sumIsFinal
 	}
 	for i := l.lo; i < l.hi; i++ {
 		e := &s.entries[i]
-		if (e.Kind == End || e.Kind == Lost) && !e.Guarded && s.ctx.Committed(e.Dot()) {
-			return poolIsFinal
+		if (e.Kind == End || e.Kind == Lost) && !e.Guarded && s.outlook.Committed(e.Dot()) {
+			return sumIsFinal
 		}
-		if e.Kind == Tally && e.Writer == 0 {
+		if e.Kind == Shard && e.Writer == 0 {
 			level += total(e).count
 		}
 	}
@@ -446,7 +446,7 @@ func (s *State) poolLevel(h *Held) (level uint64) {
 }
 
 // sharesIncrements reports whether a retry may have copied some of what an earlier one,
-// of another entry, did. See [State.poolLevel].
+// of another entry, did. See [State.sumLevel].
 func (p *part) sharesIncrements(earlier holder) bool {
 	if earlier.path == settlePath(p.group, 0) {
 		return p.level < earlier.level
@@ -460,7 +460,7 @@ type settling struct {
 	claims bool      // it is a retry, or the discard of an orphan
 	// unshown lists earlier changes that it leaves, because their transactions did not stand.
 	unshown []clock.Dot
-	level   uint64 // see [State.poolLevel]
+	level   uint64 // see [State.sumLevel]
 }
 
 func (d settling) encode() string {
@@ -484,7 +484,7 @@ func (s *State) applySettles() {
 			if settles == nil {
 				settles = map[heldID][]int{}
 			}
-			id := heldID{e.Life, settlingOf(e).upto.Writer}
+			id := heldID{e.Incarnation, settlingOf(e).upto.Writer}
 			settles[id] = append(settles[id], i)
 		}
 	}
@@ -503,13 +503,13 @@ func (s *State) applySettles() {
 	}
 	for i := 0; i < len(s.entries) && settles != nil; i++ {
 		e := &s.entries[i]
-		if l := s.life(e.Life); e.Kind == Expiry && s.inForce(i) && l != nil && l.fate == standing {
+		if l := s.incarnation(e.Incarnation); e.Kind == Expiry && s.inForce(i) && l != nil && l.fate == standing {
 			continue // it was an orphan, and has landed after all. Its document must still expire.
 		}
 		if e.Kind.isContent() && s.inForce(i) {
-			take(i, e.Life)
+			take(i, e.Incarnation)
 		}
-		if e.Guarded && (e.Kind != Tally || !s.inForce(i)) { // an increment that counts is Taken instead
+		if e.Guarded && (e.Kind != Shard || !s.inForce(i)) { // an increment that counts is Taken instead
 			take(i, txnGroup(e.txn()))
 		}
 	}
@@ -523,7 +523,7 @@ func (c *Change) Discard(key string, s *State, h *Held, by Author) []Entry {
 }
 
 // Retry returns the entries that write a quarantine entry afresh, as a patch and
-// increments or as a delete, and drop it. Far values must be loaded.
+// increments or as a delete, and drop it. Long values must be loaded.
 func (c *Change) Retry(key string, s *State, h *Held, by Author) []Entry {
 	ed := c.editor(key, s, by)
 	ed.retrying = true
@@ -569,13 +569,13 @@ func fieldsOf(p Path, leaves []leaf) (fields []field, rest []leaf) {
 func (ed *editor) settle(h *Held) {
 	d, c := ed.draft, ed.change
 	d.flags, d.at = settles, ed.by.Time
-	d.group, d.oldest = h.Life, clock.Dot{Writer: h.Writer, Seq: h.oldest}
-	d.level = ed.poolLevel(h)
-	paths := []Path{settlePath(h.Life, h.Writer)}
-	if l := ed.life(h.Life); l != nil {
+	d.group, d.oldest = h.Incarnation, clock.Dot{Writer: h.Writer, Seq: h.oldest}
+	d.level = ed.sumLevel(h)
+	paths := []Path{settlePath(h.Incarnation, h.Writer)}
+	if l := ed.incarnation(h.Incarnation); l != nil {
 		// Another replica may list a transaction's values by themselves: if it falls, or waits there.
 		for i := l.lo; i < l.hi; i++ {
-			if e := &ed.entries[i]; e.Guarded && e.Writer == h.Writer && ed.isLive(i) && (e.Kind.isContent() || e.Kind == Tally) {
+			if e := &ed.entries[i]; e.Guarded && e.Writer == h.Writer && ed.isLive(i) && (e.Kind.isContent() || e.Kind == Shard) {
 				c.dependOn(ed.State, e, mustStand)
 				paths = append(paths, settlePath(txnGroup(e.txn()), e.Writer))
 			}
@@ -599,34 +599,34 @@ func (ed *editor) settle(h *Held) {
 	upto := clock.Dot{Writer: h.Writer, Seq: h.Seq}
 	detail := settling{upto: upto, claims: claims, level: d.level}
 	for i := 0; i < len(ed.entries) && ed.guarded; i++ {
-		if e := &ed.entries[i]; e.Life == h.Life && e.Writer == h.Writer && e.Seq < h.Seq && !ed.inForce(i) && !slices.Contains(detail.unshown, e.Dot()) {
+		if e := &ed.entries[i]; e.Incarnation == h.Incarnation && e.Writer == h.Writer && e.Seq < h.Seq && !ed.inForce(i) && !slices.Contains(detail.unshown, e.Dot()) {
 			detail.unshown = append(detail.unshown, e.Dot())
 		}
 	}
-	ed.emit(Entry{Life: h.Life, Kind: Settle, Time: d.at, Value: detail.encode()})
+	ed.emit(Entry{Incarnation: h.Incarnation, Kind: Settle, Time: d.at, Value: detail.encode()})
 
 	if txn, isTxn := h.txn(); isTxn {
-		if h.Reason != Orphaned && !ed.ctx.Committed(upto) {
+		if h.Reason != Orphaned && !ed.outlook.Committed(upto) {
 			c.dependOn(ed.State, &Entry{Writer: h.Writer, Seq: h.Seq, Guarded: true, Tag: uint64(txn.Seq)}, mustFall)
 		}
 		for i := 0; i < len(ed.entries) && h.Reason == Orphaned; i++ {
-			if e := &ed.entries[i]; e.Kind == Tally && e.Guarded && e.txn() == txn {
-				lo, _ := ed.slot(&Entry{Life: e.Life, Path: e.Path})
+			if e := &ed.entries[i]; e.Kind == Shard && e.Guarded && e.txn() == txn {
+				lo, _ := ed.slot(&Entry{Incarnation: e.Incarnation, Path: e.Path})
 				v := sighting{level: ed.sumOf(lo, fieldEnd(ed.entries, lo)).count, open: []reading{readingOf(e)}}
-				ed.emit(Entry{Life: e.Life, Path: e.Path, Kind: Taken, Time: ed.by.Time, Value: v.encode()})
+				ed.emit(Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: Taken, Time: ed.by.Time, Value: v.encode()})
 			}
 		}
 		return
 	}
-	l := ed.life(h.Life)
+	l := ed.incarnation(h.Incarnation)
 	if l.fate != orphaned {
-		d.lives = []clock.Dot{l.id}
+		d.incarnations = []clock.Dot{l.id}
 	}
 	for _, end := range ed.firmestEnds(l) {
 		c.dependOn(ed.State, end, mustStand)
 	}
 	if ed.lostToRoot(l) {
-		ed.emit(Entry{Life: l.id, Kind: Lost, Time: ed.by.Time})
+		ed.emit(Entry{Incarnation: l.id, Kind: Lost, Time: ed.by.Time})
 		for _, winner := range ed.roots {
 			c.dependOn(ed.State, winner.created, mustStand)
 		}
@@ -634,8 +634,8 @@ func (ed *editor) settle(h *Held) {
 		c.dependOn(ed.State, l.created, mustFall)
 	}
 	for _, held := range h.cells {
-		if held.Kind == Tally {
-			lo, _ := ed.slot(&Entry{Life: l.id, Path: held.Path})
+		if held.Kind == Shard {
+			lo, _ := ed.slot(&Entry{Incarnation: l.id, Path: held.Path})
 			ed.take(lo, fieldEnd(ed.entries, lo), h.Writer)
 		}
 	}
@@ -652,11 +652,11 @@ func (ed *editor) take(lo, hi int, writer clock.WriterID) {
 		v.sum = sum
 	}
 	for i := lo; i < hi && writer != 0; i++ {
-		if e := &ed.entries[i]; e.Kind == Tally && e.Writer == writer && ed.inForce(i) {
+		if e := &ed.entries[i]; e.Kind == Shard && e.Writer == writer && ed.inForce(i) {
 			v.raise(readingOf(e))
 		}
 	}
-	ed.emit(Entry{Life: ed.entries[lo].Life, Path: ed.entries[lo].Path, Kind: Taken, Time: ed.by.Time, Value: v.encode()})
+	ed.emit(Entry{Incarnation: ed.entries[lo].Incarnation, Path: ed.entries[lo].Path, Kind: Taken, Time: ed.by.Time, Value: v.encode()})
 }
 
 // IsFinal reports whether an epoch holds all of the entry, given the document's [State.Quarantine] as the snapshot has it.

@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
-// JSON is the document, with members in name order. Far values must be loaded.
+// JSON is the document, with members in name order. Long values must be loaded.
 func (s *State) JSON() []byte { return render(s.leaves) }
 
 // Exceeds reports whether [State.Size] is over limit. It is cheap for a small document.
@@ -123,7 +123,7 @@ func (s *State) Showing() []Conflict {
 }
 
 // isConflict reports whether a leaf is beaten by a value that differs from it.
-// A far value that is not loaded is taken to differ.
+// A long value that is not loaded is taken to differ.
 func (s *State) isConflict(l *leaf) bool {
 	if !l.beaten {
 		return false
@@ -132,7 +132,7 @@ func (s *State) isConflict(l *leaf) bool {
 	return winner == nil || l.text == "" || winner.text != l.text
 }
 
-// HasConflicts reports whether [State.Conflicts] may list any. It is exact once far
+// HasConflicts reports whether [State.Conflicts] may list any. It is exact once long
 // values are loaded.
 func (s *State) HasConflicts() bool {
 	for i := range s.leaves {
@@ -143,7 +143,7 @@ func (s *State) HasConflicts() bool {
 	return false
 }
 
-// Conflicts lists the beaten values in path order. Far values must be loaded.
+// Conflicts lists the beaten values in path order. Long values must be loaded.
 func (s *State) Conflicts() []Conflict {
 	var out []Conflict
 	for i := range s.leaves {
@@ -196,7 +196,7 @@ func (s *State) Provisional() bool {
 
 // MayBeFinal is a cheap first test for [State.IsFinal]: the epoch holds the document's creation.
 func (s *State) MayBeFinal() bool {
-	return !slices.ContainsFunc(s.roots, func(l *life) bool { return !s.ctx.Committed(l.id) })
+	return !slices.ContainsFunc(s.roots, func(l *incarnation) bool { return !s.outlook.Committed(l.id) })
 }
 
 // IsFinal reports whether an epoch holds all of this version, given the document as the snapshot has it.

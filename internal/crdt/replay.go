@@ -427,11 +427,11 @@ func (r *Replay) holdersBefore(at turn, key keyNumber, yield func(holder) bool) 
 	for _, earlier := range slices.Backward(line.holders[:before]) {
 		t := r.txn(earlier.txn)
 		p := r.part(t, key, &r.earlier)
-		if p.is(createsPlain) && !yield(holder{dot: p.life, life: p.life, shared: true}) {
+		if p.is(createsPlain) && !yield(holder{dot: p.incarnation, incarnation: p.incarnation, shared: true}) {
 			return
 		}
 		for _, path := range p.paths {
-			if !yield(holder{dot: t.dot(), life: p.life, path: path, released: p.is(leavesEmpty), level: p.level, found: p.lives}) {
+			if !yield(holder{dot: t.dot(), incarnation: p.incarnation, path: path, released: p.is(leavesEmpty), level: p.level, found: p.incarnations}) {
 				return
 			}
 		}

@@ -77,14 +77,14 @@ func TestAReadNamesTheStartOfTheQuarantine(t *testing.T) {
 	s.feed(r)
 	var all []heldID
 	for _, h := range r.state().Quarantine() {
-		all = append(all, heldID{h.Life, h.Writer})
+		all = append(all, heldID{h.Incarnation, h.Writer})
 	}
 	if len(all) != 40 {
 		t.Fatalf("%d claims are in quarantine; want 40", len(all))
 	}
 	for limit := range len(all) + 2 {
 		var got []heldID
-		more := r.state().FirstQuarantined(limit, func(h *Held) { got = append(got, heldID{h.Life, h.Writer}) })
+		more := r.state().FirstQuarantined(limit, func(h *Held) { got = append(got, heldID{h.Incarnation, h.Writer}) })
 		if want := all[:min(limit, len(all))]; !slices.Equal(got, want) || more != len(all)-len(want) {
 			t.Fatalf("the first %d are %v and %d more; all are %v", limit, got, more, all)
 		}

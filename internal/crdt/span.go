@@ -43,11 +43,11 @@ func ReadSpan(r *wire.Reader) Span {
 
 // An entry's first byte is its kind and these flags.
 const (
-	kindMask    = 0x0f
-	flagGuarded = 0x10
-	flagTag     = 0x20
-	flagMarks   = 0x40
-	flagOwnLife = 0x80 // the life's writer is the entry's
+	kindMask           = 0x0f
+	flagGuarded        = 0x10
+	flagTag            = 0x20
+	flagMarks          = 0x40
+	flagOwnIncarnation = 0x80 // the incarnation's writer is the entry's
 )
 
 // AppendRow adds a key and one of its entries to b.
@@ -66,11 +66,11 @@ func ReadRow(r *wire.Reader, e *Entry) (key string) {
 func AppendEntry(b []byte, e *Entry) []byte {
 	at := len(b)
 	b = e.Dot().Append(append(b, byte(e.Kind)))
-	if e.Life.Writer == e.Writer {
-		b[at] |= flagOwnLife
-		b = wire.AppendUvarint(b, uint64(e.Life.Seq))
+	if e.Incarnation.Writer == e.Writer {
+		b[at] |= flagOwnIncarnation
+		b = wire.AppendUvarint(b, uint64(e.Incarnation.Seq))
 	} else {
-		b = e.Life.Append(b)
+		b = e.Incarnation.Append(b)
 	}
 	b = wire.AppendString(b, string(e.Path))
 	b = wire.AppendString(wire.AppendVarint(b, e.Time), e.Value)
@@ -81,9 +81,9 @@ func AppendEntry(b []byte, e *Entry) []byte {
 		b[at] |= flagTag
 		b = wire.AppendUvarint(b, e.Tag)
 	}
-	if len(e.Marks) > 0 {
+	if len(e.CausalContext) > 0 {
 		b[at] |= flagMarks
-		b = clock.AppendDots(b, e.Marks)
+		b = clock.AppendDots(b, e.CausalContext)
 	}
 	return b
 }
@@ -93,17 +93,17 @@ func ReadEntry(r *wire.Reader, e *Entry) {
 	head := r.Byte()
 	dot := clock.ReadDot(r)
 	*e = Entry{Kind: Kind(head & kindMask), Guarded: head&flagGuarded != 0, Writer: dot.Writer, Seq: dot.Seq}
-	if head&flagOwnLife != 0 {
-		e.Life = clock.Dot{Writer: e.Writer, Seq: clock.Seq(r.Uvarint())}
+	if head&flagOwnIncarnation != 0 {
+		e.Incarnation = clock.Dot{Writer: e.Writer, Seq: clock.Seq(r.Uvarint())}
 	} else {
-		e.Life = clock.ReadDot(r)
+		e.Incarnation = clock.ReadDot(r)
 	}
 	e.Path, e.Time, e.Value = Path(r.Text()), r.Varint(), r.Text()
 	if head&flagTag != 0 {
 		e.Tag = r.Uvarint()
 	}
 	if head&flagMarks != 0 {
-		e.Marks = clock.ReadDots(r)
+		e.CausalContext = clock.ReadDots(r)
 	}
 	if !e.WellFormed() {
 		r.Fail()
@@ -114,7 +114,7 @@ func ReadEntry(r *wire.Reader, e *Entry) {
 func SkipEntry(r *wire.Reader) {
 	head := r.Byte()
 	clock.ReadDot(r)
-	if head&flagOwnLife == 0 {
+	if head&flagOwnIncarnation == 0 {
 		r.Uint64()
 	}
 	r.Uvarint()
@@ -141,8 +141,8 @@ func PeekDot(entry string) clock.Dot {
 // WellFormed reports whether the entry keeps the invariants that merging
 // relies on. Every decoder of bytes from outside must check it.
 func (e *Entry) WellFormed() bool {
-	for i := 1; i < len(e.Marks); i++ {
-		if e.Marks[i-1].Writer >= e.Marks[i].Writer {
+	for i := 1; i < len(e.CausalContext); i++ {
+		if e.CausalContext[i-1].Writer >= e.CausalContext[i].Writer {
 			return false
 		}
 	}

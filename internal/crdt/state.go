@@ -32,17 +32,17 @@ type status struct {
 
 // State is one document, resolved. It is not safe for concurrent use.
 type State struct {
-	entries  []Entry
-	ctx      Context
-	status   []status // by entry
-	lives    []life   // in entry order
-	roots    []*life  // the incarnations that stand; the first takes new values
-	guarded  bool     // some entry is
-	removes  bool     // some entry is a tombstone
-	deadline *Entry   // that it has passed, if it has expired
-	expired  bool     // see [State.At]
-	cells    []cell   // what the standing incarnations hold, in path order
-	leaves   []leaf   // how that is shown; see [layout]
+	entries      []Entry
+	outlook      Outlook
+	status       []status       // by entry
+	incarnations []incarnation  // in entry order
+	roots        []*incarnation // the incarnations that stand; the first takes new values
+	guarded      bool           // some entry is
+	removes      bool           // some entry is a tombstone
+	deadline     *Entry         // that it has passed, if it has expired
+	expired      bool           // see [State.At]
+	cells        []cell         // what the standing incarnations hold, in path order
+	leaves       []leaf         // how that is shown; see [layout]
 
 	guards guards
 
@@ -58,28 +58,28 @@ type reach [removed + 1]clock.Seq
 
 // Resolve interprets a document's entries, which must be in slot order and
 // must not change while the State is in use.
-func Resolve(entries []Entry, ctx Context) *State { return new(State).Resolve(entries, ctx) }
+func Resolve(entries []Entry, outlook Outlook) *State { return new(State).Resolve(entries, outlook) }
 
 // Resolve makes s the state of another document, in the memory that it has.
-func (s *State) Resolve(entries []Entry, ctx Context) *State {
-	s.weigh(entries, ctx)
+func (s *State) Resolve(entries []Entry, outlook Outlook) *State {
+	s.weigh(entries, outlook)
 	s.gatherCells()
 	s.leaves = layout(s.leaves, s.cells)
 	return s
 }
 
 // weigh gives every entry its status and every incarnation its fate.
-func (s *State) weigh(entries []Entry, ctx Context) {
+func (s *State) weigh(entries []Entry, outlook Outlook) {
 	*s = State{
-		entries: entries, ctx: ctx, status: append(s.status[:0], make([]status, len(entries))...),
-		lives: s.lives[:0], roots: s.roots[:0], cells: s.cells[:0], leaves: s.leaves[:0], named: s.named,
+		entries: entries, outlook: outlook, status: append(s.status[:0], make([]status, len(entries))...),
+		incarnations: s.incarnations[:0], roots: s.roots[:0], cells: s.cells[:0], leaves: s.leaves[:0], named: s.named,
 		guards: s.guards.emptied(), listing: s.listing, spare: s.spare,
 	}
 	s.applyVerdicts()
 	for lo := 0; lo < len(entries); {
-		hi := lifeEnd(entries, lo)
-		if entries[lo].Life.Writer != 0 {
-			s.weighLife(lo, hi)
+		hi := incarnationEnd(entries, lo)
+		if entries[lo].Incarnation.Writer != 0 {
+			s.weighIncarnation(lo, hi)
 		}
 		lo = hi
 	}
@@ -95,11 +95,11 @@ func (s *State) isLive(i int) bool { return s.inForce(i) && s.status[i].wear == 
 
 func (s *State) wearDown(i int, w wear) { s.status[i].wear = max(s.status[i].wear, w) }
 
-// applyMarks replaces what the entries of one field, from lo to hi, name.
+// applyContexts replaces what the entries of one field, from lo to hi, name.
 //
-// It reads each mark once and each entry twice, so that a field with hundreds of
+// It reads each dot of a causal context once and each entry twice, so that a field with hundreds of
 // writers, or thousands of claims, costs no more than its size.
-func (s *State) applyMarks(lo, hi int) {
+func (s *State) applyContexts(lo, hi int) {
 	if s.named == nil {
 		s.named = map[clock.WriterID]reach{}
 	}
@@ -113,7 +113,7 @@ func (s *State) applyMarks(lo, hi int) {
 		e := &s.entries[i]
 		isValue := e.Kind.class() == Value
 		// Prune may have dropped a value that its own writer removed, so such a
-		// value's marks must not count where it happens to have been kept.
+		// value's causal context must not count where it happens to have been kept.
 		if isValue && s.removedByItsWriter(i) {
 			s.wearDown(i, removed)
 			continue
@@ -127,7 +127,7 @@ func (s *State) applyMarks(lo, hi int) {
 		} else if isValue {
 			w = replaced
 		}
-		for _, m := range e.Marks {
+		for _, m := range e.CausalContext {
 			name(m, w)
 		}
 		if isValue && s.guarded { // only then can a writer have two values in one field
@@ -155,12 +155,12 @@ func (s *State) removedByItsWriter(i int) bool {
 
 func removedByItsWriter(entries []Entry, e *Entry) bool {
 	for _, tombstone := range [...]Entry{{Kind: Removal, Path: e.Path}, {Kind: End}} {
-		tombstone.Life, tombstone.Writer = e.Life, e.Writer
+		tombstone.Incarnation, tombstone.Writer = e.Incarnation, e.Writer
 		if e.Guarded {
 			tombstone.Tag = e.Tag
 		}
 		i, found := findSlot(entries, &tombstone)
-		if found && together(&entries[i], e) && covers(entries[i].Marks, e.Dot()) && !spares(&entries[i], e) {
+		if found && together(&entries[i], e) && covers(entries[i].CausalContext, e.Dot()) && !spares(&entries[i], e) {
 			return true
 		}
 	}
@@ -175,7 +175,7 @@ func findSlot(entries []Entry, e *Entry) (i int, found bool) {
 }
 
 // subtree returns the bounds of an incarnation's entries at p and beneath it.
-func (s *State) subtree(l *life, p Path) (lo, hi int) {
+func (s *State) subtree(l *incarnation, p Path) (lo, hi int) {
 	lo = l.lo + sort.Search(l.hi-l.lo, func(k int) bool { return s.entries[l.lo+k].Path >= p })
 	hi = lo + sort.Search(l.hi-lo, func(k int) bool { return !s.entries[lo+k].Path.within(p) })
 	return lo, hi
@@ -187,19 +187,19 @@ func (s *State) Exists() bool { return len(s.roots) > 0 && !s.expired }
 // Gone reports that there is no document, and that there will be none until another
 // entry for this key arrives or the epoch changes. Scans skip such keys unread.
 func (s *State) Gone() bool {
-	mayShow := func(l life) bool { return l.fate == standing || l.fate == orphaned }
-	return !s.guarded && !slices.ContainsFunc(s.lives, mayShow)
+	mayShow := func(l incarnation) bool { return l.fate == standing || l.fate == orphaned }
+	return !s.guarded && !slices.ContainsFunc(s.incarnations, mayShow)
 }
 
 // Waiting reports whether one of these changes wrote to the document and is
 // neither shown nor quarantined, because something that it builds on has not arrived.
 func (s *State) Waiting(among Known) bool {
-	for i := 0; i < len(s.entries) && (s.guarded || len(s.roots) < len(s.lives)); i++ {
+	for i := 0; i < len(s.entries) && (s.guarded || len(s.roots) < len(s.incarnations)); i++ {
 		e := &s.entries[i]
-		l := s.life(e.Life)
+		l := s.incarnation(e.Incarnation)
 		settles := e.Kind == Settle || e.Kind == Taken || e.Kind == Lost // an orphan's retry needs no creation
 		waits := s.status[i].verdict == Waits || l != nil && l.fate == orphaned && !settles
-		if waits && !s.ctx.Committed(e.Dot()) && among.Covers(e.Dot()) {
+		if waits && !s.outlook.Committed(e.Dot()) && among.Covers(e.Dot()) {
 			return true
 		}
 	}
@@ -210,8 +210,8 @@ func (s *State) Waiting(among Known) bool {
 // entries, or holds something that a later fold can drop even if nobody writes to it
 // again. Snapshots flag such documents, so that listing and tidying them reads little else.
 func (s *State) Unsettled() bool {
-	holdsLeftovers := func(l life) bool { return l.fate != standing && (l.hi-l.lo > 1 || s.entries[l.lo].Kind != Lost) }
-	if slices.ContainsFunc(s.lives, holdsLeftovers) || s.Expires() != 0 || s.HasConflicts() {
+	holdsLeftovers := func(l incarnation) bool { return l.fate != standing && (l.hi-l.lo > 1 || s.entries[l.lo].Kind != Lost) }
+	if slices.ContainsFunc(s.incarnations, holdsLeftovers) || s.Expires() != 0 || s.HasConflicts() {
 		return true
 	}
 	for i := range s.entries {
@@ -229,7 +229,7 @@ func hasManyTotals(entries []Entry) bool {
 	const few = 4
 	for i := few + 1; i < len(entries); i++ {
 		e, earlier := &entries[i], &entries[i-few-1]
-		if e.Kind == Tally && earlier.Kind == Tally && CompareField(e, earlier) == 0 {
+		if e.Kind == Shard && earlier.Kind == Shard && CompareField(e, earlier) == 0 {
 			return true
 		}
 	}

@@ -108,7 +108,7 @@ var stories = map[string]string{
 		1 compact
 		2 patch {"late":1}
 		heal => lost-claim 2 {"late":1}; {}`,
-	"a late verdict does not change why a forgotten life ended": `
+	"a late verdict does not change why a forgotten incarnation ended": `
 		2 claim-put {}
 		1 claim-put {}
 		3 hears 1
@@ -228,7 +228,7 @@ var stories = map[string]string{
 		1 hears 3
 		1 pools
 		heal => deleted 0 {"n":1}; deleted 3 {"a":1}`,
-	"an epoch that lacks the delete pools two tallies, though they were listed by writer": `
+	"an epoch that lacks the delete sums two shards, though they were listed by writer": `
 		1 put {}
 		heal
 		2 delete
@@ -241,7 +241,7 @@ var stories = map[string]string{
 		1 hears 4
 		1 pools
 		heal => deleted 0 {"n":11}`,
-	"a discarded tally does not lend the pool its time": `
+	"a discarded shard does not lend the sum its time": `
 		1 put {}
 		heal
 		2 delete
@@ -271,38 +271,38 @@ var stories = map[string]string{
 		4 discard
 		1 pools
 		heal => deleted 0 {"n":100}`,
-	"the pool and a writer's entry, discarded at once and then pooled together, both stay gone": poolBesideTwoTallies + `
+	"the pool and a writer's entry, discarded at once and then pooled together, both stay gone": sumBesideTwoShards + `
 		3 discard
 		4 discard last
 		1 pools
 		heal => deleted 0 {"n":1000}`,
-	"the pool and a writer's entry, retried at once, both come back": poolBesideTwoTallies + `
+	"the pool and a writer's entry, retried at once, both come back": sumBesideTwoShards + `
 		3 retry
 		4 retry last
 		heal => deleted 3 {"n":1000}; {"n":111}`,
-	"a discard of a writer's entry outlives a repeated retry of the pool": poolBesideTwoTallies + `
+	"a discard of a writer's entry outlives a repeated retry of the sum": sumBesideTwoShards + `
 		3 retry
 		4 retry
 		4 discard last
 		heal => deleted 3 {"n":1000}; {"n":11}`,
-	"a retry of a writer's entry outlives a repeated retry of the pool": poolBesideTwoTallies + `
+	"a retry of a writer's entry outlives a repeated retry of the sum": sumBesideTwoShards + `
 		3 retry
 		4 retry
 		4 retry last
 		heal => deleted 3 {"n":1000}; {"n":111}`,
-	"a discard of the pool outlives a repeated retry of a writer's entry": poolBesideTwoTallies + `
+	"a discard of the pool outlives a repeated retry of a writer's entry": sumBesideTwoShards + `
 		3 hears 4
 		3 retry last
 		4 retry last
 		4 discard
 		heal => deleted 3 {"n":1000}; {"n":100}`,
-	"a retry of the pool does not repeat an older epoch's retry of what has joined it": poolBesideTwoTallies + `
+	"a retry of the sum does not repeat an older epoch's retry of what has joined it": sumBesideTwoShards + `
 		4 retry last
 		1 pools
 		3 adopts
 		3 retry
 		heal => deleted 0 {"n":1011}; {"n":100}`,
-	"discards that each land in a fold of their own both hold": poolBesideTwoTallies + `
+	"discards that each land in a fold of their own both hold": sumBesideTwoShards + `
 		3 discard
 		4 discard last
 		1 pools
@@ -311,12 +311,12 @@ var stories = map[string]string{
 		3 adopts
 		3 compact
 		heal => deleted 0 {"n":1000}`,
-	"a tally that is discarded and folded does not come back with a late discard of the pool": poolBesideTwoTallies + `
+	"a shard that is discarded and folded does not come back with a late discard of the sum": sumBesideTwoShards + `
 		3 discard
 		4 discard last
 		4 pools
 		heal => deleted 3 {"n":1000}`,
-	"a discard of the pool cannot tell whether it took what an older epoch's discard named": poolBesideTwoTallies + `
+	"a discard of the pool cannot tell whether it took what an older epoch's discard named": sumBesideTwoShards + `
 		4 discard last
 		1 pools-only 3
 		3 adopts
@@ -414,8 +414,8 @@ var stories = map[string]string{
 		heal => {"n":18446744073709551614}`,
 }
 
-// poolBesideTwoTallies leaves 3 and 4 on one epoch, with a delete that 1 has yet to hear of.
-const poolBesideTwoTallies = `
+// sumBesideTwoShards leaves 3 and 4 on one epoch, with a delete that 1 has yet to hear of.
+const sumBesideTwoShards = `
 		1 put {}
 		heal
 		3 increment {"n":1}
@@ -439,7 +439,7 @@ const poolBesideTwoTallies = `
 func (s *swarm) pool(r *replica, writers ...*replica) {
 	s.compact(r)
 	for _, w := range writers {
-		s.newest.eras[w.writer] = uint64(w.closed) + 1
+		s.newest.closes[w.writer] = uint64(w.closed) + 1
 		w.closed = 1000 + clock.Seq(s.newest.number) // no change has that number
 	}
 	r.overlay["k"] = s.newest.docs["k"] // so that the fold visits the document again
@@ -510,7 +510,7 @@ func TestStories(t *testing.T) {
 	}
 }
 
-func TestTalliesDoNotPileUp(t *testing.T) {
+func TestShardsDoNotPileUp(t *testing.T) {
 	s := newSwarm(t, 1, 4)
 	s.must(s.replicas[0], Put, `{}`)
 	for range 50 {
@@ -534,7 +534,7 @@ func TestADeletedDocumentIsForgotten(t *testing.T) {
 	s.must(r, Delete, ``)
 	s.compact(r)
 	if !r.state().Unsettled() {
-		t.Fatal("a tally that may still grow was not kept for a later fold")
+		t.Fatal("a shard that may still grow was not kept for a later fold")
 	}
 	s.closeTotals(r)
 	if s.compact(r); len(s.newest.docs) > 0 {
@@ -552,7 +552,7 @@ func TestACrowdedFieldCostsLittleToWriteAndToKeep(t *testing.T) {
 	}
 	s.heal()
 	by := s.must(first, Patch, `{"f":"last"}`)
-	if made := s.changes[by.Dot]["k"]; len(made) != 1 || len(made[0].Marks) > maxValueMarks {
+	if made := s.changes[by.Dot]["k"]; len(made) != 1 || len(made[0].CausalContext) > maxRivalsNamed {
 		t.Errorf("wrote %+v", made)
 	}
 	owed := len(s.heal().Conflicts())
@@ -664,7 +664,7 @@ func FuzzEntries(f *testing.F) {
 		known := Committed{1: 9, 2: 9}
 		state := Resolve(Squash(entries), known)
 		describe(state)
-		describe(Resolve(new(State).Fold(nil, state.entries, &Folding{Cut: clock.Vector(known), Eras: Eras{1: 2}}), known))
+		describe(Resolve(new(State).Fold(nil, state.entries, &Folding{Cut: clock.Vector(known), Closes: Closes{1: 2}}), known))
 		for _, h := range state.Quarantine() {
 			NewChange(true).Retry("k", state, &h, Author{Dot: clock.Dot{Writer: 1, Seq: 10}})
 		}

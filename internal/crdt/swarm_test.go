@@ -53,7 +53,7 @@ func (d docs) records() (records []Entry) {
 type testEpoch struct {
 	number uint64
 	cut    clock.Vector
-	eras   Eras
+	closes Closes
 	docs   docs
 }
 
@@ -66,7 +66,7 @@ func (e *testEpoch) replay(changes docs, known Known) *Replay {
 	return replay
 }
 
-// replica is a [Context].
+// replica is a [Outlook].
 type replica struct {
 	writer   clock.WriterID
 	closed   clock.Seq
@@ -118,7 +118,7 @@ type swarm struct {
 func newSwarm(t *testing.T, seed uint64, size int) *swarm {
 	s := &swarm{
 		t: t, rng: rand.New(rand.NewPCG(seed, 0)), changes: map[clock.Dot]docs{}, keys: []string{"k"}, now: 1e9,
-		newest: &testEpoch{number: 1, cut: clock.Vector{}, eras: Eras{}},
+		newest: &testEpoch{number: 1, cut: clock.Vector{}, closes: Closes{}},
 	}
 	for w := range clock.WriterID(size) {
 		r := &replica{writer: w + 1, clock: clock.Vector{}, listed: map[string][]Conflict{}}
@@ -158,7 +158,7 @@ var (
 	tracing   = flag.Bool("story", false, "print each write and fold; use it with -run for one seed")
 )
 
-var kindNames = strings.Fields("Create End Lost Settle Touch Expiry Record Close Claim Value Object Removal Tally Reset Taken")
+var kindNames = strings.Fields("Create End Lost Settle Touch Expiry Record Close Claim Value Object Removal Shard Reset Taken")
 
 func (s *swarm) trace(verb string, r *replica, made docs) {
 	if !*tracing {
@@ -175,7 +175,7 @@ func (s *swarm) trace(verb string, r *replica, made docs) {
 				text += fmt.Sprintf("\n  record %+v", rec)
 				continue
 			}
-			text += fmt.Sprintf("\n    life %v %s %s by %v tag %d %v %q marks %v", e.Life, e.Path.Pointer(), kindNames[e.Kind], e.Dot(), e.Tag, e.Guarded, e.Value, e.Marks)
+			text += fmt.Sprintf("\n    incarnation %v %s %s by %v tag %d %v %q context %v", e.Incarnation, e.Path.Pointer(), kindNames[e.Kind], e.Dot(), e.Tag, e.Guarded, e.Value, e.CausalContext)
 		}
 	}
 	s.t.Log(strings.ReplaceAll(text, "000000000000000", ""))
@@ -190,7 +190,7 @@ type step struct {
 // run makes a write in the way that a store does.
 func (s *swarm) run(r *replica, claims bool, steps ...step) (Author, error) {
 	change, first := NewChange(claims), s.author(r)
-	staged := stagedContext{r}
+	staged := stagedOutlook{r}
 	for {
 		by, made := first, docs{}
 		for i, step := range steps {
@@ -212,9 +212,9 @@ func (s *swarm) run(r *replica, claims bool, steps ...step) (Author, error) {
 	}
 }
 
-type stagedContext struct{ *replica }
+type stagedOutlook struct{ *replica }
 
-func (c stagedContext) Covers(d clock.Dot) bool { return d.Writer == c.writer || c.replica.Covers(d) }
+func (c stagedOutlook) Covers(d clock.Dot) bool { return d.Writer == c.writer || c.replica.Covers(d) }
 
 func (s *swarm) edit(key string, op Op, body string, claim bool, ttl int64) step {
 	edit, err := ParseEdit(op, []byte(body))
@@ -233,7 +233,7 @@ func (s *swarm) write(r *replica, op Op, body string, claim bool) (Author, error
 func (s *swarm) settle(r *replica, key string, h *Held, retry bool) Author {
 	by, _ := s.run(r, true, step{key, func(c *Change, state *State, by Author) ([]Entry, error) {
 		held := state.Quarantine()
-		h := &held[slices.IndexFunc(held, func(x Held) bool { return x.Life == h.Life && x.Writer == h.Writer })]
+		h := &held[slices.IndexFunc(held, func(x Held) bool { return x.Incarnation == h.Incarnation && x.Writer == h.Writer })]
 		if retry {
 			return c.Retry(key, state, h, by), nil
 		}
@@ -286,13 +286,13 @@ func (s *swarm) sync(from, to *replica) {
 
 func (s *swarm) fold(changes docs, cut clock.Vector) *testEpoch {
 	old := s.newest
-	next := &testEpoch{number: old.number + 1, cut: cut.Clone(), eras: maps.Clone(old.eras), docs: docs{}}
+	next := &testEpoch{number: old.number + 1, cut: cut.Clone(), closes: maps.Clone(old.closes), docs: docs{}}
 	for _, entries := range changes {
 		if e := entries[0]; e.Kind == Close {
-			next.eras[e.Writer] = uint64(e.Seq)
+			next.closes[e.Writer] = uint64(e.Seq)
 		}
 	}
-	at := &Folding{Parent: old.cut, Cut: cut, Eras: next.eras, Verdicts: old.replay(changes, cut).Verdicts(), Time: s.now}
+	at := &Folding{Parent: old.cut, Cut: cut, Closes: next.closes, Verdicts: old.replay(changes, cut).Verdicts(), Time: s.now}
 	for key, entries := range old.docs {
 		if next.docs[key] = entries; Resolve(entries, Committed(old.cut)).Unsettled() && changes[key] == nil {
 			next.docs[key] = foldBothWays(s.t, key, entries, nil, at)

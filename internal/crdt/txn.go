@@ -93,19 +93,19 @@ type part struct {
 	paths []Path
 	// follows lists the claims on those paths that its writer saw standing.
 	follows []clock.Dot
-	// lives is the incarnations that made up the document that the writer found.
-	lives []clock.Dot
+	// incarnations is those that made up the document that the writer found.
+	incarnations []clock.Dot
 	// dead has, for each writer, the last of its incarnations that an unconditional
 	// delete was seen to end. Claims on those, and on earlier ones, no longer hold anything.
 	dead []clock.Dot
 	// doubtful is the exceptions to that: earlier incarnations that were seen to lose
 	// to a claim rather than be deleted. An epoch that lacks that claim lets them stand.
 	doubtful []clock.Dot
-	// life is the incarnation that its claims belong to.
-	life clock.Dot
-	// In a retry or discard, group is the quarantine entry's Life, and oldest its first change.
+	// incarnation is the one that its claims belong to.
+	incarnation clock.Dot
+	// In a retry or discard, group is the quarantine entry's Incarnation, and oldest its first change.
 	group, oldest clock.Dot
-	level         uint64 // see [State.poolLevel]
+	level         uint64 // see [State.sumLevel]
 	// expiry is, if the writer found the document expired, the Time of that deadline.
 	expiry int64
 	// retaken is, in a chain of claims, the last change that took the key again after a release.
@@ -132,7 +132,7 @@ func (r *record) entry() Entry {
 	for i := range r.parts {
 		b = r.parts[i].append(b, nil)
 	}
-	return Entry{Life: r.id, Kind: Record, Writer: r.id.Writer, Tag: uint64(r.id.Seq), Guarded: true, Seq: r.last, Time: r.time, Value: string(b)}
+	return Entry{Incarnation: r.id, Kind: Record, Writer: r.id.Writer, Tag: uint64(r.id.Seq), Guarded: true, Seq: r.last, Time: r.time, Value: string(b)}
 }
 
 func (r *record) appendDependencies(b []byte, names *numbering) []byte {
@@ -151,8 +151,8 @@ func (p *part) append(b []byte, names *numbering) []byte {
 	for _, path := range p.paths {
 		b = wire.AppendString(b, string(path))
 	}
-	b = names.appendDots(names.appendDots(names.appendDots(b, p.follows), p.lives), p.dead)
-	b = wire.AppendVarint(names.appendDot(b, p.life), p.expiry)
+	b = names.appendDots(names.appendDots(names.appendDots(b, p.follows), p.incarnations), p.dead)
+	b = wire.AppendVarint(names.appendDot(b, p.incarnation), p.expiry)
 	if p.is(everReleased) {
 		b = wire.AppendUvarint(b, uint64(p.retaken))
 	}
@@ -220,9 +220,9 @@ func (d *recordDecoder) readPart(r *wire.Reader, names *numbering) *part {
 		return p
 	}
 	p.follows = d.readDots(r, names)
-	p.lives = d.readDots(r, names)
+	p.incarnations = d.readDots(r, names)
 	p.dead = d.readDots(r, names)
-	p.life, p.expiry = names.readDot(r), r.Varint()
+	p.incarnation, p.expiry = names.readDot(r), r.Varint()
 	if p.is(everReleased) {
 		p.retaken = clock.Seq(r.Uvarint())
 	}
@@ -275,14 +275,14 @@ func Records(span Span) iter.Seq[Entry] {
 
 // holder is a standing claim on one path.
 type holder struct {
-	dot      clock.Dot // the last change of its transaction
-	life     clock.Dot
-	path     Path
-	released bool
+	dot         clock.Dot // the last change of its transaction
+	incarnation clock.Dot
+	path        Path
+	released    bool
 	// shared marks a plain creation. It is a rival only of claims on the whole key.
 	shared bool
 	final  bool   // it is a plain creation, and stands in the snapshot
-	level  uint64 // of a retry; see [State.poolLevel]
+	level  uint64 // of a retry; see [State.sumLevel]
 	// found is the incarnations that its writer saw standing. It is valid until the next holder.
 	found []clock.Dot
 }
@@ -328,14 +328,14 @@ func rivals(holders iter.Seq[holder], paths []Path) iter.Seq[holder] {
 
 // allows reports whether a part may stand although h came before it.
 func (p *part) allows(h holder) bool {
-	switch sawStanding := slices.Contains(p.lives, h.life); {
+	switch sawStanding := slices.Contains(p.incarnations, h.incarnation); {
 	case slices.Contains(p.follows, h.dot):
 		return true
 	case h.shared && sawStanding:
 		return true
-	case h.final && slices.Contains(p.doubtful, h.life):
+	case h.final && slices.Contains(p.doubtful, h.incarnation):
 		return false
-	case covers(p.dead, h.life) && !sawStanding:
+	case covers(p.dead, h.incarnation) && !sawStanding:
 		return true // an unconditional delete has made that claim moot
 	}
 	return h.released && p.is(foundEmpty|createsPlain)
@@ -345,16 +345,16 @@ func (p *part) allows(h holder) bool {
 // replaced the document that a claim was made on. [rivals] may stop short of that one,
 // since a later claim on the empty key displaces it without having seen it.
 func (p *part) lostItsDocument(holders iter.Seq[holder]) bool {
-	if p.is(foundEmpty|settles) || len(p.lives) == 0 {
+	if p.is(foundEmpty|settles) || len(p.incarnations) == 0 {
 		return false
 	}
 	for h := range holders {
-		endsIt := slices.ContainsFunc(p.lives, func(life clock.Dot) bool { return slices.Contains(h.found, life) })
+		endsIt := slices.ContainsFunc(p.incarnations, func(incarnation clock.Dot) bool { return slices.Contains(h.found, incarnation) })
 		if h.path == "" && endsIt {
 			return true
 		}
-		createdIt := len(p.lives) == 1 && h.life == p.lives[0]
-		if createdIt || slices.Equal(h.found, p.lives) { // it has been through this check itself
+		createdIt := len(p.incarnations) == 1 && h.incarnation == p.incarnations[0]
+		if createdIt || slices.Equal(h.found, p.incarnations) { // it has been through this check itself
 			return false
 		}
 	}
@@ -363,17 +363,17 @@ func (p *part) lostItsDocument(holders iter.Seq[holder]) bool {
 
 // claimEntry is how a holder is kept in its document.
 func claimEntry(h holder) Entry {
-	return Entry{Kind: Claim, Path: h.path, Value: string(wire.AppendBool(h.life.Append(nil), h.released))}
+	return Entry{Kind: Claim, Path: h.path, Value: string(wire.AppendBool(h.incarnation.Append(nil), h.released))}
 }
 
 // holderOf reads a Claim or Settle entry.
 func holderOf(e *Entry) holder {
 	if e.Kind == Settle {
 		detail := settlingOf(e)
-		return holder{dot: e.Dot(), path: settlePath(e.Life, detail.upto.Writer), level: detail.level}
+		return holder{dot: e.Dot(), path: settlePath(e.Incarnation, detail.upto.Writer), level: detail.level}
 	}
 	r := wire.NewReader(e.Value)
-	return holder{dot: e.Dot(), path: e.Path, life: clock.ReadDot(r), released: r.Bool()}
+	return holder{dot: e.Dot(), path: e.Path, incarnation: clock.ReadDot(r), released: r.Bool()}
 }
 
 // claims lists some of the document's Claim and Settle entries, newest first.

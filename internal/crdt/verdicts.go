@@ -15,7 +15,7 @@ type Verdicts struct {
 	Carried bool
 }
 
-// Verdict implements part of [Context].
+// Verdict implements part of [Outlook].
 func (v Verdicts) Verdict(txn clock.Dot) Verdict {
 	page := v.rows.find(uint64(txn.Writer)).find(uint64(txn.Seq / pageChanges))
 	if page == nil {

@@ -15,7 +15,7 @@ import (
 const manyRivals = 4
 
 // Withdraw returns the entries that withdraw a depot's beaten values, and those of the
-// values that it must list first. Own says which writers are the depot's. Far values
+// values that it must list first. Own says which writers are the depot's. Long values
 // must be loaded.
 //
 // A value is withdrawn once an epoch holds a rival that beats it, or before that if it
@@ -43,7 +43,7 @@ func (s *State) Withdraw(own func(clock.WriterID) bool, by Author) (entries []En
 }
 
 // MayWithdraw is false only if [State.Withdraw] would return nothing. It is far cheaper than
-// resolving the entries, and needs no far values.
+// resolving the entries, and needs no values on disk.
 func MayWithdraw(entries []Entry, own func(clock.WriterID) bool) bool {
 	for lo, hi := 0, 0; lo < len(entries); lo = hi {
 		hi = fieldEnd(entries, lo)
@@ -67,11 +67,11 @@ func (s *State) isHopeless(e *Entry, field []leaf) bool {
 	for i := range field {
 		rival := field[i].from
 		// A rival in another incarnation may yet be deleted alone.
-		if rival.Kind != Value || rival.Guarded || rival.Life != e.Life || !later(rival, e) {
+		if rival.Kind != Value || rival.Guarded || rival.Incarnation != e.Incarnation || !later(rival, e) {
 			continue
 		}
 		rivals++
-		if rivals == manyRivals || s.ctx.Committed(rival.Dot()) {
+		if rivals == manyRivals || s.outlook.Committed(rival.Dot()) {
 			return true
 		}
 	}
@@ -80,18 +80,18 @@ func (s *State) isHopeless(e *Entry, field []leaf) bool {
 
 // withdrawal removes a value, and goes on replacing what that value replaced.
 func (s *State) withdrawal(e *Entry, by Author) Entry {
-	lo, _ := s.slot(&Entry{Life: e.Life, Path: e.Path})
+	lo, _ := s.slot(&Entry{Incarnation: e.Incarnation, Path: e.Path})
 	field := s.entries[lo:fieldEnd(s.entries, lo)]
 	self := e.Dot()
 	// Naming all of the writer's earlier changes makes every row of a long withdrawal alike.
 	if e.Writer == by.Writer && !s.guarded {
 		self.Seq = by.Seq - 1
 	}
-	marks := []clock.Dot{self}
-	for _, m := range e.Marks {
+	context := []clock.Dot{self}
+	for _, m := range e.CausalContext {
 		if slices.ContainsFunc(field, func(t Entry) bool { return t.Writer == m.Writer && t.Seq <= m.Seq }) {
-			marks = raise(marks, m)
+			context = raise(context, m)
 		}
 	}
-	return Entry{Life: e.Life, Path: e.Path, Kind: Removal, Writer: by.Writer, Seq: by.Seq, Time: by.Time, Marks: marks}
+	return Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: Removal, Writer: by.Writer, Seq: by.Seq, Time: by.Time, CausalContext: context}
 }

@@ -53,7 +53,7 @@ func (c *Change) Edit(key string, s *State, edit Edit, by Author) ([]Entry, erro
 	if claimsKey || !s.Exists() {
 		ed.create()
 	}
-	ed.draft.life = ed.into
+	ed.draft.incarnation = ed.into
 
 	if edit.op == Put {
 		ed.put("", edit.fields)
@@ -67,7 +67,7 @@ func (c *Change) Edit(key string, s *State, edit Edit, by Author) ([]Entry, erro
 	}
 	wroteValue := slices.ContainsFunc(ed.out, func(e Entry) bool { return e.Kind == Value || e.Kind == Create })
 	if edit.op == Put && !wroteValue {
-		ed.emit(Entry{Life: ed.into, Kind: Touch, Time: by.Time})
+		ed.emit(Entry{Incarnation: ed.into, Kind: Touch, Time: by.Time})
 	}
 	return ed.finish(), nil
 }
@@ -101,8 +101,8 @@ func (ed *editor) finish() []Entry {
 	if ed.draft.is(settles) { // if what it writes to falls, its values are quarantined with that
 		needs = anyVerdict
 	}
-	for lo := 0; lo < len(out); lo = lifeEnd(out, lo) {
-		if l := ed.found.life(out[lo].Life); l != nil && l.fate == standing {
+	for lo := 0; lo < len(out); lo = incarnationEnd(out, lo) {
+		if l := ed.found.incarnation(out[lo].Incarnation); l != nil && l.fate == standing {
 			ed.change.dependOn(ed.found, l.created, needs)
 			edited++
 		}
@@ -143,8 +143,8 @@ func (ed *editor) create() {
 	d.flags &^= leavesEmpty
 
 	// An expired document must not oust this one, if the claim that cleared it away falls.
-	for i := range ed.lives {
-		if l := &ed.lives[i]; l.provisional && !claimed && ed.ranOut(l) {
+	for i := range ed.incarnations {
+		if l := &ed.incarnations[i]; l.provisional && !claimed && ed.ranOut(l) {
 			ed.endAgain(l)
 		}
 	}
@@ -161,20 +161,20 @@ func (ed *editor) create() {
 	}
 
 	ed.into = ed.by.Dot
-	e := Entry{Life: ed.into, Kind: Create, Time: ed.by.Time}
+	e := Entry{Incarnation: ed.into, Kind: Create, Time: ed.by.Time}
 	if claimed {
 		e.Value = exclusive
 	}
 	ed.emit(e)
-	ed.State = Resolve(nil, ed.ctx)
+	ed.State = Resolve(nil, ed.outlook)
 }
 
 // dependOnDeletedClaims makes the write wait for the undecided claims whose documents
 // unconditional deletes have ended. It reports whether there were any.
 func (ed *editor) dependOnDeletedClaims() bool {
 	var named []clock.WriterID // each writer's last one comes after its others
-	for i := range slices.Backward(ed.lives) {
-		l := &ed.lives[i]
+	for i := range slices.Backward(ed.incarnations) {
+		l := &ed.incarnations[i]
 		undecided := l.created != nil && ed.status[l.lo].mayFall && ed.inForce(l.lo)
 		ownEarlier := l.id.Writer == ed.by.Writer // no replica can hold this write without it
 		if undecided && !ownEarlier && ed.endedPlainly(l) && !slices.Contains(named, l.id.Writer) {
@@ -191,8 +191,8 @@ func (ed *editor) dependOnDeletes(needs need) bool {
 	latest := map[clock.WriterID]int{}
 	var ends []*Entry
 	followsClaims := needs == mustStand && ed.change.claims && !ed.draft.is(settles) // and so depends on conditional deletes already
-	for i := range ed.lives {
-		for end := range ed.ends(&ed.lives[i]) {
+	for i := range ed.incarnations {
+		for end := range ed.ends(&ed.incarnations[i]) {
 			k, seen := latest[end.Writer]
 			switch {
 			case followsClaims && end.Guarded && endingOf(end).claimed:
@@ -211,24 +211,24 @@ func (ed *editor) dependOnDeletes(needs need) bool {
 
 // endAll ends every standing incarnation, and takes away what it sees of each.
 func (ed *editor) endAll(claimed bool) {
-	for k := range ed.lives {
-		l := &ed.lives[k]
+	for k := range ed.incarnations {
+		l := &ed.incarnations[k]
 		switch {
 		case l.fate == standing:
 			if len(ed.roots) == 1 { // else deleting just one of them would make this claim moot
-				ed.draft.life = l.id
+				ed.draft.incarnation = l.id
 			}
 			ed.end(l, claimed)
 		case l.provisional && !claimed && len(ed.roots) > 0: // it must not come back if the claim that ended it falls
 			ed.endAgain(l)
 		case ed.lostToRoot(l): // nor must a creation that we saw lose, now that the winner goes
-			ed.emit(Entry{Life: l.id, Kind: Lost, Time: ed.by.Time})
+			ed.emit(Entry{Incarnation: l.id, Kind: Lost, Time: ed.by.Time})
 		}
 	}
 }
 
 // lostToRoot reports whether only the standing claim keeps a plain creation from standing.
-func (s *State) lostToRoot(l *life) bool {
+func (s *State) lostToRoot(l *incarnation) bool {
 	if l.fate != lost || l.created == nil || !s.inForce(l.lo) && !s.outlivesRetry(l) {
 		return false
 	}
@@ -242,11 +242,11 @@ func (s *State) lostToRoot(l *life) bool {
 
 // endAgain takes away for good what transactions have taken from an incarnation.
 // What they had not seen stays in quarantine.
-func (ed *editor) endAgain(l *life) {
-	end := Entry{Life: l.id, Kind: End, Time: ed.by.Time}
+func (ed *editor) endAgain(l *incarnation) {
+	end := Entry{Incarnation: l.id, Kind: End, Time: ed.by.Time}
 	var detail ending
 	for earlier := range ed.ends(l) {
-		end.Marks = joinMarks(end.Marks, earlier.Marks)
+		end.CausalContext = joinContexts(end.CausalContext, earlier.CausalContext)
 		// Listing that transaction keeps it from falling, if an epoch holds this delete first.
 		detail.unshown = append(detail.unshown, earlier.Dot())
 		detail.unshown = append(detail.unshown, endingOf(earlier).unshown...)
@@ -258,7 +258,7 @@ func (ed *editor) endAgain(l *life) {
 		if hi := fieldEnd(ed.entries, lo); ed.isCounter(hi) {
 			seen := ed.unite(lo, hi, func(i int) bool { return ed.inForce(i) && ed.entries[i].Kind == Reset })
 			seen.level = ed.sumOf(lo, hi).count
-			ed.emit(Entry{Life: l.id, Path: ed.entries[lo].Path, Kind: Reset, Time: ed.by.Time, Value: seen.encode()})
+			ed.emit(Entry{Incarnation: l.id, Path: ed.entries[lo].Path, Kind: Reset, Time: ed.by.Time, Value: seen.encode()})
 		}
 	}
 }
@@ -266,13 +266,13 @@ func (ed *editor) endAgain(l *life) {
 // end writes the End of an incarnation that stands. It takes away every value that the
 // writer was shown, and resets every counter. Whatever else the incarnation holds, now or
 // later, is quarantined. Claimed says that the delete or put had a condition.
-func (ed *editor) end(l *life, claimed bool) {
-	end := Entry{Life: l.id, Kind: End, Time: ed.by.Time}
+func (ed *editor) end(l *incarnation, claimed bool) {
+	end := Entry{Incarnation: l.id, Kind: End, Time: ed.by.Time}
 	for lo := l.lo; lo < l.hi; {
 		hi := fieldEnd(ed.entries, lo)
 		for i := lo; i < hi; i++ {
 			if e := &ed.entries[i]; e.Kind.isContent() && ed.inForce(i) && !ed.outlives(e) {
-				end.Marks = raise(end.Marks, e.Dot())
+				end.CausalContext = raise(end.CausalContext, e.Dot())
 			}
 		}
 		if ed.isCounter(hi) {
@@ -281,7 +281,7 @@ func (ed *editor) end(l *life, claimed bool) {
 		lo = hi
 	}
 	if !claimed {
-		end.Marks = ed.nameClaims(end.Marks, l)
+		end.CausalContext = ed.nameClaims(end.CausalContext, l)
 	}
 	detail := ending{claimed: claimed, expired: ed.expired}
 	if ed.guarded || ed.expired {
@@ -296,13 +296,13 @@ func (ed *editor) end(l *life, claimed bool) {
 // Say A claims a field, and B sees that and deletes the document. An epoch may hold B's delete
 // but not yet A's claim. The claim must not then fall for having come too late, so the
 // snapshot keeps the incarnation until it holds all that the delete names: see [State.isAwaited].
-func (ed *editor) nameClaims(marks []clock.Dot, l *life) []clock.Dot {
-	for i := 0; i < len(ed.entries) && ed.entries[i].Life == (clock.Dot{}); i++ {
-		if e := &ed.entries[i]; e.Kind == Claim && e.Guarded && ed.inForce(i) && holderOf(e).life == l.id {
-			marks = raise(marks, e.Dot())
+func (ed *editor) nameClaims(context []clock.Dot, l *incarnation) []clock.Dot {
+	for i := 0; i < len(ed.entries) && ed.entries[i].Incarnation == (clock.Dot{}); i++ {
+		if e := &ed.entries[i]; e.Kind == Claim && e.Guarded && ed.inForce(i) && holderOf(e).incarnation == l.id {
+			context = raise(context, e.Dot())
 		}
 	}
-	return marks
+	return context
 }
 
 // unshown lists the changes that the writer of an End holds, but whose values it was not shown.
@@ -313,10 +313,10 @@ func (ed *editor) unshown(end *Entry, claimed bool) (dots []clock.Dot) {
 			continue
 		}
 		// The End names a later change of the same writer, and so would seem to cover this one.
-		seemsCovered := e.Life == end.Life && e.Kind.isContent() && covers(end.Marks, e.Dot())
+		seemsCovered := e.Incarnation == end.Incarnation && e.Kind.isContent() && covers(end.CausalContext, e.Dot())
 		// This claim lost to the document that is being deleted. If an epoch forgot that document
 		// before it held the claim, the claim would find the key empty: see [folder.awaitsLosers].
-		lostToIt := !claimed && e.Kind == Claim && e.Path == "" && !ed.ctx.Committed(e.Dot())
+		lostToIt := !claimed && e.Kind == Claim && e.Path == "" && !ed.outlook.Committed(e.Dot())
 		if (seemsCovered || lostToIt) && !slices.Contains(dots, e.Dot()) {
 			dots = append(dots, e.Dot())
 		}

@@ -8,11 +8,11 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
-// maxValueMarks is the most rivals that a value names. On a field that hundreds of
+// maxRivalsNamed is the most rivals that a value names. On a field that hundreds of
 // depots write at once, naming them all would make each write hundreds of times
 // larger. The rest are older, so the new value beats them by its timestamp, and their
 // own depots list and withdraw them: see [State.Withdraw].
-const maxValueMarks = 4
+const maxRivalsNamed = 4
 
 // put makes the object at parent have exactly these fields, and writes only those that differ.
 // That holds even for a value that a claim wrote. If the claim falls, the value goes with it.
@@ -149,7 +149,7 @@ func (ed *editor) setAll(p Path, f *field, written map[Path]bool) {
 
 // set writes one value or object in place of those at p itself.
 func (ed *editor) set(p Path, f *field) {
-	e := Entry{Life: ed.into, Path: p, Kind: Value, Time: ed.by.Time, Value: f.text}
+	e := Entry{Incarnation: ed.into, Path: p, Kind: Value, Time: ed.by.Time, Value: f.text}
 	if f.form == formObject {
 		e.Kind, e.Value = Object, ""
 	}
@@ -160,7 +160,7 @@ func (ed *editor) set(p Path, f *field) {
 		}
 		hi = fieldEnd(ed.entries, lo)
 		if l.id == ed.into {
-			e.Marks = ed.nameRivals(lo, hi)
+			e.CausalContext = ed.nameRivals(lo, hi)
 		} else {
 			ed.remove(lo, hi, true)
 		}
@@ -171,17 +171,17 @@ func (ed *editor) set(p Path, f *field) {
 	ed.emit(e)
 }
 
-// nameRivals returns the marks for a new value in the field from lo to hi. To name
+// nameRivals returns the causal context of a new value in the field from lo to hi. To name
 // another writer's value is to say that we saw it, and so replace it instead of conflicting with it.
 //
 // A write's timestamp is its writer's clock and is never pushed forward, so that a
 // wrong clock cannot infect others. The write must replace what it saw all the same.
 // So whatever is not older than it is also named by a Removal, which is for ever.
-func (ed *editor) nameRivals(lo, hi int) (marks []clock.Dot) {
+func (ed *editor) nameRivals(lo, hi int) (context []clock.Dot) {
 	var inherited, notOlder []clock.Dot
 	for i := lo; i < hi; i++ {
 		if e := &ed.entries[i]; e.Writer == ed.by.Writer && e.Kind.class() == Value && ed.inForce(i) {
-			inherited = e.Marks // the new value takes over its slot, or hides it
+			inherited = e.CausalContext // the new value takes over its slot, or hides it
 			if !e.Guarded {
 				break
 			}
@@ -202,25 +202,25 @@ func (ed *editor) nameRivals(lo, hi int) (marks []clock.Dot) {
 		}
 	}
 	if len(notOlder) > 0 {
-		ed.emit(Entry{Life: ed.into, Path: ed.entries[lo].Path, Kind: Removal, Time: ed.by.Time, Marks: notOlder})
+		ed.emit(Entry{Incarnation: ed.into, Path: ed.entries[lo].Path, Kind: Removal, Time: ed.by.Time, CausalContext: notOlder})
 	}
 	slices.SortFunc(rivals, func(a, b *Entry) int { return cmp.Or(cmp.Compare(b.Time, a.Time), b.Dot().Compare(a.Dot())) })
 	for _, e := range rivals {
-		if _, named := findMark(marks, e.Writer); named || len(marks) < maxValueMarks {
-			marks = raise(marks, ed.cheapName(e))
+		if _, named := findDot(context, e.Writer); named || len(context) < maxRivalsNamed {
+			context = raise(context, ed.cheapName(e))
 		}
 	}
-	return marks
+	return context
 }
 
-// cheapName returns a mark that covers another writer's value, and that compresses well.
+// cheapName returns a dot that covers another writer's value, and that compresses well.
 //
 // The value's own change number is all but random, and would be the largest part of
 // a small write. The last change that we hold of that writer names the same value, since
 // it is that writer's latest in the field, and is the same in write after write. This
 // does not hold where a transaction's entries may be held without being shown.
 func (ed *editor) cheapName(e *Entry) clock.Dot {
-	if ed.guarded || ed.by.Holds == nil || e.Dot() == e.Life { // the entry names its incarnation anyway
+	if ed.guarded || ed.by.Holds == nil || e.Dot() == e.Incarnation { // the entry names its incarnation anyway
 		return e.Dot()
 	}
 	return clock.Dot{Writer: e.Writer, Seq: max(e.Seq, ed.by.Holds(e.Writer))}
@@ -244,22 +244,22 @@ func (ed *editor) removeFields(lo, hi int) {
 // remove names every value in the field from lo to hi that could still show. If the
 // caller resets the field's counter, it names the earlier resets too.
 func (ed *editor) remove(lo, hi int, resets bool) {
-	var marks []clock.Dot
+	var context []clock.Dot
 	for i := lo; i < hi; i++ {
 		e := &ed.entries[i]
 		removable := e.Kind.class() == Value || resets && e.Kind == Reset
 		if !removable || !ed.inForce(i) || ed.status[i].wear == removed {
 			continue
 		}
-		marks = raise(marks, e.Dot())
-		if e.Writer == ed.by.Writer { // its marks will stop counting; see [State.applyMarks]
-			for _, m := range e.Marks {
-				marks = raise(marks, m)
+		context = raise(context, e.Dot())
+		if e.Writer == ed.by.Writer { // its causal context will stop counting; see [State.applyContexts]
+			for _, m := range e.CausalContext {
+				context = raise(context, m)
 			}
 		}
 	}
-	if len(marks) > 0 {
-		ed.emit(Entry{Life: ed.entries[lo].Life, Path: ed.entries[lo].Path, Kind: Removal, Time: ed.by.Time, Marks: marks})
+	if len(context) > 0 {
+		ed.emit(Entry{Incarnation: ed.entries[lo].Incarnation, Path: ed.entries[lo].Path, Kind: Removal, Time: ed.by.Time, CausalContext: context})
 	}
 }
 
@@ -276,7 +276,7 @@ func (ed *editor) cellsAt(p Path) []cell {
 // reset takes away the increments that the writer sees in the field from lo to hi.
 func (ed *editor) reset(lo, hi int) {
 	in := &ed.entries[lo]
-	ed.emit(Entry{Life: in.Life, Path: in.Path, Kind: Reset, Time: ed.by.Time, Value: ed.sight(lo, hi).encode()})
+	ed.emit(Entry{Incarnation: in.Incarnation, Path: in.Path, Kind: Reset, Time: ed.by.Time, Value: ed.sight(lo, hi).encode()})
 }
 
 // increment adds to the counter at p, where shown is what the field shows.
@@ -306,15 +306,15 @@ func (ed *editor) increment(p Path, f *field, shown *leaf) error {
 
 // add raises the writer's running total at p.
 func (ed *editor) add(p Path, added amount) {
-	tally := Entry{Life: ed.into, Path: p, Kind: Tally, Writer: ed.by.Writer, Tag: uint64(ed.by.Closed), Time: ed.by.Time}
+	shard := Entry{Incarnation: ed.into, Path: p, Kind: Shard, Writer: ed.by.Writer, Tag: uint64(ed.by.Closed), Time: ed.by.Time}
 	if ed.change.txn {
-		tally.Tag = uint64(ed.change.rec.id.Seq)
+		shard.Tag = uint64(ed.change.rec.id.Seq)
 	}
-	if i, found := ed.slot(&tally); found {
+	if i, found := ed.slot(&shard); found {
 		added = added.plus(total(&ed.entries[i]))
-		tally.Time = max(tally.Time, ed.entries[i].Time)
+		shard.Time = max(shard.Time, ed.entries[i].Time)
 	}
-	tally.Value = string(added.append(nil))
-	ed.emit(tally)
+	shard.Value = string(added.append(nil))
+	ed.emit(shard)
 	ed.change.increments = true
 }

@@ -30,7 +30,7 @@ func TestManyDormantChangesDoNotKeepARestartedNodeStale(t *testing.T) {
 	birth := clock.Dot{Writer: 8, Seq: 1}
 	var edits []crdt.Span
 	for n := range clock.Seq(changes) {
-		e := crdt.Entry{Life: birth, Path: crdt.Path("").Member("f"), Kind: crdt.Value, Writer: editor, Seq: n + 1, Value: "1"}
+		e := crdt.Entry{Incarnation: birth, Path: crdt.Path("").Member("f"), Kind: crdt.Value, Writer: editor, Seq: n + 1, Value: "1"}
 		edits = append(edits, crdt.Span{Writer: editor, From: n, To: n + 1, Rows: string(crdt.AppendRow(nil, "k", &e))})
 	}
 	must(t, a.sync.Apply(edits))

@@ -46,12 +46,12 @@ type Depot struct {
 
 	number, of int
 	rand       *rand.Rand
-	tallies    map[int]uint64
+	shards     map[int]uint64
 }
 
 // NewDepot returns the depot with that number, out of so many.
 func NewDepot(number, of int) *Depot {
-	return &Depot{number: number, of: of, rand: rand.New(rand.NewPCG(uint64(number), 1)), tallies: map[int]uint64{}}
+	return &Depot{number: number, of: of, rand: rand.New(rand.NewPCG(uint64(number), 1)), shards: map[int]uint64{}}
 }
 
 // Writer is the id of the depot with that number.
@@ -70,17 +70,17 @@ func (d *Depot) Edit(ms int64) crdt.Span {
 		doc = owner*docsPerDepot + d.rand.IntN(docsPerDepot)
 	}
 	key := fmt.Sprintf("depot/%04d/manifest/%08d", owner, doc)
-	e := crdt.Entry{Life: clock.Dot{Writer: importer, Seq: clock.Seq(doc + 1)}, Writer: Writer(d.number), Seq: d.Seq, Time: startMs + ms}
+	e := crdt.Entry{Incarnation: clock.Dot{Writer: importer, Seq: clock.Seq(doc + 1)}, Writer: Writer(d.number), Seq: d.Seq, Time: startMs + ms}
 	span := crdt.Span{Writer: e.Writer, From: d.Seq - 1, To: d.Seq}
 	if d.rand.IntN(10) < 3 {
-		d.tallies[doc]++
-		e.Kind, e.Path, e.Tag = crdt.Tally, "\x00moves", 7
-		e.Value = string(wire.AppendVarint(wire.AppendUvarint(nil, d.tallies[doc]), int64(d.tallies[doc])))
+		d.shards[doc]++
+		e.Kind, e.Path, e.Tag = crdt.Shard, "\x00moves", 7
+		e.Value = string(wire.AppendVarint(wire.AppendUvarint(nil, d.shards[doc]), int64(d.shards[doc])))
 		span.Rows = string(crdt.AppendRow(nil, key, &e))
 		return span
 	}
 	if owner != d.number {
-		e.Marks = []clock.Dot{{Writer: Writer(owner), Seq: d.Seq}}
+		e.CausalContext = []clock.Dot{{Writer: Writer(owner), Seq: d.Seq}}
 	}
 	var rows []byte
 	e.Kind = crdt.Value

@@ -170,7 +170,7 @@ func (s *swarm) traceEntries(key string) {
 	list := func(entries []crdt.Entry) {
 		for _, e := range entries {
 			s.tracef("\tkind %d at %q in %s by %s, tag %d, guarded %t, time %d, marks %v: %q",
-				e.Kind, e.Path.Pointer(), e.Life, e.Dot(), e.Tag, e.Guarded, e.Time%1e6, e.Marks, e.Value)
+				e.Kind, e.Path.Pointer(), e.Incarnation, e.Dot(), e.Tag, e.Guarded, e.Time%1e6, e.CausalContext, e.Value)
 		}
 	}
 	for _, c := range s.model.changes[key] {

@@ -35,7 +35,7 @@ type modelEpoch struct {
 	*snapshot.Manifest
 	id   epoch.ID
 	docs map[string][]crdt.Entry
-	eras crdt.Eras
+	eras crdt.Closes
 }
 
 // write is one attempt at a request that reached a disk, or a change that a depot made by itself.
@@ -141,7 +141,7 @@ func (m *reference) adopted(id epoch.ID, manifest *snapshot.Manifest) error {
 	if manifest.ID() != id {
 		return fmt.Errorf("epoch %s has the manifest of %s", id, manifest.ID())
 	}
-	next := &modelEpoch{Manifest: manifest, id: id, docs: m.first, eras: crdt.Eras{}}
+	next := &modelEpoch{Manifest: manifest, id: id, docs: m.first, eras: crdt.Closes{}}
 	if parent := m.newest(); parent != nil {
 		if id.Number != parent.Number+1 || manifest.Ancestors[0] != parent.id.Hash || !manifest.Cut.Includes(parent.Cut) {
 			return fmt.Errorf("epoch %s does not follow %s", id, parent.id)
@@ -167,7 +167,7 @@ func (m *reference) fold(parent, next *modelEpoch) error {
 			}
 		}
 	}
-	at := &crdt.Folding{Parent: parent.Cut, Cut: next.Cut, Eras: next.eras, Verdicts: before.verdicts, Time: next.Time}
+	at := &crdt.Folding{Parent: parent.Cut, Cut: next.Cut, Closes: next.eras, Verdicts: before.verdicts, Time: next.Time}
 	for _, key := range slices.Concat(m.keys, m.txnKeys) {
 		changed := len(m.between(key, parent.Cut, next.Cut)) > 0
 		if changed || parent.committed(key).Unsettled() {
@@ -206,7 +206,7 @@ func (m *reference) between(key string, after, upto clock.Vector) (entries []crd
 	return crdt.Squash(entries)
 }
 
-// outlook is what a depot should show. It is a [crdt.Context].
+// outlook is what a depot should show. It is a [crdt.Outlook].
 type outlook struct {
 	*reference
 	epoch    *modelEpoch
@@ -234,13 +234,13 @@ func (m *reference) outlook(on *modelEpoch, held clock.Vector) outlook {
 	return o
 }
 
-// Covers implements [crdt.Context].
+// Covers implements [crdt.Outlook].
 func (o outlook) Covers(d clock.Dot) bool { return o.clock.Covers(d) }
 
-// Committed implements [crdt.Context].
+// Committed implements [crdt.Outlook].
 func (o outlook) Committed(d clock.Dot) bool { return o.epoch.Cut.Covers(d) }
 
-// Verdict implements [crdt.Context].
+// Verdict implements [crdt.Outlook].
 func (o outlook) Verdict(txn clock.Dot) crdt.Verdict { return o.verdicts.Verdict(txn) }
 
 func (o outlook) entries(key string) []crdt.Entry {
@@ -284,7 +284,7 @@ func (o outlook) quarantine(key string) []api.QuarantineEntry {
 	committed := o.epoch.committed(key).Quarantine()
 	for i, now := range o.state(key).Quarantine() {
 		entries[i].Final = slices.ContainsFunc(committed, func(then crdt.Held) bool {
-			return then.Life == now.Life && then.Writer == now.Writer && then.Reason != crdt.Orphaned && then.Seq >= now.Seq
+			return then.Incarnation == now.Incarnation && then.Writer == now.Writer && then.Reason != crdt.Orphaned && then.Seq >= now.Seq
 		})
 	}
 	return entries
@@ -309,7 +309,7 @@ func docOf(key string, s *crdt.State) api.Doc {
 
 func entriesOf(key string, s *crdt.State) (entries []api.QuarantineEntry) {
 	for _, h := range s.Quarantine() {
-		id := view.QuarantineID{Key: key, Life: h.Life, Writer: h.Writer}
+		id := view.QuarantineID{Key: key, Incarnation: h.Incarnation, Writer: h.Writer}
 		e := api.QuarantineEntry{ID: id.String(), Key: key, Reason: h.Reason.String(), Doc: h.JSON(), Deletes: h.Deletes}
 		if h.Writer != 0 {
 			e.Change = clock.Dot{Writer: h.Writer, Seq: h.Seq}.String()

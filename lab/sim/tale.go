@@ -82,7 +82,7 @@ func (a *actor) adopt(e *modelEpoch) {
 func newTeller(seed uint64) *teller {
 	t := &teller{swarm: newSwarm(seed, nil), nowMs: 1_000_000, madeOn: map[*write]*modelEpoch{}}
 	t.originals, t.originalEpochs = map[*write]clock.Dot{}, map[*modelEpoch]uint64{}
-	first := &modelEpoch{Manifest: &snapshot.Manifest{Number: 1, Cut: clock.Vector{}}, docs: map[string][]crdt.Entry{}, eras: crdt.Eras{}}
+	first := &modelEpoch{Manifest: &snapshot.Manifest{Number: 1, Cut: clock.Vector{}}, docs: map[string][]crdt.Entry{}, eras: crdt.Closes{}}
 	t.model.epochs = append(t.model.epochs, first)
 	t.rules.AddEpoch(model.Epoch{Cut: first.Cut})
 	for i, name := range []string{"a", "b", "c", "d"} {
@@ -306,7 +306,7 @@ func sharesAField(entry, recorded string) bool {
 	return entry == "{}" || entry == recorded
 }
 
-// writing is a depot's context while it makes a write.
+// writing is a depot's outlook while it makes a write.
 type writing struct {
 	outlook
 	self clock.WriterID

@@ -28,7 +28,7 @@ func fieldAt(path crdt.Path) Fields {
 // an unconditional write to a field, so a new kind of entry is safe by default.
 func FieldsOf(e *crdt.Entry) Fields {
 	switch e.Kind {
-	case crdt.Value, crdt.Object, crdt.Removal, crdt.Tally:
+	case crdt.Value, crdt.Object, crdt.Removal, crdt.Shard:
 		if !e.Guarded && e.Path != "" {
 			return fieldAt(e.Path)
 		}

@@ -278,7 +278,7 @@ func TestWatcherOfSomeFieldsHearsOnlyOfThose(t *testing.T) {
 	defer w.Close()
 	berth, moves := crdt.Path("").Member("berth"), crdt.Path("").Member("moves")
 	entries := map[string]crdt.Entry{
-		"counted": {Kind: crdt.Tally, Path: moves},
+		"counted": {Kind: crdt.Shard, Path: moves},
 		"claimed": {Kind: crdt.Value, Path: moves, Guarded: true},
 		"deleted": {Kind: crdt.End},
 		"moved":   {Kind: crdt.Value, Path: berth.Member("quay")},

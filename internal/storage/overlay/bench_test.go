@@ -84,9 +84,9 @@ func (w *workload) spans() []crdt.Span {
 		w.seqs[depot]++
 		owner, doc := w.pick(w, depot)
 		e := crdt.Entry{
-			Life:   clock.Dot{Writer: 1, Seq: clock.Seq(owner*5000 + doc)},
-			Writer: benchWriter(depot), Seq: w.seqs[depot], Time: w.time,
-			Kind: crdt.Tally, Path: "\x00moves", Tag: 1, Value: strconv.Itoa(w.rng.IntN(1000)),
+			Incarnation: clock.Dot{Writer: 1, Seq: clock.Seq(owner*5000 + doc)},
+			Writer:      benchWriter(depot), Seq: w.seqs[depot], Time: w.time,
+			Kind: crdt.Shard, Path: "\x00moves", Tag: 1, Value: strconv.Itoa(w.rng.IntN(1000)),
 		}
 		key := benchKey(owner, doc)
 		if w.rng.IntN(10) < 3 {

@@ -100,7 +100,7 @@ func (j *joiner) chain(a *arena, head position, w window) []crdt.Entry {
 func (j *joiner) add(e *crdt.Entry) {
 	i, found := sort.Find(len(j.sorted), func(i int) int { return crdt.CompareSlot(e, &j.sorted[i]) })
 	switch {
-	case found && len(j.sorted[i].Marks) == 0 && j.sorted[i].Seq < e.Seq:
+	case found && len(j.sorted[i].CausalContext) == 0 && j.sorted[i].Seq < e.Seq:
 		j.sorted[i] = *e
 	case found:
 		var room [2]crdt.Entry

@@ -43,13 +43,13 @@ func (h *history) change(w clock.WriterID, seq clock.Seq) []modelRow {
 		var rows []modelRow
 		for _, field := range h.rng.Perm(4)[:h.rng.IntN(3)] {
 			e := crdt.Entry{
-				Life: clock.Dot{Writer: 1, Seq: 1}, Path: crdt.Path("").Member(fmt.Sprint(field)), Kind: crdt.Value,
+				Incarnation: clock.Dot{Writer: 1, Seq: 1}, Path: crdt.Path("").Member(fmt.Sprint(field)), Kind: crdt.Value,
 				Writer: w, Seq: next, Time: h.rng.Int64N(1000), Value: fmt.Sprint(h.rng.Int()),
 			}
 			if h.rng.IntN(4) == 0 {
-				e.Marks = []clock.Dot{{Writer: h.writer(), Seq: clock.Seq(1 + h.rng.IntN(50))}}
-				if e.Marks[0].Writer == w { // it sheds the marks of all before it
-					e.Marks[0].Seq = next - 1
+				e.CausalContext = []clock.Dot{{Writer: h.writer(), Seq: clock.Seq(1 + h.rng.IntN(50))}}
+				if e.CausalContext[0].Writer == w { // it sheds the marks of all before it
+					e.CausalContext[0].Seq = next - 1
 				}
 			}
 			rows = append(rows, modelRow{key, e})
@@ -99,7 +99,7 @@ func (h *history) expect(t *testing.T, what string, got docs, from, to clock.Vec
 	}
 	for key, want := range least {
 		entries := got[key]
-		if !reflect.DeepEqual(withoutMarks(entries), withoutMarks(want)) ||
+		if !reflect.DeepEqual(withoutContext(entries), withoutContext(want)) ||
 			!reflect.DeepEqual(crdt.Join(nil, entries, want), entries) ||
 			!reflect.DeepEqual(crdt.Join(nil, entries, most[key]), most[key]) {
 			t.Fatalf("%s: %q has\n%v\nwant\n%v", what, key, entries, want)
@@ -107,10 +107,10 @@ func (h *history) expect(t *testing.T, what string, got docs, from, to clock.Vec
 	}
 }
 
-func withoutMarks(entries []crdt.Entry) []crdt.Entry {
+func withoutContext(entries []crdt.Entry) []crdt.Entry {
 	entries = slices.Clone(entries)
 	for i := range entries {
-		entries[i].Marks = nil
+		entries[i].CausalContext = nil
 	}
 	return entries
 }

@@ -20,7 +20,7 @@ import (
 
 // set is a span of one change that writes a value to one field of each key.
 func set(w clock.WriterID, seq clock.Seq, value string, keys ...string) crdt.Span {
-	e := crdt.Entry{Life: clock.Dot{Writer: 1, Seq: 1}, Path: "\x00f", Kind: crdt.Value, Writer: w, Seq: seq, Value: value}
+	e := crdt.Entry{Incarnation: clock.Dot{Writer: 1, Seq: 1}, Path: "\x00f", Kind: crdt.Value, Writer: w, Seq: seq, Value: value}
 	var rows []byte
 	for _, key := range keys {
 		rows = crdt.AppendRow(rows, key, &e)
@@ -359,13 +359,13 @@ func TestAShortApplyOvertakesALongOne(t *testing.T) {
 // The swap brings change 2, which may have shed the marks of change 1.
 func TestChangesAreNotJoinedAcrossASwap(t *testing.T) {
 	o := openEmpty(t, Options{ChainRows: 2})
-	marked := crdt.Entry{Life: clock.Dot{Writer: 1, Seq: 1}, Path: "\x00f", Kind: crdt.Value, Writer: 1, Seq: 1, Marks: []clock.Dot{{Writer: 2, Seq: 1}}}
+	marked := crdt.Entry{Incarnation: clock.Dot{Writer: 1, Seq: 1}, Path: "\x00f", Kind: crdt.Value, Writer: 1, Seq: 1, CausalContext: []clock.Dot{{Writer: 2, Seq: 1}}}
 	must(t, o.Apply([]crdt.Span{{Writer: 1, To: 1, Rows: string(crdt.AppendRow(nil, "k", &marked))}}))
 	o.Advance(clock.Vector{1: 2})
 	must(t, o.Apply([]crdt.Span{set(1, 3, "3", "k")}))
 	v := o.View()
 	defer v.Close()
-	if got, err := v.Get("k"); err != nil || len(got) != 1 || len(got[0].Marks) > 0 {
+	if got, err := v.Get("k"); err != nil || len(got) != 1 || len(got[0].CausalContext) > 0 {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }

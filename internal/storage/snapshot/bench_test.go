@@ -44,7 +44,7 @@ func BenchmarkEpochs(b *testing.B) {
 	w := must(workload.New(workload.Spec{Name: *benchWorkload, Seed: 1, Depots: *benchDepots, Docs: workload.FullDocs, Rate: workload.FullRate}))
 	ctx := b.Context()
 	for range b.N {
-		f := &fleet{Workload: w, winners: map[fieldID]clock.Dot{}, lives: map[workload.Doc]clock.Dot{}}
+		f := &fleet{Workload: w, winners: map[fieldID]clock.Dot{}, incarnations: map[workload.Doc]clock.Dot{}}
 		ahead, behind := diskShelf(b), diskShelf(b)
 		last := must(ahead.Import(ctx, epoch.Hash{1}, f.initial(), epoch.Plan{Cut: clock.Vector{importer.Writer: importer.Seq}}))
 		var base *Snapshot
@@ -173,8 +173,8 @@ const importTime = 1_800_000_000_000
 // fleet turns a workload into the entries that an overlay would hold.
 type fleet struct {
 	*workload.Workload
-	winners map[fieldID]clock.Dot      // of fields written since the import
-	lives   map[workload.Doc]clock.Dot // of documents created since
+	winners      map[fieldID]clock.Dot      // of fields written since the import
+	incarnations map[workload.Doc]clock.Dot // of documents created since
 }
 
 type fieldID struct {
@@ -260,7 +260,7 @@ func (f *fleet) play(hour int) (string, clock.Vector) {
 	docs := map[string][]crdt.Entry{}
 	for _, w := range writes {
 		if w.field == birthField {
-			f.lives[w.doc] = w.dot
+			f.incarnations[w.doc] = w.dot
 		}
 	}
 	for _, w := range writes {
@@ -278,20 +278,20 @@ func (f *fleet) play(hour int) (string, clock.Vector) {
 
 // entries supposes that every write saw the one before it in its field.
 func (f *fleet) entries(w lastWrite, era uint64) []crdt.Entry {
-	life := cmp.Or(f.lives[w.doc], importer)
-	e := crdt.Entry{Life: life, Writer: w.dot.Writer, Seq: w.dot.Seq, Time: w.time}
+	incarnation := cmp.Or(f.incarnations[w.doc], importer)
+	e := crdt.Entry{Incarnation: incarnation, Writer: w.dot.Writer, Seq: w.dot.Seq, Time: w.time}
 	switch w.field {
 	case birthField:
 		return must(crdt.Import(f.AppendDocument(nil, w.doc), w.dot, w.time))
 	case endField:
-		e.Kind, e.Marks = crdt.End, []clock.Dot{life}
+		e.Kind, e.CausalContext = crdt.End, []clock.Dot{incarnation}
 	case counterField:
-		e.Kind, e.Path, e.Tag = crdt.Tally, crdt.Path("").Member(workload.Counter), era
+		e.Kind, e.Path, e.Tag = crdt.Shard, crdt.Path("").Member(workload.Counter), era
 		e.Value = string(wire.AppendVarint(wire.AppendUvarint(nil, uint64(w.count)), w.sum))
 	default:
 		e.Kind, e.Path, e.Value = crdt.Value, crdt.Path("").Member(w.field.String()), string(f.AppendValue(nil, w.field, w.value))
-		if seen := cmp.Or(f.winners[w.fieldID], life); seen.Writer != e.Writer {
-			e.Marks = []clock.Dot{seen}
+		if seen := cmp.Or(f.winners[w.fieldID], incarnation); seen.Writer != e.Writer {
+			e.CausalContext = []clock.Dot{seen}
 		}
 		f.winners[w.fieldID] = w.dot
 	}

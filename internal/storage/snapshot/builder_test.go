@@ -83,7 +83,7 @@ func TestLongValuesAreNotSentTwice(t *testing.T) {
 
 // A delta takes most tallies apart. Sums at the ends of 64 bits wrap in that, and
 // those beyond must go as they are.
-func TestDeltaOfExtremeTallies(t *testing.T) {
+func TestDeltaOfExtremeShards(t *testing.T) {
 	w, shelf := newWorld(1, 0), memShelf(memfs.New(1))
 	w.edit(1, false, "k", crdt.Put, `{}`, false)
 	snap := must(w.endEpoch().fold(t, shelf, nil))

@@ -144,7 +144,7 @@ const (
 // headOf is the first byte of an entry, in a cell or in a delta.
 func headOf(e *crdt.Entry, last bool) byte {
 	flags := flagIf(e.Guarded, entryGuarded) | flagIf(e.Tag != 0, entryTagged) |
-		flagIf(len(e.Marks) > 0, entryMarked) | flagIf(!last, entryNotLast)
+		flagIf(len(e.CausalContext) > 0, entryMarked) | flagIf(!last, entryNotLast)
 	return byte(e.Kind) | byte(flags)
 }
 
@@ -169,7 +169,7 @@ func appendCell(b []byte, l label, stamp uint64, field []crdt.Entry, writers *wr
 			b = wire.AppendUvarint(b, e.Tag)
 		}
 		if head&entryMarked != 0 {
-			b = clock.AppendDots(b, e.Marks)
+			b = clock.AppendDots(b, e.CausalContext)
 		}
 		b = wire.AppendString(b, e.Value)
 	}
@@ -180,32 +180,32 @@ func appendChange(b []byte, writer uint32, seq clock.Seq, time int64) []byte {
 	return wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(b, uint64(writer)), uint64(seq)), uint64(time))
 }
 
-// mainLife is the incarnation that a record's cells belong to: the first of those that
+// mainIncarnation is the incarnation that a record's cells belong to: the first of those that
 // have the most entries.
-func mainLife(entries []crdt.Entry) (life clock.Dot) {
-	if n := len(entries); n > 0 && entries[0].Life == entries[n-1].Life {
-		return entries[0].Life
+func mainIncarnation(entries []crdt.Entry) (incarnation clock.Dot) {
+	if n := len(entries); n > 0 && entries[0].Incarnation == entries[n-1].Incarnation {
+		return entries[0].Incarnation
 	}
 	most := 0
 	for start, end := 0, 0; start < len(entries); start = end {
-		for end < len(entries) && entries[end].Life == entries[start].Life {
+		for end < len(entries) && entries[end].Incarnation == entries[start].Incarnation {
 			end++
 		}
 		if end-start > most {
-			life, most = entries[start].Life, end-start
+			incarnation, most = entries[start].Incarnation, end-start
 		}
 	}
-	return life
+	return incarnation
 }
 
 // applyCells lays a document's cells over its decoded record.
 func (d *document) applyCells(cells string, m *Manifest) error {
-	d.life = mainLife(d.entries)
+	d.incarnation = mainIncarnation(d.entries)
 	for c, rest := splitCell(cells); c != ""; c, rest = splitCell(rest) {
 		if c.path() == 0 || c.path() > len(m.Paths) {
 			return wire.ErrMalformed
 		}
-		field := crdt.Entry{Life: d.life, Path: m.Paths[c.path()-1]}
+		field := crdt.Entry{Incarnation: d.incarnation, Path: m.Paths[c.path()-1]}
 		at := sort.Search(len(d.entries), func(i int) bool { return crdt.CompareField(&d.entries[i], &field) >= 0 })
 		at, end := d.findField(at, &field)
 		stamp := c.stamp()
@@ -259,7 +259,7 @@ func readCellEntry(r *wire.Reader, e *crdt.Entry, writers []clock.WriterID) (hea
 		e.Tag = r.Uvarint()
 	}
 	if head&entryMarked != 0 {
-		e.Marks = clock.ReadDots(r)
+		e.CausalContext = clock.ReadDots(r)
 	}
 	e.Value = r.Text()
 	if !e.WellFormed() {

@@ -44,8 +44,8 @@ func (w *rewriter) putValues(d *document) error {
 	start := len(w.values.fresh)
 	for i := range d.entries {
 		switch e := &d.entries[i]; {
-		case e.Far != 0:
-			value, err := w.value(d.longValue(e.Far))
+		case e.ValuePointer != 0:
+			value, err := w.value(d.longValue(e.ValuePointer))
 			if err != nil {
 				return err
 			}

@@ -123,12 +123,12 @@ func (dec *recordDecoder) name() bool {
 func (dec *recordDecoder) fieldNames() []crdt.Entry {
 	names := &dec.in.Cols[recordNames]
 	dec.fields = dec.fields[:0]
-	var life clock.Dot
+	var incarnation clock.Dot
 	for code := names.Byte(); code != noMoreFields && len(dec.fields) < dec.entriesLeft; code = names.Byte() {
-		if code == otherLife {
-			life = clock.ReadDot(&dec.in.Cols[recordExtras])
+		if code == otherIncarnation {
+			incarnation = clock.ReadDot(&dec.in.Cols[recordExtras])
 		}
-		dec.fields = append(dec.fields, crdt.Entry{Life: life, Path: crdt.Path(names.Text())})
+		dec.fields = append(dec.fields, crdt.Entry{Incarnation: incarnation, Path: crdt.Path(names.Text())})
 	}
 	return dec.fields
 }
@@ -139,14 +139,14 @@ func (dec *recordDecoder) field(field *crdt.Entry, start, end int) bool {
 	stamp := d.stamp - dec.in.Cols[recordStamps].Uvarint()
 	for head := byte(entryNotLast); head&entryNotLast != 0; {
 		head = dec.in.Cols[recordHeads].Byte()
-		d.entries = append(d.entries, crdt.Entry{Life: field.Life, Path: field.Path})
+		d.entries = append(d.entries, crdt.Entry{Incarnation: field.Incarnation, Path: field.Path})
 		e, a := &d.entries[len(d.entries)-1], age{field: stamp}
 		setHead(e, head)
 		if head&entryTagged != 0 {
 			e.Tag = extras.Uvarint()
 		}
 		if head&entryMarked != 0 {
-			e.Marks = clock.ReadDots(extras)
+			e.CausalContext = clock.ReadDots(extras)
 		}
 		if code := dec.in.Cols[recordAges].Uvarint(); code != valueHeld {
 			a.value = stamp - code/valueCodes
@@ -160,7 +160,7 @@ func (dec *recordDecoder) field(field *crdt.Entry, start, end int) bool {
 			}
 			held := &dec.old.entries[i]
 			e.Seq, e.Time = held.Seq, held.Time
-			e.Value, e.Far = held.Value, held.Far
+			e.Value, e.ValuePointer = held.Value, held.ValuePointer
 			a.value = dec.old.ages[i].value
 			start = i + 1 // so that one long value cannot be made into many
 		}

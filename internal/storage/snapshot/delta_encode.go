@@ -49,8 +49,8 @@ const (
 // Codes in recordNames, before each path.
 const (
 	noMoreFields = iota
-	sameLife
-	otherLife
+	sameIncarnation
+	otherIncarnation
 )
 
 // Codes in recordAges, one for each entry.
@@ -182,15 +182,15 @@ func (enc *recordEncoder) name(key string) {
 
 func (enc *recordEncoder) fieldNames(d *document) {
 	names, extras := &enc.cols[recordNames], &enc.cols[recordExtras]
-	var life clock.Dot
+	var incarnation clock.Dot
 	for i := 0; i < len(d.entries); i = fieldEnd(d.entries, i) {
 		e := &d.entries[i]
-		if e.Life == life {
-			names.Byte(sameLife)
+		if e.Incarnation == incarnation {
+			names.Byte(sameIncarnation)
 		} else {
-			names.Byte(otherLife)
-			life = e.Life
-			extras.Bytes = life.Append(extras.Bytes)
+			names.Byte(otherIncarnation)
+			incarnation = e.Incarnation
+			extras.Bytes = incarnation.Append(extras.Bytes)
 		}
 		names.Text(string(e.Path))
 	}
@@ -206,7 +206,7 @@ func (enc *recordEncoder) entry(d *document, i int, last bool) error {
 		extras.Uvarint(e.Tag)
 	}
 	if head&entryMarked != 0 {
-		extras.Bytes = clock.AppendDots(extras.Bytes, e.Marks)
+		extras.Bytes = clock.AppendDots(extras.Bytes, e.CausalContext)
 	}
 	if a.value <= enc.since {
 		enc.cols[recordAges].Uvarint(valueHeld)
@@ -215,9 +215,9 @@ func (enc *recordEncoder) entry(d *document, i int, last bool) error {
 	}
 
 	value := e.Value
-	if e.Far != 0 {
+	if e.ValuePointer != 0 {
 		var err error
-		if value, err = enc.value(d.longValue(e.Far)); err != nil {
+		if value, err = enc.value(d.longValue(e.ValuePointer)); err != nil {
 			return err
 		}
 	}
@@ -226,7 +226,7 @@ func (enc *recordEncoder) entry(d *document, i int, last bool) error {
 	case !isJSON(head):
 		code = valueOther
 		extras.Text(value)
-	case e.Dot() == e.Life || len(value) > maxShortBytes:
+	case e.Dot() == e.Incarnation || len(value) > maxShortBytes:
 		code = valueProse
 		enc.cols[recordProse].Text(value)
 	default:

@@ -43,7 +43,7 @@ func (s *Shelf) Fold(ctx context.Context, parent *Snapshot, changes, txns iter.S
 	return snap, nil
 }
 
-func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[crdt.Doc, error], plan epoch.Plan, verdicts crdt.Verdicts, closed crdt.Eras) (*Snapshot, error) {
+func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[crdt.Doc, error], plan epoch.Plan, verdicts crdt.Verdicts, closed crdt.Closes) (*Snapshot, error) {
 	if plan.Format != 0 && !Knows(plan.Format) {
 		return nil, fmt.Errorf("snapshot format: %w %d", vfs.ErrVersion, plan.Format)
 	}
@@ -52,7 +52,7 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[cr
 	r := parent.bulkReader(ctx)
 	f := folder{parent: parent.manifest, child: successor(parent, plan), writers: newWriterList(parent.manifest.Writers)}
 	maps.Copy(f.child.Eras, closed)
-	f.at = crdt.Folding{Parent: f.parent.Cut, Cut: f.child.Cut, Eras: f.child.Eras, Verdicts: verdicts, Time: f.child.Time}
+	f.at = crdt.Folding{Parent: f.parent.Cut, Cut: f.child.Cut, Closes: f.child.Eras, Verdicts: verdicts, Time: f.child.Time}
 	f.rewriter = rewriter{
 		scanner: scanner{reader: r, manifest: f.parent, blocks: parent.blocks, sharing: true},
 		layout:  f.child.Layout, list: newPathList(f.parent.Paths, true), job: job, coldMethod: column.Sliceable, tidyBytes: s.opts.MoveBytes,
@@ -91,7 +91,7 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[cr
 func successor(parent *Snapshot, plan epoch.Plan) *Manifest {
 	p := parent.manifest
 	m := &Manifest{
-		Number: p.Number + 1, Genesis: p.Genesis, Cut: plan.Cut.Clone(), Time: plan.Time, Eras: crdt.Eras{},
+		Number: p.Number + 1, Genesis: p.Genesis, Cut: plan.Cut.Clone(), Time: plan.Time, Eras: crdt.Closes{},
 		Format: cmp.Or(plan.Format, p.Format), Voters: slices.Clone(plan.Voters), Digest: p.Digest, Layout: p.Layout, Phrases: p.Phrases,
 	}
 	maps.Copy(m.Eras, p.Eras)
@@ -205,7 +205,7 @@ func (f *folder) learnPhrases(d *document) {
 	}
 	for i := 0; i < len(d.entries) && len(f.sample) < f.layout.SampleBytes; i++ {
 		e := &d.entries[i]
-		if d.ages[i].value == f.child.Number && e.Kind == crdt.Value && e.Dot() == e.Life && e.Far == 0 {
+		if d.ages[i].value == f.child.Number && e.Kind == crdt.Value && e.Dot() == e.Incarnation && e.ValuePointer == 0 {
 			f.sample = wire.AppendString(f.sample, e.Value[:min(len(e.Value), maxSampledBytes)])
 		}
 	}

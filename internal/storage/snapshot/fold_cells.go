@@ -57,7 +57,7 @@ func (f *folder) findEdits(entries []crdt.Entry) bool {
 			kept++
 		}
 		path := f.list.positions[field[0].Path]
-		if path == 0 || field[0].Life != old.life || f.hasLong(was[kept:]) || f.hasLong(field[kept:]) {
+		if path == 0 || field[0].Incarnation != old.incarnation || f.hasLong(was[kept:]) || f.hasLong(field[kept:]) {
 			return false
 		}
 		f.edits = append(f.edits, cellEdit{labelOf(path, kept), field[kept:]})
@@ -67,7 +67,7 @@ func (f *folder) findEdits(entries []crdt.Entry) bool {
 
 func (f *folder) hasLong(field []crdt.Entry) bool {
 	for i := range field {
-		if field[i].Far != 0 || f.layout.isLong(&field[i]) {
+		if field[i].ValuePointer != 0 || f.layout.isLong(&field[i]) {
 			return true
 		}
 	}

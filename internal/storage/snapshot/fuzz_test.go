@@ -38,7 +38,7 @@ func FuzzHotPart(f *testing.F) {
 				continue
 			}
 			for _, e := range d.entries {
-				if e.Far != 0 && d.longValue(e.Far).from+d.longValue(e.Far).size > rec.long.size {
+				if e.ValuePointer != 0 && d.longValue(e.ValuePointer).from+d.longValue(e.ValuePointer).size > rec.long.size {
 					t.Fatalf("%v reaches outside its document", e)
 				}
 			}

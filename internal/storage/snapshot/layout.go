@@ -42,7 +42,7 @@ func (l *Layout) withDefaults() Layout {
 // be four times as long.
 func (l *Layout) isLong(e *crdt.Entry) bool {
 	size := len(e.Value)
-	return size > l.InlineBytes && e.Kind == crdt.Value && (size/4 > l.InlineBytes || e.Dot() == e.Life)
+	return size > l.InlineBytes && e.Kind == crdt.Value && (size/4 > l.InlineBytes || e.Dot() == e.Incarnation)
 }
 
 // endsBlock reports whether a block of this size ends at the key last.

@@ -43,7 +43,7 @@ type Manifest struct {
 	Genesis   epoch.Hash   // random; it names the swarm
 	Ancestors []epoch.Hash // parent first, at most 256
 	Cut       clock.Vector // the changes that the snapshot contains
-	Eras      crdt.Eras
+	Eras      crdt.Closes
 	Voters    []epoch.Voter
 	Digest    crdt.Digest
 	Docs      uint64 // keys stored, with system documents and those that hold only quarantine
@@ -174,7 +174,7 @@ func DecodeManifest(b []byte, want epoch.ID) (*Manifest, error) {
 }
 
 func readManifest(r *wire.Reader) *Manifest {
-	m := &Manifest{Number: r.Uvarint(), Time: epoch.ReadTime(r), Genesis: epoch.ReadHash(r), Eras: crdt.Eras{}}
+	m := &Manifest{Number: r.Uvarint(), Time: epoch.ReadTime(r), Genesis: epoch.ReadHash(r), Eras: crdt.Closes{}}
 	for range r.Count(sha256.Size) {
 		m.Ancestors = append(m.Ancestors, epoch.ReadHash(r))
 	}

@@ -47,11 +47,11 @@ type document struct {
 	stamp           uint64    // the last epoch that wrote the record
 	placed          uint64    // ... that created the key, or removed the one before it
 	shaped          uint64    // ... that added or removed a field
-	life            clock.Dot // the one that its cells belong to; set by applyCells
+	incarnation     clock.Dot // the one that its cells belong to; set by applyCells
 	entries         []crdt.Entry
 	ages            []age    // one for each entry
 	long, valueHash extent   // as in the record
-	longEnds        []uint32 // where in long each value ends; an entry's Far is a position here, counting from 1
+	longEnds        []uint32 // where in long each value ends; an entry's ValuePointer is a position here, counting from 1
 }
 
 // longValue is where one of the long values lies.
@@ -76,7 +76,7 @@ func (d *document) reset(key string) {
 // fieldEnd is the index just past the field that starts at entry i.
 func fieldEnd(entries []crdt.Entry, i int) int {
 	first := &entries[i]
-	for i++; i < len(entries) && entries[i].Path == first.Path && entries[i].Life == first.Life; i++ {
+	for i++; i < len(entries) && entries[i].Path == first.Path && entries[i].Incarnation == first.Incarnation; i++ {
 	}
 	return i
 }
@@ -86,14 +86,14 @@ func fieldEnd(entries []crdt.Entry, i int) int {
 const (
 	kindMask = 0x0f
 
-	nextPath  = 1 << (iota + 3) // the path follows, in the manifest's list, the last that was taken from there
-	isLong                      // the value is in the cold part
-	isLater                     // the dot, time or stamps are not those of the incarnation's first entry
-	hasLife                     // an incarnation starts here
-	hasWriter                   // with isLater: the writer is not the incarnation's
-	isOlder                     // with isLater: the value is older than the field
+	nextPath       = 1 << (iota + 3) // the path follows, in the manifest's list, the last that was taken from there
+	isLong                           // the value is in the cold part
+	isLater                          // the dot, time or stamps are not those of the incarnation's first entry
+	hasIncarnation                   // an incarnation starts here
+	hasWriter                        // with isLater: the writer is not the incarnation's
+	isOlder                          // with isLater: the value is older than the field
 	hasTag
-	hasMarks
+	hasContext
 	isGuarded
 	otherPath // the path is neither that nor the previous entry's
 )
@@ -109,9 +109,9 @@ func flagIf(set bool, flag uint64) uint64 {
 // written by the change that created the document, and then cost one byte
 // beyond their path and value.
 type origin struct {
-	life  clock.Dot
-	time  int64
-	stamp uint64
+	incarnation clock.Dot
+	time        int64
+	stamp       uint64
 }
 
 // appendBody encodes the document. It also returns the size of its long values,
@@ -144,20 +144,20 @@ func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byt
 			}
 			lastListed = cmp.Or(listed, lastListed)
 		}
-		if e.Far != 0 || layout.isLong(e) {
+		if e.ValuePointer != 0 || layout.isLong(e) {
 			head |= isLong
 		}
-		if i == 0 || e.Life != o.life {
-			head, o = head|hasLife, origin{e.Life, e.Time, a.value}
+		if i == 0 || e.Incarnation != o.incarnation {
+			head, o = head|hasIncarnation, origin{e.Incarnation, e.Time, a.value}
 		}
-		if e.Dot() != o.life || e.Time != o.time || a != (age{o.stamp, o.stamp}) {
-			head |= isLater | flagIf(e.Writer != o.life.Writer, hasWriter) | flagIf(a.value != a.field, isOlder)
+		if e.Dot() != o.incarnation || e.Time != o.time || a != (age{o.stamp, o.stamp}) {
+			head |= isLater | flagIf(e.Writer != o.incarnation.Writer, hasWriter) | flagIf(a.value != a.field, isOlder)
 		}
-		head |= flagIf(e.Tag != 0, hasTag) | flagIf(len(e.Marks) > 0, hasMarks) | flagIf(e.Guarded, isGuarded)
+		head |= flagIf(e.Tag != 0, hasTag) | flagIf(len(e.CausalContext) > 0, hasContext) | flagIf(e.Guarded, isGuarded)
 
 		b = wire.AppendUvarint(b, head)
-		if head&hasLife != 0 {
-			b = wire.AppendUvarint(wire.AppendVarint(o.life.Append(b), o.time), o.stamp)
+		if head&hasIncarnation != 0 {
+			b = wire.AppendUvarint(wire.AppendVarint(o.incarnation.Append(b), o.time), o.stamp)
 		}
 		if head&otherPath != 0 {
 			b = wire.AppendUvarint(b, uint64(listed))
@@ -177,21 +177,21 @@ func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byt
 		if head&hasTag != 0 {
 			b = wire.AppendUvarint(b, e.Tag)
 		}
-		if head&hasMarks != 0 {
-			b = clock.AppendDots(b, e.Marks)
+		if head&hasContext != 0 {
+			b = clock.AppendDots(b, e.CausalContext)
 		}
 		if head&isLong == 0 {
 			b = wire.AppendString(b, e.Value)
 			continue
 		}
 		size := uint32(len(e.Value))
-		if e.Far != 0 {
-			size = d.longValue(e.Far).size
+		if e.ValuePointer != 0 {
+			size = d.longValue(e.ValuePointer).size
 		}
 		pointers++
 		b = wire.AppendUvarint(b, uint64(size))
 		longBytes += size
-		sameLong = sameLong && e.Far == pointers
+		sameLong = sameLong && e.ValuePointer == pointers
 	}
 	return b, longBytes, sameLong && int(pointers) == len(d.longEnds)
 }
@@ -208,7 +208,7 @@ func (d *document) decode(rec *record, paths []crdt.Path) error {
 	var longEnd, lastListed int
 	for r.Len() > 0 {
 		head := r.Uvarint()
-		if head&hasLife != 0 {
+		if head&hasIncarnation != 0 {
 			o = origin{clock.ReadDot(r), r.Varint(), r.Uvarint()}
 		}
 		if head&(nextPath|otherPath) != 0 {
@@ -227,8 +227,8 @@ func (d *document) decode(rec *record, paths []crdt.Path) error {
 		}
 		d.entries = append(d.entries, crdt.Entry{})
 		e, a := &d.entries[len(d.entries)-1], age{o.stamp, o.stamp}
-		e.Life, e.Path = o.life, path
-		e.Writer, e.Seq = o.life.Writer, o.life.Seq
+		e.Incarnation, e.Path = o.incarnation, path
+		e.Writer, e.Seq = o.incarnation.Writer, o.incarnation.Seq
 		e.Time = o.time
 		e.Kind, e.Guarded = crdt.Kind(head&kindMask), head&isGuarded != 0
 		if head&hasWriter != 0 {
@@ -245,15 +245,15 @@ func (d *document) decode(rec *record, paths []crdt.Path) error {
 		if head&hasTag != 0 {
 			e.Tag = r.Uvarint()
 		}
-		if head&hasMarks != 0 {
-			e.Marks = clock.ReadDots(r)
+		if head&hasContext != 0 {
+			e.CausalContext = clock.ReadDots(r)
 		}
 		if head&isLong == 0 {
 			e.Value = r.Text()
 		} else {
 			longEnd += readSize(r)
 			d.longEnds = append(d.longEnds, uint32(longEnd))
-			e.Far = uint32(len(d.longEnds))
+			e.ValuePointer = uint32(len(d.longEnds))
 		}
 		d.ages = append(d.ages, a)
 		if !e.WellFormed() {

@@ -10,9 +10,9 @@ import (
 // Replay judges the transactions that this snapshot left undecided, and those among some
 // changes beyond it. The changes start at [crdt.TxnPrefix], and are exactly those that
 // known covers; nil means none. It also returns the running totals that they close.
-func (s *Snapshot) Replay(changes iter.Seq2[crdt.Doc, error], known crdt.Known) (*crdt.Replay, crdt.Eras, error) {
+func (s *Snapshot) Replay(changes iter.Seq2[crdt.Doc, error], known crdt.Known) (*crdt.Replay, crdt.Closes, error) {
 	replay := crdt.NewReplay(s.manifest.Cut)
-	closed := crdt.Eras{}
+	closed := crdt.Closes{}
 	note := func(key string, entries []crdt.Entry) {
 		for _, e := range entries {
 			if e.Kind == crdt.Close {

@@ -73,12 +73,12 @@ func (s *Snapshot) Get(key string) ([]crdt.Entry, error) {
 	}
 	entries := c.Entries()
 	for i := range entries {
-		if e := &entries[i]; e.Far != 0 {
-			value, err := c.Load(e.Far)
+		if e := &entries[i]; e.ValuePointer != 0 {
+			value, err := c.Load(e.ValuePointer)
 			if err != nil {
 				return nil, err
 			}
-			e.Value, e.Far = value, 0
+			e.Value, e.ValuePointer = value, 0
 		}
 	}
 	return entries, c.Err()

@@ -26,7 +26,7 @@ func (d *document) succeed(old *document, entries []crdt.Entry, unsettled bool, 
 		for i := start; i < end; i++ {
 			a := age{now, now}
 			if j, ok := old.findSlot(at, to, &entries[i]); ok && sameValue(&old.entries[j], &entries[i]) {
-				a, same = old.ages[j], same && slices.Equal(old.entries[j].Marks, entries[i].Marks)
+				a, same = old.ages[j], same && slices.Equal(old.entries[j].CausalContext, entries[i].CausalContext)
 			} else {
 				same = false
 			}
@@ -72,7 +72,7 @@ func (d *document) findSlot(start, end int, e *crdt.Entry) (int, bool) {
 func samePrefix(a, b []crdt.Entry) int {
 	for i := range min(len(a), len(b)) {
 		x, y := &a[i], &b[i]
-		if x.Writer != y.Writer || x.Tag != y.Tag || !sameValue(x, y) || !slices.Equal(x.Marks, y.Marks) {
+		if x.Writer != y.Writer || x.Tag != y.Tag || !sameValue(x, y) || !slices.Equal(x.CausalContext, y.CausalContext) {
 			return i
 		}
 	}
@@ -81,5 +81,5 @@ func samePrefix(a, b []crdt.Entry) int {
 
 // sameValue reports whether two entries of one slot differ at most in their causal contexts.
 func sameValue(a, b *crdt.Entry) bool {
-	return a.Seq == b.Seq && a.Time == b.Time && a.Kind == b.Kind && a.Guarded == b.Guarded && a.Far == b.Far && a.Value == b.Value
+	return a.Seq == b.Seq && a.Time == b.Time && a.Kind == b.Kind && a.Guarded == b.Guarded && a.ValuePointer == b.ValuePointer && a.Value == b.Value
 }

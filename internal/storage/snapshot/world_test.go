@@ -95,8 +95,8 @@ func (w *world) edit(writer clock.WriterID, racing bool, key string, op crdt.Op,
 		w.clock.Raise(by.Dot)
 		// Name a change beyond the cut, so that a later fold alters only the marks.
 		if e := &entries[0]; e.Kind == crdt.Value && w.IntN(4) == 0 {
-			e.Marks = append(slices.Clone(e.Marks), clock.Dot{Writer: lateWriter, Seq: w.clock[lateWriter] + 1})
-			slices.SortFunc(e.Marks, clock.Dot.Compare)
+			e.CausalContext = append(slices.Clone(e.CausalContext), clock.Dot{Writer: lateWriter, Seq: w.clock[lateWriter] + 1})
+			slices.SortFunc(e.CausalContext, clock.Dot.Compare)
 		}
 		w.changes[key] = crdt.Join(nil, w.changes[key], entries)
 		for _, doc := range change.Finish() {
@@ -181,9 +181,9 @@ func history(t testing.TB, seed uint64, keys, epochs int) ([]step, []*Snapshot) 
 
 func sameEntries(a, b []crdt.Entry) bool {
 	return slices.EqualFunc(a, b, func(a, b crdt.Entry) bool {
-		marks := slices.Equal(a.Marks, b.Marks)
-		a.Marks, b.Marks = nil, nil
-		return marks && reflect.DeepEqual(a, b)
+		causalContext := slices.Equal(a.CausalContext, b.CausalContext)
+		a.CausalContext, b.CausalContext = nil, nil
+		return causalContext && reflect.DeepEqual(a, b)
 	})
 }
 

@@ -50,13 +50,13 @@ func (s *Store) newStage(v *view.View) *stage {
 	}
 }
 
-// Committed implements [crdt.Context].
+// Committed implements [crdt.Outlook].
 func (st *stage) Committed(d clock.Dot) bool { return st.view.Committed(d) }
 
-// Verdict implements [crdt.Context]. A staged transaction stands, as it follows all that its writer holds.
+// Verdict implements [crdt.Outlook]. A staged transaction stands, as it follows all that its writer holds.
 func (st *stage) Verdict(txn clock.Dot) crdt.Verdict { return st.view.Verdict(txn) }
 
-// Covers implements [crdt.Context].
+// Covers implements [crdt.Outlook].
 func (st *stage) Covers(d clock.Dot) bool {
 	return d.Writer == st.store.cfg.Writer || st.view.Overlay.Covers(d)
 }

@@ -122,14 +122,14 @@ func (s *beatenSearch) examine(changes crdt.Doc) (Beaten, error) {
 	loaded := false
 	for i := range s.joined {
 		e := &s.joined[i]
-		if e.Far == 0 || !slices.ContainsFunc(withdrawals, func(w crdt.Entry) bool { return w.Path == e.Path }) {
+		if e.ValuePointer == 0 || !slices.ContainsFunc(withdrawals, func(w crdt.Entry) bool { return w.Path == e.Path }) {
 			continue
 		}
-		value, err := s.cursor.Load(e.Far)
+		value, err := s.cursor.Load(e.ValuePointer)
 		if err != nil {
 			return Beaten{}, err
 		}
-		e.Value, e.Far = value, 0
+		e.Value, e.ValuePointer = value, 0
 		loaded = true
 	}
 	if loaded {

@@ -165,7 +165,7 @@ func TestConflictsCountTowardAPagesSize(t *testing.T) {
 }
 
 func FuzzQuarantineID(f *testing.F) {
-	f.Add(QuarantineID{Key: "dock/1", Life: clock.Dot{Writer: 1, Seq: 2}, Writer: 3}.String())
+	f.Add(QuarantineID{Key: "dock/1", Incarnation: clock.Dot{Writer: 1, Seq: 2}, Writer: 3}.String())
 	f.Add(QuarantineID{Key: crdt.SystemPrefix + "member/a"}.String())
 	f.Fuzz(func(t *testing.T, text string) {
 		id, ok := ParseQuarantineID(text)

@@ -16,18 +16,18 @@ import (
 // QuarantineID names a quarantine entry. It spells out where the entry is, so it is
 // the same on every node, and finding the entry needs no index.
 type QuarantineID struct {
-	Key    string
-	Life   clock.Dot
-	Writer clock.WriterID
+	Key         string
+	Incarnation clock.Dot
+	Writer      clock.WriterID
 }
 
-func idOf(key string, h *crdt.Held) QuarantineID { return QuarantineID{key, h.Life, h.Writer} }
+func idOf(key string, h *crdt.Held) QuarantineID { return QuarantineID{key, h.Incarnation, h.Writer} }
 
 // idPrefix keeps an ID from starting with a dash, which commands take for a flag.
 const idPrefix = "q"
 
 func (id QuarantineID) String() string {
-	b := id.Life.Append(wire.AppendUint64(make([]byte, 0, 96), uint64(id.Writer)))
+	b := id.Incarnation.Append(wire.AppendUint64(make([]byte, 0, 96), uint64(id.Writer)))
 	text := append(make([]byte, 0, 128), idPrefix...)
 	return string(base64.RawURLEncoding.AppendEncode(text, wire.AppendString(b, id.Key)))
 }
@@ -37,18 +37,18 @@ func ParseQuarantineID(s string) (id QuarantineID, ok bool) {
 	s, ok = strings.CutPrefix(s, idPrefix)
 	b, err := base64.RawURLEncoding.DecodeString(s)
 	r := wire.NewReader(string(b))
-	id.Writer, id.Life, id.Key = clock.WriterID(r.Uint64()), clock.ReadDot(r), r.Text()
+	id.Writer, id.Incarnation, id.Key = clock.WriterID(r.Uint64()), clock.ReadDot(r), r.Text()
 	return id, ok && err == nil && r.Done() == nil && id.Key != "" && id.Key < crdt.SystemPrefix
 }
 
 func (id QuarantineID) compare(o QuarantineID) int {
-	return cmp.Or(strings.Compare(id.Key, o.Key), id.Life.Compare(o.Life), cmp.Compare(id.Writer, o.Writer))
+	return cmp.Or(strings.Compare(id.Key, o.Key), id.Incarnation.Compare(o.Incarnation), cmp.Compare(id.Writer, o.Writer))
 }
 
 // In finds the entry in its document's state, or returns nil.
 func (id QuarantineID) In(s *crdt.State) *crdt.Held {
 	held := s.Quarantine()
-	if i := slices.IndexFunc(held, func(h crdt.Held) bool { return h.Life == id.Life && h.Writer == id.Writer }); i >= 0 {
+	if i := slices.IndexFunc(held, func(h crdt.Held) bool { return h.Incarnation == id.Incarnation && h.Writer == id.Writer }); i >= 0 {
 		return &held[i]
 	}
 	return nil

@@ -169,7 +169,7 @@ func (r *Recent) Clear() {
 func footprint(entries []crdt.Entry) int {
 	bytes := cap(entries) * int(unsafe.Sizeof(crdt.Entry{}))
 	for i := range entries {
-		bytes += cap(entries[i].Marks) * int(unsafe.Sizeof(entries[i].Life))
+		bytes += cap(entries[i].CausalContext) * int(unsafe.Sizeof(entries[i].Incarnation))
 	}
 	return bytes
 }

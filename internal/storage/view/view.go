@@ -44,13 +44,13 @@ func (v *View) Close() {
 // Epoch names the view's snapshot.
 func (v *View) Epoch() epoch.ID { return v.Snapshot.ID() }
 
-// Covers implements [crdt.Context].
+// Covers implements [crdt.Outlook].
 func (v *View) Covers(d clock.Dot) bool { return v.Overlay.Covers(d) }
 
-// Committed implements [crdt.Context].
+// Committed implements [crdt.Outlook].
 func (v *View) Committed(d clock.Dot) bool { return v.Snapshot.Manifest().Cut.Covers(d) }
 
-// Verdict implements [crdt.Context].
+// Verdict implements [crdt.Outlook].
 func (v *View) Verdict(txn clock.Dot) crdt.Verdict { return v.verdicts.Verdict(txn) }
 
 // APIEpoch is how clients see an epoch.
@@ -81,13 +81,13 @@ func (r *record) joinInto(buffer *[]crdt.Entry) []crdt.Entry {
 }
 
 func (r *record) hasFar() bool {
-	return slices.ContainsFunc(r.folded, func(e crdt.Entry) bool { return e.Far != 0 })
+	return slices.ContainsFunc(r.folded, func(e crdt.Entry) bool { return e.ValuePointer != 0 })
 }
 
 func (r *record) loadFar() (err error) {
 	for i := 0; r.load != nil && i < len(r.folded) && err == nil; i++ {
-		if e := &r.folded[i]; e.Far != 0 && e.Value == "" {
-			e.Value, err = r.load(e.Far)
+		if e := &r.folded[i]; e.ValuePointer != 0 && e.Value == "" {
+			e.Value, err = r.load(e.ValuePointer)
 		}
 	}
 	return err
