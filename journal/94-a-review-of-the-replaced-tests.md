@@ -61,6 +61,7 @@ The simulator now plays the operator when empty disks leave no majority, which t
 - An epoch that was under way may pool a deleted key's increments after the audit. Such a key is now held to its exact sums, as the tally keys already were.
 
 Both failed the seed with the long path in [entry 51](51-joining-in-a-storm.md). Neither of that entry's two seeds shows a fault in joining.
+The other seed once failed `no-silent-gap`: a value was withdrawn after the check had drained its watches, but before its last reads. The draining now comes last, and the rule is unchanged.
 
 Two planted bugs no longer applied to the code, and were rewritten. The script that plants them now also checks that the history passes without the bug, since two had seemed to be caught by failures that were there anyway.
 

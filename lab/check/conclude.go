@@ -31,8 +31,9 @@ func (r *round) conclude(ctx context.Context, watches []*watch) {
 	r.vouchIfNeeded(ctx)
 	_ = r.compact(ctx, history.ConvergeWithin)
 	_ = until(ctx, history.ConvergeWithin, func() error { return r.alike(ctx) })
-	r.everyNode(func(node int) { watches[node].drain(ctx) })
 	r.audit(ctx, history.Closing)
+	// This follows the last read, since a node may withdraw a beaten value at any time.
+	r.everyNode(func(node int) { watches[node].drain(ctx) })
 	_ = r.mirrors[0].client.DeleteIndex(ctx, indexName) // or the next round replaces it
 }
 
