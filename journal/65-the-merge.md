@@ -1,7 +1,8 @@
 # The merge, told whole
 
 **Status:** in use since 2027-01-05. It replaces the merge of entries [2](02-merge.md), [21](21-holding-back.md), [26](26-orphans.md), [31](31-corners.md),
-[35](35-giving-up-on-evidence.md), [36](36-a-pool-of-one.md) and [43](43-concurrent-discards.md). The old one is at commit `d43f095`. [Entry 67](67-a-long-tail-of-wrong-answers.md) corrects parts of this one.
+[35](35-giving-up-on-evidence.md), [36](36-a-pool-of-one.md) and [43](43-concurrent-discards.md). The old one is at commit `d43f095`.
+[Entry 67](67-a-long-tail-of-wrong-answers.md) corrects it in many small ways, and [entry 76](76-what-a-claim-costs.md) makes claims cheaper. [Entry 67](67-a-long-tail-of-wrong-answers.md) corrects parts of this one.
 
 **Summary:** the *merge* is the set of rules that turns the changes a replica holds into documents. The first merge lost claims when depots competed for keys, and its cost grew
 with the number of writers. The new one stores every change when it arrives and derives what shows. Plain edits merge as a CRDT. A write with a condition is a small transaction, judged by
@@ -49,7 +50,7 @@ open totals that it saw, so "the latest set, plus the increments that it had not
 **Clocks.** A timestamp is the writer's clock and is never pushed forward. A write replaces what it saw by naming it, whatever the times. A fold pulls timestamps that are over a minute past the epoch's
 [agreed time](56-an-agreed-time.md) back to it, in their order.
 
-**Cleaning up alone.** Consecutive claims by one writer on the same fields extend one transaction and write over its entries. A node's cache of busy documents drops removed fields and deleted incarnations
+**Cleaning up alone.** Consecutive claims by one writer on the same fields extend one transaction and write over its entries, unless the document has a deadline. A node's cache of busy documents drops removed fields and deleted incarnations
 as soon as nothing can refer to them. Neither needs an epoch.
 
 ## The options
@@ -101,7 +102,7 @@ A model, written from the documented rules alone ([`lab/model`](../lab/model)), 
 
 ## What was given up
 
-- **Size.** The aim was fewer than the 3,300 lines of the old merge and gate. The new package has about 4,600, a fifth of them comments. It does more (whole batches, final deletes, expiry, withdrawal), and the
+- **Size.** The aim was fewer than the 3,300 lines of the old merge and gate. The new package had about 4,600 at first, and has 6,200 after entries 67 and 76, comments included. It does more (whole batches, final deletes, expiry, withdrawal), and the
   rules for counters inside deleted documents remain its hardest part.
 - **Memory follows undecided transactions,** at [about 190 bytes each](76-what-a-claim-costs.md), until an epoch decides them. A swarm that competes heavily and has no quorum for hours will feel that.
 - **A crowded document is dear until it has been folded.** The overlay keeps entries by writer, because sync and exact cuts need that.
