@@ -152,7 +152,8 @@ func (ed *editor) noteDead() {
 	d, c := ed.draft, ed.change
 	for i := range ed.incarnations {
 		l := &ed.incarnations[i]
-		if !ed.endedPlainly(l) {
+		// Without the creation, the writer may lack earlier ones too, and cannot say that they are dead.
+		if !ed.endedPlainly(l) || !ed.outlook.Covers(l.id) {
 			continue
 		}
 		d.dead = raise(d.dead, l.id)
