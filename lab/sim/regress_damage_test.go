@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -312,5 +313,26 @@ func TestAnIncrementWhoseReceiptIsLostIsRefusedUntilItsKeyHasExpired(t *testing.
 		a.mustSend(increment("n"))
 		s.world.Run(15*time.Minute + 10*time.Second)
 		a.mustSend(fresh)
+	})
+}
+
+// A write that a crash cut short is in the main file alone. It must not wait in the own-writes log for some later start.
+func TestALogInThePlaceOfAnOwnWritesFileAddsNothingToIt(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, _, _ := s.settled()
+		s.partitionFor(forGood, a)
+		a.writeNotes(1)
+		if err := a.replica.Store().Checkpoint(context.Background()); err != nil {
+			s.failf("checkpoint: %v", err)
+		}
+		a.disk.fuseArea, a.disk.fuse = "ledger", 1
+		a.send(increment("n"))
+		a.stop(true, forGood)
+		log := a.disk.filesIn("log")[0]
+		for _, name := range a.disk.filesIn("ledger") {
+			if strings.HasSuffix(name, ".b") {
+				s.swapFiles(a, log, name)
+			}
+		}
 	})
 }

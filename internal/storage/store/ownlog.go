@@ -153,6 +153,8 @@ func (s *Store) rewriteOwn(at int, more []crdt.Span, cut clock.Vector) error {
 		if err := s.reportOwnFile(old, found); err != nil {
 			return err
 		}
+		// A copy that has changed places with the log may have later changes, which the store does not hold.
+		spans = slices.DeleteFunc(spans, func(span crdt.Span) bool { return !old.last.Covers(lastDot(span)) })
 		last.Merge(old.last) // even if those changes are gone, a repair must know of them
 	}
 	spans = inOrder(append(spans, more...))
