@@ -3,7 +3,7 @@
 **Status:** the shorter manifest is in use. The target for `geo` is still missed.
 
 **Summary:** every return fetched 80 kB that the depot already had: the list of phrases that compress long values. Leaving them out cut a short return on a geostationary link from 12.7 s to 9.4 s.
-What remains is round trips, most of them TCP's own. With many depots it is bytes, and there we measured 64 s against a target of 45.
+What remains is round trips, most of them TCP's own. With many depots it is bytes, and there we measured 57 to 64 s against a target of 45.
 
 ## The phrases
 
@@ -44,7 +44,7 @@ The main job was played once on `geo`, at `1c03399`. It had 24 nodes on one mach
 
     tideline-lab bench rejoin --depots 24 --scale 0.3 --link geo --seed 504
 
-All had converged after **64.1 s,** for a floor of 24.8 s, and every answer was right. The returning nodes swapped after 36 to 39 s. The target is 45 s at 600 nodes, which has not been run.
+All had converged after **64.1 s,** for a floor of 24.8 s, and every answer was right. The returning nodes swapped after 36 to 39 s. At full size on 30 VMs it later took [57.1 s](../docs/results.md#thirty-nodes). The target is 45 s at 600 nodes, which has not been run.
 
 Here round trips are not the limit. The depots that stayed sent 5.8 MB each, which kept their uplinks 80% full throughout. A returning depot received 8.1 MB, of which the net change was 4.8 MB. We did not divide up the rest,
 which includes live sync, headers and resends. So reaching 45 s needs about a third fewer bytes.
