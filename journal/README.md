@@ -158,6 +158,7 @@ Some numbers were never used.
 | 84 | [Indexes and the change feed](84-indexes-and-the-change-feed.md) | local tables that a write never waits for | in use |
 | 85 | [Copies, sessions and tokens for the whole swarm](85-copies-sessions-and-tokens.md) | waiting for a second depot, and tokens that need no file | in use |
 | 86 | [Where superseded values are kept](86-superseded-values.md) | keeping and finding the values that lost | in use |
+| 93 | [The second check from outside](93-the-second-check.md) | every promise checked again, with real power cuts | a record |
 | 94 | [A review of the replaced tests](94-a-review-of-the-replaced-tests.md) | checking that no test became weaker | a record |
 | 95 | [A fair comparison](95-a-fair-comparison.md) | five systems on imitation satellite links | a record |
 | 96 | [Where the time goes on a long path](96-where-a-long-path-goes.md) | round trips and bytes on a geostationary link | in use |
