@@ -11,7 +11,7 @@ in some places and too lenient in two. This entry lists both kinds, and three fi
 A *history* is one run of [the simulator](../docs/testing.md): a few depots, random writes, and random faults of disks and links. A *tale* is a much shorter run of the merge alone, with no disks or network,
 so any step can be left out and a failing tale can be shrunk. Both are judged by [`lab/model`](../lab/model), which was written from the documented rules and shares no code with the merge.
 
-At commit `52d3de2`, 26 of 11,411 histories failed, and 21 of 77,869 tales. The few hundred that CI played had all passed. The [independent check](93-an-independent-check.md) of real nodes found three more faults.
+At commit `52d3de2`, 26 of 11,411 histories failed, and 21 of 77,869 tales. The few hundred that CI played had all passed. The [independent check](93-the-second-check.md) of real nodes found three more faults.
 
 A shrunk tale reads like this one, in which `!` marks a condition:
 
