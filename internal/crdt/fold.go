@@ -143,7 +143,8 @@ func (f *folder) keepClaims() {
 func (f *folder) foldIncarnation(l *incarnation) {
 	start := len(f.out)
 	needed := l.fate == standing || f.awaitsLosers(l)
-	var expiry, touch *Entry
+	var touch *Entry
+	var expiries []*Entry
 	lo := l.lo
 	for ; lo < l.hi && f.entries[lo].Path == ""; lo++ {
 		e := &f.entries[lo]
@@ -158,9 +159,7 @@ func (f *folder) foldIncarnation(l *incarnation) {
 			f.keep(*e)
 			needed = needed || !allKnown(e.CausalContext, f.at)
 		case l.fate == standing && e.Kind == Expiry && live:
-			if later(e, expiry) {
-				expiry = e
-			}
+			expiries = append(expiries, e)
 		case l.fate == standing && e.Kind == Touch && live:
 			if later(e, touch) {
 				touch = e
@@ -175,11 +174,10 @@ func (f *folder) foldIncarnation(l *incarnation) {
 	if l.fate == lost {
 		f.out = append(f.out, Entry{Incarnation: l.id, Kind: Lost})
 	}
-	for _, e := range [...]*Entry{touch, expiry} {
-		if e != nil {
-			f.keep(*e)
-		}
+	if touch != nil {
+		f.keep(*touch)
 	}
+	f.keepExpiries(l, expiries)
 	head := len(f.out)
 	for lo < l.hi {
 		hi := fieldEnd(f.entries, lo)
@@ -196,6 +194,39 @@ func (f *folder) foldIncarnation(l *incarnation) {
 			f.out = append(f.out, Entry{Incarnation: l.id, Kind: Lost})
 		}
 	}
+}
+
+// keepExpiries keeps the latest of an incarnation's live Expiry entries, which are in slot order.
+// It also keeps the latest of each writer that has a live value. That value may yet be
+// quarantined, and a retry must then ask for the time to live that its writer did.
+func (f *folder) keepExpiries(l *incarnation, expiries []*Entry) {
+	var latest, ofWriter *Entry
+	for _, e := range expiries {
+		if later(e, latest) {
+			latest = e
+		}
+	}
+	for i, e := range expiries {
+		if later(e, ofWriter) {
+			ofWriter = e
+		}
+		if i+1 < len(expiries) && expiries[i+1].Writer == e.Writer {
+			continue
+		}
+		if ofWriter == latest || f.hasLiveValue(l, e.Writer) {
+			f.keep(*ofWriter)
+		}
+		ofWriter = nil
+	}
+}
+
+func (f *folder) hasLiveValue(l *incarnation, writer clock.WriterID) bool {
+	for i := l.lo; i < l.hi; i++ {
+		if e := &f.entries[i]; e.Writer == writer && e.Kind.class() == Value && f.isLive(i) {
+			return true
+		}
+	}
+	return false
 }
 
 // field folds the entries from lo to hi, which share a path.
