@@ -85,6 +85,15 @@ We had made a second, for a batch that was split when damage destroyed a delete 
 
 The model also became stricter. A put may not write an unchanged field, and a write made after a deadline must be listed. Tales now write through the same compacted cache as a real node, which found a fault at once.
 
+## The last find, and what still fails
+
+A run of 100,000 histories on `85db19d` was stopped at its first failure, seed 95329. An operator retried a quarantined value of a hold, and got a document that never expired.
+A fold had kept only the document's latest deadline, and with the others went the time to live that each writer had asked for. We had seen the same fault in one tale, and had meant to leave it as too rare. That was the wrong call.
+Since `ad63f0a` a fold also keeps the latest deadline of each writer that still has a value in the document. That costs at most one entry for each such writer, and only in documents that expire.
+
+One tale is known to fail, about one in 100,000 (seed 8033795). It has two increments that follow a retry, which repeats another depot's discard. The retry falls, and takes both increments into the quarantine.
+Nothing is lost, but the model says that the second increment raced nothing. We believe that the model is wrong there. We have not changed it, and nobody else has checked that belief.
+
 ## What we would do differently
 
 Six faults came from one choice: the writer predicts, from a document's entries, which claims the replay will want it to have followed. Asking the replay itself would remove the prediction.
