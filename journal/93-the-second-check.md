@@ -51,8 +51,9 @@ A run on one machine had 3 to 7 nodes, 20,000 documents and 60 to 120 s of load.
 | | 4 on the VMs, with 25 power cuts | 4 | the same |
 | On `956016a` | 6 on one machine, and 1 on the VMs with 7 power cuts | 7 | items 1, 2, 3 and 5 [below](#what-remains), and one mistake in the checker |
 | On `85db19d`, two fixes later | 3 on one machine, and 1 on the VMs with 3 power cuts | 3 | item 1 alone |
+| On `ad63f0a`, one fix later | 1 on one machine, of only 35 s, and the story of merges and expiry | 0 | |
 
-The last eleven runs had 517,000 acknowledged requests. The stories were repeated on both commits, except the damage to every file and the twenty minutes, which ran only on `956016a`.
+The eleven runs on `956016a` and `85db19d` had 517,000 acknowledged requests. The stories were repeated on both commits, except the damage to every file and the twenty minutes, which ran only on `956016a`.
 
 The checker was wrong too, and was corrected each time after the history had been read against the brief. For example, it took a change that a node held for one that it showed, though the change was waiting.
 It took equal versions before and after a query for proof that nothing had changed, though a claim can oust a version and let go again. That happened once in 544,499 comparisons, and is the likely cause, not a proven one.
@@ -60,7 +61,7 @@ Half of the keys now have no claims, and are judged with no such excuse.
 
 ## The promises
 
-These verdicts are for the last eleven runs and their stories.
+These verdicts are for those eleven runs and their stories.
 
 | Promise | Verdict |
 |---|---|
@@ -88,7 +89,7 @@ These verdicts are for the last eleven runs and their stories.
 
 1. **A batch with a condition can stand in part.** A depot creates a booking with no condition. It then sends a batch that patches the booking and claims a crane. If another depot's claim to the booking's key wins, the patch is
    quarantined as `lost-claim`, and the claim on the crane stands. The brief says that such a batch "stands or is quarantined whole, its plain edits included", and also that "other races are settled document by document".
-   The merge follows the second sentence, and this check the first. Ten of the last eleven runs met it. A condition on the patch avoids it.
+   The merge follows the second sentence, and this check the first. Ten of the eleven runs met it. A condition on the patch avoids it.
 2. **A write with no `ttl` can expire with its document, unlisted.** If it was made before a deadline that it had not seen, it expires like any earlier edit. That also happened once to a document that was created again after
    a conditional delete, when the delete later lost its claim. The checker excuses the first case, and reported the second.
 3. **A quarantine entry may give the wrong reason.** A late write with a `ttl` is `expired` though its document was deleted, and a lost claim may be `deleted`. The values are right.
