@@ -1,6 +1,6 @@
 # A long tail of wrong answers in the new merge
 
-**Status:** done on 2027-01-05. It corrects parts of [entry 65](65-the-merge.md).
+**Status:** mostly done on 2027-01-05: [three histories in 100,000 still fail](#the-last-find-and-what-still-fails). It corrects parts of [entry 65](65-the-merge.md).
 
 **Summary:** the new merge passed every scripted test, yet about one simulated history in 440 failed, most of them on a rule of the merge. We played histories on 32 cores, shrank each failure to a few lines,
 and fixed the cause, in rounds. That found more than twenty faults in the merge. Three of them lost acknowledged data. It also found that the model which judges the answers was too strict
@@ -91,7 +91,17 @@ A run of 100,000 histories on `85db19d` was stopped at its first failure, seed 9
 A fold had kept only the document's latest deadline, and with the others went the time to live that each writer had asked for. We had seen the same fault in one tale, and had meant to leave it as too rare. That was the wrong call.
 Since `ad63f0a` a fold also keeps the latest deadline of each writer that still has a value in the document. That costs at most one entry for each such writer, and only in documents that expire.
 
-One tale is known to fail, about one in 100,000 (seed 8033795). It has two increments that follow a retry, which repeats another depot's discard. The retry falls, and takes both increments into the quarantine.
+On `ad63f0a` we played the seeds from 1 to 100,000, on eight VMs of eight cores. **Three failed, and none of them is fixed.** So the aim of 100,000 in a row is not met. All 24 planted bugs were caught on that code.
+
+| Seed | What the simulator reports |
+|---|---|
+| 31330 | After damage to a disk, a depot miscounts the lost writes in its alarm. |
+| 40659 | A depot acknowledges a conditional delete that falls at once, so it still shows the document. This is the class of fault that the next section describes. |
+| 99845 | A list of documents shows one of them differently from what the simulator expects. We have not found out why. |
+
+To replay one, run `go test ./lab/sim -run 'TestHistories$' -story -seed 40659`.
+
+One tale is also known to fail, about one in 100,000 (seed 8033795). It has two increments that follow a retry, which repeats another depot's discard. The retry falls, and takes both increments into the quarantine.
 Nothing is lost, but the model says that the second increment raced nothing. We believe that the model is wrong there. We have not changed it, and nobody else has checked that belief.
 
 ## What we would do differently
