@@ -97,7 +97,7 @@ On `ad63f0a` we played the seeds from 1 to 100,000, on eight VMs of eight cores.
 |---|---|
 | 31330 | After damage to a disk, a depot miscounts the lost writes in its alarm. |
 | 40659 | A depot acknowledges a conditional delete that falls at once, so it still shows the document. This is the class of fault that the next section describes. |
-| 99845 | A list of documents shows one of them differently from what the simulator expects. We have not found out why. |
+| 99845 | A wrong answer: a depot lists a document without some values that stand, and with one quarantine entry too many. We have not found out why. |
 
 To replay one, run `go test ./lab/sim -run 'TestHistories$' -story -seed 40659`.
 
