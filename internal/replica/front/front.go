@@ -30,9 +30,9 @@ type Front struct {
 	fresh *Freshness
 	hub   *watch.Hub
 
-	// pages admits reads of one page, and surveys those that may pass all of the overlay.
-	// They are apart so that a digest, which takes seconds, holds up no page.
-	pages, surveys *lane
+	// documents admits reads by key, pages those of one page, and surveys those that may pass all
+	// of the overlay. They are apart so that a digest, which takes seconds, holds up no page.
+	documents, pages, surveys *lane
 
 	// retired says that the depot has been removed from the swarm.
 	retired atomic.Bool
@@ -44,7 +44,10 @@ type Front struct {
 
 // New returns the front of a store. The caller keeps fresh and hub up to date.
 func New(self epoch.Voter, s *store.Store, fresh *Freshness, hub *watch.Hub) *Front {
-	return &Front{self: self, store: s, fresh: fresh, hub: hub, pages: newLane(pageSlots(), maxWaitingPages), surveys: newLane(1, maxWaitingSurveys)}
+	return &Front{
+		self: self, store: s, fresh: fresh, hub: hub,
+		documents: newLane(documentSlots(), maxWaitingDocuments), pages: newLane(pageSlots(), maxWaitingPages), surveys: newLane(1, maxWaitingSurveys),
+	}
 }
 
 // Watch returns the hub that changes are published to.
@@ -69,7 +72,7 @@ func Problem(err error) error {
 		code = api.CodeDiskFailed
 	case errors.Is(err, compact.ErrNoQuorum):
 		code = api.CodeNoQuorum
-	case errors.Is(err, store.ErrBusy), errors.Is(err, compact.ErrBusy):
+	case errors.Is(err, store.ErrBusy), errors.Is(err, store.ErrOverloaded), errors.Is(err, compact.ErrBusy):
 		code = api.CodeUnavailable
 	default:
 		return err

@@ -10,12 +10,16 @@ import (
 
 // The kernel shares a core evenly among the threads that want it. A hundred scans
 // at once would leave writes, sync and the status a hundredth each, and hold a
-// hundred pages in memory. So costly reads take turns, and only so many may wait.
+// hundred pages in memory. So reads take turns, and only so many may wait.
 const (
-	// maxWaitingPages is about a second of typical pages, on one core.
-	maxWaitingPages   = 256
-	maxWaitingSurveys = 64
+	// The first two are each about a second of typical reads, on one core.
+	maxWaitingDocuments = 4096
+	maxWaitingPages     = 256
+	maxWaitingSurveys   = 64
 )
+
+// documentSlots is enough to keep a disk busy.
+func documentSlots() int { return 8 * runtime.NumCPU() }
 
 // pageSlots leaves at least half of a machine's cores to other work.
 func pageSlots() int { return min(max(runtime.NumCPU()/2, 1), 4) }

@@ -52,11 +52,11 @@ func (f *Front) AwaitPageTurn(ctx context.Context) (leave func(), err error) {
 }
 
 // Get returns a document. With not_found, the result still lists the key's quarantine.
-func (f *Front) Get(_ context.Context, key string) (doc api.Doc, about api.View, err error) {
+func (f *Front) Get(ctx context.Context, key string) (doc api.Doc, about api.View, err error) {
 	if err := store.CheckKey(key); err != nil {
 		return doc, about, err
 	}
-	about, err = f.read(func(v *view.View) (err error) {
+	about, err = f.readIn(ctx, f.documents, func(v *view.View) (err error) {
 		v.Owed = f.store.OwnChanges()
 		doc, err = v.Get(key)
 		if err == nil && doc.Doc == nil {
@@ -69,7 +69,7 @@ func (f *Front) Get(_ context.Context, key string) (doc api.Doc, about api.View,
 
 // Look shows each step its document, all from one view. It makes no edits.
 func (f *Front) Look(steps []store.Step) (api.View, error) {
-	return f.read(func(v *view.View) error {
+	return f.readIn(context.Background(), f.documents, func(v *view.View) error {
 		v.Owed = f.store.OwnChanges()
 		for _, step := range steps {
 			if err := store.CheckKey(step.Key); err != nil {

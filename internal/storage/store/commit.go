@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"sync"
+	"time"
 )
 
 // Local writes share fsyncs. Each joins a queue, and whoever finds no leader
@@ -20,8 +21,11 @@ const (
 	// maxStagedBytes ends a record early. Every row spells out its key and path,
 	// so a request's size says little about that of its rows.
 	maxStagedBytes = 32 << 20
-	// maxWaiting bounds the queue. Further writes are refused as busy.
+	// maxWaiting bounds the queue's memory, and maxWait its delay. Writes past either are refused,
+	// which costs next to nothing. So however far behind the node falls, it never works on writes
+	// whose clients have given up, and it is prompt again as soon as they ask for less.
 	maxWaiting = 10_000
+	maxWait    = 5 * time.Second
 )
 
 func (s *Store) submit(w *write) (Receipt, error) {
@@ -31,10 +35,13 @@ func (s *Store) submit(w *write) (Receipt, error) {
 
 // submitAll queues writes in order, and returns once each has its outcome.
 func (s *Store) submitAll(writes []*write) {
-	q := &s.queue
+	q, now := &s.queue, s.cfg.Now()
+	for _, w := range writes {
+		w.queuedAt = now
+	}
 	if !q.join(writes) {
 		for _, w := range writes {
-			w.err = ErrBusy
+			w.err = ErrOverloaded
 		}
 		return
 	}
@@ -135,6 +142,9 @@ func (s *Store) tryCommit(writes []*write) (done int, err error) {
 	for ; done < len(writes) && st.bytes < maxStagedBytes; done++ {
 		w := writes[done]
 		w.err = w.checkWithheld(v.Withheld)
+		if s.cfg.Now().Sub(w.queuedAt) > maxWait {
+			w.err = ErrOverloaded
+		}
 		if w.err == nil {
 			w.err = st.add(w)
 		}

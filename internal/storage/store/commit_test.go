@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -141,4 +142,40 @@ func TestARefusedWriteLeavesNoTraceInItsGroup(t *testing.T) {
 		t.Fatal(group[0].Err, group[1].Err, group[2].Err)
 	}
 	d.wantMoves(3)
+}
+
+func TestWritesThatWaitTooLongAreRefusedAndTheQueueRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1)
+		const cost = 100 * time.Millisecond
+		slowly := func([]byte) (bool, error) {
+			time.Sleep(cost)
+			return true, nil
+		}
+		var made, refused atomic.Int64
+		var clients sync.WaitGroup
+		one := []byte(`{"n":1}`)
+		for range 3000 { // five times as many as it can take, for a minute
+			clients.Go(func() {
+				began := time.Now()
+				write := &store.Transaction{Steps: []store.Step{{Key: "a", Op: api.Increment, Doc: one, See: slowly}, {Key: "b", Op: api.Increment, Doc: one}}}
+				d.Transact([]*store.Transaction{write})
+				if errors.Is(write.Err, store.ErrOverloaded) {
+					refused.Add(1)
+				} else if write.Err == nil {
+					made.Add(1)
+				}
+				if waited := time.Since(began); waited > 11*time.Second {
+					t.Errorf("a write was answered after %v", waited)
+				}
+			})
+			time.Sleep(cost / 5)
+		}
+		clients.Wait()
+		if made.Load() < 600 || made.Load()+refused.Load() != 3000 {
+			t.Errorf("it made %d writes and refused %d", made.Load(), refused.Load())
+		}
+		d.mustMove("afterwards")
+		d.wantMoves(int(made.Load()) + 1)
+	})
 }

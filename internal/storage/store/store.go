@@ -38,9 +38,10 @@ import (
 
 // Why the store may have nothing to show, or take nothing.
 var (
-	ErrJoining   = errors.New("this node has an empty disk, and is fetching the data from its peers")
-	ErrRepairing = errors.New("this node found damage on its disk, and is fetching the lost part from its peers")
-	ErrBusy      = errors.New("this node's disk is not keeping up")
+	ErrJoining    = errors.New("this node has an empty disk, and is fetching the data from its peers")
+	ErrRepairing  = errors.New("this node found damage on its disk, and is fetching the lost part from its peers")
+	ErrBusy       = errors.New("this node's disk is not keeping up")
+	ErrOverloaded = errors.New("this node is overloaded: too many writes are waiting; try again shortly")
 	// ErrDisk wraps the failure that has stopped the log.
 	ErrDisk = errors.New("this node cannot write to its disk")
 )

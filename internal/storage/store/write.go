@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"strconv"
+	"time"
 	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
@@ -39,9 +40,10 @@ type write struct {
 	// withdraws is set if it withdraws beaten values, and does nothing else.
 	withdraws *withdrawal
 
-	turn    chan bool // true to lead a group; false once another leader has answered
-	receipt Receipt
-	err     error
+	queuedAt time.Time
+	turn     chan bool // true to lead a group; false once another leader has answered
+	receipt  Receipt
+	err      error
 }
 
 // step is one change: it makes entries from its document's state.
