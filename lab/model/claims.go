@@ -148,7 +148,7 @@ func (k *key) letGo(e, rival *edit) bool {
 	}
 	return slices.ContainsFunc(k.edits, func(r *edit) bool {
 		// A plain delete takes a claim away even without having seen it.
-		if r.ends() && !r.Conditional && r.missed(e) && rival.holds(r) && (k.of(e).quarantined || len(e.values) == 0) {
+		if r.ends() && !r.Conditional && r.missed(e) && rival.holds(r) && (k.of(e).quarantined || len(e.values) == 0 && !e.creates()) {
 			return true
 		}
 		sawRivalLose := r.outcomeThen(rival).fell && len(rival.write.edits) == 1

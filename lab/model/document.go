@@ -52,10 +52,30 @@ func (k *key) checkEmptyPut(e *edit) {
 // of the document, after the epoch. That is a change, though it is not among the history's writes.
 func (k *key) mayHaveWithdrawnSince() bool {
 	withdrawable := func(v *value) bool {
-		return !slices.Contains(k.shown, v.atom) && len(k.beaters(v)) > 0
+		return !slices.Contains(k.shown, v.atom) && len(k.beaters(v)) > 0 && k.mayHaveTidiedSince(v.edit.write.Before.Depot)
 	}
-	return !k.history.epochs[k.Epoch-1].Cut.Includes(k.Clock) &&
-		slices.ContainsFunc(k.edits, func(e *edit) bool { return slices.ContainsFunc(e.values, withdrawable) })
+	return slices.ContainsFunc(k.edits, func(e *edit) bool { return slices.ContainsFunc(e.values, withdrawable) })
+}
+
+// mayHaveTidiedSince reports whether the view holds a change, later than its epoch, that no client
+// asked for and that may be this depot's. A writer's depot is known only from its clients' writes.
+func (o *outcomes) mayHaveTidiedSince(depot string) bool {
+	for writer, last := range o.Clock {
+		unasked := int(last) - int(o.history.epochs[o.Epoch-1].Cut[writer])
+		for _, w := range o.history.writes {
+			switch {
+			case w.ID.Writer != writer:
+			case w.Before.Depot != depot:
+				unasked = 0
+			case o.held.has(w) && !o.inCut.has(w):
+				unasked -= len(w.edits)
+			}
+		}
+		if unasked > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (k *key) checkFinalFlag() {

@@ -166,7 +166,8 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 		e.version = answer.Version
 	}
 	for _, c := range earlier {
-		if e.existed && c.creates() && !e.missed(c) && !slices.ContainsFunc(c.endedBy, e.saw) {
+		ended := func(d *edit) bool { return e.saw(d) && !h.hiddenFrom(d, e)(c) }
+		if e.existed && c.creates() && !e.missed(c) && !slices.ContainsFunc(c.endedBy, ended) {
 			e.found = append(e.found, c)
 		}
 	}
@@ -185,6 +186,17 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 		}
 	}
 	return e
+}
+
+// hiddenFrom returns a test for a creation that a delete could not see, though the edit e could. The document
+// that a void retry creates is hidden until a write to it arrives. The edit held such a write, and the delete did not.
+func (h *History) hiddenFrom(d, e *edit) func(*edit) bool {
+	return func(c *edit) bool {
+		mayBeVoid := c.Op == Retry && d.outcomeThen(c).mayFall && !slices.ContainsFunc(c.values, d.wasShown)
+		return mayBeVoid && slices.ContainsFunc(h.edits[e.Key], func(w *edit) bool {
+			return e.holds(w) && !d.holds(w) && slices.Contains(w.found, c)
+		})
+	}
 }
 
 // describe works out the values and paths that the edit writes.
@@ -314,7 +326,7 @@ func (e *edit) relateTo(other *edit, sources map[atom]int) {
 		mayBeAnothers := sources[v.atom] > 1 && (!e.saw(other) || e.quarantined[v.atom] || slices.ContainsFunc(v.mayReplace, e.holds) || !other.allFoundBy(e))
 		wasOnShow := e.shown[v.atom] && !mayBeAnothers
 		// If several writes had the atom, it may be another's that is in quarantine.
-		replacedAlready := sources[v.atom] > 1 && !then.fell && slices.ContainsFunc(v.mayReplace, e.holds)
+		replacedAlready := sources[v.atom] > 1 && !then.fell && !then.quarantined && slices.ContainsFunc(v.mayReplace, e.holds)
 		if e.writesOver(v) && (e.knowsOf(v) || replacedAlready) {
 			v.mayReplace = append(v.mayReplace, e)
 		}

@@ -18,13 +18,14 @@ import (
 //	a put {"v":1}           a write to key k; "put!" is conditional, "put:j" goes to key j,
 //	                        "put+5" expires in 5 s, and " & " joins the edits of a batch
 //	a retry ID              likewise, of an entry that a was last said to show
+//	a tidies                a makes a change that no client asked for, such as a withdrawal
 //	a > b                   b receives all that a holds; "a >> b" only a's own writes
 //	epoch a b               an epoch holds all that a does, and a and b are on it
 //	a shows ANSWER          the model must allow this answer, and a's next write finds it
 //	a not RULE: ANSWER      the model must refuse this answer, for that rule
 //	skew a, mend a, wait    a's clock goes a year ahead, or is put right; ten seconds pass
 //
-// An answer is a document or "-", then any of: /v=CONFLICT, REASON:DOC, final, expires=SECONDS.
+// An answer is a document or "-", then any of: /v=CONFLICT, REASON:DOC, final, expires=SECONDS, version=TEXT.
 // " | j " goes on with key j. "S3" stands for the set of 3*SetUnit, and "S3+5" has increments too.
 // Every line takes a second.
 var stories = map[string]string{
@@ -82,6 +83,25 @@ var stories = map[string]string{
 		b not NothingLost: -
 		c shows -
 		c not SettledIsGone: - deleted:{"x":"b"}`,
+	"a delete takes a document that a retry made, if it was shown that document": `
+		a put {}; a > b; b shows {}; a delete; b patch {"x":"b"}; a > b; b shows - deleted:{"x":"b"}; b retry deleted
+		b > a; a shows {"x":"b"} version=1; b shows {"x":"b"} version=1
+		a delete; b patch {}; b shows {"x":"b"} version=1; b patch {"y":"b"}; a > b
+		b shows - deleted:{"y":"b"}
+		b not StaysDeleted: {"y":"b"}`,
+	"a document is final unless its beaten value's own depot may have withdrawn that since": `
+		a put {}; a > b; b shows {}; a patch {"v":"first"}; b patch {"v":"second"}; b > a; epoch a c; a > c
+		c shows {"v":"second"} /v="first" final
+		a put:j {"other":"key"}; a > c
+		c not FinalIsTrue: {"v":"second"} /v="first"
+		b tidies; b > c
+		c not FinalIsTrue: {"v":"second"} /v="first"
+		a tidies; a > c
+		c shows {"v":"second"}`,
+	"a claim that wrote no value is listed if a plain delete takes it": `
+		a put! {}; b put {"x":"b"}; b delete; b put! {"y":"b"}; a > b
+		b shows {"y":"b"} deleted@a:{}
+		b not OneClaimStands: {"y":"b"}`,
 	"either rival claim may stand, but not both, and not neither": `
 		a put! {"x":"a"}; b put! {"y":"b"}; a > c; b > c
 		c shows {"x":"a"} lost-claim:{"y":"b"}
@@ -249,6 +269,8 @@ func (s *story) play(line string) {
 			s.depots[name].epoch = uint64(len(s.epochs))
 		}
 	case d == nil:
+	case verb == "tidies":
+		d.clock[d.writer]++
 	case verb == ">":
 		s.depots[rest].clock.Merge(d.clock)
 	case verb == ">>":
@@ -308,6 +330,8 @@ func (s *story) parse(text string) map[string]Answer {
 		for _, w := range words[2:] {
 			if at, value, _ := strings.Cut(w, "="); at == "expires" {
 				a.Expires = 1000 * number(value)
+			} else if at == "version" {
+				a.Version = value
 			} else if at[0] == '/' {
 				a.Conflicts[at] = append(a.Conflicts[at], value)
 			} else if label, doc, isEntry := strings.Cut(w, ":"); isEntry {

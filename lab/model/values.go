@@ -104,20 +104,11 @@ func (k *key) deleteThatRaced(e *edit) *edit {
 		return nil
 	}
 	for _, d := range k.edits {
-		if d.ends() && d.write != e.write && !d.holds(e) && !e.holds(d) && e.sameDocument(d) && k.stands(d) && !k.foundMoreThan(e, d) {
+		if d.ends() && d.write != e.write && !d.holds(e) && !e.holds(d) && e.sameDocument(d) && k.stands(d) && !slices.ContainsFunc(e.found, k.history.hiddenFrom(d, e)) {
 			return d
 		}
 	}
 	return nil
-}
-
-// foundMoreThan reports whether an edit may have found a document that a delete could not see. One that
-// a repeated retry created is hidden, until a write to it arrives. The edit held such a write, and the delete did not.
-func (k *key) foundMoreThan(e, d *edit) bool {
-	return slices.ContainsFunc(k.edits, func(w *edit) bool {
-		hiddenFromTheDelete := func(c *edit) bool { return c.Op == Retry && d.outcomeThen(c).mayFall }
-		return e.holds(w) && !d.holds(w) && slices.ContainsFunc(w.found, hiddenFromTheDelete)
-	})
 }
 
 // checkSuperseded requires that a value in conflict, or listed as superseded, was beaten or replaced.

@@ -50,7 +50,7 @@ func (d *depot) observe() {
 	if !k.rotten && !held.Includes(k.durable) {
 		s.failf("promise 1: %s restarted without %v", d.Name, k.durable.Beyond(held).Dots())
 	}
-	k.epoch, d.clock = id.Number, held
+	k.epoch, k.applied, d.clock = id.Number, held, held
 }
 
 // checkUnshared is for a depot that has just started, and so has met nobody. For all that

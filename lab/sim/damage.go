@@ -29,6 +29,8 @@ type damage struct {
 	// writes is every write that has reached the disk, and storing the one that is on its way.
 	writes  []*storedWrite
 	storing *storedWrite
+	// applied covers the writes that have been seen in the overlay since the log was last read.
+	applied clock.Vector
 
 	overlayWounded, logWounded bool
 	// logFileGone means that all of some file of the log was taken.
@@ -57,7 +59,7 @@ type storedWrite struct {
 	// the damage reached the ends of the files too. goneFromOwnLog means that both copies
 	// of a file of the own-writes log were damaged while it may have held the write.
 	goneFromLog, passesForTorn, goneFromOwnLog bool
-	// followsHole means that the log had lost an earlier write by then, so this one never reached the overlay.
+	// followsHole means that the log had lost an earlier write by then, and this one had yet to reach the overlay.
 	followsHole bool
 }
 
@@ -148,7 +150,8 @@ func (s *swarm) wound(d *depot, name string, w wound, how string) {
 			stored.mayRepeat = stored.mayRepeat || !stored.request.increments()
 		case !inLog(name):
 			stored.goneFromOwnLog = true
-			stored.followsHole = slices.ContainsFunc(k.writes, func(earlier *storedWrite) bool {
+			released := k.applied.Covers(stored.last())
+			stored.followsHole = stored.followsHole || !released && slices.ContainsFunc(k.writes, func(earlier *storedWrite) bool {
 				return earlier.goneFromLog && earlier.writer == stored.writer && earlier.to < stored.to
 			})
 		}
@@ -157,6 +160,7 @@ func (s *swarm) wound(d *depot, name string, w wound, how string) {
 
 // assessLog runs before each start, which is when the log is read.
 func (k *damage) assessLog() {
+	k.applied = nil
 	maps.Copy(k.written, k.synced) // a start syncs the old files, but that adds no record to them
 	endWounded := func(name string) bool {
 		return slices.ContainsFunc(k.wounds[name], func(w wound) bool { return w != wholeFile && w.to > k.lastSyncFrom[name] })

@@ -56,9 +56,11 @@ func (s *swarm) settle() {
 // one another in time, and all ask for the operator; then they must reach that very epoch.
 func (s *swarm) awaitConvergence() {
 	const otherwise = "promise 5: the swarm did not converge"
-	s.waiveIfNeeded()
 	deadline := s.now() + settleWithin
-	s.awaitFor(settleWithin, otherwise, func() bool {
+	if s.waiveIfNeeded() {
+		deadline = s.now() + settleWithin
+	}
+	s.awaitFor(deadline-s.now(), otherwise, func() bool {
 		lost := s.model.newest().Number
 		return s.converged() ||
 			s.now() >= deadline && s.convergedOn(lost-1) && s.lacksQuorum(lost-1) && s.allAskForVouching()
@@ -71,8 +73,8 @@ func (s *swarm) awaitConvergence() {
 
 // waiveIfNeeded plays the operator if so many voters have lost their disks that the rest are
 // no majority. That happens when one disk is lost before another's replacement has caught up.
-// The empty disks must raise the alarm, and must not have served. The operator then lets one in.
-func (s *swarm) waiveIfNeeded() {
+// The empty disks must raise the alarm, and must not have served. The operator then lets in as few as make a majority.
+func (s *swarm) waiveIfNeeded() (waived bool) {
 	voters := s.model.newest().Voters
 	var empty []*depot
 	sound := 0
@@ -87,7 +89,7 @@ func (s *swarm) waiveIfNeeded() {
 		}
 	}
 	if len(empty) == 0 || 2*sound > len(voters) {
-		return
+		return false
 	}
 	// A disk may have caught up, though no client has asked it yet.
 	s.await("an empty disk neither joins nor asks for the operator", func() bool {
@@ -102,8 +104,11 @@ func (s *swarm) waiveIfNeeded() {
 	for _, d := range empty {
 		if 2*sound <= len(voters) && d.disk != s.harm.forgetful {
 			s.waive(d)
+			sound++
+			waived = true
 		}
 	}
+	return waived
 }
 
 // waive follows the runbook. The disk has been named by an epoch, so it has forgotten no vote since.
