@@ -65,6 +65,33 @@ The other seed once failed `no-silent-gap`: a value was withdrawn after the chec
 
 Two planted bugs no longer applied to the code, and were rewritten. The script that plants them now also checks that the history passes without the bug, since two had seemed to be caught by failures that were there anyway.
 
+## A second review
+
+Ten more changes to the checks were reviewed afterwards. For each we asked what wrong answer it would now let through, and wrote that answer into a story for the checker.
+Where the table says *planted*, such a story passed before the check was tightened, and fails now. The stories are in `lab/model/model_test.go` and `lab/check/history/check_test.go`.
+
+| Check | What it let through | Verdict |
+|---|---|---|
+| Model: a delete may miss a document that a void retry made | It held for any retry of an entry that was not final, even if the delete had been shown the retried values. An edit could then outlive that delete | **Tightened; planted.** The delete must have been shown none of them |
+| Model: a plain delete takes a claim that wrote no value (`letGo`) | An empty conditional creation could vanish with no entry, though the rules list even a put that changed nothing | **Tightened; planted.** It no longer covers a creation |
+| Model: equal values of two writes (`replacedAlready`) | A value that was surely in quarantine could count as replaced | **Tightened.** We found no story that the other rules did not already refuse or allow |
+| Model: a withdrawal keeps a document from being final | Any later change of any depot, to any key, excused a document that had ever had a beaten value | **Tightened; planted.** There must be a later change that no client asked for, which may be from the beaten value's own depot |
+| Simulator: a write behind a hole has no copy in the overlay | The excuse lasted after the hole was filled and the write was applied | **Tightened,** by reading alone. It ends once the write has been seen in the overlay |
+| Simulator: the operator lets empty disks in | It let all of them in, so none had to join by itself. And if no operator was needed after all, the 60 s began again | **Tightened,** by reading alone. It lets in only enough for a majority, and the 60 s begin again only then |
+| Simulator: a start's own fsync adds no record (`assessLog`) | Nothing new: later starts now judge a wound as the first one did | Accepted |
+| From outside: a later write shows while an earlier one waits | A counter could be any number up to its total. It could lack increments that the node had shown, or that its epoch held | **Tightened; three planted.** It must be an exact sum of increments, with all of those among them |
+| From outside: a late epoch pools a deleted key's increments | Only the grand total was checked, so a quarantined increment could show although nobody had retried it | **Tightened; planted.** What shows may gain only what was retried |
+| `check orphans` | It never looked at the documents while their edits waited, and no test ran it | **Tightened.** It does, and `go test ./lab/check` runs it |
+
+The comparison with other systems counts two replicas as diverged only if their documents differ, and no longer if their conflicts do. That is accepted, since the promises do not put a superseded value on every node.
+A value that neither replica lists is still counted as gone.
+
+**The model was wrong about tale 8033795** ([entry 67](67-a-long-tail-of-wrong-answers.md)). A depot increments a document that its own void retry had created, while another depot claims the same key as absent.
+The rules say that of a claim and a creation one stands, and the other is quarantined, so the increment did race something. The model had taken an earlier delete to have ended that creation, though the delete could not see it.
+It now applies the first row's test there too. That allows no new outcome by itself: it only tells the other rules which creation the increment went into. The tale is kept as `delete-misses-a-void-retry.txt`.
+
+The tightened model passed 58,000 random tales. Of 4,000 histories, one failed, on the count in an alarm, which none of these changes touches.
+
 ## What the first full runs found
 
 | Failure | Cause, and fix |

@@ -94,6 +94,7 @@ func (t *tables) orphans() {
 			r := t.ok(0, http.MethodGet, "/v1/quarantine", "")
 			t.expect(len(r.Entries) == 0, "want no entry before an epoch, in %v", r.Call)
 		}
+		allShow(nodes[:creator], func(o orphan) string { return strings.Fields(o.meanwhile)[0] })
 		t.compacted()
 		allShow(nodes[:creator], func(o orphan) string { return o.meanwhile })
 	})

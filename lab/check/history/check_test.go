@@ -15,6 +15,7 @@ var (
 	bDeleted    = entry("doomed/k", "deleted", `{"b":1}`)
 	pooled      = entry("tally/k", "deleted", `{"total":6,"b":2,"c":4}`)
 	bShows      = doc("same/k", `{"v":"b","by":{"a":true,"b":true}}`, `"quarantined":["e"]`)
+	overtaken   = doc("shared/k", `{"total":29,"a":{"sum":13},"c":{"sum":16}}`)
 	aTook       = doc("taken/k", `{"base":true,"n":1,"a":1}`)
 	bDeleteLost = `{"id":"e","key":"taken/k","reason":"lost-claim","doc":{},"node":"b"}`
 	one, two    = doc("own/k", `{"n":1}`), doc("own/k", `{"n":2}`)
@@ -203,6 +204,34 @@ var stories = []struct {
 		s.increment(0, "shared/k", `{"total":2,"a":{"sum":2}}`)
 		s.read(1, "shared/k", pick(bad, `{"total":2,"a":{"sum":2}}`, `{"total":6,"a":{"sum":2},"c":{"sum":4}}`))
 		s.end(doc("shared/k", `{"total":7,"a":{"sum":3},"c":{"sum":4}}`), "")
+	}},
+	{"an increment counts twice while another waits", NothingInvented, func(s *story, bad bool) {
+		s.overtake()
+		s.read(1, "shared/k", pick(bad, `{"total":9,"a":{"sum":9}}`, `{"total":10,"a":{"sum":10}}`))
+		s.end(overtaken, "")
+	}},
+	{"an increment that had shown is dropped while another waits", NothingInvented, func(s *story, bad bool) {
+		s.overtake()
+		if bad {
+			s.read(1, "shared/k", `{"total":1,"a":{"sum":1}}`)
+		}
+		s.read(1, "shared/k", `{"total":8,"a":{"sum":8}}`)
+		s.end(overtaken, "")
+	}},
+	{"an increment that the epoch holds is taken for one that waits", NothingInvented, func(s *story, bad bool) {
+		s.overtake()
+		s.epoch = pick(bad, 1, 2)
+		s.read(1, "shared/k", `{"total":8,"a":{"sum":8}}`)
+		s.epoch = 2
+		s.read(1, "shared/k", `{"total":1,"a":{"sum":1}}`, `"final":true`)
+		s.end(overtaken, "")
+	}},
+	{"a late epoch pools a deleted key's increments, and shows one that nobody retried", RetriedOnce, func(s *story, bad bool) {
+		s.raceDelete()
+		s.increment(2, "doomed/k", `{"c":1}`)
+		s.audit(Settled, "", entry("doomed/k", "deleted", `{"b":1,"c":1}`))
+		s.epoch += 2
+		s.close(pick(bad, "", doc("doomed/k", `{"c":1}`)), entry("doomed/k", "deleted", pick(bad, `{"b":1,"c":1}`, `{"b":1}`)))
 	}},
 	{"a lone writer is quarantined for a moment", NoNeedlessHoldback, func(s *story, bad bool) {
 		s.patch(0, "own/k", `{"n":1}`)

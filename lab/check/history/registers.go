@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"maps"
+	"math/big"
 	"slices"
 	"sort"
 )
@@ -133,7 +134,7 @@ func (reg *register) prefix(ok func(*write) bool) int {
 }
 
 func (h *index) checkRegister(reg *register, part func(Object) Object) []sighting {
-	var seen []sighting
+	var seen, gapped []sighting
 	owed := reg.prefix(func(w *write) bool { return w.Phase == Load && w.acked() && !h.atRisk(w) })
 	latest := map[int]sighting{} // by node
 	for _, r := range h.readsOf[reg.key] {
@@ -142,16 +143,8 @@ func (h *index) checkRegister(reg *register, part func(Object) Object) []sightin
 		states := reg.states[value]
 		states = states[:sort.SearchInts(states, sent+1)]
 		shown := h.shownBefore(r, latest[r.Node])
-		if len(states) == 0 && h.mayLackAnEarlierWriter(reg, r, sent, shown) && reg.hasEachValue(part(r.doc.Value), sent) {
-			h.count("reads with a restarted node's writes, but not yet all from before its restart")
-			continue
-		}
-		if len(states) == 0 && sent >= shown+2 && h.mayHideAWaitingWrite(reg, r) && reg.hasEachValue(part(r.doc.Value), sent) {
-			h.count("reads with a client's later writes, while an earlier one waits")
-			continue
-		}
 		if len(states) == 0 {
-			h.violate(NothingInvented, "the writes sent so far never make %s of %s: %v", value, reg.key, r)
+			gapped = append(gapped, sighting{r, reg, shown, sent})
 			continue
 		}
 		s := sighting{r, reg, states[0], states[len(states)-1]}
@@ -175,7 +168,31 @@ func (h *index) checkRegister(reg *register, part func(Object) Object) []sightin
 		}
 	}
 	h.checkViews(seen)
+	for _, s := range gapped {
+		h.checkGapped(s, seen)
+	}
 	return seen
+}
+
+// checkGapped judges a read that shows none of a register's states, so that it must have a later
+// write without an earlier one. It has the writes before s.first, and none from s.last on.
+func (h *index) checkGapped(s sighting, seen []sighting) {
+	reg, r, has, sent := s.of, s.read, s.first, s.last
+	for _, other := range seen {
+		if other.doc.Final && other.epoch <= r.epoch {
+			has = max(has, other.first)
+		}
+	}
+	value := reg.part(r.doc.Value)
+	possible := sent >= has+2 && reg.hasEachValue(value, has, sent)
+	switch {
+	case possible && h.mayLackAnEarlierWriter(reg, r, sent, has):
+		h.count("reads with a restarted node's writes, but not yet all from before its restart")
+	case possible && h.mayHideAWaitingWrite(reg, r):
+		h.count("reads with a client's later writes, while an earlier one waits")
+	default:
+		h.violate(NothingInvented, "the writes sent so far never make %s of %s: %v", Canonical(value), reg.key, r)
+	}
 }
 
 // shownBefore is how many of a register's writes the node had shown, and must still. Latest is the
@@ -222,29 +239,45 @@ func (h *index) mayLackARestartedNodesPast(w *write, r *read) bool {
 
 func (r *read) sharesADisk(w *write) bool { return r.Node == w.Node && r.life == w.life }
 
-// hasEachValue reports whether each field of a value was set by one of the first writes, or
-// is a counter that has no more than they added.
-func (reg *register) hasEachValue(value Object, sent int) bool {
-	set, added := map[string]bool{}, map[string]int64{}
-	for _, w := range reg.writes[:sent] {
+// hasEachValue reports whether each field of a value was set by one of the writes sent, or is a
+// counter that some of them add up to. If no write resets a counter, the first few, which the node has, must all count.
+func (reg *register) hasEachValue(value Object, has, sent int) bool {
+	set := map[string]bool{}
+	totals := map[string]*big.Int{} // bit n is 1 if the counter can be n
+	resets := slices.ContainsFunc(reg.writes[:sent], func(w *write) bool { return w.mayReset(reg.key) })
+	for i, w := range reg.writes[:sent] {
 		for _, e := range w.edits {
 			if e.Key != reg.key {
 				continue
 			}
 			eachLeaf("", reg.part(e.Doc), func(path string, v any) {
-				if e.Op == "increment" {
-					added[path] += integer(v)
-				} else {
+				if e.Op != "increment" {
 					set[path+"="+Canonical(v)] = true
+					return
+				}
+				without := cmp.Or(totals[path], big.NewInt(1))
+				totals[path] = new(big.Int).Lsh(without, uint(integer(v)))
+				if resets || i >= has {
+					totals[path].Or(totals[path], without)
 				}
 			})
 		}
 	}
 	all := true
 	eachLeaf("", value, func(path string, v any) {
-		all = all && (set[path+"="+Canonical(v)] || 0 < integer(v) && integer(v) <= added[path])
+		isATotal := totals[path] != nil && integer(v) > 0 && totals[path].Bit(int(integer(v))) == 1
+		all = all && (set[path+"="+Canonical(v)] || isATotal)
 	})
 	return all
+}
+
+// mayReset reports whether a write puts or deletes the key, or removes one of its fields.
+func (w *write) mayReset(key string) bool {
+	return slices.ContainsFunc(w.edits, func(e edit) bool {
+		removes := false
+		eachLeaf("", e.Doc, func(_ string, v any) { removes = removes || v == nil })
+		return e.Key == key && (e.Op == "put" || e.Op == "delete" || removes)
+	})
 }
 
 func eachLeaf(path string, doc Object, visit func(path string, v any)) {

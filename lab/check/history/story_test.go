@@ -129,6 +129,14 @@ func (s *story) raceTally() {
 	s.read(2, "tally/k", `{"base":true,"total":4,"c":4}`)
 }
 
+// overtake has node 0 increment a Shared key three times, while node 2 creates it too.
+func (s *story) overtake() {
+	s.increment(2, "shared/k", `{"total":16,"c":{"sum":16}}`)
+	for _, n := range []int{1, 4, 8} {
+		s.increment(0, "shared/k", fmt.Sprintf(`{"total":%d,"a":{"sum":%[1]d}}`, n))
+	}
+}
+
 func (s *story) raceClaims() {
 	s.write(0, "PUT", "/v1/docs/claim/k", `{"holder":"a"}`)
 	s.write(1, "PUT", "/v1/docs/claim/k", `{"holder":"b"}`)

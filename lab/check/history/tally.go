@@ -151,11 +151,24 @@ func (r race) checkSettledTally(before, after *state, done map[string]string) {
 		return
 	}
 	// Only an epoch that lacks the delete may pool increments, and so void a retry. It must have come before the one asked for.
-	if after.epoch >= before.epoch+2 {
+	if after.epoch >= before.epoch+2 && r.showsBetween(before.docs[r.key], shown) {
 		r.count("tallies pooled by the last compaction")
 	} else {
 		r.violate(RetriedOnce, "%s ends as %v%s, not as %v%s", r.key, r.doc.Value, Canonical(r.entries), shown, Canonical(left))
 	}
+}
+
+// showsBetween reports whether the key has kept what it showed, and gained nothing but what was retried.
+// Only what was retried under load may have gone back into the quarantine.
+func (r race) showsBetween(before Doc, most sums) bool {
+	least, got := sums{}.add(before.Value), sums{}.add(r.doc.Value)
+	if r.wasRetried() {
+		least = nil
+	}
+	fields := slices.Concat(slices.Collect(maps.Keys(got)), slices.Collect(maps.Keys(least)))
+	return undeleted(before) == undeleted(r.doc) && !slices.ContainsFunc(fields, func(field string) bool {
+		return got[field] < least[field] || got[field] > most[field]
+	})
 }
 
 // lastListed returns an entry as the operator saw it just before discarding it.
