@@ -26,6 +26,12 @@ func TestRealNodes(t *testing.T) {
 			t.Errorf("%v\n%s", err, &verdicts)
 		}
 	})
+	t.Run("orphans", func(t *testing.T) {
+		var verdicts bytes.Buffer
+		if err := check.Orphans(t.Context(), newSite(t, binary), &verdicts); err != nil {
+			t.Errorf("%v\n%s", err, &verdicts)
+		}
+	})
 	// Consecutive seeds take the disk's faults in turn.
 	for seed, fault := range []history.FaultKind{history.Wipe, history.Restore} {
 		t.Run("load with a "+string(fault), func(t *testing.T) {
@@ -38,6 +44,10 @@ func TestRealNodes(t *testing.T) {
 		site.Rot = true
 		report := playRound(t, site, check.Options{Seed: 102, Length: 6 * time.Second, Crowd: true})
 		requireHeld(t, report, "faults: rot", "conflicts read on a crowded field", "entries left by churn: deleted")
+	})
+	t.Run("Redis clients", func(t *testing.T) {
+		report := playRound(t, newSite(t, binary), check.Options{Seed: 104, Length: 10 * time.Second, Redis: true})
+		requireHeld(t, report, "faults: cut", "requests answered by Redis commands")
 	})
 	t.Run("a convoy, with tallies", func(t *testing.T) {
 		site := newSite(t, binary)

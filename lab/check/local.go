@@ -46,7 +46,7 @@ func (site Site) start(ctx context.Context) (*swarm.Swarm, []string, error) {
 	ctx, cancel := context.WithTimeout(ctx, comeBackWithin)
 	defer cancel()
 	s, err := swarm.Start(ctx, swarm.Config{
-		Binary: site.Binary, Dir: site.Dir, Nodes: site.Nodes, Hubs: site.Hubs, CPUs: site.CPUs, Import: &ballast,
+		Binary: site.Binary, Dir: site.Dir, Nodes: site.Nodes, Hubs: site.Hubs, CPUs: site.CPUs, Import: &ballast, Redis: true,
 		Args: append([]string{"--compact-every", "0"}, site.ServeArgs...),
 	})
 	if err != nil {
@@ -73,6 +73,9 @@ func Local(ctx context.Context, site Site, opts Options) error {
 	}
 	defer s.Close()
 	n := &nemesis{round: newRound(history.Run{Seed: opts.Seed, Nodes: urls}, opts), swarm: s, nodes: s.Nodes(), site: site}
+	for _, node := range n.nodes {
+		n.redis = append(n.redis, node.RedisAddr)
+	}
 	mistreat := n.mistreat
 	if site.Story != "" {
 		n.hauling, n.weight, mistreat = make([]atomic.Bool, len(urls)), site.weight(), n.tell

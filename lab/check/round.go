@@ -18,7 +18,7 @@ import (
 const (
 	writersPerNode = 2
 	// The crowd has the two places after those writers, and these the next.
-	tallier, hauler = writersPerNode + 2, writersPerNode + 3
+	tallier, hauler, redisClient = writersPerNode + 2, writersPerNode + 3, writersPerNode + 4
 
 	maxBatch = 1000
 	// comeBackWithin bounds the wait for nodes to be started and reconnected.
@@ -33,6 +33,7 @@ type Options struct {
 	Pause  time.Duration // each client's mean pause between steps
 	Crowd  bool          // adds clients that all write one Hot key, and a few Churn keys
 	Tally  bool          // adds clients that increment Tally keys, delete them, and retry their entries
+	Redis  bool          // adds clients that speak Redis; for [Local] only
 	Token  string        // an admin token, if the nodes want one
 	Record io.Writer     // receives the record
 }
@@ -63,6 +64,7 @@ type round struct {
 
 	load, writing context.Context // the first ends the load; the second, its last retries
 	crews         []crew          // by node
+	redis         []string        // by node: where it serves Redis, if known
 	mirrors       []*mirror       // by node
 }
 
@@ -225,6 +227,13 @@ func (r *round) hire(node int) {
 	if r.hauling != nil {
 		w := r.newWriter(node, hauler)
 		c.working.Go(func() { w.work(r.load, giveUp, w.haul) })
+	}
+	if r.opts.Redis {
+		h := r.newHasher(node)
+		c.working.Go(func() {
+			defer h.hangUp()
+			h.work(r.load, giveUp, h.step)
+		})
 	}
 }
 

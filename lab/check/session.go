@@ -1,4 +1,4 @@
-// Package check drives real nodes through their HTTP API alone, and records
+// Package check drives real nodes through their client APIs alone, and records
 // what they answer for package history to judge.
 //
 // [Local] starts a swarm and mistreats it. [Remote] uses nodes that someone

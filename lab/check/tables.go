@@ -18,7 +18,7 @@ import (
 // requests and of concurrent writes, in a fixed order. It prints a line a row.
 func Tables(ctx context.Context, site Site, out io.Writer) error {
 	return playCases(ctx, site, out, (*tables).requests, (*tables).badInput, (*tables).pages, (*tables).watches,
-		(*tables).merges, (*tables).finality, (*tables).applications, (*tables).emptyDisk, (*tables).ties, (*tables).crowdedField, (*tables).rottenLog)
+		(*tables).merges, (*tables).finality, (*tables).applications, (*tables).redis, (*tables).emptyDisk, (*tables).ties, (*tables).crowdedField, (*tables).rottenLog)
 }
 
 func playCases(ctx context.Context, site Site, out io.Writer, cases ...func(*tables)) error {

@@ -27,7 +27,7 @@ func newStands(t *testing.T, n int) (*Swarm, []stand) {
 	t.Cleanup(s.Close)
 	var stands []stand
 	for range n {
-		socks, _, listen, err := claimPorts()
+		socks, _, listen, _, err := claimPorts()
 		must(t, err)
 		listener, err := net.Listen("tcp", listen)
 		must(t, err)

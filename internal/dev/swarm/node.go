@@ -21,13 +21,14 @@ const logTailBytes = 4 << 10
 
 // A Node is one depot: a data folder, and the process serving it, if any.
 type Node struct {
-	Name    string
-	URL     string         // of the client API; the same after a restart
-	Client  *client.Client // never retries, so that no failure is hidden
-	DataDir string
-	LogFile string
-	Binary  string   // the program that its next start runs
-	Args    []string // added to this node's serve command at its next start
+	Name      string
+	URL       string         // of the client API; the same after a restart
+	Client    *client.Client // never retries, so that no failure is hidden
+	RedisAddr string         // empty unless [Config.Redis] is set
+	DataDir   string
+	LogFile   string
+	Binary    string   // the program that its next start runs
+	Args      []string // added to this node's serve command at its next start
 
 	credential string
 	listen     string

@@ -7,28 +7,28 @@ import (
 )
 
 // A node must find its ports free again after a restart, so they lie below the
-// range that the kernel hands out by itself. They come in blocks of three. The
+// range that the kernel hands out by itself. They come in blocks of four. The
 // proxy holds the first for the swarm's whole life, which keeps other swarms
-// on this machine off the other two.
+// on this machine off the other three.
 const (
 	firstPort     = 12000
-	portBlocks    = 6000
+	portBlocks    = 4500
 	claimAttempts = 200
 )
 
-func claimPorts() (proxy net.Listener, api, listen string, err error) {
+func claimPorts() (proxy net.Listener, api, listen, redis string, err error) {
 	for range claimAttempts {
-		port := firstPort + 3*rand.IntN(portBlocks)
+		port := firstPort + 4*rand.IntN(portBlocks)
 		if proxy, err = net.Listen("tcp", loopback(port)); err != nil {
 			continue
 		}
-		api, listen = loopback(port+1), loopback(port+2)
-		if err = checkFree(api, listen); err == nil {
-			return proxy, api, listen, nil
+		api, listen, redis = loopback(port+1), loopback(port+2), loopback(port+3)
+		if err = checkFree(api, listen, redis); err == nil {
+			return proxy, api, listen, redis, nil
 		}
 		proxy.Close()
 	}
-	return nil, "", "", fmt.Errorf("find free ports: %w", err)
+	return nil, "", "", "", fmt.Errorf("find free ports: %w", err)
 }
 
 // checkFree dials rather than listens: a child being forked at that moment

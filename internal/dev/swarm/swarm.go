@@ -32,6 +32,7 @@ type Config struct {
 	Import io.Reader // the first epoch's documents, as init --import reads them; may be nil
 	Args   []string  // added to each node's serve command
 	CPUs   []int     // if set, node i is held to CPUs[i%len(CPUs)], using taskset
+	Redis  bool      // has each node serve the Redis protocol too
 	// Hubs, if set, is how many of the first nodes can be dialled. The rest are as if behind NAT.
 	Hubs int
 	// NodeArgs, if set, gives more for the node with that index.
@@ -106,7 +107,7 @@ func (s *Swarm) enroll(ctx context.Context) (*Node, error) {
 	if err := s.command(ctx, nil, "swarm", "enroll", s.authority(), name); err != nil {
 		return nil, err
 	}
-	proxy, api, listen, err := claimPorts()
+	proxy, api, listen, redis, err := claimPorts()
 	if err != nil {
 		return nil, err
 	}
@@ -131,6 +132,10 @@ func (s *Swarm) enroll(ctx context.Context) (*Node, error) {
 	}
 	n.argv = []string{"serve", "--data", n.DataDir, "--credential", n.credential, "--api", api, "--listen", listen}
 	n.argv = append(n.argv, s.cfg.Args...)
+	if s.cfg.Redis {
+		n.RedisAddr = redis
+		n.argv = append(n.argv, "--redis", redis)
+	}
 	if s.cfg.NodeArgs != nil {
 		n.argv = append(n.argv, s.cfg.NodeArgs(index)...)
 	}

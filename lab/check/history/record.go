@@ -88,6 +88,8 @@ type Call struct {
 	Path   string            `json:"path"`
 	Header map[string]string `json:"header,omitempty"`
 	Body   json.RawMessage   `json:"body,omitempty"`
+	// Redis, if set, holds the commands that were really sent. The other fields then say what they and their replies mean.
+	Redis [][]string `json:"redis,omitempty"`
 
 	Status       int               `json:"status"` // 0 if no whole answer came
 	AnswerHeader map[string]string `json:"answer_header,omitempty"`

@@ -19,6 +19,9 @@ func (h *index) checkService() {
 			continue
 		}
 		h.count("requests about documents")
+		if x.Redis != nil && x.Status == http.StatusOK {
+			h.count("requests answered by Redis commands")
+		}
 		if x.answer.Stale != nil && *x.answer.Stale {
 			h.count("answers marked stale")
 		}

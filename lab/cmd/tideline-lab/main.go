@@ -40,6 +40,7 @@ func localCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "local", Short: "Start a swarm, mistreat it under load, and check the record", Args: cobra.NoArgs}
 	site, load := siteFlags(cmd), loadFlags(cmd)
 	cmd.Flags().BoolVar(&site.Rot, "rot", false, "harm the disk only by one bit in an offline node's log, which must cost nothing")
+	cmd.Flags().BoolVar(&load.Redis, "redis", false, "add clients that write and read hashes by the Redis protocol")
 	cmd.Flags().StringVar(&site.Story, "story", "", "in place of random faults, have depots return with long backlogs: glimpse or convoy")
 	cmd.Flags().IntVar(&site.Heavy, "heavy", 1, "multiply the first snapshot, and a story's backlogs and links, by this")
 	cmd.MarkFlagsMutuallyExclusive("rot", "story")
