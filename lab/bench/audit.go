@@ -41,6 +41,9 @@ func (t *Tally) merge(other Tally) {
 type Audit struct {
 	Sent  Tally `json:"sent"`
 	Found Tally `json:"found"` // in the depot's own documents
+	// Documents counts those, and Conflicted the ones among them whose read has conflicts.
+	Documents  int `json:"documents"`
+	Conflicted int `json:"conflicted"`
 	// Depot 0 alone fills in these, for the traced bays.
 	Bays       map[int]BayView `json:"bays,omitempty"`
 	LostClaims []Berth         `json:"lost_claims,omitempty"`
@@ -55,7 +58,7 @@ func (d *depot) audit() {
 	d.step("audit", func() error {
 		audit := &Audit{Sent: d.book.sent}
 		d.auditWatch()
-		err := errors.Join(d.auditDocuments(audit), d.auditTraces(), d.auditApps())
+		err := errors.Join(d.auditDocuments(audit), d.auditTraces(), d.auditApps(), d.auditReplies())
 		if d.index == 0 {
 			err = errors.Join(err, d.auditQuarantine(), d.auditBays(audit), d.auditImport())
 		}
@@ -98,6 +101,10 @@ func (d *depot) compareDigests(timed bool) {
 func (d *depot) auditDocuments(audit *Audit) error {
 	found := map[workload.Doc]bool{}
 	err := d.scan(d.ctx, workload.Prefix(d.index), func(page api.Page, start readStart) {
+		for _, doc := range page.Docs {
+			audit.Documents++
+			audit.Conflicted += min(1, len(doc.Conflicts))
+		}
 		d.checkPage("", page.Docs, start, func(doc workload.Doc, count int64) {
 			found[doc] = true
 			audit.Found.add(count, d.work.Weight(doc))
@@ -180,7 +187,7 @@ func (d *depot) values(body []byte) (values [workload.Fields]workload.Value) {
 // auditQuarantine checks that nothing but bookings is in quarantine. No other
 // write of any workload races a delete or a claim.
 func (d *depot) auditQuarantine() error {
-	for _, prefix := range []string{workload.DocumentsPrefix, beaconPrefix, importPrefix, d.work.Key(workload.Board)} {
+	for _, prefix := range []string{workload.DocumentsPrefix, beaconPrefix, noticePrefix, importPrefix, d.work.Key(workload.Board)} {
 		err := d.quarantine(url.Values{"prefix": {prefix}}, func(entry api.QuarantineEntry) {
 			d.broke(NoNeedlessQuarantine, "%s is quarantined as %s: %.80s", entry.Key, entry.Reason, entry.Doc)
 		})

@@ -60,6 +60,8 @@ type Scenario struct {
 	Kill bool `json:"kill"`
 	// Wipe has one depot that stayed go silent after the heal, and return with an empty disk.
 	Wipe bool `json:"wipe"`
+	// Replies has the depots that stayed edit a document that each returning one created, as soon as it shows.
+	Replies bool `json:"replies"`
 	// WrongClocks has one depot in five run [Machine.SkewedBinary].
 	WrongClocks bool `json:"wrong_clocks"`
 	// Hubs, unless it is 0, is how many depots can be dialled. They have fast links.

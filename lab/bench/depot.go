@@ -40,6 +40,9 @@ type depot struct {
 	// load, and takes it back when that ends.
 	next int64
 
+	// replied lists the notices that the depot has edited. The return hands it to the audit.
+	replied []string
+
 	process atomic.Pointer[process]
 	// upSince is when the node last came back from being stopped on purpose, in
 	// Unix nanoseconds. Requests that were due before then may fail.

@@ -59,6 +59,14 @@ func play(t *testing.T, s Scenario) *Result {
 		t.Fatalf("build tideline: %v\n%s", err, out)
 	}
 	machine := Machine{Binary: filepath.Join(binDir, "tideline"), DataDir: t.TempDir(), OutDir: t.ArtifactDir(), Progress: t.Output()}
+	if s.WrongClocks {
+		machine.SkewedBinary = filepath.Join(t.TempDir(), "tideline")
+		cmd := exec.Command("scripts/build-skewed", machine.SkewedBinary)
+		cmd.Dir = "../.."
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("build tideline with a wrong clock: %v\n%s", err, out)
+		}
+	}
 	result, err := Run(t.Context(), s, machine)
 	if err != nil {
 		t.Fatal(err)
@@ -105,6 +113,16 @@ func TestSharedKeysThroughFlappingLinksAndKills(t *testing.T) {
 	}
 }
 
+func TestSharedKeysWithAWrongClock(t *testing.T) {
+	s := small("scatter", Alone)
+	s.WrongClocks = true
+	result := play(t, s)
+	requireSound(t, result)
+	if result.BeatenValues == 0 || result.Conflicted == 0 {
+		t.Error("no value was beaten, so nothing was shown")
+	}
+}
+
 func TestContestedClaims(t *testing.T) {
 	for _, outage := range []Outage{Alone, Split} {
 		t.Run(string(outage), func(t *testing.T) {
@@ -132,7 +150,7 @@ func TestLargeValuesFromTwoEpochs(t *testing.T) {
 	s := small("large", Staggered)
 	s.Spec.Depots, s.Away = 5, 2
 	s.Spec.Rate = 1
-	s.ImportBytes = 1 << 20
+	s.ImportBytes, s.Replies = 1<<20, true
 	requireSound(t, play(t, s))
 }
 

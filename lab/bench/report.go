@@ -26,7 +26,7 @@ const (
 // Describe names the scenario in a few words.
 func (s *Scenario) Describe() string {
 	words := []string{s.Spec.Name, string(s.Outage)}
-	for word, applies := range map[string]bool{"flap": s.Flap, "kill": s.Kill, "wipe": s.Wipe, "clocks": s.WrongClocks, "hubs": s.Hubs > 0, "stopped": s.Stopped, "apps": s.Apps} {
+	for word, applies := range map[string]bool{"flap": s.Flap, "kill": s.Kill, "wipe": s.Wipe, "clocks": s.WrongClocks, "replies": s.Replies, "hubs": s.Hubs > 0, "stopped": s.Stopped, "apps": s.Apps} {
 		if applies {
 			words = append(words, word)
 		}
@@ -73,6 +73,9 @@ func (r *Result) Report() string {
 	line("peak memory, MiB\t%d\t", worst.MemoryBytes>>20)
 	line("from the last write until all had it, seconds\t%.1f\t%s", r.DrainSeconds, verdict(r.DrainSeconds, convergeBound.Seconds()))
 	line("a compaction under load, seconds\t%.1f\t", r.RolloutSeconds)
+	if r.Documents > 0 {
+		line("documents that end with conflicts\t%d\tof %d", r.Conflicted, r.Documents)
+	}
 	if s.Join || s.Wipe {
 		line("an empty disk joined in, seconds\t%.1f\ttaking %.0f MB, with %d MiB of memory", r.Join.Seconds, float64(r.Join.ReceivedBytes)/1e6, r.Join.MemoryBytes>>20)
 	}

@@ -32,6 +32,8 @@ type Result struct {
 
 	Acknowledged   int64 `json:"acknowledged"`
 	Shed           int64 `json:"shed"`
+	Documents      int   `json:"documents"`  // that the audit read
+	Conflicted     int   `json:"conflicted"` // among them, that showed conflicts at their owner's node
 	TracedDocs     int   `json:"traced_docs"`
 	BeatenValues   int   `json:"beaten_values"` // among those documents, that had to be listed
 	TracedBookings int   `json:"traced_bookings"`
@@ -94,6 +96,10 @@ func newResult(scenario Scenario, records []*Record) *Result {
 		j.Acknowledged += record.Acknowledged
 		j.DrainSeconds = max(j.DrainSeconds, float64(record.DrainedMs-record.SilentMs)/1000)
 		j.Shed += record.Shed
+		if record.Audit != nil {
+			j.Documents += record.Audit.Documents
+			j.Conflicted += record.Audit.Conflicted
+		}
 		j.Join = cmp.Or(j.Join, record.Join)
 		j.SwapPauseMs = max(j.SwapPauseMs, record.SwapPauseMs)
 	}

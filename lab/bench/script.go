@@ -135,6 +135,7 @@ func (d *depot) outage() {
 	d.say("outage: playing the last %.0f minutes", 60*d.Moment)
 	d.step("take the import", d.takeImport)
 	d.playUntil(float64(d.Hours)+d.Moment, false)
+	d.step("post the notices", d.postNotice)
 }
 
 func (d *depot) inMainGroup() bool { return d.groups(d.hour)[d.index] == 0 }
@@ -309,6 +310,9 @@ func (d *depot) startFaults(healAt time.Time) *activity {
 	}
 	if d.isWiped(d.index) {
 		faults.Go(func() { d.loseDisk(faults) })
+	}
+	if d.Replies && d.staysUp(d.index) {
+		faults.Go(func() { d.reply(faults) })
 	}
 	if d.Profile && (d.index == d.firstAway()-1 || d.index == d.Spec.Depots-1) {
 		d.observer.Go(d.saveProfiles)
