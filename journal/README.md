@@ -162,3 +162,4 @@ Some numbers were never used.
 | 94 | [A review of the replaced tests](94-a-review-of-the-replaced-tests.md) | checking that no test became weaker | a record |
 | 95 | [A fair comparison](95-a-fair-comparison.md) | five systems on imitation satellite links | a record |
 | 96 | [Where the time goes on a long path](96-where-a-long-path-goes.md) | round trips and bytes on a geostationary link | in use |
+| 103 | [The memory of an oversized document](103-oversized-documents.md) | what a merge past the size limit costs, and its alarm | in use |

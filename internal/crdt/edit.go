@@ -12,16 +12,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
-// Limits on one edit, and on what it makes of a document.
-const (
-	MaxDocBytes = 1 << 20
-	MaxDepth    = 64
-	// MaxPathBytes bounds the paths of all a document's fields together. Every
-	// entry spells out its path, so a long name over many members would
-	// otherwise turn one mebibyte into gigabytes.
-	MaxPathBytes = 32 << 20
-)
-
 // Why an edit may be refused.
 var (
 	ErrBadDocument = errors.New("bad document")
@@ -74,7 +64,7 @@ func ParseEdit(op Op, body []byte) (Edit, error) {
 	}
 	switch text := compact.Bytes(); {
 	case len(text) > MaxDocBytes:
-		return Edit{}, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrTooLarge, len(text), MaxDocBytes)
+		return Edit{}, Size{JSON: len(text)}.Check()
 	case text[0] != '{':
 		return Edit{}, fmt.Errorf("%w: it must be a JSON object", ErrBadDocument)
 	case !utf8.Valid(text):
@@ -82,15 +72,18 @@ func ParseEdit(op Op, body []byte) (Edit, error) {
 	}
 	p := parser{op: op, rest: compact.String()}
 	fields, err := p.object(1, 0)
+	if err == nil {
+		err = p.size.Check()
+	}
 	return Edit{op: op, fields: fields}, err
 }
 
 // parser splits compact JSON, which is known to be valid, into fields. Unlike
 // a general decoder it keeps the text of arrays and scalars as they were sent.
 type parser struct {
-	op        Op
-	rest      string
-	pathBytes int
+	op   Op
+	rest string
+	size Size // but for its JSON
 }
 
 var errTooDeep = fmt.Errorf("%w: nested more than %d levels deep", ErrBadDocument, MaxDepth)
@@ -127,13 +120,10 @@ func (p *parser) member(depth, pathBytes int) (f field, err error) {
 		}
 	}
 	p.rest = p.rest[n+1:]
-	pathBytes += 1 + len(f.name)
-	if p.pathBytes += pathBytes; p.pathBytes > MaxPathBytes {
-		return f, fmt.Errorf("%w: the full paths of its fields pass %d bytes", ErrTooLarge, MaxPathBytes)
-	}
+	p.size.addField(pathBytes)
 	if p.rest[0] == '{' {
 		f.form = formObject
-		f.members, err = p.object(depth+1, pathBytes)
+		f.members, err = p.object(depth+1, pathBytes+len(Path("").Member(f.name)))
 		return f, err
 	}
 	if f.text, err = p.value(depth); err != nil {

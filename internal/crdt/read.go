@@ -14,33 +14,8 @@ import (
 // JSON is the document, with members in name order. Long values must be loaded.
 func (s *State) JSON() []byte { return render(s.leaves) }
 
-// Exceeds reports whether [State.Size] is over limit. It is cheap for a small document.
-func (s *State) Exceeds(limit int) bool {
-	const escaped = 6 // the most bytes that one byte of a name can become
-	return roughSize(s.leaves)*escaped > limit && s.Size() > limit
-}
-
-// Size is how far the document is from its limits: the length of its JSON, or the
-// share of [MaxPathBytes] that its fields' paths take, whichever is nearer.
-func (s *State) Size() int { return max(len(s.JSON()), s.pathBytes()/(MaxPathBytes/MaxDocBytes)) }
-
-func (s *State) pathBytes() (n int) {
-	for i := range s.leaves {
-		n += len(s.leaves[i].path)
-	}
-	return n
-}
-
-func roughSize(leaves []leaf) int {
-	size := 2
-	for i := range leaves {
-		size += len(leaves[i].path) + len(leaves[i].text) + 4
-	}
-	return size
-}
-
 func render(leaves []leaf) []byte {
-	b := append(make([]byte, 0, roughSize(leaves)), '{')
+	b := append(make([]byte, 0, measure(leaves, nil).JSON), '{')
 	var open []Path
 	for i := range leaves {
 		l := &leaves[i]

@@ -47,9 +47,10 @@ type State struct {
 	guards guards
 
 	// Scratch space.
-	named   map[clock.WriterID]reach
-	listing listing
-	spare   []Entry
+	named    map[clock.WriterID]reach
+	listing  listing
+	spare    []Entry
+	wasBulky bool
 }
 
 // reach says how far one writer's entries in a field are worn. For example, if
@@ -73,7 +74,7 @@ func (s *State) weigh(entries []Entry, outlook Outlook) {
 	*s = State{
 		entries: entries, outlook: outlook, status: append(s.status[:0], make([]status, len(entries))...),
 		incarnations: s.incarnations[:0], roots: s.roots[:0], cells: s.cells[:0], leaves: s.leaves[:0], named: s.named,
-		guards: s.guards.emptied(), listing: s.listing, spare: s.spare,
+		guards: s.guards.emptied(), listing: s.listing, spare: s.spare, wasBulky: s.wasBulky || Bulky(entries),
 	}
 	s.applyVerdicts()
 	for lo := 0; lo < len(entries); {

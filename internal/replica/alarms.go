@@ -31,8 +31,9 @@ func (r *Replica) sizeAlarm() string {
 	if len(keys) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("concurrent writes have taken these documents past the size limit: %.300q. "+
-		"They can be read, but take only writes that shrink them", keys)
+	const named = 16
+	return fmt.Sprintf("concurrent writes have taken documents past the size limit, %d in all: %.300q. "+
+		"They can be read, but take only writes that shrink them", len(keys), keys[:min(len(keys), named)])
 }
 
 // clockOffset is how far this node's clock is ahead of its neighbours', going by their

@@ -18,7 +18,7 @@ func TestLimitsApplyToWhatWritesMakeOfADocument(t *testing.T) {
 	a := newSwarm(t, "a")[0]
 	wide := func(n int) string {
 		var members []string
-		for i := range 700 {
+		for i := range 2 {
 			members = append(members, fmt.Sprintf(`"%d-%d":1`, n, i))
 		}
 		return fmt.Sprintf(`{%q:{%s}}`, strings.Repeat("x", 30_000), strings.Join(members, ","))
@@ -27,6 +27,58 @@ func TestLimitsApplyToWhatWritesMakeOfADocument(t *testing.T) {
 	if err := a.patch("k", wide(2)); api.CodeOf(err) != api.CodeTooLarge {
 		t.Errorf("a second patch that is within the limits by itself gave %v", err)
 	}
+}
+
+func TestALongNameOverManyFieldsIsRefused(t *testing.T) {
+	a := newSwarm(t, "a")[0]
+	beneath := func(nameBytes int) string {
+		var members []string
+		for i := range 1000 {
+			members = append(members, fmt.Sprintf(`"%d":1`, i))
+		}
+		return fmt.Sprintf(`{%q:{%s}}`, strings.Repeat("x", nameBytes), strings.Join(members, ","))
+	}
+	must(t, a.patch("short", beneath(300)))
+	if err := a.patch("long", beneath(30_000)); api.CodeOf(err) != api.CodeTooLarge {
+		t.Errorf("40 kB of JSON that makes 30 MB of entries gave %v", err)
+	}
+}
+
+func TestAnEpochRaisesTheAlarmForADocumentThatNobodyReads(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, b := s[0], s[1]
+	wantAlarms := func(when string, want bool) {
+		t.Helper()
+		awaitCurrent(s...)
+		for _, d := range s {
+			if d.hasAlarm("size limit") != want {
+				t.Fatalf("%s, the alarms are %q", when, d.Status(false).Alarms)
+			}
+		}
+	}
+	must(t, a.patch("k", `{"a":1,"b":1}`))
+	a.compactNow()
+	awaitCurrent(s...)
+
+	// These only overwrite values, which is what a fold does by its short cut.
+	large := strings.Repeat("x", 700_000)
+	must(t, a.patch("k", fmt.Sprintf(`{"a":%q}`, large)))
+	must(t, b.patch("k", fmt.Sprintf(`{"b":%q}`, large)))
+	awaitCurrent(s...)
+	a.compactNow()
+	wantAlarms("after the merge was folded", true)
+
+	a.increment("other")
+	a.compactNow()
+	wantAlarms("after an epoch that left it alone", true)
+
+	b.node.Crash()
+	b.start()
+	wantAlarms("after a restart", true)
+
+	must(t, a.patch("k", `{"b":null}`))
+	a.compactNow()
+	wantAlarms("after it had shrunk", false)
 }
 
 func TestADocumentThatAMergeTakesPastTheLimitOnlyShrinks(t *testing.T) {

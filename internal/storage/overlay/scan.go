@@ -66,8 +66,12 @@ func scan(ctx context.Context, excerpts []excerpt, from string) iter.Seq2[crdt.D
 func scanKeys(ctx context.Context, excerpts []excerpt, keys keyRange) iter.Seq2[crdt.Doc, error] {
 	return func(yield func(crdt.Doc, error) bool) {
 		room := scanRooms.Get().(*scanRoom)
-		defer scanRooms.Put(room)
 		s := scanner{ctx: ctx, work: workPerCheck, joined: &room.joined}
+		defer func() {
+			if !s.metBulk {
+				scanRooms.Put(room)
+			}
+		}()
 		for i, excerpt := range excerpts {
 			if i == len(room.cursors) {
 				room.cursors = append(room.cursors, new(joiner))
@@ -112,6 +116,8 @@ type scanner struct {
 	heads  []head
 	work   int
 	joined *pile
+	// metBulk says that the buffers have held a bulky document, and are not to be used again.
+	metBulk bool
 }
 
 type head struct {
@@ -158,6 +164,9 @@ func (s *scanner) next() (doc crdt.Doc, ok bool, err error) {
 		}
 	}
 	doc.Entries = s.joined.entries
+	if crdt.Bulky(doc.Entries) {
+		s.metBulk, *s.joined = true, pile{}
+	}
 	return doc, len(s.heads) > 0, nil
 }
 

@@ -43,13 +43,14 @@ type table struct {
 
 // tableIndex is the part of a table that is kept in memory.
 type tableIndex struct {
-	extent   extent
-	entries  int64
-	rawBytes int64 // of all blocks, uncompressed
-	samples  []sample
-	blocks   []blockRef
-	encoded  string // the index as stored, which holds the blocks' first keys and prints
-	checksum uint32 // of encoded, which has those of the blocks
+	extent       extent
+	entries      int64
+	rawBytes     int64 // of all blocks, uncompressed
+	samples      []sample
+	blocks       []blockRef
+	largestBlock int    // uncompressed, by estimate
+	encoded      string // the index as stored, which holds the blocks' first keys and prints
+	checksum     uint32 // of encoded, which has those of the blocks
 }
 
 // blockRef has no pointers, so that the collector need not visit it.
@@ -149,10 +150,12 @@ func decodeIndex(encoded string, number uint64, blockBytes int64) (tableIndex, e
 		return textRef{uint32(len(encoded) - r.Len() - n), uint32(n)}
 	}
 	var offset int64
+	expansion := float64(x.rawBytes) / float64(max(blockBytes, 1))
 	for i := range x.blocks {
 		first := text()
 		x.blocks[i] = blockRef{offset, uint32(r.Uvarint()), uint32(r.Uvarint()), first, text()}
 		offset += int64(x.blocks[i].length)
+		x.largestBlock = max(x.largestBlock, int(float64(x.blocks[i].length)*expansion))
 	}
 	if offset != blockBytes {
 		r.Fail()
@@ -184,7 +187,7 @@ func (t *table) mayHold(block int, keyHash uint64) bool {
 }
 
 // readBlock uses buf for the stored bytes and then the uncompressed ones, and
-// returns both. The block shares that memory.
+// returns both. The block shares that memory, unless it is bulky.
 func (t *table) readBlock(buf []byte, i int) (block string, _ []byte, err error) {
 	ref := t.blocks[i]
 	buf = slices.Grow(buf[:0], int(ref.length))[:ref.length]
@@ -195,12 +198,26 @@ func (t *table) readBlock(buf []byte, i int) (block string, _ []byte, err error)
 	if vfs.Checksum(buf) != ref.checksum || err != nil || n > maxExpansion*len(buf) {
 		return "", buf, t.damage("block", ref.offset)
 	}
-	buf = slices.Grow(buf, n)
-	raw, err := s2.Decode(buf[len(buf):][:n], buf)
+	stored, room := buf, []byte(nil)
+	if n > crdt.BulkyBytes {
+		buf = nil
+	} else {
+		buf = slices.Grow(buf, n)
+		room = buf[len(buf):][:n]
+	}
+	raw, err := s2.Decode(room, stored)
 	if err != nil {
 		return "", buf, t.damage("block", ref.offset)
 	}
 	return share(raw), buf, nil
+}
+
+// keep returns a part of a block in memory that outlasts the buffer that the block was read with.
+func keep(part, block string) string {
+	if len(block) > crdt.BulkyBytes {
+		return part
+	}
+	return strings.Clone(part)
 }
 
 // get leaves a key's entries in g.layer.
@@ -217,8 +234,7 @@ func (t *table) get(g *getter, key string, w *window) (err error) {
 	r := wire.NewReader(block)
 	for r.Len() > 0 {
 		if k, list := r.Text(), r.Text(); k == key {
-			// The entries outlive g.block, so they need bytes of their own.
-			g.layer, err = w.decode(g.layer, strings.Clone(list))
+			g.layer, err = w.decode(g.layer, keep(list, block))
 			break
 		}
 	}
@@ -253,7 +269,7 @@ func (c *tableCursor) advance() (key string, ok bool, err error) {
 			if block, c.room.bytes, err = c.table.readBlock(c.room.bytes, c.next); err != nil {
 				return "", false, err
 			}
-			c.block = *wire.NewReader(strings.Clone(block)) // callers keep its strings
+			c.block = *wire.NewReader(keep(block, block)) // callers keep its strings
 			c.next++
 		}
 		key, c.list = c.block.Text(), c.block.Text()

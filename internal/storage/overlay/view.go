@@ -66,7 +66,6 @@ func (v *View) Get(key string) ([]crdt.Entry, error) {
 
 func get(key string, excerpts iter.Seq[excerpt]) ([]crdt.Entry, error) {
 	g := getters.Get().(*getter)
-	defer getters.Put(g)
 	joined, spare := g.joined[0][:0], g.joined[1]
 	for s := range excerpts {
 		var entries []crdt.Entry
@@ -81,6 +80,10 @@ func get(key string, excerpts iter.Seq[excerpt]) ([]crdt.Entry, error) {
 			joined, spare = crdt.Join(spare[:0], joined, entries), joined
 		}
 	}
+	if crdt.Bulky(joined) {
+		return joined, nil
+	}
+	defer getters.Put(g)
 	g.joined = [2][]crdt.Entry{joined, spare}
 	return append([]crdt.Entry(nil), joined...), nil
 }

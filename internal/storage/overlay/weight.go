@@ -98,10 +98,17 @@ func (s *scale) add(l layer, wanted extent) {
 // one layer is that heavy already, and the others add nothing to it.
 func (s *scale) over(w clock.WriterID) bool { return s.joined[w] > max(s.limit, s.largest[w]) }
 
-// joinable returns the longest tail of the tables that leaves no writer over limit.
+// joinable returns the longest tail of the tables that leaves no writer over limit, and no
+// document either. A merge holds each document whole, and any number of writers may add to one.
 func joinable(tables []layer, cut clock.Vector, limit int) []layer {
 	s, all := newScale(limit), beyond(cut, tables...)
+	bulk := 0
 	for i := len(tables) - 1; i >= 0; i-- {
+		if largest := tables[i].table.largestBlock; largest > crdt.MaxDocBytes {
+			if bulk += largest; bulk > limit {
+				return tables[i+1:]
+			}
+		}
 		s.add(tables[i], all)
 		for w := range tables[i].extent {
 			if s.over(w) {

@@ -21,7 +21,7 @@ type draft struct {
 	size    int
 }
 
-func (d *draft) reset() { *d = draft{extents: d.extents[:0], fresh: d.fresh[:0]} }
+func (d *draft) reset() { *d = draft{extents: d.extents[:0], fresh: emptied(d.fresh)} }
 
 // keep adds a stretch of an old part.
 func (d *draft) keep(x *extent) {
@@ -40,8 +40,9 @@ func (d *draft) added(start int) {
 }
 
 // putValues gives a document's long values, old and new, a new place and value hash.
-func (w *rewriter) putValues(d *document) error {
+func (w *rewriter) putValues(d *document, size uint32) error {
 	start := len(w.values.fresh)
+	w.values.fresh = slices.Grow(w.values.fresh, int(size))
 	for i := range d.entries {
 		switch e := &d.entries[i]; {
 		case e.ValuePointer != 0:
@@ -55,6 +56,7 @@ func (w *rewriter) putValues(d *document) error {
 		}
 	}
 	w.values.added(start)
+	w.shed()
 	valueHash := sha256.Sum256(w.values.fresh[start:])
 	w.valueHashes.fresh = append(w.valueHashes.fresh, valueHash[:]...)
 	w.valueHashes.added(len(w.valueHashes.fresh) - valueHashBytes)
@@ -136,6 +138,9 @@ func (w *rewriter) storeCold(extents []extent, size uint32) (part, error) {
 	}
 	if spliced && len(w.scratch) <= int(size)/2 {
 		return part{size, w.job.cold.addStored(w.scratch)}, w.job.spill()
+	}
+	if x := extents[0]; len(extents) == 1 && x.isFresh() {
+		return w.store(&w.job.cold, w.values.fresh[x.from:][:x.size], w.coldMethod)
 	}
 	if err := w.assemble(&w.values, extents); err != nil {
 		return part{}, err

@@ -36,6 +36,13 @@ func (c *Cursor) on(s *Snapshot) *Cursor {
 // spareCursors saves a point read the buffers for reading and decompressing.
 var spareCursors = sync.Pool{New: func() any { return new(Cursor) }}
 
+// release makes the cursor a spare, which keeps nothing alive but its buffers.
+func (c *Cursor) release() {
+	c.blocks, c.scan = nil, scanner{}
+	c.reader = reader{buf: c.reader.buf, coldRoom: c.reader.coldRoom}
+	spareCursors.Put(c)
+}
+
 // Seek moves to the first document at or after key. It is cheapest when keys rise.
 func (c *Cursor) Seek(key string) bool {
 	c.aim(key)
@@ -104,11 +111,14 @@ func (c *Cursor) Entries() []crdt.Entry { return c.EntriesInto(nil) }
 // EntriesInto is [Cursor.Entries], but overwrites a buffer, and may grow it.
 func (c *Cursor) EntriesInto(buffer []crdt.Entry) []crdt.Entry {
 	d := documents.Get().(*document)
-	defer documents.Put(d)
 	if !c.scan.peeked || !c.scan.decode(d) {
 		return nil
 	}
 	c.doc.long, c.doc.longEnds = d.long, append(c.doc.longEnds[:0], d.longEnds...)
+	if crdt.Bulky(d.entries) {
+		return d.entries
+	}
+	defer documents.Put(d)
 	return append(buffer[:0], d.entries...)
 }
 
@@ -117,7 +127,12 @@ func (c *Cursor) Load(pointer uint32) (string, error) {
 	if pointer == 0 || int(pointer) > len(c.doc.longEnds) {
 		return "", fmt.Errorf("document %q has no long value %d", c.Key(), pointer)
 	}
-	value, err := c.reader.value(c.doc.longValue(pointer))
+	x := c.doc.longValue(pointer)
+	value, err := c.reader.value(x)
+	if x.rawBytes > crdt.BulkyBytes {
+		c.reader.coldRoom = nil // the values keep it, which spares them a copy
+		return value, err
+	}
 	return strings.Clone(value), err
 }
 

@@ -1,10 +1,13 @@
 package snapshot
 
 import (
+	"encoding/binary"
+	"slices"
 	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
@@ -78,6 +81,7 @@ type recordEncoder struct {
 	dots          primedDots
 	values        column.ValueEncoder
 	doc           document
+	metBulk       bool // see [crdt.Bulky]
 }
 
 // encode describes a range's records to someone who holds the ancestor numbered
@@ -148,6 +152,11 @@ func (enc *recordEncoder) document(d *document) error {
 	if flags&docShaped != 0 {
 		stamps.Uvarint(d.stamp - d.shaped)
 		enc.fieldNames(d)
+	}
+	if prose := &enc.cols[recordProse]; d.long.size > crdt.BulkyBytes || crdt.Bulky(d.entries) {
+		enc.metBulk = true
+		prose.Bytes = slices.Grow(prose.Bytes, int(d.long.size)+binary.MaxVarintLen32*len(d.longEnds))
+		defer enc.shed()
 	}
 
 	for n, start := 0, 0; start < len(d.entries); n++ {

@@ -35,7 +35,11 @@ var spareEncoders = sync.Pool{New: func() any { return new(encoder) }}
 // difference is the range's new cells, and then its new records.
 func difference(r *reader, p *primer, rng int, blocks []block, since uint64) ([]byte, error) {
 	enc := spareEncoders.Get().(*encoder)
-	defer spareEncoders.Put(enc)
+	defer func() {
+		if !enc.records.metBulk {
+			spareEncoders.Put(enc)
+		}
+	}()
 	out, err := wire.AppendUvarint([]byte{differenceVersion}, since), r.pace.ctx.Err()
 	if err == nil {
 		out, err = enc.cells.encode(out, r, p, blocks, since)

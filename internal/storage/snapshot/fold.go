@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -93,6 +94,7 @@ func successor(parent *Snapshot, plan epoch.Plan) *Manifest {
 	m := &Manifest{
 		Number: p.Number + 1, Genesis: p.Genesis, Cut: plan.Cut.Clone(), Time: plan.Time, Eras: crdt.Closes{},
 		Format: cmp.Or(plan.Format, p.Format), Voters: slices.Clone(plan.Voters), Digest: p.Digest, Layout: p.Layout, Phrases: p.Phrases,
+		Oversized: slices.Clone(p.Oversized),
 	}
 	maps.Copy(m.Eras, p.Eras)
 	if p.Number > 0 {
@@ -155,8 +157,29 @@ func (f *folder) merge(change crdt.Doc) error {
 		return err
 	}
 	f.child.Digest = f.child.Digest.Add(folded.Digest)
+	f.noteSize(change.Key, folded.Entries)
+	work := mergeCostBytes * (len(old.entries) + len(change.Entries))
+	bulky := crdt.Bulky(folded.Entries)
+	if bulky {
+		f.merger = crdt.Folder{} // writing the document needs as much memory again
+	}
 	f.replace(existed, folded.Entries, folded.Unsettled)
-	return f.errOr(f.pace.spend(mergeCostBytes * (len(old.entries) + len(change.Entries))))
+	if bulky {
+		f.old, f.new = document{}, document{}
+	}
+	return f.errOr(f.pace.spend(work))
+}
+
+// noteSize keeps the manifest's list true for f.old, which is to have these entries.
+func (f *folder) noteSize(key string, entries []crdt.Entry) {
+	valueBytes := func(pointer uint32) int { return int(f.old.longValue(pointer).size) }
+	oversized := f.merger.Oversized(entries, &f.at, int(f.old.long.size), valueBytes)
+	switch i, listed := slices.BinarySearch(f.child.Oversized, key); {
+	case oversized && !listed:
+		f.child.Oversized = slices.Insert(f.child.Oversized, i, strings.Clone(key))
+	case listed && !oversized:
+		f.child.Oversized = slices.Delete(f.child.Oversized, i, i+1)
+	}
 }
 
 // replace writes the entries in place of f.old, which is the current old document if it existed.

@@ -54,6 +54,8 @@ type Manifest struct {
 	Writers []clock.WriterID // of the entries
 	Phrases []string         // for compressing long values
 	Ranges  []Range
+	// Oversized is the keys, in order, of the documents that merges have taken past a limit.
+	Oversized []string
 }
 
 // Range is the documents after the previous range's last key, up to its own.
@@ -124,6 +126,9 @@ func (m *Manifest) Encode() []byte {
 			b = wire.AppendUvarint(b, uint64(bytes))
 		}
 		b = append(b, r.Hash[:]...)
+	}
+	if len(m.Oversized) > 0 {
+		b = appendTexts(b, m.Oversized)
 	}
 	return b
 }
@@ -198,6 +203,9 @@ func readManifest(r *wire.Reader) *Manifest {
 		if m.Ranges[i].Last <= m.after(i) || m.Ranges[i].Docs == 0 {
 			r.Fail()
 		}
+	}
+	if r.Len() > 0 {
+		m.Oversized = readTexts[string](r, maxSize)
 	}
 	return m
 }

@@ -111,7 +111,7 @@ func (w *packWriter) flush() error {
 	size := w.pack.size.Add(int64(len(w.waiting)))
 	w.unsynced += len(w.waiting)
 	w.job.written += len(w.waiting)
-	w.waiting = w.waiting[:0]
+	w.waiting = emptied(w.waiting)
 
 	opts := &w.job.shelf.opts
 	full := size >= int64(opts.PackBytes)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
@@ -35,6 +36,22 @@ type reader struct {
 func (r *reader) forget() {
 	r.coldOf = part{}
 	r.hotAhead.at, r.cellsAhead.at = place{}, place{}
+}
+
+// emptied returns a buffer for its next use, or nothing if one huge document has made it grow.
+func emptied(buffer []byte) []byte {
+	const most = 8 * crdt.BulkyBytes // a whole range fits
+	if cap(buffer) > most {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// shed lets go of the last long values, if they are a bulky document's.
+func (r *reader) shed() {
+	if cap(r.coldRoom) > crdt.BulkyBytes {
+		r.coldRoom, r.coldOf, r.coldText = nil, part{}, ""
+	}
 }
 
 // damage records that a part is bad, and returns the error that says so.
@@ -158,6 +175,9 @@ func (r *reader) raw(p *part, room *[]byte) (string, error) {
 		return "", err
 	}
 	text, err := column.Decompress(room, stored, int(p.rawBytes), r.phrases)
+	if cap(r.buf) > crdt.BulkyBytes {
+		r.buf = nil
+	}
 	if err != nil {
 		return "", r.damage(p, "does not decompress")
 	}

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
@@ -114,11 +115,26 @@ type origin struct {
 	stamp       uint64
 }
 
+// bodyBytes is about the size of the document's record. A buffer that grew to that by
+// steps would need over twice as much.
+func (d *document) bodyBytes(layout *Layout) (n int) {
+	const headBytes = 24
+	for i := range d.entries {
+		e := &d.entries[i]
+		n += headBytes + len(e.Path)
+		if !layout.isLong(e) {
+			n += len(e.Value)
+		}
+	}
+	return n
+}
+
 // appendBody encodes the document. It also returns the size of its long values,
 // and whether they are just those of d.long.
 func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byte, longBytes uint32, sameLong bool) {
 	sameLong = true
 	var pointers uint32
+	b = slices.Grow(b, d.bodyBytes(layout))
 	b = wire.AppendUvarint(wire.AppendUvarint(b, d.placed), d.shaped)
 	var o origin
 	var path crdt.Path

@@ -54,7 +54,7 @@ func (w *rewriter) restart(old scanner) {
 
 func (w *rewriter) startBlock() {
 	w.next, w.borrowing = block{}, false
-	w.hot, w.cells = w.hot[:0], w.cells[:0]
+	w.hot, w.cells = emptied(w.hot), w.cells[:0]
 	w.values.reset()
 	w.valueHashes.reset()
 }
@@ -189,6 +189,7 @@ func (w *rewriter) put(d *document) {
 	w.scratch, rec.long.size, sameLong = d.appendBody(w.scratch[:0], &w.layout, w.list)
 	start := len(w.hot)
 	w.hot = wire.AppendString(rec.appendHead(w.hot), w.scratch)
+	w.scratch = emptied(w.scratch)
 	w.cells = appendDoc(w.cells, "")
 	switch {
 	case rec.long.size == 0:
@@ -196,7 +197,7 @@ func (w *rewriter) put(d *document) {
 		w.values.keep(&d.long)
 		w.valueHashes.keep(&d.valueHash)
 	default:
-		if err := w.putValues(d); err != nil {
+		if err := w.putValues(d, rec.long.size); err != nil {
 			w.fail(err)
 		}
 	}

@@ -67,7 +67,7 @@ func (s *Snapshot) bulkReader(ctx context.Context) *reader {
 // not there. The slice is the caller's.
 func (s *Snapshot) Get(key string) ([]crdt.Entry, error) {
 	c := spareCursors.Get().(*Cursor).on(s)
-	defer spareCursors.Put(c)
+	defer c.release()
 	if !c.Seek(key) || c.Key() != key {
 		return nil, c.Err()
 	}

@@ -95,13 +95,13 @@ func TestAPanicStrandsNoWriter(t *testing.T) {
 	})
 }
 
-// sprawling is 40 kB of JSON that makes 20 MB of rows.
+// sprawling is 200 kB of JSON that makes 20 MB of rows, with a key of a kilobyte.
 func sprawling() []byte {
-	members := make([]string, 4000)
+	members := make([]string, 16_000)
 	for i := range members {
 		members[i] = fmt.Sprintf(`"%d":0`, i)
 	}
-	return fmt.Appendf(nil, `{%q:{%s}}`, strings.Repeat("x", 5000), strings.Join(members, ","))
+	return fmt.Appendf(nil, `{%q:{%s}}`, strings.Repeat("x", 250), strings.Join(members, ","))
 }
 
 func TestSmallRequestsCannotMakeAHugeRecord(t *testing.T) {
@@ -113,8 +113,9 @@ func TestSmallRequestsCannotMakeAHugeRecord(t *testing.T) {
 	var batch []api.Edit
 	var group []*store.Transaction
 	for i := range 8 {
-		batch = append(batch, api.Edit{Op: api.Put, Key: fmt.Sprint(i), Doc: sprawling()})
-		group = append(group, &store.Transaction{Steps: []store.Step{{Key: fmt.Sprint(i), Op: api.Put, Doc: sprawling()}}})
+		key := fmt.Sprintf("%01000d", i)
+		batch = append(batch, api.Edit{Op: api.Put, Key: key, Doc: sprawling()})
+		group = append(group, &store.Transaction{Steps: []store.Step{{Key: key, Op: api.Put, Doc: sprawling()}}})
 	}
 	records = nil
 	var refusal *api.Error

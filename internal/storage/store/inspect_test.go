@@ -20,7 +20,7 @@ import (
 	"github.com/tidewater-freight/tideline/lab/memfs"
 )
 
-func noError(t *testing.T, err error) {
+func noError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

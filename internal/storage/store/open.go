@@ -114,6 +114,9 @@ func (s *Store) openSnapshot() (err error) {
 		s.Raise(fmt.Sprintf("the snapshot of epoch %s will not open (%v); it will be fetched from peers. Check this depot's disk", s.shown.id, err))
 		return nil
 	}
+	if err == nil {
+		s.oversized.Reset(s.snapshot.Manifest().Oversized)
+	}
 	return err
 }
 

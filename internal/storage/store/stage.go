@@ -13,7 +13,7 @@ import (
 )
 
 // maxBatchRowBytes refuses the rest of a batch whose rows have grown this far.
-// A few kilobytes of JSON can make 32 MiB of them, and a batch has 1,000 edits.
+// Each spells out its key and path, so a few bytes of JSON can make a kilobyte, and a batch has 1,000 edits.
 const maxBatchRowBytes = 128 << 20
 
 // stage turns a group of writes into a record. Each write sees the view, and
@@ -200,7 +200,11 @@ func (st *stage) addSpan(w *write) error {
 func (st *stage) attempt(change *crdt.Change, steps []step) (*attempt, error) {
 	a := &attempt{by: st.author(), touched: make(map[string][]crdt.Entry, len(steps))}
 	room := scratches.Get().(*scratch)
-	defer scratches.Put(room)
+	defer func() {
+		if !room.before.WasBulky() && !room.after.WasBulky() {
+			scratches.Put(room)
+		}
+	}()
 	for i := range steps {
 		step := &steps[i]
 		if len(a.rows) > maxBatchRowBytes {
@@ -236,11 +240,12 @@ func (st *stage) attempt(change *crdt.Change, steps []step) (*attempt, error) {
 		room.written = crdt.Join(room.written[:0], entries, made)
 		after := room.after.Resolve(room.written, st)
 		// Concurrent writes can make a document too large. It then takes only those that shrink it.
-		if !step.replaces && after.Exceeds(crdt.MaxDocBytes) && after.Size() >= before.Size() {
-			st.store.oversized.Note(step.key, before)
-			return nil, api.Errorf(api.CodeTooLarge, "%q would pass %d bytes, or its fields' paths %d", step.key, crdt.MaxDocBytes, crdt.MaxPathBytes)
+		size := after.Size()
+		if !step.replaces && size.Exceeds() && !size.ShrinksFrom(before.Size()) {
+			st.store.oversized.Note(step.key, before.Size())
+			return nil, refusal(step.key, size.Check())
 		}
-		st.store.oversized.Note(step.key, after)
+		st.store.oversized.Note(step.key, size)
 		a.add(step.key, staged, made)
 		a.version = after.Version()
 	}

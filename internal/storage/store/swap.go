@@ -82,6 +82,7 @@ func (s *Store) Swap(snap *snapshot.Snapshot) (pause time.Duration) {
 	s.applyMu.Unlock()
 	pause = s.cfg.Now().Sub(start)
 	s.recent.Clear()
+	s.oversized.Reset(snap.Manifest().Oversized)
 	if old != nil {
 		old.Close()
 	}

@@ -21,6 +21,10 @@ func (v *View) Get(key string) (api.Doc, error) {
 	if err := v.Withheld.Check(key); err != nil {
 		return api.Doc{}, err
 	}
+	if v.Oversized.has(key) {
+		v.Oversized.reading.Lock()
+		defer v.Oversized.reading.Unlock()
+	}
 	doc, err := v.Recent.read(v, key, crowdedEntries)
 	if err != nil {
 		return api.Doc{}, err
@@ -29,9 +33,8 @@ func (v *View) Get(key string) (api.Doc, error) {
 	if doc.changed {
 		r.changes = doc.all // joining is idempotent
 	}
-	state := states.Get().(*crdt.State)
-	defer states.Put(state)
-	state.Resolve(doc.all, v)
+	state := resolve(doc.all, v)
+	defer release(state)
 	if err := v.checkOwed(key, state); err != nil {
 		return api.Doc{}, err
 	}
@@ -40,12 +43,23 @@ func (v *View) Get(key string) (api.Doc, error) {
 
 var states = sync.Pool{New: func() any { return new(crdt.State) }}
 
+// resolve is [crdt.Resolve], in spare memory that the caller should release.
+func resolve(entries []crdt.Entry, outlook crdt.Outlook) *crdt.State {
+	return states.Get().(*crdt.State).Resolve(entries, outlook)
+}
+
+func release(s *crdt.State) {
+	if !s.WasBulky() {
+		states.Put(s)
+	}
+}
+
 func (v *View) present(r *record, s *crdt.State) (api.Doc, error) {
 	doc := api.Doc{Key: strings.Clone(r.key)}
 	doc.MoreQuarantined = s.FirstQuarantined(api.MaxListedQuarantine, func(h *crdt.Held) {
 		doc.Quarantined = append(doc.Quarantined, idOf(r.key, h).String())
 	})
-	v.Oversized.Note(r.key, s)
+	v.Oversized.Note(r.key, s.Size())
 	if !s.Exists() {
 		return doc, nil
 	}
@@ -79,9 +93,9 @@ func (v *View) committed(r *record) *crdt.State {
 }
 
 func (v *View) committedVersion(r *record) uint64 {
-	state := states.Get().(*crdt.State)
-	defer states.Put(state)
-	return state.Resolve(r.folded, crdt.Committed(v.Snapshot.Manifest().Cut)).Version()
+	state := resolve(r.folded, crdt.Committed(v.Snapshot.Manifest().Cut))
+	defer release(state)
+	return state.Version()
 }
 
 func timeOf(ms int64) time.Time { return time.UnixMilli(ms).UTC() }

@@ -59,9 +59,9 @@ func (d *recentDoc) compact(v *View) {
 	if len(d.all) < d.compacted+d.compacted/2+worthwhile {
 		return
 	}
-	state := states.Get().(*crdt.State)
-	defer states.Put(state)
-	if kept := state.Resolve(d.all, v).Compact(); kept != nil {
+	state := resolve(d.all, v)
+	defer release(state)
+	if kept := state.Compact(); kept != nil {
 		d.all = kept
 	}
 	d.compacted = len(d.all)
@@ -103,7 +103,7 @@ func (r *Recent) read(v *View, key string, worthEntries int) (*recentDoc, error)
 		return nil, err
 	}
 	doc := &recentDoc{key: key, folded: rec.folded, changed: len(rec.changes) > 0}
-	wanted := len(rec.folded)+len(rec.changes) >= worthEntries && r.admits(key)
+	wanted := len(rec.folded)+len(rec.changes) >= worthEntries && crdt.Footprint(rec.folded)+crdt.Footprint(rec.changes) < recentBytes && r.admits(key)
 	if wanted {
 		doc.key, doc.text = strings.Clone(key), detach(rec.folded)+detach(rec.changes)
 	}

@@ -111,10 +111,13 @@ func sizeOf(doc *api.Doc) int {
 // walkResolved visits the records in [from, end). Each is valid until the next.
 func (v *View) walkResolved(ctx context.Context, from, end string, next reach) iter.Seq2[resolved, error] {
 	return func(yield func(resolved, error) bool) {
-		state := states.Get().(*crdt.State)
-		defer states.Put(state)
-		joined := buffers.Get().(*[]crdt.Entry)
-		defer buffers.Put(joined)
+		state, joined := states.Get().(*crdt.State), buffers.Get().(*[]crdt.Entry)
+		defer func() {
+			if !state.WasBulky() {
+				states.Put(state)
+				buffers.Put(joined)
+			}
+		}()
 		for r, err := range v.walkUntil(ctx, from, end, next) {
 			if err != nil {
 				yield(resolved{}, err)

@@ -71,12 +71,16 @@ func (v *View) walkUntil(ctx context.Context, from, end string, next reach) iter
 			r.key, r.changes, r.folded = doc.Key, doc.Entries, nil
 			if err == nil {
 				if c.Seek(doc.Key) && c.Key() == doc.Key {
-					*folded = c.EntriesInto(*folded)
-					r.folded = *folded
+					r.folded = c.EntriesInto(*folded)
+					*folded = r.folded
 				}
 				err = c.Err()
 			}
-			if !yield(&r, err) || err != nil {
+			more := yield(&r, err)
+			if crdt.Bulky(r.folded) { // perhaps only now, with its long values
+				*folded = nil
+			}
+			if !more || err != nil {
 				return
 			}
 		}
