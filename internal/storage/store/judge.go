@@ -5,12 +5,8 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
-// show adds spans to the overlay. The judge must hear of them first, or views
-// could miss their transactions.
-func (s *Store) show(spans []crdt.Span) error {
-	s.judge.Expect(spans)
-	return s.overlay.Apply(spans)
-}
+// show adds spans to the overlay.
+func (s *Store) show(spans []crdt.Span) error { return s.judge.Show(spans, s.overlay) }
 
 // announce tells the store's owner of spans that have become visible.
 func (s *Store) announce(spans []crdt.Span) {

@@ -50,7 +50,7 @@ func (s *Store) applySome(spans []crdt.Span) error {
 		s.applyMu.Unlock()
 		return err
 	}
-	err := s.judge.Admit(spans, s.layers, s.overlay.Apply)
+	err := s.judge.Admit(spans, s.layers, s.overlay)
 	s.applyMu.Unlock()
 	s.announce(spans)
 	return err

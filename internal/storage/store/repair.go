@@ -98,7 +98,9 @@ func (s *Store) DropDamage() error {
 	}
 	if s.overlay.Damaged() {
 		s.Raise("part of the overlay was damaged on disk; it is being fetched from peers. Check this depot's disk")
-		if err := s.overlay.Truncate(); err != nil {
+		err := s.overlay.Truncate()
+		s.judge.Reset()
+		if err != nil {
 			return err
 		}
 	}

@@ -1,10 +1,14 @@
 package store_test
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -42,5 +46,30 @@ func writingAs(w clock.WriterID) func(*store.Config) {
 	return func(cfg *store.Config) {
 		cfg.Writer = w
 		cfg.Name = w.String()
+	}
+}
+
+// A claim may be refused because it follows a gap, and then turn out to have been lost
+// with that gap. The clock then passes over its number, and it must not hold its key.
+func TestAClaimThatWasNeverStoredHoldsNothing(t *testing.T) {
+	damaged, d := newDepot(t, 1), newDepot(t, 2, writingAs(20))
+	claim := []api.Edit{{Op: api.Put, Key: "crane/7", Doc: []byte(`{}`), IfAbsent: true}}
+	damaged.mustMove(1)
+	damaged.TakeOwn()
+	receipt, err := damaged.Write(claim, "")
+	noError(t, err)
+	if err := d.Apply(damaged.TakeOwn()); !errors.Is(err, overlay.ErrGap) {
+		t.Fatalf("a span after a gap got %v", err)
+	}
+	noError(t, d.Apply([]crdt.Span{{Writer: receipt.Change.Writer, To: receipt.Change.Seq}}))
+
+	time.Sleep(2 * time.Millisecond) // so that the next claim has the later timestamp
+	_, err = d.Write(claim, "")
+	noError(t, err)
+	v, err := d.View()
+	noError(t, err)
+	defer v.Close()
+	if doc, _ := v.Get("crane/7"); doc.Doc == nil {
+		t.Error("a claim lost to one that no depot has")
 	}
 }

@@ -69,8 +69,47 @@ func (s *session) takeShown(v *overlay.View, cut clock.Vector) (shown []crdt.Ent
 	return shown
 }
 
-// Expect must be given spans before the overlay is.
-func (j *Judge) Expect(spans []crdt.Span) { j.expect(recordsOf(spans)) }
+// Show adds spans to the overlay, having first noted their records so that no view misses them.
+func (j *Judge) Show(spans []crdt.Span, o *overlay.Overlay) error {
+	return j.show(spans, recordsOf(spans), o)
+}
+
+func (j *Judge) show(spans []crdt.Span, records []crdt.Entry, o *overlay.Overlay) error {
+	j.expect(records)
+	err := o.Apply(spans)
+	if err != nil {
+		j.forgetRefused(spans, o)
+	}
+	return err
+}
+
+// forgetRefused stops expecting the records of spans that the overlay has not taken. They
+// may never come: if damage has destroyed them, the clock will pass over their numbers.
+func (j *Judge) forgetRefused(spans []crdt.Span, o *overlay.Overlay) {
+	v := o.View()
+	defer v.Close()
+	refused := func(e crdt.Entry) bool {
+		return !v.Covers(e.Dot()) && slices.ContainsFunc(spans, func(s crdt.Span) bool { return s.Writer == e.Writer })
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, s := range [...]*session{j.current, j.next} {
+		if s != nil {
+			s.expected = slices.DeleteFunc(s.expected, refused)
+		}
+	}
+}
+
+// Reset forgets all that the judge was told, for when the overlay has been cut back. The
+// next view is judged afresh. No spans may be on their way into the overlay.
+func (j *Judge) Reset() {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.current != nil {
+		j.retire()
+	}
+	j.current, j.next = nil, nil
+}
 
 func recordsOf(spans []crdt.Span) (records []crdt.Entry) {
 	for _, span := range spans {
@@ -94,13 +133,13 @@ func (j *Judge) expect(records []crdt.Entry) {
 	}
 }
 
-// Admit is Expect followed by apply, for a peer's spans. It judges them before they show,
+// Admit is [Judge.Show] for a peer's spans. It judges them before they show,
 // and without holding readers up: a backlog may have a second's worth of transactions.
 //
 // Views that are taken meanwhile keep the old verdicts. Those are right for this node's own
 // new transactions too, each of which stands because it follows all that its view showed.
 // Only one Admit may run at a time, and no swap beside it.
-func (j *Judge) Admit(spans []crdt.Span, take func() (*View, error), apply func([]crdt.Span) error) error {
+func (j *Judge) Admit(spans []crdt.Span, take func() (*View, error), o *overlay.Overlay) error {
 	records := recordsOf(spans)
 	var v *View
 	var s *session
@@ -109,8 +148,7 @@ func (j *Judge) Admit(spans []crdt.Span, take func() (*View, error), apply func(
 		v, s, after = j.goAhead(spans, records, take)
 	}
 	if s == nil {
-		j.expect(records)
-		return apply(spans)
+		return j.show(spans, records, o)
 	}
 	defer v.Close()
 	for i := range records {
@@ -119,7 +157,10 @@ func (j *Judge) Admit(spans []crdt.Span, take func() (*View, error), apply func(
 		}
 	}
 	changed, judgeErr := s.replay.Judge(after, v.Snapshot.Get)
-	err := apply(spans)
+	err := o.Apply(spans)
+	if err != nil {
+		j.forgetRefused(spans, o)
+	}
 
 	j.mu.Lock()
 	defer j.mu.Unlock()
