@@ -57,8 +57,8 @@ So a claim that follows another on the same field now requires to find it there.
 ## What we built and took out
 
 - **Making a batch fall when a document that it edits without a condition loses its creation to a claim.** The batch competed with that claim as if it had created the document. In the next few thousand histories and tales this caused
-  over twenty failures, nearly all claims that fell with no rival: a later claimant could not name a competitor that had left no claim behind. We took it out. Such an edit is quarantined with its document, like one that races a delete,
-  and [the promises](../docs/promises.md#claims) say so. It was never committed.
+  over twenty failures, nearly all claims that fell with no rival: a later claimant could not name a competitor that had left no claim behind. We took it out, and for a time such an edit was quarantined with its document.
+  It was never committed. [Entry 97](97-a-batch-and-a-creation-that-loses.md) has the fix that worked.
 - **A marker made of an ordinary entry and a discard.** It depended on a value that some nodes had already pruned, so nodes folded different bytes. The simulator's check for that failed about one history in 300 within minutes.
 - **A delete that named the earlier delete which it repeats.** A name covers all of that writer's earlier changes, so it also took values out of the quarantine. This one reached the main branch, at `cb2e66e`, for nine minutes.
   We had run only the saved tales before landing it, and random ones found it in the next round.

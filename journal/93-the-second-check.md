@@ -89,7 +89,7 @@ These verdicts are for those eleven runs and their stories.
 
 1. **A batch with a condition can stand in part.** A depot creates a booking with no condition. It then sends a batch that patches the booking and claims a crane. If another depot's claim to the booking's key wins, the patch is
    quarantined as `lost-claim`, and the claim on the crane stands. The brief says that such a batch "stands or is quarantined whole, its plain edits included", and also that "other races are settled document by document".
-   The merge follows the second sentence, and this check the first. Ten of the eleven runs met it. A condition on the patch avoids it.
+   The merge follows the second sentence, and this check the first. Ten of the eleven runs met it. **Fixed:** see [entry 97](97-a-batch-and-a-creation-that-loses.md).
 2. **A write with no `ttl` can expire with its document, unlisted.** If it was made before a deadline that it had not seen, it expires like any earlier edit. That also happened once to a document that was created again after
    a conditional delete, when the delete later lost its claim. The checker excuses the first case, and reported the second.
 3. **A quarantine entry may give the wrong reason.** A late write with a `ttl` is `expired` though its document was deleted, and a lost claim may be `deleted`. The values are right.

@@ -12,6 +12,8 @@ import (
 type baseline struct {
 	holders []holder    // newest first
 	alive   []clock.Dot // the incarnations that have been created and not ended
+	// lost and deleted are the incarnations with those fates that it still knows of.
+	lost, deleted []clock.Dot
 	// awaited has those that only unconditional deletes have ended, while a transaction waits or a change
 	// that they saw is yet to come. Such a delete may have come after that one, and must not make it fall.
 	awaited []clock.Dot
@@ -33,6 +35,11 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 		l := &s.incarnations[i]
 		if l.fate == standing || l.fate == orphaned && l.created != nil {
 			b.alive = append(b.alive, l.id)
+		}
+		if l.fate == lost {
+			b.lost = append(b.lost, l.id)
+		} else if l.fate == deleted && !s.outlook.Covers(l.id) {
+			b.deleted = append(b.deleted, l.id)
 		}
 		if s.isAwaited(l) {
 			b.awaited = append(b.awaited, l.id)

@@ -22,13 +22,50 @@ func (ed *editor) claim(paths ...Path) {
 			}
 		}
 	}
-	ed.noteDead()
+	ed.noteDead(func(*incarnation) bool { return true })
 	d.paths = append(d.paths, paths...)
 	ed.restOn(paths)
 	if len(paths) == 0 {
 		paths = []Path{""}
 	}
 	ed.follow(paths)
+}
+
+// restOnCreation ties a batch with a condition to the creation of a document that it edits without one.
+//
+// Say A creates a booking, and then sends a batch that edits the booking and claims a crane.
+// B, out of touch, claims the booking's key. If A's creation simply lost to that claim, the
+// edit would be quarantined with it while the claim on the crane stood. So the batch defends
+// the creation: it and B's claim are rivals, and whichever has the later turn falls whole.
+func (ed *editor) restOnCreation() {
+	d, l := ed.draft, ed.roots[0]
+	isFinal := !l.created.Guarded && ed.outlook.Committed(l.id)
+	if isFinal || ed.change.rec.owns(l.id) || len(d.incarnations) > 0 {
+		return
+	}
+	ed.change.dependOn(ed.State, l.created, mustStand)
+	d.flags |= editsNew
+	d.incarnations = append(d.incarnations, l.id)
+	if hasItsOwnTurn := ed.status[l.lo].mayFall && !ed.isSettling(l.created.txn()); hasItsOwnTurn {
+		return
+	}
+	d.flags |= defends
+	ed.noteDead(func(l *incarnation) bool { return l.created != nil && l.created.Value == exclusive })
+	// Whatever the clocks say, its turn must come after the claims that it saw come and go.
+	var named []clock.WriterID
+	for _, i := range ed.claims(ed.inForce) {
+		e := &ed.entries[i]
+		if e.Kind != Claim || e.Path != "" {
+			continue
+		}
+		if !e.Guarded { // an epoch has decided it, and yet this creation stands, so its document is gone
+			d.follows = append(d.follows, e.Dot())
+		}
+		if !slices.Contains(named, e.Writer) {
+			ed.change.dependOn(ed.State, e, anyVerdict)
+			named = append(named, e.Writer)
+		}
+	}
 }
 
 // restOn makes a claim fall with any transaction whose unconditional edits of the paths it
@@ -148,12 +185,20 @@ func (ed *editor) followClaim(e *Entry) {
 //
 // Say A claims the key, B deletes the document without a condition, and C claims the empty key. The
 // replay sees only transactions, so it would take A to hold the key still. C's record tells it otherwise.
-func (ed *editor) noteDead() {
+func (ed *editor) noteDead(matters func(*incarnation) bool) {
 	d, c := ed.draft, ed.change
+	var undecided clock.WriterID // has an earlier creation that waits for a verdict, and so may yet stand
 	for i := range ed.incarnations {
 		l := &ed.incarnations[i]
+		if l.fate == orphaned && l.created != nil && !ed.endedPlainly(l) {
+			undecided = l.id.Writer
+		}
 		// Without the creation, the writer may lack earlier ones too, and cannot say that they are dead.
-		if !ed.endedPlainly(l) || !ed.outlook.Covers(l.id) {
+		if !ed.endedPlainly(l) || !ed.outlook.Covers(l.id) || !matters(l) {
+			continue
+		}
+		// A creation that waits holds nothing here. To name it would be to call the earlier one dead too.
+		if l.id.Writer == undecided && ed.status[l.lo].verdict == Waits {
 			continue
 		}
 		d.dead = raise(d.dead, l.id)
@@ -186,19 +231,42 @@ func (ed *editor) noteNotDead() {
 	d, c := ed.draft, ed.change
 	for i := range ed.incarnations {
 		l := &ed.incarnations[i]
-		if !covers(d.dead, l.id) || l.created == nil || ed.endedPlainly(l) {
+		if l.created == nil || ed.endedPlainly(l) {
+			continue
+		}
+		if !covers(d.dead, l.id) {
+			if ed.isMarkedLost(l) {
+				ed.noteLost(l)
+			}
 			continue
 		}
 		if ed.mayYetStand(l.lo) {
 			c.dependOn(ed.State, l.created, mustFall)
-		} else if l.fate == lost && !ed.outlook.Committed(l.id) && !slices.Contains(d.doubtful, l.id) {
-			d.doubtful = append(d.doubtful, l.id)
-			d.flags |= doubts
+		} else if l.fate == lost {
+			ed.noteLost(l)
 		}
 		for end := range ed.ends(l) {
 			c.dependOn(ed.State, end, mustStand)
 		}
 	}
+}
+
+// noteLost lists an incarnation in [part.doubtful], unless an epoch has decided its fate.
+func (ed *editor) noteLost(l *incarnation) {
+	if d := ed.draft; !ed.outlook.Committed(l.id) && !slices.Contains(d.doubtful, l.id) {
+		d.doubtful = append(d.doubtful, l.id)
+		d.flags |= doubts
+	}
+}
+
+// isMarkedLost reports whether a writer has said that a plain creation lost, whatever becomes of the winner.
+func (s *State) isMarkedLost(l *incarnation) bool {
+	for i := l.lo; i < l.hi && s.entries[i].Kind <= Lost; i++ {
+		if s.entries[i].Kind == Lost && s.inForce(i) {
+			return true
+		}
+	}
+	return false
 }
 
 // endedPlainly reports whether an unconditional delete has ended an incarnation.
@@ -230,8 +298,15 @@ func (ed *editor) followLosers() {
 	// A plain creation in a conditional batch is a rival too, though it claims nothing.
 	named = nil
 	for _, l := range slices.Backward(ed.incarnations) {
-		if l.created != nil && l.created.Value != exclusive && mayYetStand(l.lo) {
-			follow(l.lo)
+		if l.created == nil || l.created.Value == exclusive || !mayYetStand(l.lo) {
+			continue
+		}
+		follow(l.lo)
+		// So is a write to what a repeated retry created: see [State.outlivesRetry].
+		for i := l.lo; i < l.hi && ed.isSettling(l.created.txn()); i++ {
+			if ed.mayYetStand(i) {
+				ed.change.dependOn(ed.State, &ed.entries[i], anyVerdict)
+			}
 		}
 	}
 }

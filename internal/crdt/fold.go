@@ -171,8 +171,12 @@ func (f *folder) foldIncarnation(l *incarnation) {
 			needed = true
 		}
 	}
+	mark := Entry{Incarnation: l.id, Kind: Lost}
 	if l.fate == lost {
-		f.out = append(f.out, Entry{Incarnation: l.id, Kind: Lost})
+		if f.wasSweptAway(l) {
+			mark.Value = sweptAway
+		}
+		f.out = append(f.out, mark)
 	}
 	if touch != nil {
 		f.keep(*touch)
@@ -191,7 +195,7 @@ func (f *folder) foldIncarnation(l *incarnation) {
 	if !needed && len(f.out) == head && f.at.Covers(l.id) {
 		f.out = f.out[:start]
 		if l.fate == lost && len(f.roots) > 0 { // so that a late edit is listed for the right reason
-			f.out = append(f.out, Entry{Incarnation: l.id, Kind: Lost})
+			f.out = append(f.out, mark)
 		}
 	}
 }

@@ -101,7 +101,7 @@ func (s *State) weighIncarnation(lo, hi int) {
 		}
 	}
 	// A writer's word that a creation lost is overruled by an epoch in which it stood.
-	final := l.created != nil && !l.created.Guarded && s.outlook.Committed(l.id)
+	final := (l.created == nil || !l.created.Guarded) && s.outlook.Committed(l.id)
 	switch {
 	case foundLost:
 		l.fate = lost
@@ -121,6 +121,34 @@ func (s *State) weighIncarnation(lo, hi int) {
 		l.fate = standing
 	}
 	s.incarnations = append(s.incarnations, l)
+}
+
+// sweptAway is the Value of a fold's Lost entry for which [State.wasSweptAway] held.
+const sweptAway = "d"
+
+// wasSweptAway reports whether a lost incarnation was not beaten by a claim after all, and so is listed as deleted.
+//
+// It may hold part of a conditional write that stands. Then it is out only because it was losing
+// when its key was deleted or expired, or when an operator settled its entry. Or it may have
+// stood in an epoch, and damage has destroyed the delete that ended it: see [State.chooseRoots].
+func (s *State) wasSweptAway(l *incarnation) bool {
+	if l.created != nil && !l.created.Guarded && s.outlook.Committed(l.id) && !s.foundLost(l) {
+		return true
+	}
+	for i := l.lo; i < l.hi; i++ {
+		e, st := &s.entries[i], s.status[i]
+		isEdit := e.Kind.isContent() || e.Kind == Shard
+		if e.Kind == Lost && e.Value == sweptAway || isEdit && st.mayFall && s.inForce(i) && !s.guards.list[st.guard].settling {
+			return true
+		}
+	}
+	return false
+}
+
+// foundLost reports whether a fold has written down that an incarnation lost.
+func (s *State) foundLost(l *incarnation) bool {
+	_, found := s.slot(&Entry{Incarnation: l.id, Kind: Lost})
+	return found
 }
 
 // outlivesRetry reports whether an incarnation was created by a retry that turned out

@@ -202,8 +202,8 @@ func (q *quarantine) add(at int32, e *Entry, added amount) *Held {
 // addIncarnation adds what is left in an incarnation that does not stand, or has expired.
 func (q *quarantine) addIncarnation(l *incarnation) {
 	reason := [...]Reason{orphaned: Orphaned, standing: Deleted, deleted: Deleted, lost: LostClaim}[l.fate]
-	if reason == LostClaim && l.created != nil && l.created.Value == exclusive && q.inForce(l.lo) {
-		reason = Deleted // its claim stands, so it has lost to a delete: see [State.chooseRoots]
+	if reason == LostClaim && q.wasSweptAway(l) {
+		reason = Deleted
 	}
 	first := len(q.held)
 	add := func(e *Entry, added amount) *Held {

@@ -2,6 +2,7 @@ package crdt
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -383,11 +384,16 @@ func (r *Replay) stands(at turn, rec *record) bool {
 // holds checks one part of a transaction.
 func (r *Replay) holds(at turn, rec *record, p *part, resumed bool) bool {
 	holders := func(yield func(holder) bool) { r.holdersBefore(at, p.number, yield) }
-	if p.is(createsPlain) {
-		for h := range rivals(holders, []Path{""}) {
-			if h.path == "" && !h.shared && !p.allows(h) {
-				return false
-			}
+	base := r.lines[p.number].base
+	if p.is(editsNew) && slices.Contains(base.lost, p.incarnations[0]) {
+		return false
+	}
+	if p.is(createsPlain) && p.metAClaim(holders) {
+		return false
+	}
+	if p.is(defends) {
+		if fate := r.fateOf(p.incarnations[0], base, holders); fate == lost || fate == standing && p.metAClaim(holders) {
+			return false
 		}
 	}
 	if len(p.paths) == 0 {
@@ -407,17 +413,55 @@ func (r *Replay) holds(at turn, rec *record, p *part, resumed bool) bool {
 		p.flags &^= foundEmpty
 	}
 	followsItself := false
+	var defended []clock.Dot
 	for h := range rivals(holders, p.paths) {
 		followsItself = followsItself || rec.owns(h.dot)
-		if !rec.owns(h.dot) && !p.allows(h) {
+		switch {
+		case rec.owns(h.dot) || p.allows(h):
+		case h.defended:
+			defended = append(defended, h.incarnation)
+		default:
 			return false
 		}
+	}
+	if slices.ContainsFunc(defended, func(creation clock.Dot) bool { return r.fateOf(creation, base, holders) == standing }) {
+		return false
 	}
 	if resumed {
 		// If the chain took the key again after the cut, the rest is a claim on an empty key.
 		return followsItself || p.is(everReleased) && !r.cut.Covers(clock.Dot{Writer: rec.id.Writer, Seq: p.retaken})
 	}
-	return r.lines[p.number].base.allows(p, r.cut)
+	return base.allows(p, r.cut)
+}
+
+// metAClaim reports whether the key is held by a claim that the writer of a plain edit had not seen.
+func (p *part) metAClaim(holders iter.Seq[holder]) bool {
+	for h := range rivals(holders, []Path{""}) {
+		if h.path == "" && !h.shared && !p.allows(h) {
+			return true
+		}
+	}
+	return false
+}
+
+// fateOf says what the snapshot and the holders have made of a plain creation. If it is
+// standing, then it is still a rival of the claims on its key.
+func (r *Replay) fateOf(creation clock.Dot, base *baseline, holders iter.Seq[holder]) fate {
+	if slices.Contains(base.lost, creation) {
+		return lost
+	}
+	if slices.Contains(base.deleted, creation) || r.cut.Covers(creation) && !slices.Contains(base.alive, creation) {
+		return deleted
+	}
+	for h := range holders {
+		if slices.Contains(h.doubtful, creation) {
+			return lost
+		}
+		if h.path == "" && (slices.Contains(h.found, creation) || covers(h.dead, creation)) {
+			return deleted
+		}
+	}
+	return standing
 }
 
 // holdersBefore yields the claims on a key that stand before a turn, newest first.
@@ -430,8 +474,11 @@ func (r *Replay) holdersBefore(at turn, key keyNumber, yield func(holder) bool) 
 		if p.is(createsPlain) && !yield(holder{dot: p.incarnation, incarnation: p.incarnation, shared: true}) {
 			return
 		}
+		if p.is(defends) && !yield(holder{dot: p.incarnations[0], incarnation: p.incarnations[0], shared: true, defended: true}) {
+			return
+		}
 		for _, path := range p.paths {
-			if !yield(holder{dot: t.dot(), incarnation: p.incarnation, path: path, released: p.is(leavesEmpty), level: p.level, found: p.incarnations}) {
+			if !yield(holder{dot: t.dot(), incarnation: p.incarnation, path: path, released: p.is(leavesEmpty), level: p.level, found: p.incarnations, dead: p.dead, doubtful: p.doubtful}) {
 				return
 			}
 		}

@@ -98,8 +98,8 @@ type part struct {
 	// dead has, for each writer, the last of its incarnations that an unconditional
 	// delete was seen to end. Claims on those, and on earlier ones, no longer hold anything.
 	dead []clock.Dot
-	// doubtful is the exceptions to that: earlier incarnations that were seen to lose
-	// to a claim rather than be deleted. An epoch that lacks that claim lets them stand.
+	// doubtful is the plain creations that were seen to lose to a claim rather than be deleted,
+	// and so are exceptions to that. An epoch that lacks that claim lets them stand.
 	doubtful []clock.Dot
 	// incarnation is the one that its claims belong to.
 	incarnation clock.Dot
@@ -122,6 +122,8 @@ const (
 	createsPlain                       // an edit without a condition created the document
 	settles                            // the path is that of a quarantine entry
 	doubts                             // it has a list of doubtful incarnations
+	editsNew                           // an edit without a condition wrote to its first incarnation, which no epoch held
+	defends                            // and that is a plain creation: see [editor.restOnCreation]
 )
 
 func (p *part) is(f partFlags) bool { return p.flags&f != 0 }
@@ -283,8 +285,11 @@ type holder struct {
 	shared bool
 	final  bool   // it is a plain creation, and stands in the snapshot
 	level  uint64 // of a retry; see [State.sumLevel]
-	// found is the incarnations that its writer saw standing. It is valid until the next holder.
-	found []clock.Dot
+	// defended marks a plain creation that holds the key only because a batch with a condition edits it.
+	defended bool
+	// found is the incarnations that its writer saw standing, and the other two are as in [part].
+	// They are valid until the next holder.
+	found, dead, doubtful []clock.Dot
 }
 
 // rivals yields those of the holders, given newest first, that a claim on the paths
@@ -333,12 +338,12 @@ func (p *part) allows(h holder) bool {
 		return true
 	case h.shared && sawStanding:
 		return true
-	case h.final && slices.Contains(p.doubtful, h.incarnation):
-		return false
+	case slices.Contains(p.doubtful, h.incarnation):
+		return !h.final
 	case covers(p.dead, h.incarnation) && !sawStanding:
 		return true // an unconditional delete has made that claim moot
 	}
-	return h.released && p.is(foundEmpty|createsPlain)
+	return h.released && p.is(foundEmpty|createsPlain|defends)
 }
 
 // lostItsDocument reports whether one of the holders, given newest first, has deleted or

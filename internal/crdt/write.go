@@ -34,6 +34,8 @@ func (c *Change) Edit(key string, s *State, edit Edit, by Author) ([]Entry, erro
 		ed.followLosers()
 	} else if edit.Claim {
 		ed.claimFields(edit.fields)
+	} else if c.claims && edit.op != Delete && s.Exists() {
+		ed.restOnCreation()
 	}
 
 	if edit.op == Delete || claimsKey || s.expired {
@@ -223,6 +225,9 @@ func (ed *editor) endAll(claimed bool) {
 			ed.endAgain(l)
 		case ed.lostToRoot(l): // nor must a creation that we saw lose, now that the winner goes
 			ed.emit(Entry{Incarnation: l.id, Kind: Lost, Time: ed.by.Time})
+			if claimed {
+				ed.noteLost(l)
+			}
 		}
 	}
 }

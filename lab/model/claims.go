@@ -35,20 +35,7 @@ func (o *outcomes) mayOust(other, e *edit) bool {
 
 // knownToHaveLost goes by the entries alone, so that it can be asked of a later write.
 func (o *outcomes) knownToHaveLost(e *edit) bool {
-	listed := o.listedAsLost(e) || slices.ContainsFunc(e.write.edits, o.conditionListedAsFallen)
-	return listed && !slices.ContainsFunc(e.write.edits, o.takenWithItsDocument)
-}
-
-func (o *outcomes) conditionListedAsFallen(e *edit) bool { return e.Conditional && o.listedAsLost(e) }
-
-// takenWithItsDocument reports whether a delete saw the plain creation that a claim edits lose.
-// The claim is then listed as lost, whether or not it beat its own rivals.
-func (o *outcomes) takenWithItsDocument(e *edit) bool {
-	return e.Conditional && !e.creates() && slices.ContainsFunc(e.found, func(c *edit) bool {
-		return !c.Conditional && slices.ContainsFunc(o.history.edits[e.Key], func(d *edit) bool {
-			return d.ends() && o.holds(d) && d.outcomeThen(c).quarantined
-		})
-	})
+	return o.listedAsLost(e) || e.write.isClaim() && slices.ContainsFunc(e.write.edits, o.listedAsLost)
 }
 
 // mayHaveBuiltOnALoser reports whether e's condition was checked with the other edit in force, which may since have lost.
@@ -99,7 +86,7 @@ func (k *key) checkClaims() {
 // listed as lost, and that one which lost is listed on each of its keys.
 func (k *key) checkWhole(e *edit) {
 	w := e.write
-	if k.shows(e) && slices.ContainsFunc(w.edits, k.listedAsFallen) {
+	if k.shows(e) && slices.ContainsFunc(w.edits, k.listedAsLost) {
 		k.fail(BatchIsWhole, "%v shows, though its write is listed as lost", e)
 	}
 	if !k.of(e).fell {

@@ -160,7 +160,7 @@ func (o *outcomes) infer(w *write) outcome {
 	case w.edits[0].settles():
 		out.mayFall = o.mayBeVoid(w.edits[0])
 	case !w.isClaim():
-	case slices.ContainsFunc(w.edits, o.listedAsFallen):
+	case slices.ContainsFunc(w.edits, o.listedAsLost):
 		out.fell = true
 		out.mayWait = false
 	case w.finalIn != 0 && w.finalIn <= o.Epoch:
@@ -226,13 +226,7 @@ func (k *key) wasSettled(e *edit) bool { return slices.ContainsFunc(e.settledBy,
 // names reports whether the entry says that it holds the edit's write.
 func (entry *Entry) names(e *edit) bool { return slices.Contains(e.write.changes, entry.Change) }
 
-// listedAsFallen reports whether an entry says that the edit's whole write has lost.
-// But the document that it wrote to may instead have lost a race of its own.
-func (o *outcomes) listedAsFallen(e *edit) bool {
-	onAClaim := !slices.ContainsFunc(e.basis(), func(c *edit) bool { return !c.Conditional })
-	return o.listedAsLost(e) && (e.Conditional && onAClaim || !o.mayLoseItsDocument(e))
-}
-
+// listedAsLost reports whether an entry says that the edit has lost to a claim. If its write has a condition, all of that has lost.
 func (o *outcomes) listedAsLost(e *edit) bool {
 	k := o.keys[e.Key]
 	return k != nil && slices.ContainsFunc(k.entriesOf(e), func(entry *Entry) bool { return entry.Reason == LostClaim })
@@ -265,12 +259,32 @@ func (o *outcomes) holds(e *edit) bool { return o.held.has(e.write) }
 func (o *outcomes) mayBeVoid(e *edit) bool {
 	rivalled := slices.ContainsFunc(o.history.edits[e.Key], func(other *edit) bool {
 		concurrent := other != e && o.holds(other) && !e.outcomeThen(other).stands() && !other.outcomeThen(e).stands()
-		return concurrent && (other.settles() || slices.ContainsFunc(e.settled, func(v *value) bool { return slices.Contains(v.mayReplace, other) }))
+		return concurrent && (other.settles() || slices.ContainsFunc(e.settled, func(v *value) bool {
+			foundItExpired := !other.existed && v.edit.TTL > 0 && slices.Contains(v.edit.endedBy, other)
+			return foundItExpired || slices.Contains(v.mayReplace, other)
+		}))
 	})
 	builtOnALoser := slices.ContainsFunc(o.history.edits[e.Key][:e.index], func(other *edit) bool {
 		return other.write.isClaim() && o.mayHaveBuiltOnALoser(e, other)
 	})
-	return rivalled || builtOnALoser || !e.Entry.Final && e.Entry.Reason != Superseded
+	return rivalled || builtOnALoser || !e.Entry.Final && e.Entry.Reason != Superseded || o.heldOnlyDuplicates(e)
+}
+
+// heldOnlyDuplicates reports whether each value in a settled entry was written by two depots at once,
+// and deleted by a writer that saw it. Equal values count as one, so such an entry may go by itself.
+func (o *outcomes) heldOnlyDuplicates(e *edit) bool {
+	wasDeleted := func(v *value) bool {
+		return slices.ContainsFunc(v.mayReplace, func(d *edit) bool { return d.ends() && o.holds(d) })
+	}
+	isDuplicate := func(v *value) bool {
+		return !v.increment && slices.ContainsFunc(e.settled, func(twin *value) bool {
+			concurrent := !twin.edit.sameDepot(v.edit) && !twin.edit.saw(v.edit) && !v.edit.saw(twin.edit)
+			return twin.atom == v.atom && concurrent && (wasDeleted(v) || wasDeleted(twin))
+		})
+	}
+	return len(e.settled) > 0 && !slices.ContainsFunc(e.settled, func(v *value) bool {
+		return !slices.ContainsFunc(e.settled, func(same *value) bool { return same.atom == v.atom && isDuplicate(same) })
+	})
 }
 
 // rememberFinalOutcomes notes each claim whose outcome this view shows, and shows to be final.
