@@ -89,6 +89,10 @@ func (s *State) isForgettable(l *incarnation, lastIncarnations, lastEnds []clock
 	if l.created.Guarded && l.created.txn() == l.id {
 		return false
 	}
+	// A batch that falls is listed on each of its keys. Where it has no claim, this may be all that it left.
+	if s.status[l.lo].mayFall && !s.claimedByItsTxn(l.created) {
+		return false
+	}
 	for end := range s.ends(l) {
 		if slices.Contains(lastEnds, end.Dot()) {
 			return false

@@ -593,6 +593,30 @@ func TestLongChainsOfEditsStaySmall(t *testing.T) {
 	}
 }
 
+// A batch may create a document and delete it again. If the batch then falls, that is listed.
+func TestCompactingKeepsWhatALaterVerdictWillList(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	rival, r := s.replicas[0], s.replicas[1]
+	claim := s.edit("crane", Put, `{}`, true, 0)
+	_, rivalErr := s.run(rival, true, claim)
+	_, err := s.run(r, true, claim, s.edit("k", Put, `{"a":1}`, false, 0), s.edit("k", Delete, ``, false, 0))
+	if err := errors.Join(rivalErr, err); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		s.must(r, Put, `{}`)
+		s.must(r, Delete, ``)
+	}
+	kept := r.state().Compact()
+	if kept == nil {
+		kept = r.entries("k")
+	}
+	s.sync(rival, r)
+	if got, want := describe(Resolve(kept, r)), describe(r.state()); got != want || !r.state().HasQuarantine() {
+		t.Errorf("the compacted document reads %q, and the whole one %q", got, want)
+	}
+}
+
 func (s *swarm) mustClaim(r *replica, op Op, body string) {
 	if _, err := s.write(r, op, body, true); err != nil {
 		s.t.Fatal(err)
