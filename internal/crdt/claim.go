@@ -43,7 +43,6 @@ func (ed *editor) restOnCreation() {
 	if isFinal || ed.change.rec.owns(l.id) || len(d.incarnations) > 0 {
 		return
 	}
-	ed.change.dependOn(ed.State, l.created, mustStand)
 	d.flags |= editsNew
 	d.incarnations = append(d.incarnations, l.id)
 	if hasItsOwnTurn := ed.status[l.lo].mayFall && !ed.isSettling(l.created.txn()); hasItsOwnTurn {
@@ -256,6 +255,12 @@ func (ed *editor) noteLost(l *incarnation) {
 	if d := ed.draft; !ed.outlook.Committed(l.id) && !slices.Contains(d.doubtful, l.id) {
 		d.doubtful = append(d.doubtful, l.id)
 		d.flags |= doubts
+	}
+	// A batch that defends it would fall if it had its turn after this write.
+	for i := l.lo; i < l.hi; i++ {
+		if ed.status[i].mayFall && ed.inForce(i) && ed.entries[i].Kind > Settle {
+			ed.change.dependOn(ed.State, &ed.entries[i], anyVerdict)
+		}
 	}
 }
 

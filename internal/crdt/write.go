@@ -34,8 +34,6 @@ func (c *Change) Edit(key string, s *State, edit Edit, by Author) ([]Entry, erro
 		ed.followLosers()
 	} else if edit.Claim {
 		ed.claimFields(edit.fields)
-	} else if c.claims && edit.op != Delete && s.Exists() {
-		ed.restOnCreation()
 	}
 
 	if edit.op == Delete || claimsKey || s.expired {
@@ -70,6 +68,10 @@ func (c *Change) Edit(key string, s *State, edit Edit, by Author) ([]Entry, erro
 	wroteValue := slices.ContainsFunc(ed.out, func(e Entry) bool { return e.Kind == Value || e.Kind == Create })
 	if edit.op == Put && !wroteValue {
 		ed.emit(Entry{Incarnation: ed.into, Kind: Touch, Time: by.Time})
+	}
+	wroteToIt := slices.ContainsFunc(ed.out, func(e Entry) bool { return e.Incarnation == ed.into })
+	if c.claims && !edit.Claim && s.Exists() && wroteToIt {
+		ed.restOnCreation()
 	}
 	return ed.finish(), nil
 }
