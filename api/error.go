@@ -33,6 +33,7 @@ const (
 	CodeInternal    Code = "internal"
 	CodeJoining     Code = "joining"
 	CodeRepairing   Code = "repairing"
+	CodeKeysLost    Code = "keys_lost"
 	CodeRemoved     Code = "removed" // from the swarm: the depot will never take another write
 	CodeNoQuorum    Code = "no_quorum"
 	CodeUnavailable Code = "unavailable" // stopping, or too busy
@@ -63,7 +64,7 @@ func (c Code) Status() int {
 		return http.StatusRequestEntityTooLarge
 	case CodeIdempotencyMismatch:
 		return http.StatusUnprocessableEntity
-	case CodeJoining, CodeRepairing, CodeRemoved, CodeNoQuorum, CodeUnavailable, CodeDiskFailed:
+	case CodeJoining, CodeRepairing, CodeKeysLost, CodeRemoved, CodeNoQuorum, CodeUnavailable, CodeDiskFailed:
 		return http.StatusServiceUnavailable
 	case CodeDiskFull:
 		return http.StatusInsufficientStorage

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"iter"
 	"net/http"
+	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -47,6 +49,31 @@ func TestRetriedWritesCountOnce(t *testing.T) {
 	ok(through(d, &lossy{lose: 3}).Increment(ctx, "k", map[string]int{"n": 1}))
 	if doc, _, err := d.Client.Get(ctx, "k"); string(doc.Doc) != `{"n":1}` {
 		t.Errorf("got %s, %v", doc.Doc, err)
+	}
+}
+
+func TestANodeThatHasLostKeysIsSentOnlyNewWritesWithoutOne(t *testing.T) {
+	t.Parallel()
+	var unkeyed atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get(api.HeaderIdempotencyKey) == "" {
+			unkeyed.Add(1)
+			_ = json.NewEncoder(w).Encode(api.Receipt{})
+			return
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+		_ = json.NewEncoder(w).Encode(api.Errorf(api.CodeKeysLost, "no"))
+	}))
+	defer node.Close()
+	send := func(link *lossy, opts ...client.WriteOption) api.Code {
+		_, err := client.New(node.URL, client.WithHTTPClient(&http.Client{Transport: link})).Delete(t.Context(), "k", opts...)
+		return api.CodeOf(err)
+	}
+	if send(&lossy{lose: 1}) != api.CodeKeysLost || send(&lossy{}, client.IdempotencyKey("mine")) != api.CodeKeysLost || unkeyed.Load() > 0 {
+		t.Error("a write that may have been sent before went without its key")
+	}
+	if code := send(&lossy{}); code != "" || unkeyed.Load() != 1 {
+		t.Errorf("a new write got %q", code)
 	}
 }
 

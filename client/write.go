@@ -6,8 +6,10 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strconv"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -105,14 +107,32 @@ func (c *Client) writeJSON(ctx context.Context, method, path string, value any, 
 
 func (c *Client) write(ctx context.Context, method, path string, body []byte, opts []WriteOption) (api.Receipt, error) {
 	o := writeOptions{header: http.Header{}, query: url.Values{}}
-	if c.retryFor > 0 {
-		o.header.Set(api.HeaderIdempotencyKey, rand.Text())
-	}
 	for _, opt := range opts {
 		opt(&o)
 	}
 	if len(o.query) > 0 {
 		path += "?" + o.query.Encode()
 	}
-	return call[api.Receipt](ctx, c, request{method, path, o.header, body})
+	req := request{method, path, o.header, body}
+	if c.retryFor == 0 || o.header[api.HeaderIdempotencyKey] != nil {
+		return call[api.Receipt](ctx, c, req)
+	}
+	return c.writeWithNewKey(ctx, req)
+}
+
+// writeWithNewKey makes up a key, so that the write can be retried. A node that has lost
+// some keys refuses all that it does not know. A write that was refused so the first time
+// that it was sent cannot have taken effect, and gets one more try without a key.
+func (c *Client) writeWithNewKey(ctx context.Context, req request) (api.Receipt, error) {
+	var sent atomic.Int32 // counted on the connection, since net/http also retries by itself
+	counting := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { sent.Add(1) }})
+	req.header.Set(api.HeaderIdempotencyKey, rand.Text())
+	receipt, err := call[api.Receipt](counting, c, req)
+	if api.CodeOf(err) != api.CodeKeysLost || sent.Load() != 1 {
+		return receipt, err
+	}
+	req.header.Del(api.HeaderIdempotencyKey)
+	once := *c
+	once.retryFor = 0
+	return call[api.Receipt](ctx, &once, req)
 }

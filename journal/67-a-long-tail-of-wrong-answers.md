@@ -95,7 +95,7 @@ On `ad63f0a` we played the seeds from 1 to 100,000, on eight VMs of eight cores.
 
 | Seed | What the simulator reports |
 |---|---|
-| 31330 | After damage to a disk, a depot miscounts the lost writes in its alarm. |
+| 31330 | After damage to a disk, a depot miscounts the lost writes in its alarm. **Fixed:** see [entry 106](106-a-repeat-after-the-keys-are-lost.md#counting-the-last-writes). |
 | 40659 | A depot acknowledges a conditional delete that falls at once, so it still shows the document. This is the class of fault that the next section describes. |
 | 99845 | A wrong answer: a depot lists a document without some values that stand, and with one quarantine entry too many. We have not found out why. |
 

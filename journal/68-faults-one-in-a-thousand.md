@@ -1,6 +1,6 @@
 # Faults that one history in a thousand finds
 
-**Status:** in use since 2027-01-05.
+**Status:** in use since 2027-01-05, except for its last section. [Entry 106](106-a-repeat-after-the-keys-are-lost.md) refuses every possible repeat, and not just increments.
 
 **Summary:** long series of simulated histories found seven faults outside the merge rules, each about once in a thousand histories or less. All seven are mended. One needed a decision:
 after damage has taken some idempotency keys, a node refuses for a while the increments that might be repeats.

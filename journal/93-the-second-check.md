@@ -96,6 +96,7 @@ These verdicts are for those eleven runs and their stories.
 4. **Superseded values are in one file until they are copied,** which takes about a minute on a depot that is in touch. One flipped bit can then cost all that were listed together, with an alarm.
 5. **The change feed answers 507 while the disk is full.** Its cursors stay good.
 6. **Some damage that costs nothing raises no alarm.** It was seen in the last records of the second copy of a node's own writes, in one small pack, in an empty list of overlay tables, and in LevelDB's manifest and count of commits.
+   **Fixed** wherever damage can be told from a crash: see [entry 106](106-a-repeat-after-the-keys-are-lost.md#damage-that-costs-nothing).
 7. **A node with fewer than two neighbours has only its own clock.** If that is wrong, so are the deadlines that it writes.
 
 The last mistake in the checker was left uncorrected. It reported increments that showed again after a set had replaced them. A later set had not been shown them, as they were waiting, so the brief adds them to it.

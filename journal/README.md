@@ -164,3 +164,4 @@ Some numbers were never used.
 | 96 | [Where the time goes on a long path](96-where-a-long-path-goes.md) | round trips and bytes on a geostationary link | in use |
 | 103 | [The memory of an oversized document](103-oversized-documents.md) | what a merge past the size limit costs, and its alarm | in use |
 | 97 | [A batch, and a creation that loses](97-a-batch-and-a-creation-that-loses.md) | the last way in which a batch could lose in part | in use |
+| 106 | [A repeat after the keys are lost](106-a-repeat-after-the-keys-are-lost.md) | refusing possible repeats after damage, and three faults in alarms | in use |

@@ -54,7 +54,7 @@ func explain(ctx context.Context, cmd *cobra.Command, err error) (code int, advi
 		return exitCondition, "Nothing was written. Read the document again, and decide afresh."
 	case api.CodeUnauthorized, api.CodeForbidden:
 		return exitDenied, "Set TIDELINE_TOKEN to a token made by `tideline token new`, with a role that allows this."
-	case api.CodeJoining, api.CodeRepairing:
+	case api.CodeJoining, api.CodeRepairing, api.CodeKeysLost:
 		return exitUnavailable, "`tideline status --wait` returns once the node has caught up."
 	case api.CodeNoQuorum:
 		return exitUnavailable, "Writes go on meanwhile. `tideline members` shows which voters are out of touch."

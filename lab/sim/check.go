@@ -244,6 +244,10 @@ func (d *depot) send(r *request) bool {
 		s.marks[refusalMark(code)]++
 		return false
 	}
+	if code == api.CodeKeysLost && r.key != "" && (k.receiptsGone || k.logWounded) {
+		s.marks[refusalMark(code)]++
+		return false
+	}
 	if (err != nil && code.Status() >= 500) && !d.answered(err) {
 		return false
 	}

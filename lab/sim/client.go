@@ -120,10 +120,6 @@ func (d *depot) call(r *request) (api.Receipt, error) {
 	return front.Write(ctx, slices.Clone(r.edits), r.key)
 }
 
-func (r *request) increments() bool {
-	return slices.ContainsFunc(r.edits, func(e api.Edit) bool { return e.Op == api.Increment })
-}
-
 func (r *request) String() string {
 	var b strings.Builder
 	for _, e := range r.edits {

@@ -33,8 +33,8 @@ type damage struct {
 	applied clock.Vector
 
 	overlayWounded, logWounded bool
-	// logFileGone means that all of some file of the log was taken.
-	logFileGone bool
+	// receiptsGone means that both copies of some file of receipts are damaged.
+	receiptsGone bool
 	// holed means that both copies of some file of the depot's own writes are damaged.
 	holed bool
 	// alarmed means that the depot has spoken of damage. endWounded means that it need not
@@ -59,6 +59,8 @@ type storedWrite struct {
 	// the damage reached the ends of the files too. goneFromOwnLog means that both copies
 	// of a file of the own-writes log were damaged while it may have held the write.
 	goneFromLog, passesForTorn, goneFromOwnLog bool
+	// uncountable means that no sound fsync follows it in either file of the log.
+	uncountable bool
 	// followsHole means that the log had lost an earlier write by then, and this one had yet to reach the overlay.
 	followsHole bool
 }
@@ -139,22 +141,23 @@ func (s *swarm) wound(d *depot, name string, w wound, how string) {
 	s.harm.superblockWounded = s.harm.superblockWounded || strings.HasPrefix(name, "superblock")
 	k.overlayWounded = k.overlayWounded || strings.HasPrefix(name, "overlay")
 	k.logWounded = k.logWounded || inLog(name)
-	k.logFileGone = k.logFileGone || inLog(name) && w == wholeFile
 	if len(k.wounds[otherCopy(name)]) == 0 {
 		return
 	}
-	k.holed = k.holed || !strings.HasPrefix(name, "receipts")
+	if strings.HasPrefix(name, "receipts") {
+		k.receiptsGone = true
+		return
+	}
+	k.holed = true
+	if inLog(name) {
+		return
+	}
 	for _, stored := range k.writes {
-		switch {
-		case strings.HasPrefix(name, "receipts"):
-			stored.mayRepeat = stored.mayRepeat || !stored.request.increments()
-		case !inLog(name):
-			stored.goneFromOwnLog = true
-			released := k.applied.Covers(stored.last())
-			stored.followsHole = stored.followsHole || !released && slices.ContainsFunc(k.writes, func(earlier *storedWrite) bool {
-				return earlier.goneFromLog && earlier.writer == stored.writer && earlier.to < stored.to
-			})
-		}
+		stored.goneFromOwnLog = true
+		released := k.applied.Covers(stored.last())
+		stored.followsHole = stored.followsHole || !released && slices.ContainsFunc(k.writes, func(earlier *storedWrite) bool {
+			return earlier.goneFromLog && earlier.writer == stored.writer && earlier.to < stored.to
+		})
 	}
 }
 
@@ -185,7 +188,8 @@ func (k *damage) assessLog() {
 		if wounded >= 2 || wounded == 1 && !w.acked {
 			w.goneFromLog = true
 			w.passesForTorn = atEnd > 0 && atEnd+whole == wounded
-			w.mayRepeat = w.mayRepeat || !w.request.increments() || atEnd > 0 || wounded == 1
+			w.mayRepeat = w.mayRepeat || w.passesForTorn
+			w.uncountable = atEnd+whole == wounded
 		}
 	}
 }
@@ -436,7 +440,7 @@ func (s *swarm) accountDamage(final clock.Vector) {
 	if k == nil {
 		return
 	}
-	var lost uint64
+	var lost, uncountable uint64
 	for _, w := range k.writes {
 		if !w.acked || w.landedIn(final) {
 			continue
@@ -449,6 +453,9 @@ func (s *swarm) accountDamage(final clock.Vector) {
 		} else {
 			s.marks[markLost]++
 			lost += uint64(w.to - w.from)
+			if w.uncountable {
+				uncountable += uint64(w.to - w.from)
+			}
 		}
 	}
 	s.awaitEach(settleWithin, "a depot miscounts the lost writes", func(d *depot) bool {
@@ -458,8 +465,7 @@ func (s *swarm) accountDamage(final clock.Vector) {
 			told += loss.Lost
 			maybeMore = maybeMore || loss.MaybeMore
 		}
-		cannotCount := maybeMore && (k.endWounded || k.logFileGone)
-		return (told >= lost || cannotCount) && (told == 0 || k.holed)
+		return (told >= lost || maybeMore && told >= lost-uncountable) && (told == 0 || k.holed)
 	})
 
 	operator := pick(s, s.depots...)

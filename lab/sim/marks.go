@@ -70,7 +70,7 @@ var logMarks = []struct{ phrase, mark string }{
 	{"damage was found in the own-writes log", "store: own-writes log damaged"},
 	{logFilling, "store: a hole filled"},
 	{"taking a new writer", "store: a new writer taken while running"},
-	{"may take effect twice", "store: receipts damaged"},
+	{"may have taken effect already", "store: receipts damaged"},
 	{"serving reads only", "store: started on a failing disk"},
 	{"could not adopt", "store: could not adopt"},
 	{"could not checkpoint", "store: could not checkpoint"},
@@ -124,7 +124,7 @@ func (m Marks) Missed() []string {
 	for _, l := range logMarks {
 		want = append(want, l.mark)
 	}
-	for _, code := range []api.Code{api.CodeJoining, api.CodeRepairing, api.CodeDiskFull, api.CodeDiskFailed} {
+	for _, code := range []api.Code{api.CodeJoining, api.CodeRepairing, api.CodeKeysLost, api.CodeDiskFull, api.CodeDiskFailed} {
 		want = append(want, refusalMark(code))
 	}
 	for _, how := range damageKinds {

@@ -40,8 +40,8 @@ type modelEpoch struct {
 
 // write is one attempt at a request that reached a disk, or a change that a depot made by itself.
 type write struct {
-	// mayRepeat means that damage has reached every copy of its receipt. For an increment
-	// it also means that the damage can pass for a crash, or the depot must refuse a repeat.
+	// mayRepeat means that damage has reached every copy of its receipt, and can pass for a
+	// crash. After any other damage the depot must know a repeat, or refuse it.
 	mayRepeat bool
 	skipped   bool // it was lost, and an empty span has taken its place
 

@@ -311,7 +311,7 @@ func TestAnIncrementWhoseReceiptIsLostIsRefusedUntilItsKeyHasExpired(t *testing.
 			}
 		}
 		a.mustSend(increment("n"))
-		s.world.Run(15*time.Minute + 10*time.Second)
+		s.world.Run(10*time.Minute + 10*time.Second)
 		a.mustSend(fresh)
 	})
 }

@@ -28,7 +28,9 @@ type database struct {
 
 // openDatabase starts afresh if what is there is damaged, or of another version.
 func openDatabase(cfg *Config) (*database, error) {
-	described := localdb.Config{Dir: cfg.Dir, Version: formatVersion}
+	described := localdb.Config{Dir: cfg.Dir, Version: formatVersion, Mended: func(err error) {
+		cfg.Damaged(fmt.Sprintf("damage was found beside the indexes and change feeds (%v). It has been mended, and cost nothing", err))
+	}}
 	db, err := localdb.Open(described)
 	if localdb.IsDamage(err) || errors.Is(err, vfs.ErrVersion) {
 		discard(cfg, err)

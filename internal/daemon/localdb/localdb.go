@@ -29,7 +29,8 @@ const markPrefix = "c"
 
 // Marks cannot show that the last commits are gone, as LevelDB takes a damaged end of its
 // log for a write that a crash cut short. So this file has the number of the last commit,
-// twice. It is written after the commit is durable and is never synced, so it may lag.
+// twice. It is made durable before the first commit, and after that is overwritten without a
+// sync. So a crash may leave it behind, but only damage can leave it unreadable.
 const countFile = "COMMITS"
 
 // Config describes a database.
@@ -38,6 +39,8 @@ type Config struct {
 	Version string // of the caller's format
 	// ReadOnly opens a database without writing to its disk.
 	ReadOnly bool
+	// Mended, if set, hears of damage that has cost nothing.
+	Mended func(error)
 }
 
 // DB is safe for concurrent use, except that nothing may run beside Close.
@@ -81,8 +84,15 @@ func Open(cfg Config) (*DB, error) {
 	if err == nil && !cfg.ReadOnly {
 		err = syncDir(filepath.Dir(cfg.Dir)) // the folder may be new
 	}
-	if err == nil && (len(marks) > 1 || db.commits < db.readCount()) {
+	count, counted := db.readCount()
+	if err == nil && (len(marks) > 1 || db.commits < count) {
 		err = fmt.Errorf("a commit is missing: %w", vfs.ErrDamaged)
+	}
+	if err == nil && !counted && !cfg.ReadOnly {
+		if db.commits > 0 && cfg.Mended != nil {
+			cfg.Mended(fmt.Errorf("%s is missing or %w", filepath.Join(cfg.Dir, countFile), vfs.ErrDamaged))
+		}
+		err = errors.Join(db.writeCount(os.O_CREATE|os.O_TRUNC|os.O_SYNC), syncDir(cfg.Dir))
 	}
 	if err != nil {
 		_ = inner.Close() // the first error is the one to report
@@ -91,23 +101,21 @@ func Open(cfg Config) (*DB, error) {
 	return db, nil
 }
 
-// readCount returns zero if the file is missing or torn.
-func (db *DB) readCount() uint64 {
+func (db *DB) readCount() (count uint64, sound bool) {
 	text, _ := os.ReadFile(filepath.Join(db.dir, countFile))
 	if len(text) != 16 || !bytes.Equal(text[:8], text[8:]) {
-		return 0
+		return 0, false
 	}
-	return binary.BigEndian.Uint64(text)
+	return binary.BigEndian.Uint64(text), true
 }
 
-// writeCount may fail, as on a full disk, since the count may lag.
-func (db *DB) writeCount() {
-	file, err := os.OpenFile(filepath.Join(db.dir, countFile), os.O_WRONLY|os.O_CREATE, 0o600)
+func (db *DB) writeCount(flags int) error {
+	file, err := os.OpenFile(filepath.Join(db.dir, countFile), os.O_WRONLY|flags, 0o600)
 	if err != nil {
-		return
+		return err
 	}
-	_, _ = file.Write(bytes.Repeat(binary.BigEndian.AppendUint64(nil, db.commits), 2))
-	_ = file.Close()
+	_, err = file.Write(bytes.Repeat(binary.BigEndian.AppendUint64(nil, db.commits), 2))
+	return errors.Join(err, file.Close())
 }
 
 func syncDir(dir string) error {
@@ -165,7 +173,7 @@ func (db *DB) Commit(b *leveldb.Batch) error {
 		err = syncDir(db.dir) // goleveldb does not, when it starts a new log
 	}
 	if err == nil {
-		db.writeCount()
+		_ = db.writeCount(0) // it may lag
 	}
 	return db.Fail(err)
 }

@@ -1,6 +1,9 @@
 package localdb
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/syndtr/goleveldb/leveldb"
@@ -55,6 +58,32 @@ func TestTheLibrarySyncsAManifestBeforeItIsUsed(t *testing.T) {
 		}
 		if err != nil {
 			t.Fatal(err)
+		}
+	}
+}
+
+func TestDamageToTheCountOfCommitsIsReportedOnce(t *testing.T) {
+	for how, harm := range map[string]func(name string) error{
+		"removed": os.Remove,
+		"cut":     func(name string) error { return os.Truncate(name, 9) },
+		"changed": func(name string) error { return os.WriteFile(name, []byte("0123456789abcdef"), 0o600) },
+	} {
+		reports := 0
+		cfg := Config{Dir: t.TempDir(), Version: "1", Mended: func(error) { reports++ }}
+		for start := range 4 {
+			db, err := Open(cfg)
+			if err != nil {
+				t.Fatal(err)
+			}
+			var b leveldb.Batch
+			b.Put([]byte("k"), nil)
+			err = errors.Join(db.Commit(&b), db.Close())
+			if start == 1 {
+				err = errors.Join(err, harm(filepath.Join(cfg.Dir, countFile)))
+			}
+			if err != nil || reports != start/2 {
+				t.Errorf("%s: %d reports after start %d, and the error %v", how, reports, start, err)
+			}
 		}
 	}
 }

@@ -175,7 +175,9 @@ func (l *List) reopen() (err error) {
 		_ = l.db.Close() // its failure is known already
 		l.db = nil
 	}
-	described := localdb.Config{Dir: l.cfg.Dir, Version: formatVersion}
+	described := localdb.Config{Dir: l.cfg.Dir, Version: formatVersion, Mended: func(err error) {
+		l.raise("damage was found beside the list of superseded values (%v). It has been mended. Check this depot's disk", err)
+	}}
 	if !localdb.IsDamage(err) {
 		l.db, err = localdb.Open(described)
 	}

@@ -114,8 +114,9 @@ func (c *Compact) vote(now time.Time) {
 	switch {
 	case due && !c.shouldHangBack(record, now):
 		c.save(record)
-	case c.disk.damaged && !c.votesLost():
-		c.save(c.node.Record()) // or the next writer would sit out this epoch too
+	case (c.disk.damaged || c.disk.err != nil) && !c.votesLost():
+		// Otherwise the next writer would sit out this epoch too, or the alarm outlast its cause.
+		c.save(c.node.Record())
 	}
 }
 

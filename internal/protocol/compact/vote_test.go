@@ -64,6 +64,21 @@ func TestFailedSaveIsNoVote(t *testing.T) {
 	s.awaitEpoch(2, 5*time.Second)
 }
 
+func TestTheAlarmOfAFailedSaveEndsOnceTheDiskWorks(t *testing.T) {
+	s := newSwarm(t, 2, 3, simnet.LAN, 0)
+	failing := s.Members[2]
+	failing.fs.FailSyncs()
+	s.Members[0].request()
+	s.awaitEpoch(2, time.Minute)
+	if s.Run(5 * errorPause); len(failing.compact.Status().Alarms) != 1 {
+		t.Fatalf("the status is %+v", failing.compact.Status())
+	}
+	failing.fs.Heal()
+	if s.Run(2 * errorPause); len(failing.compact.Status().Alarms) > 0 {
+		t.Errorf("with no vote due, the alarms are still %q", failing.compact.Status().Alarms)
+	}
+}
+
 func TestRestartedVoterCountsOnceVouchedFor(t *testing.T) {
 	s := newSwarm(t, 3, 3, simnet.LAN, 0)
 	s.Members[2].powerOff()

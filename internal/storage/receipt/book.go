@@ -203,12 +203,16 @@ func (b *Book) Find(key Key) (Outcome, bool) {
 	defer b.mu.Unlock()
 	out, ok := b.open[key]
 	for i := len(b.pages) - 1; i >= 0 && !ok; i-- {
-		if p := b.pages[i]; p.saved != nil {
-			out, ok = p.saved.find(key)
-		} else {
-			out, ok = p.unsaved[key]
-		}
+		out, ok = b.pages[i].find(key)
 	}
+	return out, ok
+}
+
+func (p *page) find(key Key) (Outcome, bool) {
+	if p.saved != nil {
+		return p.saved.find(key)
+	}
+	out, ok := p.unsaved[key]
 	return out, ok
 }
 
@@ -220,8 +224,13 @@ func (b *Book) NoteLoss() { b.Add([]Receipt{{Key: lossKey}}) }
 
 // Incomplete reports that a key may have been used within its [Lifetime], though Find does not know it.
 func (b *Book) Incomplete() bool {
-	_, lost := b.Find(lossKey)
-	return lost
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	_, lost := b.open[lossKey]
+	return lost || slices.ContainsFunc(b.pages, func(p *page) bool {
+		_, lost := p.find(lossKey)
+		return lost && !b.expired(p)
+	})
 }
 
 // Full reports whether new keys must be refused for now. To make room it forgets

@@ -49,7 +49,7 @@ func (s *Store) freeze() error {
 	}
 	old := s.log
 	if old != nil {
-		_ = old.main.Sync() // the bulk of it, before writers wait; closing repeats any error
+		_ = old.sync() // the bulk of it, before writers wait; closing repeats any error
 	}
 	s.commitMu.Lock()
 	defer s.commitMu.Unlock()
@@ -119,12 +119,15 @@ func (s *Store) flush(ctx context.Context) error {
 	if err := s.receipts.Save(); err != nil {
 		return err
 	}
-	_, err := s.overlay.Flush(ctx)
+	logPos, err := s.overlay.Flush(ctx)
 	if errors.Is(err, vfs.ErrDamaged) { // the new table read back wrong, and writers may be waiting for room
-		_, err = s.overlay.Flush(ctx)
+		logPos, err = s.overlay.Flush(ctx)
 	}
 	if err != nil {
 		return err
+	}
+	if logPos > 0 {
+		s.files.seen |= seenTableList
 	}
 	s.renewSuspects(cut)
 

@@ -160,7 +160,7 @@ func (s *Store) enact(st *stage) (err error) {
 	if s.cfg.Staged != nil && s.failed() == nil {
 		s.cfg.Staged(st.spans)
 	}
-	if err := s.logOwn(st.record.encode()); err != nil {
+	if err := s.logOwn(&st.record); err != nil {
 		return err
 	}
 

@@ -8,10 +8,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/storage/receipt"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 )
@@ -26,8 +28,12 @@ func noteText(i int) string {
 	return fmt.Sprintf("%x%x%x%x", dice.Uint64(), dice.Uint64(), dice.Uint64(), dice.Uint64())
 }
 
+func notePut(i int) []api.Edit {
+	return []api.Edit{{Op: api.Put, Key: noteKey(i), Doc: fmt.Appendf(nil, `{"text":%q}`, noteText(i))}}
+}
+
 func (d *depot) putNote(i int) error {
-	_, err := d.Write([]api.Edit{{Op: api.Put, Key: noteKey(i), Doc: fmt.Appendf(nil, `{"text":%q}`, noteText(i))}}, noteKey(i))
+	_, err := d.Write(notePut(i), noteKey(i))
 	return err
 }
 
@@ -149,7 +155,7 @@ func TestAnyHarmToOneFileIsNoticedAndCostsNoWrite(t *testing.T) {
 			d.open()
 			_ = d.Verify(t.Context()) // as its owner does soon after a start
 			badSnapshot, badOverlay := d.Damage()
-			if file != "vote" && len(d.Health().Alarms) == 0 && !badSnapshot && !badOverlay {
+			if file != "vote" && len(d.Health().Alarms) == 0 && !badOverlay {
 				t.Errorf("%s %s: the node noticed nothing", file, how) // package compact tells of a bad vote
 			}
 			if badOverlay {
@@ -186,6 +192,28 @@ func TestTheScrubRenewsAFileThatGoesWhileTheNodeRuns(t *testing.T) {
 		noError(t, d.Checkpoint(t.Context()))
 		if _, err := inspect(t, d.disk); err != nil || d.CheckpointDue() {
 			t.Errorf("after %s was renewed: %v", part, err)
+		}
+	}
+}
+
+func TestDamageThatCostsNothingIsNoticedToo(t *testing.T) {
+	for how, harm := range map[string]func(*depot){
+		"an empty list of tables is gone": func(d *depot) { d.disk.Lose("overlay/tables") },
+		"a bit flips among the mirror's last witnesses": func(d *depot) {
+			for n := range 20 {
+				noError(t, errors.Join(d.hear(n+1), d.Sync()))
+			}
+			d.rot(".mirror", 8*uint64(len(d.contents(d.lastFile(".mirror")))-100))
+		},
+	} {
+		d := newDepot(t, 1)
+		noError(t, d.Checkpoint(t.Context()))
+		harm(d)
+		if d.open(); len(d.Health().Alarms) != 1 || len(d.Losses()) > 0 {
+			t.Errorf("%s: the alarms are %q, and the losses %+v", how, d.Health().Alarms, d.Losses())
+		}
+		if d.open(); len(d.Health().Alarms) > 0 {
+			t.Errorf("%s: the next start raises %q", how, d.Health().Alarms)
 		}
 	}
 }
@@ -259,7 +287,12 @@ func TestAHoleCostsOnlyTheWritesThatLayInIt(t *testing.T) {
 	if !errors.Is(across, vfs.ErrDamaged) || before != nil || !errors.Is(d.putNote(199), vfs.ErrDamaged) {
 		t.Errorf("a scan of withheld documents got %v, and one of others %v", across, before)
 	}
-	d.putNotes(200, 201)
+	// The hole took some idempotency keys too, so a write that has one could be a repeat.
+	if err := d.putNote(200); api.CodeOf(err) != api.CodeKeysLost {
+		t.Errorf("a write with an unknown key got %v", err)
+	}
+	_, err = d.Write(notePut(200), "")
+	noError(t, err)
 
 	noError(t, d.Release(loss, true))
 	noError(t, d.Sync())
@@ -326,6 +359,103 @@ func TestLosingBothFilesOfTheLogIsCountedIfTheNodeHadStoppedCleanly(t *testing.T
 			}
 		}
 	}
+}
+
+// No write follows the last one, to show by a gap that it is gone.
+func TestTheLastWritesAreCountedIfAnythingSoundFollowsThem(t *testing.T) {
+	followers := map[string]func(*depot){
+		"a sync":              func(d *depot) { noError(t, d.Sync()) },
+		"the end of a repair": func(d *depot) { noError(t, d.Resume()) },
+	}
+	for name, follow := range followers {
+		d := newDepot(t, 1)
+		d.putNotes(0, 3)
+		noError(t, d.Sync())
+		files := []string{d.lastFile("log/"), d.lastFile(".mirror")}
+		written := func(name string) int { return len(bytes.TrimRight(d.contents(name), "\xff")) }
+		from := []int{written(files[0]), written(files[1])}
+		d.putNotes(3, 5)
+		to := []int{written(files[0]), written(files[1])}
+		follow(d)
+		for i, file := range files {
+			noError(t, d.disk.Zero(file, from[i], to[i]))
+		}
+		d.crash()
+		if loss := d.onlyLoss(); loss.Lost != 2 || loss.MaybeMore {
+			t.Errorf("after %s the loss is %+v", name, loss)
+		}
+	}
+}
+
+func TestAWritersIntroductionIsNoLostWrite(t *testing.T) {
+	d := newDepot(t, 1)
+	d.putNotes(0, 3)
+	noError(t, d.Close())
+	d.disk.Lose(d.lastFile("log/"))
+	d.disk.Lose(d.lastFile(".mirror"))
+	if d.open(); d.onlyLoss().Lost != 3 {
+		t.Errorf("the loss is %+v", d.onlyLoss())
+	}
+}
+
+func TestTheFirstSaveOfTheSuperblockMayBeCutShortTwice(t *testing.T) {
+	sound := newDepot(t, 1)
+	joiner := &depot{t: t, disk: sound.disk.Clone(), cfg: sound.cfg}
+	first := joiner.disk
+	for _, name := range first.Files() {
+		if partOf(name) != "snapshot" { // which it would fetch
+			first.Lose(name)
+		}
+	}
+	joiner.cfg.FS = first
+	joiner.open()
+	id, _ := sound.Epoch()
+	snap, err := joiner.Shelf().Open(id)
+	noError(t, err)
+	noError(t, joiner.Adopt(snap))
+	first.Lose("superblock.copy")
+	for n, reached := 1, true; reached; n++ {
+		d := &depot{t: t, disk: first.Clone(), cfg: sound.cfg}
+		d.cfg.FS = d.disk
+		d.disk.FailFrom(n)
+		_, _ = store.Open(t.Context(), d.cfg)
+		reached = d.disk.Failed()
+		if d.crash(); len(d.Health().Alarms) > 0 {
+			t.Fatalf("after a start that failed at step %d: %q", n, d.Health().Alarms)
+		}
+	}
+}
+
+func TestAWriteWhoseReceiptIsLostDoesNotLandAgain(t *testing.T) {
+	now := time.Unix(1, 0)
+	d := newDepot(t, 1, func(cfg *store.Config) { cfg.Now = func() time.Time { return now } })
+	sent := map[string][]api.Edit{
+		"put":       {{Op: api.Put, Key: "a", Doc: []byte(`{"v":1}`)}},
+		"patch":     {{Op: api.Patch, Key: "b", Doc: []byte(`{"v":1}`)}},
+		"increment": {{Op: api.Increment, Key: "c", Doc: []byte(`{"n":1}`)}},
+		"delete":    {{Op: api.Delete, Key: "d"}},
+	}
+	for key, edits := range sent {
+		_, err := d.Write(edits, key)
+		noError(t, err)
+	}
+	noError(t, d.Checkpoint(t.Context()))
+	d.disk.Lose(d.lastFile("receipts/"))
+	d.disk.Lose(d.lastFile("receipts/"))
+	for range 2 { // the second start finds no damage
+		d.crash()
+		before := d.Clock()
+		now = now.Add(receipt.Lifetime)
+		for key, edits := range sent {
+			if _, err := d.Write(edits, key); api.CodeOf(err) != api.CodeKeysLost || !before.Includes(d.Clock()) {
+				t.Errorf("a %s that was sent again got %v", key, err)
+			}
+		}
+		_, err := d.Write(notePut(0), "")
+		noError(t, err)
+	}
+	now = now.Add(time.Second)
+	d.putNotes(1, 2)
 }
 
 func TestARunningNodeThatLosesItsOwnWritesTakesANewWriter(t *testing.T) {

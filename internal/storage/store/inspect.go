@@ -70,7 +70,7 @@ func inspectOverlay(ctx context.Context, disk vfs.FS, saved *savedSuperblock) er
 	held := changes.View()
 	defer held.Close()
 	switch {
-	case found.Damaged || !held.Clock().Includes(saved.flushed):
+	case found.Damaged || saved.lacksTableList(found) || !held.Clock().Includes(saved.flushed):
 		return fmt.Errorf("a table, or the list of them, is missing or unreadable: %w", vfs.ErrDamaged)
 	case saved.behind == behindRepairing:
 		return fmt.Errorf("a repair has yet to fetch back what was %w", vfs.ErrDamaged)

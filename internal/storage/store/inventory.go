@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
 )
 
@@ -41,8 +42,14 @@ type inventory struct {
 	segments []listedSegment // oldest first
 	own      []ownFile       // oldest first
 	receipts []receipt.File
-	voted    bool // there has been a vote file
+	seen     byte // which of the files below there have been
 }
+
+// Nothing else would show that one of these files is gone.
+const (
+	seenVote = 1 << iota
+	seenTableList
+)
 
 func (inv *inventory) append(b []byte) []byte {
 	b = wire.AppendUvarint(b, inv.saves)
@@ -65,7 +72,7 @@ func (inv *inventory) append(b []byte) []byte {
 	for _, f := range inv.receipts {
 		b = wire.AppendUvarint(wire.AppendUvarint(b, f.Number), uint64(f.Checksum))
 	}
-	return wire.AppendBool(b, inv.voted)
+	return append(b, inv.seen)
 }
 
 func readInventory(r *wire.Reader) inventory {
@@ -79,7 +86,7 @@ func readInventory(r *wire.Reader) inventory {
 	for range r.Count(1) {
 		inv.receipts = append(inv.receipts, receipt.File{Number: r.Uvarint(), Checksum: uint32(r.Uvarint())})
 	}
-	inv.voted = r.Bool()
+	inv.seen = r.Byte()
 	return inv
 }
 
@@ -93,17 +100,24 @@ func (l lengths) append(b []byte) []byte {
 func readLengths(r *wire.Reader) lengths { return lengths{int64(r.Uvarint()), int64(r.Uvarint())} }
 
 func (inv *inventory) noteVote(disk vfs.FS) {
-	if !inv.voted {
-		_, err := vfs.SizeOf(disk, voteFile)
-		inv.voted = err == nil
+	if inv.seen&seenVote != 0 {
+		return
 	}
+	if _, err := vfs.SizeOf(disk, voteFile); err == nil {
+		inv.seen |= seenVote
+	}
+}
+
+// lacksTableList reports that the overlay's list of tables is gone, even if it named none.
+func (inv *inventory) lacksTableList(found overlay.Recovered) bool {
+	return found.LogPos == 0 && inv.seen&seenTableList != 0
 }
 
 // checkVote reports a vote file that is damaged, or that was there and is not.
 func (inv *inventory) checkVote(disk vfs.FS) error {
 	const anyVersion = 0 // the checksum is tested first, and the rest is not the store's business
 	_, err := vfs.Load(disk, voteFile, anyVersion)
-	if errors.Is(err, vfs.ErrVersion) || !inv.voted && !errors.Is(err, vfs.ErrDamaged) {
+	if errors.Is(err, vfs.ErrVersion) || inv.seen&seenVote == 0 && !errors.Is(err, vfs.ErrDamaged) {
 		return nil
 	}
 	return asDamage(err)

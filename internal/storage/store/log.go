@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -21,6 +22,10 @@ import (
 type segment struct {
 	number       uint64
 	main, mirror *wal.Log
+
+	// mu keeps a witness from coming between the two copies of a write.
+	mu      sync.Mutex
+	lastOwn clock.Dot // the last of this node's changes that was sent to the main file
 }
 
 // These index the names and the lengths of a segment's files.
@@ -56,7 +61,7 @@ func createSegment(disk vfs.FS, folder, number uint64) (*segment, error) {
 	if err != nil {
 		return nil, errors.Join(err, main.Close())
 	}
-	seg := &segment{number, main, mirror}
+	seg := &segment{number: number, main: main, mirror: mirror}
 	// A sync can succeed and yet leave the file unusable, if its marker could not be written.
 	if err := cmp.Or(main.Sync(), mirror.Sync(), main.Err(), mirror.Err()); err != nil {
 		_ = seg.close() // it would only repeat the error
@@ -67,20 +72,28 @@ func createSegment(disk vfs.FS, folder, number uint64) (*segment, error) {
 
 func (seg *segment) durable() lengths { return lengths{seg.main.Durable(), seg.mirror.Durable()} }
 
-func (seg *segment) close() error { return errors.Join(seg.main.Close(), seg.mirror.Close()) }
-
-// sync makes the main file durable, and has each file say how far the other is.
-func (seg *segment) sync() error {
-	if err := seg.main.Append(witnessRecord(seg.mirror.Durable())); err != nil {
-		return err
-	}
-	if err := seg.main.SyncWithMarker(); err != nil {
-		return err
-	}
-	return seg.mirror.Append(witnessRecord(seg.main.Durable()))
+func (seg *segment) close() error {
+	_ = seg.witness(seg.main, seg.mirror) // closing repeats any error
+	return errors.Join(seg.main.Close(), seg.mirror.Close())
 }
 
-// appendLocked writes a record without syncing it. The caller holds commitMu or applyMu.
+// witness has one file say how far the other is durable, and which of this node's writes
+// came last. Should damage take that write, the witness is left to count it by.
+func (seg *segment) witness(file, other *wal.Log) error {
+	seg.mu.Lock()
+	defer seg.mu.Unlock()
+	return file.Append(witnessRecord(other.Durable(), seg.lastOwn))
+}
+
+// sync ends each file with a witness, and makes it durable.
+func (seg *segment) sync() error {
+	if err := cmp.Or(seg.witness(seg.main, seg.mirror), seg.main.SyncWithMarker()); err != nil {
+		return err
+	}
+	return cmp.Or(seg.witness(seg.mirror, seg.main), seg.mirror.Sync())
+}
+
+// appendLocked writes a record of peers' changes without syncing it. The caller holds applyMu.
 func (s *Store) appendLocked(encoded []byte) error {
 	if failure := s.failed(); failure != nil {
 		return failure
@@ -97,20 +110,20 @@ func (s *Store) appendLocked(encoded []byte) error {
 // The main file goes first. Every peer's change that the writes saw was appended to it
 // before it showed, so that fsync covers them all. A record in the mirror is then proof
 // that the main file held it too, and all that it builds on.
-func (s *Store) logOwn(encoded []byte) error {
-	if err := s.appendLocked(encoded); err != nil {
-		return err
+func (s *Store) logOwn(rec *record) error {
+	if failure := s.failed(); failure != nil {
+		return failure
 	}
-	err := s.log.main.Sync()
-	if err == nil {
-		err = s.log.mirror.Append(encoded)
+	seg, encoded := s.log, rec.encode()
+	seg.mu.Lock()
+	defer seg.mu.Unlock()
+	seg.lastOwn = lastDot(rec.spans[len(rec.spans)-1])
+	for _, file := range []*wal.Log{seg.main, seg.mirror} {
+		if err := cmp.Or(file.Append(encoded), file.Sync()); err != nil {
+			return s.fail(seg.number, err)
+		}
 	}
-	if err == nil {
-		err = s.log.mirror.Sync()
-	}
-	if err != nil {
-		return s.fail(s.log.number, err)
-	}
+	s.unsynced.Store(true) // a witness is due
 	return nil
 }
 

@@ -54,6 +54,9 @@ type loss struct {
 // hole is a writer's changes from+1 through to.
 type hole struct{ from, to clock.Seq }
 
+// writes leaves out a writer's first change, which only says what node it belongs to.
+func (h hole) writes() uint64 { return uint64(h.to - min(max(h.from, 1), h.to)) }
+
 func (l *loss) append(b []byte) []byte {
 	b = clock.Dot{Writer: l.writer, Seq: l.last}.Append(b)
 	b = wire.AppendUint64(b, l.round)
@@ -104,9 +107,9 @@ func (s *Store) Losses() []Loss {
 		for _, span := range l.stranded {
 			out.Stranded += uint64(span.To - min(max(span.From, held), span.To))
 		}
-		out.Lost = uint64(max(l.last, held)-held) - out.Stranded
+		out.Lost = hole{held, l.last}.writes() - out.Stranded
 		for _, h := range l.filled {
-			out.Lost += uint64(min(h.to, held) - min(h.from, held))
+			out.Lost += hole{h.from, min(h.to, held)}.writes()
 		}
 		out.Releasable = len(l.stranded) > 0 && l.stranded[0].From <= held
 		all = append(all, out)

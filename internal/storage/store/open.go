@@ -136,8 +136,8 @@ func (s *Store) openReceipts() (err error) {
 // loseReceipts is for damage that may have taken every copy of some. See [stage.add].
 func (s *Store) loseReceipts(damage error) {
 	s.receipts.NoteLoss()
-	s.Raise(fmt.Sprintf("%v. For up to 15 minutes this node refuses increments with an Idempotency-Key that it does not know. "+
-		"Any other write from before this start may take effect twice if it is sent again", damage))
+	s.Raise(fmt.Sprintf("%v. For ten minutes this node refuses writes with an Idempotency-Key that it does not know, "+
+		"since they may have taken effect already. It takes writes that have no key", damage))
 }
 
 // openVote puts an empty file in place of a vote that has gone. Package compact would take

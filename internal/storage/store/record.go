@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/codec"
@@ -77,7 +78,8 @@ func readLogged(r *wire.Reader) (crdt.Span, error) {
 const (
 	// kindLabel starts every file, and names the data folder and the file.
 	kindLabel = 2
-	// kindWitness says how many bytes of the segment's other file were durable.
+	// kindWitness says how many bytes of the segment's other file were durable, and
+	// which of this node's writes came last.
 	kindWitness = 3
 )
 
@@ -95,8 +97,8 @@ func createLabelled(disk vfs.FS, folder uint64, name string) (*wal.Log, error) {
 	return file, nil
 }
 
-func witnessRecord(durable int64) []byte {
-	return wire.AppendUvarint([]byte{kindWitness}, uint64(durable))
+func witnessRecord(durable int64, lastOwn clock.Dot) []byte {
+	return lastOwn.Append(wire.AppendUvarint([]byte{kindWitness}, uint64(durable)))
 }
 
 // reading is what came of reading one file of records.
@@ -109,7 +111,9 @@ type reading struct {
 	misplaced, stray bool
 	// witnessed is the most that it says was durable in the segment's other file.
 	witnessed int64
-	// damagedAtEnd means that no record of this node's writes follows the last damage.
+	// lastOwn is the last of this node's changes that a record or a witness in it tells of.
+	lastOwn clock.Dot
+	// damagedAtEnd means that neither of those follows the last damage.
 	damagedAtEnd bool
 }
 
@@ -137,14 +141,15 @@ func readRecords(disk vfs.FS, folder *uint64, name string, each func(record) err
 			return r.Done()
 		case kindWitness:
 			found.witnessed = max(found.witnessed, int64(r.Uvarint()))
+			found.lastOwn, throughLastOwn = clock.ReadDot(r), records
 			return r.Done()
 		}
 		rec, err := decodeRecord(text)
 		if err != nil {
 			return err
 		}
-		if rec.own {
-			throughLastOwn = records
+		if rec.own && len(rec.spans) > 0 {
+			found.lastOwn, throughLastOwn = lastDot(rec.spans[len(rec.spans)-1]), records
 		}
 		return each(rec)
 	})

@@ -51,6 +51,8 @@ func (s *Store) recover(tables overlay.Recovered) error {
 	if overlayDamaged {
 		s.Raise("part of the overlay was damaged on disk; it will be fetched from peers. Check this depot's disk")
 		s.files.flushed = nil
+	} else if s.files.lacksTableList(tables) {
+		s.damageAlarm("the overlay's list of tables", vfs.ErrDamaged)
 	}
 	switch {
 	case logDamaged:
@@ -144,18 +146,24 @@ func (s *Store) replayLog(r *recovery, floor clock.Vector) (damaged bool, err er
 			return false, err
 		}
 
+		mainIncomplete := found.files[mainFile].incomplete(found.durable[mainFile])
+		mirrorIncomplete := found.files[mirrorFile].incomplete(found.durable[mirrorFile])
 		r.made.Raise(listed.last)
-		if found.mayLackLastWrites() && !listed.closed {
+		if mirrorIncomplete { // or else a write that it lacks was never acknowledged
+			r.made.Raise(found.files[mainFile].lastOwn)
+			r.made.Raise(found.files[mirrorFile].lastOwn)
+		}
+		unsure := found.mayLackLastWrites() && !listed.closed
+		if unsure {
 			r.unsure[found.writer()] = true
 		}
 		if damage := found.damage(); damage != nil {
 			s.damageAlarm("the log", damage)
 		}
-		mainIncomplete := found.files[mainFile].incomplete(found.durable[mainFile])
 		damaged = damaged || mainIncomplete
 		leavesHole := len(r.waiting) > waiting
-		if mainIncomplete && (leavesHole || found.files[mirrorFile].incomplete(found.durable[mirrorFile])) {
-			s.loseReceipts(errors.New("both files of the log are damaged"))
+		if unsure || mainIncomplete && (mirrorIncomplete || leavesHole || found.lacks(found.files[mainFile].lastOwn)) {
+			s.loseReceipts(errors.New("the log is damaged, and neither of its files is sure to have every write"))
 		}
 	}
 	s.files.segments = segments
@@ -236,9 +244,14 @@ func (c *segmentContents) mayLackLastWrites() bool {
 	var lost, doubtful [2]bool
 	for i, f := range c.files {
 		lost[i] = f.endLost(c.durable[i]) || f.damagedAtEnd
-		doubtful[i] = lost[i] || f.Torn
+		doubtful[i] = lost[i] || f.TornRecord
 	}
 	return lost[mainFile] && doubtful[mirrorFile] || lost[mirrorFile] && doubtful[mainFile]
+}
+
+// lacks reports that neither file has the write that ends with a change.
+func (c *segmentContents) lacks(last clock.Dot) bool {
+	return last.Seq > 0 && !slices.ContainsFunc(c.own, func(span crdt.Span) bool { return lastDot(span) == last })
 }
 
 // writer is the one that was writing when the segment ended.

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
 // Verify reads all that the store has on disk. Damage to the snapshot or the overlay
@@ -76,8 +78,21 @@ func (s *Store) verifyOwnFile(i int) (exists bool, err error) {
 // and swapping to it again, and the overlay by [Store.DropDamage].
 func (s *Store) Damage() (snapshot, overlay bool) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.shown.manifest != nil && (s.snapshot == nil || s.snapshot.Damaged()), s.overlay.Damaged()
+	snap, hasEpoch := s.snapshot, s.shown.manifest != nil
+	s.mu.Unlock()
+	return hasEpoch && (snap == nil || s.noticeDamage(snap)), s.overlay.Damaged()
+}
+
+// noticeDamage raises an alarm if a read of the snapshot has met damage. The repair
+// may take only a moment, and the disk is still suspect after it.
+func (s *Store) noticeDamage(snap *snapshot.Snapshot) bool {
+	if !snap.Damaged() {
+		return false
+	}
+	if s.snapshotAlarmed.CompareAndSwap(false, true) {
+		s.damageAlarm("the snapshot", fmt.Errorf("epoch %s is %w", snap.ID(), vfs.ErrDamaged))
+	}
+	return true
 }
 
 // DropDamage cuts the overlay back to a sound point, and restores this node's
@@ -169,7 +184,7 @@ func (s *Store) Resume() error {
 	if failure := s.Health().Failure; failure != nil {
 		return failure
 	}
-	if err := s.log.main.Sync(); err != nil {
+	if err := s.log.sync(); err != nil {
 		return s.fail(s.log.number, err)
 	}
 	return s.amendSuperblock(func(b *superblock) {

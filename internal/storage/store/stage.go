@@ -61,10 +61,9 @@ func (st *stage) Covers(d clock.Dot) bool {
 	return d.Writer == st.store.cfg.Writer || st.view.Overlay.Covers(d)
 }
 
-// errKeysLost refuses an increment that may have counted already. Other writes are taken: to
-// repeat one sets the same values, and to refuse them all would stop the depot. See journal 68.
-var errKeysLost = api.Errorf(api.CodeRepairing, "damage has taken some of this node's idempotency keys, so it cannot tell whether this increment has counted. "+
-	"If it is a new one, send it without a key, or again in 15 minutes")
+// errKeysLost refuses a write that may have taken effect already. See journal 106.
+var errKeysLost = api.Errorf(api.CodeKeysLost, "damage has taken some of this node's idempotency keys, so for ten minutes it cannot tell whether a write is a repeat. "+
+	"If this one has never been sent before, send it without a key. Otherwise read the document to see whether it took effect")
 
 // add stages all of a write, or leaves no trace of it.
 func (st *stage) add(w *write) error {
@@ -90,7 +89,7 @@ func (st *stage) add(w *write) error {
 			w.receipt.Change, w.receipt.Version = earlier.Change, earlier.Version
 			return nil
 		}
-		if w.increments && st.store.receipts.Incomplete() {
+		if st.store.receipts.Incomplete() {
 			return errKeysLost
 		}
 		if st.store.receipts.Full() {

@@ -110,6 +110,8 @@ type Store struct {
 
 	unsynced atomic.Bool // the log has grown since [Store.Sync]
 	renewDue atomic.Bool // a damaged file waits for a checkpoint to replace it
+	// snapshotAlarmed means that an alarm has been raised about the present snapshot.
+	snapshotAlarmed atomic.Bool
 
 	mu       sync.Mutex
 	shown    superblock

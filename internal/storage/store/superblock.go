@@ -132,7 +132,8 @@ func loadSuperblock(disk vfs.FS, node string) (s savedSuperblock, damage, err er
 	case firstErr != nil:
 		return second, asDamage(firstErr), nil
 	case errors.Is(secondErr, fs.ErrNotExist) && first.saves == 1:
-		return first, nil, nil // a crash came between the two files of the very first save
+		first.saves = 0 // a crash came between the two files of the very first save, and may do so again
+		return first, nil, nil
 	case secondErr != nil:
 		return first, asDamage(secondErr), nil
 	}

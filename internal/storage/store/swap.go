@@ -84,8 +84,10 @@ func (s *Store) Swap(snap *snapshot.Snapshot) (pause time.Duration) {
 	s.recent.Clear()
 	s.oversized.Reset(snap.Manifest().Oversized)
 	if old != nil {
+		s.noticeDamage(old)
 		old.Close()
 	}
+	s.snapshotAlarmed.Store(false)
 	return pause
 }
 

@@ -35,8 +35,6 @@ type write struct {
 	system  bool
 	claims  bool // it has a condition, or settles a quarantine entry
 	closes  bool // see [Store.CloseTotals]
-	// increments says that to repeat it would count twice.
-	increments bool
 	// withdraws is set if it withdraws beaten values, and does nothing else.
 	withdraws *withdrawal
 
@@ -123,7 +121,6 @@ func (w *write) edit(e *api.Edit) error {
 	conditional := e.IfMatch != "" || e.IfAbsent
 	edit.Claim = conditional
 	w.claims = w.claims || conditional
-	w.increments = w.increments || op == crdt.Increment
 	if edit.TTL, err = e.TTL.Millis(e.Op); err != nil {
 		return err
 	}

@@ -28,6 +28,8 @@ type Result struct {
 	// padding, or else the file's length. A file cannot show that it has been cut
 	// short, but a caller that knows how much was durable can tell from this.
 	End int64
+	// TornRecord means that the torn tail is long enough to have been a record, and not just a sync marker.
+	TornRecord bool
 	// LastDamageAt is how many records came before the last damage, if there was any.
 	LastDamageAt int
 }
@@ -78,6 +80,7 @@ func Read(fs vfs.FS, name string, each func(record string) error) (Result, error
 			result.LastDamageAt = records
 		default:
 			result.Torn = len(unpadded(file)) > offset
+			result.TornRecord = len(unpadded(file)) > offset+headerBytes
 			result.End = int64(offset)
 			return result, nil
 		}
