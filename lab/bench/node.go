@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -151,23 +152,28 @@ func tail(path string) string {
 	return text[max(0, len(text)-most):]
 }
 
-// saveProfiles keeps what the node spends its processor and memory on during the return.
+// saveProfiles keeps what the node spends its processor and memory on during the return,
+// and traces of what its goroutines wait for.
 func (d *depot) saveProfiles() {
-	for _, p := range []struct{ path, suffix string }{
-		{"/debug/pprof/profile?seconds=20", ".cpu.pprof"},
-		{"/debug/pprof/heap", ".heap.pprof"},
-		{"/metrics", ".metrics"},
-		{"/debug/pprof/profile?seconds=20", ".later.cpu.pprof"},
-	} {
-		err := d.get(d.observer.ctx, p.path, func(body io.Reader) error {
-			data, err := io.ReadAll(body)
-			if err != nil {
-				return err
-			}
-			return os.WriteFile(d.outFile(p.suffix), data, 0o644)
-		})
-		if err != nil && d.observer.ctx.Err() == nil {
-			fmt.Fprintf(d.Progress, "%s: no %s: %v\n", nameOf(d.index), p.path, err)
+	for _, when := range []string{"", ".later"} {
+		var tracing sync.WaitGroup
+		tracing.Go(func() { d.saveProfile("/debug/pprof/trace?seconds=20", when+".trace") })
+		d.saveProfile("/debug/pprof/profile?seconds=20", when+".cpu.pprof")
+		tracing.Wait()
+		d.saveProfile("/debug/pprof/heap", when+".heap.pprof")
+		d.saveProfile("/metrics", when+".metrics")
+	}
+}
+
+func (d *depot) saveProfile(path, suffix string) {
+	err := d.get(d.observer.ctx, path, func(body io.Reader) error {
+		data, err := io.ReadAll(body)
+		if err != nil {
+			return err
 		}
+		return os.WriteFile(d.outFile(suffix), data, 0o644)
+	})
+	if err != nil && d.observer.ctx.Err() == nil {
+		fmt.Fprintf(d.Progress, "%s: no %s: %v\n", nameOf(d.index), path, err)
 	}
 }
