@@ -71,12 +71,15 @@ func (m *Mesh) pace() pace {
 	}
 	period := hops * 2 * heartbeatEvery
 	onTheWire := hops * 3 * min(m.roundTrip, maxLeaseRoundTrip)
-	return pace{period: period, duration: min(leaseMargin+2*period+onTheWire, maxLease)}
+	return pace{period: period, duration: leaseMargin + 2*period + onTheWire}
 }
 
 func (q *lease) soleVoter() bool { return len(q.voters) == 1 && q.own == 0 }
 
-func (q *lease) holds(now time.Time) bool { return now.Before(q.until) || q.soleVoter() }
+// holds does not go by proofs alone, since one may be made after a cut from signatures made before it.
+func (q *lease) holds(now time.Time) bool {
+	return now.Before(q.until) && now.Sub(q.heardSince) < maxLease || q.soleVoter()
+}
 
 // setVoters starts a round among new voters. The old proof runs its course,
 // which covers the time that the others take to change lists too.

@@ -4,13 +4,28 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
-// Among 600 real nodes, one that was cut off while its link was full called itself current for 31 s.
-func TestALeaseEndsWithinThirtySecondsHoweverLargeAndSlowTheSwarm(t *testing.T) {
-	m := &Mesh{roundTrip: maxRoundTrip, lease: lease{voters: make([]epoch.Voter, 1000)}}
-	if p := m.pace(); p.duration >= 30*time.Second {
-		t.Errorf("a lease lasts %v", p.duration)
+// Full links stretch a lease. And a large minority can prove a round after the cut, from
+// signatures made before it, and then take seconds to pass the proof round.
+func TestNodesThatAreCutOffKnowItWithinThirtySecondsHoweverSlowTheLinks(t *testing.T) {
+	const size = 60
+	for seed := range uint64(3) {
+		s := newSwarm(t, seed, size, simnet.Path{Delay: 1500 * time.Millisecond})
+		s.start()
+		s.Run(2*time.Minute + time.Duration(seed)*time.Second)
+		if n := count(s.Members, inMajority); n != size {
+			t.Fatalf("seed %d: only %d have a majority before the cut", seed, n)
+		}
+		var sides [2][]*simnet.Node
+		for i, n := range s.Members {
+			sides[i/(size/2)] = append(sides[i/(size/2)], n.Node)
+		}
+		s.Partition(sides[0], sides[1])
+		s.Run(30 * time.Second)
+		if n := count(s.Members, inMajority); n > 0 {
+			t.Errorf("seed %d: %d still believe in a majority", seed, n)
+		}
 	}
 }

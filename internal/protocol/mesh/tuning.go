@@ -96,8 +96,8 @@ const (
 	// maxLeaseRoundTrip bounds how long a node that is cut off can call itself current. An
 	// estimate beyond it more likely comes from a burst of heartbeats that a cut held up.
 	maxLeaseRoundTrip = 2 * time.Second
-	// maxLease does the same in a large swarm, where a full link's round trip is counted for every hop.
-	maxLease = 27 * time.Second
+	// maxLease bounds it outright: no lease outlasts the last word from a majority by more than this.
+	maxLease = 28 * time.Second
 	// wallClockEvery is how often a heartbeat carries the time of day.
 	wallClockEvery = 5 * time.Second
 )
