@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -23,6 +24,8 @@ import (
 const (
 	beaconPrefix = "beacon/"
 	twinSuffix   = "/twin"
+	// beaconsPerPage is how many depots' beacons one request reads.
+	beaconsPerPage = 50
 )
 
 func beaconKey(depot int) string { return fmt.Sprintf("%s%04d", beaconPrefix, depot) }
@@ -36,7 +39,13 @@ func (s *Scenario) poll() time.Duration {
 	return 200 * time.Millisecond
 }
 
-// A sighting is what one scan of the beacons showed.
+// awaited is how many marks of which depots a node is to show.
+type awaited struct {
+	depots []int
+	marks  int
+}
+
+// A sighting is what the beacons have shown, as of one poll.
 type sighting struct {
 	at    time.Time
 	epoch uint64
@@ -96,6 +105,7 @@ func (d *depot) settle() {
 // awaitSeen waits until the node has reached an epoch, and shows all the marks
 // of some depots. It returns when that was first seen.
 func (d *depot) awaitSeen(depots []int, epoch uint64) (at time.Time, err error) {
+	d.note(func(*Record) { d.awaited = awaited{depots, d.marks} })
 	err = d.await(func() error {
 		seen := d.lastSeen()
 		at = seen.at
@@ -110,36 +120,69 @@ func (d *depot) awaitSeen(depots []int, epoch uint64) (at time.Time, err error) 
 	return at, err
 }
 
-// observe keeps reading the beacons.
+// observe keeps reading the beacons. In a large swarm, reading them all each time would be
+// several times the workload's own reads. So each poll takes one page in turn, and then
+// goes on from the first depot whose marks are awaited, for as long as it finds them.
 func (d *depot) observe() {
+	pages := (d.Spec.Depots + beaconsPerPage - 1) / beaconsPerPage
+	turn := d.index
+	var seen sighting
+	var seenIn *process
 	d.every(d.observer.ctx, d.poll(), func() {
 		began := time.Now()
-		seen := sighting{marks: make([]int, d.Spec.Depots)}
-		written := make([]int64, d.Spec.Depots)
-		err := d.scan(d.observer.ctx, beaconPrefix, func(page api.Page, _ readStart) {
-			if seen.epoch == 0 {
-				seen.epoch = page.Epoch.Number
-			}
-			d.readBeacons(page.Docs, seen.marks, written)
-		})
-		if err != nil {
-			d.refused(began, err)
-			return
+		marks := make([]int, d.Spec.Depots)
+		if p := d.process.Load(); p == seenIn { // a node that has restarted must show them again
+			copy(marks, seen.marks)
+		} else {
+			seenIn = p
 		}
-		seen.at = time.Now()
-
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		measuresLag := d.staysUp(d.index) && d.record.SilentMs == 0
-		for other, ms := range written {
-			if measuresLag && other != d.index && d.staysUp(other) && ms > 0 {
-				lag := seen.at.Sub(time.UnixMilli(ms))
-				d.record.Waits[d.phase][Lag].add(lag)
-				seen.worstLag = max(seen.worstLag, lag)
+		seen = sighting{marks: marks}
+		var awaited awaited
+		d.note(func(*Record) { awaited = d.awaited })
+		turn++
+		read := make([]bool, pages)
+		for page := turn % pages; !read[page]; {
+			read[page] = true
+			if err := d.readBeaconPage(page, page == turn%pages, &seen); err != nil {
+				d.refused(began, err)
+				return
+			}
+			if depot := seen.lacks(awaited.depots, awaited.marks); depot >= 0 {
+				page = depot / beaconsPerPage
 			}
 		}
-		d.seen = seen
+		d.note(func(*Record) { d.seen = seen })
 	})
+}
+
+// readBeaconPage brings a sighting up to date. Only a page that is read in its turn is a fair sample of the lag.
+func (d *depot) readBeaconPage(number int, inTurn bool, seen *sighting) error {
+	first := number * beaconsPerPage
+	query := api.Query{Prefix: beaconPrefix, Limit: 2 * beaconsPerPage}
+	if first > 0 {
+		query.After = beaconKey(first-1) + twinSuffix
+	}
+	page, _, err := d.page(d.observer.ctx, query)
+	if err != nil {
+		return err
+	}
+	seen.at = time.Now()
+	seen.epoch = cmp.Or(seen.epoch, page.Epoch.Number)
+	clear(seen.marks[first:min(first+beaconsPerPage, len(seen.marks))])
+	written := make([]int64, d.Spec.Depots)
+	d.readBeacons(page.Docs, seen.marks, written)
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	measuresLag := inTurn && d.staysUp(d.index) && d.record.SilentMs == 0
+	for other, ms := range written {
+		if measuresLag && other != d.index && d.staysUp(other) && ms > 0 {
+			lag := seen.at.Sub(time.UnixMilli(ms))
+			d.record.Waits[d.phase][Lag].add(lag)
+			seen.worstLag = max(seen.worstLag, lag)
+		}
+	}
+	return nil
 }
 
 // readBeacons notes each depot's count of marks, and the time that it last wrote.

@@ -54,6 +54,7 @@ type depot struct {
 	phase    Phase
 	record   *Record
 	seen     sighting
+	awaited  awaited
 	epoch    uint64     // the newest that any read has come from
 	cutOffAt time.Time  // when it lost its majority; zero while it has one
 	held     []*Booking // oldest first
