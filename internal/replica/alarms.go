@@ -61,7 +61,7 @@ func (r *Replica) clockAlarm() string {
 	if offset < 0 {
 		direction = "behind"
 	}
-	return fmt.Sprintf("this node's clock is %v %s its neighbours', so while it has fewer than two of them, the wrong one of "+
+	return fmt.Sprintf("this node's clock is %v %s its neighbours', so if it restarts out of touch, the wrong one of "+
 		"two concurrent writes may win, and documents may expire at the wrong time. Check the time service here, or at the neighbour if there is only one", offset.Abs().Round(time.Second), direction)
 }
 

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/replica/watch"
 )
 
 func TestAWrongClockDoesNotDecideWhenDocumentsExpire(t *testing.T) {
@@ -36,5 +38,92 @@ func TestAWrongClockDoesNotDecideWhenDocumentsExpire(t *testing.T) {
 			}
 			a.world.Run(20 * time.Second)
 		}
+	}
+}
+
+// checkTime requires that the depot goes by the true time, less at most so much.
+func (d *depot) checkTime(when string, behind time.Duration) {
+	d.t.Helper()
+	if off := d.TimeOfDay().Sub(d.node.Now()); off > time.Second || off < -behind {
+		d.t.Errorf("%s, with its clock off by %v, it goes by a time that is off by %v", when, d.skew, off)
+	}
+}
+
+func TestADepotThatIsCutOffRemembersTheTime(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		c := newSwarm(t, "a", "b", "c")[2]
+		c.skew = skew
+		c.world.Run(10 * time.Second)
+		c.world.Isolate(c.node)
+		c.world.Run(10 * time.Minute)
+		c.checkTime("cut off", time.Second)
+		c.skew = 0
+		c.checkTime("cut off", time.Second)
+		c.skew = -24 * time.Hour
+		c.checkTime("cut off", time.Second)
+	}
+}
+
+// A machine's steady clock stands still while it sleeps, and its wall clock does not.
+func TestADepotThatIsCutOffBelievesThatItHasSlept(t *testing.T) {
+	c := newSwarm(t, "a", "b", "c")[2]
+	c.world.Run(10 * time.Second)
+	c.world.Isolate(c.node)
+	c.world.Run(time.Minute)
+	c.skew = time.Hour
+	if got, want := c.TimeOfDay(), c.node.Now().Add(time.Hour); !got.Equal(want) {
+		t.Errorf("it goes by %v, not %v", got, want)
+	}
+}
+
+func TestADepotThatStartsAloneKnowsThatItsEpochIsPast(t *testing.T) {
+	c := newSwarm(t, "a", "b", "c")[2]
+	c.world.Run(time.Minute)
+	c.world.Isolate(c.node)
+	c.node.Crash()
+	c.skew = -50 * 365 * 24 * time.Hour
+	c.start()
+	c.world.Run(time.Hour)
+	c.checkTime("restarted alone", 2*time.Minute)
+}
+
+func TestADepotWithOneHubGoesByItOnlyIfOthersAgree(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		for wrong := range 2 {
+			s := newSwarm(t, "hub", "b", "c", "d")
+			for _, d := range s[1:] {
+				d.node.Crash()
+			}
+			s[wrong].skew = skew
+			for _, d := range s[1:] {
+				d.node.DialOnly = true
+				d.start()
+			}
+			awaitCurrent(s...)
+			s[0].world.Run(15 * time.Second)
+			for _, d := range s {
+				d.checkTime("in a star", time.Second)
+			}
+		}
+	}
+}
+
+func TestWatchersHearOfExpiryWhileANodeWaitsToSwap(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, c := s[0], s[2]
+	c.cfg.Hub = watch.NewHub()
+	c.foldTakes, c.busyFor = time.Minute, 3*time.Second
+	a.compactNow()
+	c.await("it is about to swap", c.nearSwap)
+	_, err := c.Front().Write(t.Context(), []api.Edit{{Op: api.Put, Key: "hold", Doc: []byte(`{}`), TTL: "100ms"}}, "")
+	must(t, err)
+	watcher, _, err := c.cfg.Hub.Subscribe("", "")
+	must(t, err)
+	c.await("the watcher hears", func() bool {
+		event, _ := watcher.Poll()
+		return slices.Contains(event.Keys, "hold") || event.Type == api.EventReset
+	})
+	if c.calm() {
+		t.Error("it heard nothing until the node had caught up")
 	}
 }

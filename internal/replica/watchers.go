@@ -126,7 +126,7 @@ func (r *Replica) tendDeadlines() {
 		return
 	}
 	hub.Tick(r.TimeOfDay().UnixMilli())
-	if r.manifest == nil || !r.deadlineSearch.ready(r) || !r.calm() {
+	if r.manifest == nil || !r.deadlineSearch.ready(r) {
 		return
 	}
 	from, due := hub.BeginSearch()
@@ -145,6 +145,7 @@ func (r *Replica) tendDeadlines() {
 			}
 		})
 	}, func(err error) {
+		hub.EndSearch()
 		if err != nil {
 			hub.Reset()
 		}

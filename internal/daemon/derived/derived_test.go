@@ -447,7 +447,9 @@ func TestExpiryReachesTheFeedAndTheIndex(t *testing.T) {
 		}
 		nodetest.Eventually(t, "the hold expires", func() bool { return len(d.scan()) == 0 })
 		d.checkQueries(false)
-		nodetest.Eventually(t, "the feed reports it", func() bool { d.pull(); return len(d.copy) == 0 })
+		if d.pull(); len(d.copy) != 0 {
+			t.Errorf("the feed has no more to say, yet leaves %v", d.copy)
+		}
 	}
 }
 

@@ -220,14 +220,14 @@ func (f *feed) serve(ctx context.Context, since *cursor, limit int) (api.Changes
 
 // catchUp does a step, and reports whether every row is now as v shows it.
 func (f *feed) catchUp(ctx context.Context, v *view.View) (level bool, err error) {
-	f.cfg.Front.Watch().Expire(v.Now) // the loop would, but only at its next tick
+	expired := f.cfg.Front.Watch().Expire(v.Now) // the loop would, but only at its next tick
 	if err := f.step(ctx, v, f.commit); err != nil {
 		return false, err
 	}
 	published := f.awaitPublished(v)
 	f.mu.Lock()
 	f.collect()
-	nearly := published && f.audit.state == auditNone && len(f.queue) == 0 && len(f.named) <= api.MaxPageLimit
+	nearly := published && expired && f.audit.state == auditNone && len(f.queue) == 0 && len(f.named) <= api.MaxPageLimit
 	var late []string
 	if nearly {
 		late = f.pending()

@@ -56,6 +56,7 @@ type link struct {
 	askedToMove   bool // it is crowded, and would like this node to leave
 	heardMajority time.Time
 	timeOfDay     time.Time     // on its wall clock, when this node started
+	clockRight    bool          // its own neighbours bore that out
 	heartbeatSent time.Duration // on its clock, of the last heartbeat
 	heartbeatAt   time.Time     // when that came
 
@@ -224,6 +225,7 @@ func (m *Mesh) sendHeartbeat(l *link, now time.Time) {
 	}
 	if !now.Before(l.nextWallClock) {
 		h.wallClock = m.cfg.Wall()
+		h.clockRight = m.cfg.ClockRight != nil && m.cfg.ClockRight()
 		l.nextWallClock = now.Add(wallClockEvery)
 	}
 	hasTheseSignatures := l.sentSignatures == m.lease.revision
@@ -254,6 +256,7 @@ func (m *Mesh) onHeartbeat(l *link, h *heartbeat, now time.Time) {
 	}
 	if !h.wallClock.IsZero() && now.Sub(notBefore) <= maxRoundTrip {
 		l.timeOfDay = h.wallClock.Add(now.Sub(notBefore)/2 - now.Sub(m.started))
+		l.clockRight = h.clockRight
 	}
 	m.renewLease(l, h.lease, notBefore, now)
 }

@@ -61,7 +61,9 @@ type Config struct {
 	// Wall reads the time of day, which is only ever compared with the neighbours'.
 	// If it is nil, the host's clock stands in.
 	Wall func() time.Time
-	Log  *slog.Logger
+	// ClockRight, if not nil, reports whether the neighbours bear that clock out. They are told.
+	ClockRight func() bool
+	Log        *slog.Logger
 }
 
 // Member is a depot on the swarm's durable roster.
@@ -109,6 +111,8 @@ type Neighbour struct {
 	// ClockOffset is the neighbour's time of day less this node's. It is good to about
 	// a round trip, and zero until the first heartbeat.
 	ClockOffset time.Duration
+	// ClockKnown says that there has been a reading, and ClockRight that the neighbour's own neighbours bore it out.
+	ClockKnown, ClockRight bool
 }
 
 // Observer is told about neighbours. It may call the Mesh back.
@@ -254,6 +258,7 @@ func (m *Mesh) Neighbours() []Neighbour {
 		list[i] = l.describe()
 		if !l.timeOfDay.IsZero() {
 			list[i].ClockOffset = l.timeOfDay.Sub(started)
+			list[i].ClockKnown, list[i].ClockRight = true, l.clockRight
 		}
 	}
 	return list

@@ -157,6 +157,7 @@ type heartbeat struct {
 	sent       time.Duration // the sender's steady clock
 	echo       time.Duration // the receiver's last sent, plus how long it was held; 0 if none
 	wallClock  time.Time     // the sender's time of day; zero in most
+	clockRight bool          // with that: the sender's own neighbours bear its clock out
 	degree     int           // how many neighbours the sender has
 	hasSurplus bool          // it has more links to hubs than it wants
 	pleaseMove bool          // it is crowded, and would like the receiver to leave
@@ -170,6 +171,7 @@ const (
 	flagPleaseMove
 	flagWallClock
 	flagHeardMajority
+	flagClockRight
 	allFlags = 1<<iota - 1
 )
 
@@ -182,7 +184,7 @@ func flagIf(set bool, flag byte) byte {
 
 func (h *heartbeat) appendTo(b []byte) []byte {
 	flags := flagIf(h.hasSurplus, flagSurplus) | flagIf(h.pleaseMove, flagPleaseMove) |
-		flagIf(!h.wallClock.IsZero(), flagWallClock) | flagIf(h.lease.heardMajority, flagHeardMajority)
+		flagIf(!h.wallClock.IsZero(), flagWallClock) | flagIf(h.lease.heardMajority, flagHeardMajority) | flagIf(h.clockRight, flagClockRight)
 	b = append(b, kindHeartbeat, flags)
 	b = appendDuration(b, h.sent, time.Millisecond)
 	b = appendDuration(b, h.echo, time.Millisecond)
@@ -210,6 +212,7 @@ func readHeartbeat(r *wire.Reader) *heartbeat {
 	h := &heartbeat{
 		hasSurplus: flags&flagSurplus != 0,
 		pleaseMove: flags&flagPleaseMove != 0,
+		clockRight: flags&flagClockRight != 0,
 		sent:       readDuration(r, time.Millisecond),
 		echo:       readDuration(r, time.Millisecond),
 		degree:     int(min(r.Uvarint(), maxDepots)),

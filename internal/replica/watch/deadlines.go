@@ -24,6 +24,7 @@ type deadlines struct {
 	// knownUntil says that the queue lacks no deadline before it. Once the clock
 	// gets there, the store must be searched for those that follow.
 	knownUntil int64
+	searching  bool  // those from before knownUntil are still being looked for
 	now        int64 // as last given to Tick
 	// latest is the furthest that the clock has been. A document whose deadline lies
 	// between now and latest had expired, and is back because the clock was put back.
@@ -88,8 +89,9 @@ func (d *deadlines) halve() {
 	d.queue = slices.Delete(d.queue, half, len(d.queue))
 }
 
-// Expire publishes the keys whose deadlines are not after now.
-func (h *Hub) Expire(now int64) {
+// Expire publishes the keys whose deadlines are not after now. It reports whether that
+// was all of them. Otherwise the rest follow when a search has found them.
+func (h *Hub) Expire(now int64) (all bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	d := &h.deadlines
@@ -98,6 +100,7 @@ func (h *Hub) Expire(now int64) {
 		d.bytes -= due.bytes()
 		h.publish(due.key, AllFields)
 	}
+	return !d.searching && now < d.knownUntil
 }
 
 // Tick is [Hub.Expire] for the node's loop, which must call it often with the wall clock.
@@ -119,7 +122,7 @@ func (h *Hub) Tick(now int64) {
 
 // BeginSearch reports whether the store must be searched for deadlines. If so, the caller
 // must then take a view, and give [Hub.ExpiresAt] all of its deadlines from that time on.
-// If it cannot, it must call Reset.
+// It must then call EndSearch, and also Reset if it could not.
 func (h *Hub) BeginSearch() (from int64, due bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -128,6 +131,13 @@ func (h *Hub) BeginSearch() (from int64, due bool) {
 		return 0, false
 	}
 	from = d.knownUntil
-	d.knownUntil = math.MaxInt64
+	d.knownUntil, d.searching = math.MaxInt64, true
 	return from, true
+}
+
+// EndSearch reports that the search is over.
+func (h *Hub) EndSearch() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.deadlines.searching = false
 }

@@ -315,6 +315,7 @@ func (c *clockwork) tick(now int64) (keys []string) {
 				c.ExpiresAt(key, at)
 			}
 		}
+		c.EndSearch()
 	}
 	for event, ok := c.watcher.Poll(); ok; event, ok = c.watcher.Poll() {
 		keys = append(keys, event.Keys...)
