@@ -91,13 +91,13 @@ These verdicts are for those eleven runs and their stories.
    quarantined as `lost-claim`, and the claim on the crane stands. The brief says that such a batch "stands or is quarantined whole, its plain edits included", and also that "other races are settled document by document".
    The merge follows the second sentence, and this check the first. Ten of the eleven runs met it. **Fixed:** see [entry 97](97-a-batch-and-a-creation-that-loses.md).
 2. **A write with no `ttl` can expire with its document, unlisted.** If it was made before a deadline that it had not seen, it expires like any earlier edit. That also happened once to a document that was created again after
-   a conditional delete, when the delete later lost its claim. The checker excuses the first case, and reported the second.
-3. **A quarantine entry may give the wrong reason.** A late write with a `ttl` is `expired` though its document was deleted, and a lost claim may be `deleted`. The values are right.
+   a conditional delete, when the delete later lost its claim. The checker excuses the first case, and reported the second. *Fixed: see [entry 100](100-what-expiry-may-take.md).*
+3. **A quarantine entry may give the wrong reason.** A late write with a `ttl` is `expired` though its document was deleted, and a lost claim may be `deleted`. The values are right. *Fixed: see [entry 100](100-what-expiry-may-take.md#reasons).*
 4. **Superseded values are in one file until they are copied,** which takes about a minute on a depot that is in touch. One flipped bit can then cost all that were listed together, with an alarm.
 5. **The change feed answers 507 while the disk is full.** Its cursors stay good.
 6. **Some damage that costs nothing raises no alarm.** It was seen in the last records of the second copy of a node's own writes, in one small pack, in an empty list of overlay tables, and in LevelDB's manifest and count of commits.
    **Fixed** wherever damage can be told from a crash: see [entry 106](106-a-repeat-after-the-keys-are-lost.md#damage-that-costs-nothing).
-7. **A node with fewer than two neighbours has only its own clock.** If that is wrong, so are the deadlines that it writes.
+7. **A node with fewer than two neighbours has only its own clock.** If that is wrong, so are the deadlines that it writes. *Fixed wherever the node has met anybody to ask: see [entry 100](100-what-expiry-may-take.md#clocks).*
 
 The last mistake in the checker was left uncorrected. It reported increments that showed again after a set had replaced them. A later set had not been shown them, as they were waiting, so the brief adds them to it.
 

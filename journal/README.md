@@ -165,3 +165,4 @@ Some numbers were never used.
 | 103 | [The memory of an oversized document](103-oversized-documents.md) | what a merge past the size limit costs, and its alarm | in use |
 | 97 | [A batch, and a creation that loses](97-a-batch-and-a-creation-that-loses.md) | the last way in which a batch could lose in part | in use |
 | 106 | [A repeat after the keys are lost](106-a-repeat-after-the-keys-are-lost.md) | refusing possible repeats after damage, and three faults in alarms | in use |
+| 100 | [What expiry may take](100-what-expiry-may-take.md) | a write that raced a deadline is listed; clocks of depots that are alone | in use |

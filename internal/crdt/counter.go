@@ -40,8 +40,10 @@ func compareTotals(a, b reading) int {
 
 func readingOf(shard *Entry) reading { return reading{shard.Dot(), shard.Tag, total(shard)} }
 
-// sighting is the detail of a Reset or Taken: the increments that it accounts for.
+// sighting is the detail of a Reset, Taken or Due: the increments that it accounts for.
 type sighting struct {
+	// deadline is, in a Due, the time from which expiry may take them.
+	deadline int64
 	// level is how many increments the writer's snapshot had in the sum. Sightings
 	// of one level agree on which totals were open, so they can be united exactly.
 	level uint64
@@ -50,7 +52,11 @@ type sighting struct {
 }
 
 func (v sighting) encode() string {
-	b := v.sum.append(wire.AppendUvarint(nil, v.level))
+	var b []byte
+	if v.deadline != 0 {
+		b = wire.AppendVarint(b, v.deadline)
+	}
+	b = v.sum.append(wire.AppendUvarint(b, v.level))
 	for _, r := range v.open {
 		b = r.amount.append(wire.AppendUvarint(r.Dot.Append(b), r.tag))
 	}
@@ -59,7 +65,12 @@ func (v sighting) encode() string {
 
 func sightingOf(e *Entry) sighting {
 	r := wire.NewReader(e.Value)
-	v := sighting{level: r.Uvarint(), sum: readAmount(r)}
+	var v sighting
+	if e.Kind == Due {
+		v.deadline = r.Varint()
+	}
+	v.level = r.Uvarint()
+	v.sum = readAmount(r)
 	for r.Len() > 0 {
 		v.open = append(v.open, reading{clock.ReadDot(r), r.Uvarint(), readAmount(r)})
 	}
@@ -120,6 +131,11 @@ func (s *State) unite(lo, hi int, counts func(i int) bool) (all sighting) {
 	return all
 }
 
+// accountedFor is the increments, in the field from lo to hi, that any set, delete, retry or discard has taken.
+func (s *State) accountedFor(lo, hi int) sighting {
+	return s.unite(lo, hi, func(i int) bool { return s.inForce(i) && s.entries[i].Kind != Due && !s.status[i].void })
+}
+
 // sumOf is the folded sum of the field from lo to hi.
 func (s *State) sumOf(lo, hi int) amount {
 	for i := lo; i < hi; i++ {
@@ -133,12 +149,16 @@ func (s *State) sumOf(lo, hi int) amount {
 // sight is what a set or removal made now accounts for in the field from lo to hi:
 // every increment that has arrived, and those that earlier sets saw and we have not.
 // A set that may yet fall does not count, since the increments must then come back.
+// In a document that has expired, it accounts only for the increments that were due.
 func (s *State) sight(lo, hi int) sighting {
-	v := s.unite(lo, hi, func(i int) bool { return s.inForce(i) && !s.status[i].mayFall })
+	v := s.unite(lo, hi, func(i int) bool { return s.inForce(i) && !s.status[i].mayFall && s.entries[i].Kind != Due })
 	v.level = s.sumOf(lo, hi).count
+	if s.expired {
+		return s.dueIncrements(v, lo, hi, s.term.deadline)
+	}
 	for i := lo; i < hi; i++ {
 		switch e := &s.entries[i]; {
-		case e.Kind != Shard || !s.inForce(i) || s.outlives(e):
+		case e.Kind != Shard || !s.inForce(i):
 		case e.Writer == 0:
 			v.sum = total(e)
 		default:

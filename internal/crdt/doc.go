@@ -50,6 +50,8 @@ type Outlook interface {
 	Committed(clock.Dot) bool
 	// Verdict judges a transaction that no epoch has decided.
 	Verdict(txn clock.Dot) Verdict
+	// EpochTime is the agreed time of the replica's epoch, in Unix milliseconds.
+	EpochTime() int64
 }
 
 // Committed is the outlook of a snapshot with nothing on top of it.
@@ -63,6 +65,9 @@ func (c Committed) Committed(d clock.Dot) bool { return c.Covers(d) }
 
 // Verdict implements [Outlook]. A fold leaves a transaction undecided only if it waits.
 func (Committed) Verdict(clock.Dot) Verdict { return Waits }
+
+// EpochTime implements [Outlook]. The time matters only to changes that no fold has seen.
+func (Committed) EpochTime() int64 { return 0 }
 
 // SystemPrefix starts the keys of the swarm's own documents. It is never valid
 // UTF-8, so no client can name them, and they sort after all that clients can.

@@ -10,10 +10,9 @@ import (
 
 // Kind says what an entry does.
 //
-// The numbers are stored and sent in four bits, so they cannot change, and only one
-// more is free. Their order matters too. Code tells the three groups below apart by
-// comparing kinds: bookkeeping, then a field's values, then a counter's parts. So a
-// kind added at the end is taken for part of a counter until those tests are changed.
+// The numbers are stored and sent in four bits, so they cannot change, and all sixteen
+// are taken. Their order matters too. Code tells the three groups below apart by
+// comparing kinds: bookkeeping, then a field's values, then a counter's parts.
 type Kind uint8
 
 // The order of the kinds is part of the format, and the code relies on it. Those before Claim
@@ -30,7 +29,8 @@ const (
 	// Settle records that an operator retried or discarded a quarantine entry.
 	Settle
 	// Touch is all that is left of a put that changed no value. It gives a
-	// concurrent delete something to quarantine.
+	// concurrent delete something to quarantine. A write to a document that has
+	// a deadline leaves one too, which holds that deadline.
 	Touch
 	// Expiry holds the time at which the document expires.
 	Expiry
@@ -54,6 +54,8 @@ const (
 	Reset
 	// Taken lists the totals that a retry or discard took out of quarantine.
 	Taken
+	// Due lists the totals that will go with the document when it expires.
+	Due
 
 	// Kinds is the number of kinds.
 	Kinds

@@ -1,18 +1,88 @@
 package crdt
 
-import "github.com/tidewater-freight/tideline/internal/base/wire"
+import (
+	"math"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
 
 // A document expires in two steps. Once a node's own clock passes the deadline, that
 // node reads the document as absent, and changes nothing. Once an epoch's agreed time
 // passes it, the fold deletes the document. So one wrong clock destroys no data.
+//
+// Like a delete, expiry takes only the writes that it did not race. A write is due, and
+// goes with its document, in two cases:
+//
+//   - The write that set the deadline had seen it. The Expiry's causal context says so,
+//     and for increments a Due entry does.
+//   - Its own writer knew that the document would expire no later than it does. That writer's
+//     Expiry or Touch says so. Its next one may take the same slot, and so speaks for earlier writes too.
+//
+// Any other write is quarantined. Say A gives a document a minute to live, while B, which
+// has not heard of that, patches it. When the minute is over, B's patch is listed as expired.
+
+// lifetime is the detail of an Expiry, or of a Touch on a document that has a deadline.
+type lifetime struct {
+	deadline int64 // in Unix milliseconds, as the write left it; zero for none
+	ttl      int64 // that the write asked for. A retry needs it, and the entry's Time may be raised.
+	// earliest is the first deadline that the write may have had to beat, or zero: see [State.earliestDeadline].
+	earliest int64
+	// incarnations is those to which an Expiry's causal context applies.
+	incarnations []clock.Dot
+	// spared lists changes that the entry would seem to make due, and does not. For an Expiry, its writer
+	// held them but was not shown them. For a Touch, they are its writer's own, and raced the deadline.
+	spared []clock.Dot
+}
+
+func (t lifetime) encode() string {
+	b := wire.AppendVarint(wire.AppendVarint(wire.AppendVarint(nil, t.deadline), t.ttl), t.earliest)
+	if len(t.incarnations)+len(t.spared) > 0 {
+		b = clock.AppendDots(clock.AppendDots(b, t.incarnations), t.spared)
+	}
+	return string(b)
+}
+
+func lifetimeOf(e *Entry) lifetime {
+	if !e.hasLifetime() {
+		return lifetime{}
+	}
+	r := wire.NewReader(e.Value)
+	t := lifetime{deadline: r.Varint(), ttl: r.Varint(), earliest: r.Varint()}
+	if r.Len() > 0 {
+		t.incarnations = clock.ReadDots(r)
+		t.spared = clock.ReadDots(r)
+	}
+	return t
+}
+
+func (e *Entry) hasLifetime() bool { return e.Kind == Expiry || e.Kind == Touch && e.Value != "" }
+
+// Deadline is the time in an [Expiry] entry. It is zero for any other entry, and for one that takes a deadline away.
+func (e *Entry) Deadline() int64 {
+	if e.Kind != Expiry {
+		return 0
+	}
+	return wire.NewReader(e.Value).Varint()
+}
+
+// expiries yields the Expiry entries that are in force in the document.
+func (s *State) expiries(yield func(*Entry) bool) {
+	for _, l := range s.roots {
+		for i := l.lo; i < l.hi && s.entries[i].Kind <= Expiry; i++ {
+			if s.entries[i].Kind == Expiry && s.inForce(i) && !yield(&s.entries[i]) {
+				return
+			}
+		}
+	}
+}
 
 // latestExpiry is the entry that sets the document's deadline, or nil.
 func (s *State) latestExpiry() (latest *Entry) {
-	for _, l := range s.roots {
-		for i := l.lo; i < l.hi && s.entries[i].Kind <= Expiry; i++ {
-			if e := &s.entries[i]; e.Kind == Expiry && s.isLive(i) && later(e, latest) {
-				latest = e
-			}
+	for e := range s.expiries {
+		if later(e, latest) {
+			latest = e
 		}
 	}
 	return latest
@@ -21,7 +91,7 @@ func (s *State) latestExpiry() (latest *Entry) {
 // Expires is the document's deadline in Unix milliseconds, or zero if it has none.
 func (s *State) Expires() int64 {
 	if e := s.latestExpiry(); e != nil {
-		return wire.NewReader(e.Value).Varint()
+		return e.Deadline()
 	}
 	return 0
 }
@@ -30,48 +100,283 @@ func (s *State) Expires() int64 {
 // the expired incarnation, and starts another.
 func (s *State) At(now int64) *State {
 	if deadline := s.Expires(); deadline != 0 && deadline <= now {
-		s.expired, s.deadline = true, s.latestExpiry()
+		s.expired, s.term = true, termOf(s.latestExpiry())
 		s.leaves = s.leaves[:0]
 	}
 	return s
 }
 
-// outlives reports whether an entry of an expired document was written after the deadline.
-// Its writer cannot have known of that deadline, so it is quarantined rather than expired.
-func (s *State) outlives(e *Entry) bool {
-	return s.expired && e.isWrite() && e.Time >= s.deadline.Deadline() && !covers(s.deadline.CausalContext, e.Dot())
+// term is the Expiry that sets a document's deadline, decoded.
+type term struct {
+	setBy *Entry
+	lifetime
 }
 
-// isWrite reports whether an entry puts something in its document.
-func (e *Entry) isWrite() bool { return e.Kind.isContent() && e.Kind != Expiry || e.Kind == Shard }
+func termOf(e *Entry) term { return term{e, lifetimeOf(e)} }
 
-// setExpiry gives the document a deadline, or with zero takes it away.
+// outlives reports whether an entry of an expired document is to be quarantined.
+// It is not for increments, of which only some may be: see [State.dueIncrements].
+func (s *State) outlives(e *Entry) bool {
+	return s.expired && e.Kind.isContent() && !s.isDue(e, &s.term)
+}
+
+// isDue reports whether an entry goes with its document when a term is over.
+func (s *State) isDue(e *Entry, t *term) bool {
+	seen := slices.Contains(t.incarnations, e.Incarnation) && covers(t.setBy.CausalContext, e.Dot()) && !slices.Contains(t.spared, e.Dot())
+	return seen || s.deadlineKnownTo(e, t.deadline) != 0
+}
+
+// deadlineKnownTo returns a deadline, no later than the limit, that an entry's writer
+// has accepted for it. It is zero if there is none.
+func (s *State) deadlineKnownTo(e *Entry, limit int64) int64 {
+	for _, kind := range [...]Kind{Touch, Expiry} {
+		end, _ := s.slot(&Entry{Incarnation: e.Incarnation, Kind: kind, Writer: e.Writer, Tag: math.MaxUint64})
+		for i := end - 1; i >= 0; i-- {
+			own := &s.entries[i]
+			if own.Kind != kind || own.Writer != e.Writer || own.Incarnation != e.Incarnation {
+				break
+			}
+			if own.Seq < e.Seq || !s.inForce(i) {
+				continue
+			}
+			if t := lifetimeOf(own); t.deadline != 0 && t.deadline <= limit && !slices.Contains(t.spared, e.Dot()) {
+				return t.deadline
+			}
+		}
+	}
+	return 0
+}
+
+// dueIncrements adds to a sighting the increments, in the field from lo to hi, that are due by a deadline.
+func (s *State) dueIncrements(v sighting, lo, hi int, deadline int64) sighting {
+	due := s.unite(lo, hi, func(i int) bool { return s.isDueBy(i, deadline) })
+	v.sum = larger(v.sum, due.sum)
+	for _, r := range due.open {
+		v.raise(r)
+	}
+	for i := lo; i < hi; i++ {
+		if e := &s.entries[i]; e.Kind == Shard && s.inForce(i) && s.deadlineKnownTo(e, deadline) != 0 {
+			v.raise(readingOf(e))
+		}
+	}
+	return v
+}
+
+// isDueBy reports whether entry i is a Due that holds for a deadline.
+func (s *State) isDueBy(i int, deadline int64) bool {
+	e := &s.entries[i]
+	return e.Kind == Due && s.inForce(i) && wire.NewReader(e.Value).Varint() <= deadline
+}
+
+// setExpiry gives the document a deadline, or with zero takes it away. It names what the
+// writer saw, but only where that is not due already, so a renewal usually names nothing.
 func (ed *editor) setExpiry(deadline int64) {
-	ttl := max(deadline-ed.by.Time, 0) // a retry needs it, and the entry's Time may be raised
-	e := Entry{Incarnation: ed.into, Kind: Expiry, Value: string(wire.AppendVarint(wire.AppendVarint(nil, deadline), ttl)), Time: ed.by.Time}
+	e := Entry{Incarnation: ed.into, Kind: Expiry, Time: ed.by.Time}
+	t := lifetime{deadline: deadline, ttl: max(deadline-ed.by.Time, 0), earliest: ed.found.earliestDeadline()}
 	if seen := ed.latestExpiry(); seen != nil {
 		e.Time = max(e.Time, seen.Time+1)
 	}
-	// A faster clock may have written what we see. That must not pass for a write after the deadline.
-	for i := 0; i < len(ed.entries) && deadline != 0; i++ {
-		if seen := &ed.entries[i]; seen.Time >= deadline && seen.isWrite() && ed.inForce(i) {
-			e.CausalContext = raise(e.CausalContext, seen.Dot())
+	for k := 0; k < len(ed.roots) && deadline != 0; k++ {
+		l := ed.roots[k]
+		var named []clock.Dot
+		for i := l.hi - 1; i >= l.lo; i-- {
+			seen := &ed.entries[i]
+			if !seen.Kind.isContent() || !ed.inForce(i) || ed.status[i].wear == removed || covers(named, seen.Dot()) {
+				continue
+			}
+			ownEarlier := seen.Writer == ed.by.Writer && l.id == ed.into // the new Expiry speaks for those
+			if !ownEarlier && ed.deadlineKnownTo(seen, deadline) == 0 {
+				named = raise(named, seen.Dot())
+			}
+		}
+		if len(named) > 0 {
+			e.CausalContext, t.incarnations = joinContexts(e.CausalContext, named), append(t.incarnations, l.id)
+		}
+		for lo := l.lo; lo < l.hi; lo = fieldEnd(ed.entries, lo) {
+			ed.makeDue(lo, fieldEnd(ed.entries, lo), deadline)
 		}
 	}
+	for i := 0; i < len(ed.entries) && ed.guarded && len(t.incarnations) > 0; i++ {
+		held := &ed.entries[i]
+		seemsSeen := slices.Contains(t.incarnations, held.Incarnation) && covers(e.CausalContext, held.Dot())
+		if !ed.inForce(i) && held.Kind.isContent() && seemsSeen && !slices.Contains(t.spared, held.Dot()) {
+			t.spared = append(t.spared, held.Dot())
+		}
+	}
+	e.Value = t.encode()
 	ed.emit(e)
 }
 
-// ttlOf is the time to live that an Expiry entry's writer asked for, or zero.
-func ttlOf(e *Entry) int64 {
-	r := wire.NewReader(e.Value)
-	r.Varint() // the deadline
-	return r.Varint()
+// makeDue writes a Due for the field from lo to hi, if it has increments that would outlive the deadline.
+func (ed *editor) makeDue(lo, hi int, deadline int64) {
+	if !ed.isCounter(hi) {
+		return
+	}
+	due := ed.dueIncrements(ed.accountedFor(lo, hi), lo, hi, deadline)
+	for i := lo; i < hi; i++ {
+		if e := &ed.entries[i]; e.Kind == Shard && ed.inForce(i) && total(e).count > due.of(e).count {
+			v := ed.sight(lo, hi)
+			v.deadline = deadline
+			ed.emit(Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: Due, Time: ed.by.Time, Value: v.encode()})
+			return
+		}
+	}
 }
 
-// Deadline is the time in an [Expiry] entry. It is zero for any other entry, and for one that takes a deadline away.
-func (e *Entry) Deadline() int64 {
-	if e.Kind != Expiry {
+// acceptDeadline notes that the edit's values were written in sight of the document's deadline, if it has one.
+func (ed *editor) acceptDeadline() {
+	writes := func(e Entry) bool { return e.Kind.isContent() || e.Kind == Shard }
+	if ed.Expires() == 0 || !slices.ContainsFunc(ed.out, writes) {
+		return
+	}
+	present := termOf(ed.latestExpiry())
+	t := lifetime{deadline: present.deadline, earliest: ed.earliestDeadline()}
+	spare := func(d clock.Dot) {
+		if !slices.Contains(t.spared, d) {
+			t.spared = append(t.spared, d)
+		}
+	}
+	l := ed.incarnation(ed.into)
+	for lo := l.lo; lo < l.hi; lo = fieldEnd(ed.entries, lo) {
+		hi := fieldEnd(ed.entries, lo)
+		for i := lo; i < hi; i++ {
+			e := &ed.entries[i]
+			if e.Writer != ed.by.Writer || !writes(*e) || !ed.isLive(i) || ed.isDue(e, &present) {
+				continue
+			}
+			if e.Kind != Shard {
+				spare(e.Dot())
+			} else if due := ed.dueIncrements(ed.accountedFor(lo, hi), lo, hi, t.deadline); total(e).count > due.of(e).count {
+				spare(e.Dot())
+				if slices.ContainsFunc(ed.out, func(next Entry) bool { return CompareSlot(&next, e) == 0 }) {
+					spare(ed.by.Dot) // the total goes on, and has those increments in it still
+				}
+			}
+		}
+	}
+	ed.emit(Entry{Incarnation: ed.into, Kind: Touch, Time: ed.by.Time, Value: t.encode()})
+}
+
+// mayFall reports whether one of the document's entries belongs to a claim that no epoch has decided.
+func (s *State) mayFall(e *Entry) bool {
+	i, _ := s.slot(e)
+	return s.status[i].mayFall
+}
+
+// wasMistaken reports whether an End cleared a document away by a deadline whose claim has lost.
+// The document stays ended, since another has taken its place, but none of it was due.
+func (s *State) wasMistaken(detail ending) bool {
+	g := s.guards.find(detail.deadlineSetBy)
+	return g != nil && g.verdict == Falls
+}
+
+// earliestDeadline is the first time at which an epoch could expire the document, if it had none of the
+// renewals that the writer's own epoch lacks. It is zero if the document has no deadline, or has expired.
+func (s *State) earliestDeadline() int64 {
+	earliest := s.Expires()
+	if s.expired {
 		return 0
 	}
-	return wire.NewReader(e.Value).Varint()
+	for e := range s.expiries {
+		if s.outlook.Committed(e.Dot()) {
+			continue
+		}
+		t := lifetimeOf(e)
+		for _, deadline := range [...]int64{t.deadline, t.earliest} {
+			if deadline != 0 {
+				earliest = min(earliest, deadline)
+			}
+		}
+	}
+	return earliest
+}
+
+// cameTooLate reports whether an entry of a forgotten incarnation arrived after a deadline that its writer
+// knew of. That is all the evidence that there is, as a snapshot keeps no tombstones: before the
+// deadline only a delete can have ended the document. The fold makes the answer last, by [withoutEarliest].
+func (s *State) cameTooLate(e *Entry) bool {
+	earliest := lifetimeOf(e).earliest
+	return earliest != 0 && (s.outlook.Committed(e.Dot()) || earliest <= s.outlook.EpochTime())
+}
+
+func withoutEarliest(e Entry) Entry {
+	if t := lifetimeOf(&e); t.earliest != 0 {
+		t.earliest = 0
+		e.Value = t.encode()
+	}
+	return e
+}
+
+// keepLifetimes keeps those of a standing incarnation's Touch and Expiry entries that still matter.
+// They lie before head.
+func (f *folder) keepLifetimes(l *incarnation, head int) {
+	var put, latest *Entry // the last put that changed no value, and the last Expiry
+	hasLifetimes := false
+	for i := l.lo; i < head; i++ {
+		switch e := &f.entries[i]; {
+		case e.Kind == Expiry && f.inForce(i) && later(e, latest):
+			latest = e
+		case e.Kind == Touch && !e.hasLifetime() && f.isLive(i) && later(e, put):
+			put = e
+		}
+		hasLifetimes = hasLifetimes || f.entries[i].hasLifetime()
+	}
+	if put != nil {
+		f.keep(*put)
+	}
+	if !hasLifetimes {
+		return
+	}
+	// A writer's lifetime says whether its values are due. If they are ever
+	// quarantined, it also gives a retry the time to live that their writer asked for.
+	var writers []clock.Dot
+	if put != nil {
+		writers = raise(writers, put.Dot())
+	}
+	for i := l.lo; i < l.hi; i++ {
+		e := &f.entries[i]
+		if f.isLive(i) && (e.Kind == Create || e.Kind.class() == Value || e.Kind == Shard && !f.at.isClosed(e)) {
+			writers = raise(writers, e.Dot())
+		}
+	}
+	for i := l.lo; i < head; i++ {
+		e := f.entries[i]
+		_, hasValues := findDot(writers, e.Writer)
+		switch {
+		case &f.entries[i] == latest:
+			f.keep(e)
+		case !e.hasLifetime() || !f.isLive(i):
+		case latest != nil && e.Kind == Expiry && e.Writer == latest.Writer:
+		case hasValues || e.Kind == Expiry && f.term.deadline != 0 && !f.isDue(&e, &f.term):
+			t := lifetimeOf(&e)
+			t.incarnations = nil // it can never set the deadline again
+			e.Value, e.CausalContext = t.encode(), nil
+			f.keep(e)
+		}
+	}
+}
+
+// dueAfterFold is one sighting of all that is known to be due in the field from lo to hi. It includes the
+// totals that are joining the sum, since nothing else will say who made those, or what they knew.
+func (f *folder) dueAfterFold(lo, hi int, summed sighting) (v sighting) {
+	deadline := f.term.deadline
+	v = f.unite(lo, hi, func(i int) bool { return f.isDueBy(i, deadline) })
+	for i := lo; i < hi; i++ {
+		e := &f.entries[i]
+		if f.isDueBy(i, deadline) {
+			v.deadline = max(v.deadline, sightingOf(e).deadline)
+		}
+		if e.Kind != Shard || summed.of(e).count <= v.of(e).count {
+			continue
+		}
+		known := f.deadlineKnownTo(e, deadline)
+		if known == 0 { // the cut may lack a renewal that its writer saw
+			known = f.deadlineKnownTo(e, math.MaxInt64)
+		}
+		if known != 0 {
+			v.raise(readingOf(e))
+			v.deadline = max(v.deadline, known)
+		}
+	}
+	return v
 }

@@ -15,7 +15,8 @@ type Folding struct {
 	Closes Closes
 	Verdicts
 	// Time is the epoch's agreed time, in Unix milliseconds, or zero if it has none.
-	Time int64
+	// ParentTime is that of the epoch before.
+	Time, ParentTime int64
 }
 
 // Covers implements [Known].
@@ -23,6 +24,9 @@ func (f *Folding) Covers(d clock.Dot) bool { return f.Cut.Covers(d) }
 
 // Committed implements [Outlook].
 func (f *Folding) Committed(d clock.Dot) bool { return f.Parent.Covers(d) }
+
+// EpochTime implements [Outlook].
+func (f *Folding) EpochTime() int64 { return f.ParentTime }
 
 // clockSlack is how far past the epoch's time a timestamp may be before the fold pulls
 // it back. The time is read when the ballot opens, and honest writes go on until the cut.
@@ -43,6 +47,9 @@ func (s *State) Fold(dst, entries []Entry, at *Folding) []Entry {
 	s.expire(at)
 	f := folder{State: s, at: at, out: slices.Grow(dst[:0], len(entries))}
 	f.waiting = s.hasWaiting()
+	if e := s.latestExpiry(); e != nil {
+		s.term = termOf(e)
+	}
 	f.keepClaims()
 	for i := range f.incarnations {
 		f.foldIncarnation(&f.incarnations[i])
@@ -71,8 +78,10 @@ func (s *State) expire(at *Folding) {
 	}
 	s.At(deadline)
 	ed := editor{State: s, change: new(Change), draft: new(draft), by: Author{Time: deadline}}
+	var ended []clock.Dot
 	for _, l := range s.roots {
 		ed.end(l, false)
+		ended = append(ended, l.id)
 	}
 	for i := range s.incarnations { // a creation that lost to this one must not stand in its place
 		if l := &s.incarnations[i]; s.lostToRoot(l) {
@@ -80,6 +89,9 @@ func (s *State) expire(at *Folding) {
 		}
 	}
 	s.weigh(Join(nil, s.entries, Squash(ed.out)), at)
+	for _, id := range ended {
+		s.incarnation(id).justExpired = true
+	}
 }
 
 func (s *State) hasWaiting() bool {
@@ -143,8 +155,6 @@ func (f *folder) keepClaims() {
 func (f *folder) foldIncarnation(l *incarnation) {
 	start := len(f.out)
 	needed := l.fate == standing || f.awaitsLosers(l)
-	var touch *Entry
-	var expiries []*Entry
 	lo := l.lo
 	for ; lo < l.hi && f.entries[lo].Path == ""; lo++ {
 		e := &f.entries[lo]
@@ -155,15 +165,17 @@ func (f *folder) foldIncarnation(l *incarnation) {
 			f.keep(*e)
 			needed = needed || live
 		case !f.inForce(lo):
+		case e.Kind == End && f.status[lo].void:
+			takesNothing := *e
+			takesNothing.CausalContext = nil
+			f.keep(takesNothing)
 		case e.Kind == End:
 			f.keep(*e)
 			needed = needed || !allKnown(e.CausalContext, f.at)
-		case l.fate == standing && e.Kind == Expiry && live:
-			expiries = append(expiries, e)
-		case l.fate == standing && e.Kind == Touch && live:
-			if later(e, touch) {
-				touch = e
-			}
+		case l.fate == standing && (e.Kind == Touch || e.Kind == Expiry):
+		case e.hasLifetime() && live && f.isForgotten(l) && !f.cameTooLate(e):
+			f.keep(withoutEarliest(*e))
+			needed = true
 		case e.Kind.isContent() && live:
 			f.keep(*e)
 			needed = true
@@ -178,10 +190,9 @@ func (f *folder) foldIncarnation(l *incarnation) {
 		}
 		f.out = append(f.out, mark)
 	}
-	if touch != nil {
-		f.keep(*touch)
+	if l.fate == standing {
+		f.keepLifetimes(l, lo)
 	}
-	f.keepExpiries(l, expiries)
 	head := len(f.out)
 	for lo < l.hi {
 		hi := fieldEnd(f.entries, lo)
@@ -198,39 +209,6 @@ func (f *folder) foldIncarnation(l *incarnation) {
 			f.out = append(f.out, mark)
 		}
 	}
-}
-
-// keepExpiries keeps the latest of an incarnation's live Expiry entries, which are in slot order.
-// It also keeps the latest of each writer that has a live value. That value may yet be
-// quarantined, and a retry must then ask for the time to live that its writer did.
-func (f *folder) keepExpiries(l *incarnation, expiries []*Entry) {
-	var latest, ofWriter *Entry
-	for _, e := range expiries {
-		if later(e, latest) {
-			latest = e
-		}
-	}
-	for i, e := range expiries {
-		if later(e, ofWriter) {
-			ofWriter = e
-		}
-		if i+1 < len(expiries) && expiries[i+1].Writer == e.Writer {
-			continue
-		}
-		if ofWriter == latest || f.hasLiveValue(l, e.Writer) {
-			f.keep(*ofWriter)
-		}
-		ofWriter = nil
-	}
-}
-
-func (f *folder) hasLiveValue(l *incarnation, writer clock.WriterID) bool {
-	for i := l.lo; i < l.hi; i++ {
-		if e := &f.entries[i]; e.Writer == writer && e.Kind.class() == Value && f.isLive(i) {
-			return true
-		}
-	}
-	return false
 }
 
 // field folds the entries from lo to hi, which share a path.
@@ -312,43 +290,56 @@ func (f *folder) standingCounter(lo, hi int) {
 			f.keep(*e)
 		}
 	}
+	summed.level = added.count
 	if added.count > 0 {
 		sum.Value = string(added.append(nil))
 		f.out = slices.Insert(f.out, sumAt, sum)
 	}
 	for i := lo; i < hi; i++ {
 		e := f.entries[i]
-		if e.Kind < Reset || !f.isLive(i) || isOrphanMark(&e) {
+		if e.Kind < Reset || e.Kind == Due || !f.isLive(i) || isOrphanMark(&e) {
 			continue
 		}
 		v := f.unite(lo, hi, func(j int) bool { return j == i })
-		// A reading of a total that damage took from an earlier epoch passes for part of the sum.
-		// It must not go on to take away increments that join the sum now.
-		if before := f.sumOf(lo, hi); v.sum.count > before.count {
-			v.sum = before
-		}
-		v.level = added.count
-		v.open = slices.DeleteFunc(v.open, func(r reading) bool {
-			at, joined := slices.BinarySearchFunc(summed.open, r, compareTotals)
-			if joined {
-				// Damage may have taken the last increments that were read. The sum lacks those.
-				if summed.open[at].count < r.count {
-					r = summed.open[at]
-				}
-				v.sum = v.sum.plus(r.amount)
-			}
-			_, kept := findSlot(f.entries[lo:hi], &Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: Shard, Writer: r.Writer, Tag: r.tag})
-			return joined || !kept && f.at.Covers(r.Dot)
-		})
-		e.Value = v.encode()
+		e.Value = f.afterSumming(v, lo, hi, summed).encode()
 		f.keep(e)
 	}
+	if f.term.deadline == 0 {
+		return
+	}
+	if due := f.dueAfterFold(lo, hi, summed); due.deadline != 0 {
+		f.out = append(f.out, Entry{Incarnation: sum.Incarnation, Path: sum.Path, Kind: Due, Value: f.afterSumming(due, lo, hi, summed).encode()})
+	}
+}
+
+// afterSumming restates a sighting of the field from lo to hi, once the summed totals have joined its sum.
+func (f *folder) afterSumming(v sighting, lo, hi int, summed sighting) sighting {
+	// A reading of a total that damage took from an earlier epoch passes for part of the sum.
+	// It must not go on to take away increments that join the sum now.
+	if before := f.sumOf(lo, hi); v.sum.count > before.count {
+		v.sum = before
+	}
+	v.level = summed.level
+	field := &f.entries[lo]
+	v.open = slices.DeleteFunc(v.open, func(r reading) bool {
+		at, joined := slices.BinarySearchFunc(summed.open, r, compareTotals)
+		if joined {
+			// Damage may have taken the last increments that were read. The sum lacks those.
+			if summed.open[at].count < r.count {
+				r = summed.open[at]
+			}
+			v.sum = v.sum.plus(r.amount)
+		}
+		_, kept := findSlot(f.entries[lo:hi], &Entry{Incarnation: field.Incarnation, Path: field.Path, Kind: Shard, Writer: r.Writer, Tag: r.tag})
+		return joined || !kept && f.at.Covers(r.Dot)
+	})
+	return v
 }
 
 // endedCounter keeps a counter of an incarnation that does not stand as it is, so that
 // its increments keep their writers' names, until none is left and none can come.
 func (f *folder) endedCounter(l *incarnation, lo, hi int) {
-	seen := f.unite(lo, hi, f.inForce)
+	seen := f.accountedFor(lo, hi)
 	spent := l.fate != orphaned && !slices.ContainsFunc(seen.open, func(r reading) bool { return !f.at.Covers(r.Dot) })
 	for i := lo; i < hi && spent; i++ {
 		e := &f.entries[i]
@@ -360,7 +351,7 @@ func (f *folder) endedCounter(l *incarnation, lo, hi int) {
 	}
 	for i := lo; i < hi && !spent; i++ {
 		e := f.entries[i]
-		if e.Kind < Shard || !f.inForce(i) {
+		if e.Kind < Shard || !f.inForce(i) || f.status[i].void || e.Kind == Due && l.fate != orphaned {
 			continue
 		}
 		if e.Kind == Reset && e.Guarded { // every sighting counts here, so none may overwrite another

@@ -40,6 +40,14 @@ func (g *guards) position(id clock.Dot, most int) int32 {
 	return *slot - 1
 }
 
+// find returns a transaction, or nil if it has no entries in the document.
+func (g *guards) find(id clock.Dot) *guard {
+	if len(g.slots) == 0 || *g.slot(id) == 0 {
+		return nil
+	}
+	return &g.list[*g.slot(id)-1]
+}
+
 func (g *guards) slot(id clock.Dot) *int32 {
 	const golden = 0x9e3779b97f4a7c15 // spreads consecutive numbers
 	for at := (uint64(id.Writer)*golden + uint64(id.Seq)) * golden >> 32; ; at++ {
@@ -97,9 +105,6 @@ func (s *State) mayYetStand(i int) bool {
 
 // isSettling reports whether a transaction retries or discards one of the document's quarantine entries.
 func (s *State) isSettling(txn clock.Dot) bool {
-	if len(s.guards.slots) == 0 {
-		return false
-	}
-	at := *s.guards.slot(txn)
-	return at != 0 && s.guards.list[at-1].settling
+	g := s.guards.find(txn)
+	return g != nil && g.settling
 }

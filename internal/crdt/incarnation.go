@@ -32,6 +32,8 @@ type incarnation struct {
 	fate    fate
 	// provisional says that only transactions have ended it, so it may stand again.
 	provisional bool
+	// justExpired says that the fold in hand has ended it. So that is not why any claim on it fell.
+	justExpired bool
 }
 
 // exclusive is the Value of a Create that a claim made. Plain creations of one key
@@ -45,13 +47,19 @@ type ending struct {
 	// unshown lists changes that the writer held but did not show, because their
 	// transactions waited or had fallen. The End's causal context does not replace those.
 	unshown []clock.Dot
+	// deadlineSetBy is the transaction that set the deadline, if it had expired by one that may yet fall.
+	deadlineSetBy clock.Dot
 }
 
 func (d ending) encode() string {
 	if !d.claimed && !d.expired && len(d.unshown) == 0 {
 		return ""
 	}
-	return string(clock.AppendDots(wire.AppendBool(wire.AppendBool(nil, d.claimed), d.expired), d.unshown))
+	b := clock.AppendDots(wire.AppendBool(wire.AppendBool(nil, d.claimed), d.expired), d.unshown)
+	if d.deadlineSetBy != (clock.Dot{}) {
+		b = d.deadlineSetBy.Append(b)
+	}
+	return string(b)
 }
 
 func endingOf(e *Entry) ending {
@@ -59,7 +67,11 @@ func endingOf(e *Entry) ending {
 		return ending{}
 	}
 	r := wire.NewReader(e.Value)
-	return ending{claimed: r.Bool(), expired: r.Bool(), unshown: clock.ReadDots(r)}
+	d := ending{claimed: r.Bool(), expired: r.Bool(), unshown: clock.ReadDots(r)}
+	if r.Len() > 0 {
+		d.deadlineSetBy = clock.ReadDot(r)
+	}
+	return d
 }
 
 // spares reports whether a tombstone that covers an entry leaves it alone, or an earlier one
@@ -168,10 +180,14 @@ func (s *State) outlivesRetry(l *incarnation) bool {
 // applyEnd replaces the values that the End at i saw.
 func (s *State) applyEnd(l *incarnation, i int) {
 	end := &s.entries[i]
-	unshown := endingOf(end).unshown
+	detail := endingOf(end)
+	unshown, mistaken := detail.unshown, s.wasMistaken(detail)
 	for j := l.lo; j < l.hi; j++ {
 		e := &s.entries[j]
 		switch {
+		case mistaken && !together(end, e):
+		case mistaken && (j == i || e.Kind == Reset && e.Seq == end.Seq):
+			s.status[j].void = true
 		case !e.Kind.isContent() || !covers(end.CausalContext, e.Dot()) || slices.Contains(unshown, e.Dot()):
 		case together(end, e):
 			s.wearDown(j, removed)

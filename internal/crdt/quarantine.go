@@ -26,7 +26,7 @@ const (
 	LostClaim
 	// Orphaned values build on a change that their epoch lacks, and that may never come.
 	Orphaned
-	// Expired values renewed a document too late.
+	// Expired values raced their document's deadline, or renewed it too late.
 	Expired
 )
 
@@ -53,6 +53,9 @@ type Held struct {
 	leaves  []leaf
 	ttl     int64     // what its latest renewal asked for
 	renewed clock.Seq // that renewal's change
+	// late is what [State.cameTooLate] says of its last Touch or Expiry, and lastLifetime is that one's change.
+	late         bool
+	lastLifetime clock.Seq
 }
 
 // JSON is the values held back. Long values must be loaded.
@@ -191,7 +194,10 @@ func (q *quarantine) add(at int32, e *Entry, added amount) *Held {
 		h.Time = max(h.Time, e.Time)
 	}
 	if e.Kind == Expiry && e.Seq >= h.renewed {
-		h.ttl, h.renewed = ttlOf(e), e.Seq
+		h.ttl, h.renewed = lifetimeOf(e).ttl, e.Seq
+	}
+	if (e.Kind == Touch || e.Kind == Expiry) && e.Seq >= h.lastLifetime {
+		h.late, h.lastLifetime = q.cameTooLate(e), e.Seq
 	}
 	if q.withValues && (e.Kind.class() == Value || e.Kind == Shard) {
 		q.listing.cells = append(q.listing.cells, heldCell{cell{e, added}, at})
@@ -201,9 +207,12 @@ func (q *quarantine) add(at int32, e *Entry, added amount) *Held {
 
 // addIncarnation adds what is left in an incarnation that does not stand, or has expired.
 func (q *quarantine) addIncarnation(l *incarnation) {
-	reason := [...]Reason{orphaned: Orphaned, standing: Deleted, deleted: Deleted, lost: LostClaim}[l.fate]
+	reason := [...]Reason{orphaned: Orphaned, standing: Expired, deleted: Deleted, lost: LostClaim}[l.fate]
 	if reason == LostClaim && q.wasSweptAway(l) {
 		reason = Deleted
+	}
+	if reason == Deleted && q.ranOut(l) {
+		reason = Expired
 	}
 	first := len(q.held)
 	add := func(e *Entry, added amount) *Held {
@@ -220,18 +229,18 @@ func (q *quarantine) addIncarnation(l *incarnation) {
 		hi := fieldEnd(q.entries, lo)
 		var seen sighting
 		if q.isCounter(hi) {
-			seen = q.unite(lo, hi, q.inForce)
+			seen = q.accountedFor(lo, hi)
+			if l.fate == standing {
+				seen = q.dueIncrements(seen, lo, hi, q.term.deadline)
+			}
 		}
 		for i := lo; i < hi; i++ {
 			e := &q.entries[i]
-			if !q.isLive(i) || l.fate == standing && !q.outlives(e) {
+			if !q.isLive(i) || l.fate == standing && e.Kind != Shard && !q.outlives(e) {
 				continue
 			}
 			if e.Kind.isContent() {
-				h := add(e, amount{})
-				if e.Kind == Expiry && q.ranOut(l) {
-					h.Reason = Expired
-				}
+				add(e, amount{})
 			} else if e.Kind == Shard && total(e).count > seen.of(e).count {
 				h := add(e, total(e).beyond(seen.of(e)))
 				if mark, found := q.slot(new(orphanMark(e))); found && reason == Orphaned {
@@ -241,25 +250,36 @@ func (q *quarantine) addIncarnation(l *incarnation) {
 		}
 		lo = hi
 	}
+	for i := first; i < len(q.held); i++ {
+		if q.held[i].late && q.isForgotten(l) {
+			q.held[i].Reason = Expired
+		}
+	}
 }
 
-// ranOut reports whether an incarnation expired, as far as can still be told.
+// ranOut reports whether an incarnation was ended because it had expired.
 func (s *State) ranOut(l *incarnation) bool {
-	forgotten := l.fate == deleted && l.created == nil
 	for end := range s.ends(l) {
 		if endingOf(end).expired {
 			return true
 		}
-		forgotten = false
 	}
-	return forgotten
+	return false
+}
+
+// isForgotten reports whether an epoch has dropped an incarnation, and nothing says how it ended.
+func (s *State) isForgotten(l *incarnation) bool {
+	for range s.ends(l) {
+		return false
+	}
+	return l.fate == deleted && l.created == nil
 }
 
 // addFromTxn adds entry i, whose transaction does not stand.
 func (q *quarantine) addFromTxn(i int) {
 	e, guard := &q.entries[i], q.status[i].guard
 	// A retry or discard that falls was a repeat. Its values are still where it found them.
-	if q.guards.list[guard].settling || e.Kind == Lost || e.Kind == Reset {
+	if q.guards.list[guard].settling || e.Kind == Lost || e.Kind == Reset || e.Kind == Due {
 		return
 	}
 	if e.Kind == Shard && q.endedByItsTxn(e) {
@@ -314,10 +334,10 @@ func (q *quarantine) explain() {
 		if creator != nil {
 			creator.Deletes = creator.Deletes && q.status[l.lo].wear == removed // else it created the document again
 		}
-		for i := l.lo; i < l.hi && l.fate == deleted; i++ {
+		for i := l.lo; i < l.hi && l.fate == deleted && !l.justExpired; i++ {
 			switch e, h := &q.entries[i], q.ofTxn(i); {
 			case h == nil || h == creator || h.Reason == Orphaned || q.status[i].wear != live:
-			case h.ttl != 0 && q.ranOut(l) && !(e.Kind == End && endingOf(e).expired):
+			case h.late && q.isForgotten(l), q.ranOut(l) && e.Kind != Reset && !(e.Kind == End && endingOf(e).expired):
 				h.Reason = Expired
 			case h.Reason == LostClaim && (e.Kind.isContent() || e.Kind == Shard) && q.racedPlainDelete(l, e):
 				h.Reason = Deleted
@@ -367,12 +387,22 @@ func (l *listing) layOut() {
 func (s *State) racedPlainDelete(l *incarnation, e *Entry) bool {
 	raced := l.created == nil
 	for end := range s.ends(l) {
-		if endingOf(end).claimed || end.Writer == e.Writer || covers(end.CausalContext, e.Dot()) {
+		if endingOf(end).claimed || end.Writer == e.Writer || covers(end.CausalContext, e.Dot()) || s.resetWith(end, e) {
 			return false
 		}
 		raced = true
 	}
 	return raced && (l.created == nil || s.inForce(l.lo))
+}
+
+// resetWith reports whether an entry is a running total that a delete had seen all of.
+func (s *State) resetWith(end, e *Entry) bool {
+	i, found := s.slot(&Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: Reset, Writer: end.Writer, Tag: end.Tag})
+	if e.Kind != Shard || !found {
+		return false
+	}
+	seen := sightingOf(&s.entries[i])
+	return seen.of(e).count >= total(e).count
 }
 
 // mergeCells adds up a writer's totals in each field, and keeps a removal only where
@@ -503,9 +533,6 @@ func (s *State) applySettles() {
 	}
 	for i := 0; i < len(s.entries) && settles != nil; i++ {
 		e := &s.entries[i]
-		if l := s.incarnation(e.Incarnation); e.Kind == Expiry && s.inForce(i) && l != nil && l.fate == standing {
-			continue // it was an orphan, and has landed after all. Its document must still expire.
-		}
 		if e.Kind.isContent() && s.inForce(i) {
 			take(i, e.Incarnation)
 		}
@@ -529,7 +556,7 @@ func (c *Change) Retry(key string, s *State, h *Held, by Author) []Entry {
 	ed.retrying = true
 	ed.settle(h)
 	if h.Deletes || s.expired {
-		ed.endAll(false)
+		ed.endAll(false, h.Deletes)
 	}
 	if h.Deletes {
 		return ed.finish()
@@ -543,6 +570,8 @@ func (c *Change) Retry(key string, s *State, h *Held, by Author) []Entry {
 	}
 	if h.ttl > 0 {
 		ed.setExpiry(by.Time + h.ttl)
+	} else {
+		ed.acceptDeadline()
 	}
 	return ed.finish()
 }
@@ -645,7 +674,12 @@ func (ed *editor) settle(h *Held) {
 func (ed *editor) take(lo, hi int, writer clock.WriterID) {
 	// It repeats what is accounted for already, so that a later sum can be set against it
 	// alone. Other retries are left out, as they may prove to be repeats.
-	v := ed.unite(lo, hi, func(i int) bool { return ed.inForce(i) && (ed.entries[i].Kind == Reset || !ed.entries[i].Guarded) })
+	v := ed.unite(lo, hi, func(i int) bool {
+		return ed.inForce(i) && !ed.status[i].void && (ed.entries[i].Kind == Reset || ed.entries[i].Kind == Taken && !ed.entries[i].Guarded)
+	})
+	if ed.retrying && ed.expired && ed.incarnation(ed.entries[lo].Incarnation).fate == standing {
+		v = ed.dueIncrements(v, lo, hi, ed.term.deadline) // the retry clears the document away, and that takes these
+	}
 	sum := ed.sumOf(lo, hi)
 	v.level = sum.count
 	if writer == 0 {

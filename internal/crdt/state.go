@@ -27,6 +27,7 @@ type status struct {
 	verdict Verdict // of its transaction. A plain entry stands, and so does one that has landed.
 	wear    wear
 	mayFall bool
+	void    bool  // it is an End that takes nothing after all, or one of its Resets: see [State.wasMistaken]
 	guard   int32 // if it is guarded, its position in [guards]
 }
 
@@ -39,7 +40,7 @@ type State struct {
 	roots        []*incarnation // the incarnations that stand; the first takes new values
 	guarded      bool           // some entry is
 	removes      bool           // some entry is a tombstone
-	deadline     *Entry         // that it has passed, if it has expired
+	term         term           // set once it has expired, and during a fold
 	expired      bool           // see [State.At]
 	cells        []cell         // what the standing incarnations hold, in path order
 	leaves       []leaf         // how that is shown; see [layout]

@@ -52,6 +52,7 @@ func (d docs) records() (records []Entry) {
 
 type testEpoch struct {
 	number uint64
+	time   int64
 	cut    clock.Vector
 	closes Closes
 	docs   docs
@@ -81,6 +82,7 @@ type replica struct {
 
 func (r *replica) Covers(d clock.Dot) bool       { return r.clock.Covers(d) }
 func (r *replica) Committed(d clock.Dot) bool    { return r.epoch.cut.Covers(d) }
+func (r *replica) EpochTime() int64              { return r.epoch.time }
 func (r *replica) Verdict(txn clock.Dot) Verdict { return r.verdicts.Verdict(txn) }
 
 func (r *replica) entries(key string) []Entry { return Join(nil, r.epoch.docs[key], r.overlay[key]) }
@@ -286,13 +288,13 @@ func (s *swarm) sync(from, to *replica) {
 
 func (s *swarm) fold(changes docs, cut clock.Vector) *testEpoch {
 	old := s.newest
-	next := &testEpoch{number: old.number + 1, cut: cut.Clone(), closes: maps.Clone(old.closes), docs: docs{}}
+	next := &testEpoch{number: old.number + 1, time: s.now, cut: cut.Clone(), closes: maps.Clone(old.closes), docs: docs{}}
 	for _, entries := range changes {
 		if e := entries[0]; e.Kind == Close {
 			next.closes[e.Writer] = uint64(e.Seq)
 		}
 	}
-	at := &Folding{Parent: old.cut, Cut: cut, Closes: next.closes, Verdicts: old.replay(changes, cut).Verdicts(), Time: s.now}
+	at := &Folding{Parent: old.cut, Cut: cut, Closes: next.closes, Verdicts: old.replay(changes, cut).Verdicts(), Time: s.now, ParentTime: old.time}
 	for key, entries := range old.docs {
 		if next.docs[key] = entries; Resolve(entries, Committed(old.cut)).Unsettled() && changes[key] == nil {
 			next.docs[key] = foldBothWays(s.t, key, entries, nil, at)

@@ -37,7 +37,7 @@ func (c *Change) Edit(key string, s *State, edit Edit, by Author) ([]Entry, erro
 	}
 
 	if edit.op == Delete || claimsKey || s.expired {
-		ed.endAll(claimsKey)
+		ed.endAll(claimsKey, edit.op == Delete)
 	}
 	if edit.op == Delete {
 		// This delete has nothing to end. The rest of its batch must not show beside a
@@ -64,6 +64,8 @@ func (c *Change) Edit(key string, s *State, edit Edit, by Author) ([]Entry, erro
 		ed.setExpiry(by.Time + edit.TTL)
 	} else if edit.TTL < 0 || edit.op == Put && ed.Expires() != 0 {
 		ed.setExpiry(0)
+	} else {
+		ed.acceptDeadline()
 	}
 	wroteValue := slices.ContainsFunc(ed.out, func(e Entry) bool { return e.Kind == Value || e.Kind == Create })
 	if edit.op == Put && !wroteValue {
@@ -214,7 +216,8 @@ func (ed *editor) dependOnDeletes(needs need) bool {
 }
 
 // endAll ends every standing incarnation, and takes away what it sees of each.
-func (ed *editor) endAll(claimed bool) {
+// Unless it is claimed or deletes, it only clears an expired document away.
+func (ed *editor) endAll(claimed, deletes bool) {
 	for k := range ed.incarnations {
 		l := &ed.incarnations[k]
 		switch {
@@ -223,7 +226,7 @@ func (ed *editor) endAll(claimed bool) {
 				ed.draft.incarnation = l.id
 			}
 			ed.end(l, claimed)
-		case l.provisional && !claimed && len(ed.roots) > 0: // it must not come back if the claim that ended it falls
+		case l.provisional && !claimed && deletes && len(ed.roots) > 0: // it must not come back if the claim that ended it falls
 			ed.endAgain(l)
 		case ed.lostToRoot(l): // nor must a creation that we saw lose, now that the winner goes
 			ed.emit(Entry{Incarnation: l.id, Kind: Lost, Time: ed.by.Time})
@@ -253,7 +256,9 @@ func (ed *editor) endAgain(l *incarnation) {
 	end := Entry{Incarnation: l.id, Kind: End, Time: ed.by.Time}
 	var detail ending
 	for earlier := range ed.ends(l) {
-		end.CausalContext = joinContexts(end.CausalContext, earlier.CausalContext)
+		if !ed.wasMistaken(endingOf(earlier)) {
+			end.CausalContext = joinContexts(end.CausalContext, earlier.CausalContext)
+		}
 		// Listing that transaction keeps it from falling, if an epoch holds this delete first.
 		detail.unshown = append(detail.unshown, earlier.Dot())
 		detail.unshown = append(detail.unshown, endingOf(earlier).unshown...)
@@ -263,7 +268,7 @@ func (ed *editor) endAgain(l *incarnation) {
 	ed.emit(end)
 	for lo := l.lo; lo < l.hi; lo = fieldEnd(ed.entries, lo) {
 		if hi := fieldEnd(ed.entries, lo); ed.isCounter(hi) {
-			seen := ed.unite(lo, hi, func(i int) bool { return ed.inForce(i) && ed.entries[i].Kind == Reset })
+			seen := ed.unite(lo, hi, func(i int) bool { return ed.inForce(i) && ed.entries[i].Kind == Reset && !ed.status[i].void })
 			seen.level = ed.sumOf(lo, hi).count
 			ed.emit(Entry{Incarnation: l.id, Path: ed.entries[lo].Path, Kind: Reset, Time: ed.by.Time, Value: seen.encode()})
 		}
@@ -291,6 +296,11 @@ func (ed *editor) end(l *incarnation, claimed bool) {
 		end.CausalContext = ed.nameClaims(end.CausalContext, l)
 	}
 	detail := ending{claimed: claimed, expired: ed.expired}
+	if byAFold := ed.by.Writer == 0; ed.expired && !byAFold && ed.mayFall(ed.term.setBy) {
+		detail.deadlineSetBy = ed.term.setBy.txn()
+		ed.change.dependOn(ed.State, ed.term.setBy, anyVerdict)
+		ed.change.waits = true
+	}
 	if ed.guarded || ed.expired {
 		detail.unshown = ed.unshown(&end, claimed)
 	}
@@ -316,7 +326,7 @@ func (ed *editor) nameClaims(context []clock.Dot, l *incarnation) []clock.Dot {
 func (ed *editor) unshown(end *Entry, claimed bool) (dots []clock.Dot) {
 	for i := range ed.entries {
 		e := &ed.entries[i]
-		if ed.inForce(i) && !ed.outlives(e) {
+		if ed.inForce(i) && (e.Incarnation != end.Incarnation || !ed.outlives(e)) {
 			continue
 		}
 		// The End names a later change of the same writer, and so would seem to cover this one.

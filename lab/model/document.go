@@ -36,7 +36,7 @@ func (k *key) checkEmptyPut(e *edit) {
 		return
 	}
 	listed := slices.ContainsFunc(k.Entries, func(entry Entry) bool { return entry.Reason != Superseded })
-	mayHaveBeenTaken := slices.ContainsFunc(k.edits, func(later *edit) bool {
+	mayHaveBeenTaken := k.mayHaveGoneWithItsDocument(e) || slices.ContainsFunc(k.edits, func(later *edit) bool {
 		return later.holds(e) && (later.ends() || later.settles())
 	})
 	// Of the puts that wrote no value, an epoch remembers only the latest.

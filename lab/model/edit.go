@@ -56,6 +56,9 @@ type edit struct {
 	found   []*edit
 	version string
 
+	// foundDeadline is that of the document that it found, or zero.
+	foundDeadline int64
+
 	values []*value
 	named  []path // in its body
 	// changes are the paths that it writes or removes, and removals the latter alone.
@@ -163,7 +166,9 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 	}
 	e.describe(found)
 	if len(earlier) == 0 || earlier[len(earlier)-1].write != w {
-		e.version = answer.Version
+		e.version, e.foundDeadline = answer.Version, answer.Expires
+	} else if e.existed {
+		e.foundDeadline = earlier[len(earlier)-1].leftDeadline()
 	}
 	for _, c := range earlier {
 		ended := func(d *edit) bool { return e.saw(d) && !h.hiddenFrom(d, e)(c) }
@@ -309,7 +314,7 @@ func (e *edit) relateTo(other *edit, sources map[atom]int) {
 	if e.Entry.names(other) || slices.ContainsFunc(other.values, isListed) {
 		other.settledBy = append(other.settledBy, e)
 	}
-	if e.Op == Retry && e.Entry.names(other) {
+	if e.Op == Retry && e.Entry.names(other) && other.TTL > 0 {
 		e.TTL = other.TTL
 	}
 	for _, v := range other.values {

@@ -5,6 +5,22 @@ import "slices"
 // deadline is when the edit asks for its document to expire.
 func (e *edit) deadline() int64 { return e.time() + e.TTL }
 
+// leftDeadline is the one that the document had at the edit's depot, just after the edit. It is zero for none.
+func (e *edit) leftDeadline() int64 {
+	switch {
+	case e.TTL > 0:
+		return e.deadline()
+	case e.TTL < 0 || e.Op == Put || e.Op == Discard || e.deletes():
+		return 0
+	}
+	return e.foundDeadline
+}
+
+// wasClearedBy reports whether a later edit may have found the document expired by this one's deadline.
+func (e *edit) wasClearedBy(c *edit) bool {
+	return !c.existed && c.Op != Discard && !c.missed(e) && c.time() >= e.deadline()
+}
+
 // horizon is the latest time that any depot is known to have reached, as far as one key goes.
 func (o *outcomes) horizon(key string) int64 {
 	latest := o.Now
@@ -25,31 +41,110 @@ func (k *key) renewedInTime(e *edit) bool {
 		slices.ContainsFunc(k.edits, func(s *edit) bool { return s.Entry.Reason == Expired })
 	foundExpired := slices.ContainsFunc(e.endedBy, func(c *edit) bool { return !c.existed && k.holds(c) })
 	return !someRenewalWasLate && !foundExpired && slices.ContainsFunc(k.edits, func(r *edit) bool {
-		return r.TTL > 0 && r.saw(e) && slices.ContainsFunc(e.values, r.wasShown) && k.stands(r) && !k.of(r).quarantined
+		wasShown := func(v *value) bool { return r.wasShown(v) && k.isOnlySource(v) }
+		return r.TTL > 0 && r.saw(e) && slices.ContainsFunc(e.values, wasShown) && k.stands(r) && !k.of(r).quarantined
 	})
 }
 
 // mayHaveExpired reports whether the document that an edit wrote to may have passed a deadline.
 func (k *key) mayHaveExpired(e *edit) bool {
-	return slices.ContainsFunc(k.edits, func(t *edit) bool {
-		// A depot may have cleared the document away while the claim that set this deadline still stood.
-		clearedAway := slices.ContainsFunc(t.endedBy, func(c *edit) bool { return !c.existed && k.holds(c) && c.time() >= t.deadline() })
-		if t.TTL == 0 || !k.mayStand(t) && !clearedAway || t.deadline() > k.horizon(k.name) || k.renewedInTime(t) {
-			return false
-		}
-		return slices.ContainsFunc(e.basis(), func(c *edit) bool { return c == t || c.existed || !c.saw(t) })
-	})
+	return slices.ContainsFunc(k.history.edits[k.name], func(t *edit) bool { return k.mayHaveExpiredBy(e, t) })
+}
+
+func (k *key) mayHaveExpiredBy(e, t *edit) bool {
+	// A depot may have cleared the document away while the claim that set this deadline still stood.
+	clearedAway := slices.ContainsFunc(k.edits, t.wasClearedBy)
+	if t.TTL <= 0 || !k.mayStand(t) && !clearedAway || t.deadline() > k.horizon(k.name) || k.renewedInTime(t) {
+		return false
+	}
+	// A document that was created again merges with the old one, if the delete in between falls.
+	mayBeBack := slices.ContainsFunc(t.endedBy, func(d *edit) bool { return d.ends() && !k.stands(d) })
+	return mayBeBack || slices.ContainsFunc(e.basis(), func(c *edit) bool { return c == t || c.existed || !c.saw(t) })
 }
 
 // mayHaveGoneWithItsDocument reports whether expiry may have taken an edit without listing it.
-// It may not take a renewal whose own deadline is still to come, or any write made after the deadline.
 func (k *key) mayHaveGoneWithItsDocument(e *edit) bool {
-	if !k.mayHaveExpired(e) {
-		return false
+	return slices.ContainsFunc(k.history.edits[k.name], func(t *edit) bool {
+		// A claim that lost set no deadline. But a snapshot forgets that it lost, once its entry has been settled.
+		neverSet := k.of(t).fell && !k.wasSettled(t)
+		return k.mayHaveExpiredBy(e, t) && !neverSet && k.mayBeDue(e, t)
+	})
+}
+
+// mayBeDue reports whether an edit did not race the deadline that t set. Either a write that set such a
+// deadline saw the edit, or the edit's writer knew that the document would expire no later than that.
+func (k *key) mayBeDue(e, t *edit) bool {
+	inTime := func(w *edit) bool { return w.leftDeadline() != 0 && w.leftDeadline() <= t.deadline() }
+	return inTime(e) || slices.ContainsFunc(k.history.edits[k.name], func(setter *edit) bool {
+		// A depot's deadline also speaks for its own claims, though they may have seemed lost.
+		saw := !setter.missed(e) || setter.sameDepot(e) && setter.holds(e)
+		return setter.TTL > 0 && inTime(setter) && saw
+	})
+}
+
+// mayBeListedAsExpired reports whether an edit may have raced the end of its document's time.
+func (k *key) mayBeListedAsExpired(e *edit) bool {
+	if k.mayHaveExpired(e) && !k.racedNothing(e) {
+		return true
 	}
+	// An epoch that has forgotten a document goes by whether a deadline that the writer knew of is past.
+	knewOfOne := func(own *edit) bool {
+		return (own == e || own.sameDepot(e)) && own.foundDeadline != 0 && slices.ContainsFunc(k.history.edits[k.name], func(t *edit) bool {
+			return t.TTL > 0 && own.holds(t) && k.anEpochIsPast(t.deadline())
+		})
+	}
+	return slices.ContainsFunc(k.edits, knewOfOne) && (k.mayBeQuarantinedAs(e, Deleted) || k.mayBeQuarantinedAs(e, LostClaim))
+}
+
+// mayPassForDeleted reports whether an epoch may have dropped an edit's
+// document, by a deadline that the edit had not seen or that the epoch had not reached.
+func (k *key) mayPassForDeleted(e *edit) bool {
 	return slices.ContainsFunc(k.edits, func(t *edit) bool {
-		inTime := e.time() < t.deadline() || t.holds(e) || e.unreliableTime || k.foldedAtAWrongTime(e) || t.Op == Retry
-		return t.TTL > 0 && t.deadline() <= k.horizon(k.name) && inTime && (e.TTL == 0 || !e.saw(t))
+		unseenByOne := slices.ContainsFunc(k.edits, func(own *edit) bool { return own.sameDepot(e) && own != t && !own.saw(t) })
+		clearedEarly := slices.ContainsFunc(k.edits, func(c *edit) bool { // by a clock that was ahead of the epoch's
+			i := slices.IndexFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool { return epoch.Cut.Covers(c.write.ID) })
+			return t.wasClearedBy(c) && i >= 0 && k.history.epochs[i].Time < t.deadline()
+		})
+		return k.mayHaveExpiredBy(e, t) && (unseenByOne && k.Epoch > 1 || clearedEarly)
+	})
+}
+
+func (k *key) anEpochIsPast(deadline int64) bool {
+	return slices.ContainsFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool { return epoch.Time >= deadline })
+}
+
+// racedNothing reports whether every deadline and every end of the document came before or after an edit, and
+// likewise for the writes that share its fate: its depot's later ones, and the increments that are summed with it.
+func (k *key) racedNothing(e *edit) bool {
+	all := k.history.edits[k.name]
+	for _, own := range all {
+		if !own.sameDepot(e) && (own.Op != Increment || e.Op != Increment) {
+			continue
+		}
+		if !k.stands(own) || own.Op == Retry || k.mayHaveMissedAnEpochsDeadline(own) {
+			return false
+		}
+		for _, other := range all {
+			bearsOnIt := other.TTL != 0 || other.Op == Put || other.creates() || other.deletes()
+			ordered := other.write == own.write || own.saw(other) || other.saw(own)
+			if bearsOnIt && (!ordered || !k.stands(other)) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// mayHaveMissedAnEpochsDeadline reports whether some epoch passed a deadline
+// without holding an edit, or held the edit without all that it had seen.
+func (k *key) mayHaveMissedAnEpochsDeadline(e *edit) bool {
+	return slices.ContainsFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool {
+		return slices.ContainsFunc(k.history.edits[k.name], func(t *edit) bool {
+			if epoch.Cut.Covers(e.write.ID) {
+				return e.holds(t) && !epoch.Cut.Covers(t.write.ID)
+			}
+			return t.TTL > 0 && epoch.Cut.Covers(t.write.ID) && t.deadline() <= epoch.Time
+		})
 	})
 }
 
@@ -58,7 +153,7 @@ func (k *key) checkExpiry() {
 		return
 	}
 	if k.Expires == 0 {
-		mayBePermanent := func(e *edit) bool { return e.TTL == 0 && (e.creates() || e.Op == Put) }
+		mayBePermanent := func(e *edit) bool { return e.TTL < 0 || e.TTL == 0 && (e.creates() || e.Op == Put) }
 		if !slices.ContainsFunc(k.edits, mayBePermanent) {
 			k.fail(Expires, "every write gave the document a deadline, yet it has none")
 		}
@@ -97,7 +192,7 @@ func (k *key) epochExpiredBefore(renewal *edit) bool {
 		hadADeadline := false
 		for _, e := range k.edits {
 			inCut := epoch.Cut.Covers(e.write.ID)
-			if e == renewal && inCut || renewal.holds(e) && !inCut || inCut && (e.TTL == 0 || e.deadline() >= epoch.Time) {
+			if e == renewal && inCut || renewal.holds(e) && !inCut || inCut && (e.TTL <= 0 || e.deadline() >= epoch.Time) {
 				return false
 			}
 			hadADeadline = hadADeadline || inCut

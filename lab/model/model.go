@@ -54,7 +54,7 @@ type Edit struct {
 	Key         string
 	Doc         string // JSON
 	Conditional bool
-	TTL         int64 // in milliseconds; zero if the edit sets none
+	TTL         int64 // in milliseconds; zero if the edit sets none, and negative if it takes the deadline away
 	Entry       Entry // for a retry or a discard: the entry, as it was listed
 }
 

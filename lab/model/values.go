@@ -146,9 +146,10 @@ func (k *key) mayBeQuarantinedAs(e *edit, reason Reason) bool {
 	now := k.of(e)
 	switch reason {
 	case Deleted:
-		// Once a document is forgotten, nobody can tell whether it was deleted, had lost or had expired.
-		return k.mayLoseItsDocument(e) || k.mayHaveExpired(e) || slices.ContainsFunc(k.edits, func(d *edit) bool {
-			return (d.ends() || d.deletes()) && d != e && !e.saw(d) && k.mayStand(d)
+		// To settle a creation that lost is to delete its document, and an epoch then forgets that.
+		settled := k.Epoch > 1 && slices.ContainsFunc(e.found, k.wasSettled)
+		return settled || k.mayPassForDeleted(e) || slices.ContainsFunc(k.edits, func(d *edit) bool {
+			return (d.ends() || d.deletes()) && d != e && !e.saw(d) && k.mayStand(d) && !(now.fell && d.saw(e))
 		})
 	case LostClaim:
 		return now.fell || now.mayFall && !e.settles() || k.mayLoseItsDocument(e)
@@ -159,14 +160,14 @@ func (k *key) mayBeQuarantinedAs(e *edit, reason Reason) bool {
 		}
 		return now.mayWait && slices.ContainsFunc(k.edits, inCut)
 	case Expired:
-		lostToARival := e.TTL > 0 && (k.mayBeQuarantinedAs(e, Deleted) || k.mayBeQuarantinedAs(e, LostClaim))
-		return lostToARival || k.mayHaveExpired(e)
+		return k.mayBeListedAsExpired(e)
 	}
 	return false
 }
 
+// mayBeQuarantined reports whether anything may have taken an edit out of its document, expiry included.
 func (k *key) mayBeQuarantined(e *edit) bool {
-	return slices.ContainsFunc([]Reason{Deleted, LostClaim, Orphaned, Expired}, func(r Reason) bool { return k.mayBeQuarantinedAs(e, r) })
+	return k.mayHaveExpired(e) || slices.ContainsFunc([]Reason{Deleted, LostClaim, Orphaned, Expired}, func(r Reason) bool { return k.mayBeQuarantinedAs(e, r) })
 }
 
 // beaters returns the concurrent edits that may keep a value from showing.

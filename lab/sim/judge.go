@@ -96,6 +96,14 @@ type sending struct {
 }
 
 func (s *swarm) addToRules(w *write, described model.Write) {
+	// An entry does not say what time to live its retry will ask for. The model checks it where it can tell.
+	for _, c := range w.changes {
+		for i := range c.entries {
+			if deadline := c.entries[i].Deadline(); deadline != 0 && described.Edits[0].Op == model.Retry {
+				described.Edits[0].TTL = deadline - described.Before.Now
+			}
+		}
+	}
 	described.ID = w.last()
 	s.rules.Add(described)
 }

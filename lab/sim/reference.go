@@ -167,7 +167,7 @@ func (m *reference) fold(parent, next *modelEpoch) error {
 			}
 		}
 	}
-	at := &crdt.Folding{Parent: parent.Cut, Cut: next.Cut, Closes: next.eras, Verdicts: before.verdicts, Time: next.Time}
+	at := &crdt.Folding{Parent: parent.Cut, Cut: next.Cut, Closes: next.eras, Verdicts: before.verdicts, Time: next.Time, ParentTime: parent.Time}
 	for _, key := range slices.Concat(m.keys, m.txnKeys) {
 		changed := len(m.between(key, parent.Cut, next.Cut)) > 0
 		if changed || parent.committed(key).Unsettled() {
@@ -239,6 +239,9 @@ func (o outlook) Covers(d clock.Dot) bool { return o.clock.Covers(d) }
 
 // Committed implements [crdt.Outlook].
 func (o outlook) Committed(d clock.Dot) bool { return o.epoch.Cut.Covers(d) }
+
+// EpochTime implements [crdt.Outlook].
+func (o outlook) EpochTime() int64 { return o.epoch.Time }
 
 // Verdict implements [crdt.Outlook].
 func (o outlook) Verdict(txn clock.Dot) crdt.Verdict { return o.verdicts.Verdict(txn) }

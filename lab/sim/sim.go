@@ -88,6 +88,8 @@ type swarm struct {
 	// compactEvery is the depots' timer; at zero, only clients compact.
 	compactEvery time.Duration
 	hubs         int // if not zero, how many depots can be dialled; the rest are behind NAT
+	// deadlines says that any kind of edit may have a time to live. Otherwise only leases do.
+	deadlines bool
 	// wrongClockIn is the last epoch that may have been agreed while some wall clock was wrong.
 	wrongClockIn uint64
 	slowDisks    bool // hold up jobs: see [jobs]

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"maps"
 	"os"
 	"runtime"
@@ -73,6 +74,23 @@ func TestHistories(t *testing.T) {
 	}
 	if missed := marks.Missed(); passed >= longRun && len(missed) > 0 {
 		t.Errorf("no history reached %q", missed)
+	}
+}
+
+// These are the usual histories, where any kind of edit may set a deadline or take it away.
+func TestHistoriesWithDeadlines(t *testing.T) {
+	for i := range max(*histories, usualHistories) / 4 {
+		seed := *firstSeed + i
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			r := play(seed, nil, func(s *swarm) {
+				s.deadlines = true
+				s.history()
+			})
+			if r.Err != nil {
+				t.Fatalf("%v\nIn short:\n%s", r.Err, r.tale.shortStory())
+			}
+		})
 	}
 }
 

@@ -93,11 +93,15 @@ func newTeller(seed uint64) *teller {
 }
 
 // drawTale makes up steps and plays them, until one breaks a rule.
-func drawTale(seed uint64) (steps tale, err error) {
+// With deadlines, any kind of edit may have a time to live. Without, only leases do.
+func drawTale(seed uint64, deadlines bool) (steps tale, err error) {
 	t := newTeller(seed)
 	t.workload = workload{
 		contestedKeys: pick(t.swarm, 1, 1, 2, 3), plainKeys: 1, contestedInTen: pick(t.swarm, 0, 7, 10, 10),
 		claimsInTen: pick(t.swarm, 0, 3, 6, 10), leases: t.oneIn(2), increments: map[string]int{},
+	}
+	if deadlines {
+		t.workload.deadlinesInTen = pick(t.swarm, 1, 3, 7)
 	}
 	actors, skews := 2+t.rng.IntN(3), t.oneIn(4)
 	for range pick(t.swarm, 10, 25, 60, 100) {
@@ -287,12 +291,22 @@ func (t *teller) write(a *actor, s step) error {
 	after := t.viewOf(a, keys...)
 	for _, e := range described.Edits {
 		t.say("%s%s: %s %s%s %s%s %s => %s", a.name, t.lacks(a), w.last(), e.Op, map[bool]string{true: "!"}[e.Conditional], e.Key,
-			map[bool]string{true: fmt.Sprintf(" for %d ms", e.TTL)}[e.TTL > 0], e.Doc+e.Entry.Doc, after.Keys[e.Key].Doc)
+			spellTTL(e.TTL), e.Doc+e.Entry.Doc, after.Keys[e.Key].Doc)
 	}
 	if id := (clock.Dot{Writer: w.writer, Seq: w.from + 1}); t.outlookOf(a).Verdict(id) == crdt.Falls {
 		return fmt.Errorf("stillborn: %s fell at once, at its own depot", id)
 	}
 	return model.CheckResult(described, after)
+}
+
+func spellTTL(ms int64) string {
+	switch {
+	case ms > 0:
+		return fmt.Sprintf(" for %d ms", ms)
+	case ms < 0:
+		return " for ever"
+	}
+	return ""
 }
 
 // sharesAField reports whether an entry may be what shrinking has left of a recorded one.

@@ -12,7 +12,11 @@ import (
 
 var tales = flag.Uint64("tales", usualHistories*10, "how many tales of the merge alone to tell")
 
-func TestTales(t *testing.T) {
+func TestTales(t *testing.T) { tellTales(t, false) }
+
+func TestTalesWithDeadlines(t *testing.T) { tellTales(t, true) }
+
+func tellTales(t *testing.T, deadlines bool) {
 	var mu sync.Mutex
 	shortest := map[string]tale{} // by kind of failure
 	failures := map[string]int{}
@@ -21,7 +25,7 @@ func TestTales(t *testing.T) {
 	for core := range cores {
 		workers.Go(func() {
 			for seed := *firstSeed + core; seed < *firstSeed+*tales; seed += cores {
-				steps, err := drawTale(seed)
+				steps, err := drawTale(seed, deadlines)
 				if err == nil {
 					continue
 				}

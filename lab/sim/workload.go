@@ -38,6 +38,8 @@ type workload struct {
 	contestedInTen, claimsInTen int
 
 	leases bool
+	// Of every ten edits to a contested key or a meter, so many set a deadline or take it away.
+	deadlinesInTen int
 
 	serial     int            // makes values unique
 	increments map[string]int // made so far, by key
@@ -66,6 +68,9 @@ func (s *swarm) firstDocuments() (docs []importer.Document) {
 		contestedKeys: pick(s, 2, 3, 5, 12), plainKeys: pick(s, 6, 24),
 		contestedInTen: pick(s, 3, 4, 8), claimsInTen: pick(s, 1, 3, 5, 9),
 		leases: s.oneIn(3), increments: map[string]int{},
+	}
+	if s.deadlines {
+		s.workload.deadlinesInTen = pick(s, 1, 3, 7)
 	}
 	for i := range s.workload.plainKeys - 2 {
 		key := fmt.Sprintf("%s%02d", plain, i)
@@ -137,7 +142,7 @@ func (s *swarm) traceableIncrement(key string) api.Edit {
 // anyEdits draws one edit, or a batch.
 func (s *swarm) anyEdits(o outlook) (edits []api.Edit) {
 	for range pick(s, 1, 1, 1, 2, 2, 4) {
-		e := s.anyEdit(o)
+		e := s.withAnyDeadline(s.anyEdit(o))
 		editedAlready := slices.ContainsFunc(edits, func(earlier api.Edit) bool { return earlier.Key == e.Key })
 		e = o.withoutUntraceableCounts(e, editedAlready)
 		if !editedAlready || !isConditional(e) {
@@ -148,6 +153,15 @@ func (s *swarm) anyEdits(o outlook) (edits []api.Edit) {
 		edits = slices.DeleteFunc(edits, func(e api.Edit) bool { return strings.HasPrefix(e.Key, counter) })
 	}
 	return edits
+}
+
+// withAnyDeadline gives some edits a time to live, so that deadlines race edits that have none.
+func (s *swarm) withAnyDeadline(e api.Edit) api.Edit {
+	mayExpire := e.Op != api.Delete && (strings.HasPrefix(e.Key, contested) || strings.HasPrefix(e.Key, meter))
+	if s.workload.deadlinesInTen > 0 && mayExpire && s.rng.IntN(10) < s.workload.deadlinesInTen {
+		e.TTL = pick(s, "1s", "4s", "4s", "15s", api.Persist)
+	}
+	return e
 }
 
 // withoutUntraceableCounts keeps a put from setting a counter to a total that has increments in it,

@@ -53,7 +53,7 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[cr
 	r := parent.bulkReader(ctx)
 	f := folder{parent: parent.manifest, child: successor(parent, plan), writers: newWriterList(parent.manifest.Writers)}
 	maps.Copy(f.child.Eras, closed)
-	f.at = crdt.Folding{Parent: f.parent.Cut, Cut: f.child.Cut, Closes: f.child.Eras, Verdicts: verdicts, Time: f.child.Time}
+	f.at = crdt.Folding{Parent: f.parent.Cut, Cut: f.child.Cut, Closes: f.child.Eras, Verdicts: verdicts, Time: f.child.Time, ParentTime: f.parent.Time}
 	f.rewriter = rewriter{
 		scanner: scanner{reader: r, manifest: f.parent, blocks: parent.blocks, sharing: true},
 		layout:  f.child.Layout, list: newPathList(f.parent.Paths, true), job: job, coldMethod: column.Sliceable, tidyBytes: s.opts.MoveBytes,

@@ -53,6 +53,9 @@ func (s *Store) newStage(v *view.View) *stage {
 // Committed implements [crdt.Outlook].
 func (st *stage) Committed(d clock.Dot) bool { return st.view.Committed(d) }
 
+// EpochTime implements [crdt.Outlook].
+func (st *stage) EpochTime() int64 { return st.view.EpochTime() }
+
 // Verdict implements [crdt.Outlook]. A staged transaction stands, as it follows all that its writer holds.
 func (st *stage) Verdict(txn clock.Dot) crdt.Verdict { return st.view.Verdict(txn) }
 

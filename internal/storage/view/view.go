@@ -50,6 +50,9 @@ func (v *View) Covers(d clock.Dot) bool { return v.Overlay.Covers(d) }
 // Committed implements [crdt.Outlook].
 func (v *View) Committed(d clock.Dot) bool { return v.Snapshot.Manifest().Cut.Covers(d) }
 
+// EpochTime implements [crdt.Outlook].
+func (v *View) EpochTime() int64 { return v.Snapshot.Manifest().Time }
+
 // Verdict implements [crdt.Outlook].
 func (v *View) Verdict(txn clock.Dot) crdt.Verdict { return v.verdicts.Verdict(txn) }
 
