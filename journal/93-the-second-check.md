@@ -93,8 +93,8 @@ These verdicts are for those eleven runs and their stories.
 2. **A write with no `ttl` can expire with its document, unlisted.** If it was made before a deadline that it had not seen, it expires like any earlier edit. That also happened once to a document that was created again after
    a conditional delete, when the delete later lost its claim. The checker excuses the first case, and reported the second. *Fixed: see [entry 100](100-what-expiry-may-take.md).*
 3. **A quarantine entry may give the wrong reason.** A late write with a `ttl` is `expired` though its document was deleted, and a lost claim may be `deleted`. The values are right. *Fixed: see [entry 100](100-what-expiry-may-take.md#reasons).*
-4. **Superseded values are in one file until they are copied,** which takes about a minute on a depot that is in touch. One flipped bit can then cost all that were listed together, with an alarm.
-5. **The change feed answers 507 while the disk is full.** Its cursors stay good.
+4. **Superseded values are in one file until they are copied,** which takes about a minute on a depot that is in touch. One flipped bit can then cost all that were listed together, with an alarm. *Fixed since: see [109](109-local-tables-on-a-bad-disk.md).*
+5. **The change feed answers 507 while the disk is full.** Its cursors stay good. *Fixed since, for up to 400,000 changed documents: see [109](109-local-tables-on-a-bad-disk.md).*
 6. **Some damage that costs nothing raises no alarm.** It was seen in the last records of the second copy of a node's own writes, in one small pack, in an empty list of overlay tables, and in LevelDB's manifest and count of commits.
    **Fixed** wherever damage can be told from a crash: see [entry 106](106-a-repeat-after-the-keys-are-lost.md#damage-that-costs-nothing).
 7. **A node with fewer than two neighbours has only its own clock.** If that is wrong, so are the deadlines that it writes. *Fixed wherever the node has met anybody to ask: see [entry 100](100-what-expiry-may-take.md#clocks).*

@@ -166,3 +166,4 @@ Some numbers were never used.
 | 97 | [A batch, and a creation that loses](97-a-batch-and-a-creation-that-loses.md) | the last way in which a batch could lose in part | in use |
 | 106 | [A repeat after the keys are lost](106-a-repeat-after-the-keys-are-lost.md) | refusing possible repeats after damage, and three faults in alarms | in use |
 | 100 | [What expiry may take](100-what-expiry-may-take.md) | a write that raced a deadline is listed; clocks of depots that are alone | in use |
+| 109 | [Local tables on a full or damaged disk](109-local-tables-on-a-bad-disk.md) | feeds on a full disk, and superseded values in two files | in use |

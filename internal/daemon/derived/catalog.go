@@ -26,6 +26,7 @@ type tables struct {
 	session      string
 	pendingBytes atomic.Int64
 	age          atomic.Int64 // how long the database has been open in all, in steps of ageStep
+	openedAt     time.Time
 	agedAt       time.Time
 
 	mu      sync.Mutex
@@ -48,12 +49,12 @@ func putAbout(b *leveldb.Batch, id string, a about) {
 	b.Put([]byte(aboutPrefix+id), text)
 }
 
-func openTables(cfg *Config) (*tables, error) {
-	db, err := openDatabase(cfg)
+func openTables(cfg *Config, spare *localdb.Spare, fork bool) (*tables, error) {
+	db, err := openDatabase(cfg, spare, fork)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", cfg.Dir, err)
 	}
-	ts := &tables{cfg: cfg, db: db, session: newID(), agedAt: time.Now(), indexes: map[string]*index{}, feeds: map[string]*feed{}}
+	ts := &tables{cfg: cfg, db: db, session: newID(), openedAt: time.Now(), agedAt: time.Now(), indexes: map[string]*index{}, feeds: map[string]*feed{}}
 	if err := ts.load(); err != nil {
 		ts.close()
 		return nil, fmt.Errorf("read %s: %w", cfg.Dir, err)
@@ -124,7 +125,7 @@ func (ts *tables) declare(declared map[string]api.IndexSpec) error {
 		id := newID()
 		var b leveldb.Batch
 		putAbout(&b, id, about{Index: &spec})
-		if err := ts.db.commit(&b); err != nil {
+		if err := ts.db.Commit(&b); err != nil {
 			return err
 		}
 		x := startIndex(ts, id, spec)
@@ -141,7 +142,7 @@ func (ts *tables) drop(t *table) error {
 	ts.dropped = append(ts.dropped, t.id)
 	var b leveldb.Batch
 	putAbout(&b, t.id, about{})
-	return ts.db.commit(&b)
+	return ts.db.Commit(&b)
 }
 
 // tidy does a little of the work of freeing space.
@@ -169,14 +170,14 @@ func (ts *tables) tidy(ctx context.Context) error {
 		b.Delete([]byte(aboutPrefix + id))
 		ts.dropped = ts.dropped[1:]
 	}
-	return ts.db.commit(&b)
+	return ts.db.Commit(&b)
 }
 
 // grow makes the database older by some steps, and lets go of what only lapsed cursors needed.
 func (ts *tables) grow(ctx context.Context, steps int64) error {
 	var b leveldb.Batch
 	b.Put([]byte(ageKey), binary.AppendVarint(nil, ts.age.Add(steps)))
-	if err := ts.db.commit(&b); err != nil {
+	if err := ts.db.Commit(&b); err != nil {
 		return err
 	}
 	ts.mu.Lock()

@@ -18,6 +18,9 @@ type cursor struct {
 	after uint64 // the last serial number that the client has been through
 	// began is the feed's last serial number when the client started with no cursor.
 	began uint64
+	// issued is the feed's last serial number when the client was given this. The documents
+	// that it has are those that the rows up to there record, so none of those may be lost.
+	issued uint64
 	// These name its lease.
 	session string
 	day     int64
@@ -26,10 +29,10 @@ type cursor struct {
 // position is the serial number up to which the client needs no tombstones.
 func (c cursor) position() uint64 { return max(c.after, c.began) }
 
-const cursorFormat = "c1 %s %s %d %d %d"
+const cursorFormat = "c1 %s %s %d %d %d %d"
 
 func (c cursor) String() string {
-	return strings.ReplaceAll(fmt.Sprintf(cursorFormat, c.feed, c.session, c.day, c.after, c.began), " ", "-")
+	return strings.ReplaceAll(fmt.Sprintf(cursorFormat, c.feed, c.session, c.day, c.after, c.began, c.issued), " ", "-")
 }
 
 // parseCursor returns nil for an empty text.
@@ -38,7 +41,7 @@ func parseCursor(text string) (*cursor, error) {
 		return nil, nil
 	}
 	var c cursor
-	_, err := fmt.Sscanf(strings.ReplaceAll(text, "-", " "), cursorFormat, &c.feed, &c.session, &c.day, &c.after, &c.began)
+	_, err := fmt.Sscanf(strings.ReplaceAll(text, "-", " "), cursorFormat, &c.feed, &c.session, &c.day, &c.after, &c.began, &c.issued)
 	if err != nil || c.String() != text {
 		return nil, api.Errorf(api.CodeBadRequest, `since must be the "next" of an earlier answer`)
 	}
@@ -48,15 +51,14 @@ func parseCursor(text string) (*cursor, error) {
 // lease covers the cursors that a feed issued in one session on one day. The feed
 // keeps the tombstones that they need until the lease lapses.
 //
-// It also catches a disk that was put back from an older copy. Such a feed draws
+// It also catches a disk that was put back from an older copy, or that lost its last commits. Such a feed draws
 // the same serial numbers again for other changes, but it does so in a new session,
 // and its lease for the old one ends where the copy was made.
 type lease struct {
 	Session string `json:"session"`
 	Day     int64  `json:"day"`
-	// The lowest and highest positions issued.
-	Oldest uint64 `json:"oldest"`
-	Newest uint64 `json:"newest"`
+	Oldest  uint64 `json:"oldest"` // the lowest position issued
+	Newest  uint64 `json:"newest"` // the feed's last serial number at the latest issue
 }
 
 func (f *feed) leaseOf(c cursor) *lease {
@@ -69,21 +71,22 @@ func (f *feed) leaseOf(c cursor) *lease {
 
 func (f *feed) honours(c cursor) bool {
 	l := f.leaseOf(c)
-	return l != nil && l.Oldest <= c.position() && c.position() <= l.Newest
+	return l != nil && l.Oldest <= c.position() && max(c.position(), c.issued) <= l.Newest
 }
 
 // issue returns a cursor's text. It is valid once the batch is committed.
 func (f *feed) issue(b *leveldb.Batch, c cursor) string {
 	c.session = f.session
 	c.day = f.today()
+	c.issued = f.state.Serial
 	if f.honours(c) {
 		return c.String()
 	}
 	if l := f.leaseOf(c); l != nil {
 		l.Oldest = min(l.Oldest, c.position())
-		l.Newest = max(l.Newest, c.position())
+		l.Newest = c.issued
 	} else {
-		f.state.Leases = append(f.state.Leases, lease{Session: c.session, Day: c.day, Oldest: c.position(), Newest: c.position()})
+		f.state.Leases = append(f.state.Leases, lease{Session: c.session, Day: c.day, Oldest: c.position(), Newest: c.issued})
 	}
 	putAbout(b, f.id, about{Feed: &f.state})
 	return c.String()

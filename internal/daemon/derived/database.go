@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 
 	"github.com/syndtr/goleveldb/leveldb"
 
@@ -20,51 +21,84 @@ const (
 
 const formatVersion = "1"
 
-// database holds all the tables. Its first failure makes [Tables.Run] close it and open it again.
+// database holds all the tables. After its first failure it must be closed, and opened again.
 type database struct {
 	*localdb.DB
-	cfg *Config
+	cfg   *Config
+	spare *localdb.Spare
 }
 
 // openDatabase starts afresh if what is there is damaged, or of another version.
-func openDatabase(cfg *Config) (*database, error) {
-	described := localdb.Config{Dir: cfg.Dir, Version: formatVersion, Mended: func(err error) {
-		cfg.Damaged(fmt.Sprintf("damage was found beside the indexes and change feeds (%v). It has been mended, and cost nothing", err))
-	}}
-	db, err := localdb.Open(described)
-	if localdb.IsDamage(err) || errors.Is(err, vfs.ErrVersion) {
-		discard(cfg, err)
-		db, err = localdb.Open(described)
+// If it is told to, or if the disk takes no writes, it leaves the files as they are and forks them.
+func openDatabase(cfg *Config, spare *localdb.Spare, fork bool) (_ *database, err error) {
+	db := &database{cfg: cfg, spare: spare}
+	if !fork {
+		err = db.openWith(db.openOnDisk)
 	}
+	if fork || err != nil {
+		err = db.openWith(spare.Fork)
+	}
+	return db, err
+}
+
+func (db *database) openWith(open func(localdb.Config) (*localdb.DB, error)) (err error) {
+	described := localdb.Config{Dir: db.cfg.Dir, Version: formatVersion, Mended: func(err error) {
+		db.cfg.Damaged(fmt.Sprintf("damage was found beside the indexes and change feeds (%v). It has been mended, and cost nothing", err))
+	}}
+	db.DB, err = open(described)
+	if localdb.IsDamage(err) || errors.Is(err, vfs.ErrVersion) {
+		db.discard(err)
+		db.DB, err = open(described)
+	}
+	return err
+}
+
+func (db *database) openOnDisk(described localdb.Config) (*localdb.DB, error) {
+	opened, err := localdb.Open(described)
 	if err != nil {
 		return nil, err
 	}
-	return &database{DB: db, cfg: cfg}, nil
+	if err := db.spare.Drain(opened); err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	return opened, nil
 }
 
-func discard(cfg *Config, why error) {
+func (db *database) discard(why error) {
 	text := fmt.Sprintf("indexes and change feeds could not be read from the disk (%v). Indexes are built again, and feeds' cursors get 410. No document is affected", why)
 	if localdb.IsDamage(why) {
-		cfg.Damaged(text)
+		db.cfg.Damaged(text)
 	} else {
-		cfg.Log.Warn(text)
+		db.cfg.Log.Warn(text)
 	}
-	if err := os.RemoveAll(cfg.Dir); err != nil {
-		cfg.Log.Error("could not delete them", "error", err)
+	if err := os.RemoveAll(db.cfg.Dir); err != nil {
+		db.cfg.Log.Error("could not delete them", "error", err)
 	}
+	*db.spare = *localdb.OpenSpare(db.cfg.Dir)
 }
 
 func (db *database) close() {
 	_ = db.Close() // every commit was synced
 	if err := db.Failure(); localdb.IsDamage(err) {
-		discard(db.cfg, err)
+		db.discard(err)
 	}
 }
 
-// commit leaves the last of the disk to clients' writes.
-func (db *database) commit(b *leveldb.Batch) error {
-	if b.Len() > 0 {
-		_ = db.Fail(db.cfg.HasRoom()) // which Commit then reports
+// hasRoom reports whether work that can wait may write. It leaves the last of the disk to clients.
+func (db *database) hasRoom() error {
+	if db.Forked() {
+		return syscall.ENOSPC
+	}
+	return db.cfg.HasRoom()
+}
+
+// commitIfRoom is for an index, whose keys simply stay pending if their rows are refused.
+func (db *database) commitIfRoom(b *leveldb.Batch) error {
+	if b.Len() == 0 {
+		return db.Failure()
+	}
+	if err := db.hasRoom(); err != nil {
+		return err
 	}
 	return db.Commit(b)
 }

@@ -31,7 +31,6 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
-	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
 // Config is what the tables need of their node.
@@ -39,8 +38,6 @@ type Config struct {
 	// Dir is made when the first table is.
 	Dir   string
 	Front *front.Front
-	// View returns what clients may read now.
-	View func() (*view.View, error)
 	// Rejoining reports whether the node is catching up, which then comes first.
 	Rejoining func(context.Context) bool
 	// HasRoom returns an error if the disk is too full for anything but clients' writes.
@@ -56,13 +53,14 @@ type Tables struct {
 	wake chan struct{}
 
 	// mu is held for reading while open is in use, and for writing to replace it.
-	mu   sync.RWMutex
-	open *tables // nil until a table is needed, and after a failure
+	mu    sync.RWMutex
+	open  *tables // nil until a table is needed, and if they will not open
+	spare *localdb.Spare
 }
 
 // New returns a node's tables. The caller must keep [Tables.Run] going while it uses them.
 func New(cfg Config) *Tables {
-	return &Tables{cfg: cfg, wake: make(chan struct{}, 1)}
+	return &Tables{cfg: cfg, spare: localdb.OpenSpare(cfg.Dir), wake: make(chan struct{}, 1)}
 }
 
 // Run looks after the tables until ctx ends, and then closes them.
@@ -72,7 +70,6 @@ func (t *Tables) Run(ctx context.Context) {
 		rest := tendEvery
 		if err := t.tend(ctx); err != nil && ctx.Err() == nil {
 			t.cfg.Log.Warn("indexes and change feeds are out of use for now; queries scan meanwhile", "error", err)
-			t.close()
 			rest = retryAfter
 		}
 		select {
@@ -91,23 +88,26 @@ func (t *Tables) tend(ctx context.Context) error {
 		return nil // the node has no data yet, or is repairing it, and says so itself
 	}
 	t.mu.RLock()
-	unused := t.open == nil && len(declared) == 0 && !localdb.Exists(t.cfg.Dir)
+	open := t.open
 	t.mu.RUnlock()
-	if unused {
+	if open == nil && len(declared) == 0 && !localdb.Exists(t.cfg.Dir) {
 		return nil
 	}
+	if open != nil && open.db.Forked() && time.Since(open.openedAt) >= retryAfter && t.cfg.HasRoom() == nil {
+		t.close() // to try the disk again
+	}
 	return t.use(func(open *tables) error {
-		if err := open.db.Failure(); err != nil {
-			return err
+		if open.db.hasRoom() != nil {
+			return nil // the node says so itself
 		}
 		return errors.Join(open.declare(declared), open.tidy(ctx))
 	})
 }
 
-// use runs f on the open tables, opening them first if need be.
+// use runs f on the open tables, opening them first if they are closed or have failed.
 func (t *Tables) use(f func(*tables) error) error {
 	t.mu.RLock()
-	if t.open == nil {
+	if t.open == nil || t.open.mustReopen() {
 		t.mu.RUnlock()
 		if err := t.reopen(); err != nil {
 			return err
@@ -135,10 +135,23 @@ func (t *Tables) ifOpen(f func(*tables)) {
 func (t *Tables) reopen() (err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	fork := false
+	if t.open != nil && t.open.mustReopen() {
+		fork = !localdb.IsDamage(t.open.db.Failure())
+		t.cfg.Log.Warn("the files of the indexes and change feeds have failed; opening them again", "error", t.open.db.Failure())
+		t.open.close()
+		t.open = nil
+	}
 	if t.open == nil {
-		t.open, err = openTables(&t.cfg)
+		t.open, err = openTables(&t.cfg, t.spare, fork || !localdb.Exists(t.cfg.Dir) && t.cfg.HasRoom() != nil)
 	}
 	return err
+}
+
+// mustReopen is false for a fork that is out of memory, which only room on the disk can help.
+func (ts *tables) mustReopen() bool {
+	err := ts.db.Failure()
+	return err != nil && (!ts.db.Forked() || localdb.IsDamage(err))
 }
 
 func (t *Tables) close() {

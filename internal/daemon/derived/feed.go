@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"syscall"
 	"time"
@@ -39,6 +40,7 @@ type feedState struct {
 	Serial uint64  `json:"serial"` // the last one drawn
 	Leases []lease `json:"leases"`
 	Purged uint64  `json:"purged"` // no tombstone is left up to this serial number
+	Built  bool    `json:"built"`  // every document has been given a row once
 }
 
 // feedRow is a row's data.
@@ -103,11 +105,17 @@ func (f *feed) deriveRow(b *leveldb.Batch, key string, data []byte, doc api.Doc)
 }
 
 // commit stores the feed's state along with a batch, if that has anything in it.
+//
+// Rows that follow changes may use the last of the disk, as the changes themselves did.
+// A new feed may need far more, and leaves that room to clients' writes.
 func (f *feed) commit(b *leveldb.Batch) error {
 	if b.Len() > 0 {
 		putAbout(b, f.id, about{Feed: &f.state})
+		if !f.state.Built && !f.db.Forked() {
+			_ = f.db.Fail(f.cfg.HasRoom()) // which Commit then reports
+		}
 	}
-	return f.db.commit(b)
+	return f.db.Commit(b)
 }
 
 func (f *feed) takeTurn(ctx context.Context) (release func(), err error) {
@@ -132,6 +140,19 @@ func (t *Tables) Changes(ctx context.Context, q api.Query) (page api.Changes, er
 	if _, err := t.declared(); err != nil {
 		return page, err // the node has nothing to show, so it makes no table
 	}
+	page, err = t.changes(ctx, q, since)
+	if errors.Is(err, errFilesFailed) {
+		page, err = t.changes(ctx, q, since) // which opens them again, forked if the disk is at fault
+	}
+	if errors.Is(err, errFilesFailed) && !errors.Is(err, syscall.ENOSPC) {
+		err = api.Errorf(api.CodeUnavailable, "%v", err)
+	}
+	return page, front.Problem(err)
+}
+
+var errFilesFailed = errors.New("this node cannot keep its change feeds just now")
+
+func (t *Tables) changes(ctx context.Context, q api.Query, since *cursor) (page api.Changes, err error) {
 	var rest time.Duration
 	err = t.use(func(open *tables) error {
 		f, err := open.feed(q.Prefix, since)
@@ -145,8 +166,8 @@ func (t *Tables) Changes(ctx context.Context, q api.Query) (page api.Changes, er
 		defer release()
 		began := time.Now()
 		page, err = loop.Aside(ctx, func(ctx context.Context) (api.Changes, error) { return f.serve(ctx, since, q.Limit) })
-		if failure := open.db.Failure(); failure != nil && !errors.Is(failure, syscall.ENOSPC) {
-			return api.Errorf(api.CodeUnavailable, "this node cannot keep its change feeds just now: %v", failure)
+		if failure := open.db.Failure(); failure != nil {
+			return fmt.Errorf("%w: %w", errFilesFailed, failure)
 		}
 		if page.More {
 			rest = f.restAfter(ctx, time.Since(began), 0)
@@ -154,7 +175,7 @@ func (t *Tables) Changes(ctx context.Context, q api.Query) (page api.Changes, er
 		return err
 	})
 	sleep(ctx, rest) // or the client would be back at once
-	return page, front.Problem(err)
+	return page, err
 }
 
 // feed finds the feed that a cursor belongs to, or with no cursor makes one if need be.
@@ -201,6 +222,9 @@ func (f *feed) serve(ctx context.Context, since *cursor, limit int) (api.Changes
 		return api.Changes{}, err
 	}
 	defer v.Close()
+	if err := v.Withheld.CheckPrefix(f.prefix); err != nil {
+		return api.Changes{}, err
+	}
 	level := false
 	if !plentyListed {
 		level, err = f.catchUp(ctx, v)
@@ -232,6 +256,7 @@ func (f *feed) catchUp(ctx context.Context, v *view.View) (level bool, err error
 	if nearly {
 		late = f.pending()
 	}
+	f.state.Built = f.state.Built || f.audit.state == auditNone
 	f.mu.Unlock()
 
 	// These were named after the step's keys were taken, so v may or may not show

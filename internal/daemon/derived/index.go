@@ -92,10 +92,10 @@ func (x *index) keepUp() {
 				return struct{}{}, err
 			}
 			defer v.Close()
-			return struct{}{}, x.step(ctx, v, x.db.commit)
+			return struct{}{}, x.step(ctx, v, x.db.commitIfRoom)
 		})
 		if err != nil {
-			// The store or the database has reported it, and nothing pending was dropped.
+			// The store reports damage and a full disk, and nothing pending was dropped.
 			sleep(x.ctx, tendEvery)
 		}
 		sleep(x.ctx, x.restAfter(x.ctx, time.Since(began), upkeepRest))
@@ -218,7 +218,7 @@ func (x *index) describe(into *api.Index) {
 	if audit.state == auditNone {
 		into.State = api.IndexReady
 		into.Progress = 1
-	} else if v, err := x.cfg.View(); err == nil {
+	} else if v, err := x.cfg.Front.View(); err == nil {
 		into.Progress = progress(v, x.prefix, audit.from)
 		v.Close()
 	}

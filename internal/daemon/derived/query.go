@@ -44,13 +44,13 @@ func (t *Tables) Query(ctx context.Context, q api.Search) (api.Page, error) {
 	if proposed != nil {
 		v = proposed.view
 	} else {
-		v, err = t.cfg.View()
+		v, err = t.cfg.Front.View()
 	}
 	if err != nil {
 		return api.Page{}, front.Problem(err)
 	}
 	defer v.Close()
-	s.page.View = t.cfg.Front.Prepare(v)
+	s.page.View = t.cfg.Front.Describe(v.Epoch())
 	if proposed != nil {
 		err = s.read(ctx, proposed)
 	} else {
@@ -221,7 +221,7 @@ func (s *search) covers(key string) bool { return key > s.After && strings.HasPr
 // The order matters. While x.mu is held no key stops being pending. The entries are
 // fixed before the view is opened, so none comes from a later view than this one. And
 // once the hub has published all that the view shows, every key that has changed
-// since its entry was made is pending.
+// since its entry was made is pending. So is one that cannot be read, unless it is withheld.
 func (x *index) freeze() (entries *leveldb.Snapshot, v *view.View, pending []string) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -244,7 +244,7 @@ func (x *index) freeze() (entries *leveldb.Snapshot, v *view.View, pending []str
 		v.Close()
 		return nil, nil, nil
 	}
-	return entries, v, x.pending()
+	return entries, v, append(x.pending(), v.Withheld...)
 }
 
 // lookUp adds the keys in the plan's ranges to a proposal. It gives up if there are too many.

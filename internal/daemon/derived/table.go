@@ -171,7 +171,7 @@ func (t *table) openView() (*view.View, error) {
 }
 
 func (t *table) openViewLocked() (*view.View, error) {
-	v, err := t.cfg.View()
+	v, err := t.cfg.Front.View()
 	if err != nil {
 		return nil, err
 	}

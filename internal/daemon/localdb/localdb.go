@@ -1,6 +1,7 @@
 // Package localdb is a sorted store on disk, for what a node keeps beside its
-// documents. It is LevelDB, with two things added: a commit that was lost from the
-// log is noticed, and the first failure stops all later commits.
+// documents. It is LevelDB, with three things added: a commit that was lost from the
+// log is noticed, the first failure stops all later commits, and a [Spare] can take
+// the commits while the disk is full.
 package localdb
 
 import (
@@ -51,6 +52,22 @@ type DB struct {
 
 	mu      sync.Mutex
 	commits uint64
+
+	// These are set if the database was opened by [Spare.Fork].
+	spare *Spare
+	files *forkedFiles
+}
+
+// Forked reports whether the database was opened by [Spare.Fork].
+func (db *DB) Forked() bool { return db.spare != nil }
+
+// Close lets go of the database's files.
+func (db *DB) Close() error {
+	err := db.DB.Close()
+	if db.Forked() {
+		err = errors.Join(err, db.files.Close())
+	}
+	return err
 }
 
 // Exists reports whether a database has been made in dir.
@@ -80,25 +97,30 @@ func Open(cfg Config) (*DB, error) {
 		return nil, err
 	}
 	db := &DB{DB: inner, dir: cfg.Dir, version: cfg.Version}
-	marks, err := db.readMarks()
+	err = db.check()
 	if err == nil && !cfg.ReadOnly {
-		err = syncDir(filepath.Dir(cfg.Dir)) // the folder may be new
+		err = SyncDir(filepath.Dir(cfg.Dir)) // the folder may be new
 	}
-	count, counted := db.readCount()
-	if err == nil && (len(marks) > 1 || db.commits < count) {
-		err = fmt.Errorf("a commit is missing: %w", vfs.ErrDamaged)
-	}
-	if err == nil && !counted && !cfg.ReadOnly {
+	if _, counted := db.readCount(); err == nil && !counted && !cfg.ReadOnly {
 		if db.commits > 0 && cfg.Mended != nil {
 			cfg.Mended(fmt.Errorf("%s is missing or %w", filepath.Join(cfg.Dir, countFile), vfs.ErrDamaged))
 		}
-		err = errors.Join(db.writeCount(os.O_CREATE|os.O_TRUNC|os.O_SYNC), syncDir(cfg.Dir))
+		err = errors.Join(db.writeCount(os.O_CREATE|os.O_TRUNC|os.O_SYNC), SyncDir(cfg.Dir))
 	}
 	if err != nil {
 		_ = inner.Close() // the first error is the one to report
 		return nil, err
 	}
 	return db, nil
+}
+
+// check finds the last commit, and makes sure that none is missing.
+func (db *DB) check() error {
+	marks, err := db.readMarks()
+	if count, _ := db.readCount(); err == nil && (len(marks) > 1 || db.commits < count) {
+		err = fmt.Errorf("a commit is missing: %w", vfs.ErrDamaged)
+	}
+	return err
 }
 
 func (db *DB) readCount() (count uint64, sound bool) {
@@ -118,7 +140,8 @@ func (db *DB) writeCount(flags int) error {
 	return errors.Join(err, file.Close())
 }
 
-func syncDir(dir string) error {
+// SyncDir makes the names in a folder durable.
+func SyncDir(dir string) error {
 	file, err := os.Open(dir)
 	if err != nil {
 		return err
@@ -167,10 +190,13 @@ func (db *DB) Commit(b *leveldb.Batch) error {
 	b.Delete(binary.BigEndian.AppendUint64([]byte(markPrefix), db.commits))
 	db.commits++
 	b.Put(binary.BigEndian.AppendUint64([]byte(markPrefix), db.commits), []byte(db.version))
+	defer b.Reset()
 	err := db.Write(b, &opt.WriteOptions{Sync: true})
-	b.Reset()
+	if err == nil && db.Forked() {
+		return db.Fail(db.spare.add(db.commits, b))
+	}
 	if err == nil {
-		err = syncDir(db.dir) // goleveldb does not, when it starts a new log
+		err = SyncDir(db.dir) // goleveldb does not, when it starts a new log
 	}
 	if err == nil {
 		_ = db.writeCount(0) // it may lag

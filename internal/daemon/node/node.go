@@ -127,7 +127,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.Front = n.replica.Front()
 	n.Tables = derived.New(derived.Config{
-		Dir: filepath.Join(cfg.DataDir, "derived"), Front: n.Front, View: n.replica.Store().View, Log: sc.Log,
+		Dir: filepath.Join(cfg.DataDir, "derived"), Front: n.Front, Log: sc.Log,
 		Rejoining: n.rejoining, HasRoom: hasRoom, Damaged: n.replica.Store().Raise,
 	})
 	n.superseded.Attach(superseded.Node{Front: n.Front, Ask: n.ask, Members: n.Members, Rejoining: n.rejoining})

@@ -113,6 +113,8 @@ type state struct {
 	ID     string `json:"id"`
 	Keeper string `json:"keeper"`
 	Sent   uint64 `json:"sent"`
+	// Copied is the serial number up to which some keeper has had the list. The spool has the rest.
+	Copied uint64 `json:"copied,omitempty"`
 	// Absorbed names earlier copies that have nothing that this list lacks.
 	Absorbed []string `json:"absorbed"`
 	// Unchecked has the earlier copies whose keepers were given up unheard, each with its Sent.
@@ -145,7 +147,7 @@ func serialKey(serial uint64) string {
 func serialOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(serialPrefix):]) }
 
 // putOwn stores a value in this depot's list, in place of the record old. The caller holds l.writing.
-func (l *List) putOwn(b *leveldb.Batch, v Value, old record) {
+func (l *List) putOwn(b *leveldb.Batch, v Value, old record) (stored []byte) {
 	if old.Serial != 0 {
 		b.Delete([]byte(serialKey(old.Serial)))
 	}
@@ -153,7 +155,9 @@ func (l *List) putOwn(b *leveldb.Batch, v Value, old record) {
 	l.mayHave.add(v.Key)
 	place := v.place()
 	b.Put([]byte(serialKey(l.state.Serial)), []byte(place))
-	b.Put([]byte(ownPrefix+place), marshal(record{Value: v, Serial: l.state.Serial, Age: l.state.Age}))
+	stored = marshal(record{Value: v, Serial: l.state.Serial, Age: l.state.Age})
+	b.Put([]byte(ownPrefix+place), stored)
+	return stored
 }
 
 // dropOwn leaves a record of a value's going, for the keeper. The caller holds l.writing.
@@ -161,7 +165,7 @@ func (l *List) dropOwn(b *leveldb.Batch, old record) {
 	l.putOwn(b, Value{Key: old.Key, Change: old.Change, Time: old.Time, Left: []byte(old.place())}, old)
 }
 
-// Add lists values, and returns once they are durable. A value may be given twice.
+// Add lists values, and returns once they are durable in two files. A value may be given twice.
 func (l *List) Add(values []Value) error {
 	if len(values) == 0 {
 		return nil
@@ -180,15 +184,16 @@ func (l *List) Add(values []Value) error {
 				return err
 			}
 		}
+		var lines []byte
 		for i, v := range values {
 			old := olds[i]
 			isNew := old.Serial == 0
 			writtenAgain := v.Change != old.Change && (v.Time >= old.Time || old.gone())
 			if isNew || writtenAgain {
-				l.putOwn(b, v, old)
+				lines = appendLine(lines, l.putOwn(b, v, old))
 			}
 		}
-		return nil
+		return db.Fail(l.spool().add(lines))
 	})
 }
 
@@ -213,7 +218,7 @@ func (l *List) grow(steps int64) error {
 			}
 		}
 	}
-	return nil
+	return l.respool(0) // or a value that has left would be listed again at the next start
 }
 
 // sweep looks at some records from a key on, and returns where to go on from, if anywhere.

@@ -9,6 +9,7 @@
 //   - A read at this depot still shows the value among the document's conflicts (reads.go).
 //   - An operator at any node can list it, restore it or discard it (operator.go).
 //   - One other depot, its keeper, has a copy of the list, in case this disk is lost (keeper.go).
+//   - Until then a second file on this disk has it, in case the first is damaged (spool.go).
 //   - It leaves the list when it is discarded, when this depot writes that field again, or by age.
 //
 // Lock order: List.fetching, List.mu, List.writing.
@@ -87,7 +88,7 @@ func Open(cfg Config) (*List, error) {
 		cfg.CopyEvery = defaultCopyEvery
 	}
 	l := &List{cfg: cfg}
-	if localdb.Exists(cfg.Dir) {
+	if l.exists() {
 		if err := l.reopen(); errors.Is(err, vfs.ErrVersion) {
 			return nil, fmt.Errorf("open %s: %w", cfg.Dir, err)
 		}
@@ -96,13 +97,15 @@ func Open(cfg Config) (*List, error) {
 		// The data folder was copied from another depot's, and these are that depot's values.
 		aside := cfg.Dir + "." + owner
 		cfg.Log.Warn("setting aside another depot's list of superseded values", "to", aside)
-		if err := errors.Join(l.Close(), os.RemoveAll(aside), os.Rename(cfg.Dir, aside)); err != nil {
+		if err := errors.Join(l.Close(), os.RemoveAll(aside), os.Rename(cfg.Dir, aside), os.Rename(string(l.spool()), aside+spoolSuffix)); err != nil {
 			return nil, fmt.Errorf("set %s aside: %w", cfg.Dir, err)
 		}
 		return &List{cfg: cfg}, nil
 	}
 	return l, nil
 }
+
+func (l *List) exists() bool { return localdb.Exists(l.cfg.Dir) || localdb.Exists(string(l.spool())) }
 
 // Attach must be called before anything but [List.Add].
 func (l *List) Attach(node Node) { l.node = node }
@@ -156,13 +159,15 @@ func (l *List) raise(format string, args ...any) {
 // mend opens the database again after a failure.
 func (l *List) mend() error {
 	l.mu.RLock()
-	failed := l.db != nil && l.db.Failure() != nil || l.db == nil && localdb.Exists(l.cfg.Dir)
+	failed := l.db != nil && l.db.Failure() != nil || l.db == nil && l.exists()
 	l.mu.RUnlock()
 	if !failed {
 		return nil
 	}
 	return l.reopen()
 }
+
+const restoring = "Its values are restored from the second file, or fetched back from the depot that has a copy"
 
 func (l *List) reopen() (err error) {
 	l.mu.Lock()
@@ -178,6 +183,9 @@ func (l *List) reopen() (err error) {
 	described := localdb.Config{Dir: l.cfg.Dir, Version: formatVersion, Mended: func(err error) {
 		l.raise("damage was found beside the list of superseded values (%v). It has been mended. Check this depot's disk", err)
 	}}
+	if l.exists() && !localdb.Exists(l.cfg.Dir) {
+		l.raise("the list of superseded values is missing from the disk. " + restoring)
+	}
 	if !localdb.IsDamage(err) {
 		l.db, err = localdb.Open(described)
 	}
@@ -185,8 +193,11 @@ func (l *List) reopen() (err error) {
 		err = l.load()
 	}
 	if localdb.IsDamage(err) {
-		l.raise("the list of superseded values was damaged on disk (%v). What another depot has a copy of will be fetched back; the rest of the damaged part is lost", err)
+		l.raise("the list of superseded values was damaged on disk (%v). "+restoring, err)
 		err = l.salvage(described)
+	}
+	if err == nil {
+		err = l.db.Fail(l.reconcile())
 	}
 	if err != nil && l.db == nil && !errors.Is(err, vfs.ErrVersion) {
 		// The disk may only be full, and reads must still show these values.
@@ -214,16 +225,21 @@ func (l *List) salvage(described localdb.Config) (err error) {
 		}
 		s.renew()
 		s.Absorbed, s.Unchecked = nil, nil
-		// The stored serial number may have been lost while later values were not.
-		err = db.Each(db, localdb.WithPrefix(serialPrefix), func(key, _ []byte) bool {
-			s.Serial = max(s.Serial, serialOf(key))
-			return true
-		})
-		s.put(b)
-		return errors.Join(err, db.Each(db, localdb.WithPrefix(progressPrefix), func(key, _ []byte) bool {
+		deleteKey := func(key, _ []byte) bool {
 			b.Delete(key)
 			return true
-		}))
+		}
+		// Any of the serial numbers may have been lost while their values were not, or the other way round.
+		err = errors.Join(
+			db.Each(db, localdb.WithPrefix(progressPrefix), deleteKey),
+			db.Each(db, localdb.WithPrefix(serialPrefix), deleteKey),
+			eachRecord(db, localdb.WithPrefix(ownPrefix), func(r record) bool {
+				s.Serial = max(s.Serial, r.Serial)
+				b.Put([]byte(serialKey(r.Serial)), []byte(r.place()))
+				return true
+			}))
+		s.put(b)
+		return err
 	})
 	if err != nil {
 		return err

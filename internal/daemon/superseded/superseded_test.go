@@ -310,6 +310,49 @@ func TestLossOfTheLastValuesRaisesAnAlarm(t *testing.T) {
 	}
 }
 
+func TestValuesThatNoKeeperHasOutliveDamageToAnyOneFile(t *testing.T) {
+	s := newSwarm(t)
+	s.alpha.Stop()
+	s.beta.Stop()
+	flip := func(file string) error {
+		content, err := os.ReadFile(file)
+		s.must(nil, err)
+		content[len(content)/2] ^= 1
+		return os.WriteFile(file, content, 0o600)
+	}
+	empty := func(file string) error { return os.Truncate(file, 0) }
+	s.list("discarded/", 1)
+	s.must(s.gamma.Client.Discard(t.Context(), s.awaitListed(s.gamma, 1)[0].ID))
+	count := 0
+	// The spool comes first, so that the later rounds rely on its having been mended.
+	for _, pattern := range []string{"superseded.spool", "superseded/*.log", "superseded/*.ldb"} {
+		for i, harm := range []func(string) error{flip, empty, os.Remove} {
+			s.list(fmt.Sprint(pattern, i), 100)
+			count += 100
+			s.gamma.Stop()
+			if strings.HasSuffix(pattern, ".ldb") {
+				s.gamma.Start() // which turns the database's log into a table
+				s.gamma.Stop()
+			}
+			files, _ := filepath.Glob(filepath.Join(s.gamma.DataDir(), pattern))
+			s.must(nil, harm(files[0]))
+			s.gamma.Start()
+			entries, _ := s.listed(s.gamma)
+			entries = slices.DeleteFunc(entries, func(e api.QuarantineEntry) bool { return e.Key == "discarded/0" && pattern != "superseded.spool" })
+			if _, raised := s.gamma.Node.Superseded().Alarm(); len(entries) != count || !raised {
+				t.Fatalf("after harm %d to %s, %d of %d values are listed, and the alarm is %t", i, pattern, len(entries), count, raised)
+			}
+		}
+	}
+	s.alpha.Start()
+	s.beta.Start()
+	s.awaitCopied()
+	nodetest.Eventually(t, "the spool is emptied", func() bool {
+		info, err := os.Stat(filepath.Join(s.gamma.DataDir(), "superseded.spool"))
+		return err == nil && info.Size() == 0
+	})
+}
+
 func TestListIsNotServedBeforeItIsFetchedBack(t *testing.T) {
 	s := newSwarm(t)
 	s.list("k/", 10)

@@ -14,24 +14,23 @@ import (
 
 // read runs a query on one view.
 func (f *Front) read(query func(*view.View) error) (api.View, error) {
-	v, err := f.store.View()
+	v, err := f.View()
 	if err != nil {
 		return api.View{}, Problem(err)
 	}
 	defer v.Close()
-	about := f.Prepare(v)
+	about := f.Describe(v.Epoch())
 	return about, Problem(query(v))
 }
 
-// Prepare makes a view fit to answer a client, and describes it.
-func (f *Front) Prepare(v *view.View) api.View {
-	about := f.Describe(v.Epoch())
-	// Once the node has caught up, what is still missing may never come. One such
-	// document must not then stop every scan.
-	if about.Stale {
+// View returns what clients may read now. It refuses a document rather than show it
+// without one of this depot's own writes. The caller must close it.
+func (f *Front) View() (*view.View, error) {
+	v, err := f.store.View()
+	if err == nil {
 		v.Owed = f.store.OwnChanges()
 	}
-	return about
+	return v, err
 }
 
 // readIn is read, for a query that must wait its turn. It takes the view only
@@ -57,7 +56,6 @@ func (f *Front) Get(ctx context.Context, key string) (doc api.Doc, about api.Vie
 		return doc, about, err
 	}
 	about, err = f.readIn(ctx, f.documents, func(v *view.View) (err error) {
-		v.Owed = f.store.OwnChanges()
 		doc, err = v.Get(key)
 		if err == nil && doc.Doc == nil {
 			return api.Errorf(api.CodeNotFound, "no document has the key %q", key)
@@ -70,7 +68,6 @@ func (f *Front) Get(ctx context.Context, key string) (doc api.Doc, about api.Vie
 // Look shows each step its document, all from one view. It makes no edits.
 func (f *Front) Look(steps []store.Step) (api.View, error) {
 	return f.readIn(context.Background(), f.documents, func(v *view.View) error {
-		v.Owed = f.store.OwnChanges()
 		for _, step := range steps {
 			if err := store.CheckKey(step.Key); err != nil {
 				return err

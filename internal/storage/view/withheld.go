@@ -23,6 +23,11 @@ func (w Withheld) Check(key string) error {
 	return nil
 }
 
+// CheckPrefix refuses an answer that speaks for all the documents under a prefix.
+func (w Withheld) CheckPrefix(prefix string) error {
+	return w.checkPage(api.Query{Prefix: prefix}, api.Page{})
+}
+
 // checkPage refuses a page that would pass over a withheld key.
 func (w Withheld) checkPage(q api.Query, page api.Page) error {
 	first, _ := slices.BinarySearch(w, max(q.Prefix, q.After+"\x00"))
