@@ -147,11 +147,16 @@ func (ed *editor) follow(paths []Path) {
 	var named []clock.WriterID
 	for _, i := range past {
 		e := &ed.entries[i]
-		if onWholeKey(i) && !slices.Contains(named, e.Writer) && (ed.Exists() || e.Time > ed.by.Time) {
+		if onWholeKey(i) && !slices.Contains(named, e.Writer) && (ed.Exists() || ed.mayHaveALaterTurn(e)) {
 			ed.followClaim(e)
 			named = append(named, e.Writer)
 		}
 	}
+}
+
+// mayHaveALaterTurn reports whether a wrong clock may put an entry's transaction after this one.
+func (ed *editor) mayHaveALaterTurn(e *Entry) bool {
+	return e.Time > ed.by.Time || e.Guarded && ed.outlook.Delayed(e.txn())
 }
 
 // followRivals follows those of the claims, given newest first, that hold any of the paths.
@@ -292,7 +297,7 @@ func (ed *editor) followLosers() {
 	follow := func(i int) {
 		e := &ed.entries[i]
 		// A writer's earlier rivals have had their turns by then, unless a clock was wrong.
-		if !slices.Contains(named, e.Writer) || e.Time > ed.by.Time {
+		if !slices.Contains(named, e.Writer) || ed.mayHaveALaterTurn(e) {
 			ed.change.dependOn(ed.State, e, anyVerdict)
 			named = append(named, e.Writer)
 		}

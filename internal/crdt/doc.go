@@ -50,6 +50,9 @@ type Outlook interface {
 	Committed(clock.Dot) bool
 	// Verdict judges a transaction that no epoch has decided.
 	Verdict(txn clock.Dot) Verdict
+	// Delayed reports whether such a transaction has its turn later than its timestamp
+	// says, because it builds on one from a clock that was ahead.
+	Delayed(txn clock.Dot) bool
 	// EpochTime is the agreed time of the replica's epoch, in Unix milliseconds.
 	EpochTime() int64
 }
@@ -68,6 +71,9 @@ func (Committed) Verdict(clock.Dot) Verdict { return Waits }
 
 // EpochTime implements [Outlook]. The time matters only to changes that no fold has seen.
 func (Committed) EpochTime() int64 { return 0 }
+
+// Delayed implements [Outlook].
+func (Committed) Delayed(clock.Dot) bool { return false }
 
 // SystemPrefix starts the keys of the swarm's own documents. It is never valid
 // UTF-8, so no client can name them, and they sort after all that clients can.

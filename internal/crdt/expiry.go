@@ -310,29 +310,30 @@ func withoutEarliest(e Entry) Entry {
 // keepLifetimes keeps those of a standing incarnation's Touch and Expiry entries that still matter.
 // They lie before head.
 func (f *folder) keepLifetimes(l *incarnation, head int) {
-	var put, latest *Entry // the last put that changed no value, and the last Expiry
+	var put, latest *Entry // the last put since the parent epoch that changed no value, and the last Expiry
 	hasLifetimes := false
 	for i := l.lo; i < head; i++ {
 		switch e := &f.entries[i]; {
 		case e.Kind == Expiry && f.inForce(i) && later(e, latest):
 			latest = e
-		case e.Kind == Touch && !e.hasLifetime() && f.isLive(i) && later(e, put):
+		case f.isEmptyPut(i) && !f.at.Committed(e.Dot()) && later(e, put):
 			put = e
 		}
 		hasLifetimes = hasLifetimes || f.entries[i].hasLifetime()
 	}
-	if put != nil {
-		f.keep(*put)
+	// As with values, a later put replaces one that an epoch has held, and no other.
+	var writers []clock.Dot
+	for i := l.lo; i < head; i++ {
+		if e := &f.entries[i]; f.isEmptyPut(i) && (put == nil || !f.at.Committed(e.Dot()) || later(e, put)) {
+			f.keep(*e)
+			writers = raise(writers, e.Dot())
+		}
 	}
 	if !hasLifetimes {
 		return
 	}
 	// A writer's lifetime says whether its values are due. If they are ever
 	// quarantined, it also gives a retry the time to live that their writer asked for.
-	var writers []clock.Dot
-	if put != nil {
-		writers = raise(writers, put.Dot())
-	}
 	for i := l.lo; i < l.hi; i++ {
 		e := &f.entries[i]
 		if f.isLive(i) && (e.Kind == Create || e.Kind.class() == Value || e.Kind == Shard && !f.at.isClosed(e)) {
@@ -354,6 +355,11 @@ func (f *folder) keepLifetimes(l *incarnation, head int) {
 			f.keep(e)
 		}
 	}
+}
+
+// isEmptyPut reports whether entry i is all that is left of a put that changed no value.
+func (s *State) isEmptyPut(i int) bool {
+	return s.entries[i].Kind == Touch && !s.entries[i].hasLifetime() && s.isLive(i)
 }
 
 // dueAfterFold is one sighting of all that is known to be due in the field from lo to hi. It includes the

@@ -85,7 +85,7 @@ func (s *State) expire(at *Folding) {
 	}
 	for i := range s.incarnations { // a creation that lost to this one must not stand in its place
 		if l := &s.incarnations[i]; s.lostToRoot(l) {
-			ed.emit(Entry{Incarnation: l.id, Kind: Lost})
+			ed.keepDown(l)
 		}
 	}
 	s.weigh(Join(nil, s.entries, Squash(ed.out)), at)

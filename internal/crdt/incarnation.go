@@ -144,23 +144,22 @@ const sweptAway = "d"
 // when its key was deleted or expired, or when an operator settled its entry. Or it may have
 // stood in an epoch, and damage has destroyed the delete that ended it: see [State.chooseRoots].
 func (s *State) wasSweptAway(l *incarnation) bool {
-	if l.created != nil && !l.created.Guarded && s.outlook.Committed(l.id) && !s.foundLost(l) {
+	if s.stoodInAnEpoch(l) {
 		return true
 	}
 	for i := l.lo; i < l.hi; i++ {
 		e, st := &s.entries[i], s.status[i]
-		isEdit := e.Kind.isContent() || e.Kind == Shard
-		if e.Kind == Lost && e.Value == sweptAway || isEdit && st.mayFall && s.inForce(i) && !s.guards.list[st.guard].settling {
+		if e.Kind == Lost && e.Value == sweptAway || e.Kind != Lost && st.mayFall && s.inForce(i) && !s.guards.list[st.guard].settling {
 			return true
 		}
 	}
 	return false
 }
 
-// foundLost reports whether a fold has written down that an incarnation lost.
-func (s *State) foundLost(l *incarnation) bool {
-	_, found := s.slot(&Entry{Incarnation: l.id, Kind: Lost})
-	return found
+// stoodInAnEpoch reports whether an epoch holds an incarnation's creation, and did not find that it lost.
+func (s *State) stoodInAnEpoch(l *incarnation) bool {
+	_, foundLost := s.slot(&Entry{Incarnation: l.id, Kind: Lost})
+	return l.created != nil && !l.created.Guarded && s.outlook.Committed(l.id) && !foundLost
 }
 
 // outlivesRetry reports whether an incarnation was created by a retry that turned out
@@ -227,6 +226,11 @@ func (s *State) incarnation(id clock.Dot) *incarnation {
 		return nil
 	}
 	return &s.incarnations[i]
+}
+
+// isRoot reports whether an incarnation is one of those that make up the document.
+func (s *State) isRoot(id clock.Dot) bool {
+	return slices.ContainsFunc(s.roots, func(l *incarnation) bool { return l.id == id })
 }
 
 // firmestEnds returns an incarnation's Ends that cannot fall, or if there are none, all that are in force.

@@ -655,7 +655,7 @@ func (ed *editor) settle(h *Held) {
 		c.dependOn(ed.State, end, mustStand)
 	}
 	if ed.lostToRoot(l) {
-		ed.emit(Entry{Incarnation: l.id, Kind: Lost, Time: ed.by.Time})
+		ed.keepDown(l)
 		for _, winner := range ed.roots {
 			c.dependOn(ed.State, winner.created, mustStand)
 		}

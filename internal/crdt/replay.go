@@ -31,6 +31,7 @@ type Replay struct {
 	lines    []*lineup // by the ledger's number for their key
 	parked   map[clock.WriterID]*[]parked
 	verdicts verdictTable
+	delays   verdictTable // has Waits for each transaction that is [Verdicts.Delayed]
 	carried  int
 
 	unread   []*lineup // lack their baselines
@@ -164,7 +165,7 @@ func (r *Replay) Judge(known Known, folded func(key string) ([]Entry, error)) ([
 
 // Verdicts returns the present verdicts. It copies nothing.
 func (r *Replay) Verdicts() Verdicts {
-	return Verdicts{rows: r.verdicts.publish(), Carried: r.carried > 0}
+	return Verdicts{rows: r.verdicts.publish(), delays: r.delays.publish(), Carried: r.carried > 0}
 }
 
 func (r *Replay) makeReady(ref txnRef) { r.ready = append(r.ready, turn{r.txn(ref).rank, ref}) }
@@ -220,6 +221,9 @@ func (r *Replay) giveTurn(ref txnRef, known Known) {
 			return
 		}
 		rank = max(rank, earlier.rank+1)
+	}
+	if rank > t.rank {
+		r.delays.set(t.id, Waits)
 	}
 	t.rank, t.hasTurn = rank, true
 	r.enqueue(ref)

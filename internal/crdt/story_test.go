@@ -617,6 +617,21 @@ func TestCompactingKeepsWhatALaterVerdictWillList(t *testing.T) {
 	}
 }
 
+// If damage destroys the delete between two claims on a key, the later hides the earlier for good.
+func TestADocumentStaysGoneThoughItsDeleteWasDestroyed(t *testing.T) {
+	s := newSwarm(t, 1, 1)
+	r := s.replicas[0]
+	s.mustClaim(r, Put, `{"by":1}`)
+	s.compact(r)
+	s.must(r, Delete, ``)
+	s.mustClaim(r, Put, `{"by":2}`)
+	r.overlay["k"] = slices.DeleteFunc(slices.Clone(r.overlay["k"]), func(e Entry) bool { return e.Kind == End })
+	s.must(r, Delete, ``)
+	if state := r.state(); state.Exists() || !state.HasQuarantine() {
+		t.Errorf("after a delete the key has %s", describe(state))
+	}
+}
+
 func (s *swarm) mustClaim(r *replica, op Op, body string) {
 	if _, err := s.write(r, op, body, true); err != nil {
 		s.t.Fatal(err)

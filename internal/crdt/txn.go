@@ -338,7 +338,7 @@ func (p *part) allows(h holder) bool {
 		return true
 	case h.shared && sawStanding:
 		return true
-	case slices.Contains(p.doubtful, h.incarnation):
+	case (h.final || h.defended) && slices.Contains(p.doubtful, h.incarnation):
 		return !h.final
 	case covers(p.dead, h.incarnation) && !sawStanding:
 		return true // an unconditional delete has made that claim moot

@@ -9,7 +9,7 @@ import (
 // Verdicts is a replay's result at one moment. It never changes. In its zero value
 // every transaction stands.
 type Verdicts struct {
-	rows *verdictList[verdictRow] // by writer
+	rows, delays *verdictList[verdictRow] // by writer
 	// Carried says that the snapshot holds transactions that it left undecided. Their
 	// documents can change without any entry for them arriving.
 	Carried bool
@@ -23,6 +23,9 @@ func (v Verdicts) Verdict(txn clock.Dot) Verdict {
 	}
 	return Verdict(page.bits[txn.Seq%pageChanges/4] >> (txn.Seq % 4 * 2) & 3)
 }
+
+// Delayed implements part of [Outlook].
+func (v Verdicts) Delayed(txn clock.Dot) bool { return Verdicts{rows: v.delays}.Verdict(txn) == Waits }
 
 // verdictTable has two bits for each change, in pages, in a row for each writer. Only a
 // page that has had some other verdict than Stands exists. A million verdicts so fit in

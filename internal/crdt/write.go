@@ -229,12 +229,21 @@ func (ed *editor) endAll(claimed, deletes bool) {
 		case l.provisional && !claimed && deletes && len(ed.roots) > 0: // it must not come back if the claim that ended it falls
 			ed.endAgain(l)
 		case ed.lostToRoot(l): // nor must a creation that we saw lose, now that the winner goes
-			ed.emit(Entry{Incarnation: l.id, Kind: Lost, Time: ed.by.Time})
+			ed.keepDown(l)
 			if claimed {
 				ed.noteLost(l)
 			}
 		}
 	}
+}
+
+// keepDown makes sure that a creation which has lost does not stand when the winner goes.
+func (ed *editor) keepDown(l *incarnation) {
+	e := Entry{Incarnation: l.id, Kind: Lost, Time: ed.by.Time}
+	if ed.stoodInAnEpoch(l) { // which would overrule a Lost entry. This stands in for the delete that damage took.
+		e.Kind = End
+	}
+	ed.emit(e)
 }
 
 // lostToRoot reports whether only the standing claim keeps a plain creation from standing.
@@ -293,7 +302,7 @@ func (ed *editor) end(l *incarnation, claimed bool) {
 		lo = hi
 	}
 	if !claimed {
-		end.CausalContext = ed.nameClaims(end.CausalContext, l)
+		end.CausalContext = ed.nameClaims(end.CausalContext)
 	}
 	detail := ending{claimed: claimed, expired: ed.expired}
 	if byAFold := ed.by.Writer == 0; ed.expired && !byAFold && ed.mayFall(ed.term.setBy) {
@@ -308,14 +317,14 @@ func (ed *editor) end(l *incarnation, claimed bool) {
 	ed.emit(end)
 }
 
-// nameClaims makes an unconditional delete name the undecided claims on its incarnation.
+// nameClaims makes an unconditional delete name the undecided claims on the document.
 //
 // Say A claims a field, and B sees that and deletes the document. An epoch may hold B's delete
 // but not yet A's claim. The claim must not then fall for having come too late, so the
 // snapshot keeps the incarnation until it holds all that the delete names: see [State.isAwaited].
-func (ed *editor) nameClaims(context []clock.Dot, l *incarnation) []clock.Dot {
+func (ed *editor) nameClaims(context []clock.Dot) []clock.Dot {
 	for i := 0; i < len(ed.entries) && ed.entries[i].Incarnation == (clock.Dot{}); i++ {
-		if e := &ed.entries[i]; e.Kind == Claim && e.Guarded && ed.inForce(i) && holderOf(e).incarnation == l.id {
+		if e := &ed.entries[i]; e.Kind == Claim && e.Guarded && ed.inForce(i) && ed.isRoot(holderOf(e).incarnation) {
 			context = raise(context, e.Dot())
 		}
 	}

@@ -39,11 +39,14 @@ func (k *key) checkEmptyPut(e *edit) {
 	mayHaveBeenTaken := k.mayHaveGoneWithItsDocument(e) || slices.ContainsFunc(k.edits, func(later *edit) bool {
 		return later.holds(e) && (later.ends() || later.settles())
 	})
-	// Of the puts that wrote no value, an epoch remembers only the latest.
-	forgotten := k.inCut.has(e.write) && slices.ContainsFunc(k.edits, func(other *edit) bool {
-		return other != e && other.Op == Put && other.existed && len(other.values) == 0 && k.inCut.has(other.write) && !e.saw(other)
+	// Once an epoch has held it, a later put that wrote no value may replace it.
+	replaced := slices.ContainsFunc(k.edits, func(other *edit) bool {
+		heldWithoutIt := func(epoch Epoch) bool { return epoch.Cut.Covers(e.write.ID) && !epoch.Cut.Covers(other.write.ID) }
+		isLater := other.time() >= e.time() || other.unreliableTime || e.unreliableTime || k.foldedAtAWrongTime(e)
+		isEmptyPut := other.Op == Put && other.existed && len(other.values) == 0
+		return isEmptyPut && isLater && k.inCut.has(other.write) && slices.ContainsFunc(k.history.epochs[:k.Epoch], heldWithoutIt)
 	})
-	if !listed && !mayHaveBeenTaken && !forgotten && len(e.changes) == 0 {
+	if !listed && !mayHaveBeenTaken && !replaced && len(e.changes) == 0 {
 		k.fail(StaysDeleted, "%v raced a delete, and is not in quarantine", e)
 	}
 }

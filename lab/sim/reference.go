@@ -246,6 +246,9 @@ func (o outlook) EpochTime() int64 { return o.epoch.Time }
 // Verdict implements [crdt.Outlook].
 func (o outlook) Verdict(txn clock.Dot) crdt.Verdict { return o.verdicts.Verdict(txn) }
 
+// Delayed implements [crdt.Outlook].
+func (o outlook) Delayed(txn clock.Dot) bool { return o.verdicts.Delayed(txn) }
+
 func (o outlook) entries(key string) []crdt.Entry {
 	return crdt.Join(nil, o.epoch.docs[key], o.between(key, o.epoch.Cut, o.clock))
 }

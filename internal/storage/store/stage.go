@@ -59,6 +59,9 @@ func (st *stage) EpochTime() int64 { return st.view.EpochTime() }
 // Verdict implements [crdt.Outlook]. A staged transaction stands, as it follows all that its writer holds.
 func (st *stage) Verdict(txn clock.Dot) crdt.Verdict { return st.view.Verdict(txn) }
 
+// Delayed implements [crdt.Outlook].
+func (st *stage) Delayed(txn clock.Dot) bool { return st.view.Delayed(txn) }
+
 // Covers implements [crdt.Outlook].
 func (st *stage) Covers(d clock.Dot) bool {
 	return d.Writer == st.store.cfg.Writer || st.view.Overlay.Covers(d)

@@ -56,6 +56,9 @@ func (v *View) EpochTime() int64 { return v.Snapshot.Manifest().Time }
 // Verdict implements [crdt.Outlook].
 func (v *View) Verdict(txn clock.Dot) crdt.Verdict { return v.verdicts.Verdict(txn) }
 
+// Delayed implements [crdt.Outlook].
+func (v *View) Delayed(txn clock.Dot) bool { return v.verdicts.Delayed(txn) }
+
 // APIEpoch is how clients see an epoch.
 func APIEpoch(id epoch.ID) api.Epoch {
 	if id.Number == 0 {
