@@ -127,3 +127,38 @@ func TestWatchersHearOfExpiryWhileANodeWaitsToSwap(t *testing.T) {
 		t.Error("it heard nothing until the node had caught up")
 	}
 }
+
+func TestWatchersHearOfADocumentThatAnEpochExpires(t *testing.T) {
+	for name, hinder := range map[string]func(c *depot){
+		"its clock is slow": func(c *depot) { c.skew = -20 * time.Second },
+		"its search is late": func(c *depot) {
+			c.deadlineSearch.notBefore = c.host.Now().Add(time.Hour)
+			c.cfg.Hub.Reset()
+		},
+	} {
+		s := newSwarm(t, "a", "b", "c")
+		a, c := s[0], s[2]
+		c.cfg.Hub = watch.NewHub()
+		watcher, _, err := c.cfg.Hub.Subscribe("", "")
+		must(t, err)
+		heard := func() (news bool) {
+			for event, ok := watcher.Poll(); ok; event, ok = watcher.Poll() {
+				news = news || slices.Contains(event.Keys, "hold") || event.Type == api.EventReset
+			}
+			return news
+		}
+		_, err = a.Front().Write(t.Context(), []api.Edit{{Op: api.Put, Key: "hold", Doc: []byte(`{}`), TTL: "10s"}}, "")
+		must(t, err)
+		c.world.Run(2 * time.Second)
+		hinder(c)
+		c.world.Run(2 * time.Second)
+		heard()
+		c.world.Run(10 * time.Second)
+		a.compactNow()
+		awaitCurrent(s...)
+		c.deadlineSearch.notBefore = time.Time{}
+		if c.world.Run(time.Minute); !heard() {
+			t.Errorf("%s, and the watcher never hears", name)
+		}
+	}
+}

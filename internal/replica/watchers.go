@@ -85,8 +85,10 @@ func (r *Replica) tellWatchers(folded bool) {
 		return
 	}
 	r.updateState()
+	// The epoch has dropped the documents that expired by its time, so no later search could find them.
+	namedExpired := hub.Expire(r.manifest.Time)
 	told := hub.Swapped(r.epoch.Number, r.manifest.Cut)
-	if !folded || !hub.Watched() { // finding the keys takes a scan of the overlay
+	if !folded || !namedExpired || !hub.Watched() { // finding the keys takes a scan of the overlay
 		hub.Reset()
 		told()
 		return
