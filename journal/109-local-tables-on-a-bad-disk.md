@@ -8,10 +8,13 @@ The feed refused to answer on a full disk. And a superseded value lay in one fil
 ## A write that cannot be shown
 
 Damage can strand a depot's own write, or take away the peer's change that it builds on. A read of that document then answers 503 `repairing`.
-An index had no row for the write, so a query never read the document, and answered without it. A scan did the same once the depot was no longer stale.
+An index had no row for the write, so a query never read the document, and answered without it.
 
-Now every view that a client is answered from refuses such a document. A query reads the stranded keys along with those that its index proposes, and a feed refuses while its prefix has one.
-The price is that one such document stops a feed, and every scan across it, until the missing change is back or an epoch lists the write as `orphaned`.
+Now indexes and feeds are worked out from the same views as scans are, and refuse when a scan would. A query reads the stranded keys along with those that its index proposes, and a feed refuses while its prefix has one.
+The price is that one such document stops a feed.
+
+A scan refuses a write whose document was lost only while the depot is stale. We tried refusing until an epoch lists the write as `orphaned` (`7e0f191`), and the simulator's history 2401016 failed:
+a swarm that had converged could not scan for up to an hour, over a change that no depot had any more. So a depot that has caught up with a majority leaves such a write out of scans, as it will once it is listed. A read of it is still refused.
 
 ## A feed on a full disk
 

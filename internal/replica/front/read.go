@@ -23,11 +23,14 @@ func (f *Front) read(query func(*view.View) error) (api.View, error) {
 	return about, Problem(query(v))
 }
 
-// View returns what clients may read now. It refuses a document rather than show it
-// without one of this depot's own writes. The caller must close it.
+// View returns what clients may read now. The caller must close it.
+//
+// While the node is stale, the view refuses a document in which one of this depot's own
+// writes waits for a change that damage took. Once the node has caught up, that change may
+// never come. One such document must not then stop every scan, so only a read of it is refused.
 func (f *Front) View() (*view.View, error) {
 	v, err := f.store.View()
-	if err == nil {
+	if err == nil && f.fresh.stale(v.Epoch().Number) {
 		v.Owed = f.store.OwnChanges()
 	}
 	return v, err
@@ -56,6 +59,7 @@ func (f *Front) Get(ctx context.Context, key string) (doc api.Doc, about api.Vie
 		return doc, about, err
 	}
 	about, err = f.readIn(ctx, f.documents, func(v *view.View) (err error) {
+		v.Owed = f.store.OwnChanges()
 		doc, err = v.Get(key)
 		if err == nil && doc.Doc == nil {
 			return api.Errorf(api.CodeNotFound, "no document has the key %q", key)
@@ -68,6 +72,7 @@ func (f *Front) Get(ctx context.Context, key string) (doc api.Doc, about api.Vie
 // Look shows each step its document, all from one view. It makes no edits.
 func (f *Front) Look(steps []store.Step) (api.View, error) {
 	return f.readIn(context.Background(), f.documents, func(v *view.View) error {
+		v.Owed = f.store.OwnChanges()
 		for _, step := range steps {
 			if err := store.CheckKey(step.Key); err != nil {
 				return err
