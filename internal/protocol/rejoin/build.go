@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
 // build starts the client's next job. There is only ever one, so an old builder
@@ -151,7 +152,7 @@ func (f *fetch) apply() {
 			if noRoom != nil {
 				return
 			}
-			results = append(results, builder.Apply(ctx, rng, a.piece.Base, []byte(a.blob.Body)))
+			results = append(results, builder.Apply(ctx, rng, a.piece.Base, column.BytesOf(a.blob.Body)))
 		}
 	}, func() {}, func() {
 		f.noteBuilt(len(results), f.r.host.Now().Sub(began))

@@ -18,9 +18,9 @@ type block struct {
 	docs      int32
 	unsettled bool // some document has conflicts or quarantine
 
-	hot         part // the documents' records
-	cells       part // the short fields that have changed since those were written
-	valueHashes part // the hashes of their long values
+	hot         patchable // the documents' records
+	cells       patchable // the short fields that have changed since those were written
+	valueHashes patchable // the hashes of their long values
 	// These are of the uncompressed bytes, so that compressors are free to differ.
 	hotHash, cellsHash, valuesHash epoch.Hash
 	// cold has the long values end to end. One document's never span two extents.
@@ -57,11 +57,16 @@ type place struct {
 
 func (p place) follows(o place) bool { return p.pack == o.pack && p.offset == o.offset+o.bytes }
 
-// parts lists every part that the block refers to.
-func (b *block) parts(yield func(*part) bool) {
-	more := yield(&b.hot) && (b.cells.rawBytes == 0 || yield(&b.cells)) && (b.valueHashes.rawBytes == 0 || yield(&b.valueHashes))
-	for i := 0; more && i < len(b.cold); i++ {
-		more = yield(&b.cold[i].part)
+func (b *block) patchables() [3]*patchable { return [...]*patchable{&b.hot, &b.cells, &b.valueHashes} }
+
+// places lists every stored byte that the block needs.
+func (b *block) places(yield func(place) bool) {
+	for _, p := range b.patchables() {
+		if p.rawBytes > 0 && !yield(p.place) || p.isPatch() && !yield(p.base) {
+			return
+		}
+	}
+	for i := 0; i < len(b.cold) && yield(b.cold[i].place); i++ {
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
 var errBuilderClosed = errors.New("the builder is closed")
@@ -112,7 +113,7 @@ func (b *Builder) set(rng int, blocks []block) {
 
 // Apply builds a range from what a [Source] gave for since, and checks its hash.
 // [ErrMismatch] means a bad difference and [vfs.ErrDamaged] a bad base: either
-// way, fetch the range whole.
+// way, fetch the range whole. The difference must not change afterwards.
 func (b *Builder) Apply(ctx context.Context, rng int, since uint64, difference []byte) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
@@ -129,7 +130,7 @@ func (b *Builder) apply(ctx context.Context, rng int, since uint64, difference [
 	if rng < 0 || rng >= len(b.manifest.Ranges) {
 		return ErrMismatch
 	}
-	blocks, err := b.decode(&pacer{ctx: ctx}, rng, since, wire.NewReader(string(difference)))
+	blocks, err := b.decode(&pacer{ctx: ctx}, rng, since, wire.NewReader(column.StringOf(difference)))
 	if err == nil && summarise(blocks) != b.manifest.Ranges[rng] {
 		err = ErrMismatch
 	}
@@ -167,7 +168,7 @@ func (b *Builder) decode(pace *pacer, rng int, since uint64, in *wire.Reader) ([
 	b.cells.start(in, b.primer, b.manifest.Ranges[rng])
 	var err error
 	if since == 0 {
-		err = applyWhole(in, b.manifest.Ranges[rng], w)
+		err = b.records.applyWhole(in, b.manifest.Ranges[rng], w)
 	} else {
 		err = b.records.apply(in, b.primer, rng, w)
 	}

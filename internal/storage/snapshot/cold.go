@@ -91,7 +91,11 @@ func (w *rewriter) storeValueHashes(b *block) (err error) {
 	}
 	b.valuesHash = sha256.Sum256(w.scratch)
 	if len(w.scratch) > 0 {
-		b.valueHashes, err = w.store(&w.job.valueHashes, w.scratch, column.Plain)
+		var base source
+		if old := w.lastRead; old != nil && old.valueHashes.part == w.coldOf {
+			base = source{old.valueHashes, w.coldText}
+		}
+		b.valueHashes, err = w.storeOver(base, &w.job.valueHashes, w.scratch, column.Plain, hashBytes)
 	}
 	return err
 }

@@ -51,8 +51,8 @@ func churned(t *testing.T) (steps []step, snaps []*Snapshot, gone string) {
 // holdsText reports whether any part that the blocks refer to has the text.
 func holdsText(r *reader, blocks []block, text string) bool {
 	for i := range blocks {
-		for p := range blocks[i].parts {
-			if strings.Contains(must(r.raw(p, nil)), text) {
+		for _, x := range append([]extent{blocks[i].hot.whole()}, blocks[i].cold...) {
+			if strings.Contains(must(r.raw(&x.part, nil)), text) {
 				return true
 			}
 		}

@@ -27,7 +27,7 @@ func (c *Cursor) on(s *Snapshot) *Cursor {
 	c.blocks, c.sought = s.blocks, ""
 	c.reader = reader{
 		shelf: s.shelf, damaged: &s.damaged, cache: &s.shelf.cache, phrases: s.primer.phrases,
-		buf: c.reader.buf, coldRoom: c.reader.coldRoom,
+		buf: c.reader.buf, coldRoom: c.reader.coldRoom, patch: c.reader.patch, baseRoom: c.reader.baseRoom,
 	}
 	c.scan = scanner{reader: &c.reader, manifest: s.manifest, blocks: s.blocks}
 	return c
@@ -39,7 +39,7 @@ var spareCursors = sync.Pool{New: func() any { return new(Cursor) }}
 // release makes the cursor a spare, which keeps nothing alive but its buffers.
 func (c *Cursor) release() {
 	c.blocks, c.scan = nil, scanner{}
-	c.reader = reader{buf: c.reader.buf, coldRoom: c.reader.coldRoom}
+	c.reader = reader{buf: c.reader.buf, coldRoom: c.reader.coldRoom, patch: emptied(c.reader.patch), baseRoom: emptied(c.reader.baseRoom)}
 	spareCursors.Put(c)
 }
 

@@ -123,7 +123,7 @@ func (enc *cellEncoder) encode(out []byte, r *reader, p *primer, blocks []block,
 			enc.cols[cellSkips].Uvarint(skipped)
 			skipped = 0
 			if !enc.document() {
-				return nil, r.damage(&b.cells, "is malformed")
+				return nil, r.damage(&b.cells.part, "is malformed")
 			}
 		}
 	}
@@ -226,6 +226,7 @@ type cellDecoder struct {
 	// next is the position in the range of the next document that has new cells.
 	next       int
 	failed     bool
+	newest     uint64
 	fresh, out []byte
 }
 
@@ -263,8 +264,9 @@ func (dec *cellDecoder) done() bool {
 }
 
 // amend returns the cells of the block of the documents from first to end, given
-// its old ones. The result is valid until the next call.
-func (dec *cellDecoder) amend(old string, first, end int) []byte {
+// its old ones, and the greatest stamp of the new. The result is valid until the next call.
+func (dec *cellDecoder) amend(old string, first, end int) (_ []byte, stamp uint64) {
+	dec.newest = 0
 	out := dec.out[:0]
 	for position := first; position < end; position++ {
 		cells, rest := splitDoc(old)
@@ -281,7 +283,7 @@ func (dec *cellDecoder) amend(old string, first, end int) []byte {
 		dec.advance()
 	}
 	dec.out = out
-	return out
+	return out, dec.newest
 }
 
 // document decodes the next document's new cells.
@@ -297,6 +299,7 @@ func (dec *cellDecoder) document() string {
 	for _, f := range fields {
 		cols := dec.in.Cols[firstGroup+f.group*groupColumns:][:groupColumns]
 		stamp -= uint64(cols[groupStamps].Varint())
+		dec.newest = max(dec.newest, stamp)
 		start := len(b)
 		b = beginCell(b, f.label, stamp)
 		for more := true; more && len(b)-start <= maxCellBytes; {

@@ -13,7 +13,7 @@ import (
 )
 
 // differenceVersion is a difference's first byte. No hash or file depends on it.
-const differenceVersion = 6
+const differenceVersion = 7
 
 // Source is a snapshot that peers can fetch from, finished or not.
 type Source interface {
@@ -27,6 +27,7 @@ type Source interface {
 type encoder struct {
 	cells   cellEncoder
 	records recordEncoder
+	whole   [1]column.Writer
 }
 
 // spareEncoders saves growing a hundred slices afresh for each of a thousand ranges.
@@ -45,7 +46,7 @@ func difference(r *reader, p *primer, rng int, blocks []block, since uint64) ([]
 		out, err = enc.cells.encode(out, r, p, blocks, since)
 	}
 	if err == nil && since == 0 {
-		out, err = encodeWhole(out, r, blocks)
+		out, err = enc.encodeWhole(out, r, blocks)
 	} else if err == nil {
 		out, err = enc.records.encode(out, r, p, rng, blocks, since)
 	}
@@ -55,23 +56,30 @@ func difference(r *reader, p *primer, rng int, blocks []block, since uint64) ([]
 	return out, nil
 }
 
-// encodeWhole sends records and long values as they are stored. When many empty
-// disks join at once, serving those costs a checksum and a copy. The value hashes are
-// left for the receiver to compute, as it has to in any case.
-func encodeWhole(out []byte, r *reader, blocks []block) ([]byte, error) {
+// encodeWhole sends long values as they are stored, so that serving those to many empty
+// disks at once costs a checksum and a copy. Records are stored for speed, and are sent
+// compressed together. The value hashes are left for the receiver to compute, as it has to in any case.
+func (enc *encoder) encodeWhole(out []byte, r *reader, blocks []block) ([]byte, error) {
 	const lengthsBytes = 8 // more than a part's two lengths usually take
 	size := 0
+	records := &enc.whole[0]
+	records.Bytes = records.Bytes[:0]
 	for i := range blocks {
+		hot, err := r.recordsOf(blocks[i:])
+		if err != nil {
+			return nil, err
+		}
+		records.Text(hot)
 		size += int(blocks[i].hot.bytes) + lengthsBytes
 		for _, x := range blocks[i].cold {
 			size += int(x.share()) + lengthsBytes
 		}
 	}
-	out = slices.Grow(out, size)
+	out = column.AppendAll(slices.Grow(out, size), enc.whole[:], func(int) column.Method { return column.Dense }, nil)
+	records.Bytes = emptied(records.Bytes)
 	for i := range blocks {
-		b := &blocks[i]
-		out = wire.AppendUvarint(out, uint64(len(b.cold)))
-		for _, x := range slices.Concat([]extent{b.hot.whole()}, b.cold) {
+		out = wire.AppendUvarint(out, uint64(len(blocks[i].cold)))
+		for _, x := range blocks[i].cold {
 			stored, err := r.alone(&x, column.Fast)
 			if err != nil {
 				return nil, err
@@ -82,16 +90,18 @@ func encodeWhole(out []byte, r *reader, blocks []block) ([]byte, error) {
 	return out, nil
 }
 
-// applyWhole is the inverse of encodeWhole. It decompresses every part to hash
+// applyWhole is the inverse of encodeWhole. It decompresses every cold part to hash
 // it, but stores what it was sent. The caller checks the range's hash.
-func applyWhole(in *wire.Reader, want Range, w *rewriter) error {
-	room := want.HotBytes + want.ColdBytes
-	nextPart := func(to *packWriter, into *[]byte) (part, string) {
+func (dec *recordDecoder) applyWhole(in *wire.Reader, want Range, w *rewriter) error {
+	dec.in.Read(in, 2*want.HotBytes, nil)
+	records := &dec.in.Cols[0]
+	room := want.ColdBytes
+	nextPart := func() (part, string) {
 		size, stored := readSize(in), column.BytesOf(in.Text())
 		room -= size
 		if size > 0 && room >= 0 && len(stored) <= size+1 {
-			if raw, err := column.Decompress(into, stored, size, w.phrases); err == nil {
-				return part{uint32(size), to.addStored(stored)}, raw
+			if raw, err := column.Decompress(&w.coldRoom, stored, size, w.phrases); err == nil {
+				return part{uint32(size), w.job.cold.addStored(stored)}, raw
 			}
 		}
 		in.Fail()
@@ -99,32 +109,35 @@ func applyWhole(in *wire.Reader, want Range, w *rewriter) error {
 	}
 	for in.Len() > 0 && w.err == nil {
 		var b block
-		var hot string
+		hot := records.Text()
 		coldParts := readSize(in)
-		b.hot, hot = nextPart(&w.job.hot, &w.hotRoom)
 		valueHashes, ok := valueHashesOf(hot, func() string {
 			if len(b.cold) == coldParts {
 				return ""
 			}
-			p, raw := nextPart(&w.job.cold, &w.coldRoom)
+			p, raw := nextPart()
 			b.cold = append(b.cold, p.whole())
 			return raw
 		})
-		if !ok || in.Err() != nil || w.docs >= want.Docs {
+		if !ok || hot == "" || in.Err() != nil || w.docs >= want.Docs {
 			return ErrMismatch
 		}
 		b.noteAll(hot)
+		b.hot.part = w.job.hot.compress(column.BytesOf(hot), column.Fast, nil)
 		b.hotHash = sha256.Sum256(column.BytesOf(hot))
 		b.valuesHash = sha256.Sum256(valueHashes)
 		b.cold = slices.Clone(b.cold)
 		if len(valueHashes) > 0 {
-			b.valueHashes = w.job.valueHashes.compress(valueHashes, column.Plain, nil)
+			b.valueHashes.part = w.job.valueHashes.compress(valueHashes, column.Plain, nil)
 		}
 		w.docs += int(b.docs)
 		w.emit(b, "")
 		if err := w.pace.spend(b.hotBytes() + b.coldBytes()); err != nil {
 			return err
 		}
+	}
+	if !dec.in.Done() {
+		return w.errOr(ErrMismatch)
 	}
 	return w.err
 }

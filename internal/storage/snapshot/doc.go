@@ -52,7 +52,6 @@ type Options struct {
 	SyncBytes  int // the most left unsynced in a pack, so that the log's fsync never waits long
 	BatchBytes int // a builder records its progress after writing this much
 	MoveBytes  int // the most that one fold copies in order to free packs, and again to tidy cold parts
-	HurryBytes int // how much of hot parts a builder leaves uncompressed, for the next fold to rewrite
 	CacheBytes int // uncompressed records and cells kept for point reads
 }
 
@@ -63,7 +62,6 @@ func (o Options) withDefaults() Options {
 		SyncBytes:  cmp.Or(o.SyncBytes, 4<<20),
 		BatchBytes: cmp.Or(o.BatchBytes, 16<<20),
 		MoveBytes:  cmp.Or(o.MoveBytes, 256<<20),
-		HurryBytes: cmp.Or(o.HurryBytes, 512<<20),
 		CacheBytes: cmp.Or(o.CacheBytes, 32<<20),
 	}
 }

@@ -188,6 +188,9 @@ func (f *folder) replace(existed bool, entries []crdt.Entry, unsettled bool) {
 		return
 	}
 	if existed && !f.gap && unsettled == f.old.unsettled && f.amend(entries) {
+		if len(f.edits) > 0 {
+			f.newCellStamp = f.child.Number
+		}
 		f.keepRecord(column.StringOf(f.amended))
 		return
 	}

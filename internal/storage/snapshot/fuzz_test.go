@@ -28,7 +28,7 @@ func FuzzManifest(f *testing.F) {
 func FuzzHotPart(f *testing.F) {
 	_, snaps := history(f, 1, 20, 3)
 	for _, b := range snaps[2].blocks {
-		f.Add(must(snaps[2].bulkReader(f.Context()).raw(&b.hot, nil)))
+		f.Add(must(snaps[2].bulkReader(f.Context()).raw(&b.hot.part, nil)))
 	}
 	f.Fuzz(func(t *testing.T, hot string) {
 		var rec record

@@ -41,8 +41,12 @@ func appendRangeFrame(b []byte, blocks []block) []byte {
 	return appendFrame(b, rangeFrame, func(b []byte) []byte {
 		b = wire.AppendUvarint(b, uint64(len(blocks)))
 		for i := range blocks {
-			b = blocks[i].hot.append(blocks[i].appendSummary(b))
-			b = blocks[i].valueHashes.append(blocks[i].cells.append(b))
+			b = blocks[i].appendSummary(b)
+			for _, p := range blocks[i].patchables() {
+				if b = wire.AppendBool(p.place.append(b), p.isPatch()); p.isPatch() {
+					b = p.base.append(b)
+				}
+			}
 			b = wire.AppendUvarint(b, uint64(len(blocks[i].cold)))
 			for _, x := range blocks[i].cold {
 				b = wire.AppendUvarint(x.place.append(b), uint64(x.rawBytes))
@@ -60,9 +64,11 @@ func readRangeFrame(r *wire.Reader) []block {
 		b := &blocks[i]
 		*b = readSummary(r)
 		b.last = strings.Clone(b.last) // or it would keep the whole file in memory
-		b.hot.place = readPlace(r)
-		b.cells.place = readPlace(r)
-		b.valueHashes.place = readPlace(r)
+		for _, p := range b.patchables() {
+			if p.place = readPlace(r); r.Bool() {
+				p.base = readPlace(r)
+			}
+		}
 		b.cold = make([]extent, r.Count(extentBytes))
 		for k := range b.cold {
 			x := &b.cold[k]

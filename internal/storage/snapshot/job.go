@@ -125,7 +125,7 @@ func (j *job) publish(r *reader, m *Manifest, blocks []block, moveBytes int, min
 // A pack is worth emptying once this share of it is garbage. A builder has a
 // rejoin waiting, and leaves most of that to the next fold.
 const (
-	foldGarbage  = 0.25
+	foldGarbage  = 0.4
 	buildGarbage = 0.9
 )
 
@@ -162,9 +162,6 @@ func (j *job) wasteful(blocks []block, budget int64, minGarbage float64) map[ser
 // vacate copies the blocks' parts out of the chosen packs.
 func (j *job) vacate(r *reader, blocks []block, chosen map[serial]bool) error {
 	move := func(x *extent, to *packWriter, how column.Method) error {
-		if !chosen[x.pack] {
-			return nil
-		}
 		stored, err := r.alone(x, how)
 		if err != nil {
 			return err
@@ -172,19 +169,27 @@ func (j *job) vacate(r *reader, blocks []block, chosen map[serial]bool) error {
 		*x = part{x.size, to.addStored(stored)}.whole()
 		return j.spill()
 	}
+	moveWhole := func(p *patchable, to *packWriter, how column.Method) error {
+		if !chosen[p.pack] && !chosen[p.base.pack] {
+			return nil
+		}
+		x := p.whole()
+		err := move(&x, to, how)
+		*p = patchable{part: x.part}
+		return err
+	}
 	for i := 0; i < len(blocks) && len(chosen) > 0; i++ {
 		b := &blocks[i]
-		hot, cells, valueHashes := b.hot.whole(), b.cells.whole(), b.valueHashes.whole()
-		err := cmp.Or(move(&hot, &j.hot, column.Fast), move(&cells, &j.cells, column.Plain), move(&valueHashes, &j.valueHashes, column.Plain))
+		err := cmp.Or(moveWhole(&b.hot, &j.hot, column.Fast), moveWhole(&b.cells, &j.cells, column.Plain), moveWhole(&b.valueHashes, &j.valueHashes, column.Plain))
 		if err != nil {
 			return err
 		}
-		b.hot = hot.part
-		b.cells = cells.part
-		b.valueHashes = valueHashes.part
 		if slices.ContainsFunc(b.cold, func(x extent) bool { return chosen[x.pack] }) {
 			b.cold = slices.Clone(b.cold)
 			for k := range b.cold {
+				if !chosen[b.cold[k].pack] {
+					continue
+				}
 				if err := move(&b.cold[k], &j.cold, column.Sliceable); err != nil {
 					return err
 				}
@@ -199,12 +204,13 @@ func liveBytes(blocks []block) map[serial]int64 {
 	live := map[serial]int64{}
 	for i := range blocks {
 		b := &blocks[i]
-		live[b.hot.pack] += int64(b.hot.bytes)
-		if b.cells.rawBytes > 0 {
-			live[b.cells.pack] += int64(b.cells.bytes)
-		}
-		if b.valueHashes.rawBytes > 0 {
-			live[b.valueHashes.pack] += int64(b.valueHashes.bytes)
+		for _, p := range b.patchables() {
+			if p.rawBytes > 0 {
+				live[p.pack] += int64(p.bytes)
+			}
+			if p.isPatch() { // its base has what it replaces too, and it copies about half at least
+				live[p.base.pack] += int64(p.base.bytes) / 2
+			}
 		}
 		for k := range b.cold {
 			live[b.cold[k].pack] += b.cold[k].share()

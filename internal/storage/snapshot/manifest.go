@@ -18,7 +18,7 @@ import (
 
 const (
 	// version is the first byte of an index frame.
-	version = 4
+	version = 5
 	// maxAncestors bounds the history that a manifest carries.
 	maxAncestors = 256
 )

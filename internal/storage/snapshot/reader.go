@@ -28,6 +28,9 @@ type reader struct {
 	hotRoom, cellRoom, coldRoom []byte
 	coldOf                      part // the cold part that was read last
 	coldText                    string
+	patch, baseRoom             []byte
+	// The records and the cells that were read last.
+	hotRead, cellsRead source
 
 	hotAhead, cellsAhead readAhead
 }
@@ -35,6 +38,7 @@ type reader struct {
 // forget drops what the reader has read, and keeps its memory.
 func (r *reader) forget() {
 	r.coldOf = part{}
+	r.hotRead, r.cellsRead = source{}, source{}
 	r.hotAhead.at, r.cellsAhead.at = place{}, place{}
 }
 
@@ -136,9 +140,11 @@ func (a *readAhead) fill(shelf *Shelf, blocks []block, kind func(*block) *part) 
 // recordsOf returns the first block's hot part. Bulk work reads ahead in the others.
 func (r *reader) recordsOf(blocks []block) (string, error) {
 	if r.cache == nil {
-		r.hotAhead.fill(r.shelf, blocks, func(b *block) *part { return &b.hot })
+		r.hotAhead.fill(r.shelf, blocks, func(b *block) *part { return &b.hot.part })
 	}
-	return r.cached(&blocks[0].hot, &r.hotRoom)
+	text, err := r.cached(&blocks[0].hot.part, &r.hotRoom)
+	r.hotRead = source{blocks[0].hot, text}
+	return text, err
 }
 
 // cellsOf does the same for its cells, which may be none.
@@ -147,9 +153,11 @@ func (r *reader) cellsOf(blocks []block) (string, error) {
 		return "", nil
 	}
 	if r.cache == nil {
-		r.cellsAhead.fill(r.shelf, blocks, func(b *block) *part { return &b.cells })
+		r.cellsAhead.fill(r.shelf, blocks, func(b *block) *part { return &b.cells.part })
 	}
-	return r.cached(&blocks[0].cells, &r.cellRoom)
+	text, err := r.cached(&blocks[0].cells.part, &r.cellRoom)
+	r.cellsRead = source{blocks[0].cells, text}
+	return text, err
 }
 
 // cached is raw, but if the reader has a cache the result is kept there, and lasts.
@@ -174,6 +182,13 @@ func (r *reader) raw(p *part, room *[]byte) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if isPatch(stored) {
+		return r.unpatch(p, stored, room)
+	}
+	return r.decompress(p, stored, room)
+}
+
+func (r *reader) decompress(p *part, stored []byte, room *[]byte) (string, error) {
 	text, err := column.Decompress(room, stored, int(p.rawBytes), r.phrases)
 	if cap(r.buf) > crdt.BulkyBytes {
 		r.buf = nil
@@ -199,14 +214,14 @@ func (r *reader) value(x extent) (string, error) {
 }
 
 // alone returns an extent in stored form, with nothing else of its part. It
-// compresses, by the method given, only what is stored plain or cannot be cut out
+// compresses, by the method given, only what is stored plain or as a patch, or cannot be cut out
 // as it is. The result is valid until the next read.
 func (r *reader) alone(x *extent, how column.Method) ([]byte, error) {
 	stored, err := r.stored(&x.part)
 	if err != nil {
 		return nil, err
 	}
-	if x.isWhole() && (how == column.Plain || column.MethodOf(stored) != column.Plain) {
+	if x.isWhole() && !isPatch(stored) && (how == column.Plain || column.MethodOf(stored) != column.Plain) {
 		return stored, nil
 	}
 	var ok bool
@@ -224,17 +239,17 @@ func (r *reader) alone(x *extent, how column.Method) ([]byte, error) {
 
 // verify checks a block against its hashes, which are stronger than checksums.
 func (r *reader) verify(b *block) error {
-	hot, err := r.hashed(&b.hot, b.hotHash)
+	hot, err := r.hashed(&b.hot.part, b.hotHash)
 	if err != nil {
 		return err
 	}
 	if b.cells.rawBytes > 0 {
-		if _, err := r.hashed(&b.cells, b.cellsHash); err != nil {
+		if _, err := r.hashed(&b.cells.part, b.cellsHash); err != nil {
 			return err
 		}
 	}
 	if b.valueHashes.rawBytes > 0 {
-		if _, err := r.hashed(&b.valueHashes, b.valuesHash); err != nil {
+		if _, err := r.hashed(&b.valueHashes.part, b.valuesHash); err != nil {
 			return err
 		}
 	}
@@ -247,8 +262,8 @@ func (r *reader) verify(b *block) error {
 		return text
 	})
 	if err == nil && (!ok || sha256.Sum256(valueHashes) != b.valuesHash) {
-		for p := range b.parts { // the culprit could be any of them
-			err = r.damage(p, "has values that fail their hash")
+		for p := range b.places { // the culprit could be any of them
+			err = r.damage(&part{place: p}, "has values that fail their hash")
 		}
 	}
 	return err
@@ -268,11 +283,11 @@ func (r *reader) hashed(p *part, want epoch.Hash) (string, error) {
 func (r *reader) vouch(b *block) error {
 	var pk *pack
 	var n serial
-	for p := range b.parts {
+	for p := range b.places {
 		if p.pack != n {
 			n, pk = p.pack, r.shelf.pack(p.pack)
 		}
-		if !pk.holds(p.place) || pk.suspect.Load() {
+		if !pk.holds(p) || pk.suspect.Load() {
 			return r.verify(b)
 		}
 	}

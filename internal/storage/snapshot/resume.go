@@ -32,7 +32,7 @@ func (s *Shelf) Build(ctx context.Context, m *Manifest, base *Snapshot) (*Builde
 	b.reader = *b.newReader(ctx)
 	b.scratch = rewriter{
 		layout: m.Layout, list: newPathList(m.Paths, false), job: b.job, newCells: &b.cells,
-		coldMethod: column.Fast, hurryBytes: s.opts.HurryBytes,
+		coldMethod: column.Fast, patching: true,
 	}
 	b.recorder = recorder{job: b.job, id: b.id, manifest: m}
 	if base != nil && m.canRead(base.manifest) {

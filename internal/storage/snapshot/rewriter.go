@@ -28,8 +28,8 @@ type rewriter struct {
 	// coldMethod is for new cold parts. They last for many epochs, so a fold takes
 	// the time to make them small. A builder has a rejoin waiting, and does not.
 	coldMethod column.Method
-	tidyBytes  int // how much more may be compressed again for tidiness: none, in a builder
-	hurryBytes int // how much more of hot parts may go uncompressed: none, in a fold
+	tidyBytes  int  // how much more may be compressed again for tidiness: none, in a builder
+	patching   bool // in a builder; see [patchable]
 
 	out   []block
 	docs  int // written so long
@@ -41,8 +41,9 @@ type rewriter struct {
 	// The block being filled, and what its parts are to hold.
 	next                block
 	lastKey, hot, cells []byte
+	newCellStamp        uint64 // the greatest stamp of its new cells, if it has any
 	values, valueHashes draft
-	scratch             []byte
+	scratch, newPatch   []byte
 }
 
 // restart forgets all that was written, and turns to other old blocks.
@@ -53,7 +54,7 @@ func (w *rewriter) restart(old scanner) {
 }
 
 func (w *rewriter) startBlock() {
-	w.next, w.borrowing = block{}, false
+	w.next, w.borrowing, w.newCellStamp = block{}, false, 0
 	w.hot, w.cells = emptied(w.hot), w.cells[:0]
 	w.values.reset()
 	w.valueHashes.reset()
@@ -228,13 +229,8 @@ func (w *rewriter) endBlock() {
 	b := w.next
 	b.last = string(w.lastKey) // its old block may be gone
 	b.hotHash = sha256.Sum256(w.hot)
-	hotMethod := column.Fast // every fold reads nearly every hot part
-	if len(w.hot) <= w.hurryBytes {
-		hotMethod = column.Plain
-		w.hurryBytes -= len(w.hot)
-	}
 	var err error
-	b.hot, err = w.store(&w.job.hot, w.hot, hotMethod)
+	b.hot, err = w.storeOver(w.hotRead, &w.job.hot, w.hot, column.Fast, recordBytes) // every fold reads nearly all of these
 	if err == nil {
 		err = w.storeValueHashes(&b)
 	}
@@ -252,7 +248,7 @@ func (w *rewriter) endBlock() {
 func (w *rewriter) emit(b block, carried string) {
 	cells := column.BytesOf(carried)
 	if w.newCells.touches(w.docs) {
-		cells = w.newCells.amend(carried, w.docs-int(b.docs), w.docs)
+		cells, w.newCellStamp = w.newCells.amend(carried, w.docs-int(b.docs), w.docs)
 	}
 	if err := w.storeCells(&b, cells); err != nil {
 		w.fail(err)
@@ -263,9 +259,9 @@ func (w *rewriter) emit(b block, carried string) {
 }
 
 func (w *rewriter) storeCells(b *block, cells []byte) (err error) {
-	b.cells, b.cellStamp = part{}, 0
+	b.cells, b.cellStamp = patchable{}, w.newCellStamp
 	b.cellsHash = epoch.Hash{}
-	for rest := column.StringOf(cells); rest != ""; {
+	for rest := column.StringOf(cells); rest != "" && w.newCellStamp == 0; { // a new cell is later than any old one
 		var ofDoc string
 		ofDoc, rest = splitDoc(rest)
 		b.cellStamp = max(b.cellStamp, newestStamp(ofDoc))
@@ -279,7 +275,7 @@ func (w *rewriter) storeCells(b *block, cells []byte) (err error) {
 		return nil
 	}
 	// Nearly all cell parts are written again by the next fold, and they are mostly noise.
-	b.cells, err = w.store(&w.job.cells, cells, column.Plain)
+	b.cells, err = w.storeOver(w.cellsRead, &w.job.cells, cells, column.Plain, docCellBytes)
 	return err
 }
 

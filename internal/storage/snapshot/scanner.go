@@ -52,7 +52,7 @@ func (s *scanner) peek() bool {
 		valueHash.from, valueHash.size = valueHash.from+valueHash.size, valueHashBytes
 	}
 	if s.records.Err() != nil || long.size > s.coldLeft || valueHash.from+valueHash.size > valueHash.rawBytes {
-		return s.fail(s.damage(&b.hot, "is malformed"))
+		return s.fail(s.damage(&b.hot.part, "is malformed"))
 	}
 	s.coldLeft -= long.size
 	s.peeked = true
@@ -80,7 +80,7 @@ func (s *scanner) rewind() {
 	s.passed, s.peeked = 0, false
 	s.records = *wire.NewReader(s.hotText)
 	s.cold, s.coldLeft = s.lastRead.cold, 0
-	s.rec.long, s.rec.valueHash = extent{}, extent{part: s.lastRead.valueHashes}
+	s.rec.long, s.rec.valueHash = extent{}, extent{part: s.lastRead.valueHashes.part}
 }
 
 // currentCells returns the cells of the record that peek found. It may fail the scanner.
@@ -109,7 +109,7 @@ func (s *scanner) fail(err error) bool {
 
 // decodeRecord decodes the record that peek found, without its cells.
 func (s *scanner) decodeRecord(d *document) bool {
-	return d.decode(&s.rec, s.manifest.Paths) == nil || s.fail(s.damage(&s.lastRead.hot, "is malformed"))
+	return d.decode(&s.rec, s.manifest.Paths) == nil || s.fail(s.damage(&s.lastRead.hot.part, "is malformed"))
 }
 
 // decode decodes the document that peek found.
@@ -118,7 +118,7 @@ func (s *scanner) decode(d *document) bool {
 	if s.err != nil || !s.decodeRecord(d) {
 		return false
 	}
-	return d.applyCells(cells, s.manifest) == nil || s.fail(s.damage(&s.lastRead.cells, "is malformed"))
+	return d.applyCells(cells, s.manifest) == nil || s.fail(s.damage(&s.lastRead.cells.part, "is malformed"))
 }
 
 // pass moves beyond the record that peek found.

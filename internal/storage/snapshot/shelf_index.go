@@ -57,8 +57,8 @@ func (s *Shelf) load(l *listing) (*Snapshot, error) {
 	snap := newSnapshot(s, l.id, c.manifest, blocks)
 	// A lost pack calls for repair, but the other packs can serve meanwhile.
 	for i := range blocks {
-		for p := range blocks[i].parts {
-			if !s.pack(p.pack).holds(p.place) {
+		for p := range blocks[i].places {
+			if !s.pack(p.pack).holds(p) {
 				snap.damaged.Store(true)
 			}
 		}

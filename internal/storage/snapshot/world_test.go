@@ -19,7 +19,7 @@ import (
 // tiny makes a few dozen documents fill several blocks, ranges and packs.
 var tiny = Options{
 	Layout:    Layout{ColdBytes: 100, BlockDocs: 4, BlockBytes: 900, RangeBlocks: 2, RangeBytes: 3000, SampleBytes: 500},
-	PackBytes: 4000, SyncBytes: 1500, BatchBytes: 1500, HurryBytes: 3000, CacheBytes: 2000,
+	PackBytes: 4000, SyncBytes: 1500, BatchBytes: 1500, CacheBytes: 2000,
 }
 
 func memShelf(disk *memfs.FS) *Shelf { return must(OpenShelf(disk, "snapshots", tiny)) }
