@@ -34,7 +34,11 @@ func (p Path) toward(q Path) Path {
 
 // name is the last member name in p.
 func (p Path) name() string {
-	return unescapeName.Replace(string(p[strings.LastIndexByte(string(p), 0)+1:]))
+	name := string(p[strings.LastIndexByte(string(p), 0)+1:])
+	if strings.IndexByte(name, 1) < 0 {
+		return name // the replacer would copy it
+	}
+	return unescapeName.Replace(name)
 }
 
 // withinAny reports whether p is one of the paths, or lies beneath one.

@@ -9,7 +9,6 @@ import (
 	"github.com/syndtr/goleveldb/leveldb"
 	"github.com/zeebo/xxh3"
 
-	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -59,6 +58,7 @@ func (t *table) compare(ctx context.Context, b *leveldb.Batch, v *view.View, fro
 	rowsLeft := rows.Next()
 	docs := newKeyWalk(ctx, v, t.prefix, from)
 	defer docs.close()
+	reader := t.reader(v)
 	keyStart := len(t.rowKey(""))
 
 	for looked := 0; rowsLeft || docs.key != ""; looked++ {
@@ -76,11 +76,11 @@ func (t *table) compare(ctx context.Context, b *leveldb.Batch, v *view.View, fro
 			return audit{state: auditRunning, from: key}, nil
 		}
 		if key != docs.key {
-			t.update(b, key, old, api.Doc{}, 0) // the view has nothing under this key
+			t.update(b, key, old, nil, 0) // the view has nothing under this key
 			continue
 		}
 		if docs.revision == 0 || docs.revision != old.revision {
-			doc, err := v.Get(key)
+			doc, err := reader.JSON(key)
 			if err != nil {
 				return audit{}, err
 			}

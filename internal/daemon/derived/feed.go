@@ -85,12 +85,12 @@ func (f *feed) listAfter(serial uint64, visit func(serial uint64, key string, to
 	})
 }
 
-func (f *feed) deriveRow(b *leveldb.Batch, key string, data []byte, doc api.Doc) []byte {
+func (f *feed) deriveRow(b *leveldb.Batch, key string, data, doc []byte) []byte {
 	old := decodeFeedRow(data)
 	var hash uint64
 	kind := byte(listedTombstone)
-	if doc.Doc != nil {
-		hash = max(xxh3.Hash(doc.Doc), 1)
+	if doc != nil {
+		hash = max(xxh3.Hash(doc), 1)
 		kind = listedLive
 	}
 	if hash == old.hash {
@@ -245,7 +245,7 @@ func (f *feed) serve(ctx context.Context, since *cursor, limit int) (api.Changes
 // catchUp does a step, and reports whether every row is now as v shows it.
 func (f *feed) catchUp(ctx context.Context, v *view.View) (level bool, err error) {
 	expired := f.cfg.Front.Watch().Expire(v.Now) // the loop would, but only at its next tick
-	if err := f.step(ctx, v, f.commit); err != nil {
+	if _, err := f.step(ctx, v, f.commit); err != nil {
 		return false, err
 	}
 	published := f.awaitPublished(v)
@@ -262,8 +262,9 @@ func (f *feed) catchUp(ctx context.Context, v *view.View) (level bool, err error
 	// These were named after the step's keys were taken, so v may or may not show
 	// their changes. They stay pending, for a later view.
 	var b leveldb.Batch
+	docs := f.reader(v)
 	for i := 0; i < len(late) && err == nil; i++ {
-		_, err = f.refresh(&b, v, late[i])
+		_, err = f.refresh(&b, docs, late[i])
 	}
 	return nearly, errors.Join(err, f.commit(&b))
 }
@@ -275,6 +276,7 @@ func (f *feed) page(v *view.View, at cursor, limit int) (api.Changes, error) {
 	var b leveldb.Batch
 	var failure error
 	examined, size := 0, 0
+	docs := f.reader(v)
 	err := f.listAfter(at.after, func(serial uint64, key string, tombstone bool) bool {
 		if len(page.Changes) == limit || size >= maxPageBytes || examined == maxExamined {
 			page.More = true
@@ -287,10 +289,10 @@ func (f *feed) page(v *view.View, at cursor, limit int) (api.Changes, error) {
 		}
 		// The document may have changed since it was listed. The row must then say what
 		// the client is given, or a change back would go unnoticed.
-		var doc api.Doc
-		doc, failure = f.refresh(&b, v, key)
-		page.Changes = append(page.Changes, api.Change{Key: key, Doc: doc.Doc, Deleted: doc.Doc == nil})
-		size += len(doc.Doc)
+		var doc []byte
+		doc, failure = f.refresh(&b, docs, key)
+		page.Changes = append(page.Changes, api.Change{Key: key, Doc: doc, Deleted: doc == nil})
+		size += len(doc)
 		return failure == nil
 	})
 	if err := errors.Join(err, failure); err != nil {

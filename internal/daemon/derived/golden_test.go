@@ -42,10 +42,10 @@ func TestGoldenTables(t *testing.T) {
 		`{"ship":"Ada","at":{"tons":2.5}}`, `{"ship":-1,"at":{"tons":null}}`, `{"ship":true,"at":{"tons":false}}`, `{"ship":[],"at":{"tons":{}}}`, `{"ship":""}`, `{}`,
 	} {
 		key := "m/" + string(rune('a'+i))
-		x.update(&b, key, row{}, api.Doc{Doc: []byte(doc)}, 7)
-		f.update(&b, key, row{}, api.Doc{Doc: []byte(doc)}, 7)
+		x.update(&b, key, row{}, []byte(doc), 7)
+		f.update(&b, key, row{}, []byte(doc), 7)
 	}
-	f.update(&b, "m/gone", row{data: feedRow{serial: 99, hash: 1}.encode()}, api.Doc{}, 0)
+	f.update(&b, "m/gone", row{data: feedRow{serial: 99, hash: 1}.encode()}, nil, 0)
 
 	var file golden.File
 	file.AddLine("cursor %s", f.issue(&b, cursor{feed: f.id, after: 3, began: 2}))

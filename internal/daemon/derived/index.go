@@ -42,8 +42,8 @@ func startIndex(ts *tables, id string, spec api.IndexSpec) *index {
 
 func (x *index) entryKey(sortKeys, key string) string { return x.section("e") + sortKeys + key }
 
-func (x *index) deriveRow(b *leveldb.Batch, key string, old []byte, doc api.Doc) []byte {
-	sortKeys := x.sortKeys(doc.Doc)
+func (x *index) deriveRow(b *leveldb.Batch, key string, old, doc []byte) []byte {
+	sortKeys := x.sortKeys(doc)
 	if bytes.Equal(sortKeys, old) {
 		return sortKeys
 	}
@@ -86,19 +86,19 @@ func (x *index) keepUp() {
 			continue
 		}
 		began := time.Now()
-		_, err := loop.Aside(x.ctx, func(ctx context.Context) (struct{}, error) {
+		upkeep, err := loop.Aside(x.ctx, func(ctx context.Context) (time.Duration, error) {
 			v, err := x.openView()
 			if err != nil {
-				return struct{}{}, err
+				return 0, err
 			}
 			defer v.Close()
-			return struct{}{}, x.step(ctx, v, x.db.commitIfRoom)
+			return x.step(ctx, v, x.db.commitIfRoom)
 		})
 		if err != nil {
 			// The store reports damage and a full disk, and nothing pending was dropped.
 			sleep(x.ctx, tendEvery)
 		}
-		sleep(x.ctx, x.restAfter(x.ctx, time.Since(began), upkeepRest))
+		sleep(x.ctx, x.restAfter(x.ctx, time.Since(began), upkeep))
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/syndtr/goleveldb/leveldb"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -28,7 +29,7 @@ type table struct {
 	reads      watch.Fields // the fields on which a row depends
 	// derive returns a key's row, given its present row and document. Either may be
 	// nil. It adds to the batch whatever else must change along with the row.
-	derive func(b *leveldb.Batch, key string, row []byte, doc api.Doc) []byte
+	derive func(b *leveldb.Batch, key string, row, doc []byte) []byte
 
 	changed chan struct{} // signals that there may be work
 	ctx     context.Context
@@ -221,26 +222,34 @@ func (t *table) prepare() (hasWork bool) {
 	return true
 }
 
+// reader gives as much of a view's documents as the rows depend on.
+func (t *table) reader(v *view.View) *view.Reader {
+	return v.Reader(func(e *crdt.Entry) bool { return t.reads == watch.AllFields || watch.FieldsOf(e)&t.reads != 0 })
+}
+
 // step brings some pending keys up to date, and moves any audit on. Only one
 // goroutine at a time may prepare and step. commit must make the batch durable.
-func (t *table) step(ctx context.Context, v *view.View, commit func(*leveldb.Batch) error) error {
+// It returns the time that the pending keys took.
+func (t *table) step(ctx context.Context, v *view.View, commit func(*leveldb.Batch) error) (upkeep time.Duration, err error) {
+	began, docs := time.Now(), t.reader(v)
 	var b leveldb.Batch
 	done := 0
 	var failure error
-	for deadline := time.Now().Add(stepTime); done < len(t.queue) && time.Now().Before(deadline); done++ {
-		_, failure = t.refresh(&b, v, t.queue[done])
+	for ; done < len(t.queue) && time.Since(began) < stepTime; done++ {
+		_, failure = t.refresh(&b, docs, t.queue[done])
 		if failure != nil {
 			break
 		}
 	}
 	if err := commit(&b); err != nil {
-		return err
+		return 0, err
 	}
 	t.finish(done)
 	if failure != nil {
-		return failure
+		return 0, failure
 	}
-	return t.stepAudit(ctx, v, commit)
+	upkeep = time.Since(began)
+	return upkeep, t.stepAudit(ctx, v, commit)
 }
 
 // finish notes that the first so many keys of the queue are no longer pending.
@@ -259,19 +268,19 @@ func (t *table) finish(done int) {
 }
 
 // refresh reads a key's document, and brings its row up to date. A batch may take each key only once.
-func (t *table) refresh(b *leveldb.Batch, v *view.View, key string) (api.Doc, error) {
+func (t *table) refresh(b *leveldb.Batch, docs *view.Reader, key string) (doc []byte, err error) {
 	stored, err := t.db.Find(t.rowKey(key))
 	if err != nil {
-		return api.Doc{}, err
+		return nil, err
 	}
-	doc, err := v.Get(key)
+	doc, err = docs.JSON(key)
 	if err == nil {
 		t.update(b, key, decodeRow(stored), doc, 0)
 	}
 	return doc, err
 }
 
-func (t *table) update(b *leveldb.Batch, key string, old row, doc api.Doc, revision uint64) {
+func (t *table) update(b *leveldb.Batch, key string, old row, doc []byte, revision uint64) {
 	data := t.derive(b, key, old.data, doc)
 	switch {
 	case data == nil && old.data == nil:
@@ -296,10 +305,12 @@ func (t *table) awaitPublished(v *view.View) bool {
 	return true
 }
 
-// restAfter is how long to rest after a step: so many times as long as it took, or more to give way to a rejoin.
-func (t *table) restAfter(ctx context.Context, took time.Duration, times int) time.Duration {
+// restAfter is how long to rest after a step: for the part of it that was upkeep, or for all of it during a rejoin.
+// An audit earns none, since it comes to an end, and queries must scan until then.
+func (t *table) restAfter(ctx context.Context, took, upkeep time.Duration) time.Duration {
+	const most = 4 * stepTime // any more was spent waiting for the processor
 	if t.cfg.Rejoining(ctx) {
-		times = rejoinRest
+		return rejoinRest * min(took, most)
 	}
-	return time.Duration(times) * min(took, 4*stepTime) // the rest of it was spent waiting for the processor
+	return upkeepRest * min(upkeep, most)
 }

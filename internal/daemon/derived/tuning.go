@@ -13,7 +13,7 @@ const (
 	stepTime = 25 * time.Millisecond
 	// gatherTime lets changes collect, so that a busy key is read once for many of them.
 	gatherTime = 20 * time.Millisecond
-	// upkeepRest is how many times as long as a step took an index then rests. That holds it to a
+	// upkeepRest is how many times as long as its pending keys took an index then rests. That holds it to a
 	// quarter of the spare processor, and lets more changes to a busy key be read as one.
 	upkeepRest = 3
 	// rejoinRest is how many times as long as a step took its table then rests, while

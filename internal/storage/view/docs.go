@@ -107,11 +107,14 @@ func (v *View) Digest(ctx context.Context) (crdt.Digest, error) {
 	if v.verdicts.Carried {
 		reach = alsoUnsettled
 	}
+	var before, after crdt.State
+	var joined []crdt.Entry
+	var committed crdt.Outlook = crdt.Committed(v.Snapshot.Manifest().Cut)
 	for r, err := range v.walk(ctx, "", reach) {
 		if err != nil {
 			return sum, err
 		}
-		change, err := crdt.DigestChange(r.key, v.committed(r), crdt.Resolve(r.entries(), v), r.load)
+		change, err := crdt.DigestChange(r.key, before.Resolve(r.folded, committed), after.Resolve(r.joinInto(&joined), v), r.load)
 		if err != nil {
 			return sum, err
 		}

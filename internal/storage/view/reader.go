@@ -1,0 +1,60 @@
+package view
+
+import (
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+)
+
+// Reader reads the JSON of many documents, and is cheapest when their keys rise. Neighbouring
+// documents' long values are compressed together, and [View.Get] would unpack those for each.
+type Reader struct {
+	view   *View
+	cursor *snapshot.Cursor
+	needs  func(*crdt.Entry) bool
+
+	folded, joined []crdt.Entry
+	state          crdt.State
+}
+
+// Reader returns a reader that lasts as long as the view. It leaves on disk
+// the long values that the caller does not need, and shows null in their place.
+func (v *View) Reader(needs func(*crdt.Entry) bool) *Reader {
+	return &Reader{view: v, cursor: v.Snapshot.Cursor(), needs: needs}
+}
+
+// JSON is the Doc of [View.Get], and fails when that would.
+func (r *Reader) JSON(key string) (_ []byte, err error) {
+	v, c := r.view, r.cursor
+	if v.Oversized.has(key) { // only one of those is read at a time
+		doc, err := v.Get(key)
+		return doc.Doc, err
+	}
+	if err := v.Withheld.Check(key); err != nil {
+		return nil, err
+	}
+	rec := record{key: key}
+	if c.Seek(key) && c.Key() == key {
+		r.folded = c.EntriesInto(r.folded)
+		rec.folded = r.folded
+	}
+	err = c.Err()
+	for i := 0; i < len(rec.folded) && err == nil; i++ {
+		if e := &rec.folded[i]; e.ValuePointer != 0 && r.needs(e) {
+			e.Value, err = c.Load(e.ValuePointer)
+			e.ValuePointer = 0
+		} else if e.ValuePointer != 0 {
+			e.Value, e.ValuePointer = "null", 0
+		}
+	}
+	if err == nil {
+		rec.changes, err = v.Overlay.Get(key)
+	}
+	if err != nil {
+		return nil, err
+	}
+	state := r.state.Resolve(rec.joinInto(&r.joined), v)
+	if err := v.checkOwed(key, state); err != nil || !state.At(v.Now).Exists() {
+		return nil, err
+	}
+	return state.JSON(), nil
+}
