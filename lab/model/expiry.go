@@ -100,12 +100,18 @@ func (k *key) mayBeListedAsExpired(e *edit) bool {
 // document, by a deadline that the edit had not seen or that the epoch had not reached.
 func (k *key) mayPassForDeleted(e *edit) bool {
 	return slices.ContainsFunc(k.edits, func(t *edit) bool {
+		if !k.mayHaveExpiredBy(e, t) {
+			return false
+		}
 		unseenByOne := slices.ContainsFunc(k.edits, func(own *edit) bool { return own.sameDepot(e) && own != t && !own.saw(t) })
 		clearedEarly := slices.ContainsFunc(k.edits, func(c *edit) bool { // by a clock that was ahead of the epoch's
+			if !t.wasClearedBy(c) {
+				return false
+			}
 			i := slices.IndexFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool { return epoch.Cut.Covers(c.write.ID) })
-			return t.wasClearedBy(c) && i >= 0 && k.history.epochs[i].Time < t.deadline()
+			return i >= 0 && k.history.epochs[i].Time < t.deadline()
 		})
-		return k.mayHaveExpiredBy(e, t) && (unseenByOne && k.Epoch > 1 || clearedEarly)
+		return unseenByOne && k.Epoch > 1 || clearedEarly
 	})
 }
 
