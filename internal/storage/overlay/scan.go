@@ -163,27 +163,9 @@ func (s *scanner) next() (doc crdt.Doc, ok bool, err error) {
 			s.work += 1 + work
 		}
 	}
-	doc.Entries = s.joined.entries
+	doc.Entries = s.joined.join()
 	if crdt.Bulky(doc.Entries) {
 		s.metBulk, *s.joined = true, pile{}
 	}
 	return doc, len(s.heads) > 0, nil
-}
-
-// pile joins lists of entries, one after another. It borrows the first list
-// until a second comes.
-type pile struct {
-	entries []crdt.Entry
-	buffers [2][]crdt.Entry
-}
-
-func (p *pile) reset() { p.entries = nil }
-
-func (p *pile) add(entries []crdt.Entry) {
-	if len(p.entries) == 0 {
-		p.entries = entries
-	} else if len(entries) > 0 {
-		p.entries = crdt.Join(p.buffers[0][:0], p.entries, entries)
-		p.buffers[0], p.buffers[1] = p.buffers[1], p.entries
-	}
 }

@@ -220,9 +220,8 @@ func keep(part, block string) string {
 	return strings.Clone(part)
 }
 
-// get leaves a key's entries in g.layer.
+// get adds a key's entries to g.layers.
 func (t *table) get(g *getter, key string, w *window) (err error) {
-	g.layer = g.layer[:0]
 	i := t.search(key)
 	if i < 0 || !t.mayHold(i, xxh3.HashString(key)) {
 		return nil
@@ -234,7 +233,7 @@ func (t *table) get(g *getter, key string, w *window) (err error) {
 	r := wire.NewReader(block)
 	for r.Len() > 0 {
 		if k, list := r.Text(), r.Text(); k == key {
-			g.layer, err = w.decode(g.layer, keep(list, block))
+			g.layers, err = w.decode(g.layers, keep(list, block))
 			break
 		}
 	}

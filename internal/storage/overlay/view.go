@@ -50,8 +50,8 @@ func (v *View) Clock() clock.Vector { return v.clock.vector() }
 type getter struct {
 	joiner joiner
 	block  []byte
-	layer  []crdt.Entry
-	joined [2][]crdt.Entry
+	layers []crdt.Entry // the entries of each, end to end
+	joined pile
 }
 
 var getters = sync.Pool{New: func() any { return new(getter) }}
@@ -66,25 +66,22 @@ func (v *View) Get(key string) ([]crdt.Entry, error) {
 
 func get(key string, excerpts iter.Seq[excerpt]) ([]crdt.Entry, error) {
 	g := getters.Get().(*getter)
-	joined, spare := g.joined[0][:0], g.joined[1]
+	g.layers = g.layers[:0]
+	g.joined.reset()
 	for s := range excerpts {
-		var entries []crdt.Entry
+		start := len(g.layers)
 		if s.table == nil {
-			entries = s.mem.get(&g.joiner, key, s.window)
+			g.layers = append(g.layers, s.mem.get(&g.joiner, key, s.window)...)
 		} else if err := s.table.get(g, key, &s.window); err != nil {
 			return nil, err
-		} else {
-			entries = g.layer
 		}
-		if len(entries) > 0 {
-			joined, spare = crdt.Join(spare[:0], joined, entries), joined
-		}
+		g.joined.add(g.layers[start:])
 	}
+	joined := g.joined.join()
 	if crdt.Bulky(joined) {
 		return joined, nil
 	}
 	defer getters.Put(g)
-	g.joined = [2][]crdt.Entry{joined, spare}
 	return append([]crdt.Entry(nil), joined...), nil
 }
 
