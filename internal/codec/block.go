@@ -42,6 +42,7 @@ type block struct {
 	areas        [2]areaOdds
 	incarnations dotOdds
 	context      dotOdds
+	txns         txnOdds
 	// The writers that incarnations and causal contexts have named.
 	writers     []namedWriter
 	writerIndex map[clock.WriterID]int // only an encoder's
@@ -73,6 +74,7 @@ func newBlock(c *arith.Coder, run crdt.Span) *block {
 	b := &block{Coder: c, blockBuffers: spareBuffers.Get().(*blockBuffers), run: run, room: math.MaxInt}
 	if !c.Decoding() {
 		b.fieldIndex, b.writerIndex = map[fieldName]int{}, map[clock.WriterID]int{}
+		b.txns.metIndex, b.txns.records.formIndex = map[uint64]int{}, map[string]int{}
 	}
 	return b
 }
@@ -115,6 +117,8 @@ type fieldOdds struct {
 	sameTag, seqTag arith.Flag
 	otherTag        arith.Number
 
+	inTxn guardedOdds
+
 	contextSize      [2]arith.Number // by whether the previous row had any
 	namesIncarnation [2]arith.Flag   // by whether the previous dot did
 }
@@ -126,17 +130,24 @@ func (b *block) code() {
 		newKey, next := b.Flag(&lastOdds.endsKey, r.key != last.key), &lastOdds.nextField
 		if newKey {
 			b.density -= b.density >> 4
-			r.key, next = b.key(last.key, r.key), &b.areas[b.area()].firstField
+			b.txns.onKey = b.txns.onKey[:0]
+			if next = &b.areas[b.area()].firstField; !b.txnKey(r) {
+				r.key = b.key(&b.keys, last.key, r.key)
+			}
 		} else {
 			r.key = last.key
 		}
 		f := b.field(next, r)
 		r.Writer = b.run.Writer
-		b.incarnation(f, newKey, last, r)
-		b.seq(f, newKey, last, r)
-		b.tag(f, r)
-		b.value(&f.values, r)
-		b.causalContext(f, last, r)
+		if r.Guarded {
+			b.guarded(f, i, last)
+		} else {
+			b.incarnation(f, newKey, last, r)
+			b.seq(f, newKey, last, r)
+			b.tag(f, r)
+			b.value(&f.values, r)
+			b.causalContext(f, last, r)
+		}
 		b.room -= len(r.key) + len(r.Path) + len(r.Value)
 		last, lastOdds = r, f
 		b.density = min(b.density+1, maxDensity)

@@ -64,6 +64,8 @@ func (b *block) causalContext(f *fieldOdds, last, r *row) {
 		b.context.wasIncarnation = b.Flag(&f.namesIncarnation[index(b.context.wasIncarnation)], m == r.Incarnation)
 		if b.context.wasIncarnation {
 			r.CausalContext[i] = r.Incarnation
+		} else if r.Guarded {
+			r.CausalContext[i] = b.nearDot(&b.txns.context, &b.context, m)
 		} else {
 			r.CausalContext[i] = b.dot(&b.context, m)
 		}

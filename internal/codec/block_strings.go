@@ -31,8 +31,7 @@ type stringOdds struct {
 }
 
 // key codes a key by its shape, or else by how it differs from the previous one.
-func (b *block) key(last, key string) string {
-	odds := &b.keys
+func (b *block) key(odds *stringOdds, last, key string) string {
 	if shaped, ok := b.shaped(&odds.shapes, key); ok {
 		return shaped
 	}

@@ -12,7 +12,7 @@ import (
 
 const (
 	// RunVersion is a packed run's first byte. The log holds runs too, so it is part of that format.
-	RunVersion = 4
+	RunVersion = 5
 
 	// A run is packed in blocks that share nothing, which bounds the memory that
 	// either end needs. A block ends with the row that reaches either limit.

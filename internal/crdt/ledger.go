@@ -1,6 +1,7 @@
 package crdt
 
 import (
+	"encoding/binary"
 	"strings"
 	"unsafe"
 
@@ -10,13 +11,32 @@ import (
 
 // ledger is where a [Replay] keeps its transactions. A node may hold millions, so they
 // lie in large pages and have no pointers, and the garbage collector never visits them.
-// Their records stay encoded, with numbers in place of keys and writers.
+// Their records stay encoded, each after the numbers of its keys.
 type ledger struct {
-	refs  map[clock.Dot]txnRef
-	txns  [][]txn
-	text  [][]byte
-	names numbering
-	spare []byte
+	// index and refs find a transaction by its first change. One that is looked up is mostly near
+	// the last that was, so pages of neighbouring changes keep to the processor's cache.
+	index      map[clock.Dot]int32 // a position in refs, from 1
+	refs       [][indexPageSeqs]txnRef
+	count      int
+	txns       [][]txn
+	text       [][]byte
+	keys       []string
+	keyNumbers map[string]keyNumber
+	spare      []byte
+}
+
+const indexPageSeqs = 32
+
+func indexPage(id clock.Dot) clock.Dot {
+	return clock.Dot{Writer: id.Writer, Seq: id.Seq / indexPageSeqs}
+}
+
+// find returns zero if the ledger lacks the transaction.
+func (l *ledger) find(id clock.Dot) txnRef {
+	if page := l.index[indexPage(id)]; page != 0 {
+		return l.refs[page-1][id.Seq%indexPageSeqs]
+	}
+	return 0
 }
 
 const (
@@ -48,33 +68,39 @@ type txn struct {
 func (t *txn) dot() clock.Dot { return clock.Dot{Writer: t.id.Writer, Seq: t.last} }
 
 func newLedger() ledger {
-	return ledger{
-		refs:  map[clock.Dot]txnRef{},
-		names: numbering{keyNumbers: map[string]keyNumber{}, writerNumbers: map[clock.WriterID]uint64{}},
-	}
+	return ledger{index: map[clock.Dot]int32{}, keyNumbers: map[string]keyNumber{}}
 }
 
 // txn returns a pointer that is valid until the next add.
 func (l *ledger) txn(ref txnRef) *txn { return &l.txns[(ref-1)/pageTxns][(ref-1)%pageTxns] }
 
 func (l *ledger) add(t txn) txnRef {
-	page := len(l.refs) / pageTxns
+	page := l.count / pageTxns
 	if page == len(l.txns) {
 		l.txns = append(l.txns, make([]txn, 0, min(page, 1)*pageTxns)) // most ledgers stay small
 	}
 	l.txns[page] = append(l.txns[page], t)
-	ref := txnRef(len(l.refs) + 1)
-	l.refs[t.id] = ref
-	return ref
+	l.count++
+	at := l.index[indexPage(t.id)]
+	if at == 0 {
+		l.refs = append(l.refs, [indexPageSeqs]txnRef{})
+		at = int32(len(l.refs))
+		l.index[indexPage(t.id)] = at
+	}
+	l.refs[at-1][t.id.Seq%indexPageSeqs] = txnRef(l.count)
+	return txnRef(l.count)
 }
 
-// store makes a record the transaction's. One that is extended again and again stays in one place.
-func (l *ledger) store(t *txn, rec *record) {
-	b := rec.appendDependencies(l.spare[:0], &l.names)
-	b = wire.AppendUvarint(b, uint64(len(rec.parts)))
+// store makes a record the transaction's, and gives its parts their keys' numbers.
+// One that is extended again and again stays in one place.
+func (l *ledger) store(t *txn, rec *record, value string) {
+	b := wire.AppendUvarint(l.spare[:0], uint64(len(rec.parts)))
 	for i := range rec.parts {
-		b = rec.parts[i].append(b, &l.names)
+		p := &rec.parts[i]
+		p.number = l.number(p.key)
+		b = binary.LittleEndian.AppendUint32(b, uint32(p.number))
 	}
+	b = wire.AppendString(b, value)
 	t.last, l.spare = rec.last, b
 	if len(b) <= int(t.room) {
 		copy(l.text[t.page][t.offset:], b)
@@ -88,89 +114,57 @@ func (l *ledger) store(t *txn, rec *record) {
 	l.text[page] = append(l.text[page], b...)
 }
 
-// reader shares the ledger's memory, so what it reads is valid until the next store.
-func (l *ledger) reader(t *txn) wire.Reader {
-	return *wire.NewReader(unsafe.String(&l.text[t.page][t.offset], t.room))
+// open starts to decode a transaction's record, and returns its keys' numbers. What d
+// gives shares the ledger's memory, so it is valid until the next store.
+func (l *ledger) open(t *txn, d *recordDecoder) (numbers string) {
+	r := wire.NewReader(unsafe.String(&l.text[t.page][t.offset], t.room))
+	numbers = r.Fixed(numberBytes * int(r.Uvarint()))
+	d.begin(r.Text(), t.id)
+	d.last = t.last
+	return numbers
+}
+
+// nextPart decodes one more part, and returns the numbers that are left.
+func nextPart(d *recordDecoder, numbers string) (*part, string) {
+	p := d.readPart()
+	p.number = keyNumber(binary.LittleEndian.Uint32([]byte(numbers[:numberBytes])))
+	return p, numbers[numberBytes:]
 }
 
 // dependencies decodes only those. Like the next two, it overwrites what d last gave.
 func (l *ledger) dependencies(t *txn, d *recordDecoder) []dependency {
-	r := l.reader(t)
-	d.begin(&r, &l.names)
+	l.open(t, d)
 	return d.after
 }
 
 func (l *ledger) record(t *txn, d *recordDecoder) *record {
-	r := l.reader(t)
-	d.begin(&r, &l.names)
-	d.id, d.last = t.id, t.last
-	for range r.Uvarint() {
-		d.readPart(&r, &l.names)
+	for numbers := l.open(t, d); numbers != ""; {
+		_, numbers = nextPart(d, numbers)
 	}
 	return &d.record
 }
 
 // part returns what a transaction does to one key.
-func (l *ledger) part(t *txn, key keyNumber, d *recordDecoder) *part {
-	r := l.reader(t)
-	d.begin(&r, &l.names)
-	for range r.Uvarint() {
-		if p := d.readPart(&r, &l.names); p.number == key {
+func (l *ledger) part(t *txn, key keyNumber, d *recordDecoder) (p *part) {
+	for numbers := l.open(t, d); numbers != ""; {
+		if p, numbers = nextPart(d, numbers); p.number == key {
 			return p
 		}
 	}
 	return new(part)
 }
 
-// keyNumber is a key's position in a [numbering].
+// keyNumber is a key's position in a ledger's list.
 type keyNumber uint32
 
-// numbering gives keys and writers short names. Nil spells them out, as a Record entry does.
-type numbering struct {
-	keys          []string
-	keyNumbers    map[string]keyNumber
-	writers       []clock.WriterID
-	writerNumbers map[clock.WriterID]uint64
-}
+const numberBytes = 4
 
-// appendKey also gives the part its key's number.
-func (n *numbering) appendKey(b []byte, p *part) []byte {
-	if n == nil {
-		return wire.AppendString(b, p.key)
-	}
-	number, found := n.keyNumbers[p.key]
+func (l *ledger) number(key string) keyNumber {
+	number, found := l.keyNumbers[key]
 	if !found {
-		key := strings.Clone(p.key)
-		number = keyNumber(len(n.keys))
-		n.keys, n.keyNumbers[key] = append(n.keys, key), number
+		key = strings.Clone(key)
+		number = keyNumber(len(l.keys))
+		l.keys, l.keyNumbers[key] = append(l.keys, key), number
 	}
-	p.number = number
-	return wire.AppendUvarint(b, uint64(number))
-}
-
-func (n *numbering) appendDot(b []byte, d clock.Dot) []byte {
-	if n == nil {
-		return d.Append(b)
-	}
-	number, found := n.writerNumbers[d.Writer]
-	if !found {
-		number = uint64(len(n.writers))
-		n.writers, n.writerNumbers[d.Writer] = append(n.writers, d.Writer), number
-	}
-	return wire.AppendUvarint(wire.AppendUvarint(b, number), uint64(d.Seq))
-}
-
-func (n *numbering) appendDots(b []byte, dots []clock.Dot) []byte {
-	b = wire.AppendUvarint(b, uint64(len(dots)))
-	for _, d := range dots {
-		b = n.appendDot(b, d)
-	}
-	return b
-}
-
-func (n *numbering) readDot(r *wire.Reader) clock.Dot {
-	if n == nil {
-		return clock.ReadDot(r)
-	}
-	return clock.Dot{Writer: n.writers[r.Uvarint()], Seq: clock.Seq(r.Uvarint())}
+	return number
 }

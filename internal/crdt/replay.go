@@ -74,10 +74,10 @@ func NewReplay(cut clock.Vector) *Replay {
 }
 
 // Len is the number of transactions that are not final.
-func (r *Replay) Len() int { return len(r.refs) }
+func (r *Replay) Len() int { return r.count }
 
 // Keys lists the keys that those transactions write.
-func (r *Replay) Keys() []string { return slices.Clip(r.names.keys) }
+func (r *Replay) Keys() []string { return slices.Clip(r.keys) }
 
 // Add is [Replay.Take] for each record, followed by [Replay.Judge].
 func (r *Replay) Add(records []Entry, known Known, folded func(key string) ([]Entry, error)) ([]string, error) {
@@ -90,7 +90,7 @@ func (r *Replay) Add(records []Entry, known Known, folded func(key string) ([]En
 // Take copies in a Record entry, unless it has been taken already. The snapshot's
 // must come before those beyond its cut.
 func (r *Replay) Take(e *Entry) {
-	ref := r.refs[e.txn()]
+	ref := r.find(e.txn())
 	if ref == 0 {
 		ref = r.add(txn{id: e.txn(), rank: e.Time, verdict: Waits, carried: r.cut.Covers(e.Dot())})
 		r.ready = append(r.ready, turn{e.Time, ref})
@@ -104,9 +104,13 @@ func (r *Replay) Take(e *Entry) {
 		r.enqueue(ref)
 	}
 	// A record that does not decode has no parts, on every replica alike.
-	rec, _ := r.inHand.decode(e)
-	r.store(r.txn(ref), rec)
-	for _, key := range r.names.keys[len(r.lines):] {
+	rec, err := r.inHand.decode(e)
+	if err != nil {
+		r.store(r.txn(ref), rec, "")
+		return
+	}
+	r.store(r.txn(ref), rec, e.Value)
+	for _, key := range r.keys[len(r.lines):] {
 		r.lines = append(r.lines, &lineup{key: key})
 	}
 	if !rec.conditional() {
@@ -191,7 +195,7 @@ func (r *Replay) wakeSleepers(under *txn, then func(txnRef)) {
 
 // undecided returns a dependency's transaction, unless it is plain or final.
 func (r *Replay) undecided(d dependency) *txn {
-	ref := r.refs[d.txn()]
+	ref := r.find(d.txn())
 	if ref == 0 || r.cut.Covers(d.Dot) && !r.txn(ref).carried {
 		return nil
 	}

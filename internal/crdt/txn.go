@@ -2,8 +2,8 @@ package crdt
 
 import (
 	"encoding/binary"
-	"fmt"
 	"iter"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -27,9 +27,21 @@ import (
 const TxnPrefix = SystemPrefix + "txn/"
 
 // TxnKey is the key of a transaction's Record. With Seq zero, it is that of the writer's Close.
-func TxnKey(txn clock.Dot) string {
-	b := binary.BigEndian.AppendUint64([]byte(TxnPrefix), uint64(txn.Writer))
-	return string(wire.AppendUvarint(b, uint64(txn.Seq)))
+// A writer's keys are in the order of its transactions.
+func TxnKey(txn clock.Dot) string { return string(AppendTxnKey(make([]byte, 0, 32), txn)) }
+
+// AppendTxnKey adds a [TxnKey] to b.
+func AppendTxnKey(b []byte, txn clock.Dot) []byte {
+	var seq [8]byte
+	binary.BigEndian.PutUint64(seq[:], uint64(txn.Seq))
+	digits := seq[bits.LeadingZeros64(uint64(txn.Seq))/8:]
+	b = binary.BigEndian.AppendUint64(append(b, TxnPrefix...), uint64(txn.Writer))
+	return append(append(b, byte(len(digits))), digits...)
+}
+
+func isTxnKey(key string, txn clock.Dot) bool {
+	var room [32]byte
+	return key == string(AppendTxnKey(room[:0], txn))
 }
 
 // Verdict is what has become of a transaction so far.
@@ -87,7 +99,7 @@ const (
 // part is what a transaction does to one key, and what it takes for granted there.
 type part struct {
 	key    string
-	number keyNumber // in a [ledger], instead of the key
+	number keyNumber // of the key, in a [ledger]
 	// paths is what it claims, in order, with none inside another. The empty path
 	// is the whole key. An edit without a condition claims nothing.
 	paths []Path
@@ -129,127 +141,9 @@ const (
 func (p *part) is(f partFlags) bool { return p.flags&f != 0 }
 func (p *part) claimsKey() bool     { return len(p.paths) > 0 && p.paths[0] == "" }
 
-func (r *record) entry() Entry {
-	b := r.appendDependencies(nil, nil)
-	for i := range r.parts {
-		b = r.parts[i].append(b, nil)
-	}
-	return Entry{Incarnation: r.id, Kind: Record, Writer: r.id.Writer, Tag: uint64(r.id.Seq), Guarded: true, Seq: r.last, Time: r.time, Value: string(b)}
-}
-
-func (r *record) appendDependencies(b []byte, names *numbering) []byte {
-	b = wire.AppendUvarint(b, uint64(len(r.after)))
-	for _, d := range r.after {
-		b = append(wire.AppendUvarint(names.appendDot(b, d.Dot), uint64(d.first)), byte(d.needs))
-	}
-	return b
-}
-
-func (p *part) append(b []byte, names *numbering) []byte {
-	b = wire.AppendUvarint(append(names.appendKey(b, p), byte(p.flags)), uint64(len(p.paths)))
-	if len(p.paths) == 0 && p.flags == 0 {
-		return b
-	}
-	for _, path := range p.paths {
-		b = wire.AppendString(b, string(path))
-	}
-	b = names.appendDots(names.appendDots(names.appendDots(b, p.follows), p.incarnations), p.dead)
-	b = wire.AppendVarint(names.appendDot(b, p.incarnation), p.expiry)
-	if p.is(everReleased) {
-		b = wire.AppendUvarint(b, uint64(p.retaken))
-	}
-	if p.is(doubts) {
-		b = names.appendDots(b, p.doubtful)
-	}
-	if p.is(settles) {
-		b = wire.AppendUvarint(names.appendDot(names.appendDot(b, p.group), p.oldest), p.level)
-	}
-	return b
-}
-
-// recordOf decodes a Record entry. Its strings share the entry's memory.
-func recordOf(e *Entry) (record, error) {
-	rec, err := new(recordDecoder).decode(e)
-	return *rec, err
-}
-
-// recordDecoder keeps its memory from one record to the next, since a replay decodes millions.
-type recordDecoder struct {
-	record
-	dots  []clock.Dot
-	paths []Path
-}
-
-// decode returns a record that is valid until the next call. After an error it has no parts.
-func (d *recordDecoder) decode(e *Entry) (*record, error) {
-	r := wire.NewReader(e.Value)
-	d.begin(r, nil)
-	d.id, d.last, d.time = e.txn(), e.Seq, e.Time
-	for r.Len() > 0 {
-		d.readPart(r, nil)
-	}
-	if err := r.Err(); err != nil {
-		d.after, d.parts = nil, nil
-		return &d.record, fmt.Errorf("transaction %s: %w", d.id, err)
-	}
-	return &d.record, nil
-}
-
-// begin starts on a record, and reads its dependencies.
-func (d *recordDecoder) begin(r *wire.Reader, names *numbering) {
-	d.after, d.parts, d.dots, d.paths = d.after[:0], d.parts[:0], d.dots[:0], d.paths[:0]
-	for range r.Count(4) {
-		d.after = append(d.after, dependency{names.readDot(r), clock.Seq(r.Uvarint()), need(r.Byte())})
-	}
-}
-
-// readPart adds the next part to the record.
-func (d *recordDecoder) readPart(r *wire.Reader, names *numbering) *part {
-	d.parts = append(d.parts, part{})
-	p := &d.parts[len(d.parts)-1]
-	if names == nil {
-		p.key = r.Text()
-	} else {
-		p.number = keyNumber(r.Uvarint())
-	}
-	p.flags = partFlags(r.Byte())
-	first := len(d.paths)
-	for range r.Count(1) {
-		d.paths = append(d.paths, Path(r.Text()))
-	}
-	p.paths = slices.Clip(d.paths[first:])
-	if len(p.paths) == 0 && p.flags == 0 {
-		return p
-	}
-	p.follows = d.readDots(r, names)
-	p.incarnations = d.readDots(r, names)
-	p.dead = d.readDots(r, names)
-	p.incarnation, p.expiry = names.readDot(r), r.Varint()
-	if p.is(everReleased) {
-		p.retaken = clock.Seq(r.Uvarint())
-	}
-	if p.is(doubts) {
-		p.doubtful = d.readDots(r, names)
-	}
-	if p.is(settles) {
-		p.group = names.readDot(r)
-		p.oldest = names.readDot(r)
-		p.level = r.Uvarint()
-	}
-	return p
-}
-
-func (d *recordDecoder) readDots(r *wire.Reader, names *numbering) []clock.Dot {
-	first := len(d.dots)
-	for range r.Count(2) {
-		d.dots = append(d.dots, names.readDot(r))
-	}
-	return slices.Clip(d.dots[first:])
-}
-
 // IsRecord reports whether an entry of this key describes a transaction.
 func IsRecord(key string, e *Entry) bool {
-	return e.Kind == Record && e.Guarded && key == TxnKey(e.txn())
+	return e.Kind == Record && e.Guarded && isTxnKey(key, e.txn())
 }
 
 // Records yields the Record entries among a span's rows. It decodes only a span that may have some.
@@ -368,7 +262,18 @@ func (p *part) lostItsDocument(holders iter.Seq[holder]) bool {
 
 // claimEntry is how a holder is kept in its document.
 func claimEntry(h holder) Entry {
-	return Entry{Kind: Claim, Path: h.path, Value: string(wire.AppendBool(h.incarnation.Append(nil), h.released))}
+	return Entry{Kind: Claim, Path: h.path, Value: string(AppendClaim(nil, h.incarnation, h.released))}
+}
+
+// AppendClaim adds the value of a Claim entry to b.
+func AppendClaim(b []byte, incarnation clock.Dot, released bool) []byte {
+	return wire.AppendBool(incarnation.Append(b), released)
+}
+
+// ParseClaim is the inverse of [AppendClaim], for a value that it made.
+func ParseClaim(value string) (incarnation clock.Dot, released bool) {
+	r := wire.NewReader(value)
+	return clock.ReadDot(r), r.Bool()
 }
 
 // holderOf reads a Claim or Settle entry.
@@ -377,8 +282,8 @@ func holderOf(e *Entry) holder {
 		detail := settlingOf(e)
 		return holder{dot: e.Dot(), path: settlePath(e.Incarnation, detail.upto.Writer), level: detail.level}
 	}
-	r := wire.NewReader(e.Value)
-	return holder{dot: e.Dot(), path: e.Path, incarnation: clock.ReadDot(r), released: r.Bool()}
+	incarnation, released := ParseClaim(e.Value)
+	return holder{dot: e.Dot(), path: e.Path, incarnation: incarnation, released: released}
 }
 
 // claims lists some of the document's Claim and Settle entries, newest first.
