@@ -29,7 +29,7 @@ func (v *View) Get(key string) (api.Doc, error) {
 	if err != nil {
 		return api.Doc{}, err
 	}
-	r := record{key: key, folded: doc.folded}
+	r := record{key: key, folded: doc.foldedEntries()}
 	if doc.changed {
 		r.changes = doc.all // joining is idempotent
 	}

@@ -20,11 +20,16 @@ const (
 	admitOneIn = 16
 	// maxCredit is how many rounds of eviction a document can have earned.
 	maxCredit = 4
+	// maxEncodedText is the most that is worth copying each time that a document changes.
+	maxEncodedText = 16 << 10
 )
 
-// Recent remembers busy documents, decoded. Reading one afresh decodes a snapshot's
-// block, every table's entries and up to thousands of the memtable's rows; bringing
-// it up to date decodes only what has come since.
+// Recent remembers busy documents. Reading one afresh decodes a snapshot's block, every
+// table's entries and up to thousands of the memtable's rows; bringing it up to date
+// decodes only what has come since.
+//
+// Ordinary documents are kept encoded, and only crowded or long ones as entries. An entry
+// has three pointers, and the garbage collector would visit them all in every cycle.
 //
 // Its zero value is ready for concurrent use, with views of one store.
 type Recent struct {
@@ -50,6 +55,59 @@ type recentDoc struct {
 	text, bytes int
 	// compacted is how many entries it had after it was last compacted.
 	compacted int
+	// encodedFolded and encodedAll stand for folded and all, if the document is encoded.
+	encodedFolded, encodedAll encoded
+}
+
+// encoded is some entries, end to end.
+type encoded struct {
+	count int
+	text  string
+}
+
+func encode(entries []crdt.Entry) encoded {
+	room := encodingRoom.Get().(*[]byte)
+	defer encodingRoom.Put(room)
+	*room = (*room)[:0]
+	for i := range entries {
+		*room = crdt.AppendEntry(*room, &entries[i])
+	}
+	return encoded{len(entries), string(*room)}
+}
+
+var encodingRoom = sync.Pool{New: func() any { return new([]byte) }}
+
+func (e encoded) decode() []crdt.Entry {
+	entries, r := make([]crdt.Entry, e.count), wire.NewReader(e.text)
+	for i := range entries {
+		crdt.ReadEntry(r, &entries[i])
+	}
+	return entries
+}
+
+// ordinary reports whether the document should be kept encoded.
+func (d *recentDoc) ordinary() bool {
+	return max(len(d.all), len(d.folded)) < crowdedEntries && textBytes(d.all)+textBytes(d.folded) < maxEncodedText
+}
+
+// encoded returns a copy that has no entries.
+func (d recentDoc) encoded() *recentDoc {
+	if len(d.folded) > 0 {
+		d.encodedFolded = encode(d.folded)
+	}
+	if d.encodedAll.count == 0 {
+		d.encodedAll = encode(d.all)
+	}
+	d.folded, d.all, d.text = nil, nil, len(d.encodedAll.text)
+	return &d
+}
+
+// foldedEntries returns what the snapshot holds of the document. Writers do not need it.
+func (d *recentDoc) foldedEntries() []crdt.Entry {
+	if d.encodedFolded.count > 0 {
+		return d.encodedFolded.decode()
+	}
+	return d.folded
 }
 
 // compact drops what is dead, each time that the document has grown by half. A depot
@@ -62,7 +120,7 @@ func (d *recentDoc) compact(v *View) {
 	state := resolve(d.all, v)
 	defer release(state)
 	if kept := state.Compact(); kept != nil {
-		d.all = kept
+		d.all, d.encodedAll = kept, encoded{}
 	}
 	d.compacted = len(d.all)
 }
@@ -87,9 +145,12 @@ func (r *Recent) read(v *View, key string, worthEntries int) (*recentDoc, error)
 		// Some may be known already, and would come back if they have been compacted away.
 		news = slices.DeleteFunc(news, func(e crdt.Entry) bool { return known.at.Covers(e.Dot()) })
 		doc := *known
+		if known.encodedAll.count > 0 {
+			doc.all, doc.text = known.encodedAll.decode(), len(known.encodedAll.text)
+		}
 		if len(news) > 0 {
-			doc.changed, doc.text = true, doc.text+detach(news)
-			if doc.all = crdt.Join(nil, known.all, news); doc.text > textBytes(doc.folded)+4*textBytes(doc.all) {
+			doc.changed, doc.text, doc.encodedAll = true, doc.text+detach(news), encoded{}
+			if doc.all = crdt.Join(nil, doc.all, news); doc.text > textBytes(doc.folded)+4*textBytes(doc.all) {
 				doc.text = textBytes(doc.folded) + detach(doc.all)
 			}
 		}
@@ -135,7 +196,10 @@ func (r *Recent) admits(key string) bool {
 // keep takes a document as v shows it.
 func (r *Recent) keep(doc *recentDoc, v *View) {
 	doc.at = v.Overlay.Moment()
-	doc.bytes = int(unsafe.Sizeof(*doc)) + len(doc.key) + doc.at.Bytes() + doc.text + footprint(doc.folded) + footprint(doc.all)
+	if doc.ordinary() {
+		doc = doc.encoded()
+	}
+	doc.bytes = int(unsafe.Sizeof(*doc)) + len(doc.key) + doc.at.Bytes() + doc.text + len(doc.encodedFolded.text) + footprint(doc.folded) + footprint(doc.all)
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
