@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"crypto/sha256"
-	"slices"
 	"sort"
 	"strings"
 
@@ -11,6 +10,7 @@ import (
 )
 
 // block is what stays in memory of a few dozen consecutive documents.
+// [gather] must know of every field that holds a pointer.
 type block struct {
 	last      string // the greatest key
 	stamp     uint64 // the greatest stamp of a record
@@ -130,27 +130,8 @@ func summarise(blocks []block) Range {
 		hash.Write(buf)
 	}
 	hash.Sum(r.Hash[:0])
+	r.Last = strings.Clone(r.Last) // or it would keep all the blocks in memory
 	return r
-}
-
-// gather moves the blocks' keys into one allocation, and their extents into another. They come
-// scattered over the heap, where the collector would miss the cache twice for each block, each time.
-func gather(blocks []block) {
-	keyBytes, extents := 0, 0
-	for i := range blocks {
-		keyBytes += len(blocks[i].last)
-		extents += len(blocks[i].cold)
-	}
-	var keys strings.Builder
-	keys.Grow(keyBytes)
-	cold := make([]extent, 0, extents)
-	for i := range blocks {
-		b := &blocks[i]
-		keys.WriteString(b.last)
-		b.last = keys.String()[keys.Len()-len(b.last):]
-		cold = append(cold, b.cold...)
-		b.cold = slices.Clip(cold[len(cold)-len(b.cold):])
-	}
 }
 
 // findBlock is the index of the only block that could hold key, or len(blocks).

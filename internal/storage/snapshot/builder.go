@@ -145,6 +145,7 @@ func (b *Builder) apply(ctx context.Context, rng int, since uint64, difference [
 	if b.failed != nil {
 		return b.failed
 	}
+	blocks = gather(blocks)
 	b.set(rng, blocks)
 	b.failed = b.recorder.add(blocks)
 	return b.failed
@@ -213,7 +214,7 @@ func (b *Builder) finish(ctx context.Context) (*Snapshot, error) {
 	if rng := slices.IndexFunc(ranges, func(blocks []block) bool { return blocks == nil }); rng >= 0 {
 		return nil, fmt.Errorf("range %d is missing", rng)
 	}
-	snap, err := b.job.publish(b.newReader(ctx), b.manifest, slices.Concat(ranges...), b.shelf.opts.MoveBytes/4, buildGarbage)
+	snap, err := b.job.publish(b.newReader(ctx), b.manifest, gather(ranges...), b.shelf.opts.MoveBytes/4, buildGarbage)
 	b.failed = err
 	if err == nil {
 		b.failed = errors.New("the builder has finished")

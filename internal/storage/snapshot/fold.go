@@ -58,8 +58,9 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[cr
 		scanner: scanner{reader: r, manifest: f.parent, blocks: parent.blocks, sharing: true},
 		layout:  f.child.Layout, list: newPathList(f.parent.Paths, true), job: job, coldMethod: column.Sliceable, tidyBytes: s.opts.MoveBytes,
 	}
-	f.out = make([]block, 0, len(parent.blocks)+len(parent.blocks)/64)
 
+	const gatherEvery = 1024 // blocks
+	var done [][]block
 	previous := []byte{}
 	for change, err := range changes {
 		if err != nil {
@@ -75,6 +76,9 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[cr
 		if err := f.merge(change); err != nil {
 			return nil, err
 		}
+		if len(f.out) >= gatherEvery {
+			done, f.out = append(done, gather(f.out)), f.out[:0]
+		}
 	}
 	if err := f.advance(""); err != nil {
 		return nil, err
@@ -83,9 +87,10 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[cr
 	if f.err != nil {
 		return nil, f.err
 	}
-	f.child.Docs, f.child.Ranges = uint64(f.docs), f.layout.ranges(f.out)
+	blocks := gather(append(done, f.out)...)
+	f.child.Docs, f.child.Ranges = uint64(f.docs), f.layout.ranges(blocks)
 	f.child.Paths, f.child.Writers = f.list.paths, f.writers.writers
-	return job.publish(r, f.child, f.out, s.opts.MoveBytes, foldGarbage)
+	return job.publish(r, f.child, blocks, s.opts.MoveBytes, foldGarbage)
 }
 
 // successor starts the manifest that follows parent's.

@@ -100,7 +100,7 @@ func (j *job) sync() error {
 	return nil
 }
 
-// publish puts a snapshot on the shelf. It takes over blocks.
+// publish puts a snapshot on the shelf. It takes over blocks, which must come from [gather].
 func (j *job) publish(r *reader, m *Manifest, blocks []block, moveBytes int, minGarbage float64) (*Snapshot, error) {
 	j.holding = false
 	if err := j.flush(); err != nil {
@@ -184,15 +184,12 @@ func (j *job) vacate(r *reader, blocks []block, chosen map[serial]bool) error {
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(b.cold, func(x extent) bool { return chosen[x.pack] }) {
-			b.cold = slices.Clone(b.cold)
-			for k := range b.cold {
-				if !chosen[b.cold[k].pack] {
-					continue
-				}
-				if err := move(&b.cold[k], &j.cold, column.Sliceable); err != nil {
-					return err
-				}
+		for k := range b.cold {
+			if !chosen[b.cold[k].pack] {
+				continue
+			}
+			if err := move(&b.cold[k], &j.cold, column.Sliceable); err != nil {
+				return err
 			}
 		}
 	}

@@ -54,7 +54,7 @@ func (s *Shelf) load(l *listing) (*Snapshot, error) {
 		return nil, err
 	}
 	blocks, _ := c.span(0, len(c.manifest.Ranges)-1)
-	snap := newSnapshot(s, l.id, c.manifest, blocks)
+	snap := newSnapshot(s, l.id, c.manifest, gather(blocks))
 	// A lost pack calls for repair, but the other packs can serve meanwhile.
 	for i := range blocks {
 		for p := range blocks[i].places {

@@ -23,9 +23,8 @@ type Snapshot struct {
 	damaged  atomic.Bool
 }
 
-// newSnapshot returns a snapshot that is open once.
+// newSnapshot returns a snapshot that is open once. Its blocks must come from [gather].
 func newSnapshot(shelf *Shelf, id epoch.ID, m *Manifest, blocks []block) *Snapshot {
-	gather(blocks)
 	s := &Snapshot{shelf: shelf, id: id, manifest: m, primer: newPrimer(m), blocks: blocks, starts: []int{0}, packs: packsOf(blocks)}
 	for _, r := range m.Ranges {
 		s.starts = append(s.starts, findBlock(blocks, r.Last)+1)
