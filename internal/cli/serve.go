@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewater-freight/tideline/internal/daemon/loop"
 	"github.com/tidewater-freight/tideline/internal/daemon/memory"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
 	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
@@ -191,6 +192,7 @@ func tuneRuntime(ctx context.Context, budget memory.Budget) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < minProcs {
 		runtime.GOMAXPROCS(minProcs)
 	}
+	loop.FavourRequests()
 	if os.Getenv("GOMEMLIMIT") == "" {
 		memory.Hold(ctx, budget)
 	}

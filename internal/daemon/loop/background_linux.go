@@ -1,43 +1,79 @@
 package loop
 
 import (
+	"os"
 	"runtime"
+	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// jobNiceness gives a job a third of another thread's weight. A request is a
-// handful of wake-ups, and each may wait a whole kernel tick for every busy
-// thread of equal weight. Any lower gains nothing, and would let a busy client
-// starve a fold, or a job that holds a lock (journal 30 and 40).
-const jobNiceness = 5
+// On a single core the kernel decides whether a request or a job runs next. A request is a
+// handful of wake-ups, and each may wait a whole tick of the kernel for every busy thread.
+// So jobs get threads of their own, which the kernel can tell from the others.
+const (
+	// jobNiceness gives a job a third of another thread's weight. Any lower gains nothing, and
+	// would let a busy client starve a fold, or a job that holds a lock (journal 30 and 40).
+	jobNiceness = 5
+	// shortSlice is the least that Linux accepts. From version 6.12, a thread that asks for shorter
+	// turns than the running one may take over as soon as it wakes. It gets no larger share.
+	shortSlice = 100 * time.Microsecond
+)
 
-// idleThreads hands a job to a thread that has finished another.
-var idleThreads = make(chan func())
+// FavourRequests asks the kernel to run every thread but the jobs' soon after it wakes. It
+// affects the whole process, and must be called before any job starts.
+func FavourRequests() {
+	if runtime.NumCPU() > 1 {
+		return
+	}
+	threads, _ := os.ReadDir("/proc/self/task") // later ones inherit the setting
+	for _, thread := range threads {
+		if id, err := strconv.Atoi(thread.Name()); err == nil {
+			schedule(id, 0, shortSlice)
+		}
+	}
+}
 
-// inBackground starts a job. On a single core it runs at a lower priority.
-func inBackground(job func()) {
+// schedule makes a thread nicer, and sets the length of its turns. Thread zero is this one, and
+// a slice of zero is the usual one. If the kernel refuses, requests only wait longer.
+func schedule(thread int, nicer int32, slice time.Duration) {
+	if attr, err := unix.SchedGetAttr(thread, 0); err == nil {
+		attr.Nice, attr.Runtime = min(attr.Nice+nicer, 19), uint64(slice)
+		_ = unix.SchedSetAttr(thread, attr, 0)
+	}
+}
+
+// threads runs jobs at one priority.
+type threads struct {
+	niceness int32
+	idle     chan func() // hands a job to a thread that has finished another
+}
+
+var (
+	background = threads{jobNiceness, make(chan func())}
+	urgent     = threads{0, make(chan func())}
+)
+
+func (t threads) start(job func()) {
 	if runtime.NumCPU() > 1 {
 		go job()
 		return
 	}
 	select {
-	case idleThreads <- job:
+	case t.idle <- job:
 	default:
-		go lowThread(job)
+		go t.serve(job)
 	}
 }
 
-// lowThread never returns its thread to the runtime, since only root may raise
+// serve never returns its thread to the runtime, since only root may raise
 // a priority again. There are as many as there have ever been jobs at once.
-func lowThread(job func()) {
+func (t threads) serve(job func()) {
 	runtime.LockOSThread()
-	// To Linux, "this process" is this thread, and it reports 20 minus the niceness.
-	if priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err == nil {
-		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, 20-priority+jobNiceness) // if it is refused, requests only wait longer
-	}
+	schedule(0, t.niceness, 0)
 	for {
 		job()
-		job = <-idleThreads
+		job = <-t.idle
 	}
 }

@@ -2,4 +2,11 @@
 
 package loop
 
-func inBackground(job func()) { go job() }
+// FavourRequests does nothing: only Linux lets a thread ask for short turns.
+func FavourRequests() {}
+
+type threads struct{}
+
+var background, urgent threads
+
+func (threads) start(job func()) { go job() }

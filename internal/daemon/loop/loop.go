@@ -149,14 +149,14 @@ func (l *Loop) Do(ctx context.Context, f func()) error {
 }
 
 // Go implements [host.Host].
-func (l *Loop) Go(work func(context.Context), done func()) {
-	l.GoUrgently(func(ctx context.Context) { awaitInBackground(func() { work(ctx) }) }, done)
-}
+func (l *Loop) Go(work func(context.Context), done func()) { l.start(background, work, done) }
 
 // GoUrgently implements [host.Host].
-func (l *Loop) GoUrgently(work func(context.Context), done func()) {
+func (l *Loop) GoUrgently(work func(context.Context), done func()) { l.start(urgent, work, done) }
+
+func (l *Loop) start(on threads, work func(context.Context), done func()) {
 	job := func() {
-		work(l.ctx)
+		on.await(func() { work(l.ctx) })
 		if done != nil {
 			_ = l.Post(context.Background(), done) // fails only once nobody is left to tell
 		}
@@ -181,13 +181,13 @@ func Aside[T any](ctx context.Context, f func(context.Context) (T, error)) (resu
 		return result, ctx.Err()
 	}
 	defer func() { <-asides }()
-	awaitInBackground(func() { result, err = f(ctx) })
+	background.await(func() { result, err = f(ctx) })
 	return result, err
 }
 
-func awaitInBackground(f func()) {
+func (t threads) await(f func()) {
 	done := make(chan struct{})
-	inBackground(func() {
+	t.start(func() {
 		defer close(done)
 		f()
 	})
