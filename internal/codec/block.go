@@ -36,7 +36,9 @@ type block struct {
 	fieldOdds  []*fieldOdds
 	pathLength arith.Number
 
-	keys stringOdds
+	keys     stringOdds
+	list     *keyList // nil unless the run has one
+	isListed arith.Flag
 	// density is how many rows recent documents have had, times about 16.
 	density      int
 	areas        [2]areaOdds
@@ -132,7 +134,7 @@ func (b *block) code() {
 			b.density -= b.density >> 4
 			b.txns.onKey = b.txns.onKey[:0]
 			if next = &b.areas[b.area()].firstField; !b.txnKey(r) {
-				r.key = b.key(&b.keys, last.key, r.key)
+				r.key = b.rowKey(last.key, r.key)
 			}
 		} else {
 			r.key = last.key

@@ -30,6 +30,17 @@ type stringOdds struct {
 	shared, length arith.Number
 }
 
+// rowKey codes a row's key as the next in the run's list, if it is.
+func (b *block) rowKey(last, key string) string {
+	if b.list == nil || !b.Flag(&b.isListed, !b.Decoding() && b.list.add(key)) {
+		return b.key(&b.keys, last, key)
+	}
+	if b.Decoding() {
+		key = b.made.keep(b.list.next())
+	}
+	return key
+}
+
 // key codes a key by its shape, or else by how it differs from the previous one.
 func (b *block) key(odds *stringOdds, last, key string) string {
 	if shaped, ok := b.shaped(&odds.shapes, key); ok {
@@ -49,7 +60,7 @@ func (b *block) key(odds *stringOdds, last, key string) string {
 	return key
 }
 
-func sharedPrefix[S string | []byte](a S, b string) (n int) {
+func sharedPrefix[S, T string | []byte](a S, b T) (n int) {
 	for n < min(len(a), len(b)) && a[n] == b[n] {
 		n++
 	}

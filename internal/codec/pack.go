@@ -26,11 +26,14 @@ const (
 
 // Pack encodes a span of any size so that it can be read with no other state.
 // It is shortest when the rows are in key order, as a run's are.
-func Pack(s crdt.Span) ([]byte, error) {
+func Pack(s crdt.Span) ([]byte, error) { return pack(s, nil) }
+
+// pack leaves out of the blocks the keys that list takes, unless that is nil.
+func pack(s crdt.Span, list *keyList) ([]byte, error) {
 	var blocks []byte
 	r := wire.NewReader(s.Rows)
 	for r.Len() > 0 {
-		blocks = packBlock(blocks, s, r)
+		blocks = packBlock(blocks, s, list, r)
 	}
 	if r.Err() != nil || s.To <= s.From {
 		return nil, fmt.Errorf("pack changes %d to %d of %s: %w", s.From+1, s.To, s.Writer, wire.ErrMalformed)
@@ -40,8 +43,9 @@ func Pack(s crdt.Span) ([]byte, error) {
 }
 
 // packBlock takes rows from r, and fails it if one does not belong in the run.
-func packBlock(packed []byte, run crdt.Span, r *wire.Reader) []byte {
+func packBlock(packed []byte, run crdt.Span, list *keyList, r *wire.Reader) []byte {
 	b := newBlock(arith.NewEncoder(), run)
+	b.list = list
 	defer b.release()
 	for start := r.Len(); r.Len() > 0 && start-r.Len() < blockBytes && len(b.rows) < blockRows; {
 		var next row
@@ -65,13 +69,22 @@ func packBlock(packed []byte, run crdt.Span, r *wire.Reader) []byte {
 func Unpack(packed string, limit int) (crdt.Span, error) {
 	r := wire.NewReader(packed)
 	format, run := r.Byte(), crdt.ReadSpan(r)
+	u := unpacker{run: run}
+	if r.Len() > 0 {
+		if r.Byte() != listSpelt {
+			r.Fail()
+		}
+		u.list = &keyList{in: *wire.NewReader(r.Fixed(r.Len()))}
+	}
 	wellFormed := r.Done() == nil && format == RunVersion && run.From < run.To && limit >= 0
 	if r = wire.NewReader(run.Rows); !wellFormed {
 		r.Fail()
 	}
-	u := unpacker{run: run}
 	for r.Len() > 0 {
 		u.block(r, min(min(limit, MaxRunBytes)-u.bytes, MaxBatchBytes))
+	}
+	if u.list != nil && u.list.in.Done() != nil {
+		r.Fail()
 	}
 	if err := r.Err(); err != nil {
 		return crdt.Span{}, fmt.Errorf("unpack a run: %w", err)
@@ -83,6 +96,7 @@ func Unpack(packed string, limit int) (crdt.Span, error) {
 // unpacker gathers a run's rows and their outline, block by block.
 type unpacker struct {
 	run    crdt.Span
+	list   *keyList // nil if it has none
 	blocks []string
 	bytes  int // in blocks
 	ends   []uint32
@@ -92,6 +106,7 @@ type unpacker struct {
 func (u *unpacker) block(r *wire.Reader, limit int) {
 	count := r.Uvarint()
 	b := newBlock(arith.NewDecoder(r), u.run)
+	b.list = u.list
 	defer b.release()
 	for _, t := range []*text{&b.keyText, &b.valueText} {
 		t.in = *wire.NewReader(ReadColumn(r, limit))

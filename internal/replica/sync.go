@@ -1,11 +1,15 @@
 package replica
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -39,6 +43,29 @@ func (s *syncStore) BusyForRuns() bool { return s.building() || s.Store.BusyForR
 // HoldsBackRuns implements [relay.Store]. A backlog that went to another returning depot before
 // the swap would take its beaten values along, and from there they would reach the whole swarm.
 func (s *syncStore) HoldsBackRuns() bool { return s.nearSwap() }
+
+// UseKeys implements [relay.Store].
+func (s *syncStore) UseKeys(ctx context.Context, id epoch.ID, use func(codec.Keys)) error {
+	snap := s.Snapshot()
+	if snap == nil {
+		return store.ErrRepairing
+	}
+	defer snap.Close()
+	if snap.ID() != id {
+		return fmt.Errorf("the store has left epoch %s", id)
+	}
+	keys := snap.Keys(ctx)
+	use(keys)
+	return keys.Err()
+}
+
+// ForgetKeys implements [relay.Store].
+func (s *syncStore) ForgetKeys() {
+	if snap := s.Snapshot(); snap != nil {
+		snap.ForgetKeys()
+		snap.Close()
+	}
+}
 
 // nearSwap reports that the node is on its way to a newer epoch, and can expect to get there.
 func (r *Replica) nearSwap() bool {

@@ -129,6 +129,7 @@ func (d *depot) start() {
 		Transfer: transfer.Config{BlockBytes: pick(s, 100, 4096)},
 	}
 	cfg.Relay.SmallGap = pick[clock.Seq](s, 2, 16, 1024)
+	cfg.Relay.AbridgeAlways = pick(s, false, true, true)
 	s.tracef("%s starts as %s", d.Name, cfg.Store.Writer)
 	d.run = &run{writer: cfg.Store.Writer, owed: d.heldByAllOthers()}
 	if d.disk.Used() == 0 && !d.waived {

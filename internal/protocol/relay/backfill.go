@@ -49,7 +49,7 @@ func (in *receiver) Joined(link host.Link, encoded string) error {
 	}
 	now := in.host.Now()
 	w := in.writer(name.writer)
-	if name.to <= w.have {
+	if name.to <= w.have || !in.canRead(name) {
 		return nil
 	}
 	u := w.runNamed(name)
@@ -268,6 +268,7 @@ type unpacker struct {
 	queue       []*unpackable // oldest first
 	queuedBytes int
 	running     bool
+	retryAt     time.Time // after the snapshot's keys could not be read
 }
 
 // unpackable is a run in the unpacker's queue.
@@ -305,14 +306,15 @@ func (in *receiver) unpack() {
 	k := &in.unpacker
 	for len(k.queue) > 0 && !k.running && !in.host.Now().Before(in.askAfter) && !in.store.BusyForRuns() {
 		next := k.queue[0]
-		if !next.done && (len(k.queue) > 1 || next.run.size > pushBytes) {
-			if !in.packingOwn {
+		next.done = next.done || next.run.state == dropped
+		if !next.done && (len(k.queue) > 1 || next.run.size > pushBytes || next.run.keysOf != 0) {
+			if !in.packingOwn && !in.host.Now().Before(k.retryAt) {
 				in.startUnpacking()
 			}
 			return
 		}
 		if !next.done { // it is not worth a job
-			next.unpack(next.run.runName, next.run.pieces)
+			next.unpack(nil)
 		}
 		if !in.applyRun(next) {
 			return
@@ -326,10 +328,17 @@ func (in *receiver) startUnpacking() {
 	k := &in.unpacker
 	k.running = true
 	queue := slices.Clone(k.queue)
-	in.host.Go(func(context.Context) {
+	store, id := in.store, in.epoch
+	var err error
+	in.host.Go(func(ctx context.Context) {
 		packedBytes, rowBytes := 0, 0
 		for _, next := range queue {
-			next.unpack(next.run.runName, next.run.pieces)
+			if next.run.keysOf == 0 {
+				next.unpack(nil)
+			} else if err = store.UseKeys(ctx, id, next.unpack); err != nil {
+				next.done = false // the fault is this node's
+				return
+			}
 			packedBytes += len(next.packed)
 			rowBytes += len(next.span.Rows)
 			if packedBytes >= unpackBytes || rowBytes >= unpackedBytes {
@@ -339,15 +348,20 @@ func (in *receiver) startUnpacking() {
 	}, func() {
 		k.running = false
 		in.stats.UnpackJobs++
+		if err != nil {
+			in.cfg.Log.Debug("cannot look up the keys of a run; will try again", "error", err)
+			k.retryAt = in.host.Now().Add(scanRetry)
+		}
 		in.unpack()
 	})
 }
 
 // unpack may run off the loop. A downloaded run's name and pieces do not change until it has been applied.
-func (next *unpackable) unpack(name runName, pieces []transfer.Blob) {
+func (next *unpackable) unpack(keys codec.Keys) {
+	name := next.run.runName
 	var packed strings.Builder
 	packed.Grow(name.size)
-	for _, piece := range pieces {
+	for _, piece := range next.run.pieces {
 		packed.WriteString(piece.Body)
 	}
 	next.done = true
@@ -356,7 +370,14 @@ func (next *unpackable) unpack(name runName, pieces []transfer.Blob) {
 		next.err = fmt.Errorf("a run does not match its hash: %w", wire.ErrMalformed)
 		return
 	}
-	next.span, next.err = codec.Unpack(next.packed, codec.MaxRunBytes)
+	whole := next.packed
+	if name.keysOf != 0 {
+		whole, next.err = codec.Expand(whole, keys)
+		if next.err != nil {
+			return
+		}
+	}
+	next.span, next.err = codec.Unpack(whole, codec.MaxRunBytes)
 	if next.err == nil && (next.span.Writer != name.writer || next.span.From != name.from || next.span.To != name.to) {
 		next.err = fmt.Errorf("a run is not what its name says: %w", wire.ErrMalformed)
 	}
@@ -378,6 +399,7 @@ func (in *receiver) applyRun(next *unpackable) (finished bool) {
 		}
 	}
 	in.stats.RunsIn++
+	in.stats.AbridgedRunsIn += min(u.keysOf, 1)
 	w.becomeIdle()
 	u.chosen = false
 	switch {

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
@@ -198,6 +199,13 @@ func (o *server) startJob(runs []scanned, after []clock.Dot) {
 		held[w.id] = holding{have: w.have, tailFrom: w.tailFrom()}
 	}
 	store, pieceBytes, smallGap := o.store, o.transfer.BlockBytes(), o.cfg.SmallGap
+	id, always := o.epoch, o.cfg.AbridgeAlways
+	spellUpTo := map[clock.WriterID]clock.Seq{}
+	for _, w := range o.writers {
+		if w.spellUpTo > o.cut[w.id] {
+			spellUpTo[w.id] = w.spellUpTo
+		}
+	}
 	var made []packed
 	var err error
 	o.host.Go(func(ctx context.Context) {
@@ -205,7 +213,16 @@ func (o *server) startJob(runs []scanned, after []clock.Dot) {
 			runs, err = scan(ctx, store, after, held, smallGap)
 		}
 		for bytes := 0; len(runs) > 0 && bytes < packBytes; runs = runs[1:] {
-			made = append(made, packRun(runs[0], pieceBytes))
+			run := runs[0]
+			var body []byte
+			var keysOf uint64
+			if run.From >= spellUpTo[run.Writer] && (always || isWorthAbridging(run.Span)) {
+				body, keysOf = abridge(ctx, store, id, run.Span)
+			}
+			if body == nil {
+				body = mustEncode(codec.Pack(run.Span))
+			}
+			made = append(made, cutUp(run, string(body), keysOf, pieceBytes))
 			bytes += len(runs[0].Rows)
 			runs[0] = scanned{}
 		}
@@ -224,7 +241,11 @@ func (o *server) startJob(runs []scanned, after []clock.Dot) {
 		}
 		k.unpacked = runs
 		for _, run := range made {
-			o.keep(run)
+			if o.canRead(run.name) {
+				o.keep(run)
+			} else { // a swap has come between
+				o.writer(run.name.writer).spellUpTo = run.name.to
+			}
 		}
 		o.transfer.Advance()
 		o.pack(o.host.Now())
@@ -250,10 +271,27 @@ func scan(ctx context.Context, store Store, after []clock.Dot, held map[clock.Wr
 	return runs, nil
 }
 
-func packRun(run scanned, pieceBytes int) packed {
-	body := string(mustEncode(codec.Pack(run.Span)))
+func isWorthAbridging(run crdt.Span) bool {
+	bytes, keys := codec.SpellingBytes(run)
+	return bytes > max(keys*keyWorthBytes, pushBytes)
+}
+
+// abridge packs a run, by the epoch's keys if it has enough of them. It returns nil if they cannot be had.
+func abridge(ctx context.Context, store Store, id epoch.ID, run crdt.Span) (body []byte, keysOf uint64) {
+	// After an error no more keys are found. They are then spelt out, and the run is as good.
+	_ = store.UseKeys(ctx, id, func(keys codec.Keys) {
+		packed, abridged, err := codec.Abridge(run, keys)
+		body = mustEncode(packed, err)
+		if abridged {
+			keysOf = id.Number
+		}
+	})
+	return body, keysOf
+}
+
+func cutUp(run scanned, body string, keysOf uint64, pieceBytes int) packed {
 	name := runName{
-		writer: run.Writer, from: run.From, to: run.To, partial: run.partial,
+		writer: run.Writer, from: run.From, to: run.To, partial: run.partial, keysOf: keysOf,
 		size: len(body), pieceBytes: max(pieceBytes, len(body)/transfer.MaxPieces+1), hash: xxh3.HashString128(body),
 	}
 	pieces := make([]transfer.Blob, name.pieceCount())

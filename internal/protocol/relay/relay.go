@@ -48,6 +48,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 )
@@ -67,6 +68,11 @@ type Store interface {
 	// writer's later changes. To bound its memory it may leave out the last
 	// writers, and end a run early.
 	Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error)
+	// UseKeys runs off the loop, and calls use with the keys of an epoch's snapshot.
+	// It fails if the store is on another epoch, or could not read them.
+	UseKeys(ctx context.Context, id epoch.ID, use func(codec.Keys)) error
+	// ForgetKeys says that whatever UseKeys has kept will not be needed soon.
+	ForgetKeys()
 }
 
 // Config describes the node. Sizes left at zero take their defaults.
@@ -77,6 +83,8 @@ type Config struct {
 	TailBytes, RunBytes int
 	// SmallGap is how many changes may be sent without waiting for spare bandwidth.
 	SmallGap clock.Seq
+	// AbridgeAlways has runs name keys by place however little that saves, so that small tests do.
+	AbridgeAlways bool
 }
 
 // A frame's first byte says what it is. Higher numbers belong to package transfer.
@@ -141,7 +149,7 @@ func New(h host.Host, cfg Config, s Store, t *transfer.Transfer) *Relay {
 	return r
 }
 
-// SetEpoch moves to an epoch whose snapshot holds cut. Sources, runs and the tail
+// SetEpoch moves to an epoch whose snapshot holds cut. Sources, the tail and most runs
 // stay, since changes mean the same in every epoch: each link merely pauses
 // until its far end has moved too.
 func (r *Relay) SetEpoch(id epoch.ID, cut clock.Vector) {
@@ -155,6 +163,9 @@ func (r *Relay) SetEpoch(id epoch.ID, cut clock.Vector) {
 		// The store may hold local writes that are still on their way to Publish.
 		// Counting them now would leave a hole in the tail, and so cost a scan.
 		held[r.cfg.Self] = cut[r.cfg.Self]
+	}
+	if id != r.epoch {
+		r.dropAbridgedRuns()
 	}
 	r.epoch = id
 	r.cut = cut.Clone()

@@ -20,7 +20,9 @@ type runName struct {
 	writer   clock.WriterID
 	from, to clock.Seq
 	// partial says that the store ended the run early, and has another to follow it.
-	partial          bool
+	partial bool
+	// keysOf is the epoch by whose keys the run is abridged, or zero if it is not.
+	keysOf           uint64
 	size, pieceBytes int
 	hash             xxh3.Uint128 // of the packed bytes
 }
@@ -30,6 +32,7 @@ func (n runName) encode() string {
 	b = wire.AppendUvarint(b, uint64(n.from))
 	b = wire.AppendUvarint(b, uint64(n.to))
 	b = wire.AppendBool(b, n.partial)
+	b = wire.AppendUvarint(b, n.keysOf)
 	b = wire.AppendUvarint(b, uint64(n.size))
 	b = wire.AppendUvarint(b, uint64(n.pieceBytes))
 	b = wire.AppendUint64(b, n.hash.Lo)
@@ -43,6 +46,7 @@ func decodeRunName(encoded string) (runName, error) {
 	n.from = clock.Seq(in.Uvarint())
 	n.to = clock.Seq(in.Uvarint())
 	n.partial = in.Bool()
+	n.keysOf = in.Uvarint()
 	n.size = int(min(in.Uvarint(), codec.MaxRunBytes))
 	n.pieceBytes = int(min(in.Uvarint(), codec.MaxRunBytes))
 	n.hash.Lo = in.Uint64()
@@ -125,7 +129,24 @@ func (c *shared) dropRun(u *run) {
 	c.runs.all = slices.DeleteFunc(c.runs.all, isThis)
 	c.runs.bytes -= u.bytes
 	u.state = dropped
+	if len(c.runs.all) == 0 {
+		c.store.ForgetKeys()
+	}
 }
+
+// dropAbridgedRuns is called at a swap, after which nobody can read them. Their changes are not
+// abridged again, or a run that takes longer than an epoch to arrive would never do so.
+func (c *shared) dropAbridgedRuns() {
+	for _, u := range slices.Clone(c.runs.all) {
+		if u.keysOf != 0 {
+			u.writer.spellUpTo = max(u.writer.spellUpTo, u.to)
+			c.dropRun(u)
+		}
+	}
+}
+
+// canRead reports whether a run suits this node's epoch.
+func (c *shared) canRead(n runName) bool { return n.keysOf == 0 || n.keysOf == c.epoch.Number }
 
 func (w *writerState) runNamed(name runName) *run {
 	for _, u := range w.runs {

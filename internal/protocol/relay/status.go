@@ -19,6 +19,8 @@ type Stats struct {
 	// Switches went to a better source; Stalls left one that was not delivering.
 	Switches, Stalls  uint64
 	Scans, RunsPacked uint64
+	// AbridgedRunsIn are those of RunsIn that named their keys by place.
+	AbridgedRunsIn uint64
 
 	Neighbours int // on this epoch
 	Writers    int

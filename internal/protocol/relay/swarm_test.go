@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/lab/codectest"
@@ -26,6 +28,7 @@ type swarm struct {
 	*simnet.Swarm[*node]
 	t       testing.TB
 	nodes   []*node
+	keys    codectest.Keys // of every epoch
 	written map[clock.WriterID][]written
 	// lags counts deliveries by their delay, in lagGrain, for the changes of lagOf.
 	lags  []int
@@ -50,16 +53,18 @@ const lagGrain = 10 * time.Millisecond
 type node struct {
 	*simnet.Node
 	*Relay
-	swarm  *swarm
-	writer clock.WriterID
-	depot  *codectest.Depot
-	epoch  epoch.ID
-	links  map[host.Link]string // to the neighbours' names
-	clock  clock.Vector
-	refuse error // what Apply answers
-	busy   bool
-	noRuns error     // what Runs answers
-	piece  clock.Seq // if not zero, runs end at its multiples
+	swarm     *swarm
+	writer    clock.WriterID
+	depot     *codectest.Depot
+	epoch     epoch.ID
+	links     map[host.Link]string // to the neighbours' names
+	clock     clock.Vector
+	refuse    error // what Apply answers
+	busy      bool
+	noKeys    error // what UseKeys answers
+	holdsKeys bool
+	noRuns    error     // what Runs answers
+	piece     clock.Seq // if not zero, runs end at its multiples
 	// A scan takes scanTime, and has room for scanRoom writers if that is set.
 	scanTime time.Duration
 	scanRoom int
@@ -175,6 +180,21 @@ func (n *node) Clock() clock.Vector { return n.clock.Clone() }
 func (n *node) BusyForRuns() bool { return n.busy }
 
 func (n *node) HoldsBackRuns() bool { return false }
+
+func (n *node) UseKeys(_ context.Context, id epoch.ID, use func(codec.Keys)) error {
+	if id != n.epoch {
+		return errors.New("it has swapped")
+	}
+	n.holdsKeys = true
+	if n.noKeys != nil {
+		use(codectest.Keys{})
+	} else {
+		use(n.swarm.keys)
+	}
+	return n.noKeys
+}
+
+func (n *node) ForgetKeys() { n.holdsKeys = false }
 
 // Apply insists that each span extends the clock, and is just what was written.
 func (n *node) Apply(spans []crdt.Span) error {

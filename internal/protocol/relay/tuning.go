@@ -75,6 +75,9 @@ const (
 	packBytes = 1 << 20
 	// sequelBytes and maxSequels bound how far a backlog in many runs is packed ahead of the neighbour that is furthest on.
 	sequelBytes, maxSequels = 4 << 20, 32
+	// keyWorthBytes is what a run's keys must cost, each, to be named by place. A place takes
+	// about one byte, and every receiver has to look it up. See journal 117.
+	keyWorthBytes = 4
 	// pushBytes is the longest run that is sent without waiting to be asked for, which saves a round trip.
 	pushBytes = 1 << 10
 	// unpackBytes is about the most that one job unpacks, and so the loop applies at once. It

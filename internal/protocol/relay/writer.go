@@ -24,6 +24,8 @@ type writerState struct {
 	runs []*run // with those that are on offer, or on their way in
 	// sequel, unless it is zero, is where the last run packed here ended early.
 	sequel clock.Seq
+	// A run that begins before spellUpTo is not abridged.
+	spellUpTo clock.Seq
 
 	reception
 }

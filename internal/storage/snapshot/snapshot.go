@@ -21,6 +21,7 @@ type Snapshot struct {
 	packs    map[serial]bool
 	opens    atomic.Int64
 	damaged  atomic.Bool
+	keys     atomic.Pointer[keyTable]
 }
 
 // newSnapshot returns a snapshot that is open once. Its blocks must come from [gather].
