@@ -43,6 +43,7 @@ Two limits remain:
 |---|---|
 | Withdraw a value only once its keeper has it | A returning depot withdraws values so that it need not send them. It would have to send them to the keeper first, while everybody waits |
 | A second database | It doubles the work of listing, which a returning depot does for up to a million values on its one core |
-| **Append the same bytes to a plain file, and empty that once the keeper has them** | Chosen. It costs one more write and sync for each batch of values |
+| Append the same bytes to a plain file, and empty that once the keeper has them | Built first (`7e0f191`). After damage, reads lacked the older values until those were fetched back, which a depot that is cut off cannot do |
+| **Keep them in that file for as long as they are listed** | Chosen. It costs one more write and sync for each batch of values, and the room to hold them twice |
 
 The new test also found a fault in the repair of a damaged list. If a value survived and its serial number did not, it was never sent to the keeper again. The repair now rebuilds the serial numbers from the values.

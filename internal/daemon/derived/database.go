@@ -58,7 +58,7 @@ func (db *database) openOnDisk(described localdb.Config) (*localdb.DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := db.spare.Drain(opened); err != nil {
+	if err := db.spare.Drain(opened, described.Mended); err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
 	return opened, nil

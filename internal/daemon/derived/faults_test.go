@@ -125,3 +125,19 @@ func TestAWriteWhoseDocumentWasLostIsNotLeftOut(t *testing.T) {
 	alpha.wantRepairing()
 	alpha.awaitMended(beta)
 }
+
+func TestDamageToTheSpareFileRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
+	d := newDepot(t, nodetest.Found(t))
+	d.pull()
+	d.Stop()
+	file, err := os.OpenFile(filepath.Join(d.DataDir(), "derived", "SPARE"), os.O_WRONLY, 0)
+	d.must(nil, err)
+	d.must(file.WriteAt([]byte{1}, 5000))
+	d.must(nil, file.Close())
+	d.Start()
+	d.checkFeed()
+	if status, _ := d.Client.Status(t.Context()); len(status.Alarms) == 0 {
+		t.Error("there is no alarm")
+	}
+}

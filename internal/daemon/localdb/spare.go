@@ -1,6 +1,7 @@
 package localdb
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 	"github.com/syndtr/goleveldb/leveldb/opt"
 	"github.com/syndtr/goleveldb/leveldb/storage"
 	"github.com/zeebo/xxh3"
+
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 )
 
 const (
@@ -37,6 +40,7 @@ type Spare struct {
 	sum     uint64 // the last record's checksum, which seeds the next, so that older bytes never pass for one
 	saved   int    // how much of records is in the file
 	memory  int
+	damaged bool // the file has neither records nor only zeros
 }
 
 // OpenSpare reads what the database in dir has to spare, which is normally nothing.
@@ -53,6 +57,7 @@ func OpenSpare(dir string) *Spare {
 		rest = rest[end:]
 	}
 	s.saved = len(s.records)
+	s.damaged = s.saved == 0 && len(bytes.Trim(content, "\x00")) > 0
 	return s
 }
 
@@ -110,11 +115,15 @@ func (s *Spare) replay(db *DB) error {
 }
 
 // Drain moves the commits to a database that is on its disk again, and sets room aside for the next time.
-func (s *Spare) Drain(db *DB) error {
+// It tells mended if the file was damaged.
+func (s *Spare) Drain(db *DB, mended func(error)) error {
+	if s.damaged {
+		mended(fmt.Errorf("%s is %w", s.path, vfs.ErrDamaged))
+	}
 	if err := errors.Join(s.replay(db), SyncDir(db.dir)); err != nil {
 		return err
 	}
-	used := len(s.records) > 0
+	used := len(s.records) > 0 || s.damaged
 	*s = Spare{path: s.path}
 	// If this fails, the old records do no harm, since the database has those commits.
 	if info, err := os.Stat(s.path); used || err != nil || info.Size() < spareBytes {

@@ -57,16 +57,12 @@ func (k *keeperVisits) visit(ctx context.Context, l *List) error {
 	if err := k.choose(l, members); err != nil || l.current().Keeper == "" {
 		return errors.Join(unfetched, err)
 	}
-	before := l.current()
 	level, err := l.sendToKeeper(ctx)
 	k.failures++
 	if level {
 		k.failures = 0
 		k.checked = true
 		err = l.announce()
-	}
-	if level && err == nil && before.Serial > before.Copied {
-		err = l.respool(before.Serial)
 	}
 	return errors.Join(unfetched, err)
 }

@@ -109,12 +109,14 @@ type state struct {
 	Age    int64  `json:"age"`    // how long the node has run with this list, in steps of ageStep
 	Serial uint64 `json:"serial"` // the last one drawn
 
+	// Spooled is the serial number on the spool's last line. Salvaged says that the spool has yet to fill the gaps that damage left.
+	Spooled  uint64 `json:"spooled,omitempty"`
+	Salvaged bool   `json:"salvaged,omitempty"`
+
 	// ID names the copy that Keeper has. Sent is the highest serial number that it may have.
 	ID     string `json:"id"`
 	Keeper string `json:"keeper"`
 	Sent   uint64 `json:"sent"`
-	// Copied is the serial number up to which some keeper has had the list. The spool has the rest.
-	Copied uint64 `json:"copied,omitempty"`
 	// Absorbed names earlier copies that have nothing that this list lacks.
 	Absorbed []string `json:"absorbed"`
 	// Unchecked has the earlier copies whose keepers were given up unheard, each with its Sent.
@@ -191,11 +193,15 @@ func (l *List) Add(values []Value) error {
 			writtenAgain := v.Change != old.Change && (v.Time >= old.Time || old.gone())
 			if isNew || writtenAgain {
 				lines = appendLine(lines, l.putOwn(b, v, old))
+				l.state.Spooled = l.state.Serial
 			}
 		}
 		return db.Fail(l.spool().add(lines))
 	})
 }
+
+// keepSteps is how long a record stays. It may have been stored at the very end of a step, so it gets one more.
+func (l *List) keepSteps() int64 { return int64(l.cfg.KeepFor/ageStep) + 1 }
 
 // grow makes the list older by some steps, and lets go of what has been kept long enough.
 func (l *List) grow(steps int64) error {
@@ -205,8 +211,7 @@ func (l *List) grow(steps int64) error {
 	if err := l.alter(func(s *state) { s.Age += steps }); err != nil {
 		return err
 	}
-	// A record may have been stored at the very end of a step, so it gets one more.
-	keep := int64(l.cfg.KeepFor/ageStep) + 1
+	keep := l.keepSteps()
 	for _, prefix := range []string{ownPrefix, copyPrefix, discardPrefix} {
 		for from := prefix; from != ""; {
 			err := l.change(lazily, func(db *localdb.DB, b *leveldb.Batch) (err error) {
@@ -218,7 +223,10 @@ func (l *List) grow(steps int64) error {
 			}
 		}
 	}
-	return l.respool(0) // or a value that has left would be listed again at the next start
+	if l.current().Age%int64(respoolEvery/ageStep) != 0 {
+		return nil
+	}
+	return l.change(lazily, func(db *localdb.DB, _ *leveldb.Batch) error { return l.rewriteSpool(db) })
 }
 
 // sweep looks at some records from a key on, and returns where to go on from, if anywhere.
@@ -238,7 +246,7 @@ func (l *List) sweep(db *localdb.DB, b *leveldb.Batch, from string, keep int64) 
 		age := l.state.Age - r.Age
 		switch {
 		case failure != nil:
-		case own && r.gone() && (r.Serial <= l.state.Sent || age >= keep): // it was only for the keeper
+		case own && r.gone() && age >= keep: // until now, the spool could have brought the value back
 			b.Delete([]byte(serialKey(r.Serial)))
 			b.Delete(key)
 		case own && !r.gone() && age >= keep:

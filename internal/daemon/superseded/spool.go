@@ -17,11 +17,12 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
 )
 
-// spool is the path of a file with a second copy of each own value that no keeper has yet.
-// Each is a line with its own checksum, so damage to the file costs only the lines that it touches.
+// spool is the path of a file with a second copy of each own value, so that a damaged
+// database can be made whole at once, even at a depot that is cut off from its keeper.
+// Each value is a line with its own checksum, so damage to the file costs only the lines that it touches.
 //
-// Invariant: a value is in the spool before it is in the database, and leaves the spool
-// only after the database has recorded that it is copied, or has left the list.
+// Invariant: a value is in the spool before it is in the database.
+// One that has left the list may stay in the spool, until it is older than the list keeps values.
 type spool string
 
 const spoolSuffix = ".spool"
@@ -48,24 +49,24 @@ func (s spool) add(lines []byte) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// each visits the records that pass their checksums. The file is whole if it exists and ends with a line.
-func (s spool) each(visit func(record) error) (whole, sound bool, err error) {
+// each visits the stored records that pass their checksums. The file is whole if it exists and ends with a line.
+func (s spool) each(visit func(stored []byte) error) (whole, sound bool, err error) {
 	file, err := os.Open(string(s))
 	if err != nil {
 		return false, errors.Is(err, fs.ErrNotExist), nil
 	}
 	defer file.Close()
 	sound = true
+	var right []byte
 	for lines := bufio.NewReader(file); ; {
 		line, err := lines.ReadBytes('\n')
 		if err != nil {
 			return err == io.EOF && len(line) == 0, err == io.EOF && sound, nil
 		}
-		var r record
 		stored := line[min(checksumDigits, len(line)):]
-		if !bytes.Equal(appendLine(nil, stored), line) || json.Unmarshal(stored, &r) != nil {
+		if right = appendLine(right[:0], stored); !bytes.Equal(right, line) {
 			sound = false
-		} else if err := visit(r); err != nil {
+		} else if err := visit(stored); err != nil {
 			return false, false, err
 		}
 	}
@@ -85,83 +86,64 @@ func (s spool) replace(write func(io.Writer) error) error {
 	return errors.Join(os.Rename(fresh, string(s)), localdb.SyncDir(filepath.Dir(fresh)))
 }
 
-// eachUncopied visits the places of the own records that no keeper has yet.
-func (l *List) eachUncopied(db *localdb.DB, visit func(serial uint64, place []byte) error) error {
-	var failure error
-	err := db.Each(db, localdb.Between(serialKey(l.state.Copied+1), serialKey(l.state.Serial+1)), func(key, place []byte) bool {
-		failure = visit(serialOf(key), place)
-		return failure == nil
-	})
-	return errors.Join(err, failure)
-}
-
-// respool notes that a keeper has the list up to a serial number, and writes the spool afresh without that part.
-func (l *List) respool(copied uint64) error {
-	if err := l.alter(func(s *state) { s.Copied = max(s.Copied, copied) }); err != nil {
-		return err
-	}
-	return l.change(lazily, func(db *localdb.DB, _ *leveldb.Batch) error { return l.rewriteSpool(db) })
-}
-
+// rewriteSpool leaves in it just the values that are listed. The caller may change the list.
 func (l *List) rewriteSpool(db *localdb.DB) error {
 	return l.spool().replace(func(w io.Writer) error {
-		return l.eachUncopied(db, func(_ uint64, place []byte) error {
-			r, found, err := find(db, ownPrefix+string(place))
-			if found && !r.gone() {
-				_, err = w.Write(appendLine(nil, marshal(r)))
+		var failure error
+		err := db.Each(db, localdb.WithPrefix(serialPrefix), func(_, place []byte) bool {
+			var r record
+			var found bool
+			if r, found, failure = find(db, ownPrefix+string(place)); found && !r.gone() {
+				_, failure = w.Write(appendLine(nil, marshal(r)))
 			}
-			return err
+			return failure == nil
 		})
+		_, unended := w.Write(appendLine(nil, marshal(record{Serial: l.state.Spooled}))) // with no key, it only says how far the spool goes
+		return errors.Join(err, failure, unended)
 	})
 }
 
 // reconcile gives the database and the spool each what only the other has. The caller has l.mu to itself.
 func (l *List) reconcile() error {
-	unspooled := map[uint64]uint64{} // by serial number, the hash of a place
-	err := l.eachUncopied(l.db, func(serial uint64, place []byte) error {
-		unspooled[serial] = xxh3.Hash(place)
+	var text []byte
+	whole, sound, _ := l.spool().each(func(stored []byte) error { // which cannot fail
+		text = stored
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	before := l.state.Serial
-	whole, sound, err := l.spool().each(func(r record) error {
-		if unspooled[r.Serial] == xxh3.HashString(r.place()) {
-			delete(unspooled, r.Serial)
-			return nil
-		}
-		return l.restore(r)
-	})
-	if err != nil {
-		return err
-	}
-	err = l.eachUncopied(l.db, func(serial uint64, place []byte) error {
-		if _, lacking := unspooled[serial]; !lacking {
-			return nil
-		}
-		r, found, err := find(l.db, ownPrefix+string(place))
-		sound = sound && (!found || r.gone())
-		return err
-	})
-	if err != nil || whole && sound && l.state.Serial == before {
-		return err
+	var last record
+	_ = json.Unmarshal(text, &last) // an empty spool goes nowhere
+	sound = sound && last.Serial >= l.state.Spooled
+	if whole && sound && last.Serial == l.state.Spooled && !l.state.Salvaged {
+		return nil
 	}
 	if _, raised := l.Alarm(); !sound && !raised {
-		l.raise("the second file of superseded values was damaged on disk, and is written again. None was lost")
+		l.raise("the second file of superseded values was damaged on disk, and is written again from the first")
 	}
+	if _, _, err := l.spool().each(l.restore); err != nil {
+		return err
+	}
+	// The values are durable before the old spool goes, and the new one is before the state says how far it goes.
 	var b leveldb.Batch
 	l.state.put(&b)
 	if err := l.db.Commit(&b); err != nil {
 		return err
 	}
-	return l.rewriteSpool(l.db)
+	l.state.Spooled, l.state.Salvaged = l.state.Serial, false
+	if err := l.rewriteSpool(l.db); err != nil {
+		return err
+	}
+	l.state.put(&b)
+	return l.db.Commit(&b)
 }
 
-// restore lists a record of the spool again, unless the database has later word of it.
-func (l *List) restore(r record) error {
+// restore lists a record of the spool again, unless it is too old, or the database has later word of it.
+func (l *List) restore(stored []byte) error {
+	var r record
+	if json.Unmarshal(stored, &r) != nil || r.Key == "" || l.state.Age-r.Age >= l.keepSteps() {
+		return nil
+	}
 	old, _, err := find(l.db, ownPrefix+r.place())
-	if err != nil || old.Serial >= r.Serial {
+	if err != nil || old.Serial >= r.Serial || old.Serial != 0 && old.Change == r.Change {
 		return err
 	}
 	var b leveldb.Batch

@@ -9,7 +9,7 @@
 //   - A read at this depot still shows the value among the document's conflicts (reads.go).
 //   - An operator at any node can list it, restore it or discard it (operator.go).
 //   - One other depot, its keeper, has a copy of the list, in case this disk is lost (keeper.go).
-//   - Until then a second file on this disk has it, in case the first is damaged (spool.go).
+//   - A second file on this disk has it too, in case the first is damaged (spool.go).
 //   - It leaves the list when it is discarded, when this depot writes that field again, or by age.
 //
 // Lock order: List.fetching, List.mu, List.writing.
@@ -167,7 +167,7 @@ func (l *List) mend() error {
 	return l.reopen()
 }
 
-const restoring = "Its values are restored from the second file, or fetched back from the depot that has a copy"
+const restoring = "Its values are restored from the second file"
 
 func (l *List) reopen() (err error) {
 	l.mu.Lock()
@@ -224,6 +224,7 @@ func (l *List) salvage(described localdb.Config) (err error) {
 			return err
 		}
 		s.renew()
+		s.Salvaged = true
 		s.Absorbed, s.Unchecked = nil, nil
 		deleteKey := func(key, _ []byte) bool {
 			b.Delete(key)

@@ -108,6 +108,12 @@ func (s swarm) list(prefix string, count int) {
 	s.must(nil, s.gamma.Node.Superseded().Add(values))
 }
 
+// removeList leaves a stopped depot with nothing of its list, so that only the keeper can restore it.
+func (s swarm) removeList(d *nodetest.Depot) {
+	dir := filepath.Join(d.DataDir(), "superseded")
+	s.must(nil, errors.Join(os.RemoveAll(dir), os.Remove(dir+".spool")))
+}
+
 func (s swarm) outcome(at *nodetest.Depot, outcome string) (lines []string, ids map[string]string) {
 	s.Helper()
 	ids = map[string]string{}
@@ -265,7 +271,7 @@ func TestListIsMendedFromItsCopy(t *testing.T) {
 	s.awaitCopied()
 
 	s.gamma.Stop()
-	s.must(nil, os.RemoveAll(dir))
+	s.removeList(s.gamma)
 	s.must(nil, os.CopyFS(dir, os.DirFS(older)))
 	s.gamma.Start()
 	s.list("third/", 600) // which takes the serial numbers that the second lot had
@@ -279,6 +285,7 @@ func TestListIsMendedFromItsCopy(t *testing.T) {
 		s.must(nil, err)
 		content[len(content)/3] ^= 1
 		s.must(nil, os.WriteFile(files[0], content, 0o600))
+		s.must(nil, os.Remove(dir+".spool"))
 		s.gamma.Start()
 		s.awaitListed(s.gamma, 1600)
 		s.awaitCopied()
@@ -310,8 +317,10 @@ func TestLossOfTheLastValuesRaisesAnAlarm(t *testing.T) {
 	}
 }
 
-func TestValuesThatNoKeeperHasOutliveDamageToAnyOneFile(t *testing.T) {
+func TestValuesOutliveDamageToAnyOneFileAtADepotThatIsCutOff(t *testing.T) {
 	s := newSwarm(t)
+	s.list("copied/", 500)
+	s.awaitCopied()
 	s.alpha.Stop()
 	s.beta.Stop()
 	flip := func(file string) error {
@@ -322,13 +331,19 @@ func TestValuesThatNoKeeperHasOutliveDamageToAnyOneFile(t *testing.T) {
 	}
 	empty := func(file string) error { return os.Truncate(file, 0) }
 	s.list("discarded/", 1)
-	s.must(s.gamma.Client.Discard(t.Context(), s.awaitListed(s.gamma, 1)[0].ID))
-	count := 0
+	s.must(s.gamma.Client.Discard(t.Context(), s.awaitListed(s.gamma, 501)[500].ID))
+	keys := []string{"discarded/0"}
+	add := func(prefix string, count int) {
+		for i := range count {
+			keys = append(keys, fmt.Sprint(prefix, i))
+		}
+	}
+	add("copied/", 500)
 	// The spool comes first, so that the later rounds rely on its having been mended.
 	for _, pattern := range []string{"superseded.spool", "superseded/*.log", "superseded/*.ldb"} {
 		for i, harm := range []func(string) error{flip, empty, os.Remove} {
-			s.list(fmt.Sprint(pattern, i), 100)
-			count += 100
+			s.list(fmt.Sprint(pattern, i, "/"), 100)
+			add(fmt.Sprint(pattern, i, "/"), 100)
 			s.gamma.Stop()
 			if strings.HasSuffix(pattern, ".ldb") {
 				s.gamma.Start() // which turns the database's log into a table
@@ -337,20 +352,16 @@ func TestValuesThatNoKeeperHasOutliveDamageToAnyOneFile(t *testing.T) {
 			files, _ := filepath.Glob(filepath.Join(s.gamma.DataDir(), pattern))
 			s.must(nil, harm(files[0]))
 			s.gamma.Start()
-			entries, _ := s.listed(s.gamma)
-			entries = slices.DeleteFunc(entries, func(e api.QuarantineEntry) bool { return e.Key == "discarded/0" && pattern != "superseded.spool" })
-			if _, raised := s.gamma.Node.Superseded().Alarm(); len(entries) != count || !raised {
-				t.Fatalf("after harm %d to %s, %d of %d values are listed, and the alarm is %t", i, pattern, len(entries), count, raised)
+			for _, key := range keys {
+				if values, err := s.gamma.Node.Superseded().Of(key); err != nil || (len(values) == 1) == (key == "discarded/0") {
+					t.Fatalf("after harm %d to %s, a read of %s shows %d values, %v", i, pattern, key, len(values), err)
+				}
+			}
+			if _, raised := s.gamma.Node.Superseded().Alarm(); !raised {
+				t.Errorf("harm %d to %s raised no alarm", i, pattern)
 			}
 		}
 	}
-	s.alpha.Start()
-	s.beta.Start()
-	s.awaitCopied()
-	nodetest.Eventually(t, "the spool is emptied", func() bool {
-		info, err := os.Stat(filepath.Join(s.gamma.DataDir(), "superseded.spool"))
-		return err == nil && info.Size() == 0
-	})
 }
 
 func TestListIsNotServedBeforeItIsFetchedBack(t *testing.T) {
@@ -359,7 +370,7 @@ func TestListIsNotServedBeforeItIsFetchedBack(t *testing.T) {
 	keeper, other := s.awaitCopied()
 	keeper.Stop()
 	s.gamma.Stop()
-	s.must(nil, os.RemoveAll(filepath.Join(s.gamma.DataDir(), "superseded")))
+	s.removeList(s.gamma)
 	s.gamma.Start()
 	nodetest.Converge(s, other, s.gamma)
 	nodetest.Eventually(t, "the keeper is seen to be away", func() bool {
@@ -447,7 +458,7 @@ func TestRestoredListChecksTheKeeperThatItLeft(t *testing.T) {
 
 	s.gamma.Stop()
 	keeper.Stop()
-	s.must(nil, os.RemoveAll(dir))
+	s.removeList(s.gamma)
 	s.must(nil, os.CopyFS(dir, os.DirFS(older)))
 	s.gamma.Start()
 	// That takes three visits, and each waits 20 s for an answer.

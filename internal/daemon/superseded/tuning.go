@@ -10,6 +10,9 @@ const (
 	// clock, so that a wrong wall clock makes no value leave.
 	ageStep = time.Hour
 
+	// respoolEvery is how often the values that have left the list are taken out of the spool.
+	respoolEvery = 24 * time.Hour
+
 	// defaultCopyEvery leaves room for several failed visits in the ten minutes within which a copy is promised.
 	defaultCopyEvery = time.Minute
 	// keeperPatience is how many visits in a row may fail before another keeper is chosen.
