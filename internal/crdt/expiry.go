@@ -172,7 +172,10 @@ func (s *State) isDueBy(i int, deadline int64) bool {
 // writer saw, but only where that is not due already, so a renewal usually names nothing.
 func (ed *editor) setExpiry(deadline int64) {
 	e := Entry{Incarnation: ed.into, Kind: Expiry, Time: ed.by.Time}
-	t := lifetime{deadline: deadline, ttl: max(deadline-ed.by.Time, 0), earliest: ed.found.earliestDeadline()}
+	t := lifetime{deadline: deadline, earliest: ed.found.earliestDeadline()}
+	if deadline != 0 {
+		t.ttl = max(deadline-ed.by.Time, 0)
+	}
 	if seen := ed.latestExpiry(); seen != nil {
 		e.Time = max(e.Time, seen.Time+1)
 	}
