@@ -92,6 +92,22 @@ It now applies the first row's test there too. That allows no new outcome by its
 
 The tightened model passed 58,000 random tales. Of 4,000 histories, one failed, on the count in an alarm, which none of these changes touches.
 
+## A third review
+
+The fixes to batches, expiry and damage (entries 97, 100 and 106) changed the checks again.
+
+| Check | What it let through | Verdict |
+|---|---|---|
+| Model: a value may expire unlisted if a write that set a deadline had seen it | That write could be a claim that had lost | **Tightened; planted** |
+| Model: a retry's time to live is read from the system where the model cannot derive it | A retry could invent a deadline, and its values then vanished with no entry | **Tightened; planted.** Some write must have asked for that time to live. This found such a bug, at a depot whose clock is before 1970 |
+| Model: a retry may be void if a delete had seen equal values, or a later write found the document expired | A delete that had lost would do, and so would a creation before the deadline | **Tightened,** by reading alone |
+| Model: an empty put may be replaced by a later one; a lost part means that the whole batch fell | Nothing: both are stricter than before | Accepted |
+| Simulator: `keys_lost` is allowed once either file of the log is damaged | One damaged file should cost nothing, so we required two. That failed 2 of 2,500 histories, in which the mirror vanished and a power cut then tore the log | Accepted as it was. The node cannot tell that tear from damage |
+| Simulator: the count of lost writes, and which writes may land twice | Nothing: both are stricter | Accepted |
+| `TestAHoleCostsOnlyTheWritesThatLayInIt` requires a write with a new key to be refused | Nothing. Taking it was what let a repeat land twice, and the same write without a key must still be taken | Accepted |
+| The mesh's test of a lease's length | Nothing: it read a constant, and now cuts a simulated swarm in two | Accepted |
+| The benchmark reads one page of beacons at each poll | Among 600 depots the lag has a twelfth of its samples. Convergence still needs every depot's marks | Accepted |
+
 ## What the first full runs found
 
 | Failure | Cause, and fix |

@@ -176,6 +176,10 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 			e.found = append(e.found, c)
 		}
 	}
+	// A retry's time to live is the system's own word. It counts only if some write had asked for it.
+	if e.Op == Retry && !slices.ContainsFunc(earlier, func(other *edit) bool { return other.TTL == e.TTL }) {
+		e.TTL = 0
+	}
 	e.unreliableTime = h.timeIsUnreliable(e, earlier)
 	sources := map[atom]int{}
 	for _, other := range earlier {

@@ -48,15 +48,26 @@ func (k *key) renewedInTime(e *edit) bool {
 
 // mayHaveExpired reports whether the document that an edit wrote to may have passed a deadline.
 func (k *key) mayHaveExpired(e *edit) bool {
-	return slices.ContainsFunc(k.history.edits[k.name], func(t *edit) bool { return k.mayHaveExpiredBy(e, t) })
+	return slices.ContainsFunc(k.overdue(), func(t *edit) bool { return k.mayHaveExpiredBy(e, t) })
 }
 
-func (k *key) mayHaveExpiredBy(e, t *edit) bool {
-	// A depot may have cleared the document away while the claim that set this deadline still stood.
-	clearedAway := slices.ContainsFunc(k.edits, t.wasClearedBy)
-	if t.TTL <= 0 || !k.mayStand(t) && !clearedAway || t.deadline() > k.horizon(k.name) || k.renewedInTime(t) {
-		return false
+// findOverdue returns the edits whose deadlines may have passed.
+func (k *key) findOverdue() (overdue []*edit) {
+	horizon := k.horizon(k.name)
+	for _, t := range k.history.edits[k.name] {
+		if t.TTL <= 0 || t.deadline() > horizon {
+			continue
+		}
+		// A depot may have cleared the document away while the claim that set this deadline still stood.
+		if (k.mayStand(t) || slices.ContainsFunc(k.edits, t.wasClearedBy)) && !k.renewedInTime(t) {
+			overdue = append(overdue, t)
+		}
 	}
+	return overdue
+}
+
+// mayHaveExpiredBy reports whether the deadline of t, which is overdue, may be that of e's document.
+func (k *key) mayHaveExpiredBy(e, t *edit) bool {
 	// A document that was created again merges with the old one, if the delete in between falls.
 	mayBeBack := slices.ContainsFunc(t.endedBy, func(d *edit) bool { return d.ends() && !k.stands(d) })
 	return mayBeBack || slices.ContainsFunc(e.basis(), func(c *edit) bool { return c == t || c.existed || !c.saw(t) })
@@ -64,12 +75,13 @@ func (k *key) mayHaveExpiredBy(e, t *edit) bool {
 
 // mayHaveGoneWithItsDocument reports whether expiry may have taken an edit without listing it.
 func (k *key) mayHaveGoneWithItsDocument(e *edit) bool {
-	return slices.ContainsFunc(k.history.edits[k.name], func(t *edit) bool {
-		// A claim that lost set no deadline. But a snapshot forgets that it lost, once its entry has been settled.
-		neverSet := k.of(t).fell && !k.wasSettled(t)
-		return k.mayHaveExpiredBy(e, t) && !neverSet && k.mayBeDue(e, t)
+	return slices.ContainsFunc(k.overdue(), func(t *edit) bool {
+		return k.mayHaveExpiredBy(e, t) && !k.setNoDeadline(t) && k.mayBeDue(e, t)
 	})
 }
+
+// setNoDeadline reports that an edit is a claim that lost. But a snapshot forgets that, once its entry has been settled.
+func (k *key) setNoDeadline(t *edit) bool { return k.of(t).fell && !k.wasSettled(t) }
 
 // mayBeDue reports whether an edit did not race the deadline that t set. Either a write that set such a
 // deadline saw the edit, or the edit's writer knew that the document would expire no later than that.
@@ -78,7 +90,7 @@ func (k *key) mayBeDue(e, t *edit) bool {
 	return inTime(e) || slices.ContainsFunc(k.history.edits[k.name], func(setter *edit) bool {
 		// A depot's deadline also speaks for its own claims, though they may have seemed lost.
 		saw := !setter.missed(e) || setter.sameDepot(e) && setter.holds(e)
-		return setter.TTL > 0 && inTime(setter) && saw
+		return setter.TTL > 0 && inTime(setter) && saw && !k.setNoDeadline(setter)
 	})
 }
 
@@ -99,19 +111,16 @@ func (k *key) mayBeListedAsExpired(e *edit) bool {
 // mayPassForDeleted reports whether an epoch may have dropped an edit's
 // document, by a deadline that the edit had not seen or that the epoch had not reached.
 func (k *key) mayPassForDeleted(e *edit) bool {
-	return slices.ContainsFunc(k.edits, func(t *edit) bool {
-		if !k.mayHaveExpiredBy(e, t) {
-			return false
-		}
-		unseenByOne := slices.ContainsFunc(k.edits, func(own *edit) bool { return own.sameDepot(e) && own != t && !own.saw(t) })
-		clearedEarly := slices.ContainsFunc(k.edits, func(c *edit) bool { // by a clock that was ahead of the epoch's
+	return slices.ContainsFunc(k.overdue(), func(t *edit) bool {
+		missedIt := func(own *edit) bool { return k.Epoch > 1 && own.sameDepot(e) && own != t && !own.saw(t) }
+		clearedEarly := func(c *edit) bool { // by a clock that was ahead of the epoch's
 			if !t.wasClearedBy(c) {
 				return false
 			}
 			i := slices.IndexFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool { return epoch.Cut.Covers(c.write.ID) })
 			return i >= 0 && k.history.epochs[i].Time < t.deadline()
-		})
-		return unseenByOne && k.Epoch > 1 || clearedEarly
+		}
+		return k.holds(t) && k.mayHaveExpiredBy(e, t) && (slices.ContainsFunc(k.edits, missedIt) || slices.ContainsFunc(k.edits, clearedEarly))
 	})
 }
 

@@ -163,6 +163,15 @@ var stories = map[string]string{
 		b patch {"v":"earlier"}; a patch {"v":"latest"}; a > b
 		b shows {"v":"latest"} /v="earlier"
 		b not LaterShows: {"v":"earlier"} /v="latest"`,
+	"a deadline that lost takes no value with it": `
+		a put {"v":"old"}; a > b; a > c; b shows {"v":"old"}; c shows {"v":"old"}
+		a patch {"x":"a"}; a patch!+2 {"by":"a"}; b patch!+5 {"by":"b"}; a > c; b > c; wait
+		c shows - lost-claim:{"by":"a"} expired:{"x":"a"}
+		c not NothingLost: - lost-claim:{"by":"a"}`,
+	"a retry gets no deadline that nobody asked for": `
+		a put {}; a > b; b shows {}; a delete; b patch {"x":"b"}; a > b; epoch b
+		b shows - deleted:{"x":"b"} final; b retry+2 deleted; wait
+		b not NothingLost: -`,
 	"a document expires, and a late renewal is quarantined": `
 		a put!+9 {"by":"a"}; a > b
 		b shows {"by":"a"} expires=10

@@ -3,6 +3,7 @@ package model
 import (
 	"fmt"
 	"slices"
+	"sync"
 )
 
 // outcome is what has become of an edit at one depot. The zero outcome is that it has not arrived.
@@ -45,6 +46,10 @@ type key struct {
 	listed           []listing
 	holding          map[*edit][]*Entry
 	quarantined      map[atom]bool // for any reason but being superseded
+
+	// These save working the same thing out again, which long histories cannot afford.
+	overdue       func() []*edit
+	mayBeTakenOut map[*edit]bool
 }
 
 // listing is one atom of one entry.
@@ -95,6 +100,7 @@ func (o *outcomes) readKey(name string, answer Answer) *key {
 		}
 	}
 	k.attributeEntries()
+	k.overdue, k.mayBeTakenOut = sync.OnceValue(k.findOverdue), map[*edit]bool{}
 	return k
 }
 
@@ -260,7 +266,7 @@ func (o *outcomes) mayBeVoid(e *edit) bool {
 	rivalled := slices.ContainsFunc(o.history.edits[e.Key], func(other *edit) bool {
 		concurrent := other != e && o.holds(other) && !e.outcomeThen(other).stands() && !other.outcomeThen(e).stands()
 		return concurrent && (other.settles() || slices.ContainsFunc(e.settled, func(v *value) bool {
-			foundItExpired := !other.existed && v.edit.TTL > 0 && slices.Contains(v.edit.endedBy, other)
+			foundItExpired := v.edit.TTL > 0 && v.edit.wasClearedBy(other) && slices.Contains(v.edit.endedBy, other)
 			return foundItExpired || slices.Contains(v.mayReplace, other)
 		}))
 	})
@@ -274,7 +280,7 @@ func (o *outcomes) mayBeVoid(e *edit) bool {
 // and deleted by a writer that saw it. Equal values count as one, so such an entry may go by itself.
 func (o *outcomes) heldOnlyDuplicates(e *edit) bool {
 	wasDeleted := func(v *value) bool {
-		return slices.ContainsFunc(v.mayReplace, func(d *edit) bool { return d.ends() && o.holds(d) })
+		return slices.ContainsFunc(v.mayReplace, func(d *edit) bool { return d.ends() && o.holds(d) && !o.knownToHaveLost(d) })
 	}
 	isDuplicate := func(v *value) bool {
 		return !v.increment && slices.ContainsFunc(e.settled, func(twin *value) bool {

@@ -167,7 +167,12 @@ func (k *key) mayBeQuarantinedAs(e *edit, reason Reason) bool {
 
 // mayBeQuarantined reports whether anything may have taken an edit out of its document, expiry included.
 func (k *key) mayBeQuarantined(e *edit) bool {
-	return k.mayHaveExpired(e) || slices.ContainsFunc([]Reason{Deleted, LostClaim, Orphaned, Expired}, func(r Reason) bool { return k.mayBeQuarantinedAs(e, r) })
+	may, known := k.mayBeTakenOut[e]
+	if !known {
+		may = k.mayHaveExpired(e) || slices.ContainsFunc([]Reason{Deleted, LostClaim, Orphaned, Expired}, func(r Reason) bool { return k.mayBeQuarantinedAs(e, r) })
+		k.mayBeTakenOut[e] = may
+	}
+	return may
 }
 
 // beaters returns the concurrent edits that may keep a value from showing.
