@@ -227,20 +227,22 @@ func (ed *editor) makeDue(lo, hi int, deadline int64) {
 }
 
 // acceptDeadline notes that the edit's values were written in sight of the document's deadline, if it has one.
+// It also does so while an epoch may yet go by a deadline that has been taken away.
 func (ed *editor) acceptDeadline() {
 	writes := func(e Entry) bool { return e.Kind.isContent() || e.Kind == Shard }
-	if ed.Expires() == 0 || !slices.ContainsFunc(ed.out, writes) {
+	earliest := ed.earliestDeadline()
+	if earliest == 0 || !slices.ContainsFunc(ed.out, writes) {
 		return
 	}
 	present := termOf(ed.latestExpiry())
-	t := lifetime{deadline: present.deadline, earliest: ed.earliestDeadline()}
+	t := lifetime{deadline: present.deadline, earliest: earliest}
 	spare := func(d clock.Dot) {
 		if !slices.Contains(t.spared, d) {
 			t.spared = append(t.spared, d)
 		}
 	}
 	l := ed.incarnation(ed.into)
-	for lo := l.lo; lo < l.hi; lo = fieldEnd(ed.entries, lo) {
+	for lo := l.lo; lo < l.hi && t.deadline != 0; lo = fieldEnd(ed.entries, lo) {
 		hi := fieldEnd(ed.entries, lo)
 		for i := lo; i < hi; i++ {
 			e := &ed.entries[i]
@@ -273,21 +275,21 @@ func (s *State) wasMistaken(detail ending) bool {
 	return g != nil && g.verdict == Falls
 }
 
-// earliestDeadline is the first time at which an epoch could expire the document, if it had none of the
-// renewals that the writer's own epoch lacks. It is zero if the document has no deadline, or has expired.
+// earliestDeadline is the first time at which an epoch could expire the document, if it lacked the writes that
+// the writer's own epoch lacks. Those may have put a deadline off, or taken it away. It is zero if there is no such time.
 func (s *State) earliestDeadline() int64 {
-	earliest := s.Expires()
 	if s.expired {
 		return 0
 	}
+	earliest := s.Expires()
 	for e := range s.expiries {
 		if s.outlook.Committed(e.Dot()) {
 			continue
 		}
 		t := lifetimeOf(e)
 		for _, deadline := range [...]int64{t.deadline, t.earliest} {
-			if deadline != 0 {
-				earliest = min(earliest, deadline)
+			if deadline != 0 && (earliest == 0 || deadline < earliest) {
+				earliest = deadline
 			}
 		}
 	}
@@ -369,7 +371,8 @@ func (s *State) isEmptyPut(i int) bool {
 // totals that are joining the sum, since nothing else will say who made those, or what they knew.
 func (f *folder) dueAfterFold(lo, hi int, summed sighting) (v sighting) {
 	deadline := f.term.deadline
-	v = f.unite(lo, hi, func(i int) bool { return f.isDueBy(i, deadline) })
+	// What sets have taken is included, as two amounts of one sum cannot be united later.
+	v = f.unite(lo, hi, func(i int) bool { return f.isDueBy(i, deadline) || f.inForce(i) && f.entries[i].Kind != Due })
 	for i := lo; i < hi; i++ {
 		e := &f.entries[i]
 		if f.isDueBy(i, deadline) {

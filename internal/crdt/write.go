@@ -1,6 +1,7 @@
 package crdt
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -62,7 +63,7 @@ func (c *Change) Edit(key string, s *State, edit Edit, by Author) ([]Entry, erro
 	}
 	if edit.TTL > 0 {
 		ed.setExpiry(by.Time + edit.TTL)
-	} else if edit.TTL < 0 || edit.op == Put && ed.Expires() != 0 {
+	} else if edit.TTL < 0 || edit.op == Put && ed.earliestDeadline() != 0 {
 		ed.setExpiry(0)
 	} else {
 		ed.acceptDeadline()
@@ -267,6 +268,7 @@ func (ed *editor) endAgain(l *incarnation) {
 	for earlier := range ed.ends(l) {
 		if !ed.wasMistaken(endingOf(earlier)) {
 			end.CausalContext = joinContexts(end.CausalContext, earlier.CausalContext)
+			detail.deadlineSetBy = cmp.Or(detail.deadlineSetBy, endingOf(earlier).deadlineSetBy)
 		}
 		// Listing that transaction keeps it from falling, if an epoch holds this delete first.
 		detail.unshown = append(detail.unshown, earlier.Dot())

@@ -230,11 +230,13 @@ func (ed *editor) cheapName(e *Entry) clock.Dot {
 func (ed *editor) removeFields(lo, hi int) {
 	for lo < hi {
 		end, p := fieldEnd(ed.entries, lo), ed.entries[lo].Path
-		// A counter that shows nothing has been removed already.
 		holdsSomething := func(c cell) bool { return c.Kind != Reset }
-		resets := ed.isCounter(end) && (slices.ContainsFunc(ed.cellsAt(p), holdsSomething) || ed.restsOnClaim(p))
-		ed.remove(lo, end, resets)
-		if resets {
+		// A counter that shows nothing has been removed already, and is left alone. To name
+		// an old set's value would name its Reset too, and bring back the increments that this took.
+		if !ed.isCounter(end) {
+			ed.remove(lo, end, false)
+		} else if slices.ContainsFunc(ed.cellsAt(p), holdsSomething) || ed.restsOnClaim(p) {
+			ed.remove(lo, end, true)
 			ed.reset(lo, end)
 		}
 		lo = end

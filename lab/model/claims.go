@@ -18,7 +18,7 @@ func (o *outcomes) hasCauseToFall(w *write) bool {
 			if e.Conditional && other.TTL > 0 && other.deadline() <= o.horizon(e.Key) {
 				return true
 			}
-			if other.TTL > 0 && other.deadline() <= e.time() && other.index < e.index && o.mayHaveBuiltOnALoser(e, other) {
+			if other.TTL > 0 && other.deadline() <= e.time() && other.index < e.index && (o.mayHaveBuiltOnALoser(e, other) || o.mayLoseItsDocument(other)) {
 				return true // it cleared away a document that had expired, and that has lost
 			}
 			// A loser stays one once a later writer has seen it lose.

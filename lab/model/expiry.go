@@ -39,10 +39,15 @@ func (o *outcomes) horizon(key string) int64 {
 func (k *key) renewedInTime(e *edit) bool {
 	someRenewalWasLate := slices.ContainsFunc(k.Entries, func(entry Entry) bool { return entry.Reason == Expired }) ||
 		slices.ContainsFunc(k.edits, func(s *edit) bool { return s.Entry.Reason == Expired })
-	foundExpired := slices.ContainsFunc(e.endedBy, func(c *edit) bool { return !c.existed && k.holds(c) })
+	foundExpired := slices.ContainsFunc(k.edits, e.wasClearedBy) || slices.ContainsFunc(e.endedBy, func(c *edit) bool { return !c.existed && k.holds(c) })
 	return !someRenewalWasLate && !foundExpired && slices.ContainsFunc(k.edits, func(r *edit) bool {
 		wasShown := func(v *value) bool { return r.wasShown(v) && k.isOnlySource(v) }
-		return r.TTL > 0 && r.saw(e) && slices.ContainsFunc(e.values, wasShown) && k.stands(r) && !k.of(r).quarantined
+		// An entry names only the latest of the writes that it holds.
+		mayListIt := func(own *edit) bool { return (own == r || own.sameDepot(r) && own.holds(r)) && k.of(own).quarantined }
+		tooLate := slices.ContainsFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool {
+			return epoch.Time >= e.deadline() && epoch.Cut.Covers(e.write.ID) && !epoch.Cut.Covers(r.write.ID)
+		})
+		return r.TTL > 0 && r.saw(e) && !tooLate && slices.ContainsFunc(e.values, wasShown) && k.stands(r) && !slices.ContainsFunc(k.edits, mayListIt)
 	})
 }
 
@@ -101,7 +106,7 @@ func (k *key) mayBeListedAsExpired(e *edit) bool {
 	}
 	// An epoch that has forgotten a document goes by whether a deadline that the writer knew of is past.
 	knewOfOne := func(own *edit) bool {
-		return (own == e || own.sameDepot(e)) && own.foundDeadline != 0 && slices.ContainsFunc(k.history.edits[k.name], func(t *edit) bool {
+		return (own == e || own.sameDepot(e)) && slices.ContainsFunc(k.history.edits[k.name], func(t *edit) bool {
 			return t.TTL > 0 && own.holds(t) && k.anEpochIsPast(t.deadline())
 		})
 	}

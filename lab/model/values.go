@@ -146,8 +146,13 @@ func (k *key) mayBeQuarantinedAs(e *edit, reason Reason) bool {
 	now := k.of(e)
 	switch reason {
 	case Deleted:
-		// To settle a creation that lost is to delete its document, and an epoch then forgets that.
-		settled := k.Epoch > 1 && slices.ContainsFunc(e.found, k.wasSettled)
+		// To settle a creation that lost is to delete its document.
+		settled := slices.ContainsFunc(e.found, func(c *edit) bool {
+			// An entry names only the latest of the writes that it holds.
+			return slices.ContainsFunc(k.edits, func(own *edit) bool {
+				return (own == c || own.sameDepot(c) && slices.Contains(own.found, c)) && k.wasSettled(own)
+			})
+		})
 		return settled || k.mayPassForDeleted(e) || slices.ContainsFunc(k.edits, func(d *edit) bool {
 			return (d.ends() || d.deletes()) && d != e && !e.saw(d) && k.mayStand(d) && !(now.fell && d.saw(e))
 		})
