@@ -94,7 +94,10 @@ func (t *tables) orphans() {
 			r := t.ok(0, http.MethodGet, "/v1/quarantine", "")
 			t.expect(len(r.Entries) == 0, "want no entry before an epoch, in %v", r.Call)
 		}
-		allShow(nodes[:creator], func(o orphan) string { return strings.Fields(o.meanwhile)[0] })
+		allShow(nodes[:editor], func(o orphan) string { return strings.Fields(o.meanwhile)[0] })
+		for _, o := range orphans { // any answer would deny the editor's own write
+			t.refused(t.ask(editor, http.MethodGet, "/v1/docs/"+o.key, ""), http.StatusServiceUnavailable, "repairing")
+		}
 		t.compacted()
 		allShow(nodes[:creator], func(o orphan) string { return o.meanwhile })
 	})

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -27,11 +28,21 @@ func onOwnThread(f func() error) error {
 // that it starts stay there, but the goroutines that it starts do not.
 func (p *Port) Inside(f func() error) error {
 	return onOwnThread(func() error {
-		if err := unix.Setns(int(p.namespace.Fd()), unix.CLONE_NEWNET); err != nil {
+		if err := p.enter(); err != nil {
 			return fmt.Errorf("enter the namespace: %w", err)
 		}
 		return f()
 	})
+}
+
+// enter fails if the Port has been closed. A dial may come that late, since it can outlive its request.
+func (p *Port) enter() error {
+	raw, err := p.namespace.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(fd uintptr) { err = unix.Setns(int(fd), unix.CLONE_NEWNET) })
+	return cmp.Or(closed, err)
 }
 
 // newNamespace makes a namespace with a loopback and a TUN device that has addr.
