@@ -555,6 +555,8 @@ func TestACrowdedFieldCostsLittleToWriteAndToKeep(t *testing.T) {
 	if made := s.changes[by.Dot]["k"]; len(made) != 1 || len(made[0].CausalContext) > maxRivalsNamed {
 		t.Errorf("wrote %+v", made)
 	}
+	s.heal()
+	s.compact(first)
 	owed := len(s.heal().Conflicts())
 	for _, r := range s.replicas {
 		s.withdraw(r, "k")
@@ -564,8 +566,41 @@ func TestACrowdedFieldCostsLittleToWriteAndToKeep(t *testing.T) {
 	if string(end.JSON()) != `{"f":"last"}` || len(end.Conflicts()) != owed {
 		t.Errorf("%d values are neither listed nor shown in %s", owed-len(end.Conflicts()), describe(end))
 	}
-	if s.compact(first); len(s.newest.docs["k"]) > 1+manyRivals {
+	if s.compact(first); len(s.newest.docs["k"]) > 2 { // its creation, and one value
 		t.Errorf("the snapshot keeps %+v", s.newest.docs["k"])
+	}
+}
+
+func TestAFieldKeepsAValueOnAReplicaThatLacksTheRivalsOfAWithdrawnOne(t *testing.T) {
+	s := newSwarm(t, 1, 8)
+	loser, bystander := s.replicas[0], s.replicas[1]
+	s.must(loser, Put, `{"f":"first"}`)
+	s.heal()
+	s.must(loser, Patch, `{"f":"beaten"}`)
+	for i, rival := range s.replicas[2:] {
+		s.must(rival, Patch, fmt.Sprintf(`{"f":%d}`, i))
+		s.sync(rival, loser)
+	}
+	s.withdraw(loser, "k")
+	s.send(loser, bystander, loser.writer, true)
+	if got := string(bystander.state().JSON()); got != `{"f":"beaten"}` {
+		t.Errorf("it shows %s", got)
+	}
+}
+
+func TestAValueThatEqualledTheWinnerIsNotLostWhenThatIsReplaced(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	away, home := s.replicas[0], s.replicas[1]
+	s.must(home, Put, `{}`)
+	s.heal()
+	s.must(away, Patch, `{"f":"same"}`)
+	s.must(home, Patch, `{"f":"same"}`)
+	s.compact(home)
+	s.must(home, Patch, `{"f":"other"}`)
+	away.adopt(s.newest)
+	s.withdraw(away, "k")
+	if end := s.heal(); len(end.Conflicts())+len(away.listed["k"]) != 1 {
+		t.Errorf("it lists %v, and ends as %s", away.listed, describe(end))
 	}
 }
 

@@ -10,16 +10,15 @@ import (
 // durably and withdrawn it. Withdrawing is an ordinary Removal, so nothing is ever
 // dropped before it is listed, and a value whose depot is destroyed simply stays.
 
-// manyRivals is how many later values make a field too crowded to keep an earlier one
-// until the next epoch. Fewer cost little, and show on every replica meanwhile.
-const manyRivals = 4
-
-// Withdraw returns the entries that withdraw a depot's beaten values, and those of the
-// values that it must list first. Own says which writers are the depot's. Long values
+// Withdraw returns the entries that withdraw a depot's beaten values, and those
+// values, which it must list first. Own says which writers are the depot's. Long values
 // must be loaded.
 //
-// A value is withdrawn once an epoch holds a rival that beats it, or before that if it
-// has many. Rivals that may yet fall do not count.
+// A value is withdrawn only once an epoch holds a rival that beats it. Every replica that gets the
+// Removal then has that rival, or it would show a field with no value at all.
+//
+// A value that equals the one shown is no conflict, yet it becomes one if a write that has not
+// seen it replaces the other. So it stays, unless the next write could not name them all in any case.
 func (s *State) Withdraw(own func(clock.WriterID) bool, by Author) (entries []Entry, listed []Conflict) {
 	for lo := 0; lo < len(s.leaves); {
 		hi := lo + 1
@@ -32,9 +31,8 @@ func (s *State) Withdraw(own func(clock.WriterID) bool, by Author) (entries []En
 			if !l.beaten || !isPlainValue || !own(l.from.Writer) || !s.isHopeless(l.from, s.leaves[lo:hi]) {
 				continue
 			}
-			entries = append(entries, s.withdrawal(l.from, by))
-			if s.isConflict(l) {
-				listed = append(listed, s.conflict(l))
+			if s.isConflict(l) || hi-lo > maxRivalsNamed {
+				entries, listed = append(entries, s.withdrawal(l.from, by)), append(listed, s.conflict(l))
 			}
 		}
 		lo = hi
@@ -63,15 +61,13 @@ func MayWithdraw(entries []Entry, own func(clock.WriterID) bool) bool {
 }
 
 func (s *State) isHopeless(e *Entry, field []leaf) bool {
-	rivals := 0
 	for i := range field {
 		rival := field[i].from
 		// A rival in another incarnation may yet be deleted alone.
 		if rival.Kind != Value || rival.Guarded || rival.Incarnation != e.Incarnation || !later(rival, e) {
 			continue
 		}
-		rivals++
-		if rivals == manyRivals || s.outlook.Committed(rival.Dot()) {
+		if s.outlook.Committed(rival.Dot()) {
 			return true
 		}
 	}

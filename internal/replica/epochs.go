@@ -206,7 +206,7 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 	}
 	r.enterEpoch()
 	r.chores.swapped()
-	r.tidying.swapped(r.epoch)
+	r.tidying.swapped(r.epoch, r.host.Now())
 	r.tellWatchers(folded)
 }
 

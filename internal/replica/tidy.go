@@ -16,10 +16,6 @@ import (
 // with the number of depots that write it. It closes its running totals, which lets a fold
 // add them into one sum. And it withdraws its own values that others have beaten.
 
-// withdrawEvery is how long a value on a crowded field waits before its depot looks at it
-// again. It is well over the time that rivals take to arrive. See journal 66.
-const withdrawEvery = 10 * time.Second
-
 type tidying struct {
 	close, withdraw chore
 	// A writer closes its running totals once in each epoch. Doing so more often would
@@ -27,8 +23,7 @@ type tidying struct {
 	closeDue bool
 	closedIn uint64
 
-	surveyDue bool     // a new epoch may have beaten any of this depot's values
-	contested []string // keys written during the last wait
+	surveyDue bool // a new epoch may have beaten any of this depot's values
 }
 
 // ballotHeard is the best moment to close: the cut that follows will hold the change.
@@ -38,10 +33,15 @@ func (t *tidying) ballotHeard(now epoch.ID) {
 	}
 }
 
-func (t *tidying) swapped(now epoch.ID) {
+// surveyAfter lets a returning depot's backlog leave before it looks for more to withdraw. See journal 78.
+const surveyAfter = 10 * time.Second
+
+func (t *tidying) swapped(now epoch.ID, at time.Time) {
 	missedBallot := t.closedIn+1 != now.Number
 	t.closeDue = t.closeDue || missedBallot
-	t.surveyDue = true
+	if !t.surveyDue {
+		t.surveyDue, t.withdraw.notBefore = true, at.Add(surveyAfter)
+	}
 }
 
 // tendMerge starts the two chores that the merge rules need of a writer: closing its
@@ -53,21 +53,10 @@ func (r *Replica) tendMerge() {
 		t.close.start(r, "close the running totals", func(context.Context) error { return r.store.CloseTotals() }, nil)
 	}
 	// Withdrawing can wait for a rejoin to end, and is no use to a node that is alone.
-	if r.state != api.StateCurrent || !t.withdraw.ready(r) || r.host.Now().Sub(t.withdraw.ended) < withdrawEvery {
-		return
+	if t.surveyDue && r.state == api.StateCurrent && t.withdraw.ready(r) {
+		t.surveyDue = false
+		t.withdraw.start(r, "withdraw beaten values", r.store.WithdrawBeaten, func(err error) { t.surveyDue = t.surveyDue || err != nil })
 	}
-	keys, survey := t.contested, t.surveyDue
-	t.contested, t.surveyDue = r.store.TakeContested(), false
-	if len(keys) == 0 && !survey {
-		t.withdraw.ended = r.host.Now()
-		return
-	}
-	t.withdraw.start(r, "withdraw beaten values", func(ctx context.Context) error {
-		if survey {
-			return r.store.WithdrawBeaten(ctx)
-		}
-		return r.store.WithdrawFrom(ctx, keys)
-	}, func(err error) { t.surveyDue = t.surveyDue || survey && err != nil })
 }
 
 // sifting withdraws a returning depot's beaten values before its backlog is first

@@ -234,9 +234,6 @@ func (st *stage) attempt(change *crdt.Change, steps []step) (*attempt, error) {
 			step.make = nil
 			continue
 		}
-		if before.HasConflicts() {
-			st.store.noteContested(step.key)
-		}
 		a.by.Seq++
 		made, err := step.make(change, before, a.by)
 		if err != nil {

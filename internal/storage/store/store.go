@@ -120,9 +120,8 @@ type Store struct {
 	// failure stops all logging until a checkpoint has made failedIn needless.
 	failure     error
 	failedIn    uint64
-	contested   map[string]bool // see [Store.TakeContested]
-	unpublished []crdt.Span     // own changes that [Store.TakeOwn] has yet to return
-	ownChanges  clock.Vector    // replaced, and never changed in place
+	unpublished []crdt.Span  // own changes that [Store.TakeOwn] has yet to return
+	ownChanges  clock.Vector // replaced, and never changed in place
 	alarms      []string
 }
 

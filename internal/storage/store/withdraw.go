@@ -38,8 +38,6 @@ const (
 	keysPerWithdrawal = 128
 	// keysPerListing share one durable write to the list.
 	keysPerListing = 16 * keysPerWithdrawal
-	// maxContested bounds the keys remembered between passes. The pass after a swap finds the rest.
-	maxContested = 1 << 16
 )
 
 // WithdrawBeaten withdraws all of this depot's beaten values.
@@ -52,31 +50,6 @@ func (s *Store) WithdrawFromBacklog(ctx context.Context, leastBytes int) error {
 	return s.withdrawFound(ctx, func(v *view.View) iter.Seq2[view.Beaten, error] {
 		return v.BeatenInBacklog(ctx, s.cfg.Name, leastBytes)
 	})
-}
-
-// TakeContested returns the keys that had conflicts when they were written here, since the last call.
-func (s *Store) TakeContested() []string {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	keys := slices.Sorted(maps.Keys(s.contested))
-	s.contested = nil
-	return keys
-}
-
-func (s *Store) noteContested(key string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.contested == nil {
-		s.contested = map[string]bool{}
-	}
-	if len(s.contested) < maxContested {
-		s.contested[key] = true
-	}
-}
-
-// WithdrawFrom withdraws this depot's beaten values from some documents.
-func (s *Store) WithdrawFrom(ctx context.Context, keys []string) error {
-	return s.withdrawFound(ctx, func(v *view.View) iter.Seq2[view.Beaten, error] { return v.BeatenAmong(ctx, s.cfg.Name, keys) })
 }
 
 func (s *Store) withdrawFound(ctx context.Context, find func(*view.View) iter.Seq2[view.Beaten, error]) error {

@@ -70,18 +70,6 @@ func (v *View) beatenWithin(ctx context.Context, node string, next reach, leastB
 	})
 }
 
-// BeatenAmong looks only at some keys. It is quickest if they are in order.
-func (v *View) BeatenAmong(ctx context.Context, node string, keys []string) iter.Seq2[Beaten, error] {
-	return v.beatenIn(v.WritersOf(node), func(yield func(crdt.Doc, error) bool) {
-		for _, key := range keys {
-			changes, err := v.Overlay.Get(key)
-			if !yield(crdt.Doc{Key: key, Entries: changes}, cmp.Or(err, ctx.Err())) {
-				return
-			}
-		}
-	})
-}
-
 func (v *View) beatenIn(own func(clock.WriterID) bool, changes iter.Seq2[crdt.Doc, error]) iter.Seq2[Beaten, error] {
 	return func(yield func(Beaten, error) bool) {
 		search := beatenSearch{view: v, own: own, cursor: v.Snapshot.Cursor()}
