@@ -222,7 +222,7 @@ func (k *key) attributeEntries() {
 // names it. An entry names only the latest of the writes that it holds.
 func (k *key) mayHaveLostUnnamed(e *edit) bool {
 	return e.creates() && !e.Conditional && !k.shows(e) && k.mayLoseItsDocument(e) && slices.ContainsFunc(k.edits, func(later *edit) bool {
-		return slices.Contains(later.found, e) && (k.listedAsLost(later) || k.wasSettled(later))
+		return slices.Contains(later.found, e) && (k.listedAsLost(later) || k.wasSettled(later) || later.write.isClaim() && len(k.entriesOf(later)) > 0)
 	})
 }
 

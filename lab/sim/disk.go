@@ -49,7 +49,8 @@ type disk struct {
 	acked   clock.Vector     // the writes acknowledged to its clients
 	durable clock.Vector     // all that a power cut must leave it
 	// requests carried an idempotency key, and may be sent again.
-	requests []*request
+	requests   []*request
+	superseded supersededList
 
 	// owedEpoch is the oldest epoch that it may serve, if it began empty.
 	owedEpoch uint64
@@ -63,7 +64,7 @@ func (s *swarm) newDisk() *disk {
 
 func (s *swarm) diskOf(m *memfs.FS) *disk {
 	s.disks++
-	return &disk{FS: m, serial: s.disks, marks: s.marks, damage: newDamage(), acked: clock.Vector{}, durable: clock.Vector{}}
+	return &disk{FS: m, serial: s.disks, marks: s.marks, damage: newDamage(), acked: clock.Vector{}, durable: clock.Vector{}, superseded: supersededList{}}
 }
 
 func (k *disk) filesIn(area string) []string {

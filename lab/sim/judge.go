@@ -36,7 +36,9 @@ func (d *depot) noteUntraceableCounts(r *request) {
 }
 
 // view is what the depot should now answer about the keys.
-func (d *depot) view(keys ...string) model.View { return d.outlook().view(d.identity(), keys...) }
+func (d *depot) view(keys ...string) model.View {
+	return d.disk.superseded.showIn(d.outlook().view(d.identity(), keys...))
+}
 
 func (o outlook) view(depot string, keys ...string) model.View {
 	v := model.View{Depot: depot, Epoch: o.epoch.Number, Now: o.now, Clock: o.clock, Keys: map[string]model.Answer{}}

@@ -46,6 +46,7 @@ func (s *swarm) settle() {
 	s.awaitEach(began+tidyWithin-s.now(), "old epochs did not leave the disks", (*depot).holdsNoOldEpoch)
 	s.await("promise 5: the swarm did not stay converged", s.converged)
 	s.audit()
+	s.checkSupersededAreKept()
 	for _, d := range s.depots {
 		s.marks.count(d.replica.Stats())
 	}

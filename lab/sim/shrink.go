@@ -114,7 +114,7 @@ func (t *teller) restage(at *recorded) *actor {
 	i := slices.IndexFunc(t.actors, func(a *actor) bool { return a.name == at.depot })
 	if i < 0 {
 		i = len(t.actors)
-		t.actors = append(t.actors, &actor{name: at.depot, superseded: map[string][]model.Entry{}})
+		t.actors = append(t.actors, &actor{name: at.depot, superseded: supersededList{}})
 	}
 	a := t.actors[i]
 	if !slices.Contains(a.writers, at.id.Writer) && at.id.Writer != 0 {

@@ -67,7 +67,7 @@ type actor struct {
 	clock      clock.Vector
 	epoch      *modelEpoch
 	skew       time.Duration
-	superseded map[string][]model.Entry
+	superseded supersededList
 }
 
 func (a *actor) writer() clock.WriterID { return a.writers[len(a.writers)-1] }
@@ -87,7 +87,7 @@ func newTeller(seed uint64) *teller {
 	t.rules.AddEpoch(model.Epoch{Cut: first.Cut})
 	for i, name := range []string{"a", "b", "c", "d"} {
 		writers := []clock.WriterID{clock.WriterID(0xa0 + 0x10*i)}
-		t.actors = append(t.actors, &actor{name: name, writers: writers, clock: clock.Vector{}, epoch: first, superseded: map[string][]model.Entry{}})
+		t.actors = append(t.actors, &actor{name: name, writers: writers, clock: clock.Vector{}, epoch: first, superseded: supersededList{}})
 	}
 	return t
 }
@@ -167,12 +167,7 @@ func (t *teller) outlookOf(a *actor) outlook {
 }
 
 func (t *teller) viewOf(a *actor, keys ...string) model.View {
-	v := t.outlookOf(a).view(a.name, keys...)
-	for key, answer := range v.Keys {
-		answer.Entries = append(answer.Entries, a.superseded[key]...)
-		v.Keys[key] = answer
-	}
-	return v
+	return a.superseded.showIn(t.outlookOf(a).view(a.name, keys...))
 }
 
 // play takes one step, and judges all that its depot then shows.
@@ -375,11 +370,7 @@ func (t *teller) withdraw(a *actor) {
 		entries, listed := t.outlookOf(a).stored(key).Withdraw(own, by)
 		for _, c := range listed {
 			t.say("%s lists and withdraws %s=%s of %s", a.name, c.Path.Pointer(), c.Value, key)
-			doc := c.Value
-			for _, name := range slices.Backward(strings.Split(c.Path.Pointer(), "/")[1:]) {
-				doc = fmt.Sprintf(`{%q:%s}`, name, doc)
-			}
-			a.superseded[key] = append(a.superseded[key], model.Entry{Reason: model.Superseded, Doc: doc})
+			a.superseded.add(key, c.Path.Pointer(), c.Value)
 		}
 		if len(entries) > 0 {
 			t.store(a, by.Seq, crdt.Doc{Key: key, Entries: entries})
