@@ -166,6 +166,16 @@ func (o *Overlay) Fullness() (byMemory, byWriter float64) {
 	return byMemory, float64(2*size.heaviest) / float64(o.opts.PieceBytes)
 }
 
+// FullnessOf is the second measure of [Overlay.Fullness], for one writer.
+func (o *Overlay) FullnessOf(w clock.WriterID) float64 {
+	o.mu.Lock()
+	active := o.active
+	o.mu.Unlock()
+	active.mu.RLock()
+	defer active.mu.RUnlock()
+	return float64(2*active.rowBytes[w]) / float64(o.opts.PieceBytes)
+}
+
 // Share is the part of the memtable's rows, by size, that are one writer's.
 func (o *Overlay) Share(w clock.WriterID) float64 {
 	o.mu.Lock()

@@ -1,6 +1,11 @@
 package store
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
 
 // While one memtable waits for the disk and the next fills up, taking more would let
 // memory grow without bound. So the store becomes busy: for runs first, then for
@@ -21,10 +26,13 @@ func (s *Store) RoomForPeers() error {
 	return nil
 }
 
-// busyForPeers leaves live changes half a memtable more.
-func (s *Store) busyForPeers() bool {
+// busyForPeers leaves live changes half a memtable more. One long run may have made its writer
+// heavier than that at a stroke, which is no reason to refuse the changes of the others.
+func (s *Store) busyForPeers(spans []crdt.Span) bool {
+	const most = 1.5
 	byMemory, byWriter := s.overlay.Fullness()
-	return max(byMemory, byWriter) >= 1.5 && s.awaitsDisk()
+	isHeavy := func(span crdt.Span) bool { return s.overlay.FullnessOf(span.Writer) >= most }
+	return (byMemory >= most || byWriter >= most && slices.ContainsFunc(spans, isHeavy)) && s.awaitsDisk()
 }
 
 // busyForClients still gives them their share of a memtable that peers have filled.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -33,4 +34,20 @@ func TestPeersCannotUseUpTheClientsRoom(t *testing.T) {
 	}
 	noError(t, d.Checkpoint(t.Context()))
 	d.mustMove("last")
+}
+
+func TestOneWritersLongRunDoesNotShutOutTheOthers(t *testing.T) {
+	d := newDepot(t, 1, func(c *store.Config) { c.Overlay.PieceBytes = 10_000 })
+	d.mustMove("first")
+	stalled, cancel := context.WithCancel(t.Context())
+	cancel()
+	if d.Checkpoint(stalled) == nil {
+		t.Fatal("the memtable was flushed")
+	}
+	backlog := edits(1, 1001)
+	noError(t, d.Apply([]crdt.Span{unpacked(t, backlog[:1000])}))
+	if err := d.Apply(backlog[1000:]); !errors.Is(err, store.ErrBusy) {
+		t.Errorf("more of the same writer gave %v", err)
+	}
+	noError(t, d.Apply(edits(2, 1)))
 }

@@ -27,7 +27,7 @@ func (s *Store) applyBy(stepBytes int, spans []crdt.Span) error {
 	if err := overlay.Check(spans); err != nil {
 		return err
 	}
-	if s.busyForPeers() {
+	if s.busyForPeers(spans) {
 		return ErrBusy
 	}
 	for len(spans) > 0 {
