@@ -37,8 +37,9 @@ func (ed *editor) claim(paths ...Path) {
 // B, out of touch, claims the booking's key. If A's creation simply lost to that claim, the
 // edit would be quarantined with it while the claim on the crane stood. So the batch defends
 // the creation: it and B's claim are rivals, and whichever has the later turn falls whole.
-func (ed *editor) restOnCreation() {
-	d, l := ed.draft, ed.roots[0]
+// If several creations make up the document, any one will do, since a claim beats them all or none.
+func (ed *editor) restOnCreation(l *incarnation) {
+	d := ed.draft
 	isFinal := !l.created.Guarded && ed.outlook.Committed(l.id)
 	if isFinal || ed.change.rec.owns(l.id) || len(d.incarnations) > 0 {
 		return
@@ -57,7 +58,8 @@ func (ed *editor) restOnCreation() {
 		if e.Kind != Claim || e.Path != "" {
 			continue
 		}
-		if !e.Guarded { // an epoch has decided it, and yet this creation stands, so its document is gone
+		if held := ed.incarnation(holderOf(e).incarnation); !e.Guarded && (held == nil || held.created == nil) {
+			// A snapshot has kept the claim, though its document is gone.
 			d.follows = append(d.follows, e.Dot())
 		}
 		if !slices.Contains(named, e.Writer) {

@@ -72,9 +72,8 @@ func (c *Change) Edit(key string, s *State, edit Edit, by Author) ([]Entry, erro
 	if edit.op == Put && !wroteValue {
 		ed.emit(Entry{Incarnation: ed.into, Kind: Touch, Time: by.Time})
 	}
-	wroteToIt := slices.ContainsFunc(ed.out, func(e Entry) bool { return e.Incarnation == ed.into })
-	if c.claims && !edit.Claim && s.Exists() && wroteToIt {
-		ed.restOnCreation()
+	if c.claims && !edit.Claim && s.Exists() && len(ed.out) > 0 {
+		ed.restOnCreation(s.incarnation(ed.out[0].Incarnation))
 	}
 	return ed.finish(), nil
 }
