@@ -24,12 +24,18 @@ func (d *depot) measureLink() {
 	if d.Link == (link.Shape{}) || d.Hubs > 0 || d.Margin < 5*time.Second {
 		return // there is nothing to check, no way to call in, or no time
 	}
+	check := LinkCheck{UpBytesPerSec: d.measureTransfer(true), DownBytesPerSec: d.measureTransfer(false)}
+	d.note(func(r *Record) { r.Link = check })
+}
+
+// measureTransfer times one direction, on connections of its own. Bytes that were left over from
+// the other would fill the uplink for many seconds, and hold up this one's acknowledgements.
+func (d *depot) measureTransfer(up bool) (bytesPerSec int64) {
 	const mostSenders = 10
 	server := d.Spec.Depots - 1
 	clients := min(mostSenders, server)
-	// A transfer is timed from its start, so it needs time to reach its speed. Timing
-	// only its end would count bytes that had come earlier and waited behind a loss.
-	length := 5*time.Second + 10*d.Link.RoundTrip
+	// TCP takes some round trips to reach its speed, and those are not timed.
+	warmUp, length := 8*d.Link.RoundTrip, 5*time.Second+8*d.Link.RoundTrip
 
 	var listener net.Listener
 	var conns []net.Conn
@@ -64,40 +70,32 @@ func (d *depot) measureLink() {
 		_ = listener.Close() // it has done its work
 	}
 	if d.halted != nil {
-		return
+		return 0
 	}
 
 	var received atomic.Int64
 	var transfers sync.WaitGroup
-	for _, conn := range conns {
-		transfers.Go(func() { _, _ = io.Copy(counter{&received}, conn) }) // until it is closed
+	sends := up == (d.index == server)
+	for _, conn := range conns { // each goes on until it is closed
+		if sends {
+			transfers.Go(func() { _, _ = io.Copy(conn, zeros{}) })
+		} else {
+			transfers.Go(func() { _, _ = io.Copy(counter{&received}, conn) })
+		}
 	}
-	transfer := func(sends bool) (bytesPerSec int64) {
-		before := received.Load()
-		for _, conn := range conns {
-			if sends && conn.SetWriteDeadline(time.Now().Add(length)) == nil {
-				transfers.Go(func() { _, _ = io.Copy(conn, zeros{}) }) // until the deadline
-			}
-		}
-		sleep(d.ctx, length)
-		if !sends {
-			bytesPerSec = int64(float64(received.Load()-before) / length.Seconds())
-		}
-		var sum int64
-		for _, part := range share(d, "share the link's speed", bytesPerSec) {
-			sum += part
-		}
-		return sum
+	sleep(d.ctx, warmUp)
+	before := received.Load()
+	sleep(d.ctx, length)
+	for _, part := range share(d, "share the link's speed", int64(float64(received.Load()-before)/length.Seconds())) {
+		bytesPerSec += part
 	}
-	// The uplink goes first: what is left in its buffers does not get in the downlink's way.
-	check := LinkCheck{UpBytesPerSec: transfer(d.index == server)}
-	check.DownBytesPerSec = transfer(d.index != server)
 	for _, conn := range conns {
 		_ = conn.(*net.TCPConn).SetLinger(0) // so that nothing is left to send
 		_ = conn.Close()
 	}
 	transfers.Wait()
-	d.note(func(r *Record) { r.Link = check })
+	d.pause(3 * d.Link.RoundTrip) // for the modems' buffers to empty
+	return bytesPerSec
 }
 
 type counter struct{ bytes *atomic.Int64 }
