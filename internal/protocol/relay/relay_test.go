@@ -551,3 +551,15 @@ func FuzzReceive(f *testing.F) {
 		s.Run(200 * time.Millisecond)
 	})
 }
+
+func TestAReturningNodeAsksAsItSwaps(t *testing.T) {
+	const roundTrip = time.Second
+	s := newSwarm(t, 1, 2, simnet.Path{Delay: roundTrip / 2}, sizes{})
+	stayed, returning := s.nodes[0], s.nodes[1]
+	stayed.swap(2, nil)
+	stayed.write()
+	returning.join(stayed)
+	s.Run(5 * roundTrip)
+	returning.swap(2, nil)
+	s.await(s.nodes, roundTrip*5/4)
+}

@@ -26,6 +26,10 @@ func (r *Relay) millis(now time.Time) uint64 { return uint64(now.Sub(r.born).Mil
 // no longer is. It can then resume at the right place the moment that it swaps.
 func (r *Relay) sendReport(p *peer, now time.Time) {
 	inStep := r.inStep(p)
+	if p.epoch.Number < r.epoch.Number && !p.greeted {
+		r.mentionShortGaps(p)
+	}
+	p.greeted = true
 	clockMoved := p.toldAdvances != r.advances && !now.Before(p.clockDueAt)
 	clockDue := inStep && (p.owesClock || clockMoved)
 	if !clockDue && !p.owesEcho && len(p.pending) == 0 || r.host.Queued(p.link) > maxReportQueue {
@@ -88,6 +92,16 @@ func (r *Relay) mentionClock(p *peer, now time.Time) {
 	jitter := time.Duration(r.host.Rand().Int64N(int64(gap / 2)))
 	p.clockDueAt = now.Add(gap*3/4 + jitter)
 	p.toldAdvances = r.advances
+}
+
+// mentionShortGaps tells a new neighbour, while it fetches this epoch, what it can stream afterwards. It can
+// then ask as it swaps, a round trip sooner. Long gaps are left out, as it should hear of the runs on offer first.
+func (r *Relay) mentionShortGaps(p *peer) {
+	for _, w := range r.writers {
+		if cut := r.cut[w.id]; w.have > cut && !r.isLongGap(w, cut) {
+			w.on(p).mention()
+		}
+	}
 }
 
 // takeItem returns all that the neighbour is owed about the writer, and counts it as told.

@@ -78,6 +78,7 @@ type peer struct {
 	names        int
 	pending      []*subscription
 	owesClock    bool // whole, and with all numbers assigned afresh
+	greeted      bool // it has had its chance of a first report
 	owesEcho     bool
 	toldAdvances uint64
 	clockDueAt   time.Time
