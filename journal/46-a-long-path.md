@@ -1,6 +1,6 @@
 # A fetch on a long path
 
-**Status:** in use in part. Asking for ranges before the manifest has come, and restarting BBR, remain. The windows and the rules for repeating a request are now those of [entry 75](75-one-scheduler.md).
+**Status:** in use in part. Asking for ranges before the manifest has come remains, and BBR is now restarted [on every link](101-what-holds-a-hub-back.md). The windows and the rules for repeating a request are now those of [entry 75](75-one-scheduler.md).
 
 **Summary:** on geostationary links, with a round trip of 1.26 s, a rejoin took 87 s while the processors sat idle. The time went on round trips, on request windows that collapsed after each lost packet, and on pauses in TCP itself.
 With this entry and the next, our test rig went from 93 s to 64, which still missed the 60 s target.

@@ -167,3 +167,4 @@ Some numbers were never used.
 | 106 | [A repeat after the keys are lost](106-a-repeat-after-the-keys-are-lost.md) | refusing possible repeats after damage, and three faults in alarms | in use |
 | 100 | [What expiry may take](100-what-expiry-may-take.md) | a write that raced a deadline is listed; clocks of depots that are alone | in use |
 | 109 | [Local tables on a full or damaged disk](109-local-tables-on-a-bad-disk.md) | feeds on a full disk, and superseded values in two files | in use |
+| 101 | [What holds a hub back](101-what-holds-a-hub-back.md) | BBR's estimate after a burst, and encoding on all of a hub's cores | in use |

@@ -14,6 +14,8 @@ type socket struct {
 	counters *counters
 	class    host.Class // live, until the handshake says otherwise
 	counted  Wire       // how much of the kernel's totals is in counters; guarded by counters.mu
+	// restarted is when its BBR last began. Only [Transport.keepProbing] uses it.
+	restarted time.Time
 }
 
 // kernelStats is TCP's own account of a connection.

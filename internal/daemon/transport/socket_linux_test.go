@@ -105,7 +105,7 @@ func measureBesideBulk(t *testing.T, uplink int64) {
 		float64(bulkBytes)*8/1e6/(length-warmUp).Seconds())
 }
 
-func TestBBRIsRestartedOnLongPathsAlone(t *testing.T) {
+func TestBBRIsRestartedEveryFewRoundTrips(t *testing.T) {
 	a, b := pair(t)
 	if !a.Stats().BBR {
 		t.Skip("this kernel has no BBR")
@@ -132,10 +132,12 @@ func TestBBRIsRestartedOnLongPathsAlone(t *testing.T) {
 	b.Send(b.lastID, frame(1)) // which acknowledges all
 	b.Flush()
 	expect(t, a, Received)
-	if a.restartBBR(longPath); speed() == 0 {
-		t.Error("it was restarted on loopback")
+	now := time.Now()
+	a.restartBBR(now)
+	if a.restartBBR(now); speed() == 0 {
+		t.Error("it was restarted at once")
 	}
-	if a.restartBBR(0); speed() != 0 {
+	if a.restartBBR(now.Add(time.Minute)); speed() != 0 {
 		t.Error("it was not restarted")
 	}
 }

@@ -118,7 +118,7 @@ func Listen(cfg Config) (*Transport, error) {
 	if cfg.UplinkBytesPerSec == 0 {
 		t.tasks.Go(func() { t.govern(t.up) })
 	} else {
-		t.tasks.Go(t.keepLongPathsOpen)
+		t.tasks.Go(t.keepProbing)
 	}
 	if cfg.DownlinkBytesPerSec == 0 {
 		t.tasks.Go(func() { t.govern(t.down) })

@@ -73,10 +73,10 @@ const (
 	minBulkBytesPerSec = 64 << 10
 )
 
-// Keeping BBR from pausing on a long path (journal 46).
+// Restarting BBR (journals 46 and 101).
 const (
-	// restartEvery is just under the ten seconds after which BBR would pause.
-	restartEvery = 8 * time.Second
-	// longPath is the round trip from which the pause costs over a twentieth.
-	longPath = 300 * time.Millisecond
+	// restartTrips leaves BBR time to find the link's speed. On a geostationary
+	// link it is just under the ten seconds after which BBR would pause.
+	restartTrips = 6
+	restartCheck = 500 * time.Millisecond
 )

@@ -1,0 +1,36 @@
+package transport
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
+)
+
+// keepProbing sets BBR anew on each connection every few round trips, which keeps its window.
+//
+// BBR expects a sender that always has data. Live changes come in bursts, and a packet that is
+// lost in one can leave it with an estimate of 1 Mbit/s for a link of 100, which it then raises by only
+// a quarter in eight round trips. Every ten seconds it also cuts a connection to four packets for
+// two round trips, to measure the path with no queue. A node that knows its uplink keeps the queue
+// short by itself, and has no use for either. A new BBR doubles its speed in each round trip.
+func (t *Transport) keepProbing() {
+	for sleep(t.ctx, restartCheck) {
+		t.restartBBR(time.Now())
+	}
+}
+
+// restartBBR does so on each link where it is due.
+func (t *Transport) restartBBR(now time.Time) {
+	if t.counters.noBBR.Load() {
+		return
+	}
+	for _, s := range slices.Concat(t.sockets(host.Live), t.sockets(host.Bulk)) {
+		if s.restarted.IsZero() {
+			s.restarted = now
+		} else if stats, ok := s.kernelStats(); ok && now.Sub(s.restarted) >= restartTrips*stats.minRTT {
+			s.restarted = now
+			_ = s.restartBBR() // it may have closed meanwhile
+		}
+	}
+}

@@ -1,0 +1,52 @@
+# What holds a hub back
+
+**Status:** in use since 2027-01-05. It replaces the rule of [entry 46](46-a-long-path.md) that restarted BBR only on long paths.
+
+**Summary:** when one of two hubs died in mid-storm, writes took many seconds to show. Refilling the empty hub was not the cause. TCP had a wrong estimate of each depot's one remaining link,
+and the surviving hub encoded for all of its links on one processor. With both mended, the lag fell from 7.2 s to 0.8 s, and the median depot converged in 20 s and not 31.
+
+## How we knew
+
+The first run at full size took 116 s, with a lag of 28 s. It had 30 two-core VMs, so the surviving hub shared two cores with its own load, its imitation link and the VM's network.
+That VM could carry a few hundred Mbit/s at most, while the hub had been told that it had a gigabit. The case is meant for hubs with more cores, and we kept no profile of that run.
+
+So we played it again with 18 nodes on three eight-core VMs, where a hub can use about three cores. Each depot had one. We watched the surviving hub's profile and its sockets.
+
+    tideline-lab bench rejoin --hosts … --self … --seed 7 --scale 1 --depots 18 --cpus 2,3,4,5,6,7 --share-packs --hubs 2 --outage wipe --moment 0.5 --age 0
+
+## A wrong guess
+
+We expected the empty hub to starve the depots, since its 1.1 GB are fetched ahead of backlogs. It did not. The surviving hub sent it a small share, and the rest came over the depots' uplinks, which are otherwise idle in a star.
+
+## BBR's estimate
+
+A depot with one hub has one TCP connection for everything. Its link was good for 100 Mbit/s. In the hub's sockets, BBR took those links for 1 to 10 Mbit/s, with data waiting and no queue on the path.
+
+BBR remembers its best speed for ten round trips, and does not count the times when it had nothing to send. Live changes come in bursts, so that memory runs out. The next sample that does count then stands alone,
+and after a lost packet it is a poor one. We saw 0.9 Mbit/s, and from there BBR gains only a quarter in eight round trips. With eight neighbours a node turns to another source, so this had gone unnoticed.
+
+| Option | |
+|---|---|
+| Several connections to each hub | Each would have the same fault, less often. Not built |
+| Restart BBR when data waits and the path has no queue | It needs two thresholds. Not built |
+| **Restart it every six round trips, on every link** | Chosen. It was already done every eight seconds on paths over 300 ms, so this removes a special case |
+
+A new BBR keeps its window, and doubles its speed in each round trip until the link is full. That is safe only because a node that knows its uplink paces itself, so it is still done only with `--uplink`.
+
+## Encoding on the loop
+
+Each link has its own dictionaries, so a hub encodes every change once for each depot. That ran on the node's loop, which was 80% busy with 17 links, however many cores the hub had.
+The loop now gathers one batch for each link, and all processors encode them together. It is then about 30% busy. The simulator runs the parts in order, so its histories still replay.
+
+We did not try to share one encoding between links. Depots subscribe to different writers at different moments, so their dictionaries differ.
+
+## Measured
+
+One run each. The two changes were made together, and were not measured apart.
+
+| | Converged: median, last | Lag p99 | The empty hub is full after |
+|---|---|--:|--:|
+| before | 30.9, 37.5 s | 7.2 s | 61.5 s |
+| after | 19.8, 36.7 s | 0.8 s | 56.5 s |
+
+The last two depots shared their VM with the hub that was being refilled. All the others had converged by 27 s.
