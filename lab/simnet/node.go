@@ -175,6 +175,13 @@ func (n *Node) Go(work func(context.Context), done func()) {
 // GoUrgently implements [host.Host].
 func (n *Node) GoUrgently(work func(context.Context), done func()) { n.Go(work, done) }
 
+// Share implements [host.Host].
+func (n *Node) Share(parts int, part func(i int)) {
+	for i := range parts {
+		part(i)
+	}
+}
+
 // Send implements [host.Host].
 func (n *Node) Send(link host.Link, f host.Frame) {
 	p := n.links[link]

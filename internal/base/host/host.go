@@ -76,7 +76,7 @@ type Peer struct {
 	Version Version // agreed in the handshake
 }
 
-// Host is what a protocol may ask for. No method calls back before it returns.
+// Host is what a protocol may ask for. No method but Share calls back before it returns.
 type Host interface {
 	// Now is steady: it never goes back, and only differences mean anything.
 	Now() time.Time
@@ -98,6 +98,9 @@ type Host interface {
 	Go(work func(context.Context), done func())
 	// GoUrgently is Go for work that does not give way, as clients or peers may come to wait for it.
 	GoUrgently(work func(context.Context), done func())
+	// Share calls part for each number from 0 to n-1, on as many processors as there are, and returns
+	// when all are done. The parts share no mutable state with one another, and do not call the host.
+	Share(n int, part func(i int))
 }
 
 // Handler is what a host drives, always on the loop.

@@ -15,7 +15,9 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
@@ -166,6 +168,22 @@ func (l *Loop) start(on threads, work func(context.Context), done func()) {
 	} else {
 		l.early = append(l.early, job)
 	}
+}
+
+// Share implements [host.Host].
+func (l *Loop) Share(n int, part func(i int)) {
+	var next atomic.Int64
+	work := func() {
+		for i := next.Add(1) - 1; i < int64(n); i = next.Add(1) - 1 {
+			part(int(i))
+		}
+	}
+	var helpers sync.WaitGroup
+	for range min(n, runtime.NumCPU()) - 1 {
+		helpers.Go(work)
+	}
+	work()
+	helpers.Wait()
 }
 
 // asides bounds the jobs that requests can start at once. Each may take a thread

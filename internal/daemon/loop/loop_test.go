@@ -128,3 +128,22 @@ func TestACallGivenUpNeverRuns(t *testing.T) {
 	close(release)
 	check(t, a.Do(t.Context(), func() {}))
 }
+
+func TestShareRunsEachPartOnceAndSideBySide(t *testing.T) {
+	if runtime.NumCPU() < 2 {
+		t.Skip("it takes two processors")
+	}
+	calls, met := make([]int, 100), make(chan struct{})
+	new(Loop).Share(len(calls), func(i int) {
+		calls[i]++
+		switch i { // neither of these can end without the other
+		case 0:
+			met <- struct{}{}
+		case 1:
+			<-met
+		}
+	})
+	if slices.Min(calls) != 1 || slices.Max(calls) != 1 {
+		t.Errorf("the parts ran %v times", calls)
+	}
+}

@@ -11,8 +11,8 @@ import (
 // server is the half of the relay that gives neighbours what they have asked for.
 type server struct {
 	*shared
-	packer packer
-	batch  []crdt.Span // scratch
+	packer  packer
+	batches []batch // that have yet to be sent; at most one for each neighbour
 	// nextToCatchUp takes the neighbours in turn.
 	nextToCatchUp int
 }
@@ -94,66 +94,97 @@ func (c *shared) wake(s *subscription) {
 }
 
 func (o *server) tick(now time.Time) {
-	for _, p := range o.peers {
-		if o.inStep(p) {
-			o.sendLive(p, now)
-		}
-	}
+	o.sendLive(now)
 	o.catchUp()
 	o.pack(now)
 }
 
-// sendLive sends a neighbour what is new from the writers that it subscribes to.
-func (o *server) sendLive(p *peer, now time.Time) {
-	if now.Before(p.liveDueAt) {
-		return
-	}
+// sendLive sends each neighbour what is new from the writers that it subscribes to.
+func (o *server) sendLive(now time.Time) {
 	uplink := o.transfer.Uplink
-	for (len(p.live) > 0 || p.encoder.Forgetful()) && o.host.Queued(p.link) < maxLiveQueue {
-		uplink.NoteLive(o.sendBatch(p, &p.live, maxLiveBytes))
-		if len(p.live) == 0 {
-			p.liveDueAt = now.Add(uplink.Hold())
+	for more := true; more; {
+		more = false
+		for _, p := range o.peers {
+			hasNews := len(p.live) > 0 || p.encoder.Forgetful()
+			if !hasNews || !o.inStep(p) || now.Before(p.liveDueAt) || o.host.Queued(p.link) >= maxLiveQueue {
+				continue
+			}
+			o.gather(p, &p.live, maxLiveBytes)
+			if len(p.live) == 0 {
+				p.liveDueAt = now.Add(uplink.Hold())
+			} else {
+				more = true
+			}
 		}
+		uplink.NoteLive(o.sendBatches())
 	}
 }
 
 // catchUp gives the spare uplink to subscriptions that are far behind, about a block at a time.
+// A batch's size is not known until it is encoded, so each is first charged as a block.
 func (o *server) catchUp() {
 	uplink, blockBytes := o.transfer.Uplink, o.transfer.BlockBytes()
-	for passed := 0; passed < len(o.peers) && uplink.HasSpare(); passed++ {
-		o.nextToCatchUp++
-		p := o.peers[o.nextToCatchUp%len(o.peers)]
-		if len(p.catchingUp) > 0 && o.inStep(p) && o.host.Queued(p.link) < maxLiveQueue/2 {
-			uplink.Spend(o.sendBatch(p, &p.catchingUp, min(rowsPerByte*blockBytes, maxLiveBytes)))
-			passed = -1
+	for more := true; more; {
+		charged := 0
+		for passed := 0; passed < len(o.peers) && uplink.HasSpare(); passed++ {
+			o.nextToCatchUp++
+			p := o.peers[o.nextToCatchUp%len(o.peers)]
+			if len(p.catchingUp) > 0 && o.inStep(p) && o.host.Queued(p.link) < maxLiveQueue/2 {
+				o.gather(p, &p.catchingUp, min(rowsPerByte*blockBytes, maxLiveBytes))
+				uplink.Spend(blockBytes)
+				charged += blockBytes
+			}
 		}
+		uplink.Spend(o.sendBatches() - charged)
+		more = charged > 0
 	}
 }
 
-// sendBatch sends up to about roomBytes of rows for the first subscriptions in a
-// queue, as one frame, and returns its size.
-func (o *server) sendBatch(p *peer, queue *[]*subscription, roomBytes int) int {
+// batch is the spans for one frame.
+type batch struct {
+	to    *peer
+	spans []crdt.Span
+	body  []byte
+}
+
+// gather makes a batch of up to about roomBytes of rows, for the first subscriptions in a queue.
+func (o *server) gather(p *peer, queue *[]*subscription, roomBytes int) {
+	b := batch{to: p}
 	for roomBytes > 0 && len(*queue) > 0 {
 		s := (*queue)[0]
 		*queue = (*queue)[1:]
 		s.isQueued = false
 		if s.state == sending {
-			roomBytes = o.take(s, roomBytes)
+			roomBytes = o.take(&b, s, roomBytes)
 			o.wake(s)
 		}
 	}
-	if len(o.batch) == 0 && !p.encoder.Forgetful() {
-		return 0
+	if len(b.spans) > 0 || p.encoder.Forgetful() {
+		o.batches = append(o.batches, b)
 	}
-	body := mustEncode(p.encoder.Append(o.newFrame(frameSpans), o.batch))
-	clear(o.batch)
-	o.batch = o.batch[:0]
-	o.send(p, body)
-	return len(body)
 }
 
-// take adds the tail's spans beyond the cursor to the batch, and returns the room that is left.
-func (o *server) take(s *subscription, roomBytes int) int {
+// sendBatches returns the size of the frames. Each link has an encoder of its own, and
+// encoding is most of a hub's work, so all of its processors take part. See journal 101.
+func (o *server) sendBatches() (bytes int) {
+	if len(o.batches) == 0 {
+		return 0
+	}
+	o.host.Share(len(o.batches), func(i int) {
+		b := &o.batches[i]
+		b.body = mustEncode(b.to.encoder.Append(o.newFrame(frameSpans), b.spans))
+	})
+	for _, b := range o.batches {
+		o.send(b.to, b.body)
+		bytes += len(b.body)
+	}
+	clear(o.batches)
+	o.batches = o.batches[:0]
+	return bytes
+}
+
+// take adds the tail's spans beyond the cursor to a batch, and returns the room that is left.
+func (o *server) take(b *batch, s *subscription, roomBytes int) int {
 	w := s.writer
 	s.cursor = max(s.cursor, o.cut[w.id])
 	for span := range w.spansAfter(s.cursor) {
@@ -161,7 +192,7 @@ func (o *server) take(s *subscription, roomBytes int) int {
 			o.supplyRun(s)
 			return roomBytes
 		}
-		o.batch = append(o.batch, span)
+		b.spans = append(b.spans, span)
 		s.cursor = span.To
 		roomBytes -= codec.Size(span)
 		if roomBytes <= 0 {
