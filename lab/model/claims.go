@@ -50,6 +50,15 @@ func (o *outcomes) mayHaveBuiltOnALoser(e, other *edit) bool {
 // mayLoseItsDocument reports whether the creation that an edit builds on may have lost to a claim.
 // Then even a plain edit may be quarantined as a lost claim.
 func (o *outcomes) mayLoseItsDocument(e *edit) bool {
+	mayLose, known := o.mayLose[e]
+	if !known {
+		mayLose = o.hasCauseToLoseItsDocument(e)
+		o.mayLose[e] = mayLose
+	}
+	return mayLose
+}
+
+func (o *outcomes) hasCauseToLoseItsDocument(e *edit) bool {
 	return slices.ContainsFunc(e.basis(), func(c *edit) bool {
 		if c.write != e.write && o.mayHaveBuiltOnALoser(e, c) {
 			return true

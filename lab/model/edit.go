@@ -15,9 +15,25 @@ func (s *writeSet) add(w *write)      { s.bits.SetBit(&s.bits, w.index, 1) }
 // addCommon adds the writes that are in both a and b.
 func (s *writeSet) addCommon(a, b *writeSet) { s.bits.Or(&s.bits, new(big.Int).And(&a.bits, &b.bits)) }
 
-func (s *writeSet) meets(o *writeSet) bool { return new(big.Int).And(&s.bits, &o.bits).Sign() != 0 }
+func (s *writeSet) meets(o *writeSet) bool {
+	a, b := s.bits.Bits(), o.bits.Bits()
+	for i := range min(len(a), len(b)) {
+		if a[i]&b[i] != 0 {
+			return true
+		}
+	}
+	return false
+}
 
-func (s *writeSet) within(o *writeSet) bool { return new(big.Int).AndNot(&s.bits, &o.bits).Sign() == 0 }
+func (s *writeSet) within(o *writeSet) bool {
+	a, b := s.bits.Bits(), o.bits.Bits() // neither ends with a zero
+	for i := range a {
+		if i == len(b) || a[i]&^b[i] != 0 {
+			return false
+		}
+	}
+	return true
+}
 
 // write is a [Write], with what follows from the history before it.
 type write struct {
@@ -61,6 +77,8 @@ type edit struct {
 
 	values []*value
 	named  []path // in its body
+	// atoms are those of its body, and entryAtoms those of the entry that it settles.
+	atoms, entryAtoms []atom
 	// changes are the paths that it writes or removes, and removals the latter alone.
 	// It may also write the paths in mayChange.
 	changes, removals, mayChange []path
@@ -218,6 +236,7 @@ func (e *edit) describe(found map[path]string) {
 		e.named = append(e.named, p)
 	}
 	slices.Sort(e.named)
+	e.atoms, e.entryAtoms = atomsOf(body), atomsOf(fields(e.Entry.Doc))
 	switch {
 	case e.ends() || e.deletes():
 		e.changes = []path{"/"}
@@ -313,7 +332,7 @@ func (e *edit) relateTo(other *edit, sources map[atom]int) {
 	if (e.ends() || foundItGone) && then.mayStand() && !then.mayWait && !then.quarantined && !endedAlready {
 		other.endedBy = append(other.endedBy, e)
 	}
-	listed := atomsOf(fields(e.Entry.Doc))
+	listed := e.entryAtoms
 	isListed := func(v *value) bool { return slices.Contains(listed, v.atom) }
 	if e.Entry.names(other) || slices.ContainsFunc(other.values, isListed) {
 		other.settledBy = append(other.settledBy, e)
@@ -349,7 +368,7 @@ func (e *edit) relateTo(other *edit, sources map[atom]int) {
 // that leaves a field as it was may still settle the conflicts in that field.
 func (e *edit) writesOver(v *value) bool {
 	if e.Op == Put && !e.ends() {
-		return !slices.Contains(atomsOf(fields(e.Doc)), v.atom) || overlapsAny(e.changes, v.path)
+		return !slices.Contains(e.atoms, v.atom) || overlapsAny(e.changes, v.path)
 	}
 	return overlapsAny(e.changes, v.path) || !v.increment && overlapsAny(e.mayChange, v.path)
 }

@@ -30,7 +30,8 @@ type outcomes struct {
 	keys      map[string]*key
 	byWrite   map[*write]outcome
 	byEdit    map[*edit]outcome
-	violation *Violation // the first that was found
+	mayLose   map[*edit]bool // see [outcomes.mayLoseItsDocument]
+	violation *Violation     // the first that was found
 }
 
 // key is the view's answer about one key, taken apart.
@@ -59,7 +60,7 @@ type listing struct {
 }
 
 func (h *History) read(v View) *outcomes {
-	o := &outcomes{View: v, history: h, held: new(writeSet), inCut: new(writeSet), keys: map[string]*key{}, byWrite: map[*write]outcome{}, byEdit: map[*edit]outcome{}}
+	o := &outcomes{View: v, history: h, held: new(writeSet), inCut: new(writeSet), keys: map[string]*key{}, byWrite: map[*write]outcome{}, byEdit: map[*edit]outcome{}, mayLose: map[*edit]bool{}}
 	for _, w := range slices.Backward(h.writes) {
 		if w.retracted || !v.Clock.Covers(w.ID) {
 			continue
