@@ -163,6 +163,9 @@ func (f *folder) merge(change crdt.Doc) error {
 	}
 	f.child.Digest = f.child.Digest.Add(folded.Digest)
 	f.noteSize(change.Key, folded.Entries)
+	for i := range folded.Entries { // a document that expires is unsettled, so every fold comes here for it
+		f.child.Expiring = f.child.Expiring || folded.Entries[i].Deadline() != 0
+	}
 	work := mergeCostBytes * (len(old.entries) + len(change.Entries))
 	bulky := crdt.Bulky(folded.Entries)
 	if bulky {

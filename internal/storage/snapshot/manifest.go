@@ -56,6 +56,8 @@ type Manifest struct {
 	Ranges  []Range
 	// Oversized is the keys, in order, of the documents that merges have taken past a limit.
 	Oversized []string
+	// Expiring says that some document has a deadline.
+	Expiring bool
 }
 
 // Range is the documents after the previous range's last key, up to its own.
@@ -127,8 +129,11 @@ func (m *Manifest) Encode() []byte {
 		}
 		b = append(b, r.Hash[:]...)
 	}
-	if len(m.Oversized) > 0 {
+	if len(m.Oversized) > 0 || m.Expiring {
 		b = appendTexts(b, m.Oversized)
+	}
+	if m.Expiring {
+		b = wire.AppendBool(b, true)
 	}
 	return b
 }
@@ -207,6 +212,7 @@ func readManifest(r *wire.Reader) *Manifest {
 	if r.Len() > 0 {
 		m.Oversized = readTexts[string](r, maxSize)
 	}
+	m.Expiring = r.Len() > 0 && r.Bool()
 	return m
 }
 

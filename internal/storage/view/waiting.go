@@ -26,6 +26,9 @@ func (v *View) Deadlines(ctx context.Context, visit func(key string, at int64)) 
 		}
 		visitAll(doc.Key, doc.Entries)
 	}
+	if !v.Snapshot.Manifest().Expiring {
+		return nil
+	}
 	c := v.Snapshot.Cursor() // a document that expires is unsettled
 	for more := c.NextUnsettled(""); more && ctx.Err() == nil; more = c.NextUnsettled(c.Key() + "\x00") {
 		visitAll(c.Key(), c.Entries())
