@@ -417,11 +417,33 @@ func TestWorkingSourceIsNotTradedForARun(t *testing.T) {
 	// The returned node is near, and ahead, but has nothing in its tail.
 	returned.clock = origin.Clock()
 	returned.Reset()
-	follower.peers[0].backOffUntil = s.Now().Add(time.Minute)
+	follower.byWriter[origin.writer].source.distance += 2 * sureMargin // so that the switch is not left to chance
 	returned.join(follower)
 	s.Run(2 * time.Second)
 	if got := follower.Stats(); got.Switches == 0 || got.RunsIn != 0 {
 		t.Errorf("%+v", got)
+	}
+}
+
+// In a storm every link is full at times, and late with some writer.
+func TestAPassingQueueIsNoReasonToLeaveASource(t *testing.T) {
+	s := newSwarm(t, 1, 3, simnet.LEO, sizes{})
+	origin, follower, other := s.nodes[0], s.nodes[1], s.nodes[2]
+	follower.join(origin)
+	other.join(origin)
+	other.join(follower)
+	s.load(s.nodes[:1], 50)
+	s.Run(10 * time.Second)
+	w := follower.byWriter[origin.writer]
+	source := w.source
+	source.peer.roundTrip += 10 * sureMargin
+	source.peer.backOffUntil = s.Now().Add(backOffTime)
+	for _, rival := range w.subscriptions {
+		rival.has = w.have + 1
+		follower.in.consider(rival, s.Now())
+	}
+	if w.source != source {
+		t.Errorf("it left %s for %s", source.peer.depot, w.source.peer.depot)
 	}
 }
 

@@ -29,11 +29,14 @@ func (p *peer) hop() time.Duration { return hopOverhead + p.bestTrip/2 }
 // path and not by the queues: a neighbour must not earn more time by being slow.
 func (p *peer) timeout() time.Duration { return baseTimeout + 2*p.bestTrip }
 
-// cost ranks the neighbours that could be a source: by how soon they have the
-// changes, and then by how busy they say they are and how full the link proves to be.
+// lastingCost is how soon a neighbour has the changes, and how busy it says that it is. Nothing
+// else is a reason to leave a working source, since a new one has to spell out every key again. See journal 118.
+func (s *subscription) lastingCost() time.Duration { return s.distance + s.peer.hop() + s.peer.price }
+
+// cost ranks the neighbours when a source is needed. It adds how full the link is at the moment.
 func (s *subscription) cost(now time.Time) time.Duration {
 	p := s.peer
-	cost := s.distance + p.hop() + p.price + max(0, p.roundTrip-p.bestTrip)/2
+	cost := s.lastingCost() + max(0, p.roundTrip-p.bestTrip)/2
 	if now.Before(p.backOffUntil) {
 		cost += backOffPrice
 	}
@@ -62,7 +65,7 @@ func (in *receiver) consider(s *subscription, now time.Time) {
 	if s.has-w.have > in.cfg.SmallGap || now.Sub(w.since) < w.source.peer.timeout() {
 		return // a switch is only for a stream that has settled
 	}
-	gain := w.source.cost(now) - s.cost(now)
+	gain := w.source.lastingCost() - s.lastingCost()
 	trip := s.peer.bestTrip
 	if gain > max(switchMargin, trip/2) && gain > time.Duration(in.host.Rand().Int64N(int64(max(sureMargin, 2*trip)))) {
 		in.stats.Switches++
