@@ -33,5 +33,5 @@ Each row is one run of 60 depots of the real size, as in [entry 116](116-where-t
 The first change saves bytes and costs nothing, though it gained no time here. The third is one more timer, and gained nothing.
 
 We had expected the first change to cure the lag, and it did not. The stalls came from an uplink that was overfull, and the second change cured that. But these links are a tenth of the real speed, and headers do not shrink with them.
-At full speed the same headers are about 2% of the uplink, and the 15% that bulk data leaves has room for them. The change also slowed two of the relay's tests past their bounds.
+At full speed we estimate the same headers at 2% of the uplink, and the 15% that bulk data leaves has room for them. The change also slowed two of the relay's tests past their bounds.
 So it is not in use. **On an uplink of about 1.5 Mbit/s, give `--uplink` a tenth less than the truth** if lag in a storm matters more than the return's time.
