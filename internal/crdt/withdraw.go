@@ -1,6 +1,7 @@
 package crdt
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -20,24 +21,33 @@ import (
 // A value that equals the one shown is no conflict, yet it becomes one if a write that has not
 // seen it replaces the other. So it stays, unless the next write could not name them all in any case.
 func (s *State) Withdraw(own func(clock.WriterID) bool, by Author) (entries []Entry, listed []Conflict) {
-	for lo := 0; lo < len(s.leaves); {
-		hi := lo + 1
-		for hi < len(s.leaves) && s.leaves[hi].path == s.leaves[lo].path {
-			hi++
-		}
-		for i := lo; i < hi && hi-lo > 1; i++ {
-			l := &s.leaves[i]
-			isPlainValue := l.from.Kind == Value && !l.from.Guarded && l.added.count == 0
-			if !l.beaten || !isPlainValue || !own(l.from.Writer) || !s.isHopeless(l.from, s.leaves[lo:hi]) {
-				continue
-			}
-			if s.isConflict(l) || hi-lo > maxRivalsNamed {
-				entries, listed = append(entries, s.withdrawal(l.from, by)), append(listed, s.conflict(l))
-			}
-		}
-		lo = hi
+	for l := range s.hopeless(own) {
+		entries, listed = append(entries, s.withdrawal(l.from, by)), append(listed, s.conflict(l))
 	}
 	return Squash(entries), listed
+}
+
+// hopeless yields the values that a depot may withdraw.
+func (s *State) hopeless(own func(clock.WriterID) bool) iter.Seq[*leaf] {
+	return func(yield func(*leaf) bool) {
+		for lo := 0; lo < len(s.leaves); {
+			hi := lo + 1
+			for hi < len(s.leaves) && s.leaves[hi].path == s.leaves[lo].path {
+				hi++
+			}
+			for i := lo; i < hi && hi-lo > 1; i++ {
+				l := &s.leaves[i]
+				isPlainValue := l.from.Kind == Value && !l.from.Guarded && l.added.count == 0
+				if !l.beaten || !isPlainValue || !own(l.from.Writer) || !s.isHopeless(l.from, s.leaves[lo:hi]) {
+					continue
+				}
+				if (s.isConflict(l) || hi-lo > maxRivalsNamed) && !yield(l) {
+					return
+				}
+			}
+			lo = hi
+		}
+	}
 }
 
 // MayWithdraw is false only if [State.Withdraw] would return nothing. It is far cheaper than
@@ -76,18 +86,28 @@ func (s *State) isHopeless(e *Entry, field []leaf) bool {
 
 // withdrawal removes a value, and goes on replacing what that value replaced.
 func (s *State) withdrawal(e *Entry, by Author) Entry {
-	lo, _ := s.slot(&Entry{Incarnation: e.Incarnation, Path: e.Path})
-	field := s.entries[lo:fieldEnd(s.entries, lo)]
 	self := e.Dot()
 	// Naming all of the writer's earlier changes makes every row of a long withdrawal alike.
 	if e.Writer == by.Writer && !s.guarded {
 		self.Seq = by.Seq - 1
 	}
-	context := []clock.Dot{self}
+	context := raise(s.stillReplaced(e), self)
+	return Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: Removal, Writer: by.Writer, Seq: by.Seq, Time: by.Time, CausalContext: context}
+}
+
+// stillReplaced is the part of a value's causal context that names something in its field.
+func (s *State) stillReplaced(e *Entry) (context []clock.Dot) {
+	field := s.fieldOf(e)
 	for _, m := range e.CausalContext {
 		if slices.ContainsFunc(field, func(t Entry) bool { return t.Writer == m.Writer && t.Seq <= m.Seq }) {
 			context = raise(context, m)
 		}
 	}
-	return Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: Removal, Writer: by.Writer, Seq: by.Seq, Time: by.Time, CausalContext: context}
+	return context
+}
+
+// fieldOf returns the entries of the field that one of them is in.
+func (s *State) fieldOf(e *Entry) []Entry {
+	lo, _ := s.slot(&Entry{Incarnation: e.Incarnation, Path: e.Path})
+	return s.entries[lo:fieldEnd(s.entries, lo)]
 }

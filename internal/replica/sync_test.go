@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 	"reflect"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -135,39 +134,38 @@ func TestOnlyANodeThatIsOfferedABacklogIsCatchingUp(t *testing.T) {
 	}
 }
 
-func TestASmallSwarmWithdrawsOnlyLongValuesBeforeTheyTravel(t *testing.T) {
+// A small swarm withdraws its short values later.
+func TestLongBeatenValuesStayHomeAndNothingTravelsInTheirPlace(t *testing.T) {
 	s := newSwarm(t, "a", "b", "c")
 	a, c := s[0], s[2]
 	patch := func(d *depot, key, value string) {
 		_, err := d.Front().Write(t.Context(), []api.Edit{{Op: api.Patch, Key: key, Doc: fmt.Appendf(nil, `{"f":%q}`, value)}}, "")
 		must(t, err)
 	}
-	values := map[string]string{"short": "c", "long": strings.Repeat("c", siftWorthBytes)}
-	for _, key := range []string{"short", "long"} {
-		patch(a, key, "first")
-	}
+	value := strings.Repeat("c", siftWorthBytes)
+	patch(a, "beaten", "first")
+	patch(a, "kept", "first")
+	patch(a, "short", "first")
 	awaitCurrent(s...)
 	c.writeBacklogAlone()
-	patch(c, "short", values["short"])
-	patch(c, "long", values["long"])
+	patch(c, "beaten", value)
+	patch(c, "kept", value)
+	patch(c, "short", "c")
 	a.world.Run(time.Minute)
-	for _, key := range []string{"short", "long"} {
-		patch(a, key, "last")
-	}
+	patch(a, "beaten", "last")
+	patch(a, "short", "last")
 	a.compactNow()
 
 	a.world.Heal()
 	a.await("it has the backlog", func() bool { return a.store.Seq(c.sync.self) > 10_000 })
-	for key, travels := range map[string]bool{"short": true, "long": false} {
-		if got := slices.ContainsFunc(a.entries(key), func(e crdt.Entry) bool { return e.Kind == crdt.Value }); got != travels {
-			t.Errorf("whether the %s value travelled: %v", key, got)
+	for key, rows := range map[string]int{"kept": 1, "short": 1, "beaten": 0} {
+		if got := a.entries(key); len(got) != rows {
+			t.Errorf("of the %s value, these travelled: %+v", key, got)
 		}
 	}
 	c.await("it has listed both", func() bool { return len(c.superseded) == 2 })
-	for _, listed := range c.superseded {
-		if listed.Value != strconv.Quote(values[listed.Key]) {
-			t.Errorf("it listed %q for %s", listed.Value, listed.Key)
-		}
+	if c.superseded[0].Value != strconv.Quote(value) || c.superseded[1].Value != `"c"` {
+		t.Errorf("it listed %+v", c.superseded)
 	}
 }
 

@@ -81,7 +81,7 @@ func (s *syncStore) Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, e
 	s.sifting.mu.Lock()
 	if leastBytes := s.sifting.leastBytes.Swap(0); leastBytes > 0 {
 		// If this fails the values travel, and are withdrawn later.
-		_ = s.WithdrawFromBacklog(ctx, int(leastBytes))
+		_ = s.Sift(ctx, int(leastBytes))
 	}
 	s.sifting.mu.Unlock()
 	return s.Store.Runs(ctx, after)

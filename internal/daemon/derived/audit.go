@@ -133,7 +133,7 @@ func newKeyWalk(ctx context.Context, v *view.View, prefix, from string) *keyWalk
 			changed, changedErr, changedLeft = pullChanged()
 		case foldedLeft:
 			w.key = strings.Clone(folded.Key())
-			if stamp, unsettled := folded.Stamp(); !unsettled {
+			if stamp, unsettled := folded.Stamp(); !unsettled && len(v.Overlay.SiftsInCut()) == 0 {
 				w.revision = swarm + stamp
 			}
 		}

@@ -124,6 +124,7 @@ func (o *Overlay) apply(spans []crdt.Span, rows []row) (err error) {
 	mem.mu.Lock()
 	mem.milestone(settled, before)
 	done := 0
+	var arrived []arrivedSift
 	for i, s := range spans {
 		held := next.seq(s.Writer)
 		if s.From > held {
@@ -137,6 +138,9 @@ func (o *Overlay) apply(spans []crdt.Span, rows []row) (err error) {
 			}
 			if r := &rows[done]; r.seq > held {
 				mem.add(r)
+				if sift := siftIn(r); sift != nil {
+					arrived = append(arrived, arrivedSift{sift, held})
+				}
 				added, bytes = added+1, bytes+len(r.key)+len(r.entry)
 			}
 			if done%rowsPerLock == rowsPerLock-1 {
@@ -168,5 +172,8 @@ func (o *Overlay) apply(spans []crdt.Span, rows []row) (err error) {
 	o.underway = slices.Delete(o.underway, i, i+1)
 	o.clock = o.clock.raise(reached)
 	o.limit = max(o.limit, limit)
+	for _, a := range arrived {
+		o.sifts = o.sifts.with(a.sift, a.held).within(o.clock)
+	}
 	return err
 }

@@ -91,37 +91,45 @@ func (c *catalog) readList() (list, error) {
 }
 
 // load opens the listed tables, as far as they are intact and follow the cut.
-func (c *catalog) load(cut clock.Vector) ([]layer, Recovered, error) {
+func (c *catalog) load(cut clock.Vector) ([]layer, sifts, Recovered, error) {
 	found, err := c.survey()
 	if err != nil {
-		return nil, Recovered{}, fmt.Errorf("open overlay %s: %w", c.dir, err)
+		return nil, sifts{}, Recovered{}, fmt.Errorf("open overlay %s: %w", c.dir, err)
 	}
 	c.saved, err = c.readList()
 	missing := errors.Is(err, fs.ErrNotExist)
 	if err != nil && !missing && !errors.Is(err, vfs.ErrDamaged) {
-		return nil, Recovered{}, fmt.Errorf("open overlay %s: %w", c.dir, err)
+		return nil, sifts{}, Recovered{}, fmt.Errorf("open overlay %s: %w", c.dir, err)
 	}
 	c.exists = !missing || len(found) > 0 // if it is lost, let it stay lost
 	c.last = slices.Max(slices.Concat(found, c.saved.tables, []uint64{0}))
 	recovered := Recovered{LogPos: c.saved.logPos, Damaged: err != nil && c.exists}
 
 	var layers []layer
+	var sifted sifts
 	reached := cut.Clone()
 	for i, number := range c.saved.tables {
 		t, err := openTable(c.fs, c.tableName(number), number)
+		var withIts sifts
+		if err == nil {
+			if withIts, err = sifted.withTable(t); err != nil {
+				t.release()
+			}
+		}
 		if errors.Is(err, vfs.ErrDamaged) {
 			break
 		} else if err != nil {
 			for _, l := range layers {
 				l.table.release()
 			}
-			return nil, Recovered{}, fmt.Errorf("open overlay %s: %w", c.dir, err)
+			return nil, sifts{}, Recovered{}, fmt.Errorf("open overlay %s: %w", c.dir, err)
 		}
 		if t.checksum != c.saved.checksums[i] || !t.extent.follows(reached) {
 			t.release()
 			break
 		}
 		t.extent.raise(reached)
+		sifted = withIts
 		layers = append(layers, layer{table: t, extent: t.extent})
 	}
 	if !reached.Includes(c.saved.clock) {
@@ -134,7 +142,7 @@ func (c *catalog) load(cut clock.Vector) ([]layer, Recovered, error) {
 	if !recovered.Damaged {
 		c.sweep()
 	}
-	return layers, recovered, nil
+	return layers, sifted, recovered, nil
 }
 
 // survey returns the numbers of the table files in the folder.

@@ -203,7 +203,7 @@ func FuzzTable(f *testing.F) {
 		table, err := openTable(fs, "t", 1)
 		must(t, err)
 		err = table.get(new(getter), "k", &window{})
-		for _, scanErr := range scan(t.Context(), []excerpt{{table: table}}, "") {
+		for _, scanErr := range scan(t.Context(), []excerpt{{table: table}}, nil, "") {
 			err = errors.Join(err, scanErr)
 		}
 		if (err != nil) != table.damaged.Load() {

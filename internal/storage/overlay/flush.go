@@ -142,6 +142,9 @@ func (o *Overlay) build(ctx context.Context, number uint64, x extent, inputs []l
 			rawBytes += l.table.rawBytes
 		}
 	}
+	o.mu.Lock()
+	sifts := o.sifts.among(x)
+	o.mu.Unlock()
 	fs, name := o.catalog.fs, o.catalog.tableName(number)
 	file, err := fs.Create(name)
 	if err == nil {
@@ -149,7 +152,7 @@ func (o *Overlay) build(ctx context.Context, number uint64, x extent, inputs []l
 			file: file, blockBytes: max(o.opts.BlockBytes, int(rawBytes/maxBlocks)),
 			sampler: sampler{grain: o.opts.PieceBytes / samplesPerPiece},
 		}
-		err = w.fill(number, x, pruned(ctx, excerpts))
+		err = w.fill(number, x, pruned(ctx, excerpts, sifts))
 	}
 	if err == nil {
 		err = fs.SyncDir(o.catalog.dir)

@@ -113,7 +113,8 @@ type Overlay struct {
 	clock    frontier // Invariant: its cut is the version's
 	rank     rank
 	pins     int
-	dead     *deadRanges // replaced whenever rank.swaps rises
+	dead     *deadRanges // replaced by a swap or a repair
+	sifts    sifts
 }
 
 // View returns the present state, in constant time. The caller must close it.
@@ -123,7 +124,7 @@ func (o *Overlay) View() *View {
 	o.version.refs.Add(1)
 	return &View{
 		overlay: o, version: o.version, active: o.active, limit: o.limit, settled: o.settled(),
-		clock: o.clock, rank: o.rank, dead: o.dead,
+		clock: o.clock, rank: o.rank, dead: o.dead, sifts: o.sifts,
 	}
 }
 
@@ -146,6 +147,7 @@ func (o *Overlay) PrepareAdvance(cut clock.Vector) (advance func()) {
 			after = o.clock.advance(cut)
 		}
 		o.clock, o.dead = after, dead
+		o.sifts = o.sifts.within(o.clock)
 		o.rank.swaps++
 		o.active.cut.Store(&after.cut)
 		o.install(o.version.layers)
@@ -291,11 +293,11 @@ type Recovered struct {
 // the changes between the two may have been deleted.
 func Open(fs vfs.FS, dir string, cut clock.Vector, opts Options) (*Overlay, Recovered, error) {
 	o := &Overlay{opts: opts.withDefaults(), catalog: catalog{fs: fs, dir: dir}}
-	layers, recovered, err := o.catalog.load(cut)
+	layers, sifts, recovered, err := o.catalog.load(cut)
 	if err != nil {
 		return nil, Recovered{}, err
 	}
-	o.version = newVersion(cut.Clone(), layers, nil)
+	o.version, o.sifts = newVersion(cut.Clone(), layers, nil), sifts
 	o.restart()
 	for _, l := range layers {
 		l.table.release()
@@ -308,5 +310,6 @@ func (o *Overlay) restart() {
 	o.rank.swaps++
 	o.dead = new(deadRanges)
 	o.clock = frontier{}.advance(o.version.cut).raise(reach(o.version.layers).Dots())
+	o.sifts = o.sifts.within(o.clock)
 	o.active, o.limit = newMemtable(o.clock, o.opts.ChainRows), 0
 }

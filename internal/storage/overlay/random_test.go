@@ -181,7 +181,7 @@ func (r *rig) expectClean() {
 		r.t.Fatalf("%d layers, but the disk has %v", len(v.layers), files)
 	}
 	for _, l := range v.layers {
-		for key, entries := range collect(r.t, scan(r.t.Context(), []excerpt{{table: l.table}}, "")) {
+		for key, entries := range collect(r.t, scan(r.t.Context(), []excerpt{{table: l.table}}, nil, "")) {
 			if slices.ContainsFunc(entries, func(e crdt.Entry) bool { return r.cut.Covers(e.Dot()) }) {
 				r.t.Fatalf("%s still has %q: %v, though the cut is %v", l.table.name, key, entries, r.cut)
 			}

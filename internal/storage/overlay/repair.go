@@ -26,7 +26,7 @@ func (o *Overlay) Verify(ctx context.Context) error {
 		if _, err := l.table.readIndex(); err != nil {
 			return err
 		}
-		for _, err := range scan(ctx, []excerpt{{table: l.table}}, "") {
+		for _, err := range scan(ctx, []excerpt{{table: l.table}}, nil, "") {
 			if err != nil {
 				return err
 			}

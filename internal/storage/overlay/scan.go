@@ -52,9 +52,9 @@ const workPerCheck = 4096
 // scan joins the excerpts into documents, in key order, leaving out those that
 // have no entries. Each document's slice is valid until the loop goes on or ends; the
 // strings and causal contexts in it are for keeps. An error is the last thing that it yields.
-func scan(ctx context.Context, excerpts []excerpt, from string) iter.Seq2[crdt.Doc, error] {
+func scan(ctx context.Context, excerpts []excerpt, sifts crdt.Sifts, from string) iter.Seq2[crdt.Doc, error] {
 	return func(yield func(crdt.Doc, error) bool) {
-		for doc, err := range scanKeys(ctx, excerpts, keyRange{from: from}) {
+		for doc, err := range scanKeys(ctx, excerpts, sifts, keyRange{from: from}) {
 			if (err != nil || len(doc.Entries) > 0) && !yield(doc, err) {
 				return
 			}
@@ -63,7 +63,7 @@ func scan(ctx context.Context, excerpts []excerpt, from string) iter.Seq2[crdt.D
 }
 
 // scanKeys is a scan that leaves out no key of the excerpts.
-func scanKeys(ctx context.Context, excerpts []excerpt, keys keyRange) iter.Seq2[crdt.Doc, error] {
+func scanKeys(ctx context.Context, excerpts []excerpt, sifts crdt.Sifts, keys keyRange) iter.Seq2[crdt.Doc, error] {
 	return func(yield func(crdt.Doc, error) bool) {
 		room := scanRooms.Get().(*scanRoom)
 		s := scanner{ctx: ctx, work: workPerCheck, joined: &room.joined}
@@ -83,6 +83,7 @@ func scanKeys(ctx context.Context, excerpts []excerpt, keys keyRange) iter.Seq2[
 			if err != nil {
 				yield(crdt.Doc{}, err)
 			}
+			doc.Entries = sifts.Filter(doc.Key, doc.Entries)
 			if !ok || !yield(doc, nil) {
 				return
 			}
@@ -100,9 +101,9 @@ var scanRooms = sync.Pool{New: func() any { return new(scanRoom) }}
 
 // pruned is a scan for excerpts that will be read only up to their end, and can
 // therefore do without what their writers deleted. See [crdt.Prune].
-func pruned(ctx context.Context, excerpts []excerpt) iter.Seq2[crdt.Doc, error] {
+func pruned(ctx context.Context, excerpts []excerpt, sifts crdt.Sifts) iter.Seq2[crdt.Doc, error] {
 	return func(yield func(crdt.Doc, error) bool) {
-		for doc, err := range scan(ctx, excerpts, "") {
+		for doc, err := range scan(ctx, excerpts, sifts, "") {
 			if doc.Entries = crdt.Prune(doc.Entries); !yield(doc, err) {
 				return
 			}

@@ -10,10 +10,11 @@ import (
 
 // Moment names a view. It keeps its clock alive, but none of its changes.
 type Moment struct {
-	rank    rank
-	version uint64
-	settled position
-	clock   frontier
+	rank      rank
+	lateSifts uint64
+	version   uint64
+	settled   position
+	clock     frontier
 }
 
 // rank puts views in order.
@@ -26,7 +27,9 @@ type rank struct {
 func (m Moment) Bytes() int { return len(m.clock.pages) * int(unsafe.Sizeof(*m.clock.pages[0])) }
 
 // Moment is for [View.Since].
-func (v *View) Moment() Moment { return Moment{v.rank, v.version.serial, v.settled, v.clock} }
+func (v *View) Moment() Moment {
+	return Moment{v.rank, v.sifts.lateCount, v.version.serial, v.settled, v.clock}
+}
 
 // Follows reports whether this view has all that the one at m had. It does not
 // if it is older, or if a swap or a repair has come between.
@@ -34,11 +37,14 @@ func (v *View) Follows(m Moment) bool {
 	return v.version.err == nil && v.rank.swaps == m.rank.swaps && v.rank.applies >= m.rank.applies
 }
 
+// Extends is [View.Follows], and also requires that no sift has since taken entries away.
+func (v *View) Extends(m Moment) bool { return v.Follows(m) && v.sifts.lateCount == m.lateSifts }
+
 // Since returns what must be joined to a key's entries in a view that this one
-// [View.Follows] to give those in this one. It reads only the layers that are new.
+// [View.Extends] to give those in this one. It reads only the layers that are new.
 func (v *View) Since(m Moment, key string) ([]crdt.Entry, error) {
 	if v.version.serial == m.version {
-		return get(key, slices.Values([]excerpt{{mem: v.active, window: v.bound(window{cut: v.clock.cut, floor: m.settled})}}))
+		return v.get(key, slices.Values([]excerpt{{mem: v.active, window: v.bound(window{cut: v.clock.cut, floor: m.settled})}}))
 	}
 	wanted := v.clock.since(m.clock)
 	excerpts, err := v.exactly(wanted) // never inexact: the intervals end with the clock
@@ -50,7 +56,7 @@ func (v *View) Since(m Moment, key string) ([]crdt.Entry, error) {
 			s.window.floor = s.mem.floor(wanted)
 		}
 	}
-	return get(key, slices.Values(excerpts))
+	return v.get(key, slices.Values(excerpts))
 }
 
 // IsAt reports whether nothing has been applied since m, which this view [View.Follows].

@@ -28,6 +28,7 @@ type View struct {
 	rank    rank
 	dead    *deadRanges
 	closed  atomic.Bool
+	sifts   sifts
 }
 
 // Close releases the view. Calling it again does nothing.
@@ -61,10 +62,10 @@ func (v *View) Get(key string) ([]crdt.Entry, error) {
 	if v.version.err != nil {
 		return nil, v.version.err
 	}
-	return get(key, v.excerpts)
+	return v.get(key, v.excerpts)
 }
 
-func get(key string, excerpts iter.Seq[excerpt]) ([]crdt.Entry, error) {
+func (v *View) get(key string, excerpts iter.Seq[excerpt]) ([]crdt.Entry, error) {
 	g := getters.Get().(*getter)
 	g.layers = g.layers[:0]
 	g.joined.reset()
@@ -77,7 +78,7 @@ func get(key string, excerpts iter.Seq[excerpt]) ([]crdt.Entry, error) {
 		}
 		g.joined.add(g.layers[start:])
 	}
-	joined := g.joined.join()
+	joined := v.sifts.late.Filter(key, g.joined.join())
 	if crdt.Bulky(joined) {
 		return joined, nil
 	}
@@ -110,7 +111,7 @@ func (v *View) Docs(ctx context.Context, from string) iter.Seq2[crdt.Doc, error]
 	if err := v.version.err; err != nil {
 		return func(yield func(crdt.Doc, error) bool) { yield(crdt.Doc{}, err) }
 	}
-	return scan(ctx, slices.Collect(v.excerpts), from)
+	return scan(ctx, slices.Collect(v.excerpts), v.sifts.late, from)
 }
 
 // Keys is like Docs, but stops before end, unless that is empty. It also yields the keys whose
@@ -120,7 +121,7 @@ func (v *View) Keys(ctx context.Context, from, end string) iter.Seq2[crdt.Doc, e
 	if v.version.err != nil {
 		return v.Docs(ctx, from)
 	}
-	return scanKeys(ctx, slices.Collect(v.excerpts), keyRange{from, end})
+	return scanKeys(ctx, slices.Collect(v.excerpts), v.sifts.late, keyRange{from, end})
 }
 
 // Upto is like Docs, but with exactly the changes that lie beyond the view's
@@ -146,7 +147,7 @@ func (v *View) UptoFrom(ctx context.Context, cut clock.Vector, from string) (ite
 	if err != nil {
 		return nil, err
 	}
-	return scan(ctx, excerpts, from), nil
+	return scan(ctx, excerpts, v.sifts.among(wanted), from), nil
 }
 
 // layers returns them all, oldest first, with the active memtable.
@@ -183,7 +184,7 @@ func (v *View) exactly(wanted extent) ([]excerpt, error) {
 // Runs returns, in one scan, a span for each writer in after that brings it
 // from there (or from the cut, if that is later) to the view's clock. One that
 // would pass [Options.PieceBytes] ends sooner, with a layer, and the caller asks
-// again from there; that reads none of the earlier layers.
+// again from there; that reads none of the earlier layers. But none ends short of a sift of its changes.
 //
 // The spans come in the order asked. Writers with nothing new are left out. So are
 // the last few, whenever the runs pass [Options.RunBytes]; but never the first.
@@ -196,6 +197,7 @@ func (v *View) Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error)
 		}
 	}
 	wanted = firstPieces(v.layers(), wanted, v.overlay.opts.PieceBytes)
+	reachSifts(wanted, v.layers(), v.sifts.late)
 	excerpts, err := v.exactly(wanted) // never inexact: the intervals end with layers
 	if err != nil || len(wanted) == 0 {
 		return nil, err
@@ -206,7 +208,7 @@ func (v *View) Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error)
 		rows[w] = new([]byte)
 	}
 	total := 0
-	for doc, err := range pruned(ctx, excerpts) {
+	for doc, err := range pruned(ctx, excerpts, v.sifts.among(wanted)) {
 		if err != nil {
 			return nil, err
 		}

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
@@ -14,12 +16,18 @@ func (s *Store) announce(spans []crdt.Span) {
 	s.cfg.Applied(spans)
 }
 
+var errLateSift = errors.New("a sift has withdrawn values that this node held")
+
 // Rejudge brings the verdicts up to date, so that no reader has to, and reports the keys on
 // which any changed. The owner must call it after a swap.
 func (s *Store) Rejudge() {
 	// Callers take turns, so that none returns while another has yet to report its keys.
 	s.rejudgeMu.Lock()
 	defer s.rejudgeMu.Unlock()
+	if late := s.overlay.LateSifts(); late != s.lateSifts && s.cfg.Rejudged != nil {
+		s.lateSifts = late
+		s.cfg.Rejudged(nil, errLateSift)
+	}
 	if s.judge.Idle() {
 		return
 	}

@@ -110,6 +110,10 @@ func (st *stage) add(w *write) error {
 	if w.withdraws != nil {
 		return st.withdraw(w)
 	}
+	if w.sift != nil {
+		st.addSift(w.sift)
+		return nil
+	}
 	if err := st.addSpan(w); err != nil {
 		return err
 	}

@@ -84,6 +84,7 @@ type Store struct {
 	judge     view.Judge
 
 	rejudgeMu sync.Mutex // see [Store.Rejudge]
+	lateSifts uint64     // as many as it has reported
 
 	// checkpointMu guards the files that outlive the log.
 	checkpointMu sync.Mutex

@@ -23,7 +23,7 @@ func (s *Store) Fold(ctx context.Context, parent epoch.ID, plan epoch.Plan) (epo
 	if v.Epoch() != parent {
 		return epoch.ID{}, context.Canceled
 	}
-	changes, err := v.Overlay.Upto(ctx, plan.Cut)
+	changes, err := v.Upto(ctx, plan.Cut)
 	if err != nil {
 		return epoch.ID{}, err
 	}

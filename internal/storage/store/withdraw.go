@@ -38,6 +38,10 @@ const (
 	keysPerWithdrawal = 128
 	// keysPerListing share one durable write to the list.
 	keysPerListing = 16 * keysPerWithdrawal
+	// valuesPerListing do likewise in a sift.
+	valuesPerListing = 8192
+	// maxSiftedBytes bounds the rows that a sift may leave, since they must travel as one run.
+	maxSiftedBytes = 128 << 20
 )
 
 // WithdrawBeaten withdraws all of this depot's beaten values.
@@ -45,11 +49,62 @@ func (s *Store) WithdrawBeaten(ctx context.Context) error {
 	return s.withdrawFound(ctx, func(v *view.View) iter.Seq2[view.Beaten, error] { return v.AllBeaten(ctx, s.cfg.Name) })
 }
 
-// WithdrawFromBacklog withdraws from just the documents that [view.View.BeatenInBacklog] finds.
-func (s *Store) WithdrawFromBacklog(ctx context.Context, leastBytes int) error {
-	return s.withdrawFound(ctx, func(v *view.View) iter.Seq2[view.Beaten, error] {
-		return v.BeatenInBacklog(ctx, s.cfg.Name, leastBytes)
+// Sift withdraws the beaten values of the present writer's backlog with a single change: see
+// [crdt.Sift]. It leaves alone those under leastBytes, those that need a Removal, and all of them if the
+// rest is too large for one run. [Store.WithdrawBeaten] then takes them.
+func (s *Store) Sift(ctx context.Context, leastBytes int) error {
+	if s.cfg.Superseded == nil {
+		return nil
+	}
+	v, err := s.View()
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	writer, began := s.Writer(), s.cfg.Now()
+	var list []Superseded
+	sifter, err := v.Sift(ctx, writer, leastBytes, func(key string, values []crdt.Conflict) (err error) {
+		if list = appendSuperseded(list, v, key, values); len(list) >= valuesPerListing {
+			list, err = list[:0], s.cfg.Superseded(list)
+		}
+		return err
 	})
+	if err == nil && len(list) > 0 {
+		err = s.cfg.Superseded(list)
+	}
+	if err != nil || sifter.Withdrawn == 0 {
+		return err
+	}
+	details := sifter.Finish()
+	takesEffect := details != "" && sifter.LeftBytes <= maxSiftedBytes
+	s.cfg.Log.Info("sifted the backlog", "beaten", sifter.Withdrawn, "others", sifter.Left, "withdrawn", takesEffect, "took", s.cfg.Now().Sub(began))
+	if takesEffect {
+		_, err = s.submit(&write{sift: &sift{writer, details}})
+	}
+	return err
+}
+
+// sift is a [crdt.Sift] that has yet to be given its change number.
+type sift struct {
+	writer  clock.WriterID
+	details string
+}
+
+func (st *stage) addSift(s *sift) {
+	by := st.author()
+	by.Seq++
+	if by.Writer == s.writer { // else a repair has taken a new one meanwhile
+		doc := crdt.SiftChange(s.details, by)
+		st.addRows(by, crdt.AppendRow(nil, doc.Key, &doc.Entries[0]))
+	}
+}
+
+func appendSuperseded(list []Superseded, v *view.View, key string, values []crdt.Conflict) []Superseded {
+	for _, c := range values {
+		by, _ := v.NodeOf(c.Winner) // the value is listed all the same
+		list = append(list, Superseded{Key: key, Path: c.Path, Value: c.Value, Change: c.Dot, Time: c.Time, By: by})
+	}
+	return list
 }
 
 func (s *Store) withdrawFound(ctx context.Context, find func(*view.View) iter.Seq2[view.Beaten, error]) error {
@@ -80,10 +135,7 @@ func (s *Store) withdrawFound(ctx context.Context, find func(*view.View) iter.Se
 func (s *Store) withdraw(ctx context.Context, v *view.View, docs []view.Beaten) (err error) {
 	var list []Superseded
 	for _, doc := range docs {
-		for _, c := range doc.Values {
-			by, _ := v.NodeOf(c.Winner) // the value is listed all the same
-			list = append(list, Superseded{Key: doc.Key, Path: c.Path, Value: c.Value, Change: c.Dot, Time: c.Time, By: by})
-		}
+		list = appendSuperseded(list, v, doc.Key, doc.Values)
 	}
 	if len(list) > 0 {
 		err = s.cfg.Superseded(list)
@@ -102,7 +154,7 @@ func (s *Store) withdraw(ctx context.Context, v *view.View, docs []view.Beaten) 
 // entriesSince is [stage.entries] for a document that was read earlier. Clients' writes are
 // waiting, and what has come since is far quicker to find than the document.
 func (st *stage) entriesSince(at overlay.Moment, doc *view.Beaten) ([]crdt.Entry, error) {
-	if !st.view.Overlay.Follows(at) {
+	if !st.view.Overlay.Extends(at) {
 		return st.entries(doc.Key)
 	}
 	news, err := st.view.Overlay.Since(at, doc.Key)

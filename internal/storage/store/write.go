@@ -37,6 +37,7 @@ type write struct {
 	closes  bool // see [Store.CloseTotals]
 	// withdraws is set if it withdraws beaten values, and does nothing else.
 	withdraws *withdrawal
+	sift      *sift // likewise
 
 	queuedAt time.Time
 	turn     chan bool // true to lead a group; false once another leader has answered

@@ -30,7 +30,7 @@ func (v *View) WritersOf(node string) func(clock.WriterID) bool {
 // Beaten is a document on which a node has values to withdraw: see [crdt.State.Withdraw].
 type Beaten struct {
 	Key string
-	// Entries is all that the view holds. Only the fields with such a value have their far values loaded.
+	// Entries is all that the view holds. Only the fields with rivals have their far values loaded.
 	Entries []crdt.Entry
 	// Values must be listed before they are withdrawn.
 	Values []crdt.Conflict
@@ -38,28 +38,18 @@ type Beaten struct {
 
 // AllBeaten looks at the node's changes beyond the cut, and at the snapshot's conflicts.
 func (v *View) AllBeaten(ctx context.Context, node string) iter.Seq2[Beaten, error] {
-	return v.beatenWithin(ctx, node, alsoUnsettled, 0)
-}
-
-// BeatenInBacklog looks only at the documents in which the node has written a value of at
-// least so many bytes beyond the cut.
-func (v *View) BeatenInBacklog(ctx context.Context, node string, leastBytes int) iter.Seq2[Beaten, error] {
-	return v.beatenWithin(ctx, node, onlyChanged, leastBytes)
-}
-
-func (v *View) beatenWithin(ctx context.Context, node string, next reach, leastBytes int) iter.Seq2[Beaten, error] {
 	own := v.WritersOf(node)
-	isOwnValue := func(e crdt.Entry) bool { return e.Kind == crdt.Value && len(e.Value) >= leastBytes && own(e.Writer) }
+	isOwnValue := func(e crdt.Entry) bool { return e.Kind == crdt.Value && own(e.Writer) }
 	return v.beatenIn(own, func(yield func(crdt.Doc, error) bool) {
 		// Reading the snapshot is most of the cost, and other depots' changes are most of the overlay.
 		unsettled := v.Snapshot.Cursor()
-		more := next(unsettled, "")
-		for doc, err := range v.widen(v.Overlay.Docs(ctx, ""), "", next) {
+		more := unsettled.NextUnsettled("")
+		for doc, err := range v.widen(v.Overlay.Docs(ctx, ""), "", alsoUnsettled) {
 			if err == nil && doc.Key >= crdt.SystemPrefix {
 				return
 			}
 			if more && unsettled.Key() < doc.Key {
-				more = next(unsettled, doc.Key)
+				more = unsettled.NextUnsettled(doc.Key)
 			}
 			err = cmp.Or(err, unsettled.Err())
 			wanted := more && unsettled.Key() == doc.Key || slices.ContainsFunc(doc.Entries, isOwnValue)
@@ -90,38 +80,71 @@ type beatenSearch struct {
 	own    func(clock.WriterID) bool
 	cursor *snapshot.Cursor
 	state  crdt.State
-	joined []crdt.Entry
+
+	folded, joined []crdt.Entry
+}
+
+// join leaves all of a document's entries in s.joined, and its part of the snapshot in s.folded.
+// It reports whether the node may have something to withdraw, and then resolves s.state.
+func (s *beatenSearch) join(changes crdt.Doc) (mayWithdraw bool, err error) {
+	s.folded = s.folded[:0]
+	if s.cursor.Seek(changes.Key) && s.cursor.Key() == changes.Key {
+		s.folded = s.cursor.EntriesInto(s.folded)
+	}
+	s.joined = crdt.Join(s.joined[:0], s.folded, s.view.Overlay.SiftsInCut().Remove(changes.Key, s.folded, changes.Entries))
+	if s.cursor.Err() != nil || !crdt.MayWithdraw(s.joined, s.own) {
+		return false, s.cursor.Err()
+	}
+	for i := range s.joined {
+		e := &s.joined[i]
+		hasRival := i > 0 && s.joined[i-1].Path == e.Path || i+1 < len(s.joined) && s.joined[i+1].Path == e.Path
+		if e.ValuePointer == 0 || !hasRival {
+			continue
+		}
+		if e.Value, err = s.cursor.Load(e.ValuePointer); err != nil {
+			return false, err
+		}
+		e.ValuePointer = 0
+	}
+	s.state.Resolve(s.joined, s.view)
+	return true, nil
 }
 
 // examine returns no entries if there is nothing to withdraw.
 func (s *beatenSearch) examine(changes crdt.Doc) (Beaten, error) {
-	var folded []crdt.Entry
-	if s.cursor.Seek(changes.Key) && s.cursor.Key() == changes.Key {
-		folded = s.cursor.Entries()
+	if mayWithdraw, err := s.join(changes); !mayWithdraw {
+		return Beaten{}, err
 	}
-	s.joined = crdt.Join(s.joined[:0], folded, changes.Entries)
-	if s.cursor.Err() != nil || !crdt.MayWithdraw(s.joined, s.own) {
-		return Beaten{}, s.cursor.Err()
-	}
-	withdrawals, values := s.state.Resolve(s.joined, s.view).Withdraw(s.own, crdt.Author{})
+	withdrawals, values := s.state.Withdraw(s.own, crdt.Author{})
 	if len(withdrawals) == 0 {
 		return Beaten{}, nil
 	}
-	loaded := false
-	for i := range s.joined {
-		e := &s.joined[i]
-		if e.ValuePointer == 0 || !slices.ContainsFunc(withdrawals, func(w crdt.Entry) bool { return w.Path == e.Path }) {
-			continue
-		}
-		value, err := s.cursor.Load(e.ValuePointer)
-		if err != nil {
-			return Beaten{}, err
-		}
-		e.Value, e.ValuePointer = value, 0
-		loaded = true
-	}
-	if loaded {
-		_, values = s.state.Resolve(s.joined, s.view).Withdraw(s.own, crdt.Author{})
-	}
 	return Beaten{Key: strings.Clone(changes.Key), Entries: slices.Clone(s.joined), Values: values}, nil
+}
+
+// Sift makes a sift of all that a writer has changed beyond the cut. It gives list the
+// values that must be listed before the sift is written. Their slice is valid only during the call.
+func (v *View) Sift(ctx context.Context, w clock.WriterID, leastBytes int, list func(key string, values []crdt.Conflict) error) (*crdt.Sifter, error) {
+	sifter := crdt.NewSifter(v.Snapshot.Manifest().Cut[w], clock.Dot{Writer: w, Seq: v.Overlay.Seq(w)}, leastBytes)
+	search := beatenSearch{view: v, own: func(other clock.WriterID) bool { return other == w }, cursor: v.Snapshot.Cursor()}
+	var values []crdt.Conflict
+	for doc, err := range v.Overlay.Docs(ctx, "") {
+		if err != nil || doc.Key >= crdt.SystemPrefix {
+			return sifter, err
+		}
+		mayWithdraw := false
+		if slices.ContainsFunc(doc.Entries, func(e crdt.Entry) bool { return sifter.MayWithdraw(&e) }) {
+			mayWithdraw, err = search.join(doc)
+		}
+		if mayWithdraw {
+			values = sifter.Sift(values[:0], doc.Key, &search.state, search.folded, doc.Entries)
+			err = list(doc.Key, values)
+		} else {
+			sifter.Keep(doc.Key, doc.Entries)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return sifter, nil
 }

@@ -137,7 +137,7 @@ func (r *Recent) Entries(v *View, key string) ([]crdt.Entry, error) {
 
 // read remembers the document if it has at least so many entries.
 func (r *Recent) read(v *View, key string, worthEntries int) (*recentDoc, error) {
-	if known := r.find(key); known != nil && v.Overlay.Follows(known.at) {
+	if known := r.find(key); known != nil && v.Overlay.Extends(known.at) {
 		news, err := v.Overlay.Since(known.at, key)
 		if err != nil {
 			return nil, err

@@ -103,6 +103,7 @@ func (v *View) record(key string) (r record, err error) {
 	r.key = key
 	if r.folded, err = v.Snapshot.Get(key); err == nil {
 		r.changes, err = v.Overlay.Get(key)
+		r.changes = v.Overlay.SiftsInCut().Remove(key, r.folded, r.changes)
 	}
 	return r, err
 }

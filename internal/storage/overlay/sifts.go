@@ -1,0 +1,117 @@
+package overlay
+
+import (
+	"context"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// A [crdt.Sift] is stored like any other row, but it withdraws values of other keys. So the
+// overlay also keeps those beyond the cut in memory, and every read leaves out what they withdraw.
+// A read of some of the changes obeys only the sifts among them. That goes for a flush or a
+// merge too, so a value leaves the disk only once it is in one table with its sift.
+
+// arrivedSift is a sift, and how much of its writer was held when it came.
+type arrivedSift struct {
+	sift *crdt.Sift
+	held clock.Seq
+}
+
+// siftIn returns the sift that a row holds, or nil.
+func siftIn(r *row) *crdt.Sift {
+	if !strings.HasPrefix(r.key, crdt.SiftPrefix) {
+		return nil
+	}
+	var e crdt.Entry
+	crdt.ReadEntry(wire.NewReader(r.entry), &e)
+	return crdt.ReadSift(&e)
+}
+
+// sifts is those beyond the cut. Its maps are never changed.
+type sifts struct {
+	all crdt.Sifts
+	// late has those that came after some of their changes. The others came in a run or a
+	// table that had obeyed them, and have nothing to withdraw from the overlay.
+	late crdt.Sifts
+	// inCut has those that reach back into the cut.
+	inCut crdt.Sifts
+	// lateCount counts all that have been late.
+	lateCount uint64
+}
+
+// with adds a sift that came when the overlay held its writer's changes up to some point.
+func (s sifts) with(sift *crdt.Sift, held clock.Seq) sifts {
+	s.all = s.all.With(sift)
+	if sift.From < held {
+		s.late = s.late.With(sift)
+		s.lateCount++
+	}
+	return s
+}
+
+// within drops those that a clock's cut covers, or that the clock no longer does.
+func (s sifts) within(f frontier) sifts {
+	held := func(sift *crdt.Sift) bool { return !f.cut.Covers(sift.Dot) && sift.Seq <= f.seq(sift.Writer) }
+	s.all, s.late = s.all.Where(held), s.late.Where(held)
+	s.inCut = s.all.Where(func(sift *crdt.Sift) bool { return sift.From < f.cut[sift.Writer] })
+	return s
+}
+
+// among returns what a read of just some changes must obey.
+func (s sifts) among(x extent) crdt.Sifts {
+	return s.late.Where(func(sift *crdt.Sift) bool { return x.contains(sift.Dot) })
+}
+
+// withTable adds the sifts of a table.
+func (s sifts) withTable(t *table) (sifts, error) {
+	const end = crdt.SystemPrefix + "sift0" // the first key past the prefix
+	for doc, err := range scanKeys(context.Background(), []excerpt{{table: t}}, nil, keyRange{crdt.SiftPrefix, end}) {
+		if err != nil {
+			return s, err
+		}
+		for i := range doc.Entries {
+			if sift := crdt.ReadSift(&doc.Entries[i]); sift != nil {
+				s = s.with(sift, t.extent[sift.Writer].from)
+			}
+		}
+	}
+	return s, nil
+}
+
+// SiftsInCut returns the sifts that reach back into the cut, and so may withdraw values from any
+// document of the snapshot. The overlay cannot take those out: see [crdt.Sifts.Remove].
+// There are none unless a backlog was shared before it was sifted, and an epoch took part of it.
+func (v *View) SiftsInCut() crdt.Sifts { return v.sifts.inCut }
+
+// LateSifts counts the sifts that have come after some of their changes. Each may have
+// changed any key that those had written.
+func (o *Overlay) LateSifts() uint64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.sifts.lateCount
+}
+
+// reachSifts lengthens each piece that would end between a sift and changes that it is about,
+// so that the withdrawn values stay home. A writer sifts only if what is left fits in a run.
+func reachSifts(pieces extent, layers []layer, all crdt.Sifts) {
+	for w, piece := range pieces {
+		for _, s := range all[w] {
+			if s.From < piece.to && piece.to < s.Seq {
+				piece.to = endOfLayerWith(layers, s.Dot)
+				pieces[w] = piece
+			}
+		}
+	}
+}
+
+func endOfLayerWith(layers []layer, d clock.Dot) (end clock.Seq) {
+	for _, l := range layers {
+		if l.extent.contains(d) {
+			end = l.extent[d.Writer].to
+		}
+	}
+	return end
+}

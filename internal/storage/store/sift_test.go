@@ -1,0 +1,295 @@
+package store_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+var siftHistories = flag.Uint64("sift-histories", 150, "how many random histories with sifts to play")
+
+// A sift must mean just what a Removal of each value would. So every depot here has a twin,
+// which is given the same changes one by one, with those Removals in place of each sift.
+// The two must answer alike at every step, and fold the same snapshots.
+func TestASiftMeansWhatRemovalsWould(t *testing.T) {
+	var met siftCases
+	for seed := range *siftHistories {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playSifts(t, seed, &met) })
+	}
+	if met.sifts == 0 || met.shared == 0 || met.inCut == 0 || met.foldedFromCut == 0 {
+		t.Errorf("some case was never met: %+v", met)
+	}
+	t.Logf("%+v", met)
+}
+
+type siftCases struct{ sifts, shared, inCut, foldedFromCut int }
+
+type siftSwarm struct {
+	t      *testing.T
+	rng    *rand.Rand
+	met    *siftCases
+	depots []*twinned
+	// made and forTwins are each writer's changes, as they were made and with no sifts.
+	made, forTwins map[clock.WriterID][]crdt.Span
+	newest         *depot // a twin that is on the newest epoch
+	values         int
+}
+
+type twinned struct {
+	*depot
+	twin   *depot
+	listed []store.Superseded
+}
+
+var siftKeys = []string{"a", "b", "c"}
+
+func playSifts(t *testing.T, seed uint64, met *siftCases) {
+	s := &siftSwarm{t: t, rng: rand.New(rand.NewPCG(seed, 0)), met: met, made: map[clock.WriterID][]crdt.Span{}, forTwins: map[clock.WriterID][]crdt.Span{}}
+	now := time.UnixMilli(1e6)
+	wall := func() time.Time { return now }
+	for i := range clock.WriterID(3) {
+		d := new(twinned)
+		d.depot = newDepot(t, seed, func(c *store.Config) {
+			c.Name, c.Writer, c.Wall = fmt.Sprint("depot ", i), 1000*(i+1), wall
+			c.Overlay = overlay.Options{MergeTables: 2, ChainRows: 2 + s.rng.IntN(9), PieceBytes: 256 << s.rng.IntN(8)}
+			c.Superseded = func(list []store.Superseded) error {
+				d.listed = append(d.listed, list...)
+				return nil
+			}
+		})
+		d.twin = newDepot(t, seed, func(c *store.Config) { c.Writer, c.Wall = 1000*(i+11), wall })
+		s.depots = append(s.depots, d)
+	}
+	s.newest = s.depots[0].twin
+	for range 150 {
+		now = now.Add(time.Duration(s.rng.IntN(12)-2) * time.Millisecond)
+		d, other := s.depots[s.rng.IntN(3)], s.depots[s.rng.IntN(3)]
+		switch n := s.rng.IntN(100); {
+		case n < 50:
+			s.write(d)
+		case n < 58:
+			s.stream(d, other)
+		case n < 65:
+			s.backfill(d, other)
+		case n < 72:
+			s.compact(d)
+		case n < 90:
+			s.rejoin(d)
+			if n < 84 {
+				s.sift(d)
+			}
+		case n < 98:
+			noError(t, errors.Join(d.Checkpoint(t.Context()), d.Merge(t.Context())))
+		default:
+			noError(t, d.Sync())
+			d.crash()
+		}
+		s.record(d, nil)
+		s.compare(d)
+	}
+}
+
+func (s *siftSwarm) write(d *twinned) {
+	s.values++
+	value := fmt.Sprintf(`"value %d, which is long enough to be worth a sift"`, s.values)
+	// No two values are equal, even after increments, so all that are withdrawn are also listed.
+	bodies := []string{`{"f":V}`, `{"f":V}`, `{"f":V}`, `{"g":V}`, `{"f":V,"g":V}`, `{"f":null}`, `{"f":{"h":V}}`, `{"g":N}`}
+	body := strings.NewReplacer("V", value, "N", fmt.Sprint(1000*s.values)).Replace(bodies[s.rng.IntN(len(bodies))])
+	edit := api.Edit{Op: api.Patch, Key: siftKeys[s.rng.IntN(len(siftKeys))], Doc: []byte(body)}
+	switch s.rng.IntN(25) {
+	case 0:
+		edit.Op, edit.Doc = api.Delete, nil
+	case 1, 2:
+		edit.Op, edit.Doc = api.Increment, []byte(`{"g":1}`)
+	case 3, 4, 5:
+		edit.IfMatch = s.answers(d.depot).docs[edit.Key].Version
+	}
+	if _, err := d.Write([]api.Edit{edit}, ""); api.CodeOf(err) != api.CodeNotACounter {
+		noError(s.t, err)
+	}
+}
+
+// record notes a depot's new changes. Twins get other rows in their place, if any are given.
+func (s *siftSwarm) record(d *twinned, forTwins []byte) {
+	for _, span := range d.TakeOwn() {
+		s.made[span.Writer] = append(s.made[span.Writer], span)
+		if strings.Contains(span.Rows, crdt.SiftPrefix) {
+			span.Rows = string(forTwins)
+			s.met.sifts++
+		}
+		s.forTwins[span.Writer] = append(s.forTwins[span.Writer], span)
+	}
+}
+
+func (s *siftSwarm) sift(d *twinned) {
+	before, err := d.View()
+	noError(s.t, err)
+	defer before.Close()
+	d.listed = nil
+	noError(s.t, d.Sift(s.t.Context(), 0))
+
+	by := crdt.Author{Dot: clock.Dot{Writer: d.Writer(), Seq: d.Seq(d.Writer())}}
+	var rows []byte
+	for _, listed := range d.listed {
+		entries, err := before.Entries(listed.Key)
+		noError(s.t, err)
+		value := entries[slices.IndexFunc(entries, func(e crdt.Entry) bool {
+			return e.Dot() == listed.Change && e.Path == listed.Path && e.Kind == crdt.Value
+		})]
+		removals, _ := crdt.Resolve(entries, before).Withdraw(func(w clock.WriterID) bool { return w == by.Writer }, by)
+		rows = crdt.AppendRow(rows, listed.Key, &removals[slices.IndexFunc(removals, func(e crdt.Entry) bool { return crdt.CompareField(&e, &value) == 0 })])
+	}
+	s.record(d, rows)
+}
+
+func inStep(a, b *twinned) bool {
+	one, _ := a.Epoch()
+	other, _ := b.Epoch()
+	return one == other
+}
+
+// stream gives a depot some of another's changes as they were made, which may stop short of a sift.
+func (s *siftSwarm) stream(to, from *twinned) {
+	if !inStep(to, from) {
+		return
+	}
+	for _, d := range from.Clock().Dots() {
+		if held := to.Seq(d.Writer); held < d.Seq {
+			d.Seq -= clock.Seq(s.rng.IntN(2))
+			resifts := to.resifts()
+			noError(s.t, to.Apply(between(s.made[d.Writer], held, d.Seq)))
+			s.met.shared += to.resifts() - resifts
+		}
+	}
+}
+
+func (d *twinned) resifts() (n int) {
+	v, err := d.View()
+	noError(d.t, err)
+	defer v.Close()
+	for range v.Overlay.Docs(d.t.Context(), crdt.SiftPrefix) {
+		n++
+	}
+	return n
+}
+
+func between(spans []crdt.Span, after, upto clock.Seq) []crdt.Span {
+	return slices.DeleteFunc(slices.Clone(spans), func(s crdt.Span) bool { return s.To <= after || s.To > upto })
+}
+
+func (s *siftSwarm) backfill(to, from *twinned) {
+	if !inStep(to, from) {
+		return
+	}
+	var after []clock.Dot
+	for _, d := range from.Clock().Dots() {
+		after = append(after, clock.Dot{Writer: d.Writer, Seq: to.Seq(d.Writer)})
+	}
+	runs, err := from.Runs(s.t.Context(), after)
+	noError(s.t, errors.Join(err, to.Apply(runs)))
+}
+
+func (s *siftSwarm) compact(d *twinned) {
+	parent, _ := d.Epoch()
+	if newest, _ := s.newest.Epoch(); parent != newest {
+		return
+	}
+	v, err := d.View()
+	noError(s.t, err)
+	s.met.foldedFromCut += len(v.Overlay.SiftsInCut())
+	v.Close()
+	noError(s.t, errors.Join(d.compact(), d.twin.compact()))
+	s.newest = d.twin
+	if got, _ := d.Epoch(); got != epochOf(d.twin) {
+		s.t.Fatalf("%s folds %s, and its twin %s", d.cfg.Name, got, epochOf(d.twin))
+	}
+}
+
+func epochOf(d *depot) epoch.ID {
+	id, _ := d.Epoch()
+	return id
+}
+
+func (s *siftSwarm) rejoin(d *twinned) {
+	if epochOf(d.depot) == epochOf(s.newest) {
+		return
+	}
+	newest := s.newest.Snapshot()
+	defer newest.Close()
+	d.fetch(newest)
+	d.twin.fetch(newest)
+}
+
+// fetch swaps to a copy of another depot's snapshot.
+func (d *depot) fetch(from *snapshot.Snapshot) {
+	ctx := d.t.Context()
+	b, err := d.Shelf().Build(ctx, from.Manifest(), nil)
+	noError(d.t, err)
+	defer b.Close()
+	for _, rng := range b.Missing() {
+		difference, err := from.Difference(ctx, rng, 0)
+		noError(d.t, errors.Join(err, b.Apply(ctx, rng, 0, difference)))
+	}
+	snap, err := b.Finish(ctx)
+	noError(d.t, err)
+	noError(d.t, d.Adopt(snap))
+	d.Swap(snap)
+}
+
+type siftAnswers struct {
+	docs             map[string]api.Doc
+	page, conflicted []api.Doc
+	digest           crdt.Digest
+}
+
+func (s *siftSwarm) answers(d *depot) siftAnswers {
+	v, err := d.View()
+	noError(s.t, err)
+	defer v.Close()
+	s.met.inCut += len(v.Overlay.SiftsInCut())
+	a := siftAnswers{docs: map[string]api.Doc{}, page: s.page(v, (*view.View).Scan), conflicted: s.page(v, (*view.View).Conflicts)}
+	for _, key := range siftKeys {
+		a.docs[key], err = v.Get(key)
+		noError(s.t, err)
+	}
+	a.digest, err = v.Digest(s.t.Context())
+	noError(s.t, err)
+	return a
+}
+
+func (s *siftSwarm) page(v *view.View, list func(*view.View, context.Context, api.Query) (api.Page, error)) []api.Doc {
+	page, err := list(v, s.t.Context(), api.Query{Limit: 10})
+	noError(s.t, err)
+	return page.Docs
+}
+
+func (s *siftSwarm) compare(d *twinned) {
+	for _, last := range d.Clock().Dots() {
+		noError(s.t, d.twin.Apply(between(s.forTwins[last.Writer], d.twin.Seq(last.Writer), last.Seq)))
+	}
+	if got, want := s.answers(d.depot), s.answers(d.twin); !reflect.DeepEqual(got, want) {
+		s.t.Fatalf("%s answers\n%s\nand its twin\n%s", d.cfg.Name, got, want)
+	}
+}
+
+func (a siftAnswers) String() string {
+	text, _ := json.Marshal([]any{a.docs, a.page, a.conflicted, a.digest}) // they came from JSON
+	return string(text)
+}
