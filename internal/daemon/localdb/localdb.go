@@ -40,6 +40,10 @@ type Config struct {
 	Version string // of the caller's format
 	// ReadOnly opens a database without writing to its disk.
 	ReadOnly bool
+	// BufferBytes is how much is written to memory before it is sorted into a table. Zero means 4 MiB.
+	BufferBytes int
+	// Uncached suits reads that seldom repeat. Each table's index then stays in memory, where a cache would evict it.
+	Uncached bool
 	// Mended, if set, hears of damage that has cost nothing.
 	Mended func(error)
 }
@@ -87,7 +91,10 @@ func IsDamage(err error) bool {
 }
 
 func options(cfg Config) *opt.Options {
-	return &opt.Options{OpenFilesCacheCapacity: 128, CompactionTableSize: 4 << 20, ReadOnly: cfg.ReadOnly}
+	return &opt.Options{
+		OpenFilesCacheCapacity: 128, CompactionTableSize: 4 << 20, ReadOnly: cfg.ReadOnly,
+		WriteBuffer: cfg.BufferBytes, DisableBlockCache: cfg.Uncached,
+	}
 }
 
 // Open makes the database if need be. One of another version gives [vfs.ErrVersion].

@@ -62,6 +62,9 @@ func (n *Node) withSuperseded(page api.Page, err error) (api.Page, error) {
 
 // overwritten returns the superseded values that an edit would write over. A list that cannot be read keeps them.
 func (n *Node) overwritten(op api.Op, key string, doc []byte) []superseded.Value {
+	if op == api.Increment {
+		return nil // it writes over nothing, so the list need not be read
+	}
 	values, _ := n.superseded.Of(key)
 	var shown api.Doc
 	if len(values) > 0 && op == api.Put {

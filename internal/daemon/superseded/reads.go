@@ -66,7 +66,7 @@ func eachRecord(db *localdb.DB, keys *util.Range, visit func(record) bool) error
 	var failure error
 	err := db.Each(db, keys, func(_, text []byte) bool {
 		var r record
-		failure = unmarshal(db, text, &r)
+		r, failure = readRecord(db, text)
 		return failure == nil && visit(r)
 	})
 	return errors.Join(err, failure)

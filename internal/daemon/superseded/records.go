@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
 )
 
@@ -49,10 +50,19 @@ func (v *Value) place() string {
 	}
 	// After the key it comes from the field and the value alone,
 	// so a value has the same id in the list as it had as a conflict.
-	var compact bytes.Buffer
-	_ = json.Compact(&compact, v.Value) // as storing it does; it is valid JSON
-	sum := xxh3.HashString128(v.Field + "\xff" + compact.String()).Bytes()
+	named := append(append(make([]byte, 0, 128), v.Field...), 0xff)
+	sum := xxh3.Hash128(append(named, compact(v.Value)...)).Bytes()
 	return placesOf(v.Key) + string(sum[:])
+}
+
+// compact returns valid JSON without its spaces, as it comes back from another depot.
+func compact(value []byte) []byte {
+	if !bytes.ContainsAny(value, " \t\r\n") {
+		return value
+	}
+	var out bytes.Buffer
+	_ = json.Compact(&out, value)
+	return out.Bytes()
 }
 
 // A place starts with its key, ended and escaped so that places are in the order of their keys.
@@ -72,8 +82,32 @@ func keyAt(place string) string {
 type record struct {
 	Value
 	// Serial orders the changes to this depot's own list, so that its keeper can be sent just the new ones.
-	Serial uint64 `json:"serial,omitempty"`
-	Age    int64  `json:"age"` // the list's, when the record was stored
+	Serial uint64
+	Age    int64 // the list's, when the record was stored
+}
+
+// encode is not JSON, because a depot that returns may have to list a million values before it sends its backlog.
+func (r *record) encode() []byte {
+	b := wire.AppendVarint(wire.AppendUvarint(make([]byte, 0, r.size()), r.Serial), r.Age)
+	for _, text := range [...]string{r.Key, r.Field, r.By, r.Change, string(compact(r.Value.Value)), string(r.Left)} {
+		b = wire.AppendString(b, text)
+	}
+	return wire.AppendVarint(b, r.Time)
+}
+
+func decodeRecord(stored []byte) (r record, err error) {
+	in := wire.NewReader(string(stored))
+	r.Serial, r.Age = in.Uvarint(), in.Varint()
+	r.Key, r.Field, r.By, r.Change = in.Text(), in.Text(), in.Text(), in.Text()
+	r.Value.Value = append(r.Value.Value, in.Text()...)
+	r.Left = append(r.Left, in.Text()...)
+	r.Time = in.Varint()
+	return r, in.Done()
+}
+
+func readRecord(db *localdb.DB, stored []byte) (record, error) {
+	r, err := decodeRecord(stored)
+	return r, asDamage(db, err)
 }
 
 func marshal(v any) []byte {
@@ -86,11 +120,11 @@ func marshal(v any) []byte {
 	return text.Bytes()
 }
 
-func unmarshal(db *localdb.DB, text []byte, into any) error {
-	if err := json.Unmarshal(text, into); err != nil {
-		return db.Fail(fmt.Errorf("%w: %w", vfs.ErrDamaged, err))
+func asDamage(db *localdb.DB, undecodable error) error {
+	if undecodable == nil {
+		return nil
 	}
-	return nil
+	return db.Fail(fmt.Errorf("%w: %w", vfs.ErrDamaged, undecodable))
 }
 
 // find returns the zero record if there is none.
@@ -99,7 +133,7 @@ func find(db *localdb.DB, key string) (r record, found bool, err error) {
 	if err != nil || text == nil {
 		return r, false, err
 	}
-	err = unmarshal(db, text, &r)
+	r, err = readRecord(db, text)
 	return r, err == nil, err
 }
 
@@ -129,7 +163,7 @@ func readState(db *localdb.DB) (s state, err error) {
 	if err != nil || text == nil {
 		return state{ID: newListID()}, err
 	}
-	err = unmarshal(db, text, &s)
+	err = asDamage(db, json.Unmarshal(text, &s))
 	return s, err
 }
 
@@ -157,7 +191,7 @@ func (l *List) putOwn(b *leveldb.Batch, v Value, old record) (stored []byte) {
 	l.mayHave.add(v.Key)
 	place := v.place()
 	b.Put([]byte(serialKey(l.state.Serial)), []byte(place))
-	stored = marshal(record{Value: v, Serial: l.state.Serial, Age: l.state.Age})
+	stored = (&record{Value: v, Serial: l.state.Serial, Age: l.state.Age}).encode()
 	b.Put([]byte(ownPrefix+place), stored)
 	return stored
 }
@@ -242,7 +276,7 @@ func (l *List) sweep(db *localdb.DB, b *leveldb.Batch, from string, keep int64) 
 		}
 		examined++
 		var r record
-		failure = unmarshal(db, text, &r)
+		r, failure = readRecord(db, text)
 		age := l.state.Age - r.Age
 		switch {
 		case failure != nil:

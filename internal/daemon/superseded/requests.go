@@ -179,7 +179,7 @@ func (l *List) discard(section, place string) error {
 		default:
 			b.Delete([]byte(section + place))
 			left := Value{Key: old.Key, Change: old.Change, Left: []byte(place)}
-			b.Put([]byte(discardPrefix+section[len(copyPrefix):]+place), marshal(record{Value: left, Age: l.state.Age}))
+			b.Put([]byte(discardPrefix+section[len(copyPrefix):]+place), (&record{Value: left, Age: l.state.Age}).encode())
 		}
 		return err
 	})
@@ -219,7 +219,7 @@ func (l *List) keep(q request) (kept uint64, err error) {
 			if key := []byte(copyPrefix + q.Copy + v.place()); v.gone() {
 				b.Delete(key)
 			} else {
-				b.Put(key, marshal(record{Value: v, Age: l.state.Age}))
+				b.Put(key, (&record{Value: v, Age: l.state.Age}).encode())
 			}
 		}
 		kept = q.To

@@ -3,9 +3,9 @@ package superseded
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
+	"encoding/base64"
+	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -29,11 +29,11 @@ const spoolSuffix = ".spool"
 
 func (l *List) spool() spool { return spool(l.cfg.Dir + spoolSuffix) }
 
-const checksumDigits = 16
+const checksumBytes = 8
 
-// appendLine adds a stored record, which ends with its only newline.
+// appendLine adds a stored record and its checksum, in base64.
 func appendLine(lines, stored []byte) []byte {
-	return append(fmt.Appendf(lines, "%016x", xxh3.Hash(stored)), stored...)
+	return append(base64.RawStdEncoding.AppendEncode(lines, binary.BigEndian.AppendUint64(stored, xxh3.Hash(stored))), '\n')
 }
 
 // add makes lines durable. After a failure the file may end in part of one, so it must be replaced.
@@ -63,7 +63,8 @@ func (s spool) each(visit func(stored []byte) error) (whole, sound bool, err err
 		if err != nil {
 			return err == io.EOF && len(line) == 0, err == io.EOF && sound, nil
 		}
-		stored := line[min(checksumDigits, len(line)):]
+		stored, _ := base64.RawStdEncoding.AppendDecode(nil, line) // the line is compared whole below
+		stored = stored[:max(0, len(stored)-checksumBytes)]
 		if right = appendLine(right[:0], stored); !bytes.Equal(right, line) {
 			sound = false
 		} else if err := visit(stored); err != nil {
@@ -94,11 +95,11 @@ func (l *List) rewriteSpool(db *localdb.DB) error {
 			var r record
 			var found bool
 			if r, found, failure = find(db, ownPrefix+string(place)); found && !r.gone() {
-				_, failure = w.Write(appendLine(nil, marshal(r)))
+				_, failure = w.Write(appendLine(nil, r.encode()))
 			}
 			return failure == nil
 		})
-		_, unended := w.Write(appendLine(nil, marshal(record{Serial: l.state.Spooled}))) // with no key, it only says how far the spool goes
+		_, unended := w.Write(appendLine(nil, (&record{Serial: l.state.Spooled}).encode())) // with no key, it only says how far the spool goes
 		return errors.Join(err, failure, unended)
 	})
 }
@@ -110,8 +111,7 @@ func (l *List) reconcile() error {
 		text = stored
 		return nil
 	})
-	var last record
-	_ = json.Unmarshal(text, &last) // an empty spool goes nowhere
+	last, _ := decodeRecord(text) // an empty spool goes nowhere
 	sound = sound && last.Serial >= l.state.Spooled
 	if whole && sound && last.Serial == l.state.Spooled && !l.state.Salvaged {
 		return nil
@@ -138,8 +138,8 @@ func (l *List) reconcile() error {
 
 // restore lists a record of the spool again, unless it is too old, or the database has later word of it.
 func (l *List) restore(stored []byte) error {
-	var r record
-	if json.Unmarshal(stored, &r) != nil || r.Key == "" || l.state.Age-r.Age >= l.keepSteps() {
+	r, err := decodeRecord(stored)
+	if err != nil || r.Key == "" || l.state.Age-r.Age >= l.keepSteps() {
 		return nil
 	}
 	old, _, err := find(l.db, ownPrefix+r.place())

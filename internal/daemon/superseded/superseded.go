@@ -180,7 +180,7 @@ func (l *List) reopen() (err error) {
 		_ = l.db.Close() // its failure is known already
 		l.db = nil
 	}
-	described := localdb.Config{Dir: l.cfg.Dir, Version: formatVersion, Mended: func(err error) {
+	described := localdb.Config{Dir: l.cfg.Dir, Version: formatVersion, BufferBytes: bufferBytes, Uncached: true, Mended: func(err error) {
 		l.raise("damage was found beside the list of superseded values (%v). It has been mended. Check this depot's disk", err)
 	}}
 	if l.exists() && !localdb.Exists(l.cfg.Dir) {

@@ -18,6 +18,9 @@ const (
 	// keeperPatience is how many visits in a row may fail before another keeper is chosen.
 	keeperPatience = 3
 
+	// bufferBytes halves what a million values cost to list, against the usual 4 MiB. See journal 113.
+	bufferBytes = 16 << 20
+
 	// pageBytes is about how much one request or answer carries, before it is compressed.
 	pageBytes = 256 << 10
 	// maxExamined bounds the records that one page or one commit looks at.
