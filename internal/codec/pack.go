@@ -67,43 +67,73 @@ func packBlock(packed []byte, run crdt.Span, list *keyList, r *wire.Reader) []by
 // Unpack is the inverse of [Pack], and gives the span an outline. It refuses more
 // than limit bytes of rows, or than [MaxRunBytes].
 func Unpack(packed string, limit int) (crdt.Span, error) {
+	u, r := openRun(packed)
+	if limit < 0 {
+		r.Fail()
+	}
+	var blocks []string
+	for r.Len() > 0 {
+		blocks = append(blocks, u.block(r, min(min(limit, MaxRunBytes)-u.bytes, MaxBatchBytes)))
+	}
+	if err := u.failure(r); err != nil {
+		return crdt.Span{}, err
+	}
+	u.run.Rows, u.run.Outline = strings.Join(blocks, ""), &crdt.Outline{Packed: packed, Ends: u.ends}
+	return u.run, nil
+}
+
+// UnpackBlocks is [Unpack] for a reader that needs only some rows at a time. The span has
+// none. Each call of next gives the following few megabytes, or nothing at the end.
+func UnpackBlocks(packed string) (run crdt.Span, next func() (rows string, err error), err error) {
+	u, r := openRun(packed)
+	return u.run, func() (rows string, err error) {
+		if u.ends = u.ends[:0]; r.Len() > 0 {
+			rows = u.block(r, min(MaxRunBytes-u.bytes, MaxBatchBytes))
+		}
+		return rows, u.failure(r)
+	}, u.failure(r)
+}
+
+// openRun returns a reader of a run's blocks, which has failed if the run is malformed.
+func openRun(packed string) (*unpacker, *wire.Reader) {
 	r := wire.NewReader(packed)
 	format, run := r.Byte(), crdt.ReadSpan(r)
-	u := unpacker{run: run}
+	blocks := wire.NewReader(run.Rows)
+	var list *keyList
 	if r.Len() > 0 {
 		if r.Byte() != listSpelt {
 			r.Fail()
 		}
-		u.list = &keyList{in: *wire.NewReader(r.Fixed(r.Len()))}
+		list = &keyList{in: *wire.NewReader(r.Fixed(r.Len()))}
 	}
-	wellFormed := r.Done() == nil && format == RunVersion && run.From < run.To && limit >= 0
-	if r = wire.NewReader(run.Rows); !wellFormed {
-		r.Fail()
+	if r.Done() != nil || format != RunVersion || run.From >= run.To {
+		blocks.Fail()
 	}
-	for r.Len() > 0 {
-		u.block(r, min(min(limit, MaxRunBytes)-u.bytes, MaxBatchBytes))
-	}
-	if u.list != nil && u.list.in.Done() != nil {
+	run.Rows = ""
+	return &unpacker{run: run, list: list}, blocks
+}
+
+// failure is that of the reader of blocks. After the last of them, no key may be left over.
+func (u *unpacker) failure(r *wire.Reader) error {
+	if r.Len() == 0 && u.list != nil && u.list.in.Done() != nil {
 		r.Fail()
 	}
 	if err := r.Err(); err != nil {
-		return crdt.Span{}, fmt.Errorf("unpack a run: %w", err)
+		return fmt.Errorf("unpack a run: %w", err)
 	}
-	run.Rows, run.Outline = strings.Join(u.blocks, ""), &crdt.Outline{Packed: packed, Ends: u.ends}
-	return run, nil
+	return nil
 }
 
-// unpacker gathers a run's rows and their outline, block by block.
+// unpacker reads a run's rows and gathers their outline, block by block.
 type unpacker struct {
-	run    crdt.Span
-	list   *keyList // nil if it has none
-	blocks []string
-	bytes  int // in blocks
-	ends   []uint32
+	run   crdt.Span
+	list  *keyList // nil if it has none
+	bytes int      // of the rows so far
+	ends  []uint32
 }
 
 // block fails r if the block is malformed, or its rows pass the limit.
-func (u *unpacker) block(r *wire.Reader, limit int) {
+func (u *unpacker) block(r *wire.Reader, limit int) (rows string) {
 	count := r.Uvarint()
 	b := newBlock(arith.NewDecoder(r), u.run)
 	b.list = u.list
@@ -113,7 +143,7 @@ func (u *unpacker) block(r *wire.Reader, limit int) {
 	}
 	if r.Err() != nil || count == 0 || count > blockRows {
 		r.Fail()
-		return
+		return ""
 	}
 	b.rows, b.room = append(b.rows, make([]row, count)...), limit
 	b.code()
@@ -127,7 +157,8 @@ func (u *unpacker) block(r *wire.Reader, limit int) {
 	}
 	if !ok {
 		r.Fail()
-		return
+		return ""
 	}
-	u.blocks, u.bytes = append(u.blocks, string(b.spelt)), u.bytes+len(b.spelt)
+	u.bytes += len(b.spelt)
+	return string(b.spelt)
 }

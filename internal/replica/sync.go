@@ -36,6 +36,14 @@ func (s *syncStore) Apply(spans []crdt.Span) error {
 	return s.Store.Apply(spans)
 }
 
+// Ingest implements [relay.Store].
+func (s *syncStore) Ingest(ctx context.Context, packed []string, leastBytes int) ([]int, error) {
+	if err := s.RoomForPeers(); err != nil {
+		return nil, err
+	}
+	return s.Store.Ingest(ctx, packed, leastBytes)
+}
+
 // BusyForRuns implements [relay.Store]. This node's own backlog cannot leave it until it
 // has swapped. So building the new snapshot goes before taking in other depots' backlogs.
 func (s *syncStore) BusyForRuns() bool { return s.building() || s.Store.BusyForRuns() }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
@@ -29,6 +30,36 @@ func (r *Replica) applied(spans []crdt.Span) {
 			r.cfg.Hub.ExpiresAt(e.key, e.at)
 		}
 		r.cfg.Hub.Published(endsOf(spans))
+	}
+}
+
+// ingested is the part of applied that watchers need, for runs that have become a table.
+func (r *Replica) ingested(docs iter.Seq2[crdt.Doc, error]) {
+	hub := r.cfg.Hub
+	if hub == nil || !hub.Watched() {
+		return
+	}
+	var expiring []expiry
+	unread := false
+	hub.PublishFields(func(yield func(string, watch.Fields) bool) {
+		for doc, err := range docs {
+			var fields watch.Fields
+			for i := range doc.Entries {
+				fields |= watch.FieldsOf(&doc.Entries[i])
+				if at := doc.Entries[i].Deadline(); at != 0 {
+					expiring = append(expiring, expiry{strings.Clone(doc.Key), at})
+				}
+			}
+			if unread = err != nil; unread || !yield(doc.Key, fields) {
+				return
+			}
+		}
+	})
+	for _, e := range expiring {
+		hub.ExpiresAt(e.key, e.at)
+	}
+	if unread {
+		hub.Reset()
 	}
 }
 

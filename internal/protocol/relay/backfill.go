@@ -269,16 +269,19 @@ type unpacker struct {
 	queuedBytes int
 	running     bool
 	retryAt     time.Time // after the snapshot's keys could not be read
+	// unfit says that the store has failed to ingest some of the queue. It is not asked again until that has run empty.
+	unfit bool
 }
 
 // unpackable is a run in the unpacker's queue.
 type unpackable struct {
 	run *run
-	// These are set once it has been unpacked.
-	done   bool
-	packed string
-	span   crdt.Span
-	err    error
+	// packed is its pieces joined, and whole is that with its keys spelt out. They are empty until it is prepared.
+	packed, whole string
+	// These are set once it has been unpacked, or the store has ingested it.
+	done, ingested bool
+	span           crdt.Span
+	err            error
 }
 
 // enqueue hands the unpacker the writer's downloaded runs, as far as they go on from the clock.
@@ -307,14 +310,15 @@ func (in *receiver) unpack() {
 	for len(k.queue) > 0 && !k.running && !in.host.Now().Before(in.askAfter) && !in.store.BusyForRuns() {
 		next := k.queue[0]
 		next.done = next.done || next.run.state == dropped
-		if !next.done && (len(k.queue) > 1 || next.run.size > pushBytes || next.run.keysOf != 0) {
+		if !next.done && (len(k.queue) > 1 || next.run.size > min(pushBytes, in.cfg.IngestBytes) || next.run.keysOf != 0) {
 			if !in.packingOwn && !in.host.Now().Before(k.retryAt) {
 				in.startUnpacking()
 			}
 			return
 		}
 		if !next.done { // it is not worth a job
-			next.unpack(nil)
+			next.prepare(nil)
+			next.unpack()
 		}
 		if !in.applyRun(next) {
 			return
@@ -328,17 +332,35 @@ func (in *receiver) startUnpacking() {
 	k := &in.unpacker
 	k.running = true
 	queue := slices.Clone(k.queue)
-	store, id := in.store, in.epoch
-	var err error
+	store, id, ingestBytes := in.store, in.epoch, in.cfg.IngestBytes
+	var toIngest []*unpackable
+	if k.queuedBytes >= ingestBytes && !k.unfit {
+		toIngest = firstOfEachWriter(queue)
+	}
+	var err, ingestErr error
 	in.host.Go(func(ctx context.Context) {
-		packedBytes, rowBytes := 0, 0
-		for _, next := range queue {
-			if next.run.keysOf == 0 {
-				next.unpack(nil)
-			} else if err = store.UseKeys(ctx, id, next.unpack); err != nil {
-				next.done = false // the fault is this node's
+		prepare := func(next *unpackable) bool {
+			if next.run.keysOf == 0 || next.packed != "" {
+				next.prepare(nil)
+			} else if err = store.UseKeys(ctx, id, next.prepare); err != nil {
+				next.packed, next.err = "", nil // the fault is this node's
+			}
+			return err == nil
+		}
+		for _, next := range toIngest {
+			if !prepare(next) {
 				return
 			}
+		}
+		if ingestErr = ingest(ctx, store, toIngest, ingestBytes); slices.ContainsFunc(toIngest, isIngested) {
+			return
+		}
+		packedBytes, rowBytes := 0, 0
+		for _, next := range queue {
+			if !prepare(next) {
+				return
+			}
+			next.unpack()
 			packedBytes += len(next.packed)
 			rowBytes += len(next.span.Rows)
 			if packedBytes >= unpackBytes || rowBytes >= unpackedBytes {
@@ -347,6 +369,10 @@ func (in *receiver) startUnpacking() {
 		}
 	}, func() {
 		k.running = false
+		k.unfit = ingestErr != nil || k.unfit && len(k.queue) > 1
+		// Those that the store has taken were the first of their writers, so they can go first.
+		rest := slices.DeleteFunc(slices.Clone(k.queue), isIngested)
+		k.queue = append(slices.DeleteFunc(k.queue, func(next *unpackable) bool { return !next.ingested }), rest...)
 		in.stats.UnpackJobs++
 		if err != nil {
 			in.cfg.Log.Debug("cannot look up the keys of a run; will try again", "error", err)
@@ -356,30 +382,64 @@ func (in *receiver) startUnpacking() {
 	})
 }
 
-// unpack may run off the loop. A downloaded run's name and pieces do not change until it has been applied.
-func (next *unpackable) unpack(keys codec.Keys) {
+func isIngested(next *unpackable) bool { return next.ingested }
+
+// firstOfEachWriter picks the runs that can share a table. A node that falls behind
+// has more of them waiting, and so makes fewer and larger tables.
+func firstOfEachWriter(queue []*unpackable) (first []*unpackable) {
+	for _, next := range queue {
+		sameWriter := func(other *unpackable) bool { return other.run.writer == next.run.writer }
+		if len(first) < maxIngestedRuns && !slices.ContainsFunc(first, sameWriter) {
+			first = append(first, next)
+		}
+	}
+	return slices.DeleteFunc(first, func(next *unpackable) bool { return next.run.state == dropped })
+}
+
+func ingest(ctx context.Context, store Store, runs []*unpackable, leastBytes int) error {
+	whole := make([]string, len(runs))
+	for i, next := range runs {
+		if whole[i] = next.whole; next.err != nil {
+			return next.err
+		}
+	}
+	taken, err := store.Ingest(ctx, whole, leastBytes)
+	for _, i := range taken {
+		runs[i].done, runs[i].ingested = true, true
+	}
+	return err
+}
+
+// prepare and unpack may run off the loop. A downloaded run's name and pieces do not change until it has been applied.
+func (next *unpackable) prepare(keys codec.Keys) {
+	if next.packed != "" {
+		return
+	}
 	name := next.run.runName
 	var packed strings.Builder
 	packed.Grow(name.size)
 	for _, piece := range next.run.pieces {
 		packed.WriteString(piece.Body)
 	}
-	next.done = true
 	next.packed = packed.String()
 	if xxh3.HashString128(next.packed) != name.hash {
 		next.err = fmt.Errorf("a run does not match its hash: %w", wire.ErrMalformed)
 		return
 	}
-	whole := next.packed
+	next.whole = next.packed
 	if name.keysOf != 0 {
-		whole, next.err = codec.Expand(whole, keys)
-		if next.err != nil {
+		if next.whole, next.err = codec.Expand(next.packed, keys); next.err != nil {
 			return
 		}
 	}
-	next.span, next.err = codec.Unpack(whole, codec.MaxRunBytes)
-	if next.err == nil && (next.span.Writer != name.writer || next.span.From != name.from || next.span.To != name.to) {
+	if span, _, err := codec.UnpackBlocks(next.whole); err != nil || span != (crdt.Span{Writer: name.writer, From: name.from, To: name.to}) {
 		next.err = fmt.Errorf("a run is not what its name says: %w", wire.ErrMalformed)
+	}
+}
+
+func (next *unpackable) unpack() {
+	if next.done = true; next.err == nil {
+		next.span, next.err = codec.Unpack(next.whole, codec.MaxRunBytes)
 	}
 }
 
@@ -391,8 +451,8 @@ func (in *receiver) applyRun(next *unpackable) (finished bool) {
 		return true
 	}
 	err := next.err
-	taken := false
-	if err == nil && u.extends(w.have) {
+	taken := next.ingested && u.extends(w.have)
+	if err == nil && !taken && u.extends(w.have) {
 		taken, err = in.apply([]crdt.Span{next.span})
 		if !taken && err == nil {
 			return false

@@ -60,6 +60,9 @@ type Store interface {
 	// [wire.ErrMalformed], which blames the sender. The store may have taken some
 	// of the spans before it failed, and must ignore those when they come again.
 	Apply([]crdt.Span) error
+	// Ingest runs off the loop. It may take some packed runs, of different writers, as they are, if those have at least so many
+	// bytes between them, and returns their indexes. The others must be unpacked, and given to Apply.
+	Ingest(ctx context.Context, packed []string, leastBytes int) (taken []int, err error)
 	// BusyForRuns reports that the node has room and time for live changes, but for no more runs.
 	BusyForRuns() bool
 	// HoldsBackRuns reports that no run should be read yet, because they will soon be smaller.
@@ -81,6 +84,8 @@ type Config struct {
 	Log  *slog.Logger
 	// TailBytes bounds the recent changes kept in memory, and RunBytes the packed runs.
 	TailBytes, RunBytes int
+	// IngestBytes is how many bytes of packed runs are worth a table of their own in the store.
+	IngestBytes int
 	// SmallGap is how many changes may be sent without waiting for spare bandwidth.
 	SmallGap clock.Seq
 	// AbridgeAlways has runs name keys by place however little that saves, so that small tests do.
@@ -135,6 +140,7 @@ type shared struct {
 func New(h host.Host, cfg Config, s Store, t *transfer.Transfer) *Relay {
 	cfg.TailBytes = cmp.Or(cfg.TailBytes, defaultTailBytes)
 	cfg.RunBytes = cmp.Or(cfg.RunBytes, defaultRunBytes)
+	cfg.IngestBytes = cmp.Or(cfg.IngestBytes, defaultIngestBytes)
 	cfg.SmallGap = cmp.Or(cfg.SmallGap, defaultSmallGap)
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)

@@ -177,6 +177,8 @@ func (n *node) Receive(link host.Link, f host.Frame) {
 
 func (n *node) Clock() clock.Vector { return n.clock.Clone() }
 
+func (n *node) Ingest(context.Context, []string, int) ([]int, error) { return nil, nil }
+
 func (n *node) BusyForRuns() bool { return n.busy }
 
 func (n *node) HoldsBackRuns() bool { return false }

@@ -6,6 +6,10 @@ import "time"
 const (
 	defaultTailBytes = 32 << 20
 	defaultRunBytes  = 48 << 20
+	// defaultIngestBytes is about 150,000 rows. Smaller tables would be too many. See journal 114.
+	defaultIngestBytes = 512 << 10
+	// maxIngestedRuns bounds the runs of one table. A block of each is in memory, of about 2 MB.
+	maxIngestedRuns = 32
 	// pageBytes is how much of one writer's rows the tail compresses together.
 	pageBytes = 8 << 10
 	// runLife is how long a run is kept that nobody reads, and an unfinished one that has stopped coming.

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
 // errOvertaken means that the layers being rewritten were truncated meanwhile.
@@ -79,16 +82,12 @@ func planMerge(v *version, opts Options) []layer {
 	// the number of tables and the rewrites of an entry logarithmic. Layers that
 	// still have their memtables are left out, as they can still be cut; so
 	// are those that would make one writer's run too long to send.
-	settled := v.layers
-	if i := slices.IndexFunc(settled, func(l layer) bool { return l.mem != nil }); i >= 0 {
-		settled = settled[:i]
-	}
-	settled = joinable(settled, v.cut, opts.PieceBytes)
+	tables := joinable(v.layers[:settled(v.layers)], v.cut, opts.PieceBytes)
 	var plan []layer
 	var newer int64
-	for i, l := range slices.Backward(settled) {
-		if len(settled)-i >= opts.MergeTables && newer >= l.table.fileBytes {
-			plan = settled[i:]
+	for i, l := range slices.Backward(tables) {
+		if len(tables)-i >= opts.MergeTables && newer >= l.table.fileBytes {
+			plan = tables[i:]
 		}
 		newer += l.table.fileBytes
 	}
@@ -132,7 +131,7 @@ func (o *Overlay) rewrite(ctx context.Context, v *version, inputs []layer) error
 	return err
 }
 
-// build writes a table, durable under its name, and opens it.
+// build writes the table that replaces some layers.
 func (o *Overlay) build(ctx context.Context, number uint64, x extent, inputs []layer) (*table, error) {
 	var excerpts []excerpt
 	var rawBytes int64
@@ -145,6 +144,11 @@ func (o *Overlay) build(ctx context.Context, number uint64, x extent, inputs []l
 	o.mu.Lock()
 	sifts := o.sifts.among(x)
 	o.mu.Unlock()
+	return o.write(number, x, rawBytes, pruned(ctx, excerpts, sifts))
+}
+
+// write makes a table of about rawBytes, durable under its name, and opens it.
+func (o *Overlay) write(number uint64, x extent, rawBytes int64, docs iter.Seq2[crdt.Doc, error]) (*table, error) {
 	fs, name := o.catalog.fs, o.catalog.tableName(number)
 	file, err := fs.Create(name)
 	if err == nil {
@@ -152,7 +156,7 @@ func (o *Overlay) build(ctx context.Context, number uint64, x extent, inputs []l
 			file: file, blockBytes: max(o.opts.BlockBytes, int(rawBytes/maxBlocks)),
 			sampler: sampler{grain: o.opts.PieceBytes / samplesPerPiece},
 		}
-		err = w.fill(number, x, pruned(ctx, excerpts, sifts))
+		err = w.fill(number, x, docs)
 	}
 	if err == nil {
 		err = fs.SyncDir(o.catalog.dir)

@@ -15,7 +15,6 @@ import (
 // hash lookup and an append: joining is left to whoever reads. Since nothing is
 // overwritten, a view is just a position, and any recent cut can be taken.
 type memtable struct {
-	start     frontier // the clock before its first change
 	chainRows int
 	cut       atomic.Pointer[clock.Vector] // the overlay's, for as long as rows are added
 
@@ -45,9 +44,9 @@ type milestone struct {
 	clock frontier
 }
 
-func newMemtable(start frontier, chainRows int) *memtable {
-	m := &memtable{start: start, chainRows: chainRows, rowBytes: map[clock.WriterID]int{}}
-	m.cut.Store(&start.cut)
+func newMemtable(cut clock.Vector, chainRows int) *memtable {
+	m := &memtable{chainRows: chainRows, rowBytes: map[clock.WriterID]int{}}
+	m.cut.Store(&cut)
 	return m
 }
 

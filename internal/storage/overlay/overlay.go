@@ -107,13 +107,14 @@ type Overlay struct {
 	mu      sync.Mutex
 	version *version
 	active  *memtable
+	start   frontier // the clock, less what the active memtable holds
 	limit   position // no published record of the active memtable lies beyond it
 	// underway has, for each unfinished Apply, the limit when it began. It is in order.
 	underway []position
 	clock    frontier // Invariant: its cut is the version's
 	rank     rank
 	pins     int
-	dead     *deadRanges // replaced by a swap or a repair
+	dead     *deadRanges // replaced by a swap, a repair or an ingestion
 	sifts    sifts
 }
 
@@ -124,7 +125,7 @@ func (o *Overlay) View() *View {
 	o.version.refs.Add(1)
 	return &View{
 		overlay: o, version: o.version, active: o.active, limit: o.limit, settled: o.settled(),
-		clock: o.clock, rank: o.rank, dead: o.dead, sifts: o.sifts,
+		start: o.start, clock: o.clock, rank: o.rank, dead: o.dead, sifts: o.sifts,
 	}
 }
 
@@ -202,9 +203,9 @@ func (o *Overlay) activeSize() memtableSize {
 func (o *Overlay) Freeze(logPos uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	frozen := layer{mem: o.active, extent: o.clock.since(o.active.start), logPos: logPos}
+	frozen := layer{mem: o.active, extent: o.clock.since(o.start), logPos: logPos}
 	o.install(append(slices.Clone(o.version.layers), frozen))
-	o.active, o.limit = newMemtable(o.clock, o.opts.ChainRows), 0
+	o.active, o.start, o.limit = newMemtable(o.clock.cut, o.opts.ChainRows), o.clock, 0
 }
 
 // Pin keeps the cuts that are exact now exact for later views too, until it is
@@ -311,5 +312,5 @@ func (o *Overlay) restart() {
 	o.dead = new(deadRanges)
 	o.clock = frontier{}.advance(o.version.cut).raise(reach(o.version.layers).Dots())
 	o.sifts = o.sifts.within(o.clock)
-	o.active, o.limit = newMemtable(o.clock, o.opts.ChainRows), 0
+	o.active, o.start, o.limit = newMemtable(o.clock.cut, o.opts.ChainRows), o.clock, 0
 }

@@ -17,11 +17,12 @@ type cursor interface {
 	entries() (entries []crdt.Entry, work int, err error)
 }
 
-// excerpt is a layer as one read sees it: a table or a memtable, and a window.
+// excerpt is a layer as one read sees it: a table or a memtable, and a window. Or else it is a run.
 type excerpt struct {
 	table  *table
 	mem    *memtable
 	window window
+	run    *runCursor
 }
 
 // excerpt prefers the table, in which the joining has been done already.
@@ -40,6 +41,9 @@ func (k keyRange) endsBy(key string) bool { return k.end != "" && key >= k.end }
 
 // cursor works in the joiner's memory.
 func (s excerpt) cursor(keys keyRange, room *joiner) cursor {
+	if s.run != nil {
+		return s.run
+	}
 	if s.table != nil {
 		return s.table.cursor(keys, s.window, room)
 	}

@@ -22,12 +22,19 @@ type arrivedSift struct {
 
 // siftIn returns the sift that a row holds, or nil.
 func siftIn(r *row) *crdt.Sift {
-	if !strings.HasPrefix(r.key, crdt.SiftPrefix) {
+	if r.key < crdt.SystemPrefix {
 		return nil
 	}
 	var e crdt.Entry
 	crdt.ReadEntry(wire.NewReader(r.entry), &e)
-	return crdt.ReadSift(&e)
+	return siftOf(r.key, &e)
+}
+
+func siftOf(key string, e *crdt.Entry) *crdt.Sift {
+	if !strings.HasPrefix(key, crdt.SiftPrefix) {
+		return nil
+	}
+	return crdt.ReadSift(e)
 }
 
 // sifts is those beyond the cut. Its maps are never changed.

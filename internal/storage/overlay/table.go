@@ -27,6 +27,8 @@ const (
 	// Snappy's format cannot expand more than 22 times, so a block that claims
 	// more is refused before anything is allocated for it.
 	maxExpansion = 32
+
+	typicalEntryBytes = 40
 )
 
 // table is an immutable file of documents in key order, with its index.
@@ -285,7 +287,6 @@ func (c *tableCursor) entries() (_ []crdt.Entry, work int, err error) {
 	if c.room.sorted, err = c.window.decode(c.room.sorted[:0], c.list); err != nil {
 		return nil, 0, c.damage()
 	}
-	const typicalEntryBytes = 40
 	return c.room.sorted, len(c.list) / typicalEntryBytes, nil
 }
 

@@ -23,12 +23,12 @@ type View struct {
 	active  *memtable
 	limit   position
 	// settled is where the oldest unfinished Apply began, or else limit.
-	settled position
-	clock   frontier
-	rank    rank
-	dead    *deadRanges
-	closed  atomic.Bool
-	sifts   sifts
+	settled      position
+	start, clock frontier
+	rank         rank
+	dead         *deadRanges
+	closed       atomic.Bool
+	sifts        sifts
 }
 
 // Close releases the view. Calling it again does nothing.
@@ -152,7 +152,7 @@ func (v *View) UptoFrom(ctx context.Context, cut clock.Vector, from string) (ite
 
 // layers returns them all, oldest first, with the active memtable.
 func (v *View) layers() []layer {
-	return append(slices.Clip(v.version.layers), layer{mem: v.active, extent: v.clock.since(v.active.start)})
+	return append(slices.Clip(v.version.layers), layer{mem: v.active, extent: v.clock.since(v.start)})
 }
 
 // exactly returns the excerpts that together hold the wanted changes, with no

@@ -20,6 +20,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"slices"
 	"strings"
@@ -55,6 +56,9 @@ type Config struct {
 	Now, Wall func() time.Time
 	// Applied is called, on any goroutine, once spans have become visible.
 	Applied func([]crdt.Span)
+	// Ingested, if set, is called before Applied with all that [Store.Ingest] has shown.
+	// The spans that Applied then gets have only the rows of the swarm's own keys.
+	Ingested func(iter.Seq2[crdt.Doc, error])
 	// Staged, if set, is told of this node's own changes before they are logged, and so
 	// also of those that a failing disk leaves in doubt. The simulator needs to know them.
 	Staged func([]crdt.Span)

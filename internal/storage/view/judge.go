@@ -69,12 +69,18 @@ func (s *session) takeShown(v *overlay.View, cut clock.Vector) (shown []crdt.Ent
 	return shown
 }
 
+// Target is an [overlay.Overlay], or an [overlay.Ingestion] into one.
+type Target interface {
+	Apply([]crdt.Span) error
+	View() *overlay.View
+}
+
 // Show adds spans to the overlay, having first noted their records so that no view misses them.
-func (j *Judge) Show(spans []crdt.Span, o *overlay.Overlay) error {
+func (j *Judge) Show(spans []crdt.Span, o Target) error {
 	return j.show(spans, recordsOf(spans), o)
 }
 
-func (j *Judge) show(spans []crdt.Span, records []crdt.Entry, o *overlay.Overlay) error {
+func (j *Judge) show(spans []crdt.Span, records []crdt.Entry, o Target) error {
 	j.expect(records)
 	err := o.Apply(spans)
 	if err != nil {
@@ -85,7 +91,7 @@ func (j *Judge) show(spans []crdt.Span, records []crdt.Entry, o *overlay.Overlay
 
 // forgetRefused stops expecting the records of spans that the overlay has not taken. They
 // may never come: if damage has destroyed them, the clock will pass over their numbers.
-func (j *Judge) forgetRefused(spans []crdt.Span, o *overlay.Overlay) {
+func (j *Judge) forgetRefused(spans []crdt.Span, o Target) {
 	v := o.View()
 	defer v.Close()
 	refused := func(e crdt.Entry) bool {
@@ -139,7 +145,7 @@ func (j *Judge) expect(records []crdt.Entry) {
 // Views that are taken meanwhile keep the old verdicts. Those are right for this node's own
 // new transactions too, each of which stands because it follows all that its view showed.
 // Only one Admit may run at a time, and no swap beside it.
-func (j *Judge) Admit(spans []crdt.Span, take func() (*View, error), o *overlay.Overlay) error {
+func (j *Judge) Admit(spans []crdt.Span, take func() (*View, error), o Target) error {
 	records := recordsOf(spans)
 	var v *View
 	var s *session

@@ -1,0 +1,245 @@
+package overlay
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// A run is in key order already. To pass it through the memtable is to hash every key, scatter
+// the rows over memory, and sort them again. So several long runs can instead be merged
+// straight into one table, as RocksDB ingests a sorted file. It takes four steps:
+//
+//  1. [Overlay.Takes] says which runs may go this way.
+//  2. [Overlay.Ingest] writes the table. It holds no lock, and only a block of each run at a time.
+//  3. [Ingestion.Commit] lists the table durably, so the runs need not be logged.
+//  4. [Ingestion.Apply] shows it.
+
+// ErrUnfit means that some runs must go through [Overlay.Apply] after all.
+var ErrUnfit = errors.New("these runs cannot become a table")
+
+// Run is a span whose rows come a block at a time.
+type Run struct {
+	crdt.Span
+	// Next returns well-formed rows of the span, or none after the last.
+	Next func() (rows string, err error)
+}
+
+// Takes reports whether a run goes on from what the tables hold of its writer. Later
+// layers must have none of that writer's changes, since the run's table goes before them.
+func (o *Overlay) Takes(run crdt.Span) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	held := o.clock.seq(run.Writer)
+	return run.From <= held && held < run.To && o.settledUpto(run.Writer) == held
+}
+
+// settledUpto is a writer's last change in the cut, or in a layer that has only a table. It needs mu.
+func (o *Overlay) settledUpto(w clock.WriterID) clock.Seq {
+	last := o.clock.cut[w]
+	for _, l := range o.version.layers[:settled(o.version.layers)] {
+		last = max(last, l.extent[w].to)
+	}
+	return last
+}
+
+// settled counts the layers that have only a table. They come first.
+func settled(layers []layer) int {
+	if i := slices.IndexFunc(layers, func(l layer) bool { return l.mem != nil }); i >= 0 {
+		return i
+	}
+	return len(layers)
+}
+
+// Ingestion is a table of runs on its way into the overlay. It must be closed.
+type Ingestion struct {
+	// Spans stands for the runs. It has only the rows of the swarm's own keys.
+	Spans []crdt.Span
+
+	overlay *Overlay
+	table   *table
+	sifts   []arrivedSift
+	listed  bool
+}
+
+// Ingest merges runs of different writers into a table.
+func (o *Overlay) Ingest(ctx context.Context, runs []Run) (*Ingestion, error) {
+	v := o.View()
+	x := extent{}
+	for _, run := range runs {
+		if held := v.Seq(run.Writer); run.From <= held && held < run.To {
+			x[run.Writer] = interval{held, run.To}
+		}
+	}
+	v.Close()
+	if len(x) < len(runs) {
+		return nil, ErrUnfit
+	}
+	var excerpts []excerpt
+	for _, run := range runs {
+		excerpts = append(excerpts, excerpt{run: &runCursor{run: run, held: x[run.Writer].from}})
+	}
+	number, err := o.catalog.reserve()
+	if err != nil {
+		return nil, err
+	}
+	in := &Ingestion{overlay: o}
+	if in.table, err = o.write(number, x, 0, scan(ctx, excerpts, nil, "")); err != nil {
+		o.catalog.abandon(number)
+		return nil, err
+	}
+	for _, s := range excerpts {
+		span := s.run.run.Span
+		span.Rows = string(s.run.system)
+		in.Spans, in.sifts = append(in.Spans, span), append(in.sifts, s.run.sifts...)
+	}
+	return in, nil
+}
+
+// Commit lists the table durably, and then calls show, which should call [Ingestion.Apply]. If
+// that fails, the table is dropped from the next list. Like Apply, Commit must not run beside Freeze or Truncate.
+func (in *Ingestion) Commit(show func() error) error {
+	o := in.overlay
+	o.catalog.mu.Lock()
+	defer o.catalog.mu.Unlock()
+	v := o.acquire()
+	defer v.release()
+	if v.err != nil {
+		return v.err
+	}
+	o.mu.Lock()
+	fits := in.fits()
+	o.mu.Unlock()
+	if !fits {
+		return ErrUnfit
+	}
+	if err := o.catalog.save(listOf(o.catalog.saved.logPos, v.cut, in.among(v.layers))); err != nil {
+		return err
+	}
+	in.listed = true
+	return show()
+}
+
+// fits reports whether nothing has come of the writers since the table was begun, but for a later cut. It needs mu.
+func (in *Ingestion) fits() bool {
+	o := in.overlay
+	for w, i := range in.table.extent {
+		if held := max(i.from, o.clock.cut[w]); o.clock.seq(w) != held || o.settledUpto(w) != held {
+			return false
+		}
+	}
+	return true
+}
+
+func (in *Ingestion) among(layers []layer) []layer {
+	return slices.Insert(slices.Clone(layers), settled(layers), layer{table: in.table, extent: in.table.extent})
+}
+
+// Apply shows the runs, all or none. It does no I/O. It ignores its argument, which lets it stand in for [Overlay.Apply].
+func (in *Ingestion) Apply([]crdt.Span) error {
+	o := in.overlay
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !in.fits() {
+		return ErrUnfit
+	}
+	reached := reach([]layer{{extent: in.table.extent}}).Dots()
+	o.clock, o.start = o.clock.raise(reached), o.start.raise(reached)
+	o.dead = new(deadRanges)
+	o.rank.applies++
+	for _, a := range in.sifts {
+		o.sifts = o.sifts.with(a.sift, a.held).within(o.clock)
+	}
+	o.install(in.among(o.version.layers))
+	return nil
+}
+
+// View is [Overlay.View].
+func (in *Ingestion) View() *View { return in.overlay.View() }
+
+// Docs yields what the runs change, in key order.
+func (in *Ingestion) Docs(ctx context.Context) iter.Seq2[crdt.Doc, error] {
+	return scan(ctx, []excerpt{{table: in.table}}, nil, "")
+}
+
+// Close deletes the table, unless it has been listed.
+func (in *Ingestion) Close() {
+	in.table.release()
+	if !in.listed {
+		in.overlay.catalog.abandon(in.table.number)
+	}
+}
+
+// runCursor is a [cursor] over a run. It fails with ErrUnfit if the rows are out of order, as those of
+// one large batch are, or if a document is so large that many runs' parts of it might not fit in memory.
+type runCursor struct {
+	run  Run
+	held clock.Seq // the rows up to it are left out
+	rows wire.Reader
+
+	key  string
+	list []crdt.Entry
+	// ahead is the row after those, unless its key is empty.
+	aheadKey string
+	ahead    crdt.Entry
+
+	system []byte // the rows that it has passed of the swarm's own keys
+	sifts  []arrivedSift
+}
+
+func (c *runCursor) advance() (key string, ok bool, err error) {
+	if c.key == "" {
+		if err := c.readAhead(); err != nil {
+			return "", false, err
+		}
+	}
+	if c.aheadKey == "" {
+		return "", false, nil
+	}
+	if c.aheadKey <= c.key {
+		return "", false, ErrUnfit
+	}
+	c.key, c.list = c.aheadKey, c.list[:0]
+	for bytes := 0; c.aheadKey == c.key; {
+		bytes += len(c.ahead.Path) + len(c.ahead.Value) + typicalEntryBytes
+		if n := len(c.list); bytes > crdt.BulkyBytes && c.key < crdt.SystemPrefix || n > 0 && crdt.CompareSlot(&c.list[n-1], &c.ahead) >= 0 {
+			return "", false, ErrUnfit
+		}
+		c.list = append(c.list, c.ahead)
+		if err := c.readAhead(); err != nil {
+			return "", false, err
+		}
+	}
+	return c.key, true, nil
+}
+
+func (c *runCursor) readAhead() error {
+	for {
+		if c.rows.Len() == 0 {
+			rows, err := c.run.Next()
+			if c.rows, c.aheadKey = *wire.NewReader(rows), ""; err != nil || rows == "" {
+				return err
+			}
+		}
+		if c.aheadKey = crdt.ReadRow(&c.rows, &c.ahead); c.aheadKey == "" {
+			return ErrUnfit
+		}
+		if c.ahead.Seq > c.held {
+			break
+		}
+	}
+	if c.aheadKey >= crdt.SystemPrefix {
+		c.system = crdt.AppendRow(c.system, c.aheadKey, &c.ahead)
+		if sift := siftOf(c.aheadKey, &c.ahead); sift != nil {
+			c.sifts = append(c.sifts, arrivedSift{sift, c.held})
+		}
+	}
+	return c.rows.Err()
+}
+
+func (c *runCursor) entries() ([]crdt.Entry, int, error) { return c.list, len(c.list), nil }

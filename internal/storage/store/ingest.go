@@ -1,0 +1,64 @@
+package store
+
+import (
+	"context"
+
+	"github.com/tidewater-freight/tideline/internal/codec"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+)
+
+// Ingest is [Store.Apply] for packed runs of different writers, by a way that costs less for each row: see
+// [overlay.Overlay.Ingest]. It may take long, but holds nothing up. It takes none
+// unless those that it can take have leastBytes between them. It returns the
+// indexes of those that it took, which are then durable. After an error it has taken none.
+func (s *Store) Ingest(ctx context.Context, packed []string, leastBytes int) (taken []int, err error) {
+	var runs []overlay.Run
+	for i := range packed {
+		span, next, err := codec.UnpackBlocks(packed[i])
+		if err != nil {
+			return nil, err
+		}
+		if span.Writer != s.Writer() && s.overlay.Takes(span) {
+			runs, taken = append(runs, overlay.Run{Span: span, Next: next}), append(taken, i)
+			leastBytes -= len(packed[i])
+		}
+	}
+	if failure := s.failed(); len(runs) == 0 || leastBytes > 0 || failure != nil {
+		return nil, failure
+	}
+	in, err := s.overlay.Ingest(ctx, runs)
+	if err != nil {
+		return nil, err
+	}
+	defer in.Close()
+	if err := s.commitIngestion(in); err != nil {
+		return nil, err
+	}
+	if s.cfg.Ingested != nil {
+		s.cfg.Ingested(in.Docs(context.WithoutCancel(ctx)))
+	}
+	s.announce(in.Spans)
+	return taken, nil
+}
+
+func (s *Store) commitIngestion(in *overlay.Ingestion) error {
+	s.checkpointMu.Lock()
+	defer s.checkpointMu.Unlock()
+	err := in.Commit(func() error {
+		s.applyMu.Lock()
+		defer s.applyMu.Unlock()
+		return s.judge.Admit(in.Spans, s.layers, in)
+	})
+	if err != nil {
+		return err
+	}
+	// No log has these runs, so only the superblock can tell if the overlay is ever put back to before them.
+	s.files.flushed = s.files.flushed.Clone()
+	for _, span := range in.Spans {
+		s.files.flushed.Raise(lastDot(span))
+	}
+	if s.saveSuperblock(s.superblock()) != nil {
+		s.renewDue.Store(true)
+	}
+	return nil
+}
