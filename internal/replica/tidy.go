@@ -16,6 +16,10 @@ import (
 // with the number of depots that write it. It closes its running totals, which lets a fold
 // add them into one sum. And it withdraws its own values that others have beaten.
 
+// A swarm withdraws from about withdrawalsPerSec documents in a second, which is a third of the
+// target's writes. A depot of a large one may do a few more, so that its steps are worth their syncs.
+const withdrawalsPerSec, leastWithdrawalsPerSec = 10_000, 32
+
 type tidying struct {
 	close, withdraw chore
 	// A writer closes its running totals once in each epoch. Doing so more often would
@@ -23,7 +27,8 @@ type tidying struct {
 	closeDue bool
 	closedIn uint64
 
-	surveyDue bool // a new epoch may have beaten any of this depot's values
+	surveyDue  bool   // a new epoch may have beaten any of this depot's values
+	surveyFrom string // the key that a survey under way has reached
 }
 
 // ballotHeard is the best moment to close: the cut that follows will hold the change.
@@ -53,10 +58,26 @@ func (r *Replica) tendMerge() {
 		t.close.start(r, "close the running totals", func(context.Context) error { return r.store.CloseTotals() }, nil)
 	}
 	// Withdrawing can wait for a rejoin to end, and is no use to a node that is alone.
-	if t.surveyDue && r.state == api.StateCurrent && t.withdraw.ready(r) {
-		t.surveyDue = false
-		t.withdraw.start(r, "withdraw beaten values", r.store.WithdrawBeaten, func(err error) { t.surveyDue = t.surveyDue || err != nil })
+	due := t.surveyDue || t.surveyFrom != ""
+	if due && r.state == api.StateCurrent && t.withdraw.ready(r) && r.host.Now().Sub(t.withdraw.ended) >= time.Second {
+		r.withdrawSome()
 	}
+}
+
+// withdrawSome takes the next step of a survey. Every Removal goes to every depot, and after a storm
+// there may be millions. They are not urgent, so each depot keeps to its share of a rate for the whole swarm.
+func (r *Replica) withdrawSome() {
+	t := &r.tidying
+	from, next := t.surveyFrom, ""
+	t.surveyDue = t.surveyDue && from != ""
+	most := max(leastWithdrawalsPerSec, withdrawalsPerSec/max(1, len(r.members.counted)))
+	t.withdraw.start(r, "withdraw beaten values", func(ctx context.Context) (err error) {
+		next, err = r.store.WithdrawBeaten(ctx, from, most)
+		return err
+	}, func(err error) {
+		t.surveyFrom = next
+		t.surveyDue = t.surveyDue || err != nil && from == ""
+	})
 }
 
 // sifting withdraws a returning depot's beaten values before its backlog is first

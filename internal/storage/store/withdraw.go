@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"iter"
 	"maps"
 	"slices"
 
@@ -36,18 +35,11 @@ type withdrawal struct {
 const (
 	// keysPerWithdrawal holds clients' writes up for about a millisecond.
 	keysPerWithdrawal = 128
-	// keysPerListing share one durable write to the list.
-	keysPerListing = 16 * keysPerWithdrawal
-	// valuesPerListing do likewise in a sift.
+	// valuesPerListing share one durable write to the list, in a sift.
 	valuesPerListing = 8192
 	// maxSiftedBytes bounds the rows that a sift may leave, since they must travel as one run.
 	maxSiftedBytes = 128 << 20
 )
-
-// WithdrawBeaten withdraws all of this depot's beaten values.
-func (s *Store) WithdrawBeaten(ctx context.Context) error {
-	return s.withdrawFound(ctx, func(v *view.View) iter.Seq2[view.Beaten, error] { return v.AllBeaten(ctx, s.cfg.Name) })
-}
 
 // Sift withdraws the beaten values of the present writer's backlog with a single change: see
 // [crdt.Sift]. It leaves alone those under leastBytes, those that need a Removal, and all of them if the
@@ -107,29 +99,32 @@ func appendSuperseded(list []Superseded, v *view.View, key string, values []crdt
 	return list
 }
 
-func (s *Store) withdrawFound(ctx context.Context, find func(*view.View) iter.Seq2[view.Beaten, error]) error {
+// WithdrawBeaten withdraws this depot's beaten values from so many documents, at most. It
+// starts at a key, and returns the one to go on from, which is empty if there are no more.
+func (s *Store) WithdrawBeaten(ctx context.Context, from string, most int) (next string, err error) {
 	if s.cfg.Superseded == nil {
-		return nil
+		return "", nil
 	}
 	v, err := s.View()
 	if err != nil {
-		return err
+		return from, err
 	}
 	defer v.Close()
 	var docs []view.Beaten
-	for doc, err := range find(v) {
+	for doc, err := range v.AllBeaten(ctx, s.cfg.Name, from) {
 		if err != nil {
-			return err
+			return from, err
+		}
+		if len(docs) == most {
+			next = doc.Key
+			break
 		}
 		docs = append(docs, doc)
-		if len(docs) == keysPerListing {
-			if err := s.withdraw(ctx, v, docs); err != nil {
-				return err
-			}
-			docs = docs[:0]
-		}
 	}
-	return s.withdraw(ctx, v, docs)
+	if err := s.withdraw(ctx, v, docs); err != nil {
+		return from, err
+	}
+	return next, nil
 }
 
 func (s *Store) withdraw(ctx context.Context, v *view.View, docs []view.Beaten) (err error) {

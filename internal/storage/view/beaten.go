@@ -36,15 +36,15 @@ type Beaten struct {
 	Values []crdt.Conflict
 }
 
-// AllBeaten looks at the node's changes beyond the cut, and at the snapshot's conflicts.
-func (v *View) AllBeaten(ctx context.Context, node string) iter.Seq2[Beaten, error] {
+// AllBeaten looks at the node's changes beyond the cut, and at the snapshot's conflicts, from a key on.
+func (v *View) AllBeaten(ctx context.Context, node, from string) iter.Seq2[Beaten, error] {
 	own := v.WritersOf(node)
 	isOwnValue := func(e crdt.Entry) bool { return e.Kind == crdt.Value && own(e.Writer) }
 	return v.beatenIn(own, func(yield func(crdt.Doc, error) bool) {
 		// Reading the snapshot is most of the cost, and other depots' changes are most of the overlay.
 		unsettled := v.Snapshot.Cursor()
-		more := unsettled.NextUnsettled("")
-		for doc, err := range v.widen(v.Overlay.Docs(ctx, ""), "", alsoUnsettled) {
+		more := unsettled.NextUnsettled(from)
+		for doc, err := range v.widen(v.Overlay.Docs(ctx, from), from, alsoUnsettled) {
 			if err == nil && doc.Key >= crdt.SystemPrefix {
 				return
 			}
