@@ -1,6 +1,6 @@
 # Beaten values go home
 
-**Status:** in use since 2027-01-05.
+**Status:** in use since 2027-01-05. [Entry 112](112-two-faults-in-withdrawing.md) narrowed when a value is withdrawn, and [113](113-one-change-withdraws-a-backlog.md) built the third option.
 
 **Summary:** when two depots write one field concurrently, the loser must stay listed somewhere, but need not be on every replica. A depot now copies its own beaten value to a local list, and then withdraws it
 from the swarm with an ordinary removal. A depot that returns from an outage does so before it sends its backlog, so the values never cross a link. Each still costs a few bytes for its removal.

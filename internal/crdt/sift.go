@@ -153,7 +153,7 @@ type Sifter struct {
 const plainRowBytes, packedRowBytes = 40, 3
 
 // NewSifter begins a sift of a writer's changes from the epoch's cut up to last. It withdraws
-// only values of at least so many bytes.
+// only values of at least so many bytes. With zero, it is made even if it saves nothing.
 func NewSifter(cut clock.Seq, last clock.Dot, leastBytes int) *Sifter {
 	to := min(last.Seq, cut+math.MaxUint32)
 	return &Sifter{sift: Sift{Dot: clock.Dot{Writer: last.Writer}, From: cut, To: to}, leastBytes: leastBytes, kept: map[Path]*[]uint32{}}
@@ -222,7 +222,7 @@ func (f *Sifter) Finish() string {
 			b, at = wire.AppendUvarint(b, uint64(change-at)), change
 		}
 	}
-	if len(b) > min(f.savedBytes, maxSiftBytes) {
+	if len(b) > maxSiftBytes || len(b) > f.savedBytes && f.leastBytes > 0 {
 		return ""
 	}
 	return string(b)

@@ -195,8 +195,8 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 	}
 	r.members.changed.Store(true)
 	r.store.Rejudge()
-	if !folded {
-		r.sync.sifting.becomeDue(len(r.members.counted))
+	if !folded || r.cfg.SiftEagerly {
+		r.sync.sifting.becomeDue(len(r.members.counted), r.cfg.SiftEagerly)
 	}
 	if repaired {
 		return

@@ -76,6 +76,8 @@ type Config struct {
 	Machine func() roster.Machine
 	// MaxUndecided, if not zero, is how many undecided transactions bring an epoch forward.
 	MaxUndecided int
+	// SiftEagerly has the node sift after every swap, however little that saves. The simulator needs it.
+	SiftEagerly bool
 	// Answer, if set, serves what other depots send by [Replica.Ask]. It is called off the loop.
 	Answer func(ctx context.Context, request []byte) []byte
 	// Hub, if set, is told of every change.

@@ -21,7 +21,7 @@ import (
 const withdrawalsPerSec, leastWithdrawalsPerSec = 10_000, 32
 
 type tidying struct {
-	close, withdraw chore
+	close, withdraw, sift chore
 	// A writer closes its running totals once in each epoch. Doing so more often would
 	// give every busy counter more totals in the overlay.
 	closeDue bool
@@ -57,6 +57,9 @@ func (r *Replica) tendMerge() {
 		t.closeDue, t.close.urgent = false, true
 		t.close.start(r, "close the running totals", func(context.Context) error { return r.store.CloseTotals() }, nil)
 	}
+	if r.cfg.SiftEagerly && r.sync.sifting.due.Load() && t.sift.ready(r) {
+		t.sift.start(r, "sift the backlog", func(ctx context.Context) error { r.sync.sift(ctx); return nil }, nil)
+	}
 	// Withdrawing can wait for a rejoin to end, and is no use to a node that is alone.
 	due := t.surveyDue || t.surveyFrom != ""
 	if due && r.state == api.StateCurrent && t.withdraw.ready(r) && r.host.Now().Sub(t.withdraw.ended) >= time.Second {
@@ -84,9 +87,9 @@ func (r *Replica) withdrawSome() {
 // sent. A run holds only net effects, so those values then never cross a link.
 type sifting struct {
 	mu sync.Mutex
-	// leastBytes is the shortest value that is worth it. It is zero unless the node has
-	// fetched an epoch, and has yet to sift against it.
-	leastBytes atomic.Int64
+	// due says that the node has fetched an epoch, and has yet to sift against it.
+	due        atomic.Bool
+	leastBytes atomic.Int64 // the shortest value that is worth it
 }
 
 // siftWorthBytes is what withdrawing a value must save the swarm, to be worth holding the backlog
@@ -94,16 +97,25 @@ type sifting struct {
 // return together. So a small swarm withdraws its short values later. See journal 78.
 const siftWorthBytes = 400
 
-func (s *sifting) becomeDue(depots int) { s.leastBytes.Store(int64(1 + siftWorthBytes/max(depots, 1))) }
+func (s *sifting) becomeDue(depots int, eagerly bool) {
+	s.leastBytes.Store(int64(1 + siftWorthBytes/max(depots, 1)))
+	if eagerly {
+		s.leastBytes.Store(0)
+	}
+	s.due.Store(true)
+}
 
 // Runs implements [relay.Store]. The first call after a rejoin also writes: it
 // withdraws this depot's beaten values, so that the runs leave them out.
 func (s *syncStore) Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error) {
-	s.sifting.mu.Lock()
-	if leastBytes := s.sifting.leastBytes.Swap(0); leastBytes > 0 {
-		// If this fails the values travel, and are withdrawn later.
-		_ = s.Sift(ctx, int(leastBytes))
-	}
-	s.sifting.mu.Unlock()
+	s.sift(ctx)
 	return s.Store.Runs(ctx, after)
+}
+
+func (s *syncStore) sift(ctx context.Context) {
+	s.sifting.mu.Lock()
+	defer s.sifting.mu.Unlock()
+	if s.sifting.due.Swap(false) {
+		_ = s.Sift(ctx, int(s.sifting.leastBytes.Load())) // if this fails the values travel, and are withdrawn later
+	}
 }

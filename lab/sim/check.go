@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -112,6 +113,9 @@ func (d *depot) staged(spans []crdt.Span) {
 		}
 		d.s.model.add(w, span.Rows)
 		d.noteWrite(w)
+		if strings.Contains(span.Rows, crdt.SiftPrefix) {
+			d.s.marks[markSifted]++
+		}
 		d.doubtful = append(d.doubtful, w)
 	}
 }

@@ -128,6 +128,7 @@ func (d *depot) start() {
 		Relay:    relay.Config{TailBytes: pick(s, 512, 4096, 1<<20), RunBytes: pick(s, 512, 1<<20)},
 		Transfer: transfer.Config{BlockBytes: pick(s, 100, 4096)},
 	}
+	cfg.SiftEagerly = !s.oneIn(3)
 	cfg.Relay.IngestBytes = pick(s, 1, 1, 256, 1<<20)
 	cfg.Relay.SmallGap = pick[clock.Seq](s, 2, 16, 1024)
 	cfg.Relay.AbridgeAlways = pick(s, false, true, true)

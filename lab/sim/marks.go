@@ -33,6 +33,7 @@ const (
 	markServedOldEpoch      = "client: answered from an old epoch"
 	markOvertaken           = "rejoin: overtaken by a newer epoch"
 	markWithdrawn           = "store: a beaten value was listed, to be withdrawn"
+	markSifted              = "store: a backlog was sifted"
 	markVouched             = "compact: needed vouching"
 	markWaived              = "join: needed a waiver"
 	markPassedForTorn       = "limit: a write was lost with the ends of both files of the log"
@@ -116,7 +117,7 @@ func (m Marks) count(s replica.Stats) {
 func (m Marks) Missed() []string {
 	want := []string{
 		markStoppedInRecovery, markVoteInterrupted, markCommitHidden, markHeldUp, markWiped, markWipedBesideLaggards, markRolledBack, markRestored, markCloned, markTwin, markDestroyed,
-		markLost, markServedOldEpoch, markOvertaken, markWithdrawn, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
+		markLost, markServedOldEpoch, markOvertaken, markWithdrawn, markSifted, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
 	}
 	counted := Marks{}
 	counted.count(replica.Stats{})

@@ -90,7 +90,7 @@ func (m *reference) addKey(key string) {
 // add records the rows that a write is made of. It leaves out the roster and the writers' names.
 func (m *reference) add(w *write, rows string) {
 	byKey := map[string]*change{}
-	for r := wire.NewReader(rows); r.Len() > 0; {
+	for r := wire.NewReader(rows + m.spellOutSifts(rows)); r.Len() > 0; {
 		var e crdt.Entry
 		key := crdt.ReadRow(r, &e)
 		if key >= crdt.SystemPrefix && !strings.HasPrefix(key, crdt.TxnPrefix) {
@@ -108,6 +108,28 @@ func (m *reference) add(w *write, rows string) {
 	if w.request != nil {
 		w.request.attempts = append(w.request.attempts, w)
 	}
+}
+
+// spellOutSifts returns, for any sift among the rows, the Removals that it stands for.
+// So a depot that obeys a sift is compared with a reference that has never heard of one.
+func (m *reference) spellOutSifts(rows string) string {
+	var removals []byte
+	for r := wire.NewReader(rows); r.Len() > 0; {
+		var row crdt.Entry
+		if !strings.HasPrefix(crdt.ReadRow(r, &row), crdt.SiftPrefix) {
+			continue
+		}
+		sift := crdt.Sifts{}.With(crdt.ReadSift(&row))
+		for _, key := range m.keys {
+			for _, e := range crdt.Prune(m.between(key, nil, clock.Vector{row.Writer: row.Seq})) {
+				if len(sift.Filter(key, []crdt.Entry{e})) == 0 {
+					removal := crdt.Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: crdt.Removal, Writer: row.Writer, Seq: row.Seq, CausalContext: []clock.Dot{e.Dot()}}
+					removals = crdt.AppendRow(removals, key, &removal)
+				}
+			}
+		}
+	}
+	return string(removals)
 }
 
 // retract forgets a write that can no longer take effect.

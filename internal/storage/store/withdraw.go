@@ -64,7 +64,7 @@ func (s *Store) Sift(ctx context.Context, leastBytes int) error {
 	if err == nil && len(list) > 0 {
 		err = s.cfg.Superseded(list)
 	}
-	if err != nil || sifter.Withdrawn == 0 {
+	if err != nil || sifter.Withdrawn == 0 && (leastBytes > 0 || sifter.Left == 0) {
 		return err
 	}
 	details := sifter.Finish()
