@@ -136,6 +136,11 @@ func (s *State) accountedFor(lo, hi int) sighting {
 	return s.unite(lo, hi, func(i int) bool { return s.inForce(i) && s.entries[i].Kind != Due && !s.status[i].void })
 }
 
+// takenForGood is the part of [State.accountedFor] that no verdict can give back.
+func (s *State) takenForGood(lo, hi int) sighting {
+	return s.unite(lo, hi, func(i int) bool { return s.inForce(i) && !s.status[i].mayFall && s.entries[i].Kind != Due })
+}
+
 // sumOf is the folded sum of the field from lo to hi.
 func (s *State) sumOf(lo, hi int) amount {
 	for i := lo; i < hi; i++ {
@@ -151,7 +156,7 @@ func (s *State) sumOf(lo, hi int) amount {
 // A set that may yet fall does not count, since the increments must then come back.
 // In a document that has expired, it accounts only for the increments that were due.
 func (s *State) sight(lo, hi int) sighting {
-	v := s.unite(lo, hi, func(i int) bool { return s.inForce(i) && !s.status[i].mayFall && s.entries[i].Kind != Due })
+	v := s.takenForGood(lo, hi)
 	v.level = s.sumOf(lo, hi).count
 	if s.expired {
 		return s.dueIncrements(v, lo, hi, s.term.deadline)

@@ -215,7 +215,7 @@ func (ed *editor) makeDue(lo, hi int, deadline int64) {
 	if !ed.isCounter(hi) {
 		return
 	}
-	due := ed.dueIncrements(ed.accountedFor(lo, hi), lo, hi, deadline)
+	due := ed.dueIncrements(ed.takenForGood(lo, hi), lo, hi, deadline)
 	for i := lo; i < hi; i++ {
 		if e := &ed.entries[i]; e.Kind == Shard && ed.inForce(i) && total(e).count > due.of(e).count {
 			v := ed.sight(lo, hi)
