@@ -30,12 +30,20 @@ That report is now rarer. A power cut often tears the 23 bytes that mark the las
 
 The simulator used to excuse any repeat that was not an increment. It now excuses one only if the damage reached the last sync of the log, so that the disk looks as if the write had never been made.
 
+## A key that outlives its write
+
+Damage can also take a write and leave its key. A repeat was then answered 200, for a write that was nowhere. To make it afresh would be wrong too: a peer may bring the first one back,
+and a lost increment may count as part of a later total. So the repeat gets `keys_lost`. While the hole is open, the clock shows that the write is missing. Before the node fills the hole, it marks the keys in it as void, durably.
+
 ## Counting the last writes
 
 In seed 31330 at `2135002`, damage took a depot's last write from both files of the log. Sound records followed it, but none of them was a write, so no gap in the numbers showed. The alarm said that writes may be lost, and could not say how many.
 
 Each file of the log already had *witnesses*, which are records that say how long the other file is. A witness now also names the last of the node's own writes before it, and every sync of the log ends with a write or a witness.
 So the count is exact unless damage reaches the last sync of both files. The simulator now requires that of each write, where it used to excuse them all once either file's end was damaged.
+
+A later history found one more way to lose count. A crash cut a checkpoint short, and damage took the last writes from the log. The overlay still had them, so the start saw no loss, and deleted the log that could have counted them.
+Then the overlay turned out to be damaged too. The own-writes log now records the numbers of such writes, though it cannot hold them.
 
 ## Damage that costs nothing
 

@@ -248,7 +248,7 @@ func (d *depot) send(r *request) bool {
 		s.marks[refusalMark(code)]++
 		return false
 	}
-	if code == api.CodeKeysLost && r.key != "" && (k.receiptsGone || k.logWounded) {
+	if code == api.CodeKeysLost && r.key != "" && (k.receiptsGone || k.logWounded || k.holed) {
 		s.marks[refusalMark(code)]++
 		return false
 	}
@@ -259,6 +259,9 @@ func (d *depot) send(r *request) bool {
 
 	earlier = slices.DeleteFunc(earlier, func(w *write) bool { return !slices.Contains(r.attempts, w) })
 	if i := slices.IndexFunc(earlier, func(w *write) bool { return w.last().String() == got.Change }); i >= 0 {
+		if earlier[i].skipped || !d.clock.Covers(earlier[i].last()) {
+			s.failf("promise 1: %s acknowledges %v again, though it has lost that write", d.Name, r)
+		}
 		s.marks[repeatMark(earlier[i].writer != d.writer)]++
 		d.acknowledged(earlier[i], got)
 		return true

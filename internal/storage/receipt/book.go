@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 )
 
@@ -231,6 +232,30 @@ func (b *Book) Incomplete() bool {
 		_, lost := p.find(lossKey)
 		return lost && !b.expired(p)
 	})
+}
+
+// Void replaces the receipts of a writer's changes from+1 through to by void ones, and reports
+// whether there were any. The next Freeze and Save make that durable.
+func (b *Book) Void(w clock.WriterID, from, to clock.Seq) (found bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	void := func(key Key, out Outcome) {
+		if c := out.Change; c.Writer == w && from < c.Seq && c.Seq <= to {
+			b.open[key], found = Outcome{Request: out.Request}, true
+		}
+	}
+	for key, out := range b.open {
+		void(key, out)
+	}
+	for _, p := range b.pages {
+		for key, out := range p.unsaved {
+			void(key, out)
+		}
+		for i := 0; p.saved != nil && i < len(p.saved.rows); i++ {
+			void(p.saved.rows[i].key, p.saved.outcome(&p.saved.rows[i]))
+		}
+	}
+	return found
 }
 
 // Full reports whether new keys must be refused for now. To make room it forgets

@@ -35,6 +35,9 @@ type Outcome struct {
 	Version uint64
 }
 
+// IsVoid reports that the write has been lost since. See [Book.Void].
+func (o Outcome) IsVoid() bool { return o.Change == clock.Dot{} }
+
 // Receipt is a key with its outcome.
 type Receipt struct {
 	Key Key

@@ -32,6 +32,10 @@ func (s *Store) CheckpointDue() bool {
 func (s *Store) Checkpoint(ctx context.Context) error {
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
+	return s.checkpointLocked(ctx)
+}
+
+func (s *Store) checkpointLocked(ctx context.Context) error {
 	// What a failed call left comes first, or each try would freeze one more memtable.
 	if err := s.flush(ctx); err != nil {
 		return err

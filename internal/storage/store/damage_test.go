@@ -482,6 +482,59 @@ func TestARunningNodeThatLosesItsOwnWritesTakesANewWriter(t *testing.T) {
 	}
 }
 
+func TestALostWriteIsNotAcknowledgedAgain(t *testing.T) {
+	d := newDepot(t, 1)
+	d.putNotes(0, 5)
+	noError(t, d.Checkpoint(t.Context()))
+	d.putNotes(5, 8)
+	for _, name := range []string{"ledger/0000000000000001.a", "ledger/0000000000000001.b", d.lastFile(".table")} {
+		d.disk.Lose(name)
+	}
+	for _, step := range []func() error{
+		func() error { return d.Resume() },
+		func() error { return d.Release(d.onlyLoss(), true) },
+		func() error { return d.Forget(d.onlyLoss()) },
+		func() error { return nil },
+	} {
+		d.crash()
+		noError(t, step())
+		if _, answered := d.Answered(noteKey(4)); answered || api.CodeOf(d.putNote(4)) != api.CodeKeysLost {
+			t.Fatalf("with the losses %+v, a repeat got %v", d.Losses(), d.putNote(4))
+		}
+		noError(t, d.Sync())
+	}
+	d.putNotes(5, 9)
+}
+
+// A checkpoint that is cut short leaves the last writes in the overlay, and the log as their only other copy.
+func TestWritesThatOnlyTheOverlayStillHasAreCountedIfThatGoesToo(t *testing.T) {
+	d := newDepot(t, 1)
+	d.putNotes(0, 3)
+	files := []string{d.lastFile("log/"), d.lastFile(".mirror")}
+	written := func(name string) int { return len(bytes.TrimRight(d.contents(name), "\xff")) }
+	from := []int{written(files[0]), written(files[1])}
+	d.putNotes(3, 5)
+	to := []int{written(files[0]), written(files[1])}
+	noError(t, d.Sync())
+	before := d.disk.Clone()
+	noError(t, d.Checkpoint(t.Context()))
+	for _, name := range d.disk.Files() {
+		if partOf(name) == "overlay" {
+			before.Replace(name, d.contents(name))
+		}
+	}
+	d.disk, d.cfg.FS = before, before
+	for i, file := range files {
+		noError(t, d.disk.Zero(file, from[i], to[i]))
+	}
+	d.open()
+	d.wantAllNotes(5)
+	d.disk.Lose("overlay/tables")
+	if d.crash(); d.onlyLoss().Lost != 2 {
+		t.Errorf("the loss is %+v", d.onlyLoss())
+	}
+}
+
 func TestALentSuperblockKeepsEveryWrite(t *testing.T) {
 	d, lender := busyDepot(t, 1000), newDepot(t, 2, func(cfg *store.Config) { cfg.Name = "bergen" })
 	d.disk.Lose("superblock.copy")

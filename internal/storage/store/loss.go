@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -243,7 +244,7 @@ func (s *Store) Release(of Loss, fill bool) error {
 	}
 	l := &losses[i]
 	var spans []crdt.Span
-	released := 0
+	released, voided := 0, false
 	for _, span := range l.stranded {
 		if span.From > reached {
 			if !fill {
@@ -252,10 +253,17 @@ func (s *Store) Release(of Loss, fill bool) error {
 			spans = append(spans, crdt.Span{Writer: l.writer, From: reached, To: span.From})
 			s.cfg.Log.Warn("filling a hole that no member can supply", "after", clock.Dot{Writer: l.writer, Seq: reached}, "through", clock.Dot{Writer: l.writer, Seq: span.From})
 			l.noteFilled(hole{reached, span.From})
+			voided = s.receipts.Void(l.writer, reached, span.From) || voided
 		}
 		spans = append(spans, span)
 		reached = max(reached, span.To)
 		released++
+	}
+	// Once a hole is filled, the clock no longer shows that the writes in it are gone.
+	if voided {
+		if err := s.checkpointLocked(context.Background()); err != nil {
+			return err
+		}
 	}
 	// Peers may get these changes as soon as they show, so that is recorded first.
 	l.sent = max(l.sent, reached)

@@ -127,7 +127,7 @@ func lastDot(span crdt.Span) clock.Dot { return clock.Dot{Writer: span.Writer, S
 // keepOwn adds spans to the own-writes log. The caller holds checkpointMu.
 func (s *Store) keepOwn(spans []crdt.Span, cut clock.Vector) error {
 	s.files.own = slices.DeleteFunc(s.files.own, func(f ownFile) bool { return cut.Includes(f.last) })
-	if len(spans) == 0 {
+	if len(spans)+len(s.onlyInOverlay) == 0 {
 		return nil
 	}
 	at := len(s.files.own)
@@ -141,6 +141,7 @@ func (s *Store) keepOwn(spans []crdt.Span, cut clock.Vector) error {
 // that has its spans and more. The caller holds checkpointMu.
 func (s *Store) rewriteOwn(at int, more []crdt.Span, cut clock.Vector) error {
 	last := clock.Vector{}
+	last.Merge(s.onlyInOverlay)
 	var spans []crdt.Span
 	if at < len(s.files.own) {
 		old := &s.files.own[at]
@@ -175,6 +176,7 @@ func (s *Store) rewriteOwn(at int, more []crdt.Span, cut clock.Vector) error {
 		fresh = append(fresh, f)
 	}
 	s.files.own = slices.Replace(s.files.own, at, min(at+1, len(s.files.own)), fresh...)
+	s.onlyInOverlay = nil
 	return nil
 }
 

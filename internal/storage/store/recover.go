@@ -61,9 +61,27 @@ func (s *Store) recover(tables overlay.Recovered) error {
 		s.shown.fallBehind(floor)
 	}
 	s.shown.losses, err = s.finishRecovery(r)
+	s.onlyInOverlay = s.unlogged(r.made)
 	s.showLosses(s.shown.losses)
 	s.ownChanges = andAllOf(r.made.Beyond(s.shown.cut()), s.cfg.Writer)
 	return err
+}
+
+// unlogged returns the last of the changes that were made here and are held, for each
+// writer that has any beyond what the log and the own-writes log tell of.
+func (s *Store) unlogged(made clock.Vector) clock.Vector {
+	logged := s.shown.cut().Clone()
+	for _, f := range s.files.own {
+		logged.Merge(f.last)
+	}
+	for _, span := range s.own {
+		logged.Raise(lastDot(span))
+	}
+	held := clock.Vector{}
+	for w, last := range made {
+		held[w] = min(last, s.Seq(w))
+	}
+	return held.Beyond(logged)
 }
 
 // replayOwnLog applies the listed files that hold changes which the overlay lacks.

@@ -71,6 +71,11 @@ func (st *stage) Covers(d clock.Dot) bool {
 var errKeysLost = api.Errorf(api.CodeKeysLost, "damage has taken some of this node's idempotency keys, so for ten minutes it cannot tell whether a write is a repeat. "+
 	"If this one has never been sent before, send it without a key. Otherwise read the document to see whether it took effect")
 
+// errWriteLost answers a repeat of a write that damage has taken. It cannot be acknowledged again.
+// Nor can it be made afresh: a peer may yet bring it back, or a later total include its increment.
+var errWriteLost = api.Errorf(api.CodeKeysLost, "the write with this Idempotency-Key was made, but damage to this node's disk has taken it since. "+
+	"See: tideline losses. If a read shows that it is still missing, send it with another key")
+
 // add stages all of a write, or leaves no trace of it.
 func (st *stage) add(w *write) error {
 	if st.behind != nil && !w.system {
@@ -91,6 +96,9 @@ func (st *stage) add(w *write) error {
 			// unnoticed. Only this start's first checkpoint makes it safe to acknowledge.
 			if failure := st.store.failed(); failure != nil && earlier.Change.Writer != st.store.cfg.Writer {
 				return failure
+			}
+			if earlier.IsVoid() || !st.Covers(earlier.Change) {
+				return errWriteLost
 			}
 			w.receipt.Change, w.receipt.Version = earlier.Change, earlier.Version
 			return nil

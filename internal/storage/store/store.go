@@ -93,6 +93,9 @@ type Store struct {
 	// checkpointMu guards the files that outlive the log.
 	checkpointMu sync.Mutex
 	unflushed    *frozen
+	// onlyInOverlay has the last of this node's changes that a start found in the overlay, where
+	// damage had taken them from the log. The own-writes log must still tell of them.
+	onlyInOverlay clock.Vector
 	// files is the inventory that the next superblock will hold.
 	files inventory
 	// adopted has the epoch that the disk restarts on, from [Store.Adopt] on.

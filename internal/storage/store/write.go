@@ -84,7 +84,8 @@ func (s *Store) Answered(idempotencyKey string) (r Receipt, found bool) {
 	earlier, found := s.receipts.Find(receipt.KeyOf(idempotencyKey))
 	shown, _ := s.Epoch()
 	// While the disk is failing, that write may be in doubt: see [stage.add].
-	return Receipt{Change: earlier.Change, Version: earlier.Version, Epoch: shown}, found && s.failed() == nil
+	held := found && !earlier.IsVoid() && earlier.Change.Seq <= s.Seq(earlier.Change.Writer)
+	return Receipt{Change: earlier.Change, Version: earlier.Version, Epoch: shown}, held && s.failed() == nil
 }
 
 // WriteSystem patches one of the swarm's own documents, even while the store
