@@ -9,6 +9,7 @@ import (
 	"github.com/syndtr/goleveldb/leveldb"
 	"github.com/zeebo/xxh3"
 
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -80,7 +81,7 @@ func (t *table) compare(ctx context.Context, b *leveldb.Batch, v *view.View, fro
 			continue
 		}
 		if docs.revision == 0 || docs.revision != old.revision {
-			doc, err := reader.JSON(key)
+			doc, err := reader.JSONWith(key, docs.changes)
 			if err != nil {
 				return audit{}, err
 			}
@@ -100,6 +101,7 @@ type keyWalk struct {
 	// revision is the same in two views only if the document is. It is zero if that
 	// cannot be told, because the snapshot alone does not decide what shows.
 	revision uint64
+	changes  []crdt.Entry // the overlay's, if it has any
 	err      error
 
 	next  func()
@@ -119,8 +121,10 @@ func newKeyWalk(ctx context.Context, v *view.View, prefix, from string) *keyWalk
 
 	w.close = stop
 	w.next = func() {
-		w.key = ""
-		w.revision = 0
+		if w.changes != nil {
+			changed, changedErr, changedLeft = pullChanged()
+		}
+		w.key, w.revision, w.changes = "", 0, nil
 		if changedErr != nil {
 			w.err = changedErr
 			return
@@ -129,8 +133,7 @@ func newKeyWalk(ctx context.Context, v *view.View, prefix, from string) *keyWalk
 		switch {
 		case w.err != nil:
 		case changedLeft && (!foldedLeft || changed.Key <= folded.Key()):
-			w.key = strings.Clone(changed.Key)
-			changed, changedErr, changedLeft = pullChanged()
+			w.key, w.changes = strings.Clone(changed.Key), changed.Entries
 		case foldedLeft:
 			w.key = strings.Clone(folded.Key())
 			if stamp, unsettled := folded.Stamp(); !unsettled && len(v.Overlay.SiftsInCut()) == 0 {

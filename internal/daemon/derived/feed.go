@@ -29,9 +29,12 @@ type feed struct {
 	table
 
 	// turn admits one request at a time, and guards the rest.
-	turn    chan struct{}
-	state   feedState
-	retired bool // every cursor has lapsed, and the table is dropped
+	turn  chan struct{}
+	state feedState
+	// justListed has documents that this request has read and listed, so that its page need not read them again.
+	justListed      map[string][]byte
+	justListedBytes int
+	retired         bool // every cursor has lapsed, and the table is dropped
 }
 
 // feedState is stored with every commit.
@@ -98,6 +101,10 @@ func (f *feed) deriveRow(b *leveldb.Batch, key string, data, doc []byte) []byte 
 	}
 	if data != nil {
 		b.Delete([]byte(f.listKey(old.serial)))
+	}
+	if f.justListed != nil && f.justListedBytes < maxPageBytes {
+		f.justListed[key] = doc
+		f.justListedBytes += len(doc)
 	}
 	f.state.Serial++
 	b.Put([]byte(f.listKey(f.state.Serial)), append([]byte{kind}, key...))
@@ -225,6 +232,8 @@ func (f *feed) serve(ctx context.Context, since *cursor, limit int) (api.Changes
 	if err := v.Withheld.CheckPrefix(f.prefix); err != nil {
 		return api.Changes{}, err
 	}
+	f.justListed, f.justListedBytes = map[string][]byte{}, 0
+	defer func() { f.justListed = nil }()
 	level := false
 	if !plentyListed {
 		level, err = f.catchUp(ctx, v)
@@ -289,8 +298,10 @@ func (f *feed) page(v *view.View, at cursor, limit int) (api.Changes, error) {
 		}
 		// The document may have changed since it was listed. The row must then say what
 		// the client is given, or a change back would go unnoticed.
-		var doc []byte
-		doc, failure = f.refresh(&b, docs, key)
+		doc, known := f.justListed[key]
+		if !known {
+			doc, failure = f.refresh(&b, docs, key)
+		}
 		page.Changes = append(page.Changes, api.Change{Key: key, Doc: doc, Deleted: doc == nil})
 		size += len(doc)
 		return failure == nil

@@ -94,6 +94,11 @@ func options(cfg Config) *opt.Options {
 	return &opt.Options{
 		OpenFilesCacheCapacity: 128, CompactionTableSize: 4 << 20, ReadOnly: cfg.ReadOnly,
 		WriteBuffer: cfg.BufferBytes, DisableBlockCache: cfg.Uncached,
+		// The pool lends large buffers for small blocks, and a few of those would fill the cache.
+		DisableBufferPool: !cfg.Uncached,
+		// Every commit has keys from all over, so each merge of new files rewrites all of the
+		// first level. That level is ten times this, and would otherwise be 100 MiB. See journal 111.
+		CompactionTotalSize: max(cfg.BufferBytes, 4<<20) / 4, DisableSeeksCompaction: true,
 	}
 }
 

@@ -143,7 +143,7 @@ func (s *Spare) Fork(cfg Config) (*DB, error) {
 	const never = 1 << 30 // a compaction would copy the disk's tables into memory
 	o := options(cfg)
 	o.CompactionL0Trigger, o.WriteL0SlowdownTrigger, o.WriteL0PauseTrigger = never, never, never
-	o.CompactionTotalSize, o.DisableSeeksCompaction = never, true
+	o.CompactionTotalSize = never
 	inner, err := leveldb.Open(files, o)
 	if err != nil {
 		return nil, errors.Join(err, files.Close())

@@ -23,7 +23,16 @@ func (v *View) Reader(needs func(*crdt.Entry) bool) *Reader {
 }
 
 // JSON is the Doc of [View.Get], and fails when that would.
-func (r *Reader) JSON(key string) (_ []byte, err error) {
+func (r *Reader) JSON(key string) ([]byte, error) {
+	changes, err := r.view.Overlay.Get(key)
+	if err != nil {
+		return nil, err
+	}
+	return r.JSONWith(key, changes)
+}
+
+// JSONWith is JSON for a caller that has the overlay's entries for the key already.
+func (r *Reader) JSONWith(key string, changes []crdt.Entry) (_ []byte, err error) {
 	v, c := r.view, r.cursor
 	if v.Oversized.has(key) { // only one of those is read at a time
 		doc, err := v.Get(key)
@@ -32,7 +41,7 @@ func (r *Reader) JSON(key string) (_ []byte, err error) {
 	if err := v.Withheld.Check(key); err != nil {
 		return nil, err
 	}
-	rec := record{key: key}
+	rec := record{key: key, changes: changes}
 	if c.Seek(key) && c.Key() == key {
 		r.folded = c.EntriesInto(r.folded)
 		rec.folded = r.folded
@@ -45,9 +54,6 @@ func (r *Reader) JSON(key string) (_ []byte, err error) {
 		} else if e.ValuePointer != 0 {
 			e.Value, e.ValuePointer = "null", 0
 		}
-	}
-	if err == nil {
-		rec.changes, err = v.Overlay.Get(key)
 	}
 	if err != nil {
 		return nil, err
