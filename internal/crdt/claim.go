@@ -182,6 +182,12 @@ func (ed *editor) followClaim(e *Entry) {
 		needs = mustHold
 	}
 	ed.change.dependOn(ed.State, e, needs)
+	// Its document is back if the claim that ended it falls, and then this one may not pass it.
+	if l := ed.incarnation(incarnation); l != nil && l.provisional && needs == mustStand {
+		for end := range ed.ends(l) {
+			ed.change.dependOn(ed.State, end, mustStand)
+		}
+	}
 	if !slices.Contains(d.follows, e.Dot()) {
 		d.follows = append(d.follows, e.Dot())
 	}

@@ -129,19 +129,25 @@ func (s *State) isDue(e *Entry, t *term) bool {
 // deadlineKnownTo returns a deadline, no later than the limit, that an entry's writer
 // has accepted for it. It is zero if there is none.
 func (s *State) deadlineKnownTo(e *Entry, limit int64) int64 {
-	for _, kind := range [...]Kind{Touch, Expiry} {
-		end, _ := s.slot(&Entry{Incarnation: e.Incarnation, Kind: kind, Writer: e.Writer, Tag: math.MaxUint64})
-		for i := end - 1; i >= 0; i-- {
-			own := &s.entries[i]
-			if own.Kind != kind || own.Writer != e.Writer || own.Incarnation != e.Incarnation {
-				break
-			}
-			if own.Seq < e.Seq || !s.inForce(i) {
-				continue
-			}
-			if t := lifetimeOf(own); t.deadline != 0 && t.deadline <= limit && !slices.Contains(t.spared, e.Dot()) {
-				return t.deadline
-			}
+	if deadline := s.deadlineAccepted(Touch, e, limit); deadline != 0 {
+		return deadline
+	}
+	return s.deadlineAccepted(Expiry, e, limit)
+}
+
+// deadlineAccepted is [State.deadlineKnownTo], going by entries of one kind.
+func (s *State) deadlineAccepted(kind Kind, e *Entry, limit int64) int64 {
+	end, _ := s.slot(&Entry{Incarnation: e.Incarnation, Kind: kind, Writer: e.Writer, Tag: math.MaxUint64})
+	for i := end - 1; i >= 0; i-- {
+		own := &s.entries[i]
+		if own.Kind != kind || own.Writer != e.Writer || own.Incarnation != e.Incarnation {
+			break
+		}
+		if own.Seq < e.Seq || !s.inForce(i) {
+			continue
+		}
+		if t := lifetimeOf(own); t.deadline != 0 && t.deadline <= limit && !slices.Contains(t.spared, e.Dot()) {
+			return t.deadline
 		}
 	}
 	return 0
@@ -246,10 +252,14 @@ func (ed *editor) acceptDeadline() {
 		hi := fieldEnd(ed.entries, lo)
 		for i := lo; i < hi; i++ {
 			e := &ed.entries[i]
-			if e.Writer != ed.by.Writer || !writes(*e) || !ed.isLive(i) || ed.isDue(e, &present) {
+			if e.Writer != ed.by.Writer || !writes(*e) || !ed.isLive(i) {
 				continue
 			}
-			if e.Kind != Shard {
+			if ed.isDueOnlyByAClaim(e, &present) { // which makes it due for as long as it stands
+				spare(e.Dot())
+			} else if ed.isDue(e, &present) {
+				continue
+			} else if e.Kind != Shard {
 				spare(e.Dot())
 			} else if due := ed.dueIncrements(ed.accountedFor(lo, hi), lo, hi, t.deadline); total(e).count > due.of(e).count {
 				spare(e.Dot())
@@ -260,6 +270,13 @@ func (ed *editor) acceptDeadline() {
 		}
 	}
 	ed.emit(Entry{Incarnation: ed.into, Kind: Touch, Time: ed.by.Time, Value: t.encode()})
+}
+
+// isDueOnlyByAClaim reports whether a term comes from a claim that may yet fall, and
+// one of the writer's own entries would not be due without it.
+func (ed *editor) isDueOnlyByAClaim(e *Entry, t *term) bool {
+	goesOn := slices.ContainsFunc(ed.out, func(next Entry) bool { return CompareSlot(&next, e) == 0 })
+	return !goesOn && ed.mayFall(t.setBy) && !together(e, t.setBy) && ed.deadlineAccepted(Touch, e, t.deadline) == 0
 }
 
 // mayFall reports whether one of the document's entries belongs to a claim that no epoch has decided.

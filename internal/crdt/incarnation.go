@@ -184,7 +184,7 @@ func (s *State) applyEnd(l *incarnation, i int) {
 	for j := l.lo; j < l.hi; j++ {
 		e := &s.entries[j]
 		switch {
-		case mistaken && !together(end, e):
+		case mistaken && (!together(end, e) || e.Kind == Create): // only its writer's values may have been pruned
 		case mistaken && (j == i || e.Kind == Reset && e.Seq == end.Seq):
 			s.status[j].void = true
 		case !e.Kind.isContent() || !covers(end.CausalContext, e.Dot()) || slices.Contains(unshown, e.Dot()):

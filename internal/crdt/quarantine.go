@@ -337,7 +337,7 @@ func (q *quarantine) explain() {
 		for i := l.lo; i < l.hi && l.fate == deleted && !l.justExpired; i++ {
 			switch e, h := &q.entries[i], q.ofTxn(i); {
 			case h == nil || h == creator || h.Reason == Orphaned || q.status[i].wear != live:
-			case h.late && q.isForgotten(l), q.ranOut(l) && e.Kind != Reset && !(e.Kind == End && endingOf(e).expired):
+			case h.late && q.isForgotten(l), q.ranOut(l) && e.Kind != Reset && e.Kind != Lost && !(e.Kind == End && endingOf(e).expired):
 				h.Reason = Expired
 			case h.Reason == LostClaim && (e.Kind.isContent() || e.Kind == Shard) && q.racedPlainDelete(l, e):
 				h.Reason = Deleted

@@ -117,7 +117,9 @@ func (k *key) mayBeListedAsExpired(e *edit) bool {
 // document, by a deadline that the edit had not seen or that the epoch had not reached.
 func (k *key) mayPassForDeleted(e *edit) bool {
 	return slices.ContainsFunc(k.overdue(), func(t *edit) bool {
-		missedIt := func(own *edit) bool { return k.Epoch > 1 && own.sameDepot(e) && own != t && !own.saw(t) }
+		missedIt := func(own *edit) bool {
+			return k.Epoch > 1 && own.sameDepot(e) && own != t && (!own.saw(t) || own == e && e.foundDeadline == 0)
+		}
 		clearedEarly := func(c *edit) bool { // by a clock that was ahead of the epoch's
 			if !t.wasClearedBy(c) {
 				return false
@@ -126,6 +128,16 @@ func (k *key) mayPassForDeleted(e *edit) bool {
 			return i >= 0 && k.history.epochs[i].Time < t.deadline()
 		}
 		return k.holds(t) && k.mayHaveExpiredBy(e, t) && (slices.ContainsFunc(k.edits, missedIt) || slices.ContainsFunc(k.edits, clearedEarly))
+	})
+}
+
+// mayHaveBeenClearedAway reports whether an edit's plain creation was losing to a claim when a write
+// found that claim's document expired. A conditional write on the creation may then stand all the same.
+func (k *key) mayHaveBeenClearedAway(e *edit) bool {
+	return slices.ContainsFunc(e.basis(), func(c *edit) bool {
+		cleared := func(d *edit) bool { return !d.existed && d.creates() && d.outcomeThen(c).quarantined }
+		claimed := func(w *edit) bool { return w.write.isClaim() && slices.Contains(w.found, c) && k.mayStand(w) }
+		return !c.Conditional && len(k.overdue()) > 0 && slices.ContainsFunc(k.edits, cleared) && slices.ContainsFunc(k.edits, claimed)
 	})
 }
 

@@ -153,7 +153,11 @@ func (k *key) mayBeQuarantinedAs(e *edit, reason Reason) bool {
 				return (own == c || own.sameDepot(c) && slices.Contains(own.found, c)) && k.wasSettled(own)
 			})
 		})
-		return settled || k.mayPassForDeleted(e) || slices.ContainsFunc(k.edits, func(d *edit) bool {
+		// An epoch forgets the document that a void retry made, unless a write to it has arrived.
+		forgotten := k.Epoch > 1 && slices.ContainsFunc(e.found, func(c *edit) bool {
+			return c.Op == Retry && k.of(c).mayFall && k.inCut.has(c.write)
+		})
+		return settled || forgotten || k.mayHaveBeenClearedAway(e) || k.mayPassForDeleted(e) || slices.ContainsFunc(k.edits, func(d *edit) bool {
 			return (d.ends() || d.deletes()) && d != e && !e.saw(d) && k.mayStand(d) && !(now.fell && d.saw(e))
 		})
 	case LostClaim:
@@ -195,11 +199,28 @@ func (k *key) beaters(v *value) (beaters []*edit) {
 		writes := overlapsAny(other.changes, v.path) || overlapsAny(other.mayChange, v.path)
 		addsWithin := slices.ContainsFunc(other.named, func(p path) bool { return p != v.path && p.overlaps(v.path) })
 		later := other.time() >= earliest || other.unreliableTime || v.edit.unreliableTime || k.foldedAtAWrongTime(v.edit)
+		later = later && !k.wasMendedBefore(other, v.edit)
 		if (other.removes(v.path) && !v.edit.saw(other) || (writes || addsWithin) && later) && k.mayStand(other) {
 			beaters = append(beaters, other)
 		}
 	}
 	return beaters
+}
+
+// wasMendedBefore reports whether an edit had a timestamp far in the future, and an epoch
+// with the right time held it before another was made. The other is then the later of the two.
+func (k *key) wasMendedBefore(wrong, e *edit) bool {
+	const slack = 60_000 // an epoch takes a timestamp for honest if it is no further ahead
+	return !e.write.WrongClock && !k.foldedAtAWrongTime(e) && slices.ContainsFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool {
+		isUndecided := func(w *write) bool { return wrong.write.needs.has(w) && !epoch.Cut.Covers(w.ID) }
+		// It may have to stay ahead of any honest write that the epoch holds.
+		mayBeAsLate := func(other *edit) bool {
+			return epoch.Cut.Covers(other.write.ID) && other.time() <= epoch.Time+slack && other.time()+int64(len(k.edits)) >= e.time()
+		}
+		mends := !epoch.WrongClock && epoch.Cut.Covers(wrong.write.ID) && wrong.time() > epoch.Time+slack
+		return mends && e.time() > epoch.Time+int64(len(k.edits)) && !epoch.Cut.Covers(e.write.ID) &&
+			!slices.ContainsFunc(k.edits, mayBeAsLate) && !slices.ContainsFunc(k.history.writes, isUndecided)
+	})
 }
 
 // foldedAtAWrongTime reports whether an epoch may have taken an honest timestamp for one from the future.
@@ -314,12 +335,19 @@ func (k *key) mayBeGone(v *value) bool {
 	})
 }
 
-// goneWithItsSuccessor reports whether a claim's own depot wrote the field again before any epoch held the claim,
+// goneWithItsSuccessor reports whether a claim's own depot wrote or removed the field before any epoch held the claim,
 // and a write that stands has replaced that. This takes the claim's value too, even if the claim seemed lost at the time.
 func (k *key) goneWithItsSuccessor(v *value) bool {
 	return v.edit.write.isClaim() && !v.increment && slices.ContainsFunc(k.history.edits[k.name], func(next *edit) bool {
 		undecided := next.write.Before.Epoch == 0 || !k.history.epochs[next.write.Before.Epoch-1].Cut.Covers(v.edit.write.ID)
-		return undecided && next.sameDepot(v.edit) && next.holds(v.edit) && slices.ContainsFunc(next.values, func(n *value) bool {
+		if !undecided || !next.sameDepot(v.edit) || !next.holds(v.edit) {
+			return false
+		}
+		writesAfterIt := func(w *edit) bool { return k.mayStand(w) && !w.missed(next) && slices.Contains(w.changes, v.path) }
+		if next.removes(v.path) && slices.Contains(next.changes, v.path) && slices.ContainsFunc(k.edits, writesAfterIt) {
+			return true
+		}
+		return slices.ContainsFunc(next.values, func(n *value) bool {
 			return n.path == v.path && slices.ContainsFunc(n.mayReplace, k.mayStand)
 		})
 	})

@@ -183,6 +183,13 @@ func (t *teller) play(s step) (err error) {
 		a = t.restage(s.recorded)
 	}
 	t.current = s.recorded
+	if t.story != nil && s.recorded == nil {
+		defer func(told int) {
+			if t.story.Len() == told { // the step still takes time, which a deadline may need
+				t.say("%s does nothing", a.name)
+			}
+		}(t.story.Len())
+	}
 	switch s.verb {
 	case verbWrite, verbSettle:
 		err = t.write(a, s)

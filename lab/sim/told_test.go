@@ -87,6 +87,8 @@ func parseTale(text string) (steps tale, err error) {
 		case strings.Contains(line, "restarts"):
 			s.verb = verbRestart
 			restarts[s.at]++
+		case strings.Contains(line, "does nothing"):
+			s.verb = verbLook
 		default:
 			err = fmt.Errorf("no such step: %s", line)
 		}
