@@ -49,6 +49,7 @@ type Held struct {
 	Deletes bool
 
 	oldest  clock.Seq
+	edited  clock.Seq // the latest change that did more than claim
 	cells   []cell
 	leaves  []leaf
 	ttl     int64     // what its latest renewal asked for
@@ -191,7 +192,7 @@ func (q *quarantine) add(at int32, e *Entry, added amount) *Held {
 	h := &q.held[at]
 	h.oldest, h.Seq = min(h.oldest, e.Seq), max(h.Seq, e.Seq)
 	if e.Kind != Claim { // its Time is only an order
-		h.Time = max(h.Time, e.Time)
+		h.Time, h.edited = max(h.Time, e.Time), max(h.edited, e.Seq)
 	}
 	if e.Kind == Expiry && e.Seq >= h.renewed {
 		h.ttl, h.renewed = lifetimeOf(e).ttl, e.Seq
@@ -301,7 +302,7 @@ func (q *quarantine) addFromTxn(i int) {
 	switch {
 	case e.Kind == Claim && e.Path == "":
 		h.Deletes = holderOf(e).released
-	case e.Kind == End && e.Seq == h.Seq && !endingOf(e).claimed:
+	case e.Kind == End && e.Seq == h.edited && !endingOf(e).claimed:
 		h.Deletes = true
 	case q.withValues && (e.Kind == Claim || e.Kind == Removal):
 		removal := &Entry{Path: e.Path, Kind: Removal, Writer: e.Writer, Seq: e.Seq}

@@ -667,6 +667,23 @@ func TestADocumentStaysGoneThoughItsDeleteWasDestroyed(t *testing.T) {
 	}
 }
 
+func TestALostBatchThatEndedInADeleteIsListedAsOne(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	rival, r := s.replicas[0], s.replicas[1]
+	s.must(rival, Put, `{"a":1}`)
+	s.sync(rival, r)
+	claim := s.edit("crane", Put, `{}`, true, 0)
+	_, rivalErr := s.run(rival, true, claim)
+	_, err := s.run(r, true, s.edit("k", Patch, `{"a":2}`, true, 0), s.edit("k", Delete, ``, false, 0), claim)
+	if err := errors.Join(rivalErr, err); err != nil {
+		t.Fatal(err)
+	}
+	s.sync(rival, r)
+	if held := r.state().Quarantine(); len(held) != 1 || !held[0].Deletes {
+		t.Errorf("it reads %s", describe(r.state()))
+	}
+}
+
 func (s *swarm) mustClaim(r *replica, op Op, body string) {
 	if _, err := s.write(r, op, body, true); err != nil {
 		s.t.Fatal(err)

@@ -18,8 +18,11 @@ func (o *outcomes) hasCauseToFall(w *write) bool {
 			if e.Conditional && other.TTL > 0 && other.deadline() <= o.horizon(e.Key) {
 				return true
 			}
-			if other.TTL > 0 && other.deadline() <= e.time() && other.index < e.index && (o.mayHaveBuiltOnALoser(e, other) || o.mayLoseItsDocument(other)) {
-				return true // it cleared away a document that had expired, and that has lost
+			if other.TTL > 0 && other.deadline() <= e.time() && other.index < e.index {
+				isLoser := func(c *edit) bool { return (c == other || c.Conditional && !e.existed) && o.mayHaveBuiltOnALoser(e, c) }
+				if o.mayLoseItsDocument(other) || slices.ContainsFunc(o.history.edits[e.Key][other.index:e.index], isLoser) {
+					return true // it cleared away a document that had expired, and that or a claim on it has lost
+				}
 			}
 			// A loser stays one once a later writer has seen it lose.
 			return other.outcomeThen(e).fell || e.Conditional && (o.mayOust(other, e) || o.mayHaveBuiltOnALoser(e, other))

@@ -340,6 +340,12 @@ func (e *edit) relateTo(other *edit, sources map[atom]int) {
 	if e.Op == Retry && e.Entry.names(other) && other.TTL > 0 {
 		e.TTL = other.TTL
 	}
+	// A later edit of the same batch may have taken that deadline away again.
+	inBatch := func(first *edit) bool { return first.Key == e.Key && first.index < other.index && first.TTL > 0 }
+	takesItAway := other.TTL < 0 || other.TTL == 0 && (other.Op == Put || other.Op == Delete)
+	if e.Op == Retry && e.Entry.names(other) && takesItAway && slices.ContainsFunc(other.write.edits, inBatch) {
+		e.TTL = 0
+	}
 	for _, v := range other.values {
 		if isListed(v) {
 			v.settledBy = append(v.settledBy, e)

@@ -267,7 +267,8 @@ func (o *outcomes) mayBeVoid(e *edit) bool {
 	rivalled := slices.ContainsFunc(o.history.edits[e.Key], func(other *edit) bool {
 		concurrent := other != e && o.holds(other) && !e.outcomeThen(other).stands() && !other.outcomeThen(e).stands()
 		return concurrent && (other.settles() || slices.ContainsFunc(e.settled, func(v *value) bool {
-			foundItExpired := v.edit.TTL > 0 && v.edit.wasClearedBy(other) && slices.Contains(v.edit.endedBy, other)
+			deadline := v.edit.leftDeadline()
+			foundItExpired := deadline != 0 && other.time() >= deadline && !other.existed && slices.Contains(v.edit.endedBy, other)
 			return foundItExpired || slices.Contains(v.mayReplace, other)
 		}))
 	})

@@ -150,7 +150,7 @@ func (k *key) mayBeQuarantinedAs(e *edit, reason Reason) bool {
 		settled := slices.ContainsFunc(e.found, func(c *edit) bool {
 			// An entry names only the latest of the writes that it holds.
 			return slices.ContainsFunc(k.edits, func(own *edit) bool {
-				return (own == c || own.sameDepot(c) && slices.Contains(own.found, c)) && k.wasSettled(own)
+				return (own == c || slices.Contains(own.found, c)) && k.wasSettled(own)
 			})
 		})
 		// An epoch forgets the document that a void retry made, unless a write to it has arrived.
