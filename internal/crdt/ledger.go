@@ -56,11 +56,12 @@ type txn struct {
 	page, offset, room uint32
 	// sleepers starts a list that goes on through nextSleeper.
 	sleepers, nextSleeper txnRef
+	watchers              uint32 // starts a list of the replay's watches
 
 	verdict Verdict
 	// carried says that the snapshot holds it undecided.
-	carried                   bool
-	hasTurn, queued, contends bool
+	carried                            bool
+	hasTurn, queued, contends, watches bool
 	// grown says that its holders are not those that later transactions were judged by.
 	grown bool
 }

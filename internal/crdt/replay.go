@@ -22,7 +22,8 @@ import (
 //   - If a transaction that it builds on waits, or has the wrong verdict, it sleeps under
 //     that one. After an outage nearly all of a backlog does, at almost no cost.
 //   - Otherwise it is a contender, and has a place in the lineup of each of its keys. When
-//     a key's holders change, the contenders further down its lineup are judged again.
+//     a key's holders change, the contenders that could see that from their places are judged
+//     again. A contender also watches the transactions that it builds on.
 //
 // A Replay is not safe for concurrent use, but the [Verdicts] that it gives are.
 type Replay struct {
@@ -33,6 +34,7 @@ type Replay struct {
 	verdicts verdictTable
 	delays   verdictTable // has Waits for each transaction that is [Verdicts.Delayed]
 	carried  int
+	watches  []watch
 
 	unread   []*lineup // lack their baselines
 	ready    []turn    // may be due a turn
@@ -53,6 +55,12 @@ type parked struct {
 
 func compareParked(a, b parked) int { return cmp.Compare(a.lacks, b.lacks) }
 
+// watch is an item in the list of contenders that build on one transaction.
+type watch struct {
+	txn  txnRef
+	next uint32 // a position in the replay's watches, from 1
+}
+
 // lineup is one key's contenders, in order, and what came before them.
 type lineup struct {
 	key   string
@@ -60,10 +68,15 @@ type lineup struct {
 	turns []turn
 	// holders is those of the turns that stand, and so may hold something.
 	holders []turn
+	// depth is the most holders that any contender has looked back through, with the baseline as one more.
+	depth int32
+	// toPass is set to depth when the holders change. Later turns need judging until
+	// so many of them have been found to hold as before: none beyond can see the change.
+	toPass int32
 	// claimed says that some transaction with a condition writes the key.
 	claimed bool
-	// replayed says that all later turns need judging, and changed that a verdict has.
-	replayed, changed bool
+	// changed says that a verdict has.
+	changed bool
 }
 
 // NewReplay starts from the snapshot with this cut.
@@ -157,7 +170,7 @@ func (r *Replay) Judge(known Known, folded func(key string) ([]Entry, error)) ([
 		}
 	}
 	for _, line := range r.replayed {
-		line.replayed = false
+		line.toPass = 0
 	}
 	changed := make([]string, len(r.changed))
 	for i, line := range r.changed {
@@ -262,19 +275,46 @@ func (r *Replay) play(at turn, folded func(key string) ([]Entry, error)) error {
 		if holdersChange {
 			line.holders = r.seat(line.holders, at, verdict == Stands)
 		}
-		if (holdersChange || t.grown) && !line.replayed {
-			line.replayed, r.replayed = true, append(r.replayed, line)
+		if holdersChange || t.grown {
+			if line.toPass == 0 {
+				r.replayed = append(r.replayed, line)
+			}
+			line.toPass = line.depth
+		} else if verdict == Stands && line.toPass > 0 {
+			line.toPass--
 		}
-		if line.replayed {
+		if line.toPass > 0 {
 			r.enqueueNext(line, at)
 		}
+	}
+	if contends && !t.watches {
+		r.watch(at.txn, rec)
 	}
 	t.verdict, t.contends, t.queued, t.grown = verdict, contends, false, false
 	if changed {
 		r.verdicts.set(t.id, verdict)
 		r.wakeSleepers(t, r.enqueue)
+		for at := t.watchers; at != 0; at = r.watches[at-1].next {
+			if watcher := r.watches[at-1].txn; r.txn(watcher).contends {
+				r.enqueue(watcher)
+			}
+		}
 	}
 	return nil
+}
+
+// watch has a contender judged again whenever the verdict changes on something that it builds on.
+func (r *Replay) watch(ref txnRef, rec *record) {
+	r.txn(ref).watches = true
+	for _, d := range rec.after {
+		if !d.needsVerdict() {
+			continue
+		}
+		if earlier := r.undecided(d); earlier != nil {
+			r.watches = append(r.watches, watch{ref, earlier.watchers})
+			earlier.watchers = uint32(len(r.watches))
+		}
+	}
 }
 
 // place is where a turn is among some others, or would be.
@@ -476,7 +516,8 @@ func (r *Replay) fateOf(creation clock.Dot, base *baseline, holders iter.Seq[hol
 func (r *Replay) holdersBefore(at turn, key keyNumber, yield func(holder) bool) {
 	line := r.lines[key]
 	before, _ := r.place(line.holders, at)
-	for _, earlier := range slices.Backward(line.holders[:before]) {
+	for i, earlier := range slices.Backward(line.holders[:before]) {
+		line.depth = max(line.depth, int32(before-i))
 		t := r.txn(earlier.txn)
 		p := r.part(t, key, &r.earlier)
 		if p.is(createsPlain) && !yield(holder{dot: p.incarnation, incarnation: p.incarnation, shared: true}) {
@@ -491,6 +532,7 @@ func (r *Replay) holdersBefore(at turn, key keyNumber, yield func(holder) bool) 
 			}
 		}
 	}
+	line.depth = max(line.depth, int32(before)+1)
 	for _, h := range line.base.holders {
 		if !yield(h) {
 			return

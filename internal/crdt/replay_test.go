@@ -102,3 +102,72 @@ func TestRenewalsTakeNoMoreOfAReplaysMemory(t *testing.T) {
 		t.Errorf("500 renewals left %d transactions, in %d bytes", r.replay.Len(), len(text))
 	}
 }
+
+// Depots that are cut off make long lineups on a few keys, which then reach a replica piece by piece.
+func TestLongLineupsAreJudgedAsIfAllAtOnce(t *testing.T) {
+	seeds(t, 30, func(t *testing.T, seed uint64) {
+		s := newSwarm(t, seed, 5)
+		s.keys = []string{"k", "l", "m"}
+		for i := range 300 {
+			r := s.replicas[1+s.rng.IntN(4)]
+			var steps []step
+			for _, k := range s.rng.Perm(3)[:1+s.rng.IntN(2)] {
+				op, body := Put, fmt.Sprintf(`{"f%d":%d}`, s.rng.IntN(3), i)
+				if r.stateOf(s.keys[k]).Exists() {
+					op = []Op{Delete, Delete, Delete, Patch}[s.rng.IntN(4)]
+				}
+				steps = append(steps, s.edit(s.keys[k], op, body, true, 0))
+			}
+			if _, err := s.run(r, true, steps...); err != nil {
+				t.Fatal(err)
+			}
+			if s.rng.IntN(20) == 0 {
+				s.sync(s.replicas[1+s.rng.IntN(4)], r)
+			}
+		}
+		judge := s.replicas[0]
+		for range 60 {
+			from := s.replicas[1+s.rng.IntN(4)]
+			for range s.rng.IntN(12) {
+				for seq := judge.clock[from.writer] + 1; seq <= from.clock[from.writer]; seq++ {
+					if next := (clock.Dot{Writer: from.writer, Seq: seq}); s.changes[next] != nil {
+						judge.receive(next, s.changes[next])
+						break
+					}
+				}
+			}
+			s.audit(judge)
+		}
+	})
+}
+
+func TestAClaimFallsWithWhatItBuiltOnHoweverManyCameBetween(t *testing.T) {
+	s := newSwarm(t, 1, 4)
+	judge, early, late, between := s.replicas[0], s.replicas[1], s.replicas[2], s.replicas[3]
+	early.skew, late.skew, between.skew = 0, 1_000_000, 2_000_000
+	both := func(r *replica, op Op, other string) {
+		if _, err := s.run(r, true, s.edit("k", op, `{}`, true, 0), s.edit(other, op, `{}`, true, 0)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	both(late, Put, "l")
+	both(late, Delete, "l")
+	for i := range 5 {
+		both(between, Put, fmt.Sprint(i))
+		both(between, Delete, fmt.Sprint(i))
+	}
+	late.skew = 3_000_000
+	s.mustClaim(late, Put, `{"by":"late"}`)
+	s.sync(late, judge)
+	s.sync(between, judge)
+	if !judge.state().Exists() {
+		t.Fatal("the last claim does not stand")
+	}
+	if _, err := s.run(early, true, s.edit("l", Put, `{}`, true, 0)); err != nil {
+		t.Fatal(err)
+	}
+	s.sync(early, judge)
+	if judge.state().Exists() {
+		t.Error("the last claim stands, though the release that it followed has fallen")
+	}
+}
