@@ -27,7 +27,7 @@ const maxUndecided = 200_000
 func (r *Replica) compactEarly() {
 	stormBegins := r.noteStorm()
 	crossing := r.overlayCrossingTime()
-	manyUndecided := r.store.Undecided() >= cmp.Or(r.cfg.MaxUndecided, maxUndecided)
+	manyUndecided := r.hasManyUndecided()
 	if crossing < stormOverlay && !manyUndecided {
 		return
 	}
@@ -46,6 +46,10 @@ func (r *Replica) compactEarly() {
 	if large && !slices.ContainsFunc(r.mesh.Neighbours(), catchingUp) && r.state == api.StateCurrent {
 		r.compact.Hurry()
 	}
+}
+
+func (r *Replica) hasManyUndecided() bool {
+	return r.store.Undecided() >= cmp.Or(r.cfg.MaxUndecided, maxUndecided)
 }
 
 func (r *Replica) overlayCrossingTime() time.Duration {

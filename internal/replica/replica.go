@@ -172,7 +172,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		CheckRoom: func(bytes int64) error { return vfs.CheckRoom(sc.FS, bytes) },
 		Log:       sc.Log,
 	}, r.store.Shelf(), r.transfer)
-	r.sync.building = r.rejoin.Building
+	r.sync.epochFirst = r.epochComesFirst
 	r.sync.nearSwap = r.nearSwap
 
 	r.epochs.rejected = map[epoch.ID]string{}

@@ -19,11 +19,11 @@ import (
 // the loop, so the store may be ahead of what the relay has been handed.
 type syncStore struct {
 	*store.Store
-	self      clock.WriterID
-	published clock.Seq
-	building  func() bool // a fetched snapshot
-	nearSwap  func() bool
-	sifting   sifting
+	self       clock.WriterID
+	published  clock.Seq
+	epochFirst func() bool
+	nearSwap   func() bool
+	sifting    sifting
 	// behindSince is when the node, with a peer in reach, last began to join or rejoin.
 	behindSince time.Time
 }
@@ -44,9 +44,20 @@ func (s *syncStore) Ingest(ctx context.Context, packed []string, leastBytes int)
 	return s.Store.Ingest(ctx, packed, leastBytes)
 }
 
-// BusyForRuns implements [relay.Store]. This node's own backlog cannot leave it until it
-// has swapped. So building the new snapshot goes before taking in other depots' backlogs.
-func (s *syncStore) BusyForRuns() bool { return s.building() || s.Store.BusyForRuns() }
+// BusyForRuns implements [relay.Store].
+func (s *syncStore) BusyForRuns() bool { return s.epochFirst() || s.Store.BusyForRuns() }
+
+// epochComesFirst reports that other depots' backlogs should wait until the node has its next epoch.
+func (r *Replica) epochComesFirst() bool {
+	// This node's own backlog cannot leave it until it has swapped.
+	if r.rejoin.Building() {
+		return true
+	}
+	// A swap judges afresh all the transactions that lie beyond the new cut. So those of a backlog
+	// would be judged twice, and the second time while the node is out of live sync. See journal 104.
+	adopting := r.chores.superblock.running && r.newest() != r.epoch
+	return (adopting || r.compact.Imminent()) && r.hasManyUndecided()
+}
 
 // HoldsBackRuns implements [relay.Store]. A backlog that went to another returning depot before
 // the swap would take its beaten values along, and from there they would reach the whole swarm.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
@@ -193,4 +194,31 @@ func TestMergingWaitsWhileANodeCatchesUpUnlessTablesPileUp(t *testing.T) {
 	if tables := c.store.Health().Overlay.Tables; tables <= maxUnmergedTables || c.calm() {
 		t.Errorf("it merged %d tables; calm: %v", tables, c.calm())
 	}
+}
+
+func TestABacklogWaitsForAnEpochThatWouldHaveItJudgedTwice(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, c := s[0], s[2]
+	c.writeBacklogAlone()
+	a.world.Run(time.Minute)
+	for i := range 10 {
+		_, err := a.Front().Write(t.Context(), []api.Edit{{Op: api.Put, Key: fmt.Sprint(i), Doc: []byte(`{}`), IfAbsent: true}}, "")
+		must(t, err)
+	}
+	awaitCurrent(s[:2]...)
+	for _, d := range s[:2] {
+		d.cfg.MaxUndecided, d.foldTakes = 10, 40*time.Second
+	}
+	before := a.epoch
+	a.Compact(func(epoch.ID, error) {})
+	a.await("it folds", func() bool { return a.epochs.folding })
+	a.world.Heal()
+	a.await("it is offered the backlog", func() bool { return a.relay.Offered(c.sync.self) })
+	a.await("it swaps", func() bool {
+		if a.epoch == before && a.store.Seq(c.sync.self) >= 10_000 {
+			t.Fatal("it took in the backlog first")
+		}
+		return a.epoch != before
+	})
+	awaitCurrent(s...)
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
 )
 
@@ -81,6 +82,16 @@ func (c *Compact) phase() Phase {
 		return Building
 	}
 	return Promising
+}
+
+// Imminent reports that a successor is expected soon, and that this node needs no more changes
+// in order to get it. It is false again once that is committed, or the vote has been given up.
+func (c *Compact) Imminent() bool {
+	if c.instance == nil || !c.active() || c.decision.committed {
+		return false
+	}
+	hasFolded := c.current != nil && c.current.result != epoch.Hash{}
+	return c.folding != nil || hasFolded || c.seen.Named()
 }
 
 func (c *Compact) alarms() (alarms []string) {
