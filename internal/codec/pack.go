@@ -12,7 +12,7 @@ import (
 
 const (
 	// RunVersion is a packed run's first byte. The log holds runs too, so it is part of that format.
-	RunVersion = 5
+	RunVersion = 6
 
 	// A run is packed in blocks that share nothing, which bounds the memory that
 	// either end needs. A block ends with the row that reaches either limit.
@@ -30,7 +30,11 @@ func Pack(s crdt.Span) ([]byte, error) { return pack(s, nil) }
 
 // pack leaves out of the blocks the keys that list takes, unless that is nil.
 func pack(s crdt.Span, list *keyList) ([]byte, error) {
-	var blocks []byte
+	records := uint64(0)
+	for range crdt.Records(s) {
+		records++
+	}
+	blocks := wire.AppendUvarint(nil, records)
 	r := wire.NewReader(s.Rows)
 	for r.Len() > 0 {
 		blocks = packBlock(blocks, s, list, r)
@@ -110,7 +114,13 @@ func openRun(packed string) (*unpacker, *wire.Reader) {
 		blocks.Fail()
 	}
 	run.Rows = ""
-	return &unpacker{run: run, list: list}, blocks
+	return &unpacker{run: run, list: list, records: int(min(blocks.Uvarint(), MaxRunBytes))}, blocks
+}
+
+// Transactions is how many a packed run says that it has. It unpacks nothing.
+func Transactions(packed string) int {
+	u, _ := openRun(packed)
+	return u.records
 }
 
 // failure is that of the reader of blocks. After the last of them, no key may be left over.
@@ -126,10 +136,11 @@ func (u *unpacker) failure(r *wire.Reader) error {
 
 // unpacker reads a run's rows and gathers their outline, block by block.
 type unpacker struct {
-	run   crdt.Span
-	list  *keyList // nil if it has none
-	bytes int      // of the rows so far
-	ends  []uint32
+	run     crdt.Span
+	list    *keyList // nil if it has none
+	records int
+	bytes   int // of the rows so far
+	ends    []uint32
 }
 
 // block fails r if the block is malformed, or its rows pass the limit.

@@ -3,8 +3,12 @@ package store_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -50,4 +54,25 @@ func TestOneWritersLongRunDoesNotShutOutTheOthers(t *testing.T) {
 		t.Errorf("more of the same writer gave %v", err)
 	}
 	noError(t, d.Apply(edits(2, 1)))
+}
+
+func TestRunsOfManyTransactionsAreTakenOneAtATime(t *testing.T) {
+	var packed []string
+	for writer := range clock.WriterID(3) {
+		s := pile{}.open(t, 100+writer)
+		for i := range 20 {
+			_, err := s.Write([]api.Edit{{Op: api.Put, Key: noteKey(i), Doc: []byte(`{}`), IfAbsent: writer < 2}}, "")
+			noError(t, err)
+		}
+		runs, err := s.Runs(t.Context(), []clock.Dot{{Writer: 100 + writer}})
+		noError(t, err)
+		run, err := codec.Pack(runs[0])
+		noError(t, err)
+		packed = append(packed, string(run))
+		noError(t, s.Close())
+	}
+	d := newDepot(t, 1, func(c *store.Config) { c.MaxIngestedTxns = 30 })
+	if taken, err := d.Ingest(t.Context(), packed, 0); err != nil || !slices.Equal(taken, []int{0, 2}) {
+		t.Errorf("of two runs of claims and one of plain writes, it took %v (%v)", taken, err)
+	}
 }

@@ -1,11 +1,16 @@
 package store
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 )
+
+// maxIngestedTxns bounds the transactions of runs that share a table. They are judged in
+// one step, of 10 to 20 µs for each, and live changes must wait for that. See journal 104.
+const maxIngestedTxns = 50_000
 
 // Ingest is [Store.Apply] for packed runs of different writers, by a way that costs less for each row: see
 // [overlay.Overlay.Ingest]. It may take long, but holds nothing up. It takes none
@@ -13,12 +18,16 @@ import (
 // indexes of those that it took, which are then durable. After an error it has taken none.
 func (s *Store) Ingest(ctx context.Context, packed []string, leastBytes int) (taken []int, err error) {
 	var runs []overlay.Run
+	txns := 0
 	for i := range packed {
 		span, next, err := codec.UnpackBlocks(packed[i])
 		if err != nil {
 			return nil, err
 		}
-		if span.Writer != s.Writer() && s.overlay.Takes(span) {
+		more := codec.Transactions(packed[i])
+		fits := more == 0 || txns == 0 || txns+more <= cmp.Or(s.cfg.MaxIngestedTxns, maxIngestedTxns)
+		if fits && span.Writer != s.Writer() && s.overlay.Takes(span) {
+			txns += more
 			runs, taken = append(runs, overlay.Run{Span: span, Next: next}), append(taken, i)
 			leastBytes -= len(packed[i])
 		}

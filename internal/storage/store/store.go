@@ -71,6 +71,9 @@ type Config struct {
 	Superseded func([]Superseded) error
 	Log        *slog.Logger
 
+	// MaxIngestedTxns is for tests. Zero means the default.
+	MaxIngestedTxns int
+
 	Overlay  overlay.Options
 	Snapshot snapshot.Options
 }
