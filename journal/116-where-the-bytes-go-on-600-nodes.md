@@ -64,6 +64,8 @@ and the proof then takes seconds to go round. With 60 simulated nodes split even
 
 A lease now also ends 28 s after the node last had word from a majority (`1e2b82c`). That moment is reckoned so that it is never too late. Among 600 simulated nodes on `geo` it was at most 11 s old, so the bound costs a healthy swarm nothing.
 
+A random history then showed a node among twelve, on a slow path, that had heard nobody for over 15 s and was still current. So a lease also ends 12 s after the last heartbeat from anyone.
+
 ## Two questions left by entry 75
 
 **`heavyGap` earns its place.** It sends a few very large changes as a run. A depot rewrote one 64 KiB value 300 times while it was cut off. Ten simulated nodes all had the result in 1.0 to 1.1 s with the rule, and in 10.0 to 10.5 s without (three seeds).

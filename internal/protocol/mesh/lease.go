@@ -43,6 +43,8 @@ type lease struct {
 	// zero. Unlike provenAt it is never too late: each hop is charged a whole round trip.
 	// A node with an empty disk relies on that to tell word from before its start.
 	heardSince time.Time
+	// heardAnyone is when the last heartbeat came.
+	heardAnyone time.Time
 }
 
 // leaseReport is a node's lease, as it tells a neighbour.
@@ -78,7 +80,8 @@ func (q *lease) soleVoter() bool { return len(q.voters) == 1 && q.own == 0 }
 
 // holds does not go by proofs alone, since one may be made after a cut from signatures made before it.
 func (q *lease) holds(now time.Time) bool {
-	return now.Before(q.until) && now.Sub(q.heardSince) < maxLease || q.soleVoter()
+	inTouch := now.Sub(q.heardSince) < maxLease && now.Sub(q.heardAnyone) < maxLeaseAlone
+	return now.Before(q.until) && inTouch || q.soleVoter()
 }
 
 // setVoters starts a round among new voters. The old proof runs its course,

@@ -29,3 +29,17 @@ func TestNodesThatAreCutOffKnowItWithinThirtySecondsHoweverSlowTheLinks(t *testi
 		}
 	}
 }
+
+func TestANodeThatHearsNobodyKnowsItWithinFifteenSeconds(t *testing.T) {
+	s := newSwarm(t, 1, 12, simnet.Path{Delay: time.Second})
+	s.start()
+	s.Run(2 * time.Minute)
+	alone := s.Members[5]
+	if cutOff(alone) {
+		t.Fatal("it has no majority before the cut")
+	}
+	s.Isolate(alone.Node)
+	if s.Run(15 * time.Second); inMajority(alone) {
+		t.Error("it still believes in a majority")
+	}
+}

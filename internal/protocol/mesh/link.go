@@ -276,6 +276,7 @@ func (m *Mesh) renewLease(l *link, report leaseReport, notBefore, now time.Time)
 		return // held up by a cut or a pause: it says nothing about the present
 	}
 	held := m.lease.holds(now)
+	m.lease.heardAnyone = now
 	report.proofAge += max(0, l.lastTrip-l.roundTrip)
 	switch {
 	case l.status.voters == m.announced.voters:

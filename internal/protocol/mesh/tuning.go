@@ -98,6 +98,8 @@ const (
 	maxLeaseRoundTrip = 2 * time.Second
 	// maxLease bounds it outright: no lease outlasts the last word from a majority by more than this.
 	maxLease = 28 * time.Second
+	// maxLeaseAlone ends it sooner for a node that hears nobody, which need not wait for word from far away.
+	maxLeaseAlone = 12 * time.Second
 	// wallClockEvery is how often a heartbeat carries the time of day.
 	wallClockEvery = 5 * time.Second
 )
