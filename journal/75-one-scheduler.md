@@ -110,7 +110,7 @@ The first design had thirteen timers and special cases that had shown no gain in
 | `settleTime` | closed no surplus links after a swap | [Measured, and deleted](82-two-heuristics-measured.md) |
 | `backlogWait` | waited for a backlog before fetching a proposed snapshot | [Measured, and kept,](57-when-to-compact.md) with a test |
 | `crowdedPrice` | drove subscribers away from a node whose uplink was over 60% full | Measured, and deleted: see below |
-| `heavyGap` | sends a few very large changes as a run | Kept. `TestAFewHeavyChangesTravelAsTheirNetEffect` fails without it, but it has **not been timed** on a rejoin |
+| `heavyGap` | sends a few very large changes as a run | Kept. `TestAFewHeavyChangesTravelAsTheirNetEffect` fails without it, and it was [timed later](116-where-the-bytes-go-on-600-nodes.md#two-questions-left-by-entry-75) |
 | `hadBetterWait`, `promiseLoad`, `moveTrips`, the doubled wait for a half-fetched run, the short wait for a fetch's last pieces | chose a source, and when to leave it | Went with the old schedulers, **not measured alone** |
 | `farShare` | used 82% of the uplink on a long path, not 85% | Likewise |
 | `latePatience` | shortened the gate's wait after a long rejoin | Went with the gate ([entry 65](65-the-merge.md)) |
@@ -126,5 +126,5 @@ With one thin node among 16, it made no clear difference. With all 30 nodes' upl
 ## What was not measured
 
 - No other design was built. Giving each old scheduler several sources for one piece would have been the alternative.
-- The new scheduler has timers of its own, in each package's `tuning.go`. Its tests cover the behaviours that they are for, but the journal has no figures for any of them alone.
+- The new scheduler has timers of its own, in each package's `tuning.go`. Its tests cover the behaviours that they are for, and [entry 119](119-the-schedulers-rules-alone.md) measures nine of its rules alone.
 - The merge, the snapshot and the scheduler all changed together, so no run on real machines shows the scheduler's own share of a gain.

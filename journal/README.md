@@ -171,6 +171,7 @@ Some numbers were never used.
 | 116 | [Where the bytes and the processor go on 600 nodes](116-where-the-bytes-go-on-600-nodes.md) | why 600 nodes moved three times what 30 did | a record |
 | 117 | [Naming a run's keys by their places](117-naming-keys-by-place.md) | a backlog of random keys, half the size | in use |
 | 118 | [Staying with a source through a storm](118-staying-with-a-source.md) | fewer moves of live sync from link to link | in use |
+| 119 | [The scheduler's rules, each measured alone](119-the-schedulers-rules-alone.md) | nine rules switched off in turn | a record |
 | 112 | [Two faults in withdrawing a beaten value](112-two-faults-in-withdrawing.md) | a field with no value, and a value in no list | fixed |
 | 113 | [One change withdraws a backlog's beaten values](113-one-change-withdraws-a-backlog.md) | sifts, and what listing a value costs | in use |
 | 114 | [Runs become tables](114-runs-become-tables.md) | taking in long backlogs without the memtable | in use |

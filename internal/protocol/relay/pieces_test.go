@@ -221,3 +221,17 @@ func TestAPromiseMayBeBroken(t *testing.T) {
 		})
 	}
 }
+
+func TestARunOfAFewPiecesPassesALongOne(t *testing.T) {
+	s := newSwarm(t, 1, 3, simnet.LEO, sizes{})
+	source, asker, other := s.nodes[0], s.nodes[1], s.nodes[2]
+	s.backlog(1, 10_000_000)
+	asker.join(source)
+	s.Run(time.Second)
+	source.clock[other.writer] = other.blob(pieceChanges, 100_000).To
+	source.adopt(source.Clock())
+	s.RunUntil(func() bool { return len(asker.clock) > 0 }, time.Minute)
+	if asker.clock[other.writer] == 0 || asker.Stats().RunBytesIn > 5_000_000 {
+		t.Errorf("after %d bytes the asker has %v", asker.Stats().RunBytesIn, asker.clock)
+	}
+}
