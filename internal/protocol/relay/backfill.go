@@ -353,7 +353,9 @@ func (in *receiver) startUnpacking() {
 			}
 		}
 		if ingestErr = ingest(ctx, store, toIngest, ingestBytes); slices.ContainsFunc(toIngest, isIngested) {
-			return
+			// A short run that was left over probably closes a gap in a writer's live changes. Those
+			// stand still until it is applied, so it must not wait for the whole of a backlog.
+			queue = slices.DeleteFunc(toIngest, func(next *unpackable) bool { return next.ingested || next.run.size >= ingestBytes })
 		}
 		packedBytes, rowBytes := 0, 0
 		for _, next := range queue {
@@ -370,9 +372,9 @@ func (in *receiver) startUnpacking() {
 	}, func() {
 		k.running = false
 		k.unfit = ingestErr != nil || k.unfit && len(k.queue) > 1
-		// Those that the store has taken were the first of their writers, so they can go first.
-		rest := slices.DeleteFunc(slices.Clone(k.queue), isIngested)
-		k.queue = append(slices.DeleteFunc(k.queue, func(next *unpackable) bool { return !next.ingested }), rest...)
+		// Those that are done were the first of their writers, so they can go first.
+		rest := slices.DeleteFunc(slices.Clone(k.queue), func(next *unpackable) bool { return next.done })
+		k.queue = append(slices.DeleteFunc(k.queue, func(next *unpackable) bool { return !next.done }), rest...)
 		in.stats.UnpackJobs++
 		if err != nil {
 			in.cfg.Log.Debug("cannot look up the keys of a run; will try again", "error", err)

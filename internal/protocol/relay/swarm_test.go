@@ -61,6 +61,7 @@ type node struct {
 	clock     clock.Vector
 	refuse    error // what Apply answers
 	busy      bool
+	ingests   bool
 	noKeys    error // what UseKeys answers
 	holdsKeys bool
 	noRuns    error     // what Runs answers
@@ -177,7 +178,18 @@ func (n *node) Receive(link host.Link, f host.Frame) {
 
 func (n *node) Clock() clock.Vector { return n.clock.Clone() }
 
-func (n *node) Ingest(context.Context, []string, int) ([]int, error) { return nil, nil }
+// Ingest takes at most one run, as a store does with runs of many transactions.
+func (n *node) Ingest(_ context.Context, packed []string, leastBytes int) ([]int, error) {
+	i := slices.IndexFunc(packed, func(run string) bool { return len(run) >= leastBytes })
+	if i < 0 || !n.ingests {
+		return nil, nil
+	}
+	run, err := codec.Unpack(packed[i], codec.MaxRunBytes)
+	if err != nil {
+		return nil, err
+	}
+	return []int{i}, n.Apply([]crdt.Span{run})
+}
 
 func (n *node) BusyForRuns() bool { return n.busy }
 

@@ -1,0 +1,28 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/lab/simnet"
+)
+
+func TestAShortRunDoesNotWaitForAllOfABacklog(t *testing.T) {
+	s := newSwarm(t, 1, 7, simnet.LEO, sizes{})
+	n, short, long := s.nodes[0], s.nodes[1], s.nodes[2:]
+	n.ingests, n.jobTime = true, 10*time.Second
+	s.seed(long, defaultIngestBytes, false)
+	for _, other := range long {
+		n.join(other)
+	}
+	s.Run(5 * time.Second)
+	s.seed([]*node{short}, 10_000, false)
+	n.join(short)
+	for n.clock[short.writer] == 0 && s.Elapsed() < 2*time.Minute {
+		s.Run(time.Second)
+	}
+	if len(n.clock) > 4 {
+		t.Errorf("it came after %d long runs of %d", len(n.clock)-1, len(long))
+	}
+	s.await(s.nodes[:1], 2*time.Minute)
+}
