@@ -37,16 +37,15 @@ func (ed *editor) claim(paths ...Path) {
 // B, out of touch, claims the booking's key. If A's creation simply lost to that claim, the
 // edit would be quarantined with it while the claim on the crane stood. So the batch defends
 // the creation: it and B's claim are rivals, and whichever has the later turn falls whole.
-// If several creations make up the document, any one will do, since a claim beats them all or none.
 func (ed *editor) restOnCreation(l *incarnation) {
 	d := ed.draft
 	isFinal := !l.created.Guarded && ed.outlook.Committed(l.id)
-	if isFinal || ed.change.rec.owns(l.id) || len(d.incarnations) > 0 {
+	if isFinal || ed.change.rec.owns(l.id) || len(d.paths) > 0 || d.is(createsPlain) || slices.Contains(d.incarnations, l.id) {
 		return
 	}
 	d.flags |= editsNew
 	d.incarnations = append(d.incarnations, l.id)
-	if hasItsOwnTurn := ed.status[l.lo].mayFall && !ed.isSettling(l.created.txn()); hasItsOwnTurn {
+	if hasItsOwnTurn := ed.status[l.lo].mayFall && !ed.isSettling(l.created.txn()); hasItsOwnTurn || d.is(defends) {
 		return
 	}
 	d.flags |= defends

@@ -73,7 +73,7 @@ func inSlotOrder(entries []Entry) []Entry {
 // expire deletes the document if its time has run out, unless a renewal may be waiting.
 func (s *State) expire(at *Folding) {
 	deadline := s.Expires()
-	if deadline == 0 || deadline > at.Time || s.hasWaiting() {
+	if deadline == 0 || deadline > at.Time || s.hasWaiting() || s.hasOrphanedDeadline() {
 		return
 	}
 	s.At(deadline)
@@ -92,6 +92,18 @@ func (s *State) expire(at *Folding) {
 	for _, id := range ended {
 		s.incarnation(id).justExpired = true
 	}
+}
+
+// hasOrphanedDeadline reports whether a deadline was set in a creation that has yet to arrive, and may merge with this document.
+func (s *State) hasOrphanedDeadline() bool {
+	for _, l := range s.incarnations {
+		for i := l.lo; i < l.hi && l.fate == orphaned && s.entries[i].Kind <= Expiry; i++ {
+			if s.entries[i].Kind == Expiry && s.isLive(i) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (s *State) hasWaiting() bool {

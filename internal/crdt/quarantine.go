@@ -678,8 +678,8 @@ func (ed *editor) take(lo, hi int, writer clock.WriterID) {
 	v := ed.unite(lo, hi, func(i int) bool {
 		return ed.inForce(i) && !ed.status[i].void && (ed.entries[i].Kind == Reset || ed.entries[i].Kind == Taken && !ed.entries[i].Guarded)
 	})
-	if ed.retrying && ed.expired && ed.incarnation(ed.entries[lo].Incarnation).fate == standing {
-		v = ed.dueIncrements(v, lo, hi, ed.term.deadline) // the retry clears the document away, and that takes these
+	if ed.retrying && ed.expired && ed.incarnation(ed.entries[lo].Incarnation).fate == standing && !ed.mayFall(ed.term.setBy) {
+		v = ed.dueIncrements(v, lo, hi, ed.term.deadline) // the retry clears the document away, and that takes these for good
 	}
 	sum := ed.sumOf(lo, hi)
 	v.level = sum.count

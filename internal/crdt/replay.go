@@ -417,6 +417,10 @@ func (r *Replay) stands(at turn, rec *record) bool {
 		}
 		// If a snapshot still has the claim, or the document that it made, what fell was a later extension of it.
 		fell := (d.needs == mustHold || fellBefore(d.txn())) && !holdsStill(d.Dot)
+		// A snapshot forgets that one fell, once its entry is settled. A claim needs only that it has left nothing in the way.
+		if d.needs == mustFall && !rec.parts[0].is(settles) {
+			fell = !holdsStill(d.Dot)
+		}
 		if fell != (d.needs == mustFall) {
 			return false
 		}
@@ -433,16 +437,18 @@ func (r *Replay) stands(at turn, rec *record) bool {
 func (r *Replay) holds(at turn, rec *record, p *part, resumed bool) bool {
 	holders := func(yield func(holder) bool) { r.holdersBefore(at, p.number, yield) }
 	base := r.lines[p.number].base
-	if p.is(editsNew) && slices.Contains(base.lost, p.incarnations[0]) {
+	hasLost := func(creation clock.Dot) bool {
+		if !p.is(defends) {
+			return slices.Contains(base.lost, creation)
+		}
+		fate := r.fateOf(creation, base, holders)
+		return fate == lost || fate == standing && p.metAClaim(holders)
+	}
+	if p.is(editsNew) && slices.ContainsFunc(p.incarnations, hasLost) {
 		return false
 	}
 	if p.is(createsPlain) && p.metAClaim(holders) {
 		return false
-	}
-	if p.is(defends) {
-		if fate := r.fateOf(p.incarnations[0], base, holders); fate == lost || fate == standing && p.metAClaim(holders) {
-			return false
-		}
 	}
 	if len(p.paths) == 0 {
 		return true
@@ -523,8 +529,10 @@ func (r *Replay) holdersBefore(at turn, key keyNumber, yield func(holder) bool) 
 		if p.is(createsPlain) && !yield(holder{dot: p.incarnation, incarnation: p.incarnation, shared: true}) {
 			return
 		}
-		if p.is(defends) && !yield(holder{dot: p.incarnations[0], incarnation: p.incarnations[0], shared: true, defended: true}) {
-			return
+		for _, creation := range p.incarnations {
+			if p.is(defends) && !yield(holder{dot: creation, incarnation: creation, shared: true, defended: true}) {
+				return
+			}
 		}
 		for _, path := range p.paths {
 			if !yield(holder{dot: t.dot(), incarnation: p.incarnation, path: path, released: p.is(leavesEmpty), level: p.level, found: p.incarnations, dead: p.dead, doubtful: p.doubtful}) {

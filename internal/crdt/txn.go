@@ -134,8 +134,8 @@ const (
 	createsPlain                       // an edit without a condition created the document
 	settles                            // the path is that of a quarantine entry
 	doubts                             // it has a list of doubtful incarnations
-	editsNew                           // an edit without a condition wrote to its first incarnation, which no epoch held
-	defends                            // and that is a plain creation: see [editor.restOnCreation]
+	editsNew                           // an edit without a condition wrote to its incarnations, which no epoch held
+	defends                            // and they are plain creations: see [editor.restOnCreation]
 )
 
 func (p *part) is(f partFlags) bool { return p.flags&f != 0 }

@@ -72,8 +72,10 @@ func (c *Change) Edit(key string, s *State, edit Edit, by Author) ([]Entry, erro
 	if edit.op == Put && !wroteValue {
 		ed.emit(Entry{Incarnation: ed.into, Kind: Touch, Time: by.Time})
 	}
-	if c.claims && !edit.Claim && s.Exists() && len(ed.out) > 0 {
-		ed.restOnCreation(s.incarnation(ed.out[0].Incarnation))
+	for _, l := range s.roots {
+		if c.claims && !edit.Claim && s.Exists() && slices.ContainsFunc(ed.out, func(e Entry) bool { return e.Incarnation == l.id }) {
+			ed.restOnCreation(l)
+		}
 	}
 	return ed.finish(), nil
 }

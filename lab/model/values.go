@@ -84,7 +84,7 @@ func (k *key) mayBeRecounted(v *value, r *edit) bool {
 	return slices.ContainsFunc(k.edits, func(other *edit) bool {
 		// A set that is quarantined may still have taken away what it saw.
 		removes := other.removes(v.path) || overlapsAny(other.changes, v.path) && k.mayBeQuarantined(other)
-		return removes && !other.ends() && k.mayStand(other) && !r.saw(other) && !slices.Contains(v.replace, other)
+		return removes && !other.ends() && k.mayStand(other) && !(r.saw(other) && other.allFoundBy(r)) && !slices.Contains(v.replace, other)
 	})
 }
 
