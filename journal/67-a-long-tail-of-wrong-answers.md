@@ -1,6 +1,6 @@
 # A long tail of wrong answers in the new merge
 
-**Status:** mostly done on 2027-01-05: [three histories in 100,000 still fail](#the-last-find-and-what-still-fails). It corrects parts of [entry 65](65-the-merge.md).
+**Status:** a record, of 2027-01-05. It corrects parts of [entry 65](65-the-merge.md). The [three seeds that still failed](#the-last-find-and-what-still-fails) are fixed in [entry 98](98-the-long-tail-again.md).
 
 **Summary:** the new merge passed every scripted test, yet about one simulated history in 440 failed, most of them on a rule of the merge. We played histories on 32 cores, shrank each failure to a few lines,
 and fixed the cause, in rounds. That found more than twenty faults in the merge. Three of them lost acknowledged data. It also found that the model which judges the answers was too strict
@@ -80,7 +80,7 @@ Each of these had made the model refuse an answer that the rules allow. Each all
 | a document that a repeated retry created comes back when a write to it arrives | that write raced nothing, and is like a concurrent creation |
 | equal values of different writes are not confused, in three places | the model follows writes by their values |
 
-One allowance is for a limit of the system, and is in [the promises](../docs/promises.md#rarer-limits): an epoch remembers only the latest put that wrote no value.
+One allowance was for a limit of the system, since removed: an epoch remembered only the latest put that wrote no value.
 We had made a second, for a batch that was split when damage destroyed a delete that it built on. The same fault then overturned a final claim, so we fixed it and took the allowance away.
 
 The model also became stricter. A put may not write an unchanged field, and a write made after a deadline must be listed. Tales now write through the same compacted cache as a real node, which found a fault at once.
@@ -91,7 +91,7 @@ A run of 100,000 histories on `85db19d` was stopped at its first failure, seed 9
 A fold had kept only the document's latest deadline, and with the others went the time to live that each writer had asked for. We had seen the same fault in one tale, and had meant to leave it as too rare. That was the wrong call.
 Since `ad63f0a` a fold also keeps the latest deadline of each writer that still has a value in the document. That costs at most one entry for each such writer, and only in documents that expire.
 
-On `ad63f0a` we played the seeds from 1 to 100,000, on eight VMs of eight cores. **Three failed, and none of them is fixed.** So the aim of 100,000 in a row is not met. All 24 planted bugs were caught on that code.
+On `ad63f0a` we played the seeds from 1 to 100,000, on eight VMs of eight cores. **Three failed,** and were not fixed until [later](98-the-long-tail-again.md). All 24 planted bugs were caught on that code.
 
 | Seed | What the simulator reports |
 |---|---|
