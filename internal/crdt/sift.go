@@ -140,9 +140,8 @@ func (all Sifts) Remove(key string, folded, changes []Entry) []Entry {
 
 // Sifter makes a sift. It must be given every document that its writer has changed beyond the cut.
 type Sifter struct {
-	sift       Sift
-	leastBytes int
-	kept       map[Path]*[]uint32
+	sift Sift
+	kept map[Path]*[]uint32
 	// savedBytes is about what the withdrawn values would take in a packed run.
 	savedBytes int
 	// Withdrawn and Left count the writer's rows. LeftBytes is about the size of those left, before they are packed.
@@ -152,15 +151,14 @@ type Sifter struct {
 // These are what a row takes besides its strings: plainly encoded, and in a packed run.
 const plainRowBytes, packedRowBytes = 40, 3
 
-// NewSifter begins a sift of a writer's changes from the epoch's cut up to last. It withdraws
-// only values of at least so many bytes. With zero, it is made even if it saves nothing.
-func NewSifter(cut clock.Seq, last clock.Dot, leastBytes int) *Sifter {
+// NewSifter begins a sift of a writer's changes from the epoch's cut up to last.
+func NewSifter(cut clock.Seq, last clock.Dot) *Sifter {
 	to := min(last.Seq, cut+math.MaxUint32)
-	return &Sifter{sift: Sift{Dot: clock.Dot{Writer: last.Writer}, From: cut, To: to}, leastBytes: leastBytes, kept: map[Path]*[]uint32{}}
+	return &Sifter{sift: Sift{Dot: clock.Dot{Writer: last.Writer}, From: cut, To: to}, kept: map[Path]*[]uint32{}}
 }
 
 // MayWithdraw reports whether the sift will withdraw an entry if that is beaten.
-func (f *Sifter) MayWithdraw(e *Entry) bool { return f.sift.spans(e) && len(e.Value) >= f.leastBytes }
+func (f *Sifter) MayWithdraw(e *Entry) bool { return f.sift.spans(e) }
 
 // Keep leaves all of a document's changes as they are.
 func (f *Sifter) Keep(key string, changes []Entry) { f.keepAllBut(key, changes, nil) }
@@ -211,8 +209,9 @@ func (f *Sifter) keepAllBut(key string, changes []Entry, withdrawn []*Entry) {
 	}
 }
 
-// Finish returns the sift's details, for [SiftChange]. They are empty if they would be longer than what they save.
-func (f *Sifter) Finish() string {
+// Finish returns the sift's details, for [SiftChange]. They are empty if they would be too long.
+// Saves reports that they are shorter than the values that they withdraw.
+func (f *Sifter) Finish() (details string, saves bool) {
 	b := wire.AppendUvarint(wire.AppendUvarint(nil, uint64(f.sift.From)), uint64(f.sift.To))
 	for _, path := range slices.Sorted(maps.Keys(f.kept)) {
 		changes, at := *f.kept[path], uint32(0)
@@ -222,10 +221,10 @@ func (f *Sifter) Finish() string {
 			b, at = wire.AppendUvarint(b, uint64(change-at)), change
 		}
 	}
-	if len(b) > maxSiftBytes || len(b) > f.savedBytes && f.leastBytes > 0 {
-		return ""
+	if len(b) > maxSiftBytes {
+		return "", false
 	}
-	return string(b)
+	return string(b), len(b) <= f.savedBytes
 }
 
 // maxSiftBytes keeps a sift's row well within what a link and a run can carry.

@@ -89,7 +89,34 @@ func AppendEntry(b []byte, e *Entry) []byte {
 }
 
 // ReadEntry is the inverse of [AppendEntry]. Strings share the reader's memory.
-func ReadEntry(r *wire.Reader, e *Entry) {
+func ReadEntry(r *wire.Reader, e *Entry) { (*Contexts)(nil).ReadEntry(r, e) }
+
+// Contexts is memory that many entries' causal contexts share. It spares a long scan an
+// allocation for each entry, but one that is kept then keeps its neighbours' too.
+type Contexts struct{ spare []clock.Dot }
+
+func (c *Contexts) read(r *wire.Reader) []clock.Dot {
+	const dotBytes, blockDots = 9, 256
+	if c == nil {
+		return clock.ReadDots(r)
+	}
+	n := r.Count(dotBytes)
+	if n == 0 {
+		return nil
+	}
+	if n > len(c.spare) {
+		c.spare = make([]clock.Dot, max(n, blockDots))
+	}
+	dots := c.spare[:n:n]
+	c.spare = c.spare[n:]
+	for i := range dots {
+		dots[i] = clock.ReadDot(r)
+	}
+	return dots
+}
+
+// ReadEntry is the function of that name, with this memory. The receiver may be nil.
+func (c *Contexts) ReadEntry(r *wire.Reader, e *Entry) {
 	head := r.Byte()
 	dot := clock.ReadDot(r)
 	*e = Entry{Kind: Kind(head & kindMask), Guarded: head&flagGuarded != 0, Writer: dot.Writer, Seq: dot.Seq}
@@ -103,7 +130,7 @@ func ReadEntry(r *wire.Reader, e *Entry) {
 		e.Tag = r.Uvarint()
 	}
 	if head&flagMarks != 0 {
-		e.CausalContext = clock.ReadDots(r)
+		e.CausalContext = c.read(r)
 	}
 	if !e.WellFormed() {
 		r.Fail()

@@ -135,7 +135,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.startedAt = h.Now()
 	r.goals = map[host.Link]*goal{}
 	r.timeOfDay.own, r.timeOfDay.steady = sc.Wall, sc.Now
-	sc.Applied, sc.Ingested, sc.Rejudged, sc.Wall = r.applied, r.ingested, r.rejudged, r.TimeOfDay
+	sc.Applied, sc.Ingesting, sc.Rejudged, sc.Wall = r.applied, r.ingesting, r.rejudged, r.TimeOfDay
 
 	var err error
 	if r.store, err = store.Open(ctx, sc); err != nil {

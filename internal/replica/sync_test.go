@@ -135,38 +135,35 @@ func TestOnlyANodeThatIsOfferedABacklogIsCatchingUp(t *testing.T) {
 	}
 }
 
-// A small swarm withdraws its short values later.
-func TestLongBeatenValuesStayHomeAndNothingTravelsInTheirPlace(t *testing.T) {
-	s := newSwarm(t, "a", "b", "c")
-	a, c := s[0], s[2]
-	patch := func(d *depot, key, value string) {
-		_, err := d.Front().Write(t.Context(), []api.Edit{{Op: api.Patch, Key: key, Doc: fmt.Appendf(nil, `{"f":%q}`, value)}}, "")
-		must(t, err)
-	}
-	value := strings.Repeat("c", siftWorthBytes)
-	patch(a, "beaten", "first")
-	patch(a, "kept", "first")
-	patch(a, "short", "first")
-	awaitCurrent(s...)
-	c.writeBacklogAlone()
-	patch(c, "beaten", value)
-	patch(c, "kept", value)
-	patch(c, "short", "c")
-	a.world.Run(time.Minute)
-	patch(a, "beaten", "last")
-	patch(a, "short", "last")
-	a.compactNow()
-
-	a.world.Heal()
-	a.await("it has the backlog", func() bool { return a.store.Seq(c.sync.self) > 10_000 })
-	for key, rows := range map[string]int{"kept": 1, "short": 1, "beaten": 0} {
-		if got := a.entries(key); len(got) != rows {
-			t.Errorf("of the %s value, these travelled: %+v", key, got)
+func TestASmallSwarmWithdrawsOnlyLongValuesBeforeTheyTravel(t *testing.T) {
+	for value, beatenRows := range map[string]int{"c": 1, strings.Repeat("c", 2*siftWorthBytes): 0} {
+		s := newSwarm(t, "a", "b", "c")
+		a, c := s[0], s[2]
+		patch := func(d *depot, key, value string) {
+			_, err := d.Front().Write(t.Context(), []api.Edit{{Op: api.Patch, Key: key, Doc: fmt.Appendf(nil, `{"f":%q}`, value)}}, "")
+			must(t, err)
 		}
-	}
-	c.await("it has listed both", func() bool { return len(c.superseded) == 2 })
-	if c.superseded[0].Value != strconv.Quote(value) || c.superseded[1].Value != `"c"` {
-		t.Errorf("it listed %+v", c.superseded)
+		patch(a, "beaten", "first")
+		patch(a, "kept", "first")
+		awaitCurrent(s...)
+		c.writeBacklogAlone()
+		patch(c, "beaten", value)
+		patch(c, "kept", value)
+		a.world.Run(time.Minute)
+		patch(a, "beaten", "last")
+		a.compactNow()
+
+		a.world.Heal()
+		a.await("it has the backlog", func() bool { return a.store.Seq(c.sync.self) > 10_000 })
+		for key, rows := range map[string]int{"kept": 1, "beaten": beatenRows} {
+			if got := a.entries(key); len(got) != rows {
+				t.Errorf("of the %s value of %d bytes, these travelled: %+v", key, len(value), got)
+			}
+		}
+		c.await("it has listed the beaten one", func() bool { return len(c.superseded) > 0 })
+		if len(c.superseded) != 1 || c.superseded[0].Key != "beaten" || c.superseded[0].Value != strconv.Quote(value) {
+			t.Errorf("it listed %+v", c.superseded)
+		}
 	}
 }
 

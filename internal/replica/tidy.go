@@ -89,7 +89,7 @@ type sifting struct {
 	mu sync.Mutex
 	// due says that the node has fetched an epoch, and has yet to sift against it.
 	due        atomic.Bool
-	leastBytes atomic.Int64 // the shortest value that is worth it
+	leastBytes atomic.Int64 // the shortest average value that is worth it
 }
 
 // siftWorthBytes is what withdrawing a value must save the swarm, to be worth holding the backlog

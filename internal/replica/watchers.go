@@ -33,33 +33,44 @@ func (r *Replica) applied(spans []crdt.Span) {
 	}
 }
 
-// ingested is the part of applied that watchers need, for runs that have become a table.
-func (r *Replica) ingested(docs iter.Seq2[crdt.Doc, error]) {
-	hub := r.cfg.Hub
-	if hub == nil || !hub.Watched() {
-		return
-	}
+// ingesting is the part of applied that watchers need, for runs that become a table.
+// There may be millions of keys, so each is kept as its difference from the one before.
+func (r *Replica) ingesting() (note func(crdt.Doc), shown func()) {
+	var keys []byte
+	var last string
 	var expiring []expiry
-	unread := false
-	hub.PublishFields(func(yield func(string, watch.Fields) bool) {
-		for doc, err := range docs {
-			var fields watch.Fields
-			for i := range doc.Entries {
-				fields |= watch.FieldsOf(&doc.Entries[i])
-				if at := doc.Entries[i].Deadline(); at != 0 {
-					expiring = append(expiring, expiry{strings.Clone(doc.Key), at})
-				}
-			}
-			if unread = err != nil; unread || !yield(doc.Key, fields) {
-				return
+	note = func(doc crdt.Doc) {
+		var fields watch.Fields
+		for i := range doc.Entries {
+			fields |= watch.FieldsOf(&doc.Entries[i])
+			if at := doc.Entries[i].Deadline(); at != 0 {
+				expiring = append(expiring, expiry{strings.Clone(doc.Key), at})
 			}
 		}
-	})
-	for _, e := range expiring {
-		hub.ExpiresAt(e.key, e.at)
+		shared := 0
+		for shared < min(len(last), len(doc.Key)) && last[shared] == doc.Key[shared] {
+			shared++
+		}
+		keys = wire.AppendString(wire.AppendUvarint(wire.AppendUvarint(keys, uint64(fields)), uint64(shared)), doc.Key[shared:])
+		last = doc.Key
 	}
-	if unread {
-		hub.Reset()
+	return note, func() {
+		hub := r.cfg.Hub
+		if hub == nil {
+			return
+		}
+		hub.PublishFields(func(yield func(string, watch.Fields) bool) {
+			key := ""
+			for in := wire.NewReader(string(keys)); in.Len() > 0; {
+				fields := watch.Fields(in.Uvarint())
+				if key = key[:in.Uvarint()] + in.Text(); !yield(key, fields) {
+					return
+				}
+			}
+		})
+		for _, e := range expiring {
+			hub.ExpiresAt(e.key, e.at)
+		}
 	}
 }
 

@@ -151,8 +151,9 @@ func (o *Overlay) build(ctx context.Context, number uint64, x extent, inputs []l
 func (o *Overlay) write(number uint64, x extent, rawBytes int64, docs iter.Seq2[crdt.Doc, error]) (*table, error) {
 	fs, name := o.catalog.fs, o.catalog.tableName(number)
 	file, err := fs.Create(name)
+	var w tableWriter
 	if err == nil {
-		w := tableWriter{
+		w = tableWriter{
 			file: file, blockBytes: max(o.opts.BlockBytes, int(rawBytes/maxBlocks)),
 			sampler: sampler{grain: o.opts.PieceBytes / samplesPerPiece},
 		}
@@ -164,7 +165,11 @@ func (o *Overlay) write(number uint64, x extent, rawBytes int64, docs iter.Seq2[
 	if err != nil {
 		return nil, fmt.Errorf("write table %s: %w", name, err)
 	}
-	return openTable(fs, name, number)
+	t, err := openTable(fs, name, number)
+	if err == nil {
+		t.lacksDeadlines = !w.expiring
+	}
+	return t, err
 }
 
 // replace durably puts a table, or nothing, in the place of adjacent layers.

@@ -3,7 +3,6 @@ package overlay
 import (
 	"context"
 	"errors"
-	"iter"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -67,8 +66,8 @@ type Ingestion struct {
 	listed  bool
 }
 
-// Ingest merges runs of different writers into a table.
-func (o *Overlay) Ingest(ctx context.Context, runs []Run) (*Ingestion, error) {
+// Ingest merges runs of different writers into a table. It shows each document to note, in key order.
+func (o *Overlay) Ingest(ctx context.Context, runs []Run, note func(crdt.Doc)) (*Ingestion, error) {
 	v := o.View()
 	x := extent{}
 	for _, run := range runs {
@@ -89,7 +88,14 @@ func (o *Overlay) Ingest(ctx context.Context, runs []Run) (*Ingestion, error) {
 		return nil, err
 	}
 	in := &Ingestion{overlay: o}
-	if in.table, err = o.write(number, x, 0, scan(ctx, excerpts, nil, "")); err != nil {
+	docs := func(yield func(crdt.Doc, error) bool) {
+		for doc, err := range scan(ctx, excerpts, nil, "") {
+			if note(doc); !yield(doc, err) {
+				return
+			}
+		}
+	}
+	if in.table, err = o.write(number, x, 0, docs); err != nil {
 		o.catalog.abandon(number)
 		return nil, err
 	}
@@ -162,11 +168,6 @@ func (in *Ingestion) Apply([]crdt.Span) error {
 // View is [Overlay.View].
 func (in *Ingestion) View() *View { return in.overlay.View() }
 
-// Docs yields what the runs change, in key order.
-func (in *Ingestion) Docs(ctx context.Context) iter.Seq2[crdt.Doc, error] {
-	return scan(ctx, []excerpt{{table: in.table}}, nil, "")
-}
-
 // Close deletes the table, unless it has been listed.
 func (in *Ingestion) Close() {
 	in.table.release()
@@ -178,9 +179,10 @@ func (in *Ingestion) Close() {
 // runCursor is a [cursor] over a run. It fails with ErrUnfit if the rows are out of order, as those of
 // one large batch are, or if a document is so large that many runs' parts of it might not fit in memory.
 type runCursor struct {
-	run  Run
-	held clock.Seq // the rows up to it are left out
-	rows wire.Reader
+	run      Run
+	held     clock.Seq // the rows up to it are left out
+	rows     wire.Reader
+	contexts crdt.Contexts
 
 	key  string
 	list []crdt.Entry
@@ -226,9 +228,10 @@ func (c *runCursor) readAhead() error {
 				return err
 			}
 		}
-		if c.aheadKey = crdt.ReadRow(&c.rows, &c.ahead); c.aheadKey == "" {
+		if c.aheadKey = c.rows.Text(); c.aheadKey == "" {
 			return ErrUnfit
 		}
+		c.contexts.ReadEntry(&c.rows, &c.ahead)
 		if c.ahead.Seq > c.held {
 			break
 		}

@@ -33,7 +33,7 @@ func (w *window) keeps(entry string) bool {
 }
 
 // decode appends to dst the entries of an encoded list that the window keeps.
-func (w *window) decode(dst []crdt.Entry, list string) ([]crdt.Entry, error) {
+func (w *window) decode(dst []crdt.Entry, list string, contexts *crdt.Contexts) ([]crdt.Entry, error) {
 	r := wire.NewReader(list)
 	for r.Len() > 0 {
 		if !w.keeps(r.Rest()) {
@@ -41,7 +41,7 @@ func (w *window) decode(dst []crdt.Entry, list string) ([]crdt.Entry, error) {
 			continue
 		}
 		dst = slices.Grow(dst, 1)[:len(dst)+1]
-		crdt.ReadEntry(r, &dst[len(dst)-1])
+		contexts.ReadEntry(r, &dst[len(dst)-1])
 	}
 	return dst, r.Err()
 }
@@ -87,7 +87,7 @@ func (j *joiner) chain(a *arena, head position, w window) []crdt.Entry {
 	var e crdt.Entry
 	for _, r := range slices.Backward(j.records) {
 		if r.joined {
-			j.sorted, _ = w.decode(j.sorted, r.entries) // Apply has checked all rows
+			j.sorted, _ = w.decode(j.sorted, r.entries, nil) // Apply has checked all rows
 		} else if w.keeps(r.entries) {
 			crdt.ReadEntry(wire.NewReader(r.entries), &e)
 			j.add(&e)

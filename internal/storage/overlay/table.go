@@ -39,6 +39,9 @@ type table struct {
 	fileBytes int64
 	tableIndex
 
+	// lacksDeadlines is known only of a table that was written since the overlay was opened.
+	lacksDeadlines bool
+
 	refs    atomic.Int32
 	damaged atomic.Bool
 }
@@ -235,7 +238,7 @@ func (t *table) get(g *getter, key string, w *window) (err error) {
 	r := wire.NewReader(block)
 	for r.Len() > 0 {
 		if k, list := r.Text(), r.Text(); k == key {
-			g.layers, err = w.decode(g.layers, keep(list, block))
+			g.layers, err = w.decode(g.layers, keep(list, block), nil)
 			break
 		}
 	}
@@ -247,13 +250,14 @@ func (t *table) get(g *getter, key string, w *window) (err error) {
 
 // tableCursor is a [cursor] over a table.
 type tableCursor struct {
-	table  *table
-	window window
-	keys   keyRange
-	next   int // the block to read when this one is used up
-	block  wire.Reader
-	list   string
-	room   *joiner // only for its buffers
+	table    *table
+	window   window
+	keys     keyRange
+	next     int // the block to read when this one is used up
+	block    wire.Reader
+	list     string
+	contexts crdt.Contexts
+	room     *joiner // only for its buffers
 }
 
 func (t *table) cursor(keys keyRange, w window, room *joiner) *tableCursor {
@@ -284,7 +288,7 @@ func (c *tableCursor) advance() (key string, ok bool, err error) {
 }
 
 func (c *tableCursor) entries() (_ []crdt.Entry, work int, err error) {
-	if c.room.sorted, err = c.window.decode(c.room.sorted[:0], c.list); err != nil {
+	if c.room.sorted, err = c.window.decode(c.room.sorted[:0], c.list, &c.contexts); err != nil {
 		return nil, 0, c.damage()
 	}
 	return c.room.sorted, len(c.list) / typicalEntryBytes, nil

@@ -114,6 +114,15 @@ func (v *View) Docs(ctx context.Context, from string) iter.Seq2[crdt.Doc, error]
 	return scan(ctx, slices.Collect(v.excerpts), v.sifts.late, from)
 }
 
+// Expiring yields at least all the entries that set deadlines. It passes over the tables that are known to have none.
+func (v *View) Expiring(ctx context.Context) iter.Seq2[crdt.Doc, error] {
+	if v.version.err != nil {
+		return v.Docs(ctx, "")
+	}
+	lacksDeadlines := func(s excerpt) bool { return s.table != nil && s.table.lacksDeadlines }
+	return scan(ctx, slices.DeleteFunc(slices.Collect(v.excerpts), lacksDeadlines), nil, "")
+}
+
 // Keys is like Docs, but stops before end, unless that is empty. It also yields the keys whose
 // entries the cut covers, with none.
 // A caller that must bound its work can then count every key that is passed.

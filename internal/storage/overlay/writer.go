@@ -34,6 +34,7 @@ type tableWriter struct {
 	prints           []byte // of the keys in block
 	unsynced         int
 	lastKey          string
+	expiring         bool
 	err              error
 
 	refs                      []byte // the blocks' part of the index
@@ -76,6 +77,7 @@ func (w *tableWriter) add(doc crdt.Doc) {
 	hash := xxh3.HashString(doc.Key)
 	w.list, w.prints = w.list[:0], binary.LittleEndian.AppendUint16(w.prints, uint16(hash))
 	for i := range doc.Entries {
+		w.expiring = w.expiring || doc.Entries[i].Kind == crdt.Expiry
 		at := len(w.list)
 		w.list = crdt.AppendEntry(w.list, &doc.Entries[i])
 		w.sampler.offer(hash, &doc.Entries[i], len(doc.Key)+len(w.list)-at)

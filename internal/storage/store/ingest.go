@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/tidewater-freight/tideline/internal/codec"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 )
 
@@ -35,7 +36,11 @@ func (s *Store) Ingest(ctx context.Context, packed []string, leastBytes int) (ta
 	if failure := s.failed(); len(runs) == 0 || leastBytes > 0 || failure != nil {
 		return nil, failure
 	}
-	in, err := s.overlay.Ingest(ctx, runs)
+	note, shown := func(crdt.Doc) {}, func() {}
+	if s.cfg.Ingesting != nil {
+		note, shown = s.cfg.Ingesting()
+	}
+	in, err := s.overlay.Ingest(ctx, runs, note)
 	if err != nil {
 		return nil, err
 	}
@@ -43,9 +48,7 @@ func (s *Store) Ingest(ctx context.Context, packed []string, leastBytes int) (ta
 	if err := s.commitIngestion(in); err != nil {
 		return nil, err
 	}
-	if s.cfg.Ingested != nil {
-		s.cfg.Ingested(in.Docs(context.WithoutCancel(ctx)))
-	}
+	shown()
 	s.announce(in.Spans)
 	return taken, nil
 }

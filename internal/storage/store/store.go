@@ -20,7 +20,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"log/slog"
 	"slices"
 	"strings"
@@ -56,9 +55,9 @@ type Config struct {
 	Now, Wall func() time.Time
 	// Applied is called, on any goroutine, once spans have become visible.
 	Applied func([]crdt.Span)
-	// Ingested, if set, is called before Applied with all that [Store.Ingest] has shown.
-	// The spans that Applied then gets have only the rows of the swarm's own keys.
-	Ingested func(iter.Seq2[crdt.Doc, error])
+	// Ingesting, if set, is called as [Store.Ingest] begins a table. Note is shown each of its documents.
+	// If they become visible, shown is called before Applied, whose spans have only the swarm's own keys.
+	Ingesting func() (note func(crdt.Doc), shown func())
 	// Staged, if set, is told of this node's own changes before they are logged, and so
 	// also of those that a failing disk leaves in doubt. The simulator needs to know them.
 	Staged func([]crdt.Span)
@@ -89,6 +88,7 @@ type Store struct {
 	recent    view.Recent
 	oversized view.Oversized
 	judge     view.Judge
+	written   valueTally
 
 	rejudgeMu sync.Mutex // see [Store.Rejudge]
 	lateSifts uint64     // as many as it has reported

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -42,10 +43,11 @@ const (
 )
 
 // Sift withdraws the beaten values of the present writer's backlog with a single change: see
-// [crdt.Sift]. It leaves alone those under leastBytes, those that need a Removal, and all of them if the
-// rest is too large for one run. [Store.WithdrawBeaten] then takes them.
+// [crdt.Sift]. It leaves alone those that need a Removal, and all of them if the rest is too large for
+// one run, or if its values have under leastBytes on average. [Store.WithdrawBeaten] then takes them.
+// With no leastBytes it writes that change even if it saves nothing.
 func (s *Store) Sift(ctx context.Context, leastBytes int) error {
-	if s.cfg.Superseded == nil {
+	if s.cfg.Superseded == nil || s.written.bytes.Load() < int64(leastBytes)*s.written.values.Load() {
 		return nil
 	}
 	v, err := s.View()
@@ -55,7 +57,7 @@ func (s *Store) Sift(ctx context.Context, leastBytes int) error {
 	defer v.Close()
 	writer, began := s.Writer(), s.cfg.Now()
 	var list []Superseded
-	sifter, err := v.Sift(ctx, writer, leastBytes, func(key string, values []crdt.Conflict) (err error) {
+	sifter, err := v.Sift(ctx, writer, func(key string, values []crdt.Conflict) (err error) {
 		if list = appendSuperseded(list, v, key, values); len(list) >= valuesPerListing {
 			list, err = list[:0], s.cfg.Superseded(list)
 		}
@@ -67,13 +69,25 @@ func (s *Store) Sift(ctx context.Context, leastBytes int) error {
 	if err != nil || sifter.Withdrawn == 0 && (leastBytes > 0 || sifter.Left == 0) {
 		return err
 	}
-	details := sifter.Finish()
-	takesEffect := details != "" && sifter.LeftBytes <= maxSiftedBytes
+	details, saves := sifter.Finish()
+	takesEffect := details != "" && (saves || leastBytes == 0) && sifter.LeftBytes <= maxSiftedBytes
 	s.cfg.Log.Info("sifted the backlog", "beaten", sifter.Withdrawn, "others", sifter.Left, "withdrawn", takesEffect, "took", s.cfg.Now().Sub(began))
 	if takesEffect {
 		_, err = s.submit(&write{sift: &sift{writer, details}})
 	}
 	return err
+}
+
+// valueTally measures the values that clients have written since the store was opened.
+type valueTally struct{ values, bytes atomic.Int64 }
+
+func (t *valueTally) add(made []crdt.Entry) {
+	for i := range made {
+		if made[i].Kind == crdt.Value {
+			t.values.Add(1)
+			t.bytes.Add(int64(len(made[i].Value)))
+		}
+	}
 }
 
 // sift is a [crdt.Sift] that has yet to be given its change number.

@@ -20,7 +20,7 @@ func (v *View) Deadlines(ctx context.Context, visit func(key string, at int64)) 
 			}
 		}
 	}
-	for doc, err := range v.Overlay.Docs(ctx, "") {
+	for doc, err := range v.Overlay.Expiring(ctx) {
 		if err != nil {
 			return err
 		}
