@@ -95,7 +95,7 @@ type sifting struct {
 // siftWorthBytes is what withdrawing a value must save the swarm, to be worth holding the backlog
 // up for. The work falls on one processor, while the saving grows with the number of depots that
 // return together. So a small swarm withdraws its short values later. See journal 78.
-const siftWorthBytes = 400
+const siftWorthBytes = 300
 
 func (s *sifting) becomeDue(depots int, eagerly bool) {
 	s.leastBytes.Store(int64(1 + siftWorthBytes/max(depots, 1)))

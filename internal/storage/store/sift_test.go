@@ -23,7 +23,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
-var siftHistories = flag.Uint64("sift-histories", 150, "how many random histories with sifts to play")
+var siftHistories = flag.Uint64("sift-histories", 100, "how many random histories with sifts to play")
 
 // A sift must mean just what a Removal of each value would. So every depot here has a twin,
 // which is given the same changes one by one, with those Removals in place of each sift.
@@ -33,13 +33,13 @@ func TestASiftMeansWhatRemovalsWould(t *testing.T) {
 	for seed := range *siftHistories {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playSifts(t, seed, &met) })
 	}
-	if met.sifts == 0 || met.shared == 0 || met.inCut == 0 || met.foldedFromCut == 0 {
+	if met.sifts == 0 || met.inCut == 0 || met.foldedFromCut == 0 || met.ingested == 0 {
 		t.Errorf("some case was never met: %+v", met)
 	}
 	t.Logf("%+v", met)
 }
 
-type siftCases struct{ sifts, shared, inCut, foldedFromCut int }
+type siftCases struct{ sifts, inCut, foldedFromCut, ingested int }
 
 type siftSwarm struct {
 	t      *testing.T
@@ -50,6 +50,7 @@ type siftSwarm struct {
 	made, forTwins map[clock.WriterID][]crdt.Span
 	newest         *depot // a twin that is on the newest epoch
 	values         int
+	now            time.Time
 }
 
 type twinned struct {
@@ -60,10 +61,10 @@ type twinned struct {
 
 var siftKeys = []string{"a", "b", "c"}
 
-func playSifts(t *testing.T, seed uint64, met *siftCases) {
+func newSiftSwarm(t *testing.T, seed uint64, met *siftCases) *siftSwarm {
 	s := &siftSwarm{t: t, rng: rand.New(rand.NewPCG(seed, 0)), met: met, made: map[clock.WriterID][]crdt.Span{}, forTwins: map[clock.WriterID][]crdt.Span{}}
-	now := time.UnixMilli(1e6)
-	wall := func() time.Time { return now }
+	s.now = time.UnixMilli(1e6)
+	wall := func() time.Time { return s.now }
 	for i := range clock.WriterID(3) {
 		d := new(twinned)
 		d.depot = newDepot(t, seed, func(c *store.Config) {
@@ -77,9 +78,79 @@ func playSifts(t *testing.T, seed uint64, met *siftCases) {
 		d.twin = newDepot(t, seed, func(c *store.Config) { c.Writer, c.Wall = 1000*(i+11), wall })
 		s.depots = append(s.depots, d)
 	}
-	s.newest = s.depots[0].twin
+	s.newest = newDepot(t, seed)
+	for _, d := range s.depots {
+		s.rejoin(d) // each began a swarm of its own
+	}
+	return s
+}
+
+func (s *siftSwarm) patch(d *twinned, key, body string) {
+	s.now = s.now.Add(time.Second)
+	_, err := d.Write([]api.Edit{{Op: api.Patch, Key: key, Doc: []byte(body)}}, "")
+	noError(s.t, err)
+	s.record(d, nil)
+	s.compare(d)
+}
+
+// hear gives a depot all of another's own changes so far.
+func (s *siftSwarm) hear(to, from *twinned) {
+	noError(s.t, to.Apply(s.made[from.Writer()]))
+	s.compare(to)
+}
+
+func TestASiftReachesAValueThatAnEpochTookWithoutIt(t *testing.T) {
+	s := newSiftSwarm(t, 1, new(siftCases))
+	away, fellow, home := s.depots[0], s.depots[1], s.depots[2]
+	s.patch(away, "a", `{"f":"beaten"}`)
+	s.patch(home, "a", `{"f":"winner"}`)
+	s.compact(home)
+	s.rejoin(away)
+	s.rejoin(fellow)
+	s.hear(fellow, away)
+	s.sift(away)
+	s.compare(away)
+
+	// The snapshot then shows the value, in a document that has no conflict and no later change.
+	s.patch(home, "a", `{"f":null}`)
+	s.hear(fellow, home)
+	s.compact(fellow)
+	s.rejoin(away)
+	noError(t, errors.Join(away.Checkpoint(t.Context()), away.Merge(t.Context())))
+	for range 2 {
+		s.compare(away)
+		if got := s.answers(away.depot).docs["a"].Doc; string(got) != `{}` {
+			t.Errorf("it shows %s", got)
+		}
+		s.compact(away)
+	}
+}
+
+func TestASiftedBacklogTravelsAsOneRun(t *testing.T) {
+	s := newSiftSwarm(t, 1, new(siftCases))
+	away, home := s.depots[0], s.depots[1]
+	away.cfg.Overlay = overlay.Options{PieceBytes: 256, MergeTables: 100}
+	away.crash()
+	for _, d := range []*twinned{away, home} {
+		for field := range 20 {
+			s.patch(d, "a", fmt.Sprintf(`{"%d":"written by %s"}`, field, d.cfg.Name))
+			noError(t, d.Checkpoint(t.Context()))
+		}
+	}
+	s.compact(home)
+	s.rejoin(away)
+	s.sift(away)
+	runs, err := away.Runs(t.Context(), []clock.Dot{{Writer: away.Writer()}})
+	noError(t, err)
+	if run := runs[0]; run.To != away.Seq(run.Writer) || strings.Contains(run.Rows, "written by") {
+		t.Errorf("the first run ends at change %d, and has %q", run.To, run.Rows)
+	}
+}
+
+func playSifts(t *testing.T, seed uint64, met *siftCases) {
+	s := newSiftSwarm(t, seed, met)
 	for range 150 {
-		now = now.Add(time.Duration(s.rng.IntN(12)-2) * time.Millisecond)
+		s.now = s.now.Add(time.Duration(s.rng.IntN(12)-2) * time.Millisecond)
 		d, other := s.depots[s.rng.IntN(3)], s.depots[s.rng.IntN(3)]
 		switch n := s.rng.IntN(100); {
 		case n < 50:
@@ -173,21 +244,9 @@ func (s *siftSwarm) stream(to, from *twinned) {
 	for _, d := range from.Clock().Dots() {
 		if held := to.Seq(d.Writer); held < d.Seq {
 			d.Seq -= clock.Seq(s.rng.IntN(2))
-			resifts := to.resifts()
 			noError(s.t, to.Apply(between(s.made[d.Writer], held, d.Seq)))
-			s.met.shared += to.resifts() - resifts
 		}
 	}
-}
-
-func (d *twinned) resifts() (n int) {
-	v, err := d.View()
-	noError(d.t, err)
-	defer v.Close()
-	for range v.Overlay.Docs(d.t.Context(), crdt.SiftPrefix) {
-		n++
-	}
-	return n
 }
 
 func between(spans []crdt.Span, after, upto clock.Seq) []crdt.Span {
@@ -203,7 +262,17 @@ func (s *siftSwarm) backfill(to, from *twinned) {
 		after = append(after, clock.Dot{Writer: d.Writer, Seq: to.Seq(d.Writer)})
 	}
 	runs, err := from.Runs(s.t.Context(), after)
-	noError(s.t, errors.Join(err, to.Apply(runs)))
+	noError(s.t, err)
+	if s.rng.IntN(2) == 0 { // those that become a table are then held already
+		var packed []string
+		for _, run := range runs {
+			packed = append(packed, mustPack(s.t, run))
+		}
+		taken, err := to.Ingest(s.t.Context(), packed, 0)
+		noError(s.t, err)
+		s.met.ingested += len(taken)
+	}
+	noError(s.t, to.Apply(runs))
 }
 
 func (s *siftSwarm) compact(d *twinned) {

@@ -261,7 +261,9 @@ func (st *stage) attempt(change *crdt.Change, steps []step) (*attempt, error) {
 		}
 		st.store.oversized.Note(step.key, size)
 		a.add(step.key, staged, made)
-		st.store.written.add(made)
+		if step.key < crdt.SystemPrefix {
+			st.store.written.add(made)
+		}
 		a.version = after.Version()
 	}
 	return a, nil
