@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
@@ -54,4 +55,14 @@ func TestTheCommitWaitsForAFoldThatIsALittleSlow(t *testing.T) {
 	if lag, _, fetched := slowFoldCost(t, 7*time.Second, time.Second); lag > time.Second || fetched != 0 {
 		t.Errorf("writes took up to %v to show, and it fetched %d bytes", lag, fetched)
 	}
+}
+
+func TestAFoldOfManyTransactionsDoesNotGiveWayToClients(t *testing.T) {
+	a := newSwarm(t, "a")[0]
+	for _, key := range []string{"k", "l"} {
+		_, err := a.Front().Write(t.Context(), []api.Edit{{Op: api.Put, Key: key, Doc: []byte(`{}`), IfAbsent: true}}, "")
+		must(t, err)
+	}
+	a.cfg.MaxUndecided, a.busyFor = 2, time.Hour
+	a.compactNow()
 }

@@ -82,7 +82,13 @@ func (r candidates) Fold(plan epoch.Plan, done func(epoch.ID, error)) {
 		var id epoch.ID
 		var err error
 		start := r.host.Now()
-		r.host.Go(func(node context.Context) {
+		// Each transaction that comes during the fold must be judged again at the swap. On a busy
+		// core, a fold that gave way to clients would leave more undecided than it found. See journal 104.
+		run := r.host.Go
+		if r.hasManyUndecided() {
+			run = r.host.GoUrgently
+		}
+		run(func(node context.Context) {
 			defer context.AfterFunc(node, stop)()
 			id, err = r.store.Fold(ctx, parent, plan)
 		}, func() {
