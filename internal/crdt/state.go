@@ -147,6 +147,34 @@ func (s *State) applyContexts(lo, hi int) {
 			}
 		}
 	}
+	if s.guarded {
+		s.replaceOwnResets(lo, hi)
+	}
+}
+
+// replaceOwnResets lets each writer's latest Reset in a field replace its earlier ones, as it
+// will when a fold puts them in one slot. That writer's clock may have gone back in between.
+func (s *State) replaceOwnResets(lo, hi int) {
+	for hi > lo && s.entries[hi-1].Kind > Reset {
+		hi--
+	}
+	for hi > lo && s.entries[hi-1].Kind == Reset {
+		first, latest := hi-1, -1
+		for first > lo && s.entries[first-1].Kind == Reset && s.entries[first-1].Writer == s.entries[hi-1].Writer {
+			first--
+		}
+		for i := first; i < hi; i++ {
+			if s.inForce(i) && (latest < 0 || s.entries[i].Seq > s.entries[latest].Seq) {
+				latest = i
+			}
+		}
+		for i := first; i < hi; i++ {
+			if i != latest && s.inForce(i) {
+				s.wearDown(i, shadowed)
+			}
+		}
+		hi = first
+	}
 }
 
 // removedByItsWriter reports whether a value is named by a tombstone that stands
