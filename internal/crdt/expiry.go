@@ -292,6 +292,17 @@ func (s *State) wasMistaken(detail ending) bool {
 	return g != nil && g.verdict == Falls
 }
 
+// wasClearedByMistake reports whether an incarnation has ended, and only by such Ends.
+func (s *State) wasClearedByMistake(l *incarnation) bool {
+	cleared := false
+	for end := range s.ends(l) {
+		if cleared = s.wasMistaken(endingOf(end)); !cleared {
+			break
+		}
+	}
+	return cleared
+}
+
 // earliestDeadline is the first time at which an epoch could expire the document, if it lacked the writes that
 // the writer's own epoch lacks. Those may have put a deadline off, or taken it away. It is zero if there is no such time.
 func (s *State) earliestDeadline() int64 {

@@ -172,7 +172,7 @@ func (f *folder) foldIncarnation(l *incarnation) {
 		e := &f.entries[lo]
 		live := f.isLive(lo)
 		switch {
-		case e.Kind == Create && e.Guarded && !live && l.fate == lost: // retried as an orphan; a plain copy would be listed again
+		case e.Kind == Create && e.Guarded && !live && (l.fate == lost || f.wasClearedByMistake(l)): // retried as an orphan; a plain copy would be listed again
 		case e.Kind == Create && (f.inForce(lo) || l.fate == standing):
 			f.keep(*e)
 			needed = needed || live

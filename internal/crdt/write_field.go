@@ -190,7 +190,7 @@ func (ed *editor) nameRivals(lo, hi int) (context []clock.Dot) {
 	var rivals []*Entry
 	for i := lo; i < hi; i++ {
 		e, worn := &ed.entries[i], ed.status[i].wear
-		if e.Kind.class() != Value && e.Kind != Reset || e.Writer == ed.by.Writer {
+		if e.Kind.class() != Value && e.Kind != Reset || e.Writer == ed.by.Writer || ed.namesTooMuch(lo, i) {
 			continue
 		}
 		// What we replaced before stays named, even if it has since been removed or has
@@ -211,6 +211,20 @@ func (ed *editor) nameRivals(lo, hi int) (context []clock.Dot) {
 		}
 	}
 	return context
+}
+
+// namesTooMuch reports whether entry i is a Reset that is better beaten by timestamp than named.
+// A name covers all of a writer's earlier changes in the field, which starts at lo. One of
+// those may be a value that does not show now, and yet will stand in the end.
+func (ed *editor) namesTooMuch(lo, i int) bool {
+	reset := &ed.entries[i]
+	for k := lo; k < i && reset.Kind == Reset && reset.Time < ed.by.Time; k++ {
+		e := &ed.entries[k]
+		if e.Kind == Value && e.Writer == reset.Writer && e.Seq < reset.Seq && (ed.mayYetStand(k) || ed.status[k].verdict == Waits) {
+			return true
+		}
+	}
+	return false
 }
 
 // cheapName returns a dot that covers another writer's value, and that compresses well.
@@ -250,7 +264,7 @@ func (ed *editor) remove(lo, hi int, resets bool) {
 	for i := lo; i < hi; i++ {
 		e := &ed.entries[i]
 		removable := e.Kind.class() == Value || resets && e.Kind == Reset
-		if !removable || !ed.inForce(i) || ed.status[i].wear == removed {
+		if !removable || !ed.inForce(i) || ed.status[i].wear == removed || ed.namesTooMuch(lo, i) {
 			continue
 		}
 		context = raise(context, e.Dot())

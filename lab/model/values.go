@@ -335,17 +335,13 @@ func (k *key) mayBeGone(v *value) bool {
 	})
 }
 
-// goneWithItsSuccessor reports whether a claim's own depot wrote or removed the field before any epoch held the claim,
+// goneWithItsSuccessor reports whether a claim's own depot wrote the field again before any epoch held the claim,
 // and a write that stands has replaced that. This takes the claim's value too, even if the claim seemed lost at the time.
 func (k *key) goneWithItsSuccessor(v *value) bool {
 	return v.edit.write.isClaim() && !v.increment && slices.ContainsFunc(k.history.edits[k.name], func(next *edit) bool {
 		undecided := next.write.Before.Epoch == 0 || !k.history.epochs[next.write.Before.Epoch-1].Cut.Covers(v.edit.write.ID)
 		if !undecided || !next.sameDepot(v.edit) || !next.holds(v.edit) {
 			return false
-		}
-		writesAfterIt := func(w *edit) bool { return k.mayStand(w) && !w.missed(next) && slices.Contains(w.changes, v.path) }
-		if next.removes(v.path) && slices.Contains(next.changes, v.path) && slices.ContainsFunc(k.edits, writesAfterIt) {
-			return true
 		}
 		return slices.ContainsFunc(next.values, func(n *value) bool {
 			return n.path == v.path && slices.ContainsFunc(n.mayReplace, k.mayStand)
