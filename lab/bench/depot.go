@@ -178,6 +178,10 @@ func (d *depot) broke(rule Rule, format string, args ...any) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.record.Broken.add(rule, "depot %d at %s, %v: %s", d.index, time.Now().Format(time.TimeOnly), d.phase, fmt.Sprintf(format, args...))
+	// A swarm that has stopped answering may take hours to reach the report.
+	if breaches := d.record.Broken[rule]; breaches.Count == 1 {
+		fmt.Fprintf(d.Progress, "%6.1fs  BROKEN %s: %.300s\n", time.Since(d.began).Seconds(), rule, breaches.Examples[0])
+	}
 }
 
 func (d *depot) say(format string, args ...any) {
