@@ -58,7 +58,7 @@ func (d *depot) audit() {
 	d.step("audit", func() error {
 		audit := &Audit{Sent: d.book.sent}
 		d.auditWatch()
-		err := errors.Join(d.auditDocuments(audit), d.auditTraces(), d.auditApps(), d.auditReplies())
+		err := errors.Join(d.auditDocuments(audit), d.auditTraces(), d.auditApps(), d.auditReplies(), d.auditHolds())
 		if d.index == 0 {
 			err = errors.Join(err, d.auditQuarantine(), d.auditBays(audit), d.auditImport())
 		}

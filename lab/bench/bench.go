@@ -62,6 +62,8 @@ type Scenario struct {
 	Wipe bool `json:"wipe"`
 	// Replies has the depots that stayed edit a document that each returning one created, as soon as it shows.
 	Replies bool `json:"replies"`
+	// Takeover has a depot that stayed claim documents which those that are away still think they hold.
+	Takeover bool `json:"takeover"`
 	// WrongClocks has one depot in five run [Machine.SkewedBinary].
 	WrongClocks bool `json:"wrong_clocks"`
 	// Hubs, unless it is 0, is how many depots can be dialled. They have fast links.

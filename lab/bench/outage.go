@@ -41,6 +41,8 @@ func (s *Scenario) validate() error {
 		return errors.New("hubs must stay, and depots that leave have no way to reach one another")
 	case s.Wipe && (s.Kill || s.Stopped || s.Apps || s.Join || s.Outage == Split):
 		return errors.New("wipe does not go with kill, stopped, split, --apps or --join")
+	case s.Takeover && s.Outage == Split:
+		return errors.New("a takeover must become final, so it does not go with split")
 	case s.Replies && s.Stopped:
 		return errors.New("replies are writes, so they do not go with stopped")
 	}

@@ -127,7 +127,7 @@ func TestContestedClaims(t *testing.T) {
 	for _, outage := range []Outage{Alone, Split} {
 		t.Run(string(outage), func(t *testing.T) {
 			s := small("contend", outage)
-			s.Flap = true
+			s.Flap, s.Takeover = true, outage == Alone
 			result := play(t, s)
 			requireSound(t, result)
 			if result.Worst().WriteP999 == 0 {

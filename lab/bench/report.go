@@ -26,7 +26,7 @@ const (
 // Describe names the scenario in a few words.
 func (s *Scenario) Describe() string {
 	words := []string{s.Spec.Name, string(s.Outage)}
-	for word, applies := range map[string]bool{"flap": s.Flap, "kill": s.Kill, "wipe": s.Wipe, "clocks": s.WrongClocks, "replies": s.Replies, "hubs": s.Hubs > 0, "stopped": s.Stopped, "apps": s.Apps} {
+	for word, applies := range map[string]bool{"flap": s.Flap, "kill": s.Kill, "wipe": s.Wipe, "clocks": s.WrongClocks, "replies": s.Replies, "takeover": s.Takeover, "hubs": s.Hubs > 0, "stopped": s.Stopped, "apps": s.Apps} {
 		if applies {
 			words = append(words, word)
 		}

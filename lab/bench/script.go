@@ -119,9 +119,11 @@ func (d *depot) declareLinks() {
 // before the heal. Compactions come on the hour, and the last is under live load.
 func (d *depot) outage() {
 	d.say("playing %.0f minutes of the epoch in which depots leave", 60*d.Moment)
+	d.step("take the holds", d.takeHolds)
 	d.playUntil(d.Moment, d.Outage != Split)
 	for hour := range d.Hours {
 		d.cut(hour)
+		d.step("take the holds over", d.takeOver)
 		d.say("outage: playing hour %d of %d", hour+1, d.Hours)
 		compacts := d.Outage != Split
 		d.playUntil(float64(hour+1), compacts && d.inMainGroup())
@@ -136,6 +138,7 @@ func (d *depot) outage() {
 	d.step("take the import", d.takeImport)
 	d.playUntil(float64(d.Hours)+d.Moment, false)
 	d.step("post the notices", d.postNotice)
+	d.step("use the stale holds", d.useStaleHolds)
 }
 
 func (d *depot) inMainGroup() bool { return d.groups(d.hour)[d.index] == 0 }

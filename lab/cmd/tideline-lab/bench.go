@@ -60,7 +60,7 @@ func benchRejoinCommand() *cobra.Command {
 	flags, s, m := cmd.Flags(), &b.scenario, &b.machine
 	flags.SortFlags = false
 	flags.StringVar(&s.Spec.Name, "workload", "freight", "one of "+strings.Join(workload.Names, ", "))
-	flags.StringSliceVar(&b.outage, "outage", nil, "alone (the default), together, staggered or split; and any of flap, kill, wipe, clocks, replies, stopped")
+	flags.StringSliceVar(&b.outage, "outage", nil, "alone (the default), together, staggered or split; and any of flap, kill, wipe, clocks, replies, takeover, stopped")
 	flags.Uint64Var(&s.Spec.Seed, "seed", 0, "picks the documents, the requests and the faults (default a new one)")
 	flags.IntVar(&s.Spec.Depots, "depots", 6, "how many nodes share the swarm's documents and writes")
 	flags.Float64Var(&b.scale, "scale", 0.1, "the share of 3 million documents, of 30,000 writes a second, and of the links' speed")
@@ -99,7 +99,7 @@ func benchRejoinCommand() *cobra.Command {
 func (b *benchFlags) completeScenario(flags *pflag.FlagSet) error {
 	s := &b.scenario
 	s.Outage = bench.Alone
-	options := map[string]*bool{"flap": &s.Flap, "kill": &s.Kill, "wipe": &s.Wipe, "clocks": &s.WrongClocks, "replies": &s.Replies, "stopped": &s.Stopped}
+	options := map[string]*bool{"flap": &s.Flap, "kill": &s.Kill, "wipe": &s.Wipe, "clocks": &s.WrongClocks, "replies": &s.Replies, "takeover": &s.Takeover, "stopped": &s.Stopped}
 	for _, word := range b.outage {
 		switch {
 		case options[word] != nil:
