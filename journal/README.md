@@ -176,3 +176,4 @@ Some numbers were never used.
 | 113 | [One change withdraws a backlog's beaten values](113-one-change-withdraws-a-backlog.md) | sifts, and what listing a value costs | in use |
 | 114 | [Runs become tables](114-runs-become-tables.md) | taking in long backlogs without the memtable | in use |
 | 98 | [The long tail again, and a hole in the simulator](98-the-long-tail-again.md) | the last failing seeds, and what planted bugs showed about the checks | a record |
+| 120 | [The baseline](120-the-baseline.md) | the first design under every workload and outage | a record |
