@@ -267,8 +267,10 @@ func (o *outcomes) mayBeVoid(e *edit) bool {
 	rivalled := slices.ContainsFunc(o.history.edits[e.Key], func(other *edit) bool {
 		concurrent := other != e && o.holds(other) && !e.outcomeThen(other).stands() && !other.outcomeThen(e).stands()
 		return concurrent && (other.settles() || slices.ContainsFunc(e.settled, func(v *value) bool {
-			deadline := v.edit.leftDeadline()
-			foundItExpired := deadline != 0 && other.time() >= deadline && !other.existed && slices.Contains(v.edit.endedBy, other)
+			madeItDue := func(t *edit) bool { // by its own deadline, one that it knew of, or one that had seen it
+				return t.TTL > 0 && t.wasClearedBy(other) && (t == v.edit || !t.missed(v.edit) || v.edit.leftDeadline() == t.deadline())
+			}
+			foundItExpired := slices.Contains(v.edit.endedBy, other) && slices.ContainsFunc(o.history.edits[e.Key], madeItDue)
 			return foundItExpired || slices.Contains(v.mayReplace, other)
 		}))
 	})

@@ -354,7 +354,9 @@ func (k *key) mayHaveReplaced(r *edit, v *value) bool {
 		// A write that has not arrived may still act through a later one that saw it.
 		return slices.ContainsFunc(k.edits, func(later *edit) bool {
 			dropsItsEntry := later.settles() && k.mayBeQuarantined(v.edit)
-			return later.holds(r) && dropsItsEntry || k.cameAfter(later, r, v) && later.writesOver(v) && k.mayStand(later)
+			// To clear an expired document away also takes the increments that its sets had taken.
+			clearsIt := v.increment && !later.existed && later.creates() && slices.Contains(v.edit.endedBy, later) && k.mayStand(later)
+			return later.holds(r) && (dropsItsEntry || clearsIt) || k.cameAfter(later, r, v) && later.writesOver(v) && k.mayStand(later)
 		})
 	}
 	if !k.mayStand(r) {
