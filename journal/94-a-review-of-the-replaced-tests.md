@@ -101,6 +101,9 @@ The fixes to batches, expiry and damage (entries 97, 100 and 106) changed the ch
 | Model: a value may expire unlisted if a write that set a deadline had seen it | That write could be a claim that had lost | **Tightened; planted** |
 | Model: a retry's time to live is read from the system where the model cannot derive it | A retry could invent a deadline, and its values then vanished with no entry | **Tightened; planted.** Some write must have asked for that time to live. This found such a bug, at a depot whose clock is before 1970 |
 | Model: a retry may be void if a delete had seen equal values, or a later write found the document expired | A delete that had lost would do, and so would a creation before the deadline | **Tightened,** by reading alone |
+| Model: settling an entry in a creation that lost deletes that document | Discarding any lost claim on a living document excused its other edits being listed as `deleted` | **Tightened; planted.** The creation must have had a cause to lose |
+| Model: an epoch forgets the document of a void retry | It excused an edit whose own epoch already had that document | **Tightened; planted.** There must be a later epoch |
+| Model: several small allowances for expired documents and for creations that merge | Each needs a deadline or a rival creation in the history. We found no story that they wrongly allow | Accepted |
 | Model: an empty put may be replaced by a later one; a lost part means that the whole batch fell | Nothing: both are stricter than before | Accepted |
 | Simulator: `keys_lost` is allowed once either file of the log is damaged | One damaged file should cost nothing, so we required two. That failed 2 of 2,500 histories, in which the mirror vanished and a power cut then tore the log | Accepted as it was. The node cannot tell that tear from damage |
 | Simulator: the count of lost writes, and which writes may land twice | Nothing: both are stricter | Accepted |

@@ -102,6 +102,16 @@ var stories = map[string]string{
 		a put! {}; b put {"x":"b"}; b delete; b put! {"y":"b"}; a > b
 		b shows {"y":"b"} deleted@a:{}
 		b not OneClaimStands: {"y":"b"}`,
+	"discarding a lost claim on a field does not delete its document": `
+		a put {"v":"old"}; a > b; b shows {"v":"old"}; a patch! {"v":"a"}; b patch! {"v":"b"}; a > b
+		b shows {"v":"a"} lost-claim:{"v":"b"}; b discard lost-claim; b shows {"v":"a"}; b patch {"y":"b"}
+		b shows {"v":"a","y":"b"}
+		b not ListedForACause: {"v":"a"} deleted:{"y":"b"}`,
+	"an edit lands in a document that a retry made, if its own epoch had that document": `
+		a put {}; a > b; b shows {}; a delete; b patch {"x":"b"}; a > b; b shows - deleted:{"x":"b"}; b retry deleted
+		epoch b; epoch b; b shows {"x":"b"} final; b patch {"y":"b"}
+		b shows {"x":"b","y":"b"}
+		b not ListedForACause: {"x":"b"} deleted:{"y":"b"}`,
 	"either rival claim may stand, but not both, and not neither": `
 		a put! {"x":"a"}; b put! {"y":"b"}; a > c; b > c
 		c shows {"x":"a"} lost-claim:{"y":"b"}

@@ -150,11 +150,11 @@ func (k *key) mayBeQuarantinedAs(e *edit, reason Reason) bool {
 		settled := slices.ContainsFunc(e.found, func(c *edit) bool {
 			// An entry names only the latest of the writes that it holds.
 			return slices.ContainsFunc(k.edits, func(own *edit) bool {
-				return (own == c || slices.Contains(own.found, c)) && k.wasSettled(own)
+				return k.wasSettled(own) && (own == c || slices.Contains(own.found, c) && (k.mayLoseItsDocument(own) || k.of(c).fell))
 			})
 		})
 		// An epoch forgets the document that a void retry made, unless a write to it has arrived.
-		forgotten := k.Epoch > 1 && slices.ContainsFunc(e.found, func(c *edit) bool {
+		forgotten := k.Epoch > e.write.Before.Epoch && slices.ContainsFunc(e.found, func(c *edit) bool {
 			return c.Op == Retry && k.of(c).mayFall && k.inCut.has(c.write)
 		})
 		return settled || forgotten || k.mayHaveBeenClearedAway(e) || k.mayPassForDeleted(e) || slices.ContainsFunc(k.edits, func(d *edit) bool {
