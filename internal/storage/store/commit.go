@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,6 +14,24 @@ type commitQueue struct {
 	mu      sync.Mutex
 	waiting []*write
 	led     bool
+	served  serviceClock
+}
+
+// serviceClock counts the time that the queue has spent on one write after another. A single
+// long pause, as of a slow sync or a stopped process, counts for little: it is no sign of overload.
+type serviceClock struct {
+	total atomic.Int64
+	last  time.Time // guarded by commitMu
+}
+
+func (c *serviceClock) read() time.Duration { return time.Duration(c.total.Load()) }
+
+// tick is called as each write has its turn.
+func (c *serviceClock) tick(now time.Time) time.Duration {
+	const longestTurn = time.Second
+	turn := min(now.Sub(c.last), longestTurn)
+	c.last = now
+	return time.Duration(c.total.Add(int64(turn)))
 }
 
 const (
@@ -21,7 +40,7 @@ const (
 	// maxStagedBytes ends a record early. Every row spells out its key and path,
 	// so a request's size says little about that of its rows.
 	maxStagedBytes = 32 << 20
-	// maxWaiting bounds the queue's memory, and maxWait its delay. Writes past either are refused,
+	// maxWaiting bounds the queue's memory, and maxWait its delay, by its own clock. Writes past either are refused,
 	// which costs next to nothing. So however far behind the node falls, it never works on writes
 	// whose clients have given up, and it is prompt again as soon as they ask for less.
 	maxWaiting = 10_000
@@ -35,9 +54,9 @@ func (s *Store) submit(w *write) (Receipt, error) {
 
 // submitAll queues writes in order, and returns once each has its outcome.
 func (s *Store) submitAll(writes []*write) {
-	q, now := &s.queue, s.cfg.Now()
+	q := &s.queue
 	for _, w := range writes {
-		w.queuedAt = now
+		w.queuedAt = q.served.read()
 	}
 	if !q.join(writes) {
 		for _, w := range writes {
@@ -142,7 +161,7 @@ func (s *Store) tryCommit(writes []*write) (done int, err error) {
 	for ; done < len(writes) && st.bytes < maxStagedBytes; done++ {
 		w := writes[done]
 		w.err = w.checkWithheld(v.Withheld)
-		if s.cfg.Now().Sub(w.queuedAt) > maxWait {
+		if s.queue.served.tick(s.cfg.Now())-w.queuedAt > maxWait {
 			w.err = ErrOverloaded
 		}
 		if w.err == nil {

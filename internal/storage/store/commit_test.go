@@ -180,3 +180,24 @@ func TestWritesThatWaitTooLongAreRefusedAndTheQueueRecovers(t *testing.T) {
 		d.wantMoves(int(made.Load()) + 1)
 	})
 }
+
+func TestOneLongPauseGetsNoWriteRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1)
+		pause := func([]byte) (bool, error) {
+			time.Sleep(time.Minute)
+			return false, nil
+		}
+		var clients sync.WaitGroup
+		clients.Go(func() { d.Transact([]*store.Transaction{{Steps: []store.Step{{Key: "a", See: pause}}}}) })
+		for i := range 100 {
+			time.Sleep(time.Second / 2)
+			clients.Go(func() {
+				if _, err := d.move(i); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		clients.Wait()
+	})
+}

@@ -39,8 +39,8 @@ type write struct {
 	withdraws *withdrawal
 	sift      *sift // likewise
 
-	queuedAt time.Time
-	turn     chan bool // true to lead a group; false once another leader has answered
+	queuedAt time.Duration // by the queue's clock
+	turn     chan bool     // true to lead a group; false once another leader has answered
 	receipt  Receipt
 	err      error
 }
