@@ -169,7 +169,7 @@ func (s *State) outlivesRetry(l *incarnation) bool {
 		return false
 	}
 	for i := l.lo; i < l.hi; i++ {
-		if s.inForce(i) {
+		if kind := s.entries[i].Kind; s.inForce(i) && kind != Removal && kind != Reset { // those leave nothing to show
 			return true
 		}
 	}

@@ -69,7 +69,7 @@ func (s *State) Compact() []Entry {
 		}
 		for lo := l.lo; lo < l.hi; {
 			hi := fieldEnd(s.entries, lo)
-			if s.entries[hi-1].Kind == Removal && s.isSpent(lo, hi, &Entry{}) {
+			if s.entries[hi-1].Kind == Removal && s.isSpent(lo, hi, &Entry{}) && !s.passesOnNames(lo, hi) {
 				drop(lo, hi)
 			}
 			lo = hi
@@ -79,6 +79,12 @@ func (s *State) Compact() []Entry {
 		return nil
 	}
 	return slices.Clip(append(out, s.entries[done:]...))
+}
+
+// passesOnNames reports whether a value in the field from lo to hi has replaced another. Its
+// writer's next value there must go on naming that one: see [editor.nameRivals].
+func (s *State) passesOnNames(lo, hi int) bool {
+	return slices.ContainsFunc(s.entries[lo:hi], func(e Entry) bool { return e.Kind.class() == Value && len(e.CausalContext) > 0 })
 }
 
 func (s *State) isForgettable(l *incarnation, lastIncarnations, lastEnds []clock.Dot) bool {

@@ -399,6 +399,9 @@ func (s *State) racedPlainDelete(l *incarnation, e *Entry) bool {
 // resetWith reports whether an entry is a running total that a delete had seen all of.
 func (s *State) resetWith(end, e *Entry) bool {
 	i, found := s.slot(&Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: Reset, Writer: end.Writer, Tag: end.Tag})
+	if !found { // a fold keeps a transaction's Reset as a Taken: see [folder.endedCounter]
+		i, found = s.slot(&Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: Taken, Writer: end.Writer, Tag: end.Tag})
+	}
 	if e.Kind != Shard || !found {
 		return false
 	}

@@ -31,6 +31,8 @@ type Sift struct {
 	// kept has, for each path, the changes whose values there stay. They count from From, in order.
 	// It lists transactions' values too, since a fold makes those plain.
 	kept map[Path][]uint32
+	// exempt is the keys, in order, on which it withdraws nothing: see [Sifter.isExempt].
+	exempt []string
 }
 
 // spans reports whether an entry is a value of one of the sift's changes.
@@ -38,8 +40,11 @@ func (s *Sift) spans(e *Entry) bool {
 	return e.Writer == s.Writer && s.From < e.Seq && e.Seq <= s.To && e.Kind.class() == Value
 }
 
-func (s *Sift) withdraws(e *Entry) bool {
+func (s *Sift) withdraws(key string, e *Entry) bool {
 	if !s.spans(e) || e.Guarded {
+		return false
+	}
+	if _, exempt := slices.BinarySearch(s.exempt, key); exempt {
 		return false
 	}
 	_, kept := slices.BinarySearch(s.kept[e.Path], uint32(e.Seq-s.From))
@@ -51,6 +56,9 @@ func (s *Sift) withdraws(e *Entry) bool {
 func ReadSift(e *Entry) *Sift {
 	r := wire.NewReader(e.Value)
 	s := &Sift{Dot: e.Dot(), From: clock.Seq(r.Uvarint()), To: clock.Seq(r.Uvarint()), kept: map[Path][]uint32{}}
+	for range r.Count(1) {
+		s.exempt = append(s.exempt, strings.Clone(r.Text()))
+	}
 	for r.Len() > 0 {
 		path := Path(strings.Clone(r.Text()))
 		changes, at := make([]uint32, r.Count(1)), uint32(0)
@@ -60,7 +68,7 @@ func ReadSift(e *Entry) *Sift {
 		}
 		s.kept[path] = changes
 	}
-	if r.Err() != nil || e.Kind != Close || s.From >= s.To || s.To >= s.Seq {
+	if r.Err() != nil || e.Kind != Close || s.From >= s.To || s.To >= s.Seq || !slices.IsSorted(s.exempt) {
 		return nil
 	}
 	return s
@@ -93,10 +101,10 @@ func (all Sifts) Where(passes func(*Sift) bool) (out Sifts) {
 	return out
 }
 
-func (all Sifts) withdraw(e *Entry) bool {
+func (all Sifts) withdraw(key string, e *Entry) bool {
 	if e.Kind.class() == Value {
 		for _, s := range all[e.Writer] {
-			if s.withdraws(e) {
+			if s.withdraws(key, e) {
 				return true
 			}
 		}
@@ -112,7 +120,7 @@ func (all Sifts) Filter(key string, entries []Entry) []Entry {
 	}
 	n := 0
 	for i := range entries {
-		if all.withdraw(&entries[i]) {
+		if all.withdraw(key, &entries[i]) {
 			continue
 		}
 		if n < i {
@@ -129,7 +137,7 @@ func (all Sifts) Remove(key string, folded, changes []Entry) []Entry {
 	for i := 0; i < len(folded) && len(all) > 0 && key < SystemPrefix; i++ {
 		e := &folded[i]
 		for _, s := range all[e.Writer] {
-			if s.withdraws(e) {
+			if s.withdraws(key, e) {
 				removal := Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: Removal, Writer: s.Writer, Seq: s.Seq, CausalContext: []clock.Dot{e.Dot()}}
 				changes = Join(nil, changes, []Entry{removal})
 			}
@@ -138,7 +146,7 @@ func (all Sifts) Remove(key string, folded, changes []Entry) []Entry {
 	return changes
 }
 
-// Sifter makes a sift. It must be given every document that its writer has changed beyond the cut.
+// Sifter makes a sift. It must be given every document that its writer has changed beyond the cut, in key order.
 type Sifter struct {
 	sift Sift
 	kept map[Path]*[]uint32
@@ -166,6 +174,10 @@ func (f *Sifter) Keep(key string, changes []Entry) { f.keepAllBut(key, changes, 
 // Sift withdraws a document's values as [State.Withdraw] would, and appends those that must
 // be listed first. The state is that of folded and changes together.
 func (f *Sifter) Sift(listed []Conflict, key string, s *State, folded, changes []Entry) []Conflict {
+	if f.isExempt(changes) {
+		f.Keep(key, changes)
+		return listed
+	}
 	withdrawn := make([]*Entry, 0, 8)
 	for l := range s.hopeless(func(w clock.WriterID) bool { return w == f.sift.Writer }) {
 		// A value that hides or replaces another needs a Removal to go on doing so.
@@ -182,6 +194,15 @@ func (f *Sifter) Sift(listed []Conflict, key string, s *State, folded, changes [
 	return listed
 }
 
+// isExempt reports whether the writer may have extended a claim on a key. The extension has then written
+// over values of the first part, so the sift cannot list those. Yet an epoch may make just that part
+// final, and its values plain. They must stay, since the rest may fall.
+func (f *Sifter) isExempt(changes []Entry) bool {
+	return slices.ContainsFunc(changes, func(e Entry) bool {
+		return e.Kind == Claim && e.Writer == f.sift.Writer && e.Seq > clock.Seq(e.Tag)
+	})
+}
+
 // hasOwnRival reports whether a value's writer has something else in its field that a Removal would take.
 func (s *State) hasOwnRival(e *Entry) bool {
 	return slices.ContainsFunc(s.fieldOf(e), func(t Entry) bool {
@@ -190,6 +211,10 @@ func (s *State) hasOwnRival(e *Entry) bool {
 }
 
 func (f *Sifter) keepAllBut(key string, changes []Entry, withdrawn []*Entry) {
+	exempt := f.isExempt(changes)
+	if exempt {
+		f.sift.exempt = append(f.sift.exempt, strings.Clone(key))
+	}
 	for i := range changes {
 		e := &changes[i]
 		if e.Writer != f.sift.Writer || slices.ContainsFunc(withdrawn, func(w *Entry) bool { return CompareSlot(w, e) == 0 }) {
@@ -197,7 +222,7 @@ func (f *Sifter) keepAllBut(key string, changes []Entry, withdrawn []*Entry) {
 		}
 		f.Left++
 		f.LeftBytes += plainRowBytes + len(key) + len(e.Path) + len(e.Value)
-		if !f.sift.spans(e) {
+		if exempt || !f.sift.spans(e) {
 			continue
 		}
 		kept := f.kept[e.Path]
@@ -213,6 +238,10 @@ func (f *Sifter) keepAllBut(key string, changes []Entry, withdrawn []*Entry) {
 // Saves reports that they are shorter than the values that they withdraw.
 func (f *Sifter) Finish() (details string, saves bool) {
 	b := wire.AppendUvarint(wire.AppendUvarint(nil, uint64(f.sift.From)), uint64(f.sift.To))
+	b = wire.AppendUvarint(b, uint64(len(f.sift.exempt)))
+	for _, key := range f.sift.exempt {
+		b = wire.AppendString(b, key)
+	}
 	for _, path := range slices.Sorted(maps.Keys(f.kept)) {
 		changes, at := *f.kept[path], uint32(0)
 		slices.Sort(changes)

@@ -27,7 +27,7 @@ func (s *State) Withdraw(own func(clock.WriterID) bool, by Author) (entries []En
 	return Squash(entries), listed
 }
 
-// hopeless yields the values that a depot may withdraw.
+// hopeless yields the values that a depot may withdraw. One that is not loaded could not be listed, and so stays.
 func (s *State) hopeless(own func(clock.WriterID) bool) iter.Seq[*leaf] {
 	return func(yield func(*leaf) bool) {
 		for lo := 0; lo < len(s.leaves); {
@@ -37,7 +37,7 @@ func (s *State) hopeless(own func(clock.WriterID) bool) iter.Seq[*leaf] {
 			}
 			for i := lo; i < hi && hi-lo > 1; i++ {
 				l := &s.leaves[i]
-				isPlainValue := l.from.Kind == Value && !l.from.Guarded && l.added.count == 0
+				isPlainValue := l.from.Kind == Value && l.text != "" && !l.from.Guarded && l.added.count == 0
 				if !l.beaten || !isPlainValue || !own(l.from.Writer) || !s.isHopeless(l.from, s.leaves[lo:hi]) {
 					continue
 				}

@@ -15,7 +15,9 @@ func (k *key) checkExistence() {
 	if k.Doc != "" {
 		survives := func(e *edit) bool {
 			writes := !e.deletes() && e.Op != Discard
-			ended := slices.ContainsFunc(e.endedBy, func(d *edit) bool { return d.ends() && k.stands(d) })
+			ended := slices.ContainsFunc(e.endedBy, func(d *edit) bool {
+				return d.ends() && k.stands(d) && !(e.Op == Retry && d.outcomeThen(e).mayFall) // which may have seemed void
+			})
 			return writes && k.mayStand(e) && !ended && k.deleteThatRaced(e) == nil
 		}
 		if !slices.ContainsFunc(k.edits, survives) {

@@ -358,7 +358,10 @@ func (e *edit) relateTo(other *edit, sources map[atom]int) {
 		}
 		// If several writes had the atom, the writer may have been shown another's.
 		mayBeAnothers := sources[v.atom] > 1 && (!e.saw(other) || e.quarantined[v.atom] || slices.ContainsFunc(v.mayReplace, e.holds) || !other.allFoundBy(e))
-		wasOnShow := e.shown[v.atom] && !mayBeAnothers
+		inThisBatch := func(earlier *edit) bool {
+			return earlier.Key == e.Key && earlier != other && slices.Contains(earlier.atoms, v.atom)
+		}
+		wasOnShow := e.shown[v.atom] && !mayBeAnothers && (other.write == e.write || !slices.ContainsFunc(e.write.edits, inThisBatch))
 		// If several writes had the atom, it may be another's that is in quarantine.
 		replacedAlready := sources[v.atom] > 1 && !then.fell && !then.quarantined && slices.ContainsFunc(v.mayReplace, e.holds)
 		if e.writesOver(v) && (e.knowsOf(v) || replacedAlready) {

@@ -362,3 +362,58 @@ func (a siftAnswers) String() string {
 	text, _ := json.Marshal([]any{a.docs, a.page, a.conflicted, a.digest}) // they came from JSON
 	return string(text)
 }
+
+func (s *siftSwarm) claim(d *twinned, edit api.Edit) {
+	s.now = s.now.Add(time.Second)
+	edit.IfMatch = s.answers(d.depot).docs[edit.Key].Version
+	_, err := d.Write([]api.Edit{edit}, "")
+	noError(s.t, err)
+	s.record(d, nil)
+}
+
+// A second claim writes over the first one's value. An epoch then makes only the first final.
+func TestASiftLeavesTheFirstPartOfAnExtendedClaim(t *testing.T) {
+	s := newSiftSwarm(t, 1, new(siftCases))
+	away, fellow, home := s.depots[0], s.depots[1], s.depots[2]
+	s.claim(away, api.Edit{Op: api.Patch, Key: "a", Doc: []byte(`{"f":"final"}`)})
+	s.hear(fellow, away)
+	s.claim(away, api.Edit{Op: api.Patch, Key: "a", Doc: []byte(`{"f":"will lose"}`)})
+	s.patch(away, "b", `{"f":"beaten, and long enough to be worth a sift"}`)
+	s.patch(home, "b", `{"f":"winner"}`)
+	s.compact(home)
+	s.rejoin(away)
+	s.sift(away)
+
+	s.rejoin(fellow)
+	s.compact(fellow)
+	s.rejoin(away)
+	if s.compare(away); s.met.sifts == 0 {
+		t.Fatal("no sift was made")
+	}
+	v, err := away.View()
+	noError(t, err)
+	defer v.Close()
+	entries, err := v.Entries("a")
+	noError(t, err)
+	if slices.ContainsFunc(entries, func(e crdt.Entry) bool { return e.Kind == crdt.Removal }) {
+		t.Errorf("the sift took the final value out of %+v", entries)
+	}
+}
+
+// A long value stays on disk until it is needed, and its rival here has another path.
+func TestALongValueThatAnObjectHasBeatenIsListedWhole(t *testing.T) {
+	s := newSiftSwarm(t, 1, new(siftCases))
+	loser, winner := s.depots[0], s.depots[1]
+	long := `"` + strings.Repeat("long ", 1000) + `"`
+	s.patch(winner, "a", `{"f":{"g":1}}`)
+	s.hear(loser, winner)
+	s.patch(loser, "a", `{"e":1,"f":`+long+`}`)
+	s.patch(winner, "a", `{"e":2,"f":{"h":2}}`)
+	s.hear(loser, winner)
+	s.compact(loser)
+	_, err := loser.WithdrawBeaten(t.Context(), "", 100)
+	noError(t, err)
+	if len(loser.listed) != 2 || loser.listed[1].Value != long {
+		t.Errorf("it listed %.40v", loser.listed)
+	}
+}

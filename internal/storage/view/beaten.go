@@ -97,7 +97,8 @@ func (s *beatenSearch) join(changes crdt.Doc) (mayWithdraw bool, err error) {
 	}
 	for i := range s.joined {
 		e := &s.joined[i]
-		hasRival := i > 0 && s.joined[i-1].Path == e.Path || i+1 < len(s.joined) && s.joined[i+1].Path == e.Path
+		// A rival is another value at its path, or a member that makes an object of it.
+		hasRival := i > 0 && s.joined[i-1].Path == e.Path || i+1 < len(s.joined) && strings.HasPrefix(string(s.joined[i+1].Path), string(e.Path))
 		if e.ValuePointer == 0 || !hasRival {
 			continue
 		}
