@@ -208,7 +208,7 @@ func (u *run) Began() {
 	u.state = downloading
 	u.pieces = make([]transfer.Blob, u.pieceCount())
 	u.usedAt = u.c.host.Now()
-	u.chosen = true
+	u.chosen, u.chosenAt = true, u.usedAt
 	if u.extends(u.writer.have) {
 		u.writer.since = u.usedAt
 	}
@@ -515,7 +515,7 @@ func (in *receiver) reject(u *run, err error) {
 	}
 	if !slices.ContainsFunc(u.suppliers, passedItOn) {
 		for _, depot := range u.suppliers {
-			in.transfer.Suspects.Blame(depot, fmt.Errorf("changes of writer %s: %w", u.writer.id, err))
+			in.transfer.Suspects.BlameSince(u.chosenAt, depot, fmt.Errorf("changes of writer %s: %w", u.writer.id, err))
 		}
 	}
 	u.writer.damaged = true

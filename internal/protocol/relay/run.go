@@ -95,7 +95,8 @@ type run struct {
 	bytes  int             // in pieces
 	// usedAt is when a piece last came or was read. A pinned run is not evicted.
 	usedAt, pinnedUntil time.Time
-	unread              bool // it was packed here, and no neighbour has begun on it
+	chosenAt            time.Time // when its download began
+	unread              bool      // it was packed here, and no neighbour has begun on it
 
 	download
 }

@@ -324,7 +324,7 @@ func (d *download) finish() {
 	}
 	s.t.traffic[s.key.topic].BadPieces++
 	if !d.helped {
-		s.t.Suspects.Blame(d.origin.depot, fmt.Errorf("piece %d failed its checksum", d.piece.Index))
+		s.t.Suspects.BlameSince(d.beganAt, d.origin.depot, fmt.Errorf("piece %d failed its checksum", d.piece.Index))
 	}
 	d.solo = true
 	d.restart()

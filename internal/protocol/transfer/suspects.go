@@ -48,6 +48,14 @@ func (s *Suspects) Blame(depot string, reason error) {
 	s.log.Warn("a peer sent bad data, which was not used", "peer", depot, "error", reason, "times", r.offences)
 }
 
+// BlameSince is Blame for data that began to arrive at some time. If the depot has been blamed
+// since, that pause was for this data too, though it may have been checked only afterwards.
+func (s *Suspects) BlameSince(began time.Time, depot string, reason error) {
+	if r := s.records[depot]; r == nil || !r.latest.After(began) {
+		s.Blame(depot, reason)
+	}
+}
+
 // BackedOff reports whether the depot must not be asked for anything now.
 func (s *Suspects) BackedOff(depot string) bool {
 	r := s.records[depot]

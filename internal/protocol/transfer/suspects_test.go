@@ -1,0 +1,28 @@
+package transfer
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/lab/simnet"
+)
+
+// Otherwise a depot whose only neighbour had a passing fault would sit out two of the longest pauses.
+func TestDataFromBeforeAPauseDoesNotStartAnother(t *testing.T) {
+	world := simnet.NewWorld(1, simnet.Config{})
+	host := world.AddNode("a", "10.0.0.1:7000")
+	suspects, bad := NewSuspects(host, slog.New(slog.DiscardHandler)), errors.New("bad data")
+	before := host.Now()
+	world.Run(time.Millisecond)
+	suspects.Blame("b", bad)
+	world.Run(longestBackOff)
+
+	if suspects.BlameSince(before, "b", bad); suspects.BackedOff("b") {
+		t.Error("one fault was punished twice")
+	}
+	if suspects.BlameSince(host.Now(), "b", bad); !suspects.BackedOff("b") {
+		t.Error("a new fault was let pass")
+	}
+}
