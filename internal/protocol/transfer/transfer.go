@@ -44,7 +44,7 @@ import (
 type Config struct {
 	// UplinkBytesPerSec paces blocks. At zero, only the links' queues do.
 	UplinkBytesPerSec int64
-	// BlockBytes is the most that is asked for at once. Zero takes about 10 ms of the uplink.
+	// BlockBytes is the most that is asked for at once. Zero takes about 25 ms of the uplink.
 	BlockBytes int
 	Log        *slog.Logger
 }

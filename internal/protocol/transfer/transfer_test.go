@@ -308,3 +308,17 @@ func TestAWindowFollowsAPathThatHasGrownLonger(t *testing.T) {
 	asker.Path.Delay = 600 * time.Millisecond
 	s.await(45*time.Second, got) // the link needs 30 s, and two blocks at a time would need half an hour
 }
+
+// A piece's size is not known until its first block comes, so a second block costs a second round trip.
+func TestAUsualDifferenceCrossesAGeostationaryLinkInOneBlock(t *testing.T) {
+	path := simnet.GEO
+	path.Loss = 0
+	s := newSwarm(t, 2, path)
+	asker, sources := s.star()
+	sources[0].hold("a", 1, 6000, 0)
+	got := asker.open("a", 1)
+	s.Run(5 * time.Second)
+	got.missing = 1
+	got.Want(Piece{})
+	s.await(3*path.Delay, got)
+}

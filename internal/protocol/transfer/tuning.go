@@ -4,8 +4,8 @@ import "time"
 
 // Journal 75 measures these together. Few of them have been measured alone.
 const (
-	// A block is about 10 ms of the uplink, within these bounds: a live change may
-	// have to wait behind two of them. See journal 47.
+	// A block is about 25 ms of the uplink, within these bounds: a live change may
+	// have to wait behind two of them. See journals 47 and 102.
 	minBlockBytes, usualBlockBytes = 4 << 10, 16 << 10
 
 	// A link's window is how many bytes are asked of it at a time. It is what the link
@@ -75,5 +75,5 @@ func blockBytesFor(uplinkBytesPerSec int64) int {
 	if uplinkBytesPerSec == 0 {
 		return usualBlockBytes
 	}
-	return int(min(max(uplinkBytesPerSec/100, minBlockBytes), usualBlockBytes))
+	return int(min(max(uplinkBytesPerSec/40, minBlockBytes), usualBlockBytes))
 }
