@@ -190,6 +190,12 @@ func (v *View) exactly(wanted extent) ([]excerpt, error) {
 	return excerpts, nil
 }
 
+// FitsOneRun reports whether [View.Runs] would give all of a writer's changes beyond the cut at once.
+func (v *View) FitsOneRun(w clock.WriterID) bool {
+	all := interval{v.clock.cut[w], v.Seq(w)}
+	return all.from == all.to || firstPieces(v.layers(), extent{w: all}, v.overlay.opts.PieceBytes)[w] == all
+}
+
 // Runs returns, in one scan, a span for each writer in after that brings it
 // from there (or from the cut, if that is later) to the view's clock. One that
 // would pass [Options.PieceBytes] ends sooner, with a layer, and the caller asks

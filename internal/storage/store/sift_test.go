@@ -139,7 +139,7 @@ func TestASiftedBacklogTravelsAsOneRun(t *testing.T) {
 	}
 	s.compact(home)
 	s.rejoin(away)
-	s.sift(away)
+	noError(t, away.Sift(t.Context(), 1000)) // its values are shorter than that, but it would need several runs
 	runs, err := away.Runs(t.Context(), []clock.Dot{{Writer: away.Writer()}})
 	noError(t, err)
 	if run := runs[0]; run.To != away.Seq(run.Writer) || strings.Contains(run.Rows, "written by") {

@@ -39,15 +39,16 @@ const (
 	// valuesPerListing share one durable write to the list, in a sift.
 	valuesPerListing = 8192
 	// maxSiftedBytes bounds the rows that a sift may leave, since they must travel as one run.
-	maxSiftedBytes = 128 << 20
+	maxSiftedBytes = 192 << 20
 )
 
 // Sift withdraws the beaten values of the present writer's backlog with a single change: see
 // [crdt.Sift]. It leaves alone those that need a Removal, and all of them if the rest is too large for
-// one run, or if its values have under leastBytes on average. [Store.WithdrawBeaten] then takes them.
+// one run, or if the backlog fits one as it is and its values have under leastBytes on average.
+// [Store.WithdrawBeaten] then takes them.
 // With no leastBytes it writes that change even if it saves nothing.
 func (s *Store) Sift(ctx context.Context, leastBytes int) error {
-	if s.cfg.Superseded == nil || s.written.bytes.Load() < int64(leastBytes)*s.written.values.Load() {
+	if s.cfg.Superseded == nil {
 		return nil
 	}
 	v, err := s.View()
@@ -56,6 +57,10 @@ func (s *Store) Sift(ctx context.Context, leastBytes int) error {
 	}
 	defer v.Close()
 	writer, began := s.Writer(), s.cfg.Now()
+	// The runs of a long backlog repeat one another's rows, and a sift joins them into one.
+	if s.written.bytes.Load() < int64(leastBytes)*s.written.values.Load() && v.Overlay.FitsOneRun(writer) {
+		return nil
+	}
 	var list []Superseded
 	sifter, err := v.Sift(ctx, writer, func(key string, values []crdt.Conflict) (err error) {
 		if list = appendSuperseded(list, v, key, values); len(list) >= valuesPerListing {
