@@ -167,6 +167,8 @@ Some numbers were never used.
 | 106 | [A repeat after the keys are lost](106-a-repeat-after-the-keys-are-lost.md) | refusing possible repeats after damage, and three faults in alarms | in use |
 | 100 | [What expiry may take](100-what-expiry-may-take.md) | a write that raced a deadline is listed; clocks of depots that are alone | in use |
 | 109 | [Local tables on a full or damaged disk](109-local-tables-on-a-bad-disk.md) | feeds on a full disk, and superseded values in two files | in use |
+| 110 | [A rebuild writes patches](110-patches.md) | 204 MB written where there were 636 | in use |
+| 111 | [A slow index, and a slow digest](111-a-slow-index-and-a-slow-digest.md) | an index in a minute, and what it costs a return | in use |
 | 101 | [What holds a hub back](101-what-holds-a-hub-back.md) | BBR's estimate after a burst, and encoding on all of a hub's cores | in use |
 | 116 | [Where the bytes and the processor go on 600 nodes](116-where-the-bytes-go-on-600-nodes.md) | why 600 nodes moved three times what 30 did | a record |
 | 117 | [Naming a run's keys by their places](117-naming-keys-by-place.md) | a backlog of random keys, half the size | in use |

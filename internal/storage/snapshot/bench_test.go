@@ -77,7 +77,8 @@ func BenchmarkEpochs(b *testing.B) {
 		net := w.NetChange(stretches)
 		b.ReportMetric(float64(net.Stamped)/1e6/float64(*benchEvery), "net-stamped-MB")
 		b.ReportMetric(float64(net.Values)/1e6/float64(*benchEvery), "net-values-MB")
-		benchReads(b, w, ahead, last.ID())
+		benchReads(b, "", w, ahead, last.ID())
+		benchReads(b, "rejoin-", w, behind, last.ID()) // through patches
 	}
 }
 
@@ -99,6 +100,7 @@ func evict(b *testing.B, s *Shelf) {
 
 func transfer(b *testing.B, name string, from *Snapshot, to *Shelf, base *Snapshot) (built *Snapshot) {
 	ctx := b.Context()
+	stored := to.DiskBytes()
 	var builder *Builder
 	build := cpuSeconds(name+"-build", func() { builder = must(to.Build(ctx, from.Manifest(), base)) })
 	defer builder.Close()
@@ -123,6 +125,7 @@ func transfer(b *testing.B, name string, from *Snapshot, to *Shelf, base *Snapsh
 		})
 	}
 	build += cpuSeconds(name+"-build", func() { built = must(builder.Finish(ctx)) })
+	b.ReportMetric(float64(to.DiskBytes()-stored)/1e6, name+"-written-MB")
 	b.ReportMetric(serve, name+"-serve-s")
 	b.ReportMetric(build, name+"-build-s")
 	b.ReportMetric(wall.Seconds(), name+"-apply-wall-s")
@@ -130,7 +133,7 @@ func transfer(b *testing.B, name string, from *Snapshot, to *Shelf, base *Snapsh
 	return built
 }
 
-func benchReads(b *testing.B, w *workload.Workload, old *Shelf, id epoch.ID) {
+func benchReads(b *testing.B, name string, w *workload.Workload, old *Shelf, id epoch.ID) {
 	heap := func() float64 {
 		var stats runtime.MemStats
 		runtime.GC()
@@ -139,8 +142,8 @@ func benchReads(b *testing.B, w *workload.Workload, old *Shelf, id epoch.ID) {
 	}
 	var snap *Snapshot
 	before := heap()
-	b.ReportMetric(cpuSeconds("open", func() { snap = must(must(OpenShelf(old.fs, old.dir, old.opts)).Open(id)) }), "open-s")
-	b.ReportMetric(heap()-before, "index-MB")
+	b.ReportMetric(cpuSeconds("open", func() { snap = must(must(OpenShelf(old.fs, old.dir, old.opts)).Open(id)) }), name+"open-s")
+	b.ReportMetric(heap()-before, name+"index-MB")
 	defer snap.shelf.Close()
 	const reads = 20_000
 	random := rand.New(rand.NewPCG(1, 1))
@@ -149,7 +152,7 @@ func benchReads(b *testing.B, w *workload.Workload, old *Shelf, id epoch.ID) {
 			depot := random.IntN(w.Depots / *benchEvery)**benchEvery + *benchEvery/2
 			must(snap.Get(w.Key(workload.Doc{Depot: int32(depot), Number: random.Int32N(int32(w.Docs))})))
 		}
-	}), "get-µs")
+	}), name+"get-µs")
 }
 
 // cpuSeconds labels the work, so that `pprof -tagfocus job=fold` shows it alone.
