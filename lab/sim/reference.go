@@ -121,7 +121,8 @@ func (m *reference) spellOutSifts(rows string) string {
 		}
 		sift := crdt.Sifts{}.With(crdt.ReadSift(&row))
 		for _, key := range m.keys {
-			for _, e := range crdt.Prune(m.between(key, nil, clock.Vector{row.Writer: row.Seq})) {
+			held := crdt.Prune(m.between(key, nil, clock.Vector{row.Writer: row.Seq}))
+			for _, e := range slices.Concat(held, m.writtenOver(key, held)) {
 				if len(sift.Filter(key, []crdt.Entry{e})) == 0 {
 					removal := crdt.Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: crdt.Removal, Writer: row.Writer, Seq: row.Seq, CausalContext: []clock.Dot{e.Dot()}}
 					removals = crdt.AppendRow(removals, key, &removal)
@@ -130,6 +131,26 @@ func (m *reference) spellOutSifts(rows string) string {
 		}
 	}
 	return string(removals)
+}
+
+// writtenOver returns the earlier values in the slots of some entries of one writer. A sift
+// withdraws those too, which shows only if damage destroys the write that had replaced one.
+func (m *reference) writtenOver(key string, held []crdt.Entry) (earlier []crdt.Entry) {
+	for _, c := range m.changes[key] {
+		for _, e := range c.entries {
+			replacesIt := func(later crdt.Entry) bool {
+				return later.Writer == e.Writer && later.Seq > e.Seq && crdt.CompareField(&later, &e) == 0
+			}
+			// A Removal would take these as well, which the sift does not.
+			isBeneathIt := func(other crdt.Entry) bool {
+				return other.Writer == e.Writer && other.Seq <= e.Seq && crdt.CompareField(&other, &e) == 0 && other.Kind != crdt.Removal
+			}
+			if slices.ContainsFunc(held, replacesIt) && !slices.ContainsFunc(held, isBeneathIt) {
+				earlier = append(earlier, e)
+			}
+		}
+	}
+	return earlier
 }
 
 // retract forgets a write that can no longer take effect.
