@@ -72,6 +72,8 @@ type List struct {
 	// mu is held for reading while db is in use, and for writing to replace it.
 	mu sync.RWMutex
 	db *localdb.DB // nil until there is something to keep, or if it will not open
+	// unreadable says why db is nil or lacks values, if it should have some.
+	unreadable error
 
 	// writing is held to change the database, and guards state.
 	writing sync.Mutex
@@ -192,24 +194,43 @@ func (l *List) reopen() (err error) {
 	if err == nil {
 		err = l.load()
 	}
-	if localdb.IsDamage(err) {
+	damaged := localdb.IsDamage(err)
+	if damaged {
 		l.raise("the list of superseded values was damaged on disk (%v). "+restoring, err)
 		err = l.salvage(described)
 	}
 	if err == nil {
 		err = l.db.Fail(l.reconcile())
 	}
-	if err != nil && l.db == nil && !errors.Is(err, vfs.ErrVersion) {
+	whole := err == nil || l.db != nil && !damaged && !l.state.Salvaged && !localdb.IsDamage(err)
+	if err != nil && l.db == nil && !damaged && !errors.Is(err, vfs.ErrVersion) {
 		// The disk may only be full, and reads must still show these values.
 		described.ReadOnly = true
-		l.db, _ = localdb.Open(described)
-		if l.db == nil || l.load() != nil {
-			l.raise("the list of superseded values cannot be read, so reads do not show them: %v", err)
-		} else {
-			_ = l.db.Fail(err)
+		if l.db, _ = localdb.Open(described); l.db != nil {
+			whole = l.load() == nil && !l.state.Salvaged
 		}
 	}
+	l.unreadable = nil
+	if l.db != nil {
+		_ = l.db.Fail(err) // so that it is opened again
+	}
+	if !whole && l.exists() {
+		l.withhold(err)
+	}
 	return err
+}
+
+// withhold has reads refuse the documents that have superseded values, since they cannot show those.
+// The spool says which documents they are.
+func (l *List) withhold(why error) {
+	l.raise("the list of superseded values cannot be read, so the documents that have any are refused for now: %v", why)
+	l.unreadable = why
+	_, _, _ = l.spool().each(func(stored []byte) error { // which cannot fail
+		if r, err := decodeRecord(stored); err == nil && r.Key != "" {
+			l.mayHave.add(r.Key)
+		}
+		return nil
+	})
 }
 
 // salvage keeps what can be read. A new id makes the list fetch the rest back from its keeper,
@@ -264,8 +285,8 @@ func (l *List) load() (err error) {
 func (l *List) read(f func(*localdb.DB) error) error {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	if l.db == nil {
-		return nil
+	if l.db == nil || l.unreadable != nil {
+		return l.unreadable
 	}
 	return f(l.db)
 }

@@ -364,6 +364,26 @@ func TestValuesOutliveDamageToAnyOneFileAtADepotThatIsCutOff(t *testing.T) {
 	}
 }
 
+func TestAListThatWillNotOpenRefusesOnlyItsOwnDocuments(t *testing.T) {
+	s := newSwarm(t)
+	s.list("k/", 1)
+	s.gamma.Stop()
+	dir := filepath.Join(s.gamma.DataDir(), "superseded")
+	s.must(nil, os.Rename(dir, dir+".aside"))
+	s.must(nil, os.WriteFile(dir, nil, 0o600))
+	s.gamma.Start()
+	list := s.gamma.Node.Superseded()
+	if values, err := list.Of("k/0"); api.CodeOf(err) != api.CodeRepairing {
+		t.Errorf("a read of a document with a superseded value gets %v, %v", values, err)
+	}
+	s.must(list.Of("other"))
+	s.must(nil, os.Remove(dir))
+	nodetest.Eventually(t, "the value shows", func() bool {
+		values, _ := list.Of("k/0")
+		return len(values) == 1
+	})
+}
+
 func TestListIsNotServedBeforeItIsFetchedBack(t *testing.T) {
 	s := newSwarm(t)
 	s.list("k/", 10)
