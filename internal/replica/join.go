@@ -50,13 +50,13 @@ func (r *Replica) joining() bool {
 	return errors.Is(behind, store.ErrJoining)
 }
 
-// stageAtStart works out the stage from the disk. A waiver outlasts a restart,
-// because the node's own listing goes on saying that it is joining.
+// stageAtStart works out the stage from the disk. A waiver outlasts a restart, for as long as the
+// node's own listing says that it is joining. It says so too if the node stopped just after catching up.
 func (r *Replica) stageAtStart() joinStage {
 	switch {
 	case r.joining():
 		return catchingUp
-	case r.listing().Joining:
+	case r.listing().Joining && r.store.WasWaived():
 		return waived
 	}
 	return joined
@@ -105,12 +105,19 @@ func (r *Replica) admitClients(next joinStage) {
 	if !r.chores.superblock.ready(r) || r.chores.dropping || r.damaged() {
 		return
 	}
-	r.resumeStore(func() { r.enterStage(next) })
+	r.resumeStore(next == waived, func() { r.enterStage(next) })
 }
 
 // resumeStore has the store take clients again, once what was fetched for them is durable.
-func (r *Replica) resumeStore(then func()) {
-	r.chores.superblock.start(r, "let clients in", func(context.Context) error { return r.store.Resume() }, func(err error) {
+func (r *Replica) resumeStore(byWaiver bool, then func()) {
+	r.chores.superblock.start(r, "let clients in", func(context.Context) error {
+		if byWaiver {
+			if err := r.store.NoteWaiver(); err != nil {
+				return err
+			}
+		}
+		return r.store.Resume()
+	}, func(err error) {
 		if err != nil {
 			return
 		}

@@ -235,6 +235,22 @@ func TestAWaivedEmptyDiskIsStaleAndUncountedEvenAfterARestart(t *testing.T) {
 	}
 }
 
+// Its listing still says that it is joining, just as a waived node's does.
+func TestANodeThatStopsJustAfterCatchingUpIsNotTakenForWaived(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	empty := s[2]
+	wipeBeside(s[:2], empty)
+	empty.await("it serves", func() bool { return !empty.joining() })
+	if !empty.listing().Joining {
+		t.Fatal("it has corrected its listing already")
+	}
+	empty.node.Crash()
+	if empty.start(); !empty.stage.caughtUp() {
+		t.Errorf("it has %+v", empty.Status(false))
+	}
+	awaitCurrent(s...)
+}
+
 // One voter of two is no majority, so here the operator must step in twice.
 func TestOneOfTwoDepotsLosesItsDisk(t *testing.T) {
 	s := newSwarm(t, "a", "b")

@@ -141,7 +141,7 @@ func (r *Replica) rereadRoster() {
 		if err != nil {
 			return
 		}
-		if r.members.unread && r.stage == joined && list.Find(r.cfg.Store.Name).Joining {
+		if r.members.unread && r.stage == joined && r.store.WasWaived() && list.Find(r.cfg.Store.Name).Joining {
 			r.stage = waived // the node could not tell at its start
 		}
 		r.members.unread = false

@@ -53,6 +53,6 @@ func (r *Replica) resume() {
 		c.calmSince = r.host.Now()
 	}
 	if regained || calm && r.host.Now().Sub(c.calmSince) >= settleRepair {
-		r.resumeStore(func() { c.calmSince = time.Time{} })
+		r.resumeStore(false, func() { c.calmSince = time.Time{} })
 	}
 }

@@ -89,6 +89,7 @@ func (s *Store) openSuperblock() error {
 		s.damageAlarm("one of the two superblocks", damage)
 	}
 	s.shown, s.files = saved.superblock, saved.inventory
+	s.wasWaived = saved.seen&seenWaiver != 0
 
 	b := &s.shown
 	switch {

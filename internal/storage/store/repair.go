@@ -192,3 +192,14 @@ func (s *Store) Resume() error {
 		b.floor = nil
 	})
 }
+
+// NoteWaiver records, durably, that an operator has let this disk serve before it had caught up.
+func (s *Store) NoteWaiver() error {
+	s.checkpointMu.Lock()
+	defer s.checkpointMu.Unlock()
+	s.files.seen |= seenWaiver
+	return s.saveSuperblock(s.superblock())
+}
+
+// WasWaived reports whether [Store.NoteWaiver] was called before this start.
+func (s *Store) WasWaived() bool { return s.wasWaived }

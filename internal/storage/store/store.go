@@ -88,6 +88,7 @@ type Store struct {
 	recent    view.Recent
 	oversized view.Oversized
 	judge     view.Judge
+	wasWaived bool
 	written   valueTally
 
 	rejudgeMu sync.Mutex // see [Store.Rejudge]
