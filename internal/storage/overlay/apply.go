@@ -156,6 +156,7 @@ func (o *Overlay) apply(spans []crdt.Span, rows []row) (err error) {
 		}
 	}
 	limit := mem.arena.end()
+	mem.summarise()
 	mem.mu.Unlock()
 
 	for some := range slices.Chunk(rows, rowsPerLock) {

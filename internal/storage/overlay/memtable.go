@@ -30,6 +30,20 @@ type memtable struct {
 	rowBytes   map[clock.WriterID]int
 	heaviest   int // of rowBytes
 	scratch    joiner
+
+	// summary is as the last Apply left it. Every write asks for it, and must not wait for mu.
+	summary atomic.Pointer[summary]
+}
+
+type summary struct {
+	size       memtableSize
+	milestones []milestone
+}
+
+// summarise ends an Apply. It needs mu.
+func (m *memtable) summarise() {
+	bytes := m.arena.bytes + m.keys.bytes() + cap(m.wide)*int(unsafe.Sizeof(wideSpan{}))
+	m.summary.Store(&summary{memtableSize{bytes, m.rows, m.changes, m.heaviest}, m.milestones})
 }
 
 // wideSpan is a span of several changes, which no cut may divide.
@@ -47,6 +61,7 @@ type milestone struct {
 func newMemtable(cut clock.Vector, chainRows int) *memtable {
 	m := &memtable{chainRows: chainRows, rowBytes: map[clock.WriterID]int{}}
 	m.cut.Store(&cut)
+	m.summarise()
 	return m
 }
 
@@ -94,10 +109,7 @@ func (m *memtable) milestone(at position, now frontier) {
 
 // floor returns a position below which there are none of the wanted changes.
 func (m *memtable) floor(wanted extent) position {
-	m.mu.RLock()
-	milestones := m.milestones
-	m.mu.RUnlock()
-	for _, s := range slices.Backward(milestones) {
+	for _, s := range slices.Backward(m.summary.Load().milestones) {
 		if !wanted.begunBy(s.clock) {
 			return s.at
 		}
@@ -115,11 +127,7 @@ func (m *memtable) splits(wanted extent) bool {
 
 type memtableSize struct{ bytes, rows, changes, heaviest int }
 
-func (m *memtable) size() memtableSize {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	return memtableSize{m.arena.bytes + m.keys.bytes() + cap(m.wide)*int(unsafe.Sizeof(wideSpan{})), m.rows, m.changes, m.heaviest}
-}
+func (m *memtable) size() memtableSize { return m.summary.Load().size }
 
 // weights returns the bytes of each writer's rows.
 func (m *memtable) weights() map[clock.WriterID]int {
