@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,10 @@ import (
 // Local writes share fsyncs. Each joins a queue, and whoever finds no leader
 // becomes one: it stages the writes that wait, logs them as one record, syncs,
 // shows them, and hands the lead to the next in line. No goroutine is needed.
+//
+// A long batch takes milliseconds to stage, so a short write may overtake such batches,
+// and may end their group early. Writes that are submitted together all count as short,
+// and so keep their order.
 type commitQueue struct {
 	mu      sync.Mutex
 	waiting []*write
@@ -45,6 +50,8 @@ const (
 	// whose clients have given up, and it is prompt again as soon as they ask for less.
 	maxWaiting = 10_000
 	maxWait    = 5 * time.Second
+	// A write of more steps than this takes longer to stage than a fast disk takes to sync.
+	maxShortSteps = 8
 )
 
 func (s *Store) submit(w *write) (Receipt, error) {
@@ -57,6 +64,7 @@ func (s *Store) submitAll(writes []*write) {
 	q := &s.queue
 	for _, w := range writes {
 		w.queuedAt = q.served.read()
+		w.long = len(writes) == 1 && (len(w.steps) > maxShortSteps || w.withdraws != nil)
 	}
 	if !q.join(writes) {
 		for _, w := range writes {
@@ -74,22 +82,23 @@ func (s *Store) submitAll(writes []*write) {
 // errAbandoned answers a write whose leader panicked before it was done.
 var errAbandoned = errors.New("this write was cut short by an internal error, and may have taken effect")
 
-// lead commits a group, and passes on the lead even after a panic: the HTTP
+// lead commits the start of a group, and passes on the lead even after a panic: the HTTP
 // server recovers from those, and every later write would wait for ever.
 func (s *Store) lead(group []*write) {
-	rest := group
+	done := 0
 	defer func() {
-		for _, w := range rest {
-			w.err = errAbandoned
+		if done == 0 {
+			for _, w := range group {
+				w.err = errAbandoned
+			}
+			done = len(group)
 		}
-		s.queue.handOver()
-		for _, other := range group[1:] {
+		s.queue.handOver(group[done:])
+		for _, other := range group[1:done] {
 			other.turn <- false
 		}
 	}()
-	for len(rest) > 0 {
-		rest = rest[s.commit(rest):]
-	}
+	done = s.commit(group)
 }
 
 // join adds writes to the queue, unless that would pass its bound.
@@ -110,7 +119,8 @@ func (q *commitQueue) join(writes []*write) bool {
 	return true
 }
 
-// take removes the next group, which starts with the leader's own write.
+// take removes the next group, which starts with the leader's own write. Its other
+// short writes come next.
 func (q *commitQueue) take() []*write {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -120,12 +130,28 @@ func (q *commitQueue) take() []*write {
 	}
 	group := q.waiting[:n:n]
 	q.waiting = append([]*write(nil), q.waiting[n:]...)
+	if slices.ContainsFunc(group[1:], isLong) {
+		long := slices.DeleteFunc(slices.Clone(group[1:]), isShort)
+		short := slices.DeleteFunc(group[1:], isLong)
+		copy(group[1+len(short):], long)
+	}
 	return group
 }
 
-func (q *commitQueue) handOver() {
+func isLong(w *write) bool  { return w.long }
+func isShort(w *write) bool { return !w.long }
+
+func (q *commitQueue) hasShort() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	return slices.ContainsFunc(q.waiting, isShort)
+}
+
+// handOver puts back what is left of a group, and picks the next leader.
+func (q *commitQueue) handOver(left []*write) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting = slices.Insert(q.waiting, 0, left...)
 	if q.led = len(q.waiting) > 0; q.led {
 		q.waiting[0].turn <- true
 	}
@@ -157,9 +183,15 @@ func (s *Store) tryCommit(writes []*write) (done int, err error) {
 	case s.busyForClients():
 		return len(writes), ErrBusy
 	}
-	st := s.newStage(v)
+	st, began, anyLong := s.newStage(v), s.cfg.Now(), false
 	for ; done < len(writes) && st.bytes < maxStagedBytes; done++ {
 		w := writes[done]
+		// Long writes get at least as much time as the disk, or a slow one would starve them.
+		hadTheirTurn := w.long && anyLong && s.cfg.Now().Sub(began) >= s.lastSync
+		if hadTheirTurn && (slices.ContainsFunc(writes[:done], isShort) || s.queue.hasShort()) {
+			break
+		}
+		anyLong = anyLong || w.long
 		w.err = w.checkWithheld(v.Withheld)
 		if s.queue.served.tick(s.cfg.Now())-w.queuedAt > maxWait {
 			w.err = ErrOverloaded
@@ -179,9 +211,11 @@ func (s *Store) enact(st *stage) (err error) {
 	if s.cfg.Staged != nil && s.failed() == nil {
 		s.cfg.Staged(st.spans)
 	}
+	began := s.cfg.Now()
 	if err := s.logOwn(&st.record); err != nil {
 		return err
 	}
+	s.lastSync = s.cfg.Now().Sub(began)
 
 	s.seq, s.totals = st.seq, st.totals
 	s.receipts.Add(st.receipts)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -200,4 +201,67 @@ func TestOneLongPauseGetsNoWriteRefused(t *testing.T) {
 		}
 		clients.Wait()
 	})
+}
+
+// slowDisk takes a while over each sync.
+type slowDisk struct {
+	vfs.FS
+	delay time.Duration
+}
+
+type slowFile struct {
+	vfs.File
+	delay time.Duration
+}
+
+func (d slowDisk) Create(name string) (vfs.File, error) {
+	f, err := d.FS.Create(name)
+	return slowFile{f, d.delay}, err
+}
+
+func (f slowFile) Sync() error {
+	time.Sleep(f.delay)
+	return f.File.Sync()
+}
+
+func TestAShortWriteOvertakesLongOnesWithoutStarvingThem(t *testing.T) {
+	const staging, longClients, runFor = 50 * time.Millisecond, 10, 20 * time.Second
+	for _, syncing := range []time.Duration{time.Millisecond, 100 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDepot(t, 1, func(cfg *store.Config) { cfg.FS = slowDisk{cfg.FS, syncing} })
+			long := slices.Repeat([]store.Step{{Key: "c", Op: api.Increment, Doc: []byte(`{"n":1}`)}}, 20)
+			long[0].See = func([]byte) (bool, error) {
+				time.Sleep(staging)
+				return true, nil
+			}
+			var made atomic.Int64
+			var clients sync.WaitGroup
+			end := time.Now().Add(runFor)
+			for range longClients {
+				clients.Go(func() {
+					for time.Now().Before(end) {
+						write := &store.Transaction{Steps: long}
+						if d.Transact([]*store.Transaction{write}); write.Err == nil {
+							made.Add(1)
+						}
+					}
+				})
+			}
+			var longest time.Duration
+			for i := 0; time.Now().Before(end); i++ {
+				time.Sleep(7 * time.Millisecond)
+				began := time.Now()
+				d.mustMove(i)
+				longest = max(longest, time.Since(began))
+			}
+			clients.Wait()
+			// It waits for the group in hand and its own. Each syncs twice, and stages for about as long.
+			if most := 2 * (staging + 4*syncing); longest > most {
+				t.Errorf("with syncs of %v, a short write waited %v", syncing, longest)
+			}
+			if share := float64(made.Load()) * staging.Seconds() / runFor.Seconds(); share < 0.45 {
+				t.Errorf("with syncs of %v, long writes had %.2f of the time", syncing, share)
+			}
+		})
+	}
 }

@@ -113,7 +113,8 @@ type Store struct {
 	commitMu sync.Mutex
 	seq      clock.Seq // this writer's last change
 	totals   totals
-	own      []crdt.Span // this node's changes that only the log holds
+	lastSync time.Duration // how long the last group took to become durable
+	own      []crdt.Span   // this node's changes that only the log holds
 
 	// applyMu does the same for peers' changes. Local writes do not take it, so
 	// they never wait for a long run.

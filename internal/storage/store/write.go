@@ -33,6 +33,7 @@ type write struct {
 	request uint64 // see [receipt.Outcome]
 	size    int
 	system  bool
+	long    bool // see [commitQueue]
 	claims  bool // it has a condition, or settles a quarantine entry
 	closes  bool // see [Store.CloseTotals]
 	// withdraws is set if it withdraws beaten values, and does nothing else.
