@@ -30,23 +30,23 @@ func FavourRequests() {
 	threads, _ := os.ReadDir("/proc/self/task") // later ones inherit the setting
 	for _, thread := range threads {
 		if id, err := strconv.Atoi(thread.Name()); err == nil {
-			schedule(id, 0, shortSlice)
+			setSlice(id, shortSlice)
 		}
 	}
 }
 
-// schedule makes a thread nicer, and sets the length of its turns. Thread zero is this one, and
-// a slice of zero is the usual one. If the kernel refuses, requests only wait longer.
-func schedule(thread int, nicer int32, slice time.Duration) {
+// setSlice sets the length of a thread's turns. Thread zero is this one, and a slice of zero
+// is the usual one. If the kernel refuses, requests only wait longer.
+func setSlice(thread int, slice time.Duration) {
 	if attr, err := unix.SchedGetAttr(thread, 0); err == nil {
-		attr.Nice, attr.Runtime = min(attr.Nice+nicer, 19), uint64(slice)
+		attr.Runtime = uint64(slice)
 		_ = unix.SchedSetAttr(thread, attr, 0)
 	}
 }
 
 // threads runs jobs at one priority.
 type threads struct {
-	niceness int32
+	niceness int
 	idle     chan func() // hands a job to a thread that has finished another
 }
 
@@ -71,7 +71,11 @@ func (t threads) start(job func()) {
 // a priority again. There are as many as there have ever been jobs at once.
 func (t threads) serve(job func()) {
 	runtime.LockOSThread()
-	schedule(0, t.niceness, 0)
+	setSlice(0, 0)
+	// To Linux, "this process" is this thread, and it reports 20 minus the niceness.
+	if priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err == nil {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, 20-priority+t.niceness) // it too may be refused
+	}
 	for {
 		job()
 		job = <-t.idle

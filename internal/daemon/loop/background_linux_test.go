@@ -36,7 +36,7 @@ func TestAJobGivesUpTheShortTurnsOfItsThread(t *testing.T) {
 	seen := make(chan uint64)
 	go func() {
 		runtime.LockOSThread()
-		schedule(0, 0, shortSlice)
+		setSlice(0, shortSlice)
 		seen <- slice()
 		urgent.serve(func() { seen <- slice() })
 	}()
