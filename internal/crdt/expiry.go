@@ -329,7 +329,8 @@ func (s *State) earliestDeadline() int64 {
 // deadline only a delete can have ended the document. The fold makes the answer last, by [withoutEarliest].
 func (s *State) cameTooLate(e *Entry) bool {
 	earliest := lifetimeOf(e).earliest
-	return earliest != 0 && (s.outlook.Committed(e.Dot()) || earliest <= s.outlook.EpochTime())
+	decided := !e.Guarded && s.outlook.Committed(e.Dot()) // a fold only carries a waiting transaction over
+	return earliest != 0 && (decided || earliest <= s.outlook.EpochTime())
 }
 
 func withoutEarliest(e Entry) Entry {

@@ -185,7 +185,11 @@ func (k *key) checkExpiry() {
 		return
 	}
 	if k.Expires == 0 {
-		mayBePermanent := func(e *edit) bool { return e.TTL < 0 || e.TTL == 0 && (e.creates() || e.Op == Put) }
+		mayBePermanent := func(e *edit) bool {
+			// A void retry sets no deadline, and a write to its document is then like a creation.
+			mayCreate := e.creates() || slices.ContainsFunc(e.found, func(c *edit) bool { return c.Op == Retry && k.of(c).mayFall })
+			return e.TTL < 0 || e.TTL == 0 && (mayCreate || e.Op == Put)
+		}
 		if !slices.ContainsFunc(k.edits, mayBePermanent) {
 			k.fail(Expires, "every write gave the document a deadline, yet it has none")
 		}
