@@ -355,7 +355,7 @@ func (in *receiver) startUnpacking() {
 		if ingestErr = ingest(ctx, store, toIngest, ingestBytes); slices.ContainsFunc(toIngest, isIngested) {
 			// A short run that was left over probably closes a gap in a writer's live changes. Those
 			// stand still until it is applied, so it must not wait for the whole of a backlog.
-			queue = slices.DeleteFunc(toIngest, func(next *unpackable) bool { return next.ingested || next.run.size >= ingestBytes })
+			queue = slices.DeleteFunc(slices.Clone(toIngest), func(next *unpackable) bool { return next.ingested || next.run.size >= ingestBytes })
 		}
 		packedBytes, rowBytes := 0, 0
 		for _, next := range queue {
@@ -371,6 +371,7 @@ func (in *receiver) startUnpacking() {
 		}
 	}, func() {
 		k.running = false
+		in.noteDropped(toIngest)
 		k.unfit = ingestErr != nil || k.unfit && len(k.queue) > 1
 		// Those that are done were the first of their writers, so they can go first.
 		rest := slices.DeleteFunc(slices.Clone(k.queue), func(next *unpackable) bool { return next.done })
@@ -382,6 +383,19 @@ func (in *receiver) startUnpacking() {
 		}
 		in.unpack()
 	})
+}
+
+// noteDropped takes account of runs that were dropped, as at a swap, while the store was ingesting
+// them. The node has their changes all the same, and may be the only one that can pass them on.
+func (in *receiver) noteDropped(runs []*unpackable) {
+	for _, next := range runs {
+		if w := next.run.writer; next.ingested && next.run.state == dropped {
+			if held := in.store.Clock()[w.id]; held > w.have {
+				in.advance(w, held)
+				in.announce(w)
+			}
+		}
+	}
 }
 
 func isIngested(next *unpackable) bool { return next.ingested }

@@ -26,3 +26,17 @@ func TestAShortRunDoesNotWaitForAllOfABacklog(t *testing.T) {
 	}
 	s.await(s.nodes[:1], 2*time.Minute)
 }
+
+func TestARunThatIsDroppedWhileItIsIngestedIsStillPassedOn(t *testing.T) {
+	s := newSwarm(t, 1, 3, simnet.LEO, sizes{})
+	source, n, next := s.nodes[0], s.nodes[1], s.nodes[2]
+	s.seed(s.nodes[:1], defaultIngestBytes, false)
+	n.ingests = true
+	n.beforeIngest = func() {
+		n.dropRun(n.byWriter[source.writer].runs[0]) // as a swap may
+		source.Kill()
+	}
+	n.join(source)
+	n.join(next)
+	s.await(s.nodes[1:], time.Minute)
+}

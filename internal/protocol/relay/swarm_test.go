@@ -53,19 +53,20 @@ const lagGrain = 10 * time.Millisecond
 type node struct {
 	*simnet.Node
 	*Relay
-	swarm     *swarm
-	writer    clock.WriterID
-	depot     *codectest.Depot
-	epoch     epoch.ID
-	links     map[host.Link]string // to the neighbours' names
-	clock     clock.Vector
-	refuse    error // what Apply answers
-	busy      bool
-	ingests   bool
-	noKeys    error // what UseKeys answers
-	holdsKeys bool
-	noRuns    error     // what Runs answers
-	piece     clock.Seq // if not zero, runs end at its multiples
+	swarm        *swarm
+	writer       clock.WriterID
+	depot        *codectest.Depot
+	epoch        epoch.ID
+	links        map[host.Link]string // to the neighbours' names
+	clock        clock.Vector
+	refuse       error // what Apply answers
+	busy         bool
+	ingests      bool
+	beforeIngest func()
+	noKeys       error // what UseKeys answers
+	holdsKeys    bool
+	noRuns       error     // what Runs answers
+	piece        clock.Seq // if not zero, runs end at its multiples
 	// A scan takes scanTime, and has room for scanRoom writers if that is set.
 	scanTime time.Duration
 	scanRoom int
@@ -187,6 +188,9 @@ func (n *node) Ingest(_ context.Context, packed []string, leastBytes int) ([]int
 	run, err := codec.Unpack(packed[i], codec.MaxRunBytes)
 	if err != nil {
 		return nil, err
+	}
+	if n.beforeIngest != nil {
+		n.beforeIngest()
 	}
 	return []int{i}, n.Apply([]crdt.Span{run})
 }
