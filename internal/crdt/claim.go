@@ -246,7 +246,7 @@ func (ed *editor) noteNotDead() {
 			continue
 		}
 		if !covers(d.dead, l.id) {
-			if ed.isMarkedLost(l) {
+			if ed.isMarkedLost(l) || ed.isEmptiedVoidRetry(l) {
 				ed.noteLost(l)
 			}
 			continue
@@ -274,6 +274,12 @@ func (ed *editor) noteLost(l *incarnation) {
 			ed.change.dependOn(ed.State, &ed.entries[i], anyVerdict)
 		}
 	}
+}
+
+// isEmptiedVoidRetry reports whether a void retry made an incarnation, and a batch that stands has only removed fields from it.
+func (s *State) isEmptiedVoidRetry(l *incarnation) bool {
+	stands := func(st status) bool { return st.verdict == Stands && st.mayFall }
+	return l.fate == lost && l.created.Guarded && s.isSettling(l.created.txn()) && slices.ContainsFunc(s.status[l.lo:l.hi], stands)
 }
 
 // isMarkedLost reports whether a writer has said that a plain creation lost, whatever becomes of the winner.

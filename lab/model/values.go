@@ -193,6 +193,8 @@ func (k *key) beaters(v *value) (beaters []*edit) {
 	earliest := v.edit.time() - int64(len(k.edits))
 	for _, other := range k.edits {
 		sawInPlace := v.edit.saw(other) && !k.lacksANeed(v.edit.write) && (v.edit.existed && other.allFoundBy(v.edit) || len(other.values) == 0)
+		// A delete that has since lost may have hidden the other's document.
+		sawInPlace = sawInPlace && !slices.ContainsFunc(other.endedBy, func(d *edit) bool { return !v.edit.missed(d) && k.of(d).fell })
 		if other.write == v.edit.write || sawInPlace || other.ends() && !v.edit.holds(other) {
 			continue
 		}
