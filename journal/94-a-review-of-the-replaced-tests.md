@@ -104,6 +104,8 @@ The fixes to batches, expiry and damage (entries 97, 100 and 106) changed the ch
 | Model: settling an entry in a creation that lost deletes that document | Discarding any lost claim on a living document excused its other edits being listed as `deleted` | **Tightened; planted.** The creation must have had a cause to lose |
 | Model: an epoch forgets the document of a void retry | It excused an edit whose own epoch already had that document | **Tightened; planted.** There must be a later epoch |
 | Model: several small allowances for expired documents and for creations that merge | Each needs a deadline or a rival creation in the history. We found no story that they wrongly allow | Accepted |
+| Model: a delete need not end the document of a retry that seemed void | A document could outlive a delete that had been shown the retried values | **Tightened; planted** |
+| Simulator: a sift also withdraws the values that their own writer had replaced | If damage destroys the later write, the earlier value does not come back. It had been written over by its own writer, as the rules allow | Accepted |
 | Model: an empty put may be replaced by a later one; a lost part means that the whole batch fell | Nothing: both are stricter than before | Accepted |
 | Simulator: `keys_lost` is allowed once either file of the log is damaged | One damaged file should cost nothing, so we required two. That failed 2 of 2,500 histories, in which the mirror vanished and a power cut then tore the log | Accepted as it was. The node cannot tell that tear from damage |
 | Simulator: the count of lost writes, and which writes may land twice | Nothing: both are stricter | Accepted |

@@ -86,7 +86,7 @@ var stories = map[string]string{
 	"a delete takes a document that a retry made, if it was shown that document": `
 		a put {}; a > b; b shows {}; a delete; b patch {"x":"b"}; a > b; b shows - deleted:{"x":"b"}; b retry deleted
 		b > a; a shows {"x":"b"} version=1; b shows {"x":"b"} version=1
-		a delete; b patch {}; b shows {"x":"b"} version=1; b patch {"y":"b"}; a > b
+		a delete; a not StaysDeleted: {}; b patch {}; b shows {"x":"b"} version=1; b patch {"y":"b"}; a > b
 		b shows - deleted:{"y":"b"}
 		b not StaysDeleted: {"y":"b"}`,
 	"a document is final unless its beaten value's own depot may have withdrawn that since": `
