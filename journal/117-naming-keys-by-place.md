@@ -3,7 +3,7 @@
 **Status:** in use since `ab30976`.
 
 **Summary:** keys with a random part, such as UUIDs, were half of a returning depot's backlog. Every receiver already has those keys in its snapshot. So a backlog now names each key by its position there, in about one byte.
-Sixty depots of the real size converged in 31 s, where they had taken 54.
+Sixty depots of the real size converged in 31 s, where they had taken 54. On 600 nodes the median node gained 10 s, and the last nothing.
 
 ## The problem
 
@@ -46,3 +46,7 @@ One run each, on three eight-core VMs with injected delay and loss: `tideline-la
 | runs received by one that returned, kB | 4,150 | 2,090 |
 
 [The results page](../docs/results.md#six-hundred-nodes) has the run on 600 nodes.
+
+**There it did not shorten the return.** The uplinks were free after 28 s and not 45, and the median node gained 10 s. But the last took 108 s, against 105, because returning nodes are bound by their processors.
+Looking keys up adds to that: one of them spent 2.5 s on it in 20 s, where we had expected under 1 s in all. So we had measured the right cause of the bytes, and been too hopeful about the processor.
+Sixty depots could not show this, as they have a tenth of the work for each node.
