@@ -165,6 +165,7 @@ Some numbers were never used.
 | 103 | [The memory of an oversized document](103-oversized-documents.md) | what a merge past the size limit costs, and its alarm | in use |
 | 97 | [A batch, and a creation that loses](97-a-batch-and-a-creation-that-loses.md) | the last way in which a batch could lose in part | in use |
 | 106 | [A repeat after the keys are lost](106-a-repeat-after-the-keys-are-lost.md) | refusing possible repeats after damage, and three faults in alarms | in use |
+| 107 | [Where a slow request waits](107-where-a-slow-request-waits.md) | cheaper collections, short turns on the core, and writes that overtake batches | in use |
 | 100 | [What expiry may take](100-what-expiry-may-take.md) | a write that raced a deadline is listed; clocks of depots that are alone | in use |
 | 109 | [Local tables on a full or damaged disk](109-local-tables-on-a-bad-disk.md) | feeds on a full disk, and superseded values in two files | in use |
 | 110 | [A rebuild writes patches](110-patches.md) | 204 MB written where there were 636 | in use |
