@@ -104,6 +104,25 @@ func TestABadDiskRefusesWritesUntilItIsWell(t *testing.T) {
 	}
 }
 
+// A file that fails just after its fsync must not go unnoticed until the disk is well again.
+func TestAnAcknowledgedWriteLeavesNoFailureForTheNext(t *testing.T) {
+	for step := 1; step <= 12; step++ {
+		d := newDepot(t, 1)
+		d.mustMove(0)
+		d.disk.FailAt(step)
+		if _, err := d.move(1); err != nil {
+			continue
+		}
+		d.disk.Heal()
+		if d.CheckpointDue() {
+			noError(t, d.Checkpoint(t.Context()))
+		}
+		if _, err := d.move(2); err != nil {
+			t.Errorf("after a failure at step %d, a write to a sound disk got %v", step, err)
+		}
+	}
+}
+
 // A record whose own fsync never came has no parity frame and no sync marker. If it rots, it passes
 // for a tear, so a restart's finding it in the log is no ground to acknowledge it.
 func TestAWriteInDoubtIsAcknowledgedOnlyOnceItIsSafe(t *testing.T) {

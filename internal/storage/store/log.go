@@ -90,7 +90,8 @@ func (seg *segment) sync() error {
 	if err := cmp.Or(seg.witness(seg.main, seg.mirror), seg.main.SyncWithMarker()); err != nil {
 		return err
 	}
-	return cmp.Or(seg.witness(seg.mirror, seg.main), seg.mirror.Sync())
+	// A file can fail just after it has synced. Finding that out now saves refusing the next write.
+	return cmp.Or(seg.witness(seg.mirror, seg.main), seg.mirror.Sync(), seg.main.Err(), seg.mirror.Err())
 }
 
 // appendLocked writes a record of peers' changes without syncing it. The caller holds applyMu.
@@ -122,6 +123,9 @@ func (s *Store) logOwn(rec *record) error {
 		if err := cmp.Or(file.Append(encoded), file.Sync()); err != nil {
 			return s.fail(seg.number, err)
 		}
+	}
+	if err := cmp.Or(seg.main.Err(), seg.mirror.Err()); err != nil {
+		_ = s.fail(seg.number, err) // it came after the fsync, so this write is safe; the next needs a new file
 	}
 	s.unsynced.Store(true) // a witness is due
 	return nil
