@@ -43,7 +43,7 @@ A gap of over 4,096 changes is not streamed. One node packs a *run*, which is th
 1. A node tells its neighbours which pieces it has, from the first one on. So a run is passed on while it is still arriving.
 2. It asks each link for *blocks* of 4 to 16 KiB, the rarest piece first. It keeps only about two and a half round trips' worth of requests open on a link. Quick sources come back for more sooner, which balances the load with no word of who is busy.
 3. A request that is overdue is moved to another link. A slow link is first asked to give it back, so that the block does not come twice.
-4. Each piece carries its maker's checksum. Damage therefore stops at the first hop, and names its source, which is asked for nothing during a pause that doubles from 1 s to 30.
+4. Each piece carries its maker's checksum. Damage therefore stops at the first hop, and names its source, which is asked for nothing during a pause that grows from 1 s to 4 and then 16. (It doubled up to 30 s until simulated history 93296 spent 25 of its 60 s waiting for its only two sources, and was still catching up when the time ran out. Doubling up to 10 s was tried first, and fetched 6.5 MB of bad data in a minute, where a test allows 5.)
 5. Blocks get only the uplink that live changes leave. A snapshot gets four times the share of a run, because a returning depot's backlog cannot leave it until it has the new epoch ([entry 32](32-who-gets-the-uplink.md)).
 
 ## A rejoin

@@ -43,7 +43,7 @@ func (s *Suspects) Blame(depot string, reason error) {
 	r := s.records[depot]
 	r.latest = s.host.Now()
 	r.reason = reason
-	r.backOffTill = r.latest.Add(min(firstBackOff<<min(r.offences, 16), longestBackOff))
+	r.backOffTill = r.latest.Add(min(firstBackOff<<min(2*r.offences, 16), longestBackOff))
 	r.offences++
 	s.log.Warn("a peer sent bad data, which was not used", "peer", depot, "error", reason, "times", r.offences)
 }

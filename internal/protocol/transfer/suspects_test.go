@@ -26,3 +26,15 @@ func TestDataFromBeforeAPauseDoesNotStartAnother(t *testing.T) {
 		t.Error("a new fault was let pass")
 	}
 }
+
+// A depot has 60 seconds to catch up once a fault is over, and its only sources may all be suspects.
+func TestAPauseLeavesMostOfAMinuteForCatchingUp(t *testing.T) {
+	world := simnet.NewWorld(1, simnet.Config{})
+	suspects := NewSuspects(world.AddNode("a", "10.0.0.1:7000"), slog.New(slog.DiscardHandler))
+	for offence := range 20 {
+		suspects.Blame("b", errors.New("bad data"))
+		if world.Run(20 * time.Second); suspects.BackedOff("b") {
+			t.Fatalf("offence %d is punished for more than a third of the minute", offence+1)
+		}
+	}
+}

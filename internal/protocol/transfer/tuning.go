@@ -50,10 +50,10 @@ const (
 	// urgentWeight is how many times the bandwidth of others an urgent set gets. See journal 32.
 	urgentWeight = 4
 
-	// A depot that sent bad data is asked for no pieces during a pause that doubles
+	// A depot that sent bad data is asked for no pieces during a pause that grows fourfold
 	// with each offence. The pause has a limit, because the fault may pass and the
 	// depot may hold the only copy of some writes. See journal 75.
-	firstBackOff, longestBackOff = time.Second, 30 * time.Second
+	firstBackOff, longestBackOff = time.Second, 16 * time.Second
 	// suspicionLasts is how long after its last offence a depot stays in the alarm.
 	suspicionLasts = 10 * time.Minute
 )
