@@ -67,6 +67,9 @@ func (s *State) Compact() []Entry {
 			drop(l.lo, l.hi)
 			continue
 		}
+		if l.created != nil && l.created.Guarded && s.isSettling(l.created.txn()) {
+			continue // even a removed field may be what keeps it: see [State.outlivesRetry]
+		}
 		for lo := l.lo; lo < l.hi; {
 			hi := fieldEnd(s.entries, lo)
 			if s.entries[hi-1].Kind == Removal && s.isSpent(lo, hi, &Entry{}) && !s.passesOnNames(lo, hi) {

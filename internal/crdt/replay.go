@@ -508,7 +508,7 @@ func (r *Replay) fateOf(creation clock.Dot, base *baseline, holders iter.Seq[hol
 		return deleted
 	}
 	for h := range holders {
-		if slices.Contains(h.doubtful, creation) {
+		if endsADocument := h.path == "" && len(h.found) > 0; endsADocument && slices.Contains(h.doubtful, creation) {
 			return lost
 		}
 		if h.path == "" && (slices.Contains(h.found, creation) || covers(h.dead, creation)) {

@@ -245,7 +245,8 @@ func (s *State) Unsettled() bool {
 		return true
 	}
 	for i := range s.entries {
-		if e := &s.entries[i]; e.Guarded && e.Kind != Lost && s.status[i].wear != removed {
+		// A transaction that waits is owed its verdict even if an operator has settled all that it wrote here.
+		if e, st := &s.entries[i], s.status[i]; st.verdict == Waits || e.Guarded && e.Kind != Lost && st.wear != removed {
 			return true
 		}
 	}

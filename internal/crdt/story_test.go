@@ -3,6 +3,7 @@ package crdt
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -797,5 +798,80 @@ func TestARenewalFallsToARivalThatFoundTheHoldExpired(t *testing.T) {
 		if held := end.Quarantine(); string(end.JSON()) != `{"by":"rival"}` || len(held) != 1 || held[0].Reason != Expired {
 			t.Errorf("renewed by op %d: %s", op, describe(end))
 		}
+	}
+}
+
+// A retry that turns out to be a repeat leaves a document only if somebody has written to it.
+// That must not depend on whether this replica still holds a value that was removed again.
+func TestPruningDoesNotTakeAwayARepeatedRetrysDocument(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	first, second := s.replicas[0], s.replicas[1]
+	s.must(first, Put, `{}`)
+	s.sync(first, second)
+	s.must(first, Delete, ``)
+	s.must(second, Patch, `{"late":1}`)
+	s.sync(first, second)
+	s.sync(second, first)
+	for _, r := range s.replicas {
+		s.settle(r, "k", &r.state().Quarantine()[0], true)
+	}
+	s.must(second, Patch, `{"brief":1}`)
+	s.must(second, Patch, `{"brief":null}`)
+	s.sync(first, second)
+
+	whole := second.state()
+	pruned := Resolve(Prune(slices.Clone(second.entries("k"))), second)
+	if pruned.Version() != whole.Version() {
+		t.Errorf("pruning changed the version of %s", describe(whole))
+	}
+	if kept := whole.Compact(); kept != nil && Resolve(kept, second).Version() != whole.Version() {
+		t.Errorf("compacting changed the version of %s", describe(whole))
+	}
+}
+
+// After damage, a depot may lack a value that its own surviving write had replaced. Its next
+// write to the field must still replace that value, or the value would come back with the repair.
+func TestAWriteGoesOnReplacingAValueThatDamageTook(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	other, r := s.replicas[0], s.replicas[1]
+	s.must(r, Put, `{}`)
+	s.sync(r, other)
+	before := maps.Clone(r.clock)
+	s.must(other, Patch, `{"a":"old"}`)
+	s.sync(other, r)
+	s.must(r, Patch, `{"a":"new"}`)
+	r.overlay["k"] = slices.DeleteFunc(slices.Clone(r.overlay["k"]), func(e Entry) bool { return e.Writer == other.writer })
+	r.clock[other.writer] = before[other.writer]
+	s.must(r, Patch, `{"a":"newer"}`)
+	s.sync(other, r)
+	if got, want := describe(r.state()), `{"a":"newer"}`; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+// An operator may retry part of a batch while the batch still waits. The epoch that
+// decides the batch must visit that document too, or the increment would count twice.
+func TestAVerdictReachesADocumentWhosePartWasRetried(t *testing.T) {
+	s := newSwarm(t, 1, 3)
+	away, writer, r := s.replicas[0], s.replicas[1], s.replicas[2]
+	s.keys = []string{"k", "crane"}
+	s.must(away, Put, `{}`)
+	s.sync(away, writer)
+	s.sync(away, r)
+	_, createErr := s.run(away, true, s.edit("crane", Put, `{}`, true, 0))
+	s.sync(away, writer)
+	_, rivalErr := s.run(away, true, s.edit("crane", Patch, `{"by":"rival"}`, true, 0))
+	_, err := s.run(writer, true, s.edit("crane", Patch, `{"by":"writer"}`, true, 0), s.edit("k", Increment, `{"n":4}`, false, 0))
+	if err := errors.Join(createErr, rivalErr, err); err != nil {
+		t.Fatal(err)
+	}
+	s.send(writer, r, writer.writer, true)
+	s.compact(r)
+	s.settle(r, "k", &r.state().Quarantine()[0], true)
+	s.compact(r)
+	s.send(away, r, away.writer, true)
+	s.compact(r)
+	if got, want := string(r.state().JSON()), `{"n":4}`; got != want {
+		t.Errorf("got %s, want %s", got, want)
 	}
 }

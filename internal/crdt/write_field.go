@@ -210,6 +210,11 @@ func (ed *editor) nameRivals(lo, hi int) (context []clock.Dot) {
 			context = raise(context, ed.cheapName(e))
 		}
 	}
+	for _, named := range inherited {
+		if !ed.outlook.Covers(named) { // this node had it once, and has yet to fetch it again after damage
+			context = raise(context, named)
+		}
+	}
 	return context
 }
 
