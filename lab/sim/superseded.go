@@ -42,7 +42,11 @@ func (d *depot) listSuperseded(values []store.Superseded) error {
 	}
 	for _, v := range values {
 		d.s.tracef("%s lists %s=%s of %s as superseded", d.Name, v.Path.Pointer(), v.Value, v.Key)
-		d.disk.superseded.add(v.Key, v.Path.Pointer(), v.Value)
+		for _, machine := range d.s.depots {
+			if machine.Name == d.Name { // a depot's list is shared between the machines that run under its name
+				machine.disk.superseded.add(v.Key, v.Path.Pointer(), v.Value)
+			}
+		}
 		d.s.superseded.add(v.Key, v.Path.Pointer(), v.Value)
 		d.s.marks[markWithdrawn]++
 	}
