@@ -869,7 +869,11 @@ func TestAVerdictReachesADocumentWhosePartWasRetried(t *testing.T) {
 	s.compact(r)
 	s.settle(r, "k", &r.state().Quarantine()[0], true)
 	s.compact(r)
-	s.send(away, r, away.writer, true)
+	if !r.state().Unsettled() {
+		t.Error("the next fold would pass over the document")
+	}
+	s.sync(r, away)
+	s.sync(away, r)
 	s.compact(r)
 	if got, want := string(r.state().JSON()), `{"n":4}`; got != want {
 		t.Errorf("got %s, want %s", got, want)
