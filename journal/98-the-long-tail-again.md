@@ -3,7 +3,7 @@
 **Status:** a record, of 2027-01-05. It continues [entry 67](67-a-long-tail-of-wrong-answers.md).
 
 **Summary:** three simulated histories in 100,000 still failed. We found their causes, and then planted bugs in each new rule of the merge to see whether the checks would notice.
-Three of eight went unnoticed. One showed that simulated depots had never withdrawn a beaten value, so a whole feature had been outside the simulator. The stricter checks then found about fifteen more rare faults.
+Three of eight went unnoticed. One showed that simulated depots had never withdrawn a beaten value, so a whole feature had been outside the simulator. The stricter checks then found about thirty more rare faults, some of which lost data.
 
 A *history* is a run of whole simulated nodes under faults. A *tale* is a short run of the merge alone. The *model* judges both by the documented rules. [The testing page](../docs/testing.md) describes all three.
 
@@ -53,11 +53,31 @@ Each has a tale in [`lab/sim/testdata/tales`](../lab/sim/testdata/tales), or a t
 | An entry was missing on one node | Its cache had dropped a document that a batch created and deleted, before the batch fell |
 | A retry did the wrong thing | A lost batch that ended by deleting a document was retried as an empty one |
 
+## A second hundred thousand
+
+The simulator draws every choice from one random sequence, so almost any change to a protocol turns each seed into a different history. Each run of 100,000 is therefore a fresh sample.
+After the day's changes to withdrawing and to runs, such samples found these faults. Each fix has a test that fails without it.
+
+| Kind | Fault |
+|---|---|
+| **Lost data** | A [sift](113-one-change-withdraws-a-backlog.md) removed the value of a claim that was already final, because its depot had pruned that value and so could not name it as one to keep |
+| **Lost data** | A long value that an object had beaten was listed as superseded with an empty value |
+| **Counted twice** | An operator retried one document of a batch while the batch still waited. The snapshot then called that document settled, so the next fold never told it that the batch had fallen, and the increment showed twice |
+| Replicas could differ | A repeated retry leaves a document only if somebody writes to it. A value that its writer had removed again counted as such a write on one replica, and had been pruned on another |
+| A replaced value came back | A node's cache, and later its repair after damage, lost track of which values its own write had replaced |
+| A batch fell with no rival | A claim's word that it had seen a creation lose was believed, although nothing had kept that creation down |
+| A node was slow to catch up | A run that was dropped while it was being applied was never passed on. And a source of bad data could be paused for 30 s, or twice over |
+| A write was refused on a sound disk | A log file failed just after its fsync, and nobody noticed until the next write |
+
+On `ea3e6f8`, ten of the first 100,000 histories failed. Four were the batch that fell, three were the refused write, and one each were the double count, the pruned value and the long pause.
+An eleventh, 89234, was a fault of the simulator's, though it shows a real limit. If two machines run under one depot's name, either may list and withdraw the other's beaten values.
+The depot's list is then split between them, and throwing one of them away loses its part.
+
 ## What went wrong on the way
 
 - Our first fix for the first of these was worse than the fault. A batch with two edits of an expiring document had its first edit listed as `expired`, with no race at all. Tales found that within two minutes, before it was merged.
 - Listing a part of a standing batch as `deleted`, as entry 97 does, hid torn batches from the rule that was meant to catch them. Another rule caught them instead, since nothing had been deleted. Four were found that way.
-- The model was made looser in twelve places, each for a history in which we judged the answer to be allowed. Nearly all concern the reason that an entry gives, or a retry whose entry had gone.
+- The model was made looser in about seventeen places, each for a history in which we judged the answer to be allowed. Nearly all concern the reason that an entry gives, or a retry whose entry had gone.
   [Entry 94](94-a-review-of-the-replaced-tests.md) has the review of each.
 
 The tail has not ended. [The testing page](../docs/testing.md) gives the latest count of histories and tales, and what still fails.
