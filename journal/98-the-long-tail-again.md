@@ -69,8 +69,8 @@ After the day's changes to withdrawing and to runs, such samples found these fau
 | A node was slow to catch up | A run that was dropped while it was being applied was never passed on. And a source of bad data could be paused for 30 s, or twice over |
 | A write was refused on a sound disk | A log file failed just after its fsync, and nobody noticed until the next write |
 
-On `ea3e6f8`, ten of the first 100,000 histories failed. Four were the batch that fell, three were the refused write, and one each were the double count, the pruned value and the long pause.
-An eleventh, 89234, was a fault of the simulator's, though it shows a real limit. If two machines run under one depot's name, either may list and withdraw the other's beaten values.
+On `ea3e6f8`, eleven of the first 100,000 histories failed. Four were the batch that fell, three were the refused write, and one each were the double count, the pruned value and the long pause.
+The eleventh, 89234, was a fault of the simulator's, though it shows a real limit. If two machines run under one depot's name, either may list and withdraw the other's beaten values.
 The depot's list is then split between them, and throwing one of them away loses its part.
 
 ## What went wrong on the way
