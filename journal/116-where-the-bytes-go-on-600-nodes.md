@@ -81,3 +81,21 @@ A random history then showed a node among twelve, on a slow path, that had heard
 
 Where holders are scarce, they send each range 1.7 times between them, since neither knows what the other has given out.
 Dialling holders beyond the neighbours gained no time in any of these storms. It stays because a repair needs it when every neighbour's copy is damaged too.
+
+## What the second run on 600 nodes showed
+
+[That run](../docs/results.md#six-hundred-nodes) profiled one node of each kind. It corrects what is said above: taking in runs cost about three times what the benchmark of one store had predicted, on cores that were all busy.
+These are processor seconds, and are where we would look next.
+
+| Work | Returned: 0 to 20 s | 21 to 41 s | Stayed: 0 to 20 s | 21 to 41 s |
+|---|--:|--:|--:|--:|
+| all | 13.3 | 14.2 | 12.1 | 14.6 |
+| rebuilding the snapshot, or making differences | 8.0 | | 1.5 | |
+| scanning the overlay to make runs | 0.8 | 0.5 | 1.2 | 3.1 |
+| merging runs into tables | | 3.1 | | 2.3 |
+| looking up their keys | | 2.5 | | 0.8 |
+| the loop, with live sync | 1.0 | 4.4 | 3.5 | 3.8 |
+| clients | 1.7 | 1.4 | 1.7 | 1.7 |
+
+A blank was small, or was not looked at. Of the returning node's 4.4 s on the loop, 1.8 s went on choosing what to ask for. It reviews every writer that it is behind on at each tick, and that cost does grow with the number of writers.
+The node that stayed scanned its whole overlay each time that a neighbour asked for a few runs.
