@@ -62,3 +62,16 @@ They were first seen with other programs, on 30 to 60 VMs. Here each row is one 
 No run lost a claim silently, or let two rivals both stand. Besides the six cells, we tried three runs with flapping links: two at full size, and one on 14 nodes with thin links.
 The first design lost a claim when depots claimed single fields of one document, while a backlog overflowed the memory for waiting changes. `contend` claims only whole keys.
 Claims on fields are played by [the simulator](../docs/testing.md) and [the check from outside](../docs/check.md), at a small size. The benchmark also showed no lag of minutes on `contend`, and no slow fold.
+
+## An earlier comparison
+
+This was made as [the present one](../docs/results.md#old-against-new-on-one-machine) was, with an earlier commit of the second design. The figures are the median seconds of three runs, and their range.
+
+| Flags | First design (`d43f095`) | Second design (`8fec638`) |
+|---|---|---|
+| `--seed 7` | 26.5 (26.3 to 28.2) | 14.9 (14.7 to 15.9) |
+| `--seed 11` | 40.1 (37.1 to 42.9) | 22.5 (21.3 to 22.9) |
+| `--seed 7 --workload hotfield` | 26.7 (25.5 to 27.3) | 14.7 (14.7 to 14.9) |
+| `--seed 7 --outage split` | 23.1 (22.9 to 24.1) | 15.7 (15.5 to 15.9) |
+
+Clients' writes then waited longer with the second design in 10 of the 12 pairs: 29 to 52 ms at p99.9, against 18 to 57.
