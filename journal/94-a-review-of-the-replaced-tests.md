@@ -106,6 +106,8 @@ The fixes to batches, expiry and damage (entries 97, 100 and 106) changed the ch
 | Model: several small allowances for expired documents and for creations that merge | Each needs a deadline or a rival creation in the history. We found no story that they wrongly allow | Accepted |
 | Model: a delete need not end the document of a retry that seemed void | A document could outlive a delete that had been shown the retried values | **Tightened; planted** |
 | Simulator: a sift also withdraws the values that their own writer had replaced | If damage destroys the later write, the earlier value does not come back. It had been written over by its own writer, as the rules allow | Accepted |
+| Model: a write to a void retry's document may make it permanent | A document that a retry made with a deadline could lose it, if the entry was not final and a plain edit followed. No value is at stake | Accepted, though it is wider than it need be |
+| Model: a value hidden by a delete that then lost may beat a later write. Simulator: two machines under one name share one list | Each needs that very event in the history | Accepted |
 | Model: an empty put may be replaced by a later one; a lost part means that the whole batch fell | Nothing: both are stricter than before | Accepted |
 | Simulator: `keys_lost` is allowed once either file of the log is damaged | One damaged file should cost nothing, so we required two. That failed 2 of 2,500 histories, in which the mirror vanished and a power cut then tore the log | Accepted as it was. The node cannot tell that tear from damage |
 | Simulator: the count of lost writes, and which writes may land twice | Nothing: both are stricter | Accepted |
@@ -132,6 +134,9 @@ One test was at fault itself. It required every query to use an index, though a 
 ## Time
 
 Under the race detector, the merge, the protocols and the simulator took about half of the 84 processor minutes of a full run, though each of their tests has one goroutine. They now run without it.
+
+The tests that use a simulated clock now also run in the background, beside the others. On two cores, two of the benchmark's tests first failed, because its own clients could not keep their rate under the race detector.
+Below eight cores that package now runs without the detector, with the same load and limits. The failure also showed a real race in the benchmark, between a late dial and the end of a link.
 
 ## What is left
 
