@@ -3,7 +3,7 @@
 This is the record of how Tideline came to be as it is. Each entry gives a problem, the options with their numbers, and what went wrong. Wrong guesses and reversed decisions are left in.
 Every entry opens with its status and a summary. Its figures are from the day of writing, often from one run on a busy machine; [the results page](../docs/results.md) has the present ones.
 
-Tideline was designed twice. The first design (entries 1 to 51, up to commit `d43f095`) was fast and right while each depot kept to its own keys. When depots competed for keys it lost acknowledged claims,
+Tideline was designed twice. The first design (entries 1 to 51, 54, 59 and 60, up to commit `d43f095`) was fast and right while each depot kept to its own keys. When depots competed for keys it lost acknowledged claims,
 and some returns took minutes. The second design replaced its merge and its bulk transfer. [ARCHITECTURE.md](../ARCHITECTURE.md) describes the result, and is the best thing to read first.
 
 ## The twelve key decisions
@@ -11,13 +11,14 @@ and some returns took minutes. The second design replaced its merge and its bulk
 Where a losing option was built, the commit that holds it is named. The others lost on paper, which is weaker evidence.
 
 1. **Only the net change travels** ([entry 1](01-the-job.md)). When 200 depots return after three hours, sending each the whole snapshot would take 6 minutes, and sending the missed history 10.
-   The net change takes 7 to 27 s. So every node must be able to build each epoch for itself, and a change must mean the same on every epoch.
+   The links can carry the net change in 7 to 27 s, though a whole return takes longer. So every node must be able to build each epoch for itself, and a change must mean the same on every epoch.
 
 2. **Every change is stored when it arrives, and what shows is derived** ([entry 65](65-the-merge.md)). Plain edits merge as a CRDT. Conditional writes are replayed as small transactions, in one agreed order.
    The first merge (`d43f095`) held changes back behind a timer instead. It lost claims, and once kept an unrelated write waiting for 38 s, where this one takes 0.1.
 
 3. **A value that loses a race stays with its own depot** ([entry 66](66-beaten-values-go-home.md)). Keeping every beaten value on every depot made a backlog of 221 MB in a prototype, of which 43 MB mattered.
    Letting a fold drop them would send the fewest bytes, but could lose a write. So the depot that wrote a value lists it first, and then withdraws it.
+   It does so only once an epoch holds the winner ([entry 112](112-two-faults-in-withdrawing.md)), and a returning depot can withdraw many values with one change ([entry 113](113-one-change-withdraws-a-backlog.md)).
 
 4. **Every node folds for itself, and Paxos chooses the hash** ([entry 8](08-agreement.md)). No snapshot crosses a link in a normal compaction: at 600 voters, agreeing on an epoch cost each depot 183 KB in simulation.
    Voting on the cut and not the hash would let one faulty fold fork the swarm.
@@ -27,6 +28,7 @@ Where a losing option was built, the commit that holds it is named. The others l
 
 6. **A snapshot keeps what changes apart from what does not** (entries [4](04-snapshot-layout.md) and [71](71-cells.md)). Short values lie apart from long ones, and edited fields apart from both.
    Rebuilding 4 GB after three hours away took 33 s of a core in the first layout (`4fd42a3`), 6.3 s in the second, and about 3 s with edited fields apart.
+   A rebuild now also stores only what differs in each changed part, and so writes a third as many bytes ([entry 110](110-patches.md)).
 
 7. **A difference needs no tombstones** ([entry 5](05-difference-without-tombstones.md)). A fold stamps its epoch's number on what it changes, and on the survivor next to what it removes.
    So a node can serve the difference from an epoch of any age, keeping only the newest snapshot. Keeping old snapshots to compare would cost gigabytes for each.
@@ -35,6 +37,7 @@ Where a losing option was built, the commit that holds it is named. The others l
    With one source for each piece (`d43f095`), a backlog of 10 MB reached 40 simulated nodes in 40 s. Now it takes 9.
 
 9. **Links are TLS over TCP, with BBR** ([entry 10](10-transport.md)). With 1% loss and a 60 ms round trip, one connection carried 91 Mbit/s with BBR, 1.7 with Linux's default, and 2.6 with QUIC.
+   BBR can underrate a link after a burst, so a node that is told its uplink's speed restarts it regularly ([entry 101](101-what-holds-a-hub-back.md)).
 
 10. **A depot that can only dial out is a full member** ([entry 80](80-hubs-and-dial-only-depots.md)). With 3 reachable nodes among 40, the first design (`d43f095`) left 11 to 15 depots with no neighbour.
     Now any node that can be dialled becomes a hub, and nobody is turned away.
@@ -81,13 +84,13 @@ Some numbers were never used.
 | 7 | [Live sync: trees for changes, a torrent for backlogs](07-live-sync.md) | a broadcast tree for each writer | partly replaced by 75 |
 | 8 | [Agreeing on the next epoch](08-agreement.md) | Paxos as gossip, among disks that may have been rolled back | in use |
 | 9 | [Finding the swarm](09-finding-the-swarm.md) | eight neighbours, and knowing of a majority without clocks | in use |
-| 10 | [The transport, and the loop that it feeds](10-transport.md) | TLS over TCP with BBR, and certificates that never expire | in use |
+| 10 | [The transport, and the loop that it feeds](10-transport.md) | TLS over TCP with BBR, and certificates that never expire | partly reversed by 30 |
 | 11 | [The fetch storm](11-the-fetch-storm.md) | 200 depots that want the same epoch at once | replaced by 75 |
 | 12 | [Watches: one ring, a few marks, and a pause that grows](12-watch.md) | telling clients what changed, with no silent gap | in use |
 | 13 | [Bugs found by simulation](13-bugs-found-by-simulation.md) | each with its seed and its fix | a record |
 | 14 | [Checking the promises from outside](14-black-box-check.md) | a check written from the documents alone | in use |
 | 15 | [Standing in for 599 depots](15-standing-in-for-the-swarm.md) | measuring one full-size node on one machine | replaced by 62 |
-| 16 | [Keeping busy documents decoded](16-the-write-path.md) | a write must read what it replaces | in use |
+| 16 | [Keeping busy documents decoded](16-the-write-path.md) | a write must read what it replaces | partly reversed by 107 |
 | 17 | [Where one core goes](17-one-core-under-load.md) | what only a full-size profile showed | a record |
 | 18 | [The console and the metrics](18-console.md) | counting conflicts without slowing a node | in use |
 | 19 | [The Redis protocol: a borrowed parser, and writes that see](19-redis.md) | a borrowed parser, and replies that say what a write found | in use |
@@ -114,9 +117,9 @@ Some numbers were never used.
 | 41 | [Returns, seen from outside](41-returns-seen-from-outside.md) | scripted outages for the black-box check | a record |
 | 42 | [Pieces in a pipeline](42-pieces-in-a-pipeline.md) | why fairness kept a large backlog from spreading | replaced by 75 |
 | 43 | [Concurrent discards](43-concurrent-discards.md) | discarded increments that came back | replaced by 65 |
-| 44 | [A fetch that is overtaken](44-a-fetch-that-is-overtaken.md) | three tries at letting a slow link finish | in use |
+| 44 | [A fetch that is overtaken](44-a-fetch-that-is-overtaken.md) | three tries at letting a slow link finish | partly replaced by 75 |
 | 45 | [First things first, on one core](45-first-things-first.md) | ranking four kinds of work, and why clients still waited | partly reversed by 74 |
-| 46 | [A fetch on a long path](46-a-long-path.md) | where the time goes with a round trip of 1.26 s | partly replaced by 75 |
+| 46 | [A fetch on a long path](46-a-long-path.md) | where the time goes with a round trip of 1.26 s | partly replaced by 75 and 101 |
 | 47 | [Passing a run on as it comes](47-passing-a-run-on.md) | forwarding a backlog before it is whole | replaced by 75 |
 | 48 | [What grows](48-what-grows.md) | differences and memory level off, but the list of writers does not | a record |
 | 49 | [A number as one symbol](49-a-number-as-one-symbol.md) | quicker unpacking of backlogs | in use |
@@ -137,10 +140,10 @@ Some numbers were never used.
 | 57 | [When to compact, and what a slow fold may cost](57-when-to-compact.md) | compacting as a storm begins | narrowed by 79 |
 | 58 | [Upgrading one depot at a time](58-upgrades.md) | agreeing on when a new format starts | in use |
 | 62 | [One rig for size, hard traffic and faults](62-one-rig.md) | the present benchmark | in use |
-| 65 | [The merge, told whole](65-the-merge.md) | the present rules for concurrent writes | in use |
-| 66 | [Beaten values go home](66-beaten-values-go-home.md) | a value that lost is kept by its own depot alone | in use |
-| 67 | [A long tail of wrong answers in the new merge](67-a-long-tail-of-wrong-answers.md) | what random histories found in the second merge | a record |
-| 68 | [Faults that one history in a thousand finds](68-faults-one-in-a-thousand.md) | seven rare faults outside the merge | in use |
+| 65 | [The merge, told whole](65-the-merge.md) | the present rules for concurrent writes | corrected by 67, 97 and 100 |
+| 66 | [Beaten values go home](66-beaten-values-go-home.md) | a value that lost is kept by its own depot alone | narrowed by 112, extended by 113 |
+| 67 | [A long tail of wrong answers in the new merge](67-a-long-tail-of-wrong-answers.md) | what random histories found in the second merge | a record, partly reversed by 97 and 100 |
+| 68 | [Faults that one history in a thousand finds](68-faults-one-in-a-thousand.md) | seven rare faults outside the merge | partly reversed by 106 |
 | 69 | [Naming what a value replaces, in one byte](69-naming-what-a-value-replaces.md) | making live changes smaller again | in use |
 | 70 | [Deleted keys, and scans that starved a node](70-dead-keys-and-scans.md) | a node with no quorum must stay fast | in use |
 | 71 | [Edited fields as cells](71-cells.md) | rebuilding only the fields that changed | in use |
@@ -155,9 +158,9 @@ Some numbers were never used.
 | 81 | [Fetching over the link that is already there](81-fewer-round-trips.md) | a small rejoin in 5.6 round trips, from 9.6 | in use |
 | 82 | [Two heuristics of the network, measured alone](82-two-heuristics-measured.md) | two more that did not earn their place | a record |
 | 83 | [Counting each day's traffic](83-counting-traffic.md) | bytes a day, for metered links | in use |
-| 84 | [Indexes and the change feed](84-indexes-and-the-change-feed.md) | local tables that a write never waits for | in use |
+| 84 | [Indexes and the change feed](84-indexes-and-the-change-feed.md) | local tables that a write never waits for | amended by 109 and 111 |
 | 85 | [Copies, sessions and tokens for the whole swarm](85-copies-sessions-and-tokens.md) | waiting for a second depot, and tokens that need no file | in use |
-| 86 | [Where superseded values are kept](86-superseded-values.md) | keeping and finding the values that lost | in use |
+| 86 | [Where superseded values are kept](86-superseded-values.md) | keeping and finding the values that lost | amended by 109 |
 | 93 | [The second check from outside](93-the-second-check.md) | every promise checked again, with real power cuts | a record |
 | 94 | [A review of the replaced tests](94-a-review-of-the-replaced-tests.md) | checking that no test became weaker | a record |
 | 95 | [A fair comparison](95-a-fair-comparison.md) | five systems on imitation satellite links | a record |
