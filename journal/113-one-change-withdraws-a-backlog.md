@@ -3,7 +3,7 @@
 **Status:** in use. It builds the third option of [entry 66](66-beaten-values-go-home.md).
 
 **Summary:** a returning depot used to write a Removal for each of its beaten values, so its backlog kept as many rows as before. It now writes one *sift*, which names a range of its changes and the values that stay.
-The others leave no row at all. A small swarm still sends its short values, and withdraws them later at a set pace, because listing a million values costs more than sending them.
+The others leave no row at all. A small swarm still sends a short backlog of short values as it is, and withdraws the beaten ones later at a set pace.
 
 ## The problem
 
@@ -25,12 +25,17 @@ The overlay obeys a sift, and the merge rules never meet one. A node that gets t
 **The hard case** is an epoch that took part of the backlog without its sift. The snapshot may then hold a withdrawn value in any document. Until a fold has taken the sift too, reads add the missing Removals,
 and a fold or a digest visits every document. That is slow, and needs a backlog that was shared before its depot had returned.
 
-A value that hides or replaces another still needs a Removal. So do the values of a depot's earlier starts, and all of a backlog that would leave over 128 MiB, since it must travel as one run.
+A value that hides or replaces another still needs a Removal. So do the values of a depot's earlier starts, and all of a backlog that would leave over 192 MiB, since it must travel as one run.
 
 ## How it is checked
 
 `TestASiftMeansWhatRemovalsWould` gives each of three real stores a twin that gets Removals in place of each sift. They must answer alike at every step, and fold the same hashes.
 The simulator's reference also spells sifts out as Removals, and two depots in three sift after every swap: 2,463 sifts in 434 histories.
+The repro of nine depots that return with only beaten values cost a bystander 55, 74 and 278 kB in three runs, of 1,440 kB of values.
+
+**Two faults got past those checks,** and were on the main branch for half an hour until longer runs of the simulator found them (`3deff1a`).
+A claim that its writer had extended could lose a value that an epoch had made final, because the sift could no longer see that value to keep it. A sift now leaves such keys alone.
+And a long value that had lost to an object was listed empty.
 
 ## What listing costs
 
@@ -55,4 +60,8 @@ We expected the sift to be cheap enough to drop the rule of [entry 78](78-a-retu
 | 6 nodes | 32.9 s | 74.9 s |
 | 30 nodes | | 566 s; the node that we watched listed for over 200 |
 
-So the rule stays. The later withdrawals are now paced, to 10,000 documents a second in the whole swarm. Ten such nodes have over ten million Removals to write, and sent them while the others were still catching up.
+So the rule stays, with two changes. It goes by the average length of the depot's values, which needs no scan, and its constant is 300 where it was 400.
+And a backlog that would need several runs is sifted in any case. Those runs repeat one another's rows, and a sift joins them: [entry 115](115-where-scatter-goes.md) has the figures.
+That last rule also applies to the 6 nodes above, where it probably still loses. We did not run them again.
+
+The later withdrawals are now paced, to 10,000 documents a second in the whole swarm. Ten such nodes have over ten million Removals to write, and sent them while the others were still catching up.

@@ -180,6 +180,7 @@ Some numbers were never used.
 | 119 | [The scheduler's rules, each measured alone](119-the-schedulers-rules-alone.md) | nine rules switched off in turn | a record |
 | 112 | [Two faults in withdrawing a beaten value](112-two-faults-in-withdrawing.md) | a field with no value, and a value in no list | fixed |
 | 113 | [One change withdraws a backlog's beaten values](113-one-change-withdraws-a-backlog.md) | sifts, and what listing a value costs | in use |
+| 115 | [Where the time goes on `scatter`](115-where-scatter-goes.md) | every run with shared keys, and why they miss the target | a record |
 | 114 | [Runs become tables](114-runs-become-tables.md) | taking in long backlogs without the memtable | in use |
 | 98 | [The long tail again, and a hole in the simulator](98-the-long-tail-again.md) | the last failing seeds, and what planted bugs showed about the checks | a record |
 | 120 | [The baseline](120-the-baseline.md) | the first design under every workload and outage | a record |
