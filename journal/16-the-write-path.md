@@ -1,6 +1,6 @@
 # Keeping busy documents decoded
 
-**Status:** in use, as `view.Recent`.
+**Status:** in use, as `view.Recent`. [Entry 107](107-where-a-slow-request-waits.md) partly reverses it.
 
 **Summary:** a write must read its document to know what it replaces, and that read took 29% of the processor. A node now keeps its busy documents decoded, and brings each up to date from where it left off.
 Durable writes on one core rose from 6,800 a second to 10,600. The aim of 15,000 was missed.

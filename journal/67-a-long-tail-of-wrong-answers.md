@@ -1,6 +1,6 @@
 # A long tail of wrong answers in the new merge
 
-**Status:** a record, of 2027-01-05. It corrects parts of [entry 65](65-the-merge.md). The [three seeds that still failed](#the-last-find-and-what-still-fails) are fixed in [entry 98](98-the-long-tail-again.md).
+**Status:** a record, of 2027-01-05. It corrects parts of [entry 65](65-the-merge.md). The [three seeds that still failed](#the-last-find-and-what-still-fails) are fixed in [entry 98](98-the-long-tail-again.md). Entries [97](97-a-batch-and-a-creation-that-loses.md) and [100](100-what-expiry-may-take.md) reverse parts of it.
 
 **Summary:** the new merge passed every scripted test, yet about one simulated history in 440 failed, most of them on a rule of the merge. We played histories on 32 cores, shrank each failure to a few lines,
 and fixed the cause, in rounds. That found more than twenty faults in the merge. Three of them lost acknowledged data. It also found that the model which judges the answers was too strict

@@ -1,6 +1,6 @@
 # Indexes and the change feed
 
-**Status:** in use.
+**Status:** in use. Entries [109](109-local-tables-on-a-bad-disk.md) and [111](111-a-slow-index-and-a-slow-digest.md) amend it.
 
 **Summary:** an index and a change feed are the same thing underneath: a local table with a row for each document under a prefix. Neither is written together with the document.
 The keys that change are noted, and their rows are worked out later; after a restart or a rejoin the table is compared with the documents. So a write and a swap never wait for a table,

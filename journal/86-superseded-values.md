@@ -1,6 +1,6 @@
 # Where superseded values are kept
 
-**Status:** in use.
+**Status:** in use. [Entry 109](109-local-tables-on-a-bad-disk.md) amends it.
 
 **Summary:** a value that loses to a later write is taken out of the swarm's documents, and kept in a list at the depot that wrote it. One other depot has a copy of that list.
 Any node can reach either over the links between neighbours, so an operator need not know where a value is in order to see it or restore it.
