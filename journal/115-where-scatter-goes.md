@@ -19,8 +19,10 @@ Six nodes shared each eight-core VM, or five in the last row, with a core each. 
 | `5556803` | eight-core | an even split for one hour, and flapping links | 487 (274) | 67 | 1,297 | no wrong answer; **18,528 writes refused** |
 | about `8adc46c`, where six sifts of ten passed their limit | eight-core | flapping links | 658 | | | none: a VM was lost during it |
 | just before `6ae5ad1` | two-core | | **433 (154)** | 13 | 1,254 | no wrong answer; **21,469 writes refused** |
+| `f3b4be3` | eight-core | flapping links | 615 (193) | 9.5 | 1,737 | no wrong answer; **45,025 writes refused** |
 
 A refused write was sent again until it was taken. Counted from when they were first due, such writes waited 93 s at p99.9 on the two-core VMs. Reads waited 117 ms.
+In the last row writes waited 208 s during the return and 223 s in the minute after it, so that run does not show an overloaded node recovering while the load goes on.
 
 ## The bytes
 
