@@ -1,6 +1,6 @@
 # What a claim costs
 
-**Status:** in use since 2027-01-05. It changes how the merge of [entry 65](65-the-merge.md) is computed, and none of its answers. The earlier code is at `52d3de2`.
+**Status:** in use since 2027-01-05. It changes how the merge of [entry 65](65-the-merge.md) is computed, and none of its answers. The earlier code is at `52d3de2`. [Entry 104](104-a-backlog-of-claims.md) goes on from here.
 
 **Summary:** when depots competed for the same keys at the full rate, the new merge gave right answers but could not keep up. We had blamed the garbage collector and the fold's low priority.
 The larger cause was that every read of a contested key did work in the square of that key's history. That is now linear, and undecided claims are kept where the collector need not look.

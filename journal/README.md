@@ -166,6 +166,7 @@ Some numbers were never used.
 | 95 | [A fair comparison](95-a-fair-comparison.md) | five systems on imitation satellite links | a record |
 | 96 | [Where the time goes on a long path](96-where-a-long-path-goes.md) | round trips and bytes on a geostationary link | in use |
 | 103 | [The memory of an oversized document](103-oversized-documents.md) | what a merge past the size limit costs, and its alarm | in use |
+| 104 | [A backlog of a million claims](104-a-backlog-of-claims.md) | fewer bytes and less judging when depots return to contested keys | in use |
 | 97 | [A batch, and a creation that loses](97-a-batch-and-a-creation-that-loses.md) | the last way in which a batch could lose in part | in use |
 | 106 | [A repeat after the keys are lost](106-a-repeat-after-the-keys-are-lost.md) | refusing possible repeats after damage, and three faults in alarms | in use |
 | 107 | [Where a slow request waits](107-where-a-slow-request-waits.md) | cheaper collections, short turns on the core, and writes that overtake batches | in use |
