@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -61,10 +62,33 @@ func (r *Replica) reachedGoal(afterMajority bool) bool {
 	for _, g := range r.goals {
 		answered := g.epoch > 0 && (g.afterMajority || !afterMajority)
 		if answered && g.epoch <= r.epoch.Number && held.Includes(g.changes) {
-			return true
+			return !r.mayLackOwn(held)
 		}
 	}
 	return false
+}
+
+// mayLackOwn reports whether any neighbour has said that it holds changes of this depot's that the node lacks.
+// The neighbour that it is level with may itself have just returned, and have few of them.
+// A writer whose name has yet to arrive may be this depot's.
+func (r *Replica) mayLackOwn(held clock.Vector) bool {
+	offered := clock.Vector{}
+	for _, g := range r.goals {
+		offered.Merge(g.changes)
+	}
+	lacking := offered.Beyond(held).Dots()
+	if len(lacking) == 0 {
+		return false
+	}
+	v, err := r.store.RawView()
+	if err != nil {
+		return true
+	}
+	defer v.Close()
+	return slices.ContainsFunc(lacking, func(d clock.Dot) bool {
+		name, err := v.NodeOf(d.Writer)
+		return err != nil || name == "" || name == r.cfg.Store.Name
+	})
 }
 
 func encodeAskGoal(afterMajority bool) []byte {

@@ -19,6 +19,8 @@ import (
 //  2. The neighbour is on the newest such epoch.
 //  3. This node holds all that the neighbour held at that moment: see goals.go.
 //
+// It must also hold all of its own depot's changes that any other such neighbour held.
+//
 // Until then the node counts toward no majority. Otherwise two laggards and an empty
 // disk could be three of five, and assure one another that they had missed nothing.
 //

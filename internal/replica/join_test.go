@@ -321,3 +321,26 @@ func TestAnEmptyDiskServesThoughEpochsKeepOvertakingIt(t *testing.T) {
 	}
 	t.Errorf("it is still joining, on epoch %s of %s", empty.epoch, a.epoch)
 }
+
+// The returner has the newest epoch and hears a majority, but has yet to get what came after that epoch.
+func TestAnEmptyDiskThatIsLevelWithAReturnerStillWaitsForItsDepotsWrites(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c", "d", "e")
+	a, returner, empty := s[0], s[3], s[4]
+	a.world.Isolate(returner.node)
+	a.world.Run(time.Minute)
+	for i := range 10_000 {
+		empty.increment(fmt.Sprint("k", i))
+	}
+	awaitCurrent(s[0], s[1], s[2], empty)
+	empty.node.Crash()
+	empty.disk = memfs.New(2)
+	for _, d := range s[:3] {
+		d.busyFor = 20 * time.Second // so their runs come late
+	}
+	a.world.Heal()
+	empty.start()
+	empty.await("it serves", func() bool { return !empty.joining() })
+	if doc, _, err := empty.Front().Get(t.Context(), "k9999"); err != nil {
+		t.Errorf("it shows %s: %v", doc.Doc, err)
+	}
+}
