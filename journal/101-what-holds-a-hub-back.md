@@ -50,3 +50,15 @@ One run each. The two changes were made together, and were not measured apart.
 | after | 19.8, 36.7 s | 0.8 s | 56.5 s |
 
 The last two depots shared their VM with the hub that was being refilled. All the others had converged by 27 s.
+
+Later builds took [24.4 s on 30 nodes and 36.0 s on 24](../docs/networks.md#what-has-been-measured). Those figures are not to be set against the 116 s alone, since the hubs had more cores and the rest of the code had changed too.
+
+## An empty hub that answered too soon
+
+The run on 24 nodes broke a rule. For some seconds the emptied hub answered reads without its own depot's last half hour of writes. It marked those answers stale, and nothing was lost.
+
+A node with an empty disk answers once it is level with any one neighbour that has the newest epoch and hears a majority. By our reading of the logs, that neighbour was a depot that had just returned and swapped, and held almost nothing beyond the epoch.
+A hub meets every such depot, so it is the likeliest to be misled. A small test shows the same fault.
+
+Waiting for all neighbours would keep a node out for as long as any backlog lasted, which [entry 55](55-who-may-answer-and-who-counts.md) rejected. So it now also waits for just its own depot's changes, if any neighbour has said that it holds them.
+If every neighbour that it has heard from has itself just returned, it can still answer without them, marked stale.

@@ -60,3 +60,5 @@ The second source also broke a test's bound on repeated bytes. The favouring did
 **What would work** is to send backlogs while the fetch runs. By the table that would fill the gap of 9 s, and use the returning depots' uplinks for 20 s more, so we estimate 45 s.
 But a backlog is small only once its depot has swapped. It then [names keys by their places](116-where-the-bytes-go-on-600-nodes.md) in the new snapshot, and leaves out the values that were beaten.
 On `leo`, with 60 depots, the first of those was the difference between 54 s and 31. So we did not build it.
+
+On 600 nodes the job [took 83.5 s](../docs/results.md), in one run. We have not divided that run into phases.

@@ -1,6 +1,6 @@
 # Where the time goes on a long path
 
-**Status:** the shorter manifest is in use. The target for `geo` is still missed.
+**Status:** the shorter manifest is in use. The target for `geo` is still missed. [Entry 102](102-a-long-path-again.md) goes on from here, and corrects the last paragraph.
 
 **Summary:** every return fetched 80 kB that the depot already had: the list of phrases that compress long values. Leaving them out cut a short return on a geostationary link from 12.7 s to 9.4 s.
 What remains is round trips, most of them TCP's own. With many depots it is bytes, and there we measured 57 to 64 s against a target of 45.
