@@ -2,11 +2,11 @@
 
 2027-01-05
 
-**Status:** a record.
+**Status:** a record. [Entry 122](122-the-third-check.md) repeats the check on later code, and has the present verdicts.
 
 **Summary:** after the redesign, a new recorder and checker were written from the project's brief and its public documents, before any of the code was read. They watched real nodes under load and faults,
 on one machine and on five VMs with three million documents and real power cuts. They found two ways to lose an acknowledged value in silence, and several wrong answers. Those are fixed.
-[Seven departures from the brief remain](#what-remains).
+[Seven departures from the brief remained](#what-remains), and have since been fixed or narrowed.
 
 ## How it works
 
@@ -99,7 +99,7 @@ These verdicts are for those eleven runs and their stories.
    **Fixed** wherever damage can be told from a crash: see [entry 106](106-a-repeat-after-the-keys-are-lost.md#damage-that-costs-nothing).
 7. **A node with fewer than two neighbours has only its own clock.** If that is wrong, so are the deadlines that it writes. *Fixed wherever the node has met anybody to ask: see [entry 100](100-what-expiry-may-take.md#clocks).*
 
-The last mistake in the checker was left uncorrected. It reported increments that showed again after a set had replaced them. A later set had not been shown them, as they were waiting, so the brief adds them to it.
+The last mistake in the checker was left uncorrected until [entry 122](122-the-third-check.md). It reported increments that showed again after a set had replaced them. A later set had not been shown them, as they were waiting, so the brief adds them to it.
 
 ## What it does not cover
 

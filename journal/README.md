@@ -186,3 +186,4 @@ Some numbers were never used.
 | 98 | [The long tail again, and a hole in the simulator](98-the-long-tail-again.md) | the last failing seeds, and what planted bugs showed about the checks | a record |
 | 120 | [The baseline](120-the-baseline.md) | the first design under every workload and outage | a record |
 | 102 | [A long path, again](102-a-long-path-again.md) | two round trips saved, and why `geo` still takes 55 s | in use |
+| 122 | [The third check from outside](122-the-third-check.md) | every promise checked on slow links, behind hubs and under overload | a record |
