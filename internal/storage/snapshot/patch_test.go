@@ -3,6 +3,7 @@ package snapshot
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -88,6 +89,18 @@ func TestDamageBeneathAPatchIsFoundAndRepaired(t *testing.T) {
 			t.Errorf("folding gave %v", err)
 		}
 		steps[2].expect(t, must(fetch(t, built.shelf, snaps[2], built)))
+	}
+}
+
+// A block without long values has the zero part for their hashes, and so has a reader that has read
+// nothing. Text left over from the range before once passed for that part, and became a patch's base.
+func TestAReaderThatHasForgottenOffersNoBase(t *testing.T) {
+	_, snaps := sparselyEdited(t)
+	r := snaps[1].bulkReader(t.Context())
+	at := slices.IndexFunc(snaps[1].blocks, func(b block) bool { return b.valueHashes.rawBytes > 0 })
+	must(r.value(snaps[1].blocks[at].valueHashes.whole()))
+	if r.forget(); r.coldText != "" {
+		t.Errorf("%d bytes pass for the text of part %v", len(r.coldText), r.coldOf)
 	}
 }
 

@@ -37,7 +37,7 @@ type reader struct {
 
 // forget drops what the reader has read, and keeps its memory.
 func (r *reader) forget() {
-	r.coldOf = part{}
+	r.coldOf, r.coldText = part{}, ""
 	r.hotRead, r.cellsRead = source{}, source{}
 	r.hotAhead.at, r.cellsAhead.at = place{}, place{}
 }
@@ -203,7 +203,7 @@ func (r *reader) decompress(p *part, stored []byte, room *[]byte) (string, error
 // never cached: each serves few documents, and they would crowd out the others.
 func (r *reader) value(x extent) (string, error) {
 	if r.coldOf != x.part {
-		r.coldOf = part{}
+		r.coldOf, r.coldText = part{}, ""
 		text, err := r.raw(&x.part, &r.coldRoom)
 		if err != nil {
 			return "", err
