@@ -165,25 +165,25 @@ Some numbers were never used.
 | 94 | [A review of the replaced tests](94-a-review-of-the-replaced-tests.md) | checking that no test became weaker | a record |
 | 95 | [A fair comparison](95-a-fair-comparison.md) | five systems on imitation satellite links | a record |
 | 96 | [Where the time goes on a long path](96-where-a-long-path-goes.md) | round trips and bytes on a geostationary link | in use |
+| 97 | [A batch, and a creation that loses](97-a-batch-and-a-creation-that-loses.md) | the last way in which a batch could lose in part | in use |
+| 98 | [The long tail again, and a hole in the simulator](98-the-long-tail-again.md) | the last failing seeds, and what planted bugs showed about the checks | a record |
+| 100 | [What expiry may take](100-what-expiry-may-take.md) | a write that raced a deadline is listed; clocks of depots that are alone | in use |
+| 101 | [What holds a hub back](101-what-holds-a-hub-back.md) | BBR's estimate after a burst, and encoding on all of a hub's cores | in use |
+| 102 | [A long path, again](102-a-long-path-again.md) | two round trips saved, and why `geo` still takes 55 s | in use |
 | 103 | [The memory of an oversized document](103-oversized-documents.md) | what a merge past the size limit costs, and its alarm | in use |
 | 104 | [A backlog of a million claims](104-a-backlog-of-claims.md) | fewer bytes and less judging when depots return to contested keys | in use |
-| 97 | [A batch, and a creation that loses](97-a-batch-and-a-creation-that-loses.md) | the last way in which a batch could lose in part | in use |
 | 106 | [A repeat after the keys are lost](106-a-repeat-after-the-keys-are-lost.md) | refusing possible repeats after damage, and three faults in alarms | in use |
 | 107 | [Where a slow request waits](107-where-a-slow-request-waits.md) | cheaper collections, short turns on the core, and writes that overtake batches | in use |
-| 100 | [What expiry may take](100-what-expiry-may-take.md) | a write that raced a deadline is listed; clocks of depots that are alone | in use |
 | 109 | [Local tables on a full or damaged disk](109-local-tables-on-a-bad-disk.md) | feeds on a full disk, and superseded values in two files | in use |
 | 110 | [A rebuild writes patches](110-patches.md) | 204 MB written where there were 636 | in use |
 | 111 | [A slow index, and a slow digest](111-a-slow-index-and-a-slow-digest.md) | an index in a minute, and what it costs a return | in use |
-| 101 | [What holds a hub back](101-what-holds-a-hub-back.md) | BBR's estimate after a burst, and encoding on all of a hub's cores | in use |
+| 112 | [Two faults in withdrawing a beaten value](112-two-faults-in-withdrawing.md) | a field with no value, and a value in no list | fixed |
+| 113 | [One change withdraws a backlog's beaten values](113-one-change-withdraws-a-backlog.md) | sifts, and what listing a value costs | in use |
+| 114 | [Runs become tables](114-runs-become-tables.md) | taking in long backlogs without the memtable | in use |
+| 115 | [Where the time goes on `scatter`](115-where-scatter-goes.md) | every run with shared keys, and why they miss the target | a record |
 | 116 | [Where the bytes and the processor go on 600 nodes](116-where-the-bytes-go-on-600-nodes.md) | why 600 nodes moved three times what 30 did | a record |
 | 117 | [Naming a run's keys by their places](117-naming-keys-by-place.md) | a backlog of random keys, half the size | in use |
 | 118 | [Staying with a source through a storm](118-staying-with-a-source.md) | fewer moves of live sync from link to link | in use |
 | 119 | [The scheduler's rules, each measured alone](119-the-schedulers-rules-alone.md) | nine rules switched off in turn | a record |
-| 112 | [Two faults in withdrawing a beaten value](112-two-faults-in-withdrawing.md) | a field with no value, and a value in no list | fixed |
-| 113 | [One change withdraws a backlog's beaten values](113-one-change-withdraws-a-backlog.md) | sifts, and what listing a value costs | in use |
-| 115 | [Where the time goes on `scatter`](115-where-scatter-goes.md) | every run with shared keys, and why they miss the target | a record |
-| 114 | [Runs become tables](114-runs-become-tables.md) | taking in long backlogs without the memtable | in use |
-| 98 | [The long tail again, and a hole in the simulator](98-the-long-tail-again.md) | the last failing seeds, and what planted bugs showed about the checks | a record |
 | 120 | [The baseline](120-the-baseline.md) | the first design under every workload and outage | a record |
-| 102 | [A long path, again](102-a-long-path-again.md) | two round trips saved, and why `geo` still takes 55 s | in use |
 | 122 | [The third check from outside](122-the-third-check.md) | every promise checked on slow links, behind hubs and under overload | a record |
