@@ -47,6 +47,8 @@ A *small* run has 3 to 12 nodes on one machine, 5,000 to 20,000 documents, and 7
 | `179ce4d` | 8 | 1 | a mistake in the check |
 | `5c54f17` | 8 | 3 | the fourth finding, and two mistakes in the check |
 | `ac60e31` | 8 | 0 | |
+| `0063de8` | 8 | 1 | a mistake in the check, left uncorrected |
+| `73d120f` | 1 | 0 | |
 
 A *full-size* run has five two-core VMs, 3 million documents (4.2 GB of JSON), and 270 to 360 s of load with partitions and kills. Each cut the power of all five nodes at once, and of single nodes besides.
 
@@ -59,13 +61,14 @@ A *full-size* run has five two-core VMs, 3 million documents (4.2 GB of JSON), a
 | `ac60e31` | hubs, wiped or restored disks, damage, overload | 34,000 | 120,538 | 7 | passed |
 
 The rates are averages over the whole run, with the time that nodes were down. The records of the runs on `179ce4d` and `5c54f17` passed once the check was corrected.
-One more fix, `bfe810a`, came after the last full-size run. It changes when an empty disk stops joining.
+Fixes from `bfe810a` on came after the last full-size run, so they have had only small runs.
 
 ### The mistakes in the check
 
-Each time, the history was read against the brief, the check was corrected, and no new run took the failed one's place. Most were races that the check had not foreseen:
+Each time, the history was read against the brief, and no new run took the failed one's place. The check was corrected for all but the last. Most were races that the check had not foreseen:
 
 - A node held a change but did not show it, because it lacked an earlier one. This was also the mistake that entry 93 left uncorrected.
+  It came once more on `0063de8`: an edit was rightly quarantined, as it had raced a conditional put that was still waiting at its node.
 - A quarantine entry gained a value between being listed and being retried, so the retry wrote that value too.
 - A rival creation of a document arrived just ahead of its own delete. So a query missed a document that had the same version before and after.
 - A vote that was left over from a partition committed late, and expired two values by their own `ttl`.
@@ -78,6 +81,7 @@ One check was narrowed on argument. A part of a conditional batch may be quarant
 ## The promises
 
 These verdicts are for the runs on `5c54f17` and later, and for 13 scripted stories. Those cover what chance does not reach, such as tokens, refounding, every file damaged in turn, and 16 trials of damage to both copies.
+Twelve of them ran on `5c54f17`, `ac60e31` and `0063de8`, and all passed but the one that finds item 2. The thirteenth follows superseded values for over twenty minutes, and passed on `5c54f17`.
 
 | Promise | Verdict |
 |---|---|
