@@ -30,7 +30,11 @@ type syncStore struct {
 
 // Apply implements [relay.Store].
 func (s *syncStore) Apply(spans []crdt.Span) error {
-	if err := s.RoomForPeers(); err != nil {
+	bytes := 0
+	for _, span := range spans {
+		bytes += len(span.Rows)
+	}
+	if err := s.RoomFor(bytes); err != nil {
 		return err
 	}
 	return s.Store.Apply(spans)
@@ -38,7 +42,11 @@ func (s *syncStore) Apply(spans []crdt.Span) error {
 
 // Ingest implements [relay.Store].
 func (s *syncStore) Ingest(ctx context.Context, packed []string, leastBytes int) ([]int, error) {
-	if err := s.RoomForPeers(); err != nil {
+	bytes := 0
+	for _, run := range packed {
+		bytes += len(run)
+	}
+	if err := s.RoomFor(bytes); err != nil {
 		return nil, err
 	}
 	return s.Store.Ingest(ctx, packed, leastBytes)

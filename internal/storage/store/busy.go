@@ -18,9 +18,14 @@ func (s *Store) BusyForRuns() bool { return s.overlay.Full() && s.awaitsDisk() }
 // RoomForPeers fails once the disk is so full that what is left belongs to
 // clients' writes. Peers' changes may use half of the reserve, so that a
 // snapshot which has used all the rest does not stop live sync as well.
-func (s *Store) RoomForPeers() error {
+func (s *Store) RoomForPeers() error { return s.RoomFor(int(s.refusedBytes.Load())) }
+
+// RoomFor is like [Store.RoomForPeers], for so many more bytes of changes. They are written to
+// the log and then to a table. On a small disk, one span could otherwise take the clients' half.
+func (s *Store) RoomFor(bytes int) error {
 	space, err := s.cfg.FS.Space()
-	if err == nil && space.FreeBytes < space.ReserveBytes()/2 {
+	if err == nil && space.FreeBytes-2*int64(bytes) < space.ReserveBytes()/2 {
+		s.refusedBytes.Store(int64(bytes))
 		return fmt.Errorf("%w: the disk is nearly full, and the rest is kept for clients' writes", ErrBusy)
 	}
 	return nil

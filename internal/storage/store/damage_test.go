@@ -557,3 +557,12 @@ func TestALentSuperblockKeepsEveryWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestOneLargeSpanMayNotTakeTheClientsShareOfADisk(t *testing.T) {
+	d := newDepot(t, 1)
+	d.disk.SetCapacity(d.disk.Used() + 1<<20)
+	noError(t, errors.Join(d.RoomFor(1<<10), d.RoomForPeers()))
+	if err := d.RoomFor(1 << 19); !errors.Is(err, store.ErrBusy) || d.RoomForPeers() == nil {
+		t.Errorf("a span that would fill the disk got %v, and the alarm is %v", err, d.RoomForPeers())
+	}
+}

@@ -136,6 +136,9 @@ type Store struct {
 	unpublished []crdt.Span  // own changes that [Store.TakeOwn] has yet to return
 	ownChanges  clock.Vector // replaced, and never changed in place
 	alarms      []string
+
+	// refusedBytes is the size of the last changes of peers for which the disk had no room.
+	refusedBytes atomic.Int64
 }
 
 // View returns what clients may read now. The caller must close it.
