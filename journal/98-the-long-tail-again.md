@@ -73,6 +73,9 @@ On `ea3e6f8`, eleven of the first 100,000 histories failed. Four were the batch 
 The eleventh, 89234, was a fault of the simulator's, though it shows a real limit. If two machines run under one depot's name, either may list and withdraw the other's beaten values.
 The depot's list is then split between them, and throwing one of them away loses its part.
 
+With those fixed, 100,000 histories in a row passed. We then played 881,272 more, and 36 failed. Six showed that a rebuilt snapshot could store a patch against a block that did not exist, which is fixed.
+[The testing page](../docs/testing.md#what-still-fails) lists the rest. So a clean run of 100,000 is partly luck: at that rate, about three would fail.
+
 ## What went wrong on the way
 
 - Our first fix for the first of these was worse than the fault. A batch with two edits of an expiring document had its first edit listed as `expired`, with no race at all. Tales found that within two minutes, before it was merged.
