@@ -49,6 +49,7 @@ A *small* run has 3 to 12 nodes on one machine, 5,000 to 20,000 documents, and 7
 | `ac60e31` | 8 | 0 | |
 | `0063de8` | 8 | 1 | a mistake in the check, left uncorrected |
 | `73d120f` | 1 | 0 | |
+| `18b5df5` | 2 | 0 | |
 
 A *full-size* run has five two-core VMs, 3 million documents (4.2 GB of JSON), and 270 to 360 s of load with partitions and kills. Each cut the power of all five nodes at once, and of single nodes besides.
 
