@@ -168,3 +168,14 @@ func (l *List) Discard(ctx context.Context, id ID) (receipt api.Receipt, err err
 	}
 	return receipt, err
 }
+
+var unescapePointer = strings.NewReplacer("~1", "/", "~0", "~")
+
+// names splits a JSON pointer.
+func names(pointer string) []string {
+	parts := strings.Split(pointer, "/")[1:]
+	for i, part := range parts {
+		parts[i] = unescapePointer.Replace(part)
+	}
+	return parts
+}
