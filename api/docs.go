@@ -175,7 +175,7 @@ type Receipt struct {
 
 // Reasons for which a write is quarantined.
 const (
-	ReasonDeleted   = "deleted"    // it raced a delete or a conditional put
+	ReasonDeleted   = "deleted"    // it raced a delete
 	ReasonLostClaim = "lost-claim" // a rival claim stands
 	ReasonOrphaned  = "orphaned"   // it builds on a change that has not arrived; it lands if that does
 	ReasonExpired   = "expired"    // it renewed a document too late

@@ -202,6 +202,9 @@ func (c *Change) Finish() []Doc {
 
 // outermost sorts paths, and drops those that lie within another.
 func outermost(paths []Path) []Path {
+	if slices.Contains(paths, everyField) && !slices.Contains(paths, "") {
+		return []Path{everyField}
+	}
 	slices.SortFunc(paths, cmp.Compare)
 	out := paths[:0]
 	for _, p := range paths {

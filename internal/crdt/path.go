@@ -41,6 +41,18 @@ func (p Path) name() string {
 	return unescapeName.Replace(name)
 }
 
+// everyField is what a conditional put of an existing document claims: all of its fields, present or
+// not. Unlike a claim on the empty path, that neither creates the document nor ends it. No field has this path.
+const everyField Path = "\x00\x01"
+
+// isField reports whether p lies beneath the document.
+func (p Path) isField() bool { return p != "" && p[0] == 0 }
+
+// claimedByAny reports whether a claim on one of the paths includes p.
+func (p Path) claimedByAny(paths map[Path]bool) bool {
+	return p.withinAny(paths) || p.isField() && paths[everyField]
+}
+
 // withinAny reports whether p is one of the paths, or lies beneath one.
 func (p Path) withinAny(paths map[Path]bool) bool {
 	for len(paths) > 0 && !paths[p] {

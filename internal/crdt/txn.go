@@ -188,7 +188,8 @@ type holder struct {
 
 // rivals yields those of the holders, given newest first, that a claim on the paths
 // must have seen. A claim displaces all earlier ones on its path and beneath it,
-// since it has been checked against those itself.
+// since it has been checked against those itself. Each path is looked at by itself, so the order of claims
+// that have nothing in common makes no difference. The writer and the replay may not agree on that order.
 func rivals(holders iter.Seq[holder], paths []Path) iter.Seq[holder] {
 	return func(yield func(holder) bool) {
 		var taken map[Path]bool
@@ -200,14 +201,14 @@ func rivals(holders iter.Seq[holder], paths []Path) iter.Seq[holder] {
 				}
 				continue
 			}
-			if h.path.withinAny(taken) {
+			if h.path.claimedByAny(taken) {
 				continue
 			}
-			at, _ := slices.BinarySearch(paths, h.path)
-			overlaps := at > 0 && h.path.within(paths[at-1])
-			for ; at < len(paths) && paths[at].within(h.path); at++ {
-				overlaps = true
-				if !paths[at].withinAny(taken) {
+			beneath, above := relate(paths, h.path)
+			overlaps := above
+			for _, p := range beneath {
+				if !p.claimedByAny(taken) {
+					overlaps = true
 					uncovered--
 				}
 			}
@@ -223,6 +224,20 @@ func rivals(holders iter.Seq[holder], paths []Path) iter.Seq[holder] {
 			taken[h.path] = true
 		}
 	}
+}
+
+// relate compares the path of one claim with those of another, which are as in [part.paths]. It returns
+// those of them that the one includes, and whether any of the others includes the one.
+func relate(paths []Path, one Path) (beneath []Path, above bool) {
+	if one == everyField && paths[0].isField() {
+		return paths, false
+	}
+	lo, _ := slices.BinarySearch(paths, one)
+	hi := lo
+	for hi < len(paths) && paths[hi].within(one) {
+		hi++
+	}
+	return paths[lo:hi], lo > 0 && one.within(paths[lo-1]) || paths[0] == everyField && one.isField()
 }
 
 // allows reports whether a part may stand although h came before it.
@@ -241,7 +256,7 @@ func (p *part) allows(h holder) bool {
 }
 
 // lostItsDocument reports whether one of the holders, given newest first, has deleted or
-// replaced the document that a claim was made on. [rivals] may stop short of that one,
+// cleared away the document that a claim was made on. [rivals] may stop short of that one,
 // since a later claim on the empty key displaces it without having seen it.
 func (p *part) lostItsDocument(holders iter.Seq[holder]) bool {
 	if p.is(foundEmpty|settles) || len(p.incarnations) == 0 {

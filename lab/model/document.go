@@ -104,6 +104,12 @@ func (k *key) checkFinalFlag() {
 		}
 		return
 	}
+	for _, e := range k.edits {
+		// A claim that only removes may bring the document back to what the epoch holds.
+		if e.Conditional && !k.inCut.has(e.write) && k.stands(e) {
+			k.fail(FinalIsTrue, "the document is final, yet epoch %d lacks %v", k.Epoch, e)
+		}
+	}
 	for _, a := range k.shown {
 		if !slices.ContainsFunc(k.sources[a], func(v *value) bool { return k.inCut.has(v.edit.write) }) {
 			k.fail(FinalIsTrue, "the document is final, yet epoch %d lacks %v", k.Epoch, a)

@@ -122,11 +122,11 @@ func (e *edit) deletes() bool { return e.Op == Delete || e.Op == Retry && e.Entr
 func (e *edit) sameDepot(other *edit) bool { return e.write.Before.Depot == other.write.Before.Depot }
 
 // ends reports whether the edit does away with the document that it found.
-func (e *edit) ends() bool { return e.existed && (e.deletes() || e.Op == Put && e.Conditional) }
+func (e *edit) ends() bool { return e.existed && e.deletes() }
 
 // creates reports whether the edit starts a new document.
 func (e *edit) creates() bool {
-	return !e.deletes() && e.Op != Discard && (!e.existed || e.ends())
+	return !e.deletes() && e.Op != Discard && !e.existed
 }
 
 // outcomeThen is what had become of another edit of the key, for all that e's writer knew.
@@ -238,9 +238,8 @@ func (e *edit) describe(found map[path]string) {
 	slices.Sort(e.named)
 	e.atoms, e.entryAtoms = atomsOf(body), atomsOf(fields(e.Entry.Doc))
 	switch {
-	case e.ends() || e.deletes():
+	case e.deletes():
 		e.changes = []path{"/"}
-		e.addValues(atomsOf(body))
 	case e.Op == Put:
 		e.describePut(body, found)
 	case e.Op == Increment:
@@ -251,12 +250,13 @@ func (e *edit) describe(found map[path]string) {
 	if e.Conditional {
 		e.claimed = e.named
 	}
-	if e.ends() || e.creates() || e.Conditional && e.deletes() {
+	if e.ends() || e.creates() || e.Conditional && (e.deletes() || e.Op == Put) {
 		e.claimed = []path{"/"}
 	}
 }
 
-// describePut follows the rule that a put writes only the fields that it changes.
+// describePut follows the rule that a put writes only the fields that it changes, with a condition or without.
+// So what it merely repeats is no excuse for a value that a removal or a delete has taken.
 func (e *edit) describePut(body, found map[path]string) {
 	for _, p := range e.named {
 		if found[p] != body[p] {
@@ -376,7 +376,7 @@ func (e *edit) relateTo(other *edit, sources map[atom]int) {
 // writesOver reports whether the edit may replace a value, if it knows of it. A put
 // that leaves a field as it was may still settle the conflicts in that field.
 func (e *edit) writesOver(v *value) bool {
-	if e.Op == Put && !e.ends() {
+	if e.Op == Put {
 		return !slices.Contains(e.atoms, v.atom) || overlapsAny(e.changes, v.path)
 	}
 	return overlapsAny(e.changes, v.path) || !v.increment && overlapsAny(e.mayChange, v.path)

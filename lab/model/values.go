@@ -98,7 +98,7 @@ func (k *key) shownSets(p path) []*value {
 	return nil
 }
 
-// deleteThatRaced returns a delete or a conditional put that must have quarantined the edit, or nil.
+// deleteThatRaced returns a delete that must have quarantined the edit, or nil.
 func (k *key) deleteThatRaced(e *edit) *edit {
 	if e.creates() {
 		return nil
