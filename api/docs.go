@@ -112,7 +112,8 @@ type Edit struct {
 	Key string          `json:"key"`
 	Doc json.RawMessage `json:"doc,omitempty"`
 	// IfMatch is the version that the document must have. It may list several,
-	// separated by commas; "*" stands for any.
+	// separated by commas; "*" stands for any. Empty means no condition, and is not
+	// sent. An absent document has no version: use IfAbsent for that.
 	IfMatch string `json:"if_match,omitempty"`
 	// IfAbsent requires that the document does not exist.
 	IfAbsent bool `json:"if_absent,omitempty"`

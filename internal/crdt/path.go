@@ -13,6 +13,9 @@ var (
 	escapePointer = strings.NewReplacer("~", "~0", "/", "~1", "\x00", "/", "\x01\x01", "\x00", "\x01\x02", "\x01")
 )
 
+// noField is a member that no document has, since no name is escaped in this way.
+const noField Path = "\x00\x01\x03"
+
 // Member is the path of one of p's members.
 func (p Path) Member(name string) Path { return p + "\x00" + Path(escapeName.Replace(name)) }
 

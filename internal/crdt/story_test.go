@@ -452,62 +452,66 @@ func (s *swarm) compactUnchecked(r *replica) {
 	r.adopt(s.newest)
 }
 
-func TestStories(t *testing.T) {
-	ops := map[string]Op{"put": Put, "patch": Patch, "increment": Increment, "delete": Delete}
+func TestStories(t *testing.T) { playStories(t, stories) }
+
+func playStories(t *testing.T, stories map[string]string) {
 	for name, story := range stories {
-		t.Run(name, func(t *testing.T) {
-			s := newSwarm(t, 1, 5)
-			for line := range strings.Lines(strings.TrimSpace(story)) {
-				words := append(strings.Fields(line), "", "")
-				if words[0] == "heal" {
-					_, want, check := strings.Cut(strings.TrimSpace(line), "=> ")
-					if got := describe(s.heal()); check && got != want {
-						t.Fatalf("got  %s\nwant %s", got, want)
-					}
-					continue
-				}
-				r := s.replicas[words[0][0]-'1']
-				switch verb, claim := strings.CutPrefix(words[1], "claim-"); verb {
-				case "compact":
-					s.compact(r)
-				case "pools":
-					s.pool(r, s.replicas...)
-				case "pools-only": // as if that writer alone had moved on
-					s.pool(r, s.replicas[words[2][0]-'1'])
-				case "adopts":
-					r.adopt(s.newest)
-				case "keeps-times": // of its quarantine entries, as it pools
-					before := r.state().Quarantine()
-					if s.pool(r, s.replicas...); !slices.EqualFunc(before, r.state().Quarantine(), func(a, b Held) bool { return a.Time == b.Time }) {
-						t.Fatalf("%+v became %+v", before, r.state().Quarantine())
-					}
-				case "hears":
-					s.sync(s.replicas[words[2][0]-'1'], r)
-				case "overhears": // that replica's own changes, and not what they build on
-					from := s.replicas[words[2][0]-'1']
-					s.send(from, r, from.writer, true)
-				case "trails": // only the next of that replica's own changes
-					next := clock.Dot{Writer: clock.WriterID(words[2][0] - '0')}
-					next.Seq = r.clock[next.Writer] + 1
-					r.receive(next, s.changes[next])
-				case "shows":
-					if _, want, _ := strings.Cut(strings.TrimSpace(line), "shows "); describe(r.state()) != want {
-						t.Fatalf("got  %s\nwant %s", describe(r.state()), want)
-					}
-				case "retry", "discard":
-					held := r.state().Quarantine()
-					if len(held) == 0 {
-						t.Fatalf("nothing to settle at %q", line)
-					}
-					held = held[map[string]int{"last": len(held) - 1, "last-but-one": len(held) - 2}[words[2]]:]
-					s.settle(r, "k", &held[0], verb == "retry")
-				default:
-					if _, err := s.write(r, ops[verb], words[2], claim); err != nil {
-						t.Fatal(err)
-					}
-				}
+		t.Run(name, func(t *testing.T) { playStory(t, story) })
+	}
+}
+
+func playStory(t *testing.T, story string) {
+	ops := map[string]Op{"put": Put, "patch": Patch, "increment": Increment, "delete": Delete}
+	s := newSwarm(t, 1, 5)
+	for line := range strings.Lines(strings.TrimSpace(story)) {
+		words := append(strings.Fields(line), "", "")
+		if words[0] == "heal" {
+			_, want, check := strings.Cut(strings.TrimSpace(line), "=> ")
+			if got := describe(s.heal()); check && got != want {
+				t.Fatalf("got  %s\nwant %s", got, want)
 			}
-		})
+			continue
+		}
+		r := s.replicas[words[0][0]-'1']
+		switch verb, claim := strings.CutPrefix(words[1], "claim-"); verb {
+		case "compact":
+			s.compact(r)
+		case "pools":
+			s.pool(r, s.replicas...)
+		case "pools-only": // as if that writer alone had moved on
+			s.pool(r, s.replicas[words[2][0]-'1'])
+		case "adopts":
+			r.adopt(s.newest)
+		case "keeps-times": // of its quarantine entries, as it pools
+			before := r.state().Quarantine()
+			if s.pool(r, s.replicas...); !slices.EqualFunc(before, r.state().Quarantine(), func(a, b Held) bool { return a.Time == b.Time }) {
+				t.Fatalf("%+v became %+v", before, r.state().Quarantine())
+			}
+		case "hears":
+			s.sync(s.replicas[words[2][0]-'1'], r)
+		case "overhears": // that replica's own changes, and not what they build on
+			from := s.replicas[words[2][0]-'1']
+			s.send(from, r, from.writer, true)
+		case "trails": // only the next of that replica's own changes
+			next := clock.Dot{Writer: clock.WriterID(words[2][0] - '0')}
+			next.Seq = r.clock[next.Writer] + 1
+			r.receive(next, s.changes[next])
+		case "shows":
+			if _, want, _ := strings.Cut(strings.TrimSpace(line), "shows "); describe(r.state()) != want {
+				t.Fatalf("got  %s\nwant %s", describe(r.state()), want)
+			}
+		case "retry", "discard":
+			held := r.state().Quarantine()
+			if len(held) == 0 {
+				t.Fatalf("nothing to settle at %q", line)
+			}
+			held = held[map[string]int{"last": len(held) - 1, "last-but-one": len(held) - 2}[words[2]]:]
+			s.settle(r, "k", &held[0], verb == "retry")
+		default:
+			if _, err := s.write(r, ops[verb], words[2], claim); err != nil {
+				t.Fatal(err)
+			}
+		}
 	}
 }
 

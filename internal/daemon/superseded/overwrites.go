@@ -7,6 +7,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
 // Overwrites works out which of one key's superseded values this depot's edits write over.
@@ -44,7 +45,7 @@ func (o *Overwrites) writesOver(op api.Op, edit *tree, field string) bool {
 	case api.Increment: // it adds to the value that shows, and replaces nothing
 		return false
 	case api.Put: // it writes only the fields that it changes
-		return o.shown != nil && edit.at(field).compact() != o.shown.at(field).compact()
+		return o.shown != nil && !crdt.SameValue(edit.at(field).Raw, o.shown.at(field).Raw)
 	}
 	// A patch also replaces or removes any object that the field is in.
 	for field != "" && edit.IsObject() {
@@ -88,5 +89,3 @@ func (t *tree) step(pointer string) (member *tree, rest string) {
 	}
 	return member, pointer[1+len(name):]
 }
-
-func (t *tree) compact() string { return t.Get("@ugly").Raw }

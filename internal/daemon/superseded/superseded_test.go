@@ -414,6 +414,16 @@ func TestAnIncrementLeavesASupersededValueListed(t *testing.T) {
 	}
 }
 
+func TestAPutThatRespellsAFieldLeavesItsSupersededValueListed(t *testing.T) {
+	s := newSwarm(t)
+	s.patch(s.gamma, "k", `{"port":"Tromsø"}`)
+	s.must(nil, s.gamma.Node.Superseded().Add([]superseded.Value{{Key: "k", Field: "/port", Value: []byte(`"Narvik"`), Change: "1-1"}}))
+	s.must(s.gamma.Client.Put(t.Context(), "k", json.RawMessage(`{"port":"Troms\u00f8","slot":2}`)))
+	if got := s.conflicts(s.gamma, "k"); len(got) != 1 {
+		t.Errorf("after the put, the conflicts are %q", got)
+	}
+}
+
 func TestValuesStayForThirtyDays(t *testing.T) {
 	s := newSwarm(t)
 	const day = 24 * time.Hour

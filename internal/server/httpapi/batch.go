@@ -2,8 +2,10 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"unicode/utf8"
 
@@ -49,15 +51,45 @@ func (l *editList) UnmarshalJSON(data []byte) error {
 			return api.Errorf(api.CodeTooLarge, "the batch has over %d edits", api.MaxBatchEdits)
 		}
 		start := dec.InputOffset()
-		var e api.Edit
+		var e sentEdit
 		err := dec.Decode(&e)
 		if err == nil {
-			err = checkEdit(&e, data[start:dec.InputOffset()])
+			err = e.readOptions()
+		}
+		if err == nil {
+			err = checkEdit(&e.Edit, data[start:dec.InputOffset()])
 		}
 		if err != nil {
 			return api.Errorf(api.CodeBadRequest, "edit %d: %v", len(*l), err)
 		}
-		*l = append(*l, e)
+		*l = append(*l, e.Edit)
+	}
+	return nil
+}
+
+// sentEdit keeps the text of an edit's optional members, to tell one that is empty from one that was left out.
+type sentEdit struct {
+	api.Edit
+	SentIfMatch  json.RawMessage `json:"if_match"`
+	SentIfAbsent json.RawMessage `json:"if_absent"`
+	SentTTL      json.RawMessage `json:"ttl"`
+}
+
+// readOptions decodes those members. An empty one is perhaps an unset variable, which
+// must not make a write unconditional, or a hold last for ever.
+func (e *sentEdit) readOptions() error {
+	return cmp.Or(readOption("if_match", e.SentIfMatch, &e.IfMatch), readOption("if_absent", e.SentIfAbsent, &e.IfAbsent), readOption("ttl", e.SentTTL, &e.TTL))
+}
+
+func readOption(name string, text json.RawMessage, into any) error {
+	switch string(text) {
+	case "":
+		return nil
+	case `""`, "null":
+		return fmt.Errorf("%q is empty: give it a value, or leave it out", name)
+	}
+	if err := json.Unmarshal(text, into); err != nil {
+		return fmt.Errorf("%q: %w", name, err)
 	}
 	return nil
 }
