@@ -2,7 +2,6 @@ package selector
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -52,7 +51,9 @@ func (p Path) id() string { return fmt.Sprintf("%q", []string(p)) }
 
 func (p Path) find(v gjson.Result) gjson.Result {
 	for _, step := range p {
-		v = child(v, step)
+		if v = child(v, step); !v.Exists() {
+			break
+		}
 	}
 	return v
 }
@@ -74,34 +75,55 @@ func child(v gjson.Result, step string) gjson.Result {
 	return gjson.Result{}
 }
 
-// Project returns a document with only the given fields, or all of it if there are
-// none. An array is one value, so a path that leads into one selects all of it.
-func Project(doc []byte, fields []Path) []byte {
-	if len(fields) == 0 {
-		return doc
-	}
-	return project(gjson.ParseBytes(doc), fields)
+// Projection is the fields that a client wants of each document. The nil one is all of them.
+type Projection struct {
+	whole   bool
+	members map[string]*Projection
 }
 
-func project(object gjson.Result, fields []Path) []byte {
+// ParseProjection reads names as [ParsePath] does. With none, it returns nil.
+func ParseProjection(names []string) (*Projection, error) {
+	paths, err := ParsePaths(names)
+	if len(paths) == 0 {
+		return nil, err
+	}
+	root := new(Projection)
+	for _, path := range paths {
+		at := root
+		for _, step := range path[:min(len(path), maxDepth+1)] { // any more would find nothing, too
+			if at.members == nil {
+				at.members = map[string]*Projection{}
+			}
+			if at.members[step] == nil {
+				at.members[step] = new(Projection)
+			}
+			at = at.members[step]
+		}
+		at.whole = true
+	}
+	return root, nil
+}
+
+// Of returns a document with only those fields. An array is one value, so a path that leads into one selects all of it.
+func (p *Projection) Of(doc []byte) []byte {
+	if p == nil {
+		return doc
+	}
+	return []byte(p.of(gjson.ParseBytes(doc)))
+}
+
+func (p *Projection) of(object gjson.Result) string {
 	var members []string
 	for name, member := range object.ForEach {
-		var within []Path
-		for _, field := range fields {
-			if field[0] == name.Str {
-				within = append(within, field[1:])
-			}
-		}
-		whole := slices.ContainsFunc(within, func(p Path) bool { return len(p) == 0 })
-		switch {
-		case len(within) == 0:
-		case whole || member.IsArray():
+		switch within := p.members[name.Str]; {
+		case within == nil:
+		case within.whole || member.IsArray():
 			members = append(members, name.Raw+":"+member.Raw)
 		case member.IsObject():
-			if part := string(project(member, within)); part != "{}" {
+			if part := within.of(member); part != "{}" {
 				members = append(members, name.Raw+":"+part)
 			}
 		}
 	}
-	return []byte("{" + strings.Join(members, ",") + "}")
+	return "{" + strings.Join(members, ",") + "}"
 }

@@ -32,12 +32,17 @@ var verdicts = map[string]bool{
 	`{"$and":[{"ship":"Ada"},{"held":false}]}`: false, `{"$not":{"ship":"Bea"}}`: true, `{"tons":{"$or":[{"$lt":1},{"$gt":7}]}}`: true,
 }
 
+func matches(s *Selector, doc string) bool {
+	matched, _ := s.Matches(new(Meter), []byte(doc)) // nothing stops that meter
+	return matched
+}
+
 func TestMatches(t *testing.T) {
 	for text, want := range verdicts {
 		s, err := Parse([]byte(text))
 		if err != nil {
 			t.Errorf("%s: %v", text, err)
-		} else if s.Matches([]byte(manifest)) != want {
+		} else if matches(s, manifest) != want {
 			t.Errorf("%s: want %v", text, want)
 		}
 	}
@@ -56,9 +61,9 @@ func TestMistakesAreRefused(t *testing.T) {
 }
 
 func TestProject(t *testing.T) {
-	fields, _ := ParsePaths([]string{"tons", "berth.slot", "lifts.0", "ship.name", "empty.x", "gone"})
+	fields, _ := ParseProjection([]string{"tons", "berth.slot", "lifts.0", "ship.name", "empty.x", "gone"})
 	const want = `{"berth":{"slot":4},"lifts":[{"t":3},{"t":9}],"tons":7.50}`
-	if got := string(Project([]byte(manifest), fields)); got != want {
+	if got := string(fields.Of([]byte(manifest))); got != want {
 		t.Errorf("got %s", got)
 	}
 }
@@ -83,7 +88,7 @@ func FuzzRangesHoldEveryMatch(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text, doc string) {
 		s, err := Parse([]byte(text))
-		if err != nil || !gjson.Valid(doc) || !s.Matches([]byte(doc)) {
+		if err != nil || !gjson.Valid(doc) || !matches(s, doc) {
 			return
 		}
 		for _, field := range []Path{{"ship"}, {"tons"}, {"tags"}, {"big"}, {"held"}, {"gone"}, {"berth", "slot"}, {"t"}} {

@@ -137,7 +137,10 @@ func (d *depot) checkQueries(wantIndex bool) {
 	docs := d.scan()
 	for _, text := range selectors {
 		where, _ := selector.Parse([]byte(text))
-		want := slices.DeleteFunc(slices.Sorted(maps.Keys(docs)), func(key string) bool { return !where.Matches([]byte(docs[key])) })
+		want := slices.DeleteFunc(slices.Sorted(maps.Keys(docs)), func(key string) bool {
+			matches, _ := where.Matches(new(selector.Meter), []byte(docs[key]))
+			return !matches
+		})
 		for _, limit := range []int{3, 1000} {
 			var got []string
 			for q := (api.Search{Prefix: "m/", Where: []byte(text), Limit: limit}); ; {

@@ -32,6 +32,11 @@ const (
 	maxIndexEntries = 100_000
 	// maxPageBytes ends a page of large documents early.
 	maxPageBytes = 16 << 20
+	// maxPageWork ends a page whose selector is costly, so that other pages get their turn. It takes
+	// under a second, unless the meter has misjudged the work, and then maxPageTime ends it.
+	maxPageWork, maxPageTime = 1 << 26, time.Second
+	// maxMatchTime bounds the work on one document, since a page cannot end within one.
+	maxMatchTime = 5 * time.Second
 
 	// A cursor lasts cursorDays days of the node's running time. That is counted in
 	// steps of ageStep on the steady clock, so that a wrong wall clock expires nothing.

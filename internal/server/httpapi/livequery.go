@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/selector"
+	"github.com/tidewater-freight/tideline/internal/daemon/derived"
 )
 
 // maxRemembered bounds the keys that one live query remembers having sent.
@@ -37,11 +38,11 @@ func parseLiveQuery(params url.Values) (*liveQuery, error) {
 	return &liveQuery{search: api.Search{Prefix: params.Get("prefix"), Where: text, Limit: api.MaxPageLimit}, where: where}, nil
 }
 
-func parseFields(params url.Values) ([]selector.Path, error) {
+func parseFields(params url.Values) (*selector.Projection, error) {
 	if !params.Has("fields") {
 		return nil, nil
 	}
-	fields, err := selector.ParsePaths(strings.Split(params.Get("fields"), ","))
+	fields, err := selector.ParseProjection(strings.Split(params.Get("fields"), ","))
 	if err != nil {
 		return nil, api.Errorf(api.CodeBadRequest, "fields: %v", err)
 	}
@@ -49,10 +50,10 @@ func parseFields(params url.Values) ([]selector.Path, error) {
 }
 
 // judge reports whether a changed document matches, and whether the client must be told of it.
-func (l *liveQuery) judge(doc api.Doc) (matches, tell bool) {
-	matches = doc.Doc != nil && l.where.Matches(doc.Doc)
-	if l.sent == nil {
-		return matches, true
+func (l *liveQuery) judge(ctx context.Context, doc api.Doc) (matches, tell bool, err error) {
+	matches, _, err = derived.Match(ctx, l.where, doc)
+	if err != nil || l.sent == nil {
+		return matches, true, err
 	}
 	_, held := l.sent[doc.Key]
 	switch {
@@ -63,7 +64,7 @@ func (l *liveQuery) judge(doc api.Doc) (matches, tell bool) {
 	case !held:
 		l.sent = nil
 	}
-	return matches, matches || held
+	return matches, matches || held, nil
 }
 
 // sendMatching sends all that a live query matches now, to a client that holds nothing.
