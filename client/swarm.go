@@ -57,6 +57,12 @@ func (c *Client) ForceRemoveMember(ctx context.Context, name string) error {
 	return err
 }
 
+// BarName is RemoveMember for a depot that is enrolled and has never joined.
+func (c *Client) BarName(ctx context.Context, name string) error {
+	_, err := call[struct{}](ctx, c, request{method: http.MethodDelete, path: memberPath(name) + "?unlisted=true"})
+	return err
+}
+
 // Revoke shuts out one of a depot's certificates, named by its serial number in hex.
 func (c *Client) Revoke(ctx context.Context, name, serial string) error {
 	_, err := call[struct{}](ctx, c, request{method: http.MethodPost, path: memberPath(name) + "/revoke?serial=" + url.QueryEscape(serial)})

@@ -33,7 +33,7 @@ func membersCommand() *cobra.Command {
 }
 
 func removeCommand() *cobra.Command {
-	var force bool
+	var force, unlisted bool
 	cmd := clientCommand(&cobra.Command{
 		Use:   "remove NAME",
 		Short: "Shut a depot out of the swarm, for good",
@@ -43,11 +43,13 @@ It stops being a voter at the next epoch, and its name cannot be used again.`,
 	}, func(ctx context.Context, c *call) error {
 		name := c.args[0]
 		remove := c.node.RemoveMember
-		if force {
+		if unlisted {
+			remove = c.node.BarName
+		} else if force {
 			remove = c.node.ForceRemoveMember
 		}
 		var refusal *api.Error
-		if err := remove(ctx, name); errors.As(err, &refusal) && refusal.Code == api.CodeConflict {
+		if err := remove(ctx, name); errors.As(err, &refusal) && refusal.Code == api.CodeConflict && !unlisted {
 			return usagef("%v (--force)", err)
 		} else if err != nil {
 			return err
@@ -55,6 +57,7 @@ It stops being a voter at the next epoch, and its name cannot be used again.`,
 		return c.result(map[string]string{"name": name}, "removed %s", name)
 	})
 	cmd.Flags().BoolVar(&force, "force", false, "even if the voters that are left are no majority")
+	cmd.Flags().BoolVar(&unlisted, "unlisted", false, "the depot is enrolled, and has never joined")
 	return cmd
 }
 

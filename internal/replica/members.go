@@ -51,7 +51,10 @@ func (m *members) countVoters(manifest *snapshot.Manifest) {
 }
 
 // alone reports that the swarm has never had a second member.
-func (m *members) alone() bool { return len(m.list) == 1 }
+func (m *members) alone() bool {
+	first := slices.IndexFunc(m.list, roster.Member.HasJoined)
+	return first >= 0 && !slices.ContainsFunc(m.list[first+1:], roster.Member.HasJoined)
+}
 
 // listing is what the roster says of this depot.
 func (r *Replica) listing() roster.Member { return r.members.list.Find(r.cfg.Store.Name) }
@@ -95,7 +98,7 @@ func (r *Replica) setRoster(list roster.Roster) {
 	r.members.countVoters(r.manifest)
 	known := make([]mesh.Member, len(list))
 	for i, m := range list {
-		known[i] = mesh.Member{Name: m.Name, Addr: m.Addr, Hub: m.Hub, Removed: m.Removed, RevokedSerials: slices.Sorted(maps.Keys(m.Revoked))}
+		known[i] = mesh.Member{Name: m.Name, Addr: m.Addr, Hub: m.Hub, Removed: m.Removed, NeverJoined: !m.HasJoined(), RevokedSerials: slices.Sorted(maps.Keys(m.Revoked))}
 	}
 	r.mesh.SetMembers(known)
 	// The mesh has closed its own links. A bulk link may owe many more pieces.
@@ -212,8 +215,10 @@ func (r *Replica) Members() []api.Member {
 		heard[p.Name] = p
 	}
 	voters := r.voterNames()
-	out := make([]api.Member, len(r.members.list))
-	for i, m := range r.members.list {
+	// A name that is barred shows, so that an operator can check its spelling.
+	listed := slices.DeleteFunc(slices.Clone(r.members.list), func(m roster.Member) bool { return !m.HasJoined() && !m.Removed })
+	out := make([]api.Member, len(listed))
+	for i, m := range listed {
 		p := heard[m.Name]
 		_, voter := slices.BinarySearch(voters, m.Name)
 		out[i] = api.Member{

@@ -14,7 +14,7 @@ import (
 type Node struct {
 	Name   string
 	Addr   string
-	Serial string // of its certificate; "1" at first
+	Serial string // of its certificate; its name at first
 	Path   Path   // may be changed at any time
 	// DialOnly drops every attempt to connect to the node in silence, as a NAT
 	// does. Links that are open already stay. It may be changed at any time.
@@ -60,7 +60,7 @@ func (t *Traffic) count(f host.Frame) {
 // AddNode adds a machine that is not yet running. Clones may share a name.
 func (w *World) AddNode(name, addr string) *Node {
 	n := &Node{
-		Name: name, Addr: addr, Serial: "1", Path: w.cfg.Path,
+		Name: name, Addr: addr, Serial: name, Path: w.cfg.Path,
 		OldestVersion: host.OldestVersion, NewestVersion: host.NewestVersion,
 		world: w, index: int32(len(w.nodes)), links: map[host.Link]*pipe{},
 	}

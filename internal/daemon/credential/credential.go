@@ -17,20 +17,18 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"sync/atomic"
+
+	"github.com/tidewater-freight/tideline/api"
 )
 
 // ErrForeign means that a certificate was not issued to a depot of this swarm.
 var ErrForeign = errors.New("not enrolled in this swarm")
 
-// safeName suits a file name, a URL, a metric label and a log line alike.
-var safeName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
-
 // CheckName says why name cannot be a depot's, if it cannot.
 func CheckName(name string) error {
-	if !safeName.MatchString(name) {
-		return fmt.Errorf("depot name %q: use 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", name)
+	if !api.IsDepotName(name) {
+		return fmt.Errorf("depot name %q: %s", name, api.DepotNameRule)
 	}
 	return nil
 }

@@ -169,3 +169,35 @@ func TestAnUnknownWireVersionIsRefused(t *testing.T) {
 		t.Errorf("another version got %v", err)
 	}
 }
+
+func TestACredentialIsShutOutBeforeItsDepotHasJoined(t *testing.T) {
+	s := newSwarm(t, 2)
+	stolen, misnamed, closed := s[0].recruit("new").credential(), s[0].recruit("other").credential(), s[0].recruit("closed").credential()
+	must(t, s[0].Revoke(t.Context(), "new", stolen.Identity().Serial))
+	must(t, s[0].Revoke(t.Context(), "ohter", misnamed.Identity().Serial))
+	if err := s[0].RemoveMember(t.Context(), "closed", true); api.CodeOf(err) != api.CodeNotFound {
+		t.Errorf("a removal of a name that may be a slip gave %v", err)
+	}
+	if err := s[0].BarName(t.Context(), "no\x00name"); api.CodeOf(err) != api.CodeBadRequest {
+		t.Errorf("barring what cannot be a name gave %v", err)
+	}
+	must(t, s[0].BarName(t.Context(), "closed"))
+	compact(s...)
+	s[1].stop()
+	converge(s[0], s[1].start())
+	for _, d := range s {
+		for _, cred := range []*credential.Credential{stolen, misnamed, closed} {
+			d.awaitShutOut(cred)
+		}
+		members, err := d.Members(t.Context())
+		must(t, err)
+		if in := slices.DeleteFunc(members, func(m api.Member) bool { return m.Removed }); len(in) != len(s) {
+			t.Errorf("a depot that has never joined counts as a member: %+v", in)
+		}
+	}
+
+	// The depot itself joins with a new credential, and the old one stays out.
+	renewed := s[0].recruit("new").start()
+	converge(s[0], renewed)
+	s[0].awaitShutOut(stolen)
+}

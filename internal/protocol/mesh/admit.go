@@ -37,11 +37,9 @@ func (m *Mesh) credentialStands(peer host.Peer) bool { return m.credentialFault(
 func (m *Mesh) credentialFault(peer host.Peer) reason {
 	d := m.directory.byName[peer.Name]
 	switch {
-	case d == nil:
-		return 0
-	case d.removed:
+	case d != nil && d.removed:
 		return nameRemoved
-	case slices.Contains(d.revoked, peer.Serial):
+	case m.directory.revoked[peer.Serial]:
 		return certificateRevoked
 	}
 	return 0

@@ -13,9 +13,10 @@ import (
 // directory is every node that this one knows of. Nothing leaves it.
 type directory struct {
 	byName  map[string]*depot
-	all     []*depot // in the order met
-	members []*depot // those on the roster and not removed, by name
-	seeds   []*depot // addresses only; they have no name, and are not in all
+	all     []*depot        // in the order met
+	members []*depot        // those on the roster and not removed, by name
+	seeds   []*depot        // addresses only; they have no name, and are not in all
+	revoked map[string]bool // by serial number
 }
 
 // depot is what is known of one node.
@@ -27,7 +28,6 @@ type depot struct {
 	member, removed bool
 	wasHub          bool
 	rosterAddr      string
-	revoked         []string
 
 	links            int       // how many neighbours have its name
 	lost             time.Time // when it last vanished as a neighbour
@@ -157,13 +157,14 @@ func (dir *directory) setMembers(members []Member) {
 	for _, d := range dir.all {
 		d.member = false
 		d.removed = false
-		d.revoked = nil
 	}
-	dir.members = dir.members[:0]
+	dir.members, dir.revoked = dir.members[:0], map[string]bool{}
 	for _, member := range members {
 		d := dir.add(member.Name)
 		d.removed = member.Removed
-		d.revoked = member.RevokedSerials
+		for _, serial := range member.RevokedSerials {
+			dir.revoked[serial] = true
+		}
 		d.wasHub = member.Hub
 		// On first reading, the roster may be older than what the node has said itself.
 		heardFirst := d.rosterAddr == "" && d.addr != ""
@@ -171,7 +172,7 @@ func (dir *directory) setMembers(members []Member) {
 			d.moveTo(member.Addr)
 		}
 		d.rosterAddr = member.Addr
-		if !d.removed && !d.member {
+		if !d.removed && !d.member && !member.NeverJoined {
 			d.member = true
 			dir.members = append(dir.members, d)
 		}

@@ -72,8 +72,12 @@ type Member struct {
 	Removed    bool
 	// Hub says that it has been one at some time. Without this, a node that has just started
 	// would have to dial members at random, of which nearly all may be behind NAT.
-	Hub            bool
-	RevokedSerials []string // certificates that no longer prove this name
+	Hub bool
+	// NeverJoined says that it is listed only to shut a credential out.
+	NeverJoined bool
+	// RevokedSerials are certificates that no longer prove any name. Each serial number is drawn
+	// at random, so a revocation holds even if the operator has mistaken the name.
+	RevokedSerials []string
 }
 
 // Self is what a node tells others about itself.

@@ -172,7 +172,7 @@ func TestRemovalAndRevocationCloseLinks(t *testing.T) {
 	}
 	s.Hold("shut out", time.Minute, good, func(n *testNode) bool {
 		return linksInto(good, bad) == 0 && !n.mesh.Admits(host.Peer{Name: bad[0].Name}) &&
-			!n.mesh.Admits(host.Peer{Name: bad[1].Name, Serial: "1"})
+			!n.mesh.Admits(host.Peer{Name: bad[1].Name, Serial: bad[1].Name})
 	})
 	s.Await("told why", 0, bad[:1], alarmed("removed"))
 	s.Await("told why", 0, bad[1:], alarmed("revoked"))

@@ -45,13 +45,19 @@ type Member struct {
 
 	// Operators write these. None is ever taken back, so a depot's own patch omits them.
 	Removed bool `json:"removed,omitempty"`
-	// Revoked is the set of serial numbers whose certificates no longer prove the name.
+	// Revoked is the set of serial numbers whose certificates no longer prove this name, or any other.
 	Revoked map[string]bool `json:"revoked,omitempty"`
 	// Vouched is a writer whose disk an operator has declared genuine.
 	Vouched Writer `json:"vouched,omitempty"`
 	// Losses tells of writes that damage has taken from the member's writers.
 	Losses map[Writer]Loss `json:"losses,omitempty"`
 }
+
+// HasJoined is false for a listing that only operators have written, to shut out a credential that has never been used.
+func (m Member) HasJoined() bool { return m.Writer != 0 }
+
+// belongs reports whether the swarm must take account of the depot.
+func (m Member) belongs() bool { return m.HasJoined() && !m.Removed }
 
 // Machine is what a depot tells operators about its program and its disk.
 type Machine struct {
@@ -172,7 +178,7 @@ func (r Roster) NextVoters(present []epoch.Voter) []epoch.Voter {
 // a format that it can fetch when it returns.
 func (r Roster) CommonFormat(limit epoch.Format) epoch.Format {
 	for _, m := range r {
-		if !m.Removed {
+		if m.belongs() {
 			limit = min(limit, m.Format)
 		}
 	}

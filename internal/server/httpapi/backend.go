@@ -64,6 +64,8 @@ type Backend interface {
 	Members(ctx context.Context) ([]api.Member, error)
 	// RemoveMember fails with conflict if no epoch could follow, unless forced.
 	RemoveMember(ctx context.Context, name string, force bool) error
+	// BarName removes a depot that has never joined.
+	BarName(ctx context.Context, name string) error
 	Revoke(ctx context.Context, name, serial string) error
 	Vouch(ctx context.Context, name string) error
 	ClearLoss(ctx context.Context, id string) error

@@ -75,7 +75,7 @@ func (s *Server) table() []route {
 	add("POST", "/v1/epochs", token.Admin, s.compact)
 	add("GET", "/v1/members", token.Read, s.members)
 	add("GET", "/v1/members/{name}/writes?outcome&since&prefix&after&limit", token.Read, s.outcome)
-	add("DELETE", "/v1/members/{name}?force", token.Admin, s.remove)
+	add("DELETE", "/v1/members/{name}?force&unlisted", token.Admin, s.remove)
 	add("POST", "/v1/members/{name}/vouch", token.Admin, s.named(s.backend.Vouch))
 	add("POST", "/v1/members/{name}/revoke?serial", token.Admin, s.revoke)
 	add("DELETE", "/v1/losses/{id}", token.Admin, s.clearLoss)

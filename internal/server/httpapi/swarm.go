@@ -59,6 +59,9 @@ func (s *Server) named(act func(ctx context.Context, name string) error) handler
 
 func (s *Server) remove(w http.ResponseWriter, r *http.Request, name string) error {
 	return s.named(func(ctx context.Context, name string) error {
+		if r.URL.Query().Get("unlisted") == "true" {
+			return s.backend.BarName(ctx, name)
+		}
 		return s.backend.RemoveMember(ctx, name, r.URL.Query().Get("force") == "true")
 	})(w, r, name)
 }
