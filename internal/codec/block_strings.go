@@ -18,7 +18,7 @@ type text struct {
 func (b *block) literal(t *text, length *arith.Number, s string) string {
 	n := b.Number(length, uint64(len(s)))
 	if b.Decoding() {
-		return t.in.Fixed(int(min(n, MaxBatchBytes+1)))
+		return t.in.Fixed(int(min(n, MaxRunBytes+1)))
 	}
 	t.out = append(t.out, s...)
 	return s

@@ -12,7 +12,7 @@ import (
 
 const (
 	// RunVersion is a packed run's first byte. The log holds runs too, so it is part of that format.
-	RunVersion = 6
+	RunVersion = 7
 
 	// A run is packed in blocks that share nothing, which bounds the memory that
 	// either end needs. A block ends with the row that reaches either limit.
@@ -23,6 +23,9 @@ const (
 	// so a store makes them far smaller.
 	MaxRunBytes = 1 << 30
 )
+
+// This compiles only if a run has room for the largest write, beside as much again of others.
+const _ = uint(MaxRunBytes - 2*crdt.MaxWriteBytes)
 
 // Pack encodes a span of any size so that it can be read with no other state.
 // It is shortest when the rows are in key order, as a run's are.
@@ -46,6 +49,14 @@ func pack(s crdt.Span, list *keyList) ([]byte, error) {
 	return s.Append([]byte{RunVersion}), nil
 }
 
+// blockLimit is how many bytes of rows a block may have. A long row has a block to itself.
+func blockLimit(rows uint64) int {
+	if rows == 1 {
+		return MaxRunBytes
+	}
+	return MaxBatchBytes
+}
+
 // packBlock takes rows from r, and fails it if one does not belong in the run.
 func packBlock(packed []byte, run crdt.Span, list *keyList, r *wire.Reader) []byte {
 	b := newBlock(arith.NewEncoder(), run)
@@ -53,10 +64,15 @@ func packBlock(packed []byte, run crdt.Span, list *keyList, r *wire.Reader) []by
 	defer b.release()
 	for start := r.Len(); r.Len() > 0 && start-r.Len() < blockBytes && len(b.rows) < blockRows; {
 		var next row
+		before := *r
 		next.key = crdt.ReadRow(r, &next.Entry)
-		if r.Err() != nil || !b.fits(&next) || start-r.Len() > MaxBatchBytes {
+		if r.Err() != nil || !b.fits(&next) || len(b.rows) == 0 && start-r.Len() > blockLimit(1) {
 			r.Fail()
 			return nil
+		}
+		if start-r.Len() > blockLimit(uint64(len(b.rows)+1)) {
+			*r = before
+			break
 		}
 		b.rows = append(b.rows, next)
 	}
@@ -77,7 +93,7 @@ func Unpack(packed string, limit int) (crdt.Span, error) {
 	}
 	var blocks []string
 	for r.Len() > 0 {
-		blocks = append(blocks, u.block(r, min(min(limit, MaxRunBytes)-u.bytes, MaxBatchBytes)))
+		blocks = append(blocks, u.block(r, min(limit, MaxRunBytes)-u.bytes))
 	}
 	if err := u.failure(r); err != nil {
 		return crdt.Span{}, err
@@ -92,7 +108,7 @@ func UnpackBlocks(packed string) (run crdt.Span, next func() (rows string, err e
 	u, r := openRun(packed)
 	return u.run, func() (rows string, err error) {
 		if u.ends = u.ends[:0]; r.Len() > 0 {
-			rows = u.block(r, min(MaxRunBytes-u.bytes, MaxBatchBytes))
+			rows = u.block(r, MaxRunBytes-u.bytes)
 		}
 		return rows, u.failure(r)
 	}, u.failure(r)
@@ -146,6 +162,7 @@ type unpacker struct {
 // block fails r if the block is malformed, or its rows pass the limit.
 func (u *unpacker) block(r *wire.Reader, limit int) (rows string) {
 	count := r.Uvarint()
+	limit = min(limit, blockLimit(count))
 	b := newBlock(arith.NewDecoder(r), u.run)
 	b.list = u.list
 	defer b.release()

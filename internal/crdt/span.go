@@ -22,6 +22,16 @@ type Span struct {
 	Outline *Outline
 }
 
+// Limits on one write. The store checks them before it acknowledges anything, and the log,
+// the runs and the backups must each be able to carry that much.
+const (
+	// MaxRowBytes bounds one row. Only a transaction's record comes near it, as that spells out every
+	// path that is claimed. The record of any one edit fits.
+	MaxRowBytes = 64 << 20
+	// MaxWriteBytes bounds a write's rows together.
+	MaxWriteBytes = 384 << 20
+)
+
 // Outline is what unpacking a run found out, so that nobody need read all its rows
 // again. Invariant: the rows are well formed, and keep the span's invariant.
 type Outline struct {

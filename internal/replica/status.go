@@ -39,7 +39,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 		}
 	}
 	health := r.store.Health()
-	s.Alarms = slices.Concat(health.Alarms, r.mesh.Alarms(), vote.Alarms, r.ownAlarms())
+	s.Alarms = slices.Concat(health.Alarms, r.mesh.Alarms(), r.relay.Alarms(), vote.Alarms, r.ownAlarms())
 	if vote.Stall != "" && r.newest() == r.epoch { // a node that is behind knows nothing of the swarm's present vote
 		s.Compaction.Stalled = true
 		s.Alarms = append(s.Alarms, vote.Stall)

@@ -133,7 +133,7 @@ func (o *server) wanted() (large []scanned, after []clock.Dot) {
 	seen := map[*writerState]bool{}
 	for _, s := range o.packer.waiting {
 		w := s.writer
-		if seen[w] || !o.inStep(s.peer) {
+		if seen[w] || !o.inStep(s.peer) || o.host.Now().Before(w.unsendable.retryAt) {
 			continue
 		}
 		s.cursor = max(s.cursor, o.cut[w.id])
@@ -154,7 +154,7 @@ func (o *server) wanted() (large []scanned, after []clock.Dot) {
 		isWanted, isDue := o.judgeSequel(w)
 		if !isWanted {
 			w.sequel = 0
-		} else if isDue && !seen[w] {
+		} else if isDue && !seen[w] && !o.host.Now().Before(w.unsendable.retryAt) {
 			after = append(after, clock.Dot{Writer: w.id, Seq: w.sequel})
 		}
 		return !isWanted
@@ -207,6 +207,7 @@ func (o *server) startJob(runs []scanned, after []clock.Dot) {
 		}
 	}
 	var made []packed
+	var refused []func() // to be noted on the loop
 	var err error
 	o.host.Go(func(ctx context.Context) {
 		if after != nil {
@@ -219,10 +220,15 @@ func (o *server) startJob(runs []scanned, after []clock.Dot) {
 			if run.From >= spellUpTo[run.Writer] && (always || isWorthAbridging(run.Span)) {
 				body, keysOf = abridge(ctx, store, id, run.Span)
 			}
+			var failure error
 			if body == nil {
-				body = mustEncode(codec.Pack(run.Span))
+				body, failure = codec.Pack(run.Span)
 			}
-			made = append(made, cutUp(run, string(body), keysOf, pieceBytes))
+			if failure == nil {
+				made = append(made, cutUp(run, string(body), keysOf, pieceBytes))
+			} else {
+				refused = append(refused, func() { o.noteUnsendable(run.Span, failure) })
+			}
 			bytes += len(runs[0].Rows)
 			runs[0] = scanned{}
 		}
@@ -240,6 +246,9 @@ func (o *server) startJob(runs []scanned, after []clock.Dot) {
 			return
 		}
 		k.unpacked = runs
+		for _, note := range refused {
+			note()
+		}
 		for _, run := range made {
 			if o.canRead(run.name) {
 				o.keep(run)
@@ -281,8 +290,10 @@ func abridge(ctx context.Context, store Store, id epoch.ID, run crdt.Span) (body
 	// After an error no more keys are found. They are then spelt out, and the run is as good.
 	_ = store.UseKeys(ctx, id, func(keys codec.Keys) {
 		packed, abridged, err := codec.Abridge(run, keys)
-		body = mustEncode(packed, err)
-		if abridged {
+		if err != nil {
+			return // packing it plainly will say why
+		}
+		if body = packed; abridged {
 			keysOf = id.Number
 		}
 	})
@@ -321,6 +332,9 @@ func (o *server) keep(made packed) {
 	o.stats.RunsPacked++
 	w := o.writer(made.name.writer)
 	o.noteSequel(w, made)
+	if made.name.from < w.unsendable.upTo && w.unsendable.upTo <= made.name.to {
+		w.unsendable = unsendable{}
+	}
 	u := w.runNamed(made.name)
 	if u != nil && u.state != held {
 		o.dropRun(u)

@@ -145,6 +145,7 @@ type batch struct {
 	to    *peer
 	spans []crdt.Span
 	body  []byte
+	err   error
 }
 
 // gather makes a batch of up to about roomBytes of rows, for the first subscriptions in a queue.
@@ -172,9 +173,13 @@ func (o *server) sendBatches() (bytes int) {
 	}
 	o.host.Share(len(o.batches), func(i int) {
 		b := &o.batches[i]
-		b.body = mustEncode(b.to.encoder.Append(o.newFrame(frameSpans), b.spans))
+		b.body, b.err = b.to.encoder.Append(o.newFrame(frameSpans), b.spans)
 	})
 	for _, b := range o.batches {
+		if b.err != nil {
+			o.abandon(&b)
+			continue
+		}
 		o.send(b.to, b.body)
 		bytes += len(b.body)
 	}
@@ -188,7 +193,7 @@ func (o *server) take(b *batch, s *subscription, roomBytes int) int {
 	w := s.writer
 	s.cursor = max(s.cursor, o.cut[w.id])
 	for span := range w.spansAfter(s.cursor) {
-		if codec.Size(span) > maxLiveBytes {
+		if codec.Size(span) > maxLiveBytes || span.To == w.unsendable.upTo {
 			o.supplyRun(s)
 			return roomBytes
 		}
@@ -203,13 +208,4 @@ func (o *server) take(b *batch, s *subscription, roomBytes int) int {
 		s.lapse()
 	}
 	return roomBytes
-}
-
-// mustEncode is for spans that the store has taken. Only a bug in a local write
-// could make one break the rules: all others have come through a decoder.
-func mustEncode(b []byte, err error) []byte {
-	if err != nil {
-		panic("relay: " + err.Error())
-	}
-	return b
 }

@@ -25,7 +25,8 @@ type writerState struct {
 	// sequel, unless it is zero, is where the last run packed here ended early.
 	sequel clock.Seq
 	// A run that begins before spellUpTo is not abridged.
-	spellUpTo clock.Seq
+	spellUpTo  clock.Seq
+	unsendable unsendable
 
 	reception
 }
