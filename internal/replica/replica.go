@@ -16,7 +16,7 @@
 //	early.go     when to compact ahead of the timer
 //	state.go     whether the node is current or stale
 //	join.go      when a node with an empty disk may serve, with goals.go
-//	alarms.go    what needs an operator, with status.go
+//	alarms.go    what needs an operator, with status.go and leaving.go
 //	members.go   the roster, and this node's listing in it
 //	chores.go    upkeep of the disk, with sweep.go and repair.go
 //	watchers.go  who is told of a change
@@ -122,6 +122,7 @@ type Replica struct {
 	timeOfDay  timeOfDay
 	// shared is, for each of this disk's writers, the last change known to be elsewhere too.
 	shared         clock.Vector
+	leaving        leaving
 	deadlineSearch chore
 	state          string
 	stats          Stats
@@ -215,6 +216,7 @@ func (r *Replica) Tick() {
 	r.readNeighboursClocks()
 	r.tendDeadlines()
 	r.tendDisk()
+	r.watchLeaving()
 	r.join()
 	r.compactEarly()
 	r.updateState()

@@ -36,6 +36,7 @@ type depot struct {
 	foldBegun       bool
 	compactEvery    time.Duration
 	tailBytes       int
+	uplink          int64 // in bytes a second, if it is told
 	withoutMajority bool
 	skew            time.Duration // of its wall clock
 	seed            *depot        // whom it dials first, if not the founder
@@ -122,7 +123,7 @@ func (d *depot) start() {
 	}
 	var err error
 	d.Replica, err = Open(d.t.Context(), core{d.node, d}, Config{
-		Store: d.storeConfig(), Advertise: d.node.Addr, Seeds: []string{seed}, CompactEvery: d.compactEvery,
+		Store: d.storeConfig(), Advertise: d.node.Addr, Seeds: []string{seed}, CompactEvery: d.compactEvery, UplinkBytesPerSec: d.uplink,
 		JoinWithoutMajority: d.withoutMajority, Relay: relay.Config{TailBytes: d.tailBytes},
 	})
 	must(d.t, err)

@@ -207,6 +207,14 @@ func (n *Node) Queued(link host.Link) int {
 	return 0
 }
 
+// Quiet implements [host.Host].
+func (n *Node) Quiet(link host.Link) time.Duration {
+	if p := n.links[link]; p != nil && p.back != nil {
+		return n.world.now - p.back.lastDelivery
+	}
+	return host.Forever
+}
+
 // Close implements [host.Host].
 func (n *Node) Close(link host.Link) {
 	p := n.links[link]

@@ -7,13 +7,14 @@ import (
 )
 
 const (
-	packetBytes    = 1400
-	segmentBytes   = 16 << 10 // links take turns in pieces this large
-	minWindowBytes = 64 << 10
-	maxWindowBytes = 4 << 20
-	maxQueuedBytes = 64 << 20 // beyond this a queue has run away
-	linger         = time.Second
-	minTimeout     = 200 * time.Millisecond // TCP's least wait to send again
+	packetBytes     = 1400
+	segmentBytes    = 16 << 10 // links take turns in pieces this large,
+	thinBytesPerSec = 64_000   // but a packet at a time on an uplink that is thinner than this
+	minWindowBytes  = 64 << 10
+	maxWindowBytes  = 4 << 20
+	maxQueuedBytes  = 64 << 20 // beyond this a queue has run away
+	linger          = time.Second
+	minTimeout      = 200 * time.Millisecond // TCP's least wait to send again
 )
 
 type segmentKind uint8
@@ -42,13 +43,14 @@ type pipe struct {
 	closed bool
 	peer   host.Peer // as the handler is told
 
-	queued      fifo[segment]
-	queuedBytes int
-	leaving     segment
-	travelling  fifo[segment] // the first `landed` of them are at the far downlink
-	landed      int
-	lastLanding time.Duration
-	flightBytes int // sent and not yet delivered
+	queued       fifo[segment]
+	queuedBytes  int
+	leaving      segment
+	travelling   fifo[segment] // the first `landed` of them are at the far downlink
+	landed       int
+	lastLanding  time.Duration
+	lastDelivery time.Duration
+	flightBytes  int // sent and not yet delivered
 
 	sending, receiving bool // in line at the uplink, at the far downlink
 	stalled            bool // listed in node.stalled
@@ -106,12 +108,16 @@ func (p *pipe) windowBytes() int {
 }
 
 func (p *pipe) beginSend() (bytes int) {
+	most := segmentBytes
+	if rate := p.node.Path.UplinkBytesPerSec; 0 < rate && rate < thinBytesPerSec {
+		most = packetBytes
+	}
 	switch {
 	case p.queued.len() == 0: // discarded while in line
 		p.leaving = segment{}
-	case p.queued.first().bytes > segmentBytes:
-		p.queued.first().bytes -= segmentBytes
-		p.leaving = segment{bytes: segmentBytes}
+	case p.queued.first().bytes > most:
+		p.queued.first().bytes -= most
+		p.leaving = segment{bytes: most}
 	default:
 		p.leaving = p.queued.pop()
 	}
@@ -148,6 +154,7 @@ func (p *pipe) endReceive() {
 
 func (p *pipe) deliver(s segment) {
 	p.flightBytes -= s.bytes
+	p.lastDelivery = p.node.world.now
 	end, to := p.back, p.back.node
 	switch {
 	case s.kind == opening:

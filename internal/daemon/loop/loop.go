@@ -228,5 +228,8 @@ func (l *Loop) Send(link host.Link, frame host.Frame) { l.net.Send(link, frame) 
 // Queued implements [host.Host].
 func (l *Loop) Queued(link host.Link) int { return l.net.Queued(link) }
 
+// Quiet implements [host.Host].
+func (l *Loop) Quiet(link host.Link) time.Duration { return l.net.Quiet(link) }
+
 // Close implements [host.Host].
 func (l *Loop) Close(link host.Link) { l.net.CloseLink(link) }

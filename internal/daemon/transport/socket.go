@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,6 +17,16 @@ type socket struct {
 	counted  Wire       // how much of the kernel's totals is in counters; guarded by counters.mu
 	// restarted is when its BBR last began. Only [Transport.keepProbing] uses it.
 	restarted time.Time
+	lastRead  atomic.Pointer[time.Time]
+}
+
+// Read notes when bytes come. It does so beneath TLS, where even one record may take many seconds.
+func (s *socket) Read(b []byte) (int, error) {
+	n, err := s.TCPConn.Read(b)
+	if n > 0 {
+		s.lastRead.Store(new(time.Now()))
+	}
+	return n, err
 }
 
 // kernelStats is TCP's own account of a connection.

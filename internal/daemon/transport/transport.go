@@ -193,6 +193,16 @@ func (t *Transport) Queued(id host.Link) int {
 	return 0
 }
 
+// Quiet is [host.Host.Quiet].
+func (t *Transport) Quiet(id host.Link) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if l := t.links[id]; l != nil && l.socket != nil {
+		return time.Since(*l.socket.lastRead.Load()) // the handshake has read from it
+	}
+	return host.Forever
+}
+
 // CloseLink is [host.Host.Close].
 func (t *Transport) CloseLink(id host.Link) {
 	t.mu.Lock()

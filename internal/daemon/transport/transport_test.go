@@ -125,6 +125,26 @@ func TestCloseDeliversWhatWasQueued(t *testing.T) {
 	}
 }
 
+func TestPartOfAFrameEndsALinksQuiet(t *testing.T) {
+	a, b := pair(t)
+	atA, atB := connect(t, a, b, host.Live)
+	eventually(t, "a quiet link", func() bool { return b.Quiet(atB.Link) > 0 })
+	a.mu.Lock()
+	raw := a.links[atA.Link].socket
+	a.mu.Unlock()
+
+	before := time.Now()
+	_, err := raw.Write([]byte{23, 3, 3, 0x40, 0, 1, 2, 3}) // the first bytes of a full TLS record
+	check(t, err)
+	eventually(t, "the bytes counted", func() bool {
+		waited := time.Since(before)
+		return b.Quiet(atB.Link) < waited
+	})
+	if event, ok := b.Next(); ok {
+		t.Errorf("they made the event %+v", event)
+	}
+}
+
 func TestStrangersGetNoLink(t *testing.T) {
 	dir := newSwarm(t)
 	member, stranger := start(t, dir, "a", Config{}), start(t, newSwarm(t), "b", Config{})

@@ -166,7 +166,10 @@ func (m *Mesh) dropSilent(now time.Time) {
 		if l.stage != established {
 			return now.Sub(l.since) > handshakeTimeout
 		}
-		silent := now.Sub(l.heard) > silenceLimit+silentTrips*l.roundTrip
+		// Part of a frame is a sign of life too. Otherwise a frame that takes longer than
+		// the limit would be asked for again on each new link, and never arrive.
+		limit := silenceLimit + silentTrips*l.roundTrip
+		silent := now.Sub(l.heard) > limit && m.host.Quiet(l.id) > limit
 		if silent {
 			m.suspect(l)
 		}

@@ -146,7 +146,7 @@ func TestAFewHeavyChangesTravelAsTheirNetEffect(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSwarm(t, 1, 2, simnet.LEO, sizes{})
 			source, asker := s.nodes[0], s.nodes[1]
-			for range 2 * heavyGap {
+			for range 32 {
 				source.Publish([]crdt.Span{source.blob(1, bytes)})
 			}
 			asker.join(source)

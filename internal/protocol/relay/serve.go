@@ -62,7 +62,14 @@ func (o *server) heed(s *subscription, r request) {
 // fifty times its net effect.
 func (c *shared) isLongGap(w *writerState, at clock.Seq) bool {
 	many := w.have > at+longGap*c.cfg.SmallGap
-	return many || w.have > at+heavyGap && w.keepsOver(heavyGapBytes, at)
+	return many || w.have > at+1 && w.keepsOver(heavyGapBytes, at+1) // one large change is no history
+}
+
+// fitsLive reports whether a span may be streamed. Every neighbour then gets it at once, in one
+// frame, behind which its heartbeats wait. A run goes in small blocks, which neighbours share.
+func (o *server) fitsLive(span crdt.Span) bool {
+	each := o.transfer.Uplink.BytesPerSec() * maxLiveTime.Seconds() / float64(len(o.peers))
+	return codec.Size(span) <= min(max(int(each), minLiveBytes), maxLiveBytes)
 }
 
 // lapse ends a subscription that the tail cannot serve.
@@ -193,7 +200,7 @@ func (o *server) take(b *batch, s *subscription, roomBytes int) int {
 	w := s.writer
 	s.cursor = max(s.cursor, o.cut[w.id])
 	for span := range w.spansAfter(s.cursor) {
-		if codec.Size(span) > maxLiveBytes || span.To == w.unsendable.upTo {
+		if !o.fitsLive(span) || span.To == w.unsendable.upTo {
 			o.supplyRun(s)
 			return roomBytes
 		}

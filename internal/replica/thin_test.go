@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"encoding/base64"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/lab/simnet"
+)
+
+func newSwarmOf(t *testing.T, size int) []*depot {
+	var names []string
+	for i := range size {
+		names = append(names, fmt.Sprint("d", i))
+	}
+	return newSwarm(t, names...)
+}
+
+// putPhotos stores documents of so many bytes, which compress only to three quarters.
+func (d *depot) putPhotos(count, bytes int) {
+	d.t.Helper()
+	random := rand.NewChaCha8([32]byte{1})
+	for i := range count {
+		photo := make([]byte, bytes*3/4)
+		_, _ = random.Read(photo)
+		doc := `{"jpeg":"` + base64.StdEncoding.EncodeToString(photo) + `"}`
+		_, err := d.Front().Write(d.t.Context(), []api.Edit{{Op: api.Put, Key: fmt.Sprint("photo/", i), Doc: []byte(doc)}}, "")
+		must(d.t, err)
+	}
+}
+
+// spread runs the swarm until every depot has all of this one's changes, and returns what it sent meanwhile.
+func (d *depot) spread(swarm []*depot, limit time.Duration) (sentBytes int64) {
+	d.t.Helper()
+	before := d.node.Sent.Total()
+	lacks := func(o *depot) bool { return !o.store.Clock().Includes(d.store.Clock()) }
+	if !d.world.RunUntil(func() bool { return !slices.ContainsFunc(swarm, lacks) }, limit) {
+		d.t.Fatalf("its writes have not spread after %v, though it has sent %d bytes", limit, d.node.Sent.Total()-before)
+	}
+	return int64(d.node.Sent.Total() - before)
+}
+
+// The depot is not told how thin its uplink has become, so it sends the write to all eight
+// neighbours at once, and its heartbeats wait far longer than a link may be silent.
+func TestALargeWriteLeavesOverAThinUplink(t *testing.T) {
+	for _, kbit := range []int64{256, 64} {
+		t.Run(fmt.Sprint(kbit, " kbit/s"), func(t *testing.T) {
+			swarm := newSwarmOf(t, 9)
+			thin := swarm[8]
+			thin.world.Run(10 * time.Second)
+			thin.node.Path.UplinkBytesPerSec = kbit * 1000 / 8
+			thin.putPhotos(1, 240_000)
+			thin.increment("after")
+			const eightCopies = 8 * 180_000
+			thin.spread(swarm, 10*time.Second+2*eightCopies*time.Second/time.Duration(thin.node.Path.UplinkBytesPerSec))
+			awaitCurrent(swarm...)
+		})
+	}
+}
+
+func TestADepotThatKnowsItsThinUplinkLetsItsNeighboursShareALargeWrite(t *testing.T) {
+	swarm := newSwarmOf(t, 9)
+	thin := swarm[8]
+	thin.node.Kill()
+	must(t, thin.Close())
+	thin.uplink = 256_000 / 8
+	thin.node.Path.UplinkBytesPerSec = thin.uplink
+	thin.start()
+	thin.world.Run(30 * time.Second)
+	thin.putPhotos(1, 240_000)
+	if sent := thin.spread(swarm, time.Minute); sent > 4*180_000 {
+		t.Errorf("it sent %d bytes", sent)
+	}
+}
+
+func TestAFewLargeWritesConvergeOnAGeostationaryLink(t *testing.T) {
+	for _, bytes := range []int{240_000, 280_000} {
+		t.Run(fmt.Sprint(bytes), func(t *testing.T) {
+			swarm := newSwarmOf(t, 13)
+			for _, d := range swarm {
+				d.node.Path = simnet.GEO
+			}
+			writer := swarm[12]
+			writer.world.Run(time.Minute)
+			writer.world.CutOff(writer)
+			writer.world.Run(30 * time.Second)
+			writer.putPhotos(14, bytes)
+			writer.world.Heal()
+			writer.spread(swarm, time.Minute)
+		})
+	}
+}
+
+func TestWritesThatDoNotLeaveRaiseAnAlarm(t *testing.T) {
+	swarm := newSwarm(t, "a", "b", "c")
+	c := swarm[2]
+	alarmed := func() bool {
+		return slices.ContainsFunc(c.Status(false).Alarms, func(alarm string) bool { return strings.Contains(alarm, "are not leaving") })
+	}
+	c.world.CutOff(c)
+	c.increment("k")
+	if c.world.RunUntil(alarmed, 2*maxTimeToLeave) {
+		t.Fatal("an outage raised the alarm")
+	}
+
+	c.world.Heal()
+	awaitCurrent(swarm...)
+	for range 2 * maxTimeToLeave / time.Second {
+		c.increment("k")
+		if c.world.RunUntil(alarmed, time.Second) {
+			t.Fatal("a steady stream of writes raised the alarm")
+		}
+	}
+
+	for _, d := range swarm[:2] {
+		d.disk.SetCapacity(d.disk.Used()) // so it takes no changes
+	}
+	c.world.Run(time.Minute)
+	c.increment("k")
+	if !c.world.RunUntil(alarmed, maxTimeToLeave+time.Minute) {
+		t.Fatal("there is no alarm")
+	}
+	swarm[0].disk.SetCapacity(0)
+	c.await("the alarm ends", func() bool { return !alarmed() })
+}
