@@ -33,8 +33,15 @@ const (
 	vital
 )
 
-func (l *link) toHub() bool      { return l.status.isHub() }
-func (l *link) toDialOnly() bool { return !l.status.isHub() }
+// toHub gives the neighbour the benefit of the doubt while it is first being dialled back.
+func (l *link) toHub() bool { return l.status.isHub() && (l.twoWay || l.dialsBack <= trustedDialsBack) }
+
+func (l *link) toProvenHub() bool { return l.status.isHub() && l.twoWay }
+func (l *link) toDialOnly() bool  { return !l.status.isHub() }
+
+// mayBeOnlyWayOut reports whether the neighbour is a hub for some, but perhaps not for this node. Its
+// other neighbours may then all be behind the same NAT, which it cannot tell. So neither end gives up the link.
+func (l *link) mayBeOnlyWayOut() bool { return l.status.isHub() && !l.twoWay }
 
 // lasting reports whether the link leads to a hub that has not asked this node to move.
 func (l *link) lasting() bool { return l.toHub() && !l.askedToMove }
@@ -96,7 +103,7 @@ func (m *Mesh) findRoom(l *link, h *hello, now time.Time) bool {
 		return false
 	}
 	behind := slices.IndexFunc(m.neighbours, func(o *link) bool {
-		return o.toHub() && o.wellConnected() && o.status.epoch.Number < newest
+		return o.toProvenHub() && o.wellConnected() && o.status.epoch.Number < newest
 	})
 	if behind < 0 {
 		return false
@@ -117,7 +124,8 @@ func (m *Mesh) balance(now time.Time) {
 	if m.onNewest() < len(m.neighbours) {
 		limit += roomForReturns
 	}
-	m.askToMove((*link).toHub, limit)
+	m.askToMove((*link).toProvenHub, limit)
+	m.askToMove((*link).mayBeOnlyWayOut, len(m.neighbours))
 	m.askToMove((*link).toDialOnly, m.load.share)
 
 	hasAnotherWay := slices.ContainsFunc(m.neighbours, func(l *link) bool {
@@ -153,7 +161,9 @@ func (m *Mesh) trim(now time.Time) {
 	}
 	m.nextTrim = now.Add(m.jitter(trimEvery))
 	// No hub depends on a link from a dial-only depot.
-	spare := slices.IndexFunc(m.neighbours, func(l *link) bool { return inStep(l) && (l.hasSurplus || !m.Reachable()) })
+	spare := slices.IndexFunc(m.neighbours, func(l *link) bool {
+		return inStep(l) && !l.mayBeOnlyWayOut() && (l.hasSurplus || !m.Reachable())
+	})
 	if spare >= 0 {
 		m.dismiss(m.neighbours[spare], now)
 	}

@@ -84,6 +84,10 @@ func (m *Mesh) probe(now time.Time) {
 	if m.host.Rand().IntN(c.presentCount+1) < len(c.missing) {
 		group = c.missing
 	}
+	if m.stranded(now) && len(c.dialable) > 0 {
+		// Most of the missing may be behind NAT, so these are tried in turn.
+		group = []*depot{slices.MinFunc(c.dialable, func(a, b *depot) int { return a.dialledAt.Compare(b.dialledAt) })}
+	}
 	for _, d := range pick(m, group, 1) {
 		m.dial(d, true, now)
 	}
@@ -99,8 +103,9 @@ type census struct {
 	holders     []*depot // of presentHubs, those on the newest epoch
 
 	// For probe.
-	missing []*depot
-	lost    []*depot // of the missing, recent neighbours
+	missing  []*depot
+	lost     []*depot // of the missing, recent neighbours
+	dialable []*depot // of the missing, the seeds and those that this node has reached
 
 	// Of the present, whether or not they may be dialled now.
 	presentCount, hubCount, holderCount int
@@ -146,6 +151,9 @@ func (m *Mesh) takeCensus(now time.Time) census {
 		if !present {
 			c.missing = append(c.missing, d)
 		}
+		if !present && (d.reached || d.seeded) {
+			c.dialable = append(c.dialable, d)
+		}
 		if d.lost.After(d.heard) && now.Sub(d.lost) < horizon {
 			c.lost = append(c.lost, d)
 		}
@@ -170,6 +178,7 @@ func (m *Mesh) countSeeds(c *census, now time.Time) {
 		c.missingHubs = append(c.missingHubs, seed)
 		if !inTouch {
 			c.missing = append(c.missing, seed)
+			c.dialable = append(c.dialable, seed)
 		}
 	}
 }
@@ -179,6 +188,7 @@ func (m *Mesh) dial(d *depot, probe bool, now time.Time) {
 	if countLinks(m.pending, unanswered) >= maxDials {
 		m.drop(m.pending[slices.IndexFunc(m.pending, unanswered)])
 	}
+	d.dialledAt = now
 	d.nextDial = now.Add(m.jitter(m.dialTimeout()))
 	if !d.failingSince.IsZero() {
 		m.backOff(d, now) // this dial will take many seconds to fail, and is likely to

@@ -32,8 +32,10 @@ type depot struct {
 	links            int       // how many neighbours have its name
 	lost             time.Time // when it last vanished as a neighbour
 	seeded           bool      // its address is one of the seeds
-	answersAs        string    // the name found at addr
-	replacedInstance uint64    // see displaceRivals
+	reached          bool      // a dial of this node's has connected to it
+	dialledAt        time.Time
+	answersAs        string // the name found at addr
+	replacedInstance uint64 // see displaceRivals
 
 	nextDial time.Time // it is not dialled before this
 	// See backOff.

@@ -13,6 +13,9 @@ import (
 func (m *Mesh) LinkUp(id host.Link, peer host.Peer) {
 	now := m.host.Now()
 	l := m.links[id]
+	if peer.Dialled {
+		m.noteReached(peer.Name)
+	}
 	if l == nil && peer.Dialled {
 		m.host.Close(id) // a dial back, which has now done its work
 		return
@@ -36,6 +39,7 @@ func (m *Mesh) LinkUp(id host.Link, peer host.Peer) {
 	}
 
 	l.peer = peer
+	l.twoWay = peer.Dialled
 	l.since = now
 	if peer.Version == host.NoVersion {
 		m.refuse(l, otherVersion, now)

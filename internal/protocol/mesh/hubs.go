@@ -12,6 +12,10 @@ import (
 // dial-only, and whoever it links to dials it back, as libp2p's AutoNAT does. The first
 // connection that comes in makes it a hub until it stops. It then announces its capacity,
 // which gossip carries to everyone, and each hub works out its own share of the load.
+//
+// A hub need not be one for everybody: the depots of one private network can dial each
+// other, and nobody else can dial them. So a node also dials back each hub that dialled
+// it. Until that works, the link may be the only way out of such a network, and is kept.
 
 // Reachable reports whether a peer has managed to dial this node since it started,
 // which makes it a hub.
@@ -39,9 +43,8 @@ func capacityOf(cfg Config) int64 {
 	return max(capacity/capacityUnit, 1) * capacityUnit
 }
 
-// dialBack dials each neighbour that nobody has dialled yet. The mesh keeps no record
-// of such a dial: if it connects, the neighbour has learned all that it needed to, and
-// LinkUp closes it.
+// dialBack dials each neighbour that this node has not dialled yet. The mesh keeps no
+// record of such a dial: if it connects, LinkUp notes whom it reached, and closes it.
 func (m *Mesh) dialBack(now time.Time) {
 	for _, l := range m.neighbours {
 		m.dialBackIfDue(l, now)
@@ -49,12 +52,23 @@ func (m *Mesh) dialBack(now time.Time) {
 }
 
 func (m *Mesh) dialBackIfDue(l *link, now time.Time) {
-	if l.status.isHub() || l.addr == "" || now.Before(l.nextDialBack) {
+	if l.twoWay || l.addr == "" || now.Before(l.nextDialBack) {
 		return
 	}
 	age := now.Sub(l.since)
 	l.nextDialBack = now.Add(min(max(age, minDialBackPause+3*l.roundTrip), maxDialBackPause))
+	l.dialsBack++
 	m.host.Dial(l.addr, host.Live)
+}
+
+// noteReached is called whenever a dial connects.
+func (m *Mesh) noteReached(name string) {
+	if d := m.directory.byName[name]; d != nil {
+		d.reached = true
+	}
+	for _, l := range m.neighbours {
+		l.twoWay = l.twoWay || l.peer.Name == name
+	}
 }
 
 // hubLoad is a hub's reckoning of what the dial-only depots need, and of what it and the
@@ -105,6 +119,10 @@ func (m *Mesh) weighLoad(now time.Time) {
 	}
 	fairShare := float64(hubsPerDepot*expected) * float64(m.announced.capacity) / float64(load.capacity)
 	load.share = minShare + int(shareSlack*fairShare)
+	if all := float64(expected); fairShare < all {
+		// With few hubs the slack could cover every depot, and none would ever move to a new hub.
+		load.share = min(load.share, max(2*minShare, int(math.Ceil((fairShare+all)/2))))
+	}
 
 	if m.hubsLacking() == 0 {
 		load.shortSince = time.Time{}

@@ -184,6 +184,20 @@ func TestTheAlarmSaysHowManyHubsAreLacking(t *testing.T) {
 	}
 }
 
+func TestAFourthHubTakesSomeOfTheLoad(t *testing.T) {
+	t.Parallel()
+	s := newStar(t, 1, 44, 4, simnet.LAN)
+	for _, n := range slices.Concat(s.hubs[:3], s.depots) {
+		n.start()
+	}
+	s.Run(time.Minute)
+	s.hubs[3].start()
+	s.Run(time.Minute)
+	if loads := s.loads(); loads[3] < 10 {
+		t.Errorf("the loads are %v", loads)
+	}
+}
+
 func TestADepotThatBecomesReachableBecomesAHub(t *testing.T) {
 	t.Parallel()
 	s := newStar(t, 1, 6, 1, simnet.LEO)

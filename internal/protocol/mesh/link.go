@@ -44,6 +44,8 @@ type link struct {
 	nextWallClock  time.Time // when a heartbeat should next carry the time of day
 	toldOfHubs     int       // how many this node knew of when it last named some
 	nextDialBack   time.Time
+	dialsBack      int
+	twoWay         bool // this node has dialled the neighbour: by this link, or while it stood
 	askingToMove   bool // this node is crowded, and would like the neighbour to leave
 
 	// What the neighbour has said.
@@ -218,7 +220,7 @@ func (m *Mesh) sendHeartbeat(l *link, now time.Time) {
 	h := heartbeat{
 		sent:       now.Sub(m.started),
 		degree:     len(m.neighbours),
-		hasSurplus: countLinks(m.neighbours, (*link).lasting) > m.degrees().want,
+		hasSurplus: countLinks(m.neighbours, (*link).lasting) > m.degrees().want && !l.mayBeOnlyWayOut(),
 		pleaseMove: l.askingToMove,
 		lag:        m.self.Lag,
 		lease:      m.lease.report(now),

@@ -14,6 +14,7 @@ import (
 // testNode runs a mesh as a replica would, and checks what it is told.
 type testNode struct {
 	*simnet.Node
+	host  host.Host // its Node, or something that wraps it
 	swarm *swarm
 	mesh  *Mesh
 	cfg   Config
@@ -61,7 +62,7 @@ func (n *testNode) speak(l host.Link) {
 
 func (n *testNode) start() {
 	n.told = map[host.Link]Neighbour{}
-	n.mesh = New(n.Node, n.cfg, n)
+	n.mesh = New(n.host, n.cfg, n)
 	n.mesh.SetSelf(n.self)
 	if n.self.Epoch.Number > 0 {
 		n.mesh.SetMembers(n.swarm.members)
@@ -125,6 +126,7 @@ func (s *swarm) add(name string) *testNode {
 	i := len(s.Members)
 	addr := fmt.Sprintf("10.0.%d.%d:7000", i/250, i%250+1)
 	n := &testNode{Node: s.AddNode(name, addr), swarm: s}
+	n.host = n.Node
 	n.cfg = Config{Name: name, Advertise: addr, Seeds: []string{"10.0.0.1:7000"}}
 	s.Members = append(s.Members, n)
 	return n

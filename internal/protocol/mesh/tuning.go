@@ -52,6 +52,8 @@ const (
 	// as long as the link's age, within these bounds.
 	minDialBackPause = 2 * time.Second
 	maxDialBackPause = 10 * time.Minute
+	// trustedDialsBack is how many may be begun before a neighbour is taken to be no hub for this node.
+	trustedDialsBack = 2
 	// A node that is alive but will not take our link rests for this fraction of the
 	// time that it has been so, up to maxRest.
 	restDivisor = 4
