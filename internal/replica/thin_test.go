@@ -42,7 +42,7 @@ func (d *depot) spread(swarm []*depot, limit time.Duration) (sentBytes int64) {
 	if !d.world.RunUntil(func() bool { return !slices.ContainsFunc(swarm, lacks) }, limit) {
 		d.t.Fatalf("its writes have not spread after %v, though it has sent %d bytes", limit, d.node.Sent.Total()-before)
 	}
-	return int64(d.node.Sent.Total() - before)
+	return d.node.Sent.Total() - before
 }
 
 // The depot is not told how thin its uplink has become, so it sends the write to all eight
