@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,6 +17,7 @@ import (
 const (
 	// importBatchBytes keeps each batch short enough not to hold up other writers.
 	importBatchBytes = 256 << 10
+	longestTTL       = time.Duration(math.MaxInt64)
 	progressEvery    = 2 * time.Second
 )
 
@@ -24,6 +26,7 @@ func exportCommand() *cobra.Command {
 		Use:   "export [PREFIX]",
 		Short: `Print documents, one {"key", "doc"} a line`,
 		Long: `Print documents, one {"key", "doc"} a line, as import and init --import read them.
+One that has a deadline also has "expires".
 Conflicts and quarantine entries are left out, and writes made meanwhile may
 or may not show. For an exact copy of a node, use backup.`,
 		Args: cobra.MaximumNArgs(1),
@@ -32,7 +35,7 @@ or may not show. For an exact copy of a node, use backup.`,
 		done := progress{call: c, verb: "exported", last: time.Now()}
 		for doc, err := range c.node.Scan(ctx, c.optional(0, "")) {
 			if err == nil {
-				err = printJSON(out, importer.Document{Key: doc.Key, Doc: doc.Doc})
+				err = printJSON(out, importer.Document{Key: doc.Key, Doc: doc.Doc, Expires: doc.Expires})
 			}
 			if err != nil {
 				return err
@@ -48,6 +51,8 @@ func importCommand() *cobra.Command {
 		Use:   "import [FILE]",
 		Short: `Put documents from a file with one {"key", "doc"} a line`,
 		Long: `Put documents from a file, or standard input, with one {"key", "doc"} a line.
+A line may have "expires", which the document then keeps; it is skipped if that
+time has passed by this machine's clock.
 They go in batches; after a failure it is safe to run the command again.
 To load a new swarm, init --import is much faster.`,
 		Args: cobra.MaximumNArgs(1),
@@ -58,7 +63,7 @@ To load a new swarm, init --import is much faster.`,
 		}
 		defer in.Close()
 		done := progress{call: c, verb: "imported", last: time.Now()}
-		err = inBatches(in, func(edits []api.Edit) error {
+		expired, err := inBatches(in, func(edits []api.Edit) error {
 			if _, err := c.node.Batch(ctx, edits); err != nil {
 				return err
 			}
@@ -68,6 +73,9 @@ To load a new swarm, init --import is much faster.`,
 		if err != nil {
 			return fmt.Errorf("import stopped after %d documents: %w", done.count, err)
 		}
+		if expired > 0 {
+			c.notef("skipped %d documents whose deadlines have passed", expired)
+		}
 		return c.result(map[string]int{"imported": done.count}, "imported %d documents", done.count)
 	})
 	cmd.ValidArgsFunction = nil // complete file names
@@ -75,27 +83,49 @@ To load a new swarm, init --import is much faster.`,
 }
 
 // inBatches reads the lines of an export, and hands them on as batches of puts.
-func inBatches(in io.Reader, send func([]api.Edit) error) error {
-	var edits []api.Edit
+// It counts those that it leaves out, because they have expired.
+func inBatches(in io.Reader, send func([]api.Edit) error) (expired int, err error) {
+	var docs []importer.Document
 	size := 0
+	flush := func() error {
+		edits := putsOf(docs, time.Now()) // only now, since reading may have taken long
+		expired += len(docs) - len(edits)
+		docs, size = docs[:0], 0
+		if len(edits) == 0 {
+			return nil
+		}
+		return send(edits)
+	}
 	for d, err := range importer.Read(in) {
 		if err != nil {
-			return err
+			return expired, err
 		}
-		edits = append(edits, api.Edit{Op: api.Put, Key: d.Key, Doc: d.Doc})
+		docs = append(docs, d)
 		size += len(d.Key) + len(d.Doc)
-		if size >= importBatchBytes || len(edits) == api.MaxBatchEdits {
-			if err := send(edits); err != nil {
-				return err
+		if size >= importBatchBytes || len(docs) == api.MaxBatchEdits {
+			if err := flush(); err != nil {
+				return expired, err
 			}
-			edits = edits[:0]
-			size = 0
 		}
 	}
-	if len(edits) == 0 {
-		return nil
+	err = flush()
+	return expired, err
+}
+
+// putsOf gives each document that is still live the time that it has left.
+func putsOf(docs []importer.Document, now time.Time) (edits []api.Edit) {
+	for _, d := range docs {
+		left, live := d.TimeLeft(now)
+		if !live {
+			continue
+		}
+		edit := api.Edit{Op: api.Put, Key: d.Key, Doc: d.Doc}
+		if left > 0 {
+			edit.TTL = api.TTL(fmt.Sprint(min(left, longestTTL.Milliseconds()), "ms"))
+		}
+		edits = append(edits, edit)
 	}
-	return send(edits)
+	return edits
 }
 
 // progress counts documents, and now and then says how many.

@@ -19,15 +19,16 @@ import (
 // rising order of key. Genesis must be random: it tells this swarm from any other.
 func Found(ctx context.Context, cfg store.Config, genesis epoch.Hash, docs iter.Seq2[importer.Document, error]) (epoch.ID, error) {
 	founder := clock.Dot{Writer: cfg.Writer, Seq: 1}
-	now := cfg.Wall().UnixMilli()
+	now := cfg.Wall()
 	return store.Init(ctx, cfg, genesis, func(yield func(crdt.Doc, error) bool) {
-		create := func(key string, doc []byte) bool {
-			entries, err := crdt.Import(doc, founder, now)
+		createFor := func(ttl int64, key string, doc []byte) bool {
+			entries, err := crdt.ImportExpiring(doc, ttl, founder, now.UnixMilli())
 			if err != nil {
 				err = fmt.Errorf("import %q: %w", key, err)
 			}
 			return yield(crdt.Doc{Key: key, Entries: entries}, err) && err == nil
 		}
+		create := func(key string, doc []byte) bool { return createFor(0, key, doc) }
 		for d, err := range docs {
 			if err == nil {
 				err = store.CheckKey(d.Key)
@@ -36,7 +37,7 @@ func Found(ctx context.Context, cfg store.Config, genesis epoch.Hash, docs iter.
 				yield(crdt.Doc{}, err)
 				return
 			}
-			if !create(d.Key, d.Doc) {
+			if ttl, live := d.TimeLeft(now); live && !createFor(ttl, d.Key, d.Doc) {
 				return
 			}
 		}

@@ -18,6 +18,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -99,6 +100,11 @@ func writeSpill(scratch vfs.FS, docs []Document) (*spill, error) {
 	var b []byte
 	for i := 0; i < len(docs) && err == nil; i++ {
 		b = wire.AppendString(wire.AppendString(b[:0], docs[i].Key), []byte(docs[i].Doc))
+		var expires []byte
+		if at := docs[i].Expires; at != nil {
+			expires = binary.AppendVarint(nil, at.UnixMilli())
+		}
+		b = wire.AppendString(b, expires)
 		_, err = out.Write(b)
 	}
 	if err := errors.Join(err, out.Close()); err != nil {
@@ -112,8 +118,14 @@ func (p *spill) next() error {
 	if err != nil {
 		return err
 	}
-	p.head.Key = string(key)
-	p.head.Doc, err = p.text()
+	p.head = Document{Key: string(key)}
+	if p.head.Doc, err = p.text(); err != nil {
+		return err
+	}
+	expires, err := p.text()
+	if ms, n := binary.Varint(expires); n > 0 {
+		p.head.Expires = new(time.UnixMilli(ms))
+	}
 	return err
 }
 

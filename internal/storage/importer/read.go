@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"time"
 	"unicode/utf8"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -23,6 +24,18 @@ var ErrBadLine = errors.New("bad line")
 type Document struct {
 	Key string          `json:"key"`
 	Doc json.RawMessage `json:"doc"`
+	// Expires is its deadline, if it has one.
+	Expires *time.Time `json:"expires,omitempty"`
+}
+
+// TimeLeft is how long the document has to live, in milliseconds, or zero if it has no deadline.
+// One that is not live must be left out: to put it would bring back what has expired.
+func (d Document) TimeLeft(now time.Time) (ms int64, live bool) {
+	if d.Expires == nil {
+		return 0, true
+	}
+	ms = d.Expires.UnixMilli() - now.UnixMilli()
+	return ms, ms > 0
 }
 
 // Read yields the documents in the file's own order. An error ends the sequence.
