@@ -11,6 +11,8 @@ const (
 	retryChoreAfter = time.Second
 	// syncEvery bounds how long a peer's change is held only in memory.
 	syncEvery = time.Second
+	// recordEndEvery bounds how long only the log itself tells of this node's latest writes.
+	recordEndEvery = 2 * time.Second
 	// checkpointEvery bounds how long receipts and the own-writes log wait on a quiet node.
 	checkpointEvery = 5 * time.Minute
 	// maxUnmergedTables is how many tables a node that is catching up lets pile up. Each slows its reads a little.
@@ -56,12 +58,15 @@ func (c *chore) start(r *Replica, what string, work func(context.Context) error,
 
 // chores is the upkeep of the disk.
 type chores struct {
-	sync, checkpoint, merge, scrub, sweep, loss chore
+	sync, checkpoint, merge, scrub, sweep, loss, recordEnd chore
 	// superblock covers all that rewrites the store's superblock: an adoption up to its
 	// swap, and the start and end of a repair.
 	superblock chore
 
 	stopScrub context.CancelFunc
+	// rereads counts the tries at files that the disk would not read, of which the last ended at rereadAt.
+	rereads  int
+	rereadAt time.Time
 
 	oldHistory   bool       // the log may hold what the epoch's cut covers
 	dropsHistory bool       // the checkpoint that clears that is running
@@ -73,7 +78,7 @@ type chores struct {
 
 func newChores() chores {
 	urgent := chore{urgent: true}
-	return chores{sync: urgent, checkpoint: urgent, superblock: urgent, sweep: urgent}
+	return chores{sync: urgent, checkpoint: urgent, superblock: urgent, sweep: urgent, recordEnd: urgent}
 }
 
 func (c *chores) swapped() {
@@ -106,10 +111,14 @@ func (r *Replica) tendDisk() {
 	if r.manifest == nil {
 		return
 	}
+	if c.recordEnd.ready(r) && r.store.EndUnrecorded() && now.Sub(c.recordEnd.ended) >= recordEndEvery {
+		c.recordEnd.start(r, "record the end of the log", func(context.Context) error { return r.store.RecordEnd() }, nil)
+	}
 	health := r.store.Health()
 	r.scrub(health.Overlay.DiskBytes + health.SnapshotBytes)
 	r.sweep()
 	r.repair()
+	r.reread()
 	r.tendLosses()
 }
 

@@ -240,6 +240,8 @@ func TestANodeThatStopsJustAfterCatchingUpIsNotTakenForWaived(t *testing.T) {
 	s := newSwarm(t, "a", "b", "c")
 	empty := s[2]
 	wipeBeside(s[:2], empty)
+	empty.await("it is listed as joining", func() bool { return empty.listing().Joining })
+	empty.members.announce.notBefore = empty.host.Now().Add(time.Hour) // so that the crash comes first
 	empty.await("it serves", func() bool { return !empty.joining() })
 	if !empty.listing().Joining {
 		t.Fatal("it has corrected its listing already")

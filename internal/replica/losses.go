@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -55,10 +56,12 @@ func (r *Replica) tendOwnLoss(loss store.Loss) (started bool) {
 		r.release(loss, false)
 	case listed.Report == nil || *listed.Report != *want.Report:
 		r.writeLoss(want)
-	case loss.Stranded > 0 && knowsAllMembers && !r.awaitsMoreOf(loss.Writer) && r.members.list.NobodyHoldsMore(listed, loss.Held):
+	case loss.Stranded > 0 && knowsAllMembers && !r.awaitsReread() && !r.awaitsMoreOf(loss.Writer) && r.members.list.NobodyHoldsMore(listed, loss.Held):
 		r.release(loss, true)
 	case loss.Stranded == 0 && !listed.Alarming():
-		r.chores.loss.start(r, "forget a loss", func(context.Context) error { return r.store.Forget(loss) }, nil)
+		r.chores.loss.start(r, "forget a loss", func(context.Context) error { return r.store.Forget(loss) }, func(error) {
+			r.chores.rereadAt = time.Time{} // a last try, before the files that were kept for it go
+		})
 	default:
 		return false
 	}

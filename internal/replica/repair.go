@@ -56,3 +56,35 @@ func (r *Replica) resume() {
 		r.resumeStore(false, func() { c.calmSince = time.Time{} })
 	}
 }
+
+// A file that the disk would not read is tried again after a pause that doubles from a second, at most
+// so many times. No write is given up before the first few tries, which take fifteen seconds.
+const maxRereadDoublings, rereadsBeforeGivingUp = 9, 5
+
+// reread shares the chore of the losses, since it changes them.
+func (r *Replica) reread() {
+	c := &r.chores
+	if !r.store.HasUnread() {
+		c.rereads = 0
+		return
+	}
+	pause := time.Second << min(c.rereads, maxRereadDoublings) / 2
+	if !c.loss.ready(r) || r.host.Now().Sub(c.rereadAt) < pause {
+		return
+	}
+	var found bool
+	c.loss.start(r, "read again what the disk had refused", func(ctx context.Context) (err error) {
+		found, err = r.store.Reread(ctx)
+		return err
+	}, func(error) {
+		c.rereads, c.rereadAt = c.rereads+1, r.host.Now()
+		if found {
+			r.resync()
+		}
+	})
+}
+
+// awaitsReread reports that it is too soon to say that what the disk has refused is lost.
+func (r *Replica) awaitsReread() bool {
+	return r.store.HasUnread() && r.chores.rereads < rereadsBeforeGivingUp
+}

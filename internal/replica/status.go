@@ -53,6 +53,8 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	}
 	if health.Failure != nil {
 		s.Alarms = append(s.Alarms, health.Failure.Error())
+	} else if health.Stuck != nil {
+		s.Alarms = append(s.Alarms, fmt.Sprintf("this node cannot move its changes from memory to its disk, and refuses writes once that memory is full: %v", health.Stuck))
 	}
 	s.Losses = r.losses()
 	for _, loss := range s.Losses {

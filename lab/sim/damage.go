@@ -32,6 +32,11 @@ type damage struct {
 	// applied covers the writes that have been seen in the overlay since the log was last read.
 	applied clock.Vector
 
+	// listing is the writes that were acknowledged when the save of a superblock began.
+	listing []*storedWrite
+	// cutShort has the files that have been truncated.
+	cutShort map[string]bool
+
 	overlayWounded, logWounded bool
 	// receiptsGone means that both copies of some file of receipts are damaged.
 	receiptsGone bool
@@ -53,10 +58,12 @@ func (w wound) overlaps(o wound) bool { return w.from < o.to && o.from < w.to }
 type storedWrite struct {
 	*write
 	acked bool
+	// listed means that a superblock has been saved since then, which must tell of it.
+	listed bool
 	// places has, for each file of the log, the bytes that the write's fsync covered.
 	places map[string]wound
 	// goneFromLog means that a start found all those places damaged, and passesForTorn that
-	// the damage reached the ends of the files too. goneFromOwnLog means that both copies
+	// nothing is left to show it: see [damage.leavesNoTrace]. goneFromOwnLog means that both copies
 	// of a file of the own-writes log were damaged while it may have held the write.
 	goneFromLog, passesForTorn, goneFromOwnLog bool
 	// uncountable means that no sound fsync follows it in either file of the log.
@@ -66,7 +73,7 @@ type storedWrite struct {
 }
 
 func newDamage() damage {
-	return damage{wounds: map[string][]wound{}, written: map[string]int{}, synced: map[string]int{}, lastSyncFrom: map[string]int{}}
+	return damage{wounds: map[string][]wound{}, written: map[string]int{}, synced: map[string]int{}, lastSyncFrom: map[string]int{}, cutShort: map[string]bool{}}
 }
 
 // mayBeLost reports that damage has reached every copy that the write should have had.
@@ -77,6 +84,27 @@ func (k *damage) mayBeLost(w *storedWrite) bool {
 func (k *damage) noteCreate(name string) {
 	k.noteRemove(name)
 	k.written[name] = 0
+	if name == "superblock.tmp" {
+		k.listing = slices.DeleteFunc(slices.Clone(k.writes), func(w *storedWrite) bool { return !w.acked || w.listed })
+	}
+}
+
+// noteSuperblockSaved hears that both copies are durable.
+func (k *damage) noteSuperblockSaved() {
+	for _, w := range k.listing {
+		w.listed = true
+	}
+}
+
+// leavesNoTrace reports that the loss of a write with the ends of the log's files may go unnoticed. Nothing can vouch for
+// the very last write, and files that are cut short look like shorter ones until a superblock says otherwise.
+func (k *damage) leavesNoTrace(w *storedWrite) bool {
+	isLast, cutShort := true, false
+	for name, place := range w.places {
+		cutShort = cutShort || k.cutShort[name]
+		isLast = isLast && !slices.ContainsFunc(k.writes, func(later *storedWrite) bool { return later.acked && later.places[name].from > place.from })
+	}
+	return !w.listed && (isLast || cutShort)
 }
 
 func (k *damage) noteWrite(name string, bytes int) {
@@ -100,6 +128,7 @@ func (k *damage) noteSync(name string) {
 // noteRemove forgets a file that the depot no longer needs.
 func (k *damage) noteRemove(name string) {
 	delete(k.wounds, name)
+	delete(k.cutShort, name)
 	delete(k.written, name)
 	delete(k.synced, name)
 	delete(k.lastSyncFrom, name)
@@ -187,9 +216,9 @@ func (k *damage) assessLog() {
 		// An acknowledged write is owed two copies. One that was refused may have just the first.
 		if wounded >= 2 || wounded == 1 && !w.acked {
 			w.goneFromLog = true
-			w.passesForTorn = atEnd > 0 && atEnd+whole == wounded
+			w.passesForTorn = atEnd > 0 && atEnd+whole == wounded && k.leavesNoTrace(w)
 			w.mayRepeat = w.mayRepeat || w.passesForTorn
-			w.uncountable = atEnd+whole == wounded
+			w.uncountable = atEnd+whole == wounded && !w.listed
 		}
 	}
 }
@@ -326,6 +355,7 @@ func (s *swarm) damageFile(d *depot, name, how string) {
 		s.wound(d, name, wound{at / pageBytes * pageBytes, (at/pageBytes + 1) * pageBytes}, how)
 	case truncated:
 		_ = k.Truncate(name, at)
+		k.cutShort[name] = true
 		s.wound(d, name, wound{at, len(contents)}, how)
 	case vanished:
 		k.Lose(name)

@@ -35,6 +35,8 @@ type disk struct {
 	beforeChange func(op, name string) // set while a job runs
 	readFails    func() bool           // nil if reads never do
 
+	renamedSuperblock bool // a save of it lacks only the sync of the folder
+
 	faults     int           // that are making it fail now
 	troubledTo time.Duration // when failures must have stopped showing
 
@@ -143,12 +145,22 @@ func (k *disk) Remove(name string) error {
 
 // Rename implements [vfs.FS].
 func (k *disk) Rename(from, to string) error {
-	return k.change("rename", from, func() error { return k.FS.Rename(from, to) })
+	err := k.change("rename", from, func() error { return k.FS.Rename(from, to) })
+	k.renamedSuperblock = err == nil && to == "superblock.copy"
+	if err == nil && strings.HasSuffix(to, ".unread") {
+		k.noteRemove(from)
+	}
+	return err
 }
 
 // SyncDir implements [vfs.FS].
 func (k *disk) SyncDir(dir string) error {
-	return k.change("syncdir", dir, func() error { return k.FS.SyncDir(dir) })
+	err := k.change("syncdir", dir, func() error { return k.FS.SyncDir(dir) })
+	if err == nil && k.renamedSuperblock {
+		k.noteSuperblockSaved()
+	}
+	k.renamedSuperblock = false
+	return err
 }
 
 type file struct {

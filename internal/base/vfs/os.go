@@ -129,3 +129,6 @@ func (f osFile) Size() (int64, error) {
 	}
 	return info.Size(), nil
 }
+
+// Evict is [File.Evict] for a file that was opened without this package.
+func Evict(f *os.File) error { return osFile{f}.Evict() }

@@ -6,6 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// errUnclean is "structure needs cleaning".
+const errUnclean = unix.EUCLEAN
+
 // Evict drops the file's clean pages, which is what a failed write leaves behind.
 func (f osFile) Evict() error {
 	if err := unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {

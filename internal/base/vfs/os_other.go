@@ -2,5 +2,10 @@
 
 package vfs
 
+import "syscall"
+
+// errUnclean has no number of its own outside Linux.
+const errUnclean = syscall.EIO
+
 // Evict does nothing: only Linux lets a process drop a file's cached pages.
 func (osFile) Evict() error { return nil }

@@ -8,7 +8,6 @@ import (
 	"io"
 	"path"
 	"strings"
-	"syscall"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -75,7 +74,7 @@ func Load(fs FS, name string, version byte) ([]byte, error) {
 // one bad sector makes unreadable.
 const pageBytes = 4096
 
-// ReadAll returns a whole file. A page that the disk refuses to read (EIO) comes back
+// ReadAll returns a whole file. A page that the disk refuses to read comes back
 // as zeros. The caller's checksums then treat it like a page that was read wrong, and
 // the rest of the file is not lost with it.
 func ReadAll(fs FS, name string) ([]byte, error) {
@@ -85,13 +84,9 @@ func ReadAll(fs FS, name string) ([]byte, error) {
 	}
 	defer f.Close()
 	size, err := f.Size()
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", name, err)
-	}
-	b := make([]byte, size)
-	err = readFull(f, b, 0)
-	if errors.Is(err, syscall.EIO) {
-		err = readByPages(f, b)
+	var b []byte
+	if err == nil {
+		b, _, err = ReadPages(f, size)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", name, err)
@@ -99,20 +94,26 @@ func ReadAll(fs FS, name string) ([]byte, error) {
 	return b, nil
 }
 
-func readByPages(f File, b []byte) error {
+// ReadPages is [ReadAll] for an open file, and also reports whether the disk refused any page.
+// Such a page may still be sound, so the file should not be thrown away.
+func ReadPages(f io.ReaderAt, size int64) (b []byte, refused bool, err error) {
+	b = make([]byte, size)
+	if err := readFull(f, b, 0); !Refused(err) {
+		return b, false, err
+	}
 	for at := 0; at < len(b); at += pageBytes {
 		page := b[at:min(at+pageBytes, len(b))]
-		err := readFull(f, page, int64(at))
-		if errors.Is(err, syscall.EIO) {
+		if err := readFull(f, page, int64(at)); Refused(err) {
 			clear(page)
+			refused = true
 		} else if err != nil {
-			return err
+			return nil, refused, err
 		}
 	}
-	return nil
+	return b, refused, nil
 }
 
-func readFull(f File, b []byte, at int64) error {
+func readFull(f io.ReaderAt, b []byte, at int64) error {
 	n, err := f.ReadAt(b, at)
 	if n == len(b) && err == io.EOF {
 		return nil

@@ -9,11 +9,18 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"syscall"
 )
 
 // ErrDamaged marks stored bytes that failed their checksum or hash, or that
 // are missing. It calls for repair; any other error may pass if tried again.
 var ErrDamaged = errors.New("damaged on disk")
+
+// Refused reports that the disk would not give up stored bytes: it has a bad sector there,
+// or the file system has found its own records of the file to be wrong. That counts as damage.
+func Refused(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errUnclean)
+}
 
 // ErrVersion marks a file in a format that this build does not know.
 var ErrVersion = errors.New("unknown format version")

@@ -169,7 +169,7 @@ func (s *Store) sweep() error {
 		}
 		for _, name := range names {
 			_, suffix, numbered := splitName(name)
-			if !numbered || strings.HasSuffix(suffix, straySuffix) || listed[path.Join(dir, name)] {
+			if !numbered || strings.HasSuffix(suffix, straySuffix) || strings.HasSuffix(suffix, unreadSuffix) || listed[path.Join(dir, name)] {
 				continue
 			}
 			if err := s.cfg.FS.Remove(path.Join(dir, name)); err != nil {

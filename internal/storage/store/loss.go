@@ -279,6 +279,11 @@ func (s *Store) Release(of Loss, fill bool) error {
 	return nil
 }
 
+// gaveUp reports that a span lies in a hole that has been declared empty.
+func (l *loss) gaveUp(span crdt.Span) bool {
+	return span.Writer == l.writer && slices.ContainsFunc(l.filled, func(h hole) bool { return h.from < span.To && span.To <= h.to })
+}
+
 // noteFilled counts a hole once, though a crash may make the node fill it again.
 func (l *loss) noteFilled(h hole) {
 	others := slices.DeleteFunc(slices.Clone(l.filled), func(old hole) bool { return h.from <= old.from && old.to <= h.to })

@@ -27,6 +27,9 @@ type ownFile struct {
 	last clock.Vector
 	// suspect asks the next checkpoint to write the file afresh. It is not saved.
 	suspect bool
+	// unread means that neither copy could be read whole, and that a later try may find more.
+	// Until then the file is not replaced. It is not saved either.
+	unread bool
 }
 
 const (
@@ -130,12 +133,16 @@ func (s *Store) keepOwn(spans []crdt.Span, cut clock.Vector) error {
 	if len(spans)+len(s.onlyInOverlay) == 0 {
 		return nil
 	}
-	at := len(s.files.own)
-	if at > 0 && s.files.own[at-1].size[0] < smallOwnFileBytes {
-		at--
+	end := len(s.files.own)
+	if end > 0 && s.files.own[end-1].size[0] < smallOwnFileBytes {
+		if err := s.rewriteOwn(end-1, spans, cut); !errors.Is(err, errUnread) {
+			return err
+		}
 	}
-	return s.rewriteOwn(at, spans, cut)
+	return s.rewriteOwn(end, spans, cut)
 }
+
+var errUnread = errors.New("neither copy can be read whole, so both are kept")
 
 // rewriteOwn replaces the listed file at an index, if there is one, with a new file
 // that has its spans and more. The caller holds checkpointMu.
@@ -153,6 +160,9 @@ func (s *Store) rewriteOwn(at int, more []crdt.Span, cut clock.Vector) error {
 		}
 		if err := s.reportOwnFile(old, found); err != nil {
 			return err
+		}
+		if old.unread {
+			return errUnread
 		}
 		// A copy that has changed places with the log may have later changes, which the store does not hold.
 		spans = slices.DeleteFunc(spans, func(span crdt.Span) bool { return !old.last.Covers(lastDot(span)) })
@@ -183,7 +193,7 @@ func (s *Store) rewriteOwn(at int, more []crdt.Span, cut clock.Vector) error {
 // renewSuspects writes afresh the files that have a bad copy, before the other goes bad too.
 func (s *Store) renewSuspects(cut clock.Vector) {
 	for i := len(s.files.own) - 1; i >= 0; i-- {
-		if !s.files.own[i].suspect {
+		if f := &s.files.own[i]; !f.suspect || f.unread {
 			continue
 		}
 		// A disk with no room for this may still have room for clients' writes.
@@ -198,6 +208,10 @@ func (s *Store) renewSuspects(cut clock.Vector) {
 func (s *Store) reportOwnFile(f *ownFile, found [2]reading) error {
 	if damage := f.damage(found); damage != nil {
 		s.suspectOwnFile(f, damage)
+	}
+	f.unread = (found[0].Refused || found[1].Refused) && found[0].incomplete(f.size[0]) && found[1].incomplete(f.size[1])
+	if f.unread {
+		s.hasUnread.Store(true)
 	}
 	return s.setStraysAside(found)
 }

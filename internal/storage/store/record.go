@@ -181,6 +181,8 @@ func (f *reading) damage(durable int64) error {
 		problem = "has been replaced by a file from another data folder"
 	case f.misplaced:
 		problem = "has been replaced by another file"
+	case f.Refused:
+		problem = "has pages that the disk will not read"
 	case f.End < durable:
 		problem = "has lost its end"
 	case f.Damaged:

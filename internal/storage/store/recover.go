@@ -42,6 +42,9 @@ func (s *Store) recover(tables overlay.Recovered) error {
 	if err := s.adoptUnlistedOwnFiles(r); err != nil {
 		return err
 	}
+	if err := s.replayKept(r); err != nil {
+		return err
+	}
 	logDamaged, err := s.replayLog(r, floor)
 	if err != nil {
 		return err
@@ -101,7 +104,7 @@ func (s *Store) replayOwnLog(r *recovery) error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(s.reportOwnFile(f, found), s.replayOwn(r, spans)); err != nil {
+		if err := errors.Join(s.reportOwnFile(f, found), s.replayOwn(r, s.stillWanted(spans, held))); err != nil {
 			return err
 		}
 	}
@@ -126,6 +129,7 @@ func (s *Store) adoptUnlistedOwnFiles(r *recovery) error {
 			return err
 		}
 		s.own = append(s.own, spans...)
+		s.noteUnread(found)
 		if err := errors.Join(s.setStraysAside(found), s.replayOwn(r, spans)); err != nil {
 			return err
 		}
@@ -157,6 +161,7 @@ func (s *Store) replayLog(r *recovery, floor clock.Vector) (damaged bool, err er
 			return false, err
 		}
 		raise(found.own)
+		s.noteUnread(found.files)
 		s.own = append(s.own, found.own...)
 		s.receipts.Add(found.receipts)
 		waiting := len(r.waiting)
@@ -216,11 +221,15 @@ type segmentContents struct {
 func readSegment(disk vfs.FS, folder *uint64, listed listedSegment, each func(record) error) (segmentContents, error) {
 	c := segmentContents{listed: listed, durable: listed.durable}
 	var ownRecords [2]int
+	var lastInMain *record
 	for i, name := range segmentNames(listed.number) {
 		var err error
 		c.files[i], err = readRecords(disk, folder, name, func(rec record) error {
 			if rec.own {
 				ownRecords[i]++
+				if i == mainFile {
+					lastInMain = &rec
+				}
 				c.own = append(c.own, rec.spans...)
 				c.receipts = append(c.receipts, rec.receipts...)
 			}
@@ -249,6 +258,12 @@ func readSegment(disk vfs.FS, folder *uint64, listed listedSegment, each func(re
 			c.durable[i] = max(c.durable[i], file.End+1)
 		}
 	}
+	if c.files[mainFile].lastOwn == c.files[mirrorFile].lastOwn {
+		lastInMain = nil // the mirror has it too
+	}
+	if c.mirrorLostItsEnd(lastInMain) {
+		c.durable[mirrorFile] = max(c.durable[mirrorFile], c.files[mirrorFile].End+1)
+	}
 	return c, nil
 }
 
@@ -257,11 +272,11 @@ func (c *segmentContents) damage() error {
 }
 
 // mayLackLastWrites reports that neither file can show where this node's writes ended.
-// A torn tail is what any crash leaves, so two of those alone are no cause for doubt.
+// A short torn tail is what any crash leaves, so two of those alone are no cause for doubt.
 func (c *segmentContents) mayLackLastWrites() bool {
 	var lost, doubtful [2]bool
 	for i, f := range c.files {
-		lost[i] = f.endLost(c.durable[i]) || f.damagedAtEnd
+		lost[i] = f.endLost(c.durable[i]) || f.damagedAtEnd || f.Refused && f.Torn
 		doubtful[i] = lost[i] || f.TornRecord
 	}
 	return lost[mainFile] && doubtful[mirrorFile] || lost[mirrorFile] && doubtful[mainFile]

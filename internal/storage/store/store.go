@@ -107,6 +107,7 @@ type Store struct {
 	next                     *segment // made, and not yet in use
 	lastSegment, lastOwnFile uint64
 	draws                    uint64
+	toKeep                   []string // see [Store.noteUnread]
 
 	// commitMu is held from staging a group of writes until it shows, so that
 	// the log never changes segment between a write's record and its effect.
@@ -123,6 +124,8 @@ type Store struct {
 
 	unsynced atomic.Bool // the log has grown since [Store.Sync]
 	renewDue atomic.Bool // a damaged file waits for a checkpoint to replace it
+	// endUnrecorded and hasUnread are what [Store.EndUnrecorded] and [Store.HasUnread] report.
+	endUnrecorded, hasUnread atomic.Bool
 	// snapshotAlarmed means that an alarm has been raised about the present snapshot.
 	snapshotAlarmed atomic.Bool
 
@@ -136,6 +139,7 @@ type Store struct {
 	unpublished []crdt.Span  // own changes that [Store.TakeOwn] has yet to return
 	ownChanges  clock.Vector // replaced, and never changed in place
 	alarms      []string
+	stuck       error // why the last checkpoint failed, if it did
 
 	// refusedBytes is the size of the last changes of peers for which the disk had no room.
 	refusedBytes atomic.Int64
@@ -199,6 +203,8 @@ type Health struct {
 	SnapshotBytes int64
 	// Failure is why writes are being refused, if they are.
 	Failure error
+	// Stuck is why the last checkpoint failed, if it did. Writes are refused once memory is full.
+	Stuck error
 	// Alarms lists the damage found since the store was opened.
 	Alarms []string
 }
@@ -208,7 +214,7 @@ func (s *Store) Health() Health {
 	h := Health{Overlay: s.overlay.Stats(), SnapshotBytes: s.shelf.DiskBytes()}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	h.Failure, h.Alarms = s.failure, s.alarms[:len(s.alarms):len(s.alarms)]
+	h.Failure, h.Stuck, h.Alarms = s.failure, s.stuck, s.alarms[:len(s.alarms):len(s.alarms)]
 	return h
 }
 

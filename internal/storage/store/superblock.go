@@ -214,7 +214,12 @@ func (s *Store) saveSuperblock(b superblock) error {
 		return nil // an empty disk has nothing to remember
 	}
 	s.files.noteVote(s.cfg.FS)
-	return b.save(s.cfg.FS, &s.files)
+	s.noteEnd()
+	err := b.save(s.cfg.FS, &s.files)
+	if err != nil {
+		s.endUnrecorded.Store(true)
+	}
+	return err
 }
 
 // amendSuperblock changes anything in the superblock but its epoch, on disk first.

@@ -30,6 +30,11 @@ type Result struct {
 	End int64
 	// TornRecord means that the torn tail is long enough to have been a record, and not just a sync marker.
 	TornRecord bool
+	// TornBytes is the length of the torn tail, less any padding.
+	TornBytes int64
+	// Refused means that the disk would not read some of the file, which was taken as zeros.
+	// A later try may find more records.
+	Refused bool
 	// LastDamageAt is how many records came before the last damage, if there was any.
 	LastDamageAt int
 }
@@ -44,7 +49,7 @@ type Result struct {
 // them to a later power cut, so Read syncs the file first. Pages whose earlier
 // fsync failed would pass that one too, so it then reads past the cache.
 func Read(fs vfs.FS, name string, each func(record string) error) (Result, error) {
-	file, err := readDurably(fs, name)
+	file, refused, err := readDurably(fs, name)
 	if err != nil {
 		return Result{}, fmt.Errorf("read log %s: %w", name, err)
 	}
@@ -60,7 +65,7 @@ func Read(fs vfs.FS, name string, each func(record string) error) (Result, error
 		synced = max(synced, f.synced)
 	}
 
-	result := Result{End: int64(len(file))}
+	result := Result{End: int64(len(file)), Refused: refused}
 	result.Mended = firstMended < len(file) && uint64(firstMended) < synced
 	records := 0
 	for offset, f := range frames(file) {
@@ -79,8 +84,8 @@ func Read(fs vfs.FS, name string, each func(record string) error) (Result, error
 			result.Damaged = true
 			result.LastDamageAt = records
 		default:
-			result.Torn = len(unpadded(file)) > offset
-			result.TornRecord = len(unpadded(file)) > offset+headerBytes
+			result.TornBytes = int64(max(0, len(unpadded(file))-offset))
+			result.Torn, result.TornRecord = result.TornBytes > 0, result.TornBytes > headerBytes
 			result.End = int64(offset)
 			return result, nil
 		}
@@ -95,15 +100,33 @@ func unpadded(file []byte) []byte {
 	return file
 }
 
-func readDurably(fs vfs.FS, name string) ([]byte, error) {
+func readDurably(fs vfs.FS, name string) (file []byte, refused bool, err error) {
 	f, err := fs.Open(name)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	if err := errors.Join(f.Sync(), f.Evict(), f.Close()); err != nil {
-		return nil, err
+	defer f.Close()
+	size, err := f.Size()
+	if err := errors.Join(err, f.Sync(), f.Evict()); err != nil {
+		return nil, false, err
 	}
-	return vfs.ReadAll(fs, name)
+	return vfs.ReadPages(f, size)
+}
+
+// LongestTear is the most that a crash can tear of a file that is sound up to an offset, if no more
+// than these records were unsynced. Each may have a sync marker before it, and a parity frame after.
+func LongestTear(offset int64, unsynced [][]byte) (bytes int64) {
+	sums := func(stretch int64) int64 { return 4 * (stretch/sectorBytes + 2) }
+	// A stretch starts with the parity frame before it, which may have covered the whole file.
+	before := headerBytes + 8 + sums(offset) + sectorBytes
+	for _, record := range unsynced {
+		frame, _ := pack(nil, record)
+		written := int64(headerBytes + len(frame))
+		parity := headerBytes + 8 + sums(before+written) + sectorBytes
+		bytes += written + parity
+		before += written + parity
+	}
+	return bytes
 }
 
 // frame is an intact header and its body, which has not been checked yet.

@@ -1,0 +1,56 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/storage/wal"
+)
+
+// The two files of a segment are written together, so one fault may take the ends of both,
+// and with them the witnesses that each has of the other. Two things tell that from a crash:
+//
+//   - A crash can tear only so much of the mirror. A longer stretch of bad bytes is damage.
+//   - The superblock is saved soon after each write, with how far the log had got. That
+//     also shows up files which have been cut short, and counts the writes that are gone.
+
+// EndUnrecorded reports that this node has made writes of which only the log tells.
+func (s *Store) EndUnrecorded() bool { return s.endUnrecorded.Load() }
+
+// RecordEnd saves in the superblock how far the log has got. Its owner calls it every few seconds.
+func (s *Store) RecordEnd() error {
+	s.checkpointMu.Lock()
+	defer s.checkpointMu.Unlock()
+	return s.saveSuperblock(s.superblock())
+}
+
+// noteEnd brings the inventory's account of the open segment up to date. The caller holds checkpointMu.
+func (s *Store) noteEnd() {
+	s.endUnrecorded.Store(false)
+	if s.log == nil {
+		return
+	}
+	i := slices.IndexFunc(s.files.segments, func(seg listedSegment) bool { return seg.number == s.log.number && !seg.closed })
+	if last := s.log.lastDurable.Load(); i >= 0 && last != nil {
+		s.files.segments[i].last = *last
+		s.files.segments[i].durable = s.log.durable()
+	}
+}
+
+// maxWitnessBytes is the longest that a [witnessRecord] can be.
+var maxWitnessBytes = len(witnessRecord(1<<48, clock.Dot{Seq: 1 << 48}))
+
+// mirrorLostItsEnd reports that more of the mirror is unreadable than a crash can explain. All
+// that may be unsynced there is a witness, and a write that is already durable in the main file.
+// Unmirrored is that write, if the main file has one that the mirror lacks.
+func (c *segmentContents) mirrorLostItsEnd(unmirrored *record) bool {
+	mirror := &c.files[mirrorFile]
+	if !mirror.Torn || c.files[mainFile].incomplete(c.durable[mainFile]) {
+		return false // with the main file's end in doubt, any tear is taken seriously anyway
+	}
+	unsynced := [][]byte{make([]byte, maxWitnessBytes)}
+	if unmirrored != nil {
+		unsynced = append(unsynced, unmirrored.encode())
+	}
+	return mirror.TornBytes > wal.LongestTear(mirror.End, unsynced)
+}

@@ -1,0 +1,141 @@
+package store_test
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+// moodyDisk refuses some calls for a while, though nothing on it is harmed.
+type moodyDisk struct {
+	vfs.FS
+	refusesRead   func(name string, from, to int64) bool
+	refusesCreate bool
+}
+
+func (d *depot) turnMoody() *moodyDisk {
+	disk := &moodyDisk{FS: d.disk}
+	d.cfg.FS = disk
+	return disk
+}
+
+func (m *moodyDisk) Create(name string) (vfs.File, error) {
+	if m.refusesCreate {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.ENOSPC}
+	}
+	return m.FS.Create(name)
+}
+
+func (m *moodyDisk) Open(name string) (vfs.File, error) {
+	f, err := m.FS.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return moodyFile{f, m, name}, nil
+}
+
+type moodyFile struct {
+	vfs.File
+	disk *moodyDisk
+	name string
+}
+
+func (f moodyFile) ReadAt(b []byte, at int64) (int, error) {
+	if refuses := f.disk.refusesRead; refuses != nil && refuses(f.name, at, at+int64(len(b))) {
+		return 0, &fs.PathError{Op: "read", Path: f.name, Err: syscall.EIO}
+	}
+	return f.File.ReadAt(b, at)
+}
+
+func isLog(name string) bool {
+	return strings.HasPrefix(name, "log/") || strings.HasPrefix(name, "ledger/")
+}
+
+func TestAReadErrorThatPassesCostsNoWrite(t *testing.T) {
+	const writes = 200
+	faults := map[string]func(name string, from, to int64) bool{
+		"all of the logs":     func(name string, _, _ int64) bool { return isLog(name) },
+		"a page of each log":  func(name string, from, to int64) bool { return isLog(name) && from < 3*blockBytes && to > 2*blockBytes },
+		"the logs and tables": func(name string, _, _ int64) bool { return isLog(name) || strings.HasSuffix(name, "01.table") },
+	}
+	cures := map[string]func(*depot){
+		"a restart": (*depot).crash,
+		"another try": func(d *depot) {
+			_, err := d.Reread(t.Context())
+			noError(d.t, err)
+			for _, loss := range d.Losses() {
+				noError(d.t, d.Release(loss, false))
+			}
+		},
+	}
+	for fault, refuses := range faults {
+		for cure, apply := range cures {
+			t.Run(fault+", and "+cure, func(t *testing.T) {
+				d := newDepot(t, 1)
+				d.putNotes(0, writes/2)
+				noError(t, errors.Join(d.Checkpoint(t.Context()), d.hear(1)))
+				d.putNotes(writes/2, writes)
+				disk := d.turnMoody()
+				disk.refusesRead = refuses
+				for range 2 {
+					d.crash()
+					noError(t, d.Resume())
+					_, err := d.Write(notePut(writes), "")
+					noError(t, errors.Join(err, d.Checkpoint(t.Context())))
+					if _, err := d.Reread(t.Context()); err != nil || len(d.Losses()) == 0 || !d.HasUnread() {
+						t.Fatalf("during the fault the losses are %+v (%v)", d.Losses(), err)
+					}
+				}
+				disk.refusesRead = nil
+				apply(d)
+				d.wantAllNotes(writes)
+				if slices.ContainsFunc(d.Losses(), func(l store.Loss) bool { return l.Lost+l.Stranded > 0 }) || d.Seq(peer) != 1 {
+					t.Errorf("the losses are %+v, and %d of the peer's changes are held", d.Losses(), d.Seq(peer))
+				}
+
+				// Once they have been read, the kept files go, and the writes are as safe as any others.
+				_, err := d.Reread(t.Context())
+				noError(t, err)
+				if kept := d.lastFile(".unread"); kept != "" || d.HasUnread() {
+					t.Errorf("%q is still kept", kept)
+				}
+				d.disk.Lose("overlay/tables")
+				d.crash()
+				d.wantAllNotes(writes)
+			})
+		}
+	}
+}
+
+func TestADiskThatCanMakeNoFilesPushesBack(t *testing.T) {
+	const memtableBytes = 16 << 10
+	for source, write := range map[string]func(*depot, int) error{"clients": (*depot).putNote, "peers": (*depot).hear} {
+		d := newDepot(t, 1, func(cfg *store.Config) { cfg.Overlay.MemtableBytes = memtableBytes })
+		disk := d.turnMoody()
+		d.crash()
+		disk.refusesCreate = true
+		if d.Checkpoint(t.Context()) == nil || d.Health().Stuck == nil {
+			t.Errorf("%s: a checkpoint that failed is not reported", source)
+		}
+		n := 1
+		for ; write(d, n) == nil; n++ {
+			if d.CheckpointDue() {
+				_ = d.Checkpoint(t.Context())
+			}
+			if n == 2000 {
+				t.Fatalf("%s: nothing is refused, and %d bytes are in memory", source, d.Health().Overlay.MemBytes)
+			}
+		}
+		if d.Health().Failure == nil {
+			t.Errorf("%s: no failure is reported", source)
+		}
+		disk.refusesCreate = false
+		noError(t, errors.Join(d.Checkpoint(t.Context()), write(d, n), d.Health().Stuck))
+	}
+}
