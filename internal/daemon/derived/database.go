@@ -1,10 +1,12 @@
 package derived
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"syscall"
+	"time"
 
 	"github.com/syndtr/goleveldb/leveldb"
 
@@ -26,12 +28,23 @@ type database struct {
 	*localdb.DB
 	cfg   *Config
 	spare *localdb.Spare
+	// verifiedAt belongs to [Tables.Run].
+	verifiedAt time.Time
+}
+
+// Inspect reads all of a stopped node's indexes and change feeds, and changes nothing.
+func Inspect(ctx context.Context, dir string) error {
+	err := localdb.Inspect(ctx, localdb.Config{Dir: dir, Version: formatVersion})
+	if errors.Is(err, vfs.ErrVersion) {
+		return nil // they will be built again
+	}
+	return err
 }
 
 // openDatabase starts afresh if what is there is damaged, or of another version.
 // If it is told to, or if the disk takes no writes, it leaves the files as they are and forks them.
 func openDatabase(cfg *Config, spare *localdb.Spare, fork bool) (_ *database, err error) {
-	db := &database{cfg: cfg, spare: spare}
+	db := &database{cfg: cfg, spare: spare, verifiedAt: time.Now()}
 	if !fork {
 		err = db.openWith(db.openOnDisk)
 	}
@@ -46,7 +59,7 @@ func (db *database) openWith(open func(localdb.Config) (*localdb.DB, error)) (er
 		db.cfg.Damaged(fmt.Sprintf("damage was found beside the indexes and change feeds (%v). It has been mended, and cost nothing", err))
 	}}
 	db.DB, err = open(described)
-	if localdb.IsDamage(err) || errors.Is(err, vfs.ErrVersion) {
+	if localdb.IsLasting(err) || errors.Is(err, vfs.ErrVersion) {
 		db.discard(err)
 		db.DB, err = open(described)
 	}
@@ -79,7 +92,7 @@ func (db *database) discard(why error) {
 
 func (db *database) close() {
 	_ = db.Close() // every commit was synced
-	if err := db.Failure(); localdb.IsDamage(err) {
+	if err := db.Failure(); localdb.IsLasting(err) {
 		db.discard(err)
 	}
 }

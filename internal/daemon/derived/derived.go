@@ -97,6 +97,12 @@ func (t *Tables) tend(ctx context.Context) error {
 		t.close() // to try the disk again
 	}
 	return t.use(func(open *tables) error {
+		if time.Since(open.db.verifiedAt) >= verifyEvery {
+			open.db.verifiedAt = time.Now()
+			if err := open.db.Verify(ctx); err != nil {
+				return err
+			}
+		}
 		if open.db.hasRoom() != nil {
 			return nil // the node says so itself
 		}

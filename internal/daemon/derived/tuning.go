@@ -6,6 +6,8 @@ import "time"
 const (
 	// tendEvery is how soon a node notices an index that another depot declared.
 	tendEvery = time.Second
+	// verifyEvery is how often the files are read through, to find rot before a client does.
+	verifyEvery = 4 * time.Hour
 	// retryAfter is the wait before tables whose files failed are opened again.
 	retryAfter = 10 * time.Second
 

@@ -135,7 +135,8 @@ func (s *Spare) Drain(db *DB, mended func(error)) error {
 // Fork opens a database without writing to its files, which need not exist. Its commits go to the Spare.
 func (s *Spare) Fork(cfg Config) (*DB, error) {
 	files := &forkedFiles{Storage: storage.NewMemStorage()}
-	if _, err := os.Stat(filepath.Join(cfg.Dir, "CURRENT")); err == nil {
+	if Made(cfg.Dir) {
+		var err error
 		if files.disk, err = storage.OpenFile(cfg.Dir, true); err != nil {
 			return nil, err
 		}

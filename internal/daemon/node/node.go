@@ -97,7 +97,7 @@ func Start(cfg Config) (*Node, error) {
 	n := &Node{unlock: unlock, stopped: make(chan struct{})}
 	hasRoom := func() error { return vfs.CheckRoom(disk, 0) }
 	n.superseded, err = superseded.Open(superseded.Config{
-		Name: sc.Name, Dir: filepath.Join(cfg.DataDir, "superseded"), HasRoom: hasRoom, Log: sc.Log,
+		Name: sc.Name, Dir: filepath.Join(cfg.DataDir, supersededDir), HasRoom: hasRoom, Log: sc.Log,
 		KeepFor: cfg.Superseded.KeepFor, CopyEvery: cfg.Superseded.CopyEvery,
 	})
 	if err != nil {
@@ -127,7 +127,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.Front = n.replica.Front()
 	n.Tables = derived.New(derived.Config{
-		Dir: filepath.Join(cfg.DataDir, "derived"), Front: n.Front, Log: sc.Log,
+		Dir: filepath.Join(cfg.DataDir, derivedDir), Front: n.Front, Log: sc.Log,
 		Rejoining: n.rejoining, HasRoom: hasRoom, Damaged: n.replica.Store().Raise,
 	})
 	n.superseded.Attach(superseded.Node{Front: n.Front, Ask: n.ask, Members: n.Members, Rejoining: n.rejoining})

@@ -6,14 +6,20 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
+	"github.com/tidewater-freight/tideline/internal/daemon/derived"
+	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/storage/backup"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
+
+// The folders of the node's local databases, inside the data folder.
+const supersededDir, derivedDir = "superseded", "derived"
 
 // Restore fills an empty data folder from a backup.
 func Restore(ctx context.Context, dataDir string, in io.Reader) (backup.Summary, error) {
@@ -32,7 +38,13 @@ func Verify(ctx context.Context, dataDir string, progress func(store.Finding)) (
 		return epoch.ID{}, err
 	}
 	defer unlock.Close()
-	return store.Inspect(ctx, disk, progress)
+	id, err := store.Inspect(ctx, disk, progress)
+	if err != nil {
+		return id, err
+	}
+	progress(store.Finding{Part: supersededDir, Err: superseded.Inspect(ctx, filepath.Join(dataDir, supersededDir))})
+	progress(store.Finding{Part: derivedDir, Err: derived.Inspect(ctx, filepath.Join(dataDir, derivedDir))})
+	return id, ctx.Err()
 }
 
 // Refound makes a stopped node the founder of a new swarm, with all that it holds.

@@ -21,3 +21,6 @@ func (l *List) Copied() (keeper string, ok bool) {
 
 // Keeper returns the depot that has been chosen to keep a copy.
 func (l *List) Keeper() string { return l.current().Keeper }
+
+// Verify runs the hourly check of the list's files.
+func (l *List) Verify(ctx context.Context) error { return l.verify(ctx) }

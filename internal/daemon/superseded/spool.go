@@ -49,26 +49,37 @@ func (s spool) add(lines []byte) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// each visits the stored records that pass their checksums. The file is whole if it exists and ends with a line.
-func (s spool) each(visit func(stored []byte) error) (whole, sound bool, err error) {
-	file, err := os.Open(string(s))
-	if err != nil {
-		return false, errors.Is(err, fs.ErrNotExist), nil
+// spoolState is what reading the file has shown.
+type spoolState struct {
+	whole   bool // it exists, and ends with a line
+	sound   bool // no line of it is damaged
+	refused bool // the disk would not read some of it, which a later try may get
+}
+
+// each visits the stored records that pass their checksums.
+func (s spool) each(visit func(stored []byte) error) (found spoolState, err error) {
+	file, err := localdb.OpenPages(string(s))
+	if errors.Is(err, fs.ErrNotExist) {
+		return spoolState{sound: true}, nil
+	} else if err != nil {
+		return found, err
 	}
 	defer file.Close()
-	sound = true
+	found.sound = true
 	var right []byte
 	for lines := bufio.NewReader(file); ; {
 		line, err := lines.ReadBytes('\n')
-		if err != nil {
-			return err == io.EOF && len(line) == 0, err == io.EOF && sound, nil
+		if err == io.EOF {
+			return spoolState{whole: len(line) == 0, sound: found.sound && !file.Refused, refused: file.Refused}, nil
+		} else if err != nil {
+			return found, err
 		}
 		stored, _ := base64.RawStdEncoding.AppendDecode(nil, line) // the line is compared whole below
 		stored = stored[:max(0, len(stored)-checksumBytes)]
 		if right = appendLine(right[:0], stored); !bytes.Equal(right, line) {
-			sound = false
+			found.sound = false
 		} else if err := visit(stored); err != nil {
-			return false, false, err
+			return found, err
 		}
 	}
 }
@@ -107,22 +118,37 @@ func (l *List) rewriteSpool(db *localdb.DB) error {
 // reconcile gives the database and the spool each what only the other has. The caller has l.mu to itself.
 func (l *List) reconcile() error {
 	var text []byte
-	whole, sound, _ := l.spool().each(func(stored []byte) error { // which cannot fail
+	found, err := l.spool().each(func(stored []byte) error {
 		text = stored
 		return nil
 	})
-	last, _ := decodeRecord(text) // an empty spool goes nowhere
-	sound = sound && last.Serial >= l.state.Spooled
-	if whole && sound && last.Serial == l.state.Spooled && !l.state.Salvaged {
-		return nil
-	}
-	if _, raised := l.Alarm(); !sound && !raised {
-		l.raise("the second file of superseded values was damaged on disk, and is written again from the first")
-	}
-	if _, _, err := l.spool().each(l.restore); err != nil {
+	if err != nil {
 		return err
 	}
-	// The values are durable before the old spool goes, and the new one is before the state says how far it goes.
+	last, _ := decodeRecord(text) // an empty spool goes nowhere
+	sound := found.sound && last.Serial >= l.state.Spooled
+	if found.whole && sound && last.Serial == l.state.Spooled && !l.state.Salvaged {
+		return nil
+	}
+	if _, raised := l.Alarm(); !sound && l.state.Salvaged {
+		l.raise("the list of superseded values was damaged on disk, and so was its second file. Any value that lay in both, and that no other depot has a copy of, is LOST. Check this depot's disk")
+	} else if !sound && !raised {
+		l.raise("the second file of superseded values was damaged on disk, and is written again from the first")
+	}
+	if found, err = l.spool().each(l.restore); err != nil {
+		return err
+	}
+	if found.refused && l.state.Salvaged { // it may have the last copy of something
+		if err := os.Link(string(l.spool()), string(l.spool())+"."+l.state.ID+unreadSuffix); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return l.respool()
+}
+
+// respool writes the spool afresh. The values are durable before the old one goes, and the new one
+// is before the state says how far it goes. The caller has l.mu to itself.
+func (l *List) respool() error {
 	var b leveldb.Batch
 	l.state.put(&b)
 	if err := l.db.Commit(&b); err != nil {
@@ -134,6 +160,37 @@ func (l *List) reconcile() error {
 	}
 	l.state.put(&b)
 	return l.db.Commit(&b)
+}
+
+// unreadSuffix ends the name of an old spool that is kept because it could not be read whole.
+const unreadSuffix = ".unread"
+
+// rereadSpool tries those again, and deletes each once all of its values are back.
+func (l *List) rereadSpool() error {
+	dir, name := filepath.Split(string(l.spool()))
+	kept, _ := fs.Glob(os.DirFS(filepath.Clean(dir)), name+".*"+unreadSuffix) // the pattern is sound
+	if len(kept) == 0 {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, name := range kept {
+		if l.db == nil || l.db.Failure() != nil {
+			return nil
+		}
+		before := l.state.Serial
+		found, err := spool(filepath.Join(dir, name)).each(l.restore)
+		if l.state.Serial != before {
+			err = errors.Join(err, l.db.Fail(l.respool()))
+		}
+		if err == nil && !found.refused {
+			err = os.Remove(filepath.Join(dir, name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // restore lists a record of the spool again, unless it is too old, or the database has later word of it.
