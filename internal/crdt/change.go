@@ -173,6 +173,9 @@ func (c *Change) Finish() []Doc {
 	var docs []Doc
 	for _, d := range c.drafts() {
 		d.paths = outermost(d.paths)
+		if c.claims && len(c.parts) > 1 && len(d.edited) > 0 {
+			d.flags |= listsEdited
+		}
 		c.rec.parts = append(c.rec.parts, d.part)
 		if len(d.paths) == 0 || d.is(settles) {
 			continue

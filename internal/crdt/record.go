@@ -95,8 +95,11 @@ func (x *recordEncoder) number(n uint64) { x.form = wire.AppendUvarint(x.form, n
 func (x *recordEncoder) part(p *part) {
 	x.Keys = append(x.Keys, p.key)
 	x.number(uint64(p.flags))
+	if p.is(listsEdited) {
+		x.dots(p.edited)
+	}
 	x.number(uint64(len(p.paths)))
-	if len(p.paths) == 0 && p.flags == 0 {
+	if len(p.paths) == 0 && p.flags&^listsEdited == 0 {
 		return
 	}
 	for _, path := range p.paths {
@@ -205,12 +208,15 @@ func (d *recordDecoder) readPart() *part {
 	d.parts = append(d.parts, part{key: d.text.Keys[len(d.parts)]})
 	p := &d.parts[len(d.parts)-1]
 	p.flags = partFlags(r.Uvarint())
+	if p.is(listsEdited) {
+		p.edited = d.readDots()
+	}
 	first := len(d.paths)
 	for range r.Count(1) {
 		d.paths = append(d.paths, Path(r.Text()))
 	}
 	p.paths = slices.Clip(d.paths[first:])
-	if len(p.paths) == 0 && p.flags == 0 {
+	if len(p.paths) == 0 && p.flags&^listsEdited == 0 {
 		return p
 	}
 	p.follows = d.readDots()

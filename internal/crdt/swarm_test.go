@@ -39,15 +39,19 @@ func (d docs) without(unwanted func(e Entry) bool) docs {
 	return out
 }
 
-func (d docs) records() (records []Entry) {
+func (d docs) notices() (notices []Entry) {
 	for _, key := range slices.Sorted(maps.Keys(d)) {
 		for _, e := range d[key] {
-			if IsRecord(key, &e) {
-				records = append(records, e)
+			if notice, ok := NoticeOf(key, &e); ok {
+				notices = append(notices, notice)
 			}
 		}
 	}
-	return records
+	return notices
+}
+
+func (d docs) records() []Entry {
+	return slices.DeleteFunc(d.notices(), func(e Entry) bool { return e.Kind != Record })
 }
 
 type testEpoch struct {
@@ -63,8 +67,17 @@ func (e *testEpoch) get(key string) ([]Entry, error) { return e.docs[key], nil }
 // replay judges changes afresh, all at once.
 func (e *testEpoch) replay(changes docs, known Known) *Replay {
 	replay := NewReplay(e.cut)
-	_, _ = replay.Add(append(e.docs.records(), changes.records()...), known, e.get) // get cannot fail
+	e.advance(replay, append(e.docs.records(), changes.records()...), changes, known)
 	return replay
+}
+
+// advance has a replay take some notices and judge them. Nothing that it reads can fail.
+func (e *testEpoch) advance(replay *Replay, notices []Entry, changes docs, known Known) {
+	for i := range notices {
+		replay.Take(&notices[i])
+	}
+	_ = replay.Fetch(ChangesByKey(func(key string) ([]Entry, error) { return changes[key], nil }))
+	_, _ = replay.Judge(known, e.get)
 }
 
 // replica is a [Outlook].
@@ -95,7 +108,7 @@ func (r *replica) receive(upto clock.Dot, changes docs) {
 	changes = changes.without(func(e Entry) bool { return r.clock.Covers(e.Dot()) })
 	r.overlay.join(changes)
 	r.clock.Raise(upto)
-	_, _ = r.replay.Add(changes.records(), r.clock, r.epoch.get) // get cannot fail
+	r.epoch.advance(r.replay, changes.notices(), r.overlay, r.clock)
 	r.verdicts = r.replay.Verdicts()
 }
 

@@ -113,6 +113,8 @@ type part struct {
 	// doubtful is the plain creations that were seen to lose to a claim rather than be deleted,
 	// and so are exceptions to that. An epoch that lacks that claim lets them stand.
 	doubtful []clock.Dot
+	// edited is, in a batch with a condition, the incarnations that it writes to or claims, and does not end: see ends.go.
+	edited []clock.Dot
 	// incarnation is the one that its claims belong to.
 	incarnation clock.Dot
 	// In a retry or discard, group is the quarantine entry's Incarnation, and oldest its first change.
@@ -125,7 +127,7 @@ type part struct {
 	flags   partFlags
 }
 
-type partFlags uint8
+type partFlags uint16
 
 const (
 	foundEmpty   partFlags = 1 << iota // the claim was made on an absent document
@@ -136,6 +138,7 @@ const (
 	doubts                             // it has a list of doubtful incarnations
 	editsNew                           // an edit without a condition wrote to its incarnations, which no epoch held
 	defends                            // and they are plain creations: see [editor.restOnCreation]
+	listsEdited                        // it has a list of edited incarnations
 )
 
 func (p *part) is(f partFlags) bool { return p.flags&f != 0 }
@@ -167,6 +170,35 @@ func Records(span Span) iter.Seq[Entry] {
 			}
 		}
 	}
+}
+
+// Notices yields what a [Replay] must take of a span: its Record entries, and a notice of each entry that ends an incarnation.
+func Notices(span Span) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		var e Entry
+		for r := wire.NewReader(span.Rows); r.Len() > 0 && r.Err() == nil; {
+			key := r.Text()
+			ahead := *r
+			if kind := Kind(ahead.Byte() & kindMask); kind != Record && kind != End && kind != Lost {
+				SkipEntry(r)
+				continue
+			}
+			if ReadEntry(r, &e); r.Err() != nil {
+				return
+			}
+			if notice, ok := NoticeOf(key, &e); ok && !yield(notice) {
+				return
+			}
+		}
+	}
+}
+
+// NoticeOf returns what a [Replay] must take of one of a key's entries, if anything.
+func NoticeOf(key string, e *Entry) (notice Entry, ok bool) {
+	if e.EndsIncarnation() {
+		return endNotice(key, e), true
+	}
+	return *e, IsRecord(key, e)
 }
 
 // holder is a standing claim on one path.

@@ -12,10 +12,10 @@ func (o *outcomes) hasCauseToFall(w *write) bool {
 			if other.write == w || !o.holds(other) {
 				return false
 			}
-			if o.touchedByLoss(other.write) {
+			if o.touchedByLoss(other.write) || o.mayTear(other, e) || o.mayTear(e, other) {
 				return true
 			}
-			if e.Conditional && other.TTL > 0 && other.deadline() <= o.horizon(e.Key) {
+			if (e.Conditional || e.existed && w.isWholeOrNothing()) && other.TTL > 0 && other.deadline() <= o.horizon(e.Key) {
 				return true
 			}
 			if other.TTL > 0 && other.deadline() <= e.time() && other.index < e.index {
@@ -34,6 +34,12 @@ func (o *outcomes) hasCauseToFall(w *write) bool {
 func (o *outcomes) mayOust(other, e *edit) bool {
 	rival := other.overlapsClaimOf(e) && !e.saw(other) && !other.saw(e)
 	return rival && !o.knownToHaveLost(other)
+}
+
+// mayTear reports whether d may end the document that e edits without having seen it, where e is part
+// of a batch with a condition. One of the two must then lose, unless the batch is final already.
+func (o *outcomes) mayTear(d, e *edit) bool {
+	return e.write.isWholeOrNothing() && e.existed && !e.deletes() && d.mayEnd() && !d.saw(e) && !e.saw(d)
 }
 
 // knownToHaveLost goes by the entries alone, so that it can be asked of a later write.
@@ -101,6 +107,7 @@ func (k *key) checkWhole(e *edit) {
 	if k.shows(e) && slices.ContainsFunc(w.edits, k.listedAsLost) {
 		k.fail(BatchIsWhole, "%v shows, though its write is listed as lost", e)
 	}
+	k.checkNotTorn(e)
 	if !k.of(e).fell {
 		return
 	}
@@ -109,6 +116,31 @@ func (k *key) checkWhole(e *edit) {
 	}
 	if !k.mayHaveFallenUnlisted(e) {
 		k.fail(BatchIsWhole, "%v has lost, but is not listed", e)
+	}
+}
+
+// checkNotTorn requires that no delete has quarantined one part of a conditional batch while another
+// shows. The one exception is a delete that an epoch lacked, if that epoch held the batch.
+func (k *key) checkNotTorn(e *edit) {
+	w := e.write
+	// An entry names only the latest of the writes that it holds, so its values must be there.
+	held := slices.ContainsFunc(e.values, func(v *value) bool {
+		isDeleted := func(l listing) bool { return l.atom == v.atom && l.entry.Reason == Deleted }
+		return k.isOnlySource(v) && slices.ContainsFunc(k.listed, isDeleted)
+	})
+	if !held || k.touchedByLoss(w) || !slices.ContainsFunc(w.edits, func(part *edit) bool { return part.Key != e.Key && k.shows(part) }) {
+		return
+	}
+	cameLate := func(d *edit) bool {
+		return d.mayEnd() && slices.ContainsFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool {
+			lacks := func(w *write) bool { return !epoch.Cut.Covers(w.ID) }
+			return !lacks(w) && slices.ContainsFunc(k.history.writes, func(n *write) bool {
+				return (n == d.write || d.write.needs.has(n)) && lacks(n)
+			})
+		})
+	}
+	if !slices.ContainsFunc(k.edits, cameLate) {
+		k.fail(BatchIsWhole, "%v is listed as deleted, though the rest of its batch shows", e)
 	}
 }
 

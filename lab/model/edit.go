@@ -56,6 +56,11 @@ func (w *write) isClaim() bool {
 	return slices.ContainsFunc(w.Edits, func(e Edit) bool { return e.Conditional })
 }
 
+// isWholeOrNothing reports whether the write has a condition, and edits several keys.
+func (w *write) isWholeOrNothing() bool {
+	return w.isClaim() && slices.ContainsFunc(w.Edits, func(e Edit) bool { return e.Key != w.Edits[0].Key })
+}
+
 // edit is an [Edit], with what its writer knew of the key.
 type edit struct {
 	Edit
@@ -84,6 +89,8 @@ type edit struct {
 	changes, removals, mayChange []path
 	// claimed are the paths that its condition protects.
 	claimed []path
+	// mayClear says that it found no document, where one may have expired.
+	mayClear bool
 	// unreliableTime says that a wrong clock may have set its timestamp.
 	unreliableTime bool
 	// endedBy are the later edits that deleted its document, or found it gone.
@@ -123,6 +130,10 @@ func (e *edit) sameDepot(other *edit) bool { return e.write.Before.Depot == othe
 
 // ends reports whether the edit does away with the document that it found.
 func (e *edit) ends() bool { return e.existed && e.deletes() }
+
+// mayEnd reports whether the edit may do away with some document: by deleting it, by clearing
+// it away once it has expired, or by settling the entry of a creation that lost.
+func (e *edit) mayEnd() bool { return e.deletes() || e.settles() || e.mayClear }
 
 // creates reports whether the edit starts a new document.
 func (e *edit) creates() bool {
@@ -183,6 +194,7 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 		}
 	}
 	e.describe(found)
+	e.mayClear = !e.existed && slices.ContainsFunc(earlier, func(other *edit) bool { return e.holds(other) && other.TTL > 0 })
 	if len(earlier) == 0 || earlier[len(earlier)-1].write != w {
 		e.version, e.foundDeadline = answer.Version, answer.Expires
 	} else if e.existed {

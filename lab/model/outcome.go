@@ -277,6 +277,8 @@ func (o *outcomes) mayBeVoid(e *edit) bool {
 	builtOnALoser := slices.ContainsFunc(o.history.edits[e.Key][:e.index], func(other *edit) bool {
 		return other.write.isClaim() && o.mayHaveBuiltOnALoser(e, other)
 	})
+	// A retry that ends a document is a rival of a batch that edits it. If it loses, its entry stays.
+	rivalled = rivalled || (e.deletes() || e.mayClear) && slices.ContainsFunc(o.history.edits[e.Key], func(other *edit) bool { return o.holds(other) && o.mayTear(e, other) })
 	return rivalled || builtOnALoser || !e.Entry.Final && e.Entry.Reason != Superseded || o.heldOnlyDuplicates(e)
 }
 

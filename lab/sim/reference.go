@@ -272,7 +272,11 @@ func (m *reference) outlook(on *modelEpoch, held clock.Vector) outlook {
 		}
 	}
 	replay := crdt.NewReplay(on.Cut)
-	_, _ = replay.Add(records, held, func(key string) ([]crdt.Entry, error) { return on.docs[key], nil }) // a map cannot fail
+	for i := range records {
+		replay.Take(&records[i])
+	}
+	_ = replay.Fetch(crdt.ChangesByKey(func(key string) ([]crdt.Entry, error) { return m.between(key, on.Cut, held), nil }))
+	_, _ = replay.Judge(held, func(key string) ([]crdt.Entry, error) { return on.docs[key], nil }) // a map cannot fail
 	o.verdicts = replay.Verdicts()
 	return o
 }

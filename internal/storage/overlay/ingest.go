@@ -57,7 +57,7 @@ func settled(layers []layer) int {
 
 // Ingestion is a table of runs on its way into the overlay. It must be closed.
 type Ingestion struct {
-	// Spans stands for the runs. It has only the rows of the swarm's own keys.
+	// Spans stands for the runs. It has only the rows of the swarm's own keys, and the deletes, which a judge needs.
 	Spans []crdt.Span
 
 	overlay *Overlay
@@ -190,7 +190,7 @@ type runCursor struct {
 	aheadKey string
 	ahead    crdt.Entry
 
-	system []byte // the rows that it has passed of the swarm's own keys
+	system []byte // the rows that it has passed, of those that [Ingestion.Spans] has
 	sifts  []arrivedSift
 }
 
@@ -236,7 +236,7 @@ func (c *runCursor) readAhead() error {
 			break
 		}
 	}
-	if c.aheadKey >= crdt.SystemPrefix {
+	if c.aheadKey >= crdt.SystemPrefix || c.ahead.EndsIncarnation() {
 		c.system = crdt.AppendRow(c.system, c.aheadKey, &c.ahead)
 		if sift := siftOf(c.aheadKey, &c.ahead); sift != nil {
 			c.sifts = append(c.sifts, arrivedSift{sift, c.held})

@@ -30,10 +30,11 @@ func (s *Shelf) Import(ctx context.Context, genesis epoch.Hash, docs iter.Seq2[c
 // Fold makes parent's successor. The changes must be in key order, and exactly
 // those between parent's cut and the new one. The result depends on nothing but
 // the arguments, and is durable on return. Txns is the same changes from
-// [crdt.TxnPrefix] on, which are read first, or nil if there are none.
+// [crdt.TxnPrefix] on, which are read first, or nil if there are none. If a batch with a
+// condition is among them, the changes are read twice.
 func (s *Shelf) Fold(ctx context.Context, parent *Snapshot, changes, txns iter.Seq2[crdt.Doc, error], plan epoch.Plan) (*Snapshot, error) {
 	defer parent.Retain().Close()
-	replay, closed, err := parent.Replay(txns, plan.Cut)
+	replay, closed, err := parent.Replay(txns, func([]string) iter.Seq2[crdt.Doc, error] { return changes }, plan.Cut)
 	var snap *Snapshot
 	if err == nil {
 		snap, err = s.fold(ctx, parent, changes, plan, replay.Verdicts(), closed)

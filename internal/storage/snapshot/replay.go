@@ -9,8 +9,9 @@ import (
 
 // Replay judges the transactions that this snapshot left undecided, and those among some
 // changes beyond it. The changes start at [crdt.TxnPrefix], and are exactly those that
-// known covers; nil means none. It also returns the running totals that they close.
-func (s *Snapshot) Replay(changes iter.Seq2[crdt.Doc, error], known crdt.Known) (*crdt.Replay, crdt.Closes, error) {
+// known covers; nil means none. Docs has the same changes to other keys.
+// It also returns the running totals that they close.
+func (s *Snapshot) Replay(changes iter.Seq2[crdt.Doc, error], docs crdt.Changes, known crdt.Known) (*crdt.Replay, crdt.Closes, error) {
 	replay := crdt.NewReplay(s.manifest.Cut)
 	closed := crdt.Closes{}
 	note := func(key string, entries []crdt.Entry) {
@@ -39,6 +40,9 @@ func (s *Snapshot) Replay(changes iter.Seq2[crdt.Doc, error], known crdt.Known) 
 			}
 			note(doc.Key, doc.Entries)
 		}
+	}
+	if err := replay.Fetch(docs); err != nil {
+		return nil, nil, err
 	}
 	_, err := replay.Judge(known, s.Get)
 	return replay, closed, err

@@ -56,7 +56,7 @@ type Config struct {
 	// Applied is called, on any goroutine, once spans have become visible.
 	Applied func([]crdt.Span)
 	// Ingesting, if set, is called as [Store.Ingest] begins a table. Note is shown each of its documents.
-	// If they become visible, shown is called before Applied, whose spans have only the swarm's own keys.
+	// If they become visible, shown is called before Applied, whose spans have only deletes and the swarm's own keys.
 	Ingesting func() (note func(crdt.Doc), shown func())
 	// Staged, if set, is told of this node's own changes before they are logged, and so
 	// also of those that a failing disk leaves in doubt. The simulator needs to know them.

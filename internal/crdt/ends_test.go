@@ -1,0 +1,113 @@
+package crdt
+
+import (
+	"fmt"
+	"testing"
+)
+
+// booking is a swarm in which one depot books a slot and a crane together, while another may delete the slot.
+type booking struct {
+	*swarm
+	booker, deleter, other *replica
+}
+
+func newBooking(t *testing.T) booking {
+	s := newSwarm(t, 1, 3)
+	s.keys = []string{"slot", "crane"}
+	s.plainly(s.replicas[0], "slot", Put, `{"state":"free"}`)
+	s.compact(s.replicas[0])
+	s.heal()
+	return booking{s, s.replicas[0], s.replicas[1], s.replicas[2]}
+}
+
+func (b booking) book(op Op, body string, claimsSlot bool) {
+	b.batch(b.booker, b.edit("slot", op, body, claimsSlot, 0), b.edit("crane", Put, `{"ship":"Ada"}`, true, 0))
+}
+
+// want checks every replica, before an epoch holds all the writes and after.
+func (b booking) want(slot, crane bool) {
+	b.t.Helper()
+	for range 2 {
+		b.heal()
+		for _, r := range b.replicas {
+			b.audit(r)
+			if r.stateOf("slot").Exists() != slot || r.stateOf("crane").Exists() != crane {
+				b.t.Fatalf("the slot is [%s], and the crane [%s]", describe(r.stateOf("slot")), describe(r.stateOf("crane")))
+			}
+		}
+		b.compact(b.other)
+	}
+}
+
+var slotDeletes = map[string]func(b booking){
+	"a plain delete":       func(b booking) { b.plainly(b.deleter, "slot", Delete, "") },
+	"a conditional delete": func(b booking) { b.batch(b.deleter, b.edit("slot", Delete, "", true, 0)) },
+	"a delete beside a claim": func(b booking) {
+		b.batch(b.deleter, b.edit("slot", Delete, "", false, 0), b.edit("log", Put, `{}`, true, 0))
+	},
+	"a delete in a plain batch that waits": func(b booking) {
+		b.plainly(b.other, "log", Put, `{}`)
+		b.sync(b.other, b.deleter)
+		_, _ = b.run(b.deleter, false, b.edit("slot", Delete, "", false, 0), b.edit("log", Patch, `{"a":1}`, false, 0))
+	},
+}
+
+func TestABatchFallsWholeToAnEarlierDelete(t *testing.T) {
+	for name, remove := range slotDeletes {
+		for _, claimsSlot := range []bool{false, true} {
+			for _, epochs := range []int{0, 1, 3} {
+				t.Run(fmt.Sprintf("%s, slot claimed %t, %d epochs", name, claimsSlot, epochs), func(t *testing.T) {
+					b := newBooking(t)
+					remove(b)
+					b.book(Patch, `{"ship":"Ada"}`, claimsSlot)
+					for range epochs {
+						b.compact(b.deleter)
+					}
+					b.want(false, false)
+				})
+			}
+		}
+	}
+}
+
+func TestALaterDeleteFellsABatchOrFallsToIt(t *testing.T) {
+	for name, remove := range slotDeletes {
+		t.Run(name, func(t *testing.T) {
+			b := newBooking(t)
+			b.book(Patch, `{"ship":"Ada"}`, false)
+			remove(b)
+			deleteFalls := name == "a conditional delete" || name == "a delete beside a claim"
+			b.want(deleteFalls, deleteFalls)
+		})
+	}
+}
+
+func TestABatchOutlivesADeleteThatSawIt(t *testing.T) {
+	for name, remove := range slotDeletes {
+		for op, body := range map[Op]string{Put: `{"ship":"Ada"}`, Patch: `{"state":null}`, Increment: `{"n":1}`} {
+			for _, foldedFirst := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s, %s, folded first %t", name, body, foldedFirst), func(t *testing.T) {
+					b := newBooking(t)
+					b.book(op, body, false)
+					b.sync(b.booker, b.deleter)
+					b.deleter.skew = -3_600_000
+					remove(b)
+					if foldedFirst {
+						b.send(b.deleter, b.other, b.deleter.writer, true)
+						b.compact(b.other)
+						b.compact(b.other)
+					}
+					b.want(false, true)
+				})
+			}
+		}
+	}
+}
+
+func TestAFinalBatchKeepsItsCraneThroughALateDelete(t *testing.T) {
+	b := newBooking(t)
+	b.plainly(b.deleter, "slot", Delete, "")
+	b.book(Patch, `{"ship":"Ada"}`, false)
+	b.compact(b.booker)
+	b.want(false, true)
+}
