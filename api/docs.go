@@ -128,6 +128,14 @@ type TTL string
 // Persist is the TTL that takes a document's deadline away.
 const Persist TTL = "never"
 
+// TTLOf spells a number of milliseconds. Zero is no TTL.
+func TTLOf(millis int64) TTL {
+	if millis <= 0 {
+		return ""
+	}
+	return TTL((time.Duration(millis) * time.Millisecond).String())
+}
+
 // Millis checks the TTL of an edit. It returns zero if there is none, and -1 for [Persist].
 func (t TTL) Millis(op Op) (int64, error) {
 	d, err := time.ParseDuration(string(t))
@@ -203,6 +211,9 @@ type QuarantineEntry struct {
 	By string `json:"by,omitempty"`
 	// Deletes says that the change was a delete, which a retry would repeat.
 	Deletes bool `json:"deletes,omitempty"`
+	// TTL is the time to live that the change asked for. A retry gives it to a document
+	// that it creates, and puts off a nearer deadline by it. It shortens no document's life.
+	TTL TTL `json:"ttl,omitempty"`
 }
 
 // QuarantinePage is consecutive quarantine entries, all from one view.

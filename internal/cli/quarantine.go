@@ -20,7 +20,7 @@ func quarantineCommand() *cobra.Command {
 	cmd.AddCommand(
 		listQuarantineCommand("list"),
 		countQuarantineCommand(),
-		settleCommand(verdict{"retry", "retried", (*client.Client).Retry, (*client.Client).RetryWhere}, "Write entries' values afresh, swarm-wide"),
+		settleCommand(verdict{"retry", "retried", (*client.Client).Retry, (*client.Client).RetryWhere}, "Write entries' values afresh, swarm-wide; a delete is repeated only if named by its id"),
 		settleCommand(verdict{"discard", "discarded", (*client.Client).Discard, (*client.Client).DiscardWhere}, "Drop entries and their values, swarm-wide"),
 	)
 	return cmd
@@ -41,9 +41,20 @@ func listQuarantineCommand(use string) *cobra.Command {
 		Args:  cobra.NoArgs,
 	}, func(ctx context.Context, c *call) error {
 		return printList(c, c.node.QuarantineWhere(ctx, filter), "ID\tKEY\tREASON\tNODE\tTIME\tFINAL\tVALUES", func(e api.QuarantineEntry) []string {
-			return []string{e.ID, e.Key, e.Reason, e.Node, timestamp(e.Time), yesNo(e.Final), brief(e.Doc)}
+			return []string{e.ID, e.Key, e.Reason, e.Node, timestamp(e.Time), yesNo(e.Final), effectOfRetry(e)}
 		})
 	}), &filter)
+}
+
+// effectOfRetry is what an entry holds back, and so what its retry would do.
+func effectOfRetry(e api.QuarantineEntry) string {
+	switch {
+	case e.Deletes:
+		return "(deletes the document)"
+	case e.TTL != "":
+		return fmt.Sprintf("%s (ttl %s)", brief(e.Doc), e.TTL)
+	}
+	return brief(e.Doc)
 }
 
 func countQuarantineCommand() *cobra.Command {

@@ -19,8 +19,11 @@ type baseline struct {
 	awaited []clock.Dot
 	fallen  []clock.Dot // the transactions that are in quarantine, in order
 	// held has the first change of each quarantine entry. A key may have thousands, and only
-	// a retry or discard asks about them, so until then it is nil, and so are the next two.
+	// a retry or discard asks about them, so until then it is nil, and so are the next four.
 	held map[Path]clock.Seq
+	// discarded has the last change of each entry that is known to have been, and lastDiscarded that of each writer.
+	discarded     map[Path]clock.Seq
+	lastDiscarded []clock.Dot
 	// orphans are the changes that wait, which a replica with more changes may list in another way.
 	orphans []clock.Dot
 	// remembered has the incarnations whose creation the snapshot still holds. It then holds their retries too.
@@ -64,7 +67,7 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 	if !withQuarantine {
 		return b
 	}
-	b.held = map[Path]clock.Seq{}
+	b.held, b.discarded = map[Path]clock.Seq{}, map[Path]clock.Seq{}
 	for _, h := range s.Quarantine() {
 		b.held[settlePath(h.Incarnation, h.Writer)] = h.oldest
 	}
@@ -72,6 +75,11 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 		e := &s.entries[i]
 		if l := s.incarnation(e.Incarnation); s.status[i].verdict == Waits || l != nil && l.fate == orphaned {
 			b.orphans = append(b.orphans, e.Dot())
+		}
+		if holdsNothing(e) && isLasting(e) && s.inForce(i) {
+			upto := settlingOf(e).upto
+			path := settlePath(e.Incarnation, upto.Writer)
+			b.discarded[path], b.lastDiscarded = max(b.discarded[path], upto.Seq), raise(b.lastDiscarded, upto)
 		}
 		if e.Kind == Create && s.inForce(i) {
 			b.remembered = append(b.remembered, e.Incarnation)
@@ -92,9 +100,7 @@ func (b *baseline) allows(p *part, cut clock.Vector) bool {
 	isAlive := func(incarnation clock.Dot) bool { return slices.Contains(b.alive, incarnation) }
 	switch {
 	case p.is(settles):
-		oldest, held := b.held[settlePath(p.group, p.oldest.Writer)]
-		stillListed := held && (oldest <= p.oldest.Seq || slices.Contains(b.remembered, p.group))
-		return !cut.Covers(p.oldest) || slices.Contains(b.orphans, p.oldest) || stillListed || slices.ContainsFunc(p.incarnations, isAlive)
+		return b.allowsSettling(p, cut)
 	case p.is(foundEmpty):
 		renewed := p.expiry != 0 && b.expiry > p.expiry && slices.Contains(p.incarnations, b.expiring)
 		return !renewed
@@ -103,6 +109,28 @@ func (b *baseline) allows(p *part, cut clock.Vector) bool {
 		return cut.Covers(incarnation) && !isAlive(incarnation) && !slices.Contains(b.awaited, incarnation)
 	}
 	return !slices.ContainsFunc(p.incarnations, isGone)
+}
+
+// allowsSettling checks a retry or discard whose entry the snapshot may no longer list. A repeated
+// retry has met the first among the holders by now. What is left to fear is that the entry's
+// write has landed after all. If it has not, the retry stands as it would without the epoch.
+func (b *baseline) allowsSettling(p *part, cut clock.Vector) bool {
+	oldest, held := b.held[settlePath(p.group, p.oldest.Writer)]
+	stillListed := held && (oldest <= p.oldest.Seq || slices.Contains(b.remembered, p.group))
+	if !cut.Covers(p.oldest) || slices.Contains(b.orphans, p.oldest) || stillListed {
+		return true
+	}
+	return p.settling&mayLand == 0 || p.settling&retries != 0 && b.wasDiscarded(p)
+}
+
+// wasDiscarded reports whether the entry that a part settles was discarded, and so has not landed. Without
+// increments it is enough that a later one of the same writer's was, as writing values again does no harm.
+func (b *baseline) wasDiscarded(p *part) bool {
+	if p.settling&hadIncrements == 0 {
+		return covers(b.lastDiscarded, p.oldest)
+	}
+	upto, found := b.discarded[settlePath(p.group, p.oldest.Writer)]
+	return found && p.oldest.Seq <= upto
 }
 
 // isAwaited reports whether an incarnation belongs in [baseline.awaited].

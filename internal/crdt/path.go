@@ -1,6 +1,9 @@
 package crdt
 
-import "strings"
+import (
+	"iter"
+	"strings"
+)
 
 // Path names a field. Each member name follows a zero byte, with bytes 0 and 1
 // escaped, so that in byte order an object is directly followed by its members.
@@ -33,6 +36,17 @@ func (p Path) toward(q Path) Path {
 		return q[:len(p)+1+i]
 	}
 	return q
+}
+
+// parents yields the objects that p lies in, but for the document itself.
+func (p Path) parents() iter.Seq[Path] {
+	return func(yield func(Path) bool) {
+		for i := 1; i < len(p); i++ {
+			if p[i] == 0 && !yield(p[:i]) {
+				return
+			}
+		}
+	}
 }
 
 // name is the last member name in p.

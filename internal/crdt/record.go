@@ -120,6 +120,7 @@ func (x *recordEncoder) part(p *part) {
 		x.dot(p.group)
 		x.dot(p.oldest)
 		x.number(p.level)
+		x.number(uint64(p.settling))
 	}
 }
 
@@ -234,6 +235,7 @@ func (d *recordDecoder) readPart() *part {
 		p.group = d.readDot()
 		p.oldest = d.readDot()
 		p.level = r.Uvarint()
+		p.settling = settleFlags(r.Uvarint())
 	}
 	if p.is(editsNew|defends) && len(p.incarnations) == 0 {
 		r.Fail()

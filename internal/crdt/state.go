@@ -240,7 +240,13 @@ func (s *State) Waiting(among Known) bool {
 // entries, or holds something that a later fold can drop even if nobody writes to it
 // again. Snapshots flag such documents, so that listing and tidying them reads little else.
 func (s *State) Unsettled() bool {
-	holdsLeftovers := func(l incarnation) bool { return l.fate != standing && (l.hi-l.lo > 1 || s.entries[l.lo].Kind != Lost) }
+	holdsLeftovers := func(l incarnation) bool {
+		lo, hi := l.lo, l.hi
+		for hi > lo && isLasting(&s.entries[hi-1]) {
+			hi--
+		}
+		return l.fate != standing && (hi-lo > 1 || hi > lo && s.entries[lo].Kind != Lost)
+	}
 	if slices.ContainsFunc(s.incarnations, holdsLeftovers) || s.Expires() != 0 || s.HasConflicts() {
 		return true
 	}

@@ -1,6 +1,7 @@
 package crdt
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -443,7 +444,7 @@ func (s *swarm) pool(r *replica, writers ...*replica) {
 		s.newest.closes[w.writer] = uint64(w.closed) + 1
 		w.closed = 1000 + clock.Seq(s.newest.number) // no change has that number
 	}
-	r.overlay["k"] = s.newest.docs["k"] // so that the fold visits the document again
+	r.overlay.join(docs{"k": s.newest.docs["k"]}) // so that the fold visits the document again
 	s.compactUnchecked(r)
 }
 
@@ -467,7 +468,7 @@ func playStory(t *testing.T, story string) {
 		words := append(strings.Fields(line), "", "")
 		if words[0] == "heal" {
 			_, want, check := strings.Cut(strings.TrimSpace(line), "=> ")
-			if got := describe(s.heal()); check && got != want {
+			if got := cmp.Or(describe(s.heal()), "nothing"); check && got != want {
 				t.Fatalf("got  %s\nwant %s", got, want)
 			}
 			continue
@@ -507,6 +508,8 @@ func playStory(t *testing.T, story string) {
 			}
 			held = held[map[string]int{"last": len(held) - 1, "last-but-one": len(held) - 2}[words[2]]:]
 			s.settle(r, "k", &held[0], verb == "retry")
+		case "retry-in-bulk":
+			s.retryInBulk(r, words[2] == "backwards")
 		default:
 			if _, err := s.write(r, ops[verb], words[2], claim); err != nil {
 				t.Fatal(err)

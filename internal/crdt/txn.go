@@ -120,6 +120,7 @@ type part struct {
 	// In a retry or discard, group is the quarantine entry's Incarnation, and oldest its first change.
 	group, oldest clock.Dot
 	level         uint64 // see [State.sumLevel]
+	settling      settleFlags
 	// expiry is, if the writer found the document expired, the Time of that deadline.
 	expiry int64
 	// retaken is, in a chain of claims, the last change that took the key again after a release.

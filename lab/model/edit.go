@@ -114,6 +114,11 @@ type value struct {
 	copies []*value
 }
 
+// isPartOfASet reports whether an increment's atom is in a number that was set, as when a client puts back a counter that it read.
+func (v *value) isPartOfASet() bool {
+	return v.edit.Op == Put || v.edit.Op == Patch
+}
+
 func (e *edit) String() string {
 	condition := ""
 	if e.Conditional {
@@ -206,9 +211,9 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 			e.found = append(e.found, c)
 		}
 	}
-	// A retry's time to live is the system's own word. It counts only if some write had asked for it.
-	if e.Op == Retry && !slices.ContainsFunc(earlier, func(other *edit) bool { return other.TTL == e.TTL }) {
-		e.TTL = 0
+	// A retry gives the time to live that its entry shows, and only where that shortens no document's life.
+	if putsOff := e.foundDeadline != 0 && e.foundDeadline < e.time()+e.Entry.TTL; e.Op == Retry && (!e.existed || putsOff) {
+		e.TTL = e.Entry.TTL
 	}
 	e.unreliableTime = h.timeIsUnreliable(e, earlier)
 	sources := map[atom]int{}
@@ -348,15 +353,6 @@ func (e *edit) relateTo(other *edit, sources map[atom]int) {
 	isListed := func(v *value) bool { return slices.Contains(listed, v.atom) }
 	if e.Entry.names(other) || slices.ContainsFunc(other.values, isListed) {
 		other.settledBy = append(other.settledBy, e)
-	}
-	if e.Op == Retry && e.Entry.names(other) && other.TTL > 0 {
-		e.TTL = other.TTL
-	}
-	// A later edit of the same batch may have taken that deadline away again.
-	inBatch := func(first *edit) bool { return first.Key == e.Key && first.index < other.index && first.TTL > 0 }
-	takesItAway := other.TTL < 0 || other.TTL == 0 && (other.Op == Put || other.Op == Delete)
-	if e.Op == Retry && e.Entry.names(other) && takesItAway && slices.ContainsFunc(other.write.edits, inBatch) {
-		e.TTL = 0
 	}
 	for _, v := range other.values {
 		if isListed(v) {

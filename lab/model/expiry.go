@@ -200,7 +200,7 @@ func (k *key) checkExpiry() {
 	}
 	setBy := func(e *edit) bool {
 		asked := e.TTL > 0 && e.deadline() == k.Expires && !k.renewedInTime(e)
-		return k.mayStand(e) && (asked || e.Op == Retry)
+		return k.mayStand(e) && asked
 	}
 	if !slices.ContainsFunc(k.edits, setBy) {
 		k.fail(Expires, "no write that stands gave the document this deadline")

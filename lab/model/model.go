@@ -109,6 +109,7 @@ type Entry struct {
 	Doc    string // JSON
 	Op     Op     // of the edit that it holds, if it says
 	Change string // the write that it holds, if it says
+	TTL    int64  // in milliseconds, if it says that the write asked for one
 	Depot  string // that made the write
 	Final  bool
 }

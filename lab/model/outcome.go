@@ -261,11 +261,14 @@ func (o *outcomes) mayHaveFallenUnlisted(e *edit) bool {
 
 func (o *outcomes) holds(e *edit) bool { return o.held.has(e.write) }
 
-// mayBeVoid reports whether a retry or a discard may have come to nothing: because
-// another depot settled the entry too or replaced its values, or because the write in it stood after all.
+// mayBeVoid reports whether a retry or a discard may have come to nothing: because another depot retried
+// the entry too, or because the write in it stood after all. A discard also may if the values went in another way.
 func (o *outcomes) mayBeVoid(e *edit) bool {
 	rivalled := slices.ContainsFunc(o.history.edits[e.Key], func(other *edit) bool {
 		concurrent := other != e && o.holds(other) && !e.outcomeThen(other).stands() && !other.outcomeThen(e).stands()
+		if e.Op == Retry {
+			return concurrent && other.Op == Retry
+		}
 		return concurrent && (other.settles() || slices.ContainsFunc(e.settled, func(v *value) bool {
 			madeItDue := func(t *edit) bool { // by its own deadline, one that it knew of, or one that had seen it
 				return t.TTL > 0 && t.wasClearedBy(other) && (t == v.edit || !t.missed(v.edit) || v.edit.leftDeadline() == t.deadline())
@@ -279,7 +282,8 @@ func (o *outcomes) mayBeVoid(e *edit) bool {
 	})
 	// A retry that ends a document is a rival of a batch that edits it. If it loses, its entry stays.
 	rivalled = rivalled || (e.deletes() || e.mayClear) && slices.ContainsFunc(o.history.edits[e.Key], func(other *edit) bool { return o.holds(other) && o.mayTear(e, other) })
-	return rivalled || builtOnALoser || !e.Entry.Final && e.Entry.Reason != Superseded || o.heldOnlyDuplicates(e)
+	mayHaveLanded := !e.Entry.Final && e.Entry.Reason != Superseded && (e.Op == Discard || e.Entry.Reason == LostClaim || e.Entry.Reason == Orphaned)
+	return rivalled || builtOnALoser || mayHaveLanded || e.Op == Discard && o.heldOnlyDuplicates(e)
 }
 
 // heldOnlyDuplicates reports whether each value in a settled entry was written by two depots at once,

@@ -27,6 +27,9 @@ func (k *key) checkListed() {
 		if entry.Reason != Superseded && !slices.ContainsFunc(k.edits, hasCause) {
 			k.fail(ListedForACause, "no write could be listed as %+v", entry)
 		}
+		if entry.TTL != 0 && !slices.ContainsFunc(k.edits, func(e *edit) bool { return e.TTL == entry.TTL }) {
+			k.fail(NothingInvented, "no write asked for the time to live of %+v", entry)
+		}
 	}
 }
 
@@ -124,6 +127,9 @@ func (k *key) checkSuperseded(a atom) {
 }
 
 func (k *key) checkQuarantined(l listing) {
+	if l.increment && slices.Contains(k.shown, l.atom) && !slices.ContainsFunc(k.sources[l.atom], (*value).isPartOfASet) {
+		k.fail(CounterAddsUp, "%v both shows and is listed, so a retry would count it twice", l.atom)
+	}
 	rule := ListedForACause
 	for _, v := range k.sourcesOf(l.atom) {
 		seenByADelete := k.stands(v.edit) && slices.ContainsFunc(v.replace, func(d *edit) bool { return d.ends() && k.stands(d) })
@@ -328,7 +334,10 @@ func (k *key) needsNoListing(v *value) bool {
 
 // mayBeGone reports whether a value need not be anywhere: it was written over, discarded or has expired.
 func (k *key) mayBeGone(v *value) bool {
-	discarded := slices.ContainsFunc(v.settledBy, func(s *edit) bool { return s.Op == Discard && k.holds(s) })
+	discarded := slices.ContainsFunc(v.settledBy, func(s *edit) bool {
+		// A discard does not undo a retry that it knew nothing of.
+		return s.Op == Discard && k.holds(s) && !slices.ContainsFunc(v.settledBy, func(r *edit) bool { return r.Op == Retry && k.holds(r) && !s.holds(r) && !r.holds(s) })
+	})
 	if discarded || slices.ContainsFunc(v.mayReplace, func(r *edit) bool { return k.mayHaveReplaced(r, v) }) {
 		return true
 	}

@@ -98,14 +98,6 @@ type sending struct {
 }
 
 func (s *swarm) addToRules(w *write, described model.Write) {
-	// An entry does not say what time to live its retry will ask for. The model checks it where it can tell.
-	for _, c := range w.changes {
-		for i := range c.entries {
-			if deadline := c.entries[i].Deadline(); deadline != 0 && described.Edits[0].Op == model.Retry {
-				described.Edits[0].TTL = deadline - described.Before.Now
-			}
-		}
-	}
 	described.ID = w.last()
 	s.rules.Add(described)
 }
@@ -169,6 +161,7 @@ func (o outlook) answer(key string) model.Answer {
 
 func asEntry(e api.QuarantineEntry) model.Entry {
 	entry := model.Entry{ID: e.ID, Reason: model.Reason(e.Reason), Doc: string(e.Doc), Change: e.Change, Final: e.Final}
+	entry.TTL, _ = e.TTL.Millis(api.Patch) // the node spelt it
 	if e.Deletes {
 		entry.Op = model.Delete
 	}

@@ -363,7 +363,7 @@ func docOf(key string, s *crdt.State) api.Doc {
 func entriesOf(key string, s *crdt.State) (entries []api.QuarantineEntry) {
 	for _, h := range s.Quarantine() {
 		id := view.QuarantineID{Key: key, Incarnation: h.Incarnation, Writer: h.Writer}
-		e := api.QuarantineEntry{ID: id.String(), Key: key, Reason: h.Reason.String(), Doc: h.JSON(), Deletes: h.Deletes}
+		e := api.QuarantineEntry{ID: id.String(), Key: key, Reason: h.Reason.String(), Doc: h.JSON(), Deletes: h.Deletes, TTL: api.TTLOf(h.TTL)}
 		if h.Writer != 0 {
 			e.Change = clock.Dot{Writer: h.Writer, Seq: h.Seq}.String()
 		}

@@ -18,6 +18,11 @@ func (f *Front) Retry(_ context.Context, id, idempotencyKey string) (api.Receipt
 	return f.write(func() (store.Receipt, error) { return f.store.Retry(id, idempotencyKey) })
 }
 
+// RetryInBulk is [store.Store.RetryInBulk].
+func (f *Front) RetryInBulk(_ context.Context, id, idempotencyKey string) (api.Receipt, error) {
+	return f.write(func() (store.Receipt, error) { return f.store.RetryInBulk(id, idempotencyKey) })
+}
+
 // Discard drops a quarantine entry.
 func (f *Front) Discard(_ context.Context, id, idempotencyKey string) (api.Receipt, error) {
 	return f.write(func() (store.Receipt, error) { return f.store.Discard(id, idempotencyKey) })

@@ -48,6 +48,8 @@ type Backend interface {
 	// Deleting an absent document succeeds. An empty idempotencyKey means none.
 	Write(ctx context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error)
 	Retry(ctx context.Context, id, idempotencyKey string) (api.Receipt, error)
+	// RetryInBulk refuses a delete, and writes no field that has had a later value retried.
+	RetryInBulk(ctx context.Context, id, idempotencyKey string) (api.Receipt, error)
 	Discard(ctx context.Context, id, idempotencyKey string) (api.Receipt, error)
 	// AwaitCopies returns how many depots have a write on disk, once want do or the wait is over.
 	AwaitCopies(ctx context.Context, change string, want int, wait time.Duration) (int, error)

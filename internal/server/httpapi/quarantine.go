@@ -107,9 +107,21 @@ func (s *Server) settleOne(settle settler) handler {
 	}
 }
 
+// retryOne serves a retry by id. A client that is going through many says so, as the console does.
+func (s *Server) retryOne(w http.ResponseWriter, r *http.Request, id string) error {
+	switch bulk := r.URL.Query(); {
+	case !bulk.Has("bulk"):
+		return s.settleOne(s.backend.Retry)(w, r, id)
+	case bulk.Get("bulk") == "true":
+		return s.settleOne(s.backend.RetryInBulk)(w, r, id)
+	}
+	return api.Errorf(api.CodeBadRequest, "bulk must be true, or left out")
+}
+
 // settleMany serves a retry or a discard of one page of the entries that a filter
 // selects. It is safe to send again, since an entry that is settled is no longer listed.
-func (s *Server) settleMany(settle settler) handler {
+// With inOrder, a page of superseded values ends only with a key.
+func (s *Server) settleMany(settle settler, inOrder bool) handler {
 	return func(w http.ResponseWriter, r *http.Request, _ string) error {
 		q, err := parseFilter(r)
 		if err != nil {
@@ -120,6 +132,9 @@ func (s *Server) settleMany(settle settler) handler {
 			return api.Errorf(api.CodeBadRequest, "select entries by prefix, reason or node, or ask for all=true")
 		}
 		page, err := s.backend.Quarantine(r.Context(), q)
+		if err == nil && inOrder && q.Reason == api.ReasonSuperseded {
+			err = s.finishKey(r.Context(), q, &page)
+		}
 		if err != nil {
 			return inView(err, page.View)
 		}
@@ -132,8 +147,29 @@ func (s *Server) settleMany(settle settler) handler {
 	}
 }
 
-// settleEntries settles each document's entries oldest first, so that of several
-// retried values of one field the latest ends up showing.
+// finishKey adds to a page the rest of its last key's entries, without their values.
+func (s *Server) finishKey(ctx context.Context, q api.Query, page *api.QuarantinePage) error {
+	for page.Next != nil && len(page.Entries) > 0 {
+		q.After = *page.Next
+		more, err := s.backend.Quarantine(ctx, q)
+		if err != nil {
+			return err
+		}
+		for _, entry := range more.Entries {
+			if last := page.Entries[len(page.Entries)-1]; entry.Key != last.Key {
+				page.Next = &last.ID
+				return nil
+			}
+			entry.Doc = nil
+			page.Entries = append(page.Entries, entry)
+		}
+		page.Next = more.Next
+	}
+	return nil
+}
+
+// settleEntries settles each document's entries oldest first. A superseded value is one
+// field, so of several the latest ends up showing. Other entries see to that themselves.
 func settleEntries(ctx context.Context, entries []api.QuarantineEntry, settle settler) (api.Settled, error) {
 	byKey := map[string][]api.QuarantineEntry{}
 	for _, entry := range entries {

@@ -85,3 +85,46 @@ func TestReadListsOnlyAFewQuarantineIDs(t *testing.T) {
 		t.Errorf("too many ids: %s", body)
 	}
 }
+
+func TestARetryByFilterDoesNoHarm(t *testing.T) {
+	alpha := alone(t)
+	alpha.do("POST /v1/batch", batchOf(api.Put, "dock/%d", 2, `{}`)).is(200)
+	beta, gamma := caller{t, alpha.Join("beta")}, caller{t, alpha.Join("gamma")}
+	converge := func() {
+		nodetest.Converge(t, alpha.Depot, beta.Depot)
+		nodetest.Converge(t, alpha.Depot, gamma.Depot)
+	}
+	converge()
+	beta.Stop()
+	gamma.Stop()
+	alpha.do("DELETE /v1/docs/dock/0", "").is(200)
+	alpha.do("PATCH /v1/docs/dock/1", `{"ship":"Ada"}`, "If-Match: *").is(200)
+	alpha.do("PUT /v1/docs/hold", `{"ship":"Ada"}`, "If-None-Match: *").is(200)
+	alpha.Stop()
+	beta.Start()
+	beta.do("DELETE /v1/docs/dock/1", "", "If-Match: *").is(200)
+	beta.do("PUT /v1/docs/hold?ttl=1h", `{"note":"draft"}`, "If-None-Match: *").is(200)
+	beta.do("PATCH /v1/docs/dock/0", `{"ship":"older","bay":4}`).is(200)
+	beta.Stop()
+	gamma.Start()
+	gamma.do("PATCH /v1/docs/dock/0", `{"ship":"newer"}`).is(200)
+	alpha.Start()
+	beta.Start()
+	converge()
+
+	alpha.do("GET /v1/quarantine?prefix=hold", "").is(200, `"ttl":"1h0m0s"`)
+	var listed api.QuarantinePage
+	if err := json.Unmarshal([]byte(alpha.do("GET /v1/quarantine?node=gamma", "").is(200).body), &listed); err != nil {
+		t.Fatal(err)
+	}
+	newest := listed.Entries[0]
+	alpha.do("POST /v1/quarantine/"+newest.ID+"/retry?bulk=yes", "").is(400)
+	alpha.do("POST /v1/quarantine/"+newest.ID+"/retry?bulk=true", "").is(200)
+	alpha.do("POST /v1/quarantine/retry?node=beta", "").is(200, `"settled":2`, `"code":"conflict"`)
+	alpha.do("GET /v1/docs/dock/0", "").is(200, `{"bay":4,"ship":"newer"}`)
+	alpha.do("GET /v1/docs/dock/1", "").is(200, `{"ship":"Ada"}`)
+	if hold := alpha.do("GET /v1/docs/hold", "").is(200, `"draft"`).body; strings.Contains(hold, "expires") {
+		t.Errorf("the retry gave a deadline to %s", hold)
+	}
+	alpha.do("GET /v1/quarantine", "").is(200, `"deletes":true`)
+}

@@ -159,21 +159,37 @@ func refusal(key string, err error) error {
 		code = api.CodeNotACounter
 	case errors.Is(err, crdt.ErrOverflow):
 		code = api.CodeOverflow
+	case errors.Is(err, crdt.ErrDeletes):
+		code = api.CodeConflict
 	}
 	return api.Errorf(code, "%q: %v", key, err)
 }
 
 // Retry writes a quarantine entry afresh.
 func (s *Store) Retry(id, idempotencyKey string) (Receipt, error) {
-	return s.settle("retry", id, idempotencyKey, (*crdt.Change).Retry)
+	return s.settle("retry", id, idempotencyKey, infallibly((*crdt.Change).Retry))
+}
+
+// RetryInBulk is as [crdt.Change.RetryInBulk].
+func (s *Store) RetryInBulk(id, idempotencyKey string) (Receipt, error) {
+	return s.settle("retry in bulk", id, idempotencyKey, (*crdt.Change).RetryInBulk)
 }
 
 // Discard drops a quarantine entry.
 func (s *Store) Discard(id, idempotencyKey string) (Receipt, error) {
-	return s.settle("discard", id, idempotencyKey, (*crdt.Change).Discard)
+	return s.settle("discard", id, idempotencyKey, infallibly((*crdt.Change).Discard))
 }
 
-func (s *Store) settle(verb, id, idempotencyKey string, how func(*crdt.Change, string, *crdt.State, *crdt.Held, crdt.Author) []crdt.Entry) (Receipt, error) {
+// settler makes the entries that retry or discard a quarantine entry.
+type settler func(*crdt.Change, string, *crdt.State, *crdt.Held, crdt.Author) ([]crdt.Entry, error)
+
+func infallibly(how func(*crdt.Change, string, *crdt.State, *crdt.Held, crdt.Author) []crdt.Entry) settler {
+	return func(c *crdt.Change, key string, s *crdt.State, h *crdt.Held, by crdt.Author) ([]crdt.Entry, error) {
+		return how(c, key, s, h, by), nil
+	}
+}
+
+func (s *Store) settle(verb, id, idempotencyKey string, how settler) (Receipt, error) {
 	notFound := api.Errorf(api.CodeNotFound, "this node has no such quarantine entry; it may have been settled already")
 	entry, ok := view.ParseQuarantineID(id)
 	if !ok {
@@ -183,7 +199,8 @@ func (s *Store) settle(verb, id, idempotencyKey string, how func(*crdt.Change, s
 	w.note(verb, id)
 	w.steps = []step{{key: entry.Key, make: func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 		if held := entry.In(state); held != nil {
-			return how(c, entry.Key, state, held, by), nil
+			entries, err := how(c, entry.Key, state, held, by)
+			return entries, refusal(entry.Key, err)
 		}
 		return nil, notFound
 	}, replaces: verb == "discard"}}

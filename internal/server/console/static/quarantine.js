@@ -26,8 +26,9 @@ const reasons = {
 const actions = {
   retry: {
     path: "retry", verb: "Retry", done: "Retried",
-    effect: "The values held back are written afresh on every depot, over those there now. A deleted document comes back with only those values.",
-    send: (id) => call("POST", `v1/quarantine/${id}/retry`),
+    effect: "The values held back are written afresh on every depot, over those there now. A deleted document comes back with only those values. Of several entries, each field gets its latest value, and deletes are left listed.",
+    effectOfDelete: "This entry is a delete. Retrying it deletes the document as it is now, on every depot.",
+    send: (id, inBulk) => call("POST", `v1/quarantine/${id}/retry${inBulk ? "?bulk=true" : ""}`),
   },
   discard: {
     path: "discard", verb: "Discard", done: "Discarded",
@@ -123,13 +124,17 @@ async function settleAll(action) {
   });
 }
 
-/** Goes oldest first, so that of two retries on one field the later write ends on top. */
-async function settleEach(action, chosen) {
+/** Goes oldest first. A delete is retried only by itself. */
+async function settleEach(action, selection) {
+  const inBulk = selection.length > 1;
+  const chosen = selection.filter((entry) => !(inBulk && entry.deletes && action.effectOfDelete));
+  const left = selection.length - chosen.length;
   let gone = 0;
+  progress.total = chosen.length;
   for (const entry of chosen.toSorted((a, b) => Date.parse(a.time) - Date.parse(b.time))) {
     if (progress.stopped) break;
     try {
-      await action.send(entry.id);
+      await action.send(entry.id, inBulk);
       progress.done++;
     } catch (error) {
       if (error.code !== "not_found") throw new Error(`${action.done} ${count(progress.done)} of ${count(chosen.length)}, then failed at ${entry.key}: ${error.message}`);
@@ -141,12 +146,13 @@ async function settleEach(action, chosen) {
     current.delete(entry.key);
     redraw();
   }
-  return `${action.done} ${entriesOf(progress.done)}.${gone > 0 ? ` ${count(gone)} had been settled elsewhere.` : ""}`;
+  return `${action.done} ${entriesOf(progress.done)}.${gone > 0 ? ` ${count(gone)} had been settled elsewhere.` : ""}${left > 0 ? ` Left ${plural(left, "delete")} listed.` : ""}`;
 }
 
 async function settle(action, chosen) {
   const what = chosen.length === 1 ? `the entry for ${brief(chosen[0].key, 60)}` : entriesOf(chosen.length);
-  if (!(await confirm(`${action.verb} ${what}?`, action.effect, action.verb))) return;
+  const effect = (chosen.length === 1 && chosen[0].deletes && action.effectOfDelete) || action.effect;
+  if (!(await confirm(`${action.verb} ${what}?`, effect, action.verb))) return;
   progress = { done: 0, total: chosen.length };
   task.run(() => settleEach(action, chosen).finally(() => {
     progress = null;
@@ -176,6 +182,7 @@ function comparison(entry) {
     h("tbody",
       fields.slice(0, MAX_FIELDS).map(([path, value]) => h("tr", h("td", path.join(" › ")), cell(value), now(path))),
       fields.length > MAX_FIELDS && h("tr", h("td.muted", { colspan: 3 }, `and ${plural(fields.length - MAX_FIELDS, "more field")}`)),
+      entry.ttl && h("tr", h("td.muted", { colspan: 3 }, `With a time to live of ${entry.ttl}. A retry gives that to a document that it creates, or puts off a nearer deadline.`)),
       fields.length === 0 && h("tr", h("td.muted", { colspan: 3 }, entry.deletes ? "A delete, which a retry would repeat." : "An empty document: only the key was claimed.")),
     ),
   );

@@ -1,0 +1,168 @@
+package crdt
+
+import (
+	"errors"
+	"slices"
+	"testing"
+)
+
+// retryInBulk retries all of a replica's entries, in the order of the list or against it.
+func (s *swarm) retryInBulk(r *replica, backwards bool) {
+	held := r.state().Quarantine()
+	if backwards {
+		slices.Reverse(held)
+	}
+	for _, h := range held {
+		_, err := s.run(r, true, step{"k", func(c *Change, state *State, by Author) ([]Entry, error) {
+			now := state.Quarantine()
+			return c.RetryInBulk("k", state, &now[slices.IndexFunc(now, func(x Held) bool { return compareHeld(&x, &h) == 0 })], by)
+		}})
+		if h.Deletes != errors.Is(err, ErrDeletes) {
+			s.t.Errorf("the retry of %+v gave %v", h, err)
+		}
+	}
+}
+
+func TestARetryStandsThoughItsEntryHasGone(t *testing.T) {
+	const (
+		deleted = `
+			1 put {}
+			heal
+			1 delete
+			2 patch {"a":2}
+			2 increment {"n":7}
+			heal
+			`
+		discardedMeanwhile = `
+			2 retry
+			1 discard
+			1 pools
+			1 pools
+			`
+		orphaned = `
+			3 put {}
+			4 hears 3
+			4 increment {"n":7}
+			1 overhears 4
+			1 compact
+			2 adopts`
+	)
+	lostClaim := func(claim string) string {
+		return `
+			1 put {}
+			heal
+			1 claim-patch {"n":1}
+			2 ` + claim + `
+			heal`
+	}
+	playStories(t, map[string]string{
+		"it raced a delete":          deleted + `1 compact` + "\nheal" + discardedMeanwhile + `heal => {"a":2,"n":7}`,
+		"it was not final":           deleted + `heal` + discardedMeanwhile + `heal => {"a":2,"n":7}`,
+		"it lost a claim":            lostClaim(`claim-patch {"n":2}`) + discardedMeanwhile + `heal => {"n":2}`,
+		"its increment lost a claim": lostClaim(`claim-increment {"n":7}`) + discardedMeanwhile + `heal => {"n":8}`,
+		"it was an orphan":           orphaned + discardedMeanwhile + `heal => {"n":7}`,
+		"an orphan is discarded just before": orphaned + `
+			1 discard
+			2 retry
+			heal => {"n":7}`,
+		"its own writer had deleted the document": `
+			1 put {}
+			heal
+			1 delete
+			2 patch {"a":2}
+			3 hears 1
+			3 hears 2
+			3 retry
+			2 delete
+			2 hears 1
+			2 compact
+			heal => {"a":2}`,
+		"but not if another retry came first, and was deleted": deleted + `2 retry
+			1 retry
+			1 delete
+			1 pools
+			1 pools
+			heal => nothing`,
+	})
+}
+
+func TestARetryInBulkLeavesEachFieldItsLatestValue(t *testing.T) {
+	races := map[string]struct{ writes, want string }{
+		"each entry has one later field": {`
+			2 patch {"x":"old"}
+			3 patch {"x":"new","y":"old"}
+			2 patch {"y":"new"}`, `{"x":"new","y":"new"}`},
+		"objects against plain values": {`
+			2 patch {"x":{"old":1}}
+			3 patch {"x":"new","y":"old"}
+			2 patch {"y":{"new":1}}`, `{"x":"new","y":{"new":1}}`},
+		"a set keeps the increments that it had not seen": {`
+			2 increment {"n":1}
+			3 patch {"n":100}
+			3 increment {"n":10}
+			4 patch {"n":2000}`, `{"n":2011}`},
+	}
+	for name, race := range races {
+		for _, order := range []string{"forwards", "backwards"} {
+			t.Run(name+" "+order, func(t *testing.T) {
+				playStory(t, "1 put {}\nheal\n1 delete"+race.writes+"\nheal\n1 retry-in-bulk "+order+"\nheal => "+race.want)
+			})
+		}
+	}
+}
+
+func TestARetryInBulkYieldsToOneOfAnEarlierEpoch(t *testing.T) {
+	playStory(t, `
+		1 put {}
+		heal
+		1 delete
+		2 patch {"x":"old","y":2}
+		3 patch {"x":"new"}
+		heal
+		1 retry last
+		1 compact
+		heal
+		2 retry-in-bulk
+		heal => {"x":"new","y":2}`)
+}
+
+func TestARetryInBulkDeletesNoDocument(t *testing.T) {
+	playStory(t, `
+		1 put {}
+		heal
+		1 claim-patch {"by":1}
+		2 claim-delete
+		heal
+		1 retry-in-bulk
+		heal => lost-claim 2 {}; {"by":1}`)
+}
+
+func TestARetryShortensNoDocumentsLife(t *testing.T) {
+	const minute, hour, day = 60_000, 3_600_000, 86_400_000
+	for name, c := range map[string]struct {
+		winnersTTL, want int64
+		deleted          bool
+	}{
+		"permanent": {0, 0, false}, "longer": {day, day, false}, "shorter": {minute, hour, false}, "absent": {0, hour, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 1, 2)
+			winner, loser := s.replicas[0], s.replicas[1]
+			_, _ = s.run(winner, true, s.edit("k", Put, `{"by":1}`, true, c.winnersTTL))
+			_, _ = s.run(loser, true, s.edit("k", Put, `{"by":2}`, true, hour))
+			s.heal()
+			if s.compact(winner); c.deleted {
+				s.must(winner, Delete, "")
+			}
+			held := winner.state().Quarantine()
+			if len(held) != 1 || held[0].TTL != hour {
+				t.Fatalf("the quarantine has %+v", held)
+			}
+			s.settle(winner, "k", &held[0], true)
+			left := max(s.heal().Expires()-s.now, 0)
+			if left > c.want || left <= c.want-minute {
+				t.Errorf("the document has %d ms to live, want %d", left, c.want)
+			}
+		})
+	}
+}
