@@ -1,0 +1,152 @@
+package spill
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/lab/memfs"
+)
+
+const testBudget = 64 << 10
+
+// twin is a map, and what it should hold.
+type twin struct {
+	*Map
+	want map[string]string
+}
+
+func (m twin) churn(dice *rand.Rand, steps int) {
+	for range steps {
+		key := fmt.Sprintf("%c%04d", 'a'+dice.IntN(3), dice.IntN(3000))
+		switch roll := dice.IntN(1000); {
+		case roll < 300:
+			m.Delete(key)
+			delete(m.want, key)
+		default:
+			size := dice.IntN(150)
+			if roll == 999 {
+				size = 3 * pageBytes
+			}
+			m.want[key] = strings.Repeat(key[4:], size)
+			m.Set(key, m.want[key])
+		}
+	}
+}
+
+func (m twin) check(t *testing.T) {
+	t.Helper()
+	var up, down []string
+	for _, prefix := range []string{"a", "b", "c"} {
+		for rest, value, ok := m.After(prefix, ""); ok; rest, value, ok = m.After(prefix, rest) {
+			if got, _ := m.Get(prefix + rest); got != value || value != m.want[prefix+rest] {
+				t.Errorf("%s%s has the wrong value", prefix, rest)
+			}
+			up = append(up, prefix+rest)
+		}
+	}
+	for key, _, ok := m.Before("", "z"); ok; key, _, ok = m.Before("", key) {
+		down = append(down, key)
+	}
+	slices.Reverse(down)
+	if want := slices.Sorted(maps.Keys(m.want)); !slices.Equal(up, want) || !slices.Equal(down, want) || m.Err() != nil {
+		t.Errorf("found %d keys going up and %d going down, of %d: %v", len(up), len(down), len(want), m.Err())
+	}
+}
+
+func TestCopiesGoTheirOwnWaysWithinOneBudget(t *testing.T) {
+	pool := NewPool(memfs.New(1), "scratch", testBudget)
+	first := twin{pool.NewMap(), map[string]string{}}
+	for round := range uint64(4) {
+		second := twin{first.Copy(), maps.Clone(first.want)}
+		var both sync.WaitGroup
+		for i, m := range []twin{first, second} {
+			both.Go(func() { m.churn(rand.New(rand.NewPCG(round, uint64(i))), 3000) })
+		}
+		both.Wait()
+		first.check(t)
+		second.check(t)
+		first.Close()
+		first = second
+	}
+	held := 0
+	for key, value := range first.want {
+		held += len(key) + len(value)
+	}
+	if memory, disk := pool.Size(); memory > testBudget || disk < held-testBudget || disk > 8*held {
+		t.Errorf("%d bytes take %d of memory and %d of disk", held, memory, disk)
+	}
+	for key := range first.want {
+		first.Delete(key)
+	}
+	if memory, disk := pool.Size(); memory+disk != 0 {
+		t.Errorf("an empty map takes %d bytes of memory and %d of disk", memory, disk)
+	}
+}
+
+// badDisk refuses writes, or garbles reads.
+type badDisk struct {
+	vfs.FS
+	full, garbles bool
+}
+
+type badFile struct {
+	vfs.File
+	disk *badDisk
+}
+
+func (d *badDisk) Create(name string) (vfs.File, error) {
+	f, err := d.FS.Create(name)
+	return badFile{f, d}, err
+}
+
+func (f badFile) Write(b []byte) (int, error) {
+	if f.disk.full {
+		n, _ := f.File.Write(b[:len(b)/2])
+		return n, errors.New("no room")
+	}
+	return f.File.Write(b)
+}
+
+func (f badFile) ReadAt(b []byte, at int64) (int, error) {
+	n, err := f.File.ReadAt(b, at)
+	if f.disk.garbles {
+		b[len(b)-1]++
+	}
+	return n, err
+}
+
+func TestAFullDiskCostsOnlyMemory(t *testing.T) {
+	disk, dice := &badDisk{FS: memfs.New(1)}, rand.New(rand.NewPCG(1, 1))
+	pool := NewPool(disk, "scratch", testBudget)
+	m := twin{pool.NewMap(), map[string]string{}}
+	for _, disk.full = range []bool{false, true, false} {
+		m.churn(dice, 3000)
+		m.check(t)
+	}
+	if memory, _ := pool.Size(); memory > testBudget {
+		t.Errorf("%d bytes are still in memory, now that the disk has room", memory)
+	}
+}
+
+func TestAGarbledLeafIsNeverBelieved(t *testing.T) {
+	disk := &badDisk{FS: memfs.New(1)}
+	m := twin{NewPool(disk, "scratch", testBudget).NewMap(), map[string]string{}}
+	m.churn(rand.New(rand.NewPCG(1, 1)), 3000)
+	disk.garbles = true
+	for key, want := range m.want {
+		if got, _ := m.Get(key); got != want && m.Err() == nil {
+			t.Fatalf("%s has the wrong value, and there is no error", key)
+		}
+	}
+	m.Set("a", "b")
+	if _, _, found := m.After("", ""); found || m.Err() == nil {
+		t.Errorf("the map has items, or no error: %v", m.Err())
+	}
+}
