@@ -3,9 +3,9 @@ package crdt
 import (
 	"iter"
 	"slices"
-	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
 // A batch with a condition stands or falls whole. If one of its documents were deleted by a writer
@@ -75,73 +75,78 @@ func (e *Entry) EndsIncarnation() bool {
 	return (e.Kind == End || e.Kind == Lost) && e.Incarnation.Writer != 0
 }
 
-// lifeID names an incarnation of one key. The documents of the first epoch all have the same dot.
-type lifeID struct {
-	key         string
-	incarnation clock.Dot
-}
+// life names an incarnation of one key, within a [ledger]'s keys. The documents of the first epoch all have the same dot.
+type life string
 
-// life is what a replay knows of an incarnation, on a key that some batch edits.
-type life struct {
-	editors []clock.Dot // the batches
-	enders  []ender
-	// remembered says that the snapshot holds its creation, and stood that it stands there.
-	remembered, stood bool
+func lifeOf(key string, incarnation clock.Dot) life {
+	return life(appendDotKey(wire.AppendString(nil, key), incarnation))
 }
 
 // ender is an entry that ends an incarnation.
 type ender struct {
-	by  clock.Dot // its change
 	txn clock.Dot // zero if it is plain or final
 	witness
 }
 
-// endings is the part of a [Replay] that keeps batches whole.
-type endings struct {
-	watched map[string]bool
-	lives   map[lifeID]*life
-	ended   map[clock.Dot][]*life // by each transaction
-	// unfetched and unfolded are the watched keys that have yet to be read from the changes, and from the snapshot.
-	unfetched, unfolded []string
-	arrived             []Entry // as [Notices] gives them
-}
-
-func newEndings() endings {
-	return endings{watched: map[string]bool{}, lives: map[lifeID]*life{}, ended: map[clock.Dot][]*life{}}
-}
-
-func (x *endings) life(key string, incarnation clock.Dot) *life {
-	l := x.lives[lifeID{key, incarnation}]
-	if l == nil {
-		l = new(life)
-		x.lives[lifeID{strings.Clone(key), incarnation}] = l
+// editors yields the batches that edit an incarnation.
+func (r *Replay) editors(l life) iter.Seq[clock.Dot] {
+	return func(yield func(clock.Dot) bool) {
+		for batch := range r.members(editorList + string(l)) {
+			if !yield(dotOfKey(batch)) {
+				return
+			}
+		}
 	}
-	return l
+}
+
+func (r *Replay) enders(l life) (all []ender) {
+	prefix := enderList + string(l)
+	for by, value, found := r.items.After(prefix, ""); found; by, value, found = r.items.After(prefix, by) {
+		end, e := ender{txn: dotOfKey(value)}, Entry{Kind: Kind(value[dotKeyBytes]), Value: value[dotKeyBytes+1:]}
+		if e.Kind == End {
+			end.witness = endingOf(&e).witness
+		} else if stood, _ := r.items.Get(createdList + string(l)); stood != "" {
+			continue // a writer's word that a creation lost is overruled by an epoch in which it stood
+		}
+		all = append(all, end)
+	}
+	return all
+}
+
+// endedBy yields the incarnations that a transaction ends, on keys that some batch edits.
+func (r *Replay) endedBy(id clock.Dot) iter.Seq[life] {
+	return func(yield func(life) bool) {
+		for l := range r.members(endedList + dotKey(id)) {
+			if !yield(life(l)) {
+				return
+			}
+		}
+	}
 }
 
 // noteEditor watches the incarnations that a new transaction edits.
-func (x *endings) noteEditor(rec *record) {
+func (r *Replay) noteEditor(rec *record) {
 	for i := range rec.parts {
 		p := &rec.parts[i]
-		if len(p.edited) > 0 && !x.watched[p.key] {
-			key := strings.Clone(p.key)
-			x.watched[key], x.unfetched, x.unfolded = true, append(x.unfetched, key), append(x.unfolded, key)
+		if len(p.edited) > 0 && !r.has(watchedList+p.key) {
+			for _, list := range [...]string{watchedList, unfetchedList, unfoldedList} {
+				r.items.Set(list+p.key, "")
+			}
 		}
 		for _, incarnation := range p.edited {
-			l := x.life(p.key, incarnation)
-			l.editors = append(l.editors, rec.id)
+			r.items.Set(editorList+string(lifeOf(p.key, incarnation))+dotKey(rec.id), "")
 		}
 	}
 }
 
-// Changes yields, in key order, the entries beyond a snapshot of at least the keys asked for.
-type Changes func(keys []string) iter.Seq2[Doc, error]
+// Changes yields, in key order, the entries beyond a snapshot of at least the keys asked for, which are in order too.
+type Changes func(keys iter.Seq[string]) iter.Seq2[Doc, error]
 
 // ChangesByKey looks each key up.
 func ChangesByKey(get func(key string) ([]Entry, error)) Changes {
-	return func(keys []string) iter.Seq2[Doc, error] {
+	return func(keys iter.Seq[string]) iter.Seq2[Doc, error] {
 		return func(yield func(Doc, error) bool) {
-			for _, key := range keys {
+			for key := range keys {
 				if entries, err := get(key); !yield(Doc{key, entries}, err) {
 					return
 				}
@@ -153,29 +158,28 @@ func ChangesByKey(get func(key string) ([]Entry, error)) Changes {
 // Fetch reads the deletes that came before the batches that have just been taken. It must be
 // called between [Replay.Take] and [Replay.Judge], unless the replay has just taken all the [Notices] that there are.
 func (r *Replay) Fetch(changes Changes) error {
-	keys := r.endings.unfetched
-	if len(keys) == 0 {
+	next, _, more := r.items.After(unfetchedList, "")
+	if !more {
 		return nil
 	}
-	slices.Sort(keys)
-	for doc, err := range changes(keys) {
+	for doc, err := range changes(r.members(unfetchedList)) {
 		if err != nil {
 			return err
 		}
-		if _, wanted := slices.BinarySearch(keys, doc.Key); wanted {
-			for i := range doc.Entries {
-				if e := &doc.Entries[i]; e.EndsIncarnation() {
-					notice := endNotice(strings.Clone(doc.Key), e)
-					notice.Value = strings.Clone(notice.Value)
-					r.Take(&notice)
+		for ; more && next <= doc.Key; next, _, more = r.items.After(unfetchedList, next) {
+			for i := 0; next == doc.Key && i < len(doc.Entries); i++ {
+				if e := &doc.Entries[i]; e.EndsIncarnation() && !r.cut.Covers(e.Dot()) {
+					r.noteEnder(doc.Key, e)
 				}
 			}
 		}
-		if doc.Key >= keys[len(keys)-1] {
+		if !more {
 			break
 		}
 	}
-	r.endings.unfetched = nil
+	for key := range r.members(unfetchedList) {
+		r.items.Delete(unfetchedList + key)
+	}
 	return nil
 }
 
@@ -188,17 +192,18 @@ func endNotice(key string, e *Entry) Entry {
 
 // readEndings takes in what the snapshot says of newly watched keys, and then the deletes that have arrived.
 func (r *Replay) readEndings(folded func(key string) ([]Entry, error)) error {
-	x := &r.endings
-	slices.Sort(x.unfolded)
-	for _, key := range x.unfolded {
+	for key := range r.drain(unfoldedList) {
 		entries, err := folded(key)
 		if err != nil {
 			return err
 		}
 		s := r.state.Resolve(entries, Committed(r.cut))
-		for _, held := range s.incarnations {
-			l := x.life(key, held.id)
-			l.remembered, l.stood = held.created != nil, held.fate == standing
+		for _, l := range s.incarnations {
+			if l.fate == standing {
+				r.items.Set(createdList+string(lifeOf(key, l.id)), "stands")
+			} else if l.created != nil {
+				r.items.Set(createdList+string(lifeOf(key, l.id)), "")
+			}
 		}
 		for i := range entries {
 			if entries[i].EndsIncarnation() && s.status[i].verdict != Falls {
@@ -206,47 +211,62 @@ func (r *Replay) readEndings(folded func(key string) ([]Entry, error)) error {
 			}
 		}
 	}
-	for i := range x.arrived {
-		if e := &x.arrived[i]; x.watched[string(e.Path)] && !r.cut.Covers(e.Dot()) {
+	for i := range r.arrived {
+		if e := &r.arrived[i]; !r.cut.Covers(e.Dot()) && r.has(watchedList+string(e.Path)) {
 			r.noteEnder(string(e.Path), e)
 		}
 	}
-	x.unfolded, x.arrived = nil, nil
+	r.arrived = nil
 	return nil
 }
 
 func (r *Replay) noteEnder(key string, e *Entry) {
-	l, end := r.endings.life(key, e.Incarnation), ender{by: e.Dot()}
-	// A writer's word that a creation lost is overruled by an epoch in which it stood.
-	if e.Kind == Lost && l.stood || slices.ContainsFunc(l.enders, func(known ender) bool { return known.by == end.by }) {
+	l := lifeOf(key, e.Incarnation)
+	item := enderList + string(l) + dotKey(e.Dot())
+	if r.has(item) {
 		return
 	}
+	var end ender
 	if e.Kind == End {
 		end.witness = endingOf(e).witness
 	}
 	if e.Guarded {
 		end.txn = e.txn()
-		r.endings.ended[end.txn] = append(r.endings.ended[end.txn], l)
+		r.items.Set(endedList+dotKey(end.txn)+string(l), "")
 		r.rejudge(end.txn)
 	}
-	l.enders = append(l.enders, end)
-	for _, batch := range l.editors {
-		r.rejudge(batch)
+	r.items.Set(item, string(append(appendDotKey(nil, end.txn), byte(e.Kind)))+e.Value)
+	for batch := range r.editors(l) {
+		if !end.sawStanding(batch) {
+			r.rejudge(batch)
+		}
 	}
 }
 
 // rejudge queues a transaction, unless it will have its turn in any case.
 func (r *Replay) rejudge(id clock.Dot) {
-	if ref := r.find(id); ref != 0 && r.txn(ref).contends {
-		r.enqueue(ref)
+	if t := r.find(id); t != nil && t.contends {
+		r.enqueue(t.turn())
 	}
 }
 
 // rejudgeEditors queues the batches whose documents a transaction ends, now that it no longer waits.
 func (r *Replay) rejudgeEditors(id clock.Dot) {
-	for _, l := range r.endings.ended[id] {
-		for _, batch := range l.editors {
-			r.rejudge(batch)
+	for batch := range r.missedBy(id) {
+		r.rejudge(batch)
+	}
+}
+
+// missedBy yields the batches whose documents a transaction ends, and that its writer did not see standing.
+func (r *Replay) missedBy(id clock.Dot) iter.Seq[clock.Dot] {
+	return func(yield func(clock.Dot) bool) {
+		for l := range r.endedBy(id) {
+			own := slices.DeleteFunc(r.enders(l), func(end ender) bool { return end.txn != id })
+			for batch := range r.editors(l) {
+				if slices.ContainsFunc(own, func(end ender) bool { return !end.sawStanding(batch) }) && !yield(batch) {
+					return
+				}
+			}
 		}
 	}
 }
@@ -254,18 +274,16 @@ func (r *Replay) rejudgeEditors(id clock.Dot) {
 // rejudgeRivals queues the later transactions that end what one edits, or edit what it ends, now that its verdict has changed.
 func (r *Replay) rejudgeRivals(at turn, rec *record) {
 	ifLater := func(id clock.Dot) {
-		if ref := r.find(id); ref != 0 && r.compareTurns(at, turn{r.txn(ref).rank, ref}) < 0 {
-			r.rejudge(id)
+		if t := r.find(id); t != nil && t.contends && at < t.turn() {
+			r.enqueue(t.turn())
 		}
 	}
-	for _, l := range r.endings.ended[rec.id] {
-		for _, batch := range l.editors {
-			ifLater(batch)
-		}
+	for batch := range r.missedBy(rec.id) {
+		ifLater(batch)
 	}
 	for i := range rec.parts {
 		for _, incarnation := range rec.parts[i].edited {
-			for _, end := range r.endings.life(rec.parts[i].key, incarnation).enders {
+			for _, end := range r.enders(lifeOf(rec.parts[i].key, incarnation)) {
 				ifLater(end.txn)
 			}
 		}
@@ -275,29 +293,26 @@ func (r *Replay) rejudgeRivals(at turn, rec *record) {
 // tearsABatch reports whether some batch would stand in part, if this transaction stood at its turn.
 func (r *Replay) tearsABatch(at turn, rec *record) bool {
 	standsBefore := func(id clock.Dot) bool {
-		ref := r.find(id)
-		return ref != 0 && r.txn(ref).verdict == Stands && r.compareTurns(turn{r.txn(ref).rank, ref}, at) < 0
+		t := r.find(id)
+		return t != nil && t.verdict == Stands && t.turn() < at
 	}
 	takesEffect := func(end ender) bool {
 		return end.txn == (clock.Dot{}) || standsBefore(end.txn) || r.lands(end.txn)
 	}
 	for i := range rec.parts {
 		for _, incarnation := range rec.parts[i].edited {
-			l := r.endings.life(rec.parts[i].key, incarnation)
-			if r.cut.Covers(incarnation) && !l.remembered {
+			l := lifeOf(rec.parts[i].key, incarnation)
+			if r.cut.Covers(incarnation) && !r.has(createdList+string(l)) {
 				return true // only an incarnation that has ended is ever forgotten
 			}
-			if slices.ContainsFunc(l.enders, func(end ender) bool { return !end.sawStanding(rec.id) && takesEffect(end) }) {
+			if slices.ContainsFunc(r.enders(l), func(end ender) bool { return !end.sawStanding(rec.id) && takesEffect(end) }) {
 				return true
 			}
 		}
 	}
-	for _, l := range r.endings.ended[rec.id] {
-		for _, end := range l.enders {
-			missed := func(batch clock.Dot) bool { return !end.sawStanding(batch) && standsBefore(batch) }
-			if end.txn == rec.id && slices.ContainsFunc(l.editors, missed) {
-				return true
-			}
+	for batch := range r.missedBy(rec.id) {
+		if standsBefore(batch) {
+			return true
 		}
 	}
 	return false
@@ -305,6 +320,6 @@ func (r *Replay) tearsABatch(at turn, rec *record) bool {
 
 // lands reports whether a transaction has no condition and waits for nothing, even if its turn is yet to come.
 func (r *Replay) lands(id clock.Dot) bool {
-	ref := r.find(id)
-	return ref != 0 && r.txn(ref).hasTurn && !r.record(r.txn(ref), &r.earlier).conditional()
+	t := r.find(id)
+	return t != nil && t.hasTurn && !r.record(t, new(recordDecoder)).conditional()
 }

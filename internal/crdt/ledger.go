@@ -2,170 +2,146 @@ package crdt
 
 import (
 	"encoding/binary"
-	"strings"
-	"unsafe"
+	"iter"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/base/spill"
 )
 
-// ledger is where a [Replay] keeps its transactions. A node may hold millions, so they
-// lie in large pages and have no pointers, and the garbage collector never visits them.
-// Their records stay encoded, each after the numbers of its keys.
-type ledger struct {
-	// index and refs find a transaction by its first change. One that is looked up is mostly near
-	// the last that was, so pages of neighbouring changes keep to the processor's cache.
-	index      map[clock.Dot]int32 // a position in refs, from 1
-	refs       [][indexPageSeqs]txnRef
-	count      int
-	txns       [][]txn
-	text       [][]byte
-	keys       []string
-	keyNumbers map[string]keyNumber
-	spare      []byte
-}
+// ledger is where a [Replay] keeps all that it knows. A node may hold more transactions than
+// its memory could, and judges on copies, so it is one [spill.Map]. Each key starts with the
+// name of its list. Most lists are sets, and have no values.
+type ledger struct{ items *spill.Map }
 
-const indexPageSeqs = 32
-
-func indexPage(id clock.Dot) clock.Dot {
-	return clock.Dot{Writer: id.Writer, Seq: id.Seq / indexPageSeqs}
-}
-
-// find returns zero if the ledger lacks the transaction.
-func (l *ledger) find(id clock.Dot) txnRef {
-	if page := l.index[indexPage(id)]; page != 0 {
-		return l.refs[page-1][id.Seq%indexPageSeqs]
-	}
-	return 0
-}
-
+// The lists, and what the rest of their keys are.
 const (
-	pageTxns  = 1024
-	pageBytes = 64 << 10
+	txnList     = "t" // a transaction, whose value is its [txn]
+	recordList  = "r" // a transaction, whose value is its record
+	parkedList  = "p" // a change that has not arrived, and a transaction that waits for it
+	sleeperList = "s" // a transaction, and one that is left until something happens to it
+	watcherList = "w" // a transaction, and a contender that builds on it
+	readyList   = "y" // the turn, by its timestamp, of a transaction that may be due a real one
+	queueList   = "q" // a turn that is due a verdict
+	lineupList  = "l" // see lineup.go, which also has D and P
+
+	// These keep batches whole: see ends.go.
+	watchedList   = "k" // a key that some batch edits
+	unfetchedList = "c" // such a key, that has yet to be read from the changes
+	unfoldedList  = "f" // or from the snapshot
+	createdList   = "b" // a [life] whose creation the snapshot holds. It has a value if it stands there
+	editorList    = "e" // a life, and a batch that edits it
+	enderList     = "n" // a life, and a change that ends it, whose value is its [ender]
+	endedList     = "d" // a transaction, and a life that it ends
 )
 
-// txnRef is a transaction's position in its ledger, from 1. Zero means none.
-type txnRef uint32
+// dotKeyBytes is the size of a dot within a key. Such keys are in the order of [clock.Dot.Compare].
+const dotKeyBytes = 16
+
+func appendDotKey(b []byte, d clock.Dot) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(d.Writer)), uint64(d.Seq))
+}
+
+func dotKey(d clock.Dot) string { return string(appendDotKey(make([]byte, 0, dotKeyBytes), d)) }
+
+func dotOfKey(key string) clock.Dot {
+	return clock.Dot{Writer: clock.WriterID(numberOfKey(key)), Seq: clock.Seq(numberOfKey(key[8:]))}
+}
+
+func numberOfKey(key string) uint64 { return binary.BigEndian.Uint64([]byte(key[:8])) }
+
+// turn is a transaction's place in the agreed order: its rank and then its name, as bytes that sort so.
+type turn string
+
+const rankSign = 1 << 63
+
+func (at turn) txn() clock.Dot { return dotOfKey(string(at[8:])) }
 
 // txn is a transaction in a replay.
 type txn struct {
-	id   clock.Dot
-	last clock.Seq
-	rank int64 // its timestamp; once it has a turn, past the ranks of its dependencies
-	// Its record has this much room in the ledger's text.
-	page, offset, room uint32
-	// sleepers starts a list that goes on through nextSleeper.
-	sleepers, nextSleeper txnRef
-	watchers              uint32 // starts a list of the replay's watches
-
+	id      clock.Dot
+	last    clock.Seq
+	rank    int64 // its timestamp; once it has a turn, past the ranks of its dependencies
 	verdict Verdict
 	// carried says that the snapshot holds it undecided.
-	carried                            bool
-	hasTurn, queued, contends, watches bool
+	carried                    bool
+	hasTurn, contends, watches bool
 	// grown says that its holders are not those that later transactions were judged by.
 	grown bool
 }
 
-func (t *txn) dot() clock.Dot { return clock.Dot{Writer: t.id.Writer, Seq: t.last} }
-
-func newLedger() ledger {
-	return ledger{index: map[clock.Dot]int32{}, keyNumbers: map[string]keyNumber{}}
+func (t *txn) turn() turn {
+	return turn(appendDotKey(binary.BigEndian.AppendUint64(make([]byte, 0, 8+dotKeyBytes), uint64(t.rank)^rankSign), t.id))
 }
 
-// txn returns a pointer that is valid until the next add.
-func (l *ledger) txn(ref txnRef) *txn { return &l.txns[(ref-1)/pageTxns][(ref-1)%pageTxns] }
+func (t *txn) flags() [5]*bool {
+	return [...]*bool{&t.carried, &t.hasTurn, &t.contends, &t.watches, &t.grown}
+}
 
-func (l *ledger) add(t txn) txnRef {
-	page := l.count / pageTxns
-	if page == len(l.txns) {
-		l.txns = append(l.txns, make([]txn, 0, min(page, 1)*pageTxns)) // most ledgers stay small
+// find returns a copy of a transaction, or nil if the ledger lacks it.
+func (l ledger) find(id clock.Dot) *txn {
+	value, found := l.items.Get(txnList + dotKey(id))
+	if !found {
+		return nil
 	}
-	l.txns[page] = append(l.txns[page], t)
-	l.count++
-	at := l.index[indexPage(t.id)]
-	if at == 0 {
-		l.refs = append(l.refs, [indexPageSeqs]txnRef{})
-		at = int32(len(l.refs))
-		l.index[indexPage(t.id)] = at
+	t := &txn{id: id, last: clock.Seq(numberOfKey(value)), rank: int64(numberOfKey(value[8:])), verdict: Verdict(value[16])}
+	for i, flag := range t.flags() {
+		*flag = value[17]>>i&1 != 0
 	}
-	l.refs[at-1][t.id.Seq%indexPageSeqs] = txnRef(l.count)
-	return txnRef(l.count)
+	return t
 }
 
-// store makes a record the transaction's, and gives its parts their keys' numbers.
-// One that is extended again and again stays in one place.
-func (l *ledger) store(t *txn, rec *record, value string) {
-	b := wire.AppendUvarint(l.spare[:0], uint64(len(rec.parts)))
-	for i := range rec.parts {
-		p := &rec.parts[i]
-		p.number = l.number(p.key)
-		b = binary.LittleEndian.AppendUint32(b, uint32(p.number))
+// txn is find, for one that the ledger has taken. If it has lost its items since, the result means nothing.
+func (l ledger) txn(id clock.Dot) *txn {
+	if t := l.find(id); t != nil {
+		return t
 	}
-	b = wire.AppendString(b, value)
-	t.last, l.spare = rec.last, b
-	if len(b) <= int(t.room) {
-		copy(l.text[t.page][t.offset:], b)
-		return
-	}
-	if n := len(l.text); n == 0 || len(l.text[n-1])+len(b) > pageBytes {
-		l.text = append(l.text, make([]byte, 0, min(n, 1)*pageBytes))
-	}
-	page := len(l.text) - 1
-	t.page, t.offset, t.room = uint32(page), uint32(len(l.text[page])), uint32(len(b))
-	l.text[page] = append(l.text[page], b...)
+	return &txn{id: id}
 }
 
-// open starts to decode a transaction's record, and returns its keys' numbers. What d
-// gives shares the ledger's memory, so it is valid until the next store.
-func (l *ledger) open(t *txn, d *recordDecoder) (numbers string) {
-	r := wire.NewReader(unsafe.String(&l.text[t.page][t.offset], t.room))
-	numbers = r.Fixed(numberBytes * int(r.Uvarint()))
-	d.begin(r.Text(), t.id)
-	d.last = t.last
-	return numbers
-}
-
-// nextPart decodes one more part, and returns the numbers that are left.
-func nextPart(d *recordDecoder, numbers string) (*part, string) {
-	p := d.readPart()
-	p.number = keyNumber(binary.LittleEndian.Uint32([]byte(numbers[:numberBytes])))
-	return p, numbers[numberBytes:]
-}
-
-// dependencies decodes only those. Like the next two, it overwrites what d last gave.
-func (l *ledger) dependencies(t *txn, d *recordDecoder) []dependency {
-	l.open(t, d)
-	return d.after
-}
-
-func (l *ledger) record(t *txn, d *recordDecoder) *record {
-	for numbers := l.open(t, d); numbers != ""; {
-		_, numbers = nextPart(d, numbers)
-	}
-	return &d.record
-}
-
-// part returns what a transaction does to one key.
-func (l *ledger) part(t *txn, key keyNumber, d *recordDecoder) (p *part) {
-	for numbers := l.open(t, d); numbers != ""; {
-		if p, numbers = nextPart(d, numbers); p.number == key {
-			return p
+// save writes back a transaction that has been changed.
+func (l ledger) save(t *txn) {
+	b := binary.BigEndian.AppendUint64(make([]byte, 0, 18), uint64(t.last))
+	b = append(binary.BigEndian.AppendUint64(b, uint64(t.rank)), byte(t.verdict), 0)
+	for i, flag := range t.flags() {
+		if *flag {
+			b[17] |= 1 << i
 		}
 	}
-	return new(part)
+	l.items.Set(txnList+dotKey(t.id), string(b))
 }
 
-// keyNumber is a key's position in a ledger's list.
-type keyNumber uint32
+// record overwrites what d last gave. One that does not decode has no parts, on every replica alike.
+func (l ledger) record(t *txn, d *recordDecoder) *record {
+	value, _ := l.items.Get(recordList + dotKey(t.id))
+	rec, _ := d.decode(&Entry{Writer: t.id.Writer, Tag: uint64(t.id.Seq), Seq: t.last, Value: value})
+	return rec
+}
 
-const numberBytes = 4
+func (l ledger) has(key string) bool {
+	_, found := l.items.Get(key)
+	return found
+}
 
-func (l *ledger) number(key string) keyNumber {
-	number, found := l.keyNumbers[key]
-	if !found {
-		key = strings.Clone(key)
-		number = keyNumber(len(l.keys))
-		l.keys, l.keyNumbers[key] = append(l.keys, key), number
+// members yields the rest of each key that starts with a prefix, in order.
+func (l ledger) members(prefix string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for rest, _, found := l.items.After(prefix, ""); found && yield(rest); {
+			rest, _, found = l.items.After(prefix, rest)
+		}
 	}
-	return number
+}
+
+// drain takes out the first of those, again and again. More may be added meanwhile, in any place.
+func (l ledger) drain(prefix string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for {
+			rest, _, found := l.items.After(prefix, "")
+			if !found {
+				return
+			}
+			if l.items.Delete(prefix + rest); !yield(rest) {
+				return
+			}
+		}
+	}
 }

@@ -57,9 +57,9 @@ func TestWhatBuildsOnALoserIsInNoLineup(t *testing.T) {
 	if held := r.state().Quarantine(); len(held) != 50 {
 		t.Fatalf("%d claims are in quarantine; want 50", len(held))
 	}
-	for _, line := range r.replay.lines {
-		if len(line.turns) > 2 {
-			t.Errorf("a new holder of %q would have %d transactions judged again; want at most the first of each depot", line.key, len(line.turns))
+	for _, key := range []string{"k", "other"} {
+		if seated := len(slices.Collect(r.replay.members(lineupOf(key, "").seats()))); seated == 0 || seated > 2 {
+			t.Errorf("a new holder of %q would have %d transactions judged again; want at most the first of each depot", key, seated)
 		}
 	}
 }
@@ -95,11 +95,20 @@ func TestRenewalsTakeNoMoreOfAReplaysMemory(t *testing.T) {
 	s := newSwarm(t, 1, 1)
 	r := s.replicas[0]
 	s.must(r, Put, `{}`)
+	size := func() (bytes int) {
+		for key := range r.replay.members("") {
+			value, _ := r.replay.items.Get(key)
+			bytes += len(key) + len(value)
+		}
+		return bytes
+	}
+	s.mustClaim(r, Patch, `{"n":0}`)
+	first := size()
 	for i := range 500 {
 		s.mustClaim(r, Patch, fmt.Sprintf(`{"n":%d}`, i))
 	}
-	if text := slices.Concat(r.replay.text...); r.replay.Len() != 1 || len(text) > 100 {
-		t.Errorf("500 renewals left %d transactions, in %d bytes", r.replay.Len(), len(text))
+	if r.replay.Len() != 1 || size() > first {
+		t.Errorf("500 renewals left %d transactions, in %d bytes where the claim took %d", r.replay.Len(), size(), first)
 	}
 }
 

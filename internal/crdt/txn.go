@@ -98,8 +98,8 @@ const (
 
 // part is what a transaction does to one key, and what it takes for granted there.
 type part struct {
-	key    string
-	number keyNumber // of the key, in a [ledger]
+	key  string
+	base *baseline // of the key, while a [Replay] judges it
 	// paths is what it claims, in order, with none inside another. The empty path
 	// is the whole key. An edit without a condition claims nothing.
 	paths []Path

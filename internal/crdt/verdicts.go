@@ -2,6 +2,7 @@ package crdt
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
@@ -94,7 +95,12 @@ func (t *verdictTable) set(txn clock.Dot, verdict Verdict) {
 	*four = *four&^(3<<shift) | byte(verdict)<<shift
 }
 
+// editions are never used twice, so that a table and its fork cannot mistake each other's pages for their own.
+var editions atomic.Uint64
+
 func (t *verdictTable) publish() *verdictList[verdictRow] {
-	t.edition++
+	t.edition = editions.Add(1)
 	return t.rows
 }
+
+func (t *verdictTable) fork() verdictTable { return verdictTable{t.publish(), editions.Add(1)} }

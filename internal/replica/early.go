@@ -18,8 +18,8 @@ import (
 // is, since a hub's fast link says nothing about those of the depots that return to it.
 const usualDownlink = 100_000_000 / 8
 
-// maxUndecided is how many transactions may wait for an epoch to decide them. Each takes
-// memory, and has to be judged again when a rival arrives.
+// maxUndecided is how many transactions, or keys of theirs, may wait for an epoch to decide them.
+// Each takes memory or disk, and has to be judged again when a rival arrives.
 const maxUndecided = 200_000
 
 // compactEarly asks for an epoch ahead of the timer, if the overlay has grown large, or
@@ -49,7 +49,7 @@ func (r *Replica) compactEarly() {
 }
 
 func (r *Replica) hasManyUndecided() bool {
-	return r.store.Undecided() >= cmp.Or(r.cfg.MaxUndecided, maxUndecided)
+	return max(r.store.Undecided(), r.store.UndecidedKeys()) >= cmp.Or(r.cfg.MaxUndecided, maxUndecided)
 }
 
 func (r *Replica) overlayCrossingTime() time.Duration {

@@ -37,7 +37,11 @@ func (n *node) isLeaf() bool { return n.children == nil }
 
 // childFor is the position of the child in which a key belongs.
 func (n *node) childFor(key string) int {
-	return sort.Search(len(n.bounds), func(i int) bool { return key < n.bounds[i] })
+	i := sort.SearchStrings(n.bounds, key)
+	if i < len(n.bounds) && n.bounds[i] == key {
+		i++
+	}
+	return i
 }
 
 // NewMap returns an empty map, which the caller should close.

@@ -2,6 +2,7 @@ package spill
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -17,6 +18,9 @@ const (
 	// maxSparePages bounds the pages that are kept for their memory.
 	maxSparePages = 64
 )
+
+// ErrLost is what [Map.Err] wraps.
+var ErrLost = errors.New("a scratch file did not read back")
 
 // Pool is the memory and the disk that some maps share. Its zero value keeps everything in memory.
 //
@@ -134,8 +138,8 @@ func (p *Pool) load(leaf *node) (*page, error) {
 	_, err := at.file.ReadAt(pg.data, int64(at.offset))
 	if err != nil || xxh3.Hash(pg.data) != at.sum {
 		p.detach(leaf)
-		// It wraps nothing, since no repair could help: the map must be made again.
-		return nil, fmt.Errorf("a scratch file did not read back: %s", cmp.Or(err, vfs.ErrDamaged).Error())
+		// The cause is not wrapped, since no repair could help: the map must be made again.
+		return nil, fmt.Errorf("%w: %s", ErrLost, cmp.Or(err, vfs.ErrDamaged).Error())
 	}
 	pg.index()
 	p.weigh(pg)

@@ -55,6 +55,8 @@ type Shares struct {
 	BlockCache int
 	// Tail and Runs are the recent changes, and the backlogs, kept ready for neighbours.
 	Tail, Runs int
+	// Replay holds the transactions that no epoch has decided. The rest of them go to disk.
+	Replay int
 }
 
 // Shares divides the budget. Beyond twice the standard, larger buffers gain nothing,
@@ -62,5 +64,5 @@ type Shares struct {
 // The zero budget is the standard one.
 func (b Budget) Shares() Shares {
 	bytes := int(min(cmp.Or(b, Standard), 2*Standard))
-	return Shares{Memtable: bytes / 12, BlockCache: bytes / 32, Tail: bytes / 24, Runs: bytes / 16}
+	return Shares{Memtable: bytes / 12, BlockCache: bytes / 32, Tail: bytes / 24, Runs: bytes / 16, Replay: bytes / 8}
 }

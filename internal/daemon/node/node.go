@@ -115,7 +115,7 @@ func Start(cfg Config) (*Node, error) {
 	n.loop = loop.New(n.transport)
 	shares := cfg.Memory.Shares()
 	sc.Overlay.MemtableBytes = shares.Memtable
-	sc.Snapshot.CacheBytes = shares.BlockCache
+	sc.Snapshot.CacheBytes, sc.Snapshot.ReplayBytes = shares.BlockCache, shares.Replay
 	n.replica, err = replica.Open(context.Background(), n.loop, replica.Config{
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow,
 		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe, Answer: n.superseded.Answer,

@@ -53,12 +53,14 @@ type Options struct {
 	BatchBytes int // a builder records its progress after writing this much
 	MoveBytes  int // the most that one fold copies in order to free packs, and again to tidy cold parts
 	CacheBytes int // uncompressed records and cells kept for point reads
+	// ReplayBytes is the memory for undecided transactions, beyond which they go to scratch files.
+	ReplayBytes int
 }
 
 func (o Options) withDefaults() Options {
 	return Options{
-		Layout:     o.Layout.withDefaults(),
-		PackBytes:  cmp.Or(o.PackBytes, 32<<20),
+		Layout:    o.Layout.withDefaults(),
+		PackBytes: cmp.Or(o.PackBytes, 32<<20), ReplayBytes: cmp.Or(o.ReplayBytes, 96<<20),
 		SyncBytes:  cmp.Or(o.SyncBytes, 4<<20),
 		BatchBytes: cmp.Or(o.BatchBytes, 16<<20),
 		MoveBytes:  cmp.Or(o.MoveBytes, 256<<20),

@@ -34,10 +34,12 @@ func (s *Shelf) Import(ctx context.Context, genesis epoch.Hash, docs iter.Seq2[c
 // condition is among them, the changes are read twice.
 func (s *Shelf) Fold(ctx context.Context, parent *Snapshot, changes, txns iter.Seq2[crdt.Doc, error], plan epoch.Plan) (*Snapshot, error) {
 	defer parent.Retain().Close()
-	replay, closed, err := parent.Replay(txns, func([]string) iter.Seq2[crdt.Doc, error] { return changes }, plan.Cut)
+	replay, closed, err := parent.Replay(txns, func(iter.Seq[string]) iter.Seq2[crdt.Doc, error] { return changes }, plan.Cut)
 	var snap *Snapshot
 	if err == nil {
-		snap, err = s.fold(ctx, parent, changes, plan, replay.Verdicts(), closed)
+		verdicts := replay.Verdicts()
+		replay.Close()
+		snap, err = s.fold(ctx, parent, changes, plan, verdicts, closed)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("fold the successor of epoch %s: %w", parent.id, err)

@@ -10,9 +10,14 @@ import (
 // Replay judges the transactions that this snapshot left undecided, and those among some
 // changes beyond it. The changes start at [crdt.TxnPrefix], and are exactly those that
 // known covers; nil means none. Docs has the same changes to other keys.
-// It also returns the running totals that they close.
-func (s *Snapshot) Replay(changes iter.Seq2[crdt.Doc, error], docs crdt.Changes, known crdt.Known) (*crdt.Replay, crdt.Closes, error) {
-	replay := crdt.NewReplay(s.manifest.Cut)
+// It also returns the running totals that they close. The caller must close the replay.
+func (s *Snapshot) Replay(changes iter.Seq2[crdt.Doc, error], docs crdt.Changes, known crdt.Known) (_ *crdt.Replay, _ crdt.Closes, err error) {
+	replay := crdt.NewReplayIn(s.shelf.replays, s.manifest.Cut)
+	defer func() {
+		if err != nil {
+			replay.Close()
+		}
+	}()
 	closed := crdt.Closes{}
 	note := func(key string, entries []crdt.Entry) {
 		for _, e := range entries {
@@ -44,6 +49,6 @@ func (s *Snapshot) Replay(changes iter.Seq2[crdt.Doc, error], docs crdt.Changes,
 	if err := replay.Fetch(docs); err != nil {
 		return nil, nil, err
 	}
-	_, err := replay.Judge(known, s.Get)
+	_, err = replay.Judge(known, s.Get)
 	return replay, closed, err
 }

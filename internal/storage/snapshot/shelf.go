@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/spill"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 )
 
@@ -20,7 +21,8 @@ const (
 	packSuffix     = ".pack"
 	indexSuffix    = ".index"
 	progressSuffix = ".progress"
-	draftName      = "draft" // an index file that is still being written
+	draftName      = "draft"   // an index file that is still being written
+	scratchName    = "scratch" // see [spill.NewPool]
 )
 
 // Shelf is the snapshot store: all the snapshots on one disk. It is safe for concurrent use.
@@ -29,6 +31,8 @@ type Shelf struct {
 	dir   string
 	opts  Options
 	cache cache
+	// replays is the memory that all replays on its snapshots share.
+	replays *spill.Pool
 
 	// disk is held while index and progress files are read, replaced or deleted.
 	// Lock order: disk, then mu.
@@ -83,6 +87,7 @@ func parseListing(name string) *listing {
 func OpenShelf(fsys vfs.FS, dir string, opts Options) (*Shelf, error) {
 	s := &Shelf{fs: fsys, dir: dir, opts: opts.withDefaults(), listings: map[string]*listing{}, packs: map[serial]*pack{}}
 	s.cache.budget = s.opts.CacheBytes
+	s.replays = spill.NewPool(fsys, path.Join(dir, scratchName), s.opts.ReplayBytes)
 	if err := s.survey(); err != nil {
 		return nil, fmt.Errorf("open the snapshots in %s: %w", dir, err)
 	}

@@ -172,18 +172,29 @@ func (s *Store) commit(writes []*write) (done int) {
 }
 
 func (s *Store) tryCommit(writes []*write) (done int, err error) {
-	v, err := s.RawView()
+	v, replay, err := s.judge.ViewToWrite(s.layers)
 	if err != nil {
 		return len(writes), err
 	}
 	defer v.Close()
+	st := s.newStage(v, replay)
+	if done, err = st.addGroup(writes); err != nil {
+		return done, err
+	}
+	return done, s.enact(st)
+}
+
+// addGroup stages some leading writes, and counts them.
+func (st *stage) addGroup(writes []*write) (done int, err error) {
+	defer func() { st.replay.Close() }() // so that the judge need not copy what it changes
+	s, v := st.store, st.view
 	switch held := v.Overlay.Seq(s.cfg.Writer); {
 	case held < s.seq:
 		return len(writes), ErrRepairing // until the repair has ended, and taken a new writer
 	case s.busyForClients():
 		return len(writes), ErrBusy
 	}
-	st, began, anyLong := s.newStage(v), s.cfg.Now(), false
+	began, anyLong := s.cfg.Now(), false
 	for ; done < len(writes) && st.bytes < maxStagedBytes; done++ {
 		w := writes[done]
 		// Long writes get at least as much time as the disk, or a slow one would starve them.
@@ -200,7 +211,7 @@ func (s *Store) tryCommit(writes []*write) (done int, err error) {
 			w.err = st.add(w)
 		}
 	}
-	return done, s.enact(st)
+	return done, nil
 }
 
 // enact makes a stage durable, and then shows it.

@@ -2,8 +2,10 @@ package store
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/spill"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -16,7 +18,10 @@ func (s *Store) announce(spans []crdt.Span) {
 	s.cfg.Applied(spans)
 }
 
-var errLateSift = errors.New("a sift has withdrawn values that this node held")
+var (
+	errLateSift    = errors.New("a sift has withdrawn values that this node held")
+	errManyChanged = errors.New("verdicts may have changed on too many keys to list")
+)
 
 // Rejudge brings the verdicts up to date, so that no reader has to, and reports the keys on
 // which any changed. The owner must call it after a swap.
@@ -36,13 +41,53 @@ func (s *Store) Rejudge() {
 	if err == nil {
 		v.Close()
 	}
-	if keys := s.judge.TakeChanged(); (len(keys) > 0 || err != nil) && s.cfg.Rejudged != nil {
-		s.cfg.Rejudged(keys, err)
+	for _, changed := range s.judge.TakeChanged() {
+		if keys, every := changed.List(); every {
+			err = errManyChanged
+		} else if s.cfg.Rejudged != nil {
+			s.cfg.Rejudged(keys, nil)
+		}
+	}
+	if err != nil && s.cfg.Rejudged != nil {
+		s.cfg.Rejudged(nil, err)
 	}
 }
 
 // Undecided is the number of transactions that no epoch has made final.
-func (s *Store) Undecided() int { return s.judge.Undecided() }
+func (s *Store) Undecided() int {
+	txns, _ := s.judge.Undecided()
+	return txns
+}
+
+// UndecidedKeys counts the keys that those write, up to some hundreds of thousands.
+func (s *Store) UndecidedKeys() int {
+	_, keys := s.judge.Undecided()
+	return keys
+}
+
+// rehearse judges a write that is about to be staged. The group's later writes then
+// see the verdicts that they would have seen if it had been committed alone.
+func (st *stage) rehearse(rows string) error {
+	notices := slices.Collect(crdt.Notices(crdt.Span{Rows: rows}))
+	if len(notices) == 0 {
+		return nil
+	}
+	changed := func(key string) ([]crdt.Entry, error) {
+		stored, err := st.view.Overlay.Get(key)
+		return joined(stored, st.made[key]), err
+	}
+	trial := st.replay.Fork()
+	if _, err := trial.Advance(notices, st, st.view.Snapshot.Get, changed); err != nil {
+		trial.Close()
+		if errors.Is(err, spill.ErrLost) {
+			st.store.judge.Redo()
+		}
+		return err
+	}
+	st.replay.Close()
+	st.replay, st.verdicts = trial, trial.Verdicts()
+	return nil
+}
 
 // totals is the state of this writer's running totals of increments.
 type totals struct {

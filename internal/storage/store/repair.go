@@ -101,9 +101,8 @@ func (s *Store) noticeDamage(snap *snapshot.Snapshot) bool {
 func (s *Store) DropDamage() error {
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
-	s.commitMu.Lock()
+	s.stopChanges()
 	defer s.commitMu.Unlock()
-	s.applyMu.Lock()
 	defer s.applyMu.Unlock()
 
 	held := s.Clock()

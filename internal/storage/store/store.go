@@ -14,7 +14,7 @@
 // [Store.Checkpoint] and [Store.Merge] when they are due, and decides when to swap
 // and to repair.
 //
-// Lock order: checkpointMu, commitMu, applyMu, the judge's, mu.
+// Lock order: checkpointMu, applyMu, commitMu, the judge's, mu. See [Store.stopChanges].
 package store
 
 import (
@@ -145,6 +145,18 @@ type Store struct {
 	refusedBytes atomic.Int64
 }
 
+// stopChanges takes both applyMu and commitMu. A long judgement may hold the first, so nobody
+// may wait for that with the second, which every write needs. But peers need not wait for a
+// client's fsync either, unless they are busy just when it ends.
+func (s *Store) stopChanges() {
+	s.commitMu.Lock()
+	if !s.applyMu.TryLock() {
+		s.commitMu.Unlock()
+		s.applyMu.Lock()
+		s.commitMu.Lock()
+	}
+}
+
 // View returns what clients may read now. The caller must close it.
 func (s *Store) View() (*view.View, error) {
 	return s.judge.View(func() (*view.View, error) {
@@ -250,6 +262,7 @@ func (s *Store) Close() (err error) {
 	if s.next != nil {
 		_ = s.next.close() // it is empty
 	}
+	s.judge.Reset()
 	s.overlay.Close()
 	if s.snapshot != nil {
 		s.snapshot.Close()

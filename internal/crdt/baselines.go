@@ -1,0 +1,116 @@
+package crdt
+
+import (
+	"slices"
+	"strings"
+	"sync"
+)
+
+// readAheadKeys is how many baselines are read at once. In key order, each of the snapshot's
+// blocks is read once for them all. Otherwise it is once for each key. Only tests change it.
+var readAheadKeys = 50_000
+
+// Each of the cache's two generations has room for rather more ordinary documents
+// than that. A document counts once more for every so many entries.
+const entriesPerWeight = 64
+
+// baselines is a cache, which a replay shares with its forks.
+type baselines struct {
+	mu       sync.Mutex
+	new, old map[baselineName]weighedBaseline
+	weight   int // of the new
+}
+
+type baselineName struct {
+	key            string
+	withQuarantine bool
+}
+
+type weighedBaseline struct {
+	*baseline
+	weight int
+}
+
+func (c *baselines) find(name baselineName) *baseline {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	b, found := c.new[name]
+	if !found {
+		if b, found = c.old[name]; found {
+			c.keepLocked(name, b)
+		}
+	}
+	return b.baseline
+}
+
+func (c *baselines) keep(name baselineName, b weighedBaseline) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.keepLocked(name, b)
+}
+
+func (c *baselines) keepLocked(name baselineName, b weighedBaseline) {
+	if c.new == nil || c.weight >= readAheadKeys*5/4 {
+		c.new, c.old, c.weight = map[baselineName]weighedBaseline{}, c.new, 0
+	}
+	name.key = strings.Clone(name.key) // it would keep a whole record in memory
+	c.new[name], c.weight = b, c.weight+b.weight
+}
+
+// noBaseline is that of every key that the snapshot lacks.
+var noBaseline baseline
+
+// readBaselines gives each part of a record its baseline.
+func (r *Replay) readBaselines(at turn, rec *record, folded func(key string) ([]Entry, error)) (err error) {
+	for i := 0; i < len(rec.parts) && err == nil; i++ {
+		p := &rec.parts[i]
+		name := baselineName{p.key, p.is(settles)}
+		if p.base = r.bases.find(name); p.base != nil {
+			continue
+		}
+		if at > r.readTo {
+			r.readAhead(at, rec, folded)
+		}
+		p.base, err = r.readBaseline(name, folded)
+	}
+	return err
+}
+
+// readAhead reads the baselines of a record, and of those that are queued after it.
+func (r *Replay) readAhead(at turn, rec *record, folded func(key string) ([]Entry, error)) {
+	var keys []string
+	note := func(at turn, rec *record) {
+		r.readTo = at
+		for i, conditional := 0, rec.conditional(); conditional && i < len(rec.parts); i++ {
+			keys = append(keys, rec.parts[i].key)
+		}
+	}
+	note(at, rec)
+	var later recordDecoder
+	for next := range r.members(queueList) {
+		if len(keys) >= readAheadKeys {
+			break
+		}
+		note(turn(next), r.record(r.txn(turn(next).txn()), &later))
+	}
+	slices.Sort(keys)
+	for _, key := range slices.Compact(keys) {
+		_, _ = r.readBaseline(baselineName{key: key}, folded) // an error counts only if the key turns out to be needed
+	}
+}
+
+func (r *Replay) readBaseline(name baselineName, folded func(key string) ([]Entry, error)) (*baseline, error) {
+	if b := r.bases.find(name); b != nil {
+		return b, nil
+	}
+	entries, err := folded(name.key)
+	if err != nil {
+		return nil, err
+	}
+	b := &noBaseline
+	if len(entries) > 0 {
+		b = r.state.Resolve(entries, Committed(r.cut)).baseline(name.withQuarantine)
+	}
+	r.bases.keep(name, weighedBaseline{b, 1 + len(entries)/entriesPerWeight})
+	return b, nil
+}

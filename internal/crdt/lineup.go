@@ -1,0 +1,241 @@
+package crdt
+
+import (
+	"container/heap"
+	"encoding/binary"
+	"iter"
+	"slices"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// A lineup is the contenders for one path of one key, in the order of their turns: those that claim
+// the path, or anything beneath it. The lineup of the empty path has all that write the key.
+//
+// Those of them that stand are also in its lanes, which is where a later contender looks for
+// its rivals. So a claim never meets the claims on other fields, however many those are.
+//
+// A lineup is the start of its items' keys in a [ledger].
+type lineup string
+
+// A lane is some of the turns that stand in a lineup. It too is the start of their keys.
+type lane string
+
+// lineupOf names the path by its hash. Should two paths share a lineup, that would only cost time.
+func lineupOf(key string, path Path) lineup {
+	b := wire.AppendBool(wire.AppendString(append(make([]byte, 0, 64), lineupList...), key), path != "")
+	if path != "" {
+		b = binary.BigEndian.AppendUint64(b, xxh3.HashString(string(path)))
+	}
+	return lineup(b)
+}
+
+func (l lineup) seats() string { return string(l) + "s" }
+
+// within has all that hold anything. In the lineup of the empty path, their values are their parts.
+func (l lineup) within() lane { return lane(l + "h") }
+
+// exactly has those that hold the path itself.
+func (l lineup) exactly() lane { return lane(l + "x") }
+
+// depthKey has the most of a lane's turns that any contender has looked back through, if that is unusual.
+func (l lane) depthKey() string { return "D" + string(l) }
+
+// toPassKey is set to the depth when a lane changes. Later contenders need judging until
+// so many of them have been found to hold as before: none beyond can see the change.
+func (l lane) toPassKey() string { return "P" + string(l) }
+
+const usualDepth = 2
+
+// place is a lineup that a part belongs in.
+type place struct {
+	lineup
+	// holds and holdsExactly say which lanes it is in while it stands.
+	holds, holdsExactly bool
+}
+
+// places lists those of the part's paths, and of all above them.
+func (p *part) places() []place {
+	places := []place{{lineupOf(p.key, ""), len(p.paths) > 0 || p.is(createsPlain|defends), p.claimsKey()}}
+	if len(p.paths) > 0 && p.paths[0].isField() { // as if all fields lay beneath that path
+		places = append(places, place{lineupOf(p.key, everyField), true, p.paths[0] == everyField})
+	}
+	previous := everyField
+	for _, path := range p.paths {
+		for above := Path(""); above != path; {
+			if above = above.toward(path); !previous.within(above) {
+				places = append(places, place{lineupOf(p.key, above), true, above == path})
+			}
+		}
+		previous = path
+	}
+	return places
+}
+
+// move is what a transaction's new verdict does to its places.
+type move struct {
+	at                    turn
+	contended, contends   bool
+	stood, stands, hasNew bool // hasNew says that it has been extended
+}
+
+// reseat brings a part's places up to date, and queues the next contender in each if it could tell.
+func (r *Replay) reseat(rec *record, p *part, m move) {
+	if !m.contended && !m.contends {
+		return
+	}
+	for i, place := range p.places() {
+		if m.contends != m.contended {
+			r.include(place.seats()+string(m.at), "", m.contends)
+		}
+		value := ""
+		if i == 0 && place.holds && m.stands {
+			value = rec.ofOnePart(p)
+		}
+		r.passOn(place.lineup, place.within(), place.holds, value, m)
+		r.passOn(place.lineup, place.exactly(), place.holdsExactly, "", m)
+	}
+}
+
+func (r *Replay) include(key, value string, wanted bool) {
+	if wanted {
+		r.items.Set(key, value)
+	} else {
+		r.items.Delete(key)
+	}
+}
+
+// passOn is reseat for one lane, to which the part may or may not belong.
+func (r *Replay) passOn(line lineup, l lane, belongs bool, value string, m move) {
+	changes := belongs && (m.stood != m.stands || m.stands && m.hasNew)
+	if changes {
+		r.include(string(l)+string(m.at), value, m.stands)
+	}
+	before := 0
+	if r.passing > 0 {
+		before = r.number(l.toPassKey(), 0)
+	}
+	if !changes && before == 0 {
+		return
+	}
+	next, _, found := r.items.After(line.seats(), string(m.at))
+	toPass := before
+	switch {
+	case !found:
+		toPass = 0
+	case changes:
+		toPass = r.number(l.depthKey(), usualDepth)
+	case belongs && m.stands:
+		toPass--
+	}
+	if toPass > 0 {
+		r.enqueue(turn(next))
+	}
+	if toPass != before {
+		r.include(l.toPassKey(), strconv.Itoa(toPass), toPass > 0)
+		r.passing += min(toPass, 1) - min(before, 1)
+	}
+}
+
+func (r *Replay) number(key string, usual int) int {
+	value, _ := r.items.Get(key)
+	if n, err := strconv.Atoi(value); err == nil {
+		return n
+	}
+	return usual
+}
+
+// ofOnePart encodes the record as if it had only that part, so that a rival need not decode a whole batch.
+func (r *record) ofOnePart(p *part) string {
+	alone := record{id: r.id, parts: []part{*p}}
+	alone.parts[0].key = ""
+	return string(binary.BigEndian.AppendUint64(nil, uint64(r.last))) + alone.entry().Value
+}
+
+// holdersOn yields, newest first, the claims on a part's key that stand before its turn, and that
+// overlap any of the paths. It may yield others too. The paths must be the part's own, or lie above those.
+func (r *Replay) holdersOn(at turn, p *part, paths []Path) iter.Seq[holder] {
+	return func(yield func(holder) bool) {
+		var lanes []lane
+		for _, place := range (&part{key: p.key, paths: paths}).places() {
+			if place.holdsExactly {
+				lanes = append(lanes, place.within())
+			} else {
+				lanes = append(lanes, place.exactly())
+			}
+		}
+		r.walk(at, p, lanes, yield)
+	}
+}
+
+// keyHolders is like [Replay.holdersOn], for just the claims on the whole key.
+func (r *Replay) keyHolders(at turn, p *part) iter.Seq[holder] {
+	return func(yield func(holder) bool) { r.walk(at, p, []lane{lineupOf(p.key, "").exactly()}, yield) }
+}
+
+// cursor is a lane that is being read backwards.
+type cursor struct {
+	lane
+	at    turn
+	depth int
+}
+
+// cursors is a heap, with the latest turn first.
+type cursors []*cursor
+
+func (c cursors) Len() int           { return len(c) }
+func (c cursors) Less(i, j int) bool { return c[i].at > c[j].at }
+func (c cursors) Swap(i, j int)      { c[i], c[j] = c[j], c[i] }
+func (c *cursors) Push(x any)        { *c = append(*c, x.(*cursor)) }
+func (c *cursors) Pop() (last any) {
+	*c, last = (*c)[:len(*c)-1], (*c)[len(*c)-1]
+	return last
+}
+
+// walk yields the holders of some lanes before a turn, and then the snapshot's. It notes how far it looked.
+func (r *Replay) walk(at turn, p *part, lanes []lane, yield func(holder) bool) {
+	all := make([]cursor, len(lanes))
+	defer func() {
+		for _, c := range all {
+			if c.depth > usualDepth && c.depth > r.number(c.depthKey(), usualDepth) {
+				r.items.Set(c.depthKey(), strconv.Itoa(c.depth))
+			}
+		}
+	}()
+	var open cursors
+	stepBack := func(c *cursor) {
+		earlier, _, found := r.items.Before(string(c.lane), string(c.at))
+		if c.at, c.depth = turn(earlier), c.depth+1; found {
+			heap.Push(&open, c)
+		}
+	}
+	for i, l := range lanes {
+		all[i] = cursor{lane: l, at: at}
+		stepBack(&all[i])
+	}
+	var earlier recordDecoder
+	for len(open) > 0 {
+		c := heap.Pop(&open).(*cursor)
+		if c.at != at && !r.yieldHolders(c.at, p.key, &earlier, yield) { // it may be in several lanes
+			return
+		}
+		at = c.at
+		stepBack(c)
+	}
+	slices.Values(p.base.holders)(yield)
+}
+
+// yieldHolders yields what a transaction that stands holds of a key, and reports whether to go on.
+func (r *Replay) yieldHolders(at turn, key string, d *recordDecoder, yield func(holder) bool) bool {
+	value, found := r.items.Get(string(lineupOf(key, "").within()) + string(at))
+	if !found { // the ledger has lost its items
+		return false
+	}
+	id := at.txn()
+	rec, _ := d.decode(&Entry{Writer: id.Writer, Tag: uint64(id.Seq), Seq: clock.Seq(numberOfKey(value)), Value: value[8:]})
+	return rec.parts[0].holders(rec.dot(), yield)
+}

@@ -1,0 +1,113 @@
+package view
+
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+)
+
+// admission is some of a peer's spans, which are being judged on a fork of the replay.
+type admission struct {
+	// session expects this node's own records, which go on coming. Its replay is nil until the spans are judged.
+	session
+	// records is those of the spans. The current session is told of them only if the fork is no use.
+	records []crdt.Entry
+	// first and last end the first and the last of the spans that are new.
+	first, last clock.Dot
+	changed     []crdt.KeySet
+}
+
+// Admit is [Judge.Show] for a peer's spans. It judges them before they show, and without holding
+// clients up: a backlog may have many seconds' worth of transactions, and so may wake as many.
+//
+// It works on a fork. Views that are taken meanwhile go on with the old replay, which judges this
+// node's new transactions as usual. The fork judges those again when it takes that one's place.
+// Only one Admit may run at a time, and no swap beside it.
+func (j *Judge) Admit(spans []crdt.Span, take func() (*View, error), o Target) error {
+	a := &admission{records: recordsOf(spans)}
+	v, fork, after := j.goAhead(a, spans, take)
+	if fork == nil {
+		return j.show(spans, a.records, o)
+	}
+	defer v.Close()
+	fresh := slices.DeleteFunc(slices.Clone(a.records), func(e crdt.Entry) bool { return v.Covers(e.Dot()) })
+	changed, err := fork.Advance(fresh, after, v.Snapshot.Get, v.Overlay.Get)
+	j.mu.Lock()
+	if err == nil {
+		a.replay, a.changed = fork, append(a.changed, changed)
+	} else {
+		fork.Close()
+	}
+	j.mu.Unlock()
+
+	err = o.Apply(spans)
+	now := o.View()
+	defer now.Close()
+	j.mu.Lock()
+	j.admitIfShown(now)
+	j.ahead = nil
+	a.replay.Close()
+	j.mu.Unlock()
+	if err != nil {
+		j.forgetRefused(spans, o)
+	}
+	return err
+}
+
+// goAhead returns the present view, a fork of its replay, and what will be known once the spans
+// are applied. It returns nothing if they need not be judged in advance, or cannot be.
+func (j *Judge) goAhead(a *admission, spans []crdt.Span, take func() (*View, error)) (*View, *crdt.Replay, crdt.Known) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if s := j.current; len(a.records) == 0 && (s == nil || s.replay == nil || !s.replay.Awaits()) {
+		return nil, nil, nil
+	}
+	v, err := j.viewLocked(take)
+	if err != nil {
+		return nil, nil, nil
+	}
+	reached := clock.Vector{}
+	for _, span := range spans {
+		if start := (clock.Dot{Writer: span.Writer, Seq: span.From}); !v.Covers(start) && !reached.Covers(start) {
+			clear(reached) // the overlay will stop at this gap
+			break
+		}
+		if end := (clock.Dot{Writer: span.Writer, Seq: span.To}); !v.Covers(end) && !reached.Covers(end) {
+			if len(reached) == 0 {
+				a.first = end
+			}
+			reached.Raise(end)
+			a.last = end
+		}
+	}
+	if len(reached) == 0 {
+		v.Close()
+		return nil, nil, nil
+	}
+	a.at, a.expected = j.current.at, slices.Clone(j.current.expected)
+	j.ahead = a
+	if j.next != nil {
+		j.next.expect(a.records)
+	}
+	return v, j.current.replay.Fork(), either{v.Overlay, reached}
+}
+
+// admitIfShown ends the admission, once the overlay has any of its spans.
+func (j *Judge) admitIfShown(v *overlay.View) {
+	a, s := j.ahead, j.current
+	if a == nil || !v.Covers(a.first) {
+		return
+	}
+	j.ahead = nil
+	if a.replay == nil || !v.Covers(a.last) {
+		s.expect(a.records)
+		return
+	}
+	s.replay.Close()
+	s.replay, s.at, s.expected, a.replay = a.replay, a.at, a.expected, nil
+	for _, keys := range a.changed {
+		j.noteChanged(keys)
+	}
+}
