@@ -29,6 +29,7 @@ type Status struct {
 	LagSeconds float64           `json:"lag_seconds"`
 	Rejoin     *Rejoin           `json:"rejoin,omitempty"`
 	Compaction Compaction        `json:"compaction"`
+	Unshared   Unshared          `json:"unshared"`
 	Alarms     []string          `json:"alarms"` // what needs an operator, in plain words
 	// Losses is the whole swarm's. Each has an alarm too.
 	Losses []Loss `json:"losses,omitempty"`
@@ -39,6 +40,24 @@ type Status struct {
 	LongestSwapSeconds float64 `json:"longest_swap_seconds"`
 	Traffic            Traffic `json:"traffic"`
 }
+
+// Unshared is what may exist only on this node's disk. It may overstate, but never understates.
+type Unshared struct {
+	// Changes counts those that were made on this disk, and that no other is known to hold.
+	Changes uint64 `json:"changes"`
+	// Seconds says that all the changes that were made longer ago than this are on another disk. A busy node always has some that are not.
+	Seconds float64 `json:"seconds"`
+	// Superseded counts the depot's own superseded values of which no other has a copy.
+	Superseded uint64 `json:"superseded"`
+	// Lists names the depots whose superseded values this node has, or should have,
+	// and that are not known to be on two disks that are in touch.
+	Lists []string `json:"lists,omitempty"`
+	// Alone says that the swarm has no other depot, so that nothing can be shared.
+	Alone bool `json:"alone,omitempty"`
+}
+
+// UnsharedSinceStart is [Unshared.Seconds] while even changes from before the node's start may be unshared. It is a year.
+const UnsharedSinceStart = 365 * 24 * 60 * 60
 
 // Neighbour is a peer that the node trades changes with now.
 type Neighbour struct {

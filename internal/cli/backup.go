@@ -21,11 +21,13 @@ func backupCommand() *cobra.Command {
 		Short: "Copy a running node to a file",
 		Long: `Copy a running node, as it is at one moment, to a file; - is standard output.
 The copy has conflicts, the quarantine, and writes that have reached no other depot.
+The node also fetches every other depot's superseded values for it.
 FILE is replaced only once the new copy is checked and durable.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, c *call) error {
 		if c.args[0] == "-" {
-			_, err := download(ctx, c, c.stdout)
+			summary, err := download(ctx, c, c.stdout)
+			c.warnOfLacks(summary)
 			return err
 		}
 		var summary backup.Summary
@@ -111,8 +113,15 @@ func (c *call) withBackup(ctx context.Context, done string, use func(io.Reader) 
 }
 
 func (c *call) summarise(done string, s backup.Summary) error {
+	c.warnOfLacks(s)
 	e := view.APIEpoch(s.Epoch)
-	return c.result(map[string]any{"epoch": e, "changes": s.Changes}, "%s epoch %s and %d later changes", done, epochName(e), s.Changes)
+	return c.result(map[string]any{"epoch": e, "changes": s.Changes, "lacks": append([]string{}, s.Lacks...)}, "%s epoch %s and %d later changes", done, epochName(e), s.Changes)
+}
+
+func (c *call) warnOfLacks(s backup.Summary) {
+	if len(s.Lacks) > 0 {
+		c.notef("warning: the backup lacks superseded values of %s, since no depot that has them was in touch", someNames(s.Lacks))
+	}
 }
 
 // folderCommand is command, with the flag for a stopped node's folder.

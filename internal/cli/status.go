@@ -43,19 +43,68 @@ func statusCommand() *cobra.Command {
 		}
 		return printStatus(c, status)
 	})
-	cmd.Flags().BoolVar(&wait, "wait", false, "return only once the node is current")
+	cmd.Flags().BoolVar(&wait, "wait", false, "return only once the node is current, and nothing that it had by then exists only there")
 	cmd.Flags().DurationVar(&timeout, "timeout", 0, "give up after this long (default never)")
 	return cmd
+}
+
+// handover follows a node until it is current, and all that it had by then is on another disk too.
+// It cannot wait for nothing to be unshared, since that never holds at a busy depot.
+type handover struct {
+	writer string
+	// since is when the node was first seen to be current, with its lists on two disks.
+	// The word of where they are is a change too, so the changes are waited for last.
+	since time.Time
+}
+
+// done takes a status that was asked for at some time.
+func (h *handover) done(s api.Status, asked time.Time) bool {
+	u := s.Unshared
+	switch {
+	case s.State != api.StateCurrent || s.Stale || len(u.Lists) > 0:
+		h.since = time.Time{}
+	case u.Alone:
+		return true
+	case h.since.IsZero() || s.Writer != h.writer:
+		h.since, h.writer = time.Now(), s.Writer
+	default:
+		return u.Seconds <= asked.Sub(h.since).Seconds()
+	}
+	return false
+}
+
+func describeUnshared(u api.Unshared) string {
+	var parts []string
+	if u.Changes > 0 {
+		parts = append(parts, fmt.Sprintf("%d changes", u.Changes))
+	}
+	if u.Superseded > 0 {
+		parts = append(parts, fmt.Sprintf("%d superseded values", u.Superseded))
+	}
+	if len(u.Lists) > 0 {
+		parts = append(parts, "perhaps the superseded lists of "+someNames(u.Lists))
+	}
+	switch {
+	case u.Alone:
+		return "everything, since there is no other depot"
+	case len(parts) == 0:
+		return "nothing"
+	}
+	return strings.Join(parts, "; ")
 }
 
 // awaitCurrent also waits for a node that has not started yet.
 func awaitCurrent(ctx context.Context, c *call) (api.Status, error) {
 	state, noted := "not answering", time.Now()
+	var h handover
 	for {
+		asked := time.Now()
 		status, err := c.node.Status(ctx)
 		switch {
-		case err == nil && status.State == api.StateCurrent && !status.Stale:
+		case err == nil && h.done(status, asked):
 			return status, nil
+		case err == nil && status.State == api.StateCurrent:
+			state = "handing over " + describeUnshared(status.Unshared)
 		case err == nil:
 			state = describeState(status)
 		case ctx.Err() != nil:
@@ -103,6 +152,7 @@ func printStatus(c *call, s api.Status) error {
 		printRow(table, "epoch", epochName(s.Epoch))
 		printRow(table, "stale", yesNo(s.Stale))
 		printRow(table, "lag", seconds(s.LagSeconds))
+		printRow(table, "only here", describeUnshared(s.Unshared))
 		printRow(table, "voters", someNames(s.Voters))
 	}
 	printRow(table, "neighbours", someNames(neighbours))

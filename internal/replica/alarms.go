@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sort"
 	"time"
 
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 )
 
@@ -23,7 +21,7 @@ func (r *Replica) removalAlarm() string {
 		return ""
 	}
 	return fmt.Sprintf("this depot has been removed from the swarm, so it refuses writes. Up to %d of its changes exist nowhere else. "+
-		"To bring them in, enroll a new name, and start this same data folder with that credential", r.unshared())
+		"To bring them in, enroll a new name, and start this same data folder with that credential", r.Unshared().Changes)
 }
 
 func (r *Replica) sizeAlarm() string {
@@ -63,30 +61,4 @@ func (r *Replica) clockAlarm() string {
 	}
 	return fmt.Sprintf("this node's clock is %v %s its neighbours', so if it restarts out of touch, the wrong one of "+
 		"two concurrent writes may win, and documents may expire at the wrong time. Check the time service here, or at the neighbour if there is only one", offset.Abs().Round(time.Second), direction)
-}
-
-// unshared counts the changes made on this disk that no epoch or neighbour is known to
-// hold, whichever start of the node made them. An operator decides by it whether the disk
-// may be wiped, so it may overstate, but never understate. What neighbours have said is
-// not kept on disk: after a restart, all changes since the epoch count until one is met.
-func (r *Replica) unshared() (count uint64) {
-	if r.manifest == nil {
-		return 0
-	}
-	held := r.store.Clock()
-	shared := clock.Vector{}
-	for _, writer := range r.store.OwnWriters() {
-		known := max(r.shared[writer], r.manifest.Cut[writer])
-		inDoubt := int(max(held[writer], known) - known)
-		acked := sort.Search(inDoubt, func(i int) bool {
-			return !r.relay.Acked(clock.Dot{Writer: writer, Seq: known + clock.Seq(i) + 1})
-		})
-		shared[writer] = known + clock.Seq(acked)
-		count += uint64(inDoubt - acked)
-	}
-	r.shared = shared
-	for _, loss := range r.store.Losses() {
-		count += loss.Stranded
-	}
-	return count
 }

@@ -15,7 +15,7 @@ const maxTimeToLeave = 2 * time.Minute
 // leaving watches this disk's changes on their way to other depots.
 type leaving struct {
 	checkedAt time.Time
-	shared    clock.Vector // Replica.shared at that time
+	shared    clock.Vector // sharing.shared at that time
 	// stuckFor is for how long, since any last left, changes have waited while there was a neighbour.
 	// It adds up across links, since a fault that keeps changes at home may well drop those too.
 	stuckFor time.Duration
@@ -28,12 +28,12 @@ func (r *Replica) watchLeaving() {
 	}
 	l.checkedAt = now
 	switch {
-	case r.unshared() == 0 || !maps.Equal(l.shared, r.shared):
+	case r.Unshared().Changes == 0 || !maps.Equal(l.shared, r.sharing.shared):
 		l.stuckFor = 0
 	case r.relay.Stats().Neighbours > 0:
 		l.stuckFor += time.Second
 	}
-	l.shared = r.shared
+	l.shared = r.sharing.shared
 }
 
 func (r *Replica) leavingAlarm() string {
@@ -41,5 +41,5 @@ func (r *Replica) leavingAlarm() string {
 		return ""
 	}
 	return fmt.Sprintf("this depot's writes are not leaving it: it has had neighbours for over %v, and none of them has taken any. "+
-		"Up to %d changes exist nowhere else. Check its uplink, that --uplink is true, and its neighbours' disks", maxTimeToLeave, r.unshared())
+		"Up to %d changes exist nowhere else. Check its uplink, that --uplink is true, and its neighbours' disks", maxTimeToLeave, r.Unshared().Changes)
 }

@@ -37,7 +37,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -110,18 +109,17 @@ type Replica struct {
 	epoch    epoch.ID
 	manifest *snapshot.Manifest
 
-	sync       syncStore
-	epochs     epochs
-	members    members
-	chores     chores
-	tidying    tidying
-	stage      joinStage
-	goals      map[host.Link]*goal // while it has yet to catch up
-	unlistedAt time.Time           // the last moment, while enlisting, that no neighbour had its listing
-	startedAt  time.Time
-	timeOfDay  timeOfDay
-	// shared is, for each of this disk's writers, the last change known to be elsewhere too.
-	shared         clock.Vector
+	sync           syncStore
+	epochs         epochs
+	members        members
+	chores         chores
+	tidying        tidying
+	stage          joinStage
+	goals          map[host.Link]*goal // while it has yet to catch up
+	unlistedAt     time.Time           // the last moment, while enlisting, that no neighbour had its listing
+	startedAt      time.Time
+	timeOfDay      timeOfDay
+	sharing        sharing
 	leaving        leaving
 	deadlineSearch chore
 	state          string
@@ -163,6 +161,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	rc := cfg.Relay
 	rc.Self = sc.Writer
 	rc.Log = sc.Log
+	rc.Streaming = r.sync.streaming
 	r.relay = relay.New(h, rc, &r.sync, r.transfer)
 	r.mesh = mesh.New(h, mesh.Config{
 		Name: sc.Name, Advertise: cfg.Advertise, Seeds: cfg.Seeds,

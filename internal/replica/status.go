@@ -28,7 +28,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	if r.manifest != nil {
 		s.Format = int(r.manifest.Format)
 	}
-	s.Reachable = r.mesh.Reachable()
+	s.Reachable, s.Unshared = r.mesh.Reachable(), r.Unshared()
 	for _, n := range r.mesh.Neighbours() {
 		s.Neighbours = append(s.Neighbours, api.Neighbour{Name: n.Name, Addr: n.Addr, Epoch: n.Epoch.Number})
 	}
@@ -117,7 +117,7 @@ type Stats struct {
 func (r *Replica) Stats() Stats {
 	s := r.stats
 	s.Own = r.store.Clock()[r.store.Writer()]
-	s.Unshared = r.unshared()
+	s.Unshared = r.Unshared().Changes
 	s.Joined = r.stage == joined
 	s.ClockOffset = clockOffset(r.mesh.Neighbours())
 	s.Applied = r.changes.Load()

@@ -108,13 +108,32 @@ func (s *sifting) becomeDue(depots int, eagerly bool) {
 // Runs implements [relay.Store]. The first call after a rejoin also writes: it
 // withdraws this depot's beaten values, so that the runs leave them out.
 func (s *syncStore) Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error) {
-	s.sift(ctx)
-	return s.Store.Runs(ctx, after)
+	s.sifting.mu.Lock()
+	defer s.sifting.mu.Unlock()
+	s.siftIfDue(ctx)
+	runs, err := s.Store.Runs(ctx, after)
+	for _, run := range runs {
+		if run.Writer == s.Writer() {
+			s.NoteSent(clock.Dot{Writer: run.Writer, Seq: run.To})
+		}
+	}
+	return runs, err
+}
+
+// streaming is [relay.Config.Streaming].
+func (s *syncStore) streaming(span crdt.Span) {
+	if span.Writer == s.self {
+		s.NoteSent(clock.Dot{Writer: span.Writer, Seq: span.To})
+	}
 }
 
 func (s *syncStore) sift(ctx context.Context) {
 	s.sifting.mu.Lock()
 	defer s.sifting.mu.Unlock()
+	s.siftIfDue(ctx)
+}
+
+func (s *syncStore) siftIfDue(ctx context.Context) {
 	if s.sifting.due.Swap(false) {
 		_ = s.Sift(ctx, int(s.sifting.leastBytes.Load())) // if this fails the values travel, and are withdrawn later
 	}

@@ -103,7 +103,7 @@ func Start(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, unlock.Close())
 	}
-	sc.Superseded = n.listSuperseded
+	sc.Superseded, sc.SupersededCopied = n.listSuperseded, n.awaitListCopied
 	n.transport, err = transport.Listen(transport.Config{
 		Credential: cred, Listen: cfg.Listen, Log: sc.Log,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
@@ -130,7 +130,7 @@ func Start(cfg Config) (*Node, error) {
 		Dir: filepath.Join(cfg.DataDir, derivedDir), Front: n.Front, Log: sc.Log,
 		Rejoining: n.rejoining, HasRoom: hasRoom, Damaged: n.replica.Store().Raise,
 	})
-	n.superseded.Attach(superseded.Node{Front: n.Front, Ask: n.ask, Members: n.Members, Rejoining: n.rejoining})
+	n.superseded.Attach(superseded.Node{Front: n.Front, Ask: n.ask, Members: n.Members, Rejoining: n.rejoining, SendingBacklog: n.sendingBacklog})
 
 	var ctx context.Context
 	ctx, n.stop = context.WithCancel(context.Background())
@@ -183,6 +183,7 @@ func (n *Node) Status(ctx context.Context, fullClock bool) (s api.Status, err er
 	if alarm, raised := n.superseded.Alarm(); raised {
 		s.Alarms = append(s.Alarms, alarm)
 	}
+	n.addStanding(ctx, &s)
 	s.Traffic = n.meter.Report()
 	if alarm := n.meter.Alarm(); alarm != "" {
 		s.Alarms = append(s.Alarms, alarm)
@@ -195,7 +196,8 @@ func (n *Node) rejoining(ctx context.Context) bool {
 	if about := n.Watch().View(); !about.Stale && about.Epoch.Number > 0 {
 		return false // without troubling the loop
 	}
-	status, err := n.Status(ctx, false)
+	var status api.Status
+	err := n.onLoop(ctx, func() { status = n.replica.Status(false) })
 	return err == nil && status.Rejoin != nil
 }
 
@@ -208,6 +210,9 @@ func (n *Node) Members(ctx context.Context) (members []api.Member, err error) {
 // Stats returns what the node has done since it started.
 func (n *Node) Stats(ctx context.Context) (s replica.Stats, links transport.Stats, err error) {
 	err = n.onLoop(ctx, func() { s = n.replica.Stats() })
+	if err == nil {
+		s.Unshared += n.superseded.Standing(ctx).Uncopied
+	}
 	return s, n.transport.Stats(), err
 }
 

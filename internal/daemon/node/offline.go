@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -28,7 +29,9 @@ func Restore(ctx context.Context, dataDir string, in io.Reader) (backup.Summary,
 		return backup.Summary{}, err
 	}
 	defer unlock.Close()
-	return backup.Restore(ctx, store.Config{FS: disk}, in)
+	lists := superseded.NewRestoration(filepath.Join(dataDir, supersededDir))
+	summary, err := backup.RestoreWithLists(ctx, store.Config{FS: disk}, in, lists.Add)
+	return summary, errors.Join(err, lists.Close())
 }
 
 // Verify reads all of a stopped node's data folder, and changes nothing.

@@ -51,34 +51,6 @@ func (v *Value) entry(owner string) api.QuarantineEntry {
 	}
 }
 
-// askAbout puts a request to a list's owner or, if that is out of touch, to the keeper of its copy.
-func (l *List) askAbout(ctx context.Context, owner string, q request) (answer, error) {
-	if owner == l.cfg.Name {
-		return l.ask(ctx, owner, q)
-	}
-	members, err := l.node.Members(ctx)
-	if err != nil {
-		return answer{}, err
-	}
-	if !slices.ContainsFunc(members, func(m api.Member) bool { return m.Name == owner }) {
-		return answer{}, api.Errorf(api.CodeNotFound, "no member is named %q", owner)
-	}
-	if inTouch(members, owner) {
-		return l.ask(ctx, owner, q)
-	}
-	copies, err := l.copiesOf(owner)
-	if err != nil {
-		return answer{}, err
-	}
-	for _, c := range copies {
-		if c.keeper == l.cfg.Name || inTouch(members, c.keeper) {
-			q.Copy = c.id
-			return l.ask(ctx, c.keeper, q)
-		}
-	}
-	return answer{}, api.Errorf(api.CodeUnavailable, "%s is offline, and no depot in touch has a copy of its superseded values", owner)
-}
-
 // Page lists the superseded values of the depot q.Node, or else of this one.
 func (l *List) Page(ctx context.Context, q api.Query) (page api.QuarantinePage, err error) {
 	owner := cmp.Or(q.Node, l.cfg.Name)

@@ -26,7 +26,7 @@ const (
 	serialPrefix   = "s" // then a serial number
 )
 
-const formatVersion = "1"
+const formatVersion = "2"
 
 // Value is one superseded value.
 type Value struct {
@@ -151,11 +151,8 @@ type state struct {
 	ID     string `json:"id"`
 	Keeper string `json:"keeper"`
 	Sent   uint64 `json:"sent"`
-	// Absorbed names earlier copies that have nothing that this list lacks.
-	Absorbed []string `json:"absorbed"`
-	// Unchecked has the earlier copies whose keepers were given up unheard, each with its Sent.
-	// If this disk was put back from an older copy, they have values that it lacks.
-	Unchecked map[string]uint64 `json:"unchecked,omitempty"`
+	// Absorbed has, for earlier editions, the serial number up to which this list has all of their values.
+	Absorbed map[string]uint64 `json:"absorbed,omitempty"`
 }
 
 func readState(db *localdb.DB) (s state, err error) {
@@ -168,6 +165,11 @@ func readState(db *localdb.DB) (s state, err error) {
 }
 
 func (s *state) put(b *leveldb.Batch) { b.Put([]byte(stateKey), marshal(s)) }
+
+// listed is the serial number of the last value that was added. Later ones only say that values have left.
+func (s state) listed() uint64 { return min(s.Spooled, s.Serial) }
+
+func (s *state) edition(owner string) edition { return edition{owner: owner, id: s.ID} }
 
 // renew starts a new copy, at a keeper that is yet to be chosen.
 func (s *state) renew() {
@@ -209,6 +211,7 @@ func (l *List) Add(values []Value) error {
 	if err := l.cfg.HasRoom(); err != nil {
 		return err
 	}
+	defer l.wake()
 	return l.change(durably, func(db *localdb.DB, b *leveldb.Batch) error {
 		olds := make([]record, len(values)) // all found first, since each put adds to the filter
 		for i, v := range values {
@@ -285,8 +288,12 @@ func (l *List) sweep(db *localdb.DB, b *leveldb.Batch, from string, keep int64) 
 			b.Delete(key)
 		case own && !r.gone() && age >= keep:
 			l.dropOwn(b, r)
-		case !own && age >= 2*keep: // its owner has gone, or has another keeper, or it would have said
-			b.Delete(key)
+		case !own && age >= int64(DefaultKeepFor/ageStep):
+			// A copy goes as a whole, when its owner's time is up. This is for what a crash or damage has left of one.
+			var p progress
+			if p, failure = readProgress(db, string(key[1:min(len(key), 1+listIDBytes)])); failure == nil && p.Owner == "" {
+				b.Delete(key)
+			}
 		}
 		return failure == nil
 	})

@@ -1,11 +1,12 @@
 package superseded
 
 import (
+	"cmp"
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -18,8 +19,12 @@ import (
 // request is what one depot asks of another's list, or a node of its own. Each may be repeated.
 type request struct {
 	Op string `json:"op"`
-	// Copy is the id of a copy that the depot keeps. Without it, its own list is meant.
-	Copy string `json:"copy,omitempty"`
+	// Owner and Copy name an edition. Without them, the depot's own list is meant, as a whole.
+	Owner string `json:"owner,omitempty"`
+	Copy  string `json:"copy,omitempty"`
+	// Asker has that edition up to the serial number Has.
+	Asker string `json:"asker,omitempty"`
+	Has   uint64 `json:"has,omitempty"`
 
 	// For opPage. Places are bytes, since they are not UTF-8.
 	Prefix string `json:"prefix,omitempty"`
@@ -33,9 +38,12 @@ type request struct {
 	From   uint64  `json:"from,omitempty"`
 	To     uint64  `json:"to,omitempty"`
 	Values []Value `json:"values,omitempty"`
+	// Stays is for how many steps of age the owner keeps a value.
+	Stays int64 `json:"stays,omitempty"`
 }
 
 const (
+	opCheck   = "check"
 	opPage    = "page"
 	opFind    = "find"
 	opDiscard = "discard"
@@ -44,8 +52,9 @@ const (
 
 type answer struct {
 	Values []Value `json:"values,omitempty"`
-	Next   []byte  `json:"next,omitempty"` // the place after which the next page starts
-	Kept   uint64  `json:"kept,omitempty"` // the serial number up to which the keeper has the list
+	Next   []byte  `json:"next,omitempty"`  // the place after which the next page starts
+	Kept   uint64  `json:"kept,omitempty"`  // the serial number up to which the depot has the edition
+	Stays  int64   `json:"stays,omitempty"` // for how many steps more it needs keeping, if its owner is not heard from
 	Error  string  `json:"error,omitempty"`
 }
 
@@ -74,12 +83,16 @@ func unpack(packed []byte, into any) error {
 }
 
 // Answer serves a request from another depot.
-func (l *List) Answer(ctx context.Context, packed []byte) []byte {
+func (l *List) Answer(_ context.Context, piece []byte) []byte {
+	return l.exchanges.reply(piece, l.answer)
+}
+
+func (l *List) answer(packed []byte) []byte {
 	var q request
 	var a answer
 	err := unpack(packed, &q)
 	if err == nil {
-		a, err = l.serve(ctx, q)
+		a, err = l.serve(q)
 	}
 	if err != nil {
 		a = answer{Error: err.Error()}
@@ -90,9 +103,9 @@ func (l *List) Answer(ctx context.Context, packed []byte) []byte {
 // ask puts a request to a depot, which may be this one.
 func (l *List) ask(ctx context.Context, depot string, q request) (a answer, err error) {
 	if depot == l.cfg.Name {
-		return l.serve(ctx, q)
+		return l.serve(q)
 	}
-	packed, err := l.node.Ask(ctx, depot, pack(q))
+	packed, err := exchange(pack(q), func(piece []byte) ([]byte, error) { return l.node.Ask(ctx, depot, piece) })
 	if err == nil {
 		err = unpack(packed, &a)
 	}
@@ -105,19 +118,77 @@ func (l *List) ask(ctx context.Context, depot string, q request) (a answer, err 
 	return a, nil
 }
 
-func (l *List) serve(ctx context.Context, q request) (a answer, err error) {
-	section := ownPrefix
-	if q.Copy != "" {
-		section = copyPrefix + q.Copy
-	} else if err := l.fetchBackAll(ctx); err != nil {
-		return a, err // a list that is short must not pass for the whole
+// askHolder puts a request about an edition to one of its holders. Each tells the other how far it has that edition.
+func (l *List) askHolder(ctx context.Context, depot string, e edition, q request) (a answer, err error) {
+	q.Owner, q.Copy = e.owner, e.id
+	if has, _, err := l.extentOf(e); err == nil && depot != l.cfg.Name {
+		q.Asker, q.Has = l.cfg.Name, has
 	}
+	if a, err = l.ask(ctx, depot, q); err != nil {
+		l.heard.forget(func(h holding) bool { return h == holding{e.id, depot} })
+	} else if depot != l.cfg.Name {
+		l.heard.note(holding{e.id, depot}, a.Kept)
+	}
+	return a, err
+}
+
+// readAll passes on each page of a holder's values. It returns how far they go for certain, which is the least that any page said.
+func (l *List) readAll(ctx context.Context, depot string, e edition, take func([]Value) error) (whole answer, err error) {
+	whole.Kept = math.MaxUint64
+	for q := (request{Op: opPage, Limit: maxExamined}); ; {
+		a, err := l.askHolder(ctx, depot, e, q)
+		if err == nil && len(a.Values) > 0 {
+			err = take(a.Values)
+		}
+		whole.Kept, whole.Stays = min(whole.Kept, a.Kept), a.Stays
+		if err = cmp.Or(err, ctx.Err()); err != nil || a.Next == nil {
+			return whole, err
+		}
+		q.After = a.Next
+	}
+}
+
+func (l *List) serve(q request) (a answer, err error) {
+	if q.Copy == "" {
+		sv, err := l.surveyLists()
+		if err == nil && q.Op == opPage {
+			err = l.checkWhole(sv)
+		}
+		if err == nil {
+			a, err = l.serveFrom(ownPrefix, q)
+		}
+		if err == nil && q.Op == opFind && len(a.Values) == 0 {
+			err = l.checkWhole(sv)
+		}
+		return a, err
+	}
+	section := copyPrefix + q.Copy
+	if q.Owner == l.cfg.Name {
+		section = ownPrefix
+	}
+	if q.Op == opKeep {
+		if err := l.keep(q); err != nil {
+			return a, err
+		}
+	}
+	// This comes before the values, so it never says more than they do.
+	kept, stays, err := l.extentOf(edition{owner: q.Owner, id: q.Copy})
+	if err != nil {
+		return a, err
+	}
+	if q.Asker != "" && l.heard.note(holding{q.Copy, q.Asker}, q.Has) {
+		l.wake()
+	}
+	a, err = l.serveFrom(section, q)
+	a.Kept, a.Stays = kept, stays
+	return a, err
+}
+
+func (l *List) serveFrom(section string, q request) (a answer, err error) {
 	switch q.Op {
+	case opCheck:
 	case opPage:
-		err = l.read(func(db *localdb.DB) (err error) {
-			a, err = page(db, section, q)
-			return err
-		})
+		a, err = l.page(section, q)
 	case opFind:
 		err = l.read(func(db *localdb.DB) error {
 			r, found, err := find(db, section+string(q.Place))
@@ -130,10 +201,7 @@ func (l *List) serve(ctx context.Context, q request) (a answer, err error) {
 		err = l.discard(section, string(q.Place))
 		l.conflictsChanged(keyAt(string(q.Place)))
 	case opKeep:
-		a.Kept, err = l.keep(q)
-		if err == nil {
-			a.Values, err = l.takeDiscards(q.Copy)
-		}
+		a.Values, err = l.takeDiscards(q.Copy)
 	default:
 		err = fmt.Errorf("this release does not know the request %q", q.Op)
 	}
@@ -142,6 +210,14 @@ func (l *List) serve(ctx context.Context, q request) (a answer, err error) {
 
 // size is about how much a value adds to a message.
 func (v *Value) size() int { return len(v.Key) + len(v.Field) + len(v.Value) + 100 }
+
+func (l *List) page(section string, q request) (a answer, err error) {
+	err = l.read(func(db *localdb.DB) (err error) {
+		a, err = page(db, section, q)
+		return err
+	})
+	return a, err
+}
 
 func page(db *localdb.DB, section string, q request) (a answer, err error) {
 	keys := localdb.WithPrefix(section + escapeKey(q.Prefix))
@@ -198,33 +274,4 @@ func (l *List) takeDiscards(copyID string) (discards []Value, err error) {
 		})
 	})
 	return discards, err
-}
-
-// keep adds to this depot's copy of another's list, if that leaves no gap, and says how far the copy goes.
-func (l *List) keep(q request) (kept uint64, err error) {
-	if err := l.cfg.HasRoom(); err != nil {
-		return 0, err
-	}
-	commit := durably
-	if q.From == q.To {
-		commit = lazily // the owner only asks how far the copy goes
-	}
-	err = l.change(commit, func(db *localdb.DB, b *leveldb.Batch) error {
-		stored, err := db.Find(progressPrefix + q.Copy)
-		kept, _ = binary.Uvarint(stored)
-		if err != nil || kept != q.From || q.To <= q.From {
-			return err
-		}
-		for _, v := range q.Values {
-			if key := []byte(copyPrefix + q.Copy + v.place()); v.gone() {
-				b.Delete(key)
-			} else {
-				b.Put(key, (&record{Value: v, Age: l.state.Age}).encode())
-			}
-		}
-		kept = q.To
-		b.Put([]byte(progressPrefix+q.Copy), binary.AppendUvarint(nil, kept))
-		return nil
-	})
-	return kept, err
 }

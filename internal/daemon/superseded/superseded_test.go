@@ -483,7 +483,7 @@ func TestRestoredListChecksTheKeeperThatItLeft(t *testing.T) {
 	s.must(nil, os.CopyFS(older, os.DirFS(dir)))
 	s.gamma.Start()
 	s.list("second/", 1)
-	keeper, _ := s.awaitCopied()
+	keeper, other := s.awaitCopied()
 	first := s.gamma.Node.Superseded().Keeper()
 
 	s.gamma.Stop()
@@ -491,13 +491,14 @@ func TestRestoredListChecksTheKeeperThatItLeft(t *testing.T) {
 	s.removeList(s.gamma)
 	s.must(nil, os.CopyFS(dir, os.DirFS(older)))
 	s.gamma.Start()
-	// That takes three visits, and each waits 20 s for an answer.
-	for deadline := time.Now().Add(5 * time.Minute); s.gamma.Node.Superseded().Keeper() == first; time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gamma did not choose another keeper")
-		}
+	nodetest.Eventually(t, "gamma chooses another keeper", func() bool { return !slices.Contains([]string{"", first}, s.gamma.Node.Superseded().Keeper()) })
+	nodetest.Converge(t, other, s.gamma)
+	if entries, ok := s.listed(s.gamma); ok {
+		t.Fatalf("it lists %d of its 2 values as if they were all", len(entries))
 	}
-	s.awaitListed(s.gamma, 1)
+	if values, err := s.gamma.Node.Superseded().Of("first/0"); len(values) != 1 {
+		t.Errorf("a read shows %v, %v", values, err)
+	}
 	keeper.Start()
 	s.awaitListed(s.gamma, 2)
 }
@@ -541,4 +542,34 @@ func TestRetrySentAgainGetsItsReceipt(t *testing.T) {
 	if again, err := s.beta.Client.Retry(t.Context(), id, client.IdempotencyKey("once")); err != nil || again.Change != first.Change {
 		t.Errorf("the retry was change %s, and sent again it gives %s, %v", first.Change, again.Change, err)
 	}
+}
+
+func TestACopyOutlastsItsKeepersOwnValues(t *testing.T) {
+	const day = 24 * time.Hour
+	s := newSwarm(t)
+	s.list("k/", 100)
+	keeper, _ := s.awaitCopied()
+	s.gamma.Stop() // switched off, so its values do not age
+	s.must(nil, os.RemoveAll(s.gamma.DataDir()))
+	s.must(nil, keeper.Node.Superseded().Age(100*day))
+	s.gamma.Start()
+	s.awaitListed(s.gamma, 100)
+}
+
+func TestAClosedDepotsValuesStayForThirtyDays(t *testing.T) {
+	const day = 24 * time.Hour
+	s := newSwarm(t)
+	s.list("k/", 3)
+	keeper, other := s.awaitCopied()
+	s.gamma.Stop()
+	s.must(nil, other.Node.RemoveMember(t.Context(), "gamma", false))
+	nodetest.Eventually(t, "the other depot has a copy too", func() bool { return other.Node.Superseded().Copies() == 1 })
+	for _, d := range []*nodetest.Depot{keeper, other} {
+		s.must(nil, d.Node.Superseded().Age(29*day))
+	}
+	s.awaitListed(other, 3)
+	for _, d := range []*nodetest.Depot{keeper, other} {
+		s.must(nil, d.Node.Superseded().Age(2*day))
+	}
+	nodetest.Eventually(t, "the copies are dropped", func() bool { return keeper.Node.Superseded().Copies()+other.Node.Superseded().Copies() == 0 })
 }

@@ -90,6 +90,8 @@ type Config struct {
 	SmallGap clock.Seq
 	// AbridgeAlways has runs name keys by place however little that saves, so that small tests do.
 	AbridgeAlways bool
+	// Streaming, if set, is told of each span just before it is sent as it is, and not in a run.
+	Streaming func(crdt.Span)
 }
 
 // A frame's first byte says what it is. Higher numbers belong to package transfer.

@@ -204,6 +204,9 @@ func (o *server) take(b *batch, s *subscription, roomBytes int) int {
 			o.supplyRun(s)
 			return roomBytes
 		}
+		if o.cfg.Streaming != nil {
+			o.cfg.Streaming(span)
+		}
 		b.spans = append(b.spans, span)
 		s.cursor = span.To
 		roomBytes -= codec.Size(span)

@@ -182,10 +182,22 @@ func (f *Front) Census(ctx context.Context) (census view.Census, err error) {
 	return census, err
 }
 
-// Backup streams all that the node holds now.
+// Backup streams all that the store holds now.
 func (f *Front) Backup(ctx context.Context, w io.Writer) error {
-	_, err := f.read(func(v *view.View) error { return backup.Write(ctx, w, v) })
-	return err
+	b, err := f.BeginBackup(ctx, w)
+	if err != nil {
+		return err
+	}
+	return b.End()
+}
+
+// BeginBackup leaves the backup open, for the lists of superseded values.
+func (f *Front) BeginBackup(ctx context.Context, w io.Writer) (b backup.Writer, err error) {
+	_, err = f.read(func(v *view.View) (err error) {
+		b, err = backup.Begin(ctx, w, v)
+		return err
+	})
+	return b, err
 }
 
 // Epochs lists the chain as far back as the manifest remembers, oldest first.

@@ -3,7 +3,7 @@
 // A backup is one view: its snapshot, as the whole ranges that a joining peer
 // would fetch, and its overlay, as the runs that a lagging peer would. So it
 // holds the writes that have reached no other node, and restoring checks it as
-// strictly as a peer's word. It carries no identity, votes or receipts: any
+// strictly as a peer's word. Then come the lists of superseded values. It carries no identity, votes or receipts: any
 // depot may start from it. docs/formats/backup.md gives the bytes.
 package backup
 
@@ -22,9 +22,35 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
-// Write streams the view.
-func Write(ctx context.Context, out io.Writer, v *view.View) error {
+// ListPart is some of a depot's superseded values, in a form that only their own package reads.
+// One with no Body says that the backup lacks some, because no depot in touch had them.
+type ListPart struct {
+	Owner string
+	Body  []byte
+}
+
+// Writer is a backup whose view has been written.
+type Writer struct{ w *writer }
+
+// Add writes a part of a list.
+func (b Writer) Add(part ListPart) error {
+	b.w.part(append(wire.AppendString(nil, part.Owner), part.Body...))
+	return b.w.err
+}
+
+// End completes the backup.
+func (b Writer) End() error {
+	b.w.part(nil)
+	return b.w.err
+}
+
+// Begin streams the view, which may then be closed.
+func Begin(ctx context.Context, out io.Writer, v *view.View) (Writer, error) {
 	w := &writer{out: out}
+	return Writer{w}, w.view(ctx, v)
+}
+
+func (w *writer) view(ctx context.Context, v *view.View) error {
 	m := v.Snapshot.Manifest()
 	w.start()
 	w.part(append(v.Epoch().Append(nil), m.Encode()...))
@@ -59,6 +85,8 @@ type Summary struct {
 	Epoch epoch.ID
 	// Changes counts those beyond the epoch, whoever made them.
 	Changes uint64
+	// Lacks names the depots whose superseded values it does not have in full.
+	Lacks []string
 }
 
 // Check reads a whole backup and tests its checksums, which finds any accident.
@@ -83,7 +111,14 @@ func Check(in io.Reader) (Summary, error) {
 // Restore fills an empty disk from a backup. The node that starts on it is an
 // old replica like any other, and rejoins by fetching the difference.
 func Restore(ctx context.Context, cfg store.Config, in io.Reader) (Summary, error) {
+	return RestoreWithLists(ctx, cfg, in, nil)
+}
+
+// RestoreWithLists also gives keep the superseded values, which the store has no place for.
+// No node can start on the disk until keep has taken them all.
+func RestoreWithLists(ctx context.Context, cfg store.Config, in io.Reader, keep func(ListPart) error) (Summary, error) {
 	r := newReader(in)
+	r.keep = keep
 	m, err := r.manifest()
 	if err != nil {
 		return Summary{}, err
@@ -131,7 +166,7 @@ func (r *reader) runs(yield func(crdt.Span, error) bool) {
 	for {
 		part, err := r.part()
 		if err == nil && len(part) == 0 {
-			err = r.end()
+			err = r.lists()
 			if err == nil {
 				return
 			}
@@ -144,6 +179,30 @@ func (r *reader) runs(yield func(crdt.Span, error) bool) {
 		r.summary.Changes += uint64(run.To - run.From)
 		if !yield(run, err) || err != nil {
 			return
+		}
+	}
+}
+
+// lists reads what follows the runs, up to the end.
+func (r *reader) lists() error {
+	for {
+		body, err := r.part()
+		if err != nil {
+			return err
+		} else if len(body) == 0 {
+			return r.end()
+		}
+		text := wire.NewReader(string(body))
+		part := ListPart{Owner: text.Text(), Body: []byte(text.Rest())}
+		switch {
+		case text.Err() != nil:
+			return fmt.Errorf("%w: a list is malformed", ErrDamaged)
+		case len(part.Body) == 0:
+			r.summary.Lacks = slices.Compact(slices.Sorted(slices.Values(append(r.summary.Lacks, part.Owner))))
+		case r.keep != nil:
+			if err := r.keep(part); err != nil {
+				return err
+			}
 		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 )
 
@@ -93,7 +94,7 @@ func sample(t testing.TB) ([]byte, content) {
 			t.Fatalf("the sample has only %d ranges", n)
 		}
 		var out bytes.Buffer
-		must(t, Write(t.Context(), &out, v))
+		write(t, &out, v)
 		return out.Bytes(), contentOf(t, s)
 	}
 }
@@ -119,7 +120,7 @@ func requireContent(t *testing.T, disk vfs.FS, want content) {
 func TestRestoreGivesBackEverythingDurably(t *testing.T) {
 	b, want := sample(t)
 	summary, err := Check(bytes.NewReader(b))
-	if must(t, err); summary != (Summary{want.Epoch, 12}) { // three edits and an introduction a writer
+	if must(t, err); summary.Epoch != want.Epoch || summary.Changes != 12 || summary.Lacks != nil { // three edits and an introduction a writer
 		t.Errorf("summary: %+v", summary)
 	}
 	disk := memfs.New(2)
@@ -151,7 +152,7 @@ func TestALargeOverlayIsBackedUpInPieces(t *testing.T) {
 	must(t, err)
 	defer v.Close()
 	var out bytes.Buffer
-	must(t, Write(t.Context(), &out, v))
+	write(t, &out, v)
 	for _, part := range split(out.Bytes()) {
 		if len(part) > pieceBytes*5/4 {
 			t.Errorf("a part has %d bytes", len(part))
@@ -262,4 +263,11 @@ func FuzzRestore(f *testing.F) {
 		defer s.Close()
 		contentOf(t, s)
 	})
+}
+
+func write(t testing.TB, out *bytes.Buffer, v *view.View) {
+	b, err := Begin(t.Context(), out, v)
+	must(t, err)
+	must(t, b.Add(ListPart{Owner: "oslo", Body: []byte("values")}))
+	must(t, b.End())
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	magic   = "tideline-backup"
-	version = 1
+	version = 2
 	// maxPartBytes bounds what a reader holds at once. The overlay keeps its
 	// runs, and the snapshot its ranges, far below this.
 	maxPartBytes = 1 << 30
@@ -61,6 +61,7 @@ type reader struct {
 	in      *bufio.Reader
 	sum     chain
 	summary Summary
+	keep    func(ListPart) error // may be nil
 }
 
 func newReader(in io.Reader) *reader { return &reader{in: bufio.NewReader(in)} }

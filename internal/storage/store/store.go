@@ -18,6 +18,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -68,7 +69,9 @@ type Config struct {
 	// Superseded lists some of this depot's beaten values, and returns once that is durable.
 	// It may be given a value twice. If it is nil, beaten values stay in their documents.
 	Superseded func([]Superseded) error
-	Log        *slog.Logger
+	// SupersededCopied, if set, returns nil once another disk has all that has been listed.
+	SupersededCopied func(context.Context) error
+	Log              *slog.Logger
 
 	// MaxIngestedTxns is for tests. Zero means the default.
 	MaxIngestedTxns int
@@ -90,6 +93,7 @@ type Store struct {
 	judge     view.Judge
 	wasWaived bool
 	written   valueTally
+	sifting   siftBounds
 
 	rejudgeMu sync.Mutex // see [Store.Rejudge]
 	lateSifts uint64     // as many as it has reported

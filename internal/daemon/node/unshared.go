@@ -1,0 +1,34 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+// addStanding completes the replica's status with what only the lists of superseded values can say.
+// The replica must have been asked first: a sift lists its values before the backlog leaves without them.
+func (n *Node) addStanding(ctx context.Context, s *api.Status) {
+	if s.State == api.StateJoining {
+		return
+	}
+	standing := n.superseded.Standing(ctx)
+	s.Unshared.Superseded, s.Unshared.Lists = standing.Uncopied, standing.Unsafe
+	s.Alarms = append(s.Alarms, standing.Alarms...)
+	// Whoever replaces one disk after another goes on once the first is current.
+	if standing.Fetching && s.State == api.StateCurrent {
+		s.State, s.Stale = api.StateRejoining, true
+		s.Rejoin = &api.Rejoin{Phase: "fetching superseded values", Target: s.Epoch}
+	}
+}
+
+// backlogAge is longer than a change waits for a link that has nothing else to carry.
+const backlogAge = 2 * time.Second
+
+// sendingBacklog reports whether the node's own changes are waiting for the link.
+func (n *Node) sendingBacklog(ctx context.Context) bool {
+	var unshared api.Unshared
+	err := n.onLoop(ctx, func() { unshared = n.replica.Unshared() })
+	return err == nil && unshared.Seconds >= backlogAge.Seconds()
+}

@@ -1,0 +1,120 @@
+package superseded
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/syndtr/goleveldb/leveldb"
+
+	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
+)
+
+// A node may find lists on its disk that nobody sent it: those of a backup, or of a folder
+// that another depot used, or this one under another name. They all start as copies. One that
+// proves to be this depot's own joins its list, and the swarm is told of the rest.
+
+// inherit is for a node that starts on such a disk.
+func (l *List) inherit(ctx context.Context) error {
+	if s := l.current(); s.Owner != "" && s.Owner != l.cfg.Name {
+		l.cfg.Log.Warn("this folder has another depot's list of superseded values, which becomes a copy", "owner", s.Owner)
+		if err := l.disown(s); err != nil {
+			return err
+		}
+	}
+	held, err := l.copiesHeld()
+	for _, id := range slices.Sorted(maps.Keys(held)) {
+		if held[id].Owner == l.cfg.Name {
+			err = errors.Join(err, l.adopt(ctx, id, held[id]))
+		}
+	}
+	return err
+}
+
+// disown turns the folder's own list into a copy. After a crash it starts again, since the owner's name goes last.
+func (l *List) disown(s state) error {
+	for q := (request{Limit: maxExamined}); ; {
+		a, err := l.page(ownPrefix, q)
+		if err == nil {
+			err = l.addCopies(s.ID, a.Values)
+		}
+		if err != nil {
+			return err
+		}
+		if q.After = a.Next; a.Next == nil {
+			break
+		}
+	}
+	held, err := l.copiesHeld()
+	if s.Serial > 0 {
+		held[s.ID] = progress{Owner: s.Owner, Kept: s.Sent, Until: s.Age + l.keepSteps(), WasOwn: true}
+	}
+	for id, p := range held {
+		p.Found = true // the swarm knows of them under the other name, if at all
+		err = errors.Join(err, l.putProgress(id, p))
+	}
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(l.deleteAll(serialPrefix), l.deleteAll(ownPrefix)); err != nil {
+		return err
+	}
+	return l.change(durably, func(db *localdb.DB, _ *leveldb.Batch) error {
+		l.state = state{Owner: l.cfg.Name, Age: s.Age, ID: newListID()}
+		return db.Fail(l.rewriteSpool(db))
+	})
+}
+
+// adopt moves a copy's values to this depot's own list.
+func (l *List) adopt(ctx context.Context, id string, p progress) error {
+	// With no owner named, the request is about the copy even if the owner is this depot.
+	if _, err := l.readAll(ctx, l.cfg.Name, edition{id: id}, l.takeBack); err != nil {
+		return err
+	}
+	if p.Owner == l.cfg.Name {
+		if err := l.alter(func(s *state) { s.absorb(id, p.Kept) }); err != nil {
+			return err
+		}
+		return l.dropCopy(id)
+	}
+	return nil
+}
+
+// placeFound tells the swarm of the copies that were found. If one was the folder's own,
+// and its owner has been removed, then this is that depot under a new name, and its reads go on showing those values.
+func (l *List) placeFound(ctx context.Context, sv survey, held map[string]progress) (changed bool, err error) {
+	current := l.isCurrent()
+	news := map[string]*string{}
+	placed := map[string]progress{}
+	for id, p := range held {
+		name := edition{owner: p.Owner, id: id}.setting(l.cfg.Name)
+		if p.Found && (sv.settings[name] == "" || sv.serialOf(name) < p.Kept) {
+			news[name] = serialText(p.Kept)
+		}
+		if p.WasOwn && current && sv.removed(p.Owner) {
+			err = errors.Join(err, l.adopt(ctx, id, p))
+		}
+		if p.Found || p.WasOwn && current {
+			p.Found, p.WasOwn = false, p.WasOwn && !current
+			placed[id] = p
+		}
+	}
+	if err != nil || len(placed) == 0 {
+		return false, err
+	}
+	if err := l.tell(news); err != nil {
+		return false, err
+	}
+	return true, l.change(durably, func(db *localdb.DB, b *leveldb.Batch) error {
+		for id, flags := range placed {
+			p, err := readProgress(db, id) // its owner may have added to it meanwhile
+			if err != nil {
+				return err
+			}
+			p.Found, p.WasOwn = flags.Found, flags.WasOwn
+			p.put(b, id)
+		}
+		return nil
+	})
+}

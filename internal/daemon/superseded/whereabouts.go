@@ -1,0 +1,179 @@
+package superseded
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+// keepersGroup is the swarm's settings that say where the copies are, and how far they go.
+// So a depot with a new disk finds its old list, an operator finds it while the depot
+// is away, and nobody takes a list that is short or missing for the whole.
+const keepersGroup = "keepers"
+
+// edition is a depot's list under one id. A new disk or a new keeper starts another.
+type edition struct {
+	owner, id string
+	// serial is the highest number that any of its copies has reached. One that stops short of it lacks values.
+	serial  uint64
+	keepers []string // in order, without those that have been removed
+}
+
+func (e edition) setting(keeper string) string { return e.owner + " " + e.id + " " + keeper }
+
+// holders are the depots that should have the edition.
+func (e edition) holders() []string { return append([]string{e.owner}, e.keepers...) }
+
+// survey is what the swarm says of its members and their lists, at one moment.
+type survey struct {
+	members  map[string]api.Member
+	settings map[string]string
+	editions []edition // by owner
+}
+
+// surveyLists leaves out the members, which only the loop can list.
+func (l *List) surveyLists() (sv survey, err error) {
+	sv.settings, err = l.node.Front.Settings(keepersGroup)
+	for _, name := range slices.Sorted(maps.Keys(sv.settings)) {
+		parts := strings.Split(name, " ")
+		if len(parts) != 3 {
+			continue
+		}
+		if n := len(sv.editions); n == 0 || sv.editions[n-1].owner != parts[0] || sv.editions[n-1].id != parts[1] {
+			sv.editions = append(sv.editions, edition{owner: parts[0], id: parts[1]})
+		}
+		e := &sv.editions[len(sv.editions)-1]
+		e.serial, e.keepers = max(e.serial, sv.serialOf(name)), append(e.keepers, parts[2])
+	}
+	return sv, err
+}
+
+func (l *List) survey(ctx context.Context) (survey, error) {
+	sv, err := l.surveyLists()
+	if err != nil {
+		return sv, err
+	}
+	members, err := l.node.Members(ctx)
+	sv.members = make(map[string]api.Member, len(members))
+	for _, m := range members {
+		m.InTouch = m.InTouch || m.Name == l.cfg.Name
+		sv.members[m.Name] = m
+	}
+	for i := range sv.editions {
+		sv.editions[i].keepers = slices.DeleteFunc(sv.editions[i].keepers, sv.removed)
+	}
+	return sv, err
+}
+
+func (sv survey) serialOf(setting string) uint64 {
+	serial, _ := strconv.ParseUint(sv.settings[setting], 10, 64) // zero if there is none
+	return serial
+}
+
+func (sv survey) removed(name string) bool { return sv.members[name].Removed }
+
+func (sv survey) inTouch(name string) bool { return sv.members[name].InTouch && !sv.removed(name) }
+
+// alone reports that there is no other depot to which anything could be copied.
+func (sv survey) alone(self string) bool {
+	for name, m := range sv.members {
+		if name != self && !m.Removed {
+			return false
+		}
+	}
+	return true
+}
+
+func (sv survey) editionsOf(owner string) []edition {
+	return slices.DeleteFunc(slices.Clone(sv.editions), func(e edition) bool { return e.owner != owner })
+}
+
+// settingsOf lists the settings that name an edition, even those whose keepers have been removed.
+func (sv survey) settingsOf(e edition) []string {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(sv.settings)), func(name string) bool { return !strings.HasPrefix(name, e.setting("")) })
+}
+
+// candidates returns the depots in touch, but for some, in an order that the salt decides. That spreads the lists evenly.
+func (sv survey) candidates(salt string, except ...string) []string {
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(sv.members)), func(name string) bool {
+		return !sv.inTouch(name) || slices.Contains(except, name)
+	})
+	rank := func(name string) uint64 { return xxh3.HashString(salt + " " + name) }
+	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
+	return names
+}
+
+// tell changes the swarm's word on the copies. A nil value removes a setting.
+func (l *List) tell(changes map[string]*string) error {
+	return l.node.Front.ChangeSettings(keepersGroup, func(map[string]string) (map[string]*string, error) { return changes, nil })
+}
+
+func serialText(serial uint64) *string { return new(strconv.FormatUint(serial, 10)) }
+
+// holding is one depot's copy of an edition, or its owner's original.
+type holding struct{ id, depot string }
+
+// report is how far a holding went, when its depot last said.
+type report struct {
+	kept uint64
+	at   time.Time
+}
+
+// hearsay is what other depots have said of their holdings, since they were last out of touch.
+// The settings cannot stand in for it, as they do not know of a disk that has just been replaced.
+type hearsay struct {
+	mu      sync.Mutex
+	reports map[holding]report
+}
+
+// note reports whether this is news.
+func (h *hearsay) note(of holding, kept uint64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.reports == nil {
+		h.reports = map[holding]report{}
+	}
+	old, known := h.reports[of]
+	h.reports[of] = report{kept, time.Now()}
+	return !known || old.kept != kept
+}
+
+func (h *hearsay) of(id, depot string) (r report, known bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	r, known = h.reports[holding{id, depot}]
+	return r, known
+}
+
+func (h *hearsay) forget(which func(holding) bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	maps.DeleteFunc(h.reports, func(of holding, _ report) bool { return which(of) })
+}
+
+// saidToLack reports that a depot has said that it lacks some of an edition.
+func (l *List) saidToLack(e edition, depot string) bool {
+	r, known := l.heard.of(e.id, depot)
+	return known && r.kept < e.serial
+}
+
+// saidToHave reports that a depot has said that it has all of an edition.
+func (l *List) saidToHave(e edition, depot string) bool {
+	r, known := l.heard.of(e.id, depot)
+	return known && r.kept >= e.serial
+}
+
+// worthAsking is false for a depot that is out of touch, or has only just said that it lacks some of an edition.
+func (l *List) worthAsking(sv survey, e edition, depot string) bool {
+	r, _ := l.heard.of(e.id, depot)
+	return depot != l.cfg.Name && sv.inTouch(depot) && (!l.saidToLack(e, depot) || time.Since(r.at) >= min(l.cfg.CopyEvery, askAgainAfter))
+}
