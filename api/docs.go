@@ -175,7 +175,8 @@ type Batch struct {
 
 // Receipt acknowledges a write that is durable on the node's disk.
 type Receipt struct {
-	Change  string `json:"change"`  // names the change for ever
+	// Change names the change for ever. If its outcome rests on other writers' recent changes, their names follow, after commas.
+	Change  string `json:"change"`
 	Version string `json:"version"` // of the document afterwards; in a batch, of the last one edited
 	// Copies is how many depots are known to have the write on disk, if that was asked.
 	Copies int `json:"copies,omitempty"`

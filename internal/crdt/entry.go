@@ -107,7 +107,8 @@ func (e *Entry) Dot() clock.Dot { return clock.Dot{Writer: e.Writer, Seq: e.Seq}
 // txn names the transaction of a guarded entry.
 func (e *Entry) txn() clock.Dot { return clock.Dot{Writer: e.Writer, Seq: clock.Seq(e.Tag)} }
 
-// Waits reports whether an entry cannot show until a change that it builds on has arrived.
+// Waits reports whether an entry lacks a change that it builds on directly. Others of its document
+// may then be hidden with it, and only [State.Waiting] can tell which.
 func (e *Entry) Waits(outlook Outlook) bool {
 	lacksCreation := e.Incarnation.Writer != 0 && !outlook.Covers(e.Incarnation)
 	return lacksCreation || e.Guarded && outlook.Verdict(e.txn()) == Waits

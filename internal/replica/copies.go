@@ -3,12 +3,12 @@ package replica
 import (
 	"time"
 
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
 )
 
 func (r *Replica) newCopies() *copies.Copies {
-	return copies.New(r.host, copies.Config{Name: r.cfg.Store.Name, Seq: r.store.Seq, Sync: func() error {
+	epoch := func() uint64 { return r.epoch.Number }
+	return copies.New(r.host, copies.Config{Name: r.cfg.Store.Name, Seq: r.store.Seq, Epoch: epoch, Sync: func() error {
 		if err := r.store.Sync(); err != nil {
 			return err
 		}
@@ -16,13 +16,9 @@ func (r *Replica) newCopies() *copies.Copies {
 	}})
 }
 
-// AwaitCopies is [copies.Copies.Await]. The zero change stands for this writer's latest.
-func (r *Replica) AwaitCopies(change clock.Dot, want int, wait time.Duration, done func(copies int)) {
-	if change == (clock.Dot{}) {
-		change.Writer = r.store.Writer()
-		change.Seq = r.store.Seq(change.Writer)
-	}
-	r.copies.Await(change, want, wait, done)
+// AwaitCopies is [copies.Copies.Await].
+func (r *Replica) AwaitCopies(needs copies.Needs, want int, wait time.Duration, done func(copies int)) {
+	r.copies.Await(needs, want, wait, done)
 }
 
 // Ask is [ask.Ask.Ask].

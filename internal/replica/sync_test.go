@@ -145,23 +145,27 @@ func TestASmallSwarmWithdrawsOnlyLongValuesBeforeTheyTravel(t *testing.T) {
 		}
 		patch(a, "beaten", "first")
 		patch(a, "kept", "first")
+		patch(a, "sent", "first")
 		awaitCurrent(s...)
 		c.writeBacklogAlone()
+		patch(c, "sent", value) // into a link that c does not yet know to be dead, so another depot may have it
+		c.await("it has no link left", func() bool { return len(c.links) == 0 })
 		patch(c, "beaten", value)
 		patch(c, "kept", value)
 		a.world.Run(time.Minute)
 		patch(a, "beaten", "last")
+		patch(a, "sent", "last")
 		a.compactNow()
 
 		a.world.Heal()
 		a.await("it has the backlog", func() bool { return a.store.Seq(c.sync.self) > 10_000 })
-		for key, rows := range map[string]int{"kept": 1, "beaten": beatenRows} {
+		for key, rows := range map[string]int{"kept": 1, "sent": 1, "beaten": beatenRows} {
 			if got := a.entries(key); len(got) != rows {
 				t.Errorf("of the %s value of %d bytes, these travelled: %+v", key, len(value), got)
 			}
 		}
-		c.await("it has listed the beaten one", func() bool { return len(c.superseded) > 0 })
-		if len(c.superseded) != 1 || c.superseded[0].Key != "beaten" || c.superseded[0].Value != strconv.Quote(value) {
+		c.await("it has listed the beaten ones", func() bool { return len(c.superseded) > 1 })
+		if len(c.superseded) != 2 || c.superseded[0].Key != "beaten" || c.superseded[1].Key != "sent" || c.superseded[0].Value != strconv.Quote(value) {
 			t.Errorf("it listed %+v", c.superseded)
 		}
 	}

@@ -258,7 +258,7 @@ func (d *depot) send(r *request) bool {
 	d.checkView(got.View)
 
 	earlier = slices.DeleteFunc(earlier, func(w *write) bool { return !slices.Contains(r.attempts, w) })
-	if i := slices.IndexFunc(earlier, func(w *write) bool { return w.last().String() == got.Change }); i >= 0 {
+	if i := slices.IndexFunc(earlier, func(w *write) bool { return w.last().String() == ownChange(got) }); i >= 0 {
 		if earlier[i].skipped || !d.clock.Covers(earlier[i].last()) {
 			s.failf("promise 1: %s acknowledges %v again, though it has lost that write", d.Name, r)
 		}
@@ -284,8 +284,14 @@ func (d *depot) send(r *request) bool {
 	return true
 }
 
+// ownChange leaves out the changes that a write rests on.
+func ownChange(r api.Receipt) string {
+	own, _, _ := strings.Cut(r.Change, ",")
+	return own
+}
+
 func (d *depot) acknowledged(w *write, got api.Receipt) {
-	if got.Change != w.last().String() || got.Version != w.version && w.version != "" {
+	if ownChange(got) != w.last().String() || got.Version != w.version && w.version != "" {
 		d.s.failf("%s acknowledges %v as %s, version %s; want %s, version %s", d.Name, w.request, got.Change, got.Version, w.last(), w.version)
 	}
 	d.s.marks[opMark(w.request.edits[0].Op)]++

@@ -7,31 +7,48 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
+	"github.com/tidewater-freight/tideline/internal/protocol/copies"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 )
 
-// AwaitCopies waits until want depots, this one included, have one of this node's
-// writes on disk, or until the wait is over. It returns how many are known to have it.
-// An empty change stands for all that the node has written since it started.
+// AwaitCopies waits until want depots, this one included, have one of this node's writes on disk
+// with all that it rests on, or until the wait is over. It returns how many are known to have it.
+// An empty change stands for all the writes that have been made on this disk.
 func (n *Node) AwaitCopies(ctx context.Context, change string, want int, wait time.Duration) (int, error) {
-	var dot clock.Dot
-	if change != "" {
-		var err error
-		dot, err = front.ParseChange(change)
-		if err != nil {
-			return 0, err
-		}
+	var needs copies.Needs
+	var err error
+	if change == "" {
+		var beyond clock.Vector
+		needs.Epoch, beyond = n.replica.Store().AllWrites()
+		needs.Changes = beyond.Dots()
+	} else if needs.Changes, err = front.ParseChange(change); err != nil {
+		return 0, err
 	}
 	if want <= 1 {
 		return 1, nil
 	}
+	deadline := time.Now().Add(wait)
+	count, err := n.countCopies(ctx, needs, want, wait)
+	if count == 1 || change != "" && !n.replica.Store().MayHaveSifted(needs.Changes[0]) {
+		return count, err
+	}
+	// The others may have been sent the change without its beaten values. Those are on a second disk once the list is.
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if n.superseded.AwaitCopied(ctx) != nil {
+		count = 1
+	}
+	return count, err
+}
+
+func (n *Node) countCopies(ctx context.Context, needs copies.Needs, want int, wait time.Duration) (int, error) {
 	counted := make(chan int, 1)
-	if err := n.onLoop(ctx, func() { n.replica.AwaitCopies(dot, want, wait, func(copies int) { counted <- copies }) }); err != nil {
+	if err := n.onLoop(ctx, func() { n.replica.AwaitCopies(needs, want, wait, func(count int) { counted <- count }) }); err != nil {
 		return 1, err
 	}
 	select {
-	case copies := <-counted:
-		return copies, nil
+	case count := <-counted:
+		return count, nil
 	case <-ctx.Done():
 		return 1, ctx.Err()
 	case <-n.stopped:
@@ -44,13 +61,16 @@ const lookEvery = 10 * time.Millisecond
 
 // AwaitChange waits until this node shows a write that any node acknowledged.
 func (n *Node) AwaitChange(ctx context.Context, change string, scope front.Scope, wait time.Duration) error {
-	dot, err := front.ParseChange(change)
+	dots, err := front.ParseChange(change)
 	if err != nil {
 		return err
 	}
 	for deadline := time.Now().Add(wait); ; {
-		shown, err := n.Shows(ctx, dot, scope)
-		if shown || err != nil {
+		shown, err := n.Shows(ctx, dots[0], scope)
+		if shown && len(dots) > 1 {
+			dots = dots[1:]
+			continue
+		} else if shown || err != nil {
 			return err
 		}
 		if !time.Now().Before(deadline) {

@@ -31,8 +31,37 @@ type Config struct {
 	Name string
 	// Seq returns a writer's last change that the node has logged.
 	Seq func(clock.WriterID) clock.Seq
+	// Epoch returns the number of the node's epoch.
+	Epoch func() uint64
 	// Sync makes all that is logged durable. It is called off the loop.
 	Sync func() error
+}
+
+// Needs is what a depot must have to count as a copy: a write, and all that it rests on.
+type Needs struct {
+	Epoch   uint64 // this one or a later
+	Changes []clock.Dot
+}
+
+func (n Needs) append(b []byte) []byte {
+	b = wire.AppendUvarint(wire.AppendUvarint(b, n.Epoch), uint64(len(n.Changes)))
+	for _, change := range n.Changes {
+		b = change.Append(b)
+	}
+	return b
+}
+
+func readNeeds(r *wire.Reader) Needs {
+	const leastDotBytes = 9
+	n := Needs{Epoch: r.Uvarint(), Changes: make([]clock.Dot, r.Count(leastDotBytes))}
+	for i := range n.Changes {
+		n.Changes[i] = clock.ReadDot(r)
+	}
+	return n
+}
+
+func (c *Copies) has(n Needs) bool {
+	return c.cfg.Epoch() >= n.Epoch && !slices.ContainsFunc(n.Changes, func(d clock.Dot) bool { return c.cfg.Seq(d.Writer) < d.Seq })
 }
 
 // Copies is one node's part in the protocol. Its methods belong to the loop.
@@ -50,7 +79,7 @@ type Copies struct {
 
 // search is one client's wait.
 type search struct {
-	change   clock.Dot
+	needs    Needs
 	want     int
 	holders  map[string]bool // with this node
 	deadline time.Time
@@ -63,7 +92,7 @@ type search struct {
 // question is one round of a search, as one node knows it.
 type question struct {
 	id      uint64
-	change  clock.Dot
+	needs   Needs
 	expires time.Time
 	// Answers go to the search if it is this node's own, and otherwise back over the link.
 	search *search
@@ -95,9 +124,9 @@ func (c *Copies) DropNeighbour(link host.Link) {
 
 // Await calls done, on a later turn of the loop, once want depots have a change on
 // disk or the wait is over. The change must be durable here, and this depot counts as one.
-func (c *Copies) Await(change clock.Dot, want int, wait time.Duration, done func(copies int)) {
+func (c *Copies) Await(needs Needs, want int, wait time.Duration, done func(copies int)) {
 	c.searches = append(c.searches, &search{
-		change: change, want: want, done: done, deadline: c.host.Now().Add(wait),
+		needs: needs, want: want, done: done, deadline: c.host.Now().Add(wait),
 		holders: map[string]bool{c.cfg.Name: true},
 		budget:  min(want+spareAsked, maxBudget),
 	})
@@ -134,7 +163,7 @@ func (s *search) finish() {
 }
 
 func (c *Copies) startRound(s *search, now time.Time) {
-	q := &question{id: c.host.Rand().Uint64(), change: s.change, expires: now.Add(questionLife), search: s}
+	q := &question{id: c.host.Rand().Uint64(), needs: s.needs, expires: now.Add(questionLife), search: s}
 	c.questions[q.id] = q
 	c.passOn(q, s.budget)
 	s.budget = min(2*s.budget, maxBudget)
@@ -149,7 +178,7 @@ func (c *Copies) passOn(q *question, budget int) {
 	for i, link := range links {
 		share := budget / (len(links) - i)
 		budget -= share
-		body := q.change.Append(wire.AppendUint64([]byte{frameAsk}, q.id))
+		body := q.needs.append(wire.AppendUint64([]byte{frameAsk}, q.id))
 		c.host.Send(link, host.Frame{Topic: host.TopicCopies, Body: wire.AppendUvarint(body, uint64(share))})
 	}
 }
@@ -161,7 +190,7 @@ func (c *Copies) answer(now time.Time) {
 	}
 	var held []*question
 	c.unheld = slices.DeleteFunc(c.unheld, func(q *question) bool {
-		if c.cfg.Seq(q.change.Writer) < q.change.Seq {
+		if !c.has(q.needs) {
 			return now.After(q.expires)
 		}
 		held = append(held, q)
@@ -206,15 +235,15 @@ func (c *Copies) Receive(link host.Link, body []byte) error {
 	known := c.questions[id]
 	switch kind {
 	case frameAsk:
-		change := clock.ReadDot(r)
+		needs := readNeeds(r)
 		budget := r.Uvarint()
 		if r.Done() != nil || budget == 0 || budget > maxBudget {
 			return errBadFrame
 		}
-		if known != nil || len(c.questions) >= maxQuestions || !slices.Contains(c.neighbours, link) {
+		if known != nil || len(c.questions) >= maxQuestions/max(1, len(needs.Changes)/dotsPerQuestion) || !slices.Contains(c.neighbours, link) {
 			return nil // a later round will ask somebody else
 		}
-		q := &question{id: id, change: change, expires: c.host.Now().Add(questionLife), from: link}
+		q := &question{id: id, needs: needs, expires: c.host.Now().Add(questionLife), from: link}
 		c.questions[id] = q
 		c.unheld = append(c.unheld, q)
 		c.passOn(q, int(budget)-1)

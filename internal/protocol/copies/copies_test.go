@@ -39,7 +39,7 @@ func newSwarm(t simnet.Tester, size int) swarm {
 	for i := range size {
 		name := fmt.Sprint("depot-", i)
 		d := &depot{Node: s.AddNode(name, name), logged: change.Seq}
-		d.protocol = New(d.Node, Config{Name: name, Seq: func(clock.WriterID) clock.Seq { return d.logged }, Sync: func() error {
+		d.protocol = New(d.Node, Config{Name: name, Epoch: func() uint64 { return 1 }, Seq: func(clock.WriterID) clock.Seq { return d.logged }, Sync: func() error {
 			if d.diskError == nil {
 				d.synced = d.logged
 			}
@@ -62,7 +62,7 @@ func (s swarm) othersWithItOnDisk() (n int) {
 
 // count has the first depot wait, and requires that it never counts more than is true.
 func (s swarm) count(want int, wait time.Duration) (copies int) {
-	s.Members[0].protocol.Await(change, want, wait, func(n int) {
+	s.Members[0].protocol.Await(Needs{Changes: []clock.Dot{change}}, want, wait, func(n int) {
 		copies = n
 		if truth := 1 + s.othersWithItOnDisk(); n > truth {
 			s.T.Fatalf("counted %d copies, and there are %d", n, truth)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/lab/golden"
 	"github.com/tidewater-freight/tideline/lab/simnet"
@@ -22,7 +23,7 @@ func TestGoldenFrames(t *testing.T) {
 		return f
 	}
 	middle := s.Members[1].protocol
-	question := append(change.Append([]byte("\x01question")), 2)
+	question := append(Needs{Epoch: 1, Changes: []clock.Dot{change}}.append([]byte("\x01question")), 2)
 	if err := middle.Receive(middle.neighbours[0], question); err != nil {
 		t.Fatal(err)
 	}

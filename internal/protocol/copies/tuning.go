@@ -14,5 +14,6 @@ const (
 	// questionLife allows for several hops of geostationary links, each way.
 	questionLife = 10 * time.Second
 	// maxQuestions bounds what a node remembers for others.
-	maxQuestions = 1 << 16
+	// A question with many changes is taken only while there are that many times fewer.
+	maxQuestions, dotsPerQuestion = 1 << 16, 8
 )

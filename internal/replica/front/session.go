@@ -3,21 +3,25 @@ package front
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
-// ParseChange reads the name that a write's receipt gives it.
-func ParseChange(text string) (clock.Dot, error) {
-	var writer, seq uint64
-	_, err := fmt.Sscanf(text, "%x-%d", &writer, &seq)
-	dot := clock.Dot{Writer: clock.WriterID(writer), Seq: clock.Seq(seq)}
-	if err != nil || dot.String() != text {
-		return dot, api.Errorf(api.CodeBadRequest, `%.64q is not the "change" of a write's answer`, text)
+// ParseChange reads the name that a write's receipt gives it: its own change, and then any that it rests on.
+func ParseChange(text string) (dots []clock.Dot, err error) {
+	for name := range strings.SplitSeq(text, ",") {
+		var writer, seq uint64
+		_, err := fmt.Sscanf(name, "%x-%d", &writer, &seq)
+		dot := clock.Dot{Writer: clock.WriterID(writer), Seq: clock.Seq(seq)}
+		if err != nil || dot.String() != name {
+			return nil, api.Errorf(api.CodeBadRequest, `%.64q is not the "change" of a write's answer`, name)
+		}
+		dots = append(dots, dot)
 	}
-	return dot, nil
+	return dots, nil
 }
 
 // Scope is the documents that a request reads: one key, or all those under a prefix. The zero Scope has none.

@@ -45,7 +45,7 @@ func (f *Front) write(do func() (store.Receipt, error)) (api.Receipt, error) {
 	if err != nil {
 		return out, Problem(err)
 	}
-	out.Change = r.Change.String()
+	out.Change = r.Name()
 	if r.Version != 0 {
 		out.Version = view.FormatVersion(r.Version)
 	}

@@ -22,7 +22,7 @@ const (
 	// Dir is the book's folder. The book only writes there: its owner lists the
 	// [Book.Files] somewhere safe, and then deletes all others.
 	Dir     = "receipts"
-	version = 3
+	version = 4
 
 	// Below smallPage receipts, the files that a start finds are joined into one.
 	// Otherwise a node that restarts over and over would gain a file at each start.
@@ -54,9 +54,11 @@ type Book struct {
 	fs  vfs.FS
 	now func() time.Time
 
-	mu    sync.Mutex
-	open  map[Key]Outcome // still only in the log
-	pages []*page         // oldest first
+	mu   sync.Mutex
+	open map[Key]Outcome // still only in the log
+	// openExtra is what the open receipts weigh, beyond one each.
+	openExtra int
+	pages     []*page // oldest first
 }
 
 // page is the receipts of one file, which expire together.
@@ -64,8 +66,9 @@ type page struct {
 	File
 	frozen time.Time
 	// Its receipts move from unsaved to saved. Both are nil if it has none left.
-	unsaved map[Key]Outcome
-	saved   *table
+	unsaved      map[Key]Outcome
+	saved        *table
+	unsavedExtra int // as Book.openExtra
 	// damaged means that a copy on disk is bad, and the next Save must replace it.
 	damaged bool
 }
@@ -263,16 +266,16 @@ func (b *Book) Void(w clock.WriterID, from, to clock.Seq) (found bool) {
 func (b *Book) Full() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	n := len(b.open)
+	n := len(b.open) + b.openExtra
 	for _, p := range b.pages {
-		n += len(p.unsaved)
+		n += len(p.unsaved) + p.unsavedExtra
 		if p.saved != nil {
-			n += len(p.saved.rows)
+			n += p.saved.weight
 		}
 	}
 	for i := 0; n >= maxReceipts && i < len(b.pages) && b.expired(b.pages[i]); i++ {
 		if p := b.pages[i]; p.saved != nil {
-			n -= len(p.saved.rows)
+			n -= p.saved.weight
 			p.saved = nil
 		}
 	}
@@ -287,6 +290,7 @@ func (b *Book) Add(receipts []Receipt) {
 	defer b.mu.Unlock()
 	for _, r := range receipts {
 		b.open[r.Key] = r.Outcome
+		b.openExtra += r.weight() - 1
 	}
 }
 
@@ -296,8 +300,8 @@ func (b *Book) Freeze(segment uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.open) > 0 {
-		b.pages = append(b.pages, &page{File: File{Number: segment}, frozen: b.now(), unsaved: b.open})
-		b.open = map[Key]Outcome{}
+		b.pages = append(b.pages, &page{File: File{Number: segment}, frozen: b.now(), unsaved: b.open, unsavedExtra: b.openExtra})
+		b.open, b.openExtra = map[Key]Outcome{}, 0
 	}
 }
 
@@ -323,7 +327,7 @@ func (b *Book) Save() error {
 		p.Checksum = vfs.Checksum(body)
 		p.damaged = false
 		b.mu.Lock()
-		p.unsaved, p.saved = nil, t
+		p.unsaved, p.unsavedExtra, p.saved = nil, 0, t
 		b.mu.Unlock()
 	}
 	return nil

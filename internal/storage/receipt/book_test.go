@@ -39,7 +39,7 @@ func (d *desk) restart(want error) {
 
 func nth(n int) Receipt {
 	change := clock.Dot{Writer: clock.WriterID(1<<63 + uint64(n%3)), Seq: 1<<40 + clock.Seq(n)}
-	return Receipt{KeyOf(fmt.Sprint(n)), Outcome{^uint32(n), change, ^uint64(n)}}
+	return Receipt{KeyOf(fmt.Sprint(n)), Outcome{^uint32(n), change, "", ^uint64(n)}}
 }
 
 func (d *desk) add(from, to int) {

@@ -10,6 +10,7 @@ package receipt
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
@@ -32,11 +33,21 @@ func KeyOf(key string) Key {
 type Outcome struct {
 	Request uint32 // hash of what was asked, to notice a key that is reused
 	Change  clock.Dot
+	// RestsOn names the changes of other writers that the write rests on, with commas between. It is mostly empty.
+	RestsOn string
 	Version uint64
 }
 
 // IsVoid reports that the write has been lost since. See [Book.Void].
 func (o Outcome) IsVoid() bool { return o.Change == clock.Dot{} }
+
+// weight is how many plain receipts would take as much memory.
+func (o Outcome) weight() int {
+	if o.RestsOn == "" {
+		return 1
+	}
+	return 3 + len(o.RestsOn)/32
+}
 
 // Receipt is a key with its outcome.
 type Receipt struct {
@@ -47,7 +58,7 @@ type Receipt struct {
 // Append adds the receipt's encoding to b.
 func (r Receipt) Append(b []byte) []byte {
 	b = binary.LittleEndian.AppendUint32(append(b, r.Key[:]...), r.Request)
-	return wire.AppendUint64(r.Change.Append(b), r.Version)
+	return wire.AppendUint64(wire.AppendString(r.Change.Append(b), r.RestsOn), r.Version)
 }
 
 // Read is the inverse of [Receipt.Append].
@@ -55,6 +66,6 @@ func Read(r *wire.Reader) (out Receipt) {
 	copy(out.Key[:], r.Fixed(len(out.Key)))
 	var request [4]byte
 	copy(request[:], r.Fixed(len(request)))
-	out.Outcome = Outcome{binary.LittleEndian.Uint32(request[:]), clock.ReadDot(r), r.Uint64()}
+	out.Outcome = Outcome{binary.LittleEndian.Uint32(request[:]), clock.ReadDot(r), strings.Clone(r.Text()), r.Uint64()}
 	return out
 }

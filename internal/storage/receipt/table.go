@@ -16,6 +16,8 @@ import (
 type table struct {
 	rows    []row // in key order
 	writers []clock.WriterID
+	restsOn map[Key]string // of the few that have any
+	weight  int            // of them all: see [Outcome.weight]
 	// starts cuts rows into buckets of equal stretches of keys. Keys are hashes,
 	// so a look-up touches a few adjacent rows, where a search would touch twenty.
 	starts []uint32
@@ -35,7 +37,7 @@ const (
 
 func newTable(receipts []Receipt) *table {
 	slices.SortFunc(receipts, func(a, b Receipt) int { return bytes.Compare(a.Key[:], b.Key[:]) })
-	t := &table{rows: make([]row, len(receipts)), starts: make([]uint32, len(receipts)/rowsPerBucket+2)}
+	t := &table{restsOn: map[Key]string{}, rows: make([]row, len(receipts)), starts: make([]uint32, len(receipts)/rowsPerBucket+2)}
 	indexOf := map[clock.WriterID]int{}
 	for i, r := range receipts {
 		w, known := indexOf[r.Change.Writer]
@@ -46,6 +48,9 @@ func newTable(receipts []Receipt) *table {
 		}
 		t.rows[i] = row{r.Key, r.Request, uint64(w)<<seqBits | uint64(r.Change.Seq), r.Version}
 		t.starts[t.bucket(r.Key)+1]++
+		if t.weight += r.weight(); r.RestsOn != "" {
+			t.restsOn[r.Key] = r.RestsOn
+		}
 	}
 	for i := 1; i < len(t.starts); i++ {
 		t.starts[i] += t.starts[i-1]
@@ -69,7 +74,7 @@ func (t *table) find(key Key) (Outcome, bool) {
 
 func (t *table) outcome(r *row) Outcome {
 	change := clock.Dot{Writer: t.writers[r.change>>seqBits], Seq: clock.Seq(r.change & (1<<seqBits - 1))}
-	return Outcome{r.request, change, r.version}
+	return Outcome{r.request, change, t.restsOn[r.key], r.version}
 }
 
 func (t *table) encode() (body []byte) {

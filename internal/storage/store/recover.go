@@ -67,6 +67,7 @@ func (s *Store) recover(tables overlay.Recovered) error {
 	s.onlyInOverlay = s.unlogged(r.made)
 	s.showLosses(s.shown.losses)
 	s.ownChanges = andAllOf(r.made.Beyond(s.shown.cut()), s.cfg.Writer)
+	s.noteEarlierReliance()
 	return err
 }
 

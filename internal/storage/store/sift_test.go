@@ -417,3 +417,24 @@ func TestALongValueThatAnObjectHasBeatenIsListedWhole(t *testing.T) {
 		t.Errorf("it listed %.40v", loser.listed)
 	}
 }
+
+// Another depot may have confirmed such a value, and a sift does not wait for the list to be copied.
+func TestASiftLeavesValuesThatHaveBeenSent(t *testing.T) {
+	s := newSiftSwarm(t, 1, new(siftCases))
+	away, home := s.depots[0], s.depots[1]
+	s.patch(away, "a", `{"f":"sent"}`)
+	sent := clock.Dot{Writer: away.Writer(), Seq: away.Seq(away.Writer())}
+	away.NoteSent(sent)
+	s.patch(away, "b", `{"f":"at home"}`)
+	s.patch(home, "a", `{"f":"winner"}`)
+	s.patch(home, "b", `{"f":"winner"}`)
+	s.compact(home)
+	s.rejoin(away)
+	noError(t, away.Sift(t.Context(), 0))
+	if docs := s.answers(away.depot).docs; len(docs["a"].Conflicts) != 1 || len(docs["b"].Conflicts) != 0 {
+		t.Errorf("the value that was sent leaves the conflicts %v, and the other %v", docs["a"].Conflicts, docs["b"].Conflicts)
+	}
+	if later := (clock.Dot{Writer: sent.Writer, Seq: sent.Seq + 3}); !away.MayHaveSifted(clock.Dot{Writer: sent.Writer, Seq: sent.Seq + 1}) || away.MayHaveSifted(later) {
+		t.Error("the store is wrong about which changes a sift has reached")
+	}
+}

@@ -126,6 +126,9 @@ type Store struct {
 	applyMu sync.Mutex
 	log     *segment // changed under all three locks above, so any one lets it be read
 
+	// closingMu is held from before log changes until the old segment is closed. Nothing else is taken to wait for it.
+	closingMu sync.Mutex
+
 	unsynced atomic.Bool // the log has grown since [Store.Sync]
 	renewDue atomic.Bool // a damaged file waits for a checkpoint to replace it
 	// endUnrecorded and hasUnread are what [Store.EndUnrecorded] and [Store.HasUnread] report.
@@ -136,6 +139,7 @@ type Store struct {
 	mu       sync.Mutex
 	shown    superblock
 	withheld view.Withheld
+	reliedOn reliance           // by any of this disk's writes
 	snapshot *snapshot.Snapshot // nil if the disk is empty, or the snapshot will not open
 	// failure stops all logging until a checkpoint has made failedIn needless.
 	failure     error

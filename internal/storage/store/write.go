@@ -19,11 +19,22 @@ import (
 
 // Receipt acknowledges a durable write.
 type Receipt struct {
-	Change  clock.Dot // the last, in a batch
+	Change clock.Dot // the last, in a batch
+	// RestsOn names the changes of other writers that its outcome rests on, as [receipt.Outcome] does.
+	RestsOn string
 	Version uint64
 	// Epoch is that of the view that the write was checked against. It is set
 	// beside a refusal too.
 	Epoch epoch.ID
+}
+
+// Name is what a client is told: the change, and then those that it rests on.
+func (r Receipt) Name() string {
+	name := r.Change.String()
+	if r.RestsOn != "" {
+		name += "," + r.RestsOn
+	}
+	return name
 }
 
 // write is one request on its way through the queue.
@@ -50,6 +61,8 @@ type write struct {
 type step struct {
 	key  string
 	make func(*crdt.Change, *crdt.State, crdt.Author) ([]crdt.Entry, error)
+	// edit is what a client asked for. A step that settles a quarantine entry has none.
+	edit *crdt.Edit
 	// replaces says that the step cannot leave the document larger than its own body.
 	replaces bool
 	// see, if set, is as [Step.See]. A step that only looks has no make.
@@ -86,7 +99,7 @@ func (s *Store) Answered(idempotencyKey string) (r Receipt, found bool) {
 	shown, _ := s.Epoch()
 	// While the disk is failing, that write may be in doubt: see [stage.add].
 	held := found && !earlier.IsVoid() && earlier.Change.Seq <= s.Seq(earlier.Change.Writer)
-	return Receipt{Change: earlier.Change, Version: earlier.Version, Epoch: shown}, held && s.failed() == nil
+	return Receipt{Change: earlier.Change, RestsOn: earlier.RestsOn, Version: earlier.Version, Epoch: shown}, held && s.failed() == nil
 }
 
 // WriteSystem patches one of the swarm's own documents, even while the store
@@ -128,7 +141,7 @@ func (w *write) edit(e *api.Edit) error {
 		return err
 	}
 	w.note(string(e.Op), e.Key, e.IfMatch, strconv.FormatBool(e.IfAbsent), string(e.Doc), string(e.TTL))
-	w.steps = append(w.steps, step{key: e.Key, make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+	w.steps = append(w.steps, step{key: e.Key, edit: &edit, make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 		if conditional && !e.Allows(s.Exists(), view.FormatVersion(s.Version())) {
 			return nil, api.Errorf(api.CodePreconditionFailed, "the condition on %q does not hold on this node", e.Key)
 		}

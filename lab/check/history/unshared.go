@@ -26,7 +26,8 @@ func (h *index) checkScrapes() {
 		if last == nil {
 			continue
 		}
-		writer, number, _ := strings.Cut(last.result.answer.Change, "-")
+		own, _, _ := strings.Cut(last.result.answer.Change, ",") // the rest are changes that it rests on
+		writer, number, _ := strings.Cut(own, "-")
 		written, err := strconv.ParseInt(number, 10, 64)
 		if err != nil {
 			h.violate(WellFormed, "a change has no number: %v", last)

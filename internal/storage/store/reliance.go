@@ -1,0 +1,66 @@
+package store
+
+import (
+	"strings"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// reliance is some changes that a write's outcome rests on: see [crdt.State.RestsOn]. Most writes have none.
+type reliance struct{ clock.Vector }
+
+func (r *reliance) add(d clock.Dot) {
+	if r.Vector == nil {
+		r.Vector = clock.Vector{}
+	}
+	r.Raise(d)
+}
+
+// settling stands in for the edit of a retry or a discard, which rests on what an empty patch would.
+var settling, _ = crdt.ParseEdit(crdt.Patch, []byte("{}"))
+
+// nameReliance completes what a write rests on, and returns that as its receipt has it.
+func (st *stage) nameReliance(change *crdt.Change, restsOn reliance) string {
+	s := st.store
+	change.Follows(func(d clock.Dot) {
+		if d.Writer != s.cfg.Writer && !st.Committed(d) {
+			restsOn.add(d)
+		}
+	})
+	if len(restsOn.Vector) == 0 {
+		return ""
+	}
+	var names []string
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, d := range restsOn.Dots() {
+		names = append(names, d.String())
+		s.reliedOn.add(d)
+	}
+	return strings.Join(names, ",")
+}
+
+// noteEarlierReliance is for a start. What earlier writes rested on is not kept, but the store holds it all.
+func (s *Store) noteEarlierReliance() {
+	if len(s.ownChanges) > 1 { // the present writer is always there
+		s.reliedOn.Vector = s.Clock()
+	}
+}
+
+// AllWrites returns what another depot must hold, beside an epoch, to have
+// every write that was made on this disk and all that those rest on.
+func (s *Store) AllWrites() (epochNumber uint64, beyond clock.Vector) {
+	held, own := s.Clock(), s.OwnWriters()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reliedOn.Vector = s.reliedOn.Beyond(s.shown.cut())
+	beyond = clock.Vector{}
+	for w, seq := range s.reliedOn.Vector {
+		beyond[w] = min(seq, held[w])
+	}
+	for _, w := range own {
+		beyond[w] = held[w]
+	}
+	return s.shown.id.Number, beyond.Beyond(s.shown.cut())
+}
