@@ -146,7 +146,9 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 		}
 	})
 	// The node closes last, so that requests in flight get their answers.
-	if err := errors.Join(group.Wait(), n.Close()); err != nil {
+	err = group.Wait()
+	warnOfUnshared(n, log)
+	if err := errors.Join(err, n.Close()); err != nil {
 		return err
 	}
 	log.Info("stopped")
@@ -195,5 +197,14 @@ func tuneRuntime(ctx context.Context, budget memory.Budget) {
 	loop.FavourRequests()
 	if os.Getenv("GOMEMLIMIT") == "" {
 		memory.Hold(ctx, budget)
+	}
+}
+
+// warnOfUnshared is the last word to whoever is stopping a node in order to give up its disk.
+func warnOfUnshared(n *node.Node, log *slog.Logger) {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+	defer cancel()
+	if s, err := n.Status(ctx, false); err == nil && !s.Unshared.Alone && (s.Unshared.Changes > 0 || len(s.Unshared.Lists) > 0) {
+		log.Warn("stopping with data that may exist on no other disk, so keep this one", "only_here", describeUnshared(s.Unshared))
 	}
 }

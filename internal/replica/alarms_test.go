@@ -108,3 +108,21 @@ func TestOnlyTheNodeWithAWrongClockRaisesTheAlarm(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeSaysSinceWhenItsChangesHaveBeenUnshared(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	c := s[2]
+	c.writeBacklogAlone()
+	c.world.Run(time.Minute)
+	c.busyFor = time.Hour // so its run never leaves
+	c.world.Heal()
+	c.await("it is current", func() bool { return c.state == api.StateCurrent })
+	if u := c.Status(false).Unshared; u.Changes < 10_000 || u.Seconds < 60 {
+		t.Errorf("a node that is current with a backlog of a minute ago says %+v", u)
+	}
+	c.busyFor = 0
+	c.increment("busy")
+	if u := c.Unshared(); u.Changes <= 10_000 || u.Seconds < 60 {
+		t.Errorf("after one more write it says %+v", u)
+	}
+}
