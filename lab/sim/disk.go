@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 )
 
@@ -53,6 +54,8 @@ type disk struct {
 	// requests carried an idempotency key, and may be sent again.
 	requests   []*request
 	superseded supersededList
+	// uncopied is the listed values that other disks have had, and whose list none of those has yet.
+	uncopied []store.Superseded
 
 	// owedEpoch is the oldest epoch that it may serve, if it began empty.
 	owedEpoch uint64

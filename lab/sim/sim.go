@@ -83,7 +83,7 @@ type swarm struct {
 	model      reference
 	rules      model.History
 	tale       tale           // its writes and epochs, to be retold if they break a rule
-	superseded supersededList // of all disks, even those that are gone
+	superseded supersededList // what has been copied, or never left its disk
 	decisions  map[uint64]epoch.ID
 	path       simnet.Path
 	// compactEvery is the depots' timer; at zero, only clients compact.

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,7 +15,8 @@ import (
 
 // A depot lists a beaten value before it withdraws it. A real node keeps that list in
 // LevelDB, which the simulator cannot run. Here it is a map that lasts as long as the
-// disk. So histories check that nothing is withdrawn unlisted, but not how the list is kept.
+// disk. So histories check that nothing is withdrawn unlisted, or before its list has been
+// copied, but not how the lists are kept, nor how a copy that goes is made again.
 
 // supersededList is the values that have been listed, by key.
 type supersededList map[string][]model.Entry
@@ -47,14 +50,40 @@ func (d *depot) listSuperseded(values []store.Superseded) error {
 				machine.disk.superseded.add(v.Key, v.Path.Pointer(), v.Value)
 			}
 		}
-		d.s.superseded.add(v.Key, v.Path.Pointer(), v.Value)
+		// A value that has never left its disk may go with that, like any unshared write.
+		if slices.ContainsFunc(d.s.others(d), func(o *depot) bool { return o.Name != d.Name && o.disk.durable.Covers(v.Change) }) {
+			d.disk.uncopied = append(d.disk.uncopied, v)
+		} else {
+			d.s.superseded.add(v.Key, v.Path.Pointer(), v.Value)
+		}
 		d.s.marks[markWithdrawn]++
 	}
 	return nil
 }
 
-// checkSupersededAreKept requires of a converged swarm that every beaten value is in some list.
+// copyList is the depot's [store.Config.SupersededCopied]. It needs another depot that is running.
+func (d *depot) copyList(context.Context) error {
+	others := slices.DeleteFunc(d.s.others(d), func(o *depot) bool { return o.Name == d.Name })
+	if len(others) > 0 && !slices.ContainsFunc(others, func(o *depot) bool { return o.run != nil }) {
+		return errors.New("no other depot is running")
+	}
+	d.disk.countList(d.s)
+	return nil
+}
+
+// countList takes the values that only this disk has listed as safe.
+func (k *disk) countList(s *swarm) {
+	for _, v := range k.uncopied {
+		s.superseded.add(v.Key, v.Path.Pointer(), v.Value)
+	}
+	k.uncopied = nil
+}
+
+// checkSupersededAreKept requires of a converged swarm that every beaten value was copied, or is listed on a disk that is left.
 func (s *swarm) checkSupersededAreKept() {
+	for _, d := range s.depots {
+		d.disk.countList(s)
+	}
 	v := s.superseded.showIn(s.depots[0].outlook().view("the swarm", s.model.keys...))
 	maps.DeleteFunc(v.Keys, func(key string, _ model.Answer) bool { return !traceable(key) || s.clients.untraceable[key] })
 	if err := s.rules.CheckKept(v, func(model.Write) bool { return false }); err != nil {

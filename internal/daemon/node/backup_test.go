@@ -141,3 +141,28 @@ func TestAPeersSuperblockSavesAFolderThatLostItsOwn(t *testing.T) {
 		a.has(key, `{}`)
 	}
 }
+
+func TestWritesThatOnlyABackupHoldsAreCountedAndKeptTwice(t *testing.T) {
+	s := newSwarm(t, 3)
+	a, b, c := s[0], s[1], s[2]
+	a.stop()
+	b.stop()
+	const writes = 20
+	for i := range writes {
+		c.write(api.Put, fmt.Sprint("dock/", i), `{}`)
+	}
+	saved := c.backup()
+	c.loseDisk(s).restore(saved).start()
+	if counted := c.status().Unshared.Changes; counted < writes {
+		t.Errorf("the restored depot counts %d of its %d unshared writes", counted, writes)
+	}
+	c.stop()
+	tables, _ := filepath.Glob(filepath.Join(c.cfg.DataDir, "overlay", "*.table"))
+	for _, table := range tables {
+		must(t, os.Remove(table))
+	}
+	converge(a.start(), b.start(), c.start())
+	for i := range writes {
+		a.has(fmt.Sprint("dock/", i), `{}`)
+	}
+}

@@ -30,7 +30,7 @@ func Restore(ctx context.Context, dataDir string, in io.Reader) (backup.Summary,
 	}
 	defer unlock.Close()
 	lists := superseded.NewRestoration(filepath.Join(dataDir, supersededDir))
-	summary, err := backup.RestoreWithLists(ctx, store.Config{FS: disk}, in, lists.Add)
+	summary, err := backup.RestoreWithLists(ctx, storeConfig(disk, "", nil), in, lists.Add)
 	return summary, errors.Join(err, lists.Close())
 }
 

@@ -194,7 +194,7 @@ func (f *Front) Backup(ctx context.Context, w io.Writer) error {
 // BeginBackup leaves the backup open, for the lists of superseded values.
 func (f *Front) BeginBackup(ctx context.Context, w io.Writer) (b backup.Writer, err error) {
 	_, err = f.read(func(v *view.View) (err error) {
-		b, err = backup.Begin(ctx, w, v)
+		b, err = backup.Begin(ctx, w, v, f.store.OwnWriters())
 		return err
 	})
 	return b, err

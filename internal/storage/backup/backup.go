@@ -44,16 +44,20 @@ func (b Writer) End() error {
 	return b.w.err
 }
 
-// Begin streams the view, which may then be closed.
-func Begin(ctx context.Context, out io.Writer, v *view.View) (Writer, error) {
+// Begin streams the view, which may then be closed. The own writers are those whose changes were made on its disk.
+func Begin(ctx context.Context, out io.Writer, v *view.View, own []clock.WriterID) (Writer, error) {
 	w := &writer{out: out}
-	return Writer{w}, w.view(ctx, v)
+	return Writer{w}, w.view(ctx, v, own)
 }
 
-func (w *writer) view(ctx context.Context, v *view.View) error {
+func (w *writer) view(ctx context.Context, v *view.View, own []clock.WriterID) error {
 	m := v.Snapshot.Manifest()
 	w.start()
-	w.part(append(v.Epoch().Append(nil), m.Encode()...))
+	head := wire.AppendUvarint(v.Epoch().Append(nil), uint64(len(own)))
+	for _, writer := range own {
+		head = wire.AppendUint64(head, uint64(writer))
+	}
+	w.part(append(head, m.Encode()...))
 	for i := 0; i < len(m.Ranges) && w.err == nil; i++ {
 		whole, err := v.Snapshot.Difference(ctx, i, 0)
 		if err != nil {
@@ -124,7 +128,7 @@ func RestoreWithLists(ctx context.Context, cfg store.Config, in io.Reader, keep 
 		return Summary{}, err
 	}
 	build := func(shelf *snapshot.Shelf) (*snapshot.Snapshot, error) { return r.snapshot(ctx, m, shelf) }
-	if err := store.Restore(ctx, cfg, build, r.runs); err != nil {
+	if err := store.Restore(ctx, cfg, build, r.own, r.runs); err != nil {
 		return Summary{}, err
 	}
 	return r.summary, nil
@@ -140,6 +144,9 @@ func (r *reader) manifest() (*snapshot.Manifest, error) {
 	}
 	head := wire.NewReader(string(part))
 	r.summary.Epoch = epoch.ReadID(head)
+	for range head.Count(8) {
+		r.own = append(r.own, clock.WriterID(head.Uint64()))
+	}
 	return snapshot.DecodeManifest([]byte(head.Rest()), r.summary.Epoch)
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"reflect"
 	"slices"
 	"testing"
@@ -266,7 +267,7 @@ func FuzzRestore(f *testing.F) {
 }
 
 func write(t testing.TB, out *bytes.Buffer, v *view.View) {
-	b, err := Begin(t.Context(), out, v)
+	b, err := Begin(t.Context(), out, v, slices.Sorted(maps.Keys(v.Overlay.Clock())))
 	must(t, err)
 	must(t, b.Add(ListPart{Owner: "oslo", Body: []byte("values")}))
 	must(t, b.End())

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 )
 
@@ -61,6 +62,7 @@ type reader struct {
 	in      *bufio.Reader
 	sum     chain
 	summary Summary
+	own     []clock.WriterID
 	keep    func(ListPart) error // may be nil
 }
 

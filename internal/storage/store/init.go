@@ -41,8 +41,9 @@ func Init(ctx context.Context, cfg Config, genesis epoch.Hash, docs iter.Seq2[cr
 }
 
 // Restore fills an empty disk with a snapshot and the runs beyond it. The superblock
-// is written last, so no node ever starts on part of a backup.
-func Restore(ctx context.Context, cfg Config, build func(*snapshot.Shelf) (*snapshot.Snapshot, error), runs iter.Seq2[crdt.Span, error]) error {
+// is written last, so no node ever starts on part of a backup. The node is answerable for the
+// changes of the own writers, as the backup's source was, since no other may have them.
+func Restore(ctx context.Context, cfg Config, build func(*snapshot.Shelf) (*snapshot.Snapshot, error), own []clock.WriterID, runs iter.Seq2[crdt.Span, error]) error {
 	shelf, err := emptyShelf(cfg)
 	if err != nil {
 		return err
@@ -53,8 +54,8 @@ func Restore(ctx context.Context, cfg Config, build func(*snapshot.Shelf) (*snap
 		return err
 	}
 	defer snap.Close()
-	if err := restoreOverlay(ctx, cfg, snap.Manifest().Cut, runs); err != nil {
-		return errors.Join(err, clearOverlay(cfg.FS)) // or the next try would not dare to
+	if err := restoreOverlay(ctx, cfg, snap.Manifest().Cut, keepingOwn(cfg, own, runs)); err != nil {
+		return errors.Join(err, clearOverlay(cfg.FS), clearDir(cfg.FS, ownDir)) // or the next try would not dare to
 	}
 	// With no name, whichever depot starts here knows that it has lost its votes.
 	a := superblock{}.on(snap.ID(), snap.Manifest())
@@ -64,6 +65,24 @@ func Restore(ctx context.Context, cfg Config, build func(*snapshot.Shelf) (*snap
 // saveFirst gives a folder that no node has run on its superblock. A node excuses the
 // absence of the copy after its very first save, so this does not count as that one.
 func (b superblock) saveFirst(disk vfs.FS) error { return b.save(disk, &inventory{saves: 1}) }
+
+// keepingOwn passes runs on, and stores those of some writers as files of the own-writes log. The first start takes those in.
+func keepingOwn(cfg Config, own []clock.WriterID, runs iter.Seq2[crdt.Span, error]) iter.Seq2[crdt.Span, error] {
+	return func(yield func(crdt.Span, error) bool) {
+		var files uint64
+		for run, err := range runs {
+			if err == nil && slices.Contains(own, run.Writer) {
+				files++
+				if err = cfg.FS.MkdirAll(ownDir); err == nil {
+					_, err = writeOwnFile(cfg.FS, max(uint64(cfg.Writer), 1), files, []crdt.Span{run})
+				}
+			}
+			if !yield(run, err) {
+				return
+			}
+		}
+	}
+}
 
 func restoreOverlay(ctx context.Context, cfg Config, cut clock.Vector, runs iter.Seq2[crdt.Span, error]) error {
 	changes, _, err := overlay.Open(cfg.FS, overlayDir, cut, cfg.Overlay)
@@ -151,14 +170,16 @@ func checkNoChanges(disk vfs.FS) error {
 	return nil
 }
 
-func clearOverlay(disk vfs.FS) error {
-	err := disk.MkdirAll(overlayDir)
+func clearOverlay(disk vfs.FS) error { return clearDir(disk, overlayDir) }
+
+func clearDir(disk vfs.FS, dir string) error {
+	err := disk.MkdirAll(dir)
 	if err != nil {
 		return err
 	}
-	names, err := disk.List(overlayDir)
+	names, err := disk.List(dir)
 	for i := 0; err == nil && i < len(names); i++ {
-		err = disk.Remove(overlayDir + "/" + names[i])
+		err = disk.Remove(dir + "/" + names[i])
 	}
 	return err
 }
