@@ -45,7 +45,9 @@ type Status struct {
 type Unshared struct {
 	// Changes counts those that were made on this disk, and that no other is known to hold.
 	Changes uint64 `json:"changes"`
-	// Seconds says that all the changes that were made longer ago than this are on another disk. A busy node always has some that are not.
+	// Relayed counts other depots' changes that no neighbour is known to hold.
+	Relayed uint64 `json:"relayed"`
+	// Seconds says that all the changes that the node has held for longer than this are on another disk. A busy node always has some that are not.
 	Seconds float64 `json:"seconds"`
 	// Superseded counts the depot's own superseded values of which no other has a copy.
 	Superseded uint64 `json:"superseded"`

@@ -78,6 +78,9 @@ func describeUnshared(u api.Unshared) string {
 	if u.Changes > 0 {
 		parts = append(parts, fmt.Sprintf("%d changes", u.Changes))
 	}
+	if u.Relayed > 0 {
+		parts = append(parts, fmt.Sprintf("%d changes of other depots", u.Relayed))
+	}
 	if u.Superseded > 0 {
 		parts = append(parts, fmt.Sprintf("%d superseded values", u.Superseded))
 	}

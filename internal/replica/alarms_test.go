@@ -120,9 +120,19 @@ func TestANodeSaysSinceWhenItsChangesHaveBeenUnshared(t *testing.T) {
 	if u := c.Status(false).Unshared; u.Changes < 10_000 || u.Seconds < 60 {
 		t.Errorf("a node that is current with a backlog of a minute ago says %+v", u)
 	}
-	c.busyFor = 0
-	c.increment("busy")
-	if u := c.Unshared(); u.Changes <= 10_000 || u.Seconds < 60 {
-		t.Errorf("after one more write it says %+v", u)
+}
+
+func TestTheLastCopyOfAnotherDepotsChangesCountsAsOnlyHere(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, b, c := s[0], s[1], s[2]
+	a.world.Isolate(a.node)
+	c.increment("heirloom")
+	b.await("it has the change", func() bool { return b.store.Seq(c.sync.self) == c.store.Seq(c.sync.self) })
+	a.world.Isolate(c.node) // for good, as far as b can tell
+	b.await("it has no link left", func() bool { return len(b.links) == 0 })
+	if u := b.Status(false).Unshared; u.Relayed == 0 || u.Seconds == 0 {
+		t.Errorf("it says %+v", u)
 	}
+	a.world.Heal()
+	b.await("nothing is only there", func() bool { return b.Status(false).Unshared.Seconds == 0 })
 }

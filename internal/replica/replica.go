@@ -119,7 +119,8 @@ type Replica struct {
 	unlistedAt     time.Time           // the last moment, while enlisting, that no neighbour had its listing
 	startedAt      time.Time
 	timeOfDay      timeOfDay
-	sharing        sharing
+	sharing        sharing // of this disk's own changes
+	relaying       sharing // of other depots'
 	leaving        leaving
 	deadlineSearch chore
 	state          string

@@ -28,7 +28,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	if r.manifest != nil {
 		s.Format = int(r.manifest.Format)
 	}
-	s.Reachable, s.Unshared = r.mesh.Reachable(), r.Unshared()
+	s.Reachable, s.Unshared = r.mesh.Reachable(), r.onlyHere()
 	for _, n := range r.mesh.Neighbours() {
 		s.Neighbours = append(s.Neighbours, api.Neighbour{Name: n.Name, Addr: n.Addr, Epoch: n.Epoch.Number})
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -10,13 +11,13 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 )
 
-// sharing is how far the changes that were made on this disk are known to be on another.
+// sharing is how far some writers' changes are known to be on another disk.
 type sharing struct {
-	// shared is, for each of this disk's writers, the last change known to be elsewhere too.
+	// shared is, for each of them, the last change known to be elsewhere too.
 	shared clock.Vector
-	// asOf is a moment by which the disk had made no others. It is zero if there has been none since the node started.
+	// asOf is a moment by which the disk held no others. It is zero if there has been none since the node started.
 	asOf time.Time
-	// mark is what the disk had made by markedAt. Once that is shared, asOf moves up, and a new mark is set.
+	// mark is what the disk held at markedAt. Once that is shared, asOf moves up, and a new mark is set.
 	mark     clock.Vector
 	markedAt time.Time
 }
@@ -29,41 +30,63 @@ func (r *Replica) Unshared() (u api.Unshared) {
 	if r.manifest == nil {
 		return u
 	}
-	s, now := &r.sharing, r.host.Now()
-	u.Alone = !r.members.unread && !slices.ContainsFunc(r.members.list, func(m roster.Member) bool { return m.Name != r.cfg.Store.Name && !m.Removed })
-	held := r.store.Clock()
-	made, shared := clock.Vector{}, clock.Vector{}
-	for _, writer := range r.store.OwnWriters() {
+	u.Alone = r.isOnlyDepot()
+	for _, loss := range r.store.Losses() {
+		u.Changes += loss.Stranded
+	}
+	u.Changes, u.Seconds = r.countUnshared(&r.sharing, r.store.OwnWriters(), u.Changes)
+	return u
+}
+
+// onlyHere adds other depots' changes that no neighbour is known to hold. If their own disks have gone, these are the last copies.
+func (r *Replica) onlyHere() api.Unshared {
+	u := r.Unshared()
+	if r.manifest == nil {
+		return u
+	}
+	own := r.store.OwnChanges()
+	others := slices.DeleteFunc(slices.Sorted(maps.Keys(r.store.Clock().Beyond(r.manifest.Cut))), func(w clock.WriterID) bool { return own[w] > 0 })
+	r.relaying.shared = nil // the neighbour that had them may be the very depot that made them, and have gone since
+	relayed, seconds := r.countUnshared(&r.relaying, others, 0)
+	u.Relayed, u.Seconds = relayed, max(u.Seconds, seconds)
+	return u
+}
+
+func (r *Replica) isOnlyDepot() bool {
+	isOther := func(m roster.Member) bool { return m.Name != r.cfg.Store.Name && !m.Removed }
+	return !r.members.unread && !slices.ContainsFunc(r.members.list, isOther)
+}
+
+// countUnshared adds some writers' unshared changes to those that are stranded, and says how old the oldest may be.
+func (r *Replica) countUnshared(s *sharing, writers []clock.WriterID, stranded uint64) (count uint64, seconds float64) {
+	now, all, alone := r.host.Now(), r.store.Clock(), r.isOnlyDepot()
+	held, shared := clock.Vector{}, clock.Vector{}
+	for _, writer := range writers {
 		known := s.shared[writer]
-		if len(r.manifest.Voters) > 1 || u.Alone { // a sole voter makes epochs that nobody else has
+		if len(r.manifest.Voters) > 1 || alone { // a sole voter makes epochs that nobody else has
 			known = max(known, r.manifest.Cut[writer])
 		}
-		inDoubt := int(max(held[writer], known) - known)
+		inDoubt := int(max(all[writer], known) - known)
 		acked := sort.Search(inDoubt, func(i int) bool {
 			return !r.relay.Acked(clock.Dot{Writer: writer, Seq: known + clock.Seq(i) + 1})
 		})
-		made[writer], shared[writer] = held[writer], known+clock.Seq(acked)
-		u.Changes += uint64(inDoubt - acked)
+		held[writer], shared[writer] = all[writer], known+clock.Seq(acked)
+		count += uint64(inDoubt - acked)
 	}
-	if !u.Alone {
+	if !alone {
 		s.shared = shared
 	}
-	var stranded uint64
-	for _, loss := range r.store.Losses() {
-		stranded += loss.Stranded
-	}
-	u.Changes += stranded
-	switch {
-	case u.Changes == 0:
+	maps.DeleteFunc(s.mark, func(w clock.WriterID, _ clock.Seq) bool { return held[w] == 0 }) // an epoch has them
+	switch count += stranded; {
+	case count == 0:
 		s.asOf, s.mark = now, nil
 	case s.mark == nil || stranded > 0:
-		s.mark, s.markedAt = made, now
+		s.mark, s.markedAt = held, now
 	case shared.Includes(s.mark):
-		s.asOf, s.mark, s.markedAt = s.markedAt, made, now
+		s.asOf, s.mark, s.markedAt = s.markedAt, held, now
 	}
-	u.Seconds = now.Sub(s.asOf).Seconds()
 	if s.asOf.IsZero() {
-		u.Seconds = api.UnsharedSinceStart
+		return count, api.UnsharedSinceStart
 	}
-	return u
+	return count, now.Sub(s.asOf).Seconds()
 }

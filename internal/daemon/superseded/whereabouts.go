@@ -160,6 +160,15 @@ func (h *hearsay) forget(which func(holding) bool) {
 	maps.DeleteFunc(h.reports, func(of holding, _ report) bool { return which(of) })
 }
 
+// forgetHearsay drops the word of depots that are out of touch, and that about editions which have been replaced.
+func (l *List) forgetHearsay(sv survey) {
+	named := map[string]bool{l.current().ID: true}
+	for _, e := range sv.editions {
+		named[e.id] = true
+	}
+	l.heard.forget(func(h holding) bool { return !sv.inTouch(h.depot) || !named[h.id] })
+}
+
 // saidToLack reports that a depot has said that it lacks some of an edition.
 func (l *List) saidToLack(e edition, depot string) bool {
 	r, known := l.heard.of(e.id, depot)

@@ -87,6 +87,24 @@ func TestOnlySyncedCopiesCountAndEachOnce(t *testing.T) {
 	}
 }
 
+func TestADepotCountsOnlyWithAllThatAWriteRestsOn(t *testing.T) {
+	s := newSwarm(t, 2)
+	s.Ring(s.Members)
+	other := clock.Dot{Writer: change.Writer + 1, Seq: change.Seq + 1}
+	for want, cases := range [][]Needs{
+		1: {{Changes: []clock.Dot{change, other}}, {Epoch: 2, Changes: []clock.Dot{change}}},
+		2: {{Epoch: 1, Changes: []clock.Dot{change, {Writer: other.Writer, Seq: change.Seq}}}},
+	} {
+		for _, needs := range cases {
+			got := 0
+			s.Members[0].protocol.Await(needs, 2, 20*time.Second, func(n int) { got = n })
+			if s.AwaitThat("the wait ends", time.Minute, func() bool { return got > 0 }); got != want {
+				t.Errorf("counted %d copies of %+v, want %d", got, needs, want)
+			}
+		}
+	}
+}
+
 func TestSearchReachesBeyondTheNeighbours(t *testing.T) {
 	s := newSwarm(t, 60)
 	for range 4 {
