@@ -287,3 +287,31 @@ func TestAValueLongerThanAFrameIsCopiedAndRead(t *testing.T) {
 	owner.loseDisk(s).start()
 	owner.lists("c", 2)
 }
+
+// A change from before a restart may have been sifted, and so reach other depots without its beaten values.
+func TestAListThatCannotBeCopiedRaisesAnAlarmAndConfirmsNothing(t *testing.T) {
+	s := newSwarm(t, 2)
+	a, b := s[0], s[1]
+	receipt, err := b.Write(t.Context(), []api.Edit{{Op: api.Put, Key: "k/0", Doc: []byte(`{}`)}}, "")
+	must(t, err)
+	obstacle := filepath.Join(a.cfg.DataDir, "superseded")
+	must(t, os.WriteFile(obstacle, nil, 0o600))
+	b.stop()
+	b.cfg.Superseded.CopyEvery = time.Second
+	converge(a, b.start())
+	b.listValues("k/", 3)
+	if count, _ := b.AwaitCopies(t.Context(), receipt.Change, 2, time.Second); count != 1 {
+		t.Errorf("it confirms %d copies", count)
+	}
+	if stats, _, _ := b.Stats(t.Context()); stats.Unshared < 3 || b.status().Unshared.Superseded != 3 {
+		t.Errorf("it counts %d as unshared, and its status says %+v", stats.Unshared, b.status().Unshared)
+	}
+	b.awaitAlarm("cannot be copied")
+
+	a.stop()
+	must(t, os.Remove(obstacle))
+	a.start()
+	if count, _ := b.AwaitCopies(t.Context(), receipt.Change, 2, time.Minute); count != 2 {
+		t.Errorf("once the list can be copied, it confirms %d copies", count)
+	}
+}
