@@ -65,7 +65,7 @@ With an empty data folder the node joins through any one live peer.`,
 	flags.Var((*linkRate)(&s.node.DownlinkBytesPerSec), "downlink", "the link's speed inward, such as 100Mbit")
 	flags.Var((*memorySize)(&s.node.Memory), "memory", "the memory to keep within, such as 512MiB (default by the machine: 768MiB of 4GiB)")
 	flags.BoolVar(&s.node.NoVote, "no-vote", false, "never become a voter")
-	flags.BoolVar(&s.node.JoinWithoutMajority, "join-without-majority", false, "let an empty disk serve stale answers although no majority is in touch")
+	flags.BoolVar(&s.node.JoinWithoutMajority, "join-without-majority", false, "let an empty or restored disk serve stale answers although no majority is in touch")
 	flags.TextVar(&s.node.Follow, "follow", s.node.Follow, "cross over to the swarm that refound made, named by its `ticket`")
 	s.access.addFlags(flags)
 	flags.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")

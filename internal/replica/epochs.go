@@ -183,6 +183,7 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 	folded := snap.ID().Number <= r.epoch.Number+1 && r.store.Clock().Includes(snap.Manifest().Cut)
 	if !folded {
 		r.fresh.Revoke() // before any client can read the new view
+		r.doubt()
 	}
 	pause := r.store.Swap(snap)
 	r.stats.Swaps++
@@ -219,6 +220,7 @@ func (r *Replica) enterEpoch() {
 	if r.manifest == nil {
 		return
 	}
+	r.proof.testimony = make([]testimony, len(r.manifest.Voters))
 	r.publishOwn()
 	r.relay.SetEpoch(r.epoch, r.manifest.Cut)
 	r.updateStanding()

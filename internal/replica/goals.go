@@ -2,151 +2,200 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/host"
-	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 )
 
-// A joining node asks each suitable neighbour what it holds, and has caught up once it
-// holds the same. It asks, and does not go by what the neighbour first said in live sync,
-// because the neighbour may have been joining too at that time, and have held nothing.
-// The frames are specified in docs/formats/join.md.
+// A node that must prove that it has caught up asks its neighbours what they hold, and what
+// that is worth. Each answer is a goal, and adds to the node's [proof] once the node holds
+// the same. It does not go by what a neighbour says in live sync, because the neighbour may
+// have been as far behind as itself at the time.
 
-// The first byte of a frame.
+// standing is what a neighbour's holdings are worth.
+type standing uint8
+
 const (
-	kindAskGoal = iota + 1
-	kindGoal
+	// refusing is a node that turns its own clients away.
+	refusing standing = iota
+	// unproved serves, but may have missed anything.
+	unproved
+	// proved has caught up since it last regained a majority, though it is behind again.
+	proved
+	// level is proved, and knows of little that it lacks.
+	level
 )
 
 // goal is what one neighbour held when it was asked.
 type goal struct {
-	// afterMajority says that the neighbour had by then heard from a majority.
-	afterMajority bool
-	askedAt       time.Time
-
-	epoch   uint64       // the number of the neighbour's; zero until it has answered
-	changes clock.Vector // those beyond that epoch's cut
+	question
+	standing standing
+	epoch    uint64       // the number of the neighbour's
+	changes  clock.Vector // those beyond that epoch's cut
+	// offers is what its own neighbours have beyond that. Only a joining node is told.
+	offers clock.Vector
+	// witnesses, by seat, are those of the neighbour's [proof].
+	witnesses []witness
 }
 
-// askForGoals asks the neighbours on the newest epoch. It asks again now and then, since
-// a neighbour does not answer while it is being repaired, and may have lost changes.
+// pursuit is the questioning of one neighbour.
+type pursuit struct {
+	askedAt time.Time
+	// askedCurrent says that the neighbour was current at the time.
+	askedCurrent bool
+	// goal is nil until an answer has come. It is wanted until it has been reached.
+	goal   *goal
+	wanted bool
+	// awaited says that the last question has had no answer.
+	awaited bool
+}
+
+// askForGoals asks the neighbours on the newest epoch. A neighbour is asked again once its goal has
+// proved too little; and now and then before that, since it may have lost changes.
 func (r *Replica) askForGoals() {
-	now := r.host.Now()
+	now, newest := r.host.Now(), r.newest()
+	pause := min(max(now.Sub(r.proof.gainedAt)/4, minGoalPause), askGoalEvery)
 	for _, n := range r.mesh.Neighbours() {
-		afterMajority := n.HeardMajority.After(r.startedAt)
-		if n.Epoch != r.newest() || !afterMajority && !r.cfg.JoinWithoutMajority {
+		if n.Epoch != newest || newest.Number == 0 {
 			continue
 		}
-		g := r.goals[n.Link]
-		if g == nil || afterMajority && !g.afterMajority {
-			g = &goal{afterMajority: afterMajority}
-			r.goals[n.Link] = g
-		} else if now.Sub(g.askedAt) < askGoalEvery {
-			continue
+		p := r.proof.pursuits[n.Link]
+		if p == nil {
+			p = &pursuit{}
+			r.proof.pursuits[n.Link] = p
 		}
-		g.askedAt = now
-		r.host.Send(n.Link, host.Frame{Topic: host.TopicJoin, Body: encodeAskGoal(g.afterMajority)})
-	}
-}
-
-// reachedGoal reports whether the node has the epoch and all the changes that some
-// neighbour had. Only a waiver can do without afterMajority.
-func (r *Replica) reachedGoal(afterMajority bool) bool {
-	if len(r.goals) == 0 {
-		return false
-	}
-	held := r.store.Clock()
-	for _, g := range r.goals {
-		answered := g.epoch > 0 && (g.afterMajority || !afterMajority)
-		if answered && g.epoch <= r.epoch.Number && held.Includes(g.changes) {
-			return !r.mayLackOwn(held)
+		waited, current := now.Sub(p.askedAt), n.State == api.StateCurrent
+		idle := !p.awaited && !p.wanted
+		if waited >= askGoalEvery || idle && waited >= pause || current && !p.askedCurrent {
+			p.askedAt, p.askedCurrent, p.awaited = now, current, true
+			r.sendJoin(n.Link, r.questionFor(n, now).encode())
 		}
 	}
-	return false
 }
 
-// mayLackOwn reports whether any neighbour has said that it holds changes of this depot's that the node lacks.
-// The neighbour that it is level with may itself have just returned, and have few of them.
-// A writer whose name has yet to arrive may be this depot's.
-func (r *Replica) mayLackOwn(held clock.Vector) bool {
-	offered := clock.Vector{}
-	for _, g := range r.goals {
-		offered.Merge(g.changes)
-	}
-	lacking := offered.Beyond(held).Dots()
-	if len(lacking) == 0 {
-		return false
-	}
-	v, err := r.store.RawView()
-	if err != nil {
-		return true
-	}
-	defer v.Close()
-	return slices.ContainsFunc(lacking, func(d clock.Dot) bool {
-		name, err := v.NodeOf(d.Writer)
-		return err != nil || name == "" || name == r.cfg.Store.Name
-	})
+func (r *Replica) questionFor(n mesh.Neighbour, now time.Time) question {
+	return question{asked: now.Sub(r.startedAt), joining: !r.stage.caughtUp(), afterMajority: n.HeardMajority.After(r.joinBegan)}
 }
 
-func encodeAskGoal(afterMajority bool) []byte {
-	return wire.AppendBool([]byte{kindAskGoal}, afterMajority)
-}
-
-func (g goal) encode() []byte {
-	b := wire.AppendBool([]byte{kindGoal}, g.afterMajority)
-	b = wire.AppendUvarint(b, g.epoch)
-	return g.changes.Append(b)
-}
-
-func decodeJoin(body []byte) (kind byte, g goal, err error) {
-	r := wire.NewReader(string(body))
-	kind = r.Byte()
-	g.afterMajority = r.Bool()
-	switch kind {
-	case kindAskGoal:
-	case kindGoal:
-		g.epoch = r.Uvarint()
-		g.changes = clock.ReadVector(r)
-	default:
-		r.Fail()
-	}
-	return kind, g, r.Done()
+func (r *Replica) sendJoin(link host.Link, body []byte) {
+	r.host.Send(link, host.Frame{Topic: host.TopicJoin, Body: body})
 }
 
 func (r *Replica) receiveJoin(link host.Link, body []byte) error {
-	kind, got, err := decodeJoin(body)
+	m, err := decodeJoin(body)
 	if err != nil {
 		return fmt.Errorf("read join frame: %w", err)
 	}
-	if kind == kindAskGoal {
-		r.answerGoal(link, got.afterMajority)
-		return nil
-	}
-	g := r.goals[link]
-	if g == nil || g.afterMajority != got.afterMajority {
-		return nil // it answers a question that has since been replaced
-	}
-	if g.epoch == 0 {
-		g.epoch = got.epoch
-		g.changes = got.changes
-	} else if g.epoch == got.epoch {
-		// A goal never rises, or a node might chase a busy neighbour for ever. But it
-		// falls if the neighbour has lost changes, which may then be nowhere.
-		for writer, seq := range g.changes {
-			g.changes[writer] = min(seq, got.changes[writer])
+	switch m := m.(type) {
+	case question:
+		r.answerGoal(link, m)
+	case goal:
+		if p := r.proof.pursuits[link]; p != nil {
+			p.answered(m, r.epoch.Number)
 		}
+	case ownWrites:
+		r.shownOwn[link] = clock.Vector(m)
+		r.checkOwnWrites()
 	}
 	return nil
 }
 
-// answerGoal says what this node holds, unless it turns its own clients away.
-func (r *Replica) answerGoal(link host.Link, afterMajority bool) {
-	if _, behind := r.store.Behind(); behind != nil {
+// answered takes in an answer, for a node on the epoch of that number. A goal rises only if the
+// new one is worth more, or a node might chase a busy neighbour for ever.
+func (p *pursuit) answered(got goal, on uint64) {
+	p.awaited = false
+	g := p.goal
+	switch {
+	case !p.wanted, got.standing > g.standing, got.afterMajority && !g.afterMajority, g.epoch < min(on, got.epoch):
+		p.goal, p.wanted = &got, true
+	case g.epoch == got.epoch:
+		// It falls if the neighbour has lost changes, which may then be nowhere.
+		g.standing, g.offers = got.standing, got.offers
+		for writer, seq := range g.changes {
+			g.changes[writer] = min(seq, got.changes[writer])
+		}
+	}
+}
+
+// answerGoal says what this node holds.
+func (r *Replica) answerGoal(link host.Link, q question) {
+	if r.manifest == nil {
 		return
 	}
-	g := goal{afterMajority: afterMajority, epoch: r.epoch.Number, changes: r.store.Clock().Beyond(r.manifest.Cut)}
-	r.host.Send(link, host.Frame{Topic: host.TopicJoin, Body: g.encode()})
+	r.showOwnWrites(link)
+	g := goal{question: q, standing: r.standing(), epoch: r.epoch.Number, changes: r.store.Clock().Beyond(r.manifest.Cut)}
+	if q.joining {
+		g.offers = r.relay.Offers()
+	}
+	if g.standing < level {
+		g.witnesses = r.witnesses()
+	}
+	r.sendJoin(link, g.encode())
+}
+
+func (r *Replica) standing() standing {
+	r.reviewProof()
+	_, behind := r.store.Behind()
+	switch {
+	case behind != nil:
+		return refusing
+	case !r.proof.holds || !r.stage.caughtUp():
+		return unproved
+	case !r.upToDate() || r.newest() != r.epoch:
+		return proved
+	}
+	return level
+}
+
+// reachGoals adds to the proof whatever goals the node has reached.
+func (r *Replica) reachGoals() {
+	var held clock.Vector
+	for _, n := range r.mesh.Neighbours() {
+		p := r.proof.pursuits[n.Link]
+		if p == nil || !p.wanted || p.goal.epoch > r.epoch.Number {
+			continue
+		}
+		if held == nil {
+			held = r.store.Clock()
+		}
+		if held.Includes(p.goal.changes) {
+			p.wanted = false
+			r.reached(*p.goal)
+		}
+	}
+}
+
+// mayLackOwn reports whether any neighbour knows of changes of this depot's that the node lacks.
+// The neighbour that it is level with may have few of them. A writer whose name has yet to
+// arrive may be this depot's.
+func (r *Replica) mayLackOwn() bool {
+	known := clock.Vector{}
+	for _, p := range r.proof.pursuits {
+		if p.goal != nil {
+			known.Merge(p.goal.changes)
+			known.Merge(p.goal.offers)
+		}
+	}
+	lacking := known.Beyond(r.store.Clock())
+	mayBeOwn := func(name string) bool { return name == "" || name == r.cfg.Store.Name }
+	return r.lacksShownWrites() || len(r.writtenBy(lacking, mayBeOwn)) > 0
+}
+
+// writtenBy is the part of a clock whose writers belong to depots that match. A name that cannot be read is "".
+func (r *Replica) writtenBy(c clock.Vector, matches func(depot string) bool) clock.Vector {
+	nameOf := func(clock.WriterID) (string, error) { return "", nil }
+	if v, err := r.store.RawView(); err == nil {
+		defer v.Close()
+		nameOf = v.NodeOf
+	}
+	part := clock.Vector{}
+	for _, d := range c.Dots() {
+		if name, _ := nameOf(d.Writer); matches(name) {
+			part.Raise(d)
+		}
+	}
+	return part
 }

@@ -3,33 +3,43 @@ package replica
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/lab/golden"
 )
 
-var sampleGoal = goal{afterMajority: true, epoch: 3, changes: clock.Vector{7: 9}}
+var (
+	sampleQuestion = question{asked: 1500 * time.Millisecond, joining: true, afterMajority: true}
+	sampleGoal     = goal{
+		question: sampleQuestion, standing: proved, epoch: 3, changes: clock.Vector{7: 9}, offers: clock.Vector{8: 2},
+		witnesses: []witness{{whole, time.Second}, {}, {partial, 0}},
+	}
+	sampleOwnWrites = ownWrites{5: 4}
+)
 
 func TestGoldenJoinFramesAndListing(t *testing.T) {
 	var file golden.File
-	file.Add("ask", encodeAskGoal(true))
+	file.Add("question", sampleQuestion.encode())
 	file.Add("goal", sampleGoal.encode())
+	file.Add("own writes", sampleOwnWrites.encode())
 	key, doc := roster.Member{Name: "oslo", Addr: "oslo:7300", Writer: 7, Votes: true, Format: 4}.Introduction()
 	file.AddLine("listing %q %s", key, doc)
 	file.Check(t, "join")
 }
 
 func FuzzJoinFrame(f *testing.F) {
-	f.Add(encodeAskGoal(false))
-	f.Add(sampleGoal.encode())
+	for _, m := range []joinFrame{sampleQuestion, sampleGoal, sampleOwnWrites} {
+		f.Add(m.encode())
+	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		kind, g, err := decodeJoin(body)
-		if err != nil || kind != kindGoal {
+		m, err := decodeJoin(body)
+		if err != nil {
 			return
 		}
-		if _, again, err := decodeJoin(g.encode()); err != nil || !bytes.Equal(again.encode(), g.encode()) {
-			t.Fatalf("%+v came back as %+v, %v", g, again, err)
+		if again, err := decodeJoin(m.encode()); err != nil || !bytes.Equal(again.encode(), m.encode()) {
+			t.Fatalf("%+v came back as %+v, %v", m, again, err)
 		}
 	})
 }

@@ -4,22 +4,26 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
-// A node with an empty disk knows nothing, not even what its own depot wrote yesterday.
+// A node with an empty or old disk does not know what its own depot wrote yesterday.
 // So it answers no client until it has caught up, which means that it has a neighbour for
 // which all of these hold:
 //
-//  1. The neighbour has heard from a majority since this node started. Word of a new
+//  1. The neighbour has heard from a majority since this node began to join. Word of a new
 //     epoch travels ahead of everything else on a link, so this node now knows of any
 //     epoch that one of that majority knew of.
-//  2. The neighbour is on the newest such epoch.
+//  2. The neighbour is on the newest such epoch, and has a [proof] that it has caught up itself.
 //  3. This node holds all that the neighbour held at that moment: see goals.go.
 //
-// It must also hold all of its own depot's changes that any other such neighbour held.
+// The voters' testimony does as well as such a neighbour. Either way the node must also hold
+// all of its own depot's changes that any neighbour knows of.
 //
 // Until then the node counts toward no majority. Otherwise two laggards and an empty
 // disk could be three of five, and assure one another that they had missed nothing.
@@ -27,8 +31,8 @@ import (
 // One such neighbour is enough, and what comes later does not count. Otherwise a node would
 // be kept out for as long as backlogs or new epochs went on coming. See journal 55.
 
-// joinStage is how far a node has come from an empty disk. Once the roster has been read,
-// it only moves forward.
+// joinStage is how far a node has come from an empty or old disk. It goes back only
+// if the disk proves to be an old one: see olddisk.go.
 type joinStage uint8
 
 const (
@@ -43,57 +47,100 @@ const (
 	joined
 )
 
+// entrance is the node's way into the swarm.
+type entrance struct {
+	stage            joinStage
+	joinBegan        time.Time
+	unlistedAt       time.Time // the last moment, while enlisting, that no neighbour had its listing
+	startedWithEpoch bool
+	metAnother       bool // since it started
+	// shownOwn has what neighbours know of this depot's changes, for as long as the disk lacks any of that.
+	shownOwn map[host.Link]clock.Vector
+	// owed, unless it is nil, is all that the node needs in order to have joined again.
+	owed clock.Vector
+}
+
 // caughtUp reports whether the node counts toward a majority, and may vote.
 func (s joinStage) caughtUp() bool { return s >= enlisting }
 
-// joining reports that the store still turns clients away for having been empty.
+// joining reports that the store still turns clients away for having been empty or old.
 func (r *Replica) joining() bool {
 	_, behind := r.store.Behind()
 	return errors.Is(behind, store.ErrJoining)
 }
 
-// stageAtStart works out the stage from the disk. A waiver outlasts a restart, for as long as the
-// node's own listing says that it is joining. It says so too if the node stopped just after catching up.
+// stageAtStart works out the stage from the disk. A waiver outlasts a restart.
 func (r *Replica) stageAtStart() joinStage {
 	switch {
 	case r.joining():
 		return catchingUp
-	case r.listing().Joining && r.store.WasWaived():
+	case r.store.Waived():
 		return waived
 	}
 	return joined
 }
 
+// beginJoin is for a node that has been serving.
+func (r *Replica) beginJoin() {
+	r.doubt()
+	r.stage, r.joinBegan = catchingUp, r.host.Now()
+	r.proof.metAny, r.proof.metServing, r.proof.metProved = false, false, false
+}
+
 // join moves the node on to its next stage, if it has earned that.
 func (r *Replica) join() {
+	r.checkOwnWrites()
 	switch r.stage {
 	case catchingUp:
-		r.askForGoals()
-		if !r.knowsAVoter() {
-			return
-		}
-		// The listing that records a waiver must be on disk before any client is let in.
-		mayWaive := r.cfg.JoinWithoutMajority && r.announced() && r.listing().Joining
-		if r.reachedGoal(true) {
-			r.admitClients(enlisting)
-		} else if mayWaive && r.reachedGoal(false) {
-			r.admitClients(waived)
-		}
+		r.catchUp()
 	case waived:
-		r.askForGoals()
-		if r.vouchedFor() || r.reachedGoal(true) {
-			r.enterStage(enlisting)
+		if (r.vouchedFor() || r.hasCaughtUp()) && r.chores.superblock.ready(r) {
+			r.chores.superblock.start(r, "end a waiver", func(context.Context) error { return r.store.SetWaived(false) }, func(err error) {
+				if err == nil {
+					r.enterStage(enlisting)
+				}
+			})
 		}
 	case enlisting:
 		// One neighbour's word that it has the listing is all that this node will get.
 		// The rest of the swarm is given a few hops' time to have it too.
-		if !r.announced() {
+		if r.meantToBeAlone() && r.restartedAsSoleVoter() {
+			r.enterStage(joined) // there is nobody to tell
+		} else if !r.announced() {
 			r.unlistedAt = r.host.Now()
 		} else if r.host.Now().Sub(r.unlistedAt) >= listingSpread+r.mesh.RoundTrip() {
 			r.enterStage(joined)
 		}
 	case joined:
 	}
+}
+
+// catchUp lets clients in, if it is time.
+func (r *Replica) catchUp() {
+	if !r.joining() && !r.chores.superblock.running {
+		r.store.JoinAgain() // the end of a repair has crossed the first call
+	}
+	switch {
+	case r.restartedAsSoleVoter() && r.meantToBeAlone():
+		r.admitClients(enlisting) // nobody else has anything
+	case r.knowsAVoter() && r.hasCaughtUp():
+		r.admitClients(enlisting)
+	case !r.cfg.JoinWithoutMajority:
+	case r.startedWithEpoch && r.findsNobody(), r.knowsAVoter() && r.proof.metServing && !r.mayLackOwn():
+		r.admitClients(waived)
+	}
+}
+
+// findsNobody gives the seeds, if there are any, time to answer.
+func (r *Replica) findsNobody() bool {
+	return len(r.mesh.Neighbours()) == 0 && (!r.mesh.ExpectsPeers() || r.host.Now().Sub(r.startedAt) >= seedsAnswerWithin)
+}
+
+// hasCaughtUp wants a neighbour in any case, since a sole voter's testimony is only its own word.
+func (r *Replica) hasCaughtUp() bool {
+	attested := r.proof.metAny && r.newest() == r.epoch && r.attested(r.joinBegan)
+	repaid := r.owed != nil && r.store.Clock().Includes(r.owed)
+	return (r.proof.metProved || attested || repaid) && !r.mayLackOwn()
 }
 
 // knowsAVoter reports whether the roster says where any voter is. The first epoch's does
@@ -111,10 +158,10 @@ func (r *Replica) admitClients(next joinStage) {
 }
 
 // resumeStore has the store take clients again, once what was fetched for them is durable.
-func (r *Replica) resumeStore(byWaiver bool, then func()) {
+func (r *Replica) resumeStore(waive bool, then func()) {
 	r.chores.superblock.start(r, "let clients in", func(context.Context) error {
-		if byWaiver {
-			if err := r.store.NoteWaiver(); err != nil {
+		if waive != r.store.Waived() {
+			if err := r.store.SetWaived(waive); err != nil {
 				return err
 			}
 		}
@@ -144,9 +191,9 @@ func (r *Replica) joinAlarm() string {
 		return "this node joined without hearing from a majority, so it may lack committed writes, even its depot's own. " +
 			"It stays stale until a majority of the other voters is in touch"
 	}
-	longEnough := r.host.Now().Sub(r.startedAt) > joinAlarmAfter
-	if r.stage == catchingUp && longEnough && r.manifest != nil && !r.mesh.InMajority() {
-		return "this node has an empty disk and cannot hear a majority of the voters, so it cannot tell what it lacks. " +
+	longEnough := r.host.Now().Sub(r.joinBegan) > joinAlarmAfter
+	if r.stage == catchingUp && longEnough && r.manifest != nil && !r.inMajority() {
+		return "this node has an empty or an old disk, and cannot hear a majority of the voters, so it cannot tell what it lacks. " +
 			"Bring them back; or, to serve stale answers meanwhile, restart it with --join-without-majority"
 	}
 	return ""

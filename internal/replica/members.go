@@ -26,6 +26,8 @@ type members struct {
 	// counted is who counts toward the majority that keeps a node from being
 	// stale: the voters, and those whom the next epoch will make voters.
 	counted []epoch.Voter
+	// newcomers are the second kind.
+	newcomers []epoch.Voter
 	// unread says that the roster has not been read since the node started.
 	unread bool
 	// removed says that this depot has learned of its removal from the swarm.
@@ -48,6 +50,7 @@ func (m *members) countVoters(manifest *snapshot.Manifest) {
 	all := slices.Concat(manifest.Voters, m.list.NextVoters(manifest.Voters))
 	slices.SortStableFunc(all, func(a, b epoch.Voter) int { return strings.Compare(a.Name, b.Name) })
 	m.counted = slices.CompactFunc(all, func(a, b epoch.Voter) bool { return a.Name == b.Name })
+	m.newcomers = slices.DeleteFunc(slices.Clone(m.counted), func(v epoch.Voter) bool { return epoch.Seat(manifest.Voters, v.Name) >= 0 })
 }
 
 // alone reports that the swarm has never had a second member.
@@ -143,9 +146,6 @@ func (r *Replica) rereadRoster() {
 	}, func(err error) {
 		if err != nil {
 			return
-		}
-		if r.members.unread && r.stage == joined && r.store.WasWaived() && list.Find(r.cfg.Store.Name).Joining {
-			r.stage = waived // the node could not tell at its start
 		}
 		r.members.unread = false
 		r.setRoster(list)

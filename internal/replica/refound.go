@@ -81,7 +81,18 @@ func Refound(ctx context.Context, cfg store.Config) (_ Ticket, err error) {
 	if _, err := s.Refound(ctx, ticket.genesis()); err != nil {
 		return Ticket{}, err
 	}
+	// The founder is level with its own swarm, whatever its disk has been through.
+	if err := errors.Join(s.SetWaived(false), endJoin(s)); err != nil {
+		return Ticket{}, err
+	}
 	return ticket, dismissVoters(ctx, s, cfg.Name)
+}
+
+func endJoin(s *store.Store) error {
+	if _, behind := s.Behind(); !errors.Is(behind, store.ErrJoining) {
+		return nil
+	}
+	return s.Resume()
 }
 
 // dismissVoters keeps the next epoch from giving the dead their votes back. The

@@ -53,7 +53,7 @@ func (r *Replica) resume() {
 		c.calmSince = r.host.Now()
 	}
 	if regained || calm && r.host.Now().Sub(c.calmSince) >= settleRepair {
-		r.resumeStore(false, func() { c.calmSince = time.Time{} })
+		r.resumeStore(r.stage == waived, func() { c.calmSince = time.Time{} })
 	}
 }
 

@@ -15,7 +15,8 @@
 //	voting.go    this node's part in choosing the next
 //	early.go     when to compact ahead of the timer
 //	state.go     whether the node is current or stale
-//	join.go      when a node with an empty disk may serve, with goals.go
+//	proof.go     how it knows that it has caught up, with goals.go
+//	join.go      when a node with an empty or old disk may serve, with olddisk.go
 //	alarms.go    what needs an operator, with status.go and leaving.go
 //	members.go   the roster, and this node's listing in it
 //	chores.go    upkeep of the disk, with sweep.go and repair.go
@@ -62,7 +63,7 @@ type Config struct {
 	Seeds     []string
 	NoVote    bool
 	// JoinWithoutMajority lets an empty disk serve, marked stale, once it is level with
-	// any neighbour that serves. It may then lack committed writes.
+	// any neighbour that serves; and a restored one also if it has no neighbour. It may then lack committed writes.
 	JoinWithoutMajority bool
 	// Follow, if set, is the refounded swarm that the node is in, or must cross to.
 	Follow Ticket
@@ -109,14 +110,13 @@ type Replica struct {
 	epoch    epoch.ID
 	manifest *snapshot.Manifest
 
+	entrance
+	proof          proof
 	sync           syncStore
 	epochs         epochs
 	members        members
 	chores         chores
 	tidying        tidying
-	stage          joinStage
-	goals          map[host.Link]*goal // while it has yet to catch up
-	unlistedAt     time.Time           // the last moment, while enlisting, that no neighbour had its listing
 	startedAt      time.Time
 	timeOfDay      timeOfDay
 	sharing        sharing // of this disk's own changes
@@ -133,7 +133,8 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	sc := cfg.Store
 	r := &Replica{chores: newChores(), cfg: cfg, host: h, log: sc.Log, fresh: front.NewFreshness(sc.Now), links: map[host.Link]host.Peer{}}
 	r.startedAt = h.Now()
-	r.goals = map[host.Link]*goal{}
+	r.joinBegan = r.startedAt
+	r.proof.pursuits, r.shownOwn = map[host.Link]*pursuit{}, map[host.Link]clock.Vector{}
 	r.timeOfDay.own, r.timeOfDay.steady = sc.Wall, sc.Now
 	sc.Applied, sc.Ingesting, sc.Rejudged, sc.Wall = r.applied, r.ingesting, r.rejudged, r.TimeOfDay
 
@@ -144,7 +145,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.copies = r.newCopies()
 	r.ask = ask.New(h, ask.Config{Name: sc.Name, Answer: cfg.Answer})
 	r.front = front.New(epoch.Voter{Name: sc.Name, Writer: sc.Writer}, r.store, r.fresh, cfg.Hub)
-	r.sync = syncStore{Store: r.store, self: sc.Writer, behindSince: h.Now()}
+	r.sync = syncStore{Store: r.store, self: sc.Writer, behindSince: h.Now(), storedAt: h.Now()}
 	_, manifest := r.store.Epoch()
 	if err = cfg.Follow.admits(manifest); err == nil {
 		r.compact, err = compact.New(h, compact.Config{
@@ -180,12 +181,14 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	// The roster comes first, or a founder would count itself a majority for a while.
 	r.members.list, err = r.readRoster(ctx)
 	r.members.unread = err != nil // a later tick tries again
-	r.stage = r.stageAtStart()
+	r.stage, r.startedWithEpoch = r.stageAtStart(), manifest != nil
+	r.doubt()
 	r.enterEpoch()
 	if cfg.Hub != nil {
 		cfg.Hub.Swapped(r.epoch.Number, r.store.Clock())() // nobody was watching before this
 	}
 	r.setRoster(r.members.list)
+	r.prove()
 	r.updateState()
 	return r, nil
 }
@@ -217,6 +220,8 @@ func (r *Replica) Tick() {
 	r.tendDeadlines()
 	r.tendDisk()
 	r.watchLeaving()
+	r.noteFlow()
+	r.prove()
 	r.join()
 	r.compactEarly()
 	r.updateState()
@@ -292,6 +297,7 @@ func (r neighbours) NeighbourChanged(n mesh.Neighbour) {
 	r.compact.SetNeighbour(n.Link, n.Epoch)
 	r.copies.SetNeighbour(n.Link)
 	r.ask.SetNeighbour(n.Link, n.Name)
+	r.meet(n)
 }
 
 func (r neighbours) NeighbourDown(link host.Link) {
@@ -300,5 +306,6 @@ func (r neighbours) NeighbourDown(link host.Link) {
 	r.compact.DropNeighbour(link)
 	r.copies.DropNeighbour(link)
 	r.ask.DropNeighbour(link)
-	delete(r.goals, link)
+	delete(r.proof.pursuits, link)
+	delete(r.shownOwn, link)
 }

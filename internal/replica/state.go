@@ -15,7 +15,7 @@ func (r *Replica) decideState() string {
 	switch {
 	case errors.Is(behind, store.ErrJoining):
 		return api.StateJoining
-	case !r.mesh.InMajority() || r.members.removed:
+	case !r.inMajority() || r.members.removed:
 		return api.StateOffline
 	case r.stage != joined || r.members.unread:
 		return api.StateRejoining
@@ -23,7 +23,9 @@ func (r *Replica) decideState() string {
 		return api.StateRejoining
 	case behind != nil || r.store.Health().Failure != nil || r.damaged(): // its disk is in trouble
 		return api.StateRejoining
-	case !r.upToDate():
+	case !r.proof.holds || !r.upToDate():
+		return api.StateRejoining
+	case r.compact.Recovering():
 		return api.StateRejoining
 	}
 	return api.StateCurrent
@@ -31,6 +33,8 @@ func (r *Replica) decideState() string {
 
 // updateState tells clients, peers and the vote what the node is.
 func (r *Replica) updateState() {
+	r.reviewProof()
+	r.updateStanding()
 	state := r.decideState()
 	if state != r.state {
 		r.log.Info("the node is "+state, "epoch", r.epoch)
@@ -43,7 +47,7 @@ func (r *Replica) updateState() {
 		r.fresh.Revoke()
 	}
 	r.compact.SetReady(current)
-	r.updateStanding()
+	r.compact.SetInTouch(r.inMajority())
 	r.describeSelf()
 	if hub := r.cfg.Hub; hub != nil && state != api.StateJoining {
 		hub.SetView(api.View{Epoch: view.APIEpoch(r.epoch), Stale: !current})
@@ -57,19 +61,39 @@ func (r *Replica) caughtUp() bool {
 }
 
 // upToDate is caughtUp, but stricter about a node with no neighbour on its epoch to compare
-// with. That one is up to date only if it was current already, as when it is the first to
-// swap, or if it is a majority by itself.
+// with. That one is up to date only if it is a majority by itself; or for a while if it was
+// current already, as when it is the first to swap.
 func (r *Replica) upToDate() bool {
 	if r.synced() {
 		return true
 	}
 	soleVoter := len(r.members.counted) == 1 && r.members.counted[0].Name == r.cfg.Store.Name
-	return r.caughtUp() && (soleVoter || r.state == api.StateCurrent)
+	lately := r.state == api.StateCurrent && r.host.Now().Sub(r.sync.inStepAt) < maxOutOfStep
+	return r.caughtUp() && (soleVoter || lately)
 }
+
+// noteFlow follows whether changes can pass through this node.
+func (r *Replica) noteFlow() {
+	now := r.host.Now()
+	if r.synced() {
+		r.sync.inStepAt = now
+	}
+	if now.Sub(r.sync.storing.at) < rollCallEvery {
+		return
+	}
+	onItsWay := r.epochs.unreadable == "" && r.rejoin.Progress().Failure == nil
+	r.sync.storing = finding{at: now, holds: onItsWay && r.store.Health().Failure == nil && r.store.RoomForPeers() == nil}
+	if r.sync.storing.holds {
+		r.sync.storedAt = now
+	}
+}
+
+// stuck reports that the node has long been unable to store what its neighbours send.
+func (r *Replica) stuck() bool { return r.sync.storing.at.Sub(r.sync.storedAt) > stuckAfter }
 
 func (r *Replica) describeSelf() {
 	self := mesh.Self{Epoch: r.epoch, Voters: r.members.counted, State: r.state, Lag: r.relay.Lag(), LiveBytes: r.relay.Stats().SpanBytesIn}
-	self.Joining = !r.stage.caughtUp()
+	self.Newcomers, self.Joining, self.Stuck = r.members.newcomers, !r.stage.caughtUp(), r.stuck()
 	if r.cfg.Follow.leadsFrom(r.manifest) {
 		self.Genesis = r.cfg.Follow.genesis()
 	} else if r.manifest != nil {

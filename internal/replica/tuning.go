@@ -26,8 +26,17 @@ const (
 	// In a storm it must also take as long as stormFolds of the node's last fold, which
 	// would now have to share the processor, and then be voted on and fetched [79].
 	stormFolds = 4
-	// askGoalEvery spaces a joining node's questions to one neighbour [55].
+	// A node's questions to one neighbour are spaced by between minGoalPause and askGoalEvery [55].
+	minGoalPause = 100 * time.Millisecond
 	askGoalEvery = 5 * time.Second
+	// rollCallEvery is how long a [finding] is good for.
+	rollCallEvery = time.Second
+	// stuckAfter is how long a node may be unable to store changes, before those behind it are cut off.
+	stuckAfter = 10 * time.Second
+	// maxOutOfStep is how long a node stays current with no neighbour on its epoch.
+	maxOutOfStep = 15 * time.Second
+	// seedsAnswerWithin is how long a restored disk looks for a neighbour, before a waiver lets it serve alone.
+	seedsAnswerWithin = 5 * time.Second
 	// joinAlarmAfter is long enough to hear a majority over geostationary links [55].
 	joinAlarmAfter = 30 * time.Second
 	// maxClockOffset is the most that a clock may be off without an alarm. A reading

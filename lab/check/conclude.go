@@ -28,35 +28,12 @@ func (r *round) conclude(ctx context.Context, watches []*watch) {
 	entries := r.audit(ctx, history.Settled)
 	r.enter(history.Operate)
 	r.operate(ctx, entries)
-	r.vouchIfNeeded(ctx)
 	_ = r.compact(ctx, history.ConvergeWithin)
 	_ = until(ctx, history.ConvergeWithin, func() error { return r.alike(ctx) })
 	r.audit(ctx, history.Closing)
 	// This follows the last read, since a node may withdraw a beaten value at any time.
 	r.everyNode(func(node int) { watches[node].drain(ctx) })
 	_ = r.mirrors[0].client.DeleteIndex(ctx, indexName) // or the next round replaces it
-}
-
-// vouchIfNeeded follows the runbook for the one lack of quorum that is meant to
-// need an operator: the voters that kept their disks are a bare majority, and
-// some have restarted.
-func (r *round) vouchIfNeeded(ctx context.Context) {
-	var genuine []int
-	for node, c := range r.crews {
-		if c.life == 0 {
-			genuine = append(genuine, node)
-		}
-	}
-	if all := len(r.crews); len(genuine) == all || len(genuine) > all/2+1 {
-		return
-	}
-	if r.do(ctx, history.Call{Method: http.MethodPost, Path: "/v1/epochs"}).Code != "no_quorum" {
-		return // a compaction that is merely slow gets no help
-	}
-	statuses := r.statuses(ctx)
-	for _, node := range genuine {
-		r.do(ctx, history.Call{Node: node, Method: http.MethodPost, Path: "/v1/members/" + statuses[node].Name + "/vouch"})
-	}
 }
 
 func (s *session) statuses(ctx context.Context) []reply {

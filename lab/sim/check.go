@@ -137,7 +137,7 @@ func (d *depot) answered(err error) bool {
 	switch code := api.CodeOf(err); {
 	case err == nil:
 		return true
-	case code == api.CodeJoining && d.disk.empty, code == api.CodeRepairing && d.disk.rotten:
+	case code == api.CodeJoining && d.mayBeJoining(), code == api.CodeRepairing && d.disk.rotten:
 		d.s.marks[refusalMark(code)]++
 	case errors.Is(err, memfs.ErrInjected) && d.disk.readFails != nil:
 		d.s.marks[refusalMark(api.CodeInternal)]++
@@ -147,27 +147,8 @@ func (d *depot) answered(err error) bool {
 	return false
 }
 
-// catchUp is what a depot must have before it may say that it is not stale.
-type catchUp struct {
-	epoch uint64
-	clock clock.Vector
-}
-
-// heldByAllOthers is what a depot will get from whichever of them it meets.
-func (d *depot) heldByAllOthers() catchUp {
-	others := d.s.others(d)
-	if len(others) == 0 {
-		return catchUp{}
-	}
-	all := catchUp{others[0].disk.epoch, others[0].disk.durable.Clone()}
-	for _, o := range others {
-		all.epoch = min(all.epoch, o.disk.epoch)
-		for writer, seq := range all.clock {
-			all.clock[writer] = min(seq, o.disk.durable[writer])
-		}
-	}
-	return all
-}
+// mayBeJoining reports that the disk is empty, or may have lacked writes of its depot's that another had.
+func (d *depot) mayBeJoining() bool { return d.disk.empty || d.disk.mayBeOld || d.disk.logWounded }
 
 // epochInEveryMajority is the newest epoch that a depot with an empty disk cannot fail to
 // hear of, if it waits for a majority that leaves it out: the depots behind that epoch are
@@ -214,7 +195,7 @@ func (d *depot) checkView(v api.View) {
 		s.failf("promise 3: %s has heard nobody since %v, yet is not stale", d.Name, d.heardAt)
 	}
 	if !v.Stale && len(on.Voters) > 1 && s.harm.rotting == nil && (on.Number < d.owed.epoch || !d.clock.Includes(d.owed.clock)) {
-		s.failf("promise 3: %s is not stale, yet lacks what all others had when it started: epoch %d and %v",
+		s.failf("promise 3: %s is not stale, yet lacks what the swarm had when it started or last regained a majority: epoch %d and %v",
 			d.Name, d.owed.epoch, d.owed.clock.Beyond(d.clock).Dots())
 	}
 	if v.Stale && on != s.model.newest() {

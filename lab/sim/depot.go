@@ -51,6 +51,7 @@ type run struct {
 	ripening      clock.Vector
 	ripeningSince time.Duration
 	owed          catchUp
+	state         string // as it last logged
 	mirror        mirror
 }
 
@@ -59,8 +60,8 @@ func (s *swarm) addDepot(name string, k *disk) *depot {
 	d := &depot{Node: s.world.AddNode(name, addr), s: s, disk: k}
 	d.Path = s.path
 	d.DialOnly = s.hubs > 0 && len(s.world.Nodes()) > s.hubs
-	s.waiveCatchUp()
 	s.depots = append(s.depots, d)
+	s.lowerWhatIsOwed()
 	return d
 }
 
@@ -134,8 +135,9 @@ func (d *depot) start() {
 	cfg.Relay.SmallGap = pick[clock.Seq](s, 2, 16, 1024)
 	cfg.Relay.AbridgeAlways = pick(s, false, true, true)
 	s.tracef("%s starts as %s", d.Name, cfg.Store.Writer)
-	d.run = &run{writer: cfg.Store.Writer, owed: d.heldByAllOthers()}
-	if d.disk.Used() == 0 && !d.waived {
+	d.run = &run{writer: cfg.Store.Writer, owed: d.heldByTheSwarm()}
+	if (d.disk.Used() == 0 || d.disk.restored) && !d.waived {
+		d.disk.restored = false
 		d.disk.owedEpoch = d.epochInEveryMajority()
 	}
 	d.disk.writers = append(d.disk.writers, d.writer)

@@ -44,6 +44,8 @@ type disk struct {
 	empty    bool // it has yet to answer a client
 	served   bool
 	replaces bool // it has taken the place of a depot's earlier disk
+	restored bool // from a backup, and has yet to be started
+	mayBeOld bool // other disks may have written in its depot's name
 	rotten   bool // a file has been damaged
 	damage
 

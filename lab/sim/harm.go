@@ -12,19 +12,43 @@ import (
 
 const maxDepots = 7
 
-// harm rations the faults that take away what a disk had synced. No swarm can
-// survive any amount of those, so a history keeps to the documented bounds:
-// either one disk rots, or disks forget their past, one at a time.
+// harm rations the faults that take away what a disk had synced. No swarm can survive any amount
+// of those, so in a history either one disk rots, or disks forget their past: any number of
+// them at once, so long as no vote is lost with every disk that knew of it.
 type harm struct {
 	rotting           *disk
 	superblockWounded bool
 
 	forgetting bool // in this history
-	// forgetful is the last disk to have replaced another, when forgotIn was
-	// the newest epoch.
-	forgetful *disk
-	forgotIn  uint64
-	twin      *depot // a second machine under some depot's name
+	// forgotIn has, for each depot whose seat may have cast votes that its disk knows
+	// nothing of, the newest epoch when that last happened.
+	forgotIn map[string]uint64
+	twin     *depot // a second machine under some depot's name
+}
+
+// forget notes that a depot's disk has ceased to speak for all that was done in its name.
+func (s *swarm) forget(d *depot) {
+	if s.harm.forgotIn == nil {
+		s.harm.forgotIn = map[string]uint64{}
+	}
+	s.harm.forgotIn[d.Name] = max(s.model.newest().Number, uint64(len(s.decisions)))
+	d.disk.mayBeOld = true
+}
+
+// forgetful reports whether a depot may have forgotten a vote on the successor of that epoch.
+func (s *swarm) forgetful(name string, number uint64) bool { return s.harm.forgotIn[name] >= number }
+
+// named returns the depot of that name, or nil if it has been destroyed.
+func (s *swarm) named(name string) *depot {
+	if i := slices.IndexFunc(s.depots, func(d *depot) bool { return d.Name == name }); i >= 0 {
+		return s.depots[i]
+	}
+	return nil
+}
+
+// lacksAVoter reports whether one of an epoch's voters has been destroyed.
+func (s *swarm) lacksAVoter(e *modelEpoch) bool {
+	return slices.ContainsFunc(e.Voters, func(v epoch.Voter) bool { return s.named(v.Name) == nil })
 }
 
 // spareCopy reports whether the swarm could do without this depot's disk.
@@ -34,16 +58,42 @@ func (s *swarm) spareCopy(d *depot) bool {
 		slices.ContainsFunc(s.others(d), func(o *depot) bool { return o.disk.epoch == newest.Number })
 }
 
-// mayForget reports whether the swarm has got over the last such loss: all have
-// left the epoch whose votes were lost, and every voter is back in its seat.
-func (s *swarm) mayForget(d *depot) bool {
-	if s.harm.twin != nil || !slices.Contains(s.depots, d) || !s.spareCopy(d) ||
-		slices.ContainsFunc(s.depots, func(o *depot) bool { return s.harm.forgotIn > 0 && o.disk.epoch <= s.harm.forgotIn }) {
+// mayForget reports whether the swarm could do without what this depot's disk remembers.
+func (s *swarm) mayForget(d *depot) bool { return s.survives(d, false) }
+
+// mayDestroy reports whether it could do without the depot altogether.
+func (s *swarm) mayDestroy(d *depot) bool { return s.spareCopy(d) && s.survives(d, true) }
+
+// survives wants another disk to have the newest epoch, and every vote to be remembered.
+func (s *swarm) survives(lost *depot, forGood bool) bool {
+	newest := s.model.newest()
+	hasNewest := func(o *depot) bool { return o.disk.epoch == newest.Number }
+	if s.harm.twin != nil || newest == nil || !slices.Contains(s.depots, lost) || !slices.ContainsFunc(s.others(lost), hasNewest) {
 		return false
 	}
-	return !slices.ContainsFunc(s.model.newest().Voters, func(v epoch.Voter) bool {
-		return !slices.ContainsFunc(s.depots, func(o *depot) bool { return slices.Contains(o.disk.writers, v.Writer) })
-	})
+	return !slices.ContainsFunc(s.model.epochs, func(e *modelEpoch) bool { return !s.remembers(e, lost, forGood) })
+}
+
+// remembers reports whether the vote on an epoch's successor could be neither forgotten nor left unfinished.
+func (s *swarm) remembers(e *modelEpoch, lost *depot, forGood bool) bool {
+	sound := 0
+	for _, v := range e.Voters {
+		switch d := s.named(v.Name); {
+		case d == nil || d == lost:
+		case d.disk.epoch > e.Number:
+			return true // it knows the successor, and a quorum of those that have forgotten would need its vote
+		case !s.forgetful(v.Name, e.Number):
+			sound++
+		}
+	}
+	if len(e.Voters) == 1 && sound == 0 {
+		// A sole voter must hear of the successor from the first depot that it meets.
+		return e.Voters[0].Name == lost.Name && !slices.ContainsFunc(s.others(lost), func(o *depot) bool { return o.disk.epoch <= e.Number })
+	}
+	if forGood || s.lacksAVoter(e) {
+		return 2*sound > len(e.Voters) // the operator can vouch for these
+	}
+	return 2*sound >= len(e.Voters) // every quorum has one of these
 }
 
 func (s *swarm) replaceDisk(d *depot, k *disk, mark string) {
@@ -53,17 +103,17 @@ func (s *swarm) replaceDisk(d *depot, k *disk, mark string) {
 	s.tracef("%s: %s", d.Name, mark)
 	s.marks[mark]++
 	d.stop(true, s.spell())
-	s.waiveCatchUp()
 	d.disk, k.replaces = k, true
-	s.harm.forgetful, s.harm.forgotIn = k, s.model.newest().Number
+	s.forget(d)
+	s.lowerWhatIsOwed()
 }
 
-// waiveCatchUp is for when a disk turns up that lacks what all the others had.
-func (s *swarm) waiveCatchUp() {
+// lowerWhatIsOwed is for when a disk turns up that may lack what a majority had.
+func (s *swarm) lowerWhatIsOwed() {
 	for _, d := range s.depots {
-		d.disk.owedEpoch = 0
+		d.disk.owedEpoch = min(d.disk.owedEpoch, d.epochInEveryMajority())
 		if d.run != nil {
-			d.owed = catchUp{}
+			d.owed = d.owed.within(d.heldByTheSwarm())
 		}
 	}
 }
@@ -72,13 +122,13 @@ func (s *swarm) wipe(d *depot) { s.replaceDisk(d, s.newDisk(), markWiped) }
 
 // copyOf copies a running depot's folder, or returns nil if that would be out of
 // bounds: its log has just failed, and may hold a change whose number will be
-// used again; or its epoch has one voter, whom no quorum can outvote.
+// used again.
 func (s *swarm) copyOf(d *depot) *disk {
-	if d.run == nil || d.disk.rotten || d.replica.Stats().Store.Failure != nil || d.disk.epoch > 0 && len(d.outlook().epoch.Voters) == 1 {
+	if d.run == nil || d.disk.rotten || d.replica.Stats().Store.Failure != nil {
 		return nil
 	}
 	k := s.diskOf(d.disk.Clone())
-	k.empty = d.disk.empty
+	k.empty, k.mayBeOld = d.disk.empty, d.disk.mayBeOld
 	return k
 }
 
@@ -98,7 +148,7 @@ func (s *swarm) restoreBackup(d *depot) {
 	if _, err := backup.Restore(context.Background(), d.storeConfig(k), &saved); err != nil {
 		s.failf("the backup of %s will not restore: %v", from.Name, err)
 	}
-	k.empty, k.durable = false, from.replica.Store().Clock()
+	k.restored, k.durable = true, from.replica.Store().Clock()
 	s.after(s.spell(), func() { s.replaceDisk(d, k, markRestored) })
 }
 
@@ -114,12 +164,13 @@ func (s *swarm) cloneAsNewcomer(d *depot) {
 // somebody notices.
 func (s *swarm) startTwin(d *depot) {
 	k := s.copyOf(d)
-	if k == nil || !s.mayForget(d) {
+	if k == nil || !s.mayForget(d) || !s.spareCopy(d) {
 		return
 	}
 	s.marks[markTwin]++
 	s.harm.twin = s.addDepot(d.Name, k)
-	s.harm.forgetful = d.disk // its seat may get votes that it knows nothing of
+	s.forget(d) // its seat may get votes that it knows nothing of
+	s.forget(s.harm.twin)
 	s.harm.twin.start()
 	s.after(s.spell(), s.endTwin)
 }
@@ -127,7 +178,8 @@ func (s *swarm) startTwin(d *depot) {
 func (s *swarm) endTwin() {
 	if s.harm.twin != nil {
 		s.destroy(s.harm.twin)
-		s.harm.twin, s.harm.forgotIn = nil, s.model.newest().Number
+		s.forget(s.harm.twin)
+		s.harm.twin = nil
 	}
 }
 
@@ -140,18 +192,17 @@ func (s *swarm) destroy(d *depot) {
 // destroyWithHeir cuts two depots off together, and destroys one of them. What
 // it wrote meanwhile must reach the swarm through the other.
 func (s *swarm) destroyWithHeir(d *depot) {
-	if !s.mayForget(d) {
+	if !s.mayDestroy(d) {
 		return
 	}
 	heir, together := pick(s, s.others(d)...), s.between(2*time.Second, 6*time.Second)
 	s.partitionFor(together+s.spell(), d, heir)
 	s.after(together, func() {
-		if !s.mayForget(d) {
+		if !s.mayDestroy(d) {
 			return
 		}
 		s.marks[markDestroyed]++
 		s.destroy(d)
-		s.harm.forgetful, s.harm.forgotIn = d.disk, s.model.newest().Number
 		s.after(s.spell(), func() {
 			if operator := pick(s, s.depots...); operator.awake() {
 				s.tracef("%s removes %s", operator.Name, d.Name)

@@ -49,6 +49,7 @@ const (
 	logCommitted = "epoch committed"
 	logFetching  = "fetching an epoch"
 	logSwapped   = "swapped to an epoch"
+	logState     = "the node is "
 	logFilling   = "filling a hole that no member can supply"
 )
 
@@ -173,6 +174,9 @@ func (l *listener) Handle(_ context.Context, r slog.Record) error {
 		s.failf("%s raises a false alarm: %s", d.Name, r.Message)
 	}
 	d.disk.alarmed = d.disk.alarmed || speaksOfDamage
+	if state, said := strings.CutPrefix(r.Message, logState); said {
+		d.changeState(state)
+	}
 	if r.Message == logFilling {
 		var ends []clock.Dot
 		for a := range r.Attrs {

@@ -226,7 +226,7 @@ func TestStrandedWritesThatLoseBothCopiesAreCounted(t *testing.T) {
 }
 
 // An epoch names a new disk before it has caught up, and then a second disk of the three is lost.
-func TestTwoEmptyDisksOfThreeWaitForTheOperator(t *testing.T) {
+func TestTwoEmptyDisksOfThreeJoinOnceEveryVoterIsInTouch(t *testing.T) {
 	script(t, func(s *swarm) {
 		a, b, c := s.settled()
 		mend := s.partitionFor(forGood, b)
@@ -247,7 +247,7 @@ func TestTwoEmptyDisksOfThreeWaitForTheOperator(t *testing.T) {
 		s.wipe(b)
 		s.heal()
 		s.awaitConvergence()
-		if s.marks[markWaived] != 1 {
+		if s.marks[markWaived] != 0 {
 			s.failf("%d disks needed a waiver", s.marks[markWaived])
 		}
 	})

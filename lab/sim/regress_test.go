@@ -137,8 +137,9 @@ func TestARestoredFounderDoesNotForkTheSwarm(t *testing.T) {
 		s.await("the swarm did not converge", s.converged)
 
 		founder.stop(true, forGood)
-		s.waiveCatchUp()
-		founder.disk, s.harm.forgetful = old, old
+		founder.disk = old
+		s.forget(founder)
+		s.lowerWhatIsOwed()
 		mend := s.partitionFor(forGood, founder)
 		founder.start()
 		s.compact(founder)
@@ -300,7 +301,7 @@ func TestSlowBeatsDoNotPutOffStaleness(t *testing.T) {
 	})
 }
 
-// Seed 9048875. Of three voters, the two that are left need vouching; of five, the four do not.
+// Seed 9048875. Those that are left have all restarted at once, so they need vouching.
 func TestAnEpochOutlivesTheOnlyDepotThatKnewOfIt(t *testing.T) {
 	for _, voters := range []int{3, 5} {
 		t.Run(fmt.Sprint(voters), func(t *testing.T) {

@@ -53,7 +53,7 @@ func (s *swarm) settle() {
 }
 
 // awaitConvergence allows for one thing. An epoch may be known only to a depot that was then
-// destroyed, and the rest be a bare majority that has restarted. They must still agree with
+// destroyed, and most of the rest have restarted. They must still agree with
 // one another in time, and all ask for the operator; then they must reach that very epoch.
 func (s *swarm) awaitConvergence() {
 	const otherwise = "promise 5: the swarm did not converge"
@@ -72,10 +72,13 @@ func (s *swarm) awaitConvergence() {
 	}
 }
 
-// waiveIfNeeded plays the operator if so many voters have lost their disks that the rest are
-// no majority. That happens when one disk is lost before another's replacement has caught up.
+// waiveIfNeeded plays the operator if a voter has been destroyed, and so many have lost their disks that the
+// rest are no majority. That happens when it is destroyed before another's replacement has caught up.
 // The empty disks must raise the alarm, and must not have served. The operator then lets in as few as make a majority.
 func (s *swarm) waiveIfNeeded() (waived bool) {
+	if !s.lacksAVoter(s.model.newest()) {
+		return false
+	}
 	voters := s.model.newest().Voters
 	var empty []*depot
 	sound := 0
@@ -103,7 +106,7 @@ func (s *swarm) waiveIfNeeded() (waived bool) {
 		return 2*sound > len(voters) || !slices.ContainsFunc(empty, func(d *depot) bool { return !d.asksFor("--join-without-majority") })
 	})
 	for _, d := range empty {
-		if 2*sound <= len(voters) && d.disk != s.harm.forgetful {
+		if 2*sound <= len(voters) && !s.forgetful(d.Name, s.model.newest().Number) {
 			s.waive(d)
 			sound++
 			waived = true
@@ -128,25 +131,18 @@ func (s *swarm) waive(d *depot) {
 	}
 }
 
-// lacksQuorum works out from the history alone that an epoch's voters need vouching. The
-// replicas' word will not do: a voter that abstained for no reason would excuse itself.
+// lacksQuorum works out from the history alone that an epoch's voters may need vouching: one has been
+// destroyed, and half have stopped since the epoch named them. The replicas' word will not do, for a voter
+// that abstained for no reason would excuse itself.
 func (s *swarm) lacksQuorum(number uint64) bool {
-	epochs := s.model.epochs[:number]
-	voters := epochs[number-1].Voters
-	able, unsure := 0, 0
-	for _, d := range s.depots {
-		seat := epoch.Seat(voters, d.Name)
-		named := slices.ContainsFunc(epochs, func(e *modelEpoch) bool {
-			return slices.ContainsFunc(e.Voters, func(v epoch.Voter) bool { return slices.Contains(d.disk.writers, v.Writer) })
-		})
-		if seat < 0 || !named {
-			continue
-		}
-		if able++; voters[seat].Writer != d.writer {
-			unsure++
+	e := s.model.epochs[number-1]
+	running := 0
+	for _, v := range e.Voters {
+		if d := s.named(v.Name); d != nil && d.writer == v.Writer {
+			running++
 		}
 	}
-	return able < min(len(voters), len(voters)/2+1+min(unsure, max(1, len(voters)/10)))
+	return s.lacksAVoter(e) && 2*running <= len(e.Voters)
 }
 
 func (s *swarm) allAskForVouching() bool {
@@ -213,25 +209,29 @@ func (s *swarm) convergedOn(number uint64) bool {
 	})
 }
 
-// compactAtLast may need the operator to vouch for disks, and does so truthfully.
+// compactAtLast may need the operator to vouch for disks, but only if a voter has been destroyed.
 func (s *swarm) compactAtLast() {
 	operator := pick(s, s.depots...)
-	if s.compactAndWait(operator) == nil {
+	err := s.compactAndWait(operator)
+	if err == nil {
 		return
 	}
-	s.await("promise 5: the swarm did not stay converged", s.converged)
-	if number := s.model.newest().Number; s.lacksQuorum(number) {
-		s.awaitEach(settleWithin, "compaction has no quorum, and a depot does not say so", func(d *depot) bool {
-			return d.replica.Status(false).Compaction.Stalled || d.disk.epoch > number
-		})
+	number := s.model.newest().Number
+	if !s.lacksQuorum(number) {
+		s.failf("the healed swarm cannot compact by itself: %v%s", err, s.describe())
 	}
+	s.await("promise 5: the swarm did not stay converged", s.converged)
+	s.awaitEach(settleWithin, "compaction has no quorum, and a depot does not say so", func(d *depot) bool {
+		return d.replica.Status(false).Compaction.Stalled || d.disk.epoch > number
+	})
 	s.vouchAndCompact(operator)
 }
 
+// vouchAndCompact vouches truthfully.
 func (s *swarm) vouchAndCompact(operator *depot) {
 	s.marks[markVouched]++
 	for _, d := range s.depots {
-		if d.disk != s.harm.forgetful || s.model.newest().Number > s.harm.forgotIn {
+		if !s.forgetful(d.Name, s.oldestEpoch()) {
 			if err := d.replica.Front().Vouch(context.Background(), d.Name); err != nil {
 				s.failf("vouch for %s: %v", d.Name, err)
 			}

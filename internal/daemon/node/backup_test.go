@@ -48,7 +48,9 @@ func TestABackupUnderWritesAndSwapsIsOneMoment(t *testing.T) {
 	for round := 0; (round < 10 || a.status().Epoch.Number < 6) && !t.Failed(); round++ {
 		owed := acknowledged.Load()
 		// Under another authority the copy cannot top itself up from the original.
-		restored := enroll(t, newAuthority(t), "b").restore(a.backup()).start()
+		restored := enroll(t, newAuthority(t), "b").restore(a.backup())
+		restored.cfg.JoinWithoutMajority = true
+		restored.start().awaitServing()
 		from, _, err := restored.Get(t.Context(), "from")
 		must(t, err)
 		var count struct{ N int64 }
@@ -82,7 +84,7 @@ func TestWritesThatOnlyABackupHoldsReachTheSwarm(t *testing.T) {
 	// The same backup starts two depots, and its writes still count once.
 	again := *saved
 	d := a.recruit("d").restore(&again).start()
-	c.restore(saved).start().write(api.Increment, "crane", `{"moves":100}`)
+	c.restore(saved).start().awaitServing().write(api.Increment, "crane", `{"moves":100}`)
 	converge(a, b, c, d)
 	a.has("crane", `{"moves":111}`)
 	if held := a.has("dock", "").Quarantined; len(held) != 1 {
@@ -127,7 +129,7 @@ func TestAPeersSuperblockSavesAFolderThatLostItsOwn(t *testing.T) {
 	b.start().write(api.Put, "in the log", `{}`)
 	b.stop()
 	a.start().write(api.Put, "later", `{}`)
-	compact(a)
+	vouch(a)
 
 	superblock := filepath.Join(b.cfg.DataDir, "superblock")
 	must(t, errors.Join(os.Remove(superblock), os.Remove(superblock+".copy")))

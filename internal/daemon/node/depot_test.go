@@ -118,6 +118,12 @@ func (d *depot) restore(from *bytes.Buffer) *depot {
 	return d
 }
 
+func (d *depot) awaitServing() *depot {
+	d.t.Helper()
+	nodetest.Eventually(d.t, "it has joined", func() bool { return d.status().State != api.StateJoining })
+	return d
+}
+
 func (d *depot) awaitAlarm(text string) {
 	d.t.Helper()
 	nodetest.Eventually(d.t, "there is an alarm that says "+text, func() bool {

@@ -97,6 +97,7 @@ func TestTheOldMajorityReturnsAndTheSwarmsStayApart(t *testing.T) {
 	a, b, c := s[0], s[1], s[2]
 	stopAll(s)
 	a.refound()
+	must(t, a.Vouch(t.Context(), "a")) // nobody follows it
 	a.write(api.Put, "new", `{}`)
 	b.start()
 	c.start().write(api.Put, "old", `{}`)
@@ -134,10 +135,10 @@ func TestADepotNeverCrossesOverAtTheCostOfFoldedWrites(t *testing.T) {
 	stopAll(s)
 	a.refound()
 	a.write(api.Put, "folded", `{}`)
-	compact(a)
+	vouch(a)
 	a.stop()
 	b.refound()
-	compact(b)
+	vouch(b)
 	a.follow(b.refound()).awaitAlarm("refusing epoch")
 	a.has("folded", `{}`)
 }

@@ -23,7 +23,7 @@ func (c *Compact) rescues() uint64 { return c.seen.Ballot.Round % roundsPerAttem
 // rescuable reports whether the highest ballot is unfinished work that any node
 // should take over if it stalls.
 func (c *Compact) rescuable() bool {
-	workBegun := c.seen.Drafted() || c.rescues() > 0
+	workBegun := c.draftsEpoch() || c.rescues() > 0
 	roundsLeft := c.rescues() < roundsPerAttempt-1
 	return workBegun && roundsLeft || c.wantsOnlyAnOwner()
 }
@@ -33,7 +33,8 @@ func (c *Compact) rescuable() bool {
 // decided, and even shown by a node that is now gone. One more ballot will finish it, so
 // the limit on rounds does not apply.
 func (c *Compact) wantsOnlyAnOwner() bool {
-	return !c.seen.Drafted() && c.seen.Prior != paxos.Proposal{} && c.node.Rule().Met(c.seen.Promises)
+	prior := c.seen.Prior
+	return !c.seen.Drafted() && prior != paxos.Proposal{} && prior.Hash != paxos.NewTerm && c.node.Rule().Met(c.seen.Promises)
 }
 
 // openBallot starts a ballot if one is wanted and none is making progress.
@@ -49,22 +50,31 @@ func (c *Compact) openBallot(now time.Time) {
 		round++
 	case c.requestWantsBallot(now) || c.timerDue(now):
 		round += roundsPerAttempt - c.rescues()
+	case c.recoveryDue(now):
+		c.openForSeat(round+roundsPerAttempt-c.rescues(), now)
+		return
 	default:
 		return
 	}
-	c.open(round, now)
+	c.openForEpoch(round, now)
 }
 
 // ProposeNow opens a ballot without waiting for this node's turn, unless one has been
-// opened in this epoch. Many nodes may do so at once; the highest ballot wins. It does
+// opened in this term. Many nodes may do so at once; the highest ballot wins. It does
 // nothing on a node that is not ready, or that compacts only on request.
 func (c *Compact) ProposeNow() {
 	if c.instance == nil || c.cfg.Every <= 0 || c.readySince.IsZero() {
 		return
 	}
 	if c.node.Gossip().Ballot == (paxos.Ballot{}) {
-		c.open(roundsPerAttempt, c.host.Now())
+		c.openForEpoch(roundsPerAttempt, c.host.Now())
 	}
+}
+
+func (c *Compact) openForEpoch(round uint64, now time.Time) {
+	c.open(round, now)
+	c.forSeat = false
+	c.log.Info("proposing the next epoch", "epoch", c.parent, "ballot", c.seen.Ballot)
 }
 
 func (c *Compact) open(round uint64, now time.Time) {
@@ -75,7 +85,6 @@ func (c *Compact) open(round uint64, now time.Time) {
 	c.node.Open(round)
 	c.leading = true
 	c.observe(now)
-	c.log.Info("proposing the next epoch", "epoch", c.parent, "ballot", c.seen.Ballot)
 }
 
 // rescueBackOff keeps rescuers apart. Those that hold the candidate go first, since they
@@ -175,7 +184,9 @@ func (c *Compact) leadBallot(now time.Time) {
 	if !c.leading || !c.node.Owns() {
 		return
 	}
-	if !c.awaitsClocks(now) {
+	if c.forSeat && len(c.requests) == 0 {
+		c.proposeTerm()
+	} else if !c.awaitsClocks(now) {
 		c.node.Draft(c.chooseValue)
 	}
 	c.observe(now)

@@ -15,6 +15,7 @@
 //   - clocks.go: the epoch's agreed time
 //   - fold.go: building the candidate, and checking it against other nodes' folds
 //   - vote.go: the vote on disk
+//   - recover.go: how a voter that has restarted becomes sure again
 //   - commit.go: announcing the decision, once the slower voters have caught up
 //   - requests.go: operators' requests to compact now
 //   - gossip.go: telling each neighbour what it lacks
@@ -94,7 +95,8 @@ type Compact struct {
 
 	disk       voteFile
 	standing   Standing
-	readySince time.Time     // zero while not ready: see [Compact.SetReady]
+	readySince time.Time // zero while not ready: see [Compact.SetReady]
+	recovery   recovery
 	links      []*link       // in order of arrival
 	roundTrip  time.Duration // the median over the links
 	// lastRound is the last that this writer opened. Invariant: it never opens one
@@ -109,14 +111,12 @@ type Compact struct {
 	mismatchAlarm string // lasts until a later fold agrees with the others
 }
 
-// instance is one run of Paxos: the vote on one epoch's successor. It holds all
-// that ends when the node moves to another epoch.
-type instance struct {
+// succession is what lasts through all the terms of the vote on one epoch's successor.
+type succession struct {
 	parent epoch.ID
 	cut    clock.Vector  // the parent's
 	time   int64         // the parent's agreed time
 	voters []epoch.Voter // as the parent names them
-	node   *paxos.Node
 
 	// These decide when the timer opens a ballot.
 	turn      int       // how many slots this node lets others go first
@@ -125,11 +125,23 @@ type instance struct {
 	// lateness is how long after began the latest member reached the parent.
 	lateness time.Duration
 
+	// unbuilt is the last attempt to have been given up after it had a draft.
+	unbuilt paxos.Gossip
+}
+
+// instance is one run of Paxos. It holds all that ends when the node moves to another term or epoch.
+type instance struct {
+	succession
+	term      paxos.Term
+	termBegan time.Time // when this node reached it
+	node      *paxos.Node
+
 	// These follow the highest ballot.
 	seen     paxos.Gossip // as of the last call to observe
 	activeAt time.Time    // when anything was last learned about the vote
 	jitter   float64      // in [0, 1), drawn afresh for each ballot
 	leading  bool         // this node opened a ballot, and has not given up on it
+	forSeat  bool         // it did so to recover, and wants no epoch
 	clocks   clockSample
 	// progress is a counter that any node raises while the ballot is waiting for its
 	// work. It tells a slow fold from a dead proposer.
@@ -142,8 +154,6 @@ type instance struct {
 	shortSince time.Time
 	// earlierPromises are those of the round before the highest, whose own may still be coming.
 	earlierPromises paxos.VoteSet
-	// unbuilt is the last attempt to have been given up after it had a draft.
-	unbuilt paxos.Gossip
 
 	// These concern the candidate snapshot.
 	drafts   []*draft // oldest first
@@ -172,26 +182,39 @@ func (c *Compact) SetEpoch(id epoch.ID, plan epoch.Plan) {
 	if c.instance != nil && c.parent == id {
 		return
 	}
-	c.releasePin()
-	for _, l := range c.links {
-		l.known = known{}
-	}
 	if id.Number == 0 {
-		c.instance = nil
+		c.leaveTerm()
 		return
 	}
-	cfg := paxos.Config{Parent: id, Voters: plan.Voters, Slack: paxos.Slack(len(plan.Voters)), Name: c.cfg.Name, Writer: c.cfg.Writer}
-	c.instance = &instance{
+	var term paxos.Term
+	if c.disk.record.Parent == id {
+		term = paxos.Term{Number: c.disk.record.Term, Seats: c.disk.seats}
+	}
+	c.recovery.attempts = 0
+	c.enterTerm(succession{
 		parent: id,
 		cut:    plan.Cut.Clone(),
 		time:   plan.Time,
 		voters: plan.Voters,
-		node:   paxos.New(cfg, c.disk.record),
 		turn:   turn(id, plan.Voters, c.cfg.Name),
 		began:  c.host.Now(),
-	}
-	c.resumeVote()
+	}, term)
 	c.answerRequests()
+}
+
+func (c *Compact) leaveTerm() {
+	c.releasePin()
+	for _, l := range c.links {
+		l.known = known{}
+	}
+	c.instance = nil
+}
+
+func (c *Compact) enterTerm(of succession, term paxos.Term) {
+	c.leaveTerm()
+	cfg := paxos.Config{Parent: of.parent, Voters: of.voters, Term: term, Name: c.cfg.Name, Writer: c.cfg.Writer}
+	c.instance = &instance{succession: of, term: term, termBegan: c.host.Now(), node: paxos.New(cfg, c.disk.record), unsent: true}
+	c.resumeVote()
 }
 
 // SetStanding says how far this node's disk can be trusted. It starts Normal.
@@ -224,7 +247,7 @@ func (c *Compact) Hurry() {
 func (c *Compact) Needs(id epoch.ID) bool {
 	// A voter that has accepted a snapshot may be the only one left to supply it.
 	for _, r := range []paxos.Record{c.disk.record, c.disk.attempt} {
-		stillOpen := c.instance == nil || c.parent.Number <= r.Parent.Number
+		stillOpen := c.instance == nil || c.parent.Number < r.Parent.Number || c.parent.Number == r.Parent.Number && c.term.Number <= r.Term
 		accepted := epoch.ID{Number: r.Parent.Number + 1, Hash: r.Accepted.Hash}
 		if stillOpen && r.Accepted != (paxos.Proposal{}) && id == accepted {
 			return true
@@ -246,6 +269,8 @@ func (c *Compact) Tick() {
 		return
 	}
 	now := c.host.Now()
+	c.followTerm()
+	c.noteRecovery(now)
 	c.observe(now)
 	if !c.decided() {
 		c.noteLateness(now)
@@ -318,7 +343,7 @@ func (c *Compact) endIdleVote(now time.Time) {
 	c.leading = false
 	c.current = nil
 	c.earlierPromises = paxos.VoteSet{}
-	if c.seen.Drafted() {
+	if c.draftsEpoch() {
 		c.unbuilt = c.seen
 	}
 }
@@ -330,9 +355,16 @@ func (c *Compact) releasePin() {
 	}
 }
 
+// decided reports whether the successor has been chosen.
 func (in *instance) decided() bool {
-	_, decided := in.node.Decided()
-	return decided
+	p, decided := in.node.Decided()
+	return decided && p.Hash != paxos.NewTerm
+}
+
+// draftsEpoch reports whether the highest ballot has a snapshot to build. A ballot for a
+// new term is drafted and named in one step, so it is never taken for one that has.
+func (in *instance) draftsEpoch() bool {
+	return in.seen.Drafted() && (!in.seen.Named() || in.seen.Proposal.Hash != paxos.NewTerm)
 }
 
 // candidate names the successor that a hash stands for.

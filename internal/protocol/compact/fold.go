@@ -102,7 +102,7 @@ func (in *instance) learnValue(v paxos.Value) *draft {
 // build works toward holding the highest ballot's candidate: by folding it if this
 // node can, and otherwise by fetching it.
 func (c *Compact) build(now time.Time) {
-	if !c.active() || c.decision.committed || !c.seen.Drafted() {
+	if !c.active() || c.decision.committed || !c.draftsEpoch() {
 		return
 	}
 	d := c.findDraft(c.seen.Draft)

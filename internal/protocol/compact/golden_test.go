@@ -20,10 +20,11 @@ func TestGoldenFramesAndVote(t *testing.T) {
 		draft: sampleValue.ID(), witnesses: []witness{{7, epoch.Hash{2}}},
 	}.encode())
 	frames.Add("clocks", message{parent: sampleParent, clocks: clockSample{round: 4, readings: []reading{{7, 1_800_000_000_000}}}}.encode())
+	frames.Add("term", message{parent: sampleParent, term: 2, seats: sampleValue.Voters}.encode())
 	frames.Check(t, "frames")
 
-	record := paxos.Record{Parent: sampleParent, Promised: sampleProposal.Ballot, Accepted: sampleProposal}
+	record := paxos.Record{Parent: sampleParent, Term: 2, Promised: sampleProposal.Ballot, Accepted: sampleProposal}
 	vote.AddLine("version %d", voteVersion)
-	vote.Add("vote", encodeVote(record, &sampleValue))
+	vote.Add("vote", encodeVote(record, sampleValue.Voters, &sampleValue))
 	vote.Check(t, "vote")
 }

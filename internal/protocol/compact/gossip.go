@@ -21,6 +21,7 @@ type link struct {
 // known is what a neighbour knows of this instance, having said it or been sent it.
 // Links are ordered and lose nothing, so nothing is ever sent twice.
 type known struct {
+	term      bool // that it has begun, and with which seats
 	gossip    paxos.Gossip
 	progress  uint64
 	values    []paxos.ValueID // the last maxDrafts
@@ -103,6 +104,13 @@ func (c *Compact) Receive(from host.Link, body []byte) error {
 	if m.parent != c.parent {
 		return nil // it crossed a swap
 	}
+	if m.term > c.term.Number && m.seats != nil {
+		c.beginTerm(paxos.Term{Number: m.term, Seats: m.seats})
+	}
+	if m.term != c.term.Number {
+		return nil // the neighbour is being told of this one
+	}
+	l.known.term = true
 	now := c.host.Now()
 	if m.ping {
 		c.send(l, message{pong: true})
@@ -172,7 +180,11 @@ func (c *Compact) sendGossip(now time.Time) {
 // tell sends a neighbour what it lacks. Values go before any gossip that names
 // them, each in a frame of its own.
 func (c *Compact) tell(l *link, now time.Time) {
-	for _, id := range []paxos.ValueID{c.seen.Draft, c.seen.Prior.Value} {
+	if c.term.Number > 0 && !l.known.term {
+		l.known.term = true
+		c.send(l, message{seats: c.term.Seats})
+	}
+	for _, id := range []paxos.ValueID{c.seen.Draft, c.seen.Prior.Value, c.seen.Proposal.Value} {
 		if d := c.findDraft(id); d != nil && !slices.Contains(l.known.values, id) {
 			l.known.addValue(id)
 			c.send(l, message{value: &d.value})
@@ -204,6 +216,6 @@ func (c *Compact) tell(l *link, now time.Time) {
 }
 
 func (c *Compact) send(l *link, m message) {
-	m.parent = c.parent
+	m.parent, m.term = c.parent, c.term.Number
 	c.host.Send(l.id, host.Frame{Topic: host.TopicCompact, Body: m.encode()})
 }

@@ -117,14 +117,14 @@ func FuzzReceive(f *testing.F) {
 }
 
 func FuzzVote(f *testing.F) {
-	f.Add(encodeVote(paxos.Record{Parent: sampleParent, Promised: sampleProposal.Ballot, Accepted: sampleProposal}, &sampleValue))
+	f.Add(encodeVote(paxos.Record{Parent: sampleParent, Promised: sampleProposal.Ballot, Accepted: sampleProposal}, sampleValue.Voters, &sampleValue))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		record, value, err := decodeVote(body)
-		if err != nil {
+		var first, again voteFile
+		if first.decode(body) != nil {
 			return
 		}
-		if r, v, err := decodeVote(encodeVote(record, value)); err != nil || r != record || !reflect.DeepEqual(v, value) {
-			t.Fatalf("%+v %+v came back as %+v %+v, %v", record, value, r, v, err)
+		if err := again.decode(encodeVote(first.record, first.seats, first.value)); err != nil || !reflect.DeepEqual(again, first) {
+			t.Fatalf("%+v came back as %+v, %v", first, again, err)
 		}
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
 )
 
-const frameVersion = 2
+const frameVersion = 3
 
 // The flags of a frame. Its parts follow in this order.
 const (
@@ -20,13 +20,14 @@ const (
 	flagProgress
 	flagWitnesses
 	flagClocks
-	flagsEnd
+	flagSeats
 )
 
 // message is a frame, as docs/formats/compact.md lays it out. Every part but
-// the parent is optional.
+// the parent and the term is optional.
 type message struct {
 	parent     epoch.ID
+	term       uint64
 	ping, pong bool
 	value      *paxos.Value
 	gossip     paxos.Gossip
@@ -34,11 +35,13 @@ type message struct {
 	draft      paxos.ValueID // that the witnesses folded
 	witnesses  []witness
 	clocks     clockSample
+	seats      []epoch.Voter // of the term
 }
 
 func (m message) encode() []byte {
 	const flags = 1 // their offset
 	b := m.parent.Append(append(make([]byte, 0, 128), frameVersion, 0))
+	b = wire.AppendUvarint(b, m.term)
 	if m.ping {
 		b[flags] |= flagPing
 	}
@@ -73,6 +76,10 @@ func (m message) encode() []byte {
 			b = epoch.AppendTime(b, r.time)
 		}
 	}
+	if m.seats != nil {
+		b[flags] |= flagSeats
+		b = epoch.AppendVoters(b, m.seats)
+	}
 	return b
 }
 
@@ -85,12 +92,10 @@ func decode(body []byte, parent epoch.ID, voters int) (message, error) {
 	}
 	flags := r.Byte()
 	m := message{parent: epoch.ReadID(r)}
-	if flags >= flagsEnd {
-		r.Fail()
-	}
 	if m.parent != parent {
 		return m, r.Err()
 	}
+	m.term = r.Uvarint()
 	m.ping = flags&flagPing != 0
 	m.pong = flags&flagPong != 0
 	if flags&flagValue != 0 {
@@ -117,6 +122,11 @@ func decode(body []byte, parent epoch.ID, voters int) (message, error) {
 			m.clocks.readings = append(m.clocks.readings, reading{writer: clock.WriterID(r.Uint64()), time: epoch.ReadTime(r)})
 		}
 		if len(m.clocks.readings) == 0 || len(m.clocks.readings) > maxReadings {
+			r.Fail()
+		}
+	}
+	if flags&flagSeats != 0 {
+		if m.seats = epoch.ReadVoters(r); len(m.seats) == 0 {
 			r.Fail()
 		}
 	}

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	damagedAlarm = "this node's vote file is damaged, so it abstains until the next epoch; check its disk"
-	forkAlarm    = "two successors of this epoch were accepted: more disks were rolled back than the quorum allows for"
+	damagedAlarm = "this node's vote file is damaged, so its votes count as those of an old disk; check its disk"
+	forkAlarm    = "two successors of this epoch were accepted: every disk that knew of the first was rolled back"
 )
 
 // Phase says how far the vote on the next epoch has come.
@@ -35,8 +35,8 @@ type Status struct {
 	Promised int
 	Accepted int
 	Needed   int
-	// Unsure names the voters who answered but have restarted since the epoch
-	// was made. Vouching for them lowers Needed.
+	// Unsure names the voters who answered, but have restarted and have yet to
+	// recover. Vouching for them lowers Needed.
 	Unsure []string
 	Voting bool // this node casts votes
 	// Stall is empty, or says why there is no next epoch and what to do about it.
@@ -91,7 +91,7 @@ func (c *Compact) Imminent() bool {
 		return false
 	}
 	hasFolded := c.current != nil && c.current.result != epoch.Hash{}
-	return c.folding != nil || hasFolded || c.seen.Named()
+	return c.folding != nil || hasFolded || c.seen.Named() && c.draftsEpoch()
 }
 
 func (c *Compact) alarms() (alarms []string) {
@@ -160,7 +160,7 @@ func (c *Compact) stall() string {
 // explainShortfall says what would turn these promises into a quorum.
 func (c *Compact) explainShortfall(promises paxos.VoteSet) string {
 	silent := c.voterNames(func(seat int) bool { return !promises.Has(seat) })
-	text := fmt.Sprintf("%d of %d voters answered, and %d are needed. Bring back %s (out of touch, or on a new disk and abstaining). ",
+	text := fmt.Sprintf("%d of %d voters answered, and %d are needed. Bring back %s (out of touch, or still joining). ",
 		promises.Count(), len(c.voters), c.node.Rule().Needed(promises), listSome(silent))
 	if 2*promises.Count() <= len(c.voters) {
 		return text + "If they are gone for good, run: tideline refound"

@@ -15,13 +15,14 @@ import (
 
 const (
 	voteName    = "vote"
-	voteVersion = 2
+	voteVersion = 3
 )
 
 // voteFile mirrors the one file that compaction keeps.
 type voteFile struct {
 	fs     vfs.FS
 	record paxos.Record
+	seats  []epoch.Voter // of the record's term
 	// value is the accepted proposal's, if known, so that others can still fold
 	// it after every node has restarted.
 	value *paxos.Value
@@ -43,7 +44,7 @@ func (f *voteFile) load(from vfs.FS) error {
 	f.fs = from
 	body, err := vfs.Load(from, voteName, voteVersion)
 	if err == nil {
-		f.record, f.value, err = decodeVote(body)
+		err = f.decode(body)
 	}
 	switch {
 	case errors.Is(err, vfs.ErrDamaged), errors.Is(err, wire.ErrMalformed):
@@ -54,29 +55,36 @@ func (f *voteFile) load(from vfs.FS) error {
 	return nil
 }
 
-func encodeVote(r paxos.Record, v *paxos.Value) []byte {
+func encodeVote(r paxos.Record, seats []epoch.Voter, v *paxos.Value) []byte {
+	b := epoch.AppendVoters(r.Append(nil), seats)
 	if v == nil {
-		return r.Append(nil)
+		return b
 	}
-	return v.Append(r.Append(nil))
+	return v.Append(b)
 }
 
-func decodeVote(body []byte) (paxos.Record, *paxos.Value, error) {
+func (f *voteFile) decode(body []byte) error {
 	r := wire.NewReader(string(body))
-	record := paxos.ReadRecord(r)
+	record, seats := paxos.ReadRecord(r), epoch.ReadVoters(r)
 	var value *paxos.Value
 	if r.Len() > 0 {
 		value = new(paxos.ReadValue(r))
 	}
 	if err := r.Done(); err != nil {
-		return paxos.Record{}, nil, err
+		return err
 	}
-	return record, value, nil
+	f.record, f.seats, f.value = record, seats, value
+	return nil
+}
+
+// inThisTerm reports whether a record is about the term that the node is in.
+func (c *Compact) inThisTerm(r paxos.Record) bool {
+	return c.instance != nil && r.Parent == c.parent && r.Term == c.term.Number
 }
 
 // resumeVote brings what is on disk into a new instance.
 func (c *Compact) resumeVote() {
-	if c.disk.record.Parent == c.parent && c.disk.value != nil {
+	if c.inThisTerm(c.disk.record) && c.disk.value != nil {
 		c.learnValue(*c.disk.value)
 	}
 	if c.disk.damaged && c.disk.lostIn.Number == 0 {
@@ -86,20 +94,14 @@ func (c *Compact) resumeVote() {
 	c.applyStanding()
 }
 
-// votesLost reports whether this node may have voted in this instance and forgotten.
-func (c *Compact) votesLost() bool {
-	return c.disk.damaged && c.parent.Number <= c.disk.lostIn.Number
-}
+// votesLost reports whether this node is known to have lost whatever it said of this epoch's successor.
+func (c *Compact) votesLost() bool { return c.parent.Number <= c.disk.lostIn.Number }
 
 func (c *Compact) applyStanding() {
-	switch {
-	case c.standing == Vouched && c.parent.Number <= c.disk.lostIn.Number:
-		// A genuine disk that has lost its vote is no better than an old one, so
-		// the operator's word lets it vote, but cannot make that vote sure.
+	if c.standing == Vouched && c.votesLost() {
+		// A genuine disk that has lost its vote is no better than an old one.
 		c.node.SetStanding(Normal)
-	case c.votesLost():
-		c.node.SetStanding(Abstain)
-	default:
+	} else {
 		c.node.SetStanding(c.standing)
 	}
 }
@@ -110,21 +112,29 @@ func (c *Compact) vote(now time.Time) {
 	if c.disk.saving || failedLately {
 		return
 	}
-	record, due := c.node.Vote(c.holds)
+	record, due := c.node.Vote(c.canSupply)
 	switch {
 	case due && !c.shouldHangBack(record, now):
 		c.save(record)
-	case (c.disk.damaged || c.disk.err != nil) && !c.votesLost():
-		// Otherwise the next writer would sit out this epoch too, or the alarm outlast its cause.
+	case c.disk.damaged && !c.votesLost() || !c.disk.damaged && c.disk.err != nil:
+		// Otherwise the alarm would outlast its cause.
 		c.save(c.node.Record())
 	}
+}
+
+// canSupply reports whether this node has what others need if the proposal is decided.
+func (c *Compact) canSupply(p paxos.Proposal) bool {
+	if p.Hash == paxos.NewTerm {
+		return c.findDraft(p.Value) != nil
+	}
+	return c.holds(p.Hash)
 }
 
 // shouldHangBack delays the promise of a node that has lost the snapshot it
 // accepted. Its promise would force a candidate that perhaps nobody can supply,
 // so the others get the chance to form a quorum without it.
 func (c *Compact) shouldHangBack(r paxos.Record, now time.Time) bool {
-	lostSnapshot := r.Accepted != paxos.Proposal{} && !c.holds(r.Accepted.Hash)
+	lostSnapshot := r.Accepted != paxos.Proposal{} && !c.canSupply(r.Accepted)
 	return lostSnapshot && !c.seen.Drafted() && c.silence(now) < c.witnessTimeout()
 }
 
@@ -135,7 +145,8 @@ func (c *Compact) save(record paxos.Record) {
 	}
 	c.disk.saving = true
 	c.disk.attempt = record
-	to, body := c.disk.fs, encodeVote(record, value)
+	seats := c.term.Seats
+	to, body := c.disk.fs, encodeVote(record, seats, value)
 	var err error
 	c.host.GoUrgently(func(context.Context) { err = vfs.Save(to, voteName, voteVersion, body) }, func() {
 		if err != nil && c.disk.err == nil {
@@ -147,10 +158,9 @@ func (c *Compact) save(record paxos.Record) {
 			c.disk.failedAt = c.host.Now()
 			return
 		}
-		c.disk.record = record
-		c.disk.value = value
+		c.disk.record, c.disk.seats, c.disk.value = record, seats, value
 		c.disk.damaged = false
-		if c.instance != nil && c.parent == record.Parent {
+		if c.inThisTerm(record) {
 			c.node.Saved(record)
 		}
 	})

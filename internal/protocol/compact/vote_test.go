@@ -161,7 +161,7 @@ func TestVouchingNeverMakesALostVoteSure(t *testing.T) {
 	s.Members[1].powerOff()
 	d := s.Members[2]
 	d.powerOff()
-	if err := errors.Join(vfs.Save(d.fs, voteName, voteVersion, encodeVote(paxos.Record{}, nil)), d.fs.FlipBit(voteName, 20)); err != nil {
+	if err := errors.Join(vfs.Save(d.fs, voteName, voteVersion, encodeVote(paxos.Record{}, nil, nil)), d.fs.FlipBit(voteName, 20)); err != nil {
 		t.Fatal(err)
 	}
 	d.restart()
@@ -175,19 +175,22 @@ func TestVouchingNeverMakesALostVoteSure(t *testing.T) {
 	s.awaitEpoch(2, 10*time.Second) // which takes all three
 }
 
-func TestDamagedVoteSitsOutOneEpoch(t *testing.T) {
+func TestADamagedVoteCountsOnlyWithEveryOther(t *testing.T) {
 	s := newSwarm(t, 6, 3, simnet.LAN, 0)
 	d := s.Members[2]
 	d.powerOff()
-	if err := errors.Join(vfs.Save(d.fs, voteName, voteVersion, encodeVote(paxos.Record{}, nil)), d.fs.FlipBit(voteName, 20)); err != nil {
+	if err := errors.Join(vfs.Save(d.fs, voteName, voteVersion, encodeVote(paxos.Record{}, nil, nil)), d.fs.FlipBit(voteName, 20)); err != nil {
 		t.Fatal(err)
 	}
 	d.restart()
-	if got := d.compact.Status(); got.Voting || len(got.Alarms) != 1 {
+	if got := d.compact.Status(); len(got.Alarms) != 1 {
 		t.Errorf("status %+v", got)
 	}
+	s.Members[1].powerOff()
+	s.refused(s.Members[0])
+	s.Members[1].restart()
 	s.Members[0].request()
-	s.awaitEpoch(2, time.Second)
+	s.awaitEpoch(2, 10*time.Second)
 	s.Run(time.Second)
 	d.restart()
 	if got := d.compact.Status(); !got.Voting || len(got.Alarms) != 0 {

@@ -22,6 +22,7 @@ func (m *Mesh) SetSelf(self Self) {
 	s.epoch = self.Epoch
 	s.state = self.State
 	s.joining = self.Joining
+	s.stuck = self.Stuck
 	changedSwarm := self.Genesis != epoch.Hash{} && self.Genesis != s.genesis
 	if changedSwarm {
 		s.genesis = self.Genesis
@@ -34,11 +35,11 @@ func (m *Mesh) SetSelf(self Self) {
 		m.expectRollout(now)
 	}
 
-	if !slices.Equal(self.Voters, old.Voters) {
-		s.voters = fingerprint(self.Voters, func(v epoch.Voter) string { return v.Name })
+	if !slices.Equal(self.Voters, old.Voters) || !slices.Equal(self.Newcomers, old.Newcomers) {
+		s.voters = fingerprint(slices.Concat(self.Voters, self.Newcomers), func(v epoch.Voter) string { return v.Name })
 	}
 	if s.voters != m.announced.voters || self.Joining != old.Joining {
-		m.lease.setVoters(self.Voters, m.ownSeat(), now, m.pace())
+		m.lease.setVoters(self.Voters, self.Newcomers, m.ownSeat(), now, m.pace())
 	}
 
 	m.announce(s)

@@ -27,6 +27,8 @@ const noSeat = -1
 type lease struct {
 	voters []epoch.Voter
 	own    int // this node's seat among them, or noSeat
+	// newcomers lists the seats of those whom the epoch does not name yet.
+	newcomers []int
 
 	round    uint64
 	began    time.Time // when this node first knew of the round
@@ -38,6 +40,7 @@ type lease struct {
 	provenAt time.Time // zero if none
 	until    time.Time // when the lease runs out
 	regained time.Time // when a proof last came after it had run out
+	resumed  time.Time // when a heartbeat last made it hold again, whatever had ended it
 
 	// heardSince is a moment since which every voter of some majority has been heard, or
 	// zero. Unlike provenAt it is never too late: each hop is charged a whole round trip.
@@ -86,9 +89,13 @@ func (q *lease) holds(now time.Time) bool {
 
 // setVoters starts a round among new voters. The old proof runs its course,
 // which covers the time that the others take to change lists too.
-func (q *lease) setVoters(voters []epoch.Voter, own int, now time.Time, p pace) {
+func (q *lease) setVoters(voters, newcomers []epoch.Voter, own int, now time.Time, p pace) {
 	q.voters = voters
 	q.own = own
+	q.newcomers = q.newcomers[:0]
+	for _, v := range newcomers {
+		q.newcomers = append(q.newcomers, epoch.Seat(voters, v.Name))
+	}
 	q.signed = make([]byte, (len(voters)+7)/8)
 	q.begin(q.round+1, now, p)
 }
@@ -127,12 +134,23 @@ func (q *lease) sign(seat int, heard, now time.Time, p pace) {
 	q.count(now, p)
 }
 
-func (q *lease) count(now time.Time, p pace) {
+// signedByMajority wants one both with the newcomers and without, as joint consensus does.
+func (q *lease) signedByMajority() bool {
 	signatures := 0
 	for _, b := range q.signed {
 		signatures += bits.OnesCount8(b)
 	}
-	if 2*signatures > len(q.voters) && q.proven < q.round {
+	if 2*signatures <= len(q.voters) {
+		return false
+	}
+	for _, seat := range q.newcomers {
+		signatures -= int(q.signed[seat/8] >> (seat % 8) & 1)
+	}
+	return 2*signatures > len(q.voters)-len(q.newcomers)
+}
+
+func (q *lease) count(now time.Time, p pace) {
+	if q.proven < q.round && q.signedByMajority() {
 		q.proven = q.round
 		q.heardSince = later(q.heardSince, q.oldest)
 		q.grant(now, now, p)

@@ -280,6 +280,9 @@ func (m *Mesh) renewLease(l *link, report leaseReport, notBefore, now time.Time)
 	if l.lastTrip > pace.duration {
 		return // held up by a cut or a pause: it says nothing about the present
 	}
+	if l.status.stuck {
+		return // those whom it hears are out of this node's reach, for their changes stop there
+	}
 	held := m.lease.holds(now)
 	m.lease.heardAnyone = now
 	report.proofAge += max(0, l.lastTrip-l.roundTrip)
@@ -293,6 +296,7 @@ func (m *Mesh) renewLease(l *link, report leaseReport, notBefore, now time.Time)
 		m.lease.sign(epoch.Seat(m.lease.voters, l.peer.Name), notBefore, now, pace)
 	}
 	if !held && m.lease.holds(now) {
+		m.lease.resumed = now
 		m.nextHeartbeat = now // those behind this node are waiting for the same word
 	}
 }

@@ -87,11 +87,17 @@ type Self struct {
 	// Voters are those who count toward a majority, in rising order of name. The
 	// list may change within an epoch, but never in place.
 	Voters []epoch.Voter
+	// Newcomers are those of Voters whom the epoch does not name yet, in the same order. A majority
+	// must also be one without them, or it might share no node with the one that makes the next epoch.
+	Newcomers []epoch.Voter
 	// Joining says that the node has yet to make up for an empty disk. It passes on
 	// word of other voters, but nobody counts it toward a majority.
 	Joining bool
-	State   string
-	Lag     time.Duration
+	// Stuck says that the node cannot store its neighbours' changes, and so passes none on.
+	// Nobody then counts it toward a majority, or takes its word for one.
+	Stuck bool
+	State string
+	Lag   time.Duration
 	// LiveBytes counts the bytes of live changes that the node has received since it
 	// started. Their rate is what each dial-only depot needs from the hubs.
 	LiveBytes uint64
@@ -289,6 +295,18 @@ func (m *Mesh) RoundTrip() time.Duration {
 // directly or through others. "Lately" is four seconds in a small, fast swarm,
 // and grows with the round trip and the number of hops.
 func (m *Mesh) InMajority() bool { return m.lease.holds(m.host.Now()) }
+
+// MajorityRegained is when InMajority last became true by a neighbour's word. A node that was paused
+// may never have seen it be false.
+func (m *Mesh) MajorityRegained() time.Time { return m.lease.resumed }
+
+// ExpectsPeers reports whether any seed may lead to another node.
+func (m *Mesh) ExpectsPeers() bool {
+	return slices.ContainsFunc(m.directory.seeds, func(seed *depot) bool {
+		d := m.directory.behind(seed)
+		return seed.addr != m.cfg.Advertise && (d == nil || d.name != m.cfg.Name)
+	})
+}
 
 // jitter shortens d by up to a quarter, so that nodes do not act in step.
 func (m *Mesh) jitter(d time.Duration) time.Duration {

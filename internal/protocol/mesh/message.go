@@ -119,7 +119,7 @@ type status struct {
 	epoch, newest  epoch.ID
 	voters, roster uint64 // fingerprints
 	state          string
-	joining        bool
+	joining, stuck bool
 	capacity       int64        // in bytes a second; zero until somebody has dialled the node
 	version        host.Version // the newest that it speaks
 }
@@ -134,6 +134,7 @@ func (s *status) appendFields(b []byte) []byte {
 	b = wire.AppendUint64(b, s.roster)
 	b = wire.AppendString(b, s.state)
 	b = wire.AppendBool(b, s.joining)
+	b = wire.AppendBool(b, s.stuck)
 	b = appendCapacity(b, s.capacity)
 	return wire.AppendUvarint(b, uint64(s.version))
 }
@@ -147,6 +148,7 @@ func readStatus(r *wire.Reader) status {
 		roster:   r.Uint64(),
 		state:    readText(r),
 		joining:  r.Bool(),
+		stuck:    r.Bool(),
 		capacity: readCapacity(r),
 		version:  readVersion(r),
 	}

@@ -24,10 +24,11 @@
 //
 // Third, the paper assumes that a disk never forgets, but a depot restored from a
 // backup looks healthy from inside. So the vote of a node that has restarted is
-// "unsure", and unsure votes raise the size of the quorum: see [Rule.Needed].
+// "unsure", and counts only if every voter votes: see [Rule.Needed]. The node becomes
+// sure again when the next epoch names its writer, or sooner, when a new [Term] does.
 //
-// At most one hash is ever decided, so long as no more than [Slack] voters silently
-// lose their votes in one epoch, and the caller keeps to this order:
+// At most one hash is ever decided, however many voters silently lose their votes, unless
+// all the voters of one quorum do. For that the caller must keep to this order:
 //
 //  1. Ask [Node.Vote] for a record.
 //  2. Make it durable, asking for no other meanwhile.

@@ -44,13 +44,14 @@ func ReadGossip(r *wire.Reader, voters int) Gossip {
 // Append adds the record's encoding to b.
 func (r Record) Append(b []byte) []byte {
 	b = r.Parent.Append(b)
+	b = wire.AppendUvarint(b, r.Term)
 	b = r.Promised.append(b)
 	return r.Accepted.append(b)
 }
 
 // ReadRecord is the inverse of [Record.Append].
 func ReadRecord(r *wire.Reader) Record {
-	record := Record{Parent: epoch.ReadID(r), Promised: readBallot(r), Accepted: readProposal(r)}
+	record := Record{Parent: epoch.ReadID(r), Term: r.Uvarint(), Promised: readBallot(r), Accepted: readProposal(r)}
 	if record.Accepted.Ballot.Compare(record.Promised) > 0 {
 		r.Fail()
 	}

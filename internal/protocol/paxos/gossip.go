@@ -32,6 +32,7 @@ type Proposal struct {
 // Record is all that a voter must remember.
 type Record struct {
 	Parent   epoch.ID // whose successor it is about
+	Term     uint64   // the number of the [Term]
 	Promised Ballot
 	Accepted Proposal
 }

@@ -19,12 +19,17 @@ import (
 // their ballot has a proposal.
 //
 // Every ballot drafts a different value and names a different hash, which is
-// the worst that rival proposers and faulty folds can do.
+// the worst that rival proposers and faulty folds can do. So a term that could decide
+// both on a successor and on another term shows as a fork too.
 type model struct {
-	voters    [][]int // the machines that vote, in each epoch
-	ballots   []int   // how many may be opened, in each epoch
-	slack     int
-	rollbacks int  // restarts that return a disk to any earlier state
+	voters  [][]int // the machines that vote, in each epoch
+	ballots []int   // how many may be opened, in each epoch
+	// terms makes each decision begin a term, where otherwise it begins an epoch.
+	terms     bool
+	absent    int // further voters, which never answer
+	rollbacks int // restarts that return a disk to any earlier state
+	// amnesiacs is how many machines may lose their disks, any number of times. It is for one run only.
+	amnesiacs int
 	forgetful bool // planted bug: machine 0 speaks without saving
 
 	said    table[saying]
@@ -37,7 +42,7 @@ type model struct {
 
 // stimulus is all that a voter's step depends on, and reply is what comes of it.
 type stimulus struct {
-	parent        epoch.ID
+	run           run
 	start, prompt int
 	named         bool
 	disk          uint16
@@ -55,7 +60,7 @@ type proposing struct {
 	start    [maxMachines]uint8
 }
 
-const maxMachines, maxBallots = 4, 3
+const maxMachines, maxBallots = 5, 3
 
 // world is one state of the search.
 type world struct {
@@ -66,8 +71,19 @@ type world struct {
 	rollbacks uint8
 }
 
-type saying struct {
+// run names one run of Paxos.
+type run struct {
 	parent epoch.ID
+	term   uint64
+}
+
+func runOf(e Config) run { return run{e.Parent, e.Term.Number} }
+
+// index is the run's place in the model's lists.
+func (r run) index() int { return int(r.parent.Number-1) + int(r.term) }
+
+type saying struct {
+	run    run
 	gossip Gossip
 }
 
@@ -112,9 +128,17 @@ func (m *model) explore() (out outcome) {
 func (m *model) history(w world) (epochs []Config, commits int, fork bool) {
 	parent, starts := epoch.ID{Number: 1}, [maxMachines]uint8{}
 	for i, machines := range m.voters {
-		e := Config{Parent: parent, Slack: m.slack}
+		e := Config{Parent: parent}
 		for _, x := range machines {
 			e.Voters = append(e.Voters, epoch.Voter{Name: nameOf(x), Writer: writerOf(x, starts[x])})
+		}
+		for x := range m.absent {
+			e.Voters = append(e.Voters, epoch.Voter{Name: fmt.Sprint("z", x)})
+		}
+		if m.terms && i > 0 {
+			seats := Value{Voters: e.Voters}
+			e = epochs[i-1]
+			e.Term = e.Term.Next(seats)
 		}
 		epochs = append(epochs, e)
 		var chosen Proposal
@@ -150,9 +174,9 @@ func (m *model) learn(e Config, accepts set) Proposal {
 
 // propose lets each ballot's owner hear any subset of the promises to it.
 func (m *model) propose(w world, e Config, visit func(world)) {
-	for round := range uint64(m.ballots[e.Parent.Number-1]) {
+	for round := range uint64(m.ballots[runOf(e).index()]) {
 		step := proposing{promises: m.filter(w, e, round+1, (*saying).promise)}
-		if int(e.Parent.Number) < len(m.voters) {
+		if runOf(e).index()+1 < len(m.voters) {
 			step.start = w.start // the next epoch names the writers of the moment
 		}
 		proposals, known := m.proposals[step]
@@ -183,7 +207,7 @@ func (m *model) possibleProposals(e Config, round uint64, step proposing) (propo
 		}
 		n.Draft(func() ValueID { return value })
 		if n.Name(epoch.Hash{byte(round)}); n.Gossip().Named() {
-			proposals = append(proposals, m.said.id(saying{e.Parent, Gossip{Ballot: n.Gossip().Ballot, Proposal: n.Gossip().Proposal}}))
+			proposals = append(proposals, m.said.id(saying{runOf(e), Gossip{Ballot: n.Gossip().Ballot, Proposal: n.Gossip().Proposal}}))
 		}
 	}
 	slices.Sort(proposals)
@@ -195,18 +219,18 @@ func (m *model) possibleProposals(e Config, round uint64, step proposing) (propo
 func (m *model) vote(w world, e Config, visit func(world)) {
 	var prompts set
 	var proposed [maxBallots + 1]bool
-	for round := uint64(1); round <= uint64(m.ballots[e.Parent.Number-1]); round++ {
-		prompts = prompts.with(m.said.id(saying{e.Parent, Gossip{Ballot: Ballot{round, proposer}}}))
+	for round := uint64(1); round <= uint64(m.ballots[runOf(e).index()]); round++ {
+		prompts = prompts.with(m.said.id(saying{runOf(e), Gossip{Ballot: Ballot{round, proposer}}}))
 		for p := range m.filter(w, e, round, (*saying).proposal).all {
 			prompts, proposed[round] = prompts.with(p), true
 		}
 	}
-	for seat, x := range m.voters[e.Parent.Number-1] {
-		named := e.Voters[seat].Writer
-		for _, before := range restarts(w, x, named == writerOf(x, w.start[x])) {
+	for seat, x := range m.voters[runOf(e).index()] {
+		named := e.Term.Writer(e.Voters[seat])
+		for _, before := range m.restarts(w, x, named == writerOf(x, w.start[x])) {
 			e.Name, e.Writer = nameOf(x), writerOf(x, before.start[x])
 			for prompt := range prompts.all {
-				r := m.ask(e, stimulus{e.Parent, int(e.Writer), prompt, named == e.Writer, before.disk[x]})
+				r := m.ask(e, stimulus{runOf(e), int(e.Writer), prompt, named == e.Writer, before.disk[x]})
 				if r.due {
 					visit(m.cast(before, x, r, proposed[m.records.items[r.disk].Promised.Round]))
 				}
@@ -222,13 +246,13 @@ func (m *model) ask(e Config, s stimulus) reply {
 	}
 	n := New(e, m.records.items[s.disk])
 	n.Hear(m.said.items[s.prompt].gossip)
-	if record, due := n.Vote(func(epoch.Hash) bool { return true }); due {
+	if record, due := n.Vote(func(Proposal) bool { return true }); due {
 		n.Saved(record)
 		gossip := n.Gossip()
 		r = reply{due: true, disk: uint16(m.records.id(record)), accept: -1}
-		r.promise = m.said.id(saying{e.Parent, Gossip{Ballot: gossip.Ballot, Promises: gossip.Promises, Prior: gossip.Prior}})
+		r.promise = m.said.id(saying{runOf(e), Gossip{Ballot: gossip.Ballot, Promises: gossip.Promises, Prior: gossip.Prior}})
 		if gossip.Accepts != (VoteSet{}) {
-			r.accept = m.said.id(saying{e.Parent, Gossip{Ballot: gossip.Proposal.Ballot, Proposal: gossip.Proposal, Accepts: gossip.Accepts}})
+			r.accept = m.said.id(saying{runOf(e), Gossip{Ballot: gossip.Proposal.Ballot, Proposal: gossip.Proposal, Accepts: gossip.Accepts}})
 		}
 	}
 	m.replies[s] = r
@@ -241,6 +265,10 @@ func (m *model) cast(w world, x int, r reply, proposed bool) world {
 	}
 	if r.accept >= 0 {
 		w.said = w.said.with(r.accept)
+	}
+	if x < m.amnesiacs && w.start[x] > 0 {
+		w.disk[x] = 0 // it is unsure already, so to lose its disk again costs it nothing
+		return w
 	}
 	if w.disk[x] != r.disk && (!m.forgetful || x != 0) {
 		// In one epoch all machines are alike, so only the first few need roll back.
@@ -256,9 +284,12 @@ func (m *model) cast(w world, x int, r reply, proposed bool) world {
 // first that anyone could notice: nothing, a restart, or a rollback. A plain
 // restart matters only if this epoch names the present writer. A rollback always
 // starts a new writer, which the next epoch may have been counting on.
-func restarts(w world, x int, named bool) []world {
+func (m *model) restarts(w world, x int, named bool) []world {
 	all := []world{w}
 	after := w
+	if x < m.amnesiacs {
+		after.disk[x] = 0
+	}
 	if after.start[x]++; named {
 		all = append(all, after)
 	}
@@ -275,7 +306,7 @@ func restarts(w world, x int, named bool) []world {
 // filter returns what has been said of one kind in one ballot.
 func (m *model) filter(w world, e Config, round uint64, kind func(*saying) bool) (found set) {
 	for i := range w.said.all {
-		if s := &m.said.items[i]; s.gossip.Ballot.Round == round && kind(s) && s.parent == e.Parent {
+		if s := &m.said.items[i]; s.gossip.Ballot.Round == round && kind(s) && s.run == runOf(e) {
 			found = found.with(i)
 		}
 	}
@@ -284,13 +315,13 @@ func (m *model) filter(w world, e Config, round uint64, kind func(*saying) bool)
 
 const proposer clock.WriterID = 1 << 32
 
-func nameOf(machine int) string { return "abcd"[machine : machine+1] }
+func nameOf(machine int) string { return "abcde"[machine : machine+1] }
 
 func writerOf(machine int, start uint8) clock.WriterID {
 	return clock.WriterID(1 + machine<<8 + int(start))
 }
 
 func (m *model) String() string {
-	return fmt.Sprintf("voters %v ballots %v slack %d rollbacks %d forgetful %v",
-		m.voters, m.ballots, m.slack, m.rollbacks, m.forgetful)
+	return fmt.Sprintf("voters %v ballots %v terms %v absent %d rollbacks %d amnesiacs %d forgetful %v",
+		m.voters, m.ballots, m.terms, m.absent, m.rollbacks, m.amnesiacs, m.forgetful)
 }

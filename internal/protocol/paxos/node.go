@@ -9,33 +9,35 @@ import (
 type Standing uint8
 
 const (
-	// Normal votes are sure if the parent epoch names this writer, else unsure.
+	// Normal votes are sure if the term seats this writer, else unsure.
 	Normal Standing = iota
-	// Abstain casts no votes: the disk is known to have lost some.
+	// Abstain casts no votes: the node has yet to catch up.
 	Abstain
 	// Vouched votes are sure: the operator says that the disk is genuine.
 	Vouched
 )
 
-// Config places a node in one epoch's vote.
+// Config places a node in one term of one epoch's vote.
 type Config struct {
 	Parent epoch.ID
 	Voters []epoch.Voter // as the parent names them, in order of name
-	Slack  int           // the same on every node: see [Slack]
+	Term   Term
 	Name   string
 	Writer clock.WriterID
 }
 
-// Node is one node's part in the vote on one epoch's successor. One that is
-// not a voter still relays, proposes and learns. A copy is independent.
+// Node is one node's part in one term of the vote on an epoch's successor. One that
+// is not a voter still relays, proposes and learns. A copy is independent.
 type Node struct {
 	rule   Rule
 	writer clock.WriterID
 	seat   int // position among the voters, or noSeat
-	// namedByParent says that the parent epoch lists this very writer. The node has
-	// then been running since before the vote began, and cannot have forgotten any of it.
-	namedByParent bool
-	standing      Standing
+	// seated says that the term lists this very writer. The node has then been
+	// running since before the term began, and cannot have forgotten any of it.
+	seated bool
+	// disowned says that it has forgotten on purpose: see [Node.Disown].
+	disowned bool
+	standing Standing
 
 	// record is on disk. Invariant: gossip.Ballot is not below record.Promised.
 	record  Record
@@ -49,19 +51,21 @@ const noSeat = -1
 // New starts from the last record that this node saved, for whichever epoch.
 func New(cfg Config, stored Record) *Node {
 	n := &Node{
-		rule:   Rule{Voters: len(cfg.Voters), Slack: cfg.Slack},
+		rule:   Rule{Voters: len(cfg.Voters)},
 		writer: cfg.Writer,
 		seat:   epoch.Seat(cfg.Voters, cfg.Name),
-		record: Record{Parent: cfg.Parent},
+		record: Record{Parent: cfg.Parent, Term: cfg.Term.Number},
 	}
 	switch {
-	case stored.Parent == cfg.Parent:
+	case stored.Parent == cfg.Parent && stored.Term < cfg.Term.Number:
+		// That term was decided, and chose no successor.
+	case stored.Parent == cfg.Parent && stored.Term == cfg.Term.Number:
 		n.record = stored
 		n.gossip.Ballot = stored.Promised
 	case stored.Parent.Number >= cfg.Parent.Number:
 		n.seat = noSeat // a later vote has overwritten whatever it said here
 	}
-	n.namedByParent = n.seat != noSeat && cfg.Voters[n.seat].Writer == cfg.Writer
+	n.seated = n.seat != noSeat && cfg.Term.Writer(cfg.Voters[n.seat]) == cfg.Writer
 	return n
 }
 
@@ -71,8 +75,10 @@ func (n *Node) SetStanding(s Standing) { n.standing = s }
 // Voting reports whether this node casts votes.
 func (n *Node) Voting() bool { return n.seat != noSeat && n.standing != Abstain }
 
-// sure reports whether its votes count as sure.
-func (n *Node) sure() bool { return n.Voting() && (n.namedByParent || n.standing == Vouched) }
+// Sure reports whether its votes count as sure.
+func (n *Node) Sure() bool {
+	return n.Voting() && !n.disowned && (n.seated || n.standing == Vouched)
+}
 
 // Rule says what makes a quorum in this epoch.
 func (n *Node) Rule() Rule { return n.rule }
@@ -131,19 +137,19 @@ func (n *Node) Name(hash epoch.Hash) {
 }
 
 // Vote returns a record to save, if this node owes a vote. holds says whether
-// a snapshot is verified and durable on its disk.
+// it has all that a proposal stands for: a snapshot must be verified and durable on its disk.
 //
 // A restarted node saves its record again before it repeats its votes: what it
 // read may have been written but never synced.
-func (n *Node) Vote(holds func(epoch.Hash) bool) (Record, bool) {
+func (n *Node) Vote(holds func(Proposal) bool) (Record, bool) {
 	if !n.Voting() || n.gossip.Ballot == (Ballot{}) {
 		return Record{}, false
 	}
 	next := n.record
 	next.Promised = n.gossip.Ballot
-	mine := Single(n.seat, n.sure())
+	mine := Single(n.seat, n.Sure())
 	owesAccept := n.gossip.Named() && !n.gossip.Accepts.Includes(mine)
-	if owesAccept && holds(n.gossip.Proposal.Hash) {
+	if owesAccept && holds(n.gossip.Proposal) {
 		next.Accepted = n.gossip.Proposal
 		return next, true
 	}
@@ -164,7 +170,7 @@ func (n *Node) Saved(r Record) {
 	n.record = r
 	gossip := Gossip{Ballot: r.Promised}
 	if n.Voting() && r.Promised != (Ballot{}) {
-		mine := Single(n.seat, n.sure())
+		mine := Single(n.seat, n.Sure())
 		gossip.Promises = mine
 		gossip.Prior = r.Accepted
 		if r.Accepted != (Proposal{}) {
@@ -173,4 +179,12 @@ func (n *Node) Saved(r Record) {
 		}
 	}
 	n.Hear(gossip)
+}
+
+// Disown forgets the proposal that this node accepted, for a node that has lost the
+// snapshot and finds that nobody can supply it. That is no worse than an old disk, so
+// long as the node's votes are unsure for the rest of the term. No save may be under way.
+func (n *Node) Disown() {
+	n.record.Accepted = Proposal{}
+	n.disowned = true
 }

@@ -18,23 +18,32 @@ func TestModel(t *testing.T) {
 		model
 		fork, long bool
 	}{
-		{model: model{voters: [][]int{{0}}, ballots: []int{3}, slack: 1}},
-		{model: model{voters: [][]int{{0, 1}}, ballots: []int{2}, slack: 1, rollbacks: 1}},
-		{model: model{voters: three, ballots: []int{2}, slack: 0}},
-		{model: model{voters: three, ballots: []int{2}, slack: 1, rollbacks: 1}},
-		{model: model{voters: [][]int{{0}, {0, 1}}, ballots: []int{2, 2}, slack: 1}},
-		{model: model{voters: [][]int{{0, 1}, {1, 2}}, ballots: []int{1, 2}, slack: 1, rollbacks: 1}},
+		{model: model{voters: [][]int{{0}}, ballots: []int{3}}},
+		{model: model{voters: [][]int{{0, 1}}, ballots: []int{2}, rollbacks: 1}},
+		{model: model{voters: three, ballots: []int{2}}},
+		{model: model{voters: three, ballots: []int{2}, rollbacks: 1}},
+		{model: model{voters: [][]int{{0}, {0, 1}}, ballots: []int{2, 2}}},
+		{model: model{voters: [][]int{{0, 1}, {1, 2}}, ballots: []int{1, 2}, rollbacks: 1}},
 
-		{model: model{voters: three, ballots: []int{2}, slack: 0, rollbacks: 1}, fork: true},
-		{model: model{voters: three, ballots: []int{2}, slack: 1, forgetful: true}, fork: true},
+		// Voters restart, forget and recover.
+		{model: model{voters: [][]int{{0, 1}, {0, 1}}, terms: true, ballots: []int{1, 2}, rollbacks: 1}},
+		{model: model{voters: [][]int{{0, 1}, {0, 1}}, terms: true, absent: 1, ballots: []int{2, 1}, rollbacks: 1}},
+		{model: model{voters: [][]int{{0, 1, 2}, {0, 1, 2}}, terms: true, ballots: []int{1, 1}, rollbacks: 1}, long: true},
+		// While one voter is away, any number of the others may forget. With all in touch, any minority may.
+		{model: model{voters: three, absent: 1, ballots: []int{2}, amnesiacs: 3}},
+		{model: model{voters: [][]int{{0, 1, 2, 3}}, absent: 1, ballots: []int{2}, amnesiacs: 4}, long: true},
+		{model: model{voters: [][]int{{0, 1, 2, 3}}, ballots: []int{2}, amnesiacs: 2}, long: true},
 
-		{model: model{voters: three, ballots: []int{2}, slack: 1, rollbacks: 2}, fork: true, long: true},
-		{model: model{voters: three, ballots: []int{3}, slack: 1}, long: true},
-		{model: model{voters: three, ballots: []int{3}, slack: 1, rollbacks: 1}, long: true},
-		{model: model{voters: [][]int{{0, 1, 2, 3}}, ballots: []int{2}, slack: 1, rollbacks: 1}, long: true},
-		{model: model{voters: [][]int{{0, 1}, {1, 2}}, ballots: []int{2, 2}, slack: 1, rollbacks: 1}, long: true},
-		{model: model{voters: [][]int{{0, 1}, {1, 2, 3}}, ballots: []int{1, 2}, slack: 1, rollbacks: 1}, long: true},
-		{model: model{voters: [][]int{{0, 1, 2}, {2, 3}}, ballots: []int{2, 1}, slack: 1, rollbacks: 1}, long: true},
+		// These fork: a voter that does not save its votes, and a quorum of which every disk is rolled back.
+		{model: model{voters: three, ballots: []int{2}, forgetful: true}, fork: true},
+
+		{model: model{voters: three, ballots: []int{2}, rollbacks: 2}, fork: true, long: true},
+		{model: model{voters: three, ballots: []int{3}}, long: true},
+		{model: model{voters: three, ballots: []int{3}, rollbacks: 1}, long: true},
+		{model: model{voters: [][]int{{0, 1, 2, 3}}, ballots: []int{2}, rollbacks: 1}, long: true},
+		{model: model{voters: [][]int{{0, 1}, {1, 2}}, ballots: []int{2, 2}, rollbacks: 1}, long: true},
+		{model: model{voters: [][]int{{0, 1}, {1, 2, 3}}, ballots: []int{1, 2}, rollbacks: 1}, long: true},
+		{model: model{voters: [][]int{{0, 1, 2}, {2, 3}}, ballots: []int{2, 1}, rollbacks: 1}, long: true},
 	} {
 		t.Run(c.String(), func(t *testing.T) {
 			if c.long && os.Getenv("TIDELINE_LONG") == "" {
@@ -50,18 +59,16 @@ func TestModel(t *testing.T) {
 	}
 }
 
-// TestQuorumsOverlap covers the sizes that the model cannot reach: two quorums
-// share more voters than may forget, unless the later one has a sure majority.
+// TestQuorumsOverlap covers the sizes that the model cannot reach: a quorum has a sure
+// majority, which meets every other quorum in a voter that remembers, or else every voter.
 func TestQuorumsOverlap(t *testing.T) {
 	for _, voters := range []int{2, 3, 4, 5, 19, 20, 61, 200} {
-		rule := Rule{voters, Slack(voters)}
-		majority := voters/2 + 1
+		rule := Rule{voters}
 		var sure VoteSet
 		for sures := 0; sures <= voters; sures++ {
 			tally := sure
 			for size := sures; size <= voters; size++ {
-				overlap := size + majority - voters - (1 - voters%2) // an even number of voters has one to spare
-				if want := sures >= majority || overlap > rule.Slack || size == voters; rule.Met(tally) != want {
+				if want := 2*sures > voters || size == voters; rule.Met(tally) != want {
 					t.Fatalf("%d voters, %d sure of %d: quorum is %v", voters, sures, size, !want)
 				}
 				tally = tally.Merge(Single(size, false))
@@ -120,10 +127,10 @@ func TestGossipLosesNothing(t *testing.T) {
 }
 
 func TestVoterAcceptsOnlyWhatItHolds(t *testing.T) {
-	cfg := Config{Parent: epoch.ID{Number: 1}, Voters: []epoch.Voter{{Name: "a", Writer: 1}}, Slack: 1, Name: "a", Writer: 1}
+	cfg := Config{Parent: epoch.ID{Number: 1}, Voters: []epoch.Voter{{Name: "a", Writer: 1}}, Name: "a", Writer: 1}
 	n := New(cfg, Record{})
 	vote := func(holds bool) bool {
-		record, due := n.Vote(func(epoch.Hash) bool { return holds })
+		record, due := n.Vote(func(Proposal) bool { return holds })
 		if due {
 			n.Saved(record)
 		}

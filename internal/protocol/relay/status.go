@@ -49,6 +49,23 @@ func (r *Relay) Stats() Stats {
 // traffic, new links and a rollout, and turns false at a large gap.
 func (r *Relay) CaughtUp() bool { return r.caughtUp }
 
+// Doubt ends CaughtUp until it has been shown again. It is for a node that has been cut off together with
+// its neighbours: it was level with those all along, and its new ones are the ones that matter.
+func (r *Relay) Doubt() { r.caughtUp = false }
+
+// Offers is what the neighbours are known to hold, where that is more than this node does.
+func (r *Relay) Offers() clock.Vector {
+	offers := clock.Vector{}
+	for _, w := range r.writers {
+		for _, s := range w.subscriptions {
+			if s.has > w.have {
+				offers.Raise(clock.Dot{Writer: w.id, Seq: s.has})
+			}
+		}
+	}
+	return offers
+}
+
 // Lag is how long the node has been waiting for the oldest change that it knows
 // a neighbour on its epoch to have.
 func (r *Relay) Lag() (lag time.Duration) {

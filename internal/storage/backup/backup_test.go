@@ -51,7 +51,7 @@ type content struct {
 }
 
 func contentOf(t testing.TB, s *store.Store) content {
-	v, err := s.View()
+	v, err := s.RawView()
 	must(t, err)
 	defer v.Close()
 	digest, err := v.Digest(t.Context())
@@ -110,11 +110,11 @@ func requireContent(t *testing.T, disk vfs.FS, want content) {
 	s, err := store.Open(t.Context(), config(disk, 9))
 	must(t, err)
 	defer s.Close()
+	if _, behind := s.Behind(); !errors.Is(behind, store.ErrJoining) {
+		t.Error("a restored disk serves before it has caught up")
+	}
 	if got := contentOf(t, s); !reflect.DeepEqual(got, want) {
 		t.Fatalf("restored %+v\nwant     %+v", got, want)
-	}
-	if s.RemembersVotes() {
-		t.Error("a restored disk claims to remember its votes")
 	}
 }
 
@@ -143,6 +143,7 @@ func TestALargeOverlayIsBackedUpInPieces(t *testing.T) {
 	s, err := store.Open(t.Context(), cfg)
 	must(t, err)
 	defer s.Close()
+	must(t, s.Resume())
 	for i := range 100 {
 		_, err := s.Write([]api.Edit{{Op: api.Put, Key: fmt.Sprint("load/", i), Doc: fmt.Appendf(nil, `{"note":"%0500d"}`, i)}}, "")
 		if must(t, err); s.CheckpointDue() {

@@ -38,7 +38,7 @@ func FuzzSuperblock(f *testing.F) {
 		f.Fatal(err)
 	}
 	seed, _, _ := loadSuperblock(disk, "")
-	seed.unnamed, seed.behind, seed.floor = []clock.WriterID{7}, behindRepairing, clock.Vector{2: 3}
+	seed.waived, seed.behind, seed.floor = true, behindRepairing, clock.Vector{2: 3}
 	seed.losses = []loss{{writer: 7, round: 1, last: 9, filled: []hole{{2, 4}}}}
 	seed.segments, seed.own = []listedSegment{{number: 3}}, []ownFile{{number: 1, last: clock.Vector{7: 9}}}
 	f.Add(seed.encode())

@@ -57,8 +57,8 @@ func Restore(ctx context.Context, cfg Config, build func(*snapshot.Shelf) (*snap
 	if err := restoreOverlay(ctx, cfg, snap.Manifest().Cut, keepingOwn(cfg, own, runs)); err != nil {
 		return errors.Join(err, clearOverlay(cfg.FS), clearDir(cfg.FS, ownDir)) // or the next try would not dare to
 	}
-	// With no name, whichever depot starts here knows that it has lost its votes.
-	a := superblock{}.on(snap.ID(), snap.Manifest())
+	// Whichever depot starts here lacks what it has written since, so it must join first.
+	a := superblock{behind: behindJoining}.on(snap.ID(), snap.Manifest())
 	return a.saveFirst(cfg.FS)
 }
 

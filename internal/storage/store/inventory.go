@@ -51,9 +51,6 @@ const (
 	seenTableList
 )
 
-// seenWaiver is no file. See [Store.NoteWaiver].
-const seenWaiver = 4
-
 func (inv *inventory) append(b []byte) []byte {
 	b = wire.AppendUvarint(b, inv.saves)
 	b = wire.AppendUint64(b, inv.folder)

@@ -6,15 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
-
-// maxUnnamed bounds the superblock of a node that is never made a voter.
-const maxUnnamed = 64
 
 // Open recovers the store from its disk, which may be empty. Damage is not an
 // error, unless it has taken both superblocks: the store opens with what is sound,
@@ -89,19 +85,13 @@ func (s *Store) openSuperblock() error {
 		s.damageAlarm("one of the two superblocks", damage)
 	}
 	s.shown, s.files = saved.superblock, saved.inventory
-	s.wasWaived = saved.seen&seenWaiver != 0
 
-	b := &s.shown
-	switch {
-	case b.name != s.cfg.Name:
+	if b := &s.shown; b.name != s.cfg.Name {
 		// The disk is new, or a copy of another depot's, or has been lent another's
 		// superblock. In the last case the inventory is of other files, so take them as found.
 		b.name = s.cfg.Name
-		b.unnamed = []clock.WriterID{s.cfg.Writer}
 		b.losses = nil
 		s.files = inventory{saves: s.files.saves}
-	case len(b.unnamed) > 0:
-		b.unnamed = append(b.unnamed[max(0, len(b.unnamed)-maxUnnamed):], s.cfg.Writer)
 	}
 	return errors.Join(disk.MkdirAll(logDir), disk.MkdirAll(ownDir))
 }

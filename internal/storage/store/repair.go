@@ -192,13 +192,21 @@ func (s *Store) Resume() error {
 	})
 }
 
-// NoteWaiver records, durably, that an operator has let this disk serve before it had caught up.
-func (s *Store) NoteWaiver() error {
-	s.checkpointMu.Lock()
-	defer s.checkpointMu.Unlock()
-	s.files.seen |= seenWaiver
-	return s.saveSuperblock(s.superblock())
+// JoinAgain turns clients away from now on, as on an empty disk. It is for a disk that has
+// proved to be an old copy. It does no I/O: the checkpoint that it makes due records it.
+func (s *Store) JoinAgain() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shown.behind = behindJoining
+	s.renewDue.Store(true)
 }
 
-// WasWaived reports whether [Store.NoteWaiver] was called before this start.
-func (s *Store) WasWaived() bool { return s.wasWaived }
+// SetWaived records, durably, whether this disk serves on an operator's word, without having caught up.
+func (s *Store) SetWaived(waived bool) error {
+	s.checkpointMu.Lock()
+	defer s.checkpointMu.Unlock()
+	return s.amendSuperblock(func(b *superblock) { b.waived = waived })
+}
+
+// Waived is what [Store.SetWaived] last recorded.
+func (s *Store) Waived() bool { return s.superblock().waived }

@@ -39,7 +39,7 @@ import (
 
 // Why the store may have nothing to show, or take nothing.
 var (
-	ErrJoining    = errors.New("this node has an empty disk, and is fetching the data from its peers")
+	ErrJoining    = errors.New("this node has an empty or an old disk, and is fetching the data from its peers")
 	ErrRepairing  = errors.New("this node found damage on its disk, and is fetching the lost part from its peers")
 	ErrBusy       = errors.New("this node's disk is not keeping up")
 	ErrOverloaded = errors.New("this node is overloaded: too many writes are waiting; try again shortly")
@@ -91,7 +91,6 @@ type Store struct {
 	recent    view.Recent
 	oversized view.Oversized
 	judge     view.Judge
-	wasWaived bool
 	written   valueTally
 	sifting   siftBounds
 

@@ -21,10 +21,9 @@ type superblock struct {
 	name     string
 	id       epoch.ID
 	manifest *snapshot.Manifest // nil on an empty disk
-	// unnamed lists this disk's writers until an epoch names one of them as a
-	// voter. Till then the node may have cast votes from a disk that is lost.
-	unnamed []clock.WriterID
-	behind  behind
+	behind   behind
+	// waived says that an operator has let the node serve, and that it has yet to catch up.
+	waived bool
 	// floor is the clock that was held before damage, if that is known.
 	floor clock.Vector
 	// losses is in order of discovery. It is replaced, and never changed in place.
@@ -46,7 +45,7 @@ func (b behind) err() error { return [...]error{nil, ErrJoining, ErrRepairing}[b
 // written in this order, and nothing acts on a new one until both are.
 var superblockFiles = [...]string{"superblock", "superblock.copy"}
 
-const superblockVersion = 1
+const superblockVersion = 2
 
 // savedSuperblock is what each of those files holds.
 type savedSuperblock struct {
@@ -72,11 +71,8 @@ func (s *savedSuperblock) encode() []byte {
 	b := wire.AppendString(nil, s.name)
 	b = s.id.Append(b)
 	b = wire.AppendString(b, s.manifest.Encode())
-	b = wire.AppendUvarint(b, uint64(len(s.unnamed)))
-	for _, w := range s.unnamed {
-		b = wire.AppendUint64(b, uint64(w))
-	}
 	b = append(b, byte(s.behind))
+	b = wire.AppendBool(b, s.waived)
 	b = s.floor.Append(b)
 	b = wire.AppendUvarint(b, uint64(len(s.losses)))
 	for _, l := range s.losses {
@@ -94,10 +90,8 @@ func readSuperblock(disk vfs.FS, name string) (s savedSuperblock, err error) {
 	s.name = r.Text()
 	s.id = epoch.ReadID(r)
 	manifest := r.Text()
-	for range r.Count(8) {
-		s.unnamed = append(s.unnamed, clock.WriterID(r.Uint64()))
-	}
 	s.behind = behind(r.Byte())
+	s.waived = r.Bool()
 	s.floor = clock.ReadVector(r)
 	for range r.Count(8) {
 		s.losses = append(s.losses, readLoss(r))
@@ -190,11 +184,6 @@ func (b *superblock) cut() clock.Vector {
 // on is the superblock once it has moved to an epoch.
 func (b superblock) on(id epoch.ID, manifest *snapshot.Manifest) superblock {
 	b.id, b.manifest = id, manifest
-	for _, v := range manifest.Voters {
-		if v.Name == b.name && slices.Contains(b.unnamed, v.Writer) {
-			b.unnamed = nil
-		}
-	}
 	return b
 }
 
@@ -226,13 +215,17 @@ func (s *Store) saveSuperblock(b superblock) error {
 // The caller holds checkpointMu.
 func (s *Store) amendSuperblock(amend func(*superblock)) error {
 	b := s.superblock()
+	was := b.behind
 	amend(&b)
 	if err := s.saveSuperblock(b); err != nil {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.shown.behind = b.behind
+	if b.behind != was { // or it might undo a [Store.JoinAgain] that came meanwhile
+		s.shown.behind = b.behind
+	}
+	s.shown.waived = b.waived
 	s.shown.floor = b.floor
 	s.shown.losses = b.losses
 	return nil
@@ -243,7 +236,3 @@ func (s *Store) Epoch() (epoch.ID, *snapshot.Manifest) {
 	b := s.superblock()
 	return b.id, b.manifest
 }
-
-// RemembersVotes reports whether this disk has seen every vote that the node
-// could have cast, as far as it can tell.
-func (s *Store) RemembersVotes() bool { return len(s.superblock().unnamed) == 0 }

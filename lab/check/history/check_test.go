@@ -296,6 +296,12 @@ var stories = []struct {
 		s.read(0, "k", "{}")
 		s.epoch = 2
 	}},
+	{"an old disk that has caught up goes back to joining", KeepsServing, func(s *story, bad bool) {
+		s.fault(Restore, 0)
+		s.stale = !bad
+		s.read(0, "k", "{}")
+		s.call(0, "GET", "/v1/docs/k", 503, `"code":"joining"`)
+	}},
 	{"a node that is only cut off does not answer", KeepsServing, func(s *story, bad bool) {
 		f := s.fault(pick(bad, Pause, Cut), 0)
 		f.End = s.call(0, "GET", "/v1/docs/k", 0, "").End

@@ -56,11 +56,26 @@ func (h *index) excused(x *exchange) bool {
 	if x.life == 1 && h.disk.Kind == Flip && x.answer.Code == "repairing" {
 		return true
 	}
+	if x.answer.Code == "joining" && h.mayLackOwnWrites(x) {
+		return true
+	}
 	return slices.ContainsFunc(h.Faults, func(f *Fault) bool {
 		if f.Kind == Cut || !slices.Contains(f.Nodes, x.Node) || !f.overlaps(x.Span) {
 			return false
 		}
-		return x.Status == 0 || x.answer.Code == "unavailable" || x.answer.Code == "joining" && f == h.disk && f.Kind != Restore
+		return x.Status == 0 || x.answer.Code == "unavailable" || x.answer.Code == "joining" && f == h.disk
+	})
+}
+
+// mayLackOwnWrites reports whether x went to a disk that a neighbour may have shown to lack its depot's writes.
+// That can be until it is first fresh; and afterwards only just after another node has come back with more.
+func (h *index) mayLackOwnWrites(x *exchange) bool {
+	if x.life != 1 || h.disk.Kind == Flip {
+		return false
+	}
+	wasFresh := slices.ContainsFunc(h.exchanges, func(o *exchange) bool { return o.life == 1 && o.End < x.Start && o.fresh() })
+	return !wasFresh || slices.ContainsFunc(h.Faults, func(f *Fault) bool {
+		return f != h.disk && f.Start < h.disk.End && f.End > h.disk.Start && x.Start < f.End+NoticeCutWithin
 	})
 }
 

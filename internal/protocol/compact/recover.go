@@ -1,0 +1,119 @@
+package compact
+
+import (
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
+)
+
+// A voter that has restarted is unsure, and a majority must be sure. So, left alone, restarts
+// would use up the voters one by one. Each therefore opens a ballot as soon as it is in touch,
+// for a new [paxos.Term] that seats its writer. That takes three trips across the swarm, and no fold.
+
+// recovery is this node's progress toward being sure.
+type recovery struct {
+	inTouchSince time.Time // zero unless it hears a majority
+	attempts     int       // in this epoch
+	// settled says that it has been sure since it started, or has waited long enough for that.
+	settled bool
+}
+
+// SetInTouch says whether the node hears a majority. Only then does it try to recover.
+func (c *Compact) SetInTouch(inTouch bool) {
+	if !inTouch {
+		c.recovery.inTouchSince = time.Time{}
+	} else if c.recovery.inTouchSince.IsZero() {
+		c.recovery.inTouchSince = c.host.Now()
+	}
+}
+
+// Recovering reports that this voter has just started, and can expect to be sure in a moment.
+// Whoever restarts voters in turn should wait for that.
+func (c *Compact) Recovering() bool { return c.instance != nil && !c.recovery.settled && c.wantsSeat() }
+
+// wantsSeat leaves out a sole voter, whose vote is every voter's.
+func (c *Compact) wantsSeat() bool { return c.node.Voting() && !c.node.Sure() && len(c.voters) > 1 }
+
+func (c *Compact) noteRecovery(now time.Time) {
+	r := &c.recovery
+	if r.settled || r.inTouchSince.IsZero() || !c.node.Voting() {
+		return
+	}
+	noQuorum := !c.shortSince.IsZero() && c.silence(now) >= c.witnessTimeout()
+	r.settled = !c.wantsSeat() || noQuorum || now.Sub(later(r.inTouchSince, c.began)) >= c.promiseTimeout()
+}
+
+// recoveryDue reports whether to open a ballot for a new term, given that no other is wanted.
+func (c *Compact) recoveryDue(now time.Time) bool {
+	r := c.recovery
+	if r.inTouchSince.IsZero() || !c.wantsSeat() {
+		return false
+	}
+	// Voters that return answer the last ballot, so there is no need to ask again until they have.
+	if c.seen.Ballot.Round > 0 && !c.node.Rule().Met(c.seen.Promises) {
+		return false
+	}
+	// The pause lets a ballot for an epoch go first. It grows, since two machines
+	// under one name would take the seat from each other for ever.
+	pause := min(c.spreadTime()<<min(r.attempts, 16), maxRecoveryPause)
+	return now.Sub(later(r.inTouchSince, c.termBegan)) >= pause && c.silence(now) >= pause
+}
+
+func (c *Compact) openForSeat(round uint64, now time.Time) {
+	c.open(round, now)
+	c.forSeat = true
+	c.recovery.attempts++
+	c.log.Info("asking the other voters to count this start of the node", "epoch", c.parent, "ballot", c.seen.Ballot)
+}
+
+// proposeTerm drafts and names this node's ballot, once it has its promises.
+func (c *Compact) proposeTerm() {
+	if c.node.Gossip().Drafted() {
+		return
+	}
+	c.node.Draft(func() paxos.ValueID { return c.learnValue(paxos.Value{Voters: c.nextSeats()}).id })
+	c.node.Name(paxos.NewTerm) // unless the draft had to be an earlier proposal, which has its name
+}
+
+// nextSeats seats this writer, and the latest of every other voter that has answered as unsure.
+func (c *Compact) nextSeats() (seats []epoch.Voter) {
+	latest := paxos.Term{Seats: c.store.NextVoters()}
+	for seat, v := range c.voters {
+		writer := c.term.Writer(v)
+		if v.Name == c.cfg.Name {
+			writer = c.cfg.Writer
+		} else if c.seen.Promises.Unsure(seat) {
+			writer = latest.Writer(v)
+		}
+		if writer != v.Writer || v.Name == c.cfg.Name {
+			seats = append(seats, epoch.Voter{Name: v.Name, Writer: writer})
+		}
+	}
+	return seats
+}
+
+// followTerm moves on, if this term has decided on another.
+func (c *Compact) followTerm() {
+	if p, _ := c.node.Decided(); p.Hash == paxos.NewTerm {
+		if d := c.findDraft(p.Value); d != nil {
+			c.beginTerm(c.term.Next(d.value))
+		}
+	}
+}
+
+func (c *Compact) beginTerm(term paxos.Term) {
+	c.enterTerm(c.succession, term)
+	for _, r := range c.requests {
+		r.waitingSince = c.termBegan
+		r.rounds = 0
+	}
+	c.log.Debug("a new term has begun", "epoch", c.parent, "term", term.Number, "sure", c.node.Sure())
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
+	"github.com/tidewater-freight/tideline/internal/replica/roster"
+)
+
+// A node that is started on a plain copy of its folder looks to itself like one that has restarted.
+// Only other nodes can tell it otherwise, so until it has met one it serves, marked stale.
+
+// showOwnWrites tells a neighbour what this node knows of the changes of that neighbour's depot.
+func (r *Replica) showOwnWrites(link host.Link) {
+	known := r.store.Clock()
+	known.Merge(r.relay.Offers())
+	peer := r.links[link].Name
+	if own := r.writtenBy(known, func(name string) bool { return name == peer }); len(own) > 0 {
+		r.sendJoin(link, ownWrites(own).encode())
+	}
+}
+
+// lacksShownWrites reports whether a neighbour has shown changes of this depot's that the disk lacks.
+// Those that damage has taken are another matter: see losses.go.
+func (r *Replica) lacksShownWrites() bool {
+	if len(r.shownOwn) == 0 {
+		return false
+	}
+	held, losses := r.store.Clock(), r.store.Losses()
+	maps.DeleteFunc(r.shownOwn, func(_ host.Link, shown clock.Vector) bool {
+		for _, loss := range losses {
+			delete(shown, loss.Writer)
+		}
+		return held.Includes(shown)
+	})
+	return len(r.shownOwn) > 0
+}
+
+// checkOwnWrites has a node join again, once it knows that its disk is an old one.
+func (r *Replica) checkOwnWrites() {
+	if _, behind := r.store.Behind(); behind != nil || !r.stage.caughtUp() || !r.lacksShownWrites() {
+		return
+	}
+	r.log.Warn("a neighbour has writes of this depot's that this disk lacks, so the disk is an old copy. It turns clients away until it has caught up")
+	r.owed = nil
+	if r.proof.everHeld {
+		// A majority has already had its say, so these are all that it lacks: some depot has
+		// been cut off with them. To want a majority again might keep clients out for hours.
+		r.owed = clock.Vector{}
+		for _, shown := range r.shownOwn {
+			r.owed.Merge(shown)
+		}
+	}
+	r.store.JoinAgain()
+	r.beginJoin()
+	r.updateState()
+}
+
+// inMajority reports whether the node hears a majority of the voters, and can trust its list of them.
+func (r *Replica) inMajority() bool { return r.mesh.InMajority() && !r.mayBeOutgrown() }
+
+// mayBeOutgrown reports that this node is its epoch's only voter, has restarted since, and has yet to meet
+// any of the nodes that it knows or has been told of. Its disk may be an old copy, which the swarm has
+// left behind, and no quorum rule can guard a vote of one.
+func (r *Replica) mayBeOutgrown() bool {
+	return r.restartedAsSoleVoter() && !r.metAnother && !r.vouchedFor() && !r.meantToBeAlone()
+}
+
+func (r *Replica) restartedAsSoleVoter() bool {
+	m := r.manifest
+	return m != nil && len(m.Voters) == 1 && m.Voters[0].Name == r.cfg.Store.Name && m.Voters[0].Writer != r.cfg.Store.Writer
+}
+
+// meantToBeAlone reports that neither the roster nor the settings speak of any other node.
+func (r *Replica) meantToBeAlone() bool {
+	isOther := func(m roster.Member) bool { return m.Name != r.cfg.Store.Name && !m.Removed }
+	return !r.members.unread && !slices.ContainsFunc(r.members.list, isOther) && !r.mesh.ExpectsPeers()
+}
+
+// meet greets a neighbour that is new, or on a new epoch. The mesh has by now taken in its word of the newest epoch.
+func (r *Replica) meet(n mesh.Neighbour) {
+	r.metAnother = true
+	r.showOwnWrites(n.Link)
+}
+
+func (r *Replica) outgrownAlarm() string {
+	if !r.mayBeOutgrown() || r.stage != joined || r.host.Now().Sub(r.startedAt) <= joinAlarmAfter {
+		return ""
+	}
+	return "this node is the only voter that it knows of, and has met no other node since it started. If its disk is an old copy, the swarm may have " +
+		"gone on without it, so it is stale and makes no epoch. Mend its link; or, if its disk was never restored, run: tideline members vouch " + r.cfg.Store.Name
+}
