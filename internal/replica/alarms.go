@@ -24,6 +24,17 @@ func (r *Replica) removalAlarm() string {
 		"To bring them in, enroll a new name, and start this same data folder with that credential", r.Unshared().Changes)
 }
 
+// removalStall takes the place of the vote's own account, which would ask for depots that cannot come back.
+func (r *Replica) removalStall() string {
+	voters := r.voterNames()
+	left := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return r.members.list.Find(name).Removed })
+	if len(voters) == 0 || 2*len(left) > len(voters) || r.members.removed {
+		return ""
+	}
+	return fmt.Sprintf("compaction is stalled: removals have left %d of this epoch's %d voters, which is too few to agree on the next. "+
+		"Run: tideline refound", len(left), len(voters))
+}
+
 func (r *Replica) sizeAlarm() string {
 	keys := r.store.Oversized()
 	if len(keys) == 0 {

@@ -56,7 +56,11 @@ func (r *Replica) advance() {
 	damaged, _ := r.store.Damage()
 	switch {
 	case target == r.epoch && !damaged:
-		r.epochs.leeway = 0 // there is nowhere to go
+		r.epochs.leeway = 0                                    // there is nowhere to go
+		if r.epochs.fetching && r.rejoin.Target() != r.epoch { // word of its target has been given up
+			r.rejoin.Cancel()
+			r.epochs.fetching = false
+		}
 	case r.epochs.unreadable != "":
 		// Only an upgrade can help.
 	case !r.chores.superblock.ready(r), r.chores.sweep.running:
@@ -137,6 +141,7 @@ func (r *Replica) reject(id epoch.ID, why error) {
 	}
 	r.epochs.rejected[id] = fmt.Sprintf("refusing epoch %s: %v. The swarm has forked; this node keeps its data and will not follow", id, why)
 	r.log.Error(r.epochs.rejected[id])
+	r.mesh.Refuse(id)
 }
 
 // adopt moves to a committed epoch that is on disk; snap is nil if it is not open yet.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -40,6 +41,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	}
 	health := r.store.Health()
 	s.Alarms = slices.Concat(health.Alarms, r.mesh.Alarms(), r.relay.Alarms(), vote.Alarms, r.ownAlarms())
+	vote.Stall = cmp.Or(r.removalStall(), vote.Stall)
 	if vote.Stall != "" && r.newest() == r.epoch { // a node that is behind knows nothing of the swarm's present vote
 		s.Compaction.Stalled = true
 		s.Alarms = append(s.Alarms, vote.Stall)

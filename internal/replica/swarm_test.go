@@ -38,6 +38,7 @@ type depot struct {
 	tailBytes       int
 	uplink          int64 // in bytes a second, if it is told
 	withoutMajority bool
+	follow          Ticket
 	skew            time.Duration // of its wall clock
 	seed            *depot        // whom it dials first, if not the founder
 	overlay         overlay.Options
@@ -124,7 +125,7 @@ func (d *depot) start() {
 	var err error
 	d.Replica, err = Open(d.t.Context(), core{d.node, d}, Config{
 		Store: d.storeConfig(), Advertise: d.node.Addr, Seeds: []string{seed}, CompactEvery: d.compactEvery, UplinkBytesPerSec: d.uplink,
-		JoinWithoutMajority: d.withoutMajority, Relay: relay.Config{TailBytes: d.tailBytes},
+		JoinWithoutMajority: d.withoutMajority, Follow: d.follow, Relay: relay.Config{TailBytes: d.tailBytes},
 	})
 	must(d.t, err)
 	d.node.Start(d.Replica)

@@ -1,6 +1,7 @@
 package compact
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -130,7 +131,7 @@ func (c *Compact) timerDue(now time.Time) bool {
 	// A neighbour that arrived late has yet to trade the changes since the cut, so it gets as long again.
 	every := max(c.cfg.Every, min(2*c.lateness, rejoinWait))
 
-	expired := firstTurn.Sub(c.began) >= every && !c.awaitsRejoiner(firstTurn, rejoinWait)
+	expired := firstTurn.Sub(c.began) >= every-c.headStart && !c.awaitsRejoiner(firstTurn, rejoinWait)
 	hurried := !c.hurriedAt.IsZero() && !firstTurn.Before(c.hurriedAt)
 	rested := c.seen.Ballot.Round == 0 || c.silence(firstTurn) >= c.promiseTimeout()+min(c.cfg.Every, retryEvery)
 	ready := !firstTurn.Before(c.readySince)
@@ -200,7 +201,8 @@ func (c *Compact) leadBallot(now time.Time) {
 	if corroborated {
 		c.node.Name(hash)
 	} else if len(d.witnesses) > 0 && nobodyElseFolds {
-		c.node.Name(d.witnesses[0].hash)
+		// This node can supply its own fold. Another's may be gone, or void because a hole has been filled since.
+		c.node.Name(cmp.Or(d.result, d.witnesses[0].hash))
 	}
 	c.observe(now)
 }

@@ -69,6 +69,8 @@ type Store interface {
 	Fold(plan epoch.Plan, done func(epoch.ID, error))
 	// Fetch gets a candidate from other nodes. It need never call done.
 	Fetch(id epoch.ID, done func(error))
+	// Fetched is a figure that changes whenever the fetch of a snapshot gets further.
+	Fetched() int64
 	// Committed names the successor, at most once in an epoch.
 	Committed(epoch.ID)
 }
@@ -119,8 +121,10 @@ type succession struct {
 	voters []epoch.Voter // as the parent names them
 
 	// These decide when the timer opens a ballot.
-	turn      int       // how many slots this node lets others go first
-	began     time.Time // when this node reached the parent
+	turn  int       // how many slots this node lets others go first
+	began time.Time // when this node reached the parent
+	// headStart is how old the parent was by then, if the node was started on it.
+	headStart time.Duration
 	hurriedAt time.Time // zero unless [Compact.Hurry] was called
 	// lateness is how long after began the latest member reached the parent.
 	lateness time.Duration
@@ -156,10 +160,13 @@ type instance struct {
 	earlierPromises paxos.VoteSet
 
 	// These concern the candidate snapshot.
-	drafts   []*draft // oldest first
-	current  *draft   // the latest to be drafted, until the vote goes idle
-	fetch    fetch
-	compared paxos.Proposal // the last to be checked against this node's fold
+	drafts  []*draft // oldest first
+	current *draft   // the latest to be drafted, until the vote goes idle
+	fetch   fetch
+	// fetched is the store's last figure, and headwayAt is when this node last got nearer to having the snapshot.
+	fetched   int64
+	headwayAt time.Time
+	compared  paxos.Proposal // the last to be checked against this node's fold
 
 	unsent bool // some neighbour may lack something
 	sentAt time.Time
@@ -190,14 +197,20 @@ func (c *Compact) SetEpoch(id epoch.ID, plan epoch.Plan) {
 	if c.disk.record.Parent == id {
 		term = paxos.Term{Number: c.disk.record.Term, Seats: c.disk.seats}
 	}
+	var headStart time.Duration
+	if c.instance == nil && plan.Time > 0 {
+		// Otherwise each restart would wind the timer up again. The bounds keep a wrong clock from doing much harm.
+		headStart = min(max(c.cfg.Wall().Sub(time.UnixMilli(plan.Time)), 0), c.cfg.Every)
+	}
 	c.recovery.attempts = 0
 	c.enterTerm(succession{
-		parent: id,
-		cut:    plan.Cut.Clone(),
-		time:   plan.Time,
-		voters: plan.Voters,
-		turn:   turn(id, plan.Voters, c.cfg.Name),
-		began:  c.host.Now(),
+		headStart: headStart,
+		parent:    id,
+		cut:       plan.Cut.Clone(),
+		time:      plan.Time,
+		voters:    plan.Voters,
+		turn:      turn(id, plan.Voters, c.cfg.Name),
+		began:     c.host.Now(),
 	}, term)
 	c.answerRequests()
 }
@@ -277,14 +290,17 @@ func (c *Compact) Tick() {
 		c.openBallot(now)
 		c.leadBallot(now)
 	}
+	c.noteHeadway(now)
 	c.build(now)
 	c.compareFold()
+	c.disownDeadCandidate()
 	c.vote(now)
 	c.endIdleVote(now)
 	c.sendGossipIfDue(now)
 	// These come last, because their callbacks may change the epoch.
 	if c.decided() {
 		c.commit(now)
+		c.expireAfterDecision(now)
 	} else {
 		c.expireRequests(now)
 	}

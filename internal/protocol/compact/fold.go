@@ -124,7 +124,22 @@ func (c *Compact) build(now time.Time) {
 		c.reportProgress(now)
 	} else if c.seen.Named() {
 		c.fetchProposal(now)
+		if c.headwayAt.After(c.progressAt) {
+			c.reportProgress(now)
+		}
 	}
+}
+
+// noteHeadway tells a slow fold or fetch from one that has stopped.
+func (c *Compact) noteHeadway(now time.Time) {
+	if !c.seen.Named() {
+		return
+	}
+	fetched := c.store.Fetched()
+	if fetched > 0 && fetched != c.fetched || c.folding != nil && now.Sub(c.folding.foldBegan) < maxFold {
+		c.headwayAt = now
+	}
+	c.fetched = fetched
 }
 
 // foldOnceCutArrives starts the fold if this node has all the changes in the cut. If
@@ -143,7 +158,7 @@ func (c *Compact) foldOnceCutArrives(d *draft, now time.Time) {
 	}
 }
 
-// reportProgress holds off rescuers, if the ballot is waiting for this node's fold.
+// reportProgress holds off rescuers, if the ballot is waiting for this node's fold or fetch.
 // Until the hash is named, any node's fold may be the one that corroborates it.
 // After that, only a voter's matters.
 func (c *Compact) reportProgress(now time.Time) {

@@ -2,6 +2,7 @@ package compact
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ var (
 	ErrNoQuorum = errors.New("no quorum of voters")
 	// ErrBusy means that a request was given up although there may be a quorum.
 	ErrBusy = errors.New("compaction is busy")
+
+	errUnbuilt   = fmt.Errorf("%w: enough voters answered, but too few could build or fetch the epoch", ErrBusy)
+	errUnfetched = fmt.Errorf("%w: the next epoch is agreed, but this node has yet to get it", ErrBusy)
 )
 
 type request struct {
@@ -50,7 +54,8 @@ func (c *Compact) expireRequests(now time.Time) {
 		return
 	}
 	// The promise of a neighbour that is rejoining may yet complete the quorum.
-	if c.node.Rule().Met(c.seen.Promises) || c.awaitsRejoiner(now, quorumWait) {
+	hasQuorum := c.node.Rule().Met(c.seen.Promises)
+	if hasQuorum || c.awaitsRejoiner(now, quorumWait) {
 		for _, r := range c.requests {
 			r.waitingSince = now
 		}
@@ -60,9 +65,28 @@ func (c *Compact) expireRequests(now time.Time) {
 	if len(c.requests) == 0 && !c.seen.Drafted() {
 		c.leading = false // a quorum that turns up now must not start a compaction
 	}
-	for _, r := range expired {
-		r.done(epoch.ID{}, ErrNoQuorum)
+	why := ErrNoQuorum
+	if hasQuorum {
+		why = errUnbuilt
 	}
+	for _, r := range expired {
+		r.done(epoch.ID{}, why)
+	}
+}
+
+// expireAfterDecision fails those that wait for a successor which this node is getting no nearer to.
+func (c *Compact) expireAfterDecision(now time.Time) {
+	if len(c.requests) == 0 || !c.decision.committed {
+		return
+	}
+	patience, why := c.requestTimeout(), errUnfetched
+	if decided, _ := c.node.Decided(); c.holds(decided.Hash) {
+		patience = maxFold // only its own disk is left to wait for
+	} else if c.recovery.inTouchSince.IsZero() {
+		patience, why = c.promiseTimeout(), ErrNoQuorum
+	}
+	since := later(c.headwayAt, c.decision.lastAcceptAt.Add(c.stragglerWait()))
+	c.failRequests(func(r *request) bool { return now.Sub(later(since, r.waitingSince)) >= patience }, why)
 }
 
 // answerRequests settles those that a new epoch serves. The rest go again.

@@ -148,7 +148,7 @@ func (c *Compact) stall() string {
 		return stalled + fmt.Sprintf("enough voters answered, but too few could build or store the epoch. "+
 			"Look for a full or failing disk in the alarms of %s, and then run: tideline compact", listSome(lacking))
 	}
-	age := c.host.Now().Sub(c.began)
+	age := c.host.Now().Sub(c.began) + c.headStart
 	if c.cfg.Every > 0 && age > c.cfg.Every+overdueAfter {
 		return stalled + fmt.Sprintf("an epoch is due every %v, and this node has seen none for %v. A node proposes one only while it is current. "+
 			"If only this depot is cut off, mend its link. If half of the voters are out of touch (see: tideline members), "+

@@ -49,6 +49,7 @@ type depot struct {
 	faulty     bool // its folds give the wrong hash
 	inexact    bool // its folds fail
 	catchingUp bool
+	fetchSteps int           // each takes a second
 	skew       time.Duration // of its wall clock
 
 	// These survive a restart.
@@ -63,6 +64,7 @@ type depot struct {
 	target  epoch.ID // committed, and to be adopted once held
 
 	folds, fetches, pins int
+	fetched              int64
 	adoptedAt            time.Duration
 }
 
@@ -293,11 +295,18 @@ func (d *depot) available(id epoch.ID) bool {
 
 func (d *depot) CatchingUp() bool { return d.catchingUp }
 
+func (d *depot) Fetched() int64 { return d.fetched }
+
 func (d *depot) Fetch(id epoch.ID, done func(error)) {
 	d.fetches++
 	var try func()
+	steps := d.fetchSteps
 	try = func() {
-		if d.shelf[id] = d.shelf[id] || d.available(id); d.shelf[id] {
+		if steps > 0 && d.available(id) {
+			steps--
+			d.fetched++
+			d.After(time.Second, try)
+		} else if d.shelf[id] = d.shelf[id] || d.available(id); d.shelf[id] {
 			done(nil)
 		} else if d.epoch.Number < id.Number {
 			d.After(time.Second, try)

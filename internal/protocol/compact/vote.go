@@ -138,6 +138,20 @@ func (c *Compact) shouldHangBack(r paxos.Record, now time.Time) bool {
 	return lostSnapshot && !c.seen.Drafted() && c.silence(now) < c.witnessTimeout()
 }
 
+// disownDeadCandidate gives up an accept that would otherwise force every ballot to propose a snapshot
+// which no longer exists. It waits until every voter has tried to get that one, and none could.
+func (c *Compact) disownDeadCandidate() {
+	record, last := c.node.Record(), c.unbuilt
+	triedByAll := last.Named() && last.Promises.Count() == len(c.voters) && last.Accepts.Count() == 0
+	lost := last.Proposal.Hash == record.Accepted.Hash && last.Ballot.Compare(record.Accepted.Ballot) > 0
+	if !triedByAll || !lost || c.disk.saving || c.decided() || c.canSupply(record.Accepted) {
+		return
+	}
+	c.log.Warn("giving up a candidate that this node has lost, and no other can supply", "epoch", c.candidate(record.Accepted.Hash))
+	c.node.Disown()
+	c.save(c.node.Record())
+}
+
 func (c *Compact) save(record paxos.Record) {
 	var value *paxos.Value
 	if d := c.findDraft(record.Accepted.Value); d != nil {

@@ -197,3 +197,25 @@ func TestADamagedVoteCountsOnlyWithEveryOther(t *testing.T) {
 		t.Errorf("status in the next epoch %+v", got)
 	}
 }
+
+// A hole that is filled gives a cut another content, so the first fold's hash is of no snapshot any more.
+func TestAnOwnerNamesItsOwnFoldAndNotOneThatItHasLost(t *testing.T) {
+	s := newSwarm(t, 5, 3, simnet.LAN, 0)
+	d := s.Members[0]
+	s.Members[1].inexact, s.Members[2].inexact = true, true
+	d.request()
+	s.AwaitThat("word of its fold", time.Second, func() bool {
+		heard := s.Members[1].compact.current
+		return heard != nil && len(heard.witnesses) > 0
+	})
+	d.powerOff()
+	clear(d.shelf)
+	d.faulty = true
+	d.restart()
+	s.AwaitThat("an epoch", time.Minute, func() bool {
+		if alarms := d.compact.Status().Alarms; len(alarms) > 0 {
+			t.Fatalf("it says %q", alarms)
+		}
+		return d.epoch.Number == 2
+	})
+}

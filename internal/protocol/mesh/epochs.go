@@ -93,11 +93,12 @@ func (m *Mesh) onStatus(l *link, s status, now time.Time) {
 // that it hears of for its own.
 func (m *Mesh) learnNewest(from status, now time.Time) {
 	s := m.announced
-	if from.newest.Number <= s.newest.Number {
+	if from.newest.Number <= s.newest.Number || !m.believes(from.newest, now) {
 		return
 	}
 	s.genesis = from.genesis
 	s.newest = from.newest
+	m.rumours.borneOutAt = now
 	m.expectRollout(now)
 	hints := gossip{records: m.records(pick(m, m.holders(s.newest.Number, now), holderHints), now)}
 	for _, l := range m.neighbours {

@@ -22,7 +22,7 @@
 //	hubs.go       who is a hub, and what share of the dial-only depots it takes
 //	link.go       heartbeats, and noticing that a link is dead
 //	lease.go      the quorum lease: whether a majority has been heard lately
-//	epochs.go     word of the newest epoch
+//	epochs.go     word of the newest epoch, and in rumours.go when to give it up
 //	gossip.go     word of every other node, kept in directory.go
 //	tuning.go     every timer and size
 //
@@ -155,6 +155,7 @@ type Mesh struct {
 
 	directory directory
 	lease     lease
+	rumours   rumours
 	load      hubLoad
 	refusals  []refusal
 	shutOutBy refusal // the last time that a peer said this node is removed or revoked
@@ -206,6 +207,7 @@ func (m *Mesh) Tick() {
 		m.balance(now)
 		m.dialBack(now)
 		m.lease.tick(now, m.pace())
+		m.reviewNewest(now)
 		m.sendHeartbeats(now)
 		m.introduceHubs(now)
 		m.gossip(now)

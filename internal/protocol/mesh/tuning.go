@@ -106,6 +106,14 @@ const (
 	wallClockEvery = 5 * time.Second
 )
 
+// Word of an epoch that no node in touch is on.
+const (
+	// It lasts rumourLife if every voter is in touch, and otherwise maxRumourLife.
+	rumourLife    = 15 * time.Second
+	maxRumourLife = 10 * time.Minute
+	maxRumours    = 64 // that are remembered as false, of each kind
+)
+
 // Gossip (journal 9).
 const (
 	// gossipBytesPerSec is the most that a node with up to easyDegree neighbours spends

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// acceptUnheard has a fold its own unshared writes and accept the result, with nobody else hearing of the cut.
+func (s *swarm) acceptUnheard(a, b, c *depot) (writes []*storedWrite, packs []string, mend func()) {
+	before := a.disk.filesIn("snapshots")
+	s.compact(a)
+	s.world.RunUntil(func() bool { return a.replica.Status(false).Compaction.Promised > 0 }, time.Minute)
+	a.Pause()
+	s.world.Run(time.Second) // the others' promises are on their way
+	mendA, mendB := s.cutFor(forGood, []*depot{a}, s.others(a)), s.cutFor(forGood, []*depot{b}, []*depot{c})
+	a.Resume()
+	writes = a.writeNotes(3)
+	s.await("a accepted no candidate", func() bool { return a.replica.Status(false).Compaction.Accepted > 0 })
+	for _, name := range a.disk.filesIn("snapshots") {
+		if strings.HasSuffix(name, ".pack") && !slices.Contains(before, name) {
+			packs = append(packs, name)
+		}
+	}
+	return writes, packs, func() { mendA(); mendB() }
+}
+
+// Only the candidate is damaged. Every write is sound, and every depot is up and connected.
+func TestACandidateThatNobodyCanSupplyIsGivenUp(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, c := s.settled()
+		_, packs, mend := s.acceptUnheard(a, b, c)
+		a.writeNotes(1) // so that the cut falls inside a table after the restart
+		a.stop(true, forGood)
+		for _, name := range packs {
+			s.damageFile(a, name, vanished)
+		}
+		a.start()
+		a.restart(false)
+		b.restart(false)
+		c.restart(false)
+		mend()
+		s.await("the swarm did not converge", s.converged)
+		var err error
+		for range 5 {
+			if err = s.compactAndWait(b); err == nil {
+				return
+			}
+			s.world.Run(time.Minute)
+		}
+		s.failf("five compactions failed, though all three voters are in touch: %v%s", err, s.describe())
+	})
+}
+
+// The same disk has also lost one of the writes that the candidate held.
+func TestStrandedWritesShowOnceADeadCandidateIsGivenUp(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, c := s.settled()
+		writes, packs, mend := s.acceptUnheard(a, b, c)
+		a.stop(true, forGood)
+		s.erase(a, writes[1], true)
+		for _, name := range packs {
+			s.damageFile(a, name, vanished)
+		}
+		a.start()
+		b.restart(false)
+		c.restart(false)
+		mend()
+		for range 5 {
+			s.compact(b)
+			s.world.Run(2 * time.Minute)
+		}
+		if _, _, err := a.replica.Front().Get(context.Background(), writes[2].request.edits[0].Key); err != nil {
+			s.failf("promise 5: ten minutes after the links healed, a still answers a read of its own sound write with: %v%s", err, s.describe())
+		}
+	})
+}
