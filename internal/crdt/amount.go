@@ -33,14 +33,6 @@ func (a amount) beyond(taken amount) amount {
 	return amount{a.count - taken.count, a.hi - taken.hi - borrow, lo}
 }
 
-// larger is the reading that saw more increments.
-func larger(a, b amount) amount {
-	if a.count > b.count || a.count == b.count && (a.hi > b.hi || a.hi == b.hi && a.lo > b.lo) {
-		return a
-	}
-	return b
-}
-
 func (a amount) fitsInt64() bool { return a.hi == uint64(int64(a.lo)>>63) }
 
 // String is the sum in decimal.

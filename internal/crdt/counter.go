@@ -22,6 +22,10 @@ import (
 // Say the sum is 100, A's total is 5, and B sets the counter to 0. If A's total then
 // reaches 8, the counter shows 0 + (100-100) + (8-5) = 3. After a fold the sum is 108
 // and A's total is gone, and it shows 0 + (108-100-5) = 3 as before.
+//
+// Two such sightings may have been made on different epochs. To unite them, one must know whether a
+// total that the first read is in the sum that the second saw. So the sum's causal context names each
+// writer's last increment in it, and a sighting repeats that.
 
 // Closes holds each writer's latest [Close] within a cut. Its totals that began
 // before that change can grow no more.
@@ -32,23 +36,28 @@ type reading struct {
 	clock.Dot // the last increment seen
 	tag       uint64
 	amount
+	// joined says that a fold has since added the total to the sum. It is worked out by [State.unite], and not stored.
+	joined bool
 }
 
 func compareTotals(a, b reading) int {
 	return cmp.Or(cmp.Compare(a.Writer, b.Writer), cmp.Compare(a.tag, b.tag))
 }
 
-func readingOf(shard *Entry) reading { return reading{shard.Dot(), shard.Tag, total(shard)} }
+func readingOf(shard *Entry) reading {
+	return reading{Dot: shard.Dot(), tag: shard.Tag, amount: total(shard)}
+}
 
 // sighting is the detail of a Reset, Taken or Due: the increments that it accounts for.
 type sighting struct {
 	// deadline is, in a Due, the time from which expiry may take them.
 	deadline int64
-	// level is how many increments the writer's snapshot had in the sum. Sightings
-	// of one level agree on which totals were open, so they can be united exactly.
-	level uint64
-	sum   amount
-	open  []reading // Invariant: in order, one for each total
+	// sum is the whole of some epoch's sum, or nothing, and summed is that sum's causal context.
+	sum    amount
+	summed []clock.Dot
+	// open has readings of totals that are not in that sum. It has every such total that summed
+	// would seem to cover, with an empty reading if need be.
+	open []reading // Invariant: in order, one for each total
 }
 
 func (v sighting) encode() string {
@@ -56,7 +65,7 @@ func (v sighting) encode() string {
 	if v.deadline != 0 {
 		b = wire.AppendVarint(b, v.deadline)
 	}
-	b = v.sum.append(wire.AppendUvarint(b, v.level))
+	b = clock.AppendDots(v.sum.append(b), v.summed)
 	for _, r := range v.open {
 		b = r.amount.append(wire.AppendUvarint(r.Dot.Append(b), r.tag))
 	}
@@ -69,10 +78,9 @@ func sightingOf(e *Entry) sighting {
 	if e.Kind == Due {
 		v.deadline = r.Varint()
 	}
-	v.level = r.Uvarint()
-	v.sum = readAmount(r)
+	v.sum, v.summed = readAmount(r), clock.ReadDots(r)
 	for r.Len() > 0 {
-		v.open = append(v.open, reading{clock.ReadDot(r), r.Uvarint(), readAmount(r)})
+		v.open = append(v.open, reading{Dot: clock.ReadDot(r), tag: r.Uvarint(), amount: readAmount(r)})
 	}
 	return v
 }
@@ -87,10 +95,45 @@ func (v *sighting) raise(r reading) {
 	}
 }
 
+// include adds all that another sighting accounts for.
+func (v *sighting) include(other sighting) {
+	if other.sum.count > v.sum.count {
+		v.sum, v.summed, v.open, other = other.sum, other.summed, slices.Clone(other.open), *v
+	}
+	for _, r := range other.open {
+		_, isOpen := slices.BinarySearchFunc(v.open, r, compareTotals)
+		if isOpen || other.sum.count == v.sum.count || !covers(v.summed, r.Dot) {
+			v.raise(r)
+		}
+	}
+}
+
+// withSum returns the sighting with the whole sum in place of what it had of it.
+func (v *sighting) withSum(whole sighting) sighting {
+	whole.deadline = v.deadline
+	for _, r := range v.open {
+		if !r.joined {
+			whole.raise(r)
+		}
+	}
+	return whole
+}
+
+// ofSum is how much of the present sum the sighting accounts for.
+func (v *sighting) ofSum() amount {
+	sum := v.sum
+	for _, r := range v.open {
+		if r.joined {
+			sum = sum.plus(r.amount)
+		}
+	}
+	return sum
+}
+
 // of is how much of a shard the sighting accounts for.
 func (v *sighting) of(shard *Entry) amount {
 	if shard.Writer == 0 {
-		return v.sum
+		return v.ofSum()
 	}
 	if i, found := slices.BinarySearchFunc(v.open, reading{Dot: shard.Dot(), tag: shard.Tag}, compareTotals); found {
 		return v.open[i].amount
@@ -99,36 +142,23 @@ func (v *sighting) of(shard *Entry) amount {
 }
 
 // unite joins the sightings of those entries, in the field from lo to hi, that count.
-// A reading of a total that a fold has since added to the sum becomes part of the sum.
 func (s *State) unite(lo, hi int, counts func(i int) bool) (all sighting) {
-	var levels []sighting // of each, the sum and the readings that have joined it since
 	for i := lo; i < hi; i++ {
-		e := &s.entries[i]
-		if e.Kind < Reset || !counts(i) {
-			continue
-		}
-		v := sightingOf(e)
-		k := slices.IndexFunc(levels, func(l sighting) bool { return l.level == v.level })
-		if k < 0 {
-			k, levels = len(levels), append(levels, sighting{level: v.level})
-		}
-		levels[k].sum = larger(levels[k].sum, v.sum)
-		for _, r := range v.open {
-			_, open := findSlot(s.entries[lo:hi], &Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: Shard, Writer: r.Writer, Tag: r.tag})
-			if open || !s.outlook.Committed(r.Dot) {
-				all.raise(r)
-			} else {
-				levels[k].raise(r)
-			}
+		if e := &s.entries[i]; e.Kind >= Reset && counts(i) {
+			all.include(sightingOf(e))
 		}
 	}
-	for _, l := range levels {
-		for _, r := range l.open {
-			l.sum = l.sum.plus(r.amount)
-		}
-		all.sum = larger(all.sum, l.sum)
+	for i, r := range all.open {
+		all.open[i].joined = s.outlook.Committed(r.Dot) && !s.hasTotal(lo, hi, r)
 	}
 	return all
+}
+
+// hasTotal reports whether the field from lo to hi has the Shard that a reading is of.
+func (s *State) hasTotal(lo, hi int, r reading) bool {
+	field := &s.entries[lo]
+	_, found := findSlot(s.entries[lo:hi], &Entry{Incarnation: field.Incarnation, Path: field.Path, Kind: Shard, Writer: r.Writer, Tag: r.tag})
+	return found
 }
 
 // accountedFor is the increments, in the field from lo to hi, that any set, delete, retry or discard has taken.
@@ -141,14 +171,30 @@ func (s *State) takenForGood(lo, hi int) sighting {
 	return s.unite(lo, hi, func(i int) bool { return s.inForce(i) && !s.status[i].mayFall && s.entries[i].Kind != Due })
 }
 
-// sumOf is the folded sum of the field from lo to hi.
-func (s *State) sumOf(lo, hi int) amount {
+// wholeSum is a sighting of the sum of the field from lo to hi, and of nothing else.
+func (s *State) wholeSum(lo, hi int) sighting { return s.sumWith(lo, hi, nil) }
+
+// sumWith is what [State.wholeSum] will be once some totals, given in order, have joined the sum.
+func (s *State) sumWith(lo, hi int, joining []reading) (v sighting) {
 	for i := lo; i < hi; i++ {
 		if e := &s.entries[i]; e.Kind == Shard && e.Writer == 0 {
-			return total(e)
+			v.sum, v.summed = total(e), slices.Clone(e.CausalContext)
 		}
 	}
-	return amount{}
+	for _, r := range joining {
+		v.sum, v.summed = v.sum.plus(r.amount), raise(v.summed, r.Dot)
+	}
+	for i := lo; i < hi; i++ {
+		e := &s.entries[i]
+		if e.Kind != Shard || !covers(v.summed, clock.Dot{Writer: e.Writer, Seq: clock.Seq(e.Tag)}) {
+			continue
+		}
+		empty := reading{Dot: clock.Dot{Writer: e.Writer}, tag: e.Tag}
+		if _, joins := slices.BinarySearchFunc(joining, empty, compareTotals); !joins {
+			v.open = append(v.open, empty)
+		}
+	}
+	return v
 }
 
 // sight is what a set or removal made now accounts for in the field from lo to hi:
@@ -157,16 +203,12 @@ func (s *State) sumOf(lo, hi int) amount {
 // In a document that has expired, it accounts only for the increments that were due.
 func (s *State) sight(lo, hi int) sighting {
 	v := s.takenForGood(lo, hi)
-	v.level = s.sumOf(lo, hi).count
 	if s.expired {
 		return s.dueIncrements(v, lo, hi, s.term.deadline)
 	}
+	v.include(s.wholeSum(lo, hi))
 	for i := lo; i < hi; i++ {
-		switch e := &s.entries[i]; {
-		case e.Kind != Shard || !s.inForce(i):
-		case e.Writer == 0:
-			v.sum = total(e)
-		default:
+		if e := &s.entries[i]; e.Kind == Shard && e.Writer != 0 && s.inForce(i) {
 			v.raise(readingOf(e))
 		}
 	}

@@ -106,7 +106,7 @@ func (f *Folder) foldField(was, edits []Entry, hasMembers bool, at *Folding) boo
 	first := &was[0]
 	isCounter := was[len(was)-1].Kind == Shard || len(edits) > 0 && edits[0].Kind == Shard
 	switch {
-	case len(first.CausalContext) > 0 || hasMembers && (first.Kind != Object || isCounter):
+	case first.Kind != Shard && len(first.CausalContext) > 0 || hasMembers && (first.Kind != Object || isCounter):
 		return false
 	case isCounter:
 		return f.foldCounter(was, edits, at)
@@ -190,6 +190,8 @@ func (f *Folder) foldCounter(was, edits []Entry, at *Folding) bool {
 		if at.isClosed(e) {
 			added = added.plus(increments)
 			sum.Time = max(sum.Time, e.Time)
+			// The old sum comes first, so its context is copied before it is raised.
+			sum.CausalContext = raise(append(sum.CausalContext, e.CausalContext...), e.Dot())
 		} else {
 			f.out = append(f.out, *e)
 		}
@@ -210,7 +212,7 @@ func (f *Folder) foldCounter(was, edits []Entry, at *Folding) bool {
 	return true
 }
 
-// isPlainTotal reports whether an entry is a Shard with no causal context, and some increments.
+// isPlainTotal reports whether an entry is a Shard with some increments, and no causal context unless it is the sum.
 func isPlainTotal(e *Entry) bool {
-	return e.Kind == Shard && len(e.CausalContext) == 0 && total(e).count > 0
+	return e.Kind == Shard && (e.Writer == 0 || len(e.CausalContext) == 0) && total(e).count > 0
 }

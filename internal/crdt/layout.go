@@ -38,7 +38,15 @@ const (
 
 // later reports whether a beats b. Anything beats nil.
 func later(a, b *Entry) bool {
-	return b == nil || a != nil && cmp.Or(cmp.Compare(a.Time, b.Time), a.Dot().Compare(b.Dot())) > 0
+	switch {
+	case a == nil || b == nil:
+		return b == nil
+	case a.Time != b.Time:
+		return a.Time > b.Time
+	case (a.Kind == Shard) != (b.Kind == Shard):
+		return b.Kind == Shard // increments lose every tie, since a fold takes away the name that would break it
+	}
+	return a.Dot().Compare(b.Dot()) > 0
 }
 
 func sortCells(cells []cell) {

@@ -294,8 +294,7 @@ func (ed *editor) settle(h *Held, notes []restored) {
 		}
 		for i := 0; i < len(ed.entries) && h.Reason == Orphaned; i++ {
 			if e := &ed.entries[i]; e.Kind == Shard && e.Guarded && e.txn() == txn {
-				lo, _ := ed.slot(&Entry{Incarnation: e.Incarnation, Path: e.Path})
-				v := sighting{level: ed.sumOf(lo, fieldEnd(ed.entries, lo)).count, open: []reading{readingOf(e)}}
+				v := sighting{open: []reading{readingOf(e)}}
 				ed.emit(Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: Taken, Time: ed.by.Time, Value: v.encode()})
 			}
 		}
@@ -334,10 +333,8 @@ func (ed *editor) take(lo, hi int, writer clock.WriterID) {
 	if ed.retrying && ed.expired && ed.incarnation(ed.entries[lo].Incarnation).fate == standing && !ed.mayFall(ed.term.setBy) {
 		v = ed.dueIncrements(v, lo, hi, ed.term.deadline) // the retry clears the document away, and that takes these for good
 	}
-	sum := ed.sumOf(lo, hi)
-	v.level = sum.count
 	if writer == 0 {
-		v.sum = sum
+		v.include(ed.wholeSum(lo, hi))
 	}
 	for i := lo; i < hi && writer != 0; i++ {
 		if e := &ed.entries[i]; e.Kind == Shard && e.Writer == writer && ed.inForce(i) {

@@ -318,13 +318,13 @@ var stories = map[string]string{
 		4 discard last
 		4 pools
 		heal => deleted 3 {"n":1000}`,
-	"a discard of the pool cannot tell whether it took what an older epoch's discard named": sumBesideTwoShards + `
+	"a discard of the pool adds to what an older epoch's discard named": sumBesideTwoShards + `
 		4 discard last
 		1 pools-only 3
 		3 adopts
 		3 discard
 		1 pools
-		heal => deleted 0 {"n":100}`,
+		heal => nothing`,
 	"orphans that are discarded at once stay gone when their birth comes, and they are pooled": `
 		1 put {}
 		2 hears 1
@@ -508,6 +508,10 @@ func playStory(t *testing.T, story string) {
 			}
 			held = held[map[string]int{"last": len(held) - 1, "last-but-one": len(held) - 2}[words[2]]:]
 			s.settle(r, "k", &held[0], verb == "retry")
+		case "skews": // its clock, by so many milliseconds
+			r.skew, _ = strconv.ParseInt(words[2], 10, 64)
+		case "withdraws":
+			s.withdraw(r, "k")
 		case "retry-in-bulk":
 			s.retryInBulk(r, words[2] == "backwards")
 		default:

@@ -23,8 +23,32 @@ import (
 func (s *State) Withdraw(own func(clock.WriterID) bool, by Author) (entries []Entry, listed []Conflict) {
 	for l := range s.hopeless(own) {
 		entries, listed = append(entries, s.withdrawal(l.from, by)), append(listed, s.conflict(l))
+		for reset := range s.resetsOf(l.from) {
+			entries = append(entries, s.withdrawal(reset, by))
+		}
 	}
 	return Squash(entries), listed
+}
+
+// resetsOf yields the Resets that were written with a value, one in each incarnation in which
+// its field is a counter. They must go with it, since a Reset by itself is a removal.
+func (s *State) resetsOf(set *Entry) iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		for k := range s.incarnations {
+			i, found := s.slot(&Entry{Incarnation: s.incarnations[k].id, Path: set.Path, Kind: Reset, Writer: set.Writer})
+			if found && s.entries[i].Seq == set.Seq && !yield(&s.entries[i]) {
+				return
+			}
+		}
+	}
+}
+
+// setsACounter reports whether a value has any.
+func (s *State) setsACounter(e *Entry) bool {
+	for range s.resetsOf(e) {
+		return true
+	}
+	return false
 }
 
 // hopeless yields the values that a depot may withdraw. One that is not loaded could not be listed, and so stays.

@@ -114,10 +114,11 @@ func (l *List) Restore(ctx context.Context, id ID, idempotencyKey string) (api.R
 			return api.Receipt{}, err
 		}
 	}
-	if string(v.Value) == "null" {
-		return api.Receipt{}, api.Errorf(api.CodeConflict, "a patch cannot write null: put the whole document, and discard this entry")
+	edits, err := l.restoring(ctx, v)
+	if err != nil {
+		return api.Receipt{}, err
 	}
-	receipt, err := l.node.Front.Write(ctx, []api.Edit{{Op: api.Patch, Key: v.Key, Doc: v.patch()}}, idempotencyKey)
+	receipt, err := l.node.Front.Write(ctx, edits, idempotencyKey)
 	if err != nil || isConflict {
 		return receipt, err
 	}

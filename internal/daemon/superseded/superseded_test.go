@@ -573,3 +573,25 @@ func TestAClosedDepotsValuesStayForThirtyDays(t *testing.T) {
 	}
 	nodetest.Eventually(t, "the copies are dropped", func() bool { return keeper.Node.Superseded().Copies()+other.Node.Superseded().Copies() == 0 })
 }
+
+func TestRestoringOneMemberOfABeatenObjectKeepsTheOthers(t *testing.T) {
+	s := newSwarm(t)
+	s.patch(s.alpha, "box", `{"at":{"bay":1,"row":1}}`)
+	s.converge()
+	s.alpha.Stop()
+	s.beta.Stop()
+	s.patch(s.gamma, "box", `{"at":{"bay":4,"row":2}}`)
+	s.gamma.Stop()
+	s.alpha.Start()
+	s.beta.Start()
+	s.patch(s.alpha, "box", `{"at":"sea"}`)
+	s.gamma.Start()
+	s.converge()
+
+	ids := s.awaitOutcome(s.beta, api.OutcomeLost, `box {"at":{"bay":4}} gamma conflict`, `box {"at":{"row":2}} gamma conflict`)
+	s.must(s.beta.Client.Retry(t.Context(), ids["box"]))
+	doc, _, err := s.beta.Client.Get(t.Context(), "box")
+	if s.must(nil, err); string(doc.Doc) != `{"at":{"bay":4,"row":2}}` {
+		t.Errorf("the document is %s", doc.Doc)
+	}
+}

@@ -1,0 +1,64 @@
+package superseded
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+// restoring returns the edits that write a value afresh.
+//
+// If a plain value has beaten the object that it was in, to write it makes that object anew, and
+// so removes the members that are still conflicts there. Those come back with it.
+func (l *List) restoring(ctx context.Context, v Value) ([]api.Edit, error) {
+	doc, _, err := l.node.Front.Get(ctx, v.Key)
+	if err != nil && api.CodeOf(err) != api.CodeNotFound {
+		return nil, err
+	}
+	patch := map[string]any{}
+	for _, member := range append(beatenSiblings(doc, v.Field), v) {
+		if string(member.Value) == "null" {
+			return nil, api.Errorf(api.CodeConflict, "a patch cannot write the null at %s: put the whole document, and discard this entry", member.Field)
+		}
+		setField(patch, names(member.Field), member.Value)
+	}
+	return []api.Edit{{Op: api.Patch, Key: v.Key, Doc: marshal(patch)}}, nil
+}
+
+// beatenSiblings returns, oldest first, the conflicts within the beaten object that a field is in, if there is one.
+func beatenSiblings(doc api.Doc, field string) (siblings []Value) {
+	shown, rest := newTree(doc.Doc), field
+	for rest != "" && shown.IsObject() {
+		shown, rest = shown.step(rest)
+	}
+	if rest == "" || !shown.Exists() {
+		return nil
+	}
+	object := strings.TrimSuffix(field, rest) + "/"
+	for _, member := range slices.Sorted(maps.Keys(doc.Conflicts)) {
+		for _, c := range doc.Conflicts[member] {
+			if strings.HasPrefix(member, object) {
+				siblings = append(siblings, Value{Field: member, Value: c.Value, Time: c.Time.UnixMilli()})
+			}
+		}
+	}
+	slices.SortStableFunc(siblings, func(a, b Value) int { return cmp.Compare(a.Time, b.Time) })
+	return siblings
+}
+
+// setField puts a value into nested objects, in place of whatever is in its way.
+func setField(object map[string]any, names []string, value any) {
+	for _, name := range names[:len(names)-1] {
+		inner, isObject := object[name].(map[string]any)
+		if !isObject {
+			inner = map[string]any{}
+			object[name] = inner
+		}
+		object = inner
+	}
+	object[names[len(names)-1]] = value
+}
