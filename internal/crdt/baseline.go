@@ -1,6 +1,7 @@
 package crdt
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -69,7 +70,8 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 	}
 	b.held, b.discarded = map[Path]clock.Seq{}, map[Path]clock.Seq{}
 	for _, h := range s.Quarantine() {
-		b.held[settlePath(h.Incarnation, h.Writer)] = h.oldest
+		path := settlePath(h.Incarnation, h.Writer)
+		b.held[path] = min(h.oldest, cmp.Or(b.held[path], h.oldest))
 	}
 	for i := range s.entries {
 		e := &s.entries[i]

@@ -45,3 +45,33 @@ func TestAnIncrementReplacesNoValue(t *testing.T) {
 		}
 	}
 }
+
+func TestIncrementsHideNoValueInTheQuarantine(t *testing.T) {
+	const stringAndIncrement = `
+		1 put {}
+		heal
+		2 patch {"n":"unknown"}
+		1 patch {"n":40}
+		2 hears 1
+		2 increment {"n":2}
+		3 delete
+		heal => deleted 1 {"n":40}; deleted 2 {"n":"unknown"}; deleted 2 {"n":2}
+		`
+	playStories(t, map[string]string{
+		"the increment is settled first": stringAndIncrement + `1 discard last
+			1 compact
+			heal => deleted 1 {"n":40}; deleted 2 {"n":"unknown"}`,
+		"the value is settled first": stringAndIncrement + `1 retry last-but-one
+			1 compact
+			heal => deleted 1 {"n":40}; deleted 2 {"n":2}; {"n":"unknown"}`,
+		"one sum lies beneath another": `
+			1 put {}
+			heal
+			1 increment {"n":{"grain":16}}
+			2 increment {"n":4}
+			1 hears 2
+			1 pools
+			3 delete
+			heal => deleted 0 {"n":4}; deleted 0 {"n":{"grain":16}}; deleted 1 {"n":{}}`,
+	})
+}

@@ -69,6 +69,8 @@ const (
 	mayLand
 	// mayHaveSeemedToLand says that some depot may have listed the entry as one that [mayLand].
 	mayHaveSeemedToLand
+	// leavesValues says that the entry was increments that are listed apart, which are Taken.
+	leavesValues
 )
 
 // settling is the detail of a Settle entry.
@@ -132,7 +134,7 @@ func (s *State) applySettles() {
 		for _, k := range settles[heldID{group, e.Writer}] {
 			by := settlingOf(&s.entries[k])
 			switch {
-			case e.Seq > by.upto.Seq || slices.Contains(by.unshown, e.Dot()):
+			case by.is(leavesValues) || e.Seq > by.upto.Seq || slices.Contains(by.unshown, e.Dot()):
 			case s.entries[k].Guarded:
 				s.wearDown(i, shadowed)
 			default:
@@ -230,6 +232,9 @@ func fieldsOf(p Path, leaves []leaf) (fields []field, rest []leaf) {
 func (ed *editor) settleFlagsFor(h *Held) (flags settleFlags) {
 	if ed.retrying {
 		flags |= retries
+	}
+	if h.Apart != 0 {
+		flags |= leavesValues
 	}
 	if h.counts() {
 		flags |= hadIncrements

@@ -249,7 +249,7 @@ func (s *swarm) write(r *replica, op Op, body string, claim bool) (Author, error
 func (s *swarm) settle(r *replica, key string, h *Held, retry bool) Author {
 	by, _ := s.run(r, true, step{key, func(c *Change, state *State, by Author) ([]Entry, error) {
 		held := state.Quarantine()
-		h := &held[slices.IndexFunc(held, func(x Held) bool { return x.Incarnation == h.Incarnation && x.Writer == h.Writer })]
+		h := &held[slices.IndexFunc(held, func(x Held) bool { return compareHeld(&x, h) == 0 })]
 		if retry {
 			return c.Retry(key, state, h, by), nil
 		}

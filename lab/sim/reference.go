@@ -337,7 +337,7 @@ func (o outlook) quarantine(key string) []api.QuarantineEntry {
 	committed := o.epoch.committed(key).Quarantine()
 	for i, now := range o.state(key).Quarantine() {
 		entries[i].Final = slices.ContainsFunc(committed, func(then crdt.Held) bool {
-			return then.Incarnation == now.Incarnation && then.Writer == now.Writer && then.Reason != crdt.Orphaned && then.Seq >= now.Seq
+			return then.Incarnation == now.Incarnation && then.Writer == now.Writer && then.Apart == now.Apart && then.Reason != crdt.Orphaned && then.Seq >= now.Seq
 		})
 	}
 	return entries
@@ -362,7 +362,7 @@ func docOf(key string, s *crdt.State) api.Doc {
 
 func entriesOf(key string, s *crdt.State) (entries []api.QuarantineEntry) {
 	for _, h := range s.Quarantine() {
-		id := view.QuarantineID{Key: key, Incarnation: h.Incarnation, Writer: h.Writer}
+		id := view.QuarantineID{Key: key, Incarnation: h.Incarnation, Writer: h.Writer, Apart: h.Apart}
 		e := api.QuarantineEntry{ID: id.String(), Key: key, Reason: h.Reason.String(), Doc: h.JSON(), Deletes: h.Deletes, TTL: api.TTLOf(h.TTL)}
 		if h.Writer != 0 {
 			e.Change = clock.Dot{Writer: h.Writer, Seq: h.Seq}.String()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
-	"slices"
 	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -19,17 +18,23 @@ type QuarantineID struct {
 	Key         string
 	Incarnation clock.Dot
 	Writer      clock.WriterID
+	Apart       int
 }
 
-func idOf(key string, h *crdt.Held) QuarantineID { return QuarantineID{key, h.Incarnation, h.Writer} }
+func idOf(key string, h *crdt.Held) QuarantineID {
+	return QuarantineID{key, h.Incarnation, h.Writer, h.Apart}
+}
 
 // idPrefix keeps an ID from starting with a dash, which commands take for a flag.
 const idPrefix = "q"
 
 func (id QuarantineID) String() string {
 	b := id.Incarnation.Append(wire.AppendUint64(make([]byte, 0, 96), uint64(id.Writer)))
+	if b = wire.AppendString(b, id.Key); id.Apart != 0 {
+		b = append(b, byte(id.Apart))
+	}
 	text := append(make([]byte, 0, 128), idPrefix...)
-	return string(base64.RawURLEncoding.AppendEncode(text, wire.AppendString(b, id.Key)))
+	return string(base64.RawURLEncoding.AppendEncode(text, b))
 }
 
 // ParseQuarantineID is the inverse of [QuarantineID.String].
@@ -38,20 +43,31 @@ func ParseQuarantineID(s string) (id QuarantineID, ok bool) {
 	b, err := base64.RawURLEncoding.DecodeString(s)
 	r := wire.NewReader(string(b))
 	id.Writer, id.Incarnation, id.Key = clock.WriterID(r.Uint64()), clock.ReadDot(r), r.Text()
+	if r.Len() > 0 {
+		id.Apart = int(r.Byte())
+		ok = ok && id.Apart != 0
+	}
 	return id, ok && err == nil && r.Done() == nil && id.Key != "" && id.Key < crdt.SystemPrefix
 }
 
 func (id QuarantineID) compare(o QuarantineID) int {
-	return cmp.Or(strings.Compare(id.Key, o.Key), id.Incarnation.Compare(o.Incarnation), cmp.Compare(id.Writer, o.Writer))
+	return cmp.Or(strings.Compare(id.Key, o.Key), id.Incarnation.Compare(o.Incarnation), cmp.Compare(id.Writer, o.Writer), cmp.Compare(id.Apart, o.Apart))
 }
 
 // In finds the entry in its document's state, or returns nil.
 func (id QuarantineID) In(s *crdt.State) *crdt.Held {
 	held := s.Quarantine()
-	if i := slices.IndexFunc(held, func(h crdt.Held) bool { return h.Incarnation == id.Incarnation && h.Writer == id.Writer }); i >= 0 {
-		return &held[i]
+	var was *crdt.Held
+	for i := range held {
+		switch h := &held[i]; {
+		case h.Incarnation != id.Incarnation || h.Writer != id.Writer:
+		case h.Apart == id.Apart:
+			return h
+		case h.WasApart(id.Apart):
+			was = h
+		}
 	}
-	return nil
+	return was
 }
 
 // Quarantine returns a page of the entries under a prefix of keys, in key
