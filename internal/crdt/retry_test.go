@@ -77,6 +77,19 @@ func TestARetryStandsThoughItsEntryHasGone(t *testing.T) {
 			2 hears 1
 			2 compact
 			heal => {"a":2}`,
+		"it followed a conditional delete that lost": `
+			1 put {}
+			heal
+			1 claim-patch {"n":1}
+			2 claim-patch {"n":2}
+			heal
+			1 compact
+			heal
+			1 claim-patch {"by":1}
+			2 claim-delete
+			2 retry
+			1 discard
+			heal => conflict /n=1; lost-claim 2 {}; {"by":1,"n":2}`,
 		"but not if another retry came first, and was deleted": deleted + `2 retry
 			1 retry
 			1 delete
