@@ -17,10 +17,11 @@ A retry fell whenever the snapshot no longer had its entry, and a retry that fal
 ## The fix
 
 A retry now falls only on evidence. A snapshot keeps the `Settle` of every retry, so a repeat meets the first however late it comes. Any other retry stands, as it would without the epoch.
-An entry that was an orphan, or a lost claim that was not final, may have landed after all. Its retry stands only if the snapshot shows that the entry was discarded, so those discards leave a mark too. A discard claims nothing any more.
+An entry that was an orphan, or a lost claim that was not final, may have landed after all. Its retry stands only if the snapshot shows that the entry was discarded, so those discards leave a mark too. A discard claims nothing any more, and a retry no longer falls with a conditional delete that it merely followed.
 
 Listing every retry that falls was considered. It would list each true repeat, and retrying that would count its increments twice.
 The model no longer lets a discard, or a write that replaced the values, make a retry void.
+A race of two retries and a discard is left, as [a bug of its own](bug-longer-retry-falls-to-a-shorter-one.md).
 
 ## What it cost
 

@@ -16,7 +16,7 @@ A retry always set the time to live that the entry's writer had asked for, and t
 
 ## The fix
 
-A retry gives the time to live to a document that it creates, or puts off a nearer deadline by it. It never shortens a document's life. The entry has `ttl`, in the API, the command line and the console. The model now takes a retry's deadline from the entry, where it used to accept whatever the retry wrote.
+A retry gives the time to live to a document that it creates, or puts off a nearer deadline by it. It never shortens a document's life. A retry by filter also refuses an entry that was written for good, where another entry's retry has given the document a deadline. The entry has `ttl`, in the API, the command line and the console. The model now takes a retry's deadline from the entry, where it used to accept whatever the retry wrote.
 
 ## What it cost
 
@@ -24,4 +24,4 @@ A retried hold does not expire if it is written over a permanent document.
 
 ## The test
 
-`TestARetryShortensNoDocumentsLife` in `internal/crdt`, `TestARetryByFilterDoesNoHarm` in `internal/server/httpapi`, and `TestTheListShowsWhatARetryWouldDo` in `internal/cli`. The reproduction is `lab/bugs/testdata/retry-gives-a-permanent-document-a-hidden-deadline`.
+`TestARetryShortensNoDocumentsLife` and `TestARetryInBulkLetsNoEntrysDeadlineTakeAnothersValues` in `internal/crdt`, `TestARetryByFilterDoesNoHarm` in `internal/server/httpapi`, and `TestTheListShowsWhatARetryWouldDo` in `internal/cli`. The reproduction is `lab/bugs/testdata/retry-gives-a-permanent-document-a-hidden-deadline`.

@@ -2,6 +2,7 @@ package crdt
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -167,17 +168,26 @@ func (c *Change) Retry(key string, s *State, h *Held, by Author) []Entry {
 	return c.editor(key, s, by).retry(h, leaves, leaves)
 }
 
-// ErrDeletes refuses to retry a delete in bulk.
-var ErrDeletes = errors.New("the entry is a delete, which is retried only by itself")
+// ErrNotInBulk refuses a retry that could do harm, unless an operator has singled its entry out.
+var ErrNotInBulk = errors.New("the entry is retried only by itself")
 
-// RetryInBulk is [Change.Retry] for an entry that an operator has not singled out. It deletes
-// no document, and leaves alone each field that has had a later value retried.
+// RetryInBulk is [Change.Retry] for an entry that an operator has not singled out. It deletes no
+// document, lets no entry's ttl take another's values, and leaves alone each field that has had a later value retried.
 func (c *Change) RetryInBulk(key string, s *State, h *Held, by Author) ([]Entry, error) {
 	if h.Deletes {
-		return nil, ErrDeletes
+		return nil, fmt.Errorf("%w, since it is a delete", ErrNotInBulk)
+	}
+	if !h.knewDeadline && s.expiresByARetry() {
+		return nil, fmt.Errorf("%w, since its values were written for good, and would expire by another entry's ttl", ErrNotInBulk)
 	}
 	kept, written := s.retryInBulk(h)
 	return c.editor(key, s, by).retry(h, kept, written), nil
+}
+
+// expiresByARetry reports whether the document has a deadline that a retry gave it.
+func (s *State) expiresByARetry() bool {
+	set := s.latestExpiry()
+	return s.Exists() && s.Expires() != 0 && slices.ContainsFunc(s.entries, func(e Entry) bool { return e.Kind == Settle && e.Dot() == set.Dot() })
 }
 
 // retry writes some leaves in place of those of an entry's that it keeps.

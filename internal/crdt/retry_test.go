@@ -17,7 +17,7 @@ func (s *swarm) retryInBulk(r *replica, backwards bool) {
 			now := state.Quarantine()
 			return c.RetryInBulk("k", state, &now[slices.IndexFunc(now, func(x Held) bool { return compareHeld(&x, &h) == 0 })], by)
 		}})
-		if h.Deletes != errors.Is(err, ErrDeletes) {
+		if h.Deletes != errors.Is(err, ErrNotInBulk) {
 			s.t.Errorf("the retry of %+v gave %v", h, err)
 		}
 	}
@@ -177,5 +177,24 @@ func TestARetryShortensNoDocumentsLife(t *testing.T) {
 				t.Errorf("the document has %d ms to live, want %d", left, c.want)
 			}
 		})
+	}
+}
+
+func TestARetryInBulkLetsNoEntrysDeadlineTakeAnothersValues(t *testing.T) {
+	s := newSwarm(t, 1, 3)
+	r := s.replicas[0]
+	s.must(r, Put, `{}`)
+	s.heal()
+	s.must(r, Delete, "")
+	_, _ = s.run(s.replicas[1], false, s.edit("k", Patch, `{"note":"draft"}`, false, 60_000))
+	s.must(s.replicas[2], Patch, `{"cargo":"grain"}`)
+	s.heal()
+	for _, want := range []error{nil, ErrNotInBulk} {
+		_, err := s.run(r, true, step{"k", func(c *Change, state *State, by Author) ([]Entry, error) {
+			return c.RetryInBulk("k", state, &state.Quarantine()[0], by)
+		}})
+		if !errors.Is(err, want) {
+			t.Fatalf("got %v, want %v", err, want)
+		}
 	}
 }

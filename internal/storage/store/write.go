@@ -172,7 +172,7 @@ func refusal(key string, err error) error {
 		code = api.CodeNotACounter
 	case errors.Is(err, crdt.ErrOverflow):
 		code = api.CodeOverflow
-	case errors.Is(err, crdt.ErrDeletes):
+	case errors.Is(err, crdt.ErrNotInBulk):
 		code = api.CodeConflict
 	}
 	return api.Errorf(code, "%q: %v", key, err)

@@ -124,19 +124,21 @@ async function settleAll(action) {
   });
 }
 
-/** Goes oldest first. A delete is retried only by itself. */
-async function settleEach(action, selection) {
-  const inBulk = selection.length > 1;
-  const chosen = selection.filter((entry) => !(inBulk && entry.deletes && action.effectOfDelete));
-  const left = selection.length - chosen.length;
+/** Goes oldest first. The node refuses those that are retried only by themselves, such as deletes. */
+async function settleEach(action, chosen) {
+  const inBulk = chosen.length > 1;
+  const refused = [];
   let gone = 0;
-  progress.total = chosen.length;
   for (const entry of chosen.toSorted((a, b) => Date.parse(a.time) - Date.parse(b.time))) {
     if (progress.stopped) break;
     try {
       await action.send(entry.id, inBulk);
       progress.done++;
     } catch (error) {
+      if (error.code === "conflict" && inBulk) {
+        refused.push(error.message);
+        continue;
+      }
       if (error.code !== "not_found") throw new Error(`${action.done} ${count(progress.done)} of ${count(chosen.length)}, then failed at ${entry.key}: ${error.message}`);
       gone++;
     }
@@ -146,7 +148,7 @@ async function settleEach(action, selection) {
     current.delete(entry.key);
     redraw();
   }
-  return `${action.done} ${entriesOf(progress.done)}.${gone > 0 ? ` ${count(gone)} had been settled elsewhere.` : ""}${left > 0 ? ` Left ${plural(left, "delete")} listed.` : ""}`;
+  return `${action.done} ${entriesOf(progress.done)}.${gone > 0 ? ` ${count(gone)} had been settled elsewhere.` : ""}${refused.length > 0 ? ` ${count(refused.length)} stay: ${refused[0]}` : ""}`;
 }
 
 async function settle(action, chosen) {
