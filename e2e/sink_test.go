@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"database/sql"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -28,13 +29,14 @@ type office struct {
 	address string
 	db      *sql.DB
 	crash   func() // and start again
+	nul     string // how it stores the escape of U+0000 in a document
 }
 
 func sqliteOffice(f *fleet) office {
 	file := filepath.Join(f.t.TempDir(), "office.db")
 	db, err := sql.Open("sqlite", file+"?_pragma=busy_timeout(10000)")
 	f.must(err)
-	return office{address: file, db: db, crash: func() {}} // it lives in the sink's process, and is killed with that
+	return office{address: file, db: db, nul: `\u0000`, crash: func() {}} // it lives in the sink's process, and is killed with that
 }
 
 func postgresOffice(f *fleet) office {
@@ -74,7 +76,7 @@ func postgresOffice(f *fleet) office {
 	address := "postgres://office@" + addr + "/postgres?sslmode=disable"
 	db, err := sql.Open("pgx", address)
 	f.must(err)
-	return office{address: address, db: db, crash: func() { stop(); start() }}
+	return office{address: address, db: db, nul: `\ufffd`, crash: func() { stop(); start() }}
 }
 
 func (o office) rows(ctx context.Context) (map[string]string, error) {
@@ -89,7 +91,7 @@ func (o office) rows(ctx context.Context) (map[string]string, error) {
 		if err := rows.Scan(&key, &doc); err != nil {
 			return nil, err
 		}
-		docs[strings.ReplaceAll(key, "␀", "\x00")] = doc
+		docs[strings.ReplaceAll(key, "␀", "\x00")] = strings.ReplaceAll(doc, o.nul, `\u0000`)
 	}
 	return docs, rows.Err()
 }
@@ -102,6 +104,34 @@ func TestSinkKeepsATableEqualThroughCrashesAndARejoin(t *testing.T) {
 			defer o.db.Close()
 			trySink(f, o)
 		})
+	}
+}
+
+func TestNoDocumentStopsThePostgreSQLSink(t *testing.T) {
+	f := newFleet(t, 1)
+	o, node := postgresOffice(f), f.Nodes()[0]
+	defer o.db.Close()
+	binary, _ := build()
+	putAndSink := func(docs map[string]string) {
+		for key, doc := range docs {
+			_, err := node.Client.Put(f.ctx, "booking/"+key, json.RawMessage(doc))
+			f.must(err)
+		}
+		if out, err := exec.CommandContext(f.ctx, binary, "sink", "booking/", "--url", node.URL, "--database", o.address, "--table", "bookings", "--once").CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
+	putAndSink(map[string]string{"spoilt": `{"tons":1}`})
+	_, err := o.db.Exec(`CREATE INDEX ON bookings (((doc ->> 'tons')::int))`)
+	f.must(err)
+	putAndSink(map[string]string{
+		"spoilt": `{"tons":"many"}`, "half": `{"note":"\uD83D \ude00 \ud83d\ude00 \\ud83d"}`, "nul": `{"note":"a\u0000b"}`,
+		"\x00": `{"note":"1"}`, "␀": `{"note":"2"}`, "␛\x00": `{"note":"3"}`, "␛␀": `{"note":"4"}`,
+	})
+	var notes string
+	f.must(o.db.QueryRow(`SELECT string_agg(coalesce(doc ->> 'note', key), ',' ORDER BY doc ->> 'note') FROM bookings`).Scan(&notes))
+	if want := "1,2,3,4,a\ufffdb,\ufffd \ufffd 😀 \\ud83d"; notes != want {
+		t.Errorf("the table has %q, want %q", notes, want)
 	}
 }
 

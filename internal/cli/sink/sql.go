@@ -16,14 +16,6 @@ import (
 
 func (s *Sink) table() string { return `"` + s.cfg.Table + `"` }
 
-// storable stands in for the one character that PostgreSQL's text cannot hold.
-func (s *Sink) storable(key string) string {
-	if s.postgres {
-		return strings.ReplaceAll(key, "\x00", "␀")
-	}
-	return key
-}
-
 // prepare makes the tables if need be, and reads the sink's position.
 func (s *Sink) prepare(ctx context.Context, tx *sql.Tx) error {
 	docType, lookUp := "TEXT", `SELECT count(*) FROM sqlite_master WHERE name = $1`
@@ -46,7 +38,7 @@ func (s *Sink) prepare(ctx context.Context, tx *sql.Tx) error {
 		// If somebody dropped the table, its old position must go too.
 		const start = `INSERT INTO tideline_sinks VALUES ($1, $2, '', 1, FALSE)
 			ON CONFLICT (name) DO UPDATE SET prefix = excluded.prefix, since = '', pass = 1, complete = FALSE`
-		if _, err := tx.ExecContext(ctx, start, s.cfg.Table, s.storable(s.cfg.Prefix)); err != nil {
+		if _, err := tx.ExecContext(ctx, start, s.cfg.Table, s.storableKey(s.cfg.Prefix)); err != nil {
 			return err
 		}
 	}
@@ -56,7 +48,7 @@ func (s *Sink) prepare(ctx context.Context, tx *sql.Tx) error {
 	switch {
 	case errors.Is(err, sql.ErrNoRows):
 		return fmt.Errorf("%w: the table exists, and no sink made it", ErrMisuse)
-	case err == nil && prefix != s.storable(s.cfg.Prefix):
+	case err == nil && prefix != s.storableKey(s.cfg.Prefix):
 		return fmt.Errorf("%w: the table holds the prefix %q; drop it, or name another", ErrMisuse, prefix)
 	}
 	return err
@@ -74,17 +66,48 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, changes []api.Change, next
 	if rows, err := moved.RowsAffected(); err != nil || rows != 1 {
 		return errors.Join(errors.New("its position is not where this sink left it"), err)
 	}
+	if err := s.writeWhatFits(ctx, tx, changes, next.pass); err != nil {
+		return err
+	}
+	if next.complete && !s.at.complete {
+		_, err = tx.ExecContext(ctx, `DELETE FROM `+s.table()+` WHERE pass < $1`, next.pass)
+	}
+	return err
+}
 
+// writeWhatFits leaves out a document that the database refuses for its data, so that it does not hold up all later ones.
+func (s *Sink) writeWhatFits(ctx context.Context, tx *sql.Tx, changes []api.Change, pass int64) error {
+	if _, err := tx.ExecContext(ctx, `SAVEPOINT part`); err != nil {
+		return err
+	}
+	refusal := s.write(ctx, tx, changes, pass)
+	if !isRefusedForItsData(refusal) || len(changes) == 1 && changes[0].Deleted {
+		return refusal
+	}
+	if _, err := tx.ExecContext(ctx, `ROLLBACK TO SAVEPOINT part`); err != nil {
+		return err
+	}
+	if half := len(changes) / 2; half > 0 {
+		if err := s.writeWhatFits(ctx, tx, changes[:half], pass); err != nil {
+			return err
+		}
+		return s.writeWhatFits(ctx, tx, changes[half:], pass)
+	}
+	s.cfg.Log.Error("the database refuses a document, so the table has no row for it until it changes", "key", changes[0].Key, "error", refusal)
+	return s.write(ctx, tx, []api.Change{{Key: changes[0].Key, Deleted: true}}, pass) // an older row would pass for the present one
+}
+
+func (s *Sink) write(ctx context.Context, tx *sql.Tx, changes []api.Change, pass int64) error {
 	// A page names each key once, so all its documents can go in one statement, and all its deletes in another.
 	var upserts, deletes []string
 	var upsertArgs, deleteArgs []any
 	for _, change := range changes {
 		if change.Deleted {
-			deleteArgs = append(deleteArgs, s.storable(change.Key))
+			deleteArgs = append(deleteArgs, s.storableKey(change.Key))
 			deletes = append(deletes, fmt.Sprintf("$%d", len(deleteArgs)))
 		} else {
-			upsertArgs = append(upsertArgs, s.storable(change.Key), string(change.Doc))
-			upserts = append(upserts, fmt.Sprintf("($%d, $%d, %d)", len(upsertArgs)-1, len(upsertArgs), next.pass))
+			upsertArgs = append(upsertArgs, s.storableKey(change.Key), s.storableDoc(change.Doc))
+			upserts = append(upserts, fmt.Sprintf("($%d, $%d, %d)", len(upsertArgs)-1, len(upsertArgs), pass))
 		}
 	}
 	if len(upserts) > 0 {
@@ -94,13 +117,9 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, changes []api.Change, next
 			return err
 		}
 	}
-	if len(deletes) > 0 {
-		if _, err := tx.ExecContext(ctx, `DELETE FROM `+s.table()+` WHERE key IN (`+strings.Join(deletes, ", ")+`)`, deleteArgs...); err != nil {
-			return err
-		}
+	if len(deletes) == 0 {
+		return nil
 	}
-	if next.complete && !s.at.complete {
-		_, err = tx.ExecContext(ctx, `DELETE FROM `+s.table()+` WHERE pass < $1`, next.pass)
-	}
+	_, err := tx.ExecContext(ctx, `DELETE FROM `+s.table()+` WHERE key IN (`+strings.Join(deletes, ", ")+`)`, deleteArgs...)
 	return err
 }

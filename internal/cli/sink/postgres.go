@@ -1,0 +1,46 @@
+package sink
+
+import (
+	"errors"
+	"regexp"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// escapeKey stands in for the one character that PostgreSQL's text cannot hold. No two keys come out the same.
+var escapeKey = strings.NewReplacer("\x00", "␀", "␀", "␛␀", "␛", "␛␛")
+
+func (s *Sink) storableKey(key string) string {
+	if s.postgres {
+		return escapeKey.Replace(key)
+	}
+	return key
+}
+
+// escapes finds every escape in JSON. A surrogate pair is one.
+var escapes = regexp.MustCompile(`(?i)\\(?:ud[89ab]..\\ud[c-f]..|u....|.)`)
+
+// unreadable is the escapes for which ->> refuses a whole document: U+0000, and half of a surrogate pair.
+var unreadable = regexp.MustCompile(`(?i)^\\u(?:0000|d[89a-f]..)$`)
+
+func (s *Sink) storableDoc(doc []byte) string {
+	text := string(doc)
+	if !s.postgres || !strings.Contains(text, `\u`) {
+		return text
+	}
+	return escapes.ReplaceAllStringFunc(text, func(escape string) string {
+		if unreadable.MatchString(escape) {
+			return `\ufffd`
+		}
+		return escape
+	})
+}
+
+// isRefusedForItsData reports whether PostgreSQL will never take a row, as when an index
+// casts one of its fields to a number, or when the field is too long for an index.
+func isRefusedForItsData(err error) bool {
+	const dataException, limitExceeded = "22", "54"
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && (strings.HasPrefix(refusal.Code, dataException) || strings.HasPrefix(refusal.Code, limitExceeded))
+}
