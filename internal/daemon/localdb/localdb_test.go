@@ -87,3 +87,23 @@ func TestDamageToTheCountOfCommitsIsReportedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestOtherUsersCannotEnterADatabase(t *testing.T) {
+	old := filepath.Join(t.TempDir(), "old")
+	if err := errors.Join(os.Mkdir(old, 0o755), os.Chmod(old, 0o755)); err != nil {
+		t.Fatal(err)
+	}
+	for _, dir := range []string{old, filepath.Join(t.TempDir(), "new")} {
+		db, err := Open(Config{Dir: dir, Version: "1"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		info, err := os.Stat(dir)
+		if err := errors.Join(err, db.Close()); err != nil {
+			t.Fatal(err)
+		}
+		if info.Mode().Perm() != 0o700 {
+			t.Errorf("%s has the mode %v", dir, info.Mode())
+		}
+	}
+}

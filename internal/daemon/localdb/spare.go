@@ -79,7 +79,7 @@ func (s *Spare) add(commit uint64, b *leveldb.Batch) error {
 
 func (s *Spare) overwrite(content []byte, offset int) error {
 	dir := filepath.Dir(s.path)
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := makePrivate(dir); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(s.path, os.O_WRONLY|os.O_CREATE, 0o600)

@@ -10,6 +10,8 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/lab/simnet"
+
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
 var sampleKey = xxh3.HashString("a")
@@ -88,5 +90,15 @@ func TestBitsetWrapsRound(t *testing.T) {
 		if got := slices.Collect(set.from(start, &mask)); !slices.Equal(got, []int{70}) {
 			t.Errorf("from %d, masked: %v", start, got)
 		}
+	}
+}
+
+// A range ends only between documents, and a merge can make one document of any size.
+func TestAPieceMayBeAsLargeAsASnapshotsRange(t *testing.T) {
+	const largestRange = 1 << 30
+	sent := message{kind: kindBlock, offset: largestRange - 1, size: largestRange}
+	in := wire.NewReader(string(sent.append(nil)))
+	if got := readMessage(in); in.Done() != nil || got.size != sent.size || got.offset != sent.offset {
+		t.Errorf("got %+v: %v", got, in.Err())
 	}
 }

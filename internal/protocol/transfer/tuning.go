@@ -61,8 +61,9 @@ const (
 // These bound what a peer can make this node hold. A frame that passes one closes the link.
 const (
 	// MaxPieces bounds a set.
-	MaxPieces     = 1 << 18
-	maxPieceBytes = 256 << 20
+	MaxPieces = 1 << 18
+	// maxPieceBytes is the most that a snapshot allows a range, which ends only between documents.
+	maxPieceBytes = 1 << 30
 	maxBlockBytes = 256 << 10
 	maxNameBytes  = 200
 	// maxRequests may be unanswered on a link.
