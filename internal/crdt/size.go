@@ -25,6 +25,8 @@ type Size struct {
 	Fields int // at all levels
 	// Prefixes adds up, over the fields, the path of the object that each is in.
 	Prefixes int
+	// Counters includes those that were removed, and Leftovers is as in [MaxLeftovers]. Only [State.Size] gives them.
+	Counters, Leftovers int
 }
 
 func (z *Size) addField(prefixBytes int) {
@@ -55,7 +57,11 @@ func (z Size) ShrinksFrom(before Size) bool {
 }
 
 // Size measures what the document shows. Long values must be loaded.
-func (s *State) Size() Size { return measure(s.leaves, nil) }
+func (s *State) Size() Size {
+	z := measure(s.leaves, nil)
+	z.Counters, z.Leftovers = s.marks()
+	return z
+}
 
 // Oversized reports whether the entries that a fold has made show a document that is past a limit.
 // LongBytes is at least the size of all long values that were left on disk, and valueBytes gives that of one.

@@ -12,7 +12,7 @@ import (
 // ownAlarms lists what the replica itself has for an operator, beside the alarms of its parts.
 func (r *Replica) ownAlarms() []string {
 	alarms := slices.Sorted(maps.Values(r.epochs.rejected))
-	alarms = append(alarms, r.epochs.unreadable, r.joinAlarm(), r.outgrownAlarm(), r.removalAlarm(), r.clockAlarm(), r.sizeAlarm(), r.leavingAlarm())
+	alarms = append(alarms, r.epochs.unreadable, r.joinAlarm(), r.outgrownAlarm(), r.removalAlarm(), r.clockAlarm(), r.sizeAlarm(), r.litterAlarm(), r.leavingAlarm())
 	return slices.DeleteFunc(alarms, func(alarm string) bool { return alarm == "" })
 }
 
@@ -35,14 +35,25 @@ func (r *Replica) removalStall() string {
 		"Run: tideline refound", len(left), len(voters))
 }
 
+// namedKeys is how many an alarm lists.
+const namedKeys = 16
+
+func (r *Replica) litterAlarm() string {
+	keys := r.store.Littered()
+	if len(keys) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("documents have had very many counters or conditionally written fields removed, and keep a mark of each, %d in all: %.300q. "+
+		"They grow slow, and will come to refuse such fields. Delete each and put it again, in one batch", len(keys), keys[:min(len(keys), namedKeys)])
+}
+
 func (r *Replica) sizeAlarm() string {
 	keys := r.store.Oversized()
 	if len(keys) == 0 {
 		return ""
 	}
-	const named = 16
 	return fmt.Sprintf("concurrent writes have taken documents past the size limit, %d in all: %.300q. "+
-		"They can be read, but take only writes that shrink them", len(keys), keys[:min(len(keys), named)])
+		"They can be read, but take only writes that shrink them", len(keys), keys[:min(len(keys), namedKeys)])
 }
 
 // clockOffset is how far this node's clock is ahead of its neighbours', going by their

@@ -62,6 +62,9 @@ func (w *write) transact(steps []Step) error {
 		} else if err := w.edit(&api.Edit{Op: s.Op, Key: s.Key, Doc: s.Doc, TTL: s.TTL}); err != nil {
 			return err
 		}
+		if edit := w.steps[i].edit; edit != nil {
+			edit.watched = s.See != nil
+		}
 		w.steps[i].see = s.See
 		w.steps[i].expires = s.Expires
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/lab/steps"
@@ -64,4 +65,35 @@ func TestEveryEditOfAWideDocumentCostsNoMoreThanItsFields(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOnePassOfWithdrawalsHoldsFewLargeDocuments(t *testing.T) {
+	t.Parallel()
+	s := newSiftSwarm(t, 1, new(siftCases))
+	away, home := s.depots[0], s.depots[1]
+	const docs = 20
+	patchAll := func(d *twinned, value string) {
+		s.now = s.now.Add(time.Second)
+		for i := range docs {
+			_, err := d.Write([]api.Edit{{Op: api.Patch, Key: fmt.Sprint(i), Doc: []byte(`{"f":"` + strings.Repeat(value, 1_000_000) + `"}`)}}, "")
+			noError(t, err)
+		}
+		s.record(d, nil)
+	}
+	patchAll(home, "")
+	noError(t, away.Apply(s.made[home.Writer()]))
+	patchAll(away, "a")
+	patchAll(home, "b")
+	noError(t, home.compact())
+	epoch := home.Snapshot()
+	defer epoch.Close()
+	away.fetch(epoch)
+
+	next, err := away.WithdrawBeaten(t.Context(), "", docs)
+	if err != nil || next == "" {
+		t.Fatalf("one pass took %d documents, of 2 MB each: %v", len(away.listed), err)
+	}
+	if next, err = away.WithdrawBeaten(t.Context(), next, docs); err != nil || next != "" || len(away.listed) != docs {
+		t.Errorf("two passes took %d, and left off at %q: %v", len(away.listed), next, err)
+	}
 }

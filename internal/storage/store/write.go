@@ -61,13 +61,12 @@ type write struct {
 type step struct {
 	key  string
 	make func(*crdt.Change, *crdt.State, crdt.Author) ([]crdt.Entry, error)
-	// edit is what a client asked for. A step that settles a quarantine entry has none.
-	edit *crdt.Edit
-	// replaces says that the step cannot leave the document larger than its own body.
+	// replaces says that the step adds nothing to what the document shows.
 	replaces bool
 	// see, if set, is as [Step.See]. A step that only looks has no make.
 	see     func(doc []byte) (bool, error)
-	expires *int64 // as [Step.Expires]
+	expires *int64      // as [Step.Expires]
+	edit    *parsedEdit // what a client asked for; nil if it settles a quarantine entry
 }
 
 var ops = map[api.Op]crdt.Op{api.Put: crdt.Put, api.Patch: crdt.Patch, api.Increment: crdt.Increment, api.Delete: crdt.Delete}
@@ -141,13 +140,14 @@ func (w *write) edit(e *api.Edit) error {
 		return err
 	}
 	w.note(string(e.Op), e.Key, e.IfMatch, strconv.FormatBool(e.IfAbsent), string(e.Doc), string(e.TTL))
-	w.steps = append(w.steps, step{key: e.Key, edit: &edit, make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+	parsed := &parsedEdit{Edit: edit, watched: e.IfAbsent || conditional && e.IfMatch != "*"}
+	w.steps = append(w.steps, step{key: e.Key, edit: parsed, make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 		if conditional && !e.Allows(s.Exists(), view.FormatVersion(s.Version())) {
 			return nil, api.Errorf(api.CodePreconditionFailed, "the condition on %q does not hold on this node", e.Key)
 		}
-		entries, err := c.Edit(e.Key, s, edit, by)
+		entries, err := c.Edit(e.Key, s, parsed.Edit, by)
 		return entries, refusal(e.Key, err)
-	}, replaces: op == crdt.Put || op == crdt.Delete})
+	}, replaces: op == crdt.Delete})
 	return nil
 }
 
@@ -219,6 +219,9 @@ func (s *Store) settle(verb, id, idempotencyKey string, how settler) (Receipt, e
 	}, replaces: verb == "discard"}}
 	return s.submit(w)
 }
+
+// Littered lists the documents that were last seen here with over [crdt.ManyLeftovers].
+func (s *Store) Littered() []string { return s.oversized.Littered() }
 
 // Oversized lists some documents that concurrent writes have taken past the limits.
 func (s *Store) Oversized() []string { return s.oversized.Keys() }

@@ -16,59 +16,77 @@ import (
 //
 // Its zero value is ready for concurrent use.
 type Oversized struct {
-	mu   sync.Mutex
-	keys map[string]bool
-	any  atomic.Bool
+	keys keySet
+	// littered is those with many leftovers: see [crdt.ManyLeftovers]. No epoch lists them.
+	littered keySet
 	// reading lets only one of them be read at a time, as each may need much of the node's memory.
 	reading sync.Mutex
 }
 
 // Reset starts again from an epoch's list.
-func (o *Oversized) Reset(keys []string) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	clear(o.keys)
-	o.any.Store(false)
-	for _, key := range keys {
-		o.add(key)
-	}
-}
-
-func (o *Oversized) add(key string) {
-	if o.keys == nil {
-		o.keys = map[string]bool{}
-	}
-	o.keys[strings.Clone(key)] = true
-	o.any.Store(true)
-}
+func (o *Oversized) Reset(keys []string) { o.keys.reset(keys) }
 
 // Note takes the size that a document has been found to have.
 func (o *Oversized) Note(key string, size crdt.Size) {
-	if o == nil || !size.Exceeds() && !o.any.Load() {
-		return
+	if o != nil {
+		o.keys.set(key, size.Exceeds())
+		o.littered.set(key, size.Leftovers > crdt.ManyLeftovers)
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if size.Exceeds() {
-		o.add(key)
-		return
-	}
-	delete(o.keys, key)
-	o.any.Store(len(o.keys) > 0)
 }
 
-func (o *Oversized) has(key string) bool {
-	if o == nil || !o.any.Load() {
-		return false
-	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.keys[key]
-}
+func (o *Oversized) has(key string) bool { return o != nil && (o.keys.has(key) || o.littered.has(key)) }
 
 // Keys lists them in order.
-func (o *Oversized) Keys() []string {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return slices.Sorted(maps.Keys(o.keys))
+func (o *Oversized) Keys() []string { return o.keys.sorted() }
+
+// Littered lists, in order, the documents that have many leftovers.
+func (o *Oversized) Littered() []string { return o.littered.sorted() }
+
+// keySet is nearly always empty, and then takes no lock.
+type keySet struct {
+	mu   sync.Mutex
+	keys map[string]bool
+	any  atomic.Bool
+}
+
+func (s *keySet) reset(keys []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.keys = map[string]bool{}
+	for _, key := range keys {
+		s.keys[strings.Clone(key)] = true
+	}
+	s.any.Store(len(s.keys) > 0)
+}
+
+func (s *keySet) set(key string, in bool) {
+	if !in && !s.any.Load() {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.keys == nil {
+		s.keys = map[string]bool{}
+	}
+	if in {
+		s.keys[strings.Clone(key)] = true
+	} else {
+		delete(s.keys, key)
+	}
+	s.any.Store(len(s.keys) > 0)
+}
+
+func (s *keySet) has(key string) bool {
+	if !s.any.Load() {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.keys[key]
+}
+
+func (s *keySet) sorted() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Sorted(maps.Keys(s.keys))
 }

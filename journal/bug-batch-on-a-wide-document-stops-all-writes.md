@@ -1,0 +1,28 @@
+# One batch of small patches to a wide document stopped every write at its depot for about 20 s
+
+**Status:** fixed
+
+**Rank:** 2, crash or hang
+
+**Exposed:** It takes a batch with hundreds of edits of a document that has thousands of fields.
+
+## How it showed
+
+Behind a batch that added 1,000 members to a set of 60,000, a small write to another key waited 16 to 24 s.
+
+## The cause
+
+Every edit resolved the whole document twice, under the lock that writers need, and nothing bounded that work.
+
+## The fix
+
+A batch's patches of one wide document are combined into one edit, and so are its increments, wherever that does just what they would do in turn. That includes those with `"if_match": "*"`. Consecutive `HSET`s of one key in a `MULTI` share a step too. The small write now waits under 0.1 s.
+What cannot be combined has a bound of eight million entries resolved, and then gets 413. A bound of two million, with no combining, had been tried, and refused ordinary batches.
+
+## What it cost
+
+A batch that cannot be combined can still hold other writes up for some seconds: 5 to 9 s was measured on a heavily loaded machine. Past the bound it is refused, where it used to succeed slowly. That takes, say, 1,000 `HINCRBY`s in one `MULTI` on a hash of over 8,000 fields.
+
+## The test
+
+`TestABatchOfSmallEditsResolvesAWideDocumentOnce` and `TestCombinedEditsDoWhatTheyWouldInTurn` in `internal/storage/store`, and `TestATransactionOfManySetsReadsAWideHashOnce` in `internal/server/resp`. The reproduction is `lab/bugs/testdata/batch-on-a-wide-document-stops-all-writes`.

@@ -1,0 +1,27 @@
+# Removed counters and claimed fields piled up unseen, until a tiny document could outgrow a node's memory
+
+**Status:** fixed
+
+**Rank:** 2, crash or hang
+
+**Exposed:** It takes a long-lived document in which the names of counters, or of conditionally written fields, come and go.
+
+## How it showed
+
+A document showed `{"x": 1}` and raised no alarm, while 1.5 million removed counters made each read take 7.7 s and the node reach 4,050 MiB.
+
+## The cause
+
+A removed counter keeps its sum, and a claimed path its last claim, for as long as the document lives. The limits measured only what shows.
+
+## The fix
+
+The marks cannot go: a depot that is away may yet increment or claim that field, and is judged by them. So they are now measured, as their paths and 64 bytes each. Past 12 MiB, a node that reads or writes the document raises an alarm that names it. Past 64 MiB the document takes no new counter and no conditional patch. Both say how to clear the marks: delete it and put it again, in one batch.
+
+## What it cost
+
+A new limit, at about 900,000 short names. The marks still take time and space below it. The alarm is forgotten at a restart, until the document is next used. Depots that are cut off each apply the limit to what they see.
+
+## The test
+
+`TestTheMarksOfRemovedFieldsRaiseAnAlarmAndHaveALimit` in `internal/storage/store`. The reproduction is `lab/bugs/testdata/removed-counters-and-claims-stay-for-ever`.
