@@ -18,7 +18,7 @@ Two more ways turned up. Go copies a Unicode class for every step of an anchored
 ## The fix
 
 A selector's expressions share 16 MiB, which is about 100,000 steps, and are measured before they are compiled, one at a time. A limit of 2,000 steps had been tried, and refused `^.{1,1000}$`. A choice of 2,000 container numbers now passes.
-Go's second program is switched off, and a name of over 1,024 bytes is not offered to indexes. A query parses its selector only once it has its turn.
+Go's second program is switched off, and a name of over 1,024 bytes is not offered to indexes. A query parses its selector only once it has its turn. A live query pays for its own from the budget of all requests.
 
 ## What it cost
 

@@ -22,6 +22,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/memory"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
 	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
+	"github.com/tidewater-freight/tideline/internal/server/budget"
 	"github.com/tidewater-freight/tideline/internal/server/console"
 	"github.com/tidewater-freight/tideline/internal/server/httpapi"
 	"github.com/tidewater-freight/tideline/internal/server/metrics"
@@ -119,6 +120,7 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 	options := s.access.apiOptions(log)
 	options.Metrics = meter.Handler()
 	options.Refused = meter.Refused
+	options.Budget = budget.New(s.node.Memory)
 	options.Console = console.Handler()
 	if control, err := url.Parse(s.devControl); err == nil && control.Host != "" {
 		options.Dev = httputil.NewSingleHostReverseProxy(control)
@@ -129,7 +131,9 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 	group.Go(func() error { return httpapi.New(meter.Backend(), options).Serve(ctx, listener) })
 	if redisListener != nil {
 		log.Info("serving the Redis protocol", "redis", redisListener.Addr().String())
-		group.Go(func() error { return resp.New(meter.Backend(), s.access.redisOptions(log)).Serve(ctx, redisListener) })
+		redisOptions := s.access.redisOptions(log)
+		redisOptions.Budget = options.Budget
+		group.Go(func() error { return resp.New(meter.Backend(), redisOptions).Serve(ctx, redisListener) })
 	}
 	group.Go(func() error {
 		for {

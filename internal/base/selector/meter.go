@@ -19,6 +19,9 @@ const (
 // Work is how much has been counted. It may overstate what was done.
 func (m *Meter) Work() int64 { return m.work }
 
+// Err is what has stopped the meter, if anything has.
+func (m *Meter) Err() error { return m.err }
+
 // spend counts work that is about to be done, and reports whether to do it.
 func (m *Meter) spend(work int) bool {
 	m.work += int64(work)

@@ -35,15 +35,15 @@ func (s *Selector) regexCondition(text string) (test, error) {
 	}
 	// The empty group keeps Go from making a second program, which has a copy of every class for every step.
 	pattern, err := regexp.Compile("()" + text)
-	return func(m *Meter, v gjson.Result) bool {
-		switch {
-		case v.Type != gjson.String:
-			return false
-		case len(v.Str) < checkEvery/steps:
-			return m.spend(steps*len(v.Str)) && pattern.MatchString(v.Str)
-		}
-		return pattern.MatchReader(&meteredText{strings.NewReader(v.Str), m, steps})
-	}, err
+	return func(m *Meter, v gjson.Result) bool { return v.Type == gjson.String && m.Match(pattern, steps, v.Str) }, err
+}
+
+// Match is [regexp.Regexp.MatchString], for a pattern of about so many steps. Its answer means nothing if the meter has stopped.
+func (m *Meter) Match(pattern *regexp.Regexp, steps int, text string) bool {
+	if len(text) < checkEvery/steps {
+		return m.spend(steps*len(text)) && pattern.MatchString(text)
+	}
+	return pattern.MatchReader(&meteredText{strings.NewReader(text), m, steps})
 }
 
 // sizeOf is about how many steps an expression compiles to, and how many runes its classes hold.

@@ -162,7 +162,7 @@ var errFilesFailed = errors.New("this node cannot keep its change feeds just now
 func (t *Tables) changes(ctx context.Context, q api.Query, since *cursor) (page api.Changes, err error) {
 	var rest time.Duration
 	err = t.use(func(open *tables) error {
-		f, err := open.feed(q.Prefix, since)
+		f, err := open.feed(q.Prefix, since, mostFeeds(ctx))
 		if err != nil {
 			return err
 		}
@@ -185,8 +185,22 @@ func (t *Tables) changes(ctx context.Context, q api.Query, since *cursor) (page 
 	return page, err
 }
 
+type sparingKey struct{}
+
+// SparingFeeds marks a request that may not start one of the last few feeds, so that its client cannot take them all.
+func SparingFeeds(ctx context.Context) context.Context {
+	return context.WithValue(ctx, sparingKey{}, true)
+}
+
+func mostFeeds(ctx context.Context) int {
+	if ctx.Value(sparingKey{}) != nil {
+		return api.MaxFeeds - sparedFeeds
+	}
+	return api.MaxFeeds
+}
+
 // feed finds the feed that a cursor belongs to, or with no cursor makes one if need be.
-func (ts *tables) feed(prefix string, since *cursor) (*feed, error) {
+func (ts *tables) feed(prefix string, since *cursor, most int) (*feed, error) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	f := ts.feeds[prefix]
@@ -199,8 +213,8 @@ func (ts *tables) feed(prefix string, since *cursor) (*feed, error) {
 		return nil, errGone
 	}
 	if f == nil {
-		if len(ts.feeds) >= api.MaxFeeds {
-			return nil, api.Errorf(api.CodeConflict, "this node keeps change feeds for %d prefixes already. One is dropped after %d days unread", api.MaxFeeds, cursorDays+1)
+		if len(ts.feeds) >= most {
+			return nil, api.Errorf(api.CodeConflict, "this node keeps change feeds for %d prefixes already. One is dropped after %d days unread", len(ts.feeds), cursorDays+1)
 		}
 		f = newFeed(ts, newID(), feedState{Prefix: prefix})
 		ts.feeds[prefix] = f

@@ -40,6 +40,9 @@ const (
 	// maxMatchTime bounds the work on one document, since a page cannot end within one.
 	maxMatchTime = 5 * time.Second
 
+	// sparedFeeds are kept from requests that are marked by [SparingFeeds].
+	sparedFeeds = 64
+
 	// A cursor lasts cursorDays days of the node's running time. That is counted in
 	// steps of ageStep on the steady clock, so that a wrong wall clock expires nothing.
 	cursorDays = 7

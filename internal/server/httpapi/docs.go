@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/server/budget"
 )
 
 func (s *Server) get(w http.ResponseWriter, r *http.Request, key string) error {
@@ -117,7 +118,7 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, edits []api.Edit)
 	if err != nil {
 		return err
 	}
-	receipt, err := s.backend.Write(r.Context(), edits, once)
+	receipt, err := s.writeInTurn(r.Context(), edits, once)
 	if err != nil {
 		return inView(err, receipt.View)
 	}
@@ -136,6 +137,20 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, edits []api.Edit)
 	}
 	sendReceipt(w, status, receipt)
 	return nil
+}
+
+// writeInTurn first waits for the memory that the edits take once they are parsed.
+func (s *Server) writeInTurn(ctx context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error) {
+	fields := 0
+	for i := range edits {
+		fields += budget.Fields(edits[i].Doc)
+	}
+	done, err := s.opts.Budget.AwaitWrite(ctx, fields)
+	if err != nil {
+		return api.Receipt{}, err
+	}
+	defer done()
+	return s.backend.Write(ctx, edits, idempotencyKey)
 }
 
 func sendReceipt(w http.ResponseWriter, status int, receipt api.Receipt) {

@@ -8,10 +8,17 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/selector"
 	"github.com/tidewater-freight/tideline/internal/daemon/derived"
+	"github.com/tidewater-freight/tideline/internal/server/budget"
 )
 
 // maxRemembered bounds the keys that one live query remembers having sent.
 const maxRemembered = 10_000
+
+// perKeyBytes is what remembering a key takes, besides its text.
+const perKeyBytes = 40
+
+// selectorGrowth is about how many times as large a selector is once it is parsed.
+const selectorGrowth = 32
 
 // liveQuery is a watch with a selector. Its client must hear when a document stops
 // matching, so the server has to know what the client holds. That is why the server
@@ -23,6 +30,9 @@ type liveQuery struct {
 	// sent is the keys that the client holds. If there come to be too many it is nil,
 	// and then the client is told of every changed document that does not match.
 	sent map[string]struct{}
+	// remembering pays for sent, as if each key were as long as the longest.
+	remembering budget.Share
+	longestKey  int
 }
 
 // parseLiveQuery returns nil if the watch has no selector.
@@ -56,13 +66,15 @@ func (l *liveQuery) judge(ctx context.Context, doc api.Doc) (matches, tell bool,
 		return matches, true, err
 	}
 	_, held := l.sent[doc.Key]
+	l.longestKey = max(l.longestKey, len(doc.Key))
 	switch {
 	case !matches:
 		delete(l.sent, doc.Key)
-	case len(l.sent) < maxRemembered:
+	case len(l.sent) < maxRemembered && l.remembering.Grow(len(l.sent)*(l.longestKey+perKeyBytes)) == nil:
 		l.sent[doc.Key] = struct{}{}
 	case !held:
 		l.sent = nil
+		l.remembering.Release()
 	}
 	return matches, matches || held, nil
 }
@@ -75,16 +87,17 @@ func (f *eventStream) sendMatching(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := f.authorize(); err != nil {
-			return err
-		}
 		event := api.Event{ID: f.lastID}
 		for _, doc := range page.Docs {
-			event.Keys = append(event.Keys, doc.Key)
+			event.Keys = append(event.Keys, strings.Clone(doc.Key))
 		}
-		if err := f.sendWithDocs(ctx, event); err != nil || page.Next == nil {
+		// Nothing of the page is kept while the client is waited for.
+		more := page.Next != nil
+		if more {
+			q.After = strings.Clone(*page.Next)
+		}
+		if err := f.sendWithDocs(ctx, event); err != nil || !more {
 			return err
 		}
-		q.After = *page.Next
 	}
 }

@@ -8,8 +8,12 @@ import (
 	"unicode/utf8"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/derived"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/server/token"
 )
+
+const queryPath = "/v1/query"
 
 // readObject decodes a small body. A member that it does not know is refused, not ignored.
 func (s *Server) readObject(w http.ResponseWriter, r *http.Request, into any) error {
@@ -58,7 +62,15 @@ func (s *Server) changes(w http.ResponseWriter, r *http.Request, _ string) error
 		return err
 	}
 	q.After = r.URL.Query().Get("since")
-	page, err := s.backend.Changes(r.Context(), q)
+	grant, err := s.authorize(r, token.Read)
+	if err != nil {
+		return err
+	}
+	ctx := r.Context()
+	if grant.Prefixes != nil && !slices.Contains(grant.Prefixes, q.Prefix) {
+		ctx = derived.SparingFeeds(ctx) // there is no end to the prefixes beneath its own
+	}
+	page, err := s.backend.Changes(ctx, q)
 	if err != nil {
 		return inView(err, page.View)
 	}

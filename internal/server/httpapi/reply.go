@@ -23,6 +23,13 @@ var (
 
 // send writes a whole answer. A client that has gone needs no report.
 func send(w http.ResponseWriter, status int, contentType []string, body []byte) {
+	if x := exchangeOf(w); status == http.StatusOK {
+		if err := x.admit(body); err != nil {
+			w.Header().Del("Etag")
+			x.server.refuse(x, x.request, err)
+			return
+		}
+	}
 	h := w.Header()
 	if _, accepted := w.(gzipAccepted); accepted && len(body) >= minGzipBytes {
 		h.Set("Content-Encoding", "gzip")

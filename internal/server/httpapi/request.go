@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -34,10 +33,10 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, limit int64) (
 		if err := s.largeBodies.Acquire(r.Context(), size); err != nil {
 			return nil, err
 		}
-		context.AfterFunc(r.Context(), func() { s.largeBodies.Release(size) })
+		exchangeOf(w).bodyBytes = size
 		// The wait was ours, and must not use up the client's time.
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
-		body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
+		body, err = io.ReadAll(http.MaxBytesReader(exchangeOf(w).ResponseWriter, r.Body, limit))
 	}
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		// A client that is still sending would see a broken connection and not
@@ -50,7 +49,7 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, limit int64) (
 	if err != nil {
 		return nil, api.Errorf(api.CodeBadRequest, "read the body: %v", err)
 	}
-	return body, nil
+	return body, exchangeOf(w).authorizeAgain()
 }
 
 // readConditions copies If-Match and If-None-Match into an edit.

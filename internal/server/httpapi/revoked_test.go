@@ -1,11 +1,14 @@
 package httpapi_test
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"net/http/httptest"
 	"strings"
 	"testing"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/server/httpapi"
 )
 
@@ -40,4 +43,55 @@ func TestARevokedTokensWatchEndsInTheMiddleOfAnEvent(t *testing.T) {
 	if parts != 1 {
 		t.Errorf("%d parts were sent", parts)
 	}
+}
+
+// slowBody calls a function before it gives its text.
+type slowBody struct {
+	io.Reader
+	first func()
+}
+
+func (b *slowBody) Read(p []byte) (int, error) {
+	if b.first != nil {
+		b.first()
+		b.first = nil
+	}
+	return b.Reader.Read(p)
+}
+
+// slowGet calls a function before it reads.
+type slowGet struct {
+	httpapi.Backend
+	first func()
+}
+
+func (b slowGet) Get(ctx context.Context, key string) (api.Doc, api.View, error) {
+	b.first()
+	return b.Backend.Get(ctx, key)
+}
+
+func TestARequestThatWasBegunWithATokenFailsOnceThatIsRevoked(t *testing.T) {
+	c := alone(t)
+	c.do("PUT /v1/docs/k", `{}`).is(200)
+	revoke := func() { c.do("DELETE /v1/tokens/stolen", "").is(200) }
+	for _, sent := range [][3]string{{"POST", "/v1/tokens", `{"name":"heir","role":"admin"}`}, {"PUT", "/v1/docs/k", `{"x":1}`}, {"GET", "/v1/docs/k"}} {
+		secret := c.do("POST /v1/tokens", `{"name":"stolen","role":"admin"}`).is(200).field("secret")
+		answer, request := httptest.NewRecorder(), httptest.NewRequest(sent[0], "http://localhost"+sent[1], &slowBody{strings.NewReader(sent[2]), revoke})
+		request.Header.Set("Authorization", "Bearer "+secret)
+		httpapi.New(slowGet{c.Node, revoke}, httpapi.Options{}).ServeHTTP(answer, request)
+		if answer.Code != 401 {
+			t.Errorf("%s %s answered %d: %s", sent[0], sent[1], answer.Code, answer.Body)
+		}
+	}
+}
+
+func TestALimitedTokenCannotTakeEveryChangeFeed(t *testing.T) {
+	c := alone(t)
+	bearer := "Authorization: Bearer " + c.do("POST /v1/tokens", `{"name":"page","role":"read","prefixes":["gate/"]}`).is(200).field("secret")
+	for i := range api.MaxFeeds {
+		c.do(fmt.Sprint("GET /v1/changes?prefix=gate/", i), "", bearer)
+	}
+	c.do("GET /v1/changes?prefix=gate/0", "", bearer).is(200)
+	c.do("GET /v1/changes?prefix=gate/", "", bearer).is(200)
+	c.do("GET /v1/changes?prefix=booking/", "").is(200)
 }

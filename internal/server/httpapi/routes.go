@@ -135,9 +135,11 @@ func (rt *route) checkParameters(r *http.Request) error {
 
 // ServeHTTP answers one request.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	defer s.answerPanic(w, r)
-	if err := s.dispatch(w, r); err != nil {
-		s.refuse(w, r, err)
+	x := &exchange{ResponseWriter: w, server: s, request: r, answer: s.opts.Budget.Share()}
+	defer x.end()
+	defer s.answerPanic(x, r)
+	if err := s.dispatch(x, r); err != nil {
+		s.refuse(x, r, err)
 	}
 }
 
@@ -183,6 +185,7 @@ func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) error {
 
 // take passes a request through the checks that every route has, and then to its handler.
 func (s *Server) take(rt *route, w http.ResponseWriter, r *http.Request, arg string) error {
+	exchangeOf(w).need = rt.role
 	grant, err := s.authorize(r, rt.role)
 	if err != nil {
 		return err
@@ -193,9 +196,12 @@ func (s *Server) take(rt *route, w http.ResponseWriter, r *http.Request, arg str
 	if err := rt.checkScope(r, arg, grant); err != nil {
 		return err
 	}
-	awaitsByItself := rt.path == "/v1/query" // once it has read its prefix from the body
+	awaitsByItself := rt.path == queryPath // once it has read its prefix from the body
 	if r.Header[api.HeaderAfter] != nil && rt.role != token.None && !awaitsByItself {
 		if err := s.awaitAfter(r, rt.scope(r, arg)); err != nil {
+			return err
+		}
+		if err := exchangeOf(w).authorizeAgain(); err != nil {
 			return err
 		}
 	}

@@ -8,11 +8,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/server/budget"
 	"github.com/tidewater-freight/tideline/internal/server/token"
 )
 
@@ -47,6 +49,8 @@ type Options struct {
 	// Console, if not nil, answers GET for / and every other path outside the
 	// API. It needs no token, so it must serve static files only.
 	Console http.Handler
+	// Budget is shared with the node's other servers. If it is nil, this one has its own.
+	Budget *budget.Budget
 	// Refused, if not nil, hears of every problem document that is sent.
 	Refused func(api.Code)
 	Log     *slog.Logger
@@ -71,6 +75,9 @@ func New(backend Backend, opts Options) *Server {
 	if opts.Log == nil {
 		opts.Log = slog.New(slog.DiscardHandler)
 	}
+	if opts.Budget == nil {
+		opts.Budget = budget.New(0)
+	}
 	s := &Server{backend: backend, opts: opts, gate: token.NewGate(opts.Tokens, backend), largeBodies: semaphore.NewWeighted(largeBodiesBytes)}
 	s.streams, s.stopStreams = context.WithCancel(context.Background())
 	s.routes = s.table()
@@ -88,6 +95,9 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		IdleTimeout:    idleTimeout,
 		ErrorLog:       slog.NewLogLogger(s.opts.Log.Handler(), slog.LevelWarn),
 	}
+	var following sync.WaitGroup
+	defer following.Wait()
+	following.Go(func() { s.gate.Follow(s.streams) })
 	failed := make(chan error, 1)
 	go func() {
 		if s.opts.TLS != nil {
@@ -136,6 +146,10 @@ type stream struct {
 }
 
 func (s *stream) Write(p []byte) (int, error) {
+	// A stream may take hours to send, if the client is slow to take it.
+	if err := exchangeOf(s.w).authorizeAgain(); err != nil {
+		return 0, err
+	}
 	s.started = true
 	beginAnswer(s.w)
 	n, err := s.w.Write(p)

@@ -3,9 +3,14 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"regexp"
+	"slices"
 
 	"github.com/tidewater-freight/tideline/api"
 )
+
+// listOfKeys is how an alarm names documents.
+var listOfKeys = regexp.MustCompile(`\[".*"\]`)
 
 func (s *Server) status(w http.ResponseWriter, r *http.Request, _ string) error {
 	status, err := s.backend.Status(r.Context(), r.URL.Query().Get("clock") == "full")
@@ -15,6 +20,12 @@ func (s *Server) status(w http.ResponseWriter, r *http.Request, _ string) error 
 	status.Voters = orEmpty(status.Voters)
 	status.Neighbours = orEmpty(status.Neighbours)
 	status.Alarms = orEmpty(status.Alarms)
+	if s.checkKeys(r, "") != nil { // the token is not for every key
+		status.Alarms = slices.Clone(status.Alarms)
+		for i, alarm := range status.Alarms {
+			status.Alarms[i] = listOfKeys.ReplaceAllString(alarm, "(this token may not see their keys)")
+		}
+	}
 	setView(w, status.View)
 	return sendJSON(w, status)
 }

@@ -122,8 +122,8 @@ func (s *session) wait(args []string) error {
 	}
 	s.flush() // the earlier replies need not wait
 	want := 1 + int(min(max(replicas, 0), api.MaxCopies))
-	copies, _ := s.backend.AwaitCopies(s.ctx, "", want, time.Duration(timeout)*time.Millisecond) // an error only ends the wait
-	s.out.integer(int64(copies - 1))
+	held, _ := s.backend.AwaitCopies(s.ctx, "", want, time.Duration(timeout)*time.Millisecond) // an error only ends the wait
+	s.out.integer(int64(held - 1))
 	return nil
 }
 

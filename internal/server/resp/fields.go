@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/selector"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -18,7 +19,7 @@ func hscan(r *request, args []string) error {
 	if cursor, ok := parseInteger(args[1]); !ok || cursor < 0 {
 		return refusal("ERR invalid cursor")
 	}
-	var pattern *regexp.Regexp
+	var pattern *glob
 	withValues := true
 	for options := args[2:]; len(options) > 0; {
 		var err error
@@ -41,10 +42,10 @@ func hscan(r *request, args []string) error {
 		}
 		options = options[2:]
 	}
-	return reading(func(r *reply, h hash, _ []string) {
+	answer := func(r *reply, m *selector.Meter, h hash) {
 		var words []string
 		for _, f := range h {
-			if pattern != nil && !pattern.MatchString(f.name) {
+			if !pattern.matches(m, f.name) {
 				continue
 			}
 			words = append(words, f.name)
@@ -55,7 +56,13 @@ func hscan(r *request, args []string) error {
 		r.array(2)
 		r.text("0")
 		r.texts(words)
-	})(r, args)
+	}
+	if pattern == nil {
+		return reading(func(r *reply, h hash, _ []string) { answer(r, nil, h) })(r, args)
+	}
+	r.plannedBytes += pattern.steps * stepBytes
+	r.Steps = append(r.Steps, store.Step{Key: args[0], See: func(doc []byte) (bool, error) { return false, r.postpone(doc, answer) }})
+	return nil
 }
 
 func parseCount(text string) (int64, error) {

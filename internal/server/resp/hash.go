@@ -114,24 +114,58 @@ func setting(pairs []string) *patch {
 	return &p
 }
 
+// setRun is some consecutive commands that set fields of one key. They share a step, as each step reads the whole document.
+type setRun struct {
+	step    int
+	names   [][]string
+	answers []func(added int64)
+}
+
+// set makes a patch, and tells answer how many of its fields are new.
+func (r *request) set(key string, p *patch, answer func(added int64)) error {
+	body, names, err := p.finish()
+	if err != nil {
+		return err
+	}
+	last := len(r.Steps) - 1
+	if r.run != nil && r.run.step == last && r.Steps[last].Key == key && len(r.Steps[last].Doc)+len(body) <= api.MaxDocBytes {
+		doc := r.Steps[last].Doc
+		doc[len(doc)-1] = ',' // of two members with one name, the last counts
+		r.Steps[last].Doc = append(doc, body[1:]...)
+	} else {
+		r.run = &setRun{step: last + 1}
+		r.Steps = append(r.Steps, store.Step{Key: key, Op: api.Patch, Doc: body, See: r.run.see})
+	}
+	r.run.names, r.run.answers = append(r.run.names, names), append(r.run.answers, answer)
+	return nil
+}
+
+func (run *setRun) see(doc []byte) (bool, error) {
+	before, added := hashOf(doc), map[string]bool{}
+	for i, names := range run.names {
+		earlier := len(added)
+		for _, name := range names {
+			if _, had := before.get(name); !had {
+				added[name] = true
+			}
+		}
+		run.answers[i](int64(len(added) - earlier))
+	}
+	return true, nil
+}
+
 func hset(r *request, args []string) error {
 	if len(args)%2 == 0 {
 		return wrongArguments("hset")
 	}
-	return r.edit(args[0], api.Patch, setting(args[1:]), func(before hash, names []string) bool {
-		r.integer(int64(len(names)) - before.count(names))
-		return true
-	})
+	return r.set(args[0], setting(args[1:]), r.integer)
 }
 
 func hmset(r *request, args []string) error {
 	if len(args)%2 == 0 {
 		return wrongArguments("hmset")
 	}
-	return r.edit(args[0], api.Patch, setting(args[1:]), func(hash, []string) bool {
-		r.status("OK")
-		return true
-	})
+	return r.set(args[0], setting(args[1:]), func(int64) { r.status("OK") })
 }
 
 // hsetnx looks only at this node's view. It is no claim.

@@ -13,12 +13,16 @@ import (
 type request struct {
 	store.Transaction
 	reply
-	isExec bool
-	clock  interface{ TimeOfDay() time.Time }
+	postponed []postponed
+	run       *setRun // the latest
+	// plannedBytes is what its steps take, besides their arguments.
+	plannedBytes int
+	isExec       bool
+	clock        interface{ TimeOfDay() time.Time }
 }
 
 func (s *session) newRequest() *request {
-	return &request{reply: reply{resp3: s.out.resp3}, clock: s.backend}
+	return &request{reply: reply{resp3: s.out.resp3, share: &s.replying}, clock: s.backend}
 }
 
 func (r *request) writes() bool {
@@ -48,8 +52,12 @@ func (s *session) enqueue(c command, args []string, err error) error {
 	if err == nil {
 		err = m.add(c, args)
 	}
+	if err == nil && m.request != nil {
+		err = s.queued.Grow(copies*m.size + m.request.plannedBytes)
+	}
 	if err != nil {
 		m.request = nil
+		s.queued.Release()
 		return err
 	}
 	s.out.status("QUEUED")
@@ -71,7 +79,7 @@ func (m *multi) add(c command, args []string) error {
 	if err := c.plan(m.request, args); err != nil {
 		return err
 	}
-	if len(m.request.Steps) > api.MaxBatchEdits || m.size > api.MaxBatchBytes {
+	if max(m.commands, len(m.request.Steps)) > api.MaxBatchEdits || m.size > api.MaxBatchBytes {
 		return api.Errorf(api.CodeTooLarge, "a transaction has at most %d commands and %d bytes", api.MaxBatchEdits, api.MaxBatchBytes)
 	}
 	return nil
@@ -80,6 +88,7 @@ func (m *multi) add(c command, args []string) error {
 func (s *session) exec([]string) error {
 	m := s.multi
 	s.multi = nil
+	defer s.queued.Release()
 	switch {
 	case m == nil:
 		return refusal("ERR EXEC without MULTI")
@@ -97,6 +106,7 @@ func (s *session) discard([]string) error {
 		return refusal("ERR DISCARD without MULTI")
 	}
 	s.multi = nil
+	s.queued.Release()
 	s.out.status("OK")
 	return nil
 }

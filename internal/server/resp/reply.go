@@ -8,16 +8,23 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/server/budget"
 )
 
 // maxReplyBytes bounds the answer to one command or transaction.
 const maxReplyBytes = 16 << 20
+
+// copies is about how many times over a reply or a queued command is in memory.
+const copies = 3
 
 // reply gathers answers. The two versions of the protocol differ, for our
 // commands, only in nulls and maps.
 type reply struct {
 	bytes []byte
 	resp3 bool
+	// share pays for it, and for keptBytes of documents from which it has yet to be made.
+	share     *budget.Share
+	keptBytes int
 }
 
 func (r *reply) status(s string) { r.bytes = redcon.AppendString(r.bytes, s) }
@@ -62,7 +69,7 @@ func (r *reply) checkSize() error {
 	if len(r.bytes) > maxReplyBytes {
 		return api.Errorf(api.CodeTooLarge, "the reply would pass %d bytes", maxReplyBytes)
 	}
-	return nil
+	return r.share.Grow(copies * (len(r.bytes) + r.keptBytes))
 }
 
 // refusal is an error as Redis words it: clients branch on its first word.

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
@@ -56,7 +57,7 @@ func (s *session) scan(args []string) (err error) {
 		return refusal("ERR invalid cursor: it has expired, or the node restarted; scan again from 0")
 	}
 	q := api.Query{After: after, Limit: defaultScanCount}
-	var pattern *regexp.Regexp
+	var pattern *glob
 	hashes := true
 	for args = args[1:]; len(args) > 0; args = args[2:] {
 		if len(args) == 1 {
@@ -92,11 +93,19 @@ func (s *session) scan(args []string) (err error) {
 	if page.Next != nil && hashes {
 		next = s.cursors.add(*page.Next)
 	}
+	listed := make([]string, len(page.Docs)) // so that the documents are not kept while the keys are matched
+	for i := range page.Docs {
+		listed[i] = strings.Clone(page.Docs[i].Key)
+	}
 	var keys []string
-	for _, doc := range page.Docs {
-		if hashes && (pattern == nil || pattern.MatchString(doc.Key)) {
-			keys = append(keys, doc.Key)
+	meter, keyBytes := newMeter(), 0
+	for _, key := range listed {
+		if hashes && pattern.matches(meter, key) {
+			keys, keyBytes = append(keys, key), keyBytes+len(key)
 		}
+	}
+	if err := cmp.Or(meter.Err(), s.replying.Grow(copies*keyBytes)); err != nil {
+		return err
 	}
 	s.out.array(2)
 	s.out.text(strconv.FormatUint(next, 10))
@@ -107,13 +116,13 @@ func (s *session) scan(args []string) (err error) {
 // compileGlob turns a pattern of *, ?, [^a-z] and \ into a regular expression,
 // which matches in linear time. Every match starts with prefix, so only those
 // keys need be read.
-func compileGlob(glob string) (prefix string, pattern *regexp.Regexp, err error) {
-	if len(glob) > maxPatternBytes {
+func compileGlob(text string) (prefix string, pattern *glob, err error) {
+	if len(text) > maxPatternBytes {
 		return "", nil, refusef("ERR a pattern has at most %d bytes", maxPatternBytes)
 	}
 	var expr, lead strings.Builder
 	var escaped, inClass, wild bool
-	for _, c := range glob {
+	for _, c := range text {
 		switch {
 		case escaped:
 			escaped = false
@@ -135,9 +144,9 @@ func compileGlob(glob string) (prefix string, pattern *regexp.Regexp, err error)
 			lead.WriteRune(c)
 		}
 	}
-	pattern, err = regexp.Compile(`(?s)^` + expr.String() + `$`)
+	compiled, err := regexp.Compile(`(?s)^` + expr.String() + `$`)
 	if err != nil || escaped {
 		return "", nil, refusal("ERR invalid pattern")
 	}
-	return lead.String(), pattern, nil
+	return lead.String(), &glob{compiled, 2 * (len(text) + 1)}, nil
 }

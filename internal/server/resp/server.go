@@ -24,6 +24,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/server/budget"
 	"github.com/tidewater-freight/tideline/internal/server/token"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -52,8 +53,9 @@ type Backend interface {
 
 // Options are all optional.
 type Options struct {
-	Tokens *token.Set  // if nil, everyone may read and write
-	TLS    *tls.Config // if nil, clients speak in the clear
+	Tokens *token.Set     // if nil, everyone may read and write
+	TLS    *tls.Config    // if nil, clients speak in the clear
+	Budget *budget.Budget // shared with the node's other servers
 	Log    *slog.Logger
 }
 
@@ -68,6 +70,9 @@ type Server struct {
 // New returns a server of the backend's documents.
 func New(backend Backend, opts Options) *Server {
 	opts.Log = cmp.Or(opts.Log, slog.Default())
+	if opts.Budget == nil {
+		opts.Budget = budget.New(0)
+	}
 	return &Server{backend: backend, opts: opts, cursors: newCursors(), gate: token.NewGate(opts.Tokens, backend)}
 }
 
@@ -78,6 +83,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	defer sessions.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	sessions.Go(func() { s.gate.Follow(ctx) })
 
 	l = netutil.LimitListener(l, maxConnections)
 	if s.opts.TLS != nil {

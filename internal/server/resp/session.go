@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/server/budget"
 	"github.com/tidewater-freight/tideline/internal/server/token"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -40,10 +41,14 @@ type session struct {
 	view   api.View   // of the latest answer about documents
 	writes []*request // yet to be made. Invariant: their replies come after all of out.
 	ended  bool
+
+	// The memory that is kept for a command that has not all come, for a MULTI, and for replies.
+	receiving, queued, replying budget.Share
 }
 
 func (s *Server) newSession(ctx context.Context, conn net.Conn) *session {
-	return &session{Server: s, ctx: ctx, conn: conn}
+	nothing := s.opts.Budget.Share()
+	return &session{Server: s, ctx: ctx, conn: conn, receiving: nothing, queued: nothing, replying: nothing}
 }
 
 // role is looked up afresh, so that revoking a token takes effect at once.
@@ -71,6 +76,9 @@ func (s *session) checkKeys(keys ...string) error {
 
 func (s *session) run() {
 	defer s.conn.Close()
+	defer s.receiving.Release()
+	defer s.queued.Release()
+	defer s.replying.Release()
 	defer context.AfterFunc(s.ctx, func() {
 		_ = s.conn.SetReadDeadline(time.Now())
 		_ = s.conn.SetWriteDeadline(time.Now().Add(stopGrace))
@@ -88,6 +96,13 @@ func (s *session) run() {
 		}
 		if len(in) >= limit {
 			s.hangUp(refusef("ERR Protocol error: a command may have at most %d bytes", limit))
+			return
+		}
+		if len(in) < readBytes {
+			s.receiving.Release()
+		}
+		if err := s.receiving.Grow(copies * len(in)); err != nil {
+			s.hangUp(err)
 			return
 		}
 		in = slices.Grow(in, readBytes)
@@ -160,10 +175,18 @@ func (s *session) commit() {
 		return
 	}
 	transactions := make([]*store.Transaction, len(s.writes))
+	fields := 0
 	for i, r := range s.writes {
 		transactions[i] = &r.Transaction
+		for j := range r.Steps {
+			fields += budget.Fields(r.Steps[j].Doc)
+		}
 	}
-	for i, view := range s.backend.Transact(transactions) {
+	// Even a node that is stopping answers the commands that it has taken.
+	done, _ := s.opts.Budget.AwaitWrite(context.WithoutCancel(s.ctx), fields)
+	views := s.backend.Transact(transactions)
+	done()
+	for i, view := range views {
 		s.answer(s.writes[i], view, s.writes[i].Err)
 	}
 	s.writes = nil
@@ -173,7 +196,7 @@ func (s *session) answer(r *request, view api.View, err error) {
 	s.view = view
 	switch {
 	case err == nil:
-		s.out.bytes = append(s.out.bytes, r.bytes...)
+		s.out.bytes = append(s.out.bytes, r.finish(s.explain)...)
 	case r.isExec && api.CodeOf(err).Status() < 500:
 		s.out.error("EXECABORT Transaction discarded because of: " + s.explain(err))
 	default:
@@ -194,6 +217,7 @@ func (s *session) hangUp(err error) {
 }
 
 func (s *session) flush() {
+	defer s.replying.Release()
 	if len(s.out.bytes) == 0 {
 		return
 	}

@@ -1,6 +1,7 @@
 package token
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -21,6 +22,7 @@ const (
 	settingsGroup = "tokens"
 	// rereadEvery is how long a revocation from another depot may go unnoticed, once it is here.
 	rereadEvery = 100 * time.Millisecond
+	followEvery = time.Second
 
 	maxNameBytes = 64
 	maxPrefixes  = 32
@@ -83,21 +85,46 @@ func (g *Gate) Grant(secret string) (Grant, error) {
 	if !strings.HasPrefix(secret, swarmMark) {
 		return Grant{Role: g.file.Role(secret)}, nil
 	}
-	known := g.known.Load()
-	changes := g.swarm.SettingsChanges()
-	if known == nil || known.changes != changes || time.Since(known.at) > rereadEvery {
-		// While the node repairs its disk, the tokens that it last read stay in force.
-		settings, err := g.swarm.Settings(settingsGroup)
-		if err == nil {
-			known = &swarmTokens{byHash: decode(settings), at: time.Now(), changes: changes}
-			g.known.Store(known)
-		} else if known == nil {
-			return Grant{}, err
-		}
+	known, err := g.current()
+	if err != nil {
+		return Grant{}, err
 	}
 	t := known.byHash[hashOf(secret)]
 	role, _ := ParseRole(t.Role) // None, if there is no such token
 	return Grant{Role: role, Prefixes: t.Prefixes}, nil
+}
+
+func (g *Gate) current() (*swarmTokens, error) {
+	known := g.known.Load()
+	changes := g.swarm.SettingsChanges()
+	if known != nil && known.changes == changes && time.Since(known.at) <= rereadEvery {
+		return known, nil
+	}
+	began := time.Now()
+	settings, err := g.swarm.Settings(settingsGroup)
+	switch {
+	case err == nil:
+		known = &swarmTokens{byHash: decode(settings), at: began, changes: changes}
+		g.known.Store(known)
+	case known == nil:
+		return nil, err
+	}
+	return known, nil // while the node repairs its disk, the tokens that it last read stay in force
+}
+
+// Follow keeps the gate's tokens up to date while no client asks, until ctx ends. If they
+// became unreadable, it would otherwise fall back on those of the last request, however long ago.
+func (g *Gate) Follow(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(followEvery):
+		}
+		if g.known.Load() != nil {
+			_, _ = g.current() // it cannot fail once it has succeeded
+		}
+	}
 }
 
 func decode(settings map[string]string) map[string]api.Token {

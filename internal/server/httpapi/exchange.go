@@ -1,0 +1,55 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"github.com/tidewater-freight/tideline/internal/server/budget"
+	"github.com/tidewater-freight/tideline/internal/server/token"
+)
+
+// exchange is one request's writer, with the memory that is kept for it until its handler has returned.
+type exchange struct {
+	http.ResponseWriter
+	server  *Server
+	request *http.Request
+	need    token.Role // of its route
+	answer  budget.Share
+	// bodyBytes is its part of [Server.largeBodies]. A write stays in the queue even if its client hangs up.
+	bodyBytes int64
+}
+
+// Unwrap is for [http.ResponseController].
+func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
+
+// exchangeOf takes a writer that a handler was given.
+func exchangeOf(w http.ResponseWriter) *exchange {
+	if marked, ok := w.(gzipAccepted); ok {
+		w = marked.ResponseWriter
+	}
+	return w.(*exchange)
+}
+
+// authorizeAgain is for after any wait that a client can draw out, since its token may have been revoked meanwhile.
+func (x *exchange) authorizeAgain() error {
+	_, err := x.server.authorize(x.request, x.need)
+	return err
+}
+
+// admit decides whether a successful answer may be sent. It keeps the answer's memory, and that of the documents
+// that it was made from, while the client takes it. A write has taken effect by now, so its answer always goes.
+func (x *exchange) admit(answer []byte) error {
+	if r := x.request; r.Method != http.MethodGet && r.Method != http.MethodHead && r.URL.Path != queryPath {
+		return nil
+	}
+	if err := x.authorizeAgain(); err != nil {
+		return err
+	}
+	return x.answer.Grow(cap(answer) + len(answer))
+}
+
+func (x *exchange) end() {
+	x.answer.Release()
+	if x.bodyBytes > 0 {
+		x.server.largeBodies.Release(x.bodyBytes)
+	}
+}

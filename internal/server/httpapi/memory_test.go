@@ -1,0 +1,88 @@
+package httpapi_test
+
+import (
+	"context"
+	"fmt"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/server/budget"
+	"github.com/tidewater-freight/tideline/internal/server/httpapi"
+)
+
+func TestSlowReadersHoldNoMoreThanTheBudget(t *testing.T) {
+	c := alone(t)
+	const docBytes, budgetBytes = 500_000, 4 << 20
+	c.do("PUT /v1/docs/large", fmt.Sprintf(`{"text":%q}`, strings.Repeat("x", docBytes))).is(200)
+	c.do("PUT /v1/docs/small", `{}`).is(200)
+	server := httpapi.New(c.Node, httpapi.Options{Budget: budget.New(2 * budgetBytes)})
+	get := func(path string, meanwhile func()) int {
+		client := slowReader{httptest.NewRecorder(), func(string) { meanwhile() }}
+		server.ServeHTTP(client, httptest.NewRequest("GET", "http://localhost"+path, nil))
+		return client.Code
+	}
+	for _, path := range []string{"/v1/docs", "/v1/docs/large", "/v1/changes"} {
+		// Each client is still taking its answer when the next one asks.
+		served := map[int]int{}
+		var ask func(clients int)
+		ask = func(clients int) {
+			if clients == 0 {
+				served[-get("/v1/docs/small", func() {})]++
+				return
+			}
+			served[get(path, func() { ask(clients - 1) })]++
+		}
+		ask(20)
+		if served[200] == 0 || served[200] > budgetBytes/docBytes || served[200]+served[503] != 20 || served[-200] != 1 {
+			t.Errorf("%s: the answers were %v, where a negative one is to a small read", path, served)
+		}
+	}
+}
+
+func TestLargeWritesAreParsedInTurnEvenIfTheirClientsHangUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var inside atomic.Int32
+		disk := make(chan struct{})
+		server := httpapi.New(writer{write: func() { inside.Add(1); <-disk }}, httpapi.Options{Budget: budget.New(8 << 20)})
+		doc := `{` + strings.Repeat(`"a":0,`, 10_000) + `"b":0}`
+		var clients sync.WaitGroup
+		for range 5 {
+			ctx, hangUp := context.WithCancel(t.Context())
+			clients.Go(func() {
+				server.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "PUT", "http://localhost/v1/docs/k", strings.NewReader(doc)))
+			})
+			synctest.Wait()
+			hangUp()
+		}
+		if n := inside.Load(); n != 1 {
+			t.Errorf("%d were parsed at once, and there is room for one", n)
+		}
+		close(disk)
+		clients.Wait()
+	})
+}
+
+// alarmed is a node with an alarm that names a key.
+type alarmed struct{ httpapi.Backend }
+
+func (alarmed) Status(context.Context, bool) (api.Status, error) {
+	return api.Status{Alarms: []string{fmt.Sprintf("too large: %.300q. Shrink them", []string{"payroll/1", "payroll/2"})}}, nil
+}
+
+func TestAnAlarmNamesNoKeysToATokenThatIsLimitedToPrefixes(t *testing.T) {
+	c := alone(t)
+	for prefixes, names := range map[string]bool{`["gate/"]`: false, `null`: true} {
+		secret := c.do("POST /v1/tokens", fmt.Sprintf(`{"name":"%v","role":"read","prefixes":%s}`, names, prefixes)).is(200).field("secret")
+		answer, request := httptest.NewRecorder(), httptest.NewRequest("GET", "http://localhost/v1/status", nil)
+		request.Header.Set("Authorization", "Bearer "+secret)
+		httpapi.New(alarmed{c.Node}, httpapi.Options{}).ServeHTTP(answer, request)
+		if body := answer.Body.String(); strings.Contains(body, "payroll") != names || !strings.Contains(body, "Shrink them") {
+			t.Errorf("with the prefixes %s: %s", prefixes, body)
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package resp
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/tidewater-freight/tideline/internal/server/budget"
+	"github.com/tidewater-freight/tideline/lab/nodetest"
+	"github.com/tidewater-freight/tideline/lab/steps"
+)
+
+// seeing runs each step as the store would, on one document.
+func seeing(t *testing.T, r *request, doc string) {
+	for _, step := range r.Steps {
+		_, err := step.See([]byte(doc))
+		must(t, err)
+	}
+}
+
+// Steps run while all writers wait. Matching costs the pattern's length times the names'.
+func TestAStepMatchesNoPatternAgainstItsDocument(t *testing.T) {
+	r := &request{reply: reply{share: new(budget.New(0).Share())}}
+	must(t, hscan(r, []string{"k", "0", "MATCH", "*a"}))
+	seeing(t, r, `{"matched-a":1}`)
+	if strings.Contains(string(r.bytes), "matched") {
+		t.Errorf("the step has answered already: %q", r.bytes)
+	}
+}
+
+func TestPostponedAnswersTakeTheirPlacesInATransaction(t *testing.T) {
+	ctx, _, c := start(t)
+	replies, err := c.TxPipelined(ctx, func(p redis.Pipeliner) error {
+		p.HSet(ctx, "k", "aa", "1", "b", "2")
+		p.HScan(ctx, "k", 0, "a*", 0)
+		p.HSet(ctx, "k", "ab", "3")
+		p.HScan(ctx, "k", 0, "*b", 0)
+		p.HLen(ctx, "k")
+		return nil
+	})
+	must(t, err)
+	first, _ := replies[1].(*redis.ScanCmd).Val()
+	second, _ := replies[3].(*redis.ScanCmd).Val()
+	if got := fmt.Sprint(first, second, replies[4].(*redis.IntCmd).Val()); got != "[aa 1] [ab 3 b 2] 3" {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestRepliesAndTransactionsShareTheNodesBudget(t *testing.T) {
+	ctx, d, shared := t.Context(), nodetest.Found(t), budget.New(8<<20)
+	c := connect(t, redis.Options{Addr: serve(t, d.Node, Options{Budget: shared}), PoolSize: 1})
+	large := strings.Repeat("x", 30_000)
+	must(t, c.HSet(ctx, "k", "a", large).Err())
+	read := func() error { return c.HMGet(ctx, "k", strings.Fields(strings.Repeat("a ", 20))...).Err() }
+	queue := func() error {
+		_, err := c.TxPipelined(ctx, func(p redis.Pipeliner) error {
+			for range 20 {
+				p.HSet(ctx, "queued", "a", large)
+			}
+			return nil
+		})
+		return err
+	}
+
+	others := shared.Share()
+	must(t, others.Grow(4<<20))
+	refused(t, read(), "TRYAGAIN")
+	if queue() == nil {
+		t.Error("a large transaction was queued with no memory left")
+	}
+	wantDoc(t, d, "queued", "")
+	must(t, c.HLen(ctx, "k").Err())
+	others.Release()
+	for range 10 { // each gives its memory back
+		must(t, read())
+		must(t, queue())
+	}
+}
+
+func TestATransactionOfManySetsReadsAWideHashOnce(t *testing.T) {
+	steps.Linear(t, 120, func(n int) {
+		ctx, _, c := start(t)
+		wide := map[string]any{}
+		for i := range n {
+			wide[fmt.Sprint("old", i)] = 1
+		}
+		must(t, c.HSet(ctx, "k", wide).Err())
+		replies, err := c.TxPipelined(ctx, func(p redis.Pipeliner) error {
+			for i := range n {
+				p.HSet(ctx, "k", "old0", i, fmt.Sprint("new", i/2), i)
+			}
+			return nil
+		})
+		must(t, err)
+		for i, reply := range replies {
+			if added := reply.(*redis.IntCmd).Val(); added != int64(1-i%2) {
+				t.Fatalf("command %d added %d fields", i, added)
+			}
+		}
+		if last := c.HGet(ctx, "k", "old0").Val(); last != fmt.Sprint(n-1) || c.HLen(ctx, "k").Val() != int64(n+n/2) {
+			t.Errorf("the last value set is %s", last)
+		}
+	})
+}
