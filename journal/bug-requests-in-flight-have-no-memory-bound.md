@@ -21,7 +21,7 @@ The first 128 KiB of each request is free, so small ones are served whatever oth
 
 ## What it cost
 
-While slow readers hold the budget, others' large reads get 503, for up to two minutes at a time. Connections are still not limited. On four cores the three loads now peak at 1,729, 1,109 and 3,136 MiB. One batch of two million fields still needs about 1.3 GiB by itself.
+While slow readers hold the budget, others' large reads get 503, for up to two minutes at a time. Connections are still not limited. On one core the three loads now peak at 528, 386 and 1,992 MiB. One batch of two million fields still needs about 1.3 GiB by itself.
 
 ## The test
 

@@ -1,8 +1,10 @@
 package superseded_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -40,4 +42,30 @@ func TestAWideDocumentWithSupersededValuesCostsNoMoreThanItsFields(t *testing.T)
 			wantConflicts(0)
 		}
 	})
+}
+
+func TestSupersededValuesCountTowardTheSizeOfAPage(t *testing.T) {
+	s := newSwarm(t)
+	gamma := s.gamma.Node
+	const docs = 20
+	var values []superseded.Value
+	for i := range docs {
+		key := fmt.Sprintf("k%02d", i)
+		s.patch(s.gamma, key, `{"f":0}`)
+		values = append(values, superseded.Value{Key: key, Field: "/f", Value: []byte(`"` + strings.Repeat("x", 1_000_000) + `"`), Change: "1-1"})
+	}
+	s.must(nil, gamma.Superseded().Add(values))
+	query := func(ctx context.Context, q api.Query) (api.Page, error) {
+		return gamma.Query(ctx, api.Search{After: q.After, Limit: q.Limit})
+	}
+	for _, read := range []func(context.Context, api.Query) (api.Page, error){gamma.Scan, gamma.Conflicts, query} {
+		first, err := read(t.Context(), api.Query{Limit: 100})
+		if err != nil || first.Next == nil {
+			t.Fatalf("one page has %d documents, each with a megabyte of conflicts: %v", len(first.Docs), err)
+		}
+		rest, err := read(t.Context(), api.Query{After: *first.Next, Limit: 100})
+		if err != nil || rest.Next != nil || len(first.Docs)+len(rest.Docs) != docs {
+			t.Errorf("the pages have %d and %d documents: %v", len(first.Docs), len(rest.Docs), err)
+		}
+	}
 }

@@ -127,7 +127,7 @@ func (f *Front) ConflictsAnd(ctx context.Context, q api.Query, others func() (ke
 			if page.Next != nil && key > *page.Next {
 				break
 			}
-			if n := len(page.Docs); n == q.Limit || size >= api.MaxBatchBytes {
+			if n := len(page.Docs); n == q.Limit || size >= view.MaxPageBytes {
 				page.Next = new(page.Docs[n-1].Key)
 				break
 			}
@@ -137,7 +137,7 @@ func (f *Front) ConflictsAnd(ctx context.Context, q api.Query, others func() (ke
 			}
 			if doc.Doc != nil {
 				page.Docs = append(page.Docs, doc)
-				size += len(doc.Doc)
+				size += view.SizeOf(&doc)
 			}
 		}
 		return page, nil

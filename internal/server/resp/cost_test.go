@@ -2,12 +2,17 @@ package resp
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/server/budget"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 	"github.com/tidewater-freight/tideline/lab/steps"
 )
@@ -102,5 +107,18 @@ func TestATransactionOfManySetsReadsAWideHashOnce(t *testing.T) {
 		if last := c.HGet(ctx, "k", "old0").Val(); last != fmt.Sprint(n-1) || c.HLen(ctx, "k").Val() != int64(n+n/2) {
 			t.Errorf("the last value set is %s", last)
 		}
+	})
+}
+
+// Such reads take turns with every GET at the node.
+func TestATransactionOfSlowReadsIsCutShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := store.Step{See: func([]byte) (bool, error) { time.Sleep(time.Second); return false, nil }}
+		for _, step := range limitTime(slices.Repeat([]store.Step{slow}, 10)) {
+			if _, err := step.See(nil); api.CodeOf(err) == api.CodeTooLarge {
+				return
+			}
+		}
+		t.Error("every read was made")
 	})
 }

@@ -25,6 +25,7 @@ const (
 	maxStrangerBytes = readBytes
 	strangerTimeout  = time.Minute
 
+	maxReadTime  = 5 * time.Second // for the documents of one command or transaction
 	writeTimeout = 30 * time.Second
 	stopGrace    = time.Second
 )
@@ -165,8 +166,26 @@ func (s *session) submit(r *request) {
 		return
 	}
 	s.commit()
-	view, err := s.backend.Look(r.Steps)
+	view, err := s.backend.Look(limitTime(r.Steps))
 	s.answer(r, view, err)
+}
+
+// limitTime makes reads fail once they have kept their turn for too long, as a thousand of wide documents would.
+func limitTime(steps []store.Step) []store.Step {
+	var began time.Time
+	for i := 1; i < len(steps); i++ {
+		see := steps[i].See
+		steps[i].See = func(doc []byte) (bool, error) {
+			if began.IsZero() {
+				began = time.Now()
+			}
+			if time.Since(began) > maxReadTime {
+				return false, api.Errorf(api.CodeTooLarge, "these reads take over %v together; split them", maxReadTime)
+			}
+			return see(doc)
+		}
+	}
+	return steps
 }
 
 // commit makes the waiting writes durable, and answers them.

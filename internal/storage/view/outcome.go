@@ -57,7 +57,7 @@ func (v *View) Outcome(ctx context.Context, q api.OutcomeQuery) (page api.Outcom
 			bytes += len(value.Doc)
 		}
 		passed++
-		if len(page.Values) >= q.Limit || bytes >= maxPageBytes || passed == maxPassedKeys {
+		if len(page.Values) >= q.Limit || bytes >= MaxPageBytes || passed == maxPassedKeys {
 			page.Next = new(strings.Clone(r.key))
 			break
 		}

@@ -91,7 +91,7 @@ func (v *View) Quarantine(ctx context.Context, prefix string, after QuarantineID
 			if idOf(r.key, &h).compare(after) <= 0 {
 				continue
 			}
-			if n := len(page.Entries); n == limit || size >= maxPageBytes {
+			if n := len(page.Entries); n == limit || size >= MaxPageBytes {
 				page.Next = &page.Entries[n-1].ID
 				return page, nil
 			}

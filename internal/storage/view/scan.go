@@ -12,8 +12,8 @@ import (
 
 // A page ends early at either of these, and its Next says where to go on.
 const (
-	// maxPageBytes keeps a thousand large documents from taking a gigabyte of memory.
-	maxPageBytes = 16 << 20
+	// MaxPageBytes keeps a thousand large documents from taking a gigabyte of memory.
+	MaxPageBytes = 16 << 20
 	// maxPassedKeys bounds the keys that a page looks at and does not list.
 	// They take one or two microseconds each.
 	maxPassedKeys = 50_000
@@ -76,7 +76,7 @@ func (v *View) page(docs iter.Seq2[resolved, error], limit int, wanted func(*crd
 			}
 			continue
 		}
-		if n := len(page.Docs); n == limit || bytes >= maxPageBytes {
+		if n := len(page.Docs); n == limit || bytes >= MaxPageBytes {
 			page.Next = &page.Docs[n-1].Key
 			break
 		}
@@ -93,16 +93,18 @@ func (v *View) page(docs iter.Seq2[resolved, error], limit int, wanted func(*crd
 			return page, err
 		}
 		page.Docs = append(page.Docs, doc)
-		bytes += sizeOf(&doc)
+		bytes += SizeOf(&doc)
 	}
 	return page, nil
 }
 
-func sizeOf(doc *api.Doc) int {
+// SizeOf is what a document counts for in a page, with its conflicts.
+func SizeOf(doc *api.Doc) int {
+	const framing = 64 // a conflict's depot and time
 	bytes := len(doc.Doc)
-	for _, conflicts := range doc.Conflicts {
+	for field, conflicts := range doc.Conflicts {
 		for _, c := range conflicts {
-			bytes += len(c.Value)
+			bytes += len(field) + len(c.Value) + framing
 		}
 	}
 	return bytes
