@@ -29,15 +29,14 @@ type baseline struct {
 	orphans []clock.Dot
 	// remembered has the incarnations whose creation the snapshot still holds. It then holds their retries too.
 	remembered []clock.Dot
-	expiry     int64     // the Time of the document's deadline
-	expiring   clock.Dot // the incarnation that has it
+	deadlines  deadlines
 }
 
 func (s *State) baseline(withQuarantine bool) *baseline {
 	b := new(baseline)
 	for i := range s.incarnations {
 		l := &s.incarnations[i]
-		if l.fate == standing || l.fate == orphaned && l.created != nil {
+		if l.fate == standing || l.mayStandAgain() || l.fate == orphaned && l.created != nil {
 			b.alive = append(b.alive, l.id)
 		}
 		if l.fate == lost {
@@ -62,9 +61,7 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 		}
 	}
 	slices.SortFunc(b.fallen, clock.Dot.Compare)
-	if e := s.latestExpiry(); e != nil {
-		b.expiry, b.expiring = e.Time, e.Incarnation
-	}
+	b.deadlines = s.deadlines()
 	if !withQuarantine {
 		return b
 	}
@@ -104,8 +101,7 @@ func (b *baseline) allows(p *part, cut clock.Vector) bool {
 	case p.is(settles):
 		return b.allowsSettling(p, cut)
 	case p.is(foundEmpty):
-		renewed := p.expiry != 0 && b.expiry > p.expiry && slices.Contains(p.incarnations, b.expiring)
-		return !renewed
+		return true
 	}
 	isGone := func(incarnation clock.Dot) bool {
 		return cut.Covers(incarnation) && !isAlive(incarnation) && !slices.Contains(b.awaited, incarnation)

@@ -153,7 +153,7 @@ func (r *record) absorbs(after []dependency, p *part) bool {
 	newlyLost := func(incarnation clock.Dot) bool { return !slices.Contains(own.doubtful, incarnation) }
 	deletedSince := p.is(foundEmpty) && !own.is(leavesEmpty) || slices.ContainsFunc(p.dead, newlyDead)
 	return slices.Equal(p.paths, own.paths) && !deletedSince && slices.Equal(p.follows, []clock.Dot{r.dot()}) &&
-		!own.is(createsPlain|settles) && p.expiry == 0 && !slices.ContainsFunc(p.doubtful, newlyLost) &&
+		!own.is(createsPlain|settles) && len(p.lapses) == 0 && !slices.ContainsFunc(p.doubtful, newlyLost) &&
 		!slices.ContainsFunc(after, newDependency) && !slices.ContainsFunc(p.incarnations, newIncarnation)
 }
 

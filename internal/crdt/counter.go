@@ -163,7 +163,7 @@ func (s *State) hasTotal(lo, hi int, r reading) bool {
 
 // accountedFor is the increments, in the field from lo to hi, that any set, delete, retry or discard has taken.
 func (s *State) accountedFor(lo, hi int) sighting {
-	return s.unite(lo, hi, func(i int) bool { return s.inForce(i) && s.entries[i].Kind != Due && !s.status[i].void })
+	return s.unite(lo, hi, func(i int) bool { return s.inForce(i) && s.entries[i].Kind != Due })
 }
 
 // takenForGood is the part of [State.accountedFor] that no verdict can give back.
@@ -203,8 +203,8 @@ func (s *State) sumWith(lo, hi int, joining []reading) (v sighting) {
 // In a document that has expired, it accounts only for the increments that were due.
 func (s *State) sight(lo, hi int) sighting {
 	v := s.takenForGood(lo, hi)
-	if s.expired {
-		return s.dueIncrements(v, lo, hi, s.term.deadline)
+	if over := s.incarnation(s.entries[lo].Incarnation).over; over != nil {
+		return s.dueIncrements(v, lo, hi, over.takesUpTo())
 	}
 	v.include(s.wholeSum(lo, hi))
 	for i := lo; i < hi; i++ {

@@ -46,7 +46,7 @@ func (s *State) witnessOf(l *incarnation) (w witness) {
 			continue
 		}
 		// A claim names only one of the creations that make up its document.
-		if claimed := holderOf(e).incarnation; claimed == l.id || s.isRoot(claimed) {
+		if claimed := holderOf(e).incarnation; claimed == l.id || s.isRoot(claimed) || s.endedTogether(l, claimed) {
 			note(i)
 		}
 	}
@@ -57,6 +57,17 @@ func (s *State) witnessOf(l *incarnation) (w witness) {
 	slices.SortFunc(w.missed, clock.Dot.Compare)
 	w.missed = slices.Compact(w.missed)
 	return w
+}
+
+// endedTogether reports whether one change ended both an incarnation and another. They were one document then.
+func (s *State) endedTogether(l *incarnation, id clock.Dot) bool {
+	other := s.incarnation(id)
+	for end := range s.ends(l) {
+		if other != nil && slices.ContainsFunc(slices.Collect(s.ends(other)), func(e *Entry) bool { return e.Dot() == end.Dot() }) {
+			return true
+		}
+	}
+	return false
 }
 
 // awaitsBatches reports whether a delete saw a transaction that this fold does not decide.
@@ -70,8 +81,12 @@ func (f *folder) awaitsBatches(l *incarnation) bool {
 	return false
 }
 
-// EndsIncarnation reports whether the entry takes an incarnation out of its document.
+// EndsIncarnation reports whether the entry takes an incarnation out of its document. A clearing
+// does not, unless it takes over: it is void if a batch renewed the document, and otherwise the deadline did that.
 func (e *Entry) EndsIncarnation() bool {
+	if isClearing(e) {
+		return endingOf(e).takesOver
+	}
 	return (e.Kind == End || e.Kind == Lost) && e.Incarnation.Writer != 0
 }
 

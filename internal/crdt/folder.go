@@ -47,7 +47,7 @@ func (f *Folder) foldAny(key string, old, changes []Entry, at *Folding, load fun
 	}
 	state := f.after.Resolve(f.out, Committed(at.Cut))
 	digest, err := DigestChange(key, f.before.Resolve(old, Committed(at.Parent)), state, load)
-	return Folded{f.out, digest, state.Unsettled()}, err
+	return Folded{f.out, digest, state.Unsettled() || at.Doubts(f.out)}, err
 }
 
 // foldPlain is the short cut. It applies if the document has one incarnation, with
@@ -78,7 +78,7 @@ func (f *Folder) foldPlain(key string, old, changes []Entry, at *Folding) (_ Fol
 }
 
 // arePlain reports whether the entries are in the creation's incarnation, belong
-// to no transaction, and have no timestamp that the fold would pull back.
+// to no transaction, and have no timestamp that the fold might pull back.
 func arePlain(entries []Entry, creation *Entry, at *Folding) bool {
 	limit := int64(math.MaxInt64)
 	if at.Time != 0 {

@@ -109,18 +109,29 @@ func (x *recordEncoder) part(p *part) {
 	x.dots(p.incarnations)
 	x.dots(p.dead)
 	x.dot(p.incarnation)
-	x.form = wire.AppendVarint(x.form, p.expiry)
 	if p.is(everReleased) {
 		x.dot(clock.Dot{Writer: x.id.Writer, Seq: p.retaken})
 	}
 	if p.is(doubts) {
 		x.dots(p.doubtful)
 	}
+	if p.is(takesOver) {
+		x.lapses(p.lapses)
+	}
 	if p.is(settles) {
 		x.dot(p.group)
 		x.dot(p.oldest)
 		x.number(p.level)
 		x.number(uint64(p.settling))
+	}
+}
+
+func (x *recordEncoder) lapses(lapses []lapse) {
+	x.number(uint64(len(lapses)))
+	for _, l := range lapses {
+		x.dot(l.incarnation)
+		x.dot(l.setBy)
+		x.form = wire.AppendVarint(wire.AppendVarint(x.form, l.setAt), l.deadline-l.setAt)
 	}
 }
 
@@ -224,12 +235,14 @@ func (d *recordDecoder) readPart() *part {
 	p.incarnations = d.readDots()
 	p.dead = d.readDots()
 	p.incarnation = d.readDot()
-	p.expiry = r.Varint()
 	if p.is(everReleased) {
 		p.retaken = d.readDot().Seq
 	}
 	if p.is(doubts) {
 		p.doubtful = d.readDots()
+	}
+	if p.is(takesOver) {
+		p.lapses = d.readLapses()
 	}
 	if p.is(settles) {
 		p.group = d.readDot()
@@ -241,6 +254,15 @@ func (d *recordDecoder) readPart() *part {
 		r.Fail()
 	}
 	return p
+}
+
+func (d *recordDecoder) readLapses() (lapses []lapse) {
+	for range d.form.Count(4) {
+		l := lapse{incarnation: d.readDot(), setBy: d.readDot(), setAt: d.form.Varint()}
+		l.deadline = l.setAt + d.form.Varint()
+		lapses = append(lapses, l)
+	}
+	return lapses
 }
 
 func (d *recordDecoder) readDots() []clock.Dot {

@@ -27,10 +27,13 @@ func TestARecordComesBackExactly(t *testing.T) {
 		for i := range r.IntN(4) {
 			p := part{
 				key: fmt.Sprint(i), paths: []Path{"", "\x00a"}[:1+r.IntN(2)], flags: partFlags(r.Uint32()),
-				follows: dots(0), incarnations: dots(1), dead: dots(0), incarnation: dot(), expiry: r.Int64(),
+				follows: dots(0), incarnations: dots(1), dead: dots(0), incarnation: dot(),
 			}
 			if p.is(everReleased) {
 				p.retaken = dot().Seq
+			}
+			if p.is(takesOver) {
+				p.lapses = []lapse{{dot(), dot(), r.Int64(), r.Int64()}}
 			}
 			if p.is(doubts) {
 				p.doubtful = dots(0)

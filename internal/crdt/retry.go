@@ -343,11 +343,8 @@ func (ed *editor) take(lo, hi int, writer clock.WriterID) {
 	// It repeats what is accounted for already, so that a later sum can be set against it
 	// alone. Other retries are left out, as they may prove to be repeats.
 	v := ed.unite(lo, hi, func(i int) bool {
-		return ed.inForce(i) && !ed.status[i].void && (ed.entries[i].Kind == Reset || ed.entries[i].Kind == Taken && !ed.entries[i].Guarded)
+		return ed.inForce(i) && (ed.entries[i].Kind == Reset || ed.entries[i].Kind == Taken && !ed.entries[i].Guarded)
 	})
-	if ed.retrying && ed.expired && ed.incarnation(ed.entries[lo].Incarnation).fate == standing && !ed.mayFall(ed.term.setBy) {
-		v = ed.dueIncrements(v, lo, hi, ed.term.deadline) // the retry clears the document away, and that takes these for good
-	}
 	if writer == 0 {
 		v.include(ed.wholeSum(lo, hi))
 	}

@@ -27,7 +27,7 @@ type status struct {
 	verdict Verdict // of its transaction. A plain entry stands, and so does one that has landed.
 	wear    wear
 	mayFall bool
-	void    bool  // it is an End that takes nothing after all, or one of its Resets: see [State.wasMistaken]
+	void    bool  // it is a clearing that does not hold
 	guard   int32 // if it is guarded, its position in [guards]
 }
 
@@ -40,7 +40,7 @@ type State struct {
 	roots        []*incarnation // the incarnations that stand; the first takes new values
 	guarded      bool           // some entry is
 	removes      bool           // some entry is a tombstone
-	term         term           // set once it has expired, and during a fold
+	clears       bool           // some entry is a clearing
 	expired      bool           // see [State.At]
 	cells        []cell         // what the standing incarnations hold, in path order
 	leaves       []leaf         // how that is shown; see [layout]
@@ -64,14 +64,18 @@ func Resolve(entries []Entry, outlook Outlook) *State { return new(State).Resolv
 
 // Resolve makes s the state of another document, in the memory that it has.
 func (s *State) Resolve(entries []Entry, outlook Outlook) *State {
-	s.weigh(entries, outlook)
+	return s.resolveAt(entries, outlook, anyTime)
+}
+
+func (s *State) resolveAt(entries []Entry, outlook Outlook, now present) *State {
+	s.weigh(entries, outlook, now)
 	s.gatherCells()
 	s.leaves = layout(s.leaves, s.cells)
 	return s
 }
 
 // weigh gives every entry its status and every incarnation its fate.
-func (s *State) weigh(entries []Entry, outlook Outlook) {
+func (s *State) weigh(entries []Entry, outlook Outlook, now present) {
 	*s = State{
 		entries: entries, outlook: outlook, status: append(s.status[:0], make([]status, len(entries))...),
 		incarnations: s.incarnations[:0], roots: s.roots[:0], cells: s.cells[:0], leaves: s.leaves[:0], named: s.named,
@@ -86,6 +90,9 @@ func (s *State) weigh(entries []Entry, outlook Outlook) {
 		lo = hi
 	}
 	s.applySettles()
+	if s.clears {
+		s.judgeClearings(now)
+	}
 	s.chooseRoots()
 }
 
@@ -217,7 +224,7 @@ func (s *State) Exists() bool { return len(s.roots) > 0 && !s.expired }
 // Gone reports that there is no document, and that there will be none until another
 // entry for this key arrives or the epoch changes. Scans skip such keys unread.
 func (s *State) Gone() bool {
-	mayShow := func(l incarnation) bool { return l.fate == standing || l.fate == orphaned }
+	mayShow := func(l incarnation) bool { return l.fate == standing || l.fate == orphaned || l.cleared }
 	return !s.guarded && !slices.ContainsFunc(s.incarnations, mayShow)
 }
 

@@ -66,7 +66,11 @@ func (e *testEpoch) get(key string) ([]Entry, error) { return e.docs[key], nil }
 
 // replay judges changes afresh, all at once.
 func (e *testEpoch) replay(changes docs, known Known) *Replay {
-	replay := NewReplay(e.cut)
+	return e.replayUntil(0, changes, known)
+}
+
+func (e *testEpoch) replayUntil(latest int64, changes docs, known Known) *Replay {
+	replay := NewReplay(e.cut).Until(latest)
 	e.advance(replay, append(e.docs.records(), changes.records()...), changes, known)
 	return replay
 }
@@ -308,7 +312,7 @@ func (s *swarm) fold(changes docs, cut clock.Vector) *testEpoch {
 			next.closes[e.Writer] = uint64(e.Seq)
 		}
 	}
-	at := &Folding{Parent: old.cut, Cut: cut, Closes: next.closes, Verdicts: old.replay(changes, cut).Verdicts(), Time: s.now, ParentTime: old.time}
+	at := &Folding{Parent: old.cut, Cut: cut, Closes: next.closes, Verdicts: old.replayUntil(s.now, changes, cut).Verdicts(), Time: s.now, ParentTime: old.time}
 	for key, entries := range old.docs {
 		if next.docs[key] = entries; Resolve(entries, Committed(old.cut)).Unsettled() && changes[key] == nil {
 			next.docs[key] = foldBothWays(s.t, key, entries, nil, at)

@@ -121,8 +121,8 @@ type part struct {
 	group, oldest clock.Dot
 	level         uint64 // see [State.sumLevel]
 	settling      settleFlags
-	// expiry is, if the writer found the document expired, the Time of that deadline.
-	expiry int64
+	// lapses is the incarnations that it takes over, having found them expired.
+	lapses []lapse
 	// retaken is, in a chain of claims, the last change that took the key again after a release.
 	retaken clock.Seq
 	flags   partFlags
@@ -140,6 +140,7 @@ const (
 	editsNew                           // an edit without a condition wrote to its incarnations, which no epoch held
 	defends                            // and they are plain creations: see [editor.restOnCreation]
 	listsEdited                        // it has a list of edited incarnations
+	takesOver                          // it has a list of lapses
 )
 
 func (p *part) is(f partFlags) bool { return p.flags&f != 0 }

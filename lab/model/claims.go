@@ -5,7 +5,7 @@ import "slices"
 // hasCauseToFall reports whether a conditional write raced anything that could make it lose.
 func (o *outcomes) hasCauseToFall(w *write) bool {
 	return o.touchedByLoss(w) || slices.ContainsFunc(w.edits, func(e *edit) bool {
-		if o.mayLoseItsDocument(e) || e.Conditional && slices.ContainsFunc(e.found, o.mayLoseItsDocument) {
+		if o.mayLoseItsDocument(e) || o.mayMeetAnOldDocument(e) || e.Conditional && slices.ContainsFunc(e.found, o.mayLoseItsDocument) {
 			return true
 		}
 		return slices.ContainsFunc(o.history.edits[e.Key], func(other *edit) bool {
@@ -77,7 +77,7 @@ func (o *outcomes) hasCauseToLoseItsDocument(e *edit) bool {
 				return false
 			}
 			// A later creation is a rival too, for as long as the delete in between has yet to take effect.
-			concurrent := !c.saw(other) && (!other.saw(c) || o.lacksANeed(other.write))
+			concurrent := !c.saw(other) && (!other.saw(c) || o.lacksANeed(other.write)) || o.mayMeetAnOldDocument(c)
 			rivalCreation := other.creates() && (other.write.isClaim() || c.write.isClaim()) && concurrent
 			sawItLose := !c.Conditional && other.outcomeThen(c).quarantined
 			madeRoom := other.ends() || other.TTL > 0 && other.deadline() <= c.time()

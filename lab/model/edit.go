@@ -206,7 +206,7 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 		e.foundDeadline = earlier[len(earlier)-1].leftDeadline()
 	}
 	for _, c := range earlier {
-		ended := func(d *edit) bool { return e.saw(d) && !h.hiddenFrom(d, e)(c) }
+		ended := func(d *edit) bool { return e.saw(d) && !h.hiddenFrom(d, e)(c) && !before.mayHaveClearedTooSoon(d) }
 		if e.existed && c.creates() && !e.missed(c) && !slices.ContainsFunc(c.endedBy, ended) {
 			e.found = append(e.found, c)
 		}
@@ -349,6 +349,7 @@ func (e *edit) relateTo(other *edit, sources map[atom]int) {
 	if (e.ends() || foundItGone) && then.mayStand() && !then.mayWait && !then.quarantined && !endedAlready {
 		other.endedBy = append(other.endedBy, e)
 	}
+	clearedIt := func(d *edit) bool { return !d.existed && e.holds(d) }
 	listed := e.entryAtoms
 	isListed := func(v *value) bool { return slices.Contains(listed, v.atom) }
 	if e.Entry.names(other) || slices.ContainsFunc(other.values, isListed) {
@@ -365,7 +366,7 @@ func (e *edit) relateTo(other *edit, sources map[atom]int) {
 			continue
 		}
 		// If several writes had the atom, the writer may have been shown another's.
-		mayBeAnothers := sources[v.atom] > 1 && (!e.saw(other) || e.quarantined[v.atom] || slices.ContainsFunc(v.mayReplace, e.holds) || !other.allFoundBy(e))
+		mayBeAnothers := sources[v.atom] > 1 && (!e.saw(other) || e.quarantined[v.atom] || slices.ContainsFunc(v.mayReplace, e.holds) || !other.allFoundBy(e) || slices.ContainsFunc(other.endedBy, clearedIt))
 		inThisBatch := func(earlier *edit) bool {
 			return earlier.Key == e.Key && earlier != other && slices.Contains(earlier.atoms, v.atom)
 		}

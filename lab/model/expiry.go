@@ -21,6 +21,37 @@ func (e *edit) wasClearedBy(c *edit) bool {
 	return !c.existed && c.Op != Discard && !c.missed(e) && c.time() >= e.deadline()
 }
 
+// mayHaveClearedTooSoon reports whether an edit found its document expired, and may have been wrong: since a
+// clock was, or the deadline has lost, or a write that it had not seen changed that. The old document then stands again.
+func (o *outcomes) mayHaveClearedTooSoon(d *edit) bool {
+	if d.existed {
+		return false
+	}
+	may, known := o.tooSoon[d]
+	if known {
+		return may
+	}
+	all := o.history.edits[d.Key]
+	may = slices.ContainsFunc(all[:d.index], func(t *edit) bool {
+		if t.TTL <= 0 || !t.wasClearedBy(d) {
+			return false
+		}
+		return d.time() > o.Now+slack || d.write.WrongClock || !o.stands(t) || slices.ContainsFunc(all, func(r *edit) bool {
+			raced := r != d && !d.saw(r) && (!r.holds(d) || r.write.WrongClock)
+			return raced && o.holds(r) && (r.TTL > 0 || r.lifts() || r.deletes())
+		})
+	})
+	o.tooSoon[d] = may
+	return may
+}
+
+// mayMeetAnOldDocument reports whether an edit follows one that may have cleared a document away too soon, or is one.
+func (o *outcomes) mayMeetAnOldDocument(e *edit) bool {
+	return slices.ContainsFunc(o.history.edits[e.Key][:e.index+1], func(d *edit) bool {
+		return (d == e || e.holds(d)) && o.holds(d) && o.mayHaveClearedTooSoon(d)
+	})
+}
+
 // horizon is the latest time that any depot is known to have reached, as far as one key goes.
 func (o *outcomes) horizon(key string) int64 {
 	latest := o.Now
@@ -35,19 +66,30 @@ func (o *outcomes) horizon(key string) int64 {
 	return latest
 }
 
-// renewedInTime reports whether a later edit has surely put off this one's deadline.
+// lifts reports whether the edit takes its document's deadline away.
+func (e *edit) lifts() bool { return e.TTL < 0 || e.TTL == 0 && e.Op == Put }
+
+// mayBeTakenOver reports whether a conditional write may have found the document expired by e's deadline,
+// or followed a write that did. It then beats the renewals that no epoch held.
+func (k *key) mayBeTakenOver(e *edit) bool {
+	return slices.ContainsFunc(k.edits, func(c *edit) bool {
+		clearedIt := func(d *edit) bool {
+			return (d == c || c.holds(d)) && (e.wasClearedBy(d) || !d.existed && slices.Contains(e.endedBy, d))
+		}
+		return c.write.isClaim() && k.mayStand(c) && slices.ContainsFunc(k.history.edits[k.name], clearedIt)
+	})
+}
+
+// renewedInTime reports whether a later edit has surely put off this one's deadline, or taken it away.
 func (k *key) renewedInTime(e *edit) bool {
-	someRenewalWasLate := slices.ContainsFunc(k.Entries, func(entry Entry) bool { return entry.Reason == Expired }) ||
-		slices.ContainsFunc(k.edits, func(s *edit) bool { return s.Entry.Reason == Expired })
-	foundExpired := slices.ContainsFunc(k.edits, e.wasClearedBy) || slices.ContainsFunc(e.endedBy, func(c *edit) bool { return !c.existed && k.holds(c) })
-	return !someRenewalWasLate && !foundExpired && slices.ContainsFunc(k.edits, func(r *edit) bool {
+	return !k.mayBeTakenOver(e) && slices.ContainsFunc(k.edits, func(r *edit) bool {
 		wasShown := func(v *value) bool { return r.wasShown(v) && k.isOnlySource(v) }
 		// An entry names only the latest of the writes that it holds.
 		mayListIt := func(own *edit) bool { return (own == r || own.sameDepot(r) && own.holds(r)) && k.of(own).quarantined }
 		tooLate := slices.ContainsFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool {
 			return epoch.Time >= e.deadline() && epoch.Cut.Covers(e.write.ID) && !epoch.Cut.Covers(r.write.ID)
 		})
-		return r.TTL > 0 && r.saw(e) && !tooLate && slices.ContainsFunc(e.values, wasShown) && k.stands(r) && !slices.ContainsFunc(k.edits, mayListIt)
+		return (r.TTL > 0 || r.lifts()) && r.saw(e) && !tooLate && slices.ContainsFunc(e.values, wasShown) && k.stands(r) && !slices.ContainsFunc(k.edits, mayListIt)
 	})
 }
 
@@ -58,35 +100,47 @@ func (k *key) mayHaveExpired(e *edit) bool {
 
 // findOverdue returns the edits whose deadlines may have passed.
 func (k *key) findOverdue() (overdue []*edit) {
-	horizon := k.horizon(k.name)
-	for _, t := range k.history.edits[k.name] {
-		if t.TTL <= 0 || t.deadline() > horizon {
-			continue
-		}
-		// A depot may have cleared the document away while the claim that set this deadline still stood.
-		if (k.mayStand(t) || slices.ContainsFunc(k.edits, t.wasClearedBy)) && !k.renewedInTime(t) {
+	for _, t := range k.edits {
+		if t.TTL > 0 && k.mayHavePassed(t.deadline()) && k.mayStand(t) && !k.renewedInTime(t) {
 			overdue = append(overdue, t)
 		}
 	}
 	return overdue
 }
 
+// mayHavePassed reports whether the depot may take a deadline to have passed. A writer's
+// word for that counts only until its clock is known to have been fast.
+func (k *key) mayHavePassed(deadline int64) bool {
+	return deadline <= k.Now || k.anEpochIsPast(deadline) || slices.ContainsFunc(k.edits, func(c *edit) bool {
+		if c.time() < deadline {
+			return false
+		}
+		if c.time() <= k.Now+slack {
+			return true
+		}
+		// Only an epoch overturns a claim, so that every depot has the same verdict on it.
+		return slices.ContainsFunc(k.edits, func(claim *edit) bool {
+			overturned := k.decided(claim.write) && !slices.ContainsFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool {
+				return deadline <= epoch.Time+epoch.Doubt+slack
+			})
+			return claim.write.isClaim() && (claim == c || claim.holds(c)) && k.mayStand(claim) && !overturned
+		})
+	})
+}
+
 // mayHaveExpiredBy reports whether the deadline of t, which is overdue, may be that of e's document.
 func (k *key) mayHaveExpiredBy(e, t *edit) bool {
 	// A document that was created again merges with the old one, if the delete in between falls.
-	mayBeBack := slices.ContainsFunc(t.endedBy, func(d *edit) bool { return d.ends() && !k.stands(d) })
+	mayBeBack := slices.ContainsFunc(t.endedBy, func(d *edit) bool { return d.ends() && !k.stands(d) }) || k.mayMeetAnOldDocument(e)
 	return mayBeBack || slices.ContainsFunc(e.basis(), func(c *edit) bool { return c == t || c.existed || !c.saw(t) })
 }
 
 // mayHaveGoneWithItsDocument reports whether expiry may have taken an edit without listing it.
 func (k *key) mayHaveGoneWithItsDocument(e *edit) bool {
 	return slices.ContainsFunc(k.overdue(), func(t *edit) bool {
-		return k.mayHaveExpiredBy(e, t) && !k.setNoDeadline(t) && k.mayBeDue(e, t)
+		return k.mayHaveExpiredBy(e, t) && k.mayBeDue(e, t) && !k.wasOutlastedUnseen(e, t)
 	})
 }
-
-// setNoDeadline reports that an edit is a claim that lost. But a snapshot forgets that, once its entry has been settled.
-func (k *key) setNoDeadline(t *edit) bool { return k.of(t).fell && !k.wasSettled(t) }
 
 // mayBeDue reports whether an edit did not race the deadline that t set. Either a write that set such a
 // deadline saw the edit, or the edit's writer knew that the document would expire no later than that.
@@ -95,7 +149,7 @@ func (k *key) mayBeDue(e, t *edit) bool {
 	return inTime(e) || slices.ContainsFunc(k.history.edits[k.name], func(setter *edit) bool {
 		// A depot's deadline also speaks for its own claims, though they may have seemed lost.
 		saw := !setter.missed(e) || setter.sameDepot(e) && setter.holds(e)
-		return setter.TTL > 0 && inTime(setter) && saw && !k.setNoDeadline(setter)
+		return setter.TTL > 0 && inTime(setter) && saw && !k.of(setter).fell
 	})
 }
 
@@ -145,15 +199,47 @@ func (k *key) anEpochIsPast(deadline int64) bool {
 	return slices.ContainsFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool { return epoch.Time >= deadline })
 }
 
+// mayBeContested reports whether an edit's deadline may have raced a write that gave the document longer to live.
+func (k *key) mayBeContested(t *edit) bool {
+	return t.TTL > 0 && slices.ContainsFunc(k.edits, func(r *edit) bool { return r.outlasts(t) && !t.saw(r) && (!r.saw(t) || r.write.isClaim()) })
+}
+
+// outlasts reports whether the edit gave its document longer to live than t did.
+func (e *edit) outlasts(t *edit) bool { return e.lifts() || e.TTL > 0 && e.deadline() > t.deadline() }
+
+// wasOutlastedUnseen reports whether a write that showed e's values has surely given them longer to live than t does,
+// and neither t nor any other write that could shorten that had heard of it. Nothing of e may then go by t's deadline.
+func (k *key) wasOutlastedUnseen(e, t *edit) bool {
+	return slices.ContainsFunc(k.edits, func(r *edit) bool {
+		wasShown := func(v *value) bool { return (r == e || r.wasShown(v)) && k.isOnlySource(v) }
+		hadADeadline := r.foundDeadline != 0 || r.TTL != 0
+		if !r.outlasts(t) || !hadADeadline || !k.stands(r) || k.wasSettled(r) || !slices.ContainsFunc(e.values, wasShown) {
+			return false
+		}
+		tooLate := func(epoch Epoch) bool {
+			return !epoch.Cut.Covers(r.write.ID) && slices.ContainsFunc(k.edits, func(first *edit) bool {
+				return first.TTL > 0 && first.deadline() <= epoch.Time && epoch.Cut.Covers(first.write.ID)
+			})
+		}
+		shortens := func(s *edit) bool {
+			return s.TTL > 0 && s.deadline() <= t.deadline() && (s.holds(r) || s.write == r.write)
+		}
+		return !slices.ContainsFunc(k.history.epochs[:k.Epoch], tooLate) && !slices.ContainsFunc(k.history.edits[k.name], shortens)
+	})
+}
+
 // racedNothing reports whether every deadline and every end of the document came before or after an edit, and
 // likewise for the writes that share its fate: its depot's later ones, and the increments that are summed with it.
 func (k *key) racedNothing(e *edit) bool {
 	all := k.history.edits[k.name]
+	if slices.ContainsFunc(k.edits, k.mayBeContested) {
+		return false
+	}
 	for _, own := range all {
 		if !own.sameDepot(e) && (own.Op != Increment || e.Op != Increment) {
 			continue
 		}
-		if !k.stands(own) || own.Op == Retry || k.mayHaveMissedAnEpochsDeadline(own) {
+		if !k.stands(own) || k.mayMeetAnOldDocument(own) || own.Op == Retry || k.mayHaveMissedAnEpochsDeadline(own) {
 			return false
 		}
 		for _, other := range all {

@@ -118,6 +118,8 @@ type Entry struct {
 type Epoch struct {
 	Cut  clock.Vector
 	Time int64 // that its voters agreed on, in Unix milliseconds
+	// Doubt is how much later it may have been, since their clocks disagreed.
+	Doubt int64
 	// WrongClock says that some depot's wall clock may not have been right when it was agreed.
 	WrongClock bool
 }

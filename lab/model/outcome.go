@@ -31,6 +31,7 @@ type outcomes struct {
 	byWrite   map[*write]outcome
 	byEdit    map[*edit]outcome
 	mayLose   map[*edit]bool // see [outcomes.mayLoseItsDocument]
+	tooSoon   map[*edit]bool // see [outcomes.mayHaveClearedTooSoon]
 	violation *Violation     // the first that was found
 }
 
@@ -60,7 +61,7 @@ type listing struct {
 }
 
 func (h *History) read(v View) *outcomes {
-	o := &outcomes{View: v, history: h, held: new(writeSet), inCut: new(writeSet), keys: map[string]*key{}, byWrite: map[*write]outcome{}, byEdit: map[*edit]outcome{}, mayLose: map[*edit]bool{}}
+	o := &outcomes{View: v, history: h, held: new(writeSet), inCut: new(writeSet), keys: map[string]*key{}, byWrite: map[*write]outcome{}, byEdit: map[*edit]outcome{}, mayLose: map[*edit]bool{}, tooSoon: map[*edit]bool{}}
 	for _, w := range slices.Backward(h.writes) {
 		if w.retracted || !v.Clock.Covers(w.ID) {
 			continue

@@ -215,10 +215,12 @@ func (k *key) beaters(v *value) (beaters []*edit) {
 	return beaters
 }
 
+// slack is how far a timestamp may be ahead of an epoch's time, or a reader's, and be taken for honest.
+const slack = 60_000
+
 // wasMendedBefore reports whether an edit had a timestamp far in the future, and an epoch
 // with the right time held it before another was made. The other is then the later of the two.
 func (k *key) wasMendedBefore(wrong, e *edit) bool {
-	const slack = 60_000 // an epoch takes a timestamp for honest if it is no further ahead
 	return !e.write.WrongClock && !k.foldedAtAWrongTime(e) && slices.ContainsFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool {
 		isUndecided := func(w *write) bool { return wrong.write.needs.has(w) && !epoch.Cut.Covers(w.ID) }
 		// It may have to stay ahead of any honest write that the epoch holds.
@@ -232,9 +234,10 @@ func (k *key) wasMendedBefore(wrong, e *edit) bool {
 }
 
 // foldedAtAWrongTime reports whether an epoch may have taken an honest timestamp for one from the future.
+// That takes an epoch in which most clocks were slow, or all that could be read.
 func (k *key) foldedAtAWrongTime(e *edit) bool {
 	return slices.ContainsFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool {
-		return epoch.WrongClock && epoch.Time < e.time() && epoch.Cut.Covers(e.write.ID)
+		return epoch.WrongClock && epoch.Time+epoch.Doubt+slack < e.time()+int64(len(k.edits)) && epoch.Cut.Covers(e.write.ID)
 	})
 }
 
@@ -242,7 +245,12 @@ func (k *key) foldedAtAWrongTime(e *edit) bool {
 func (k *key) checkValues() {
 	for _, e := range k.edits {
 		now := k.of(e)
-		if now.mayFall || now.mayWait && !k.inCut.has(e.write) {
+		// A retry that has overtaken the write that it retries is not listed, nor is one that has overtaken
+		// what kept that write from expiring. The write itself will be.
+		awaitsItsEntry := e.Op == Retry && !slices.ContainsFunc(e.settled, func(v *value) bool {
+			return k.holds(v.edit) && !k.mayHaveGoneWithItsDocument(v.edit)
+		})
+		if now.mayFall || now.mayWait && (!k.inCut.has(e.write) || awaitsItsEntry) {
 			continue
 		}
 		for _, v := range e.values {

@@ -115,7 +115,7 @@ func (s *swarm) recordFirstDocuments(docs []importer.Document, birth clock.Dot, 
 }
 
 func (s *swarm) recordEpoch(m *snapshot.Manifest) {
-	s.rules.AddEpoch(model.Epoch{Cut: m.Cut, Time: m.Time, WrongClock: m.Number <= s.wrongClockIn})
+	s.rules.AddEpoch(model.Epoch{Cut: m.Cut, Time: m.Time, Doubt: m.Doubt, WrongClock: m.Number <= s.wrongClockIn})
 	s.tale = append(s.tale, step{verb: verbCompact, recorded: &recorded{depot: "the swarm", holds: m.Cut, epoch: m.Number, now: m.Time}})
 }
 

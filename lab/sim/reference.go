@@ -198,10 +198,10 @@ func (m *reference) adopted(id epoch.ID, manifest *snapshot.Manifest) error {
 }
 
 // fold makes the next epoch's documents. It requires that this changes nothing
-// that a client can see, but for expiry and the listing of orphans, and that a node
+// that a client can see, at the epoch's time, but for the listing of orphans, and that a node
 // which was sent the changes as pruned runs would fold the same.
 func (m *reference) fold(parent, next *modelEpoch) error {
-	before := m.outlook(parent, next.Cut)
+	before := m.outlookUntil(next.Time+next.Doubt, parent, next.Cut)
 	next.docs, next.eras = maps.Clone(parent.docs), maps.Clone(parent.eras)
 	for _, key := range m.txnKeys {
 		for _, e := range m.between(key, parent.Cut, next.Cut) {
@@ -210,10 +210,10 @@ func (m *reference) fold(parent, next *modelEpoch) error {
 			}
 		}
 	}
-	at := &crdt.Folding{Parent: parent.Cut, Cut: next.Cut, Closes: next.eras, Verdicts: before.verdicts, Time: next.Time, ParentTime: parent.Time}
+	at := &crdt.Folding{Parent: parent.Cut, Cut: next.Cut, Closes: next.eras, Verdicts: before.verdicts, Time: next.Time, Doubt: next.Doubt, ParentTime: parent.Time}
 	for _, key := range slices.Concat(m.keys, m.txnKeys) {
 		changed := len(m.between(key, parent.Cut, next.Cut)) > 0
-		if changed || parent.committed(key).Unsettled() {
+		if changed || parent.committed(key).Unsettled() || (&crdt.Folding{Time: parent.Time, Doubt: parent.Doubt}).Doubts(parent.docs[key]) {
 			next.docs[key] = new(crdt.State).Fold(nil, before.entries(key), at)
 			pruned := crdt.Join(nil, parent.docs[key], crdt.Prune(m.between(key, parent.Cut, next.Cut)))
 			if again := new(crdt.State).Fold(nil, pruned, at); !slices.EqualFunc(again, next.docs[key], sameEntry) {
@@ -222,11 +222,12 @@ func (m *reference) fold(parent, next *modelEpoch) error {
 		}
 	}
 	after := m.outlook(next, next.Cut)
+	before.now, after.now = next.Time, next.Time
 	for _, key := range m.keys {
-		was, is := before.stored(key), after.stored(key)
-		if deadline := was.Expires(); deadline != 0 && deadline <= next.Time {
-			continue
+		if deadline := after.stored(key).Expires(); deadline != 0 && deadline <= next.Time {
+			continue // a renewal may be waiting, so the fold has treated it as live
 		}
+		was, is := before.state(key), after.state(key)
 		if lasting(key, was) != lasting(key, is) {
 			return fmt.Errorf("folding %s changed %s from\n\t%s\nto\n\t%s", next.id, key, lasting(key, was), lasting(key, is))
 		}
@@ -262,6 +263,11 @@ type outlook struct {
 
 // outlook judges every transaction afresh, where a depot redoes only those that a change may affect.
 func (m *reference) outlook(on *modelEpoch, held clock.Vector) outlook {
+	return m.outlookUntil(0, on, held)
+}
+
+// outlookUntil is that of a fold: see [crdt.Replay.Until].
+func (m *reference) outlookUntil(latest int64, on *modelEpoch, held clock.Vector) outlook {
 	o := outlook{reference: m, epoch: on, clock: held, madeAt: m.revision, states: map[string]*crdt.State{}}
 	var records []crdt.Entry
 	for _, key := range m.txnKeys {
@@ -271,7 +277,7 @@ func (m *reference) outlook(on *modelEpoch, held clock.Vector) outlook {
 			}
 		}
 	}
-	replay := crdt.NewReplay(on.Cut)
+	replay := crdt.NewReplay(on.Cut).Until(latest)
 	for i := range records {
 		replay.Take(&records[i])
 	}
@@ -309,7 +315,7 @@ func (o outlook) stored(key string) *crdt.State {
 }
 
 func (o outlook) state(key string) *crdt.State {
-	if s := o.stored(key); s.Expires() == 0 {
+	if s := o.stored(key); s.Expires() == 0 && !s.Provisional() {
 		return s
 	}
 	return crdt.Resolve(o.entries(key), o).At(o.now)

@@ -17,6 +17,9 @@ type Plan struct {
 	// may hold honest timestamps that are a little past Time. Time is earlier than
 	// the parent's only when most clocks agree that the parent's was far ahead.
 	Time int64
+	// Doubt is how much later than Time it may really be, in milliseconds. It is zero unless
+	// the clocks were too few to tell which of them were wrong.
+	Doubt int64
 	// Format is the snapshot format to build in. Zero keeps the parent's.
 	Format Format
 }

@@ -217,6 +217,7 @@ func (c *Compact) chooseValue() paxos.ValueID {
 		Advance: c.store.Clock().Beyond(c.cut),
 		Voters:  c.store.NextVoters(),
 		Time:    c.clocks.agreedTime(c.time),
+		Doubt:   c.clocks.doubt(c.time),
 		Format:  c.store.NextFormat(),
 	}).id
 }

@@ -86,6 +86,15 @@ func (s *clockSample) agreedTime(parent int64) int64 {
 	return max(low, parent)
 }
 
+// doubt is how much later than the agreed time it is, if the later of two clocks that
+// disagree is the right one. A fold must not take that clock's writes for ones from the future.
+func (s *clockSample) doubt(parent int64) int64 {
+	if _, high := s.middle(); !s.conclusive() {
+		return max(high-s.agreedTime(parent), 0)
+	}
+	return 0
+}
+
 // readClock adds this node's reading to the sample for the present round.
 func (c *Compact) readClock() {
 	own := reading{writer: c.cfg.Writer, time: c.cfg.Wall().UnixMilli()}

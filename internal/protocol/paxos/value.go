@@ -15,6 +15,7 @@ type Value struct {
 	Advance clock.Vector
 	Voters  []epoch.Voter // of the epoch after
 	Time    int64         // see [epoch.Plan]
+	Doubt   int64         // likewise
 	Format  epoch.Format
 }
 
@@ -31,20 +32,20 @@ func (v Value) ID() ValueID {
 func (v Value) Plan(parentCut clock.Vector) epoch.Plan {
 	cut := parentCut.Clone()
 	cut.Merge(v.Advance)
-	return epoch.Plan{Cut: cut, Voters: v.Voters, Time: v.Time, Format: v.Format}
+	return epoch.Plan{Cut: cut, Voters: v.Voters, Time: v.Time, Doubt: v.Doubt, Format: v.Format}
 }
 
 // Append adds the value's canonical encoding to b.
 func (v Value) Append(b []byte) []byte {
 	b = v.Advance.Append(b)
 	b = epoch.AppendVoters(b, v.Voters)
-	b = epoch.AppendTime(b, v.Time)
+	b = epoch.AppendTime(epoch.AppendTime(b, v.Time), v.Doubt)
 	return append(b, byte(v.Format))
 }
 
 // ReadValue is the inverse of [Value.Append].
 func ReadValue(r *wire.Reader) Value {
-	return Value{Advance: clock.ReadVector(r), Voters: epoch.ReadVoters(r), Time: epoch.ReadTime(r), Format: epoch.Format(r.Byte())}
+	return Value{Advance: clock.ReadVector(r), Voters: epoch.ReadVoters(r), Time: epoch.ReadTime(r), Doubt: epoch.ReadTime(r), Format: epoch.Format(r.Byte())}
 }
 
 // ReadValueID reads 16 bytes.

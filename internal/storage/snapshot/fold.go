@@ -34,7 +34,7 @@ func (s *Shelf) Import(ctx context.Context, genesis epoch.Hash, docs iter.Seq2[c
 // condition is among them, the changes are read twice.
 func (s *Shelf) Fold(ctx context.Context, parent *Snapshot, changes, txns iter.Seq2[crdt.Doc, error], plan epoch.Plan) (*Snapshot, error) {
 	defer parent.Retain().Close()
-	replay, closed, err := parent.Replay(txns, func(iter.Seq[string]) iter.Seq2[crdt.Doc, error] { return changes }, plan.Cut)
+	replay, closed, err := parent.replayUntil(plan.Time+plan.Doubt, txns, func(iter.Seq[string]) iter.Seq2[crdt.Doc, error] { return changes }, plan.Cut)
 	var snap *Snapshot
 	if err == nil {
 		verdicts := replay.Verdicts()
@@ -56,7 +56,7 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[cr
 	r := parent.bulkReader(ctx)
 	f := folder{parent: parent.manifest, child: successor(parent, plan), writers: newWriterList(parent.manifest.Writers)}
 	maps.Copy(f.child.Eras, closed)
-	f.at = crdt.Folding{Parent: f.parent.Cut, Cut: f.child.Cut, Closes: f.child.Eras, Verdicts: verdicts, Time: f.child.Time, ParentTime: f.parent.Time}
+	f.at = crdt.Folding{Parent: f.parent.Cut, Cut: f.child.Cut, Closes: f.child.Eras, Verdicts: verdicts, Time: f.child.Time, Doubt: f.child.Doubt, ParentTime: f.parent.Time}
 	f.rewriter = rewriter{
 		scanner: scanner{reader: r, manifest: f.parent, blocks: parent.blocks, sharing: true},
 		layout:  f.child.Layout, list: newPathList(f.parent.Paths, true), job: job, coldMethod: column.Sliceable, tidyBytes: s.opts.MoveBytes,
@@ -100,7 +100,7 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[cr
 func successor(parent *Snapshot, plan epoch.Plan) *Manifest {
 	p := parent.manifest
 	m := &Manifest{
-		Number: p.Number + 1, Genesis: p.Genesis, Cut: plan.Cut.Clone(), Time: plan.Time, Eras: crdt.Closes{},
+		Number: p.Number + 1, Genesis: p.Genesis, Cut: plan.Cut.Clone(), Time: plan.Time, Doubt: plan.Doubt, Eras: crdt.Closes{},
 		Format: cmp.Or(plan.Format, p.Format), Voters: slices.Clone(plan.Voters), Digest: p.Digest, Layout: p.Layout, Phrases: p.Phrases,
 		Oversized: slices.Clone(p.Oversized),
 	}

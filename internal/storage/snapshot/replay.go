@@ -11,8 +11,13 @@ import (
 // changes beyond it. The changes start at [crdt.TxnPrefix], and are exactly those that
 // known covers; nil means none. Docs has the same changes to other keys.
 // It also returns the running totals that they close. The caller must close the replay.
-func (s *Snapshot) Replay(changes iter.Seq2[crdt.Doc, error], docs crdt.Changes, known crdt.Known) (_ *crdt.Replay, _ crdt.Closes, err error) {
-	replay := crdt.NewReplayIn(s.shelf.replays, s.manifest.Cut)
+func (s *Snapshot) Replay(changes iter.Seq2[crdt.Doc, error], docs crdt.Changes, known crdt.Known) (*crdt.Replay, crdt.Closes, error) {
+	return s.replayUntil(0, changes, docs, known)
+}
+
+// replayUntil is [Snapshot.Replay] for a fold: see [crdt.Replay.Until].
+func (s *Snapshot) replayUntil(latest int64, changes iter.Seq2[crdt.Doc, error], docs crdt.Changes, known crdt.Known) (_ *crdt.Replay, _ crdt.Closes, err error) {
+	replay := crdt.NewReplayIn(s.shelf.replays, s.manifest.Cut).Until(latest)
 	defer func() {
 		if err != nil {
 			replay.Close()

@@ -1,0 +1,257 @@
+package crdt
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// A write that finds a document expired must put another in its place. But its depot may have
+// missed a renewal, or have a fast clock. So it leaves only a clearing: an End that takes
+// nothing, and says that the incarnation had expired by the End's Time.
+//
+// A clearing holds if the deadline that the incarnation really has bears it out. The incarnation
+// is then hidden like any that has expired, until a fold ends it. Otherwise the clearing is void.
+// The old document stands, and the new one meets it as any concurrent creation would.
+//
+// A write with a condition cannot leave that open, or two claims could hold one key. So it takes
+// the incarnation over: its clearing is never void, and instead the write falls if an epoch
+// knows better. If it beats a renewal that no epoch holds, all of the old document is listed.
+
+// present is the bounds on the time of day, as far as a reader or a fold knows it.
+type present struct{ earliest, latest int64 }
+
+// anyTime is the present of those who do not ask what shows now.
+var anyTime = present{math.MinInt64, math.MaxInt64}
+
+// belies reports whether a write that found a deadline passed must have had a fast clock.
+func (p present) belies(clearing *Entry, deadline int64) bool {
+	return deadline > p.earliest && clearing.Time-clockSlack > p.latest
+}
+
+func isClearing(e *Entry) bool { return e.Kind == End && endingOf(e).clears }
+
+// clearings yields the positions of an incarnation's clearings that are in force, void or not.
+func (s *State) clearings(l *incarnation) func(yield func(int) bool) {
+	return func(yield func(int) bool) {
+		for i := l.lo; i < l.hi && s.entries[i].Kind <= End; i++ {
+			if isClearing(&s.entries[i]) && s.inForce(i) && !yield(i) {
+				return
+			}
+		}
+	}
+}
+
+// trial is what clearings are judged by.
+type trial struct {
+	now present
+	// governing has each incarnation's latest Expiry. That may lie in another, with which it had merged.
+	governing map[clock.Dot]*Entry
+	current   map[clock.Dot]*Entry  // by change, those that govern the incarnations in which they lie
+	denied    map[[2]clock.Dot]bool // by incarnation and clearing: see [lifetime.denies]
+	shared    []*Entry              // see [State.sharedExpiries]
+}
+
+// judgeClearings decides which clearings are void, and hides the incarnations that the rest clear.
+func (s *State) judgeClearings(now present) {
+	var unended []*incarnation
+	for i := range s.incarnations {
+		l := &s.incarnations[i]
+		if l.fate == standing {
+			unended = append(unended, l)
+		}
+		for at := range s.clearings(l) { // what has been deleted needs no clearing
+			s.status[at].void = l.fate == deleted && !endingOf(&s.entries[at]).takesOver
+		}
+	}
+	tr := s.newTrial(unended, now)
+	for _, l := range unended {
+		s.judgeClearingsOf(l, tr)
+	}
+	for _, l := range unended {
+		if e := tr.governing[l.id]; !l.cleared && e != nil {
+			if home := s.incarnation(e.Incarnation); home.cleared && home.over.setBy == e && !home.over.overruled {
+				l.inherits = e
+			}
+		}
+	}
+}
+
+func (s *State) newTrial(unended []*incarnation, now present) *trial {
+	tr := &trial{now, map[clock.Dot]*Entry{}, map[clock.Dot]*Entry{}, map[[2]clock.Dot]bool{}, s.sharedExpiries()}
+	for e := range s.expiriesIn(unended) {
+		t := lifetimeOf(e)
+		for _, id := range append(t.incarnations, e.Incarnation) {
+			if later(e, tr.governing[id]) {
+				tr.governing[id] = e
+			}
+			for _, clearing := range t.denies {
+				tr.denied[[2]clock.Dot{id, clearing}] = true
+			}
+		}
+	}
+	for _, l := range unended {
+		if e := tr.governing[l.id]; e != nil && e.Incarnation == l.id {
+			tr.current[e.Dot()] = e
+		}
+	}
+	return tr
+}
+
+func (s *State) judgeClearingsOf(l *incarnation, tr *trial) {
+	setBy, found := tr.governing[l.id], false
+	for at := range s.clearings(l) {
+		// The deadline may be that of a concurrent creation, which its writer saw merged with this one.
+		if e := tr.current[endingOf(&s.entries[at]).setBy]; e != nil && later(e, setBy) {
+			setBy = e
+		}
+		found = true
+	}
+	if !found {
+		return
+	}
+	document := []*incarnation{l}
+	if setBy != nil && setBy.Incarnation != l.id {
+		document = append(document, s.incarnation(setBy.Incarnation))
+	}
+	t := s.termAmong(setBy, document, tr.shared)
+	borneOut, provisional := false, true
+	for at := range s.clearings(l) {
+		e, st := &s.entries[at], &s.status[at]
+		passed, firm := t.deadline != 0 && t.deadline <= e.Time, endingOf(e).takesOver
+		st.void = !firm && (!passed || tr.denied[[2]clock.Dot{l.id, e.Dot()}] || tr.now.belies(e, t.deadline))
+		if !st.void {
+			l.cleared, l.takenOver = true, l.takenOver || firm
+			borneOut, provisional = borneOut || passed, provisional && st.mayFall
+		}
+	}
+	if l.cleared {
+		t.overruled = !borneOut
+		l.fate, l.provisional, l.over = deleted, provisional, t
+	}
+}
+
+// voidClearings lists the changes that have cleared the document away to no effect.
+func (s *State) voidClearings() (changes []clock.Dot) {
+	for _, l := range s.roots {
+		for at := range s.clearings(l) {
+			if d := s.entries[at].Dot(); !slices.Contains(changes, d) {
+				changes = append(changes, d)
+			}
+		}
+	}
+	return changes
+}
+
+// mayStandAgain reports whether only a clearing that may yet prove void keeps an incarnation from standing.
+func (l *incarnation) mayStandAgain() bool { return l.cleared && !l.takenOver }
+
+// mayBeRevived reports whether an older document may yet turn out not to have expired, and merge with this one or oust it.
+func (s *State) mayBeRevived() bool {
+	return s.clears && slices.ContainsFunc(s.incarnations, func(l incarnation) bool { return l.mayStandAgain() })
+}
+
+// clear writes a clearing for an incarnation that the writer finds expired.
+func (ed *editor) clear(l *incarnation, detail ending) {
+	c, setBy := ed.change, l.over.setBy
+	detail.expired, detail.clears, detail.takesOver = true, true, c.claims && !ed.draft.is(settles)
+	detail.setBy = setBy.Dot()
+	needs := anyVerdict
+	if detail.takesOver {
+		needs, detail.witness = mustStand, ed.witnessOf(l)
+		ed.draft.flags |= takesOver
+		ed.draft.lapses = append(ed.draft.lapses, lapse{incarnation: l.id, setBy: setBy.Dot(), setAt: setBy.Time, deadline: l.over.deadline})
+	}
+	c.dependOn(ed.State, setBy, needs) // without it, the clearing would seem void
+	c.dependOn(ed.State, l.created, anyVerdict)
+	c.waits = true
+	// Another depot's clock may have been the first to pass the deadline.
+	ed.emit(Entry{Incarnation: l.id, Kind: End, Time: max(ed.by.Time, l.over.deadline), Value: detail.encode()})
+}
+
+// keepCleared makes sure that an expired document does not oust a later one, should the transaction that cleared it away fall.
+func (ed *editor) keepCleared(l *incarnation) {
+	if l.cleared && l.provisional && !l.over.overruled && !ed.change.claims {
+		ed.clear(l, ending{})
+	}
+}
+
+// takeOverCleared makes a write with a condition rest on the expiry of the documents that plain
+// writes have cleared away before it. Otherwise it would stand beside the claims on one that came back.
+func (ed *editor) takeOverCleared() {
+	var named []clock.WriterID // a writer's earlier incarnations were gone when it made its last
+	for k := len(ed.incarnations) - 1; k >= 0 && ed.clears; k-- {
+		l := &ed.incarnations[k]
+		if !l.cleared || slices.Contains(named, l.id.Writer) && !ed.outlook.Committed(l.id) {
+			continue
+		}
+		named = append(named, l.id.Writer)
+		if !l.takenOver {
+			ed.clear(l, ending{})
+			continue
+		}
+		for end := range ed.ends(l) {
+			if endingOf(end).takesOver && ed.endedPlainly(l) {
+				ed.change.dependOn(ed.State, end, mustStand)
+			}
+		}
+	}
+}
+
+// lapse is an incarnation that a transaction takes over, and the Expiry that it goes by.
+type lapse struct {
+	incarnation, setBy clock.Dot
+	setAt, deadline    int64
+}
+
+// deadlines is what a snapshot says of a key's expiry, as far as a [Replay] cares.
+type deadlines struct {
+	standing []clock.Dot // its incarnations
+	setters  []clock.Dot // the changes whose Expiry entries have not fallen
+	inForce  []Entry     // the standing incarnations' Expiry entries
+}
+
+func (s *State) deadlines() (d deadlines) {
+	for _, l := range s.roots {
+		d.standing = append(d.standing, l.id)
+	}
+	for i := range s.entries {
+		if e := &s.entries[i]; e.Kind == Expiry && s.status[i].verdict != Falls {
+			d.setters = append(d.setters, e.Dot())
+		}
+	}
+	for e := range s.expiriesIn(s.roots) {
+		// A copy of the value, or it would keep a whole block in memory.
+		d.inForce = append(d.inForce, Entry{Incarnation: e.Incarnation, Kind: Expiry, Writer: e.Writer, Seq: e.Seq, Time: e.Time, Value: lifetimeOf(e).encode()})
+	}
+	return d
+}
+
+// refutes reports whether the snapshot has the incarnation alive, since its deadline was renewed, lifted or lost.
+func (d *deadlines) refutes(x lapse, cut clock.Vector) bool {
+	relied := &Entry{Kind: Expiry, Writer: x.setBy.Writer, Seq: x.setBy.Seq, Time: x.setAt}
+	renews := func(e Entry) bool {
+		governs := e.Incarnation == x.incarnation || slices.Contains(lifetimeOf(&e).incarnations, x.incarnation)
+		return governs && e.Dot() != x.setBy && later(&e, relied)
+	}
+	lost := cut.Covers(x.setBy) && !slices.Contains(d.setters, x.setBy)
+	return slices.Contains(d.standing, x.incarnation) && (lost || slices.ContainsFunc(d.inForce, renews))
+}
+
+// Until makes the replay that of a fold, whose time is no later than this. A
+// transaction falls in it if it took a document for expired whose deadline is still ahead.
+// It must be called before any transaction is judged.
+func (r *Replay) Until(latest int64) *Replay {
+	if latest != 0 {
+		r.horizon = latest + clockSlack
+	}
+	return r
+}
+
+// tookOverTooSoon reports whether a part took a live document for expired.
+func (r *Replay) tookOverTooSoon(p *part, base *baseline) bool {
+	return slices.ContainsFunc(p.lapses, func(x lapse) bool {
+		return r.horizon != 0 && x.deadline > r.horizon || base.deadlines.refutes(x, r.cut)
+	})
+}

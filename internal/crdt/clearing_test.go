@@ -1,0 +1,228 @@
+package crdt
+
+import (
+	"strings"
+	"testing"
+)
+
+const (
+	minute = 60_000
+	day    = 24 * 60 * minute
+	never  = -1
+)
+
+// outage is a swarm in which one depot is away, and another is at home.
+type outage struct {
+	*swarm
+	home, office, away *replica
+}
+
+// newOutage starts with a document that all depots have, unless its body is empty.
+func newOutage(t *testing.T, body string, claim bool, ttl int64) outage {
+	s := newSwarm(t, 1, 3)
+	o := outage{s, s.replicas[0], s.replicas[1], s.replicas[2]}
+	if body != "" {
+		o.writeFor(o.home, Put, body, claim, ttl)
+		o.heal()
+	}
+	return o
+}
+
+func (o outage) writeFor(r *replica, op Op, body string, claim bool, ttl int64) {
+	o.t.Helper()
+	if _, err := o.run(r, claim, o.edit("k", op, body, claim, ttl)); err != nil {
+		o.t.Fatal(err)
+	}
+}
+
+// shows requires what a reader with the right time sees at home.
+func (o outage) shows(want string) {
+	o.t.Helper()
+	if got := describe(o.home.state().At(o.now)); got != want {
+		o.t.Errorf("on epoch %d, got\n\t%s\nbut want\n\t%s", o.home.epoch.number, got, want)
+	}
+}
+
+// ends brings all depots together, and requires the same before and after each of two epochs.
+func (o outage) ends(want string) {
+	o.t.Helper()
+	o.heal()
+	for range 2 {
+		o.shows(want)
+		o.compact(o.home)
+	}
+	o.shows(want)
+}
+
+func TestAPlainWriteDoesNotEraseADocumentThatWasRenewed(t *testing.T) {
+	for name, renew := range map[string]func(o outage){
+		"renewed":            func(o outage) { o.writeFor(o.home, Patch, `{}`, false, day) },
+		"renewed by a claim": func(o outage) { o.writeFor(o.home, Patch, `{"cargo":"cod"}`, true, day) },
+		"made permanent":     func(o outage) { o.writeFor(o.home, Patch, `{}`, false, never) },
+		"put again":          func(o outage) { o.writeFor(o.home, Put, `{"cargo":"cod","n":41}`, false, 0) },
+	} {
+		for _, epoch := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				o := newOutage(t, `{"cargo":"cod"}`, false, minute)
+				o.writeFor(o.away, Increment, `{"n":41}`, false, 0) // its own values are at risk from pruning
+				o.heal()
+				renew(o)
+				if epoch {
+					o.compact(o.home)
+				}
+				o.now += 2 * minute
+				o.writeFor(o.away, Increment, `{"n":1}`, false, 0)
+				o.ends(`{"cargo":"cod","n":42}`)
+			})
+		}
+	}
+}
+
+func TestAPlainWriteLosesToAHoldThatWasRenewed(t *testing.T) {
+	o := newOutage(t, `{"ship":"Ada"}`, true, minute)
+	o.writeFor(o.home, Patch, `{}`, false, day)
+	o.now += 2 * minute
+	o.writeFor(o.away, Put, `{"ship":"Bea"}`, false, 0)
+	o.ends(`lost-claim 3 {"ship":"Bea"}; {"ship":"Ada"}`)
+}
+
+func TestARenewalOfOneCreationRenewsThoseMergedWithIt(t *testing.T) {
+	o := newOutage(t, "", false, 0)
+	o.writeFor(o.office, Put, `{"cargo":"cod"}`, false, minute)
+	o.sync(o.office, o.away)
+	o.writeFor(o.home, Put, `{"quay":"B"}`, false, minute)
+	o.sync(o.office, o.home)
+	o.writeFor(o.home, Patch, `{}`, false, day)
+	o.now += 2 * minute
+	o.writeFor(o.away, Patch, `{"seen":true}`, false, 0)
+	o.ends(`{"cargo":"cod","quay":"B","seen":true}`)
+}
+
+// The last write clears two documents away, each by its own deadline.
+func TestALaterDocumentsDeadlineDoesNotClearAnEarlierOne(t *testing.T) {
+	o := newOutage(t, `{"cargo":"cod"}`, false, minute)
+	o.writeFor(o.home, Patch, `{}`, false, never)
+	o.compact(o.home)
+	o.now += 2 * minute
+	o.writeFor(o.away, Put, `{"ship":"Bea"}`, true, minute)
+	o.now += 2 * minute
+	o.writeFor(o.away, Patch, `{"seen":true}`, false, 0)
+	o.ends(`lost-claim 3 {"ship":"Bea"}; {"cargo":"cod","seen":true}`)
+}
+
+func TestADocumentThatHasExpiredStaysCleared(t *testing.T) {
+	o := newOutage(t, `{"cargo":"cod"}`, true, minute)
+	o.writeFor(o.home, Patch, `{}`, false, 2*minute) // which has run out too
+	o.now += 3 * minute
+	o.writeFor(o.away, Patch, `{"seen":true}`, false, 0)
+	o.ends(`{"seen":true}`)
+	if left := o.home.entries("k"); len(left) != 2 {
+		t.Errorf("the epoch keeps more than the new document: %+v", left)
+	}
+}
+
+func TestAClaimOnWhatAPlainWriteMadeFallsToARenewalInAnEpoch(t *testing.T) {
+	o := newOutage(t, `{}`, false, minute)
+	o.writeFor(o.home, Patch, `{"ship":"Ada"}`, true, day)
+	o.compact(o.home)
+	o.now += 2 * minute
+	o.writeFor(o.away, Patch, `{"seen":true}`, false, 0)
+	o.writeFor(o.away, Patch, `{"ship":"Bea"}`, true, 0)
+	o.ends(`lost-claim 3 {"ship":"Bea"}; {"seen":true,"ship":"Ada"}`)
+}
+
+func TestAClaimThatBeatsARenewalListsTheOldDocument(t *testing.T) {
+	o := newOutage(t, `{"ship":"Ada"}`, true, minute)
+	o.writeFor(o.home, Patch, `{}`, false, never)
+	o.now += 2 * minute
+	o.writeFor(o.away, Put, `{"ship":"Bea"}`, true, 0)
+	o.ends(`expired 1 {"ship":"Ada"}; {"ship":"Bea"}`)
+}
+
+func TestTheDeadlineOfAClaimThatLostErasesNothing(t *testing.T) {
+	for _, claim := range []bool{false, true} {
+		o := newOutage(t, `{"cargo":"cod"}`, false, 0)
+		o.writeFor(o.home, Patch, `{"by":"Ada"}`, true, 0)
+		o.writeFor(o.away, Patch, `{"by":"Bea"}`, true, minute)
+		o.sync(o.away, o.home)
+		o.settle(o.home, "k", &o.home.state().Quarantine()[0], false)
+		o.compact(o.home)
+		o.now += 2 * minute
+		o.writeFor(o.away, Patch, `{"note":1}`, claim, 0)
+		o.ends(map[bool]string{false: `{"by":"Ada","cargo":"cod","note":1}`, true: `lost-claim 3 {"note":1}; {"by":"Ada","cargo":"cod"}`}[claim])
+	}
+}
+
+func TestAFastClockClearsNothingAway(t *testing.T) {
+	o := newOutage(t, `{"cargo":"cod","n":41}`, false, minute)
+	o.away.skew = 365 * day
+	o.writeFor(o.away, Increment, `{"n":1}`, false, 0)
+	o.heal()
+	for range 3 { // each of these deadlines is before that clock's time, too
+		o.shows(`{"cargo":"cod","n":42}`)
+		o.writeFor(o.home, Patch, `{}`, false, minute)
+		o.now += minute / 2
+	}
+	o.ends(`{"cargo":"cod","n":42}`)
+}
+
+func TestAnEpochOverturnsAClaimFromAFastClock(t *testing.T) {
+	o := newOutage(t, `{"ship":"Ada"}`, true, day)
+	o.compact(o.home)
+	o.away.skew = 365 * day
+	o.writeFor(o.away, Put, `{"ship":"Bea"}`, true, 0)
+	o.heal()
+	o.newest = o.fold(o.home.overlay, o.home.clock)
+	o.ends(`lost-claim 3 {"ship":"Bea"}; {"ship":"Ada"}`)
+}
+
+// The clock is too little ahead to be found out.
+func TestAnEpochTakesNothingBeforeItsOwnTimeHasPassedTheDeadline(t *testing.T) {
+	o := newOutage(t, `{"cargo":"cod"}`, false, minute/2)
+	o.away.skew = minute * 3 / 4
+	o.writeFor(o.away, Patch, `{"seen":true}`, false, 0)
+	o.sync(o.away, o.home)
+	o.compact(o.home)
+	if o.home.state().MayBeFinal() {
+		t.Error("the new document is final, though the old one may come back")
+	}
+	o.writeFor(o.office, Patch, `{}`, false, day)
+	o.ends(`{"cargo":"cod","seen":true}`)
+}
+
+func TestADeadlineThatRacedALongerOneTakesNothing(t *testing.T) {
+	for _, ttl := range []int64{never, 30 * day} {
+		for _, sawTheHold := range []bool{false, true} {
+			o := newOutage(t, "", false, 0)
+			o.writeFor(o.home, Put, `{"cargo":"cod"}`, false, minute)
+			o.writeFor(o.home, Increment, `{"n":16}`, false, 0)
+			o.sync(o.home, o.office)
+			if sawTheHold {
+				o.sync(o.home, o.away)
+			}
+			o.writeFor(o.office, Patch, `{}`, false, ttl)
+			o.compact(o.office)
+			o.writeFor(o.away, Patch, `{}`, false, 2*minute)
+			o.heal()
+			o.compact(o.home) // one epoch before the deadline, and one after
+			o.now += 3 * minute
+			o.compact(o.home)
+			if got := describe(o.home.state()); !strings.Contains(got, `expired 1 {"cargo":"cod","n":16}`) {
+				t.Errorf("confirmed with a ttl of %d, the booking has become: %s", ttl, got)
+			}
+		}
+	}
+}
+
+func TestAWriteThatRacedADeadlineIsListedThoughALoserHadSeenIt(t *testing.T) {
+	o := newOutage(t, `{}`, false, 0)
+	o.writeFor(o.home, Increment, `{"n":16}`, false, 0)
+	o.sync(o.home, o.away)
+	o.writeFor(o.home, Patch, `{"by":"Ada"}`, true, 0)
+	o.writeFor(o.away, Patch, `{"by":"Bea"}`, true, minute)
+	o.writeFor(o.office, Patch, `{}`, false, 2*minute)
+	o.sync(o.office, o.away)
+	o.now += 3 * minute
+	o.writeFor(o.away, Patch, `{"note":1}`, false, 0)
+	o.ends(`expired 1 {"by":"Ada","n":16}; expired 3 {"by":"Bea"}; {"note":1}`)
+}
