@@ -18,6 +18,7 @@ A put writes only the fields that it changes. `state` lay in a change of the dep
 
 `State.RestsOn` finds the changes of other writers, beyond the epoch, that an edit's outcome rests on: the values and removals that it left alone, the document's creation and deadline, and earlier deletes.
 The receipt's `change` names them after the write's own, with commas between. `?copies=` counts a depot only when it has them all, and `Tideline-After` waits for each.
+If one of them is this disk's own, from an earlier start, `?copies=` waits for all of this disk's writes, since that one may rest on more.
 They are stored with the idempotency key, so a repeat gets the same answer after a restart or an epoch.
 
 Having a put write such fields again was ruled out, since it would then beat concurrent edits of fields that its client never touched.

@@ -24,4 +24,4 @@ It waited for the present writer's last change, and every start draws a new writ
 
 ## The test
 
-`TestAPutRestsOnWhatItsDepotWroteBeforeARestart` in `internal/storage/store`, and `TestADepotCountsOnlyWithAllThatAWriteRestsOn` in `internal/protocol/copies`. The reproduction is `lab/bugs/testdata/redis-wait-counts-copies-that-do-not-exist`.
+`TestACopyMustHaveWhatAnEarlierStartsWriteRestsOn` in `internal/daemon/node`, `TestAPutRestsOnWhatItsDepotWroteBeforeARestart` in `internal/storage/store`, and `TestADepotCountsOnlyWithAllThatAWriteRestsOn` in `internal/protocol/copies`. The reproduction is `lab/bugs/testdata/redis-wait-counts-copies-that-do-not-exist`.

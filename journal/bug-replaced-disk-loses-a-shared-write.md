@@ -26,6 +26,7 @@ The simulator no longer counts a value that is listed only on a destroyed disk, 
 ## What it cost
 
 Each step of a withdrawal takes a round trip to the keeper and one small write more. Conflicts stay on every node while their depot can reach no other.
+With 20,000 beaten values (4 MB) and an uplink of 1 Mbit/s, an unrelated write still arrived after 0.6 s, and `status --wait` returned after 39 s.
 Changes that a depot sent before it noticed an outage, or to others in a region that was cut off together, are no longer sifted. Their beaten values travel, and are withdrawn later. That was not measured at full size.
 
 ## The test

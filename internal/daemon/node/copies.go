@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -15,30 +16,48 @@ import (
 // with all that it rests on, or until the wait is over. It returns how many are known to have it.
 // An empty change stands for all the writes that have been made on this disk.
 func (n *Node) AwaitCopies(ctx context.Context, change string, want int, wait time.Duration) (int, error) {
-	var needs copies.Needs
-	var err error
-	if change == "" {
-		var beyond clock.Vector
-		needs.Epoch, beyond = n.replica.Store().AllWrites()
-		needs.Changes = beyond.Dots()
-	} else if needs.Changes, err = front.ParseChange(change); err != nil {
+	settingsChanges := n.SettingsChanges()
+	needs, err := n.needsOf(change)
+	if err != nil {
 		return 0, err
-	}
-	if want <= 1 {
+	} else if want <= 1 {
 		return 1, nil
 	}
-	deadline := time.Now().Add(wait)
+	deadline, st := time.Now().Add(wait), n.replica.Store()
 	count, err := n.countCopies(ctx, needs, want, wait)
-	if count == 1 || change != "" && !n.replica.Store().MayHaveSifted(needs.Changes[0]) {
+	if count == 1 || change != "" && !st.MayHaveSifted(needs.Changes[0]) || n.superseded.IsUnused() {
 		return count, err
 	}
-	// The others may have been sent the change without its beaten values. Those are on a second disk once the list is.
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+	// The others may have been sent the change without its beaten values. Those are safe
+	// once a second disk has the list, and the word of where it is.
+	listCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	if n.superseded.AwaitCopied(ctx) != nil {
-		count = 1
+	if err := n.superseded.AwaitCopied(listCtx); err != nil {
+		return 1, ctx.Err()
 	}
-	return count, err
+	if change == "" && n.SettingsChanges() == settingsChanges { // that word was among the writes just counted
+		return count, nil
+	}
+	word := copies.Needs{Changes: []clock.Dot{{Writer: st.Writer(), Seq: st.Seq(st.Writer())}}}
+	if holders, err := n.countCopies(ctx, word, 2, time.Until(deadline)); holders < 2 {
+		return 1, err
+	}
+	return count, nil
+}
+
+// needsOf puts the write's own change first.
+func (n *Node) needsOf(change string) (needs copies.Needs, err error) {
+	st := n.replica.Store()
+	if change != "" {
+		// What this disk wrote in an earlier start may rest in turn on more that only this disk has.
+		own := st.OwnChanges()
+		isEarlier := func(d clock.Dot) bool { return own.Covers(d) && d.Writer != st.Writer() }
+		if needs.Changes, err = front.ParseChange(change); err != nil || !slices.ContainsFunc(needs.Changes[1:], isEarlier) {
+			return needs, err
+		}
+	}
+	number, beyond := st.AllWrites()
+	return copies.Needs{Epoch: number, Changes: append(needs.Changes, beyond.Dots()...)}, nil
 }
 
 func (n *Node) countCopies(ctx context.Context, needs copies.Needs, want int, wait time.Duration) (int, error) {

@@ -1,6 +1,12 @@
 package node
 
-import "github.com/tidewater-freight/tideline/internal/storage/store"
+import (
+	"github.com/tidewater-freight/tideline/internal/protocol/copies"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
 
 // Store lets a test write without the checks that clients' writes pass.
 func (n *Node) Store() *store.Store { return n.replica.Store() }
+
+// NeedsOf returns what a depot must have to count as a copy of a change.
+func (n *Node) NeedsOf(change string) (copies.Needs, error) { return n.needsOf(change) }
