@@ -21,7 +21,7 @@ type progress struct {
 	Until int64 `json:"until"`
 	// Found says that the copy came with a backup or another depot's folder, and that the swarm has yet to hear of it.
 	Found bool `json:"found,omitempty"`
-	// WasOwn says that the owner is the depot whose folder or backup that was.
+	// WasOwn says that the owner is the depot whose folder or backup that was, and may prove to be this one under an old name.
 	WasOwn bool `json:"was_own,omitempty"`
 }
 

@@ -84,7 +84,6 @@ func (l *List) adopt(ctx context.Context, id string, p progress) error {
 // placeFound tells the swarm of the copies that were found. If one was the folder's own,
 // and its owner has been removed, then this is that depot under a new name, and its reads go on showing those values.
 func (l *List) placeFound(ctx context.Context, sv survey, held map[string]progress) (changed bool, err error) {
-	current := l.isCurrent()
 	news := map[string]*string{}
 	placed := map[string]progress{}
 	for id, p := range held {
@@ -92,11 +91,15 @@ func (l *List) placeFound(ctx context.Context, sv survey, held map[string]progre
 		if p.Found && (sv.settings[name] == "" || sv.serialOf(name) < p.Kept) {
 			news[name] = serialText(p.Kept)
 		}
-		if p.WasOwn && current && sv.removed(p.Owner) {
+		settled := p.WasOwn && sv.removed(p.Owner)
+		if settled {
 			err = errors.Join(err, l.adopt(ctx, id, p))
+		} else if p.WasOwn && sv.inTouch(p.Owner) { // only its answer shows that it lives on, since the roster may be behind
+			_, silence := l.askHolder(ctx, p.Owner, edition{owner: p.Owner, id: id}, request{Op: opCheck})
+			settled = silence == nil
 		}
-		if p.Found || p.WasOwn && current {
-			p.Found, p.WasOwn = false, p.WasOwn && !current
+		if p.Found || settled {
+			p.Found, p.WasOwn = false, p.WasOwn && !settled
 			placed[id] = p
 		}
 	}

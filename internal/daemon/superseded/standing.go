@@ -54,7 +54,7 @@ func (l *List) assess() (st Standing, err error) {
 		}
 	}
 	for _, p := range held {
-		if p.Found || p.WasOwn {
+		if p.Found || p.WasOwn && sv.removed(p.Owner) {
 			st.Unsafe = append(st.Unsafe, p.Owner)
 		}
 	}
