@@ -67,23 +67,16 @@ func (d *depot) copyList(context.Context) error {
 	if len(others) > 0 && !slices.ContainsFunc(others, func(o *depot) bool { return o.run != nil }) {
 		return errors.New("no other depot is running")
 	}
-	d.disk.countList(d.s)
+	for _, v := range d.disk.uncopied {
+		d.s.superseded.add(v.Key, v.Path.Pointer(), v.Value)
+	}
+	d.disk.uncopied = nil
 	return nil
 }
 
-// countList takes the values that only this disk has listed as safe.
-func (k *disk) countList(s *swarm) {
-	for _, v := range k.uncopied {
-		s.superseded.add(v.Key, v.Path.Pointer(), v.Value)
-	}
-	k.uncopied = nil
-}
-
-// checkSupersededAreKept requires of a converged swarm that every beaten value was copied, or is listed on a disk that is left.
+// checkSupersededAreKept requires of a converged swarm that every beaten value is still in its
+// document, or in a list that has been copied, unless no other disk ever had it.
 func (s *swarm) checkSupersededAreKept() {
-	for _, d := range s.depots {
-		d.disk.countList(s)
-	}
 	v := s.superseded.showIn(s.depots[0].outlook().view("the swarm", s.model.keys...))
 	maps.DeleteFunc(v.Keys, func(key string, _ model.Answer) bool { return !traceable(key) || s.clients.untraceable[key] })
 	if err := s.rules.CheckKept(v, func(model.Write) bool { return false }); err != nil {
