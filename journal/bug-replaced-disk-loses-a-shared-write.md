@@ -21,7 +21,7 @@ The order is now list, copy, withdraw. A withdrawal waits until the keeper has t
 A sift does not wait, since the backlog would wait with it: in a trial that held an unrelated write up for 37 s. Instead it takes only changes that were never sent to anyone.
 Their values count as unshared until the list is copied, which happens just after the backlog has left. `?copies=` for such a change waits for the list too.
 
-The simulator no longer counts a value that is listed only on a destroyed disk, if another disk once had it.
+The simulator no longer counts a value that is listed on one disk alone, if another disk once had it. Without the wait, 7 of its first 116 histories fail.
 
 ## What it cost
 
