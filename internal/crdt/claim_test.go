@@ -3,6 +3,8 @@ package crdt
 import (
 	"fmt"
 	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
 // batch makes one write of several edits, at least one of which has a condition.
@@ -140,4 +142,139 @@ func TestAClaimOnTwoFieldsStandsWhateverTheOrderOfEarlierClaims(t *testing.T) {
 	s.mustClaim(b, Patch, `{"slot":{"ship":"Ada"}}`)
 	s.mustClaim(b, Patch, `{"crane":2,"slot":{"ship":"Bo"}}`)
 	s.wantAt(b, "k", `{"crane":2,"slot":{"ship":"Bo"}}`)
+}
+
+// overhear passes on one replica's own changes, and not what they build on.
+func (s *swarm) overhear(from, to *replica) { s.send(from, to, from.writer, true) }
+
+// Every writer has seen every earlier write. An epoch merely lacks something that one of them builds on.
+func TestAnEpochWithAGapMakesNoWriteLose(t *testing.T) {
+	plain := func(s *swarm, key string, op Op, body string) step { return s.edit(key, op, body, false, 0) }
+	t.Run("a claim, to its depot's later put", func(t *testing.T) {
+		s := newSwarm(t, 1, 3)
+		a, b, folder := s.replicas[0], s.replicas[1], s.replicas[2]
+		s.plainly(a, "ship", Put, `{}`)
+		s.sync(a, b)
+		s.batch(b, s.edit("k", Put, `{"by":1}`, true, 0), plain(s, "ship", Increment, `{"moves":5}`))
+		s.plainly(b, "k", Delete, "")
+		s.plainly(b, "k", Put, `{"by":2}`)
+		s.overhear(b, folder)
+		s.compact(folder)
+		s.heal()
+		s.wantAt(folder, "k", `{"by":2}`)
+		s.wantAt(folder, "ship", `{"moves":5}`)
+	})
+	t.Run("a put, to a document that its depot had deleted", func(t *testing.T) {
+		s := newSwarm(t, 1, 3)
+		a, b, folder := s.replicas[0], s.replicas[1], s.replicas[2]
+		s.mustClaim(b, Put, `{"by":1}`)
+		s.compact(b)
+		s.heal()
+		s.plainly(a, "log", Put, `{}`)
+		s.sync(a, b)
+		_, _ = s.run(b, false, plain(s, "k", Delete, ""), plain(s, "log", Patch, `{"left":1}`))
+		s.plainly(b, "k", Put, `{"by":2}`)
+		s.plainly(b, "k", Delete, "")
+		s.plainly(b, "k", Put, `{"by":3}`)
+		s.overhear(b, folder)
+		s.compact(folder)
+		s.heal()
+		s.wantAt(folder, "k", `{"by":3}`)
+	})
+	t.Run("a claim, to one that had been released", func(t *testing.T) {
+		s := newSwarm(t, 1, 4)
+		a, b, c, folder := s.replicas[0], s.replicas[1], s.replicas[2], s.replicas[3]
+		s.mustClaim(a, Put, `{}`)
+		s.heal()
+		s.mustClaim(b, Delete, "")
+		s.sync(b, c)
+		s.batch(c, s.edit("k", Put, `{}`, true, 0), plain(s, "k", Delete, ""))
+		s.sync(c, a)
+		s.plainly(a, "k", Put, `{}`)
+		s.sync(a, b)
+		s.plainly(b, "k", Delete, "")
+		s.overhear(b, folder)
+		s.compact(folder)
+		s.heal()
+		s.wantAt(folder, "k", "")
+	})
+	t.Run("a batch, to a delete that had seen it", func(t *testing.T) {
+		s := newSwarm(t, 1, 4)
+		a, b, c, folder := s.replicas[0], s.replicas[1], s.replicas[2], s.replicas[3]
+		s.plainly(a, "k", Put, `{}`)
+		s.heal()
+		s.plainly(a, "ship", Put, `{}`)
+		s.sync(a, b)
+		s.batch(b, s.edit("k", Patch, `{"holder":null}`, true, 0), plain(s, "ship", Increment, `{"moves":5}`))
+		s.sync(b, c)
+		s.plainly(c, "k", Delete, "")
+		s.overhear(b, folder)
+		s.overhear(c, folder)
+		s.compact(folder)
+		s.heal()
+		s.wantAt(folder, "ship", `{"moves":5}`)
+	})
+}
+
+// A batch defends a plain creation that it edits. Once that has gone, the key is free.
+func TestAClaimPassesADefendedCreationThatIsGone(t *testing.T) {
+	defend := func(s *swarm, r *replica) {
+		s.batch(r, s.edit("crane", Put, `{}`, true, 0), s.edit("k", Patch, `{"y":2}`, false, 0))
+	}
+	claim := func(s *swarm, r *replica) {
+		s.mustClaim(r, Put, `{"by":1}`)
+		if !r.state().Exists() {
+			s.t.Fatalf("the claim fell at its own depot, which shows %s", describe(r.state()))
+		}
+	}
+	t.Run("a delete saw it lose, and an epoch holds it waiting", func(t *testing.T) {
+		s := newSwarm(t, 1, 4)
+		a, b, c, folder := s.replicas[0], s.replicas[1], s.replicas[2], s.replicas[3]
+		s.plainly(b, "k", Put, `{}`)
+		s.compact(b)
+		s.heal()
+		s.plainly(b, "k", Delete, "")
+		s.sync(b, a)
+		s.sync(b, c)
+		s.plainly(c, "k", Put, `{"x":1}`)
+		creation := clock.Dot{Writer: c.writer, Seq: c.clock[c.writer]}
+		defend(s, c)
+		s.mustClaim(a, Put, `{"z":3}`)
+		a.receive(creation, s.changes[creation])
+		s.plainly(a, "k", Delete, "")
+		s.overhear(c, folder)
+		s.compact(folder)
+		a.adopt(s.newest)
+		claim(s, a)
+	})
+	t.Run("damage took it", func(t *testing.T) {
+		s := newSwarm(t, 1, 2)
+		a, b := s.replicas[0], s.replicas[1]
+		s.plainly(a, "k", Put, `{"x":1}`)
+		defend(s, a)
+		last := clock.Dot{Writer: a.writer, Seq: a.clock[a.writer]}
+		b.receive(last, s.changes[last])
+		claim(s, b)
+	})
+}
+
+// A claim and its renewal are one transaction. The renewal alone falls here, an epoch after the claim stood.
+func TestAClaimDoesNotFallWithTheRenewalOfOneThatItFollowed(t *testing.T) {
+	s := newSwarm(t, 1, 3)
+	home, first, second := s.replicas[0], s.replicas[1], s.replicas[2]
+	s.plainly(home, "k", Put, `{}`)
+	s.heal()
+	s.mustClaim(first, Patch, `{"holder":"Ada"}`)
+	s.heal()
+	s.mustClaim(first, Patch, `{"holder":"Ada, still"}`)
+	s.mustClaim(second, Delete, "")
+	s.sync(second, home)
+	s.mustClaim(second, Put, `{"holder":"Bo"}`)
+	s.compact(home)
+	first.adopt(s.newest)
+	s.sync(first, home)
+	s.compact(home)
+	if got := s.heal(); !got.Exists() {
+		t.Fatalf("nobody else wanted the empty key, yet it shows %s", describe(got))
+	}
 }

@@ -266,7 +266,7 @@ func (t *teller) write(a *actor, s step) error {
 	var keys []string
 	for i, e := range r.edits {
 		r.edits[i] = o.withoutUntraceableCounts(e, slices.Contains(keys, e.Key))
-		if e.Op == api.Delete && isConditional(e) && o.doc(e.Key).Doc == nil {
+		if e.Op == api.Delete && isConditional(e) && !existsAfter(r.edits[:i], e.Key, o.doc(e.Key).Doc != nil) {
 			return nil // no client would ask for that
 		}
 		keys = append(keys, e.Key)

@@ -145,14 +145,35 @@ func (s *swarm) anyEdits(o outlook) (edits []api.Edit) {
 		e := s.withAnyDeadline(s.anyEdit(o))
 		editedAlready := slices.ContainsFunc(edits, func(earlier api.Edit) bool { return earlier.Key == e.Key })
 		e = o.withoutUntraceableCounts(e, editedAlready)
-		if !editedAlready || !isConditional(e) {
-			edits = append(edits, e)
+		if editedAlready && isConditional(e) {
+			e = withConditionAfter(edits, e)
 		}
+		edits = append(edits, e)
 	}
 	if slices.ContainsFunc(edits, isConditional) {
 		edits = slices.DeleteFunc(edits, func(e api.Edit) bool { return strings.HasPrefix(e.Key, counter) })
 	}
 	return edits
+}
+
+// withConditionAfter gives an edit a condition that holds, once its batch has edited its key already.
+func withConditionAfter(earlier []api.Edit, e api.Edit) api.Edit {
+	exists := existsAfter(earlier, e.Key, false)
+	e.IfMatch, e.IfAbsent = "", !exists && e.Op != api.Delete
+	if exists {
+		e.IfMatch = "*"
+	}
+	return e
+}
+
+// existsAfter reports whether a key has a document after some edits, given whether it had one before.
+func existsAfter(edits []api.Edit, key string, exists bool) bool {
+	for _, e := range edits {
+		if e.Key == key {
+			exists = e.Op != api.Delete
+		}
+	}
+	return exists
 }
 
 // withAnyDeadline gives some edits a time to live, so that deadlines race edits that have none.
