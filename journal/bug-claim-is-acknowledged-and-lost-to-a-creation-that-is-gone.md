@@ -1,0 +1,28 @@
+# A claim on an empty key was acknowledged, and lost at once to a creation that had gone
+
+**Status:** fixed
+
+**Rank:** 2, wrong answer
+
+**Exposed:** Rare: a conditional batch must have edited a new document, whose creation then lost while an epoch held it waiting, or was destroyed by damage.
+
+## How it showed
+
+The key read as absent, and every conditional put was taken and quarantined at once.
+
+## The cause
+
+Such a batch defends the creation that it edits. A later writer must say that it saw that creation gone. It left out any that an epoch held, though the epoch had not decided it, and any that it lacked.
+
+## The fix
+
+The writer now lists both kinds. The replay also reads for itself whether a creation has been kept down, from the entries, where it used to go by a list in another writer's record.
+The lists `follows`, `dead` and `doubtful` remain. Recording all that a writer had seen would put a dot for every rival depot into each claim on a contested key.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestAClaimPassesADefendedCreationThatIsGone`, in `internal/crdt`. The reproduction is `lab/bugs/testdata/claim-is-acknowledged-and-lost-to-a-creation-that-is-gone/run`.

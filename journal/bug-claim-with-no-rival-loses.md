@@ -1,0 +1,27 @@
+# A claim on an empty key lost, though nobody else wanted the key
+
+**Status:** fixed
+
+**Rank:** 2, wrong answer
+
+**Exposed:** Rare: two outages must overlap, in one of which a depot renews a claim that another then deletes with a condition.
+
+## How it showed
+
+The claim was quarantined as `lost-claim`, and the key stayed empty.
+
+## The cause
+
+A renewal extends its writer's earlier transaction, under the same id. When the renewal alone fell, the snapshot said that this id had fallen, and a claim that built on the first part fell with it.
+
+## The fix
+
+A claim needs no verdict on the claims of a document that a conditional delete has ended, since that delete was checked against them.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestAClaimDoesNotFallWithTheRenewalOfOneThatItFollowed`, in `internal/crdt`. The reproduction is `lab/bugs/testdata/claim-with-no-rival-loses/run`.
