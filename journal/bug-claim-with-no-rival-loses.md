@@ -16,12 +16,13 @@ A renewal extends its writer's earlier transaction, under the same id. When the 
 
 ## The fix
 
-A claim needs no verdict on the claims of a document that a conditional delete has ended, since that delete was checked against them.
+A fold now writes down how much of a fallen transaction an earlier epoch had found to stand, and a dependency is compared with that.
+Besides, a claim needs no verdict on the claims of a document that a conditional delete has ended, since that delete was checked against them. That alone passed the reproduction, but not the same story with a release in place of the first claim.
 
 ## What it cost
 
-Nothing.
+One number in the snapshot for each such transaction.
 
 ## The test
 
-`TestAClaimDoesNotFallWithTheRenewalOfOneThatItFollowed`, in `internal/crdt`. The reproduction is `lab/bugs/testdata/claim-with-no-rival-loses/run`.
+`TestAClaimDoesNotFallWithTheRenewalOfOneThatItFollowed` and `TestAClaimDoesNotFallWithWhatFollowedTheReleaseThatItSaw`, in `internal/crdt`. The reproduction is `lab/bugs/testdata/claim-with-no-rival-loses/run`.

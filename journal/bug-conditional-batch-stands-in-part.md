@@ -21,7 +21,7 @@ The replay reads the `End` entries of just those keys. A batch falls whole to a 
 An epoch remembers a delete for as long as a batch that it saw is undecided.
 
 Three other ways lost. Giving every delete a record would fill the replay's memory with them. Deciding in the fold would leave the batch torn until the next epoch. Letting a later conditional delete fell an earlier batch would make each verdict depend on the other.
-The first version missed deletes in runs that go straight into a table, which the simulator showed at once.
+The first version missed deletes in runs that go straight into a table, which the simulator showed at once. It also had a batch that claimed a field name every creation that made up its document, while its claim names one. A repeated delete then fell at its own depot.
 
 A batch that is already final still loses that one document to a late delete, since the claim must stay and the delete must win. So it does to a deadline that passes.
 
@@ -32,4 +32,4 @@ A transaction in the codec's sample of bookings takes 20 bytes instead of 18. Th
 
 ## The test
 
-`TestABatchFallsWholeToAnEarlierDelete` and three more in `internal/crdt/ends_test.go`, `TestABatchFallsWholeToAPlainDelete` in `internal/storage/store`, and `checkNotTorn` in the model. The reproduction is `lab/bugs/testdata/conditional-batch-stands-in-part/run`.
+`TestABatchFallsWholeToAnEarlierDelete` and four more in `internal/crdt/ends_test.go`, `TestABatchFallsWholeToAPlainDelete` in `internal/storage/store`, and `checkNotTorn` in the model. The reproduction is `lab/bugs/testdata/conditional-batch-stands-in-part/run`.

@@ -18,7 +18,7 @@ type baseline struct {
 	// awaited has those that only unconditional deletes have ended, while a transaction waits or a change
 	// that they saw is yet to come. Such a delete may have come after that one, and must not make it fall.
 	awaited []clock.Dot
-	fallen  []clock.Dot // the transactions that are in quarantine, in order
+	fallen  []fall // the transactions that are in quarantine, in order
 	// held has the first change of each quarantine entry. A key may have thousands, and only
 	// a retry or discard asks about them, so until then it is nil, and so are the next four.
 	held map[Path]clock.Seq
@@ -57,10 +57,10 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 	}
 	for i := 0; i < len(s.entries) && s.entries[i].Incarnation.Writer == 0; i++ {
 		if e := &s.entries[i]; e.Kind == Lost {
-			b.fallen = append(b.fallen, clock.Dot{Writer: e.Writer, Seq: e.Incarnation.Seq})
+			b.fallen = append(b.fallen, fall{clock.Dot{Writer: e.Writer, Seq: e.Incarnation.Seq}, e.Seq})
 		}
 	}
-	slices.SortFunc(b.fallen, clock.Dot.Compare)
+	slices.SortFunc(b.fallen, func(x, y fall) int { return x.txn.Compare(y.txn) })
 	b.deadlines = s.deadlines()
 	if !withQuarantine {
 		return b
@@ -87,9 +87,17 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 	return b
 }
 
-func (b *baseline) fell(txn clock.Dot) bool {
-	_, found := slices.BinarySearchFunc(b.fallen, txn, clock.Dot.Compare)
-	return found
+// fall is a transaction that has fallen for good.
+type fall struct {
+	txn clock.Dot
+	// stoodUpto is zero, unless an earlier epoch found that it stood. Then only its changes after this one fell.
+	stoodUpto clock.Seq
+}
+
+// fell reports whether one of a transaction's changes has fallen.
+func (b *baseline) fell(txn clock.Dot, change clock.Seq) bool {
+	i, found := slices.BinarySearchFunc(b.fallen, txn, func(f fall, txn clock.Dot) int { return f.txn.Compare(txn) })
+	return found && change > b.fallen[i].stoodUpto
 }
 
 // allows checks that what a claim is about has not gone with an epoch. A snapshot

@@ -58,6 +58,9 @@ func NewChange(claims bool) *Change {
 // Increments reports whether the write has added to a counter.
 func (c *Change) Increments() bool { return c.increments }
 
+// Falls reports whether a finished write has lost, by verdicts that take it into account.
+func (c *Change) Falls(v Verdicts) bool { return c.txn && v.Verdict(c.rec.id) == Falls }
+
 // editor starts on the next of the write's edits.
 func (c *Change) editor(key string, s *State, by Author) *editor {
 	if c.rec.id == (clock.Dot{}) {

@@ -278,3 +278,23 @@ func TestAClaimDoesNotFallWithTheRenewalOfOneThatItFollowed(t *testing.T) {
 		t.Fatalf("nobody else wanted the empty key, yet it shows %s", describe(got))
 	}
 }
+
+// A release and the next claim of the same depot are one transaction too. Here that claim loses to one that has since let go.
+func TestAClaimDoesNotFallWithWhatFollowedTheReleaseThatItSaw(t *testing.T) {
+	s := newSwarm(t, 1, 3)
+	home, first, second := s.replicas[0], s.replicas[1], s.replicas[2]
+	s.plainly(home, "k", Put, `{}`)
+	s.heal()
+	s.mustClaim(first, Delete, "")
+	s.heal()
+	s.mustClaim(first, Put, `{"holder":"Ada"}`)
+	s.mustClaim(second, Put, `{"holder":"Bo"}`)
+	s.mustClaim(home, Put, `{"holder":"Cy"}`)
+	s.compact(home)
+	first.adopt(s.newest)
+	s.sync(first, home)
+	s.mustClaim(home, Delete, "")
+	s.compact(home)
+	s.heal()
+	s.wantAt(home, "k", `lost-claim 2 {"holder":"Ada"}; {"holder":"Bo"}`)
+}

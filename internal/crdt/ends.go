@@ -41,12 +41,7 @@ func (s *State) witnessOf(l *incarnation) (w witness) {
 		}
 	}
 	for i := 0; i < len(s.entries) && s.entries[i].Incarnation == (clock.Dot{}); i++ {
-		e := &s.entries[i]
-		if e.Kind != Claim {
-			continue
-		}
-		// A claim names only one of the creations that make up its document.
-		if claimed := holderOf(e).incarnation; claimed == l.id || s.isRoot(claimed) || s.endedTogether(l, claimed) {
+		if e := &s.entries[i]; e.Kind == Claim && holderOf(e).incarnation == l.id {
 			note(i)
 		}
 	}
@@ -57,17 +52,6 @@ func (s *State) witnessOf(l *incarnation) (w witness) {
 	slices.SortFunc(w.missed, clock.Dot.Compare)
 	w.missed = slices.Compact(w.missed)
 	return w
-}
-
-// endedTogether reports whether one change ended both an incarnation and another. They were one document then.
-func (s *State) endedTogether(l *incarnation, id clock.Dot) bool {
-	other := s.incarnation(id)
-	for end := range s.ends(l) {
-		if other != nil && slices.ContainsFunc(slices.Collect(s.ends(other)), func(e *Entry) bool { return e.Dot() == end.Dot() }) {
-			return true
-		}
-	}
-	return false
 }
 
 // awaitsBatches reports whether a delete saw a transaction that this fold does not decide.
@@ -117,13 +101,11 @@ func (r *Replay) editors(l life) iter.Seq[clock.Dot] {
 func (r *Replay) enders(l life) (all []ender) {
 	prefix := enderList + string(l)
 	for by, value, found := r.items.After(prefix, ""); found; by, value, found = r.items.After(prefix, by) {
-		end, e := ender{txn: dotOfKey(value)}, Entry{Kind: Kind(value[dotKeyBytes]), Value: value[dotKeyBytes+1:]}
-		if e.Kind == End {
-			end.witness = endingOf(&e).witness
-		} else if stood, _ := r.items.Get(createdList + string(l)); stood != "" {
-			continue // a writer's word that a creation lost is overruled by an epoch in which it stood
+		e := Entry{Kind: Kind(value[dotKeyBytes]), Value: value[dotKeyBytes+1:]}
+		// A writer's word that a creation lost is overruled by an epoch in which it stood.
+		if stood, _ := r.items.Get(createdList + string(l)); e.Kind == End || stood == "" {
+			all = append(all, ender{dotOfKey(value), endingOf(&e).witness})
 		}
-		all = append(all, end)
 	}
 	return all
 }
@@ -241,16 +223,17 @@ func (r *Replay) noteEnder(key string, e *Entry) {
 	if r.has(item) {
 		return
 	}
-	var end ender
-	if e.Kind == End {
-		end.witness = endingOf(e).witness
+	detail := e.Value // a writer's Lost has the same as an End
+	if e.Writer == 0 {
+		detail = "" // a fold leaves no transaction standing and undecided
 	}
+	end := ender{witness: endingOf(&Entry{Value: detail}).witness}
 	if e.Guarded {
 		end.txn = e.txn()
 		r.items.Set(endedList+dotKey(end.txn)+string(l), "")
 		r.rejudge(end.txn)
 	}
-	r.items.Set(item, string(append(appendDotKey(nil, end.txn), byte(e.Kind)))+e.Value)
+	r.items.Set(item, string(append(appendDotKey(nil, end.txn), byte(e.Kind)))+detail)
 	for batch := range r.editors(l) {
 		if !end.sawStanding(batch) {
 			r.rejudge(batch)

@@ -111,3 +111,17 @@ func TestAFinalBatchKeepsItsCraneThroughALateDelete(t *testing.T) {
 	b.compact(b.booker)
 	b.want(false, true)
 }
+
+// A plain delete repeats an earlier one that may yet fall. By then the creations no longer make up one document.
+func TestARepeatedDeleteDoesNotRaceABatchThatTheFirstSaw(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	a, b := s.replicas[0], s.replicas[1]
+	s.plainly(a, "k", Put, `{}`)
+	s.plainly(b, "k", Put, `{}`)
+	s.heal()
+	s.batch(b, s.edit("k", Patch, `{"a":1}`, true, 0), s.edit("log", Put, `{}`, false, 0))
+	s.heal()
+	s.batch(a, s.edit("k", Delete, "", false, 0), s.edit("k", Put, `{"b":1}`, true, 0))
+	s.batch(a, s.edit("k", Delete, "", false, 0), s.edit("crane", Put, `{}`, true, 0))
+	s.wantAt(a, "crane", `{}`)
+}

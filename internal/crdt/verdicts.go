@@ -10,7 +10,7 @@ import (
 // Verdicts is a replay's result at one moment. It never changes. In its zero value
 // every transaction stands.
 type Verdicts struct {
-	rows, delays *verdictList[verdictRow] // by writer
+	rows, delays, resumes *verdictList[verdictRow] // by writer
 	// Carried says that the snapshot holds transactions that it left undecided. Their
 	// documents can change without any entry for them arriving.
 	Carried bool
@@ -27,6 +27,9 @@ func (v Verdicts) Verdict(txn clock.Dot) Verdict {
 
 // Delayed implements part of [Outlook].
 func (v Verdicts) Delayed(txn clock.Dot) bool { return Verdicts{rows: v.delays}.Verdict(txn) == Waits }
+
+// resumed reports whether the snapshot has decided the first part of a transaction, so that the verdict is on the rest.
+func (v Verdicts) resumed(txn clock.Dot) bool { return Verdicts{rows: v.resumes}.Verdict(txn) == Waits }
 
 // verdictTable has two bits for each change, in pages, in a row for each writer. Only a
 // page that has had some other verdict than Stands exists. A million verdicts so fit in

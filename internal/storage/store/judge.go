@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/spill"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -65,9 +66,12 @@ func (s *Store) UndecidedKeys() int {
 	return keys
 }
 
+// errFallsAtOnce is a backstop. A write's record should let it pass all that its writer holds.
+var errFallsAtOnce = api.Errorf(api.CodeConflict, "the condition holds, but this write would lose at once to an earlier one, so it was not made. Try again after the next epoch")
+
 // rehearse judges a write that is about to be staged. The group's later writes then
 // see the verdicts that they would have seen if it had been committed alone.
-func (st *stage) rehearse(rows string) error {
+func (st *stage) rehearse(change *crdt.Change, rows string) error {
 	notices := slices.Collect(crdt.Notices(crdt.Span{Rows: rows}))
 	if len(notices) == 0 {
 		return nil
@@ -84,8 +88,13 @@ func (st *stage) rehearse(rows string) error {
 		}
 		return err
 	}
+	verdicts := trial.Verdicts()
+	if change.Falls(verdicts) {
+		trial.Close()
+		return errFallsAtOnce
+	}
 	st.replay.Close()
-	st.replay, st.verdicts = trial, trial.Verdicts()
+	st.replay, st.verdicts = trial, verdicts
 	return nil
 }
 

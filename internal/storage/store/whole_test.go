@@ -2,9 +2,12 @@ package store_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // A plain delete leaves no record, so the judge must find it among the changes, however it comes by them.
@@ -51,5 +54,35 @@ func TestABatchFallsWholeToAPlainDelete(t *testing.T) {
 			noError(t, d.compact())
 			wantFallen("in the next epoch")
 		})
+	}
+}
+
+// No depot makes a record without its entries. It stands in here for any fault that would have a claim lose at once.
+func TestAClaimThatWouldFallAtOnceIsRefused(t *testing.T) {
+	rival, d := newDepot(t, 1), newDepot(t, 2, writingAs(20), func(cfg *store.Config) {
+		cfg.Wall = func() time.Time { return time.Now().Add(time.Hour) }
+	})
+	claim := []api.Edit{{Op: api.Put, Key: "crane", Doc: []byte(`{}`), IfAbsent: true}}
+	_, err := rival.Write(claim, "")
+	noError(t, err)
+	spans := rival.TakeOwn()
+	for i := range spans {
+		var rows []byte
+		for record := range crdt.Records(spans[i]) {
+			rows = crdt.AppendRow(rows, crdt.TxnKey(record.Incarnation), &record)
+		}
+		spans[i].Rows = string(rows)
+	}
+	noError(t, d.Apply(spans))
+
+	if _, err := d.Write(claim, ""); api.CodeOf(err) != api.CodeConflict {
+		t.Errorf("the claim got %v", err)
+	}
+	d.mustMove(1)
+	v, err := d.View()
+	noError(t, err)
+	defer v.Close()
+	if doc, err := v.Get("crane"); err != nil || doc.Doc != nil || len(doc.Quarantined) > 0 || d.Undecided() != 1 {
+		t.Errorf("the claim left %+v, %v, and %d transactions", doc, err, d.Undecided())
 	}
 }
