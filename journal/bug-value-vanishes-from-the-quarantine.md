@@ -1,33 +1,34 @@
-# In a rare race, an acknowledged value ends up neither shown nor listed
+# In two rare races, an acknowledged value ended up neither shown nor listed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
-**Exposed:** It can happen only if a conditional batch loses and then stands after all, and meanwhile another depot has written over or removed a later value that the same depot put in that field.
+**Exposed:** It could happen if one field held both a string and increments when its document was deleted, or if a conditional batch lost and then stood after all.
 
 ## How it showed
 
-There were two races. In the first, one depot had both a string and increments in one field of a deleted document, or one sum lay above another, and only one of the two was listed.
-In the second, a depot's batch loses, and it sends another that writes the same field. A third depot removes that field, having seen the first value only in the quarantine. Then the verdicts change, and the first value has gone.
+In the first race, one depot had both a string and increments in one field of a deleted document, or one sum lay above another. Only one of the two was listed.
+In the second, a depot's batch lost, and it sent another that wrote the same field. A third depot removed that field, having seen the first value only in the quarantine. Then the verdicts changed places, and the first value had gone.
 
 ## The cause
 
 An entry is laid out like a document, and left out what was beaten there.
-And a causal context names all of a writer's changes up to one, so it covers an earlier value that was not in force.
+And a causal context names all of a writer's changes up to one, so it covered an earlier value that was not in force.
 
 ## The fix
 
-The first race is fixed. Increments that would clash with their writer's other values have an entry of their own, whose id has one more byte. `TestIncrementsHideNoValueInTheQuarantine` in `internal/crdt` shows that.
+Increments that would clash with their writer's other values have an entry of their own (`crdt/apart.go`).
 
-The second is not, and no code was tried. A `Removal` needs a list of the changes that it spares, as an `End` has, and a value must leave such names to a `Removal`. Two `Removal`s in one slot must join in any order, so a second list must say which changes were named after all, and the fold must carry both.
-On a contested key every write would list its rival's lost claims, so a range would be better than a list. Letting a name cover only its own transaction does not work: a fold makes the first value plain, and a late removal then covers it.
-The model's `goneWithItsSuccessor` excuses the second race, and must go with it.
+A write that replaces a value which may yet fall, with such an earlier one behind it, names it in a `Removal` that lists what it spares (`crdt/sparing.go`). That has a slot of its own, so no two lists are ever joined. A claim that falls with the value needs none, so a contested key pays nothing.
+Letting a name cover only its own transaction was rejected: a fold makes the first value plain, and a late removal would then cover it.
+The model's excuse for the second race is gone.
 
 ## What it cost
 
-For the first race, a pass over the values of a deleted document that has increments.
+The id of an entry that is listed apart has one more byte. It changes when the rest of its writer's values are settled, and the old id still finds it. Listing a deleted document that has increments takes one more pass.
+A `Removal` may now have a value and a tag.
 
 ## The test
 
-The second race has none in the ordinary suite yet. The reproduction is `lab/bugs/testdata/value-vanishes-from-the-quarantine`.
+`TestIncrementsHideNoValueInTheQuarantine` and `TestAWriteSparesAValueThatItSawOnlyInTheQuarantine` in `internal/crdt`. The reproduction is `lab/bugs/testdata/value-vanishes-from-the-quarantine`.

@@ -45,7 +45,7 @@ const (
 	Value
 	// Object says that the path is an object, even if it has no members.
 	Object
-	// Removal is a field's tombstone. It holds nothing; only its causal context matters.
+	// Removal is a field's tombstone. Its causal context says what it takes, but see sparing.go.
 	Removal
 
 	// Shard is a part of a counter: one writer's running total of increments.
@@ -80,7 +80,7 @@ type Entry struct {
 	Writer      clock.WriterID // zero if a fold wrote it
 	// Tag gives a writer several slots in one field. In a guarded entry it is the
 	// Seq of the transaction's first change. In any other shard it is the Seq of
-	// the writer's last [Close]. Otherwise it is zero.
+	// the writer's last [Close], and in a Removal that spares something its own Seq. Otherwise it is zero.
 	Tag  uint64
 	Seq  clock.Seq
 	Time int64 // the writer's wall clock, in Unix milliseconds

@@ -2,6 +2,7 @@ package crdt
 
 import (
 	"errors"
+	"strings"
 	"testing"
 )
 
@@ -74,4 +75,32 @@ func TestIncrementsHideNoValueInTheQuarantine(t *testing.T) {
 			3 delete
 			heal => deleted 0 {"n":4}; deleted 0 {"n":{"grain":16}}; deleted 1 {"n":{}}`,
 	})
+}
+
+// A depot writes over a batch's value, and has seen the same writer's earlier batch only in the quarantine.
+// Then the two batches change places.
+func TestAWriteSparesAValueThatItSawOnlyInTheQuarantine(t *testing.T) {
+	for _, body := range []string{`{"note":null}`, `{"note":"third"}`} {
+		for _, late := range []bool{false, true} {
+			s := newSwarm(t, 1, 3)
+			a, b, c := s.replicas[0], s.replicas[1], s.replicas[2]
+			s.must(a, Put, `{}`)
+			s.heal()
+			_, _ = s.run(a, true, s.edit("crane", Put, `{"by":"a"}`, true, 0))
+			_, _ = s.run(b, true, s.edit("crane", Put, `{"by":"b"}`, true, 0), s.edit("k", Patch, `{"note":"first"}`, false, 0))
+			s.sync(a, b)
+			_, _ = s.run(a, true, s.edit("crane", Delete, "", true, 0))
+			_, _ = s.run(b, true, s.edit("crane", Patch, `{"by":"b2"}`, true, 0), s.edit("k", Patch, `{"note":"second"}`, false, 0))
+			s.sync(b, c)
+			s.must(c, Patch, body)
+			if s.sync(b, a); late {
+				s.compact(a)
+			}
+			s.heal()
+			s.compact(a)
+			if got := describe(s.heal()); !strings.Contains(got, "first") {
+				t.Errorf("after %s (late: %t), the first value is nowhere in %s", body, late, got)
+			}
+		}
+	}
 }

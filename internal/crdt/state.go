@@ -136,6 +136,10 @@ func (s *State) applyContexts(lo, hi int) {
 		} else if isValue {
 			w = replaced
 		}
+		if isSparing(e) {
+			s.applySparing(e, w, lo, hi)
+			continue
+		}
 		for _, m := range e.CausalContext {
 			name(m, w)
 		}

@@ -349,22 +349,8 @@ func (k *key) mayBeGone(v *value) bool {
 	if discarded || slices.ContainsFunc(v.mayReplace, func(r *edit) bool { return k.mayHaveReplaced(r, v) }) {
 		return true
 	}
-	return k.mayHaveGoneWithItsDocument(v.edit) || k.goneWithItsSuccessor(v) || slices.ContainsFunc(v.copies, func(c *value) bool {
+	return k.mayHaveGoneWithItsDocument(v.edit) || slices.ContainsFunc(v.copies, func(c *value) bool {
 		return k.holds(c.edit) && (k.mayBeGone(c) || k.of(c.edit).mayWait)
-	})
-}
-
-// goneWithItsSuccessor reports whether a claim's own depot wrote the field again before any epoch held the claim,
-// and a write that stands has replaced that. This takes the claim's value too, even if the claim seemed lost at the time.
-func (k *key) goneWithItsSuccessor(v *value) bool {
-	return v.edit.write.isClaim() && !v.increment && slices.ContainsFunc(k.history.edits[k.name], func(next *edit) bool {
-		undecided := next.write.Before.Epoch == 0 || !k.history.epochs[next.write.Before.Epoch-1].Cut.Covers(v.edit.write.ID)
-		if !undecided || !next.sameDepot(v.edit) || !next.holds(v.edit) {
-			return false
-		}
-		return slices.ContainsFunc(next.values, func(n *value) bool {
-			return n.path == v.path && slices.ContainsFunc(n.mayReplace, k.mayStand)
-		})
 	})
 }
 
