@@ -25,4 +25,4 @@ A backup has format 2. Taking one brings every other depot's list over the node'
 
 ## The test
 
-`TestOneBackupHasEveryDepotsSupersededValues` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/backup-leaves-out-superseded-values`.
+`TestOneBackupHasEveryDepotsSupersededValues` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/backup-leaves-out-superseded-values`. It now starts the restored node with `--join-without-majority`, since such a node no longer serves by itself.

@@ -31,9 +31,11 @@ func (l *List) Backup(ctx context.Context, write func(backup.ListPart) error) er
 	}
 	// The swarm may not have heard of all of this depot's own values, nor of the copies that it has found.
 	s := l.current()
-	held, err := l.copiesHeld()
-	if err != nil {
-		return err
+	held, unreadable := l.copiesHeld()
+	if unreadable != nil { // a disk that is failing needs its backup most
+		if err := write(backup.ListPart{Owner: l.cfg.Name}); err != nil {
+			return err
+		}
 	}
 	editions := sv.editions
 	addLocal := func(e edition) {

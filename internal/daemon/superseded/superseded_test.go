@@ -1,6 +1,7 @@
 package superseded_test
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
+	"github.com/tidewater-freight/tideline/internal/storage/backup"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
@@ -377,6 +379,11 @@ func TestAListThatWillNotOpenRefusesOnlyItsOwnDocuments(t *testing.T) {
 		t.Errorf("a read of a document with a superseded value gets %v, %v", values, err)
 	}
 	s.must(list.Of("other"))
+	var saved bytes.Buffer
+	s.must(nil, s.gamma.Node.Backup(t.Context(), &saved))
+	if summary, err := backup.Check(&saved); err != nil || !slices.Equal(summary.Lacks, []string{"gamma"}) {
+		t.Errorf("its backup lacks the values of %v, %v", summary.Lacks, err)
+	}
 	s.must(nil, os.Remove(dir))
 	nodetest.Eventually(t, "the value shows", func() bool {
 		values, _ := list.Of("k/0")
