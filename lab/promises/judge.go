@@ -142,8 +142,14 @@ func (j *judge) attempt(byKey map[string]*write, key string, e *Event) {
 	w.writer, w.seq = splitChange(e.A().Change)
 }
 
+// ownChange leaves out the changes that a write rests on, which follow its own in the answer.
+func ownChange(change string) string {
+	own, _, _ := strings.Cut(change, ",")
+	return own
+}
+
 func splitChange(change string) (writer string, seq int) {
-	writer, number, _ := strings.Cut(change, "-")
+	writer, number, _ := strings.Cut(ownChange(change), "-")
 	seq, _ = strconv.Atoi(number)
 	return writer, seq
 }

@@ -414,7 +414,7 @@ func (h *history) judgeAtRest(a *audit) {
 		return k.claim && !shown[k.value] && (k.value != "" || len(k.edits) > 1 || slices.ContainsFunc(entries, func(e *Answer) bool { return e.Node == name(k.Node) || e.Node == "" }))
 	}
 	lost := func(k *move) bool {
-		return k.claim && slices.ContainsFunc(entries, func(e *Answer) bool { return e.Reason == "lost-claim" && e.Change == k.A().Change })
+		return k.claim && slices.ContainsFunc(entries, func(e *Answer) bool { return e.Reason == "lost-claim" && e.Change == ownChange(k.A().Change) })
 	}
 	wasFinal, finallyHeld := values{}, values{}
 	for _, e := range h.reads {
