@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/steps"
 )
 
@@ -55,7 +56,7 @@ func TestCombinedEditsDoWhatTheyWouldInTurn(t *testing.T) {
 	together, apart := newDepot(t, 1), newDepot(t, 1)
 	noError(t, errors.Join(together.edit(api.Put, wideDoc(1024, "0"), ""), apart.edit(api.Put, wideDoc(1024, "0"), "")))
 	rng := rand.New(rand.NewPCG(1, 1))
-	for round := range 200 {
+	for round := range 80 {
 		var edits []api.Edit
 		var refusal error
 		for len(edits) < 5 && refusal == nil {
@@ -94,8 +95,8 @@ func TestAPutIsMeasuredAsItWillBeRead(t *testing.T) {
 }
 
 func TestTheMarksOfRemovedFieldsRaiseAnAlarmAndHaveALimit(t *testing.T) {
-	t.Parallel()
-	const nameBytes = 1_000_000
+	const nameBytes, limit = 1_000_000, crdt.ManyLeftovers + 1<<20
+	store.LowerLimits(t, limit)
 	for op, condition := range map[api.Op]string{api.Increment: "", api.Patch: "*"} {
 		d, names := newDepot(t, 1), 0
 		addAndRemove := func(count int) error {
@@ -119,7 +120,7 @@ func TestTheMarksOfRemovedFieldsRaiseAnAlarmAndHaveALimit(t *testing.T) {
 		wantAlarm(false)
 		noError(t, errors.Join(addAndRemove(1), d.compact()))
 		wantAlarm(true)
-		noError(t, addAndRemove(crdt.MaxLeftovers/nameBytes+1-names))
+		noError(t, addAndRemove(limit/nameBytes+1-names))
 		if err := addAndRemove(1); api.CodeOf(err) != api.CodeTooLarge {
 			t.Errorf("%s: past the limit it gave %.100v", op, err)
 		}

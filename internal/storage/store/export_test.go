@@ -1,8 +1,17 @@
 package store
 
+import "testing"
+
 // QueuedWrites counts the writes that wait for a group to take them.
 func (s *Store) QueuedWrites() int {
 	s.queue.mu.Lock()
 	defer s.queue.mu.Unlock()
 	return len(s.queue.waiting)
+}
+
+// LowerLimits sets the limits on a row and on leftovers, for a test that does not run in parallel.
+func LowerLimits(t *testing.T, bytes int) {
+	row, leftovers := maxRowBytes, maxLeftovers
+	t.Cleanup(func() { maxRowBytes, maxLeftovers = row, leftovers })
+	maxRowBytes, maxLeftovers = bytes, bytes
 }

@@ -14,7 +14,6 @@ import (
 
 // Its record is one row, which spells out every path that is claimed.
 func TestALargeConditionalWriteTravelsOrIsRefused(t *testing.T) {
-	t.Parallel()
 	d, other := newDepot(t, 1), newDepot(t, 1, func(c *store.Config) { c.Writer = 1000 })
 	removeLongNames := func(count int) error {
 		edits := make([]api.Edit, count)
@@ -24,10 +23,11 @@ func TestALargeConditionalWriteTravelsOrIsRefused(t *testing.T) {
 		_, err := d.Write(edits, "")
 		return err
 	}
-	if err := removeLongNames(crdt.MaxRowBytes/1_000_000 + 1); api.CodeOf(err) != api.CodeTooLarge {
-		t.Errorf("a write that no run could carry gave %v", err)
-	}
 	noError(t, removeLongNames(18))
+	store.LowerLimits(t, 1<<20)
+	if err := removeLongNames(2); api.CodeOf(err) != api.CodeTooLarge {
+		t.Errorf("a write whose record is past the limit gave %v", err)
+	}
 	runs, err := d.Runs(t.Context(), []clock.Dot{{Writer: d.Writer()}})
 	noError(t, err)
 	packed, err := codec.Pack(runs[0])
