@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/replica/roster"
 )
 
 const (
@@ -58,7 +60,7 @@ func (c *chore) start(r *Replica, what string, work func(context.Context) error,
 
 // chores is the upkeep of the disk.
 type chores struct {
-	sync, checkpoint, merge, scrub, sweep, loss, recordEnd chore
+	sync, checkpoint, merge, scrub, sweep, loss, recordEnd, salvage, owed, twins chore
 	// superblock covers all that rewrites the store's superblock: an adoption up to its
 	// swap, and the start and end of a repair.
 	superblock chore
@@ -67,6 +69,12 @@ type chores struct {
 	// rereads counts the tries at files that the disk would not read, of which the last ended at rereadAt.
 	rereads  int
 	rereadAt time.Time
+	twinned  epoch.ID // the last whose snapshot has been given a second copy
+	// See [Replica.settleOwed].
+	alarmsSeen   int
+	settlingOwed bool
+	// oldLinks has, for each round of another depot's loss, the links to it that may be from before the damage.
+	oldLinks map[roster.Round][]host.Link
 
 	oldHistory   bool       // the log may hold what the epoch's cut covers
 	dropsHistory bool       // the checkpoint that clears that is running
@@ -78,7 +86,7 @@ type chores struct {
 
 func newChores() chores {
 	urgent := chore{urgent: true}
-	return chores{sync: urgent, checkpoint: urgent, superblock: urgent, sweep: urgent, recordEnd: urgent}
+	return chores{sync: urgent, checkpoint: urgent, superblock: urgent, sweep: urgent, recordEnd: urgent, oldLinks: map[roster.Round][]host.Link{}}
 }
 
 func (c *chores) swapped() {
@@ -118,7 +126,10 @@ func (r *Replica) tendDisk() {
 	r.scrub(health.Overlay.DiskBytes + health.SnapshotBytes)
 	r.sweep()
 	r.repair()
+	r.tendTwins()
+	r.salvage()
 	r.reread()
+	r.settleOwed(len(health.Alarms))
 	r.tendLosses()
 }
 

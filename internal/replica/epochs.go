@@ -146,8 +146,8 @@ func (r *Replica) reject(id epoch.ID, why error) {
 
 // adopt moves to a committed epoch that is on disk; snap is nil if it is not open yet.
 func (r *Replica) adopt(id epoch.ID, snap *snapshot.Snapshot) {
-	ours := r.manifest
-	r.chores.superblock.start(r, "adopt an epoch", func(context.Context) (err error) {
+	ours, alone := r.manifest, r.members.alone()
+	r.chores.superblock.start(r, "adopt an epoch", func(ctx context.Context) (err error) {
 		if snap == nil {
 			snap, err = r.store.Shelf().Open(id)
 			if err != nil {
@@ -155,6 +155,9 @@ func (r *Replica) adopt(id epoch.ID, snap *snapshot.Snapshot) {
 			}
 		}
 		err = vet(ours, snap.Manifest(), r.cfg.Follow)
+		if err == nil && alone {
+			_ = r.store.Shelf().Twin(ctx, snap) // with no room for it, tendTwins tries again once the old epoch has gone
+		}
 		if err == nil {
 			err = r.store.Adopt(snap)
 		}

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -119,7 +121,7 @@ func (r *Replica) answerLoss(loss roster.Reported) (started bool) {
 		return false
 	}
 	answer := roster.Answer{Round: loss.Report.Round, Held: r.store.Seq(writer)}
-	if loss.Answers[self] == answer {
+	if loss.Answers[self] == answer || loss.Answers[self].Round != answer.Round && !r.closeOldLinks(loss) {
 		return false
 	}
 	loss.Loss = roster.Loss{Answers: map[string]roster.Answer{self: answer}}
@@ -127,10 +129,27 @@ func (r *Replica) answerLoss(loss roster.Reported) (started bool) {
 	return true
 }
 
+// closeOldLinks reports whether every link that the damaged node had to this one before its report has ended.
+// The lost changes may still be in the buffers of such a link, and could arrive after the answer. Once
+// each member has done this, they can come only from a member that has answered that it holds them.
+func (r *Replica) closeOldLinks(loss roster.Reported) (closed bool) {
+	old, begun := r.chores.oldLinks[loss.Report.Round]
+	if !begun {
+		for _, link := range slices.Sorted(maps.Keys(r.links)) {
+			if r.links[link].Name == loss.Member {
+				old = append(old, link)
+				r.host.Close(link)
+			}
+		}
+		r.chores.oldLinks[loss.Report.Round] = old
+	}
+	return !slices.ContainsFunc(old, func(link host.Link) bool { _, open := r.links[link]; return open })
+}
+
 // awaitsMoreOf reports that a neighbour has more of a writer's changes, or that some have
 // arrived and are not in the store yet.
 func (r *Replica) awaitsMoreOf(writer clock.WriterID) bool {
-	return r.relay.Offered(writer)
+	return r.relay.Offered(writer) || r.store.SalvageDue()
 }
 
 // losses lists the swarm's losses that no operator has cleared. This node's own show

@@ -3,6 +3,9 @@ package replica
 import (
 	"context"
 	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 // damaged reports that some reads will fail until peers have made up for the disk.
@@ -52,7 +55,7 @@ func (r *Replica) resume() {
 	} else if c.calmSince.IsZero() {
 		c.calmSince = r.host.Now()
 	}
-	if regained || calm && r.host.Now().Sub(c.calmSince) >= settleRepair {
+	if regained || calm && !r.store.SalvageDue() && r.host.Now().Sub(c.calmSince) >= settleRepair {
 		r.resumeStore(r.stage == waived, func() { c.calmSince = time.Time{} })
 	}
 }
@@ -86,5 +89,67 @@ func (r *Replica) reread() {
 
 // awaitsReread reports that it is too soon to say that what the disk has refused is lost.
 func (r *Replica) awaitsReread() bool {
-	return r.store.HasUnread() && r.chores.rereads < rereadsBeforeGivingUp
+	return r.store.Refusing() && r.chores.rereads < rereadsBeforeGivingUp
+}
+
+// salvage takes back what it can from the tables that damage has cut off.
+func (r *Replica) salvage() {
+	if c := &r.chores; c.salvage.ready(r) && !c.dropping && r.store.SalvageDue() {
+		c.salvage.start(r, "salvage sound tables", r.store.Salvage, func(error) { r.resync() })
+	}
+}
+
+// settleOwed asks for an epoch if one of this depot's writes waits for a change that damage took, and that
+// no depot in touch has. Its document is refused until an epoch lists the write, and scans across it are too.
+func (r *Replica) settleOwed(alarms int) {
+	c := &r.chores
+	if r.state != api.StateCurrent || !c.owed.ready(r) || c.settlingOwed || c.alarmsSeen == alarms && !r.front.OwedRefused() {
+		return
+	}
+	var waits bool
+	c.owed.start(r, "look for writes that wait", func(ctx context.Context) (err error) {
+		waits, err = r.front.OwesAny(ctx)
+		return err
+	}, func(err error) {
+		if err != nil {
+			return
+		}
+		if c.alarmsSeen = alarms; !waits {
+			return
+		}
+		c.settlingOwed = true
+		r.Compact(func(epoch.ID, error) { // if it fails, the next refusal asks again
+			c.settlingOwed, c.owed.notBefore = false, r.host.Now().Add(settleOwedEvery)
+		})
+	})
+}
+
+const settleOwedEvery = 10 * time.Second
+
+// mendTwinsEvery spaces the tries at damage that both copies of a snapshot share.
+const mendTwinsEvery = 10 * time.Second
+
+// tendTwins keeps the snapshot twice for as long as no other depot is known to have it.
+func (r *Replica) tendTwins() {
+	c, shelf, id := &r.chores, r.store.Shelf(), r.epoch
+	if !c.twins.ready(r) || r.members.unread {
+		return
+	}
+	if len(r.manifest.Voters) > 1 {
+		if shelf.HasTwins() {
+			c.twins.start(r, "drop the snapshot's second copy", func(context.Context) error { return shelf.DropTwins() }, nil)
+		}
+		return
+	}
+	damaged, _ := r.store.Damage()
+	if r.members.alone() && c.twinned != id || damaged && shelf.HasTwins() {
+		c.twins.start(r, "keep a second copy of the snapshot", r.store.TendTwins, func(err error) {
+			if err == nil {
+				c.twinned = id
+			}
+			if stillDamaged, _ := r.store.Damage(); stillDamaged || err != nil {
+				c.twins.notBefore = r.host.Now().Add(mendTwinsEvery)
+			}
+		})
+	}
 }

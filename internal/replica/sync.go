@@ -119,9 +119,10 @@ func (s *syncStore) Clock() clock.Vector {
 // publishOwn hands the relay what clients have written.
 func (r *Replica) publishOwn() {
 	own := r.store.TakeOwn()
-	if writer := r.store.Writer(); writer != r.sync.self { // a repair has taken a new one
+	if writer := r.store.Writer(); writer != r.sync.self { // the store has taken a new one
 		r.sync.self = writer
 		r.sync.published = 0
+		defer r.relay.Reset() // so that it offers what the old one had yet to publish
 	}
 	own = slices.DeleteFunc(own, func(span crdt.Span) bool { return span.Writer != r.sync.self })
 	if len(own) > 0 {

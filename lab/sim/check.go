@@ -137,7 +137,7 @@ func (d *depot) answered(err error) bool {
 	switch code := api.CodeOf(err); {
 	case err == nil:
 		return true
-	case code == api.CodeJoining && d.mayBeJoining(), code == api.CodeRepairing && d.disk.rotten:
+	case code == api.CodeJoining && d.mayBeJoining(), code == api.CodeRepairing && d.mayBeRepairing():
 		d.s.marks[refusalMark(code)]++
 	case errors.Is(err, memfs.ErrInjected) && d.disk.readFails != nil:
 		d.s.marks[refusalMark(api.CodeInternal)]++

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"path"
@@ -13,6 +14,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/lab/memfs"
 )
 
 // This file damages one disk, and works out what that may cost. It goes by the faults
@@ -38,6 +40,8 @@ type damage struct {
 	cutShort map[string]bool
 
 	overlayWounded, logWounded bool
+	// changesWounded means that damage has reached a file whose documents or changes no other file here has.
+	changesWounded bool
 	// receiptsGone means that both copies of some file of receipts are damaged.
 	receiptsGone bool
 	// holed means that both copies of some file of the depot's own writes are damaged.
@@ -170,6 +174,7 @@ func (s *swarm) wound(d *depot, name string, w wound, how string) {
 	s.harm.superblockWounded = s.harm.superblockWounded || strings.HasPrefix(name, "superblock")
 	k.overlayWounded = k.overlayWounded || strings.HasPrefix(name, "overlay")
 	k.logWounded = k.logWounded || inLog(name)
+	k.changesWounded = k.changesWounded || k.overlayWounded || strings.HasPrefix(name, "snapshots") || strings.HasPrefix(name, "log/")
 	if len(k.wounds[otherCopy(name)]) == 0 {
 		return
 	}
@@ -424,6 +429,22 @@ func (k *damage) kept() clock.Vector {
 		}
 	}
 	return kept
+}
+
+// mayBeRepairing reports that the depot may refuse a request for damage. That must have reached
+// something which it cannot make up by itself, and the repair must still be under way.
+func (d *depot) mayBeRepairing() bool {
+	if k := d.disk; !k.changesWounded && !k.holed {
+		return false
+	}
+	st := d.replica.Store()
+	_, behind := st.Behind()
+	badSnapshot, badOverlay := st.Damage()
+	if behind != nil || badSnapshot || badOverlay || d.holdsStranded() {
+		return true
+	}
+	owes, err := d.replica.Front().OwesAny(context.Background())
+	return owes || errors.Is(err, memfs.ErrInjected)
 }
 
 // checkAlarm requires an alarm of a depot that has started without changes that were durable.

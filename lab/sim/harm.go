@@ -120,11 +120,9 @@ func (s *swarm) lowerWhatIsOwed() {
 
 func (s *swarm) wipe(d *depot) { s.replaceDisk(d, s.newDisk(), markWiped) }
 
-// copyOf copies a running depot's folder, or returns nil if that would be out of
-// bounds: its log has just failed, and may hold a change whose number will be
-// used again.
+// copyOf copies a running depot's folder, or returns nil if it is stopped or damaged.
 func (s *swarm) copyOf(d *depot) *disk {
-	if d.run == nil || d.disk.rotten || d.replica.Stats().Store.Failure != nil {
+	if d.run == nil || d.disk.rotten {
 		return nil
 	}
 	k := s.diskOf(d.disk.Clone())

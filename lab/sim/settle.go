@@ -205,7 +205,11 @@ func (s *swarm) convergedOn(number uint64) bool {
 			return true
 		}
 		// Reading everything shows the depot any rot that its scrub has yet to reach.
-		return d.disk.rotten && st.Verify(context.Background()) != nil
+		if !d.disk.rotten {
+			return false
+		}
+		owes, _ := d.replica.Front().OwesAny(context.Background()) // any other trouble fails the reads that follow
+		return owes || st.Verify(context.Background()) != nil
 	})
 }
 

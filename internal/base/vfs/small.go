@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"os"
 	"path"
 	"strings"
 )
@@ -27,6 +28,11 @@ func namedChecksum(name string, b []byte) uint32 {
 func Save(fs FS, name string, version byte, body []byte) error {
 	b := append(append(make([]byte, 0, len(body)+5), version), body...)
 	b = binary.LittleEndian.AppendUint32(b, namedChecksum(name, b))
+	return Replace(fs, name, b)
+}
+
+// Replace is [Save] for bytes that need no version or checksum.
+func Replace(fs FS, name string, b []byte) error {
 	temp := name + ".tmp"
 	err := writeDurably(fs, temp, b)
 	if err == nil {
@@ -74,11 +80,11 @@ func Load(fs FS, name string, version byte) ([]byte, error) {
 // one bad sector makes unreadable.
 const pageBytes = 4096
 
-// ReadAll returns a whole file. A page that the disk refuses to read comes back
+// ReadAll returns a whole file, from the disk and not the cache. A page that the disk refuses to read comes back
 // as zeros. The caller's checksums then treat it like a page that was read wrong, and
 // the rest of the file is not lost with it.
 func ReadAll(fs FS, name string) ([]byte, error) {
-	f, err := fs.Open(name)
+	f, err := Open(fs, name)
 	if err != nil {
 		return nil, err
 	}
@@ -86,6 +92,7 @@ func ReadAll(fs FS, name string) ([]byte, error) {
 	size, err := f.Size()
 	var b []byte
 	if err == nil {
+		_ = f.Evict() // the cache will do, if it cannot be helped
 		b, _, err = ReadPages(f, size)
 	}
 	if err != nil {
@@ -123,10 +130,33 @@ func readFull(f io.ReaderAt, b []byte, at int64) error {
 
 // SizeOf returns a file's length.
 func SizeOf(fs FS, name string) (int64, error) {
-	f, err := fs.Open(name)
+	f, err := Open(fs, name)
 	if err != nil {
 		return 0, err
 	}
 	defer f.Close()
 	return f.Size()
+}
+
+// Open is [FS.Open], except that a file which the disk refuses to open is [ErrDamaged] too.
+func Open(fs FS, name string) (File, error) {
+	f, err := fs.Open(name)
+	if Refused(err) {
+		return nil, fmt.Errorf("%w, so it is %w", err, ErrDamaged)
+	}
+	return f, err
+}
+
+// Stuck reports that the disk refuses to open a file. Often it cannot be deleted or replaced either.
+func Stuck(fs FS, name string) bool {
+	_, err := SizeOf(fs, name)
+	return Refused(err)
+}
+
+// Discard removes a file that is no longer needed, unless it is gone already, or [Stuck].
+func Discard(fs FS, name string) error {
+	if err := fs.Remove(name); err != nil && !errors.Is(err, os.ErrNotExist) && !Stuck(fs, name) {
+		return err
+	}
+	return nil
 }

@@ -11,10 +11,12 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -77,6 +79,7 @@ type Node struct {
 	unlock     io.Closer
 	stop       context.CancelFunc
 	stopped    chan struct{}
+	last       lastFigures
 	tending    sync.WaitGroup // what runs beside the loop
 }
 
@@ -144,6 +147,7 @@ func Start(cfg Config) (*Node, error) {
 	}()
 	n.tending.Go(func() { n.Tables.Run(ctx) })
 	n.tending.Go(func() { machine.run(ctx) })
+	n.tending.Go(func() { n.watchDisk(ctx) })
 	n.tending.Go(func() { n.superseded.Run(ctx) })
 	return n, nil
 }
@@ -176,9 +180,14 @@ func (n *Node) onLoop(ctx context.Context, f func()) error {
 
 // Status is the node's account of itself.
 func (n *Node) Status(ctx context.Context, fullClock bool) (s api.Status, err error) {
-	err = n.onLoop(ctx, func() { s = n.replica.Status(fullClock) })
+	s, hung, err := figures(ctx, n.onLoop, n.replica.Store().Hung, &n.last.status, func() api.Status { return n.replica.Status(fullClock) })
 	if err != nil {
 		return s, err
+	}
+	s.Alarms = slices.Clip(s.Alarms)
+	if hung != nil {
+		s.State, s.Stale = api.StateOffline, true
+		s.Alarms = append(s.Alarms, fmt.Sprintf("%v. The rest of this status is from before that", hung))
 	}
 	if alarm, raised := n.superseded.Alarm(); raised {
 		s.Alarms = append(s.Alarms, alarm)
@@ -203,14 +212,15 @@ func (n *Node) rejoining(ctx context.Context) bool {
 
 // Members lists the roster.
 func (n *Node) Members(ctx context.Context) (members []api.Member, err error) {
-	err = n.onLoop(ctx, func() { members = n.replica.Members() })
-	return members, err
+	members, _, err = figures(ctx, n.onLoop, n.replica.Store().Hung, &n.last.members, n.replica.Members)
+	return slices.Clone(members), err
 }
 
 // Stats returns what the node has done since it started.
 func (n *Node) Stats(ctx context.Context) (s replica.Stats, links transport.Stats, err error) {
-	err = n.onLoop(ctx, func() { s = n.replica.Stats() })
-	if err == nil {
+	s, hung, err := figures(ctx, n.onLoop, n.replica.Store().Hung, &n.last.stats, n.replica.Stats)
+	s.Store.Failure = cmp.Or(hung, s.Store.Failure)
+	if err == nil && hung == nil {
 		s.Unshared += n.superseded.Standing(ctx).Uncopied
 	}
 	return s, n.transport.Stats(), err

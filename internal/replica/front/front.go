@@ -40,6 +40,8 @@ type Front struct {
 	// amending lets each change to the roster see the one before it.
 	amending        sync.Mutex
 	settingsChanges atomic.Uint64
+
+	owedRefused atomic.Bool // see [Front.OwedRefused]
 }
 
 // New returns the front of a store. The caller keeps fresh and hub up to date.

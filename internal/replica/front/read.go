@@ -25,15 +25,27 @@ func (f *Front) read(query func(*view.View) error) (api.View, error) {
 
 // View returns what clients may read now. The caller must close it.
 //
-// While the node is stale, the view refuses a document in which one of this depot's own
-// writes waits for a change that damage took. Once the node has caught up, that change may
-// never come. One such document must not then stop every scan, so only a read of it is refused.
+// The view refuses a document in which one of this depot's own writes waits for a change that
+// damage took. That change may never come, so the replica then asks for an epoch, which lists the write.
 func (f *Front) View() (*view.View, error) {
 	v, err := f.store.View()
-	if err == nil && f.fresh.stale(v.Epoch().Number) {
-		v.Owed = f.store.OwnChanges()
+	if err == nil {
+		v.Owed, v.OwedRefused = f.store.OwnChanges(), &f.owedRefused
 	}
 	return v, err
+}
+
+// OwedRefused reports, once, that a view has refused a document for that reason.
+func (f *Front) OwedRefused() bool { return f.owedRefused.Swap(false) }
+
+// OwesAny reports whether there is such a document. It reads all of the overlay.
+func (f *Front) OwesAny(ctx context.Context) (bool, error) {
+	v, err := f.View()
+	if err != nil {
+		return false, err
+	}
+	defer v.Close()
+	return v.OwesAny(ctx)
 }
 
 // readIn is read, for a query that must wait its turn. It takes the view only
@@ -59,7 +71,6 @@ func (f *Front) Get(ctx context.Context, key string) (doc api.Doc, about api.Vie
 		return doc, about, err
 	}
 	about, err = f.readIn(ctx, f.documents, func(v *view.View) (err error) {
-		v.Owed = f.store.OwnChanges()
 		doc, err = v.Get(key)
 		if err == nil && doc.Doc == nil {
 			return api.Errorf(api.CodeNotFound, "no document has the key %q", key)
@@ -72,7 +83,6 @@ func (f *Front) Get(ctx context.Context, key string) (doc api.Doc, about api.Vie
 // Look shows each step its document, all from one view. It makes no edits.
 func (f *Front) Look(steps []store.Step) (api.View, error) {
 	return f.readIn(context.Background(), f.documents, func(v *view.View) error {
-		v.Owed = f.store.OwnChanges()
 		for _, step := range steps {
 			if err := store.CheckKey(step.Key); err != nil {
 				return err

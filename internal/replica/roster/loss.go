@@ -69,7 +69,10 @@ func (r Roster) Losses() (all []Reported) {
 }
 
 // Alarming reports that the loss is real, and that no operator has cleared it.
-func (l Reported) Alarming() bool { return !l.Report.Harmless() && l.Cleared != l.Report.Round }
+// Clearing takes effect only once no sound writes wait behind it.
+func (l Reported) Alarming() bool {
+	return l.Report.Stranded > 0 || !l.Report.Harmless() && l.Cleared != l.Report.Round
+}
 
 // ID is the operator's name for the loss.
 func (l Reported) ID() string { return clock.WriterID(l.Report.Round).String() }

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -76,10 +77,15 @@ type catalog struct {
 	exists  bool     // some list is on disk, even a damaged one
 	last    uint64   // the highest table number that was ever in use
 	garbage []uint64 // tables to delete, once no durable list can name them
+	// toSetAhead and ahead are the tables that damage has cut off: see [aheadSuffix].
+	toSetAhead []uint64
+	ahead      atomic.Pointer[[]aheadTable]
 }
 
-func (c *catalog) tableName(number uint64) string {
-	return path.Join(c.dir, fmt.Sprintf("%08d%s", number, tableSuffix))
+func (c *catalog) tableName(number uint64) string { return c.fileName(number, tableSuffix) }
+
+func (c *catalog) fileName(number uint64, suffix string) string {
+	return path.Join(c.dir, fmt.Sprintf("%08d%s", number, suffix))
 }
 
 func (c *catalog) readList() (list, error) {
@@ -102,7 +108,7 @@ func (c *catalog) load(cut clock.Vector) ([]layer, sifts, Recovered, error) {
 		return nil, sifts{}, Recovered{}, fmt.Errorf("open overlay %s: %w", c.dir, err)
 	}
 	c.exists = !missing || len(found) > 0 // if it is lost, let it stay lost
-	c.last = slices.Max(slices.Concat(found, c.saved.tables, []uint64{0}))
+	c.last = slices.Max(slices.Concat(found, c.saved.tables, []uint64{c.last}))
 	recovered := Recovered{LogPos: c.saved.logPos, Damaged: err != nil && c.exists}
 
 	var layers []layer
@@ -139,10 +145,23 @@ func (c *catalog) load(cut clock.Vector) ([]layer, sifts, Recovered, error) {
 	// After damage the folder is left as it is, so that the next Open finds the
 	// same if the caller crashes before it has acted on this one.
 	c.garbage = slices.DeleteFunc(found, func(n uint64) bool { return slices.Contains(numbers(layers), n) })
-	if !recovered.Damaged {
+	if recovered.Damaged {
+		c.toSetAhead = slices.DeleteFunc(slices.Clone(c.garbage), c.isForeign)
+	} else {
 		c.sweep()
 	}
 	return layers, sifted, recovered, nil
+}
+
+// isForeign reports that a table is known not to be the one that the list names.
+func (c *catalog) isForeign(number uint64) bool {
+	t, err := openTable(c.fs, c.tableName(number), number)
+	if err != nil {
+		return false
+	}
+	defer t.release()
+	i := slices.Index(c.saved.tables, number)
+	return i >= 0 && t.checksum != c.saved.checksums[i]
 }
 
 // survey returns the numbers of the table files in the folder.
@@ -158,9 +177,14 @@ func (c *catalog) survey() ([]uint64, error) {
 	names, err := c.fs.List(c.dir)
 	var found []uint64
 	for _, name := range names {
-		digits, ok := strings.CutSuffix(name, tableSuffix)
-		if n, err := strconv.ParseUint(digits, 10, 63); ok && err == nil {
+		digits, _, _ := strings.Cut(name, ".")
+		switch n, err := strconv.ParseUint(digits, 10, 63); {
+		case err != nil:
+		case name == digits+tableSuffix:
 			found = append(found, n)
+		case name == digits+aheadSuffix:
+			c.editAhead(func(all []aheadTable) []aheadTable { return append(all, aheadTable{number: n}) })
+			c.last = max(c.last, n)
 		}
 	}
 	return found, err
@@ -182,6 +206,9 @@ func (c *catalog) reserve() (uint64, error) {
 
 // save replaces the list, and deletes the tables that it drops. It needs mu.
 func (c *catalog) save(l list) error {
+	if err := c.setAhead(); err != nil {
+		return err
+	}
 	if err := vfs.Save(c.fs, path.Join(c.dir, listName), listVersion, l.encode()); err != nil {
 		return err
 	}
@@ -197,8 +224,7 @@ func (c *catalog) save(l list) error {
 func (c *catalog) sweep() { c.garbage = slices.DeleteFunc(c.garbage, c.remove) }
 
 func (c *catalog) remove(number uint64) bool {
-	err := c.fs.Remove(c.tableName(number))
-	return err == nil || errors.Is(err, fs.ErrNotExist)
+	return vfs.Discard(c.fs, c.tableName(number)) == nil
 }
 
 // abandon gives up a new table. A failed save may have got as far as naming it,

@@ -23,6 +23,7 @@ func (o *Overlay) Verify(ctx context.Context) error {
 		if l.frozen() {
 			break
 		}
+		_ = l.table.file.Evict() // the cache is still worth checking, if this fails
 		if _, err := l.table.readIndex(); err != nil {
 			return err
 		}
@@ -51,7 +52,7 @@ func (o *Overlay) Verify(ctx context.Context) error {
 func (o *Overlay) ListRenewed() bool { return o.listRenewed.Swap(false) }
 
 // Truncate keeps only the tables before the first that is known to be damaged,
-// and drops all memtables. The clock falls back to what remains, and the log position
+// sets the others aside for [Overlay.Salvage], and drops all memtables. The clock falls back to what remains, and the log position
 // stays. The result is durable; after an error, nothing has changed in memory.
 func (o *Overlay) Truncate() error {
 	o.catalog.mu.Lock()
@@ -65,6 +66,7 @@ func (o *Overlay) Truncate() error {
 	if keep < 0 {
 		keep = len(v.layers)
 	}
+	o.catalog.toSetAhead = append(o.catalog.toSetAhead, numbers(v.layers[keep:])...)
 	if err := o.catalog.save(listOf(o.catalog.saved.logPos, v.cut, v.layers[:keep])); err != nil {
 		return fmt.Errorf("truncate overlay: %w", err)
 	}

@@ -10,7 +10,6 @@ import (
 	"sort"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"unsafe"
 
 	"github.com/klauspost/compress/s2"
@@ -68,7 +67,7 @@ type blockRef struct {
 
 // openTable reads a table's index. The caller owns one reference.
 func openTable(fsys vfs.FS, name string, number uint64) (*table, error) {
-	file, err := fsys.Open(name)
+	file, err := vfs.Open(fsys, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("table %s is missing: %w", name, vfs.ErrDamaged)
 	} else if err != nil {
@@ -101,13 +100,13 @@ func (t *table) damage(part string, offset int64) error {
 	return fmt.Errorf("table %s: %s at byte %d: %w", t.name, part, offset, vfs.ErrDamaged)
 }
 
-// readAt counts a short file and a bad sector as damage: neither will pass.
+// readAt counts a short file and a bad sector as damage.
 func (t *table) readAt(b []byte, offset int64) error {
 	switch n, err := t.file.ReadAt(b, offset); {
 	case n == len(b):
 		return nil
-	case errors.Is(err, io.EOF), errors.Is(err, syscall.EIO):
-		return t.damage("unreadable", offset)
+	case errors.Is(err, io.EOF), vfs.Refused(err):
+		return fmt.Errorf("%w (%w)", t.damage("unreadable", offset), err)
 	default:
 		return fmt.Errorf("read table %s: %w", t.name, err)
 	}

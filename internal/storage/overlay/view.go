@@ -217,13 +217,17 @@ func (v *View) Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error)
 	if err != nil || len(wanted) == 0 {
 		return nil, err
 	}
+	return gatherRuns(pruned(ctx, excerpts, v.sifts.among(wanted)), writers, wanted, v.overlay.opts.RunBytes)
+}
 
+// gatherRuns sorts a scan of the wanted changes by writer. It gives up the last writers to stay within maxBytes.
+func gatherRuns(docs iter.Seq2[crdt.Doc, error], writers []clock.WriterID, wanted extent, maxBytes int) ([]crdt.Span, error) {
 	rows := make(map[clock.WriterID]*[]byte, len(writers))
 	for _, w := range writers {
 		rows[w] = new([]byte)
 	}
 	total := 0
-	for doc, err := range pruned(ctx, excerpts, v.sifts.among(wanted)) {
+	for doc, err := range docs {
 		if err != nil {
 			return nil, err
 		}
@@ -233,7 +237,7 @@ func (v *View) Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error)
 			*b = crdt.AppendRow(*b, doc.Key, &doc.Entries[i])
 			total += cap(*b)
 		}
-		for total > v.overlay.opts.RunBytes && len(writers) > 1 {
+		for total > maxBytes && len(writers) > 1 {
 			last := writers[len(writers)-1]
 			writers, total = writers[:len(writers)-1], total-cap(*rows[last])
 			delete(rows, last)

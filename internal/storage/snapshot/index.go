@@ -22,6 +22,10 @@ const (
 
 	manifestFrame = 0
 	rangeFrame    = 1
+
+	// An index file has all its frames twice, end to end. Without them the documents cannot
+	// be found, however sound they are, and a depot that is cut off has nobody to ask.
+	indexCopies = 2
 )
 
 func appendFrame(b []byte, kind byte, fill func([]byte) []byte) []byte {
@@ -114,6 +118,7 @@ type catalog struct {
 	id       epoch.ID
 	manifest *Manifest // nil if it was damaged
 	ranges   map[Range][]block
+	frames   int // that were intact
 }
 
 func parseCatalog(data string, id epoch.ID, pace *pacer) (*catalog, error) {
@@ -122,6 +127,7 @@ func parseCatalog(data string, id epoch.ID, pace *pacer) (*catalog, error) {
 		if frame[0] != version {
 			return nil, fmt.Errorf("%w %d", vfs.ErrVersion, frame[0])
 		}
+		c.frames++
 		switch r := wire.NewReader(frame[2:]); frame[1] {
 		case manifestFrame:
 			if m, err := DecodeManifest(column.BytesOf(r.Rest()), id); err == nil {
@@ -168,3 +174,6 @@ func (c *catalog) packs() map[serial]bool {
 func (c *catalog) complete() bool {
 	return c.manifest != nil && !slices.ContainsFunc(c.manifest.Ranges, func(r Range) bool { return c.ranges[r] == nil })
 }
+
+// worn reports that a complete index has lost some of its spare frames.
+func (c *catalog) worn() bool { return c.frames < indexCopies*(1+len(c.manifest.Ranges)) }

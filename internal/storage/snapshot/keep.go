@@ -1,13 +1,12 @@
 package snapshot
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 )
 
 // maxUnfinished bounds the epochs whose unfinished builds stay on disk.
@@ -96,6 +95,9 @@ func (s *Shelf) deletePacks() error {
 	}
 	for _, n := range s.unusedPacks(used) {
 		p := s.pack(n)
+		if err := p.dropTwin(); err != nil {
+			return err
+		}
 		if err := s.remove(p.path); err != nil {
 			return err
 		}
@@ -123,9 +125,4 @@ func (s *Shelf) unusedPacks(used map[serial]bool) []serial {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.packs)), func(n serial) bool { return used[n] })
 }
 
-func (s *Shelf) remove(path string) error {
-	if err := s.fs.Remove(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
+func (s *Shelf) remove(path string) error { return vfs.Discard(s.fs, path) }

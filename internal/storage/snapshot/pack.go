@@ -20,9 +20,11 @@ type pack struct {
 	path    string
 	size    atomic.Int64
 	suspect atomic.Bool // a read has found damage somewhere in it
+	twinned atomic.Bool // see [twinSuffix]
 
-	mu   sync.Mutex
-	file vfs.File // opened by the first read
+	mu       sync.Mutex
+	file     vfs.File   // opened by the first read
+	replaced []vfs.File // what it was before it was mended
 }
 
 // holds reports whether the pack exists and is long enough for a place.
@@ -41,6 +43,16 @@ func (p *pack) read(buf []byte, offset int64) error {
 	return nil
 }
 
+// evict makes later reads show what the disk holds. They are left to report any trouble.
+func (p *pack) evict() {
+	if p == nil {
+		return
+	}
+	if file, err := p.open(); err == nil {
+		_ = file.Evict()
+	}
+}
+
 func (p *pack) open() (vfs.File, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -57,10 +69,12 @@ func (p *pack) open() (vfs.File, error) {
 func (p *pack) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.file != nil {
-		p.file.Close() // only read from, so nothing can be lost
-		p.file = nil
+	for _, file := range append(p.replaced, p.file) {
+		if file != nil {
+			file.Close() // only read from, so nothing can be lost
+		}
 	}
+	p.file, p.replaced = nil, nil
 }
 
 // packWriter fills one pack after another. Parts wait in memory until flush,

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"slices"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -87,7 +86,7 @@ func (r *reader) stored(p *part) ([]byte, error) {
 	switch err := pk.read(r.buf, int64(p.offset)); {
 	case errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist):
 		return nil, r.damage(p, "is missing")
-	case errors.Is(err, syscall.EIO): // a bad sector, which will not pass
+	case vfs.Refused(err): // a bad sector, which will not pass
 		return nil, r.damage(p, "is unreadable")
 	case err != nil:
 		return nil, fmt.Errorf("read %s: %w", pk.path, err)

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sort"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -107,9 +106,7 @@ func (b *Builder) borrowCatalogs(ctx context.Context) (catalogs []*catalog, repa
 			continue
 		}
 		c, err := s.readCatalog(ctx, l)
-		if errors.Is(err, syscall.EIO) && l.id != b.id {
-			continue // it would only have saved some fetching
-		} else if err != nil {
+		if err != nil {
 			return nil, false, err
 		}
 		// A candidate that lost may have the same range, compressed with other phrases.

@@ -38,6 +38,9 @@ type Shelf struct {
 	// Lock order: disk, then mu.
 	disk sync.Mutex
 
+	// twinning is held while twins are made, compared or dropped. It is taken before mu.
+	twinning sync.Mutex
+
 	// doubtful are files that are not listed, yet may be on disk. No pack is
 	// deleted until they are durably gone. Guarded by disk.
 	doubtful []*listing
@@ -103,13 +106,13 @@ func (s *Shelf) survey() error {
 		return err
 	}
 	for _, name := range names {
-		size, err := s.fileSize(name)
-		if err != nil {
+		size, err := vfs.SizeOf(s.fs, s.path(name))
+		if err != nil && !vfs.Refused(err) { // one that will not open counts as empty
 			return err
 		}
-		if n, _ := strconv.ParseUint(strings.TrimSuffix(name, packSuffix), 10, 32); serial(n).packName() == name {
-			s.addPack(serial(n)).size.Store(size)
-			s.lastSerial = max(s.lastSerial, serial(n))
+		packName, isTwin := strings.CutSuffix(name, twinSuffix)
+		if n, _ := strconv.ParseUint(strings.TrimSuffix(packName, packSuffix), 10, 32); serial(n).packName() == packName {
+			s.notePack(serial(n), size, isTwin)
 		} else if l := parseListing(name); l != nil {
 			l.bytes, s.listings[name] = size, l
 			s.lastSerial = max(s.lastSerial, l.progress)
@@ -123,13 +126,15 @@ func (s *Shelf) survey() error {
 	return s.syncDir()
 }
 
-func (s *Shelf) fileSize(name string) (int64, error) {
-	file, err := s.fs.Open(s.path(name))
-	if err != nil {
-		return 0, err
+// notePack records a pack or its twin. The names come in order, so the pack is first, unless it is gone.
+func (s *Shelf) notePack(n serial, size int64, isTwin bool) {
+	if s.packs[n] == nil {
+		s.addPack(n)
 	}
-	defer file.Close()
-	return file.Size()
+	if s.packs[n].twinned.Store(isTwin); !isTwin {
+		s.packs[n].size.Store(size)
+	}
+	s.lastSerial = max(s.lastSerial, n)
 }
 
 func (s *Shelf) path(name string) string { return path.Join(s.dir, name) }
@@ -197,7 +202,9 @@ func (s *Shelf) DiskBytes() int64 {
 		total += l.bytes
 	}
 	for _, p := range s.packs {
-		total += p.size.Load()
+		if total += p.size.Load(); p.twinned.Load() {
+			total += p.size.Load()
+		}
 	}
 	return total
 }

@@ -55,6 +55,7 @@ func (s *Shelf) load(l *listing) (*Snapshot, error) {
 	}
 	blocks, _ := c.span(0, len(c.manifest.Ranges)-1)
 	snap := newSnapshot(s, l.id, c.manifest, gather(blocks))
+	snap.damaged.Store(c.worn())
 	// A lost pack calls for repair, but the other packs can serve meanwhile.
 	for i := range blocks {
 		for p := range blocks[i].places {
@@ -77,7 +78,10 @@ func (s *Shelf) verifyIndex(ctx context.Context, snap *Snapshot) error {
 	if l == nil {
 		return fs.ErrNotExist
 	}
-	_, err := s.readIndex(ctx, l)
+	c, err := s.readIndex(ctx, l)
+	if err == nil && c.worn() {
+		err = fmt.Errorf("one copy in %s is %w", s.path(l.name()), vfs.ErrDamaged)
+	}
 	if errors.Is(err, vfs.ErrDamaged) {
 		snap.damaged.Store(true)
 	}
@@ -96,7 +100,7 @@ func (s *Shelf) readIndex(ctx context.Context, l *listing) (*catalog, error) {
 // readCatalog reads what it can of a listed file. The caller holds s.disk.
 func (s *Shelf) readCatalog(ctx context.Context, l *listing) (*catalog, error) {
 	data, err := vfs.ReadAll(s.fs, s.path(l.name()))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) { // a file that is gone lists nothing
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !vfs.Refused(err) { // a file that is gone lists nothing
 		return nil, fmt.Errorf("read %s: %w", s.path(l.name()), err)
 	}
 	c, err := parseCatalog(column.StringOf(data), l.id, &pacer{ctx: ctx})
@@ -160,6 +164,17 @@ func (s *Shelf) writeDraft(snap *Snapshot, pace *pacer) (size int64, err error) 
 		return 0, err
 	}
 	defer file.Close()
+	for range indexCopies {
+		written, err := s.writeFrames(file, snap, pace)
+		if err != nil {
+			return 0, err
+		}
+		size += written
+	}
+	return size, file.Sync()
+}
+
+func (s *Shelf) writeFrames(file vfs.File, snap *Snapshot, pace *pacer) (size int64, err error) {
 	buf := appendManifestFrame(nil, snap.manifest)
 	for rng, synced := 0, int64(0); ; buf = buf[:0] {
 		for ; snap.Has(rng) && len(buf) < spillBytes; rng++ {
@@ -170,7 +185,7 @@ func (s *Shelf) writeDraft(snap *Snapshot, pace *pacer) (size int64, err error) 
 		}
 		size += int64(len(buf))
 		if !snap.Has(rng) {
-			return size, file.Sync()
+			return size, nil
 		}
 		if size-synced >= int64(s.opts.SyncBytes) {
 			synced, err = size, file.Sync()

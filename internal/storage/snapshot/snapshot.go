@@ -88,7 +88,16 @@ func (s *Snapshot) Get(key string) ([]crdt.Entry, error) {
 func (s *Snapshot) Verify(ctx context.Context) error {
 	err := s.shelf.verifyIndex(ctx, s)
 	if err == nil {
-		err = eachBlock(s.blocks, s.bulkReader(ctx).verify)
+		r, evicted := s.bulkReader(ctx), map[serial]bool{}
+		err = eachBlock(s.blocks, func(b *block) error {
+			for p := range b.places {
+				if !evicted[p.pack] { // one at a time, since the reading soon brings each back
+					evicted[p.pack] = true
+					s.shelf.pack(p.pack).evict()
+				}
+			}
+			return r.verify(b)
+		})
 	}
 	if err != nil {
 		return fmt.Errorf("verify epoch %s: %w", s.id, err)

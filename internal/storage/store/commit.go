@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -19,6 +20,7 @@ type commitQueue struct {
 	mu      sync.Mutex
 	waiting []*write
 	led     bool
+	handed  bool // the first that waits has been told to lead, and has yet to take its group
 	served  serviceClock
 }
 
@@ -66,9 +68,9 @@ func (s *Store) submitAll(writes []*write) {
 		w.queuedAt = q.served.read()
 		w.long = len(writes) == 1 && (len(w.steps) > maxShortSteps || w.withdraws != nil)
 	}
-	if !q.join(writes) {
+	if hung := s.Hung(); hung != nil || !q.join(writes) {
 		for _, w := range writes {
-			w.err = ErrOverloaded
+			w.err = cmp.Or(hung, ErrOverloaded)
 		}
 		return
 	}
@@ -113,7 +115,7 @@ func (q *commitQueue) join(writes []*write) bool {
 	}
 	q.waiting = append(q.waiting, writes...)
 	if !q.led && len(writes) > 0 {
-		q.led = true
+		q.led, q.handed = true, true
 		writes[0].turn <- true
 	}
 	return true
@@ -124,6 +126,7 @@ func (q *commitQueue) join(writes []*write) bool {
 func (q *commitQueue) take() []*write {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.handed = false
 	n, size := 0, 0
 	for ; n < len(q.waiting) && size < maxGroupBytes; n++ {
 		size += q.waiting[n].size
@@ -153,6 +156,7 @@ func (q *commitQueue) handOver(left []*write) {
 	defer q.mu.Unlock()
 	q.waiting = slices.Insert(q.waiting, 0, left...)
 	if q.led = len(q.waiting) > 0; q.led {
+		q.handed = true
 		q.waiting[0].turn <- true
 	}
 }

@@ -169,7 +169,7 @@ func (s *Store) sweep() error {
 			if !numbered || strings.HasSuffix(suffix, straySuffix) || strings.HasSuffix(suffix, unreadSuffix) || listed[path.Join(dir, name)] {
 				continue
 			}
-			if err := s.cfg.FS.Remove(path.Join(dir, name)); err != nil {
+			if err := vfs.Discard(s.cfg.FS, path.Join(dir, name)); err != nil {
 				return err
 			}
 		}

@@ -223,6 +223,8 @@ func (s *Store) CheckCandidates(held clock.Dot) error {
 	return nil
 }
 
+const releasedAtOnce = 16
+
 var errLossChanged = errors.New("more damage has been found meanwhile")
 
 // Release applies the stranded changes that no longer follow a hole. With fill, it first
@@ -270,8 +272,17 @@ func (s *Store) Release(of Loss, fill bool) error {
 	if err := s.amendSuperblock(func(b *superblock) { b.losses = losses }); err != nil {
 		return err
 	}
-	if err := s.Apply(spans); err != nil {
-		return fmt.Errorf("release stranded changes: %w", err)
+	for some := range slices.Chunk(spans, releasedAtOnce) {
+		var err error
+		if s.overlay.Full() { // all of them may fit neither in memory, nor in one run
+			err = s.checkpointLocked(context.Background())
+		}
+		if err == nil {
+			err = s.Apply(some)
+		}
+		if err != nil {
+			return fmt.Errorf("release stranded changes: %w", err)
+		}
 	}
 	losses = slices.Clone(losses)
 	losses[i].stranded = l.stranded[released:]

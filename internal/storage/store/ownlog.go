@@ -212,6 +212,7 @@ func (s *Store) reportOwnFile(f *ownFile, found [2]reading) error {
 	f.unread = (found[0].Refused || found[1].Refused) && found[0].incomplete(f.size[0]) && found[1].incomplete(f.size[1])
 	if f.unread {
 		s.hasUnread.Store(true)
+		s.refusing.Store(true)
 	}
 	return s.setStraysAside(found)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -22,10 +23,14 @@ type recovery struct {
 	unsure map[clock.WriterID]bool
 	// waiting has this node's spans that came after a gap when they were first tried.
 	waiting []crdt.Span
+	// overlayDamaged means that the start has found tables to be missing.
+	overlayDamaged bool
+	// beforeSpill records any damage of which a flush would wipe the signs.
+	beforeSpill func() error
 }
 
 func newRecovery() *recovery {
-	return &recovery{made: clock.Vector{}, unsure: map[clock.WriterID]bool{}}
+	return &recovery{made: clock.Vector{}, unsure: map[clock.WriterID]bool{}, beforeSpill: func() error { return nil }}
 }
 
 // recover brings the overlay from its tables to all that the disk holds.
@@ -36,6 +41,11 @@ func (s *Store) recover(tables overlay.Recovered) error {
 	s.lastSegment = tables.LogPos
 
 	r := newRecovery()
+	if r.overlayDamaged = overlayDamaged; overlayDamaged {
+		r.beforeSpill = sync.OnceValue(func() error {
+			return s.amendSuperblock(func(b *superblock) { b.fallBehind(floor.Clone()) })
+		})
+	}
 	if err := s.replayOwnLog(r); err != nil {
 		return err
 	}
@@ -108,6 +118,10 @@ func (s *Store) replayOwnLog(r *recovery) error {
 		if err := errors.Join(s.reportOwnFile(f, found), s.replayOwn(r, s.stillWanted(spans, held))); err != nil {
 			return err
 		}
+		// Each file was once a memtable. Together they may fit neither in memory, nor in one run.
+		if s.overlay.Full() && r.beforeSpill() == nil {
+			s.spill()
+		}
 	}
 	return nil
 }
@@ -153,9 +167,11 @@ func (s *Store) replayLog(r *recovery, floor clock.Vector) (damaged bool, err er
 	for i := range segments {
 		listed := &segments[i]
 		s.lastSegment = max(s.lastSegment, listed.number)
+		peersWait := false
 		found, err := readSegment(s.cfg.FS, &s.files.folder, *listed, func(rec record) error {
 			raise(rec.spans)
-			_, err := s.replay(rec.spans)
+			skipped, err := s.replay(rec.spans)
+			peersWait = peersWait || len(skipped) > 0 && !rec.own
 			return err
 		})
 		if err != nil {
@@ -163,6 +179,9 @@ func (s *Store) replayLog(r *recovery, floor clock.Vector) (damaged bool, err er
 		}
 		raise(found.own)
 		s.noteUnread(found.files)
+		if peersWait && (r.overlayDamaged || found.damage() != nil) { // they are sound, and may be last copies
+			s.toKeep = append(s.toKeep, found.files[mainFile].name)
+		}
 		s.own = append(s.own, found.own...)
 		s.receipts.Add(found.receipts)
 		waiting := len(r.waiting)
@@ -195,7 +214,7 @@ func (s *Store) replayLog(r *recovery, floor clock.Vector) (damaged bool, err er
 }
 
 // segmentsToReplay returns the listed segments, and any later ones. An earlier one
-// is not replayed: it may hold a refused write, whose number has been used again.
+// is not replayed: it may hold a refused write, which later ones did not see.
 func (inv *inventory) segmentsToReplay(disk vfs.FS) ([]listedSegment, error) {
 	mains, mainErr := listNumbers(disk, logDir, "")
 	mirrors, mirrorErr := listNumbers(disk, ownDir, mirrorSuffix)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
@@ -21,9 +22,35 @@ func (s *Store) Verify(ctx context.Context) error {
 	}
 	if snap := s.Snapshot(); snap != nil {
 		defer snap.Close()
-		err = errors.Join(err, snap.Verify(ctx))
+		err = errors.Join(err, s.mendFromTwins(ctx, snap), snap.Verify(ctx))
 	}
 	return errors.Join(err, s.verifySmallFiles(), s.verifyOwnLog(ctx))
+}
+
+// TendTwins gives the snapshot a second copy on this disk, and mends any known damage from that.
+// It is for a depot that is the whole swarm, and so has nobody to fetch from.
+func (s *Store) TendTwins(ctx context.Context) error {
+	snap := s.Snapshot()
+	if snap == nil {
+		return nil
+	}
+	defer snap.Close()
+	err := s.shelf.Twin(ctx, snap)
+	if s.noticeDamage(snap) {
+		err = errors.Join(err, s.mendFromTwins(ctx, snap))
+	}
+	return err
+}
+
+func (s *Store) mendFromTwins(ctx context.Context, snap *snapshot.Snapshot) error {
+	if !s.shelf.HasTwins() {
+		return nil
+	}
+	found, err := s.shelf.Mend(ctx, snap)
+	if found {
+		s.damageAlarm("one copy of the snapshot", vfs.ErrDamaged)
+	}
+	return err
 }
 
 // verifySmallFiles checks the files that the next checkpoint replaces, or can replace from memory.
@@ -112,6 +139,7 @@ func (s *Store) DropDamage() error {
 	}
 	if s.overlay.Damaged() {
 		s.Raise("part of the overlay was damaged on disk; it is being fetched from peers. Check this depot's disk")
+		s.spill() // so that the memtables are set aside too
 		err := s.overlay.Truncate()
 		s.judge.Reset()
 		if err != nil {
@@ -135,12 +163,42 @@ func (s *Store) DropDamage() error {
 	s.showLosses(losses)
 	if s.Seq(s.cfg.Writer) < s.seq {
 		s.takeNewWriter()
+		s.TakeOwn() // they are stranded
 	}
 	return s.saveSuperblock(s.superblock())
 }
 
+// spill moves the overlay's memtables to tables, while nothing is being applied. On a disk that
+// takes no tables they stay in memory, for the next checkpoint.
+func (s *Store) spill() {
+	if err := s.overlay.Spill(context.Background()); err != nil {
+		s.cfg.Log.Warn("could not flush the overlay during a repair", "error", err)
+	}
+}
+
+// SalvageDue reports that sound tables which damage had cut off have something to give back.
+func (s *Store) SalvageDue() bool { return s.overlay.SalvageDue() }
+
+// Salvage applies it, as if it came from a peer. Only one call may run at a time.
+func (s *Store) Salvage(ctx context.Context) error {
+	if failure := s.failed(); failure != nil {
+		return failure // there may be no log yet
+	}
+	return s.overlay.Salvage(ctx, s.applyMakingRoom, func() error { return cmp.Or(s.Sync(), s.failed()) })
+}
+
+// applyMakingRoom is for more changes than memory could hold, which come faster than any link would bring them.
+func (s *Store) applyMakingRoom(span crdt.Span) error {
+	if s.overlay.Full() {
+		if err := s.Checkpoint(context.Background()); err != nil {
+			return err
+		}
+	}
+	return s.Apply([]crdt.Span{span})
+}
+
 // takeNewWriter lets writes go on when the present writer's next change would follow a
-// hole. The caller holds checkpointMu and commitMu.
+// hole, or would have the number of a refused one. The caller holds checkpointMu and commitMu.
 func (s *Store) takeNewWriter() {
 	next := clock.WriterID(s.draw())
 	s.cfg.Log.Warn("taking a new writer", "writer", next)
@@ -150,7 +208,6 @@ func (s *Store) takeNewWriter() {
 	defer s.mu.Unlock()
 	s.cfg.Writer = next
 	s.ownChanges = andAllOf(s.ownChanges, next)
-	s.unpublished = nil // they are stranded
 }
 
 // fallBehind notes that changes up to floor are gone. A nil floor is unknown.
@@ -186,10 +243,22 @@ func (s *Store) Resume() error {
 	if err := s.log.sync(); err != nil {
 		return s.fail(s.log.number, err)
 	}
+	s.reportShortfall()
 	return s.amendSuperblock(func(b *superblock) {
 		b.behind = notBehind
 		b.floor = nil
 	})
+}
+
+// reportShortfall counts the changes that a repair ends without, if it knows what was held.
+func (s *Store) reportShortfall() {
+	held, missing := s.Clock(), clock.Seq(0)
+	for w, last := range s.superblock().floor.Beyond(held) {
+		missing += last - held[w]
+	}
+	if missing > 0 {
+		s.Raise(fmt.Sprintf("%d changes that this node held were damaged, and no depot in touch has given them back. Any that no other depot has are gone", missing))
+	}
 }
 
 // JoinAgain turns clients away from now on, as on an empty disk. It is for a disk that has

@@ -18,6 +18,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -130,8 +131,11 @@ type Store struct {
 
 	unsynced atomic.Bool // the log has grown since [Store.Sync]
 	renewDue atomic.Bool // a damaged file waits for a checkpoint to replace it
-	// endUnrecorded and hasUnread are what [Store.EndUnrecorded] and [Store.HasUnread] report.
-	endUnrecorded, hasUnread atomic.Bool
+	// These are what the methods of the same names report.
+	endUnrecorded, hasUnread, refusing atomic.Bool
+	// numberSpent means that a refused write may be in the log, under the writer's next number.
+	numberSpent atomic.Bool
+	watch       stopwatch
 	// snapshotAlarmed means that an alarm has been raised about the present snapshot.
 	snapshotAlarmed atomic.Bool
 
@@ -233,7 +237,7 @@ func (s *Store) Health() Health {
 	h := Health{Overlay: s.overlay.Stats(), SnapshotBytes: s.shelf.DiskBytes()}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	h.Failure, h.Stuck, h.Alarms = s.failure, s.stuck, s.alarms[:len(s.alarms):len(s.alarms)]
+	h.Failure, h.Stuck, h.Alarms = cmp.Or(s.failure, s.Hung()), s.stuck, s.alarms[:len(s.alarms):len(s.alarms)]
 	return h
 }
 

@@ -58,8 +58,16 @@ func (b superblock) save(disk vfs.FS, files *inventory) error {
 	next := savedSuperblock{b, *files}
 	next.saves++
 	body := next.encode()
-	for _, name := range superblockFiles {
-		if err := vfs.Save(disk, name, superblockVersion, body); err != nil {
+	for i, name := range superblockFiles {
+		err := vfs.Save(disk, name, superblockVersion, body)
+		if other := superblockFiles[1-i]; err != nil && vfs.Stuck(disk, name) && !vfs.Stuck(disk, other) {
+			// One must do. It skips a number, so as not to pass for a save that never ended, should the other come back.
+			next.saves++
+			if err = vfs.Save(disk, other, superblockVersion, next.encode()); err == nil {
+				break
+			}
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -202,6 +210,10 @@ func (s *Store) saveSuperblock(b superblock) error {
 	if b.manifest == nil {
 		return nil // an empty disk has nothing to remember
 	}
+	return s.saveWithInventory(b)
+}
+
+func (s *Store) saveWithInventory(b superblock) error {
 	s.files.noteVote(s.cfg.FS)
 	s.noteEnd()
 	err := b.save(s.cfg.FS, &s.files)

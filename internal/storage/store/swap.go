@@ -58,9 +58,8 @@ func (s *Store) Adopt(snap *snapshot.Snapshot) error {
 func (s *Store) restartOn(snap *snapshot.Snapshot) error {
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
-	s.files.noteVote(s.cfg.FS)
 	next := s.superblock().on(snap.ID(), snap.Manifest())
-	if err := next.save(s.cfg.FS, &s.files); err != nil {
+	if err := s.saveWithInventory(next); err != nil {
 		return err
 	}
 	s.adopted = next

@@ -8,13 +8,14 @@ import (
 	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
-	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 )
 
 // A disk that refuses to read a page may have lost it, or may only be waking up. So a file of
 // records that could not be read whole is never deleted while it may hold a last copy, and is
 // read again until it can be. One of the own-writes log simply stays listed. Any other is renamed.
+// So is a main file whose peers' changes cannot be applied yet, because damage took earlier ones.
 const unreadSuffix = ".unread"
 
 // noteUnread has the next checkpoint keep those files of which the disk refused a part.
@@ -22,6 +23,7 @@ func (s *Store) noteUnread(found [2]reading) {
 	for _, f := range found {
 		if f.Refused {
 			s.toKeep = append(s.toKeep, f.name)
+			s.refusing.Store(true)
 		}
 	}
 }
@@ -30,7 +32,7 @@ func (s *Store) noteUnread(found [2]reading) {
 func (s *Store) keepUnread() error {
 	for ; len(s.toKeep) > 0; s.toKeep = s.toKeep[1:] {
 		name := s.toKeep[0]
-		if err := s.cfg.FS.Rename(name, name+unreadSuffix); err != nil && !missingOrDamaged(err) {
+		if err := s.cfg.FS.Rename(name, name+unreadSuffix); err != nil && !missingOrDamaged(err) && !vfs.Stuck(s.cfg.FS, name) {
 			return err
 		}
 		if err := s.cfg.FS.SyncDir(path.Dir(name)); err != nil {
@@ -43,6 +45,9 @@ func (s *Store) keepUnread() error {
 
 // HasUnread reports that [Store.Reread] has something to try.
 func (s *Store) HasUnread() bool { return s.hasUnread.Load() }
+
+// Refusing reports that the disk would not read some of that, when it was last tried.
+func (s *Store) Refusing() bool { return s.refusing.Load() }
 
 // rereading is what the kept files have yielded this time.
 type rereading struct {
@@ -106,6 +111,9 @@ func (s *Store) replayKept(r *recovery) error {
 	if err != nil {
 		return err
 	}
+	if got.left {
+		s.refusing.Store(true)
+	}
 	if got.left || len(got.whole)+len(got.spent) > 0 {
 		s.hasUnread.Store(true)
 	}
@@ -140,16 +148,21 @@ func (s *Store) Reread(ctx context.Context) (found bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	for i := range got.peers {
-		if err := s.Apply(got.peers[i : i+1]); err != nil && !errors.Is(err, overlay.ErrGap) {
+	s.refusing.Store(got.left || ownLeft)
+	for _, span := range got.peers {
+		if span.From > s.Seq(span.Writer) {
+			got.whole, got.left = nil, true
+		} else if err := s.Apply([]crdt.Span{span}); err != nil {
 			return true, err
+		} else {
+			found = true
 		}
 	}
 	got.own = slices.DeleteFunc(got.own, func(rec record) bool { return s.isStranded(rec.spans) })
 	s.commitMu.Lock()
 	own = append(own, s.takeBack(got.own)...)
 	s.commitMu.Unlock()
-	found = len(own)+len(got.peers) > 0
+	found = found || len(own) > 0
 	s.strand(own)
 	if found || len(got.whole) > 0 {
 		if err := s.checkpointLocked(ctx); err != nil {
@@ -157,13 +170,13 @@ func (s *Store) Reread(ctx context.Context) (found bool, err error) {
 		}
 	}
 	for _, name := range got.whole {
-		s.cfg.Log.Warn("a file that the disk had refused has now been read whole", "file", name)
+		s.cfg.Log.Warn("a file that was kept has now been read whole", "file", name)
 		if err := s.cfg.FS.Remove(name); err != nil {
 			return found, err
 		}
 	}
 	for i := 0; i < len(got.spent) && err == nil && !found; i++ {
-		err = s.cfg.FS.Remove(got.spent[i])
+		err = vfs.Discard(s.cfg.FS, got.spent[i])
 	}
 	s.hasUnread.Store(got.left || ownLeft || found || err != nil)
 	return found, err

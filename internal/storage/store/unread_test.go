@@ -2,56 +2,13 @@ package store_test
 
 import (
 	"errors"
-	"io/fs"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
-
-// moodyDisk refuses some calls for a while, though nothing on it is harmed.
-type moodyDisk struct {
-	vfs.FS
-	refusesRead   func(name string, from, to int64) bool
-	refusesCreate bool
-}
-
-func (d *depot) turnMoody() *moodyDisk {
-	disk := &moodyDisk{FS: d.disk}
-	d.cfg.FS = disk
-	return disk
-}
-
-func (m *moodyDisk) Create(name string) (vfs.File, error) {
-	if m.refusesCreate {
-		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.ENOSPC}
-	}
-	return m.FS.Create(name)
-}
-
-func (m *moodyDisk) Open(name string) (vfs.File, error) {
-	f, err := m.FS.Open(name)
-	if err != nil {
-		return nil, err
-	}
-	return moodyFile{f, m, name}, nil
-}
-
-type moodyFile struct {
-	vfs.File
-	disk *moodyDisk
-	name string
-}
-
-func (f moodyFile) ReadAt(b []byte, at int64) (int, error) {
-	if refuses := f.disk.refusesRead; refuses != nil && refuses(f.name, at, at+int64(len(b))) {
-		return 0, &fs.PathError{Op: "read", Path: f.name, Err: syscall.EIO}
-	}
-	return f.File.ReadAt(b, at)
-}
 
 func isLog(name string) bool {
 	return strings.HasPrefix(name, "log/") || strings.HasPrefix(name, "ledger/")
@@ -137,5 +94,31 @@ func TestADiskThatCanMakeNoFilesPushesBack(t *testing.T) {
 		}
 		disk.refusesCreate = false
 		noError(t, errors.Join(d.Checkpoint(t.Context()), write(d, n), d.Health().Stuck))
+	}
+}
+
+func TestAFileThatWillNotOpenIsDamageLikeAnyOther(t *testing.T) {
+	sound := busyDepot(t, 1000)
+	for _, file := range sound.disk.Files() {
+		t.Run(file, func(t *testing.T) {
+			d := &depot{t: t, disk: sound.disk.Clone(), cfg: sound.cfg}
+			disk := d.turnMoody()
+			disk.stuck = file
+			var found error
+			_, err := store.Inspect(t.Context(), disk, func(f store.Finding) { found = errors.Join(found, f.Err) })
+			if err != nil || !errors.Is(found, vfs.ErrDamaged) {
+				t.Errorf("inspecting found %v, %v", found, err)
+			}
+			d.open()
+			if partOf(file) == "snapshot" || file == "overlay/tables" {
+				return // only a peer can mend the one, and only fsck the other
+			}
+			noError(t, d.Resume())
+			_, err = d.Write(notePut(60), "")
+			noError(t, errors.Join(err, d.Checkpoint(t.Context())))
+			disk.stuck = ""
+			d.crash()
+			d.wantAllNotes(61)
+		})
 	}
 }

@@ -7,6 +7,7 @@ package view
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -23,6 +24,8 @@ type View struct {
 	Withheld Withheld
 	// Owed may be set to the node's own changes. See [View.checkOwed].
 	Owed clock.Vector
+	// OwedRefused, if not nil, is set whenever a document is refused on that account.
+	OwedRefused *atomic.Bool
 
 	// These are shared by a store's views.
 	Names     *Names

@@ -1,6 +1,8 @@
 package view
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -44,9 +46,29 @@ func (w Withheld) checkPage(q api.Query, page api.Page) error {
 // A node's own write never waits, unless damage has taken a peer's change that it builds on.
 func (v *View) checkOwed(key string, s *crdt.State) error {
 	if len(v.Owed) > 0 && key < crdt.SystemPrefix && s.Waiting(v.Owed) {
-		return fmt.Errorf("a write to %q builds on a peer's change that was %w, and shows when that is back", key, vfs.ErrDamaged)
+		if v.OwedRefused != nil {
+			v.OwedRefused.Store(true)
+		}
+		return fmt.Errorf("a write to %q %w", key, errOwed)
 	}
 	return nil
+}
+
+var errOwed = fmt.Errorf("builds on a peer's change that was %w, and shows when that is back, or is listed by the next epoch", vfs.ErrDamaged)
+
+// OwesAny reports whether any document is refused by [View.checkOwed]. It reads all of the overlay.
+func (v *View) OwesAny(ctx context.Context) (bool, error) {
+	for doc, err := range v.Overlay.Docs(ctx, "") {
+		if err == nil && slices.ContainsFunc(doc.Entries, func(e crdt.Entry) bool { return v.Owed.Covers(e.Dot()) }) {
+			_, err = v.Get(doc.Key)
+		}
+		if errors.Is(err, errOwed) {
+			return true, nil
+		} else if err != nil && v.Withheld.Check(doc.Key) == nil {
+			return false, err
+		}
+	}
+	return false, nil
 }
 
 func withheldError(key string) error {

@@ -102,7 +102,9 @@ func unpadded(file []byte) []byte {
 
 func readDurably(fs vfs.FS, name string) (file []byte, refused bool, err error) {
 	f, err := fs.Open(name)
-	if err != nil {
+	if vfs.Refused(err) {
+		return nil, true, nil
+	} else if err != nil {
 		return nil, false, err
 	}
 	defer f.Close()

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/replica"
+)
+
+// The loop logs peers' changes itself, so a disk that hangs stops it. That is just when an
+// operator needs the status and the metrics, which then come from the last figures that it gave.
+
+const (
+	// watchDiskEvery is how soon a hung disk is acted on, and rememberEvery how old the figures may then be.
+	watchDiskEvery = time.Second
+	rememberEvery  = time.Minute
+)
+
+type lastFigures struct {
+	status  atomic.Pointer[api.Status]
+	stats   atomic.Pointer[replica.Stats]
+	members atomic.Pointer[[]api.Member]
+}
+
+// watchDisk runs until ctx ends.
+func (n *Node) watchDisk(ctx context.Context) {
+	var rememberedAt time.Time
+	for ctx.Err() == nil {
+		n.replica.Store().RefuseWaiting()
+		round, cancel := context.WithTimeout(ctx, watchDiskEvery)
+		if time.Since(rememberedAt) >= rememberEvery {
+			_ = n.loop.Do(round, func() { // if the loop is busy, the next round tries again
+				n.last.status.Store(new(n.replica.Status(false)))
+				n.last.stats.Store(new(n.replica.Stats()))
+				n.last.members.Store(new(n.replica.Members()))
+				rememberedAt = time.Now()
+			})
+		}
+		<-round.Done()
+		cancel()
+	}
+}
+
+// figures runs read on the loop. If a hung disk holds that up, it returns the last result, and says why.
+func figures[T any](ctx context.Context, onLoop func(context.Context, func()) error, isHung func() error, last *atomic.Pointer[T], read func() T) (result T, hung, err error) {
+	for {
+		round, cancel := context.WithTimeout(ctx, watchDiskEvery)
+		err = onLoop(round, func() { result = read() })
+		timedOut := round.Err() != nil && ctx.Err() == nil
+		cancel()
+		if err == nil {
+			last.Store(new(result))
+		}
+		if err == nil || !timedOut {
+			return result, nil, err
+		}
+		if hung, old := isHung(), last.Load(); hung != nil && old != nil {
+			return *old, hung, nil
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package overlay
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// The tables that follow a damaged one are ahead of the clock, so the overlay cannot use them.
+// But they are sound, and may have the last copy of a peer's changes. So they are renamed, and each
+// writer's part of them is handed back as soon as it follows on. They go once the clock covers them.
+const aheadSuffix = ".ahead"
+
+// aheadTable is one of those. Its extent is nil until it has been opened.
+type aheadTable struct {
+	number uint64
+	extent extent
+}
+
+// setAhead renames the tables that are due for that. It must come before any list that drops them. It needs mu.
+func (c *catalog) setAhead() error {
+	if len(c.toSetAhead) == 0 {
+		return nil
+	}
+	for _, number := range c.toSetAhead {
+		switch err := c.fs.Rename(c.tableName(number), c.fileName(number, aheadSuffix)); {
+		case err == nil:
+			c.editAhead(func(all []aheadTable) []aheadTable { return append(all, aheadTable{number: number}) })
+		case !errors.Is(err, fs.ErrNotExist) && !vfs.Stuck(c.fs, c.tableName(number)):
+			return err
+		}
+	}
+	c.toSetAhead = nil
+	return c.fs.SyncDir(c.dir)
+}
+
+// editAhead replaces the list, which is read without a lock. It needs mu.
+func (c *catalog) editAhead(edit func([]aheadTable) []aheadTable) {
+	all := edit(slices.Clone(c.aheadTables()))
+	c.ahead.Store(&all)
+}
+
+func (c *catalog) aheadTables() []aheadTable {
+	if all := c.ahead.Load(); all != nil {
+		return *all
+	}
+	return nil
+}
+
+// usable returns those of the table's changes that follow on from a clock, and whether the clock lacks any at all.
+func (t aheadTable) usable(held func(clock.WriterID) clock.Seq) (next extent, lacks bool) {
+	next = extent{}
+	for w, i := range t.extent {
+		seq := held(w)
+		if lacks = lacks || seq < i.to; i.from <= seq && seq < i.to {
+			next[w] = interval{seq, i.to}
+		}
+	}
+	return next, lacks
+}
+
+// SalvageDue reports that [Overlay.Salvage] has something to do. It does no I/O.
+func (o *Overlay) SalvageDue() bool {
+	v := o.View()
+	defer v.Close()
+	return slices.ContainsFunc(o.catalog.aheadTables(), func(t aheadTable) bool {
+		next, lacks := t.usable(v.Seq)
+		return len(next) > 0 || !lacks
+	})
+}
+
+// Salvage gives apply each span of those tables that follows on from the clock. Apply must add it
+// to the overlay, and sync must make all such spans durable. Only one call may run at a time.
+func (o *Overlay) Salvage(ctx context.Context, apply func(crdt.Span) error, sync func() error) error {
+	c := &o.catalog
+	held := func(w clock.WriterID) clock.Seq {
+		v := o.View()
+		defer v.Close()
+		return v.Seq(w)
+	}
+	for _, t := range c.aheadTables() {
+		err := o.salvage(ctx, &t, held, apply)
+		if err != nil && !errors.Is(err, vfs.ErrDamaged) {
+			return err
+		}
+		_, lacks := t.usable(held)
+		keep := lacks && err == nil
+		// One that the disk refuses may be sound, so it is left for the next start to try.
+		if !keep && !vfs.Refused(err) {
+			if err := sync(); err != nil {
+				return err
+			}
+			if err := vfs.Discard(c.fs, c.fileName(t.number, aheadSuffix)); err != nil {
+				return err
+			}
+		}
+		c.mu.Lock()
+		c.editAhead(func(all []aheadTable) []aheadTable {
+			i := slices.IndexFunc(all, func(other aheadTable) bool { return other.number == t.number })
+			if all[i] = t; keep {
+				return all
+			}
+			return slices.Delete(all, i, i+1)
+		})
+		c.mu.Unlock()
+	}
+	return nil
+}
+
+func (o *Overlay) salvage(ctx context.Context, ahead *aheadTable, held func(clock.WriterID) clock.Seq, apply func(crdt.Span) error) error {
+	t, err := openTable(o.catalog.fs, o.catalog.fileName(ahead.number, aheadSuffix), ahead.number)
+	if err != nil {
+		return err
+	}
+	defer t.release()
+	ahead.extent = t.extent
+	next, _ := ahead.usable(held)
+	for len(next) > 0 {
+		spans, err := t.spans(ctx, next, o.opts.RunBytes)
+		if err != nil {
+			return err
+		}
+		for _, span := range spans {
+			if err := apply(span); err != nil {
+				return err
+			}
+			delete(next, span.Writer)
+		}
+	}
+	return nil
+}
+
+// spans returns the wanted changes of as many writers as fit in about maxBytes, and of one at least.
+func (t *table) spans(ctx context.Context, wanted extent, maxBytes int) ([]crdt.Span, error) {
+	wanted = maps.Clone(wanted)
+	return gatherRuns(scan(ctx, []excerpt{{table: t, window: window{wanted: wanted}}}, nil, ""), wanted.writers(), wanted, maxBytes)
+}
+
+// Spill flushes every memtable, the active one too, and leaves the log position where it would have been.
+// It must run alone, like [Overlay.Freeze].
+func (o *Overlay) Spill(ctx context.Context) error {
+	logPos, err := o.Flush(ctx)
+	if err == nil {
+		o.Freeze(logPos)
+		_, err = o.Flush(ctx)
+	}
+	return err
+}

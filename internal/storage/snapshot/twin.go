@@ -1,0 +1,158 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+)
+
+// A damaged snapshot is normally fetched again. A depot that is the whole swarm has nobody
+// to fetch from, so it keeps a twin of each pack, and mends either file from the other.
+const twinSuffix = ".twin"
+
+// Twin gives each of a snapshot's packs a twin, if it has none.
+func (s *Shelf) Twin(ctx context.Context, snap *Snapshot) error {
+	_, _, err := s.reconcile(ctx, snap, func(p *pack) bool { return !p.twinned.Load() })
+	return err
+}
+
+// Mend reads the packs that have twins, and puts right what either file of a pair can tell of the other.
+// Found says that anything was wrong. If that was all, the snapshot is no longer [Snapshot.Damaged].
+func (s *Shelf) Mend(ctx context.Context, snap *Snapshot) (found bool, err error) {
+	found, lost, err := s.reconcile(ctx, snap, func(p *pack) bool { return p.twinned.Load() })
+	if err != nil || lost || !snap.Damaged() {
+		return found, err
+	}
+	if err := s.add(snap, &pacer{ctx: ctx}); err != nil { // the damage may have been in the index
+		return found, err
+	}
+	snap.damaged.Store(false)
+	return true, snap.Verify(ctx)
+}
+
+// DropTwins deletes them all, once another depot has the data.
+func (s *Shelf) DropTwins() error {
+	s.twinning.Lock()
+	defer s.twinning.Unlock()
+	for _, p := range s.twinned() {
+		if err := p.dropTwin(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// HasTwins does no I/O.
+func (s *Shelf) HasTwins() bool { return len(s.twinned()) > 0 }
+
+func (s *Shelf) twinned() (packs []*pack) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, p := range s.packs {
+		if p.twinned.Load() {
+			packs = append(packs, p)
+		}
+	}
+	slices.SortFunc(packs, func(a, b *pack) int { return strings.Compare(a.path, b.path) })
+	return packs
+}
+
+func (p *pack) dropTwin() error {
+	if !p.twinned.Load() {
+		return nil
+	}
+	err := vfs.Discard(p.fs, p.path+twinSuffix)
+	p.twinned.Store(err != nil)
+	return err
+}
+
+// reconcile makes the chosen packs and their twins agree. Lost means that some part is bad in both.
+func (s *Shelf) reconcile(ctx context.Context, snap *Snapshot, choose func(*pack) bool) (found, lost bool, err error) {
+	s.twinning.Lock()
+	defer s.twinning.Unlock()
+	places := map[serial][]place{}
+	for i := range snap.blocks {
+		for at := range snap.blocks[i].places {
+			places[at.pack] = append(places[at.pack], at)
+		}
+	}
+	for _, n := range slices.Sorted(maps.Keys(places)) {
+		p := s.pack(n)
+		if p == nil || !choose(p) {
+			continue
+		}
+		if err := ctx.Err(); err != nil {
+			return found, lost, err
+		}
+		foundHere, lostHere, err := s.reconcilePack(p, places[n])
+		if found, lost = found || foundHere, lost || lostHere; err != nil {
+			return found, lost, err
+		}
+	}
+	return found, lost, nil
+}
+
+func (s *Shelf) reconcilePack(p *pack, places []place) (found, lost bool, err error) {
+	names := [2]string{p.path, p.path + twinSuffix}
+	var files [2][]byte
+	for i, name := range names {
+		if files[i], err = vfs.ReadAll(p.fs, name); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, vfs.ErrDamaged) {
+			return false, false, err
+		}
+	}
+	merged := slices.Concat(files[0], files[1][min(len(files[0]), len(files[1])):])
+	var lacking [2]bool
+	for _, at := range places {
+		parts := [2][]byte{at.in(files[0]), at.in(files[1])}
+		for i := range parts {
+			if parts[i] == nil && parts[1-i] != nil {
+				lacking[i] = true
+				copy(merged[at.offset:], parts[1-i])
+			}
+		}
+		lost = lost || parts[0] == nil && parts[1] == nil
+	}
+	found = lacking[0] || lacking[1] && p.twinned.Load()
+	// A part that neither file gives may only have been refused for now, so then neither is replaced.
+	if lost && p.twinned.Load() {
+		return found, lost, nil
+	}
+	for i, name := range names {
+		if !lacking[i] {
+			continue
+		}
+		if err := vfs.Replace(p.fs, name, merged); err != nil {
+			return found, lost, err
+		}
+	}
+	p.twinned.Store(lacking[1] || p.twinned.Load())
+	if lacking[0] {
+		p.reopen(int64(len(merged)))
+	}
+	return found, lost, nil
+}
+
+// in returns the part at a place, or nil if a pack's bytes do not hold it intact.
+func (p place) in(pack []byte) []byte {
+	end := int(p.offset) + int(p.bytes)
+	if end > len(pack) || vfs.Checksum(pack[p.offset:end]) != p.crc {
+		return nil
+	}
+	return pack[p.offset:end]
+}
+
+// reopen turns later reads to a file that has replaced the pack. Those under way keep the old one.
+func (p *pack) reopen(size int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.file != nil {
+		p.replaced, p.file = append(p.replaced, p.file), nil
+	}
+	p.size.Store(size)
+	p.suspect.Store(false)
+}

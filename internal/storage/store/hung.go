@@ -1,0 +1,112 @@
+package store
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+)
+
+// A disk may block where it might have failed. Nothing can end such a call, but the store
+// times those that it makes for the log, and turns writers away while one is overdue.
+const hungAfter = 10 * time.Second
+
+var errHung = fmt.Errorf("%w: it has not answered for over %v", ErrDisk, hungAfter)
+
+// Hung is an error while a call to the disk is overdue. It waits for no lock that such a call may hold.
+func (s *Store) Hung() error {
+	if s.watch.overdue() {
+		return errHung
+	}
+	return nil
+}
+
+// RefuseWaiting answers the writes that wait behind a hung disk. Its owner calls it now and then.
+// Those that are being logged must go on waiting, since they may yet take effect.
+func (s *Store) RefuseWaiting() {
+	if s.Hung() == nil {
+		return
+	}
+	q := &s.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	keep := 0
+	if q.handed {
+		keep = 1
+	}
+	for _, w := range q.waiting[keep:] {
+		w.err = errHung
+		w.turn <- false
+	}
+	q.waiting = q.waiting[:keep]
+}
+
+// stopwatch knows when each unfinished call began.
+type stopwatch struct {
+	now func() time.Time
+
+	mu    sync.Mutex
+	calls uint64
+	began map[uint64]time.Time
+}
+
+func (w *stopwatch) start() (call uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.calls++
+	w.began[w.calls] = w.now()
+	return w.calls
+}
+
+func (w *stopwatch) stop(call uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.began, call)
+}
+
+func (w *stopwatch) overdue() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, began := range w.began {
+		if w.now().Sub(began) > hungAfter {
+			return true
+		}
+	}
+	return false
+}
+
+// timedDisk times the making of files, and all writing to them.
+type timedDisk struct {
+	vfs.FS
+	watch *stopwatch
+}
+
+func (d timedDisk) Create(name string) (vfs.File, error) {
+	defer d.watch.stop(d.watch.start())
+	f, err := d.FS.Create(name)
+	if err != nil {
+		return nil, err
+	}
+	return timedFile{f, d.watch}, nil
+}
+
+type timedFile struct {
+	vfs.File
+	watch *stopwatch
+}
+
+func (f timedFile) Write(b []byte) (int, error) {
+	defer f.watch.stop(f.watch.start())
+	return f.File.Write(b)
+}
+
+func (f timedFile) Pad(size int64) error {
+	defer f.watch.stop(f.watch.start())
+	return f.File.Pad(size)
+}
+
+func (f timedFile) Sync() error {
+	defer f.watch.stop(f.watch.start())
+	return f.File.Sync()
+}

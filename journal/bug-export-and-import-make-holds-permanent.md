@@ -1,0 +1,22 @@
+# An export and an import took away deadlines, so holds never expired
+
+**Status:** fixed
+
+**Rank:** 1, wrong answer
+
+**Exposed:** It happened to every document with a time to live that was exported and imported.
+
+## How it showed
+A hold of five seconds was exported and imported. It never expired, and a claim on it got 412.
+
+## The cause
+An export printed only the key and the document, and a put with no `ttl` takes any deadline away.
+
+## The fix
+A line now has `"expires"` if its document has a deadline. `init --import` keeps it exactly, and `import` sends the time that is left. Both skip a line whose deadline has passed.
+
+## What it cost
+`import` goes by the clock of the machine that runs it, so a deadline moves by that clock's error, and by the time that a batch takes to arrive.
+
+## The test
+`TestExportAndImportKeepDeadlines` in `internal/cli`, and `TestTheFirstImportKeepsDeadlines` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/export-and-import-make-holds-permanent/run`.
