@@ -340,13 +340,9 @@ func (ed *editor) settle(h *Held, notes []restored) {
 
 // take accounts for one writer's increments in the field from lo to hi.
 func (ed *editor) take(lo, hi int, writer clock.WriterID) {
-	// It repeats what is accounted for already, so that a later sum can be set against it
-	// alone. Other retries are left out, as they may prove to be repeats.
-	v := ed.unite(lo, hi, func(i int) bool {
-		return ed.inForce(i) && (ed.entries[i].Kind == Reset || ed.entries[i].Kind == Taken && !ed.entries[i].Guarded)
-	})
+	var v sighting
 	if writer == 0 {
-		v.include(ed.wholeSum(lo, hi))
+		v = ed.wholeSum(lo, hi)
 	}
 	for i := lo; i < hi && writer != 0; i++ {
 		if e := &ed.entries[i]; e.Kind == Shard && e.Writer == writer && ed.inForce(i) {
