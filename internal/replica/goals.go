@@ -168,7 +168,7 @@ func (r *Replica) reachGoals() {
 	}
 }
 
-// mayLackOwn reports whether any neighbour knows of changes of this depot's that the node lacks.
+// mayLackOwn reports whether any goal has changes of this depot's that the node lacks.
 // The neighbour that it is level with may have few of them. A writer whose name has yet to
 // arrive may be this depot's.
 func (r *Replica) mayLackOwn() bool {
@@ -181,7 +181,7 @@ func (r *Replica) mayLackOwn() bool {
 	}
 	lacking := known.Beyond(r.store.Clock())
 	mayBeOwn := func(name string) bool { return name == "" || name == r.cfg.Store.Name }
-	return r.lacksShownWrites() || len(r.writtenBy(lacking, mayBeOwn)) > 0
+	return len(r.writtenBy(lacking, mayBeOwn)) > 0
 }
 
 // writtenBy is the part of a clock whose writers belong to depots that match. A name that cannot be read is "".

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -140,7 +141,7 @@ func (r *Replica) findsNobody() bool {
 func (r *Replica) hasCaughtUp() bool {
 	attested := r.proof.metAny && r.newest() == r.epoch && r.attested(r.joinBegan)
 	repaid := r.owed != nil && r.store.Clock().Includes(r.owed)
-	return (r.proof.metProved || attested || repaid) && !r.mayLackOwn()
+	return (r.proof.metProved || attested || repaid) && !r.lacksShownWrites() && !r.mayLackOwn()
 }
 
 // knowsAVoter reports whether the roster says where any voter is. The first epoch's does
@@ -192,6 +193,11 @@ func (r *Replica) joinAlarm() string {
 			"It stays stale until a majority of the other voters is in touch"
 	}
 	longEnough := r.host.Now().Sub(r.joinBegan) > joinAlarmAfter
+	if r.stage == catchingUp && longEnough && r.lacksShownWrites() {
+		holder := r.links[slices.Min(slices.Collect(maps.Keys(r.shownOwn)))].Name
+		return "this node has an empty or an old disk, and waits for writes of its depot's that " + holder + " knows of. If they are not coming, " +
+			"see to that depot's alarms; or, to serve stale answers meanwhile, restart this node with --join-without-majority"
+	}
 	if r.stage == catchingUp && longEnough && r.manifest != nil && !r.inMajority() {
 		return "this node has an empty or an old disk, and cannot hear a majority of the voters, so it cannot tell what it lacks. " +
 			"Bring them back; or, to serve stale answers meanwhile, restart it with --join-without-majority"

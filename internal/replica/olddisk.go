@@ -18,9 +18,8 @@ func (r *Replica) showOwnWrites(link host.Link) {
 	known := r.store.Clock()
 	known.Merge(r.relay.Offers())
 	peer := r.links[link].Name
-	if own := r.writtenBy(known, func(name string) bool { return name == peer }); len(own) > 0 {
-		r.sendJoin(link, ownWrites(own).encode())
-	}
+	own := r.writtenBy(known, func(name string) bool { return name == peer })
+	r.sendJoin(link, ownWrites(own).encode()) // even if there are none, since it replaces what was shown before
 }
 
 // lacksShownWrites reports whether a neighbour has shown changes of this depot's that the disk lacks.

@@ -275,3 +275,24 @@ func TestANewDiskThatMeetsItsDepotsLastWritesLateNeedsNoMajorityToServeAgain(t *
 	owner.await("it knows", owner.joining)
 	owner.neverDeniesLast()
 }
+
+func TestADiskThatWaitsForWritesAtAStuckDepotSaysSoAndCanBeLetIn(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c", "d", "e")
+	heir, owner := s[3], s[4]
+	split(heir, owner)
+	owner.increment("last")
+	heir.await("it has it", func() bool { return heir.levelWith(owner) })
+	owner.node.Crash()
+	owner.world.Run(time.Minute)
+	s[0].compactNow()
+	heir.busyFor = time.Hour // so it stays on its epoch
+	owner.world.Heal()
+	owner.seed = heir
+	owner.restartOn(memfs.New(2))
+	if owner.world.Run(time.Minute); !owner.joining() || !owner.hasAlarm("that d knows of") {
+		t.Fatalf("it has %+v", owner.Status(false))
+	}
+	owner.withoutMajority = true
+	owner.restartOn(owner.disk)
+	owner.await("it serves", func() bool { return !owner.joining() })
+}

@@ -41,7 +41,11 @@ func (c *Compact) noteRecovery(now time.Time) {
 		return
 	}
 	noQuorum := !c.shortSince.IsZero() && c.silence(now) >= c.witnessTimeout()
-	r.settled = !c.wantsSeat() || noQuorum || now.Sub(later(r.inTouchSince, c.began)) >= c.promiseTimeout()
+	patience := c.promiseTimeout()
+	if c.active() && c.draftsEpoch() && c.seen.Promises.Count() < len(c.voters) {
+		patience = max(patience, recoveryWait) // it cannot recover until this ballot ends, and more restarts could take its quorum away
+	}
+	r.settled = !c.wantsSeat() || noQuorum || now.Sub(later(r.inTouchSince, c.began)) >= patience
 }
 
 // recoveryDue reports whether to open a ballot for a new term, given that no other is wanted.

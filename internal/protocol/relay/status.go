@@ -53,12 +53,12 @@ func (r *Relay) CaughtUp() bool { return r.caughtUp }
 // its neighbours: it was level with those all along, and its new ones are the ones that matter.
 func (r *Relay) Doubt() { r.caughtUp = false }
 
-// Offers is what the neighbours are known to hold, where that is more than this node does.
+// Offers is what the neighbours on this epoch are known to hold, where that is more than this node does.
 func (r *Relay) Offers() clock.Vector {
 	offers := clock.Vector{}
 	for _, w := range r.writers {
 		for _, s := range w.subscriptions {
-			if s.has > w.have {
+			if s.has > w.have && r.inStep(s.peer) {
 				offers.Raise(clock.Dot{Writer: w.id, Seq: s.has})
 			}
 		}
