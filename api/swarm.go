@@ -84,7 +84,7 @@ type Compaction struct {
 	Needed   int `json:"needed"`
 	Promised int `json:"promised"`
 	Accepted int `json:"accepted"`
-	Unsure   int `json:"unsure"` // voters that restarted since the epoch named them
+	Unsure   int `json:"unsure"` // voters that have restarted, and have yet to recover
 	// Stalled says that an epoch is wanted and is not coming. An alarm says why.
 	Stalled bool `json:"stalled"`
 }

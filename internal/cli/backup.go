@@ -89,7 +89,8 @@ func restoreCommand() *cobra.Command {
 		Use:   "restore --data DIR FILE",
 		Short: "Fill an empty data folder from a backup",
 		Long: `Fill an empty data folder from a backup; - is standard input. Any depot of the
-swarm may start on it, new or old, and fetches only what has changed since.`,
+swarm may start on it, new or old, and fetches only what has changed since.
+It answers no client until it has caught up, unless given --join-without-majority.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, c *call, dataDir string) error {
 		return c.withBackup(ctx, "restored", func(in io.Reader) (backup.Summary, error) { return node.Restore(ctx, dataDir, in) })

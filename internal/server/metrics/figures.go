@@ -66,7 +66,7 @@ func (out sink) epochs(status api.Status, stats replica.Stats) {
 	out.gauge("tideline_epochs_rejected", "Epochs refused for not descending from the node's.", float64(stats.RejectedEpochs))
 	out.gauge("tideline_votes_needed", "The quorum, in the last ballot.", float64(vote.Needed))
 	out.flag("tideline_compaction_stalled", "1 while an epoch is wanted and is not coming. An alarm says what to do.", vote.Stalled)
-	out.gauge("tideline_voters_unsure", "Voters in the last ballot that had restarted since the epoch named them.", float64(vote.Unsure))
+	out.gauge("tideline_voters_unsure", "Voters in the last ballot that had restarted, and had yet to recover.", float64(vote.Unsure))
 
 	const folds = "Attempts to build the next epoch from the node's own data."
 	out.counter("tideline_folds_total", folds, float64(stats.Folds), "result", "built")
