@@ -17,7 +17,7 @@ A sole voter that has restarted is `offline`, and abstains, until it has met ano
 Only a node that knows of no other member, and has no `--peer` but itself, need not wait.
 
 Two cases cannot be told from the founding of a swarm, since the disk, the settings and all that the node hears are the same. One is a first-day copy with no `--peer`. The other is one whose first neighbour is an empty disk.
-A flag of `init` for "alone" would close the first, but a plain `init` and `serve` would then no longer give a working node. A depot that has forked still has no way back but to export its data.
+A flag of `init` for "alone" would close the first, but a plain `init` and `serve` would then no longer give a working node. A depot that has forked still has no way back but to export its data, for which it needs `--join-without-majority`.
 
 ## What it cost
 A founder that is given `--peer` is `offline` until a second depot starts, so a script must start another before it waits for the founder. The runbooks now do. So is the founder of a refounded swarm, and a restarted sole voter whose other members are all away, unless vouched for.

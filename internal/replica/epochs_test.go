@@ -94,3 +94,17 @@ func TestTheAlarmAfterTooManyRemovalsDoesNotAskForTheRemoved(t *testing.T) {
 		t.Errorf("the alarms are %q", a.Status(false).Alarms)
 	}
 }
+
+func TestADepotThatHasForkedCanBeLetInToExportItsWrites(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	founder := s[0]
+	forkFounder(s)
+	founder.increment("mine")
+	founder.await("it asks for the operator", func() bool { return founder.hasAlarm("--join-without-majority") })
+	founder.withoutMajority, founder.seed = true, s[1]
+	founder.restartOn(founder.disk)
+	founder.await("it serves", func() bool { return !founder.joining() })
+	if doc, view := founder.get("mine"); doc != `{"n":1}` || !view.Stale {
+		t.Errorf("it shows %s in %+v", doc, view)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -132,9 +133,11 @@ func (r *Replica) catchUp() {
 	}
 }
 
-// findsNobody gives the seeds, if there are any, time to answer.
+// findsNobody reports that the node has no neighbour to catch up with, as when it has forked. It gives the seeds, if there are any, time to answer.
 func (r *Replica) findsNobody() bool {
-	return len(r.mesh.Neighbours()) == 0 && (!r.mesh.ExpectsPeers() || r.host.Now().Sub(r.startedAt) >= seedsAnswerWithin)
+	onNewest := func(n mesh.Neighbour) bool { return n.Epoch == r.newest() }
+	waited := !r.mesh.ExpectsPeers() || r.host.Now().Sub(r.startedAt) >= seedsAnswerWithin
+	return waited && !slices.ContainsFunc(r.mesh.Neighbours(), onNewest)
 }
 
 // hasCaughtUp wants a neighbour in any case, since a sole voter's testimony is only its own word.

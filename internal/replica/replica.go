@@ -64,7 +64,7 @@ type Config struct {
 	Seeds     []string
 	NoVote    bool
 	// JoinWithoutMajority lets an empty disk serve, marked stale, once it is level with
-	// any neighbour that serves; and a restored one also if it has no neighbour. It may then lack committed writes.
+	// any neighbour that serves; and a restored one also if none is on the newest epoch. It may then lack committed writes.
 	JoinWithoutMajority bool
 	// Follow, if set, is the refounded swarm that the node is in, or must cross to.
 	Follow Ticket
