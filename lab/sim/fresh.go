@@ -34,7 +34,7 @@ func (d *depot) changeState(state string) {
 }
 
 // heldByTheSwarm is what a depot cannot fail to get, if it proves that it has caught up: what
-// a majority of the voters holds, and every depot that is current. Laggards excuse nothing.
+// a majority of the voters holds, and every depot in touch with them holds or owes. Laggards excuse nothing.
 func (d *depot) heldByTheSwarm() catchUp {
 	s := d.s
 	if len(s.model.epochs) == 0 {
@@ -45,8 +45,11 @@ func (d *depot) heldByTheSwarm() catchUp {
 		owed = owed.within(s.heldByAMajority(e))
 	}
 	for _, o := range s.others(d) {
-		if o.run != nil && o.state == api.StateCurrent {
-			owed = owed.within(catchUp{o.disk.epoch, o.disk.durable})
+		if o.run != nil && o.state != api.StateOffline {
+			// It may prove that it has caught up as of an earlier moment, and then pass that on.
+			held := o.disk.durable.Clone()
+			held.Merge(o.owed.clock)
+			owed = owed.within(catchUp{max(o.disk.epoch, o.owed.epoch), held})
 		}
 	}
 	return owed
