@@ -20,4 +20,4 @@ It then takes the highest that its neighbours are on or speak of. It believes th
 Nothing in a sound swarm. While a voter is away, false word still keeps a node stale for ten minutes.
 
 ## The test
-`TestWordOfAnEpochThatNobodyHoldsIsGivenUp` in `internal/replica`. It forks a founder that has no peer, since the reproduction's founder no longer forks. The reproduction is `lab/bugs/testdata/word-of-a-vanished-epoch-wedges-the-swarm`.
+`TestWordOfAnEpochThatNobodyHoldsIsGivenUp` in `internal/replica`. It forks a founder that has no peer, since no other does any more. The reproduction is `lab/bugs/testdata/word-of-a-vanished-epoch-wedges-the-swarm`.
