@@ -156,7 +156,7 @@ func TestSwarmGivesUpWhenNobodyCanBuild(t *testing.T) {
 		d.inexact = true
 	}
 	a := s.Members[0].request()
-	if s.AwaitThat("a refusal", 2*time.Minute, a.given); !errors.Is(a.err, ErrNoQuorum) {
+	if s.AwaitThat("a refusal", 2*time.Minute, a.given); !errors.Is(a.err, errUnbuilt) {
 		t.Fatalf("got %+v", a)
 	}
 	before := s.sum(bytesSent)

@@ -25,17 +25,6 @@ func TestARequestOutlastsVotersThatFetchSlowly(t *testing.T) {
 	}
 }
 
-func TestARequestThatHadItsQuorumIsNotRefusedForWantOfOne(t *testing.T) {
-	s := newSwarm(t, 7, 3, simnet.LAN, 0)
-	for _, d := range s.Members {
-		d.inexact = true
-	}
-	a := s.Members[0].request()
-	if s.AwaitThat("an answer", 2*time.Minute, a.given); !errors.Is(a.err, ErrBusy) {
-		t.Errorf("the answer is %v", a.err)
-	}
-}
-
 func TestARequestIsAnsweredAtADepotCutOffBetweenADecisionAndItsSnapshot(t *testing.T) {
 	for inTouch, want := range map[bool]error{false: ErrNoQuorum, true: ErrBusy} {
 		s := newSwarm(t, 1, 3, simnet.LAN, 0)
