@@ -123,7 +123,9 @@ func (d *depot) staged(spans []crdt.Span) {
 // settleDoubts takes back the doubtful writes that the depot's clock lacks, now that its log works.
 func (d *depot) settleDoubts(held clock.Vector) {
 	for _, w := range d.doubtful {
-		if !held.Covers(w.last()) {
+		// One whose number is not used again may still land, from a copy of the disk.
+		mayLand := w.copied && w.writer != d.replica.Store().Writer()
+		if !held.Covers(w.last()) && !mayLand {
 			d.s.model.retract(w)
 			d.s.rules.Retract(w.last())
 			d.s.tale = slices.DeleteFunc(d.s.tale, func(s step) bool { return s.recorded.id == w.last() })

@@ -125,6 +125,9 @@ func (s *swarm) copyOf(d *depot) *disk {
 	if d.run == nil || d.disk.rotten {
 		return nil
 	}
+	for _, w := range d.doubtful {
+		w.copied = true
+	}
 	k := s.diskOf(d.disk.Clone())
 	k.empty, k.mayBeOld = d.disk.empty, d.disk.mayBeOld
 	return k

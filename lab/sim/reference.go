@@ -52,6 +52,8 @@ type write struct {
 	saw      clock.Vector
 	changes  []*change
 	version  string // that it was first acknowledged with
+	// copied means that its disk was copied while it was in doubt.
+	copied bool
 }
 
 func (w *write) last() clock.Dot { return clock.Dot{Writer: w.writer, Seq: w.to} }
