@@ -72,7 +72,7 @@ func clockOffset(neighbours []mesh.Neighbour) time.Duration {
 	return max(low, min(high, 0))
 }
 
-func (r *Replica) clockAlarm() string {
+func (r *Replica) offsetAlarm() string {
 	offset := clockOffset(r.mesh.Neighbours())
 	if offset.Abs() <= maxClockOffset {
 		return ""

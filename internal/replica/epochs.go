@@ -223,6 +223,7 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 // neighbours hear of it before any frame that belongs to it.
 func (r *Replica) enterEpoch() {
 	r.epoch, r.manifest = r.store.Epoch()
+	r.noteEpochsTime(r.manifest)
 	r.members.countVoters(r.manifest)
 	r.describeSelf()
 	if r.manifest == nil {

@@ -71,6 +71,10 @@ type Config struct {
 	// CompactEvery is the time between epochs. Zero compacts only on request.
 	CompactEvery                           time.Duration
 	UplinkBytesPerSec, DownlinkBytesPerSec int64
+	// RanUntil, if set, is a time of day that the node had reached before this start.
+	RanUntil time.Time
+	// Slept, if set, is how long the machine has been asleep in all. It is called on any goroutine.
+	Slept func() time.Duration
 	// Cores is how many the node may use. With the uplink, it sets how many depots a hub serves.
 	Cores int
 	// Machine, if set, is for the node's listing. It is called on the loop.
@@ -136,7 +140,8 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.startedAt = h.Now()
 	r.joinBegan = r.startedAt
 	r.proof.pursuits, r.shownOwn = map[host.Link]*pursuit{}, map[host.Link]clock.Vector{}
-	r.timeOfDay.own, r.timeOfDay.steady = sc.Wall, sc.Now
+	r.timeOfDay.own, r.timeOfDay.steady, r.timeOfDay.slept = sc.Wall, sc.Now, cfg.Slept
+	sc.TimeUnknown = r.timeOfDay.unknown
 	sc.Applied, sc.Ingesting, sc.Rejudged, sc.Wall = r.applied, r.ingesting, r.rejudged, r.TimeOfDay
 
 	var err error

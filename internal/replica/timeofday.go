@@ -6,13 +6,17 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
-// timeOfDay is the machine's wall clock, checked against other depots'.
+// timeOfDay is the machine's wall clock, checked against other depots' and against the past.
 type timeOfDay struct {
 	own, steady func() time.Time
+	slept       func() time.Duration // see [Config.Slept]
 	// agreed is the last that other depots have said of the time. It is nil until they have.
 	agreed atomic.Pointer[clockReading]
+	// past is the latest time that is known to have been. It matters only until other depots have spoken.
+	past   atomic.Pointer[clockReading]
 	readAt time.Time // when the neighbours' clocks were last looked at
 }
 
@@ -22,34 +26,125 @@ type clockReading struct {
 	timeOfDay, at time.Time
 	// ahead is how far the wall clock was from it.
 	ahead time.Duration
-	// witnesses is how many neighbours bear it out now.
+	slept time.Duration
+	// witnesses is how many neighbours bear it out now, or for a time in the past, how many voters did.
 	witnesses int
 }
 
 // then is the time of day at a later moment of the steady clock.
 func (c *clockReading) then(later time.Time) time.Time { return c.timeOfDay.Add(later.Sub(c.at)) }
 
+// clockFault is what a node with nobody to ask knows to be wrong with its wall clock.
+type clockFault uint8
+
+const (
+	noFault clockFault = iota
+	// wentBack needs no doubt, since the steady clock has kept the time.
+	wentBack
+	// After leaptAhead, it may be the steady clock that stood still, as in a virtual machine that was paused.
+	leaptAhead
+	// With beforeThePast, nothing says how long the machine was off.
+	beforeThePast
+)
+
 // TimeOfDay is the time by which the node stamps writes and judges deadlines. It is the
-// machine's own, unless other depots have shown this to be wrong. A clock that is an hour
+// machine's own, unless that has been shown to be wrong. A clock that is an hour
 // slow would otherwise write documents that have expired already, and one that is fast
 // would take live documents for absent. It is safe for concurrent use.
 func (r *Replica) TimeOfDay() time.Time {
-	t := &r.timeOfDay
+	now, _ := r.timeOfDay.read()
+	return now
+}
+
+func (t *timeOfDay) read() (time.Time, clockFault) {
 	own, reading := t.own(), t.agreed.Load()
 	if reading == nil {
-		return own
+		return t.readAlone(own)
 	}
 	// Round drops the steady reading, which a comparison of two times would otherwise go by.
-	wall, agreed := own.Round(0), reading.then(t.steady())
-	// The steady clock stands still while a machine sleeps. So with nobody to ask,
-	// a wall clock that leaps ahead is believed, but for the error that it had before.
-	if leapt := wall.Add(-reading.ahead); reading.witnesses == 0 && wall.Sub(agreed) > maxClockOffset && leapt.After(agreed) {
-		agreed = leapt
+	wall, agreed, fault := own.Round(0), reading.then(t.steady()), noFault
+	if wall.Sub(agreed).Abs() <= maxClockOffset {
+		return own, noFault
 	}
-	if wall.Sub(agreed).Abs() > maxClockOffset {
-		return agreed
+	if reading.witnesses > 0 {
+		return agreed, noFault
 	}
-	return own
+	if t.slept != nil { // the steady clock stands still while a machine sleeps
+		agreed = agreed.Add(t.slept() - reading.slept)
+	}
+	switch leap := wall.Sub(agreed) - reading.ahead; {
+	case wall.Sub(agreed).Abs() <= maxClockOffset:
+		return own, noFault
+	case leap < -maxClockOffset:
+		fault = wentBack
+	case leap > maxClockOffset && wall.After(agreed):
+		fault = leaptAhead
+		if t.slept == nil { // a sleep is then the likelier cause
+			agreed = agreed.Add(leap)
+		}
+	}
+	if wall.Sub(agreed).Abs() <= maxClockOffset {
+		return own, fault
+	}
+	return agreed, fault
+}
+
+// readAlone is for a node that has met no witness since it started.
+func (t *timeOfDay) readAlone(own time.Time) (time.Time, clockFault) {
+	const enoughForAMedian = 3
+	past := t.past.Load()
+	if past == nil {
+		return own, noFault
+	}
+	switch floor := past.then(t.steady()); {
+	case floor.Sub(own.Round(0)) <= maxClockOffset:
+		return own, noFault
+	case past.witnesses >= enoughForAMedian:
+		return floor, beforeThePast
+	}
+	return own, beforeThePast // it may be that past which was wrong
+}
+
+// unknown reports whether the node cannot tell the time well enough to set a deadline by it.
+func (t *timeOfDay) unknown() bool {
+	_, fault := t.read()
+	return fault == leaptAhead || fault == beforeThePast
+}
+
+// TimeKnown is [Replica.TimeOfDay], and whether the node has no cause to doubt it. It is safe for concurrent use.
+func (r *Replica) TimeKnown() (now time.Time, known bool) {
+	return r.TimeOfDay(), !r.timeOfDay.unknown()
+}
+
+// noteEpochsTime makes the epoch's time the latest that is known to have been. At a start, the node's own record may
+// be later. But a new epoch overrules that record, or one that a fast clock had made would trouble a lone depot for ever.
+func (r *Replica) noteEpochsTime(m *snapshot.Manifest) {
+	if m == nil {
+		return
+	}
+	t := &r.timeOfDay
+	past := &clockReading{timeOfDay: time.UnixMilli(m.Time), at: t.steady(), witnesses: len(m.Voters)}
+	if atStart := t.past.Load() == nil; atStart && r.cfg.RanUntil.After(past.timeOfDay) {
+		if t.own().Round(0).After(past.timeOfDay) { // then only that record shows the clock to be wrong
+			past.witnesses = 0
+		}
+		past.timeOfDay = r.cfg.RanUntil
+	}
+	t.past.Store(past)
+}
+
+// clockAlarm says what the node knows to be wrong with its wall clock.
+func (r *Replica) clockAlarm() string {
+	const refuses = ", so it refuses writes with a ttl until it meets depots that know the time. Check the time service here"
+	switch _, fault := r.timeOfDay.read(); fault {
+	case wentBack:
+		return "this node's clock has gone back while it was cut off. It goes by the time that its neighbours last gave it. Check the time service here"
+	case leaptAhead:
+		return "this node's clock has leapt ahead while it was cut off" + refuses
+	case beforeThePast:
+		return "this node's clock is behind a time that has passed already" + refuses
+	}
+	return r.offsetAlarm()
 }
 
 // clockRight reports whether the wall clock agrees with the median of two or more neighbours'.
@@ -70,7 +165,7 @@ func (r *Replica) readNeighboursClocks() {
 	wall := t.own().Round(0)
 	// One clock cannot say which of two is wrong, unless others bear it out.
 	if len(neighbours) == 0 || len(neighbours) == 1 && !neighbours[0].ClockRight && neighbours[0].ClockOffset.Abs() > maxClockOffset {
-		r.goWithoutWitnesses(last, wall, now)
+		t.goWithoutWitnesses(last)
 		return
 	}
 	agreed := wall.Add(-clockOffset(neighbours))
@@ -78,21 +173,18 @@ func (r *Replica) readNeighboursClocks() {
 	if last != nil && last.then(now).Sub(agreed).Abs() < maxClockOffset/10 {
 		agreed = last.then(now)
 	}
-	t.agreed.Store(&clockReading{timeOfDay: agreed, at: now, ahead: wall.Sub(agreed), witnesses: len(neighbours)})
+	reading := &clockReading{timeOfDay: agreed, at: now, ahead: wall.Sub(agreed), witnesses: len(neighbours)}
+	if t.slept != nil {
+		reading.slept = t.slept()
+	}
+	t.agreed.Store(reading)
 }
 
-// goWithoutWitnesses keeps the last reading. If there has been none since the node started, it
-// takes the epoch's time, should the wall clock be before that: the present cannot be earlier.
-func (r *Replica) goWithoutWitnesses(last *clockReading, wall, now time.Time) {
-	const enoughForAMedian = 3
-	switch {
-	case last != nil && last.witnesses > 0:
+// goWithoutWitnesses keeps the last reading, if there is one.
+func (t *timeOfDay) goWithoutWitnesses(last *clockReading) {
+	if last != nil && last.witnesses > 0 {
 		remembered := *last
 		remembered.witnesses = 0
-		r.timeOfDay.agreed.Store(&remembered)
-	case last == nil && r.manifest != nil && len(r.manifest.Voters) >= enoughForAMedian:
-		if floor := time.UnixMilli(r.manifest.Time); floor.Sub(wall) > maxClockOffset {
-			r.timeOfDay.agreed.Store(&clockReading{timeOfDay: floor, at: now})
-		}
+		t.agreed.Store(&remembered)
 	}
 }

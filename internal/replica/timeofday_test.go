@@ -87,6 +87,52 @@ func TestADepotThatStartsAloneKnowsThatItsEpochIsPast(t *testing.T) {
 	c.checkTime("restarted alone", 2*time.Minute)
 }
 
+// checkDoubt requires that the depot has an alarm for its clock, and says whether it must refuse to set deadlines.
+func (d *depot) checkDoubt(when string, alarmed, refuses bool) {
+	d.t.Helper()
+	if alarm := d.clockAlarm(); alarm != "" != alarmed {
+		d.t.Errorf("%s, its alarm is %q", when, alarm)
+	}
+	for ttl, refused := range map[api.TTL]bool{"": false, api.Persist: false, "2h": refuses} {
+		_, err := d.Front().Write(d.t.Context(), []api.Edit{{Op: api.Patch, Key: "booking", Doc: []byte(`{}`), TTL: ttl}}, "")
+		if (err != nil) != refused || refused && api.CodeOf(err) != api.CodeUnavailable {
+			d.t.Errorf("%s, a write with the ttl %q is answered: %v", when, ttl, err)
+		}
+	}
+}
+
+func TestADepotThatStartsBeforeItsEpochSetsNoDeadline(t *testing.T) {
+	for _, names := range [][]string{{"a", "b"}, {"a", "b", "c"}} {
+		b := newSwarm(t, names...)[1]
+		b.world.Isolate(b.node)
+		b.node.Crash()
+		b.skew = -20 * 365 * 24 * time.Hour
+		b.start()
+		b.checkDoubt("before its first tick", true, true)
+		b.world.Run(time.Minute)
+		b.checkDoubt("a minute later", true, true)
+		b.skew = 0
+		b.checkDoubt("once its clock is mended", false, false)
+	}
+}
+
+func TestADepotThatIsCutOffTellsALeapFromASleep(t *testing.T) {
+	c := newSwarm(t, "a", "b", "c")[2]
+	var slept time.Duration
+	c.timeOfDay.slept = func() time.Duration { return slept }
+	c.world.Run(10 * time.Second)
+	c.world.Isolate(c.node)
+	c.world.Run(time.Minute)
+	c.checkDoubt("with a right clock", false, false)
+	c.skew = -time.Hour
+	c.checkDoubt("after a leap back", true, false)
+	c.skew = time.Hour
+	c.checkDoubt("after a leap ahead", true, true)
+	c.checkTime("after a leap ahead", time.Second)
+	slept = time.Hour
+	c.checkDoubt("after a sleep", false, false)
+}
+
 func TestADepotWithOneHubGoesByItOnlyIfOthersAgree(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		for wrong := range 2 {

@@ -121,6 +121,7 @@ func Start(cfg Config) (*Node, error) {
 	sc.Snapshot.CacheBytes, sc.Snapshot.ReplayBytes = shares.BlockCache, shares.Replay
 	n.replica, err = replica.Open(context.Background(), n.loop, replica.Config{
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow,
+		RanUntil: lastRan(disk), Slept: sleepClock(),
 		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe, Answer: n.superseded.Answer,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 		Relay: relay.Config{TailBytes: shares.Tail, RunBytes: shares.Runs},
@@ -148,6 +149,7 @@ func Start(cfg Config) (*Node, error) {
 	n.tending.Go(func() { n.Tables.Run(ctx) })
 	n.tending.Go(func() { machine.run(ctx) })
 	n.tending.Go(func() { n.watchDisk(ctx) })
+	n.tending.Go(func() { n.keepTime(ctx, disk, sc.Log) })
 	n.tending.Go(func() { n.superseded.Run(ctx) })
 	return n, nil
 }

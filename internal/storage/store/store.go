@@ -55,6 +55,8 @@ type Config struct {
 	Writer clock.WriterID // drawn afresh at each start; see [Store.Writer]
 	// Now is steady, and Wall gives writes their timestamps.
 	Now, Wall func() time.Time
+	// TimeUnknown, if set, reports that Wall may be far out. A write that sets a deadline is then refused.
+	TimeUnknown func() bool
 	// Applied is called, on any goroutine, once spans have become visible.
 	Applied func([]crdt.Span)
 	// Ingesting, if set, is called as [Store.Ingest] begins a table. Note is shown each of its documents.
