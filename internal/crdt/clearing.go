@@ -160,7 +160,7 @@ func (ed *editor) clear(l *incarnation, detail ending) {
 	needs := anyVerdict
 	if detail.takesOver {
 		needs, detail.witness = mustStand, ed.witnessOf(l)
-		ed.draft.flags |= takesOver
+		ed.draft.flags |= hasLapses
 		ed.draft.lapses = append(ed.draft.lapses, lapse{incarnation: l.id, setBy: setBy.Dot(), setAt: setBy.Time, deadline: l.over.deadline})
 	}
 	c.dependOn(ed.State, setBy, needs) // without it, the clearing would seem void
@@ -247,6 +247,29 @@ func (r *Replay) Until(latest int64) *Replay {
 		r.horizon = latest + clockSlack
 	}
 	return r
+}
+
+func (p *part) takesOver(incarnation clock.Dot) bool {
+	return slices.ContainsFunc(p.lapses, func(x lapse) bool { return x.incarnation == incarnation })
+}
+
+// beatsRenewal reports whether a transaction takes over a document that a batch edits, and makes that batch fall whichever came first.
+//
+// A batch cannot just go with its document, or it would stand in part. Nor can it wait for a later turn's
+// verdict. So it yields if the takeover can lose only to another claim on the key, or to what the batch would fall with too.
+func (r *Replay) beatsRenewal(id clock.Dot, batch *record, base *baseline) bool {
+	t := r.find(id)
+	if t == nil || !t.hasTurn {
+		return false
+	}
+	rec := r.record(t, new(recordDecoder))
+	mayUndoItAlone := func(d dependency) bool {
+		isShared := func(own dependency) bool {
+			return own.txn() == d.txn() && own.needsVerdict() && (own.needs == mustFall) == (d.needs == mustFall)
+		}
+		return d.needsVerdict() && r.undecided(d) != nil && !slices.ContainsFunc(batch.after, isShared)
+	}
+	return len(rec.parts) == 1 && len(rec.parts[0].lapses) > 0 && !r.tookOverTooSoon(&rec.parts[0], base) && !slices.ContainsFunc(rec.after, mayUndoItAlone)
 }
 
 // tookOverTooSoon reports whether a part took a live document for expired.

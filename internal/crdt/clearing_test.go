@@ -226,3 +226,80 @@ func TestAWriteThatRacedADeadlineIsListedThoughALoserHadSeenIt(t *testing.T) {
 	o.writeFor(o.away, Patch, `{"note":1}`, false, 0)
 	o.ends(`expired 1 {"by":"Ada","n":16}; expired 3 {"by":"Bea"}; {"note":1}`)
 }
+
+func TestATotalIsListedIfOnlyALoserHadSeenItsStart(t *testing.T) {
+	for _, loses := range []bool{false, true} {
+		o := newOutage(t, `{}`, false, 0)
+		o.writeFor(o.away, Increment, `{"n":16}`, false, 0)
+		if loses {
+			o.writeFor(o.home, Patch, `{"by":"Ada"}`, true, 0)
+		}
+		o.writeFor(o.away, Patch, `{"by":"Bea"}`, true, minute)
+		o.writeFor(o.away, Increment, `{"n":1}`, false, 0)
+		o.writeFor(o.away, Increment, `{"n":1}`, false, 0)
+		o.writeFor(o.home, Patch, `{}`, false, 2*minute)
+		o.now += 3 * minute
+		o.ends(map[bool]string{true: `expired 3 {"n":18}; lost-claim 3 {"by":"Bea"}`}[loses])
+	}
+}
+
+func TestIncrementsStayDueThoughTheyAreSummedWithNoDeadline(t *testing.T) {
+	t.Run("it was taken away for a while", func(t *testing.T) {
+		o := newOutage(t, "", false, 0)
+		o.writeFor(o.home, Increment, `{"n":1}`, false, minute)
+		o.sync(o.home, o.away)
+		o.writeFor(o.away, Patch, `{}`, false, never)
+		o.closeTotals(o.home)
+		o.sync(o.away, o.home)
+		o.writeFor(o.away, Patch, `{}`, false, 2*minute)
+		o.compact(o.home)
+		o.now += 3 * minute
+		o.ends("")
+	})
+	t.Run("it had yet to arrive", func(t *testing.T) {
+		o := newOutage(t, `{}`, false, 0)
+		o.writeFor(o.away, Patch, `{}`, false, minute)
+		o.sync(o.away, o.office)
+		o.writeFor(o.office, Increment, `{"n":1}`, false, 0)
+		o.closeTotals(o.office)
+		o.send(o.office, o.home, o.office.writer, true)
+		o.compact(o.home)
+		o.now += 3 * minute
+		o.ends("")
+	})
+}
+
+func TestAClaimWithADeadlineLosesToAFinalClaimOnAnotherField(t *testing.T) {
+	o := newOutage(t, `{}`, false, 0)
+	o.writeFor(o.home, Patch, `{"holder":"Ada"}`, true, 0)
+	o.compact(o.home)
+	o.writeFor(o.away, Patch, `{"inspector":"Bo"}`, true, minute)
+	o.now += 2 * minute
+	o.ends(`lost-claim 3 {"inspector":"Bo"}; {"holder":"Ada"}`)
+}
+
+func TestTheEarlierClaimOnAnExpiredHoldStands(t *testing.T) {
+	for _, released := range []bool{false, true} {
+		o := newOutage(t, `{"by":"nobody"}`, true, minute)
+		if released {
+			o.writeFor(o.away, Delete, ``, true, 0)
+		}
+		o.now += 2 * minute
+		o.writeFor(o.away, Put, `{"by":"earlier"}`, true, 0)
+		o.writeFor(o.home, Put, `{"by":"later"}`, true, 0)
+		o.ends(`lost-claim 1 {"by":"later"}; {"by":"earlier"}`)
+	}
+}
+
+func TestABatchThatRenewsAHoldFallsWholeToARivalThatFoundItExpired(t *testing.T) {
+	o := newOutage(t, `{"by":"Ada"}`, true, minute)
+	if _, err := o.run(o.home, true, o.edit("k", Patch, `{"by":"Ada"}`, true, day), o.edit("log", Put, `{"renewed":true}`, false, 0)); err != nil {
+		t.Fatal(err)
+	}
+	o.now += 2 * minute
+	o.writeFor(o.away, Put, `{"by":"Bea"}`, true, 0)
+	o.ends(`expired 1 {"by":"Ada"}; {"by":"Bea"}`)
+	if log := o.home.stateOf("log"); log.Exists() {
+		t.Errorf("the rest of the batch stands: %s", describe(log))
+	}
+}

@@ -12,7 +12,7 @@ import (
 // that had not seen it, that part would be quarantined alone. So until an epoch has made it final:
 //
 //   - It falls to such a delete if the delete cannot fall, whichever came first.
-//   - If the delete is part of a conditional write too, they are rivals, and the later one falls.
+//   - If the delete is part of a conditional write too, they are rivals, and the later one falls. But see [Replay.beatsRenewal].
 //
 // Most deletes are not transactions and leave no record, so the replay looks at the End entries
 // themselves, on just those keys that such a batch edits. The batch's record names the
@@ -294,10 +294,10 @@ func (r *Replay) tearsABatch(at turn, rec *record) bool {
 		t := r.find(id)
 		return t != nil && t.verdict == Stands && t.turn() < at
 	}
-	takesEffect := func(end ender) bool {
-		return end.txn == (clock.Dot{}) || standsBefore(end.txn) || r.lands(end.txn)
-	}
 	for i := range rec.parts {
+		takesEffect := func(end ender) bool {
+			return end.txn == (clock.Dot{}) || standsBefore(end.txn) || r.lands(end.txn) || r.beatsRenewal(end.txn, rec, rec.parts[i].base)
+		}
 		for _, incarnation := range rec.parts[i].edited {
 			l := lifeOf(rec.parts[i].key, incarnation)
 			if r.cut.Covers(incarnation) && !r.has(createdList+string(l)) {

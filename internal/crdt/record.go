@@ -115,7 +115,7 @@ func (x *recordEncoder) part(p *part) {
 	if p.is(doubts) {
 		x.dots(p.doubtful)
 	}
-	if p.is(takesOver) {
+	if p.is(hasLapses) {
 		x.lapses(p.lapses)
 	}
 	if p.is(settles) {
@@ -241,7 +241,7 @@ func (d *recordDecoder) readPart() *part {
 	if p.is(doubts) {
 		p.doubtful = d.readDots()
 	}
-	if p.is(takesOver) {
+	if p.is(hasLapses) {
 		p.lapses = d.readLapses()
 	}
 	if p.is(settles) {

@@ -32,7 +32,7 @@ func TestARecordComesBackExactly(t *testing.T) {
 			if p.is(everReleased) {
 				p.retaken = dot().Seq
 			}
-			if p.is(takesOver) {
+			if p.is(hasLapses) {
 				p.lapses = []lapse{{dot(), dot(), r.Int64(), r.Int64()}}
 			}
 			if p.is(doubts) {

@@ -140,7 +140,7 @@ const (
 	editsNew                           // an edit without a condition wrote to its incarnations, which no epoch held
 	defends                            // and they are plain creations: see [editor.restOnCreation]
 	listsEdited                        // it has a list of edited incarnations
-	takesOver                          // it has a list of lapses
+	hasLapses                          // it has a list of lapses
 )
 
 func (p *part) is(f partFlags) bool { return p.flags&f != 0 }

@@ -267,7 +267,7 @@ func (e *edit) describe(found map[path]string) {
 	if e.Conditional {
 		e.claimed = e.named
 	}
-	if e.ends() || e.creates() || e.Conditional && (e.deletes() || e.Op == Put) {
+	if e.ends() || e.creates() || e.Conditional && (e.deletes() || e.Op == Put || e.TTL > 0) {
 		e.claimed = []path{"/"}
 	}
 }
