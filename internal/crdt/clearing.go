@@ -253,13 +253,13 @@ func (p *part) takesOver(incarnation clock.Dot) bool {
 	return slices.ContainsFunc(p.lapses, func(x lapse) bool { return x.incarnation == incarnation })
 }
 
-// beatsRenewal reports whether a transaction takes over a document that a batch edits, and makes that batch fall whichever came first.
+// beatsRenewal reports whether a transaction takes over an incarnation that a batch edits, and makes that batch fall although it came first.
 //
 // A batch cannot just go with its document, or it would stand in part. Nor can it wait for a later turn's
 // verdict. So it yields if the takeover can lose only to another claim on the key, or to what the batch would fall with too.
-func (r *Replay) beatsRenewal(id clock.Dot, batch *record, base *baseline) bool {
+func (r *Replay) beatsRenewal(id clock.Dot, at turn, batch *record, base *baseline, incarnation clock.Dot) bool {
 	t := r.find(id)
-	if t == nil || !t.hasTurn {
+	if t == nil || !t.hasTurn || t.turn() < at {
 		return false
 	}
 	rec := r.record(t, new(recordDecoder))
@@ -269,7 +269,7 @@ func (r *Replay) beatsRenewal(id clock.Dot, batch *record, base *baseline) bool 
 		}
 		return d.needsVerdict() && r.undecided(d) != nil && !slices.ContainsFunc(batch.after, isShared)
 	}
-	return len(rec.parts) == 1 && len(rec.parts[0].lapses) > 0 && !r.tookOverTooSoon(&rec.parts[0], base) && !slices.ContainsFunc(rec.after, mayUndoItAlone)
+	return len(rec.parts) == 1 && rec.parts[0].takesOver(incarnation) && !r.tookOverTooSoon(&rec.parts[0], base) && !slices.ContainsFunc(rec.after, mayUndoItAlone)
 }
 
 // tookOverTooSoon reports whether a part took a live document for expired.

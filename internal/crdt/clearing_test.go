@@ -303,3 +303,18 @@ func TestABatchThatRenewsAHoldFallsWholeToARivalThatFoundItExpired(t *testing.T)
 		t.Errorf("the rest of the batch stands: %s", describe(log))
 	}
 }
+
+func TestDiscardingTheEntryOfALongerDeadlineLeavesTheRestListed(t *testing.T) {
+	o := newOutage(t, `{"cargo":"cod"}`, false, minute)
+	o.writeFor(o.office, Patch, `{}`, false, never)
+	o.writeFor(o.away, Patch, `{}`, false, minute/2)
+	o.heal()
+	o.home.skew = minute * 3 / 4 // so that the epoch comes before the deadline
+	held := o.home.state().At(o.now + o.home.skew).Quarantine()
+	if _, err := o.run(o.home, true, step{"k", func(c *Change, s *State, by Author) ([]Entry, error) { return c.Discard("k", s, &held[1], by), nil }}); err != nil {
+		t.Fatal(err)
+	}
+	o.compact(o.home)
+	o.now += minute
+	o.ends(`expired 1 {"cargo":"cod"}; expired 3 {}`)
+}

@@ -295,10 +295,10 @@ func (r *Replay) tearsABatch(at turn, rec *record) bool {
 		return t != nil && t.verdict == Stands && t.turn() < at
 	}
 	for i := range rec.parts {
-		takesEffect := func(end ender) bool {
-			return end.txn == (clock.Dot{}) || standsBefore(end.txn) || r.lands(end.txn) || r.beatsRenewal(end.txn, rec, rec.parts[i].base)
-		}
 		for _, incarnation := range rec.parts[i].edited {
+			takesEffect := func(end ender) bool {
+				return end.txn == (clock.Dot{}) || standsBefore(end.txn) || r.lands(end.txn) || r.beatsRenewal(end.txn, at, rec, rec.parts[i].base, incarnation)
+			}
 			l := lifeOf(rec.parts[i].key, incarnation)
 			if r.cut.Covers(incarnation) && !r.has(createdList+string(l)) {
 				return true // only an incarnation that has ended is ever forgotten
