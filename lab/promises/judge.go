@@ -218,10 +218,14 @@ func (j *judge) previous(node int, t float64, kinds ...string) (last *Event) {
 }
 
 // survives says whether a write outlives the replacement of its disk, if there was one: because the copy had it,
-// because it waited for a second copy, or because another node held it.
+// because the runbook was followed, because it waited for a second copy, or because another node held it.
 func (j *judge) survives(w *write) bool {
 	lost := j.next(w.Node, w.t0, "wipe", "restore")
-	if lost == nil || w.Status == 200 && strings.Contains(w.Path, "copies=2") {
+	if lost == nil || j.next(w.Node, w.t0, "drained", "wipe", "restore").Who == "drained" {
+		return true
+	}
+	together := j.lostWithAnother(w.Node, w.t0)
+	if w.Status == 200 && strings.Contains(w.Path, "copies=2") && !together {
 		return true
 	}
 	if lost.Who == "restore" && w.T1 < j.previous(w.Node, lost.T0, "copy").T0 {
@@ -230,7 +234,8 @@ func (j *judge) survives(w *write) bool {
 		}
 	}
 	for other := range j.size {
-		if other != w.Node && holds(j.clockBefore(other, -1, lost.T0+1), w) {
+		wentToo := together && j.lostWithAnother(other, lost.T0-1) && j.next(other, lost.T0-1, "together").T0 < lost.T0+1
+		if other != w.Node && !wentToo && holds(j.clockBefore(other, -1, lost.T0+1), w) {
 			return true
 		}
 	}
@@ -357,6 +362,7 @@ func (j *judge) judge() *judge {
 	j.judgeMix()
 	j.judgeFeeds()
 	j.judgeWatches()
+	j.judgeFaults()
 	return j
 }
 
@@ -364,7 +370,7 @@ func (j *judge) judge() *judge {
 func (j *judge) print(examples int, known map[string]string) bool {
 	faults, acked := map[string]int{}, 0
 	for _, f := range j.faults {
-		if f.Who != "start" && f.Who != "resume" && f.Note != "heal" {
+		if !slices.Contains([]string{"start", "resume", "disk works", "clock right"}, f.Who) && f.Note != "heal" {
 			faults[strings.Replace(f.Who, "links", "cut", 1)]++
 		}
 	}

@@ -24,8 +24,11 @@ func (m *move) String() string { return m.value + " " + m.write.String() }
 
 func (m *move) increments() bool { return m.edit.Op == "increment" }
 
-// ends says whether the move ends the document's life.
-func (m *move) ends() bool { return m.edit.Op == "delete" || m.edit.Op == "put" && m.IfMatch != "" }
+// ends says whether the move ends the document's life. A conditional put does not: it merges like a plain one.
+func (m *move) ends() bool { return m.edit.Op == "delete" }
+
+// wholeKey says whether the move takes, or claims, all of the document, and not only the fields that it names.
+func (m *move) wholeKey() bool { return m.ends() || m.edit.Op == "put" && m.IfMatch != "" }
 
 func (m *move) overlaps(o *move) bool {
 	return m.path != "" && o.path != "" && (strings.HasPrefix(m.path, o.path) || strings.HasPrefix(o.path, m.path))
@@ -231,7 +234,7 @@ func (h *history) sameLife(k, m *move) bool {
 
 // shownInEpoch says that an epoch may have shown m before k arrived. The contract then lets k replace it unlisted.
 func (h *history) shownInEpoch(m, k *move, t float64) bool {
-	return k.T1 > m.t0-0.005 && h.epochWithout(m.write, k.write, t)
+	return h.mayBeLater(k.write, m.write) && h.epochWithout(m.write, k.write, t)
 }
 
 // epochWithout says that some epoch, by a time, may hold m and not k.
@@ -323,12 +326,12 @@ func (h *history) judgeView(d doc, conflicts values, t float64, evidence any) {
 					h.expect(!shown[m.value], P(37), "a value shows beside the write that replaced it", h.key, k, m, evidence)
 				}
 			}
-			rivals := k.conditional() && m.conditional() && (k.overlaps(m) || k.ends() || k.IfAbsent && m.IfAbsent)
+			rivals := k.conditional() && m.conditional() && (k.overlaps(m) || k.wholeKey() || k.IfAbsent && m.IfAbsent)
 			if rivals && m.value != "" && !h.mayHaveSeen(k.write, m.write) && !h.mayHaveSeen(m.write, k.write) {
 				h.expect(!shown[m.value], P(47), "two rival claims both stand", h.key, k, m, evidence)
 			}
 			if conflicts[m.value] && !shown[m.value] && m.path == k.path && !k.increments() && !m.increments() && h.profile == "fields" {
-				h.expect(m.t0 < k.T1+0.005, P(36), "the earlier of two concurrent values shows", h.key, k, m, evidence)
+				h.expect(h.mayBeLater(k.write, m.write), P(36), "the earlier of two concurrent values shows", h.key, k, m, evidence)
 			}
 		}
 	}
@@ -340,7 +343,7 @@ func (h *history) judgeRemoval(k *move, shown values, promises []int, evidence a
 		if m.value == "" || !k.replaces(m) || len(h.settles) > 0 {
 			continue
 		}
-		if h.surelySaw(k, m) && (k.ends() || !m.increments()) {
+		if h.surelySaw(k, m) && (k.wholeKey() || !m.increments()) {
 			h.expect(!shown[m.value], append(P(map[bool]int{true: 39, false: 37}[k.ends()]), promises...), "a value came back after a write had seen and removed it", h.key, k, m, evidence)
 		} else if k.ends() && !m.ends() && h.steady() && (h.firstLife(k) && h.firstLife(m) || h.sameLife(k, m)) {
 			h.expect(!shown[m.value], append(P(39), promises...), "an edit shows in spite of a delete that it raced", h.key, k, m, evidence)
@@ -437,12 +440,19 @@ func (h *history) judgeAtRest(a *audit) {
 		if v == "" {
 			continue
 		}
-		// A superseded value has one copy for its first ten minutes, and so may go with that disk.
-		wentWithDisk := h.next(m.Node, m.t0, "wipe", "restore") != nil && !m.increments() && h.some(func(k *move) bool { return k.replaces(m) && k.edit.Op != "delete" })
-		if m.owed && !shown[v] && !beaten[v] && !held[v] && !wentWithDisk {
+		// A superseded value is on two disks, and so may go only if two are lost at once.
+		contested := !m.increments() && h.some(func(k *move) bool { return k.replaces(m) && k.edit.Op != "delete" })
+		diskWent := contested && h.next(m.Node, m.t0, "wipe", "restore") != nil
+		if m.owed && beaten[v] && diskWent {
+			h.checked[43]++
+		}
+		if m.owed && !shown[v] && !beaten[v] && !held[v] && !(contested && h.next(m.Node, m.t0, "together") != nil) {
 			promises := P(1)
+			if diskWent {
+				promises = P(1, 43)
+			}
 			if h.profile == "expiry" || h.profile == "renewals" {
-				promises = P(1, 59)
+				promises = append(promises, 59)
 			}
 			if h.expect(h.mayBeGone(m, a.at, func(*move) bool { return true }), promises, "a value is gone, and nothing that can have seen it replaced it", h.key, m, evidence) {
 				h.expect(h.mayBeGone(m, a.at, func(k *move) bool {
@@ -576,7 +586,7 @@ func (h *history) judgeCompaction(before, after *audit) {
 		h.expect(same(was, now), P(34, 53), "a compaction changed what is quarantined", h.key, describe(before.entries[0][h.key]), "then", describe(after.entries[0][h.key]))
 	}
 	for v := range h.beaten(before) {
-		if m := h.byValue[v]; m != nil && !m.increments() && h.next(m.Node, m.t0, "wipe", "restore") == nil {
+		if m := h.byValue[v]; m != nil && !m.increments() {
 			h.expect(still[v] || now[v] || h.mayBeGone(m, before.at, func(k *move) bool { return h.mayHaveSeen(k.write, m.write) }), P(42), "a compaction dropped a beaten value", h.key, m)
 		}
 	}

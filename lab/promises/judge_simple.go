@@ -212,7 +212,7 @@ func (j *judge) judgeLog() {
 			promise = append(promise, 9)
 		}
 		j.judgeLag(w)
-		if w.owed || shown[key] != nil {
+		if w.owed || shown[key] != nil && !(j.lostWithAnother(w.Node, w.t0) && j.lostWithAnother(shown[key].Node, shown[key].T0)) {
 			j.expect(j.audits[1].docs[0][key] != nil, promise, "an acknowledged write is lost", w, "shown by", shown[key])
 		}
 		if w.Status == 200 && strings.Contains(w.Path, "copies") && w.run != -1 {
@@ -324,7 +324,7 @@ func (j *judge) judgeLeases() {
 	}
 	for _, e := range j.calls {
 		for _, row := range rows(e) {
-			if deadline, err := time.Parse(time.RFC3339Nano, row.Expires); err == nil {
+			if deadline, err := time.Parse(time.RFC3339Nano, row.Expires); err == nil && !j.clockWrong(e.Node, e.T1) {
 				j.expect(j.wall+e.T0 < float64(deadline.UnixMilli())/1e3+0.05, P(58), "a document shows after its deadline", row.Key, row.Expires, e)
 			}
 		}
@@ -332,7 +332,7 @@ func (j *judge) judgeLeases() {
 			if j.expect(!w.refused, P(58, 46), "a key that had expired could not be claimed", w); !w.refused {
 				last[w.edits[0].Key] = w
 			}
-		} else if w := last[keyOf(e)]; w != nil && w.before(e) && e.read() {
+		} else if w := last[keyOf(e)]; w != nil && w.before(e) && e.read() && !j.clockWrong(e.Node, e.T1) && !j.clockWrong(w.Node, w.t0) && !j.clockWrong(w.Node, w.T1) {
 			ttl, _ := time.ParseDuration(w.edits[0].TTL)
 			if e.T1 < w.t0+ttl.Seconds()-0.05 {
 				j.expect(same(e.A().Doc, w.edits[0].Doc) && e.A().Expires != "" || len(e.A().Quarantined) > 0, P(58, 25), "a document went before its deadline", w, e)

@@ -51,6 +51,7 @@ type Answer struct {
 	Conflicts                                   map[string][]struct{ Value any }
 	Quarantined, Keys, Alarms, Voters           []string
 	MoreQuarantined                             int `json:"more_quarantined"`
+	OnlyHere                                    int // the metric tideline_changes_unshared
 	Final, More, Deleted, Deletes, Unmatched    bool
 	Stale                                       *bool
 	Epoch                                       *Epoch

@@ -34,9 +34,10 @@ type node struct {
 	gone      chan struct{}
 	paused    bool
 	http      *http.Client
+	clients   sync.RWMutex // locked while the depot's clients are stopped
 }
 
-const proxyPort, peerPort, apiPort = 21080, 21300, 21400
+const proxyPort, peerPort, apiPort = 25080, 25300, 25400
 
 func name(i int) string            { return fmt.Sprintf("d%d", i) }
 func (s *swarm) ip(i int) string   { return fmt.Sprintf("%s.%d", s.subnet, i+1) }
@@ -83,7 +84,9 @@ func (s *swarm) fault(what string, i int, note string) {
 	s.add(&Event{Kind: "fault", Who: what, Node: i, T0: s.now(), Note: note})
 }
 
-func (s *swarm) start(i int) {
+func (s *swarm) start(i int) { s.startWith(i, s.binary) }
+
+func (s *swarm) startWith(i int, binary string) {
 	n := s.nodes[i]
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -101,7 +104,7 @@ func (s *swarm) start(i int) {
 	log, err := os.OpenFile(s.data(i)+".log", os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
 	must(err)
 	defer log.Close()
-	cmd := exec.Command(s.binary, append(words, s.flags...)...)
+	cmd := exec.Command(binary, append(words, s.flags...)...)
 	cmd.Env = append(os.Environ(), fmt.Sprintf("ALL_PROXY=socks5://%s:%d", s.ip(i), proxyPort), "NO_PROXY=", "no_proxy=")
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

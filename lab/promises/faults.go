@@ -1,0 +1,124 @@
+package main
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"unsafe"
+)
+
+// twoOldDisks has a bare majority make an epoch, and then gives two of them old disks at once.
+// Those two and the nodes that were away are a majority that never heard of the epoch, and are asked for another.
+func twoOldDisks(r *round) {
+	knew, away := r.some(r.size()/2 + 1)
+	old := knew[:2]
+	for _, i := range old {
+		r.takeCopy(i)
+		r.awaitCurrent(i)
+	}
+	r.wait(1, 2)
+	r.cutOff(away)
+	r.compactTimes(1, knew)
+	r.wait(0.5, 2)
+	for _, i := range old {
+		r.kill(i)
+	}
+	r.cutOff(knew[2:])
+	r.fault("together", old[0], "")
+	r.fault("together", old[1], "")
+	for _, i := range old {
+		r.replaceDisk(i, "restore")
+		r.start(i)
+	}
+	r.compactTimes(2, slices.Concat(old, away))
+	r.heal()
+	r.awaitCurrent(old[0])
+	r.recover(old[1])
+}
+
+// replaceByRunbook follows docs/runbooks/lost-disk.md, just as an outage ends. Nothing at all may be lost.
+func replaceByRunbook(r *round) {
+	these, others := r.some(1)
+	i := these[0]
+	r.cutOff(these)
+	r.compactTimes(1+r.Intn(2), others)
+	r.client("metrics", i).call("GET", "/metrics", "")
+	clients := &r.swarm.nodes[i].clients
+	clients.Lock()
+	r.heal()
+	r.awaitShared(i)
+	r.fault("drained", i, "")
+	r.kill(i)
+	r.replaceDisk(i, "wipe")
+	clients.Unlock()
+	r.start(i)
+	r.awaitShared(i)
+}
+
+// awaitShared waits until the node says that nothing exists only there. If it never does, that is recorded.
+func (r *round) awaitShared(i int) {
+	run, _ := r.life(i)
+	if out, err := exec.Command("timeout", "90", r.binary, "status", "--wait", "--retry-for", "1m", "--url", "http://"+r.api(i, run)).CombinedOutput(); err != nil {
+		r.fault("never shared", i, string(out))
+	}
+}
+
+// failingDisk has the kernel refuse all of one node's writes to files for a while, perhaps through an epoch.
+func failingDisk(r *round) {
+	these, others := r.some(1)
+	i := these[0]
+	r.awaitCurrent(i)
+	r.fault("disk fails", i, "")
+	r.limitFiles(i, 0)
+	r.wait(1, 4)
+	r.compactTimes(r.Intn(3), others)
+	if r.Intn(3) == 0 {
+		r.kill(i)
+	}
+	r.fault("disk works", i, "")
+	r.limitFiles(i, ^uint64(0))
+}
+
+// limitFiles sets the size beyond which a running node can write to no file.
+func (s *swarm) limitFiles(i int, size uint64) {
+	n := s.nodes[i]
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process == nil {
+		return
+	}
+	limit := syscall.Rlimit{Cur: size, Max: ^uint64(0)}
+	if _, _, err := syscall.RawSyscall6(syscall.SYS_PRLIMIT64, uintptr(n.process.Pid), syscall.RLIMIT_FSIZE, uintptr(unsafe.Pointer(&limit)), 0, 0, 0); err != 0 {
+		s.fault("crash", i, fmt.Sprint("its limit could not be set: ", err))
+	}
+}
+
+// skews are the seconds by which a wrong clock is off.
+var skews = []string{"3600", "-3600"}
+
+func (s *swarm) skewed(seconds string) string { return filepath.Join(s.dir, "tideline"+seconds) }
+
+// wrongClock runs one node with a wrong clock, in touch and cut off, and then mends it.
+func wrongClock(r *round) {
+	these, others := r.some(1)
+	i, seconds := these[0], skews[r.Intn(len(skews))]
+	r.kill(i)
+	r.fault("clock wrong", i, seconds)
+	r.startWith(i, r.skewed(seconds))
+	r.wait(5, 7)
+	r.compact(r.any())
+	r.client("alarms", i).call("GET", "/v1/status", "")
+	if r.Intn(2) == 0 {
+		r.cutOff(these)
+		r.compactTimes(1, others)
+		r.heal()
+	}
+	r.wait(0, 2)
+	r.kill(i)
+	r.fault("clock right", i, "")
+	r.start(i)
+	r.recover(i)
+	r.wait(4, 6)
+}
