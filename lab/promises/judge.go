@@ -26,7 +26,8 @@ type judge struct {
 	clocks  [][]*Event // each node's lists of the changes that it holds
 	writes  []*write
 	resends []*Event
-	born    map[int]*Event // the first answer that named each epoch
+	born    map[int]*Event     // the first answer that named each epoch
+	joining map[[2]int]float64 // when each node and disk first answered 503 joining
 	asked   map[int]float64
 	settled map[string]string // what was done with each entry after the second audit
 	audits  [4]*audit
@@ -88,7 +89,7 @@ func P(numbers ...int) []int { return numbers }
 
 func newJudge(events []*Event) *judge {
 	j := &judge{events: events, marks: map[string]*Event{}, born: map[int]*Event{}, checked: map[int]int{},
-		asked: map[int]float64{}, settled: map[string]string{}}
+		joining: map[[2]int]float64{}, asked: map[int]float64{}, settled: map[string]string{}}
 	byKey := map[string]*write{}
 	for _, e := range events {
 		switch e.Kind {
@@ -104,6 +105,9 @@ func newJudge(events []*Event) *judge {
 			j.calls = append(j.calls, e)
 			if (e.Who == "retry" || e.Who == "discard") && e.ok() || e.Who == "restore" {
 				j.settled[strings.Split(e.Path, "/")[3]] = e.Who
+			}
+			if e.A().Code == "joining" {
+				j.joining[[2]int{e.Node, e.Disk}] = min(j.foundOld(e), e.T1)
 			}
 			if e.A().Applied != nil {
 				j.clocks[e.Node] = append(j.clocks[e.Node], e)
@@ -363,6 +367,7 @@ func (j *judge) judge() *judge {
 	j.judgeFeeds()
 	j.judgeWatches()
 	j.judgeFaults()
+	j.judgeRedis()
 	return j
 }
 

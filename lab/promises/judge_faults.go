@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math"
 	"slices"
 	"strings"
 )
@@ -11,6 +12,48 @@ import (
 func (j *judge) lostWithAnother(node int, t float64) bool {
 	f := j.next(node, t, "together", "wipe", "restore")
 	return f != nil && f.Who == "together"
+}
+
+// onPlainCopy says whether a node's present disk is a plain copy of its folder, which cannot know that it is old.
+func (j *judge) onPlainCopy(node int, t float64) bool {
+	replaced := j.previous(node, t, "wipe", "restore")
+	return replaced != nil && replaced.Who == "restore" && j.previous(node, replaced.T0, "copy").Note != "backup"
+}
+
+// foundOld returns the time by which the disk that a call met had first answered that it was joining.
+func (j *judge) foundOld(e *Event) float64 {
+	if t, found := j.joining[[2]int{e.Node, e.Disk}]; found {
+		return t
+	}
+	return math.Inf(1)
+}
+
+// cannotKnow says whether a read met a plain copy that no neighbour need yet have shown to lack a write. It has 5 s to meet one.
+func (j *judge) cannotKnow(e *Event, w *write) bool {
+	if !j.onPlainCopy(e.Node, e.T1) || !e.stale() || j.foundOld(e) < e.T0 {
+		return false
+	}
+	since := e.T0 - 5 - j.frozen(e.Node, e.T0-10, e.T0)
+	for other := range j.size {
+		inTouch := other != e.Node && holds(j.clockBefore(other, -1, since), w) && j.frozen(other, since, e.T0) == 0
+		for _, node := range []int{other, e.Node} {
+			inTouch = inTouch && j.previous(node, e.T0, "start", "kill").T0 < since && j.previous(node, e.T0, "start", "kill").Who == "start"
+		}
+		if inTouch && j.linked(e.Node, other, since, e.T0) {
+			return false
+		}
+	}
+	return true
+}
+
+// linked says whether bytes passed both ways between two nodes throughout a time.
+func (j *judge) linked(a, b int, t0, t1 float64) bool {
+	for i, l := range j.links {
+		if l.T0 < t1 && (i+1 == len(j.links) || j.links[i+1].T0 > t0) && !(l.Links[a][b] && l.Links[b][a]) {
+			return false
+		}
+	}
+	return true
 }
 
 // diskFailing says whether a node's disk refused writes at some moment between two times.

@@ -187,7 +187,7 @@ func (j *judge) judgeLog() {
 			if j.previous(e.Node, e.T1, "wipe", "restore").Who == "wipe" {
 				j.expect(found, P(29), "a node that began with an empty disk denied a write of its depot that the swarm has", w, e)
 			} else {
-				j.expect(found, P(30), "a node on an old disk denied a write of its depot that the swarm has", w, e)
+				j.expect(found || j.cannotKnow(e, w), P(30), "a node on an old disk denied a write of its depot that the swarm has", w, e)
 			}
 		}
 		for _, c := range compactions {
@@ -227,12 +227,7 @@ func (j *judge) judgeLog() {
 func (j *judge) judgeLag(w *write) {
 	for other := range j.size {
 		t0, t1 := w.t0-10, w.T1+10
-		sound := w.acked && !w.stale() && other != w.Node && !strings.HasPrefix(j.title, "hubs") && j.size <= 6
-		for i, l := range j.links {
-			if l.T0 < t1 && (i+1 == len(j.links) || j.links[i+1].T0 > t0) && !(l.Links[other][w.Node] && l.Links[w.Node][other]) {
-				sound = false
-			}
-		}
+		sound := w.acked && !w.stale() && other != w.Node && !strings.HasPrefix(j.title, "hubs") && j.size <= 6 && j.linked(other, w.Node, t0, t1)
 		for _, f := range j.faults {
 			if f.Who != "links" && f.T0 > t0-15 && f.T0 < t1 && (f.Node == other || f.Node == w.Node || f.Who == "stall") && f.T0 > j.marks["load"].T0 {
 				sound = false

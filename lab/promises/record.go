@@ -13,7 +13,7 @@ import (
 
 // An Event is one line of the record: a request with its answer, an event of a watch, a fault, or a mark.
 type Event struct {
-	Kind string  // "call", "watch", "fault" or "mark"
+	Kind string  // "call", "watch", "redis", "fault" or "mark"
 	Who  string  // the client that made a call, or the name of a fault or mark
 	T0   float64 // seconds since the run began
 	T1   float64 `json:",omitempty"`

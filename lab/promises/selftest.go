@@ -247,6 +247,35 @@ var flaws = []flaw{
 	{64, "a watch drops its last events", func(p *planter) bool {
 		return p.change(true, func(e *Event) bool { return e.Who == "watch" && e.T0 > p.marks["quiet"].T0-2 }, func(_ *Event, a doc) { a["type"], a["keys"] = "view", nil })
 	}},
+	{70, "a Redis client sees half of a transaction", func(p *planter) bool {
+		return p.once(func(e *Event) bool { return e.Method == "LOOK" && e.Err == "" }, func(e *Event, _ doc) { e.Note = "7 -6 " + strings.Fields(e.Note)[2] })
+	}},
+	{70, "a Redis client's writes are lost", func(p *planter) bool { return p.atRest("redis/d0-0", "docs", drop) }},
+}
+
+// rarerFlaws have a place only in the records of some scenarios.
+var rarerFlaws = []flaw{
+	{30, "an old disk that has caught up denies its depot's write", func(p *planter) bool {
+		return p.change(true, both(got("peek", "/v1/docs/log/"), func(e *Event) bool { return e.Disk > 0 && e.T0 > p.foundOld(e) }), notFound)
+	}},
+	{17, "an old disk joins a second time", func(p *planter) bool {
+		return p.once(both(got("peek", "/v1/docs/"), func(e *Event) bool { return p.onPlainCopy(e.Node, e.T0) && e.T0 > p.foundOld(e)+10 && !e.stale() }),
+			func(e *Event, a doc) { clear(a); e.Status, a["code"] = 503, "joining" })
+	}},
+	{43, "superseded values go with one disk", func(p *planter) bool {
+		return p.checked[43] > 0 && !slices.ContainsFunc(p.faults, func(f *Event) bool { return f.Who == "together" }) &&
+			p.change(true, func(e *Event) bool { return param(e, "reason") != "" }, func(_ *Event, a doc) { a["entries"] = nil })
+	}},
+	{45, "a wrong clock raises no alarm", func(p *planter) bool {
+		return p.change(true, got("alarms", "/v1/status"), func(_ *Event, a doc) { a["alarms"] = nil })
+	}},
+	{69, "a failing disk stops reads", func(p *planter) bool {
+		return p.once(both(got("peek", "/v1/docs/"), func(e *Event) bool { return p.diskFailing(e.Node, e.T0, e.T1) }),
+			func(e *Event, a doc) { clear(a); e.Status, a["code"] = 503, "disk_failed" })
+	}},
+	{78, "unshared writes are not counted", func(p *planter) bool {
+		return p.change(true, got("metrics", "/metrics"), func(_ *Event, a doc) { a["OnlyHere"] = 1 })
+	}},
 }
 
 func plantFlaws(events []*Event) bool {
@@ -259,8 +288,8 @@ func plantFlaws(events []*Event) bool {
 		}
 		return n
 	}
-	caught, missed := 0, 0
-	for _, f := range flaws {
+	all, caught, missed := slices.Concat(flaws, rarerFlaws), 0, 0
+	for _, f := range all {
 		p := &planter{sound, slices.Clone(events)}
 		switch {
 		case !f.plant(p):
@@ -273,6 +302,6 @@ func plantFlaws(events []*Event) bool {
 			missed++
 		}
 	}
-	fmt.Printf("of %d flaws, %d were caught, %d were missed, and %d had no place in this record\n", len(flaws), caught, missed, len(flaws)-caught-missed)
+	fmt.Printf("of %d flaws, %d were caught, %d were missed, and %d had no place in this record\n", len(all), caught, missed, len(all)-caught-missed)
 	return missed == 0 && caught >= len(flaws)*3/4
 }

@@ -37,7 +37,7 @@ type node struct {
 	clients   sync.RWMutex // locked while the depot's clients are stopped
 }
 
-const proxyPort, peerPort, apiPort = 25080, 25300, 25400
+const proxyPort, peerPort, apiPort, redisPort = 25080, 25300, 25400, 25700
 
 func name(i int) string            { return fmt.Sprintf("d%d", i) }
 func (s *swarm) ip(i int) string   { return fmt.Sprintf("%s.%d", s.subnet, i+1) }
@@ -45,6 +45,8 @@ func (s *swarm) data(i int) string { return filepath.Join(s.dir, name(i)) }
 
 // api differs for each start of a node, so the record is never in doubt about which process answered.
 func (s *swarm) api(i, run int) string { return fmt.Sprintf("%s:%d", s.ip(i), apiPort+run) }
+
+func (s *swarm) redis(i, run int) string { return fmt.Sprintf("%s:%d", s.ip(i), redisPort+run) }
 
 func (s *swarm) life(i int) (run, disk int) {
 	n := s.nodes[i]
@@ -95,7 +97,7 @@ func (s *swarm) startWith(i int, binary string) {
 	}
 	n.run++
 	words := []string{"serve", "--data", s.data(i), "--credential", filepath.Join(s.dir, "ca", name(i)+".pem"),
-		"--api", s.api(i, n.run), "--listen", fmt.Sprintf("%s:%d", s.ip(i), peerPort), "--compact-every", "0"}
+		"--api", s.api(i, n.run), "--redis", s.redis(i, n.run), "--listen", fmt.Sprintf("%s:%d", s.ip(i), peerPort), "--compact-every", "0"}
 	for p := range min(3, len(s.nodes)) {
 		if p != i && (s.net.hubs == 0 || p < s.net.hubs) {
 			words = append(words, "--peer", fmt.Sprintf("%s:%d", s.ip(p), peerPort))
