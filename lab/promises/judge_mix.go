@@ -287,7 +287,8 @@ func (h *history) mayBeGone(m *move, t float64, counts func(k *move) bool) bool 
 // mayExpire says whether the deadline that k set was entitled to take m's value by a time.
 func (h *history) mayExpire(m, k *move, t float64) bool {
 	ttl, err := time.ParseDuration(k.TTL)
-	if err != nil || k.t0+ttl.Seconds() > t+0.05 || m.t0 > k.T1+ttl.Seconds()+0.05 || k != m && !h.mayHaveSeen(k.write, m.write) && !h.mayHaveSeen(m.write, k.write) {
+	offTime := h.clockWrong(k.Node, k.t0) || h.clockWrong(k.Node, k.T1) // a wrong clock may give a wrong deadline
+	if err != nil || !offTime && (k.t0+ttl.Seconds() > t+0.05 || m.t0 > k.T1+ttl.Seconds()+0.05) || k != m && !h.mayHaveSeen(k.write, m.write) && !h.mayHaveSeen(m.write, k.write) {
 		return false
 	}
 	// Not if an epoch holds the value with no deadline, together with k's own value, and so with the write that took k's deadline away.
@@ -384,7 +385,7 @@ func (h *history) judgeOwnRead(e *Event) {
 		} else if m.Event.Op == e.Op && len(a.Quarantined) == 0 {
 			h.judgeRemoval(m, shown, P(26), e)
 		}
-		if m.value != "" {
+		if m.value != "" && !(h.clockWrong(e.Node, e.T1) && h.some(func(k *move) bool { return k.TTL != "" })) { // a fast clock may hide a document early
 			h.expect(kept[m.value] || len(a.Quarantined) > 0 && (listed == nil || listed[m.value] || listed["?"]) ||
 				h.mayBeGone(m, e.T1, func(k *move) bool { return h.mayHold(e.Node, e.Run, e.T1, k.write) }),
 				P(promise), "an acknowledged write neither shows nor is listed at its own node", h.key, m, e)
