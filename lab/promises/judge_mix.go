@@ -344,7 +344,9 @@ func (h *history) judgeRemoval(k *move, shown values, promises []int, evidence a
 		if m.value == "" || !k.replaces(m) || len(h.settles) > 0 {
 			continue
 		}
-		if h.surelySaw(k, m) && (k.wholeKey() || !m.increments()) {
+		// A put that removes a counter is a set like any other, and a later one may stand in its place, with the increments that that one had not seen.
+		onlySet := k.wholeKey() && !h.some(func(o *move) bool { return o != k && !o.ends() && o.replaces(m) && !o.before(k.Event) })
+		if h.surelySaw(k, m) && (k.ends() || onlySet || !m.increments()) {
 			h.expect(!shown[m.value], append(P(map[bool]int{true: 39, false: 37}[k.ends()]), promises...), "a value came back after a write had seen and removed it", h.key, k, m, evidence)
 		} else if k.ends() && !m.ends() && h.steady() && (h.firstLife(k) && h.firstLife(m) || h.sameLife(k, m)) {
 			h.expect(!shown[m.value], append(P(39), promises...), "an edit shows in spite of a delete that it raced", h.key, k, m, evidence)
