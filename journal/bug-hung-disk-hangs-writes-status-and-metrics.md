@@ -16,8 +16,10 @@ Nothing timed a call to the disk. The loop logs peers' changes itself, and the s
 The store times its calls for the log. Once one has lasted ten seconds, new and waiting writes get 503, and there is an alarm. If the loop is stuck, the status, the members and the metrics come from its last figures, which are at most a minute older than the fault, and are marked stale.
 The one group of writes that is being logged goes on waiting, since it may yet take effect. `/readyz` still answers 200, as it does on any disk that serves reads.
 
+A review found that the first fix went by the clock, so a process that was stopped for ten seconds during a sync refused writes on a sound disk when it woke. Only time in which the process runs counts now, and the store's test stops it for a minute first.
+
 ## What it cost
-Two readings of the clock and a short lock for each call to the log. A sound disk that takes over ten seconds for one fsync now refuses writes meanwhile.
+A short lock, twice, for each call to the log. A sound disk that takes over ten seconds for one fsync now refuses writes meanwhile.
 
 ## The test
 `TestAHungDiskTurnsWritersAway` in `internal/storage/store`, and `TestFiguresOutliveALoopThatAHungDiskHasStopped` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/hung-disk-hangs-writes-status-and-metrics/run`.

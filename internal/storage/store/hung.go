@@ -12,6 +12,10 @@ import (
 // times those that it makes for the log, and turns writers away while one is overdue.
 const hungAfter = 10 * time.Second
 
+// longestTick is the most that the time between two calls of [Store.RefuseWaiting] counts for. A longer
+// pause means that the process was not running, which says nothing about the disk.
+const longestTick = 2 * time.Second
+
 var errHung = fmt.Errorf("%w: it has not answered for over %v", ErrDisk, hungAfter)
 
 // Hung is an error while a call to the disk is overdue. It waits for no lock that such a call may hold.
@@ -22,9 +26,10 @@ func (s *Store) Hung() error {
 	return nil
 }
 
-// RefuseWaiting answers the writes that wait behind a hung disk. Its owner calls it now and then.
+// RefuseWaiting answers the writes that wait behind a hung disk. Its owner calls it every second, which is also how calls are timed.
 // Those that are being logged must go on waiting, since they may yet take effect.
 func (s *Store) RefuseWaiting() {
+	s.watch.tick(s.cfg.Now())
 	if s.Hung() == nil {
 		return
 	}
@@ -42,20 +47,27 @@ func (s *Store) RefuseWaiting() {
 	q.waiting = q.waiting[:keep]
 }
 
-// stopwatch knows when each unfinished call began.
+// stopwatch knows when each unfinished call began, by the time for which the process has been seen to run.
 type stopwatch struct {
-	now func() time.Time
+	mu       sync.Mutex
+	awake    time.Duration
+	lastTick time.Time
+	calls    uint64
+	began    map[uint64]time.Duration
+}
 
-	mu    sync.Mutex
-	calls uint64
-	began map[uint64]time.Time
+func (w *stopwatch) tick(now time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.awake += min(now.Sub(w.lastTick), longestTick)
+	w.lastTick = now
 }
 
 func (w *stopwatch) start() (call uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.calls++
-	w.began[w.calls] = w.now()
+	w.began[w.calls] = w.awake
 	return w.calls
 }
 
@@ -69,7 +81,7 @@ func (w *stopwatch) overdue() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, began := range w.began {
-		if w.now().Sub(began) > hungAfter {
+		if w.awake-began > hungAfter {
 			return true
 		}
 	}

@@ -31,10 +31,16 @@ func TestAHungDiskTurnsWritersAway(t *testing.T) {
 	noError(t, d.Health().Failure)
 
 	seconds.Add(60)
-	if !errors.Is(d.Health().Failure, store.ErrDisk) {
-		t.Fatalf("after a minute the failure is %v", d.Health().Failure)
+	if d.RefuseWaiting(); d.Health().Failure != nil || d.QueuedWrites() == 0 {
+		t.Fatalf("a process that was stopped for a minute blames its disk: %v", d.Health().Failure)
 	}
-	d.RefuseWaiting()
+	for range 11 {
+		seconds.Add(1)
+		d.RefuseWaiting()
+	}
+	if !errors.Is(d.Health().Failure, store.ErrDisk) {
+		t.Fatalf("after eleven seconds the failure is %v", d.Health().Failure)
+	}
 	if waited, late := <-second, d.putNote(2); !errors.Is(waited, store.ErrDisk) || !errors.Is(late, store.ErrDisk) {
 		t.Errorf("a write that waited got %v, and a later one %v", waited, late)
 	}
