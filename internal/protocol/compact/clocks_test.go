@@ -69,3 +69,16 @@ func TestTimeComesBackOnceMostClocksAreMended(t *testing.T) {
 		t.Errorf("the epoch's time is still off by %v", off)
 	}
 }
+
+func TestAnEpochSaysHowMuchLaterItMayBe(t *testing.T) {
+	s := newSwarm(t, 1, 2, simnet.LAN, 0)
+	for _, skew := range []time.Duration{0, -decade} {
+		s.Run(time.Hour)
+		s.Members[1].skew = skew
+		off := s.compactAt(s.Members[0])
+		doubt := time.Duration(s.snapshots[s.chain[len(s.chain)-1]].Doubt) * time.Millisecond
+		if (off+doubt).Abs() > 2*time.Second || skew == 0 && doubt != 0 {
+			t.Errorf("with one of two clocks off by %v, the epoch's time is off by %v, and its doubt is %v", skew, off, doubt)
+		}
+	}
+}
