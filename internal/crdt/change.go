@@ -37,6 +37,8 @@ type Change struct {
 	waits      bool
 	increments bool
 	renews     bool // it edits a document that has a deadline
+	// needsWhole says that it has named an entry that stands in for others.
+	needsWhole bool
 	// extended is the record that this change continues, if any.
 	extended *record
 }
@@ -61,6 +63,10 @@ func (c *Change) Increments() bool { return c.increments }
 // Falls reports whether a finished write has lost, by verdicts that take it into account.
 func (c *Change) Falls(v Verdicts) bool { return c.txn && v.Verdict(c.rec.id) == Falls }
 
+// NeedsWhole reports whether an edit of an abridged document would have named some of what was left out.
+// The write must then be started afresh, with that document whole.
+func (c *Change) NeedsWhole() bool { return c.needsWhole }
+
 // editor starts on the next of the write's edits.
 func (c *Change) editor(key string, s *State, by Author) *editor {
 	if c.rec.id == (clock.Dot{}) {
@@ -82,6 +88,7 @@ func (c *Change) editor(key string, s *State, by Author) *editor {
 // dependOn makes the write wait for an entry's change, unless every replica that can
 // get the write is sure to show that change already.
 func (c *Change) dependOn(s *State, e *Entry, needs need) {
+	c.needsWhole = c.needsWhole || e.StandsIn
 	ownAndPlain := e.Writer == c.rec.id.Writer && !e.Guarded
 	if c.rec.owns(e.Dot()) || ownAndPlain || !e.Guarded && s.outlook.Committed(e.Dot()) {
 		return

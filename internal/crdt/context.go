@@ -18,6 +18,10 @@ func covers(context []clock.Dot, d clock.Dot) bool {
 	return found && d.Seq <= context[i].Seq
 }
 
+func coversAll(context, dots []clock.Dot) bool {
+	return !slices.ContainsFunc(dots, func(d clock.Dot) bool { return !covers(context, d) })
+}
+
 // raise makes a context, which must not be shared yet, cover d. What a fold wrote
 // cannot be named.
 func raise(context []clock.Dot, d clock.Dot) []clock.Dot {

@@ -99,6 +99,9 @@ type Entry struct {
 	// Guarded entries belong to a transaction, and count only while it stands.
 	// They have slots of their own, so they hide nothing for good if it falls.
 	Guarded bool
+	// StandsIn says that a cache has left out earlier entries like this one: see abridge.go.
+	// It is no part of an entry's encoding.
+	StandsIn bool
 }
 
 // Dot is the change that last wrote the entry.

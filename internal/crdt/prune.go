@@ -67,12 +67,12 @@ func (s *State) Compact() []Entry {
 			drop(l.lo, l.hi)
 			continue
 		}
-		if l.created != nil && l.created.Guarded && s.isSettling(l.created.txn()) {
-			continue // even a removed field may be what keeps it: see [State.outlivesRetry]
+		if s.isRetried(l) {
+			continue
 		}
 		for lo := l.lo; lo < l.hi; {
 			hi := fieldEnd(s.entries, lo)
-			if s.entries[hi-1].Kind == Removal && s.isSpent(lo, hi, &Entry{}) && !s.passesOnNames(lo, hi) {
+			if s.isSpentField(lo, hi) && !s.passesOnNames(lo, hi) {
 				drop(lo, hi)
 			}
 			lo = hi
@@ -84,6 +84,17 @@ func (s *State) Compact() []Entry {
 	return slices.Clip(append(out, s.entries[done:]...))
 }
 
+// isSpentField reports whether the field from lo to hi has been removed, by writes that cannot fall, with nothing more to come.
+func (s *State) isSpentField(lo, hi int) bool {
+	for i := lo; i < hi; i++ {
+		e, st := &s.entries[i], s.status[i]
+		if st.mayFall || !allKnown(e.CausalContext, s.outlook) || e.Kind != Removal && st.wear != removed && st.wear != shadowed {
+			return false
+		}
+	}
+	return s.entries[hi-1].Kind == Removal
+}
+
 // passesOnNames reports whether a value in the field from lo to hi has replaced another. Its
 // writer's next value there must go on naming that one: see [editor.nameRivals].
 func (s *State) passesOnNames(lo, hi int) bool {
@@ -91,7 +102,7 @@ func (s *State) passesOnNames(lo, hi int) bool {
 }
 
 func (s *State) isForgettable(l *incarnation, lastIncarnations, lastEnds []clock.Dot) bool {
-	if l.fate != deleted || l.created == nil || slices.Contains(lastIncarnations, l.id) || s.outlook.Committed(l.id) {
+	if l.fate != deleted || l.created == nil || l.created.StandsIn || slices.Contains(lastIncarnations, l.id) || s.outlook.Committed(l.id) {
 		return false
 	}
 	// A chain of claims may be decided in two parts. Its first incarnation shows that it is a chain.

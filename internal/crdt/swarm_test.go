@@ -178,7 +178,7 @@ var (
 	tracing   = flag.Bool("story", false, "print each write and fold; use it with -run for one seed")
 )
 
-var kindNames = strings.Fields("Create End Lost Settle Touch Expiry Record Close Claim Value Object Removal Shard Reset Taken")
+var kindNames = strings.Fields("Create End Lost Settle Touch Expiry Record Close Claim Value Object Removal Shard Reset Taken Due")
 
 func (s *swarm) trace(verb string, r *replica, made docs) {
 	if !*tracing {

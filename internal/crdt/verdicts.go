@@ -11,6 +11,7 @@ import (
 // every transaction stands.
 type Verdicts struct {
 	rows, delays, resumes *verdictList[verdictRow] // by writer
+	falls                 *fallLog
 	// Carried says that the snapshot holds transactions that it left undecided. Their
 	// documents can change without any entry for them arriving.
 	Carried bool

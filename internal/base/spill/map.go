@@ -11,7 +11,7 @@ import (
 	"strings"
 )
 
-const maxChildren = 32
+const maxChildren = 16
 
 // Map is not safe for concurrent use, but it and its copies may each have a goroutine.
 //

@@ -62,5 +62,10 @@ func (v *View) Since(m Moment, key string) ([]crdt.Entry, error) {
 // IsAt reports whether nothing has been applied since m, which this view [View.Follows].
 func (v *View) IsAt(m Moment) bool { return v.rank == m.rank }
 
+// Precedes reports whether the view at m was taken before one that differs from it.
+func (m Moment) Precedes(other Moment) bool {
+	return m.rank.swaps < other.rank.swaps || m.rank.swaps == other.rank.swaps && m.rank.applies < other.rank.applies
+}
+
 // Covers reports whether the view at that moment had a change.
 func (m Moment) Covers(d clock.Dot) bool { return d.Seq <= m.clock.seq(d.Writer) }

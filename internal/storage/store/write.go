@@ -63,6 +63,8 @@ type step struct {
 	make func(*crdt.Change, *crdt.State, crdt.Author) ([]crdt.Entry, error)
 	// replaces says that the step adds nothing to what the document shows.
 	replaces bool
+	// needsWhole says that an abridged document has been found not to do.
+	needsWhole bool
 	// see, if set, is as [Step.See]. A step that only looks has no make.
 	see     func(doc []byte) (bool, error)
 	expires *int64      // as [Step.Expires]

@@ -20,13 +20,18 @@ const (
 	admitOneIn = 16
 	// maxCredit is how many rounds of eviction a document can have earned.
 	maxCredit = 4
+	// An abridged document may take seconds to read again, so it earns more.
+	maxAbridgedCredit = 64
+	// earlierEvery is how many changes to an abridged document pass between the earlier forms that are kept.
+	earlierEvery = 64
 	// maxEncodedText is the most that is worth copying each time that a document changes.
 	maxEncodedText = 16 << 10
 )
 
 // Recent remembers busy documents. Reading one afresh decodes a snapshot's block, every
 // table's entries and up to thousands of the memtable's rows; bringing it up to date
-// decodes only what has come since.
+// decodes only what has come since. One that many transactions have written is kept
+// abridged (see [crdt.State.Abridge]), so it costs no more after a day than after a minute.
 //
 // Ordinary documents are kept encoded, and only crowded or long ones as entries. An entry
 // has three pointers, and the garbage collector would visit them all in every cycle.
@@ -41,8 +46,32 @@ type Recent struct {
 }
 
 type place struct {
-	doc    *recentDoc
-	credit int
+	doc *recentDoc
+	// earlier has older forms of an abridged document, newest first, for the views that writers have overtaken.
+	earlier         [2]*recentDoc
+	credit, changes int
+}
+
+func (p *place) bytes() int {
+	bytes := p.doc.bytes
+	for _, doc := range p.earlier {
+		if doc != nil {
+			bytes += doc.bytes
+		}
+	}
+	return bytes
+}
+
+func (p *place) replace(doc *recentDoc) {
+	if doc.abridgement.IsWhole() {
+		p.earlier, p.changes = [2]*recentDoc{}, 0
+	} else if p.doc.at.Precedes(doc.at) {
+		if p.changes%earlierEvery == 0 {
+			p.earlier = [2]*recentDoc{doc, p.earlier[0]}
+		}
+		p.changes++
+	}
+	p.doc = doc
 }
 
 // recentDoc is never changed, so it is used outside the lock.
@@ -54,7 +83,8 @@ type recentDoc struct {
 	// text is the bytes of the strings that it keeps alive, replaced ones included.
 	text, bytes int
 	// compacted is how many entries it had after it was last compacted.
-	compacted int
+	compacted   int
+	abridgement crdt.Abridgement // of all
 	// encodedFolded and encodedAll stand for folded and all, if the document is encoded.
 	encodedFolded, encodedAll encoded
 }
@@ -87,7 +117,7 @@ func (e encoded) decode() []crdt.Entry {
 
 // ordinary reports whether the document should be kept encoded.
 func (d *recentDoc) ordinary() bool {
-	return max(len(d.all), len(d.folded)) < crowdedEntries && textBytes(d.all)+textBytes(d.folded) < maxEncodedText
+	return d.abridgement.IsWhole() && max(len(d.all), len(d.folded)) < crowdedEntries && textBytes(d.all)+textBytes(d.folded) < maxEncodedText
 }
 
 // encoded returns a copy that has no entries.
@@ -121,69 +151,92 @@ func (d *recentDoc) compact(v *View) {
 	defer release(state)
 	if kept := state.Compact(); kept != nil {
 		d.all, d.encodedAll = kept, encoded{}
+		state.Resolve(kept, v)
+	}
+	if kept, abridgement := state.Abridge(d.abridgement, v.verdicts); kept != nil {
+		d.all, d.encodedAll, d.abridgement = kept, encoded{}, abridgement
 	}
 	d.compacted = len(d.all)
 }
 
-// Entries is [View.Entries] for a document that is about to be written, and so
-// may well be again. Nobody may change the result.
-func (r *Recent) Entries(v *View, key string) ([]crdt.Entry, error) {
+// Entries is [View.Entries] for a document that is about to be written, and so may well be
+// again. The result may be abridged, and nobody may change it.
+func (r *Recent) Entries(v *View, key string) ([]crdt.Entry, crdt.Abridgement, error) {
 	doc, err := r.read(v, key, 0)
 	if err != nil {
-		return nil, err
+		return nil, crdt.Abridgement{}, err
 	}
-	return doc.all, nil
+	return doc.all, doc.abridgement, nil
 }
 
 // read remembers the document if it has at least so many entries.
 func (r *Recent) read(v *View, key string, worthEntries int) (*recentDoc, error) {
-	if known := r.find(key); known != nil && v.Overlay.Extends(known.at) {
-		news, err := v.Overlay.Since(known.at, key)
-		if err != nil {
-			return nil, err
+	if known := r.find(v, key); known != nil {
+		if doc, err := r.update(v, *known); doc != nil || err != nil {
+			return doc, err
 		}
-		// Some may be known already, and would come back if they have been compacted away.
-		news = slices.DeleteFunc(news, func(e crdt.Entry) bool { return known.at.Covers(e.Dot()) })
-		doc := *known
-		if known.encodedAll.count > 0 {
-			doc.all, doc.text = known.encodedAll.decode(), len(known.encodedAll.text)
-		}
-		if len(news) > 0 {
-			doc.changed, doc.text, doc.encodedAll = true, doc.text+detach(news), encoded{}
-			if doc.all = crdt.Join(nil, doc.all, news); doc.text > textBytes(doc.folded)+4*textBytes(doc.all) {
-				doc.text = textBytes(doc.folded) + detach(doc.all)
-			}
-		}
-		doc.compact(v)
-		r.keep(&doc, v)
-		return &doc, nil
 	}
-
 	rec, err := v.record(key)
 	if err != nil {
 		return nil, err
 	}
-	doc := &recentDoc{key: key, folded: rec.folded, changed: len(rec.changes) > 0}
-	wanted := len(rec.folded)+len(rec.changes) >= worthEntries && crdt.Footprint(rec.folded)+crdt.Footprint(rec.changes) < recentBytes && r.admits(key)
-	if wanted {
-		doc.key, doc.text = strings.Clone(key), detach(rec.folded)+detach(rec.changes)
+	doc := &recentDoc{key: strings.Clone(key), folded: rec.folded, changed: len(rec.changes) > 0}
+	if doc.all = rec.entries(); len(doc.all) < worthEntries || crdt.Footprint(doc.folded) >= recentBytes {
+		return doc, nil
 	}
-	if doc.all = rec.entries(); wanted {
+	admitted := r.admits(key)
+	if admitted || len(doc.all) >= crowdedEntries {
 		doc.compact(v)
+	}
+	if (admitted || !doc.abridgement.IsWhole()) && crdt.Footprint(doc.folded)+crdt.Footprint(doc.all) < recentBytes {
+		doc.text = detach(doc.folded) + detach(doc.all)
 		r.keep(doc, v)
 	}
 	return doc, nil
 }
 
-func (r *Recent) find(key string) *recentDoc {
+// update brings a copy of a remembered document up to a view. It returns nil if the document must be read afresh.
+func (r *Recent) update(v *View, doc recentDoc) (*recentDoc, error) {
+	news, err := v.Overlay.Since(doc.at, doc.key)
+	if err != nil {
+		return nil, err
+	}
+	// Some may be known already, and would come back if they have been compacted away.
+	news = slices.DeleteFunc(news, func(e crdt.Entry) bool { return doc.at.Covers(e.Dot()) })
+	if !doc.abridgement.Holds(doc.key, v.verdicts) || doc.abridgement.Disturbs(doc.all, news, doc.at) {
+		return nil, nil
+	}
+	if doc.encodedAll.count > 0 {
+		doc.all, doc.text = doc.encodedAll.decode(), len(doc.encodedAll.text)
+	}
+	if len(news) > 0 {
+		doc.changed, doc.text, doc.encodedAll = true, doc.text+detach(news), encoded{}
+		if doc.all = crdt.Join(nil, doc.all, news); doc.text > textBytes(doc.folded)+4*textBytes(doc.all) {
+			doc.text = textBytes(doc.folded) + detach(doc.all)
+		}
+	}
+	doc.compact(v)
+	r.keep(&doc, v)
+	return &doc, nil
+}
+
+// find returns the newest form of a document that a view extends, if there is one.
+func (r *Recent) find(v *View, key string) *recentDoc {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.places[key]
 	if p == nil {
 		return nil
 	}
-	p.credit = min(p.credit+1, maxCredit)
-	return p.doc
+	if p.credit = min(p.credit+1, maxCredit); !p.doc.abridgement.IsWhole() {
+		p.credit = maxAbridgedCredit
+	}
+	for _, doc := range [...]*recentDoc{p.doc, p.earlier[0], p.earlier[1]} {
+		if doc != nil && v.Overlay.Extends(doc.at) {
+			return doc
+		}
+	}
+	return nil
 }
 
 func (r *Recent) admits(key string) bool {
@@ -211,13 +264,18 @@ func (r *Recent) keep(doc *recentDoc, v *View) {
 		p = &place{doc: new(recentDoc)}
 		r.places[doc.key], r.queue = p, append(r.queue, p)
 	}
-	r.bytes, p.doc = r.bytes+doc.bytes-p.doc.bytes, doc
+	if doc.at.Precedes(p.doc.at) {
+		return
+	}
+	r.bytes -= p.bytes()
+	p.replace(doc)
+	r.bytes += p.bytes()
 	for r.bytes > recentBytes {
 		p, r.queue[0], r.queue = r.queue[0], nil, r.queue[1:]
 		if p.credit--; p.credit >= 0 {
 			r.queue = append(r.queue, p)
 		} else {
-			r.bytes -= p.doc.bytes
+			r.bytes -= p.bytes()
 			delete(r.places, p.doc.key)
 		}
 	}

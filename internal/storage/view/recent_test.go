@@ -37,7 +37,7 @@ func TestRecentAgreesWithReadingAfresh(t *testing.T) {
 		entries, err := v.Entries(key)
 		check(t, err)
 		if dice.IntN(2) == 0 { // so that it has anything from none to many changes to catch up with
-			got, err := recent.Entries(v, key)
+			got, _, err := recent.Entries(v, key)
 			check(t, err)
 			if len(got)+len(entries) > 0 && !reflect.DeepEqual(got, entries) {
 				t.Fatalf("step %d, key %s: remembered\n%v\nbut the view has\n%v", i, key, got, entries)

@@ -1,0 +1,458 @@
+package crdt
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// Each transaction has slots of its own, so a busy document gains entries with every one until an epoch
+// comes. A depot that is cut off for a day would have to resolve millions for each read and write.
+//
+// But while a writer's later transactions stand, its earlier ones show nothing, except through their
+// increments. So a cache may keep the document abridged: the last few entries of each sort, with the
+// earlier increments added up. It reads as the whole one does, and gives the same writes, unless:
+//
+//   - A transaction that it relies on falls: see [Abridgement.Holds].
+//   - An entry arrives, or is made, that bears on what was left out: see [Abridgement.Disturbs].
+//   - A write must name what was left out. The oldest entry of each sort is marked as standing in
+//     for those. A write that goes through them all comes to that one: see [Change.NeedsWhole].
+//
+// The cache must then read the whole document again.
+
+// keptIncarnations is how many of the latest dead ones of each sort are kept, besides the first.
+const keptIncarnations = 4
+
+// Abridgement is what an abridged document takes for granted. Its zero value is that of a whole one.
+type Abridgement struct {
+	abridged bool
+	relies   []clock.Dot // for each writer, the last of the transactions that must go on standing
+	since    fallMark
+}
+
+// IsWhole reports whether nothing has been left out.
+func (a Abridgement) IsWhole() bool { return !a.abridged }
+
+// Holds reports whether a key's abridgement is good under verdicts that came later, and if so brings it up to them.
+func (a *Abridgement) Holds(key string, now Verdicts) bool {
+	if len(a.relies) > 0 && now.falls.mayHave(a.since, key, a.relies) {
+		return false
+	}
+	a.since = now.falls.mark()
+	return true
+}
+
+// Disturbs reports whether some new entries bear on what was left out of others, which reflect the known changes.
+func (a Abridgement) Disturbs(entries, news []Entry, known Known) bool {
+	return a.abridged && slices.ContainsFunc(news, func(e Entry) bool { return disturbs(entries, &e, known) })
+}
+
+func disturbs(entries []Entry, e *Entry, known Known) bool {
+	isLeftOut := func(incarnation clock.Dot) bool {
+		lo, _ := findSlot(entries, &Entry{Incarnation: incarnation})
+		if lo == len(entries) || entries[lo].Incarnation != incarnation {
+			return incarnation.Writer != 0 && known.Covers(incarnation)
+		}
+		return entries[lo].Kind == Create && entries[lo].StandsIn
+	}
+	isSum := func(held Entry) bool { return held.Kind == Shard && held.StandsIn }
+	switch {
+	case e.Kind == Settle || isLeftOut(e.Incarnation):
+		return true
+	case e.Kind == Claim:
+		return isLeftOut(holderOf(e).incarnation)
+	case e.Kind >= Reset:
+		lo, _ := findSlot(entries, &Entry{Incarnation: e.Incarnation, Path: e.Path})
+		return lo < len(entries) && slices.ContainsFunc(entries[lo:fieldEnd(entries, lo)], isSum)
+	case e.Kind == End:
+		return namesLeftOut(entries, endingOf(e).unshown, e.Dot())
+	}
+	t := lifetimeOf(e)
+	return namesLeftOut(entries, t.spared, e.Dot()) || slices.ContainsFunc(t.incarnations, isLeftOut)
+}
+
+// namesLeftOut reports whether a change's list of exceptions has one that the entries lack, or that stands in for others.
+func namesLeftOut(entries []Entry, exceptions []clock.Dot, by clock.Dot) bool {
+	if len(exceptions) == 0 {
+		return false
+	}
+	standsIn := map[clock.Dot]bool{by: false}
+	for i := range entries {
+		standsIn[entries[i].Dot()] = standsIn[entries[i].Dot()] || entries[i].StandsIn
+	}
+	return slices.ContainsFunc(exceptions, func(d clock.Dot) bool {
+		stands, held := standsIn[d]
+		return stands || !held
+	})
+}
+
+// NeedsWhole reports whether an incarnation that stands in for others has come back to life, as they may have too.
+func (s *State) NeedsWhole() bool {
+	return slices.ContainsFunc(s.incarnations, func(l incarnation) bool { return l.fate != deleted && l.created != nil && l.created.StandsIn })
+}
+
+// Abridge returns fewer entries, or nil if it can leave none out. The state may be of an abridged document, and
+// the verdicts must be its outlook's. The result is for a cache, as that of [State.Compact] is.
+func (s *State) Abridge(was Abridgement, verdicts Verdicts) ([]Entry, Abridgement) {
+	if !s.guarded && len(s.incarnations) <= keptIncarnations {
+		return nil, was
+	}
+	a := abridger{State: s, out: slices.Clone(s.entries), gone: make([]bool, len(s.entries)), relies: slices.Clone(was.relies)}
+	for i := range s.incarnations {
+		if l := &s.incarnations[i]; s.guarded && (l.fate == standing || l.fate == deleted) {
+			a.thin(l)
+		}
+	}
+	a.dropIncarnations(a.thinClaims())
+	kept := 0
+	for i := range a.out {
+		if a.out[i].Kind == Settle && s.inForce(i) { // it may be why something is not listed
+			a.relyOn(i)
+		}
+		if !a.gone[i] {
+			a.out[kept] = a.out[i]
+			kept++
+		}
+	}
+	if kept == len(a.out) {
+		return nil, was
+	}
+	return slices.Clone(a.out[:kept]), Abridgement{true, a.relies, verdicts.falls.mark()}
+}
+
+type abridger struct {
+	*State
+	out    []Entry // by the positions of the state's entries
+	gone   []bool
+	relies []clock.Dot
+}
+
+func (a *abridger) relyOn(i int) {
+	if a.status[i].mayFall {
+		a.relies = raise(a.relies, a.entries[i].txn())
+	}
+}
+
+// leaveOut drops entry i, for which another stands in.
+func (a *abridger) leaveOut(i, standIn int) {
+	a.gone[i], a.out[standIn].StandsIn = true, true
+	a.relyOn(i)
+	a.relyOn(standIn)
+}
+
+// sameSort reports whether two entries would share a slot, if they were plain.
+func sameSort(a, b *Entry) bool {
+	return a.Writer == b.Writer && a.Kind.class() == b.Kind.class() && CompareField(a, b) == 0
+}
+
+// eachSort calls f with the positions of the guarded entries, from lo to hi, that are in force and
+// of one sort. Those that may fall are a sort apart. It leaves out the last, which always stays as it is.
+func (a *abridger) eachSort(lo, hi int, f func(sort []int)) {
+	for lo < hi {
+		var mayFall, landed []int
+		for first := &a.entries[lo]; lo < hi && sameSort(first, &a.entries[lo]); lo++ {
+			if !a.entries[lo].Guarded || !a.inForce(lo) {
+				continue
+			}
+			if a.status[lo].mayFall {
+				mayFall = append(mayFall, lo)
+			} else {
+				landed = append(landed, lo)
+			}
+		}
+		for _, sort := range [...][]int{mayFall, landed} {
+			if len(sort) > 2 {
+				f(sort[:len(sort)-1])
+			}
+		}
+	}
+}
+
+// thinSort leaves out each entry that the next one makes needless.
+func (a *abridger) thinSort(sort []int, needless func(i, next int) bool) {
+	for k, i := range sort[:len(sort)-1] {
+		if next := sort[k+1]; a.entries[i].Seq < a.entries[next].Seq && needless(i, next) {
+			a.leaveOut(i, next)
+		}
+	}
+}
+
+func (a *abridger) thin(l *incarnation) {
+	head := fieldEnd(a.entries, l.lo)
+	if a.entries[l.lo].Path != "" {
+		head = l.lo
+	}
+	for lo := head; lo < l.hi; {
+		hi := fieldEnd(a.entries, lo)
+		a.eachSort(lo, hi, func(sort []int) { a.thinSort(sort, a.isOverwritten) })
+		a.sumShards(l, lo, hi)
+		lo = hi
+	}
+	a.thinLifetimes(l, head)
+}
+
+// isOverwritten reports whether the next entry of a field says all that entry i does.
+func (a *abridger) isOverwritten(i, next int) bool {
+	e, by := &a.entries[i], &a.entries[next]
+	namesAsMuch := coversAll(by.CausalContext, e.CausalContext)
+	switch e.Kind.class() {
+	case Value:
+		return !a.isLive(i) && namesAsMuch && (a.removedByItsWriter(i) || !a.removedByItsWriter(next))
+	case Removal:
+		return namesAsMuch
+	case Reset, Due:
+		earlier, last := sightingOf(e), sightingOf(by)
+		readsMore := func(r reading) bool {
+			at, found := slices.BinarySearchFunc(last.open, r, compareTotals)
+			return !found || r.count > last.open[at].count
+		}
+		return earlier.sum == last.sum && earlier.deadline >= last.deadline && !slices.ContainsFunc(earlier.open, readsMore)
+	}
+	return false
+}
+
+// sumShards adds up each writer's guarded totals in the field from lo to hi, as far as nothing tells them apart.
+func (a *abridger) sumShards(l *incarnation, lo, hi int) {
+	if !a.isCounter(hi) {
+		return
+	}
+	var seers []int
+	var sightings []sighting
+	for i := lo; i < hi; i++ {
+		if a.entries[i].Kind >= Reset && !a.gone[i] {
+			seers, sightings = append(seers, i), append(sightings, sightingOf(&a.entries[i]))
+		}
+	}
+	spared := a.sparedIn(l)
+	summed := false
+	a.eachSort(lo, hi, func(sort []int) {
+		last := map[string]int{} // by what is known of it
+		var traits []byte
+		for _, i := range sort {
+			e := &a.entries[i]
+			if e.Kind != Shard || !a.isLive(i) || spared[e.Dot()] || a.outlook.Committed(e.txn()) {
+				continue
+			}
+			traits = append(traits[:0], trait(a.claimedByItsTxn(e)))
+			whole := true
+			for k := range sightings {
+				seen := sightings[k].of(e)
+				traits, whole = append(traits, trait(seen.count > 0)), whole && (seen.count == 0 || seen == total(e))
+			}
+			if earlier, found := last[string(traits)]; whole && found && later(e, &a.entries[earlier]) {
+				a.out[i].Value, summed = string(total(e).plus(total(&a.out[earlier])).append(nil)), true
+				a.leaveOut(earlier, i)
+			}
+			if whole {
+				last[string(traits)] = i
+			}
+		}
+	})
+	for k := 0; k < len(seers) && summed; k++ {
+		a.out[seers[k]].Value = a.afterSumming(sightings[k], lo, hi).encode()
+	}
+}
+
+func trait(has bool) byte {
+	if has {
+		return 1
+	}
+	return 0
+}
+
+// afterSumming restates a sighting of the field from lo to hi in terms of the totals that are left.
+func (a *abridger) afterSumming(v sighting, lo, hi int) sighting {
+	field, open := &a.entries[lo], v.open[:0]
+	for _, r := range v.open {
+		i, found := findSlot(a.entries[lo:hi], &Entry{Incarnation: field.Incarnation, Path: field.Path, Kind: Shard, Writer: r.Writer, Tag: r.tag})
+		if i += lo; found && a.gone[i] {
+			continue
+		}
+		if found && r.amount == total(&a.entries[i]) {
+			r.amount = total(&a.out[i])
+		}
+		open = append(open, r)
+	}
+	v.open = open
+	return v
+}
+
+// sparedIn has the changes that some [lifetime.spared] of an incarnation names.
+func (s *State) sparedIn(l *incarnation) map[clock.Dot]bool {
+	spared := map[clock.Dot]bool{}
+	for i := l.lo; i < l.hi && s.entries[i].Kind <= Expiry; i++ {
+		for _, d := range lifetimeOf(&s.entries[i]).spared {
+			spared[d] = true
+		}
+	}
+	return spared
+}
+
+// thinLifetimes thins an incarnation's Touch and Expiry entries, which lie before head. The fields must have been thinned.
+func (a *abridger) thinLifetimes(l *incarnation, head int) {
+	spared := a.sparedIn(l)
+	a.eachSort(l.lo, head, func(sort []int) {
+		a.thinSort(sort, func(i, next int) bool {
+			e, by := &a.entries[i], &a.entries[next]
+			t, u := lifetimeOf(e), lifetimeOf(by)
+			isAsEarly := func(deadline int64) bool { return deadline == 0 || u.earliest != 0 && u.earliest <= deadline }
+			renewed := e.Kind == Expiry && later(by, e) && isAsEarly(t.deadline) && isAsEarly(t.earliest)
+			touchedAgain := e.Kind == Touch && e.hasLifetime() == by.hasLifetime()
+			return (renewed || touchedAgain) && t.namesAs(u) && spared[e.Dot()] == spared[by.Dot()]
+		})
+	})
+	// What is left stays due by the earliest deadline that its writer has accepted for it.
+	var writes []int
+	for i := l.lo; i < l.hi && head-l.lo > 3; i++ {
+		if e := &a.entries[i]; !a.gone[i] || e.hasLifetime() {
+			writes = append(writes, i)
+		}
+	}
+	slices.SortFunc(writes, func(i, j int) int {
+		return cmp.Or(a.entries[j].Dot().Compare(a.entries[i].Dot()), cmp.Compare(i, j))
+	})
+	earliest, deadline := -1, int64(0)
+	for _, i := range writes {
+		e := &a.entries[i]
+		if earliest >= 0 && a.entries[earliest].Writer != e.Writer {
+			earliest = -1
+		}
+		if t := lifetimeOf(e); t.deadline != 0 && len(t.spared) == 0 && a.inForce(i) && (earliest < 0 || t.deadline < deadline) {
+			earliest, deadline = i, t.deadline
+		}
+		if earliest >= 0 && !a.gone[i] {
+			a.gone[earliest] = false
+		}
+	}
+}
+
+// namesAs reports whether a later lifetime has the same lists, so far as an earlier one's could still matter.
+func (t lifetime) namesAs(u lifetime) bool {
+	return slices.Equal(t.spared, u.spared) && (len(t.spared) == 0 || t.deadline == u.deadline) &&
+		(len(t.incarnations) < 2 || slices.Equal(t.incarnations, u.incarnations))
+}
+
+// thinClaims returns the incarnations that the remaining claims are on. The incarnations must have been thinned.
+func (a *abridger) thinClaims() (claimed map[clock.Dot]bool) {
+	if a.entries[0].Incarnation != (clock.Dot{}) {
+		return nil
+	}
+	shows := make([]bool, len(a.guards.list)) // such a transaction's claims tell what rests on it: see [editor.restOn]
+	for _, l := range a.roots {
+		for i := l.lo; i < l.hi; i++ {
+			if a.entries[i].Guarded && !a.gone[i] && a.isLive(i) {
+				shows[a.status[i].guard] = true
+			}
+		}
+	}
+	claims := incarnationEnd(a.entries, 0)
+	a.eachSort(0, claims, func(sort []int) {
+		a.thinSort(sort, func(i, next int) bool {
+			e, by := &a.entries[i], &a.entries[next]
+			if e.Kind != Claim || shows[a.status[i].guard] || !later(by, e) {
+				return false
+			}
+			if a.outlook.Delayed(e.txn()) && !a.outlook.Delayed(by.txn()) { // see [editor.mayHaveALaterTurn]
+				return false
+			}
+			l := a.incarnation(holderOf(e).incarnation)
+			return e.Value == by.Value || l == nil || l.fate == deleted
+		})
+	})
+	claimed = map[clock.Dot]bool{}
+	for i := range claims {
+		if e := &a.entries[i]; e.Kind == Claim && !a.gone[i] {
+			claimed[holderOf(e).incarnation] = true
+		}
+	}
+	return claimed
+}
+
+// manner is what writes may tell the creations and the deletes of dead incarnations apart by.
+type manner struct {
+	writer                        clock.WriterID
+	guarded, mayFall, conditional bool
+}
+
+func (s *State) mannerOf(i int) manner {
+	e := &s.entries[i]
+	return manner{e.Writer, e.Guarded, s.status[i].mayFall, e.Kind == Create && e.Value == exclusive || e.Kind == End && endingOf(e).claimed}
+}
+
+// dropIncarnations leaves out the older of the dead incarnations that list nothing, unless they are wanted.
+func (a *abridger) dropIncarnations(wanted map[clock.Dot]bool) {
+	if wanted == nil {
+		wanted = map[clock.Dot]bool{}
+	}
+	for _, h := range a.gather(false).held {
+		wanted[h.Incarnation] = true
+	}
+	lastEnds := map[manner]*Entry{}
+	for i := range a.entries {
+		if e := &a.entries[i]; e.Kind == End && a.inForce(i) {
+			if last := lastEnds[a.mannerOf(i)]; last == nil || last.Seq < e.Seq {
+				lastEnds[a.mannerOf(i)] = e
+			}
+		}
+	}
+	for _, end := range lastEnds {
+		wanted[end.Incarnation] = true
+	}
+	type sort struct {
+		created                   manner
+		provisional, endedPlainly bool
+		ends                      uint8 // a bit for each manner, whoever the writer
+	}
+	sorts := map[sort][]*incarnation{}
+	for k := range a.incarnations {
+		l := &a.incarnations[k]
+		if wanted[l.id] || !a.isSpentIncarnation(l) {
+			continue
+		}
+		its := sort{created: a.mannerOf(l.lo), provisional: l.provisional, endedPlainly: a.endedPlainly(l)}
+		for i := l.lo + 1; i < l.hi && a.entries[i].Kind == End; i++ {
+			m := a.mannerOf(i)
+			its.ends |= 1 << (trait(m.guarded) + trait(m.mayFall) + 3*trait(m.conditional))
+		}
+		sorts[its] = append(sorts[its], l)
+	}
+	for _, all := range sorts {
+		newer := len(all) - keptIncarnations
+		if newer < 2 {
+			continue
+		}
+		for _, l := range all[1:newer] {
+			for i := l.lo; i < l.hi; i++ {
+				a.gone[i] = true
+				a.relyOn(i)
+			}
+		}
+		// A write may go through the earliest few, or the latest.
+		for _, l := range [...]*incarnation{all[0], all[newer]} {
+			for i := l.lo; i < l.hi && a.entries[i].Kind <= End; i++ {
+				a.out[i].StandsIn = true
+				a.relyOn(i)
+			}
+		}
+	}
+}
+
+// isSpentIncarnation reports whether one is dead, and nothing in it waits, has fallen or says anything of another.
+func (s *State) isSpentIncarnation(l *incarnation) bool {
+	if l.fate != deleted || l.created == nil || s.outlook.Committed(l.id) || s.isRetried(l) {
+		return false
+	}
+	for i := l.lo; i < l.hi; i++ {
+		e := &s.entries[i]
+		if !s.inForce(i) || e.Kind == Lost || e.Kind == Settle || len(lifetimeOf(e).incarnations) > 1 {
+			return false
+		}
+	}
+	return true
+}
+
+// isRetried reports whether a retry created an incarnation. Even a removed field may be what keeps that: see [State.outlivesRetry].
+func (s *State) isRetried(l *incarnation) bool {
+	return l.created != nil && l.created.Guarded && s.isSettling(l.created.txn())
+}

@@ -1,0 +1,50 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// A write starts from the cache's form of each document, which may be abridged. The few writes
+// that must name what was left out find that out as they are made, and start again.
+
+// errNeedsWhole ends an attempt that must be made again. No client sees it.
+var errNeedsWhole = errors.New("the write needs a document whole")
+
+// stored returns what the view holds of a step's document, to which the group has added some entries.
+func (st *stage) stored(s *step, staged []crdt.Entry) ([]crdt.Entry, crdt.Abridgement, error) {
+	if whole, known := st.whole[s.key]; known {
+		return whole, crdt.Abridgement{}, nil
+	}
+	entries, abridgement, err := st.store.recent.Entries(st.view, s.key)
+	if err != nil || abridgement.IsWhole() {
+		return entries, abridgement, err
+	}
+	settles := s.make != nil && s.edit == nil // it copies what the quarantine holds
+	if !s.needsWhole && !settles && abridgement.Holds(s.key, st.verdicts) && !abridgement.Disturbs(entries, staged, st.view) {
+		return entries, abridgement, nil
+	}
+	if entries, err = st.view.Entries(s.key); err != nil {
+		return nil, crdt.Abridgement{}, err
+	}
+	if kept := crdt.Resolve(entries, st.view).Compact(); kept != nil {
+		entries = kept
+	}
+	clear(st.whole) // each may take a gigabyte
+	st.whole[s.key] = entries
+	return entries, crdt.Abridgement{}, nil
+}
+
+// needWhole marks the steps on one step's key. If the write has started again before, it marks
+// all of them, or a batch might do so for each of its edits.
+func needWhole(steps []step, at int) error {
+	again := false
+	for i := range steps {
+		again = again || steps[i].needsWhole
+	}
+	for i := range steps {
+		steps[i].needsWhole = again || steps[i].key == steps[at].key
+	}
+	return errNeedsWhole
+}

@@ -1,0 +1,160 @@
+package store_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/lab/steps"
+)
+
+// A pattern is one round of what an application does to the document "busy", which another depot has just
+// created, or to the key "churned", which it has just deleted.
+type pattern func(round int) [][]api.Edit
+
+func withTTL(e api.Edit, ttl api.TTL) api.Edit {
+	e.TTL = ttl
+	return e
+}
+
+func fieldOf(name string, round int) string { return fmt.Sprintf(`{%q:%d}`, name, round) }
+
+var plainPatterns = map[string]pattern{
+	"a batch adds to a total": func(i int) [][]api.Edit {
+		return [][]api.Edit{{plainEdit(api.Put, fmt.Sprint("container/", i), `{}`), plainEdit(api.Increment, "busy", `{"n":1}`)}}
+	},
+	"a batch sets a field": func(i int) [][]api.Edit {
+		return [][]api.Edit{{plainEdit(api.Patch, "a", `{"f":1}`), plainEdit(api.Patch, "busy", fieldOf("f", i))}}
+	},
+	"a batch adds a member and removes one": func(i int) [][]api.Edit {
+		return [][]api.Edit{{plainEdit(api.Patch, "a", `{"f":1}`), plainEdit(api.Patch, "busy", fmt.Sprintf(`{"queue":{"%d":1,"%d":null}}`, i, i-1))}}
+	},
+	"a put and a delete": func(i int) [][]api.Edit {
+		return [][]api.Edit{{plainEdit(api.Put, "churned", fieldOf("f", i))}, {plainEdit(api.Delete, "churned", "")}}
+	},
+	"a document expires and is put again": func(i int) [][]api.Edit {
+		return [][]api.Edit{{withTTL(plainEdit(api.Put, "churned", fieldOf("f", i)), "1ms")}}
+	},
+}
+
+var claimPatterns = map[string]pattern{
+	"a booking adds to a total": func(i int) [][]api.Edit {
+		return [][]api.Edit{{putIfFree(fmt.Sprint("booking/", i), `{}`), plainEdit(api.Increment, "busy", `{"n":1}`)}}
+	},
+	"a hold is renewed by a patch": func(i int) [][]api.Edit {
+		return [][]api.Edit{{withTTL(ifPresent(api.Patch, "busy", fieldOf("f", i)), "30s")}}
+	},
+	"a hold is renewed by a put": func(int) [][]api.Edit {
+		return [][]api.Edit{{withTTL(ifPresent(api.Put, "busy", `{"by":"Ada"}`), "30s")}}
+	},
+	"take, patch, release": func(i int) [][]api.Edit {
+		return [][]api.Edit{{putIfFree("churned", `{}`)}, {ifPresent(api.Patch, "churned", fieldOf("f", i))}, {ifPresent(api.Delete, "churned", "")}}
+	},
+	"a claim and a plain delete": func(int) [][]api.Edit {
+		return [][]api.Edit{{putIfFree("churned", `{}`)}, {plainEdit(api.Delete, "churned", "")}}
+	},
+	"a hold expires and is taken again": func(i int) [][]api.Edit {
+		return [][]api.Edit{{withTTL(putIfFree("churned", fieldOf("f", i)), "1ms")}}
+	},
+	"two keys are taken and released together": func(int) [][]api.Edit {
+		return [][]api.Edit{{putIfFree("churned", `{}`), putIfFree("crane", `{}`)}, {ifPresent(api.Delete, "churned", ""), ifPresent(api.Delete, "crane", "")}}
+	},
+	"two keys are patched together": func(i int) [][]api.Edit {
+		return [][]api.Edit{{ifPresent(api.Patch, "busy", fieldOf("f", i)), ifPresent(api.Patch, "a", fieldOf("f", i))}}
+	},
+	"an increment has a condition": func(int) [][]api.Edit {
+		return [][]api.Edit{{ifPresent(api.Increment, "busy", `{"n":1}`)}}
+	},
+	"two fields are patched in turn": func(i int) [][]api.Edit {
+		return [][]api.Edit{{ifPresent(api.Patch, "busy", fieldOf("f", i))}, {ifPresent(api.Patch, "busy", fieldOf("g", i))}}
+	},
+	"a field is claimed and released": func(i int) [][]api.Edit {
+		return [][]api.Edit{{ifPresent(api.Patch, "busy", fieldOf("f", i))}, {ifPresent(api.Put, "busy", `{}`)}}
+	},
+}
+
+// playPatterns writes and reads at a depot that is cut off. Each pattern has keys of its own.
+func playPatterns(t *testing.T, patterns map[string]pattern, rounds int) {
+	all := newClaimants(t, 2)
+	here, other := all[0], all[1]
+	for _, name := range slices.Sorted(maps.Keys(patterns)) {
+		other.make(plainEdit(api.Put, name+"busy", `{}`), plainEdit(api.Put, name+"a", `{}`), plainEdit(api.Put, name+"churned", `{}`))
+		other.make(plainEdit(api.Delete, name+"churned", ""))
+		here.take(other.TakeOwn())
+		for i := range rounds {
+			for _, edits := range patterns[name](i) {
+				for k := range edits {
+					edits[k].Key = name + edits[k].Key
+				}
+				here.make(edits...)
+				here.shows(name+"busy", name+"churned")
+			}
+		}
+		here.checkCached(name + "busy")
+		here.checkCached(name + "churned")
+	}
+}
+
+// checkCached compares a read with one that does without the cache. It also holds each
+// pattern to a bound by itself, since the others' steps could hide the growth of its own.
+func (c claimant) checkCached(key string) {
+	v, err := c.View()
+	noError(c.t, err)
+	defer v.Close()
+	cached, err := v.Get(key)
+	noError(c.t, err)
+	afresh, err := v.Reader(func(*crdt.Entry) bool { return true }).JSON(key)
+	if noError(c.t, err); string(cached.Doc) != string(afresh) {
+		c.t.Errorf("%s reads as %s, but is %s", key, cached.Doc, afresh)
+	}
+	if entries, _, _ := v.Recent.Entries(v, key); len(entries) > 150 {
+		c.t.Errorf("a write to %s starts from %d entries", key, len(entries))
+	}
+}
+
+func TestPlainBatchesCostNoMoreAsAnOutageGoesOn(t *testing.T) {
+	steps.Linear(t, 200, func(rounds int) { playPatterns(t, plainPatterns, rounds) })
+}
+
+func TestClaimsOnABusyDocumentCostNoMoreAsAnOutageGoesOn(t *testing.T) {
+	steps.Linear(t, 200, func(rounds int) { playPatterns(t, claimPatterns, rounds) })
+}
+
+// The cache has added up the increments of many bookings. That must not hide what becomes of any one of them.
+func TestAnAbridgedTotalIsReadAgainWhenItsPartsMatter(t *testing.T) {
+	all := newClaimants(t, 2)
+	here, rival := all[0], all[1]
+	rival.make(putIfFree("booking/7", `{}`))
+	book := func(from, to int) {
+		for i := from; i < to; i++ {
+			here.make(putIfFree(fmt.Sprint("booking/", i), `{}`), plainEdit(api.Increment, "a", `{"n":1}`))
+		}
+	}
+	want := func(c claimant, when, total string) {
+		if got := c.shows("a"); got != total {
+			t.Fatalf("%s, %s shows %s; want %s", when, c.cfg.Name, got, total)
+		}
+	}
+	book(0, 200)
+	want(here, "at first", `{"n":200}`)
+	here.take(rival.TakeOwn())
+	want(here, "after an early booking has lost", `{"n":199}`)
+
+	rival.take(here.TakeOwn())
+	rival.make(plainEdit(api.Patch, "a", `{"n":1000}`))
+	book(200, 300)
+	here.take(rival.TakeOwn())
+	want(here, "after a set that had seen some of them", `{"n":1100}`)
+
+	here.makeTogether([]api.Edit{plainEdit(api.Patch, "a", `{"n":0}`)}, []api.Edit{plainEdit(api.Increment, "a", `{"n":5}`)})
+	book(300, 400)
+	rival.take(here.TakeOwn())
+	for _, c := range all {
+		want(c, "after a set of its own", `{"n":105}`)
+	}
+	noError(t, here.compact())
+	want(here, "after a fold", `{"n":105}`)
+}
