@@ -117,7 +117,7 @@ func Start(cfg Config) (*Node, error) {
 	machine := newMachine(cfg.Release, disk)
 	n.loop = loop.New(n.transport)
 	shares := cfg.Memory.Shares()
-	sc.Overlay.MemtableBytes = shares.Memtable
+	sc.Overlay.MemtableBytes, sc.Sleep = shares.Memtable, time.Sleep
 	sc.Snapshot.CacheBytes, sc.Snapshot.ReplayBytes = shares.BlockCache, shares.Replay
 	n.replica, err = replica.Open(context.Background(), n.loop, replica.Config{
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow,

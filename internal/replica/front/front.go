@@ -32,7 +32,7 @@ type Front struct {
 
 	// documents admits reads by key, pages those of one page, and surveys those that may pass all
 	// of the overlay. They are apart so that a digest, which takes seconds, holds up no page.
-	documents, pages, surveys *lane
+	documents, pages, surveys lane
 
 	// retired says that the depot has been removed from the swarm.
 	retired atomic.Bool
@@ -48,7 +48,7 @@ type Front struct {
 func New(self epoch.Voter, s *store.Store, fresh *Freshness, hub *watch.Hub) *Front {
 	return &Front{
 		self: self, store: s, fresh: fresh, hub: hub,
-		documents: newLane(documentSlots(), maxWaitingDocuments), pages: newLane(pageSlots(), maxWaitingPages), surveys: newLane(1, maxWaitingSurveys),
+		documents: make(lane, documentSlots()), pages: make(lane, pageSlots()), surveys: make(lane, 1),
 	}
 }
 
@@ -74,7 +74,7 @@ func Problem(err error) error {
 		code = api.CodeDiskFailed
 	case errors.Is(err, compact.ErrNoQuorum):
 		code = api.CodeNoQuorum
-	case errors.Is(err, store.ErrBusy), errors.Is(err, store.ErrOverloaded), errors.Is(err, compact.ErrBusy):
+	case errors.Is(err, store.ErrBusy), errors.Is(err, compact.ErrBusy):
 		code = api.CodeUnavailable
 	default:
 		return err

@@ -6,13 +6,14 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
-func TestAFullLaneRefusesAndThenRecovers(t *testing.T) {
+func TestEveryReadThatStillWaitsHasItsTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := newLane(1, 2)
-		outcomes := make(chan error, 2)
+		const patient = 5000
+		l := New(epoch.Voter{}, nil, nil, nil).pages
+		outcomes := make(chan error, patient+1)
 		wait := func(ctx context.Context) {
 			leave, err := l.enter(ctx)
 			if err == nil {
@@ -20,25 +21,33 @@ func TestAFullLaneRefusesAndThenRecovers(t *testing.T) {
 			}
 			outcomes <- err
 		}
-		leave, _ := l.enter(t.Context())
+		for range cap(l) {
+			_, _ = l.enter(t.Context()) // a slot is free
+		}
 		impatient, giveUp := context.WithCancel(t.Context())
-		go wait(t.Context())
 		go wait(impatient)
+		for range patient {
+			go wait(t.Context())
+		}
 		synctest.Wait()
 		if len(outcomes) > 0 {
-			t.Fatal("a read ran while the only slot was taken")
-		}
-		if _, err := l.enter(t.Context()); api.CodeOf(err) != api.CodeUnavailable {
-			t.Fatalf("a read that found the queue full got %v", err)
+			t.Fatalf("a read got %v while every slot was taken", <-outcomes)
 		}
 
 		giveUp()
 		if err := <-outcomes; !errors.Is(err, context.Canceled) {
 			t.Fatalf("the read whose client left got %v", err)
 		}
-		leave()
-		if err := <-outcomes; err != nil || l.entered.Load() != 0 {
-			t.Fatalf("the read that waited got %v, and %d are still counted", err, l.entered.Load())
+		for range cap(l) {
+			l.leave()
+		}
+		for range patient {
+			if err := <-outcomes; err != nil {
+				t.Fatalf("a read that waited got %v", err)
+			}
+		}
+		if len(l) != 0 {
+			t.Errorf("%d slots are still taken", len(l))
 		}
 	})
 }

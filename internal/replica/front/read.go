@@ -50,7 +50,7 @@ func (f *Front) OwesAny(ctx context.Context) (bool, error) {
 
 // readIn is read, for a query that must wait its turn. It takes the view only
 // then, so that queries which wait keep no old memtable or snapshot alive.
-func (f *Front) readIn(ctx context.Context, l *lane, query func(*view.View) error) (api.View, error) {
+func (f *Front) readIn(ctx context.Context, l lane, query func(*view.View) error) (api.View, error) {
 	leave, err := l.enter(ctx)
 	if err != nil {
 		return api.View{}, err

@@ -9,8 +9,8 @@ import (
 )
 
 // Write makes the edits, all or none, durably.
-func (f *Front) Write(_ context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error) {
-	return f.write(func() (store.Receipt, error) { return f.store.Write(edits, idempotencyKey) })
+func (f *Front) Write(ctx context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error) {
+	return f.write(func() (store.Receipt, error) { return f.store.WriteFor(ctx, edits, idempotencyKey) })
 }
 
 // Retry writes a quarantine entry afresh.

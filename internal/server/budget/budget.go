@@ -21,6 +21,8 @@ const (
 	freeBytes = 128 << 10
 	// fieldBytes is about what each field of an edit takes, once it is parsed.
 	fieldBytes = 256
+	// maxSmallWrites is how many that need no more than freeBytes may be parsed and waiting for the disk.
+	maxSmallWrites = 4096
 )
 
 // ErrSpent refuses a request that has changed nothing.
@@ -28,14 +30,14 @@ var ErrSpent = api.Errorf(api.CodeUnavailable, "this node's memory for large req
 
 // Budget is safe for concurrent use.
 type Budget struct {
-	held, parsed *semaphore.Weighted
-	bytes        int64 // of each
+	held, parsed, small *semaphore.Weighted
+	bytes               int64 // of each
 }
 
 // New returns the budget of a node with that much memory. Zero means [memory.Standard].
 func New(of memory.Budget) *Budget {
 	each := int64(cmp.Or(of, memory.Standard)) / 2
-	return &Budget{held: semaphore.NewWeighted(each), parsed: semaphore.NewWeighted(each), bytes: each}
+	return &Budget{held: semaphore.NewWeighted(each), parsed: semaphore.NewWeighted(each), small: semaphore.NewWeighted(maxSmallWrites), bytes: each}
 }
 
 // Fields is at least how many fields some JSON has.
@@ -44,14 +46,14 @@ func Fields(doc []byte) int { return bytes.Count(doc, []byte{':'}) }
 // AwaitWrite waits for the memory to parse so many fields, and to queue them for the disk. A write
 // that needs more than there is goes alone. The caller must call done once the write is over.
 func (b *Budget) AwaitWrite(ctx context.Context, fields int) (done func(), err error) {
-	need := min(int64(fields)*fieldBytes, b.bytes)
-	if need <= freeBytes {
-		return func() {}, nil
+	pool, need := b.parsed, min(int64(fields)*fieldBytes, b.bytes)
+	if need <= freeBytes { // it never waits behind large ones
+		pool, need = b.small, 1
 	}
-	if err := b.parsed.Acquire(ctx, need); err != nil {
+	if err := pool.Acquire(ctx, need); err != nil {
 		return nil, err
 	}
-	return func() { b.parsed.Release(need) }, nil
+	return func() { pool.Release(need) }, nil
 }
 
 // Share is memory that is kept for one client: an answer that it has yet to take, or a request

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
@@ -45,6 +46,28 @@ func (s *Store) busyForClients() bool {
 	const clientsShare = 1.0 / 8
 	byMemory, _ := s.overlay.Fullness()
 	return byMemory >= 1 && s.awaitsDisk() && s.overlay.Share(s.cfg.Writer) >= clientsShare
+}
+
+// awaitRoom holds writes back while a flush makes room for them. It gives up if the
+// flush has failed, or takes so long that the disk must be at fault and not the load.
+func (s *Store) awaitRoom() {
+	const longestFlush, pause = time.Minute, 10 * time.Millisecond
+	for s.cfg.Sleep != nil && s.busyForClients() {
+		if s.fullSince.IsZero() {
+			s.fullSince = s.cfg.Now()
+		}
+		if s.isStuck() || s.cfg.Now().Sub(s.fullSince) > longestFlush {
+			return
+		}
+		s.cfg.Sleep(pause)
+	}
+	s.fullSince = time.Time{}
+}
+
+func (s *Store) isStuck() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.stuck != nil
 }
 
 // awaitsDisk reports that a memtable is frozen, and has yet to be flushed.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -74,5 +75,25 @@ func TestRunsOfManyTransactionsAreTakenOneAtATime(t *testing.T) {
 	d := newDepot(t, 1, func(c *store.Config) { c.MaxIngestedTxns = 30 })
 	if taken, err := d.Ingest(t.Context(), packed, 0); err != nil || !slices.Equal(taken, []int{0, 2}) {
 		t.Errorf("of two runs of claims and one of plain writes, it took %v (%v)", taken, err)
+	}
+}
+
+func TestWritesWaitForASlowFlush(t *testing.T) {
+	var endFlush func()
+	waits := 0
+	d := newClaimants(t, 1, func(c *store.Config) {
+		c.Overlay.MemtableChanges = 40
+		c.Sleep = func(time.Duration) {
+			waits++
+			endFlush()
+		}
+	})[0]
+	d.mustMove("first")
+	endFlush = d.tableSyncs.stop(t, func() { _ = d.Checkpoint(t.Context()) }) // if it fails, so does a write
+	for n := range 100 {
+		d.mustMove(n)
+	}
+	if waits == 0 {
+		t.Error("the memtable never filled")
 	}
 }

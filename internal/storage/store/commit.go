@@ -1,11 +1,9 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -16,29 +14,14 @@ import (
 // A long batch takes milliseconds to stage, so a short write may overtake such batches,
 // and may end their group early. Writes that are submitted together all count as short,
 // and so keep their order.
+//
+// Overload costs time, and never an answer. The queue has no bound of its own: each write in it
+// is a client that waits, and the servers parse no further requests while many do.
 type commitQueue struct {
 	mu      sync.Mutex
 	waiting []*write
 	led     bool
 	handed  bool // the first that waits has been told to lead, and has yet to take its group
-	served  serviceClock
-}
-
-// serviceClock counts the time that the queue has spent on one write after another. A single
-// long pause, as of a slow sync or a stopped process, counts for little: it is no sign of overload.
-type serviceClock struct {
-	total atomic.Int64
-	last  time.Time // guarded by commitMu
-}
-
-func (c *serviceClock) read() time.Duration { return time.Duration(c.total.Load()) }
-
-// tick is called as each write has its turn.
-func (c *serviceClock) tick(now time.Time) time.Duration {
-	const longestTurn = time.Second
-	turn := min(now.Sub(c.last), longestTurn)
-	c.last = now
-	return time.Duration(c.total.Add(int64(turn)))
 }
 
 const (
@@ -47,13 +30,11 @@ const (
 	// maxStagedBytes ends a record early. Every row spells out its key and path,
 	// so a request's size says little about that of its rows.
 	maxStagedBytes = 32 << 20
-	// maxWaiting bounds the queue's memory, and maxWait its delay, by its own clock. Writes past either are refused,
-	// which costs next to nothing. So however far behind the node falls, it never works on writes
-	// whose clients have given up, and it is prompt again as soon as they ask for less.
-	maxWaiting = 10_000
-	maxWait    = 5 * time.Second
-	// A write of more steps than this takes longer to stage than a fast disk takes to sync.
-	maxShortSteps = 8
+	// A write whose client has gone is still made, unless it has waited this long. So a node that
+	// has fallen behind does no work for nobody, and is prompt again once its clients ask for less.
+	maxUnwantedWait = 5 * time.Second
+	// A write of more steps or bytes than these takes longer to stage than a fast disk takes to sync.
+	maxShortSteps, maxShortBytes = 8, 64 << 10
 )
 
 func (s *Store) submit(w *write) (Receipt, error) {
@@ -65,15 +46,16 @@ func (s *Store) submit(w *write) (Receipt, error) {
 func (s *Store) submitAll(writes []*write) {
 	q := &s.queue
 	for _, w := range writes {
-		w.queuedAt = q.served.read()
-		w.long = len(writes) == 1 && (len(w.steps) > maxShortSteps || w.withdraws != nil)
+		w.queuedAt = s.cfg.Now()
+		w.long = len(writes) == 1 && (len(w.steps) > maxShortSteps || w.size > maxShortBytes || w.withdraws != nil)
 	}
-	if hung := s.Hung(); hung != nil || !q.join(writes) {
+	if hung := s.Hung(); hung != nil {
 		for _, w := range writes {
-			w.err = cmp.Or(hung, ErrOverloaded)
+			w.err = hung
 		}
 		return
 	}
+	q.join(writes)
 	for _, w := range writes {
 		if lead := <-w.turn; lead {
 			s.lead(q.take())
@@ -100,44 +82,42 @@ func (s *Store) lead(group []*write) {
 			other.turn <- false
 		}
 	}()
+	s.awaitRoom()
 	done = s.commit(group)
 }
 
-// join adds writes to the queue, unless that would pass its bound.
-func (q *commitQueue) join(writes []*write) bool {
+// join adds writes to the queue.
+func (q *commitQueue) join(writes []*write) {
 	for _, w := range writes {
 		w.turn = make(chan bool, 1)
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.waiting)+len(writes) > maxWaiting {
-		return false
-	}
 	q.waiting = append(q.waiting, writes...)
 	if !q.led && len(writes) > 0 {
 		q.led, q.handed = true, true
 		writes[0].turn <- true
 	}
-	return true
 }
 
-// take removes the next group, which starts with the leader's own write. Its other
-// short writes come next.
+// take removes the next group, which starts with the leader's own write. Short writes
+// overtake all long ones but the first, so that neither kind can starve the other.
 func (q *commitQueue) take() []*write {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.handed = false
+	if first := slices.IndexFunc(q.waiting, isLong); first >= 0 {
+		others := q.waiting[first+1:]
+		long := slices.DeleteFunc(slices.Clone(others), isShort)
+		short := slices.DeleteFunc(others, isLong)
+		copy(others[len(short):], long)
+	}
 	n, size := 0, 0
 	for ; n < len(q.waiting) && size < maxGroupBytes; n++ {
 		size += q.waiting[n].size
 	}
 	group := q.waiting[:n:n]
 	q.waiting = append([]*write(nil), q.waiting[n:]...)
-	if slices.ContainsFunc(group[1:], isLong) {
-		long := slices.DeleteFunc(slices.Clone(group[1:]), isShort)
-		short := slices.DeleteFunc(group[1:], isLong)
-		copy(group[1+len(short):], long)
-	}
 	return group
 }
 
@@ -208,8 +188,8 @@ func (st *stage) addGroup(writes []*write) (done int, err error) {
 		}
 		anyLong = anyLong || w.long
 		w.err = w.checkWithheld(v.Withheld)
-		if s.queue.served.tick(s.cfg.Now())-w.queuedAt > maxWait {
-			w.err = ErrOverloaded
+		if w.client != nil && w.client.Err() != nil && s.cfg.Now().Sub(w.queuedAt) > maxUnwantedWait {
+			w.err = w.client.Err()
 		}
 		if w.err == nil {
 			w.err = st.add(w)

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -146,39 +147,54 @@ func TestARefusedWriteLeavesNoTraceInItsGroup(t *testing.T) {
 	d.wantMoves(3)
 }
 
-func TestWritesThatWaitTooLongAreRefusedAndTheQueueRecovers(t *testing.T) {
+func TestOverloadCostsTimeAndNoAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDepot(t, 1)
-		const cost = 100 * time.Millisecond
+		const cost, burst = 100 * time.Millisecond, 3000
 		slowly := func([]byte) (bool, error) {
 			time.Sleep(cost)
 			return true, nil
 		}
-		var made, refused atomic.Int64
 		var clients sync.WaitGroup
 		one := []byte(`{"n":1}`)
-		for range 3000 { // five times as many as it can take, for a minute
+		for range burst { // five times as many as it can take, for a minute
 			clients.Go(func() {
-				began := time.Now()
 				write := &store.Transaction{Steps: []store.Step{{Key: "a", Op: api.Increment, Doc: one, See: slowly}, {Key: "b", Op: api.Increment, Doc: one}}}
-				d.Transact([]*store.Transaction{write})
-				if errors.Is(write.Err, store.ErrOverloaded) {
-					refused.Add(1)
-				} else if write.Err == nil {
-					made.Add(1)
-				}
-				if waited := time.Since(began); waited > 11*time.Second {
-					t.Errorf("a write was answered after %v", waited)
+				if d.Transact([]*store.Transaction{write}); write.Err != nil {
+					t.Error(write.Err)
 				}
 			})
 			time.Sleep(cost / 5)
 		}
-		clients.Wait()
-		if made.Load() < 600 || made.Load()+refused.Load() != 3000 {
-			t.Errorf("it made %d writes and refused %d", made.Load(), refused.Load())
+		// No work is done for a client that has long been gone.
+		impatient, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := d.WriteFor(impatient, []api.Edit{{Op: api.Increment, Key: "a", Doc: one}}, ""); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("the write whose client had left got %v", err)
 		}
-		d.mustMove("afterwards")
-		d.wantMoves(int(made.Load()) + 1)
+		clients.Wait()
+		d.wantMoves(burst)
+	})
+}
+
+func TestASmallWriteDoesNotWaitForABurstOfLargeOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1)
+		var made atomic.Int64
+		large := store.Step{Key: "c", Op: api.Put, Doc: fmt.Appendf(nil, `{"text":"%0200000d"}`, 0), See: func([]byte) (bool, error) {
+			time.Sleep(100 * time.Millisecond)
+			made.Add(1)
+			return true, nil
+		}}
+		var clients sync.WaitGroup
+		for range 100 { // several groups' worth
+			clients.Go(func() { d.Transact([]*store.Transaction{{Steps: []store.Step{large}}}) })
+		}
+		synctest.Wait()
+		if d.mustMove(1); made.Load() > 3 {
+			t.Errorf("it waited for %d large writes", made.Load())
+		}
+		clients.Wait()
 	})
 }
 

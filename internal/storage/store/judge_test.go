@@ -57,7 +57,7 @@ func (g *tollgate) pass() {
 // tollDisk has a gate before its syncs, and one before reads of the snapshot, which a judgement needs.
 type tollDisk struct {
 	vfs.FS
-	syncs, packReads tollgate
+	syncs, tableSyncs, packReads tollgate
 	// garbles spoils what is read from scratch files, and scratchBytes counts what is written to them.
 	garbles      atomic.Bool
 	scratchBytes atomic.Int64
@@ -80,7 +80,9 @@ func (d *tollDisk) Open(name string) (vfs.File, error) {
 }
 
 func (f tollFile) Sync() error {
-	f.disk.syncs.pass()
+	if f.disk.syncs.pass(); strings.HasSuffix(f.name, ".table") {
+		f.disk.tableSyncs.pass()
+	}
 	return f.File.Sync()
 }
 

@@ -40,10 +40,9 @@ import (
 
 // Why the store may have nothing to show, or take nothing.
 var (
-	ErrJoining    = errors.New("this node has an empty or an old disk, and is fetching the data from its peers")
-	ErrRepairing  = errors.New("this node found damage on its disk, and is fetching the lost part from its peers")
-	ErrBusy       = errors.New("this node's disk is not keeping up")
-	ErrOverloaded = errors.New("this node is overloaded: too many writes are waiting; try again shortly")
+	ErrJoining   = errors.New("this node has an empty or an old disk, and is fetching the data from its peers")
+	ErrRepairing = errors.New("this node found damage on its disk, and is fetching the lost part from its peers")
+	ErrBusy      = errors.New("this node's disk is not keeping up")
 	// ErrDisk wraps the failure that has stopped the log.
 	ErrDisk = errors.New("this node cannot write to its disk")
 )
@@ -57,6 +56,8 @@ type Config struct {
 	Now, Wall func() time.Time
 	// TimeUnknown, if set, reports that Wall may be far out. A write that sets a deadline is then refused.
 	TimeUnknown func() bool
+	// Sleep, if set, lets writes wait for room in memory. Otherwise they get [ErrBusy] at once.
+	Sleep func(time.Duration)
 	// Applied is called, on any goroutine, once spans have become visible.
 	Applied func([]crdt.Span)
 	// Ingesting, if set, is called as [Store.Ingest] begins a table. Note is shown each of its documents.
@@ -130,6 +131,8 @@ type Store struct {
 
 	// closingMu is held from before log changes until the old segment is closed. Nothing else is taken to wait for it.
 	closingMu sync.Mutex
+
+	fullSince time.Time // see [Store.awaitRoom]. Only the leader of the queue uses it
 
 	unsynced atomic.Bool // the log has grown since [Store.Sync]
 	renewDue atomic.Bool // a damaged file waits for a checkpoint to replace it

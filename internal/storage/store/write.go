@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"strconv"
 	"time"
@@ -51,8 +52,9 @@ type write struct {
 	withdraws *withdrawal
 	sift      *sift // likewise
 
-	queuedAt time.Duration // by the queue's clock
-	turn     chan bool     // true to lead a group; false once another leader has answered
+	client   context.Context // ends if nobody waits for the answer any more. It may be nil
+	queuedAt time.Time
+	turn     chan bool // true to lead a group; false once another leader has answered
 	receipt  Receipt
 	err      error
 }
@@ -76,13 +78,18 @@ var ops = map[api.Op]crdt.Op{api.Put: crdt.Put, api.Patch: crdt.Patch, api.Incre
 // Write makes the edits, all or none, and returns once they are durable. What
 // the client got wrong comes back as an [*api.Error].
 func (s *Store) Write(edits []api.Edit, idempotencyKey string) (Receipt, error) {
+	return s.WriteFor(context.Background(), edits, idempotencyKey)
+}
+
+// WriteFor is [Store.Write] for a client that may give up. A write that has waited long then gives up its place.
+func (s *Store) WriteFor(client context.Context, edits []api.Edit, idempotencyKey string) (Receipt, error) {
 	switch {
 	case len(edits) == 0:
 		return Receipt{}, api.Errorf(api.CodeBadRequest, "a batch needs at least one edit")
 	case len(edits) > api.MaxBatchEdits:
 		return Receipt{}, api.Errorf(api.CodeTooLarge, "a batch has at most %d edits", api.MaxBatchEdits)
 	}
-	w := &write{key: receipt.KeyOf(idempotencyKey)}
+	w := &write{key: receipt.KeyOf(idempotencyKey), client: client}
 	for i := range edits {
 		if err := CheckKey(edits[i].Key); err != nil {
 			return Receipt{}, err
