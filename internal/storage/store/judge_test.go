@@ -139,12 +139,16 @@ func (c claimant) take(spans []crdt.Span) {
 	}
 }
 
-// makeTogether has some writes share an fsync, by queueing them in order behind another.
-func (c claimant) makeTogether(writes ...[]api.Edit) {
-	endSync := c.syncs.stop(c.t, func() { c.make(plainEdit(api.Put, "unrelated", `{}`)) })
+var unrelated = plainEdit(api.Put, "unrelated", `{}`)
+
+func (c claimant) makeTogether(writes ...[]api.Edit) { c.inOneGroup(c.make, writes) }
+
+// inOneGroup has some writes share an fsync, by queueing them in order behind an unrelated one.
+func (c claimant) inOneGroup(write func(...api.Edit), writes [][]api.Edit) {
+	endSync := c.syncs.stop(c.t, func() { c.make(unrelated) })
 	var clients sync.WaitGroup
 	for i, edits := range writes {
-		clients.Go(func() { c.make(edits...) })
+		clients.Go(func() { write(edits...) })
 		for c.QueuedWrites() <= i {
 			runtime.Gosched()
 		}
