@@ -106,9 +106,10 @@ func (c claimant) checkCached(key string) {
 	defer v.Close()
 	cached, err := v.Get(key)
 	noError(c.t, err)
-	afresh, err := v.Reader(func(*crdt.Entry) bool { return true }).JSON(key)
-	if noError(c.t, err); string(cached.Doc) != string(afresh) {
-		c.t.Errorf("%s reads as %s, but is %s", key, cached.Doc, afresh)
+	whole, err := v.Entries(key)
+	noError(c.t, err)
+	if afresh := crdt.Resolve(whole, v).At(v.Now); afresh.Exists() != (cached.Doc != nil) || afresh.Exists() && string(cached.Doc) != string(afresh.JSON()) {
+		c.t.Errorf("%s reads as %s, but is %s", key, cached.Doc, afresh.JSON())
 	}
 	if entries, _, _ := v.Recent.Entries(v, key); len(entries) > 150 {
 		c.t.Errorf("a write to %s starts from %d entries", key, len(entries))

@@ -24,6 +24,10 @@ func (v *View) Reader(needs func(*crdt.Entry) bool) *Reader {
 
 // JSON is the Doc of [View.Get], and fails when that would.
 func (r *Reader) JSON(key string) ([]byte, error) {
+	if r.view.Recent.abridges(key) { // the overlay may have millions of entries for it
+		doc, err := r.view.Get(key)
+		return doc.Doc, err
+	}
 	changes, err := r.view.Overlay.Get(key)
 	if err != nil {
 		return nil, err

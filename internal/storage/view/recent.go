@@ -239,6 +239,13 @@ func (r *Recent) find(v *View, key string) *recentDoc {
 	return nil
 }
 
+func (r *Recent) abridges(key string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := r.places[key]
+	return p != nil && !p.doc.abridgement.IsWhole()
+}
+
 func (r *Recent) admits(key string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
