@@ -200,7 +200,7 @@ func (a *abridger) isOverwritten(i, next int) bool {
 	case Value:
 		return !a.isLive(i) && namesAsMuch && (a.removedByItsWriter(i) || !a.removedByItsWriter(next))
 	case Removal:
-		return namesAsMuch
+		return namesAsMuch && e.Value == by.Value
 	case Reset, Due:
 		earlier, last := sightingOf(e), sightingOf(by)
 		readsMore := func(r reading) bool {
@@ -400,9 +400,9 @@ func (a *abridger) dropIncarnations(wanted map[clock.Dot]bool) {
 		wanted[end.Incarnation] = true
 	}
 	type sort struct {
-		created                   manner
-		provisional, endedPlainly bool
-		ends                      uint8 // a bit for each manner, whoever the writer
+		created                                       manner
+		provisional, endedPlainly, cleared, takenOver bool
+		ends                                          uint8 // a bit for each manner, whoever the writer
 	}
 	sorts := map[sort][]*incarnation{}
 	for k := range a.incarnations {
@@ -410,7 +410,7 @@ func (a *abridger) dropIncarnations(wanted map[clock.Dot]bool) {
 		if wanted[l.id] || !a.isSpentIncarnation(l) {
 			continue
 		}
-		its := sort{created: a.mannerOf(l.lo), provisional: l.provisional, endedPlainly: a.endedPlainly(l)}
+		its := sort{created: a.mannerOf(l.lo), provisional: l.provisional, endedPlainly: a.endedPlainly(l), cleared: l.cleared, takenOver: l.takenOver}
 		for i := l.lo + 1; i < l.hi && a.entries[i].Kind == End; i++ {
 			m := a.mannerOf(i)
 			its.ends |= 1 << (trait(m.guarded) + trait(m.mayFall) + 3*trait(m.conditional))

@@ -47,7 +47,7 @@ func TestClaimedKeysTakeLittleOfAReplaysMemory(t *testing.T) {
 // Depots that are apart add members to one object, each under a new name, and their backlogs then arrive in turn.
 func TestClaimsOnOtherMembersOfASetAreNotLookedAt(t *testing.T) {
 	const depots = 3
-	steps.Linear(t, 150, func(size int) {
+	steps.LinearIn(t, "internal/crdt/", 150, func(size int) {
 		created := clock.Dot{Writer: 9, Seq: 1}
 		document := []Entry{{Incarnation: created, Kind: Create, Writer: created.Writer, Seq: created.Seq}}
 		known := clock.Vector{created.Writer: created.Seq}

@@ -18,7 +18,11 @@ import (
 // shown them, and that would show if entry i fell and they stood. The field starts at lo.
 func (ed *editor) hiddenBehind(lo, i int) (hidden []clock.Dot) {
 	named := &ed.entries[i]
-	if !ed.status[i].mayFall || !ed.inForce(i) || named.Kind.class() != Value || ed.change.fallsWith(named) {
+	if !ed.status[i].mayFall || !ed.inForce(i) || named.Kind.class() != Value {
+		return nil
+	}
+	fallsWith := ed.change.fallsWith(named)
+	if fallsWith && !named.StandsIn {
 		return nil
 	}
 	for k := i - 1; k >= lo && ed.entries[k].Writer == named.Writer && ed.entries[k].Kind.class() == Value; k-- {
@@ -26,6 +30,8 @@ func (ed *editor) hiddenBehind(lo, i int) (hidden []clock.Dot) {
 			hidden = append(hidden, ed.entries[k].Dot())
 		}
 	}
+	// It need not fall with those that this one stands in for.
+	ed.change.needsWhole = ed.change.needsWhole || fallsWith && len(hidden) > 0
 	return hidden
 }
 

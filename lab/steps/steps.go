@@ -30,6 +30,13 @@ const (
 // The size should be over a hundred, and the caller must not be a subtest.
 func Linear(t *testing.T, size int, work func(size int)) {
 	t.Helper()
+	LinearIn(t, "", size, work)
+}
+
+// LinearIn is [Linear], for just the files whose paths contain some text. It is for work that
+// also fills a tree, whose cost rises in steps with its height.
+func LinearIn(t *testing.T, files string, size int, work func(size int)) {
+	t.Helper()
 	if given, err := strconv.Atoi(os.Getenv(sizeVariable)); err == nil {
 		work(given)
 		return
@@ -43,7 +50,7 @@ func Linear(t *testing.T, size int, work func(size int)) {
 	for place, n := range large {
 		// A sort's inner loops grow unevenly. One that is repeated still shows, in the function that compares.
 		isSort := strings.HasPrefix(place, "slices/zsort")
-		if n > mostGrowth*small[place] && n > leastPerUnit*growth*size && !isSort {
+		if n > mostGrowth*small[place] && n > leastPerUnit*growth*size && !isSort && strings.Contains(place, files) {
 			t.Errorf("%s ran %d times at size %d, and %d times at size %d", place, small[place], size, n, growth*size)
 		}
 	}

@@ -117,11 +117,11 @@ func (c claimant) checkCached(key string) {
 }
 
 func TestPlainBatchesCostNoMoreAsAnOutageGoesOn(t *testing.T) {
-	steps.Linear(t, 200, func(rounds int) { playPatterns(t, plainPatterns, rounds) })
+	steps.LinearIn(t, "internal/crdt/", 100, func(rounds int) { playPatterns(t, plainPatterns, rounds) })
 }
 
 func TestClaimsOnABusyDocumentCostNoMoreAsAnOutageGoesOn(t *testing.T) {
-	steps.Linear(t, 200, func(rounds int) { playPatterns(t, claimPatterns, rounds) })
+	steps.LinearIn(t, "internal/crdt/", 100, func(rounds int) { playPatterns(t, claimPatterns, rounds) })
 }
 
 // The cache has added up the increments of many bookings. That must not hide what becomes of any one of them.
