@@ -86,13 +86,20 @@ func (s *State) Compact() []Entry {
 
 // isSpentField reports whether the field from lo to hi has been removed, by writes that cannot fall, with nothing more to come.
 func (s *State) isSpentField(lo, hi int) bool {
-	for i := lo; i < hi; i++ {
+	if s.entries[hi-1].Kind != Removal {
+		return false
+	}
+	var named []clock.Dot // wear would not tell this from what a conditional delete hides for now
+	for i := hi - 1; i >= lo; i-- {
 		e, st := &s.entries[i], s.status[i]
-		if st.mayFall || !allKnown(e.CausalContext, s.outlook) || e.Kind != Removal && st.wear != removed && st.wear != shadowed {
+		if st.mayFall || !allKnown(e.CausalContext, s.outlook) || e.Kind != Removal && st.wear != removed && !covers(named, e.Dot()) {
 			return false
 		}
+		if e.Kind == Removal && !isSparing(e) {
+			named = joinContexts(named, e.CausalContext)
+		}
 	}
-	return s.entries[hi-1].Kind == Removal
+	return true
 }
 
 // passesOnNames reports whether a value in the field from lo to hi has replaced another. Its

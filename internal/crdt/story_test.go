@@ -640,6 +640,26 @@ func TestLongChainsOfEditsStaySmall(t *testing.T) {
 	}
 }
 
+// A field that was removed and then set again is hidden only by a delete, which may yet fall.
+func TestCompactingKeepsAFieldThatOnlyAClaimHides(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	rival, r := s.replicas[0], s.replicas[1]
+	s.must(r, Put, `{"f":1}`)
+	s.heal()
+	s.mustClaim(rival, Patch, `{"g":1}`)
+	s.must(r, Patch, `{"f":null}`)
+	s.must(r, Patch, `{"f":2}`)
+	s.mustClaim(r, Delete, ``)
+	kept := r.state().Compact()
+	if kept == nil {
+		kept = r.entries("k")
+	}
+	s.sync(rival, r)
+	if got := string(Resolve(kept, r).JSON()); got != `{"f":2}` { // it lacks only the rival's own entries
+		t.Errorf("the compacted document reads %s", got)
+	}
+}
+
 // A batch may create a document and delete it again. If the batch then falls, that is listed.
 func TestCompactingKeepsWhatALaterVerdictWillList(t *testing.T) {
 	s := newSwarm(t, 1, 2)
