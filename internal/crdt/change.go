@@ -31,6 +31,8 @@ type Change struct {
 	txn   bool // its entries are guarded
 	rec   record
 	parts map[string]*draft
+	// afterAt finds a transaction in the record's dependencies, of which there may be a great many.
+	afterAt map[clock.Dot]int
 	// claims says that some edit has a condition.
 	claims bool
 	// waits says that a plain write would mislead without its dependencies.
@@ -102,12 +104,15 @@ func (c *Change) dependOn(s *State, e *Entry, needs need) {
 			d.needs = needs
 		}
 	}
-	for i := range c.rec.after {
-		if known := &c.rec.after[i]; known.txn() == d.txn() {
-			known.Seq, known.needs = max(known.Seq, d.Seq), max(known.needs, d.needs)
-			return
-		}
+	if i, found := c.afterAt[d.txn()]; found {
+		known := &c.rec.after[i]
+		known.Seq, known.needs = max(known.Seq, d.Seq), max(known.needs, d.needs)
+		return
 	}
+	if c.afterAt == nil {
+		c.afterAt = map[clock.Dot]int{}
+	}
+	c.afterAt[d.txn()] = len(c.rec.after)
 	c.rec.after = append(c.rec.after, d)
 }
 

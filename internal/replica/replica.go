@@ -151,7 +151,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.copies = r.newCopies()
 	r.ask = ask.New(h, ask.Config{Name: sc.Name, Answer: cfg.Answer})
 	r.front = front.New(epoch.Voter{Name: sc.Name, Writer: sc.Writer}, r.store, r.fresh, cfg.Hub)
-	r.sync = syncStore{Store: r.store, self: sc.Writer, behindSince: h.Now(), storedAt: h.Now()}
+	r.sync = syncStore{Store: r.store, host: h, self: sc.Writer, behindSince: h.Now(), storedAt: h.Now()}
 	_, manifest := r.store.Epoch()
 	if err = cfg.Follow.admits(manifest); err == nil {
 		r.compact, err = compact.New(h, compact.Config{

@@ -36,6 +36,8 @@ type depot struct {
 	foldBegun       bool
 	compactEvery    time.Duration
 	tailBytes       int
+	promptTurns     int
+	judgedAside     int   // jobs that took spans over from the loop
 	uplink          int64 // in bytes a second, if it is told
 	withoutMajority bool
 	follow          Ticket
@@ -66,6 +68,9 @@ func (c core) Go(work func(context.Context), done func()) {
 }
 
 func (c core) GoUrgently(work func(context.Context), done func()) {
+	if c.d.Replica != nil && c.d.sync.judging {
+		c.d.judgedAside++
+	}
 	if !c.slowsFold(work, done) {
 		c.Node.GoUrgently(work, done)
 	}
@@ -108,7 +113,7 @@ func newSwarm(t *testing.T, names ...string) []*depot {
 func (d *depot) storeConfig() store.Config {
 	return store.Config{
 		FS: d.disk, Name: d.node.Name, Writer: clock.WriterID(d.world.Rand().Uint64() | 1), Now: d.node.Now, Wall: func() time.Time { return d.node.Now().Add(d.skew) },
-		Overlay: d.overlay,
+		Overlay: d.overlay, MaxPromptTurns: d.promptTurns,
 		Superseded: func(list []store.Superseded) error {
 			d.superseded = append(d.superseded, list...)
 			return nil

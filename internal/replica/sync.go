@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
@@ -19,6 +21,8 @@ import (
 // the loop, so the store may be ahead of what the relay has been handed.
 type syncStore struct {
 	*store.Store
+	host       host.Host
+	judging    bool // a job has spans that would have stopped the loop
 	self       clock.WriterID
 	published  clock.Seq
 	epochFirst func() bool
@@ -41,7 +45,22 @@ func (s *syncStore) Apply(spans []crdt.Span) error {
 	if err := s.RoomFor(bytes); err != nil {
 		return err
 	}
-	return s.Store.Apply(spans)
+	if s.judging {
+		return store.ErrJudging
+	}
+	err := s.ApplyPromptly(spans)
+	if errors.Is(err, crdt.ErrTooLong) {
+		s.applyAside(slices.Clone(spans))
+	}
+	return err
+}
+
+// applyAside applies spans in a job. The relay has been refused them, so it will offer them
+// again, and they will then cost nothing. If the job fails, that also starts another.
+func (s *syncStore) applyAside(spans []crdt.Span) {
+	s.judging = true
+	id, _ := s.Epoch()
+	s.host.GoUrgently(func(context.Context) { _ = s.ApplyOn(id, spans) }, func() { s.judging = false })
 }
 
 // Ingest implements [relay.Store].

@@ -223,3 +223,32 @@ func TestABacklogWaitsForAnEpochThatWouldHaveItJudgedTwice(t *testing.T) {
 	})
 	awaitCurrent(s...)
 }
+
+// One small claim fells a long chain of them, which the loop must leave to a job.
+func TestALongJudgementDoesNotRunOnTheLoop(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, c := s[0], s[2]
+	a.world.Isolate(c.node)
+	a.node.Crash()
+	a.promptTurns = 20
+	a.start()
+	claim := func(d *depot, edit api.Edit) {
+		edit.Key = "crane"
+		_, err := d.Front().Write(t.Context(), []api.Edit{edit}, "")
+		must(t, err)
+	}
+	claim(c, api.Edit{Op: api.Put, Doc: []byte(`{"by":"c"}`), IfAbsent: true})
+	awaitCurrent(s[:2]...)
+	claim(a, api.Edit{Op: api.Put, Doc: []byte(`{"by":"a"}`), IfAbsent: true})
+	for i := range 50 {
+		claim(a, api.Edit{Op: api.Patch, Doc: fmt.Appendf(nil, `{"f%d":%d}`, i%2, i), IfMatch: "*"})
+	}
+	a.world.Heal()
+	a.await("a job has the rival claim", func() bool { return a.judgedAside > 0 })
+	awaitCurrent(s...)
+	for _, d := range s {
+		if doc, _, err := d.Front().Get(t.Context(), "crane"); err != nil || string(doc.Doc) != `{"by":"c"}` {
+			t.Errorf("%s shows %s: %v", d.node.Name, doc.Doc, err)
+		}
+	}
+}

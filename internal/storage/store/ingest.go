@@ -10,7 +10,7 @@ import (
 )
 
 // maxIngestedTxns bounds the transactions of runs that share a table. They are judged in
-// one step, of 10 to 20 µs for each, and live changes must wait for that. See journal 104.
+// one step, of some tens of microseconds for each, and live changes must wait for that. See journal 104.
 const maxIngestedTxns = 50_000
 
 // Ingest is [Store.Apply] for packed runs of different writers, by a way that costs less for each row: see
@@ -59,7 +59,7 @@ func (s *Store) commitIngestion(in *overlay.Ingestion) error {
 	err := in.Commit(func() error {
 		s.applyMu.Lock()
 		defer s.applyMu.Unlock()
-		return s.judge.Admit(in.Spans, s.layers, in)
+		return s.judge.Admit(in.Spans, 0, s.layers, in)
 	})
 	if err != nil {
 		return err

@@ -330,3 +330,22 @@ func TestUndecidedClaimsGoToDiskAndAreJudgedTheSame(t *testing.T) {
 	noError(t, here.compact())
 	check("after a fold")
 }
+
+func TestTheLoopDoesNotWaitLongForAJudgement(t *testing.T) {
+	var slept atomic.Int64
+	all := newClaimants(t, 2, func(cfg *store.Config) {
+		cfg.Now = func() time.Time { return time.Unix(0, slept.Load()) }
+		cfg.Sleep = func(d time.Duration) { slept.Add(int64(d)) }
+	})
+	here, peer := all[0], all[1]
+	peer.make(ifPresent(api.Patch, "a", `{"n":1}`))
+	claim := peer.TakeOwn()
+	peer.make(unrelated)
+	next := peer.TakeOwn()
+	endJudging := here.packReads.stop(t, func() { here.take(claim) })
+	if err := here.ApplyPromptly(next); !errors.Is(err, store.ErrJudging) {
+		t.Errorf("while a job judges, the loop gets %v", err)
+	}
+	endJudging()
+	noError(t, here.ApplyPromptly(next))
+}

@@ -1,9 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 )
@@ -11,10 +15,31 @@ import (
 // applyBytes is about the most in one record of the log, which local writes share.
 const applyBytes = 128 << 10
 
+// The loop judges for about half a second at the most, and waits as long for another judgement.
+const maxPromptTurns, maxPromptWait = 20_000, 500 * time.Millisecond
+
 // Apply logs and shows spans from a peer on the same epoch. It does not wait for
 // the disk: a local write's fsync covers them, or else the next [Store.Sync].
 // After an error, some of the leading spans may have been applied.
-func (s *Store) Apply(spans []crdt.Span) error { return s.applyBy(applyBytes, spans) }
+func (s *Store) Apply(spans []crdt.Span) error { return s.apply(spans, application{}) }
+
+// ApplyPromptly is [Store.Apply] for the loop, which no judgement may stop. It fails with [ErrJudging] if
+// another is taking long. It fails with [crdt.ErrTooLong] if these spans need one that would: they
+// may wake a whole backlog. The caller must then have [Store.ApplyOn] called where it can wait.
+func (s *Store) ApplyPromptly(spans []crdt.Span) error {
+	return s.apply(spans, application{limit: cmp.Or(s.cfg.MaxPromptTurns, maxPromptTurns)})
+}
+
+// ApplyOn is [Store.Apply], unless the store has left the spans' epoch.
+func (s *Store) ApplyOn(id epoch.ID, spans []crdt.Span) error {
+	return s.apply(spans, application{epoch: id})
+}
+
+// application is the terms on which spans are applied. Zero means none.
+type application struct {
+	limit int // see [crdt.Replay.Limit]
+	epoch epoch.ID
+}
 
 // Seq is a writer's last change that the store holds.
 func (s *Store) Seq(w clock.WriterID) clock.Seq {
@@ -23,7 +48,7 @@ func (s *Store) Seq(w clock.WriterID) clock.Seq {
 	return v.Seq(w)
 }
 
-func (s *Store) applyBy(stepBytes int, spans []crdt.Span) error {
+func (s *Store) apply(spans []crdt.Span, terms application) error {
 	if err := overlay.Check(spans); err != nil {
 		return err
 	}
@@ -32,10 +57,10 @@ func (s *Store) applyBy(stepBytes int, spans []crdt.Span) error {
 	}
 	for len(spans) > 0 {
 		n, size := 0, 0
-		for ; n < len(spans) && size < stepBytes; n++ {
+		for ; n < len(spans) && size < applyBytes; n++ {
 			size += len(spans[n].Rows)
 		}
-		if err := s.applySome(spans[:n]); err != nil {
+		if err := s.applySome(spans[:n], terms); err != nil {
 			return err
 		}
 		spans = spans[n:]
@@ -43,17 +68,39 @@ func (s *Store) applyBy(stepBytes int, spans []crdt.Span) error {
 	return nil
 }
 
-func (s *Store) applySome(spans []crdt.Span) error {
+func (s *Store) applySome(spans []crdt.Span, terms application) error {
 	encoded := (&record{spans: spans}).encode()
-	s.applyMu.Lock()
+	if err := s.lockToApply(terms); err != nil {
+		return err
+	}
 	if err := s.appendLocked(encoded); err != nil {
 		s.applyMu.Unlock()
 		return err
 	}
-	err := s.judge.Admit(spans, s.layers, s.overlay)
+	err := s.judge.Admit(spans, terms.limit, s.layers, s.overlay)
 	s.applyMu.Unlock()
-	s.announce(spans)
+	if !errors.Is(err, crdt.ErrTooLong) {
+		s.announce(spans)
+	}
 	return err
+}
+
+// lockToApply takes applyMu, unless it fails.
+func (s *Store) lockToApply(terms application) error {
+	if terms.limit == 0 || s.cfg.Sleep == nil {
+		s.applyMu.Lock()
+	} else {
+		for began := s.cfg.Now(); !s.applyMu.TryLock(); s.cfg.Sleep(time.Millisecond) {
+			if s.cfg.Now().Sub(began) > maxPromptWait {
+				return ErrJudging
+			}
+		}
+	}
+	if shown, _ := s.Epoch(); terms.epoch != (epoch.ID{}) && terms.epoch != shown {
+		s.applyMu.Unlock()
+		return context.Canceled
+	}
+	return nil
 }
 
 // Runs returns, for each dot in turn, the net effect of that writer's later changes,

@@ -43,6 +43,7 @@ var (
 	ErrJoining   = errors.New("this node has an empty or an old disk, and is fetching the data from its peers")
 	ErrRepairing = errors.New("this node found damage on its disk, and is fetching the lost part from its peers")
 	ErrBusy      = errors.New("this node's disk is not keeping up")
+	ErrJudging   = errors.New("this node is judging a backlog's conditional writes")
 	// ErrDisk wraps the failure that has stopped the log.
 	ErrDisk = errors.New("this node cannot write to its disk")
 )
@@ -56,7 +57,8 @@ type Config struct {
 	Now, Wall func() time.Time
 	// TimeUnknown, if set, reports that Wall may be far out. A write that sets a deadline is then refused.
 	TimeUnknown func() bool
-	// Sleep, if set, lets writes wait for room in memory. Otherwise they get [ErrBusy] at once.
+	// Sleep, if set, lets writes wait for room in memory, where they would get [ErrBusy] at once.
+	// It also lets [Store.ApplyPromptly] stop waiting for another goroutine.
 	Sleep func(time.Duration)
 	// Applied is called, on any goroutine, once spans have become visible.
 	Applied func([]crdt.Span)
@@ -77,8 +79,8 @@ type Config struct {
 	SupersededCopied func(context.Context) error
 	Log              *slog.Logger
 
-	// MaxIngestedTxns is for tests. Zero means the default.
-	MaxIngestedTxns int
+	// These two are for tests. Zero means the default.
+	MaxIngestedTxns, MaxPromptTurns int
 
 	Overlay  overlay.Options
 	Snapshot snapshot.Options

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -25,7 +26,9 @@ type admission struct {
 // It works on a fork. Views that are taken meanwhile go on with the old replay, which judges this
 // node's new transactions as usual. The fork judges those again when it takes that one's place.
 // Only one Admit may run at a time, and no swap beside it.
-func (j *Judge) Admit(spans []crdt.Span, take func() (*View, error), o Target) error {
+//
+// If judging passes the limit, which is as in [crdt.Replay.Limit], it gives up and shows nothing.
+func (j *Judge) Admit(spans []crdt.Span, limit int, take func() (*View, error), o Target) error {
 	a := &admission{records: recordsOf(spans)}
 	v, fork, after := j.goAhead(a, spans, take)
 	if fork == nil {
@@ -33,7 +36,9 @@ func (j *Judge) Admit(spans []crdt.Span, take func() (*View, error), o Target) e
 	}
 	defer v.Close()
 	fresh := slices.DeleteFunc(slices.Clone(a.records), func(e crdt.Entry) bool { return v.Covers(e.Dot()) })
+	fork.Limit(limit)
 	changed, err := fork.Advance(fresh, after, v.Snapshot.Get, v.Overlay.Get)
+	fork.Limit(0)
 	j.mu.Lock()
 	if err == nil {
 		a.replay, a.changed = fork, append(a.changed, changed)
@@ -42,7 +47,9 @@ func (j *Judge) Admit(spans []crdt.Span, take func() (*View, error), o Target) e
 	}
 	j.mu.Unlock()
 
-	err = o.Apply(spans)
+	if !errors.Is(err, crdt.ErrTooLong) {
+		err = o.Apply(spans)
+	}
 	now := o.View()
 	defer now.Close()
 	j.mu.Lock()
