@@ -69,7 +69,16 @@ func disturbs(entries []Entry, e *Entry, known Known) bool {
 		return namesLeftOut(entries, endingOf(e).unshown, e.Dot())
 	}
 	t := lifetimeOf(e)
-	return namesLeftOut(entries, t.spared, e.Dot()) || slices.ContainsFunc(t.incarnations, isLeftOut)
+	isSummed := func(h head) bool {
+		i, found := findSlot(entries, h.total(e))
+		return !found && h.tag != e.Tag || found && entries[i].StandsIn
+	}
+	return namesLeftOut(entries, t.spared, e.Dot()) || slices.ContainsFunc(t.heads, isSummed) || slices.ContainsFunc(t.incarnations, isLeftOut)
+}
+
+// total returns the slot of the running total that is meant by one of a Touch's heads.
+func (h head) total(touch *Entry) *Entry {
+	return &Entry{Incarnation: touch.Incarnation, Path: h.path, Kind: Shard, Writer: touch.Writer, Tag: h.tag}
 }
 
 // namesLeftOut reports whether a change's list of exceptions has one that the entries lack, or that stands in for others.
@@ -234,7 +243,7 @@ func (a *abridger) sumShards(l *incarnation, lo, hi int) {
 			if e.Kind != Shard || !a.isLive(i) || spared[e.Dot()] || a.outlook.Committed(e.txn()) {
 				continue
 			}
-			traits = append(traits[:0], trait(a.claimedByItsTxn(e)))
+			traits = append(traits[:0], trait(a.claimedByItsTxn(e)), trait(a.hasBeside(e, Touch)), trait(a.hasBeside(e, Expiry)))
 			whole := true
 			for k := range sightings {
 				seen := sightings[k].of(e)
@@ -252,6 +261,12 @@ func (a *abridger) sumShards(l *incarnation, lo, hi int) {
 	for k := 0; k < len(seers) && summed; k++ {
 		a.out[seers[k]].Value = a.afterSumming(sightings[k], lo, hi).encode()
 	}
+}
+
+// hasBeside reports whether a guarded entry's transaction also wrote one of this kind, about the whole incarnation.
+func (s *State) hasBeside(e *Entry, kind Kind) bool {
+	_, found := s.slot(&Entry{Incarnation: e.Incarnation, Kind: kind, Writer: e.Writer, Tag: e.Tag})
+	return found
 }
 
 func trait(has bool) byte {
@@ -278,12 +293,17 @@ func (a *abridger) afterSumming(v sighting, lo, hi int) sighting {
 	return v
 }
 
-// sparedIn has the changes that some [lifetime.spared] of an incarnation names.
+// sparedIn has the changes that some lifetime in an incarnation makes an exception of.
 func (s *State) sparedIn(l *incarnation) map[clock.Dot]bool {
 	spared := map[clock.Dot]bool{}
 	for i := l.lo; i < l.hi && s.entries[i].Kind <= Expiry; i++ {
 		for _, d := range lifetimeOf(&s.entries[i]).spared {
 			spared[d] = true
+		}
+		for _, h := range lifetimeOf(&s.entries[i]).heads {
+			if at, found := s.slot(h.total(&s.entries[i])); found {
+				spared[s.entries[at].Dot()] = true
+			}
 		}
 	}
 	return spared
@@ -291,7 +311,12 @@ func (s *State) sparedIn(l *incarnation) map[clock.Dot]bool {
 
 // thinLifetimes thins an incarnation's Touch and Expiry entries, which lie before head. The fields must have been thinned.
 func (a *abridger) thinLifetimes(l *incarnation, head int) {
-	spared := a.sparedIn(l)
+	spared, shows := a.sparedIn(l), map[int32]bool{}
+	for i := head; i < l.hi; i++ {
+		if a.entries[i].Guarded && !a.gone[i] && a.isLive(i) {
+			shows[a.status[i].guard] = true
+		}
+	}
 	a.eachSort(l.lo, head, func(sort []int) {
 		a.thinSort(sort, func(i, next int) bool {
 			e, by := &a.entries[i], &a.entries[next]
@@ -299,7 +324,7 @@ func (a *abridger) thinLifetimes(l *incarnation, head int) {
 			isAsEarly := func(deadline int64) bool { return deadline == 0 || u.earliest != 0 && u.earliest <= deadline }
 			renewed := e.Kind == Expiry && later(by, e) && isAsEarly(t.deadline) && isAsEarly(t.earliest)
 			touchedAgain := e.Kind == Touch && e.hasLifetime() == by.hasLifetime()
-			return (renewed || touchedAgain) && t.namesAs(u) && spared[e.Dot()] == spared[by.Dot()]
+			return (renewed || touchedAgain) && !shows[a.status[i].guard] && t.namesAs(u) && spared[e.Dot()] == spared[by.Dot()]
 		})
 	})
 	// What is left stays due by the earliest deadline that its writer has accepted for it.
@@ -312,24 +337,28 @@ func (a *abridger) thinLifetimes(l *incarnation, head int) {
 	slices.SortFunc(writes, func(i, j int) int {
 		return cmp.Or(a.entries[j].Dot().Compare(a.entries[i].Dot()), cmp.Compare(i, j))
 	})
-	earliest, deadline := -1, int64(0)
-	for _, i := range writes {
-		e := &a.entries[i]
-		if earliest >= 0 && a.entries[earliest].Writer != e.Writer {
-			earliest = -1
-		}
-		if t := lifetimeOf(e); t.deadline != 0 && len(t.spared) == 0 && a.inForce(i) && (earliest < 0 || t.deadline < deadline) {
-			earliest, deadline = i, t.deadline
-		}
-		if earliest >= 0 && !a.gone[i] {
-			a.gone[earliest] = false
+	for _, kind := range [...]Kind{Touch, Expiry} {
+		earliest, deadline := -1, int64(0)
+		for _, i := range writes {
+			e := &a.entries[i]
+			if earliest >= 0 && a.entries[earliest].Writer != e.Writer {
+				earliest = -1
+			}
+			if t := lifetimeOf(e); e.Kind == kind && t.deadline != 0 && t.isOutright() && a.inForce(i) && (earliest < 0 || t.deadline < deadline) {
+				earliest, deadline = i, t.deadline
+			}
+			if earliest >= 0 && !a.gone[i] && (e.Kind == kind || !e.hasLifetime()) {
+				a.gone[earliest] = false
+			}
 		}
 	}
 }
 
+func (t lifetime) isOutright() bool { return len(t.spared)+len(t.heads) == 0 }
+
 // namesAs reports whether a later lifetime has the same lists, so far as an earlier one's could still matter.
 func (t lifetime) namesAs(u lifetime) bool {
-	return slices.Equal(t.spared, u.spared) && (len(t.spared) == 0 || t.deadline == u.deadline) &&
+	return slices.Equal(t.spared, u.spared) && slices.Equal(t.heads, u.heads) && (t.isOutright() || t.deadline == u.deadline) &&
 		(len(t.incarnations) < 2 || slices.Equal(t.incarnations, u.incarnations))
 }
 

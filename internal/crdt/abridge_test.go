@@ -31,7 +31,7 @@ func (c *cachedDoc) update(r *replica, key string) {
 
 // readOf is what a read of a document gives.
 func readOf(s *State) string {
-	text := fmt.Sprintf("%s %x %v %d %v %v %v", s.JSON(), s.Version(), s.Exists(), s.Expires(), s.Conflicts(), s.MayBeFinal(), s.Size())
+	text := fmt.Sprintf("%s %x %v %d %v %v %v", s.JSON(), s.Version(), s.Exists(), s.Expires(), s.Conflicts(), s.Exists() && s.MayBeFinal(), s.Size())
 	s.FirstQuarantined(1000, func(h *Held) { text += fmt.Sprint(" ", h.Incarnation, h.Writer) })
 	return text
 }

@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// fileBudgets is the size at which a scratch file is full, as a multiple of the budget.
-	fileBudgets = 2
+	// A scratch file is full at this fraction of the budget.
+	filesPerBudget = 4
+	// sweptPerWrite is how many of a sparse file's leaves are looked at whenever some must be written.
+	sweptPerWrite = 8
 	// maxSparePages bounds the pages that are kept for their memory.
 	maxSparePages = 64
 )
@@ -35,6 +37,7 @@ type Pool struct {
 	oldest, newest *page // by their last use
 	spare          []*page
 	files          []*file // the last takes new leaves
+	sparse         []*file // see [Pool.sweep]
 	// retryAt is, once the disk has refused a leaf, the resident size at which to try it again.
 	retryAt int
 }
@@ -58,9 +61,9 @@ func (p *Pool) Size() (memory, disk int) {
 // file is written front to back, and closed when no leaf is left in it.
 type file struct {
 	vfs.File
-	size, live int
-	leaves     []*node // some have moved on since
-	full       bool
+	size, live     int
+	leaves         []*node // some have moved on since
+	full, isSparse bool
 }
 
 // place is where a leaf's items are on disk, unless its file is nil.
@@ -168,6 +171,9 @@ func (p *Pool) vacate(leaf *node) {
 	if at := leaf.place; at.file != nil {
 		at.file.live -= int(at.size)
 		leaf.place = place{}
+		if f := at.file; f.full && 4*f.live < f.size && !f.isSparse {
+			f.isSparse, p.sparse = true, append(p.sparse, f)
+		}
 		p.closeIfEmpty(at.file)
 	}
 }
@@ -175,6 +181,7 @@ func (p *Pool) vacate(leaf *node) {
 func (p *Pool) closeIfEmpty(f *file) {
 	if f.live == 0 {
 		_ = f.Close() // nothing in it is wanted
+		f.leaves = nil
 		p.files = slices.DeleteFunc(p.files, func(other *file) bool { return other == f })
 	}
 }
@@ -183,6 +190,10 @@ func (p *Pool) closeIfEmpty(f *file) {
 func (p *Pool) trim() {
 	if p.resident <= p.budget {
 		p.retryAt = 0
+		return
+	}
+	if p.retryAt == 0 {
+		p.sweep()
 	}
 	for p.disk != nil && p.resident > max(p.budget, p.retryAt) {
 		if leaf := p.oldest.leaf; leaf.place.file != nil || p.write(leaf) == nil {
@@ -208,7 +219,7 @@ func (p *Pool) write(leaf *node) error {
 	}
 	leaf.place = place{f, uint32(f.size), uint32(len(data)), xxh3.Hash(data)}
 	f.size, f.live, f.leaves = f.size+len(data), f.live+len(data), append(f.leaves, leaf)
-	f.full = f.size >= fileBudgets*p.budget
+	f.full = f.size >= p.budget/filesPerBudget
 	return nil
 }
 
@@ -218,27 +229,25 @@ func (p *Pool) startFile() error {
 		return err
 	}
 	_ = p.disk.Remove(p.name) // else the next one replaces it
-	p.emptySparseFiles()
 	p.files = append(p.files, &file{File: created})
 	return nil
 }
 
-// emptySparseFiles takes back the leaves of files that are mostly waste, so that a few
-// leaves cannot keep many files alive. It takes about a budget's worth at the most.
-func (p *Pool) emptySparseFiles() {
-	taken := 0
-	for _, f := range slices.Clone(p.files) {
-		if 4*f.live > f.size || taken+f.live > p.budget {
+// sweep takes back a few leaves from a file that is mostly waste, so that a few leaves cannot
+// keep many files alive. It does little at a time, since every map waits for it.
+func (p *Pool) sweep() {
+	for looked := 0; looked < sweptPerWrite && len(p.sparse) > 0; looked++ {
+		f := p.sparse[0]
+		if f.live == 0 || len(f.leaves) == 0 {
+			p.sparse[0], p.sparse = nil, p.sparse[1:]
 			continue
 		}
-		taken += f.live
-		for _, leaf := range f.leaves {
-			if leaf.place.file != f {
-				continue
-			}
-			if _, err := p.load(leaf); err == nil { // else its map will hear, if it ever asks
-				p.vacate(leaf)
-			}
+		leaf := f.leaves[0]
+		if f.leaves = f.leaves[1:]; leaf.place.file != f {
+			continue
+		}
+		if _, err := p.load(leaf); err == nil { // else its map will hear, if it ever asks
+			p.vacate(leaf)
 		}
 	}
 }
