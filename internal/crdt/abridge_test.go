@@ -117,7 +117,10 @@ func TestAnAbridgedDocumentReadsAndWritesAsTheWholeOneDoes(t *testing.T) {
 				claims, steps := s.busyWrite(r, seed)
 				by := s.author(r)
 				got, ok := s.rehearse(r, by, claims, steps, caches[r])
-				if want, _ := s.rehearse(r, by, claims, steps, nil); ok && len(got.unlike(want))+len(want.unlike(got)) > 0 {
+				want, _ := s.rehearse(r, by, claims, steps, nil)
+				got.dropIdleNames(caches[r])
+				want.dropIdleNames(caches[r])
+				if ok && got.unlike(want)+want.unlike(got) != "" {
 					t.Fatalf("a write to the abridged documents made\n%s\nand to the whole ones\n%s", got.unlike(want), want.unlike(got))
 				}
 				if !caches[r][steps[0].key].IsWhole() {
@@ -141,6 +144,30 @@ func TestAnAbridgedDocumentReadsAndWritesAsTheWholeOneDoes(t *testing.T) {
 	})
 	if !t.Failed() && (abridged < 1000 || served < abridged/2) {
 		t.Errorf("%d writes were to abridged documents, and %d of those did not need them whole", abridged, served)
+	}
+}
+
+// dropIdleNames takes out the two kinds of name that a write to a whole document may have besides.
+// A value may name what a Removal of the same write names too. And a Touch may spare an earlier
+// Touch or Expiry that was left out, which holds no value and has been followed by others.
+func (d docs) dropIdleNames(cached map[string]*cachedDoc) {
+	for key, entries := range d {
+		for i := range entries {
+			e := &entries[i]
+			isRemoved := func(named clock.Dot) bool {
+				return slices.ContainsFunc(entries, func(r Entry) bool {
+					return r.Kind == Removal && CompareField(&r, e) == 0 && covers(r.CausalContext, named)
+				})
+			}
+			if e.Kind.class() == Value {
+				e.CausalContext = append([]clock.Dot{}, slices.DeleteFunc(slices.Clone(e.CausalContext), isRemoved)...)
+			} else if t := lifetimeOf(e); e.Kind == Touch && e.hasLifetime() {
+				t.spared = slices.DeleteFunc(t.spared, func(spared clock.Dot) bool {
+					return !slices.ContainsFunc(cached[key].entries, func(held Entry) bool { return held.Dot() == spared && held.Kind.isContent() })
+				})
+				e.Value = t.encode()
+			}
+		}
 	}
 }
 
