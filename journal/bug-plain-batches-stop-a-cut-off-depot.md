@@ -24,7 +24,7 @@ Letting a batch extend its writer's last transaction was considered and left: th
 
 ## What it cost
 
-The node stayed at 15 to 17% of a busy machine's core for the reproduction's 300 s, and no write waited over 0.13 s. The first use of a busy document after a restart or a swap still reads its whole history, and so does a scan that passes it.
+The node stayed at 15 to 17% of a busy machine's core for the reproduction's 300 s, and no write waited over 0.13 s. The first use of a busy document after a restart or a swap still reads its whole history, once for all who ask, and so does each scan that passes it.
 Setting such a total is [another bug](bug-setting-a-busy-total-names-every-batch.md).
 
 ## The test

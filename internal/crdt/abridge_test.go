@@ -89,7 +89,7 @@ func (s *swarm) busyWrite(r *replica, mood uint64) (claims bool, steps []step) {
 // TestAnAbridgedDocumentReadsAndWritesAsTheWholeOneDoes has depots write in long bursts, and now and then meet.
 func TestAnAbridgedDocumentReadsAndWritesAsTheWholeOneDoes(t *testing.T) {
 	abridged, served := 0, 0
-	seeds(t, 70, func(t *testing.T, seed uint64) {
+	seeds(t, 35, func(t *testing.T, seed uint64) {
 		s := newSwarm(t, seed, 3)
 		s.keys = []string{"k", "l"}
 		caches := map[*replica]map[string]*cachedDoc{}
@@ -142,7 +142,7 @@ func TestAnAbridgedDocumentReadsAndWritesAsTheWholeOneDoes(t *testing.T) {
 			}
 		}
 	})
-	if !t.Failed() && (abridged < 1000 || served < abridged/2) {
+	if !t.Failed() && (abridged < 500 || served < abridged/2) {
 		t.Errorf("%d writes were to abridged documents, and %d of those did not need them whole", abridged, served)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -158,4 +159,24 @@ func TestAnAbridgedTotalIsReadAgainWhenItsPartsMatter(t *testing.T) {
 	}
 	noError(t, here.compact())
 	want(here, "after a fold", `{"n":105}`)
+}
+
+func TestReadersShareTheFirstReadingOfABusyDocument(t *testing.T) {
+	here := newClaimants(t, 1)[0]
+	for range 300 {
+		here.make(ifPresent(api.Increment, "a", `{"n":1}`))
+	}
+	here.crash()
+	here.shows("b") // the judge has now read all that it needs
+	read := func() {
+		if got := here.shows("a"); got != `{"n":300}` {
+			t.Errorf("it reads as %s", got)
+		}
+	}
+	endFirst := here.packReads.stop(t, read)
+	var second sync.WaitGroup
+	second.Go(read)
+	awaitIn("(*Recent).awaitLoad(", 1) // it would never end if each read the document for itself
+	endFirst()
+	second.Wait()
 }

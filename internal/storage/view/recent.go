@@ -43,6 +43,10 @@ type Recent struct {
 	queue  []*place // in the order in which they face eviction
 	bytes  int
 	missed int
+	// loading has the keys that are being read afresh. Each channel is closed when that is over.
+	loading map[string]chan struct{}
+	// bulky lets one huge document be compacted at a time, which takes several times its size.
+	bulky sync.Mutex
 }
 
 type place struct {
@@ -171,11 +175,55 @@ func (r *Recent) Entries(v *View, key string) ([]crdt.Entry, crdt.Abridgement, e
 
 // read remembers the document if it has at least so many entries.
 func (r *Recent) read(v *View, key string, worthEntries int) (*recentDoc, error) {
-	if known := r.find(v, key); known != nil {
-		if doc, err := r.update(v, *known); doc != nil || err != nil {
-			return doc, err
-		}
+	if doc, err := r.recall(v, key); doc != nil || err != nil {
+		return doc, err
 	}
+	// After a long outage, a busy document may take a gigabyte until it has been abridged. Its readers must not each do that.
+	if over, first := r.startLoading(key); !first {
+		return r.awaitLoad(over, v, key, worthEntries)
+	}
+	defer r.endLoading(key)
+	return r.load(v, key, worthEntries)
+}
+
+// awaitLoad is read, once another's load is over. That may not have found the document worth keeping.
+func (r *Recent) awaitLoad(over chan struct{}, v *View, key string, worthEntries int) (*recentDoc, error) {
+	<-over
+	if doc, err := r.recall(v, key); doc != nil || err != nil {
+		return doc, err
+	}
+	return r.load(v, key, worthEntries)
+}
+
+func (r *Recent) startLoading(key string) (over chan struct{}, first bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if over = r.loading[key]; over != nil {
+		return over, false
+	}
+	if r.loading == nil {
+		r.loading = map[string]chan struct{}{}
+	}
+	r.loading[key] = make(chan struct{})
+	return nil, true
+}
+
+func (r *Recent) endLoading(key string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	close(r.loading[key])
+	delete(r.loading, key)
+}
+
+// recall returns nil if the document must be read afresh.
+func (r *Recent) recall(v *View, key string) (*recentDoc, error) {
+	if known := r.find(v, key); known != nil {
+		return r.update(v, *known)
+	}
+	return nil, nil
+}
+
+func (r *Recent) load(v *View, key string, worthEntries int) (*recentDoc, error) {
 	rec, err := v.record(key)
 	if err != nil {
 		return nil, err
@@ -183,6 +231,10 @@ func (r *Recent) read(v *View, key string, worthEntries int) (*recentDoc, error)
 	doc := &recentDoc{key: strings.Clone(key), folded: rec.folded, changed: len(rec.changes) > 0}
 	if doc.all = rec.entries(); len(doc.all) < worthEntries || crdt.Footprint(doc.folded) >= recentBytes {
 		return doc, nil
+	}
+	if crdt.Bulky(doc.all) {
+		r.bulky.Lock()
+		defer r.bulky.Unlock()
 	}
 	admitted := r.admits(key)
 	if admitted || len(doc.all) >= crowdedEntries {
