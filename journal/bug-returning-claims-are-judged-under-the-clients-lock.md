@@ -18,6 +18,8 @@ Spans with no transaction of their own were not judged in advance, though they c
 
 Spans are judged in advance whenever any transaction waits for a change. The lock order is now the peers' lock first. `Store.stopChanges` tries it the other way without waiting, so peers seldom wait for a client's fsync either.
 
+The scratch files first brought the wait back, by tidying a whole file under their lock. They now move a few leaves at a time. No client then waited over 0.16 s, on a crowded machine.
+
 ## What it cost
 
 A checkpoint that finds both locks busy makes peers' changes wait for one group of writes.
