@@ -246,8 +246,11 @@ func (j *judge) survives(w *write) bool {
 	return false
 }
 
+// diskLost says whether some disk was replaced without the runbook, and so may have taken writes with it.
 func (j *judge) diskLost() bool {
-	return slices.ContainsFunc(j.faults, func(f *Event) bool { return f.Who == "wipe" || f.Who == "restore" })
+	return slices.ContainsFunc(j.faults, func(f *Event) bool {
+		return (f.Who == "wipe" || f.Who == "restore") && j.previous(f.Node, f.T0, "drained", "start").Who != "drained"
+	})
 }
 
 // frozen returns the seconds between two times for which a node was paused, or this machine stalled.

@@ -160,7 +160,9 @@ var flaws = []flaw{
 	{24, "a node crashes", func(p *planter) bool {
 		return p.once(func(e *Event) bool { return e.Kind == "mark" && e.Who == "quiet" }, func(e *Event, _ doc) { e.Kind, e.Who = "fault", "crash" })
 	}},
-	{25, "a client's own document is missing", func(p *planter) bool { return p.once(got("own", "/v1/docs/"), notFound) }},
+	{25, "a client's own document is missing", func(p *planter) bool {
+		return p.once(both(got("own", "/v1/docs/"), func(e *Event) bool { return !strings.Contains(e.Path, ".twice/") }), notFound)
+	}},
 	{26, "a claim does not show in the next read", func(p *planter) bool {
 		return p.someMove("claims", func(h *history, m *move, _ values) bool {
 			return m.path == "/s/" && m.certain && m.pre.Status == 200 && p.once(func(e *Event) bool {
@@ -193,8 +195,8 @@ var flaws = []flaw{
 		})
 	}},
 	{39, "an edit outlives the delete that it raced", func(p *planter) bool {
-		return p.someMove("lives", func(h *history, m *move, _ values) bool {
-			return m.value != "" && h.firstLife(m) && h.some(func(k *move) bool { return k.ends() && h.firstLife(k) }) &&
+		return p.someMove("lives", func(h *history, m *move, rest values) bool {
+			return len(rest) > 0 && m.value != "" && h.firstLife(m) && h.some(func(k *move) bool { return k.ends() && h.firstLife(k) }) &&
 				p.atRest(h.key, "docs", func(row doc) bool { row["doc"].(doc)[m.value] = m.value; return true })
 		})
 	}},
@@ -256,7 +258,7 @@ var flaws = []flaw{
 // rarerFlaws have a place only in the records of some scenarios.
 var rarerFlaws = []flaw{
 	{30, "an old disk that has caught up denies its depot's write", func(p *planter) bool {
-		return p.change(true, both(got("peek", "/v1/docs/log/"), func(e *Event) bool { return e.Disk > 0 && e.T0 > p.foundOld(e) }), notFound)
+		return p.change(true, both(got("peek", "/v1/docs/log/"), func(e *Event) bool { return e.T0 > p.foundOld(e) && p.previous(e.Node, e.T0, "restore") != nil }), notFound)
 	}},
 	{17, "an old disk joins a second time", func(p *planter) bool {
 		return p.once(both(got("peek", "/v1/docs/"), func(e *Event) bool { return p.onPlainCopy(e.Node, e.T0) && e.T0 > p.foundOld(e)+10 && !e.stale() }),
