@@ -286,15 +286,26 @@ func (h *history) mayBeGone(m *move, t float64, counts func(k *move) bool) bool 
 
 // mayExpire says whether the deadline that k set was entitled to take m's value by a time.
 func (h *history) mayExpire(m, k *move, t float64) bool {
-	ttl, err := time.ParseDuration(k.TTL)
-	offTime := h.clockWrong(k.Node, k.t0) || h.clockWrong(k.Node, k.T1) // a wrong clock may give a wrong deadline
-	if err != nil || !offTime && (k.t0+ttl.Seconds() > t+0.05 || m.t0 > k.T1+ttl.Seconds()+0.05) || k != m && !h.mayHaveSeen(k.write, m.write) && !h.mayHaveSeen(m.write, k.write) {
-		return false
-	}
 	// Not if an epoch holds the value with no deadline, together with k's own value, and so with the write that took k's deadline away.
-	return !slices.ContainsFunc(h.reads, func(e *Event) bool {
+	return h.mayBeDue(m, k, t) && !slices.ContainsFunc(h.reads, func(e *Event) bool {
 		return e.A().Final && e.A().Expires == "" && values{}.add(e.A().Doc)[m.value] && values{}.add(e.A().Doc)[k.value]
 	})
+}
+
+// mayBeDue says whether the deadline that k set can have passed by a time, and covered m's value.
+func (h *history) mayBeDue(m, k *move, t float64) bool {
+	ttl, err := time.ParseDuration(k.TTL)
+	offTime := h.clockWrong(k.Node, k.t0) || h.clockWrong(k.Node, k.T1) // a wrong clock may give a wrong deadline
+	inTime := k.t0+ttl.Seconds() <= t+0.05 && m.t0 <= k.T1+ttl.Seconds()+0.05
+	return err == nil && (inTime || offTime) && (k == m || h.mayHaveSeen(k.write, m.write) || h.mayHaveSeen(m.write, k.write))
+}
+
+// mayLackRenewal says whether a read can have found m's value expired because its node lacked the write that took the deadline away.
+func (h *history) mayLackRenewal(m *move, e *Event) bool {
+	return h.some(func(k *move) bool { return h.mayBeDue(m, k, e.T1) }) &&
+		h.some(func(k *move) bool {
+			return k.TTL == "never" && !k.before(e) && !holds(h.clockBefore(e.Node, e.Run, e.T0), k.write)
+		})
 }
 
 func (h *history) judgeValues(shown values, t float64, evidence any) {
@@ -375,7 +386,7 @@ func (h *history) judgeOwnRead(e *Event) {
 	for _, m := range h.moves {
 		if m.acked && m.value != "" && m.A().Change == e.Head["Tideline-After"] && len(h.settles) == 0 {
 			// Other depots forget a beaten value once an epoch holds the winner.
-			h.expect(kept[m.value] || len(a.Quarantined) > 0 || h.mayBeGone(m, e.T1, func(*move) bool { return true }) || e.epoch() > 2 && h.some(func(k *move) bool { return k.replaces(m) && k.edit.Op != "delete" && k.epoch() < e.epoch() }),
+			h.expect(kept[m.value] || len(a.Quarantined) > 0 || h.mayLackRenewal(m, e) || h.mayBeGone(m, e.T1, func(*move) bool { return true }) || e.epoch() > 2 && h.some(func(k *move) bool { return k.replaces(m) && k.edit.Op != "delete" && k.epoch() < e.epoch() }),
 				P(28), "a read with Tideline-After lacks that write", h.key, m, e)
 		}
 		if !m.before(e) {
@@ -388,7 +399,7 @@ func (h *history) judgeOwnRead(e *Event) {
 			h.judgeRemoval(m, shown, P(26), e)
 		}
 		if m.value != "" && !(h.clockWrong(e.Node, e.T1) && h.some(func(k *move) bool { return k.TTL != "" })) { // a fast clock may hide a document early
-			h.expect(kept[m.value] || len(a.Quarantined) > 0 && (listed == nil || listed[m.value] || listed["?"]) ||
+			h.expect(kept[m.value] || len(a.Quarantined) > 0 && (listed == nil || listed[m.value] || listed["?"]) || h.mayLackRenewal(m, e) ||
 				h.mayBeGone(m, e.T1, func(k *move) bool { return h.mayHold(e.Node, e.Run, e.T1, k.write) }),
 				P(promise), "an acknowledged write neither shows nor is listed at its own node", h.key, m, e)
 		}
