@@ -71,12 +71,11 @@ func runDev(ctx context.Context, cfg swarm.Config, story bool, out io.Writer) er
 	}
 	defer control.Close()
 	secret := "/" + rand.Text()
-	redis, err := redisAddrs(cfg)
-	if err != nil {
-		return err
-	}
 	cfg.Args = append(cfg.Args, "--allow-local-pages", "--dev-control", "http://"+control.Addr().String()+secret)
-	cfg.NodeArgs = func(index int) []string { return []string{"--redis", redis[index]} }
+	cfg.Redis = true
+	if cfg.APIPort != 0 && cfg.Nodes <= redisPortOffset {
+		cfg.RedisPort = cfg.APIPort + redisPortOffset
+	}
 
 	starting, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
@@ -94,8 +93,8 @@ func runDev(ctx context.Context, cfg swarm.Config, story bool, out io.Writer) er
 	}
 
 	nodes := s.Nodes()
-	for i, n := range nodes {
-		fmt.Fprintf(out, "%s  %s  redis://%s  log: %s\n", n.Name, n.URL, redis[i], n.LogFile)
+	for _, n := range nodes {
+		fmt.Fprintf(out, "%s  %s  redis://%s  log: %s\n", n.Name, n.URL, n.RedisAddr, n.LogFile)
 	}
 	first, last := nodes[0], nodes[len(nodes)-1]
 	fmt.Fprintf(out, "\nOpen any of those in a browser, or try:\n  curl -X PATCH %s/v1/docs/crane/1 -d '{\"status\": \"idle\"}'\n  curl %s/v1/docs/crane/1\n", first.URL, last.URL)
@@ -107,26 +106,6 @@ func runDev(ctx context.Context, cfg swarm.Config, story bool, out io.Writer) er
 		return nil // the way that dev is meant to end
 	}
 	return err
-}
-
-// redisAddrs chooses where each node serves Redis. If the usual port is taken, any free one will do.
-func redisAddrs(cfg swarm.Config) (addrs []string, err error) {
-	for i := range cfg.Nodes {
-		port := 0
-		if cfg.APIPort != 0 && cfg.Nodes <= redisPortOffset {
-			port = cfg.APIPort + redisPortOffset + i
-		}
-		l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
-		if err != nil {
-			l, err = net.Listen("tcp", "127.0.0.1:0")
-		}
-		if err != nil {
-			return nil, err
-		}
-		defer l.Close() // only at the end, so that no port is chosen twice
-		addrs = append(addrs, l.Addr().String())
-	}
-	return addrs, nil
 }
 
 func linkCommand(verb, short string) *cobra.Command {

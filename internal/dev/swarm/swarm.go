@@ -35,10 +35,10 @@ type Config struct {
 	Redis  bool      // has each node serve the Redis protocol too
 	// Hubs, if set, is how many of the first nodes can be dialled. The rest are as if behind NAT.
 	Hubs int
-	// NodeArgs, if set, gives more for the node with that index.
-	NodeArgs func(index int) []string
 	// APIPort, if set, is the first node's API port, and the others follow it.
 	APIPort int
+	// RedisPort is the same for Redis, except that a node whose port is taken gets another.
+	RedisPort int
 }
 
 // A Swarm is a set of running nodes and the network between them.
@@ -114,6 +114,9 @@ func (s *Swarm) enroll(ctx context.Context) (*Node, error) {
 	if s.cfg.APIPort != 0 {
 		api = loopback(s.cfg.APIPort + index)
 	}
+	if usual := loopback(s.cfg.RedisPort + index); s.cfg.RedisPort != 0 && checkFree(usual) == nil {
+		redis = usual
+	}
 	n := &Node{
 		Name:       name,
 		Binary:     s.cfg.Binary,
@@ -135,9 +138,6 @@ func (s *Swarm) enroll(ctx context.Context) (*Node, error) {
 	if s.cfg.Redis {
 		n.RedisAddr = redis
 		n.argv = append(n.argv, "--redis", redis)
-	}
-	if s.cfg.NodeArgs != nil {
-		n.argv = append(n.argv, s.cfg.NodeArgs(index)...)
 	}
 	s.nodes = append(s.nodes, n)
 
