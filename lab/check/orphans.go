@@ -87,18 +87,21 @@ func (t *tables) orphans() {
 		t.expect(len(status.Alarms) > 0, "want an alarm in %v", status.Call)
 	})
 	t.row("writes wait for a missing cause with no time limit, and an epoch then lists them as orphaned everywhere", func() {
-		t.swarm.Heal(nodes[editor])
+		// The editor asks for an epoch as soon as it can get one, so at first it meets only a minority.
+		minority := []*swarm.Node{nodes[0], nodes[editor]}
+		t.swarm.Cut(minority...)
 		t.await(editor, "/readyz")
-		t.convergeAmong(nodes[:creator])
+		t.convergeAmong(minority)
 		for began := t.now(); t.now()-began < history.LongWait && t.ctx.Err() == nil; time.Sleep(time.Second) {
 			r := t.ok(0, http.MethodGet, "/v1/quarantine", "")
 			t.expect(len(r.Entries) == 0, "want no entry before an epoch, in %v", r.Call)
 		}
-		allShow(nodes[:editor], func(o orphan) string { return strings.Fields(o.meanwhile)[0] })
+		allShow(nodes[:1], func(o orphan) string { return strings.Fields(o.meanwhile)[0] })
 		for _, o := range orphans { // any answer would deny the editor's own write
 			t.refused(t.ask(editor, http.MethodGet, "/v1/docs/"+o.key, ""), http.StatusServiceUnavailable, "repairing")
 		}
-		t.compacted()
+		t.swarm.Heal(minority...)
+		t.await(editor, "/v1/docs?prefix=left") // with no operator
 		allShow(nodes[:creator], func(o orphan) string { return o.meanwhile })
 	})
 	t.row("orphans outlast compactions, and are never final", func() {

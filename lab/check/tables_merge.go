@@ -140,8 +140,20 @@ func (t *tables) play(node int, key string, writes []string) {
 	}
 }
 
-// outcome describes a key in the form of merge.outcomes.
-func (t *tables) outcome(node int, key string) string {
+// outcome describes a key in the form of merge.outcomes. A depot lists a superseded value before it has
+// the others forget it, so for a moment the value is in both places. That must end.
+func (t *tables) outcome(node int, key string) (outcome string) {
+	t.must(until(t.ctx, history.ConvergeWithin, func() error {
+		var moving bool
+		if outcome, moving = t.outcomeNow(node, key); moving {
+			return fmt.Errorf("want node %d to forget a value of %s that its writer has listed, in %s", node, key, outcome)
+		}
+		return nil
+	}))
+	return outcome
+}
+
+func (t *tables) outcomeNow(node int, key string) (outcome string, moving bool) {
 	r := t.ask(node, http.MethodGet, "/v1/docs/"+key, "")
 	var parts []string
 	inRead := map[[2]string]bool{} // by the depot that wrote it, and the value
@@ -167,8 +179,8 @@ func (t *tables) outcome(node int, key string) string {
 		for _, e := range t.superseded(lister, key) {
 			for _, leaf := range pointers("", e.Value) {
 				// A depot's read shows the values in its own list too. That is one value, seen twice.
-				if lister != node || !inRead[[2]string{e.Node, leaf}] {
-					parts = append(parts, leaf)
+				if read := inRead[[2]string{e.Node, leaf}]; lister != node || !read {
+					parts, moving = append(parts, leaf), moving || read
 				}
 			}
 			if lister == node && slices.Contains(r.Quarantined, e.ID) {
@@ -178,7 +190,7 @@ func (t *tables) outcome(node int, key string) string {
 	}
 	t.expect(named == len(r.Quarantined), "want %d entries named by %v", named, r.Call)
 	slices.Sort(parts)
-	return strings.Join(append([]string{history.Canonical(r.Value)}, parts...), " ")
+	return strings.Join(append([]string{history.Canonical(r.Value)}, parts...), " "), moving
 }
 
 // superseded returns the values of a key that one node lists as such.
