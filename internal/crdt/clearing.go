@@ -111,11 +111,7 @@ func (s *State) judgeClearingsOf(l *incarnation, tr *trial) {
 	if !found {
 		return
 	}
-	document := []*incarnation{l}
-	if setBy != nil && setBy.Incarnation != l.id {
-		document = append(document, s.incarnation(setBy.Incarnation))
-	}
-	t := s.termAmong(setBy, document, tr.shared)
+	t := s.termAmong(setBy, []*incarnation{l}, tr.shared)
 	borneOut, provisional := false, true
 	for at := range s.clearings(l) {
 		e, st := &s.entries[at], &s.status[at]
@@ -251,6 +247,11 @@ func (r *Replay) Until(latest int64) *Replay {
 
 func (p *part) takesOver(incarnation clock.Dot) bool {
 	return slices.ContainsFunc(p.lapses, func(x lapse) bool { return x.incarnation == incarnation })
+}
+
+// takesOverAllOf reports whether a part takes over every creation of the document that a claim was made on.
+func (p *part) takesOverAllOf(h holder) bool {
+	return p.takesOver(h.incarnation) && !slices.ContainsFunc(h.found, func(id clock.Dot) bool { return !p.takesOver(id) })
 }
 
 // beatsRenewal reports whether a transaction takes over an incarnation that a batch edits, and makes that batch fall although it came first.
