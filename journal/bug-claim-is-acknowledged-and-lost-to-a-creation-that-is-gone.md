@@ -16,7 +16,7 @@ Such a batch defends the creation that it edits. A later writer must say that it
 
 ## The fix
 
-The writer now lists both kinds. The replay also reads for itself whether a creation has been kept down, from the entries, where it used to go by a list in another writer's record.
+The writer now lists both kinds. For a batch on several keys, the replay also reads for itself whether a creation has been kept down, from the entries, where it used to go by a list in another writer's record.
 As a backstop for the whole class, the store judges each claim before it logs it, and answers 409 `conflict` if it has fallen. The simulator takes that answer for a fault.
 
 The lists `follows`, `dead` and `doubtful` remain. Recording all that a writer had seen would put a dot for every rival depot into each claim on a contested key.

@@ -3,6 +3,8 @@ package crdt
 import (
 	"fmt"
 	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
 // booking is a swarm in which one depot books a slot and a crane together, while another may delete the slot.
@@ -124,4 +126,19 @@ func TestARepeatedDeleteDoesNotRaceABatchThatTheFirstSaw(t *testing.T) {
 	s.batch(a, s.edit("k", Delete, "", false, 0), s.edit("k", Put, `{"b":1}`, true, 0))
 	s.batch(a, s.edit("k", Delete, "", false, 0), s.edit("crane", Put, `{}`, true, 0))
 	s.wantAt(a, "crane", `{}`)
+}
+
+// A batch on one key lists no edited incarnations, and must still find that its creation was kept down.
+func TestABatchOnOneKeyStaysLostWhenTheWinnerLetsGo(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	a, b := s.replicas[0], s.replicas[1]
+	s.mustClaim(a, Put, `{}`)
+	s.plainly(b, "k", Put, `{"x":1}`)
+	b.skew = 20_000
+	s.batch(b, s.edit("k", Patch, `{"y":2}`, false, 0), s.edit("k", Patch, `{"x":3}`, true, 0))
+	s.heal()
+	s.mustClaim(a, Delete, "")
+	if batch := (clock.Dot{Writer: b.writer, Seq: 2}); a.Verdict(batch) != Falls {
+		t.Fatalf("the batch stands in a document that does not: %s", describe(a.state()))
+	}
 }
