@@ -142,3 +142,24 @@ func TestABatchOnOneKeyStaysLostWhenTheWinnerLetsGo(t *testing.T) {
 		t.Fatalf("the batch stands in a document that does not: %s", describe(a.state()))
 	}
 }
+
+// A batch that defends a creation may pass a release that it has not seen, but not with a claim on a field.
+// Otherwise the releasing depot, which takes its own claim for the latest, would fell that batch by its next.
+func TestADepotsClaimFellsNoBatchThatItSawStanding(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	a, b := s.replicas[0], s.replicas[1]
+	s.plainly(a, "k", Put, `{}`)
+	s.plainly(b, "k", Put, `{}`)
+	s.batch(a, s.edit("k", Put, `{}`, false, 0), s.edit("k", Put, `{"x":1}`, true, 0))
+	s.plainly(a, "k", Delete, "")
+	s.mustClaim(b, Put, `{}`)
+	s.compact(b)
+	b.skew = -3_600_000
+	s.mustClaim(b, Delete, "")
+	s.heal()
+	batch := clock.Dot{Writer: a.writer, Seq: 2}
+	before := b.Verdict(batch)
+	if s.mustClaim(b, Put, `{}`); b.Verdict(batch) != before {
+		t.Fatalf("the claim changed the verdict on a batch that it had seen: %s", describe(b.state()))
+	}
+}

@@ -286,7 +286,7 @@ func (p *part) allows(h holder) bool {
 	case covers(p.dead, h.incarnation) && !sawStanding:
 		return true // an unconditional delete has made that claim moot
 	}
-	return h.released && p.is(foundEmpty|createsPlain|defends)
+	return h.released && (p.is(foundEmpty|createsPlain) || p.is(defends) && len(p.paths) == 0)
 }
 
 // lostItsDocument reports whether one of the holders, given newest first, has deleted or
