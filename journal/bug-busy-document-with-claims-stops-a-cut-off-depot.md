@@ -26,7 +26,7 @@ A claim used to rest on every unconditional edit of its fields that a batch had 
 
 ## What it cost
 
-The node stayed at 14 to 18% of a busy machine's core for the reproduction's 420 s. When an old transaction falls, its documents are read whole once more, while other writes wait.
+The node stayed at 14 to 18% of a busy machine's core for the reproduction's 420 s. With one total it stayed at 11 to 16% for 900 s, where it used to refuse writes after 736. When an old transaction falls, its documents are read whole once more, while other writes wait.
 Claims that have lost, and claims on ever new fields, [are not abridged](bug-lost-claims-and-claimed-members-slow-a-document.md).
 
 ## The test
