@@ -13,23 +13,27 @@ import (
 
 // RestsOn passes on the changes of other writers that an edit's outcome rests on. The state is
 // the document just after the edit. The epoch's are left out, since no replica gets the edit before those.
-func (s *State) RestsOn(edit *Edit, by clock.Dot, rests func(clock.Dot)) {
+func (s *State) RestsOn(edit *Edit, by Author, rests func(clock.Dot)) {
 	isNews := func(e *Entry) bool { return e.Writer != by.Writer && e.Writer != 0 && !s.outlook.Committed(e.Dot()) }
-	var removed []Path
+	var asked askedFields
 	if edit.op != Put {
-		removed = removedPaths(nil, "", edit.fields)
-		slices.Sort(removed)
+		asked.add("", edit.fields)
+		asked.sort()
 	}
 	for k := range s.incarnations {
 		l := &s.incarnations[k]
 		for lo := l.lo; lo < l.hi; {
-			hi := fieldEnd(s.entries, lo)
-			// The edit says what the whole field is to show, and not just what is added to it.
-			decided := l.fate == standing && (edit.op == Put || withinAny(s.entries[lo].Path, removed))
-			shown := s.latestValue(lo, hi)
-			written := shown != nil && shown.Dot() == by
+			hi, p := fieldEnd(s.entries, lo), s.entries[lo].Path
+			f := fieldOutcome{stands: l.fate == standing, shown: s.latestValue(lo, hi), time: by.Time}
+			if decided := edit.op == Put || asked.decides(p); f.stands && (decided || withinAny(p, asked.counters)) {
+				f.written = !decided || f.shown != nil && f.shown.Dot() == by.Dot
+				f.leftAlone = !f.written
+			}
+			if f.written {
+				f.ahead = s.removedSince(lo, hi, by.Time)
+			}
 			for i := lo; i < hi; i++ {
-				if e := &s.entries[i]; isNews(e) && s.inForce(i) && matters(e, l.fate == standing, decided && !written, shown) {
+				if e := &s.entries[i]; isNews(e) && s.inForce(i) && f.restsOn(e) {
 					rests(e.Dot())
 				}
 			}
@@ -38,21 +42,45 @@ func (s *State) RestsOn(edit *Edit, by clock.Dot, rests func(clock.Dot)) {
 	}
 }
 
-// matters reports whether an outcome would be another without an entry. LeftAlone says
-// that the edit wanted the entry's field as it was, and shown is the value that won there.
-func matters(e *Entry, stands, leftAlone bool, shown *Entry) bool {
+// fieldOutcome is what an edit has made of one field of an incarnation.
+type fieldOutcome struct {
+	stands bool // the incarnation does
+	// written says that the edit set the field or added to it, and leftAlone that it wanted the field as it was.
+	written, leftAlone bool
+	shown              *Entry // the value that won
+	time               int64  // of the edit
+	// ahead has the removed values that would beat the edit, since their writers' clocks were ahead of ours.
+	ahead []clock.Dot
+}
+
+// restsOn reports whether the outcome would be another without an entry of the field.
+func (f *fieldOutcome) restsOn(e *Entry) bool {
 	switch e.Kind.class() {
 	case End, Lost, Settle:
 		return true
 	case Create, Expiry:
-		return stands
+		return f.stands
 	case Value:
-		return leftAlone && shown != nil && e.Time == shown.Time
-	case Removal, Shard, Reset, Taken:
-		return leftAlone
+		return f.leftAlone && f.shown != nil && e.Time == f.shown.Time
+	case Removal:
+		// A value that its own writer removed may have been dropped, and then only the removal's time tells of it.
+		hides := func(d clock.Dot) bool { return covers(e.CausalContext, d) }
+		return f.leftAlone || f.written && (e.Time >= f.time || slices.ContainsFunc(f.ahead, hides))
+	case Shard, Reset, Taken:
+		return f.leftAlone
 	default:
 		return false
 	}
+}
+
+// removedSince lists the removed values from lo to hi that are not older than a time.
+func (s *State) removedSince(lo, hi int, time int64) (dots []clock.Dot) {
+	for i := lo; i < hi; i++ {
+		if e := &s.entries[i]; e.Kind.class() == Value && s.status[i].wear == removed && e.Time >= time {
+			dots = append(dots, e.Dot())
+		}
+	}
+	return dots
 }
 
 // latestValue returns the newest of the values from lo to hi that nothing has replaced, if there is one.
@@ -65,15 +93,38 @@ func (s *State) latestValue(lo, hi int) (latest *Entry) {
 	return latest
 }
 
-func removedPaths(dst []Path, parent Path, fields []field) []Path {
+// askedFields is the paths that a patch or an increment names, by what it asks of them.
+type askedFields struct {
+	replaced []Path // set or removed, with all that lies beneath
+	objects  []Path // to be objects, whatever other members they have
+	counters []Path
+}
+
+func (a *askedFields) add(parent Path, fields []field) {
 	for i := range fields {
-		if f := &fields[i]; f.form == formAbsent {
-			dst = append(dst, parent.Member(f.name))
-		} else if len(f.members) > 0 {
-			dst = removedPaths(dst, parent.Member(f.name), f.members)
+		f := &fields[i]
+		switch p := parent.Member(f.name); f.form {
+		case formObject:
+			a.objects = append(a.objects, p)
+			a.add(p, f.members)
+		case formCount:
+			a.counters = append(a.counters, p)
+		default:
+			a.replaced = append(a.replaced, p)
 		}
 	}
-	return dst
+}
+
+func (a *askedFields) sort() {
+	slices.Sort(a.replaced)
+	slices.Sort(a.objects)
+	slices.Sort(a.counters)
+}
+
+// decides reports whether the edit says what a field is to show, and not just what is added to it.
+func (a *askedFields) decides(p Path) bool {
+	_, isObject := slices.BinarySearch(a.objects, p)
+	return isObject || withinAny(p, a.replaced)
 }
 
 // withinAny takes paths in order, of which none lies within another.
