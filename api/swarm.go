@@ -56,6 +56,8 @@ type Unshared struct {
 	Lists []string `json:"lists,omitempty"`
 	// Alone says that the swarm has no other depot, so that nothing can be shared.
 	Alone bool `json:"alone,omitempty"`
+	// Confirmed is set only on request. Other depots have just said that their disks have all that this one had when it was asked.
+	Confirmed bool `json:"confirmed,omitempty"`
 }
 
 // UnsharedSinceStart is [Unshared.Seconds] while even changes from before the node's start may be unshared. It is a year.

@@ -20,6 +20,12 @@ func (c *Client) FullStatus(ctx context.Context) (api.Status, error) {
 	return call[api.Status](ctx, c, get("/v1/status?clock=full"))
 }
 
+// ConfirmedStatus is [Client.Status], after the node has asked other depots whether they have all
+// that it has: see [api.Unshared.Confirmed]. That may take a minute.
+func (c *Client) ConfirmedStatus(ctx context.Context) (api.Status, error) {
+	return call[api.Status](ctx, c, get("/v1/status?confirm=true"))
+}
+
 // Digest fingerprints the node's values, conflicts and quarantine.
 func (c *Client) Digest(ctx context.Context) (api.Digest, error) {
 	return call[api.Digest](ctx, c, get("/v1/digest"))

@@ -15,15 +15,19 @@ func TestStatusWaitsUntilNothingExistsOnlyThere(t *testing.T) {
 	backlog := api.Unshared{Changes: 20_000, Seconds: 3600}
 	busy := api.Unshared{Changes: 3, Seconds: 0.001} // its clients go on writing, so the count never falls to zero
 	answers := []api.Unshared{backlog, backlog, {Superseded: 5, Lists: []string{"oslo"}}, {Lists: []string{"bergen"}}, busy}
-	var asked atomic.Int64
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	var asked, confirmations atomic.Int64
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		unshared := answers[min(int(asked.Add(1)), len(answers))-1]
+		unshared.Confirmed = r.URL.Query().Get("confirm") == "true" && confirmations.Add(1) > 1
 		_ = json.NewEncoder(w).Encode(api.Status{State: api.StateCurrent, View: api.View{Epoch: api.Epoch{Number: 2, Hash: "0123456789abcdef"}}, Unshared: unshared})
 	}))
 	defer node.Close()
 	shell{T: t}.run("status --wait --url "+node.URL, exitOK, "3 changes")
 	// The word of where the lists are is a change too, so one more answer must follow the first in which they are safe.
-	if asked.Load() <= int64(len(answers)) {
+	if asked.Load()-confirmations.Load() <= int64(len(answers)) {
 		t.Errorf("it returned after %d answers", asked.Load())
+	}
+	if confirmations.Load() != 2 {
+		t.Errorf("it asked for %d confirmations, of which the second is the first to be given", confirmations.Load())
 	}
 }

@@ -55,11 +55,21 @@ type handover struct {
 	// since is when the node was first seen to be current, with its lists on two disks.
 	// The word of where they are is a change too, so the changes are waited for last.
 	since time.Time
+	// seemsDone says that it is, by what other depots once said. They must then be asked afresh.
+	seemsDone bool
+}
+
+func (h *handover) ask(ctx context.Context, node *client.Client) (api.Status, error) {
+	if h.seemsDone {
+		return node.ConfirmedStatus(ctx)
+	}
+	return node.Status(ctx)
 }
 
 // done takes a status that was asked for at some time.
 func (h *handover) done(s api.Status, asked time.Time) bool {
 	u := s.Unshared
+	h.seemsDone = false
 	switch {
 	case s.State != api.StateCurrent || s.Stale || len(u.Lists) > 0:
 		h.since = time.Time{}
@@ -68,9 +78,9 @@ func (h *handover) done(s api.Status, asked time.Time) bool {
 	case h.since.IsZero() || s.Writer != h.writer:
 		h.since, h.writer = time.Now(), s.Writer
 	default:
-		return u.Seconds <= asked.Sub(h.since).Seconds()
+		h.seemsDone = u.Seconds <= asked.Sub(h.since).Seconds()
 	}
-	return false
+	return h.seemsDone && u.Confirmed
 }
 
 func describeUnshared(u api.Unshared) string {
@@ -102,10 +112,12 @@ func awaitCurrent(ctx context.Context, c *call) (api.Status, error) {
 	var h handover
 	for {
 		asked := time.Now()
-		status, err := c.node.Status(ctx)
+		status, err := h.ask(ctx, c.node)
 		switch {
 		case err == nil && h.done(status, asked):
 			return status, nil
+		case err == nil && h.seemsDone:
+			state = "asking whether another depot has everything"
 		case err == nil && status.State == api.StateCurrent:
 			state = "handing over " + describeUnshared(status.Unshared)
 		case err == nil:

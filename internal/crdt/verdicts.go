@@ -15,6 +15,7 @@ type Verdicts struct {
 	// Carried says that the snapshot holds transactions that it left undecided. Their
 	// documents can change without any entry for them arriving.
 	Carried bool
+	parked  bool // some transaction lacks a change. Otherwise none waits
 }
 
 // Verdict implements part of [Outlook].
@@ -23,7 +24,24 @@ func (v Verdicts) Verdict(txn clock.Dot) Verdict {
 	if page == nil {
 		return Stands
 	}
-	return Verdict(page.bits[txn.Seq%pageChanges/4] >> (txn.Seq % 4 * 2) & 3)
+	return page.verdict(txn.Seq)
+}
+
+// AnyWaits reports whether one of a writer's transactions, up to a change, waits for something that has not arrived.
+func (v Verdicts) AnyWaits(last clock.Dot) bool {
+	row := v.rows.find(uint64(last.Writer))
+	if !v.parked || row == nil {
+		return false
+	}
+	for i, page := range row.items {
+		first := clock.Seq(row.keys[i] * pageChanges)
+		for seq := first; seq < first+pageChanges && seq <= last.Seq; seq++ {
+			if page.verdict(seq) == Waits {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Delayed implements part of [Outlook].
@@ -49,6 +67,10 @@ type verdictRow = verdictList[verdictPage]
 type verdictPage struct {
 	edition uint64
 	bits    [pageChanges / 4]byte
+}
+
+func (p *verdictPage) verdict(seq clock.Seq) Verdict {
+	return Verdict(p.bits[seq%pageChanges/4] >> (seq % 4 * 2) & 3)
 }
 
 // verdictList is a sorted map. Nil is an empty one.

@@ -128,6 +128,7 @@ func TestTheLastCopyOfAnotherDepotsChangesCountsAsOnlyHere(t *testing.T) {
 	a.world.Isolate(a.node)
 	c.increment("heirloom")
 	b.await("it has the change", func() bool { return b.store.Seq(c.sync.self) == c.store.Seq(c.sync.self) })
+	b.await("it counts the change's own depot as a copy", func() bool { return b.Status(false).Unshared.Relayed == 0 })
 	a.world.Isolate(c.node) // for good, as far as b can tell
 	b.await("it has no link left", func() bool { return len(b.links) == 0 })
 	if u := b.Status(false).Unshared; u.Relayed == 0 || u.Seconds == 0 {

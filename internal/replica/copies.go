@@ -8,7 +8,7 @@ import (
 
 func (r *Replica) newCopies() *copies.Copies {
 	epoch := func() uint64 { return r.epoch.Number }
-	return copies.New(r.host, copies.Config{Name: r.cfg.Store.Name, Seq: r.store.Seq, Epoch: epoch, Sync: func() error {
+	return copies.New(r.host, copies.Config{Name: r.cfg.Store.Name, Seq: r.store.Seq, Epoch: epoch, HasWhole: r.store.HasWhole, Sync: func() error {
 		if err := r.store.Sync(); err != nil {
 			return err
 		}

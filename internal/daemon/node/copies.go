@@ -60,7 +60,17 @@ func (n *Node) needsOf(change string) (needs copies.Needs, err error) {
 	return copies.Needs{Epoch: number, Changes: append(needs.Changes, beyond.Dots()...)}, nil
 }
 
+// andAllHeld adds everything that this disk has.
+func (n *Node) andAllHeld(needs copies.Needs) copies.Needs {
+	number, beyond := n.replica.Store().AllChanges()
+	return copies.Needs{Epoch: number, Changes: append(needs.Changes, beyond.Dots()...), All: true}
+}
+
 func (n *Node) countCopies(ctx context.Context, needs copies.Needs, want int, wait time.Duration) (int, error) {
+	// Some transaction of those writers waits here too, perhaps for a change that has gone with its disk.
+	if !needs.All && !n.replica.Store().HasWhole(needs.Changes) {
+		needs = n.andAllHeld(needs)
+	}
 	counted := make(chan int, 1)
 	if err := n.onLoop(ctx, func() { n.replica.AwaitCopies(needs, want, wait, func(count int) { counted <- count }) }); err != nil {
 		return 1, err

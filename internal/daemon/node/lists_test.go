@@ -62,7 +62,7 @@ func (d *depot) handOver() {
 	d.t.Helper()
 	nodetest.Eventually(d.t, "nothing exists only here", func() bool {
 		s := d.status()
-		return s.State == api.StateCurrent && len(s.Unshared.Lists) == 0 && d.status().Unshared.Changes == 0
+		return s.State == api.StateCurrent && len(s.Unshared.Lists) == 0 && d.status().Unshared.Changes == 0 && d.confirms(time.Minute)
 	})
 }
 
@@ -314,4 +314,38 @@ func TestAListThatCannotBeCopiedRaisesAnAlarmAndConfirmsNothing(t *testing.T) {
 	if count, _ := b.AwaitCopies(t.Context(), receipt.Change, 2, time.Minute); count != 2 {
 		t.Errorf("once the list can be copied, it confirms %d copies", count)
 	}
+}
+
+func TestAnotherDepotStandsInForAnOwnerThatIsAway(t *testing.T) {
+	s := newSwarm(t, 5)
+	for _, d := range s {
+		d.stop()
+		d.cfg.Superseded.CopyEvery = time.Second // which shortens the wait for an owner
+		d.start()
+	}
+	owner := s[4]
+	owner.listValues("k/", 20)
+	keeper, rest := owner.keeper(s)
+	owner.loseDisk(rest)
+	keeper.awaitAway("e")
+	keeper.handOver()
+	keeper.loseDisk(rest)
+	rest[0].lists("e", 20)
+	owner.start().lists("e", 20)
+}
+
+func TestABackupAtAnotherDepotBringsBackAListThatHasGone(t *testing.T) {
+	s := newSwarm(t, 5)
+	owner := s[4]
+	owner.listValues("k/", 20)
+	keeper, rest := owner.keeper(s)
+	saved := rest[0].backup()
+	owner.loseDisk(rest)
+	keeper.loseDisk(rest).start().awaitCurrent()
+	owner.start().awaitAlarm("Restore a backup")
+	owner.awaitCurrent()
+	rest[1].loseDisk(s).restore(saved).start()
+	owner.lists("e", 20)
+	owner.handOver()
+	owner.loseDisk(s).start().lists("e", 20)
 }

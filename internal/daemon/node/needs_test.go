@@ -3,6 +3,7 @@ package node_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -29,5 +30,29 @@ func TestACopyMustHaveWhatAnEarlierStartsWriteRestsOn(t *testing.T) {
 		if !slices.ContainsFunc(needs.Changes, func(d clock.Dot) bool { return d.Writer == first[0].Writer && d.Seq >= first[0].Seq }) {
 			t.Errorf("%s asks only for %v, and not for %v", name, needs.Changes, first[0])
 		}
+	}
+}
+
+// The cause of a third depot's transaction has gone with that depot, so the transaction waits everywhere.
+func TestATransactionThatWaitsEverywhereHoldsUpNoConfirmation(t *testing.T) {
+	s := newSwarm(t, 3)
+	a, b, c := s[0], s[1], s[2]
+	a.write(api.Put, "crane", `{}`)
+	stopAll(s[:2])
+	c.write(api.Put, "lock", `{}`)
+	c.stop()
+	_, err := c.start().Write(t.Context(), []api.Edit{{Op: api.Delete, Key: "lock", IfMatch: "*"}}, "")
+	must(t, err)
+	runs, err := c.Store().Runs(t.Context(), []clock.Dot{{Writer: c.Store().Writer()}})
+	must(t, err)
+	c.stop()
+	must(t, a.start().Store().Apply(runs))
+	a.stop()
+	converge(a.start(), b.start())
+	if a.Store().HasWhole(a.Store().Clock().Dots()) {
+		t.Fatal("nothing waits")
+	}
+	if count, err := a.AwaitCopies(t.Context(), "", 2, time.Minute); count != 2 || !a.confirms(time.Minute) {
+		t.Errorf("it counts %d copies of its writes (%v), or confirms no handover", count, err)
 	}
 }

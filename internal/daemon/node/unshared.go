@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/protocol/copies"
 )
 
 // addStanding completes the replica's status with what only the lists of superseded values can say.
@@ -21,6 +22,23 @@ func (n *Node) addStanding(ctx context.Context, s *api.Status) {
 		s.State, s.Stale = api.StateRejoining, true
 		s.Rejoin = &api.Rejoin{Phase: "fetching superseded values", Target: s.Epoch}
 	}
+}
+
+// ConfirmHandover asks other depots afresh whether they have all that this disk has now, on their
+// own disks. It reports false if they have not said so within the wait.
+//
+// The status goes by what they once said. A disk may have been lost since then, or have yet to be synced, and
+// the epoch may have been agreed with depots that have gone.
+func (n *Node) ConfirmHandover(ctx context.Context, wait time.Duration) (bool, error) {
+	deadline := time.Now().Add(wait)
+	listCtx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	// The lists go first, since the word of where they are is a change too.
+	if !n.superseded.ConfirmCopies(listCtx) {
+		return false, ctx.Err()
+	}
+	count, err := n.countCopies(ctx, n.andAllHeld(copies.Needs{}), 2, time.Until(deadline))
+	return count > 1, err
 }
 
 // backlogAge is longer than a change waits for a link that has nothing else to carry.

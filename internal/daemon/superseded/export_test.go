@@ -2,6 +2,7 @@ package superseded
 
 import (
 	"context"
+	"errors"
 	"time"
 )
 
@@ -30,4 +31,13 @@ func (l *List) Verify(ctx context.Context) error { return l.verify(ctx) }
 func (l *List) Copies() int {
 	held, _ := l.copiesHeld()
 	return len(held)
+}
+
+// LoseCopies drops the copies of other depots' lists, and tells nobody, as a disk that has just gone would not.
+func (l *List) LoseCopies() error {
+	held, err := l.copiesHeld()
+	for id := range held {
+		err = errors.Join(err, l.dropCopy(id))
+	}
+	return err
 }

@@ -34,6 +34,19 @@ func (l *List) Standing(ctx context.Context) Standing {
 	return Standing{Unsafe: []string{l.cfg.Name}}
 }
 
+// ConfirmCopies asks the other holders of this depot's lists afresh, and waits until each list is
+// on two disks. It reports false if ctx ends first.
+func (l *List) ConfirmCopies(ctx context.Context) bool {
+	l.heard.forget(func(holding) bool { return true })
+	l.assessing.Forget("") // one that is under way goes by the old word
+	for len(l.Standing(ctx).Unsafe) > 0 {
+		if !pause(ctx, nil, lookEvery) {
+			return false
+		}
+	}
+	return true
+}
+
 func (l *List) assess() (st Standing, err error) {
 	sv, err := l.survey(context.Background())
 	if err != nil {

@@ -602,3 +602,14 @@ func TestRestoringOneMemberOfABeatenObjectKeepsTheOthers(t *testing.T) {
 		t.Errorf("the document is %s", doc.Doc)
 	}
 }
+
+func TestAConfirmationDoesNotGoByAKeepersOldWord(t *testing.T) {
+	s := newSwarm(t)
+	s.list("k/", 20)
+	keeper, _ := s.awaitCopied()
+	s.must(nil, keeper.Node.Superseded().LoseCopies())
+	list := s.gamma.Node.Superseded()
+	if !list.ConfirmCopies(t.Context()) || keeper.Node.Superseded().Copies() == 0 {
+		t.Error("the list is said to be on two disks, and its keeper has no copy")
+	}
+}

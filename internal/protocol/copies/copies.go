@@ -8,7 +8,7 @@
 //
 //  1. The node asks a few neighbours. A question has a budget of depots, and each
 //     depot shares what is left of it among some of its own neighbours.
-//  2. Each depot waits until it holds the change, syncs its log, and answers with its name.
+//  2. Each depot waits until it holds the change and all that it builds on, syncs its log, and answers with its name.
 //  3. If too few names have come, the node asks again with twice the budget.
 //
 // A name is counted once, and only after its depot's fsync. So a lost frame or a
@@ -33,6 +33,8 @@ type Config struct {
 	Seq func(clock.WriterID) clock.Seq
 	// Epoch returns the number of the node's epoch.
 	Epoch func() uint64
+	// HasWhole reports whether none of the logged changes up to these waits for another. It is called off the loop.
+	HasWhole func([]clock.Dot) bool
 	// Sync makes all that is logged durable. It is called off the loop.
 	Sync func() error
 }
@@ -41,10 +43,16 @@ type Config struct {
 type Needs struct {
 	Epoch   uint64 // this one or a later
 	Changes []clock.Dot
+	// All says that this is all that the asker holds. So what those changes wait for, it lacks too.
+	All bool
 }
 
 func (n Needs) append(b []byte) []byte {
-	b = wire.AppendUvarint(wire.AppendUvarint(b, n.Epoch), uint64(len(n.Changes)))
+	var all byte
+	if n.All {
+		all = 1
+	}
+	b = wire.AppendUvarint(append(wire.AppendUvarint(b, n.Epoch), all), uint64(len(n.Changes)))
 	for _, change := range n.Changes {
 		b = change.Append(b)
 	}
@@ -53,7 +61,7 @@ func (n Needs) append(b []byte) []byte {
 
 func readNeeds(r *wire.Reader) Needs {
 	const leastDotBytes = 9
-	n := Needs{Epoch: r.Uvarint(), Changes: make([]clock.Dot, r.Count(leastDotBytes))}
+	n := Needs{Epoch: r.Uvarint(), All: r.Byte() != 0, Changes: make([]clock.Dot, r.Count(leastDotBytes))}
 	for i := range n.Changes {
 		n.Changes[i] = clock.ReadDot(r)
 	}
@@ -200,13 +208,25 @@ func (c *Copies) answer(now time.Time) {
 		return
 	}
 	c.syncing = true
+	var whole, waiting []*question
 	var err error
-	c.host.GoUrgently(func(context.Context) { err = c.cfg.Sync() }, func() {
-		c.syncing = false
+	c.host.GoUrgently(func(context.Context) {
+		for _, q := range held {
+			if q.needs.All || c.cfg.HasWhole(q.needs.Changes) {
+				whole = append(whole, q)
+			} else if !now.After(q.expires) {
+				waiting = append(waiting, q)
+			}
+		}
+		if len(whole) > 0 {
+			err = c.cfg.Sync()
+		}
+	}, func() {
+		c.syncing, c.unheld = false, append(c.unheld, waiting...)
 		if err != nil {
 			return // the store has raised the alarm, and this depot is not counted
 		}
-		for _, q := range held {
+		for _, q := range whole {
 			c.report(q, c.cfg.Name)
 		}
 	})

@@ -19,6 +19,7 @@ type depot struct {
 	protocol       *Copies
 	logged, synced clock.Seq
 	diskError      error
+	waits          bool // what it has logged builds on something that it lacks
 }
 
 func (d *depot) Tick()                              { d.protocol.Tick() }
@@ -39,7 +40,8 @@ func newSwarm(t simnet.Tester, size int) swarm {
 	for i := range size {
 		name := fmt.Sprint("depot-", i)
 		d := &depot{Node: s.AddNode(name, name), logged: change.Seq}
-		d.protocol = New(d.Node, Config{Name: name, Epoch: func() uint64 { return 1 }, Seq: func(clock.WriterID) clock.Seq { return d.logged }, Sync: func() error {
+		seq, hasWhole := func(clock.WriterID) clock.Seq { return d.logged }, func([]clock.Dot) bool { return !d.waits }
+		d.protocol = New(d.Node, Config{Name: name, Epoch: func() uint64 { return 1 }, Seq: seq, HasWhole: hasWhole, Sync: func() error {
 			if d.diskError == nil {
 				d.synced = d.logged
 			}
@@ -102,6 +104,24 @@ func TestADepotCountsOnlyWithAllThatAWriteRestsOn(t *testing.T) {
 				t.Errorf("counted %d copies of %+v, want %d", got, needs, want)
 			}
 		}
+	}
+}
+
+func TestADepotDoesNotCountWhileTheWriteWaitsThere(t *testing.T) {
+	s := newSwarm(t, 2)
+	s.Ring(s.Members)
+	s.Members[1].waits = true
+	if got := s.count(2, 20*time.Second); got != 1 {
+		t.Errorf("counted %d, want 1", got)
+	}
+	got := 0
+	s.Members[0].protocol.Await(Needs{Changes: []clock.Dot{change}, All: true}, 2, 20*time.Second, func(n int) { got = n })
+	if s.AwaitThat("the wait ends", time.Minute, func() bool { return got > 0 }); got != 2 {
+		t.Errorf("counted %d, though the other has all that the asker has", got)
+	}
+	s.After(30*time.Second, func() { s.Members[1].waits = false })
+	if got := s.count(2, time.Minute); got != 2 {
+		t.Errorf("counted %d after it stopped waiting, want 2", got)
 	}
 }
 

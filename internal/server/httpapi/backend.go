@@ -58,6 +58,8 @@ type Backend interface {
 
 	// Status works in every state. It fills in Applied only if fullClock is set.
 	Status(ctx context.Context, fullClock bool) (api.Status, error)
+	// ConfirmHandover reports whether other depots say, within the wait, that their disks have all that this one has.
+	ConfirmHandover(ctx context.Context, wait time.Duration) (bool, error)
 	// Epochs lists the chain as far back as the node knows it, oldest first.
 	Epochs(ctx context.Context) ([]api.Epoch, error)
 	// Compact returns once a new epoch is committed, or fails with no_quorum.

@@ -69,7 +69,7 @@ func (s *Server) table() []route {
 	add("POST", "/v1/quarantine/discard?prefix&reason&node&all&after&limit", token.Write, s.settleMany(s.backend.Discard, false))
 	add("POST", "/v1/quarantine/{id}/retry?bulk", token.Write, s.retryOne)
 	add("DELETE", "/v1/quarantine/{id}", token.Write, s.settleOne(s.backend.Discard))
-	add("GET", "/v1/status?clock", token.Read, s.status)
+	add("GET", "/v1/status?clock&confirm", token.Read, s.status)
 	add("GET", "/v1/digest", token.Read, s.digest)
 	add("GET", "/v1/epochs", token.Read, s.epochs)
 	add("POST", "/v1/epochs", token.Admin, s.compact)

@@ -12,11 +12,18 @@ import (
 // listOfKeys is how an alarm names documents.
 var listOfKeys = regexp.MustCompile(`\[".*"\]`)
 
-func (s *Server) status(w http.ResponseWriter, r *http.Request, _ string) error {
+func (s *Server) status(w http.ResponseWriter, r *http.Request, _ string) (err error) {
+	confirmed := false
+	if r.URL.Query().Get("confirm") == "true" {
+		if confirmed, err = s.backend.ConfirmHandover(r.Context(), api.MaxWait); err != nil {
+			return err
+		}
+	}
 	status, err := s.backend.Status(r.Context(), r.URL.Query().Get("clock") == "full")
 	if err != nil {
 		return err
 	}
+	status.Unshared.Confirmed = confirmed
 	status.Voters = orEmpty(status.Voters)
 	status.Neighbours = orEmpty(status.Neighbours)
 	status.Alarms = orEmpty(status.Alarms)

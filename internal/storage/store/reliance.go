@@ -64,3 +64,21 @@ func (s *Store) AllWrites() (epochNumber uint64, beyond clock.Vector) {
 	}
 	return s.shown.id.Number, beyond.Beyond(s.shown.cut())
 }
+
+// AllChanges is like [Store.AllWrites], for everything that the store holds.
+func (s *Store) AllChanges() (epochNumber uint64, beyond clock.Vector) {
+	held := s.Clock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.shown.id.Number, held.Beyond(s.shown.cut())
+}
+
+// HasWhole is [view.View.HasWhole]. A store that cannot be read has nothing.
+func (s *Store) HasWhole(changes []clock.Dot) bool {
+	v, err := s.RawView()
+	if err != nil {
+		return false
+	}
+	defer v.Close()
+	return v.HasWhole(changes)
+}

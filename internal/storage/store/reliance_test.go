@@ -141,3 +141,16 @@ func TestAnEditWaitsWhileItsDocumentsCreationDoes(t *testing.T) {
 		t.Errorf("once the delete has come, the document is %s, and the patch waits: %t", doc, waits)
 	}
 }
+
+func TestAllWritesStillHasWhatTheyRestOnAfterARestart(t *testing.T) {
+	d, other := newDepot(t, 1), newDepot(t, 2, writingAs(20))
+	held, err := other.Write([]api.Edit{{Op: api.Put, Key: "k", Doc: []byte(`{"state":"held"}`)}}, "")
+	noError(t, err)
+	noError(t, d.Apply(other.TakeOwn()))
+	_, err = d.Write([]api.Edit{{Op: api.Put, Key: "k", Doc: []byte(`{"state":"held","by":"ada"}`)}}, "")
+	noError(t, err)
+	d.crash()
+	if _, all := d.AllWrites(); !all.Covers(held.Change) {
+		t.Errorf("all of the disk's writes are said to need %v, without %v", all, held.Change)
+	}
+}
