@@ -20,6 +20,7 @@ Here the put waited for the delete, and the delete for the creation, which was s
 
 A depot counts only once none of the named writers' transactions, up to the named changes, waits there. Naming the whole chain in the receipt was ruled out, since it can have any length.
 If one waits at the asker too, its cause may be lost for good. The asker then asks for all that it holds, and for no more.
+A receipt now also names a transaction that the epoch holds and left waiting, since a depot on that epoch may still lack its cause.
 
 ## What it cost
 
@@ -27,4 +28,4 @@ A question about copies has one more byte. A confirmation may wait for the cause
 
 ## The test
 
-`TestADepotThatHasAWriteWholeShowsItsOutcome` in `internal/storage/store`, and `TestADepotDoesNotCountWhileTheWriteWaitsThere` in `internal/protocol/copies`.
+`TestADepotThatHasAWriteWholeShowsItsOutcome` and `TestAWriteRestsOnATransactionThatItsEpochLeftWaiting` in `internal/storage/store`, `TestATransactionThatWaitsEverywhereHoldsUpNoConfirmation` in `internal/daemon/node`, and `TestADepotDoesNotCountWhileTheWriteWaitsThere` in `internal/protocol/copies`.

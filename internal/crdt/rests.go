@@ -12,9 +12,12 @@ import (
 // Whoever waits for a write, to read it or to count its copies, must wait for those too.
 
 // RestsOn passes on the changes of other writers that an edit's outcome rests on. The state is
-// the document just after the edit. The epoch's are left out, since no replica gets the edit before those.
+// the document just after the edit. The epoch's are left out, since no replica gets the edit before those,
+// but for the transactions that it left undecided, which may still wait there.
 func (s *State) RestsOn(edit *Edit, by Author, rests func(clock.Dot)) {
-	isNews := func(e *Entry) bool { return e.Writer != by.Writer && e.Writer != 0 && !s.outlook.Committed(e.Dot()) }
+	isNews := func(e *Entry) bool {
+		return e.Writer != by.Writer && e.Writer != 0 && (e.Guarded || !s.outlook.Committed(e.Dot()))
+	}
 	var asked askedFields
 	if edit.op != Put {
 		asked.add("", edit.fields)

@@ -171,3 +171,30 @@ func TestAValueRestsOnTheRemovalOfALaterOne(t *testing.T) {
 		}
 	}
 }
+
+// The epoch holds the document's creation, but not what that builds on. So another depot may have the epoch, and not show the document.
+func TestAWriteRestsOnATransactionThatItsEpochLeftWaiting(t *testing.T) {
+	d, first, second := newDepot(t, 1), newDepot(t, 2, writingAs(20)), newDepot(t, 3, writingAs(30))
+	write := func(by *depot, e api.Edit) store.Receipt {
+		e.Key = "k"
+		receipt, err := by.Write([]api.Edit{e}, "")
+		noError(t, err)
+		return receipt
+	}
+	write(first, api.Edit{Op: api.Put, Doc: []byte(`{}`)})
+	late := first.TakeOwn()
+	noError(t, second.Apply(late))
+	write(second, api.Edit{Op: api.Delete, IfMatch: "*"})
+	write(second, api.Edit{Op: api.Put, Doc: []byte(`{"state":"held"}`)})
+	noError(t, d.Apply(second.TakeOwn()))
+	noError(t, d.compact())
+	lacking, err := d.View()
+	noError(t, err)
+	defer lacking.Close()
+
+	noError(t, d.Apply(late))
+	named := parseChange(t, write(d, api.Edit{Op: api.Put, Doc: []byte(`{"state":"held","by":"ada"}`)}))
+	if lacking.HasWhole(named[1:]) {
+		t.Errorf("a depot with just the epoch has all that %v rests on", named)
+	}
+}
