@@ -51,7 +51,9 @@ func (c combined) admits(fields []field) bool {
 		}
 		// No one edit can clear a field and then fill it, and an increment may have to be refused.
 		overflows := !earlier.added.plus(f.added).fitsInt64()
-		return (earlier.form == formObject) != (f.form == formObject) || overflows || !earlier.within.admits(f.members)
+		// A value that is set and then removed still beats its rivals, and still races a delete. A removal alone may write nothing.
+		undoes := earlier.form == formValue && f.form == formAbsent
+		return (earlier.form == formObject) != (f.form == formObject) || overflows || undoes || !earlier.within.admits(f.members)
 	})
 }
 

@@ -15,3 +15,10 @@ func LowerLimits(t *testing.T, bytes int) {
 	t.Cleanup(func() { maxRowBytes, maxLeftovers = row, leftovers })
 	maxRowBytes, maxLeftovers = bytes, bytes
 }
+
+// CombineFrom sets how many entries make a document wide, for a test that does not run in parallel.
+func CombineFrom(t *testing.T, entries int) {
+	was := wideEntries
+	t.Cleanup(func() { wideEntries = was })
+	wideEntries = entries
+}

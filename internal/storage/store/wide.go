@@ -5,8 +5,8 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
-// Each step of a write resolves its whole document, while all other writers wait.
-const (
+// Each step of a write resolves its whole document, while all other writers wait. Tests change these.
+var (
 	// wideEntries is how many make it worth combining a batch's edits of one document.
 	wideEntries = 1024
 	// maxResolvedEntries refuses the rest of a batch whose steps have resolved so many, which takes some seconds.
