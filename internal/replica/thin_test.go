@@ -63,6 +63,27 @@ func TestALargeWriteLeavesOverAThinUplink(t *testing.T) {
 	}
 }
 
+// On a real link this thin, eight streams lose so many packets that TCP pauses for longer
+// than a link may be silent. So no link lasts as long as a large frame takes.
+func TestWritesLeaveThoughNoLinkOutlastsALargeFrame(t *testing.T) {
+	for name, photos := range map[string]struct{ count, bytes int }{"one large": {1, 240_000}, "many small": {60, 4000}} {
+		t.Run(name, func(t *testing.T) {
+			swarm := newSwarmOf(t, 9)
+			thin := swarm[8]
+			world := thin.world
+			world.Run(10 * time.Second)
+			thin.node.Path.UplinkBytesPerSec = 64_000 / 8
+			thin.putPhotos(photos.count, photos.bytes)
+			const up, down, rounds = 30 * time.Second, 20 * time.Second, 12
+			for round := range time.Duration(rounds) {
+				world.After(round*(up+down)+up, func() { world.CutOff(thin) })
+				world.After((round+1)*(up+down), world.Heal)
+			}
+			thin.spread(swarm, rounds*(up+down))
+		})
+	}
+}
+
 func TestADepotThatKnowsItsThinUplinkLetsItsNeighboursShareALargeWrite(t *testing.T) {
 	swarm := newSwarmOf(t, 9)
 	thin := swarm[8]

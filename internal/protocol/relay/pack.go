@@ -142,7 +142,7 @@ func (o *server) wanted() (large []scanned, after []clock.Dot) {
 		case s.cursor >= w.have: // a swap or a repair has come between
 			s.lapse()
 			continue
-		case inTail && !o.fitsLive(span) && !o.isLongGap(w, s.cursor):
+		case inTail && !o.fitsLive(w, span) && !o.isLongGap(w, s.cursor):
 			large = append(large, scanned{Span: span, partial: true})
 		default:
 			after = append(after, clock.Dot{Writer: w.id, Seq: s.cursor})

@@ -242,7 +242,12 @@ func (r *Relay) DropNeighbour(link host.Link) {
 		if w.source != nil && w.source.peer == p {
 			w.becomeIdle()
 		}
-		w.subscriptions = slices.DeleteFunc(w.subscriptions, func(s *subscription) bool { return s.peer == p })
+		w.subscriptions = slices.DeleteFunc(w.subscriptions, func(s *subscription) bool {
+			if s.peer == p && s.streamed > s.has {
+				w.lostUpTo = max(w.lostUpTo, s.streamed)
+			}
+			return s.peer == p
+		})
 	}
 }
 

@@ -62,14 +62,27 @@ func (o *server) heed(s *subscription, r request) {
 // fifty times its net effect.
 func (c *shared) isLongGap(w *writerState, at clock.Seq) bool {
 	many := w.have > at+longGap*c.cfg.SmallGap
-	return many || w.have > at+1 && w.keepsOver(heavyGapBytes, at+1) // one large change is no history
+	return many || w.have > at+1 && w.keepsOver(heavyGap*c.liveBytes(), at+1) // one large change is no history
 }
 
-// fitsLive reports whether a span may be streamed. Every neighbour then gets it at once, in one
-// frame, behind which its heartbeats wait. A run goes in small blocks, which neighbours share.
-func (o *server) fitsLive(span crdt.Span) bool {
-	each := o.transfer.Uplink.BytesPerSec() * maxLiveTime.Seconds() / float64(len(o.peers))
-	return codec.Size(span) <= min(max(int(each), minLiveBytes), maxLiveBytes)
+// liveBytes bounds a frame of streamed changes. Every neighbour gets it at once, and its heartbeats
+// wait behind it. A larger span goes as a run, in small blocks which neighbours share.
+func (c *shared) liveBytes() int {
+	each := c.transfer.Uplink.BytesPerSec() * maxLiveTime.Seconds() / float64(max(len(c.peers), 1))
+	return min(max(int(each), minLiveBytes), maxLiveBytes)
+}
+
+// frameBytes is liveBytes for one span. A frame that is cut short counts for nothing. If the uplink is thinner
+// than this node was told, no link may last for a large one, so what has been lost once goes in the smallest.
+func (o *server) frameBytes(w *writerState, span crdt.Span) int {
+	if span.To <= w.lostUpTo {
+		return minLiveBytes
+	}
+	return o.liveBytes()
+}
+
+func (o *server) fitsLive(w *writerState, span crdt.Span) bool {
+	return codec.Size(span) <= o.frameBytes(w, span)
 }
 
 // lapse ends a subscription that the tail cannot serve.
@@ -200,7 +213,7 @@ func (o *server) take(b *batch, s *subscription, roomBytes int) int {
 	w := s.writer
 	s.cursor = max(s.cursor, o.cut[w.id])
 	for span := range w.spansAfter(s.cursor) {
-		if !o.fitsLive(span) || span.To == w.unsendable.upTo {
+		if !o.fitsLive(w, span) || span.To == w.unsendable.upTo {
 			o.supplyRun(s)
 			return roomBytes
 		}
@@ -208,8 +221,8 @@ func (o *server) take(b *batch, s *subscription, roomBytes int) int {
 			o.cfg.Streaming(span)
 		}
 		b.spans = append(b.spans, span)
-		s.cursor = span.To
-		roomBytes -= codec.Size(span)
+		s.cursor, s.streamed = span.To, max(s.streamed, span.To)
+		roomBytes = min(roomBytes, o.frameBytes(w, span)) - codec.Size(span)
 		if roomBytes <= 0 {
 			return 0
 		}

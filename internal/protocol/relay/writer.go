@@ -27,6 +27,8 @@ type writerState struct {
 	// A run that begins before spellUpTo is not abridged.
 	spellUpTo  clock.Seq
 	unsendable unsendable
+	// Changes up to lostUpTo were streamed on a link that fell before they had arrived. See [server.frameBytes].
+	lostUpTo clock.Seq
 
 	reception
 }
@@ -55,7 +57,8 @@ type subscription struct {
 	// What it has asked for. It holds, or has been sent, everything up to cursor.
 	state    sendState
 	cursor   clock.Seq
-	isQueued bool // listed in peer.live or peer.catchingUp
+	streamed clock.Seq // the furthest that this link has been sent, though it may have asked again since
+	isQueued bool      // listed in peer.live or peer.catchingUp
 }
 
 // peer is a neighbour.
