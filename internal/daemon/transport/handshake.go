@@ -12,15 +12,27 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
 )
 
+// dial fails a live link if another is in its handshake with that address. A dial is repeated every second,
+// to find a healed path at once. But on a thin uplink, all those handshakes would crowd each other out for good.
 func (t *Transport) dial(l *link, addr string) {
 	defer t.retire(l)
+	if _, busy := t.greeting.Load(addr); busy && l.class == host.Live {
+		return
+	}
 	raw, err := t.connect(l.ctx, addr)
 	if err != nil {
 		t.log.Debug("cannot reach a peer", "addr", addr, "error", err)
 		return
 	}
 	s := &socket{TCPConn: raw, counters: &t.counters}
+	if l.class == host.Live {
+		if _, busy := t.greeting.LoadOrStore(addr, l); busy {
+			s.close()
+			return
+		}
+	}
 	conn, peer, err := t.handshake(l.ctx, s, tls.Client, t.protocolsFor(l.class))
+	t.greeting.CompareAndDelete(addr, l)
 	if err != nil {
 		t.refused(addr, err)
 		return

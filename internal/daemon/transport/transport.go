@@ -73,6 +73,8 @@ type Transport struct {
 	warnRefused, warnStale rate.Sometimes
 
 	ready chan struct{}
+	// greeting has the live link that is in its handshake with each dialled address.
+	greeting sync.Map
 
 	mu        sync.Mutex
 	lastID    host.Link

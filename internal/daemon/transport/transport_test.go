@@ -204,6 +204,27 @@ func TestDialsThatGoNowhere(t *testing.T) {
 	expect(t, a, Down)
 }
 
+func TestOneLiveHandshakeAtATimeGoesToAnAddress(t *testing.T) {
+	a, _ := pair(t)
+	slow, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer slow.Close()
+	for range 2 { // the end of one makes way for the next
+		first := a.Dial(slow.Addr().String(), host.Live)
+		conn, err := slow.Accept()
+		check(t, err)
+		_, err = conn.Read(make([]byte, 1))
+		check(t, err)
+		if second := a.Dial(slow.Addr().String(), host.Live); expect(t, a, Down).Link != second {
+			t.Fatal("a second handshake was begun, and outlasted the first")
+		}
+		check(t, conn.Close())
+		if expect(t, a, Down).Link != first {
+			t.Fatal("another link ended")
+		}
+	}
+}
+
 func TestAFloodIsHeldBackAndTakesTurns(t *testing.T) {
 	a, b := pair(t)
 	loud, loudAtB := connect(t, a, b, host.Live)
