@@ -21,7 +21,7 @@ func TestGoldenRecords(t *testing.T) {
 	kept := progress{Owner: "bergen", Kept: 4, Until: 5, Found: true, WasOwn: true}
 	file.AddLine("saved %q", marshal(saved{ID: "id", Values: []Value{value}, Progress: &kept}))
 	file.AddLine("setting %q", edition{owner: "bergen", id: "id"}.setting("oslo"))
-	file.Add("piece", piece{exchange: 1, total: 300, offset: 2, bytes: "some"}.encode())
+	file.Add("piece", piece{exchange: 1, total: 300, offset: 2, most: 4096, bytes: "some"}.encode())
 	file.AddLine("id %s", ID{"bergen", value.place()})
 	file.Check(t, "records")
 }

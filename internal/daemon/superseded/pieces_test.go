@@ -2,11 +2,14 @@ package superseded
 
 import (
 	"bytes"
+	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestALongExchangeSurvivesRepeatedPieces(t *testing.T) {
-	for _, size := range []int{1, pieceBytes, pieceBytes + 1, 3 * pieceBytes} {
+	for _, size := range []int{1, leastPieceBytes, leastPieceBytes + 1, maxPieceBytes, maxPieceBytes + 1, 3 * maxPieceBytes} {
 		var x exchanges
 		request, served := bytes.Repeat([]byte("request"), size)[:size], byte(0)
 		serve := func(got []byte) []byte {
@@ -16,7 +19,7 @@ func TestALongExchangeSurvivesRepeatedPieces(t *testing.T) {
 			served++ // each answer differs, as the list may have changed
 			return bytes.Repeat([]byte{served}, size)
 		}
-		answer, err := exchange(request, func(piece []byte) ([]byte, error) {
+		answer, err := exchange(request, new(pace), func(piece []byte) ([]byte, error) {
 			defer x.reply(piece, serve)
 			return x.reply(piece, serve), nil
 		})
@@ -24,6 +27,41 @@ func TestALongExchangeSurvivesRepeatedPieces(t *testing.T) {
 			t.Errorf("an answer of %d bytes arrived as %d, or mixed with another: %v", size, len(answer), err)
 		}
 	}
+}
+
+// A piece that takes over three seconds is sent again, and on a thin link the copies crowd each other out.
+func TestPiecesAreSizedToTheirLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var x exchanges
+		var way pace
+		echo := func(bytesPerSec int) (trips int, err error) {
+			page := make([]byte, pageBytes)
+			answer, err := exchange(page, &way, func(piece []byte) ([]byte, error) {
+				trips++
+				reply := x.reply(piece, bytes.Clone)
+				took := 600*time.Millisecond + time.Duration(len(piece)+len(reply))*time.Second/time.Duration(bytesPerSec)
+				if time.Sleep(took); took > 3*time.Second {
+					return nil, errors.New("a piece took " + took.String())
+				}
+				return reply, nil
+			})
+			if err == nil && !bytes.Equal(answer, page) {
+				t.Errorf("%d bytes came back", len(answer))
+			}
+			return trips, err
+		}
+		const thin, ample = 5000, 1_000_000 // the first is what heartbeats leave of 64 kbit/s
+		if _, err := echo(thin); err != nil {
+			t.Fatalf("on a thin link: %v", err)
+		}
+		if trips, err := echo(ample); err != nil || trips > 8 {
+			t.Fatalf("an ample link needed %d round trips: %v", trips, err)
+		}
+		_, _ = echo(thin) // the pieces are too large for it now
+		if _, err := echo(thin); err != nil {
+			t.Errorf("at the second try after the link had grown thin: %v", err)
+		}
+	})
 }
 
 func FuzzPieces(f *testing.F) {

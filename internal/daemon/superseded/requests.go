@@ -105,7 +105,7 @@ func (l *List) ask(ctx context.Context, depot string, q request) (a answer, err 
 	if depot == l.cfg.Name {
 		return l.serve(q)
 	}
-	packed, err := exchange(pack(q), func(piece []byte) ([]byte, error) { return l.node.Ask(ctx, depot, piece) })
+	packed, err := exchange(pack(q), l.paceTo(depot), func(piece []byte) ([]byte, error) { return l.node.Ask(ctx, depot, piece) })
 	if err == nil {
 		err = unpack(packed, &a)
 	}

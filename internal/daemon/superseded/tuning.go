@@ -33,8 +33,9 @@ const (
 
 	// pageBytes is about how much one request or answer carries, before it is compressed.
 	pageBytes = 256 << 10
-	// pieceBytes is the most that one frame carries. Live changes wait behind it.
-	pieceBytes = 128 << 10
+	// A piece is one frame, which live changes wait behind. It is sized to add pieceTime to a round trip.
+	leastPieceBytes, maxPieceBytes = 4 << 10, 128 << 10
+	pieceTime                      = time.Second
 	// maxOpenBytes bounds the long messages that a node has under way for others.
 	maxOpenBytes = 16 << 20
 	// maxExamined bounds the records that one page or one commit looks at.
