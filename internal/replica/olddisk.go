@@ -2,12 +2,10 @@ package replica
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
-	"github.com/tidewater-freight/tideline/internal/replica/roster"
 )
 
 // A node that is started on a plain copy of its folder looks to itself like one that has restarted.
@@ -75,8 +73,7 @@ func (r *Replica) restartedAsSoleVoter() bool {
 
 // meantToBeAlone reports that neither the roster nor the settings speak of any other node.
 func (r *Replica) meantToBeAlone() bool {
-	isOther := func(m roster.Member) bool { return m.Name != r.cfg.Store.Name && !m.Removed }
-	return !r.members.unread && !slices.ContainsFunc(r.members.list, isOther) && !r.mesh.ExpectsPeers()
+	return r.isOnlyDepot() && !r.mesh.ExpectsPeers()
 }
 
 // meet greets a neighbour that is new, or on a new epoch. The mesh has by now taken in its word of the newest epoch.

@@ -204,6 +204,19 @@ func TestARestoredDiskServesAloneIfItsSwarmHasNoOtherOrAnOperatorSaysSo(t *testi
 	}
 }
 
+func TestRevokingAnUnusedCredentialLeavesALoneDepotAlone(t *testing.T) {
+	d := newSwarm(t, "a")[0]
+	must(t, d.Front().Revoke(t.Context(), "never-started", "1f"))
+	d.increment("last")
+	d.world.Run(5 * time.Second)
+	if !d.Unshared().Alone {
+		t.Error("it waits for another depot to take its writes")
+	}
+	d.restartOn(d.restored())
+	awaitCurrent(d)
+	must(t, d.tryToCompact())
+}
+
 func TestNewcomersAreNoMajorityWithoutTheVoters(t *testing.T) {
 	voters := newSwarm(t, "a", "b", "c")
 	world := voters[0].world

@@ -53,7 +53,7 @@ func (r *Replica) onlyHere() api.Unshared {
 }
 
 func (r *Replica) isOnlyDepot() bool {
-	isOther := func(m roster.Member) bool { return m.Name != r.cfg.Store.Name && !m.Removed }
+	isOther := func(m roster.Member) bool { return m.Name != r.cfg.Store.Name && m.Belongs() }
 	return !r.members.unread && !slices.ContainsFunc(r.members.list, isOther)
 }
 

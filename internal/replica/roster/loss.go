@@ -80,7 +80,7 @@ func (l Reported) ID() string { return clock.WriterID(l.Report.Round).String() }
 // Unanswered lists the other members that have yet to say how much of the writer they hold.
 func (r Roster) Unanswered(l Reported) (names []string) {
 	for _, m := range r {
-		if m.Name != l.Member && m.belongs() && l.Answers[m.Name].Round != l.Report.Round {
+		if m.Name != l.Member && m.Belongs() && l.Answers[m.Name].Round != l.Report.Round {
 			names = append(names, m.Name)
 		}
 	}
@@ -89,7 +89,7 @@ func (r Roster) Unanswered(l Reported) (names []string) {
 
 // NobodyHoldsMore reports that every other member has answered, and none with more than held.
 func (r Roster) NobodyHoldsMore(l Reported, held clock.Seq) bool {
-	holdsMore := func(m Member) bool { return m.Name != l.Member && m.belongs() && l.Answers[m.Name].Held > held }
+	holdsMore := func(m Member) bool { return m.Name != l.Member && m.Belongs() && l.Answers[m.Name].Held > held }
 	return len(r.Unanswered(l)) == 0 && !slices.ContainsFunc(r, holdsMore)
 }
 

@@ -56,8 +56,8 @@ type Member struct {
 // HasJoined is false for a listing that only operators have written, to shut out a credential that has never been used.
 func (m Member) HasJoined() bool { return m.Writer != 0 }
 
-// belongs reports whether the swarm must take account of the depot.
-func (m Member) belongs() bool { return m.HasJoined() && !m.Removed }
+// Belongs reports whether the swarm must take account of the depot.
+func (m Member) Belongs() bool { return m.HasJoined() && !m.Removed }
 
 // Machine is what a depot tells operators about its program and its disk.
 type Machine struct {
@@ -178,7 +178,7 @@ func (r Roster) NextVoters(present []epoch.Voter) []epoch.Voter {
 // a format that it can fetch when it returns.
 func (r Roster) CommonFormat(limit epoch.Format) epoch.Format {
 	for _, m := range r {
-		if m.belongs() {
+		if m.Belongs() {
 			limit = min(limit, m.Format)
 		}
 	}
