@@ -1,10 +1,10 @@
-# One batch of small patches to a wide document stopped every write at its depot for about 20 s
+# One batch of small patches to a wide document can stop every write at its depot for seconds, or be refused
 
-**Status:** fixed
+**Status:** open
 
 **Rank:** 2, crash or hang
 
-**Exposed:** It takes a batch with hundreds of edits of a document that has thousands of fields.
+**Exposed:** It takes a batch with hundreds of edits of a document that has thousands of fields, if they mix patches and increments, or have a `ttl`. It holds up the depot's other writes for some seconds, and past eight million fields in all it gets 413.
 
 ## How it showed
 
@@ -26,3 +26,8 @@ A batch that cannot be combined can still hold other writes up for some seconds:
 ## The test
 
 `TestABatchOfSmallEditsResolvesAWideDocumentOnce` and `TestCombinedEditsDoWhatTheyWouldInTurn` in `internal/storage/store`, and `TestATransactionOfManySetsReadsAWideHashOnce` in `internal/server/resp`. The reproduction is `lab/bugs/testdata/batch-on-a-wide-document-stops-all-writes`.
+
+## The review
+
+The cause is bounded, and not gone. A batch that added 100 members to a set of 60,000, and counted each, held all writers for 6 s and then got 413. It used to succeed. The reproduction now ends with that batch.
+What is left to try is to resolve only the fields that an edit names, and to keep the document's size and version up to date by difference. Combining also had [two faults of its own](bug-combined-batch-answers-with-another-version.md).

@@ -1,10 +1,10 @@
-# One Redis transaction could stop every write at a depot for as long as its sender liked
+# One Redis transaction can stop every write at a depot for many seconds, or be refused
 
-**Status:** fixed
+**Status:** open
 
 **Rank:** 2, crash or hang
 
-**Exposed:** It takes a client that means harm, and may write some key by the Redis protocol.
+**Exposed:** It takes a `MULTI` with a write and hundreds of commands on hashes of thousands of fields. It holds up the depot's other writes for some seconds, and past eight million fields in all it is refused.
 
 ## How it showed
 
@@ -25,3 +25,8 @@ One transaction may match patterns against at most 64 MiB of documents. If a mat
 ## The test
 
 `TestAStepMatchesNoPatternAgainstItsDocument` and `TestPostponedAnswersTakeTheirPlacesInATransaction` in `internal/server/resp`. The reproduction is `lab/bugs/testdata/redis-transaction-stops-all-writes`.
+
+## The review
+
+Patterns are out of the lock, but every other read still resolves and parses its whole document there. One write and 999 `HLEN`s of a hash of 1 MB held all writers for 18 s on a loaded machine. With 999 `HGET`s of a hash of 9,000 fields the transaction was refused, though it used to succeed. The reproduction now ends with such a case.
+What is left to try is to answer the reads after the commit, from the view that it was staged on.

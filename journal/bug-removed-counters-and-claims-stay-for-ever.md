@@ -1,10 +1,10 @@
-# Removed counters and claimed fields piled up unseen, until a tiny document could outgrow a node's memory
+# Removed counters and claimed fields pile up, until a tiny document is slow and refuses more
 
-**Status:** fixed
+**Status:** open
 
 **Rank:** 2, crash or hang
 
-**Exposed:** It takes a long-lived document in which the names of counters, or of conditionally written fields, come and go.
+**Exposed:** It takes a long-lived document in which the names of counters, or of conditionally written fields, come and go. It grows slower, raises an alarm at about 170,000 names, and refuses such edits at 900,000.
 
 ## How it showed
 
@@ -25,3 +25,8 @@ A new limit, at about 900,000 short names. The marks still take time and space b
 ## The test
 
 `TestTheMarksOfRemovedFieldsRaiseAnAlarmAndHaveALimit` in `internal/storage/store`. The reproduction is `lab/bugs/testdata/removed-counters-and-claims-stay-for-ever`.
+
+## The review
+
+The crash is gone, but the marks still stay for ever, and edits that used to work are refused past the limit. So the bug is open, and its reproduction no longer accepts an alarm or a refusal.
+What is left to try is to drop a mark once every member is known to have passed the epoch that removed its field, and to have nothing from before it still to send.
