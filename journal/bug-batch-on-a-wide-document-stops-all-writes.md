@@ -21,7 +21,7 @@ What cannot be combined has a bound of eight million entries resolved, and then 
 
 ## What it cost
 
-A batch that cannot be combined can still hold other writes up for some seconds: 5 to 9 s was measured on a heavily loaded machine. Past the bound it is refused, where it used to succeed slowly. That takes, say, 1,000 `HINCRBY`s in one `MULTI` on a hash of over 8,000 fields.
+A batch that cannot be combined can still hold other writes up for some seconds: 5 to 9 s was measured on a heavily loaded machine. Past the bound it is refused, where it used to succeed slowly. That takes, say, 1,000 patches and increments in turn on a document of over 8,000 fields.
 
 ## The test
 

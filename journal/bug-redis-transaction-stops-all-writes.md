@@ -4,7 +4,7 @@
 
 **Rank:** 2, crash or hang
 
-**Exposed:** It takes a `MULTI` with a write and hundreds of commands on hashes of thousands of fields. It holds up the depot's other writes for some seconds, and past eight million fields in all it is refused.
+**Exposed:** It takes a `MULTI` with a write and hundreds of commands that take turns on hashes of thousands of fields. It holds up the depot's other writes for some seconds, and past eight million fields in all it is refused.
 
 ## How it showed
 
@@ -28,5 +28,6 @@ One transaction may match patterns against at most 64 MiB of documents. If a mat
 
 ## The review
 
-Patterns are out of the lock, but every other read still resolves and parses its whole document there. One write and 999 `HLEN`s of a hash of 1 MB held all writers for 18 s on a loaded machine. With 999 `HGET`s of a hash of 9,000 fields the transaction was refused, though it used to succeed. The reproduction now ends with such a case.
+Patterns are out of the lock, but every other read still resolves and parses its whole document there. One write and 999 `HLEN`s of a hash of 1 MB held all writers for 18 s on a loaded machine. With 999 `HGET`s or `HINCRBY`s of a hash of 9,000 fields the transaction was refused, though it used to succeed.
+Consecutive reads of one key now share a step, and so do consecutive increments, which mends those three (`TestATransactionOfManyIncrementsAndReadsReadsAWideHashOnceForEachKind`). Commands that take turns between keys or kinds are as slow as before, and the reproduction now ends with such a case.
 What is left to try is to answer the reads after the commit, from the view that it was staged on.

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -108,6 +109,48 @@ func TestATransactionOfManySetsReadsAWideHashOnce(t *testing.T) {
 			t.Errorf("the last value set is %s", last)
 		}
 	})
+}
+
+func TestATransactionOfManyIncrementsAndReadsReadsAWideHashOnceForEachKind(t *testing.T) {
+	steps.Linear(t, 120, func(n int) {
+		ctx, _, c := start(t)
+		wide := map[string]any{}
+		for i := range n {
+			wide[fmt.Sprint(i)] = 10
+		}
+		must(t, c.HSet(ctx, "k", wide).Err())
+		replies, err := c.TxPipelined(ctx, func(p redis.Pipeliner) error {
+			for i := range n {
+				p.HIncrBy(ctx, "k", fmt.Sprint(i/2), 1)
+			}
+			for i := range n {
+				p.HGet(ctx, "k", fmt.Sprint(i))
+			}
+			return nil
+		})
+		must(t, err)
+		for i := range n {
+			sum, read := replies[i].(*redis.IntCmd).Val(), replies[n+i].(*redis.StringCmd).Val()
+			if want := []string{"12", "10"}[2*i/n]; sum != int64(11+i%2) || read != want {
+				t.Fatalf("increment %d gave %d, and read %[1]d gave %[3]s", i, sum, read)
+			}
+		}
+	})
+}
+
+func TestAnIncrementThatOverflowsIsRefusedAmongOthers(t *testing.T) {
+	ctx, d, c := start(t)
+	must(t, c.HSet(ctx, "k", "n", 1).Err())
+	for _, amounts := range [][]int64{{math.MaxInt64, -5}, {math.MaxInt64 - 1, math.MaxInt64, 5}, {math.MinInt64, -2}} {
+		_, err := c.TxPipelined(ctx, func(p redis.Pipeliner) error {
+			for _, amount := range amounts {
+				p.HIncrBy(ctx, "k", "n", amount)
+			}
+			return nil
+		})
+		refused(t, err, "EXECABORT")
+	}
+	wantDoc(t, d, "k", `{"n":1}`)
 }
 
 // Such reads take turns with every GET at the node.

@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"strconv"
+
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -8,10 +10,11 @@ import (
 // reading makes a command that answers from the hash that its first argument names.
 func reading(answer func(r *reply, h hash, names []string)) func(*request, []string) error {
 	return func(r *request, args []string) error {
-		r.Steps = append(r.Steps, store.Step{Key: args[0], See: func(doc []byte) (bool, error) {
-			answer(&r.reply, hashOf(doc), args[1:])
-			return false, r.checkSize()
-		}})
+		r.seriesFor(args[0], "", 0)
+		r.addToSeries(nil, func(h hash) error {
+			answer(&r.reply, h, args[1:])
+			return r.checkSize()
+		})
 		return nil
 	}
 }
@@ -114,44 +117,24 @@ func setting(pairs []string) *patch {
 	return &p
 }
 
-// setRun is some consecutive commands that set fields of one key. They share a step, as each step reads the whole document.
-type setRun struct {
-	step    int
-	names   [][]string
-	answers []func(added int64)
-}
-
 // set makes a patch, and tells answer how many of its fields are new.
 func (r *request) set(key string, p *patch, answer func(added int64)) error {
 	body, names, err := p.finish()
 	if err != nil {
 		return err
 	}
-	last := len(r.Steps) - 1
-	if r.run != nil && r.run.step == last && r.Steps[last].Key == key && len(r.Steps[last].Doc)+len(body) <= api.MaxDocBytes {
-		doc := r.Steps[last].Doc
-		doc[len(doc)-1] = ',' // of two members with one name, the last counts
-		r.Steps[last].Doc = append(doc, body[1:]...)
-	} else {
-		r.run = &setRun{step: last + 1}
-		r.Steps = append(r.Steps, store.Step{Key: key, Op: api.Patch, Doc: body, See: r.run.see})
-	}
-	r.run.names, r.run.answers = append(r.run.names, names), append(r.run.answers, answer)
-	return nil
-}
-
-func (run *setRun) see(doc []byte) (bool, error) {
-	before, added := hashOf(doc), map[string]bool{}
-	for i, names := range run.names {
-		earlier := len(added)
-		for _, name := range names {
-			if _, had := before.get(name); !had {
-				added[name] = true
-			}
+	shared := r.seriesFor(key, api.Patch, len(body))
+	var first []string // that no earlier command of the series has set
+	for _, name := range names {
+		if _, again := shared.named[name]; !again {
+			first, shared.named[name] = append(first, name), 0
 		}
-		run.answers[i](int64(len(added) - earlier))
 	}
-	return true, nil
+	r.addToSeries(body, func(before hash) error {
+		answer(int64(len(first)) - before.count(first))
+		return nil
+	})
+	return nil
 }
 
 func hset(r *request, args []string) error {
@@ -196,14 +179,29 @@ func hincrby(r *request, args []string) error {
 	if !ok {
 		return errNotInteger
 	}
+	const worstEscape, framing = len(`\u0000`), len(`{"":-9223372036854775808}`)
+	key, name := args[0], args[1]
+	shared := r.seriesFor(key, api.Increment, worstEscape*len(name)+framing)
+	// The store checks only the series' total for overflow, so that must be the furthest that the counter goes.
+	earlier := shared.named[name]
+	if total := earlier + amount; earlier > 0 && total < earlier || earlier < 0 && total > earlier {
+		shared = r.beginSeries(key, api.Increment)
+	}
+	total := shared.named[name] + amount
+	shared.named[name] = total
 	var p patch
-	p.set(args[1], args[2])
-	return r.edit(args[0], api.Increment, &p, func(before hash, names []string) bool {
+	p.set(name, strconv.FormatInt(total, 10))
+	body, _, err := p.finish()
+	if err != nil {
+		return err
+	}
+	r.addToSeries(body, func(before hash) error {
 		// If the field is no counter, or would overflow, the store refuses the edit
 		// and this answer is never sent.
-		value, _ := before.get(names[0])
+		value, _ := before.get(name)
 		n, _ := parseInteger(value)
-		r.integer(n + amount)
-		return true
+		r.integer(n + total)
+		return nil
 	})
+	return nil
 }

@@ -14,7 +14,7 @@ type request struct {
 	store.Transaction
 	reply
 	postponed []postponed
-	run       *setRun // the latest
+	series    *series // the latest
 	// plannedBytes is what its steps take, besides their arguments.
 	plannedBytes int
 	isExec       bool
