@@ -25,3 +25,7 @@ More gaps are closed by runs. A node whose run straddles the next cut cannot fol
 ## The test
 
 `TestAFewLargeWritesConvergeOnAGeostationaryLink` in `internal/replica`, and the reproduction.
+
+## The review
+
+The reproduction holds, and the test fails if a gap again needs 16 changes. On a thinner uplink the same fault came back under 1 MiB, so that bound now shrinks with `--uplink`.

@@ -25,3 +25,7 @@ Nothing.
 ## The test
 
 `TestAConflictOnAWideDocumentCostsNoMoreThanItsFields` in `internal/storage/store`. The reproduction is `lab/bugs/testdata/conflict-on-a-wide-document-stalls-a-return`.
+
+## The review
+
+The reproduction holds, and the test fails if the sift's linear search is put back.

@@ -25,3 +25,7 @@ A few more depots move when a hub is added.
 ## The test
 
 `TestAFourthHubTakesSomeOfTheLoad` in `internal/protocol/mesh`.
+
+## The review
+
+The test fails without the cap on a hub's share.

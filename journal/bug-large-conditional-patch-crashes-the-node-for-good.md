@@ -26,3 +26,7 @@ Runs have version 7. A batch past either limit gets 413: past the first it used 
 ## The test
 
 `TestALargeConditionalWriteTravelsOrIsRefused` in `internal/storage/store`, and `TestAChangeThatCannotBeEncodedRaisesAnAlarmAndStopsNoOtherWriter` in `internal/protocol/relay`. The reproduction is `lab/bugs/testdata/large-conditional-patch-crashes-the-node-for-good`.
+
+## The review
+
+The reproduction holds, and the test fails if a long row gets no block of its own. Reading the limits found no gap. A record near 64 MiB was not tried on real nodes.

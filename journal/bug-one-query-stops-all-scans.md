@@ -26,3 +26,7 @@ A costly query takes more pages. One query can still hold the turn for up to 6 s
 ## The test
 
 `TestACostlySelectorEndsItsPageEarlyAndMissesNothing` in `internal/daemon/derived`. `TestAMeterStopsAMatchWithinOneDocument` and `TestListsAndProjectionsCostTheSumOfTheirLengths` in `internal/base/selector`. The reproduction is `lab/bugs/testdata/one-query-stops-all-scans`.
+
+## The review
+
+The reproduction holds. `TestAMeterStopsAMatchWithinOneDocument` fails if the meter is never checked, and if a long text is matched without it.

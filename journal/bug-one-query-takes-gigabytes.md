@@ -27,3 +27,7 @@ A selector past that limit gets 400. Anchored expressions run on a somewhat slow
 ## The test
 
 `TestNoSelectorTakesMuchMemory` and `TestOrdinaryExpressionsWork` in `internal/base/selector`. The reproduction is `lab/bugs/testdata/one-query-takes-gigabytes`.
+
+## The review
+
+The reproduction holds. Reading the measure of an expression, and the empty group that is put before it, found no input that escapes the one or changes its meaning by the other.

@@ -27,3 +27,7 @@ One more TLS handshake for each link between hubs. Links from such regions are n
 ## The test
 
 `TestRegionsBehindNATKeepTheirWayToTheSwarm` in `internal/protocol/mesh`, and the reproduction.
+
+## The review
+
+The reproduction holds, and the test fails if every link is taken to be one that both ends could dial. No other shapes of swarm were tried.

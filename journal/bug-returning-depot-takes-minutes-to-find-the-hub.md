@@ -26,3 +26,7 @@ Nothing: the number of dials is the same.
 ## The test
 
 `TestASiteOfTwoNodesFindsItsHubAgain` in `internal/protocol/mesh`, and the reproduction.
+
+## The review
+
+The reproduction holds, and the test fails if the probe is drawn at random again.

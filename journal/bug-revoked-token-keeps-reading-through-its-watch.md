@@ -25,3 +25,7 @@ One lookup of the token for each part.
 ## The test
 
 `TestARevokedTokensWatchEndsInTheMiddleOfAnEvent` in `internal/server/httpapi`. The reproduction is `lab/bugs/testdata/revoked-token-keeps-reading-through-its-watch`.
+
+## The review
+
+The reproduction holds, and the test fails without the check. Every write to a stream goes through it, a live query's first page and keep-alives included.

@@ -27,3 +27,8 @@ One more flag. A revocation under an unknown name answers 200, where it answered
 ## The test
 
 `TestACredentialIsShutOutBeforeItsDepotHasJoined` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/unused-credential-cannot-be-revoked`.
+
+## The review
+
+The test passed without the fix. It asked again and again until it was refused, and a node that has run out of room for guests refuses everyone. It now wants another credential to be served meanwhile, fails without the fix, and passes with it.
+The new kind of listing also [stranded a lone depot](bug-revoking-an-unused-credential-strands-a-lone-depot.md).

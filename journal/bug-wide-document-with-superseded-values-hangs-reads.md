@@ -25,3 +25,7 @@ Nothing.
 ## The test
 
 `TestAWideDocumentWithSupersededValuesCostsNoMoreThanItsFields` in `internal/daemon/superseded`. The reproduction is `lab/bugs/testdata/wide-document-with-superseded-values-hangs-reads`.
+
+## The review
+
+The reproduction holds. Nothing else was tried.

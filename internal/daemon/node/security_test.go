@@ -59,9 +59,18 @@ func (d *depot) linkedTo(name string) bool {
 	return slices.ContainsFunc(d.status().Neighbours, func(p api.Neighbour) bool { return p.Name == name })
 }
 
+// awaitShutOut wants another credential to be served meanwhile, since a node that is full refuses everyone.
 func (d *depot) awaitShutOut(cred *credential.Credential) {
 	d.t.Helper()
-	nodetest.Eventually(d.t, cred.Name()+" is shut out", func() bool { return d.askForSnapshot(cred) == nil })
+	serves := func(as *credential.Credential) bool {
+		conn := d.askForSnapshot(as)
+		if conn != nil {
+			conn.Close() // or it would keep its place
+		}
+		return conn != nil
+	}
+	sound := d.recruit("bystander").credential()
+	nodetest.Eventually(d.t, cred.Name()+" is shut out", func() bool { return !serves(cred) && serves(sound) })
 }
 
 func TestRemovalIsSwarmWideAndKeepsTheWrites(t *testing.T) {
