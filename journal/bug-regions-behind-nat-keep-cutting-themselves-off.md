@@ -30,4 +30,4 @@ One more TLS handshake for each link between hubs. Links from such regions are n
 
 ## The review
 
-The reproduction holds, and the test fails if every link is taken to be one that both ends could dial. No other shapes of swarm were tried.
+The reproduction holds, and the test fails if a link that only one end could dial may be shed again. No other shapes of swarm were tried.
