@@ -99,7 +99,7 @@ func (k *key) checkFinalFlag() {
 		return
 	}
 	if !k.Final {
-		if !slices.ContainsFunc(k.edits, func(e *edit) bool { return !k.decided(e.write) }) && !k.mayHaveWithdrawnSince() {
+		if !slices.ContainsFunc(k.edits, func(e *edit) bool { return !k.decided(e.write) }) && !k.mayHaveWithdrawnSince() && !k.mayYetComeBack() {
 			k.fail(FinalIsTrue, "epoch %d holds every write, yet the document is not final", k.Epoch)
 		}
 		return

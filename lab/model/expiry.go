@@ -52,6 +52,13 @@ func (o *outcomes) mayMeetAnOldDocument(e *edit) bool {
 	})
 }
 
+// mayYetComeBack reports whether a write cleared a document away by a deadline that the view's epoch has not reached.
+func (k *key) mayYetComeBack() bool {
+	return slices.ContainsFunc(k.edits, func(t *edit) bool {
+		return t.TTL > 0 && t.deadline() > k.history.epochs[k.Epoch-1].Time && slices.ContainsFunc(k.edits, t.wasClearedBy)
+	})
+}
+
 // horizon is the latest time that any depot is known to have reached, as far as one key goes.
 func (o *outcomes) horizon(key string) int64 {
 	latest := o.Now
