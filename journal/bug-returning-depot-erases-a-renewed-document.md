@@ -23,6 +23,7 @@ A write with a condition cannot leave that open, so it takes the old document ov
 
 Three drafts failed in the simulator. Judging together all that one write had cleared let one document's deadline speak for another's. A fold that ended one creation changed the verdict on another.
 And a discard could take away the only sign that a deadline had been contested.
+Fresh histories then found that a fold dropped entries of a cleared document that were listed, that one in doubt of the time expired a document whose deadline was not settled, and that a read could call a revived document final.
 
 The model excused this loss whenever any writer had found the document expired, or anything was listed as `expired`. Both excuses are gone.
 We also read history 5123 with deadlines, which had reported a silent loss. A retry there finds a permanent document, which is gone a second later: that is [the retry's hidden deadline](bug-retry-gives-a-permanent-document-a-hidden-deadline.md).

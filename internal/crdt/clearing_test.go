@@ -186,6 +186,9 @@ func TestAnEpochTakesNothingBeforeItsOwnTimeHasPassedTheDeadline(t *testing.T) {
 	if o.home.state().MayBeFinal() {
 		t.Error("the new document is final, though the old one may come back")
 	}
+	if !o.home.state().At(o.now - minute).Provisional() {
+		t.Error("a reader whose clock is behind sees both documents merged, and may take that for the epoch's")
+	}
 	o.writeFor(o.office, Patch, `{}`, false, day)
 	o.ends(`{"cargo":"cod","seen":true}`)
 }

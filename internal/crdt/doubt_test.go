@@ -2,6 +2,22 @@ package crdt
 
 import "testing"
 
+// The new document has met a concurrent one whose deadline has passed. But the old one's is later, and may yet stand.
+func TestAFoldInDoubtExpiresNothingWhileADocumentMayComeBack(t *testing.T) {
+	o := newOutage(t, "", false, 0)
+	o.writeFor(o.office, Put, `{}`, false, minute)
+	o.writeFor(o.away, Put, `{}`, false, 10*minute)
+	o.away.skew = day
+	o.writeFor(o.away, Patch, `{"seen":true}`, false, 0)
+	o.heal()
+	o.now += 2 * minute
+	at := &Folding{Parent: o.newest.cut, Cut: o.home.clock, Verdicts: o.home.verdicts, Time: o.now, Doubt: day}
+	folded := new(State).Fold(nil, o.home.entries("k"), at)
+	if got := describe(Resolve(folded, Committed(at.Cut)).At(o.now)); got != `{"seen":true}` {
+		t.Errorf("after the fold, a reader with the earlier time sees: %s", got)
+	}
+}
+
 // One of the two clocks that an epoch could read was an hour behind the other.
 func TestAFoldInDoubtLeavesTimestampsForTheNext(t *testing.T) {
 	o := newOutage(t, `{"status":"idle"}`, false, 0)
