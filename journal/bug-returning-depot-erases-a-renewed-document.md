@@ -28,6 +28,9 @@ Fresh histories then found that a fold dropped entries of a cleared document tha
 The model excused this loss whenever any writer had found the document expired, or anything was listed as `expired`. Both excuses are gone.
 We also read history 5123 with deadlines, which had reported a silent loss. A retry there finds a permanent document, which is gone a second later: that is [the retry's hidden deadline](bug-retry-gives-a-permanent-document-a-hidden-deadline.md).
 
+On fresh seeds with deadlines, the old code and model failed 5 histories of 3,000 and 1 tale of 60,000. The new code and the stricter model failed 4 of 400 and 2 of 4,200.
+Five of those six were faults of expiry, and are mended. The sixth is a refusal after damage. No long run has been made since.
+
 ## What it cost
 
 The formats of an End, a lifetime and a transaction's record changed. A cleared document's values stay in the overlay and in runs until an epoch, where its own writer's used to be pruned.
