@@ -37,7 +37,7 @@ func (m *FS) Truncate(name string, size int) error {
 		f.dropLost()
 		f.data = f.data[:min(size, len(f.data))]
 		f.synced = min(f.synced, len(f.data))
-		f.lost, f.padded = nil, 0
+		f.lost, f.padded, f.syncedPadding = nil, 0, 0
 	})
 }
 
@@ -60,4 +60,10 @@ func (m *FS) put(name string, file *inode) {
 			files[name] = file
 		}
 	}
+}
+
+// Written is a file's length without its padding, which no harm reaches. It is zero if there is no such file.
+func (m *FS) Written(name string) (bytes int) {
+	_ = m.harm(name, func(f *inode) { bytes = len(f.data) })
+	return bytes
 }

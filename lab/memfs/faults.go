@@ -136,7 +136,7 @@ func (m *FS) Clone() *FS {
 	c := New(m.rng.Uint64())
 	c.dirs = maps.Clone(m.dirs)
 	for name, f := range m.files {
-		c.files[name] = &inode{data: slices.Clone(f.data), synced: len(f.data), padded: f.padded}
+		c.files[name] = &inode{data: slices.Clone(f.data), synced: len(f.data), padded: f.padded, syncedPadding: f.padded}
 	}
 	c.durable = maps.Clone(c.files)
 	return c
@@ -144,7 +144,7 @@ func (m *FS) Clone() *FS {
 
 // Crash cuts the power and brings the disk back, healed. Open handles die. Any
 // subset of the unsynced changes to names survives, and unsynced bytes are
-// kept, dropped, cut short, zeroed or garbled.
+// kept, dropped, cut short, zeroed or garbled. Unsynced padding is dropped.
 func (m *FS) Crash() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -183,5 +183,5 @@ func (m *FS) tear(f *inode) *inode {
 			}
 		}
 	}
-	return &inode{data: data, synced: len(data), padded: f.padded, unreadable: f.unreadable}
+	return &inode{data: data, synced: len(data), padded: f.syncedPadding, syncedPadding: f.syncedPadding, unreadable: f.unreadable}
 }

@@ -38,6 +38,8 @@ type inode struct {
 	synced int      // data[:synced] survives a crash...
 	lost   [][2]int // ...except for these ranges, whose Sync failed
 	padded int      // padding follows data up to this size, and takes none of the capacity
+	// syncedPadding is what padded was at the last sync.
+	syncedPadding int
 	// unreadable has an offset in each bad sector.
 	unreadable []int
 }
@@ -280,7 +282,7 @@ func (f *memFile) Sync() error {
 		if err != nil {
 			f.file.lost = append(f.file.lost, [2]int{f.file.synced, len(f.file.data)})
 		}
-		f.file.synced = len(f.file.data)
+		f.file.synced, f.file.syncedPadding = len(f.file.data), f.file.padded
 		return err
 	})
 }

@@ -67,7 +67,7 @@ func TestMemBehavesLikeTheRealThing(t *testing.T) {
 
 			padded := write(t, disk, "padded", "a")
 			must(t, errors.Join(padded.Pad(4), padded.Pad(2)))
-			for _, want := range []string{"abc\xff", "abcbc"} {
+			for _, want := range []string{"abc\xa5", "abcbc"} {
 				_, err := padded.Write([]byte("bc"))
 				if got := contents(disk, "padded"); got != want || err != nil {
 					t.Errorf("a padded file reads %q, not %q: %v", got, want, err)

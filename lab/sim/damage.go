@@ -36,8 +36,6 @@ type damage struct {
 
 	// listing is the writes that were acknowledged when the save of a superblock began.
 	listing []*storedWrite
-	// cutShort has the files that have been truncated.
-	cutShort map[string]bool
 
 	overlayWounded, logWounded bool
 	// changesWounded means that damage has reached a file whose documents or changes no other file here has.
@@ -77,7 +75,7 @@ type storedWrite struct {
 }
 
 func newDamage() damage {
-	return damage{wounds: map[string][]wound{}, written: map[string]int{}, synced: map[string]int{}, lastSyncFrom: map[string]int{}, cutShort: map[string]bool{}}
+	return damage{wounds: map[string][]wound{}, written: map[string]int{}, synced: map[string]int{}, lastSyncFrom: map[string]int{}}
 }
 
 // mayBeLost reports that damage has reached every copy that the write should have had.
@@ -101,14 +99,13 @@ func (k *damage) noteSuperblockSaved() {
 }
 
 // leavesNoTrace reports that the loss of a write with the ends of the log's files may go unnoticed. Nothing can vouch for
-// the very last write, and files that are cut short look like shorter ones until a superblock says otherwise.
+// the very last write, until a superblock does.
 func (k *damage) leavesNoTrace(w *storedWrite) bool {
-	isLast, cutShort := true, false
+	isLast := true
 	for name, place := range w.places {
-		cutShort = cutShort || k.cutShort[name]
 		isLast = isLast && !slices.ContainsFunc(k.writes, func(later *storedWrite) bool { return later.acked && later.places[name].from > place.from })
 	}
-	return !w.listed && (isLast || cutShort)
+	return !w.listed && isLast
 }
 
 func (k *damage) noteWrite(name string, bytes int) {
@@ -132,7 +129,6 @@ func (k *damage) noteSync(name string) {
 // noteRemove forgets a file that the depot no longer needs.
 func (k *damage) noteRemove(name string) {
 	delete(k.wounds, name)
-	delete(k.cutShort, name)
 	delete(k.written, name)
 	delete(k.synced, name)
 	delete(k.lastSyncFrom, name)
@@ -338,6 +334,7 @@ func (s *swarm) damageFile(d *depot, name, how string) {
 		s.crash(d) // somebody is at work in the folder
 	}
 	contents, err := vfs.ReadAll(k.FS, name)
+	contents = contents[:min(k.Written(name), len(contents))] // or most damage to a log would hit only padding
 	if err != nil || len(contents) == 0 || !s.mayWound(d, name) {
 		return
 	}
@@ -360,7 +357,6 @@ func (s *swarm) damageFile(d *depot, name, how string) {
 		s.wound(d, name, wound{at / pageBytes * pageBytes, (at/pageBytes + 1) * pageBytes}, how)
 	case truncated:
 		_ = k.Truncate(name, at)
-		k.cutShort[name] = true
 		s.wound(d, name, wound{at, len(contents)}, how)
 	case vanished:
 		k.Lose(name)

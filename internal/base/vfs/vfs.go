@@ -25,8 +25,8 @@ func Refused(err error) bool {
 // ErrVersion marks a file in a format that this build does not know.
 var ErrVersion = errors.New("unknown format version")
 
-// PadByte is not zero, which is what a crash most often leaves.
-const PadByte = 0xff
+// PadByte is neither zero, which is what a crash most often leaves, nor 0xff, which is what erased flash reads as.
+const PadByte = 0xa5
 
 func padding(size int) []byte { return bytes.Repeat([]byte{PadByte}, size) }
 

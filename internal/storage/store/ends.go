@@ -8,11 +8,12 @@ import (
 )
 
 // The two files of a segment are written together, so one fault may take the ends of both,
-// and with them the witnesses that each has of the other. Two things tell that from a crash:
+// and with them the witnesses that each has of the other. Three things tell that from a crash:
 //
 //   - A crash can tear only so much of the mirror. A longer stretch of bad bytes is damage.
+//   - No crash can leave the mirror without padding, so one that has none has been cut short.
 //   - The superblock is saved soon after each write, with how far the log had got. That
-//     also shows up files which have been cut short, and counts the writes that are gone.
+//     counts the writes that are gone.
 
 // EndUnrecorded reports that this node has made writes of which only the log tells.
 func (s *Store) EndUnrecorded() bool { return s.endUnrecorded.Load() }
@@ -40,11 +41,14 @@ func (s *Store) noteEnd() {
 // maxWitnessBytes is the longest that a [witnessRecord] can be.
 var maxWitnessBytes = len(witnessRecord(1<<48, clock.Dot{Seq: 1 << 48}))
 
-// mirrorLostItsEnd reports that more of the mirror is unreadable than a crash can explain. All
+// mirrorLostItsEnd reports that more of the mirror is gone than a crash can explain. All
 // that may be unsynced there is a witness, and a write that is already durable in the main file.
 // Unmirrored is that write, if the main file has one that the mirror lacks.
 func (c *segmentContents) mirrorLostItsEnd(unmirrored *record) bool {
 	mirror := &c.files[mirrorFile]
+	if !mirror.Padded && c.durable[mirrorFile] > 0 { // or else a crash may have come while it was being made
+		return true
+	}
 	if !mirror.Torn || c.files[mainFile].incomplete(c.durable[mainFile]) {
 		return false // with the main file's end in doubt, any tear is taken seriously anyway
 	}

@@ -3,6 +3,8 @@ package store_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -54,5 +56,58 @@ func TestALogThatIsCutShortInBothFilesIsCounted(t *testing.T) {
 	}
 	if d.open(); d.onlyLoss().Lost != 40 {
 		t.Errorf("the loss is %+v", d.onlyLoss())
+	}
+}
+
+// No superblock has been saved since these writes, so only the files themselves can tell.
+func TestALogThatIsCutShortAtOnceIsNoticedWhereverItIsCut(t *testing.T) {
+	sound := newDepot(t, 1)
+	sound.putNotes(0, 6)
+	log := sound.logFiles()
+	for _, mainAhead := range []int{0, 1} { // a crash may leave it one write ahead
+		mainCut, mirrorCut := sound.cutBefore(log[0], 2+mainAhead), sound.cutBefore(log[1], 2)
+		for more := 0; mainCut+more < sound.cutBefore(log[0], 3+mainAhead); more += 7 {
+			d := &depot{t: t, disk: sound.disk.Clone(), cfg: sound.cfg}
+			d.cfg.FS = d.disk
+			noError(t, errors.Join(d.disk.Truncate(log[0], mainCut+more), d.disk.Truncate(log[1], mirrorCut+more)))
+			if d.open(); len(d.Losses()) != 1 || !d.onlyLoss().MaybeMore {
+				t.Fatalf("with %d and %d bytes left, the losses are %+v", mainCut+more, mirrorCut+more, d.Losses())
+			}
+		}
+	}
+}
+
+func TestErasedFlashAtBothEndsOfTheLogIsNoPadding(t *testing.T) {
+	d := newDepot(t, 1)
+	d.putNotes(0, 100)
+	for _, name := range d.logFiles() {
+		file, from := d.contents(name), d.cutBefore(name, 60)
+		d.disk.Replace(name, append(file[:from], bytes.Repeat([]byte{0xff}, len(file)-from)...))
+	}
+	if d.open(); !d.onlyLoss().MaybeMore {
+		t.Errorf("the loss is %+v", d.onlyLoss())
+	}
+}
+
+// Each write here is longer than the padding that the one before left.
+func TestAPowerCutDuringALongWriteIsNoDamage(t *testing.T) {
+	for seed := range uint64(40) {
+		d := newDepot(t, seed)
+		disk := d.turnMoody()
+		d.crash()
+		syncs := 0
+		disk.beforeSync = func() {
+			if syncs++; syncs == 1+int(seed%4) {
+				d.disk.Crash()
+			}
+		}
+		noise := make([]byte, 20<<10)
+		for i := 0; syncs <= int(seed%4); i++ {
+			_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(noise)
+			_, _ = d.Write([]api.Edit{{Op: api.Put, Key: "long", Doc: fmt.Appendf(nil, `{"text":"%x"}`, noise)}}, "") // the last fails
+		}
+		if d.open(); len(d.Health().Alarms)+len(d.Losses()) > 0 {
+			t.Fatalf("seed %d: the alarms are %q, and the losses %+v", seed, d.Health().Alarms, d.Losses())
+		}
 	}
 }

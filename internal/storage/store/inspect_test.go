@@ -94,7 +94,7 @@ func TestInspectNamesThePartOfAnyFlippedBit(t *testing.T) {
 		b, err := vfs.ReadAll(sound, file)
 		noError(t, err)
 		if partOf(file) == "log" || partOf(file) == "own-writes" {
-			b = b[:len(b)-syncMarkerBytes]
+			b = b[:sound.Written(file)-syncMarkerBytes]
 		}
 		for i := range b {
 			disk := sound.Clone()

@@ -297,7 +297,7 @@ func (c *segmentContents) mayLackLastWrites() bool {
 	var lost, doubtful [2]bool
 	for i, f := range c.files {
 		lost[i] = f.endLost(c.durable[i]) || f.damagedAtEnd || f.Refused && f.Torn
-		doubtful[i] = lost[i] || f.TornRecord
+		doubtful[i] = lost[i] || f.TornRecord || !f.Padded
 	}
 	return lost[mainFile] && doubtful[mirrorFile] || lost[mirrorFile] && doubtful[mainFile]
 }

@@ -13,7 +13,7 @@ import (
 const MaxRecordBytes = 1 << 30
 
 const (
-	version     = 2
+	version     = 3
 	magic       = 0xd7
 	headerBytes = 23
 

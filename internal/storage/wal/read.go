@@ -32,6 +32,8 @@ type Result struct {
 	TornRecord bool
 	// TornBytes is the length of the torn tail, less any padding.
 	TornBytes int64
+	// Padded means that padding lies beyond End. See [Log.KeepPadded].
+	Padded bool
 	// Refused means that the disk would not read some of the file, which was taken as zeros.
 	// A later try may find more records.
 	Refused bool
@@ -86,18 +88,11 @@ func Read(fs vfs.FS, name string, each func(record string) error) (Result, error
 		default:
 			result.TornBytes = int64(max(0, len(unpadded(file))-offset))
 			result.Torn, result.TornRecord = result.TornBytes > 0, result.TornBytes > headerBytes
-			result.End = int64(offset)
+			result.End, result.Padded = int64(offset), hasPadding(file[offset:])
 			return result, nil
 		}
 	}
 	return result, nil
-}
-
-func unpadded(file []byte) []byte {
-	for len(file) > 0 && file[len(file)-1] == vfs.PadByte {
-		file = file[:len(file)-1]
-	}
-	return file
 }
 
 func readDurably(fs vfs.FS, name string) (file []byte, refused bool, err error) {

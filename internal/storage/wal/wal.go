@@ -40,13 +40,15 @@ type Log struct {
 	// free during the fsync, so appends go on and the next fsync covers them all.
 	syncing sync.Mutex
 
-	mu       sync.Mutex
-	size     int64 // bytes written
-	appended int64 // the end of the last record; only parity frames and sync markers lie beyond
-	synced   int64 // bytes known to be durable
-	padded   int64 // where the padding ends
-	stretch  stretch
-	err      error // the first failure; nothing is written after it
+	mu           sync.Mutex
+	size         int64 // bytes written
+	appended     int64 // the end of the last record; only parity frames and sync markers lie beyond
+	synced       int64 // bytes known to be durable
+	padded       int64 // where the padding ends
+	reserved     int64 // where the padding is known to end on the disk
+	alwaysPadded bool  // see [Log.KeepPadded]
+	stretch      stretch
+	err          error // the first failure; nothing is written after it
 }
 
 // Create starts an empty segment, whose name is durable on return.
@@ -85,6 +87,9 @@ func (l *Log) Append(record []byte) error {
 		return err
 	}
 	l.appended = l.size
+	if l.alwaysPadded && l.size+endBytes > l.padded {
+		_ = l.padTo(l.size + minPadBytes) // as in pad
+	}
 	return nil
 }
 
@@ -110,24 +115,6 @@ func (l *Log) writeParity() error {
 	body := frame[headerBytes:]
 	l.stretch.restart(l.size)
 	return l.write(frame, header{kind: kindParity, length: uint32(len(body)), checksum: vfs.Checksum(body)})
-}
-
-const (
-	// Padding is an eighth of the segment, within these bounds.
-	minPadBytes, maxPadBytes = 4 << 10, 512 << 10
-	// Padding writes every byte twice, which pays only while each fsync has this little.
-	smallSyncBytes = 32 << 10
-)
-
-// pad keeps the file longer than its frames. An fsync that makes the file longer must also
-// commit the file system's journal, which doubles its trips to the disk. It needs mu.
-func (l *Log) pad() {
-	ahead := min(l.size/8, maxPadBytes)
-	if l.size < l.padded || l.size-l.synced > smallSyncBytes || ahead < minPadBytes {
-		return
-	}
-	l.padded = l.size + ahead
-	_ = l.file.Pad(l.padded) // if the disk is full, the next frames may fit all the same
 }
 
 // Sync makes durable every record appended before the call. Concurrent calls
@@ -188,6 +175,7 @@ func (l *Log) SyncWithMarker() error {
 
 // fsync needs syncing and mu, and lets go of mu while it waits.
 func (l *Log) fsync() error {
+	padded := l.padded
 	l.mu.Unlock()
 	err := l.file.Sync()
 	l.mu.Lock()
@@ -195,6 +183,7 @@ func (l *Log) fsync() error {
 		l.err = fmt.Errorf("sync log %s: %w", l.name, err)
 		return l.err
 	}
+	l.reserved = padded
 	return nil
 }
 
