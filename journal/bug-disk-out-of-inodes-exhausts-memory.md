@@ -15,6 +15,8 @@ Writers were held back only once a memtable had been frozen, and freezing first 
 ## The fix
 A full memtable that cannot be frozen now counts as a failed disk, so writes are refused until a checkpoint succeeds. Any checkpoint that fails raises an alarm at once, and is tried again. The log is bounded with the memtable, and so is the memory that a restart needs.
 
+A review read the fix, saw its test fail with only this fix taken out, and found no way round it.
+
 ## What it cost
 Such a node now refuses writes, with a 5xx, once one memtable is full.
 

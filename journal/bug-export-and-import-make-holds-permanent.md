@@ -15,6 +15,8 @@ An export printed only the key and the document, and a put with no `ttl` takes a
 ## The fix
 A line now has `"expires"` if its document has a deadline. `init --import` keeps it exactly, and `import` sends the time that is left. Both skip a line whose deadline has passed.
 
+A review found that the runbook for upgrades had the old program make the export, which would still have dropped the deadlines. It now says to use the new one.
+
 ## What it cost
 `import` goes by the clock of the machine that runs it, so a deadline moves by that clock's error, and by the time that a batch takes to arrive.
 

@@ -15,6 +15,8 @@ Once an epoch held a write, its other copies were deleted, on the assumption tha
 ## The fix
 A depot that is alone writes a twin of each pack before it adopts an epoch, and mends either file from the other, part by part. The background check compares them. The twins go once an epoch names a second voter. `verify` reads only the packs themselves.
 
+A review found that [the index had no twin](bug-lone-depot-loses-everything-with-its-index.md).
+
 ## What it cost
 A lone depot needs twice the room for its snapshot, and copies each new pack at a compaction. With no room it goes on with one copy, and logs that.
 

@@ -18,6 +18,8 @@ A repair that ends with fewer changes than were held raises an alarm that counts
 
 Peers' changes in the damaged table itself are still given up whole, since nobody can tell whose entries the bad block held.
 
+A review saw the test fail with only this fix taken out. It found that a table which the disk had refused [was not tried again](bug-passing-read-error-keeps-a-depot-down.md) until a restart.
+
 ## What it cost
 The kept tables take their room until the clock covers them, and for good if a gap never closes.
 

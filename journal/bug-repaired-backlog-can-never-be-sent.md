@@ -15,6 +15,8 @@ The whole own-writes log was replayed into one memtable, which became one table.
 ## The fix
 The replay flushes whenever the memtable is full, after saving that a repair has begun. Releasing stranded writes does the same. On a disk that takes no tables, the changes still stay in memory.
 
+A review read the fix, saw its test fail with only this fix taken out, and found no way round it.
+
 ## What it cost
 Nothing.
 

@@ -16,6 +16,8 @@ Only a bad checksum counted as damage. Loading stopped at the I/O error with the
 A refused read or open is now damage, and the salvage and the second file are read page by page. A list that did not load is never taken for whole, whatever the error, so its documents are refused and not shown in part.
 If the disk refuses part of the second file during a salvage, that file is kept, and is tried again until it has been read whole.
 
+A review read the fix, saw its test fail with only this fix taken out, and found no way round it.
+
 ## What it cost
 While neither file can be read, every document is refused, since nothing says which have such values.
 

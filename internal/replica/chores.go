@@ -60,7 +60,7 @@ func (c *chore) start(r *Replica, what string, work func(context.Context) error,
 
 // chores is the upkeep of the disk.
 type chores struct {
-	sync, checkpoint, merge, scrub, sweep, loss, recordEnd, salvage, owed, twins chore
+	sync, checkpoint, merge, scrub, sweep, loss, recordEnd, salvage, owed, twins, reopen chore
 	// superblock covers all that rewrites the store's superblock: an adoption up to its
 	// swap, and the start and end of a repair.
 	superblock chore
@@ -126,6 +126,7 @@ func (r *Replica) tendDisk() {
 	r.scrub(health.Overlay.DiskBytes + health.SnapshotBytes)
 	r.sweep()
 	r.repair()
+	r.reopen()
 	r.tendTwins()
 	r.salvage()
 	r.reread()

@@ -21,15 +21,19 @@ func (r *Replica) showOwnWrites(link host.Link) {
 }
 
 // lacksShownWrites reports whether a neighbour has shown changes of this depot's that the disk lacks.
-// Those that damage has taken are another matter: see losses.go.
+// Those that damage has taken are another matter: see losses.go. So are those of this start, which
+// can only be writes that the disk refused, and that a copy of it has handed to the swarm.
 func (r *Replica) lacksShownWrites() bool {
 	if len(r.shownOwn) == 0 {
 		return false
 	}
-	held, losses := r.store.Clock(), r.store.Losses()
+	held, explained := r.store.Clock(), r.store.WritersSinceStart()
+	for _, loss := range r.store.Losses() {
+		explained = append(explained, loss.Writer)
+	}
 	maps.DeleteFunc(r.shownOwn, func(_ host.Link, shown clock.Vector) bool {
-		for _, loss := range losses {
-			delete(shown, loss.Writer)
+		for _, writer := range explained {
+			delete(shown, writer)
 		}
 		return held.Includes(shown)
 	})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
 // damaged reports that some reads will fail until peers have made up for the disk.
@@ -90,6 +91,31 @@ func (r *Replica) reread() {
 // awaitsReread reports that it is too soon to say that what the disk has refused is lost.
 func (r *Replica) awaitsReread() bool {
 	return r.store.Refusing() && r.chores.rereads < rereadsBeforeGivingUp
+}
+
+// reopenEvery spaces the tries at a snapshot that would not open.
+const reopenEvery = 5 * time.Second
+
+// reopen tries it again, since the disk may only have been waking up, and there may be nobody to fetch it from.
+func (r *Replica) reopen() {
+	c, id := &r.chores, r.epoch
+	if !c.reopen.ready(r) || !r.store.LacksSnapshot() {
+		return
+	}
+	var snap *snapshot.Snapshot
+	c.reopen.start(r, "open the snapshot", func(context.Context) error {
+		snap, _ = r.store.Shelf().Open(id) // the alarm has been raised
+		return nil
+	}, func(error) {
+		c.reopen.notBefore = r.host.Now().Add(reopenEvery)
+		switch {
+		case snap == nil:
+		case r.store.LacksSnapshot() && !c.superblock.running && !c.sweep.running:
+			r.adopt(id, snap)
+		default:
+			snap.Close()
+		}
+	})
 }
 
 // salvage takes back what it can from the tables that damage has cut off.

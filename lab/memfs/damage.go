@@ -31,6 +31,15 @@ func (m *FS) SpoilSector(name string, at int) error {
 	return m.harm(name, func(f *inode) { f.unreadable = append(f.unreadable, at) })
 }
 
+// HealSectors ends those errors in every file, as if the disk had only been waking up.
+func (m *FS) HealSectors() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, f := range m.files {
+		f.unreadable = nil
+	}
+}
+
 // Truncate cuts a file short. Nobody may be writing to it.
 func (m *FS) Truncate(name string, size int) error {
 	return m.harm(name, func(f *inode) {

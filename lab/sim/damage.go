@@ -86,9 +86,12 @@ func (k *damage) mayBeLost(w *storedWrite) bool {
 func (k *damage) noteCreate(name string) {
 	k.noteRemove(name)
 	k.written[name] = 0
-	if name == "superblock.tmp" {
-		k.listing = slices.DeleteFunc(slices.Clone(k.writes), func(w *storedWrite) bool { return !w.acked || w.listed })
-	}
+}
+
+// noteSuperblockBegun hears that the depot has made up a superblock. That cannot
+// tell of a write which a start has already found to be gone.
+func (k *damage) noteSuperblockBegun() {
+	k.listing = slices.DeleteFunc(slices.Clone(k.writes), func(w *storedWrite) bool { return !w.acked || w.listed || w.goneFromLog })
 }
 
 // noteSuperblockSaved hears that both copies are durable.
@@ -440,7 +443,8 @@ func (d *depot) mayBeRepairing() bool {
 		return true
 	}
 	owes, err := d.replica.Front().OwesAny(context.Background())
-	return owes || errors.Is(err, memfs.ErrInjected)
+	badSnapshot, badOverlay = st.Damage() // looking may have met some before it came to the write
+	return owes || badSnapshot || badOverlay || errors.Is(err, memfs.ErrInjected)
 }
 
 // checkAlarm requires an alarm of a depot that has started without changes that were durable.

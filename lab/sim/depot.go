@@ -141,6 +141,7 @@ func (d *depot) start() {
 		d.disk.owedEpoch = d.epochInEveryMajority()
 	}
 	d.disk.writers = append(d.disk.writers, d.writer)
+	d.disk.mayBeOld = d.disk.mayBeOld || d.disk.copiedInDoubt
 	d.disk.assessLog()
 	r, err := replica.Open(context.Background(), d, cfg)
 	// Trouble that has only just ended excuses a failure, except at the last start: no other follows it.

@@ -46,7 +46,10 @@ type disk struct {
 	replaces bool // it has taken the place of a depot's earlier disk
 	restored bool // from a backup, and has yet to be started
 	mayBeOld bool // other disks may have written in its depot's name
-	rotten   bool // a file has been damaged
+	// copiedInDoubt means that a copy may have a write that this disk refused. Once a restart has
+	// made it forget that, it is just what a copy from before that write would be.
+	copiedInDoubt bool
+	rotten        bool // a file has been damaged
 	damage
 
 	writers []clock.WriterID // that have run on it
@@ -117,6 +120,9 @@ func (k *disk) change(op, name string, call func() error) error {
 // Create implements [vfs.FS].
 func (k *disk) Create(name string) (vfs.File, error) {
 	f := &file{disk: k, name: name}
+	if name == "superblock.tmp" {
+		k.noteSuperblockBegun() // before the job is held up, and more writes come
+	}
 	err := k.change("create", name, func() (err error) {
 		f.File, err = k.FS.Create(name)
 		if err == nil {

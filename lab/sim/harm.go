@@ -126,7 +126,7 @@ func (s *swarm) copyOf(d *depot) *disk {
 		return nil
 	}
 	for _, w := range d.doubtful {
-		w.copied = true
+		w.copied, d.disk.copiedInDoubt = true, true
 	}
 	k := s.diskOf(d.disk.Clone())
 	k.empty, k.mayBeOld = d.disk.empty, d.disk.mayBeOld

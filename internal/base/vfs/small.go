@@ -84,25 +84,30 @@ const pageBytes = 4096
 // as zeros. The caller's checksums then treat it like a page that was read wrong, and
 // the rest of the file is not lost with it.
 func ReadAll(fs FS, name string) ([]byte, error) {
+	b, _, err := ReadSome(fs, name)
+	return b, err
+}
+
+// ReadSome is [ReadAll], and also reports whether the disk refused any page.
+func ReadSome(fs FS, name string) (b []byte, refused bool, err error) {
 	f, err := Open(fs, name)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer f.Close()
 	size, err := f.Size()
-	var b []byte
 	if err == nil {
 		_ = f.Evict() // the cache will do, if it cannot be helped
-		b, _, err = ReadPages(f, size)
+		b, refused, err = ReadPages(f, size)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", name, err)
+		return nil, false, fmt.Errorf("read %s: %w", name, err)
 	}
-	return b, nil
+	return b, refused, nil
 }
 
-// ReadPages is [ReadAll] for an open file, and also reports whether the disk refused any page.
-// Such a page may still be sound, so the file should not be thrown away.
+// ReadPages is [ReadSome] for an open file.
+// A refused page may still be sound, so the file should not be thrown away.
 func ReadPages(f io.ReaderAt, size int64) (b []byte, refused bool, err error) {
 	b = make([]byte, size)
 	if err := readFull(f, b, 0); !Refused(err) {

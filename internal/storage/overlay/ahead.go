@@ -21,6 +21,8 @@ const aheadSuffix = ".ahead"
 type aheadTable struct {
 	number uint64
 	extent extent
+	// refused means that the disk would not read it at the last try, and resting that no other is due yet.
+	refused, resting bool
 }
 
 // setAhead renames the tables that are due for that. It must come before any list that drops them. It needs mu.
@@ -71,7 +73,24 @@ func (o *Overlay) SalvageDue() bool {
 	defer v.Close()
 	return slices.ContainsFunc(o.catalog.aheadTables(), func(t aheadTable) bool {
 		next, lacks := t.usable(v.Seq)
-		return len(next) > 0 || !lacks
+		return !t.resting && (len(next) > 0 || !lacks)
+	})
+}
+
+// HasRefused reports that the disk would not read one of those tables, which may yet be sound.
+func (o *Overlay) HasRefused() bool {
+	return slices.ContainsFunc(o.catalog.aheadTables(), func(t aheadTable) bool { return t.refused })
+}
+
+// RetryRefused makes another try at them due.
+func (o *Overlay) RetryRefused() {
+	o.catalog.mu.Lock()
+	defer o.catalog.mu.Unlock()
+	o.catalog.editAhead(func(all []aheadTable) []aheadTable {
+		for i := range all {
+			all[i].resting = false
+		}
+		return all
 	})
 }
 
@@ -85,14 +104,18 @@ func (o *Overlay) Salvage(ctx context.Context, apply func(crdt.Span) error, sync
 		return v.Seq(w)
 	}
 	for _, t := range c.aheadTables() {
+		if t.resting {
+			continue
+		}
 		err := o.salvage(ctx, &t, held, apply)
 		if err != nil && !errors.Is(err, vfs.ErrDamaged) {
 			return err
 		}
 		_, lacks := t.usable(held)
-		keep := lacks && err == nil
-		// One that the disk refuses may be sound, so it is left for the next start to try.
-		if !keep && !vfs.Refused(err) {
+		t.refused = vfs.Refused(err)
+		t.resting = t.refused
+		keep := lacks && err == nil || t.refused
+		if !keep {
 			if err := sync(); err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -73,7 +74,7 @@ func (s *Shelf) deleteListings(doubtful []*listing) error {
 	}
 	for _, l := range doubtful {
 		if s.listing(l.name()) == nil { // or else it has been made again since
-			if err := s.remove(s.path(l.name())); err != nil {
+			if err := errors.Join(s.dropIndexTwin(l), s.remove(s.path(l.name()))); err != nil {
 				return err
 			}
 		}

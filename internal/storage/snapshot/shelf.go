@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/spill"
@@ -62,6 +63,7 @@ type listing struct {
 	packs    map[serial]bool // nil until the file has been read; guarded by disk
 	snapshot *Snapshot       // nil until it has been opened
 	damaged  bool            // it would not open
+	twinned  atomic.Bool     // see [twinSuffix]
 }
 
 func (l *listing) name() string {
@@ -110,11 +112,12 @@ func (s *Shelf) survey() error {
 		if err != nil && !vfs.Refused(err) { // one that will not open counts as empty
 			return err
 		}
-		packName, isTwin := strings.CutSuffix(name, twinSuffix)
-		if n, _ := strconv.ParseUint(strings.TrimSuffix(packName, packSuffix), 10, 32); serial(n).packName() == packName {
+		original, isTwin := strings.CutSuffix(name, twinSuffix)
+		if n, _ := strconv.ParseUint(strings.TrimSuffix(original, packSuffix), 10, 32); serial(n).packName() == original {
 			s.notePack(serial(n), size, isTwin)
-		} else if l := parseListing(name); l != nil {
-			l.bytes, s.listings[name] = size, l
+		} else if l := parseListing(original); l != nil {
+			l.bytes, s.listings[original] = size, l
+			l.twinned.Store(isTwin) // which comes second
 			s.lastSerial = max(s.lastSerial, l.progress)
 		}
 	}
@@ -199,7 +202,9 @@ func (s *Shelf) DiskBytes() int64 {
 	defer s.mu.RUnlock()
 	var total int64
 	for _, l := range s.listings {
-		total += l.bytes
+		if total += l.bytes; l.twinned.Load() {
+			total += l.bytes
+		}
 	}
 	for _, p := range s.packs {
 		if total += p.size.Load(); p.twinned.Load() {

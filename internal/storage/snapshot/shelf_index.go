@@ -66,7 +66,7 @@ func (s *Shelf) load(l *listing) (*Snapshot, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	l.snapshot = snap
+	l.snapshot, l.damaged = snap, false
 	return snap, nil
 }
 
@@ -97,20 +97,45 @@ func (s *Shelf) readIndex(ctx context.Context, l *listing) (*catalog, error) {
 	return c, err
 }
 
-// readCatalog reads what it can of a listed file. The caller holds s.disk.
+// readCatalog reads what it can of a listed file, and of its twin if that is not all. The caller holds s.disk.
 func (s *Shelf) readCatalog(ctx context.Context, l *listing) (*catalog, error) {
-	data, err := vfs.ReadAll(s.fs, s.path(l.name()))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !vfs.Refused(err) { // a file that is gone lists nothing
-		return nil, fmt.Errorf("read %s: %w", s.path(l.name()), err)
+	c, refused, err := s.readFrames(ctx, l, l.name())
+	if err == nil && !c.complete() && l.twinned.Load() {
+		c, refused, err = s.readFrames(ctx, l, l.name(), l.name()+twinSuffix)
+		if err == nil {
+			c.frames = 0 // the twin's are not the spare ones
+		}
 	}
-	c, err := parseCatalog(column.StringOf(data), l.id, &pacer{ctx: ctx})
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", s.path(l.name()), err)
+		return nil, err
 	}
 	if l.packs == nil {
 		l.packs = c.packs()
+		if refused && !c.complete() { // a later try may show that it needs any of them
+			s.mu.RLock()
+			defer s.mu.RUnlock()
+			for n := range s.packs {
+				l.packs[n] = true
+			}
+		}
 	}
 	return c, nil
+}
+
+// readFrames takes some files as one. Refused says that the disk would not read all of them.
+func (s *Shelf) readFrames(ctx context.Context, l *listing, names ...string) (c *catalog, refused bool, err error) {
+	var all []byte
+	for _, name := range names {
+		data, partly, err := vfs.ReadSome(s.fs, s.path(name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !vfs.Refused(err) { // a file that is gone lists nothing
+			return nil, false, fmt.Errorf("read %s: %w", s.path(name), err)
+		}
+		all, refused = append(all, data...), refused || partly || vfs.Refused(err)
+	}
+	if c, err = parseCatalog(column.StringOf(all), l.id, &pacer{ctx: ctx}); err != nil {
+		return nil, false, fmt.Errorf("read %s: %w", s.path(l.name()), err)
+	}
+	return c, refused, nil
 }
 
 // readPacks makes sure that l.packs is known. The caller holds s.disk.
@@ -139,6 +164,13 @@ func (s *Shelf) add(snap *Snapshot, pace *pacer) (err error) {
 		return err
 	} else {
 		maps.Copy(old.packs, l.packs)
+	}
+	if old != nil && old.snapshot == snap {
+		l.twinned.Store(old.twinned.Load())
+	} else if old != nil { // its twin names other places
+		if err := s.dropIndexTwin(old); err != nil {
+			return err
+		}
 	}
 	if err := s.fs.Rename(s.path(draftName), s.path(l.name())); err != nil {
 		return err

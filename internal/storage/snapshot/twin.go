@@ -12,12 +12,15 @@ import (
 )
 
 // A damaged snapshot is normally fetched again. A depot that is the whole swarm has nobody
-// to fetch from, so it keeps a twin of each pack, and mends either file from the other.
+// to fetch from, so it keeps a twin of each pack and of the index, and mends either file from the other.
 const twinSuffix = ".twin"
 
-// Twin gives each of a snapshot's packs a twin, if it has none.
+// Twin gives each of a snapshot's files a twin, if it has none.
 func (s *Shelf) Twin(ctx context.Context, snap *Snapshot) error {
 	_, _, err := s.reconcile(ctx, snap, func(p *pack) bool { return !p.twinned.Load() })
+	if err == nil {
+		_, err = s.renewIndexTwin(ctx, snap, false)
+	}
 	return err
 }
 
@@ -25,6 +28,11 @@ func (s *Shelf) Twin(ctx context.Context, snap *Snapshot) error {
 // Found says that anything was wrong. If that was all, the snapshot is no longer [Snapshot.Damaged].
 func (s *Shelf) Mend(ctx context.Context, snap *Snapshot) (found bool, err error) {
 	found, lost, err := s.reconcile(ctx, snap, func(p *pack) bool { return p.twinned.Load() })
+	if err == nil {
+		var renewed bool
+		renewed, err = s.renewIndexTwin(ctx, snap, true)
+		found = found || renewed
+	}
 	if err != nil || lost || !snap.Damaged() {
 		return found, err
 	}
@@ -35,8 +43,54 @@ func (s *Shelf) Mend(ctx context.Context, snap *Snapshot) (found bool, err error
 	return true, snap.Verify(ctx)
 }
 
+// renewIndexTwin writes the index's twin from memory. It either makes a first one, or mends one that is damaged.
+func (s *Shelf) renewIndexTwin(ctx context.Context, snap *Snapshot, mend bool) (written bool, err error) {
+	s.disk.Lock()
+	defer s.disk.Unlock()
+	l := s.listing(indexName(snap.id))
+	if l == nil || l.snapshot != snap || l.twinned.Load() != mend {
+		return false, nil
+	}
+	name := l.name() + twinSuffix
+	if mend {
+		if c, _, err := s.readFrames(ctx, l, name); err != nil || c.complete() && !c.worn() {
+			return false, err
+		}
+	}
+	if _, err = s.writeDraft(snap, &pacer{ctx: ctx}); err == nil {
+		err = s.fs.Rename(s.path(draftName), s.path(name))
+	}
+	if err != nil {
+		return false, errors.Join(err, s.remove(s.path(draftName)))
+	}
+	l.twinned.Store(true)
+	return true, s.syncDir()
+}
+
+// dropIndexTwin needs s.disk.
+func (s *Shelf) dropIndexTwin(l *listing) error {
+	if !l.twinned.Load() {
+		return nil
+	}
+	err := s.remove(s.path(l.name() + twinSuffix))
+	l.twinned.Store(err != nil)
+	return err
+}
+
+func (s *Shelf) dropIndexTwins() (err error) {
+	s.disk.Lock()
+	defer s.disk.Unlock()
+	for _, l := range s.sortedListings() {
+		err = errors.Join(err, s.dropIndexTwin(l))
+	}
+	return err
+}
+
 // DropTwins deletes them all, once another depot has the data.
 func (s *Shelf) DropTwins() error {
+	if err := s.dropIndexTwins(); err != nil {
+		return err
+	}
 	s.twinning.Lock()
 	defer s.twinning.Unlock()
 	for _, p := range s.twinned() {
@@ -48,7 +102,12 @@ func (s *Shelf) DropTwins() error {
 }
 
 // HasTwins does no I/O.
-func (s *Shelf) HasTwins() bool { return len(s.twinned()) > 0 }
+func (s *Shelf) HasTwins() bool {
+	s.mu.RLock()
+	ofIndex := slices.ContainsFunc(slices.Collect(maps.Values(s.listings)), func(l *listing) bool { return l.twinned.Load() })
+	s.mu.RUnlock()
+	return ofIndex || len(s.twinned()) > 0
+}
 
 func (s *Shelf) twinned() (packs []*pack) {
 	s.mu.RLock()

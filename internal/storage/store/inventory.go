@@ -166,7 +166,7 @@ func (s *Store) sweep() error {
 		}
 		for _, name := range names {
 			_, suffix, numbered := splitName(name)
-			if !numbered || strings.HasSuffix(suffix, straySuffix) || strings.HasSuffix(suffix, unreadSuffix) || listed[path.Join(dir, name)] {
+			if !numbered || slices.Contains([]string{straySuffix, unreadSuffix, givenUpSuffix}, path.Ext(suffix)) || listed[path.Join(dir, name)] {
 				continue
 			}
 			if err := vfs.Discard(s.cfg.FS, path.Join(dir, name)); err != nil {

@@ -129,7 +129,13 @@ func lastDot(span crdt.Span) clock.Dot { return clock.Dot{Writer: span.Writer, S
 
 // keepOwn adds spans to the own-writes log. The caller holds checkpointMu.
 func (s *Store) keepOwn(spans []crdt.Span, cut clock.Vector) error {
-	s.files.own = slices.DeleteFunc(s.files.own, func(f ownFile) bool { return cut.Includes(f.last) })
+	s.files.own = slices.DeleteFunc(s.files.own, func(f ownFile) bool {
+		folded := cut.Includes(f.last)
+		if folded {
+			s.keepIfHoled(&f)
+		}
+		return folded
+	})
 	if len(spans)+len(s.onlyInOverlay) == 0 {
 		return nil
 	}
@@ -168,7 +174,8 @@ func (s *Store) rewriteOwn(at int, more []crdt.Span, cut clock.Vector) error {
 		spans = slices.DeleteFunc(spans, func(span crdt.Span) bool { return !old.last.Covers(lastDot(span)) })
 		last.Merge(old.last) // even if those changes are gone, a repair must know of them
 	}
-	spans = inOrder(append(spans, more...))
+	hadGivenUp := slices.ContainsFunc(spans, s.gaveUp)
+	spans = inOrder(append(slices.DeleteFunc(spans, s.gaveUp), more...))
 	spans = slices.DeleteFunc(spans, func(span crdt.Span) bool { return cut.Covers(lastDot(span)) })
 	for _, span := range spans {
 		last.Raise(lastDot(span))
@@ -184,6 +191,9 @@ func (s *Store) rewriteOwn(at int, more []crdt.Span, cut clock.Vector) error {
 		}
 		f.last = last
 		fresh = append(fresh, f)
+	}
+	if hadGivenUp {
+		s.keepIfHoled(&s.files.own[at])
 	}
 	s.files.own = slices.Replace(s.files.own, at, min(at+1, len(s.files.own)), fresh...)
 	s.onlyInOverlay = nil

@@ -110,6 +110,13 @@ func (s *Store) Damage() (snapshot, overlay bool) {
 	return hasEpoch && (snap == nil || s.noticeDamage(snap)), s.overlay.Damaged()
 }
 
+// LacksSnapshot reports that the adopted snapshot would not open, and that no other has taken its place.
+func (s *Store) LacksSnapshot() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.shown.manifest != nil && s.snapshot == nil
+}
+
 // noticeDamage raises an alarm if a read of the snapshot has met damage. The repair
 // may take only a moment, and the disk is still suspect after it.
 func (s *Store) noticeDamage(snap *snapshot.Snapshot) bool {
@@ -206,8 +213,16 @@ func (s *Store) takeNewWriter() {
 	s.renewDue.Store(true) // the superblock names each segment's writer
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.pastWriters = append(s.pastWriters, s.cfg.Writer)
 	s.cfg.Writer = next
 	s.ownChanges = andAllOf(s.ownChanges, next)
+}
+
+// WritersSinceStart lists the present writer, and those that it has replaced since the store was opened.
+func (s *Store) WritersSinceStart() []clock.WriterID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return append(slices.Clip(s.pastWriters), s.cfg.Writer)
 }
 
 // fallBehind notes that changes up to floor are gone. A nil floor is unknown.

@@ -125,6 +125,7 @@ type Store struct {
 	totals   totals
 	lastSync time.Duration // how long the last group took to become durable
 	own      []crdt.Span   // this node's changes that only the log holds
+	refused  refusedWrites
 
 	// applyMu does the same for peers' changes. Local writes do not take it, so
 	// they never wait for a long run.
@@ -154,8 +155,9 @@ type Store struct {
 	// failure stops all logging until a checkpoint has made failedIn needless.
 	failure     error
 	failedIn    uint64
-	unpublished []crdt.Span  // own changes that [Store.TakeOwn] has yet to return
-	ownChanges  clock.Vector // replaced, and never changed in place
+	unpublished []crdt.Span      // own changes that [Store.TakeOwn] has yet to return
+	ownChanges  clock.Vector     // replaced, and never changed in place
+	pastWriters []clock.WriterID // those that this start has had before the present one
 	alarms      []string
 	stuck       error // why the last checkpoint failed, if it did
 
@@ -206,7 +208,14 @@ func (s *Store) viewLocked() (*view.View, error) {
 	case s.snapshot == nil:
 		return nil, ErrRepairing
 	}
-	return &view.View{Snapshot: s.snapshot.Retain(), Overlay: s.overlay.View(), Withheld: s.withheld, Names: &s.names, Recent: &s.recent, Oversized: &s.oversized, Now: s.cfg.Wall().UnixMilli()}, nil
+	v := &view.View{Snapshot: s.snapshot.Retain(), Overlay: s.overlay.View(), Names: &s.names, Recent: &s.recent, Oversized: &s.oversized, Now: s.cfg.Wall().UnixMilli()}
+	// A peer may have brought the stranded changes back before they could be released.
+	if slices.ContainsFunc(s.shown.losses, func(l loss) bool {
+		return len(l.stranded) > 0 && !v.Overlay.Covers(lastDot(l.stranded[len(l.stranded)-1]))
+	}) {
+		v.Withheld = s.withheld
+	}
+	return v, nil
 }
 
 // Writer names this node's next changes. It is that of the [Config], unless damage has

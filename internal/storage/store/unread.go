@@ -18,6 +18,10 @@ import (
 // So is a main file whose peers' changes cannot be applied yet, because damage took earlier ones.
 const unreadSuffix = ".unread"
 
+// givenUpSuffix takes its place in the name of a file whose writes could be read only after their numbers had gone to fill
+// a hole. The store cannot use them, but they are last copies, so the file is left for the operator.
+const givenUpSuffix = ".given-up"
+
 // noteUnread has the next checkpoint keep those files of which the disk refused a part.
 func (s *Store) noteUnread(found [2]reading) {
 	for _, f := range found {
@@ -44,7 +48,7 @@ func (s *Store) keepUnread() error {
 }
 
 // HasUnread reports that [Store.Reread] has something to try.
-func (s *Store) HasUnread() bool { return s.hasUnread.Load() }
+func (s *Store) HasUnread() bool { return s.hasUnread.Load() || s.overlay.HasRefused() }
 
 // Refusing reports that the disk would not read some of that, when it was last tried.
 func (s *Store) Refusing() bool { return s.refusing.Load() }
@@ -55,6 +59,7 @@ type rereading struct {
 	peers []crdt.Span // those of the files in whole
 	whole []string    // the files that have at last been read to their ends
 	spent []string    // those that have only this node's writes, of which none is missed
+	late  []string    // those read to their ends that have writes which were given up
 	left  bool        // there are others
 }
 
@@ -71,7 +76,9 @@ func (s *Store) readKept() (got rereading, err error) {
 				continue
 			}
 			var peers []crdt.Span
+			hasGivenUp := false
 			found, err := readRecords(readOnly{s.cfg.FS}, &s.files.folder, path.Join(dir, name), func(rec record) error {
+				hasGivenUp = hasGivenUp || slices.ContainsFunc(rec.spans, s.gaveUp)
 				switch rec.spans = s.stillWanted(rec.spans, held); {
 				case len(rec.spans) == 0:
 				case rec.own:
@@ -91,6 +98,9 @@ func (s *Store) readKept() (got rereading, err error) {
 				got.left = true
 			default:
 				got.whole, got.peers = append(got.whole, found.name), append(got.peers, peers...)
+				if hasGivenUp {
+					got.late = append(got.late, found.name)
+				}
 			}
 		}
 	}
@@ -99,10 +109,34 @@ func (s *Store) readKept() (got rereading, err error) {
 
 // stillWanted drops the spans that are held, and those whose numbers have gone to fill a hole.
 func (s *Store) stillWanted(spans []crdt.Span, held clock.Vector) []crdt.Span {
-	losses := s.superblock().losses
-	return slices.DeleteFunc(spans, func(span crdt.Span) bool {
-		return held.Covers(lastDot(span)) || slices.ContainsFunc(losses, func(l loss) bool { return l.gaveUp(span) })
-	})
+	return slices.DeleteFunc(spans, func(span crdt.Span) bool { return held.Covers(lastDot(span)) || s.gaveUp(span) })
+}
+
+func (s *Store) gaveUp(span crdt.Span) bool {
+	return slices.ContainsFunc(s.superblock().losses, func(l loss) bool { return l.gaveUp(span) })
+}
+
+// keepIfHoled has the next checkpoint keep a file that is leaving the own-writes log, if it may have
+// writes that were given up. The caller holds checkpointMu.
+func (s *Store) keepIfHoled(f *ownFile) {
+	if slices.ContainsFunc(s.superblock().losses, func(l loss) bool { return len(l.filled) > 0 && f.last[l.writer] > l.filled[0].from }) {
+		names := ownFileNames(f.number)
+		s.toKeep = append(s.toKeep, names[:]...)
+	}
+}
+
+// retire disposes of a kept file that has been read whole and applied.
+func (s *Store) retire(name string, hasGivenUp bool) error {
+	if !hasGivenUp {
+		s.cfg.Log.Warn("a file that was kept has now been read whole", "file", name)
+		return s.cfg.FS.Remove(name)
+	}
+	kept := strings.TrimSuffix(name, unreadSuffix) + givenUpSuffix
+	if err := s.cfg.FS.Rename(name, kept); err != nil {
+		return err
+	}
+	s.Raise("the disk has now read writes that had been given up as lost. They cannot be applied any more, and are kept in " + kept)
+	return s.cfg.FS.SyncDir(path.Dir(name))
 }
 
 // replayKept is the part of a start that tries the renamed files again.
@@ -140,6 +174,7 @@ func (s *Store) takeBack(records []record) (spans []crdt.Span) {
 func (s *Store) Reread(ctx context.Context) (found bool, err error) {
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
+	s.overlay.RetryRefused()
 	got, err := s.readKept()
 	if err != nil {
 		return false, err
@@ -170,8 +205,7 @@ func (s *Store) Reread(ctx context.Context) (found bool, err error) {
 		}
 	}
 	for _, name := range got.whole {
-		s.cfg.Log.Warn("a file that was kept has now been read whole", "file", name)
-		if err := s.cfg.FS.Remove(name); err != nil {
+		if err := s.retire(name, slices.Contains(got.late, name)); err != nil {
 			return found, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -121,4 +122,16 @@ func TestAFileThatWillNotOpenIsDamageLikeAnyOther(t *testing.T) {
 			d.wantAllNotes(61)
 		})
 	}
+}
+
+func TestNoPackGoesWhileTheIndexThatNamesItIsRefused(t *testing.T) {
+	d := newDepot(t, 1)
+	d.mustMove(1)
+	noError(t, d.compact())
+	noError(t, d.disk.SpoilSector(d.lastFile(".index"), 0))
+	d.crash()
+	noError(t, errors.Join(d.Shelf().Keep(func(epoch.ID) bool { return true }), d.disk.SyncDir("snapshots")))
+	d.disk.HealSectors()
+	d.crash()
+	d.wantMoves(1)
 }
