@@ -83,28 +83,6 @@ func TestAReadErrorOnATableThatPassesCostsNoLastCopy(t *testing.T) {
 	keeper.await("the document shows", func() bool { return keeper.shows("manifest") })
 }
 
-func TestARefusedWriteOnACopyDoesNotMakeItsOwnDiskAnOldOne(t *testing.T) {
-	s := newSwarm(t, "a", "b", "c")
-	failing, other := s[1], s[2]
-	failing.increment("k")
-	awaitCurrent(s...)
-	failing.world.Run(5 * time.Second)
-	failing.disk.FailSyncs()
-	if failing.patch("refused", `{"n":1}`) == nil {
-		t.Fatal("the write was not refused")
-	}
-	other.restartOn(failing.disk.Clone())
-	shut := func() bool { return !failing.shows("k") }
-	if failing.world.RunUntil(shut, 30*time.Second) || !other.shows("refused") {
-		t.Fatalf("the depot is %s, and its copy shows the refused write: %v", failing.state, other.shows("refused"))
-	}
-	failing.disk.Heal()
-	failing.await("it has the refused write", func() bool { return shut() || failing.shows("refused") })
-	if shut() {
-		t.Errorf("once its disk works, the depot is %s", failing.state)
-	}
-}
-
 func TestNoWriteIsGivenUpWhileADiskMayOnlyBeWakingUp(t *testing.T) {
 	const writes = 40
 	s := newSwarm(t, "a", "b", "c")

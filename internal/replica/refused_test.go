@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/protocol/copies"
+)
+
+func TestARefusedWriteOnACopyDoesNotMakeItsOwnDiskAnOldOne(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	failing, other := s[1], s[2]
+	failing.increment("k")
+	awaitCurrent(s...)
+	failing.world.Run(5 * time.Second)
+	failing.disk.FailSyncs()
+	if failing.patch("refused", `{"n":1}`) == nil {
+		t.Fatal("the write was not refused")
+	}
+	other.restartOn(failing.disk.Clone())
+	shut := func() bool { return !failing.shows("k") }
+	if failing.world.RunUntil(shut, 30*time.Second) || !other.shows("refused") {
+		t.Fatalf("the depot is %s, and its copy shows the refused write: %v", failing.state, other.shows("refused"))
+	}
+	failing.disk.Heal()
+	failing.await("it has the refused write", func() bool { return shut() || failing.shows("refused") })
+	if shut() {
+		t.Errorf("once its disk works, the depot is %s", failing.state)
+	}
+}
+
+func TestTheWritesOfWritersThatAFlappingDiskReplacedAreStillCountedAndSent(t *testing.T) {
+	const flaps = 3
+	s := newSwarm(t, "a", "b", "c")
+	d := s[2]
+	d.world.Isolate(d.node)
+	for range flaps {
+		writer := d.store.Writer()
+		d.increment("k")
+		d.disk.FailSyncs()
+		if d.patch("refused", `{"n":1}`) == nil {
+			t.Fatal("the write was not refused")
+		}
+		d.disk.Heal()
+		d.await("it has a new writer", func() bool { return d.store.Writer() != writer && d.store.Health().Failure == nil })
+	}
+	countCopies := func() (count int) {
+		number, beyond := d.store.AllWrites()
+		d.AwaitCopies(copies.Needs{Epoch: number, Changes: beyond.Dots()}, 2, 5*time.Second, func(n int) { count = n })
+		d.await("the copies are counted", func() bool { return count > 0 })
+		return count
+	}
+	if unshared, count := d.Unshared().Changes, countCopies(); unshared < flaps || count != 1 {
+		t.Errorf("cut off, it has %d unshared changes, and counts %d copies", unshared, count)
+	}
+	d.world.Heal()
+	awaitCurrent(s...)
+	d.await("nothing is unshared", func() bool { return d.Unshared().Changes == 0 })
+	if count := countCopies(); count < 2 {
+		t.Errorf("it counts %d copies", count)
+	}
+	s[0].compactNow()
+	if doc, _ := s[0].get("k"); doc != fmt.Sprintf(`{"n":%d}`, flaps) || s[0].shows("refused") {
+		t.Errorf("another depot has %s, and shows the refused write: %v", doc, s[0].shows("refused"))
+	}
+}
