@@ -27,10 +27,12 @@ type Status struct {
 	Applied    map[string]uint64 `json:"applied,omitempty"`
 	Writer     string            `json:"writer"` // drawn afresh at each start
 	LagSeconds float64           `json:"lag_seconds"`
-	Rejoin     *Rejoin           `json:"rejoin,omitempty"`
-	Compaction Compaction        `json:"compaction"`
-	Unshared   Unshared          `json:"unshared"`
-	Alarms     []string          `json:"alarms"` // what needs an operator, in plain words
+	// Time is the time of day by which the node judges deadlines. It is absent if the node does not know it.
+	Time       time.Time  `json:"time,omitzero"`
+	Rejoin     *Rejoin    `json:"rejoin,omitempty"`
+	Compaction Compaction `json:"compaction"`
+	Unshared   Unshared   `json:"unshared"`
+	Alarms     []string   `json:"alarms"` // what needs an operator, in plain words
 	// Losses is the whole swarm's. Each has an alarm too.
 	Losses []Loss `json:"losses,omitempty"`
 	// Format is the snapshot format of the node's epoch, or 0 on an empty disk.

@@ -16,9 +16,10 @@ An export printed only the key and the document, and a put with no `ttl` takes a
 A line now has `"expires"` if its document has a deadline. `init --import` keeps it exactly, and `import` sends the time that is left. Both skip a line whose deadline has passed.
 
 A review found that the runbook for upgrades had the old program make the export, which would still have dropped the deadlines. It now says to use the new one.
+It also found that `import` went by the clock of its own machine: a fast one skipped live documents, and a slow one made holds outlast their deadlines. It now asks the node for the time.
 
 ## What it cost
-`import` goes by the clock of the machine that runs it, so a deadline moves by that clock's error, and by the time that a batch takes to arrive.
+The status has a new field, `time`. A deadline moves by a round trip to the node, and by the time that a batch takes to arrive.
 
 ## The test
-`TestExportAndImportKeepDeadlines` in `internal/cli`, and `TestTheFirstImportKeepsDeadlines` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/export-and-import-make-holds-permanent/run`.
+`TestExportAndImportKeepDeadlines` and `TestAnImportGoesByTheNodesTime` in `internal/cli`, and `TestTheFirstImportKeepsDeadlines` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/export-and-import-make-holds-permanent/run`.

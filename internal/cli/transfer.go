@@ -3,9 +3,12 @@ package cli
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -52,7 +55,7 @@ func importCommand() *cobra.Command {
 		Short: `Put documents from a file with one {"key", "doc"} a line`,
 		Long: `Put documents from a file, or standard input, with one {"key", "doc"} a line.
 A line may have "expires", which the document then keeps; it is skipped if that
-time has passed by this machine's clock.
+time has passed by the node's clock.
 They go in batches; after a failure it is safe to run the command again.
 To load a new swarm, init --import is much faster.`,
 		Args: cobra.MaximumNArgs(1),
@@ -63,7 +66,7 @@ To load a new swarm, init --import is much faster.`,
 		}
 		defer in.Close()
 		done := progress{call: c, verb: "imported", last: time.Now()}
-		expired, err := inBatches(in, func(edits []api.Edit) error {
+		expired, err := inBatches(in, nodesClock(ctx, c), func(edits []api.Edit) error {
 			if _, err := c.node.Batch(ctx, edits); err != nil {
 				return err
 			}
@@ -82,13 +85,34 @@ To load a new swarm, init --import is much faster.`,
 	return cmd
 }
 
+// nodesClock tells the time as the node does, since this machine's may be wrong. It asks once, when first used.
+func nodesClock(ctx context.Context, c *call) func() (time.Time, error) {
+	ahead := sync.OnceValues(func() (time.Duration, error) {
+		status, err := c.node.Status(ctx)
+		if err == nil && status.Time.IsZero() {
+			err = errors.New("the node does not know the time, so it cannot take deadlines; see its alarms")
+		}
+		return time.Until(status.Time), err
+	})
+	return func() (time.Time, error) {
+		by, err := ahead()
+		return time.Now().Add(by), err
+	}
+}
+
 // inBatches reads the lines of an export, and hands them on as batches of puts.
 // It counts those that it leaves out, because they have expired.
-func inBatches(in io.Reader, send func([]api.Edit) error) (expired int, err error) {
+func inBatches(in io.Reader, clock func() (time.Time, error), send func([]api.Edit) error) (expired int, err error) {
 	var docs []importer.Document
 	size := 0
-	flush := func() error {
-		edits := putsOf(docs, time.Now()) // only now, since reading may have taken long
+	flush := func() (err error) {
+		var now time.Time
+		if slices.ContainsFunc(docs, func(d importer.Document) bool { return d.Expires != nil }) {
+			if now, err = clock(); err != nil { // only now, since reading may have taken long
+				return err
+			}
+		}
+		edits := putsOf(docs, now)
 		expired += len(docs) - len(edits)
 		docs, size = docs[:0], 0
 		if len(edits) == 0 {

@@ -2,10 +2,14 @@ package cli
 
 import (
 	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
@@ -14,6 +18,7 @@ func TestExportAndImportKeepDeadlines(t *testing.T) {
 	sh := shell{T: t, flags: "--url " + nodetest.Found(t).URL}
 	deadline := time.Now().Add(24 * time.Hour).UTC()
 	lines := `{"key":"gone","doc":{},"expires":"2001-01-01T00:00:00Z"}` + "\n" + `{"key":"hold","doc":{},"expires":"` + deadline.Format(time.RFC3339) + `"}`
+	sh.run(`status --json`, exitOK, `"time"`)
 	sh.fed(lines).run(`import`, exitOK, "imported 1", "skipped 1")
 	sh.fed(sh.run(`export`, exitOK)).run(`import`, exitOK, "imported 1")
 	var hold importer.Document
@@ -22,4 +27,27 @@ func TestExportAndImportKeepDeadlines(t *testing.T) {
 		t.Errorf("a hold until %v came out as %s", deadline, got)
 	}
 	sh.fed(strings.Replace(lines, "2001-01-01T", "soon", 1)).run(`import`, exitUsage, "line 1")
+}
+
+func TestAnImportGoesByTheNodesTime(t *testing.T) {
+	nodesTime := time.Now().Add(-48 * time.Hour) // so this machine takes the hold for expired
+	sent := make(chan string, 1)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			body, _ := io.ReadAll(r.Body)
+			sent <- string(body)
+		}
+		_ = json.NewEncoder(w).Encode(api.Status{Time: nodesTime})
+	}))
+	defer node.Close()
+	line := `{"key":"hold","doc":{},"expires":"` + nodesTime.Add(24*time.Hour).Format(time.RFC3339) + `"}`
+	shell{T: t, flags: "--url " + node.URL}.fed(line).run(`import`, exitOK, "imported 1")
+	if len(sent) == 0 {
+		t.Fatal("nothing was sent")
+	}
+	_, ttl, _ := strings.Cut(<-sent, `"ttl":"`)
+	ttl, _, _ = strings.Cut(ttl, `"`)
+	if left, err := time.ParseDuration(ttl); err != nil || (left-24*time.Hour).Abs() > time.Hour {
+		t.Errorf("a hold with a day left was sent with the ttl %q", ttl)
+	}
 }

@@ -195,6 +195,9 @@ func (n *Node) Status(ctx context.Context, fullClock bool) (s api.Status, err er
 		s.Alarms = append(s.Alarms, alarm)
 	}
 	n.addStanding(ctx, &s)
+	if now, known := n.replica.TimeKnown(); known {
+		s.Time = now.UTC()
+	}
 	s.Traffic = n.meter.Report()
 	if alarm := n.meter.Alarm(); alarm != "" {
 		s.Alarms = append(s.Alarms, alarm)
