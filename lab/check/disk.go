@@ -157,8 +157,11 @@ func flipBits(dir string, count int, rnd *rand.Rand) (where string, err error) {
 	return where, err
 }
 
+// logPadding is the byte that docs/formats/log.md gives.
+const logPadding = 0xa5
+
 // damageFiles does one of the harms to each of so many files under dir, and says what it did.
-// It avoids trailing zeros, which may be space set aside and not yet used.
+// It avoids trailing zeros and a log's padding, which are space set aside and not yet used.
 func damageFiles(dir string, count int, rnd *rand.Rand, harms []harm) (files []string, detail string, err error) {
 	var paths []string
 	err = filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
@@ -176,6 +179,9 @@ func damageFiles(dir string, count int, rnd *rand.Rand, harms []harm) (files []s
 			return files, detail, err
 		}
 		used := len(bytes.TrimRight(data, "\x00"))
+		for used > 0 && data[used-1] == logPadding {
+			used--
+		}
 		if used == 0 || len(files) == count {
 			continue
 		}

@@ -212,7 +212,11 @@ func (s *swarm) damageFile(i int, r *rand.Rand) {
 	path := files[r.Intn(len(files))]
 	text, err := os.ReadFile(path)
 	must(err)
-	at, how := r.Intn(max(1, len(bytes.TrimRight(text, "\x00")))), "bit"
+	used := len(bytes.TrimRight(text, "\x00"))
+	for used > 0 && text[used-1] == 0xa5 { // a log's padding
+		used--
+	}
+	at, how := r.Intn(max(1, used)), "bit"
 	if text[at] ^= 1 << r.Intn(8); r.Intn(2) == 0 {
 		how = "block"
 		clear(text[at/4096*4096 : min(len(text), at/4096*4096+4096)])
