@@ -43,6 +43,8 @@ type session struct {
 	writes []*request // yet to be made. Invariant: their replies come after all of out.
 	ended  bool
 
+	arrival arrival
+
 	// The memory that is kept for a command that has not all come, for a MULTI, and for replies.
 	receiving, queued, replying budget.Share
 }
@@ -117,7 +119,7 @@ func (s *session) run() {
 
 // consume runs and answers every whole command in data, and returns the rest.
 func (s *session) consume(data []byte) []byte {
-	for !s.ended {
+	for !s.ended && !s.arrival.awaitsMore(data) {
 		args, rest, err := nextCommand(data)
 		if err != nil {
 			s.hangUp(err)

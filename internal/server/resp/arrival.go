@@ -1,0 +1,48 @@
+package resp
+
+import (
+	"bytes"
+	"strconv"
+)
+
+// arrival follows a command that comes in many reads. The parser can only begin at the
+// beginning, so to call it after each read would cost the square of the command's length.
+type arrival struct {
+	at       int // where the first argument that has not all come begins; zero before the count has
+	argsLeft int
+}
+
+// awaitsMore reports whether data is surely only a part of a command. Data must begin as it
+// did last time, if that said so. Whatever is not plainly well formed is left to the parser.
+func (a *arrival) awaitsMore(data []byte) bool {
+	if a.at == 0 {
+		a.argsLeft, a.at = lengthLine(data, '*')
+	}
+	for a.argsLeft > 0 {
+		rest := data[a.at:]
+		length, lineBytes := lengthLine(rest, '$')
+		if lineBytes == 0 && len(rest) > 0 && (rest[0] != '$' || bytes.IndexByte(rest, '\n') >= 0) {
+			break
+		}
+		if lineBytes == 0 || length > len(rest)-lineBytes-len("\r\n") {
+			return true
+		}
+		a.at += lineBytes + length + len("\r\n")
+		a.argsLeft--
+	}
+	*a = arrival{}
+	return false
+}
+
+// lengthLine reads a line such as "$12\r\n". It returns zeros if data does not begin with one.
+func lengthLine(data []byte, mark byte) (length, lineBytes int) {
+	line, _, whole := bytes.Cut(data, []byte("\r\n"))
+	if !whole || len(line) == 0 || line[0] != mark {
+		return 0, 0
+	}
+	n, err := strconv.ParseUint(string(line[1:]), 10, strconv.IntSize-2)
+	if err != nil {
+		return 0, 0
+	}
+	return int(n), len(line) + len("\r\n")
+}
