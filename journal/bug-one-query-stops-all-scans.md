@@ -30,3 +30,6 @@ A costly query takes more pages. One query can still hold the turn for up to 6 s
 ## The review
 
 The reproduction holds. `TestAMeterStopsAMatchWithinOneDocument` fails if the meter is never checked, and if a long text is matched without it.
+
+The first fix ended any page after a second of matching by the clock, so a stall of the machine cut a cheap page short, and `TestIndexedPageComesFromOneView` failed once under load.
+Time now ends only a page that has also done much work. `TestAStallOfTheMachineDoesNotEndACheapPage` shows that.

@@ -37,6 +37,8 @@ const (
 	// maxPageWork ends a page whose selector is costly, so that other pages get their turn. It takes
 	// under a second, unless the meter has misjudged the work, and then maxPageTime ends it.
 	maxPageWork, maxPageTime = 1 << 26, time.Second
+	// leastTimedWork is the work below which time says more of the machine than of the selector.
+	leastTimedWork = maxPageWork / 64
 	// maxMatchTime bounds the work on one document, since a page cannot end within one.
 	maxMatchTime = 5 * time.Second
 
