@@ -200,7 +200,11 @@ func (c *Compact) SetEpoch(id epoch.ID, plan epoch.Plan) {
 	var headStart time.Duration
 	if c.instance == nil && plan.Time > 0 {
 		// Otherwise each restart would wind the timer up again. The bounds keep a wrong clock from doing much harm.
-		headStart = min(max(c.cfg.Wall().Sub(time.UnixMilli(plan.Time)), 0), c.cfg.Every)
+		most := c.cfg.Every
+		if len(plan.Voters) == 1 { // its disk may be a copy from before the swarm grew, and the others need time to dial it
+			most -= min(c.cfg.Every/2, soleVoterWait)
+		}
+		headStart = min(max(c.cfg.Wall().Sub(time.UnixMilli(plan.Time)), 0), most)
 	}
 	c.recovery.attempts = 0
 	c.enterTerm(succession{

@@ -25,6 +25,6 @@ func TestGoldenFramesAndVote(t *testing.T) {
 
 	record := paxos.Record{Parent: sampleParent, Term: 2, Promised: sampleProposal.Ballot, Accepted: sampleProposal}
 	vote.AddLine("version %d", voteVersion)
-	vote.Add("vote", encodeVote(record, sampleValue.Voters, &sampleValue))
+	vote.Add("vote", encodeVote(record, sampleValue.Voters, 3, &sampleValue))
 	vote.Check(t, "vote")
 }

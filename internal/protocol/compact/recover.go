@@ -43,7 +43,7 @@ func (c *Compact) noteRecovery(now time.Time) {
 	noQuorum := !c.shortSince.IsZero() && c.silence(now) >= c.witnessTimeout()
 	patience := c.promiseTimeout()
 	if c.active() && c.draftsEpoch() && c.seen.Promises.Count() < len(c.voters) {
-		patience = max(patience, recoveryWait) // it cannot recover until this ballot ends, and more restarts could take its quorum away
+		patience = max(patience, maxFold) // it cannot recover until this ballot ends, and more restarts could take its quorum away
 	}
 	r.settled = !c.wantsSeat() || noQuorum || now.Sub(later(r.inTouchSince, c.began)) >= patience
 }

@@ -97,12 +97,12 @@ func TestATermOutlastsARestartOfEveryVoter(t *testing.T) {
 func TestVotersThatRestartInTurnDuringAFoldDoNotUseUpTheQuorum(t *testing.T) {
 	s := newSwarm(t, 1, 5, simnet.LAN, 0)
 	s.Members[4].powerOff()
-	s.slowFolds(30*time.Second, 30*time.Second)
+	s.slowFolds(2*time.Minute, 2*time.Minute)
 	s.Members[0].request()
 	s.Run(time.Second)
 	for _, d := range s.Members[1:4] {
 		d.restartInTouch()
-		s.AwaitThat("it no longer asks to be waited for", time.Minute, func() bool { return !d.compact.Recovering() })
+		s.AwaitThat("it no longer asks to be waited for", maxFold, func() bool { return !d.compact.Recovering() })
 	}
 	s.awaitEpoch(2, 2*time.Minute)
 }

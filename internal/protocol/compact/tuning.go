@@ -28,8 +28,8 @@ const (
 	rejoinTrips = 16
 	// backlogWait is how long a node that is catching up waits for a cut's changes [51].
 	backlogWait = 30 * time.Second
-	// recoveryWait is how long a restarted voter stays stale for the sake of a fold that keeps it from recovering.
-	recoveryWait = 45 * time.Second
+	// soleVoterWait is how long a sole voter that starts on an overdue epoch puts off the next.
+	soleVoterWait = 5 * time.Minute
 	// maxRecoveryPause bounds the pause between a voter's attempts to recover.
 	maxRecoveryPause = 30 * time.Second
 	// errorPause follows a failed save or fetch.

@@ -2,6 +2,7 @@ package compact
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,6 +24,9 @@ type voteFile struct {
 	fs     vfs.FS
 	record paxos.Record
 	seats  []epoch.Voter // of the record's term
+	// forgotIn is the number of the last epoch in which this disk is known to have forgotten a vote.
+	// It is saved, since an operator who vouches after a restart may know nothing of that.
+	forgotIn uint64
 	// value is the accepted proposal's, if known, so that others can still fold
 	// it after every node has restarted.
 	value *paxos.Value
@@ -55,8 +59,8 @@ func (f *voteFile) load(from vfs.FS) error {
 	return nil
 }
 
-func encodeVote(r paxos.Record, seats []epoch.Voter, v *paxos.Value) []byte {
-	b := epoch.AppendVoters(r.Append(nil), seats)
+func encodeVote(r paxos.Record, seats []epoch.Voter, forgotIn uint64, v *paxos.Value) []byte {
+	b := binary.AppendUvarint(epoch.AppendVoters(r.Append(nil), seats), forgotIn)
 	if v == nil {
 		return b
 	}
@@ -65,7 +69,7 @@ func encodeVote(r paxos.Record, seats []epoch.Voter, v *paxos.Value) []byte {
 
 func (f *voteFile) decode(body []byte) error {
 	r := wire.NewReader(string(body))
-	record, seats := paxos.ReadRecord(r), epoch.ReadVoters(r)
+	record, seats, forgotIn := paxos.ReadRecord(r), epoch.ReadVoters(r), r.Uvarint()
 	var value *paxos.Value
 	if r.Len() > 0 {
 		value = new(paxos.ReadValue(r))
@@ -73,7 +77,7 @@ func (f *voteFile) decode(body []byte) error {
 	if err := r.Done(); err != nil {
 		return err
 	}
-	f.record, f.seats, f.value = record, seats, value
+	f.record, f.seats, f.forgotIn, f.value = record, seats, forgotIn, value
 	return nil
 }
 
@@ -88,7 +92,7 @@ func (c *Compact) resumeVote() {
 		c.learnValue(*c.disk.value)
 	}
 	if c.disk.damaged && c.disk.lostIn.Number == 0 {
-		c.disk.lostIn = c.parent
+		c.disk.lostIn, c.disk.forgotIn = c.parent, c.parent.Number
 		c.log.Error(damagedAlarm, "epoch", c.parent)
 	}
 	c.applyStanding()
@@ -98,7 +102,7 @@ func (c *Compact) resumeVote() {
 func (c *Compact) votesLost() bool { return c.parent.Number <= c.disk.lostIn.Number }
 
 func (c *Compact) applyStanding() {
-	if c.standing == Vouched && c.votesLost() {
+	if c.standing == Vouched && c.parent.Number <= c.disk.forgotIn {
 		// A genuine disk that has lost its vote is no better than an old one.
 		c.node.SetStanding(Normal)
 	} else {
@@ -149,6 +153,7 @@ func (c *Compact) disownDeadCandidate() {
 	}
 	c.log.Warn("giving up a candidate that this node has lost, and no other can supply", "epoch", c.candidate(record.Accepted.Hash))
 	c.node.Disown()
+	c.disk.forgotIn = c.parent.Number
 	c.save(c.node.Record())
 }
 
@@ -160,7 +165,7 @@ func (c *Compact) save(record paxos.Record) {
 	c.disk.saving = true
 	c.disk.attempt = record
 	seats := c.term.Seats
-	to, body := c.disk.fs, encodeVote(record, seats, value)
+	to, body := c.disk.fs, encodeVote(record, seats, c.disk.forgotIn, value)
 	var err error
 	c.host.GoUrgently(func(context.Context) { err = vfs.Save(to, voteName, voteVersion, body) }, func() {
 		if err != nil && c.disk.err == nil {

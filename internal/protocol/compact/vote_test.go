@@ -161,7 +161,7 @@ func TestVouchingNeverMakesALostVoteSure(t *testing.T) {
 	s.Members[1].powerOff()
 	d := s.Members[2]
 	d.powerOff()
-	if err := errors.Join(vfs.Save(d.fs, voteName, voteVersion, encodeVote(paxos.Record{}, nil, nil)), d.fs.FlipBit(voteName, 20)); err != nil {
+	if err := errors.Join(vfs.Save(d.fs, voteName, voteVersion, encodeVote(paxos.Record{}, nil, 0, nil)), d.fs.FlipBit(voteName, 20)); err != nil {
 		t.Fatal(err)
 	}
 	d.restart()
@@ -170,16 +170,37 @@ func TestVouchingNeverMakesALostVoteSure(t *testing.T) {
 		d.compact.SetStanding(Vouched)
 		s.refused(s.Members[0])
 	}
+	d.restart() // on a file that is sound again
+	d.compact.SetStanding(Vouched)
+	s.refused(s.Members[0])
 	s.Members[1].restart()
 	s.Members[0].request()
 	s.awaitEpoch(2, 10*time.Second) // which takes all three
+}
+
+// Voters that have since gone away may have accepted that candidate too, and so made it the successor.
+func TestVouchingNeverMakesAVoterSureThatHasGivenUpItsAccept(t *testing.T) {
+	s := newSwarm(t, 5, 3, simnet.LAN, 0)
+	unlucky := s.Members[0]
+	s.Members[1].inexact, s.Members[2].inexact = true, true
+	unlucky.request()
+	s.AwaitThat("an accept", 3*time.Second, func() bool { return unlucky.compact.Status().Accepted == 1 })
+	clear(unlucky.shelf)
+	unlucky.inexact = true
+	unlucky.restart() // so that the others are no quorum without it
+	s.Members[1].restart()
+	s.AwaitThat("it has given up its accept", 5*time.Minute, func() bool { return unlucky.compact.disk.record.Accepted == paxos.Proposal{} })
+	unlucky.restart()
+	if unlucky.compact.SetStanding(Vouched); sure(unlucky) {
+		t.Error("its votes are sure")
+	}
 }
 
 func TestADamagedVoteCountsOnlyWithEveryOther(t *testing.T) {
 	s := newSwarm(t, 6, 3, simnet.LAN, 0)
 	d := s.Members[2]
 	d.powerOff()
-	if err := errors.Join(vfs.Save(d.fs, voteName, voteVersion, encodeVote(paxos.Record{}, nil, nil)), d.fs.FlipBit(voteName, 20)); err != nil {
+	if err := errors.Join(vfs.Save(d.fs, voteName, voteVersion, encodeVote(paxos.Record{}, nil, 0, nil)), d.fs.FlipBit(voteName, 20)); err != nil {
 		t.Fatal(err)
 	}
 	d.restart()
