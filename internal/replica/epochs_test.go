@@ -79,6 +79,9 @@ func TestASwarmRefoundedOnADiskThatNeverCaughtUpIsCurrent(t *testing.T) {
 		d.follow = ticket
 		d.restartOn(d.disk)
 	}
+	if renewed.stage != joined { // or it would wait for a follower, and there may be none
+		t.Errorf("the founder has %+v", renewed.Status(false))
+	}
 	awaitCurrent(kept, renewed)
 	must(t, kept.tryToCompact())
 }

@@ -142,7 +142,7 @@ func (r *Replica) standing() standing {
 	switch {
 	case behind != nil:
 		return refusing
-	case !r.proof.holds || !r.stage.caughtUp():
+	case !r.proof.holds || r.proof.fading || !r.stage.caughtUp():
 		return unproved
 	case !r.upToDate() || r.newest() != r.epoch:
 		return proved

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"maps"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -75,9 +76,29 @@ func (r *Replica) restartedAsSoleVoter() bool {
 	return m != nil && len(m.Voters) == 1 && m.Voters[0].Name == r.cfg.Store.Name && m.Voters[0].Writer != r.cfg.Store.Writer
 }
 
-// meantToBeAlone reports that neither the roster nor the settings speak of any other node.
+// mayHaveASuccessor reports that a sole voter cannot yet rule out an epoch that its disk has forgotten. To have
+// met other nodes is not enough, for those may have missed that epoch too. But they know whom else to ask.
+func (r *Replica) mayHaveASuccessor() bool {
+	if !r.restartedAsSoleVoter() {
+		return false
+	}
+	learningOfMembers := r.metAnother && (!r.caughtUp() || r.members.changed.Load() || r.members.read.running)
+	return !r.inMajority() || learningOfMembers || len(r.unheardMembers()) > 0
+}
+
+// unheardMembers lists those that ask for a vote, and of which no word has come since this node started.
+func (r *Replica) unheardMembers() (names []string) {
+	for _, m := range r.members.list {
+		if m.Votes && !m.Removed && m.Name != r.cfg.Store.Name && !r.mesh.LastHeard(m.Name).After(r.startedAt) {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+// meantToBeAlone reports that the node has met no other, and that neither the roster nor the settings speak of any.
 func (r *Replica) meantToBeAlone() bool {
-	return r.isOnlyDepot() && !r.mesh.ExpectsPeers()
+	return !r.metAnother && r.isOnlyDepot() && !r.mesh.ExpectsPeers()
 }
 
 // meet greets a neighbour that is new, or on a new epoch. The mesh has by now taken in its word of the newest epoch.
@@ -92,4 +113,18 @@ func (r *Replica) outgrownAlarm() string {
 	}
 	return "this node is the only voter that it knows of, and has met no other node since it started. If its disk is an old copy, the swarm may have " +
 		"gone on without it, so it is stale and makes no epoch. Mend its link; or, if its disk was never restored, run: tideline members vouch " + r.cfg.Store.Name
+}
+
+// soleVoterStall takes the place of the vote's own account, which would ask for this node to be brought back.
+func (r *Replica) soleVoterStall() string {
+	if !r.restartedAsSoleVoter() || r.vouchedFor() || !r.inMajority() || r.host.Now().Sub(r.startedAt) <= joinAlarmAfter {
+		return ""
+	}
+	names := r.unheardMembers()
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("compaction is stalled: this node is its epoch's only voter, and has not heard of %d members since it started: %.300q. If its disk is an old copy, "+
+		"they may have a later epoch. Bring them back, or remove them; or, if its disk was never restored, run: tideline members vouch %s",
+		len(names), names[:min(len(names), namedKeys)], r.cfg.Store.Name)
 }

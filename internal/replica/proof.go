@@ -26,6 +26,9 @@ type proof struct {
 	since time.Time // the moment
 	// holds says that it has a proof, and everHeld that it has had one since it started.
 	holds, everHeld bool
+	// fading is the mesh's word that the majority is about to be lost. If it then is not, the outage was too short to
+	// make the node stale, and it is excused. But it hands on no proof till it has a new one, since a neighbour may have noticed.
+	fading, excused bool
 	// testimony has an element for each of the epoch's voters. It stays true when the moment moves.
 	testimony []testimony
 	gainedAt  time.Time // when it last came nearer
@@ -58,7 +61,7 @@ const (
 // doubt ends the proof, and wants the next to be about the present.
 func (r *Replica) doubt() {
 	now := r.host.Now()
-	r.proof.holds = false
+	r.proof.holds, r.proof.excused = false, false
 	r.proof.since, r.proof.gainedAt = now, now
 	if r.stage.caughtUp() { // a joining node's goals stay good, or fast epochs could keep it out for ever
 		clear(r.proof.pursuits)
@@ -72,10 +75,18 @@ func (r *Replica) reviewProof() {
 		r.relay.Doubt()
 		r.doubt()
 	}
-	if r.proof.holds && !r.provable() {
+	if r.proof.letsItBeFresh() && !r.provable() {
 		r.doubt()
 	}
+	fading := r.mesh.MajorityFading()
+	if r.proof.fading && !fading && r.proof.letsItBeFresh() {
+		r.doubt()
+		r.proof.excused = true
+	}
+	r.proof.fading = fading
 }
+
+func (p *proof) letsItBeFresh() bool { return p.holds || p.excused }
 
 // provable reports that the node hears a majority, and has not lost what it held.
 func (r *Replica) provable() bool {

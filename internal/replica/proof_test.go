@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -90,6 +91,36 @@ func TestARegionThatReturnsIsStaleUntilItHasCaughtUp(t *testing.T) {
 	}
 }
 
+func TestADepotThatNoticedAShortOutageTakesNoProofFromOneThatDidNot(t *testing.T) {
+	for chained := range 2 {
+		s := newSwarm(t, "a", "b", "c", "d", "e", "f", "g")
+		a, region := s[0], s[4:]
+		a.world.Run(time.Minute)
+		split(region...)
+		a.writeBulk()
+		offline := func(d *depot) bool { return d.state == api.StateOffline }
+		a.await("one of them notices", func() bool { return slices.ContainsFunc(region, offline) })
+		noticed := region[slices.IndexFunc(region, offline)]
+		others := slices.DeleteFunc(slices.Clone(region), offline)
+		if len(others) < 2 {
+			t.Fatal("more than one has noticed")
+		}
+		if others[0].state != api.StateCurrent || others[0].standing() > unproved {
+			t.Errorf("one that has yet to notice is %s, and would hand on standing %d", others[0].state, others[0].standing())
+		}
+		a.world.Heal()
+		if chained == 1 { // so its only neighbour hears of the majority before it knows of any gap
+			others[1].cutFrom(s[:4]...)
+			noticed.cutFrom(append(others[:1:1], s[:4]...)...)
+		}
+		for _, d := range region {
+			d.thinLink()
+		}
+		neverFreshWithoutLast(noticed)
+		awaitCurrent(s...)
+	}
+}
+
 func TestASwarmInWhichNobodyIsFreshBecomesSoOverManyHops(t *testing.T) {
 	s := newSwarm(t, "a", "b", "c", "d", "e", "f", "g")
 	for _, d := range s {
@@ -113,6 +144,25 @@ func TestANewDiskDoesNotJoinThroughALaggard(t *testing.T) {
 	owner.restartOn(memfs.New(2))
 	laggard.thinLink()
 	laggard.start()
+	owner.neverDeniesLast()
+}
+
+// Neither its neighbour nor that one's knows of the depot's writes, so only the want of a proof keeps it out.
+func TestANewDiskDoesNotJoinThroughAChainOfLaggards(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c", "d", "e", "f", "g", "h", "i")
+	chain, owner := s[5:8], s[8]
+	split(chain...)
+	owner.writeBulk()
+	awaitCurrent(s[0], owner)
+	owner.node.Crash()
+	owner.world.Run(time.Minute)
+	owner.world.Heal()
+	for i, d := range s[6:] {
+		d.cutFrom(s[:5+i]...)
+	}
+	chain[0].thinLink()
+	owner.seed = chain[2]
+	owner.restartOn(memfs.New(2))
 	owner.neverDeniesLast()
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -133,6 +134,87 @@ func TestAFounderOnACopyFromTheFirstDayMakesNoEpochAlone(t *testing.T) {
 	if err := founder.tryToCompact(); !errors.Is(err, compact.ErrNoQuorum) {
 		t.Errorf("asked to compact, it answers %v", err)
 	}
+}
+
+func TestAFounderOnAnOldCopyMakesNoEpochWithThoseThatMissedItsLast(t *testing.T) {
+	for _, started := range []int{0, 2, 5} {
+		t.Run(fmt.Sprint("copied when ", started, " had started"), func(t *testing.T) {
+			s := newlyFounded(t, "a", "b", "c", "d", "e")
+			founder, laggards, others := s[0], s[1:3], s[3:]
+			old := founder.disk.Clone()
+			for i, d := range s {
+				d.start()
+				if founder.world.Run(15 * time.Second); i+1 == started {
+					old = founder.disk.Clone()
+				}
+			}
+			awaitCurrent(s...)
+			split(laggards...)
+			founder.increment("first")
+			founder.compactNow()
+			awaitCurrent(founder, others[0], others[1])
+
+			founder.node.Crash()
+			founder.world.Run(30 * time.Second) // as a restore takes
+			split(others...)
+			laggards[0].writeBulk()
+			founder.thinLink() // so it has met them long before it has their roster
+			founder.seed = laggards[0]
+			founder.restartOn(old)
+			for i := 0; i < 90 && founder.epoch.Number == 1; i++ { // so that no moment is missed
+				founder.Compact(func(epoch.ID, error) {})
+				founder.world.Run(500 * time.Millisecond)
+			}
+			if founder.epoch.Number != 1 || !founder.hasAlarm(`["d" "e"]`) {
+				t.Fatalf("the others are on %s, and the founder has %+v", others[0].epoch, founder.Status(false))
+			}
+			founder.world.Heal()
+			awaitCurrent(s...)
+			must(t, founder.tryToCompact())
+		})
+	}
+}
+
+func TestAFounderOnAnOverdueCopyGivesTheOthersTimeToDialIt(t *testing.T) {
+	s := newlyFounded(t, "a", "b", "c")
+	founder := s[0]
+	founder.compactEvery = time.Hour
+	founder.start()
+	founder.compactNow()
+	old := founder.disk.Clone()
+	s[1].start()
+	s[2].start()
+	awaitCurrent(s...)
+	founder.compactNow()
+	awaitCurrent(s...)
+
+	split(founder)
+	founder.skew = 48 * time.Hour
+	founder.restartOn(old)
+	if founder.world.Run(time.Minute); founder.epoch.Number != 2 {
+		t.Fatalf("it is on %s, and the others on %s", founder.epoch, s[1].epoch)
+	}
+	founder.world.Heal()
+	awaitCurrent(s...)
+}
+
+// A hub has no peer to dial, and its first-day copy knows of no member until it has fetched the newest epoch.
+func TestAHubOnACopyFromTheFirstDayStaysShutOnceItHasBeenShownItsWrites(t *testing.T) {
+	s := newlyFounded(t, "hub", "a", "b")
+	hub := s[0]
+	old := hub.disk.Clone()
+	for _, d := range s {
+		d.start()
+	}
+	awaitCurrent(s...)
+	hub.writeBulk()
+	hub.compactNow()
+	awaitCurrent(s...)
+	hub.thinLink()
+	hub.restartOn(old)
+	hub.await("it knows", hub.joining)
+	hub.neverDeniesLast()
+	awaitCurrent(s...)
 }
 
 func TestASoleVoterWithNoPeersNeedsNobodyAfterARestart(t *testing.T) {

@@ -23,7 +23,7 @@ func (r *Replica) decideState() string {
 		return api.StateRejoining
 	case behind != nil || r.store.Health().Failure != nil || r.damaged(): // its disk is in trouble
 		return api.StateRejoining
-	case !r.proof.holds || !r.upToDate():
+	case !r.proof.letsItBeFresh() || !r.upToDate():
 		return api.StateRejoining
 	case r.compact.Recovering():
 		return api.StateRejoining

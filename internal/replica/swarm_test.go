@@ -91,21 +91,26 @@ func (c core) slowsFold(work func(context.Context), done func()) bool {
 	return true
 }
 
-// newSwarm returns depots that are all current, and all voters.
-func newSwarm(t *testing.T, names ...string) []*depot {
+// newlyFounded returns depots that have yet to be started. The first is the founder.
+func newlyFounded(t *testing.T, names ...string) []*depot {
 	world := simnet.NewSwarm[*depot](t, 1, simnet.Config{Path: simnet.LEO})
 	var swarm []*depot
 	for _, name := range names {
 		swarm = append(swarm, &depot{t: t, world: world, node: world.AddNode(name, name+":7300"), disk: memfs.New(1)})
 	}
-	founder := swarm[0]
-	_, err := Found(t.Context(), founder.storeConfig(), epoch.Hash{1}, func(func(importer.Document, error) bool) {})
+	_, err := Found(t.Context(), swarm[0].storeConfig(), epoch.Hash{1}, func(func(importer.Document, error) bool) {})
 	must(t, err)
+	return swarm
+}
+
+// newSwarm returns depots that are all current, and all voters.
+func newSwarm(t *testing.T, names ...string) []*depot {
+	swarm := newlyFounded(t, names...)
 	for _, d := range swarm {
 		d.start()
 	}
 	awaitCurrent(swarm...)
-	founder.compactNow()
+	swarm[0].compactNow()
 	awaitCurrent(swarm...)
 	return swarm
 }

@@ -52,6 +52,14 @@ func (m *Mesh) Presence() []Presence {
 	return list
 }
 
+// LastHeard is that of one node's [Presence].
+func (m *Mesh) LastHeard(name string) (at time.Time) {
+	if d := m.directory.byName[name]; d != nil {
+		at = d.heard
+	}
+	return at
+}
+
 func (m *Mesh) sightSelf(now time.Time) {
 	d := m.directory.byName[m.cfg.Name]
 	d.moveTo(m.addr)

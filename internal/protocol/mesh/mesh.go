@@ -302,6 +302,12 @@ func (m *Mesh) InMajority() bool { return m.lease.holds(m.host.Now()) }
 // may never have seen it be false.
 func (m *Mesh) MajorityRegained() time.Time { return m.lease.resumed }
 
+// MajorityFading reports that the lease is about to run out, or has. Neighbours that are
+// cut off together lose it a moment apart, so this is true of all before any is offline.
+func (m *Mesh) MajorityFading() bool {
+	return !m.lease.soleVoter() && m.lease.until.Sub(m.host.Now()) < leaseMargin
+}
+
 // ExpectsPeers reports whether any seed may lead to another node.
 func (m *Mesh) ExpectsPeers() bool {
 	return slices.ContainsFunc(m.directory.seeds, func(seed *depot) bool {
