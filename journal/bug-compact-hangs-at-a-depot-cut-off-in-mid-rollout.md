@@ -20,3 +20,5 @@ Nothing.
 
 ## The test
 `TestARequestIsAnsweredAtADepotCutOffBetweenADecisionAndItsSnapshot` in `internal/protocol/compact`. The reproduction is `lab/bugs/testdata/compact-hangs-at-a-depot-cut-off-in-mid-rollout`.
+
+A review saw the test fail without the fix, and found no fault in reading it.

@@ -21,3 +21,5 @@ One attempt at compacting fails first.
 
 ## The test
 `TestACandidateThatNobodyCanSupplyIsGivenUp` and `TestStrandedWritesShowOnceADeadCandidateIsGivenUp` in `lab/sim`. The reproduction is `lab/bugs/testdata/damaged-candidate-stops-compaction-for-good`.
+
+A review found that [a restart and a vouch](bug-vouching-after-a-restart-trusts-a-forgotten-vote.md) made such a voter sure again, and fixed that.

@@ -20,3 +20,5 @@ A join waits for its neighbour to catch up, and for the backlog of any writer wi
 
 ## The test
 `TestANewDiskDoesNotJoinThroughALaggard` in `internal/replica`. The reproduction is `lab/bugs/testdata/new-disk-joins-through-a-laggard-and-denies-own-write`.
+
+A review found that this test passed even if the neighbour needed no proof. `TestANewDiskDoesNotJoinThroughAChainOfLaggards` does not.

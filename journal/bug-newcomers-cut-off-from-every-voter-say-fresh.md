@@ -20,3 +20,5 @@ In such a split both sides are stale. So are all the depots of a new swarm while
 
 ## The test
 `TestNewcomersAreNoMajorityWithoutTheVoters` in `internal/replica`. The reproduction is `lab/bugs/testdata/newcomers-cut-off-from-every-voter-say-fresh`.
+
+A review saw the test fail without the fix, and found no fault in reading it.

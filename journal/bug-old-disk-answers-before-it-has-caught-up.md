@@ -23,3 +23,5 @@ A restored depot answers 503 `joining` until it has caught up, and for as long a
 
 ## The test
 `TestAnOldDiskAnswersNothingOnceItCanKnow` and `TestADiskThatHasProvedOldStaysShutThroughARestart` in `internal/replica`. The reproduction is `lab/bugs/testdata/old-disk-answers-before-it-has-caught-up`.
+
+A review looked for a way to send a node on its own, sound disk back to `joining`, and found none but a twin or a neighbour that lies. It found that [a hub on a first-day copy](bug-hub-on-a-first-day-copy-denies-its-own-writes.md) did not stay shut, and fixed that.

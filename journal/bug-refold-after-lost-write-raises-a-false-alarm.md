@@ -20,3 +20,5 @@ Nothing.
 
 ## The test
 `TestAnOwnerNamesItsOwnFoldAndNotOneThatItHasLost` in `internal/protocol/compact`. The reproduction is `lab/bugs/testdata/refold-after-lost-write-raises-a-false-alarm`.
+
+A review saw the test fail without the fix, and found no fault in reading it.

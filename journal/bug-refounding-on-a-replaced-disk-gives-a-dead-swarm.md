@@ -20,3 +20,5 @@ Nothing.
 
 ## The test
 `TestASwarmRefoundedOnADiskThatNeverCaughtUpIsCurrent` in `internal/replica`. The reproduction is `lab/bugs/testdata/refounding-on-a-replaced-disk-gives-a-dead-swarm`.
+
+A review found that the test passed without the fix, since a follower now ends the waiver too. It now also requires that the founder starts with none.

@@ -20,3 +20,5 @@ A node that starts on an overdue epoch proposes the next as soon as it is curren
 
 ## The test
 `TestRestartsDoNotWindTheTimerUpAgain` in `internal/replica`. The reproduction is `lab/bugs/testdata/restarts-put-off-compaction-for-ever`.
+
+A review found that this let [a founder on an old copy fork at once](bug-founder-on-an-overdue-copy-forks-at-once.md). A sole voter now waits up to five minutes.

@@ -21,3 +21,5 @@ Nothing more than that fix did.
 
 ## The test
 `TestARestoredDiskAndALaggardAreNoMajority` in `internal/replica`. The reproduction is `lab/bugs/testdata/restored-disk-and-a-laggard-call-themselves-current`.
+
+A review tried to close the case of a plain copy too, and could not: it is [an open bug](bug-plain-copy-and-a-laggard-say-fresh.md).

@@ -24,3 +24,5 @@ A founder that is given `--peer` is `offline` until a second depot starts, so a 
 
 ## The test
 `TestAFounderOnACopyFromTheFirstDayMakesNoEpochAlone` in `internal/replica`. The reproduction is `lab/bugs/testdata/restored-founder-forks-a-grown-swarm`.
+
+A review forked the swarm [through laggards](bug-founder-on-an-old-copy-forks-with-laggards.md) and [by an overdue timer](bug-founder-on-an-overdue-copy-forks-at-once.md), and both are fixed. The cases that cannot be told from founding are [an open bug](bug-sole-voter-on-an-old-copy-still-forks.md).

@@ -1,10 +1,10 @@
 # After a short outage, a depot that knew it was offline says that it is fresh before it has caught up
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
-**Exposed:** Only if several depots are cut off together for about ten seconds, so that some notice and others do not: the former can then answer `"stale": false` while they still lack the writes of those seconds.
+**Exposed:** It took several depots cut off together for about ten seconds, so that some noticed and others did not.
 
 ## How it showed
 
@@ -14,16 +14,19 @@ They had none of the majority's writes since the cut (P19).
 ## The cause
 
 A returning node is fresh once it holds all that a neighbour with a proof did: see [the earlier bug](bug-returning-region-says-fresh-while-behind.md).
-It seems that a neighbour which was cut off too, but had not yet noticed, still has its proof from before the cut, and passes it on.
+A neighbour which was cut off too, but had not yet noticed, still had its proof from before the cut, and passed it on.
 
 ## The fix
 
-None has been tried. A neighbour's proof could count only if that neighbour has come to hold what a majority did since the asker lost its own.
+Neighbours that are cut off together share a lease, and lose it a moment apart. So a node whose lease has come within 2 s of running out hands on no proof until it has got a new one. It stays fresh for its own clients meanwhile, as after any outage too short to notice.
+To ask only that the neighbour had heard a majority again would not do, since heartbeats come ahead of changes.
+
+This relies on neighbours' leases being within 2 s of each other in length, which goes by their estimates of the round trip.
 
 ## What it cost
 
-Nothing.
+One round of questions after an outage that nearly ends the lease. We did not measure how often that happens by chance among 600 depots.
 
 ## The test
 
-`lab/bugs/testdata/returning-depot-takes-a-proof-from-one-that-missed-the-cut/run`, which is expected to fail. It runs on the simulated network, in a second.
+`TestADepotThatNoticedAShortOutageTakesNoProofFromOneThatDidNot` in `internal/replica`. The reproduction is `lab/bugs/testdata/returning-depot-takes-a-proof-from-one-that-missed-the-cut`.

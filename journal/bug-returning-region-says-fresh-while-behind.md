@@ -24,3 +24,5 @@ In one simulated return of 20 depots of 60, the swarm converged in 12.7 s agains
 
 ## The test
 `TestARegionThatReturnsIsStaleUntilItHasCaughtUp` in `internal/replica`. The simulator now holds a fresh depot to what a majority had at its return, and not to the worst depot. The reproduction is `lab/bugs/testdata/returning-region-says-fresh-while-behind`.
+
+A review tried outages shorter than the lease. [One that only some depots notice](bug-returning-depot-takes-a-proof-from-one-that-missed-the-cut.md) is fixed, and [one that none does](bug-depots-behind-a-lagging-neighbour-say-fresh.md) is open.

@@ -20,3 +20,5 @@ Nothing.
 
 ## The test
 `TestARequestOutlastsVotersThatFetchSlowly` and `TestSwarmGivesUpWhenNobodyCanBuild` in `internal/protocol/compact`. The reproduction is `lab/bugs/testdata/slow-candidate-is-reported-as-no-quorum`.
+
+A review saw the test fail without the fix, and found no fault in reading it.

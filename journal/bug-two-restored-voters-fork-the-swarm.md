@@ -23,7 +23,7 @@ Tagging votes with the set of known starts would cure that, but every restart wo
 
 ## What it cost
 - If most voters restart at once while any is away, compaction waits for the absent, or for an operator to vouch. Before, four restarted voters of five went on alone.
-- A restarted voter is stale for three more trips across the swarm, or about a second more if there is no quorum. If it restarts during a fold while a voter is away, it is stale until the fold ends, or for 45 s. Each term costs every voter two syncs.
+- A restarted voter is stale for three more trips across the swarm, or about a second more if there is no quorum. If it restarts during a fold while a voter is away, it is stale until the fold ends. Each term costs every voter two syncs.
 - In simulation, with 200 of 600 voters away, the other 400 restarted 40 at a time in 58 s. That took 20 terms, no fold, and 1.3 MB from each voter.
 - A restarted voter that finds no quorum raises the alarm `compaction is stalled` at once, and not only when an epoch is due.
 - The vote's file and frames are at version 3.
@@ -31,3 +31,5 @@ Tagging votes with the set of known starts would cure that, but every restart wo
 ## The test
 `TestVotersOnOldDisksMakeNoSecondSuccessor` and `TestVotersThatRestartInTurnGoOnCompactingWithoutTheOnesAway` in `internal/replica`, and `recover_test.go` in `internal/protocol/compact`, which has 600 voters with `TIDELINE_LONG=1`.
 With that setting, `TestModel` in `internal/protocol/paxos` lets four voters of five lose their disks any number of times. It finds the fork under the old rule, and none in 777,536 states under the new. The reproduction is `lab/bugs/testdata/two-restored-voters-fork-the-swarm`.
+
+A review read the terms for crashes and twins, and found no second successor there. It found that [vouching could trust a forgotten vote](bug-vouching-after-a-restart-trusts-a-forgotten-vote.md), and that [restarts during a long fold](bug-restarts-during-a-long-fold-stop-compaction.md) used up the quorum.
