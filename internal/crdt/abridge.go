@@ -143,6 +143,14 @@ func (a *abridger) relyOn(i int) {
 	}
 }
 
+func (a *abridger) relyOnEnds(l *incarnation) {
+	for i := l.lo; i < l.hi && a.entries[i].Kind <= End; i++ {
+		if a.entries[i].Kind == End && a.inForce(i) {
+			a.relyOn(i)
+		}
+	}
+}
+
 // leaveOut drops entry i, for which another stands in.
 func (a *abridger) leaveOut(i, standIn int) {
 	a.gone[i], a.out[standIn].StandsIn = true, true
@@ -207,7 +215,8 @@ func (a *abridger) isOverwritten(i, next int) bool {
 	namesAsMuch := coversAll(by.CausalContext, e.CausalContext)
 	switch e.Kind.class() {
 	case Value:
-		return !a.isLive(i) && namesAsMuch && (a.removedByItsWriter(i) || !a.removedByItsWriter(next))
+		// After a clock has gone back, a write may have to name the earlier value for good: see [editor.nameRivals].
+		return !a.isLive(i) && namesAsMuch && e.Time <= by.Time && (a.removedByItsWriter(i) || !a.removedByItsWriter(next))
 	case Removal:
 		return namesAsMuch && e.Value == by.Value
 	case Reset, Due:
@@ -368,8 +377,8 @@ func (a *abridger) thinClaims() (claimed map[clock.Dot]bool) {
 		return nil
 	}
 	shows := make([]bool, len(a.guards.list)) // such a transaction's claims tell what rests on it: see [editor.restOn]
-	for _, l := range a.roots {
-		for i := l.lo; i < l.hi; i++ {
+	for _, l := range a.incarnations {
+		for i := l.lo; i < l.hi && (l.fate == standing || l.mayStandAgain()); i++ {
 			if a.entries[i].Guarded && !a.gone[i] && a.isLive(i) {
 				shows[a.status[i].guard] = true
 			}
@@ -386,7 +395,11 @@ func (a *abridger) thinClaims() (claimed map[clock.Dot]bool) {
 				return false
 			}
 			l := a.incarnation(holderOf(e).incarnation)
-			return e.Value == by.Value || l == nil || l.fate == deleted
+			if l != nil && l.fate == deleted {
+				a.relyOnEnds(l) // if it came back, what this claim's transaction wrote there would show
+				return true
+			}
+			return e.Value == by.Value || l == nil
 		})
 	})
 	claimed = map[clock.Dot]bool{}

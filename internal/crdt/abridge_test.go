@@ -16,14 +16,21 @@ type cachedDoc struct {
 	entries []Entry
 	epoch   *testEpoch
 	at      clock.Vector
+	// compacts says that it also drops what is dead. Its writes may then name less, so only its reads are compared.
+	compacts bool
 }
 
 func (c *cachedDoc) update(r *replica, key string) {
 	news := slices.DeleteFunc(slices.Clone(r.overlay[key]), func(e Entry) bool { return c.at.Covers(e.Dot()) })
 	if c.epoch != r.epoch || !c.Holds(key, r.verdicts) || c.Disturbs(c.entries, news, c.at) {
-		*c, news = cachedDoc{entries: r.entries(key), epoch: r.epoch}, nil
+		*c, news = cachedDoc{entries: r.entries(key), epoch: r.epoch, compacts: c.compacts}, nil
 	}
 	c.entries, c.at = Join(nil, c.entries, news), r.clock.Clone()
+	if c.compacts {
+		if kept := Resolve(c.entries, r).Compact(); kept != nil {
+			c.entries = kept
+		}
+	}
 	if kept, now := Resolve(c.entries, r).Abridge(c.Abridgement, r.verdicts); kept != nil {
 		c.entries, c.Abridgement = kept, now
 	}
@@ -53,6 +60,10 @@ func (s *swarm) rehearse(r *replica, by Author, claims bool, steps []step, cache
 				return nil, false
 			}
 			made.join(docs{step.key: entries})
+			var restsOn []clock.Dot
+			after := Resolve(Join(nil, c.entries, made[step.key]), staged).At(by.Time)
+			after.RestsOn(&Edit{op: Put}, by, func(d clock.Dot) { restsOn = raise(restsOn, d) })
+			made[fmt.Sprint("the receipt of step ", i)] = []Entry{{CausalContext: restsOn}}
 		}
 	}
 	for _, doc := range change.Finish() {
@@ -62,8 +73,12 @@ func (s *swarm) rehearse(r *replica, by Author, claims bool, steps []step, cache
 }
 
 // busyWrite edits one or two keys, and mostly the same few fields.
-func (s *swarm) busyWrite(r *replica, mood uint64) (claims bool, steps []step) {
-	for _, k := range s.rng.Perm(len(s.keys))[:1+s.rng.IntN(2)] {
+func (s *swarm) busyWrite(r *replica, mood uint64, rough bool) (claims bool, steps []step) {
+	keys := s.rng.Perm(len(s.keys))[:1+s.rng.IntN(2)]
+	if rough && s.rng.IntN(4) == 0 {
+		keys = append(keys, keys[0])
+	}
+	for _, k := range keys {
 		op, body, claim := s.randomEdit(true)
 		switch dice := s.rng.IntN(10); {
 		case mood%2 == 0 && dice < 5:
@@ -75,7 +90,7 @@ func (s *swarm) busyWrite(r *replica, mood uint64) (claims bool, steps []step) {
 		}
 		claim = mood%5 != 0 && (claim || mood%5 > 2)
 		var ttl int64
-		if mood%7 < 2 && op != Delete && s.rng.IntN(3) == 0 {
+		if (mood%7 < 2 || rough) && op != Delete && s.rng.IntN(3) == 0 {
 			ttl = []int64{3000, 40_000, 200_000}[s.rng.IntN(3)]
 		}
 		if op == Delete && claim && !r.stateOf(s.keys[k]).At(s.now).Exists() {
@@ -86,71 +101,146 @@ func (s *swarm) busyWrite(r *replica, mood uint64) (claims bool, steps []step) {
 	return claims, steps
 }
 
-// TestAnAbridgedDocumentReadsAndWritesAsTheWholeOneDoes has depots write in long bursts, and now and then meet.
 func TestAnAbridgedDocumentReadsAndWritesAsTheWholeOneDoes(t *testing.T) {
 	abridged, served := 0, 0
 	seeds(t, 35, func(t *testing.T, seed uint64) {
-		s := newSwarm(t, seed, 3)
-		s.keys = []string{"k", "l"}
-		caches := map[*replica]map[string]*cachedDoc{}
-		for _, r := range s.replicas {
-			caches[r] = map[string]*cachedDoc{"k": {}, "l": {}}
-			r.skew = int64(s.rng.IntN(3)) * 2500
-		}
-		r := s.replicas[0]
-		for range 150 {
-			if s.rng.IntN(15) == 0 {
-				r = s.anyone()
-			}
-			for _, key := range s.keys {
-				c := caches[r][key]
-				c.update(r, key)
-				for _, now := range []int64{s.now, s.now + 50_000, s.now + 500_000} {
-					short := Resolve(c.entries, r).At(now)
-					if got, want := readOf(short), readOf(r.stateOf(key).At(now)); got != want && !short.NeedsWhole() {
-						t.Fatalf("abridged, %s reads as\n%s\nand whole as\n%s", key, got, want)
-					}
-				}
-			}
-			switch dice, held := s.rng.IntN(100), r.state().Quarantine(); {
-			case dice < 80:
-				claims, steps := s.busyWrite(r, seed)
-				by := s.author(r)
-				got, ok := s.rehearse(r, by, claims, steps, caches[r])
-				want, _ := s.rehearse(r, by, claims, steps, nil)
-				got.dropIdleNames(caches[r])
-				want.dropIdleNames(caches[r])
-				if ok && got.unlike(want)+want.unlike(got) != "" {
-					t.Fatalf("a write to the abridged documents made\n%s\nand to the whole ones\n%s", got.unlike(want), want.unlike(got))
-				}
-				if !caches[r][steps[0].key].IsWhole() {
-					if abridged++; ok {
-						served++
-					}
-				}
-				_, _ = s.run(r, claims, steps...) // an increment may be refused
-			case dice < 82 && len(held) > 0:
-				s.settle(r, "k", &held[s.rng.IntN(len(held))], dice%2 == 0)
-			case dice < 90:
-				s.sync(s.anyone(), r)
-			case dice < 98:
-				s.send(s.anyone(), r, s.anyone().writer, false)
-			case dice < 99 && r.epoch == s.newest:
-				s.compact(r)
-			default:
-				s.catchUp(r)
-			}
-		}
+		more, ofThose := playBursts(t, seed, false)
+		abridged, served = abridged+more, served+ofThose
 	})
 	if !t.Failed() && (abridged < 500 || served < abridged/2) {
 		t.Errorf("%d writes were to abridged documents, and %d of those did not need them whole", abridged, served)
 	}
 }
 
+func TestAnAbridgedDocumentBearsDeadlinesAndClocksThatStep(t *testing.T) {
+	seeds(t, 10, func(t *testing.T, seed uint64) { playBursts(t, seed, true) })
+}
+
+// checkReads brings some caches up to date, and compares what they give with the whole document.
+func (s *swarm) checkReads(r *replica, key string, caches ...*cachedDoc) {
+	for _, c := range caches {
+		c.update(r, key)
+	}
+	for _, now := range []int64{s.now, s.now + r.skew, s.now + 50_000, s.now + 500_000} {
+		want := readOf(r.stateOf(key).At(now))
+		for _, c := range caches {
+			short := Resolve(c.entries, r).At(now)
+			if got := readOf(short); got != want && !short.NeedsWhole() {
+				s.t.Fatalf("abridged, %s reads as\n%s\nand whole as\n%s", key, got, want)
+			}
+		}
+	}
+}
+
+// checkWrite compares what a write would make of cached documents and of whole ones. It reports whether the cache served.
+func (s *swarm) checkWrite(r *replica, cached map[string]*cachedDoc, claims bool, steps ...step) bool {
+	by := s.author(r)
+	got, served := s.rehearse(r, by, claims, steps, cached)
+	want, _ := s.rehearse(r, by, claims, steps, nil)
+	got.dropIdleNames(r, cached)
+	want.dropIdleNames(r, cached)
+	if served && got.unlike(want)+want.unlike(got) != "" {
+		s.t.Fatalf("a write to the abridged documents made\n%s\nand to the whole ones\n%s", got.unlike(want), want.unlike(got))
+	}
+	return served
+}
+
+// The claims of a dead document may be left out. But they say which of its values a later claim need not rest on.
+func TestADocumentThatComesBackHasItsClaimsAgain(t *testing.T) {
+	for how, endAndRevive := range map[string]func(s *swarm, here, other *replica){
+		"a release falls": func(s *swarm, here, other *replica) {
+			s.mustClaim(other, Patch, `{"f":1}`)
+			s.mustClaim(here, Delete, "")
+		},
+		"a clearing proves void": func(s *swarm, here, other *replica) {
+			s.batch(other, s.edit("k", Patch, `{"f":1}`, true, 500_000))
+			s.now += 60_000
+			s.must(here, Put, `{}`)
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			s := newSwarm(t, 1, 2)
+			other, here, cached := s.replicas[0], s.replicas[1], &cachedDoc{}
+			s.batch(other, s.edit("k", Put, `{}`, true, 50_000))
+			for i := range 6 { // to set a deadline is to claim every field
+				s.batch(other, s.edit("k", Patch, fmt.Sprintf(`{"f%d":1}`, i), true, 50_000))
+				s.mustClaim(other, Patch, `{"g":1}`)
+			}
+			s.sync(other, here)
+			endAndRevive(s, here, other)
+			s.checkReads(here, "k", cached)
+			s.sync(other, here)
+			s.checkReads(here, "k", cached)
+			s.checkWrite(here, map[string]*cachedDoc{"k": cached}, true, s.edit("k", Patch, `{"f0":2}`, true, 0))
+		})
+	}
+}
+
+func TestAValueFromBeforeAClockWentBackIsNotLeftOut(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	other, here, cached := s.replicas[0], s.replicas[1], &cachedDoc{}
+	s.mustClaim(other, Put, `{}`)
+	for i, skew := range []int64{60_000, 0, 0, 0, 0} {
+		other.skew = skew
+		s.mustClaim(other, Patch, fmt.Sprintf(`{"f":%d}`, i))
+		s.mustClaim(other, Patch, `{"g":1}`) // or they would all be one transaction
+	}
+	s.sync(other, here)
+	s.checkReads(here, "k", cached)
+	s.checkWrite(here, map[string]*cachedDoc{"k": cached}, false, s.edit("k", Patch, `{"f":9}`, false, 0))
+}
+
+// playBursts has depots write in long bursts, and now and then meet. If it is rough, their clocks step, any
+// edit may set a deadline, and a batch may edit a key twice. It counts the writes to abridged documents, and those that these served.
+func playBursts(t *testing.T, seed uint64, rough bool) (abridged, served int) {
+	s := newSwarm(t, seed, 3)
+	s.keys = []string{"k", "l"}
+	caches, compacted := map[*replica]map[string]*cachedDoc{}, map[*replica]map[string]*cachedDoc{}
+	for _, r := range s.replicas {
+		caches[r] = map[string]*cachedDoc{"k": {}, "l": {}}
+		compacted[r] = map[string]*cachedDoc{"k": {compacts: true}, "l": {compacts: true}}
+		r.skew = int64(s.rng.IntN(3)) * 2500
+	}
+	r := s.replicas[0]
+	for range 150 {
+		if s.rng.IntN(15) == 0 {
+			r = s.anyone()
+		}
+		if rough && s.rng.IntN(25) == 0 {
+			r.skew = int64(s.rng.IntN(9)-4) * 12_000
+		}
+		for _, key := range s.keys {
+			s.checkReads(r, key, caches[r][key], compacted[r][key])
+		}
+		switch dice, held := s.rng.IntN(100), r.state().Quarantine(); {
+		case dice < 80:
+			claims, steps := s.busyWrite(r, seed, rough)
+			ok := s.checkWrite(r, caches[r], claims, steps...)
+			if !caches[r][steps[0].key].IsWhole() {
+				if abridged++; ok {
+					served++
+				}
+			}
+			_, _ = s.run(r, claims, steps...) // an increment may be refused
+		case dice < 82 && len(held) > 0:
+			s.settle(r, "k", &held[s.rng.IntN(len(held))], dice%2 == 0)
+		case dice < 90:
+			s.sync(s.anyone(), r)
+		case dice < 98:
+			s.send(s.anyone(), r, s.anyone().writer, false)
+		case dice < 99 && r.epoch == s.newest:
+			s.compact(r)
+		default:
+			s.catchUp(r)
+		}
+	}
+	return abridged, served
+}
+
 // dropIdleNames takes out the two kinds of name that a write to a whole document may have besides.
 // A value may name what a Removal of the same write names too. And a Touch may spare an earlier
 // Touch or Expiry that was left out, which holds no value and has been followed by others.
-func (d docs) dropIdleNames(cached map[string]*cachedDoc) {
+func (d docs) dropIdleNames(r *replica, cached map[string]*cachedDoc) {
 	for key, entries := range d {
 		for i := range entries {
 			e := &entries[i]
@@ -163,12 +253,24 @@ func (d docs) dropIdleNames(cached map[string]*cachedDoc) {
 				e.CausalContext = append([]clock.Dot{}, slices.DeleteFunc(slices.Clone(e.CausalContext), isRemoved)...)
 			} else if t := lifetimeOf(e); e.Kind == Touch && e.hasLifetime() {
 				t.spared = slices.DeleteFunc(t.spared, func(spared clock.Dot) bool {
-					return !slices.ContainsFunc(cached[key].entries, func(held Entry) bool { return held.Dot() == spared && held.Kind.isContent() })
+					isIt := func(held Entry) bool {
+						return held.Dot() == spared && held.Kind.isContent() && held.Kind.class() != Value
+					}
+					return !slices.ContainsFunc(cached[key].entries, isIt) && !r.stateOf(key).hasLiveValue(e.Incarnation, spared)
 				})
 				e.Value = t.encode()
 			}
 		}
 	}
+}
+
+func (s *State) hasLiveValue(incarnation, change clock.Dot) bool {
+	for i, e := range s.entries {
+		if e.Incarnation == incarnation && e.Dot() == change && e.Kind.class() == Value && s.isLive(i) {
+			return true
+		}
+	}
+	return false
 }
 
 // unlike describes the entries that the others lack.
