@@ -177,6 +177,11 @@ func (r *Replica) adopt(id epoch.ID, snap *snapshot.Snapshot) {
 
 // swap shows an adopted snapshot, and moves the protocols to its epoch.
 func (r *Replica) swap(snap *snapshot.Snapshot) {
+	if r.store.IsApplying() { // the loop must not wait for a judgement
+		await := func(context.Context) error { r.store.AwaitApplying(snap); return nil }
+		r.chores.superblock.start(r, "await a judgement", await, func(error) { r.swap(snap) })
+		return
+	}
 	repaired := snap.ID() == r.epoch
 	// The promises rest on these: a node never goes back an epoch, and never to a
 	// snapshot that lacks changes which its overlay has already let go of.

@@ -182,6 +182,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	}, r.store.Shelf(), r.transfer)
 	r.sync.epochFirst = r.epochComesFirst
 	r.sync.nearSwap = r.nearSwap
+	r.sync.judged = r.relay.NoteApplied
 
 	r.epochs.rejected = map[epoch.ID]string{}
 	// The roster comes first, or a founder would count itself a majority for a while.

@@ -42,6 +42,7 @@ type depot struct {
 	withoutMajority bool
 	follow          Ticket
 	skew            time.Duration // of its wall clock
+	onWall          func()        // if set, is called when its store reads that, as it does for each view
 	seed            *depot        // whom it dials first, if not the founder
 	overlay         overlay.Options
 	superseded      []store.Superseded
@@ -117,7 +118,7 @@ func newSwarm(t *testing.T, names ...string) []*depot {
 
 func (d *depot) storeConfig() store.Config {
 	return store.Config{
-		FS: d.disk, Name: d.node.Name, Writer: clock.WriterID(d.world.Rand().Uint64() | 1), Now: d.node.Now, Wall: func() time.Time { return d.node.Now().Add(d.skew) },
+		FS: d.disk, Name: d.node.Name, Writer: clock.WriterID(d.world.Rand().Uint64() | 1), Now: d.node.Now, Wall: d.wall,
 		Overlay: d.overlay, MaxPromptTurns: d.promptTurns,
 		Superseded: func(list []store.Superseded) error {
 			d.superseded = append(d.superseded, list...)
@@ -125,6 +126,13 @@ func (d *depot) storeConfig() store.Config {
 		},
 		Log: slog.New(slog.NewTextHandler(d.t.Output(), nil)).With("node", d.node.Name),
 	}
+}
+
+func (d *depot) wall() time.Time {
+	if d.onWall != nil {
+		d.onWall()
+	}
+	return d.node.Now().Add(d.skew)
 }
 
 func (d *depot) start() {

@@ -27,6 +27,7 @@ type syncStore struct {
 	published  clock.Seq
 	epochFirst func() bool
 	nearSwap   func() bool
+	judged     func([]crdt.Span)
 	sifting    sifting
 	// behindSince is when the node, with a peer in reach, last began to join or rejoin.
 	behindSince time.Time
@@ -55,12 +56,15 @@ func (s *syncStore) Apply(spans []crdt.Span) error {
 	return err
 }
 
-// applyAside applies spans in a job. The relay has been refused them, so it will offer them
-// again, and they will then cost nothing. If the job fails, that also starts another.
+// applyAside applies spans in a job. The relay has been refused them, so if the job fails it will offer them again.
+// Otherwise it must be told: their sender may have gone, and left this node the only one that can pass them on.
 func (s *syncStore) applyAside(spans []crdt.Span) {
 	s.judging = true
 	id, _ := s.Epoch()
-	s.host.GoUrgently(func(context.Context) { _ = s.ApplyOn(id, spans) }, func() { s.judging = false })
+	s.host.GoUrgently(func(context.Context) { _ = s.ApplyOn(id, spans) }, func() {
+		s.judging = false
+		s.judged(spans)
+	})
 }
 
 // Ingest implements [relay.Store].

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -224,31 +225,69 @@ func TestABacklogWaitsForAnEpochThatWouldHaveItJudgedTwice(t *testing.T) {
 	awaitCurrent(s...)
 }
 
-// One small claim fells a long chain of them, which the loop must leave to a job.
-func TestALongJudgementDoesNotRunOnTheLoop(t *testing.T) {
+func (d *depot) claimCrane(edit api.Edit) {
+	d.t.Helper()
+	edit.Key = "crane"
+	_, err := d.Front().Write(d.t.Context(), []api.Edit{edit}, "")
+	must(d.t, err)
+}
+
+// fellAChain has the last depot make one small claim, which fells a long chain of the first's.
+// It returns when that one's loop has left the judgement to a job. Nobody else has the claim yet.
+func fellAChain(t *testing.T) (a, b, c *depot) {
 	s := newSwarm(t, "a", "b", "c")
-	a, c := s[0], s[2]
+	a, b, c = s[0], s[1], s[2]
 	a.world.Isolate(c.node)
 	a.node.Crash()
 	a.promptTurns = 20
 	a.start()
-	claim := func(d *depot, edit api.Edit) {
-		edit.Key = "crane"
-		_, err := d.Front().Write(t.Context(), []api.Edit{edit}, "")
-		must(t, err)
-	}
-	claim(c, api.Edit{Op: api.Put, Doc: []byte(`{"by":"c"}`), IfAbsent: true})
-	awaitCurrent(s[:2]...)
-	claim(a, api.Edit{Op: api.Put, Doc: []byte(`{"by":"a"}`), IfAbsent: true})
+	c.claimCrane(api.Edit{Op: api.Put, Doc: []byte(`{"by":"c"}`), IfAbsent: true})
+	awaitCurrent(a, b)
+	a.claimCrane(api.Edit{Op: api.Put, Doc: []byte(`{"by":"a"}`), IfAbsent: true})
 	for i := range 50 {
-		claim(a, api.Edit{Op: api.Patch, Doc: fmt.Appendf(nil, `{"f%d":%d}`, i%2, i), IfMatch: "*"})
+		a.claimCrane(api.Edit{Op: api.Patch, Doc: fmt.Appendf(nil, `{"f%d":%d}`, i%2, i), IfMatch: "*"})
 	}
 	a.world.Heal()
+	a.world.Partition([]*simnet.Node{b.node}, []*simnet.Node{c.node})
 	a.await("a job has the rival claim", func() bool { return a.judgedAside > 0 })
-	awaitCurrent(s...)
-	for _, d := range s {
-		if doc, _, err := d.Front().Get(t.Context(), "crane"); err != nil || string(doc.Doc) != `{"by":"c"}` {
-			t.Errorf("%s shows %s: %v", d.node.Name, doc.Doc, err)
+	return a, b, c
+}
+
+func TestALongJudgementDoesNotRunOnTheLoop(t *testing.T) {
+	a, b, c := fellAChain(t)
+	a.world.Heal()
+	awaitCurrent(a, b, c)
+	for _, d := range []*depot{a, b, c} {
+		if doc, _ := d.get("crane"); doc != `{"by":"c"}` {
+			t.Errorf("%s shows %s", d.node.Name, doc)
 		}
 	}
+}
+
+// The relay was refused the claim, and nobody will offer it again.
+func TestWhatAJobHasJudgedIsPassedOnThoughItsSenderHasGone(t *testing.T) {
+	a, b, c := fellAChain(t)
+	c.node.Crash()
+	a.await("it shows the claim", func() bool { doc, _ := a.get("crane"); return doc == `{"by":"c"}` })
+	b.await("it shows the claim", func() bool { doc, _ := b.get("crane"); return doc == `{"by":"c"}` })
+}
+
+// If the loop waited for the judgement, the test would hang.
+func TestASwapDoesNotStopTheLoopForAJudgement(t *testing.T) {
+	s := newSwarm(t, "a", "b")
+	a, b := s[0], s[1]
+	b.claimCrane(api.Edit{Op: api.Put, Doc: []byte(`{}`), IfAbsent: true})
+	spans, snap, swaps := b.store.TakeOwn(), a.store.Snapshot(), a.stats.Swaps
+
+	begun, goOn, ended := make(chan struct{}), make(chan struct{}), make(chan error)
+	a.onWall = sync.OnceFunc(func() {
+		close(begun)
+		<-goOn
+	})
+	go func() { ended <- a.store.Apply(spans) }()
+	<-begun
+	a.swap(snap)
+	close(goOn)
+	must(t, <-ended)
+	a.await("it swaps", func() bool { return a.stats.Swaps == swaps+1 })
 }

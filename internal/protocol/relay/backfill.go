@@ -390,10 +390,7 @@ func (in *receiver) startUnpacking() {
 func (in *receiver) noteDropped(runs []*unpackable) {
 	for _, next := range runs {
 		if w := next.run.writer; next.ingested && next.run.state == dropped {
-			if held := in.store.Clock()[w.id]; held > w.have {
-				in.advance(w, held)
-				in.announce(w)
-			}
+			in.catchUp(w, in.store.Clock())
 		}
 	}
 }

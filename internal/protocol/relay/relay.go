@@ -260,6 +260,14 @@ func (r *Relay) Publish(own []crdt.Span) {
 	}
 }
 
+// NoteApplied says that the store may since have taken some spans that it refused.
+func (r *Relay) NoteApplied(spans []crdt.Span) {
+	held := r.store.Clock()
+	for _, span := range spans {
+		r.catchUp(r.writer(span.Writer), held)
+	}
+}
+
 // Receive handles a frame. An error means that the link must be closed.
 func (r *Relay) Receive(link host.Link, body []byte) error {
 	p := r.peer(link)

@@ -146,6 +146,14 @@ func (c *shared) advance(w *writerState, to clock.Seq) {
 	c.wakeSubscribers(w)
 }
 
+// catchUp takes account of changes that the store holds, though the relay did not see it take them.
+func (c *shared) catchUp(w *writerState, held clock.Vector) {
+	if held[w.id] > w.have {
+		c.advance(w, held[w.id])
+		c.announce(w)
+	}
+}
+
 // announce reports the writer at once, without waiting for the rest of the clock.
 func (c *shared) announce(w *writerState) {
 	for _, p := range c.peers {

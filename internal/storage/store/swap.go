@@ -66,6 +66,23 @@ func (s *Store) restartOn(snap *snapshot.Snapshot) error {
 	return nil
 }
 
+// IsApplying reports whether [Store.Swap] would have to wait for peers' changes, which may take a long judgement.
+func (s *Store) IsApplying() bool {
+	if !s.applyMu.TryLock() {
+		return true
+	}
+	s.applyMu.Unlock()
+	return false
+}
+
+// AwaitApplying waits for those changes, and then judges them on an adopted snapshot too. Otherwise
+// the first view after the swap would, while every client waited.
+func (s *Store) AwaitApplying(adopted *snapshot.Snapshot) {
+	s.applyMu.Lock()
+	s.applyMu.Unlock() //nolint:staticcheck // it only waits
+	s.judge.KeepUp(adopted, s.overlay)
+}
+
 // Swap shows an adopted snapshot, which the store takes over, and returns how
 // long writers were held up. It does no I/O, and its cost does not depend on how
 // many changes the overlay carries across.
