@@ -24,6 +24,8 @@ The cache keeps the document abridged, as in [the last bug](bug-plain-batches-st
 
 A claim used to rest on every unconditional edit of its fields that a batch had ever made. It now rests only on each writer's last of a kind, and on every increment that may fall.
 
+A review tried nine more patterns, and all of them from two depots in turn, and each stayed flat. It found [two small differences](bug-abridged-document-gives-other-writes.md) from the whole document, and that a busy document [must still fit in memory whole](bug-busy-document-must-fit-in-memory-after-a-restart.md) at a fold or after a restart.
+
 ## What it cost
 
 The node stayed at 14 to 18% of a busy machine's core for the reproduction's 420 s. With one total it stayed at 11 to 16% for 900 s, where it used to refuse writes after 736. When an old transaction falls, its documents are read whole once more, while other writes wait.

@@ -18,7 +18,9 @@ A claim walked back through all of its key's claims to find those on its own pat
 
 Claims are indexed by path (`crdt/lineup.go`). A claim looks only at those on its paths, above them and beneath them, and a new verdict has only such later ones judged again.
 
-The loop now gives a judgement up after 20,000 steps and leaves it to a job, and waits at most half a second for a job's. A swap still waits on the loop for a judgement that is under way.
+The loop now gives a judgement up after 20,000 steps and leaves it to a job, and waits at most half a second for a job's.
+
+A review cut the link just as a judgement was left to a job, and found that its changes [were then not passed on](bug-changes-judged-in-a-job-are-not-passed-on.md).
 
 ## What it cost
 

@@ -22,6 +22,8 @@ The cache keeps such a document abridged (`crdt/abridge.go`): the last two entri
 The first form of the rule for removed fields went by an entry's wear, and so dropped a value that only a conditional delete hid. The simulator found that, and `TestCompactingKeepsAFieldThatOnlyAClaimHides` holds it.
 Letting a batch extend its writer's last transaction was considered and left: the record would grow with every key.
 
+A review compared abridged and whole documents with clocks that step and caches that are compacted, and no read differed. A busy document [must still fit in memory whole](bug-busy-document-must-fit-in-memory-after-a-restart.md) at a fold or after a restart.
+
 ## What it cost
 
 The node stayed at 15 to 17% of a busy machine's core for the reproduction's 300 s, and no write waited over 0.13 s. The first use of a busy document after a restart or a swap still reads its whole history, once for all who ask, and so does each scan that passes it.

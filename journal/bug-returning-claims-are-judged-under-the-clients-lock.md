@@ -20,6 +20,8 @@ Spans are judged in advance whenever any transaction waits for a change. The loc
 
 The scratch files first brought the wait back, by tidying a whole file under their lock. They now move a few leaves at a time. No client then waited over 0.16 s, on a crowded machine.
 
+A review ran the store's tests under the race detector, and found no deadlock. It found that [a swap still waited for a judgement](bug-swap-stops-the-loop-during-a-judgement.md).
+
 ## What it cost
 
 A checkpoint that finds both locks busy makes peers' changes wait for one group of writes.

@@ -21,6 +21,8 @@ What the snapshot says of each key is a bounded cache. The list of keys whose ve
 
 Mapping a file into memory was considered and left: it has no checksums, and a bad sector would end the process.
 
+A review read the scratch files' code for full and damaged disks, and found no wrong verdict. The bound holds for claims on many keys: those on one document [must still fit in memory whole](bug-busy-document-must-fit-in-memory-after-a-restart.md).
+
 ## What it cost
 
 The same four million bookings now peak at 716 MiB, and the compaction ends. About a twentieth of the replay stays in memory, and if the disk is full all that is new does.

@@ -212,7 +212,11 @@ func playBursts(t *testing.T, seed uint64, rough bool) (abridged, served int) {
 		for _, key := range s.keys {
 			s.checkReads(r, key, caches[r][key], compacted[r][key])
 		}
-		switch dice, held := s.rng.IntN(100), r.state().Quarantine(); {
+		state := r.state()
+		if rough { // an entry is settled by what its depot's clock will say
+			state.At(s.now + 1000 + r.skew)
+		}
+		switch dice, held := s.rng.IntN(100), state.Quarantine(); {
 		case dice < 80:
 			claims, steps := s.busyWrite(r, seed, rough)
 			ok := s.checkWrite(r, caches[r], claims, steps...)
