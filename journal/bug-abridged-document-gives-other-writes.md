@@ -19,6 +19,8 @@ The claims of a dead document were left out, but it may come back: its release m
 
 An abridgement now relies on the release, and keeps those claims while a clearing may prove void. A value stays if the next one is older.
 
+In about 4,700 more histories no read differed. In 11 a write still lacked a name that the whole document would have given it. In those that were looked into, the name was of something that had been replaced or removed anyway. So the comparison can still fail with `-effort`.
+
 ## What it cost
 
 A document is read whole once more when such a release falls.
