@@ -397,7 +397,7 @@ func (a *abridger) thinClaims() (claimed map[clock.Dot]bool) {
 			l := a.incarnation(holderOf(e).incarnation)
 			if l != nil && l.fate == deleted {
 				a.relyOnEnds(l) // if it came back, what this claim's transaction wrote there would show
-				return true
+				return e.Value == by.Value || !a.isOnlyTrace(e, l)
 			}
 			return e.Value == by.Value || l == nil
 		})
@@ -409,6 +409,20 @@ func (a *abridger) thinClaims() (claimed map[clock.Dot]bool) {
 		}
 	}
 	return claimed
+}
+
+// isOnlyTrace reports whether a later End of a dead incarnation would need a claim on its fields, to say that
+// it saw that transaction: see [State.witnessOf]. A batch may claim fields and write none, only to have its condition checked.
+func (s *State) isOnlyTrace(claim *Entry, l *incarnation) bool {
+	if claim.Path == "" || !l.provisional && !l.mayStandAgain() {
+		return false
+	}
+	for i := l.lo; i < l.hi; i++ {
+		if e := &s.entries[i]; e.Writer == claim.Writer && e.Tag >= claim.Tag && s.status[i].mayFall && s.inForce(i) {
+			return false
+		}
+	}
+	return true
 }
 
 // manner is what writes may tell the creations and the deletes of dead incarnations apart by.

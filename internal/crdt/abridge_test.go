@@ -112,6 +112,34 @@ func TestAnAbridgedDocumentReadsAndWritesAsTheWholeOneDoes(t *testing.T) {
 	}
 }
 
+// A plain delete ends again what a conditional one has ended, and must name the batches that it saw there.
+func TestADeleteOfAnAbridgedDocumentFellsNoBatchThatItSaw(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	s.keys = []string{"k", "ledger"}
+	a, b := s.replicas[0], s.replicas[1]
+	countIfUnchanged := func() {
+		s.batch(a, s.edit("k", Patch, `{}`, true, 0), s.edit("ledger", Increment, `{"n":1}`, false, 0))
+	}
+	s.plainly(a, "k", Put, `{}`)
+	s.compact(a)
+	countIfUnchanged()
+	s.heal()
+	s.mustClaim(b, Delete, "")
+	s.mustClaim(b, Put, `{}`)
+	s.heal()
+	for range 5 {
+		countIfUnchanged()
+	}
+	cached, by := new(cachedDoc), s.author(a)
+	cached.update(a, "k")
+	made, served := s.rehearse(a, by, false, []step{s.edit("k", Delete, "", false, 0)}, map[string]*cachedDoc{"k": cached})
+	if cached.IsWhole() || !served {
+		t.Fatal("the delete was not made on an abridged document")
+	}
+	s.commit(a, by, made)
+	s.wantAt(a, "ledger", `{"n":6}`)
+}
+
 func TestAnAbridgedDocumentBearsDeadlinesAndClocksThatStep(t *testing.T) {
 	seeds(t, 10, func(t *testing.T, seed uint64) { playBursts(t, seed, true) })
 }
