@@ -257,7 +257,7 @@ func (p *part) takesOverAllOf(h holder) bool {
 // beatsRenewal reports whether a transaction takes over an incarnation that a batch edits, and makes that batch fall although it came first.
 //
 // A batch cannot just go with its document, or it would stand in part. Nor can it wait for a later turn's
-// verdict. So it yields if the takeover can lose only to another claim on the key, or to what the batch would fall with too.
+// verdict. So it yields if the takeover can lose only to a later claim on the key than the batch, or to what the batch would fall with too.
 func (r *Replay) beatsRenewal(id clock.Dot, at turn, batch *record, base *baseline, incarnation clock.Dot) bool {
 	t := r.find(id)
 	if t == nil || !t.hasTurn || t.turn() < at {
@@ -270,7 +270,28 @@ func (r *Replay) beatsRenewal(id clock.Dot, at turn, batch *record, base *baseli
 		}
 		return d.needsVerdict() && r.undecided(d) != nil && !slices.ContainsFunc(batch.after, isShared)
 	}
-	return len(rec.parts) == 1 && rec.parts[0].takesOver(incarnation) && !r.tookOverTooSoon(&rec.parts[0], base) && !slices.ContainsFunc(rec.after, mayUndoItAlone)
+	if len(rec.parts) != 1 || !rec.parts[0].takesOver(incarnation) || slices.ContainsFunc(rec.after, mayUndoItAlone) {
+		return false
+	}
+	takeover := &rec.parts[0]
+	takeover.base = base
+	return !r.tookOverTooSoon(takeover, base) && !r.isHeldOff(takeover, at)
+}
+
+// isHeldOff reports whether a takeover has a rival already, among the claims that stand before some turn.
+func (r *Replay) isHeldOff(p *part, at turn) bool {
+	wholeKey := []Path{""}
+	for h := range rivals(r.holdersOn(at, p, wholeKey), wholeKey) {
+		if !p.allows(h) && !r.goesWithItsDocument(p, h) && !h.defended {
+			return true
+		}
+	}
+	return false
+}
+
+// goesWithItsDocument reports whether a takeover may pass a claim that it has not seen. That is then listed, if it was a renewal.
+func (r *Replay) goesWithItsDocument(p *part, h holder) bool {
+	return p.takesOverAllOf(h) && !r.cut.Covers(h.dot)
 }
 
 // tookOverTooSoon reports whether a part took a live document for expired.

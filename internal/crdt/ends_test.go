@@ -163,3 +163,24 @@ func TestADepotsClaimFellsNoBatchThatItSawStanding(t *testing.T) {
 		t.Fatalf("the claim changed the verdict on a batch that it had seen: %s", describe(b.state()))
 	}
 }
+
+// A takeover beats a batch's renewal that no epoch holds, but not if it is itself bound to lose to a final claim.
+func TestABatchYieldsOnlyToATakeoverThatCanStand(t *testing.T) {
+	for sawTheClaim, want := range map[bool]string{
+		false: `lost-claim 3 {"ship":"Bea"}; {"berth":1,"ship":"Ada"}`,
+		true:  `expired 1 {}; {"ship":"Bea"}`,
+	} {
+		t.Run(fmt.Sprint("saw the claim ", sawTheClaim), func(t *testing.T) {
+			o := newOutage(t, `{"ship":"Ada"}`, false, minute)
+			o.writeFor(o.home, Patch, `{"berth":1}`, true, 0)
+			if sawTheClaim {
+				o.heal()
+			}
+			o.compact(o.home)
+			o.batch(o.home, o.edit("k", Patch, `{}`, true, day), o.edit("log", Put, `{}`, false, 0))
+			o.now += 2 * minute
+			o.writeFor(o.away, Put, `{"ship":"Bea"}`, true, 0)
+			o.ends(want)
+		})
+	}
+}
