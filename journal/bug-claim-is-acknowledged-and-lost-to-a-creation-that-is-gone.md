@@ -21,6 +21,8 @@ As a backstop for the whole class, the store judges each claim before it logs it
 
 The lists `follows`, `dead` and `doubtful` remain. Recording all that a writer had seen would put a dot for every rival depot into each claim on a contested key.
 
+A review reran the reproduction. In 300,000 short stories, with deadlines, wrong clocks and retries, no write fell at its own depot, so none would have got the 409.
+
 ## What it cost
 
 Nothing.

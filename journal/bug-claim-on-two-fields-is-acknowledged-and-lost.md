@@ -18,6 +18,8 @@ The writer and the replay both walk the earlier claims, newest first, until ever
 
 Each path is now checked by itself: an earlier claim counts only on paths that no later one has covered. The order of claims that have nothing in common then makes no difference.
 
+A review reran the reproduction, and saw the test fail with the fix undone.
+
 ## What it cost
 
 Nothing.

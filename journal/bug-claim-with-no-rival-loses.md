@@ -19,6 +19,8 @@ A renewal extends its writer's earlier transaction, under the same id. When the 
 A fold now writes down how much of a fallen transaction an earlier epoch had found to stand, and a dependency is compared with that.
 Besides, a claim needs no verdict on the claims of a document that a conditional delete has ended, since that delete was checked against them. That alone passed the reproduction, but not the same story with a release in place of the first claim.
 
+A review reran the reproduction, and saw the test fail with the fix undone.
+
 ## What it cost
 
 One number in the snapshot for each such transaction.

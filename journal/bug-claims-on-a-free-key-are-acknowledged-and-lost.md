@@ -18,6 +18,8 @@ The replay took the batch's plain creation to hold the key, though the same batc
 
 A part that leaves its key empty holds nothing by its creation. The simulator now puts conditions on keys that the same batch has edited.
 
+A review reran the reproduction, and saw the test fail with the fix undone.
+
 ## What it cost
 
 Nothing.

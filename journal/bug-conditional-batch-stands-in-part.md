@@ -23,7 +23,9 @@ An epoch remembers a delete for as long as a batch that it saw is undecided.
 Three other ways lost. Giving every delete a record would fill the replay's memory with them. Deciding in the fold would leave the batch torn until the next epoch. Letting a later conditional delete fell an earlier batch would make each verdict depend on the other.
 The first version missed deletes in runs that go straight into a table, which the simulator showed at once. It also had a batch that claimed a field name every creation that made up its document, while its claim names one. A repeated delete then fell at its own depot.
 
-A batch that is already final still loses that one document to a late delete, since the claim must stay and the delete must win. So it does to a deadline that passes.
+A batch that is already final still loses that one document to a late delete, since the claim must stay and the delete must win.
+
+A review saw the tests fail without the rule, and found no batch torn by a delete in 300,000 short stories. It found that [a deadline still tears one](bug-deadline-tears-a-provisional-batch.md), and that [the abridged cache hid a batch from a delete](bug-delete-of-an-abridged-document-fells-batches.md).
 
 ## What it cost
 

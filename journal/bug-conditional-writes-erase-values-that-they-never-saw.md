@@ -18,6 +18,8 @@ The put ended the incarnation, and so named every value in it. And a node forgot
 
 The put now touches only the fields that it changes: see [the entry on removals](bug-removal-vanishes-under-a-conditional-put.md). A write with a condition takes nothing off the list, since it may yet lose.
 
+A review reran the reproduction, and saw each test fail with its fix undone.
+
 ## What it cost
 
 A superseded value that a winning conditional write has overwritten stays listed, and under `conflicts` at its own depot, until it is discarded, a plain write overwrites it, or its 30 days are over.

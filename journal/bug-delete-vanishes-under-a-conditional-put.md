@@ -18,6 +18,8 @@ The put ended the old incarnation and created a new one. The delete ended only t
 
 The put now writes into the document that it found: see [the entry on removals](bug-removal-vanishes-under-a-conditional-put.md). The delete wins, and the put is listed as `deleted`.
 
+A review reran the reproduction, and saw the test fail with the fix undone.
+
 ## What it cost
 
 Nothing more than that entry says.

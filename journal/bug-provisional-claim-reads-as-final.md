@@ -18,6 +18,8 @@ A document counted as final if its version was that of the epoch's copy. A remov
 
 A document is not final while any edit of it that may yet fall is in force. That includes a plain edit in a batch with a condition. The model now requires it of every conditional edit.
 
+A review reran the reproduction, and saw the test fail with the fix undone.
+
 ## What it cost
 
 One more pass over the entries, in a read of a document that has undecided transactions.

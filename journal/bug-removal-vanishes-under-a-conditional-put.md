@@ -20,6 +20,8 @@ A conditional put of a document that exists is now a plain put with a claim: it 
 So it is a rival of every other claim on the document, and otherwise goes through the same rules as a conditional patch. Claiming the key itself was considered and dropped, since a dozen rules take that to mean creating or ending a document.
 The model now gives such a put no values but those that it changes, so a removed value that shows has no excuse.
 
+A review reran the reproduction, and saw the test fail with the fix undone. It found nothing more.
+
 ## What it cost
 
 A conditional put no longer replaces a document against racing edits: they merge with it. If it loses, its entry lists what it changed, with `null` for what it removed, and not its whole body.

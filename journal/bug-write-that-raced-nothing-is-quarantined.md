@@ -20,6 +20,8 @@ A re-creation now waits for its own writer's undecided claim too, and for each w
 A search of random stories with no races then found a fourth way: the fold dropped a release but kept the claim before it, which so held the key again. It now drops both.
 After that, none of 37,000 such stories failed, where 17 of 18,729 had.
 
+A review reran the reproduction, and saw the test fail with the fix undone.
+
 ## What it cost
 
 A few more re-creations are transactions, and wait for one more change.
