@@ -21,7 +21,7 @@ As a backstop for the whole class, the store judges each claim before it logs it
 
 The lists `follows`, `dead` and `doubtful` remain. Recording all that a writer had seen would put a dot for every rival depot into each claim on a contested key.
 
-A review reran the reproduction. In 300,000 short stories, with deadlines, wrong clocks and retries, no write fell at its own depot, so none would have got the 409.
+A review reran the reproduction, and saw both tests fail with their fixes undone. In 300,000 stories it found [one write that the backstop would refuse](bug-batch-yields-to-a-takeover-that-it-saw-lose.md).
 
 ## What it cost
 

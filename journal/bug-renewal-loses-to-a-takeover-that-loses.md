@@ -18,7 +18,7 @@ A batch yields to a later takeover before that has had its turn, unless the take
 
 [The simpler case](bug-renewal-loses-to-a-takeover-that-met-a-final-claim.md) is fixed. For this one nothing has been built. It needs two changes in `Replay.beatsRenewal`.
 A batch should go by the verdicts on those of the takeover's dependencies that have had their turns, and watch them. And it should not yield if an earlier batch already stands against the takeover.
-To search for that batch would take quadratic time in a backlog, so the ledger needs a list of them.
+To search for that batch would take quadratic time in a backlog, so the ledger needs a list of them. `Replay.isHeldOff` also passes over a defended creation, to which a takeover may lose.
 
 ## What it cost
 

@@ -195,6 +195,17 @@ func (ed *editor) takeOverCleared() {
 	}
 }
 
+// followLostTakeovers makes a write with a condition come after the takeovers of an incarnation that it
+// saw lose, whatever the clocks say. A batch that came before one would yield to it: see [Replay.beatsRenewal].
+func (ed *editor) followLostTakeovers(l *incarnation) {
+	s := ed.found
+	for i := l.lo; i < l.hi && s.entries[i].Kind <= End && ed.change.claims; i++ {
+		if e := &s.entries[i]; isClearing(e) && s.mayYetStand(i) && ed.mayHaveALaterTurn(e) {
+			ed.change.dependOn(s, e, anyVerdict)
+		}
+	}
+}
+
 // lapse is an incarnation that a transaction takes over, and the Expiry that it goes by.
 type lapse struct {
 	incarnation, setBy clock.Dot

@@ -184,3 +184,17 @@ func TestABatchYieldsOnlyToATakeoverThatCanStand(t *testing.T) {
 		})
 	}
 }
+
+// The takeover has lost to a batch that defends another creation. By the slow clock, its turn is yet to come.
+func TestABatchDoesNotYieldToATakeoverThatItSawLose(t *testing.T) {
+	o := newOutage(t, "", false, 0)
+	o.writeFor(o.home, Put, `{"x":1}`, false, 0)
+	o.writeFor(o.away, Put, `{"y":1}`, false, 5000)
+	o.now += 10_000
+	o.writeFor(o.away, Put, `{"z":1}`, true, 0)
+	o.home.skew = -20_000
+	o.batch(o.home, o.edit("k", Patch, `{"x":2}`, false, 0), o.edit("berth", Put, `{}`, true, 0))
+	o.heal()
+	o.batch(o.home, o.edit("k", Patch, `{"y":null}`, false, 0), o.edit("crane", Put, `{}`, true, 0))
+	o.wantAt(o.home, "crane", `{}`)
+}
