@@ -45,9 +45,38 @@ func TestAPutDoesNotWriteWhatItOnlyRespells(t *testing.T) {
 		1 put {"port":"Tromsø","tons":1.50,"slot":1}
 		heal
 		1 patch {"port":"Bergen","tons":null}
-		2 put {"port":"Troms\u00f8","tons":1.5,"slot":2}
+		2 put {"port":"Troms\u00f8","tons":1.50,"slot":2}
 		heal => {"port":"Bergen","slot":2}
 		1 patch {"port":"A&B"}
 		2 patch {"port":"A\u0026B"}
 		heal => {"port":"A\u0026B","slot":2}`)
+}
+
+func TestAPutKeepsItsDigitsAndUndoesNoEdit(t *testing.T) {
+	playStories(t, map[string]string{
+		"alone": `
+			1 put {"price":1.5,"list":[{"n":1}],"n":1.0}
+			heal
+			2 put {"price":1.50,"list":[{"n":1.0}],"n":1}
+			2 increment {"n":1}
+			heal => {"list":[{"n":1.0}],"n":2,"price":1.50}
+			2 compact
+			2 claim-put {"price":15e-1,"n":2.0}
+			heal => {"n":2.0,"price":15e-1}`,
+		"beside an edit": `
+			1 put {"tons":1.50,"slot":1}
+			heal
+			1 patch {"slot":2}
+			1 patch {"tons":7}
+			2 put {"tons":1.5,"slot":1}
+			heal => conflict /tons=1.5; {"slot":2,"tons":7}`,
+		"over a conflict": `
+			1 put {}
+			heal
+			3 patch {"tons":7}
+			1 patch {"tons":1.50}
+			heal
+			2 put {"tons":1.5}
+			heal => conflict /tons=7; {"tons":1.5}`,
+	})
 }
