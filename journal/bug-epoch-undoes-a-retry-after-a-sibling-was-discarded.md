@@ -1,6 +1,6 @@
-# An epoch can undo an acknowledged retry, and list its entry again, if it holds the discard of the creation that the entry built on
+# An epoch could undo an acknowledged retry, and list its entry again, if it held the discard of the creation that the entry built on
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -14,16 +14,16 @@ In the shortened story there is only one retry, and the increment also leaves th
 
 ## The cause
 
-It is not known. It takes an epoch that holds the discard, and a retry that was made without seeing that epoch. Without the discard, the same story ends well.
+The retry of a write to a lost creation stands only if that creation has fallen. A snapshot forgets the verdict once the creation's own entry is settled, and the retry then fell for want of it. So did a discard.
 
 ## The fix
 
-None has been tried. Look first at what a fold keeps of a lost creation once it is discarded, and whether the retry's record needs that to stand.
+The snapshot has other evidence: it still marks the incarnation as lost. If it lacks the write altogether, it is enough that the incarnation is not alive.
 
 ## What it cost
 
-Nothing.
+The verdicts change in these cases.
 
 ## The test
 
-`lab/bugs/testdata/epoch-undoes-a-retry-after-a-sibling-was-discarded/run`, which is expected to fail. It is a story of the merge alone.
+`TestAnEpochThatSettlesALostCreationUndoesNothingOfALaterWrite` in `internal/crdt`. The reproduction is `lab/bugs/testdata/epoch-undoes-a-retry-after-a-sibling-was-discarded`.

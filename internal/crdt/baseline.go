@@ -129,6 +129,13 @@ func (b *baseline) allowsSettling(p *part, cut clock.Vector) bool {
 	return p.settling&mayLand == 0 || p.settling&retries != 0 && b.wasDiscarded(p)
 }
 
+// hasNotLanded reports whether the snapshot shows that the entry which a part settles never took effect.
+// One that lies in a creation is a write of its own, and outlasts the settling of that creation's entry.
+func (b *baseline) hasNotLanded(p *part, cut clock.Vector) bool {
+	isYetToCome := p.group.Writer != 0 && !cut.Covers(p.oldest)
+	return isYetToCome || slices.Contains(b.lost, p.group) || b.wasDiscarded(p)
+}
+
 // wasDiscarded reports whether the entry that a part settles was discarded, and so has not landed. Without
 // increments it is enough that a later one of the same writer's was, as writing values again does no harm.
 func (b *baseline) wasDiscarded(p *part) bool {

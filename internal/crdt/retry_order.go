@@ -8,8 +8,8 @@ import (
 
 // Each retry replaces what the one before it wrote, and no order of whole entries leaves every
 // field with its latest value: one entry may have the later x, and another the later y. So a retry
-// notes, in its Settle, the time of each of its values that another entry has a rival for. A retry
-// in bulk goes by those notes. They outlast pages, crashes and epochs, so the order does not matter.
+// notes, in its Settle, the time of each of its values: a rival may be listed now, or be at a depot that
+// is still away. A retry in bulk goes by those notes. They outlast pages, crashes and epochs, so the order does not matter.
 
 // restored is one such note.
 type restored struct {
@@ -37,6 +37,12 @@ func (l *leaf) extent() Path {
 		return l.path + noField
 	}
 	return l.path
+}
+
+// takesIncrements reports whether increments add to a leaf. They compete with any other.
+func (l *leaf) takesIncrements() bool {
+	_, isInteger := integer(l.text)
+	return isInteger || l.form == formCount || l.form == formAbsent
 }
 
 // innermost returns the leaves that an entry shows, without the objects that have members.
@@ -73,9 +79,9 @@ func (s pathSet) overlaps(p Path) bool {
 }
 
 // noteRestored returns the notes for a retry of some of an entry's leaves.
-func (s *State) noteRestored(h *Held, leaves []leaf) (notes []restored) {
+func (ed *editor) noteRestored(h *Held, leaves []leaf) (notes []restored) {
 	var others []Path
-	for _, other := range s.Quarantine() {
+	for _, other := range ed.Quarantine() {
 		for i := 0; i < len(other.leaves) && compareHeld(&other, h) != 0; i++ {
 			others = append(others, other.leaves[i].extent())
 		}
@@ -83,9 +89,14 @@ func (s *State) noteRestored(h *Held, leaves []leaf) (notes []restored) {
 	contested := newPathSet(others)
 	_, isTxn := h.txn()
 	for i := range leaves {
-		if l := &leaves[i]; contested.overlaps(l.extent()) {
-			notes = append(notes, restored{path: l.extent(), time: l.from.Time, onlyAdds: l.form == formCount, added: l.added, unseen: !isTxn})
+		l := &leaves[i]
+		note := restored{path: l.extent(), time: l.from.Time, onlyAdds: l.form == formCount, added: l.added}
+		if contested.overlaps(note.path) {
+			note.unseen = !isTxn
+		} else { // a clock that ran fast must not outdate what has yet to be written
+			note.time = min(note.time, ed.by.Time)
 		}
+		notes = append(notes, note)
 	}
 	return notes
 }
@@ -127,7 +138,8 @@ func (all earlierRetries) outdate(l *leaf) bool {
 			return true
 		}
 	}
-	return all.beneath[p] > l.from.Time || slices.ContainsFunc(all.at[p], func(n retriedNote) bool { return isLater(n) && !n.onlyAdds })
+	replaces := func(n retriedNote) bool { return isLater(n) && !(n.onlyAdds && l.takesIncrements()) }
+	return all.beneath[p] > l.from.Time || slices.ContainsFunc(all.at[p], replaces)
 }
 
 // added is the retried increments that belong on top of a leaf's value.
@@ -153,8 +165,8 @@ func (s *State) retryInBulk(h *Held) (kept, written []leaf) {
 			l.form, l.text = formCount, l.added.String() // the later value had not seen these increments
 		}
 		kept = append(kept, l)
-		n, isInteger := integer(l.text)
-		if added := earlier.added(&l); added.count > 0 && (l.form == formAbsent || l.form == formValue && isInteger) {
+		if added := earlier.added(&l); added.count > 0 && l.form != formCount && l.takesIncrements() {
+			n, _ := integer(l.text)
 			l.form, l.text = formValue, oneIncrement(n).plus(added).String()
 		}
 		written = append(written, l)

@@ -99,6 +99,36 @@ func TestARetryStandsThoughItsEntryHasGone(t *testing.T) {
 	})
 }
 
+// The later write's retry needs the creation to have lost, which the epoch forgets along with the creation's entry.
+func TestAnEpochThatSettlesALostCreationUndoesNothingOfALaterWrite(t *testing.T) {
+	const creationDiscarded = `
+		1 claim-put {"by":1}
+		2 claim-put {"by":2}
+		2 increment {"n":64}
+		1 hears 2
+		1 discard
+		3 hears 1
+		3 compact
+		`
+	playStories(t, map[string]string{
+		"its retry":   creationDiscarded + "1 retry\n" + `heal => {"by":1,"n":64}`,
+		"its discard": creationDiscarded + "1 discard\n" + `heal => {"by":1}`,
+		"the epoch lacks the write, and forgets the key": `
+			1 claim-put {"by":1}
+			2 claim-put {"by":2}
+			1 hears 2
+			1 discard
+			2 increment {"n":64}
+			3 hears 1
+			3 compact
+			3 delete
+			3 compact
+			1 hears 2
+			1 retry
+			heal => deleted 1 {"n":64}`,
+	})
+}
+
 func TestARetryInBulkLeavesEachFieldItsLatestValue(t *testing.T) {
 	races := map[string]struct{ writes, want string }{
 		"each entry has one later field": {`
@@ -109,6 +139,10 @@ func TestARetryInBulkLeavesEachFieldItsLatestValue(t *testing.T) {
 			2 patch {"x":{"old":1}}
 			3 patch {"x":"new","y":"old"}
 			2 patch {"y":{"new":1}}`, `{"x":"new","y":{"new":1}}`},
+		"increments against a value that they cannot add to": {`
+			2 patch {"x":"old"}
+			3 increment {"x":1,"y":1}
+			2 patch {"y":"new"}`, `{"x":1,"y":"new"}`},
 		"a set keeps the increments that it had not seen": {`
 			2 increment {"n":1}
 			3 patch {"n":100}
@@ -137,6 +171,45 @@ func TestARetryInBulkYieldsToOneOfAnEarlierEpoch(t *testing.T) {
 		heal
 		2 retry-in-bulk
 		heal => {"x":"new","y":2}`)
+}
+
+// Depots return one by one, and the operator retries in bulk after each.
+func TestARetryInBulkYieldsToOneMadeBeforeItsEntryArrived(t *testing.T) {
+	const deleted = `
+		1 put {}
+		heal
+		1 delete`
+	playStories(t, map[string]string{
+		"values and increments": deleted + `
+			2 patch {"x":"old","n":100}
+			3 patch {"x":"new","y":"old"}
+			3 increment {"n":1}
+			2 patch {"y":"new"}
+			1 hears 3
+			1 retry-in-bulk
+			1 compact
+			heal
+			1 retry-in-bulk
+			heal => {"n":101,"x":"new","y":"new"}`,
+		"a set does not gain the increments that it had seen": deleted + `
+			3 increment {"n":1}
+			2 hears 3
+			2 patch {"n":100}
+			1 hears 3
+			1 retry-in-bulk
+			heal
+			1 retry-in-bulk
+			heal => {"n":100}`,
+		"a fast clock outdates no later write": deleted + `
+			3 skews 86400000
+			3 patch {"x":"old"}
+			1 hears 3
+			1 retry-in-bulk
+			2 patch {"x":"new"}
+			heal
+			1 retry-in-bulk
+			heal => {"x":"new"}`,
+	})
 }
 
 func TestARetryInBulkDeletesNoDocument(t *testing.T) {
