@@ -23,6 +23,8 @@ Listing every retry that falls was considered. It would list each true repeat, a
 The model no longer lets a discard, or a write that replaced the values, make a retry void.
 A race of two retries and a discard is left, as [a bug of its own](bug-longer-retry-falls-to-a-shorter-one.md).
 
+A review found another remnant, which is [open](bug-retry-falls-with-its-cause-beside-a-discard.md): the retry falls with the claim that had quarantined its entry. Retries of a claim that lost to two rivals stood.
+
 ## What it cost
 
 Space. A snapshot keeps for good one entry of about 40 bytes for each retry, and for each discarded lost claim or orphan that had increments. Of other such discards it keeps one for each key and writer. Their keys stay in the snapshot even when the document is gone, and such a document takes the fold's long way.

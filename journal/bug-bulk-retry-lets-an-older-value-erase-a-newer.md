@@ -16,14 +16,16 @@ Whole entries were retried in the order of their last edits, one page at a time,
 
 ## The fix
 
-A retry notes in its `Settle` the time of each value that another entry has a rival for. A retry in bulk leaves out a field that has had a later value retried, and a set keeps the retried increments that it had not seen. So the order does not matter, nor do pages, interruptions or separate commands.
+A retry notes in its `Settle` the time of each of its values. A retry in bulk leaves out a field that has had a later value retried, and a set keeps the retried increments that it had not seen. So the order does not matter, nor do pages, interruptions or separate commands.
 The console asks for the same with `?bulk=true` when several entries are ticked. Superseded values are one field each, so for them a page now ends only with a key.
 
 A retry of one entry by its id still writes all that the entry shows.
 
+A review found that [an entry which arrived later still erased a newer value](bug-bulk-retry-erases-a-value-retried-earlier.md), and mended that. It added a test of the pages of superseded values, which held.
+
 ## What it cost
 
-A note of about 15 bytes and its path for each contested field, kept with the retry's mark. Each retry lays out its key's quarantine once more.
+A note of about 15 bytes and its path for each field, kept with the retry's mark. Each retry lays out its key's quarantine once more.
 
 ## The test
 

@@ -18,6 +18,8 @@ A tie went by the change's name, and a sum has none. And such a document exists 
 
 Increments lose every tie, before the fold as well as after. Any `Removal` in force counts as a write to such a document, so pruning makes no difference.
 
+A review undid a part of the fix, and saw the test fail. It tried no variants.
+
 ## What it cost
 
 The fold's result changes in these cases.

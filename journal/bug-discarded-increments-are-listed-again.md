@@ -18,6 +18,8 @@ The two discards were made at different levels of the sum, and only the larger a
 
 The same as for [increments that the delete had seen](bug-quarantine-lists-increments-that-the-delete-saw.md): sightings are now united exactly. The model holds a discarded increment to be gone under any id. One story in `internal/crdt` had expected the wrong answer, and now expects the right one.
 
+A review ran the reproduction again, which held, and tried no variants.
+
 ## What it cost
 
 Nothing more.

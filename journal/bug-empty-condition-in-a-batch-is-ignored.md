@@ -18,6 +18,8 @@ The decoder could not tell a member that was empty or `null` from one that was l
 
 It keeps the text of `if_match`, `if_absent` and `ttl`, and answers 400 if one is there and is empty or `null`. In Go, the zero `api.Edit.IfMatch` still means no condition and is not sent, as its comment now says.
 
+A review read how blank and repeated members and the command line are handled, and found no way round. The Go client still drops the condition before it is sent, which is [a bug of its own](bug-go-batch-drops-an-empty-condition.md).
+
 ## What it cost
 
 A client that wrote `null` for these members must leave them out.

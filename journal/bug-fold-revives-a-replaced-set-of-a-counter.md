@@ -18,6 +18,8 @@ A set is a value and a `Reset`, and a `Reset` alone is a removal. The fold of an
 
 The fold drops an orphan's replaced `Reset`s, as it does a standing document's. A withdrawal names the set's `Reset` in every incarnation, and a sift leaves such values to a withdrawal.
 
+A review undid a part of the fix, and saw the test fail. It tried no variants.
+
 ## What it cost
 
 A returning depot sends its beaten sets of counters, where a sift used to spare it that.

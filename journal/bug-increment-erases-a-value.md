@@ -18,6 +18,8 @@ An increment is run as a patch, and was told from one only by having an amount s
 
 The editor goes by the edit's op. Such a request gets 409 `not_a_counter`, as it does with a member in the object.
 
+A review undid the fix and saw the test fail. It read the other paths of an increment, and found none that erases a value which shows.
+
 ## What it cost
 
 Nothing.

@@ -22,6 +22,8 @@ To unite two sightings, take the later sum, and add each reading that its contex
 Keeping each writer's closed total until every member has been heard from was considered. The fold does not know what the members have heard, and one depot that is away would keep a total for every writer and epoch. One dot for each writer is enough, and needs no such knowledge.
 The model no longer lets an entry list an increment that a delete saw.
 
+A review found that the test still passed if a reading was added though the sum covered it, and added a story that shows that.
+
 ## What it cost
 
 Space. A counter's sum has a dot, of about 10 bytes before compression, for each writer that has ever added to it, and a restart makes a new writer. So a counter that all 600 depots use has 6 kB, and more with each restart. Each set or delete of the counter repeats that list, and a difference between epochs sends it whenever the sum has changed. These sizes are counted from the format, and not measured. The format of a sighting changed.

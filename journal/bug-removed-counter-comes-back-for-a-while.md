@@ -18,6 +18,8 @@ A write did not name a value or `Reset` that another writer's `Removal` had remo
 
 In a counter, a write names such entries again.
 
+A review found that the test still passed without the fix for sets, and added a story that shows that.
+
 ## What it cost
 
 A few more bytes in a set or removal of a counter that others have set since the last epoch.

@@ -18,6 +18,8 @@ A value is restored by a patch. Where a plain value has beaten its object, the p
 
 Those members are written in the same patch, the latest of each. If one is `null`, which a patch cannot write, the request is refused and nothing changes.
 
+A review undid a part of the fix, and saw the test fail. It tried no variants.
+
 ## What it cost
 
 Restoring one such member restores its siblings too, and their ids then answer 404. Each restore reads its document once more.

@@ -18,6 +18,8 @@ A claimed path with nothing written there is listed as a removal, and an empty o
 
 A claim writes the empty object that it names. An empty patch claims a path that no member can have, which is not listed. A transaction's own `Reset` is subtracted from its increments.
 
+A review undid the fixes for empty objects and for increments, and saw the test fail for each.
+
 ## What it cost
 
 One more entry for each empty object in a conditional write. The fold's result changes for such claims.

@@ -18,6 +18,8 @@ The retry had recorded the total that it took. Once that had joined the sum, it 
 
 The same as for [increments that the delete had seen](bug-quarantine-lists-increments-that-the-delete-saw.md): sightings are now united exactly. The model also checks that no increment both shows and is listed.
 
+A review ran the reproduction again, which held, and tried no variants.
+
 ## What it cost
 
 Nothing more.

@@ -24,6 +24,8 @@ A write that replaces a value which may yet fall, with such an earlier one behin
 Letting a name cover only its own transaction was rejected: a fold makes the first value plain, and a late removal would then cover it.
 The model's excuse for the second race is gone.
 
+A review undid both parts of the fix, and saw a test fail for each. It tried no variants.
+
 ## What it cost
 
 The id of an entry that is listed apart has one more byte. It changes when the rest of its writer's values are settled, and the old id still finds it. Listing a deleted document that has increments takes one more pass.

@@ -47,6 +47,19 @@ func TestSightingsOfDifferentEpochsAreUnitedExactly(t *testing.T) {
 			2 hears 1
 			2 pools-only 1
 			heal => nothing`,
+		"an increment that two deletes saw hides no other": `
+			1 put {}
+			heal
+			2 increment {"n":1}
+			3 hears 2
+			3 delete
+			1 hears 2
+			1 pools
+			4 adopts
+			4 delete
+			1 increment {"n":10}
+			1 pools
+			heal => deleted 0 {"n":10}`,
 		"a total that stayed open is not taken to be in the sum": `
 			1 put {}
 			heal
@@ -77,6 +90,18 @@ func TestARemovedCounterStaysRemovedWhateverTheClocks(t *testing.T) {
 			4 hears 1
 			4 overhears 2
 			4 shows {}`,
+		"a set that is older than one that was removed": `
+			1 increment {"n":1}
+			2 hears 1
+			2 skews 20000
+			2 patch {"n":500}
+			3 hears 2
+			3 patch {"n":null}
+			5 hears 3
+			5 patch {"n":7}
+			4 hears 2
+			4 overhears 5
+			4 shows {"n":7}`,
 		"an old removal": `
 			1 increment {"n":1}
 			1 patch {"n":null}

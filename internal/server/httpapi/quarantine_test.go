@@ -3,11 +3,13 @@ package httpapi_test
 import (
 	"encoding/json"
 	"fmt"
+	"net/url"
 	"strings"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
@@ -127,4 +129,26 @@ func TestARetryByFilterDoesNoHarm(t *testing.T) {
 		t.Errorf("the retry gave a deadline to %s", hold)
 	}
 	alpha.do("GET /v1/quarantine", "").is(200, `"deletes":true`)
+}
+
+func TestARetryOfSupersededValuesEndsItsPageOnlyWithAKey(t *testing.T) {
+	alpha := alone(t)
+	var values []superseded.Value
+	for i, age := range []int64{3, 0, 5, 1, 4, 2} {
+		for _, key := range []string{"a", "b"} {
+			value := fmt.Appendf(nil, `"%d old"`, age)
+			values = append(values, superseded.Value{Key: key, Field: "/ship", Value: value, Change: fmt.Sprintf("1-%d", i+1), Time: 100 - age})
+		}
+	}
+	if err := alpha.Node.Superseded().Add(values); err != nil {
+		t.Fatal(err)
+	}
+	var outcome api.Settled
+	first := alpha.do("POST /v1/quarantine/retry?reason=superseded&limit=2", "").is(200, `"settled":6`)
+	if err := json.Unmarshal([]byte(first.body), &outcome); err != nil || outcome.Next == nil {
+		t.Fatalf("%s: %v", first.body, err)
+	}
+	alpha.do("POST /v1/quarantine/retry?reason=superseded&limit=2&after="+url.QueryEscape(*outcome.Next), "").is(200, `"settled":6`)
+	alpha.do("GET /v1/docs/a", "").is(200, `{"ship":"0 old"}`)
+	alpha.do("GET /v1/docs/b", "").is(200, `{"ship":"0 old"}`)
 }

@@ -1,0 +1,23 @@
+package client_test
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/lab/nodetest"
+)
+
+// Ada releases a hold and Bea claims it. Ada then writes "if it is as I left it".
+func TestAnEmptyVersionIsStillACondition(t *testing.T) {
+	node, ctx, ok := nodetest.Found(t).Client, t.Context(), check(t)
+	ok(node.Put(ctx, "hold", json.RawMessage(`{"ship":"Ada"}`)))
+	released, err := node.Delete(ctx, "hold")
+	ok(nil, err)
+	ok(node.Put(ctx, "hold", json.RawMessage(`{"ship":"Bea"}`), client.IfAbsent()))
+	again := api.Edit{Op: api.Put, Key: "hold", Doc: json.RawMessage(`{"ship":"Ada"}`), IfMatch: released.Version}
+	if _, err := node.Batch(ctx, []api.Edit{again}); err == nil {
+		t.Error("the batch replaced Bea's hold")
+	}
+}
