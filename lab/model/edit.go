@@ -211,9 +211,10 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 			e.found = append(e.found, c)
 		}
 	}
-	// A retry gives the time to live that its entry shows, and only where that shortens no document's life.
-	if putsOff := e.foundDeadline != 0 && e.foundDeadline < e.time()+e.Entry.TTL; e.Op == Retry && (!e.existed || putsOff) {
-		e.TTL = e.Entry.TTL
+	if e.Op == Retry { // it gives a time to live only where that shortens no document's life
+		if ttl := e.retriedTTL(earlier); !e.existed || e.foundDeadline != 0 && e.foundDeadline < e.time()+ttl {
+			e.TTL = ttl
+		}
 	}
 	e.unreliableTime = h.timeIsUnreliable(e, earlier)
 	sources := map[atom]int{}
@@ -230,6 +231,26 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 		}
 	}
 	return e
+}
+
+// retriedTTL is the time to live that a retry's entry must have. The entry's own word
+// counts only if the write that it names asked for none.
+func (e *edit) retriedTTL(earlier []*edit) int64 {
+	ttl := e.Entry.TTL
+	for _, other := range earlier {
+		if !e.holds(other) || !e.Entry.names(other) {
+			continue
+		}
+		// A later edit of the same batch may have taken that deadline away again.
+		inBatch := func(first *edit) bool { return first.Key == e.Key && first.index < other.index && first.TTL > 0 }
+		takesItAway := other.TTL < 0 || other.TTL == 0 && (other.Op == Put || other.Op == Delete)
+		if other.TTL > 0 {
+			ttl = other.TTL
+		} else if takesItAway && slices.ContainsFunc(other.write.edits, inBatch) {
+			ttl = 0
+		}
+	}
+	return ttl
 }
 
 // hiddenFrom returns a test for a creation that a delete could not see, though the edit e could. The document
