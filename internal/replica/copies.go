@@ -4,16 +4,23 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 func (r *Replica) newCopies() *copies.Copies {
 	epoch := func() uint64 { return r.epoch.Number }
-	return copies.New(r.host, copies.Config{Name: r.cfg.Store.Name, Seq: r.store.Seq, Epoch: epoch, HasWhole: r.store.HasWhole, Sync: func() error {
-		if err := r.store.Sync(); err != nil {
-			return err
-		}
-		return r.store.Health().Failure // after one failed sync, a later success proves nothing
-	}})
+	return copies.New(r.host, copies.Config{Name: r.cfg.Store.Name, Seq: r.store.Seq, Epoch: epoch, HasWhole: r.store.HasWhole, Sync: r.makeSureOfDisk})
+}
+
+// makeSureOfDisk syncs the log, and fails if this depot must not count as a copy of what its epoch and its clock name.
+func (r *Replica) makeSureOfDisk() error {
+	if err := r.store.Sync(); err != nil {
+		return err
+	}
+	if r.damaged() { // the asker may be the very depot that it is fetching from
+		return store.ErrRepairing
+	}
+	return r.store.Health().Failure // after one failed sync, a later success proves nothing
 }
 
 // AwaitCopies is [copies.Copies.Await].

@@ -35,7 +35,7 @@ type Config struct {
 	Epoch func() uint64
 	// HasWhole reports whether none of the logged changes up to these waits for another. It is called off the loop.
 	HasWhole func([]clock.Dot) bool
-	// Sync makes all that is logged durable. It is called off the loop.
+	// Sync makes all that is logged durable, and fails if the disk is known to be damaged. It is called off the loop.
 	Sync func() error
 }
 
