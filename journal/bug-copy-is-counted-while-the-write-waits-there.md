@@ -29,3 +29,7 @@ A question about copies has one more byte. A confirmation may wait for the cause
 ## The test
 
 `TestADepotThatHasAWriteWholeShowsItsOutcome` and `TestAWriteRestsOnATransactionThatItsEpochLeftWaiting` in `internal/storage/store`, `TestATransactionThatWaitsEverywhereHoldsUpNoConfirmation` in `internal/daemon/node`, and `TestADepotDoesNotCountWhileTheWriteWaitsThere` in `internal/protocol/copies`.
+
+## The review
+
+A transaction that the epoch left waiting was still missed by [`WAIT`](bug-wait-counts-a-depot-whose-epoch-hides-the-write.md) and by [`Tideline-After`](bug-read-after-a-write-misses-a-folded-transaction.md).

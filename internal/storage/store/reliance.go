@@ -51,6 +51,20 @@ func (s *Store) noteEarlierReliance() {
 // AllWrites returns what another depot must hold, beside an epoch, to have
 // every write that was made on this disk and all that those rest on.
 func (s *Store) AllWrites() (epochNumber uint64, beyond clock.Vector) {
+	epochNumber, beyond = s.writesBeyondEpoch()
+	v, err := s.RawView()
+	if err != nil {
+		return s.AllChanges()
+	}
+	defer v.Close()
+	// What a transaction of the epoch's waits for may be any change beyond it.
+	if v.Carries() || v.Epoch().Number != epochNumber {
+		return s.AllChanges()
+	}
+	return epochNumber, beyond
+}
+
+func (s *Store) writesBeyondEpoch() (epochNumber uint64, beyond clock.Vector) {
 	held, own := s.Clock(), s.OwnWriters()
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -198,3 +198,56 @@ func TestAWriteRestsOnATransactionThatItsEpochLeftWaiting(t *testing.T) {
 		t.Errorf("a depot with just the epoch has all that %v rests on", named)
 	}
 }
+
+// A reader has the epoch and the write, but not what the epoch's transaction builds on.
+func TestAReadWaitsForATransactionThatItsEpochLeftWaiting(t *testing.T) {
+	for name, c := range map[string]struct {
+		waiting []api.Edit
+		last    string
+	}{
+		"a field that the put left alone": {[]api.Edit{{Op: api.Delete, Key: "lock", IfMatch: "*"}, {Op: api.Patch, Key: "k", Doc: []byte(`{"state":"held"}`)}}, `{"by":"ada","state":"held"}`},
+		"the document's creation":         {[]api.Edit{{Op: api.Delete, Key: "lock", IfMatch: "*"}, {Op: api.Delete, Key: "k"}, {Op: api.Put, Key: "k", Doc: []byte(`{}`)}}, `{"by":"ada"}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			writer, reader := newDepot(t, 1, writingAs(10)), newDepot(t, 4, writingAs(40))
+			first, second := newDepot(t, 2, writingAs(20)), newDepot(t, 3, writingAs(30))
+			put := func(by *depot, key, doc string) store.Receipt {
+				receipt, err := by.Write([]api.Edit{{Op: api.Put, Key: key, Doc: []byte(doc)}}, "")
+				noError(t, err)
+				return receipt
+			}
+			put(first, "lock", `{}`)
+			late := first.TakeOwn()
+			noError(t, second.Apply(late))
+			put(second, "k", `{"state":"free"}`)
+			_, err := second.Write(c.waiting, "")
+			noError(t, err)
+			folded := second.TakeOwn()
+			for _, d := range []*depot{writer, reader} {
+				noError(t, d.Apply(folded))
+				noError(t, d.compact())
+			}
+
+			noError(t, writer.Apply(late))
+			receipt := put(writer, "k", c.last)
+			noError(t, reader.Apply(writer.TakeOwn()))
+			if got, waits := showing(t, reader, receipt); !waits {
+				t.Errorf("a read after %s does not wait, and shows %s", receipt.Name(), got)
+			}
+			v, err := reader.View()
+			noError(t, err)
+			defer v.Close()
+			if waits, err := v.WaitsUnder(t.Context(), second.Writer(), "k"); !waits || err != nil {
+				t.Errorf("a scan after %s does not wait: %v", receipt.Name(), err)
+			}
+			if _, all := writer.AllWrites(); reader.HasWhole(all.Dots()) {
+				t.Errorf("a depot that does not show the write has %v, which is said to be all that the disk's writes need", all)
+			}
+
+			noError(t, reader.Apply(late))
+			if got, waits := showing(t, reader, receipt); waits || got != c.last {
+				t.Errorf("with everything it shows %s, and waits: %t", got, waits)
+			}
+		})
+	}
+}
