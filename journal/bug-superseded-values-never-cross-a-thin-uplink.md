@@ -25,3 +25,7 @@ A piece has one more field. The first page to each depot after a start takes abo
 ## The test
 
 `TestPiecesAreSizedToTheirLink` in `internal/daemon/superseded`.
+
+## The review
+
+Reading found no fault in repeated pieces. But the pieces [stayed small on a route that had grown longer](bug-pieces-stay-small-on-a-longer-route.md).

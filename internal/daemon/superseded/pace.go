@@ -31,11 +31,21 @@ func (p *pace) note(bytes int, took time.Duration, err error) {
 	}
 	p.quickest = min(cmp.Or(p.quickest, took), took)
 	was := cmp.Or(p.bytes, leastPieceBytes)
+	if was == probeBytes {
+		if bytes < leastPieceBytes { // and not that of another exchange, which was under way
+			p.bytes, p.quickest = leastPieceBytes, took
+		}
+		return
+	}
 	if bytes < was { // a short one says little about the bandwidth
 		return
 	}
 	fits := float64(bytes) * pieceTime.Seconds() / max(took-p.quickest, time.Millisecond).Seconds()
-	p.bytes = max(int(min(fits, float64(2*was), maxPieceBytes)), leastPieceBytes)
+	if fits < leastPieceBytes { // the link is very thin, or the route has grown longer
+		p.bytes = probeBytes
+		return
+	}
+	p.bytes = int(min(fits, float64(2*was), maxPieceBytes))
 }
 
 func (l *List) paceTo(depot string) *pace {

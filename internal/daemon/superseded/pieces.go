@@ -42,7 +42,7 @@ func exchange(request []byte, way *pace, send func([]byte) ([]byte, error)) (ans
 		if p.total > 0 {
 			p.bytes = string(partOf(request, p.offset, uint64(room)))
 		}
-		p.most = uint64(max(room-len(p.bytes), leastPieceBytes/4))
+		p.most = uint64(max(room-len(p.bytes), probeBytes))
 		began := time.Now()
 		reply, err := send(p.encode())
 		way.note(len(p.bytes)+len(reply), time.Since(began), err)

@@ -64,6 +64,31 @@ func TestPiecesAreSizedToTheirLink(t *testing.T) {
 	})
 }
 
+// A depot was a neighbour, and is now three satellite hops away.
+func TestPiecesGrowAgainOnALongerRoute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var x exchanges
+		var way pace
+		echo := func(roundTrip time.Duration) (trips int) {
+			_, err := exchange(make([]byte, pageBytes), &way, func(piece []byte) ([]byte, error) {
+				trips++
+				time.Sleep(roundTrip)
+				return x.reply(piece, bytes.Clone), nil
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			return trips
+		}
+		echo(600 * time.Millisecond)
+		for range 10 {
+			if trips := echo(1800 * time.Millisecond); trips > 24 {
+				t.Fatalf("a page and its answer needed %d round trips on an ample link", trips)
+			}
+		}
+	})
+}
+
 func FuzzPieces(f *testing.F) {
 	f.Add(piece{exchange: 1, total: 8, bytes: "some"}.encode(), piece{exchange: 1, total: 8, offset: 4, bytes: "more"}.encode())
 	f.Add(piece{exchange: 1, offset: 1 << 63}.encode(), []byte{})

@@ -36,6 +36,8 @@ const (
 	// A piece is one frame, which live changes wait behind. It is sized to add pieceTime to a round trip.
 	leastPieceBytes, maxPieceBytes = 4 << 10, 128 << 10
 	pieceTime                      = time.Second
+	// A piece of probeBytes is so short that it times the round trip alone.
+	probeBytes = 1 << 10
 	// maxOpenBytes bounds the long messages that a node has under way for others.
 	maxOpenBytes = 16 << 20
 	// maxExamined bounds the records that one page or one commit looks at.
