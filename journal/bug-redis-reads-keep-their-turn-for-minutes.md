@@ -25,3 +25,7 @@ Such a transaction gets an error, and must be split.
 ## The test
 
 `TestATransactionOfSlowReadsIsCutShort` in `internal/server/resp`.
+
+## The review
+
+The test passed with the limit taken out of the session, since it called only the helper. It now submits a transaction, and fails without the limit.

@@ -3,7 +3,6 @@ package resp
 import (
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -153,15 +152,36 @@ func TestAnIncrementThatOverflowsIsRefusedAmongOthers(t *testing.T) {
 	wantDoc(t, d, "k", `{"n":1}`)
 }
 
+// slowReads is a node at which each document takes a second to read.
+type slowReads struct {
+	Backend
+	made int
+}
+
+func (b *slowReads) Look(steps []store.Step) (api.View, error) {
+	for _, step := range steps {
+		time.Sleep(time.Second)
+		b.made++
+		if _, err := step.See(nil); err != nil {
+			return api.View{}, err
+		}
+	}
+	return api.View{}, nil
+}
+
 // Such reads take turns with every GET at the node.
 func TestATransactionOfSlowReadsIsCutShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		slow := store.Step{See: func([]byte) (bool, error) { time.Sleep(time.Second); return false, nil }}
-		for _, step := range limitTime(slices.Repeat([]store.Step{slow}, 10)) {
-			if _, err := step.See(nil); api.CodeOf(err) == api.CodeTooLarge {
-				return
-			}
+		const reads = 10
+		node := new(slowReads)
+		s := New(node, Options{}).newSession(t.Context(), nil)
+		r := s.newRequest()
+		for i := range reads {
+			must(t, reading(hlen)(r, []string{fmt.Sprint(i)}))
 		}
-		t.Error("every read was made")
+		s.submit(r)
+		if answer := string(s.out.bytes); node.made == reads || !strings.Contains(answer, "split them") {
+			t.Errorf("%d reads were made, and the answer is %q", node.made, answer)
+		}
 	})
 }
