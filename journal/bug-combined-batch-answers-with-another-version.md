@@ -25,3 +25,7 @@ A batch that sets and removes the same fields resolves its document once more fo
 ## The test
 
 `TestABatchOnAWideDocumentAnswersWithTheVersionOfItsLastEdit` and `TestCombiningChangesNoOutcomeOfAHistory` in `internal/storage/store`.
+
+## The review
+
+Another run of 300 histories, with and without combining, found no difference.

@@ -28,3 +28,7 @@ It then asks, as `?copies=2` does, for one depot that has its epoch and all of i
 ## The test
 
 `TestAHandoverDoesNotCountADiskThatHasGone` in `internal/daemon/node`, `TestAConfirmationDoesNotGoByAKeepersOldWord` in `internal/daemon/superseded`, and `TestStatusWaitsUntilNothingExistsOnlyThere` in `internal/cli`.
+
+## The review
+
+The fresh question still [counted a depot under repair](bug-handover-counts-a-depot-under-repair.md). That the plain count understates is [a bug of its own](bug-unshared-count-trusts-a-disk-that-has-gone.md).

@@ -25,3 +25,7 @@ If a path is cut in the middle of a handshake, that one address may be reached u
 ## The test
 
 `TestOneLiveHandshakeAtATimeGoesToAnAddress` in `internal/daemon/transport`.
+
+## The review
+
+It was read against dial-backs, dials that the mesh gives up, and its rests, and no fault was found. Behind a proxy that accepts connections during an outage, a heal may be found up to 15 s late every time. That was not measured.

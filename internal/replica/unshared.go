@@ -23,9 +23,9 @@ type sharing struct {
 }
 
 // Unshared tells of the changes made on this disk that no other is known to hold,
-// whichever start of the node made them. It may overstate, and understates
-// only if a disk that had them has been lost since. What neighbours have said is
-// not kept on disk: after a restart, all changes since the epoch count until one is met.
+// whichever start of the node made them. It may overstate, and should never understate, but does if a
+// disk that had them has been lost since: see journal/bug-unshared-count-trusts-a-disk-that-has-gone.md.
+// What neighbours have said is not kept on disk: after a restart, all changes since the epoch count until one is met.
 func (r *Replica) Unshared() (u api.Unshared) {
 	if r.manifest == nil {
 		return u
