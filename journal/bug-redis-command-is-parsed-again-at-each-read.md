@@ -25,3 +25,7 @@ One more pass over each command's lengths.
 ## The test
 
 `TestASessionDoesNotParseACommandAgainForEachPiece` and `TestACommandInManyPiecesIsParsedOnlyWhenItIsWhole` in `internal/server/resp`.
+
+## The review
+
+A length spelt `+5` or `-0`, or one over 2^62, got past the first fix, since the parser takes those. They are now followed too, and the test has them.

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"math"
 	"strconv"
 )
 
@@ -35,14 +36,15 @@ func (a *arrival) awaitsMore(data []byte) bool {
 }
 
 // lengthLine reads a line such as "$12\r\n". It returns zeros if data does not begin with one.
+// It must take every spelling that the parser does, or a sender could choose one to be parsed again and again.
 func lengthLine(data []byte, mark byte) (length, lineBytes int) {
 	line, _, whole := bytes.Cut(data, []byte("\r\n"))
 	if !whole || len(line) == 0 || line[0] != mark {
 		return 0, 0
 	}
-	n, err := strconv.ParseUint(string(line[1:]), 10, strconv.IntSize-2)
-	if err != nil {
+	n, err := strconv.Atoi(string(line[1:]))
+	if err != nil || n < 0 || n > math.MaxInt-len("\r\n") {
 		return 0, 0
 	}
-	return int(n), len(line) + len("\r\n")
+	return n, len(line) + len("\r\n")
 }

@@ -1,8 +1,10 @@
 package resp
 
 import (
-	"bytes"
+	"fmt"
+	"math"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -21,9 +23,16 @@ func TestACommandInManyPiecesIsParsedOnlyWhenItIsWhole(t *testing.T) {
 }
 
 func TestASessionDoesNotParseACommandAgainForEachPiece(t *testing.T) {
-	s := New(nil, Options{}).newSession(t.Context(), new(recorder))
-	part := append([]byte("*999999\r\n"), bytes.Repeat([]byte("$0\r\n\r\n"), 10_000)...)
-	if allocations := testing.AllocsPerRun(10, func() { s.consume(part) }); allocations > 5 {
-		t.Errorf("each look at it makes %v allocations, as a parse does", allocations)
+	empties := strings.Repeat("$0\r\n\r\n", 10_000)
+	for _, text := range []string{ // the parser takes all of these spellings
+		"*999999\r\n" + empties,
+		"*+999999\r\n" + empties,
+		"*999999\r\n$-0\r\n\r\n" + empties,
+		"*999999\r\n" + empties + fmt.Sprintf("$%d\r\n", math.MaxInt-2),
+	} {
+		s, part := New(nil, Options{}).newSession(t.Context(), new(recorder)), []byte(text)
+		if allocations := testing.AllocsPerRun(10, func() { s.consume(part) }); allocations > 5 {
+			t.Errorf("each look at %.16q makes %v allocations, as a parse does", text, allocations)
+		}
 	}
 }
