@@ -29,3 +29,4 @@ If a path is cut in the middle of a handshake, that one address may be reached u
 ## The review
 
 It was read against dial-backs, dials that the mesh gives up, and its rests, and no fault was found. Behind a proxy that accepts connections during an outage, a heal may be found up to 15 s late every time. That was not measured.
+The test could pass without the fix, since both handshakes then ran out at the same moment. It now also counts them.

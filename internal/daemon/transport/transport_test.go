@@ -209,14 +209,14 @@ func TestOneLiveHandshakeAtATimeGoesToAnAddress(t *testing.T) {
 	slow, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	defer slow.Close()
-	for range 2 { // the end of one makes way for the next
+	for ended := range int64(2) { // the end of one makes way for the next
 		first := a.Dial(slow.Addr().String(), host.Live)
 		conn, err := slow.Accept()
 		check(t, err)
 		_, err = conn.Read(make([]byte, 1))
 		check(t, err)
-		if second := a.Dial(slow.Addr().String(), host.Live); expect(t, a, Down).Link != second {
-			t.Fatal("a second handshake was begun, and outlasted the first")
+		if second := a.Dial(slow.Addr().String(), host.Live); expect(t, a, Down).Link != second || a.Stats().RefusedHandshakes != ended {
+			t.Fatal("a second handshake was begun")
 		}
 		check(t, conn.Close())
 		if expect(t, a, Down).Link != first {
