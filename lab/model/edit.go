@@ -184,7 +184,11 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 	earlier, answer := h.edits[asked.Key], before.keys[asked.Key]
 	e := &edit{Edit: asked, write: w, index: len(earlier), existed: doc != "", shown: map[atom]bool{}, quarantined: answer.quarantined}
 	found := fields(doc)
-	for _, a := range append(atomsOf(found), answer.conflicts...) {
+	conflicts := answer.conflicts
+	if slices.ContainsFunc(w.edits, func(d *edit) bool { return d.Key == e.Key && d.deletes() }) {
+		conflicts = nil // they went with the document that its own batch deleted
+	}
+	for _, a := range append(atomsOf(found), conflicts...) {
 		e.shown[a] = true
 	}
 	for _, other := range earlier {
