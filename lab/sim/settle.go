@@ -126,9 +126,7 @@ func (s *swarm) waive(d *depot) {
 		d.get()
 		return d.disk.served
 	})
-	if err := d.replica.Front().Vouch(context.Background(), d.Name); err != nil {
-		s.failf("vouch for %s: %v", d.Name, err)
-	}
+	d.vouch()
 }
 
 // lacksQuorum works out from the history alone that an epoch's voters may need vouching: one has been
@@ -231,19 +229,34 @@ func (s *swarm) compactAtLast() {
 	s.vouchAndCompact(operator)
 }
 
-// vouchAndCompact vouches truthfully.
+// vouchAndCompact vouches truthfully. That may commit an old proposal, which seats a disk that had forgotten
+// a vote, and under a writer that has stopped. The disk has forgotten nothing of the new epoch, so it is vouched for then.
 func (s *swarm) vouchAndCompact(operator *depot) {
 	s.marks[markVouched]++
+	var passedOver []*depot
 	for _, d := range s.depots {
-		if !s.forgetful(d.Name, s.oldestEpoch()) {
-			if err := d.replica.Front().Vouch(context.Background(), d.Name); err != nil {
-				s.failf("vouch for %s: %v", d.Name, err)
-			}
+		if s.forgetful(d.Name, s.oldestEpoch()) {
+			passedOver = append(passedOver, d)
+		} else {
+			d.vouch()
 		}
 	}
 	s.world.Run(2 * time.Second)
-	if err := s.compactAndWait(operator); err != nil {
+	err := s.compactAndWait(operator)
+	if err == nil {
+		return
+	}
+	number := s.oldestEpoch()
+	nowSound := func(d *depot) bool { return !s.forgetful(d.Name, number) }
+	if !slices.ContainsFunc(passedOver, nowSound) || !s.lacksQuorum(number) {
 		s.failf("the healed swarm cannot compact: %v%s", err, s.describe())
+	}
+	s.vouchAndCompact(operator)
+}
+
+func (d *depot) vouch() {
+	if err := d.replica.Front().Vouch(context.Background(), d.Name); err != nil {
+		d.s.failf("vouch for %s: %v", d.Name, err)
 	}
 }
 
