@@ -19,6 +19,8 @@ The first writer had accepted a deadline, and that made its values due by any la
 A deadline that raced a write which gave the document longer to live is *contested*, and takes nothing: all of the document is listed as `expired`. A fold keeps the longer Expiry for as long as it contests, even if its own entry is discarded.
 We weighed sparing only the values that the rival had not seen. But a rival that saw the hold, and not its confirmation, would then still erase the booking. The later deadline still wins, so the document does leave the store, and a retry brings it back.
 
+A review tried a rival that arrives epochs later, renews twice, or clears the document itself. The booking was listed each time.
+
 ## What it cost
 
 After such a race the quarantine also lists values that could have gone, such as the rival's own.

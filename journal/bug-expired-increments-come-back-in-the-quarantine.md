@@ -18,6 +18,8 @@ A retry that cleared the document away wrote two entries that a fold put in one 
 
 A clearing writes nothing to counters, so the first is gone. A fold keeps what is due of a sum whether or not the document has a deadline then.
 
+A review ran the reproduction again, and it holds. It tried no variants.
+
 ## What it cost
 
 A counter whose document once had a deadline keeps one small entry, and so misses the fold's short cut.

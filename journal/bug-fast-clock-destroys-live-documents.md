@@ -23,6 +23,8 @@ A cut-off node whose clock leaps ahead raises an alarm and refuses to set deadli
 
 An epoch still goes by its voters. If the only voter, or most of the clocks that a ballot reads, are far ahead, then that epoch expires documents early.
 
+A review found that plain writes hold. It recorded [the claim](bug-claim-from-a-fast-clock-displaces-a-live-hold.md) and [the sole voter](bug-sole-voter-with-a-fast-clock-expires-live-documents.md) as open bugs, and found [one that the new rule gave slow clocks](bug-slow-clock-writes-into-a-cleared-document.md).
+
 ## What it cost
 
 A cut-off node answers 503 to writes with a `ttl` after its clock leaps ahead, until the clock is mended or the link returns. Outside Linux, or in a virtual machine that was paused, a long sleep has that effect too.

@@ -22,6 +22,8 @@ No fixed order of turns would do: a renewal comes before a release, the release 
 A batch with a condition cannot just go with its document, or it would stand in part. It falls to a later claim that takes the document over, if that writes one key and rests on nothing undecided that the batch does not.
 Otherwise the earlier of the two stands. So a renewal in a batch does beat a rival that is itself a batch.
 
+A review found that [a batch could fall to a claim that had lost](bug-renewal-loses-to-a-takeover-that-met-a-final-claim.md), which is fixed. [A batch that beats a batch](bug-renewing-batch-beats-a-batch-that-claimed-the-expired-hold.md) is against the contract, and is open.
+
 ## What it cost
 
 Nothing.

@@ -18,6 +18,8 @@ The patch ended the document unless the claim was known to have fallen. An epoch
 
 The patch leaves a clearing, which is judged by the deadline that the document has, and not by the fate of a claim: see [a renewed document](bug-returning-depot-erases-a-renewed-document.md). With no deadline it is void, and the document stands. A claim falls if the epoch holds the write that set its deadline, and not the deadline. The model's excuse, `setNoDeadline`, is gone.
 
+A review ran the reproduction again, and it holds. It tried no variants.
+
 ## What it cost
 
 Nothing more.

@@ -31,6 +31,8 @@ We also read history 5123 with deadlines, which had reported a silent loss. A re
 On fresh seeds with deadlines, the old code and model failed 5 histories of 3,000 and 1 tale of 60,000. The new code and the stricter model failed 4 of 400 and 2 of 4,200.
 Five of those six were faults of expiry, and are mended. The sixth is a refusal after damage. No long run has been made since.
 
+A review tried deletes, retries, discards and merged creations against it. It found [a discard](bug-discard-of-an-expired-entry-erases-a-renewed-document.md) and [a delete](bug-delete-brings-back-an-expired-creation.md). [A merged document](bug-clearing-erases-half-of-a-merged-document.md) and [increments](bug-retry-of-expired-increments-takes-the-due-ones.md) lose values too.
+
 ## What it cost
 
 The formats of an End, a lifetime and a transaction's record changed. A cleared document's values stay in the overlay and in runs until an epoch, where its own writer's used to be pruned.

@@ -22,6 +22,8 @@ A new epoch overrules that file, or a lone depot whose clock was once fast would
 
 A clock that merely stood still while the machine was off looks right. That is [another bug](bug-clock-that-stood-still-shortens-a-ttl.md), which is open.
 
+A review confirmed that only a write which sets a deadline is refused. The contract does not allow even that, so it is [an open bug](bug-depot-with-a-wrong-clock-refuses-a-ttl.md).
+
 ## What it cost
 
 Such a depot answers 503 to writes with a `ttl`, and takes all others. Every node syncs one small file, `time`, every 20 s.

@@ -18,6 +18,8 @@ The patch claimed only the fields in its body, though its deadline takes them al
 
 A conditional edit that sets a deadline claims every field, as a conditional put does. So it loses to any claim on the document that it had not seen.
 
+A review ran the reproduction again, and it holds. It tried no variants.
+
 ## What it cost
 
 Two concurrent conditional edits of different fields are now rivals if either has a `ttl`, and one is quarantined.

@@ -19,6 +19,8 @@ The write that cleared the document away took for good all that was due at that 
 A clearing takes nothing ([a renewed document](bug-returning-depot-erases-a-renewed-document.md)), so what is due is worked out afresh until a fold has decided the claims.
 A write to a total notes how many increments it had before its writer knew of a deadline. The total is due only if something that stands makes those due. Sparing the total outright was simpler, but would have listed it when the claim stood too.
 
+A review ran the reproduction again, and it holds. It tried no variants.
+
 ## What it cost
 
 Such a write carries the field's path and two numbers, until an epoch has decided the claim.

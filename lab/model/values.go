@@ -246,7 +246,8 @@ func (k *key) checkValues() {
 	for _, e := range k.edits {
 		now := k.of(e)
 		// A retry that has overtaken the write that it retries is not listed, nor is one that has overtaken
-		// what kept that write from expiring. The write itself will be.
+		// what kept that write from expiring. The contract does not allow that, so this goes once
+		// journal/bug-retry-that-waits-in-an-epoch-is-not-listed.md is fixed.
 		awaitsItsEntry := e.Op == Retry && !slices.ContainsFunc(e.settled, func(v *value) bool {
 			return k.holds(v.edit) && !k.mayHaveGoneWithItsDocument(v.edit)
 		})
