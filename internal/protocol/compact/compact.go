@@ -332,6 +332,10 @@ func (c *Compact) observe(now time.Time) {
 		c.releasePin()
 		c.unpin = release
 	}
+	// Voters that ask for their seats can start each attempt before the last has gone idle.
+	if newRound && c.draftsEpoch() && !c.rescuable() {
+		c.unbuilt = c.seen
+	}
 	c.noteShortfall(gossip, now)
 	c.seen = gossip
 	c.readClock()

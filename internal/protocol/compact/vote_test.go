@@ -196,6 +196,25 @@ func TestVouchingNeverMakesAVoterSureThatHasGivenUpItsAccept(t *testing.T) {
 	}
 }
 
+func TestVotersThatAskForTheirSeatsDoNotKeepADeadCandidateAlive(t *testing.T) {
+	s := newSwarm(t, 5, 3, simnet.LAN, 0)
+	unlucky := s.Members[0]
+	s.Members[1].inexact, s.Members[2].inexact = true, true
+	unlucky.request()
+	s.AwaitThat("an accept", 3*time.Second, func() bool { return unlucky.compact.Status().Accepted == 1 })
+	clear(unlucky.shelf)
+	unlucky.inexact = true
+	for _, d := range s.Members {
+		d.restart()
+		d.compact.SetInTouch(true)
+	}
+	s.AwaitThat("it has given up its accept", 10*time.Minute, func() bool { return unlucky.compact.disk.record.Accepted == paxos.Proposal{} })
+	// The first attempt made the accept, and the second shows that nobody can supply it.
+	if attempt := unlucky.compact.seen.Ballot.Round / roundsPerAttempt; attempt > 3 {
+		t.Errorf("it held on until attempt %d", attempt)
+	}
+}
+
 func TestADamagedVoteCountsOnlyWithEveryOther(t *testing.T) {
 	s := newSwarm(t, 6, 3, simnet.LAN, 0)
 	d := s.Members[2]
