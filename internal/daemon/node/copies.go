@@ -38,7 +38,10 @@ func (n *Node) AwaitCopies(ctx context.Context, change string, want int, wait ti
 	if change == "" && n.SettingsChanges() == settingsChanges { // that word was among the writes just counted
 		return count, nil
 	}
-	word := copies.Needs{Changes: []clock.Dot{{Writer: st.Writer(), Seq: st.Seq(st.Writer())}}}
+	var word copies.Needs
+	for _, w := range st.WritersSinceStart() { // the writer may have changed since the word was written
+		word.Changes = append(word.Changes, clock.Dot{Writer: w, Seq: st.Seq(w)})
+	}
 	if holders, err := n.countCopies(ctx, word, 2, time.Until(deadline)); holders < 2 {
 		return 1, err
 	}

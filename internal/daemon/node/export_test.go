@@ -10,3 +10,6 @@ func (n *Node) Store() *store.Store { return n.replica.Store() }
 
 // NeedsOf returns what a depot must have to count as a copy of a change.
 func (n *Node) NeedsOf(change string) (copies.Needs, error) { return n.needsOf(change) }
+
+// StartOn is [Start] on a disk of the test's choosing.
+var StartOn = start

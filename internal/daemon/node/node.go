@@ -84,12 +84,14 @@ type Node struct {
 }
 
 // Start recovers the node from its data folder, and sets it going.
-func Start(cfg Config) (*Node, error) {
+func Start(cfg Config) (*Node, error) { return start(cfg, vfs.OS) }
+
+func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*Node, error) {
 	cred, err := credential.Load(cfg.CredentialFile)
 	if err != nil {
 		return nil, err
 	}
-	disk, unlock, err := vfs.OS(cfg.DataDir)
+	disk, unlock, err := openDisk(cfg.DataDir)
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +136,9 @@ func Start(cfg Config) (*Node, error) {
 		Dir: filepath.Join(cfg.DataDir, derivedDir), Front: n.Front, Log: sc.Log,
 		Rejoining: n.rejoining, HasRoom: hasRoom, Damaged: n.replica.Store().Raise,
 	})
-	n.superseded.Attach(superseded.Node{Front: n.Front, Ask: n.ask, Members: n.Members, Rejoining: n.rejoining, SendingBacklog: n.sendingBacklog})
+	n.superseded.Attach(superseded.Node{
+		Front: n.Front, Writer: n.replica.Store().Writer, Ask: n.ask, Members: n.Members, Rejoining: n.rejoining, SendingBacklog: n.sendingBacklog,
+	})
 
 	var ctx context.Context
 	ctx, n.stop = context.WithCancel(context.Background())
