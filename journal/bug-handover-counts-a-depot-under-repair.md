@@ -25,3 +25,5 @@ Such a depot does not count toward `?copies=` or `WAIT` either, until it is repa
 ## The test
 
 `TestADepotThatIsFetchingItsSnapshotAgainIsNoCopyOfIt` in `internal/replica`.
+
+A review found that a repair which ends between a question and its answer gets past this check: see [copy-is-counted-as-a-repair-drops-it](bug-copy-is-counted-as-a-repair-drops-it.md).
