@@ -27,3 +27,5 @@ Space. The mark of a retry, which a snapshot keeps for good, has about 15 bytes 
 ## The test
 
 `TestARetryInBulkYieldsToOneMadeBeforeItsEntryArrived` and `TestARetryInBulkLeavesEachFieldItsLatestValue` in `internal/crdt`.
+
+A review tried wrong clocks, and sets that had seen some increments. The notes can [drop a newer value](bug-bulk-retry-drops-a-value-for-the-one-that-it-replaced.md), and [count an increment that a set had replaced](bug-bulk-retry-counts-an-increment-that-a-late-set-had-seen.md).

@@ -27,3 +27,5 @@ A respelt counter, or a number from a clock that is ahead, is written with the p
 ## The test
 
 `TestAPutKeepsItsDigitsAndUndoesNoEdit` in `internal/crdt`.
+
+A review found that the respelt number does not lose to every edit, and can replace a conflict: [this fix brought in a worse bug](bug-put-that-respells-a-number-undoes-other-writes.md).

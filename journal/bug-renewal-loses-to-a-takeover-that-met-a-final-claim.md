@@ -25,3 +25,5 @@ One more walk through a key's claims, for a batch that has raced a takeover.
 ## The test
 
 `TestABatchYieldsOnlyToATakeoverThatCanStand`, in `internal/crdt`.
+
+A review tried two takeovers, a takeover in a batch, and final renewals, deletes and claims at a third depot. It found nothing new.
