@@ -1,6 +1,6 @@
 # A delete brought back, for good, values that had expired
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -16,7 +16,7 @@ That creation was only cleared, by a deadline that lay in the other. The delete 
 
 ## The fix
 
-This one has been written, but the simulator has yet to pass it. A delete also ends each cleared creation whose deadline lies in the document that it deletes. It takes only the values that were due.
+A delete also ends each cleared creation whose deadline lies in the document that it deletes. It takes only the values that were due.
 
 ## What it cost
 
@@ -24,4 +24,4 @@ One more entry in such a delete.
 
 ## The test
 
-`lab/bugs/testdata/delete-brings-back-an-expired-creation/run`, which is expected to fail.
+`TestADeleteDoesNotBringBackWhatExpiredWithItsDocument` in `internal/crdt`.

@@ -1,6 +1,6 @@
 # A retry or discard of an expired entry erased its writer's other values from a document that had been renewed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -16,7 +16,7 @@ A retry or discard takes all of its writer's earlier changes in the document. Th
 
 ## The fix
 
-This one has been written, but the simulator has yet to pass it. It names the changes that were due, and leaves them. [Part of a running total](bug-retry-of-expired-increments-takes-the-due-ones.md) cannot be named, and that is open.
+It names the changes that were due, and leaves them. [Part of a running total](bug-retry-of-expired-increments-takes-the-due-ones.md) cannot be named, and that is open.
 
 ## What it cost
 
@@ -24,4 +24,4 @@ About 9 bytes for each such change.
 
 ## The test
 
-`lab/bugs/testdata/discard-of-an-expired-entry-erases-a-renewed-document/run`, which is expected to fail.
+`TestSettlingWhatRacedADeadlineLeavesWhatWasDue` in `internal/crdt`.

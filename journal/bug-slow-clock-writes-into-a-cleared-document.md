@@ -1,6 +1,6 @@
 # A patch at a depot whose clock was slow vanished, with the permanent value that it replaced
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -16,7 +16,7 @@ To that depot the clearing came from the future, so it saw both documents merged
 
 ## The fix
 
-This one has been written, but the simulator has yet to pass it. A write passes over a creation whose clearing is void only by its own clock, and goes into the next.
+A write passes over a creation whose clearing is void only by its own clock, and goes into the next.
 
 ## What it cost
 
@@ -24,4 +24,4 @@ Nothing.
 
 ## The test
 
-`lab/bugs/testdata/slow-clock-writes-into-a-cleared-document/run`, which is expected to fail.
+`TestASlowClockDoesNotWriteIntoADocumentThatOthersHaveCleared` in `internal/crdt`.

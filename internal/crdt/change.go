@@ -82,7 +82,7 @@ func (c *Change) editor(key string, s *State, by Author) *editor {
 	}
 	ed := &editor{State: s, found: s, change: c, draft: d, by: by}
 	if s.Exists() {
-		ed.into = s.roots[0].id
+		ed.into = s.lastingRoot().id
 	}
 	return ed
 }

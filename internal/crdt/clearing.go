@@ -140,6 +140,21 @@ func (s *State) voidClearings() (changes []clock.Dot) {
 	return changes
 }
 
+// lastingRoot is the incarnation that takes a write's values. It passes over one whose clearing is void only by
+// this writer's clock. If that is slow, the values would go with that incarnation, and those that they replace too.
+func (s *State) lastingRoot() *incarnation {
+	for _, l := range s.roots {
+		mayBeCleared := false
+		for at := range s.clearings(l) {
+			mayBeCleared = mayBeCleared || s.Expires() != 0 && s.Expires() <= s.entries[at].Time
+		}
+		if !mayBeCleared {
+			return l
+		}
+	}
+	return s.roots[0]
+}
+
 // mayStandAgain reports whether only a clearing that may yet prove void keeps an incarnation from standing.
 func (l *incarnation) mayStandAgain() bool { return l.cleared && !l.takenOver }
 

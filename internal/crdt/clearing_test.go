@@ -321,3 +321,77 @@ func TestDiscardingTheEntryOfALongerDeadlineLeavesTheRestListed(t *testing.T) {
 	o.now += minute
 	o.ends(`expired 1 {"cargo":"cod"}; expired 3 {}`)
 }
+
+func TestSettlingWhatRacedADeadlineLeavesWhatWasDue(t *testing.T) {
+	for retry, want := range map[bool]string{false: `{"cargo":"cod"}`, true: `{"cargo":"cod","note":1}`} {
+		o := newOutage(t, `{"cargo":"cod"}`, false, 0)
+		o.writeFor(o.office, Patch, `{}`, false, minute)
+		o.sync(o.office, o.away)
+		o.writeFor(o.away, Patch, `{}`, false, day)
+		o.writeFor(o.home, Patch, `{"note":1}`, false, 0)
+		o.sync(o.office, o.home)
+		o.now += 2 * minute
+		o.shows(`expired 1 {"note":1}`)
+		o.settle(o.home, "k", &o.home.state().At(o.now).Quarantine()[0], retry)
+		o.ends(want)
+	}
+}
+
+func TestASlowClockDoesNotWriteIntoADocumentThatOthersHaveCleared(t *testing.T) {
+	o := newOutage(t, `{"cargo":"cod"}`, false, minute)
+	o.now += 2 * minute
+	o.writeFor(o.home, Put, `{"ship":"Ada"}`, false, 0)
+	o.heal()
+	o.away.skew = -10 * minute
+	o.writeFor(o.away, Patch, `{"ship":"Bea"}`, false, 0)
+	o.ends(`{"ship":"Bea"}`)
+}
+
+func TestADocumentDoesNotLiveOnInTheOneThatReplacesIt(t *testing.T) {
+	t.Run("it had merged with a shorter one", func(t *testing.T) {
+		o := newOutage(t, "", false, 0)
+		o.writeFor(o.away, Put, `{"cargo":"cod"}`, false, day)
+		o.writeFor(o.office, Put, `{"quay":"B"}`, false, minute)
+		o.heal()
+		o.now += 2 * minute
+		o.writeFor(o.home, Put, `{"ship":"Ada"}`, false, 2*day)
+		o.ends(`expired 3 {"cargo":"cod"}; {"ship":"Ada"}`)
+	})
+	t.Run("another is renewed afterwards", func(t *testing.T) {
+		o := newOutage(t, "", false, 0)
+		o.writeFor(o.home, Put, `{"quay":"B"}`, false, 0)
+		o.writeFor(o.away, Put, `{"cargo":"cod"}`, false, minute)
+		o.now += 2 * minute
+		o.writeFor(o.away, Put, `{"ship":"Ada"}`, false, 0)
+		o.heal()
+		o.writeFor(o.home, Patch, `{}`, false, day)
+		o.ends(`{"quay":"B","ship":"Ada"}`)
+	})
+}
+
+func TestAClaimBeatsAConditionalRenewalThatNoEpochHolds(t *testing.T) {
+	o := newOutage(t, `{"ship":"Ada"}`, true, minute)
+	o.writeFor(o.home, Patch, `{}`, true, day)
+	o.now += 2 * minute
+	o.writeFor(o.away, Put, `{"ship":"Bea"}`, true, 0)
+	o.ends(`expired 1 {"ship":"Ada"}; {"ship":"Bea"}`)
+}
+
+// Away's clearing holds for the office's creation, by a deadline that lies in home's. That one has been renewed.
+func TestADeleteDoesNotBringBackWhatExpiredWithItsDocument(t *testing.T) {
+	for _, claim := range []bool{false, true} {
+		o := newOutage(t, "", false, 0)
+		o.writeFor(o.office, Put, `{"cargo":"cod"}`, false, 0)
+		o.writeFor(o.home, Put, `{"quay":"B"}`, false, 0)
+		o.sync(o.office, o.away)
+		o.sync(o.home, o.away)
+		o.writeFor(o.away, Patch, `{}`, false, minute)
+		o.now += 2 * minute
+		o.writeFor(o.away, Patch, `{"seen":true}`, false, 0)
+		o.writeFor(o.home, Patch, `{}`, false, day)
+		o.heal()
+		o.shows(`{"quay":"B","seen":true}`)
+		o.writeFor(o.home, Delete, ``, claim, 0)
+		o.ends("")
+	}
+}

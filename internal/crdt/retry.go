@@ -78,7 +78,7 @@ const (
 type settling struct {
 	upto  clock.Dot // the last change that it takes out of quarantine
 	flags settleFlags
-	// unshown lists earlier changes that it leaves, because their transactions did not stand.
+	// unshown lists earlier changes that it leaves, as the entry did not have them: see [State.notInEntry].
 	unshown  []clock.Dot
 	level    uint64 // see [State.sumLevel]
 	restored []restored
@@ -295,12 +295,7 @@ func (ed *editor) settle(h *Held, notes []restored) {
 		}
 	}
 	upto := clock.Dot{Writer: h.Writer, Seq: h.Seq}
-	detail := settling{upto: upto, flags: d.settling, level: d.level, restored: notes}
-	for i := 0; i < len(ed.entries) && ed.guarded; i++ {
-		if e := &ed.entries[i]; e.Incarnation == h.Incarnation && e.Writer == h.Writer && e.Seq < h.Seq && !ed.inForce(i) && !slices.Contains(detail.unshown, e.Dot()) {
-			detail.unshown = append(detail.unshown, e.Dot())
-		}
-	}
+	detail := settling{upto: upto, flags: d.settling, unshown: ed.notInEntry(h), level: d.level, restored: notes}
 	ed.emit(Entry{Incarnation: h.Incarnation, Kind: Settle, Time: d.at, Value: detail.encode()})
 
 	if txn, isTxn := h.txn(); isTxn {
@@ -336,6 +331,23 @@ func (ed *editor) settle(h *Held, notes []restored) {
 			ed.take(lo, fieldEnd(ed.entries, lo), h.Writer)
 		}
 	}
+}
+
+// notInEntry lists the earlier changes of an entry's writer, in its incarnation, that are no part of it. Their
+// transactions did not stand, or they were due by a deadline. They show again if the document turns out to have been renewed.
+func (s *State) notInEntry(h *Held) (changes []clock.Dot) {
+	l := s.incarnation(h.Incarnation)
+	for i := range s.entries {
+		e := &s.entries[i]
+		if e.Incarnation != h.Incarnation || e.Writer != h.Writer || e.Seq >= h.Seq || slices.Contains(changes, e.Dot()) {
+			continue
+		}
+		wasDue := l != nil && l.over != nil && e.Kind.isContent() && s.status[i].wear != removed && !s.outlives(l, e)
+		if wasDue || !s.inForce(i) {
+			changes = append(changes, e.Dot())
+		}
+	}
+	return changes
 }
 
 // take accounts for one writer's increments in the field from lo to hi.
