@@ -1,10 +1,10 @@
-# A put that gave a number other digits was acknowledged, and the old digits stayed
+# A put that gave a number other digits is acknowledged, and the old digits stay
 
-**Status:** fixed
+**Status:** open
 
 **Rank:** 2, wrong answer
 
-**Exposed:** It could happen to a client that put `1.50` over `1.5`, or `1` over `1.0`.
+**Exposed:** It happens to a client that puts `1.50` over `1.5`, or `1` over `1.0`; a patch writes the digits that it is given.
 
 ## How it showed
 
@@ -16,16 +16,14 @@ A put left alone every field whose value was equal, and numbers are equal whatev
 
 ## The fix
 
-Such a put writes the digits. The node cannot tell whether the client meant them or its JSON library chose them, so the write is dated one millisecond after the value that it respells. Any other edit since then beats it, and it replaces no conflict that differs.
-Writing it with the present time was rejected: a JavaScript client would again undo edits to numbers that it had not touched.
+One was tried and taken back. It wrote the new digits, dated just after the old value, and [brought in a worse bug](bug-put-that-respells-a-number-undoes-other-writes.md).
+To write them at the present time would again let a JavaScript client undo edits to numbers that it had not touched.
+What is left to try is to keep the new digits as a note on the value that they respell, which shows only while that value does.
 
 ## What it cost
 
-If a library respells a number while another depot edits it, the respelt number is listed as a conflict. If another depot removes it, the respelt number stays, as any write does that a removal had not seen.
-A respelt counter, or a number from a clock that is ahead, is written with the present time.
+Nothing yet.
 
 ## The test
 
-`TestAPutKeepsItsDigitsAndUndoesNoEdit` in `internal/crdt`.
-
-A review found that the respelt number does not lose to every edit, and can replace a conflict: [this fix brought in a worse bug](bug-put-that-respells-a-number-undoes-other-writes.md).
+The reproduction, which is expected to fail.

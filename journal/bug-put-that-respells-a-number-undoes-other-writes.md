@@ -1,6 +1,6 @@
 # A put that only respells a number can undo a final claim, a removal or a counter, and erase a conflict
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -19,16 +19,16 @@ If the number is a counter, or came from a clock that is ahead, the respelt valu
 
 ## The cause
 
-`editor.respell` writes a plain value of its own, and only dates it early. So the value outlives the claim or the value that it respells, takes its writer's one slot in the field, and is no base for increments.
+That fix wrote a plain value of its own, and only dated it early. So the value outlived the claim or the value that it respelt, took its writer's one slot in the field, and was no base for increments.
 
 ## The fix
 
-None has been built. The new digits should be a note on the value that they respell, which shows only while that value does. Taking `editor.respell` out ends all four cases, and brings back the lesser bug of the old digits.
+That fix was taken back, before any published commit had it.
 
 ## What it cost
 
-Nothing yet.
+The lesser bug of [the old digits](bug-put-keeps-the-old-digits-of-a-number.md) is open again.
 
 ## The test
 
-The reproduction is `lab/bugs/testdata/put-that-respells-a-number-undoes-other-writes`.
+`TestAPutThatOnlyRespellsANumberUndoesNothing` in `internal/crdt`.

@@ -19,11 +19,11 @@ Values are kept as the text that was sent, and were compared as bytes.
 `crdt.SameValue` compares by meaning: strings by their characters, numbers by their exact value, and objects inside arrays whatever the order of their members. A put, the list of conflicts and the list of superseded values all use it.
 Giving each string one spelling as it is written was rejected. It would not cover numbers or members, and would make every value that is stored already look changed.
 
-A review found that a put then [kept the old digits of a number](bug-put-keeps-the-old-digits-of-a-number.md). It now writes them, and so [a respelt number can again undo other writes](bug-put-that-respells-a-number-undoes-other-writes.md).
+A review found that a put now [keeps the old digits of a number](bug-put-keeps-the-old-digits-of-a-number.md), which is open.
 
 ## What it cost
 
-A put that only respells a string leaves the stored spelling. A patch writes the spelling that it is given. Two values that differ are parsed once more, unless they are strings with no escapes.
+A put that only respells a value leaves the stored spelling. A patch writes the spelling that it is given. Two values that differ are parsed once more, unless they are strings with no escapes.
 
 ## The test
 

@@ -11,32 +11,23 @@ import (
 // Values are kept as the text that was sent, and JSON libraries spell one value in many ways:
 // "ø" or "\u00f8", 1.50 or 1.5, an object's members in any order. A client that reads a
 // document and puts it back has not changed the fields that its library respelt.
-// But numbers keep the digits that they were last given: see [editor.respell].
 
 // SameValue reports whether two texts spell one JSON value. Numbers are compared
 // exactly, and never rounded. The empty text equals only itself.
-func SameValue(a, b string) bool { return spellAlike(a, b, false) }
-
-// sameDigits is [SameValue], but tells 1.5 from 1.50.
-func sameDigits(a, b string) bool { return spellAlike(a, b, true) }
-
-func spellAlike(a, b string, keepsDigits bool) bool {
+func SameValue(a, b string) bool {
 	if a == b || a == "" || b == "" {
 		return a == b
 	}
 	if a[0] == '"' && !strings.Contains(a, `\`) && !strings.Contains(b, `\`) {
 		return false // most values: there is nothing to respell
 	}
-	x, y := speller{a, keepsDigits}, speller{b, keepsDigits}
+	x, y := speller{a}, speller{b}
 	return x.value(0) == y.value(0)
 }
 
 // speller gives each JSON value one spelling, which need not be JSON. It makes
 // no sense of text that is not valid, but comes to its end.
-type speller struct {
-	rest        string
-	keepsDigits bool
-}
+type speller struct{ rest string }
 
 // skipBlanks passes white space and separators, and reports whether anything is left.
 func (s *speller) skipBlanks() bool {
@@ -61,7 +52,7 @@ func (s *speller) value(depth int) string {
 	}
 	word := s.rest[:n]
 	s.rest = s.rest[n:]
-	if !s.keepsDigits && (first == '-' || '0' <= first && first <= '9') {
+	if first == '-' || '0' <= first && first <= '9' {
 		return spellNumber(word)
 	}
 	return word

@@ -45,38 +45,43 @@ func TestAPutDoesNotWriteWhatItOnlyRespells(t *testing.T) {
 		1 put {"port":"Tromsø","tons":1.50,"slot":1}
 		heal
 		1 patch {"port":"Bergen","tons":null}
-		2 put {"port":"Troms\u00f8","tons":1.50,"slot":2}
+		2 put {"port":"Troms\u00f8","tons":1.5,"slot":2}
 		heal => {"port":"Bergen","slot":2}
 		1 patch {"port":"A&B"}
 		2 patch {"port":"A\u0026B"}
 		heal => {"port":"A\u0026B","slot":2}`)
 }
 
-func TestAPutKeepsItsDigitsAndUndoesNoEdit(t *testing.T) {
+// In each story a client changes only "slot", and its JSON library respells a number.
+func TestAPutThatOnlyRespellsANumberUndoesNothing(t *testing.T) {
 	playStories(t, map[string]string{
-		"alone": `
-			1 put {"price":1.5,"list":[{"n":1}],"n":1.0}
+		"a final claim": `
+			1 put {"slot":1}
 			heal
-			2 put {"price":1.50,"list":[{"n":1.0}],"n":1}
-			2 increment {"n":1}
-			heal => {"list":[{"n":1.0}],"n":2,"price":1.50}
-			2 compact
-			2 claim-put {"price":15e-1,"n":2.0}
-			heal => {"n":2.0,"price":15e-1}`,
-		"beside an edit": `
-			1 put {"tons":1.50,"slot":1}
-			heal
-			1 patch {"slot":2}
-			1 patch {"tons":7}
-			2 put {"tons":1.5,"slot":1}
-			heal => conflict /tons=1.5; {"slot":2,"tons":7}`,
-		"over a conflict": `
+			1 claim-patch {"berth":7}
+			1 compact
+			2 claim-patch {"berth":9.0}
+			2 put {"berth":9,"slot":2}
+			heal => lost-claim 2 {"berth":9.0}; {"berth":7,"slot":2}`,
+		"its own depot's conflict": `
 			1 put {}
 			heal
 			3 patch {"tons":7}
 			1 patch {"tons":1.50}
 			heal
-			2 put {"tons":1.5}
-			heal => conflict /tons=7; {"tons":1.5}`,
+			3 put {"tons":1.5,"slot":2}
+			heal => conflict /tons=7; {"slot":2,"tons":1.5}`,
+		"an increment": `
+			1 put {"n":5}
+			heal
+			3 increment {"n":1}
+			2 put {"n":5.0,"slot":2}
+			heal => {"n":6,"slot":2}`,
+		"a removal": `
+			1 put {"tons":1.50,"slot":1}
+			heal
+			1 patch {"tons":null}
+			2 put {"tons":1.5,"slot":2}
+			heal => {"slot":2}`,
 	})
 }

@@ -32,11 +32,8 @@ func (s *State) RestsOn(edit *Edit, by Author, rests func(clock.Dot)) {
 				f.written = !decided || f.shown != nil && f.shown.Dot() == by.Dot
 				f.leftAlone = !f.written
 			}
-			if f.shown != nil && f.shown.Dot() == by.Dot {
-				f.time = f.shown.Time // see [editor.respell]
-			}
 			if f.written {
-				f.ahead = s.removedSince(lo, hi, f.time)
+				f.ahead = s.removedSince(lo, hi, by.Time)
 			}
 			for i := lo; i < hi; i++ {
 				if e := &s.entries[i]; isNews(e) && s.inForce(i) && f.restsOn(e) {
