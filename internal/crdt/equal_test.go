@@ -70,7 +70,7 @@ func TestAPutThatOnlyRespellsANumberUndoesNothing(t *testing.T) {
 			1 patch {"tons":1.50}
 			heal
 			3 put {"tons":1.5,"slot":2}
-			heal => conflict /tons=7; {"slot":2,"tons":1.5}`,
+			heal => conflict /tons=7; {"slot":2,"tons":1.50}`,
 		"an increment": `
 			1 put {"n":5}
 			heal
