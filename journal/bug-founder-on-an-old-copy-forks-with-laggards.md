@@ -21,3 +21,5 @@ If a member goes away before the first compaction, and the founder then restarts
 
 ## The test
 `TestAFounderOnAnOldCopyMakesNoEpochWithThoseThatMissedItsLast` in `internal/replica`.
+
+A review read the fix and saw its test fail without it. It found nothing more, and tried no variants on real nodes.

@@ -20,3 +20,5 @@ Nothing.
 
 ## The test
 `TestAHubOnACopyFromTheFirstDayStaysShutOnceItHasBeenShownItsWrites` in `internal/replica`.
+
+A review read the fix and saw its test fail without it. It found nothing more, and tried no variants on real nodes.

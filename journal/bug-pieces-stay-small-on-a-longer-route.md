@@ -25,3 +25,5 @@ On a link of under 4 kB/s, every other piece is such a short one. This was not t
 ## The test
 
 `TestPiecesGrowAgainOnALongerRoute` in `internal/daemon/superseded`.
+
+A review read the fix and saw its test fail without it. It found nothing more, and tried no variants on real nodes.

@@ -25,3 +25,5 @@ If the cause has gone for good, a read of those keys that names that writer gets
 ## The test
 
 `TestAReadWaitsForATransactionThatItsEpochLeftWaiting` in `internal/storage/store`.
+
+A review read the fix and saw its test fail without it. It found nothing more, and tried no variants on real nodes.

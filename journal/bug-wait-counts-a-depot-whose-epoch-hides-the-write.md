@@ -25,3 +25,5 @@ For that epoch, `WAIT` also waits for other depots' recent changes to be on the 
 ## The test
 
 `TestAReadWaitsForATransactionThatItsEpochLeftWaiting` in `internal/storage/store`.
+
+A review read the fix and saw its test fail without it. It found nothing more, and tried no variants on real nodes.
