@@ -24,12 +24,13 @@ type harm struct {
 	// nothing of, the newest epoch when that last happened.
 	forgotIn map[string]uint64
 	twin     *depot // a second machine under some depot's name
-	// lostNewcomers counts, by the newest epoch at the time, the depots destroyed while they waited for a seat.
-	lostNewcomers map[uint64]int
 }
 
 // forget notes that a depot's disk has ceased to speak for all that was done in its name.
 func (s *swarm) forget(d *depot) {
+	if s.harm.forgotIn == nil {
+		s.harm.forgotIn = map[string]uint64{}
+	}
 	s.harm.forgotIn[d.Name] = max(s.model.newest().Number, uint64(len(s.decisions)))
 	d.disk.mayBeOld = true
 }
@@ -61,30 +62,7 @@ func (s *swarm) spareCopy(d *depot) bool {
 func (s *swarm) mayForget(d *depot) bool { return s.survives(d, false) }
 
 // mayDestroy reports whether it could do without the depot altogether.
-func (s *swarm) mayDestroy(d *depot) bool {
-	return s.spareCopy(d) && s.survives(d, true) && s.leavesNextMajority(d)
-}
-
-// awaitsSeat reports whether the next epoch may be the first to name a depot as a voter.
-func (s *swarm) awaitsSeat(d *depot) bool {
-	return !d.noVote && epoch.Seat(s.model.newest().Voters, d.Name) < 0
-}
-
-// leavesNextMajority reports whether most voters of the next epoch would outlive this depot. A proposal
-// that seats a newcomer may have been accepted already, and must then be chosen, even after a removal.
-func (s *swarm) leavesNextMajority(lost *depot) bool {
-	newest := s.model.newest()
-	seats, left := len(newest.Voters)+s.harm.lostNewcomers[newest.Number], 0
-	if s.awaitsSeat(lost) {
-		seats++
-	}
-	for _, v := range newest.Voters {
-		if d := s.named(v.Name); d != nil && d != lost {
-			left++
-		}
-	}
-	return 2*left > seats
-}
+func (s *swarm) mayDestroy(d *depot) bool { return s.spareCopy(d) && s.survives(d, true) }
 
 // survives wants another disk to have the newest epoch, and every vote to be remembered.
 func (s *swarm) survives(lost *depot, forGood bool) bool {
@@ -225,9 +203,6 @@ func (s *swarm) destroyWithHeir(d *depot) {
 			return
 		}
 		s.marks[markDestroyed]++
-		if s.awaitsSeat(d) {
-			s.harm.lostNewcomers[s.model.newest().Number]++
-		}
 		s.destroy(d)
 		s.after(s.spell(), func() {
 			if operator := pick(s, s.depots...); operator.awake() {

@@ -130,7 +130,6 @@ func play(seed uint64, trace io.Writer, story func(*swarm)) (r Result) {
 
 func newSwarm(seed uint64, trace io.Writer) *swarm {
 	s := &swarm{rng: rand.New(rand.NewPCG(seed, 1)), trace: trace, hash: xxh3.New(), marks: Marks{}, model: newReference(), decisions: map[uint64]epoch.ID{}}
-	s.harm = harm{forgotIn: map[string]uint64{}, lostNewcomers: map[uint64]int{}}
 	s.superseded = supersededList{}
 	s.clients.untraceable = map[string]bool{}
 	s.path = pick(s, simnet.LAN, simnet.LAN, simnet.LEO, simnet.LEO, simnet.GEO)
