@@ -82,8 +82,28 @@ func (r *Replica) mayHaveASuccessor() bool {
 	if !r.restartedAsSoleVoter() {
 		return false
 	}
-	learningOfMembers := r.metAnother && (!r.caughtUp() || r.members.changed.Load() || r.members.read.running)
+	learningOfMembers := r.metAnother && (r.mayLackMembers() || r.members.changed.Load() || r.members.read.running)
 	return !r.inMajority() || learningOfMembers || len(r.unheardMembers()) > 0
+}
+
+// mayLackMembers reports whether the changes that this node has yet to get may put somebody on its roster. A depot
+// lists itself, so those of members that it knows cannot. Otherwise a founder that busy depots outran would never vote.
+func (r *Replica) mayLackMembers() bool {
+	if r.caughtUp() {
+		r.levelSinceMeeting = r.synced()
+		return false
+	}
+	if !r.levelSinceMeeting {
+		return true // it may not know yet what its neighbours hold
+	}
+	offers := r.relay.Offers()
+	if len(offers) == 0 {
+		return true // nor does it know why it is behind
+	}
+	for _, m := range r.members.list {
+		delete(offers, clock.WriterID(m.Writer))
+	}
+	return len(offers) > 0
 }
 
 // unheardMembers lists those that ask for a vote, and of which no word has come since this node started.
@@ -103,7 +123,7 @@ func (r *Replica) meantToBeAlone() bool {
 
 // meet greets a neighbour that is new, or on a new epoch. The mesh has by now taken in its word of the newest epoch.
 func (r *Replica) meet(n mesh.Neighbour) {
-	r.metAnother = true
+	r.metAnother, r.levelSinceMeeting = true, false
 	r.showOwnWrites(n.Link)
 }
 

@@ -175,6 +175,20 @@ func TestAFounderOnAnOldCopyMakesNoEpochWithThoseThatMissedItsLast(t *testing.T)
 	}
 }
 
+func TestAFounderDoesNotAbstainForLaggingBehindItsMembers(t *testing.T) {
+	s := newlyFounded(t, "a", "b")
+	founder, busy := s[0], s[1]
+	founder.start()
+	busy.start()
+	awaitCurrent(s...)
+	founder.disk.SetCapacity(founder.disk.Used() + 1) // so that it stays behind
+	busy.writeBulk()
+	founder.await("it has fallen behind", func() bool { return !founder.caughtUp() })
+	if founder.mayHaveASuccessor() {
+		t.Error("it abstains, though it lacks only changes of a member that it has heard")
+	}
+}
+
 func TestAFounderOnAnOverdueCopyGivesTheOthersTimeToDialIt(t *testing.T) {
 	s := newlyFounded(t, "a", "b", "c")
 	founder := s[0]
