@@ -38,6 +38,15 @@ func (s *Store) noteEnd() {
 	}
 }
 
+// noteEndIn has the next superblock tell of the writes that a start has read, since it may be
+// long before they can be flushed. One that only the main file has may not be durable.
+func (c *segmentContents) noteEndIn(listed *listedSegment) {
+	last := c.files[mirrorFile].lastOwn
+	if !listed.closed && last == c.files[mainFile].lastOwn && last.Writer == listed.last.Writer && !c.lacks(last) {
+		listed.last.Seq = max(listed.last.Seq, last.Seq)
+	}
+}
+
 // maxWitnessBytes is the longest that a [witnessRecord] can be.
 var maxWitnessBytes = len(witnessRecord(1<<48, clock.Dot{Seq: 1 << 48}))
 

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path"
+	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -55,6 +58,31 @@ func TestALogThatIsCutShortInBothFilesIsCounted(t *testing.T) {
 		noError(t, d.disk.Truncate(name, d.cutBefore(name, 60)))
 	}
 	if d.open(); d.onlyLoss().Lost != 40 {
+		t.Errorf("the loss is %+v", d.onlyLoss())
+	}
+}
+
+// unflushable has room for the log and the superblock, but for no file that would take writes off the log.
+type unflushable struct{ vfs.FS }
+
+func (u unflushable) Create(name string) (vfs.File, error) {
+	if slices.Contains([]string{".a", ".b", ".table"}, path.Ext(name)) {
+		return nil, syscall.ENOSPC
+	}
+	return u.FS.Create(name)
+}
+
+func TestWritesThatAStartHasReadAreCountedThoughItCouldNotFlushThem(t *testing.T) {
+	d := newDepot(t, 1)
+	d.putNotes(0, 6)
+	log := d.logFiles()
+	d.cfg.FS = unflushable{d.disk}
+	d.crash()
+	d.disk.Crash()
+	for _, name := range log {
+		noError(t, d.disk.Truncate(name, d.cutBefore(name, 2)))
+	}
+	if d.open(); d.onlyLoss().Lost != 4 {
 		t.Errorf("the loss is %+v", d.onlyLoss())
 	}
 }

@@ -191,6 +191,7 @@ func (s *Store) replayLog(r *recovery, floor clock.Vector) (damaged bool, err er
 
 		mainIncomplete := found.files[mainFile].incomplete(found.durable[mainFile])
 		mirrorIncomplete := found.files[mirrorFile].incomplete(found.durable[mirrorFile])
+		found.noteEndIn(listed)
 		r.made.Raise(listed.last)
 		if mirrorIncomplete { // or else a write that it lacks was never acknowledged
 			r.made.Raise(found.files[mainFile].lastOwn)
