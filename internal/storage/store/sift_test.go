@@ -438,3 +438,31 @@ func TestASiftLeavesValuesThatHaveBeenSent(t *testing.T) {
 		t.Error("the store is wrong about which changes a sift has reached")
 	}
 }
+
+// The later value took the earlier one's slot, and was all that replaced it. A run leaves the later one out.
+func TestASiftDoesNotBringBackASentValueThatWasWrittenOver(t *testing.T) {
+	s := newSiftSwarm(t, 1, new(siftCases))
+	away, fellow, home := s.depots[0], s.depots[1], s.depots[2]
+	s.patch(home, "a", `{"e":1}`)
+	s.hear(away, home)
+	s.hear(fellow, home)
+	s.patch(away, "a", `{"f":"written over"}`)
+	away.NoteSent(clock.Dot{Writer: away.Writer(), Seq: away.Seq(away.Writer())})
+	s.hear(fellow, away)
+	s.patch(away, "a", `{"f":"beaten"}`)
+	s.patch(home, "a", `{"f":"winner"}`)
+	s.compact(home)
+	s.rejoin(away)
+	s.rejoin(fellow)
+	s.sift(away)
+	if len(away.listed) != 1 {
+		t.Fatalf("the sift listed %v", away.listed)
+	}
+	s.backfill(fellow, away)
+	s.patch(home, "a", `{"f":null}`)
+	noError(t, fellow.Apply(s.made[home.Writer()]))
+	if got := s.answers(fellow.depot).docs["a"].Doc; string(got) != `{"e":1}` {
+		t.Errorf("it shows %s", got)
+	}
+	s.compare(fellow)
+}

@@ -123,11 +123,11 @@ func (s *beatenSearch) examine(changes crdt.Doc) (Beaten, error) {
 	return Beaten{Key: strings.Clone(changes.Key), Entries: slices.Clone(s.joined), Values: values}, nil
 }
 
-// Sift makes a sift of all that a writer has changed beyond the cut, and after one of its changes. It gives list the
+// Sift makes a sift of all that a writer has changed beyond the cut, which withdraws nothing up to sent. It gives list the
 // values that must be listed before the sift is written. Their slice is valid only during the call.
-func (v *View) Sift(ctx context.Context, after clock.Dot, list func(key string, values []crdt.Conflict) error) (*crdt.Sifter, error) {
-	w := after.Writer
-	sifter := crdt.NewSifter(max(v.Snapshot.Manifest().Cut[w], after.Seq), clock.Dot{Writer: w, Seq: v.Overlay.Seq(w)})
+func (v *View) Sift(ctx context.Context, sent clock.Dot, list func(key string, values []crdt.Conflict) error) (*crdt.Sifter, error) {
+	w := sent.Writer
+	sifter := crdt.NewSifter(v.Snapshot.Manifest().Cut[w], sent.Seq, clock.Dot{Writer: w, Seq: v.Overlay.Seq(w)})
 	search := beatenSearch{view: v, own: func(other clock.WriterID) bool { return other == w }, cursor: v.Snapshot.Cursor()}
 	var values []crdt.Conflict
 	for doc, err := range v.Overlay.Docs(ctx, "") {
