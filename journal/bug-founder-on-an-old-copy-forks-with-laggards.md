@@ -22,4 +22,4 @@ If a member goes away before the first compaction, and the founder then restarts
 ## The test
 `TestAFounderOnAnOldCopyMakesNoEpochWithThoseThatMissedItsLast` in `internal/replica`.
 
-A review read the fix and saw its test fail without it. It found nothing more, and tried no variants on real nodes.
+A review read the fix and saw its test fail without it. It tried no variants on real nodes. A later review found that the roster of a second laggard is not waited for, which is [an open bug](bug-founder-votes-before-it-has-a-later-neighbours-roster.md).

@@ -21,3 +21,5 @@ Nothing.
 
 ## The test
 `TestAFounderDoesNotAbstainForLaggingBehindItsMembers` in `internal/replica`.
+
+A review saw the test fail without the fix. It found [a fork](bug-founder-votes-before-it-has-a-later-neighbours-roster.md) nearby, which shows without this fix too.

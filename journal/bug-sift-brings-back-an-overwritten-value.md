@@ -28,3 +28,5 @@ A sift is longer by about a byte for each value that was sent since the cut. No 
 
 `TestASiftDoesNotBringBackASentValueThatWasWrittenOver`, in `internal/storage/store`. The history that first showed it passes with the fix.
 As a trial, the random histories of `TestASiftMeansWhatRemovalsWould` were played with some changes noted as sent. Of 300, 2 failed without the fix, and none with it.
+
+A review wrote over a sent value in 72 ways: plain writes, batches, claims, request ids, objects and numbers, with and without an epoch between. The depots always agreed.
