@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Rank:** 3, wrong alarm
+**Rank:** 3, wrong answer
 
 **Exposed:** It took a crash just after a write, a start on a disk that was too full to flush, and then damage to the ends of both files of the log.
 
