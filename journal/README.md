@@ -187,3 +187,10 @@ Some numbers were never used.
 | 119 | [The scheduler's rules, each measured alone](119-the-schedulers-rules-alone.md) | nine rules switched off in turn | a record |
 | 120 | [The baseline](120-the-baseline.md) | the first design under every workload and outage | a record |
 | 122 | [The third check from outside](122-the-third-check.md) | every promise checked on slow links, behind hubs and under overload | a record |
+
+## Bugs that are fixed
+
+Each has an entry that says how it showed, its cause, the fix, what that cost, and its test. [The README](../README.md#known-issues) lists the open ones.
+
+<!-- bugs: go test ./lab/bugs -update -->
+<!-- end of bugs -->

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/lab/golden"
 )
@@ -26,7 +27,7 @@ func TestGoldenJoinFramesAndListing(t *testing.T) {
 	file.Add("own writes", sampleOwnWrites.encode())
 	key, doc := roster.Member{Name: "oslo", Addr: "oslo:7300", Writer: 7, Votes: true, Format: 4}.Introduction()
 	file.AddLine("listing %q %s", key, doc)
-	file.Check(t, "join")
+	file.CheckShared(t, "join", host.NewestVersion)
 }
 
 func FuzzJoinFrame(f *testing.F) {

@@ -51,6 +51,10 @@ func (r reproduction) file(name string) string {
 
 func (r reproduction) needsRoot() bool { return strings.Contains(r.file("run"), "lib.swarm") }
 
+func (r reproduction) isOnlyHeavy() bool {
+	return r.file("heavy") != "" && !strings.Contains(r.file("run"), "SMALL")
+}
+
 func (r reproduction) run(t *testing.T) (code int, output string) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
@@ -87,7 +91,7 @@ func TestBugs(t *testing.T) {
 		}
 		t.Run(string(r), func(t *testing.T) {
 			t.Parallel()
-			if r.file("heavy") != "" && !*heavy && !strings.Contains(r.file("run"), "SMALL") {
+			if r.isOnlyHeavy() && !*heavy {
 				t.Skip("SKIPPED: it is heavy; give -heavy")
 			}
 			if r.needsRoot() && !canMakeNamespaces() {

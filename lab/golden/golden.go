@@ -8,7 +8,8 @@
 //
 // If a golden test fails and you did not mean to change a format, fix the code.
 // If you did, raise the format's version, update its page in docs/formats, and
-// run scripts/update-golden.
+// run scripts/update-golden. A format that nodes share is pinned under its version's
+// number, and the script refuses to change a sample of it until that number has moved.
 package golden
 
 import (
@@ -32,7 +33,7 @@ type File struct{ text strings.Builder }
 
 // Add records a sample's length, its hash and its first bytes.
 func (f *File) Add(name string, sample []byte) {
-	fmt.Fprintf(&f.text, "== %s: %d bytes, SHA-256 %x\n", name, len(sample), sha256.Sum256(sample))
+	f.AddLine("== %s: %d bytes, SHA-256 %x", name, len(sample), sha256.Sum256(sample))
 	f.text.WriteString(hex.Dump(sample[:min(len(sample), dumpBytes)]))
 }
 
@@ -41,12 +42,42 @@ func (f *File) AddLine(format string, args ...any) {
 	fmt.Fprintf(&f.text, format+"\n", args...)
 }
 
+// CheckShared is [File.Check] for bytes that pass between nodes, or on which they must agree.
+// Version is the number that tells two builds whether they will.
+func (f *File) CheckShared(t testing.TB, name string, version any) {
+	t.Helper()
+	title := fmt.Sprintf("version %d\n", version)
+	if pinned, err := os.ReadFile(pathOf(name)); err == nil && *update && strings.HasPrefix(string(pinned), title) {
+		if sample := f.firstChanged(string(pinned[len(title):])); sample != "" {
+			t.Fatalf("%s: %q has changed, but is still of %sBuilds that differ must not claim one version. See docs/formats/upgrades.md.", pathOf(name), sample, title)
+		}
+	}
+	f.check(t, name, title)
+}
+
+// firstChanged names a pinned sample that is gone or has other contents. New samples do not count.
+func (f *File) firstChanged(pinned string) string {
+	now := "\n" + f.text.String()
+	for line := range strings.Lines(pinned) {
+		if !strings.Contains(now, "\n"+line) {
+			return strings.TrimSpace(line)
+		}
+	}
+	return ""
+}
+
+func pathOf(name string) string { return filepath.Join("testdata", name+".golden") }
+
 // Check compares the samples with testdata/NAME.golden, or rewrites that file under -update.
 func (f *File) Check(t testing.TB, name string) {
 	t.Helper()
-	path := filepath.Join("testdata", name+".golden")
-	got := f.text.String()
-	if got == "" {
+	f.check(t, name, "")
+}
+
+func (f *File) check(t testing.TB, name, title string) {
+	t.Helper()
+	path, got := pathOf(name), title+f.text.String()
+	if got == title {
 		t.Fatalf("%s has no samples", path)
 	}
 	if *update {

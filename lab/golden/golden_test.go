@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/golden"
 	"github.com/tidewater-freight/tideline/lab/memfs"
@@ -74,10 +75,10 @@ func TestGoldenStory(t *testing.T) {
 	must(t, front.New(epoch.Voter{}, a.Store, front.NewFreshness(now), nil).Backup(t.Context(), &stream))
 	backup.Add("backup", stream.Bytes())
 
-	epochs.Check(t, "epochs")
-	differences.Check(t, "differences")
-	live.Check(t, "live-changes")
-	runs.Check(t, "runs")
+	epochs.CheckShared(t, "epochs", snapshot.NewestFormat)
+	differences.CheckShared(t, "differences", snapshot.NewestFormat)
+	live.CheckShared(t, "live-changes", snapshot.NewestFormat)
+	runs.CheckShared(t, "runs", snapshot.NewestFormat)
 	backup.Check(t, "backup")
 	a.checkFiles()
 }

@@ -24,5 +24,5 @@ func TestGoldenFraming(t *testing.T) {
 		}
 		file.Add(fmt.Sprint("a body of ", size), stream.Bytes())
 	}
-	file.Check(t, "framing")
+	file.CheckShared(t, "framing", host.NewestVersion)
 }

@@ -22,5 +22,5 @@ func TestGoldenFrames(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.Run(5 * time.Second)
-	file.Check(t, "frames")
+	file.CheckShared(t, "frames", host.NewestVersion)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
 	"github.com/tidewater-freight/tideline/lab/golden"
 )
@@ -21,7 +22,7 @@ func TestGoldenFramesAndVote(t *testing.T) {
 	}.encode())
 	frames.Add("clocks", message{parent: sampleParent, clocks: clockSample{round: 4, readings: []reading{{7, 1_800_000_000_000}}}}.encode())
 	frames.Add("term", message{parent: sampleParent, term: 2, seats: sampleValue.Voters}.encode())
-	frames.Check(t, "frames")
+	frames.CheckShared(t, "frames", host.NewestVersion)
 
 	record := paxos.Record{Parent: sampleParent, Term: 2, Promised: sampleProposal.Ballot, Accepted: sampleProposal}
 	vote.AddLine("version %d", voteVersion)

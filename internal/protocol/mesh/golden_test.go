@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/lab/golden"
 )
 
@@ -12,5 +13,5 @@ func TestGoldenFrames(t *testing.T) {
 	for i, msg := range sampleMessages() {
 		frames.Add(fmt.Sprint("message ", i), msg.appendTo(nil))
 	}
-	frames.Check(t, "frames")
+	frames.CheckShared(t, "frames", host.NewestVersion)
 }

@@ -30,5 +30,5 @@ func TestGoldenFrames(t *testing.T) {
 	s.await(s.nodes, time.Minute)
 	s.nodes[0].write()
 	s.await(s.nodes, time.Minute)
-	frames.Check(t, "frames")
+	frames.CheckShared(t, "frames", host.NewestVersion)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/lab/golden"
 )
 
@@ -12,5 +13,5 @@ func TestGoldenFrames(t *testing.T) {
 	for i, m := range samples {
 		frames.Add(fmt.Sprint("message ", i), m.frame())
 	}
-	frames.Check(t, "frames")
+	frames.CheckShared(t, "frames", host.NewestVersion)
 }

@@ -1,0 +1,103 @@
+package bugs
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var update = flag.Bool("update", false, "rewrite the lists of bugs in the README and the journal's index")
+
+func readAll(t *testing.T) (fixed, open []Bug) {
+	all, err := Read(root)
+	must(t, err)
+	for _, b := range all {
+		if b.Fixed {
+			fixed = append(fixed, b)
+		} else {
+			open = append(open, b)
+		}
+	}
+	return fixed, open
+}
+
+func has(list []Bug, name string) bool {
+	return slices.ContainsFunc(list, func(b Bug) bool { return b.Name == name })
+}
+
+func TestEveryReproductionIsInTheJournal(t *testing.T) {
+	fixed, open := readAll(t)
+	for _, r := range reproductions(t) {
+		if !has(fixed, string(r)) && !has(open, string(r)) {
+			t.Errorf("there is no journal/bug-%s.md", r)
+		}
+	}
+}
+
+func TestEveryOpenBugHasAReproduction(t *testing.T) {
+	_, open := readAll(t)
+	for _, b := range open {
+		switch r := reproduction(b.Name); {
+		case r.file("run") == "":
+			t.Errorf("%s has no reproduction", r)
+		case r.file("shows") == "":
+			t.Errorf("%s does not say what its failure looks like", r)
+		case r.isOnlyHeavy():
+			t.Errorf("%s has no small version", r)
+		}
+	}
+}
+
+func TestTheCheckExpectsBreachesOnlyFromOpenBugs(t *testing.T) {
+	_, open := readAll(t)
+	text, err := os.ReadFile(filepath.Join(root, "lab/promises/known.txt"))
+	must(t, err)
+	for line := range strings.Lines(string(text)) {
+		if name, _, _ := strings.Cut(line, " "); name != "#" && !has(open, name) {
+			t.Errorf("%q is not an open bug", name)
+		}
+	}
+}
+
+func TestTheReadmeListsEveryOpenBug(t *testing.T) {
+	_, open := readAll(t)
+	var list strings.Builder
+	list.WriteString("| Rank | Kind | Bug | Who is exposed |\n|--:|---|---|---|\n")
+	for _, b := range open {
+		fmt.Fprintf(&list, "| %d | %s | [%s](journal/bug-%s.md) | %s |\n", b.Rank, b.Kind, b.Title, b.Name, b.Exposed)
+	}
+	checkList(t, "README.md", list.String())
+}
+
+func TestTheJournalListsEveryFixedBug(t *testing.T) {
+	fixed, _ := readAll(t)
+	var list strings.Builder
+	list.WriteString("| Rank | Kind | Bug |\n|--:|---|---|\n")
+	for _, b := range fixed {
+		fmt.Fprintf(&list, "| %d | %s | [%s](bug-%s.md) |\n", b.Rank, b.Kind, b.Title, b.Name)
+	}
+	checkList(t, "journal/README.md", list.String())
+}
+
+// checkList compares the part of a page that lies between two marks, or rewrites it under -update.
+func checkList(t *testing.T, page, want string) {
+	const begin, end = "<!-- bugs: go test ./lab/bugs -update -->\n", "<!-- end of bugs -->\n"
+	path := filepath.Join(root, page)
+	text, err := os.ReadFile(path)
+	must(t, err)
+	before, rest, _ := strings.Cut(string(text), begin)
+	got, after, found := strings.Cut(rest, end)
+	want = "\n" + want + "\n"
+	switch {
+	case !found:
+		t.Errorf("%s has no place for its list", page)
+	case *update:
+		must(t, os.WriteFile(path, []byte(before+begin+want+end+after), 0o644))
+	case got != want:
+		t.Errorf("the list in %s does not match the journal; run go test ./lab/bugs -update", page)
+	}
+}

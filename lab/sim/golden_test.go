@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/lab/golden"
+)
+
+// TestGoldenFolds pins the rules of the merge, by what they fold. Two builds that differ here
+// would give one epoch two hashes, so they must not claim one format.
+func TestGoldenFolds(t *testing.T) {
+	var file golden.File
+	saved, _ := filepath.Glob("testdata/tales/*.txt") // the pattern is valid
+	for _, path := range saved {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		steps, err := parseTale(string(text))
+		if err != nil {
+			t.Fatal(err)
+		}
+		file.AddLine("%s, %s", filepath.Base(path), hashFolds([]tale{steps}))
+	}
+
+	// Some changes to the rules show in only one tale of a thousand.
+	const groups, each = 20, 50
+	var samples [groups]string
+	var workers sync.WaitGroup
+	for group := range uint64(groups) {
+		workers.Go(func() {
+			var drawn []tale
+			for i := range uint64(each) {
+				steps, _ := drawTale(group*each+i, i%2 == 0) // TestTales judges them
+				drawn = append(drawn, steps)
+			}
+			samples[group] = hashFolds(drawn)
+		})
+	}
+	workers.Wait()
+	for group, sample := range samples {
+		file.AddLine("drawn from seed %d, %s", group*each, sample)
+	}
+	file.CheckShared(t, "folds", snapshot.NewestFormat)
+}
+
+// hashFolds ends a sample's name with a hash of the steps, so that a change to a tale, or to how
+// tales are drawn, can be told from a change of the rules.
+func hashFolds(tales []tale) string {
+	told, folded := sha256.New(), sha256.New()
+	for _, steps := range tales {
+		fmt.Fprintln(told, steps)
+		steps.writeFolds(folded)
+	}
+	return fmt.Sprintf("steps %x: %x", told.Sum(nil)[:4], folded.Sum(nil)[:12])
+}
+
+// writeFolds plays the tale to its conclusion, and writes the entries of every epoch.
+func (steps tale) writeFolds(w io.Writer) {
+	t := newTeller(0)
+	// Other tests say whether it breaks a rule.
+	for _, s := range steps {
+		_ = t.play(s)
+	}
+	_ = t.conclude()
+	for _, e := range t.model.epochs {
+		for _, key := range slices.Sorted(maps.Keys(e.docs)) {
+			for i := range e.docs[key] {
+				fmt.Fprintf(w, "%d %q\n", e.Number, crdt.AppendRow(nil, key, &e.docs[key][i]))
+			}
+		}
+	}
+}
