@@ -26,7 +26,7 @@ A review read the scratch files' code for full and damaged disks, and found no w
 ## What it cost
 
 The same four million bookings now peak at 716 MiB, and the compaction ends. About a twentieth of the replay stays in memory, and if the disk is full all that is new does.
-Judging takes about ten times the processor: `BenchmarkReplayAfterASplit` went from 0.8 s to 8 s for 100,000 rival batches, on a crowded machine. So a large backlog of claims takes longer to converge, and a restart with one takes longer to answer.
+Judging takes 15 times the processor: `BenchmarkReplayAfterASplit` went from 0.30 s to 4.6 s for 100,000 rival batches (medians of three alternate runs, on a quiet machine). So a large backlog of claims takes longer to converge, and a restart with one takes longer to answer.
 
 ## The test
 
