@@ -42,6 +42,7 @@ func TestEveryOpenBugHasAReproduction(t *testing.T) {
 	_, open := readAll(t)
 	for _, b := range open {
 		switch r := reproduction(b.Name); {
+		case r.file("run") == "" && slices.Contains(bugsIn(t, openHistories), b.Name):
 		case r.file("run") == "":
 			t.Errorf("%s has no reproduction", r)
 		case r.file("shows") == "":
@@ -52,13 +53,31 @@ func TestEveryOpenBugHasAReproduction(t *testing.T) {
 	}
 }
 
-func TestTheCheckExpectsBreachesOnlyFromOpenBugs(t *testing.T) {
-	_, open := readAll(t)
-	text, err := os.ReadFile(filepath.Join(root, "lab/promises/known.txt"))
+// The simulator and the check each have a list of the failures that they expect.
+const (
+	openHistories = "lab/sim/testdata/open.txt"
+	knownBreaches = "lab/promises/known.txt"
+)
+
+// bugsIn returns the first word of each line of such a list.
+func bugsIn(t *testing.T, list string) (names []string) {
+	text, err := os.ReadFile(filepath.Join(root, list))
 	must(t, err)
 	for line := range strings.Lines(string(text)) {
-		if name, _, _ := strings.Cut(line, " "); name != "#" && !has(open, name) {
-			t.Errorf("%q is not an open bug", name)
+		if name, _, _ := strings.Cut(line, " "); name != "#" {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func TestFailuresAreExpectedOnlyOfOpenBugs(t *testing.T) {
+	_, open := readAll(t)
+	for _, list := range []string{openHistories, knownBreaches} {
+		for _, name := range bugsIn(t, list) {
+			if !has(open, name) {
+				t.Errorf("%s names %q, which is not an open bug", list, name)
+			}
 		}
 	}
 }

@@ -45,6 +45,7 @@ func TestHistories(t *testing.T) {
 		passed, failed int
 		simulated      time.Duration
 		marks          = Marks{}
+		expected       = expectedFailures(t)
 	)
 	record := func(seed uint64, r Result) (more bool) {
 		mu.Lock()
@@ -52,9 +53,16 @@ func TestHistories(t *testing.T) {
 		for mark, n := range r.Marks {
 			marks[mark] += n
 		}
-		if simulated += r.Elapsed; r.Err == nil {
+		simulated += r.Elapsed
+		switch open := expected[seed]; {
+		case open.is(r.Err):
+			fmt.Printf("seed %d fails, as expected while %s is open\n", seed, open.bug)
+		case r.Err == nil:
 			passed++
-		} else {
+			if open.bug != "" {
+				fmt.Printf("seed %d PASSES, though testdata/open.txt expects it to meet %s\n", seed, open.bug)
+			}
+		default:
 			failed++
 			t.Errorf("seed %d: %v\nreplay: go test ./lab/sim -run TestHistories -story -seed %d", seed, r.Err, seed)
 		}
