@@ -193,4 +193,170 @@ Some numbers were never used.
 Each has an entry that says how it showed, its cause, the fix, what that cost, and its test. [The README](../README.md#known-issues) lists the open ones.
 
 <!-- bugs: go test ./lab/bugs -update -->
+
+| Rank | Kind | Bug |
+|--:|---|---|
+| 1 | lost data | [An acknowledged retry vanished if another depot discarded the entry and an epoch passed](bug-acknowledged-retry-vanishes-after-a-discard.md) |
+| 1 | lost data | [A backup left out every superseded value, even those that its own depot showed as conflicts](bug-backup-leaves-out-superseded-values.md) |
+| 1 | lost data | [A retry by filter could write an older quarantined value over a newer one](bug-bulk-retry-lets-an-older-value-erase-a-newer.md) |
+| 1 | lost data | [A conditional write erased beaten values that it had not written over](bug-conditional-writes-erase-values-that-they-never-saw.md) |
+| 1 | lost data | [A confirmed booking was erased, unlisted, by the `ttl` of a depot that never saw it](bug-confirmed-hold-is-erased-by-a-rival-deadline.md) |
+| 1 | lost data | [A put that was confirmed on two disks was lost with one, since the second depot had it but could not show it](bug-copy-is-counted-while-the-write-waits-there.md) |
+| 1 | lost data | [A returning depot said `current` before it had sent its backlog, so the runbook for replacing a disk lost the whole outage](bug-current-depot-has-not-handed-over-its-writes.md) |
+| 1 | lost data | [A deleted document came back, unlisted, when another depot saved it with If-Match](bug-delete-vanishes-under-a-conditional-put.md) |
+| 1 | lost data | [A retry or discard of an expired entry erased its writer's other values from a document that had been renewed](bug-discard-of-an-expired-entry-erases-a-renewed-document.md) |
+| 1 | lost data | [One write at a depot whose clock was ahead destroyed a live document everywhere](bug-fast-clock-destroys-live-documents.md) |
+| 1 | lost data | [A founder on a copy from before the first compaction forked the swarm, with depots that had missed that compaction](bug-founder-on-an-old-copy-forks-with-laggards.md) |
+| 1 | lost data | [A founder with no `--peer`, on an old copy, forked the swarm before any depot could dial it](bug-founder-on-an-overdue-copy-forks-at-once.md) |
+| 1 | lost data | [`status --wait` counted a depot whose snapshot had been destroyed, and which was fetching it from the very disk to be given up](bug-handover-counts-a-depot-under-repair.md) |
+| 1 | lost data | [`status --wait` counted a disk that had since been lost, so replacing a second disk lost writes that only it had](bug-handover-counts-a-disk-that-has-gone.md) |
+| 1 | lost data | [An increment with an empty object erased the value that the field held](bug-increment-erases-a-value.md) |
+| 1 | lost data | [Nothing told an operator that a disk had the last copy of another depot's writes](bug-last-copy-of-another-depots-writes-is-not-counted.md) |
+| 1 | lost data | [The `ttl` of a claim that had lost erased a permanent document](bug-lost-claims-deadline-erases-a-permanent-document.md) |
+| 1 | lost data | [After a failure of its log, a depot confirms copies without making sure that the word of its list's keeper has left](bug-new-writer-does-not-say-where-the-list-is.md) |
+| 1 | lost data | [A read error that passed, during a start, made the node delete a sound log](bug-passing-read-error-destroys-sound-writes.md) |
+| 1 | lost data | [A put that was confirmed on two disks lost fields with the first disk, and `Tideline-After` showed it in part](bug-put-confirmed-on-two-disks-is-half-lost.md) |
+| 1 | lost data | [A removed field came back, unlisted, when another depot saved the document with If-Match](bug-removal-vanishes-under-a-conditional-put.md) |
+| 1 | lost data | [A write that was confirmed on three disks was lost with one, because a beaten value was withdrawn before its list was copied](bug-replaced-disk-loses-a-shared-write.md) |
+| 1 | lost data | [A founder on a copy from the first day made epochs alone, and its writes never reached the swarm](bug-restored-founder-forks-a-grown-swarm.md) |
+| 1 | lost data | [A retry could give a permanent document a deadline that the entry did not show](bug-retry-gives-a-permanent-document-a-hidden-deadline.md) |
+| 1 | lost data | [A quarantined delete was listed as an entry with no values, and a retry by filter deleted the live document](bug-retry-of-an-empty-looking-entry-deletes-a-live-document.md) |
+| 1 | lost data | [A plain edit at a cut-off depot erased a document that the others had renewed](bug-returning-depot-erases-a-renewed-document.md) |
+| 1 | lost data | [Replacing two disks one after the other, each by the runbook, lost superseded values that were safely on both](bug-rolling-disk-change-loses-beaten-values.md) |
+| 1 | lost data | [A depot that restarted alone with its clock reset set deadlines that had passed already](bug-slow-clock-loses-writes-with-a-ttl.md) |
+| 1 | lost data | [Redis's `WAIT` counted a depot that could not show the write, since its epoch held a transaction that still waited](bug-wait-counts-a-depot-whose-epoch-hides-the-write.md) |
+| 1 | lost data | [If both files of the log ended in zeros, acknowledged writes were lost with no alarm](bug-zeroed-ends-of-the-log-lose-writes-with-no-alarm.md) |
+| 1 | wrong answer | [After one batch, every claim on a free key was acknowledged and lost at once](bug-claims-on-a-free-key-are-acknowledged-and-lost.md) |
+| 1 | wrong answer | [In a batch, an empty `if_match` made the write unconditional, and an empty `ttl` made it permanent](bug-empty-condition-in-a-batch-is-ignored.md) |
+| 1 | wrong answer | [An export and an import took away deadlines, so holds never expired](bug-export-and-import-make-holds-permanent.md) |
+| 1 | wrong answer | [A new disk that joined through a returning depot denied its own depot's write](bug-new-disk-joins-through-a-laggard-and-denies-own-write.md) |
+| 1 | wrong answer | [Two depots both read their rival claims as final](bug-provisional-claim-reads-as-final.md) |
+| 1 | wrong answer | [A put that only respells a number can undo a final claim, a removal or a counter, and erase a conflict](bug-put-that-respells-a-number-undoes-other-writes.md) |
+| 1 | wrong answer | [The quarantine entry of a lost claim had values that nobody sent, and retrying it deleted data](bug-retried-claim-writes-what-nobody-sent.md) |
+| 1 | wrong answer | [Depots that returned together said that they were fresh before they had caught up](bug-returning-region-says-fresh-while-behind.md) |
+| 1 | wrong answer | [One read showed part of each of two rival batches, while a peer's claims were being judged](bug-rival-batches-both-show-in-part.md) |
+| 1 | wrong answer | [Putting a document back rewrote the fields that the client's JSON library spelt differently](bug-saving-a-document-undoes-edits-to-non-ascii-fields.md) |
+| 1 | wrong answer | [A value that its own depot had written over showed again at other depots, once that depot sifted its backlog](bug-sift-brings-back-an-overwritten-value.md) |
+| 1 | wrong answer | [One unreadable sector in the list of superseded values made reads leave out the depot's own writes](bug-unreadable-sector-hides-superseded-values.md) |
+| 1 | security | [A revoked token went on reading through its open watch](bug-revoked-token-keeps-reading-through-its-watch.md) |
+| 1 | security | [A leaked credential could not be revoked until its depot had joined](bug-unused-credential-cannot-be-revoked.md) |
+| 1 | crash or hang | [Conditional writes to one busy document got slower with each, until a cut-off depot refused all writes](bug-busy-document-with-claims-stops-a-cut-off-depot.md) |
+| 1 | crash or hang | [One conflict on a document with many fields stopped a returning depot's writes for a minute](bug-conflict-on-a-wide-document-stalls-a-return.md) |
+| 1 | crash or hang | [On a disk that could make no new files, a node took writes into memory without bound](bug-disk-out-of-inodes-exhausts-memory.md) |
+| 1 | crash or hang | [One large conditional patch was acknowledged, and then crashed its node at every start](bug-large-conditional-patch-crashes-the-node-for-good.md) |
+| 1 | crash or hang | [One large write could take a hub's depots offline, or never leave a depot on a thin uplink](bug-one-large-write-wedges-slow-links.md) |
+| 1 | crash or hang | [One small query stopped all other scans for minutes, even after its client had gone](bug-one-query-stops-all-scans.md) |
+| 1 | crash or hang | [One query of 62 KB, with only a read token, took a node past 4 GiB](bug-one-query-takes-gigabytes.md) |
+| 1 | crash or hang | [A cut-off depot that sent plain batches to a recently created document got slower with each, and refused writes within minutes](bug-plain-batches-stop-a-cut-off-depot.md) |
+| 1 | crash or hang | [After a new disk and a restart, a swarm with every voter in touch never compacted again](bug-replaced-disks-stop-compaction-for-good.md) |
+| 1 | crash or hang | [A depot on a very thin uplink could lose its links, and never get one back](bug-thin-uplink-drowns-in-handshakes.md) |
+| 1 | crash or hang | [About three million claimed keys between two epochs took every node past 4 GiB, and again after each restart](bug-undecided-claims-exhaust-every-nodes-memory.md) |
+| 1 | crash or hang | [After one conflict on a document with many fields, each read of it at the losing depot took half a minute](bug-wide-document-with-superseded-values-hangs-reads.md) |
+| 1 | broken promise | [Builds that could not work together claimed the same versions, and no test noticed a change to the merge](bug-builds-that-cannot-work-together-claim-one-version.md) |
+| 1 | broken promise | [A batch with a condition stood in part, if another depot deleted one of its documents](bug-conditional-batch-stands-in-part.md) |
+| 1 | broken promise | [A hub on a copy from the first day went on denying its own writes, after it had been shown them](bug-hub-on-a-first-day-copy-denies-its-own-writes.md) |
+| 1 | broken promise | [A depot on an old disk answered at once, and denied its own final writes](bug-old-disk-answers-before-it-has-caught-up.md) |
+| 1 | broken promise | [Two voters on old copies of their disks gave an epoch a second successor](bug-two-restored-voters-fork-the-swarm.md) |
+| 1 | broken promise | [After one more restart, vouching made a voter sure although it had forgotten a vote](bug-vouching-after-a-restart-trusts-a-forgotten-vote.md) |
+| 2 | lost data | [A retry by filter wrote an older value over a newer one that had been retried before the older arrived](bug-bulk-retry-erases-a-value-retried-earlier.md) |
+| 2 | lost data | [Once a depot was closed, its superseded values were on one disk for good, and the list read as empty when that disk went](bug-closed-depots-beaten-values-have-one-copy.md) |
+| 2 | lost data | [A depot dropped its copy of another's superseded values by its own `--keep-superseded`, and the owner never sent them again](bug-keeper-drops-its-copy-by-its-own-setting.md) |
+| 2 | lost data | [A swarm's only depot lost every document to one bad sector in its snapshot's index](bug-lone-depot-loses-everything-with-its-index.md) |
+| 2 | lost data | [A swarm's only depot lost acknowledged writes to one flipped bit in its snapshot](bug-lone-depot-loses-writes-to-one-flipped-bit.md) |
+| 2 | lost data | [One bad bit in an old table made a depot throw away its sound later tables](bug-one-bad-bit-discards-sound-last-copies.md) |
+| 2 | lost data | [A removed depot that returned under a new name set its own superseded values aside, and no node listed them any more](bug-renamed-depot-hides-its-superseded-values.md) |
+| 2 | lost data | [After a restore, the writes that only the backup had were in one file, were not counted as unshared, and could be lost with no report](bug-restored-writes-are-neither-counted-nor-protected.md) |
+| 2 | lost data | [Restoring one superseded member of an object erased the object's other superseded members](bug-restoring-one-beaten-field-erases-its-siblings.md) |
+| 2 | lost data | [A patch at a depot whose clock was slow vanished, with the permanent value that it replaced](bug-slow-clock-writes-into-a-cleared-document.md) |
+| 2 | lost data | [In two rare races, an acknowledged value ended up neither shown nor listed](bug-value-vanishes-from-the-quarantine.md) |
+| 2 | lost data | [A damaged depot gave up a write that then reached another depot, and the replicas differed](bug-write-given-up-though-a-depot-holds-it.md) |
+| 2 | lost data | [A write that raced a deadline vanished by the deadline of a claim that lost](bug-write-vanishes-by-a-lost-claims-deadline.md) |
+| 2 | wrong answer | [A node showed changes that needed a long judgement, but did not pass them on if their sender had gone](bug-changes-judged-in-a-job-are-not-passed-on.md) |
+| 2 | wrong answer | [A claim on an empty key was acknowledged, and lost at once to a creation that had gone](bug-claim-is-acknowledged-and-lost-to-a-creation-that-is-gone.md) |
+| 2 | wrong answer | [A claim on two fields was acknowledged and lost at once, if another depot's clock was slightly slow](bug-claim-on-two-fields-is-acknowledged-and-lost.md) |
+| 2 | wrong answer | [A claim on an empty key lost, though nobody else wanted the key](bug-claim-with-no-rival-loses.md) |
+| 2 | wrong answer | [A batch on a wide document could answer with another document's version, or merge otherwise than its edits in turn](bug-combined-batch-answers-with-another-version.md) |
+| 2 | wrong answer | [In two corners, a compaction changed what a document showed](bug-compaction-changes-a-document.md) |
+| 2 | wrong answer | [A depot started from a copy of a failing disk showed a refused write in place of an acknowledged one](bug-copy-of-a-failing-disk-splits-the-replicas.md) |
+| 2 | wrong answer | [A delete brought back, for good, values that had expired](bug-delete-brings-back-an-expired-creation.md) |
+| 2 | wrong answer | [A plain delete of a busy document quarantined batches that it had seen](bug-delete-of-an-abridged-document-fells-batches.md) |
+| 2 | wrong answer | [Depots whose only hub could not store changes said that they were fresh](bug-depots-behind-a-stuck-hub-say-fresh.md) |
+| 2 | wrong answer | [Increments that an operator had discarded returned to the quarantine](bug-discarded-increments-are-listed-again.md) |
+| 2 | wrong answer | [An epoch could undo an acknowledged retry, and list its entry again, if it held the discard of the creation that the entry built on](bug-epoch-undoes-a-retry-after-a-sibling-was-discarded.md) |
+| 2 | wrong answer | [Increments that had rightly expired were listed in the quarantine](bug-expired-increments-come-back-in-the-quarantine.md) |
+| 2 | wrong answer | [After an epoch, a replaced set of a counter acted as a removal, or brought increments back](bug-fold-revives-a-replaced-set-of-a-counter.md) |
+| 2 | wrong answer | [New depots that were cut off from every voter said that they were fresh](bug-newcomers-cut-off-from-every-voter-say-fresh.md) |
+| 2 | wrong answer | [With no restart, `Tideline-After` showed half of a put, and showed a document that the client had deleted](bug-put-that-leans-on-a-third-depot-is-shown-in-part.md) |
+| 2 | wrong answer | [A deleted counter's quarantine entry had increments that the delete had seen](bug-quarantine-lists-increments-that-the-delete-saw.md) |
+| 2 | wrong answer | [`Tideline-After` answered without the write, if that rested on a transaction which an epoch had left waiting](bug-read-after-a-write-misses-a-folded-transaction.md) |
+| 2 | wrong answer | [After a restart, Redis `WAIT` reported copies of this node's writes that no other depot had](bug-redis-wait-counts-copies-that-do-not-exist.md) |
+| 2 | wrong answer | [A removed counter came back for a while, if one clock was a few seconds off](bug-removed-counter-comes-back-for-a-while.md) |
+| 2 | wrong answer | [A renewal in a batch lost to a claim on the expired hold, though that claim could not stand](bug-renewal-loses-to-a-takeover-that-met-a-final-claim.md) |
+| 2 | wrong answer | [A restored depot and a laggard made a majority, and said that an old epoch was fresh](bug-restored-disk-and-a-laggard-call-themselves-current.md) |
+| 2 | wrong answer | [An increment that was retried was listed again, and a second retry counted it twice](bug-retried-increment-counts-twice.md) |
+| 2 | wrong answer | [After a short outage, a depot that knew it was offline says that it is fresh before it has caught up](bug-returning-depot-takes-a-proof-from-one-that-missed-the-cut.md) |
+| 2 | wrong answer | [After one bad block, a current depot left its own write out of scans, and listed it nowhere](bug-scan-omits-own-write-after-one-bad-block.md) |
+| 2 | wrong answer | [A compaction on a slow link failed with `no_quorum`, and an alarm blamed sound disks](bug-slow-candidate-is-reported-as-no-quorum.md) |
+| 2 | wrong answer | [One voter's slow clock made the earlier of two other depots' writes win](bug-slow-voter-makes-the-earlier-write-win.md) |
+| 2 | wrong answer | [A sole voter counted its writes as shared once it had compacted, though no other depot had them](bug-sole-voters-epoch-counts-as-a-copy.md) |
+| 2 | wrong answer | [The superseded values of an absent depot were listed in part, with 200, when they lay in two copies](bug-superseded-list-is-read-from-one-copy-of-several.md) |
+| 2 | wrong answer | [A read with `Tideline-After` answered 200 without the write that it was told to wait for](bug-tideline-after-answers-without-the-write.md) |
+| 2 | wrong answer | [`Tideline-After` showed a removed value in place of the write, or left out an object that a patch had asked for](bug-write-is-hidden-by-a-value-that-was-removed.md) |
+| 2 | wrong answer | [Writes that raced nothing were quarantined, if an epoch lacked one earlier write](bug-write-that-raced-nothing-is-quarantined.md) |
+| 2 | security | [A request that was begun before its token was revoked could still take effect](bug-request-outlives-its-revoked-token.md) |
+| 2 | crash or hang | [A few thousand conditional patches that added members to one object kept every node from converging for minutes](bug-claims-on-a-shared-set-take-minutes-to-judge.md) |
+| 2 | crash or hang | [One page could take a gigabyte, if its documents had large conflicts or superseded values](bug-conflicts-make-a-page-of-any-size.md) |
+| 2 | crash or hang | [If the only copy of an accepted candidate was damaged, the swarm never compacted again](bug-damaged-candidate-stops-compaction-for-good.md) |
+| 2 | crash or hang | [A depot that had forked turned clients away for good, so its writes could not be exported](bug-forked-depot-cannot-be-opened.md) |
+| 2 | crash or hang | [When a disk hung, writes waited for ever, and the status and the metrics never answered](bug-hung-disk-hangs-writes-status-and-metrics.md) |
+| 2 | crash or hang | [A new disk waited for its depot's writes at a stuck neighbour, with no alarm and no way in](bug-join-waits-in-silence-for-a-stuck-depot.md) |
+| 2 | crash or hang | [One file that would not open kept a node from starting](bug-one-unopenable-file-stops-the-node.md) |
+| 2 | crash or hang | [A read error on the index or a table, during a start, kept a depot from serving until it was restarted](bug-passing-read-error-keeps-a-depot-down.md) |
+| 2 | crash or hang | [A few Redis transactions of reads could hold up every read at a node for minutes](bug-redis-reads-keep-their-turn-for-minutes.md) |
+| 2 | crash or hang | [Regions whose depots could dial only each other and a hub kept dropping out of the swarm](bug-regions-behind-nat-keep-cutting-themselves-off.md) |
+| 2 | crash or hang | [After repairing a lost table, a depot with a large backlog could neither send it nor be backed up](bug-repaired-backlog-can-never-be-sent.md) |
+| 2 | crash or hang | [Eight large batches, or about 220 slow readers, took a node past 4 GiB](bug-requests-in-flight-have-no-memory-bound.md) |
+| 2 | crash or hang | [Voters that were restarted in turn during a long fold used up the quorum](bug-restarts-during-a-long-fold-stop-compaction.md) |
+| 2 | crash or hang | [A lone depot that revoked an unused credential waited for that depot for ever](bug-revoking-an-unused-credential-strands-a-lone-depot.md) |
+| 2 | crash or hang | [A depot's superseded values could fill a thin uplink for minutes, and not reach their keeper](bug-superseded-values-never-cross-a-thin-uplink.md) |
+| 2 | crash or hang | [Word of a higher epoch that nobody held was never forgotten, and kept the swarm from converging](bug-word-of-a-vanished-epoch-wedges-the-swarm.md) |
+| 2 | broken promise | [During a checkpoint a depot reported a copy that it had not synced, so `?copies=2` could answer 200 with one durable copy](bug-copies-are-counted-before-their-fsync.md) |
+| 2 | broken promise | [A depot with a failing disk stopped answering reads when a copy of that disk joined the swarm](bug-failing-disk-is-taken-for-an-old-copy.md) |
+| 2 | broken promise | [A node that restarted on a full disk refused scans, and every document with a superseded value](bug-full-disk-restart-refuses-scans.md) |
+| 2 | broken promise | [A late claim on an expired hold ousted claims that were made before it](bug-later-claim-on-an-expired-hold-wins.md) |
+| 2 | broken promise | [One flipped bit in the snapshot's index made a cut-off depot refuse everything](bug-one-bad-bit-in-the-index-stops-a-cut-off-depot.md) |
+| 2 | broken promise | [One superseded value that did not compress stopped its depot's list from being copied or read elsewhere, with no alarm](bug-one-large-beaten-value-blocks-the-whole-list.md) |
+| 2 | broken promise | [One odd document stopped the PostgreSQL sink for good](bug-one-odd-document-stops-the-postgresql-sink.md) |
+| 2 | broken promise | [A rejoining depot refused writes and scans with 503 when its clients sent a burst](bug-rejoining-depot-refuses-a-burst-of-clients.md) |
+| 2 | broken promise | [In two cases a returning depot's claims were judged while every client of the node waited](bug-returning-claims-are-judged-under-the-clients-lock.md) |
+| 2 | broken promise | [A returning site with two nodes could take minutes to dial the hub that it was given](bug-returning-depot-takes-minutes-to-find-the-hub.md) |
+| 2 | broken promise | [A batch with a condition was torn if it shared an fsync with the write that created its document](bug-shared-fsync-tears-a-conditional-batch.md) |
+| 2 | broken promise | [A claim from a cut-off depot undid a final claim, by giving the document a time to live](bug-stale-claim-with-a-ttl-undoes-a-final-claim.md) |
+| 2 | broken promise | [A swap that came during a long judgement stopped the loop until that ended](bug-swap-stops-the-loop-during-a-judgement.md) |
+| 2 | broken promise | [One unreadable sector stopped the change feed for good, with no alarm](bug-unreadable-sector-stops-the-change-feed.md) |
+| 3 | wrong answer | [In two rare cases a write to an abridged document named other changes than it would have in the whole one](bug-abridged-document-gives-other-writes.md) |
+| 3 | wrong answer | [A depot's claim felled a batch that the depot had seen standing](bug-own-claim-fells-a-batch-that-it-saw.md) |
+| 3 | wrong answer | [After a start that could not flush, writes that damage then took from the log were reported without a count](bug-start-does-not-record-the-writes-that-it-read.md) |
+| 3 | security | [The status showed a token that is limited to prefixes the keys of other documents](bug-alarms-show-keys-to-a-limited-token.md) |
+| 3 | security | [While the swarm's tokens could not be read, a port that had been idle honoured one that was revoked long before](bug-damage-brings-back-a-revoked-token.md) |
+| 3 | security | [One token that is limited to a prefix could take all of a node's change feeds for eight days](bug-limited-token-takes-every-change-feed.md) |
+| 3 | security | [The indexes and superseded values could be read by every user of the machine](bug-local-databases-are-readable-by-all.md) |
+| 3 | crash or hang | [A request to compact was never answered at a depot that was cut off between a decision and its snapshot](bug-compact-hangs-at-a-depot-cut-off-in-mid-rollout.md) |
+| 3 | crash or hang | [A founder that lagged behind busy members did not vote, so a sound swarm could not make its first epoch](bug-lagging-founder-never-votes.md) |
+| 3 | crash or hang | [Once one document's record passed 256 MiB, no empty disk could join](bug-oversized-document-stops-every-join.md) |
+| 3 | crash or hang | [A long Redis command was parsed again from its start after every read](bug-redis-command-is-parsed-again-at-each-read.md) |
+| 3 | crash or hang | [Restarted voters kept proposing a snapshot that no longer existed, and compaction stood still for many minutes](bug-restarted-voters-keep-a-dead-candidate-alive.md) |
+| 3 | crash or hang | [Withdrawing beaten values held thousands of whole documents in memory, however large they were](bug-withdrawing-holds-thousands-of-large-documents.md) |
+| 3 | broken promise | [Fourteen large writes took over 90 s to spread on a geostationary link, where twenty took 33 s](bug-a-few-large-writes-miss-60-s-on-a-geostationary-link.md) |
+| 3 | broken promise | [The background check read the kernel's cache, so rot went unseen until a reboot](bug-background-check-reads-the-cache-and-not-the-disk.md) |
+| 3 | broken promise | [A batch that raced nothing was refused with 409, after a claim on its expired document had lost](bug-batch-yields-to-a-takeover-that-it-saw-lose.md) |
+| 3 | broken promise | [A damaged depot went on refusing documents after a peer had brought their writes back](bug-documents-withheld-after-their-writes-are-back.md) |
+| 3 | broken promise | [A fourth hub ended the alarm about too few hubs, but took none of the load](bug-fourth-hub-is-given-no-load.md) |
+| 3 | broken promise | [A single put could make a document of 3 MB](bug-one-put-makes-an-oversized-document.md) |
+| 3 | broken promise | [Once the route to a depot had grown longer, superseded values went to it at 4 KiB a round trip until a restart](bug-pieces-stay-small-on-a-longer-route.md) |
+| 3 | broken promise | [A depot proposed a fold of its own that a filled hole had made void, and then blamed its memory](bug-refold-after-lost-write-raises-a-false-alarm.md) |
+| 3 | broken promise | [Refounding on a disk that had joined by a waiver gave a swarm that stayed offline](bug-refounding-on-a-replaced-disk-gives-a-dead-swarm.md) |
+| 3 | broken promise | [A swarm whose nodes restarted more often than its interval never compacted on its timer](bug-restarts-put-off-compaction-for-ever.md) |
+| 3 | broken promise | [`tideline verify` called a folder sound although its superseded values were destroyed](bug-verify-passes-a-destroyed-list-of-superseded-values.md) |
+
 <!-- end of bugs -->
