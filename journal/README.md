@@ -315,7 +315,6 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [A few Redis transactions of reads could hold up every read at a node for minutes](bug-redis-reads-keep-their-turn-for-minutes.md) |
 | 2 | crash or hang | [Regions whose depots could dial only each other and a hub kept dropping out of the swarm](bug-regions-behind-nat-keep-cutting-themselves-off.md) |
 | 2 | crash or hang | [After repairing a lost table, a depot with a large backlog could neither send it nor be backed up](bug-repaired-backlog-can-never-be-sent.md) |
-| 2 | crash or hang | [Eight large batches, or about 220 slow readers, took a node past 4 GiB](bug-requests-in-flight-have-no-memory-bound.md) |
 | 2 | crash or hang | [Voters that were restarted in turn during a long fold used up the quorum](bug-restarts-during-a-long-fold-stop-compaction.md) |
 | 2 | crash or hang | [A lone depot that revoked an unused credential waited for that depot for ever](bug-revoking-an-unused-credential-strands-a-lone-depot.md) |
 | 2 | crash or hang | [A depot's superseded values could fill a thin uplink for minutes, and not reach their keeper](bug-superseded-values-never-cross-a-thin-uplink.md) |

@@ -1,6 +1,6 @@
 # Eight large batches, or about 220 slow readers, took a node past 4 GiB
 
-**Status:** fixed
+**Status:** open
 
 **Rank:** 2, crash or hang
 
@@ -18,6 +18,9 @@ Each request had a bound, but all together had none. A batch was counted by its 
 
 Both protocols share one budget, in `internal/server/budget`. Half of the node's memory is for what a slow client can keep: answers, events, live queries, and Redis's commands, transactions and replies. A request that finds it spent gets 503 or `TRYAGAIN`, and changes nothing. As much again is for parsed writes, which are counted by their fields and wait their turn. Shares come back when the handler returns.
 The first 128 KiB of each request is free, so small ones are served whatever others do.
+
+This is not yet enough. Run at `619c296` on a machine of 32 cores and 128 GiB, with no limit set, each of the reproduction's three loads still took the node past 4 GiB. The budget grows with the memory that the node finds, which is the likely reason; that has not been confirmed.
+The figures below are from a run on one core.
 
 ## What it cost
 
