@@ -201,6 +201,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [A retry by filter could write an older quarantined value over a newer one](bug-bulk-retry-lets-an-older-value-erase-a-newer.md) |
 | 1 | lost data | [A conditional write erased beaten values that it had not written over](bug-conditional-writes-erase-values-that-they-never-saw.md) |
 | 1 | lost data | [A confirmed booking was erased, unlisted, by the `ttl` of a depot that never saw it](bug-confirmed-hold-is-erased-by-a-rival-deadline.md) |
+| 1 | lost data | [A depot is counted as a copy of writes that its repair has just dropped](bug-copy-is-counted-as-a-repair-drops-it.md) |
 | 1 | lost data | [A put that was confirmed on two disks was lost with one, since the second depot had it but could not show it](bug-copy-is-counted-while-the-write-waits-there.md) |
 | 1 | lost data | [A returning depot said `current` before it had sent its backlog, so the runbook for replacing a disk lost the whole outage](bug-current-depot-has-not-handed-over-its-writes.md) |
 | 1 | lost data | [A deleted document came back, unlisted, when another depot saved it with If-Match](bug-delete-vanishes-under-a-conditional-put.md) |

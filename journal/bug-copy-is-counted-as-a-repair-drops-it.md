@@ -1,6 +1,6 @@
 # A depot is counted as a copy of writes that its repair has just dropped
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -16,12 +16,14 @@ A review of the fix for [handover-counts-a-depot-under-repair](bug-handover-coun
 
 ## The fix
 
-None has been tried. What is left to try: when the job is done, compare the clocks again before answering, and put back the questions that no longer pass. Changes fetched again by then are not yet synced, so `makeSureOfDisk` should also fail while the store is behind for a repair.
+The store counts the start and the end of each repair that may lower its clock. A depot reads that count before it compares clocks, and again after the sync. If it has moved, the depot answers nothing and looks at the question afresh.
+
+Comparing the clocks a second time would not have been enough. The repair may have fetched the writes again by then, and those are not yet synced.
 
 ## What it cost
 
-Nothing so far.
+One more sync for a question that meets a repair.
 
 ## The test
 
-It has none in the ordinary suite. The reproduction is `lab/bugs/testdata/copy-is-counted-as-a-repair-drops-it`.
+`TestADepotIsNoCopyOfWhatItsRepairHasJustDropped` in `internal/replica`, and `TestAChangeThatWasDroppedAndFetchedAgainIsSyncedAgain` in `internal/protocol/copies`. The reproduction is `lab/bugs/testdata/copy-is-counted-as-a-repair-drops-it`.

@@ -9,7 +9,9 @@ import (
 
 func (r *Replica) newCopies() *copies.Copies {
 	epoch := func() uint64 { return r.epoch.Number }
-	return copies.New(r.host, copies.Config{Name: r.cfg.Store.Name, Seq: r.store.Seq, Epoch: epoch, HasWhole: r.store.HasWhole, Sync: r.makeSureOfDisk})
+	return copies.New(r.host, copies.Config{
+		Name: r.cfg.Store.Name, Seq: r.store.Seq, Epoch: epoch, HasWhole: r.store.HasWhole, Sync: r.makeSureOfDisk, Falls: r.store.Falls,
+	})
 }
 
 // makeSureOfDisk syncs the log, and fails if this depot must not count as a copy of what its epoch and its clock name.

@@ -37,6 +37,8 @@ type Config struct {
 	HasWhole func([]clock.Dot) bool
 	// Sync makes all that is logged durable, and fails if the disk is known to be damaged. It is called off the loop.
 	Sync func() error
+	// Falls changes both before and after anything that lowers what Seq returns. Sync waits for the second of the two.
+	Falls func() uint64
 }
 
 // Needs is what a depot must have to count as a copy: a write, and all that it rests on.
@@ -196,6 +198,7 @@ func (c *Copies) answer(now time.Time) {
 	if c.syncing {
 		return
 	}
+	falls := c.cfg.Falls()
 	var held []*question
 	c.unheld = slices.DeleteFunc(c.unheld, func(q *question) bool {
 		if !c.has(q.needs) {
@@ -225,6 +228,10 @@ func (c *Copies) answer(now time.Time) {
 		c.syncing, c.unheld = false, append(c.unheld, waiting...)
 		if err != nil {
 			return // the store has raised the alarm, and this depot is not counted
+		}
+		if c.cfg.Falls() != falls { // a repair may have dropped the changes, and what it has fetched again is not synced
+			c.unheld = append(c.unheld, whole...)
+			return
 		}
 		for _, q := range whole {
 			c.report(q, c.cfg.Name)

@@ -19,6 +19,8 @@ type depot struct {
 	protocol       *Copies
 	logged, synced clock.Seq
 	diskError      error
+	falls          uint64
+	afterSync      func()
 	waits          bool // what it has logged builds on something that it lacks
 }
 
@@ -41,9 +43,12 @@ func newSwarm(t simnet.Tester, size int) swarm {
 		name := fmt.Sprint("depot-", i)
 		d := &depot{Node: s.AddNode(name, name), logged: change.Seq}
 		seq, hasWhole := func(clock.WriterID) clock.Seq { return d.logged }, func([]clock.Dot) bool { return !d.waits }
-		d.protocol = New(d.Node, Config{Name: name, Epoch: func() uint64 { return 1 }, Seq: seq, HasWhole: hasWhole, Sync: func() error {
+		d.protocol = New(d.Node, Config{Name: name, Epoch: func() uint64 { return 1 }, Seq: seq, HasWhole: hasWhole, Falls: func() uint64 { return d.falls }, Sync: func() error {
 			if d.diskError == nil {
 				d.synced = d.logged
+			}
+			if d.afterSync != nil {
+				d.afterSync()
 			}
 			return d.diskError
 		}})
@@ -86,6 +91,16 @@ func TestOnlySyncedCopiesCountAndEachOnce(t *testing.T) {
 	s.After(30*time.Second, func() { s.Members[1].logged++ })
 	if got := s.count(3, time.Minute); got != 3 {
 		t.Errorf("counted %d after a depot caught up, want 3", got)
+	}
+}
+
+func TestAChangeThatWasDroppedAndFetchedAgainIsSyncedAgain(t *testing.T) {
+	s := newSwarm(t, 2)
+	s.Ring(s.Members)
+	d := s.Members[1]
+	d.afterSync = func() { d.falls, d.synced, d.afterSync = d.falls+2, 0, nil }
+	if got := s.count(2, 20*time.Second); got != 2 {
+		t.Errorf("counted %d, want 2", got)
 	}
 }
 

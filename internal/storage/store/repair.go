@@ -129,6 +129,10 @@ func (s *Store) noticeDamage(snap *snapshot.Snapshot) bool {
 	return true
 }
 
+// Falls rises as [Store.DropDamage] begins, and again as it ends. So if it is the same after a
+// [Store.Sync] as before a look at the clock, what was seen then is on the disk.
+func (s *Store) Falls() uint64 { return s.falls.Load() }
+
 // DropDamage cuts the overlay back to a sound point, and restores this node's
 // own changes from the own-writes log. The clock falls, so peers will send the rest
 // again. Until they have, the store is [Store.Behind].
@@ -138,6 +142,9 @@ func (s *Store) DropDamage() error {
 	s.stopChanges()
 	defer s.commitMu.Unlock()
 	defer s.applyMu.Unlock()
+
+	s.falls.Add(1)
+	defer s.falls.Add(1)
 
 	held := s.Clock()
 	s.files.flushed = nil

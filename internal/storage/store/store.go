@@ -144,6 +144,7 @@ type Store struct {
 	// numberSpent means that a refused write may be in the log, under the writer's next number.
 	numberSpent atomic.Bool
 	watch       stopwatch
+	falls       atomic.Uint64 // see [Store.Falls]
 	// snapshotAlarmed means that an alarm has been raised about the present snapshot.
 	snapshotAlarmed atomic.Bool
 
