@@ -15,22 +15,24 @@ const promises = 78
 
 // A judge holds a record, and what can be worked out from it about who may have seen what.
 type judge struct {
-	events  []*Event
-	calls   []*Event
-	size    int
-	title   string
-	wall    float64 // the Unix time at which the run began
-	marks   map[string]*Event
-	faults  []*Event
-	links   []*Event
-	clocks  [][]*Event // each node's lists of the changes that it holds
-	writes  []*write
-	resends []*Event
-	born    map[int]*Event     // the first answer that named each epoch
-	joining map[[2]int]float64 // when each node and disk first answered 503 joining
-	asked   map[int]float64
-	settled map[string]string // what was done with each entry after the second audit
-	audits  [4]*audit
+	events      []*Event
+	calls       []*Event
+	size        int
+	title       string
+	wall        float64 // the Unix time at which the run began
+	marks       map[string]*Event
+	faults      []*Event
+	links       []*Event
+	clocks      [][]*Event // each node's lists of the changes that it holds
+	writes      []*write
+	resends     []*Event
+	compactions []*Event           // the requests to compact that succeeded
+	born        map[int]*Event     // the first answer that named each epoch
+	joining     map[[2]int]float64 // when each node and disk first answered 503 joining
+	asked       map[int]float64
+	settled     map[string]string // what was done with each entry after the second audit
+	audits      [4]*audit
+	gaps        map[string][]*write // for each key, the writes that went with a disk
 
 	histories map[string]*history // of the shared keys
 
@@ -105,6 +107,9 @@ func newJudge(events []*Event) *judge {
 			j.calls = append(j.calls, e)
 			if (e.Who == "retry" || e.Who == "discard") && e.ok() || e.Who == "restore" {
 				j.settled[strings.Split(e.Path, "/")[3]] = e.Who
+			}
+			if e.Path == "/v1/epochs" && e.Method == "POST" && e.ok() {
+				j.compactions = append(j.compactions, e)
 			}
 			if e.A().Code == "joining" {
 				j.joining[[2]int{e.Node, e.Disk}] = min(j.foundOld(e), e.T1)
@@ -246,11 +251,56 @@ func (j *judge) survives(w *write) bool {
 	return false
 }
 
-// diskLost says whether some disk was replaced without the runbook, and so may have taken writes with it.
-func (j *judge) diskLost() bool {
-	return slices.ContainsFunc(j.faults, func(f *Event) bool {
-		return (f.Who == "wipe" || f.Who == "restore") && j.previous(f.Node, f.T0, "drained", "start").Who != "drained"
-	})
+// gone says whether a replaced disk took a write with it: nothing shows that it survived, and the swarm at rest does not hold it.
+func (j *judge) gone(w *write) bool {
+	return !w.refused && !j.survives(w) && !holds(j.clockBefore(0, -1, j.marks["end"].T0), w)
+}
+
+// findGaps notes the keys whose history has a gap: a write to one is gone, or a batch that edits it may have built on such a write.
+func (j *judge) findGaps() {
+	j.gaps = map[string][]*write{}
+	note := func(w, missing *write) (news bool) {
+		for _, e := range w.edits {
+			if !slices.Contains(j.gaps[e.Key], missing) {
+				j.gaps[e.Key], news = append(j.gaps[e.Key], missing), true
+			}
+		}
+		return news
+	}
+	var batches []*write
+	for _, w := range j.writes {
+		if w.Who != "bulk" && j.gone(w) {
+			note(w, w)
+		} else if len(w.edits) > 1 && !w.refused && w.Who != "bulk" {
+			batches = append(batches, w)
+		}
+	}
+	for _, e := range j.calls {
+		if key := e.Head["X-Key"]; key != "" && j.gone(settling(e)) {
+			j.gaps[key] = append(j.gaps[key], settling(e))
+		}
+	}
+	for grew := len(j.gaps) > 0; grew; {
+		grew = false
+		for _, w := range batches {
+			for _, e := range w.edits {
+				for _, missing := range j.gaps[e.Key] {
+					if (w.Node != missing.Node || w.Disk == missing.Disk) && j.mayHaveSeen(w, missing) && note(w, missing) {
+						grew = true
+					}
+				}
+			}
+		}
+	}
+}
+
+func (j *judge) hasGap(key string) bool { return len(j.gaps[key]) > 0 }
+
+// settling is a retry or a discard, as a write.
+func settling(e *Event) *write {
+	w := &write{Event: e, t0: e.T0, run: e.Run, acked: e.ok(), refused: e.Status/100 == 4}
+	w.writer, w.seq = splitChange(e.A().Change)
+	return w
 }
 
 // frozen returns the seconds between two times for which a node was paused, or this machine stalled.
@@ -353,6 +403,7 @@ func (j *judge) judge() *judge {
 	if j.marks["end"] == nil {
 		must(fmt.Errorf("the record is not complete"))
 	}
+	j.findGaps()
 	j.judgeServing()
 	j.judgeEpochs()
 	j.judgeStaleness()
@@ -378,7 +429,7 @@ func (j *judge) judge() *judge {
 func (j *judge) print(examples int, known map[string]string) bool {
 	faults, acked := map[string]int{}, 0
 	for _, f := range j.faults {
-		if !slices.Contains([]string{"start", "resume", "disk works", "clock right"}, f.Who) && f.Note != "heal" {
+		if !slices.Contains([]string{"start", "resume", "disk works", "clock right", "burst ends"}, f.Who) && f.Note != "heal" {
 			faults[strings.Replace(f.Who, "links", "cut", 1)]++
 		}
 	}

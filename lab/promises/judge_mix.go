@@ -237,9 +237,15 @@ func (h *history) shownInEpoch(m, k *move, t float64) bool {
 	return h.mayBeLater(k.write, m.write) && h.epochWithout(m.write, k.write, t)
 }
 
+// epochSlack is how long an epoch may exist before any answer names it.
+const epochSlack = 0.5
+
 // epochWithout says that some epoch, by a time, may hold m and not k.
 func (j *judge) epochWithout(m, k *write, t float64) bool {
-	for n := m.epoch() + 1; j.born[n] != nil && j.born[n].T1 < t+0.5; n++ {
+	for n := m.epoch() + 1; j.born[n] != nil && j.born[n].T1 < t+epochSlack; n++ {
+		if slices.ContainsFunc(j.compactions, func(c *Event) bool { return c.epoch() <= n && k.before(c) }) {
+			return false // an epoch that was asked for at a depot holds its writes
+		}
 		born, asked := j.born[n], j.askedFor(n)
 		for node := range j.size {
 			run := -1
@@ -301,11 +307,27 @@ func (h *history) mayBeDue(m, k *move, t float64) bool {
 }
 
 // mayLackRenewal says whether a read can have found m's value expired because its node lacked the write that took the deadline away.
+// It cannot lack one that the read asked it to wait for.
 func (h *history) mayLackRenewal(m *move, e *Event) bool {
 	return h.some(func(k *move) bool { return h.mayBeDue(m, k, e.T1) }) &&
 		h.some(func(k *move) bool {
-			return k.TTL == "never" && !k.before(e) && !holds(h.clockBefore(e.Node, e.Run, e.T0), k.write)
+			return k.TTL == "never" && k.t0 < e.T1 && !k.before(e) && !awaited(e, k.write) && !holds(h.clockBefore(e.Node, e.Run, e.T0), k.write)
 		})
+}
+
+// awaited says whether a request's Tideline-After names a write, or a later one by the same writer.
+func awaited(e *Event, w *write) bool {
+	return slices.ContainsFunc(strings.Split(e.Head["Tideline-After"], ","), func(change string) bool {
+		writer, seq := splitChange(change)
+		return writer != "" && writer == w.writer && seq >= w.seq
+	})
+}
+
+// mayHaveForgotten says whether a node other than m's own can have forgotten m's value as superseded: its epoch may hold a write that beat it.
+func (h *history) mayHaveForgotten(m *move, e *Event) bool {
+	return m.Node != e.Node && !m.increments() && h.some(func(k *move) bool {
+		return h.mayReplace(k, m) && k.value != "" && k.epoch() < e.epoch() && k.t0 < h.born[e.epoch()].T1 && !k.before(m.Event) && h.mayHold(e.Node, e.Run, e.T1, k.write)
+	})
 }
 
 func (h *history) judgeValues(shown values, t float64, evidence any) {
@@ -379,15 +401,23 @@ func (h *history) judgeOwnRead(e *Event) {
 			return !slices.ContainsFunc(l.A().Entries, func(x *Answer) bool { return x.ID == id })
 		}
 		if l.Op == e.Op && l.T0 >= e.T1 && listed == nil && h.steady() && !slices.ContainsFunc(a.Quarantined, unlisted) && h.still(e, l, h.related) &&
-			!h.some(func(m *move) bool { return m.Event.Op == e.Op && m.t0 > e.T0 }) {
+			!slices.ContainsFunc(h.related, func(w *write) bool { return w.Node == e.Node && w.t0 < l.T1 && w.T1 > e.T0 }) {
 			listed = entriesOf(l.A().Entries)
 		}
 	}
+	accounted := func(m *move) bool {
+		return kept[m.value] || len(a.Quarantined) > 0 && (listed == nil || listed[m.value] || listed["?"]) || h.mayLackRenewal(m, e) ||
+			h.mayBeGone(m, e.T1, func(k *move) bool { return h.mayHold(e.Node, e.Run, e.T1, k.write) }) ||
+			h.clockWrong(e.Node, e.T1) && h.some(func(k *move) bool { return k.TTL != "" }) // a fast clock may hide a document early
+	}
 	for _, m := range h.moves {
-		if m.acked && m.value != "" && m.A().Change == e.Head["Tideline-After"] && len(h.settles) == 0 {
-			// Other depots forget a beaten value once an epoch holds the winner.
-			h.expect(kept[m.value] || len(a.Quarantined) > 0 || h.mayLackRenewal(m, e) || h.mayBeGone(m, e.T1, func(*move) bool { return true }) || e.epoch() > 2 && h.some(func(k *move) bool { return k.replaces(m) && k.edit.Op != "delete" && k.epoch() < e.epoch() }),
-				P(28), "a read with Tideline-After lacks that write", h.key, m, e)
+		if m.acked && m.A().Change == e.Head["Tideline-After"] && len(h.settles) == 0 {
+			if m.value != "" {
+				h.expect(accounted(m) || h.mayHaveForgotten(m, e), P(28), "a read with Tideline-After lacks that write", h.key, m, e)
+			}
+			if !m.claim {
+				h.judgeRemoval(m, shown, P(28), e)
+			}
 		}
 		if !m.before(e) {
 			continue
@@ -398,10 +428,8 @@ func (h *history) judgeOwnRead(e *Event) {
 		} else if m.Event.Op == e.Op && len(a.Quarantined) == 0 {
 			h.judgeRemoval(m, shown, P(26), e)
 		}
-		if m.value != "" && !(h.clockWrong(e.Node, e.T1) && h.some(func(k *move) bool { return k.TTL != "" })) { // a fast clock may hide a document early
-			h.expect(kept[m.value] || len(a.Quarantined) > 0 && (listed == nil || listed[m.value] || listed["?"]) || h.mayLackRenewal(m, e) ||
-				h.mayBeGone(m, e.T1, func(k *move) bool { return h.mayHold(e.Node, e.Run, e.T1, k.write) }),
-				P(promise), "an acknowledged write neither shows nor is listed at its own node", h.key, m, e)
+		if m.value != "" {
+			h.expect(accounted(m), P(promise), "an acknowledged write neither shows nor is listed at its own node", h.key, m, e)
 		}
 	}
 }
@@ -447,20 +475,19 @@ func (h *history) judgeAtRest(a *audit) {
 		}
 	}
 	for _, m := range h.moves {
-		if m.owed && !mayHaveLost(m) && !h.diskLost() {
+		if m.owed && !mayHaveLost(m) && !h.hasGap(h.key) {
 			h.judgeRemoval(m, shown, nil, evidence)
 		}
 		v := m.value
 		if v == "" {
 			continue
 		}
-		// A superseded value is on two disks, and so may go only if two are lost at once.
 		contested := !m.increments() && h.some(func(k *move) bool { return k.replaces(m) && k.edit.Op != "delete" })
 		diskWent := contested && h.next(m.Node, m.t0, "wipe", "restore") != nil
 		if m.owed && beaten[v] && diskWent {
 			h.checked[43]++
 		}
-		if m.owed && !shown[v] && !beaten[v] && !held[v] && !(contested && h.next(m.Node, m.t0, "together") != nil) {
+		if m.owed && !shown[v] && !beaten[v] && !held[v] {
 			promises := P(1)
 			if diskWent {
 				promises = P(1, 43)
@@ -487,14 +514,8 @@ func (h *history) judgeAtRest(a *audit) {
 		if len(h.settles) > 0 {
 			continue
 		}
-		// A delete that arrives once a batch is final must take its own document alone, so only earlier ones are judged.
-		for _, e := range m.edits {
-			if other := h.histories[e.Key]; m.claim && held[v] && other != h && !h.diskLost() && (!entriesOf(entries, "deleted")[v] ||
-				!h.some(func(k *move) bool { return k != m && k.ends() && h.epochWithout(m.write, k.write, a.at) })) {
-				for value := range (values{}).add(e.Doc) {
-					h.expect(!values{}.add(a.docs[0][e.Key].content())[value], P(50), "part of a batch with a condition stands, and part is quarantined", h.key, m, evidence)
-				}
-			}
+		if m.claim && held[v] && !h.hasGap(h.key) {
+			h.judgeFallenBatch(m, a, evidence)
 		}
 		if finallyHeld[v] {
 			h.expect(!shown[v], P(53, 48), "a value that was finally quarantined shows", h.key, m, evidence)
@@ -506,7 +527,7 @@ func (h *history) judgeAtRest(a *audit) {
 		if beaten[v] && !shown[v] {
 			h.expect(h.some(func(k *move) bool { return h.mayReplace(k, m) }), P(6, 36), "a value that raced nothing is listed as beaten", h.key, m, evidence)
 		}
-		if entriesOf(entries, "deleted")[v] && h.steady() && !h.diskLost() {
+		if entriesOf(entries, "deleted")[v] && h.steady() && !h.hasGap(h.key) {
 			h.expect(!h.some(func(k *move) bool { return k.edit.Op == "delete" && !k.claim && !m.claim && h.surelySaw(k, m) }), P(40), // a claim that lost stays listed
 				map[bool]string{true: "an entry holds an increment that a delete had seen", false: "an entry holds a value that a delete had seen"}[m.increments()], h.key, m, evidence)
 			h.expect(h.some(func(k *move) bool {
@@ -514,13 +535,13 @@ func (h *history) judgeAtRest(a *audit) {
 				return k != m && k.ends() && !seen
 			}) || h.profile == "batches", P(41, 6), "a write is quarantined as deleted, but raced no delete", h.key, m, evidence)
 		}
-		if entriesOf(entries, "lost-claim")[v] && h.profile != "batches" && !h.diskLost() {
+		if entriesOf(entries, "lost-claim")[v] && h.profile != "batches" && !h.hasGap(h.key) {
 			h.expect(h.some(func(k *move) bool { return k.claim }) && h.some(func(k *move) bool { return !k.sameDisk(m) }), P(41, 6), "a write is quarantined as a lost claim, but had no rival", h.key, m, evidence)
 		}
 		if entriesOf(entries, "expired")[v] {
 			h.expect(h.some(func(k *move) bool { return k.TTL != "" && k.TTL != "never" }), P(41, 59), "a write is quarantined as expired, but there was no deadline", h.key, m, evidence)
 		}
-		if set := h.byValue[fmt.Sprint("=", number(d["n"])>>setShift-1)]; h.profile == "counters" && set != nil && m.increments() && m.owed && !shown[v] && !h.diskLost() {
+		if set := h.byValue[fmt.Sprint("=", number(d["n"])>>setShift-1)]; h.profile == "counters" && set != nil && m.increments() && m.owed && !shown[v] && !h.hasGap(h.key) {
 			past := []*move{set}
 			for i := 0; i < len(past); i++ {
 				for _, k := range h.moves {
@@ -534,14 +555,41 @@ func (h *history) judgeAtRest(a *audit) {
 	}
 }
 
+// judgeFallenBatch requires that no other edit stands of a batch with a condition, of which m is quarantined.
+// A plain delete or a deadline that came once the batch was final must take its own document alone. A delete with a condition must lose.
+func (h *history) judgeFallenBatch(m *move, a *audit, evidence string) {
+	entries, by := a.entries[0][h.key], a.at
+	for _, l := range h.listings {
+		if slices.ContainsFunc(l.A().Entries, func(e *Answer) bool { return e.Final && values{}.add(e.Doc)[m.value] }) {
+			by = min(by, h.born[l.epoch()].T1-epochSlack) // that epoch holds what took it
+		}
+	}
+	cameLate := func(k *move) bool { return k != m && !k.before(m.Event) && h.epochWithout(m.write, k.write, by) }
+	deleted, expired := entriesOf(entries, "deleted")[m.value], entriesOf(entries, "expired")[m.value]
+	if h.some(func(k *move) bool {
+		return (deleted && k.ends() && !k.conditional() || (deleted || expired) && k.TTL != "" && k.TTL != "never") && cameLate(k)
+	}) {
+		return
+	}
+	promises, rule := P(50), "part of a batch with a condition stands, and part is quarantined"
+	if expired {
+		rule = "part of a batch with a condition stands, and part has expired"
+	} else if deleted && h.some(func(k *move) bool { return k.ends() && cameLate(k) }) {
+		promises, rule = P(48, 50), "a delete with a condition took part of a final batch"
+	}
+	for _, e := range m.edits {
+		for value := range (values{}).add(e.Doc) {
+			h.expect(e.Key == h.key || !values{}.add(a.docs[0][e.Key].content())[value], promises, rule, h.key, m, evidence)
+		}
+	}
+}
+
 // judgeRetries follows the values that a retry under load was seen to bring back.
 func (h *history) judgeRetries(a *audit) {
 	var retries []*write
 	for _, s := range h.settles {
 		if s.Method == "POST" {
-			w := &write{Event: s, t0: s.T0, run: s.Run, acked: s.ok()}
-			w.writer, w.seq = splitChange(s.A().Change)
-			retries = append(retries, w)
+			retries = append(retries, settling(s))
 		}
 	}
 	d, entries := a.docs[0][h.key].content(), a.entries[0][h.key]
@@ -564,7 +612,7 @@ func (h *history) judgeRetries(a *audit) {
 		}
 		for v := range after {
 			m := h.byValue[v]
-			if m == nil || before[v] || !r.acked || h.diskLost() || kept["?"] || !slices.ContainsFunc(h.listings, func(l *Event) bool { return l.Op == r.Event.Op && entriesOf(l.A().Entries)[v] }) {
+			if m == nil || before[v] || !r.acked || h.hasGap(h.key) || kept["?"] || !slices.ContainsFunc(h.listings, func(l *Event) bool { return l.Op == r.Event.Op && entriesOf(l.A().Entries)[v] }) {
 				continue
 			}
 			h.expect(kept[v] || h.some(func(k *move) bool {

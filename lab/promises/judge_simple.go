@@ -150,11 +150,7 @@ func (j *judge) judgeLog() {
 	for _, w := range j.writesBy("log") {
 		writes[w.edits[0].Key] = w
 	}
-	var compactions []*Event
 	for _, e := range j.calls {
-		if e.Path == "/v1/epochs" && e.Method == "POST" && e.ok() {
-			compactions = append(compactions, e)
-		}
 		for _, row := range rows(e) {
 			if w := writes[row.Key]; w != nil {
 				j.expect(same(row.Doc, w.edits[0].Doc), P(5), "a key shows a value that nobody wrote", e, w)
@@ -190,7 +186,7 @@ func (j *judge) judgeLog() {
 				j.expect(found || j.cannotKnow(e, w), P(30), "a node on an old disk denied a write of its depot that the swarm has", w, e)
 			}
 		}
-		for _, c := range compactions {
+		for _, c := range j.compactions {
 			if w.before(c) && e.epoch() >= c.epoch() {
 				j.expect(found && final, P(14), "an epoch that was asked for at a depot lacks an earlier write of that depot", w, c, e)
 				break

@@ -94,7 +94,7 @@ func (j *judge) judgeRedis() {
 		lost[e.Who] = j.next(e.Node, e.T0, "wipe", "restore") != nil
 		evidence := fmt.Sprintf("[%.3f d%d %s -> %s%s]", e.T0, e.Node, e.Body, e.Note, e.Err)
 		harmed := e.Disk > 0 || j.previous(e.Node, e.T1, "damage", "disk fails") != nil || j.frozen(e.Node, e.T0, e.T1) > 2 ||
-			j.marks["burst"] != nil || j.next(e.Node, j.previous(e.Node, e.T0, "start").T0, "kill") != j.next(e.Node, e.T1, "kill")
+			j.mayQueue(e) || j.next(e.Node, j.previous(e.Node, e.T0, "start").T0, "kill") != j.next(e.Node, e.T1, "kill")
 		switch {
 		case e.Method == "SPOILT":
 			j.expect(e.Err != "", P(70), "a Redis transaction with a failing command was taken", evidence)

@@ -29,6 +29,7 @@ type swarm struct {
 
 type node struct {
 	mu        sync.Mutex
+	depot     string
 	run, disk int
 	process   *os.Process // nil while it is down
 	gone      chan struct{}
@@ -47,6 +48,16 @@ func (s *swarm) data(i int) string { return filepath.Join(s.dir, name(i)) }
 func (s *swarm) api(i, run int) string { return fmt.Sprintf("%s:%d", s.ip(i), apiPort+run) }
 
 func (s *swarm) redis(i, run int) string { return fmt.Sprintf("%s:%d", s.ip(i), redisPort+run) }
+
+// depot is the name in a node's present credential. It is name(i), until the node is enrolled again after its removal.
+func (s *swarm) depot(i int) string {
+	n := s.nodes[i]
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.depot
+}
+
+func (s *swarm) credential(depot string) string { return filepath.Join(s.dir, "ca", depot+".pem") }
 
 func (s *swarm) life(i int) (run, disk int) {
 	n := s.nodes[i]
@@ -68,7 +79,7 @@ func (s *swarm) create(size int, docs string) {
 	s.command(s.binary, "swarm", "new", ca)
 	for i := range size {
 		s.command(s.binary, "swarm", "enroll", ca, name(i))
-		s.nodes = append(s.nodes, &node{http: &http.Client{Timeout: 90 * time.Second,
+		s.nodes = append(s.nodes, &node{depot: name(i), http: &http.Client{Timeout: 90 * time.Second,
 			Transport: &http.Transport{MaxIdleConnsPerHost: 2000, DisableCompression: true}}})
 		s.net.serve(i, fmt.Sprintf("%s:%d", s.ip(i), proxyPort), func(ip net.IP) int {
 			if !strings.HasPrefix(ip.String(), s.subnet+".") || int(ip[3]) > size {
@@ -79,7 +90,7 @@ func (s *swarm) create(size int, docs string) {
 	}
 	first := filepath.Join(s.dir, "docs.ndjson")
 	must(os.WriteFile(first, []byte(docs), 0o600))
-	s.command(s.binary, "init", "--data", s.data(0), "--credential", filepath.Join(ca, "d0.pem"), "--import", first)
+	s.command(s.binary, "init", "--data", s.data(0), "--credential", s.credential("d0"), "--import", first)
 }
 
 func (s *swarm) fault(what string, i int, note string) {
@@ -96,7 +107,7 @@ func (s *swarm) startWith(i int, binary string) {
 		return
 	}
 	n.run++
-	words := []string{"serve", "--data", s.data(i), "--credential", filepath.Join(s.dir, "ca", name(i)+".pem"),
+	words := []string{"serve", "--data", s.data(i), "--credential", s.credential(n.depot),
 		"--api", s.api(i, n.run), "--redis", s.redis(i, n.run), "--listen", fmt.Sprintf("%s:%d", s.ip(i), peerPort), "--compact-every", "0"}
 	for p := range min(3, len(s.nodes)) {
 		if p != i && (s.net.hubs == 0 || p < s.net.hubs) {
