@@ -29,6 +29,7 @@ type judge struct {
 	compactions []*Event           // the requests to compact that succeeded
 	born        map[int]*Event     // the first answer that named each epoch
 	joining     map[[2]int]float64 // when each node and disk first answered 503 joining
+	reached     map[[3]int][]bool  // what reach has worked out, by node and range of links
 	asked       map[int]float64
 	settled     map[string]string // what was done with each entry after the second audit
 	audits      [4]*audit
@@ -91,7 +92,7 @@ func P(numbers ...int) []int { return numbers }
 
 func newJudge(events []*Event) *judge {
 	j := &judge{events: events, marks: map[string]*Event{}, born: map[int]*Event{}, checked: map[int]int{},
-		joining: map[[2]int]float64{}, asked: map[int]float64{}, settled: map[string]string{}}
+		joining: map[[2]int]float64{}, asked: map[int]float64{}, reached: map[[3]int][]bool{}, settled: map[string]string{}}
 	byKey := map[string]*write{}
 	for _, e := range events {
 		switch e.Kind {
@@ -321,13 +322,14 @@ func (j *judge) frozen(node int, t0, t1 float64) (seconds float64) {
 
 // reach returns the nodes to which the links could have carried, by t1, something that one node had at t0.
 func (j *judge) reach(from int, t0, t1 float64) []bool {
+	first := max(0, sort.Search(len(j.links), func(i int) bool { return j.links[i].T0 > t0-0.05 })-1)
+	end := max(first, sort.Search(len(j.links), func(i int) bool { return j.links[i].T0 > t1 }))
+	if known := j.reached[[3]int{from, first, end}]; known != nil {
+		return slices.Clone(known)
+	}
 	has := make([]bool, j.size)
 	has[from] = true
-	first := sort.Search(len(j.links), func(i int) bool { return j.links[i].T0 > t0-0.05 })
-	for _, l := range j.links[max(first-1, 0):] {
-		if l.T0 > t1 {
-			break
-		}
+	for _, l := range j.links[first:end] {
 		for grew := true; grew; {
 			grew = false
 			for a := range has {
@@ -339,7 +341,8 @@ func (j *judge) reach(from int, t0, t1 float64) []bool {
 			}
 		}
 	}
-	return has
+	j.reached[[3]int{from, first, end}] = has
+	return slices.Clone(has)
 }
 
 // hearsMajority says whether word from a majority could have reached a node between two times.
@@ -422,6 +425,8 @@ func (j *judge) judge() *judge {
 	j.judgeWatches()
 	j.judgeFaults()
 	j.judgeRedis()
+	j.judgeHashes()
+	j.judgeDemands()
 	return j
 }
 
@@ -429,7 +434,7 @@ func (j *judge) judge() *judge {
 func (j *judge) print(examples int, known map[string]string) bool {
 	faults, acked := map[string]int{}, 0
 	for _, f := range j.faults {
-		if !slices.Contains([]string{"start", "resume", "disk works", "clock right", "burst ends"}, f.Who) && f.Note != "heal" {
+		if !slices.Contains([]string{"start", "resume", "disk works", "clock right", "burst ends", "readmitted"}, f.Who) && f.Note != "heal" {
 			faults[strings.Replace(f.Who, "links", "cut", 1)]++
 		}
 	}

@@ -14,6 +14,29 @@ func (j *judge) lostWithAnother(node int, t float64) bool {
 	return f != nil && f.Who == "together"
 }
 
+// outlived returns the promises that a write tests by outliving the faults that came after it.
+func (j *judge) outlived(w *write) (promises []int) {
+	for _, f := range j.faults {
+		promise := map[string]int{"damage": 9, "readmitted": 72, "refound": 74, "upgrade": 75}[f.Who]
+		if promise != 0 && f.T0 >= w.t0 && (f.Node == w.Node || f.Who == "refound") && !slices.Contains(promises, promise) {
+			promises = append(promises, promise)
+		}
+	}
+	return promises
+}
+
+// removed says whether a node was out of the swarm at some moment between two times.
+func (j *judge) removed(node int, t0, t1 float64) bool {
+	last := j.previous(node, t1, "removed", "readmitted")
+	return last != nil && (last.Who == "removed" || last.T0 > t0)
+}
+
+// leftBehind says whether the swarm had been refounded by a time, and a node had yet to follow it. What it holds then binds nobody.
+func (j *judge) leftBehind(node int, t float64) bool {
+	started := j.previous(node, t, "start")
+	return slices.ContainsFunc(j.faults, func(f *Event) bool { return f.Who == "refound" && f.T0 < t && f.T0 > started.T0 })
+}
+
 // onPlainCopy says whether a node's present disk is a plain copy of its folder, which cannot know that it is old.
 func (j *judge) onPlainCopy(node int, t float64) bool {
 	replaced := j.previous(node, t, "wipe", "restore")
@@ -58,8 +81,8 @@ func (j *judge) linked(a, b int, t0, t1 float64) bool {
 
 // diskFailing says whether a node's disk refused writes at some moment between two times.
 func (j *judge) diskFailing(node int, t0, t1 float64) bool {
-	last := j.previous(node, t1, "disk fails", "disk works")
-	return last != nil && (last.Who == "disk fails" || last.T0 > t0)
+	last := j.previous(node, t1, "disk fails", "disk full", "disk works")
+	return last != nil && (last.Who != "disk works" || last.T0 > t0)
 }
 
 func (j *judge) clockWrong(node int, t float64) bool {

@@ -118,7 +118,7 @@ type history struct {
 }
 
 func (j *judge) judgeMix() {
-	histories, batches := map[string]*history{}, []*write{}
+	histories, byClient := map[string]*history{}, map[string][]*write{}
 	j.histories = histories
 	of := func(key string) *history {
 		if histories[key] == nil {
@@ -140,9 +140,7 @@ func (j *judge) judgeMix() {
 		}
 	}
 	for _, w := range j.writes {
-		if w.Who == "batches" {
-			batches = append(batches, w)
-		}
+		byClient[w.Who] = append(byClient[w.Who], w)
 		for _, e := range w.edits {
 			if strings.HasPrefix(e.Key, "mix/") && !w.refused {
 				of(e.Key).add(w, e)
@@ -151,8 +149,8 @@ func (j *judge) judgeMix() {
 	}
 	for _, key := range union(histories, nil) {
 		h := histories[key]
-		if h.profile == "batches" {
-			h.related = batches
+		if profileNamed(h.profile).batches {
+			h.related = byClient[h.profile]
 		}
 		for _, m := range h.moves {
 			m.certain = m.pre != nil && m.acked && m.run != -1 && h.steady() && j.still(m.pre, m.Event, h.related)
@@ -311,7 +309,7 @@ func (h *history) mayBeDue(m, k *move, t float64) bool {
 func (h *history) mayLackRenewal(m *move, e *Event) bool {
 	return h.some(func(k *move) bool { return h.mayBeDue(m, k, e.T1) }) &&
 		h.some(func(k *move) bool {
-			return k.TTL == "never" && k.t0 < e.T1 && !k.before(e) && !awaited(e, k.write) && !holds(h.clockBefore(e.Node, e.Run, e.T0), k.write)
+			return k.TTL == "never" && !k.before(e) && !awaited(e, k.write) && !holds(h.clockBefore(e.Node, e.Run, e.T0), k.write)
 		})
 }
 
@@ -456,7 +454,7 @@ func (h *history) judgeAtRest(a *audit) {
 	}
 	// An entry names the last of a row of claims, so it speaks for the earlier ones of that process too.
 	mayHaveLost := func(k *move) bool {
-		return k.claim && !shown[k.value] && (k.value != "" || len(k.edits) > 1 || slices.ContainsFunc(entries, func(e *Answer) bool { return e.Node == name(k.Node) || e.Node == "" }))
+		return k.claim && !shown[k.value] && (k.value != "" || len(k.edits) > 1 || slices.ContainsFunc(entries, func(e *Answer) bool { return nodeNamed(e.Node) == k.Node || e.Node == "" }))
 	}
 	lost := func(k *move) bool {
 		return k.claim && slices.ContainsFunc(entries, func(e *Answer) bool { return e.Reason == "lost-claim" && e.Change == ownChange(k.A().Change) })
@@ -488,11 +486,11 @@ func (h *history) judgeAtRest(a *audit) {
 			h.checked[43]++
 		}
 		if m.owed && !shown[v] && !beaten[v] && !held[v] {
-			promises := P(1)
+			promises := append(P(1), h.outlived(m.write)...)
 			if diskWent {
-				promises = P(1, 43)
+				promises = append(promises, 43)
 			}
-			if h.profile == "expiry" || h.profile == "renewals" {
+			if profileNamed(h.profile).ttls != "" {
 				promises = append(promises, 59)
 			}
 			if h.expect(h.mayBeGone(m, a.at, func(*move) bool { return true }), promises, "a value is gone, and nothing that can have seen it replaced it", h.key, m, evidence) {
@@ -533,9 +531,9 @@ func (h *history) judgeAtRest(a *audit) {
 			h.expect(h.some(func(k *move) bool {
 				seen := !k.claim && (k.before(m.Event) || h.firstLife(k) && m.run != -1 && holds(h.clockBefore(m.Node, m.run, m.t0), k.write) && !h.some(func(l *move) bool { return l.claim }))
 				return k != m && k.ends() && !seen
-			}) || h.profile == "batches", P(41, 6), "a write is quarantined as deleted, but raced no delete", h.key, m, evidence)
+			}) || profileNamed(h.profile).batches, P(41, 6), "a write is quarantined as deleted, but raced no delete", h.key, m, evidence)
 		}
-		if entriesOf(entries, "lost-claim")[v] && h.profile != "batches" && !h.hasGap(h.key) {
+		if entriesOf(entries, "lost-claim")[v] && !profileNamed(h.profile).batches && !h.hasGap(h.key) {
 			h.expect(h.some(func(k *move) bool { return k.claim }) && h.some(func(k *move) bool { return !k.sameDisk(m) }), P(41, 6), "a write is quarantined as a lost claim, but had no rival", h.key, m, evidence)
 		}
 		if entriesOf(entries, "expired")[v] {

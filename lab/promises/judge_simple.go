@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 )
@@ -163,6 +164,12 @@ func (j *judge) judgeLog() {
 			}
 		}
 	}
+	resting := map[string][]*write{}
+	for _, w := range j.writes {
+		if w.acked && strings.Contains(w.A().Change, ",") {
+			resting[w.writer] = append(resting[w.writer], w)
+		}
+	}
 	for _, e := range j.calls {
 		key := keyOf(e)
 		w := writes[key]
@@ -172,6 +179,9 @@ func (j *judge) judgeLog() {
 		found, final := e.Status == 200, e.A().Final
 		if e.Head["Tideline-After"] != "" {
 			j.expect(found, P(28), "a read with Tideline-After lacks that write", w, e)
+		}
+		if before := j.clockBefore(e.Node, e.Run, e.T0); holds(before, w) && j.somethingWaits(before, j.clockAfter(e.Node, e.Run, e.T1), resting) {
+			j.expect(found, P(44), "while a change waited, a node did not show a write that it held, and that builds on nothing", w, e)
 		}
 		if finalIn[key] != 0 && e.epoch() >= finalIn[key] {
 			j.expect(found && final, P(20), "a view lacks what its epoch holds", w, "is final in", finalIn[key], e)
@@ -204,9 +214,7 @@ func (j *judge) judgeLog() {
 				promise = append(promise, 73)
 			}
 		}
-		if j.next(w.Node, w.t0, "damage") != nil {
-			promise = append(promise, 9)
-		}
+		promise = append(promise, j.outlived(w)...)
 		j.judgeLag(w)
 		if w.owed || shown[key] != nil && !(j.lostWithAnother(w.Node, w.t0) && j.lostWithAnother(shown[key].Node, shown[key].T0)) {
 			j.expect(j.audits[1].docs[0][key] != nil, promise, "an acknowledged write is lost", w, "shown by", shown[key])
@@ -217,6 +225,23 @@ func (j *judge) judgeLog() {
 			j.expect(slices.Contains(reached, true), P(8), "a node that was alone claimed a second copy", w)
 		}
 	}
+}
+
+// somethingWaits says whether a node held a write by one clock, and by a later one still lacked a change that the write rests on.
+// Resting has the writes that rest on others, by writer, and only each writer's last few are looked at.
+func (j *judge) somethingWaits(before, after *Event, resting map[string][]*write) bool {
+	for writer, seq := range before.applied() {
+		all := resting[writer]
+		end := sort.Search(len(all), func(i int) bool { return all[i].seq > seq })
+		for _, w := range all[max(0, end-200):end] {
+			for change := range strings.SplitSeq(w.A().Change, ",") {
+				if other, needed := splitChange(change); after != nil && w.seq <= seq && after.applied()[other] < needed {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // judgeLag requires that a write crosses a sound link in 10 s, whatever other nodes are fetching.

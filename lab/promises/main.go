@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -29,6 +30,7 @@ func main() {
 	scenarioName := flag.String("scenario", "mixed", "see --list")
 	seconds := flag.Float64("seconds", 60, "how long the load lasts")
 	binary := flag.String("binary", "", "the tideline program")
+	previous := flag.String("previous", "", "for the scenario upgrade: the program that the nodes begin with")
 	serve := flag.String("serve", "", "more flags for every node")
 	out := flag.String("out", "", "a folder to keep the record and the nodes' logs in; by default they are kept only if a promise broke")
 	judgeFile := flag.String("judge", "", "judge this record, and run nothing")
@@ -51,6 +53,9 @@ func main() {
 		if i < 0 {
 			must(fmt.Errorf("there is no scenario %q", *scenarioName))
 		}
+		if scenarios[i].smallDisks {
+			rerunWithOwnMounts()
+		}
 		var err error
 		if !keep {
 			*out, err = os.MkdirTemp("", "tideline-check-")
@@ -58,7 +63,7 @@ func main() {
 		}
 		must(os.MkdirAll(*out, 0o700))
 		path = filepath.Join(*out, "record.jsonl.gz")
-		record(scenarios[i], *seed, *seconds, *binary, strings.Fields(*serve), *out, path)
+		record(scenarios[i], *seed, *seconds, *binary, *previous, strings.Fields(*serve), *out, path)
 	}
 
 	events, passed := load(path), true
@@ -80,7 +85,7 @@ func main() {
 	}
 }
 
-func record(sc scenario, seed int64, seconds float64, binary string, flags []string, out, path string) {
+func record(sc scenario, seed int64, seconds float64, binary, previous string, flags []string, out, path string) {
 	dir, err := os.MkdirTemp(out, "nodes-")
 	must(err)
 	if sc.nodes == 0 {
@@ -95,13 +100,17 @@ func record(sc scenario, seed int64, seconds float64, binary string, flags []str
 	flags = append(strings.Fields(sc.serve), flags...)
 	delay := []time.Duration{0, 5, 20, 45, 45, 120, 300}[seed%7] * time.Millisecond
 	r := &round{scenario: sc, seed: seed, Rand: rand.New(rand.NewSource(seed)),
-		swarm: &swarm{recorder: newRecorder(path), binary: binary, dir: dir, flags: flags, net: &network{delay: delay, hubs: sc.hubs, rate: sc.rate}}}
+		swarm: &swarm{recorder: newRecorder(path), binary: binary, previous: previous, dir: dir, flags: flags, smallDisks: sc.smallDisks,
+			net: &network{delay: delay, hubs: sc.hubs, rate: sc.rate}}}
 	cleanUp = func() {
 		cleanUp = func() {}
 		r.close()
 		for i := range r.size() {
 			r.kill(i)
 			_ = os.Rename(r.data(i)+".log", filepath.Join(out, name(i)+".log"))
+			if sc.smallDisks {
+				_ = syscall.Unmount(r.data(i), syscall.MNT_DETACH)
+			}
 		}
 		if os.Getenv("CHECK_KEEP_DISKS") == "" {
 			os.RemoveAll(dir)

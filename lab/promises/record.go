@@ -13,7 +13,7 @@ import (
 
 // An Event is one line of the record: a request with its answer, an event of a watch, a fault, or a mark.
 type Event struct {
-	Kind string  // "call", "watch", "redis", "fault" or "mark"
+	Kind string  // "call", "watch", "redis", "demand", "fault" or "mark"
 	Who  string  // the client that made a call, or the name of a fault or mark
 	T0   float64 // seconds since the run began
 	T1   float64 `json:",omitempty"`
@@ -31,6 +31,8 @@ type Event struct {
 	View   string            `json:",omitempty"` // the epoch, hash and stale headers
 	Answer json.RawMessage   `json:",omitempty"`
 
+	Demand *Demand `json:",omitempty"` // what a drill requires of the outcome in Note
+
 	Note  string   `json:",omitempty"`
 	Value float64  `json:",omitempty"`
 	Links [][]bool `json:",omitempty"` // Links[a][b]: bytes pass from a to b
@@ -47,6 +49,7 @@ type Epoch struct {
 type Answer struct {
 	Key, Version, Change, Code, Detail, Expires string
 	ID, Reason, Node, State, Digest, Type, Time string
+	Secret                                      string
 	Doc                                         map[string]any
 	Conflicts                                   map[string][]struct{ Value any }
 	Quarantined, Keys, Alarms, Voters           []string

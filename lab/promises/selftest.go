@@ -252,11 +252,32 @@ var flaws = []flaw{
 	{70, "a Redis client sees half of a transaction", func(p *planter) bool {
 		return p.once(func(e *Event) bool { return e.Method == "LOOK" && e.Err == "" }, func(e *Event, _ doc) { e.Note = "7 -6 " + strings.Fields(e.Note)[2] })
 	}},
+	{70, "a Redis client's hash has a field too many", func(p *planter) bool {
+		return p.change(true, func(e *Event) bool { return e.Method == "HASH" }, func(e *Event, _ doc) { e.Note += " f9 t0" })
+	}},
 	{70, "a Redis client's writes are lost", func(p *planter) bool { return p.atRest("redis/d0-0", "docs", drop) }},
+}
+
+// unmet plants a wrong outcome for a drill's first demand that bears on a promise.
+func unmet(promise int) flaw {
+	return flaw{promise, "a drill gets the wrong answer", func(p *planter) bool {
+		return p.once(func(e *Event) bool {
+			return e.Demand != nil && slices.Contains(e.Demand.Promises, promise) && e.Demand.metBy(e.Note)
+		}, func(e *Event, _ doc) { e.Note = "500 {}" })
+	}}
 }
 
 // rarerFlaws have a place only in the records of some scenarios.
 var rarerFlaws = []flaw{
+	unmet(15), unmet(68), unmet(72), unmet(74), unmet(76), unmet(77),
+	{44, "a change that waits holds back other documents", func(p *planter) bool {
+		return p.checked[44] > 0 && p.change(true, got("peek", "/v1/docs/"), notFound)
+	}},
+	{75, "an upgrade loses a write", func(p *planter) bool {
+		writes := p.writesBy("log")
+		i := slices.IndexFunc(writes, func(w *write) bool { return w.owed && slices.Contains(p.outlived(w), 75) })
+		return i >= 0 && p.atRest(writes[i].edits[0].Key, "docs", drop)
+	}},
 	{30, "an old disk that has caught up denies its depot's write", func(p *planter) bool {
 		return p.change(true, both(got("peek", "/v1/docs/log/"), func(e *Event) bool { return e.T0 > p.foundOld(e) && p.previous(e.Node, e.T0, "restore") != nil }), notFound)
 	}},

@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"fmt"
-	"math/rand"
 	"net"
 	"net/http"
 	"os"
@@ -20,7 +19,10 @@ import (
 type swarm struct {
 	*recorder
 	binary, dir string
+	previous    string // the program that nodes run until they are upgraded, if that is another
 	flags       []string
+	ticket      string // of the last refounding, which every node then follows
+	smallDisks  bool
 	subnet      string // each run has loopback addresses of its own, so that runs can overlap
 	net         *network
 	nodes       []*node
@@ -34,6 +36,7 @@ type node struct {
 	process   *os.Process // nil while it is down
 	gone      chan struct{}
 	paused    bool
+	upgraded  bool
 	http      *http.Client
 	clients   sync.RWMutex // locked while the depot's clients are stopped
 }
@@ -44,8 +47,17 @@ func name(i int) string            { return fmt.Sprintf("d%d", i) }
 func (s *swarm) ip(i int) string   { return fmt.Sprintf("%s.%d", s.subnet, i+1) }
 func (s *swarm) data(i int) string { return filepath.Join(s.dir, name(i)) }
 
+// nodeNamed undoes name, also for a depot that was enrolled again. It is -1 for any other.
+func nodeNamed(depot string) int {
+	i := -1
+	_, _ = fmt.Sscanf(depot, "d%d", &i)
+	return i
+}
+
 // api differs for each start of a node, so the record is never in doubt about which process answered.
 func (s *swarm) api(i, run int) string { return fmt.Sprintf("%s:%d", s.ip(i), apiPort+run) }
+
+func (s *swarm) peer(i int) string { return fmt.Sprintf("%s:%d", s.ip(i), peerPort) }
 
 func (s *swarm) redis(i, run int) string { return fmt.Sprintf("%s:%d", s.ip(i), redisPort+run) }
 
@@ -72,13 +84,25 @@ func (s *swarm) command(words ...string) {
 	}
 }
 
+func (s *swarm) enroll(depot string) {
+	s.command(s.binary, "swarm", "enroll", filepath.Join(s.dir, "ca"), depot)
+}
+
+func (s *swarm) program(i int) string {
+	if s.previous != "" && !s.nodes[i].upgraded {
+		return s.previous
+	}
+	return s.binary
+}
+
 func (s *swarm) create(size int, docs string) {
 	s.subnet = fmt.Sprintf("127.%d.%d", 21+os.Getpid()/250%200, os.Getpid()%250)
 	s.net.up = links(size, func(a, b int) bool { return true })
-	ca := filepath.Join(s.dir, "ca")
-	s.command(s.binary, "swarm", "new", ca)
+	s.command(s.binary, "swarm", "new", filepath.Join(s.dir, "ca"))
 	for i := range size {
-		s.command(s.binary, "swarm", "enroll", ca, name(i))
+		if s.enroll(name(i)); s.smallDisks {
+			s.mountSmallDisk(i)
+		}
 		s.nodes = append(s.nodes, &node{depot: name(i), http: &http.Client{Timeout: 90 * time.Second,
 			Transport: &http.Transport{MaxIdleConnsPerHost: 2000, DisableCompression: true}}})
 		s.net.serve(i, fmt.Sprintf("%s:%d", s.ip(i), proxyPort), func(ip net.IP) int {
@@ -90,14 +114,14 @@ func (s *swarm) create(size int, docs string) {
 	}
 	first := filepath.Join(s.dir, "docs.ndjson")
 	must(os.WriteFile(first, []byte(docs), 0o600))
-	s.command(s.binary, "init", "--data", s.data(0), "--credential", s.credential("d0"), "--import", first)
+	s.command(s.program(0), "init", "--data", s.data(0), "--credential", s.credential("d0"), "--import", first)
 }
 
 func (s *swarm) fault(what string, i int, note string) {
 	s.add(&Event{Kind: "fault", Who: what, Node: i, T0: s.now(), Note: note})
 }
 
-func (s *swarm) start(i int) { s.startWith(i, s.binary) }
+func (s *swarm) start(i int) { s.startWith(i, s.program(i)) }
 
 func (s *swarm) startWith(i int, binary string) {
 	n := s.nodes[i]
@@ -108,11 +132,14 @@ func (s *swarm) startWith(i int, binary string) {
 	}
 	n.run++
 	words := []string{"serve", "--data", s.data(i), "--credential", s.credential(n.depot),
-		"--api", s.api(i, n.run), "--redis", s.redis(i, n.run), "--listen", fmt.Sprintf("%s:%d", s.ip(i), peerPort), "--compact-every", "0"}
+		"--api", s.api(i, n.run), "--redis", s.redis(i, n.run), "--listen", s.peer(i), "--compact-every", "0"}
 	for p := range min(3, len(s.nodes)) {
 		if p != i && (s.net.hubs == 0 || p < s.net.hubs) {
-			words = append(words, "--peer", fmt.Sprintf("%s:%d", s.ip(p), peerPort))
+			words = append(words, "--peer", s.peer(p))
 		}
+	}
+	if s.ticket != "" {
+		words = append(words, "--follow", s.ticket)
 	}
 	log, err := os.OpenFile(s.data(i)+".log", os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
 	must(err)
@@ -209,31 +236,6 @@ func (s *swarm) replaceDisk(i int, how string) {
 	n.disk++
 	n.run++ // a port that nothing listens on
 	n.mu.Unlock()
-}
-
-// damageFile flips a bit in one file of a stopped node, or zeroes a block of it.
-func (s *swarm) damageFile(i int, r *rand.Rand) {
-	var files []string
-	_ = filepath.Walk(s.data(i), func(path string, info os.FileInfo, _ error) error {
-		if info != nil && info.Mode().IsRegular() && info.Size() > 0 {
-			files = append(files, path)
-		}
-		return nil
-	})
-	path := files[r.Intn(len(files))]
-	text, err := os.ReadFile(path)
-	must(err)
-	used := len(bytes.TrimRight(text, "\x00"))
-	for used > 0 && text[used-1] == 0xa5 { // a log's padding
-		used--
-	}
-	at, how := r.Intn(max(1, used)), "bit"
-	if text[at] ^= 1 << r.Intn(8); r.Intn(2) == 0 {
-		how = "block"
-		clear(text[at/4096*4096 : min(len(text), at/4096*4096+4096)])
-	}
-	must(os.WriteFile(path, text, 0o600))
-	s.fault("damage", i, fmt.Sprintf("%s at %d of %d in %s", how, at, len(text), strings.TrimPrefix(path, s.data(i)+"/")))
 }
 
 func (s *swarm) setLinks(note string, up func(a, b int) bool) {

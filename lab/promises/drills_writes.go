@@ -1,0 +1,108 @@
+package main
+
+import (
+	"crypto/rand"
+	"encoding/base64"
+	"strings"
+)
+
+// These drills stage races and sizes that the usual clients meet seldom or never.
+
+// noise is text that does not compress.
+func noise(bytes int) string {
+	raw := make([]byte, bytes*3/4)
+	_, _ = rand.Read(raw)
+	return base64.StdEncoding.EncodeToString(raw)
+}
+
+// outgrow has three depots that are out of touch each add 600 kB to one document.
+func outgrow(r *round) {
+	all, key := r.Perm(r.size()), r.drillKey("large")
+	r.allCurrent(all...)
+	r.setLinks("all alone", func(a, b int) bool { return false })
+	var changes []string
+	for k, field := range []string{"a", "b", "c"} {
+		changes = append(changes, r.edit(all[k], "patch", key, doc{field: strings.Repeat("x", 600_000)}))
+	}
+	r.heal()
+	const whole = `^200 .*"doc":\{"a":"x+","b":"x+","c":"x+"\}`
+	i := r.any()
+	r.demand(r.readAfter(i, key, changes...), whole, P(68), "a document that a merge took past the limit cannot be read")
+	if r.Intn(2) == 0 {
+		r.compact(i)
+		r.kill(i)
+		r.start(i)
+		r.demand(r.readAfter(i, key, changes...), whole, P(68), "a document that a merge took past the limit cannot be read")
+	}
+	r.await(r.statusOf(i), `"alarms":\[.*`+key, P(68), "a document past the limit raised no alarm")
+	r.demand(r.at(i).write("", edit{Op: "patch", Key: key, Doc: doc{"d": 1}}), "^413", P(68), "a document past the limit took a write that made it grow")
+	r.demand(r.at(i).write("", edit{Op: "patch", Key: key, Doc: doc{"a": nil}}), "^200", P(68), "a document past the limit refused a write that shrank it")
+	shrunk := r.edit(i, "patch", key, doc{"b": nil, "c": 1})
+	r.demand(r.readAfter(r.any(), key, append(changes, shrunk)...), `^200 .*"doc":\{"c":1\}`, P(68), "a document past the limit did not shrink")
+}
+
+// retryTwice has two depots that are out of touch retry one entry. One of them may then undo a part of what it restored.
+func retryTwice(r *round) {
+	all, key := r.Perm(r.size()), r.drillKey("twice")
+	a, b := all[0], all[1]
+	r.readAfter(a, key, r.edit(b, "put", key, doc{"n": 1}))
+	r.cutOff([]int{a})
+	changes := []string{r.edit(b, "delete", key, nil), r.edit(a, "patch", key, doc{"v": "raced"}), r.edit(a, "increment", key, doc{"m": 5})}
+	r.heal()
+	r.readAfter(a, key, changes...)
+	listed := r.readAfter(b, key, changes...)
+	if !r.demand(listed, `^404 .*"quarantined":\["[^"]+"\]`, P(39, 40), "an edit that raced a delete is not quarantined") {
+		return
+	}
+	r.cutOff([]int{a})
+	for _, k := range r.Perm(2) {
+		retry := r.at(all[k]).call("POST", "/v1/quarantine/"+listed.A().Quarantined[0]+"/retry", "")
+		r.demand(retry, "^200", P(54), "a retry was refused")
+		changes = append(changes, retry.A().Change)
+		sleep(0.01)
+	}
+	want, rule := `^200 .*"doc":\{"m":5,"v":"raced"\}`, "a retry did not write its values once, and take its entry away"
+	switch i := all[r.Intn(2)]; r.Intn(4) {
+	case 0:
+		want, rule = "^404 ", "a retried value came back after a delete had seen it"
+		changes = append(changes, r.edit(i, "delete", key, nil))
+	case 1:
+		want, rule = `^200 .*"doc":\{"m":5\}`, "a retried value came back after a removal had seen it"
+		changes = append(changes, r.edit(i, "patch", key, doc{"v": nil}))
+	case 2:
+		want, rule = `^200 .*"doc":\{"m":100,"v":"raced"\}`, "a retried increment came back after a set had seen it"
+		changes = append(changes, r.edit(i, "patch", key, doc{"m": 100}))
+	}
+	r.compactTimes(r.Intn(2), all[1:])
+	r.heal()
+	for _, i := range all[:3] {
+		r.demand(r.readAfter(i, key, changes...), want+`.*"quarantined":\[\]`, P(54), rule)
+	}
+}
+
+// overtake lets an edit reach a returning node before the creation that it builds on, which lies behind a large write.
+// The editor's next write builds on nothing, and the node is asked for it again and again. judgeLog has the rule.
+func overtake(r *round) {
+	all, key := r.Perm(r.size()), r.drillKey("overtaken")
+	away, maker, editor := all[0], all[1], all[2]
+	r.allCurrent(all...)
+	r.cutOff([]int{away})
+	r.edit(maker, "put", "drill/ballast", doc{"text": noise(900_000)})
+	created := r.edit(maker, "put", key, doc{"v": 1})
+	r.readAfter(editor, key, created)
+	r.edit(editor, "patch", key, doc{"w": 1})
+	free := r.client("log", editor).logOne("")
+	r.heal()
+	writer, seq := splitChange(created)
+	for c := r.client("peek", away); r.going() && c.clock().applied()[writer] < seq; sleep(0.05) {
+		c.get(free)
+	}
+}
+
+// largeWrite has one depot store 200 kB, which every other must show within a minute.
+func largeWrite(r *round) {
+	change := r.edit(r.any(), "put", "drill/ballast", doc{"text": noise(200_000)})
+	each(r.size(), func(i int) {
+		r.demand(r.readAfter(i, "drill/none", change), "^404", P(31), "a write that needs seconds on the link took over a minute")
+	})
+}
