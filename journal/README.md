@@ -291,6 +291,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A deleted counter's quarantine entry had increments that the delete had seen](bug-quarantine-lists-increments-that-the-delete-saw.md) |
 | 2 | wrong answer | [`Tideline-After` answered without the write, if that rested on a transaction which an epoch had left waiting](bug-read-after-a-write-misses-a-folded-transaction.md) |
 | 2 | wrong answer | [After a restart, Redis `WAIT` reported copies of this node's writes that no other depot had](bug-redis-wait-counts-copies-that-do-not-exist.md) |
+| 2 | wrong answer | [A refused write that was repeated under its idempotency key could count twice, if a node was started from a copy of the failing disk](bug-refused-write-from-a-copy-counts-twice.md) |
 | 2 | wrong answer | [A removed counter came back for a while, if one clock was a few seconds off](bug-removed-counter-comes-back-for-a-while.md) |
 | 2 | wrong answer | [A renewal in a batch lost to a claim on the expired hold, though that claim could not stand](bug-renewal-loses-to-a-takeover-that-met-a-final-claim.md) |
 | 2 | wrong answer | [A restored depot and a laggard made a majority, and said that an old epoch was fresh](bug-restored-disk-and-a-laggard-call-themselves-current.md) |

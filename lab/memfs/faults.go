@@ -134,7 +134,7 @@ func (m *FS) Clone() *FS {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	c := New(m.rng.Uint64())
-	c.dirs = maps.Clone(m.dirs)
+	c.dirs, c.generation = maps.Clone(m.dirs), m.generation+1
 	for name, f := range m.files {
 		c.files[name] = &inode{data: slices.Clone(f.data), synced: len(f.data), padded: f.padded, syncedPadding: f.padded}
 	}

@@ -26,6 +26,9 @@ type FS struct {
 	pending []relink          // the steps from durable to files, in order
 	boot    int               // counts crashes; handles from an earlier boot are dead
 
+	// generation counts the clones that lead to this disk.
+	generation uint64
+
 	capacity  int64 // 0 for no limit
 	ops       int   // calls so far that tried to change the disk
 	failFrom  int   // the first and last values of ops that fail; 0 for none
@@ -204,6 +207,9 @@ func (m *FS) SyncDir(dir string) error {
 	})
 	return nil
 }
+
+// Identity implements [vfs.FS].
+func (m *FS) Identity(string) uint64 { return m.generation }
 
 type memFile struct {
 	m                *FS

@@ -103,6 +103,11 @@ func (d *depot) outlook() outlook {
 
 // staged hears of the depot's own changes just before they go to its log.
 func (d *depot) staged(spans []crdt.Span) {
+	if last := spans[len(spans)-1]; slices.ContainsFunc(d.doubtful, func(w *write) bool { return w.writer == last.Writer && w.to == last.To }) &&
+		d.replica.Store().Health().Failure != nil {
+		d.disk.noteLoggedAgain(clock.Dot{Writer: last.Writer, Seq: last.To})
+		return
+	}
 	d.settleDoubts(d.replica.Store().Clock())
 	for _, span := range spans {
 		w := &write{writer: span.Writer, from: span.From, to: span.To}

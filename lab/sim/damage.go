@@ -86,6 +86,7 @@ func (k *damage) mayBeLost(w *storedWrite) bool {
 func (k *damage) noteCreate(name string) {
 	k.noteRemove(name)
 	k.written[name] = 0
+	k.storing = nil // no file is made while a write is being logged
 }
 
 // noteSuperblockBegun hears that the depot has made up a superblock. That cannot
@@ -111,10 +112,18 @@ func (k *damage) leavesNoTrace(w *storedWrite) bool {
 	return !w.listed && isLast
 }
 
+// noteLoggedAgain hears that a refused write is on its way to a new segment.
+func (k *damage) noteLoggedAgain(last clock.Dot) {
+	if i := slices.IndexFunc(k.writes, func(w *storedWrite) bool { return w.last() == last }); i >= 0 {
+		k.storing = k.writes[i]
+		k.storing.places = map[string]wound{}
+	}
+}
+
 func (k *damage) noteWrite(name string, bytes int) {
 	k.written[name] += bytes
 	// Bytes after the write's own fsync are no part of it.
-	if w := k.storing; w != nil {
+	if w := k.storing; w != nil && inLog(name) {
 		if place, seen := w.places[name]; !seen || place.from == k.synced[name] {
 			w.places[name] = wound{k.synced[name], k.written[name]}
 		}

@@ -76,6 +76,14 @@ func (o osFS) Space() (Space, error) {
 	return Space{FreeBytes: int64(stat.Bavail) * unit, TotalBytes: int64(stat.Blocks) * unit}, nil
 }
 
+func (o osFS) inode(name string) uint64 {
+	var stat unix.Stat_t
+	if unix.Stat(o.path(name), &stat) != nil {
+		return 0
+	}
+	return stat.Ino
+}
+
 func (o osFS) List(dir string) ([]string, error) {
 	entries, err := os.ReadDir(o.path(dir))
 	if err != nil {

@@ -37,3 +37,12 @@ func (f osFile) Sync() error {
 	}
 	return nil
 }
+
+// Identity goes by the time of birth too, since a copy that replaces a file often gets its inode's number.
+func (o osFS) Identity(name string) uint64 {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, o.path(name), 0, unix.STATX_INO|unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		return o.inode(name)
+	}
+	return stat.Ino ^ uint64(stat.Btime.Sec)<<32 ^ uint64(stat.Btime.Nsec)<<8
+}

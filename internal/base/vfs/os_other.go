@@ -9,3 +9,5 @@ const errUnclean = syscall.EIO
 
 // Evict does nothing: only Linux lets a process drop a file's cached pages.
 func (osFile) Evict() error { return nil }
+
+func (o osFS) Identity(name string) uint64 { return o.inode(name) }

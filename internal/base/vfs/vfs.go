@@ -46,6 +46,8 @@ type FS interface {
 	SyncDir(dir string) error
 	// Space says how much room the disk has.
 	Space() (Space, error)
+	// Identity tells a file from a copy of it that was made through the file system. It is zero if that is unknown.
+	Identity(name string) uint64
 }
 
 // File is an open file. Write appends. ReadAt may run beside Write and Sync.

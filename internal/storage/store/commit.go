@@ -199,7 +199,7 @@ func (st *stage) addGroup(writes []*write) (done int, err error) {
 }
 
 // enact makes a stage durable, and then shows it.
-func (s *Store) enact(st *stage) (err error) {
+func (s *Store) enact(st *stage) error {
 	if len(st.spans) == 0 {
 		return nil
 	}
@@ -213,15 +213,20 @@ func (s *Store) enact(st *stage) (err error) {
 	s.lastSync = s.cfg.Now().Sub(began)
 
 	s.seq, s.totals = st.seq, st.totals
-	s.receipts.Add(st.receipts)
-	err = s.show(st.spans)
-	s.own = append(s.own, st.spans...)
+	s.showOwn(&st.record)
+	return nil
+}
+
+// showOwn puts into effect a record that has been made durable. The caller holds commitMu.
+func (s *Store) showOwn(rec *record) {
+	s.receipts.Add(rec.receipts)
+	err := s.show(rec.spans)
+	s.own = append(s.own, rec.spans...)
 	s.mu.Lock()
-	s.unpublished = append(s.unpublished, st.spans...)
+	s.unpublished = append(s.unpublished, rec.spans...)
 	s.mu.Unlock()
 	if err != nil {
 		panic(errors.Join(errors.New("store: the overlay refused a durable local write"), err))
 	}
-	s.announce(st.spans)
-	return nil
+	s.announce(rec.spans)
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -65,21 +64,4 @@ func TestARefusedWritesNumberIsNeverUsedAgain(t *testing.T) {
 	if copied.open(); copied.Clock().Includes(d.Clock()) {
 		t.Error("a copy made during the fault has the refused write, and its clock claims the acknowledged one")
 	}
-}
-
-func TestARepeatOfARefusedWriteThatACopyHasBroughtBackCountsOnce(t *testing.T) {
-	d := newDepot(t, 1)
-	d.mustMove("first")
-	var refused []crdt.Span
-	d.cfg.Staged = func(spans []crdt.Span) { refused = spans }
-	d.crash()
-	d.disk.FailSyncs()
-	if _, err := d.move("second"); err == nil {
-		t.Fatal("the write was not refused")
-	}
-	d.disk.Heal()
-	noError(t, d.Checkpoint(t.Context()))
-	noError(t, d.Apply(refused)) // as a node that was started from a copy would send it
-	d.mustMove("second")
-	d.wantMoves(2)
 }

@@ -22,6 +22,9 @@ type record struct {
 	receipts []receipt.Receipt
 }
 
+// last is the last of its changes. It must have some.
+func (rec *record) last() clock.Dot { return lastDot(rec.spans[len(rec.spans)-1]) }
+
 func (rec *record) encode() []byte {
 	size := 16 + 48*len(rec.receipts)
 	for _, span := range rec.spans {
@@ -76,7 +79,7 @@ func readLogged(r *wire.Reader) (crdt.Span, error) {
 // A record's first byte is 0 or 1 if it holds changes, and is then [record.own].
 // Two other kinds speak of the files themselves.
 const (
-	// kindLabel starts every file, and names the data folder and the file.
+	// kindLabel starts every file, and names the data folder and the file, and has its [vfs.FS.Identity].
 	kindLabel = 2
 	// kindWitness says how many bytes of the segment's other file were durable, and
 	// which of this node's writes came last.
@@ -90,7 +93,7 @@ func createLabelled(disk vfs.FS, folder uint64, name string) (*wal.Log, error) {
 		return nil, err
 	}
 	label := wire.AppendString(wire.AppendUint64([]byte{kindLabel}, folder), name)
-	if err := file.Append(label); err != nil {
+	if err := file.Append(wire.AppendUint64(label, disk.Identity(name))); err != nil {
 		_ = file.Close() // it would only repeat the error
 		return nil, err
 	}
@@ -115,6 +118,10 @@ type reading struct {
 	lastOwn clock.Dot
 	// damagedAtEnd means that neither of those follows the last damage.
 	damagedAtEnd bool
+	// copied means that it is not the file that the node wrote, but a copy of that.
+	copied bool
+	// lastWriteSynced means that it shows its last record of this node's writes to have been synced.
+	lastWriteSynced bool
 }
 
 var errStray = errors.New("the file belongs to another data folder")
@@ -123,7 +130,7 @@ var errStray = errors.New("the file belongs to another data folder")
 // If the folder's number is not known yet, it is taken from the file's label.
 func readRecords(disk vfs.FS, folder *uint64, name string, each func(record) error) (reading, error) {
 	found := reading{name: name}
-	records, throughLastOwn := 0, 0
+	records, throughLastOwn, throughLastWrite := 0, 0, 0
 	var err error
 	found.Result, err = wal.Read(disk, name, func(text string) error {
 		records++
@@ -138,6 +145,7 @@ func readRecords(disk vfs.FS, folder *uint64, name string, each func(record) err
 				return errStray
 			}
 			found.misplaced = r.Text() != name
+			found.copied = r.Uint64() != disk.Identity(name)
 			return r.Done()
 		case kindWitness:
 			found.witnessed = max(found.witnessed, int64(r.Uvarint()))
@@ -149,7 +157,7 @@ func readRecords(disk vfs.FS, folder *uint64, name string, each func(record) err
 			return err
 		}
 		if rec.own && len(rec.spans) > 0 {
-			found.lastOwn, throughLastOwn = lastDot(rec.spans[len(rec.spans)-1]), records
+			found.lastOwn, throughLastOwn, throughLastWrite = rec.last(), records, records
 		}
 		return each(rec)
 	})
@@ -162,6 +170,7 @@ func readRecords(disk vfs.FS, folder *uint64, name string, each func(record) err
 		return found, fmt.Errorf("read %s: %w", name, err)
 	}
 	found.damagedAtEnd = found.Damaged && found.LastDamageAt >= throughLastOwn
+	found.lastWriteSynced = found.Synced >= throughLastWrite
 	return found, nil
 }
 

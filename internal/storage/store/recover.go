@@ -237,8 +237,8 @@ type segmentContents struct {
 	receipts []receipt.Receipt
 }
 
-// readSegment passes each record of the main file on as it is read, and gathers this
-// node's writes from both files.
+// readSegment passes on each record of the main file, but for the last of this node's writes,
+// and gathers those writes from both files.
 func readSegment(disk vfs.FS, folder *uint64, listed listedSegment, each func(record) error) (segmentContents, error) {
 	c := segmentContents{listed: listed, durable: listed.durable}
 	var ownRecords [2]int
@@ -246,18 +246,20 @@ func readSegment(disk vfs.FS, folder *uint64, listed listedSegment, each func(re
 	for i, name := range segmentNames(listed.number) {
 		var err error
 		c.files[i], err = readRecords(disk, folder, name, func(rec record) error {
-			if rec.own {
-				ownRecords[i]++
-				if i == mainFile {
-					lastInMain = &rec
-				}
-				c.own = append(c.own, rec.spans...)
-				c.receipts = append(c.receipts, rec.receipts...)
+			if !rec.own {
+				return each(rec)
 			}
-			if i == mirrorFile && rec.own {
+			ownRecords[i]++
+			c.own = append(c.own, rec.spans...)
+			c.receipts = append(c.receipts, rec.receipts...)
+			if i == mirrorFile {
 				return nil
 			}
-			return each(rec)
+			earlier := lastInMain
+			if lastInMain = &rec; earlier == nil { // the last may have to be left out
+				return nil
+			}
+			return each(*earlier)
 		})
 		if err != nil {
 			return c, err
@@ -284,6 +286,9 @@ func readSegment(disk vfs.FS, folder *uint64, listed listedSegment, each func(re
 	}
 	if c.mirrorLostItsEnd(lastInMain) {
 		c.durable[mirrorFile] = max(c.durable[mirrorFile], c.files[mirrorFile].End+1)
+	}
+	if lastInMain != nil && ownRecords[mirrorFile] < ownRecords[mainFile] {
+		c.leaveToTheOriginal(lastInMain)
 	}
 	return c, nil
 }

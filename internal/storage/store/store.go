@@ -66,7 +66,8 @@ type Config struct {
 	// If they become visible, shown is called before Applied, whose spans have only deletes and the swarm's own keys.
 	Ingesting func() (note func(crdt.Doc), shown func())
 	// Staged, if set, is told of this node's own changes before they are logged, and so
-	// also of those that a failing disk leaves in doubt. The simulator needs to know them.
+	// also of those that a failing disk leaves in doubt. It is told again if they are logged again.
+	// The simulator needs to know them.
 	Staged func([]crdt.Span)
 	// Rejudged, if set, is called just before Applied with other keys that may have
 	// changed: those of transactions whose verdicts the spans have changed.
@@ -125,7 +126,6 @@ type Store struct {
 	totals   totals
 	lastSync time.Duration // how long the last group took to become durable
 	own      []crdt.Span   // this node's changes that only the log holds
-	refused  refusedWrites
 
 	// applyMu does the same for peers' changes. Local writes do not take it, so
 	// they never wait for a long run.
@@ -143,6 +143,7 @@ type Store struct {
 	endUnrecorded, hasUnread, refusing atomic.Bool
 	// numberSpent means that a refused write may be in the log, under the writer's next number.
 	numberSpent atomic.Bool
+	refused     atomic.Pointer[refusedGroup]
 	watch       stopwatch
 	falls       atomic.Uint64 // see [Store.Falls]
 	// snapshotAlarmed means that an alarm has been raised about the present snapshot.

@@ -39,6 +39,8 @@ type Result struct {
 	Refused bool
 	// LastDamageAt is how many records came before the last damage, if there was any.
 	LastDamageAt int
+	// Synced is how many of the records the file itself shows to have been synced. They are the first.
+	Synced int
 }
 
 // Read calls each with the segment's intact records, in order, and stops with
@@ -81,7 +83,9 @@ func Read(fs vfs.FS, name string, each func(record string) error) (Result, error
 			if err := each(record); err != nil {
 				return result, err
 			}
-			records++
+			if records++; wasSynced {
+				result.Synced = records
+			}
 		case wasSynced:
 			result.Damaged = true
 			result.LastDamageAt = records

@@ -1,0 +1,69 @@
+package store_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/lab/memfs"
+)
+
+// hearCopy starts a node on a copy of the folder, and applies all that it would send.
+func (d *depot) hearCopy(disk *memfs.FS) {
+	d.t.Helper()
+	copied := &depot{t: d.t, disk: disk, cfg: d.cfg}
+	copied.cfg.FS, copied.cfg.Writer = disk, 500
+	copied.open()
+	var after []clock.Dot
+	for _, last := range copied.Clock().Beyond(d.Clock()).Dots() {
+		after = append(after, clock.Dot{Writer: last.Writer, Seq: d.Seq(last.Writer)})
+	}
+	runs, err := copied.Runs(d.t.Context(), after)
+	noError(d.t, err)
+	noError(d.t, d.Apply(runs))
+}
+
+func TestARepeatOfARefusedWriteCountsOnceWhateverACopyBrings(t *testing.T) {
+	// The write fails at one step. The checkpoint that follows fails at another, or at none.
+	for write := 1; write <= 8; write++ {
+		for recovery, reached := 1, true; reached; recovery++ {
+			for _, powerCut := range []bool{false, true} {
+				t.Run(fmt.Sprint(write, recovery, powerCut), func(t *testing.T) {
+					d := newDepot(t, uint64(write<<8|recovery))
+					d.mustMove("first")
+					d.disk.FailAt(write)
+					_, _ = d.move("second")
+					copied := d.disk.Clone()
+					d.disk.FailAt(recovery)
+					_ = d.Checkpoint(t.Context())
+					reached = d.disk.Failed()
+					if d.disk.Heal(); powerCut {
+						d.crash()
+					}
+					noError(t, d.Checkpoint(t.Context()))
+					d.mustMove("second")
+					d.hearCopy(copied)
+					d.wantMoves(2)
+					d.crash()
+					d.mustMove("second")
+				})
+			}
+		}
+	}
+}
+
+func TestACopyKeepsAnAcknowledgedWriteThatItsMirrorLacks(t *testing.T) {
+	for seed := range uint64(8) {
+		d := newDepot(t, seed)
+		d.mustMove("first")
+		mirror := d.lastFile(".mirror")
+		before := d.disk.Written(mirror)
+		d.mustMove("second")
+		d.disk.Crash() // which may take the main file's last sync marker
+		noError(t, d.disk.Zero(mirror, before, d.disk.Written(mirror)))
+		d.disk = d.disk.Clone()
+		d.cfg.FS = d.disk
+		d.open()
+		d.wantMoves(2)
+	}
+}
