@@ -1,0 +1,30 @@
+# One damaged block under an undecided claim stops every read and write at a depot, and slows its own repair
+
+**Status:** open
+
+**Rank:** 2, crash or hang
+
+**Exposed:** It takes damage to a block of the snapshot that holds a document with a conditional write which no epoch has decided. The depot then answers 503 `repairing` for every document until peers have refilled it, which a cut-off depot must wait for. Nothing is lost.
+
+## How it showed
+
+In the check against the promises (`damage`, seed 712154), a pack of 244 bytes was damaged at one node. With all its links up, that node refused every read and write for 40 s, took in no other depot's writes, and sent none of its own.
+Each refusal took about half a second, and two requests for its status took 12 and 25 s. It fetched the 300 kB that it needed only as its clients stopped. The machine was heavily loaded, but the other nodes made an epoch in under a second meanwhile.
+
+## The cause
+
+Every view needs the verdicts on all undecided transactions. If the replay cannot read one document's block, `Judge.catchUp` in `internal/storage/view` fails, and keeps nothing. So no view can be taken, whichever document is asked for. The reproduction shows that much.
+
+The slowness was read from the code, and not measured apart: each request, and each job of the repair, starts the whole replay again under the judge's one lock, and fails at the same place.
+
+## The fix
+
+None has been tried. A transaction whose document cannot be read could wait, as one does that lacks a creation, and hold back only the documents that it touches. A smaller step is to remember the failure until the snapshot has changed, so that refusals are cheap.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`lab/bugs/testdata/damaged-block-under-a-claim-stops-every-request/run`, on three real nodes, which is expected to fail.
