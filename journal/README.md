@@ -319,6 +319,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [After repairing a lost table, a depot with a large backlog could neither send it nor be backed up](bug-repaired-backlog-can-never-be-sent.md) |
 | 2 | crash or hang | [Voters that were restarted in turn during a long fold used up the quorum](bug-restarts-during-a-long-fold-stop-compaction.md) |
 | 2 | crash or hang | [A lone depot that revoked an unused credential waited for that depot for ever](bug-revoking-an-unused-credential-strands-a-lone-depot.md) |
+| 2 | crash or hang | [One stalled write to a scratch file stops all reads and writes, and the disk is not reported as hung](bug-stalled-scratch-file-stops-reads-and-writes.md) |
 | 2 | crash or hang | [A depot's superseded values could fill a thin uplink for minutes, and not reach their keeper](bug-superseded-values-never-cross-a-thin-uplink.md) |
 | 2 | crash or hang | [Word of a higher epoch that nobody held was never forgotten, and kept the swarm from converging](bug-word-of-a-vanished-epoch-wedges-the-swarm.md) |
 | 2 | broken promise | [During a checkpoint a depot reported a copy that it had not synced, so `?copies=2` could answer 200 with one durable copy](bug-copies-are-counted-before-their-fsync.md) |

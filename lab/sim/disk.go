@@ -15,6 +15,9 @@ import (
 // recoverWithin is how long a depot may go on refusing writes once its disk works again.
 const recoverWithin = 5 * time.Second
 
+// scratchFile takes the undecided transactions that outgrow their memory.
+const scratchFile = "snapshots/scratch"
+
 // areas are the parts of a data folder.
 var areas = []string{"log", "overlay", "ledger", "receipts", "snapshots", "superblock", "vote"}
 
@@ -120,6 +123,9 @@ func (k *disk) change(op, name string, call func() error) error {
 // Create implements [vfs.FS].
 func (k *disk) Create(name string) (vfs.File, error) {
 	f := &file{disk: k, name: name}
+	if name == scratchFile {
+		k.marks[markSpilled]++
+	}
 	if name == "superblock.tmp" {
 		k.noteSuperblockBegun() // before the job is held up, and more writes come
 	}
@@ -182,6 +188,9 @@ type file struct {
 
 func (f *file) ReadAt(b []byte, at int64) (int, error) {
 	if f.disk.readFails != nil && f.disk.readFails() {
+		if f.name == scratchFile {
+			f.disk.marks[markScratchFailed]++
+		}
 		return 0, memfs.ErrInjected
 	}
 	return f.File.ReadAt(b, at)

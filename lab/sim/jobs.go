@@ -73,10 +73,10 @@ func (d *depot) begin(work, done func()) {
 }
 
 // mayHoldUp leaves alone the steps during which the store holds up writers too:
-// those that sync the log, and those of a repair.
+// those that sync the log, those of a repair, and those of a judgement, behind which the loop would sleep.
 func (d *depot) mayHoldUp(op, name string, yield func(struct{}) bool) {
 	k := d.disk
-	locksOutWriters := k.rotten || inLog(name) && (op == "write" || op == "sync")
+	locksOutWriters := k.rotten || name == scratchFile || inLog(name) && (op == "write" || op == "sync")
 	if locksOutWriters || k.dead || !d.s.slowDisks || d.s.settling || !d.s.oneIn(4) {
 		return
 	}

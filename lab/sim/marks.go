@@ -24,6 +24,8 @@ const (
 	markCommitHidden        = "fault: a commit known to one depot"
 	markWipedBesideLaggards = "fault: an empty disk among laggards"
 	markHeldUp              = "fault: a job held up at a step"
+	markSpilled             = "store: undecided transactions went to a scratch file"
+	markScratchFailed       = "fault: a scratch file did not read back"
 	markWiped               = "fault: disk wiped"
 	markRolledBack          = "fault: old copy restored"
 	markRestored            = "fault: backup restored"
@@ -118,7 +120,7 @@ func (m Marks) count(s replica.Stats) {
 func (m Marks) Missed() []string {
 	want := []string{
 		markStoppedInRecovery, markVoteInterrupted, markCommitHidden, markHeldUp, markWiped, markWipedBesideLaggards, markRolledBack, markRestored, markCloned, markTwin, markDestroyed,
-		markLost, markServedOldEpoch, markOvertaken, markWithdrawn, markSifted, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
+		markSpilled, markScratchFailed, markLost, markServedOldEpoch, markOvertaken, markWithdrawn, markSifted, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
 	}
 	counted := Marks{}
 	counted.count(replica.Stats{})

@@ -20,6 +20,8 @@ type Map struct {
 	pool *Pool
 	root *node // nil if it is empty
 	err  error
+	// hurried is set by [Map.Hurry].
+	hurried bool
 }
 
 // node is a branch if it has children, and else a leaf. Its pool's lock guards it.
@@ -54,13 +56,17 @@ func (m *Map) Copy() *Map {
 	if m.root != nil {
 		m.root.refs++
 	}
-	return &Map{m.pool, m.root, m.err}
+	return &Map{pool: m.pool, root: m.root, err: m.err}
 }
+
+// Hurry is for a map that is used while others wait. It then leaves all writing of files to the pool's
+// other maps, unless the pool is over its budget by half. Its copies are in no hurry.
+func (m *Map) Hurry() { m.hurried = true }
 
 // Close gives back the memory and the disk that no copy shares.
 func (m *Map) Close() {
-	m.pool.mu.Lock()
-	defer m.pool.mu.Unlock()
+	m.lock()
+	defer m.unlock()
 	m.pool.release(m.root)
 	m.root = nil
 }
@@ -72,15 +78,19 @@ func (m *Map) lock() { m.pool.mu.Lock() }
 
 // unlock ends an operation. Only now may leaves go to disk, since it has finished with them.
 func (m *Map) unlock() {
+	p := m.pool
+	defer p.mu.Unlock()
 	if m.err != nil {
-		m.pool.release(m.root)
+		p.release(m.root)
 		m.root = nil
 	}
-	m.pool.trim()
-	m.pool.mu.Unlock()
+	if !m.hurried || p.resident > max(p.budget, p.retryAt)+p.budget/2 {
+		p.tidy()
+	}
 }
 
 // pageOf returns a leaf's items. If they cannot be read, it returns none.
+// They are good until it is next called, since it may let go of the lock.
 func (m *Map) pageOf(leaf *node) *page {
 	pg, err := m.pool.load(leaf)
 	if err != nil {
@@ -176,7 +186,7 @@ func (m *Map) set(at **node, key, value string) (right *node, bound string) {
 	}
 	if n.isLeaf() {
 		defer m.pool.weigh(n.page)
-		keep := n.page.splitPoint(n.page.set(key, value))
+		keep := n.page.splitPoint(n.page.set(key, value), m.pool.leafBytes())
 		if keep == 0 {
 			return nil, ""
 		}

@@ -150,3 +150,22 @@ func TestAGarbledLeafIsNeverBelieved(t *testing.T) {
 		t.Errorf("the map has items, or no error: %v", m.Err())
 	}
 }
+
+func TestAMapInAHurryLeavesTheDiskToOthers(t *testing.T) {
+	pool := NewPool(memfs.New(1), "scratch", testBudget)
+	m := pool.NewMap()
+	m.Hurry()
+	fillTo := func(bytes int) (memory, disk int) {
+		for i := 0; memory < bytes && disk == 0; i++ {
+			m.Set(fmt.Sprint(bytes, i), strings.Repeat("x", 100))
+			memory, disk = pool.Size()
+		}
+		return memory, disk
+	}
+	if _, disk := fillTo(testBudget * 5 / 4); disk > 0 {
+		t.Error("it wrote a file as soon as the pool was over its budget")
+	}
+	if memory, disk := fillTo(2 * testBudget); disk == 0 {
+		t.Errorf("with nobody else to write files, it took %d bytes of memory", memory)
+	}
+}

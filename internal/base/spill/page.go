@@ -6,7 +6,7 @@ import (
 	"sort"
 )
 
-// pageBytes is the size past which a leaf is split, unless it has only one item.
+// pageBytes is the usual size past which a leaf is split, unless it has only one item.
 const pageBytes = 8 << 10
 
 // page is a leaf's items, in memory.
@@ -96,8 +96,8 @@ func (p *page) resize(i, size int) []byte {
 
 // splitPoint is how many items should stay now that one has been set, or zero if all may.
 // Keys mostly come in rising runs, so a page that is split at the newest stays full.
-func (p *page) splitPoint(newest int) int {
-	if len(p.data) <= pageBytes {
+func (p *page) splitPoint(newest, limit int) int {
+	if len(p.data) <= limit {
 		return 0
 	}
 	return min(max(newest+1, len(p.starts)/2), len(p.starts)-1)

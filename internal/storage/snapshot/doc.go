@@ -37,6 +37,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 )
 
 // ErrMismatch means that bytes from a peer do not lead to the hash they should.
@@ -55,6 +57,8 @@ type Options struct {
 	CacheBytes int // uncompressed records and cells kept for point reads
 	// ReplayBytes is the memory for undecided transactions, beyond which they go to scratch files.
 	ReplayBytes int
+	// Scratch, if not nil, is how those files reach the disk.
+	Scratch vfs.FS
 }
 
 func (o Options) withDefaults() Options {

@@ -20,6 +20,7 @@ const maxUnfinished = 3
 // So a snapshot that has just been made cannot be lost to a stale predicate.
 // With nothing to delete it does no I/O, and may be called often.
 func (s *Shelf) Keep(keep func(epoch.ID) bool) error {
+	s.replays.Tidy() // the scratch files of the epoch before may still be open
 	refused := map[epoch.ID]bool{}
 	for _, id := range s.Held() {
 		refused[id] = !keep(id)

@@ -92,7 +92,7 @@ func parseListing(name string) *listing {
 func OpenShelf(fsys vfs.FS, dir string, opts Options) (*Shelf, error) {
 	s := &Shelf{fs: fsys, dir: dir, opts: opts.withDefaults(), listings: map[string]*listing{}, packs: map[serial]*pack{}}
 	s.cache.budget = s.opts.CacheBytes
-	s.replays = spill.NewPool(fsys, path.Join(dir, scratchName), s.opts.ReplayBytes)
+	s.replays = spill.NewPool(cmp.Or(opts.Scratch, fsys), path.Join(dir, scratchName), s.opts.ReplayBytes)
 	if err := s.survey(); err != nil {
 		return nil, fmt.Errorf("open the snapshots in %s: %w", dir, err)
 	}
@@ -216,6 +216,7 @@ func (s *Shelf) DiskBytes() int64 {
 
 // Close releases the shelf's open files. Nothing may be using it.
 func (s *Shelf) Close() {
+	s.replays.Tidy()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, p := range s.packs {

@@ -9,7 +9,7 @@ import (
 )
 
 // A disk may block where it might have failed. Nothing can end such a call, but the store
-// times those that it makes for the log, and turns writers away while one is overdue.
+// times those that it makes for the log and for scratch files, and turns writers away while one is overdue.
 const hungAfter = 10 * time.Second
 
 // longestTick is the most that the time between two calls of [Store.RefuseWaiting] counts for. A longer
@@ -88,7 +88,7 @@ func (w *stopwatch) overdue() bool {
 	return false
 }
 
-// timedDisk times the making of files, and all writing to them.
+// timedDisk times the making and removing of files, and all calls on those that it makes.
 type timedDisk struct {
 	vfs.FS
 	watch *stopwatch
@@ -101,6 +101,11 @@ func (d timedDisk) Create(name string) (vfs.File, error) {
 		return nil, err
 	}
 	return timedFile{f, d.watch}, nil
+}
+
+func (d timedDisk) Remove(name string) error {
+	defer d.watch.stop(d.watch.start())
+	return d.FS.Remove(name)
 }
 
 type timedFile struct {
@@ -121,4 +126,14 @@ func (f timedFile) Pad(size int64) error {
 func (f timedFile) Sync() error {
 	defer f.watch.stop(f.watch.start())
 	return f.File.Sync()
+}
+
+func (f timedFile) ReadAt(b []byte, at int64) (int, error) {
+	defer f.watch.stop(f.watch.start())
+	return f.File.ReadAt(b, at)
+}
+
+func (f timedFile) Close() error {
+	defer f.watch.stop(f.watch.start())
+	return f.File.Close()
 }

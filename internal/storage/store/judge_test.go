@@ -57,7 +57,7 @@ func (g *tollgate) pass() {
 // tollDisk has a gate before its syncs, and one before reads of the snapshot, which a judgement needs.
 type tollDisk struct {
 	vfs.FS
-	syncs, tableSyncs, packReads tollgate
+	syncs, tableSyncs, packReads, scratchWrites, scratchReads tollgate
 	// garbles spoils what is read from scratch files, and scratchBytes counts what is written to them.
 	garbles      atomic.Bool
 	scratchBytes atomic.Int64
@@ -88,6 +88,7 @@ func (f tollFile) Sync() error {
 
 func (f tollFile) Write(b []byte) (int, error) {
 	if strings.HasSuffix(f.name, "scratch") {
+		f.disk.scratchWrites.pass()
 		f.disk.scratchBytes.Add(int64(len(b)))
 	}
 	return f.File.Write(b)
@@ -96,6 +97,8 @@ func (f tollFile) Write(b []byte) (int, error) {
 func (f tollFile) ReadAt(b []byte, at int64) (int, error) {
 	if strings.HasSuffix(f.name, ".pack") {
 		f.disk.packReads.pass()
+	} else if strings.HasSuffix(f.name, "scratch") {
+		f.disk.scratchReads.pass()
 	}
 	n, err := f.File.ReadAt(b, at)
 	if strings.HasSuffix(f.name, "scratch") && f.disk.garbles.Load() {

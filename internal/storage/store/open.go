@@ -21,7 +21,9 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 	if err := s.openSuperblock(); err != nil {
 		return nil, err
 	}
-	s.shelf, err = snapshot.OpenShelf(vfs.SparingReserve(cfg.FS), snapshotDir, cfg.Snapshot)
+	sparing, opts := vfs.SparingReserve(cfg.FS), cfg.Snapshot
+	opts.Scratch = timedDisk{sparing, &s.watch}
+	s.shelf, err = snapshot.OpenShelf(sparing, snapshotDir, opts)
 	if err != nil {
 		return nil, err
 	}

@@ -39,6 +39,7 @@ func (j *Judge) Admit(spans []crdt.Span, limit int, take func() (*View, error), 
 	fork.Limit(limit)
 	changed, err := fork.Advance(fresh, after, v.Snapshot.Get, v.Overlay.Get)
 	fork.Limit(0)
+	fork.Hurry()
 	j.mu.Lock()
 	if err == nil {
 		a.replay, a.changed = fork, append(a.changed, changed)
