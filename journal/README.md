@@ -306,6 +306,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [`Tideline-After` showed a removed value in place of the write, or left out an object that a patch had asked for](bug-write-is-hidden-by-a-value-that-was-removed.md) |
 | 2 | wrong answer | [Writes that raced nothing were quarantined, if an epoch lacked one earlier write](bug-write-that-raced-nothing-is-quarantined.md) |
 | 2 | security | [A request that was begun before its token was revoked could still take effect](bug-request-outlives-its-revoked-token.md) |
+| 2 | crash or hang | [One batch of small patches to a wide document can stop every write at its depot for seconds, or be refused](bug-batch-on-a-wide-document-stops-all-writes.md) |
 | 2 | crash or hang | [A few thousand conditional patches that added members to one object kept every node from converging for minutes](bug-claims-on-a-shared-set-take-minutes-to-judge.md) |
 | 2 | crash or hang | [One page could take a gigabyte, if its documents had large conflicts or superseded values](bug-conflicts-make-a-page-of-any-size.md) |
 | 2 | crash or hang | [If the only copy of an accepted candidate was damaged, the swarm never compacted again](bug-damaged-candidate-stops-compaction-for-good.md) |
@@ -315,6 +316,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [One file that would not open kept a node from starting](bug-one-unopenable-file-stops-the-node.md) |
 | 2 | crash or hang | [A read error on the index or a table, during a start, kept a depot from serving until it was restarted](bug-passing-read-error-keeps-a-depot-down.md) |
 | 2 | crash or hang | [A few Redis transactions of reads could hold up every read at a node for minutes](bug-redis-reads-keep-their-turn-for-minutes.md) |
+| 2 | crash or hang | [One Redis transaction can stop every write at a depot for many seconds, or be refused](bug-redis-transaction-stops-all-writes.md) |
 | 2 | crash or hang | [Regions whose depots could dial only each other and a hub kept dropping out of the swarm](bug-regions-behind-nat-keep-cutting-themselves-off.md) |
 | 2 | crash or hang | [After repairing a lost table, a depot with a large backlog could neither send it nor be backed up](bug-repaired-backlog-can-never-be-sent.md) |
 | 2 | crash or hang | [Voters that were restarted in turn during a long fold used up the quorum](bug-restarts-during-a-long-fold-stop-compaction.md) |

@@ -1,10 +1,10 @@
 # One batch of small patches to a wide document can stop every write at its depot for seconds, or be refused
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
-**Exposed:** It takes a batch with hundreds of edits of a document that has thousands of fields, if they mix patches and increments, or have a `ttl`. It holds up the depot's other writes for some seconds, and past eight million fields in all it gets 413.
+**Exposed:** It took a batch with hundreds of edits of documents that have thousands of fields.
 
 ## How it showed
 
@@ -12,22 +12,27 @@ Behind a batch that added 1,000 members to a set of 60,000, a small write to ano
 
 ## The cause
 
-Every edit resolved the whole document twice, under the lock that writers need, and nothing bounded that work.
+Every edit resolved its whole document, under the lock that all writers need.
 
 ## The fix
 
-A batch's patches of one wide document are combined into one edit, and so are its increments, wherever that does just what they would do in turn. That includes those with `"if_match": "*"`. Consecutive `HSET`s of one key in a `MULTI` share a step too. The small write now waits under 0.1 s.
-What cannot be combined has a bound of eight million entries resolved, and then gets 413. A bound of two million, with no combining, had been tried, and refused ordinary batches.
+A write that has resolved 32 MiB of entries, which takes some tenths of a second, leaves the queue. It is drafted again on its client's goroutine with no lock, and comes back only to be logged (`store/aside.go`). Its keys are reserved meanwhile, so this node's other writes to them wait, and all others go on.
+Entries name their change, so the draft leaves some change numbers free for the writes that overtake it, and starts again with eight times as many if they run out. A pipeline of small writes goes to the back of the queue after the same amount of work.
+
+A batch's patches and increments of one wide document are also combined into one edit, wherever that does just what they would do in turn. So the usual such batch is quick too.
+
+A bound on the work was tried first, at two million entries and then at eight. It refused batches that used to succeed, and is gone.
 
 ## What it cost
 
-A batch that cannot be combined can still hold other writes up for some seconds: 5 to 9 s was measured on a heavily loaded machine. Past the bound it is refused, where it used to succeed slowly. That takes, say, 1,000 patches and increments in turn on a document of over 8,000 fields.
+A slow write does its first part twice, and more if it is overtaken. One that was overtaken leaves change numbers unused: about a thousand, or up to eight times as many as overtook it. Figures that count changes by their numbers, such as those not yet shared, include them.
+One write is drafted aside at a time. Other slow writes wait for it, as do withdrawals and the closing of totals before a compaction.
+Edits that cannot be combined, such as those with a `ttl`, still cost their own client as much as they would one by one: about 0.1 s each on 60,000 fields.
 
 ## The test
 
-`TestABatchOfSmallEditsResolvesAWideDocumentOnce` and `TestCombinedEditsDoWhatTheyWouldInTurn` in `internal/storage/store`, and `TestATransactionOfManySetsReadsAWideHashOnce` in `internal/server/resp`. The reproduction is `lab/bugs/testdata/batch-on-a-wide-document-stops-all-writes`.
+In `internal/storage/store`: `TestASlowWriteHoldsUpOnlyTheWritesToItsKeys` and the others in `aside_test.go`, `TestPatchesAndIncrementsInTurnResolveAWideDocumentOnce`, and `TestCombiningChangesNoOutcomeOfAHistory`. The reproduction is `lab/bugs/testdata/batch-on-a-wide-document-stops-all-writes`.
 
 ## The review
 
-The cause is bounded, and not gone. A batch that added 100 members to a set of 60,000, and counted each, held all writers for 6 s and then got 413. It used to succeed. The reproduction now ends with that batch.
-What is left to try is to resolve only the fields that an edit names, and to keep the document's size and version up to date by difference. Combining also had [two faults of its own](bug-combined-batch-answers-with-another-version.md).
+A review of the first fix, which only combined and bounded, found that 100 patches and 100 increments in turn held all writers for 6 s and then got 413. The reproduction now ends with that batch. Combining also had [two faults of its own](bug-combined-batch-answers-with-another-version.md).

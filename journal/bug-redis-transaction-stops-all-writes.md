@@ -1,10 +1,10 @@
 # One Redis transaction can stop every write at a depot for many seconds, or be refused
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
-**Exposed:** It takes a `MULTI` with a write and hundreds of commands that take turns on hashes of thousands of fields. It holds up the depot's other writes for some seconds, and past eight million fields in all it is refused.
+**Exposed:** It took a `MULTI` with a write and hundreds of commands on hashes of thousands of fields, or with costly patterns.
 
 ## How it showed
 
@@ -12,22 +12,23 @@ Behind a `MULTI` with one write and 100 costly `HSCAN`s, a write by HTTP got no 
 
 ## The cause
 
-Every step of a transaction runs while all writers wait, and `HSCAN` matched its pattern there, at the cost of the pattern's length times the names'.
+Every step of a transaction ran while all writers waited. Each resolved and parsed its whole document there, and `HSCAN` matched its pattern too.
 
 ## The fix
 
-Such a step now only keeps its document. The pattern is matched after the commit, and the answer is put in its place in the reply. All the matching of one command or transaction, `SCAN` included, stops after 5 s with an error.
+A transaction that proves slow is [drafted with no lock](bug-batch-on-a-wide-document-stops-all-writes.md), so only the writes to its own keys wait for it, and none is refused for its documents' width. Its steps then run twice, so each command keeps its own answer, and the last one counts.
+That also lets commands of one kind on one key share a step though commands on other keys come between them.
+Patterns are matched after the commit. All the matching of one command or transaction, `SCAN` included, stops after 5 s with an error.
 
 ## What it cost
 
 One transaction may match patterns against at most 64 MiB of documents. If a match fails, that one reply is an error and the writes stand, as in Redis.
+Commands of different kinds that take turns on one wide hash still cost their own client as much as they would one by one.
 
 ## The test
 
-`TestAStepMatchesNoPatternAgainstItsDocument` and `TestPostponedAnswersTakeTheirPlacesInATransaction` in `internal/server/resp`. The reproduction is `lab/bugs/testdata/redis-transaction-stops-all-writes`.
+`TestATransactionThatTakesTurnsBetweenWideHashesReadsEachOnce`, `TestASlowTransactionAnswersEachCommandOnce` and `TestAStepMatchesNoPatternAgainstItsDocument` in `internal/server/resp`, and `TestASlowWriteHoldsUpOnlyTheWritesToItsKeys` in `internal/storage/store`. The reproduction is `lab/bugs/testdata/redis-transaction-stops-all-writes`.
 
 ## The review
 
-Patterns are out of the lock, but every other read still resolves and parses its whole document there. One write and 999 `HLEN`s of a hash of 1 MB held all writers for 18 s on a loaded machine. With 999 `HGET`s or `HINCRBY`s of a hash of 9,000 fields the transaction was refused, though it used to succeed.
-Consecutive reads of one key now share a step, and so do consecutive increments, which mends those three (`TestATransactionOfManyIncrementsAndReadsReadsAWideHashOnceForEachKind`). Commands that take turns between keys or kinds are as slow as before, and the reproduction now ends with such a case.
-What is left to try is to answer the reads after the commit, from the view that it was staged on.
+A review of the first fix, which only took patterns out of the lock, found that one write and 200 `HGET`s of two wide hashes held all writers for 8 s, and was then refused. The reproduction now ends with that transaction.

@@ -5,10 +5,9 @@ import (
 	"slices"
 )
 
-// Combination makes several patches of one document into one, or several increments. Each edit
+// Combination makes several patches and increments of one document into one edit. Each edit
 // resolves the whole document, so a batch of small edits to a wide one would cost their product.
 type Combination struct {
-	op     Op
 	claim  bool
 	fields combined
 }
@@ -26,18 +25,18 @@ type combinedField struct {
 func (c *Combination) Add(e Edit) bool {
 	// An empty object is claimed whole, and would not be once another edit had given it members.
 	suits := (e.op == Patch || e.op == Increment) && e.TTL == 0 && (!e.Claim || !hasEmptyObject(e.fields))
-	if !suits || c.fields != nil && (e.op != c.op || e.Claim != c.claim || !c.fields.admits(e.fields)) {
+	if !suits || c.fields != nil && (e.Claim != c.claim || !c.fields.admits(e.fields)) {
 		return false
 	}
 	if c.fields == nil {
-		c.op, c.claim, c.fields = e.op, e.Claim, combined{}
+		c.claim, c.fields = e.Claim, combined{}
 	}
 	c.fields.add(e.fields)
 	return true
 }
 
 // Edit returns the one edit that stands for all that were added.
-func (c *Combination) Edit() Edit { return Edit{op: c.op, Claim: c.claim, fields: c.fields.sorted()} }
+func (c *Combination) Edit() Edit { return Edit{op: Patch, Claim: c.claim, fields: c.fields.sorted()} }
 
 func hasEmptyObject(fields []field) bool {
 	return len(fields) == 0 || slices.ContainsFunc(fields, func(f field) bool { return f.form == formObject && hasEmptyObject(f.members) })
@@ -53,7 +52,8 @@ func (c combined) admits(fields []field) bool {
 		overflows := !earlier.added.plus(f.added).fitsInt64()
 		// A value that is set and then removed still beats its rivals, and still races a delete. A removal alone may write nothing.
 		undoes := earlier.form == formValue && f.form == formAbsent
-		return (earlier.form == formObject) != (f.form == formObject) || overflows || undoes || !earlier.within.admits(f.members)
+		differs := (earlier.form == formObject) != (f.form == formObject) || (earlier.form == formCount) != (f.form == formCount)
+		return differs || overflows || undoes || !earlier.within.admits(f.members)
 	})
 }
 

@@ -86,7 +86,7 @@ func (s *session) dispatch(words [][]byte) {
 	case err != nil:
 	case c.plan != nil:
 		r := s.newRequest()
-		err = c.plan(r, args)
+		err = r.plan(c, args)
 		if err == nil {
 			s.submit(r)
 		}

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -28,10 +29,10 @@ func seeing(t *testing.T, r *request, doc string) {
 // Steps run while all writers wait. Matching costs the pattern's length times the names'.
 func TestAStepMatchesNoPatternAgainstItsDocument(t *testing.T) {
 	r := &request{reply: reply{share: new(budget.New(0).Share())}}
-	must(t, hscan(r, []string{"k", "0", "MATCH", "*a"}))
+	must(t, r.plan(commands["hscan"], []string{"k", "0", "MATCH", "*a"}))
 	seeing(t, r, `{"matched-a":1}`)
-	if strings.Contains(string(r.bytes), "matched") {
-		t.Errorf("the step has answered already: %q", r.bytes)
+	if answer := string(r.answers[0].bytes); strings.Contains(answer, "matched") {
+		t.Errorf("the step has answered already: %q", answer)
 	}
 }
 
@@ -137,6 +138,53 @@ func TestATransactionOfManyIncrementsAndReadsReadsAWideHashOnceForEachKind(t *te
 	})
 }
 
+func TestATransactionThatTakesTurnsBetweenWideHashesReadsEachOnce(t *testing.T) {
+	steps.Linear(t, 120, func(n int) {
+		ctx, _, c := start(t)
+		wide := map[string]any{}
+		for i := range n {
+			wide[fmt.Sprint(i)] = i
+		}
+		must(t, errors.Join(c.HSet(ctx, "a", wide).Err(), c.HSet(ctx, "b", wide).Err()))
+		replies, err := c.TxPipelined(ctx, func(p redis.Pipeliner) error {
+			for i := range n {
+				p.HGet(ctx, "a", fmt.Sprint(i))
+				p.HIncrBy(ctx, "b", fmt.Sprint(i), 1)
+			}
+			return nil
+		})
+		must(t, err)
+		for i := range n {
+			if read, sum := replies[2*i].(*redis.StringCmd).Val(), replies[2*i+1].(*redis.IntCmd).Val(); read != fmt.Sprint(i) || sum != int64(i+1) {
+				t.Fatalf("read %d gave %s, and increment %[1]d gave %[3]d", i, read, sum)
+			}
+		}
+	})
+}
+
+// The store starts a slow transaction again, and so shows its first steps their documents twice.
+func TestASlowTransactionAnswersEachCommandOnce(t *testing.T) {
+	ctx, _, c := start(t)
+	must(t, c.HSet(ctx, "k", "text", strings.Repeat("x", 1_000_000)).Err())
+	const rounds = 10
+	replies, err := c.TxPipelined(ctx, func(p redis.Pipeliner) error {
+		for range rounds {
+			p.HIncrBy(ctx, "k", "n", 1)
+			p.Exists(ctx, "k", "absent", "k")
+			p.HScan(ctx, "k", 0, "n*", 0)
+		}
+		return nil
+	})
+	must(t, err)
+	for i := range rounds {
+		scanned, _ := replies[3*i+2].(*redis.ScanCmd).Val()
+		got := fmt.Sprint(replies[3*i].(*redis.IntCmd).Val(), replies[3*i+1].(*redis.IntCmd).Val(), scanned)
+		if want := fmt.Sprintf("%d 2 [n %[1]d]", i+1); got != want {
+			t.Errorf("round %d gave %s, and not %s", i, got, want)
+		}
+	}
+}
+
 func TestAnIncrementThatOverflowsIsRefusedAmongOthers(t *testing.T) {
 	ctx, d, c := start(t)
 	must(t, c.HSet(ctx, "k", "n", 1).Err())
@@ -177,7 +225,7 @@ func TestATransactionOfSlowReadsIsCutShort(t *testing.T) {
 		s := New(node, Options{}).newSession(t.Context(), nil)
 		r := s.newRequest()
 		for i := range reads {
-			must(t, reading(hlen)(r, []string{fmt.Sprint(i)}))
+			must(t, r.plan(commands["hlen"], []string{fmt.Sprint(i)}))
 		}
 		s.submit(r)
 		if answer := string(s.out.bytes); node.made == reads || !strings.Contains(answer, "split them") {

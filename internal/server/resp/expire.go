@@ -58,7 +58,7 @@ func (f timeForm) expire(r *request, args []string) error {
 		r.boolean(changes)
 		return changes, nil
 	}
-	r.Steps = append(r.Steps, step)
+	r.addStep(step)
 	return nil
 }
 
@@ -93,7 +93,7 @@ func parseExpireOptions(options []string) (allows func(old, wanted int64) bool, 
 func (f timeForm) ttl(r *request, args []string) error {
 	const noKey, noDeadline = -2, -1
 	deadline := new(int64)
-	r.Steps = append(r.Steps, store.Step{Key: args[0], Expires: deadline, See: func(doc []byte) (bool, error) {
+	r.addStep(store.Step{Key: args[0], Expires: deadline, See: func(doc []byte) (bool, error) {
 		switch {
 		case doc == nil:
 			r.integer(noKey)
@@ -110,7 +110,7 @@ func (f timeForm) ttl(r *request, args []string) error {
 
 func persist(r *request, args []string) error {
 	deadline := new(int64)
-	r.Steps = append(r.Steps, store.Step{Key: args[0], Op: api.Patch, Doc: []byte("{}"), TTL: api.Persist, Expires: deadline, See: func(doc []byte) (bool, error) {
+	r.addStep(store.Step{Key: args[0], Op: api.Patch, Doc: []byte("{}"), TTL: api.Persist, Expires: deadline, See: func(doc []byte) (bool, error) {
 		changes := doc != nil && *deadline != 0
 		r.boolean(changes)
 		return changes, nil

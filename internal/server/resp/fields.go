@@ -61,7 +61,7 @@ func hscan(r *request, args []string) error {
 		return reading(func(r *reply, h hash, _ []string) { answer(r, nil, h) })(r, args)
 	}
 	r.plannedBytes += pattern.steps * stepBytes
-	r.Steps = append(r.Steps, store.Step{Key: args[0], See: func(doc []byte) (bool, error) { return false, r.postpone(doc, answer) }})
+	r.addStep(store.Step{Key: args[0], See: func(doc []byte) (bool, error) { return false, r.postpone(doc, answer) }})
 	return nil
 }
 

@@ -10,8 +10,7 @@ import (
 // reading makes a command that answers from the hash that its first argument names.
 func reading(answer func(r *reply, h hash, names []string)) func(*request, []string) error {
 	return func(r *request, args []string) error {
-		r.seriesFor(args[0], "", 0)
-		r.addToSeries(nil, func(h hash) error {
+		r.addToSeries(r.seriesFor(args[0], "", 0), nil, func(h hash) error {
 			answer(&r.reply, h, args[1:])
 			return r.checkSize()
 		})
@@ -83,7 +82,10 @@ func (r *request) countKeys(keys []string, op api.Op) error {
 	}
 	var found int64
 	for i, key := range keys {
-		r.Steps = append(r.Steps, store.Step{Key: key, Op: op, See: func(doc []byte) (bool, error) {
+		r.addStep(store.Step{Key: key, Op: op, See: func(doc []byte) (bool, error) {
+			if i == 0 {
+				found = 0
+			}
 			if doc != nil {
 				found++
 			}
@@ -102,7 +104,7 @@ func (r *request) edit(key string, op api.Op, p *patch, answer func(before hash,
 	if err != nil {
 		return err
 	}
-	r.Steps = append(r.Steps, store.Step{Key: key, Op: op, Doc: body, See: func(doc []byte) (bool, error) {
+	r.addStep(store.Step{Key: key, Op: op, Doc: body, See: func(doc []byte) (bool, error) {
 		return answer(hashOf(doc), names), nil
 	}})
 	return nil
@@ -130,7 +132,7 @@ func (r *request) set(key string, p *patch, answer func(added int64)) error {
 			first, shared.named[name] = append(first, name), 0
 		}
 	}
-	r.addToSeries(body, func(before hash) error {
+	r.addToSeries(shared, body, func(before hash) error {
 		answer(int64(len(first)) - before.count(first))
 		return nil
 	})
@@ -195,7 +197,7 @@ func hincrby(r *request, args []string) error {
 	if err != nil {
 		return err
 	}
-	r.addToSeries(body, func(before hash) error {
+	r.addToSeries(shared, body, func(before hash) error {
 		// If the field is no counter, or would overflow, the store refuses the edit
 		// and this answer is never sent.
 		value, _ := before.get(name)

@@ -9,12 +9,13 @@ import (
 )
 
 // request is what runs as a unit: one command, or all of a MULTI. Its steps
-// write its reply as they see their documents.
+// write each command's answer in its reply as they see their documents: see [request.answering].
 type request struct {
 	store.Transaction
 	reply
-	postponed []postponed
-	series    *series // the latest
+	answers []answer           // one for each command
+	current *answer            // the one that is being written
+	series  map[string]*series // by key, if it has the key's last step
 	// plannedBytes is what its steps take, besides their arguments.
 	plannedBytes int
 	isExec       bool
@@ -23,6 +24,23 @@ type request struct {
 
 func (s *session) newRequest() *request {
 	return &request{reply: reply{resp3: s.out.resp3, share: &s.replying}, clock: s.backend}
+}
+
+// plan adds a command.
+func (r *request) plan(c command, args []string) error {
+	r.answers = append(r.answers, answer{})
+	return c.plan(r, args)
+}
+
+// addStep adds a step of the latest command, which no other command shares.
+func (r *request) addStep(step store.Step) {
+	delete(r.series, step.Key)
+	see, at := step.See, len(r.answers)-1
+	step.See = func(doc []byte) (edit bool, err error) {
+		defer r.answering(at)()
+		return see(doc)
+	}
+	r.Steps = append(r.Steps, step)
 }
 
 func (r *request) writes() bool {
@@ -76,7 +94,7 @@ func (m *multi) add(c command, args []string) error {
 	case m.request == nil:
 		return nil
 	}
-	if err := c.plan(m.request, args); err != nil {
+	if err := m.request.plan(c, args); err != nil {
 		return err
 	}
 	if max(m.commands, len(m.request.Steps)) > api.MaxBatchEdits || m.size > api.MaxBatchBytes {
@@ -96,7 +114,6 @@ func (s *session) exec([]string) error {
 		return refusal("EXECABORT Transaction discarded because of previous errors.")
 	}
 	m.request.isExec = true
-	m.request.array(m.commands)
 	s.submit(m.request)
 	return nil
 }

@@ -22,9 +22,9 @@ const copies = 3
 type reply struct {
 	bytes []byte
 	resp3 bool
-	// share pays for it, and for keptBytes of documents from which it has yet to be made.
-	share     *budget.Share
-	keptBytes int
+	// share pays for it, for the otherBytes of other answers that go with it, and for keptBytes of documents from which those have yet to be made.
+	share                 *budget.Share
+	otherBytes, keptBytes int
 }
 
 func (r *reply) status(s string) { r.bytes = redcon.AppendString(r.bytes, s) }
@@ -66,10 +66,11 @@ func (r *reply) pairs(n int) {
 }
 
 func (r *reply) checkSize() error {
-	if len(r.bytes) > maxReplyBytes {
+	size := r.otherBytes + len(r.bytes)
+	if size > maxReplyBytes {
 		return api.Errorf(api.CodeTooLarge, "the reply would pass %d bytes", maxReplyBytes)
 	}
-	return r.share.Grow(copies * (len(r.bytes) + r.keptBytes))
+	return r.share.Grow(copies * (size + r.keptBytes))
 }
 
 // refusal is an error as Redis words it: clients branch on its first word.

@@ -217,7 +217,7 @@ func (s *session) answer(r *request, view api.View, err error) {
 	s.view = view
 	switch {
 	case err == nil:
-		s.out.bytes = append(s.out.bytes, r.finish(s.explain)...)
+		r.appendReply(&s.out, s.explain)
 	case r.isExec && api.CodeOf(err).Status() < 500:
 		s.out.error("EXECABORT Transaction discarded because of: " + s.explain(err))
 	default:

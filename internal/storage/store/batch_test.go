@@ -47,6 +47,21 @@ func TestABatchOfSmallEditsResolvesAWideDocumentOnce(t *testing.T) {
 	})
 }
 
+func TestPatchesAndIncrementsInTurnResolveAWideDocumentOnce(t *testing.T) {
+	t.Parallel()
+	steps.Linear(t, 120, func(n int) {
+		d := newDepot(t, 1)
+		noError(t, d.edit(api.Put, `{"set":`+wideDoc(10*n, "1")+`}`, ""))
+		var edits []api.Edit
+		for i := range n {
+			edits = append(edits, api.Edit{Op: api.Patch, Key: "a", Doc: fmt.Appendf(nil, `{"set":{"new%d":1}}`, i)}, api.Edit{Op: api.Increment, Key: "a", Doc: []byte(`{"n":1}`)})
+		}
+		_, err := d.Write(edits, "")
+		noError(t, err)
+		d.wantCount("a", n)
+	})
+}
+
 func TestCombinedEditsDoWhatTheyWouldInTurn(t *testing.T) {
 	t.Parallel()
 	bodies := map[api.Op][]string{

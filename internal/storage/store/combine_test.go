@@ -43,11 +43,16 @@ func TestCombiningChangesNoOutcomeOfAHistory(t *testing.T) {
 		store.CombineFrom(t, math.MaxInt)
 		want := playBatches(t, seed)
 		store.CombineFrom(t, 0)
-		for i, got := range playBatches(t, seed) {
-			if got != want[i] {
-				t.Errorf("history %d:\n%s\nbut without combining:\n%s", seed, strings.Join(append(want[max(0, i-6):i:i], got), "\n"), want[i])
-				break
-			}
+		wantSameHistory(t, seed, playBatches(t, seed), want)
+	}
+}
+
+func wantSameHistory(t *testing.T, seed uint64, told, want []string) {
+	t.Helper()
+	for i, got := range told {
+		if got != want[i] {
+			t.Errorf("history %d:\n%s\nbut played plainly:\n%s", seed, strings.Join(append(want[max(0, i-6):i:i], got), "\n"), want[i])
+			return
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 //
 // A long batch takes milliseconds to stage, so a short write may overtake such batches,
 // and may end their group early. Writes that are submitted together all count as short,
-// and so keep their order.
+// and so keep their order. A write that would take longer than that leaves the queue: see [aside].
 //
 // Overload costs time, and never an answer. The queue has no bound of its own: each write in it
 // is a client that waits, and the servers parse no further requests while many do.
@@ -44,22 +44,36 @@ func (s *Store) submit(w *write) (Receipt, error) {
 
 // submitAll queues writes in order, and returns once each has its outcome.
 func (s *Store) submitAll(writes []*write) {
-	q := &s.queue
 	for _, w := range writes {
 		w.queuedAt = s.cfg.Now()
 		w.long = len(writes) == 1 && (len(w.steps) > maxShortSteps || w.size > maxShortBytes || w.withdraws != nil)
 	}
-	if hung := s.Hung(); hung != nil {
-		for _, w := range writes {
-			w.err = hung
-		}
-		return
+	for left := s.queueAll(writes); len(left) > 0; {
+		left = s.resume(left)
 	}
-	q.join(writes)
+}
+
+// queueAll takes writes through the queue once, and returns those that were put off.
+func (s *Store) queueAll(writes []*write) (putOff []*write) {
+	if hung := s.Hung(); hung != nil {
+		refuseAll(writes, hung)
+		return nil
+	}
+	s.queue.join(writes)
 	for _, w := range writes {
 		if lead := <-w.turn; lead {
-			s.lead(q.take())
+			s.lead(s.queue.take())
 		}
+		if isPutOff(w.err) {
+			putOff = append(putOff, w)
+		}
+	}
+	return putOff
+}
+
+func refuseAll(writes []*write, err error) {
+	for _, w := range writes {
+		w.err = err
 	}
 }
 
@@ -72,9 +86,7 @@ func (s *Store) lead(group []*write) {
 	done := 0
 	defer func() {
 		if done == 0 {
-			for _, w := range group {
-				w.err = errAbandoned
-			}
+			refuseAll(group, errAbandoned)
 			done = len(group)
 		}
 		s.queue.handOver(group[done:])
@@ -88,8 +100,9 @@ func (s *Store) lead(group []*write) {
 
 // join adds writes to the queue.
 func (q *commitQueue) join(writes []*write) {
+	together := new(submission)
 	for _, w := range writes {
-		w.turn = make(chan bool, 1)
+		w.turn, w.submission = make(chan bool, 1), together
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -148,9 +161,7 @@ func (s *Store) commit(writes []*write) (done int) {
 	done, err := s.tryCommit(writes)
 	if err != nil {
 		// Even a refusal may rest on an earlier write of the group, which failed.
-		for _, w := range writes[:done] {
-			w.err = err
-		}
+		refuseAll(writes[:done], err)
 	}
 	return done
 }
@@ -188,12 +199,16 @@ func (st *stage) addGroup(writes []*write) (done int, err error) {
 		}
 		anyLong = anyLong || w.long
 		w.err = w.checkWithheld(v.Withheld)
-		if w.client != nil && w.client.Err() != nil && s.cfg.Now().Sub(w.queuedAt) > maxUnwantedWait {
+		if w.draft == nil && w.client != nil && w.client.Err() != nil && s.cfg.Now().Sub(w.queuedAt) > maxUnwantedWait {
 			w.err = w.client.Err()
+		}
+		if w.err == nil {
+			w.err = s.aside.putsOff(w)
 		}
 		if w.err == nil {
 			w.err = st.add(w)
 		}
+		w.submission.putOff = w.submission.putOff || isPutOff(w.err)
 	}
 	return done, nil
 }

@@ -22,3 +22,10 @@ func CombineFrom(t *testing.T, entries int) {
 	t.Cleanup(func() { wideEntries = was })
 	wideEntries = entries
 }
+
+// DraftAsideFrom sets how much work makes a write slow, for a test that does not run in parallel.
+func DraftAsideFrom(t *testing.T, bytes int) {
+	was := maxWorkInTurn
+	t.Cleanup(func() { maxWorkInTurn = was })
+	maxWorkInTurn = bytes
+}

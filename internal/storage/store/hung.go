@@ -33,6 +33,7 @@ func (s *Store) RefuseWaiting() {
 	if s.Hung() == nil {
 		return
 	}
+	s.aside.refuseWaiting(errHung)
 	q := &s.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()

@@ -17,7 +17,7 @@ import (
 // error, unless it has taken both superblocks: the store opens with what is sound,
 // raises an alarm, and is [Store.Behind] if it lacks changes that it had.
 func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
-	s := &Store{cfg: cfg, watch: stopwatch{began: map[uint64]time.Duration{}}}
+	s := &Store{cfg: cfg, aside: newAside(), watch: stopwatch{began: map[uint64]time.Duration{}}}
 	if err := s.openSuperblock(); err != nil {
 		return nil, err
 	}

@@ -94,6 +94,7 @@ type Store struct {
 	overlay   *overlay.Overlay
 	receipts  *receipt.Book
 	queue     commitQueue
+	aside     *aside
 	names     view.Names
 	recent    view.Recent
 	oversized view.Oversized

@@ -11,8 +11,8 @@ type Step struct {
 	Key string
 	// See is given the document as the earlier steps left it, or nil if there is
 	// none, and says whether to make the edit. An error refuses the transaction.
-	// It may run on another goroutine while all writers wait, so it must be quick.
-	// What it saw is certain only once the transaction has succeeded.
+	// It may run on another goroutine while all writers wait, so it must be quick. A slow transaction
+	// starts again from its first step, and only what See was given last counts, if that succeeds.
 	See func(doc []byte) (edit bool, err error)
 	// Expires, if set, is given the document's deadline before See is called: in Unix
 	// milliseconds, or zero if it has none.

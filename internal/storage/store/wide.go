@@ -1,19 +1,9 @@
 package store
 
-import (
-	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/crdt"
-)
+import "github.com/tidewater-freight/tideline/internal/crdt"
 
-// Each step of a write resolves its whole document, while all other writers wait. Tests change these.
-var (
-	// wideEntries is how many make it worth combining a batch's edits of one document.
-	wideEntries = 1024
-	// maxResolvedEntries refuses the rest of a batch whose steps have resolved so many, which takes some seconds.
-	maxResolvedEntries = 8 << 20
-)
-
-var errTooWide = api.Errorf(api.CodeTooLarge, "the documents of this batch have too many fields, counting them again for each edit; split it")
+// wideEntries is how many make it worth combining a batch's edits of one document, each of which would resolve it whole. Tests change it.
+var wideEntries = 1024
 
 // combine has the first step do the work of the later ones on its key, for as far as it can.
 // It changes the edits themselves, so that every later attempt finds them combined.

@@ -52,11 +52,17 @@ type write struct {
 	withdraws *withdrawal
 	sift      *sift // likewise
 
-	client   context.Context // ends if nobody waits for the answer any more. It may be nil
-	queuedAt time.Time
-	turn     chan bool // true to lead a group; false once another leader has answered
-	receipt  Receipt
-	err      error
+	// A slow write is drafted aside, on the terms that the queue's leader gave it: see [aside].
+	slow  bool
+	terms terms
+	draft *draft
+
+	submission *submission
+	client     context.Context // ends if nobody waits for the answer any more. It may be nil
+	queuedAt   time.Time
+	turn       chan bool // true to lead a group; false once another leader has answered
+	receipt    Receipt
+	err        error
 }
 
 // step is one change: it makes entries from its document's state.

@@ -1,0 +1,144 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// Each step of a write resolves its whole document, so a batch on wide ones can take minutes. Other writers
+// must not wait for that. A write that proves slow is put off, and is then drafted aside, on its client's
+// goroutine and with no lock. It goes through the queue again only to be logged.
+//
+// Meanwhile its keys are reserved: this node's other writes to them wait, so its conditions and its totals
+// stay true. Peers' changes and swaps go on, as they do beside any write.
+//
+// Entries name their change, and cannot be numbered afresh. So the draft leaves some numbers free for
+// the writes that overtake it. Those that they do not take stay unused, as inside any span.
+type aside struct {
+	turn     chan struct{} // full while a write is drafted aside, or one that had to wait for it is made
+	refusals chan error    // for those that wait for the turn
+	reserved atomic.Pointer[reservation]
+}
+
+func newAside() *aside { return &aside{turn: make(chan struct{}, 1), refusals: make(chan error)} }
+
+// maxWorkInTurn is the [crdt.Footprint] of all that one submission may resolve and make while others
+// wait, but for its last step. That is some tenths of a second. Tests change it.
+var maxWorkInTurn = 32 << 20
+
+// A draft first leaves no numbers free, as it may have the node to itself. It starts again whenever it has left too few.
+const leastHeadroom, headroomGrowth = 1024, 8
+
+// Why a write was put off. No client sees these.
+var (
+	errSlow     = errors.New("the write must be drafted aside")
+	errReserved = errors.New("the write must wait for one that is being drafted aside")
+	errGivesWay = errors.New("the write must go to the back of the queue")
+)
+
+func isPutOff(err error) bool {
+	return errors.Is(err, errSlow) || errors.Is(err, errReserved) || errors.Is(err, errGivesWay)
+}
+
+// submission is some writes that joined the queue together. Only the queue's leader uses it.
+type submission struct {
+	work   int  // as in [maxWorkInTurn]
+	putOff bool // one of them was, and so the later ones must be, to keep their order
+}
+
+// reservation is the keys of the write that is being drafted aside.
+type reservation struct {
+	by   *write
+	keys map[string]bool
+}
+
+// putsOff says why a write cannot be staged now, if it cannot.
+func (a *aside) putsOff(w *write) error {
+	if w.submission.putOff || w.submission.work > maxWorkInTurn {
+		return errGivesWay
+	}
+	r := a.reserved.Load()
+	if r == nil || r.by == w {
+		return nil
+	}
+	// A write with no steps closes totals or withdraws values, in any document.
+	if len(w.steps) == 0 || slices.ContainsFunc(w.steps, func(s step) bool { return r.keys[s.key] }) {
+		return errReserved
+	}
+	return nil
+}
+
+// refuseWaiting answers the writes that wait for the turn.
+func (a *aside) refuseWaiting(err error) {
+	for {
+		select {
+		case a.refusals <- err:
+		default:
+			return
+		}
+	}
+}
+
+// resume goes on with some writes that were put off, and returns those that have yet to be made.
+func (s *Store) resume(writes []*write) []*write {
+	first := writes[0]
+	if errors.Is(first.err, errGivesWay) {
+		return s.queueAll(writes)
+	}
+	select { // in order of arrival, so that a stream of slow writes starves nobody
+	case s.aside.turn <- struct{}{}:
+		defer func() { <-s.aside.turn }()
+	case err := <-s.aside.refusals:
+		refuseAll(writes, err)
+		return nil
+	}
+	if errors.Is(first.err, errReserved) {
+		return s.queueAll(writes)
+	}
+	s.commitAside(first)
+	return writes[1:]
+}
+
+// commitAside gives a slow write its outcome. The caller has the turn.
+func (s *Store) commitAside(w *write) {
+	r := &reservation{by: w, keys: map[string]bool{}}
+	for i := range w.steps {
+		r.keys[w.steps[i].key] = true
+	}
+	s.aside.reserved.Store(r)
+	defer s.aside.reserved.Store(nil)
+	w.slow = true
+	// The first pass through the queue waits for the earlier writes to its keys, and gives it its terms.
+	for headroom := clock.Seq(0); len(s.queueAll([]*write{w})) > 0; headroom = max(leastHeadroom, headroomGrowth*headroom) {
+		if w.draft, w.err = s.draftAside(w, headroom); w.err != nil && !errors.Is(w.err, errSlow) {
+			return
+		}
+	}
+}
+
+// draftAside fails with [errSlow] if it has to start again.
+func (s *Store) draftAside(w *write, headroom clock.Seq) (*draft, error) {
+	v, replay, err := s.judge.ViewToWrite(s.layers)
+	if err != nil {
+		return nil, err
+	}
+	defer v.Close()
+	defer replay.Close()
+	st := s.stageOn(v, replay, w.terms)
+	st.seq, w.receipt.Epoch = v.Overlay.Seq(st.writer)+headroom, v.Epoch()
+	if v.Overlay.Seq(st.writer) < w.terms.seq { // damage has cut the overlay back
+		return nil, ErrRepairing
+	}
+	return st.draft(w)
+}
+
+// mayGoOn is asked before each step of a write.
+func (st *stage) mayGoOn(w *write, work int) bool {
+	if w.slow {
+		return st.store.Seq(st.writer) <= st.seq
+	}
+	return work <= maxWorkInTurn
+}
