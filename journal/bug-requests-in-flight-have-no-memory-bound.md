@@ -1,10 +1,10 @@
 # Eight large batches, or about 220 slow readers, took a node past 4 GiB
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
-**Exposed:** It takes many slow readers of large pages, or several batches of 16 MiB at once.
+**Exposed:** It took many slow readers of large pages, or several batches of 16 MiB at once.
 
 ## How it showed
 
@@ -16,16 +16,16 @@ Each request had a bound, but all together had none. A batch was counted by its 
 
 ## The fix
 
-Both protocols share one budget, in `internal/server/budget`. Half of the node's memory is for what a slow client can keep: answers, events, live queries, and Redis's commands, transactions and replies. A request that finds it spent gets 503 or `TRYAGAIN`, and changes nothing. As much again is for parsed writes, which are counted by their fields and wait their turn. Shares come back when the handler returns.
-The first 128 KiB of each request is free, so small ones are served whatever others do.
+Both protocols share one budget, in `internal/server/budget`. Half of the node's memory, and at most 768 MiB, is for what a slow client can keep: answers, events, live queries, and Redis's commands, transactions and replies. A request that finds it spent gets 503 or `TRYAGAIN`, and changes nothing. As much again is for parsed writes, which are counted by their fields and wait their turn. Shares come back when the handler returns.
+The first 16 KiB of each request is free, and the rest of its first 128 KiB comes from a pool of 256 MiB, so a few large requests cannot crowd out ordinary ones. The HTTP port serves 16,384 connections at once.
 
-This is not yet enough. Run at `619c296` on a machine of 32 cores and 128 GiB, with no limit set, each of the reproduction's three loads still took the node past 4 GiB. The budget grows with the memory that the node finds, which is the likely reason; that has not been confirmed.
-The figures below are from a run on one core.
+At first the budget had no ceiling. On a machine of 32 cores and 125 GiB it came to 12 GiB of each kind, and all three loads still passed 4 GiB. The first 128 KiB of each request was then free too, with no limit on connections.
 
 ## What it cost
 
-While slow readers hold the budget, others' large reads get 503, for up to two minutes at a time. Connections are still not limited. On one core the three loads now peak at 528, 386 and 1,992 MiB. One batch of two million fields still needs about 1.3 GiB by itself.
+While slow readers hold the budget, others' large reads get 503, for up to two minutes at a time, and a larger machine no longer helps. About 2,300 slow readers do the same to reads of over 8 KiB. One batch of two million fields still needs about 1.3 GiB by itself.
+On all 32 cores of that machine the three loads now peak at 962, 607 and 2,138 MiB.
 
 ## The test
 
-`TestSlowReadersHoldNoMoreThanTheBudget` and `TestLargeWritesAreParsedInTurnEvenIfTheirClientsHangUp` in `internal/server/httpapi`, and `TestRepliesAndTransactionsShareTheNodesBudget` in `internal/server/resp`. The reproduction is `lab/bugs/testdata/requests-in-flight-have-no-memory-bound`.
+`TestRequestsGetNoMoreOnALargeMachine` and `TestManyModestRequestsHaveABoundToo` in `internal/server/budget`, `TestSlowReadersHoldNoMoreThanTheBudget` and `TestLargeWritesAreParsedInTurnEvenIfTheirClientsHangUp` in `internal/server/httpapi`, and `TestRepliesAndTransactionsShareTheNodesBudget` in `internal/server/resp`. No test reaches the limit on connections. The reproduction is `lab/bugs/testdata/requests-in-flight-have-no-memory-bound`.

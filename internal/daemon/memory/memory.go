@@ -57,6 +57,9 @@ type Shares struct {
 	Tail, Runs int
 	// Replay holds the transactions that no epoch has decided. The rest of them go to disk.
 	Replay int
+	// Requests bounds the answers that clients have yet to take, and as much again the writes that are parsed.
+	// These come and go, and are no part of the half that is kept.
+	Requests int
 }
 
 // Shares divides the budget. Beyond twice the standard, larger buffers gain nothing,
@@ -64,5 +67,5 @@ type Shares struct {
 // The zero budget is the standard one.
 func (b Budget) Shares() Shares {
 	bytes := int(min(cmp.Or(b, Standard), 2*Standard))
-	return Shares{Memtable: bytes / 12, BlockCache: bytes / 32, Tail: bytes / 24, Runs: bytes / 16, Replay: bytes / 8}
+	return Shares{Memtable: bytes / 12, BlockCache: bytes / 32, Tail: bytes / 24, Runs: bytes / 16, Replay: bytes / 8, Requests: bytes / 2}
 }

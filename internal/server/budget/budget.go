@@ -7,7 +7,6 @@ package budget
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 
 	"golang.org/x/sync/semaphore"
@@ -17,11 +16,13 @@ import (
 )
 
 const (
-	// freeBytes is what a request may hold without asking, so that ordinary ones are served whatever others do.
-	freeBytes = 128 << 10
+	// freeBytes is what a request may hold without asking, since its connection takes as much.
+	freeBytes = 16 << 10
+	// What it holds up to modestBytes comes from a pool of its own, so that a few large requests cannot crowd out ordinary ones.
+	modestBytes, modestPoolBytes = 128 << 10, 256 << 20
 	// fieldBytes is about what each field of an edit takes, once it is parsed.
 	fieldBytes = 256
-	// maxSmallWrites is how many that need no more than freeBytes may be parsed and waiting for the disk.
+	// maxSmallWrites is how many that need no more than modestBytes may be parsed and waiting for the disk.
 	maxSmallWrites = 4096
 )
 
@@ -30,14 +31,18 @@ var ErrSpent = api.Errorf(api.CodeUnavailable, "this node's memory for large req
 
 // Budget is safe for concurrent use.
 type Budget struct {
-	held, parsed, small *semaphore.Weighted
-	bytes               int64 // of each
+	held, parsed  *semaphore.Weighted
+	bytes         int64 // of each of those
+	modest, small *semaphore.Weighted
 }
 
 // New returns the budget of a node with that much memory. Zero means [memory.Standard].
 func New(of memory.Budget) *Budget {
-	each := int64(cmp.Or(of, memory.Standard)) / 2
-	return &Budget{held: semaphore.NewWeighted(each), parsed: semaphore.NewWeighted(each), small: semaphore.NewWeighted(maxSmallWrites), bytes: each}
+	each := int64(of.Shares().Requests)
+	return &Budget{
+		held: semaphore.NewWeighted(each), parsed: semaphore.NewWeighted(each), bytes: each,
+		modest: semaphore.NewWeighted(modestPoolBytes), small: semaphore.NewWeighted(maxSmallWrites),
+	}
 }
 
 // Fields is at least how many fields some JSON has.
@@ -47,7 +52,7 @@ func Fields(doc []byte) int { return bytes.Count(doc, []byte{':'}) }
 // that needs more than there is goes alone. The caller must call done once the write is over.
 func (b *Budget) AwaitWrite(ctx context.Context, fields int) (done func(), err error) {
 	pool, need := b.parsed, min(int64(fields)*fieldBytes, b.bytes)
-	if need <= freeBytes { // it never waits behind large ones
+	if need <= modestBytes { // it never waits behind large ones
 		pool, need = b.small, 1
 	}
 	if err := pool.Acquire(ctx, need); err != nil {
@@ -59,8 +64,8 @@ func (b *Budget) AwaitWrite(ctx context.Context, fields int) (done func(), err e
 // Share is memory that is kept for one client: an answer that it has yet to take, or a request
 // that it has yet to finish. It is not safe for concurrent use.
 type Share struct {
-	budget *Budget
-	bytes  int64
+	budget       *Budget
+	modest, held int64 // its part of each pool
 }
 
 // Share returns one that holds nothing yet.
@@ -68,21 +73,26 @@ func (b *Budget) Share() Share { return Share{budget: b} }
 
 // Grow makes the share cover so many bytes in all, or fails with [ErrSpent]. One that needs more than there is takes it all.
 func (s *Share) Grow(bytes int) error {
-	need := min(int64(bytes)-freeBytes, s.budget.bytes)
-	if need <= s.bytes {
-		return nil
-	}
-	if !s.budget.held.TryAcquire(need - s.bytes) {
+	b := s.budget
+	if !raise(&s.modest, int64(min(bytes, modestBytes)-freeBytes), b.modest) || !raise(&s.held, min(int64(bytes)-modestBytes, b.bytes), b.held) {
 		return ErrSpent
 	}
-	s.bytes = need
 	return nil
+}
+
+// raise takes from a pool what a part lacks of a need, if the pool has that.
+func raise(part *int64, need int64, pool *semaphore.Weighted) bool {
+	if need > *part && pool.TryAcquire(need-*part) {
+		*part = need
+	}
+	return need <= *part
 }
 
 // Release gives all of the share back. It may then grow again.
 func (s *Share) Release() {
-	if s.bytes > 0 {
-		s.budget.held.Release(s.bytes)
-		s.bytes = 0
+	if s.modest > 0 { // as it is whenever the other part is
+		s.budget.modest.Release(s.modest)
+		s.budget.held.Release(s.held)
+		s.modest, s.held = 0, 0
 	}
 }
