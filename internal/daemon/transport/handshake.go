@@ -43,7 +43,7 @@ func (t *Transport) dial(l *link, addr string) {
 }
 
 func (t *Transport) acceptAll() {
-	slots := make(chan struct{}, maxHandshakes)
+	var waiting strangers
 	for t.ctx.Err() == nil {
 		raw, err := t.listener.Accept()
 		if err != nil {
@@ -52,11 +52,19 @@ func (t *Transport) acceptAll() {
 			}
 			continue
 		}
-		slots <- struct{}{} // handshakes end with t.ctx, so this cannot hang
+		ctx, end := context.WithCancel(t.ctx)
+		caller := &stranger{network: networkOf(raw.RemoteAddr()), evict: end}
+		if !waiting.enter(caller) {
+			end()
+			_ = raw.Close() // left in the kernel's backlog, such callers would keep everyone else out
+			t.refused(raw.RemoteAddr().String(), errors.New("too many handshakes are under way"))
+			continue
+		}
 		t.tasks.Go(func() {
 			s := &socket{TCPConn: raw.(*net.TCPConn), counters: &t.counters}
-			conn, peer, err := t.handshake(t.ctx, s, tls.Server, t.protocolsFor(host.Live, host.Bulk))
-			<-slots
+			conn, peer, err := t.handshake(ctx, s, tls.Server, t.protocolsFor(host.Live, host.Bulk))
+			end()
+			waiting.leave(caller)
 			if err == nil {
 				err = t.admit(conn, s, peer)
 			}

@@ -15,7 +15,7 @@ const (
 	// acceptPause follows a failed accept, such as for lack of file descriptors.
 	acceptPause = 100 * time.Millisecond
 	// maxHandshakes bounds the connections that have yet to prove who they are.
-	// More wait in the kernel's backlog.
+	// Beyond it the network that has most gives way: see [strangers].
 	maxHandshakes = 512
 	// maxAccepted bounds the accepted connections of each class, so that neither
 	// class can shut the other out. It is far above the largest swarm that we have
