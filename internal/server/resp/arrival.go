@@ -13,26 +13,47 @@ type arrival struct {
 	argsLeft int
 }
 
+// maxLengthLine has room for any 64-bit number. If such a line could go on, it would be searched for its end after every read.
+const maxLengthLine = 32
+
+// next is [nextCommand], but parses nothing while more is sure to come.
+func (a *arrival) next(data []byte) (args [][]byte, rest []byte, err error) {
+	if more, err := a.awaitsMore(data); more || err != nil {
+		return nil, data, err
+	}
+	return nextCommand(data)
+}
+
 // awaitsMore reports whether data is surely only a part of a command. Data must begin as it
 // did last time, if that said so. Whatever is not plainly well formed is left to the parser.
-func (a *arrival) awaitsMore(data []byte) bool {
+func (a *arrival) awaitsMore(data []byte) (bool, error) {
 	if a.at == 0 {
+		if isOverlong(data, '*') {
+			return false, errBadLength
+		}
 		a.argsLeft, a.at = lengthLine(data, '*')
 	}
 	for a.argsLeft > 0 {
 		rest := data[a.at:]
+		if isOverlong(rest, '$') {
+			return false, errBadLength
+		}
 		length, lineBytes := lengthLine(rest, '$')
 		if lineBytes == 0 && len(rest) > 0 && (rest[0] != '$' || bytes.IndexByte(rest, '\n') >= 0) {
 			break
 		}
 		if lineBytes == 0 || length > len(rest)-lineBytes-len("\r\n") {
-			return true
+			return true, nil
 		}
 		a.at += lineBytes + length + len("\r\n")
 		a.argsLeft--
 	}
 	*a = arrival{}
-	return false
+	return false, nil
+}
+
+func isOverlong(data []byte, mark byte) bool {
+	return len(data) >= maxLengthLine && data[0] == mark && bytes.IndexByte(data[:maxLengthLine], '\n') < 0
 }
 
 // lengthLine reads a line such as "$12\r\n". It returns zeros if data does not begin with one.

@@ -13,11 +13,12 @@ func TestACommandInManyPiecesIsParsedOnlyWhenItIsWhole(t *testing.T) {
 	command := encode(words)
 	var a arrival
 	for n := len("*1003\r\n"); n < len(command); n++ {
-		if looked := a.at; !a.awaitsMore(command[:n]) || a.at < looked {
+		looked := a.at
+		if more, err := a.awaitsMore(command[:n]); !more || err != nil || a.at < looked {
 			t.Fatalf("%d bytes of %d would be parsed, or were read again", n, len(command))
 		}
 	}
-	if a.awaitsMore(command) || a != (arrival{}) {
+	if more, err := a.awaitsMore(command); more || err != nil || a != (arrival{}) {
 		t.Errorf("the whole command is kept waiting, at %+v", a)
 	}
 }
@@ -33,6 +34,15 @@ func TestASessionDoesNotParseACommandAgainForEachPiece(t *testing.T) {
 		s, part := New(nil, Options{}).newSession(t.Context(), new(recorder)), []byte(text)
 		if allocations := testing.AllocsPerRun(10, func() { s.consume(part) }); allocations > 5 {
 			t.Errorf("each look at %.16q makes %v allocations, as a parse does", text, allocations)
+		}
+	}
+}
+
+func TestALengthThatNeverEndsIsNotKeptToBeSearchedAgain(t *testing.T) {
+	for _, start := range []string{"*", "\r\n*", "*2\r\n$4\r\nECHO\r\n$"} {
+		s := New(nil, Options{}).newSession(t.Context(), new(recorder))
+		if kept := s.consume([]byte(start + strings.Repeat("0", 100))); len(kept) > 0 || !s.ended {
+			t.Errorf("after %q the session keeps %d bytes", start, len(kept))
 		}
 	}
 }

@@ -119,8 +119,8 @@ func (s *session) run() {
 
 // consume runs and answers every whole command in data, and returns the rest.
 func (s *session) consume(data []byte) []byte {
-	for !s.ended && !s.arrival.awaitsMore(data) {
-		args, rest, err := nextCommand(data)
+	for !s.ended {
+		args, rest, err := s.arrival.next(data)
 		if err != nil {
 			s.hangUp(err)
 			return nil
