@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/server/budget"
@@ -83,6 +84,31 @@ func TestAnAlarmNamesNoKeysToATokenThatIsLimitedToPrefixes(t *testing.T) {
 		httpapi.New(alarmed{c.Node}, httpapi.Options{}).ServeHTTP(answer, request)
 		if body := answer.Body.String(); strings.Contains(body, "payroll") != names || !strings.Contains(body, "Shrink them") {
 			t.Errorf("with the prefixes %s: %s", prefixes, body)
+		}
+	}
+}
+
+// confirming is a node that counts how often it is told to ask other depots.
+type confirming struct {
+	httpapi.Backend
+	asked int
+}
+
+func (c *confirming) ConfirmHandover(context.Context, time.Duration) (bool, error) {
+	c.asked++
+	return true, nil
+}
+
+func TestOnlyAnAdminHasAHandoverConfirmed(t *testing.T) {
+	c := alone(t)
+	for role, want := range map[string]int{"read": 403, "write": 403, "admin": 200} {
+		secret := c.do("POST /v1/tokens", fmt.Sprintf(`{"name":%q,"role":%[1]q}`, role)).is(200).field("secret")
+		answer, request := httptest.NewRecorder(), httptest.NewRequest("GET", "http://localhost/v1/status?confirm=true", nil)
+		request.Header.Set("Authorization", "Bearer "+secret)
+		node := &confirming{Backend: c.Node}
+		httpapi.New(node, httpapi.Options{}).ServeHTTP(answer, request)
+		if answer.Code != want || node.asked > 0 != (want == 200) {
+			t.Errorf("the %s role got %d, and the node asked %d times", role, answer.Code, node.asked)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/server/token"
 )
 
 // listOfKeys is how an alarm names documents.
@@ -15,6 +16,10 @@ var listOfKeys = regexp.MustCompile(`\[".*"\]`)
 func (s *Server) status(w http.ResponseWriter, r *http.Request, _ string) (err error) {
 	confirmed := false
 	if r.URL.Query().Get("confirm") == "true" {
+		// It uses the links, and makes the node forget what others have confirmed so far.
+		if _, err := s.authorize(r, token.Admin); err != nil {
+			return err
+		}
 		if confirmed, err = s.backend.ConfirmHandover(r.Context(), api.MaxWait); err != nil {
 			return err
 		}
