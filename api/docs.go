@@ -5,6 +5,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"strings"
 	"time"
@@ -111,16 +112,25 @@ type Edit struct {
 	Op  Op              `json:"op"`
 	Key string          `json:"key"`
 	Doc json.RawMessage `json:"doc,omitempty"`
-	// IfMatch is the version that the document must have. It may list several,
-	// separated by commas; "*" stands for any. Empty means no condition, and is not
-	// sent. An absent document has no version: use IfAbsent for that.
-	IfMatch string `json:"if_match,omitempty"`
+	// IfMatch is the version that the document must have, from [Matching], or "*" for any.
+	// An absent document has no version: use IfAbsent for that.
+	IfMatch Condition `json:"if_match,omitempty"`
 	// IfAbsent requires that the document does not exist.
 	IfAbsent bool `json:"if_absent,omitempty"`
 	// TTL makes the document expire. Without one a put takes any deadline away, and a
 	// patch or increment leaves it as it is.
 	TTL TTL `json:"ttl,omitempty"`
 }
+
+// Condition lists versions, separated by commas. The zero value is no condition. It is not a plain string, so
+// that the empty version of an absent document cannot pass for that. Make one with [Matching], and not by conversion.
+type Condition string
+
+// noVersion is a condition that nothing meets. HTTP refuses it as a mistake.
+const noVersion Condition = `""`
+
+// Matching is the condition that a document has a version. An edit with the empty version is always refused.
+func Matching(version string) Condition { return cmp.Or(Condition(version), noVersion) }
 
 // TTL is a time to live, written as a Go duration such as "30s" or "1h30m".
 type TTL string
@@ -160,7 +170,7 @@ func (e *Edit) Allows(exists bool, version string) bool {
 	if e.IfAbsent || !exists {
 		return false
 	}
-	for want := range strings.SplitSeq(e.IfMatch, ",") {
+	for want := range strings.SplitSeq(string(e.IfMatch), ",") {
 		if want == "*" || want == version {
 			return true
 		}

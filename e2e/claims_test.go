@@ -58,7 +58,7 @@ func TestALostClaimAndItsReceiptSurviveACrashAndARejoin(t *testing.T) {
 	f.must(swarm.Converge(f.ctx, nodes))
 	claim := func(n *swarm.Node, bids string) (api.Receipt, error) {
 		return n.Client.Batch(f.ctx, []api.Edit{
-			{Op: api.Patch, Key: "crane/7", Doc: fmt.Appendf(nil, `{"holder":%q}`, n.Name), IfMatch: created.Version},
+			{Op: api.Patch, Key: "crane/7", Doc: fmt.Appendf(nil, `{"holder":%q}`, n.Name), IfMatch: api.Matching(created.Version)},
 			{Op: api.Increment, Key: "tally", Doc: []byte(`{"bids":` + bids + `}`)},
 		}, client.IdempotencyKey("bid"))
 	}

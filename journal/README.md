@@ -286,6 +286,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [An epoch could undo an acknowledged retry, and list its entry again, if it held the discard of the creation that the entry built on](bug-epoch-undoes-a-retry-after-a-sibling-was-discarded.md) |
 | 2 | wrong answer | [Increments that had rightly expired were listed in the quarantine](bug-expired-increments-come-back-in-the-quarantine.md) |
 | 2 | wrong answer | [After an epoch, a replaced set of a counter acted as a removal, or brought increments back](bug-fold-revives-a-replaced-set-of-a-counter.md) |
+| 2 | wrong answer | [In a batch from the Go client, the empty version of an absent document makes the write unconditional](bug-go-batch-drops-an-empty-condition.md) |
 | 2 | wrong answer | [New depots that were cut off from every voter said that they were fresh](bug-newcomers-cut-off-from-every-voter-say-fresh.md) |
 | 2 | wrong answer | [With no restart, `Tideline-After` showed half of a put, and showed a document that the client had deleted](bug-put-that-leans-on-a-third-depot-is-shown-in-part.md) |
 | 2 | wrong answer | [A deleted counter's quarantine entry had increments that the delete had seen](bug-quarantine-lists-increments-that-the-delete-saw.md) |
@@ -319,6 +320,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [One Redis transaction can stop every write at a depot for many seconds, or be refused](bug-redis-transaction-stops-all-writes.md) |
 | 2 | crash or hang | [Regions whose depots could dial only each other and a hub kept dropping out of the swarm](bug-regions-behind-nat-keep-cutting-themselves-off.md) |
 | 2 | crash or hang | [After repairing a lost table, a depot with a large backlog could neither send it nor be backed up](bug-repaired-backlog-can-never-be-sent.md) |
+| 2 | crash or hang | [Eight large batches, or about 220 slow readers, took a node past 4 GiB](bug-requests-in-flight-have-no-memory-bound.md) |
 | 2 | crash or hang | [Voters that were restarted in turn during a long fold used up the quorum](bug-restarts-during-a-long-fold-stop-compaction.md) |
 | 2 | crash or hang | [A lone depot that revoked an unused credential waited for that depot for ever](bug-revoking-an-unused-credential-strands-a-lone-depot.md) |
 | 2 | crash or hang | [One stalled write to a scratch file stops all reads and writes, and the disk is not reported as hung](bug-stalled-scratch-file-stops-reads-and-writes.md) |
@@ -345,10 +347,13 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | security | [While the swarm's tokens could not be read, a port that had been idle honoured one that was revoked long before](bug-damage-brings-back-a-revoked-token.md) |
 | 3 | security | [One token that is limited to a prefix could take all of a node's change feeds for eight days](bug-limited-token-takes-every-change-feed.md) |
 | 3 | security | [The indexes and superseded values could be read by every user of the machine](bug-local-databases-are-readable-by-all.md) |
+| 3 | security | [One machine with no credential could keep every new peer out of a node](bug-one-stranger-holds-every-handshake.md) |
+| 3 | security | [Any token that may read could make a node ask the swarm to confirm its data, as often as it liked](bug-read-token-restarts-a-handover.md) |
 | 3 | crash or hang | [A request to compact was never answered at a depot that was cut off between a decision and its snapshot](bug-compact-hangs-at-a-depot-cut-off-in-mid-rollout.md) |
 | 3 | crash or hang | [A founder that lagged behind busy members did not vote, so a sound swarm could not make its first epoch](bug-lagging-founder-never-votes.md) |
 | 3 | crash or hang | [Once one document's record passed 256 MiB, no empty disk could join](bug-oversized-document-stops-every-join.md) |
 | 3 | crash or hang | [A long Redis command was parsed again from its start after every read](bug-redis-command-is-parsed-again-at-each-read.md) |
+| 3 | crash or hang | [A Redis client could have a length that never ends searched again after every byte](bug-redis-length-is-searched-again-at-each-read.md) |
 | 3 | crash or hang | [Restarted voters kept proposing a snapshot that no longer existed, and compaction stood still for many minutes](bug-restarted-voters-keep-a-dead-candidate-alive.md) |
 | 3 | crash or hang | [Withdrawing beaten values held thousands of whole documents in memory, however large they were](bug-withdrawing-holds-thousands-of-large-documents.md) |
 | 3 | broken promise | [Fourteen large writes took over 90 s to spread on a geostationary link, where twenty took 33 s](bug-a-few-large-writes-miss-60-s-on-a-geostationary-link.md) |

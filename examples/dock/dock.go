@@ -88,7 +88,7 @@ func (d Dock) amend(ctx context.Context, ship string, edit api.Edit) error {
 			return errGone
 		}
 		edit.Key = key
-		edit.IfMatch = version
+		edit.IfMatch = api.Matching(version)
 		edits = append(edits, edit)
 	}
 	_, err = d.node.Batch(ctx, edits)

@@ -195,7 +195,7 @@ func (d *depot) releaseRemains(b *Booking, view *bayPage, write func([]api.Edit)
 	var edits []api.Edit
 	for berth, doc := range view.docs {
 		if view.Holders[berth] == b.ID {
-			edits = append(edits, api.Edit{Op: api.Delete, Key: doc.Key, IfMatch: doc.Version})
+			edits = append(edits, api.Edit{Op: api.Delete, Key: doc.Key, IfMatch: api.Matching(doc.Version)})
 		}
 	}
 	b.Torn = true
@@ -239,7 +239,7 @@ func (d *depot) renewOrRelease(b *Booking, renew bool, view *bayPage, write func
 	var edits []api.Edit
 	for _, berth := range b.Berths {
 		edit.Key = view.docs[berth].Key
-		edit.IfMatch = view.docs[berth].Version
+		edit.IfMatch = api.Condition(view.docs[berth].Version)
 		edits = append(edits, edit)
 	}
 	err := write(edits)

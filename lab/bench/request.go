@@ -57,7 +57,7 @@ func (d *depot) writeOnce(edits []api.Edit, options ...client.WriteOption) (err 
 		options = append(options, client.IfAbsent())
 	}
 	if e.IfMatch != "" {
-		options = append(options, client.IfMatch(e.IfMatch))
+		options = append(options, client.IfMatch(string(e.IfMatch)))
 	}
 	switch e.Op {
 	case api.Put:

@@ -58,7 +58,7 @@ func (d *depot) claimAgain(key string, op api.Op) error {
 	if err != nil {
 		return err
 	}
-	edit := api.Edit{Op: op, Key: key, IfMatch: doc.Version}
+	edit := api.Edit{Op: op, Key: key, IfMatch: api.Condition(doc.Version)}
 	if op != api.Delete {
 		edit.Doc = d.holdBody()
 	}

@@ -187,7 +187,7 @@ func TestJoinersDoNotMakeDoWithEachOther(t *testing.T) {
 func TestWatchersHearOfAClaimThatLostToOneSinceReplaced(t *testing.T) {
 	script(t, func(s *swarm) {
 		a, b, c := s.three()
-		patch := func(d *depot, ifMatch string) {
+		patch := func(d *depot, ifMatch api.Condition) {
 			d.mustSend(&request{edits: []api.Edit{{Op: api.Patch, Key: contested + "berth", Doc: []byte(`{"a":` + s.token() + `}`), IfMatch: ifMatch}}})
 			s.world.Run(time.Second)
 		}

@@ -263,7 +263,7 @@ func (s *swarm) anyClaim(key string, current model.Answer) api.Edit {
 		e.Doc = b.json()
 	}
 	if current.Doc != "" && !s.oneIn(20) {
-		e.IfMatch = current.Version
+		e.IfMatch = api.Condition(current.Version)
 	} else {
 		e.IfAbsent = true
 	}
@@ -277,7 +277,7 @@ func (s *swarm) anyLease(key string, current model.Answer) api.Edit {
 		e = api.Edit{Op: api.Delete, Key: key}
 	}
 	if !s.oneIn(4) {
-		e.IfMatch, e.IfAbsent = current.Version, current.Doc == ""
+		e.IfMatch, e.IfAbsent = api.Condition(current.Version), current.Doc == ""
 	}
 	return e
 }

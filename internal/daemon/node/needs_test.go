@@ -20,7 +20,7 @@ func TestACopyMustHaveWhatAnEarlierStartsWriteRestsOn(t *testing.T) {
 		return receipt
 	}
 	claim := write(api.Edit{Op: api.Put, Key: "lock", Doc: []byte(`{}`), IfAbsent: true})
-	write(api.Edit{Op: api.Patch, Key: "lock", Doc: []byte(`{"n":1}`), IfMatch: claim.Version}, api.Edit{Op: api.Put, Key: "job", Doc: []byte(`{"state":"held"}`)})
+	write(api.Edit{Op: api.Patch, Key: "lock", Doc: []byte(`{"n":1}`), IfMatch: api.Matching(claim.Version)}, api.Edit{Op: api.Put, Key: "job", Doc: []byte(`{"state":"held"}`)})
 	put := write(api.Edit{Op: api.Put, Key: "job", Doc: []byte(`{"state":"held","by":"ada"}`)})
 	first, err := front.ParseChange(claim.Change)
 	must(t, err)

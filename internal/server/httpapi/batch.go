@@ -107,7 +107,7 @@ func checkEdit(e *api.Edit, text []byte) (err error) {
 		return errors.New("the key is not Unicode")
 	}
 	if e.IfMatch != "" {
-		e.IfMatch, err = parseVersions(e.IfMatch)
+		e.IfMatch, err = parseVersions(string(e.IfMatch))
 	}
 	return err
 }

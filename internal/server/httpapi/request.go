@@ -71,7 +71,7 @@ func readConditions(h http.Header, e *api.Edit) (err error) {
 
 // parseVersions takes versions bare, quoted or weak. A proxy may weaken an ETag
 // when it compresses, but the version inside still names exactly one state.
-func parseVersions(list string) (string, error) {
+func parseVersions(list string) (api.Condition, error) {
 	var versions []string
 	for tag := range strings.SplitSeq(list, ",") {
 		tag = strings.TrimPrefix(strings.TrimSpace(tag), "W/")
@@ -83,7 +83,7 @@ func parseVersions(list string) (string, error) {
 	if versions == nil {
 		return "", errors.New("the condition names no version")
 	}
-	return strings.Join(versions, ","), nil
+	return api.Matching(strings.Join(versions, ",")), nil
 }
 
 func idempotencyKey(h http.Header) (string, error) {

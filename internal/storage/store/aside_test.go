@@ -173,7 +173,7 @@ func TestSlowAndQuickWritersLoseNothingToEachOther(t *testing.T) {
 	for client := range clients {
 		all.Go(func() {
 			for round := range rounds {
-				edits := []api.Edit{{Op: api.Increment, Key: "a", Doc: []byte(`{"n":1}`), IfMatch: []string{"", "*"}[round%2]}, {Op: api.Increment, Key: "b", Doc: []byte(`{"n":1}`)}}
+				edits := []api.Edit{{Op: api.Increment, Key: "a", Doc: []byte(`{"n":1}`), IfMatch: []api.Condition{"", "*"}[round%2]}, {Op: api.Increment, Key: "b", Doc: []byte(`{"n":1}`)}}
 				for range 2 { // the second is a repeat
 					_, err := d.Write(edits, fmt.Sprint(client, "/", round))
 					noError(t, err)

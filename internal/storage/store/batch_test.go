@@ -14,7 +14,7 @@ import (
 	"github.com/tidewater-freight/tideline/lab/steps"
 )
 
-func (d *depot) edit(op api.Op, doc, ifMatch string) error {
+func (d *depot) edit(op api.Op, doc string, ifMatch api.Condition) error {
 	_, err := d.Write([]api.Edit{{Op: op, Key: "a", Doc: []byte(doc), IfMatch: ifMatch}}, "")
 	return err
 }
@@ -80,7 +80,7 @@ func TestCombinedEditsDoWhatTheyWouldInTurn(t *testing.T) {
 				op = edits[len(edits)-1].Op
 			}
 			doc := bodies[op][rng.IntN(len(bodies[op]))]
-			condition := []string{"", "", "", "*", "*", "*", "*", "*", "*", "stale"}[rng.IntN(10)*(round%2)]
+			condition := []api.Condition{"", "", "", "*", "*", "*", "*", "*", "*", "stale"}[rng.IntN(10)*(round%2)]
 			edits, refusal = append(edits, api.Edit{Op: op, Key: "a", Doc: []byte(doc), IfMatch: condition}), apart.edit(op, doc, condition)
 		}
 		_, err := together.Write(edits, "")
@@ -112,7 +112,7 @@ func TestAPutIsMeasuredAsItWillBeRead(t *testing.T) {
 func TestTheMarksOfRemovedFieldsRaiseAnAlarmAndHaveALimit(t *testing.T) {
 	const nameBytes, limit = 1_000_000, crdt.ManyLeftovers + 1<<20
 	store.LowerLimits(t, limit)
-	for op, condition := range map[api.Op]string{api.Increment: "", api.Patch: "*"} {
+	for op, condition := range map[api.Op]api.Condition{api.Increment: "", api.Patch: "*"} {
 		d, names := newDepot(t, 1), 0
 		addAndRemove := func(count int) error {
 			var edits []api.Edit

@@ -78,7 +78,7 @@ func (d *booker) step() {
 	for _, doc := range page.Docs {
 		taken[doc.Key] = true
 		if releases && string(doc.Doc) == next.doc {
-			edits = append(edits, api.Edit{Op: api.Delete, Key: doc.Key, IfMatch: doc.Version})
+			edits = append(edits, api.Edit{Op: api.Delete, Key: doc.Key, IfMatch: api.Matching(doc.Version)})
 		}
 	}
 	if !releases {

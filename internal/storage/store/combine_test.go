@@ -28,7 +28,7 @@ func TestABatchOnAWideDocumentAnswersWithTheVersionOfItsLastEdit(t *testing.T) {
 	}
 	receipt, err := d.Write(edits, "")
 	noError(t, err)
-	if err := d.edit(api.Patch, `{"x":1}`, view.FormatVersion(receipt.Version)); err != nil {
+	if err := d.edit(api.Patch, `{"x":1}`, api.Matching(view.FormatVersion(receipt.Version))); err != nil {
 		t.Errorf("the answer's version is not that of the last document edited: %v", err)
 	}
 }
@@ -100,7 +100,7 @@ func drawBatch(rng *rand.Rand, values *int) (edits []api.Edit) {
 	for range 1 + rng.IntN(5) {
 		if like.Op == "" || rng.IntN(4) == 0 {
 			like.Op = []api.Op{api.Patch, api.Patch, api.Patch, api.Patch, api.Increment, api.Increment, api.Put, api.Delete}[rng.IntN(8)]
-			like.IfMatch = []string{"", "", "*"}[rng.IntN(3)]
+			like.IfMatch = []api.Condition{"", "", "*"}[rng.IntN(3)]
 		}
 		e := like
 		e.Key = []string{"a", "a", "a", "b"}[rng.IntN(4)]

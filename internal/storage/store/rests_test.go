@@ -67,7 +67,7 @@ func (s *story) write(d *depot, edits ...api.Edit) (store.Receipt, error) {
 			found, err := v.Get(e.Key)
 			v.Close()
 			noError(s.t, err)
-			e.IfMatch, e.IfAbsent = found.Version, found.Doc == nil && e.Op == api.Put
+			e.IfMatch, e.IfAbsent = api.Condition(found.Version), found.Doc == nil && e.Op == api.Put
 		}
 	}
 	receipt, err := d.Write(edits, "")

@@ -190,7 +190,7 @@ func (s *siftSwarm) write(d *twinned) {
 	case 1, 2:
 		edit.Op, edit.Doc = api.Increment, []byte(`{"g":1}`)
 	case 3, 4, 5:
-		edit.IfMatch = s.answers(d.depot).docs[edit.Key].Version
+		edit.IfMatch = api.Condition(s.answers(d.depot).docs[edit.Key].Version)
 	}
 	if _, err := d.Write([]api.Edit{edit}, ""); api.CodeOf(err) != api.CodeNotACounter {
 		noError(s.t, err)
@@ -365,7 +365,7 @@ func (a siftAnswers) String() string {
 
 func (s *siftSwarm) claim(d *twinned, edit api.Edit) {
 	s.now = s.now.Add(time.Second)
-	edit.IfMatch = s.answers(d.depot).docs[edit.Key].Version
+	edit.IfMatch = api.Condition(s.answers(d.depot).docs[edit.Key].Version)
 	_, err := d.Write([]api.Edit{edit}, "")
 	noError(s.t, err)
 	s.record(d, nil)

@@ -45,7 +45,7 @@ func TestAConflictOnAWideDocumentCostsNoMoreThanItsFields(t *testing.T) {
 func TestEveryEditOfAWideDocumentCostsNoMoreThanItsFields(t *testing.T) {
 	t.Parallel()
 	steps.Linear(t, 150, func(fields int) {
-		for _, condition := range []string{"", "*"} {
+		for _, condition := range []api.Condition{"", "*"} {
 			s := newSiftSwarm(t, 1, new(siftCases))
 			for _, edit := range []struct {
 				op    api.Op

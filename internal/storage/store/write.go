@@ -154,7 +154,7 @@ func (w *write) edit(e *api.Edit) error {
 	if edit.TTL, err = e.TTL.Millis(e.Op); err != nil {
 		return err
 	}
-	w.note(string(e.Op), e.Key, e.IfMatch, strconv.FormatBool(e.IfAbsent), string(e.Doc), string(e.TTL))
+	w.note(string(e.Op), e.Key, string(e.IfMatch), strconv.FormatBool(e.IfAbsent), string(e.Doc), string(e.TTL))
 	parsed := &parsedEdit{Edit: edit, watched: e.IfAbsent || conditional && e.IfMatch != "*"}
 	w.steps = append(w.steps, step{key: e.Key, edit: parsed, make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 		if conditional && !e.Allows(s.Exists(), view.FormatVersion(s.Version())) {
