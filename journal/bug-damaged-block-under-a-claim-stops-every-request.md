@@ -11,7 +11,7 @@
 In the check against the promises (`damage`, seed 712154), a pack of 244 bytes was damaged at one node. With all its links up, that node refused every read and write for 40 s, took in no other depot's writes, and sent none of its own.
 Each refusal took about half a second, and two requests for its status took 12 and 25 s. It fetched the 300 kB that it needed only as its clients stopped. The machine was heavily loaded, but the other nodes made an epoch in under a second meanwhile.
 
-In `ruin` (seed 871563) a node whose overlay was damaged too had fetched a sound snapshot within two seconds. It did not swap to it for the 47 s that its clients went on, and took in about a tenth as many changes as its peers made. The cause of that was not traced, and may be a second one.
+In `ruin` (seed 871563) a node whose overlay was damaged too had fetched a sound snapshot within two seconds. It did not swap to it for another 62 s, during most of which it took its overlay back at about 45 changes a second. The cause of that was not traced, and may be a second one.
 
 ## The cause
 
