@@ -86,7 +86,9 @@ func (k *damage) mayBeLost(w *storedWrite) bool {
 func (k *damage) noteCreate(name string) {
 	k.noteRemove(name)
 	k.written[name] = 0
-	k.storing = nil // no file is made while a write is being logged
+	if inLog(name) { // a write that was being logged again has failed
+		k.storing = nil
+	}
 }
 
 // noteSuperblockBegun hears that the depot has made up a superblock. That cannot
