@@ -209,6 +209,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [One write at a depot whose clock was ahead destroyed a live document everywhere](bug-fast-clock-destroys-live-documents.md) |
 | 1 | lost data | [A founder on a copy from before the first compaction forked the swarm, with depots that had missed that compaction](bug-founder-on-an-old-copy-forks-with-laggards.md) |
 | 1 | lost data | [A founder with no `--peer`, on an old copy, forked the swarm before any depot could dial it](bug-founder-on-an-overdue-copy-forks-at-once.md) |
+| 1 | lost data | [A founder on an old copy could fork the swarm in the moment after it met a second laggard](bug-founder-votes-before-it-has-a-later-neighbours-roster.md) |
 | 1 | lost data | [`status --wait` counted a depot whose snapshot had been destroyed, and which was fetching it from the very disk to be given up](bug-handover-counts-a-depot-under-repair.md) |
 | 1 | lost data | [`status --wait` counted a disk that had since been lost, so replacing a second disk lost writes that only it had](bug-handover-counts-a-disk-that-has-gone.md) |
 | 1 | lost data | [An increment with an empty object erased the value that the field held](bug-increment-erases-a-value.md) |

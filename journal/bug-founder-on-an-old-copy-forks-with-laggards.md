@@ -14,7 +14,7 @@ The [earlier fix](bug-restored-founder-forks-a-grown-swarm.md) let a restarted s
 
 ## The fix
 A restarted sole voter also waits until it has heard of every member that asks for a vote, as other unsure votes count only when all have answered. It first takes in its neighbours' roster, which may name members that its copy does not.
-An alarm names those that it waits for. Members with no vote are not waited for, which leaves [an open bug](bug-sole-voter-on-an-old-copy-still-forks.md).
+An alarm names those that it waits for. Members with no vote were at first [not waited for](bug-sole-voter-on-an-old-copy-still-forks.md).
 
 ## What it cost
 If a member goes away before the first compaction, and the founder then restarts, that compaction waits for the member, its removal, or a vouch.
@@ -22,4 +22,4 @@ If a member goes away before the first compaction, and the founder then restarts
 ## The test
 `TestAFounderOnAnOldCopyMakesNoEpochWithThoseThatMissedItsLast` in `internal/replica`.
 
-A review read the fix and saw its test fail without it. It tried no variants on real nodes. A later review found that the roster of a second laggard is not waited for, which is [an open bug](bug-founder-votes-before-it-has-a-later-neighbours-roster.md).
+A review read the fix and saw its test fail without it. It tried no variants on real nodes. A later review found that the roster of a second laggard was not waited for, which [a roll call mends](bug-founder-votes-before-it-has-a-later-neighbours-roster.md).

@@ -1,6 +1,6 @@
-# A founder on an old copy can fork the swarm in the moment after it meets a second laggard
+# A founder on an old copy could fork the swarm in the moment after it met a second laggard
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -11,19 +11,17 @@ Of five depots, b and c missed epoch 2, and only c knew of d and e. The founder 
 Then c came into reach, with a backlog and over a thin link. Asked to compact, the founder committed a second epoch 2 before c's roster had arrived. With no backlog and a fast link it did not.
 
 ## The cause
-A restarted sole voter [should take in its neighbours' roster before it votes](bug-founder-on-an-old-copy-forks-with-laggards.md). It goes by the relay's `CaughtUp`, which by design stays true through a new link. So c counts as heard at once, while the members that c knows of are still unknown.
-It shows alike with and without [the change that lets a lagging founder vote](bug-lagging-founder-never-votes.md).
+A restarted sole voter [should know of all the members that its neighbours do before it votes](bug-founder-on-an-old-copy-forks-with-laggards.md). It guessed that from the relay's `CaughtUp`, which by design stays true through a new link,
+and it counted a member as heard from gossip, which says nothing of whom that member knows. So c counted at once, while d and e were still unknown.
 
 ## The fix
-None yet. Two trials each made the reproduction pass, but came too late to be run through the simulator:
+The voter no longer guesses. It calls the roll: it asks each depot that it knows of, over any number of hops, for the newest epoch that this one has heard of and for the depots that it knows. It asks those too, and votes once all have answered.
+An answer is made after the voter's start, so no age in gossip matters. It does not wait behind changes, so [a founder that lags](bug-lagging-founder-never-votes.md) votes as well, and that special case is gone.
 
-- `meet` calls `relay.Doubt` on a restarted sole voter. The founder's other tests pass with it. It makes that node stale for a moment at each new link.
-- `mayLackMembers` looks at the relay's offers even while the node is caught up. That leaves the moment before the new neighbour's clock has come.
-
-Neither covers a member that is heard of only through another depot, ahead of its changes. That was not staged. A full fix would count a member as heard only once the founder holds what that member held.
+Two smaller trials, which doubted the relay at each new link, passed the reproduction. They would not have covered a member that is heard only through another.
 
 ## What it cost
-Nothing.
+One request to each member, at each start of a sole voter. One that is no neighbour takes a search of the swarm, and its answer lists the members' names: some 3 MB in all at the founder of 600 depots, by reckoning. Requests between depots have one more byte.
 
 ## The test
-`lab/bugs/testdata/founder-votes-before-it-has-a-later-neighbours-roster`, which is expected to fail.
+`TestAFounderOnAnOldCopyWaitsForThoseWhomALaterLaggardKnows` in `internal/replica`, with c as a neighbour and with c behind b. The reproduction is `lab/bugs/testdata/founder-votes-before-it-has-a-later-neighbours-roster`.

@@ -16,6 +16,8 @@ A restarted sole voter [takes in its neighbours' roster before it votes](bug-fou
 A depot lists itself on the roster. So once the founder has caught up since it met its latest neighbour, it abstains only while it lacks changes of a writer that its roster does not name.
 A founder that has never caught up since that meeting still waits, or needs a vouch.
 
+[A roll call](bug-founder-votes-before-it-has-a-later-neighbours-roster.md) has since replaced this rule. It does not depend on how far behind the founder is.
+
 ## What it cost
 Nothing.
 

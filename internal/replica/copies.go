@@ -29,8 +29,3 @@ func (r *Replica) makeSureOfDisk() error {
 func (r *Replica) AwaitCopies(needs copies.Needs, want int, wait time.Duration, done func(copies int)) {
 	r.copies.Await(needs, want, wait, done)
 }
-
-// Ask is [ask.Ask.Ask].
-func (r *Replica) Ask(depot string, request []byte, wait time.Duration, done func(answer []byte, err error)) {
-	r.ask.Ask(depot, request, wait, done)
-}

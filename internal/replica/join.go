@@ -56,8 +56,6 @@ type entrance struct {
 	unlistedAt       time.Time // the last moment, while enlisting, that no neighbour had its listing
 	startedWithEpoch bool
 	metAnother       bool // since it started
-	// levelSinceMeeting says that a restarted sole voter has caught up since it met its latest neighbour.
-	levelSinceMeeting bool
 	// shownOwn has what neighbours know of this depot's changes, for as long as the disk lacks any of that.
 	shownOwn map[host.Link]clock.Vector
 	// owed, unless it is nil, is all that the node needs in order to have joined again.

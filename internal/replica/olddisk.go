@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"maps"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -77,43 +76,13 @@ func (r *Replica) restartedAsSoleVoter() bool {
 }
 
 // mayHaveASuccessor reports that a sole voter cannot yet rule out an epoch that its disk has forgotten. To have
-// met other nodes is not enough, for those may have missed that epoch too. But they know whom else to ask.
+// met other nodes is not enough, for those may have missed that epoch too: see rollcall.go.
 func (r *Replica) mayHaveASuccessor() bool {
 	if !r.restartedAsSoleVoter() {
 		return false
 	}
-	learningOfMembers := r.metAnother && (r.mayLackMembers() || r.members.changed.Load() || r.members.read.running)
-	return !r.inMajority() || learningOfMembers || len(r.unheardMembers()) > 0
-}
-
-// mayLackMembers reports whether the changes that this node has yet to get may put somebody on its roster. A depot
-// lists itself, so those of members that it knows cannot. Otherwise a founder that busy depots outran would never vote.
-func (r *Replica) mayLackMembers() bool {
-	if r.caughtUp() {
-		r.levelSinceMeeting = r.synced()
-		return false
-	}
-	if !r.levelSinceMeeting {
-		return true // it may not know yet what its neighbours hold
-	}
-	offers := r.relay.Offers()
-	if len(offers) == 0 {
-		return true // nor does it know why it is behind
-	}
-	for _, m := range r.members.list {
-		delete(offers, clock.WriterID(m.Writer))
-	}
-	return len(offers) > 0
-}
-
-// unheardMembers lists those that ask for a vote, and of which no word has come since this node started.
-func (r *Replica) unheardMembers() (names []string) {
-	for _, m := range r.members.list {
-		if m.Votes && !m.Removed && m.Name != r.cfg.Store.Name && !r.mesh.LastHeard(m.Name).After(r.startedAt) {
-			names = append(names, m.Name)
-		}
-	}
-	return names
+	learningOfMembers := r.metAnother && (r.members.changed.Load() || r.members.read.running)
+	return !r.inMajority() || learningOfMembers || len(r.absentees()) > 0
 }
 
 // meantToBeAlone reports that the node has met no other, and that neither the roster nor the settings speak of any.
@@ -123,7 +92,10 @@ func (r *Replica) meantToBeAlone() bool {
 
 // meet greets a neighbour that is new, or on a new epoch. The mesh has by now taken in its word of the newest epoch.
 func (r *Replica) meet(n mesh.Neighbour) {
-	r.metAnother, r.levelSinceMeeting = true, false
+	r.metAnother = true
+	if n.Epoch.Number > 0 {
+		r.roll.add(n.Name)
+	}
 	r.showOwnWrites(n.Link)
 }
 
@@ -133,18 +105,4 @@ func (r *Replica) outgrownAlarm() string {
 	}
 	return "this node is the only voter that it knows of, and has met no other node since it started. If its disk is an old copy, the swarm may have " +
 		"gone on without it, so it is stale and makes no epoch. Mend its link; or, if its disk was never restored, run: tideline members vouch " + r.cfg.Store.Name
-}
-
-// soleVoterStall takes the place of the vote's own account, which would ask for this node to be brought back.
-func (r *Replica) soleVoterStall() string {
-	if !r.restartedAsSoleVoter() || r.vouchedFor() || !r.inMajority() || r.host.Now().Sub(r.startedAt) <= joinAlarmAfter {
-		return ""
-	}
-	names := r.unheardMembers()
-	if len(names) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("compaction is stalled: this node is its epoch's only voter, and has not heard of %d members since it started: %.300q. If its disk is an old copy, "+
-		"they may have a later epoch. Bring them back, or remove them; or, if its disk was never restored, run: tideline members vouch %s",
-		len(names), names[:min(len(names), namedKeys)], r.cfg.Store.Name)
 }

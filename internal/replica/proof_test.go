@@ -91,20 +91,29 @@ func TestARegionThatReturnsIsStaleUntilItHasCaughtUp(t *testing.T) {
 	}
 }
 
-func TestADepotThatNoticedAShortOutageTakesNoProofFromOneThatDidNot(t *testing.T) {
-	for chained := range 2 {
-		s := newSwarm(t, "a", "b", "c", "d", "e", "f", "g")
+// cutOffUntilOneNotices returns a swarm of seven, of which the last three have been cut off for so long that just one knows it.
+// Whether two notice in one tick depends on the moment of the cut, so it tries each part of a round of the lease.
+func cutOffUntilOneNotices(t *testing.T) (s []*depot, noticed *depot, others []*depot) {
+	offline := func(d *depot) bool { return d.state == api.StateOffline }
+	for late := time.Duration(0); late < 2*time.Second; late += 100 * time.Millisecond {
+		s = newSwarm(t, "a", "b", "c", "d", "e", "f", "g")
 		a, region := s[0], s[4:]
-		a.world.Run(time.Minute)
+		a.world.Run(time.Minute + late)
 		split(region...)
 		a.writeBulk()
-		offline := func(d *depot) bool { return d.state == api.StateOffline }
 		a.await("one of them notices", func() bool { return slices.ContainsFunc(region, offline) })
-		noticed := region[slices.IndexFunc(region, offline)]
-		others := slices.DeleteFunc(slices.Clone(region), offline)
-		if len(others) < 2 {
-			t.Fatal("more than one has noticed")
+		if others = slices.DeleteFunc(slices.Clone(region), offline); len(others) == 2 {
+			return s, region[slices.IndexFunc(region, offline)], others
 		}
+	}
+	t.Fatal("more than one has noticed")
+	return nil, nil, nil
+}
+
+func TestADepotThatNoticedAShortOutageTakesNoProofFromOneThatDidNot(t *testing.T) {
+	for chained := range 2 {
+		s, noticed, others := cutOffUntilOneNotices(t)
+		a, region := s[0], s[4:]
 		if others[0].state != api.StateCurrent || others[0].standing() > unproved {
 			t.Errorf("one that has yet to notice is %s, and would hand on standing %d", others[0].state, others[0].standing())
 		}

@@ -108,10 +108,10 @@ func dismissVoters(ctx context.Context, s *store.Store, founder string) error {
 		return err
 	}
 	for _, m := range list {
-		if m.Name == founder || !m.Votes || m.Removed {
+		if m.Name == founder || !onRoll(m) {
 			continue
 		}
-		if _, err := s.WriteSystem(roster.Dismissal(m.Name)); err != nil {
+		if _, err := s.WriteSystem(m.Dismissal()); err != nil {
 			return err
 		}
 	}

@@ -12,7 +12,7 @@
 //
 //	sync.go      changes, between the relay and the store
 //	epochs.go    which epoch to move to, and the swap
-//	voting.go    this node's part in choosing the next
+//	voting.go    this node's part in choosing the next, with rollcall.go
 //	early.go     when to compact ahead of the timer
 //	state.go     whether the node is current or stale
 //	proof.go     how it knows that it has caught up, with goals.go
@@ -117,6 +117,7 @@ type Replica struct {
 
 	entrance
 	proof          proof
+	roll           roll
 	sync           syncStore
 	epochs         epochs
 	members        members
@@ -140,6 +141,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.startedAt = h.Now()
 	r.joinBegan = r.startedAt
 	r.proof.pursuits, r.shownOwn = map[host.Link]*pursuit{}, map[host.Link]clock.Vector{}
+	r.roll.calls = map[string]call{}
 	r.timeOfDay.own, r.timeOfDay.steady, r.timeOfDay.slept = sc.Wall, sc.Now, cfg.Slept
 	sc.TimeUnknown = r.timeOfDay.unknown
 	sc.Applied, sc.Ingesting, sc.Rejudged, sc.Wall = r.applied, r.ingesting, r.rejudged, r.TimeOfDay
@@ -149,7 +151,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	r.copies = r.newCopies()
-	r.ask = ask.New(h, ask.Config{Name: sc.Name, Answer: cfg.Answer})
+	r.ask = r.newAsk()
 	r.front = front.New(epoch.Voter{Name: sc.Name, Writer: sc.Writer}, r.store, r.fresh, cfg.Hub)
 	r.sync = syncStore{Store: r.store, host: h, self: sc.Writer, behindSince: h.Now(), storedAt: h.Now()}
 	_, manifest := r.store.Epoch()
@@ -219,6 +221,7 @@ func (r *Replica) Tick() {
 	r.relay.Tick()
 	r.compact.Tick()
 	r.copies.Tick()
+	r.callRoll()
 	r.ask.Tick()
 	r.rejoin.Tick()
 	r.advance()

@@ -40,6 +40,7 @@ type depot struct {
 	judgedAside     int   // jobs that took spans over from the loop
 	uplink          int64 // in bytes a second, if it is told
 	withoutMajority bool
+	noVote          bool
 	follow          Ticket
 	skew            time.Duration // of its wall clock
 	onWall          func()        // if set, is called when its store reads that, as it does for each view
@@ -143,7 +144,7 @@ func (d *depot) start() {
 	var err error
 	d.Replica, err = Open(d.t.Context(), core{d.node, d}, Config{
 		Store: d.storeConfig(), Advertise: d.node.Addr, Seeds: []string{seed}, CompactEvery: d.compactEvery, UplinkBytesPerSec: d.uplink,
-		JoinWithoutMajority: d.withoutMajority, Follow: d.follow, Relay: relay.Config{TailBytes: d.tailBytes},
+		JoinWithoutMajority: d.withoutMajority, NoVote: d.noVote, Follow: d.follow, Relay: relay.Config{TailBytes: d.tailBytes},
 	})
 	must(d.t, err)
 	d.node.Start(d.Replica)

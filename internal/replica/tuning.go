@@ -31,6 +31,8 @@ const (
 	askGoalEvery = 5 * time.Second
 	// rollCallEvery is how long a [finding] is good for.
 	rollCallEvery = time.Second
+	// rollAnswerWithin is how long a sole voter looks for a depot, before it waits for new word of that one.
+	rollAnswerWithin = 20 * time.Second
 	// stuckAfter is how long a node may be unable to store changes, before those behind it are cut off.
 	stuckAfter = 10 * time.Second
 	// maxOutOfStep is how long a node stays current with no neighbour on its epoch.

@@ -43,6 +43,8 @@ type Config struct {
 	Name string
 	// Answer serves another depot's request, off the loop.
 	Answer func(ctx context.Context, request []byte) []byte
+	// AnswerAtOnce, if set, is offered each request first, on the loop. A request is never empty.
+	AnswerAtOnce func(request []byte) (answer []byte, taken bool)
 }
 
 // Ask is one node's part in the protocol. Its methods belong to the loop.
@@ -189,7 +191,19 @@ func (a *Ask) takeRequest(link host.Link, id uint64, depot string, request []byt
 		a.forward(id, depot, request, link)
 	case len(request) == 0:
 		a.sendAnswer(link, id, nil)
-	case a.serving < maxServing && a.cfg.Answer != nil: // or else it will come again
+	default:
+		a.serve(link, id, request)
+	}
+}
+
+func (a *Ask) serve(link host.Link, id uint64, request []byte) {
+	if a.cfg.AnswerAtOnce != nil {
+		if answer, taken := a.cfg.AnswerAtOnce(request); taken {
+			a.sendAnswer(link, id, answer)
+			return
+		}
+	}
+	if a.serving < maxServing && a.cfg.Answer != nil { // or else it will come again
 		a.serving++
 		var answer []byte
 		a.host.GoUrgently(func(ctx context.Context) { answer = a.cfg.Answer(ctx, request) }, func() {

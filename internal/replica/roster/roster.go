@@ -49,6 +49,8 @@ type Member struct {
 	Revoked map[string]bool `json:"revoked,omitempty"`
 	// Vouched is a writer whose disk an operator has declared genuine.
 	Vouched Writer `json:"vouched,omitempty"`
+	// Dismissed is the writer that the member had when the swarm was refounded.
+	Dismissed Writer `json:"dismissed,omitempty"`
 	// Losses tells of writes that damage has taken from the member's writers.
 	Losses map[Writer]Loss `json:"losses,omitempty"`
 }
@@ -58,6 +60,9 @@ func (m Member) HasJoined() bool { return m.Writer != 0 }
 
 // Belongs reports whether the swarm must take account of the depot.
 func (m Member) Belongs() bool { return m.HasJoined() && !m.Removed }
+
+// IsDismissed reports that the swarm has been refounded, and that the depot has not followed it.
+func (m Member) IsDismissed() bool { return m.HasJoined() && m.Dismissed == m.Writer }
 
 // Machine is what a depot tells operators about its program and its disk.
 type Machine struct {
@@ -102,9 +107,9 @@ func Removal(name string) (key string, doc []byte) {
 	return patch(name, map[string]any{"removed": true})
 }
 
-// Dismissal is the patch that takes a depot's vote away, until it asks for it again.
-func Dismissal(name string) (key string, doc []byte) {
-	return patch(name, map[string]any{"votes": false})
+// Dismissal is the patch that takes a depot's vote away, and gives it up for dead, until it lists itself again.
+func (m Member) Dismissal() (key string, doc []byte) {
+	return patch(m.Name, map[string]any{"votes": false, "dismissed": m.Writer})
 }
 
 // Revocation is the patch that shuts out one certificate, named by its serial number in hex.

@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/protocol/ask"
+)
+
+// A request's first byte says whom it is for.
+const (
+	askDaemon = iota + 1 // [Config.Answer]
+	askRoll              // see rollcall.go
+)
+
+func (r *Replica) newAsk() *ask.Ask {
+	cfg := ask.Config{Name: r.cfg.Store.Name, AnswerAtOnce: func(request []byte) ([]byte, bool) {
+		if request[0] == askRoll {
+			return r.answerRoll(), true
+		}
+		return nil, false
+	}}
+	if answer := r.cfg.Answer; answer != nil {
+		cfg.Answer = func(ctx context.Context, request []byte) []byte { return answer(ctx, request[1:]) }
+	}
+	return ask.New(r.host, cfg)
+}
+
+// Ask is [ask.Ask.Ask], for a request to the other depot's [Config.Answer].
+func (r *Replica) Ask(depot string, request []byte, wait time.Duration, done func(answer []byte, err error)) {
+	r.ask.Ask(depot, append([]byte{askDaemon}, request...), wait, done)
+}
