@@ -270,6 +270,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [After a restore, the writes that only the backup had were in one file, were not counted as unshared, and could be lost with no report](bug-restored-writes-are-neither-counted-nor-protected.md) |
 | 2 | lost data | [Restoring one superseded member of an object erased the object's other superseded members](bug-restoring-one-beaten-field-erases-its-siblings.md) |
 | 2 | lost data | [A patch at a depot whose clock was slow vanished, with the permanent value that it replaced](bug-slow-clock-writes-into-a-cleared-document.md) |
+| 2 | lost data | [An epoch at a sole voter whose clock was ahead deleted every document whose deadline that clock had passed](bug-sole-voter-with-a-fast-clock-expires-live-documents.md) |
 | 2 | lost data | [In two rare races, an acknowledged value ended up neither shown nor listed](bug-value-vanishes-from-the-quarantine.md) |
 | 2 | lost data | [A damaged depot gave up a write that then reached another depot, and the replicas differed](bug-write-given-up-though-a-depot-holds-it.md) |
 | 2 | lost data | [A write that raced a deadline vanished by the deadline of a claim that lost](bug-write-vanishes-by-a-lost-claims-deadline.md) |

@@ -21,7 +21,7 @@ A claim falls in the first fold whose time is over a minute short of the deadlin
 
 A cut-off node whose clock leaps ahead raises an alarm and refuses to set deadlines. On Linux it tells a leap from a sleep, and goes on by the time that it remembers.
 
-An epoch still goes by its voters. If the only voter, or most of the clocks that a ballot reads, are far ahead, then that epoch expires documents early.
+An epoch still goes by its voters' clocks, though [no longer by one alone](bug-sole-voter-with-a-fast-clock-expires-live-documents.md).
 
 A review found that plain writes hold. It recorded [the claim](bug-claim-from-a-fast-clock-displaces-a-live-hold.md) and [the sole voter](bug-sole-voter-with-a-fast-clock-expires-live-documents.md) as open bugs, and found [one that the new rule gave slow clocks](bug-slow-clock-writes-into-a-cleared-document.md).
 

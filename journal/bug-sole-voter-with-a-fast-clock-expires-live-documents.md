@@ -1,10 +1,10 @@
-# An epoch at a sole voter whose clock is ahead deletes every document whose deadline that clock has passed
+# An epoch at a sole voter whose clock was ahead deleted every document whose deadline that clock had passed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
-**Exposed:** It takes documents with a `ttl`, and a compaction while the clock of the only voter, or most of the clocks that a ballot reads, are far ahead.
+**Exposed:** It took documents with a `ttl`, and a compaction while the clock of the only voter, or most of the clocks that a ballot reads, were far ahead.
 
 ## How it showed
 
@@ -16,14 +16,19 @@ An epoch's time is its voters' word. A node that has met no witness checks its c
 
 ## The fix
 
-None has been built. Refusing to compact after a leap was rejected on paper: a lone depot whose slow clock had been put right would never compact again.
+A proposer counts the time since the last epoch's on its steady clock. It believes that more has passed only if two clocks agree on the time. Otherwise the epoch's time is the count, and the rest goes into its doubt.
+So the fold keeps whatever may still be live, and takes no write for one from the future. The count starts again from the epoch's time at each start, so a clock that leaps while the node is stopped is not believed either.
+Reads still go by the node's clock, and the documents show again once it is mended.
 
-What is left to try: an epoch with no second clock takes for its time the last epoch's plus what the steady clock has counted since, and puts the rest in its doubt. Documents then expire late after a restart, and never early.
+Refusing to compact after a leap was rejected on paper: a lone depot whose slow clock had been put right would never compact again.
+
+If most of the clocks that a ballot reads are wrong *and agree with one another*, they are believed. That is just what a swarm sees after a power cut, and there is no other source of the time.
 
 ## What it cost
 
-Nothing.
+Space, at a depot that is the whole swarm. Its epochs fall behind by all the time that it has been stopped, or by which its clock was once slow. An expired document reads as absent on time, but stays on the disk for that much longer, and documents written in that time are looked at by each fold.
+The lag does not shrink by itself. It ends at the first epoch made while a second depot is in touch, even one with no vote.
 
 ## The test
 
-`lab/bugs/testdata/sole-voter-with-a-fast-clock-expires-live-documents/run`, which is expected to fail.
+`TestNoClockByItselfTakesAnEpochPastTheTimeThatWasCounted` and `TestTwoClocksThatAgreeMakeUpForTheTimeThatNobodyCounted` in `internal/protocol/compact`. The reproduction is `lab/bugs/testdata/sole-voter-with-a-fast-clock-expires-live-documents`.

@@ -213,11 +213,12 @@ func (c *Compact) chooseValue() paxos.ValueID {
 	if d := c.current; d != nil && (c.folding == d || c.holds(d.result)) {
 		return d.id
 	}
+	agreed, doubt := c.chooseTime(c.host.Now())
 	return c.learnValue(paxos.Value{
 		Advance: c.store.Clock().Beyond(c.cut),
 		Voters:  c.store.NextVoters(),
-		Time:    c.clocks.agreedTime(c.time),
-		Doubt:   c.clocks.doubt(c.time),
+		Time:    agreed,
+		Doubt:   doubt,
 		Format:  c.store.NextFormat(),
 	}).id
 }

@@ -86,13 +86,48 @@ func (s *clockSample) agreedTime(parent int64) int64 {
 	return max(low, parent)
 }
 
-// doubt is how much later than the agreed time it is, if the later of two clocks that
-// disagree is the right one. A fold must not take that clock's writes for ones from the future.
-func (s *clockSample) doubt(parent int64) int64 {
-	if _, high := s.middle(); !s.conclusive() {
-		return max(high-s.agreedTime(parent), 0)
+// borneOut reports whether two clocks agree that it is about this time.
+func (s *clockSample) borneOut(at int64) bool {
+	witnesses := 0
+	for _, r := range s.readings {
+		if max(r.time-at, at-r.time) <= clocksAgreeWithin.Milliseconds() {
+			witnesses++
+		}
 	}
-	return 0
+	return witnesses >= 2
+}
+
+// reckoning is an epoch's time, and a moment of the steady clock at which it had passed.
+type reckoning struct {
+	time int64
+	at   time.Time
+}
+
+// chooseTime returns the time for a new value, and how much later it may really be. A fold must not
+// take the writes of the later of two clocks that disagree for ones from the future.
+//
+// No clock is believed by itself that more time has passed since the parent than the steady clock has counted.
+// It may have leapt ahead, even while the node was stopped, and the fold would then delete live documents.
+func (c *Compact) chooseTime(now time.Time) (agreed, doubt int64) {
+	agreed = c.clocks.agreedTime(c.time)
+	counted := c.counted.time + now.Sub(c.counted.at).Milliseconds()
+	leapt := c.time > 0 && agreed > counted+clocksAgreeWithin.Milliseconds() && !c.clocks.borneOut(agreed)
+	if leapt {
+		agreed = counted
+	}
+	if _, high := c.clocks.middle(); leapt || !c.clocks.conclusive() {
+		doubt = max(high-agreed, 0)
+	}
+	c.proposed = reckoning{agreed, now}
+	return agreed, doubt
+}
+
+// reckonFrom starts the count for a new parent. If this node proposed that one, the time that its fold took counts too.
+func (c *Compact) reckonFrom(parent int64) reckoning {
+	if c.proposed.time == parent && !c.proposed.at.IsZero() {
+		return c.proposed
+	}
+	return reckoning{parent, c.host.Now()}
 }
 
 // readClock adds this node's reading to the sample for the present round.

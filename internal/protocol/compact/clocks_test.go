@@ -82,3 +82,48 @@ func TestAnEpochSaysHowMuchLaterItMayBe(t *testing.T) {
 		}
 	}
 }
+
+func TestNoClockByItselfTakesAnEpochPastTheTimeThatWasCounted(t *testing.T) {
+	for name, skews := range map[string][]time.Duration{
+		"alone":                  {decade},
+		"two that are both fast": {decade, 2 * decade},
+		"two of three are fast":  {decade, 2 * decade, 0},
+	} {
+		for _, restarts := range []bool{false, true} {
+			s := newSwarm(t, 1, len(skews), simnet.LAN, 0)
+			proposer := s.Members[0]
+			s.compactAt(proposer)
+			for i, skew := range skews {
+				s.Members[i].skew = skew
+			}
+			if restarts {
+				proposer.powerOff()
+				proposer.restart()
+			}
+			for range 3 { // nor may it creep there
+				s.Run(10 * time.Minute)
+				off := s.compactAt(proposer)
+				doubt := time.Duration(s.snapshots[s.chain[len(s.chain)-1]].Doubt) * time.Millisecond
+				if off > 2*time.Second || off < -time.Minute || off+doubt < decade-time.Minute {
+					t.Errorf("%s, restarts %v: the epoch's time is off by %v, and its doubt is %v", name, restarts, off, doubt)
+				}
+			}
+		}
+	}
+}
+
+func TestTwoClocksThatAgreeMakeUpForTheTimeThatNobodyCounted(t *testing.T) {
+	s := newSwarm(t, 1, 2, simnet.LAN, 0)
+	s.compactAt(s.Members[0])
+	for _, d := range s.Members {
+		d.powerOff()
+	}
+	s.Run(time.Hour)
+	for _, d := range s.Members {
+		d.restart()
+	}
+	s.Run(10 * time.Second)
+	if off := s.compactAt(s.Members[0]); off.Abs() > 2*time.Second {
+		t.Errorf("the epoch's time is off by %v", off)
+	}
+}

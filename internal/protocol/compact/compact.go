@@ -104,6 +104,7 @@ type Compact struct {
 	// lastRound is the last that this writer opened. Invariant: it never opens one
 	// twice, even if the node returns to an epoch.
 	lastRound uint64
+	proposed  reckoning // the time in its last value
 	requests  []*request
 	// folding is the draft being folded. At most one fold runs at a time, and it
 	// may outlive the instance that started it.
@@ -119,6 +120,8 @@ type succession struct {
 	cut    clock.Vector  // the parent's
 	time   int64         // the parent's agreed time
 	voters []epoch.Voter // as the parent names them
+	// counted is where the steady clock takes over from that time.
+	counted reckoning
 
 	// These decide when the timer opens a ballot.
 	turn  int       // how many slots this node lets others go first
@@ -212,6 +215,7 @@ func (c *Compact) SetEpoch(id epoch.ID, plan epoch.Plan) {
 		parent:    id,
 		cut:       plan.Cut.Clone(),
 		time:      plan.Time,
+		counted:   c.reckonFrom(plan.Time),
 		voters:    plan.Voters,
 		turn:      turn(id, plan.Voters, c.cfg.Name),
 		began:     c.host.Now(),
