@@ -1,24 +1,30 @@
-# A depot on a plain copy and a laggard make a majority, and say that an old epoch is fresh
+# A depot whose whole disk is put back and a laggard make a majority, and say that an old epoch is fresh
 
-**Status:** open
+**Status:** given up
 
 **Rank:** 2, wrong answer
 
-**Exposed:** Only if a depot is put back on a copy of its folder, not by `tideline restore`, and can reach only depots that have missed all that it wrote since.
+**Exposed:** Only if a depot's whole disk or machine is put back to an earlier state (a copy of its folder is safe), and it can reach only depots that have missed all that it wrote since.
 
 ## How it showed
 Of three voters, one missed an epoch. Another was put back on a copy and met only that one. Both answered 404 with `"stale": false` for a final write. They could make no epoch.
 
 ## The cause
-Both see exactly what they would if the third depot had been destroyed, and the second had merely restarted.
+Both saw exactly what they would if the third depot had been destroyed, and the second had merely restarted. So the copy's testimony counted toward the majority that makes a node fresh.
 
 ## The fix
-We tried counting a voter's testimony only if it is sure, as its votes are counted. But then two survivors of three, one of which has restarted, stay stale until an operator vouches, and so does a whole swarm after a power cut while one depot is away.
-That breaks the promise of convergence: `TestAnEpochOutlivesTheOnlyDepotThatKnewOfIt` and `TestAListenerKeepsADestroyedDepotsWritesThroughAPowerCut` in `lab/sim` fail.
-The two cases look the same, so no rule can keep both promises. We kept the one that ordinary restarts rely on. The change is one line, in `testify`.
+A copy of the folder is now told from a restart: the file `origin` holds its own inode number and time of creation, which no copy can keep. A copy testifies only as an empty disk does until it has caught up with a depot that has a proof, or with all the voters.
+It serves meanwhile, and it and the laggard are stale. That outlasts a restart, and an alarm says why.
+
+An image of the whole disk keeps those too. The two depots then read the same bytes and get the same frames as two survivors of three, of which one has restarted. Either both pairs say fresh, or both say stale.
+The promise of convergence has the survivors stop being stale within 60 s, so no rule keeps both promises.
+
+We tried the other choice, which is one line in `testify`: count a voter's testimony only if it is sure. Two survivors of three then stay stale after any restart until an operator vouches, and so does a whole swarm after a power cut while one depot is away.
+`TestAnEpochOutlivesTheOnlyDepotThatKnewOfIt` and `TestAListenerKeepsADestroyedDepotsWritesThroughAPowerCut` in `lab/sim` fail. We kept the promise that ordinary restarts rely on.
+After putting back a machine, delete `origin` before you start the node, and it is safe.
 
 ## What it cost
-Nothing.
+A folder that was only moved counts as a copy too. If the others cannot make a majority without it, and none of them is fresh, all are stale until the absent voters return or an operator vouches for it.
 
 ## The test
-`lab/bugs/testdata/plain-copy-and-a-laggard-say-fresh`, which is expected to fail.
+`TestACopyAndALaggardAreStale` in `internal/replica`, and `TestAFolderShowsWhetherItIsACopy` in `internal/daemon/node`. The reproduction, `lab/bugs/testdata/plain-copy-and-a-laggard-say-fresh`, puts a whole disk back, and is expected to fail.

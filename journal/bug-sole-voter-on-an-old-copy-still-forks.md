@@ -1,29 +1,41 @@
-# A sole voter that is put back on an old copy can still fork the swarm
+# A sole voter that is put back to before the others joined can still fork the swarm
 
-**Status:** open
+**Status:** given up
 
 **Rank:** 1, lost data
 
-**Exposed:** Only if a founder is put back on a copy from before anybody joined, and then has no `--peer` and stays out of touch, or meets only empty disks; or if a swarm's only voter is put back on any copy, and meets only `--no-vote` depots that are as far behind.
+**Exposed:** Only if a swarm's only voter is put back to before some depots joined, and compacts while nobody that it reaches has heard of those. A copy of a folder that knows no other depot is safe, but a snapshot of its whole disk is not. Both sides then raise an alarm, and a runbook carries the writes over.
 
 ## How it showed
-The founder of three was put back on a copy made just after `init`. With no `--peer`, and again with an empty disk for its only neighbour, it committed a second epoch 2. Both sides then raise an alarm, and what the founder accepts never reaches the swarm.
+The founder of three was put back on a copy made just after `init`. With no `--peer`, and again with an empty disk for its only neighbour, it committed a second epoch 2. A sole voter did the same among `--no-vote` depots that were as far behind.
+What the founder then accepted never reached the swarm.
 
 ## The cause
-The disk, the settings and every frame that arrives are exactly those of a swarm that is being founded, or of a depot that is meant to be alone. A program that makes an epoch in the one case makes it in the other.
-In the third case the voter does know of other members. But it cannot tell a ship that is at sea from one that holds a later epoch.
+No quorum can guard a vote of one. The voter has to find out from its disk or from other depots that it has forgotten an epoch, and in these cases it looked at neither well enough, or neither could tell.
 
 ## The fix
-[Laggards that ask for a vote](bug-founder-on-an-old-copy-forks-with-laggards.md) no longer let it vote, and [an overdue timer](bug-founder-on-an-overdue-copy-forks-at-once.md) waits.
+What can be prevented now is:
 
-We tried having every restarted sole voter wait to meet a node. A plain `init` and `serve` then gives a node that is stale for ever and never compacts, and the tests of a depot that is alone fail.
-To wait for depots with no vote would mean that, with every voter in touch, compaction no longer resumed by itself. It would also wait for the dead after refounding.
+- **Depots with no vote.** [The roll call](bug-founder-votes-before-it-has-a-later-neighbours-roster.md) waits for every member, and for every depot that a member knows of. Those that a refounding gave up for dead are marked so, and are not waited for.
+- **A copy of the folder,** by `cp`, `tar`, `rsync` or `tideline restore`. The file `origin` holds its own inode number and time of creation, which no copy can keep. A copy that knows of no other depot makes no epoch until a neighbour shows it writes that it has forgotten, or an operator vouches for it.
+  That outlasts a restart, and empty disks that join it do not end it.
 
-So the second successor cannot be prevented unless the operator says more: a flag of `init` for "alone", and a command that ends the founding. Left to try without that is a way back, by which a forked depot hands its writes to the swarm.
-Today they must be exported, with `--join-without-majority`, and imported.
+What is left cannot be. Take a new depot that has been through `init` and `serve`, and either is alone or is joined by empty disks. It must compact, since all its voters are in touch.
+Now take an image of its disk from the same moment, put back after a swarm has grown and compacted, and cut off from all who know of that. Every byte that the program reads, every setting and every frame is the same, so it compacts too.
+The time of day may differ, but a new depot may be started at any time. The same holds of a voter and the depots that it reaches, if none of them has heard of one that joined later.
+Only a witness outside the disk could tell the two apart, and a depot that is alone has none. We tried making every restarted sole voter wait to meet a node: a plain `init` and `serve` then never compacts.
+A copied folder that knows other depots could be made to wait for a vouch even when all of those have answered. We did not do that, since every restore of a founder would then stop compaction with all its voters in touch.
+
+So for that case:
+
+- **Nothing is dropped.** Each side refuses the other's epochs, and keeps its data.
+- **Both sides raise an alarm.** The side that was ahead used to take the other for a laggard, and said nothing. A node now tells its neighbours which epoch it has refused.
+- **There is a way back:** [the runbook](../docs/runbooks/fork.md) carries the forked side's puts and deletes over, and sets aside whatever both sides have changed.
 
 ## What it cost
-Nothing.
+After a sole voter restarts, compaction waits for every member to be heard once, even a ship with no vote, or for a vouch. A lone depot that is moved to another disk or restored needs one vouch before it compacts again, and has an alarm until then.
+So does one on a file system that does not keep its inode numbers, after each mount. One small file is written at each start, and the mesh's status has 33 bytes more.
 
 ## The test
-`lab/bugs/testdata/sole-voter-on-an-old-copy-still-forks`, which is expected to fail.
+`TestASoleVoterOnAnOldCopyWaitsForDepotsThatHaveNoVote`, `TestAFounderOnACopyThatKnowsNobodyMakesNoEpoch` and `TestBothSidesOfAForkRaiseAnAlarm` in `internal/replica`; `TestAFolderShowsWhetherItIsACopy` in `internal/daemon/node`; and `TestRunbooks/fork.md` in `e2e`, which forks real nodes and brings the writes back.
+The reproduction, `lab/bugs/testdata/sole-voter-on-an-old-copy-still-forks`, puts a whole disk back, and is expected to fail.

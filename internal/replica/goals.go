@@ -98,6 +98,7 @@ func (r *Replica) receiveJoin(link host.Link, body []byte) error {
 		}
 	case ownWrites:
 		r.shownOwn[link] = clock.Vector(m)
+		r.noteShownWrites()
 		r.checkOwnWrites()
 	}
 	return nil

@@ -8,8 +8,8 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 )
 
-// A node that is started on a plain copy of its folder looks to itself like one that has restarted.
-// Only other nodes can tell it otherwise, so until it has met one it serves, marked stale.
+// A node that is started on a plain copy of its folder may look to itself like one that has restarted, or one that has been
+// moved: see origin.go. Only other nodes can tell it what it lacks, so until it has met one it serves, marked stale.
 
 // showOwnWrites tells a neighbour what this node knows of the changes of that neighbour's depot.
 func (r *Replica) showOwnWrites(link host.Link) {
@@ -82,7 +82,7 @@ func (r *Replica) mayHaveASuccessor() bool {
 		return false
 	}
 	learningOfMembers := r.metAnother && (r.members.changed.Load() || r.members.read.running)
-	return !r.inMajority() || learningOfMembers || len(r.absentees()) > 0
+	return !r.inMajority() || r.origin.is == CopiedAlone || learningOfMembers || len(r.absentees()) > 0
 }
 
 // meantToBeAlone reports that the node has met no other, and that neither the roster nor the settings speak of any.

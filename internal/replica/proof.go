@@ -146,7 +146,7 @@ func (r *Replica) testify() {
 		return
 	}
 	t := testimony{whole, r.host.Now()}
-	if _, behind := r.store.Behind(); behind != nil || !r.stage.caughtUp() {
+	if _, behind := r.store.Behind(); behind != nil || !r.stage.caughtUp() || r.origin.is != Original {
 		t.worth = partial
 	}
 	r.proof.testimony[seat] = t

@@ -16,7 +16,7 @@
 //	early.go     when to compact ahead of the timer
 //	state.go     whether the node is current or stale
 //	proof.go     how it knows that it has caught up, with goals.go
-//	join.go      when a node with an empty or old disk may serve, with olddisk.go
+//	join.go      when a node with an empty or old disk may serve, with olddisk.go and origin.go
 //	alarms.go    what needs an operator, with status.go and leaving.go
 //	members.go   the roster, and this node's listing in it
 //	chores.go    upkeep of the disk, with sweep.go and repair.go
@@ -73,6 +73,9 @@ type Config struct {
 	UplinkBytesPerSec, DownlinkBytesPerSec int64
 	// RanUntil, if set, is a time of day that the node had reached before this start.
 	RanUntil time.Time
+	// Origin is what the data folder shows of itself. SaveOrigin, if set, makes it show that from now on. It is called off the loop.
+	Origin     Origin
+	SaveOrigin func(Origin) error
 	// Slept, if set, is how long the machine has been asleep in all. It is called on any goroutine.
 	Slept func() time.Duration
 	// Cores is how many the node may use. With the uplink, it sets how many depots a hub serves.
@@ -118,6 +121,7 @@ type Replica struct {
 	entrance
 	proof          proof
 	roll           roll
+	origin         origin
 	sync           syncStore
 	epochs         epochs
 	members        members
@@ -191,6 +195,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.members.list, err = r.readRoster(ctx)
 	r.members.unread = err != nil // a later tick tries again
 	r.stage, r.startedWithEpoch = r.stageAtStart(), manifest != nil
+	r.origin.is = r.originAtStart()
 	r.doubt()
 	r.enterEpoch()
 	if cfg.Hub != nil {
@@ -233,6 +238,7 @@ func (r *Replica) Tick() {
 	r.noteFlow()
 	r.prove()
 	r.join()
+	r.tendOrigin()
 	r.compactEarly()
 	r.updateState()
 }

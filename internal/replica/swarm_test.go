@@ -40,6 +40,7 @@ type depot struct {
 	judgedAside     int   // jobs that took spans over from the loop
 	uplink          int64 // in bytes a second, if it is told
 	withoutMajority bool
+	folder          Origin // as if the file system showed it; a disk that is cloned does not
 	noVote          bool
 	follow          Ticket
 	skew            time.Duration // of its wall clock
@@ -141,10 +142,15 @@ func (d *depot) start() {
 	if d.seed != nil {
 		seed = d.seed.node.Addr
 	}
+	var saveOrigin func(Origin) error
+	if d.folder != Original {
+		saveOrigin = func(o Origin) error { d.folder = o; return nil }
+	}
 	var err error
 	d.Replica, err = Open(d.t.Context(), core{d.node, d}, Config{
 		Store: d.storeConfig(), Advertise: d.node.Addr, Seeds: []string{seed}, CompactEvery: d.compactEvery, UplinkBytesPerSec: d.uplink,
-		JoinWithoutMajority: d.withoutMajority, NoVote: d.noVote, Follow: d.follow, Relay: relay.Config{TailBytes: d.tailBytes},
+		JoinWithoutMajority: d.withoutMajority, NoVote: d.noVote,
+		Origin: d.folder, SaveOrigin: saveOrigin, Follow: d.follow, Relay: relay.Config{TailBytes: d.tailBytes},
 	})
 	must(d.t, err)
 	d.node.Start(d.Replica)

@@ -36,5 +36,9 @@ func Init(ctx context.Context, cfg InitConfig) (epoch.ID, error) {
 	}
 	var genesis epoch.Hash
 	rand.Read(genesis[:])
-	return replica.Found(ctx, storeConfig(disk, cred.Name(), nil), genesis, importer.Sorted(ctx, disk, cfg.Import))
+	first, err := replica.Found(ctx, storeConfig(disk, cred.Name(), nil), genesis, importer.Sorted(ctx, disk, cfg.Import))
+	if err != nil {
+		return epoch.ID{}, err
+	}
+	return first, saveOrigin(disk, replica.Original)
 }

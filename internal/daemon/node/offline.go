@@ -31,6 +31,9 @@ func Restore(ctx context.Context, dataDir string, in io.Reader) (backup.Summary,
 	defer unlock.Close()
 	lists := superseded.NewRestoration(filepath.Join(dataDir, supersededDir))
 	summary, err := backup.RestoreWithLists(ctx, storeConfig(disk, "", nil), in, lists.Add)
+	if err == nil { // a node may have marked the folder while it was empty
+		err = saveOrigin(disk, replica.Copied)
+	}
 	return summary, errors.Join(err, lists.Close())
 }
 
@@ -61,7 +64,11 @@ func Refound(ctx context.Context, dataDir, credentialFile string, log *slog.Logg
 		return replica.Ticket{}, err
 	}
 	defer unlock.Close()
-	return replica.Refound(ctx, storeConfig(disk, cred.Name(), log))
+	ticket, err := replica.Refound(ctx, storeConfig(disk, cred.Name(), log))
+	if err != nil {
+		return replica.Ticket{}, err
+	}
+	return ticket, saveOrigin(disk, replica.Original) // of the new swarm, whatever it was of the old
 }
 
 func openExisting(dataDir string) (vfs.FS, io.Closer, error) {

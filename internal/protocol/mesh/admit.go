@@ -91,9 +91,9 @@ func (m *Mesh) Alarms() []string {
 	now := m.host.Now()
 	for i, l := range m.neighbours {
 		theirs, ours := l.status.epoch, m.self.Epoch
-		if theirs.Number == ours.Number && theirs != ours {
+		if theirs.Number == ours.Number && theirs != ours || ours.Number > 0 && l.status.refused == ours {
 			alarms = append(alarms, fmt.Sprintf(
-				"fork: %s is on epoch %s and this node on %s, so they exchange no changes. Back up both before mending either.",
+				"fork: %s is on epoch %s and this node on %s, so they exchange no changes. See the runbook for a fork.",
 				l.peer.Name, theirs, ours))
 		}
 		// An older link that is still heard well after this one came up is no dead instance's.

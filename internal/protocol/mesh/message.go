@@ -122,6 +122,7 @@ type status struct {
 	joining, stuck bool
 	capacity       int64        // in bytes a second; zero until somebody has dialled the node
 	version        host.Version // the newest that it speaks
+	refused        epoch.ID     // the last that it has found not to be of its chain
 }
 
 func (s *status) appendTo(b []byte) []byte { return s.appendFields(append(b, kindStatus)) }
@@ -136,7 +137,7 @@ func (s *status) appendFields(b []byte) []byte {
 	b = wire.AppendBool(b, s.joining)
 	b = wire.AppendBool(b, s.stuck)
 	b = appendCapacity(b, s.capacity)
-	return wire.AppendUvarint(b, uint64(s.version))
+	return s.refused.Append(wire.AppendUvarint(b, uint64(s.version)))
 }
 
 func readStatus(r *wire.Reader) status {
@@ -151,6 +152,7 @@ func readStatus(r *wire.Reader) status {
 		stuck:    r.Bool(),
 		capacity: readCapacity(r),
 		version:  readVersion(r),
+		refused:  epoch.ReadID(r),
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 func sampleMessages() []message {
-	s := status{epoch.Hash{1}, epochID(1), epochID(2), 3, 4, "current", true, true, 150 * capacityUnit, 6}
+	s := status{epoch.Hash{1}, epochID(1), epochID(2), 3, 4, "current", true, true, 150 * capacityUnit, 6, epochID(3)}
 	rows := []row{{true, s.profile(), time.Second, 0}, {}, {true, profile{epoch: 2}, time.Hour, time.Minute}}
 	records := []record{{"a", "a:1", rows[0]}, {"b", "", rows[0]}}
 	report := leaseReport{9, 8, time.Second, true, 2 * time.Second, []byte{5}, 3 * time.Second}

@@ -22,6 +22,9 @@ type rumours struct {
 // Refuse says that an epoch does not belong to this node's chain. Word of it is no longer passed on.
 func (m *Mesh) Refuse(id epoch.ID) {
 	m.rumours.refused = remember(m.rumours.refused, id)
+	s := m.announced
+	s.refused = id // the side that is ahead could not otherwise tell this node from a laggard
+	m.announce(s)
 	if id == m.announced.newest {
 		m.dropNewest(m.host.Now())
 	}
