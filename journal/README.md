@@ -283,6 +283,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A depot started from a copy of a failing disk showed a refused write in place of an acknowledged one](bug-copy-of-a-failing-disk-splits-the-replicas.md) |
 | 2 | wrong answer | [A delete brought back, for good, values that had expired](bug-delete-brings-back-an-expired-creation.md) |
 | 2 | wrong answer | [A plain delete of a busy document quarantined batches that it had seen](bug-delete-of-an-abridged-document-fells-batches.md) |
+| 2 | wrong answer | [Depots whose only way to the majority was a neighbour that had fallen far behind still said that they were fresh](bug-depots-behind-a-lagging-neighbour-say-fresh.md) |
 | 2 | wrong answer | [Depots whose only hub could not store changes said that they were fresh](bug-depots-behind-a-stuck-hub-say-fresh.md) |
 | 2 | wrong answer | [Increments that an operator had discarded returned to the quarantine](bug-discarded-increments-are-listed-again.md) |
 | 2 | wrong answer | [An epoch could undo an acknowledged retry, and list its entry again, if it held the discard of the creation that the entry built on](bug-epoch-undoes-a-retry-after-a-sibling-was-discarded.md) |

@@ -1,6 +1,6 @@
-# Depots whose only way to the majority is a neighbour that has fallen far behind still say that they are fresh
+# Depots whose only way to the majority was a neighbour that had fallen far behind still said that they were fresh
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -14,10 +14,14 @@ A proof lasts for as long as the lease does, and heartbeats pass a neighbour tha
 
 ## The fix
 We tried treating a node that lags by 15 s like [one that cannot store changes](bug-depots-behind-a-stuck-hub-say-fresh.md), so that no lease passes through it. Then one large write on a thin uplink cuts sound depots off, and `TestALargeWriteLeavesOverAThinUplink` fails. In a mass return nearly every node lags.
-Left to try: a second lease, used only for the stale mark, that a lagging node signs but does not pass on.
+
+So there is now a second lease, the *flow*, which is used only for the stale mark. A node that has been behind its neighbours for 10 s still signs it, but does not pass it on.
+A node whose flow runs out loses its proof. It is stale until the flow is back and it holds all that a neighbour with a proof does. Joining, voting and the choice of neighbours still go by the first lease.
+
+The flow runs in the first lease's rounds. While nobody lags the two say the same, and a heartbeat carries only one.
 
 ## What it cost
-Nothing.
+Depots behind a node that lags are stale, even if all that it lacks is one depot's backlog. While any node lags, heartbeats near it may carry a second report: five bytes or so, and a bit for each voter while a round is open.
 
 ## The test
-`lab/bugs/testdata/depots-behind-a-lagging-neighbour-say-fresh`, which is expected to fail.
+`TestDepotsBehindALaggingNeighbourAreStale` in `internal/replica`. The reproduction is `lab/bugs/testdata/depots-behind-a-lagging-neighbour-say-fresh`.

@@ -22,4 +22,4 @@ A voter with a full disk no longer counts toward the majority that keeps others 
 ## The test
 `TestDepotsBehindAHubThatCannotStoreAreStale` and `TestADepotWhoseNeighboursStayOnAnOlderEpochBecomesStale` in `internal/replica`. The reproduction is `lab/bugs/testdata/depots-behind-a-stuck-hub-say-fresh`.
 
-A review found that a neighbour which is only far behind hides a gap in the same way: that is [an open bug](bug-depots-behind-a-lagging-neighbour-say-fresh.md).
+A review found that a neighbour which is only far behind hid a gap in the same way: that was [another bug](bug-depots-behind-a-lagging-neighbour-say-fresh.md).

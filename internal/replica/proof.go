@@ -88,10 +88,10 @@ func (r *Replica) reviewProof() {
 
 func (p *proof) letsItBeFresh() bool { return p.holds || p.excused }
 
-// provable reports that the node hears a majority, and has not lost what it held.
+// provable reports that the node hears a majority, by ways that changes can take too, and has not lost what it held.
 func (r *Replica) provable() bool {
 	_, behind := r.store.Behind()
-	return r.inMajority() && !errors.Is(behind, store.ErrRepairing)
+	return r.inMajority() && r.mesh.MajorityFlows() && !errors.Is(behind, store.ErrRepairing)
 }
 
 // prove works toward a proof, for a node that lacks one.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
@@ -91,9 +92,16 @@ func (r *Replica) noteFlow() {
 // stuck reports that the node has long been unable to store what its neighbours send.
 func (r *Replica) stuck() bool { return r.sync.storing.at.Sub(r.sync.storedAt) > stuckAfter }
 
+// lagging reports that the node has long been behind its neighbours. After an outage, those behind it need a proof in any case.
+func (r *Replica) lagging() bool {
+	long := func(since time.Time) bool { return r.host.Now().Sub(since) > stuckAfter }
+	return !r.caughtUp() && long(r.sync.inStepAt) && long(r.startedAt) && long(r.mesh.MajorityRegained())
+}
+
 func (r *Replica) describeSelf() {
 	self := mesh.Self{Epoch: r.epoch, Voters: r.members.counted, State: r.state, Lag: r.relay.Lag(), LiveBytes: r.relay.Stats().SpanBytesIn}
 	self.Newcomers, self.Joining, self.Stuck = r.members.newcomers, !r.stage.caughtUp(), r.stuck()
+	self.Lagging = r.lagging()
 	if r.cfg.Follow.leadsFrom(r.manifest) {
 		self.Genesis = r.cfg.Follow.genesis()
 	} else if r.manifest != nil {

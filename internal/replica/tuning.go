@@ -33,7 +33,8 @@ const (
 	rollCallEvery = time.Second
 	// rollAnswerWithin is how long a sole voter looks for a depot, before it waits for new word of that one.
 	rollAnswerWithin = 20 * time.Second
-	// stuckAfter is how long a node may be unable to store changes, before those behind it are cut off.
+	// stuckAfter is how long a node may be unable to store changes, before those behind it are cut off;
+	// or behind its neighbours, before they are stale.
 	stuckAfter = 10 * time.Second
 	// maxOutOfStep is how long a node stays current with no neighbour on its epoch.
 	maxOutOfStep = 15 * time.Second

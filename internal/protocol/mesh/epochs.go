@@ -40,6 +40,7 @@ func (m *Mesh) SetSelf(self Self) {
 	}
 	if s.voters != m.announced.voters || self.Joining != old.Joining {
 		m.lease.setVoters(self.Voters, self.Newcomers, m.ownSeat(), now, m.pace())
+		m.flow.setVoters(self.Voters, self.Newcomers, m.ownSeat(), now, m.pace())
 	}
 
 	m.announce(s)
@@ -79,7 +80,7 @@ func (m *Mesh) onStatus(l *link, s status, now time.Time) {
 	old := l.status
 	l.status = s
 	if s.voters != old.voters {
-		l.sentSignatures = neverSent
+		l.sentSignatures, l.sentFlow = neverSent, neverSent
 	}
 	m.meet(l.peer.Name, "", s, now)
 	m.learnNewest(s, now)

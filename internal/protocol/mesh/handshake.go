@@ -66,7 +66,7 @@ func (m *Mesh) roundTripOfDial(took time.Duration) time.Duration {
 }
 
 func (m *Mesh) open(id host.Link, stage stage, now time.Time) *link {
-	l := &link{id: id, stage: stage, since: now, sentSignatures: neverSent}
+	l := &link{id: id, stage: stage, since: now, sentSignatures: neverSent, sentFlow: neverSent}
 	m.links[id] = l
 	m.pending = append(m.pending, l)
 	return l

@@ -41,6 +41,7 @@ type link struct {
 	helloStatus    status
 	helloAt        time.Time
 	sentSignatures int       // the lease's revision when its bitmap was last sent
+	sentFlow       int       // and the flow's
 	nextWallClock  time.Time // when a heartbeat should next carry the time of day
 	toldOfHubs     int       // how many this node knew of when it last named some
 	nextDialBack   time.Time
@@ -223,7 +224,7 @@ func (m *Mesh) sendHeartbeat(l *link, now time.Time) {
 		hasSurplus: countLinks(m.neighbours, (*link).lasting) > m.degrees().want && !l.mayBeOnlyWayOut(),
 		pleaseMove: l.askingToMove,
 		lag:        m.self.Lag,
-		lease:      m.lease.report(now),
+		lease:      m.reportTo(l, &m.lease, &l.sentSignatures, now),
 	}
 	if !l.heartbeatAt.IsZero() {
 		h.echo = l.heartbeatSent + now.Sub(l.heartbeatAt)
@@ -233,12 +234,18 @@ func (m *Mesh) sendHeartbeat(l *link, now time.Time) {
 		h.clockRight = m.cfg.ClockRight != nil && m.cfg.ClockRight()
 		l.nextWallClock = now.Add(wallClockEvery)
 	}
-	hasTheseSignatures := l.sentSignatures == m.lease.revision
-	if hasTheseSignatures || l.status.voters != m.announced.voters {
-		h.lease.signed = nil
-	}
-	l.sentSignatures = m.lease.revision
+	m.reportFlow(l, &h, now)
 	m.send(l, &h)
+}
+
+// reportTo leaves out signatures that the neighbour has been sent already, or cannot read.
+func (m *Mesh) reportTo(l *link, q *lease, sent *int, now time.Time) leaseReport {
+	r := q.report(now)
+	if *sent == q.revision || l.status.voters != m.announced.voters {
+		r.signed = nil
+	}
+	*sent = q.revision
+	return r
 }
 
 func (m *Mesh) onHeartbeat(l *link, h *heartbeat, now time.Time) {
@@ -263,7 +270,7 @@ func (m *Mesh) onHeartbeat(l *link, h *heartbeat, now time.Time) {
 		l.timeOfDay = h.wallClock.Add(now.Sub(notBefore)/2 - now.Sub(m.started))
 		l.clockRight = h.clockRight
 	}
-	m.renewLease(l, h.lease, notBefore, now)
+	m.renewLease(l, h, notBefore, now)
 }
 
 func (l *link) sampleRoundTrip(sample time.Duration) {
@@ -274,10 +281,9 @@ func (l *link) sampleRoundTrip(sample time.Duration) {
 	l.roundTrip += (bounded - l.roundTrip) / 8
 }
 
-// renewLease takes in what a neighbour says of the majority, in a report made after notBefore.
-func (m *Mesh) renewLease(l *link, report leaseReport, notBefore, now time.Time) {
-	pace := m.pace()
-	if l.lastTrip > pace.duration {
+// renewLease takes in what a neighbour says of the majority, in a heartbeat made after notBefore.
+func (m *Mesh) renewLease(l *link, h *heartbeat, notBefore, now time.Time) {
+	if l.lastTrip > m.pace().duration {
 		return // held up by a cut or a pause: it says nothing about the present
 	}
 	if l.status.stuck {
@@ -285,18 +291,25 @@ func (m *Mesh) renewLease(l *link, report leaseReport, notBefore, now time.Time)
 	}
 	held := m.lease.holds(now)
 	m.lease.heardAnyone = now
-	report.proofAge += max(0, l.lastTrip-l.roundTrip)
-	switch {
-	case l.status.voters == m.announced.voters:
-		m.lease.merge(report, notBefore, now, pace)
-	case l.status.epoch.Number > m.self.Epoch.Number:
-		m.lease.borrow(report, notBefore, now, pace)
-	}
-	if !l.status.joining {
-		m.lease.sign(epoch.Seat(m.lease.voters, l.peer.Name), notBefore, now, pace)
-	}
+	m.takeReport(l, &m.lease, h.lease, notBefore, now)
+	m.followRound(now)
+	m.takeReport(l, &m.flow, h.flowReport(), notBefore, now)
 	if !held && m.lease.holds(now) {
 		m.lease.resumed = now
 		m.nextHeartbeat = now // those behind this node are waiting for the same word
+	}
+}
+
+func (m *Mesh) takeReport(l *link, q *lease, report leaseReport, notBefore, now time.Time) {
+	pace := m.pace()
+	report.proofAge += max(0, l.lastTrip-l.roundTrip)
+	switch {
+	case l.status.voters == m.announced.voters:
+		q.merge(report, notBefore, now, pace)
+	case l.status.epoch.Number > m.self.Epoch.Number:
+		q.borrow(report, notBefore, now, pace)
+	}
+	if !l.status.joining {
+		q.sign(epoch.Seat(q.voters, l.peer.Name), notBefore, now, pace)
 	}
 }

@@ -22,6 +22,7 @@
 //	hubs.go       who is a hub, and what share of the dial-only depots it takes
 //	link.go       heartbeats, and noticing that a link is dead
 //	lease.go      the quorum lease: whether a majority has been heard lately
+//	flow.go       whether it has been heard through nodes that keep up
 //	epochs.go     word of the newest epoch, and in rumours.go when to give it up
 //	gossip.go     word of every other node, kept in directory.go
 //	tuning.go     every timer and size
@@ -96,8 +97,10 @@ type Self struct {
 	// Stuck says that the node cannot store its neighbours' changes, and so passes none on.
 	// Nobody then counts it toward a majority, or takes its word for one.
 	Stuck bool
-	State string
-	Lag   time.Duration
+	// Lagging says that the node has long been behind its neighbours: see [Mesh.MajorityFlows].
+	Lagging bool
+	State   string
+	Lag     time.Duration
 	// LiveBytes counts the bytes of live changes that the node has received since it
 	// started. Their rate is what each dial-only depot needs from the hubs.
 	LiveBytes uint64
@@ -155,6 +158,7 @@ type Mesh struct {
 
 	directory directory
 	lease     lease
+	flow      lease // see flow.go
 	rumours   rumours
 	load      hubLoad
 	refusals  []refusal
@@ -190,6 +194,7 @@ func New(h host.Host, cfg Config, o Observer) *Mesh {
 		links:      map[host.Link]*link{},
 		directory:  newDirectory(cfg.Name, cfg.Seeds),
 		lease:      lease{own: noSeat},
+		flow:       lease{own: noSeat},
 		load:       hubLoad{sampled: now},
 		lastTick:   now,
 		lastAnswer: now,
@@ -207,6 +212,7 @@ func (m *Mesh) Tick() {
 		m.balance(now)
 		m.dialBack(now)
 		m.lease.tick(now, m.pace())
+		m.followRound(now)
 		m.reviewNewest(now)
 		m.sendHeartbeats(now)
 		m.introduceHubs(now)
@@ -302,10 +308,10 @@ func (m *Mesh) InMajority() bool { return m.lease.holds(m.host.Now()) }
 // may never have seen it be false.
 func (m *Mesh) MajorityRegained() time.Time { return m.lease.resumed }
 
-// MajorityFading reports that the lease is about to run out, or has. Neighbours that are
+// MajorityFading reports that the lease or the flow is about to run out, or has. Neighbours that are
 // cut off together lose it a moment apart, so this is true of all before any is offline.
 func (m *Mesh) MajorityFading() bool {
-	return !m.lease.soleVoter() && m.lease.until.Sub(m.host.Now()) < leaseMargin
+	return !m.lease.soleVoter() && earlier(m.lease.until, m.flow.until).Sub(m.host.Now()) < leaseMargin
 }
 
 // ExpectsPeers reports whether any seed may lead to another node.

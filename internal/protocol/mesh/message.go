@@ -167,6 +167,8 @@ type heartbeat struct {
 	pleaseMove bool          // it is crowded, and would like the receiver to leave
 	lag        time.Duration
 	lease      leaseReport
+	flowWord   flowWord
+	flow       leaseReport // only with flowApart
 }
 
 // The bits of a heartbeat's flags.
@@ -176,6 +178,8 @@ const (
 	flagWallClock
 	flagHeardMajority
 	flagClockRight
+	flagFlowApart
+	flagFlowNone
 	allFlags = 1<<iota - 1
 )
 
@@ -188,7 +192,8 @@ func flagIf(set bool, flag byte) byte {
 
 func (h *heartbeat) appendTo(b []byte) []byte {
 	flags := flagIf(h.hasSurplus, flagSurplus) | flagIf(h.pleaseMove, flagPleaseMove) |
-		flagIf(!h.wallClock.IsZero(), flagWallClock) | flagIf(h.lease.heardMajority, flagHeardMajority) | flagIf(h.clockRight, flagClockRight)
+		flagIf(!h.wallClock.IsZero(), flagWallClock) | flagIf(h.lease.heardMajority, flagHeardMajority) | flagIf(h.clockRight, flagClockRight) |
+		flagIf(h.flowWord == flowApart, flagFlowApart) | flagIf(h.flowWord == flowNone, flagFlowNone)
 	b = append(b, kindHeartbeat, flags)
 	b = appendDuration(b, h.sent, time.Millisecond)
 	b = appendDuration(b, h.echo, time.Millisecond)
@@ -197,16 +202,23 @@ func (h *heartbeat) appendTo(b []byte) []byte {
 	if flags&flagWallClock != 0 {
 		b = wire.AppendVarint(b, h.wallClock.UnixMilli())
 	}
-
-	b = wire.AppendUvarint(b, h.lease.round)
-	b = wire.AppendUvarint(b, h.lease.round-h.lease.proven)
-	b = appendDuration(b, h.lease.proofAge, time.Millisecond)
-	if flags&flagHeardMajority != 0 {
-		b = appendDuration(b, h.lease.majorityAge, time.Millisecond)
+	b = h.lease.appendTo(b)
+	if h.flowWord == flowApart {
+		b = h.flow.appendTo(b)
 	}
-	b = wire.AppendString(b, h.lease.signed)
-	if len(h.lease.signed) > 0 {
-		b = appendDuration(b, h.lease.signedAge, time.Millisecond)
+	return b
+}
+
+func (q leaseReport) appendTo(b []byte) []byte {
+	b = wire.AppendUvarint(b, q.round)
+	b = wire.AppendUvarint(b, q.round-q.proven)
+	b = appendDuration(b, q.proofAge, time.Millisecond)
+	if q.heardMajority {
+		b = appendDuration(b, q.majorityAge, time.Millisecond)
+	}
+	b = wire.AppendString(b, q.signed)
+	if len(q.signed) > 0 {
+		b = appendDuration(b, q.signedAge, time.Millisecond)
 	}
 	return b
 }
@@ -227,22 +239,34 @@ func readHeartbeat(r *wire.Reader) *heartbeat {
 			h.wallClock = wall
 		}
 	}
-
-	round := r.Uvarint()
-	unproven := r.Uvarint()
-	if flags > allFlags || round > maxRound || unproven > round {
+	h.lease = readLeaseReport(r, flags&flagHeardMajority != 0)
+	switch flags & (flagFlowApart | flagFlowNone | ^byte(allFlags)) {
+	case 0:
+	case flagFlowApart:
+		h.flowWord, h.flow = flowApart, readLeaseReport(r, false)
+	case flagFlowNone:
+		h.flowWord = flowNone
+	default:
 		r.Fail()
 	}
-	h.lease = leaseReport{round: round, proven: round - unproven, proofAge: readDuration(r, time.Millisecond)}
-	if flags&flagHeardMajority != 0 {
-		h.lease.heardMajority = true
-		h.lease.majorityAge = readDuration(r, time.Millisecond)
-	}
-	h.lease.signed = []byte(r.Text())
-	if len(h.lease.signed) > 0 {
-		h.lease.signedAge = readDuration(r, time.Millisecond)
-	}
 	return h
+}
+
+func readLeaseReport(r *wire.Reader, heardMajority bool) leaseReport {
+	round := r.Uvarint()
+	unproven := r.Uvarint()
+	if round > maxRound || unproven > round {
+		r.Fail()
+	}
+	q := leaseReport{round: round, proven: round - unproven, proofAge: readDuration(r, time.Millisecond), heardMajority: heardMajority}
+	if heardMajority {
+		q.majorityAge = readDuration(r, time.Millisecond)
+	}
+	q.signed = []byte(r.Text())
+	if len(q.signed) > 0 {
+		q.signedAge = readDuration(r, time.Millisecond)
+	}
+	return q
 }
 
 func decode(body []byte) (message, error) {
