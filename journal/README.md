@@ -199,6 +199,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [An acknowledged retry vanished if another depot discarded the entry and an epoch passed](bug-acknowledged-retry-vanishes-after-a-discard.md) |
 | 1 | lost data | [A backup left out every superseded value, even those that its own depot showed as conflicts](bug-backup-leaves-out-superseded-values.md) |
 | 1 | lost data | [A retry by filter could write an older quarantined value over a newer one](bug-bulk-retry-lets-an-older-value-erase-a-newer.md) |
+| 1 | lost data | [A write at a cut-off depot erases that depot's fields from a merged document that has not expired](bug-clearing-erases-half-of-a-merged-document.md) |
 | 1 | lost data | [A conditional write erased beaten values that it had not written over](bug-conditional-writes-erase-values-that-they-never-saw.md) |
 | 1 | lost data | [A confirmed booking was erased, unlisted, by the `ttl` of a depot that never saw it](bug-confirmed-hold-is-erased-by-a-rival-deadline.md) |
 | 1 | lost data | [A depot is counted as a copy of writes that its repair has just dropped](bug-copy-is-counted-as-a-repair-drops-it.md) |
@@ -269,12 +270,14 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A removed depot that returned under a new name set its own superseded values aside, and no node listed them any more](bug-renamed-depot-hides-its-superseded-values.md) |
 | 2 | lost data | [After a restore, the writes that only the backup had were in one file, were not counted as unshared, and could be lost with no report](bug-restored-writes-are-neither-counted-nor-protected.md) |
 | 2 | lost data | [Restoring one superseded member of an object erased the object's other superseded members](bug-restoring-one-beaten-field-erases-its-siblings.md) |
+| 2 | lost data | [A retry or discard of expired increments takes their whole total, so a document that was renewed comes back without it](bug-retry-of-expired-increments-takes-the-due-ones.md) |
 | 2 | lost data | [A patch at a depot whose clock was slow vanished, with the permanent value that it replaced](bug-slow-clock-writes-into-a-cleared-document.md) |
 | 2 | lost data | [An epoch at a sole voter whose clock was ahead deleted every document whose deadline that clock had passed](bug-sole-voter-with-a-fast-clock-expires-live-documents.md) |
 | 2 | lost data | [In two rare races, an acknowledged value ended up neither shown nor listed](bug-value-vanishes-from-the-quarantine.md) |
 | 2 | lost data | [A damaged depot gave up a write that then reached another depot, and the replicas differed](bug-write-given-up-though-a-depot-holds-it.md) |
 | 2 | lost data | [A write that raced a deadline vanished by the deadline of a claim that lost](bug-write-vanishes-by-a-lost-claims-deadline.md) |
 | 2 | wrong answer | [A node showed changes that needed a long judgement, but did not pass them on if their sender had gone](bug-changes-judged-in-a-job-are-not-passed-on.md) |
+| 2 | wrong answer | [A claim on an expired document lost at once, to a renewal that its own depot had seen deleted](bug-claim-falls-to-a-renewal-that-was-deleted.md) |
 | 2 | wrong answer | [A claim on an empty key was acknowledged, and lost at once to a creation that had gone](bug-claim-is-acknowledged-and-lost-to-a-creation-that-is-gone.md) |
 | 2 | wrong answer | [A claim on two fields was acknowledged and lost at once, if another depot's clock was slightly slow](bug-claim-on-two-fields-is-acknowledged-and-lost.md) |
 | 2 | wrong answer | [A claim on an empty key lost, though nobody else wanted the key](bug-claim-with-no-rival-loses.md) |
@@ -309,6 +312,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A read with `Tideline-After` answered 200 without the write that it was told to wait for](bug-tideline-after-answers-without-the-write.md) |
 | 2 | wrong answer | [`Tideline-After` showed a removed value in place of the write, or left out an object that a patch had asked for](bug-write-is-hidden-by-a-value-that-was-removed.md) |
 | 2 | wrong answer | [Writes that raced nothing were quarantined, if an epoch lacked one earlier write](bug-write-that-raced-nothing-is-quarantined.md) |
+| 2 | wrong answer | [After three creations with different deadlines, a key reads as absent and a plain write to it is at once listed as expired](bug-writes-to-an-expired-key-are-listed-at-once.md) |
 | 2 | security | [A request that was begun before its token was revoked could still take effect](bug-request-outlives-its-revoked-token.md) |
 | 2 | crash or hang | [One batch of small patches to a wide document can stop every write at its depot for seconds, or be refused](bug-batch-on-a-wide-document-stops-all-writes.md) |
 | 2 | crash or hang | [A few thousand conditional patches that added members to one object kept every node from converging for minutes](bug-claims-on-a-shared-set-take-minutes-to-judge.md) |

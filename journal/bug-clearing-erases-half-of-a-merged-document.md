@@ -1,6 +1,6 @@
 # A write at a cut-off depot erases that depot's fields from a merged document that has not expired
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -16,16 +16,21 @@ A clearing is judged by the deadline of its own creation, unless some renewal ha
 
 ## The fix
 
-We had a cleared creation go by another plain one's deadline, if that was longer. That passed the reproduction, but the simulator broke three drafts in turn, so it was taken out.
-Going by when the other was made let a later renewal revive a document that had expired. Going by when its deadline was set voided other clearings, which named the shorter one. With that mended, one tale still had a write that did not show at its own depot.
-Each time the trouble was that a write which finds a merged document expired changes the verdict on earlier clearings. `TestADocumentDoesNotLiveOnInTheOneThatReplacesIt` keeps two such cases.
+A plain creation that was made before another's time ran out had merged with it, whoever knew of that. So had two that an epoch has shown as one. A clearing is now judged by such a *companion's* deadline, if that was set later and is longer (`crdt/clearing_trial.go`).
+If it was set earlier, it contests the shorter one, and the values are listed. If the companion has been cleared too, both stay cleared, and no fold takes either before the longer deadline.
 
-What is left to try: let the clearing hold, but count its deadline as contested, so that the values are listed. That ends the loss, and changes no verdict.
+Three earlier drafts failed, and each lacked one of these:
+
+- An Expiry lists the companions that its writer saw cleared away. Otherwise a later renewal revives a document that had expired.
+- A reader goes by [the deadline that clearings go by](bug-writes-to-an-expired-key-are-listed-at-once.md). Otherwise a write may not show at its own depot.
+- A companion's deadline counts for one clearing's incarnation at a time, the longest-lived first. So no verdict rests on itself.
+
+Two depots that are apart may each keep replacing a document as it expires. If their documents overlap all the way, they meet as one document that was renewed all the way. We tried to revive only the last, but a fold drops void clearings, and would have revived one more each time.
 
 ## What it cost
 
-Nothing.
+One list in an Expiry, which is nearly always empty. A key that has clearings sorts its incarnations when it is read.
 
 ## The test
 
-`lab/bugs/testdata/clearing-erases-half-of-a-merged-document/run`, which is expected to fail.
+`TestACreationLivesAsLongAsOneThatItMergedWith` and the rest of `clearing_trial_test.go`, in `internal/crdt`. The reproduction is `lab/bugs/testdata/clearing-erases-half-of-a-merged-document`.

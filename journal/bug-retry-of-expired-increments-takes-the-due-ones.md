@@ -1,6 +1,6 @@
 # A retry or discard of expired increments takes their whole total, so a document that was renewed comes back without it
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -9,7 +9,6 @@
 ## How it showed
 
 A depot added 100, and then 1 that raced a deadline. The 1 was listed as `expired`, and retried. A renewal then arrived from a cut-off depot, and the counter showed 1 and not 101.
-A discard does the like to a plain field: if the discarded value had replaced one that was due, the document comes back with neither.
 
 ## The cause
 
@@ -17,14 +16,15 @@ A retry or discard leaves a Taken, which is a reading of the writer's running to
 
 ## The fix
 
-None has been built. [Plain values are spared](bug-discard-of-an-expired-entry-erases-a-renewed-document.md) by naming them, but part of a total has no name. Adding the due part again as a new increment was rejected on paper, since two discards at once would add it twice.
+A Taken now has a start, if some of the total was due, and takes only the stretch from there on (`crdt/stretch.go`). The counter, the quarantine and the fold all count what lies outside such stretches.
+Adding the due part again as a new increment was rejected on paper, since two discards at once would add it twice.
 
-What is left to try: a Taken that also has a first reading, which the counter, the quarantine and the fold all give back. Or refuse to settle such an entry until an epoch has expired its document.
+The first report also named a plain field: if a discarded value had replaced one that was due, the document comes back with neither. That is as promised, since a client wrote over the one and an operator dropped the other.
 
 ## What it cost
 
-Nothing.
+Such a Taken is twice as long. The cache does not add up the conditional increments of a counter that has one.
 
 ## The test
 
-`lab/bugs/testdata/retry-of-expired-increments-takes-the-due-ones/run`, which is expected to fail.
+`TestSettlingIncrementsLeavesThoseThatWereDue` and `TestIncrementsThatADiscardLeftCanBeListedLater`, in `internal/crdt`. The reproduction is `lab/bugs/testdata/retry-of-expired-increments-takes-the-due-ones`.

@@ -1,6 +1,6 @@
 # After three creations with different deadlines, a key reads as absent and a plain write to it is at once listed as expired
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -16,7 +16,8 @@ A reader goes by the creation's own deadline, which has passed. Its clearing is 
 
 ## The fix
 
-None has been built. What is left to try: in `judgeClearings`, have a creation inherit the Expiry that governs it from any cleared creation, so that readers and clearings always go by one deadline.
+Each incarnation now has one Expiry that it goes by, wherever that lies (`State.assignExpiries`). Its clearings are judged by it, and a reader goes by the latest of those among the incarnations that stand.
+A write that finds the document expired names that one, so its clearings always hold at its own depot. A fold that ends the creation in which an Expiry lies copies it into those that still go by it.
 
 ## What it cost
 
@@ -24,4 +25,4 @@ Nothing.
 
 ## The test
 
-`lab/bugs/testdata/writes-to-an-expired-key-are-listed-at-once/run`, which is expected to fail.
+`TestACreationKeepsADeadlineThatLayInOneThatIsCleared`, in `internal/crdt`. The reproduction is `lab/bugs/testdata/writes-to-an-expired-key-are-listed-at-once`.

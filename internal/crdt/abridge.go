@@ -242,6 +242,9 @@ func (a *abridger) sumShards(l *incarnation, lo, hi int) {
 			seers, sightings = append(seers, i), append(sightings, sightingOf(&a.entries[i]))
 		}
 	}
+	if slices.ContainsFunc(sightings, func(v sighting) bool { return v.start != nil }) {
+		return
+	}
 	spared := a.sparedIn(l)
 	summed := false
 	a.eachSort(lo, hi, func(sort []int) {

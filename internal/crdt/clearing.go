@@ -13,7 +13,7 @@ import (
 //
 // A clearing holds if the deadline that the incarnation really has bears it out. The incarnation
 // is then hidden like any that has expired, until a fold ends it. Otherwise the clearing is void.
-// The old document stands, and the new one meets it as any concurrent creation would.
+// The old document stands, and the new one meets it as any concurrent creation would. See clearing_trial.go.
 //
 // A write with a condition cannot leave that open, or two claims could hold one key. So it takes
 // the incarnation over: its clearing is never void, and instead the write falls if an epoch
@@ -40,91 +40,6 @@ func (s *State) clearings(l *incarnation) func(yield func(int) bool) {
 				return
 			}
 		}
-	}
-}
-
-// trial is what clearings are judged by.
-type trial struct {
-	now present
-	// governing has each incarnation's latest Expiry. That may lie in another, with which it had merged.
-	governing map[clock.Dot]*Entry
-	current   map[clock.Dot]*Entry  // by change, those that govern the incarnations in which they lie
-	denied    map[[2]clock.Dot]bool // by incarnation and clearing: see [lifetime.denies]
-	shared    []*Entry              // see [State.sharedExpiries]
-}
-
-// judgeClearings decides which clearings are void, and hides the incarnations that the rest clear.
-func (s *State) judgeClearings(now present) {
-	var unended []*incarnation
-	for i := range s.incarnations {
-		l := &s.incarnations[i]
-		if l.fate == standing {
-			unended = append(unended, l)
-		}
-		for at := range s.clearings(l) { // what has been deleted needs no clearing
-			s.status[at].void = l.fate == deleted && !endingOf(&s.entries[at]).takesOver
-		}
-	}
-	tr := s.newTrial(unended, now)
-	for _, l := range unended {
-		s.judgeClearingsOf(l, tr)
-	}
-	for _, l := range unended {
-		if e := tr.governing[l.id]; !l.cleared && e != nil {
-			if home := s.incarnation(e.Incarnation); home.cleared && home.over.setBy == e && !home.over.overruled {
-				l.inherits = e
-			}
-		}
-	}
-}
-
-func (s *State) newTrial(unended []*incarnation, now present) *trial {
-	tr := &trial{now, map[clock.Dot]*Entry{}, map[clock.Dot]*Entry{}, map[[2]clock.Dot]bool{}, s.sharedExpiries()}
-	for e := range s.expiriesIn(unended) {
-		t := lifetimeOf(e)
-		for _, id := range append(t.incarnations, e.Incarnation) {
-			if later(e, tr.governing[id]) {
-				tr.governing[id] = e
-			}
-			for _, clearing := range t.denies {
-				tr.denied[[2]clock.Dot{id, clearing}] = true
-			}
-		}
-	}
-	for _, l := range unended {
-		if e := tr.governing[l.id]; e != nil && e.Incarnation == l.id {
-			tr.current[e.Dot()] = e
-		}
-	}
-	return tr
-}
-
-func (s *State) judgeClearingsOf(l *incarnation, tr *trial) {
-	setBy, found := tr.governing[l.id], false
-	for at := range s.clearings(l) {
-		// The deadline may be that of a concurrent creation, which its writer saw merged with this one.
-		if e := tr.current[endingOf(&s.entries[at]).setBy]; e != nil && later(e, setBy) {
-			setBy = e
-		}
-		found = true
-	}
-	if !found {
-		return
-	}
-	t := s.termAmong(setBy, []*incarnation{l}, tr.shared)
-	borneOut, provisional := false, true
-	for at := range s.clearings(l) {
-		e, st := &s.entries[at], &s.status[at]
-		passed, firm := t.deadline != 0 && t.deadline <= e.Time, endingOf(e).takesOver
-		st.void = !firm && (!passed || tr.denied[[2]clock.Dot{l.id, e.Dot()}] || tr.now.belies(e, t.deadline))
-		if !st.void {
-			l.cleared, l.takenOver = true, l.takenOver || firm
-			borneOut, provisional = borneOut || passed, provisional && st.mayFall
-		}
-	}
-	if l.cleared {
-		t.overruled = !borneOut
-		l.fate, l.provisional, l.over = deleted, provisional, t
 	}
 }
 
@@ -251,10 +166,11 @@ func (s *State) deadlines() (d deadlines) {
 }
 
 // refutes reports whether the snapshot has the incarnation alive, since its deadline was renewed, lifted or lost.
-func (d *deadlines) refutes(x lapse, cut clock.Vector) bool {
+// Dead is [part.dead]: a renewal goes with the creation that it lies in, if that is deleted alone.
+func (d *deadlines) refutes(x lapse, dead []clock.Dot, cut clock.Vector) bool {
 	relied := &Entry{Kind: Expiry, Writer: x.setBy.Writer, Seq: x.setBy.Seq, Time: x.setAt}
 	renews := func(e Entry) bool {
-		governs := e.Incarnation == x.incarnation || slices.Contains(lifetimeOf(&e).incarnations, x.incarnation)
+		governs := e.Incarnation == x.incarnation || slices.Contains(lifetimeOf(&e).incarnations, x.incarnation) && !covers(dead, e.Incarnation)
 		return governs && e.Dot() != x.setBy && later(&e, relied)
 	}
 	lost := cut.Covers(x.setBy) && !slices.Contains(d.setters, x.setBy)
@@ -323,6 +239,6 @@ func (r *Replay) goesWithItsDocument(p *part, h holder) bool {
 // tookOverTooSoon reports whether a part took a live document for expired.
 func (r *Replay) tookOverTooSoon(p *part, base *baseline) bool {
 	return slices.ContainsFunc(p.lapses, func(x lapse) bool {
-		return r.horizon != 0 && x.deadline > r.horizon || base.deadlines.refutes(x, r.cut)
+		return r.horizon != 0 && x.deadline > r.horizon || base.deadlines.refutes(x, p.dead, r.cut)
 	})
 }

@@ -355,7 +355,7 @@ func TestADocumentDoesNotLiveOnInTheOneThatReplacesIt(t *testing.T) {
 		o.heal()
 		o.now += 2 * minute
 		o.writeFor(o.home, Put, `{"ship":"Ada"}`, false, 2*day)
-		o.ends(`expired 3 {"cargo":"cod"}; {"ship":"Ada"}`)
+		o.ends(`expired 2 {"quay":"B"}; expired 3 {"cargo":"cod"}; {"ship":"Ada"}`)
 	})
 	t.Run("another is renewed afterwards", func(t *testing.T) {
 		o := newOutage(t, "", false, 0)
@@ -377,7 +377,7 @@ func TestAClaimBeatsAConditionalRenewalThatNoEpochHolds(t *testing.T) {
 	o.ends(`expired 1 {"ship":"Ada"}; {"ship":"Bea"}`)
 }
 
-// Away's clearing holds for the office's creation, by a deadline that lies in home's. That one has been renewed.
+// Away has cleared the office's creation by a deadline that lies in home's. That one has been renewed.
 func TestADeleteDoesNotBringBackWhatExpiredWithItsDocument(t *testing.T) {
 	for _, claim := range []bool{false, true} {
 		o := newOutage(t, "", false, 0)
@@ -390,7 +390,7 @@ func TestADeleteDoesNotBringBackWhatExpiredWithItsDocument(t *testing.T) {
 		o.writeFor(o.away, Patch, `{"seen":true}`, false, 0)
 		o.writeFor(o.home, Patch, `{}`, false, day)
 		o.heal()
-		o.shows(`{"quay":"B","seen":true}`)
+		o.shows(`{"cargo":"cod","quay":"B","seen":true}`)
 		o.writeFor(o.home, Delete, ``, claim, 0)
 		o.ends("")
 	}

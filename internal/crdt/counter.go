@@ -58,6 +58,10 @@ type sighting struct {
 	// open has readings of totals that are not in that sum. It has every such total that summed
 	// would seem to cover, with an empty reading if need be.
 	open []reading // Invariant: in order, one for each total
+	// start is, in a Taken, the increments that it leaves: see stretch.go. It is nil if there are none.
+	start *sighting
+	// stretches has the sightings with a start that went into a union. The rest of the union leaves them out. They are not stored.
+	stretches []sighting
 }
 
 func (v sighting) encode() string {
@@ -69,6 +73,9 @@ func (v sighting) encode() string {
 	for _, r := range v.open {
 		b = r.amount.append(wire.AppendUvarint(r.Dot.Append(b), r.tag))
 	}
+	if v.start != nil { // no reading has the zero dot
+		b = append(clock.Dot{}.Append(b), v.start.encode()...)
+	}
 	return string(b)
 }
 
@@ -78,11 +85,21 @@ func sightingOf(e *Entry) sighting {
 	if e.Kind == Due {
 		v.deadline = r.Varint()
 	}
+	v.read(r)
+	return v
+}
+
+func (v *sighting) read(r *wire.Reader) {
 	v.sum, v.summed = readAmount(r), clock.ReadDots(r)
 	for r.Len() > 0 {
-		v.open = append(v.open, reading{Dot: clock.ReadDot(r), tag: r.Uvarint(), amount: readAmount(r)})
+		last := clock.ReadDot(r)
+		if last == (clock.Dot{}) {
+			v.start = new(sighting)
+			v.start.read(r)
+			return
+		}
+		v.open = append(v.open, reading{Dot: last, tag: r.Uvarint(), amount: readAmount(r)})
 	}
-	return v
 }
 
 // raise adds a reading, unless the sighting has a higher one of that total.
@@ -145,13 +162,25 @@ func (v *sighting) of(shard *Entry) amount {
 func (s *State) unite(lo, hi int, counts func(i int) bool) (all sighting) {
 	for i := lo; i < hi; i++ {
 		if e := &s.entries[i]; e.Kind >= Reset && counts(i) {
-			all.include(sightingOf(e))
+			if v := sightingOf(e); v.start == nil {
+				all.include(v)
+			} else {
+				all.stretches = append(all.stretches, s.withJoined(v, lo, hi))
+			}
 		}
 	}
-	for i, r := range all.open {
-		all.open[i].joined = s.outlook.Committed(r.Dot) && !s.hasTotal(lo, hi, r)
+	return s.withJoined(all, lo, hi)
+}
+
+// withJoined works out [reading.joined], in place, for a sighting of the field from lo to hi.
+func (s *State) withJoined(v sighting, lo, hi int) sighting {
+	for i, r := range v.open {
+		v.open[i].joined = s.outlook.Committed(r.Dot) && !s.hasTotal(lo, hi, r)
 	}
-	return all
+	if v.start != nil {
+		s.withJoined(*v.start, lo, hi)
+	}
+	return v
 }
 
 // hasTotal reports whether the field from lo to hi has the Shard that a reading is of.
@@ -238,7 +267,7 @@ func (s *State) unseen(lo, hi int, set *Entry) (sum amount, latest *Entry) {
 		if e.Kind != Shard || !s.isLive(i) {
 			continue
 		}
-		sum = sum.plus(total(e).beyond(seen.of(e)))
+		sum = sum.plus(seen.leaves(e))
 		if later(e, latest) {
 			latest = e
 		}

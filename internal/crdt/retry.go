@@ -361,6 +361,7 @@ func (ed *editor) take(lo, hi int, writer clock.WriterID) {
 			v.raise(readingOf(e))
 		}
 	}
+	v.start = ed.startOfStretch(lo, hi, writer)
 	ed.emit(Entry{Incarnation: ed.entries[lo].Incarnation, Path: ed.entries[lo].Path, Kind: Taken, Time: ed.by.Time, Value: v.encode()})
 }
 

@@ -1,0 +1,184 @@
+package crdt
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// Which deadline does an incarnation really have? Merged creations share the latest Expiry among them, but
+// a clearing may have been written before they met, and each may be renewed or cleared away by itself.
+//
+// An incarnation goes by the latest Expiry that some writer took to apply to it: one that lies in it, or names
+// it, or that a clearing of it relied on. A reader goes by the latest that any standing incarnation does.
+// So the clearings of a write always hold at its own depot.
+//
+// There may also be a companion: another plain creation that was alive when that deadline came, and so had
+// merged with this one, whoever knew of it. If its Expiry is the later, then that was the document's. The clearings
+// are judged by it for as long as the companion stands, and nothing is taken before it has passed.
+// If it is the earlier, it contests the deadline.
+
+// trial is what clearings are judged by.
+type trial struct {
+	now    present
+	denied map[[2]clock.Dot]bool // by incarnation and clearing: see [lifetime.denies]
+	shared []*Entry              // see [State.sharedExpiries]
+	// Incarnations are tried from the longest-lived down, since a key may have thousands and few overlap.
+	// Lives that end too early for the one in hand are ahead, in that order too. The rest are open, until they begin too late.
+	ahead, open []companion
+}
+
+// companion is an incarnation, and an Expiry by which it was to live until some time.
+type companion struct {
+	*incarnation
+	by    *Entry
+	until int64
+}
+
+// judgeClearings decides which clearings are void, and hides the incarnations that the rest clear.
+func (s *State) judgeClearings(now present) {
+	var unended []*incarnation
+	for i := range s.incarnations {
+		l := &s.incarnations[i]
+		if l.fate == standing {
+			unended = append(unended, l)
+		}
+		for at := range s.clearings(l) { // what has been deleted needs no clearing
+			s.status[at].void = l.fate == deleted && !endingOf(&s.entries[at]).takesOver
+		}
+	}
+	tr := &trial{now: now, denied: map[[2]clock.Dot]bool{}, shared: s.sharedExpiries()}
+	s.assignExpiries(unended, tr)
+	slices.SortStableFunc(tr.ahead, func(a, b companion) int { return cmp.Compare(b.until, a.until) })
+	slices.SortStableFunc(unended, func(a, b *incarnation) int { return cmp.Compare(endOfLife(b.expiry), endOfLife(a.expiry)) })
+	for _, l := range unended {
+		if s.hasClearings(l) {
+			s.judgeClearingsOf(l, tr)
+		}
+	}
+}
+
+// assignExpiries gives each incarnation the Expiry that it goes by, and fills in the trial.
+func (s *State) assignExpiries(unended []*incarnation, tr *trial) {
+	apply := func(e *Entry, l *incarnation) {
+		if e != nil && l != nil && l.fate == standing && later(e, l.expiry) {
+			l.expiry = e
+		}
+	}
+	byChange := map[clock.Dot]*Entry{}
+	for e := range s.expiriesIn(unended) {
+		t := lifetimeOf(e)
+		byChange[e.Dot()] = e
+		for _, id := range append(t.incarnations, e.Incarnation) {
+			apply(e, s.incarnation(id))
+			for _, clearing := range t.denies {
+				tr.denied[[2]clock.Dot{id, clearing}] = true
+			}
+		}
+	}
+	for k, l := range unended {
+		for at := range s.clearings(l) {
+			apply(byChange[endingOf(&s.entries[at]).setBy], l)
+		}
+		if l.expiry == nil || l.created.Value == exclusive {
+			continue
+		}
+		tr.ahead = append(tr.ahead, companion{l, l.expiry, endOfLife(l.expiry)})
+		for e := range s.expiriesIn(unended[k : k+1]) {
+			wasShortened := outlasts(e, endOfLife(l.expiry)) && s.isDue(e, new(termOf(l.expiry)))
+			if e != l.expiry && !wasShortened {
+				tr.ahead = append(tr.ahead, companion{l, e, endOfLife(e)})
+			}
+		}
+	}
+}
+
+func (s *State) hasClearings(l *incarnation) bool {
+	for range s.clearings(l) {
+		return true
+	}
+	return false
+}
+
+// companionsOf returns those that outlive an incarnation's own deadline.
+func (s *State) companionsOf(l *incarnation, tr *trial) (found []companion) {
+	deadline := endOfLife(l.expiry)
+	for ; len(tr.ahead) > 0 && tr.ahead[0].until > deadline; tr.ahead = tr.ahead[1:] {
+		tr.open = append(tr.open, tr.ahead[0])
+	}
+	tr.open = slices.DeleteFunc(tr.open, func(c companion) bool { return c.created.Time >= deadline && !s.outlook.Committed(c.id) })
+	for _, c := range tr.open {
+		if c.incarnation == l || endOfLife(c.expiry) <= l.created.Time || !s.hadMerged(l, c.incarnation) {
+			continue
+		}
+		if !covers(lifetimeOf(c.by).cleared, l.id) || s.standsInTheEpoch(l) && s.outlook.Committed(c.by.Dot()) {
+			found = append(found, c)
+		}
+	}
+	return found
+}
+
+// hadMerged reports whether another creation was made before an incarnation's time ran out, or an epoch has shown them as one.
+func (s *State) hadMerged(l, other *incarnation) bool {
+	shownAsOne := s.standsInTheEpoch(l) && s.outlook.Committed(other.id)
+	return l.created.Value != exclusive && (shownAsOne || other.created.Time < endOfLife(l.expiry))
+}
+
+// standsInTheEpoch reports whether the epoch holds an unended incarnation, and none of its clearings.
+func (s *State) standsInTheEpoch(l *incarnation) bool {
+	for at := range s.clearings(l) {
+		if s.outlook.Committed(s.entries[at].Dot()) {
+			return false
+		}
+	}
+	return s.outlook.Committed(l.id)
+}
+
+func (s *State) judgeClearingsOf(l *incarnation, tr *trial) {
+	companions := s.companionsOf(l, tr)
+	judgedBy, endsBy := l.expiry, l.expiry
+	for _, c := range companions {
+		if !outlasts(c.expiry, endOfLife(l.expiry)) || c.cleared && (c.by != c.expiry || c.over.overruled) {
+			continue
+		}
+		if !c.cleared && later(c.by, judgedBy) {
+			judgedBy = c.by
+		}
+		if later(c.by, endsBy) {
+			endsBy = c.by
+		}
+	}
+	deadline, borneOut, provisional := endOfLife(judgedBy), false, true
+	for at := range s.clearings(l) {
+		e, st := &s.entries[at], &s.status[at]
+		passed, firm := deadline <= e.Time, endingOf(e).takesOver
+		st.void = !firm && (!passed || tr.denied[[2]clock.Dot{l.id, e.Dot()}] || tr.now.belies(e, deadline))
+		if !st.void {
+			l.cleared, l.takenOver = true, l.takenOver || firm
+			borneOut, provisional = borneOut || passed, provisional && st.mayFall
+		}
+	}
+	if !l.cleared {
+		return
+	}
+	t := s.termAmong(endsBy, []*incarnation{l}, tr.shared)
+	t.contested = t.contested || slices.ContainsFunc(companions, func(c companion) bool { return s.contests(c.by, t) })
+	t.overruled = !borneOut
+	l.fate, l.provisional, l.over = deleted, provisional, t
+}
+
+// clearedBeside is [lifetime.cleared], for an Expiry that the edit writes.
+func (ed *editor) clearedBeside() (last []clock.Dot) {
+	s, document := ed.found, ed.roots
+	if len(document) == 0 {
+		document = []*incarnation{{id: ed.into, created: &Entry{Time: ed.by.Time}}}
+	}
+	for i := range s.incarnations {
+		l := &s.incarnations[i]
+		if l.cleared && slices.ContainsFunc(document, func(root *incarnation) bool { return s.hadMerged(l, root) }) {
+			last = raise(last, l.id)
+		}
+	}
+	return last
+}
