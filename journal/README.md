@@ -278,6 +278,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A write that raced a deadline vanished by the deadline of a claim that lost](bug-write-vanishes-by-a-lost-claims-deadline.md) |
 | 2 | wrong answer | [A node showed changes that needed a long judgement, but did not pass them on if their sender had gone](bug-changes-judged-in-a-job-are-not-passed-on.md) |
 | 2 | wrong answer | [A claim on an expired document lost at once, to a renewal that its own depot had seen deleted](bug-claim-falls-to-a-renewal-that-was-deleted.md) |
+| 2 | wrong answer | [A claim from a depot whose clock is ahead displaces a final hold that has not expired, until the next epoch](bug-claim-from-a-fast-clock-displaces-a-live-hold.md) |
 | 2 | wrong answer | [A claim on an empty key was acknowledged, and lost at once to a creation that had gone](bug-claim-is-acknowledged-and-lost-to-a-creation-that-is-gone.md) |
 | 2 | wrong answer | [A claim on two fields was acknowledged and lost at once, if another depot's clock was slightly slow](bug-claim-on-two-fields-is-acknowledged-and-lost.md) |
 | 2 | wrong answer | [A claim on an empty key lost, though nobody else wanted the key](bug-claim-with-no-rival-loses.md) |
@@ -292,7 +293,9 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [An epoch could undo an acknowledged retry, and list its entry again, if it held the discard of the creation that the entry built on](bug-epoch-undoes-a-retry-after-a-sibling-was-discarded.md) |
 | 2 | wrong answer | [Increments that had rightly expired were listed in the quarantine](bug-expired-increments-come-back-in-the-quarantine.md) |
 | 2 | wrong answer | [After an epoch, a replaced set of a counter acted as a removal, or brought increments back](bug-fold-revives-a-replaced-set-of-a-counter.md) |
+| 2 | wrong answer | [An epoch brought back a counter that had been removed, after its depot's clock went back](bug-fold-undoes-a-removal-after-a-clock-went-back.md) |
 | 2 | wrong answer | [In a batch from the Go client, the empty version of an absent document makes the write unconditional](bug-go-batch-drops-an-empty-condition.md) |
+| 2 | wrong answer | [A hold that had been replaced twice came back, and ousted one part of a conditional batch](bug-hold-cleared-long-before-ousts-part-of-a-batch.md) |
 | 2 | wrong answer | [New depots that were cut off from every voter said that they were fresh](bug-newcomers-cut-off-from-every-voter-say-fresh.md) |
 | 2 | wrong answer | [With no restart, `Tideline-After` showed half of a put, and showed a document that the client had deleted](bug-put-that-leans-on-a-third-depot-is-shown-in-part.md) |
 | 2 | wrong answer | [A deleted counter's quarantine entry had increments that the delete had seen](bug-quarantine-lists-increments-that-the-delete-saw.md) |

@@ -1,6 +1,6 @@
 # A claim from a depot whose clock is ahead displaces a final hold that has not expired, until the next epoch
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -17,14 +17,19 @@ This is what is left of [the fast clock](bug-fast-clock-destroys-live-documents.
 
 ## The fix
 
-None has been built. Making a fold fell every such claim with a timestamp from the future was rejected on paper: the hold has run out by then, so both would lose.
+A node that has a witness for its clock looks at every tick for takeovers whose deadline is still ahead, and whose timestamp is over a minute in the future. It writes a *rebuttal*: a record that it held that writer's changes at this time (`crdt/rebuttal.go`).
+Those claims then fall on every depot, whatever its own clock says, and with them all that built on them. The holder can renew again. A fold applies the same test, so it also catches a hold with under a minute to run.
 
-What is left to try: a depot that knows the time, and receives a claim which took over a deadline that is still ahead, writes a refutation that the replay goes by. Or it asks for an epoch at once, which only shortens the harm.
+The claim still shows, as provisional, between its arrival and the rebuttal: one tick and one sync of the disk. To hide it sooner, each depot would have to judge by its own clock. Depots with the same changes would then disagree, and a batch would show in part.
+Where no node has a witness, as with two depots whose clocks differ, nothing can say which is wrong, and the epoch decides. A claim that first arrives after the deadline is like an honest one made at the deadline.
+
+The model excused any such claim until an epoch. It now does so only at a depot that does not know the time, and only writes that found the document absent can vouch for a deadline.
 
 ## What it cost
 
-Nothing.
+A new kind of Record, of some 40 bytes, from each depot that gets such claims before it gets another's rebuttal. One more item in the replay for each takeover.
+If a depot and its witnesses are all over a minute slow, they fell honest takeovers. Those are provisional, and are listed.
 
 ## The test
 
-`lab/bugs/testdata/claim-from-a-fast-clock-displaces-a-live-hold/run`, which is expected to fail.
+`TestADepotThatKnowsTheTimeRebutsAClaimFromAFastClock` in `internal/replica`, and `rebuttal_test.go` in `internal/crdt`. The reproduction is `lab/bugs/testdata/claim-from-a-fast-clock-displaces-a-live-hold`. It has the merge alone, so it was given a step for the node's tick.

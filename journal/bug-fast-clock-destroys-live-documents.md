@@ -17,7 +17,7 @@ The depot believed the leap, and its write ended the document for good. Nothing 
 ## The fix
 
 Such a write now takes nothing: see [a renewed document](bug-returning-depot-erases-a-renewed-document.md). Its clearing is void for any reader or fold that finds the deadline still ahead, and the write over a minute in the future. A renewal that sees it void says so, or it would hold for every later deadline.
-A claim falls in the first fold whose time is over a minute short of the deadline that it went by. Until that epoch it shows, as provisional, since all depots must give it one verdict.
+A claim falls in the first fold whose time is over a minute short of the deadline that it went by. A depot that knows the time now [fells it sooner](bug-claim-from-a-fast-clock-displaces-a-live-hold.md).
 
 A cut-off node whose clock leaps ahead raises an alarm and refuses to set deadlines. On Linux it tells a leap from a sleep, and goes on by the time that it remembers.
 

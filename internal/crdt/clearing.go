@@ -17,7 +17,7 @@ import (
 //
 // A write with a condition cannot leave that open, or two claims could hold one key. So it takes
 // the incarnation over: its clearing is never void, and instead the write falls if an epoch
-// knows better. If it beats a renewal that no epoch holds, all of the old document is listed.
+// knows better, or a rebuttal does. If it beats a renewal that no epoch holds, all of the old document is listed.
 
 // present is the bounds on the time of day, as far as a reader or a fold knows it.
 type present struct{ earliest, latest int64 }
@@ -106,17 +106,16 @@ func (ed *editor) keepCleared(l *incarnation) {
 // takeOverCleared makes a write with a condition rest on the expiry of the documents that plain
 // writes have cleared away before it. Otherwise it would stand beside the claims on one that came back.
 func (ed *editor) takeOverCleared() {
-	var named []clock.WriterID // a writer's earlier incarnations were gone when it made its last
+	var named []clock.WriterID // the takeover of a writer's last incarnation rests on those of its earlier ones
 	for k := len(ed.incarnations) - 1; k >= 0 && ed.clears; k-- {
 		l := &ed.incarnations[k]
-		if !l.cleared || slices.Contains(named, l.id.Writer) && !ed.outlook.Committed(l.id) {
+		if l.mayStandAgain() {
+			ed.clear(l, ending{})
+		}
+		if !l.takenOver || slices.Contains(named, l.id.Writer) && !ed.outlook.Committed(l.id) {
 			continue
 		}
 		named = append(named, l.id.Writer)
-		if !l.takenOver {
-			ed.clear(l, ending{})
-			continue
-		}
 		for end := range ed.ends(l) {
 			if endingOf(end).takesOver && ed.endedPlainly(l) {
 				ed.change.dependOn(ed.State, end, mustStand)
@@ -177,16 +176,6 @@ func (d *deadlines) refutes(x lapse, dead []clock.Dot, cut clock.Vector) bool {
 	return slices.Contains(d.standing, x.incarnation) && (lost || slices.ContainsFunc(d.inForce, renews))
 }
 
-// Until makes the replay that of a fold, whose time is no later than this. A
-// transaction falls in it if it took a document for expired whose deadline is still ahead.
-// It must be called before any transaction is judged.
-func (r *Replay) Until(latest int64) *Replay {
-	if latest != 0 {
-		r.horizon = latest + clockSlack
-	}
-	return r
-}
-
 func (p *part) takesOver(incarnation clock.Dot) bool {
 	return slices.ContainsFunc(p.lapses, func(x lapse) bool { return x.incarnation == incarnation })
 }
@@ -217,7 +206,7 @@ func (r *Replay) beatsRenewal(id clock.Dot, at turn, batch *record, base *baseli
 	}
 	takeover := &rec.parts[0]
 	takeover.base = base
-	return !r.tookOverTooSoon(takeover, base) && !r.isHeldOff(takeover, at)
+	return !r.tookOverTooSoon(id, takeover) && !r.isHeldOff(takeover, at)
 }
 
 // isHeldOff reports whether a takeover has a rival already, among the claims that stand before some turn.
@@ -236,9 +225,8 @@ func (r *Replay) goesWithItsDocument(p *part, h holder) bool {
 	return p.takesOverAllOf(h) && !r.cut.Covers(h.dot)
 }
 
-// tookOverTooSoon reports whether a part took a live document for expired.
-func (r *Replay) tookOverTooSoon(p *part, base *baseline) bool {
-	return slices.ContainsFunc(p.lapses, func(x lapse) bool {
-		return r.horizon != 0 && x.deadline > r.horizon || base.deadlines.refutes(x, p.dead, r.cut)
-	})
+// tookOverTooSoon reports whether a part of a transaction took a live document for expired.
+func (r *Replay) tookOverTooSoon(id clock.Dot, p *part) bool {
+	isRefuted := func(x lapse) bool { return p.base.deadlines.refutes(x, p.dead, r.cut) }
+	return len(p.lapses) > 0 && (r.has(rebuttedList+dotKey(id)) || slices.ContainsFunc(p.lapses, isRefuted))
 }

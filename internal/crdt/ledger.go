@@ -24,6 +24,10 @@ const (
 	queueList   = "q" // a turn that is due a verdict
 	lineupList  = "l" // see lineup.go, which also has D and P
 
+	// These are for rebuttal.go.
+	takeoverList = "o" // a [takeover]
+	rebuttedList = "x" // a transaction that took a document over too soon
+
 	// These keep batches whole: see ends.go.
 	watchedList   = "k" // a key that some batch edits
 	unfetchedList = "c" // such a key, that has yet to be read from the changes

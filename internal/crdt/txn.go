@@ -94,6 +94,8 @@ const (
 	// mustHold is mustStand, for a claim on a field of the document that the writer saw. A snapshot
 	// keeps such a claim until another displaces it, so its absence shows that it fell.
 	mustHold
+	// wasHeld asks for no verdict, and makes the transaction a rebuttal: see rebuttal.go.
+	wasHeld
 )
 
 // part is what a transaction does to one key, and what it takes for granted there.

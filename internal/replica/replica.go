@@ -221,6 +221,7 @@ func (r *Replica) Tick() {
 	r.publishOwn()
 	r.noteBehind()
 	r.tendMerge()
+	r.rebutFastClocks()
 	r.mesh.Tick()
 	r.transfer.Tick()
 	r.relay.Tick()

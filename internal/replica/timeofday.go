@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ type timeOfDay struct {
 	// past is the latest time that is known to have been. It matters only until other depots have spoken.
 	past   atomic.Pointer[clockReading]
 	readAt time.Time // when the neighbours' clocks were last looked at
+	rebut  chore
 }
 
 // clockReading is the time of day at one moment of the steady clock. So it stays true
@@ -152,6 +154,23 @@ func (r *Replica) clockRight() bool {
 	t := &r.timeOfDay
 	reading := t.agreed.Load()
 	return reading != nil && reading.witnesses >= 2 && t.own().Round(0).Sub(reading.then(t.steady())).Abs() <= maxClockOffset
+}
+
+// rebutFastClocks fells the claims that have taken over a hold which is still live. A slow clock would
+// fell honest ones, so it takes a witness, and goes by the later of that one's time and the machine's.
+func (r *Replica) rebutFastClocks() {
+	t := &r.timeOfDay
+	reading := t.agreed.Load()
+	if reading == nil || reading.witnesses == 0 {
+		return
+	}
+	latest := func() time.Time {
+		return time.UnixMilli(max(t.own().UnixMilli(), reading.then(t.steady()).UnixMilli()))
+	}
+	if t.rebut.ready(r) && r.store.NeedsRebuttal(latest()) {
+		t.rebut.urgent = true
+		t.rebut.start(r, "rebut claims from a fast clock", func(context.Context) error { return r.store.Rebut(latest) }, nil)
+	}
 }
 
 func (r *Replica) readNeighboursClocks() {

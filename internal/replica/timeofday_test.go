@@ -208,3 +208,34 @@ func TestWatchersHearOfADocumentThatAnEpochExpires(t *testing.T) {
 		}
 	}
 }
+
+func TestADepotThatKnowsTheTimeRebutsAClaimFromAFastClock(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, c := s[0], s[2]
+	claim := func(d *depot, edit api.Edit) {
+		t.Helper()
+		edit.Op, edit.Key = api.Put, "crane"
+		_, err := d.Front().Write(t.Context(), []api.Edit{edit}, "")
+		must(t, err)
+	}
+	claim(a, api.Edit{Doc: []byte(`{"by":"Ada"}`), IfAbsent: true, TTL: "10m"})
+	a.compactNow()
+	c.await("it has the hold", func() bool { return c.epoch == a.epoch })
+	c.world.Isolate(c.node)
+	c.node.Crash()
+	c.skew = 100 * 24 * time.Hour
+	c.start()
+	claim(c, api.Edit{Doc: []byte(`{"by":"Bea"}`), IfAbsent: true})
+
+	c.world.Heal()
+	before := a.epoch
+	for _, d := range s {
+		d.await("the hold is back, and the claim is listed", func() bool {
+			doc, _, err := d.Front().Get(t.Context(), "crane")
+			return err == nil && string(doc.Doc) == `{"by":"Ada"}` && len(doc.Quarantined) == 1
+		})
+	}
+	if a.epoch != before {
+		t.Error("that took an epoch")
+	}
+}

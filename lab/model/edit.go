@@ -253,6 +253,10 @@ func (e *edit) retriedTTL(earlier []*edit) int64 {
 		} else if takesItAway && slices.ContainsFunc(other.write.edits, inBatch) {
 			ttl = 0
 		}
+		// The batch's later edits lie in another entry. Its changes are listed last first.
+		if w := other.write; w.changes[len(w.edits)-1-slices.Index(w.edits, other)] == e.Entry.Change {
+			break
+		}
 	}
 	return ttl
 }

@@ -108,31 +108,32 @@ func (k *key) mayHaveExpired(e *edit) bool {
 // findOverdue returns the edits whose deadlines may have passed.
 func (k *key) findOverdue() (overdue []*edit) {
 	for _, t := range k.edits {
-		if t.TTL > 0 && k.mayHavePassed(t.deadline()) && k.mayStand(t) && !k.renewedInTime(t) {
+		if t.TTL > 0 && k.isPast(t.deadline()) && k.mayStand(t) && !k.renewedInTime(t) {
 			overdue = append(overdue, t)
 		}
 	}
 	return overdue
 }
 
-// mayHavePassed reports whether the depot may take a deadline to have passed. A writer's
-// word for that counts only until its clock is known to have been fast.
-func (k *key) mayHavePassed(deadline int64) bool {
+// isPast reports whether a deadline has passed by the depot's clock, or an epoch's, or that of a
+// write which found the document absent. That write's clock counts only if it may have been right.
+func (k *key) isPast(deadline int64) bool {
 	return deadline <= k.Now || k.anEpochIsPast(deadline) || slices.ContainsFunc(k.edits, func(c *edit) bool {
-		if c.time() < deadline {
-			return false
+		restsOnIt := func(claim *edit) bool {
+			return claim.write.isClaim() && (claim == c || claim.holds(c)) && k.mayStand(claim) && k.mayPassForHonest(claim, deadline)
 		}
-		if c.time() <= k.Now+slack {
-			return true
-		}
-		// Only an epoch overturns a claim, so that every depot has the same verdict on it.
-		return slices.ContainsFunc(k.edits, func(claim *edit) bool {
-			overturned := k.decided(claim.write) && !slices.ContainsFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool {
-				return deadline <= epoch.Time+epoch.Doubt+slack
-			})
-			return claim.write.isClaim() && (claim == c || claim.holds(c)) && k.mayStand(claim) && !overturned
-		})
+		return !c.existed && c.time() >= deadline && (c.time() <= k.Now+slack || slices.ContainsFunc(k.edits, restsOnIt))
 	})
+}
+
+// mayPassForHonest reports whether nothing need have shown that a claim took a deadline for past too soon. All depots give
+// it one verdict, so that takes the epoch that decides it, or a depot that knows the time.
+func (k *key) mayPassForHonest(claim *edit, deadline int64) bool {
+	passesAt := func(now int64) bool { return deadline <= now || max(claim.time(), deadline) <= now+slack }
+	if k.decided(claim.write) {
+		return slices.ContainsFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool { return passesAt(epoch.Time + epoch.Doubt) })
+	}
+	return !k.HasCheckedClocks || passesAt(k.Now)
 }
 
 // mayHaveExpiredBy reports whether the deadline of t, which is overdue, may be that of e's document.

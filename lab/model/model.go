@@ -77,6 +77,8 @@ type View struct {
 	Now   int64        // the depot's wall clock, in Unix milliseconds
 	Clock clock.Vector // the changes that the depot holds
 	Keys  map[string]Answer
+	// HasCheckedClocks says that the depot knows the time, and has had a moment to act on all that it holds.
+	HasCheckedClocks bool
 }
 
 // Answer is all that a depot says about one key.

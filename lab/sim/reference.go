@@ -257,6 +257,7 @@ type outlook struct {
 	*reference
 	epoch    *modelEpoch
 	clock    clock.Vector
+	replay   *crdt.Replay
 	verdicts crdt.Verdicts
 	now      int64                  // the depot's wall clock
 	states   map[string]*crdt.State // those resolved so far
@@ -285,7 +286,7 @@ func (m *reference) outlookUntil(latest int64, on *modelEpoch, held clock.Vector
 	}
 	_ = replay.Fetch(crdt.ChangesByKey(func(key string) ([]crdt.Entry, error) { return m.between(key, on.Cut, held), nil }))
 	_, _ = replay.Judge(held, func(key string) ([]crdt.Entry, error) { return on.docs[key], nil }) // a map cannot fail
-	o.verdicts = replay.Verdicts()
+	o.replay, o.verdicts = replay, replay.Verdicts()
 	return o
 }
 

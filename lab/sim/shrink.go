@@ -104,6 +104,8 @@ func (d *depot) noteWrite(w *write) {
 		d.note(step{verb: verbWrite, edits: w.request.edits}, w.last())
 	case hasKind(crdt.Close):
 		d.note(step{verb: verbClose}, w.last())
+	case hasKind(crdt.Record):
+		d.note(step{verb: verbRebut}, w.last())
 	case hasKind(crdt.Removal):
 		d.note(step{verb: verbWithdraw}, w.last())
 	}

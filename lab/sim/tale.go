@@ -34,6 +34,7 @@ const (
 	verbRestart       // takes a new writer
 	verbLook          // only has what it shows judged
 	verbSkew          // sets its clock off by so much, or right
+	verbRebut         // rebuts claims from a fast clock. In a tale that was not recorded, a depot with a right clock does so after every step
 )
 
 type step struct {
@@ -48,9 +49,10 @@ type step struct {
 
 // teller plays a tale.
 type teller struct {
-	*swarm // for its reference, its rules and its workload
-	actors []*actor
-	nowMs  int64
+	*swarm    // for its reference, its rules and its workload
+	actors    []*actor
+	nowMs     int64
+	hasSkewed bool // some clock has been wrong
 	// The names that a whole history gave to the writes and epochs.
 	originals      map[*write]clock.Dot
 	originalEpochs map[*modelEpoch]uint64
@@ -222,12 +224,17 @@ func (t *teller) play(s step) (err error) {
 		a.closed = 0
 	case verbSkew:
 		t.say("%s has its clock off by %v", a.name, s.skew)
-		a.skew = s.skew
+		a.skew, t.hasSkewed = s.skew, t.hasSkewed || s.skew != 0
+	}
+	knowsTheTime := s.recorded == nil && a.skew == 0
+	if knowsTheTime || s.verb == verbRebut {
+		t.rebut(a)
 	}
 	if err != nil || s.recorded != nil && s.verb != verbLook {
 		return err
 	}
 	v := t.viewOf(a, t.model.keys...)
+	v.HasCheckedClocks = knowsTheTime
 	err = t.rules.Check(v)
 	if err != nil && len(v.Keys) > 1 {
 		t.say("%s answers %+v", a.name, v.Keys)
@@ -368,6 +375,17 @@ func (t *teller) stage(a *actor, o outlook, r *request) (docs []crdt.Doc, last c
 		again, err = change.Revise(ctx, func(key string) ([]crdt.Entry, error) { return o.entries(key), nil })
 	}
 	return append(docs, change.Finish()...), last, err
+}
+
+func (t *teller) rebut(a *actor) {
+	if !t.hasSkewed && t.current == nil {
+		return
+	}
+	o := t.outlookOf(a)
+	for _, held := range o.replay.Premature(o.now) {
+		by := t.nextChange(a)
+		t.store(a, by.Seq, crdt.Rebut(held, by))
+	}
 }
 
 func (t *teller) withdraw(a *actor) {

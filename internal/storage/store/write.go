@@ -50,7 +50,8 @@ type write struct {
 	closes  bool // see [Store.CloseTotals]
 	// withdraws is set if it withdraws beaten values, and does nothing else.
 	withdraws *withdrawal
-	sift      *sift // likewise
+	sift      *sift            // likewise
+	rebuts    func() time.Time // see [Store.Rebut]
 
 	// A slow write is drafted aside, on the terms that the queue's leader gave it: see [aside].
 	slow  bool

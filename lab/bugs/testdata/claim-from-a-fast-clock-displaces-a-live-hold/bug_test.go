@@ -11,5 +11,9 @@ func TestBugAFastClockTakesNoLiveHold(t *testing.T) {
 		b skew 9000000000
 		b put! k {"by":"Bea"}
 		a sync b
-		a shows k {"by":"Ada"}, lost-claim {"by":"Bea"}`)
+		a tick
+		a shows k {"by":"Ada"}, lost-claim {"by":"Bea"}
+		b sync a
+		b skew 0
+		b shows k {"by":"Ada"}, lost-claim {"by":"Bea"}`)
 }
