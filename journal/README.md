@@ -371,6 +371,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A batch that raced nothing was refused with 409, after a claim on its expired document had lost](bug-batch-yields-to-a-takeover-that-it-saw-lose.md) |
 | 3 | broken promise | [A damaged depot went on refusing documents after a peer had brought their writes back](bug-documents-withheld-after-their-writes-are-back.md) |
 | 3 | broken promise | [A fourth hub ended the alarm about too few hubs, but took none of the load](bug-fourth-hub-is-given-no-load.md) |
+| 3 | broken promise | [On a full disk, a large change feed gets 507, and then so does a small one](bug-full-disk-refuses-the-change-feed.md) |
 | 3 | broken promise | [A single put could make a document of 3 MB](bug-one-put-makes-an-oversized-document.md) |
 | 3 | broken promise | [Once the route to a depot had grown longer, superseded values went to it at 4 KiB a round trip until a restart](bug-pieces-stay-small-on-a-longer-route.md) |
 | 3 | broken promise | [A depot proposed a fold of its own that a filled hole had made void, and then blamed its memory](bug-refold-after-lost-write-raises-a-false-alarm.md) |

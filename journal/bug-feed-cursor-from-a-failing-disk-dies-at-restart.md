@@ -4,7 +4,7 @@
 
 **Rank:** 3, broken promise
 
-**Exposed:** Only if a node stops while its disk refuses every write, and you followed its change feed meanwhile: you get 410 `cursor_gone` and must read the feed from the start, but no answer is wrong.
+**Exposed:** Only if a node stops while its disk refuses every write, or is full and has given over about 150,000 documents by change feeds: you get 410 `cursor_gone` and must read the feed from the start, but no answer is wrong.
 
 ## How it showed
 
@@ -18,8 +18,14 @@ A disk that refuses those writes too leaves no trace of the new cursor, and yet 
 
 ## The fix
 
-None has been tried. The feed could answer 503 `disk_failed` where it cannot save a cursor, which keeps P63 but refuses a read (P69).
-To keep both, a cursor that the node does not know could carry the last saved position, and be served from there. It would also have to name the keys that were reported since then and have gone.
+None has been built. To honour the cursor, the node must later name every key that it gave and that has gone since. It could write none of them down, and a fold forgets deleted keys. These ways were worked through:
+
+- **Refuse where the cursor cannot be saved.** That keeps P63 and breaks P69, and would bring back [the refusals on a full disk](bug-full-disk-refuses-the-change-feed.md).
+- **Carry the keys in the cursor.** That would pass the reproduction, but a request has room for some hundreds of keys, and a busy feed gives more between two requests.
+- **Work the rows out at the next start,** from the view that the node starts with, as a bypass does. The node cannot know that it must, so it would do so for every feed at every start, before its first swap. That still misses a feed that was begun on the failing disk.
+- **Keep the names of all deleted keys for seven days,** whether or not any feed exists. That would do, and undoes a part of what compaction is for.
+
+Meanwhile the node errs on the safe side. It answers 410, and never serves a cursor that it cannot vouch for.
 
 ## What it cost
 

@@ -39,7 +39,9 @@ func (t *table) stepAudit(ctx context.Context, v *view.View, commit func(*leveld
 		return nil
 	}
 	var b leveldb.Batch
-	after, failure := t.compare(ctx, &b, v, before.from)
+	after, failure := t.compare(ctx, v, before.from, never, func(key string, old row, doc []byte, revision uint64) {
+		t.update(&b, key, old, doc, revision)
+	})
 	if err := commit(&b); err != nil {
 		return err
 	}
@@ -51,8 +53,10 @@ func (t *table) stepAudit(ctx context.Context, v *view.View, commit func(*leveld
 	return failure
 }
 
-// compare mends the rows from a key on, for one step's time, and says how far it got.
-func (t *table) compare(ctx context.Context, b *leveldb.Batch, v *view.View, from string) (audit, error) {
+func never() bool { return false }
+
+// compare passes on the rows that may be wrong, from a key on, for one step's time or until that is enough. It says how far it got.
+func (t *table) compare(ctx context.Context, v *view.View, from string, enough func() bool, doubt func(key string, old row, doc []byte, revision uint64)) (audit, error) {
 	deadline := time.Now().Add(stepTime)
 	rows := t.db.NewIterator(localdb.Between(t.rowKey(from), t.rowKey(t.prefix+"\xff")), nil)
 	defer rows.Release()
@@ -73,11 +77,11 @@ func (t *table) compare(ctx context.Context, b *leveldb.Batch, v *view.View, fro
 			old = decodeRow(rows.Value())
 			rowsLeft = rows.Next()
 		}
-		if looked%16 == 15 && time.Now().After(deadline) {
+		if enough() || looked%16 == 15 && time.Now().After(deadline) {
 			return audit{state: auditRunning, from: key}, nil
 		}
 		if key != docs.key {
-			t.update(b, key, old, nil, 0) // the view has nothing under this key
+			doubt(key, old, nil, 0) // the view has nothing under this key
 			continue
 		}
 		if docs.revision == 0 || docs.revision != old.revision {
@@ -85,7 +89,7 @@ func (t *table) compare(ctx context.Context, b *leveldb.Batch, v *view.View, fro
 			if err != nil {
 				return audit{}, err
 			}
-			t.update(b, key, old, doc, docs.revision)
+			doubt(key, old, doc, docs.revision)
 		}
 		docs.next()
 	}

@@ -95,6 +95,12 @@ func (ts *tables) close() {
 	ts.db.close()
 }
 
+func (ts *tables) allFeeds() []*feed {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	return slices.Collect(maps.Values(ts.feeds))
+}
+
 func (ts *tables) today() int64 { return ts.age.Load() / int64(24*time.Hour/ageStep) }
 
 // declare starts the indexes that are declared, and drops the others.
@@ -180,10 +186,7 @@ func (ts *tables) grow(ctx context.Context, steps int64) error {
 	if err := ts.db.Commit(&b); err != nil {
 		return err
 	}
-	ts.mu.Lock()
-	feeds := slices.Collect(maps.Values(ts.feeds))
-	ts.mu.Unlock()
-	for _, f := range feeds {
+	for _, f := range ts.allFeeds() {
 		if err := f.lapse(ctx); err != nil {
 			return err
 		}

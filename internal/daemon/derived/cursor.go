@@ -1,6 +1,8 @@
 package derived
 
 import (
+	"cmp"
+	"encoding/base64"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,6 +26,8 @@ type cursor struct {
 	// These name its lease.
 	session string
 	day     int64
+	// walked is the next key of the client's walk, if its session is a bypass.
+	walked string
 }
 
 // position is the serial number up to which the client needs no tombstones.
@@ -32,7 +36,11 @@ func (c cursor) position() uint64 { return max(c.after, c.began) }
 const cursorFormat = "c1 %s %s %d %d %d %d"
 
 func (c cursor) String() string {
-	return strings.ReplaceAll(fmt.Sprintf(cursorFormat, c.feed, c.session, c.day, c.after, c.began, c.issued), " ", "-")
+	text := strings.ReplaceAll(fmt.Sprintf(cursorFormat, c.feed, c.session, c.day, c.after, c.began, c.issued), " ", "-")
+	if c.walked != "" {
+		text += "." + base64.RawURLEncoding.EncodeToString([]byte(c.walked))
+	}
+	return text
 }
 
 // parseCursor returns nil for an empty text.
@@ -40,8 +48,10 @@ func parseCursor(text string) (*cursor, error) {
 	if text == "" {
 		return nil, nil
 	}
-	var c cursor
-	_, err := fmt.Sscanf(strings.ReplaceAll(text, "-", " "), cursorFormat, &c.feed, &c.session, &c.day, &c.after, &c.began, &c.issued)
+	place, key, _ := strings.Cut(text, ".")
+	walked, _ := base64.RawURLEncoding.DecodeString(key) // what it cannot read, String does not give back
+	c := cursor{walked: string(walked)}
+	_, err := fmt.Sscanf(strings.ReplaceAll(place, "-", " "), cursorFormat, &c.feed, &c.session, &c.day, &c.after, &c.began, &c.issued)
 	if err != nil || c.String() != text {
 		return nil, api.Errorf(api.CodeBadRequest, `since must be the "next" of an earlier answer`)
 	}
@@ -76,7 +86,7 @@ func (f *feed) honours(c cursor) bool {
 
 // issue returns a cursor's text. It is valid once the batch is committed.
 func (f *feed) issue(b *leveldb.Batch, c cursor) string {
-	c.session = f.session
+	c.session = cmp.Or(f.state.Bypass, f.session)
 	c.day = f.today()
 	c.issued = f.state.Serial
 	if f.honours(c) {

@@ -56,6 +56,8 @@ type Tables struct {
 	mu    sync.RWMutex
 	open  *tables // nil until a table is needed, and if they will not open
 	spare *localdb.Spare
+	// bypassing has the feeds that go on from one opening to the next.
+	bypassing []*feed
 }
 
 // New returns a node's tables. The caller must keep [Tables.Run] going while it uses them.
@@ -65,7 +67,7 @@ func New(cfg Config) *Tables {
 
 // Run looks after the tables until ctx ends, and then closes them.
 func (t *Tables) Run(ctx context.Context) {
-	defer t.close()
+	defer t.stop()
 	for {
 		rest := tendEvery
 		if err := t.tend(ctx); err != nil && ctx.Err() == nil {
@@ -102,6 +104,9 @@ func (t *Tables) tend(ctx context.Context) error {
 			if err := open.db.Verify(ctx); err != nil {
 				return err
 			}
+		}
+		if err := open.tendBypasses(ctx); err != nil {
+			return err
 		}
 		if open.db.hasRoom() != nil {
 			return nil // the node says so itself
@@ -145,13 +150,19 @@ func (t *Tables) reopen() (err error) {
 	if t.open != nil && t.open.mustReopen() {
 		fork = !localdb.IsDamage(t.open.db.Failure())
 		t.cfg.Log.Warn("the files of the indexes and change feeds have failed; opening them again", "error", t.open.db.Failure())
-		t.open.close()
-		t.open = nil
+		t.closeLocked()
 	}
 	if t.open == nil {
 		t.open, err = openTables(&t.cfg, t.spare, fork || !localdb.Exists(t.cfg.Dir) && t.cfg.HasRoom() != nil)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	for _, f := range t.bypassing {
+		t.open.takeOver(f)
+	}
+	t.bypassing = nil
+	return nil
 }
 
 // mustReopen is false for a fork that is out of memory, which only room on the disk can help.
@@ -163,10 +174,26 @@ func (ts *tables) mustReopen() bool {
 func (t *Tables) close() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.closeLocked()
+}
+
+func (t *Tables) closeLocked() {
 	if t.open != nil {
+		t.bypassing = t.open.spareBypassing()
 		t.open.close()
 		t.open = nil
 	}
+}
+
+// stop closes the tables for good.
+func (t *Tables) stop() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.closeLocked()
+	for _, f := range t.bypassing {
+		f.stop()
+	}
+	t.bypassing = nil
 }
 
 // sleep waits for d, or until ctx ends.

@@ -2,6 +2,7 @@ package derived
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
@@ -23,4 +24,31 @@ func (t *Tables) Keys() (n int) {
 		_ = open.db.Each(open.db, localdb.WithPrefix(tablePrefix), func(_, _ []byte) bool { n++; return true })
 	})
 	return n
+}
+
+// TryTheDiskAgain does now what Run does once a disk that was full has had room for some seconds.
+func (t *Tables) TryTheDiskAgain() { t.close() }
+
+// SaveAndForget moves the spare commits to a disk that has room again, and loses the rest as a restart would.
+func (t *Tables) SaveAndForget() (err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.open == nil { // Run is trying the disk already
+		return nil
+	}
+	t.open.close()
+	t.open, err = openTables(&t.cfg, t.spare, false)
+	return err
+}
+
+// Bypasses reports whether some feed has yet to record what it gave on a full disk.
+func (t *Tables) Bypasses() (some bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.bypassing) > 0 || t.open != nil && slices.ContainsFunc(t.open.allFeeds(), func(f *feed) bool { return f.bypassing.Load() })
+}
+
+// MissChanges does to the feeds what a rejoin does.
+func (t *Tables) MissChanges() {
+	t.cfg.Front.Watch().Reset()
 }

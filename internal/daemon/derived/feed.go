@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -35,6 +36,10 @@ type feed struct {
 	justListed      map[string][]byte
 	justListedBytes int
 	retired         bool // every cursor has lapsed, and the table is dropped
+
+	bypass    *bypass     // nil unless the disk has been full
+	bypassing atomic.Bool // it has one. This may be read without the turn
+	relisting bool        // the keys in hand are listed even if their rows are right
 }
 
 // feedState is stored with every commit.
@@ -44,6 +49,8 @@ type feedState struct {
 	Leases []lease `json:"leases"`
 	Purged uint64  `json:"purged"` // no tombstone is left up to this serial number
 	Built  bool    `json:"built"`  // every document has been given a row once
+	// Bypass is the session of the cursors that rest on a bypass, if there is one.
+	Bypass string `json:"bypass,omitempty"`
 }
 
 // feedRow is a row's data.
@@ -88,15 +95,20 @@ func (f *feed) listAfter(serial uint64, visit func(serial uint64, key string, to
 	})
 }
 
+func hashOf(doc []byte) uint64 {
+	if doc == nil {
+		return 0
+	}
+	return max(xxh3.Hash(doc), 1)
+}
+
 func (f *feed) deriveRow(b *leveldb.Batch, key string, data, doc []byte) []byte {
 	old := decodeFeedRow(data)
-	var hash uint64
-	kind := byte(listedTombstone)
+	hash, kind := hashOf(doc), byte(listedTombstone)
 	if doc != nil {
-		hash = max(xxh3.Hash(doc), 1)
 		kind = listedLive
 	}
-	if hash == old.hash {
+	if hash == old.hash && !f.relisting {
 		return data
 	}
 	if data != nil {
@@ -224,6 +236,7 @@ func (ts *tables) feed(prefix string, since *cursor, most int) (*feed, error) {
 
 // serve answers one request. The caller has the turn.
 func (f *feed) serve(ctx context.Context, since *cursor, limit int) (api.Changes, error) {
+	f.reviewBypass()
 	switch {
 	case since != nil && !f.honours(*since):
 		return api.Changes{}, errGone
@@ -233,8 +246,11 @@ func (f *feed) serve(ctx context.Context, since *cursor, limit int) (api.Changes
 	if err := f.follow(); err != nil {
 		return api.Changes{}, err
 	}
+	if err := f.beginBypass(); err != nil {
+		return api.Changes{}, err
+	}
 	// A client that has plenty left to read need not wait for more to be listed.
-	plentyListed := since != nil && f.state.Serial-since.after > uint64(2*limit)
+	plentyListed := f.bypass == nil && since != nil && f.state.Serial-since.after > uint64(2*limit)
 	if !plentyListed {
 		f.prepare()
 	}
@@ -259,16 +275,27 @@ func (f *feed) serve(ctx context.Context, since *cursor, limit int) (api.Changes
 	if since != nil {
 		at = *since
 	}
-	page, err := f.page(v, at, limit)
+	if f.bypass != nil && !level {
+		limit = 0 // or nothing would say what the client has
+	}
+	page, err := f.page(ctx, v, at, limit)
 	page.More = page.More || !level
 	page.View = f.cfg.Front.Describe(v.Epoch())
 	return page, err
 }
 
-// catchUp does a step, and reports whether every row is now as v shows it.
+// catchUp does a step, and reports whether every row is now as v shows it, or will be passed on by a bypass.
 func (f *feed) catchUp(ctx context.Context, v *view.View) (level bool, err error) {
 	expired := f.cfg.Front.Watch().Expire(v.Now) // the loop would, but only at its next tick
-	if _, err := f.step(ctx, v, f.commit); err != nil {
+	if f.bypass != nil && !f.db.SpareIsSpent() {
+		f.justListed = nil // the base's documents may be out of date
+		return false, f.recordBase(ctx)
+	}
+	err = f.withNamedKeys(func() error { return f.stepPending(v, f.commit) })
+	if err == nil && f.bypass == nil {
+		err = f.stepAudit(ctx, v, f.commit)
+	}
+	if err != nil {
 		return false, err
 	}
 	published := f.awaitPublished(v)
@@ -279,29 +306,54 @@ func (f *feed) catchUp(ctx context.Context, v *view.View) (level bool, err error
 	if nearly {
 		late = f.pending()
 	}
-	f.state.Built = f.state.Built || f.audit.state == auditNone
+	f.state.Built = f.state.Built || f.audit.state == auditNone && f.bypass == nil
 	f.mu.Unlock()
 
 	// These were named after the step's keys were taken, so v may or may not show
 	// their changes. They stay pending, for a later view.
 	var b leveldb.Batch
 	docs := f.reader(v)
-	for i := 0; i < len(late) && err == nil; i++ {
-		_, err = f.refresh(&b, docs, late[i])
-	}
+	err = f.withNamedKeys(func() (err error) {
+		for i := 0; i < len(late) && err == nil; i++ {
+			_, err = f.refresh(&b, docs, late[i])
+		}
+		return err
+	})
 	return nearly, errors.Join(err, f.commit(&b))
 }
 
+// withNamedKeys refreshes keys that the hub has named.
+func (f *feed) withNamedKeys(refresh func() error) error {
+	f.relisting = f.bypass != nil
+	defer func() { f.relisting = false }()
+	return refresh()
+}
+
+// pageOfChanges is one that is being filled.
+type pageOfChanges struct {
+	api.Changes
+	limit, bytes int
+}
+
+func (p *pageOfChanges) isFull() bool {
+	return len(p.Changes.Changes) == p.limit || p.bytes >= maxPageBytes
+}
+
+func (p *pageOfChanges) add(key string, doc []byte) {
+	p.Changes.Changes = append(p.Changes.Changes, api.Change{Key: key, Doc: doc, Deleted: doc == nil})
+	p.bytes += len(doc)
+}
+
 // page reads the documents that are listed after a cursor.
-func (f *feed) page(v *view.View, at cursor, limit int) (api.Changes, error) {
-	page := api.Changes{Changes: []api.Change{}}
+func (f *feed) page(ctx context.Context, v *view.View, at cursor, limit int) (api.Changes, error) {
+	page := pageOfChanges{Changes: api.Changes{Changes: []api.Change{}}, limit: limit}
 	end := f.state.Serial
 	var b leveldb.Batch
 	var failure error
-	examined, size := 0, 0
+	examined := 0
 	docs := f.reader(v)
 	err := f.listAfter(at.after, func(serial uint64, key string, tombstone bool) bool {
-		if len(page.Changes) == limit || size >= maxPageBytes || examined == maxExamined {
+		if page.isFull() || examined == maxExamined {
 			page.More = true
 			return false
 		}
@@ -310,24 +362,33 @@ func (f *feed) page(v *view.View, at cursor, limit int) (api.Changes, error) {
 		if tombstone && serial <= at.began {
 			return true // it had gone before this client began
 		}
-		// The document may have changed since it was listed. The row must then say what
-		// the client is given, or a change back would go unnoticed.
 		doc, known := f.justListed[key]
-		if !known {
+		if !known && f.bypass != nil {
+			doc, failure = docs.JSON(key)
+		} else if !known {
+			// The document may have changed since it was listed. The row must then say what
+			// the client is given, or a change back would go unnoticed.
 			doc, failure = f.refresh(&b, docs, key)
 		}
-		page.Changes = append(page.Changes, api.Change{Key: key, Doc: doc, Deleted: doc == nil})
-		size += len(doc)
+		page.add(key, doc)
 		return failure == nil
 	})
 	if err := errors.Join(err, failure); err != nil {
 		return api.Changes{}, err
 	}
+	if at.session != f.state.Bypass {
+		at.walked = "" // that was in an earlier bypass
+	}
 	if !page.More {
 		at.after = end
+		if f.bypass != nil && at.walked != endOfWalk {
+			if at.walked, err = f.walk(ctx, v, at.walked, &page); err != nil {
+				return api.Changes{}, err
+			}
+		}
 	}
 	page.Next = f.issue(&b, at)
-	return page, f.commit(&b)
+	return page.Changes, f.commit(&b)
 }
 
 // lapse forgets old cursors and the tombstones that only they needed. With the last cursor the feed goes.
@@ -340,6 +401,7 @@ func (f *feed) lapse(ctx context.Context) error {
 	f.state.Leases = slices.DeleteFunc(f.state.Leases, func(l lease) bool { return l.Day+cursorDays < f.today() })
 	if len(f.state.Leases) == 0 {
 		f.retired = true
+		f.endBypass()
 		f.tables.mu.Lock()
 		delete(f.feeds, f.prefix)
 		f.tables.mu.Unlock()

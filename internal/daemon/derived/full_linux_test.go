@@ -1,14 +1,21 @@
 package derived_test
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
@@ -17,7 +24,7 @@ import (
 func onSmallDisk(t *testing.T) string {
 	const variable = "TEST_SMALL_DISK"
 	if dir := os.Getenv(variable); dir != "" {
-		if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=96m"); err != nil {
+		if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=256m"); err != nil {
 			t.Skip("cannot mount a disk here:", err)
 		}
 		t.Setenv("TMPDIR", dir)
@@ -96,4 +103,108 @@ func TestFeedIsServedOnAFullDisk(t *testing.T) {
 	d.checkFeed()
 	d.awaitIndexes(2)
 	d.checkQueries(true)
+}
+
+// longKeys is documents whose rows take 9 MB in each feed, and which are under many prefixes of "m/".
+func longKeys() (keys []string) {
+	rng := rand.NewChaCha8([32]byte{})
+	for range 4500 {
+		noise := make([]byte, 490)
+		_, _ = rng.Read(noise) // it cannot fail
+		keys = append(keys, "m/------------"+hex.EncodeToString(noise))
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+func (d *depot) editAll(op api.Op, keys []string, doc string) {
+	for some := range slices.Chunk(keys, api.MaxBatchEdits) {
+		var edits []api.Edit
+		for _, key := range some {
+			edits = append(edits, api.Edit{Op: op, Key: key, Doc: []byte(doc)})
+		}
+		d.must(d.Client.Batch(d.Context(), edits))
+	}
+}
+
+// spendTheSpare reads so many feeds from the start, each of which has all the documents.
+func (d *depot) spendTheSpare(feeds, docs int) {
+	for i := range feeds {
+		seen := map[string]bool{}
+		for page := (api.Changes{More: true}); page.More; {
+			var err error
+			page, err = d.Client.Changes(d.Context(), "m/-"+strings.Repeat("-", i), page.Next, api.MaxPageLimit)
+			d.must(nil, err)
+			for _, change := range page.Changes {
+				seen[change.Key] = true
+			}
+		}
+		if len(seen) != docs {
+			d.Fatalf("feed %d gave %d of %d documents", i, len(seen), docs)
+		}
+	}
+}
+
+func (d *depot) wantLevelCopy() {
+	d.Helper()
+	if d.pull(); !maps.Equal(d.copy, d.scan()) {
+		d.Fatalf("the copy has %d documents, and differs from the node's %d", len(d.copy), len(d.scan()))
+	}
+}
+
+func TestFeedsOfAnySizeAreServedOnAFullDisk(t *testing.T) {
+	dir := onSmallDisk(t)
+	if dir == "" {
+		return
+	}
+	d, keys := newDepot(t, nodetest.Found(t)), longKeys()
+	d.editAll(api.Put, keys[:1500], `{"v":0}`)
+	d.checkFeed()
+	d.editAll(api.Put, keys[200:], `{"v":1}`)
+	d.editAll(api.Delete, keys[:100], `{}`)
+	free := fillDisk(t, dir)
+	d.spendTheSpare(12, len(keys)-100) // whose rows would take more than the memory that stands in for the disk
+	d.checkFeed()
+	late := newDepot(t, d.Depot)
+	late.wantLevelCopy()
+	onFullDisk := &depot{T: t, Depot: d.Depot, copy: maps.Clone(d.copy), cursor: d.cursor}
+
+	// No row says that the clients have these as they are: they change back, come back, or go with no row.
+	free()
+	d.editAll(api.Put, keys[200:210], `{"v":0}`)
+	d.editAll(api.Put, keys[:10], `{"v":0}`)
+	d.editAll(api.Delete, keys[4000:4010], `{}`)
+	d.wantLevelCopy()
+	d.Node.TryTheDiskAgain()
+	d.Node.MissChanges()
+	d.editAll(api.Put, keys[200:205], `{"v":1}`)
+	d.editAll(api.Put, keys[210:220], `{"v":0}`)
+	d.editAll(api.Delete, keys[4010:4020], `{}`)
+	for d.Node.Bypasses() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	d.Stop()
+	d.Start()
+	for _, client := range []*depot{d, late, onFullDisk} {
+		client.wantLevelCopy()
+		client.checkFeed()
+	}
+}
+
+func TestACursorThatNoRowBearsOutIsRefusedAfterARestart(t *testing.T) {
+	dir := onSmallDisk(t)
+	if dir == "" {
+		return
+	}
+	d, keys := newDepot(t, nodetest.Found(t)), longKeys()
+	d.editAll(api.Put, keys, `{}`)
+	free := fillDisk(t, dir)
+	d.spendTheSpare(8, len(keys))
+	d.checkFeed()
+	free()
+	d.must(nil, d.Node.SaveAndForget())
+	d.editAll(api.Delete, keys[:10], `{}`)
+	if _, err := d.Client.Changes(t.Context(), "m/", d.cursor, 10); api.CodeOf(err) != api.CodeCursorGone {
+		d.wantLevelCopy() // the node may have been quick enough to make the rows
+	}
 }

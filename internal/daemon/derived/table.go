@@ -231,6 +231,15 @@ func (t *table) reader(v *view.View) *view.Reader {
 // goroutine at a time may prepare and step. commit must make the batch durable.
 // It returns the time that the pending keys took.
 func (t *table) step(ctx context.Context, v *view.View, commit func(*leveldb.Batch) error) (upkeep time.Duration, err error) {
+	began := time.Now()
+	if err := t.stepPending(v, commit); err != nil {
+		return 0, err
+	}
+	upkeep = time.Since(began)
+	return upkeep, t.stepAudit(ctx, v, commit)
+}
+
+func (t *table) stepPending(v *view.View, commit func(*leveldb.Batch) error) error {
 	began, docs := time.Now(), t.reader(v)
 	var b leveldb.Batch
 	done := 0
@@ -242,14 +251,10 @@ func (t *table) step(ctx context.Context, v *view.View, commit func(*leveldb.Bat
 		}
 	}
 	if err := commit(&b); err != nil {
-		return 0, err
+		return err
 	}
 	t.finish(done)
-	if failure != nil {
-		return 0, failure
-	}
-	upkeep = time.Since(began)
-	return upkeep, t.stepAudit(ctx, v, commit)
+	return failure
 }
 
 // finish notes that the first so many keys of the queue are no longer pending.

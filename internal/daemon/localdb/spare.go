@@ -24,7 +24,8 @@ const (
 	// spareBytes is the size of that file. A change feed fills it with about 150,000 documents.
 	spareBytes = 8 << 20
 	// maxSpareMemory bounds the commits, before compression, that a forked database takes.
-	maxSpareMemory = 64 << 20
+	// Past spentMemory, the rest is for commits that cannot wait for room.
+	maxSpareMemory, spentMemory = 96 << 20, 64 << 20
 
 	spareHeaderBytes = 20 // a record's checksum, its length, and its commit's number
 )
@@ -59,6 +60,13 @@ func OpenSpare(dir string) *Spare {
 	s.saved = len(s.records)
 	s.damaged = s.saved == 0 && len(bytes.Trim(content, "\x00")) > 0
 	return s
+}
+
+// SpareIsSpent reports whether the database is forked, and its owner should commit no more than it must.
+func (db *DB) SpareIsSpent() bool {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	return db.Forked() && db.spare.memory > spentMemory
 }
 
 // add fails only if there is no memory left for the commit.
