@@ -262,6 +262,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | broken promise | [Two voters on old copies of their disks gave an epoch a second successor](bug-two-restored-voters-fork-the-swarm.md) |
 | 1 | broken promise | [After one more restart, vouching made a voter sure although it had forgotten a vote](bug-vouching-after-a-restart-trusts-a-forgotten-vote.md) |
 | 2 | lost data | [A retry by filter wrote an older value over a newer one that had been retried before the older arrived](bug-bulk-retry-erases-a-value-retried-earlier.md) |
+| 2 | lost data | [A depot whose clock stood still while it was off gives its writes too short a `ttl`](bug-clock-that-stood-still-shortens-a-ttl.md) |
 | 2 | lost data | [Once a depot was closed, its superseded values were on one disk for good, and the list read as empty when that disk went](bug-closed-depots-beaten-values-have-one-copy.md) |
 | 2 | lost data | [A depot dropped its copy of another's superseded values by its own `--keep-superseded`, and the owner never sent them again](bug-keeper-drops-its-copy-by-its-own-setting.md) |
 | 2 | lost data | [A swarm's only depot lost every document to one bad sector in its snapshot's index](bug-lone-depot-loses-everything-with-its-index.md) |
@@ -369,6 +370,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Fourteen large writes took over 90 s to spread on a geostationary link, where twenty took 33 s](bug-a-few-large-writes-miss-60-s-on-a-geostationary-link.md) |
 | 3 | broken promise | [The background check read the kernel's cache, so rot went unseen until a reboot](bug-background-check-reads-the-cache-and-not-the-disk.md) |
 | 3 | broken promise | [A batch that raced nothing was refused with 409, after a claim on its expired document had lost](bug-batch-yields-to-a-takeover-that-it-saw-lose.md) |
+| 3 | broken promise | [A depot that knows its clock is wrong, and has nobody to ask, refuses writes with a ttl](bug-depot-with-a-wrong-clock-refuses-a-ttl.md) |
 | 3 | broken promise | [A damaged depot went on refusing documents after a peer had brought their writes back](bug-documents-withheld-after-their-writes-are-back.md) |
 | 3 | broken promise | [A fourth hub ended the alarm about too few hubs, but took none of the load](bug-fourth-hub-is-given-no-load.md) |
 | 3 | broken promise | [On a full disk, a large change feed gets 507, and then so does a small one](bug-full-disk-refuses-the-change-feed.md) |

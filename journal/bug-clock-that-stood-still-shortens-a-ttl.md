@@ -1,6 +1,6 @@
 # A depot whose clock stood still while it was off gives its writes too short a `ttl`
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -16,15 +16,23 @@ A deadline is the writer's time plus the `ttl`. Nothing on the disk contradicts 
 
 ## The fix
 
-None has been built. Two were rejected on paper. Refusing a `ttl` after every start without a witness would stop holds at each cut-off depot that restarts. Listing all that expires by such a deadline would fill the quarantine with writes that raced nothing.
+A deadline that a node sets before other depots have checked its clock is marked as *unsure*. That takes a majority in touch, or neighbours who contradict the clock, since a few depots that lost their power together may all be slow.
 
-What is left to try: when the first witness shows the clock to have been slow, the node puts off each deadline that it has set since, by that error. It must remember across restarts which writes those were.
-And no epoch may expire them first, so either the backlog waits for the renewals, or a fold spares such a deadline once. Clearings that other depots make meanwhile are void already, as after any renewal.
+- **No epoch takes a document by an unsure deadline too soon.** The write was made before the first epoch that holds it. So folds leave the document alone, hidden, until its `ttl` has run out since that epoch.
+- **The node keeps track of its error.** Its file `time` lists the changes that it made unchecked, and every leap that its time has taken since, across restarts. Once it is sure of the time, it writes each deadline again, later by that error. A write that others made meanwhile, finding the document expired, merges with it as after any renewal.
+- **Where nobody can know, the values are listed.** A node may start with a clock that looks as if it stood still, meet nobody, and come back hours later by its clock. It was off, or its clock was mended. The document must not come back, so the node writes a longer deadline that loses. That contests the first, and expiry then quarantines everything.
+
+Three things were rejected. Refusing a `ttl` after every start would stop holds at each cut-off depot. Holding the backlog back until it is corrected fails when the link drops between the two. And the first draft copied a lost claim's deadline onto the document of the winner; the copy is now a claim too, and falls with it.
+
+A swarm of one depot has nobody ever to ask, which is the exception that the promise has always had. Its deadlines are mended only if it knew its clock to be wrong.
 
 ## What it cost
 
-Nothing.
+A byte in each deadline, and version 2 of the file `time`, which a node now also saves at each start. A document with an unsure deadline stays in the snapshot for up to one more `ttl`, and one that a plain write puts in its place is not `final` until then. The model has learnt that rule.
+A postponement is a write, so it changes the document's version. For the moment between the backlog and the postponement, other depots read the document as absent and may claim it; its values are then listed.
+With right clocks, a depot that restarts within five minutes while cut off, and then is off for over a minute before it meets anybody, has those writes quarantined when they expire.
 
 ## The test
 
-None in the ordinary suite. The reproduction is `lab/bugs/testdata/clock-that-stood-still-shortens-a-ttl`.
+`TestASlowClockDoesNotShortenATimeToLive` and `TestADeadlineThatNobodyCanCheckTakesNothing` in `internal/daemon/node`, on real nodes, and those in `internal/crdt/postpone_test.go`. The simulator sets unsure deadlines, but does not postpone them.
+The reproduction is `lab/bugs/testdata/clock-that-stood-still-shortens-a-ttl`.

@@ -1,6 +1,6 @@
 # A depot that knows its clock is wrong, and has nobody to ask, refuses writes with a ttl
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -17,12 +17,12 @@ This is the price of the fix for [a worse bug](bug-slow-clock-loses-writes-with-
 
 ## The fix
 
-None has been tried. The write could be stored with its `ttl` and no deadline, and the node could set the deadline with a second write once it knows the time.
+The node takes the write, marks its deadline as unsure, and puts that off once it knows the time. That is [the fix for a clock that stood still](bug-clock-that-stood-still-shortens-a-ttl.md), which makes the refusal needless. The simulator no longer allows a 503 for a `ttl`.
 
 ## What it cost
 
-Nothing.
+Nothing beyond that fix.
 
 ## The test
 
-`lab/bugs/testdata/depot-with-a-wrong-clock-refuses-a-ttl/run`, which is expected to fail.
+`TestADepotThatStartsBeforeItsEpochSetsUnsureDeadlines` in `internal/replica`, and `TestALoneDepotMendsItsDeadlinesWithItsClock` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/depot-with-a-wrong-clock-refuses-a-ttl`.

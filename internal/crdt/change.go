@@ -12,6 +12,7 @@ type Author struct {
 	clock.Dot
 	Closed clock.Seq // the writer's last [Close], or zero
 	Time   int64     // wall clock, Unix milliseconds
+	Unsure bool      // nothing bears that clock out, so it may be slow
 	// Holds returns the last change of a writer that the author's documents reflect. It may be nil.
 	Holds func(clock.WriterID) clock.Seq
 }

@@ -97,6 +97,7 @@ func (r *Replica) latestRoster() roster.Roster {
 
 func (r *Replica) setRoster(list roster.Roster) {
 	r.members.list = list
+	r.timeOfDay.alone.Store(r.members.alone())
 	r.members.losses = list.Losses()
 	r.members.countVoters(r.manifest)
 	known := make([]mesh.Member, len(list))

@@ -147,7 +147,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.proof.pursuits, r.shownOwn = map[host.Link]*pursuit{}, map[host.Link]clock.Vector{}
 	r.roll.calls = map[string]call{}
 	r.timeOfDay.own, r.timeOfDay.steady, r.timeOfDay.slept = sc.Wall, sc.Now, cfg.Slept
-	sc.TimeUnknown = r.timeOfDay.unknown
+	sc.UnsureOfTime = r.timeOfDay.unsure
 	sc.Applied, sc.Ingesting, sc.Rejudged, sc.Wall = r.applied, r.ingesting, r.rejudged, r.TimeOfDay
 
 	var err error

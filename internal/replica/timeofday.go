@@ -17,9 +17,11 @@ type timeOfDay struct {
 	// agreed is the last that other depots have said of the time. It is nil until they have.
 	agreed atomic.Pointer[clockReading]
 	// past is the latest time that is known to have been. It matters only until other depots have spoken.
-	past   atomic.Pointer[clockReading]
-	readAt time.Time // when the neighbours' clocks were last looked at
-	rebut  chore
+	past atomic.Pointer[clockReading]
+	// borneOut says that other depots have checked the time since the start, and alone that the swarm has none.
+	borneOut, alone atomic.Bool
+	readAt          time.Time // when the neighbours' clocks were last looked at
+	rebut           chore
 }
 
 // clockReading is the time of day at one moment of the steady clock. So it stays true
@@ -107,11 +109,19 @@ func (t *timeOfDay) readAlone(own time.Time) (time.Time, clockFault) {
 	return own, beforeThePast // it may be that past which was wrong
 }
 
-// unknown reports whether the node cannot tell the time well enough to set a deadline by it.
+// unknown reports whether the node has cause to doubt the time that it goes by.
 func (t *timeOfDay) unknown() bool {
 	_, fault := t.read()
 	return fault == leaptAhead || fault == beforeThePast
 }
+
+// unsure reports whether that time may be slow. Even a clock that gives no cause for doubt may have stood still while the machine was off.
+func (t *timeOfDay) unsure() bool {
+	return !t.borneOut.Load() && !t.alone.Load() || t.unknown()
+}
+
+// SureOfTime reports whether [Replica.TimeOfDay] has been borne out since the node started. It is safe for concurrent use.
+func (r *Replica) SureOfTime() bool { return !r.timeOfDay.unsure() }
 
 // TimeKnown is [Replica.TimeOfDay], and whether the node has no cause to doubt it. It is safe for concurrent use.
 func (r *Replica) TimeKnown() (now time.Time, known bool) {
@@ -137,14 +147,14 @@ func (r *Replica) noteEpochsTime(m *snapshot.Manifest) {
 
 // clockAlarm says what the node knows to be wrong with its wall clock.
 func (r *Replica) clockAlarm() string {
-	const refuses = ", so it refuses writes with a ttl until it meets depots that know the time. Check the time service here"
+	const remedy = ". If that makes the ttl of its writes too short, it will put that right once it knows the time. Check the time service here"
 	switch _, fault := r.timeOfDay.read(); fault {
 	case wentBack:
 		return "this node's clock has gone back while it was cut off. It goes by the time that its neighbours last gave it. Check the time service here"
 	case leaptAhead:
-		return "this node's clock has leapt ahead while it was cut off" + refuses
+		return "this node's clock has leapt ahead while it was cut off" + remedy
 	case beforeThePast:
-		return "this node's clock is behind a time that has passed already" + refuses
+		return "this node's clock is behind a time that has passed already" + remedy
 	}
 	return r.offsetAlarm()
 }
@@ -197,6 +207,10 @@ func (r *Replica) readNeighboursClocks() {
 		reading.slept = t.slept()
 	}
 	t.agreed.Store(reading)
+	// A few depots that lost their power together may agree, and all be slow.
+	if r.mesh.InMajority() || reading.ahead.Abs() > maxClockOffset {
+		t.borneOut.Store(true)
+	}
 }
 
 // goWithoutWitnesses keeps the last reading, if there is one.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
 )
 
@@ -87,21 +88,29 @@ func TestADepotThatStartsAloneKnowsThatItsEpochIsPast(t *testing.T) {
 	c.checkTime("restarted alone", 2*time.Minute)
 }
 
-// checkDoubt requires that the depot has an alarm for its clock, and says whether it must refuse to set deadlines.
-func (d *depot) checkDoubt(when string, alarmed, refuses bool) {
+// checkDoubt requires that the depot has an alarm for its clock, and says whether it must be unsure of the time. It refuses nothing.
+func (d *depot) checkDoubt(when string, alarmed, unsure bool) {
 	d.t.Helper()
 	if alarm := d.clockAlarm(); alarm != "" != alarmed {
 		d.t.Errorf("%s, its alarm is %q", when, alarm)
 	}
-	for ttl, refused := range map[api.TTL]bool{"": false, api.Persist: false, "2h": refuses} {
-		_, err := d.Front().Write(d.t.Context(), []api.Edit{{Op: api.Patch, Key: "booking", Doc: []byte(`{}`), TTL: ttl}}, "")
-		if (err != nil) != refused || refused && api.CodeOf(err) != api.CodeUnavailable {
+	for _, ttl := range []api.TTL{"", api.Persist, "2h"} {
+		_, err := d.Front().Write(d.t.Context(), []api.Edit{{Op: api.Patch, Key: when, Doc: []byte(`{}`), TTL: ttl}}, "")
+		if err != nil {
 			d.t.Errorf("%s, a write with the ttl %q is answered: %v", when, ttl, err)
 		}
 	}
+	v, err := d.store.View()
+	must(d.t, err)
+	defer v.Close()
+	entries, err := v.Entries(when)
+	must(d.t, err)
+	if slices.ContainsFunc(entries, func(e crdt.Entry) bool { return e.IsUnsure() }) != unsure {
+		d.t.Errorf("%s, should its deadline be unsure? %v", when, unsure)
+	}
 }
 
-func TestADepotThatStartsBeforeItsEpochSetsNoDeadline(t *testing.T) {
+func TestADepotThatStartsBeforeItsEpochSetsUnsureDeadlines(t *testing.T) {
 	for _, names := range [][]string{{"a", "b"}, {"a", "b", "c"}} {
 		b := newSwarm(t, names...)[1]
 		b.world.Isolate(b.node)
@@ -112,8 +121,24 @@ func TestADepotThatStartsBeforeItsEpochSetsNoDeadline(t *testing.T) {
 		b.world.Run(time.Minute)
 		b.checkDoubt("a minute later", true, true)
 		b.skew = 0
-		b.checkDoubt("once its clock is mended", false, false)
+		b.checkDoubt("once its clock is mended", false, true)
+		b.world.Heal()
+		b.world.Run(time.Minute)
+		b.checkDoubt("once it is in touch", false, false)
 	}
+}
+
+func TestDepotsThatStartedTogetherDoNotBearOutEachOthersClocks(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c", "d", "e")
+	d, e := s[3], s[4]
+	split(d, e)
+	for _, slow := range s[3:] {
+		slow.node.Crash()
+		slow.start()
+	}
+	d.await("they are in touch", func() bool { return len(d.mesh.Neighbours()) == 1 })
+	d.world.Run(time.Minute)
+	d.checkDoubt("with one other", false, true)
 }
 
 func TestADepotThatIsCutOffTellsALeapFromASleep(t *testing.T) {

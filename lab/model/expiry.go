@@ -55,8 +55,18 @@ func (o *outcomes) mayMeetAnOldDocument(e *edit) bool {
 // mayYetComeBack reports whether a write cleared a document away by a deadline that the view's epoch has not reached.
 func (k *key) mayYetComeBack() bool {
 	return slices.ContainsFunc(k.edits, func(t *edit) bool {
-		return t.TTL > 0 && t.deadline() > k.history.epochs[k.Epoch-1].Time && slices.ContainsFunc(k.edits, t.wasClearedBy)
+		return t.TTL > 0 && k.latestDeadline(t) > k.history.epochs[k.Epoch-1].Time && slices.ContainsFunc(k.edits, t.wasClearedBy)
 	})
+}
+
+// latestDeadline allows for a clock that nobody had checked. The edit was made no later than a minute after the time of the first epoch that holds it.
+func (k *key) latestDeadline(t *edit) int64 {
+	for _, epoch := range k.history.epochs[:k.Epoch] {
+		if t.write.UnsureClock && epoch.Cut.Covers(t.write.ID) {
+			return max(t.deadline(), epoch.Time+epoch.Doubt+60_000+t.TTL)
+		}
+	}
+	return t.deadline()
 }
 
 // horizon is the latest time that any depot is known to have reached, as far as one key goes.

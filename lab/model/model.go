@@ -68,6 +68,8 @@ type Write struct {
 	Before View
 	// WrongClock says that the depot's wall clock was not right.
 	WrongClock bool
+	// UnsureClock says that nobody had checked that clock since the depot started.
+	UnsureClock bool
 }
 
 // View is what one depot answers about some keys at one moment.

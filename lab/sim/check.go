@@ -230,10 +230,7 @@ func (d *depot) send(r *request) bool {
 
 	if code == api.CodeDiskFull || code == api.CodeDiskFailed || code == api.CodeUnavailable {
 		busy := code == api.CodeUnavailable && d.jobs.abandon != nil // a flush is held up, with a memtable of four changes
-		_, knowsTheTime := d.replica.TimeKnown()
-		setsADeadline := slices.ContainsFunc(r.edits, func(e api.Edit) bool { return e.TTL != "" && e.TTL != api.Persist || e.Op == opRetry })
-		cannotSetIt := code == api.CodeUnavailable && setsADeadline && !knowsTheTime && s.wrongClockIn != 0
-		if !k.dead && !k.troubled(s.now()) && !busy && !cannotSetIt {
+		if !k.dead && !k.troubled(s.now()) && !busy {
 			s.failf("promise 3: %s has a sound disk, yet refuses a write: %v", d.Name, err)
 		}
 		s.marks[refusalMark(code)]++

@@ -67,7 +67,9 @@ func (d *depot) asWrite(r *request) model.Write {
 	for _, e := range r.edits {
 		keys = append(keys, e.Key)
 	}
-	return describe(r, d.view(keys...), d.misreadsTime())
+	w := describe(r, d.view(keys...), d.misreadsTime())
+	w.UnsureClock = !d.replica.SureOfTime()
+	return w
 }
 
 func describe(r *request, before model.View, wrongClock bool) model.Write {

@@ -2,10 +2,12 @@ package node
 
 import (
 	"fmt"
+	"reflect"
 	"testing"
-	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/lab/golden"
 )
@@ -16,12 +18,18 @@ func TestGoldenTimeFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer unlock.Close()
-	if err := noteTime(disk, time.UnixMilli(1_799_000_000_123)); err != nil {
+	record := timeRecord{ranUntil: 1_799_000_000_123, reading: 1_799_000_000_456, stoodStill: true, unsure: []unsureChanges{
+		{clock.Dot{Writer: 7, Seq: 2}, 40, crdt.Slowness{Known: 3_600_000, Possible: 90_000}}, {after: clock.Dot{Writer: 7, Seq: 40}, upto: stillWriting},
+	}}
+	if err := record.save(disk); err != nil {
 		t.Fatal(err)
 	}
 	saved, err := vfs.ReadAll(disk, timeFile)
 	if err != nil {
 		t.Fatal(err)
+	}
+	if loaded := loadTimeRecord(disk); !reflect.DeepEqual(loaded, record) {
+		t.Errorf("it reads back as %+v", loaded)
 	}
 	var file golden.File
 	file.Add("time", saved)

@@ -121,9 +121,10 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	shares := cfg.Memory.Shares()
 	sc.Overlay.MemtableBytes, sc.Sleep = shares.Memtable, time.Sleep
 	sc.Snapshot.CacheBytes, sc.Snapshot.ReplayBytes = shares.BlockCache, shares.Replay
+	timekeeper := &timekeeper{node: n, disk: disk, log: sc.Log, slept: sleepClock(), record: loadTimeRecord(disk)}
 	n.replica, err = replica.Open(context.Background(), n.loop, replica.Config{
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow,
-		RanUntil: lastRan(disk), Slept: sleepClock(),
+		RanUntil: timekeeper.record.lastRan(), Slept: timekeeper.slept,
 		Origin: loadOrigin(disk), SaveOrigin: func(o replica.Origin) error { return saveOrigin(disk, o) },
 		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe, Answer: n.superseded.Answer,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
@@ -132,6 +133,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	if err != nil {
 		return nil, errors.Join(err, n.transport.Close(), n.superseded.Close(), unlock.Close())
 	}
+	timekeeper.start()
 	n.Front = n.replica.Front()
 	n.Tables = derived.New(derived.Config{
 		Dir: filepath.Join(cfg.DataDir, derivedDir), Front: n.Front, Log: sc.Log,
@@ -154,7 +156,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	n.tending.Go(func() { n.Tables.Run(ctx) })
 	n.tending.Go(func() { machine.run(ctx) })
 	n.tending.Go(func() { n.watchDisk(ctx) })
-	n.tending.Go(func() { n.keepTime(ctx, disk, sc.Log) })
+	n.tending.Go(func() { timekeeper.run(ctx) })
 	n.tending.Go(func() { n.superseded.Run(ctx) })
 	return n, nil
 }

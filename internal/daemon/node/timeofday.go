@@ -2,49 +2,140 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
-	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
-	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
-// A depot may lose its power and its link together, and start again with its clock set back. It has
-// nobody to ask then, so it notes the time of day in a small file. The format is in docs/formats/store.md.
+// A depot may lose its power and its link together, and start again with a clock that has been set back, or has
+// stood still. It has nobody to ask then. So it keeps a [timeRecord], and mends its deadlines when it learns the time.
 const (
-	timeFile        = "time"
-	timeFileVersion = 1
-	noteTimeEvery   = 20 * time.Second
+	readTimeEvery = 100 * time.Millisecond
+	noteTimeEvery = 20 * time.Second
+	// postponeAgainAfter follows a failure, such as a full disk.
+	postponeAgainAfter = 5 * time.Second
+	// postponementsAtOnce is how many may share a sync. Each is a write of its own, so that none falls with another.
+	postponementsAtOnce = 64
 )
 
-// lastRan is zero if the file cannot be read. The node then has only its epoch's time to go by.
-func lastRan(disk vfs.FS) time.Time {
-	body, err := vfs.Load(disk, timeFile, timeFileVersion)
-	if err != nil {
-		return time.Time{}
+// timekeeper follows the time that a node goes by.
+type timekeeper struct {
+	node   *Node
+	disk   vfs.FS
+	log    *slog.Logger
+	slept  func() time.Duration // may be nil
+	record timeRecord
+
+	// These are as of the last reading.
+	readAt   time.Time // by the steady clock
+	hadSlept time.Duration
+	written  clock.Dot
+
+	notedAt, postponeAt time.Time
+}
+
+// start must come before any client's write.
+func (k *timekeeper) start() {
+	now, known := k.node.replica.TimeKnown()
+	k.record.restart(now.UnixMilli(), known)
+	k.readAt, k.written = time.Now(), clock.Dot{Writer: k.node.replica.Store().Writer()}
+	if k.slept != nil {
+		k.hadSlept = k.slept()
 	}
-	return time.UnixMilli(epoch.ReadTime(wire.NewReader(string(body))))
+	k.read()
+	k.note()
 }
 
-func noteTime(disk vfs.FS, now time.Time) error {
-	return vfs.Save(disk, timeFile, timeFileVersion, epoch.AppendTime(nil, now.UnixMilli()))
-}
-
-// keepTime notes the time until ctx ends, and once more then. A time that is in doubt must not replace a better one.
-func (n *Node) keepTime(ctx context.Context, disk vfs.FS, log *slog.Logger) {
-	ticker := time.NewTicker(noteTimeEvery)
+// run keeps the record until ctx ends.
+func (k *timekeeper) run(ctx context.Context) {
+	ticker := time.NewTicker(readTimeEvery)
 	defer ticker.Stop()
-	for running := true; running; {
+	for ctx.Err() == nil {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
-			running = false
 		}
-		if now, known := n.replica.TimeKnown(); known {
-			if err := noteTime(disk, now); err != nil {
-				log.Debug("could not note the time of day", "error", err) // the store raises the alarm for a bad disk
-			}
+		before := slices.Clone(k.record.unsure)
+		sure := k.read()
+		if ctx.Err() != nil || !slices.Equal(before, k.record.unsure) || time.Since(k.notedAt) >= noteTimeEvery {
+			k.note()
+		}
+		if sure && len(k.record.unsure) > 0 && time.Now().After(k.postponeAt) {
+			k.settle(ctx)
 		}
 	}
+}
+
+// read looks at the clocks, and reports whether the node is sure of the time.
+func (k *timekeeper) read() (sure bool) {
+	r, store := k.node.replica, k.node.replica.Store()
+	earlier, writer := k.written, store.Writer()
+	k.written = clock.Dot{Writer: writer, Seq: store.Seq(writer)}
+	sure = r.SureOfTime() // first, since the time is corrected as the node becomes sure
+	now, known := r.TimeKnown()
+	passed := time.Since(k.readAt)
+	k.readAt = k.readAt.Add(passed)
+	if k.slept != nil {
+		slept := k.slept()
+		passed, k.hadSlept = passed+slept-k.hadSlept, slept
+	}
+	if earlier.Writer != writer {
+		earlier = clock.Dot{Writer: writer}
+	}
+	if k.record.advance(now.UnixMilli(), known, passed, k.written) {
+		earlier = k.written
+	}
+	if !sure {
+		k.record.doubtAfter(earlier)
+	}
+	return sure
+}
+
+func (k *timekeeper) note() {
+	k.notedAt = time.Now()
+	if err := k.record.save(k.disk); err != nil {
+		k.log.Debug("could not note the time of day", "error", err) // the store raises the alarm for a bad disk
+	}
+}
+
+// settle ends the doubt about the clock, now that its error is known.
+func (k *timekeeper) settle(ctx context.Context) {
+	if k.record.wasSlow() {
+		if err := k.postpone(ctx); err != nil {
+			k.log.Debug("could not yet postpone the deadlines that a slow clock had set", "error", err)
+			k.postponeAt = time.Now().Add(postponeAgainAfter)
+			return
+		}
+	}
+	k.record.unsure = nil
+	k.note()
+}
+
+func (k *timekeeper) postpone(ctx context.Context) error {
+	store, slow := k.node.replica.Store(), k.record.slowness
+	v, err := store.View()
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	var writes errgroup.Group
+	writes.SetLimit(postponementsAtOnce)
+	last, count := "", 0
+	err = v.Expiries(ctx, func(key string, e *crdt.Entry) {
+		if key != last && e.IsUnsure() && slow(e.Dot()) != (crdt.Slowness{}) {
+			last, count = key, count+1
+			writes.Go(func() error { return store.Postpone(key, slow) })
+		}
+	})
+	if err = errors.Join(err, writes.Wait()); err == nil && count > 0 {
+		k.log.Warn("this node's clock was slow, or may have been, when it set deadlines. It has gone over them", "documents", count)
+	}
+	return err
 }

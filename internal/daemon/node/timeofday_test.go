@@ -1,27 +1,114 @@
 package node_test
 
 import (
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
+
+// startAhead starts the depot with a clock that is so far ahead, and returns a way to set it.
+func (d *depot) startAhead(ahead time.Duration) (set func(time.Duration)) {
+	d.stop()
+	var skew atomic.Int64
+	set = func(ahead time.Duration) { skew.Store(int64(ahead)) }
+	set(ahead)
+	d.cfg.Wall = func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
+	d.start()
+	return set
+}
+
+func (d *depot) book(key string, ttl api.TTL) {
+	d.t.Helper()
+	_, err := d.Write(d.t.Context(), []api.Edit{{Op: api.Put, Key: key, Doc: []byte(`{"ship":"Bea"}`), TTL: ttl}}, "")
+	must(d.t, err)
+}
+
+func (d *depot) awaitBooking(key string) api.Doc {
+	d.t.Helper()
+	var doc api.Doc
+	nodetest.Eventually(d.t, key+" shows", func() bool {
+		var err error
+		doc, _, err = d.Get(d.t.Context(), key)
+		return err == nil
+	})
+	return doc
+}
 
 // The clock is set back, but not as far as the epoch's time.
 func TestANodeRemembersWhenItLastRan(t *testing.T) {
 	d := newSwarm(t, 1)[0]
-	restart := func(ahead time.Duration) error {
-		d.stop()
-		d.cfg.Wall = func() time.Time { return time.Now().Add(ahead) }
-		d.start()
-		_, err := d.Write(t.Context(), []api.Edit{{Op: api.Put, Key: "hold", Doc: []byte(`{}`), TTL: "1h"}}, "")
-		return err
+	doubts := func(ahead time.Duration) bool {
+		d.startAhead(ahead)
+		return slices.ContainsFunc(d.status().Alarms, func(alarm string) bool { return strings.Contains(alarm, "clock") })
 	}
-	must(t, restart(3*time.Hour))
-	for range 2 { // a start with a wrong clock must not make it forget
-		if err := restart(time.Hour); api.CodeOf(err) != api.CodeUnavailable {
-			t.Fatalf("with its clock set back by two hours, a write with a ttl is answered: %v", err)
-		}
+	// A start with a wrong clock must not make it forget.
+	if got := []bool{doubts(3 * time.Hour), doubts(time.Hour), doubts(time.Hour), doubts(4 * time.Hour)}; !slices.Equal(got, []bool{false, true, true, false}) {
+		t.Errorf("at four starts, it had an alarm for its clock: %v", got)
 	}
-	must(t, restart(4*time.Hour))
+}
+
+// All are off for three hours. The last starts first, and its clock has not counted those.
+func TestASlowClockDoesNotShortenATimeToLive(t *testing.T) {
+	const off = 3 * time.Hour
+	for name, test := range map[string]struct {
+		clock     time.Duration
+		meanwhile func(c *depot, set func(time.Duration))
+	}{
+		"it stood still":                   {0, func(*depot, func(time.Duration)) {}},
+		"it was reset":                     {-20 * 365 * 24 * time.Hour, func(*depot, func(time.Duration)) {}},
+		"it stood still through two stops": {0, func(c *depot, _ func(time.Duration)) { c.startAhead(0) }},
+		"it is mended first":               {0, func(_ *depot, set func(time.Duration)) { set(off) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 3)
+			a, b, c := s[0], s[1], s[2]
+			stopAll(s)
+			set := c.startAhead(test.clock)
+			made := time.Now().Add(off)
+			c.book("booking", "2h")
+			c.book("over", "1ms")
+			test.meanwhile(c, set)
+			a.startAhead(off)
+			b.startAhead(off)
+			a.awaitBooking("booking")
+			compact(s...)
+			for _, d := range s {
+				d.has("over", "")
+				expires := d.has("booking", `{"ship":"Bea"}`).Expires
+				if expires.Before(made.Add(2*time.Hour-time.Minute)) || expires.After(time.Now().Add(off+2*time.Hour+time.Minute)) {
+					t.Errorf("it was made at %v for two hours, and expires at %v", made, expires)
+				}
+			}
+		})
+	}
+}
+
+func TestALoneDepotMendsItsDeadlinesWithItsClock(t *testing.T) {
+	d := newSwarm(t, 1)[0]
+	set := d.startAhead(-20 * 365 * 24 * time.Hour)
+	d.book("booking", "2h")
+	set(0)
+	d.awaitBooking("booking")
+}
+
+// Either the clock was slow and has been mended, or the depot was off for three hours and the booking is rightly over.
+func TestADeadlineThatNobodyCanCheckTakesNothing(t *testing.T) {
+	s := newSwarm(t, 3)
+	stopAll(s)
+	s[2].startAhead(0)
+	s[2].book("booking", "2h")
+	for _, d := range slices.Backward(s) {
+		d.startAhead(3 * time.Hour)
+	}
+	nodetest.Eventually(t, "the booking is listed", func() bool {
+		compact(s...)
+		page, err := s[0].Quarantine(t.Context(), api.Query{Limit: 10})
+		return err == nil && slices.ContainsFunc(page.Entries, func(e api.QuarantineEntry) bool { return strings.Contains(string(e.Doc), "Bea") })
+	})
+	s[0].has("booking", "")
 }

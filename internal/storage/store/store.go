@@ -55,8 +55,8 @@ type Config struct {
 	Writer clock.WriterID // drawn afresh at each start; see [Store.Writer]
 	// Now is steady, and Wall gives writes their timestamps.
 	Now, Wall func() time.Time
-	// TimeUnknown, if set, reports that Wall may be far out. A write that sets a deadline is then refused.
-	TimeUnknown func() bool
+	// UnsureOfTime, if set, reports that nothing bears Wall out. A deadline that is set then may need [Store.Postpone].
+	UnsureOfTime func() bool
 	// Sleep, if set, lets writes wait for room in memory, where they would get [ErrBusy] at once.
 	// It also lets [Store.ApplyPromptly] stop waiting for another goroutine.
 	Sleep func(time.Duration)

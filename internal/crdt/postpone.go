@@ -1,0 +1,109 @@
+package crdt
+
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// A deadline is its writer's time plus a time to live, so a slow clock makes it too early. A depot that
+// starts out of touch cannot know whether its clock is slow. It marks the deadlines that it sets as unsure,
+// and postpones them if it later finds that it was.
+//
+// An epoch may come between the two. But a write was made before the first epoch that holds it, so no
+// fold takes a document by an unsure deadline until the time to live has run out since that epoch.
+
+// untilFolded is [lifetime.unsureUntil] before any fold has had the entry.
+const untilFolded = 1
+
+// mayBeTooSoon reports whether a deadline that has passed by a fold's time may yet be postponed.
+// One that has a longer rival takes nothing anyway.
+func (s *State) mayBeTooSoon(at *Folding) bool {
+	for k := range s.incarnations {
+		l := []*incarnation{&s.incarnations[k]}
+		for e := range s.expiriesIn(l) {
+			t := lifetimeOf(e)
+			unsure := t.unsureUntil == untilFolded || t.unsureUntil > at.Time
+			if unsure && t.deadline <= at.Time && l[0].mayExpire() && !s.termAmong(e, l, nil).contested {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayExpire reports whether it is for a deadline to say what becomes of an incarnation.
+func (l *incarnation) mayExpire() bool { return l.fate == standing || l.cleared }
+
+// boundUnsureDeadlines notes, in each that is new, the latest that it can truly be.
+func (f *folder) boundUnsureDeadlines() {
+	for i := 0; i < len(f.out) && f.at.Time != 0; i++ {
+		if e := &f.out[i]; e.Kind == Expiry {
+			if t := lifetimeOf(e); t.unsureUntil == untilFolded {
+				t.unsureUntil = f.at.Time + f.at.Doubt + clockSlack + t.ttl
+				e.Value = t.encode()
+			}
+		}
+	}
+}
+
+// Slowness is how far behind a writer's clock was when it made a change, in milliseconds.
+type Slowness struct {
+	Known int64
+	// Possible is how much further behind it may have been, for all that anybody can tell.
+	Possible int64
+}
+
+// IsUnsure reports whether an entry has a deadline whose writer could not check its clock.
+func (e *Entry) IsUnsure() bool { return e.Kind == Expiry && lifetimeOf(e).unsureUntil != 0 }
+
+// tooEarly returns a depot's Expiry entries that are, or may be.
+func (s *State) tooEarly(own func(clock.WriterID) bool, slow func(clock.Dot) Slowness, now int64) (early []*Entry) {
+	for k := range s.incarnations {
+		l := &s.incarnations[k]
+		if !l.mayExpire() {
+			continue
+		}
+		var last *Entry // an earlier one no longer says what the depot meant
+		for e := range s.expiriesIn([]*incarnation{l}) {
+			if own(e.Writer) && later(e, last) {
+				last = e
+			}
+		}
+		if last == nil || !last.IsUnsure() {
+			continue
+		}
+		// What expired by the slow clock's own count really has, since that ran no faster than time.
+		if by := slow(last.Dot()); by != (Slowness{}) && last.Deadline()+by.Known+by.Possible > now {
+			early = append(early, last)
+		}
+	}
+	return early
+}
+
+// Postpone writes a depot's Expiry again, with the deadline that it should have had. Own says which
+// writers are that depot's, and slow how far behind its clock was. There may be nothing to write.
+//
+// If the clock only may have been slow, the document must not come back, since it may rightly have expired.
+// The new entry then loses to the old one, and so contests it: the document's values are listed, and not taken.
+func (c *Change) Postpone(key string, s *State, own func(clock.WriterID) bool, slow func(clock.Dot) Slowness, by Author) []Entry {
+	early := s.tooEarly(own, slow, by.Time)
+	ed := c.editor(key, s, by)
+	// The deadline of a claim that falls must not stand by way of its copy, in a document that outlives that claim.
+	if i := slices.IndexFunc(early, func(e *Entry) bool { return s.mayFall(e) && !together(e, s.incarnation(e.Incarnation).created) }); i >= 0 {
+		c.claims, ed.draft.incarnation = true, early[i].Incarnation
+		ed.claim(noField)
+	}
+	for _, e := range early {
+		behind := slow(e.Dot())
+		t, at := lifetimeOf(e), e.Time+1
+		if behind.Known == 0 {
+			at = e.Time - 1
+		}
+		t.deadline, t.unsureUntil = max(t.deadline, min(t.deadline+behind.Known+behind.Possible, by.Time+t.ttl)), 0
+		c.dependOn(s, e, mustStand)
+		c.waits = true
+		ed.emit(Entry{Incarnation: e.Incarnation, Kind: Expiry, Time: at, Value: t.encode(), CausalContext: e.CausalContext})
+	}
+	return ed.finish()
+}

@@ -1,0 +1,120 @@
+package crdt
+
+import (
+	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+const slowBy, bookedFor = 3 * 3_600_000, 2 * 3_600_000
+
+// book makes a write with a time to live at a depot whose clock is slow, and has not been checked.
+func (o outage) book(r *replica, op Op, body string, claim bool) {
+	o.t.Helper()
+	r.skew = -slowBy
+	plain := o.edit("k", op, body, claim, bookedFor)
+	_, err := o.run(r, claim, step{"k", func(c *Change, s *State, by Author) ([]Entry, error) {
+		by.Unsure = true
+		return plain.make(c, s, by)
+	}})
+	if r.skew = 0; err != nil {
+		o.t.Fatal(err)
+	}
+}
+
+// postpone has one writer go over the deadlines of another of its depot's.
+func (o outage) postpone(r, earlier *replica, slow Slowness) {
+	own := func(w clock.WriterID) bool { return w == r.writer || w == earlier.writer }
+	_, _ = o.run(r, false, step{"k", func(c *Change, s *State, by Author) ([]Entry, error) {
+		return c.Postpone("k", s, own, func(clock.Dot) Slowness { return slow }, by), nil
+	}})
+}
+
+func newSlowOutage(t *testing.T) outage {
+	o := newOutage(t, "", false, 0)
+	o.now += 2 * slowBy
+	return o
+}
+
+func TestEpochsLeaveAnUnsureDeadlineToBePostponed(t *testing.T) {
+	for _, claim := range []bool{false, true} {
+		for epochs := range 3 {
+			o := newSlowOutage(t)
+			o.book(o.away, Put, `{"ship":"Bea"}`, claim)
+			for range epochs {
+				o.heal()
+				o.compact(o.home)
+			}
+			o.postpone(o.away, o.away, Slowness{Known: slowBy})
+			o.ends(`{"ship":"Bea"}`)
+			o.now += bookedFor
+			o.ends(``)
+			if kept := o.home.entries("k"); len(kept) > 0 {
+				t.Errorf("the epoch keeps %+v", kept)
+			}
+		}
+	}
+}
+
+func TestAnUnsureDeadlineTakesItsDocumentOnceItHasSurelyPassed(t *testing.T) {
+	o := newSlowOutage(t)
+	o.book(o.away, Put, `{"ship":"Bea"}`, false)
+	o.ends(``)
+	o.now += bookedFor + clockSlack
+	o.ends(``)
+	if kept := o.home.entries("k"); len(kept) > 0 {
+		t.Errorf("the epoch keeps %+v", kept)
+	}
+}
+
+func TestAPostponementUndoesAClearing(t *testing.T) {
+	o := newSlowOutage(t)
+	o.book(o.away, Put, `{"ship":"Bea"}`, false)
+	o.heal()
+	o.writeFor(o.home, Patch, `{"berth":4}`, false, 0)
+	o.heal()
+	o.compact(o.home)
+	o.heal()
+	o.postpone(o.away, o.away, Slowness{Known: slowBy})
+	o.ends(`{"berth":4,"ship":"Bea"}`)
+}
+
+func TestADeadlineThatMayHaveBeenTooEarlyTakesNothing(t *testing.T) {
+	o := newSlowOutage(t)
+	o.book(o.away, Put, `{"ship":"Bea"}`, false)
+	o.sync(o.away, o.office)
+	o.postpone(o.office, o.away, Slowness{Possible: slowBy})
+	o.heal()
+	o.compact(o.home)
+	o.now += slowBy + bookedFor
+	o.ends(`expired 2 {}; expired 3 {"ship":"Bea"}`)
+}
+
+func TestThePostponementOfALostClaimFallsWithIt(t *testing.T) {
+	o := newOutage(t, `{"crane":7}`, false, 0)
+	o.writeFor(o.home, Patch, `{"ship":"Ada"}`, true, 0)
+	o.now += 2 * slowBy
+	o.book(o.away, Patch, `{"ship":"Bea"}`, true)
+	o.postpone(o.away, o.away, Slowness{Known: slowBy})
+	o.heal()
+	o.compact(o.home)
+	if s := o.home.state(); s.Expires() != 0 || string(s.JSON()) != `{"crane":7,"ship":"Ada"}` {
+		t.Errorf("it expires at %d: %s", s.Expires(), describe(s))
+	}
+}
+
+func TestAHoldThatASlowClockRenewedIsStillHeld(t *testing.T) {
+	for epochs := range 3 {
+		o := newSlowOutage(t)
+		o.book(o.away, Put, `{"ship":"Bea"}`, true)
+		o.book(o.away, Patch, `{"round":2}`, true)
+		for range epochs {
+			o.heal()
+			o.compact(o.home)
+		}
+		o.postpone(o.away, o.away, Slowness{Known: slowBy})
+		o.heal()
+		o.writeFor(o.away, Patch, `{"round":3}`, true, bookedFor)
+		o.ends(`{"round":3,"ship":"Bea"}`)
+	}
+}
