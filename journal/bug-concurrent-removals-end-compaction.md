@@ -1,6 +1,6 @@
-# Two removals at different depots, each allowed by itself, can leave a swarm that cannot compact
+# Two removals at different depots, each allowed by itself, could leave a swarm that could not compact
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, crash or hang
 
@@ -13,13 +13,14 @@ Of four voters, one removed a third while another removed the fourth. The two th
 Each depot checks a removal against its own roster. A removal shuts a voter out at once, though its seat lasts until the next epoch.
 
 ## The fix
-Only the alarm is mended: it now says that removals are the cause, and to refound.
+The removal of a voter now takes two steps. The depot puts its intent on the roster, and waits until a majority of the voters has it. Then it asks a majority which voters are removed or have an intent, and counts them all as gone.
+Of any number of removals, the last whose intent reaches a majority learns of all the others. One that is refused takes its intent back. Forced removals can still leave too few, and the alarm then says so.
 
-Letting the removed voters back in until an epoch drops them would work, but a voter must hold the snapshot to accept it, so a stolen depot would get the data again.
-What is left to try is a removal in two steps: write the intent, wait until a majority of the voters has it and has been heard from since, and only then check and remove. An unforced removal would then need a majority in touch.
+Letting the removed voters back in until an epoch drops them would work too, but a voter must hold the snapshot to accept it, so a stolen depot would get the data again.
 
 ## What it cost
-Nothing.
+To remove a voter takes two requests to each voter in touch, and needs a majority of them. Without one it is refused after 25 s, and needs `--force`. Removals at one moment that are too many together may all be refused.
+A node that stops in the middle leaves its intent. That voter then counts as gone when others are removed, until its removal is run again; the refusal names it.
 
 ## The test
-`TestTheAlarmAfterTooManyRemovalsDoesNotAskForTheRemoved` in `internal/replica` covers the alarm. The reproduction is `lab/bugs/testdata/concurrent-removals-end-compaction`.
+`TestADepotThatIsCutOffRemovesNoVoterUnlessForced` and `TestRemovalsAtOneMomentLeaveAMajority` in `internal/replica`. The reproduction is `lab/bugs/testdata/concurrent-removals-end-compaction`.

@@ -56,7 +56,7 @@ It stops being a voter at the next epoch, and its name cannot be used again.`,
 		}
 		return c.result(map[string]string{"name": name}, "removed %s", name)
 	})
-	cmd.Flags().BoolVar(&force, "force", false, "even if the voters that are left are no majority")
+	cmd.Flags().BoolVar(&force, "force", false, "even if the voters that are left are no majority, or no majority is in touch")
 	cmd.Flags().BoolVar(&unlisted, "unlisted", false, "the depot is enrolled, and has never joined")
 	return cmd
 }

@@ -51,7 +51,7 @@ func TestARemovedDepotRefusesWritesAndItsFolderCanBringInTheEarlierOnes(t *testi
 	s := newSwarm(t, "a", "b", "c", "d")
 	a, gone := s[0], s[3]
 	a.world.Isolate(gone.node)
-	must(t, a.Front().RemoveMember(t.Context(), "d", false))
+	must(t, a.remove("d"))
 	for range 2 {
 		a.increment("k")
 		a.compactNow()

@@ -28,6 +28,7 @@ func TestGoldenJoinFramesAndListing(t *testing.T) {
 	file.Add("goal", sampleGoal.encode())
 	file.Add("own writes", sampleOwnWrites.encode())
 	file.Add("roll answer", sampleRollAnswer.encode())
+	file.Add("leavers", appendNames(nil, []string{"oslo"}))
 	key, doc := roster.Member{Name: "oslo", Addr: "oslo:7300", Writer: 7, Votes: true, Format: 4}.Introduction()
 	file.AddLine("listing %q %s", key, doc)
 	file.CheckShared(t, "join", host.NewestVersion)

@@ -18,7 +18,7 @@
 //	proof.go     how it knows that it has caught up, with goals.go
 //	join.go      when a node with an empty or old disk may serve, with olddisk.go and origin.go
 //	alarms.go    what needs an operator, with status.go and leaving.go
-//	members.go   the roster, and this node's listing in it
+//	members.go   the roster, and this node's listing in it, with removal.go
 //	chores.go    upkeep of the disk, with sweep.go and repair.go
 //	watchers.go  who is told of a change
 //
@@ -125,6 +125,7 @@ type Replica struct {
 	sync           syncStore
 	epochs         epochs
 	members        members
+	removals       []*removal
 	chores         chores
 	tidying        tidying
 	startedAt      time.Time
@@ -228,6 +229,7 @@ func (r *Replica) Tick() {
 	r.compact.Tick()
 	r.copies.Tick()
 	r.callRoll()
+	r.tendRemovals()
 	r.ask.Tick()
 	r.rejoin.Tick()
 	r.advance()

@@ -80,12 +80,17 @@ func TestAFrameOnTheWrongLinkClosesIt(t *testing.T) {
 	}
 }
 
-// No time passes between the removals, so the loop's copy of the roster has seen neither.
 func TestEachRemovalCountsThoseBeforeIt(t *testing.T) {
 	a := newSwarm(t, "a", "b", "c", "d", "e")[0]
 	remove := func(name string, force bool, want api.Code) {
 		t.Helper()
-		if err := a.Front().RemoveMember(t.Context(), name, force); api.CodeOf(err) != want || (err == nil) != (want == "") {
+		var err error
+		if force {
+			err = a.Front().ForceRemoveMember(t.Context(), name)
+		} else {
+			err = a.remove(name)
+		}
+		if api.CodeOf(err) != want || (err == nil) != (want == "") {
 			t.Fatalf("removing %s gave %v, want %q", name, err, want)
 		}
 	}

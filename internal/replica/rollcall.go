@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
@@ -22,32 +21,17 @@ type roll struct {
 	calls map[string]call
 }
 
-// call is the questioning of one depot.
-type call struct {
-	open, answered bool
-	endedAt        time.Time
-}
-
 // rollAnswer is what one depot knows.
 type rollAnswer struct {
 	newest epoch.ID
 	depots []string
 }
 
-func (a rollAnswer) encode() []byte {
-	b := wire.AppendUvarint(a.newest.Append(nil), uint64(len(a.depots)))
-	for _, name := range a.depots {
-		b = wire.AppendString(b, name)
-	}
-	return b
-}
+func (a rollAnswer) encode() []byte { return appendNames(a.newest.Append(nil), a.depots) }
 
 func decodeRollAnswer(body []byte) (rollAnswer, error) {
 	r := wire.NewReader(string(body))
-	a := rollAnswer{newest: epoch.ReadID(r)}
-	for range r.Count(1) {
-		a.depots = append(a.depots, r.Text())
-	}
+	a := rollAnswer{newest: epoch.ReadID(r), depots: readNames(r)}
 	return a, r.Done()
 }
 

@@ -33,6 +33,9 @@ const (
 	rollCallEvery = time.Second
 	// rollAnswerWithin is how long a sole voter looks for a depot, before it waits for new word of that one.
 	rollAnswerWithin = 20 * time.Second
+	// removeWithin is how long a removal waits for the voters. It asks those of which there has been word within pollHeardWithin.
+	removeWithin    = 25 * time.Second
+	pollHeardWithin = 2 * time.Minute
 	// stuckAfter is how long a node may be unable to store changes, before those behind it are cut off;
 	// or behind its neighbours, before they are stale.
 	stuckAfter = 10 * time.Second

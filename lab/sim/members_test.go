@@ -15,9 +15,13 @@ func TestARemovedDepotsWritesComeInUnderANewName(t *testing.T) {
 		a, _, gone := s.three()
 		mend := s.partitionFor(forGood, gone)
 		gone.mustSend(increment("n"))
-		if err := a.replica.Front().RemoveMember(context.Background(), gone.Name, false); err != nil {
-			s.failf("remove %s: %v", gone.Name, err)
-		}
+		removed := false
+		a.replica.RemoveMember(gone.Name, func(err error) {
+			if removed = true; err != nil {
+				s.failf("remove %s: %v", gone.Name, err)
+			}
+		})
+		s.await("the removal has no answer", func() bool { return removed })
 		s.mustCompact(a)
 		a.mustSend(increment("n"))
 		gone.mustSend(increment("n"))

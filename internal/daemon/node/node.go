@@ -248,6 +248,25 @@ func (n *Node) Census(ctx context.Context) (view.Census, error) {
 	return loop.Aside(ctx, n.Front.Census)
 }
 
+// RemoveMember shuts a depot out of the swarm. Unless it is forced, that of a voter takes a majority of the voters in touch.
+func (n *Node) RemoveMember(ctx context.Context, name string, force bool) error {
+	if force {
+		return n.ForceRemoveMember(ctx, name)
+	}
+	done := make(chan error, 1)
+	if err := n.onLoop(ctx, func() { n.replica.RemoveMember(name, func(err error) { done <- err }) }); err != nil {
+		return err
+	}
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-n.stopped:
+		return api.Errorf(api.CodeUnavailable, "%v", loop.ErrStopped)
+	}
+}
+
 // Compact returns once a new epoch holds all that this node does now.
 func (n *Node) Compact(ctx context.Context) (api.Epoch, error) {
 	type result struct {

@@ -51,6 +51,8 @@ type Member struct {
 	Vouched Writer `json:"vouched,omitempty"`
 	// Dismissed is the writer that the member had when the swarm was refounded.
 	Dismissed Writer `json:"dismissed,omitempty"`
+	// Removers is the set of writers that have begun to remove the member. Only this is taken back, if a removal is refused.
+	Removers map[Writer]bool `json:"removers,omitempty"`
 	// Losses tells of writes that damage has taken from the member's writers.
 	Losses map[Writer]Loss `json:"losses,omitempty"`
 }
@@ -105,6 +107,15 @@ func (m Member) Says(o Member) bool {
 // Removal is the patch that shuts a depot out for good.
 func Removal(name string) (key string, doc []byte) {
 	return patch(name, map[string]any{"removed": true})
+}
+
+// Intent is the patch by which a writer begins to remove a depot, or takes that back.
+func Intent(name string, remover Writer, stands bool) (key string, doc []byte) {
+	var mark any // null takes the field away
+	if stands {
+		mark = true
+	}
+	return patch(name, map[string]any{"removers": map[Writer]any{remover: mark}})
 }
 
 // Dismissal is the patch that takes a depot's vote away, and gives it up for dead, until it lists itself again.
@@ -190,20 +201,12 @@ func (r Roster) CommonFormat(limit epoch.Format) epoch.Format {
 	return limit
 }
 
-// NeedsVoter reports whether an epoch with these voters could have no successor
-// without the named one. A removed voter cannot vote, yet counts toward the
-// majority until an epoch drops it.
-func (r Roster) NeedsVoter(voters []epoch.Voter, name string) bool {
-	others := 0
-	votes := false
+// Leaving lists the voters that have been removed, or may be about to be.
+func (r Roster) Leaving(voters []epoch.Voter) (names []string) {
 	for _, v := range voters {
-		switch {
-		case r.Find(v.Name).Removed:
-		case v.Name == name:
-			votes = true
-		default:
-			others++
+		if m := r.Find(v.Name); m.Removed || len(m.Removers) > 0 {
+			names = append(names, v.Name)
 		}
 	}
-	return votes && 2*others <= len(voters)
+	return names
 }

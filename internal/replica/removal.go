@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
+)
+
+// A removal shuts a voter out at once and for good, though its seat lasts until the next epoch. So removals at
+// several depots, each of which leaves enough voters, could together leave too few ever to make that epoch.
+//
+// A depot therefore puts its intent on the roster first, and waits until a majority of the voters has that.
+// Then it asks a majority who is leaving, and counts them all as gone. Of any number of removals, the last
+// whose intent reaches a majority learns of all the others. One round would not do, since each of three might hear of just one other.
+
+// removal is one under way.
+type removal struct {
+	intent   front.Intent
+	deadline time.Time
+	done     func(error)
+	poll     *poll
+	// spread says that the first poll has found the intent at a majority.
+	spread  bool
+	leaving []string // as the voters have said
+}
+
+// poll is one round of questions to the voters.
+type poll struct {
+	calls   map[string]call
+	answers int
+}
+
+// RemoveMember shuts a depot out of the swarm, unless too few voters might be left. It calls done on a later turn of the loop.
+func (r *Replica) RemoveMember(name string, done func(error)) {
+	var intent front.Intent
+	var err error
+	r.host.GoUrgently(func(ctx context.Context) { intent, err = r.front.BeginRemoval(ctx, name) }, func() {
+		if err != nil || intent.Change.Seq == 0 {
+			done(err)
+			return
+		}
+		r.removals = append(r.removals, &removal{intent: intent, deadline: r.host.Now().Add(removeWithin), done: done, poll: newPoll()})
+	})
+}
+
+func newPoll() *poll { return &poll{calls: map[string]call{}} }
+
+func (r *Replica) tendRemovals() {
+	pending := r.removals[:0]
+	for _, m := range r.removals {
+		majority := 2*m.poll.answers > len(m.intent.Voters)
+		switch {
+		case majority && m.spread:
+			r.endRemoval(m, func(ctx context.Context) error { return r.front.FinishRemoval(ctx, m.intent, m.leaving) })
+			continue
+		case majority:
+			m.spread, m.poll = true, newPoll()
+		case r.host.Now().After(m.deadline):
+			r.endRemoval(m, func(context.Context) error {
+				return api.Errorf(api.CodeConflict, "a majority of the voters did not answer, so this depot cannot tell whether others are being removed too. "+
+					"Try again when they are in touch; or, if %s must go now, force the removal", m.intent.Name)
+			})
+			continue
+		}
+		r.pollVoters(m)
+		pending = append(pending, m)
+	}
+	r.removals = pending
+}
+
+// endRemoval takes the intent back, unless finish succeeds.
+func (r *Replica) endRemoval(m *removal, finish func(context.Context) error) {
+	var err error
+	r.host.GoUrgently(func(ctx context.Context) {
+		if err = finish(ctx); err != nil {
+			if err := r.front.AbandonRemoval(m.intent); err != nil {
+				r.log.Warn("could not take back the intent to remove a voter", "voter", m.intent.Name, "error", err)
+			}
+		}
+	}, func() { m.done(err) })
+}
+
+// pollVoters asks those that have yet to answer, if there is word of them. A search for each that is away would flood the swarm.
+func (r *Replica) pollVoters(m *removal) {
+	p, now := m.poll, r.host.Now()
+	request := m.intent.Change.Append([]byte{askLeavers})
+	for _, v := range m.intent.Voters {
+		take := func(answer []byte, err error) {
+			leaving, holds := decodeLeavers(answer)
+			if holds = holds && err == nil; holds {
+				p.answers++
+				m.leaving = append(m.leaving, leaving...)
+			}
+			p.calls[v.Name] = call{answered: holds, endedAt: r.host.Now()}
+		}
+		switch c := p.calls[v.Name]; {
+		case c.open || c.answered || now.Sub(c.endedAt) < minGoalPause:
+		case v.Name == r.cfg.Store.Name:
+			take(r.answerLeavers(request[1:]), nil)
+		case now.Sub(r.mesh.LastHeard(v.Name)) < pollHeardWithin:
+			p.calls[v.Name] = call{open: true}
+			r.ask.Ask(v.Name, request, m.deadline.Sub(now), take)
+		}
+	}
+}
+
+// answerLeavers gives an empty answer if the node lacks the intent that the request names, or may have forgotten others.
+func (r *Replica) answerLeavers(request []byte) []byte {
+	in := wire.NewReader(string(request))
+	intent := clock.ReadDot(in)
+	if in.Done() != nil || !r.stage.caughtUp() || r.members.unread || !r.store.Clock().Covers(intent) {
+		return nil
+	}
+	return appendNames(nil, r.latestRoster().Leaving(r.manifest.Voters))
+}
+
+func decodeLeavers(answer []byte) (names []string, ok bool) {
+	r := wire.NewReader(string(answer))
+	names = readNames(r)
+	return names, r.Done() == nil
+}

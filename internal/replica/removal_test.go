@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+func (d *depot) remove(name string) error {
+	d.t.Helper()
+	return removeAtOnce([]*depot{d}, name)[0]
+}
+
+// removeAtOnce has each depot begin to remove one member at the same moment, and waits for the outcomes.
+func removeAtOnce(at []*depot, names ...string) []error {
+	at[0].t.Helper()
+	outcomes, answered := make([]error, len(at)), 0
+	for i, d := range at {
+		d.RemoveMember(names[i], func(err error) { outcomes[i], answered = err, answered+1 })
+	}
+	at[0].await("the removals are answered", func() bool { return answered == len(at) })
+	return outcomes
+}
+
+func TestADepotThatIsCutOffRemovesNoVoterUnlessForced(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c", "d")
+	a, b := s[0], s[1]
+	a.world.Isolate(b.node)
+	outcomes := removeAtOnce(s[:2], "c", "d")
+	if outcomes[0] != nil || api.CodeOf(outcomes[1]) != api.CodeConflict {
+		t.Fatalf("the outcomes are %v", outcomes)
+	}
+	a.world.Heal()
+	awaitCurrent(a, b, s[3])
+	must(t, a.tryToCompact())
+	must(t, a.remove("b")) // so the refused one has left no intent behind
+}
+
+func TestRemovalsAtOneMomentLeaveAMajority(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c", "d", "e")
+	removeAtOnce([]*depot{s[0], s[1], s[1]}, "c", "d", "e")
+	s[0].world.Run(20 * time.Second)
+	must(t, s[0].tryToCompact())
+}
+
+func TestRemovalsAtOneMomentStandIfTheyLeaveAMajority(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c", "d", "e")
+	s[3].node.Crash()
+	s[4].node.Crash()
+	for _, err := range removeAtOnce(s[:2], "d", "e") {
+		must(t, err)
+	}
+	awaitCurrent(s[:3]...)
+	if s[0].compactNow(); len(s[0].manifest.Voters) != 3 {
+		t.Errorf("the voters are %v", s[0].voterNames())
+	}
+}
