@@ -30,6 +30,8 @@ type model struct {
 	rollbacks int // restarts that return a disk to any earlier state
 	// amnesiacs is how many machines may lose their disks, any number of times. It is for one run only.
 	amnesiacs int
+	// disowners is how many machines may give up what they have accepted, at any time and with no restart. It too is for one run only.
+	disowners int
 	forgetful bool // planted bug: machine 0 speaks without saving
 
 	said    table[saying]
@@ -46,6 +48,7 @@ type stimulus struct {
 	start, prompt int
 	named         bool
 	disk          uint16
+	disowns       bool
 }
 
 type reply struct {
@@ -69,6 +72,8 @@ type world struct {
 	backups   [maxMachines]string // likewise, a rune each; kept only while a rollback is left
 	start     [maxMachines]uint8
 	rollbacks uint8
+	// disowned marks machines that have. One is then unsure, so to disown again costs it nothing, and it does so before each vote.
+	disowned [maxMachines]bool
 }
 
 // run names one run of Paxos.
@@ -230,7 +235,7 @@ func (m *model) vote(w world, e Config, visit func(world)) {
 		for _, before := range m.restarts(w, x, named == writerOf(x, w.start[x])) {
 			e.Name, e.Writer = nameOf(x), writerOf(x, before.start[x])
 			for prompt := range prompts.all {
-				r := m.ask(e, stimulus{runOf(e), int(e.Writer), prompt, named == e.Writer, before.disk[x]})
+				r := m.ask(e, stimulus{runOf(e), int(e.Writer), prompt, named == e.Writer, before.disk[x], before.disowned[x]})
 				if r.due {
 					visit(m.cast(before, x, r, proposed[m.records.items[r.disk].Promised.Round]))
 				}
@@ -245,6 +250,9 @@ func (m *model) ask(e Config, s stimulus) reply {
 		return r
 	}
 	n := New(e, m.records.items[s.disk])
+	if s.disowns {
+		n.Disown()
+	}
 	n.Hear(m.said.items[s.prompt].gossip)
 	if record, due := n.Vote(func(Proposal) bool { return true }); due {
 		n.Saved(record)
@@ -281,11 +289,15 @@ func (m *model) cast(w world, x int, r reply, proposed bool) world {
 }
 
 // restarts lists what may befall a machine just before it votes, which is the
-// first that anyone could notice: nothing, a restart, or a rollback. A plain
+// first that anyone could notice: nothing, disowning, a restart, or a rollback. A plain
 // restart matters only if this epoch names the present writer. A rollback always
 // starts a new writer, which the next epoch may have been counting on.
 func (m *model) restarts(w world, x int, named bool) []world {
 	all := []world{w}
+	if x < m.disowners && !w.disowned[x] && m.records.items[w.disk[x]].Accepted != (Proposal{}) {
+		all = append(all, w)
+		all[1].disowned[x] = true
+	}
 	after := w
 	if x < m.amnesiacs {
 		after.disk[x] = 0
@@ -322,6 +334,6 @@ func writerOf(machine int, start uint8) clock.WriterID {
 }
 
 func (m *model) String() string {
-	return fmt.Sprintf("voters %v ballots %v terms %v absent %d rollbacks %d amnesiacs %d forgetful %v",
-		m.voters, m.ballots, m.terms, m.absent, m.rollbacks, m.amnesiacs, m.forgetful)
+	return fmt.Sprintf("voters %v ballots %v terms %v absent %d rollbacks %d amnesiacs %d disowners %d forgetful %v",
+		m.voters, m.ballots, m.terms, m.absent, m.rollbacks, m.amnesiacs, m.disowners, m.forgetful)
 }

@@ -33,6 +33,10 @@ func TestModel(t *testing.T) {
 		{model: model{voters: three, absent: 1, ballots: []int{2}, amnesiacs: 3}},
 		{model: model{voters: [][]int{{0, 1, 2, 3}}, absent: 1, ballots: []int{2}, amnesiacs: 4}, long: true},
 		{model: model{voters: [][]int{{0, 1, 2, 3}}, ballots: []int{2}, amnesiacs: 2}, long: true},
+		// The same goes for those that disown an accept.
+		{model: model{voters: three, absent: 1, ballots: []int{2}, disowners: 3}},
+		{model: model{voters: three, ballots: []int{2}, disowners: 1}},
+		{model: model{voters: three, ballots: []int{3}, disowners: 1}, long: true},
 
 		// These fork: a voter that does not save its votes, and a quorum of which every disk is rolled back.
 		{model: model{voters: three, ballots: []int{2}, forgetful: true}, fork: true},
