@@ -62,12 +62,12 @@ func (r *Replica) absentees() (names []string) {
 
 // callRoll asks each absentee once, and again whenever there is new word of it.
 func (r *Replica) callRoll() {
-	if !r.restartedAsSoleVoter() || !r.metAnother {
+	if !r.restartedAsSoleVoter() || !r.metAnother || r.newest() != r.epoch {
 		return
 	}
 	for _, name := range r.absentees() {
 		c := r.roll.calls[name]
-		if c.open || !c.endedAt.IsZero() && !r.mesh.LastHeard(name).After(c.endedAt) {
+		if c.open || !c.endedAt.IsZero() && !r.mesh.LastHeard(name).After(c.endedAt.Add(rollCallEvery)) {
 			continue
 		}
 		r.roll.calls[name] = call{open: true, endedAt: c.endedAt}
@@ -80,7 +80,7 @@ func (r *Replica) callRoll() {
 // takeRollAnswer reports whether the depot knows of no epoch that this node lacks.
 func (r *Replica) takeRollAnswer(body []byte) bool {
 	a, err := decodeRollAnswer(body)
-	if err != nil {
+	if err != nil || a.newest != r.epoch && a.newest.Number >= r.epoch.Number {
 		return false
 	}
 	for _, name := range a.depots {
@@ -88,7 +88,7 @@ func (r *Replica) takeRollAnswer(body []byte) bool {
 			r.roll.add(name)
 		}
 	}
-	return a.newest == r.epoch || a.newest.Number < r.epoch.Number
+	return true
 }
 
 // answerRoll names neighbours as well as members, since one that has just come may have yet to bring its listing.
