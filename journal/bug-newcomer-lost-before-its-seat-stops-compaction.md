@@ -1,6 +1,6 @@
 # A newcomer that is destroyed just before it gets its seat can leave an epoch with half its voters gone
 
-**Status:** open
+**Status:** given up
 
 **Rank:** 3, crash or hang
 
@@ -16,12 +16,23 @@ A proposal that seated the newcomer had been accepted before it was destroyed, a
 
 ## The fix
 
-None has been built. The simulator was at first changed to avoid the case, and a review had that taken back. An epoch could seat only so many newcomers that the earlier voters in touch remain a majority without them.
+None keeps the other promises. A depot that has joined is a voter from the next epoch, and without a majority of the voters there is no next epoch.
+Take a newcomer that is destroyed just after its last message. Until the epoch is committed, the others see exactly what they would if it were alive, so they must seat it. They are then two voters of four, as they would be had it been destroyed a moment after the commit, and that is a lost majority.
+The smallest case is a founder and its first newcomer, with every voter in touch.
+
+Two ways round it were worked out on paper, and each covers only some cases:
+
+- Seat only so many newcomers that the earlier voters in touch stay a majority without them. A founder could then never seat anybody. If the rule applied only while a voter is away, a depot that is brought in to replace that one would get no vote.
+- Let exactly half of the voters decide, once the one newcomer among the rest has been removed. That half meets every majority, so it is safe. But it does nothing if two newcomers are lost, and it adds a second kind of quorum to the vote.
+
+The simulator was at first changed to avoid the case, and a review had that taken back.
+
+Nothing is lost, and every depot goes on serving. The alarm says to [refound](../docs/runbooks/lost-majority.md), which gets out of it. To avoid it, remove a voter that is gone before you add its replacement.
 
 ## What it cost
 
-Nothing yet.
+Nothing.
 
 ## The test
 
-The history that `lab/sim/testdata/open.txt` names for it, which is expected to fail.
+`lab/bugs/testdata/newcomer-lost-before-its-seat-stops-compaction`, which is expected to fail, as is any history that `lab/sim/testdata/open.txt` names for it.

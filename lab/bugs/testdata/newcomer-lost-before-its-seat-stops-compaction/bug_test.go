@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+)
+
+// One voter of three is destroyed. So is a newcomer, while the epoch that will seat it is being made.
+func TestBugANewcomerThatIsLostBeforeItsSeatStopsNothing(t *testing.T) {
+	s := newlyFounded(t, "a", "b", "c", "d")
+	a, lost, newcomer := s[0], s[2], s[3]
+	for _, d := range s[:3] {
+		d.start()
+	}
+	awaitCurrent(s[:3]...)
+	a.compactNow()
+	newcomer.start()
+	awaitCurrent(s...)
+	lost.node.Crash()
+	before := a.epoch
+	a.foldTakes = time.Second
+	a.Compact(func(epoch.ID, error) {})
+	a.await("it folds", func() bool { return a.epochs.folding })
+	newcomer.node.Crash()
+	must(t, a.Front().ForceRemoveMember(t.Context(), "d"))
+	if a.world.Run(time.Minute); a.epoch == before {
+		t.Fatal("could not stage: the epoch was not made")
+	}
+	if err := a.tryToCompact(); err != nil {
+		t.Errorf("two of the three earlier voters are sound, and cannot compact: %v", err)
+	}
+}
