@@ -23,7 +23,7 @@ Patterns are matched after the commit. All the matching of one command or transa
 ## What it cost
 
 One transaction may match patterns against at most 64 MiB of documents. If a match fails, that one reply is an error and the writes stand, as in Redis.
-Commands of different kinds that take turns on one wide hash still cost their own client as much as they would one by one.
+Commands of different kinds that take turns on one wide hash still cost their own client as much as they would one by one. 200 `HINCRBY`s and 200 reads in turn, on 60,000 fields, took 10 s, while a write to another key waited at most 0.2 s.
 
 ## The test
 

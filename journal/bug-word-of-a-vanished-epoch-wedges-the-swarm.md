@@ -23,3 +23,5 @@ Nothing in a sound swarm. While a voter is away, false word still keeps a node s
 `TestWordOfAnEpochThatNobodyHoldsIsGivenUp` in `internal/replica`. It forks a founder that has no peer, since no other does any more. The reproduction is `lab/bugs/testdata/word-of-a-vanished-epoch-wedges-the-swarm`.
 
 A review saw the test fail without the fix. It noted that word of a real epoch is given up too, after ten minutes in which a majority cannot supply it, and did not stage that.
+
+`TestAStolenDepotsFalseWordDoesNotOutlastItsRemoval` in `internal/protocol/mesh` stages the stolen depot. It names the highest possible epoch, and says that the others are on it.
