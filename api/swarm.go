@@ -45,8 +45,10 @@ type Status struct {
 
 // Unshared is what may exist only on this node's disk. It may overstate, but never understates.
 type Unshared struct {
-	// Changes counts those that were made on this disk, and that no other is known to hold.
+	// Changes counts this depot's that no depot in touch is known to hold. While it is cut off, that is all of them.
 	Changes uint64 `json:"changes"`
+	// Unsent counts those of them that no other has ever been known to hold. The rest are safe unless other disks have been lost too.
+	Unsent uint64 `json:"unsent"`
 	// Relayed counts other depots' changes that no neighbour is known to hold.
 	Relayed uint64 `json:"relayed"`
 	// Seconds says that all the changes that the node has held for longer than this are on another disk. A busy node always has some that are not.

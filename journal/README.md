@@ -314,6 +314,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A sole voter counted its writes as shared once it had compacted, though no other depot had them](bug-sole-voters-epoch-counts-as-a-copy.md) |
 | 2 | wrong answer | [The superseded values of an absent depot were listed in part, with 200, when they lay in two copies](bug-superseded-list-is-read-from-one-copy-of-several.md) |
 | 2 | wrong answer | [A read with `Tideline-After` answered 200 without the write that it was told to wait for](bug-tideline-after-answers-without-the-write.md) |
+| 2 | wrong answer | [`tideline_changes_unshared` and a plain status leave out a write whose only other copy has been lost](bug-unshared-count-trusts-a-disk-that-has-gone.md) |
 | 2 | wrong answer | [`Tideline-After` showed a removed value in place of the write, or left out an object that a patch had asked for](bug-write-is-hidden-by-a-value-that-was-removed.md) |
 | 2 | wrong answer | [Writes that raced nothing were quarantined, if an epoch lacked one earlier write](bug-write-that-raced-nothing-is-quarantined.md) |
 | 2 | wrong answer | [After three creations with different deadlines, a key reads as absent and a plain write to it is at once listed as expired](bug-writes-to-an-expired-key-are-listed-at-once.md) |

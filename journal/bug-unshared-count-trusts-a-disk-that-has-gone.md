@@ -1,6 +1,6 @@
 # `tideline_changes_unshared` and a plain status leave out a write whose only other copy has been lost
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -16,13 +16,17 @@ A change stays shared once a neighbour has reported it, and so does all that is 
 
 ## The fix
 
-`status --wait` [now asks afresh](bug-handover-counts-a-disk-that-has-gone.md). The count itself has not been changed. No count can be right in the seconds after another disk dies.
-What is left to try is to count as shared only what a present neighbour reports, which would bound the error to those seconds. A depot that is cut off would then count all that it has ever written, so the alert on this metric, and the alarm about writes that do not leave, would need a count of their own.
+The count now goes only by depots that are in touch. A change is shared while a present neighbour reports it, or has an epoch that holds it. Otherwise it counts, whichever start of the node made it, and however long ago.
+
+A depot that is cut off cannot tell whether other disks still exist, so it counts all that it has ever written. That is true, but no use for an alert. So the old figure, of changes that have never been known to leave, stays beside it as `tideline_changes_unsent` and `unshared.unsent`.
+The alert, the dashboard, the console and the alarm about writes that do not leave use that one. The checks from outside require it to count every write that never left, so they are as strict as before.
+
+No count can be right in the seconds that a node needs to notice that a neighbour has gone. `status --wait` [asks afresh](bug-handover-counts-a-disk-that-has-gone.md), and is what the runbooks use.
 
 ## What it cost
 
-Nothing yet.
+One more metric and one more field in the status. `tideline_changes_unshared` is large at any depot that is cut off, and for a moment at the first to take a new epoch. A node that is stopped while cut off always warns that its disk should be kept.
 
 ## The test
 
-The reproduction is `lab/bugs/testdata/unshared-count-trusts-a-disk-that-has-gone`, which is simulated.
+`TestTheLastCopyOfAWriteCountsAsUnshared` in `internal/replica`. The reproduction is `lab/bugs/testdata/unshared-count-trusts-a-disk-that-has-gone`.

@@ -63,7 +63,7 @@ groups:
           summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind its neighbours."
 
       - alert: TidelineWritesHeldOnlyHere
-        expr: tideline_changes_unshared > 0 and tideline_stale == 1
+        expr: tideline_changes_unsent > 0 and tideline_stale == 1
         for: 1h
         labels: {severity: warning}
         annotations:

@@ -24,8 +24,8 @@ tests:
       - {series: 'tideline_voters_in_touch{instance="c"}', values: 1x99}
       - {series: 'tideline_stale{instance="a"}', values: 0x70 1x29}
       - {series: 'tideline_stale{instance="c"}', values: 1x99}
-      - {series: 'tideline_changes_unshared{instance="a"}', values: 3x99}
-      - {series: 'tideline_changes_unshared{instance="c"}', values: 1+10x99}
+      - {series: 'tideline_changes_unsent{instance="a"}', values: 3x99}
+      - {series: 'tideline_changes_unsent{instance="c"}', values: 1+10x99}
     promql_expr_test:
       - eval_time: 65m
         expr: *firing

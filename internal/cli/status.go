@@ -85,8 +85,11 @@ func (h *handover) done(s api.Status, asked time.Time) bool {
 
 func describeUnshared(u api.Unshared) string {
 	var parts []string
-	if u.Changes > 0 {
-		parts = append(parts, fmt.Sprintf("%d changes", u.Changes))
+	if u.Unsent > 0 {
+		parts = append(parts, fmt.Sprintf("%d changes", u.Unsent))
+	}
+	if u.Changes > u.Unsent {
+		parts = append(parts, fmt.Sprintf("perhaps %d changes that only depots out of touch have had", u.Changes-u.Unsent))
 	}
 	if u.Relayed > 0 {
 		parts = append(parts, fmt.Sprintf("%d changes of other depots", u.Relayed))

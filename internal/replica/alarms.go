@@ -21,7 +21,7 @@ func (r *Replica) removalAlarm() string {
 		return ""
 	}
 	return fmt.Sprintf("this depot has been removed from the swarm, so it refuses writes. Up to %d of its changes exist nowhere else. "+
-		"To bring them in, enroll a new name, and start this same data folder with that credential", r.Unshared().Changes)
+		"To bring them in, enroll a new name, and start this same data folder with that credential", r.Unshared().Unsent)
 }
 
 // removalStall takes the place of the vote's own account, which would ask for depots that cannot come back.

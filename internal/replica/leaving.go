@@ -27,8 +27,8 @@ func (r *Replica) watchLeaving() {
 		return
 	}
 	l.checkedAt = now
-	switch {
-	case r.Unshared().Changes == 0 || !maps.Equal(l.shared, r.sharing.shared):
+	switch unsent, _ := r.Unsent(); {
+	case unsent == 0 || !maps.Equal(l.shared, r.sharing.shared):
 		l.stuckFor = 0
 	case r.relay.Stats().Neighbours > 0:
 		l.stuckFor += time.Second
@@ -41,5 +41,5 @@ func (r *Replica) leavingAlarm() string {
 		return ""
 	}
 	return fmt.Sprintf("this depot's writes are not leaving it: it has had neighbours for over %v, and none of them has taken any. "+
-		"Up to %d changes exist nowhere else. Check its uplink, that --uplink is true, and its neighbours' disks", maxTimeToLeave, r.Unshared().Changes)
+		"Up to %d changes exist nowhere else. Check its uplink, that --uplink is true, and its neighbours' disks", maxTimeToLeave, r.Unshared().Unsent)
 }

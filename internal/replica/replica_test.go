@@ -27,8 +27,8 @@ func TestThoseInTouchFoldAndTheOneAwayFetches(t *testing.T) {
 		a.compactNow()
 		awaitCurrent(a, b)
 	}
-	if stats := c.Stats(); stats.Unshared != 1 {
-		t.Errorf("%d changes are unshared, want 1", stats.Unshared)
+	if stats := c.Stats(); stats.Unsent != 1 {
+		t.Errorf("%d changes are unsent, want 1", stats.Unsent)
 	}
 
 	c.world.Heal()

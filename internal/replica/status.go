@@ -99,9 +99,8 @@ type Stats struct {
 	Applied uint64
 	// Own is this writer's last change.
 	Own clock.Seq
-	// Unshared counts the changes made on this disk, in this start of the node or an
-	// earlier one, that no epoch or neighbour is known to hold.
-	Unshared uint64
+	// Unshared and Unsent are [api.Unshared.Changes] and [api.Unshared.Unsent].
+	Unshared, Unsent uint64
 	// Joined says that the node serves, and that a neighbour has its listing as a full member.
 	Joined bool
 	// ClockOffset is how far this node's clock is ahead of most of its neighbours'.
@@ -119,7 +118,8 @@ type Stats struct {
 func (r *Replica) Stats() Stats {
 	s := r.stats
 	s.Own = r.store.Clock()[r.store.Writer()]
-	s.Unshared = r.Unshared().Changes
+	unshared := r.Unshared()
+	s.Unshared, s.Unsent = unshared.Changes, unshared.Unsent
 	s.Joined = r.stage == joined
 	s.ClockOffset = clockOffset(r.mesh.Neighbours())
 	s.Applied = r.changes.Load()

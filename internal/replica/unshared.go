@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 )
 
@@ -22,20 +23,46 @@ type sharing struct {
 	markedAt time.Time
 }
 
-// Unshared tells of the changes made on this disk that no other is known to hold,
-// whichever start of the node made them. It may overstate, and should never understate, but does if a
-// disk that had them has been lost since: see journal/bug-unshared-count-trusts-a-disk-that-has-gone.md.
-// What neighbours have said is not kept on disk: after a restart, all changes since the epoch count until one is met.
+// Unsent counts the changes made on this disk that no other has ever been known to hold, whichever start of the node made them,
+// and says how old the oldest may be. What neighbours have said is not kept on disk: after a restart, all changes since the epoch count until one is met.
+func (r *Replica) Unsent() (count uint64, seconds float64) {
+	if r.manifest == nil {
+		return 0, 0
+	}
+	return r.countUnshared(&r.sharing, r.store.OwnWriters(), r.stranded())
+}
+
+func (r *Replica) stranded() (count uint64) {
+	for _, loss := range r.store.Losses() {
+		count += loss.Stranded
+	}
+	return count
+}
+
+// Unshared tells of this depot's changes that no depot in touch is known to hold. A disk that had them once may have
+// been lost since, and a node that is cut off would not hear of it. So such a node counts all that its depot has ever written.
 func (r *Replica) Unshared() (u api.Unshared) {
 	if r.manifest == nil {
 		return u
 	}
 	u.Alone = r.isOnlyDepot()
-	for _, loss := range r.store.Losses() {
-		u.Changes += loss.Stranded
+	u.Unsent, u.Seconds = r.Unsent()
+	u.Changes, _ = r.countUnshared(new(sharing), r.store.OwnWriters(), r.stranded())
+	if r.epochWasShared() && !u.Alone && !r.epochIsInTouch() {
+		for _, last := range r.writtenBy(r.manifest.Cut, func(name string) bool { return name == r.cfg.Store.Name }) {
+			u.Changes += uint64(last)
+		}
 	}
-	u.Changes, u.Seconds = r.countUnshared(&r.sharing, r.store.OwnWriters(), u.Changes)
+	u.Changes = max(u.Changes, u.Unsent)
 	return u
+}
+
+// epochWasShared is false for a sole voter, which makes epochs that nobody else has.
+func (r *Replica) epochWasShared() bool { return len(r.manifest.Voters) > 1 }
+
+// epochIsInTouch reports whether a neighbour has this node's epoch or a later one.
+func (r *Replica) epochIsInTouch() bool {
+	return slices.ContainsFunc(r.mesh.Neighbours(), func(n mesh.Neighbour) bool { return n.Epoch == r.epoch || n.Epoch.Number > r.epoch.Number })
 }
 
 // onlyHere adds other depots' changes that no neighbour is known to hold. If their own disks have gone, these are the last copies.
@@ -63,7 +90,7 @@ func (r *Replica) countUnshared(s *sharing, writers []clock.WriterID, stranded u
 	held, shared := clock.Vector{}, clock.Vector{}
 	for _, writer := range writers {
 		known := s.shared[writer]
-		if len(r.manifest.Voters) > 1 || alone { // a sole voter makes epochs that nobody else has
+		if r.epochWasShared() || alone {
 			known = max(known, r.manifest.Cut[writer])
 		}
 		inDoubt := int(max(all[writer], known) - known)

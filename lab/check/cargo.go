@@ -100,6 +100,6 @@ func (r *round) scrape(ctx context.Context, node int) {
 		return int64(value)
 	}
 	r.record(history.Line{Scrape: &history.Scrape{
-		Span: answer.Span, Node: node, Unshared: metric("tideline_changes_unshared"), Withheld: metric("tideline_writers_withheld"),
+		Span: answer.Span, Node: node, Unshared: min(metric("tideline_changes_unshared"), metric("tideline_changes_unsent")), Withheld: metric("tideline_writers_withheld"),
 	}})
 }

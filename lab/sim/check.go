@@ -65,7 +65,7 @@ func (d *depot) checkUnshared() {
 	for writer, seq := range d.disk.acked.Beyond(cut) {
 		unfolded += uint64(seq - cut[writer])
 	}
-	if counted := d.replica.Stats().Unshared; counted < unfolded {
+	if counted := d.replica.Stats().Unsent; counted < unfolded {
 		d.s.failf("%s restarts with %d changes of its own that no epoch holds, and counts %d as unshared", d.Name, unfolded, counted)
 	}
 }

@@ -73,7 +73,7 @@ func TestAHoleIsFilledOnlyOnceEveryMemberLacksIt(t *testing.T) {
 		a.mustRead(writes[0], "")
 		a.mustRead(writes[4], api.CodeRepairing)
 		a.writeNotes(1)
-		if unshared := a.replica.Stats().Unshared; unshared < 7 { // two notes, three stranded, and the new writer's name and report
+		if unshared := a.replica.Stats().Unsent; unshared < 7 { // two notes, three stranded, and the new writer's name and report
 			s.failf("a counts only %d changes as unshared", unshared)
 		}
 

@@ -233,7 +233,8 @@ func (n *Node) Stats(ctx context.Context) (s replica.Stats, links transport.Stat
 	s, hung, err := figures(ctx, n.onLoop, n.replica.Store().Hung, &n.last.stats, n.replica.Stats)
 	s.Store.Failure = cmp.Or(hung, s.Store.Failure)
 	if err == nil && hung == nil {
-		s.Unshared += n.superseded.Standing(ctx).Uncopied
+		uncopied := n.superseded.Standing(ctx).Uncopied
+		s.Unshared, s.Unsent = s.Unshared+uncopied, s.Unsent+uncopied
 	}
 	return s, n.transport.Stats(), err
 }

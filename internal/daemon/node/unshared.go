@@ -46,7 +46,7 @@ const backlogAge = 2 * time.Second
 
 // sendingBacklog reports whether the node's own changes are waiting for the link.
 func (n *Node) sendingBacklog(ctx context.Context) bool {
-	var unshared api.Unshared
-	err := n.onLoop(ctx, func() { unshared = n.replica.Unshared() })
-	return err == nil && unshared.Seconds >= backlogAge.Seconds()
+	var seconds float64
+	err := n.onLoop(ctx, func() { _, seconds = n.replica.Unsent() })
+	return err == nil && seconds >= backlogAge.Seconds()
 }

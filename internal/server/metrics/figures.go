@@ -43,7 +43,8 @@ func (out sink) standing(status api.Status, members []api.Member) {
 func (out sink) changes(stats replica.Stats, t *tally) {
 	out.counter("tideline_changes_written_total", "Changes made durable at this node. Each edit in a batch is one.", float64(stats.Own))
 	out.counter("tideline_changes_applied_total", "Changes shown by live sync or written here.", float64(stats.Applied))
-	out.gauge("tideline_changes_unshared", "Changes made on this disk that no other node is known to hold, and superseded values that have yet to be copied.", float64(stats.Unshared))
+	out.gauge("tideline_changes_unshared", "This depot's changes that no depot in touch is known to hold, and superseded values that have yet to be copied.", float64(stats.Unshared))
+	out.gauge("tideline_changes_unsent", "Those of them that no other depot has ever been known to hold.", float64(stats.Unsent))
 	out.gauge("tideline_clock_offset_seconds", "How far this node's clock is ahead of most of its neighbours'.", stats.ClockOffset.Seconds())
 	out.counter("tideline_sync_stalls_total", "Times that live sync left a source that was not delivering.", float64(stats.Relay.Stalls))
 	if t == nil {

@@ -105,7 +105,8 @@ func TestAnOutageShows(t *testing.T) {
 	must(t, err)
 	for series, want := range map[string]float64{
 		"tideline_stale":                             1,
-		"tideline_changes_unshared":                  3,
+		"tideline_changes_unsent":                    3,
+		"tideline_changes_unshared":                  written + 3,
 		"tideline_changes_written_total":             written + 3,
 		"tideline_changes_applied_total":             applied + 3,
 		`tideline_requests_stale_total{op="write"}`:  3,

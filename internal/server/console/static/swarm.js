@@ -25,7 +25,7 @@ function depotsVerdict(all) {
 }
 
 function unsharedVerdict() {
-  const unshared = figure("tideline_changes_unshared");
+  const unshared = figure("tideline_changes_unsent");
   const say = (tone, detail) => verdict("div", {}, "Writes held only here", tone, count(unshared), detail);
   if (!live.status.stale) return say("good", unshared > 0 ? "Safe on this disk, and on their way" : "None waits to be sent");
   // The count starts again with the node, so it is no reassurance after a restart.
