@@ -326,6 +326,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [A depot that had forked turned clients away for good, so its writes could not be exported](bug-forked-depot-cannot-be-opened.md) |
 | 2 | crash or hang | [When a disk hung, writes waited for ever, and the status and the metrics never answered](bug-hung-disk-hangs-writes-status-and-metrics.md) |
 | 2 | crash or hang | [A new disk waited for its depot's writes at a stuck neighbour, with no alarm and no way in](bug-join-waits-in-silence-for-a-stuck-depot.md) |
+| 2 | crash or hang | [A document with many lost claims, or with claims on ever new fields, costs more to read and write with each](bug-lost-claims-and-claimed-members-slow-a-document.md) |
 | 2 | crash or hang | [One file that would not open kept a node from starting](bug-one-unopenable-file-stops-the-node.md) |
 | 2 | crash or hang | [A read error on the index or a table, during a start, kept a depot from serving until it was restarted](bug-passing-read-error-keeps-a-depot-down.md) |
 | 2 | crash or hang | [A few Redis transactions of reads could hold up every read at a node for minutes](bug-redis-reads-keep-their-turn-for-minutes.md) |

@@ -1,6 +1,6 @@
 # A document with many lost claims, or with claims on ever new fields, costs more to read and write with each
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
@@ -12,18 +12,30 @@ After 800 conditional patches that each added a member and removed one, a write 
 
 ## The cause
 
-The cache abridges only what a later transaction of the same writer has written over. A lost claim is a quarantine entry, which every read counts. A claim on a field of its own has no successor, and a later claim on that field must follow it.
+The cache abridged only what a later transaction of the same writer has written over. A lost claim is a quarantine entry, which every read counts. A claim on a field of its own has no successor, and a later claim on that field must follow it.
 
 ## The fix
 
-Nothing was tried beyond [the abridging](bug-busy-document-with-claims-stops-a-cut-off-depot.md), which leaves these alone.
+The cache moves both to an *annex* (`crdt/annex.go`), a map that shares the replay's memory and scratch files. A read needs only their number.
 
-What is left to try: keep only the count of the lost claims past those that a read names, and only the hashes of removed members' paths. A write that names one of them would then start again with the whole document.
+- A field goes there with its claims once nothing at or beneath it shows, whether it came from the overlay or the snapshot. It comes back when an entry arrives for it, or an edit reaches it. A put takes back only the fields that it would have to name.
+- A lost claim goes there unless it is among the twenty that a read names. The annex keeps samples of each sort, and an edit is tried with and without them. If that makes a difference, they all come back for that edit. So no rule of the merge has to know about the annex.
+
+Keeping only hashes of the paths was rejected: an application that reuses old names would have had the whole history read again for each.
+The first form of the trial was unsound, since a sample's transaction could be named for another of its entries. It now leaves those entries out.
+
+One rule changed. A put with a condition removed again every member that an undecided claim had removed, so such puts grew with each member. It falls if that claim does, so it now leaves those alone.
 
 ## What it cost
 
-Nothing so far.
+Scratch space, of about the size of the entries. A write to a document with over twenty lost claims is worked out three times.
+A conditional put that loses no longer lists as removed the members that were gone before it. A put's receipt may name one more removal than it needs to.
+
+Some writes must still name each of them, and take them all back to do so: a delete, a creation or a deadline goes through every annexed field, and a delete or a set may have to list every lost claim.
+The first read after a restart or a swap still [takes the document whole](bug-busy-document-must-fit-in-memory-after-a-restart.md).
 
 ## The test
 
-It has none in the ordinary suite. The reproduction is `lab/bugs/testdata/lost-claims-and-claimed-members-slow-a-document`.
+`TestMembersThatComeAndGoCostNoMoreAsAnOutageGoesOn` and `TestLostClaimsCostLaterReadsAndWritesNothing` in `internal/storage/store`.
+`TestADocumentWithAnAnnexReadsAndWritesAsTheWholeOneDoes` in `internal/crdt` compares every read and write with those of the whole document.
+The reproduction is `lab/bugs/testdata/lost-claims-and-claimed-members-slow-a-document`.

@@ -14,12 +14,12 @@ import (
 // increments. So a cache may keep the document abridged: the last few entries of each sort, with the
 // earlier increments added up. It reads as the whole one does, and gives the same writes, unless:
 //
-//   - A transaction that it relies on falls: see [Abridgement.Holds].
+//   - A transaction that it relies on falls, or stands again: see [Abridgement.Holds].
 //   - An entry arrives, or is made, that bears on what was left out: see [Abridgement.Disturbs].
 //   - A write must name what was left out. The oldest entry of each sort is marked as standing in
 //     for those. A write that goes through them all comes to that one: see [Change.NeedsWhole].
 //
-// The cache must then read the whole document again.
+// The cache must then read the whole document again. See annex.go for what cannot be left out in this way.
 
 // keptIncarnations is how many of the latest dead ones of each sort are kept, besides the first.
 const keptIncarnations = 4
@@ -29,6 +29,8 @@ type Abridgement struct {
 	abridged bool
 	relies   []clock.Dot // for each writer, the last of the transactions that must go on standing
 	since    fallMark
+	// Annex has more of what was left out. Whoever is given the abridgement must close it.
+	Annex *Annex
 }
 
 // IsWhole reports whether nothing has been left out.
@@ -127,7 +129,7 @@ func (s *State) Abridge(was Abridgement, verdicts Verdicts) ([]Entry, Abridgemen
 	if kept == len(a.out) {
 		return nil, was
 	}
-	return slices.Clone(a.out[:kept]), Abridgement{true, a.relies, verdicts.falls.mark()}
+	return slices.Clone(a.out[:kept]), Abridgement{true, a.relies, verdicts.falls.mark(), was.Annex}
 }
 
 type abridger struct {
@@ -499,7 +501,7 @@ func (a *abridger) dropIncarnations(wanted map[clock.Dot]bool) {
 
 // isSpentIncarnation reports whether one is dead, and nothing in it waits, has fallen or says anything of another.
 func (s *State) isSpentIncarnation(l *incarnation) bool {
-	if l.fate != deleted || l.created == nil || s.outlook.Committed(l.id) || s.isRetried(l) {
+	if l.fate != deleted || l.created == nil || s.outlook.Committed(l.id) || s.isRetried(l) || s.hasAnnexed(l) {
 		return false
 	}
 	for i := l.lo; i < l.hi; i++ {

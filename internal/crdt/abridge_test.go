@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/spill"
 )
 
 // cachedDoc is a document as a node's cache would keep it, if it abridged at every step.
@@ -18,20 +19,29 @@ type cachedDoc struct {
 	at      clock.Vector
 	// compacts says that it also drops what is dead. Its writes may then name less, so only its reads are compared.
 	compacts bool
+	// crowded says that its objects are written so often that abridging may lose the name of a value which is removed anyway.
+	crowded bool
 }
 
 func (c *cachedDoc) update(r *replica, key string) {
 	news := slices.DeleteFunc(slices.Clone(r.overlay[key]), func(e Entry) bool { return c.at.Covers(e.Dot()) })
-	if c.epoch != r.epoch || !c.Holds(key, r.verdicts) || c.Disturbs(c.entries, news, c.at) {
-		*c, news = cachedDoc{entries: r.entries(key), epoch: r.epoch, compacts: c.compacts}, nil
+	holds := c.epoch == r.epoch && c.Holds(key, r.verdicts)
+	if holds {
+		c.entries = c.Annex.Meet(c.entries, news, c.at, r)
+	}
+	if !holds || c.Disturbs(c.entries, news, c.at) {
+		*c, news = cachedDoc{entries: r.entries(key), epoch: r.epoch, compacts: c.compacts, crowded: c.crowded}, nil
 	}
 	c.entries, c.at = Join(nil, c.entries, news), r.clock.Clone()
 	if c.compacts {
-		if kept := Resolve(c.entries, r).Compact(); kept != nil {
+		if kept := Resolve(c.entries, c.Annex.Beside(r)).Compact(); kept != nil {
 			c.entries = kept
 		}
 	}
-	if kept, now := Resolve(c.entries, r).Abridge(c.Abridgement, r.verdicts); kept != nil {
+	if kept, now := Resolve(c.entries, c.Annex.Beside(r)).Abridge(c.Abridgement, r.verdicts); kept != nil {
+		c.entries, c.Abridgement = kept, now
+	}
+	if kept, now := Resolve(c.entries, c.Annex.Beside(r)).MoveToAnnex(c.Abridgement, r.verdicts, new(spill.Pool)); kept != nil {
 		c.entries, c.Abridgement = kept, now
 	}
 }
@@ -39,8 +49,8 @@ func (c *cachedDoc) update(r *replica, key string) {
 // readOf is what a read of a document gives.
 func readOf(s *State) string {
 	text := fmt.Sprintf("%s %x %v %d %v %v %v", s.JSON(), s.Version(), s.Exists(), s.Expires(), s.Conflicts(), s.Exists() && s.MayBeFinal(), s.Size())
-	s.FirstQuarantined(1000, func(h *Held) { text += fmt.Sprint(" ", h.Incarnation, h.Writer) })
-	return text
+	more := s.FirstQuarantined(keptLost, func(h *Held) { text += fmt.Sprint(" ", h.Incarnation, h.Writer, h.Seq) })
+	return fmt.Sprint(text, " and ", more, s.Provisional())
 }
 
 // rehearse returns what a write would make of some documents, or nothing if it needs them whole.
@@ -53,17 +63,19 @@ func (s *swarm) rehearse(r *replica, by Author, claims bool, steps []step, cache
 			if c == nil {
 				c = &cachedDoc{entries: r.entries(step.key)}
 			}
-			state, by := Resolve(Join(nil, c.entries, made[step.key]), staged).At(by.Time), by
+			annex := c.Annex.Copy()
+			stored := annex.Meet(c.entries, made[step.key], r, staged)
+			state, by := Resolve(Join(nil, stored, made[step.key]), annex.Beside(staged)).At(by.Time), by
 			by.Seq += clock.Seq(i)
 			entries, _ := step.make(change, state, by) // if it is refused, so is the other
-			if state.NeedsWhole() || change.NeedsWhole() || c.Disturbs(c.entries, entries, r) {
+			if state.NeedsWhole() || change.NeedsWhole() || c.Disturbs(state.entries, entries, r) {
 				return nil, false
 			}
 			made.join(docs{step.key: entries})
 			var restsOn []clock.Dot
-			after := Resolve(Join(nil, c.entries, made[step.key]), staged).At(by.Time)
+			after := Resolve(Join(nil, state.entries, entries), annex.Beside(staged)).At(by.Time)
 			after.RestsOn(&Edit{op: Put}, by, func(d clock.Dot) { restsOn = raise(restsOn, d) })
-			made[fmt.Sprint("the receipt of step ", i)] = []Entry{{CausalContext: restsOn}}
+			made[fmt.Sprint("the receipt of step ", i)] = []Entry{{CausalContext: restsOn, Value: fmt.Sprint(after.Size(), after.Version())}}
 		}
 	}
 	for _, doc := range change.Finish() {
@@ -152,7 +164,7 @@ func (s *swarm) checkReads(r *replica, key string, caches ...*cachedDoc) {
 	for _, now := range []int64{s.now, s.now + r.skew, s.now + 50_000, s.now + 500_000} {
 		want := readOf(r.stateOf(key).At(now))
 		for _, c := range caches {
-			short := Resolve(c.entries, r).At(now)
+			short := Resolve(c.entries, c.Annex.Beside(r)).At(now)
 			if got := readOf(short); got != want && !short.NeedsWhole() {
 				s.t.Fatalf("abridged, %s reads as\n%s\nand whole as\n%s", key, got, want)
 			}
@@ -167,6 +179,19 @@ func (s *swarm) checkWrite(r *replica, cached map[string]*cachedDoc, claims bool
 	want, _ := s.rehearse(r, by, claims, steps, nil)
 	got.dropIdleNames(r, cached)
 	want.dropIdleNames(r, cached)
+	for key, receipt := range want {
+		// Beside annexed fields, a put may rest on a removal of one that it has written since: see [share].
+		var step int
+		if _, err := fmt.Sscanf(key, "the receipt of step %d", &step); err != nil || !served {
+			continue
+		}
+		if a := cached[steps[step].key].Annex; a != nil && coversAll(got[key][0].CausalContext, receipt[0].CausalContext) {
+			for _, share := range a.shares {
+				receipt[0].CausalContext = joinContexts(receipt[0].CausalContext, share.emptiedBy)
+				got[key][0].CausalContext = joinContexts(got[key][0].CausalContext, share.emptiedBy)
+			}
+		}
+	}
 	if served && got.unlike(want)+want.unlike(got) != "" {
 		s.t.Fatalf("a write to the abridged documents made\n%s\nand to the whole ones\n%s", got.unlike(want), want.unlike(got))
 	}
@@ -277,6 +302,9 @@ func (d docs) dropIdleNames(r *replica, cached map[string]*cachedDoc) {
 		for i := range entries {
 			e := &entries[i]
 			isRemoved := func(named clock.Dot) bool {
+				if whole := r.stateOf(key); cached[key].crowded && whole.isWornOut(e, named) {
+					return true
+				}
 				return slices.ContainsFunc(entries, func(r Entry) bool {
 					return r.Kind == Removal && CompareField(&r, e) == 0 && covers(r.CausalContext, named)
 				})
@@ -294,6 +322,17 @@ func (d docs) dropIdleNames(r *replica, cached map[string]*cachedDoc) {
 			}
 		}
 	}
+}
+
+// isWornOut reports whether a change's value in an entry's field stands, and a Removal covers it.
+func (s *State) isWornOut(in *Entry, change clock.Dot) (worn bool) {
+	stands := false
+	for i := range s.entries {
+		if e := &s.entries[i]; CompareField(e, in) == 0 && s.inForce(i) {
+			stands, worn = stands || e.Dot() == change, worn || e.Kind == Removal && covers(e.CausalContext, change)
+		}
+	}
+	return stands && worn
 }
 
 func (s *State) hasLiveValue(incarnation, change clock.Dot) bool {

@@ -15,7 +15,7 @@ const (
 	maxFallRounds, maxFalls = 1 << 10, 1 << 18
 )
 
-// fallLog says which transactions have fallen lately, so that an [Abridgement] can tell whether it
+// fallLog says which transactions have fallen lately, or risen again, so that an [Abridgement] can tell whether it
 // still holds. Each item is one judgement's, and never changes once the judgement is over.
 type fallLog struct {
 	id      fallMark
@@ -85,7 +85,7 @@ func (l *fallLog) mayHave(since fallMark, key string, among []clock.Dot) bool {
 	return false
 }
 
-// noteFall is for a transaction that has just been found to fall.
+// noteFall is for a transaction that has just been found to fall, or to do so no longer.
 func (r *Replay) noteFall(rec *record) {
 	if r.fell == nil {
 		r.fell = map[fallPlace]clock.Seq{}

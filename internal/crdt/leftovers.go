@@ -27,7 +27,8 @@ func (s *State) marks() (counters, leftovers int) {
 		}
 	}
 	for _, l := range s.roots {
-		last = ""
+		annexed := s.annex().shares[l.id]
+		last, counters, leftovers = "", counters+annexed.counters, leftovers+annexed.leftovers
 		for i := l.lo; i < l.hi; i++ {
 			if e := &s.entries[i]; (e.Kind == Shard || e.Kind == Reset) && e.Path != last {
 				last = e.Path

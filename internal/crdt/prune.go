@@ -109,7 +109,7 @@ func (s *State) passesOnNames(lo, hi int) bool {
 }
 
 func (s *State) isForgettable(l *incarnation, lastIncarnations, lastEnds []clock.Dot) bool {
-	if l.fate != deleted || l.created == nil || l.created.StandsIn || slices.Contains(lastIncarnations, l.id) || s.outlook.Committed(l.id) {
+	if l.fate != deleted || l.created == nil || l.created.StandsIn || s.hasAnnexed(l) || slices.Contains(lastIncarnations, l.id) || s.outlook.Committed(l.id) {
 		return false
 	}
 	// A chain of claims may be decided in two parts. Its first incarnation shows that it is a chain.

@@ -25,6 +25,11 @@ func (s *State) RestsOn(edit *Edit, by Author, rests func(clock.Dot)) {
 	}
 	for k := range s.incarnations {
 		l := &s.incarnations[k]
+		for _, d := range s.annex().shares[l.id].emptiedBy {
+			if edit.op == Put && l.fate == standing && d.Writer != by.Writer {
+				rests(d)
+			}
+		}
 		for lo := l.lo; lo < l.hi; {
 			hi, p := fieldEnd(s.entries, lo), s.entries[lo].Path
 			f := fieldOutcome{stands: l.fate == standing, shown: s.latestValue(lo, hi), time: by.Time}

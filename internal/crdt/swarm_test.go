@@ -242,7 +242,10 @@ func (s *swarm) edit(key string, op Op, body string, claim bool, ttl int64) step
 		s.t.Fatal(err)
 	}
 	edit.Claim, edit.TTL = claim, ttl
-	return step{key, func(c *Change, state *State, by Author) ([]Entry, error) { return c.Edit(key, state, edit, by) }}
+	return step{key, func(c *Change, state *State, by Author) ([]Entry, error) {
+		c.Consult(key, state, edit, by)
+		return c.Edit(key, state, edit, by)
+	}}
 }
 
 func (s *swarm) write(r *replica, op Op, body string, claim bool) (Author, error) {

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"strings"
 
+	"github.com/tidewater-freight/tideline/internal/base/spill"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -57,3 +58,6 @@ func (s *Snapshot) replayUntil(latest int64, changes iter.Seq2[crdt.Doc, error],
 	_, err = replay.Judge(known, s.Get)
 	return replay, closed, err
 }
+
+// Scratch is the memory and the disk that replays share, for whatever else grows with undecided transactions.
+func (s *Snapshot) Scratch() *spill.Pool { return s.shelf.replays }

@@ -13,6 +13,7 @@ import (
 var errNeedsWhole = errors.New("the write needs a document whole")
 
 // stored returns what the view holds of a step's document, to which the group has added some entries.
+// The caller must close the abridgement's annex.
 func (st *stage) stored(s *step, staged []crdt.Entry) ([]crdt.Entry, crdt.Abridgement, error) {
 	if whole, known := st.whole[s.key]; known {
 		return whole, crdt.Abridgement{}, nil
@@ -22,9 +23,12 @@ func (st *stage) stored(s *step, staged []crdt.Entry) ([]crdt.Entry, crdt.Abridg
 		return entries, abridgement, err
 	}
 	settles := s.make != nil && s.edit == nil // it copies what the quarantine holds
-	if !s.needsWhole && !settles && abridgement.Holds(s.key, st.verdicts) && !abridgement.Disturbs(entries, staged, st.view) {
-		return entries, abridgement, nil
+	if !s.needsWhole && !settles && abridgement.Holds(s.key, st.verdicts) {
+		if entries = abridgement.Annex.Meet(entries, staged, st.view, st); !abridgement.Disturbs(entries, staged, st.view) {
+			return entries, abridgement, nil
+		}
 	}
+	abridgement.Annex.Close()
 	if entries, err = st.view.Entries(s.key); err != nil {
 		return nil, crdt.Abridgement{}, err
 	}

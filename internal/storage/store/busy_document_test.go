@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/steps"
 )
 
@@ -77,6 +78,27 @@ var claimPatterns = map[string]pattern{
 	},
 }
 
+// These leave something new behind in each round.
+var memberPatterns = map[string]pattern{
+	"a claim adds a member and removes one": func(i int) [][]api.Edit {
+		return [][]api.Edit{{ifPresent(api.Patch, "busy", fmt.Sprintf(`{"queue":{"%d":1,"%d":null}}`, i, i-1))}}
+	},
+	"an old member comes back": func(i int) [][]api.Edit {
+		return [][]api.Edit{{ifPresent(api.Patch, "busy", fmt.Sprintf(`{"a":{"%d":1,"%d":null},"b":{"%d":1}}`, i, i-1, i))},
+			{ifPresent(api.Patch, "busy", fmt.Sprintf(`{"b":{"%d":null,"x":null}}`, i))}, {ifPresent(api.Patch, "busy", fmt.Sprintf(`{"b":{"%d":2}}`, i/2))},
+			{ifPresent(api.Patch, "busy", fmt.Sprintf(`{"b":{"%d":null}}`, i/2))}}
+	},
+	"a conditional put has a new member": func(i int) [][]api.Edit {
+		return [][]api.Edit{{ifPresent(api.Put, "busy", fmt.Sprintf(`{"queue":{"%d":1}}`, i))}}
+	},
+	"a plain put follows a claim": func(i int) [][]api.Edit {
+		return [][]api.Edit{{ifPresent(api.Patch, "busy", fmt.Sprintf(`{"%d":1}`, i))}, {plainEdit(api.Put, "busy", `{}`)}}
+	},
+	"a counter comes and goes": func(i int) [][]api.Edit {
+		return [][]api.Edit{{plainEdit(api.Increment, "busy", fmt.Sprintf(`{"%d":1}`, i))}, {plainEdit(api.Patch, "busy", fmt.Sprintf(`{"%d":null}`, i-1))}}
+	},
+}
+
 // playPatterns writes and reads at a depot that is cut off. Each pattern has keys of its own.
 func playPatterns(t *testing.T, patterns map[string]pattern, rounds int) {
 	all := newClaimants(t, 2)
@@ -112,7 +134,11 @@ func (c claimant) checkCached(key string) {
 	if afresh := crdt.Resolve(whole, v).At(v.Now); afresh.Exists() != (cached.Doc != nil) || afresh.Exists() && string(cached.Doc) != string(afresh.JSON()) {
 		c.t.Errorf("%s reads as %s, but is %s", key, cached.Doc, afresh.JSON())
 	}
-	if entries, _, _ := v.Recent.Entries(v, key); len(entries) > 150 {
+	if listed := len(crdt.Resolve(whole, v).At(v.Now).Quarantine()); len(cached.Quarantined)+cached.MoreQuarantined != listed {
+		c.t.Errorf("%s names %d quarantine entries and counts %d more, but has %d", key, len(cached.Quarantined), cached.MoreQuarantined, listed)
+	}
+	entries, abridgement, _ := v.Recent.Entries(v, key)
+	if abridgement.Annex.Close(); len(entries) > 150+min(cached.MoreQuarantined, 100) {
 		c.t.Errorf("a write to %s starts from %d entries", key, len(entries))
 	}
 }
@@ -123,6 +149,46 @@ func TestPlainBatchesCostNoMoreAsAnOutageGoesOn(t *testing.T) {
 
 func TestClaimsOnABusyDocumentCostNoMoreAsAnOutageGoesOn(t *testing.T) {
 	steps.LinearIn(t, "internal/crdt/", 100, func(rounds int) { playPatterns(t, claimPatterns, rounds) })
+}
+
+func TestMembersThatComeAndGoCostNoMoreAsAnOutageGoesOn(t *testing.T) {
+	steps.LinearIn(t, "internal/crdt/", 100, func(rounds int) { playPatterns(t, memberPatterns, rounds) })
+}
+
+// Each pattern's first round is made by a rival, before all that are made here.
+func TestLostClaimsCostLaterReadsAndWritesNothing(t *testing.T) {
+	for name, round := range map[string]pattern{
+		"increments": claimPatterns["an increment has a condition"],
+		"members":    memberPatterns["a claim adds a member and removes one"],
+		"holds": func(int) [][]api.Edit {
+			return [][]api.Edit{{putIfFree("crane", `{}`), plainEdit(api.Put, "log", `{}`)}, {ifPresent(api.Delete, "crane", "")}}
+		},
+	} {
+		for _, folded := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", folded: ", folded), func(t *testing.T) {
+				const rounds = 300
+				all := newClaimants(t, 2, func(cfg *store.Config) { cfg.Snapshot.ReplayBytes = 256 << 10 })
+				here, rival := all[0], all[1]
+				rival.make(plainEdit(api.Put, "busy", `{}`))
+				here.take(rival.TakeOwn())
+				key := round(0)[0][0].Key
+				rival.make(round(0)[0]...)
+				for i := range rounds {
+					for _, edits := range round(i) {
+						here.make(edits...)
+					}
+				}
+				if here.take(rival.TakeOwn()); folded {
+					noError(t, here.compact())
+				}
+				for i := range 20 {
+					here.make(ifPresent(api.Patch, key, fieldOf("f", i)))
+					here.make(plainEdit(api.Increment, key, `{"n":1}`))
+					here.checkCached(key)
+				}
+			})
+		}
+	}
 }
 
 // The cache has added up the increments of many bookings. That must not hide what becomes of any one of them.

@@ -293,6 +293,7 @@ func (s *Store) Close() (err error) {
 		_ = s.next.close() // it is empty
 	}
 	s.judge.Reset()
+	s.recent.Clear()
 	s.overlay.Close()
 	if s.snapshot != nil {
 		s.snapshot.Close()

@@ -32,6 +32,7 @@ const (
 // table's entries and up to thousands of the memtable's rows; bringing it up to date
 // decodes only what has come since. One that many transactions have written is kept
 // abridged (see [crdt.State.Abridge]), so it costs no more after a day than after a minute.
+// Each form of such a document has its own copy of its [crdt.Annex], and so has each reader.
 //
 // Ordinary documents are kept encoded, and only crowded or long ones as entries. An entry
 // has three pointers, and the garbage collector would visit them all in every cycle.
@@ -66,6 +67,24 @@ func (p *place) bytes() int {
 	return bytes
 }
 
+func (p *place) forms() [3]*recentDoc { return [...]*recentDoc{p.doc, p.earlier[0], p.earlier[1]} }
+
+// annexes lists the annexes to close once none of these forms is kept, but for those of some that are.
+func annexes(dst []*crdt.Annex, forms, kept [3]*recentDoc) []*crdt.Annex {
+	for _, doc := range forms {
+		if doc != nil && doc.abridgement.Annex != nil && !slices.Contains(kept[:], doc) && !slices.Contains(dst, doc.abridgement.Annex) {
+			dst = append(dst, doc.abridgement.Annex)
+		}
+	}
+	return dst
+}
+
+func closeAll(annexes []*crdt.Annex) {
+	for _, a := range annexes {
+		a.Close()
+	}
+}
+
 func (p *place) replace(doc *recentDoc) {
 	if doc.abridgement.IsWhole() {
 		p.earlier, p.changes = [2]*recentDoc{}, 0
@@ -89,6 +108,8 @@ type recentDoc struct {
 	// compacted is how many entries it had after it was last compacted.
 	compacted   int
 	abridgement crdt.Abridgement // of all
+	// committed is the version that the snapshot holds. It takes the place of folded once there is an annex.
+	committed *uint64
 	// encodedFolded and encodedAll stand for folded and all, if the document is encoded.
 	encodedFolded, encodedAll encoded
 }
@@ -151,20 +172,28 @@ func (d *recentDoc) compact(v *View) {
 	if len(d.all) < d.compacted+d.compacted/2+worthwhile {
 		return
 	}
-	state := resolve(d.all, v)
+	outlook := d.abridgement.Annex.Beside(v)
+	state := resolve(d.all, outlook)
 	defer release(state)
 	if kept := state.Compact(); kept != nil {
 		d.all, d.encodedAll = kept, encoded{}
-		state.Resolve(kept, v)
+		state.Resolve(kept, outlook)
 	}
 	if kept, abridgement := state.Abridge(d.abridgement, v.verdicts); kept != nil {
 		d.all, d.encodedAll, d.abridgement = kept, encoded{}, abridgement
+		state.Resolve(kept, outlook)
+	}
+	if kept, abridgement := state.MoveToAnnex(d.abridgement, v.verdicts, v.Snapshot.Scratch()); kept != nil && abridgement.Annex.Err() == nil {
+		if d.committed == nil {
+			d.committed = new(v.committedVersion(&record{folded: d.foldedEntries()}))
+		}
+		d.all, d.encodedAll, d.abridgement, d.folded, d.encodedFolded = kept, encoded{}, abridgement, nil, encoded{}
 	}
 	d.compacted = len(d.all)
 }
 
 // Entries is [View.Entries] for a document that is about to be written, and so may well be
-// again. The result may be abridged, and nobody may change it.
+// again. The result may be abridged, and nobody may change it. The caller must close its annex.
 func (r *Recent) Entries(v *View, key string) ([]crdt.Entry, crdt.Abridgement, error) {
 	doc, err := r.read(v, key, 0)
 	if err != nil {
@@ -217,10 +246,15 @@ func (r *Recent) endLoading(key string) {
 
 // recall returns nil if the document must be read afresh.
 func (r *Recent) recall(v *View, key string) (*recentDoc, error) {
-	if known := r.find(v, key); known != nil {
-		return r.update(v, *known)
+	known, found := r.find(v, key)
+	if !found {
+		return nil, nil
 	}
-	return nil, nil
+	doc, err := r.update(v, known)
+	if doc == nil {
+		known.abridgement.Annex.Close()
+	}
+	return doc, err
 }
 
 func (r *Recent) load(v *View, key string, worthEntries int) (*recentDoc, error) {
@@ -229,7 +263,7 @@ func (r *Recent) load(v *View, key string, worthEntries int) (*recentDoc, error)
 		return nil, err
 	}
 	doc := &recentDoc{key: strings.Clone(key), folded: rec.folded, changed: len(rec.changes) > 0}
-	if doc.all = rec.entries(); len(doc.all) < worthEntries || crdt.Footprint(doc.folded) >= recentBytes {
+	if doc.all = rec.entries(); len(doc.all) < worthEntries || staysTooLarge(doc.folded) {
 		return doc, nil
 	}
 	if crdt.Bulky(doc.all) {
@@ -247,6 +281,17 @@ func (r *Recent) load(v *View, key string, worthEntries int) (*recentDoc, error)
 	return doc, nil
 }
 
+// staysTooLarge reports whether a snapshot's document could not be kept, whatever went to an annex.
+func staysTooLarge(folded []crdt.Entry) bool {
+	shown := 0
+	for i := range folded {
+		if e := &folded[i]; e.Kind == crdt.Value && !e.Guarded {
+			shown += crdt.Footprint(folded[i : i+1])
+		}
+	}
+	return shown >= recentBytes/2
+}
+
 // update brings a copy of a remembered document up to a view. It returns nil if the document must be read afresh.
 func (r *Recent) update(v *View, doc recentDoc) (*recentDoc, error) {
 	news, err := v.Overlay.Since(doc.at, doc.key)
@@ -255,7 +300,10 @@ func (r *Recent) update(v *View, doc recentDoc) (*recentDoc, error) {
 	}
 	// Some may be known already, and would come back if they have been compacted away.
 	news = slices.DeleteFunc(news, func(e crdt.Entry) bool { return doc.at.Covers(e.Dot()) })
-	if !doc.abridgement.Holds(doc.key, v.verdicts) || doc.abridgement.Disturbs(doc.all, news, doc.at) {
+	if !doc.abridgement.Holds(doc.key, v.verdicts) {
+		return nil, nil
+	}
+	if doc.all = doc.abridgement.Annex.Meet(doc.all, news, doc.at, v); doc.abridgement.Disturbs(doc.all, news, doc.at) {
 		return nil, nil
 	}
 	if doc.encodedAll.count > 0 {
@@ -267,28 +315,35 @@ func (r *Recent) update(v *View, doc recentDoc) (*recentDoc, error) {
 			doc.text = textBytes(doc.folded) + detach(doc.all)
 		}
 	}
-	doc.compact(v)
+	if doc.compact(v); doc.abridgement.Annex.Err() != nil {
+		return nil, nil
+	}
 	r.keep(&doc, v)
 	return &doc, nil
 }
 
-// find returns the newest form of a document that a view extends, if there is one.
-func (r *Recent) find(v *View, key string) *recentDoc {
+// find returns a copy of the newest form of a document that a view extends, if there is one.
+func (r *Recent) find(v *View, key string) (copied recentDoc, found bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.places[key]
 	if p == nil {
-		return nil
+		return copied, false
 	}
 	if p.credit = min(p.credit+1, maxCredit); !p.doc.abridgement.IsWhole() {
 		p.credit = maxAbridgedCredit
 	}
-	for _, doc := range [...]*recentDoc{p.doc, p.earlier[0], p.earlier[1]} {
+	for _, doc := range p.forms() {
 		if doc != nil && v.Overlay.Extends(doc.at) {
-			return doc
+			return doc.copy(), true
 		}
 	}
-	return nil
+	return copied, false
+}
+
+func (d recentDoc) copy() recentDoc {
+	d.abridgement.Annex = d.abridgement.Annex.Copy()
+	return d
 }
 
 func (r *Recent) abridges(key string) bool {
@@ -310,9 +365,13 @@ func (r *Recent) keep(doc *recentDoc, v *View) {
 	doc.at = v.Overlay.Moment()
 	if doc.ordinary() {
 		doc = doc.encoded()
+	} else if doc.abridgement.Annex != nil {
+		doc = new(doc.copy())
 	}
 	doc.bytes = int(unsafe.Sizeof(*doc)) + len(doc.key) + doc.at.Bytes() + doc.text + len(doc.encodedFolded.text) + footprint(doc.folded) + footprint(doc.all)
 
+	var spent []*crdt.Annex
+	defer func() { closeAll(spent) }()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.places[doc.key]
@@ -324,17 +383,19 @@ func (r *Recent) keep(doc *recentDoc, v *View) {
 		r.places[doc.key], r.queue = p, append(r.queue, p)
 	}
 	if doc.at.Precedes(p.doc.at) {
+		spent = append(spent, doc.abridgement.Annex)
 		return
 	}
+	before := p.forms()
 	r.bytes -= p.bytes()
 	p.replace(doc)
-	r.bytes += p.bytes()
+	r.bytes, spent = r.bytes+p.bytes(), annexes(spent, before, p.forms())
 	for r.bytes > recentBytes {
 		p, r.queue[0], r.queue = r.queue[0], nil, r.queue[1:]
 		if p.credit--; p.credit >= 0 {
 			r.queue = append(r.queue, p)
 		} else {
-			r.bytes -= p.bytes()
+			r.bytes, spent = r.bytes-p.bytes(), annexes(spent, p.forms(), [3]*recentDoc{})
 			delete(r.places, p.doc.key)
 		}
 	}
@@ -343,8 +404,12 @@ func (r *Recent) keep(doc *recentDoc, v *View) {
 // Clear frees what a swap has made useless.
 func (r *Recent) Clear() {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	queue := r.queue
 	r.places, r.queue, r.bytes = nil, nil, 0
+	r.mu.Unlock()
+	for _, p := range queue {
+		closeAll(annexes(nil, p.forms(), [3]*recentDoc{}))
+	}
 }
 
 func footprint(entries []crdt.Entry) int {

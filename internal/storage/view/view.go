@@ -74,6 +74,7 @@ func APIEpoch(id epoch.ID) api.Epoch {
 type record struct {
 	key             string
 	folded, changes []crdt.Entry
+	committed       *uint64 // the version that folded has, if a cache has kept only that
 	// load fetches the long values of folded. It is nil if they are loaded.
 	load func(far uint32) (string, error)
 }

@@ -1,0 +1,110 @@
+package crdt
+
+import (
+	"fmt"
+	"testing"
+)
+
+// memberEdit adds, removes and counts members, whose names mostly are new.
+func (s *swarm) memberEdit(r *replica, mood uint64, round int) (claim bool, edit step) {
+	name := func() string {
+		if s.rng.IntN(6) == 0 {
+			return fmt.Sprint("m", s.rng.IntN(round+1))
+		}
+		return fmt.Sprint("m", round-s.rng.IntN(3))
+	}
+	op, body, claim := s.randomEdit(true)
+	switch dice := s.rng.IntN(100); {
+	case dice < 8:
+	case mood%4 == 0 && dice < 45:
+		op, body = Put, fmt.Sprintf(`{"a":{%q:%d}}`, name(), round)
+	case mood%4 == 1 && dice < 45:
+		op, body = Increment, fmt.Sprintf(`{"a":{%q:1}}`, name())
+	case mood%4 == 2 && dice < 30:
+		op, body = Increment, `{"n":1}`
+	case mood%4 == 2 && dice < 35:
+		op, body = Patch, `{"n":0}`
+	case mood%8 == 3 && dice < 40:
+		op = Delete
+	case dice < 55:
+		op, body = Patch, fmt.Sprintf(`{"a":{%q:{"x":%d}}}`, name(), round)
+	default:
+		op, body = Patch, fmt.Sprintf(`{"a":{"m%d":1,"m%d":null,"m%d":null}}`, round, round-1, round-2-s.rng.IntN(2))
+	}
+	claim = claim || s.rng.IntN(10) < []int{10, 9, 5}[mood%3]
+	var ttl int64
+	if mood%5 == 0 && op != Delete && s.rng.IntN(12) == 0 {
+		ttl = []int64{20_000, 200_000, 900_000, -1}[s.rng.IntN(4)]
+	}
+	if op == Delete && claim && !r.state().At(s.now).Exists() {
+		op, body = Put, `{}`
+	}
+	return claim, s.edit("k", op, body, claim, ttl)
+}
+
+// annexEagerly has the least thing go to the annex.
+func annexEagerly(t *testing.T) {
+	fields, lost := minAnnexed, keptLost
+	minAnnexed, keptLost = 1, 2
+	t.Cleanup(func() { minAnnexed, keptLost = fields, lost })
+}
+
+func TestADocumentWithAnAnnexReadsAndWritesAsTheWholeOneDoes(t *testing.T) {
+	annexEagerly(t)
+	withFields, withLost := 0, 0
+	seeds(t, 20, func(t *testing.T, seed uint64) {
+		s := newSwarm(t, seed, 3)
+		s.keys = []string{"k", "l"}
+		caches, compacted := map[*replica]map[string]*cachedDoc{}, map[*replica]*cachedDoc{}
+		for _, r := range s.replicas {
+			caches[r], compacted[r] = map[string]*cachedDoc{"k": {crowded: true}, "l": {}}, &cachedDoc{compacts: true}
+			r.skew = int64(s.rng.IntN(3)) * 2500
+		}
+		r := s.replicas[0]
+		s.must(r, Put, `{}`)
+		s.heal()
+		for round := range 120 {
+			if s.rng.IntN(12) == 0 {
+				r = s.anyone()
+			}
+			if seed%7 == 0 && s.rng.IntN(25) == 0 {
+				r.skew = int64(s.rng.IntN(9)-4) * 12_000
+			}
+			s.checkReads(r, "k", caches[r]["k"], compacted[r])
+			s.checkReads(r, "l", caches[r]["l"])
+			switch dice, held := s.rng.IntN(100), r.state().At(s.now+1000+r.skew).Quarantine(); {
+			case dice < 82:
+				claims, first := s.memberEdit(r, seed, round)
+				steps := []step{first}
+				if dice < 12 {
+					claims, steps = claims || dice < 8, append(steps, s.edit("l", Patch, `{"f":1}`, dice < 8, 0))
+				} else if dice < 18 {
+					also, second := s.memberEdit(r, seed, round)
+					claims, steps = claims || also, append(steps, second)
+				}
+				if a := caches[r]["k"].Annex; s.checkWrite(r, caches[r], claims, steps...) && a != nil {
+					withFields, withLost = withFields+min(len(a.shares), 1), withLost+min(len(a.lost.samples), 1)
+				}
+				_, _ = s.run(r, claims, steps...) // an increment may be refused
+			case dice < 83 && len(held) > 0:
+				s.settle(r, "k", &held[s.rng.IntN(len(held))], round%2 == 0)
+			case dice < 91:
+				s.sync(s.anyone(), r)
+			case dice < 96:
+				s.send(s.anyone(), r, s.anyone().writer, false)
+			case dice < 98 && r.epoch == s.newest:
+				s.compact(r)
+			default:
+				s.catchUp(r)
+			}
+		}
+	})
+	if !t.Failed() && min(withFields, withLost) < 150 {
+		t.Errorf("%d writes were made beside annexed fields, and %d beside annexed claims", withFields, withLost)
+	}
+}
+
+func TestAnAnnexBearsTheAbridgedDocumentsHistories(t *testing.T) {
+	annexEagerly(t)
+	seeds(t, 8, func(t *testing.T, seed uint64) { playBursts(t, seed, seed%2 == 0) })
+}
