@@ -282,6 +282,15 @@ func (j *judge) judgeSums() {
 		j.expect(got >= owed[p], P(1, 2, 3), "a counter lacks increments", p, got, "of", owed[p])
 		j.expect(got <= sent[p], P(4, 56), "a counter has more than was sent", p, got, "of", sent[p])
 	}
+	for key, row := range j.audits[1].docs[0] {
+		if strings.HasPrefix(key, "sum/") { // this holds even if a disk took some increments with it
+			var total int64
+			for _, n := range row.Doc {
+				total += number(n)
+			}
+			j.expect(total == 2*number(row.Doc["all"]), P(4, 35), "a shared counter is not the sum of its parts", "at rest:", key, encode(row.Doc))
+		}
+	}
 	for _, e := range j.calls {
 		if key := keyOf(e); e.Who == "sum" && key != "" && e.read() {
 			var total int64
