@@ -257,6 +257,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | crash or hang | [After one conflict on a document with many fields, each read of it at the losing depot took half a minute](bug-wide-document-with-superseded-values-hangs-reads.md) |
 | 1 | broken promise | [Builds that could not work together claimed the same versions, and no test noticed a change to the merge](bug-builds-that-cannot-work-together-claim-one-version.md) |
 | 1 | broken promise | [A batch with a condition stood in part, if another depot deleted one of its documents](bug-conditional-batch-stands-in-part.md) |
+| 1 | broken promise | [A batch with a condition stands in part, if a deadline that it had not seen takes one of its documents](bug-deadline-tears-a-provisional-batch.md) |
 | 1 | broken promise | [A hub on a copy from the first day went on denying its own writes, after it had been shown them](bug-hub-on-a-first-day-copy-denies-its-own-writes.md) |
 | 1 | broken promise | [A depot on an old disk answered at once, and denied its own final writes](bug-old-disk-answers-before-it-has-caught-up.md) |
 | 1 | broken promise | [Two voters on old copies of their disks gave an epoch a second successor](bug-two-restored-voters-fork-the-swarm.md) |

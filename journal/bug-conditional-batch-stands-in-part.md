@@ -25,7 +25,7 @@ The first version missed deletes in runs that go straight into a table, which th
 
 A batch that is already final still loses that one document to a late delete, since the claim must stay and the delete must win.
 
-A review saw the tests fail without the rule, and found no batch torn by a delete in 300,000 short stories. It found that [a deadline still tears one](bug-deadline-tears-a-provisional-batch.md), and that [the abridged cache hid a batch from a delete](bug-delete-of-an-abridged-document-fells-batches.md).
+A review saw the tests fail without the rule, and found no batch torn by a delete in 300,000 short stories. It found that [a deadline still tore one](bug-deadline-tears-a-provisional-batch.md), and that [the abridged cache hid a batch from a delete](bug-delete-of-an-abridged-document-fells-batches.md).
 
 ## What it cost
 

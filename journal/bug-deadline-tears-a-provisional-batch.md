@@ -1,6 +1,6 @@
 # A batch with a condition stands in part, if a deadline that it had not seen takes one of its documents
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, broken promise
 
@@ -13,22 +13,28 @@ The next epoch made that final. It is the same if a plain put has cleared the ex
 
 ## The cause
 
-[The rule for deletes](bug-conditional-batch-stands-in-part.md) goes by `End` entries, and a deadline leaves none until a fold has passed it. By then that fold has judged the batch. The replay knows neither the `Expiry` entries beyond the snapshot nor the time of day.
-It passes over a plain write's clearing on purpose, since that may prove void. `checkNotTorn`, in the model, looks only for the reason `deleted`.
+[The rule for deletes](bug-conditional-batch-stands-in-part.md) goes by `End` entries, and a deadline leaves none until a fold has passed it. By then that fold has judged the batch. The replay knew neither the `Expiry` entries beyond the snapshot nor the time of day.
+It passes over a plain write's clearing on purpose, since that may prove void. `checkNotTorn`, in the model, looked only for the reason `deleted`.
 
 ## The fix
 
-None has been built. Three ways were weighed, and the first seems right.
+A deadline now counts as a delete that has yet to take effect, from the moment that it is set. A batch records the `Expiry` that it went by on each document, and an `Expiry` names the transactions that its writer saw.
+The batch falls whole to a later and shorter deadline that had not seen it. If that was set by a claim, the two are rivals. This covers a deadline in a concurrent creation that merges with the batch's document, and one that comes back because a renewal lost.
 
-- Treat a deadline as a delete that is yet to take effect. An `Expiry` would carry a witness, as an `End` does, and a batch would record the deadline that it accepted. It would fall to an earlier one that had not seen it.
-  Verdicts stay free of the time of day. But the batch loses before the deadline has passed, both formats change, and every `Expiry` must be brought to the replay.
-- Judge again when the deadline passes. Then verdicts differ with each depot's clock, and the deadline in force itself depends on verdicts.
-- Let only the fold fell the batch. That mends the final outcome, and leaves the batch torn until then.
+Two other ways were rejected on paper. To judge again when the deadline passes would make verdicts differ with each depot's clock. To let only the fold fell the batch would leave it torn until then.
+
+The first draft let a batch stand again once the deadline's document was deleted. The simulator showed a delete that so left a document showing at its own depot.
+Now a delete changes nothing, and a write that puts the deadline off lists the batches that it saw fallen to it, which stay so.
+
+A deadline that arrives after an epoch has made the batch final takes its one document, as a late delete does. And a deadline that raced a longer one lists all of its document, with the parts of batches that raced neither.
 
 ## What it cost
 
-Nothing.
+- A batch loses even if the deadline is far off, or its document would have been renewed or deleted by then. It waits for the renewal that it had seen.
+- Each document of a conditional batch adds 5 to 20 bytes to its record, and perhaps the name of a change. An `Expiry` names one change for each other depot with an undecided claim on its document.
+- Every write of a deadline now goes past the replay, as a delete does. That was not timed.
+- A batch on a key without a claim looks at each document with a deadline that other depots have created there since the last epoch.
 
 ## The test
 
-`lab/bugs/testdata/deadline-tears-a-provisional-batch/run`, on three real nodes, which is expected to fail.
+`TestABatchFallsWholeToADeadlineThatItHadNotSeen`, `TestABatchStandsBesideADeadlineThatCannotTearIt` and `TestABatchDoesNotLookAtEveryRenewal` in `internal/crdt`; the model's `checkNotTorn`; and `lab/bugs/testdata/deadline-tears-a-provisional-batch/run`.

@@ -460,6 +460,9 @@ func (a *abridger) dropIncarnations(wanted map[clock.Dot]bool) {
 	for _, end := range lastEnds {
 		wanted[end.Incarnation] = true
 	}
+	for _, e := range a.lastTraces() {
+		wanted[e.Incarnation] = true
+	}
 	type sort struct {
 		created                                       manner
 		provisional, endedPlainly, cleared, takenOver bool

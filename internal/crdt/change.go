@@ -52,6 +52,8 @@ type draft struct {
 	at     int64  // the Time for its claims
 	newest *Entry // the document's latest claim, whatever its verdict
 	order  int
+	// restsOn is what its lifespan needs. A write on one key has no use for either.
+	restsOn []dependency
 }
 
 // NewChange starts a write. Claims says whether any of its edits has a condition, or
@@ -91,12 +93,18 @@ func (c *Change) editor(key string, s *State, by Author) *editor {
 // dependOn makes the write wait for an entry's change, unless every replica that can
 // get the write is sure to show that change already.
 func (c *Change) dependOn(s *State, e *Entry, needs need) {
+	if d, needed := c.dependencyOn(s, e, needs); needed {
+		c.addDependency(d)
+	}
+}
+
+func (c *Change) dependencyOn(s *State, e *Entry, needs need) (d dependency, needed bool) {
 	c.needsWhole = c.needsWhole || e.StandsIn
 	ownAndPlain := e.Writer == c.rec.id.Writer && !e.Guarded
 	if c.rec.owns(e.Dot()) || ownAndPlain || !e.Guarded && s.outlook.Committed(e.Dot()) {
-		return
+		return d, false
 	}
-	d := dependency{Dot: e.Dot()}
+	d.Dot = e.Dot()
 	if e.Guarded {
 		d.first = clock.Seq(e.Tag)
 		// An incarnation that a retry made outlives that retry, once it has been written to.
@@ -105,6 +113,10 @@ func (c *Change) dependOn(s *State, e *Entry, needs need) {
 			d.needs = needs
 		}
 	}
+	return d, true
+}
+
+func (c *Change) addDependency(d dependency) {
 	if i, found := c.afterAt[d.txn()]; found {
 		known := &c.rec.after[i]
 		known.Seq, known.needs = max(known.Seq, d.Seq), max(known.needs, d.needs)
@@ -189,8 +201,8 @@ func (c *Change) Finish() []Doc {
 	var docs []Doc
 	for _, d := range c.drafts() {
 		d.paths = outermost(d.paths)
-		if c.claims && len(c.parts) > 1 && len(d.edited) > 0 {
-			d.flags |= listsEdited
+		if c.claims && len(c.parts) > 1 {
+			c.keepWhole(d)
 		}
 		c.rec.parts = append(c.rec.parts, d.part)
 		if len(d.paths) == 0 || d.is(settles) {
@@ -217,6 +229,20 @@ func (c *Change) Finish() []Doc {
 		c.rec = *c.extended
 	}
 	return append(docs, Doc{Key: TxnKey(c.rec.id), Entries: []Entry{c.rec.entry()}})
+}
+
+// keepWhole has the record say what a replay needs to keep one part of a batch with the others.
+func (c *Change) keepWhole(d *draft) {
+	if len(d.edited) > 0 {
+		d.flags |= listsEdited
+	}
+	if len(d.lifespan.incarnations) == 0 || len(d.edited) == 0 && !slices.ContainsFunc(d.lifespan.incarnations, c.rec.owns) {
+		return // it leaves no document, or has not written to it
+	}
+	d.flags |= hasLifespan
+	for _, needed := range d.restsOn {
+		c.addDependency(needed)
+	}
 }
 
 // outermost sorts paths, and drops those that lie within another.

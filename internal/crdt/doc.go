@@ -53,6 +53,8 @@ type Outlook interface {
 	// Delayed reports whether such a transaction has its turn later than its timestamp
 	// says, because it builds on one from a clock that was ahead.
 	Delayed(txn clock.Dot) bool
+	// Shortened reports whether such a transaction is a batch that has fallen to a deadline.
+	Shortened(txn clock.Dot) bool
 	// EpochTime is the agreed time of the replica's epoch, in Unix milliseconds.
 	EpochTime() int64
 }
@@ -74,6 +76,9 @@ func (Committed) EpochTime() int64 { return 0 }
 
 // Delayed implements [Outlook].
 func (Committed) Delayed(clock.Dot) bool { return false }
+
+// Shortened implements [Outlook].
+func (Committed) Shortened(clock.Dot) bool { return false }
 
 // SystemPrefix starts the keys of the swarm's own documents. It is never valid
 // UTF-8, so no client can name them, and they sort after all that clients can.

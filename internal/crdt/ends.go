@@ -29,15 +29,28 @@ func (w witness) sawStanding(txn clock.Dot) bool {
 	return covers(w.saw, txn) && !missed
 }
 
+// note adds the transaction of entry i, if that is undecided.
+func (w *witness) note(s *State, i int) {
+	switch txn := s.entries[i].txn(); {
+	case s.status[i].mayFall && s.inForce(i):
+		w.saw = raise(w.saw, txn)
+	case s.status[i].verdict == Waits || s.mayYetStand(i):
+		w.missed = append(w.missed, txn)
+	}
+}
+
+// tidy puts the missed ones in order, and keeps only those that would seem to have been seen.
+func (w *witness) tidy() {
+	w.missed = slices.DeleteFunc(w.missed, func(txn clock.Dot) bool { return !covers(w.saw, txn) })
+	slices.SortFunc(w.missed, clock.Dot.Compare)
+	w.missed = slices.Compact(w.missed)
+}
+
 // witnessOf is what the End of an incarnation must say of the transactions that edited or claimed it.
 func (s *State) witnessOf(l *incarnation) (w witness) {
 	note := func(i int) {
-		switch e := &s.entries[i]; {
-		case l.created != nil && together(e, l.created): // nobody ends an incarnation without having seen its creation
-		case s.status[i].mayFall && s.inForce(i):
-			w.saw = raise(w.saw, e.txn())
-		case s.status[i].verdict == Waits || s.mayYetStand(i):
-			w.missed = append(w.missed, e.txn())
+		if l.created == nil || !together(&s.entries[i], l.created) { // nobody ends an incarnation without having seen its creation
+			w.note(s, i)
 		}
 	}
 	for i := 0; i < len(s.entries) && s.entries[i].Incarnation == (clock.Dot{}); i++ {
@@ -48,9 +61,7 @@ func (s *State) witnessOf(l *incarnation) (w witness) {
 	for i := l.lo; i < l.hi; i++ {
 		note(i)
 	}
-	w.missed = slices.DeleteFunc(w.missed, func(txn clock.Dot) bool { return !covers(w.saw, txn) })
-	slices.SortFunc(w.missed, clock.Dot.Compare)
-	w.missed = slices.Compact(w.missed)
+	w.tidy()
 	return w
 }
 
@@ -65,13 +76,13 @@ func (f *folder) awaitsBatches(l *incarnation) bool {
 	return false
 }
 
-// EndsIncarnation reports whether the entry takes an incarnation out of its document. A clearing
-// does not, unless it takes over: it is void if a batch renewed the document, and otherwise the deadline did that.
-func (e *Entry) EndsIncarnation() bool {
+// BearsOnBatches reports whether the entry takes an incarnation out of its document, or says when that will be. A
+// clearing does not, unless it takes over: it is void if a batch renewed the document, and otherwise the deadline did that.
+func (e *Entry) BearsOnBatches() bool {
 	if isClearing(e) {
 		return endingOf(e).takesOver
 	}
-	return (e.Kind == End || e.Kind == Lost) && e.Incarnation.Writer != 0
+	return (e.Kind == End || e.Kind == Lost || e.Kind == Expiry) && e.Incarnation.Writer != 0
 }
 
 // life names an incarnation of one key, within a [ledger]'s keys. The documents of the first epoch all have the same dot.
@@ -79,6 +90,11 @@ type life string
 
 func lifeOf(key string, incarnation clock.Dot) life {
 	return life(appendDotKey(wire.AppendString(nil, key), incarnation))
+}
+
+// isForgotten reports whether the snapshot has dropped an incarnation. Only one that has ended is ever dropped.
+func (r *Replay) isForgotten(l life, incarnation clock.Dot) bool {
+	return r.cut.Covers(incarnation) && !r.has(createdList+string(l))
 }
 
 // ender is an entry that ends an incarnation.
@@ -125,13 +141,16 @@ func (r *Replay) endedBy(id clock.Dot) iter.Seq[life] {
 func (r *Replay) noteEditor(rec *record) {
 	for i := range rec.parts {
 		p := &rec.parts[i]
-		if len(p.edited) > 0 && !r.has(watchedList+p.key) {
+		if (len(p.edited) > 0 || p.is(hasLifespan)) && !r.has(watchedList+p.key) {
 			for _, list := range [...]string{watchedList, unfetchedList, unfoldedList} {
 				r.items.Set(list+p.key, "")
 			}
 		}
 		for _, incarnation := range p.edited {
 			r.items.Set(editorList+string(lifeOf(p.key, incarnation))+dotKey(rec.id), "")
+		}
+		if p.is(hasLifespan) {
+			r.items.Set(dependantList+string(p.kin())+dotKey(rec.id), "")
 		}
 	}
 }
@@ -152,7 +171,7 @@ func ChangesByKey(get func(key string) ([]Entry, error)) Changes {
 	}
 }
 
-// Fetch reads the deletes that came before the batches that have just been taken. It must be
+// Fetch reads the deletes and deadlines that came before the batches that have just been taken. It must be
 // called between [Replay.Take] and [Replay.Judge], unless the replay has just taken all the [Notices] that there are.
 func (r *Replay) Fetch(changes Changes) error {
 	next, _, more := r.items.After(unfetchedList, "")
@@ -165,8 +184,8 @@ func (r *Replay) Fetch(changes Changes) error {
 		}
 		for ; more && next <= doc.Key; next, _, more = r.items.After(unfetchedList, next) {
 			for i := 0; next == doc.Key && i < len(doc.Entries); i++ {
-				if e := &doc.Entries[i]; e.EndsIncarnation() && !r.cut.Covers(e.Dot()) {
-					r.noteEnder(doc.Key, e)
+				if e := &doc.Entries[i]; e.BearsOnBatches() && !r.cut.Covers(e.Dot()) {
+					r.noteEnding(noticeAt(doc.Key, e))
 				}
 			}
 		}
@@ -180,14 +199,14 @@ func (r *Replay) Fetch(changes Changes) error {
 	return nil
 }
 
-// endNotice is what a replay takes for an entry that ends an incarnation. The key goes in the path, which is free.
-func endNotice(key string, e *Entry) Entry {
+// noticeAt is what a replay takes for an entry that bears on batches. The key goes in the path, which is free.
+func noticeAt(key string, e *Entry) *Entry {
 	notice := *e
 	notice.Path, notice.CausalContext = Path(key), nil
-	return notice
+	return &notice
 }
 
-// readEndings takes in what the snapshot says of newly watched keys, and then the deletes that have arrived.
+// readEndings takes in what the snapshot says of newly watched keys, and then the notices that have arrived.
 func (r *Replay) readEndings(folded func(key string) ([]Entry, error)) error {
 	for key := range r.drain(unfoldedList) {
 		entries, err := folded(key)
@@ -203,22 +222,27 @@ func (r *Replay) readEndings(folded func(key string) ([]Entry, error)) error {
 			}
 		}
 		for i := range entries {
-			if entries[i].EndsIncarnation() && s.status[i].verdict != Falls {
-				r.noteEnder(key, &entries[i])
+			if entries[i].BearsOnBatches() && s.status[i].verdict != Falls {
+				r.noteEnding(noticeAt(key, &entries[i]))
 			}
 		}
 	}
 	for i := range r.arrived {
-		if e := &r.arrived[i]; !r.cut.Covers(e.Dot()) && r.has(watchedList+string(e.Path)) {
-			r.noteEnder(string(e.Path), e)
+		if e := &r.arrived[i]; !r.cut.Covers(e.Dot()) && r.has(watchedList+keyOf(e)) {
+			r.noteEnding(e)
 		}
 	}
 	r.arrived = nil
 	return nil
 }
 
-func (r *Replay) noteEnder(key string, e *Entry) {
-	l := lifeOf(key, e.Incarnation)
+// noteEnding takes a notice on a watched key.
+func (r *Replay) noteEnding(e *Entry) {
+	if e.Kind == Expiry {
+		r.noteExpiry(e)
+		return
+	}
+	l := lifeAt(e)
 	item := enderList + string(l) + dotKey(e.Dot())
 	if r.has(item) {
 		return
@@ -300,8 +324,8 @@ func (r *Replay) tearsABatch(at turn, rec *record) bool {
 				return end.txn == (clock.Dot{}) || standsBefore(end.txn) || r.lands(end.txn) || r.beatsRenewal(end.txn, at, rec, rec.parts[i].base, incarnation)
 			}
 			l := lifeOf(rec.parts[i].key, incarnation)
-			if r.cut.Covers(incarnation) && !r.has(createdList+string(l)) {
-				return true // only an incarnation that has ended is ever forgotten
+			if r.isForgotten(l, incarnation) {
+				return true
 			}
 			if slices.ContainsFunc(r.enders(l), func(end ender) bool { return !end.sawStanding(rec.id) && takesEffect(end) }) {
 				return true

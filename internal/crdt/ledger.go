@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/spill"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
 // ledger is where a [Replay] keeps all that it knows. A node may hold more transactions than
@@ -16,7 +17,7 @@ type ledger struct{ items *spill.Map }
 // The lists, and what the rest of their keys are.
 const (
 	txnList     = "t" // a transaction, whose value is its [txn]
-	recordList  = "r" // a transaction, whose value is its record
+	recordList  = "r" // a transaction, whose value is its timestamp and its record
 	parkedList  = "p" // a change that has not arrived, and a transaction that waits for it
 	sleeperList = "s" // a transaction, and one that is left until something happens to it
 	watcherList = "w" // a transaction, and a contender that builds on it
@@ -36,6 +37,19 @@ const (
 	editorList    = "e" // a life, and a batch that edits it
 	enderList     = "n" // a life, and a change that ends it, whose value is its [ender]
 	endedList     = "d" // a transaction, and a life that it ends
+
+	// These do so against deadlines: see shortening.go. The values of the first five are notices of Expiry entries.
+	unplacedList  = "U" // an incarnation, its key and the Expiry's transaction, if it has yet to be placed
+	heldBackList  = "H" // a transaction that waits, and a life and a change whose Expiry must wait with it
+	firmList      = "F" // a life, for the latest Expiry that cannot fall
+	setterList    = "S" // a conditional transaction, and a life that it gives an Expiry
+	governingList = "G" // a life, and the turn of such a transaction that stands, if no earlier one's Expiry is later
+	newlyFirmList = "N" // a life whose firm Expiry has changed
+	mortalList    = "M" // a [kin], and one of its incarnations that has an Expiry
+	dependantList = "B" // a kin, and a batch that has a [lifespan] there
+	standingList  = "T" // a kin, a writer, and the turn of such a batch that stands
+	shortenedList = "X" // a key, and a transaction that has at some time fallen over its deadline
+	stirredList   = "R" // a key whose later contenders must all be judged again
 )
 
 // dotKeyBytes is the size of a dot within a key. Such keys are in the order of [clock.Dot.Compare].
@@ -114,10 +128,15 @@ func (l ledger) save(t *txn) {
 	l.items.Set(txnList+dotKey(t.id), string(b))
 }
 
+func (l ledger) keepRecord(e *Entry) {
+	l.items.Set(recordList+dotKey(e.txn()), string(wire.AppendVarint(nil, e.Time))+e.Value)
+}
+
 // record overwrites what d last gave. One that does not decode has no parts, on every replica alike.
 func (l ledger) record(t *txn, d *recordDecoder) *record {
 	value, _ := l.items.Get(recordList + dotKey(t.id))
-	rec, _ := d.decode(&Entry{Writer: t.id.Writer, Tag: uint64(t.id.Seq), Seq: t.last, Value: value})
+	r := wire.NewReader(value)
+	rec, _ := d.decode(&Entry{Writer: t.id.Writer, Tag: uint64(t.id.Seq), Seq: t.last, Time: r.Varint(), Value: r.Rest()})
 	return rec
 }
 

@@ -152,7 +152,7 @@ func (r *Replay) number(key string, usual int) int {
 // ofOnePart encodes the record as if it had only that part, so that a rival need not decode a whole batch.
 func (r *record) ofOnePart(p *part) string {
 	alone := record{id: r.id, parts: []part{*p}}
-	alone.parts[0].key = ""
+	alone.parts[0].key, alone.parts[0].flags = "", p.flags&^hasLifespan
 	return string(binary.BigEndian.AppendUint64(nil, uint64(r.last))) + alone.entry().Value
 }
 

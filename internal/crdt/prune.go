@@ -55,6 +55,9 @@ func (s *State) Compact() []Entry {
 			lastEnds = raise(lastEnds, end.Dot())
 		}
 	}
+	for _, e := range s.lastTraces() {
+		lastIncarnations = append(lastIncarnations, e.Incarnation)
+	}
 	var out []Entry
 	done := 0
 	drop := func(lo, hi int) {

@@ -68,11 +68,12 @@ const (
 type recordEncoder struct {
 	RecordText
 	id   clock.Dot
+	time int64
 	form []byte
 }
 
 func (r *record) entry() Entry {
-	x := recordEncoder{id: r.id}
+	x := recordEncoder{id: r.id, time: r.time}
 	x.number(uint64(len(r.after)))
 	for _, d := range r.after {
 		x.Dots = append(x.Dots, d.Dot)
@@ -98,8 +99,11 @@ func (x *recordEncoder) part(p *part) {
 	if p.is(listsEdited) {
 		x.dots(p.edited)
 	}
+	if p.is(hasLifespan) {
+		x.lifespan(&p.lifespan)
+	}
 	x.number(uint64(len(p.paths)))
-	if len(p.paths) == 0 && p.flags&^listsEdited == 0 {
+	if len(p.paths) == 0 && p.flags&^(listsEdited|hasLifespan) == 0 {
 		return
 	}
 	for _, path := range p.paths {
@@ -132,6 +136,23 @@ func (x *recordEncoder) lapses(lapses []lapse) {
 		x.dot(l.incarnation)
 		x.dot(l.setBy)
 		x.form = wire.AppendVarint(wire.AppendVarint(x.form, l.setAt), l.deadline-l.setAt)
+	}
+}
+
+// lifespan gives its times by the record's own, so that renewals share a form.
+func (x *recordEncoder) lifespan(l *lifespan) {
+	x.dots(l.incarnations)
+	x.dot(l.setBy.setBy)
+	if l.expiry() != nil {
+		x.dot(l.setBy.incarnation)
+		x.form = wire.AppendBool(wire.AppendVarint(x.form, l.setBy.setAt-x.time), l.setBy.deadline != 0)
+	}
+	if l.setBy.deadline != 0 {
+		x.form = wire.AppendVarint(x.form, l.setBy.deadline-l.setBy.setAt)
+	}
+	if x.form = wire.AppendBool(x.form, l.exclusive); !l.exclusive {
+		x.dots(l.gone.saw)
+		x.dots(l.gone.missed)
 	}
 }
 
@@ -223,12 +244,15 @@ func (d *recordDecoder) readPart() *part {
 	if p.is(listsEdited) {
 		p.edited = d.readDots()
 	}
+	if p.is(hasLifespan) {
+		p.lifespan = d.readLifespan()
+	}
 	first := len(d.paths)
 	for range r.Count(1) {
 		d.paths = append(d.paths, Path(r.Text()))
 	}
 	p.paths = slices.Clip(d.paths[first:])
-	if len(p.paths) == 0 && p.flags&^listsEdited == 0 {
+	if len(p.paths) == 0 && p.flags&^(listsEdited|hasLifespan) == 0 {
 		return p
 	}
 	p.follows = d.readDots()
@@ -263,6 +287,22 @@ func (d *recordDecoder) readLapses() (lapses []lapse) {
 		lapses = append(lapses, l)
 	}
 	return lapses
+}
+
+func (d *recordDecoder) readLifespan() (l lifespan) {
+	if l.incarnations = d.readDots(); len(l.incarnations) == 0 {
+		d.form.Fail()
+	}
+	if l.setBy.setBy = d.readDot(); l.expiry() != nil {
+		l.setBy.incarnation, l.setBy.setAt = d.readDot(), d.time+d.form.Varint()
+		if d.form.Bool() {
+			l.setBy.deadline = l.setBy.setAt + d.form.Varint()
+		}
+	}
+	if l.exclusive = d.form.Bool(); !l.exclusive {
+		l.gone = witness{d.readDots(), d.readDots()}
+	}
+	return l
 }
 
 func (d *recordDecoder) readDots() []clock.Dot {

@@ -35,6 +35,15 @@ func TestARecordComesBackExactly(t *testing.T) {
 			if p.is(hasLapses) {
 				p.lapses = []lapse{{dot(), dot(), r.Int64(), r.Int64()}}
 			}
+			if p.is(hasLifespan) {
+				p.lifespan = lifespan{incarnations: dots(1), exclusive: r.IntN(2) == 0}
+				if setBy := dot(); setBy != (clock.Dot{}) {
+					p.lifespan.setBy = lapse{incarnation: dot(), setBy: setBy, setAt: r.Int64(), deadline: r.Int64() * r.Int64N(2)}
+				}
+				if !p.lifespan.exclusive {
+					p.lifespan.gone = witness{dots(0), dots(0)}
+				}
+			}
 			if p.is(doubts) {
 				p.doubtful = dots(0)
 			}

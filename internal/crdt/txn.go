@@ -117,6 +117,8 @@ type part struct {
 	doubtful []clock.Dot
 	// edited is, in a batch with a condition, the incarnations that it writes to or claims, and does not end: see ends.go.
 	edited []clock.Dot
+	// lifespan is, in such a batch, that of the document which it leaves: see lifespan.go.
+	lifespan lifespan
 	// incarnation is the one that its claims belong to.
 	incarnation clock.Dot
 	// In a retry or discard, group is the quarantine entry's Incarnation, and oldest its first change.
@@ -143,6 +145,7 @@ const (
 	defends                            // and they are plain creations: see [editor.restOnCreation]
 	listsEdited                        // it has a list of edited incarnations
 	hasLapses                          // it has a list of lapses
+	hasLifespan                        // it has a lifespan
 )
 
 func (p *part) is(f partFlags) bool { return p.flags&f != 0 }
@@ -176,14 +179,14 @@ func Records(span Span) iter.Seq[Entry] {
 	}
 }
 
-// Notices yields what a [Replay] must take of a span: its Record entries, and a notice of each entry that ends an incarnation.
+// Notices yields what a [Replay] must take of a span: its Record entries, and a notice of each entry that [Entry.BearsOnBatches].
 func Notices(span Span) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		var e Entry
 		for r := wire.NewReader(span.Rows); r.Len() > 0 && r.Err() == nil; {
 			key := r.Text()
 			ahead := *r
-			if kind := Kind(ahead.Byte() & kindMask); kind != Record && kind != End && kind != Lost {
+			if kind := Kind(ahead.Byte() & kindMask); kind != Record && kind != End && kind != Lost && kind != Expiry {
 				SkipEntry(r)
 				continue
 			}
@@ -199,8 +202,8 @@ func Notices(span Span) iter.Seq[Entry] {
 
 // NoticeOf returns what a [Replay] must take of one of a key's entries, if anything.
 func NoticeOf(key string, e *Entry) (notice Entry, ok bool) {
-	if e.EndsIncarnation() {
-		return endNotice(key, e), true
+	if e.BearsOnBatches() {
+		return *noticeAt(key, e), true
 	}
 	return *e, IsRecord(key, e)
 }

@@ -10,8 +10,8 @@ import (
 // Verdicts is a replay's result at one moment. It never changes. In its zero value
 // every transaction stands.
 type Verdicts struct {
-	rows, delays, resumes *verdictList[verdictRow] // by writer
-	falls                 *fallLog
+	rows, delays, resumes, shortenings *verdictList[verdictRow] // by writer
+	falls                              *fallLog
 	// Carried says that the snapshot holds transactions that it left undecided. Their
 	// documents can change without any entry for them arriving.
 	Carried bool
@@ -46,6 +46,11 @@ func (v Verdicts) AnyWaits(last clock.Dot) bool {
 
 // Delayed implements part of [Outlook].
 func (v Verdicts) Delayed(txn clock.Dot) bool { return Verdicts{rows: v.delays}.Verdict(txn) == Waits }
+
+// Shortened implements part of [Outlook].
+func (v Verdicts) Shortened(txn clock.Dot) bool {
+	return Verdicts{rows: v.shortenings}.Verdict(txn) == Falls
+}
 
 // resumed reports whether the snapshot has decided the first part of a transaction, so that the verdict is on the rest.
 func (v Verdicts) resumed(txn clock.Dot) bool { return Verdicts{rows: v.resumes}.Verdict(txn) == Waits }

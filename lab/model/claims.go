@@ -12,7 +12,8 @@ func (o *outcomes) hasCauseToFall(w *write) bool {
 			if other.write == w || !o.holds(other) {
 				return false
 			}
-			if o.touchedByLoss(other.write) || o.mayTear(other, e) || o.mayTear(e, other) {
+			isOut := other.write.isClaim() && o.knownToHaveLost(other)
+			if o.touchedByLoss(other.write) || !isOut && (o.mayFell(other, e) || o.mayFell(e, other)) {
 				return true
 			}
 			if (e.Conditional || e.existed && w.isWholeOrNothing()) && other.TTL > 0 && other.deadline() <= o.horizon(e.Key) {
@@ -36,10 +37,33 @@ func (o *outcomes) mayOust(other, e *edit) bool {
 	return rival && !o.knownToHaveLost(other)
 }
 
-// mayTear reports whether d may end the document that e edits without having seen it, where e is part
-// of a batch with a condition. One of the two must then lose, unless the batch is final already.
+// mayFell reports whether e is part of a batch with a condition, which would stand in part beside the other
+// edit. One of the two must then lose, unless the batch is final already.
+func (o *outcomes) mayFell(other, e *edit) bool {
+	return e.write.isWholeOrNothing() && !e.deletes() && (o.mayTear(other, e) || o.mayShorten(other, e))
+}
+
+// mayTear reports whether d may end the document that e edits, without having seen it.
 func (o *outcomes) mayTear(d, e *edit) bool {
-	return e.write.isWholeOrNothing() && e.existed && !e.deletes() && d.mayEnd() && !d.saw(e) && !e.saw(d)
+	// Only a write with a condition ends an expired document for certain. Otherwise that is left to its deadline.
+	mayEnd := d.deletes() && d.existed || d.settles() || d.mayClear && d.write.isClaim()
+	return e.existed && mayEnd && !d.saw(e) && !e.saw(d)
+}
+
+// mayShorten reports whether t gave e's document an earlier deadline than e left it with, without having seen e.
+// If e had seen that deadline, something that hid it must since have lost.
+func (o *outcomes) mayShorten(t, e *edit) bool {
+	if t.TTL <= 0 || e.leftDeadline() != 0 && e.leftDeadline() <= t.deadline() {
+		return false
+	}
+	hidIt := func(c *edit) bool {
+		mayHaveLost := c.write.isClaim() && !slices.ContainsFunc(c.write.edits, o.shows) || o.listedAsLost(c)
+		return c.write != e.write && (c.TTL != 0 || c.lifts() || c.mayEnd()) && !e.missed(c) && mayHaveLost
+	}
+	if t.index > e.index {
+		return !t.saw(e)
+	}
+	return !e.saw(t) || slices.ContainsFunc(o.history.edits[e.Key][:e.index], hidIt)
 }
 
 // knownToHaveLost goes by the entries alone, so that it can be asked of a later write.
@@ -119,29 +143,40 @@ func (k *key) checkWhole(e *edit) {
 	}
 }
 
-// checkNotTorn requires that no delete has quarantined one part of a conditional batch while another
-// shows. The one exception is a delete that an epoch lacked, if that epoch held the batch.
+// checkNotTorn requires that no delete or deadline has quarantined one part of a conditional batch while
+// another shows. The one exception is a delete or a deadline that an epoch lacked, if that epoch held the batch.
 func (k *key) checkNotTorn(e *edit) {
 	w := e.write
 	// An entry names only the latest of the writes that it holds, so its values must be there.
-	held := slices.ContainsFunc(e.values, func(v *value) bool {
-		isDeleted := func(l listing) bool { return l.atom == v.atom && l.entry.Reason == Deleted }
-		return k.isOnlySource(v) && slices.ContainsFunc(k.listed, isDeleted)
-	})
-	if !held || k.touchedByLoss(w) || !slices.ContainsFunc(w.edits, func(part *edit) bool { return part.Key != e.Key && k.shows(part) }) {
-		return
-	}
-	cameLate := func(d *edit) bool {
-		return d.mayEnd() && slices.ContainsFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool {
-			lacks := func(w *write) bool { return !epoch.Cut.Covers(w.ID) }
-			return !lacks(w) && slices.ContainsFunc(k.history.writes, func(n *write) bool {
-				return (n == d.write || d.write.needs.has(n)) && lacks(n)
-			})
+	isListedAs := func(reason Reason) bool {
+		return slices.ContainsFunc(e.values, func(v *value) bool {
+			return k.isOnlySource(v) && slices.ContainsFunc(k.listed, func(l listing) bool { return l.atom == v.atom && l.entry.Reason == reason })
 		})
 	}
-	if !slices.ContainsFunc(k.edits, cameLate) {
-		k.fail(BatchIsWhole, "%v is listed as deleted, though the rest of its batch shows", e)
+	if !isListedAs(Deleted) && !isListedAs(Expired) || k.touchedByLoss(w) {
+		return
 	}
+	if !slices.ContainsFunc(w.edits, func(part *edit) bool { return part.Key != e.Key && k.shows(part) }) {
+		return
+	}
+	if slices.ContainsFunc(k.edits, func(d *edit) bool { return d.write != w && k.mayFell(d, e) && k.cameLate(d, w) }) {
+		return
+	}
+	// A deadline that is contested or overruled lists even the writes that did not race it.
+	listsAll := func(t *edit) bool { return k.mayBeDue(e, t) && (k.mayBeContested(t) || k.mayBeTakenOver(t)) }
+	if isListedAs(Deleted) || !slices.ContainsFunc(k.overdue(), listsAll) {
+		k.fail(BatchIsWhole, "%v is listed as deleted or expired, though the rest of its batch shows", e)
+	}
+}
+
+// cameLate reports whether some epoch held a batch, and lacked an edit or something that this builds on.
+func (k *key) cameLate(d *edit, batch *write) bool {
+	return slices.ContainsFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool {
+		lacks := func(w *write) bool { return !epoch.Cut.Covers(w.ID) }
+		return !lacks(batch) && slices.ContainsFunc(k.history.writes, func(n *write) bool {
+			return (n == d.write || d.write.needs.has(n)) && lacks(n)
+		})
+	})
 }
 
 func (k *key) checkFinalOutcome(e *edit) {

@@ -305,6 +305,9 @@ func (o outlook) Verdict(txn clock.Dot) crdt.Verdict { return o.verdicts.Verdict
 // Delayed implements [crdt.Outlook].
 func (o outlook) Delayed(txn clock.Dot) bool { return o.verdicts.Delayed(txn) }
 
+// Shortened implements [crdt.Outlook].
+func (o outlook) Shortened(txn clock.Dot) bool { return o.verdicts.Shortened(txn) }
+
 func (o outlook) entries(key string) []crdt.Entry {
 	return crdt.Join(nil, o.epoch.docs[key], o.between(key, o.epoch.Cut, o.clock))
 }

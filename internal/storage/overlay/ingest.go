@@ -236,7 +236,7 @@ func (c *runCursor) readAhead() error {
 			break
 		}
 	}
-	if c.aheadKey >= crdt.SystemPrefix || c.ahead.EndsIncarnation() {
+	if c.aheadKey >= crdt.SystemPrefix || c.ahead.BearsOnBatches() {
 		c.system = crdt.AppendRow(c.system, c.aheadKey, &c.ahead)
 		if sift := siftOf(c.aheadKey, &c.ahead); sift != nil {
 			c.sifts = append(c.sifts, arrivedSift{sift, c.held})

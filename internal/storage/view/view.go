@@ -62,6 +62,9 @@ func (v *View) Verdict(txn clock.Dot) crdt.Verdict { return v.verdicts.Verdict(t
 // Delayed implements [crdt.Outlook].
 func (v *View) Delayed(txn clock.Dot) bool { return v.verdicts.Delayed(txn) }
 
+// Shortened implements [crdt.Outlook].
+func (v *View) Shortened(txn clock.Dot) bool { return v.verdicts.Shortened(txn) }
+
 // APIEpoch is how clients see an epoch.
 func APIEpoch(id epoch.ID) api.Epoch {
 	if id.Number == 0 {

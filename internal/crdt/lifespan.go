@@ -1,0 +1,198 @@
+package crdt
+
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// A deadline is a delete that has yet to take effect. If it raced a batch with a condition, it would
+// quarantine one part of that batch when it passed. Verdicts cannot go by the time of day, so the
+// rules in ends.go apply from the moment that the deadline is set.
+//
+// This file has what the two writers say: the batch how long it took each document to live, and
+// the Expiry which transactions it saw. What the replay makes of that is in shortening.go.
+
+// lifespan is how long a batch with a condition takes one of its documents to live.
+type lifespan struct {
+	incarnations []clock.Dot // that make up the document
+	exclusive    bool        // a claim created it, so it merges with no other
+	// setBy has the place, the time and the deadline of the Expiry that governs it. It is zero if there is none.
+	setBy lapse
+	// gone covers the changes that set deadlines on the key's other documents, which the writer saw ended or lost.
+	gone witness
+}
+
+// isShortenedBy reports whether an Expiry would make the document expire sooner than the batch knows.
+func (l *lifespan) isShortenedBy(e *Entry, batch clock.Dot) bool {
+	t := lifetimeOf(e)
+	if t.deadline == 0 || l.setBy.deadline != 0 && l.setBy.deadline <= t.deadline {
+		return false
+	}
+	sawIt := t.sawStanding(batch) || e.Writer == batch.Writer && e.Seq >= batch.Seq
+	return !sawIt && (slices.Contains(l.incarnations, e.Incarnation) || !l.gone.sawStanding(e.Dot()))
+}
+
+// expiry returns as much of the governing entry as [later] needs, or nil.
+func (l *lifespan) expiry() *Entry {
+	if l.setBy.setBy == (clock.Dot{}) {
+		return nil
+	}
+	return &Entry{Kind: Expiry, Writer: l.setBy.setBy.Writer, Seq: l.setBy.setBy.Seq, Time: l.setBy.setAt}
+}
+
+// noteLifespan brings [part.lifespan] up to date with an edit that leaves a document.
+func (ed *editor) noteLifespan() {
+	d := ed.draft
+	d.lifespan = lifespan{incarnations: []clock.Dot{ed.into}, exclusive: ed.isExclusive()}
+	d.restsOn = d.restsOn[:0]
+	if ed.Exists() {
+		d.lifespan.incarnations = nil
+		for _, l := range ed.roots {
+			d.lifespan.incarnations = append(d.lifespan.incarnations, l.id)
+		}
+	}
+	setBy := ed.latestExpiry()
+	if own := slices.IndexFunc(ed.out, func(e Entry) bool { return e.Kind == Expiry }); own >= 0 {
+		setBy = &ed.out[own]
+	} else if setBy != nil { // a replica that lacked it would go by an earlier deadline
+		ed.restOnLater(setBy, anyVerdict)
+		ed.restOnLater(ed.incarnation(setBy.Incarnation).created, anyVerdict)
+	}
+	if setBy != nil {
+		d.lifespan.setBy = lapse{incarnation: setBy.Incarnation, setBy: setBy.Dot(), setAt: setBy.Time, deadline: setBy.Deadline()}
+	}
+	if !d.lifespan.exclusive {
+		ed.noteGoneDeadlines()
+	}
+}
+
+// noteGoneDeadlines fills in [lifespan.gone].
+func (ed *editor) noteGoneDeadlines() {
+	s, span := ed.found, &ed.draft.lifespan
+	var named []clock.WriterID // a writer's earlier creations were gone when it made its last
+	for k := range slices.Backward(s.incarnations) {
+		l := &s.incarnations[k]
+		if slices.Contains(span.incarnations, l.id) || l.isExclusive() {
+			continue
+		}
+		hasDeadline := false
+		for i := l.lo; i < l.hi && s.entries[i].Kind <= Expiry; i++ {
+			switch e := &s.entries[i]; {
+			case e.Deadline() == 0:
+			case l.fate == orphaned || s.status[i].verdict == Waits:
+				span.gone.missed = append(span.gone.missed, e.Dot())
+			default:
+				span.gone.saw, hasDeadline = raise(span.gone.saw, e.Dot()), true
+			}
+		}
+		if hasDeadline && l.created != nil && !slices.Contains(named, l.id.Writer) {
+			named = append(named, l.id.Writer)
+			ed.restOnItsAbsence(l)
+		}
+	}
+	span.gone.tidy()
+}
+
+// restOnItsAbsence makes a batch fall if a verdict brings back an incarnation, and with it a deadline.
+func (ed *editor) restOnItsAbsence(l *incarnation) {
+	s := ed.found
+	if s.mayYetStand(l.lo) && !s.isRetried(l) {
+		ed.restOnLater(l.created, mustFall)
+	} else if l.provisional && !l.cleared {
+		for end := range s.ends(l) {
+			ed.restOnLater(end, mustStand)
+		}
+	}
+}
+
+// restOnLater is [Change.dependOn], if the write turns out to have several keys.
+func (ed *editor) restOnLater(e *Entry, needs need) {
+	if e == nil {
+		return
+	}
+	if d, needed := ed.change.dependencyOn(ed.found, e, needs); needed {
+		ed.draft.restsOn = append(ed.draft.restsOn, d)
+	}
+}
+
+func (l *incarnation) isExclusive() bool { return l.created != nil && l.created.Value == exclusive }
+
+// isExclusive reports whether a claim made the incarnation that takes the edit's values.
+func (ed *editor) isExclusive() bool {
+	if ed.Exists() {
+		return ed.incarnation(ed.into).isExclusive()
+	}
+	return slices.ContainsFunc(ed.out, func(e Entry) bool { return e.Kind == Create && e.Value == exclusive })
+}
+
+// witnessOfDeadline is what an Expiry must say of the transactions that it could otherwise fell.
+func (ed *editor) witnessOfDeadline(deadline int64, isExclusive bool) witness {
+	s := ed.found
+	mayMerge := func(id clock.Dot) bool {
+		l := s.incarnation(id) // a cache may have dropped it, and kept its claims
+		return id == ed.into || !isExclusive && (l == nil || !l.isExclusive())
+	}
+	var w witness
+	for i := 0; i < len(s.entries) && s.guarded; i++ {
+		e := &s.entries[i]
+		in := e.Incarnation
+		if e.Kind == Claim {
+			in = holderOf(e).incarnation
+		}
+		// A key may have thousands of lost renewals, and the next has no need to name them.
+		if e.Guarded && e.Writer != ed.by.Writer && mayMerge(in) && (s.inForce(i) || !s.itsTxnAccepted(e, in, deadline)) {
+			w.note(s, i)
+		}
+	}
+	w.tidy()
+	return w
+}
+
+// shortenedBatches lists, in order, the document's transactions that have fallen to a deadline.
+func (s *State) shortenedBatches() (batches []clock.Dot) {
+	for _, g := range s.guards.list {
+		if g.verdict == Falls && s.outlook.Shortened(g.id) {
+			batches = append(batches, g.id)
+		}
+	}
+	slices.SortFunc(batches, clock.Dot.Compare)
+	return batches
+}
+
+// itsTxnAccepted reports whether a guarded entry's transaction left an incarnation with a deadline, no later than the limit.
+func (s *State) itsTxnAccepted(e *Entry, incarnation clock.Dot, limit int64) bool {
+	for _, kind := range [...]Kind{Expiry, Touch} {
+		if i, found := s.slot(&Entry{Incarnation: incarnation, Kind: kind, Writer: e.Writer, Tag: e.Tag}); found {
+			deadline := lifetimeOf(&s.entries[i]).deadline
+			return deadline != 0 && deadline <= limit
+		}
+	}
+	return false
+}
+
+// lastTraces returns each writer's last deadline in a dead plain incarnation, and an entry of its last
+// undecided transaction in one. A cache must keep those, as a new write may have to say that it saw them.
+func (s *State) lastTraces() []*Entry {
+	var deadlines, undecided []*Entry
+	for _, l := range s.incarnations {
+		for i := l.lo; i < l.hi && l.fate == deleted && !l.isExclusive(); i++ {
+			if s.entries[i].Deadline() != 0 && s.inForce(i) {
+				deadlines = keepLatest(deadlines, &s.entries[i])
+			}
+			if s.status[i].mayFall && s.inForce(i) {
+				undecided = keepLatest(undecided, &s.entries[i])
+			}
+		}
+	}
+	return append(deadlines, undecided...)
+}
+
+// withoutSpentWitness drops an Expiry's witness once all that it names has been decided.
+func (f *folder) withoutSpentWitness(e Entry) Entry {
+	if t := lifetimeOf(&e); len(t.saw)+len(t.felled) > 0 && !f.waiting && allKnown(t.saw, f.at) && allKnown(t.felled, f.at) {
+		t.witness, t.felled = witness{}, nil
+		e.Value = t.encode()
+	}
+	return e
+}

@@ -1,0 +1,170 @@
+package crdt
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/lab/steps"
+)
+
+func (b booking) give(r *replica, op Op, claim bool, ttl int64) {
+	b.t.Helper()
+	if _, err := b.run(r, claim, b.edit("slot", op, `{"state":"closing"}`, claim, ttl)); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+// wantBooked checks every replica once the deadlines have passed, before an epoch holds all the writes and after.
+// A batch that stands must not be listed.
+func (b booking) wantBooked(stands bool) {
+	b.t.Helper()
+	b.now += 2 * minute
+	for range 2 {
+		b.heal()
+		for _, r := range b.replicas {
+			b.audit(r)
+			slot, crane := r.stateOf("slot").At(b.now), r.stateOf("crane")
+			listed := false
+			for _, h := range slot.Quarantine() {
+				listed = listed || h.Writer == b.booker.writer
+			}
+			if crane.Exists() != stands || listed == stands {
+				b.t.Fatalf("on epoch %d the slot is [%s], and the crane [%s]", r.epoch.number, describe(slot), describe(crane))
+			}
+		}
+		b.compact(b.other)
+	}
+}
+
+func TestABatchFallsWholeToADeadlineThatItHadNotSeen(t *testing.T) {
+	for name, race := range map[string]func(b booking, book func()){
+		"set before it":  func(b booking, book func()) { b.give(b.deleter, Patch, false, minute); book() },
+		"set after it":   func(b booking, book func()) { book(); b.give(b.deleter, Patch, false, minute) },
+		"set by a claim": func(b booking, book func()) { b.give(b.deleter, Patch, true, minute); book() },
+		"that an epoch holds": func(b booking, book func()) {
+			b.give(b.deleter, Patch, false, minute)
+			b.compact(b.deleter)
+			book()
+		},
+		"by which the slot was cleared": func(b booking, book func()) {
+			b.give(b.deleter, Patch, false, minute)
+			book()
+			b.now += 2 * minute
+			b.give(b.deleter, Put, false, day)
+		},
+		"shorter than the one that it saw": func(b booking, book func()) {
+			b.give(b.deleter, Patch, false, day)
+			b.heal()
+			book()
+			b.give(b.deleter, Patch, false, minute)
+		},
+		"that is back, since a renewal lost": func(b booking, book func()) {
+			b.give(b.deleter, Patch, false, minute)
+			b.heal()
+			b.batch(b.other, b.edit("slot", Patch, `{"by":1}`, true, 0))
+			b.give(b.deleter, Patch, true, day)
+			b.sync(b.deleter, b.booker)
+			book()
+		},
+		"though a depot that saw it fall takes that away": func(b booking, book func()) {
+			b.give(b.deleter, Patch, false, minute)
+			book()
+			b.heal()
+			b.give(b.deleter, Patch, false, never)
+		},
+		"of a creation that merges with its own": func(b booking, book func()) {
+			b.plainly(b.deleter, "slot", Delete, "")
+			b.heal()
+			b.give(b.deleter, Put, false, minute)
+			book()
+		},
+		"in a creation that had yet to arrive": func(b booking, book func()) {
+			b.plainly(b.deleter, "slot", Delete, "")
+			b.compact(b.deleter)
+			b.heal()
+			b.give(b.deleter, Put, false, 0)
+			b.sync(b.deleter, b.other)
+			b.give(b.other, Patch, false, minute)
+			b.send(b.other, b.booker, b.other.writer, true)
+			book()
+			b.wantAt(b.booker, "crane", `{"ship":"Ada"}`)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBooking(t)
+			race(b, func() { b.book(Patch, `{"ship":"Ada"}`, false) })
+			b.wantBooked(false)
+		})
+	}
+}
+
+func TestABatchStandsBesideADeadlineThatCannotTearIt(t *testing.T) {
+	for name, race := range map[string]func(b booking, book func()){
+		"that saw it": func(b booking, book func()) {
+			book()
+			b.heal()
+			b.give(b.deleter, Patch, false, minute)
+		},
+		"that saw it, and that an epoch holds first": func(b booking, book func()) {
+			book()
+			b.sync(b.booker, b.deleter)
+			b.give(b.deleter, Patch, false, minute)
+			b.send(b.deleter, b.other, b.deleter.writer, true)
+			b.compact(b.other)
+			b.compact(b.other)
+		},
+		"that renews the one that it saw": func(b booking, book func()) {
+			b.give(b.deleter, Patch, false, minute)
+			b.heal()
+			b.give(b.deleter, Patch, false, minute)
+			book()
+		},
+		"that has been taken away again": func(b booking, book func()) {
+			b.give(b.deleter, Patch, false, minute)
+			book()
+			b.sync(b.deleter, b.other)
+			b.sync(b.deleter, b.booker)
+			b.give(b.other, Patch, false, never)
+		},
+		"of a later claim, which loses": func(b booking, book func()) { book(); b.give(b.deleter, Patch, true, minute) },
+		"of a document that it saw expire": func(b booking, book func()) {
+			b.give(b.deleter, Patch, false, minute)
+			b.now += 2 * minute
+			b.give(b.deleter, Put, false, 0)
+			b.heal()
+			book()
+		},
+		"of a creation that loses to a claim": func(b booking, book func()) {
+			b.plainly(b.deleter, "slot", Delete, "")
+			b.heal()
+			b.give(b.other, Put, true, 0)
+			b.sync(b.other, b.booker)
+			b.give(b.deleter, Put, false, minute)
+			book()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBooking(t)
+			race(b, func() { b.book(Patch, `{"ship":"Ada"}`, false) })
+			b.wantBooked(true)
+		})
+	}
+}
+
+// One depot renews a hold again and again, while another that is cut off edits it in batches.
+func TestABatchDoesNotLookAtEveryRenewal(t *testing.T) {
+	steps.LinearIn(t, "internal/crdt/shortening", 110, func(size int) {
+		for _, claim := range []bool{false, true} {
+			b := newBooking(t)
+			b.give(b.deleter, Patch, false, day)
+			b.heal()
+			for i := range size {
+				b.give(b.deleter, Patch, claim, day)
+				b.batch(b.booker, b.edit("slot", Patch, `{"ship":"Ada"}`, false, 0), b.edit(fmt.Sprint("crane", i), Put, `{}`, true, 0))
+			}
+			b.booker.receive(clock.Dot{Writer: b.deleter.writer, Seq: b.deleter.clock[b.deleter.writer]}, b.deleter.overlay)
+			b.wantAt(b.booker, fmt.Sprint("crane", size-1), `{}`)
+		}
+	})
+}
