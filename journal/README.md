@@ -305,6 +305,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [After a restart, Redis `WAIT` reported copies of this node's writes that no other depot had](bug-redis-wait-counts-copies-that-do-not-exist.md) |
 | 2 | wrong answer | [A refused write that was repeated under its idempotency key could count twice, if a node was started from a copy of the failing disk](bug-refused-write-from-a-copy-counts-twice.md) |
 | 2 | wrong answer | [A removed counter came back for a while, if one clock was a few seconds off](bug-removed-counter-comes-back-for-a-while.md) |
+| 2 | wrong answer | [A renewal in a batch loses to a claim on the expired hold, which then loses too](bug-renewal-loses-to-a-takeover-that-loses.md) |
 | 2 | wrong answer | [A renewal in a batch lost to a claim on the expired hold, though that claim could not stand](bug-renewal-loses-to-a-takeover-that-met-a-final-claim.md) |
 | 2 | wrong answer | [A restored depot and a laggard made a majority, and said that an old epoch was fresh](bug-restored-disk-and-a-laggard-call-themselves-current.md) |
 | 2 | wrong answer | [An increment that was retried was listed again, and a second retry counted it twice](bug-retried-increment-counts-twice.md) |
@@ -382,6 +383,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Once the route to a depot had grown longer, superseded values went to it at 4 KiB a round trip until a restart](bug-pieces-stay-small-on-a-longer-route.md) |
 | 3 | broken promise | [A depot proposed a fold of its own that a filled hole had made void, and then blamed its memory](bug-refold-after-lost-write-raises-a-false-alarm.md) |
 | 3 | broken promise | [Refounding on a disk that had joined by a waiver gave a swarm that stayed offline](bug-refounding-on-a-replaced-disk-gives-a-dead-swarm.md) |
+| 3 | broken promise | [A late renewal in a batch beats a rival batch that had claimed the expired hold](bug-renewing-batch-beats-a-batch-that-claimed-the-expired-hold.md) |
 | 3 | broken promise | [A swarm whose nodes restarted more often than its interval never compacted on its timer](bug-restarts-put-off-compaction-for-ever.md) |
 | 3 | broken promise | [`tideline verify` called a folder sound although its superseded values were destroyed](bug-verify-passes-a-destroyed-list-of-superseded-values.md) |
 

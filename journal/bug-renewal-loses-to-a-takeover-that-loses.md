@@ -1,6 +1,6 @@
 # A renewal in a batch loses to a claim on the expired hold, which then loses too
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -12,18 +12,19 @@ One depot renewed a hold in a batch, and another edited it in a batch that claim
 
 ## The cause
 
-A batch yields to a later takeover before that has had its turn, unless the takeover rests on a claim that the batch does not. Each batch decides this for itself. Here the renewal yields and the other batch does not, and the takeover loses to that one.
+A batch yielded to a later takeover before that had had its turn, unless the takeover rested on a claim that the batch did not. Each batch decided this for itself. Here the renewal yielded and the other batch did not, and the takeover lost to that one.
 
 ## The fix
 
-[The simpler case](bug-renewal-loses-to-a-takeover-that-met-a-final-claim.md) is fixed. For this one nothing has been built. It needs two changes in `Replay.beatsRenewal`.
-A batch should go by the verdicts on those of the takeover's dependencies that have had their turns, and watch them. And it should not yield if an earlier batch already stands against the takeover.
-To search for that batch would take quadratic time in a backlog, so the ledger needs a list of them. `Replay.isHeldOff` also passes over a defended creation, to which a takeover may lose.
+A batch no longer guesses whether a takeover will stand. It yields on trial, and the takeover has its turn. If that falls all the same, it is overturned: the replay goes back, and no batch yields to it again (`crdt/yield.go`).
+Takeovers are overturned one at a time, earliest first, and all trials are held again if anything arrives that could have changed one. So the verdicts do not depend on the order of arrival.
+
+That replaced the guesses that [the simpler case](bug-renewal-loses-to-a-takeover-that-met-a-final-claim.md) and [a slow clock](bug-batch-yields-to-a-takeover-that-it-saw-lose.md) had added. Their tests still pass.
 
 ## What it cost
 
-Nothing.
+While a takeover is overturned, a transaction that arrives with an earlier turn has the batches that yielded, and all that builds on them, judged twice more. A takeover that an epoch has refuted needs no trial. No format changed.
 
 ## The test
 
-`lab/bugs/testdata/renewal-loses-to-a-takeover-that-loses/run`, which is expected to fail.
+`TestARenewalInABatchFallsOnlyToATakeoverThatStands` and `TestAnOverturnedTakeoverHasAnotherTrial` in `internal/crdt`, and `lab/bugs/testdata/renewal-loses-to-a-takeover-that-loses/run`.

@@ -1,6 +1,6 @@
 # A late renewal in a batch beats a rival batch that had claimed the expired hold
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -12,18 +12,18 @@ The contract says that a renewal which arrives after a rival has claimed the doc
 
 ## The cause
 
-It came with the fix for [a worse bug](bug-later-claim-on-an-expired-hold-wins.md). A batch has its verdict at its own turn, so it yields only to a later claim that is sure to stand. A rival batch may yet fall on another key.
+It came with the fix for [a worse bug](bug-later-claim-on-an-expired-hold-wins.md). A batch has its verdict at its own turn, so it yielded only to a later claim that was sure to stand. A rival batch may yet fall on another key.
 
 ## The fix
 
-None has been built. Yielding to every rival was rejected on paper: if that then fell, both would lose, and a hold that was renewed in time would expire.
+A batch now [yields to any takeover on trial](bug-renewal-loses-to-a-takeover-that-loses.md), and stands after all if that falls. So a rival batch beats the renewal as a lone claim does, and both cannot lose.
 
-What is left to try: give such a renewal its turn after the claims that take its document over.
+To give the renewal a later turn was rejected on paper. It could then lose its other keys to claims that came after it, even where the takeover had fallen.
 
 ## What it cost
 
-Nothing.
+See there.
 
 ## The test
 
-`lab/bugs/testdata/renewing-batch-beats-a-batch-that-claimed-the-expired-hold/run`, which is expected to fail.
+`TestARenewalInABatchFallsOnlyToATakeoverThatStands` in `internal/crdt`, and `lab/bugs/testdata/renewing-batch-beats-a-batch-that-claimed-the-expired-hold/run`.

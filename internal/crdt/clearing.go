@@ -124,17 +124,6 @@ func (ed *editor) takeOverCleared() {
 	}
 }
 
-// followLostTakeovers makes a write with a condition come after the takeovers of an incarnation that it
-// saw lose, whatever the clocks say. A batch that came before one would yield to it: see [Replay.beatsRenewal].
-func (ed *editor) followLostTakeovers(l *incarnation) {
-	s := ed.found
-	for i := l.lo; i < l.hi && s.entries[i].Kind <= End && ed.change.claims; i++ {
-		if e := &s.entries[i]; isClearing(e) && s.mayYetStand(i) && ed.mayHaveALaterTurn(e) {
-			ed.change.dependOn(s, e, anyVerdict)
-		}
-	}
-}
-
 // lapse is an incarnation that a transaction takes over, and the Expiry that it goes by.
 type lapse struct {
 	incarnation, setBy clock.Dot
@@ -183,41 +172,6 @@ func (p *part) takesOver(incarnation clock.Dot) bool {
 // takesOverAllOf reports whether a part takes over every creation of the document that a claim was made on.
 func (p *part) takesOverAllOf(h holder) bool {
 	return p.takesOver(h.incarnation) && !slices.ContainsFunc(h.found, func(id clock.Dot) bool { return !p.takesOver(id) })
-}
-
-// beatsRenewal reports whether a transaction takes over an incarnation that a batch edits, and makes that batch fall although it came first.
-//
-// A batch cannot just go with its document, or it would stand in part. Nor can it wait for a later turn's
-// verdict. So it yields if the takeover can lose only to a later claim on the key than the batch, or to what the batch would fall with too.
-func (r *Replay) beatsRenewal(id clock.Dot, at turn, batch *record, base *baseline, incarnation clock.Dot) bool {
-	t := r.find(id)
-	if t == nil || !t.hasTurn || t.turn() < at {
-		return false
-	}
-	rec := r.record(t, new(recordDecoder))
-	mayUndoItAlone := func(d dependency) bool {
-		isShared := func(own dependency) bool {
-			return own.txn() == d.txn() && own.needsVerdict() && (own.needs == mustFall) == (d.needs == mustFall)
-		}
-		return d.needsVerdict() && r.undecided(d) != nil && !slices.ContainsFunc(batch.after, isShared)
-	}
-	if len(rec.parts) != 1 || !rec.parts[0].takesOver(incarnation) || slices.ContainsFunc(rec.after, mayUndoItAlone) {
-		return false
-	}
-	takeover := &rec.parts[0]
-	takeover.base = base
-	return !r.tookOverTooSoon(id, takeover) && !r.isHeldOff(takeover, at)
-}
-
-// isHeldOff reports whether a takeover has a rival already, among the claims that stand before some turn.
-func (r *Replay) isHeldOff(p *part, at turn) bool {
-	wholeKey := []Path{""}
-	for h := range rivals(r.holdersOn(at, p, wholeKey), wholeKey) {
-		if !p.allows(h) && !r.goesWithItsDocument(p, h) && !h.defended {
-			return true
-		}
-	}
-	return false
 }
 
 // goesWithItsDocument reports whether a takeover may pass a claim that it has not seen. That is then listed, if it was a renewal.

@@ -12,7 +12,7 @@ import (
 // that had not seen it, that part would be quarantined alone. So until an epoch has made it final:
 //
 //   - It falls to such a delete if the delete cannot fall, whichever came first.
-//   - If the delete is part of a conditional write too, they are rivals, and the later one falls. But see [Replay.beatsRenewal].
+//   - If the delete is part of a conditional write too, they are rivals, and the later one falls. But see yield.go.
 //
 // Most deletes are not transactions and leave no record, so the replay looks at the End entries
 // themselves, on just those keys that such a batch edits. The batch's record names the
@@ -100,7 +100,7 @@ func (r *Replay) isForgotten(l life, incarnation clock.Dot) bool {
 // ender is an entry that ends an incarnation.
 type ender struct {
 	txn clock.Dot // zero if it is plain or final
-	witness
+	ending
 }
 
 // editors yields the batches that edit an incarnation.
@@ -120,7 +120,7 @@ func (r *Replay) enders(l life) (all []ender) {
 		e := Entry{Kind: Kind(value[dotKeyBytes]), Value: value[dotKeyBytes+1:]}
 		// A writer's word that a creation lost is overruled by an epoch in which it stood.
 		if stood, _ := r.items.Get(createdList + string(l)); e.Kind == End || stood == "" {
-			all = append(all, ender{dotOfKey(value), endingOf(&e).witness})
+			all = append(all, ender{dotOfKey(value), endingOf(&e)})
 		}
 	}
 	return all
@@ -251,7 +251,7 @@ func (r *Replay) noteEnding(e *Entry) {
 	if e.Writer == 0 {
 		detail = "" // a fold leaves no transaction standing and undecided
 	}
-	end := ender{witness: endingOf(&Entry{Value: detail}).witness}
+	end := ender{ending: endingOf(&Entry{Value: detail})}
 	if e.Guarded {
 		end.txn = e.txn()
 		r.items.Set(endedList+dotKey(end.txn)+string(l), "")
@@ -265,9 +265,10 @@ func (r *Replay) noteEnding(e *Entry) {
 	}
 }
 
-// rejudge queues a transaction, unless it will have its turn in any case.
+// rejudge queues a transaction, unless it will have its turn in any case. One that
+// sleeps may have contended during a trial, which must then be held again: see yield.go.
 func (r *Replay) rejudge(id clock.Dot) {
-	if t := r.find(id); t != nil && t.contends {
+	if t := r.find(id); t != nil && (t.contends || t.hasTurn && t.turn() <= r.lastOverturned) {
 		r.enqueue(t.turn())
 	}
 }
@@ -321,7 +322,7 @@ func (r *Replay) tearsABatch(at turn, rec *record) bool {
 	for i := range rec.parts {
 		for _, incarnation := range rec.parts[i].edited {
 			takesEffect := func(end ender) bool {
-				return end.txn == (clock.Dot{}) || standsBefore(end.txn) || r.lands(end.txn) || r.beatsRenewal(end.txn, at, rec, rec.parts[i].base, incarnation)
+				return end.txn == (clock.Dot{}) || standsBefore(end.txn) || r.lands(end.txn)
 			}
 			l := lifeOf(rec.parts[i].key, incarnation)
 			if r.isForgotten(l, incarnation) {

@@ -50,6 +50,12 @@ const (
 	standingList  = "T" // a kin, a writer, and the turn of such a batch that stands
 	shortenedList = "X" // a key, and a transaction that has at some time fallen over its deadline
 	stirredList   = "R" // a key whose later contenders must all be judged again
+
+	// These put takeovers on trial: see yield.go.
+	yielderList    = "Y" // a takeover, and a batch that yields to it
+	yieldedList    = "Z" // such a batch, whose value is that takeover
+	failedList     = "I" // the turn of a takeover that may have to be overturned
+	overturnedList = "O" // a takeover to which no batch yields
 )
 
 // dotKeyBytes is the size of a dot within a key. Such keys are in the order of [clock.Dot.Compare].

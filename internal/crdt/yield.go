@@ -1,0 +1,97 @@
+package crdt
+
+import "github.com/tidewater-freight/tideline/internal/base/clock"
+
+// A claim that finds a hold expired beats the renewals that no epoch holds, though they came first.
+// A lone renewal just goes with its document. A batch cannot, or it would stand in part. It must fall
+// if the takeover stands, and only then. But its turn comes before the takeover's.
+//
+// So the batch yields, on trial. If the takeover falls all the same, it is overturned: the replay
+// goes back, and no batch yields to that one again. Takeovers are overturned one at a time, earliest
+// first, and each time every verdict is settled. So the result depends on nothing but the transactions.
+
+// yields reports whether a batch falls to a later takeover of one of its documents. It goes by the earliest.
+func (r *Replay) yields(at turn, batch *record) bool {
+	var first turn
+	for i := range batch.parts {
+		p := &batch.parts[i]
+		for _, incarnation := range p.edited {
+			for _, end := range r.enders(lifeOf(p.key, incarnation)) {
+				if !end.takesOver || end.sawStanding(batch.id) {
+					continue
+				}
+				t := r.find(end.txn)
+				if t != nil && t.hasTurn && at < t.turn() && (first == "" || t.turn() < first) && r.mayTakeOver(t, p) {
+					first = t.turn()
+				}
+			}
+		}
+	}
+	if first != "" {
+		r.items.Set(yielderList+dotKey(first.txn())+dotKey(batch.id), "")
+		r.items.Set(yieldedList+dotKey(batch.id), dotKey(first.txn()))
+		r.enqueue(first)
+	}
+	return first != ""
+}
+
+// mayTakeOver reports whether a takeover of a part's key is worth a trial. After an outage
+// most have lost to a renewal in an epoch, and that needs none.
+func (r *Replay) mayTakeOver(t *txn, of *part) bool {
+	if r.has(overturnedList + dotKey(t.id)) {
+		return false
+	}
+	rec := r.record(t, new(recordDecoder))
+	for i := range rec.parts {
+		if p := &rec.parts[i]; p.key == of.key {
+			p.base = of.base
+			return !r.tookOverTooSoon(t.id, p)
+		}
+	}
+	return false
+}
+
+// stopYielding is for a transaction that is about to be judged again.
+func (r *Replay) stopYielding(id clock.Dot) {
+	if takeover, found := r.items.Get(yieldedList + dotKey(id)); found {
+		r.items.Delete(yieldedList + dotKey(id))
+		r.items.Delete(yielderList + takeover + dotKey(id))
+	}
+}
+
+// hasFailedItsTrial reports whether a transaction falls, though some batch has yielded to it.
+func (r *Replay) hasFailedItsTrial(t *txn) bool {
+	if t.verdict != Falls {
+		return false
+	}
+	_, _, found := r.items.After(yielderList+dotKey(t.id), "")
+	return found
+}
+
+// overturn queues the batches that yielded to the earliest takeover that has failed. It reports whether there was one.
+func (r *Replay) overturn() bool {
+	for at := range r.drain(failedList) {
+		if t := r.txn(turn(at).txn()); r.hasFailedItsTrial(t) {
+			r.items.Set(overturnedList+dotKey(t.id), "")
+			r.lastOverturned = max(r.lastOverturned, t.turn())
+			for batch := range r.members(yielderList + dotKey(t.id)) {
+				r.rejudge(dotOfKey(batch))
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// reopenTrials forgets which takeovers were overturned, if what has arrived could have made a difference to any.
+func (r *Replay) reopenTrials() {
+	if next, _, found := r.items.After(queueList, ""); !found || turn(next) > r.lastOverturned {
+		return
+	}
+	r.lastOverturned = ""
+	for takeover := range r.drain(overturnedList) {
+		for batch := range r.missedBy(dotOfKey(takeover)) {
+			r.rejudge(batch)
+		}
+	}
+}

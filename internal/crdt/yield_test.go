@@ -1,0 +1,75 @@
+package crdt
+
+import "testing"
+
+func TestARenewalInABatchFallsOnlyToATakeoverThatStands(t *testing.T) {
+	for name, test := range map[string]struct {
+		race    func(o outage, renew func())
+		renewed bool
+	}{
+		"another batch edits the hold": {func(o outage, renew func()) {
+			o.writeFor(o.home, Patch, `{}`, true, minute)
+			o.heal()
+			o.batch(o.office, o.edit("k", Patch, `{"berth":1}`, false, 0), o.edit("berth", Put, `{}`, true, 0))
+			renew()
+			o.writeFor(o.away, Put, `{"ship":"Bea"}`, true, 0)
+		}, false},
+		"the takeover is a batch": {func(o outage, renew func()) {
+			renew()
+			o.batch(o.away, o.edit("k", Put, `{"ship":"Bea"}`, true, 0), o.edit("berth", Put, `{}`, true, 0))
+		}, false},
+		"that batch loses on another key": {func(o outage, renew func()) {
+			renew()
+			o.batch(o.office, o.edit("berth", Put, `{}`, true, 0))
+			o.batch(o.away, o.edit("k", Put, `{"ship":"Bea"}`, true, 0), o.edit("berth", Put, `{}`, true, 0))
+			o.sync(o.away, o.home)
+		}, true},
+		"it loses to a defended creation": {func(o outage, renew func()) {
+			renew()
+			o.plainly(o.office, "berth", Put, `{}`)
+			o.batch(o.office, o.edit("berth", Patch, `{"a":1}`, false, 0), o.edit("quay", Put, `{}`, true, 0))
+			o.batch(o.away, o.edit("k", Put, `{"ship":"Bea"}`, true, 0), o.edit("berth", Put, `{}`, true, 0))
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOutage(t, `{"ship":"Ada"}`, true, minute)
+			o.keys = []string{"k", "log", "berth", "quay"}
+			test.race(o, func() {
+				o.batch(o.home, o.edit("k", Patch, `{}`, true, day), o.edit("log", Put, `{}`, false, 0))
+				o.now += 2 * minute
+			})
+			want := map[bool]string{true: `{"ship":"Ada"}`, false: `{"ship":"Bea"}`}[test.renewed]
+			for range 2 {
+				for _, r := range o.replicas {
+					o.sync(r, o.home)
+					o.audit(o.home)
+				}
+				if hold := o.home.state().At(o.now); string(hold.JSON()) != want || o.home.stateOf("log").Exists() != test.renewed {
+					t.Fatalf("the hold is [%s], and the renewal's log [%s]", describe(hold), describe(o.home.stateOf("log")))
+				}
+				o.compact(o.home)
+			}
+		})
+	}
+}
+
+// The takeover has been overturned, when the claim that it lost to falls.
+func TestAnOverturnedTakeoverHasAnotherTrial(t *testing.T) {
+	s := newSwarm(t, 1, 4)
+	s.keys = []string{"k", "log", "berth", "quay"}
+	home, office, away, first := s.replicas[0], s.replicas[1], s.replicas[2], s.replicas[3]
+	s.batch(home, s.edit("k", Put, `{"ship":"Ada"}`, true, minute))
+	s.heal()
+	s.batch(first, s.edit("quay", Put, `{}`, true, 0))
+	s.batch(home, s.edit("k", Patch, `{}`, true, day), s.edit("log", Put, `{}`, false, 0))
+	s.now += 2 * minute
+	s.batch(office, s.edit("berth", Put, `{}`, true, 0), s.edit("quay", Put, `{}`, true, 0))
+	s.batch(away, s.edit("k", Put, `{"ship":"Bea"}`, true, 0), s.edit("berth", Put, `{}`, true, 0))
+	s.sync(office, home)
+	s.sync(away, home)
+	renewed := home.stateOf("log").Exists()
+	s.sync(first, home)
+	if s.audit(home); !renewed || home.stateOf("log").Exists() {
+		t.Fatalf("renewed at first: %t; the hold is now [%s]", renewed, describe(home.state()))
+	}
+}
