@@ -1,6 +1,6 @@
 # A delete with a condition takes one document from a batch that is already final, though it had not seen that batch
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -15,16 +15,20 @@ Before that epoch the two would have been rivals, and one would have fallen whol
 
 ## The cause
 
-It has not been traced in the code. It seems that an epoch keeps no sign that a plain edit was part of a batch with a condition, so the late delete meets no rival.
+An epoch kept no sign that a plain edit was part of a batch with a condition, so the late delete met no rival.
 
 ## The fix
 
-None has been tried. The fold could mark such an edit as it marks a claim, for conditional deletes alone to lose to.
+The fold now leaves a *seal* in each document that a conditional batch edited without a claim (`crdt/seal.go`). A conditional delete names the seals that it saw, with the undecided batches, and falls to any other.
+The same goes for a conditional write that gives the document an earlier deadline than the batch had accepted, which tore a final batch in the same way.
+
+A document keeps one seal for each of the last 64 writers. To miss only an older one, a depot would have to lack a final batch and yet hold 64 other writers' that became final no sooner.
+A delete with no condition still wins, even beside a claim on another key, as the contract says.
 
 ## What it cost
 
-Nothing.
+About 25 bytes in the snapshot for each seal, and such a document takes the long way through a fold. The replay now watches the key of every conditional delete or renewal, which is one more read of that key for each epoch. That was not timed.
 
 ## The test
 
-`lab/bugs/testdata/conditional-delete-tears-a-final-batch/run`, on three real nodes, which is expected to fail.
+`TestALateClaimDoesNotTearAFinalBatch` and `TestAChainOfClaimsDoesNotTearAFinalBatch` in `internal/crdt`; the model's `checkNotTorn`; and `lab/bugs/testdata/conditional-delete-tears-a-final-batch/run`, on three real nodes.

@@ -16,7 +16,7 @@ A batch yields to a later takeover before that has had its turn. It did not look
 
 ## The fix
 
-It now checks the takeover against the claims that stand before the batch's own turn (`Replay.isHeldOff`), and yields only if it passes them. [A rarer way](bug-renewal-loses-to-a-takeover-that-loses.md) for both to lose remains.
+It now checks the takeover against the claims that stand before the batch's own turn, and yields only if it passes them. The fix for [a rarer way](bug-renewal-loses-to-a-takeover-that-loses.md) for both to lose has since replaced that check.
 
 ## What it cost
 

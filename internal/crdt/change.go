@@ -224,7 +224,7 @@ func (c *Change) Finish() []Doc {
 			p.flags |= everReleased
 			p.retaken = c.rec.last
 		}
-		p.incarnation, p.flags = now.incarnation, p.flags&^leavesEmpty|now.flags&leavesEmpty
+		p.incarnation, p.flags = now.incarnation, p.flags&^leavesEmpty|now.flags&(leavesEmpty|cutsShort)
 		c.extended.last = c.rec.last
 		c.rec = *c.extended
 	}

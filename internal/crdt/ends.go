@@ -29,9 +29,11 @@ func (w witness) sawStanding(txn clock.Dot) bool {
 	return covers(w.saw, txn) && !missed
 }
 
-// note adds the transaction of entry i, if that is undecided.
+// note adds the transaction of entry i, if that is undecided or has left a [Seal].
 func (w *witness) note(s *State, i int) {
 	switch txn := s.entries[i].txn(); {
+	case s.entries[i].Kind == Seal:
+		w.saw = raise(w.saw, s.entries[i].Dot())
 	case s.status[i].mayFall && s.inForce(i):
 		w.saw = raise(w.saw, txn)
 	case s.status[i].verdict == Waits || s.mayYetStand(i):
@@ -49,7 +51,7 @@ func (w *witness) tidy() {
 // witnessOf is what the End of an incarnation must say of the transactions that edited or claimed it.
 func (s *State) witnessOf(l *incarnation) (w witness) {
 	note := func(i int) {
-		if l.created == nil || !together(&s.entries[i], l.created) { // nobody ends an incarnation without having seen its creation
+		if e := &s.entries[i]; l.created == nil || !together(e, l.created) || e.Kind == Seal { // nobody ends an incarnation without having seen its creation
 			w.note(s, i)
 		}
 	}
@@ -137,16 +139,17 @@ func (r *Replay) endedBy(id clock.Dot) iter.Seq[life] {
 	}
 }
 
-// noteEditor watches the incarnations that a new transaction edits.
+// noteEditor watches the incarnations that a transaction edits in a batch, or may cut short.
 func (r *Replay) noteEditor(rec *record) {
 	for i := range rec.parts {
 		p := &rec.parts[i]
-		if (len(p.edited) > 0 || p.is(hasLifespan)) && !r.has(watchedList+p.key) {
+		if (len(p.edited) > 0 || p.is(hasLifespan|cutsShort)) && !r.has(watchedList+p.key) {
 			for _, list := range [...]string{watchedList, unfetchedList, unfoldedList} {
 				r.items.Set(list+p.key, "")
 			}
 		}
 		for _, incarnation := range p.edited {
+			r.wholes.set(rec.id, Landed)
 			r.items.Set(editorList+string(lifeOf(p.key, incarnation))+dotKey(rec.id), "")
 		}
 		if p.is(hasLifespan) {
@@ -224,6 +227,8 @@ func (r *Replay) readEndings(folded func(key string) ([]Entry, error)) error {
 		for i := range entries {
 			if entries[i].BearsOnBatches() && s.status[i].verdict != Falls {
 				r.noteEnding(noticeAt(key, &entries[i]))
+			} else if seal := &entries[i]; seal.Kind == Seal {
+				r.items.Set(sealList+string(lifeOf(key, seal.Incarnation))+dotKey(seal.Dot()), noticeText(seal))
 			}
 		}
 	}

@@ -198,3 +198,45 @@ func TestABatchDoesNotYieldToATakeoverThatItSawLose(t *testing.T) {
 	o.batch(o.home, o.edit("k", Patch, `{"y":null}`, false, 0), o.edit("crane", Put, `{}`, true, 0))
 	o.wantAt(o.home, "crane", `{}`)
 }
+
+func TestALateClaimDoesNotTearAFinalBatch(t *testing.T) {
+	for name, cut := range map[string]func(b booking){
+		"a delete":   slotDeletes["a conditional delete"],
+		"a deadline": func(b booking) { b.give(b.deleter, Patch, true, minute) },
+	} {
+		for op, body := range map[Op]string{Patch: `{"ship":"Ada"}`, Increment: `{"n":1}`} {
+			for _, saw := range []string{"nothing", "the batch", "the epoch"} {
+				t.Run(fmt.Sprintf("%s that saw %s, %s", name, saw, body), func(t *testing.T) {
+					b := newBooking(t)
+					b.book(op, body, false)
+					if saw == "the batch" {
+						b.heal()
+					}
+					b.compact(b.booker)
+					b.closeTotals(b.booker)
+					b.compact(b.booker)
+					if saw == "the epoch" {
+						b.heal()
+					}
+					cut(b)
+					b.now += 2 * minute
+					b.heal()
+					b.compact(b.other)
+					b.want(saw == "nothing", true)
+				})
+			}
+		}
+	}
+}
+
+// The deleter's first claim is final too, and the delete extends it.
+func TestAChainOfClaimsDoesNotTearAFinalBatch(t *testing.T) {
+	b := newBooking(t)
+	b.plainly(b.deleter, "slot", Delete, "")
+	b.give(b.deleter, Put, true, 0)
+	b.heal()
+	b.book(Patch, `{"ship":"Ada"}`, false)
+	b.compact(b.booker)
+	slotDeletes["a conditional delete"](b)
+	b.want(true, true)
+}

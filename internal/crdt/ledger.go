@@ -36,6 +36,7 @@ const (
 	createdList   = "b" // a [life] whose creation the snapshot holds. It has a value if it stands there
 	editorList    = "e" // a life, and a batch that edits it
 	enderList     = "n" // a life, and a change that ends it, whose value is its [ender]
+	sealList      = "a" // a life, and a final batch whose [Seal] is its value
 	endedList     = "d" // a transaction, and a life that it ends
 
 	// These do so against deadlines: see shortening.go. The values of the first five are notices of Expiry entries.

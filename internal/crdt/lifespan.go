@@ -134,14 +134,17 @@ func (ed *editor) witnessOfDeadline(deadline int64, isExclusive bool) witness {
 		return id == ed.into || !isExclusive && (l == nil || !l.isExclusive())
 	}
 	var w witness
-	for i := 0; i < len(s.entries) && s.guarded; i++ {
+	for i := 0; i < len(s.entries) && (s.guarded || ed.change.claims); i++ {
 		e := &s.entries[i]
 		in := e.Incarnation
 		if e.Kind == Claim {
 			in = holderOf(e).incarnation
 		}
+		if !e.Guarded && (e.Kind != Seal || !ed.change.claims) || e.Writer == ed.by.Writer || !mayMerge(in) {
+			continue
+		}
 		// A key may have thousands of lost renewals, and the next has no need to name them.
-		if e.Guarded && e.Writer != ed.by.Writer && mayMerge(in) && (s.inForce(i) || !s.itsTxnAccepted(e, in, deadline)) {
+		if accepted := s.acceptedBy(e, in); s.inForce(i) || accepted == 0 || accepted > deadline {
 			w.note(s, i)
 		}
 	}
@@ -160,15 +163,14 @@ func (s *State) shortenedBatches() (batches []clock.Dot) {
 	return batches
 }
 
-// itsTxnAccepted reports whether a guarded entry's transaction left an incarnation with a deadline, no later than the limit.
-func (s *State) itsTxnAccepted(e *Entry, incarnation clock.Dot, limit int64) bool {
+// acceptedBy is the deadline that a guarded entry's transaction left an incarnation with, or zero.
+func (s *State) acceptedBy(e *Entry, incarnation clock.Dot) int64 {
 	for _, kind := range [...]Kind{Expiry, Touch} {
 		if i, found := s.slot(&Entry{Incarnation: incarnation, Kind: kind, Writer: e.Writer, Tag: e.Tag}); found {
-			deadline := lifetimeOf(&s.entries[i]).deadline
-			return deadline != 0 && deadline <= limit
+			return lifetimeOf(&s.entries[i]).deadline
 		}
 	}
-	return false
+	return 0
 }
 
 // lastTraces returns each writer's last deadline in a dead plain incarnation, and an entry of its last

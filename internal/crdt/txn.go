@@ -146,6 +146,7 @@ const (
 	listsEdited                        // it has a list of edited incarnations
 	hasLapses                          // it has a list of lapses
 	hasLifespan                        // it has a lifespan
+	cutsShort                          // an edit with a condition deletes its document, or gives it a deadline: see seal.go
 )
 
 func (p *part) is(f partFlags) bool { return p.flags&f != 0 }

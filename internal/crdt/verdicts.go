@@ -10,8 +10,8 @@ import (
 // Verdicts is a replay's result at one moment. It never changes. In its zero value
 // every transaction stands.
 type Verdicts struct {
-	rows, delays, resumes, shortenings *verdictList[verdictRow] // by writer
-	falls                              *fallLog
+	rows, delays, resumes, shortenings, wholes *verdictList[verdictRow] // by writer
+	falls                                      *fallLog
 	// Carried says that the snapshot holds transactions that it left undecided. Their
 	// documents can change without any entry for them arriving.
 	Carried bool
@@ -51,6 +51,9 @@ func (v Verdicts) Delayed(txn clock.Dot) bool { return Verdicts{rows: v.delays}.
 func (v Verdicts) Shortened(txn clock.Dot) bool {
 	return Verdicts{rows: v.shortenings}.Verdict(txn) == Falls
 }
+
+// isWhole reports whether a transaction is a batch with a condition, which edits some document that it did not create.
+func (v Verdicts) isWhole(txn clock.Dot) bool { return Verdicts{rows: v.wholes}.Verdict(txn) == Landed }
 
 // resumed reports whether the snapshot has decided the first part of a transaction, so that the verdict is on the rest.
 func (v Verdicts) resumed(txn clock.Dot) bool { return Verdicts{rows: v.resumes}.Verdict(txn) == Waits }

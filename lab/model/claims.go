@@ -144,7 +144,7 @@ func (k *key) checkWhole(e *edit) {
 }
 
 // checkNotTorn requires that no delete or deadline has quarantined one part of a conditional batch while
-// another shows. The one exception is a delete or a deadline that an epoch lacked, if that epoch held the batch.
+// another shows. The one exception is one with no condition that an epoch lacked, if that epoch held the batch.
 func (k *key) checkNotTorn(e *edit) {
 	w := e.write
 	// An entry names only the latest of the writes that it holds, so its values must be there.
@@ -159,7 +159,10 @@ func (k *key) checkNotTorn(e *edit) {
 	if !slices.ContainsFunc(w.edits, func(part *edit) bool { return part.Key != e.Key && k.shows(part) }) {
 		return
 	}
-	if slices.ContainsFunc(k.edits, func(d *edit) bool { return d.write != w && k.mayFell(d, e) && k.cameLate(d, w) }) {
+	mayTakeIt := func(d *edit) bool {
+		return d.write != w && !(d.Conditional && d.existed && d.sameDocument(e)) && k.mayFell(d, e) && k.mayStand(d) && k.cameLate(d, w)
+	}
+	if slices.ContainsFunc(k.edits, mayTakeIt) {
 		return
 	}
 	// A deadline that is contested or overruled lists even the writes that did not race it.
