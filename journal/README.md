@@ -358,6 +358,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | broken promise | [One unreadable sector stopped the change feed for good, with no alarm](bug-unreadable-sector-stops-the-change-feed.md) |
 | 3 | wrong answer | [In two rare cases a write to an abridged document named other changes than it would have in the whole one](bug-abridged-document-gives-other-writes.md) |
 | 3 | wrong answer | [A depot's claim felled a batch that the depot had seen standing](bug-own-claim-fells-a-batch-that-it-saw.md) |
+| 3 | wrong answer | [The receipt of a batch can name a change before the batch's last](bug-receipt-names-a-change-before-the-batchs-last.md) |
 | 3 | wrong answer | [After a start that could not flush, writes that damage then took from the log were reported without a count](bug-start-does-not-record-the-writes-that-it-read.md) |
 | 3 | security | [The status showed a token that is limited to prefixes the keys of other documents](bug-alarms-show-keys-to-a-limited-token.md) |
 | 3 | security | [While the swarm's tokens could not be read, a port that had been idle honoured one that was revoked long before](bug-damage-brings-back-a-revoked-token.md) |

@@ -1,6 +1,6 @@
 # The receipt of a batch can name a change before the batch's last
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -8,21 +8,21 @@
 
 ## How it showed
 
-A batch deleted one document with a condition, and patched a second twice and then deleted it. Its changes ended at number 251, and its receipt named 250.
+A batch deleted one document with a condition, and patched a second twice and then deleted it. Its four edits should have ended at number 251, and its receipt named 250.
 
 ## The cause
 
-It has not been confirmed. Since [a batch's edits of a wide document are combined](bug-batch-on-a-wide-document-stops-all-writes.md), a step may make no change of its own, and the receipt and the log may then count differently.
-The history has not been reduced, so the simulator could also be the one that is wrong.
+The two patches had been [combined](bug-batch-on-a-wide-document-stops-all-writes.md), and took one number between them. So the receipt did name the log's last change.
+But the documents say that each edit of a batch is one change, and the count of lost writes goes by that, as the simulator does. Damage to such a batch would have been counted short.
 
 ## The fix
 
-None has been tried.
+An edit that is combined with an earlier one now takes its number all the same, though it writes no row under it.
 
 ## What it cost
 
-Nothing yet.
+Nothing.
 
 ## The test
 
-The history that `lab/sim/testdata/open.txt` names for it, which is expected to fail.
+`TestCombinedEditsTakeANumberEach` in `internal/storage/store`.

@@ -33,6 +33,22 @@ func TestABatchOnAWideDocumentAnswersWithTheVersionOfItsLastEdit(t *testing.T) {
 	}
 }
 
+func TestCombinedEditsTakeANumberEach(t *testing.T) {
+	store.CombineFrom(t, 0)
+	d := newSiftSwarm(t, 1, new(siftCases)).depots[0]
+	patch := api.Edit{Op: api.Patch, Key: "a", Doc: []byte(`{"x":1}`)}
+	before, err := d.Write([]api.Edit{patch}, "")
+	noError(t, err)
+	for _, last := range []api.Edit{patch, {Op: api.Delete, Key: "a"}} {
+		got, err := d.Write([]api.Edit{patch, patch, last}, "")
+		noError(t, err)
+		if want := before.Change.Seq + 3; got.Change.Seq != want || d.Seq(d.Writer()) != want {
+			t.Errorf("three edits after change %d end at %d, and are acknowledged as %d", before.Change.Seq, d.Seq(d.Writer()), got.Change.Seq)
+		}
+		before = got
+	}
+}
+
 // Three depots play one history twice, with rival batches, claims, deletes, deadlines and epochs.
 func TestCombiningChangesNoOutcomeOfAHistory(t *testing.T) {
 	seeds := []uint64{131, 144} // a field is set and then removed, beside a rival value and beside a delete
