@@ -299,6 +299,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [In a batch from the Go client, the empty version of an absent document makes the write unconditional](bug-go-batch-drops-an-empty-condition.md) |
 | 2 | wrong answer | [A hold that had been replaced twice came back, and ousted one part of a conditional batch](bug-hold-cleared-long-before-ousts-part-of-a-batch.md) |
 | 2 | wrong answer | [New depots that were cut off from every voter said that they were fresh](bug-newcomers-cut-off-from-every-voter-say-fresh.md) |
+| 2 | wrong answer | [A put that gave a number other digits is acknowledged, and the old digits stay](bug-put-keeps-the-old-digits-of-a-number.md) |
 | 2 | wrong answer | [With no restart, `Tideline-After` showed half of a put, and showed a document that the client had deleted](bug-put-that-leans-on-a-third-depot-is-shown-in-part.md) |
 | 2 | wrong answer | [A deleted counter's quarantine entry had increments that the delete had seen](bug-quarantine-lists-increments-that-the-delete-saw.md) |
 | 2 | wrong answer | [`Tideline-After` answered without the write, if that rested on a transaction which an epoch had left waiting](bug-read-after-a-write-misses-a-folded-transaction.md) |

@@ -1,6 +1,6 @@
 # A put that gave a number other digits is acknowledged, and the old digits stay
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -16,14 +16,16 @@ A put left alone every field whose value was equal, and numbers are equal whatev
 
 ## The fix
 
-One was tried and taken back. It wrote the new digits, dated just after the old value, and [brought in a worse bug](bug-put-that-respells-a-number-undoes-other-writes.md).
-To write them at the present time would again let a JavaScript client undo edits to numbers that it had not touched.
-What is left to try is to keep the new digits as a note on the value that they respell, which shows only while that value does.
+The first try wrote the new digits as a value, dated just after the old one, and [brought in a worse bug](bug-put-that-respells-a-number-undoes-other-writes.md). It was taken back.
+
+Now the put leaves a note on the value that it respells (`crdt/spelling.go`). The note changes how that value is shown, and its version, and nothing else. So it races no other write, and goes when the value does.
+A note on a counter lasts until the next increment. Once `1.0` has been respelt, increments add to it as to `1`, unless it was already in conflict with some. A random search showed that those would otherwise change what the put had written.
 
 ## What it cost
 
-Nothing yet.
+One more entry for each respelt field, for as long as its value lasts, and such a document takes the long way through a fold. A client whose library respells numbers now changes their digits when it saves a document, as it asked to.
+A value that is quarantined is listed with the digits that its own writer gave it.
 
 ## The test
 
-The reproduction, which is expected to fail.
+`TestAPutsDigitsShow` and `TestOtherDigitsAreAnotherVersion` in `internal/crdt`, `TestAPutsDigitsReachEveryDepot` in `internal/storage/store`, and the reproduction.

@@ -27,7 +27,7 @@ That fix was taken back, before any published commit had it.
 
 ## What it cost
 
-The lesser bug of [the old digits](bug-put-keeps-the-old-digits-of-a-number.md) is open again.
+The lesser bug of [the old digits](bug-put-keeps-the-old-digits-of-a-number.md) was open again, until it was fixed in another way.
 
 ## The test
 

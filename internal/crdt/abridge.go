@@ -219,6 +219,8 @@ func (a *abridger) isOverwritten(i, next int) bool {
 	case Value:
 		// After a clock has gone back, a write may have to name the earlier value for good: see [editor.nameRivals].
 		return !a.isLive(i) && namesAsMuch && e.Time <= by.Time && (a.removedByItsWriter(i) || !a.removedByItsWriter(next))
+	case Spelling:
+		return true
 	case Removal:
 		return namesAsMuch && e.Value == by.Value
 	case Reset, Due:

@@ -16,7 +16,7 @@ import (
 type Kind uint8
 
 // The order of the kinds is part of the format, and the code relies on it. Those before Claim
-// have an empty path, and those from Shard on make up a counter. A kind is stored in four bits.
+// have an empty path, but for a [Spelling], and those from Shard on make up a counter. A kind is stored in four bits.
 const (
 	// Create starts an incarnation.
 	Create Kind = iota
@@ -34,9 +34,9 @@ const (
 	Touch
 	// Expiry holds the time at which the document expires.
 	Expiry
-	// Record says what a transaction writes and what it takes for granted. It lies under [TxnPrefix].
+	// Record says what a transaction writes and what it takes for granted. It lies under [TxnPrefix]. Elsewhere it is a [Seal].
 	Record
-	// Close ends all of its writer's running totals. It lies under [TxnPrefix].
+	// Close ends all of its writer's running totals. It lies under [TxnPrefix]. With a path it is a [Spelling].
 	Close
 	// Claim says that a transaction holds a field, or with an empty path the key.
 	Claim

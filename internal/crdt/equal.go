@@ -10,7 +10,7 @@ import (
 
 // Values are kept as the text that was sent, and JSON libraries spell one value in many ways:
 // "ø" or "\u00f8", 1.50 or 1.5, an object's members in any order. A client that reads a
-// document and puts it back has not changed the fields that its library respelt.
+// document and puts it back has not changed the fields that its library respelt. But see spelling.go.
 
 // SameValue reports whether two texts spell one JSON value. Numbers are compared
 // exactly, and never rounded. The empty text equals only itself.
@@ -21,13 +21,22 @@ func SameValue(a, b string) bool {
 	if a[0] == '"' && !strings.Contains(a, `\`) && !strings.Contains(b, `\`) {
 		return false // most values: there is nothing to respell
 	}
-	x, y := speller{a}, speller{b}
+	x, y := speller{rest: a}, speller{rest: b}
 	return x.value(0) == y.value(0)
+}
+
+// sameDigits reports whether two texts that have the [SameValue] also spell their numbers alike.
+func sameDigits(a, b string) bool {
+	x, y := speller{a, true}, speller{b, true}
+	return a == b || x.value(0) == y.value(0)
 }
 
 // speller gives each JSON value one spelling, which need not be JSON. It makes
 // no sense of text that is not valid, but comes to its end.
-type speller struct{ rest string }
+type speller struct {
+	rest        string
+	keepsDigits bool
+}
 
 // skipBlanks passes white space and separators, and reports whether anything is left.
 func (s *speller) skipBlanks() bool {
@@ -52,7 +61,7 @@ func (s *speller) value(depth int) string {
 	}
 	word := s.rest[:n]
 	s.rest = s.rest[n:]
-	if first == '-' || '0' <= first && first <= '9' {
+	if !s.keepsDigits && (first == '-' || '0' <= first && first <= '9') {
 		return spellNumber(word)
 	}
 	return word

@@ -74,7 +74,7 @@ func (f *fieldOutcome) restsOn(e *Entry) bool {
 		// A value that its own writer removed may have been dropped, and then only the removal's time tells of it.
 		hides := func(d clock.Dot) bool { return covers(e.CausalContext, d) }
 		return f.leftAlone || f.written && (e.Time >= f.time || slices.ContainsFunc(f.ahead, hides))
-	case Shard, Reset, Taken:
+	case Shard, Reset, Taken, Spelling:
 		return f.leftAlone
 	default:
 		return false

@@ -183,7 +183,7 @@ func (e *Entry) WellFormed() bool {
 			return false
 		}
 	}
-	if e.Kind < Claim {
+	if e.Kind < Claim && (e.Kind != Spelling || e.Path == "") {
 		return e.Path == ""
 	}
 	if e.Kind == Claim && e.Path == "" {

@@ -41,6 +41,7 @@ type State struct {
 	guarded      bool           // some entry is
 	removes      bool           // some entry is a tombstone
 	clears       bool           // some entry is a clearing
+	respells     bool           // some entry is a [Spelling]
 	expired      bool           // see [State.At]
 	cells        []cell         // what the standing incarnations hold, in path order
 	leaves       []leaf         // how that is shown; see [layout]
@@ -70,7 +71,12 @@ func (s *State) Resolve(entries []Entry, outlook Outlook) *State {
 func (s *State) resolveAt(entries []Entry, outlook Outlook, now present) *State {
 	s.weigh(entries, outlook, now)
 	s.gatherCells()
-	s.leaves = layout(s.leaves, s.cells)
+	if s.respells {
+		s.respellCounters()
+	}
+	if s.leaves = layout(s.leaves, s.cells); s.respells {
+		s.respellLeaves()
+	}
 	return s
 }
 

@@ -312,7 +312,7 @@ func (s *swarm) fold(changes docs, cut clock.Vector) *testEpoch {
 	old := s.newest
 	next := &testEpoch{number: old.number + 1, time: s.now, cut: cut.Clone(), closes: maps.Clone(old.closes), docs: docs{}}
 	for _, entries := range changes {
-		if e := entries[0]; e.Kind == Close {
+		if e := entries[0]; e.Kind == Close && e.Path == "" {
 			next.closes[e.Writer] = uint64(e.Seq)
 		}
 	}
