@@ -77,7 +77,8 @@ func (m *mover) chooseLost() {
 		if g.verdict == Falls && isNamed {
 			m.relies = raise(m.relies, g.id)
 		}
-		m.lost[at] = g.verdict == Falls && !g.settling && !isNamed && !slices.Contains(last, g.id) && (g.lost != 0) == m.outlook.Committed(g.id)
+		mayBeNamed := g.settling || m.outlook.Shortened(g.id) // see [lifetime.felled]
+		m.lost[at] = g.verdict == Falls && !mayBeNamed && !isNamed && !slices.Contains(last, g.id) && (g.lost != 0) == m.outlook.Committed(g.id)
 	}
 }
 
@@ -105,7 +106,8 @@ func (m *mover) lostIncarnations() (units []lostUnit) {
 	}
 	mustStay := func(i int) bool {
 		e := &m.entries[i]
-		return m.newest[i] && e.Writer != 0 || e.Kind == Settle || !m.isLost(i) && (m.status[i].mayFall || e.Kind == Claim)
+		bindsBatches := e.Deadline() != 0 && m.inForce(i) && !lifetimeOf(e).exclusive // see [lifespan.gone]
+		return bindsBatches || m.newest[i] && e.Writer != 0 || e.Kind == Settle || !m.isLost(i) && (m.status[i].mayFall || e.Kind == Claim)
 	}
 	for k := range m.incarnations {
 		l := &m.incarnations[k]

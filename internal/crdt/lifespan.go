@@ -79,7 +79,7 @@ func (ed *editor) noteGoneDeadlines() {
 		hasDeadline := false
 		for i := l.lo; i < l.hi && s.entries[i].Kind <= Expiry; i++ {
 			switch e := &s.entries[i]; {
-			case e.Deadline() == 0:
+			case e.Deadline() == 0 || s.status[i].verdict == Falls:
 			case l.fate == orphaned || s.status[i].verdict == Waits:
 				span.gone.missed = append(span.gone.missed, e.Dot())
 			default:
