@@ -240,3 +240,12 @@ func TestAChainOfClaimsDoesNotTearAFinalBatch(t *testing.T) {
 	slotDeletes["a conditional delete"](b)
 	b.want(true, true)
 }
+
+func TestASealDoesNotBindTheNextDocument(t *testing.T) {
+	b := newBooking(t)
+	b.book(Patch, `{"ship":"Ada"}`, false)
+	b.compact(b.booker)
+	b.heal()
+	b.batch(b.deleter, b.edit("slot", Delete, "", true, 0), b.edit("slot", Put, `{}`, false, minute))
+	b.wantAt(b.deleter, "slot", `{}`)
+}

@@ -89,7 +89,7 @@ func (r *Replay) breaksASeal(id clock.Dot, p *part) bool {
 	}
 	for _, e := range r.notices(setterList + dotKey(id) + keyItem(p.key)) {
 		for _, seal := range r.notices(sealList + keyItem(p.key)) {
-			isItsDocument := seal.Incarnation == e.Incarnation || slices.Contains(p.incarnations, seal.Incarnation)
+			isItsDocument := seal.Incarnation == e.Incarnation || slices.Contains(lifetimeOf(e).incarnations, seal.Incarnation)
 			if isItsDocument && seal.Writer != e.Writer && isSealedAgainst(seal, e) && !lifetimeOf(e).sawStanding(seal.Dot()) {
 				return true
 			}
