@@ -199,6 +199,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [An acknowledged retry vanished if another depot discarded the entry and an epoch passed](bug-acknowledged-retry-vanishes-after-a-discard.md) |
 | 1 | lost data | [A backup left out every superseded value, even those that its own depot showed as conflicts](bug-backup-leaves-out-superseded-values.md) |
 | 1 | lost data | [A retry by filter could write an older quarantined value over a newer one](bug-bulk-retry-lets-an-older-value-erase-a-newer.md) |
+| 1 | lost data | [A claim from a fast clock erased a document that had been renewed, and listed it nowhere](bug-claim-from-a-fast-clock-erases-a-renewed-document.md) |
 | 1 | lost data | [A write at a cut-off depot erases that depot's fields from a merged document that has not expired](bug-clearing-erases-half-of-a-merged-document.md) |
 | 1 | lost data | [A conditional write erased beaten values that it had not written over](bug-conditional-writes-erase-values-that-they-never-saw.md) |
 | 1 | lost data | [A confirmed booking was erased, unlisted, by the `ttl` of a depot that never saw it](bug-confirmed-hold-is-erased-by-a-rival-deadline.md) |

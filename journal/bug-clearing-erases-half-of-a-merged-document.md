@@ -25,6 +25,8 @@ Three earlier drafts failed, and each lacked one of these:
 - A reader goes by [the deadline that clearings go by](bug-writes-to-an-expired-key-are-listed-at-once.md). Otherwise a write may not show at its own depot.
 - A companion's deadline counts for one clearing's incarnation at a time, the longest-lived first. So no verdict rests on itself.
 
+Fresh tales broke this draft twice more. A document that had once been permanent contested those that came after it. And a companion that had lost to a claim stopped contesting once a fold said so. Both are mended.
+
 Two depots that are apart may each keep replacing a document as it expires. If their documents overlap all the way, they meet as one document that was renewed all the way. We tried to revive only the last, but a fold drops void clearings, and would have revived one more each time.
 
 ## What it cost

@@ -139,6 +139,16 @@ func TestAClaimThatBeatsARenewalListsTheOldDocument(t *testing.T) {
 	o.ends(`expired 1 {"ship":"Ada"}; {"ship":"Bea"}`)
 }
 
+// The hold has run out by the time that they meet, so nothing shows the claim to have been early.
+func TestAClaimFromAFastClockListsADocumentThatWasRenewed(t *testing.T) {
+	o := newOutage(t, `{"ship":"Ada"}`, true, minute)
+	o.writeFor(o.home, Patch, `{}`, false, day)
+	o.away.skew = 365 * day
+	o.writeFor(o.away, Put, `{"ship":"Bea"}`, true, 0)
+	o.now += 2 * minute
+	o.ends(`expired 1 {"ship":"Ada"}; {"ship":"Bea"}`)
+}
+
 func TestTheDeadlineOfAClaimThatLostErasesNothing(t *testing.T) {
 	for _, claim := range []bool{false, true} {
 		o := newOutage(t, `{"cargo":"cod"}`, false, 0)

@@ -17,13 +17,14 @@ import (
 // There may also be a companion: another plain creation that was alive when that deadline came, and so had
 // merged with this one, whoever knew of it. If its Expiry is the later, then that was the document's. The clearings
 // are judged by it for as long as the companion stands, and nothing is taken before it has passed.
-// If it is the earlier, it contests the deadline.
+// If it is the earlier, or the companion has lost to a claim, it only contests the deadline.
 
 // trial is what clearings are judged by.
 type trial struct {
-	now    present
-	denied map[[2]clock.Dot]bool // by incarnation and clearing: see [lifetime.denies]
-	shared []*Entry              // see [State.sharedExpiries]
+	now      present
+	byChange map[clock.Dot]*Entry  // the Expiry entries that are in force
+	denied   map[[2]clock.Dot]bool // by incarnation and clearing: see [lifetime.denies]
+	shared   []*Entry              // see [State.sharedExpiries]
 	// Incarnations are tried from the longest-lived down, since a key may have thousands and few overlap.
 	// Lives that end too early for the one in hand are ahead, in that order too. The rest are open, until they begin too late.
 	ahead, open []companion
@@ -48,9 +49,9 @@ func (s *State) judgeClearings(now present) {
 			s.status[at].void = l.fate == deleted && !endingOf(&s.entries[at]).takesOver
 		}
 	}
-	tr := &trial{now: now, denied: map[[2]clock.Dot]bool{}, shared: s.sharedExpiries()}
+	tr := &trial{now: now, byChange: map[clock.Dot]*Entry{}, denied: map[[2]clock.Dot]bool{}, shared: s.sharedExpiries()}
 	s.assignExpiries(unended, tr)
-	slices.SortStableFunc(tr.ahead, func(a, b companion) int { return cmp.Compare(b.until, a.until) })
+	s.findCompanions(tr)
 	slices.SortStableFunc(unended, func(a, b *incarnation) int { return cmp.Compare(endOfLife(b.expiry), endOfLife(a.expiry)) })
 	for _, l := range unended {
 		if s.hasClearings(l) {
@@ -59,17 +60,16 @@ func (s *State) judgeClearings(now present) {
 	}
 }
 
-// assignExpiries gives each incarnation the Expiry that it goes by, and fills in the trial.
+// assignExpiries gives each incarnation the Expiry that it goes by, and notes the clearings that any denies.
 func (s *State) assignExpiries(unended []*incarnation, tr *trial) {
 	apply := func(e *Entry, l *incarnation) {
-		if e != nil && l != nil && l.fate == standing && later(e, l.expiry) {
+		if l != nil && l.fate == standing && later(e, l.expiry) {
 			l.expiry = e
 		}
 	}
-	byChange := map[clock.Dot]*Entry{}
 	for e := range s.expiriesIn(unended) {
 		t := lifetimeOf(e)
-		byChange[e.Dot()] = e
+		tr.byChange[e.Dot()] = e
 		for _, id := range append(t.incarnations, e.Incarnation) {
 			apply(e, s.incarnation(id))
 			for _, clearing := range t.denies {
@@ -77,21 +77,48 @@ func (s *State) assignExpiries(unended []*incarnation, tr *trial) {
 			}
 		}
 	}
-	for k, l := range unended {
+	for _, l := range unended {
 		for at := range s.clearings(l) {
-			apply(byChange[endingOf(&s.entries[at]).setBy], l)
+			relied := tr.byChange[endingOf(&s.entries[at]).setBy]
+			if relied == nil {
+				continue
+			}
+			apply(relied, l)
+			if since := s.incarnation(relied.Incarnation).expiry; !outlasts(since, endOfLife(relied)) { // a longer one is a companion's
+				apply(since, l)
+			}
 		}
-		if l.expiry == nil || l.created.Value == exclusive {
+	}
+}
+
+// findCompanions lists those that may be some incarnation's. A creation that has lost to a claim
+// still contests a deadline, as it did before a fold said that it had lost.
+func (s *State) findCompanions(tr *trial) {
+	for i := range s.incarnations {
+		l := &s.incarnations[i]
+		if l.fate != standing && l.fate != lost || l.created == nil || l.created.Value == exclusive {
 			continue
 		}
-		tr.ahead = append(tr.ahead, companion{l, l.expiry, endOfLife(l.expiry)})
-		for e := range s.expiriesIn(unended[k : k+1]) {
+		own := slices.Collect(s.expiriesIn([]*incarnation{l}))
+		if l.fate == lost { // so it was assigned none, and a delete may have taken some
+			own = slices.DeleteFunc(own, func(e *Entry) bool { i, _ := s.slot(e); return !s.isLive(i) })
+			for _, e := range own {
+				if later(e, l.expiry) {
+					l.expiry = e
+				}
+			}
+		}
+		if l.expiry != nil {
+			tr.ahead = append(tr.ahead, companion{l, l.expiry, endOfLife(l.expiry)})
+		}
+		for _, e := range own {
 			wasShortened := outlasts(e, endOfLife(l.expiry)) && s.isDue(e, new(termOf(l.expiry)))
 			if e != l.expiry && !wasShortened {
 				tr.ahead = append(tr.ahead, companion{l, e, endOfLife(e)})
 			}
 		}
 	}
+	slices.SortStableFunc(tr.ahead, func(a, b companion) int { return cmp.Compare(b.until, a.until) })
 }
 
 func (s *State) hasClearings(l *incarnation) bool {
@@ -112,11 +139,27 @@ func (s *State) companionsOf(l *incarnation, tr *trial) (found []companion) {
 		if c.incarnation == l || endOfLife(c.expiry) <= l.created.Time || !s.hadMerged(l, c.incarnation) {
 			continue
 		}
-		if !covers(lifetimeOf(c.by).cleared, l.id) || s.standsInTheEpoch(l) && s.outlook.Committed(c.by.Dot()) {
+		if s.mayRevive(c.by, l) {
 			found = append(found, c)
 		}
 	}
 	return found
+}
+
+// mayRevive reports whether a companion's Expiry was written before an incarnation was known to be cleared, or an epoch has gone by it.
+func (s *State) mayRevive(e *Entry, l *incarnation) bool {
+	return !covers(lifetimeOf(e).cleared, l.id) || s.standsInTheEpoch(l) && s.outlook.Committed(e.Dot())
+}
+
+// isLastWord reports whether a companion's Expiry is the latest of those that may revive an incarnation.
+func (s *State) isLastWord(c companion, l *incarnation) bool {
+	supersedes := func(e *Entry) bool { return later(e, c.by) && s.mayRevive(e, l) }
+	for e := range s.expiriesIn([]*incarnation{c.incarnation}) {
+		if supersedes(e) {
+			return false
+		}
+	}
+	return !supersedes(c.expiry) && outlasts(c.expiry, endOfLife(l.expiry))
 }
 
 // hadMerged reports whether another creation was made before an incarnation's time ran out, or an epoch has shown them as one.
@@ -139,7 +182,7 @@ func (s *State) judgeClearingsOf(l *incarnation, tr *trial) {
 	companions := s.companionsOf(l, tr)
 	judgedBy, endsBy := l.expiry, l.expiry
 	for _, c := range companions {
-		if !outlasts(c.expiry, endOfLife(l.expiry)) || c.cleared && (c.by != c.expiry || c.over.overruled) {
+		if c.fate == lost || !s.isLastWord(c, l) || c.cleared && (c.by != c.expiry || c.over.overruled) {
 			continue
 		}
 		if !c.cleared && later(c.by, judgedBy) {
@@ -149,14 +192,17 @@ func (s *State) judgeClearingsOf(l *incarnation, tr *trial) {
 			endsBy = c.by
 		}
 	}
-	deadline, borneOut, provisional := endOfLife(judgedBy), false, true
+	deadline, renewed, provisional := endOfLife(judgedBy), true, true
 	for at := range s.clearings(l) {
 		e, st := &s.entries[at], &s.status[at]
-		passed, firm := deadline <= e.Time, endingOf(e).takesOver
-		st.void = !firm && (!passed || tr.denied[[2]clock.Dot{l.id, e.Dot()}] || tr.now.belies(e, deadline))
+		detail := endingOf(e)
+		st.void = !detail.takesOver && (deadline > e.Time || tr.denied[[2]clock.Dot{l.id, e.Dot()}] || tr.now.belies(e, deadline))
 		if !st.void {
-			l.cleared, l.takenOver = true, l.takenOver || firm
-			borneOut, provisional = borneOut || passed, provisional && st.mayFall
+			l.cleared, provisional = true, provisional && st.mayFall
+		}
+		// A takeover's timestamp cannot say that a renewal had run out too. Its clock may be fast, and nothing would undo that.
+		if relied := tr.byChange[detail.setBy]; detail.takesOver {
+			l.takenOver, renewed = true, renewed && (relied == nil || deadline > relied.Deadline())
 		}
 	}
 	if !l.cleared {
@@ -164,7 +210,7 @@ func (s *State) judgeClearingsOf(l *incarnation, tr *trial) {
 	}
 	t := s.termAmong(endsBy, []*incarnation{l}, tr.shared)
 	t.contested = t.contested || slices.ContainsFunc(companions, func(c companion) bool { return s.contests(c.by, t) })
-	t.overruled = !borneOut
+	t.overruled = l.takenOver && renewed
 	l.fate, l.provisional, l.over = deleted, provisional, t
 }
 

@@ -374,7 +374,7 @@ func (e *edit) relateTo(other *edit, sources map[atom]int) {
 	then := e.outcomeThen(other)
 	endedAlready := e.ends() && slices.ContainsFunc(other.endedBy, func(d *edit) bool { return !e.missed(d) })
 	// A document that a void retry made is there again once somebody else's write to it arrives.
-	foundItGone := !e.existed && e.creates() && !(other.Op == Retry && then.mayFall)
+	foundItGone := !e.existed && (e.creates() || e.deletes() && e.mayClear) && !(other.Op == Retry && then.mayFall)
 	if (e.ends() || foundItGone) && then.mayStand() && !then.mayWait && !then.quarantined && !endedAlready {
 		other.endedBy = append(other.endedBy, e)
 	}

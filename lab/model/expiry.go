@@ -52,6 +52,14 @@ func (o *outcomes) mayMeetAnOldDocument(e *edit) bool {
 	})
 }
 
+// mayHaveBeenClearedBefore reports whether a write that d held had cleared away, too soon, a creation that e wrote to.
+// Then d was not shown that one, and so neither ends it nor replaces its values.
+func (k *key) mayHaveBeenClearedBefore(e, d *edit) bool {
+	return slices.ContainsFunc(k.edits, func(c *edit) bool {
+		return c != d && d.holds(c) && slices.ContainsFunc(e.basis(), c.holds) && k.mayHaveClearedTooSoon(c)
+	})
+}
+
 // mayYetComeBack reports whether a write cleared a document away by a deadline that the view's epoch has not reached.
 func (k *key) mayYetComeBack() bool {
 	return slices.ContainsFunc(k.edits, func(t *edit) bool {

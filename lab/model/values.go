@@ -107,7 +107,7 @@ func (k *key) deleteThatRaced(e *edit) *edit {
 		return nil
 	}
 	for _, d := range k.edits {
-		if d.ends() && d.write != e.write && !d.holds(e) && !e.holds(d) && e.sameDocument(d) && k.stands(d) && !slices.ContainsFunc(e.found, k.history.hiddenFrom(d, e)) {
+		if d.ends() && d.write != e.write && !d.holds(e) && !e.holds(d) && e.sameDocument(d) && k.stands(d) && !k.mayHaveBeenClearedBefore(e, d) && !slices.ContainsFunc(e.found, k.history.hiddenFrom(d, e)) {
 			return d
 		}
 	}
@@ -201,6 +201,7 @@ func (k *key) beaters(v *value) (beaters []*edit) {
 		sawInPlace := v.edit.saw(other) && !k.lacksANeed(v.edit.write) && (v.edit.existed && other.allFoundBy(v.edit) || len(other.values) == 0)
 		// A delete that has since lost may have hidden the other's document.
 		sawInPlace = sawInPlace && !slices.ContainsFunc(other.endedBy, func(d *edit) bool { return !v.edit.missed(d) && k.of(d).fell })
+		sawInPlace = sawInPlace && !k.mayHaveBeenClearedBefore(other, v.edit)
 		if other.write == v.edit.write || sawInPlace || other.ends() && !v.edit.holds(other) {
 			continue
 		}
