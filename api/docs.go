@@ -199,12 +199,13 @@ const (
 	ReasonLostClaim = "lost-claim" // a rival claim stands
 	ReasonOrphaned  = "orphaned"   // it builds on a change that has not arrived; it lands if that does
 	ReasonExpired   = "expired"    // it renewed a document too late
+	ReasonRecovered = "recovered"  // damage had taken it, and it turned up after it was given up
 	// ReasonSuperseded is for a value that a concurrent one beat. These are listed only on request.
 	ReasonSuperseded = "superseded"
 )
 
 // Reasons lists them all.
-var Reasons = []string{ReasonDeleted, ReasonLostClaim, ReasonOrphaned, ReasonExpired, ReasonSuperseded}
+var Reasons = []string{ReasonDeleted, ReasonLostClaim, ReasonOrphaned, ReasonExpired, ReasonRecovered, ReasonSuperseded}
 
 // QuarantineEntry is one writer's held-back values for one creation of a document.
 type QuarantineEntry struct {

@@ -14,7 +14,7 @@ type Loss struct {
 	// MaybeMore means that the node's very last writes may be gone too, and uncounted.
 	MaybeMore bool `json:"maybe_more"`
 	// Stranded writes are sound, but were made after a lost one. They show once the
-	// members in WaitingFor have been in touch, or have been removed.
+	// members in WaitingFor have answered, or have had twenty seconds to.
 	Stranded   uint64   `json:"stranded"`
 	WaitingFor []string `json:"waiting_for,omitempty"`
 }

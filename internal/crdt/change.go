@@ -66,7 +66,10 @@ func NewChange(claims bool) *Change {
 func (c *Change) Increments() bool { return c.increments }
 
 // Falls reports whether a finished write has lost, by verdicts that take it into account.
-func (c *Change) Falls(v Verdicts) bool { return c.txn && v.Verdict(c.rec.id) == Falls }
+// One that is meant to does not count.
+func (c *Change) Falls(v Verdicts) bool {
+	return c.txn && v.Verdict(c.rec.id) == Falls && !c.rec.recovers()
+}
 
 // NeedsWhole reports whether an edit of an abridged document would have named some of what was left out.
 // The write must then be started afresh, with that document whole.

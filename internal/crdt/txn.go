@@ -147,6 +147,7 @@ const (
 	hasLapses                          // it has a list of lapses
 	hasLifespan                        // it has a lifespan
 	cutsShort                          // an edit with a condition deletes its document, or gives it a deadline: see seal.go
+	recovers                           // it always falls: see [Change.Recover]
 )
 
 func (p *part) is(f partFlags) bool { return p.flags&f != 0 }

@@ -60,7 +60,7 @@ func (c *chore) start(r *Replica, what string, work func(context.Context) error,
 
 // chores is the upkeep of the disk.
 type chores struct {
-	sync, checkpoint, merge, scrub, sweep, loss, recordEnd, salvage, owed, twins, reopen chore
+	sync, checkpoint, merge, scrub, sweep, loss, recordEnd, salvage, owed, twins, reopen, verdict, givenUp chore
 	// superblock covers all that rewrites the store's superblock: an adoption up to its
 	// swap, and the start and end of a repair.
 	superblock chore
@@ -73,6 +73,12 @@ type chores struct {
 	// See [Replica.settleOwed].
 	alarmsSeen   int
 	settlingOwed bool
+	// See [Replica.askVerdict] and [Replica.listGivenUp].
+	askingVerdict bool
+	verdictDueOn  epoch.ID
+	givenUpSince  time.Time
+	// askedAt has, for each round of this node's losses, when the members could begin to answer.
+	askedAt map[uint64]time.Time
 	// oldLinks has, for each round of another depot's loss, the links to it that may be from before the damage.
 	oldLinks map[roster.Round][]host.Link
 
@@ -86,7 +92,10 @@ type chores struct {
 
 func newChores() chores {
 	urgent := chore{urgent: true}
-	return chores{sync: urgent, checkpoint: urgent, superblock: urgent, sweep: urgent, recordEnd: urgent, oldLinks: map[roster.Round][]host.Link{}}
+	return chores{
+		sync: urgent, checkpoint: urgent, superblock: urgent, sweep: urgent, recordEnd: urgent,
+		askedAt: map[uint64]time.Time{}, oldLinks: map[roster.Round][]host.Link{},
+	}
 }
 
 func (c *chores) swapped() {
@@ -132,6 +141,8 @@ func (r *Replica) tendDisk() {
 	r.reread()
 	r.settleOwed(len(health.Alarms))
 	r.tendLosses()
+	r.askVerdict()
+	r.listGivenUp()
 }
 
 // scrub looks for rot before a client or a peer needs those bytes. A small disk

@@ -24,12 +24,18 @@ import (
 //  2. If sound writes are stranded behind the lost ones, each other member answers
 //     how much of that writer it holds.
 //  3. The damaged node releases the stranded writes once the lost ones have come back
-//     from a peer, or once the answers show that they never will.
+//     from a peer, or once no member that is in touch has them.
 //
-// No timer takes part, so a depot that was away with the only copy is waited for.
+// A depot that is away with the only copy lists it in the quarantine when it returns: see givenup.go.
+
+// answerWithin is how long the stranded writes wait for members that do not answer, or do not send what they hold.
+const answerWithin = 20 * time.Second
 
 // tendLosses takes at most one of those steps.
 func (r *Replica) tendLosses() {
+	if r.state == api.StateOffline {
+		clear(r.chores.askedAt)
+	}
 	// The roster must show what the last step wrote.
 	rosterFresh := !r.members.changed.Load() && !r.members.read.running
 	if !r.chores.loss.ready(r) || !rosterFresh {
@@ -53,13 +59,16 @@ func (r *Replica) tendOwnLoss(loss store.Loss) (started bool) {
 	listed.Loss = r.members.list.Find(want.Member).Losses[want.Writer]
 	// A repair may have dropped part of the roster, and with it members that must answer.
 	knowsAllMembers := r.state == api.StateCurrent
+	mayFill := loss.Stranded > 0 && knowsAllMembers && !r.awaitsReread() && !r.awaitsMoreOf(loss.Writer)
 	switch {
 	case loss.Releasable:
-		r.release(loss, false)
+		r.release(func() error { return r.store.Release(loss, false) })
 	case listed.Report == nil || *listed.Report != *want.Report:
 		r.writeLoss(want)
-	case loss.Stranded > 0 && knowsAllMembers && !r.awaitsReread() && !r.awaitsMoreOf(loss.Writer) && r.members.list.NobodyHoldsMore(listed, loss.Held):
-		r.release(loss, true)
+	case mayFill && r.hasWaited(loss):
+		r.release(func() error { return r.store.GiveUp(loss) })
+	case mayFill && r.members.list.NobodyHoldsMore(listed, loss.Held):
+		r.release(func() error { return r.store.Release(loss, true) })
 	case loss.Stranded == 0 && !listed.Alarming():
 		r.chores.loss.start(r, "forget a loss", func(context.Context) error { return r.store.Forget(loss) }, func(error) {
 			r.chores.rereadAt = time.Time{} // a last try, before the files that were kept for it go
@@ -68,6 +77,14 @@ func (r *Replica) tendOwnLoss(loss store.Loss) (started bool) {
 		return false
 	}
 	return true
+}
+
+// hasWaited reports that the members have had their time to bring back the lost changes. The first call starts that.
+func (r *Replica) hasWaited(loss store.Loss) bool {
+	if _, begun := r.chores.askedAt[loss.Round]; !begun {
+		r.chores.askedAt[loss.Round] = r.host.Now()
+	}
+	return r.host.Now().Sub(r.chores.askedAt[loss.Round]) >= answerWithin
 }
 
 func (r *Replica) reportOf(loss store.Loss) roster.Reported {
@@ -90,9 +107,8 @@ func (r *Replica) writeLoss(l roster.Reported) {
 	}, nil)
 }
 
-func (r *Replica) release(loss store.Loss, fill bool) {
-	work := func(context.Context) error { return r.store.Release(loss, fill) }
-	r.chores.loss.start(r, "release stranded writes", work, func(err error) {
+func (r *Replica) release(how func() error) {
+	r.chores.loss.start(r, "release stranded writes", func(context.Context) error { return how() }, func(err error) {
 		if !errors.Is(err, store.ErrInCandidate) { // which has changed nothing
 			r.resync()
 		}
@@ -186,11 +202,11 @@ func lossAlarm(l api.Loss) string {
 	default:
 		fmt.Fprintf(&b, "damage to the disk of %s has LOST %d acknowledged writes", l.Node, l.Lost)
 	}
-	b.WriteString(". Any that another depot holds will come back.")
+	b.WriteString(". Any that another depot holds will come back, or be listed in the quarantine as recovered.")
 	if l.Stranded > 0 {
-		fmt.Fprintf(&b, " %d later writes are sound, and will show once every member has been in touch", l.Stranded)
+		fmt.Fprintf(&b, " %d later writes are sound, and will show once that depot has asked the others", l.Stranded)
 		if n := len(l.WaitingFor); n > 0 {
-			fmt.Fprintf(&b, " (%d to go, such as %s)", n, strings.Join(l.WaitingFor[:min(n, namesInAlarm)], ", "))
+			fmt.Fprintf(&b, " (%d have yet to answer, such as %s)", n, strings.Join(l.WaitingFor[:min(n, namesInAlarm)], ", "))
 		}
 		b.WriteString(".")
 	}

@@ -25,7 +25,7 @@ func (s *swarm) account(final clock.Vector, docs []api.Doc, entries []api.Quaran
 	}
 	for _, e := range entries {
 		// With a hole filled, a lost creation looks like one that was deleted long ago.
-		lostItsPast := slices.ContainsFunc(s.model.changes[e.Key], func(c *change) bool { return c.skipped })
+		lostItsPast := slices.ContainsFunc(s.model.changes[e.Key], func(c *change) bool { return c.skipped || c.isRecovery() })
 		if strings.HasPrefix(e.Key, counter) && !lostItsPast && e.Reason != api.ReasonOrphaned {
 			s.failf("%s raced no delete and no claim, yet %s is quarantined", e.Key, e.Doc)
 		}
@@ -57,7 +57,7 @@ func (s *swarm) accountCounter(key string, final clock.Vector, shown string) {
 		for _, e := range c.request.edits {
 			switch {
 			case e.Key != key:
-			case c.skipped && !carriedOn:
+			case c.skipped && !carriedOn && !slices.ContainsFunc(s.model.changes[key], (*change).isRecovery):
 			case waits || c.skipped:
 				mayWait += sumOf(string(e.Doc))
 			default:

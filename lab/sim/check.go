@@ -30,6 +30,7 @@ func (d *depot) observe() {
 	if len(d.doubtful) > 0 && st.Health().Failure == nil {
 		d.settleDoubts(st.Clock())
 	}
+	d.noteMarks()
 	id, manifest := st.Epoch()
 	if id.Number < k.epoch {
 		s.failf("%s went back from epoch %d to %s", d.Name, k.epoch, id)
@@ -90,6 +91,7 @@ func (d *depot) ripen() {
 }
 
 func (d *depot) outlook() outlook {
+	d.imposeVersion()
 	m, on := &d.s.model, d.s.model.epochs[d.disk.epoch-1]
 	if last := d.lastOutlook; last.epoch != on || last.madeAt != m.revision || !maps.Equal(last.clock, d.clock) {
 		d.lastOutlook = m.outlook(on, d.clock)
@@ -118,6 +120,7 @@ func (d *depot) staged(spans []crdt.Span) {
 		}
 		d.s.model.add(w, span.Rows)
 		d.noteWrite(w)
+		d.s.noteRecovery(w)
 		if strings.Contains(span.Rows, crdt.SiftPrefix) {
 			d.s.marks[markSifted]++
 		}

@@ -33,6 +33,8 @@ type damage struct {
 	storing *storedWrite
 	// applied covers the writes that have been seen in the overlay since the log was last read.
 	applied clock.Vector
+	// gaveUp says, of each disputed write that the disk has held, whether that was as a hole.
+	gaveUp map[*write]bool
 
 	// listing is the writes that were acknowledged when the save of a superblock began.
 	listing []*storedWrite
@@ -75,7 +77,7 @@ type storedWrite struct {
 }
 
 func newDamage() damage {
-	return damage{wounds: map[string][]wound{}, written: map[string]int{}, synced: map[string]int{}, lastSyncFrom: map[string]int{}}
+	return damage{wounds: map[string][]wound{}, written: map[string]int{}, synced: map[string]int{}, lastSyncFrom: map[string]int{}, gaveUp: map[*write]bool{}}
 }
 
 // mayBeLost reports that damage has reached every copy that the write should have had.
@@ -281,8 +283,8 @@ func (s *swarm) victim(d *depot) *depot {
 	return s.depots[slices.IndexFunc(s.depots, func(d *depot) bool { return d.disk == s.harm.rotting })]
 }
 
-// burstApart cuts a depot off, perhaps with one other, and has it make some writes. Then it calls strike.
-func (s *swarm) burstApart(d *depot, strike func()) {
+// burstApart cuts a depot off, perhaps with one other, and has it make some writes. Then it calls strike with those.
+func (s *swarm) burstApart(d *depot, strike func(apart []*depot)) {
 	apart := []*depot{d, pick(s, s.others(d)...)}[:1+s.rng.IntN(2)]
 	s.partitionFor(time.Second+s.spell(), apart...)
 	for range 3 {
@@ -291,7 +293,7 @@ func (s *swarm) burstApart(d *depot, strike func()) {
 	s.after(400*time.Millisecond, func() {
 		d.serve(d.edit)
 		if s.victim(d) == d && s.spareCopy(d) {
-			strike()
+			strike(apart)
 		}
 	})
 }
@@ -299,10 +301,14 @@ func (s *swarm) burstApart(d *depot, strike func()) {
 // punchHole takes a recent write from both files of the log, which chance seldom would.
 func (s *swarm) punchHole(d *depot) {
 	d = s.victim(d)
-	s.burstApart(d, func() {
+	s.burstApart(d, func(apart []*depot) {
 		if writes := d.disk.writes; len(writes) > 0 {
 			s.crash(d)
 			s.erase(d, pick(s, writes[max(0, len(writes)-5):]...), true)
+			if len(apart) > 1 && s.harm.absent == nil && s.oneIn(2) { // it may have the only copy
+				s.harm.absent = apart[1]
+				apart[1].stop(false, time.Hour)
+			}
 		}
 	})
 }
@@ -321,7 +327,7 @@ func (s *swarm) erase(d *depot, w *storedWrite, mirrorToo bool) {
 // spoilOwnLog damages the own-writes log and the overlay together, under a running depot.
 func (s *swarm) spoilOwnLog(d *depot) {
 	d = s.victim(d)
-	s.burstApart(d, func() {
+	s.burstApart(d, func([]*depot) {
 		for _, name := range slices.Concat(d.disk.filesIn("ledger"), d.disk.filesIn("overlay/0")) {
 			if !inLog(name) {
 				s.damageFile(d, name, pick(s, zeroed, unreadable))
@@ -464,30 +470,6 @@ func (d *depot) checkAlarm() {
 	if held := d.replica.Store().Clock(); !held.Includes(k.durable) && !k.alarmed && !k.endWounded {
 		d.s.failf("%s has started without %v, and raised no alarm", d.Name, k.durable.Beyond(held).Dots())
 	}
-}
-
-// holeFilled hears that the depot has declared a writer's changes from+1 through to empty.
-// That is within its rights only if damage took them, and nobody else has them.
-func (d *depot) holeFilled(writer clock.WriterID, from, to clock.Seq) {
-	s, k := d.s, d.disk
-	for _, w := range k.writes {
-		if w.writer != writer || w.to <= from || w.to > to || w.skipped || !slices.Contains(w.request.attempts, w.write) {
-			continue
-		}
-		if !k.mayBeLost(w) {
-			s.failf("promise 1: %s has given up %s, which damage has not reached in every copy", d.Name, w.last())
-		}
-		for _, o := range s.others(d) {
-			if o.disk.durable.Covers(w.last()) || o.run != nil && o.replica.Store().Clock().Covers(w.last()) {
-				s.failf("promise 1: %s has given up %s, which %s holds", d.Name, w.last(), o.Name)
-			}
-		}
-		s.rules.Lose(w.last())
-	}
-	for _, w := range s.model.writes[writer] {
-		w.skipped = w.skipped || from < w.to && w.to <= to
-	}
-	s.model.revision++
 }
 
 // holdsStranded reports that the depot has yet to release some writes that follow a hole.

@@ -18,6 +18,7 @@ const maxDepots = 7
 type harm struct {
 	rotting           *disk
 	superblockWounded bool
+	absent            *depot // it stays away when the other faults end
 
 	forgetting bool // in this history
 	// forgotIn has, for each depot whose seat may have cast votes that its disk knows

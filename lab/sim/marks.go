@@ -40,6 +40,8 @@ const (
 	markWaived              = "join: needed a waiver"
 	markPassedForTorn       = "limit: a write was lost with the ends of both files of the log"
 	markLost                = "store: a write was lost with every copy, and counted"
+	markRecovered           = "store: a write that was given up turned up, and was listed"
+	markOneAway             = "fault: one depot stayed away while the rest converged"
 	markOrphaned            = "client: an edit outlived what it built on, and was quarantined"
 	markDroppedUnlisted     = "limit: a dropped entry took a value that a lost change had replaced"
 )
@@ -120,7 +122,7 @@ func (m Marks) count(s replica.Stats) {
 func (m Marks) Missed() []string {
 	want := []string{
 		markStoppedInRecovery, markVoteInterrupted, markCommitHidden, markHeldUp, markWiped, markWipedBesideLaggards, markRolledBack, markRestored, markCloned, markTwin, markDestroyed,
-		markSpilled, markScratchFailed, markLost, markServedOldEpoch, markOvertaken, markWithdrawn, markSifted, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
+		markSpilled, markScratchFailed, markOneAway, markLost, markServedOldEpoch, markOvertaken, markWithdrawn, markSifted, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
 	}
 	counted := Marks{}
 	counted.count(replica.Stats{})

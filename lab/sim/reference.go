@@ -29,6 +29,7 @@ type reference struct {
 	epochs  []*modelEpoch // epochs[i] is number i+1
 	// revision counts the times that a write was taken back or lost.
 	revision int
+	disputed []*write // see givenup.go
 }
 
 type modelEpoch struct {
@@ -43,7 +44,8 @@ type write struct {
 	// mayRepeat means that damage has reached every copy of its receipt, and can pass for a
 	// crash. After any other damage the depot must know a repeat, or refuse it.
 	mayRepeat bool
-	skipped   bool // it was lost, and an empty span has taken its place
+	skipped   bool    // it was lost, and a filler has taken its place
+	heldOn    []*disk // the others that had it by then
 
 	request *request // nil if no client asked for it
 	writer  clock.WriterID

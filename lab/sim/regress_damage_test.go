@@ -3,6 +3,8 @@ package sim
 import (
 	"context"
 	"fmt"
+	"io"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -335,4 +337,35 @@ func TestALogInThePlaceOfAnOwnWritesFileAddsNothingToIt(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Chance seldom leaves the only copy of a lost write with a depot that stays away.
+func TestHistoriesInWhichALostWriteIsAway(t *testing.T) {
+	for i := range max(*histories, usualHistories/10) {
+		seed := *firstSeed + i
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			var trace io.Writer
+			if *story {
+				trace = os.Stdout
+			}
+			if r := play(seed, trace, func(s *swarm) {
+				s.found(5)
+				s.startClients()
+				s.world.Run(15 * time.Second)
+				s.mustCompact(s.depots[0])
+				s.repeat(2*time.Second, func() {
+					if s.harm.absent == nil {
+						s.punchHole(pick(s, s.depots...))
+					}
+				})
+				s.world.Run(s.between(10*time.Second, 50*time.Second))
+				s.settle()
+			}); r.Err != nil {
+				t.Fatal(r.Err)
+			} else {
+				t.Logf("%d listed", r.Marks[markRecovered])
+			}
+		})
+	}
 }

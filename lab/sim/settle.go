@@ -32,6 +32,7 @@ func (s *swarm) settle() {
 			owed.Merge(d.clock)
 		}
 	}
+	s.settleWithoutOne()
 	s.awaitConvergence()
 	if final := s.depots[0].replica.Store().Clock(); !final.Includes(owed) {
 		s.failf("promise 1: the swarm converged without %v", owed.Beyond(final).Dots())
@@ -47,6 +48,7 @@ func (s *swarm) settle() {
 	s.await("promise 5: the swarm did not stay converged", s.converged)
 	s.audit()
 	s.checkSupersededAreKept()
+	s.accountDisputes()
 	for _, d := range s.depots {
 		s.marks.count(d.replica.Stats())
 	}
@@ -157,7 +159,7 @@ func (d *depot) asksFor(remedy string) bool {
 func (s *swarm) heal() {
 	s.tracef("all faults end")
 	s.endTwin()
-	s.settling, s.faults = true, faults{}
+	s.settling, s.faults, s.healedAt = true, faults{}, s.now()
 	s.world.Heal()
 	if !slices.ContainsFunc(s.depots, func(d *depot) bool { return !d.DialOnly }) {
 		s.depots[0].DialOnly = false // the last hub was destroyed, so the operator opens a port
@@ -195,19 +197,22 @@ func (s *swarm) awaitFor(patience time.Duration, otherwise string, done func() b
 // with the same changes.
 func (s *swarm) converged() bool { return s.convergedOn(s.model.newest().Number) }
 
+// areLevel reports that some depots are current on an epoch, with the same changes, and with none stranded.
+func (s *swarm) areLevel(depots []*depot, number uint64) bool {
+	first := depots[0].replica.Store().Clock().Fingerprint()
+	return !slices.ContainsFunc(depots, func(d *depot) bool {
+		return d.jobs.abandon != nil || d.disk.epoch != number || d.replica.Store().Clock().Fingerprint() != first || d.replica.Status(false).Stale || d.holdsStranded()
+	})
+}
+
 func (s *swarm) convergedOn(number uint64) bool {
-	first := s.depots[0].replica.Store().Clock().Fingerprint()
-	return !slices.ContainsFunc(s.depots, func(d *depot) bool {
-		st := d.replica.Store()
-		if d.jobs.abandon != nil || d.disk.epoch != number || st.Clock().Fingerprint() != first || d.replica.Status(false).Stale || d.holdsStranded() {
-			return true
-		}
+	return s.areLevel(s.depots, number) && s.disputesAreOver() && !slices.ContainsFunc(s.depots, func(d *depot) bool {
 		// Reading everything shows the depot any rot that its scrub has yet to reach.
 		if !d.disk.rotten {
 			return false
 		}
 		owes, _ := d.replica.Front().OwesAny(context.Background()) // any other trouble fails the reads that follow
-		return owes || st.Verify(context.Background()) != nil
+		return owes || d.replica.Store().Verify(context.Background()) != nil
 	})
 }
 

@@ -14,10 +14,12 @@
 //	ambush.go  the same, aimed at the middle of a vote or a rejoin
 //	harm.go    loss of what a disk had synced, which is rationed
 //	damage.go  the same, of single files, and what it may cost
+//	givenup.go writes that damage took, and that turn up elsewhere
 //	client.go  the workload
 //	model.go   what any depot should show, given its epoch and its clock
 //	check.go   the promises, checked at every answer
 //	reads.go   every read, against the model
+//	absent.go  convergence while one depot is still away
 //	settle.go  convergence, and the last audit
 //	account.go every write accounted for, without the model
 //	marks.go   the rare paths that histories have reached
@@ -101,6 +103,7 @@ type swarm struct {
 	workload workload
 	// settling ends the faults and the workload.
 	settling bool
+	healedAt time.Duration
 
 	trace io.Writer
 	hash  *xxh3.Hasher

@@ -84,6 +84,8 @@ type Config struct {
 	Log    *slog.Logger
 	// AnyBehind, if set, reports whether a member that is in touch has yet to reach the epoch of this number.
 	AnyBehind func(number uint64) bool
+	// MayDiffer, if set, reports that sound nodes may hold different versions of some changes beyond the cut.
+	MayDiffer func() bool
 }
 
 // Compact is one node's part in compaction.

@@ -225,7 +225,7 @@ func (c *Compact) compareFold() {
 	}
 	c.compared = p
 	c.mismatchAlarm = ""
-	if d.result != p.Hash {
+	if d.result != p.Hash && (c.cfg.MayDiffer == nil || !c.cfg.MayDiffer()) {
 		c.mismatchAlarm = fmt.Sprintf("this node folded %s where others proposed %s; check its memory, disk and version",
 			c.candidate(d.result), c.candidate(p.Hash))
 		c.log.Error(c.mismatchAlarm, "epoch", c.parent)

@@ -54,6 +54,7 @@ func (out sink) changes(stats replica.Stats, t *tally) {
 	out.gauge("tideline_quarantine_entries", entries, float64(t.Deleted), "reason", api.ReasonDeleted)
 	out.gauge("tideline_quarantine_entries", entries, float64(t.LostClaims), "reason", api.ReasonLostClaim)
 	out.gauge("tideline_quarantine_entries", entries, float64(t.Orphans), "reason", api.ReasonOrphaned)
+	out.gauge("tideline_quarantine_entries", entries, float64(t.Recovered), "reason", api.ReasonRecovered)
 	out.gauge("tideline_conflicted_documents", "Documents with conflicts, at the last census.", float64(t.Conflicted))
 	out.gauge("tideline_census_age_seconds", "Time since the last census began.", time.Since(t.began).Seconds())
 	out.gauge("tideline_census_seconds", "How long the last census took.", t.took.Seconds())

@@ -3,16 +3,13 @@ package store_test
 import (
 	"errors"
 	"slices"
-	"strings"
 	"testing"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
-// holdsText reports whether any file of the logs has a note's text.
-func (d *depot) holdsText(note int) bool {
-	return slices.ContainsFunc(d.disk.Files(), func(name string) bool { return isLog(name) && d.cutBefore(name, note) >= 0 })
-}
-
-func TestWritesThatAreReadOnlyAfterTheyWereGivenUpAreNotDeleted(t *testing.T) {
+func TestWritesThatAreReadOnlyAfterTheyWereGivenUpAreListed(t *testing.T) {
 	const writes, lost = 200, 100
 	for _, where := range []string{"the log", "the own-writes log"} {
 		t.Run(where, func(t *testing.T) {
@@ -35,11 +32,23 @@ func TestWritesThatAreReadOnlyAfterTheyWereGivenUpAreNotDeleted(t *testing.T) {
 				_, err := d.Reread(t.Context())
 				noError(t, errors.Join(err, d.Checkpoint(t.Context())))
 			}
-			told := slices.ContainsFunc(d.Health().Alarms, func(alarm string) bool { return strings.Contains(alarm, ".given-up") })
 			noError(t, d.Forget(d.onlyLoss()))
 			d.crash()
-			if _, err := d.Reread(t.Context()); err != nil || !told || !d.holdsText(lost) || d.HasUnread() {
-				t.Errorf("the files are %v (%v), and the operator was told: %v", d.disk.Files(), err, told)
+			noError(t, errors.Join(d.ListGivenUp(), d.ListGivenUp()))
+			v, err := d.View()
+			noError(t, err)
+			defer v.Close()
+			page, err := v.Quarantine(t.Context(), "", view.QuarantineID{}, writes)
+			noError(t, err)
+			for note := range writes {
+				doc, _ := v.Get(noteKey(note))
+				listed := slices.ContainsFunc(page.Entries, func(e api.QuarantineEntry) bool { return e.Key == noteKey(note) })
+				if listed == (doc.Doc != nil) || note == lost && !listed {
+					t.Errorf("note %d shows as %.20s, and is listed: %t", note, doc.Doc, listed)
+				}
+			}
+			if d.HasUnread() || d.MayHaveGivenUp() {
+				t.Errorf("the files are %v", d.disk.Files())
 			}
 		})
 	}

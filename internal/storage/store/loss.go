@@ -21,17 +21,17 @@ import (
 // writer's numbers. Say that changes 301 to 322 are gone, and 323 to 3,000 are sound. A
 // clock cannot have holes, so the sound ones are stranded until this one is closed.
 //
-// The node cannot close it alone, because it may have sent the lost changes to a peer.
-// If it declared them empty, replicas with equal clocks would differ. If it wrote the
-// stranded ones again under new numbers, a peer's copies of them would count too. So:
+// The node does not close it at once, because it may have sent the lost changes to a peer. Nor can it
+// write the stranded ones again under new numbers, since a peer's copies of them would count too. So:
 //
 //  1. The stranded changes stay in the own-writes log, and their documents are withheld
 //     from clients. The node takes a new writer, and serves everything else.
 //  2. If a peer has the lost changes, they come back like any others, and the stranded
 //     ones are then released.
 //  3. Otherwise the store's owner asks every member how much of that writer it holds.
-//     Once none has more than this node, even in a candidate for the next epoch, the hole
-//     is filled with an empty span.
+//     Once none that is in touch has more than this node, even in a candidate for the next
+//     epoch, the lost changes are given up, and a [crdt.Filler] takes their place.
+//  4. If they turn up after all, they are listed in the quarantine: see givenup.go.
 //
 // A loss is the durable record of this, for one writer.
 type loss struct {
@@ -228,9 +228,22 @@ const releasedAtOnce = 16
 var errLossChanged = errors.New("more damage has been found meanwhile")
 
 // Release applies the stranded changes that no longer follow a hole. With fill, it first
-// declares the writer's holes empty. The caller may ask for that only if, in this round,
-// every other member has said that it holds no more of the writer than [Loss.Held].
+// gives up the changes in the writer's holes. The caller should first have asked the other members, in this
+// round, whether they hold more of the writer than [Loss.Held].
 func (s *Store) Release(of Loss, fill bool) error {
+	if fill {
+		if err := s.CheckCandidates(clock.Dot{Writer: of.Writer, Seq: s.Seq(of.Writer)}); err != nil {
+			return err
+		}
+	}
+	return s.release(of, fill)
+}
+
+// GiveUp is [Store.Release] with fill, for a caller that has waited long enough. If a vote
+// that is still open brings the lost changes back, its epoch overrules this.
+func (s *Store) GiveUp(of Loss) error { return s.release(of, true) }
+
+func (s *Store) release(of Loss, fill bool) error {
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
 	losses := slices.Clone(s.superblock().losses)
@@ -238,11 +251,6 @@ func (s *Store) Release(of Loss, fill bool) error {
 	reached := s.Seq(of.Writer)
 	if i < 0 || reached < of.Held {
 		return errLossChanged
-	}
-	if fill {
-		if err := s.CheckCandidates(clock.Dot{Writer: of.Writer, Seq: reached}); err != nil {
-			return err
-		}
 	}
 	l := &losses[i]
 	var spans []crdt.Span
@@ -252,7 +260,7 @@ func (s *Store) Release(of Loss, fill bool) error {
 			if !fill {
 				break
 			}
-			spans = append(spans, crdt.Span{Writer: l.writer, From: reached, To: span.From})
+			spans = append(spans, crdt.Filler(l.writer, reached, span.From))
 			s.cfg.Log.Warn("filling a hole that no member can supply", "after", clock.Dot{Writer: l.writer, Seq: reached}, "through", clock.Dot{Writer: l.writer, Seq: span.From})
 			l.noteFilled(hole{reached, span.From})
 			voided = s.receipts.Void(l.writer, reached, span.From) || voided

@@ -50,15 +50,7 @@ func ownFileNames(number uint64) [2]string {
 // writeOwnFile stores spans durably. The second copy has the records in reverse, so that
 // damage at the same place in both, such as the loss of their ends, hits different writes.
 func writeOwnFile(disk vfs.FS, folder, number uint64, spans []crdt.Span) (ownFile, error) {
-	var records [][]byte
-	for len(spans) > 0 {
-		n, size := 0, 0
-		for ; n < len(spans) && size < ownRecordBytes; n++ {
-			size += len(spans[n].Rows)
-		}
-		records = append(records, (&record{own: true, spans: spans[:n]}).encode())
-		spans = spans[n:]
-	}
+	records := encodeOwn(spans)
 	f := ownFile{number: number}
 	names := ownFileNames(number)
 	for i, name := range names {
@@ -71,6 +63,18 @@ func writeOwnFile(disk vfs.FS, folder, number uint64, spans []crdt.Span) (ownFil
 		slices.Reverse(records)
 	}
 	return f, nil
+}
+
+func encodeOwn(spans []crdt.Span) (records [][]byte) {
+	for len(spans) > 0 {
+		n, size := 0, 0
+		for ; n < len(spans) && size < ownRecordBytes; n++ {
+			size += len(spans[n].Rows)
+		}
+		records = append(records, (&record{own: true, spans: spans[:n]}).encode())
+		spans = spans[n:]
+	}
+	return records
 }
 
 func writeRecords(disk vfs.FS, folder uint64, name string, records [][]byte) (size int64, err error) {

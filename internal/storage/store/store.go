@@ -141,7 +141,8 @@ type Store struct {
 	unsynced atomic.Bool // the log has grown since [Store.Sync]
 	renewDue atomic.Bool // a damaged file waits for a checkpoint to replace it
 	// These are what the methods of the same names report.
-	endUnrecorded, hasUnread, refusing atomic.Bool
+	endUnrecorded, hasUnread, refusing, overruled atomic.Bool
+	noGivenUp                                     atomic.Bool // see [Store.MayHaveGivenUp]
 	// numberSpent means that a refused write may be in the log, under the writer's next number.
 	numberSpent atomic.Bool
 	refused     atomic.Pointer[refusedGroup]

@@ -46,6 +46,9 @@ func (s *Store) Fold(ctx context.Context, parent epoch.ID, plan epoch.Plan) (epo
 // Nothing needs to be replayed first. The log and the overlay mean the same on
 // either epoch, so a crash on either side of this step loses nothing.
 func (s *Store) Adopt(snap *snapshot.Snapshot) error {
+	if err := s.saveOverruled(context.Background(), snap); err != nil {
+		return err
+	}
 	// If this fails, the first view after the swap does the work instead.
 	_ = s.judge.Prepare(context.Background(), snap, s.overlay)
 	if err := s.restartOn(snap); err != nil {

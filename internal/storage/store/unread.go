@@ -18,10 +18,6 @@ import (
 // So is a main file whose peers' changes cannot be applied yet, because damage took earlier ones.
 const unreadSuffix = ".unread"
 
-// givenUpSuffix takes its place in the name of a file whose writes could be read only after their numbers had gone to fill
-// a hole. The store cannot use them, but they are last copies, so the file is left for the operator.
-const givenUpSuffix = ".given-up"
-
 // noteUnread has the next checkpoint keep those files of which the disk refused a part.
 func (s *Store) noteUnread(found [2]reading) {
 	for _, f := range found {
@@ -59,12 +55,12 @@ type rereading struct {
 	peers []crdt.Span // those of the files in whole
 	whole []string    // the files that have at last been read to their ends
 	spent []string    // those that have only this node's writes, of which none is missed
-	late  []string    // those read to their ends that have writes which were given up
+	late  []crdt.Span // those of the files in whole that may have been given up
 	left  bool        // there are others
 }
 
 // readKept reads the renamed files. The caller holds checkpointMu.
-func (s *Store) readKept() (got rereading, err error) {
+func (s *Store) readKept(givenUp func(crdt.Span) bool) (got rereading, err error) {
 	held := s.Clock()
 	for _, dir := range []string{logDir, ownDir} {
 		names, err := s.cfg.FS.List(dir)
@@ -75,10 +71,13 @@ func (s *Store) readKept() (got rereading, err error) {
 			if !strings.HasSuffix(name, unreadSuffix) {
 				continue
 			}
-			var peers []crdt.Span
-			hasGivenUp := false
+			var peers, late []crdt.Span
 			found, err := readRecords(readOnly{s.cfg.FS}, &s.files.folder, path.Join(dir, name), func(rec record) error {
-				hasGivenUp = hasGivenUp || slices.ContainsFunc(rec.spans, s.gaveUp)
+				for _, span := range rec.spans {
+					if givenUp(span) {
+						late = append(late, span)
+					}
+				}
 				switch rec.spans = s.stillWanted(rec.spans, held); {
 				case len(rec.spans) == 0:
 				case rec.own:
@@ -98,9 +97,7 @@ func (s *Store) readKept() (got rereading, err error) {
 				got.left = true
 			default:
 				got.whole, got.peers = append(got.whole, found.name), append(got.peers, peers...)
-				if hasGivenUp {
-					got.late = append(got.late, found.name)
-				}
+				got.late = append(got.late, late...)
 			}
 		}
 	}
@@ -125,23 +122,9 @@ func (s *Store) keepIfHoled(f *ownFile) {
 	}
 }
 
-// retire disposes of a kept file that has been read whole and applied.
-func (s *Store) retire(name string, hasGivenUp bool) error {
-	if !hasGivenUp {
-		s.cfg.Log.Warn("a file that was kept has now been read whole", "file", name)
-		return s.cfg.FS.Remove(name)
-	}
-	kept := strings.TrimSuffix(name, unreadSuffix) + givenUpSuffix
-	if err := s.cfg.FS.Rename(name, kept); err != nil {
-		return err
-	}
-	s.Raise("the disk has now read writes that had been given up as lost. They cannot be applied any more, and are kept in " + kept)
-	return s.cfg.FS.SyncDir(path.Dir(name))
-}
-
 // replayKept is the part of a start that tries the renamed files again.
 func (s *Store) replayKept(r *recovery) error {
-	got, err := s.readKept()
+	got, err := s.readKept(s.gaveUp)
 	if err != nil {
 		return err
 	}
@@ -175,7 +158,7 @@ func (s *Store) Reread(ctx context.Context) (found bool, err error) {
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
 	s.overlay.RetryRefused()
-	got, err := s.readKept()
+	got, err := s.readKept(s.givenUpTest(ctx))
 	if err != nil {
 		return false, err
 	}
@@ -204,8 +187,14 @@ func (s *Store) Reread(ctx context.Context) (found bool, err error) {
 			return found, err
 		}
 	}
+	if len(got.whole) > 0 {
+		if err := s.saveGivenUp(inOrder(got.late)); err != nil {
+			return found, err
+		}
+	}
 	for _, name := range got.whole {
-		if err := s.retire(name, slices.Contains(got.late, name)); err != nil {
+		s.cfg.Log.Warn("a file that was kept has now been read whole", "file", name)
+		if err := s.cfg.FS.Remove(name); err != nil {
 			return found, err
 		}
 	}

@@ -8,8 +8,8 @@ import (
 
 // Census counts what waits for an operator.
 type Census struct {
-	Conflicted                   int // documents
-	Deleted, LostClaims, Orphans int // quarantine entries, by reason
+	Conflicted                              int // documents
+	Deleted, LostClaims, Orphans, Recovered int // quarantine entries, by reason
 }
 
 // Census reads the overlay and the snapshot's unsettled documents once. Unlike
@@ -33,6 +33,8 @@ func (v *View) Census(ctx context.Context) (c Census, err error) {
 				c.LostClaims++
 			case crdt.Orphaned:
 				c.Orphans++
+			case crdt.Recovered:
+				c.Recovered++
 			}
 		}
 	}

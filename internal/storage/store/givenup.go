@@ -1,0 +1,221 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// A node may find that it has changes which the swarm has given up: see [crdt.Mark]. It had them in its overlay
+// all along, and is about to adopt an epoch that has marks in their place. Or its disk has read them at last.
+// Either way they go into a file with this suffix, and from there to the quarantine.
+const givenUpSuffix = ".given-up"
+
+// listedPrefix starts the key of a document that says that some such changes have been listed,
+// since other depots may have them too. The rest of the key is the last of them.
+const listedPrefix = crdt.SystemPrefix + "recovered/"
+
+// AwaitsVerdict reports that the node holds a filled hole, on which no epoch has decided.
+func (s *Store) AwaitsVerdict(ctx context.Context) (bool, error) {
+	v := s.overlay.View()
+	defer v.Close()
+	open, err := view.OpenMarks(ctx, v)
+	return len(open) > 0, err
+}
+
+// Overruled reports that the last epoch to be adopted has another version of some changes than this node had.
+func (s *Store) Overruled() bool { return s.overruled.Load() }
+
+// saveOverruled saves the changes in the overlay that an epoch has given up, before its cut hides them.
+func (s *Store) saveOverruled(ctx context.Context, next *snapshot.Snapshot) error {
+	shown, held := s.superblock(), s.overlay.View()
+	defer held.Close()
+	theirs, err := view.FinalMarks(next)
+	if err != nil {
+		return unlessDamage(err)
+	}
+	theirs = slices.DeleteFunc(theirs, func(m crdt.Mark) bool { return shown.cut().Covers(m.Dot()) || held.Seq(m.Writer) <= m.From })
+	ours, err := view.OpenMarks(ctx, held)
+	if unlessDamage(err) != nil {
+		return err
+	}
+	ours = slices.DeleteFunc(ours, func(m crdt.Mark) bool { return !next.Manifest().Cut.Covers(m.Dot()) })
+	// A node may hold a mark that stands for several changes, and the first of those as well.
+	differs := !slices.Equal(ours, theirs) || slices.ContainsFunc(theirs, func(m crdt.Mark) bool { return m.To > m.From+1 })
+	if s.overruled.Store(differs); !differs || len(theirs) == 0 {
+		return nil
+	}
+	var spans []crdt.Span
+	for doc, err := range held.Keys(ctx, "", crdt.SystemPrefix) {
+		if unlessDamage(err) != nil {
+			return err
+		}
+		for i := range doc.Entries {
+			if e := &doc.Entries[i]; theirs.Covers(e.Dot()) {
+				spans = append(spans, crdt.Span{Writer: e.Writer, From: e.Seq - 1, To: e.Seq, Rows: string(crdt.AppendRow(nil, doc.Key, e))})
+			}
+		}
+	}
+	s.checkpointMu.Lock()
+	defer s.checkpointMu.Unlock()
+	return s.saveGivenUp(spans)
+}
+
+// unlessDamage is for work that must go on with what could be read, since the repair comes after it.
+func unlessDamage(err error) error {
+	if errors.Is(err, vfs.ErrDamaged) {
+		return nil
+	}
+	return err
+}
+
+// saveGivenUp makes a file of spans, if there are any. The caller holds checkpointMu.
+func (s *Store) saveGivenUp(spans []crdt.Span) error {
+	if len(spans) == 0 {
+		return nil
+	}
+	number := s.draw()
+	partial := numberedName(ownDir, number, ".tmp") // which the sweep takes, if this fails
+	if _, err := writeRecords(s.cfg.FS, s.files.folder, partial, encodeOwn(spans)); err != nil {
+		return err
+	}
+	if err := s.cfg.FS.Rename(partial, numberedName(ownDir, number, givenUpSuffix)); err != nil {
+		return err
+	}
+	s.noGivenUp.Store(false)
+	return s.cfg.FS.SyncDir(ownDir)
+}
+
+// givenUpTest tells which spans may have been given up. It errs toward yes.
+func (s *Store) givenUpTest(ctx context.Context) func(crdt.Span) bool {
+	v, err := s.layers()
+	if err != nil {
+		return func(crdt.Span) bool { return true }
+	}
+	defer v.Close()
+	final, finalErr := view.FinalMarks(v.Snapshot)
+	open, openErr := view.OpenMarks(ctx, v.Overlay)
+	return func(span crdt.Span) bool {
+		return cmp.Or(finalErr, openErr) != nil || s.gaveUp(span) ||
+			final.Overlap(span.Writer, span.From, span.To) || open.Overlap(span.Writer, span.From, span.To)
+	}
+}
+
+// MayHaveGivenUp reports that [Store.ListGivenUp] may have something to do. It does no I/O.
+func (s *Store) MayHaveGivenUp() bool { return !s.noGivenUp.Load() }
+
+// ListGivenUp lists in the quarantine what those files hold, once an epoch has given it up for good.
+// Only one call may run at a time.
+func (s *Store) ListGivenUp() error {
+	s.noGivenUp.Store(true)
+	numbers, err := listNumbers(s.cfg.FS, ownDir, givenUpSuffix)
+	left := false
+	for _, number := range numbers {
+		done, fileErr := s.listFile(numberedName(ownDir, number, givenUpSuffix))
+		left, err = left || !done, cmp.Or(err, fileErr)
+	}
+	if left || err != nil {
+		s.noGivenUp.Store(false)
+	}
+	return err
+}
+
+// lateWrites names what one writer's changes that were given up did to one key.
+type lateWrites struct {
+	key    string
+	writer clock.WriterID
+}
+
+func (s *Store) listFile(name string) (done bool, err error) {
+	v, err := s.View()
+	if err != nil {
+		return false, err
+	}
+	defer v.Close()
+	marks, err := view.FinalMarks(v.Snapshot)
+	if err != nil {
+		return false, err
+	}
+	late, undecided := map[lateWrites][]crdt.Entry{}, false
+	var anyFolder uint64
+	found, err := readRecords(readOnly{s.cfg.FS}, &anyFolder, name, func(rec record) error {
+		for _, span := range rec.spans {
+			undecided = undecided || !v.Committed(lastDot(span))
+			for r := wire.NewReader(span.Rows); r.Len() > 0 && r.Err() == nil; {
+				var e crdt.Entry
+				if key := crdt.ReadRow(r, &e); key < crdt.SystemPrefix && marks.Covers(e.Dot()) {
+					late[lateWrites{key, e.Writer}] = append(late[lateWrites{key, e.Writer}], e)
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil || undecided || found.Refused {
+		return false, err
+	}
+	if found.Damaged || found.Torn {
+		s.damageAlarm("a file of writes that had been given up", fmt.Errorf("%s is %w", name, vfs.ErrDamaged))
+	}
+	if err := s.listLate(v, late); err != nil {
+		return false, err
+	}
+	return true, cmp.Or(s.cfg.FS.Remove(name), s.cfg.FS.SyncDir(path.Dir(name)))
+}
+
+func (s *Store) listLate(v *view.View, late map[lateWrites][]crdt.Entry) error {
+	var writes []*write
+	byKey := func(a, b lateWrites) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.writer, b.writer)) }
+	for _, id := range slices.SortedFunc(maps.Keys(late), byKey) {
+		entries := crdt.Squash(late[id])
+		last := slices.MaxFunc(entries, func(a, b crdt.Entry) int { return cmp.Compare(a.Seq, b.Seq) })
+		noteKey := listedPrefix + last.Dot().String()
+		noted, noteErr := v.Entries(noteKey)
+		stored, err := v.Entries(id.key)
+		if err := cmp.Or(noteErr, err); err != nil {
+			return err
+		}
+		if left := crdt.Resolve(stored, v).Recoverable(entries); len(noted) == 0 && len(left) > 0 {
+			writes = append(writes, recoveryWrites(id.key, left, noteKey)...)
+		}
+	}
+	s.submitAll(writes)
+	for _, w := range writes {
+		if w.err != nil {
+			return w.err
+		}
+	}
+	if len(writes) > 0 {
+		s.cfg.Log.Warn("writes that were given up have turned up, and are now in the quarantine", "documents", len(writes)/2)
+	}
+	return nil
+}
+
+// recoveryWrites returns the write that lists some entries, and the one that notes that it has.
+func recoveryWrites(key string, left []crdt.Entry, noteKey string) []*write {
+	listing := &write{claims: true}
+	listing.steps = []step{{key: key, replaces: true, make: func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+		return c.Recover(key, state, left, by), nil
+	}}}
+	for i := range left {
+		listing.size += len(left[i].Value)
+	}
+	note := &write{steps: []step{{key: noteKey, make: func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+		if listing.err != nil {
+			return nil, listing.err
+		}
+		empty, _ := crdt.ParseEdit(crdt.Put, []byte(`{}`)) // it cannot fail
+		return c.Edit(noteKey, state, empty, by)
+	}}}}
+	return []*write{listing, note}
+}

@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+)
+
+// settleWithoutOne keeps a depot away for longer than the other faults last. In a large swarm
+// somebody always is, and the rest must converge all the same.
+func (s *swarm) settleWithoutOne() {
+	away := s.harm.absent
+	if away == nil && s.oneIn(4) {
+		away = pick(s, s.depots...)
+	}
+	if s.harm.absent = nil; away == nil || !s.canDoWithout(away) {
+		return
+	}
+	s.tracef("%s stays away", away.Name)
+	s.marks[markOneAway]++
+	s.harm.absent = away
+	s.world.Isolate(away.Node)
+	s.await("promise 5: the swarm did not converge while one depot was away", func() bool {
+		rest := s.others(away)
+		return s.areLevel(rest, rest[0].disk.epoch)
+	})
+	s.tracef("%s returns", away.Name)
+	s.world.Heal()
+	s.harm.absent, s.healedAt = nil, s.now()
+}
+
+// canDoWithout reports that the other depots have all joined, can reach each other, and are a majority on any epoch that one is on.
+func (s *swarm) canDoWithout(away *depot) bool {
+	rest := s.others(away)
+	if !slices.Contains(s.depots, away) || !s.spareCopy(away) || slices.ContainsFunc(rest, func(d *depot) bool {
+		return d.DialOnly || d.disk.mayBeOld || d.disk.empty
+	}) {
+		return false
+	}
+	return !slices.ContainsFunc(s.model.epochs[max(s.oldestEpoch(), 1)-1:], func(e *modelEpoch) bool {
+		present := slices.DeleteFunc(slices.Clone(rest), func(d *depot) bool { return epoch.Seat(e.Voters, d.Name) < 0 })
+		return 2*len(present) <= len(e.Voters)
+	})
+}
