@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**Status:** in use.
+**Status:** in use, but the wait is now [20 s at the most](bug-sound-writes-wait-for-every-depot.md), and writes that turn up later [are listed](bug-restoring-a-lost-write-splits-the-replicas.md).
 
 **Summary:** when damage takes every copy of some changes, the same writer's later ones are sound but cannot be applied. The node keeps them, asks every member whether it has the missing ones, and
 fills the hole with an empty span only when none has. Nothing is counted twice and no replicas differ. The price is a wait for the depot that has been away longest.
@@ -45,6 +45,6 @@ Three planted bugs guard this: filling without asking, answering for a stranded 
 
 One rule came of reasoning and not of a failure. Answers describe the past, and the node may since have sent more of that writer. If new damage takes any of that, the old answers are worthless, so the question is asked again under a new name.
 
-## What is left
+## What was left
 
 Only members are asked. A backup, or a node that was still joining, may hold the lost changes unknown to anyone. If it brings them in after the hole is filled, replicas differ in those writes until the next epoch settles on one side.

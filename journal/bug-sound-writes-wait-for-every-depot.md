@@ -1,6 +1,6 @@
-# After damage to a few writes, a depot's later writes stay hidden for as long as any one depot is away
+# After damage to a few writes, a depot's later writes stayed hidden for as long as any one depot was away
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -13,13 +13,14 @@ Five of 1,000 writes were destroyed while one depot was away. A minute later non
 The hole before the sound writes may be filled only when every member has said that it lacks the lost ones.
 
 ## The fix
-One part is fixed: clearing a loss no longer ends its alarm while sound writes wait behind it.
+The members now have 20 s to answer, counted while the damaged depot is in touch with a majority. Then it gives the lost writes up, whoever is away, and even if a vote is open.
+That is safe because [a write that turns up later is listed](bug-restoring-a-lost-write-splits-the-replicas.md). Clearing a loss also no longer ends its alarm while sound writes wait behind it.
 
-The wait remains. We considered recording, before anything is sent, how far a writer's changes may have left the depot. That does not help with the first writes of an outage, which are sent into links that are already dead, and it would fill holes sooner, which makes
-[a restored backup](bug-restoring-a-lost-write-splits-the-replicas.md) split the replicas more often. What is left to try is the fix for that bug, after which nobody need wait for an answer at all.
+We considered recording, before anything is sent, how far a writer's changes may have left the depot. That does not help with the first writes of an outage, which are sent into links that are already dead.
 
 ## What it cost
-Nothing.
+A lost write whose only copy is at an absent depot used to take effect when that depot returned. It now goes to the quarantine, and needs an operator.
 
 ## The test
-`TestClearingALossDoesNotHideWritesThatWait`, in `internal/replica`, covers the part that is fixed. The reproduction is `lab/bugs/testdata/sound-writes-wait-for-every-depot/run`.
+`TestSoundWritesDoNotWaitForDepotsThatAreAwayWithTheLostOnes`, in `internal/replica`. The simulator now keeps one depot away in some histories, and requires the rest to converge without it.
+The reproduction is `lab/bugs/testdata/sound-writes-wait-for-every-depot/run`.
