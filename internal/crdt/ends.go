@@ -182,7 +182,7 @@ func (r *Replay) Fetch(changes Changes) error {
 		return nil
 	}
 	for doc, err := range changes(r.members(unfetchedList)) {
-		if err != nil {
+		if err != nil && (doc.Key == "" || !r.guesses.excuses(doc.Key, err)) {
 			return err
 		}
 		for ; more && next <= doc.Key; next, _, more = r.items.After(unfetchedList, next) {

@@ -15,7 +15,9 @@ type Verdicts struct {
 	// Carried says that the snapshot holds transactions that it left undecided. Their
 	// documents can change without any entry for them arriving.
 	Carried bool
-	parked  bool // some transaction lacks a change. Otherwise none waits
+	// Spoilt lists, in order, the keys whose verdicts are only guesses: see [Replay.Despite].
+	Spoilt []string
+	parked bool // some transaction lacks a change. Otherwise none waits
 }
 
 // Verdict implements part of [Outlook].

@@ -1,24 +1,32 @@
 package snapshot
 
 import (
+	"errors"
 	"iter"
 	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/spill"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
 // Replay judges the transactions that this snapshot left undecided, and those among some
 // changes beyond it. The changes start at [crdt.TxnPrefix], and are exactly those that
 // known covers; nil means none. Docs has the same changes to other keys.
-// It also returns the running totals that they close. The caller must close the replay.
+// It also returns the running totals that they close. The caller must close the replay,
+// which goes on [crdt.Replay.Despite] damage.
 func (s *Snapshot) Replay(changes iter.Seq2[crdt.Doc, error], docs crdt.Changes, known crdt.Known) (*crdt.Replay, crdt.Closes, error) {
-	return s.replayUntil(0, changes, docs, known)
+	return s.judge(s.newReplay().Despite(func(err error) bool { return errors.Is(err, vfs.ErrDamaged) }), changes, docs, known)
 }
 
 // replayUntil is [Snapshot.Replay] for a fold: see [crdt.Replay.Until].
-func (s *Snapshot) replayUntil(latest int64, changes iter.Seq2[crdt.Doc, error], docs crdt.Changes, known crdt.Known) (_ *crdt.Replay, _ crdt.Closes, err error) {
-	replay := crdt.NewReplayIn(s.shelf.replays, s.manifest.Cut).Until(latest)
+func (s *Snapshot) replayUntil(latest int64, changes iter.Seq2[crdt.Doc, error], docs crdt.Changes, known crdt.Known) (*crdt.Replay, crdt.Closes, error) {
+	return s.judge(s.newReplay().Until(latest), changes, docs, known)
+}
+
+func (s *Snapshot) newReplay() *crdt.Replay { return crdt.NewReplayIn(s.shelf.replays, s.manifest.Cut) }
+
+func (s *Snapshot) judge(replay *crdt.Replay, changes iter.Seq2[crdt.Doc, error], docs crdt.Changes, known crdt.Known) (_ *crdt.Replay, _ crdt.Closes, err error) {
 	defer func() {
 		if err != nil {
 			replay.Close()

@@ -2,11 +2,13 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/spill"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -69,6 +71,8 @@ func (s *Store) UndecidedKeys() int {
 // errFallsAtOnce is a backstop. A write's record should let it pass all that its writer holds.
 var errFallsAtOnce = api.Errorf(api.CodeConflict, "the condition holds, but this write would lose at once to an earlier one, so it was not made. Try again after the next epoch")
 
+var errUnjudged = fmt.Errorf("this write cannot be judged without a document that was %w", vfs.ErrDamaged)
+
 // rehearse judges a write that is about to be staged. The group's later writes then
 // see the verdicts that they would have seen if it had been committed alone.
 func (st *stage) rehearse(change *crdt.Change, rows string) error {
@@ -89,6 +93,11 @@ func (st *stage) rehearse(change *crdt.Change, rows string) error {
 		return err
 	}
 	verdicts := trial.Verdicts()
+	if len(verdicts.Spoilt) > len(st.verdicts.Spoilt) {
+		trial.Close()
+		st.store.judge.Redo() // so that it withholds them
+		return errUnjudged
+	}
 	if change.Falls(verdicts) {
 		trial.Close()
 		return errFallsAtOnce

@@ -16,6 +16,7 @@ import (
 // Verify reads all that the store has on disk. Damage to the snapshot or the overlay
 // is an error, and shows in [Store.Damage] too. The store mends other files by itself.
 func (s *Store) Verify(ctx context.Context) error {
+	s.judge.RedoIfSpoilt()
 	err := s.overlay.Verify(ctx)
 	if s.overlay.ListRenewed() {
 		s.damageAlarm("the overlay's list of tables", vfs.ErrDamaged)
@@ -48,6 +49,7 @@ func (s *Store) mendFromTwins(ctx context.Context, snap *snapshot.Snapshot) erro
 	}
 	found, err := s.shelf.Mend(ctx, snap)
 	if found {
+		s.judge.RedoIfSpoilt()
 		s.damageAlarm("one copy of the snapshot", vfs.ErrDamaged)
 	}
 	return err

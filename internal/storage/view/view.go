@@ -108,6 +108,9 @@ func (r *record) loadFar() (err error) {
 
 func (v *View) record(key string) (r record, err error) {
 	r.key = key
+	if err := v.checkJudged(key); err != nil {
+		return r, err
+	}
 	if r.folded, err = v.Snapshot.Get(key); err == nil {
 		r.changes, err = v.Overlay.Get(key)
 		r.changes = v.Overlay.SiftsInCut().Remove(key, r.folded, r.changes)

@@ -80,7 +80,7 @@ func (v *View) walkUntil(ctx context.Context, from, end string, next reach) iter
 					*folded = c.EntriesInto(*folded)
 					r.folded, r.changes = *folded, sifts.Remove(r.key, *folded, r.changes)
 				}
-				err = c.Err()
+				err = cmp.Or(c.Err(), v.checkJudged(r.key))
 			}
 			more := yield(&r, err)
 			if crdt.Bulky(r.folded) { // perhaps only now, with its long values

@@ -14,8 +14,19 @@ import (
 
 // Withheld lists, in order, the keys of acknowledged writes that a view lacks because
 // damage has stranded them: they follow a change that was lost. To answer for one of these
-// documents would deny a client its own write. It is nearly always empty.
+// documents would deny a client its own write. It also has the keys whose transactions cannot be judged,
+// for damage to a document that they depend on. It is nearly always empty.
 type Withheld []string
+
+func (w Withheld) and(more []string) Withheld {
+	switch {
+	case len(more) == 0:
+		return w
+	case len(w) == 0:
+		return more
+	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(w, more))))
+}
 
 // Check refuses a key that is withheld.
 func (w Withheld) Check(key string) error {
@@ -71,6 +82,9 @@ func (v *View) OwesAny(ctx context.Context) (bool, error) {
 	return false, nil
 }
 
+// checkJudged refuses a key whose verdicts are guesses. Whatever resolves a document must heed that.
+func (v *View) checkJudged(key string) error { return Withheld(v.verdicts.Spoilt).Check(key) }
+
 func withheldError(key string) error {
-	return fmt.Errorf("a write to %q follows one that was %w, and waits for word from the other depots", key, vfs.ErrDamaged)
+	return fmt.Errorf("a write to %q depends on something that was %w, and waits for word from the other depots", key, vfs.ErrDamaged)
 }
