@@ -266,9 +266,11 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A retry by filter wrote an older value over a newer one that had been retried before the older arrived](bug-bulk-retry-erases-a-value-retried-earlier.md) |
 | 2 | lost data | [A depot whose clock stood still while it was off gives its writes too short a `ttl`](bug-clock-that-stood-still-shortens-a-ttl.md) |
 | 2 | lost data | [Once a depot was closed, its superseded values were on one disk for good, and the list read as empty when that disk went](bug-closed-depots-beaten-values-have-one-copy.md) |
+| 2 | lost data | [A hole in the middle of the log hid the loss of its last writes](bug-hole-in-the-log-hides-the-loss-of-its-end.md) |
 | 2 | lost data | [A depot dropped its copy of another's superseded values by its own `--keep-superseded`, and the owner never sent them again](bug-keeper-drops-its-copy-by-its-own-setting.md) |
 | 2 | lost data | [A swarm's only depot lost every document to one bad sector in its snapshot's index](bug-lone-depot-loses-everything-with-its-index.md) |
 | 2 | lost data | [A swarm's only depot lost acknowledged writes to one flipped bit in its snapshot](bug-lone-depot-loses-writes-to-one-flipped-bit.md) |
+| 2 | lost data | [Writes that the disk could not read for over fifteen seconds were given up, and did not come back when it could](bug-long-read-error-loses-sound-writes.md) |
 | 2 | lost data | [One bad bit in an old table made a depot throw away its sound later tables](bug-one-bad-bit-discards-sound-last-copies.md) |
 | 2 | lost data | [A removed depot that returned under a new name set its own superseded values aside, and no node listed them any more](bug-renamed-depot-hides-its-superseded-values.md) |
 | 2 | lost data | [After a restore, the writes that only the backup had were in one file, were not counted as unshared, and could be lost with no report](bug-restored-writes-are-neither-counted-nor-protected.md) |
@@ -310,6 +312,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A renewal in a batch loses to a claim on the expired hold, which then loses too](bug-renewal-loses-to-a-takeover-that-loses.md) |
 | 2 | wrong answer | [A renewal in a batch lost to a claim on the expired hold, though that claim could not stand](bug-renewal-loses-to-a-takeover-that-met-a-final-claim.md) |
 | 2 | wrong answer | [A restored depot and a laggard made a majority, and said that an old epoch was fresh](bug-restored-disk-and-a-laggard-call-themselves-current.md) |
+| 2 | wrong answer | [Restoring a backup to recover a lost write left the replicas different, and the next epoch dropped the write again](bug-restoring-a-lost-write-splits-the-replicas.md) |
 | 2 | wrong answer | [An increment that was retried was listed again, and a second retry counted it twice](bug-retried-increment-counts-twice.md) |
 | 2 | wrong answer | [After a short outage, a depot that knew it was offline says that it is fresh before it has caught up](bug-returning-depot-takes-a-proof-from-one-that-missed-the-cut.md) |
 | 2 | wrong answer | [After one bad block, a current depot left its own write out of scans, and listed it nowhere](bug-scan-omits-own-write-after-one-bad-block.md) |
@@ -326,6 +329,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [One batch of small patches to a wide document can stop every write at its depot for seconds, or be refused](bug-batch-on-a-wide-document-stops-all-writes.md) |
 | 2 | crash or hang | [A few thousand conditional patches that added members to one object kept every node from converging for minutes](bug-claims-on-a-shared-set-take-minutes-to-judge.md) |
 | 2 | crash or hang | [One page could take a gigabyte, if its documents had large conflicts or superseded values](bug-conflicts-make-a-page-of-any-size.md) |
+| 2 | crash or hang | [One damaged block under an undecided claim stopped every read and write at a depot, and slowed its own repair](bug-damaged-block-under-a-claim-stops-every-request.md) |
 | 2 | crash or hang | [If the only copy of an accepted candidate was damaged, the swarm never compacted again](bug-damaged-candidate-stops-compaction-for-good.md) |
 | 2 | crash or hang | [A depot that had forked turned clients away for good, so its writes could not be exported](bug-forked-depot-cannot-be-opened.md) |
 | 2 | crash or hang | [When a disk hung, writes waited for ever, and the status and the metrics never answered](bug-hung-disk-hangs-writes-status-and-metrics.md) |
@@ -355,10 +359,12 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | broken promise | [In two cases a returning depot's claims were judged while every client of the node waited](bug-returning-claims-are-judged-under-the-clients-lock.md) |
 | 2 | broken promise | [A returning site with two nodes could take minutes to dial the hub that it was given](bug-returning-depot-takes-minutes-to-find-the-hub.md) |
 | 2 | broken promise | [A batch with a condition was torn if it shared an fsync with the write that created its document](bug-shared-fsync-tears-a-conditional-batch.md) |
+| 2 | broken promise | [After damage to a few writes, a depot's later writes stayed hidden for as long as any one depot was away](bug-sound-writes-wait-for-every-depot.md) |
 | 2 | broken promise | [A claim from a cut-off depot undid a final claim, by giving the document a time to live](bug-stale-claim-with-a-ttl-undoes-a-final-claim.md) |
 | 2 | broken promise | [A swap that came during a long judgement stopped the loop until that ended](bug-swap-stops-the-loop-during-a-judgement.md) |
 | 2 | broken promise | [One unreadable sector stopped the change feed for good, with no alarm](bug-unreadable-sector-stops-the-change-feed.md) |
 | 3 | wrong answer | [In two rare cases a write to an abridged document named other changes than it would have in the whole one](bug-abridged-document-gives-other-writes.md) |
+| 3 | wrong answer | [With the overlay's list of tables lost, a table from another swarm was taken in](bug-another-swarms-table-is-salvaged.md) |
 | 3 | wrong answer | [A depot's claim felled a batch that the depot had seen standing](bug-own-claim-fells-a-batch-that-it-saw.md) |
 | 3 | wrong answer | [The receipt of a batch can name a change before the batch's last](bug-receipt-names-a-change-before-the-batchs-last.md) |
 | 3 | wrong answer | [After a start that could not flush, writes that damage then took from the log were reported without a count](bug-start-does-not-record-the-writes-that-it-read.md) |
@@ -379,6 +385,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Fourteen large writes took over 90 s to spread on a geostationary link, where twenty took 33 s](bug-a-few-large-writes-miss-60-s-on-a-geostationary-link.md) |
 | 3 | broken promise | [The background check read the kernel's cache, so rot went unseen until a reboot](bug-background-check-reads-the-cache-and-not-the-disk.md) |
 | 3 | broken promise | [A batch that raced nothing was refused with 409, after a claim on its expired document had lost](bug-batch-yields-to-a-takeover-that-it-saw-lose.md) |
+| 3 | broken promise | [With both superblocks damaged, a cut-off depot would not start](bug-cut-off-depot-with-two-bad-superblocks-cannot-serve.md) |
 | 3 | broken promise | [A depot that knows its clock is wrong, and has nobody to ask, refuses writes with a ttl](bug-depot-with-a-wrong-clock-refuses-a-ttl.md) |
 | 3 | broken promise | [A damaged depot went on refusing documents after a peer had brought their writes back](bug-documents-withheld-after-their-writes-are-back.md) |
 | 3 | broken promise | [A fourth hub ended the alarm about too few hubs, but took none of the load](bug-fourth-hub-is-given-no-load.md) |

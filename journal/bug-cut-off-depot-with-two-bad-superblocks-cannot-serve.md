@@ -1,6 +1,6 @@
-# With both superblocks damaged, a cut-off depot will not start
+# With both superblocks damaged, a cut-off depot would not start
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -13,10 +13,13 @@ The node exited with 7. With another depot's superblock, which named a newer epo
 Nothing else says which of the snapshots on the disk was adopted.
 
 ## The fix
-There was no time to try it. What is left to try: build a superblock from the oldest snapshot that the tables follow on from, and take the other files as found. The depot must then abstain from voting, and it must not be taken for one that had finished joining.
+A small file beside the snapshots, `snapshots/adopted`, now names the epoch, and says whether the disk was still joining or repairing. It is written before the superblock, and only when one of those changes.
+A start that finds neither superblock builds one from it, raises an alarm, and takes the other files as found. Its vote is in a file of its own, and it is unsure as after any restart.
+
+Working the epoch out from the shelf was weighed. But a candidate that lost looks just like an epoch, and to adopt one would fork the swarm.
 
 ## What it cost
-Nothing yet.
+One more small file, and one more save of it at each swap. The list of files is gone with the superblocks, so a file that vanished in the same fault goes unnoticed.
 
 ## The test
-There is only the expected failure. The reproduction is `lab/bugs/testdata/cut-off-depot-with-two-bad-superblocks-cannot-serve/run`.
+`TestADiskOutlivesBothSuperblocks` and `TestAnOldDiskIsStillOldWithoutItsSuperblocks`, in `internal/storage/store`. The reproduction is `lab/bugs/testdata/cut-off-depot-with-two-bad-superblocks-cannot-serve/run`.

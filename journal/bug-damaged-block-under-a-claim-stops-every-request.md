@@ -1,6 +1,6 @@
-# One damaged block under an undecided claim stops every read and write at a depot, and slows its own repair
+# One damaged block under an undecided claim stopped every read and write at a depot, and slowed its own repair
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
@@ -20,13 +20,17 @@ Every view needs the verdicts on all undecided transactions. If the replay canno
 The slowness was read from the code, and not measured apart: each request, and each job of the repair, starts the whole replay again under the judge's one lock, and fails at the same place.
 
 ## The fix
+The replay that serves reads now takes a document that it cannot read for an absent one, and goes on. It then lists that key, and all that a chain of undecided transactions ties to it.
+Those are withheld from reads, lists and writes. No other verdict can depend on the guess, since a transaction meets only those that share a key with it.
+The replay is kept, so a refusal is cheap. It starts afresh after a repair, and at each check of the disk. A fold never guesses.
 
-None has been tried. A transaction whose document cannot be read could wait, as one does that lacks a creation, and hold back only the documents that it touches. A smaller step is to remember the failure until the snapshot has changed, so that refusals are cheap.
+Letting such a transaction wait was weighed. Its rivals would then have been judged as if it were not there.
+
+Every replay also began by reading the block where a snapshot keeps the transactions that it left undecided, so damage there did the same with no claim at all. It now reads there only if the block has an unsettled document.
+If the records of undecided transactions are themselves damaged, nothing says which keys they write, and every request is still refused until the repair. Those refusals come at once.
 
 ## What it cost
-
-Nothing.
+While there is such damage, a new batch that ties another key to it makes the node go through all undecided transactions again.
 
 ## The test
-
-`lab/bugs/testdata/damaged-block-under-a-claim-stops-every-request/run`, on three real nodes, which is expected to fail.
+`TestDamageUnderAClaimWithholdsOnlyTheKeysThatAreTiedToIt`, in `internal/storage/store`. The reproduction is `lab/bugs/testdata/damaged-block-under-a-claim-stops-every-request/run`.

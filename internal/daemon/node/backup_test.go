@@ -132,7 +132,7 @@ func TestAPeersSuperblockSavesAFolderThatLostItsOwn(t *testing.T) {
 	vouch(a)
 
 	superblock := filepath.Join(b.cfg.DataDir, "superblock")
-	must(t, errors.Join(os.Remove(superblock), os.Remove(superblock+".copy")))
+	must(t, errors.Join(os.Remove(superblock), os.Remove(superblock+".copy"), os.Remove(filepath.Join(b.cfg.DataDir, "snapshots", "adopted"))))
 	if _, err := node.Start(b.cfg); !errors.Is(err, store.ErrNoSuperblock) {
 		t.Fatalf("starting without a superblock gave %v", err)
 	}

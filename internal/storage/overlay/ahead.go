@@ -17,7 +17,15 @@ import (
 // writer's part of them is handed back as soon as it follows on. They go once the clock covers them.
 const aheadSuffix = ".ahead"
 
-// aheadTable is one of those. Its extent is nil until it has been opened.
+// straySuffix takes its place in the name of a table from another data folder, which may be another swarm's. It is left for the operator.
+const straySuffix = ".stray"
+
+var errStray = errors.New("the table belongs to another data folder")
+
+// SetFolder gives the number that labels new tables. Once the list is lost, only that tells this folder's from others. Zero is unknown.
+func (o *Overlay) SetFolder(number uint64) { o.folder.Store(number) }
+
+// aheadTable is a table that has been set ahead. Its extent is nil until it has been opened.
 type aheadTable struct {
 	number uint64
 	extent extent
@@ -108,6 +116,9 @@ func (o *Overlay) Salvage(ctx context.Context, apply func(crdt.Span) error, sync
 			continue
 		}
 		err := o.salvage(ctx, &t, held, apply)
+		if errors.Is(err, errStray) {
+			t.extent, err = nil, c.fs.Rename(c.fileName(t.number, aheadSuffix), c.fileName(t.number, straySuffix))
+		}
 		if err != nil && !errors.Is(err, vfs.ErrDamaged) {
 			return err
 		}
@@ -142,6 +153,9 @@ func (o *Overlay) salvage(ctx context.Context, ahead *aheadTable, held func(cloc
 		return err
 	}
 	defer t.release()
+	if ours := o.folder.Load(); t.folder != 0 && ours != 0 && t.folder != ours {
+		return errStray
+	}
 	ahead.extent = t.extent
 	next, _ := ahead.usable(held)
 	for len(next) > 0 {

@@ -154,7 +154,7 @@ func (o *Overlay) write(number uint64, x extent, rawBytes int64, docs iter.Seq2[
 	var w tableWriter
 	if err == nil {
 		w = tableWriter{
-			file: file, blockBytes: max(o.opts.BlockBytes, int(rawBytes/maxBlocks)),
+			file: file, folder: o.folder.Load(), blockBytes: max(o.opts.BlockBytes, int(rawBytes/maxBlocks)),
 			sampler: sampler{grain: o.opts.PieceBytes / samplesPerPiece},
 		}
 		err = w.fill(number, x, docs)

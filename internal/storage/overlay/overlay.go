@@ -103,6 +103,7 @@ type Overlay struct {
 	flushing, merging sync.Mutex
 	catalog           catalog
 	listRenewed       atomic.Bool
+	folder            atomic.Uint64
 
 	mu      sync.Mutex
 	version *version

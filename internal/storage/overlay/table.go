@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	tableVersion = 3
+	tableVersion = 4
 	footerBytes  = 8
 	// Snappy's format cannot expand more than 22 times, so a block that claims
 	// more is refused before anything is allocated for it.
@@ -47,6 +47,7 @@ type table struct {
 
 // tableIndex is the part of a table that is kept in memory.
 type tableIndex struct {
+	folder       uint64 // see [Overlay.SetFolder]
 	extent       extent
 	entries      int64
 	rawBytes     int64 // of all blocks, uncompressed
@@ -146,7 +147,7 @@ func decodeIndex(encoded string, number uint64, blockBytes int64) (tableIndex, e
 	if r.Byte() != tableVersion || r.Uvarint() != number {
 		r.Fail()
 	}
-	x := tableIndex{encoded: encoded, extent: readExtent(r), entries: int64(r.Uvarint()), rawBytes: int64(r.Uvarint())}
+	x := tableIndex{encoded: encoded, folder: r.Uint64(), extent: readExtent(r), entries: int64(r.Uvarint()), rawBytes: int64(r.Uvarint())}
 	x.samples = readSamples(r)
 	x.blocks = make([]blockRef, r.Count(4))
 	text := func() textRef {

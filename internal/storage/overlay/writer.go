@@ -27,6 +27,7 @@ const (
 // tableWriter encodes one table. Its first error sticks.
 type tableWriter struct {
 	file       vfs.File
+	folder     uint64
 	blockBytes int
 	sampler    sampler
 
@@ -56,7 +57,7 @@ func (w *tableWriter) fill(number uint64, x extent, docs iter.Seq2[crdt.Doc, err
 
 func (w *tableWriter) finish(number uint64, x extent) error {
 	w.endBlock()
-	index := x.append(wire.AppendUvarint([]byte{tableVersion}, number))
+	index := x.append(wire.AppendUint64(wire.AppendUvarint([]byte{tableVersion}, number), w.folder))
 	index = wire.AppendUvarint(wire.AppendUvarint(index, w.entries), w.rawBytes)
 	index = appendSamples(index, w.sampler.samples)
 	index = append(wire.AppendUvarint(index, w.blocks), w.refs...)

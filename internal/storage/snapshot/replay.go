@@ -42,8 +42,8 @@ func (s *Snapshot) judge(replay *crdt.Replay, changes iter.Seq2[crdt.Doc, error]
 			}
 		}
 	}
-	c := s.Cursor()
-	for more := c.Seek(crdt.TxnPrefix); more && strings.HasPrefix(c.Key(), crdt.TxnPrefix); more = c.Seek(c.Key() + "\x00") {
+	c := s.Cursor() // a record that waits is unsettled, so there is seldom a block to read, or to find damaged
+	for more := c.NextUnsettled(crdt.TxnPrefix); more && strings.HasPrefix(c.Key(), crdt.TxnPrefix); more = c.NextUnsettled(c.Key() + "\x00") {
 		note(c.Key(), c.Entries())
 	}
 	if err := c.Err(); err != nil {

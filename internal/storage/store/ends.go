@@ -58,7 +58,7 @@ func (c *segmentContents) mirrorLostItsEnd(unmirrored *record) bool {
 	if !mirror.Padded && c.durable[mirrorFile] > 0 { // or else a crash may have come while it was being made
 		return true
 	}
-	if !mirror.Torn || c.files[mainFile].incomplete(c.durable[mainFile]) {
+	if main := &c.files[mainFile]; !mirror.Torn || main.endLost(c.durable[mainFile]) || main.damagedAtEnd {
 		return false // with the main file's end in doubt, any tear is taken seriously anyway
 	}
 	unsynced := [][]byte{make([]byte, maxWitnessBytes)}

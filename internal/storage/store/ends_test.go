@@ -139,3 +139,15 @@ func TestAPowerCutDuringALongWriteIsNoDamage(t *testing.T) {
 		}
 	}
 }
+
+func TestZerosAtBothEndsOfTheLogAreNoTearThoughThereIsAHoleBeforeThem(t *testing.T) {
+	d := newDepot(t, 1)
+	d.putNotes(0, 100)
+	for _, name := range d.logFiles() {
+		noError(t, d.disk.Zero(name, d.cutBefore(name, 90), d.disk.Written(name)))
+		noError(t, d.disk.Zero(name, d.cutBefore(name, 30), d.cutBefore(name, 40)))
+	}
+	if d.open(); !d.onlyLoss().MaybeMore {
+		t.Errorf("the loss is %+v", d.onlyLoss())
+	}
+}

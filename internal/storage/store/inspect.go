@@ -37,7 +37,8 @@ func Inspect(ctx context.Context, disk vfs.FS, progress func(Finding)) (epoch.ID
 		return epoch.ID{}, err // without a superblock, nothing else can be judged
 	}
 	progress(Finding{"superblock", damage})
-	progress(Finding{"snapshot", inspectSnapshot(ctx, disk, saved.id)})
+	_, err = saved.checkAdoption(disk)
+	progress(Finding{"snapshot", errors.Join(err, inspectSnapshot(ctx, disk, saved.id))})
 	progress(Finding{"overlay", inspectOverlay(ctx, disk, &saved)})
 	progress(Finding{"log", inspectLog(disk, &saved.inventory)})
 	progress(Finding{"own-writes", inspectOwnLog(disk, &saved.inventory)})

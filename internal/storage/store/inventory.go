@@ -49,6 +49,7 @@ type inventory struct {
 const (
 	seenVote = 1 << iota
 	seenTableList
+	seenAdoption
 )
 
 func (inv *inventory) append(b []byte) []byte {

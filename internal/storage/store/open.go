@@ -14,7 +14,7 @@ import (
 )
 
 // Open recovers the store from its disk, which may be empty. Damage is not an
-// error, unless it has taken both superblocks: the store opens with what is sound,
+// error, unless it has taken all that names the epoch: the store opens with what is sound,
 // raises an alarm, and is [Store.Behind] if it lacks changes that it had.
 func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 	s := &Store{cfg: cfg, aside: newAside(), watch: stopwatch{began: map[uint64]time.Duration{}}}
@@ -37,6 +37,7 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 			_ = s.Close() // the first error is the one to report
 		}
 	}()
+	s.overlay.SetFolder(s.files.folder)
 	if err := errors.Join(s.openSnapshot(), s.openReceipts(), s.openVote()); err != nil {
 		return nil, err
 	}
@@ -73,19 +74,25 @@ func (s *Store) mergeSmallTables(ctx context.Context) {
 func (s *Store) openSuperblock() error {
 	disk := s.cfg.FS
 	saved, damage, err := loadSuperblock(disk, s.cfg.Name)
-	if err != nil {
-		return err
-	}
-	if saved.manifest == nil {
+	if err == nil && saved.manifest == nil {
 		err = startAfresh(disk)
-	} else {
+	} else if err == nil {
 		err = disk.SyncDir(".") // a killed process may have left the superblock's rename in the cache
+	}
+	if errors.Is(err, vfs.ErrDamaged) {
+		if rebuilt, ok := s.rebuildSuperblock(); ok {
+			s.damageAlarm("both superblocks", err)
+			saved, err = rebuilt, nil
+		}
 	}
 	if err != nil {
 		return err
 	}
 	if damage != nil {
 		s.damageAlarm("one of the two superblocks", damage)
+	}
+	if s.savedAdoption, damage = saved.checkAdoption(disk); errors.Is(damage, vfs.ErrDamaged) {
+		s.damageAlarm("the file that names the epoch", damage)
 	}
 	s.shown, s.files = saved.superblock, saved.inventory
 

@@ -60,6 +60,7 @@ func (s *Store) recover(tables overlay.Recovered) error {
 		return err
 	}
 	s.files.folder = cmp.Or(s.files.folder, uint64(s.cfg.Writer))
+	s.overlay.SetFolder(s.files.folder)
 
 	if overlayDamaged {
 		s.Raise("part of the overlay was damaged on disk; it will be fetched from peers. Check this depot's disk")

@@ -63,7 +63,10 @@ func (s *Store) verifySmallFiles() error {
 		return nil
 	}
 	_, damage, err := loadSuperblock(s.cfg.FS, s.cfg.Name)
+	var adoptionDamage error
+	s.savedAdoption, adoptionDamage = s.files.checkAdoption(s.cfg.FS)
 	return errors.Join(
+		s.renewIfDamaged("the file that names the epoch", adoptionDamage),
 		s.renewIfDamaged("a superblock", cmp.Or(damage, err)),
 		s.renewIfDamaged("the receipts", s.receipts.Verify()),
 		s.renewIfDamaged("the log", checkLengths(s.cfg.FS, segmentNames(s.log.number), s.log.durable())),

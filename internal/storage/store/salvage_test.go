@@ -131,3 +131,24 @@ func TestTheScrubReadsPastTheCache(t *testing.T) {
 		t.Errorf("only %v were read", read)
 	}
 }
+
+func TestWithTheListLostOnlyThisFoldersTablesAreSalvaged(t *testing.T) {
+	stranger := newDepot(t, 2, func(cfg *store.Config) { cfg.Writer = 500 })
+	stranger.putNotes(0, 3)
+	noError(t, stranger.Checkpoint(t.Context()))
+	for _, foreign := range []bool{false, true} {
+		d := newDepot(t, 1)
+		noError(t, d.hear(1))
+		noError(t, d.Checkpoint(t.Context()))
+		if foreign {
+			d.disk.Replace(d.lastFile(".table"), stranger.contents(stranger.lastFile(".table")))
+		}
+		d.disk.Lose("overlay/tables")
+		d.crash()
+		d.crash() // the table has been set aside by now
+		noError(t, d.Salvage(t.Context()))
+		if held := d.Clock(); held[stranger.Writer()] > 0 || (held[peer] == 0) != foreign || (d.lastFile(".stray") != "") != foreign || d.SalvageDue() {
+			t.Errorf("it holds %v, and has the files %v", held, d.disk.Files())
+		}
+	}
+}

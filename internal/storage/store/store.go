@@ -115,6 +115,7 @@ type Store struct {
 	files inventory
 	// adopted has the epoch that the disk restarts on, from [Store.Adopt] on.
 	adopted                  superblock
+	savedAdoption            adoption
 	next                     *segment // made, and not yet in use
 	lastSegment, lastOwnFile uint64
 	draws                    uint64

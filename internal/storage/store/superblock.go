@@ -214,6 +214,9 @@ func (s *Store) saveSuperblock(b superblock) error {
 }
 
 func (s *Store) saveWithInventory(b superblock) error {
+	if err := s.saveAdoption(b.adoption()); err != nil {
+		return err
+	}
 	s.files.noteVote(s.cfg.FS)
 	s.noteEnd()
 	err := b.save(s.cfg.FS, &s.files)

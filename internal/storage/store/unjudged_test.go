@@ -35,11 +35,13 @@ func (d *depot) claimNotes(notes ...int) error {
 	return err
 }
 
+func smallBlocks(cfg *store.Config) {
+	cfg.Snapshot.Layout = snapshot.Layout{ColdBytes: 1024, BlockDocs: 4, BlockBytes: 2048, RangeBlocks: 4, RangeBytes: 4096, SampleBytes: 256}
+}
+
 func TestDamageUnderAClaimWithholdsOnlyTheKeysThatAreTiedToIt(t *testing.T) {
 	const notes = 100
-	d := newDepot(t, 1, func(cfg *store.Config) {
-		cfg.Snapshot.Layout = snapshot.Layout{ColdBytes: 1024, BlockDocs: 4, BlockBytes: 2048, RangeBlocks: 4, RangeBytes: 4096, SampleBytes: 256}
-	})
+	d := newDepot(t, 1, smallBlocks)
 	d.putNotes(0, notes)
 	noError(t, d.compact())
 	pack := d.lastFile(".pack")
@@ -74,5 +76,21 @@ func TestDamageUnderAClaimWithholdsOnlyTheKeysThatAreTiedToIt(t *testing.T) {
 	_ = d.Verify(t.Context())
 	if refused := d.refusedNotes(notes); len(refused) > 0 {
 		t.Errorf("once the disk reads well, %v are refused", refused)
+	}
+}
+
+func TestNoOneBlockOfASnapshotStopsEveryRead(t *testing.T) {
+	const notes, everyBytes = 40, 8
+	d := newDepot(t, 1, smallBlocks)
+	d.putNotes(0, notes)
+	noError(t, d.compact())
+	pack := d.lastFile(".pack")
+	for at := 0; at < d.disk.Written(pack); at += everyBytes {
+		bit := uint64(8 * at)
+		noError(t, d.disk.FlipBit(pack, bit))
+		if d.crash(); len(d.refusedNotes(notes)) > notes/2 {
+			t.Fatalf("with bit %d flipped, %v are refused", bit, d.refusedNotes(notes))
+		}
+		noError(t, d.disk.FlipBit(pack, bit))
 	}
 }
