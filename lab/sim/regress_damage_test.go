@@ -63,7 +63,7 @@ func TestTheLastWriteOutlivesAPowerCutAndItsPlaceInTheLog(t *testing.T) {
 	})
 }
 
-func TestAHoleIsFilledOnlyOnceEveryMemberLacksIt(t *testing.T) {
+func TestAHoleIsFilledOnlyOnceEveryMemberHasHadItsTime(t *testing.T) {
 	script(t, func(s *swarm) {
 		a, b, c := s.settled()
 		mendA, mendC := s.partitionFor(forGood, a), s.partitionFor(forGood, c)
@@ -80,8 +80,10 @@ func TestAHoleIsFilledOnlyOnceEveryMemberLacksIt(t *testing.T) {
 		}
 
 		mendA()
-		s.world.Run(time.Minute)
 		b.mustList(1, 3)
+		s.world.Run(answerWithin - 5*time.Second)
+		b.mustList(1, 3)
+		b.mustList(1, 0)
 		mendC()
 		c.mustList(1, 0)
 		s.await("the swarm did not converge", s.converged)
@@ -96,24 +98,43 @@ func TestAHoleIsFilledOnlyOnceEveryMemberLacksIt(t *testing.T) {
 	})
 }
 
+// holeThatOneDepotHolds returns once a has reported the hole to b. C has the lost write, and is cut off.
+func (s *swarm) holeThatOneDepotHolds() (b *depot, writes []*storedWrite, mendC func()) {
+	a, b, c := s.settled()
+	mendA, mendC := s.partitionFor(forGood, a), s.partitionFor(forGood, c)
+	writes = a.writeNotes(2)
+	c.feedFrom(a)
+	writes = append(writes, a.writeNotes(3)...)
+	a.stop(true, forGood)
+	s.erase(a, writes[1], true)
+	a.start()
+	mendA()
+	b.mustList(1, 3)
+	s.mustCompactBy(a, b)
+	return b, writes, mendC
+}
+
 func TestAHoleWaitsForTheOnlyDepotThatHoldsIt(t *testing.T) {
 	script(t, func(s *swarm) {
-		a, b, c := s.settled()
-		mendA, mendC := s.partitionFor(forGood, a), s.partitionFor(forGood, c)
-		writes := a.writeNotes(2)
-		c.feedFrom(a)
-		writes = append(writes, a.writeNotes(3)...)
-		a.stop(true, forGood)
-		s.erase(a, writes[1], true)
-		a.start()
-		mendA()
-		b.mustList(1, 3)
-		s.mustCompactBy(a, b)
-		s.world.Run(time.Minute)
+		b, writes, mendC := s.holeThatOneDepotHolds()
 		mendC()
 		s.await("the alarm stayed, though nothing was lost", func() bool { return s.converged() && len(b.replica.Status(false).Losses) == 0 })
 		for _, w := range writes {
 			b.mustRead(w, "")
+		}
+	})
+}
+
+func TestALostWriteIsListedIfItsOnlyHolderComesTooLate(t *testing.T) {
+	script(t, func(s *swarm) {
+		b, writes, mendC := s.holeThatOneDepotHolds()
+		s.world.Run(time.Minute)
+		b.mustRead(writes[4], "")
+		mendC()
+		s.await("the write was not listed", func() bool { return s.converged() && s.marks[markRecovered] > 0 })
+		b.observe()
+		if entries, _ := b.quarantine(); len(entries) != 1 || string(entries[0].Doc) != string(writes[1].request.edits[0].Doc) {
+			s.failf("the quarantine has %+v", entries)
 		}
 	})
 }

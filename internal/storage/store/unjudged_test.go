@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"errors"
+	"path"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -80,17 +81,17 @@ func TestDamageUnderAClaimWithholdsOnlyTheKeysThatAreTiedToIt(t *testing.T) {
 }
 
 func TestNoOneBlockOfASnapshotStopsEveryRead(t *testing.T) {
-	const notes, everyBytes = 40, 8
+	const notes, everyBytes = 40, 16
 	d := newDepot(t, 1, smallBlocks)
 	d.putNotes(0, notes)
 	noError(t, d.compact())
-	pack := d.lastFile(".pack")
-	for at := 0; at < d.disk.Written(pack); at += everyBytes {
-		bit := uint64(8 * at)
-		noError(t, d.disk.FlipBit(pack, bit))
-		if d.crash(); len(d.refusedNotes(notes)) > notes/2 {
-			t.Fatalf("with bit %d flipped, %v are refused", bit, d.refusedNotes(notes))
+	for _, name := range d.disk.Files() {
+		for at := 0; path.Ext(name) == ".pack" && at < d.disk.Written(name); at += everyBytes {
+			noError(t, d.disk.FlipBit(name, uint64(8*at)))
+			if d.crash(); len(d.refusedNotes(notes)) > notes/2 {
+				t.Fatalf("with byte %d of %s damaged, %v are refused", at, name, d.refusedNotes(notes))
+			}
+			noError(t, d.disk.FlipBit(name, uint64(8*at)))
 		}
-		noError(t, d.disk.FlipBit(pack, bit))
 	}
 }
