@@ -93,6 +93,8 @@ func (s *Store) openSuperblock() error {
 	}
 	if s.savedAdoption, damage = saved.checkAdoption(disk); errors.Is(damage, vfs.ErrDamaged) {
 		s.damageAlarm("the file that names the epoch", damage)
+	} else if damage != nil {
+		return damage
 	}
 	s.shown, s.files = saved.superblock, saved.inventory
 
