@@ -354,7 +354,7 @@ func (j *judge) judgeLeases() {
 			}
 		}
 		if w := writes[e]; w != nil {
-			if j.expect(!w.refused, P(58, 46), "a key that had expired could not be claimed", w); !w.refused {
+			if j.expect(!w.refused || j.hiddenEarly(last[w.edits[0].Key], w), P(58, 46), "a key that had expired could not be claimed", w); !w.refused {
 				last[w.edits[0].Key] = w
 			}
 		} else if w := last[keyOf(e)]; w != nil && w.before(e) && e.read() && !j.clockWrong(e.Node, e.T1) && !j.clockWrong(w.Node, w.t0) && !j.clockWrong(w.Node, w.T1) {
@@ -366,6 +366,15 @@ func (j *judge) judgeLeases() {
 			}
 		}
 	}
+}
+
+// hiddenEarly says whether a claim met a lease that was still live, at a node whose wrong clock may have hidden that lease a moment before.
+func (j *judge) hiddenEarly(lease, claim *write) bool {
+	if lease == nil {
+		return false
+	}
+	ttl, _ := time.ParseDuration(lease.edits[0].TTL)
+	return j.clockWrong(claim.Node, claim.t0) && claim.t0 < lease.T1+ttl.Seconds()
 }
 
 func (j *judge) judgeDuels() {
