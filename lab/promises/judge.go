@@ -397,6 +397,11 @@ func (j *judge) mayHaveSeen(later, w *write) bool {
 	return later != w && j.mayHold(later.Node, later.run, later.T1, w)
 }
 
+// surelyHeld says whether a write's node is known to have had another when it made that one.
+func (j *judge) surelyHeld(later, w *write) bool {
+	return w.before(later.Event) || later.run != -1 && holds(j.clockBefore(later.Node, later.run, later.t0), w)
+}
+
 // before says whether a write was acknowledged, on the same disk, before a call began.
 func (w *write) before(e *Event) bool {
 	return w.acked && w.Node == e.Node && w.Disk == e.Disk && w.T1 <= e.T0

@@ -569,6 +569,14 @@ func (h *history) judgeFallenBatch(m *move, a *audit, evidence string) {
 	}) {
 		return
 	}
+	// A batch has stood whole if its value then went with a deadline that it did not race. It is listed too if that deadline raced another.
+	if expired && h.some(func(k *move) bool {
+		return h.mayBeDue(m, k, a.at) && h.some(func(o *move) bool {
+			return o != k && (o.TTL != "" || o.edit.Op == "put") && !h.surelyHeld(o.write, k.write) && !h.surelyHeld(k.write, o.write)
+		})
+	}) {
+		return
+	}
 	promises, rule := P(50), "part of a batch with a condition stands, and part is quarantined"
 	if expired {
 		rule = "part of a batch with a condition stands, and part has expired"
