@@ -89,7 +89,9 @@ func (k *timekeeper) read() (sure bool) {
 	if earlier.Writer != writer {
 		earlier = clock.Dot{Writer: writer}
 	}
-	if k.record.advance(now.UnixMilli(), known, passed, k.written) {
+	if leap := k.record.advance(now.UnixMilli(), known, passed); leap != 0 {
+		k.written = store.LastWritten() // a write that is being synced went by the time before
+		k.record.leapt(leap, k.written)
 		earlier = k.written
 	}
 	if !sure {
@@ -120,6 +122,7 @@ func (k *timekeeper) settle(ctx context.Context) {
 
 func (k *timekeeper) postpone(ctx context.Context) error {
 	store, slow := k.node.replica.Store(), k.record.slowness
+	store.LastWritten() // so that the view has every unsure deadline
 	v, err := store.View()
 	if err != nil {
 		return err

@@ -62,15 +62,20 @@ func (r *timeRecord) restart(now int64, known bool) {
 	r.stoodStill, r.reading = !known || now-r.ranUntil < longestBoot, now
 }
 
-// advance takes a reading when some time has passed, and reports whether the clock has leapt. Written is the last change before it.
-func (r *timeRecord) advance(now int64, known bool, passed time.Duration, written clock.Dot) (leapt bool) {
-	leap := now - r.reading - passed.Milliseconds()
+// advance takes a reading when some time has passed, and returns how far the clock has leapt, if it has.
+func (r *timeRecord) advance(now int64, known bool, passed time.Duration) (leap int64) {
+	leap = now - r.reading - passed.Milliseconds()
 	if r.reading = now; known {
 		r.ranUntil = now
 	}
 	if -leastLeap <= leap && leap <= leastLeap {
-		return false
+		return 0
 	}
+	return leap
+}
+
+// leapt notes a leap of the clock, and the last change that was made before it.
+func (r *timeRecord) leapt(leap int64, written clock.Dot) {
 	for i := range r.unsure {
 		u := &r.unsure[i]
 		if u.Known += leap; u.after.Writer == written.Writer {
@@ -79,7 +84,6 @@ func (r *timeRecord) advance(now int64, known bool, passed time.Duration, writte
 	}
 	// A clock that keeps leaping must not fill the record.
 	r.unsure = slices.DeleteFunc(r.unsure, func(u unsureChanges) bool { return u.upto <= u.after.Seq })
-	return true
 }
 
 // doubtAfter notes that a writer's further changes are unsure.

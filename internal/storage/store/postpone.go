@@ -30,3 +30,10 @@ func (s *Store) Postpone(key string, slow func(clock.Dot) crdt.Slowness) error {
 	}
 	return nil
 }
+
+// LastWritten waits for the writes that have read the clock already, and returns the writer's last change.
+func (s *Store) LastWritten() clock.Dot {
+	s.commitMu.Lock()
+	defer s.commitMu.Unlock()
+	return clock.Dot{Writer: s.cfg.Writer, Seq: s.seq}
+}
