@@ -263,6 +263,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | broken promise | [A depot on an old disk answered at once, and denied its own final writes](bug-old-disk-answers-before-it-has-caught-up.md) |
 | 1 | broken promise | [Two voters on old copies of their disks gave an epoch a second successor](bug-two-restored-voters-fork-the-swarm.md) |
 | 1 | broken promise | [After one more restart, vouching made a voter sure although it had forgotten a vote](bug-vouching-after-a-restart-trusts-a-forgotten-vote.md) |
+| 2 | lost data | [A retry by filter drops a value in favour of the one that it had replaced, if its writer's clock was behind](bug-bulk-retry-drops-a-value-for-the-one-that-it-replaced.md) |
 | 2 | lost data | [A retry by filter wrote an older value over a newer one that had been retried before the older arrived](bug-bulk-retry-erases-a-value-retried-earlier.md) |
 | 2 | lost data | [A depot whose clock stood still while it was off gives its writes too short a `ttl`](bug-clock-that-stood-still-shortens-a-ttl.md) |
 | 2 | lost data | [Once a depot was closed, its superseded values were on one disk for good, and the list read as empty when that disk went](bug-closed-depots-beaten-values-have-one-copy.md) |
@@ -290,6 +291,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A batch on a wide document could answer with another document's version, or merge otherwise than its edits in turn](bug-combined-batch-answers-with-another-version.md) |
 | 2 | wrong answer | [In two corners, a compaction changed what a document showed](bug-compaction-changes-a-document.md) |
 | 2 | wrong answer | [A depot started from a copy of a failing disk showed a refused write in place of an acknowledged one](bug-copy-of-a-failing-disk-splits-the-replicas.md) |
+| 2 | wrong answer | [If two depots retry one entry, what the second depot then deletes, removes or resets comes back](bug-delete-after-a-double-retry-is-undone.md) |
 | 2 | wrong answer | [A delete brought back, for good, values that had expired](bug-delete-brings-back-an-expired-creation.md) |
 | 2 | wrong answer | [A plain delete of a busy document quarantined batches that it had seen](bug-delete-of-an-abridged-document-fells-batches.md) |
 | 2 | wrong answer | [Depots whose only way to the majority was a neighbour that had fallen far behind still said that they were fresh](bug-depots-behind-a-lagging-neighbour-say-fresh.md) |
@@ -363,8 +365,12 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | broken promise | [A claim from a cut-off depot undid a final claim, by giving the document a time to live](bug-stale-claim-with-a-ttl-undoes-a-final-claim.md) |
 | 2 | broken promise | [A swap that came during a long judgement stopped the loop until that ended](bug-swap-stops-the-loop-during-a-judgement.md) |
 | 2 | broken promise | [One unreadable sector stopped the change feed for good, with no alarm](bug-unreadable-sector-stops-the-change-feed.md) |
+| 3 | lost data | [A retry by filter can replace increments that were retried earlier, though the set that it writes had not seen them](bug-bulk-retry-drops-increments-that-a-late-set-had-not-seen.md) |
+| 3 | lost data | [A retry can vanish if another depot retried a part of its entry and discarded the rest](bug-longer-retry-falls-to-a-shorter-one.md) |
+| 3 | lost data | [A retry can vanish if the claim that had quarantined its entry loses, while another depot discards the entry](bug-retry-falls-with-its-cause-beside-a-discard.md) |
 | 3 | wrong answer | [In two rare cases a write to an abridged document named other changes than it would have in the whole one](bug-abridged-document-gives-other-writes.md) |
 | 3 | wrong answer | [With the overlay's list of tables lost, a table from another swarm was taken in](bug-another-swarms-table-is-salvaged.md) |
+| 3 | wrong answer | [A retry by filter adds to a counter's set an increment that the set had already replaced](bug-bulk-retry-counts-an-increment-that-a-late-set-had-seen.md) |
 | 3 | wrong answer | [A depot's claim felled a batch that the depot had seen standing](bug-own-claim-fells-a-batch-that-it-saw.md) |
 | 3 | wrong answer | [The receipt of a batch can name a change before the batch's last](bug-receipt-names-a-change-before-the-batchs-last.md) |
 | 3 | wrong answer | [After a start that could not flush, writes that damage then took from the log were reported without a count](bug-start-does-not-record-the-writes-that-it-read.md) |
@@ -396,6 +402,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Refounding on a disk that had joined by a waiver gave a swarm that stayed offline](bug-refounding-on-a-replaced-disk-gives-a-dead-swarm.md) |
 | 3 | broken promise | [A late renewal in a batch beats a rival batch that had claimed the expired hold](bug-renewing-batch-beats-a-batch-that-claimed-the-expired-hold.md) |
 | 3 | broken promise | [A swarm whose nodes restarted more often than its interval never compacted on its timer](bug-restarts-put-off-compaction-for-ever.md) |
+| 3 | broken promise | [A retry that an epoch holds without what it builds on is neither shown nor listed](bug-retry-that-waits-in-an-epoch-is-not-listed.md) |
 | 3 | broken promise | [`tideline verify` called a folder sound although its superseded values were destroyed](bug-verify-passes-a-destroyed-list-of-superseded-values.md) |
 
 <!-- end of bugs -->

@@ -1,6 +1,6 @@
 # A retry by filter adds to a counter's set an increment that the set had already replaced
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -17,12 +17,12 @@ A retry's note has one sum and one time, that of the last increment. `earlierRet
 
 ## The fix
 
-None has been built. It needs what [its opposite](bug-bulk-retry-drops-increments-that-a-late-set-had-not-seen.md) needs: a quarantined set must keep its record of the increments that it saw.
+It is the fix for [its opposite](bug-bulk-retry-drops-increments-that-a-late-set-had-not-seen.md): the counter leaves out just those retried increments that the set had seen.
 
 ## What it cost
 
-Nothing yet.
+Nothing more than that did.
 
 ## The test
 
-The reproduction is `lab/bugs/testdata/bulk-retry-counts-an-increment-that-a-late-set-had-seen`.
+`TestARetryInBulkGoesByWhatTheWritersHadSeen` and `TestRetriesInBulkGiveWhatTheWritesWouldHave` in `internal/crdt`. The reproduction is `lab/bugs/testdata/bulk-retry-counts-an-increment-that-a-late-set-had-seen`.

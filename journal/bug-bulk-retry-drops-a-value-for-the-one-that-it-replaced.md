@@ -1,6 +1,6 @@
 # A retry by filter drops a value in favour of the one that it had replaced, if its writer's clock was behind
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -17,12 +17,13 @@ That also happens when the retried value has since been deleted. [Noting every r
 
 ## The fix
 
-None has been built. A note should name the change that wrote its value, and outdate no value that names that change or lies in the document that the retry made. Or a retry by filter should leave listed whatever it does not write.
+A note names the change that wrote its value. It outdates nothing once a writer that saw that value has replaced it, whatever their clocks said, and a fold writes that down before it drops the evidence.
+Nor does it if the retried value's document has gone, or its field is empty.
 
 ## What it cost
 
-Nothing yet.
+A snapshot keeps what the removals of a lost claim name, which is a few bytes for each.
 
 ## The test
 
-The reproduction is `lab/bugs/testdata/bulk-retry-drops-a-value-for-the-one-that-it-replaced`.
+`TestARetryInBulkGoesByWhatTheWritersHadSeen` in `internal/crdt`. The reproduction is `lab/bugs/testdata/bulk-retry-drops-a-value-for-the-one-that-it-replaced`.

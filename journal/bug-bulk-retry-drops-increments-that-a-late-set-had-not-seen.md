@@ -1,6 +1,6 @@
 # A retry by filter can replace increments that were retried earlier, though the set that it writes had not seen them
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, lost data
 
@@ -17,12 +17,13 @@ Increments that are listed beside a set cannot have been seen by it. Once they h
 
 ## The fix
 
-Adding them always was considered, and would count them twice if the set had seen them. What is left to try: a fold keeps the `Reset` of a quarantined set, and a retry's note names its last increment.
+A retry by filter no longer replaces retried increments, and times no longer decide. The copy of a set notes which increments its original had seen, the copies of increments note which they are, and the counter leaves out just those in both.
+A fold keeps a quarantined set's record of what it saw. Increments that cannot be added to a later value are written all the same, and are listed as a conflict, as they would be with no delete.
 
 ## What it cost
 
-Nothing yet.
+A snapshot keeps a deleted counter whole while a set of it is listed. Such increments show as a conflict until the field is next written.
 
 ## The test
 
-The reproduction is `lab/bugs/testdata/bulk-retry-drops-increments-that-a-late-set-had-not-seen`.
+`TestARetryInBulkGoesByWhatTheWritersHadSeen` and `TestRetriesInBulkGiveWhatTheWritesWouldHave` in `internal/crdt`. The reproduction is `lab/bugs/testdata/bulk-retry-drops-increments-that-a-late-set-had-not-seen`.

@@ -18,7 +18,7 @@ A retry noted the time only of those values that had a rival in the quarantine j
 ## The fix
 
 A retry notes every value. Where there is no rival yet, the note is no later than the retry, so that a fast clock outdates no later write. Later increments outdate a value that they cannot add to.
-[Some increments are still lost](bug-bulk-retry-drops-increments-that-a-late-set-had-not-seen.md).
+[Some increments were still lost](bug-bulk-retry-drops-increments-that-a-late-set-had-not-seen.md).
 
 ## What it cost
 
@@ -28,4 +28,4 @@ Space. The mark of a retry, which a snapshot keeps for good, has about 15 bytes 
 
 `TestARetryInBulkYieldsToOneMadeBeforeItsEntryArrived` and `TestARetryInBulkLeavesEachFieldItsLatestValue` in `internal/crdt`.
 
-A review tried wrong clocks, and sets that had seen some increments. The notes can [drop a newer value](bug-bulk-retry-drops-a-value-for-the-one-that-it-replaced.md), and [count an increment that a set had replaced](bug-bulk-retry-counts-an-increment-that-a-late-set-had-seen.md).
+A review tried wrong clocks, and sets that had seen some increments. The notes could [drop a newer value](bug-bulk-retry-drops-a-value-for-the-one-that-it-replaced.md), and [count an increment that a set had replaced](bug-bulk-retry-counts-an-increment-that-a-late-set-had-seen.md).

@@ -1,6 +1,6 @@
 # If two depots retry one entry, what the second depot then deletes, removes or resets comes back
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -16,19 +16,23 @@ Each retry writes copies of its own, in a new incarnation if the document is gon
 
 ## The fix
 
-No code was tried. A snapshot now keeps the `Settle` of every retry, which is half of what is needed. The rest is to make the standing retry's copies answer to the repeat's name:
+Retries are no longer rivals, and both stand. Each notes the *original* of everything that it copies: the change that first wrote a value, or which part of which running total some increments were.
+Copies of one original are *twins* (`crdt/copies.go`). One of them shows or is listed, and whatever replaces one replaces all. Notes outlast copies, so that holds however many epochs lie between.
+A delete that had seen one retry also ends the document that the other created, and what raced it there is listed. A conditional delete does not lose to that document.
 
-1. The fold keeps a mark of the repeat too, for edits that arrive later.
-2. A causal context that covers the repeat replaces the first retry's copies, and nothing else of that writer's.
-3. If both created the document, the repeat's incarnation is read as the first's, and a reading of the repeat's total as one of the first's.
+There are two exceptions, both on the side of keeping data. Expiry takes no twin, since each retry was promised the life of its own document. And a document that a standing conditional batch has edited is not ended
+with its twin's, since the replay knows nothing of twins and the batch would be torn. It loses the copies, and keeps the later edits. A claim that its depot has extended counts as a batch there.
 
-Claims and batches name incarnations in their records, so the replay must know of the alias as well. If only one of the two created the document, or one held more of the entry, step 3 does not apply, and increments need another answer.
-The model's `hiddenFrom`, `mayHaveSeemedVoid`, `forgotten` and `mayBePermanent` excuse this bug, and must go with it.
+A retry now falls only if its entry's write lands after all, or a claim that it built on loses. The document that it created is then lost like any other, and later edits of it are listed.
+It used to be hidden until somebody wrote to it, which is what the model's four allowances were for. They are gone, and the model has a rule for twins.
+
+Two other ways were rejected on paper. A name for the incarnation that is derived from the entry cannot tell "not yet arrived" from "deleted". Reading the fallen retry's names as the other's fails when one has more of the entry.
 
 ## What it cost
 
-Nothing yet.
+Space, counted from the format. A note has about 30 bytes and its path, or 60 for increments, where it had 15, and a snapshot keeps it for good. Objects have notes too.
+A retry's increments are never added into the sum, so each leaves an entry of about 30 bytes until its document is deleted. Every read of such a document decodes its notes. The formats of a Settle and of a record changed.
 
 ## The test
 
-There is none in the ordinary suite yet. The reproduction is `lab/bugs/testdata/delete-after-a-double-retry-is-undone`.
+`TestWhatIsDoneToOneRetryHoldsForBoth` and `TestATwinsDeleteTearsNoBatch` in `internal/crdt`, and `TestTalesOfRetries` in `lab/sim`. The reproduction is `lab/bugs/testdata/delete-after-a-double-retry-is-undone`.

@@ -1,6 +1,6 @@
 # A retry can vanish if another depot retried a part of its entry and discarded the rest
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, lost data
 
@@ -16,13 +16,12 @@ Two retries of one entry are rivals, even if one holds more of its changes. The 
 
 ## The fix
 
-Not tried yet. For an entry without increments, the longer retry could stand beside the shorter: that needs `upto` in the transaction's record and among the holders.
-With increments it would count the shared ones twice. Those need a retry's copies to be named after the entry, which is also the fix for [a delete after a double retry](bug-delete-after-a-double-retry-is-undone.md).
+Both stand, since [two retries are the same write](bug-delete-after-a-double-retry-is-undone.md). Their copies are matched one by one, and their increments by which part of a total or a sum they were (`crdt/parcel.go`), so what they share counts once and the rest shows.
 
 ## What it cost
 
-Nothing yet.
+Nothing more than that did.
 
 ## The test
 
-There is none in the ordinary suite yet. The reproduction is `lab/bugs/testdata/longer-retry-falls-to-a-shorter-one`.
+`TestALongerRetryStandsBesideAShorter` in `internal/crdt`. The reproduction is `lab/bugs/testdata/longer-retry-falls-to-a-shorter-one`.

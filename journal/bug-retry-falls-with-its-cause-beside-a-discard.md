@@ -1,6 +1,6 @@
 # A retry can vanish if the claim that had quarantined its entry loses, while another depot discards the entry
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, lost data
 
@@ -17,13 +17,15 @@ A retry falls with the claim that put its entry in quarantine, since the values 
 
 ## The fix
 
-Letting such a retry stand whatever becomes of the claim was tried. It ended the loss in both stories, and did harm elsewhere: values that would have shown after all were taken out of a claimed document and listed again, and increments that had landed and been set over were added once more.
-What is left to try: a discard spares the values that a fallen retry, which it had not seen, had named. A fold must then keep that retry's `Settle`, and the values must come back even if an earlier epoch held the discard.
+A retry still falls with that claim. But a snapshot keeps its copies for as long as their originals show or are listed, and if a discard that knew nothing of the retry takes those, the copies are listed as `lost-claim` (`crdt/stranded.go`).
+A discard that had seen the retry fall takes both. If an epoch has forgotten the originals and nothing says why, the copies are listed too.
+
+Letting such a retry stand whatever becomes of the claim was tried first. Values that would have shown after all were taken out of a claimed document, and increments that had landed and been set over were added once more.
 
 ## What it cost
 
-Nothing yet.
+A snapshot keeps a fallen retry until its originals have been replaced or settled, and every fold visits such a document. A late one may list values that a delete had seen.
 
 ## The test
 
-The reproduction is `lab/bugs/testdata/retry-falls-with-its-cause-beside-a-discard`.
+`TestARetryThatDoesNotStandShowsOrIsListed` in `internal/crdt`. The reproduction is `lab/bugs/testdata/retry-falls-with-its-cause-beside-a-discard`.

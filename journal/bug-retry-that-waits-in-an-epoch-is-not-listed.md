@@ -1,6 +1,6 @@
 # A retry that an epoch holds without what it builds on is neither shown nor listed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -16,9 +16,8 @@ The quarantine leaves out every retry that does not stand, as its values are sti
 
 ## The fix
 
-None has been built. Simply listing it was rejected on paper: a retry of that orphan, and one of the first entry, would count its increments twice.
-
-What is left to try: list it while its entry is missing, and have a retry of it claim the first entry too. Then take `awaitsItsEntry` out of `lab/model`.
+Such a retry is listed as `orphaned`, less whatever shows or is listed elsewhere (`crdt/stranded.go`). A retry of it is a twin of any other retry of the first entry, since [two retries are the same write](bug-delete-after-a-double-retry-is-undone.md).
+It also takes the first entry's increments, in case those turn up without their delete. The model's `awaitsItsEntry` is gone.
 
 ## What it cost
 
@@ -26,4 +25,4 @@ Nothing.
 
 ## The test
 
-`lab/bugs/testdata/retry-that-waits-in-an-epoch-is-not-listed/run`, which is expected to fail.
+`TestARetryThatDoesNotStandShowsOrIsListed` in `internal/crdt`. The reproduction is `lab/bugs/testdata/retry-that-waits-in-an-epoch-is-not-listed`.

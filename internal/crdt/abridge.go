@@ -106,7 +106,7 @@ func (s *State) NeedsWhole() bool {
 // Abridge returns fewer entries, or nil if it can leave none out. The state may be of an abridged document, and
 // the verdicts must be its outlook's. The result is for a cache, as that of [State.Compact] is.
 func (s *State) Abridge(was Abridgement, verdicts Verdicts) ([]Entry, Abridgement) {
-	if !s.guarded && len(s.incarnations) <= keptIncarnations {
+	if !s.guarded && len(s.incarnations) <= keptIncarnations || s.copies.ended {
 		return nil, was
 	}
 	a := abridger{State: s, out: slices.Clone(s.entries), gone: make([]bool, len(s.entries)), relies: slices.Clone(was.relies)}
@@ -256,7 +256,7 @@ func (a *abridger) sumShards(l *incarnation, lo, hi int) {
 		var traits []byte
 		for _, i := range sort {
 			e := &a.entries[i]
-			if e.Kind != Shard || !a.isLive(i) || spared[e.Dot()] || a.outlook.Committed(e.txn()) {
+			if e.Kind != Shard || !a.isLive(i) || spared[e.Dot()] || a.outlook.Committed(e.txn()) || a.copies.of(e) != nil {
 				continue
 			}
 			traits = append(traits[:0], trait(a.claimedByItsTxn(e)), trait(a.hasBeside(e, Touch)), trait(a.hasBeside(e, Expiry)))
@@ -518,7 +518,9 @@ func (s *State) isSpentIncarnation(l *incarnation) bool {
 	return true
 }
 
-// isRetried reports whether a retry created an incarnation. Even a removed field may be what keeps that: see [State.outlivesRetry].
+// isRetried reports whether a retry wrote to an incarnation, or took from it. Twins that come later go by what became of that.
 func (s *State) isRetried(l *incarnation) bool {
-	return l.created != nil && l.created.Guarded && s.isSettling(l.created.txn())
+	return slices.ContainsFunc(s.copies.settles, func(by *retried) bool {
+		return len(by.notes) > 0 && (by.into == l.id || s.entries[by.at].Incarnation == l.id)
+	})
 }

@@ -21,9 +21,9 @@ type baseline struct {
 	fallen  []fall // the transactions that are in quarantine, in order
 	// held has the first change of each quarantine entry. A key may have thousands, and only
 	// a retry or discard asks about them, so until then it is nil, and so are the next four.
-	held map[Path]clock.Seq
-	// discarded has the last change of each entry that is known to have been, and lastDiscarded that of each writer.
-	discarded     map[Path]clock.Seq
+	held map[heldID]clock.Seq
+	// settled has the last change of each entry that is known to have been, and lastDiscarded that of each writer's discarded ones.
+	settled       map[heldID]clock.Seq
 	lastDiscarded []clock.Dot
 	// orphans are the changes that wait, which a replica with more changes may list in another way.
 	orphans []clock.Dot
@@ -48,7 +48,7 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 			b.awaited = append(b.awaited, l.id)
 		}
 		if l.fate == standing && l.created.Value != exclusive {
-			b.holders = append(b.holders, holder{dot: l.id, incarnation: l.id, shared: true, final: true})
+			b.holders = append(b.holders, holder{dot: l.id, incarnation: l.id, shared: true, final: true, restores: s.restores(l)})
 		}
 	}
 	for h := range s.holders(s.claims(s.inForce)) {
@@ -65,26 +65,33 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 	if !withQuarantine {
 		return b
 	}
-	b.held, b.discarded = map[Path]clock.Seq{}, map[Path]clock.Seq{}
+	b.held, b.settled = map[heldID]clock.Seq{}, map[heldID]clock.Seq{}
 	for _, h := range s.Quarantine() {
-		path := settlePath(h.Incarnation, h.Writer)
-		b.held[path] = min(h.oldest, cmp.Or(b.held[path], h.oldest))
+		id := heldID{h.Incarnation, h.Writer}
+		b.held[id] = min(h.oldest, cmp.Or(b.held[id], h.oldest))
 	}
 	for i := range s.entries {
 		e := &s.entries[i]
 		if l := s.incarnation(e.Incarnation); s.status[i].verdict == Waits || l != nil && l.fate == orphaned {
 			b.orphans = append(b.orphans, e.Dot())
 		}
-		if holdsNothing(e) && isLasting(e) && s.inForce(i) {
-			upto := settlingOf(e).upto
-			path := settlePath(e.Incarnation, upto.Writer)
-			b.discarded[path], b.lastDiscarded = max(b.discarded[path], upto.Seq), raise(b.lastDiscarded, upto)
+		if isLasting(e) && s.inForce(i) {
+			b.noteSettled(e)
 		}
 		if e.Kind == Create && s.inForce(i) {
 			b.remembered = append(b.remembered, e.Incarnation)
 		}
 	}
 	return b
+}
+
+// noteSettled takes in a Settle that a snapshot has kept.
+func (b *baseline) noteSettled(e *Entry) {
+	d := settlingOf(e)
+	id := heldID{e.Incarnation, d.upto.Writer}
+	if b.settled[id] = max(b.settled[id], d.upto.Seq); !d.is(retries) && d.is(mayHaveSeemedToLand) {
+		b.lastDiscarded = raise(b.lastDiscarded, d.upto)
+	}
 }
 
 // fall is a transaction that has fallen for good.
@@ -117,33 +124,33 @@ func (b *baseline) allows(p *part, cut clock.Vector) bool {
 	return !slices.ContainsFunc(p.incarnations, isGone)
 }
 
-// allowsSettling checks a retry or discard whose entry the snapshot may no longer list. A repeated
-// retry has met the first among the holders by now. What is left to fear is that the entry's
-// write has landed after all. If it has not, the retry stands as it would without the epoch.
+// allowsSettling checks a retry or discard whose entry the snapshot may no longer list.
+// What is to fear is that the entry's write has landed after all. If it has not, the retry stands as it would without the epoch.
 func (b *baseline) allowsSettling(p *part, cut clock.Vector) bool {
-	oldest, held := b.held[settlePath(p.group, p.oldest.Writer)]
+	oldest, held := b.held[heldID{p.group, p.oldest.Writer}]
 	stillListed := held && (oldest <= p.oldest.Seq || slices.Contains(b.remembered, p.group))
 	if !cut.Covers(p.oldest) || slices.Contains(b.orphans, p.oldest) || stillListed {
 		return true
 	}
-	return p.settling&mayLand == 0 || p.settling&retries != 0 && b.wasDiscarded(p)
+	// What has been written to such a retry's document raced nothing, unless a claim has the key.
+	if p.settling&adoptsAnOrphan != 0 && !slices.ContainsFunc(b.holders, func(h holder) bool { return h.path == "" && !h.shared }) {
+		return true
+	}
+	return p.settling&mayLand == 0 || p.settling&retries != 0 && b.wasSettled(p)
 }
 
 // hasNotLanded reports whether the snapshot shows that the entry which a part settles never took effect.
 // One that lies in a creation is a write of its own, and outlasts the settling of that creation's entry.
 func (b *baseline) hasNotLanded(p *part, cut clock.Vector) bool {
 	isYetToCome := p.group.Writer != 0 && !cut.Covers(p.oldest)
-	return isYetToCome || slices.Contains(b.lost, p.group) || b.wasDiscarded(p)
+	return isYetToCome || slices.Contains(b.lost, p.group) || b.wasSettled(p)
 }
 
-// wasDiscarded reports whether the entry that a part settles was discarded, and so has not landed. Without
-// increments it is enough that a later one of the same writer's was, as writing values again does no harm.
-func (b *baseline) wasDiscarded(p *part) bool {
-	if p.settling&hadIncrements == 0 {
-		return covers(b.lastDiscarded, p.oldest)
-	}
-	upto, found := b.discarded[settlePath(p.group, p.oldest.Writer)]
-	return found && p.oldest.Seq <= upto
+// wasSettled reports whether the entry that a part settles was retried or discarded, and so has not landed. Without
+// increments it is enough that a later one of the same writer's was discarded, as writing values again does no harm.
+func (b *baseline) wasSettled(p *part) bool {
+	upto, found := b.settled[heldID{p.group, p.oldest.Writer}]
+	return found && p.oldest.Seq <= upto || p.settling&hadIncrements == 0 && covers(b.lastDiscarded, p.oldest)
 }
 
 // isAwaited reports whether an incarnation belongs in [baseline.awaited].

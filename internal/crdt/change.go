@@ -110,9 +110,7 @@ func (c *Change) dependencyOn(s *State, e *Entry, needs need) (d dependency, nee
 	d.Dot = e.Dot()
 	if e.Guarded {
 		d.first = clock.Seq(e.Tag)
-		// An incarnation that a retry made outlives that retry, once it has been written to.
-		outlives := needs == mustStand && e.Kind == Create && s.isSettling(e.txn())
-		if c.claims && !outlives {
+		if c.claims {
 			d.needs = needs
 		}
 	}
@@ -208,7 +206,7 @@ func (c *Change) Finish() []Doc {
 			c.keepWhole(d)
 		}
 		c.rec.parts = append(c.rec.parts, d.part)
-		if len(d.paths) == 0 || d.is(settles) {
+		if len(d.paths) == 0 {
 			continue
 		}
 		doc := Doc{Key: d.key}

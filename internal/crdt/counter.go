@@ -255,19 +255,30 @@ func isOrphanMark(e *Entry) bool { return e.Kind == Taken && e.Tag == 0 }
 // isCounter reports whether the field that ends at hi has ever been incremented.
 func (s *State) isCounter(hi int) bool { return s.entries[hi-1].Kind >= Shard }
 
-// unseen sums the increments, in the field from lo to hi, that a set had not seen.
-// The set may be nil. It also returns the latest shard, seen or not: a sum cannot tell which.
-func (s *State) unseen(lo, hi int, set *Entry) (sum amount, latest *Entry) {
-	seen := s.unite(lo, hi, func(i int) bool {
+// seenBySet is the increments, in the field from lo to hi, that do not add to a set, which may be nil.
+func (s *State) seenBySet(lo, hi int, set *Entry) sighting {
+	return s.unite(lo, hi, func(i int) bool {
 		e := &s.entries[i]
 		return s.inForce(i) && (e.Kind == Taken || set != nil && e.Dot() == set.Dot())
 	})
+}
+
+// unseen sums the other increments, given [State.unseenCopies]. It also
+// returns the latest shard, seen or not: a sum cannot tell which.
+func (s *State) unseen(lo, hi int, set *Entry, copies map[*copied]increments) (sum amount, latest *Entry) {
+	seen := s.seenBySet(lo, hi, set)
 	for i := lo; i < hi; i++ {
 		e := &s.entries[i]
 		if e.Kind != Shard || !s.isLive(i) {
 			continue
 		}
-		sum = sum.plus(seen.leaves(e))
+		added := seen.leaves(e)
+		if c := s.copies.of(e); c != nil && copies != nil {
+			if added = copies[c].amount(); added.count == 0 && seen.leaves(e).count > 0 {
+				continue // it only repeats another
+			}
+		}
+		sum = sum.plus(added)
 		if later(e, latest) {
 			latest = e
 		}

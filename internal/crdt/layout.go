@@ -62,7 +62,7 @@ func (s *State) gatherCells() {
 		for i := l.lo; i < l.hi; i++ {
 			e := &s.entries[i]
 			firstShard := e.Kind == Shard && (len(s.cells) == 0 || s.cells[len(s.cells)-1].Kind != Shard || CompareField(s.cells[len(s.cells)-1].Entry, e) != 0)
-			if (e.Kind.class() == Value || e.Kind == Reset || firstShard) && s.isLive(i) {
+			if (e.Kind.class() == Value || e.Kind == Reset || firstShard) && s.isLive(i) && !s.status[i].repeats {
 				s.cells = append(s.cells, cell{Entry: e})
 				counters = counters || e.Kind >= Shard
 			}
@@ -96,10 +96,11 @@ func (s *State) countIncrements() {
 			}
 		}
 		var count cell
+		copies := s.unseenCopies(field[0].Path, set)
 		for _, c := range field {
 			if c.Kind == Shard {
 				lo, _ := s.slot(c.Entry)
-				added, latest := s.unseen(lo, fieldEnd(s.entries, lo), set)
+				added, latest := s.unseen(lo, fieldEnd(s.entries, lo), set, copies)
 				count.added = count.added.plus(added)
 				if latest != nil && later(latest, count.Entry) {
 					count.Entry = latest

@@ -44,6 +44,9 @@ func isTombstone(e Entry) bool { return e.Kind == End || e.Kind == Removal }
 // on the first. The result must never be joined with a change that it already holds, and
 // must not outlive the epoch.
 func (s *State) Compact() []Entry {
+	if s.copies.ended {
+		return nil
+	}
 	// A new write names each writer's last creation, last deleted one and last delete, so those stay.
 	var lastIncarnations, lastDead, lastEnds []clock.Dot
 	for i := range s.incarnations {
@@ -66,16 +69,13 @@ func (s *State) Compact() []Entry {
 	}
 	for i := range s.incarnations {
 		l := &s.incarnations[i]
-		if !slices.Contains(lastDead, l.id) && s.isForgettable(l, lastIncarnations, lastEnds) {
+		if !slices.Contains(lastDead, l.id) && s.isForgettable(l, lastIncarnations, lastEnds) && !s.isRetried(l) {
 			drop(l.lo, l.hi)
-			continue
-		}
-		if s.isRetried(l) {
 			continue
 		}
 		for lo := l.lo; lo < l.hi; {
 			hi := fieldEnd(s.entries, lo)
-			if s.isSpentField(lo, hi) && !s.passesOnNames(lo, hi) {
+			if s.isSpentField(lo, hi) && !s.passesOnNames(lo, hi) && !s.copies.paths[s.entries[lo].Path] {
 				drop(lo, hi)
 			}
 			lo = hi

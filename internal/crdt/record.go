@@ -122,10 +122,12 @@ func (x *recordEncoder) part(p *part) {
 	if p.is(hasLapses) {
 		x.lapses(p.lapses)
 	}
+	if p.is(endsRestored) {
+		x.dots(p.restored)
+	}
 	if p.is(settles) {
 		x.dot(p.group)
 		x.dot(p.oldest)
-		x.number(p.level)
 		x.number(uint64(p.settling))
 	}
 }
@@ -268,10 +270,12 @@ func (d *recordDecoder) readPart() *part {
 	if p.is(hasLapses) {
 		p.lapses = d.readLapses()
 	}
+	if p.is(endsRestored) {
+		p.restored = d.readDots()
+	}
 	if p.is(settles) {
 		p.group = d.readDot()
 		p.oldest = d.readDot()
-		p.level = r.Uvarint()
 		p.settling = settleFlags(r.Uvarint())
 	}
 	if p.is(editsNew|defends) && len(p.incarnations) == 0 {

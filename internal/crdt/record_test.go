@@ -48,7 +48,7 @@ func TestARecordComesBackExactly(t *testing.T) {
 				p.doubtful = dots(0)
 			}
 			if p.is(settles) {
-				p.group, p.oldest, p.level = dot(), dot(), r.Uint64()
+				p.group, p.oldest, p.settling = dot(), dot(), settleFlags(r.Uint32())
 			}
 			want.parts = append(want.parts, p)
 		}

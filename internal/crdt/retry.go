@@ -3,64 +3,21 @@ package crdt
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"strconv"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
 // A retry or discard is a transaction that leaves a Settle, which takes an entry's values out of
-// quarantine. A retry also writes them afresh, and claims the entry so that it takes effect once.
+// quarantine. A retry also writes copies of them. Those of two retries are one: see copies.go.
 //
-// A retry may arrive many epochs after its entry has gone. It must then fall if it is a repeat, and
-// stand if the entry was only discarded. A snapshot cannot tell those apart by what it lacks, so
-// it keeps the Settles that do: see [folder.settles] and [baseline.allowsSettling].
-
-// settlePath is what a retry or discard claims. No field has such a path.
-func settlePath(group clock.Dot, writer clock.WriterID) Path {
-	return groupPath(group) + "\x00" + Path(strconv.FormatUint(uint64(writer), 36))
-}
-
-// groupPath contains the [settlePath] of every writer in a group.
-func groupPath(group clock.Dot) Path { return "\x01" + Path(group.String()) }
-
-// sumIsFinal is the level of a sum that can gain nothing of interest.
-const sumIsFinal = math.MaxUint64
-
-// sumLevel is how many increments an incarnation's sum had when an entry was retried.
-// The sum is the entry of writer zero: what folds summed before the delete reached them.
-// A retry of the sum and one of a writer's increments can copy the same increments only
-// if the sum grew between the two.
-func (s *State) sumLevel(h *Held) (level uint64) {
-	l := s.incarnation(h.Incarnation)
-	if l == nil || !h.counts() {
-		return sumIsFinal
-	}
-	for i := l.lo; i < l.hi; i++ {
-		e := &s.entries[i]
-		if (e.Kind == End || e.Kind == Lost) && !e.Guarded && s.outlook.Committed(e.Dot()) {
-			return sumIsFinal
-		}
-		if e.Kind == Shard && e.Writer == 0 {
-			level += total(e).count
-		}
-	}
-	return level
-}
-
-// sharesIncrements reports whether a retry may have copied some of what an earlier one,
-// of another entry, did. See [State.sumLevel].
-func (p *part) sharesIncrements(earlier holder) bool {
-	if earlier.path == settlePath(p.group, 0) {
-		return p.level < earlier.level
-	}
-	return p.oldest.Writer == 0 && earlier.path.within(groupPath(p.group)) && earlier.level < p.level
-}
+// A retry may arrive many epochs after its entry has gone. It must then fall if the entry's write has landed
+// after all, and stand if the entry was only retried or discarded. A snapshot cannot tell those apart
+// by what it lacks, so it keeps the Settles that do: see [folder.settles] and [baseline.allowsSettling].
 
 // settleFlags say what a retry or discard knew of its entry.
-type settleFlags uint8
+type settleFlags uint16
 
 const (
 	retries settleFlags = 1 << iota
@@ -72,6 +29,15 @@ const (
 	mayHaveSeemedToLand
 	// leavesValues says that the entry was increments that are listed apart, which are Taken.
 	leavesValues
+	// inBulk says that no operator had singled the entry out.
+	inBulk
+	// adoptsAnOrphan says that the retry created a document for a write that waited.
+	adoptsAnOrphan
+	// A fold sets these in a retry's Settle, to say what became of the document that it wrote to.
+	documentDeleted
+	documentExpired
+	// standsApart says that a batch has kept that document from being ended with a twin's.
+	standsApart
 )
 
 // settling is the detail of a Settle entry.
@@ -79,56 +45,81 @@ type settling struct {
 	upto  clock.Dot // the last change that it takes out of quarantine
 	flags settleFlags
 	// unshown lists earlier changes that it leaves, as the entry did not have them: see [State.notInEntry].
-	unshown  []clock.Dot
-	level    uint64 // see [State.sumLevel]
-	restored []restored
+	unshown []clock.Dot
+	// into is the incarnation that a retry wrote to.
+	into      clock.Dot
+	handovers []handover
+	notes     []note
 }
 
 func (d settling) is(f settleFlags) bool { return d.flags&f != 0 }
 
 func (d settling) encode() string {
-	b := append(d.upto.Append(nil), byte(d.flags))
-	b = wire.AppendUvarint(clock.AppendDots(b, d.unshown), d.level)
-	for _, note := range d.restored {
-		b = note.append(b)
+	b := clock.AppendDots(wire.AppendUvarint(d.upto.Append(nil), uint64(d.flags)), d.unshown)
+	if len(d.handovers) == 0 && len(d.notes) == 0 {
+		return string(b)
+	}
+	b = wire.AppendUvarint(d.into.Append(b), uint64(len(d.handovers)))
+	for i := range d.handovers {
+		b = d.handovers[i].append(b)
+	}
+	for i := range d.notes {
+		b = d.notes[i].append(b)
 	}
 	return string(b)
 }
 
-// settlingOf leaves out the notes, which only [restoredBy] reads.
+// settlingOf leaves out what is about copies.
 func settlingOf(e *Entry) settling { return readSettling(wire.NewReader(e.Value)) }
 
 func readSettling(r *wire.Reader) settling {
-	return settling{upto: clock.ReadDot(r), flags: settleFlags(r.Byte()), unshown: clock.ReadDots(r), level: r.Uvarint()}
+	return settling{upto: clock.ReadDot(r), flags: settleFlags(r.Uvarint()), unshown: clock.ReadDots(r)}
 }
 
-func restoredBy(e *Entry) (notes []restored) {
+func wholeSettlingOf(e *Entry) settling {
 	r := wire.NewReader(e.Value)
-	for readSettling(r); r.Len() > 0; {
-		notes = append(notes, readRestored(r))
+	d := readSettling(r)
+	if r.Len() == 0 {
+		return d
 	}
-	return notes
+	d.into = clock.ReadDot(r)
+	for range r.Count(4) {
+		d.handovers = append(d.handovers, readHandover(r))
+	}
+	for r.Len() > 0 {
+		d.notes = append(d.notes, readNote(r))
+	}
+	return d
 }
-
-// holdsNothing reports whether an entry is a discard.
-func holdsNothing(e *Entry) bool { return e.Kind == Settle && !settlingOf(e).is(retries) }
 
 // isLasting reports whether an entry is a Settle that a late retry may need to find.
 func isLasting(e *Entry) bool {
-	return e.Kind == Settle && settlingOf(e).is(retries|mayHaveSeemedToLand)
+	if e.Kind != Settle {
+		return false
+	}
+	r := wire.NewReader(e.Value)
+	return readSettling(r).is(retries|mayHaveSeemedToLand) || r.Len() > 0
 }
 
 // applySettles takes away what retries and discards have dealt with.
 func (s *State) applySettles() {
 	var settles map[heldID][]int
+	var all []int
 	for i := range s.entries {
-		if e := &s.entries[i]; e.Kind == Settle && s.inForce(i) {
-			if settles == nil {
-				settles = map[heldID][]int{}
-			}
+		e := &s.entries[i]
+		if e.Kind != Settle {
+			continue
+		}
+		if all = append(all, i); settles == nil {
+			settles = map[heldID][]int{}
+		}
+		if s.inForce(i) {
 			id := heldID{e.Incarnation, settlingOf(e).upto.Writer}
 			settles[id] = append(settles[id], i)
 		}
+	}
+	if all == nil {
+		return
 	}
 	take := func(i int, group clock.Dot) {
 		e := &s.entries[i]
@@ -143,15 +134,17 @@ func (s *State) applySettles() {
 			}
 		}
 	}
-	for i := 0; i < len(s.entries) && settles != nil; i++ {
+	for i := range s.entries {
 		e := &s.entries[i]
 		if e.Kind.isContent() && s.inForce(i) {
 			take(i, e.Incarnation)
 		}
-		if e.Guarded && (e.Kind != Shard || !s.inForce(i)) { // an increment that counts is Taken instead
+		// An increment that counts is Taken instead. And what a retry has taken stays taken.
+		if e.Guarded && (e.Kind != Shard && e.Kind != Taken || !s.inForce(i)) {
 			take(i, txnGroup(e.txn()))
 		}
 	}
+	s.readCopies(all)
 }
 
 // Discard returns the entries that drop a quarantine entry of this state.
@@ -164,8 +157,7 @@ func (c *Change) Discard(key string, s *State, h *Held, by Author) []Entry {
 // Retry returns the entries that write a quarantine entry afresh, as a patch and
 // increments or as a delete, and drop it. Long values must be loaded.
 func (c *Change) Retry(key string, s *State, h *Held, by Author) []Entry {
-	leaves := h.innermost()
-	return c.editor(key, s, by).retry(h, leaves, leaves)
+	return c.editor(key, s, by).retry(h, h.innermost(), nil)
 }
 
 // ErrNotInBulk refuses a retry that could do harm, unless an operator has singled its entry out.
@@ -180,8 +172,10 @@ func (c *Change) RetryInBulk(key string, s *State, h *Held, by Author) ([]Entry,
 	if !h.knewDeadline && s.expiresByARetry() {
 		return nil, fmt.Errorf("%w, since its values were written for good, and would expire by another entry's ttl", ErrNotInBulk)
 	}
-	kept, written := s.retryInBulk(h)
-	return c.editor(key, s, by).retry(h, kept, written), nil
+	ed := c.editor(key, s, by)
+	ed.inBulk = h
+	written, beaten := s.retryInBulk(h)
+	return ed.retry(h, written, beaten), nil
 }
 
 // expiresByARetry reports whether the document has a deadline that a retry gave it.
@@ -190,10 +184,17 @@ func (s *State) expiresByARetry() bool {
 	return s.Exists() && s.Expires() != 0 && slices.ContainsFunc(s.entries, func(e Entry) bool { return e.Kind == Settle && e.Dot() == set.Dot() })
 }
 
-// retry writes some leaves in place of those of an entry's that it keeps.
-func (ed *editor) retry(h *Held, kept, written []leaf) []Entry {
+// retry writes some of an entry's leaves, and adds the increments of others where they will not show.
+func (ed *editor) retry(h *Held, written, beaten []leaf) []Entry {
 	ed.retrying = true
-	ed.settle(h, ed.noteRestored(h, kept))
+	notes := ed.notesOn(h, written)
+	if len(beaten) > 0 {
+		listed := ed.listedIncrements(h)
+		for _, l := range beaten {
+			notes = append(notes, note{path: l.path, form: formCount, increments: listed[l.path]})
+		}
+	}
+	ed.settle(h, notes)
 	if h.Deletes || ed.expired {
 		ed.endAll(false, h.Deletes)
 	}
@@ -206,6 +207,9 @@ func (ed *editor) retry(h *Held, kept, written []leaf) []Entry {
 	body, _ := fieldsOf("", written)
 	if err := ed.patch("", body); err != nil {
 		panic("crdt: a retry replaces what it cannot add to, yet: " + err.Error())
+	}
+	for i := range beaten {
+		ed.addBeaten(&beaten[i])
 	}
 	ed.retryLifetime(h.TTL)
 	return ed.finish()
@@ -230,6 +234,9 @@ func fieldsOf(p Path, leaves []leaf) (fields []field, rest []leaf) {
 		f := field{name: member.name(), form: formObject}
 		if member == l.path {
 			f.form, f.text, f.added, leaves = l.form, l.text, l.added, leaves[1:]
+			if l.form == formValue && l.added.count > 0 { // each is a copy of its own
+				f.text = l.from.Value
+			}
 		} else {
 			f.members, leaves = fieldsOf(member, leaves)
 		}
@@ -243,17 +250,25 @@ func (ed *editor) settleFlagsFor(h *Held) (flags settleFlags) {
 	if ed.retrying {
 		flags |= retries
 	}
+	if ed.inBulk != nil {
+		flags |= inBulk
+	}
+	if ed.retrying && h.Reason == Orphaned && !h.Deletes && !ed.Exists() {
+		flags |= adoptsAnOrphan
+	}
 	if h.Apart != 0 {
 		flags |= leavesValues
 	}
 	if h.counts() {
 		flags |= hadIncrements
 	}
-	_, isTxn := h.txn()
-	if h.Reason == Orphaned || isTxn && !ed.outlook.Committed(clock.Dot{Writer: h.Writer, Seq: h.Seq}) {
+	txn, isTxn := h.txn()
+	landsAsATwin := isTxn && ed.retrying && ed.isSettling(txn)
+	if !landsAsATwin && (h.Reason == Orphaned || isTxn && !ed.outlook.Committed(clock.Dot{Writer: h.Writer, Seq: h.Seq})) {
 		flags |= mayLand
 	}
-	if isTxn || h.Reason == Orphaned || h.Reason == LostClaim {
+	copiesSuchAnEntry := func(c *copied) bool { return ed.retrying && h.reaches(c) && c.by.is(mayHaveSeemedToLand) }
+	if isTxn || h.Reason == Orphaned || h.Reason == LostClaim || slices.ContainsFunc(ed.copies.list, copiesSuchAnEntry) {
 		flags |= mayHaveSeemedToLand
 	}
 	return flags
@@ -261,53 +276,24 @@ func (ed *editor) settleFlagsFor(h *Held) (flags settleFlags) {
 
 // settle takes a quarantine entry's values away. That rests on whatever put them in
 // quarantine: if it is undone, so is the retry or discard.
-//
-// A retry also claims the entry, so that it takes effect once. A discard claims nothing:
-// discarding twice does no harm, and it must not keep a retry from standing.
-func (ed *editor) settle(h *Held, notes []restored) {
+func (ed *editor) settle(h *Held, notes []note) {
 	d, c := ed.draft, ed.change
 	d.flags, d.at = settles, ed.by.Time
 	d.group, d.oldest = h.Incarnation, clock.Dot{Writer: h.Writer, Seq: h.oldest}
-	d.level = ed.sumLevel(h)
-	paths := []Path{settlePath(h.Incarnation, h.Writer)}
-	if l := ed.incarnation(h.Incarnation); l != nil {
-		// Another replica may list a transaction's values by themselves: if it falls, or waits there.
-		for i := l.lo; i < l.hi; i++ {
-			if e := &ed.entries[i]; e.Guarded && e.Writer == h.Writer && ed.isLive(i) && (e.Kind.isContent() || e.Kind == Shard) {
-				c.dependOn(ed.State, e, mustStand)
-				paths = append(paths, settlePath(txnGroup(e.txn()), e.Writer))
-			}
-		}
-	}
 	d.settling = ed.settleFlagsFor(h)
-	if ed.retrying {
-		d.paths = paths
-	}
-	if newest := ed.newestClaim(); newest != nil {
-		d.at = max(d.at, newest.Time+1)
-	}
-	for _, i := range ed.claims(ed.inForce) {
-		e := &ed.entries[i]
-		other := holderOf(e)
-		if e.Kind == Settle && !holdsNothing(e) && (d.sharesIncrements(other) || slices.Contains(paths, other.path)) {
-			c.dependOn(ed.State, e, mustStand)
-			d.follows = append(d.follows, e.Dot())
-		}
-	}
+	ed.restOnEntry(h)
 	upto := clock.Dot{Writer: h.Writer, Seq: h.Seq}
-	detail := settling{upto: upto, flags: d.settling, unshown: ed.notInEntry(h), level: d.level, restored: notes}
+	detail := settling{upto: upto, flags: d.settling, unshown: ed.notInEntry(h), into: ed.by.Dot, handovers: ed.handovers(h, notes), notes: notes}
+	if ed.Exists() {
+		detail.into = ed.into
+	}
 	ed.emit(Entry{Incarnation: h.Incarnation, Kind: Settle, Time: d.at, Value: detail.encode()})
 
 	if txn, isTxn := h.txn(); isTxn {
 		if h.Reason != Orphaned && !ed.outlook.Committed(upto) {
 			c.dependOn(ed.State, &Entry{Writer: h.Writer, Seq: h.Seq, Guarded: true, Tag: uint64(txn.Seq)}, mustFall)
 		}
-		for i := 0; i < len(ed.entries) && h.Reason == Orphaned; i++ {
-			if e := &ed.entries[i]; e.Kind == Shard && e.Guarded && e.txn() == txn {
-				v := sighting{open: []reading{readingOf(e)}}
-				ed.emit(Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: Taken, Time: ed.by.Time, Value: v.encode()})
-			}
-		}
+		ed.takeFromTxn(h, txn, notes)
 		return
 	}
 	l := ed.incarnation(h.Incarnation)
@@ -330,6 +316,62 @@ func (ed *editor) settle(h *Held, notes []restored) {
 			lo, _ := ed.slot(&Entry{Incarnation: l.id, Path: held.Path})
 			ed.take(lo, fieldEnd(ed.entries, lo), h.Writer)
 		}
+	}
+}
+
+// restOnEntry makes a Settle fall with whatever makes its entry just what it is. That is the
+// transactions whose values are in it, and the retries that have copied the rest of what it takes.
+func (ed *editor) restOnEntry(h *Held) {
+	groups := []clock.Dot{h.Incarnation}
+	if l := ed.incarnation(h.Incarnation); l != nil {
+		for i := l.lo; i < l.hi; i++ {
+			if e := &ed.entries[i]; e.Guarded && e.Writer == h.Writer && ed.isLive(i) && (e.Kind.isContent() || e.Kind == Shard) {
+				ed.change.dependOn(ed.State, e, mustStand)
+				groups = append(groups, txnGroup(e.txn()))
+			}
+		}
+	}
+	for _, by := range ed.copies.settles {
+		e := &ed.entries[by.at]
+		sharesAWriter := by.upto.Writer == h.Writer || by.upto.Writer == 0 || h.Writer == 0
+		if by.stands && by.is(retries) && sharesAWriter && slices.Contains(groups, e.Incarnation) {
+			ed.change.dependOn(ed.State, e, mustStand)
+		}
+	}
+}
+
+// takeFromTxn accounts for the increments of a transaction that waits. To retry
+// a stranded retry is also to retry its entry, whose increments may yet turn up.
+func (ed *editor) takeFromTxn(h *Held, txn clock.Dot, notes []note) {
+	type place struct {
+		incarnation clock.Dot
+		path        Path
+	}
+	var places []place
+	taken := map[place]*sighting{}
+	take := func(at place, from, upto sighting) {
+		if taken[at] == nil {
+			places, taken[at] = append(places, at), &sighting{start: new(sighting)}
+		}
+		taken[at].include(upto)
+		taken[at].start.include(from)
+	}
+	for i := 0; i < len(ed.entries) && h.Reason == Orphaned; i++ {
+		if e := &ed.entries[i]; e.Kind == Shard && e.Guarded && e.txn() == txn {
+			take(place{e.Incarnation, e.Path}, sighting{}, sighting{open: []reading{readingOf(e)}})
+		}
+	}
+	for i := 0; i < len(notes) && ed.isSettling(txn); i++ {
+		for _, pc := range notes[i].increments {
+			take(place{pc.lay, notes[i].path}, pc.from, pc.upto)
+		}
+	}
+	for _, at := range places {
+		v := taken[at]
+		if v.start.open = slices.DeleteFunc(v.start.open, func(r reading) bool { return r.count == 0 }); len(v.start.open) == 0 && v.start.sum.count == 0 {
+			v.start = nil
+		}
+		ed.emit(Entry{Incarnation: at.incarnation, Path: at.path, Kind: Taken, Time: ed.by.Time, Value: v.encode()})
 	}
 }
 
@@ -369,35 +411,32 @@ func (ed *editor) take(lo, hi int, writer clock.WriterID) {
 //
 // A depot may be away for any time, so those that [isLasting] stay for good. But of one writer's
 // discarded entries, of which a contested key may have thousands, the last speaks for the rest.
-// Only increments need more than that: see [baseline.wasDiscarded].
+// Only increments need more than that: see [baseline.wasSettled].
 func (f *folder) settles() {
-	var kept map[heldID]bool
+	if len(f.copies.settles) == 0 {
+		return
+	}
 	var lastDiscarded []clock.Dot
-	for i := range f.entries {
-		if e := &f.entries[i]; f.inForce(i) && holdsNothing(e) && isLasting(e) {
-			lastDiscarded = raise(lastDiscarded, settlingOf(e).upto)
+	for _, by := range f.copies.settles {
+		if by.stands && !by.is(retries) && by.is(mayHaveSeemedToLand) {
+			lastDiscarded = raise(lastDiscarded, by.upto)
 		}
 	}
-	for i := range f.entries {
-		e := &f.entries[i]
-		if e.Kind != Settle || !f.inForce(i) {
-			continue
+	kept := map[heldID]bool{}
+	for k := range f.out {
+		if o := &f.out[k]; o.Guarded {
+			kept[heldID{txnGroup(o.txn()), o.Writer}] = true
+		} else {
+			kept[heldID{incarnation: o.Incarnation}] = true
 		}
-		if kept == nil {
-			kept = map[heldID]bool{}
-			for k := range f.out {
-				if o := &f.out[k]; o.Guarded {
-					kept[heldID{txnGroup(o.txn()), o.Writer}] = true
-				} else {
-					kept[heldID{incarnation: o.Incarnation}] = true
-				}
-			}
-		}
-		d := settlingOf(e)
-		lasts := isLasting(e) && (d.is(retries|hadIncrements) || slices.Contains(lastDiscarded, d.upto))
+	}
+	for _, by := range f.copies.settles {
+		e := &f.entries[by.at]
+		isLast := slices.Contains(lastDiscarded, by.upto)
+		lasts := by.is(retries) || len(by.handovers) > 0 || by.is(mayHaveSeemedToLand) && (by.is(hadIncrements) || isLast)
 		inIncarnation := e.Incarnation.Writer != 0 && kept[heldID{incarnation: e.Incarnation}]
-		if lasts || inIncarnation || kept[heldID{e.Incarnation, d.upto.Writer}] || !f.at.Covers(d.upto) {
-			f.keep(*e)
+		if by.stands && (lasts || inIncarnation || kept[heldID{e.Incarnation, by.upto.Writer}] || !f.at.Covers(by.upto)) {
+			f.keep(f.withOutcome(by))
 		}
 	}
 }

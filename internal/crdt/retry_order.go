@@ -1,42 +1,21 @@
 package crdt
 
-import (
-	"slices"
-
-	"github.com/tidewater-freight/tideline/internal/base/wire"
-)
+import "slices"
 
 // Each retry replaces what the one before it wrote, and no order of whole entries leaves every
 // field with its latest value: one entry may have the later x, and another the later y. So a retry
-// notes, in its Settle, the time of each of its values: a rival may be listed now, or be at a depot that
-// is still away. A retry in bulk goes by those notes. They outlast pages, crashes and epochs, so the order does not matter.
+// notes the time of each of its values: a rival may be listed now, or be at a depot that is still away.
+// A retry in bulk goes by those notes. They outlast pages, crashes and epochs, so the order does not matter.
+//
+// The aim is what the same writes would have given with no delete. So a value that its successor had seen
+// outdates nothing, whatever the clocks said, and a copy replaces only the increments that its original had seen.
 
-// restored is one such note.
-type restored struct {
-	path Path // see [leaf.extent]
-	time int64
-	// onlyAdds says that the field had increments, and no value.
-	onlyAdds bool
-	added    amount
-	// unseen says that no quarantined value can have replaced those increments, or they would not be listed.
-	unseen bool
-}
-
-func (r restored) append(b []byte) []byte {
-	b = wire.AppendVarint(wire.AppendString(b, string(r.path)), r.time)
-	return wire.AppendBool(r.added.append(wire.AppendBool(b, r.onlyAdds)), r.unseen)
-}
-
-func readRestored(r *wire.Reader) restored {
-	return restored{path: Path(r.Text()), time: r.Varint(), onlyAdds: r.Bool(), added: readAmount(r), unseen: r.Bool()}
-}
-
-// extent is what a leaf writes over. An object does so to a plain value in its place, but not to members.
-func (l *leaf) extent() Path {
-	if l.form == formObject {
-		return l.path + noField
+// extent is what a leaf or a copy writes over. An object does so to a plain value in its place, but not to members.
+func extent(p Path, f form) Path {
+	if f == formObject {
+		return p + noField
 	}
-	return l.path
+	return p
 }
 
 // takesIncrements reports whether increments add to a leaf. They compete with any other.
@@ -78,52 +57,58 @@ func (s pathSet) overlaps(p Path) bool {
 	return p.withinAny(s.has) || i < len(s.sorted) && s.sorted[i].within(p)
 }
 
-// noteRestored returns the notes for a retry of some of an entry's leaves.
-func (ed *editor) noteRestored(h *Held, leaves []leaf) (notes []restored) {
+// noteTimes returns what gives each of an entry's leaves its [note.time].
+func (ed *editor) noteTimes(h *Held) func(*leaf) int64 {
 	var others []Path
 	for _, other := range ed.Quarantine() {
 		for i := 0; i < len(other.leaves) && compareHeld(&other, h) != 0; i++ {
-			others = append(others, other.leaves[i].extent())
+			others = append(others, extent(other.leaves[i].path, other.leaves[i].form))
 		}
 	}
 	contested := newPathSet(others)
-	_, isTxn := h.txn()
-	for i := range leaves {
-		l := &leaves[i]
-		note := restored{path: l.extent(), time: l.from.Time, onlyAdds: l.form == formCount, added: l.added}
-		if contested.overlaps(note.path) {
-			note.unseen = !isTxn
-		} else { // a clock that ran fast must not outdate what has yet to be written
-			note.time = min(note.time, ed.by.Time)
+	return func(l *leaf) int64 {
+		if contested.overlaps(extent(l.path, l.form)) {
+			return l.from.Time
 		}
-		notes = append(notes, note)
+		return min(l.from.Time, ed.by.Time) // a clock that ran fast must not outdate what has yet to be written
 	}
-	return notes
 }
 
-// earlierRetries is the notes of a document's retries, by path.
+// wasOverwritten reports whether a writer that saw a copy's original has replaced that, where it lay.
+func (s *State) wasOverwritten(n *note) bool {
+	if n.time == 0 || n.form == formCount || n.form == formAbsent {
+		return false
+	}
+	lo, hi := s.field(n.lay, n.path)
+	for i := lo; i < hi; i++ {
+		e := &s.entries[i]
+		// Of a lost claim, only another can have seen the value. What stands may name a later change of the same writer's.
+		if s.inForce(i) != n.lost && s.copies.of(e) == nil && overwrites(e, n.origin) {
+			return true
+		}
+	}
+	// Or an epoch that lacked every retry of it has dropped it.
+	isFolded := func(c *copied) bool { return c.by.stands && s.outlook.Committed(c.by.dot) }
+	return !n.lost && s.outlook.Committed(n.origin) && s.findOriginal(n) < 0 && !slices.ContainsFunc(s.copies.twins[originOf(n)], isFolded)
+}
+
+// earlierRetries is the notes of the retries that wrote to the present document, by extent.
 type earlierRetries struct {
-	at      map[Path][]retriedNote
+	at      map[Path][]*copied
 	beneath map[Path]int64 // the latest time of any note within a path
 }
 
-type retriedNote struct {
-	restored
-	retriedAt int64
-}
-
 func (s *State) earlierRetries() earlierRetries {
-	all := earlierRetries{map[Path][]retriedNote{}, map[Path]int64{}}
-	for i := range s.entries {
-		e := &s.entries[i]
-		if e.Kind != Settle || !s.inForce(i) {
+	all := earlierRetries{map[Path][]*copied{}, map[Path]int64{}}
+	for _, c := range s.copies.list {
+		isEmptyNow := c.form != formAbsent && s.shown(c.path) == nil && s.mayAddAt(c.path)
+		if !c.by.stands || c.time == 0 || !s.Exists() || !s.isRoot(c.by.into) || isEmptyNow || s.wasOverwritten(&c.note) {
 			continue
 		}
-		for _, note := range restoredBy(e) {
-			all.at[note.path] = append(all.at[note.path], retriedNote{note, e.Time})
-			for above := range note.path.parents() {
-				all.beneath[above] = max(all.beneath[above], note.time)
-			}
+		p := extent(c.path, c.form)
+		all.at[p] = append(all.at[p], c)
+		for above := range p.parents() {
+			all.beneath[above] = max(all.beneath[above], c.time)
 		}
 	}
 	return all
@@ -131,47 +116,67 @@ func (s *State) earlierRetries() earlierRetries {
 
 // outdate reports whether a later value has been retried in a leaf's place.
 func (all earlierRetries) outdate(l *leaf) bool {
-	p := l.extent()
-	isLater := func(n retriedNote) bool { return n.time > l.from.Time }
+	p := extent(l.path, l.form)
+	isLater := func(c *copied) bool { return c.time > l.from.Time }
 	for above := range p.parents() {
 		if slices.ContainsFunc(all.at[above], isLater) {
 			return true
 		}
 	}
-	replaces := func(n retriedNote) bool { return isLater(n) && !(n.onlyAdds && l.takesIncrements()) }
+	replaces := func(c *copied) bool { return isLater(c) && (c.form != formCount || !l.takesIncrements()) }
 	return all.beneath[p] > l.from.Time || slices.ContainsFunc(all.at[p], replaces)
 }
 
-// added is the retried increments that belong on top of a leaf's value.
-func (all earlierRetries) added(l *leaf) (sum amount) {
-	for _, n := range all.at[l.path] {
-		if l.from.Time <= n.retriedAt && (n.unseen || n.time > l.from.Time) {
-			sum = sum.plus(n.added)
+// retryInBulk returns those of an entry's leaves that no later value has been retried over. Increments
+// are never outdated, but where they cannot be added to such a value, it beats them.
+func (s *State) retryInBulk(h *Held) (written, beaten []leaf) {
+	earlier := s.earlierRetries()
+	for _, l := range h.innermost() {
+		if !earlier.outdate(&l) {
+			written = append(written, l)
+			continue
+		}
+		switch l.form, l.text = formCount, l.added.String(); {
+		case l.added.count == 0:
+		case s.mayAddAt(l.path):
+			written = append(written, l)
+		default:
+			beaten = append(beaten, l)
 		}
 	}
-	return sum
+	return written, beaten
 }
 
-// retryInBulk returns those of an entry's leaves that no later value has been retried over, as the entry
-// has them and as they are to be written.
-func (s *State) retryInBulk(h *Held) (kept, written []leaf) {
-	earlier := s.earlierRetries()
-	_, isTxn := h.txn()
-	for _, l := range h.innermost() {
-		if earlier.outdate(&l) {
-			if isTxn || l.added.count == 0 || !s.mayAddAt(l.path) {
-				continue
-			}
-			l.form, l.text = formCount, l.added.String() // the later value had not seen these increments
+// addBeaten copies a leaf's increments with a time at which they lose to whatever shows in their place.
+func (ed *editor) addBeaten(l *leaf) {
+	time := l.from.Time
+	for _, p := range append(slices.Collect(l.path.parents()), l.path) {
+		if shown := ed.shown(p); shown != nil {
+			time = min(time, shown.from.Time)
 		}
-		kept = append(kept, l)
-		if added := earlier.added(&l); added.count > 0 && l.form != formCount && l.takesIncrements() {
-			n, _ := integer(l.text)
-			l.form, l.text = formValue, oneIncrement(n).plus(added).String()
-		}
-		written = append(written, l)
 	}
-	return kept, written
+	ed.add(l.path, l.added)
+	ed.out[len(ed.out)-1].Time = time
+}
+
+// spareCopies takes out of a retry's sighting, of the field from lo to hi, the copied
+// increments that count there now, and that no write in its entry had seen.
+func (ed *editor) spareCopies(v sighting, lo, hi int) sighting {
+	field := &ed.entries[lo]
+	taken := ed.unite(lo, hi, func(i int) bool {
+		e := &ed.entries[i]
+		inEntry := e.Writer == ed.inBulk.Writer && ed.inBulk.oldest <= e.Seq && e.Seq <= ed.inBulk.Seq && !ed.inForce(i)
+		return e.Kind != Due && (ed.inForce(i) || inEntry)
+	})
+	for _, c := range ed.copies.counters[field.Path] {
+		if c.at < lo || c.at >= hi || taken.leaves(&ed.entries[c.at]).count == 0 {
+			continue
+		}
+		if i, found := slices.BinarySearchFunc(v.open, readingOf(&ed.entries[c.at]), compareTotals); found {
+			v.open[i].Seq, v.open[i].amount = 0, amount{}
+		}
+	}
+	return v
 }
 
 // mayAddAt reports whether an increment at p would replace nothing.

@@ -142,7 +142,7 @@ func TestARetryInBulkLeavesEachFieldItsLatestValue(t *testing.T) {
 		"increments against a value that they cannot add to": {`
 			2 patch {"x":"old"}
 			3 increment {"x":1,"y":1}
-			2 patch {"y":"new"}`, `{"x":1,"y":"new"}`},
+			2 patch {"y":"new"}`, `conflict /y=1; {"x":1,"y":"new"}`},
 		"a set keeps the increments that it had not seen": {`
 			2 increment {"n":1}
 			3 patch {"n":100}
@@ -270,4 +270,74 @@ func TestARetryInBulkLetsNoEntrysDeadlineTakeAnothersValues(t *testing.T) {
 			t.Fatalf("got %v, want %v", err, want)
 		}
 	}
+}
+
+func TestARetryInBulkGoesByWhatTheWritersHadSeen(t *testing.T) {
+	const deleted = `
+		1 put {}
+		heal
+		1 delete`
+	const late = `
+		epochs at 1
+		epochs at 2
+		heal
+		epochs at 1
+		heal
+		1 retry-in-bulk
+		`
+	playWithEpochs(t, map[string]string{
+		"a slow clock": deleted + `
+			3 patch {"x":"old"}
+			2 hears 3
+			2 skews -1500
+			2 patch {"x":"new"}
+			1 hears 3
+			1 retry-in-bulk` + late + `heal => {"x":"new"}`,
+		"a slow clock, in a claim": `
+			1 put {}
+			heal
+			1 claim-patch {"x":"winner"}
+			3 claim-patch {"x":"old"}
+			2 hears 3
+			2 skews -1500
+			2 claim-patch {"x":"new"}
+			1 compact
+			3 adopts
+			1 hears 3
+			1 retry-in-bulk
+			heal
+			epochs at 1
+			heal
+			1 retry-in-bulk
+			heal => {"x":"new"}`,
+		"the retried value has been deleted since": deleted + `
+			1 skews 60000
+			3 skews 60000
+			3 patch {"x":"old"}
+			1 hears 3
+			1 retry-in-bulk
+			heal
+			1 delete
+			2 patch {"x":"new"}` + late + `heal => {"x":"new"}`,
+		"a set had seen no increments": deleted + `
+			3 increment {"n":1}
+			2 patch {"n":100}
+			1 hears 3
+			1 retry-in-bulk` + late + `heal => {"n":101}`,
+		"a set had seen some": deleted + `
+			3 increment {"n":1}
+			2 hears 3
+			2 patch {"n":100}
+			3 increment {"n":10}
+			1 hears 3
+			1 retry-in-bulk` + late + `heal => {"n":110}`,
+		"later increments bring back those that an object beat": deleted + `
+			3 increment {"n":1}
+			4 patch {"n":{"x":"in"}}
+			2 increment {"n":10}
+			1 hears 4
+			1 retry-in-bulk
+			1 hears 3
+			1 retry-in-bulk` + late + `heal => {"n":11}`,
+	})
 }

@@ -82,7 +82,7 @@ func (s *State) noteOn(p Path, target clock.Dot) (latest *Entry) {
 			continue
 		}
 		for _, note := range s.notesIn(lo) {
-			if targetOf(note) == target && later(note, latest) {
+			if s.copies.areOne(p, targetOf(note), target) && later(note, latest) {
 				latest = note
 			}
 		}

@@ -27,8 +27,10 @@ type status struct {
 	verdict Verdict // of its transaction. A plain entry stands, and so does one that has landed.
 	wear    wear
 	mayFall bool
-	void    bool  // it is a clearing that does not hold
-	guard   int32 // if it is guarded, its position in [guards]
+	void    bool // it is a clearing that does not hold
+	// repeats says that it is a copy for which a twin stands, and spent that it is a shard whose twins have been replaced.
+	repeats, spent bool
+	guard          int32 // if it is guarded, its position in [guards]
 }
 
 // State is one document, resolved. It is not safe for concurrent use.
@@ -47,6 +49,7 @@ type State struct {
 	leaves       []leaf         // how that is shown; see [layout]
 
 	guards guards
+	copies copies
 
 	// Scratch space.
 	named    map[clock.WriterID]reach
@@ -100,6 +103,10 @@ func (s *State) weigh(entries []Entry, outlook Outlook, now present) {
 		s.judgeClearings(now)
 	}
 	s.chooseRoots()
+	if ends := s.weighCopies(); len(ends) > 0 {
+		s.weigh(Join(nil, entries, ends), outlook, now)
+		s.copies.ended = true
+	}
 }
 
 // inForce reports whether entry i is plain, or its transaction stands.

@@ -156,7 +156,7 @@ var stories = map[string]string{
 		3 compact
 		3 shows {"n":7}
 		heal => {"n":7}`,
-	"a void retry's increments are not taken by the next": `
+	"a longer retry adds only what the shorter lacks": `
 		1 put {}
 		heal
 		1 delete
@@ -169,7 +169,7 @@ var stories = map[string]string{
 		2 trails 1
 		2 retry
 		2 retry
-		heal => deleted 2 {"n":10}; {"n":101}`,
+		heal => {"n":111}`,
 	"orphans that are pooled while two depots retry them count once": `
 		1 put {}
 		2 hears 1
@@ -303,7 +303,7 @@ var stories = map[string]string{
 		1 pools
 		3 adopts
 		3 retry
-		heal => deleted 0 {"n":1011}; {"n":100}`,
+		heal => {"n":1111}`,
 	"discards that each land in a fold of their own both hold": sumBesideTwoShards + `
 		3 discard
 		4 discard last
@@ -382,7 +382,7 @@ var stories = map[string]string{
 		2 retry
 		3 overhears 2
 		heal => {"n":7}`,
-	"a discard does not take what a void retry had copied": `
+	"a discard does not take what a longer retry had copied": `
 		1 put {}
 		heal
 		1 delete
@@ -396,7 +396,7 @@ var stories = map[string]string{
 		3 increment {"n":100}
 		2 hears 3
 		2 discard
-		heal => deleted 3 {"n":110}; {"n":1}`,
+		heal => {"n":11}`,
 	"a retry does not take a claim that had fallen, and then stands after all": `
 		1 put {}
 		heal
@@ -481,6 +481,8 @@ func playStory(t *testing.T, story string) {
 			s.pool(r, s.replicas...)
 		case "pools-only": // as if that writer alone had moved on
 			s.pool(r, s.replicas[words[2][0]-'1'])
+		case "pools-heard": // the writers whose every change it holds
+			s.pool(r, slices.DeleteFunc(slices.Clone(s.replicas), func(w *replica) bool { return r.clock[w.writer] < w.clock[w.writer] })...)
 		case "adopts":
 			r.adopt(s.newest)
 		case "keeps-times": // of its quarantine entries, as it pools
@@ -832,8 +834,7 @@ func TestARenewalFallsToARivalThatFoundTheHoldExpired(t *testing.T) {
 	}
 }
 
-// A retry that turns out to be a repeat leaves a document only if somebody has written to it.
-// That must not depend on whether this replica still holds a value that was removed again.
+// What a repeated retry leaves must not depend on whether this replica still holds a value that was removed again.
 func TestPruningDoesNotTakeAwayARepeatedRetrysDocument(t *testing.T) {
 	s := newSwarm(t, 1, 2)
 	first, second := s.replicas[0], s.replicas[1]

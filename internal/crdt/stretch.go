@@ -2,6 +2,7 @@ package crdt
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -35,17 +36,37 @@ func (v *sighting) leaves(shard *Entry) (left amount) {
 	if len(v.stretches) == 0 {
 		return all.beyond(v.of(shard))
 	}
-	stretches := slices.SortedStableFunc(slices.Values(v.stretches), func(a, b sighting) int {
-		return cmp.Compare(a.start.of(shard).count, b.start.of(shard).count)
-	})
-	passed := v.with(sighting{})
-	for _, stretch := range stretches {
-		start := passed.with(*stretch.start)
-		if end := start.with(stretch); start.of(shard).count < min(end.of(shard).count, all.count) {
-			left, passed = left.plus(start.of(shard).beyond(passed.of(shard))), end
+	whole := sighting{sum: all}
+	if shard.Writer != 0 {
+		whole = sighting{open: []reading{readingOf(shard)}}
+	}
+	for from, upto := range v.gaps(shard, whole) {
+		left = left.plus(upto.of(shard).beyond(from.of(shard)))
+	}
+	return left
+}
+
+// gaps yields the bounds of each run of those increments. Whole is a sighting of all of the shard.
+func (v *sighting) gaps(shard *Entry, whole sighting) iter.Seq2[sighting, sighting] {
+	return func(yield func(from, upto sighting) bool) {
+		stretches := slices.SortedStableFunc(slices.Values(v.stretches), func(a, b sighting) int {
+			return cmp.Compare(a.start.of(shard).count, b.start.of(shard).count)
+		})
+		isBefore := func(a, b sighting) bool { return a.of(shard).count < b.of(shard).count }
+		passed := v.with(sighting{})
+		for _, stretch := range stretches {
+			start := passed.with(*stretch.start)
+			if end := start.with(stretch); isBefore(start, end) && isBefore(start, whole) {
+				if isBefore(passed, start) && !yield(passed, start) {
+					return
+				}
+				passed = end
+			}
+		}
+		if isBefore(passed, whole) {
+			yield(passed, whole)
 		}
 	}
-	return left.plus(all.beyond(passed.of(shard)))
 }
 
 // with is [sighting.include], on a copy.

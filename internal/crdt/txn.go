@@ -14,8 +14,7 @@ import (
 // Three kinds of write are transactions:
 //
 //   - A write with a condition. It stands only if no rival came first.
-//   - A retry or discard of a quarantine entry. It is a claim on that entry, so that
-//     it takes effect once.
+//   - A retry or discard of a quarantine entry. It stands only if the entry's write does not land after all.
 //   - A plain write that would mislead if it were shown before another writer's
 //     creation or delete had arrived: a batch, or the re-creation of a deleted key.
 //     It has no condition, so it never falls. It only waits.
@@ -123,8 +122,9 @@ type part struct {
 	incarnation clock.Dot
 	// In a retry or discard, group is the quarantine entry's Incarnation, and oldest its first change.
 	group, oldest clock.Dot
-	level         uint64 // see [State.sumLevel]
 	settling      settleFlags
+	// restored has [State.restores] for each of those incarnations that a retry created, if it claims the whole key.
+	restored []clock.Dot
 	// lapses is the incarnations that it takes over, having found them expired.
 	lapses []lapse
 	// retaken is, in a chain of claims, the last change that took the key again after a release.
@@ -139,7 +139,7 @@ const (
 	leavesEmpty                        // the claim leaves it absent: a release
 	everReleased                       // it is a chain of claims that let go and took the key again
 	createsPlain                       // an edit without a condition created the document
-	settles                            // the path is that of a quarantine entry
+	settles                            // it retries or discards a quarantine entry
 	doubts                             // it has a list of doubtful incarnations
 	editsNew                           // an edit without a condition wrote to its incarnations, which no epoch held
 	defends                            // and they are plain creations: see [editor.restOnCreation]
@@ -148,6 +148,7 @@ const (
 	hasLifespan                        // it has a lifespan
 	cutsShort                          // an edit with a condition deletes its document, or gives it a deadline: see seal.go
 	recovers                           // it always falls: see [Change.Recover]
+	endsRestored                       // it has a list of what its incarnations restored
 )
 
 func (p *part) is(f partFlags) bool { return p.flags&f != 0 }
@@ -218,8 +219,9 @@ type holder struct {
 	released    bool
 	// shared marks a plain creation. It is a rival only of claims on the whole key.
 	shared bool
-	final  bool   // it is a plain creation, and stands in the snapshot
-	level  uint64 // of a retry; see [State.sumLevel]
+	final  bool // it is a plain creation, and stands in the snapshot
+	// restores is [State.restores], for a plain creation in the snapshot.
+	restores clock.Dot
 	// defended marks a plain creation that holds the key only because a batch with a condition edits it.
 	defended bool
 	// found is the incarnations that its writer saw standing, and the other two are as in [part].
@@ -286,7 +288,7 @@ func (p *part) allows(h holder) bool {
 	switch sawStanding := slices.Contains(p.incarnations, h.incarnation); {
 	case slices.Contains(p.follows, h.dot):
 		return true
-	case h.shared && sawStanding:
+	case h.shared && (sawStanding || slices.Contains(p.restored, h.restores)):
 		return true
 	case (h.final || h.defended) && slices.Contains(p.doubtful, h.incarnation):
 		return !h.final
@@ -300,7 +302,7 @@ func (p *part) allows(h holder) bool {
 // cleared away the document that a claim was made on. [rivals] may stop short of that one,
 // since a later claim on the empty key displaces it without having seen it.
 func (p *part) lostItsDocument(holders iter.Seq[holder]) bool {
-	if p.is(foundEmpty|settles) || len(p.incarnations) == 0 {
+	if p.is(foundEmpty) || len(p.incarnations) == 0 {
 		return false
 	}
 	for h := range holders {
@@ -332,23 +334,19 @@ func ParseClaim(value string) (incarnation clock.Dot, released bool) {
 	return clock.ReadDot(r), r.Bool()
 }
 
-// holderOf reads a Claim or Settle entry.
+// holderOf reads a Claim entry.
 func holderOf(e *Entry) holder {
-	if e.Kind == Settle {
-		detail := settlingOf(e)
-		return holder{dot: e.Dot(), path: settlePath(e.Incarnation, detail.upto.Writer), level: detail.level}
-	}
 	incarnation, released := ParseClaim(e.Value)
 	return holder{dot: e.Dot(), path: e.Path, incarnation: incarnation, released: released}
 }
 
-// claims lists some of the document's Claim and Settle entries, newest first.
+// claims lists some of the document's Claim entries, newest first.
 // A claim's Time passes that of every claim that its writer held, so of two that overlap
 // and both stand, the later one comes first.
 func (s *State) claims(wanted func(i int) bool) []int {
 	var found []int
 	for i := range s.entries {
-		if k := s.entries[i].Kind; (k == Claim || k == Settle) && wanted(i) {
+		if s.entries[i].Kind == Claim && wanted(i) {
 			found = append(found, i)
 		}
 	}
@@ -364,10 +362,10 @@ func (s *State) claims(wanted func(i int) bool) []int {
 	return found
 }
 
-// newestClaim is the latest Claim or Settle entry, whatever its verdict, or nil.
+// newestClaim is the latest Claim entry, whatever its verdict, or nil.
 func (s *State) newestClaim() (newest *Entry) {
 	for i := range s.entries {
-		if e := &s.entries[i]; (e.Kind == Claim || e.Kind == Settle) && later(e, newest) {
+		if e := &s.entries[i]; e.Kind == Claim && later(e, newest) {
 			newest = e
 		}
 	}
@@ -378,7 +376,7 @@ func (s *State) newestClaim() (newest *Entry) {
 func (s *State) holders(claims []int) iter.Seq[holder] {
 	return func(yield func(holder) bool) {
 		for _, i := range claims {
-			if e := &s.entries[i]; s.inForce(i) && !holdsNothing(e) && !yield(holderOf(e)) {
+			if e := &s.entries[i]; s.inForce(i) && !yield(holderOf(e)) {
 				return
 			}
 		}

@@ -15,7 +15,7 @@ func (k *key) checkExistence() {
 	if k.Doc != "" {
 		survives := func(e *edit) bool {
 			writes := !e.deletes() && e.Op != Discard
-			ended := slices.ContainsFunc(e.endedBy, func(d *edit) bool { return d.ends() && k.stands(d) && !k.mayHaveSeemedVoid(e, d) })
+			ended := slices.ContainsFunc(e.endedBy, func(d *edit) bool { return d.ends() && k.stands(d) })
 			return writes && k.mayStand(e) && !ended && k.deleteThatRaced(e) == nil
 		}
 		if !slices.ContainsFunc(k.edits, survives) {
@@ -28,19 +28,6 @@ func (k *key) checkExistence() {
 			k.fail(NothingLost, "there is no document, though nothing deleted what %v created", e)
 		}
 	}
-}
-
-// mayHaveSeemedVoid reports whether e is a retry that a delete may have taken for void. It did
-// not if it was shown the retry's values, unless those may have come from another retry.
-func (k *key) mayHaveSeemedVoid(e, d *edit) bool {
-	isAnother := func(other *edit) bool { return other != e && other.Op == Retry && d.holds(other) }
-	return e.Op == Retry && d.outcomeThen(e).mayFall &&
-		(!slices.ContainsFunc(e.values, d.wasShown) || slices.ContainsFunc(k.history.edits[k.name], isAnother) || k.mayHaveStoodAfterAll(e, d))
-}
-
-// mayHaveStoodAfterAll reports whether a delete may have been shown a retried value as that of its first write.
-func (k *key) mayHaveStoodAfterAll(retry, d *edit) bool {
-	return retry.Entry.Reason != Deleted && slices.ContainsFunc(retry.settled, func(v *value) bool { return !d.missed(v.edit) })
 }
 
 // checkEmptyPut requires that even a put which changed nothing is quarantined, if it raced a delete.

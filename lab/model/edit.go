@@ -112,6 +112,8 @@ type value struct {
 	settledBy []*edit
 	// copies are later values that carry it on: those of a retry.
 	copies []*value
+	// twins are the other retries' copies of what it is a copy of. They are all the same write.
+	twins []*value
 }
 
 // isPartOfASet reports whether an increment's atom is in a number that was set, as when a client puts back a counter that it read.
@@ -210,7 +212,7 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 		e.foundDeadline = earlier[len(earlier)-1].leftDeadline()
 	}
 	for _, c := range earlier {
-		ended := func(d *edit) bool { return e.saw(d) && !h.hiddenFrom(d, e)(c) && !before.mayHaveClearedTooSoon(d) }
+		ended := func(d *edit) bool { return e.saw(d) && !before.mayHaveClearedTooSoon(d) }
 		if e.existed && c.creates() && !e.missed(c) && !slices.ContainsFunc(c.endedBy, ended) {
 			e.found = append(e.found, c)
 		}
@@ -234,7 +236,20 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 			e.relateTo(other, sources)
 		}
 	}
+	e.findTwins(earlier)
 	return e
+}
+
+// findTwins pairs a retry's values with those of the earlier retries of the same atoms.
+func (e *edit) findTwins(earlier []*edit) {
+	for _, other := range earlier {
+		for i := 0; i < len(other.values) && e.Op == Retry && other.Op == Retry; i++ {
+			twin := other.values[i]
+			if at := slices.IndexFunc(e.values, func(v *value) bool { return v.atom == twin.atom }); at >= 0 {
+				twin.twins, e.values[at].twins = append(twin.twins, e.values[at]), append(e.values[at].twins, twin)
+			}
+		}
+	}
 }
 
 // retriedTTL is the time to live that a retry's entry must have. The entry's own word
@@ -259,17 +274,6 @@ func (e *edit) retriedTTL(earlier []*edit) int64 {
 		}
 	}
 	return ttl
-}
-
-// hiddenFrom returns a test for a creation that a delete could not see, though the edit e could. The document
-// that a void retry creates is hidden until a write to it arrives. The edit held such a write, and the delete did not.
-func (h *History) hiddenFrom(d, e *edit) func(*edit) bool {
-	return func(c *edit) bool {
-		mayBeVoid := c.Op == Retry && d.outcomeThen(c).mayFall && !slices.ContainsFunc(c.values, d.wasShown)
-		return mayBeVoid && slices.ContainsFunc(h.edits[e.Key], func(w *edit) bool {
-			return e.holds(w) && !d.holds(w) && slices.Contains(w.found, c)
-		})
-	}
 }
 
 // describe works out the values and paths that the edit writes.
@@ -373,8 +377,7 @@ func (h *History) timeIsUnreliable(e *edit, earlier []*edit) bool {
 func (e *edit) relateTo(other *edit, sources map[atom]int) {
 	then := e.outcomeThen(other)
 	endedAlready := e.ends() && slices.ContainsFunc(other.endedBy, func(d *edit) bool { return !e.missed(d) })
-	// A document that a void retry made is there again once somebody else's write to it arrives.
-	foundItGone := !e.existed && (e.creates() || e.deletes() && e.mayClear) && !(other.Op == Retry && then.mayFall)
+	foundItGone := !e.existed && (e.creates() || e.deletes() && e.mayClear)
 	if (e.ends() || foundItGone) && then.mayStand() && !then.mayWait && !then.quarantined && !endedAlready {
 		other.endedBy = append(other.endedBy, e)
 	}

@@ -61,9 +61,16 @@ func (k *key) mayHaveBeenClearedBefore(e, d *edit) bool {
 }
 
 // mayYetComeBack reports whether a write cleared a document away by a deadline that the view's epoch has not reached.
+// It did not if it had seen that deadline replaced, or its document deleted.
 func (k *key) mayYetComeBack() bool {
 	return slices.ContainsFunc(k.edits, func(t *edit) bool {
-		return t.TTL > 0 && k.latestDeadline(t) > k.history.epochs[k.Epoch-1].Time && slices.ContainsFunc(k.edits, t.wasClearedBy)
+		return t.TTL > 0 && k.latestDeadline(t) > k.history.epochs[k.Epoch-1].Time && slices.ContainsFunc(k.edits, func(c *edit) bool {
+			undidIt := func(r *edit) bool {
+				sawItThere := r.existed && r.saw(t) && r.foundDeadline == t.deadline() && t.allFoundBy(r)
+				return sawItThere && c.saw(r) && k.stands(r) && (r.ends() || r.outlasts(t))
+			}
+			return t.wasClearedBy(c) && !slices.ContainsFunc(k.edits, undidIt)
+		})
 	})
 }
 
@@ -297,12 +304,8 @@ func (k *key) checkExpiry() {
 		return
 	}
 	if k.Expires == 0 {
-		mayBePermanent := func(e *edit) bool {
-			// A void retry sets no deadline, and a write to its document is then like a creation.
-			mayCreate := e.creates() || slices.ContainsFunc(e.found, func(c *edit) bool { return c.Op == Retry && k.of(c).mayFall })
-			return e.TTL < 0 || e.TTL == 0 && (mayCreate || e.Op == Put)
-		}
-		if !slices.ContainsFunc(k.edits, mayBePermanent) {
+		setsNone := func(e *edit) bool { return e.lifts() || e.TTL == 0 && e.creates() }
+		if !slices.ContainsFunc(k.edits, setsNone) {
 			k.fail(Expires, "every write gave the document a deadline, yet it has none")
 		}
 		return

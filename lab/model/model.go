@@ -197,6 +197,18 @@ func (h *History) Add(w Write) {
 	h.writes = append(h.writes, added)
 }
 
+// valuesOf returns every value with an atom that was written to a key.
+func (h *History) valuesOf(key string, a atom) (values []*value) {
+	for _, e := range h.edits[key] {
+		for _, v := range e.values {
+			if v.atom == a {
+				values = append(values, v)
+			}
+		}
+	}
+	return values
+}
+
 // Lose records that damage has taken every copy of a write, though clocks will come to cover it.
 // Nothing is owed of it, but it may have left traces in its depot's later writes.
 func (h *History) Lose(id clock.Dot) {

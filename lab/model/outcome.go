@@ -262,14 +262,11 @@ func (o *outcomes) mayHaveFallenUnlisted(e *edit) bool {
 
 func (o *outcomes) holds(e *edit) bool { return o.held.has(e.write) }
 
-// mayBeVoid reports whether a retry or a discard may have come to nothing: because another depot retried
-// the entry too, or because the write in it stood after all. A discard also may if the values went in another way.
+// mayBeVoid reports whether a retry or a discard may have come to nothing: because the write
+// in its entry stood after all, or a claim that it built on lost. A discard also may if the values went in another way.
 func (o *outcomes) mayBeVoid(e *edit) bool {
-	rivalled := slices.ContainsFunc(o.history.edits[e.Key], func(other *edit) bool {
+	rivalled := e.Op == Discard && slices.ContainsFunc(o.history.edits[e.Key], func(other *edit) bool {
 		concurrent := other != e && o.holds(other) && !e.outcomeThen(other).stands() && !other.outcomeThen(e).stands()
-		if e.Op == Retry {
-			return concurrent && other.Op == Retry
-		}
 		return concurrent && (other.settles() || slices.ContainsFunc(e.settled, func(v *value) bool {
 			madeItDue := func(t *edit) bool { // by its own deadline, one that it knew of, or one that had seen it
 				return t.TTL > 0 && t.wasClearedBy(other) && (t == v.edit || !t.missed(v.edit) || v.edit.leftDeadline() == t.deadline())

@@ -64,6 +64,26 @@ func (k *key) whatHides(v *value) (Rule, *edit) {
 	if d := k.deleteThatRaced(v.edit); d != nil {
 		return StaysDeleted, d
 	}
+	for _, twin := range v.twins {
+		if !k.isSurelyOneWith(v, twin) {
+			continue
+		}
+		if rule, r := k.whatReplaces(twin); r != nil {
+			return rule, r
+		}
+	}
+	return k.whatReplaces(v)
+}
+
+// isSurelyOneWith reports whether whatever replaced a value's twin must replace the value too.
+// It need not if the twin was retried or discarded in its turn, or may have expired.
+func (k *key) isSurelyOneWith(v, twin *value) bool {
+	wereEqual := len(slices.DeleteFunc(k.history.valuesOf(k.name, v.atom), func(s *value) bool { return s.edit.Op == Retry })) > 1
+	return k.stands(twin.edit) && !wereEqual && !slices.ContainsFunc(twin.settledBy, k.holds) && !k.mayHaveExpired(twin.edit)
+}
+
+// whatReplaces is [key.whatHides], as far as it depends on the writes that were shown the value.
+func (k *key) whatReplaces(v *value) (Rule, *edit) {
 	for _, r := range v.replace {
 		if !k.stands(r) || v.increment && !r.ends() && k.wasSettled(r) { // a set that was discarded sets nothing
 			continue
@@ -107,7 +127,7 @@ func (k *key) deleteThatRaced(e *edit) *edit {
 		return nil
 	}
 	for _, d := range k.edits {
-		if d.ends() && d.write != e.write && !d.holds(e) && !e.holds(d) && e.sameDocument(d) && k.stands(d) && !k.mayHaveBeenClearedBefore(e, d) && !slices.ContainsFunc(e.found, k.history.hiddenFrom(d, e)) {
+		if d.ends() && d.write != e.write && !d.holds(e) && !e.holds(d) && e.sameDocument(d) && k.stands(d) && !k.mayHaveBeenClearedBefore(e, d) {
 			return d
 		}
 	}
@@ -159,11 +179,7 @@ func (k *key) mayBeQuarantinedAs(e *edit, reason Reason) bool {
 				return k.wasSettled(own) && (own == c || slices.Contains(own.found, c) && (k.mayLoseItsDocument(own) || k.of(c).fell))
 			})
 		})
-		// An epoch forgets the document that a void retry made, unless a write to it has arrived.
-		forgotten := k.Epoch > e.write.Before.Epoch && slices.ContainsFunc(e.found, func(c *edit) bool {
-			return c.Op == Retry && k.of(c).mayFall && k.inCut.has(c.write)
-		})
-		return settled || forgotten || k.mayHaveBeenClearedAway(e) || k.mayPassForDeleted(e) || slices.ContainsFunc(k.edits, func(d *edit) bool {
+		return settled || k.mayHaveBeenClearedAway(e) || k.mayPassForDeleted(e) || slices.ContainsFunc(k.edits, func(d *edit) bool {
 			return (d.ends() || d.deletes()) && d != e && !e.saw(d) && k.mayStand(d) && !(now.fell && d.saw(e))
 		})
 	case LostClaim:
@@ -246,13 +262,7 @@ func (k *key) foldedAtAWrongTime(e *edit) bool {
 func (k *key) checkValues() {
 	for _, e := range k.edits {
 		now := k.of(e)
-		// A retry that has overtaken the write that it retries is not listed, nor is one that has overtaken
-		// what kept that write from expiring. The contract does not allow that, so this goes once
-		// journal/bug-retry-that-waits-in-an-epoch-is-not-listed.md is fixed.
-		awaitsItsEntry := e.Op == Retry && !slices.ContainsFunc(e.settled, func(v *value) bool {
-			return k.holds(v.edit) && !k.mayHaveGoneWithItsDocument(v.edit)
-		})
-		if now.mayFall || now.mayWait && (!k.inCut.has(e.write) || awaitsItsEntry) {
+		if now.mayFall || now.mayWait && !k.inCut.has(e.write) {
 			continue
 		}
 		for _, v := range e.values {
@@ -296,7 +306,7 @@ func (k *key) mayBeQuarantinedWithCopies(v *value) bool {
 
 func (k *key) beatersWithCopies(v *value) []*edit {
 	beaters := k.beaters(v)
-	for _, c := range v.copies {
+	for _, c := range slices.Concat(v.copies, v.twins) {
 		if k.mayStand(c.edit) {
 			beaters = append(beaters, k.beaters(c)...)
 		}
@@ -348,7 +358,10 @@ func (k *key) mayBeGone(v *value) bool {
 		// A discard does not undo a retry that it knew nothing of.
 		return s.Op == Discard && k.holds(s) && !slices.ContainsFunc(v.settledBy, func(r *edit) bool { return r.Op == Retry && k.holds(r) && !s.holds(r) && !r.holds(s) })
 	})
-	if discarded || slices.ContainsFunc(v.mayReplace, func(r *edit) bool { return k.mayHaveReplaced(r, v) }) {
+	mayBeReplaced := func(v *value) bool {
+		return k.holds(v.edit) && slices.ContainsFunc(v.mayReplace, func(r *edit) bool { return k.mayHaveReplaced(r, v) })
+	}
+	if discarded || mayBeReplaced(v) || slices.ContainsFunc(v.twins, mayBeReplaced) {
 		return true
 	}
 	return k.mayHaveGoneWithItsDocument(v.edit) || slices.ContainsFunc(v.copies, func(c *value) bool {

@@ -41,7 +41,7 @@ func TestGoldenFolds(t *testing.T) {
 		workers.Go(func() {
 			var drawn []tale
 			for i := range uint64(each) {
-				steps, _ := drawTale(group*each+i, i%2 == 0) // TestTales judges them
+				steps, _ := drawTale(group*each+i, i%2 == 0, false) // TestTales judges them
 				drawn = append(drawn, steps)
 			}
 			samples[group] = hashFolds(drawn)

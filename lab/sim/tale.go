@@ -96,7 +96,8 @@ func newTeller(seed uint64) *teller {
 
 // drawTale makes up steps and plays them, until one breaks a rule.
 // With deadlines, any kind of edit may have a time to live. Without, only leases do.
-func drawTale(seed uint64, deadlines bool) (steps tale, err error) {
+// With retries, depots often delete, and settle the same entries of one key.
+func drawTale(seed uint64, deadlines, retries bool) (steps tale, err error) {
 	t := newTeller(seed)
 	t.workload = workload{
 		contestedKeys: pick(t.swarm, 1, 1, 2, 3), plainKeys: 1, contestedInTen: pick(t.swarm, 0, 7, 10, 10),
@@ -105,12 +106,19 @@ func drawTale(seed uint64, deadlines bool) (steps tale, err error) {
 	if deadlines {
 		t.workload.deadlinesInTen = pick(t.swarm, 1, 3, 7)
 	}
+	if retries {
+		t.workload.contestedKeys, t.workload.contestedInTen, t.workload.claimsInTen = pick(t.swarm, 1, 1, 2), 10, pick(t.swarm, 0, 0, 2, 5)
+	}
 	actors, skews := 2+t.rng.IntN(3), t.oneIn(4)
 	for range pick(t.swarm, 10, 25, 60, 100) {
 		s := step{at: t.rng.IntN(actors), other: t.rng.IntN(actors), nth: t.rng.IntN(6)}
 		s.verb = pick(t.swarm, verbWrite, verbWrite, verbWrite, verbWrite, verbWrite, verbWrite, verbWrite, verbSettle, verbSettle,
 			verbSync, verbSync, verbSync, verbHear, verbHear, verbHear, verbCompact, verbClose, verbWithdraw, verbRestart, verbSkew)
 		switch {
+		case retries && t.oneIn(3) && t.isQuarantining(s.at):
+			s.verb, s.edits = verbSettle, []api.Edit{{Op: pick(t.swarm, opRetry, opRetry, opRetry, opDiscard), Key: t.anyKey()}}
+		case retries && s.verb == verbWrite && t.oneIn(6):
+			s.edits = []api.Edit{{Op: api.Delete, Key: t.anyKey()}}
 		case s.verb == verbWrite:
 			s.edits = t.anyEdits(t.outlookOf(t.actors[s.at]))
 		case s.verb == verbSettle:
@@ -124,6 +132,11 @@ func drawTale(seed uint64, deadlines bool) (steps tale, err error) {
 		}
 	}
 	return steps, t.conclude()
+}
+
+func (t *teller) isQuarantining(actor int) bool {
+	o := t.outlookOf(t.actors[actor])
+	return slices.ContainsFunc(t.model.keys, func(key string) bool { return len(o.quarantine(key)) > 0 })
 }
 
 func (steps tale) tell(story *strings.Builder) error {

@@ -12,11 +12,19 @@ import (
 
 var tales = flag.Uint64("tales", usualHistories*10, "how many tales of the merge alone to tell")
 
-func TestTales(t *testing.T) { tellTales(t, false) }
+func TestTales(t *testing.T) { tellTales(t, false, false) }
 
-func TestTalesWithDeadlines(t *testing.T) { tellTales(t, true) }
+func TestTalesWithDeadlines(t *testing.T) { tellTales(t, true, false) }
 
-func tellTales(t *testing.T, deadlines bool) {
+func TestTalesOfRetries(t *testing.T) { tellTales(t, false, true) }
+
+func TestTalesOfRetriesWithDeadlines(t *testing.T) { tellTales(t, true, true) }
+
+func tellTales(t *testing.T, deadlines, retries bool) {
+	count := *tales
+	if retries { // they are of one corner, and slower
+		count /= 4
+	}
 	var mu sync.Mutex
 	shortest := map[string]tale{} // by kind of failure
 	failures := map[string]int{}
@@ -24,8 +32,8 @@ func tellTales(t *testing.T, deadlines bool) {
 	cores := uint64(runtime.GOMAXPROCS(0))
 	for core := range cores {
 		workers.Go(func() {
-			for seed := *firstSeed + core; seed < *firstSeed+*tales; seed += cores {
-				steps, err := drawTale(seed, deadlines)
+			for seed := *firstSeed + core; seed < *firstSeed+count; seed += cores {
+				steps, err := drawTale(seed, deadlines, retries)
 				if err == nil {
 					continue
 				}

@@ -1,0 +1,213 @@
+package crdt
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// A retry's Settle has a note of each thing that it wrote, which says what that is a copy of.
+// A snapshot keeps the notes for good. See copies.go for what follows from them.
+
+// note describes one copy.
+type note struct {
+	// path is empty if the entry had no fields. The copy is then the document that the retry creates, if any.
+	path Path
+	form form
+	// time is that of the original, for a retry in bulk to go by: see retry_order.go. It is zero if it outdates nothing.
+	time int64
+	// origin is the change that first wrote a value, and lay the incarnation that it wrote to. A copy of a copy has the same.
+	origin, lay clock.Dot
+	// lost says that the original was listed as part of a transaction.
+	lost bool
+	// stranded is set by a fold, in a retry that has fallen: see stranded.go.
+	stranded bool
+	// seen is the increments that the original had replaced, if it set a counter.
+	seen sighting
+	// increments is what a note of [formCount] has in the place of those.
+	increments []parcel
+}
+
+func (n *note) append(b []byte) []byte {
+	b = wire.AppendVarint(append(wire.AppendString(b, string(n.path)), byte(n.form)), n.time)
+	if n.form == formCount {
+		return appendParcels(b, n.increments)
+	}
+	b = wire.AppendBool(wire.AppendBool(n.lay.Append(n.origin.Append(b)), n.lost), n.stranded)
+	return appendSighting(b, n.seen)
+}
+
+func readNote(r *wire.Reader) note {
+	n := note{path: Path(r.Text()), form: form(r.Byte()), time: r.Varint()}
+	if n.form == formCount {
+		n.increments = readParcels(r)
+	} else {
+		n.origin, n.lay, n.lost, n.stranded, n.seen = clock.ReadDot(r), clock.ReadDot(r), r.Bool(), r.Bool(), readSighting(r)
+	}
+	return n
+}
+
+// handover says that a retry or discard has taken an earlier retry's copy out of quarantine.
+// That copy is then gone without having been replaced, and says nothing of its twins.
+type handover struct {
+	retry clock.Dot
+	path  Path
+	// ifFallen says that it holds only for as long as that retry does not stand.
+	ifFallen bool
+	// increments is empty if the copy is a value.
+	increments []parcel
+}
+
+func (h *handover) append(b []byte) []byte {
+	b = wire.AppendBool(wire.AppendString(h.retry.Append(b), string(h.path)), h.ifFallen)
+	return appendParcels(b, h.increments)
+}
+
+func readHandover(r *wire.Reader) handover {
+	return handover{retry: clock.ReadDot(r), path: Path(r.Text()), ifFallen: r.Bool(), increments: readParcels(r)}
+}
+
+// notesOn returns the notes for a retry of some of an entry's leaves, which are in path order.
+func (ed *editor) notesOn(h *Held, leaves []leaf) (notes []note) {
+	if len(h.cells) == 0 {
+		n := note{form: formObject, origin: clock.Dot{Writer: h.Writer, Seq: h.oldest}}
+		if c := ed.copies.byPlace[copyPlace{retry: n.origin}]; c != nil {
+			n.origin = c.origin
+		}
+		if h.Deletes || ed.Exists() {
+			n.form = formAbsent
+		}
+		return []note{n}
+	}
+	timeOf, listed, noted := ed.noteTimes(h), ed.listedIncrements(h), map[Path]bool{}
+	for i := range leaves {
+		l := &leaves[i]
+		for above := range l.path.parents() {
+			if above != "" && !noted[above] {
+				noted[above] = true
+				notes = append(notes, ed.noteOnObject(h, above))
+			}
+		}
+		if l.form != formCount {
+			n := ed.noteOnValue(h, l.from)
+			n.form, n.time = l.form, timeOf(l)
+			notes = append(notes, n)
+		}
+		if l.added.count > 0 {
+			n := note{path: l.path, form: formCount, increments: listed[l.path]}
+			if l.form == formCount {
+				n.time = timeOf(l)
+			}
+			notes = append(notes, n)
+		}
+	}
+	return notes
+}
+
+// noteOnValue says where one of an entry's values or removals came from.
+func (s *State) noteOnValue(h *Held, e *Entry) note {
+	if c := s.copies.of(e); c != nil && c.form != formCount {
+		n := c.note
+		n.stranded = false
+		return n
+	}
+	n := note{path: e.Path, origin: e.Dot(), lay: e.Incarnation}
+	_, n.lost = h.txn()
+	if e.Kind != Shard {
+		n.seen = s.seenBy(e.Dot(), e.Incarnation, e.Path)
+	}
+	return n
+}
+
+// noteOnObject names an object after the entry's first change within it, which a longer entry has too.
+func (s *State) noteOnObject(h *Held, p Path) note {
+	lo, _ := slices.BinarySearchFunc(h.cells, p, func(c cell, p Path) int { return cmp.Compare(c.Path, p) })
+	first := h.cells[lo].Entry
+	for _, c := range h.cells[lo:] {
+		if !c.Path.within(p) {
+			break
+		}
+		if c.Seq < first.Seq {
+			first = c.Entry
+		}
+	}
+	n := s.noteOnValue(h, first)
+	if first.Kind == Shard { // a running total's change moves on, and its tag does not
+		n.origin.Seq = clock.Seq(first.Tag)
+	}
+	return note{path: p, form: formObject, origin: n.origin, lay: n.lay, lost: n.lost}
+}
+
+// seenBy is the increments that a change replaced in one field.
+func (s *State) seenBy(change, incarnation clock.Dot, p Path) sighting {
+	lo, hi := s.field(incarnation, p)
+	return s.unite(lo, hi, func(i int) bool { return s.entries[i].Dot() == change && s.entries[i].Kind != Due })
+}
+
+// field returns the bounds of a field's entries, of which there may be none.
+func (s *State) field(incarnation clock.Dot, p Path) (lo, hi int) {
+	at := &Entry{Incarnation: incarnation, Path: p}
+	if lo, _ = s.slot(at); lo == len(s.entries) || CompareField(&s.entries[lo], at) != 0 {
+		return lo, lo
+	}
+	return lo, fieldEnd(s.entries, lo)
+}
+
+// handovers lists the copies that go when an entry is settled: its own, the twins that these hide, and those of fallen retries.
+func (s *State) handovers(h *Held, notes []note) (all []handover) {
+	if len(s.copies.list) == 0 {
+		return nil
+	}
+	handed := map[*copied]bool{}
+	hand := func(c *copied) {
+		if !handed[c] && !c.handedOver {
+			handed[c] = true
+			all = append(all, handover{retry: c.by.dot, path: c.path, ifFallen: s.hasFallen(c) && !h.reaches(c)})
+		}
+	}
+	handTwins := func(n note) {
+		for _, c := range s.copies.twins[originOf(&n)] {
+			if s.status[c.by.at].verdict != Waits {
+				hand(c)
+			}
+		}
+	}
+	for _, n := range notes {
+		if n.form != formCount {
+			handTwins(n)
+		}
+	}
+	for _, c := range h.cells {
+		if c.Kind != Shard {
+			handTwins(s.noteOnValue(h, c.Entry))
+		}
+	}
+	listed := s.listedIncrements(h)
+	for _, c := range s.copies.list {
+		switch parcels := listed[c.path]; {
+		case c.form != formCount:
+			if h.Apart == 0 && h.reaches(c) && c.at >= 0 && s.status[c.at].wear == live {
+				hand(c)
+				if len(h.cells) == 0 && c.path == "" {
+					handTwins(c.note)
+				}
+			}
+		case len(parcels) == 0:
+		case h.reaches(c) && c.at >= 0 && s.isHeldBack(c):
+			all = append(all, handover{retry: c.by.dot, path: c.path, increments: c.increments})
+		case s.status[c.by.at].verdict != Waits && overlap(parcels, c.increments):
+			all = append(all, handover{retry: c.by.dot, path: c.path, ifFallen: s.hasFallen(c), increments: parcels})
+		}
+	}
+	return all
+}
+
+// reaches reports whether a Settle of the entry takes a copy away, even one that is not listed because a twin is.
+func (h *Held) reaches(c *copied) bool {
+	if txn, isTxn := h.txn(); isTxn {
+		return c.by.dot == txn
+	}
+	return c.by.stands && c.by.into == h.Incarnation && c.by.dot.Writer == h.Writer && c.by.dot.Seq <= h.Seq
+}
