@@ -10,7 +10,7 @@
 
 After 30,000 such writes and a restart, the first read of the document held 620 to 740 bytes for each of them at its peak. By that measure a day at 50 writes a second needs about 3 GB, and two days need more than a depot has. No run went that far.
 
-The fold also takes the document whole, and every node folds. So does a scan that passes it, and its first read after a swap or after an old transaction has fallen. If that read is for a write, other writes wait meanwhile.
+The fold also takes the document whole, and every node folds. So does a scan that passes it, and its first read after a swap or after an old transaction has fallen.
 
 ## The cause
 
@@ -18,7 +18,13 @@ Only the cache keeps a document abridged. The overlay has the entries of every t
 
 ## The fix
 
-None has been tried. What is left to try: abridge a document a part at a time as it is read from the overlay, in the order of its changes, as the cache does when they arrive. And let a proposer name a cut short of its clock, so that a long history is folded over several epochs.
+Only the waiting is mended: a write that must read such a history is drafted outside the queue, so that other writes go on.
+
+The memory was profiled, and no one copy stands out. The first read peaks at about 400 bytes for each write and the fold at about 660, spread over decoding, joining and resolving. The overlay also takes a document whole whenever it merges tables or makes a run, so mending the read and the fold would not be enough.
+A cut short of the proposer's clock is no way out either, since a table has joined a writer's changes and cannot part them again.
+
+What is left to try: let a table split a document over several blocks, in the order of its transactions. Merges and runs could then stream it, and a read could abridge it a part at a time, as the cache does when they arrive.
+The fold needs a rule of its own for adding up such parts, which gives the same bytes however they were stored.
 
 ## What it cost
 
@@ -26,4 +32,4 @@ Nothing so far.
 
 ## The test
 
-It has none in the ordinary suite. The reproduction is `lab/bugs/testdata/busy-document-must-fit-in-memory-after-a-restart`.
+`TestAWriteThatReadsALongHistoryHoldsUpNoOther` in `internal/storage/store` shows that other writes go on. The reproduction is `lab/bugs/testdata/busy-document-must-fit-in-memory-after-a-restart`.

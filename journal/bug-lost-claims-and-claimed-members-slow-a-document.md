@@ -23,19 +23,21 @@ The cache moves both to an *annex* (`crdt/annex.go`), a map that shares the repl
 
 Keeping only hashes of the paths was rejected: an application that reuses old names would have had the whole history read again for each.
 The first form of the trial was unsound, since a sample's transaction could be named for another of its entries. It now leaves those entries out.
+The annex also relied at first on the newest claims, and so was made afresh whenever one of those fell. Each writer's last few now stay out of it.
 
 One rule changed. A put with a condition removed again every member that an undecided claim had removed, so such puts grew with each member. It falls if that claim does, so it now leaves those alone.
 
 ## What it cost
 
 Scratch space, of about the size of the entries. A write to a document with over twenty lost claims is worked out three times.
+In one run of `BenchmarkClaims`, where thousands of keys have a few dozen lost claims each and are seldom written twice, a write took 550 to 870 µs where it had taken 380 to 500.
 A conditional put that loses no longer lists as removed the members that were gone before it. A put's receipt may name one more removal than it needs to.
 
 Some writes must still name each of them, and take them all back to do so: a delete, a creation or a deadline goes through every annexed field, and a delete or a set may have to list every lost claim.
-The first read after a restart or a swap still [takes the document whole](bug-busy-document-must-fit-in-memory-after-a-restart.md).
+A scan, and the first read after a restart or a swap, still [take the document whole](bug-busy-document-must-fit-in-memory-after-a-restart.md).
 
 ## The test
 
-`TestMembersThatComeAndGoCostNoMoreAsAnOutageGoesOn` and `TestLostClaimsCostLaterReadsAndWritesNothing` in `internal/storage/store`.
-`TestADocumentWithAnAnnexReadsAndWritesAsTheWholeOneDoes` in `internal/crdt` compares every read and write with those of the whole document.
+`TestMembersThatComeAndGoCostNoMoreAsAnOutageGoesOn`, `TestLostClaimsCostLaterReadsAndWritesNothing` and `TestRivalsThatKeepMeetingCostNoMoreAsTheirLostClaimsPileUp` in `internal/storage/store`.
+`TestADocumentWithAnAnnexReadsAndWritesAsTheWholeOneDoes` in `internal/crdt` compares every read and write with those of the whole document. Half of the simulator's depots abridge and annex at every step.
 The reproduction is `lab/bugs/testdata/lost-claims-and-claimed-members-slow-a-document`.

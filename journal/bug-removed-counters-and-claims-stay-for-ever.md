@@ -1,10 +1,10 @@
-# Removed counters and claimed fields pile up, until a tiny document is slow and refuses more
+# Removed counters and claimed fields pile up, until a tiny document is slow to fold and refuses more
 
 **Status:** open
 
 **Rank:** 2, crash or hang
 
-**Exposed:** It takes a long-lived document in which the names of counters, or of conditionally written fields, come and go. It grows slower, raises an alarm at about 170,000 names, and refuses such edits at 900,000.
+**Exposed:** It takes a long-lived document in which the names of counters, or of conditionally written fields, come and go. Each fold of it takes longer. It raises an alarm at about 170,000 names, and refuses such edits at 900,000.
 
 ## How it showed
 
@@ -30,3 +30,12 @@ A new limit, at about 900,000 short names. The marks still take time and space b
 
 The crash is gone, but the marks still stay for ever, and edits that used to work are refused past the limit. So the bug is open, and its reproduction no longer accepts an alarm or a refusal.
 What is left to try is to drop a mark once every member is known to have passed the epoch that removed its field, and to have nothing from before it still to send.
+
+## The second attempt
+
+The marks no longer slow each read and write. The cache moves them to [its annex](bug-lost-claims-and-claimed-members-slow-a-document.md), and the replay finds a snapshot's claims by their paths (`TestTheSnapshotsClaimsOnOtherMembersAreNotLookedAt` in `internal/crdt`).
+Each fold, each scan that passes the document and the first read in each epoch still go through them all, so the limit stays.
+
+Dropping them was worked through and not built. A late claim must lose to one that has since been released, and a late set adds the increments that it had not seen. So to drop a mark by its age or by their number changes answers for a depot that has been away.
+Dropping it once every member has passed its epoch needs three things. The members must say so in the documents that a fold reads. A record must name the epoch that it was made on, so that a claim from a disk that comes back after that can be made to fall.
+And a sighting must say which of a field's sums it saw, since a set that is made on the epoch before the drop would subtract the old sum from a new one.

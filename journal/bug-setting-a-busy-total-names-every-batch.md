@@ -8,7 +8,7 @@
 
 ## How it showed
 
-After 800 bookings that each added to a total, one write that set the total was over three times as large as after 200. By that measure it passes the 64 MiB of a row after about four million, and is refused. It reads the whole document meanwhile, while other writes wait.
+After 800 bookings that each added to a total, one write that set the total was over three times as large as after 200. By that measure it passes the 64 MiB of a row after about four million, and is refused. It read the whole document meanwhile, while other writes waited.
 
 ## The cause
 
@@ -16,14 +16,22 @@ Each transaction's increments are a running total of their own, since it may fal
 
 ## The fix
 
-The cache adds those totals up, but such a write must have them apart, and so does without it. Finding each dependency was quadratic, and is no longer.
+It is half made.
 
-What is left to try: let a set or a claim name a writer's totals by a range, with the exceptions, as an End's witness does. That changes how sightings are united and folded.
+- A claim now names only the batches since the claim that it follows. That one says which it rests on, by a witness at the end of its value, and the new one falls with it (`crdt/totals.go`). Before, every claim on the total named them all and read the whole document, so their cost grew with the square of the outage.
+- A write that must read a long history is drafted outside the queue, so writes to other documents no longer wait for it.
+
+A set or a delete still lists every total, and so does the first claim after a long run of batches.
+
+A range with exceptions was worked through for a set, and does not do by itself. An epoch may have added part of the range to the counter's sum, on a depot that lacks the rest. That depot cannot tell how much of the sum the set saw.
+What is left to try: have the sum keep each writer's share, from which that follows. Uniting sightings must then allow for ranges, in Taken and Due too.
+For the first claim, the replay would have to know which batches add to which field, and records do not say.
 
 ## What it cost
 
-Nothing so far.
+A claim's value may be longer by a dot for each writer, and one for each lost batch. The cache keeps the totals since the last claim apart, up to eight times the square root of their whole number. A claim after more than that reads the document whole.
 
 ## The test
 
-It has none in the ordinary suite. The reproduction is `lab/bugs/testdata/setting-a-busy-total-names-every-batch`.
+`TestAClaimOnATotalNamesOnlyTheBookingsSinceTheLast` and `TestAClaimOnATotalFallsWithEveryBookingThatItSaw` in `internal/crdt`, and `TestAWriteThatReadsALongHistoryHoldsUpNoOther` in `internal/storage/store`, show what is fixed.
+The reproduction, which still fails, is `lab/bugs/testdata/setting-a-busy-total-names-every-batch`.

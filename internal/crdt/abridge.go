@@ -249,14 +249,14 @@ func (a *abridger) sumShards(l *incarnation, lo, hi int) {
 	if slices.ContainsFunc(sightings, func(v sighting) bool { return v.start != nil }) {
 		return
 	}
-	spared := a.sparedIn(l)
+	spared, awaited := a.sparedIn(l), a.awaitedByAClaim(lo, hi)
 	summed := false
 	a.eachSort(lo, hi, func(sort []int) {
 		last := map[string]int{} // by what is known of it
 		var traits []byte
 		for _, i := range sort {
 			e := &a.entries[i]
-			if e.Kind != Shard || !a.isLive(i) || spared[e.Dot()] || a.outlook.Committed(e.txn()) || a.copies.of(e) != nil {
+			if e.Kind != Shard || !a.isLive(i) || spared[e.Dot()] || awaited[i] || a.outlook.Committed(e.txn()) || a.copies.of(e) != nil {
 				continue
 			}
 			traits = append(traits[:0], trait(a.claimedByItsTxn(e)), trait(a.hasBeside(e, Touch)), trait(a.hasBeside(e, Expiry)))
@@ -404,9 +404,9 @@ func (a *abridger) thinClaims() (claimed map[clock.Dot]bool) {
 			l := a.incarnation(holderOf(e).incarnation)
 			if l != nil && l.fate == deleted {
 				a.relyOnEnds(l) // if it came back, what this claim's transaction wrote there would show
-				return e.Value == by.Value || !a.isOnlyTrace(e, l)
+				return holdOf(e) == holdOf(by) || !a.isOnlyTrace(e, l)
 			}
-			return e.Value == by.Value || l == nil
+			return holdOf(e) == holdOf(by) || l == nil
 		})
 	})
 	claimed = map[clock.Dot]bool{}

@@ -41,7 +41,7 @@ func (c *cachedDoc) update(r *replica, key string) {
 	if kept, now := Resolve(c.entries, c.Annex.Beside(r)).Abridge(c.Abridgement, r.verdicts); kept != nil {
 		c.entries, c.Abridgement = kept, now
 	}
-	if kept, now := Resolve(c.entries, c.Annex.Beside(r)).MoveToAnnex(c.Abridgement, r.verdicts, new(spill.Pool)); kept != nil {
+	if kept, now := Resolve(c.entries, c.Annex.Beside(r)).MoveToAnnex(c.Abridgement, r.verdicts, new(spill.Pool), 1+3*int(r.writer%2)); kept != nil {
 		c.entries, c.Abridgement = kept, now
 	}
 }

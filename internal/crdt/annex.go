@@ -46,9 +46,6 @@ const (
 	lostList         = "l" // a number, whose value is some entries
 )
 
-// minAnnexed is the fewest fields, or entries of lost claims, that are worth moving. Only tests change it.
-var minAnnexed = 16
-
 // Copy takes constant time. The caller must close the result.
 func (a *Annex) Copy() *Annex {
 	if a == nil {
@@ -103,15 +100,16 @@ func (s *State) hasAnnexed(l *incarnation) bool { return s.annex().shares[l.id].
 
 // MoveToAnnex is like [State.Abridge], but moves the entries that it leaves out to the abridgement's
 // annex, beside which the state must have been resolved. If there is none it starts one in the pool.
-func (s *State) MoveToAnnex(was Abridgement, verdicts Verdicts, pool *spill.Pool) ([]Entry, Abridgement) {
-	a, m := was.Annex, s.newMover(was)
+// It moves nothing unless so many fields can go, or as many entries of lost claims.
+func (s *State) MoveToAnnex(was Abridgement, verdicts Verdicts, pool *spill.Pool, fewest int) ([]Entry, Abridgement) {
+	a, m := was.Annex, s.newMover(was, fewest)
 	if m == nil {
 		return nil, was
 	}
 	units := m.lostIncarnations()
 	fields := m.quietFields()
 	units = append(units, m.lostEntries()...)
-	if len(fields) < minAnnexed && m.moved-m.movedWithFields < minAnnexed {
+	if len(fields) < fewest && m.moved-m.movedWithFields < fewest {
 		return nil, was
 	}
 	if a == nil {
@@ -134,28 +132,58 @@ type mover struct {
 	abridger
 	// lost says, of each of the document's transactions, whether its entries may go as those of a lost claim.
 	lost []bool
-	// newest has the entries that must stay, as a write or a read may want the latest of some sort.
+	// recent has each writer's last few transactions. A rival may be on its way, so nothing is made to rely on their verdicts.
+	recent []bool
+	// newest has the entries of those, and of the others the latest of each sort, which a write or a read may want. They all stay.
 	newest                 []bool
 	moved, movedWithFields int
 	latestClaims           map[Path]int // see [mover.latestClaimOn]
 }
 
 // newMover returns nil if a glance shows that too little could go.
-func (s *State) newMover(was Abridgement) *mover {
+func (s *State) newMover(was Abridgement, fewest int) *mover {
 	candidates := 0
 	for i := range s.entries {
 		if e := &s.entries[i]; e.Guarded || e.Kind == Claim || e.Kind == Reset {
 			candidates++
 		}
 	}
-	if candidates < minAnnexed {
+	if candidates < fewest {
 		return nil
 	}
 	m := &mover{abridger: abridger{State: s, gone: make([]bool, len(s.entries)), relies: slices.Clone(was.relies)}, latestClaims: map[Path]int{}}
+	m.findRecent(fewest / 4)
 	m.chooseLost()
 	m.findNewest()
 	return m
 }
+
+func (m *mover) findRecent(each int) {
+	m.recent = make([]bool, len(m.guards.list))
+	const mostEntries = 32 // a chain of claims may have any number
+	latest, entries := map[clock.WriterID][]int{}, make([]int, len(m.guards.list))
+	for i := range m.entries {
+		if m.entries[i].Guarded {
+			entries[m.status[i].guard]++
+		}
+	}
+	for at, g := range m.guards.list {
+		if m.outlook.Committed(g.id) || entries[at] > mostEntries {
+			continue
+		}
+		own := latest[g.id.Writer]
+		i, _ := slices.BinarySearchFunc(own, g.id, func(k int, id clock.Dot) int { return m.guards.list[k].id.Compare(id) })
+		own = slices.Insert(own, i, at)
+		latest[g.id.Writer] = own[max(len(own)-each, 0):]
+	}
+	for _, own := range latest {
+		for _, at := range own {
+			m.recent[at] = true
+		}
+	}
+}
+
+func (m *mover) isRecent(i int) bool { return m.entries[i].Guarded && m.recent[m.status[i].guard] }
 
 func (m *mover) findNewest() {
 	type sort struct {
@@ -173,10 +201,10 @@ func (m *mover) findNewest() {
 		if l := m.home(e); l != nil && l.created != nil && m.inForce(l.lo) {
 			its.incarnation = l.id
 		}
-		if k, found := last[its]; !found || m.entries[k].Seq < e.Seq {
+		if k, found := last[its]; !m.isRecent(i) && (!found || m.entries[k].Seq < e.Seq) {
 			last[its] = i
 		}
-		m.newest[i] = e == latestClaim
+		m.newest[i] = e == latestClaim || m.isRecent(i)
 	}
 	for _, i := range last {
 		m.newest[i] = true
@@ -210,7 +238,7 @@ func (m *mover) rest() (kept []Entry) {
 		} else if e.Guarded {
 			stays[guard] = true
 		}
-		if m.newest[i] && m.inForce(i) || e.Kind == Settle {
+		if m.newest[i] && m.inForce(i) && !m.isRecent(i) || e.Kind == Settle {
 			m.relyOn(i)
 		}
 	}

@@ -200,7 +200,7 @@ func (m *mover) latestClaimOn(p Path) (at int, found bool) {
 		at = -1
 		lo, _ := m.slot(&Entry{Path: p})
 		for i := lo; i < len(m.entries) && m.entries[i].Kind == Claim && m.entries[i].Path == p; i++ {
-			if m.inForce(i) && (at < 0 || later(&m.entries[i], &m.entries[at])) {
+			if m.inForce(i) && !m.isRecent(i) && (at < 0 || later(&m.entries[i], &m.entries[at])) {
 				at = i
 			}
 		}

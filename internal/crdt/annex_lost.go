@@ -30,7 +30,7 @@ type lostClaims struct {
 	samples   map[lostSort]samples
 }
 
-// lostSort is what rules may tell lost claims apart by, besides their order.
+// lostSort is what rules may tell lost claims apart by, besides their order. A rule that goes by anything else must add it here.
 type lostSort struct {
 	incarnation        clock.Dot
 	path               Path
@@ -78,7 +78,7 @@ func (m *mover) chooseLost() {
 			m.relies = raise(m.relies, g.id)
 		}
 		mayBeNamed := g.settling || m.outlook.Shortened(g.id) // see [lifetime.felled]
-		m.lost[at] = g.verdict == Falls && !mayBeNamed && !isNamed && !slices.Contains(last, g.id) && (g.lost != 0) == m.outlook.Committed(g.id)
+		m.lost[at] = g.verdict == Falls && !mayBeNamed && !m.recent[at] && !isNamed && !slices.Contains(last, g.id) && (g.lost != 0) == m.outlook.Committed(g.id)
 	}
 }
 
@@ -90,7 +90,9 @@ func (m *mover) sortOf(i int) lostSort {
 		incarnation: e.Incarnation, path: e.Path, writer: e.Writer, kind: e.Kind,
 		committed: m.outlook.Committed(e.Dot()), delayed: m.outlook.Delayed(e.txn()),
 	}
-	if e.Kind == Claim || e.Kind == Create {
+	if e.Kind == Claim {
+		sort.detail = holdOf(e)
+	} else if e.Kind == Create {
 		sort.detail = e.Value
 	}
 	return sort

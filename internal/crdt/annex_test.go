@@ -42,11 +42,10 @@ func (s *swarm) memberEdit(r *replica, mood uint64, round int) (claim bool, edit
 	return claim, s.edit("k", op, body, claim, ttl)
 }
 
-// annexEagerly has the least thing go to the annex.
+// annexEagerly has all but two lost claims go to the annex.
 func annexEagerly(t *testing.T) {
-	fields, lost := minAnnexed, keptLost
-	minAnnexed, keptLost = 1, 2
-	t.Cleanup(func() { minAnnexed, keptLost = fields, lost })
+	keptLost = 2
+	t.Cleanup(func() { keptLost = NamedQuarantine })
 }
 
 func TestADocumentWithAnAnnexReadsAndWritesAsTheWholeOneDoes(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 // it is final, and so comes before every transaction that is still to be judged.
 type baseline struct {
 	holders []holder    // newest first
+	byPath  []int32     // their positions; nil if they are few
 	alive   []clock.Dot // the incarnations that have been created and not ended
 	// lost and deleted are the incarnations with those fates that it still knows of.
 	lost, deleted []clock.Dot
@@ -61,7 +62,7 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 		}
 	}
 	slices.SortFunc(b.fallen, func(x, y fall) int { return x.txn.Compare(y.txn) })
-	b.deadlines = s.deadlines()
+	b.deadlines, b.byPath = s.deadlines(), indexByPath(b.holders)
 	if !withQuarantine {
 		return b
 	}

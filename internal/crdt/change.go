@@ -54,6 +54,7 @@ type draft struct {
 	order  int
 	// restsOn is what its lifespan needs. A write on one key has no use for either.
 	restsOn []dependency
+	rested  map[Path]restedOn // by the paths that it claims
 }
 
 // NewChange starts a write. Claims says whether any of its edits has a condition, or
@@ -214,7 +215,7 @@ func (c *Change) Finish() []Doc {
 			e := claimEntry(holder{incarnation: d.incarnation, path: path, released: d.is(leavesEmpty)})
 			e.Writer, e.Seq = c.rec.id.Writer, c.rec.last
 			e.Guarded, e.Tag = true, uint64(c.rec.id.Seq)
-			e.Time = d.at
+			e.Time, e.Value = d.at, d.withWitness(&e)
 			doc.Entries = append(doc.Entries, e)
 		}
 		docs = append(docs, doc)

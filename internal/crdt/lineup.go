@@ -4,7 +4,6 @@ import (
 	"container/heap"
 	"encoding/binary"
 	"iter"
-	"slices"
 	"strconv"
 
 	"github.com/zeebo/xxh3"
@@ -168,13 +167,13 @@ func (r *Replay) holdersOn(at turn, p *part, paths []Path) iter.Seq[holder] {
 				lanes = append(lanes, place.exactly())
 			}
 		}
-		r.walk(at, p, lanes, yield)
+		r.walk(at, p, lanes, paths, yield)
 	}
 }
 
 // keyHolders is like [Replay.holdersOn], for just the claims on the whole key.
 func (r *Replay) keyHolders(at turn, p *part) iter.Seq[holder] {
-	return func(yield func(holder) bool) { r.walk(at, p, []lane{lineupOf(p.key, "").exactly()}, yield) }
+	return func(yield func(holder) bool) { r.walk(at, p, []lane{lineupOf(p.key, "").exactly()}, nil, yield) }
 }
 
 // cursor is a lane that is being read backwards.
@@ -196,8 +195,8 @@ func (c *cursors) Pop() (last any) {
 	return last
 }
 
-// walk yields the holders of some lanes before a turn, and then the snapshot's. It notes how far it looked.
-func (r *Replay) walk(at turn, p *part, lanes []lane, yield func(holder) bool) {
+// walk yields the holders of some lanes before a turn, and then the snapshot's on the key and the paths. It notes how far it looked.
+func (r *Replay) walk(at turn, p *part, lanes []lane, paths []Path, yield func(holder) bool) {
 	all := make([]cursor, len(lanes))
 	defer func() {
 		for _, c := range all {
@@ -226,7 +225,7 @@ func (r *Replay) walk(at turn, p *part, lanes []lane, yield func(holder) bool) {
 		at = c.at
 		stepBack(c)
 	}
-	slices.Values(p.base.holders)(yield)
+	p.base.overlapping(paths)(yield)
 }
 
 // yieldHolders yields what a transaction that stands holds of a key, and reports whether to go on.

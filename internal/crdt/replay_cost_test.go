@@ -69,3 +69,29 @@ func TestClaimsOnOtherMembersOfASetAreNotLookedAt(t *testing.T) {
 		}
 	})
 }
+
+// The snapshot has a claim for each member that the set has ever had.
+func TestTheSnapshotsClaimsOnOtherMembersAreNotLookedAt(t *testing.T) {
+	steps.LinearIn(t, "internal/crdt/", 150, func(size int) {
+		created := clock.Dot{Writer: 9, Seq: 1}
+		member := func(i int) Path { return Path("").Member("queue").Member(fmt.Sprint(i)) }
+		document := []Entry{{Incarnation: created, Kind: Create, Writer: created.Writer, Seq: created.Seq}}
+		var backlog []Entry
+		for i := range size {
+			old := claimEntry(holder{incarnation: created, path: member(2 * i)})
+			old.Writer, old.Seq = created.Writer, clock.Seq(2+i)
+			claim, id := part{key: "gate", paths: []Path{member(i)}, incarnations: []clock.Dot{created}, incarnation: created}, clock.Dot{Writer: 1, Seq: clock.Seq(1 + i)}
+			document, backlog = append(document, old), append(backlog, (&record{id: id, last: id.Seq, time: int64(i), parts: []part{claim}}).entry())
+		}
+		document = Squash(document)
+		replay, known := NewReplay(clock.Vector{9: clock.Seq(1 + size)}), clock.Vector{1: clock.Seq(size), 9: clock.Seq(1 + size)}
+		if _, err := replay.Add(backlog, known, func(string) ([]Entry, error) { return document, nil }); err != nil {
+			t.Fatal(err)
+		}
+		for i := range size {
+			if stands := replay.Verdicts().Verdict(clock.Dot{Writer: 1, Seq: clock.Seq(1 + i)}) == Stands; stands != (i%2 == 1) {
+				t.Fatalf("the claim on member %d stands: %t", i, stands)
+			}
+		}
+	})
+}

@@ -191,6 +191,15 @@ func (t *table) mayHold(block int, keyHash uint64) bool {
 	return false
 }
 
+// mayExceed goes by the size of the key's block, which is all that the index has.
+func (t *table) mayExceed(key string, bytes int) bool {
+	if t.largestBlock <= bytes {
+		return false
+	}
+	i := t.search(key)
+	return i >= 0 && t.mayHold(i, xxh3.HashString(key)) && float64(t.blocks[i].length)*float64(t.rawBytes)/float64(t.fileBytes) > float64(bytes)
+}
+
 // readBlock uses buf for the stored bytes and then the uncompressed ones, and
 // returns both. The block shares that memory, unless it is bulky.
 func (t *table) readBlock(buf []byte, i int) (block string, _ []byte, err error) {

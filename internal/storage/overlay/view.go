@@ -86,6 +86,13 @@ func (v *View) get(key string, excerpts iter.Seq[excerpt]) ([]crdt.Entry, error)
 	return append([]crdt.Entry(nil), joined...), nil
 }
 
+// MayExceed reports whether a table may have over so many bytes for a key. It reads nothing.
+func (v *View) MayExceed(key string, bytes int) bool {
+	return slices.ContainsFunc(v.version.layers, func(l layer) bool {
+		return !l.frozen() && l.table.mayExceed(key, bytes)
+	})
+}
+
 // bound narrows a window on the active memtable to what the view shows.
 func (v *View) bound(w window) window {
 	w.limit = v.limit

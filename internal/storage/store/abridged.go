@@ -13,31 +13,54 @@ import (
 var errNeedsWhole = errors.New("the write needs a document whole")
 
 // stored returns what the view holds of a step's document, to which the group has added some entries.
-// The caller must close the abridgement's annex.
-func (st *stage) stored(s *step, staged []crdt.Entry) ([]crdt.Entry, crdt.Abridgement, error) {
+// The caller must close the abridgement's annex. A write that must read a long history is put off, so that no other waits for that.
+func (st *stage) stored(w *write, s *step, staged []crdt.Entry) ([]crdt.Entry, crdt.Abridgement, error) {
 	if whole, known := st.whole[s.key]; known {
 		return whole, crdt.Abridgement{}, nil
 	}
-	entries, abridgement, err := st.store.recent.Entries(st.view, s.key)
+	hurries := !w.slow && !w.system && st.store.recent.IsSlowToRead(st.view, s.key)
+	settles := s.make != nil && s.edit == nil       // it copies what the quarantine holds
+	if settles && st.store.recent.Abridges(s.key) { // so it would be abridged again for nothing
+		return st.readWhole(s.key, hurries)
+	}
+	entries, abridgement, err := st.cached(s.key, hurries)
 	if err != nil || abridgement.IsWhole() {
 		return entries, abridgement, err
 	}
-	settles := s.make != nil && s.edit == nil // it copies what the quarantine holds
 	if !s.needsWhole && !settles && abridgement.Holds(s.key, st.verdicts) {
 		if entries = abridgement.Annex.Meet(entries, staged, st.view, st); !abridgement.Disturbs(entries, staged, st.view) {
 			return entries, abridgement, nil
 		}
 	}
 	abridgement.Annex.Close()
-	if entries, err = st.view.Entries(s.key); err != nil {
+	return st.readWhole(s.key, hurries)
+}
+
+func (st *stage) readWhole(key string, hurries bool) ([]crdt.Entry, crdt.Abridgement, error) {
+	if hurries {
+		return nil, crdt.Abridgement{}, errSlow
+	}
+	entries, err := st.view.Entries(key)
+	if err != nil {
 		return nil, crdt.Abridgement{}, err
 	}
 	if kept := crdt.Resolve(entries, st.view).Compact(); kept != nil {
 		entries = kept
 	}
 	clear(st.whole) // each may take a gigabyte
-	st.whole[s.key] = entries
+	st.whole[key] = entries
 	return entries, crdt.Abridgement{}, nil
+}
+
+func (st *stage) cached(key string, hurries bool) ([]crdt.Entry, crdt.Abridgement, error) {
+	if !hurries {
+		return st.store.recent.Entries(st.view, key)
+	}
+	entries, abridgement, found, err := st.store.recent.Recalled(st.view, key)
+	if err == nil && !found {
+		err = errSlow
+	}
+	return entries, abridgement, err
 }
 
 // needWhole marks the steps on one step's key. If the write has started again before, it marks

@@ -1,9 +1,11 @@
 package store_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -45,6 +47,11 @@ var plainPatterns = map[string]pattern{
 var claimPatterns = map[string]pattern{
 	"a booking adds to a total": func(i int) [][]api.Edit {
 		return [][]api.Edit{{putIfFree(fmt.Sprint("booking/", i), `{}`), plainEdit(api.Increment, "busy", `{"n":1}`)}}
+	},
+	"bookings add to a total, and so does a claim": func(i int) [][]api.Edit {
+		add := plainEdit(api.Increment, "busy", `{"n":1}`)
+		return [][]api.Edit{{putIfFree(fmt.Sprint("a/", i), `{}`), add}, {putIfFree(fmt.Sprint("b/", i), `{}`), add}, {putIfFree(fmt.Sprint("c/", i), `{}`), add},
+			{ifPresent(api.Increment, "busy", `{"n":1}`)}}
 	},
 	"a hold is renewed by a patch": func(i int) [][]api.Edit {
 		return [][]api.Edit{{withTTL(ifPresent(api.Patch, "busy", fieldOf("f", i)), "30s")}}
@@ -138,7 +145,7 @@ func (c claimant) checkCached(key string) {
 		c.t.Errorf("%s names %d quarantine entries and counts %d more, but has %d", key, len(cached.Quarantined), cached.MoreQuarantined, listed)
 	}
 	entries, abridgement, _ := v.Recent.Entries(v, key)
-	if abridgement.Annex.Close(); len(entries) > 150+min(cached.MoreQuarantined, 100) {
+	if abridgement.Annex.Close(); len(entries) > 150 {
 		c.t.Errorf("a write to %s starts from %d entries", key, len(entries))
 	}
 }
@@ -245,4 +252,49 @@ func TestReadersShareTheFirstReadingOfABusyDocument(t *testing.T) {
 	awaitIn("(*Recent).awaitLoad(", 1) // it would never end if each read the document for itself
 	endFirst()
 	second.Wait()
+}
+
+// Where other writers wait for the history to be read, this test never ends.
+func TestAWriteThatReadsALongHistoryHoldsUpNoOther(t *testing.T) {
+	here := newClaimants(t, 1)[0]
+	for round := range 60 {
+		counts := map[string]int{}
+		for field := range 500 {
+			counts[fmt.Sprint("n", field)] = 1
+		}
+		body, _ := json.Marshal(counts)
+		here.make(putIfFree(fmt.Sprint("booking/", round), `{}`), plainEdit(api.Increment, "a", string(body)))
+	}
+	for _, when := range []string{"to set a total", "after the set", "after a restart"} {
+		edit := plainEdit(api.Increment, "a", `{"n0":1}`)
+		if when == "to set a total" {
+			edit = plainEdit(api.Patch, "a", `{"n0":1000}`)
+		} else if when == "after a restart" {
+			here.crash()
+			here.shows("b") // the judge has now read all that it needs
+		}
+		release := here.packReads.stop(t, func() { here.make(edit) })
+		here.make(plainEdit(api.Put, "tide", fieldOf(when, 1)))
+		release()
+	}
+	if got := here.shows("a"); !strings.Contains(got, `"n0":1002,`) {
+		t.Errorf("the totals are %.60s", got)
+	}
+}
+
+// In each round two depots claim a field at once. The loser has seen its claim stand, and then fall.
+func TestRivalsThatKeepMeetingCostNoMoreAsTheirLostClaimsPileUp(t *testing.T) {
+	steps.LinearIn(t, "internal/crdt/", 150, func(rounds int) {
+		all := newClaimants(t, 2)
+		for i := range rounds {
+			first, second := all[i%2], all[1-i%2]
+			for _, c := range []claimant{first, second} {
+				c.make(ifPresent(api.Increment, "a", `{"n":1}`))
+				c.make(plainEdit(api.Patch, "a", fieldOf("f", i)))
+			}
+			second.take(first.TakeOwn())
+			first.take(second.TakeOwn())
+		}
+		all[0].checkCached("a")
+	})
 }

@@ -18,6 +18,7 @@ import (
 // raises an alarm, and is [Store.Behind] if it lacks changes that it had.
 func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 	s := &Store{cfg: cfg, aside: newAside(), watch: stopwatch{began: map[uint64]time.Duration{}}}
+	s.recent.Eager = cfg.AbridgeEagerly
 	if err := s.openSuperblock(); err != nil {
 		return nil, err
 	}

@@ -82,6 +82,8 @@ type Config struct {
 
 	// These two are for tests. Zero means the default.
 	MaxIngestedTxns, MaxPromptTurns int
+	// AbridgeEagerly is too: see [view.Recent.Eager].
+	AbridgeEagerly bool
 
 	Overlay  overlay.Options
 	Snapshot snapshot.Options

@@ -24,7 +24,7 @@ func (v *View) Reader(needs func(*crdt.Entry) bool) *Reader {
 
 // JSON is the Doc of [View.Get], and fails when that would.
 func (r *Reader) JSON(key string) ([]byte, error) {
-	if r.view.Recent.abridges(key) { // the overlay may have millions of entries for it
+	if r.view.Recent.Abridges(key) { // the overlay may have millions of entries for it
 		doc, err := r.view.Get(key)
 		return doc.Doc, err
 	}

@@ -24,6 +24,8 @@ const (
 	maxAbridgedCredit = 64
 	// earlierEvery is how many changes to an abridged document pass between the earlier forms that are kept.
 	earlierEvery = 64
+	// A document of so many entries, or of so many bytes in a table, takes tens of milliseconds to read afresh.
+	slowEntries, slowBytes = 20_000, 512 << 10
 	// maxEncodedText is the most that is worth copying each time that a document changes.
 	maxEncodedText = 16 << 10
 )
@@ -39,6 +41,9 @@ const (
 //
 // Its zero value is ready for concurrent use, with views of one store.
 type Recent struct {
+	// Eager has it leave out all that it can at every step, so that a simulator's small documents are abridged too.
+	Eager bool
+
 	mu     sync.Mutex
 	places map[string]*place
 	queue  []*place // in the order in which they face eviction
@@ -107,6 +112,7 @@ type recentDoc struct {
 	text, bytes int
 	// compacted is how many entries it had after it was last compacted.
 	compacted   int
+	history     int              // about how many it would have if nothing were left out
 	abridgement crdt.Abridgement // of all
 	// committed is the version that the snapshot holds. It takes the place of folded once there is an annex.
 	committed *uint64
@@ -167,9 +173,12 @@ func (d *recentDoc) foldedEntries() []crdt.Entry {
 
 // compact drops what is dead, each time that the document has grown by half. A depot
 // that cannot fold would otherwise get slower with each field that it adds and removes.
-func (d *recentDoc) compact(v *View) {
+func (d *recentDoc) compact(v *View, eagerly bool) {
 	const worthwhile = 32 // entries; fewer take less time to read than to compact
-	if len(d.all) < d.compacted+d.compacted/2+worthwhile {
+	fewestAnnexed := worthwhile / 2
+	if eagerly && len(d.all) > d.compacted {
+		fewestAnnexed = 1
+	} else if len(d.all) < d.compacted+d.compacted/2+worthwhile {
 		return
 	}
 	outlook := d.abridgement.Annex.Beside(v)
@@ -183,7 +192,7 @@ func (d *recentDoc) compact(v *View) {
 		d.all, d.encodedAll, d.abridgement = kept, encoded{}, abridgement
 		state.Resolve(kept, outlook)
 	}
-	if kept, abridgement := state.MoveToAnnex(d.abridgement, v.verdicts, v.Snapshot.Scratch()); kept != nil && abridgement.Annex.Err() == nil {
+	if kept, abridgement := state.MoveToAnnex(d.abridgement, v.verdicts, v.Snapshot.Scratch(), fewestAnnexed); kept != nil && abridgement.Annex.Err() == nil {
 		if d.committed == nil {
 			d.committed = new(v.committedVersion(&record{folded: d.foldedEntries()}))
 		}
@@ -200,6 +209,24 @@ func (r *Recent) Entries(v *View, key string) ([]crdt.Entry, crdt.Abridgement, e
 		return nil, crdt.Abridgement{}, err
 	}
 	return doc.all, doc.abridgement, nil
+}
+
+// Recalled is [Recent.Entries], unless the document would have to be read afresh.
+func (r *Recent) Recalled(v *View, key string) (entries []crdt.Entry, _ crdt.Abridgement, found bool, _ error) {
+	doc, err := r.recall(v, key)
+	if doc == nil {
+		return nil, crdt.Abridgement{}, false, err
+	}
+	return doc.all, doc.abridgement, true, nil
+}
+
+// IsSlowToRead guesses whether reading a document afresh would take long. It reads nothing.
+func (r *Recent) IsSlowToRead(v *View, key string) bool {
+	r.mu.Lock()
+	p := r.places[key]
+	isLong := p != nil && !p.doc.abridgement.IsWhole() && p.doc.history > slowEntries
+	r.mu.Unlock()
+	return isLong || v.Overlay.MayExceed(key, slowBytes)
 }
 
 // read remembers the document if it has at least so many entries.
@@ -266,13 +293,13 @@ func (r *Recent) load(v *View, key string, worthEntries int) (*recentDoc, error)
 	if doc.all = rec.entries(); len(doc.all) < worthEntries || staysTooLarge(doc.folded) {
 		return doc, nil
 	}
-	if crdt.Bulky(doc.all) {
+	if doc.history = len(doc.all); crdt.Bulky(doc.all) {
 		r.bulky.Lock()
 		defer r.bulky.Unlock()
 	}
 	admitted := r.admits(key)
 	if admitted || len(doc.all) >= crowdedEntries {
-		doc.compact(v)
+		doc.compact(v, r.Eager)
 	}
 	if (admitted || !doc.abridgement.IsWhole()) && crdt.Footprint(doc.folded)+crdt.Footprint(doc.all) < recentBytes {
 		doc.text = detach(doc.folded) + detach(doc.all)
@@ -309,13 +336,13 @@ func (r *Recent) update(v *View, doc recentDoc) (*recentDoc, error) {
 	if doc.encodedAll.count > 0 {
 		doc.all, doc.text = doc.encodedAll.decode(), len(doc.encodedAll.text)
 	}
-	if len(news) > 0 {
+	if doc.history += len(news); len(news) > 0 {
 		doc.changed, doc.text, doc.encodedAll = true, doc.text+detach(news), encoded{}
 		if doc.all = crdt.Join(nil, doc.all, news); doc.text > textBytes(doc.folded)+4*textBytes(doc.all) {
 			doc.text = textBytes(doc.folded) + detach(doc.all)
 		}
 	}
-	if doc.compact(v); doc.abridgement.Annex.Err() != nil {
+	if doc.compact(v, r.Eager); doc.abridgement.Annex.Err() != nil {
 		return nil, nil
 	}
 	r.keep(&doc, v)
@@ -346,7 +373,8 @@ func (d recentDoc) copy() recentDoc {
 	return d
 }
 
-func (r *Recent) abridges(key string) bool {
+// Abridges reports whether something has been left out of the last form of a document.
+func (r *Recent) Abridges(key string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.places[key]
