@@ -23,6 +23,7 @@ Reads still go by the node's clock, and the documents show again once it is mend
 Refusing to compact after a leap was rejected on paper: a lone depot whose slow clock had been put right would never compact again.
 
 If most of the clocks that a ballot reads are wrong *and agree with one another*, they are believed. That is just what a swarm sees after a power cut, and there is no other source of the time.
+The first epoch's time is the founder's word too. So a lone clock that is ahead at `init`, is mended, and is ahead again at the very next compaction is still believed.
 
 ## What it cost
 
