@@ -118,3 +118,15 @@ func TestAHoldThatASlowClockRenewedIsStillHeld(t *testing.T) {
 		o.ends(`{"round":3,"ship":"Bea"}`)
 	}
 }
+
+func TestAnUnsureDeadlineDoesNotHoldUpALaterDocumentsExpiry(t *testing.T) {
+	o := newSlowOutage(t)
+	o.book(o.away, Put, `{"ship":"Bea"}`, true)
+	o.heal()
+	o.writeFor(o.home, Put, `{"ship":"Ada"}`, true, 500)
+	o.writeFor(o.home, Put, `{"ship":"Cleo"}`, false, 0)
+	o.ends(`{"ship":"Cleo"}`)
+	if o.home.state().Provisional() {
+		t.Error("two epochs hold the document, and it is not final")
+	}
+}
