@@ -31,7 +31,7 @@ Two other ways were rejected on paper. A name for the incarnation that is derive
 ## What it cost
 
 Space, counted from the format. A note has about 30 bytes and its path, or 60 for increments, where it had 15, and a snapshot keeps it for good. Objects have notes too.
-A retry's increments are never added into the sum, so each leaves an entry of about 30 bytes until its document is deleted. Every read of such a document decodes its notes. The formats of a Settle and of a record changed.
+A retry's increments are never added into the sum, so each leaves an entry of about 30 bytes until its document is deleted. Every read of such a document decodes its notes: after 500 retries of one field it took 1.4 ms and not 0.1, or 6 ms and not 2 for a counter (one run, on a busy machine). The formats of a Settle and of a record changed.
 
 ## The test
 

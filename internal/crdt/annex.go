@@ -148,7 +148,7 @@ func (s *State) newMover(was Abridgement, fewest int) *mover {
 			candidates++
 		}
 	}
-	if candidates < fewest {
+	if candidates < fewest || s.copies.ended {
 		return nil
 	}
 	m := &mover{abridger: abridger{State: s, gone: make([]bool, len(s.entries)), relies: slices.Clone(was.relies)}, latestClaims: map[Path]int{}}

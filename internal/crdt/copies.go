@@ -43,6 +43,12 @@ type copyPlace struct {
 	counts bool
 }
 
+// fieldID names a field of an incarnation.
+type fieldID struct {
+	incarnation clock.Dot
+	path        Path
+}
+
 type original struct {
 	change clock.Dot
 	path   Path
@@ -59,6 +65,8 @@ type copies struct {
 	counters map[Path][]*copied
 	// paths has those of all the notes. A cache keeps these fields whole.
 	paths map[Path]bool
+	// notLeft remembers [State.notLeft], since a counter may have thousands of copies.
+	notLeft map[fieldID]sighting
 	// ended says that the state has an End that was worked out, and is in nobody's changes.
 	ended bool
 }
@@ -76,7 +84,7 @@ func (all *copies) areOne(p Path, a, b clock.Dot) bool {
 
 // readCopies finds the copies, and takes away those that have been handed over.
 func (s *State) readCopies(settles []int) {
-	all := copies{byPlace: map[copyPlace]*copied{}, twins: map[original][]*copied{}, counters: map[Path][]*copied{}, paths: map[Path]bool{}}
+	all := copies{byPlace: map[copyPlace]*copied{}, twins: map[original][]*copied{}, counters: map[Path][]*copied{}, paths: map[Path]bool{}, notLeft: map[fieldID]sighting{}}
 	for _, i := range settles {
 		all.settles = append(all.settles, &retried{wholeSettlingOf(&s.entries[i]), s.entries[i].Dot(), i, s.inForce(i)})
 	}
@@ -185,7 +193,7 @@ func overwrites(e *Entry, change clock.Dot) bool {
 
 // weighCopies makes twins one value. It returns the Ends that follow from that, which the entries must be weighed again with.
 func (s *State) weighCopies() (ends []Entry) {
-	if len(s.copies.list) < 2 {
+	if clear(s.copies.notLeft); len(s.copies.list) < 2 {
 		return nil
 	}
 	takenWith := map[*retried][]*retried{} // for each retry, the others whose replaced copies were twins of its own

@@ -56,8 +56,12 @@ func (s *State) isHeldBack(c *copied) bool {
 	if l == nil {
 		return false
 	}
-	lo, hi := s.field(l.id, c.path)
-	seen := s.notLeft(l, lo, hi)
+	seen, known := s.copies.notLeft[fieldID{l.id, c.path}]
+	if !known {
+		lo, hi := s.field(l.id, c.path)
+		seen = s.notLeft(l, lo, hi)
+		s.copies.notLeft[fieldID{l.id, c.path}] = seen
+	}
 	return s.status[c.at].wear == live && seen.leaves(&s.entries[c.at]).count > 0
 }
 

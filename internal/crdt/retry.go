@@ -343,13 +343,9 @@ func (ed *editor) restOnEntry(h *Held) {
 // takeFromTxn accounts for the increments of a transaction that waits. To retry
 // a stranded retry is also to retry its entry, whose increments may yet turn up.
 func (ed *editor) takeFromTxn(h *Held, txn clock.Dot, notes []note) {
-	type place struct {
-		incarnation clock.Dot
-		path        Path
-	}
-	var places []place
-	taken := map[place]*sighting{}
-	take := func(at place, from, upto sighting) {
+	var places []fieldID
+	taken := map[fieldID]*sighting{}
+	take := func(at fieldID, from, upto sighting) {
 		if taken[at] == nil {
 			places, taken[at] = append(places, at), &sighting{start: new(sighting)}
 		}
@@ -358,12 +354,12 @@ func (ed *editor) takeFromTxn(h *Held, txn clock.Dot, notes []note) {
 	}
 	for i := 0; i < len(ed.entries) && h.Reason == Orphaned; i++ {
 		if e := &ed.entries[i]; e.Kind == Shard && e.Guarded && e.txn() == txn {
-			take(place{e.Incarnation, e.Path}, sighting{}, sighting{open: []reading{readingOf(e)}})
+			take(fieldID{e.Incarnation, e.Path}, sighting{}, sighting{open: []reading{readingOf(e)}})
 		}
 	}
 	for i := 0; i < len(notes) && ed.isSettling(txn); i++ {
 		for _, pc := range notes[i].increments {
-			take(place{pc.lay, notes[i].path}, pc.from, pc.upto)
+			take(fieldID{pc.lay, notes[i].path}, pc.from, pc.upto)
 		}
 	}
 	for _, at := range places {

@@ -94,21 +94,20 @@ func (s *State) wasOverwritten(n *note) bool {
 
 // earlierRetries is the notes of the retries that wrote to the present document, by extent.
 type earlierRetries struct {
-	at      map[Path][]*copied
-	beneath map[Path]int64 // the latest time of any note within a path
+	*State
+	at, beneath map[Path][]*copied // the newest first
 }
 
 func (s *State) earlierRetries() earlierRetries {
-	all := earlierRetries{map[Path][]*copied{}, map[Path]int64{}}
-	for _, c := range s.copies.list {
-		isEmptyNow := c.form != formAbsent && s.shown(c.path) == nil && s.mayAddAt(c.path)
-		if !c.by.stands || c.time == 0 || !s.Exists() || !s.isRoot(c.by.into) || isEmptyNow || s.wasOverwritten(&c.note) {
+	all := earlierRetries{s, map[Path][]*copied{}, map[Path][]*copied{}}
+	for _, c := range slices.Backward(s.copies.list) {
+		if !c.by.stands || c.time == 0 || !s.isInDocument(c) {
 			continue
 		}
 		p := extent(c.path, c.form)
 		all.at[p] = append(all.at[p], c)
 		for above := range p.parents() {
-			all.beneath[above] = max(all.beneath[above], c.time)
+			all.beneath[above] = append(all.beneath[above], c)
 		}
 	}
 	return all
@@ -117,14 +116,20 @@ func (s *State) earlierRetries() earlierRetries {
 // outdate reports whether a later value has been retried in a leaf's place.
 func (all earlierRetries) outdate(l *leaf) bool {
 	p := extent(l.path, l.form)
-	isLater := func(c *copied) bool { return c.time > l.from.Time }
+	isLater := func(c *copied) bool {
+		if c.time <= l.from.Time {
+			return false
+		}
+		isEmptyNow := c.form != formAbsent && all.shown(c.path) == nil && all.mayAddAt(c.path)
+		return !isEmptyNow && !all.wasOverwritten(&c.note)
+	}
 	for above := range p.parents() {
 		if slices.ContainsFunc(all.at[above], isLater) {
 			return true
 		}
 	}
-	replaces := func(c *copied) bool { return isLater(c) && (c.form != formCount || !l.takesIncrements()) }
-	return all.beneath[p] > l.from.Time || slices.ContainsFunc(all.at[p], replaces)
+	replaces := func(c *copied) bool { return (c.form != formCount || !l.takesIncrements()) && isLater(c) }
+	return slices.ContainsFunc(all.beneath[p], isLater) || slices.ContainsFunc(all.at[p], replaces)
 }
 
 // retryInBulk returns those of an entry's leaves that no later value has been retried over. Increments
