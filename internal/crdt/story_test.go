@@ -772,6 +772,9 @@ func FuzzEntries(f *testing.F) {
 		op, body, claim := s.randomEdit(true)
 		_, _ = s.write(r, op, body, claim) // some increments are refused
 		s.sync(s.anyone(), r)
+		if held := r.state().Quarantine(); len(held) > 0 && s.rng.IntN(2) == 0 {
+			s.settle(r, "k", &held[0], true)
+		}
 		var b []byte
 		for _, e := range r.overlay["k"] {
 			b = AppendEntry(b, &e)
