@@ -373,6 +373,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A retry by filter adds to a counter's set an increment that the set had already replaced](bug-bulk-retry-counts-an-increment-that-a-late-set-had-seen.md) |
 | 3 | wrong answer | [A depot's claim felled a batch that the depot had seen standing](bug-own-claim-fells-a-batch-that-it-saw.md) |
 | 3 | wrong answer | [The receipt of a batch can name a change before the batch's last](bug-receipt-names-a-change-before-the-batchs-last.md) |
+| 3 | wrong answer | [A conditional delete of a hold that had come back was refused, until the next epoch](bug-release-of-a-revived-hold-is-refused.md) |
 | 3 | wrong answer | [After a start that could not flush, writes that damage then took from the log were reported without a count](bug-start-does-not-record-the-writes-that-it-read.md) |
 | 3 | security | [The status showed a token that is limited to prefixes the keys of other documents](bug-alarms-show-keys-to-a-limited-token.md) |
 | 3 | security | [While the swarm's tokens could not be read, a port that had been idle honoured one that was revoked long before](bug-damage-brings-back-a-revoked-token.md) |
@@ -403,6 +404,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A late renewal in a batch beats a rival batch that had claimed the expired hold](bug-renewing-batch-beats-a-batch-that-claimed-the-expired-hold.md) |
 | 3 | broken promise | [A swarm whose nodes restarted more often than its interval never compacted on its timer](bug-restarts-put-off-compaction-for-ever.md) |
 | 3 | broken promise | [A retry that an epoch holds without what it builds on is neither shown nor listed](bug-retry-that-waits-in-an-epoch-is-not-listed.md) |
+| 3 | broken promise | [A write from a slow clock was listed as expired, though the document that it saw lived on](bug-slow-clock-writes-into-a-document-with-a-successor.md) |
 | 3 | broken promise | [`tideline verify` called a folder sound although its superseded values were destroyed](bug-verify-passes-a-destroyed-list-of-superseded-values.md) |
 
 <!-- end of bugs -->

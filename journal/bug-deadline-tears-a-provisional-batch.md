@@ -26,7 +26,7 @@ Two other ways were rejected on paper. To judge again when the deadline passes w
 The first draft let a batch stand again once the deadline's document was deleted. The simulator showed a delete that so left a document showing at its own depot.
 Now a delete changes nothing, and a write that puts the deadline off lists the batches that it saw fallen to it, which stay so.
 
-A deadline that arrives after an epoch has made the batch final takes its one document, as a late delete does. And a deadline that raced a longer one lists all of its document, with the parts of batches that raced neither.
+A deadline that arrives after an epoch has made the batch final takes its one document, as a late delete does. And a deadline that raced a longer one lists all of its document when it passes. A batch that did not race it has stood whole until then, and its values are listed with the rest so as not to be lost.
 
 ## What it cost
 

@@ -25,6 +25,8 @@ That replaced the guesses that [the simpler case](bug-renewal-loses-to-a-takeove
 
 While a takeover is overturned, a transaction that arrives with an earlier turn has the batches that yielded, and all that builds on them, judged twice more. A takeover that an epoch has refuted needs no trial. No format changed.
 
+A plain delete or deadline can fell a batch that stood only during a trial, and so let the takeover stand after all. A provisional outcome then changes at the very depot that made that write. A search saw it in about one of 3,000 stories that were full of such races.
+
 ## The test
 
 `TestARenewalInABatchFallsOnlyToATakeoverThatStands` and `TestAnOverturnedTakeoverHasAnotherTrial` in `internal/crdt`, and `lab/bugs/testdata/renewal-loses-to-a-takeover-that-loses/run`.

@@ -61,7 +61,8 @@ func (s *State) lastingRoot() *incarnation {
 	for _, l := range s.roots {
 		mayBeCleared := false
 		for at := range s.clearings(l) {
-			mayBeCleared = mayBeCleared || s.Expires() != 0 && s.Expires() <= s.entries[at].Time
+			// The document's deadline may be that of the creation which took this one's place.
+			mayBeCleared = mayBeCleared || min(endOfLife(s.latestExpiry()), endOfLife(l.expiry)) <= s.entries[at].Time
 		}
 		if !mayBeCleared {
 			return l

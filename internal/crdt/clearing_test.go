@@ -405,3 +405,20 @@ func TestADeleteDoesNotBringBackWhatExpiredWithItsDocument(t *testing.T) {
 		o.ends("")
 	}
 }
+
+// The epoch has the successor standing. A renewal then brings the hold back, which ousts that.
+func TestAHoldThatHasComeBackCanBeReleased(t *testing.T) {
+	o := newOutage(t, `{"ship":"Ada"}`, true, minute/2)
+	o.writeFor(o.home, Patch, `{}`, false, never)
+	o.away.skew = minute * 3 / 4
+	o.writeFor(o.away, Put, `{"ship":"Bea"}`, false, 0)
+	o.compact(o.away)
+	o.heal()
+	if o.writeFor(o.home, Delete, ``, true, 0); o.home.state().Exists() {
+		t.Fatalf("the release has lost: %s", describe(o.home.state()))
+	}
+	o.compact(o.office)
+	if o.heal().Exists() {
+		t.Errorf("it has lost in the next epoch: %s", describe(o.home.state()))
+	}
+}

@@ -313,5 +313,6 @@ func (r *Replay) shortens(e *Entry, at turn, batch *record, p *part) bool {
 			return false
 		}
 	}
-	return !r.isForgotten(lifeAt(e), e.Incarnation)
+	endsItItself := slices.ContainsFunc(r.enders(lifeAt(e)), func(end ender) bool { return end.txn == batch.id })
+	return !endsItItself && !r.isForgotten(lifeAt(e), e.Incarnation)
 }

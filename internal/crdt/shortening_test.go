@@ -168,3 +168,18 @@ func TestABatchDoesNotLookAtEveryRenewal(t *testing.T) {
 		}
 	})
 }
+
+// By the slow clock the old slot has not expired, and has merged with its successor, whose deadline is later.
+func TestABatchFromASlowClockWritesToTheDocumentThatLasts(t *testing.T) {
+	b := newBooking(t)
+	b.give(b.deleter, Patch, false, minute)
+	b.now += 2 * minute
+	b.give(b.deleter, Put, false, day)
+	b.heal()
+	b.booker.skew = -10 * minute
+	b.book(Patch, `{"ship":"Ada"}`, false)
+	b.heal()
+	if got := describe(b.other.stateOf("slot").At(b.now)); got != `{"ship":"Ada","state":"closing"}` {
+		t.Errorf("the slot is [%s]", got)
+	}
+}

@@ -73,3 +73,12 @@ func TestAnOverturnedTakeoverHasAnotherTrial(t *testing.T) {
 		t.Fatalf("renewed at first: %t; the hold is now [%s]", renewed, describe(home.state()))
 	}
 }
+
+// The rival writes the expired key with no condition, so its new document could merge with the old, had it not taken that over.
+func TestATakeoverDoesNotFallToTheDeadlineOfWhatItTakesOver(t *testing.T) {
+	o := newOutage(t, `{"ship":"Ada"}`, false, minute)
+	o.writeFor(o.home, Patch, `{}`, false, day)
+	o.now += 2 * minute
+	o.batch(o.away, o.edit("k", Put, `{"ship":"Bea"}`, false, 0), o.edit("berth", Put, `{}`, true, 0))
+	o.ends(`expired 1 {"ship":"Ada"}; {"ship":"Bea"}`)
+}
