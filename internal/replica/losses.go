@@ -33,9 +33,7 @@ const answerWithin = 20 * time.Second
 
 // tendLosses takes at most one of those steps.
 func (r *Replica) tendLosses() {
-	if r.state == api.StateOffline {
-		clear(r.chores.askedAt)
-	}
+	r.noteAsked()
 	// The roster must show what the last step wrote.
 	rosterFresh := !r.members.changed.Load() && !r.members.read.running
 	if !r.chores.loss.ready(r) || !rosterFresh {
@@ -79,12 +77,22 @@ func (r *Replica) tendOwnLoss(loss store.Loss) (started bool) {
 	return true
 }
 
-// hasWaited reports that the members have had their time to bring back the lost changes. The first call starts that.
-func (r *Replica) hasWaited(loss store.Loss) bool {
-	if _, begun := r.chores.askedAt[loss.Round]; !begun {
-		r.chores.askedAt[loss.Round] = r.host.Now()
+// noteAsked starts the members' time to bring back the lost changes. That runs while this node catches up too, but starts again if it is cut off.
+func (r *Replica) noteAsked() {
+	if r.state == api.StateOffline || r.state == api.StateJoining {
+		clear(r.chores.askedAt)
+		return
 	}
-	return r.host.Now().Sub(r.chores.askedAt[loss.Round]) >= answerWithin
+	for _, loss := range r.store.Losses() {
+		if _, begun := r.chores.askedAt[loss.Round]; !begun {
+			r.chores.askedAt[loss.Round] = r.host.Now()
+		}
+	}
+}
+
+func (r *Replica) hasWaited(loss store.Loss) bool {
+	began, begun := r.chores.askedAt[loss.Round]
+	return begun && r.host.Now().Sub(began) >= answerWithin
 }
 
 func (r *Replica) reportOf(loss store.Loss) roster.Reported {

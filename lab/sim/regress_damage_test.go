@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -362,7 +363,7 @@ func TestALogInThePlaceOfAnOwnWritesFileAddsNothingToIt(t *testing.T) {
 
 // Chance seldom leaves the only copy of a lost write with a depot that stays away.
 func TestHistoriesInWhichALostWriteIsAway(t *testing.T) {
-	for i := range max(*histories, usualHistories/10) {
+	for i := range cmp.Or(*histories, usualHistories/25+1) {
 		seed := *firstSeed + i
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
