@@ -26,12 +26,17 @@ func (r *Replica) givenUpPause() time.Duration {
 	return time.Duration(1+max(place, 0)%givenUpTurns) * givenUpTurn
 }
 
-// mayHoldAHole reports that some changes beyond the cut are of a writer that has lost some. Nodes may then fold differently.
+// mayHoldAHole reports that some changes beyond the cut are of a writer that has lost some.
 func (r *Replica) mayHoldAHole() bool {
 	return slices.ContainsFunc(r.members.losses, func(l roster.Reported) bool {
 		w := clock.WriterID(l.Writer)
 		return r.store.Seq(w) > r.manifest.Cut[w]
 	})
+}
+
+// mayFoldDifferently allows for a report that came with the cut's last changes, and has yet to be read.
+func (r *Replica) mayFoldDifferently() bool {
+	return r.mayHoldAHole() || r.members.changed.Load() || r.members.read.running
 }
 
 // askVerdict asks for an epoch if this node holds a filled hole that none has decided on.

@@ -163,7 +163,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	if err = cfg.Follow.admits(manifest); err == nil {
 		r.compact, err = compact.New(h, compact.Config{
 			Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Wall: r.timeOfDay.own, Log: sc.Log, AnyBehind: r.anyBehind,
-			MayDiffer: r.mayHoldAHole,
+			MayDiffer: r.mayFoldDifferently,
 		}, sc.FS, candidates{r})
 	}
 	if err != nil {

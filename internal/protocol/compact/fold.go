@@ -223,9 +223,12 @@ func (c *Compact) compareFold() {
 	if d == nil || d.result == (epoch.Hash{}) || c.compared == p {
 		return
 	}
+	if d.result != p.Hash && c.cfg.MayDiffer != nil && c.cfg.MayDiffer() {
+		return // it may know better at a later tick
+	}
 	c.compared = p
 	c.mismatchAlarm = ""
-	if d.result != p.Hash && (c.cfg.MayDiffer == nil || !c.cfg.MayDiffer()) {
+	if d.result != p.Hash {
 		c.mismatchAlarm = fmt.Sprintf("this node folded %s where others proposed %s; check its memory, disk and version",
 			c.candidate(d.result), c.candidate(p.Hash))
 		c.log.Error(c.mismatchAlarm, "epoch", c.parent)
