@@ -31,7 +31,7 @@ Two depots that are apart may each keep replacing a document as it expires. If t
 
 ## What it cost
 
-One list in an Expiry, which is nearly always empty. A key that has clearings sorts its incarnations when it is read.
+One list in an Expiry, which is nearly always empty. A key that has clearings sorts its incarnations when it is read. With 1,000 of them, one run on a busy machine took 2.7 ms, against 1.5 ms before.
 
 ## The test
 

@@ -84,7 +84,7 @@ func (s *State) assignExpiries(unended []*incarnation, tr *trial) {
 				continue
 			}
 			apply(relied, l)
-			if since := s.incarnation(relied.Incarnation).expiry; !outlasts(since, endOfLife(relied)) { // a longer one is a companion's
+			if since := s.incarnation(relied.Incarnation).expiry; l.expiry == relied && !outlasts(since, endOfLife(relied)) { // a longer one is a companion's
 				apply(since, l)
 			}
 		}

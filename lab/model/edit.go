@@ -376,7 +376,7 @@ func (h *History) timeIsUnreliable(e *edit, earlier []*edit) bool {
 // Sources counts, for each atom, the values with it that the depot held.
 func (e *edit) relateTo(other *edit, sources map[atom]int) {
 	then := e.outcomeThen(other)
-	endedAlready := e.ends() && slices.ContainsFunc(other.endedBy, func(d *edit) bool { return !e.missed(d) })
+	endedAlready := e.deletes() && slices.ContainsFunc(other.endedBy, func(d *edit) bool { return !e.missed(d) })
 	foundItGone := !e.existed && (e.creates() || e.deletes() && e.mayClear)
 	if (e.ends() || foundItGone) && then.mayStand() && !then.mayWait && !then.quarantined && !endedAlready {
 		other.endedBy = append(other.endedBy, e)
