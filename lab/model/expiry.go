@@ -69,7 +69,9 @@ func (k *key) mayYetComeBack() bool {
 				sawItThere := r.existed && r.saw(t) && r.foundDeadline == t.deadline() && t.allFoundBy(r)
 				return sawItThere && c.saw(r) && k.stands(r) && (r.ends() || r.outlasts(t))
 			}
-			return t.wasClearedBy(c) && !slices.ContainsFunc(k.edits, undidIt)
+			// A deadline from an unchecked clock may yet be put off, and then overtake the one that c went by.
+			mayBePostponed := t.deadline() <= k.history.epochs[k.Epoch-1].Time && c.mayClear && !t.saw(c)
+			return (t.wasClearedBy(c) || mayBePostponed) && !slices.ContainsFunc(k.edits, undidIt)
 		})
 	})
 }
