@@ -157,6 +157,8 @@ func TestWritesThatTheDiskReadsAfterTheyWereGivenUpAreListed(t *testing.T) {
 	d.world.Heal()
 	d.start()
 	a.await("the last write shows", func() bool { return a.shows("w/99") })
+	was := d.epoch
+	d.await("an epoch has given them up for good", func() bool { return d.epoch != was })
 	must(t, a.Front().ClearLoss(t.Context(), a.Status(false).Losses[0].ID))
 	d.await("the loss is forgotten", func() bool { return len(d.store.Losses()) == 0 })
 	d.node.Crash()
