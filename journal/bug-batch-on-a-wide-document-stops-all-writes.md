@@ -37,3 +37,7 @@ In `internal/storage/store`: `TestASlowWriteHoldsUpOnlyTheWritesToItsKeys` and t
 ## The review
 
 A review of the first fix, which only combined and bounded, found that 100 patches and 100 increments in turn held all writers for 6 s and then got 413. The reproduction now ends with that batch. Combining also had [two faults of its own](bug-combined-batch-answers-with-another-version.md).
+
+A review of drafting aside played random histories in which every batch skips numbers, while its depot writes, hears peers and changes its epoch (`TestWhatHappensDuringASlowWriteMightAsWellHappenBeforeOrAfterIt`). The skipped numbers changed no outcome.
+But a draft could outlast [its clock](bug-slow-write-keeps-a-corrected-clock.md), [its document](bug-slow-write-edits-a-document-that-has-gone.md), [its condition](bug-slow-claim-is-told-that-its-condition-holds.md) and [its store](bug-store-closes-beneath-a-slow-write.md), and [held up rebuttals](bug-rebuttal-waits-for-a-slow-write.md).
+Of 2,000 histories with combining, four differed from their plain twins, and only in the quarantine: by an entry's reason, or by a removal that was not listed.

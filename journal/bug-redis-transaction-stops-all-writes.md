@@ -32,3 +32,5 @@ Commands of different kinds that take turns on one wide hash still cost their ow
 ## The review
 
 A review of the first fix, which only took patterns out of the lock, found that one write and 200 `HGET`s of two wide hashes held all writers for 8 s, and was then refused. The reproduction now ends with that transaction.
+
+A later review ran the reproduction again, and saw the tests of shared steps and of repeated answers fail without their fixes. What it found in drafting aside is told with [the same bug over HTTP](bug-batch-on-a-wide-document-stops-all-writes.md).

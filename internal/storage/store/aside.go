@@ -4,7 +4,9 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
@@ -13,7 +15,8 @@ import (
 // goroutine and with no lock. It goes through the queue again only to be logged.
 //
 // Meanwhile its keys are reserved: this node's other writes to them wait, so its conditions and its totals
-// stay true. Peers' changes and swaps go on, as they do beside any write.
+// stay true. Peers' changes and swaps go on, as they do beside any write. A draft that
+// would no longer mean what its client asked for is made again: see [stage.canLog].
 //
 // Entries name their change, and cannot be numbered afresh. So the draft leaves some numbers free for
 // the writes that overtake it. Those that they do not take stay unused, as inside any span.
@@ -21,9 +24,19 @@ type aside struct {
 	turn     chan struct{} // full while a write is drafted aside, or one that had to wait for it is made
 	refusals chan error    // for those that wait for the turn
 	reserved atomic.Pointer[reservation]
+	stopping atomic.Bool
 }
 
 func newAside() *aside { return &aside{turn: make(chan struct{}, 1), refusals: make(chan error)} }
+
+var errStopping = api.Errorf(api.CodeUnavailable, "this node is stopping, and has not made the write")
+
+// stop turns away the write that is being drafted, and those that wait for it. It returns once they have left the store.
+func (a *aside) stop() {
+	a.stopping.Store(true)
+	a.turn <- struct{}{}
+	<-a.turn
+}
 
 // maxWorkInTurn is the [crdt.Footprint] of all that one submission may resolve and make while others
 // wait, but for its last step. That is some tenths of a second. Tests change it.
@@ -61,7 +74,7 @@ func (a *aside) putsOff(w *write) error {
 		return errGivesWay
 	}
 	r := a.reserved.Load()
-	if r == nil || r.by == w {
+	if r == nil || r.by == w || w.rebuts != nil { // a rebuttal changes no document, and must be in time
 		return nil
 	}
 	// A write with no steps closes totals or withdraws values, in any document.
@@ -95,6 +108,10 @@ func (s *Store) resume(writes []*write) []*write {
 		refuseAll(writes, err)
 		return nil
 	}
+	if s.aside.stopping.Load() {
+		refuseAll(writes, errStopping)
+		return nil
+	}
 	if errors.Is(first.err, errReserved) {
 		return s.queueAll(writes)
 	}
@@ -113,7 +130,10 @@ func (s *Store) commitAside(w *write) {
 	w.slow = true
 	// The first pass through the queue waits for the earlier writes to its keys, and gives it its terms.
 	for headroom := clock.Seq(0); len(s.queueAll([]*write{w})) > 0; headroom = max(leastHeadroom, headroomGrowth*headroom) {
-		if w.draft, w.err = s.draftAside(w, headroom); w.err != nil && !errors.Is(w.err, errSlow) {
+		if w.draft, w.err = s.draftAside(w, headroom); s.aside.stopping.Load() {
+			w.err = errStopping
+		}
+		if w.err != nil && !errors.Is(w.err, errSlow) {
 			return
 		}
 	}
@@ -138,7 +158,38 @@ func (s *Store) draftAside(w *write, headroom clock.Seq) (*draft, error) {
 // mayGoOn is asked before each step of a write.
 func (st *stage) mayGoOn(w *write, work int) bool {
 	if w.slow {
-		return st.store.Seq(st.writer) <= st.seq
+		return st.store.Seq(st.writer) <= st.seq && !st.store.aside.stopping.Load()
 	}
 	return work <= maxWorkInTurn
+}
+
+// maxClockLeap is well under the least error for which the node postpones deadlines.
+const maxClockLeap = 10 * time.Second
+
+// addSlow stages a slow write's draft, or else gives it the terms for another.
+func (st *stage) addSlow(w *write) error {
+	if st.canLog(w.draft, w.terms) {
+		// It may fall to a claim that has arrived since. Another draft then finds whether its conditions still hold.
+		err := st.addDraft(w, w.draft)
+		if !errors.Is(err, errFallsAtOnce) || w.hasFallen {
+			return err
+		}
+		w.hasFallen = true
+	}
+	w.terms = st.terms
+	return errSlow
+}
+
+// canLog reports whether a draft that was made aside, on some earlier terms, is still good.
+func (st *stage) canLog(a *draft, then terms) bool {
+	if a == nil || then.writer != st.writer || a.after < st.seq {
+		return false
+	}
+	// Damage may have taken a document that it edits. So may an epoch, if it would have renewed that.
+	damaged := then.falls != st.falls
+	expired := a.deadline != 0 && a.deadline <= st.EpochTime() && a.epoch != st.view.Epoch()
+	// The node goes over its deadlines when it learns the time, and does not see a draft's.
+	leap := time.Duration(st.now-then.now)*time.Millisecond - st.steady.Sub(then.steady)
+	learntTheTime := leap.Abs() > maxClockLeap || then.unsure && !st.unsure
+	return !damaged && !expired && !learntTheTime
 }

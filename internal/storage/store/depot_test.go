@@ -85,10 +85,14 @@ func (d *depot) hear(n int) error {
 }
 
 // compact folds all that is held, and swaps to it.
-func (d *depot) compact() error {
+func (d *depot) compact() error { return d.compactBy(epoch.Plan{}) }
+
+// compactBy fills in the plan's cut and its voters.
+func (d *depot) compactBy(plan epoch.Plan) error {
 	defer d.Pin()()
 	parent, m := d.Epoch()
-	id, err := d.Fold(d.t.Context(), parent, epoch.Plan{Cut: d.Clock(), Voters: m.Voters})
+	plan.Cut, plan.Voters = d.Clock(), m.Voters
+	id, err := d.Fold(d.t.Context(), parent, plan)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,10 @@
 package store
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/tidewater-freight/tideline/api"
+)
 
 // QueuedWrites counts the writes that wait for a group to take them.
 func (s *Store) QueuedWrites() int {
@@ -28,4 +32,21 @@ func DraftAsideFrom(t *testing.T, bytes int) {
 	was := maxWorkInTurn
 	t.Cleanup(func() { maxWorkInTurn = was })
 	maxWorkInTurn = bytes
+}
+
+// WriteWhile is [Store.Write], and calls meanwhile each time that it has drafted all the edits aside.
+func (s *Store) WriteWhile(edits []api.Edit, meanwhile func()) (Receipt, error) {
+	w := new(write)
+	for i := range edits {
+		if err := w.edit(&edits[i]); err != nil {
+			return Receipt{}, err
+		}
+	}
+	w.steps = append(w.steps, step{key: edits[len(edits)-1].Key, see: func([]byte) (bool, error) {
+		if w.slow {
+			meanwhile()
+		}
+		return false, nil
+	}})
+	return s.submit(w)
 }

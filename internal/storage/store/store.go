@@ -283,8 +283,9 @@ func (s *Store) damageAlarm(part string, damage error) {
 	s.Raise(fmt.Sprintf("damage was found in %s (%s). The node is repairing it. Check this depot's disk", part, detail))
 }
 
-// Close releases the files. Nothing else may be running.
+// Close releases the files. Nothing else may be running, but for slow writes, which it turns away.
 func (s *Store) Close() (err error) {
+	s.aside.stop()
 	if s.log != nil {
 		// With the log's exact end on record, the next start can tell just what is gone from it.
 		err = s.closeSegment(s.log)

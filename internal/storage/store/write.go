@@ -54,9 +54,10 @@ type write struct {
 	rebuts    func() time.Time // see [Store.Rebut]
 
 	// A slow write is drafted aside, on the terms that the queue's leader gave it: see [aside].
-	slow  bool
-	terms terms
-	draft *draft
+	slow      bool
+	terms     terms
+	draft     *draft
+	hasFallen bool // see [stage.addSlow]
 
 	submission *submission
 	client     context.Context // ends if nobody waits for the answer any more. It may be nil
