@@ -28,3 +28,7 @@ A feed still answers 507 if some 200,000 documents change while the disk is full
 ## The test
 
 `TestFeedsOfAnySizeAreServedOnAFullDisk` and `TestACursorThatNoRowBearsOutIsRefusedAfterARestart` in `internal/daemon/derived`. The reproduction is `lab/bugs/testdata/full-disk-refuses-the-change-feed/run`.
+
+## The review
+
+A review had five clients read a feed at random while the disk filled and emptied, with deadlines, epochs, missed changes, reopenings and restarts, and with a bypass on every full disk. In 2,300 comparisons no copy had a gap. It raised the format's version to 2, since an earlier build would have honoured a bypass's cursors.

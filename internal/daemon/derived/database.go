@@ -21,7 +21,7 @@ const (
 	tablePrefix = "t"
 )
 
-const formatVersion = "1"
+const formatVersion = "2"
 
 // database holds all the tables. After its first failure it must be closed, and opened again.
 type database struct {

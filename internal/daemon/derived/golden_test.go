@@ -13,7 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/lab/golden"
 )
 
-// TestGoldenTables pins every key and value of an index and a feed, a cursor, and the two files beside LevelDB's own.
+// TestGoldenTables pins every key and value of an index and a feed, its cursors, and the two files beside LevelDB's own.
 func TestGoldenTables(t *testing.T) {
 	must := func(err error) {
 		t.Helper()
@@ -49,6 +49,8 @@ func TestGoldenTables(t *testing.T) {
 
 	var file golden.File
 	file.AddLine("cursor %s", f.issue(&b, cursor{feed: f.id, after: 3, began: 2}))
+	f.state.Bypass = "BYPASSAAAAAA"
+	file.AddLine("cursor %s", f.issue(&b, cursor{feed: f.id, after: 3, began: 2, walked: "m/c"}))
 	must(f.commit(&b))
 	addFile := func(name string) {
 		content, err := os.ReadFile(filepath.Join(cfg.Dir, name))
