@@ -26,3 +26,7 @@ Go programs that put a version in an `api.Edit` must change that line. One that 
 ## The test
 
 `TestABatchWithTheVersionOfAnAbsentDocumentIsRefused` in `client`. The reproduction is `lab/bugs/testdata/go-batch-drops-an-empty-condition`, which copies the version in if the types allow that.
+
+## The review
+
+A later review saw the test fail without each half of the fix: the type, and the condition that nothing meets.

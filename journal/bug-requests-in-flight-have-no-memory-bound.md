@@ -28,4 +28,8 @@ On all 32 cores of that machine the three loads now peak at 962, 607 and 2,138 M
 
 ## The test
 
-`TestRequestsGetNoMoreOnALargeMachine` and `TestManyModestRequestsHaveABoundToo` in `internal/server/budget`, `TestSlowReadersHoldNoMoreThanTheBudget` and `TestLargeWritesAreParsedInTurnEvenIfTheirClientsHangUp` in `internal/server/httpapi`, and `TestRepliesAndTransactionsShareTheNodesBudget` in `internal/server/resp`. No test reaches the limit on connections. The reproduction is `lab/bugs/testdata/requests-in-flight-have-no-memory-bound`.
+`TestRequestsGetNoMoreOnALargeMachine` and `TestManyModestRequestsHaveABoundToo` in `internal/server/budget`, `TestSlowReadersHoldNoMoreThanTheBudget` and `TestLargeWritesAreParsedInTurnEvenIfTheirClientsHangUp` in `internal/server/httpapi`, and `TestRepliesAndTransactionsShareTheNodesBudget` in `internal/server/resp`. `TestClientsBeyondTheLimitOnConnectionsWaitTheirTurn` has the limit on connections. The reproduction is `lab/bugs/testdata/requests-in-flight-have-no-memory-bound`.
+
+## The review
+
+A review ran the reproduction again, and saw both tests of the budget fail without their fixes. The limit on connections had [a fault of its own](bug-idle-connections-shut-out-the-api.md).

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"slices"
 	"strings"
+	"testing"
 )
 
 // Description is the OpenAPI document.
@@ -37,4 +38,11 @@ func (s *Server) Parameters(method, path string) []string {
 		}
 	}
 	return nil
+}
+
+// LimitConnections is for a test that does not run in parallel.
+func LimitConnections(t *testing.T, most int) {
+	was := maxConnections
+	t.Cleanup(func() { maxConnections = was })
+	maxConnections = most
 }

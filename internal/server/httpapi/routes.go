@@ -190,6 +190,9 @@ func (s *Server) take(rt *route, w http.ResponseWriter, r *http.Request, arg str
 	if err != nil {
 		return err
 	}
+	if rt.role != token.None {
+		defer keepConnection(r.Context())()
+	}
 	if err := rt.checkParameters(r); err != nil {
 		return err
 	}

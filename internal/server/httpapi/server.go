@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -21,8 +20,6 @@ import (
 
 // Bounds on what one client can make the server hold, and for how long.
 const (
-	// maxConnections is well over the number that may watch. Others wait to be accepted.
-	maxConnections = 16 << 10
 	maxHeaderBytes = 64 << 10
 	// bodyTimeout is for a whole request, and for the first runs from the dial.
 	// A shorter one for headers closes connections that a client's pool has opened
@@ -95,10 +92,11 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		TLSConfig:      s.opts.TLS,
 		MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout:    bodyTimeout,
+		ConnContext:    withConnection,
 		IdleTimeout:    idleTimeout,
 		ErrorLog:       slog.NewLogLogger(s.opts.Log.Handler(), slog.LevelWarn),
 	}
-	l = netutil.LimitListener(l, maxConnections)
+	l = limitConnections(l, maxConnections)
 	var following sync.WaitGroup
 	defer following.Wait()
 	following.Go(func() { s.gate.Follow(s.streams) })
