@@ -412,6 +412,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A late renewal in a batch beats a rival batch that had claimed the expired hold](bug-renewing-batch-beats-a-batch-that-claimed-the-expired-hold.md) |
 | 3 | broken promise | [A swarm whose nodes restarted more often than its interval never compacted on its timer](bug-restarts-put-off-compaction-for-ever.md) |
 | 3 | broken promise | [A retry that an epoch holds without what it builds on is neither shown nor listed](bug-retry-that-waits-in-an-epoch-is-not-listed.md) |
+| 3 | broken promise | [A claim from a slow clock could revive a batch that it had seen lose, and be quarantined by it at once](bug-slow-claim-revives-the-batch-that-it-saw-lose.md) |
 | 3 | broken promise | [A write from a slow clock was listed as expired, though the document that it saw lived on](bug-slow-clock-writes-into-a-document-with-a-successor.md) |
 | 3 | broken promise | [`tideline verify` called a folder sound although its superseded values were destroyed](bug-verify-passes-a-destroyed-list-of-superseded-values.md) |
 

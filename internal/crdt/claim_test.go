@@ -298,3 +298,21 @@ func TestAClaimDoesNotFallWithWhatFollowedTheReleaseThatItSaw(t *testing.T) {
 	s.heal()
 	s.wantAt(home, "k", `lost-claim 2 {"holder":"Ada"}; {"holder":"Bo"}`)
 }
+
+func TestAClaimFromASlowClockRevivesNoBatchThatItSawLose(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	b, c := s.replicas[0], s.replicas[1]
+	s.must(c, Patch, `{}`)
+	s.must(b, Put, `{}`)
+	s.mustClaim(c, Patch, `{"a":3}`)
+	s.batch(b, s.edit("k", Delete, "", false, 0), s.edit("k", Patch, `{"a":7}`, true, 0))
+	s.sync(b, c)
+	if got := string(c.state().JSON()); got != `{"a":3}` {
+		t.Fatalf("the batch has not lost: the document is %s", got)
+	}
+	c.skew = -3_600_000
+	s.mustClaim(c, Patch, `{"a":35}`)
+	if got := string(c.state().JSON()); got != `{"a":35}` {
+		t.Errorf("a depot does not show the claim that it has just accepted, but %s", got)
+	}
+}
