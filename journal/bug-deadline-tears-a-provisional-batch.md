@@ -33,7 +33,7 @@ A deadline that arrives after an epoch has made the batch final takes its one do
 - A batch loses even if the deadline is far off, or its document would have been renewed or deleted by then. It waits for the renewal that it had seen.
 - Each document of a conditional batch adds 5 to 20 bytes to its record, and perhaps the name of a change. An `Expiry` names one change for each other depot with an undecided claim on its document.
 - Every write of a deadline now goes past the replay, as a delete does. That was not timed.
-- A batch on a key without a claim looks at each document with a deadline that other depots have created there since the last epoch.
+- A batch on a key without a claim looks at each document that the key has had since the last epoch, if that has a deadline and is not all its own depot's work.
 
 ## The test
 

@@ -105,7 +105,11 @@ func (r *Replay) placeExpiry(e *Entry) {
 		r.items.Set(heldBackList+dotKey(t.id)+l+dotKey(e.Dot()), noticeText(e))
 		return
 	}
-	r.items.Set(mortalList+string(kinAt(e))+dotKey(e.Incarnation), "")
+	var creator clock.Dot
+	if e.Writer == e.Incarnation.Writer {
+		creator.Writer = e.Writer
+	}
+	r.items.Set(mortalList+string(kinAt(e))+dotKey(creator)+dotKey(e.Incarnation), "")
 	if e.Guarded && !r.lands(t.id) {
 		r.keepLatest(setterList+dotKey(t.id)+l, e)
 		r.rejudge(t.id)
@@ -265,12 +269,12 @@ func (r *Replay) isShortened(at turn, rec *record, p *part) bool {
 	if slices.ContainsFunc(p.lifespan.incarnations, governs) {
 		return true
 	}
-	// Its own writer's other creations came before or after this document, so only other writers' can merge with it.
+	// Its writer's own deadlines, on that writer's other creations, came before it or after. There may be thousands.
 	mortal := mortalList + string(p.kin())
 	for rest, _, found := r.items.After(mortal, ""); found; rest, _, found = r.items.After(mortal, rest) {
-		if other := dotOfKey(rest); other.Writer == rec.id.Writer {
-			rest = dotKey(clock.Dot{Writer: other.Writer, Seq: math.MaxUint64})
-		} else if !slices.Contains(p.lifespan.incarnations, other) && governs(other) {
+		if dotOfKey(rest).Writer == rec.id.Writer {
+			rest = dotKey(clock.Dot{Writer: rec.id.Writer, Seq: math.MaxUint64})
+		} else if other := dotOfKey(rest[dotKeyBytes:]); !slices.Contains(p.lifespan.incarnations, other) && governs(other) {
 			return true
 		}
 	}

@@ -79,6 +79,13 @@ func TestABatchFallsWholeToADeadlineThatItHadNotSeen(t *testing.T) {
 			b.give(b.deleter, Put, false, minute)
 			book()
 		},
+		"of the document that it had deleted, which is back": func(b booking, book func()) {
+			b.batch(b.other, b.edit("slot", Patch, `{"by":1}`, true, 0))
+			b.batch(b.booker, b.edit("slot", Delete, "", true, 0))
+			b.give(b.booker, Put, false, 0)
+			book()
+			b.give(b.deleter, Patch, false, minute)
+		},
 		"in a creation that had yet to arrive": func(b booking, book func()) {
 			b.plainly(b.deleter, "slot", Delete, "")
 			b.compact(b.deleter)
