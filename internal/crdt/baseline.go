@@ -76,7 +76,7 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 		if l := s.incarnation(e.Incarnation); s.status[i].verdict == Waits || l != nil && l.fate == orphaned {
 			b.orphans = append(b.orphans, e.Dot())
 		}
-		if isLasting(e) && s.inForce(i) {
+		if byAnOperator := e.Kind == Settle && e.Tag != 0; byAnOperator && s.inForce(i) {
 			b.noteSettled(e)
 		}
 		if e.Kind == Create && s.inForce(i) {

@@ -76,6 +76,17 @@ func (all *copies) of(e *Entry) *copied {
 	return all.byPlace[copyPlace{e.Dot(), e.Path, e.Kind == Shard}]
 }
 
+// hasTwins reports whether another retry has copied some of the same.
+func (all *copies) hasTwins(c *copied) bool {
+	family := all.twins[originOf(&c.note)]
+	if c.form == formCount {
+		family = all.counters[c.path]
+	}
+	return slices.ContainsFunc(family, func(other *copied) bool {
+		return other != c && other.by.stands && (c.form != formCount || overlap(c.increments, other.increments))
+	})
+}
+
 // areOne reports whether two changes wrote the same value at a path: they are one change, or its copies are twins.
 func (all *copies) areOne(p Path, a, b clock.Dot) bool {
 	x, y := all.byPlace[copyPlace{retry: a, path: p}], all.byPlace[copyPlace{retry: b, path: p}]
@@ -162,16 +173,17 @@ func (s *State) hasFallen(c *copied) bool { return s.status[c.by.at].verdict == 
 // carries reports whether a note is of a value that its retry still answers for.
 func (c *copied) carries() bool { return c.by.stands && !c.handedOver && c.form != formAbsent }
 
-// hasLapsed reports whether the document that a retry wrote to has expired.
+// hasLapsed reports whether the document that a retry wrote to has expired, and no delete had seen the retry there.
 func (s *State) hasLapsed(by *retried) bool {
 	l := s.incarnation(by.into)
-	return by.is(documentExpired) || l != nil && (l.over != nil || l.fate == deleted && s.ranOut(l))
+	ranOut := l != nil && (l.over != nil || l.fate == deleted && s.ranOut(l))
+	return !by.is(documentDeleted) && (by.is(documentExpired) || ranOut) && len(s.deletesOf(by)) == 0
 }
 
 // isReplaced reports whether a writer that saw a copied value has replaced, removed or deleted it.
 func (s *State) isReplaced(c *copied) bool {
 	switch {
-	case !c.carries() || c.by.is(documentExpired) || c.at >= 0 && s.status[c.at].wear == live:
+	case !c.carries() || c.by.is(documentExpired) && s.hasLapsed(c.by) || c.at >= 0 && s.status[c.at].wear == live:
 		return false
 	case c.at < 0 || !s.hasLapsed(c.by):
 		return true
@@ -256,18 +268,19 @@ func (s *State) isInSight(c *copied) bool {
 func (s *State) hideEmptyRetries() {
 	for _, by := range s.copies.settles {
 		l := s.incarnation(by.into)
-		if !by.stands || l == nil || l.fate == standing && !s.expired || len(by.notes) == 0 {
+		if !by.stands || by.into != by.dot || l == nil || l.fate == standing && !s.expired {
 			continue
 		}
-		inSight, repeats := false, false
+		inSight, repeats, hasTwins := false, false, false
 		for _, n := range by.notes {
 			c := s.copies.byPlace[copyPlace{by.dot, n.path, n.form == formCount}]
-			if n.form == formAbsent || c.at >= 0 && s.isLive(c.at) {
+			hasTwins = hasTwins || s.copies.hasTwins(c)
+			if n.form == formAbsent || c.at >= 0 && s.isLive(c.at) && (n.form != formCount || s.isHeldBack(c)) {
 				hidden := c.at >= 0 && s.status[c.at].repeats
 				inSight, repeats = inSight || !hidden, repeats || hidden
 			}
 		}
-		for i := l.lo; i < l.hi && s.entries[i].Path == "" && !inSight; i++ {
+		for i := l.lo; i < l.hi && s.entries[i].Path == "" && hasTwins && !inSight; i++ {
 			if e := &s.entries[i]; e.Dot() != by.dot || !e.Kind.isContent() {
 				continue
 			}

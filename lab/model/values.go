@@ -183,7 +183,7 @@ func (k *key) mayBeQuarantinedAs(e *edit, reason Reason) bool {
 			return (d.ends() || d.deletes()) && d != e && !e.saw(d) && k.mayStand(d) && !(now.fell && d.saw(e))
 		})
 	case LostClaim:
-		return now.fell || now.mayFall && !e.settles() || k.mayLoseItsDocument(e)
+		return now.fell || now.mayFall && (!e.settles() || k.racedADiscard(e)) || k.mayLoseItsDocument(e)
 	case Orphaned:
 		// A depot's writes to one key may be listed together.
 		inCut := func(own *edit) bool {
@@ -194,6 +194,13 @@ func (k *key) mayBeQuarantinedAs(e *edit, reason Reason) bool {
 		return k.mayBeListedAsExpired(e)
 	}
 	return false
+}
+
+// racedADiscard reports whether a retry's values were discarded by a writer that had not heard of it. If it falls, it must then be listed.
+func (k *key) racedADiscard(retry *edit) bool {
+	return retry.Op == Retry && slices.ContainsFunc(retry.settled, func(v *value) bool {
+		return slices.ContainsFunc(v.settledBy, func(d *edit) bool { return d.Op == Discard && k.holds(d) && !d.saw(retry) })
+	})
 }
 
 // mayBeQuarantined reports whether anything may have taken an edit out of its document, expiry included.
