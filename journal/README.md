@@ -351,6 +351,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [One stalled write to a scratch file stops all reads and writes, and the disk is not reported as hung](bug-stalled-scratch-file-stops-reads-and-writes.md) |
 | 2 | crash or hang | [A depot's superseded values could fill a thin uplink for minutes, and not reach their keeper](bug-superseded-values-never-cross-a-thin-uplink.md) |
 | 2 | crash or hang | [Word of a higher epoch that nobody held was never forgotten, and kept the swarm from converging](bug-word-of-a-vanished-epoch-wedges-the-swarm.md) |
+| 2 | broken promise | [A claim stood beside the renewal of a hold that it had seen lose, and that batch stood in part](bug-claim-passes-a-lost-hold-that-comes-back.md) |
 | 2 | broken promise | [A delete with a condition takes one document from a batch that is already final, though it had not seen that batch](bug-conditional-delete-tears-a-final-batch.md) |
 | 2 | broken promise | [During a checkpoint a depot reported a copy that it had not synced, so `?copies=2` could answer 200 with one durable copy](bug-copies-are-counted-before-their-fsync.md) |
 | 2 | broken promise | [A depot with a failing disk stopped answering reads when a copy of that disk joined the swarm](bug-failing-disk-is-taken-for-an-old-copy.md) |

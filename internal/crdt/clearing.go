@@ -112,6 +112,8 @@ func (ed *editor) takeOverCleared() {
 		l := &ed.incarnations[k]
 		if l.mayStandAgain() {
 			ed.clear(l, ending{})
+		} else if l.fate == lost && l.isExclusive() && ed.mayYetStand(l.lo) && !ed.draft.is(settles) {
+			ed.takeOverLost(l)
 		}
 		if !l.takenOver || slices.Contains(named, l.id.Writer) && !ed.outlook.Committed(l.id) {
 			continue
@@ -121,6 +123,26 @@ func (ed *editor) takeOverCleared() {
 			if endingOf(end).takesOver && ed.endedPlainly(l) {
 				ed.change.dependOn(ed.State, end, mustStand)
 			}
+		}
+	}
+}
+
+// takeOverLost does so for a hold that has lost, and that a plain write has cleared away. The record
+// calls it dead. If it stood after all and had been renewed, it would otherwise stand beside this write.
+func (ed *editor) takeOverLost(l *incarnation) {
+	var clearing *Entry
+	for at := range ed.clearings(l) {
+		if clearing = &ed.entries[at]; endingOf(clearing).takesOver {
+			return
+		}
+	}
+	for i := l.lo; clearing != nil && i < l.hi && ed.entries[i].Kind <= Expiry; i++ {
+		if e := &ed.entries[i]; e.Kind == Expiry && e.Dot() == endingOf(clearing).setBy {
+			ed.draft.flags |= hasLapses
+			ed.draft.lapses = append(ed.draft.lapses, lapse{incarnation: l.id, setBy: e.Dot(), setAt: e.Time, deadline: e.Deadline()})
+			ed.change.dependOn(ed.State, clearing, anyVerdict)
+			detail := ending{expired: true, clears: true, takesOver: true, setBy: e.Dot(), witness: ed.witnessOf(l)}
+			ed.emit(Entry{Incarnation: l.id, Kind: End, Time: max(ed.by.Time, clearing.Time), Value: detail.encode()})
 		}
 	}
 }

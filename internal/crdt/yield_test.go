@@ -82,3 +82,29 @@ func TestATakeoverDoesNotFallToTheDeadlineOfWhatItTakesOver(t *testing.T) {
 	o.batch(o.away, o.edit("k", Put, `{"ship":"Bea"}`, false, 0), o.edit("berth", Put, `{}`, true, 0))
 	o.ends(`expired 1 {"ship":"Ada"}; {"ship":"Bea"}`)
 }
+
+// The second hold loses to the first, until an epoch forgets that. A slow clock renews it, in a batch.
+func TestAClaimTakesOverALostHoldThatMayComeBack(t *testing.T) {
+	s := newSwarm(t, 1, 4)
+	s.keys = []string{"k", "log"}
+	a, b, c, d := s.replicas[0], s.replicas[1], s.replicas[2], s.replicas[3]
+	s.batch(c, s.edit("k", Put, `{"by":"c"}`, true, 1000))
+	s.sync(c, a)
+	s.batch(b, s.edit("k", Put, `{"by":"b"}`, true, 1000))
+	s.now += 2000
+	if _, err := s.run(b, false, s.edit("k", Put, `{}`, false, 4000)); err != nil {
+		t.Fatal(err)
+	}
+	s.sync(b, a)
+	s.sync(b, d)
+	s.compact(c)
+	s.compact(c)
+	d.skew = -60 * minute
+	s.batch(d, s.edit("log", Put, `{}`, false, 0), s.edit("k", Patch, `{"by":"d"}`, true, 15_000))
+	s.now += 5000
+	s.batch(a, s.edit("k", Put, `{"by":"a"}`, true, 4000))
+	hold := s.heal().At(s.now)
+	if string(hold.JSON()) == `{"by":"a"}` && a.stateOf("log").Exists() {
+		t.Fatalf("the renewal's batch stands beside its rival: %s", describe(hold))
+	}
+}
