@@ -276,6 +276,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A removed depot that returned under a new name set its own superseded values aside, and no node listed them any more](bug-renamed-depot-hides-its-superseded-values.md) |
 | 2 | lost data | [After a restore, the writes that only the backup had were in one file, were not counted as unshared, and could be lost with no report](bug-restored-writes-are-neither-counted-nor-protected.md) |
 | 2 | lost data | [Restoring one superseded member of an object erased the object's other superseded members](bug-restoring-one-beaten-field-erases-its-siblings.md) |
+| 2 | lost data | [A retry erases increments that an earlier double retry had restored to the same counter](bug-retry-erases-increments-that-a-double-retry-restored.md) |
 | 2 | lost data | [A retry or discard of expired increments takes their whole total, so a document that was renewed comes back without it](bug-retry-of-expired-increments-takes-the-due-ones.md) |
 | 2 | lost data | [A patch at a depot whose clock was slow vanished, with the permanent value that it replaced](bug-slow-clock-writes-into-a-cleared-document.md) |
 | 2 | lost data | [A slow batch was acknowledged and never showed, if damage or an epoch had taken its document meanwhile](bug-slow-write-edits-a-document-that-has-gone.md) |

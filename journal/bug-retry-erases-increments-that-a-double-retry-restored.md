@@ -1,6 +1,6 @@
 # A retry erases increments that an earlier double retry had restored to the same counter
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -15,11 +15,14 @@ In the reproduction the counter is 10, and a retry of 100 gives 100. That happen
 
 ## The cause
 
-It has not been traced, nor tried on an earlier build. The depot's second retry wrote its increments into the document that the other had deleted. It seems that to settle that depot's entry there takes those too, though they now count in the living document.
+The depot's second retry wrote its copy into the document that the other had deleted. That copy was not listed, since its twin showed. To retry or discard the depot's entry there took every running total of that depot in the field, the hidden copy too.
+But it handed over only the copies that were no later than the entry's last change. A copy that is gone and was not handed over counts as replaced, and so its twin left the counter.
+
+The model does see this: told as a tale, the story breaks a rule once an epoch has made the retry final. No random tale had drawn its twenty steps.
 
 ## The fix
 
-None has been tried.
+A retry or discard takes only those copies that it hands over (`editor.take`). The hidden one stays as it was.
 
 ## What it cost
 
@@ -27,4 +30,4 @@ Nothing.
 
 ## The test
 
-`lab/bugs/testdata/retry-erases-increments-that-a-double-retry-restored/run`, on three real nodes, which is expected to fail.
+`TestSettlingAnEntryLeavesTheTwinsOfWhatItHides` in `internal/crdt`, and the tale `retry-leaves-a-twin-that-its-entry-hides` in `lab/sim`. The reproduction is `lab/bugs/testdata/retry-erases-increments-that-a-double-retry-restored/run`, on three real nodes.

@@ -181,6 +181,33 @@ func TestALongerRetryStandsBesideAShorter(t *testing.T) {
 	})
 }
 
+// Replica 2's copy of the 10 lies unlisted beside its own 100, since the twin of it shows.
+func TestSettlingAnEntryLeavesTheTwinsOfWhatItHides(t *testing.T) {
+	const add, retry = "2 increment {\"n\":100}\n", "2 retry\n"
+	stories := map[string]string{}
+	for order, steps := range map[string]string{"added first": add + retry, "retried first": retry + add} {
+		for verb, want := range map[string]string{"retry": `{"n":110}`, "discard": `{"n":10}`} {
+			stories[order+"/"+verb] = `
+				3 put {}
+				heal
+				3 delete
+				1 increment {"n":1}
+				2 increment {"n":10}
+				heal
+				1 retry
+				2 retry
+				1 delete
+				1 retry
+				` + steps + `
+				heal => deleted 2 {"n":100}; {"n":10}
+				epochs at 3
+				3 ` + verb + `
+				heal => ` + want
+		}
+	}
+	playWithEpochs(t, stories)
+}
+
 func TestATwinsDeleteTearsNoBatch(t *testing.T) {
 	s := newSwarm(t, 1, 2)
 	a, b := s.replicas[0], s.replicas[1]

@@ -314,7 +314,7 @@ func (ed *editor) settle(h *Held, notes []note) {
 	for _, held := range h.cells {
 		if held.Kind == Shard {
 			lo, _ := ed.slot(&Entry{Incarnation: l.id, Path: held.Path})
-			ed.take(lo, fieldEnd(ed.entries, lo), h.Writer)
+			ed.take(lo, fieldEnd(ed.entries, lo), h)
 		}
 	}
 }
@@ -388,18 +388,20 @@ func (s *State) notInEntry(h *Held) (changes []clock.Dot) {
 	return changes
 }
 
-// take accounts for one writer's increments in the field from lo to hi.
-func (ed *editor) take(lo, hi int, writer clock.WriterID) {
+// take accounts for the increments of an entry's writer in the field from lo to hi.
+// It leaves the copies that are not handed over, since to take one would replace its twins.
+func (ed *editor) take(lo, hi int, h *Held) {
 	var v sighting
-	if writer == 0 {
+	if h.Writer == 0 {
 		v = ed.wholeSum(lo, hi)
 	}
-	for i := lo; i < hi && writer != 0; i++ {
-		if e := &ed.entries[i]; e.Kind == Shard && e.Writer == writer && ed.inForce(i) {
+	for i := lo; i < hi && h.Writer != 0; i++ {
+		e := &ed.entries[i]
+		if c := ed.copies.of(e); e.Kind == Shard && e.Writer == h.Writer && ed.inForce(i) && (c == nil || h.reaches(c)) {
 			v.raise(readingOf(e))
 		}
 	}
-	v.start = ed.startOfStretch(lo, hi, writer)
+	v.start = ed.startOfStretch(lo, hi, h.Writer)
 	ed.emit(Entry{Incarnation: ed.entries[lo].Incarnation, Path: ed.entries[lo].Path, Kind: Taken, Time: ed.by.Time, Value: v.encode()})
 }
 
