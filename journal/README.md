@@ -377,6 +377,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A batch that lost was listed as `deleted`, though nobody else had deleted its document](bug-batch-is-listed-as-deleted-by-its-own-delete.md) |
 | 3 | wrong answer | [A retry by filter adds to a counter's set an increment that the set had already replaced](bug-bulk-retry-counts-an-increment-that-a-late-set-had-seen.md) |
 | 3 | wrong answer | [A depot's claim felled a batch that the depot had seen standing](bug-own-claim-fells-a-batch-that-it-saw.md) |
+| 3 | wrong answer | [A field that only one depot has written can show that depot's earlier value as a conflict](bug-own-earlier-value-shows-as-a-conflict.md) |
 | 3 | wrong answer | [The receipt of a batch can name a change before the batch's last](bug-receipt-names-a-change-before-the-batchs-last.md) |
 | 3 | wrong answer | [A conditional delete of a hold that had come back was refused, until the next epoch](bug-release-of-a-revived-hold-is-refused.md) |
 | 3 | wrong answer | [An entry that had been retried or discarded came back, empty, when its document expired](bug-settled-orphan-is-listed-again-when-it-expires.md) |
