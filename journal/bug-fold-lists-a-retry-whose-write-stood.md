@@ -1,6 +1,6 @@
 # An epoch can add a quarantine entry for a retry whose first write stood after all
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -12,11 +12,14 @@ Seven of 20,000 tales with deadlines failed because a fold changed a list. In th
 
 ## The cause
 
-It is not known. Probably the fold ends the expired document that holds the first write, and the fallen retry then counts as stranded (`crdt/stranded.go`), since nothing shows that its write landed.
+The fold ended the expired document that held the first write. A fallen retry is not listed if a write or an End has replaced its original, but that was looked up in the incarnation that the retry's note names, and a note on an entry with no fields names none.
+So the question became whether a discard had taken the original. Any later discard of the same writer's passed for that, even one of another document.
 
 ## The fix
 
-None has been tried. A fold should decide what is stranded before it expires anything, and keep only that.
+While the original is still there, both questions are asked of the incarnation in which it lies (`crdt/stranded.go`).
+
+Another tale lists a fallen retry whose original a delete had taken, in an epoch that lacked the retry. That is left as it is. The epoch cannot tell the delete from a discard, after which the copy must be listed, and to list it is the safe side. The model now allows it.
 
 ## What it cost
 
@@ -24,4 +27,4 @@ Nothing.
 
 ## The test
 
-`lab/bugs/testdata/fold-lists-a-retry-whose-write-stood/run`, which is expected to fail.
+The tales `fold-lists-no-retry-whose-write-stood` and `fallen-retry-outlives-a-forgotten-delete` in `lab/sim`. The reproduction is `lab/bugs/testdata/fold-lists-a-retry-whose-write-stood/run`.

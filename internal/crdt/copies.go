@@ -382,6 +382,10 @@ func (f *folder) withOutcome(by *retried) Entry {
 	} else if l != nil && l.fate == deleted && !l.cleared && f.ranOut(l) && !by.is(documentDeleted) {
 		d.flags |= documentExpired
 	}
+	// A twin's delete may be yet to come, and some depot may already show the document in spite of it.
+	if l != nil && by.into == by.dot && (l.fate == standing || l.cleared) && f.hasStandingBatch(l) {
+		d.flags |= standsApart
+	}
 	d.notes = slices.Clone(d.notes)
 	for i := range d.notes {
 		if f.wasOverwritten(&d.notes[i]) {

@@ -208,6 +208,72 @@ func TestSettlingAnEntryLeavesTheTwinsOfWhatItHides(t *testing.T) {
 	playWithEpochs(t, stories)
 }
 
+func TestALateRetryFindsTheDiscardOfItsOrphan(t *testing.T) {
+	playStory(t, `
+		1 put {}
+		2 hears 1
+		4 hears 1
+		2 patch {"v":1}
+		4 patch {"w":1}
+		1 delete
+		3 put {"own":1}
+		3 overhears 2
+		3 compact
+		3 retry
+		1 hears 2
+		1 hears 4
+		1 adopts
+		1 discard
+		1 compact
+		heal => deleted 4 {"w":1}; {"own":1,"v":1}`)
+}
+
+// Replica 1 sets a deadline that has seen the increments. It needs no Due, since their retry had accepted
+// an earlier one. But a fold lets the retry's Expiry give way to its writer's next.
+func TestRetriedIncrementsStayDueAfterAFold(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	a, b := s.replicas[0], s.replicas[1]
+	s.must(a, Put, `{}`)
+	s.heal()
+	s.must(a, Delete, "")
+	_, _ = s.run(b, false, s.edit("k", Increment, `{"n":4}`, false, 50_000))
+	s.settle(b, "k", &s.heal().Quarantine()[0], true)
+	s.must(b, Put, `{"n":4}`)
+	s.heal()
+	last, _ := s.run(a, false, s.edit("k", Patch, `{}`, false, 50_000))
+	for folds := range 3 {
+		if got := describe(s.heal().At(last.Time + 50_000)); got != "" {
+			t.Fatalf("after %d folds, the expired document leaves %s", folds, got)
+		}
+		s.pool(a, s.replicas...)
+	}
+}
+
+func TestAFoldListsNoIncrementsThatADiscardedCopyHadReplaced(t *testing.T) {
+	s := newSwarm(t, 1, 4)
+	a, b, c, d := s.replicas[0], s.replicas[1], s.replicas[2], s.replicas[3]
+	s.must(a, Put, `{}`)
+	s.heal()
+	s.must(a, Delete, "")
+	s.must(b, Patch, `{"n":100}`)
+	s.must(a, Put, `{}`)
+	s.heal()
+	s.must(c, Increment, `{"n":2}`)
+	s.sync(c, b)
+	s.settle(b, "k", &b.state().Quarantine()[0], true)
+	_, _ = s.run(a, false, s.edit("k", Patch, `{}`, false, 1))
+	s.heal()
+	s.must(a, Put, `{"new":1}`)
+	s.settle(a, "k", &s.heal().Quarantine()[0], false)
+	s.must(d, Patch, `{"late":1}`)
+	before := describe(s.heal())
+	s.now = 1e9 // the epoch's time is before the deadline, so it only carries the clearing over
+	s.compactUnchecked(a)
+	if after := describe(s.heal()); after != before {
+		t.Errorf("%s became %s", before, after)
+	}
+}
+
 func TestATwinsDeleteTearsNoBatch(t *testing.T) {
 	s := newSwarm(t, 1, 2)
 	a, b := s.replicas[0], s.replicas[1]

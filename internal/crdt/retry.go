@@ -36,7 +36,7 @@ const (
 	// A fold sets these in a retry's Settle, to say what became of the document that it wrote to.
 	documentDeleted
 	documentExpired
-	// standsApart says that a batch has kept that document from being ended with a twin's.
+	// standsApart says that a batch keeps that document from being ended with a twin's.
 	standsApart
 )
 

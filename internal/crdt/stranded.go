@@ -93,7 +93,8 @@ func (s *State) isStranded(c *copied) (stranded, needed bool) {
 // hasLostItsOriginal reports whether a discard may be why a fallen copy's original, which is at i if anywhere, is not live.
 func (s *State) hasLostItsOriginal(c *copied, i int) bool {
 	if i >= 0 {
-		return !s.removedByItsWriter(i) && s.wasDiscarded(c.origin, nil)
+		e := &s.entries[i]
+		return !s.removedByItsWriter(i) && s.wasDiscarded(c.origin, []clock.Dot{e.Incarnation, txnGroup(e.txn())})
 	}
 	// An epoch that decided the retry has said so, if it was. Only an earlier one can have dropped the original unremarked.
 	isLate := s.outlook.Committed(c.origin) && s.guards.list[s.status[c.by.at].guard].lost == 0
@@ -117,7 +118,9 @@ func (s *State) hasRunItsCourse(n *note, i int) bool {
 	if e := &s.entries[i]; !e.Kind.isContent() || n.path == "" && s.isRoot(e.Incarnation) && !s.expired {
 		return true
 	}
-	return s.status[i].wear != live && s.wasReplaced(n, false)
+	placed := *n // a note on an entry with no fields does not say where that lay
+	placed.lay = s.entries[i].Incarnation
+	return s.status[i].wear != live && s.wasReplaced(&placed, false)
 }
 
 // findOriginal returns the entry that a note's copy was first made from, or -1.
@@ -148,7 +151,7 @@ func (s *State) wasReplaced(n *note, byItsWriter bool) bool {
 }
 
 // wasDiscarded reports whether a discard may have taken a change. A snapshot keeps only each writer's last,
-// unless they had increments: see [folder.settles]. For those, give the groups that their entry may have had.
+// unless they had increments: see [folder.settles]. For those, and for a change that is here, give the groups that its entry may have had.
 func (s *State) wasDiscarded(change clock.Dot, groups []clock.Dot) bool {
 	return slices.ContainsFunc(s.copies.settles, func(by *retried) bool {
 		e := &s.entries[by.at]

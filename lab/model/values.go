@@ -197,9 +197,11 @@ func (k *key) mayBeQuarantinedAs(e *edit, reason Reason) bool {
 }
 
 // racedADiscard reports whether a retry's values were discarded by a writer that had not heard of it. If it falls, it must then be listed.
+// An epoch that lacks the retry keeps no more of such a discard than of such a delete, so it cannot tell the two apart.
 func (k *key) racedADiscard(retry *edit) bool {
 	return retry.Op == Retry && slices.ContainsFunc(retry.settled, func(v *value) bool {
-		return slices.ContainsFunc(v.settledBy, func(d *edit) bool { return d.Op == Discard && k.holds(d) && !d.saw(retry) })
+		return slices.ContainsFunc(v.settledBy, func(d *edit) bool { return d.Op == Discard && k.holds(d) && !d.saw(retry) }) ||
+			slices.ContainsFunc(v.replace, func(d *edit) bool { return d.ends() && k.inCut.has(d.write) && !d.holds(retry) })
 	})
 }
 
