@@ -22,7 +22,7 @@ A deadline that a node sets before other depots have checked its clock is marked
 - **The node keeps track of its error.** Its file `time` lists the changes that it made unchecked, and every leap that its time has taken since, across restarts. Once it is sure of the time, it writes each deadline again, later by that error. A write that others made meanwhile, finding the document expired, merges with it as after any renewal.
 - **Where nobody can know, the values are listed.** A node may start with a clock that looks as if it stood still, meet nobody, and come back hours later by its clock. It was off, or its clock was mended. The document must not come back, so the node writes a longer deadline that loses. That contests the first, and expiry then quarantines everything.
 
-The first version held up the whole key, and so kept later documents from becoming final; a simulated history showed that.
+A fold leaves the whole key alone. Sparing only the one document was tried, and failed five of 9,600 histories: it ended one of two merged creations, and so changed what the other listed.
 A review found that a write which was being synced as the time was corrected could be missed. The node now waits for it.
 
 Three things were rejected. Refusing a `ttl` after every start would stop holds at each cut-off depot. Holding the backlog back until it is corrected fails when the link drops between the two. And the first draft copied a lost claim's deadline onto the document of the winner; the copy is now a claim too, and falls with it.

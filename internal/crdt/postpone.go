@@ -16,21 +16,24 @@ import (
 // untilFolded is [lifetime.unsureUntil] before any fold has had the entry.
 const untilFolded = 1
 
-// mayBeTooSoon reports whether an incarnation has a deadline that has passed by a fold's time, but may yet be postponed.
+// mayBeTooSoon reports whether a deadline that has passed by a fold's time may yet be postponed.
 // One that has a longer rival takes nothing anyway.
-func (s *State) mayBeTooSoon(l *incarnation, now int64) bool {
-	document := []*incarnation{l}
-	mayBePostponed := func(e *Entry) bool {
-		t := lifetimeOf(e)
-		return (t.unsureUntil == untilFolded || t.unsureUntil > now) && t.deadline <= now && !s.termAmong(e, document, nil).contested
-	}
-	for e := range s.expiriesIn(document) {
-		if mayBePostponed(e) {
-			return true
+func (s *State) mayBeTooSoon(at *Folding) bool {
+	for k := range s.incarnations {
+		l := []*incarnation{&s.incarnations[k]}
+		for e := range s.expiriesIn(l) {
+			t := lifetimeOf(e)
+			unsure := t.unsureUntil == untilFolded || t.unsureUntil > at.Time
+			if unsure && t.deadline <= at.Time && l[0].mayExpire() && !s.termAmong(e, l, nil).contested {
+				return true
+			}
 		}
 	}
-	return l.expiry != nil && mayBePostponed(l.expiry)
+	return false
 }
+
+// mayExpire reports whether it is for a deadline to say what becomes of an incarnation.
+func (l *incarnation) mayExpire() bool { return l.fate == standing || l.cleared }
 
 // boundUnsureDeadlines notes, in each that is new, the latest that it can truly be.
 func (f *folder) boundUnsureDeadlines() {
@@ -58,7 +61,7 @@ func (e *Entry) IsUnsure() bool { return e.Kind == Expiry && lifetimeOf(e).unsur
 func (s *State) tooEarly(own func(clock.WriterID) bool, slow func(clock.Dot) Slowness, now int64) (early []*Entry) {
 	for k := range s.incarnations {
 		l := &s.incarnations[k]
-		if l.fate != standing && !l.cleared {
+		if !l.mayExpire() {
 			continue
 		}
 		var last *Entry // an earlier one no longer says what the depot meant

@@ -119,14 +119,13 @@ func TestAHoldThatASlowClockRenewedIsStillHeld(t *testing.T) {
 	}
 }
 
-func TestAnUnsureDeadlineDoesNotHoldUpALaterDocumentsExpiry(t *testing.T) {
+func TestAFoldDoesNotEndHalfOfADocumentWithAnUnsureDeadline(t *testing.T) {
 	o := newSlowOutage(t)
-	o.book(o.away, Put, `{"ship":"Bea"}`, true)
+	o.writeFor(o.office, Put, `{"ship":"Ada"}`, false, 10*slowBy)
+	o.now += 2 * slowBy
+	o.book(o.away, Put, `{"berth":4}`, false)
 	o.heal()
-	o.writeFor(o.home, Put, `{"ship":"Ada"}`, true, 500)
-	o.writeFor(o.home, Put, `{"ship":"Cleo"}`, false, 0)
-	o.ends(`{"ship":"Cleo"}`)
-	if o.home.state().Provisional() {
-		t.Error("two epochs hold the document, and it is not final")
-	}
+	o.writeFor(o.home, Put, `{"ship":"Cleo"}`, true, 0)
+	o.heal()
+	o.ends(describe(o.home.state().At(o.now)))
 }
