@@ -388,6 +388,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A slow conditional batch that a rival had beaten got 409, and was told that its condition held](bug-slow-claim-is-told-that-its-condition-holds.md) |
 | 3 | wrong answer | [After a start that could not flush, writes that damage then took from the log were reported without a count](bug-start-does-not-record-the-writes-that-it-read.md) |
 | 3 | wrong answer | [A conditional write can turn a `lost-claim` entry into an `expired` one](bug-takeover-of-a-lost-hold-changes-a-reason.md) |
+| 3 | wrong answer | [A write that loses to a hold which had not expired after all is listed as `deleted`](bug-write-that-lost-to-a-revived-hold-is-listed-as-deleted.md) |
 | 3 | security | [The status showed a token that is limited to prefixes the keys of other documents](bug-alarms-show-keys-to-a-limited-token.md) |
 | 3 | security | [While the swarm's tokens could not be read, a port that had been idle honoured one that was revoked long before](bug-damage-brings-back-a-revoked-token.md) |
 | 3 | security | [16,384 silent connections kept every client out of the HTTP API](bug-idle-connections-shut-out-the-api.md) |

@@ -129,3 +129,15 @@ func TestAFoldDoesNotEndHalfOfADocumentWithAnUnsureDeadline(t *testing.T) {
 	o.heal()
 	o.ends(describe(o.home.state().At(o.now)))
 }
+
+func TestADocumentThatLosesToAPostponedHoldIsListedForThatReason(t *testing.T) {
+	o := newSlowOutage(t)
+	o.book(o.away, Put, `{"ship":"Bea"}`, true)
+	o.heal()
+	o.writeFor(o.home, Put, `{"ship":"Ada"}`, false, 0)
+	o.heal()
+	o.compact(o.home)
+	o.heal()
+	o.postpone(o.away, o.away, Slowness{Known: slowBy})
+	o.ends(`lost-claim 1 {"ship":"Ada"}; {"ship":"Bea"}`)
+}
