@@ -7,10 +7,30 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
+
+// writeNoise makes so many changes of a kilobyte each, which do not compress.
+func (d *depot) writeNoise(changes int) {
+	d.t.Helper()
+	var seed [32]byte
+	copy(seed[:], d.node.Name)
+	noise, source := make([]byte, 1000), rand.NewChaCha8(seed)
+	for i := range changes {
+		_, _ = source.Read(noise) // it never fails
+		edit := api.Edit{Op: api.Put, Key: fmt.Sprint("bulk/", d.node.Name, i), Doc: fmt.Appendf(nil, `{"text":"%x"}`, noise)}
+		_, err := d.Front().Write(d.t.Context(), []api.Edit{edit}, "")
+		must(d.t, err)
+	}
+}
 
 // Two depots reach the majority only through a third, whose link is thin. An outage too short to notice leaves it far behind.
 func TestDepotsBehindALaggingNeighbourAreStale(t *testing.T) {
+	t.Run("only the writer has the backlog", func(t *testing.T) { checkStaleBehindALaggard(t, 1) })
+	t.Run("a majority has it", func(t *testing.T) { checkStaleBehindALaggard(t, 4) })
+}
+
+func checkStaleBehindALaggard(t *testing.T, holders int) {
 	s := newSwarm(t, "a", "b", "c", "d", "e", "f", "g")
 	a, gateway, behind := s[0], s[4], s[5:]
 	chain := func() {
@@ -28,13 +48,16 @@ func TestDepotsBehindALaggingNeighbourAreStale(t *testing.T) {
 
 	split(s[4:]...)
 	chain()
-	noise, source := make([]byte, 1000), rand.NewChaCha8([32]byte{})
-	for i := range 5000 {
-		_, _ = source.Read(noise) // it never fails
-		_, err := a.Front().Write(t.Context(), []api.Edit{{Op: api.Put, Key: fmt.Sprint("bulk/", i), Doc: fmt.Appendf(nil, `{"text":"%x"}`, noise)}}, "")
-		must(t, err)
-	}
+	a.writeNoise(5000)
 	a.increment("last")
+	for _, d := range s[1:holders] { // by hand, since their uplinks are too thin
+		spans, err := a.store.Runs(t.Context(), []clock.Dot{{Writer: a.store.Writer(), Seq: d.store.Clock()[a.store.Writer()]}})
+		must(t, err)
+		must(t, d.store.Apply(spans))
+		if d.relay.NoteApplied(spans); !d.store.Clock().Includes(a.store.Clock()) {
+			t.Fatalf("%s lacks the backlog", d.node.Name)
+		}
+	}
 	a.world.Run(2 * time.Second)
 	a.world.Heal()
 	chain()
@@ -54,4 +77,63 @@ func TestDepotsBehindALaggingNeighbourAreStale(t *testing.T) {
 		return !denied
 	})
 	awaitCurrent(s...)
+}
+
+// newLaggingStar has some spokes each take a backlog in an outage too short to notice, which their uplinks need minutes for.
+func newLaggingStar(t *testing.T, thin int) (hub *depot, spokes []*depot) {
+	s := newSwarm(t, "hub", "b", "c", "d", "e", "f")
+	hub, spokes = s[0], s[1:]
+	star := func() {
+		for i, d := range spokes {
+			d.cutFrom(spokes[i+1:]...)
+		}
+	}
+	star()
+	for _, d := range spokes[:thin] {
+		d.uplink = 5000
+	}
+	for _, d := range s {
+		d.compactEvery = time.Minute
+		d.restartOn(d.disk)
+		hub.world.Run(10 * time.Second)
+	}
+	awaitCurrent(s...)
+	split(spokes[:thin]...)
+	star()
+	for _, d := range spokes[:thin] {
+		d.writeNoise(3000)
+	}
+	hub.world.Run(2 * time.Second)
+	hub.world.Heal()
+	star()
+	hub.world.Run(30 * time.Second)
+	return hub, spokes
+}
+
+func TestAHubThatWaitsForOneBacklogLeavesTheOthersFresh(t *testing.T) {
+	hub, spokes := newLaggingStar(t, 1)
+	if hub.synced() {
+		t.Fatal("the hub is not behind")
+	}
+	for _, d := range spokes[1:] {
+		d.await("it is current", func() bool { return d.state == api.StateCurrent })
+	}
+	if hub.store.Clock().Includes(spokes[0].store.Clock()) {
+		t.Error("they had to wait for the backlog")
+	}
+}
+
+func TestTheTimerProposesEpochsThoughAllAreStaleBehindAHub(t *testing.T) {
+	hub, spokes := newLaggingStar(t, 4)
+	for _, d := range append(spokes, hub) {
+		if d.state != api.StateRejoining {
+			t.Fatalf("%s is %s", d.node.Name, d.state)
+		}
+	}
+	if hub.compact.Imminent() {
+		t.Fatal("an epoch was proposed before they were stale")
+	}
+	if !hub.world.RunUntil(hub.compact.Imminent, 3*time.Minute) {
+		t.Errorf("an epoch is due every minute, and none has been proposed: %s", spokes[4].Describe())
+	}
 }

@@ -29,6 +29,9 @@ type proof struct {
 	// fading is the mesh's word that the majority is about to be lost. If it then is not, the outage was too short to
 	// make the node stale, and it is excused. But it hands on no proof till it has a new one, since a neighbour may have noticed.
 	fading, excused bool
+	// dammed says that it was lost only for want of the flow. The node still proposes epochs: were all
+	// the depots behind a hub that lags, nobody else would, and history would pile up when there is least room for it.
+	dammed bool
 	// testimony has an element for each of the epoch's voters. It stays true when the moment moves.
 	testimony []testimony
 	gainedAt  time.Time // when it last came nearer
@@ -61,7 +64,7 @@ const (
 // doubt ends the proof, and wants the next to be about the present.
 func (r *Replica) doubt() {
 	now := r.host.Now()
-	r.proof.holds, r.proof.excused = false, false
+	r.proof.holds, r.proof.excused, r.proof.dammed = false, false, false
 	r.proof.since, r.proof.gainedAt = now, now
 	if r.stage.caughtUp() { // a joining node's goals stay good, or fast epochs could keep it out for ever
 		clear(r.proof.pursuits)
@@ -77,6 +80,7 @@ func (r *Replica) reviewProof() {
 	}
 	if r.proof.letsItBeFresh() && !r.provable() {
 		r.doubt()
+		r.proof.dammed = r.inMajority() && !r.mesh.MajorityFlows()
 	}
 	fading := r.mesh.MajorityFading()
 	if r.proof.fading && !fading && r.proof.letsItBeFresh() {

@@ -11,7 +11,7 @@ import (
 )
 
 // decideState works out what the node is. It is current only if nothing says otherwise.
-func (r *Replica) decideState() string {
+func (r *Replica) decideState(proved bool) string {
 	_, behind := r.store.Behind()
 	switch {
 	case errors.Is(behind, store.ErrJoining):
@@ -24,7 +24,7 @@ func (r *Replica) decideState() string {
 		return api.StateRejoining
 	case behind != nil || r.store.Health().Failure != nil || r.damaged(): // its disk is in trouble
 		return api.StateRejoining
-	case !r.proof.letsItBeFresh() || !r.upToDate():
+	case !proved || !r.upToDate():
 		return api.StateRejoining
 	case r.compact.Recovering():
 		return api.StateRejoining
@@ -36,7 +36,7 @@ func (r *Replica) decideState() string {
 func (r *Replica) updateState() {
 	r.reviewProof()
 	r.updateStanding()
-	state := r.decideState()
+	state := r.decideState(r.proof.letsItBeFresh())
 	if state != r.state {
 		r.log.Info("the node is "+state, "epoch", r.epoch)
 		r.state = state
@@ -47,7 +47,7 @@ func (r *Replica) updateState() {
 	} else {
 		r.fresh.Revoke()
 	}
-	r.compact.SetReady(current)
+	r.compact.SetReady(current || r.proof.dammed && r.decideState(true) == api.StateCurrent)
 	r.compact.SetInTouch(r.inMajority())
 	r.describeSelf()
 	if hub := r.cfg.Hub; hub != nil && state != api.StateJoining {

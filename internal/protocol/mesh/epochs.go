@@ -40,8 +40,9 @@ func (m *Mesh) SetSelf(self Self) {
 	}
 	if s.voters != m.announced.voters || self.Joining != old.Joining {
 		m.lease.setVoters(self.Voters, self.Newcomers, m.ownSeat(), now, m.pace())
-		m.flow.setVoters(self.Voters, self.Newcomers, m.ownSeat(), now, m.pace())
+		m.flow.setVoters(self.Voters, self.Newcomers, m.flowSeat(), now, m.pace())
 	}
+	m.flow.own = m.flowSeat()
 
 	m.announce(s)
 	if changedSwarm {

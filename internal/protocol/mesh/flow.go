@@ -7,26 +7,26 @@ import (
 
 // Heartbeats pass a node that changes have yet to reach. So the quorum lease holds for those behind
 // a node that lags, and they are level with it, and know of no gap. They find out by a second lease, the
-// flow, which a node that lags signs but does not pass on. It holds while a majority can be
-// heard through nodes that keep up.
+// flow. A node that lags takes none from the neighbours that it trails, and signs it for nobody who lags, itself
+// included. So only the word of nodes that keep up passes through it, and only if their changes do too.
+// A hub that waits for one depot's backlog thus leaves its other depots their majority.
 //
 // It cannot take the place of the first, by which nodes join, vote and seek neighbours: in a mass return
 // nearly every node lags. It runs in the first one's rounds, so the two say the same while
 // nobody lags, and a heartbeat then carries only one.
 
-// flowWord says how a heartbeat tells of the flow.
-type flowWord uint8
-
-const (
-	flowSame  flowWord = iota // as the lease's report
-	flowApart                 // in a report of its own
-	flowNone                  // the sender lags
-)
-
-// MajorityFlows is [Mesh.InMajority], but only by way of nodes that do not lag.
+// MajorityFlows is [Mesh.InMajority], but only over links on which changes keep up.
 func (m *Mesh) MajorityFlows() bool {
 	now := m.host.Now()
-	return m.lease.holds(now) && (now.Before(m.flow.until) || m.flow.soleVoter())
+	return m.lease.holds(now) && (now.Before(m.flow.until) || m.lease.soleVoter())
+}
+
+// flowSeat is where this node signs the flow.
+func (m *Mesh) flowSeat() int {
+	if m.self.Lagging {
+		return noSeat
+	}
+	return m.lease.own
 }
 
 // followRound keeps the flow in the lease's round.
@@ -38,22 +38,27 @@ func (m *Mesh) followRound(now time.Time) {
 
 // reportFlow completes a heartbeat that has its report of the lease.
 func (m *Mesh) reportFlow(l *link, h *heartbeat, now time.Time) {
-	if m.self.Lagging {
-		h.flowWord, l.sentFlow = flowNone, neverSent
-		return
-	}
+	h.lagging = m.self.Lagging
 	report := m.reportTo(l, &m.flow, &l.sentFlow, now)
 	if !report.provesAs(h.lease) {
-		h.flowWord, h.flow = flowApart, report.proof()
+		h.flowApart, h.flow = true, report.proof()
 	}
 }
 
-// flowReport is what a heartbeat says of the flow. That of a node that lags proves nothing.
-func (h *heartbeat) flowReport() leaseReport {
-	if h.flowWord == flowSame {
-		return h.lease
+// renewFlow takes in what a heartbeat says of the flow.
+func (m *Mesh) renewFlow(l *link, h *heartbeat, notBefore, now time.Time) {
+	m.followRound(now)
+	if m.self.Lagging && m.cfg.Trails(l.id) {
+		return
 	}
-	return h.flow
+	report := h.lease
+	if h.flowApart {
+		report = h.flow
+	}
+	m.takeReport(l, &m.flow, report, notBefore, now)
+	if !m.self.Lagging || !h.lagging {
+		m.signFor(l, &m.flow, notBefore, now)
+	}
 }
 
 // proof is the part of a report that decides how long a lease lasts.

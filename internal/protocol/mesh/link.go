@@ -292,8 +292,8 @@ func (m *Mesh) renewLease(l *link, h *heartbeat, notBefore, now time.Time) {
 	held := m.lease.holds(now)
 	m.lease.heardAnyone = now
 	m.takeReport(l, &m.lease, h.lease, notBefore, now)
-	m.followRound(now)
-	m.takeReport(l, &m.flow, h.flowReport(), notBefore, now)
+	m.signFor(l, &m.lease, notBefore, now)
+	m.renewFlow(l, h, notBefore, now)
 	if !held && m.lease.holds(now) {
 		m.lease.resumed = now
 		m.nextHeartbeat = now // those behind this node are waiting for the same word
@@ -309,7 +309,11 @@ func (m *Mesh) takeReport(l *link, q *lease, report leaseReport, notBefore, now 
 	case l.status.epoch.Number > m.self.Epoch.Number:
 		q.borrow(report, notBefore, now, pace)
 	}
+}
+
+// signFor signs a lease in the name of a neighbour that has just been heard.
+func (m *Mesh) signFor(l *link, q *lease, notBefore, now time.Time) {
 	if !l.status.joining {
-		q.sign(epoch.Seat(q.voters, l.peer.Name), notBefore, now, pace)
+		q.sign(epoch.Seat(q.voters, l.peer.Name), notBefore, now, m.pace())
 	}
 }

@@ -22,7 +22,7 @@
 //	hubs.go       who is a hub, and what share of the dial-only depots it takes
 //	link.go       heartbeats, and noticing that a link is dead
 //	lease.go      the quorum lease: whether a majority has been heard lately
-//	flow.go       whether it has been heard through nodes that keep up
+//	flow.go       whether it has been heard over links that keep up
 //	epochs.go     word of the newest epoch, and in rumours.go when to give it up
 //	gossip.go     word of every other node, kept in directory.go
 //	tuning.go     every timer and size
@@ -64,7 +64,9 @@ type Config struct {
 	Wall func() time.Time
 	// ClockRight, if not nil, reports whether the neighbours bear that clock out. They are told.
 	ClockRight func() bool
-	Log        *slog.Logger
+	// Trails reports that a neighbour holds what the node lacks. It is asked only while [Self.Lagging] is set.
+	Trails func(host.Link) bool
+	Log    *slog.Logger
 }
 
 // Member is a depot on the swarm's durable roster.

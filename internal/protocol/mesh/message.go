@@ -167,7 +167,8 @@ type heartbeat struct {
 	pleaseMove bool          // it is crowded, and would like the receiver to leave
 	lag        time.Duration
 	lease      leaseReport
-	flowWord   flowWord
+	lagging    bool        // see [Self.Lagging]
+	flowApart  bool        // the flow says something other than the lease
 	flow       leaseReport // only with flowApart
 }
 
@@ -179,7 +180,7 @@ const (
 	flagHeardMajority
 	flagClockRight
 	flagFlowApart
-	flagFlowNone
+	flagLagging
 	allFlags = 1<<iota - 1
 )
 
@@ -193,7 +194,7 @@ func flagIf(set bool, flag byte) byte {
 func (h *heartbeat) appendTo(b []byte) []byte {
 	flags := flagIf(h.hasSurplus, flagSurplus) | flagIf(h.pleaseMove, flagPleaseMove) |
 		flagIf(!h.wallClock.IsZero(), flagWallClock) | flagIf(h.lease.heardMajority, flagHeardMajority) | flagIf(h.clockRight, flagClockRight) |
-		flagIf(h.flowWord == flowApart, flagFlowApart) | flagIf(h.flowWord == flowNone, flagFlowNone)
+		flagIf(h.flowApart, flagFlowApart) | flagIf(h.lagging, flagLagging)
 	b = append(b, kindHeartbeat, flags)
 	b = appendDuration(b, h.sent, time.Millisecond)
 	b = appendDuration(b, h.echo, time.Millisecond)
@@ -203,7 +204,7 @@ func (h *heartbeat) appendTo(b []byte) []byte {
 		b = wire.AppendVarint(b, h.wallClock.UnixMilli())
 	}
 	b = h.lease.appendTo(b)
-	if h.flowWord == flowApart {
+	if h.flowApart {
 		b = h.flow.appendTo(b)
 	}
 	return b
@@ -229,6 +230,7 @@ func readHeartbeat(r *wire.Reader) *heartbeat {
 		hasSurplus: flags&flagSurplus != 0,
 		pleaseMove: flags&flagPleaseMove != 0,
 		clockRight: flags&flagClockRight != 0,
+		lagging:    flags&flagLagging != 0,
 		sent:       readDuration(r, time.Millisecond),
 		echo:       readDuration(r, time.Millisecond),
 		degree:     int(min(r.Uvarint(), maxDepots)),
@@ -240,13 +242,10 @@ func readHeartbeat(r *wire.Reader) *heartbeat {
 		}
 	}
 	h.lease = readLeaseReport(r, flags&flagHeardMajority != 0)
-	switch flags & (flagFlowApart | flagFlowNone | ^byte(allFlags)) {
-	case 0:
-	case flagFlowApart:
-		h.flowWord, h.flow = flowApart, readLeaseReport(r, false)
-	case flagFlowNone:
-		h.flowWord = flowNone
-	default:
+	if flags&flagFlowApart != 0 {
+		h.flowApart, h.flow = true, readLeaseReport(r, false)
+	}
+	if flags&^allFlags != 0 {
 		r.Fail()
 	}
 	return h

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
 // Stats describes the relay. Unsigned fields count from its start; bytes are
@@ -107,6 +108,25 @@ func (r *Relay) updateCaughtUp(now time.Time) {
 	}
 }
 
+// Trails reports that a neighbour is among those that keep the node from being [Relay.CaughtUp], or may be.
+func (r *Relay) Trails(link host.Link) bool {
+	p, now := r.peer(link), r.host.Now()
+	switch {
+	case p == nil:
+		return true
+	case !r.inStep(p):
+		return p.epoch.Number >= r.epoch.Number
+	}
+	return p.clockEpoch != r.epoch.Number || slices.ContainsFunc(p.theirNames, func(s *subscription) bool {
+		return r.lacksFirst(s) || s.has > s.writer.have && r.isFarBehind(s.writer, now)
+	})
+}
+
+// lacksFirst reports that the node has yet to get changes that the neighbour held when they met.
+func (r *Relay) lacksFirst(s *subscription) bool {
+	return s.hadFirst > s.writer.have && !r.isUnreadable(s.writer)
+}
+
 // isFarBehind does not count the changes of a writer that is being streamed: a fast
 // one is always many changes ahead, but only for a moment.
 func (r *Relay) isFarBehind(w *writerState, now time.Time) bool {
@@ -162,13 +182,12 @@ func (r *Relay) farBeyond(cut clock.Vector) bool {
 // hasFirstClocks reports whether the node holds all that its neighbours did at
 // first. It waits for one that has not said, but not for one that is stuck.
 func (r *Relay) hasFirstClocks(now time.Time) bool {
-	lacks := func(s *subscription) bool { return s.hadFirst > s.writer.have && !r.isUnreadable(s.writer) }
 	heard := false
 	for _, p := range r.peers {
 		switch {
 		case !r.inStep(p):
 		case p.clockEpoch == r.epoch.Number:
-			if slices.ContainsFunc(p.theirNames, lacks) {
+			if slices.ContainsFunc(p.theirNames, r.lacksFirst) {
 				return false
 			}
 			heard = true
