@@ -205,6 +205,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [A confirmed booking was erased, unlisted, by the `ttl` of a depot that never saw it](bug-confirmed-hold-is-erased-by-a-rival-deadline.md) |
 | 1 | lost data | [A depot is counted as a copy of writes that its repair has just dropped](bug-copy-is-counted-as-a-repair-drops-it.md) |
 | 1 | lost data | [A put that was confirmed on two disks was lost with one, since the second depot had it but could not show it](bug-copy-is-counted-while-the-write-waits-there.md) |
+| 1 | lost data | [A copy of a running node's folder, written back over that folder, was not seen to be a copy](bug-copy-written-over-its-folder-passes-for-the-original.md) |
 | 1 | lost data | [A returning depot said `current` before it had sent its backlog, so the runbook for replacing a disk lost the whole outage](bug-current-depot-has-not-handed-over-its-writes.md) |
 | 1 | lost data | [A deleted document came back, unlisted, when another depot saved it with If-Match](bug-delete-vanishes-under-a-conditional-put.md) |
 | 1 | lost data | [A retry or discard of an expired entry erased its writer's other values from a document that had been renewed](bug-discard-of-an-expired-entry-erases-a-renewed-document.md) |
@@ -399,6 +400,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [A request to compact was never answered at a depot that was cut off between a decision and its snapshot](bug-compact-hangs-at-a-depot-cut-off-in-mid-rollout.md) |
 | 3 | crash or hang | [Two removals at different depots, each allowed by itself, could leave a swarm that could not compact](bug-concurrent-removals-end-compaction.md) |
 | 3 | crash or hang | [A founder that lagged behind busy members did not vote, so a sound swarm could not make its first epoch](bug-lagging-founder-never-votes.md) |
+| 3 | crash or hang | [While a hub waited for one depot's backlog, all its depots were stale and the timer made no epoch](bug-one-backlog-at-a-hub-stops-compaction.md) |
 | 3 | crash or hang | [Once one document's record passed 256 MiB, no empty disk could join](bug-oversized-document-stops-every-join.md) |
 | 3 | crash or hang | [A long Redis command was parsed again from its start after every read](bug-redis-command-is-parsed-again-at-each-read.md) |
 | 3 | crash or hang | [A Redis client could have a length that never ends searched again after every byte](bug-redis-length-is-searched-again-at-each-read.md) |

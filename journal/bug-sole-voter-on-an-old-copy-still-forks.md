@@ -4,7 +4,7 @@
 
 **Rank:** 1, lost data
 
-**Exposed:** Only if a swarm's only voter is put back to before some depots joined, and compacts while nobody that it reaches has heard of those. A copy of a folder that knows no other depot is safe, but a snapshot of its whole disk is not. Both sides then raise an alarm, and a runbook carries the writes over.
+**Exposed:** Only if a swarm's only voter is put back to before some depots joined, and compacts while nobody that it reaches has heard of those. A copy of its folder is safe, but a snapshot of its whole disk is not. Both sides then raise an alarm, and a runbook carries the writes over.
 
 ## How it showed
 The founder of three was put back on a copy made just after `init`. With no `--peer`, and again with an empty disk for its only neighbour, it committed a second epoch 2. A sole voter did the same among `--no-vote` depots that were as far behind.
@@ -17,14 +17,15 @@ No quorum can guard a vote of one. The voter has to find out from its disk or fr
 What can be prevented now is:
 
 - **Depots with no vote.** [The roll call](bug-founder-votes-before-it-has-a-later-neighbours-roster.md) waits for every member, and for every depot that a member knows of. Those that a refounding gave up for dead are marked so, and are not waited for.
-- **A copy of the folder,** by `cp`, `tar`, `rsync` or `tideline restore`. The file `origin` holds its own inode number and time of creation, which no copy can keep. A copy that knows of no other depot makes no epoch until a neighbour shows it writes that it has forgotten, or an operator vouches for it.
-  That outlasts a restart, and empty disks that join it do not end it.
+- **A copy of the folder,** by `cp`, `tar`, `rsync` or `tideline restore`. The file `origin` holds its own inode number and time of creation, which no copy can keep. A copy makes no epoch while it is its epoch's only voter, unless an operator vouches for it.
+  That outlasts a restart. At first this held only for a copy that knew of no other depot, until a neighbour showed it forgotten writes. A review forked both the other kinds through a laggard that had not heard of a later joiner.
+  It also found that [a copy written over the folder could pass](bug-copy-written-over-its-folder-passes-for-the-original.md).
 
 What is left cannot be. Take a new depot that has been through `init` and `serve`, and either is alone or is joined by empty disks. It must compact, since all its voters are in touch.
 Now take an image of its disk from the same moment, put back after a swarm has grown and compacted, and cut off from all who know of that. Every byte that the program reads, every setting and every frame is the same, so it compacts too.
 The time of day may differ, but a new depot may be started at any time. The same holds of a voter and the depots that it reaches, if none of them has heard of one that joined later.
 Only a witness outside the disk could tell the two apart, and a depot that is alone has none. We tried making every restarted sole voter wait to meet a node: a plain `init` and `serve` then never compacts.
-A copied folder that knows other depots could be made to wait for a vouch even when all of those have answered. We did not do that, since every restore of a founder would then stop compaction with all its voters in touch.
+A reboot is no such witness: a lone depot must compact after a power cut.
 
 So for that case:
 
@@ -33,9 +34,9 @@ So for that case:
 - **There is a way back:** [the runbook](../docs/runbooks/fork.md) carries the forked side's puts and deletes over, and sets aside whatever both sides have changed.
 
 ## What it cost
-After a sole voter restarts, compaction waits for every member to be heard once, even a ship with no vote, or for a vouch. A lone depot that is moved to another disk or restored needs one vouch before it compacts again, and has an alarm until then.
+After a sole voter restarts, compaction waits for every member to be heard once, even a ship with no vote, or for a vouch. A sole voter that is moved to another disk or restored needs one vouch before it compacts again, even with every member in touch, and has an alarm until then. That is a lone depot, a founder before the first compaction, or an office whose other depots have no vote.
 So does one on a file system that does not keep its inode numbers, after each mount. One small file is written at each start, and the mesh's status has 33 bytes more.
 
 ## The test
-`TestASoleVoterOnAnOldCopyWaitsForDepotsThatHaveNoVote`, `TestAFounderOnACopyThatKnowsNobodyMakesNoEpoch` and `TestBothSidesOfAForkRaiseAnAlarm` in `internal/replica`; `TestAFolderShowsWhetherItIsACopy` in `internal/daemon/node`; and `TestRunbooks/fork.md` in `e2e`, which forks real nodes and brings the writes back.
+`TestASoleVoterOnAnOldCopyWaitsForDepotsThatHaveNoVote`, `TestAFounderOnACopyThatKnowsNobodyMakesNoEpoch`, `TestACopyOfASoleVoterMakesNoEpochThoughAllThatItKnowsHaveAnswered` and `TestBothSidesOfAForkRaiseAnAlarm` in `internal/replica`; `TestAFolderShowsWhetherItIsACopy` in `internal/daemon/node`; and `TestRunbooks/fork.md` in `e2e`, which forks real nodes and brings the writes back.
 The reproduction, `lab/bugs/testdata/sole-voter-on-an-old-copy-still-forks`, puts a whole disk back, and is expected to fail.

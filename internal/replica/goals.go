@@ -98,7 +98,6 @@ func (r *Replica) receiveJoin(link host.Link, body []byte) error {
 		}
 	case ownWrites:
 		r.shownOwn[link] = clock.Vector(m)
-		r.noteShownWrites()
 		r.checkOwnWrites()
 	}
 	return nil

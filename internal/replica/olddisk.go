@@ -82,7 +82,7 @@ func (r *Replica) mayHaveASuccessor() bool {
 		return false
 	}
 	learningOfMembers := r.metAnother && (r.members.changed.Load() || r.members.read.running)
-	return !r.inMajority() || r.origin.is == CopiedAlone || learningOfMembers || len(r.absentees()) > 0
+	return !r.inMajority() || r.origin.is == Copied || learningOfMembers || len(r.absentees()) > 0
 }
 
 // meantToBeAlone reports that the node has met no other, and that neither the roster nor the settings speak of any.

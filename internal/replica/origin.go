@@ -1,6 +1,10 @@
 package replica
 
-import "context"
+import (
+	"context"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+)
 
 // Origin says how far a data folder is known to be the one that its node last ran on. The file system can
 // tell a folder whose files were copied or restored from the one that was left. It cannot tell a whole disk that
@@ -10,64 +14,61 @@ type Origin uint8
 const (
 	// Original shows no sign of being a copy, or has made up for it since.
 	Original Origin = iota
-	// Copied may lack anything. It testifies as an empty disk does, until it has a [proof].
+	// Copied may lack anything. It testifies as an empty disk does, until it has a [proof]. If it is its epoch's
+	// only voter it makes no epoch: the original may have made one with a depot of which nobody in reach has heard.
 	Copied
-	// CopiedAlone is a copy that knew of no other depot. It has nobody to call on its roll, and depots that
-	// join it cannot tell it whether a swarm has grown from the original. So it makes no epoch.
-	CopiedAlone
 )
 
 // origin is the folder's, and what has been saved of it.
 type origin struct {
 	is    Origin
-	saved bool
+	saved mark
 	save  chore
 }
 
+// mark is the folder's state when its origin was saved. A copy that is written over the folder leaves alone
+// a file that has not changed since, so the origin is saved again as the folder moves on.
+type mark struct {
+	is      Origin
+	epoch   epoch.ID
+	changes uint64
+	made    bool
+}
+
 func (r *Replica) originAtStart() Origin {
-	switch {
-	case !r.startedWithEpoch: // it joins first in any case
+	if !r.startedWithEpoch { // it joins first in any case
 		return Original
-	case r.cfg.Origin == Copied && (r.members.unread || r.isOnlyDepot()):
-		return CopiedAlone
 	}
 	return r.cfg.Origin
 }
 
-func (o *origin) become(next Origin) {
-	if o.is != next {
-		o.is, o.saved = next, false
-	}
-}
-
-// noteShownWrites ends the doubt of a lone copy once it has met a depot of the swarm that it has forgotten.
-func (r *Replica) noteShownWrites() {
-	if r.origin.is == CopiedAlone && r.lacksShownWrites() {
-		r.origin.become(Copied)
-	}
-}
-
 func (r *Replica) tendOrigin() {
 	o := &r.origin
-	if r.vouchedFor() || r.proof.holds && (o.is == Copied || !r.restartedAsSoleVoter()) {
-		o.become(Original)
+	if r.vouchedFor() || r.proof.holds && !r.restartedAsSoleVoter() {
+		o.is = Original
 	}
-	if o.saved || r.cfg.SaveOrigin == nil || !o.save.ready(r) {
+	next := mark{is: o.is, epoch: r.epoch, changes: o.saved.changes, made: true}
+	changes := r.changes.Load()
+	due := next != o.saved || changes != o.saved.changes && r.host.Now().Sub(o.save.ended) >= markEvery
+	if !due || r.cfg.SaveOrigin == nil || !o.save.ready(r) {
 		return
 	}
-	is := o.is
-	o.save.start(r, "mark the data folder", func(context.Context) error { return r.cfg.SaveOrigin(is) }, func(err error) {
-		o.saved = err == nil && o.is == is
+	next.changes = changes
+	o.save.start(r, "mark the data folder", func(context.Context) error { return r.cfg.SaveOrigin(next.is) }, func(err error) {
+		if err == nil {
+			o.saved = next
+		}
 	})
 }
 
-// loneCopyStall takes the place of the vote's own account, which would ask for this node to be brought back.
-func (r *Replica) loneCopyStall() string {
-	if r.origin.is != CopiedAlone || !r.restartedAsSoleVoter() {
+// copyStall takes the place of the vote's own account, which would ask for this node to be brought back.
+func (r *Replica) copyStall() string {
+	if r.origin.is != Copied || !r.restartedAsSoleVoter() {
 		return ""
 	}
-	return "compaction is stalled: this node's data folder was copied or restored, and knew of no other depot. If any has joined the original since, " +
-		"an epoch here would fork the swarm, so link this node to one of those. If none has, run: tideline members vouch " + r.cfg.Store.Name
+	return "compaction is stalled: this node is its epoch's only voter, and its data folder was copied or restored. If the original has since made an epoch, " +
+		"one here would fork the swarm, so link this node to every depot that has ever joined. Once `tideline members` shows all of those in touch " +
+		"and on this epoch, or if there are none, run: tideline members vouch " + r.cfg.Store.Name
 }
 
 func (r *Replica) copyAlarm() string {

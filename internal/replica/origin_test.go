@@ -53,7 +53,39 @@ func TestAFounderOnACopyThatKnowsNobodyMakesNoEpoch(t *testing.T) {
 	}
 }
 
-func TestACopyOfAFounderCompactsOnceItHasMetTheSwarmThatItForgot(t *testing.T) {
+// The copy's roll is answered in full by a laggard, which has not heard of the depot that has the forgotten epoch.
+func TestACopyOfASoleVoterMakesNoEpochThoughAllThatItKnowsHaveAnswered(t *testing.T) {
+	for _, copied := range []string{"before anybody joined", "once the laggard had"} {
+		t.Run(copied, func(t *testing.T) {
+			s := newlyFounded(t, "a", "b", "c")
+			founder, laggard, later := s[0], s[1], s[2]
+			old := founder.disk.Clone()
+			founder.start()
+			laggard.start()
+			awaitCurrent(founder, laggard)
+			if founder.world.Run(15 * time.Second); copied == "once the laggard had" {
+				old = founder.disk.Clone()
+			}
+			laggard.node.Crash()
+			later.start()
+			awaitCurrent(founder, later)
+			founder.compactNow()
+			awaitCurrent(founder, later)
+
+			split(later)
+			founder.restartOnCopy(old)
+			laggard.restartOn(laggard.disk)
+			if founder.neverCompacts(time.Minute); !founder.hasAlarm("copied or restored") {
+				t.Errorf("it has %+v", founder.Status(false))
+			}
+			founder.world.Heal()
+			awaitCurrent(s...)
+			must(t, founder.tryToCompact())
+		})
+	}
+}
+
+func TestACopyOfAFounderThatHasMissedNoEpochIsVouchedFor(t *testing.T) {
 	s := newlyFounded(t, "a", "b", "c")
 	old := s[0].disk.Clone()
 	for _, d := range s {
@@ -62,7 +94,26 @@ func TestACopyOfAFounderCompactsOnceItHasMetTheSwarmThatItForgot(t *testing.T) {
 	awaitCurrent(s...)
 	s[0].restartOnCopy(old)
 	awaitCurrent(s...)
+	must(t, s[0].Front().Vouch(t.Context(), "a"))
 	must(t, s[0].tryToCompact())
+}
+
+// A backup of a running node would otherwise hold the very mark that the folder has, and pass when written over it.
+func TestTheFolderIsMarkedAnewAsItChanges(t *testing.T) {
+	a := newSwarm(t, "a")[0]
+	marks := 0
+	a.cfg.SaveOrigin = func(Origin) error { marks++; return nil }
+	for what, change := range []func(){func() { a.increment("k") }, a.compactNow} {
+		a.world.Run(time.Minute)
+		before := marks
+		if a.world.Run(time.Minute); marks != before {
+			t.Fatal("an idle folder was marked again")
+		}
+		change()
+		if a.world.Run(time.Second); marks == before {
+			t.Errorf("change %d has left the mark as it was", what)
+		}
+	}
 }
 
 func TestALoneDepotThatWasMovedIsVouchedForOnce(t *testing.T) {

@@ -41,7 +41,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	}
 	health := r.store.Health()
 	s.Alarms = slices.Concat(health.Alarms, r.mesh.Alarms(), r.relay.Alarms(), vote.Alarms, r.ownAlarms())
-	vote.Stall = cmp.Or(r.removalStall(), r.loneCopyStall(), r.rollStall(), vote.Stall)
+	vote.Stall = cmp.Or(r.removalStall(), r.rollStall(), r.copyStall(), vote.Stall)
 	if vote.Stall != "" && r.newest() == r.epoch { // a node that is behind knows nothing of the swarm's present vote
 		s.Compaction.Stalled = true
 		s.Alarms = append(s.Alarms, vote.Stall)

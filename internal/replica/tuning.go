@@ -33,6 +33,8 @@ const (
 	rollCallEvery = time.Second
 	// rollAnswerWithin is how long a sole voter looks for a depot, before it waits for new word of that one.
 	rollAnswerWithin = 20 * time.Second
+	// markEvery spaces the renewals of the folder's [mark] while changes come.
+	markEvery = 10 * time.Second
 	// removeWithin is how long a removal waits for the voters. It asks those of which there has been word within pollHeardWithin.
 	removeWithin    = 25 * time.Second
 	pollHeardWithin = 2 * time.Minute

@@ -38,7 +38,7 @@ func TestGoldenTimeFile(t *testing.T) {
 
 func TestGoldenOriginFile(t *testing.T) {
 	var file golden.File
-	for _, o := range []replica.Origin{replica.Original, replica.Copied, replica.CopiedAlone} {
+	for _, o := range []replica.Origin{replica.Original, replica.Copied} {
 		file.AddLine("%q", fmt.Sprintf(originFormat, uint64(1_799_000_000_123_456_789), o))
 	}
 	file.Check(t, "origin")

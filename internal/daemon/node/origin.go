@@ -9,7 +9,7 @@ import (
 )
 
 // originFile holds its own [vfs.FS.Identity], which no program that copies files can carry over. It is
-// made anew at each start, so that an older one does not pass even if it is written over the present one.
+// made anew at each start and as the folder changes, so that an older one does not pass even if it is written over the present one.
 const originFile, originFormat = "origin", "1 %016x %d\n"
 
 // loadOrigin takes a file that is missing or damaged for a sign of a copy, which is the safe side.
@@ -18,10 +18,7 @@ func loadOrigin(disk vfs.FS) replica.Origin {
 	var identity uint64
 	var o replica.Origin
 	_, parseErr := fmt.Sscanf(string(text), originFormat, &identity, &o)
-	switch {
-	case o == replica.CopiedAlone: // so is any copy of it
-		return o
-	case errors.Join(readErr, parseErr) == nil && o == replica.Original && identity == disk.Identity(originFile):
+	if errors.Join(readErr, parseErr) == nil && o == replica.Original && identity == disk.Identity(originFile) {
 		return o
 	}
 	return replica.Copied

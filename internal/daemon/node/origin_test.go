@@ -31,7 +31,7 @@ func TestAFolderShowsWhetherItIsACopy(t *testing.T) {
 	dir := t.TempDir()
 	first, second := open(dir), open(t.TempDir())
 	expect("a folder with no mark", first, replica.Copied)
-	for _, o := range []replica.Origin{replica.CopiedAlone, replica.Copied, replica.Original} {
+	for _, o := range []replica.Origin{replica.Copied, replica.Original} {
 		check(saveOrigin(first, o))
 		expect("a marked folder", first, o)
 	}
