@@ -18,6 +18,8 @@ Of any number of removals, the last whose intent reaches a majority learns of al
 
 Letting the removed voters back in until an epoch drops them would work too, but a voter must hold the snapshot to accept it, so a stolen depot would get the data again.
 
+A review found that neither step looked at the next epoch's voters: see [a removal during a fold](bug-removal-during-a-fold-ends-compaction.md) and [a proposer that lags](bug-lagging-proposer-seats-a-removed-newcomer.md).
+
 ## What it cost
 To remove a voter takes two requests to each voter in touch, and needs a majority of them. Without one it is refused after 25 s, and needs `--force`. Removals at one moment that are too many together may all be refused.
 A node that stops in the middle leaves its intent. That voter then counts as gone when others are removed, until its removal is run again; the refusal names it.

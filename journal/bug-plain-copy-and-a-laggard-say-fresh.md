@@ -23,6 +23,8 @@ We tried the other choice, which is one line in `testify`: count a voter's testi
 `TestAnEpochOutlivesTheOnlyDepotThatKnewOfIt` and `TestAListenerKeepsADestroyedDepotsWritesThroughAPowerCut` in `lab/sim` fail. We kept the promise that ordinary restarts rely on.
 After putting back a machine, delete `origin` before you start the node, and it is safe.
 
+A review checked the argument and found no gap in it. It did find that [a copy written over its folder could pass](bug-copy-written-over-its-folder-passes-for-the-original.md). A restart on tmpfs, a new mount of an overlayfs, and a rename or `chown` of the folder were not taken for copies.
+
 ## What it cost
 A folder that was only moved counts as a copy too. If the others cannot make a majority without it, and none of them is fresh, all are stale until the absent voters return or an operator vouches for it.
 

@@ -89,8 +89,8 @@ func TestASwarmRefoundedOnADiskThatNeverCaughtUpIsCurrent(t *testing.T) {
 func TestTheAlarmAfterTooManyRemovalsDoesNotAskForTheRemoved(t *testing.T) {
 	s := newSwarm(t, "a", "b", "c", "d")
 	a, b := s[0], s[1]
-	must(t, a.Front().ForceRemoveMember(t.Context(), "c"))
-	must(t, b.Front().ForceRemoveMember(t.Context(), "d"))
+	must(t, a.Front().RemoveMember(t.Context(), "c", true))
+	must(t, b.Front().RemoveMember(t.Context(), "d", true))
 	a.world.Run(time.Minute)
 	_ = a.tryToCompact() // whatever it answers, the alarm must be true
 	if a.world.Run(time.Minute); a.hasAlarm("Bring back") || !a.hasAlarm("removals have left 2") {

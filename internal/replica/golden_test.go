@@ -28,7 +28,7 @@ func TestGoldenJoinFramesAndListing(t *testing.T) {
 	file.Add("goal", sampleGoal.encode())
 	file.Add("own writes", sampleOwnWrites.encode())
 	file.Add("roll answer", sampleRollAnswer.encode())
-	file.Add("leavers", appendNames(nil, []string{"oslo"}))
+	file.Add("leavers", leavers{[]string{"oslo"}, [][]epoch.Voter{{{Name: "bergen", Writer: 7}}}}.encode())
 	key, doc := roster.Member{Name: "oslo", Addr: "oslo:7300", Writer: 7, Votes: true, Format: 4}.Introduction()
 	file.AddLine("listing %q %s", key, doc)
 	file.CheckShared(t, "join", host.NewestVersion)

@@ -2,10 +2,13 @@ package replica
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 )
@@ -16,16 +19,54 @@ import (
 // A depot therefore puts its intent on the roster first, and waits until a majority of the voters has that.
 // Then it asks a majority who is leaving, and counts them all as gone. Of any number of removals, the last
 // whose intent reaches a majority learns of all the others. One round would not do, since each of three might hear of just one other.
+//
+// The next epoch's voters are named when its fold begins, long before it is committed. So the voters also tell
+// of the lists that they have seen proposed, and a depot that has yet to get its seat is removed in the same way.
 
 // removal is one under way.
 type removal struct {
 	intent   front.Intent
+	epoch    uint64 // the node's, before it made the intent
 	deadline time.Time
 	done     func(error)
 	poll     *poll
 	// spread says that the first poll has found the intent at a majority.
-	spread  bool
-	leaving []string // as the voters have said
+	spread bool
+	heard  leavers // all that the voters have said
+}
+
+// leavers is a voter's answer.
+type leavers struct {
+	names []string
+	// coming has the lists of voters that may follow the one which the question names.
+	coming [][]epoch.Voter
+}
+
+func (l leavers) encode() []byte {
+	b := wire.AppendUvarint(appendNames(nil, l.names), uint64(len(l.coming)))
+	for _, voters := range l.coming {
+		b = epoch.AppendVoters(b, voters)
+	}
+	return b
+}
+
+func decodeLeavers(answer []byte) (l leavers, ok bool) {
+	r := wire.NewReader(string(answer))
+	l.names = readNames(r)
+	for range r.Count(1) {
+		l.coming = append(l.coming, epoch.ReadVoters(r))
+	}
+	return l, r.Done() == nil
+}
+
+func (l *leavers) addList(voters []epoch.Voter) {
+	if !slices.ContainsFunc(l.coming, func(known []epoch.Voter) bool { return sameSeats(known, voters) }) {
+		l.coming = append(l.coming, voters)
+	}
+}
+
+func sameSeats(a, b []epoch.Voter) bool {
+	return slices.EqualFunc(a, b, func(a, b epoch.Voter) bool { return a.Name == b.Name })
 }
 
 // poll is one round of questions to the voters.
@@ -38,12 +79,17 @@ type poll struct {
 func (r *Replica) RemoveMember(name string, done func(error)) {
 	var intent front.Intent
 	var err error
-	r.host.GoUrgently(func(ctx context.Context) { intent, err = r.front.BeginRemoval(ctx, name) }, func() {
-		if err != nil || intent.Change.Seq == 0 {
+	began := r.epoch.Number
+	r.host.GoUrgently(func(ctx context.Context) {
+		if err = r.front.RemoveMember(ctx, name, false); errors.Is(err, front.ErrMustPoll) {
+			intent, err = r.front.BeginRemoval(ctx, name)
+		}
+	}, func() {
+		if err != nil || intent.Name == "" {
 			done(err)
 			return
 		}
-		r.removals = append(r.removals, &removal{intent: intent, deadline: r.host.Now().Add(removeWithin), done: done, poll: newPoll()})
+		r.removals = append(r.removals, &removal{intent: intent, epoch: began, deadline: r.host.Now().Add(removeWithin), done: done, poll: newPoll()})
 	})
 }
 
@@ -55,7 +101,10 @@ func (r *Replica) tendRemovals() {
 		majority := 2*m.poll.answers > len(m.intent.Voters)
 		switch {
 		case majority && m.spread:
-			r.endRemoval(m, func(ctx context.Context) error { return r.front.FinishRemoval(ctx, m.intent, m.leaving) })
+			heard := m.heard // late answers may still add to it
+			r.endRemoval(m, func(ctx context.Context) error {
+				return r.front.FinishRemoval(ctx, m.intent.Name, heard.names, heard.coming)
+			})
 			continue
 		case majority:
 			m.spread, m.poll = true, newPoll()
@@ -87,13 +136,16 @@ func (r *Replica) endRemoval(m *removal, finish func(context.Context) error) {
 // pollVoters asks those that have yet to answer, if there is word of them. A search for each that is away would flood the swarm.
 func (r *Replica) pollVoters(m *removal) {
 	p, now := m.poll, r.host.Now()
-	request := m.intent.Change.Append([]byte{askLeavers})
+	request := wire.AppendUvarint(m.intent.Change.Append([]byte{askLeavers}), m.epoch)
 	for _, v := range m.intent.Voters {
 		take := func(answer []byte, err error) {
-			leaving, holds := decodeLeavers(answer)
+			said, holds := decodeLeavers(answer)
 			if holds = holds && err == nil; holds {
 				p.answers++
-				m.leaving = append(m.leaving, leaving...)
+				m.heard.names = append(m.heard.names, said.names...)
+				for _, voters := range said.coming {
+					m.heard.addList(voters)
+				}
 			}
 			p.calls[v.Name] = call{answered: holds, endedAt: r.host.Now()}
 		}
@@ -111,15 +163,18 @@ func (r *Replica) pollVoters(m *removal) {
 // answerLeavers gives an empty answer if the node lacks the intent that the request names, or may have forgotten others.
 func (r *Replica) answerLeavers(request []byte) []byte {
 	in := wire.NewReader(string(request))
-	intent := clock.ReadDot(in)
+	intent, askersEpoch := clock.ReadDot(in), in.Uvarint()
 	if in.Done() != nil || !r.stage.caughtUp() || r.members.unread || !r.store.Clock().Covers(intent) {
 		return nil
 	}
-	return appendNames(nil, r.latestRoster().Leaving(r.manifest.Voters))
-}
-
-func decodeLeavers(answer []byte) (names []string, ok bool) {
-	r := wire.NewReader(string(answer))
-	names = readNames(r)
-	return names, r.Done() == nil
+	answer := leavers{names: r.latestRoster().Leaving()}
+	if r.epoch.Number > askersEpoch {
+		answer.addList(r.manifest.Voters)
+	}
+	for _, voters := range r.compact.ProposedVoters() {
+		if r.epoch.Number >= askersEpoch && !sameSeats(voters, r.manifest.Voters) {
+			answer.addList(voters)
+		}
+	}
+	return answer.encode()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 func (d *depot) remove(name string) error {
@@ -55,4 +56,36 @@ func TestRemovalsAtOneMomentStandIfTheyLeaveAMajority(t *testing.T) {
 	if s[0].compactNow(); len(s[0].manifest.Voters) != 3 {
 		t.Errorf("the voters are %v", s[0].voterNames())
 	}
+}
+
+// The epoch that is being folded would have two voters, of which one could never vote.
+func TestANewcomerIsNotRemovedFromUnderTheEpochThatSeatsIt(t *testing.T) {
+	s := newlyFounded(t, "a", "b")
+	a := s[0]
+	for _, d := range s {
+		d.foldTakes = 10 * time.Second
+		d.start()
+	}
+	awaitCurrent(s...)
+	a.Compact(func(epoch.ID, error) {})
+	a.await("it folds", func() bool { return a.epochs.folding })
+	if err := a.remove("b"); api.CodeOf(err) != api.CodeConflict {
+		t.Errorf("the removal gave %v", err)
+	}
+	a.world.Run(time.Minute)
+	must(t, a.tryToCompact())
+}
+
+func TestAnEpochSeatsNoNewcomerWhoseRemovalHasBeenBegun(t *testing.T) {
+	s := newlyFounded(t, "a", "b")
+	a := s[0]
+	for _, d := range s {
+		d.start()
+	}
+	awaitCurrent(s...)
+	_, err := a.Front().BeginRemoval(t.Context(), "b")
+	must(t, err)
+	a.compactNow()
+	must(t, a.remove("b"))
+	must(t, a.tryToCompact())
 }

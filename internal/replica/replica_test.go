@@ -86,7 +86,7 @@ func TestEachRemovalCountsThoseBeforeIt(t *testing.T) {
 		t.Helper()
 		var err error
 		if force {
-			err = a.Front().ForceRemoveMember(t.Context(), name)
+			err = a.Front().RemoveMember(t.Context(), name, true)
 		} else {
 			err = a.remove(name)
 		}

@@ -208,7 +208,7 @@ func (s *swarm) destroyWithHeir(d *depot) {
 		s.after(s.spell(), func() {
 			if operator := pick(s, s.depots...); operator.awake() {
 				s.tracef("%s removes %s", operator.Name, d.Name)
-				_ = operator.replica.Front().ForceRemoveMember(context.Background(), d.Name) // the swarm must do without
+				_ = operator.replica.Front().RemoveMember(context.Background(), d.Name, true) // the swarm must do without
 				operator.stepped()
 			}
 		})

@@ -249,10 +249,10 @@ func (n *Node) Census(ctx context.Context) (view.Census, error) {
 	return loop.Aside(ctx, n.Front.Census)
 }
 
-// RemoveMember shuts a depot out of the swarm. Unless it is forced, that of a voter takes a majority of the voters in touch.
+// RemoveMember shuts a depot out of the swarm. Unless it is forced, that of one with a vote takes a majority of the voters in touch.
 func (n *Node) RemoveMember(ctx context.Context, name string, force bool) error {
 	if force {
-		return n.ForceRemoveMember(ctx, name)
+		return n.Front.RemoveMember(ctx, name, force)
 	}
 	done := make(chan error, 1)
 	if err := n.onLoop(ctx, func() { n.replica.RemoveMember(name, func(err error) { done <- err }) }); err != nil {

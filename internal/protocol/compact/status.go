@@ -94,6 +94,19 @@ func (c *Compact) Imminent() bool {
 	return c.folding != nil || hasFolded || c.seen.Named() && c.draftsEpoch()
 }
 
+// ProposedVoters has the list of voters in each value that this node has seen proposed for the next epoch.
+func (c *Compact) ProposedVoters() (lists [][]epoch.Voter) {
+	if c.instance == nil {
+		return nil
+	}
+	for _, d := range c.drafts {
+		if d.value.Format != 0 { // that of a new term has none, and lists only the seats that change
+			lists = append(lists, d.value.Voters)
+		}
+	}
+	return lists
+}
+
 func (c *Compact) alarms() (alarms []string) {
 	if c.decision.forked {
 		alarms = append(alarms, forkAlarm)

@@ -178,11 +178,12 @@ func (r Roster) Find(name string) Member {
 // It keeps those that are away, since dropping them would shrink the quorum at every
 // split. It adds nobody who is still joining: a joining node counts toward no majority,
 // so a crowd of them could leave the swarm without the majority that lets them in.
+// Nor does it add one whose removal has been begun, which would then hold a seat and never vote.
 func (r Roster) NextVoters(present []epoch.Voter) []epoch.Voter {
 	var voters []epoch.Voter
 	for _, m := range r {
-		newcomer := m.Joining && epoch.Seat(present, m.Name) < 0
-		if m.Votes && !m.Removed && !newcomer {
+		mustWait := (m.Joining || len(m.Removers) > 0) && epoch.Seat(present, m.Name) < 0
+		if m.Votes && !m.Removed && !mustWait {
 			voters = append(voters, epoch.Voter{Name: m.Name, Writer: clock.WriterID(m.Writer)})
 		}
 	}
@@ -201,11 +202,11 @@ func (r Roster) CommonFormat(limit epoch.Format) epoch.Format {
 	return limit
 }
 
-// Leaving lists the voters that have been removed, or may be about to be.
-func (r Roster) Leaving(voters []epoch.Voter) (names []string) {
-	for _, v := range voters {
-		if m := r.Find(v.Name); m.Removed || len(m.Removers) > 0 {
-			names = append(names, v.Name)
+// Leaving lists the members that have been removed, or may be about to be.
+func (r Roster) Leaving() (names []string) {
+	for _, m := range r {
+		if m.Removed || len(m.Removers) > 0 {
+			names = append(names, m.Name)
 		}
 	}
 	return names
