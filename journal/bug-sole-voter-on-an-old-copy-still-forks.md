@@ -20,6 +20,7 @@ What can be prevented now is:
 - **A copy of the folder,** by `cp`, `tar`, `rsync` or `tideline restore`. The file `origin` holds its own inode number and time of creation, which no copy can keep. A copy makes no epoch while it is its epoch's only voter, unless an operator vouches for it.
   That outlasts a restart. At first this held only for a copy that knew of no other depot, until a neighbour showed it forgotten writes. A review forked both the other kinds through a laggard that had not heard of a later joiner.
   It also found that [a copy written over the folder could pass](bug-copy-written-over-its-folder-passes-for-the-original.md).
+- **An empty disk** that finds itself the only voter of the epoch that it has fetched is held to the same rule. The review forked that through the same laggard.
 
 What is left cannot be. Take a new depot that has been through `init` and `serve`, and either is alone or is joined by empty disks. It must compact, since all its voters are in touch.
 Now take an image of its disk from the same moment, put back after a swarm has grown and compacted, and cut off from all who know of that. Every byte that the program reads, every setting and every frame is the same, so it compacts too.
@@ -34,7 +35,7 @@ So for that case:
 - **There is a way back:** [the runbook](../docs/runbooks/fork.md) carries the forked side's puts and deletes over, and sets aside whatever both sides have changed.
 
 ## What it cost
-After a sole voter restarts, compaction waits for every member to be heard once, even a ship with no vote, or for a vouch. A sole voter that is moved to another disk or restored needs one vouch before it compacts again, even with every member in touch, and has an alarm until then. That is a lone depot, a founder before the first compaction, or an office whose other depots have no vote.
+After a sole voter restarts, compaction waits for every member to be heard once, even a ship with no vote, or for a vouch. A sole voter that is moved to another disk, restored or given an empty one needs one vouch before it compacts again, even with every member in touch, and has an alarm until then. That is a lone depot, a founder before the first compaction, or an office whose other depots have no vote.
 So does one on a file system that does not keep its inode numbers, after each mount. One small file is written at each start, and the mesh's status has 33 bytes more.
 
 ## The test

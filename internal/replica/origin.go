@@ -44,8 +44,13 @@ func (r *Replica) originAtStart() Origin {
 
 func (r *Replica) tendOrigin() {
 	o := &r.origin
-	if r.vouchedFor() || r.proof.holds && !r.restartedAsSoleVoter() {
+	switch {
+	case r.manifest == nil: // a folder with no mark counts as a copy, should the node stop before it knows better
+		return
+	case r.vouchedFor() || r.proof.holds && !r.restartedAsSoleVoter():
 		o.is = Original
+	case !r.startedWithEpoch && r.restartedAsSoleVoter(): // an empty disk has forgotten no less than a copy
+		o.is = Copied
 	}
 	next := mark{is: o.is, epoch: r.epoch, changes: o.saved.changes, made: true}
 	changes := r.changes.Load()
@@ -66,8 +71,8 @@ func (r *Replica) copyStall() string {
 	if r.origin.is != Copied || !r.restartedAsSoleVoter() {
 		return ""
 	}
-	return "compaction is stalled: this node is its epoch's only voter, and its data folder was copied or restored. If the original has since made an epoch, " +
-		"one here would fork the swarm, so link this node to every depot that has ever joined. Once `tideline members` shows all of those in touch " +
+	return "compaction is stalled: this node is its epoch's only voter, and its data folder was copied or restored, or began empty. If the earlier one made an epoch that this lacks, " +
+		"another here would fork the swarm, so link this node to every depot that has ever joined. Once `tideline members` shows all of those in touch " +
 		"and on this epoch, or if there are none, run: tideline members vouch " + r.cfg.Store.Name
 }
 

@@ -55,7 +55,7 @@ func TestAFounderOnACopyThatKnowsNobodyMakesNoEpoch(t *testing.T) {
 
 // The copy's roll is answered in full by a laggard, which has not heard of the depot that has the forgotten epoch.
 func TestACopyOfASoleVoterMakesNoEpochThoughAllThatItKnowsHaveAnswered(t *testing.T) {
-	for _, copied := range []string{"before anybody joined", "once the laggard had"} {
+	for _, copied := range []string{"before anybody joined", "once the laggard had", "never: the disk is empty"} {
 		t.Run(copied, func(t *testing.T) {
 			s := newlyFounded(t, "a", "b", "c")
 			founder, laggard, later := s[0], s[1], s[2]
@@ -73,8 +73,12 @@ func TestACopyOfASoleVoterMakesNoEpochThoughAllThatItKnowsHaveAnswered(t *testin
 			awaitCurrent(founder, later)
 
 			split(later)
+			if copied == "never: the disk is empty" {
+				founder.seed, old = laggard, memfs.New(2)
+			}
 			founder.restartOnCopy(old)
 			laggard.restartOn(laggard.disk)
+			founder.await("it has the laggard's epoch", func() bool { return founder.epoch == laggard.epoch })
 			if founder.neverCompacts(time.Minute); !founder.hasAlarm("copied or restored") {
 				t.Errorf("it has %+v", founder.Status(false))
 			}
