@@ -20,6 +20,8 @@ An answer is made after the voter's start, so no age in gossip matters. It does 
 
 Two smaller trials, which doubted the relay at each new link, passed the reproduction. They would not have covered a member that is heard only through another.
 
+A review saw the test fail without the roll. A depot of which nobody in reach has heard escapes the roll, so [a copy or an empty disk also waits for a vouch](bug-sole-voter-on-an-old-copy-still-forks.md).
+
 ## What it cost
 One request to each member, at each start of a sole voter. One that is no neighbour takes a search of the swarm, and its answer lists the members' names: some 3 MB in all at the founder of 600 depots, by reckoning. In one simulated founding of 600, the first compaction was done after 4.5 s against 4.2. Requests between depots have one more byte.
 

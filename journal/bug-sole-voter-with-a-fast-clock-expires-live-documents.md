@@ -25,6 +25,8 @@ Refusing to compact after a leap was rejected on paper: a lone depot whose slow 
 If most of the clocks that a ballot reads are wrong *and agree with one another*, they are believed. That is just what a swarm sees after a power cut, and there is no other source of the time.
 The first epoch's time is the founder's word too. So a lone clock that is ahead at `init`, is mended, and is ahead again at the very next compaction is still believed.
 
+A review read the rule and saw the first test fail without it. It found no case beyond those two.
+
 ## What it cost
 
 Space, at a depot that is the whole swarm. Its epochs fall behind by all the time that it has been stopped, or by which its clock was once slow. An expired document reads as absent on time, but stays on the disk for that much longer, and documents written in that time are looked at by each fold.
