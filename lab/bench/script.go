@@ -60,8 +60,18 @@ func (d *depot) found() {
 	d.enlistVoters()
 }
 
+// vouchForFounder is needed since the first epoch's only voter runs on a copy of its folder.
+func (d *depot) vouchForFounder() error {
+	if d.index != 0 {
+		return nil
+	}
+	return d.await(func() error { return d.api.Vouch(d.ctx, nameOf(0)) })
+}
+
 func (d *depot) enlistVoters() {
 	const mostTries = 10
+	d.settle()
+	d.step("vouch for the founder", d.vouchForFounder)
 	for try := 1; d.halted == nil; try++ {
 		d.settle()
 		d.compact()
