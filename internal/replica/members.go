@@ -28,6 +28,8 @@ type members struct {
 	counted []epoch.Voter
 	// newcomers are the second kind.
 	newcomers []epoch.Voter
+	// replaced are the voters that have been removed, if there are newcomers.
+	replaced []epoch.Voter
 	// unread says that the roster has not been read since the node started.
 	unread bool
 	// removed says that this depot has learned of its removal from the swarm.
@@ -51,6 +53,10 @@ func (m *members) countVoters(manifest *snapshot.Manifest) {
 	slices.SortStableFunc(all, func(a, b epoch.Voter) int { return strings.Compare(a.Name, b.Name) })
 	m.counted = slices.CompactFunc(all, func(a, b epoch.Voter) bool { return a.Name == b.Name })
 	m.newcomers = slices.DeleteFunc(slices.Clone(m.counted), func(v epoch.Voter) bool { return epoch.Seat(manifest.Voters, v.Name) >= 0 })
+	m.replaced = nil
+	if len(m.newcomers) > 0 {
+		m.replaced = slices.DeleteFunc(slices.Clone(manifest.Voters), func(v epoch.Voter) bool { return !m.list.Find(v.Name).Removed })
+	}
 }
 
 // alone reports that the swarm has never had a second member.

@@ -89,3 +89,20 @@ func TestAnEpochSeatsNoNewcomerWhoseRemovalHasBeenBegun(t *testing.T) {
 	must(t, a.remove("b"))
 	must(t, a.tryToCompact())
 }
+
+// The two that are left are a majority of this epoch's voters and of the next one's, though not of all four.
+func TestARemovedVoterAndALostNewcomerLeaveAMajority(t *testing.T) {
+	s := newlyFounded(t, "a", "b", "c", "d")
+	for _, d := range s[:3] {
+		d.start()
+	}
+	awaitCurrent(s[:3]...)
+	s[0].compactNow()
+	s[3].start()
+	awaitCurrent(s...)
+	s[2].node.Crash()
+	must(t, s[0].remove("c"))
+	s[3].node.Crash()
+	s[0].world.Run(time.Minute)
+	awaitCurrent(s[:2]...)
+}

@@ -101,7 +101,7 @@ func (r *Replica) lagging() bool {
 func (r *Replica) describeSelf() {
 	self := mesh.Self{Epoch: r.epoch, Voters: r.members.counted, State: r.state, Lag: r.relay.Lag(), LiveBytes: r.relay.Stats().SpanBytesIn}
 	self.Newcomers, self.Joining, self.Stuck = r.members.newcomers, !r.stage.caughtUp(), r.stuck()
-	self.Lagging = r.lagging()
+	self.Removed, self.Lagging = r.members.replaced, r.lagging()
 	if r.cfg.Follow.leadsFrom(r.manifest) {
 		self.Genesis = r.cfg.Follow.genesis()
 	} else if r.manifest != nil {

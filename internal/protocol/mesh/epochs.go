@@ -35,12 +35,12 @@ func (m *Mesh) SetSelf(self Self) {
 		m.expectRollout(now)
 	}
 
-	if !slices.Equal(self.Voters, old.Voters) || !slices.Equal(self.Newcomers, old.Newcomers) {
-		s.voters = fingerprint(slices.Concat(self.Voters, self.Newcomers), func(v epoch.Voter) string { return v.Name })
+	if !slices.Equal(self.Voters, old.Voters) || !slices.Equal(self.Newcomers, old.Newcomers) || !slices.Equal(self.Removed, old.Removed) {
+		s.voters = fingerprint(slices.Concat(self.Voters, self.Newcomers, self.Removed, self.Removed), func(v epoch.Voter) string { return v.Name })
 	}
 	if s.voters != m.announced.voters || self.Joining != old.Joining {
-		m.lease.setVoters(self.Voters, self.Newcomers, m.ownSeat(), now, m.pace())
-		m.flow.setVoters(self.Voters, self.Newcomers, m.flowSeat(), now, m.pace())
+		m.lease.setVoters(self, m.ownSeat(), now, m.pace())
+		m.flow.setVoters(self, m.flowSeat(), now, m.pace())
 	}
 	m.flow.own = m.flowSeat()
 

@@ -29,6 +29,7 @@ type lease struct {
 	own    int // this node's seat among them, or noSeat
 	// newcomers lists the seats of those whom the epoch does not name yet.
 	newcomers []int
+	removed   []int // the seats of [Self.Removed]
 
 	round    uint64
 	began    time.Time // when this node first knew of the round
@@ -89,14 +90,16 @@ func (q *lease) holds(now time.Time) bool {
 
 // setVoters starts a round among new voters. The old proof runs its course,
 // which covers the time that the others take to change lists too.
-func (q *lease) setVoters(voters, newcomers []epoch.Voter, own int, now time.Time, p pace) {
-	q.voters = voters
-	q.own = own
-	q.newcomers = q.newcomers[:0]
-	for _, v := range newcomers {
-		q.newcomers = append(q.newcomers, epoch.Seat(voters, v.Name))
+func (q *lease) setVoters(self Self, own int, now time.Time, p pace) {
+	seats := func(some []epoch.Voter) (seats []int) {
+		for _, v := range some {
+			seats = append(seats, epoch.Seat(self.Voters, v.Name))
+		}
+		return seats
 	}
-	q.signed = make([]byte, (len(voters)+7)/8)
+	q.voters, q.own = self.Voters, own
+	q.newcomers, q.removed = seats(self.Newcomers), seats(self.Removed)
+	q.signed = make([]byte, (len(q.voters)+7)/8)
 	q.begin(q.round+1, now, p)
 }
 
@@ -134,19 +137,20 @@ func (q *lease) sign(seat int, heard, now time.Time, p pace) {
 	q.count(now, p)
 }
 
-// signedByMajority wants one both with the newcomers and without, as joint consensus does.
+// signedByMajority wants one both of this epoch's voters and of the next one's, as joint consensus does.
 func (q *lease) signedByMajority() bool {
 	signatures := 0
 	for _, b := range q.signed {
 		signatures += bits.OnesCount8(b)
 	}
-	if 2*signatures <= len(q.voters) {
-		return false
+	majorityWithout := func(seats []int) bool {
+		left := signatures
+		for _, seat := range seats {
+			left -= int(q.signed[seat/8] >> (seat % 8) & 1)
+		}
+		return 2*left > len(q.voters)-len(seats)
 	}
-	for _, seat := range q.newcomers {
-		signatures -= int(q.signed[seat/8] >> (seat % 8) & 1)
-	}
-	return 2*signatures > len(q.voters)-len(q.newcomers)
+	return majorityWithout(q.newcomers) && majorityWithout(q.removed)
 }
 
 func (q *lease) count(now time.Time, p pace) {

@@ -93,6 +93,8 @@ type Self struct {
 	// Newcomers are those of Voters whom the epoch does not name yet, in the same order. A majority
 	// must also be one without them, or it might share no node with the one that makes the next epoch.
 	Newcomers []epoch.Voter
+	// Removed are those of Voters who will have no seat beside the newcomers, and so are left out of the majority with them.
+	Removed []epoch.Voter
 	// Joining says that the node has yet to make up for an empty disk. It passes on
 	// word of other voters, but nobody counts it toward a majority.
 	Joining bool
