@@ -12,7 +12,7 @@ import (
 //
 //   - Only one of them shows or is listed.
 //   - Whatever replaces one replaces them all, even those that arrive epochs later. A retry's
-//     notes outlast its copies, so a note without its copy tells that this has been replaced.
+//     notes outlast its copies, so a note without its copy tells that this has been replaced. But see rings.go.
 //   - If a delete takes one, it also ends any document that was created for another, unless that would tear a batch.
 //
 // Twins are matched one by one, so one retry may have had more of the entry than the other.
@@ -35,6 +35,8 @@ type copied struct {
 	// handedOver and handed are what a [handover] has taken: the value, or some increments.
 	handedOver bool
 	handed     []parcel
+	// inRing says that it was overwritten in a ring: see rings.go.
+	inRing bool
 }
 
 type copyPlace struct {
@@ -126,6 +128,7 @@ func (s *State) readCopies(settles []int) {
 			}
 		}
 	}
+	all.findRings()
 	s.copies = all
 }
 
@@ -183,7 +186,7 @@ func (s *State) hasLapsed(by *retried) bool {
 // isReplaced reports whether a writer that saw a copied value has replaced, removed or deleted it.
 func (s *State) isReplaced(c *copied) bool {
 	switch {
-	case !c.carries() || c.by.is(documentExpired) && s.hasLapsed(c.by) || c.at >= 0 && s.status[c.at].wear == live:
+	case !c.carries() || c.inRing || c.by.is(documentExpired) && s.hasLapsed(c.by) || c.at >= 0 && s.status[c.at].wear == live:
 		return false
 	case c.at < 0 || !s.hasLapsed(c.by):
 		return true

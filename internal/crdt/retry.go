@@ -49,6 +49,8 @@ type settling struct {
 	// into is the incarnation that a retry wrote to.
 	into      clock.Dot
 	handovers []handover
+	// overwrote is the earlier retries' copies that it wrote over: see rings.go.
+	overwrote []copyPlace
 	notes     []note
 }
 
@@ -62,6 +64,10 @@ func (d settling) encode() string {
 	b = wire.AppendUvarint(d.into.Append(b), uint64(len(d.handovers)))
 	for i := range d.handovers {
 		b = d.handovers[i].append(b)
+	}
+	b = wire.AppendUvarint(b, uint64(len(d.overwrote)))
+	for _, place := range d.overwrote {
+		b = wire.AppendString(place.retry.Append(b), string(place.path))
 	}
 	for i := range d.notes {
 		b = d.notes[i].append(b)
@@ -85,6 +91,9 @@ func wholeSettlingOf(e *Entry) settling {
 	d.into = clock.ReadDot(r)
 	for range r.Count(4) {
 		d.handovers = append(d.handovers, readHandover(r))
+	}
+	for range r.Count(3) {
+		d.overwrote = append(d.overwrote, copyPlace{retry: clock.ReadDot(r), path: Path(r.Text())})
 	}
 	for r.Len() > 0 {
 		d.notes = append(d.notes, readNote(r))
@@ -283,7 +292,7 @@ func (ed *editor) settle(h *Held, notes []note) {
 	d.settling = ed.settleFlagsFor(h)
 	ed.restOnEntry(h)
 	upto := clock.Dot{Writer: h.Writer, Seq: h.Seq}
-	detail := settling{upto: upto, flags: d.settling, unshown: ed.notInEntry(h), into: ed.by.Dot, handovers: ed.handovers(h, notes), notes: notes}
+	detail := settling{upto: upto, flags: d.settling, unshown: ed.notInEntry(h), into: ed.by.Dot, handovers: ed.handovers(h, notes), overwrote: ed.overwrittenBy(notes), notes: notes}
 	if ed.Exists() {
 		detail.into = ed.into
 	}

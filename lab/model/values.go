@@ -68,7 +68,7 @@ func (k *key) whatHides(v *value) (Rule, *edit) {
 		if !k.isSurelyOneWith(v, twin) {
 			continue
 		}
-		if rule, r := k.whatReplaces(twin); r != nil {
+		if rule, r := k.whatReplaces(twin); r != nil && !k.mayLeadBackTo(v, r, map[*edit]bool{}) {
 			return rule, r
 		}
 	}
@@ -80,6 +80,32 @@ func (k *key) whatHides(v *value) (Rule, *edit) {
 func (k *key) isSurelyOneWith(v, twin *value) bool {
 	wereEqual := len(slices.DeleteFunc(k.history.valuesOf(k.name, v.atom), func(s *value) bool { return s.edit.Op == Retry })) > 1
 	return k.stands(twin.edit) && !wereEqual && !slices.ContainsFunc(twin.settledBy, k.holds) && !k.mayHaveExpired(twin.edit)
+}
+
+// mayLeadBackTo reports whether r is a retry whose value over v has a twin that v's own write, or a twin of that, wrote over.
+// Retries in opposite orders make such a ring. More retries may lie in between.
+func (k *key) mayLeadBackTo(v *value, r *edit, seen map[*edit]bool) bool {
+	if r.Op != Retry || seen[r] || !k.holds(r) {
+		return false
+	}
+	seen[r] = true
+	return slices.ContainsFunc(r.values, func(w *value) bool {
+		leadsBack := func(twin *value) bool {
+			return slices.ContainsFunc(twin.mayReplace, func(next *edit) bool { return k.mayLeadBackTo(v, next, seen) })
+		}
+		return w.atom == v.atom || w.path.overlaps(v.path) && (leadsBack(w) || slices.ContainsFunc(w.twins, leadsBack))
+	})
+}
+
+// closesARing reports whether v and r are retries of two values, each of which surely wrote over the other's only twin.
+// Then r cannot have taken v, or the field would have lost both.
+func (k *key) closesARing(v *value, r *edit) bool {
+	isPair := func(v *value) bool {
+		return !v.increment && len(v.twins) == 1 && k.stands(v.edit) && k.stands(v.twins[0].edit)
+	}
+	return isPair(v) && slices.Contains(v.twins[0].replace, r) && slices.ContainsFunc(r.values, func(w *value) bool {
+		return w.path == v.path && isPair(w) && slices.Contains(w.twins[0].replace, v.edit)
+	})
 }
 
 // whatReplaces is [key.whatHides], as far as it depends on the writes that were shown the value.
@@ -367,8 +393,8 @@ func (k *key) mayBeGone(v *value) bool {
 		// A discard does not undo a retry that it knew nothing of.
 		return s.Op == Discard && k.holds(s) && !slices.ContainsFunc(v.settledBy, func(r *edit) bool { return r.Op == Retry && k.holds(r) && !s.holds(r) && !r.holds(s) })
 	})
-	mayBeReplaced := func(v *value) bool {
-		return k.holds(v.edit) && slices.ContainsFunc(v.mayReplace, func(r *edit) bool { return k.mayHaveReplaced(r, v) })
+	mayBeReplaced := func(twin *value) bool {
+		return k.holds(twin.edit) && slices.ContainsFunc(twin.mayReplace, func(r *edit) bool { return k.mayHaveReplaced(r, twin) && !k.closesARing(v, r) })
 	}
 	if discarded || mayBeReplaced(v) || slices.ContainsFunc(v.twins, mayBeReplaced) {
 		return true
