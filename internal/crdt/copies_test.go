@@ -274,6 +274,33 @@ func TestAFoldListsNoIncrementsThatADiscardedCopyHadReplaced(t *testing.T) {
 	}
 }
 
+// A late retry falls, since its entry stood. All that is left of that is a value which its writer has removed, and which a fold prunes.
+func TestAFoldDoesNotStrandARetryByPruning(t *testing.T) {
+	s := newSwarm(t, 1, 3)
+	a, b, c := s.replicas[0], s.replicas[1], s.replicas[2]
+	s.must(a, Put, `{"gone":1}`)
+	s.heal()
+	s.mustClaim(a, Patch, `{"by":1}`)
+	s.mustClaim(c, Patch, `{"by":3,"v":3}`)
+	s.mustClaim(b, Patch, `{"v":2,"gone":null}`)
+	s.sync(b, c)
+	s.settle(c, "k", &c.state().Quarantine()[0], true)
+	s.sync(b, a)
+	s.mustClaim(a, Put, `{"v":2}`)
+	s.compact(a)
+	b.adopt(s.newest)
+	s.mustClaim(a, Patch, `{"w":1}`)
+	s.mustClaim(b, Patch, `{"w":2}`)
+	s.must(b, Patch, `{"v":null}`)
+	s.sync(b, a)
+	s.settle(a, "k", &a.state().Quarantine()[0], false)
+	before := describe(s.heal())
+	s.compact(a)
+	if after := describe(s.heal()); after != before {
+		t.Errorf("%s became %s", before, after)
+	}
+}
+
 func TestATwinsDeleteTearsNoBatch(t *testing.T) {
 	s := newSwarm(t, 1, 2)
 	a, b := s.replicas[0], s.replicas[1]

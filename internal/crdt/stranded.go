@@ -93,12 +93,19 @@ func (s *State) isStranded(c *copied) (stranded, needed bool) {
 // hasLostItsOriginal reports whether a discard may be why a fallen copy's original, which is at i if anywhere, is not live.
 func (s *State) hasLostItsOriginal(c *copied, i int) bool {
 	if i >= 0 {
-		e := &s.entries[i]
-		return !s.removedByItsWriter(i) && s.wasDiscarded(c.origin, []clock.Dot{e.Incarnation, txnGroup(e.txn())})
+		return slices.ContainsFunc(s.copies.settles, func(by *retried) bool { return s.discards(by, &s.entries[i]) })
 	}
 	// An epoch that decided the retry has said so, if it was. Only an earlier one can have dropped the original unremarked.
 	isLate := s.outlook.Committed(c.origin) && s.guards.list[s.status[c.by.at].guard].lost == 0
 	return isLate && !s.wasReplaced(&c.note, true) && (s.wasDiscarded(c.origin, nil) || s.mayBeMissing(c, c.origin, c.lay))
+}
+
+// discards reports whether a discard takes an entry that is here.
+func (s *State) discards(by *retried, e *Entry) bool {
+	settle := &s.entries[by.at]
+	inItsEntry := settle.Incarnation == e.Incarnation || e.Guarded && settle.Incarnation == txnGroup(e.txn())
+	reaches := by.upto.Writer == e.Writer && e.Seq <= by.upto.Seq && !slices.Contains(by.unshown, e.Dot())
+	return by.stands && settle.Tag != 0 && !by.is(retries|leavesValues) && inItsEntry && reaches
 }
 
 // withStranded writes into the Settle of a fallen retry which of its values are stranded for good.
@@ -124,13 +131,18 @@ func (s *State) hasRunItsCourse(n *note, i int) bool {
 }
 
 // findOriginal returns the entry that a note's copy was first made from, or -1.
+// It finds none that [Prune] would drop, since a fold and some replicas lack those.
 func (s *State) findOriginal(n *note) int {
 	lo, hi := s.field(n.lay, n.path)
 	if n.path == "" || n.form == formAbsent {
 		lo, hi = 0, len(s.entries)
 	}
 	for i := lo; i < hi; i++ {
-		if e := &s.entries[i]; e.Dot() == n.origin && e.Kind != Reset && e.Kind != Lost {
+		e := &s.entries[i]
+		if e.Dot() != n.origin || e.Kind == Reset || e.Kind == Lost || n.path != "" && e.Path != n.path {
+			continue
+		}
+		if e.Kind.class() != Value || !s.removedByItsWriter(i) {
 			return i
 		}
 	}
@@ -142,7 +154,8 @@ func (s *State) wasReplaced(n *note, byItsWriter bool) bool {
 	l := s.incarnation(n.lay)
 	for i := 0; l != nil && i < l.hi-l.lo; i++ {
 		e := &s.entries[l.lo+i]
-		names := e.Kind == End && covers(e.CausalContext, n.origin) || e.Path == n.path && overwrites(e, n.origin)
+		// The End of a fold that expires a document also names what had been discarded.
+		names := e.Kind == End && e.Writer != 0 && covers(e.CausalContext, n.origin) || e.Path == n.path && overwrites(e, n.origin)
 		if names && s.inForce(l.lo+i) && (!byItsWriter || e.Writer == n.origin.Writer) {
 			return true
 		}
@@ -151,7 +164,7 @@ func (s *State) wasReplaced(n *note, byItsWriter bool) bool {
 }
 
 // wasDiscarded reports whether a discard may have taken a change. A snapshot keeps only each writer's last,
-// unless they had increments: see [folder.settles]. For those, and for a change that is here, give the groups that its entry may have had.
+// unless they had increments: see [folder.settles]. For those, give the groups that their entry may have had.
 func (s *State) wasDiscarded(change clock.Dot, groups []clock.Dot) bool {
 	return slices.ContainsFunc(s.copies.settles, func(by *retried) bool {
 		e := &s.entries[by.at]
