@@ -101,7 +101,8 @@ func (s *State) unseenCopies(p Path, set *Entry) map[*copied]increments {
 			seenAtFirst, setAt = []parcel{{lay: c.lay, upto: c.seen}}, s.entries[c.by.at].Time
 		}
 	}
-	if len(family) == 0 || len(family) == 1 && seenAtFirst == nil && family[0].handed == nil {
+	carried := s.carriedAnyway(family)
+	if len(family) == 0 || len(family) == 1 && seenAtFirst == nil && family[0].handed == nil && carried == nil {
 		return nil
 	}
 	cc, sightings := newCopiedCounter(family, seenAtFirst), map[clock.Dot]sighting{}
@@ -112,6 +113,7 @@ func (s *State) unseenCopies(p Path, set *Entry) map[*copied]increments {
 			gone = gone.without(cc.holds[c])
 		}
 	}
+	gone.add(cc.set(carried))
 	return s.apportion(cc, gone, func(c *copied) bool {
 		seen, known := sightings[c.by.into]
 		if !known {
@@ -141,6 +143,8 @@ func (s *State) listedIncrements(h *Held) map[Path][]parcel {
 		case c != nil:
 			cc, portions := s.leftOfCopies(t.Path)
 			parcels = cc.within(c.increments, portions[c])
+		case isTxn && recoveredFrom(t.Entry) != nil:
+			parcels = s.leftOfRecovered(t.Entry)
 		case isTxn:
 			parcels = []parcel{parcelOfTotal(t.Incarnation, readingOf(t.Entry), total(t.Entry).beyond(t.added))}
 		default:

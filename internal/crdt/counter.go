@@ -175,12 +175,20 @@ func (s *State) unite(lo, hi int, counts func(i int) bool) (all sighting) {
 // withJoined works out [reading.joined], in place, for a sighting of the field from lo to hi.
 func (s *State) withJoined(v sighting, lo, hi int) sighting {
 	for i, r := range v.open {
-		v.open[i].joined = s.outlook.Committed(r.Dot) && !s.hasTotal(lo, hi, r)
+		v.open[i].joined = s.outlook.Committed(r.Dot) && !s.hasTotal(lo, hi, r) && s.mayBeSummed(lo, hi, r)
 	}
 	if v.start != nil {
 		s.withJoined(*v.start, lo, hi)
 	}
 	return v
+}
+
+// mayBeSummed reports whether the sum of the field from lo to hi has come as far as a reading.
+// A total that damage took is missing too, and must not pass for part of the sum.
+func (s *State) mayBeSummed(lo, hi int, r reading) bool {
+	field := &s.entries[lo]
+	i, found := findSlot(s.entries[lo:hi], &Entry{Incarnation: field.Incarnation, Path: field.Path, Kind: Shard})
+	return r.count == 0 || found && covers(s.entries[lo+i].CausalContext, r.Dot)
 }
 
 // hasTotal reports whether the field from lo to hi has the Shard that a reading is of.

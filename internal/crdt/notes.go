@@ -2,6 +2,7 @@ package crdt
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -185,6 +186,11 @@ func (s *State) handovers(h *Held, notes []note) (all []handover) {
 		}
 	}
 	listed := s.listedIncrements(h)
+	if h.Reason == Recovered { // another depot may have listed the same, and their copies stay unless this sets the counter afresh
+		maps.DeleteFunc(listed, func(p Path, _ []parcel) bool {
+			return !slices.ContainsFunc(notes, func(n note) bool { return n.path == p && n.form == formValue })
+		})
+	}
 	for _, c := range s.copies.list {
 		switch parcels := listed[c.path]; {
 		case c.form != formCount:

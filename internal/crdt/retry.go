@@ -38,6 +38,8 @@ const (
 	documentExpired
 	// standsApart says that a batch keeps that document from being ended with a twin's.
 	standsApart
+	// copiesRecovered says that the entry's increments had been given up, and so are Taken from no total: see recovered.go.
+	copiesRecovered
 )
 
 // settling is the detail of a Settle entry.
@@ -279,6 +281,9 @@ func (ed *editor) settleFlagsFor(h *Held) (flags settleFlags) {
 	copiesSuchAnEntry := func(c *copied) bool { return ed.retrying && h.reaches(c) && c.by.is(mayHaveSeemedToLand) }
 	if isTxn || h.Reason == Orphaned || h.Reason == LostClaim || slices.ContainsFunc(ed.copies.list, copiesSuchAnEntry) {
 		flags |= mayHaveSeemedToLand
+	}
+	if ed.retrying && ed.hasRecoveredIncrements(h) {
+		flags |= copiesRecovered
 	}
 	return flags
 }

@@ -210,8 +210,13 @@ func (m *reference) fold(parent, next *modelEpoch) error {
 	for _, key := range m.txnKeys {
 		for _, e := range m.between(key, parent.Cut, next.Cut) {
 			if e.Kind == crdt.Close {
-				next.eras[e.Writer] = max(next.eras[e.Writer], uint64(e.Seq))
+				next.eras.Note(&e)
 			}
+		}
+	}
+	for writer, writes := range m.writes {
+		if slices.ContainsFunc(writes, func(w *write) bool { return w.skipped && next.Cut.Covers(w.last()) }) {
+			next.eras[writer] = crdt.Frozen
 		}
 	}
 	at := &crdt.Folding{Parent: parent.Cut, Cut: next.Cut, Closes: next.eras, Verdicts: before.verdicts, Time: next.Time, Doubt: next.Doubt, ParentTime: parent.Time}

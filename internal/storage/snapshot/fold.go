@@ -55,7 +55,9 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[cr
 	defer job.end()
 	r := parent.bulkReader(ctx)
 	f := folder{parent: parent.manifest, child: successor(parent, plan), writers: newWriterList(parent.manifest.Writers)}
-	maps.Copy(f.child.Eras, closed)
+	for w, upto := range closed {
+		f.child.Eras[w] = max(f.child.Eras[w], upto)
+	}
 	f.at = crdt.Folding{Parent: f.parent.Cut, Cut: f.child.Cut, Closes: f.child.Eras, Verdicts: verdicts, Time: f.child.Time, Doubt: f.child.Doubt, ParentTime: f.parent.Time}
 	f.rewriter = rewriter{
 		scanner: scanner{reader: r, manifest: f.parent, blocks: parent.blocks, sharing: true},

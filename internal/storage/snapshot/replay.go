@@ -36,7 +36,7 @@ func (s *Snapshot) judge(replay *crdt.Replay, changes iter.Seq2[crdt.Doc, error]
 	note := func(key string, entries []crdt.Entry) {
 		for _, e := range entries {
 			if e.Kind == crdt.Close {
-				closed[e.Writer] = max(closed[e.Writer], uint64(e.Seq))
+				closed.Note(&e)
 			} else if crdt.IsRecord(key, &e) {
 				replay.Take(&e)
 			}

@@ -9,6 +9,8 @@ import (
 	"path"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
@@ -23,7 +25,7 @@ import (
 const givenUpSuffix = ".given-up"
 
 // listedPrefix starts the key of a document that says that some such changes have been listed,
-// since other depots may have them too. The rest of the key is the last of them.
+// since other depots may have them too. The rest of the key is a hash of them.
 const listedPrefix = crdt.SystemPrefix + "recovered/"
 
 // AwaitsVerdict reports that the node holds a filled hole, on which no epoch has decided.
@@ -174,48 +176,59 @@ func (s *Store) listFile(name string) (done bool, err error) {
 }
 
 func (s *Store) listLate(v *view.View, late map[lateWrites][]crdt.Entry) error {
-	var writes []*write
+	var listings, notes []*write
 	byKey := func(a, b lateWrites) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.writer, b.writer)) }
 	for _, id := range slices.SortedFunc(maps.Keys(late), byKey) {
 		entries := crdt.Squash(late[id])
-		last := slices.MaxFunc(entries, func(a, b crdt.Entry) int { return cmp.Compare(a.Seq, b.Seq) })
-		noteKey := listedPrefix + last.Dot().String()
+		noteKey := listedKey(id.key, entries)
 		noted, noteErr := v.Entries(noteKey)
 		stored, err := v.Entries(id.key)
 		if err := cmp.Or(noteErr, err); err != nil {
 			return err
 		}
 		if left := crdt.Resolve(stored, v).Recoverable(entries); len(noted) == 0 && len(left) > 0 {
-			writes = append(writes, recoveryWrites(id.key, left, noteKey)...)
+			listings, notes = append(listings, listingOf(id.key, left)), append(notes, noteOfListing(noteKey))
 		}
 	}
-	s.submitAll(writes)
-	for _, w := range writes {
-		if w.err != nil {
-			return w.err
+	// Writes may overtake each other in the queue, and a note without its listing would lose that for good.
+	s.submitAll(listings)
+	var err error
+	var due []*write
+	for i, w := range listings {
+		if err = cmp.Or(err, w.err); w.err == nil {
+			due = append(due, notes[i])
 		}
 	}
-	if len(writes) > 0 {
-		s.cfg.Log.Warn("writes that were given up have turned up, and are now in the quarantine", "documents", len(writes)/2)
+	if len(due) > 0 {
+		s.cfg.Log.Warn("writes that were given up have turned up, and are now in the quarantine", "documents", len(due))
+		s.submitAll(due) // one that fails costs only a repeated entry
 	}
-	return nil
+	return err
 }
 
-// recoveryWrites returns the write that lists some entries, and the one that notes that it has.
-func recoveryWrites(key string, left []crdt.Entry, noteKey string) []*write {
-	listing := &write{claims: true}
-	listing.steps = []step{{key: key, replaces: true, make: func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+// listedKey is the same at two depots only if they have the same of one writer's changes to a key.
+func listedKey(key string, entries []crdt.Entry) string {
+	sum := xxh3.New()
+	for i := range entries {
+		_, _ = sum.Write(entries[i].Dot().Append(crdt.AppendSlot([]byte(key), &entries[i]))) // it cannot fail
+	}
+	return fmt.Sprintf("%s%016x", listedPrefix, sum.Sum64())
+}
+
+func listingOf(key string, left []crdt.Entry) *write {
+	w := &write{claims: true}
+	w.steps = []step{{key: key, replaces: true, make: func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 		return c.Recover(key, state, left, by), nil
 	}}}
 	for i := range left {
-		listing.size += len(left[i].Value)
+		w.size += len(left[i].Value)
 	}
-	note := &write{steps: []step{{key: noteKey, make: func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
-		if listing.err != nil {
-			return nil, listing.err
-		}
+	return w
+}
+
+func noteOfListing(key string) *write {
+	return &write{steps: []step{{key: key, make: func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 		empty, _ := crdt.ParseEdit(crdt.Put, []byte(`{}`)) // it cannot fail
-		return c.Edit(noteKey, state, empty, by)
+		return c.Edit(key, state, empty, by)
 	}}}}
-	return []*write{listing, note}
 }
