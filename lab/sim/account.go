@@ -43,7 +43,7 @@ func (s *swarm) account(final clock.Vector, docs []api.Doc, entries []api.Quaran
 
 // accountCounter requires each increment to count once, on show or in quarantine. One that
 // builds on a lost write may wait unlisted, but only until an epoch holds it. One that was lost in a
-// hole may count all the same, as part of its writer's later total.
+// hole may count all the same, as part of its writer's later total, and must be listed otherwise if a depot had it.
 func (s *swarm) accountCounter(key string, final clock.Vector, shown string) {
 	owed, mayWait := 0, 0
 	for _, c := range s.model.changes[key] {
@@ -57,6 +57,8 @@ func (s *swarm) accountCounter(key string, final clock.Vector, shown string) {
 		for _, e := range c.request.edits {
 			switch {
 			case e.Key != key:
+			case s.isOwed(c.write):
+				owed += sumOf(string(e.Doc))
 			case c.skipped && !carriedOn && !slices.ContainsFunc(s.model.changes[key], (*change).isRecovery):
 			case waits || c.skipped:
 				mayWait += sumOf(string(e.Doc))

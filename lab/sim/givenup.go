@@ -123,18 +123,79 @@ func (s *swarm) disputesAreOver() bool {
 	})
 }
 
-// accountDisputes requires that each value which was given up has been listed, if a disk that is still here had it.
+// isOwed reports that a client's write was given up, though a disk that is still here had it. A retry is not owed, since its entry stays.
+func (s *swarm) isOwed(w *write) bool {
+	survives := slices.ContainsFunc(s.depots, func(d *depot) bool { return slices.Contains(w.heldOn, d.disk) })
+	return w.skipped && survives && w.request != nil && w.request.entry == ""
+}
+
+// accountDisputes requires that each value, removal and delete which is owed has been listed, unless another change had
+// replaced it, and that no value is listed as recovered unless it was given up. For increments, see [swarm.accountCounter].
 func (s *swarm) accountDisputes() {
 	for _, w := range s.model.disputed {
-		survives := slices.ContainsFunc(s.depots, func(d *depot) bool { return slices.Contains(w.heldOn, d.disk) })
-		for i := 0; w.skipped && survives && w.request != nil && w.request.entry == "" && i < len(w.changes); i++ {
-			c := w.changes[i]
-			setsAValue := slices.ContainsFunc(c.entries, func(e crdt.Entry) bool { return e.Kind == crdt.Value }) &&
-				!slices.ContainsFunc(c.entries, func(e crdt.Entry) bool { return e.Kind == crdt.End })
-			writtenOver := slices.ContainsFunc(s.model.changes[c.key], func(later *change) bool { return later.writer == w.writer && later.to > w.to })
-			if setsAValue && !writtenOver && !slices.ContainsFunc(s.model.changes[c.key], (*change).isRecovery) {
-				s.failf("promise 1: %s was given up, and its write to %s is not listed, though a depot held it", w.last(), c.key)
+		for _, c := range w.changes {
+			for _, e := range c.entries {
+				isListed := s.model.hasEntry(c.key, func(by *change, listed *crdt.Entry) bool { return by.isRecovery() && lists(listed, &e) })
+				if s.isOwed(w) && !isListed && s.model.needsListing(c, &e) {
+					s.failf("promise 1: %s was given up, and its write to %s%q is not listed, though a depot held it: %+v", w.last(), c.key, e.Path, e)
+				}
 			}
 		}
 	}
+	for _, key := range s.model.keys {
+		s.model.hasEntry(key, func(by *change, listed *crdt.Entry) bool {
+			wasGivenUp := func(lost *change, e *crdt.Entry) bool {
+				return lost.skipped && e.Kind == crdt.Value && lists(listed, e)
+			}
+			if by.isRecovery() && listed.Kind == crdt.Value && listed.Value != "0" && !s.model.hasEntry(key, wasGivenUp) {
+				s.failf("%s lists %s in %s as recovered, which nobody gave up", by.last(), listed.Value, key)
+			}
+			return false
+		})
+	}
+}
+
+// lists reports whether an entry of a recovery stands for one that was lost. A delete may be listed as the removal of its fields.
+func lists(listed, lost *crdt.Entry) bool {
+	switch lost.Kind {
+	case crdt.Value:
+		return listed.Kind == crdt.Value && listed.Path == lost.Path && listed.Value == lost.Value
+	case crdt.Removal:
+		return listed.Kind == crdt.End || listed.Kind != crdt.Create && listed.Path == lost.Path
+	}
+	return true
+}
+
+// needsListing reports whether a lost entry is a value that nothing else has replaced, or else the only tombstone of a value that landed.
+func (m *reference) needsListing(c *change, e *crdt.Entry) bool {
+	replacedByAnother := func(value *crdt.Entry, butFor *crdt.Entry) bool {
+		return m.hasEntry(c.key, func(_ *change, other *crdt.Entry) bool {
+			return (other.Dot() != butFor.Dot() || other.Kind != butFor.Kind) && replaces(other, value)
+		})
+	}
+	switch e.Kind {
+	case crdt.Value:
+		return !replacedByAnother(e, e)
+	case crdt.Removal, crdt.End:
+		shown := m.newest().committed(c.key)
+		return shown.Exists() && slices.ContainsFunc(m.newest().docs[c.key], func(value crdt.Entry) bool {
+			isShown := strings.Contains(string(shown.JSON()), value.Value)
+			return value.Kind == crdt.Value && !value.Guarded && isShown && replaces(e, &value) && !replacedByAnother(&value, e)
+		})
+	}
+	return false
+}
+
+// replaces reports whether an entry's writer had seen a value, and wrote over it, removed it or deleted its document.
+func replaces(e, value *crdt.Entry) bool {
+	inField := e.Path == value.Path && (e.Kind == crdt.Value || e.Kind == crdt.Object || e.Kind == crdt.Removal)
+	named := slices.ContainsFunc(e.CausalContext, func(d clock.Dot) bool { return d.Writer == value.Writer && d.Seq >= value.Seq })
+	return e.Incarnation == value.Incarnation && (inField || e.Kind == crdt.End) && (named || e.Writer == value.Writer && e.Seq > value.Seq)
+}
+
+// hasEntry reports whether any change to a key, lost or not, has such an entry.
+func (m *reference) hasEntry(key string, is func(*change, *crdt.Entry) bool) bool {
+	return slices.ContainsFunc(m.changes[key], func(c *change) bool {
+		return slices.ContainsFunc(c.entries, func(e crdt.Entry) bool { return is(c, &e) })
+	})
 }
