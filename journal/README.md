@@ -221,6 +221,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [After a failure of its log, a depot confirms copies without making sure that the word of its list's keeper has left](bug-new-writer-does-not-say-where-the-list-is.md) |
 | 1 | lost data | [A read error that passed, during a start, made the node delete a sound log](bug-passing-read-error-destroys-sound-writes.md) |
 | 1 | lost data | [A put that was confirmed on two disks lost fields with the first disk, and `Tideline-After` showed it in part](bug-put-confirmed-on-two-disks-is-half-lost.md) |
+| 1 | lost data | [A recovered entry left out lost deletes, and listed values that their writer had removed](bug-recovered-entry-omits-a-lost-delete.md) |
 | 1 | lost data | [A removed field came back, unlisted, when another depot saved the document with If-Match](bug-removal-vanishes-under-a-conditional-put.md) |
 | 1 | lost data | [A write that was confirmed on three disks was lost with one, because a beaten value was withdrawn before its list was copied](bug-replaced-disk-loses-a-shared-write.md) |
 | 1 | lost data | [A founder on a copy from the first day made epochs alone, and its writes never reached the swarm](bug-restored-founder-forks-a-grown-swarm.md) |
@@ -229,6 +230,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [A quarantined delete was listed as an entry with no values, and a retry by filter deleted the live document](bug-retry-of-an-empty-looking-entry-deletes-a-live-document.md) |
 | 1 | lost data | [A plain edit at a cut-off depot erased a document that the others had renewed](bug-returning-depot-erases-a-renewed-document.md) |
 | 1 | lost data | [Replacing two disks one after the other, each by the runbook, lost superseded values that were safely on both](bug-rolling-disk-change-loses-beaten-values.md) |
+| 1 | lost data | [Setting a counter in sight of an increment that was later given up erased another depot's increment](bug-set-that-saw-a-lost-increment-erases-another.md) |
 | 1 | lost data | [A depot that restarted alone with its clock reset set deadlines that had passed already](bug-slow-clock-loses-writes-with-a-ttl.md) |
 | 1 | lost data | [Redis's `WAIT` counted a depot that could not show the write, since its epoch held a transaction that still waited](bug-wait-counts-a-depot-whose-epoch-hides-the-write.md) |
 | 1 | lost data | [If both files of the log ended in zeros, acknowledged writes were lost with no alarm](bug-zeroed-ends-of-the-log-lose-writes-with-no-alarm.md) |
@@ -313,6 +315,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [With no restart, `Tideline-After` showed half of a put, and showed a document that the client had deleted](bug-put-that-leans-on-a-third-depot-is-shown-in-part.md) |
 | 2 | wrong answer | [A deleted counter's quarantine entry had increments that the delete had seen](bug-quarantine-lists-increments-that-the-delete-saw.md) |
 | 2 | wrong answer | [`Tideline-After` answered without the write, if that rested on a transaction which an epoch had left waiting](bug-read-after-a-write-misses-a-folded-transaction.md) |
+| 2 | wrong answer | [Retrying the increments of a write that had been given up could count them twice](bug-recovered-increments-count-twice.md) |
 | 2 | wrong answer | [After a restart, Redis `WAIT` reported copies of this node's writes that no other depot had](bug-redis-wait-counts-copies-that-do-not-exist.md) |
 | 2 | wrong answer | [A refused write that was repeated under its idempotency key could count twice, if a node was started from a copy of the failing disk](bug-refused-write-from-a-copy-counts-twice.md) |
 | 2 | wrong answer | [A removed counter came back for a while, if one clock was a few seconds off](bug-removed-counter-comes-back-for-a-while.md) |

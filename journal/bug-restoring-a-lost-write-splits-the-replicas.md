@@ -24,9 +24,11 @@ Taking the real changes out of the overlay at once was weighed. It would have ne
 
 ## What it cost
 One early epoch for each hole, even where compaction is on request only, and up to 1,024 small documents that stay for good. A node whose version lost tells its watchers to read afresh.
-There is a new reason in the API. Replicas can still differ in those writes until that epoch, which needs a quorum.
+There is a new reason in the API. Replicas can still differ in those writes until that epoch, which [needs a quorum](bug-given-up-write-splits-a-swarm-that-cannot-compact.md).
 Nodes take turns at listing, and leave a note. Two that list before they hear of each other make two entries.
 
 ## The test
 `TestALostWriteThatABackupBringsBackEndsAlikeEverywhere`, in `internal/replica`, has each version win. `TestHistoriesInWhichALostWriteIsAway`, in `lab/sim`, holds each depot to the version that it has, and requires the listing.
 The reproduction is `lab/bugs/testdata/restoring-a-lost-write-splits-the-replicas/run`.
+
+A review retried what was listed. It found that [increments could count twice](bug-recovered-increments-count-twice.md), that [deletes and removals went unlisted](bug-recovered-entry-omits-a-lost-delete.md), and that [a set could take the wrong increments](bug-set-that-saw-a-lost-increment-erases-another.md). Those are fixed.
