@@ -382,6 +382,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A batch that lost was listed as `deleted`, though nobody else had deleted its document](bug-batch-is-listed-as-deleted-by-its-own-delete.md) |
 | 3 | wrong answer | [A retry by filter adds to a counter's set an increment that the set had already replaced](bug-bulk-retry-counts-an-increment-that-a-late-set-had-seen.md) |
 | 3 | wrong answer | [An epoch can end a twice-retried document that a batch had kept alive](bug-epoch-ends-a-document-that-a-batch-kept.md) |
+| 3 | wrong answer | [An epoch whose voters' clocks disagree lists a lost claim as `expired`, though its document lives](bug-fold-in-doubt-changes-an-entrys-reason.md) |
 | 3 | wrong answer | [An epoch can add a quarantine entry for a retry whose first write stood after all](bug-fold-lists-a-retry-whose-write-stood.md) |
 | 3 | wrong answer | [An epoch can list increments that a retried value had replaced](bug-fold-lists-increments-that-a-discarded-copy-replaced.md) |
 | 3 | wrong answer | [An epoch can list a fallen retry, or drop its entry, though nothing has happened to it](bug-fold-lists-or-drops-a-fallen-retry.md) |

@@ -41,3 +41,32 @@ func TestAFoldInDoubtLeavesTimestampsForTheNext(t *testing.T) {
 		t.Errorf("the document is %s", got)
 	}
 }
+
+func TestAFoldInDoubtGivesReasonsByTheAgreedTime(t *testing.T) {
+	o := newOutage(t, `{"ship":"Ada"}`, true, 10*minute)
+	o.writeFor(o.home, Patch, `{"by":"home"}`, true, 0)
+	o.writeFor(o.office, Patch, `{"by":"office"}`, true, 0)
+	o.away.skew = day
+	o.writeFor(o.away, Put, `{"ship":"Bea"}`, false, 0)
+	o.heal()
+	at := &Folding{Parent: o.newest.cut, Cut: o.home.clock, Verdicts: o.home.verdicts, Time: o.now, Doubt: day}
+	want := describe(o.home.state().At(o.now))
+	if got := describe(Resolve(new(State).Fold(nil, o.home.entries("k"), at), Committed(at.Cut)).At(o.now)); got != want {
+		t.Errorf("the fold changed\n\t%s\nto\n\t%s", want, got)
+	}
+}
+
+func TestOneFoldInDoubtDoesNotKeepAnUnsureDeadlineForEver(t *testing.T) {
+	const year = 365 * 24 * 3_600_000
+	o := newSlowOutage(t)
+	o.book(o.away, Put, `{"ship":"Bea"}`, false)
+	entries, cut := o.away.entries("k"), o.away.clock
+	for _, at := range []*Folding{
+		{Cut: cut, Time: o.now, Doubt: year}, {Parent: cut, Cut: cut, Time: o.now}, {Parent: cut, Cut: cut, Time: o.now + bookedFor + clockSlack},
+	} {
+		entries = new(State).Fold(nil, entries, at)
+	}
+	if len(entries) > 0 {
+		t.Errorf("the epoch keeps %+v", entries)
+	}
+}

@@ -35,12 +35,13 @@ func (s *State) mayBeTooSoon(at *Folding) bool {
 // mayExpire reports whether it is for a deadline to say what becomes of an incarnation.
 func (l *incarnation) mayExpire() bool { return l.fate == standing || l.cleared }
 
-// boundUnsureDeadlines notes, in each that is new, the latest that it can truly be.
+// boundUnsureDeadlines notes, in each, the latest that it can truly be. A later fold knows better if the first was in doubt.
 func (f *folder) boundUnsureDeadlines() {
 	for i := 0; i < len(f.out) && f.at.Time != 0; i++ {
 		if e := &f.out[i]; e.Kind == Expiry {
-			if t := lifetimeOf(e); t.unsureUntil == untilFolded {
-				t.unsureUntil = f.at.Time + f.at.Doubt + clockSlack + t.ttl
+			t := lifetimeOf(e)
+			if latest := f.at.Time + f.at.Doubt + clockSlack + t.ttl; t.unsureUntil == untilFolded || t.unsureUntil > latest {
+				t.unsureUntil = latest
 				e.Value = t.encode()
 			}
 		}
