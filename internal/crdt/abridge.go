@@ -67,6 +67,8 @@ func disturbs(entries []Entry, e *Entry, known Known) bool {
 	case e.Kind >= Reset:
 		lo, _ := findSlot(entries, &Entry{Incarnation: e.Incarnation, Path: e.Path})
 		return lo < len(entries) && slices.ContainsFunc(entries[lo:fieldEnd(entries, lo)], isSum)
+	case isSparing(e):
+		return slices.ContainsFunc(sparedBy(e), func(d clock.Dot) bool { return mayBeLeftOut(entries, e, d) })
 	case e.Kind == End:
 		return namesLeftOut(entries, endingOf(e).unshown, e.Dot())
 	}
@@ -76,6 +78,21 @@ func disturbs(entries []Entry, e *Entry, known Known) bool {
 		return !found && h.tag != e.Tag || found && entries[i].StandsIn
 	}
 	return namesLeftOut(entries, t.spared, e.Dot()) || slices.ContainsFunc(t.heads, isSummed) || slices.ContainsFunc(t.incarnations, isLeftOut)
+}
+
+// mayBeLeftOut reports whether an entry's field lacks a change's value, and has a later one that stands in for others.
+func mayBeLeftOut(entries []Entry, in *Entry, change clock.Dot) bool {
+	value := Entry{Incarnation: in.Incarnation, Path: in.Path, Kind: Value, Writer: change.Writer, Tag: uint64(change.Seq) + 1}
+	i, _ := findSlot(entries, &value)
+	if i > 0 && sameSort(&value, &entries[i-1]) && entries[i-1].Seq >= change.Seq {
+		return entries[i-1].StandsIn
+	}
+	for ; i < len(entries) && sameSort(&value, &entries[i]); i++ {
+		if entries[i].StandsIn {
+			return true
+		}
+	}
+	return false
 }
 
 // total returns the slot of the running total that is meant by one of a Touch's heads.
@@ -204,32 +221,90 @@ func (a *abridger) thin(l *incarnation) {
 	}
 	for lo := head; lo < l.hi; {
 		hi := fieldEnd(a.entries, lo)
-		a.eachSort(lo, hi, func(sort []int) { a.thinSort(sort, a.isOverwritten) })
+		passedOn := a.namesPassedOn(lo, hi)
+		a.eachSort(lo, hi, func(sort []int) { a.thinField(lo, sort, passedOn[a.entries[sort[0]].Writer]) })
 		a.sumShards(l, lo, hi)
 		lo = hi
 	}
 	a.thinLifetimes(l, head)
 }
 
+// thinField thins one sort in the field that starts at lo. The sorts before it must have been thinned.
+func (a *abridger) thinField(lo int, sort []int, passedOn []clock.Seq) {
+	hidden := a.firstHidden(lo, &a.entries[sort[0]])
+	var kept *Entry // the last that has stayed
+	a.thinSort(sort, func(i, next int) bool {
+		e, by := &a.entries[i], &a.entries[next]
+		comesBetween := func(seq clock.Seq) bool { return e.Seq <= seq && seq < by.Seq }
+		isNamedAlike := !comesBetween(hidden) && !slices.ContainsFunc(passedOn, comesBetween)
+		// Whether a claim rests on a Removal depends on the very next: see [State.hasSuccessor].
+		isRestedOnAlike := kept == nil || e.Kind != Removal || removesAsMuch(e, kept) == removesAsMuch(by, kept)
+		if isNamedAlike && isRestedOnAlike && a.isOverwritten(i, next) {
+			return true
+		}
+		kept = e
+		return false
+	})
+}
+
+// namesPassedOn has what is named by each writer's last values in the field from lo to hi. Its next must go on naming those: see [editor.nameRivals].
+func (s *State) namesPassedOn(lo, hi int) (names map[clock.WriterID][]clock.Seq) {
+	var writer clock.WriterID
+	for i, later := hi-1, 0; i >= lo; i-- {
+		e := &s.entries[i]
+		if e.Kind.class() != Value || !s.inForce(i) {
+			continue
+		}
+		if later++; e.Writer != writer {
+			writer, later = e.Writer, 0
+		}
+		for k := 0; k < len(e.CausalContext) && (later < 2 || !e.Guarded); k++ { // the last may fall
+			if names == nil {
+				names = map[clock.WriterID][]clock.Seq{}
+			}
+			d := e.CausalContext[k]
+			names[d.Writer] = append(names[d.Writer], d.Seq)
+		}
+	}
+	return names
+}
+
+// firstHidden is the first value of an entry's writer, in the field that starts at lo, that does not show and yet may. A write
+// names that writer's later values and Resets in another way than its earlier ones: see [editor.hiddenBehind] and [editor.namesTooMuch].
+func (s *State) firstHidden(lo int, e *Entry) clock.Seq {
+	for i := lo; i < len(s.entries) && CompareField(&s.entries[i], e) == 0 && s.entries[i].Kind.class() <= Value; i++ {
+		v := &s.entries[i]
+		counts := e.Kind == Reset && v.Kind == Value || e.Kind.class() == Value && v.Kind.class() == Value
+		if counts && v.Writer == e.Writer && (s.mayYetStand(i) || s.status[i].verdict == Waits) {
+			return v.Seq
+		}
+	}
+	return 0
+}
+
 // isOverwritten reports whether the next entry of a field says all that entry i does.
 func (a *abridger) isOverwritten(i, next int) bool {
 	e, by := &a.entries[i], &a.entries[next]
-	namesAsMuch := coversAll(by.CausalContext, e.CausalContext)
 	switch e.Kind.class() {
 	case Value:
 		// After a clock has gone back, a write may have to name the earlier value for good: see [editor.nameRivals].
-		return !a.isLive(i) && namesAsMuch && e.Time <= by.Time && (a.removedByItsWriter(i) || !a.removedByItsWriter(next))
+		namesAsMuch := coversAll(by.CausalContext, e.CausalContext)
+		isAsWorn := a.status[i].wear == removed || a.status[next].wear != removed // a Removal may spare it
+		return !a.isLive(i) && namesAsMuch && isAsWorn && e.Time <= by.Time && (a.removedByItsWriter(i) || !a.removedByItsWriter(next))
 	case Spelling:
 		return true
 	case Removal:
-		return namesAsMuch && e.Value == by.Value
+		// Only its own transaction's Removal takes a value away for good: see [State.removedByItsWriter].
+		own, found := a.slot(&Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: Value, Writer: e.Writer, Tag: e.Tag})
+		return removesAsMuch(by, e) && (!found || a.gone[own] || !a.removedByItsWriter(own))
 	case Reset, Due:
 		earlier, last := sightingOf(e), sightingOf(by)
 		readsMore := func(r reading) bool {
 			at, found := slices.BinarySearchFunc(last.open, r, compareTotals)
 			return !found || r.count > last.open[at].count
 		}
-		return earlier.sum == last.sum && earlier.deadline >= last.deadline && !slices.ContainsFunc(earlier.open, readsMore)
+		isOutranked := e.Kind == Due || e.Time <= by.Time // see [editor.outrankResets]
+		return isOutranked && earlier.sum == last.sum && earlier.deadline >= last.deadline && !slices.ContainsFunc(earlier.open, readsMore)
 	}
 	return false
 }

@@ -19,8 +19,6 @@ type cachedDoc struct {
 	at      clock.Vector
 	// compacts says that it also drops what is dead. Its writes may then name less, so only its reads are compared.
 	compacts bool
-	// crowded says that its objects are written so often that abridging may lose the name of a value which is removed anyway.
-	crowded bool
 }
 
 func (c *cachedDoc) update(r *replica, key string) {
@@ -30,7 +28,7 @@ func (c *cachedDoc) update(r *replica, key string) {
 		c.entries = c.Annex.Meet(c.entries, news, c.at, r)
 	}
 	if !holds || c.Disturbs(c.entries, news, c.at) {
-		*c, news = cachedDoc{entries: r.entries(key), epoch: r.epoch, compacts: c.compacts, crowded: c.crowded}, nil
+		*c, news = cachedDoc{entries: r.entries(key), epoch: r.epoch, compacts: c.compacts}, nil
 	}
 	c.entries, c.at = Join(nil, c.entries, news), r.clock.Clone()
 	if c.compacts {
@@ -49,6 +47,9 @@ func (c *cachedDoc) update(r *replica, key string) {
 // readOf is what a read of a document gives.
 func readOf(s *State) string {
 	text := fmt.Sprintf("%s %x %v %d %v %v %v", s.JSON(), s.Version(), s.Exists(), s.Expires(), s.Conflicts(), s.Exists() && s.MayBeFinal(), s.Size())
+	for _, c := range s.Conflicts() { // each prints as its dot
+		text += fmt.Sprint(" ", c.Path.Pointer(), c.Value, c.Time, c.Winner)
+	}
 	more := s.FirstQuarantined(keptLost, func(h *Held) { text += fmt.Sprint(" ", h.Incarnation, h.Writer, h.Seq) })
 	return fmt.Sprint(text, " and ", more, s.Provisional())
 }
@@ -166,6 +167,7 @@ func (s *swarm) checkReads(r *replica, key string, caches ...*cachedDoc) {
 		for _, c := range caches {
 			short := Resolve(c.entries, c.Annex.Beside(r)).At(now)
 			if got := readOf(short); got != want && !short.NeedsWhole() {
+				s.traceCache(r, key, c)
 				s.t.Fatalf("abridged, %s reads as\n%s\nand whole as\n%s", key, got, want)
 			}
 		}
@@ -193,6 +195,9 @@ func (s *swarm) checkWrite(r *replica, cached map[string]*cachedDoc, claims bool
 		}
 	}
 	if served && got.unlike(want)+want.unlike(got) != "" {
+		for _, step := range steps {
+			s.traceCache(r, step.key, cached[step.key])
+		}
 		s.t.Fatalf("a write to the abridged documents made\n%s\nand to the whole ones\n%s", got.unlike(want), want.unlike(got))
 	}
 	return served
@@ -295,19 +300,19 @@ func playBursts(t *testing.T, seed uint64, rough bool) (abridged, served int) {
 }
 
 // dropIdleNames takes out the two kinds of name that a write to a whole document may have besides.
-// A value may name what a Removal of the same write names too. And a Touch may spare an earlier
+// A value may name what a Removal of the same write names too, or an earlier plain one of its writer, which no replica that has the value lacks.
+// And a Touch may spare an earlier
 // Touch or Expiry that was left out, which holds no value and has been followed by others.
 func (d docs) dropIdleNames(r *replica, cached map[string]*cachedDoc) {
 	for key, entries := range d {
 		for i := range entries {
 			e := &entries[i]
 			isRemoved := func(named clock.Dot) bool {
-				if whole := r.stateOf(key); cached[key].crowded && whole.isWornOut(e, named) {
-					return true
-				}
-				return slices.ContainsFunc(entries, func(r Entry) bool {
+				removes := func(r Entry) bool {
 					return r.Kind == Removal && CompareField(&r, e) == 0 && covers(r.CausalContext, named)
-				})
+				}
+				removedBefore := func(r Entry) bool { return r.Writer == e.Writer && !r.Guarded && !isSparing(&r) && removes(r) }
+				return slices.ContainsFunc(entries, removes) || slices.ContainsFunc(r.entries(key), removedBefore)
 			}
 			if e.Kind.class() == Value {
 				e.CausalContext = append([]clock.Dot{}, slices.DeleteFunc(slices.Clone(e.CausalContext), isRemoved)...)
@@ -322,17 +327,6 @@ func (d docs) dropIdleNames(r *replica, cached map[string]*cachedDoc) {
 			}
 		}
 	}
-}
-
-// isWornOut reports whether a change's value in an entry's field stands, and a Removal covers it.
-func (s *State) isWornOut(in *Entry, change clock.Dot) (worn bool) {
-	stands := false
-	for i := range s.entries {
-		if e := &s.entries[i]; CompareField(e, in) == 0 && s.inForce(i) {
-			stands, worn = stands || e.Dot() == change, worn || e.Kind == Removal && covers(e.CausalContext, change)
-		}
-	}
-	return stands && worn
 }
 
 func (s *State) hasLiveValue(incarnation, change clock.Dot) bool {
@@ -354,9 +348,39 @@ func (d docs) unlike(others docs) (text string) {
 			if rec, _ := recordOf(&e); e.Kind == Record {
 				text += fmt.Sprintf("record %+v; ", rec)
 			} else {
-				text += fmt.Sprintf("%s of %s %v %s %q %v; ", kindNames[e.Kind], key, e.Incarnation, e.Path.Pointer(), e.Value, e.CausalContext)
+				text += fmt.Sprintf("%s of %s %v %s at %d %s %v; ", kindNames[e.Kind], key, e.Incarnation, e.Path.Pointer(), e.Time, detailOf(&e), e.CausalContext)
 			}
 		}
 	}
 	return strings.ReplaceAll(text, "000000000000000", "")
+}
+
+func detailOf(e *Entry) string {
+	switch {
+	case e.hasLifetime():
+		return fmt.Sprintf("%+v", lifetimeOf(e))
+	case e.Kind == End:
+		return fmt.Sprintf("%+v", endingOf(e))
+	case e.Kind == Claim:
+		return fmt.Sprint(holderOf(e).incarnation, restedOnBy(e))
+	case e.Kind >= Reset:
+		return fmt.Sprintf("%+v", sightingOf(e))
+	}
+	return fmt.Sprintf("%q", e.Value)
+}
+
+// traceCache prints a whole document, and marks what a cache has of it.
+func (s *swarm) traceCache(r *replica, key string, c *cachedDoc) {
+	if !*tracing {
+		return
+	}
+	whole, text := r.stateOf(key), fmt.Sprintf("%s at %d, which relies on %v; + is kept, and * stands in:", key, r.writer, c.relies)
+	for i, e := range whole.entries {
+		mark := " "
+		if at, kept := findSlot(c.entries, &e); kept {
+			mark = string("+*"[trait(c.entries[at].StandsIn)])
+		}
+		text += fmt.Sprintf("\n%s %v %s %s by %v tag %d at %d %s %v %+v", mark, e.Incarnation, e.Path.Pointer(), kindNames[e.Kind], e.Dot(), e.Tag, e.Time, detailOf(&e), e.CausalContext, whole.status[i])
+	}
+	s.t.Log(strings.ReplaceAll(text, "000000000000000", ""))
 }

@@ -279,7 +279,7 @@ func readAnnexed(dst []Entry, r *wire.Reader) []Entry {
 type recall struct {
 	*Annex
 	own []Entry
-	// copies are of claims that lie above those, and may be out of date as to what they stand in for.
+	// copies are of the claims above those, and of their lifetimes, and may be out of date as to what they stand in for.
 	copies     []Entry
 	ownsShares bool
 }

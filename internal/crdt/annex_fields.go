@@ -43,7 +43,7 @@ func (m *mover) quietFields() (fields []quietField) {
 }
 
 func (m *mover) isQuiet(positions []int) bool {
-	var written *incarnation
+	var written, claimed *incarnation
 	counts, inSeveral := false, false
 	for _, i := range positions {
 		e, l := &m.entries[i], m.home(&m.entries[i])
@@ -52,6 +52,12 @@ func (m *mover) isQuiet(positions []int) bool {
 		}
 		if e.Kind != Claim {
 			inSeveral, written = inSeveral || written != nil && written != l, l
+		}
+		if e.Kind == Claim && m.inForce(i) && l.fate == standing {
+			if claimed != nil && claimed != l { // merged creations, whose shares would count one mark twice
+				return false
+			}
+			claimed = l
 		}
 		switch {
 		case !m.inForce(i):
@@ -95,6 +101,8 @@ func (a *Annex) storeField(m *mover, f quietField) {
 		e := &m.entries[i]
 		if b = m.appendAnnexed(b, i); !m.inForce(i) {
 			a.lost.note(m, i)
+			b = m.appendLifetimeOf(b, e)
+			openToClaims = openToClaims || e.Kind == Shard && m.mayYetStand(i) // see [editor.restOnTotal]
 			continue
 		}
 		openToClaims = openToClaims || m.isOpenToClaims(i)
@@ -120,6 +128,16 @@ func (a *Annex) storeField(m *mover, f quietField) {
 func (m *mover) appendClaimOf(b []byte, e *Entry, p Path) []byte {
 	if i, found := m.slot(&Entry{Kind: Claim, Path: p, Writer: e.Writer, Tag: e.Tag}); found && e.Kind != Claim {
 		return m.appendAnnexed(b, i)
+	}
+	return b
+}
+
+// appendLifetimeOf adds the lifetime of a lost entry's transaction, which may go to the annex by another way: see [State.acceptedBy].
+func (m *mover) appendLifetimeOf(b []byte, e *Entry) []byte {
+	if l := m.home(e); l != nil {
+		if i, found := m.lifetimeBeside(e, l.id); found {
+			return m.appendAnnexed(b, i)
+		}
 	}
 	return b
 }

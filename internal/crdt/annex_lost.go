@@ -26,8 +26,10 @@ type lostClaims struct {
 	upto []clock.Dot // for each writer, the last of their changes
 	// hasTotals says that some have increments that an epoch holds.
 	hasTotals bool
-	items     uint64
-	samples   map[lostSort]samples
+	// longestLife is the latest deadline that any has accepted. An earlier one must name them: see [editor.witnessOfDeadline].
+	longestLife int64
+	items       uint64
+	samples     map[lostSort]samples
 }
 
 // lostSort is what rules may tell lost claims apart by, besides their order. A rule that goes by anything else must add it here.
@@ -38,6 +40,7 @@ type lostSort struct {
 	writer             clock.WriterID
 	kind               Kind
 	committed, delayed bool
+	mortal             bool // its transaction accepted a deadline
 }
 
 // lostUnit is one entry of a lost claim, or all of an incarnation that such a claim created.
@@ -90,6 +93,9 @@ func (m *mover) sortOf(i int) lostSort {
 		incarnation: e.Incarnation, path: e.Path, writer: e.Writer, kind: e.Kind,
 		committed: m.outlook.Committed(e.Dot()), delayed: m.outlook.Delayed(e.txn()),
 	}
+	if l := m.home(e); l != nil {
+		sort.mortal = m.acceptedBy(e, l.id) != 0
+	}
 	if e.Kind == Claim {
 		sort.detail = holdOf(e)
 	} else if e.Kind == Create {
@@ -131,21 +137,37 @@ func (m *mover) lostIncarnations() (units []lostUnit) {
 	return units
 }
 
-// lostEntries chooses, of the lost claims' entries in what stays, all but the last of each sort.
-func (m *mover) lostEntries() (units []lostUnit) {
+// lostEntries chooses, of the lost claims' entries in what stays, all but the last of each sort, and the first of its values.
+func (m *mover) lostEntries() []lostUnit {
+	units := m.thinLost(func(i int) bool { return !m.entries[i].hasLifetime() })
+	// A lifetime speaks for its transaction's other entries: see [State.acceptedBy].
+	stays := make([]bool, len(m.guards.list))
+	for i := range m.entries {
+		if m.isLost(i) && !m.gone[i] && !m.entries[i].hasLifetime() {
+			stays[m.status[i].guard] = true
+		}
+	}
+	return append(units, m.thinLost(func(i int) bool { return m.entries[i].hasLifetime() && !stays[m.status[i].guard] })...)
+}
+
+func (m *mover) thinLost(mayGo func(i int) bool) (units []lostUnit) {
 	for lo := 0; lo < len(m.entries); {
 		hi := fieldEnd(m.entries, lo)
 		needed, last := m.namedIn(lo, hi), map[lostSort]int{}
 		for i := lo; i < hi; i++ {
-			if e := &m.entries[i]; !m.isLost(i) || m.gone[i] || m.newest[i] || needed[i] || e.Kind == Create {
+			e := &m.entries[i]
+			if !m.isLost(i) || m.gone[i] || m.newest[i] || needed[i] || e.Kind == Create || !mayGo(i) {
 				continue
 			}
 			sort := m.sortOf(i)
-			if earlier, found := last[sort]; found {
+			earlier, found := last[sort]
+			if found && earlier >= 0 {
 				units = append(units, lostUnit{sort, []int{earlier}})
 				m.move(earlier)
 			}
-			last[sort] = i
+			if last[sort] = i; !found && e.Kind.class() == Value { // see [State.firstHidden]
+				last[sort] = -1
+			}
 		}
 		lo = hi
 	}
@@ -208,10 +230,11 @@ func (a *Annex) storeLost(m *mover, units []lostUnit) {
 			if b = m.appendAnnexed(b, i); m.isLost(i) {
 				c.note(m, i)
 			}
+			c.longestLife = max(c.longestLife, lifetimeOf(&m.entries[i]).deadline)
 			c.hasTotals = c.hasTotals || m.entries[i].Kind == Shard && unit.sort.committed
 		}
 		e := &m.entries[unit.positions[0]]
-		one := sample{e.Seq, e.Time, string(b)}
+		one, ownBytes := sample{e.Seq, e.Time, string(m.appendLifetimeOf(b, e))}, len(b)
 		for _, i := range unit.positions {
 			one.time = max(one.time, m.entries[i].Time)
 		}
@@ -228,7 +251,7 @@ func (a *Annex) storeLost(m *mover, units []lostUnit) {
 		// They would keep whole blocks in memory.
 		unit.sort.path, unit.sort.detail = Path(strings.Clone(string(unit.sort.path))), strings.Clone(unit.sort.detail)
 		c.samples[unit.sort], c.items = all, c.items+1
-		a.items.Set(string(binary.BigEndian.AppendUint64([]byte(lostList), c.items)), one.entries)
+		a.items.Set(string(binary.BigEndian.AppendUint64([]byte(lostList), c.items)), one.entries[:ownBytes])
 	}
 }
 
@@ -250,13 +273,16 @@ func (r *recall) lostClaims() {
 		}
 		r.items.Delete(lostList + rest)
 	}
-	r.lost.samples, r.lost.hasTotals = nil, false
+	r.lost.samples, r.lost.hasTotals, r.lost.longestLife = nil, false, 0
 }
 
 // matterTo reports whether their samples change what an edit makes of the rest of the document.
 func (c *lostClaims) matterTo(s *State, key string, edit Edit, claims bool, by Author) bool {
 	if len(c.samples) == 0 {
 		return false
+	}
+	if edit.TTL > 0 && by.Time+edit.TTL < c.longestLife {
+		return true
 	}
 	try := func(entries []Entry) []Doc {
 		change := NewChange(claims)
@@ -278,5 +304,8 @@ func (c *lostClaims) matterTo(s *State, key string, edit Edit, claims bool, by A
 		}
 	}
 	rest := slices.DeleteFunc(slices.Clone(s.entries), func(e Entry) bool { return e.Guarded && isSampled[e.txn()] })
-	return !reflect.DeepEqual(try(rest), try(Join(nil, Squash(sampled), rest)))
+	sampled = Squash(sampled)
+	differs := func(rest []Entry) bool { return !reflect.DeepEqual(try(rest), try(Join(nil, sampled, rest))) }
+	// But without those entries it may be another document, in which the samples play no part.
+	return differs(rest) || len(rest) < len(s.entries) && differs(s.entries)
 }

@@ -52,55 +52,62 @@ func TestADocumentWithAnAnnexReadsAndWritesAsTheWholeOneDoes(t *testing.T) {
 	annexEagerly(t)
 	withFields, withLost := 0, 0
 	seeds(t, 20, func(t *testing.T, seed uint64) {
-		s := newSwarm(t, seed, 3)
-		s.keys = []string{"k", "l"}
-		caches, compacted := map[*replica]map[string]*cachedDoc{}, map[*replica]*cachedDoc{}
-		for _, r := range s.replicas {
-			caches[r], compacted[r] = map[string]*cachedDoc{"k": {crowded: true}, "l": {}}, &cachedDoc{compacts: true}
-			r.skew = int64(s.rng.IntN(3)) * 2500
-		}
-		r := s.replicas[0]
-		s.must(r, Put, `{}`)
-		s.heal()
-		for round := range 120 {
-			if s.rng.IntN(12) == 0 {
-				r = s.anyone()
-			}
-			if seed%7 == 0 && s.rng.IntN(25) == 0 {
-				r.skew = int64(s.rng.IntN(9)-4) * 12_000
-			}
-			s.checkReads(r, "k", caches[r]["k"], compacted[r])
-			s.checkReads(r, "l", caches[r]["l"])
-			switch dice, held := s.rng.IntN(100), r.state().At(s.now+1000+r.skew).Quarantine(); {
-			case dice < 82:
-				claims, first := s.memberEdit(r, seed, round)
-				steps := []step{first}
-				if dice < 12 {
-					claims, steps = claims || dice < 8, append(steps, s.edit("l", Patch, `{"f":1}`, dice < 8, 0))
-				} else if dice < 18 {
-					also, second := s.memberEdit(r, seed, round)
-					claims, steps = claims || also, append(steps, second)
-				}
-				if a := caches[r]["k"].Annex; s.checkWrite(r, caches[r], claims, steps...) && a != nil {
-					withFields, withLost = withFields+min(len(a.shares), 1), withLost+min(len(a.lost.samples), 1)
-				}
-				_, _ = s.run(r, claims, steps...) // an increment may be refused
-			case dice < 83 && len(held) > 0:
-				s.settle(r, "k", &held[s.rng.IntN(len(held))], round%2 == 0)
-			case dice < 91:
-				s.sync(s.anyone(), r)
-			case dice < 96:
-				s.send(s.anyone(), r, s.anyone().writer, false)
-			case dice < 98 && r.epoch == s.newest:
-				s.compact(r)
-			default:
-				s.catchUp(r)
-			}
-		}
+		fields, lost := playMembers(t, seed)
+		withFields, withLost = withFields+fields, withLost+lost
 	})
 	if !t.Failed() && min(withFields, withLost) < 150 {
 		t.Errorf("%d writes were made beside annexed fields, and %d beside annexed claims", withFields, withLost)
 	}
+}
+
+// playMembers counts the writes that were made beside annexed fields, and beside annexed claims.
+func playMembers(t *testing.T, seed uint64) (withFields, withLost int) {
+	s := newSwarm(t, seed, 3)
+	s.keys = []string{"k", "l"}
+	caches, compacted := map[*replica]map[string]*cachedDoc{}, map[*replica]*cachedDoc{}
+	for _, r := range s.replicas {
+		caches[r], compacted[r] = map[string]*cachedDoc{"k": {}, "l": {}}, &cachedDoc{compacts: true}
+		r.skew = int64(s.rng.IntN(3)) * 2500
+	}
+	r := s.replicas[0]
+	s.must(r, Put, `{}`)
+	s.heal()
+	for round := range 120 {
+		if s.rng.IntN(12) == 0 {
+			r = s.anyone()
+		}
+		if seed%7 == 0 && s.rng.IntN(25) == 0 {
+			r.skew = int64(s.rng.IntN(9)-4) * 12_000
+		}
+		s.checkReads(r, "k", caches[r]["k"], compacted[r])
+		s.checkReads(r, "l", caches[r]["l"])
+		switch dice, held := s.rng.IntN(100), r.state().At(s.now+1000+r.skew).Quarantine(); {
+		case dice < 82:
+			claims, first := s.memberEdit(r, seed, round)
+			steps := []step{first}
+			if dice < 12 {
+				claims, steps = claims || dice < 8, append(steps, s.edit("l", Patch, `{"f":1}`, dice < 8, 0))
+			} else if dice < 18 {
+				also, second := s.memberEdit(r, seed, round)
+				claims, steps = claims || also, append(steps, second)
+			}
+			if a := caches[r]["k"].Annex; s.checkWrite(r, caches[r], claims, steps...) && a != nil {
+				withFields, withLost = withFields+min(len(a.shares), 1), withLost+min(len(a.lost.samples), 1)
+			}
+			_, _ = s.run(r, claims, steps...) // an increment may be refused
+		case dice < 83 && len(held) > 0:
+			s.settle(r, "k", &held[s.rng.IntN(len(held))], round%2 == 0)
+		case dice < 91:
+			s.sync(s.anyone(), r)
+		case dice < 96:
+			s.send(s.anyone(), r, s.anyone().writer, false)
+		case dice < 98 && r.epoch == s.newest:
+			s.compact(r)
+		default:
+			s.catchUp(r)
+		}
+	}
+	return withFields, withLost
 }
 
 func TestAnAnnexBearsTheAbridgedDocumentsHistories(t *testing.T) {

@@ -85,7 +85,7 @@ func (l *fallLog) mayHave(since fallMark, key string, among []clock.Dot) bool {
 	return false
 }
 
-// noteFall is for a transaction that has just been found to fall, or to do so no longer.
+// noteFall is for a transaction that has just been found to fall, or to fall to a deadline, or to fall no longer.
 func (r *Replay) noteFall(rec *record) {
 	if r.fell == nil {
 		r.fell = map[fallPlace]clock.Seq{}

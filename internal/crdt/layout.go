@@ -196,7 +196,8 @@ func layoutMember(dst []leaf, p Path, cells []cell, beaten bool) []leaf {
 		return dst
 	}
 	beaten = beaten || object != winner
-	if !beaten || own == len(cells) { // a beaten object is listed through its members
+	isMember := func(c cell) bool { return c.Kind != Reset }
+	if !beaten || !slices.ContainsFunc(cells[own:], isMember) { // a beaten object is listed through its members
 		dst = append(dst, leaf{path: p, from: object, text: "{}", form: formObject, beaten: beaten})
 	}
 	return layoutMembers(dst, p, cells[own:], beaten)

@@ -165,12 +165,20 @@ func (s *State) shortenedBatches() (batches []clock.Dot) {
 
 // acceptedBy is the deadline that a guarded entry's transaction left an incarnation with, or zero.
 func (s *State) acceptedBy(e *Entry, incarnation clock.Dot) int64 {
-	for _, kind := range [...]Kind{Expiry, Touch} {
-		if i, found := s.slot(&Entry{Incarnation: incarnation, Kind: kind, Writer: e.Writer, Tag: e.Tag}); found {
-			return lifetimeOf(&s.entries[i]).deadline
-		}
+	if i, found := s.lifetimeBeside(e, incarnation); found {
+		return lifetimeOf(&s.entries[i]).deadline
 	}
 	return 0
+}
+
+// lifetimeBeside finds the Expiry, or else the Touch, that a guarded entry's transaction wrote in an incarnation.
+func (s *State) lifetimeBeside(e *Entry, incarnation clock.Dot) (i int, found bool) {
+	for _, kind := range [...]Kind{Expiry, Touch} {
+		if i, found = s.slot(&Entry{Incarnation: incarnation, Kind: kind, Writer: e.Writer, Tag: e.Tag}); found {
+			break
+		}
+	}
+	return i, found
 }
 
 // lastTraces returns each writer's last deadline in a dead plain incarnation, and an entry of its last

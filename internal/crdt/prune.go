@@ -63,7 +63,11 @@ func (s *State) Compact() []Entry {
 	}
 	var out []Entry
 	done := 0
+	guarded := s.lastGuarded() // so that it stays [State.Provisional]
 	drop := func(lo, hi int) {
+		if lo <= guarded && guarded < hi {
+			return
+		}
 		out = append(out, s.entries[done:lo]...)
 		done = hi
 	}
@@ -85,6 +89,16 @@ func (s *State) Compact() []Entry {
 		return nil
 	}
 	return slices.Clip(append(out, s.entries[done:]...))
+}
+
+// lastGuarded is the position of the last guarded entry that is in force, or -1.
+func (s *State) lastGuarded() int {
+	for i := len(s.entries) - 1; s.guarded && i >= 0; i-- {
+		if s.entries[i].Guarded && s.inForce(i) {
+			return i
+		}
+	}
+	return -1
 }
 
 // isSpentField reports whether the field from lo to hi has been removed, by writes that cannot fall, with nothing more to come.

@@ -67,9 +67,12 @@ func (r *sparing) emit(ed *editor, lo int) {
 
 func isSparing(e *Entry) bool { return e.Kind == Removal && e.Value != "" }
 
+// sparedBy lists, in order, the changes that such a Removal spares.
+func sparedBy(removal *Entry) []clock.Dot { return clock.ReadDots(wire.NewReader(removal.Value)) }
+
 // applySparing wears down what such a Removal names in the field from lo to hi.
 func (s *State) applySparing(removal *Entry, w wear, lo, hi int) {
-	spared := clock.ReadDots(wire.NewReader(removal.Value))
+	spared := sparedBy(removal)
 	for i := lo; i < hi; i++ {
 		e := &s.entries[i]
 		_, isSpared := slices.BinarySearchFunc(spared, e.Dot(), clock.Dot.Compare)

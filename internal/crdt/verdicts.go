@@ -116,8 +116,10 @@ func slotIn[T any](list **verdictList[T], key, edition uint64) **T {
 	return &l.items[i]
 }
 
+func (t *verdictTable) get(txn clock.Dot) Verdict { return Verdicts{rows: t.rows}.Verdict(txn) }
+
 func (t *verdictTable) set(txn clock.Dot, verdict Verdict) {
-	if (Verdicts{rows: t.rows}).Verdict(txn) == verdict {
+	if t.get(txn) == verdict {
 		return
 	}
 	row := slotIn(&t.rows, uint64(txn.Writer), t.edition)
