@@ -289,6 +289,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [In two rare races, an acknowledged value ended up neither shown nor listed](bug-value-vanishes-from-the-quarantine.md) |
 | 2 | lost data | [A damaged depot gave up a write that then reached another depot, and the replicas differed](bug-write-given-up-though-a-depot-holds-it.md) |
 | 2 | lost data | [A write that raced a deadline vanished by the deadline of a claim that lost](bug-write-vanishes-by-a-lost-claims-deadline.md) |
+| 2 | wrong answer | [A busy document's cached form could give another read, or another write, than the whole document](bug-cached-document-differs-from-the-whole-one.md) |
 | 2 | wrong answer | [A node showed changes that needed a long judgement, but did not pass them on if their sender had gone](bug-changes-judged-in-a-job-are-not-passed-on.md) |
 | 2 | wrong answer | [A claim on an expired document lost at once, to a renewal that its own depot had seen deleted](bug-claim-falls-to-a-renewal-that-was-deleted.md) |
 | 2 | wrong answer | [A claim from a depot whose clock is ahead displaces a final hold that has not expired, until the next epoch](bug-claim-from-a-fast-clock-displaces-a-live-hold.md) |
@@ -344,7 +345,6 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [A depot that had forked turned clients away for good, so its writes could not be exported](bug-forked-depot-cannot-be-opened.md) |
 | 2 | crash or hang | [When a disk hung, writes waited for ever, and the status and the metrics never answered](bug-hung-disk-hangs-writes-status-and-metrics.md) |
 | 2 | crash or hang | [A new disk waited for its depot's writes at a stuck neighbour, with no alarm and no way in](bug-join-waits-in-silence-for-a-stuck-depot.md) |
-| 2 | crash or hang | [A document with many lost claims, or with claims on ever new fields, costs more to read and write with each](bug-lost-claims-and-claimed-members-slow-a-document.md) |
 | 2 | crash or hang | [One file that would not open kept a node from starting](bug-one-unopenable-file-stops-the-node.md) |
 | 2 | crash or hang | [A read error on the index or a table, during a start, kept a depot from serving until it was restarted](bug-passing-read-error-keeps-a-depot-down.md) |
 | 2 | crash or hang | [A few Redis transactions of reads could hold up every read at a node for minutes](bug-redis-reads-keep-their-turn-for-minutes.md) |

@@ -41,4 +41,4 @@ One thing got cheaper: renewals of a hold no longer grow with its lost renewals.
 
 ## The test
 
-`TestHistoriesInWhichACacheDiffered` and the four stories beside it, in `internal/crdt/abridge_regress_test.go`.
+`TestHistoriesInWhichACacheDiffered` and the four stories beside it, in `internal/crdt/abridge_regress_test.go`. `TestRenewalsCostNoMoreAsLostRenewalsPileUp` in `internal/storage/store`.

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -167,5 +169,70 @@ func TestAMapInAHurryLeavesTheDiskToOthers(t *testing.T) {
 	}
 	if memory, disk := fillTo(2 * testBudget); disk == 0 {
 		t.Errorf("with nobody else to write files, it took %d bytes of memory", memory)
+	}
+}
+
+// slowDisk lets other goroutines run in the middle of each call, refuses some writes, and counts the open files.
+type slowDisk struct {
+	vfs.FS
+	open, writes atomic.Int64
+}
+
+type slowFile struct {
+	vfs.File
+	disk *slowDisk
+}
+
+func (d *slowDisk) Create(name string) (vfs.File, error) {
+	runtime.Gosched()
+	d.open.Add(1)
+	f, err := d.FS.Create(name)
+	return slowFile{f, d}, err
+}
+
+func (f slowFile) Write(b []byte) (int, error) {
+	if runtime.Gosched(); f.disk.writes.Add(1)%50 == 0 {
+		return 0, errors.New("no room")
+	}
+	return f.File.Write(b)
+}
+
+func (f slowFile) ReadAt(b []byte, at int64) (int, error) {
+	runtime.Gosched()
+	return f.File.ReadAt(b, at)
+}
+
+func (f slowFile) Close() error {
+	runtime.Gosched()
+	f.disk.open.Add(-1)
+	return f.File.Close()
+}
+
+func TestManyCopiesChangeWhileTheDiskIsCalled(t *testing.T) {
+	disk := &slowDisk{FS: memfs.New(1)}
+	pool := NewPool(disk, "scratch", testBudget/4)
+	first := twin{pool.NewMap(), map[string]string{}}
+	first.churn(rand.New(rand.NewPCG(1, 1)), 1000)
+	var all sync.WaitGroup
+	for i := range uint64(6) {
+		m := twin{first.Copy(), maps.Clone(first.want)}
+		all.Go(func() {
+			for round := range uint64(4) {
+				earlier := m.Map
+				if m.Map = m.Copy(); i == 0 {
+					m.Hurry()
+				}
+				m.churn(rand.New(rand.NewPCG(round, i)), 150)
+				earlier.Close()
+			}
+			m.check(t)
+			m.Close()
+		})
+	}
+	first.Close()
+	all.Wait()
+	pool.Tidy()
+	if memory, size := pool.Size(); memory+size != 0 || disk.open.Load() > 1 { // one may have been started in vain
+		t.Errorf("closed maps take %d bytes of memory, and %d of disk in %d files", memory, size, disk.open.Load())
 	}
 }

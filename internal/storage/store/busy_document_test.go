@@ -298,3 +298,18 @@ func TestRivalsThatKeepMeetingCostNoMoreAsTheirLostClaimsPileUp(t *testing.T) {
 		all[0].checkCached("a")
 	})
 }
+
+// In each round two depots renew a hold at once, and meet.
+func TestRenewalsCostNoMoreAsLostRenewalsPileUp(t *testing.T) {
+	steps.LinearIn(t, "internal/crdt/", 100, func(rounds int) {
+		all := newClaimants(t, 2)
+		for i := range rounds {
+			first, second := all[i%2], all[1-i%2]
+			for _, c := range []claimant{first, second} {
+				c.make(withTTL(ifPresent(api.Patch, "a", fieldOf("f", i)), "1h"))
+			}
+			second.take(first.TakeOwn())
+			first.take(second.TakeOwn())
+		}
+	})
+}
