@@ -304,6 +304,16 @@ func (h *history) mayBeDue(m, k *move, t float64) bool {
 	return err == nil && (inTime || offTime) && (k == m || h.mayHaveSeen(k.write, m.write) || h.mayHaveSeen(m.write, k.write))
 }
 
+// mayOutlast says whether o can have given the document longer to live than k did.
+func (h *history) mayOutlast(o, k *move) bool {
+	longer, err := time.ParseDuration(o.TTL)
+	if err != nil {
+		return o.TTL == "never" || o.edit.Op == "put"
+	}
+	ttl, _ := time.ParseDuration(k.TTL)
+	return o.T1+longer.Seconds()+0.05 > k.t0+ttl.Seconds() || h.mistimed(o.write) || h.mistimed(k.write)
+}
+
 // mayLackRenewal says whether a read can have found m's value expired because its node lacked the write that took the deadline away.
 // It cannot lack one that the read asked it to wait for.
 func (h *history) mayLackRenewal(m *move, e *Event) bool {
@@ -569,10 +579,10 @@ func (h *history) judgeFallenBatch(m *move, a *audit, evidence string) {
 	}) {
 		return
 	}
-	// A batch has stood whole if its value then went with a deadline that it did not race. It is listed too if that deadline raced another.
+	// A batch has stood whole if its value then went with a deadline that it did not race. It is listed too if that deadline raced a longer one.
 	if expired && h.some(func(k *move) bool {
 		return h.mayBeDue(m, k, a.at) && h.some(func(o *move) bool {
-			return o != k && (o.TTL != "" || o.edit.Op == "put") && !h.surelyHeld(o.write, k.write) && !h.surelyHeld(k.write, o.write)
+			return o != k && o != m && h.mayOutlast(o, k) && !h.surelyHeld(o.write, k.write) && !h.surelyHeld(k.write, o.write)
 		})
 	}) {
 		return
