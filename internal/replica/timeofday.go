@@ -33,6 +33,7 @@ type clockReading struct {
 	slept time.Duration
 	// witnesses is how many neighbours bear it out now, or for a time in the past, how many voters did.
 	witnesses int
+	outrun    bool // see [outrun]
 }
 
 // then is the time of day at a later moment of the steady clock.
@@ -202,15 +203,42 @@ func (r *Replica) readNeighboursClocks() {
 	if last != nil && last.then(now).Sub(agreed).Abs() < maxClockOffset/10 {
 		agreed = last.then(now)
 	}
-	reading := &clockReading{timeOfDay: agreed, at: now, ahead: wall.Sub(agreed), witnesses: len(neighbours)}
+	reading := &clockReading{timeOfDay: agreed, at: now, ahead: wall.Sub(agreed), witnesses: len(neighbours), outrun: outrun(neighbours)}
 	if t.slept != nil {
 		reading.slept = t.slept()
 	}
 	t.agreed.Store(reading)
-	// A few depots that lost their power together may agree, and all be slow.
-	if r.mesh.InMajority() || reading.ahead.Abs() > maxClockOffset {
+	if reading.ahead.Abs() > maxClockOffset || r.mesh.InMajority() && bearOut(neighbours, len(r.members.counted)) {
 		t.borneOut.Store(true)
 	}
+}
+
+// bearOut reports whether neighbours show that this node's clock is not slow. A few depots that lost their power together
+// may agree, and all be slow. So unless they are most of the voters, hardly any may be ahead of this node, or of one that vouches for it.
+func bearOut(neighbours []mesh.Neighbour, voters int) bool {
+	vouches := func(n mesh.Neighbour) bool { return n.ClockRight && !n.ClockOutrun && !isAhead(n) }
+	agreeing := 1 + len(neighbours) - countAhead(neighbours)
+	return 2*agreeing > voters || !outrun(neighbours) && slices.ContainsFunc(neighbours, vouches)
+}
+
+func isAhead(n mesh.Neighbour) bool { return n.ClockOffset > maxClockOffset }
+
+func countAhead(neighbours []mesh.Neighbour) (count int) {
+	for _, n := range neighbours {
+		if isAhead(n) {
+			count++
+		}
+	}
+	return count
+}
+
+// outrun reports whether over a quarter of the neighbours have clocks that are ahead of this node's.
+func outrun(neighbours []mesh.Neighbour) bool { return 4*countAhead(neighbours) > len(neighbours) }
+
+// clockOutrun is [outrun] at the last reading.
+func (r *Replica) clockOutrun() bool {
+	reading := r.timeOfDay.agreed.Load()
+	return reading != nil && reading.outrun
 }
 
 // goWithoutWitnesses keeps the last reading, if there is one.

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
+	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
 func TestAWrongClockDoesNotDecideWhenDocumentsExpire(t *testing.T) {
@@ -139,6 +140,57 @@ func TestDepotsThatStartedTogetherDoNotBearOutEachOthersClocks(t *testing.T) {
 	d.await("they are in touch", func() bool { return len(d.mesh.Neighbours()) == 1 })
 	d.world.Run(time.Minute)
 	d.checkDoubt("with one other", false, true)
+}
+
+// The two make a majority with the third, and outvote its clock. They must not be sure until they have met the rest.
+func TestSlowDepotsAreNotBorneOutByADepotThatContradictsThem(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c", "d", "e")
+	c, d, e := s[2], s[3], s[4]
+	d.world.Run(time.Minute)
+	split(d, e)
+	for _, slow := range s[3:] {
+		slow.node.Crash()
+	}
+	d.world.Run(10 * time.Minute)
+	for _, slow := range s[3:] {
+		slow.skew = -10 * time.Minute
+		slow.start()
+	}
+	split(c, d, e)
+	d.await("it has met both", func() bool { return d.mesh.InMajority() && len(d.mesh.Neighbours()) == 2 })
+	d.world.Run(time.Minute)
+	if d.SureOfTime() {
+		t.Errorf("it is sure of a time that is off by %v", d.TimeOfDay().Sub(d.node.Now()))
+	}
+	d.world.Heal()
+	d.await("it is sure", d.SureOfTime)
+	d.checkTime("once it is sure", time.Second)
+}
+
+// The last depot hears of the majority only through the other, which is as slow.
+func TestASlowDepotIsNotBorneOutByOneThatIsContradicted(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c", "d", "e")
+	d, e := s[3], s[4]
+	d.world.Run(time.Minute)
+	split(d, e)
+	for _, slow := range s[3:] {
+		slow.node.Crash()
+	}
+	d.world.Run(10 * time.Minute)
+	d.world.Heal()
+	d.world.Partition([]*simnet.Node{e.node}, []*simnet.Node{s[0].node, s[1].node, s[2].node})
+	d.world.Partition([]*simnet.Node{d.node}, []*simnet.Node{s[0].node, s[1].node})
+	for _, slow := range s[3:] {
+		slow.skew = -10 * time.Minute
+		slow.start()
+	}
+	e.await("it hears of a majority", e.mesh.InMajority)
+	e.world.Run(time.Minute)
+	for _, slow := range s[3:] {
+		if off := slow.TimeOfDay().Sub(slow.node.Now()); slow.SureOfTime() && off.Abs() > time.Second {
+			t.Errorf("%s is sure of a time that is off by %v", slow.node.Name, off)
+		}
+	}
 }
 
 func TestADepotThatIsCutOffTellsALeapFromASleep(t *testing.T) {

@@ -60,6 +60,7 @@ type link struct {
 	heardMajority time.Time
 	timeOfDay     time.Time     // on its wall clock, when this node started
 	clockRight    bool          // its own neighbours bore that out
+	clockOutrun   bool          // several of them were ahead of it
 	heartbeatSent time.Duration // on its clock, of the last heartbeat
 	heartbeatAt   time.Time     // when that came
 
@@ -232,6 +233,7 @@ func (m *Mesh) sendHeartbeat(l *link, now time.Time) {
 	if !now.Before(l.nextWallClock) {
 		h.wallClock = m.cfg.Wall()
 		h.clockRight = m.cfg.ClockRight != nil && m.cfg.ClockRight()
+		h.clockOutrun = m.cfg.ClockOutrun != nil && m.cfg.ClockOutrun()
 		l.nextWallClock = now.Add(wallClockEvery)
 	}
 	m.reportFlow(l, &h, now)
@@ -268,7 +270,7 @@ func (m *Mesh) onHeartbeat(l *link, h *heartbeat, now time.Time) {
 	}
 	if !h.wallClock.IsZero() && now.Sub(notBefore) <= maxRoundTrip {
 		l.timeOfDay = h.wallClock.Add(now.Sub(notBefore)/2 - now.Sub(m.started))
-		l.clockRight = h.clockRight
+		l.clockRight, l.clockOutrun = h.clockRight, h.clockOutrun
 	}
 	m.renewLease(l, h, notBefore, now)
 }

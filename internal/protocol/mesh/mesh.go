@@ -64,6 +64,8 @@ type Config struct {
 	Wall func() time.Time
 	// ClockRight, if not nil, reports whether the neighbours bear that clock out. They are told.
 	ClockRight func() bool
+	// ClockOutrun, if not nil, reports whether several of their clocks are ahead of it even so. They are told that too.
+	ClockOutrun func() bool
 	// Trails reports that a neighbour holds what the node lacks. It is asked only while [Self.Lagging] is set.
 	Trails func(host.Link) bool
 	Log    *slog.Logger
@@ -129,7 +131,8 @@ type Neighbour struct {
 	// a round trip, and zero until the first heartbeat.
 	ClockOffset time.Duration
 	// ClockKnown says that there has been a reading, and ClockRight that the neighbour's own neighbours bore it out.
-	ClockKnown, ClockRight bool
+	// ClockOutrun says that several of those were ahead of it.
+	ClockKnown, ClockRight, ClockOutrun bool
 }
 
 // Observer is told about neighbours. It may call the Mesh back.
@@ -280,7 +283,7 @@ func (m *Mesh) Neighbours() []Neighbour {
 		list[i] = l.describe()
 		if !l.timeOfDay.IsZero() {
 			list[i].ClockOffset = l.timeOfDay.Sub(started)
-			list[i].ClockKnown, list[i].ClockRight = true, l.clockRight
+			list[i].ClockKnown, list[i].ClockRight, list[i].ClockOutrun = true, l.clockRight, l.clockOutrun
 		}
 	}
 	return list

@@ -1,0 +1,29 @@
+# Two depots with slow clocks become sure of the time on meeting a third that contradicts them
+
+**Status:** fixed
+
+**Rank:** 2, lost data
+
+**Exposed:** It takes two depots that lose their power together and stay linked, and that regain a majority before most of their neighbours have right clocks.
+
+## How it showed
+
+A review of [the fix for a clock that stood still](bug-clock-that-stood-still-shortens-a-ttl.md) split two slow depots and one right one from a swarm of five. The slow ones called their time sure. So they forgot which deadlines to postpone, and did not mark new ones.
+
+## The cause
+
+Any majority in touch counted as bearing out the clock, whatever its clocks said.
+
+## The fix
+
+The neighbours that are not ahead must be most of the voters. Or else at most a quarter may be ahead, and one of the rest must say that its own neighbours agree with it. A node that is outvoted takes their time, as before.
+
+This goes by what neighbours say of their clocks. If all of a depot's neighbours are as slow as it is, and most of theirs too, it still believes them.
+
+## What it cost
+
+A depot with few neighbours, of which one has a fast clock, stays unsure until that is mended. Its expired documents then stay in the snapshot for longer.
+
+## The test
+
+`TestSlowDepotsAreNotBorneOutByADepotThatContradictsThem` in `internal/replica`.
