@@ -277,16 +277,20 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A swarm's only depot lost acknowledged writes to one flipped bit in its snapshot](bug-lone-depot-loses-writes-to-one-flipped-bit.md) |
 | 2 | lost data | [Writes that the disk could not read for over fifteen seconds were given up, and did not come back when it could](bug-long-read-error-loses-sound-writes.md) |
 | 2 | lost data | [One bad bit in an old table made a depot throw away its sound later tables](bug-one-bad-bit-discards-sound-last-copies.md) |
+| 2 | lost data | [A postponed deadline lets expiry take writes that were made in sight of a longer one](bug-postponement-makes-later-writes-due.md) |
 | 2 | lost data | [A removed depot that returned under a new name set its own superseded values aside, and no node listed them any more](bug-renamed-depot-hides-its-superseded-values.md) |
 | 2 | lost data | [After a restore, the writes that only the backup had were in one file, were not counted as unshared, and could be lost with no report](bug-restored-writes-are-neither-counted-nor-protected.md) |
 | 2 | lost data | [Restoring one superseded member of an object erased the object's other superseded members](bug-restoring-one-beaten-field-erases-its-siblings.md) |
 | 2 | lost data | [A retry erases increments that an earlier double retry had restored to the same counter](bug-retry-erases-increments-that-a-double-retry-restored.md) |
 | 2 | lost data | [A retry or discard of expired increments takes their whole total, so a document that was renewed comes back without it](bug-retry-of-expired-increments-takes-the-due-ones.md) |
+| 2 | lost data | [A shorter deadline from another depot destroys a write whose `ttl` a slow clock had cut short](bug-rival-deadline-takes-a-slow-clocks-write.md) |
 | 2 | lost data | [A patch at a depot whose clock was slow vanished, with the permanent value that it replaced](bug-slow-clock-writes-into-a-cleared-document.md) |
+| 2 | lost data | [Two depots with slow clocks become sure of the time on meeting a third that contradicts them](bug-slow-depots-bear-each-other-out.md) |
 | 2 | lost data | [A slow batch was acknowledged and never showed, if damage or an epoch had taken its document meanwhile](bug-slow-write-edits-a-document-that-has-gone.md) |
 | 2 | lost data | [A slow batch set its deadlines by a clock that had been corrected meanwhile, and nothing postponed them](bug-slow-write-keeps-a-corrected-clock.md) |
 | 2 | lost data | [An epoch at a sole voter whose clock was ahead deleted every document whose deadline that clock had passed](bug-sole-voter-with-a-fast-clock-expires-live-documents.md) |
 | 2 | lost data | [In two rare races, an acknowledged value ended up neither shown nor listed](bug-value-vanishes-from-the-quarantine.md) |
+| 2 | lost data | [A deadline from a slow clock is never postponed if a later verdict brings it back into force](bug-verdict-brings-back-a-slow-deadline.md) |
 | 2 | lost data | [A damaged depot gave up a write that then reached another depot, and the replicas differed](bug-write-given-up-though-a-depot-holds-it.md) |
 | 2 | lost data | [A write that raced a deadline vanished by the deadline of a claim that lost](bug-write-vanishes-by-a-lost-claims-deadline.md) |
 | 2 | wrong answer | [A busy document's cached form could give another read, or another write, than the whole document](bug-cached-document-differs-from-the-whole-one.md) |
@@ -312,6 +316,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [In a batch from the Go client, the empty version of an absent document makes the write unconditional](bug-go-batch-drops-an-empty-condition.md) |
 | 2 | wrong answer | [A hold that had been replaced twice came back, and ousted one part of a conditional batch](bug-hold-cleared-long-before-ousts-part-of-a-batch.md) |
 | 2 | wrong answer | [New depots that were cut off from every voter said that they were fresh](bug-newcomers-cut-off-from-every-voter-say-fresh.md) |
+| 2 | wrong answer | [Postponing a deadline after a restart quarantines the depot's own batch, and all that was built on it](bug-postponement-fells-its-own-batch.md) |
 | 2 | wrong answer | [A put that gave a number other digits is acknowledged, and the old digits stay](bug-put-keeps-the-old-digits-of-a-number.md) |
 | 2 | wrong answer | [With no restart, `Tideline-After` showed half of a put, and showed a document that the client had deleted](bug-put-that-leans-on-a-third-depot-is-shown-in-part.md) |
 | 2 | wrong answer | [A deleted counter's quarantine entry had increments that the delete had seen](bug-quarantine-lists-increments-that-the-delete-saw.md) |

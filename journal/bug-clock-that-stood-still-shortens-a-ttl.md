@@ -16,7 +16,7 @@ A deadline is the writer's time plus the `ttl`. Nothing on the disk contradicts 
 
 ## The fix
 
-A deadline that a node sets before other depots have checked its clock is marked as *unsure*. That takes a majority in touch, or neighbours who contradict the clock, since a few depots that lost their power together may all be slow.
+A deadline that a node sets before other depots have checked its clock is marked as *unsure*. That takes a majority in touch whose clocks agree, or neighbours who contradict the clock, since a few depots that lost their power together may all be slow.
 
 - **No epoch takes a document by an unsure deadline too soon.** The write was made before the first epoch that holds it. So folds leave the document alone, hidden, until its `ttl` has run out since that epoch.
 - **The node keeps track of its error.** Its file `time` lists the changes that it made unchecked, and every leap that its time has taken since, across restarts. Once it is sure of the time, it writes each deadline again, later by that error. A write that others made meanwhile, finding the document expired, merges with it as after any renewal.
@@ -24,6 +24,7 @@ A deadline that a node sets before other depots have checked its clock is marked
 
 A fold leaves the whole key alone. Sparing only the one document was tried, and failed five of 9,600 histories: it ended one of two merged creations, and so changed what the other listed.
 A review found that a write which was being synced as the time was corrected could be missed. The node now waits for it.
+A second review played random histories of postponement, and found six faults, all fixed: [a fold that revived a document](bug-spared-document-comes-back-at-a-fold.md), [a rival deadline](bug-rival-deadline-takes-a-slow-clocks-write.md), [a felled batch](bug-postponement-fells-its-own-batch.md), [later writes made due](bug-postponement-makes-later-writes-due.md), [verdicts that change](bug-verdict-brings-back-a-slow-deadline.md) and [two slow depots](bug-slow-depots-bear-each-other-out.md).
 
 Three things were rejected. Refusing a `ttl` after every start would stop holds at each cut-off depot. Holding the backlog back until it is corrected fails when the link drops between the two. And the first draft copied a lost claim's deadline onto the document of the winner; the copy is now a claim too, and falls with it.
 
@@ -37,5 +38,5 @@ With right clocks, a depot that restarts within five minutes while cut off, and 
 
 ## The test
 
-`TestASlowClockDoesNotShortenATimeToLive` and `TestADeadlineThatNobodyCanCheckTakesNothing` in `internal/daemon/node`, on real nodes, and those in `internal/crdt/postpone_test.go`. The simulator sets unsure deadlines, but does not postpone them.
+`TestASlowClockDoesNotShortenATimeToLive` and `TestADeadlineThatNobodyCanCheckTakesNothing` in `internal/daemon/node`, on real nodes, and those in `internal/crdt/postpone_test.go`. `TestASlowClockTakesNoValueBeforeItsTime` there plays random histories. The simulator sets unsure deadlines, but does not postpone them.
 The reproduction is `lab/bugs/testdata/clock-that-stood-still-shortens-a-ttl`.

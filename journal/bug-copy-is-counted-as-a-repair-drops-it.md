@@ -20,6 +20,8 @@ The store counts the start and the end of each repair that may lower its clock. 
 
 Comparing the clocks a second time would not have been enough. The repair may have fetched the writes again by then, and those are not yet synced.
 
+A review went through each order of the repair, the comparison and the sync, and found none that counts the depot.
+
 ## What it cost
 
 One more sync for a question that meets a repair.

@@ -19,6 +19,8 @@ This is the price of the fix for [a worse bug](bug-slow-clock-loses-writes-with-
 
 The node takes the write, marks its deadline as unsure, and puts that off once it knows the time. That is [the fix for a clock that stood still](bug-clock-that-stood-still-shortens-a-ttl.md), which makes the refusal needless. The simulator no longer allows a 503 for a `ttl`.
 
+A review found no write that is still refused. What it found in the postponing is told with that fix.
+
 ## What it cost
 
 Nothing beyond that fix.

@@ -16,14 +16,14 @@ Any majority in touch counted as bearing out the clock, whatever its clocks said
 
 ## The fix
 
-The neighbours that are not ahead must be most of the voters. Or else at most a quarter may be ahead, and one of the rest must say that its own neighbours agree with it. A node that is outvoted takes their time, as before.
+The neighbours that are not ahead must be most of the voters. Or else at most a quarter may be ahead, and one of the rest must say the same of its own neighbours. That second step is for a depot which hears of the majority only through its slow partner. A node that is outvoted takes their time, as before.
 
 This goes by what neighbours say of their clocks. If all of a depot's neighbours are as slow as it is, and most of theirs too, it still believes them.
 
 ## What it cost
 
-A depot with few neighbours, of which one has a fast clock, stays unsure until that is mended. Its expired documents then stay in the snapshot for longer.
+A flag in the heartbeat. A depot with few neighbours, of which one has a fast clock, stays unsure until that is mended. Its expired documents then stay in the snapshot for longer.
 
 ## The test
 
-`TestSlowDepotsAreNotBorneOutByADepotThatContradictsThem` in `internal/replica`.
+`TestSlowDepotsAreNotBorneOutByADepotThatContradictsThem` and `TestASlowDepotIsNotBorneOutByOneThatIsContradicted` in `internal/replica`.

@@ -23,6 +23,8 @@ The alert, the dashboard, the console and the alarm about writes that do not lea
 
 No count can be right in the seconds that a node needs to notice that a neighbour has gone. `status --wait` [asks afresh](bug-handover-counts-a-disk-that-has-gone.md), and is what the runbooks use.
 
+A review read the count for neighbours that are joining, or on another epoch, and found nothing.
+
 ## What it cost
 
 One more metric and one more field in the status. `tideline_changes_unshared` is large at any depot that is cut off, and for a moment at the first to take a new epoch. A node that is stopped while cut off always warns that its disk should be kept.

@@ -141,3 +141,87 @@ func TestADocumentThatLosesToAPostponedHoldIsListedForThatReason(t *testing.T) {
 	o.postpone(o.away, o.away, Slowness{Known: slowBy})
 	o.ends(`lost-claim 1 {"ship":"Ada"}; {"ship":"Bea"}`)
 }
+
+// With a right clock the booking's deadline would have been the longer, and contested the other.
+func TestARivalDeadlineDoesNotTakeWhatASlowClockMadeDue(t *testing.T) {
+	o := newOutage(t, `{}`, false, 0)
+	o.now += 2 * slowBy
+	o.writeFor(o.home, Patch, `{"quay":"B"}`, false, minute)
+	o.book(o.away, Patch, `{"ship":"Bea"}`, false)
+	o.now += 2 * minute
+	o.heal()
+	o.compact(o.home)
+	o.heal()
+	o.postpone(o.away, o.away, Slowness{Known: slowBy})
+	o.ends(`expired 1 {"quay":"B"}; expired 3 {"ship":"Bea"}`)
+}
+
+func TestAPostponementAfterARestartFellsNoBatchOfItsOwnDepot(t *testing.T) {
+	o := newSlowOutage(t)
+	if _, err := o.run(o.away, true, o.edit("k", Put, `{"quay":"B"}`, true, 0), o.edit("other", Put, `{}`, false, 0)); err != nil {
+		t.Fatal(err)
+	}
+	o.book(o.away, Patch, `{"ship":"Bea"}`, false)
+	o.sync(o.away, o.office)
+	o.postpone(o.office, o.away, Slowness{Known: slowBy})
+	o.ends(`{"quay":"B","ship":"Bea"}`)
+}
+
+func TestGoingOverADeadlineAgainWritesNothing(t *testing.T) {
+	for _, slow := range []Slowness{{Known: slowBy}, {Possible: slowBy}} {
+		o := newSlowOutage(t)
+		o.book(o.away, Put, `{"ship":"Bea"}`, false)
+		o.heal()
+		o.postpone(o.office, o.away, slow)
+		for range 2 {
+			o.postpone(o.office, o.away, slow)
+			if made := o.changes[clock.Dot{Writer: o.office.writer, Seq: o.office.clock[o.office.writer]}]; len(made) > 0 {
+				t.Errorf("for %+v it wrote %+v", slow, made)
+			}
+			o.compact(o.office)
+		}
+	}
+}
+
+// The patch was made while the document was to live for a day, and knew nothing of the last deadline.
+func TestAPostponementDoesNotSpeakForLaterWrites(t *testing.T) {
+	o := newOutage(t, `{}`, false, 0)
+	o.now += 2 * slowBy
+	o.book(o.away, Patch, `{}`, false)
+	o.writeFor(o.home, Patch, `{}`, false, day)
+	o.sync(o.home, o.away)
+	o.sync(o.home, o.office)
+	o.writeFor(o.away, Patch, `{"ship":"Bea"}`, false, 0)
+	o.postpone(o.away, o.away, Slowness{Known: slowBy})
+	o.writeFor(o.office, Patch, `{}`, false, bookedFor)
+	o.now += bookedFor
+	o.ends(`expired 3 {"ship":"Bea"}`)
+}
+
+// The permanent creation was cleared by the booking's first deadline, which the fold drops for a later one.
+func TestAFoldThatSparesAClearedDocumentKeepsItsDeadline(t *testing.T) {
+	o := newSlowOutage(t)
+	o.book(o.away, Put, `{"ship":"Bea"}`, false)
+	o.writeFor(o.home, Put, `{"quay":"B"}`, false, 0)
+	o.sync(o.away, o.home)
+	o.writeFor(o.home, Put, `{"ship":"Ada"}`, false, 0)
+	o.book(o.away, Patch, `{}`, true)
+	o.ends(`expired 1 {"quay":"B"}; {"ship":"Ada"}`)
+}
+
+// Only the first clearing, which is void, shows that no epoch had the booking as one document with the last.
+func TestAFoldThatSparesAClearedDocumentDoesNotReviveIt(t *testing.T) {
+	o := newSlowOutage(t)
+	o.book(o.away, Put, `{"ship":"Bea"}`, false)
+	o.sync(o.away, o.office)
+	o.office.skew = -slowBy
+	o.writeFor(o.office, Patch, `{}`, false, slowBy+minute)
+	o.office.skew = 0
+	o.writeFor(o.away, Put, `{"ship":"Ada"}`, false, 0)
+	o.writeFor(o.away, Delete, ``, false, 0)
+	o.now += 2 * minute
+	o.writeFor(o.office, Delete, ``, false, 0)
+	o.writeFor(o.away, Put, `{"ship":"Cleo"}`, false, day)
+	o.compact(o.away)
+	o.ends(`{"ship":"Cleo"}`)
+}

@@ -19,7 +19,7 @@ func TestGoldenTimeFile(t *testing.T) {
 	}
 	defer unlock.Close()
 	record := timeRecord{ranUntil: 1_799_000_000_123, reading: 1_799_000_000_456, stoodStill: true, unsure: []unsureChanges{
-		{clock.Dot{Writer: 7, Seq: 2}, 40, crdt.Slowness{Known: 3_600_000, Possible: 90_000}}, {after: clock.Dot{Writer: 7, Seq: 40}, upto: stillWriting},
+		{clock.Dot{Writer: 7, Seq: 2}, 40, crdt.Slowness{Known: 3_600_000, Possible: 90_000}, true}, {after: clock.Dot{Writer: 7, Seq: 40}, upto: stillWriting},
 	}}
 	if err := record.save(disk); err != nil {
 		t.Fatal(err)

@@ -19,8 +19,11 @@ import (
 const (
 	readTimeEvery = 100 * time.Millisecond
 	noteTimeEvery = 20 * time.Second
-	// postponeAgainAfter follows a failure, such as a full disk.
-	postponeAgainAfter = 5 * time.Second
+	// A verdict may bring an unsure deadline back into force, or fell its postponement. So the node goes over them again,
+	// at first soon and then ever less often, until they have passed.
+	firstPause, longestPause = time.Second, 10 * time.Minute
+	// pauseAfterFailure follows a full disk, say.
+	pauseAfterFailure = 5 * time.Second
 	// postponementsAtOnce is how many may share a sync. Each is a write of its own, so that none falls with another.
 	postponementsAtOnce = 64
 )
@@ -39,6 +42,7 @@ type timekeeper struct {
 	written  clock.Dot
 
 	notedAt, postponeAt time.Time
+	pause               time.Duration // the last between two rounds of postponing
 }
 
 // start must come before any client's write.
@@ -64,6 +68,10 @@ func (k *timekeeper) run(ctx context.Context) {
 		}
 		before := slices.Clone(k.record.unsure)
 		sure := k.read()
+		if sure && k.record.hasUnchecked() {
+			k.record.check(k.node.replica.Store().LastWritten()) // which also lets the view have every unsure deadline
+			k.pause, k.postponeAt = 0, time.Time{}
+		}
 		if ctx.Err() != nil || !slices.Equal(before, k.record.unsure) || time.Since(k.notedAt) >= noteTimeEvery {
 			k.note()
 		}
@@ -90,9 +98,12 @@ func (k *timekeeper) read() (sure bool) {
 		earlier = clock.Dot{Writer: writer}
 	}
 	if leap := k.record.advance(now.UnixMilli(), known, passed); leap != 0 {
-		k.written = store.LastWritten() // a write that is being synced went by the time before
-		k.record.leapt(leap, k.written)
-		earlier = k.written
+		// The changes since the last reading may have been made on either side of the leap, and count as on the slow one.
+		if leap > 0 {
+			k.written = store.LastWritten() // a write that is being synced went by the time before
+			earlier = k.written
+		}
+		k.record.leapt(leap, earlier)
 	}
 	if !sure {
 		k.record.doubtAfter(earlier)
@@ -107,38 +118,41 @@ func (k *timekeeper) note() {
 	}
 }
 
-// settle ends the doubt about the clock, now that its error is known.
+// settle mends the deadlines, now that the clock's error is known, and forgets that error once none is left to mend.
 func (k *timekeeper) settle(ctx context.Context) {
-	if k.record.wasSlow() {
-		if err := k.postpone(ctx); err != nil {
-			k.log.Debug("could not yet postpone the deadlines that a slow clock had set", "error", err)
-			k.postponeAt = time.Now().Add(postponeAgainAfter)
-			return
+	documents, err := k.postpone(ctx)
+	switch {
+	case err != nil:
+		k.log.Debug("could not yet postpone the deadlines that a slow clock had set", "error", err)
+		k.postponeAt = time.Now().Add(pauseAfterFailure)
+	case documents == 0:
+		k.record.unsure = nil
+		k.note()
+	default:
+		if k.pause == 0 {
+			k.log.Warn("this node's clock was slow, or may have been, when it set deadlines. It has gone over them", "documents", documents)
 		}
+		k.pause = min(max(2*k.pause, firstPause), longestPause)
+		k.postponeAt = time.Now().Add(k.pause)
 	}
-	k.record.unsure = nil
-	k.note()
 }
 
-func (k *timekeeper) postpone(ctx context.Context) error {
+// postpone returns how many documents have a deadline that may be too early, whether or not it is in force.
+func (k *timekeeper) postpone(ctx context.Context) (documents int, err error) {
 	store, slow := k.node.replica.Store(), k.record.slowness
-	store.LastWritten() // so that the view has every unsure deadline
 	v, err := store.View()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer v.Close()
 	var writes errgroup.Group
 	writes.SetLimit(postponementsAtOnce)
-	last, count := "", 0
+	last, now := "", k.node.replica.TimeOfDay().UnixMilli()
 	err = v.Expiries(ctx, func(key string, e *crdt.Entry) {
-		if key != last && e.IsUnsure() && slow(e.Dot()) != (crdt.Slowness{}) {
-			last, count = key, count+1
+		if key != last && e.MayBeTooEarly(slow, now) {
+			last, documents = key, documents+1
 			writes.Go(func() error { return store.Postpone(key, slow) })
 		}
 	})
-	if err = errors.Join(err, writes.Wait()); err == nil && count > 0 {
-		k.log.Warn("this node's clock was slow, or may have been, when it set deadlines. It has gone over them", "documents", count)
-	}
-	return err
+	return documents, errors.Join(err, writes.Wait())
 }

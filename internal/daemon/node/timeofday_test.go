@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"io"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -111,4 +113,52 @@ func TestADeadlineThatNobodyCanCheckTakesNothing(t *testing.T) {
 		return err == nil && slices.ContainsFunc(page.Entries, func(e api.QuarantineEntry) bool { return strings.Contains(string(e.Doc), "Bea") })
 	})
 	s[0].has("booking", "")
+}
+
+// phraseWatcher is a log that notes whether it has had some phrase.
+type phraseWatcher struct {
+	phrase string
+	seen   atomic.Bool
+}
+
+func (w *phraseWatcher) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), w.phrase) {
+		w.seen.Store(true)
+	}
+	return len(line), nil
+}
+
+// The booking has lost to a claim when its depot learns the time, and stands once that claim has lost too.
+func TestADeadlineThatComesBackIntoForceIsPostponed(t *testing.T) {
+	const off = 3 * time.Hour
+	s := newSwarm(t, 3)
+	a, b, c := s[0], s[1], s[2]
+	stopAll(s)
+	claim := func(d *depot, edits ...api.Edit) {
+		_, err := d.Write(t.Context(), edits, "")
+		must(t, err)
+	}
+	crane := api.Edit{Op: api.Put, Key: "crane", Doc: []byte(`{}`), IfAbsent: true}
+	a.startAhead(off)
+	claim(a, crane)
+	a.stop()
+	wentOver := &phraseWatcher{phrase: "It has gone over them"}
+	c.cfg.Log = slog.New(slog.NewTextHandler(io.MultiWriter(t.Output(), wentOver), nil))
+	set := c.startAhead(0)
+	c.book("booking", "2h")
+	c.stop()
+	b.startAhead(off)
+	claim(b, crane, api.Edit{Op: api.Put, Key: "booking", Doc: []byte(`{"ship":"Ada"}`), IfAbsent: true})
+	c.start()
+	shows := func(d *depot, ship string) func() bool {
+		return func() bool {
+			doc, _, err := d.Get(t.Context(), "booking")
+			return err == nil && strings.Contains(string(doc.Doc), ship)
+		}
+	}
+	nodetest.Eventually(t, "the claim ousts the booking", shows(c, "Ada"))
+	set(off)
+	nodetest.Eventually(t, "it has gone over its deadlines", wentOver.seen.Load)
+	a.start()
+	nodetest.Eventually(t, "the booking is back", shows(a, "Bea"))
 }

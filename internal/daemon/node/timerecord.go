@@ -14,7 +14,7 @@ import (
 // The format is in docs/formats/store.md.
 const (
 	timeFile        = "time"
-	timeFileVersion = 2
+	timeFileVersion = 3
 )
 
 const (
@@ -32,9 +32,9 @@ type timeRecord struct {
 	ranUntil int64
 	// reading is the last time that it went by.
 	reading int64
-	// stoodStill says that, for all that the clock showed at this start, it had not counted the time for which the machine was off.
+	// stoodStill says that, for all that the clock showed at some start since it was last checked, it had not counted the time for which the machine was off.
 	stoodStill bool
-	// unsure lists the changes that were made with nothing to bear the clock out, until something has.
+	// unsure lists the changes that were made with nothing to bear the clock out, for as long as their deadlines may need postponing.
 	unsure []unsureChanges
 }
 
@@ -44,7 +44,11 @@ type unsureChanges struct {
 	upto  clock.Seq
 	// Slowness is how far that clock was behind the present one.
 	crdt.Slowness
+	// checked says that it is how far it was behind the true time, so that nothing which the clock does now will change it.
+	checked bool
 }
+
+func (u unsureChanges) isUnchecked() bool { return !u.checked }
 
 const stillWriting = clock.Seq(math.MaxUint64)
 
@@ -53,13 +57,15 @@ func (r *timeRecord) restart(now int64, known bool) {
 	off := now - r.reading
 	for i := range r.unsure {
 		switch u := &r.unsure[i]; {
+		case u.checked:
 		case off < -leastLeap:
 			u.Known += off
 		case off > leastTimeOff && r.stoodStill: // the machine may have been off for that long, or its clock been mended
 			u.Possible += off
 		}
 	}
-	r.stoodStill, r.reading = !known || now-r.ranUntil < longestBoot, now
+	r.stoodStill = r.stoodStill && r.hasUnchecked() || !known || now-r.ranUntil < longestBoot
+	r.reading = now
 }
 
 // advance takes a reading when some time has passed, and returns how far the clock has leapt, if it has.
@@ -78,6 +84,9 @@ func (r *timeRecord) advance(now int64, known bool, passed time.Duration) (leap 
 func (r *timeRecord) leapt(leap int64, written clock.Dot) {
 	for i := range r.unsure {
 		u := &r.unsure[i]
+		if u.checked {
+			continue
+		}
 		if u.Known += leap; u.after.Writer == written.Writer {
 			u.upto = min(u.upto, written.Seq)
 		}
@@ -91,6 +100,19 @@ func (r *timeRecord) doubtAfter(last clock.Dot) {
 	isOpen := func(u unsureChanges) bool { return u.after.Writer == last.Writer && u.upto == stillWriting }
 	if !slices.ContainsFunc(r.unsure, isOpen) {
 		r.unsure = append(r.unsure, unsureChanges{after: last, upto: stillWriting})
+	}
+}
+
+func (r *timeRecord) hasUnchecked() bool {
+	return slices.ContainsFunc(r.unsure, unsureChanges.isUnchecked)
+}
+
+// check notes that the present clock is right, and forgets the changes for which it was not slow.
+func (r *timeRecord) check(written clock.Dot) {
+	r.leapt(0, written)
+	r.unsure = slices.DeleteFunc(r.unsure, func(u unsureChanges) bool { return u.slowness() == crdt.Slowness{} })
+	for i := range r.unsure {
+		r.unsure[i].checked = true
 	}
 }
 
@@ -114,10 +136,6 @@ func (u unsureChanges) slowness() crdt.Slowness {
 	return crdt.Slowness{}
 }
 
-func (r *timeRecord) wasSlow() bool {
-	return slices.ContainsFunc(r.unsure, func(u unsureChanges) bool { return u.slowness() != crdt.Slowness{} })
-}
-
 // lastRan is zero if the record could not be read. The node then has only its epoch's time to go by.
 func (r *timeRecord) lastRan() time.Time {
 	if r.ranUntil == 0 {
@@ -131,14 +149,14 @@ func (r *timeRecord) save(disk vfs.FS) error {
 	b = wire.AppendUvarint(b, uint64(len(r.unsure)))
 	for _, u := range r.unsure {
 		b = wire.AppendUvarint(u.after.Append(b), uint64(u.upto))
-		b = wire.AppendVarint(wire.AppendVarint(b, u.Known), u.Possible)
+		b = wire.AppendBool(wire.AppendVarint(wire.AppendVarint(b, u.Known), u.Possible), u.checked)
 	}
 	return vfs.Save(disk, timeFile, timeFileVersion, b)
 }
 
 // loadTimeRecord returns an empty record if the file cannot be read.
 func loadTimeRecord(disk vfs.FS) timeRecord {
-	const leastChangesBytes = 12
+	const leastChangesBytes = 13
 	body, err := vfs.Load(disk, timeFile, timeFileVersion)
 	if err != nil {
 		return timeRecord{}
@@ -146,7 +164,7 @@ func loadTimeRecord(disk vfs.FS) timeRecord {
 	in := wire.NewReader(string(body))
 	r := timeRecord{ranUntil: in.Varint(), reading: in.Varint(), stoodStill: in.Bool()}
 	for range in.Count(leastChangesBytes) {
-		r.unsure = append(r.unsure, unsureChanges{clock.ReadDot(in), clock.Seq(in.Uvarint()), crdt.Slowness{Known: in.Varint(), Possible: in.Varint()}})
+		r.unsure = append(r.unsure, unsureChanges{clock.ReadDot(in), clock.Seq(in.Uvarint()), crdt.Slowness{Known: in.Varint(), Possible: in.Varint()}, in.Bool()})
 	}
 	if in.Done() != nil {
 		return timeRecord{}

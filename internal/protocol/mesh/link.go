@@ -233,9 +233,9 @@ func (m *Mesh) sendHeartbeat(l *link, now time.Time) {
 	if !now.Before(l.nextWallClock) {
 		h.wallClock = m.cfg.Wall()
 		h.clockRight = m.cfg.ClockRight != nil && m.cfg.ClockRight()
-		h.clockOutrun = m.cfg.ClockOutrun != nil && m.cfg.ClockOutrun()
 		l.nextWallClock = now.Add(wallClockEvery)
 	}
+	h.clockOutrun = m.cfg.ClockOutrun != nil && m.cfg.ClockOutrun()
 	m.reportFlow(l, &h, now)
 	m.send(l, &h)
 }
@@ -270,8 +270,9 @@ func (m *Mesh) onHeartbeat(l *link, h *heartbeat, now time.Time) {
 	}
 	if !h.wallClock.IsZero() && now.Sub(notBefore) <= maxRoundTrip {
 		l.timeOfDay = h.wallClock.Add(now.Sub(notBefore)/2 - now.Sub(m.started))
-		l.clockRight, l.clockOutrun = h.clockRight, h.clockOutrun
+		l.clockRight = h.clockRight
 	}
+	l.clockOutrun = h.clockOutrun
 	m.renewLease(l, h, notBefore, now)
 }
 
