@@ -24,7 +24,7 @@ A deadline that a node sets before other depots have checked its clock is marked
 
 A fold leaves the whole key alone. Sparing only the one document was tried, and failed five of 9,600 histories: it ended one of two merged creations, and so changed what the other listed.
 A review found that a write which was being synced as the time was corrected could be missed. The node now waits for it.
-A second review played random histories of postponement, and found six faults, all fixed: [a fold that revived a document](bug-spared-document-comes-back-at-a-fold.md), [a rival deadline](bug-rival-deadline-takes-a-slow-clocks-write.md), [a felled batch](bug-postponement-fells-its-own-batch.md), [later writes made due](bug-postponement-makes-later-writes-due.md), [verdicts that change](bug-verdict-brings-back-a-slow-deadline.md) and [two slow depots](bug-slow-depots-bear-each-other-out.md).
+A second review played random histories of postponement, and found six faults, all fixed: [a fold that revived a document](bug-spared-document-comes-back-at-a-fold.md), [a rival deadline](bug-rival-deadline-takes-a-slow-clocks-write.md), [a felled batch](bug-postponement-fells-its-own-batch.md), [later writes made due](bug-postponement-makes-later-writes-due.md), [verdicts that change](bug-verdict-brings-back-a-slow-deadline.md) and [two slow depots](bug-slow-depots-bear-each-other-out.md). [One corner](bug-slow-clock-mended-between-starts-shortens-a-ttl.md) is still open.
 
 Three things were rejected. Refusing a `ttl` after every start would stop holds at each cut-off depot. Holding the backlog back until it is corrected fails when the link drops between the two. And the first draft copied a lost claim's deadline onto the document of the winner; the copy is now a claim too, and falls with it.
 
