@@ -380,6 +380,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | broken promise | [A swap that came during a long judgement stopped the loop until that ended](bug-swap-stops-the-loop-during-a-judgement.md) |
 | 2 | broken promise | [One unreadable sector stopped the change feed for good, with no alarm](bug-unreadable-sector-stops-the-change-feed.md) |
 | 3 | lost data | [A retry by filter can replace increments that were retried earlier, though the set that it writes had not seen them](bug-bulk-retry-drops-increments-that-a-late-set-had-not-seen.md) |
+| 3 | lost data | [An epoch can list a fallen retry, or drop its entry, though nothing has happened to it](bug-fold-lists-or-drops-a-fallen-retry.md) |
 | 3 | lost data | [A retry can vanish if another depot retried a part of its entry and discarded the rest](bug-longer-retry-falls-to-a-shorter-one.md) |
 | 3 | lost data | [A retry can vanish if the claim that had quarantined its entry loses, while another depot discards the entry](bug-retry-falls-with-its-cause-beside-a-discard.md) |
 | 3 | wrong answer | [In two rare cases a write to an abridged document named other changes than it would have in the whole one](bug-abridged-document-gives-other-writes.md) |
@@ -390,7 +391,6 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [An epoch whose voters' clocks disagree lists a lost claim as `expired`, though its document lives](bug-fold-in-doubt-changes-an-entrys-reason.md) |
 | 3 | wrong answer | [An epoch can add a quarantine entry for a retry whose first write stood after all](bug-fold-lists-a-retry-whose-write-stood.md) |
 | 3 | wrong answer | [An epoch can list increments that a retried value had replaced](bug-fold-lists-increments-that-a-discarded-copy-replaced.md) |
-| 3 | wrong answer | [An epoch can list a fallen retry, or drop its entry, though nothing has happened to it](bug-fold-lists-or-drops-a-fallen-retry.md) |
 | 3 | wrong answer | [After an epoch, retried increments that were due can be listed as expired](bug-fold-lists-retried-increments-that-were-due.md) |
 | 3 | wrong answer | [A depot's claim felled a batch that the depot had seen standing](bug-own-claim-fells-a-batch-that-it-saw.md) |
 | 3 | wrong answer | [A field that only one depot has written can show that depot's earlier value as a conflict](bug-own-earlier-value-shows-as-a-conflict.md) |
@@ -402,6 +402,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [After a start that could not flush, writes that damage then took from the log were reported without a count](bug-start-does-not-record-the-writes-that-it-read.md) |
 | 3 | wrong answer | [A conditional write can turn a `lost-claim` entry into an `expired` one](bug-takeover-of-a-lost-hold-changes-a-reason.md) |
 | 3 | wrong answer | [A write that loses to a hold which had not expired after all is listed as `deleted`](bug-write-that-lost-to-a-revived-hold-is-listed-as-deleted.md) |
+| 3 | wrong answer | [A write that missed a deadline can be listed as deleted](bug-write-to-an-expired-creation-is-listed-as-deleted.md) |
 | 3 | security | [The status showed a token that is limited to prefixes the keys of other documents](bug-alarms-show-keys-to-a-limited-token.md) |
 | 3 | security | [While the swarm's tokens could not be read, a port that had been idle honoured one that was revoked long before](bug-damage-brings-back-a-revoked-token.md) |
 | 3 | security | [16,384 silent connections kept every client out of the HTTP API](bug-idle-connections-shut-out-the-api.md) |

@@ -139,7 +139,7 @@ func (s *State) findOriginal(n *note) int {
 	}
 	for i := lo; i < hi; i++ {
 		e := &s.entries[i]
-		if e.Dot() != n.origin || e.Kind == Reset || e.Kind == Lost || n.path != "" && e.Path != n.path {
+		if e.Dot() != n.origin || e.Kind >= Reset || e.Kind == Lost || n.path != "" && e.Path != n.path {
 			continue
 		}
 		if e.Kind.class() != Value || !s.removedByItsWriter(i) {
