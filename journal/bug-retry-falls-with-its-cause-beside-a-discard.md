@@ -22,6 +22,8 @@ A discard that had seen the retry fall takes both. If an epoch has forgotten the
 
 Letting such a retry stand whatever becomes of the claim was tried first. Values that would have shown after all were taken out of a claimed document, and increments that had landed and been set over were added once more.
 
+A review found that a late retry [still vanished if an epoch had forgotten the discard](bug-forgotten-discard-undoes-a-late-retry.md). That is fixed.
+
 ## What it cost
 
 A snapshot keeps a fallen retry until its originals have been replaced or settled, and every fold visits such a document. A late one may list values that a delete had seen.

@@ -279,7 +279,8 @@ func (ed *editor) settleFlagsFor(h *Held) (flags settleFlags) {
 		flags |= mayLand
 	}
 	copiesSuchAnEntry := func(c *copied) bool { return ed.retrying && h.reaches(c) && c.by.is(mayHaveSeemedToLand) }
-	if isTxn || h.Reason == Orphaned || h.Reason == LostClaim || slices.ContainsFunc(ed.copies.list, copiesSuchAnEntry) {
+	// A discard cannot tell how other depots have listed its entry, and must be found by their retries.
+	if !ed.retrying || isTxn || h.Reason == Orphaned || h.Reason == LostClaim || slices.ContainsFunc(ed.copies.list, copiesSuchAnEntry) {
 		flags |= mayHaveSeemedToLand
 	}
 	if ed.retrying && ed.hasRecoveredIncrements(h) {

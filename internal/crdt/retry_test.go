@@ -341,3 +341,30 @@ func TestARetryInBulkGoesByWhatTheWritersHadSeen(t *testing.T) {
 			1 retry-in-bulk` + late + `heal => {"n":11}`,
 	})
 }
+
+// The epochs have forgotten the deleted document by the time that the retry arrives.
+func TestADiscardDoesNotUndoALateRetryOfAnOrphan(t *testing.T) {
+	const (
+		created = "1 put {}\n2 hears 1\n4 hears 1\n"
+		retried = `
+			3 overhears 2
+			3 compact
+			3 put {"own":1}
+			3 retry
+			4 delete
+			1 hears 2
+			1 adopts
+			4 adopts
+			`
+		epochs    = "1 pools-heard\n1 pools-heard\n4 adopts\n"
+		discarded = "1 hears 4\n1 discard\n" + epochs
+		shown     = `heal => {"own":1,"x":7}`
+		listed    = `heal => lost-claim 3 {"x":7}; {"own":1}`
+	)
+	playWithEpochs(t, map[string]string{
+		"a value":            created + `2 patch {"x":7}` + retried + discarded + shown,
+		"a claim":            created + `2 claim-patch {"x":7}` + retried + discarded + shown,
+		"an increment":       created + `2 increment {"x":7}` + retried + discarded + shown,
+		"a summed increment": created + `2 increment {"x":7}` + retried + epochs + discarded + listed,
+	})
+}

@@ -204,7 +204,9 @@ func (s *State) strandedIncrements(c *copied, listed []parcel) (u unstood, neede
 				last, groups = pc.upto.open[0].Dot, append(groups, txnGroup(clock.Dot{Seq: clock.Seq(pc.upto.open[0].tag)}))
 			}
 			wasHandedOver := func(twin *copied) bool { return twin.by.stands && overlap(twin.handed, []parcel{pc}) }
-			return !s.wasDiscarded(last, groups) && !s.mayBeMissing(c, last, pc.lay) && !slices.ContainsFunc(cc.family, wasHandedOver)
+			// An epoch may have added them into the sum before they were discarded.
+			discarded := s.wasDiscarded(last, groups) || s.wasDiscarded(clock.Dot{}, groups[:1])
+			return !discarded && !s.mayBeMissing(c, last, pc.lay) && !slices.ContainsFunc(cc.family, wasHandedOver)
 		})
 	}
 	left := cc.set(missing).without(cc.set(c.handed)).without(elsewhere)
