@@ -381,6 +381,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | broken promise | [One unreadable sector stopped the change feed for good, with no alarm](bug-unreadable-sector-stops-the-change-feed.md) |
 | 3 | lost data | [A retry by filter can replace increments that were retried earlier, though the set that it writes had not seen them](bug-bulk-retry-drops-increments-that-a-late-set-had-not-seen.md) |
 | 3 | lost data | [An epoch can list a fallen retry, or drop its entry, though nothing has happened to it](bug-fold-lists-or-drops-a-fallen-retry.md) |
+| 3 | lost data | [A retry of an orphan vanishes if another depot discards the entry, and an epoch forgets that before the retry arrives](bug-forgotten-discard-undoes-a-late-retry.md) |
 | 3 | lost data | [A retry can vanish if another depot retried a part of its entry and discarded the rest](bug-longer-retry-falls-to-a-shorter-one.md) |
 | 3 | lost data | [A retry can vanish if the claim that had quarantined its entry loses, while another depot discards the entry](bug-retry-falls-with-its-cause-beside-a-discard.md) |
 | 3 | wrong answer | [In two rare cases a write to an abridged document named other changes than it would have in the whole one](bug-abridged-document-gives-other-writes.md) |

@@ -19,6 +19,8 @@ A retry's note has one sum and one time, that of the last increment. `earlierRet
 
 It is the fix for [its opposite](bug-bulk-retry-drops-increments-that-a-late-set-had-not-seen.md): the counter leaves out just those retried increments that the set had seen.
 
+A review reran the reproduction, and had two depots retry a set and an increment in opposite orders, with an epoch at every step. The sum was right.
+
 ## What it cost
 
 Nothing more than that did.

@@ -20,6 +20,8 @@ That also happens when the retried value has since been deleted. [Noting every r
 A note names the change that wrote its value. It outdates nothing once a writer that saw that value has replaced it, whatever their clocks said, and a fold writes that down before it drops the evidence.
 Nor does it if the retried value's document has gone, or its field is empty.
 
+A review found that two depots which retry in bulk at once can [still show the older value](bug-two-bulk-retries-show-the-older-value.md), though the later is then listed.
+
 ## What it cost
 
 A snapshot keeps what the removals of a lost claim name, which is a few bytes for each.

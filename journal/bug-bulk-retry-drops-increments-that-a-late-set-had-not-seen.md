@@ -20,6 +20,8 @@ Increments that are listed beside a set cannot have been seen by it. Once they h
 A retry by filter no longer replaces retried increments, and times no longer decide. The copy of a set notes which increments its original had seen, the copies of increments note which they are, and the counter leaves out just those in both.
 A fold keeps a quarantined set's record of what it saw. Increments that cannot be added to a later value are written all the same, and are listed as a conflict, as they would be with no delete.
 
+A review reran the reproduction, and had two depots retry a set and an increment in opposite orders, with an epoch at every step. The sum was right.
+
 ## What it cost
 
 A snapshot keeps a deleted counter whole while a set of it is listed. Such increments show as a conflict until the field is next written.

@@ -28,6 +28,9 @@ It used to be hidden until somebody wrote to it, which is what the model's four 
 
 Two other ways were rejected on paper. A name for the incarnation that is derived from the entry cannot tell "not yet arrived" from "deleted". Reading the fallen retry's names as the other's fails when one has more of the entry.
 
+A review found that the rule [lost both values of two retries in opposite orders](bug-retries-in-opposite-orders-lose-both-values.md), which is fixed. It also found that the exception for batches breaks a promise, as does the listing of a fallen retry's edits.
+Those are open: [the batch](bug-delete-misses-a-twin-that-a-batch-edited.md), [the edits](bug-edits-fall-with-the-retry-that-created-their-document.md), and [a claim after the delete](bug-claim-loses-to-a-twin-of-what-it-saw-deleted.md).
+
 ## What it cost
 
 Space, counted from the format. A note has about 30 bytes and its path, or 60 for increments, where it had 15, and a snapshot keeps it for good. Objects have notes too.

@@ -18,6 +18,8 @@ Two retries of one entry are rivals, even if one holds more of its changes. The 
 
 Both stand, since [two retries are the same write](bug-delete-after-a-double-retry-is-undone.md). Their copies are matched one by one, and their increments by which part of a total or a sum they were (`crdt/parcel.go`), so what they share counts once and the rest shows.
 
+A review reran the reproduction, and added up by hand the three older stories whose results changed. Each increment counts once.
+
 ## What it cost
 
 Nothing more than that did.
