@@ -25,6 +25,7 @@ func TestHistoriesInWhichACacheDiffered(t *testing.T) {
 		"the last guarded entry was compacted away":         bursts(300557, false, true),
 		"a Reset before a lost value was not named":         bursts(300673, false, true),
 		"a trial lacked the creation that it was about":     bursts(300884, true, true),
+		"an Expiry that contested a clearing was dropped":   bursts(120107, true, false),
 		"a value outlived its own transaction's Removal":    members(200552),
 		"a claim did not rest on a Removal":                 members(200694),
 		"a value before a lost one was not named":           members(200869),
