@@ -279,6 +279,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [One bad bit in an old table made a depot throw away its sound later tables](bug-one-bad-bit-discards-sound-last-copies.md) |
 | 2 | lost data | [A postponed deadline lets expiry take writes that were made in sight of a longer one](bug-postponement-makes-later-writes-due.md) |
 | 2 | lost data | [A removed depot that returned under a new name set its own superseded values aside, and no node listed them any more](bug-renamed-depot-hides-its-superseded-values.md) |
+| 2 | lost data | [Renewing or deleting a document erases the entry of an expired creation that had merged with it](bug-renewal-erases-the-listed-half-of-a-document.md) |
 | 2 | lost data | [After a restore, the writes that only the backup had were in one file, were not counted as unshared, and could be lost with no report](bug-restored-writes-are-neither-counted-nor-protected.md) |
 | 2 | lost data | [Restoring one superseded member of an object erased the object's other superseded members](bug-restoring-one-beaten-field-erases-its-siblings.md) |
 | 2 | lost data | [A retry erases increments that an earlier double retry had restored to the same counter](bug-retry-erases-increments-that-a-double-retry-restored.md) |
@@ -333,6 +334,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [After a short outage, a depot that knew it was offline says that it is fresh before it has caught up](bug-returning-depot-takes-a-proof-from-one-that-missed-the-cut.md) |
 | 2 | wrong answer | [After one bad block, a current depot left its own write out of scans, and listed it nowhere](bug-scan-omits-own-write-after-one-bad-block.md) |
 | 2 | wrong answer | [A compaction on a slow link failed with `no_quorum`, and an alarm blamed sound disks](bug-slow-candidate-is-reported-as-no-quorum.md) |
+| 2 | wrong answer | [A few depots whose clocks are slow together make honest claims lose everywhere](bug-slow-depots-rebut-honest-claims.md) |
 | 2 | wrong answer | [One voter's slow clock made the earlier of two other depots' writes win](bug-slow-voter-makes-the-earlier-write-win.md) |
 | 2 | wrong answer | [A sole voter counted its writes as shared once it had compacted, though no other depot had them](bug-sole-voters-epoch-counts-as-a-copy.md) |
 | 2 | wrong answer | [The superseded values of an absent depot were listed in part, with 200, when they lay in two copies](bug-superseded-list-is-read-from-one-copy-of-several.md) |

@@ -25,10 +25,11 @@ Where no node has a witness, as with two depots whose clocks differ, nothing can
 
 The model excused any such claim until an epoch. It now does so only at a depot that does not know the time, and only writes that found the document absent can vouch for a deadline.
 
+A review found that [a few slow depots felled honest claims](bug-slow-depots-rebut-honest-claims.md), and narrowed the rule. It saw no way for a rebuttal to undo a final claim, or to make replicas differ.
+
 ## What it cost
 
 A new kind of Record, of some 40 bytes, from each depot that gets such claims before it gets another's rebuttal. One more item in the replay for each takeover.
-If a depot and its witnesses are all over a minute slow, they fell honest takeovers. Those are provisional, and are listed.
 
 ## The test
 

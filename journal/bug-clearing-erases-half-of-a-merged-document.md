@@ -29,6 +29,8 @@ Fresh tales broke this draft twice more. A document that had once been permanent
 
 Two depots that are apart may each keep replacing a document as it expires. If their documents overlap all the way, they meet as one document that was renewed all the way. We tried to revive only the last, but a fold drops void clearings, and would have revived one more each time.
 
+A review played some 100,000 stories, in which whatever an epoch had shown must stay shown or listed. The revival held, but [the listing did not outlast a renewal](bug-renewal-erases-the-listed-half-of-a-document.md).
+
 ## What it cost
 
 One list in an Expiry, which is nearly always empty. A key that has clearings sorts its incarnations when it is read. With 1,000 of them, one run on a busy machine took 2.7 ms, against 1.5 ms before.

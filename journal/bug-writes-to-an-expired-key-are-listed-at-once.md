@@ -19,6 +19,8 @@ A reader goes by the creation's own deadline, which has passed. Its clearing is 
 Each incarnation now has one Expiry that it goes by, wherever that lies (`State.assignExpiries`). Its clearings are judged by it, and a reader goes by the latest of those among the incarnations that stand.
 A write that finds the document expired names that one, so its clearings always hold at its own depot. A fold that ends the creation in which an Expiry lies copies it into those that still go by it.
 
+A review took out the reader's half of the fix, and then the fold's. The test fails without either.
+
 ## What it cost
 
 Nothing.

@@ -13,6 +13,8 @@ type Author struct {
 	Closed clock.Seq // the writer's last [Close], or zero
 	Time   int64     // wall clock, Unix milliseconds
 	Unsure bool      // nothing bears that clock out, so it may be slow
+	// Checked says that other depots have borne it out, so no rebuttal fells its takeovers.
+	Checked bool
 	// Holds returns the last change of a writer that the author's documents reflect. It may be nil.
 	Holds func(clock.WriterID) clock.Seq
 }

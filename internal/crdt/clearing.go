@@ -83,11 +83,13 @@ func (s *State) mayBeRevived() bool {
 func (ed *editor) clear(l *incarnation, detail ending) {
 	c, setBy := ed.change, l.over.setBy
 	detail.expired, detail.clears, detail.takesOver = true, true, c.claims && !ed.draft.is(settles)
-	detail.setBy = setBy.Dot()
+	detail.setBy, detail.contested = setBy.Dot(), ed.found.isContestedByAnother(l)
 	needs := anyVerdict
 	if detail.takesOver {
 		needs, detail.witness = mustStand, ed.witnessOf(l)
-		ed.draft.flags |= hasLapses
+		if ed.draft.flags |= hasLapses; ed.by.Checked {
+			ed.draft.flags |= clockChecked
+		}
 		ed.draft.lapses = append(ed.draft.lapses, lapse{incarnation: l.id, setBy: setBy.Dot(), setAt: setBy.Time, deadline: l.over.deadline})
 	}
 	c.dependOn(ed.State, setBy, needs) // without it, the clearing would seem void

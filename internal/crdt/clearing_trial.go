@@ -192,10 +192,13 @@ func (s *State) judgeClearingsOf(l *incarnation, tr *trial) {
 			endsBy = c.by
 		}
 	}
-	deadline, renewed, provisional := endOfLife(judgedBy), true, true
+	deadline, renewed, provisional, contested := endOfLife(judgedBy), true, true, false
 	for at := range s.clearings(l) {
 		e, st := &s.entries[at], &s.status[at]
 		detail := endingOf(e)
+		if contested = contested || detail.contested; detail.onlyRecordsAContest() {
+			continue
+		}
 		st.void = !detail.takesOver && (deadline > e.Time || tr.denied[[2]clock.Dot{l.id, e.Dot()}] || tr.now.belies(e, deadline))
 		if !st.void {
 			l.cleared, provisional = true, provisional && st.mayFall
@@ -206,10 +209,13 @@ func (s *State) judgeClearingsOf(l *incarnation, tr *trial) {
 		}
 	}
 	if !l.cleared {
+		for at := range s.clearings(l) {
+			s.status[at].void = true
+		}
 		return
 	}
 	t := s.termAmong(endsBy, []*incarnation{l}, tr.shared)
-	t.contested = t.contested || slices.ContainsFunc(companions, func(c companion) bool { return s.contests(c.by, t) })
+	t.contested = t.contested || contested || slices.ContainsFunc(companions, func(c companion) bool { return s.contests(c.by, t) })
 	t.overruled = l.takenOver && renewed
 	l.fate, l.provisional, l.over = deleted, provisional, t
 }

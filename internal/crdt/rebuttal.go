@@ -3,6 +3,7 @@ package crdt
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
@@ -13,6 +14,9 @@ import (
 // So a depot that knows the time writes a rebuttal: a Record with no parts, which says that
 // at its timestamp it held one writer's changes up to some number. A takeover among those falls if
 // it was premature then: its deadline was still ahead, and its timestamp was from the future.
+//
+// A few depots whose clocks are slow may bear each other out, and so think that they know the time. So no rebuttal
+// fells a takeover whose own clock had been checked. Only a fold can, which goes by a majority of the voters.
 
 // Rebut returns the change that rebuts a writer's premature takeovers, up to one of its changes.
 func Rebut(held clock.Dot, by Author) Doc {
@@ -45,7 +49,7 @@ func (r *Replay) noteTakeover(rec *record) {
 	case earliest == 0:
 	case r.horizon != 0 && earliest > r.horizon:
 		r.items.Set(rebuttedList+dotKey(rec.id), "")
-	default:
+	case !slices.ContainsFunc(rec.parts, func(p part) bool { return p.is(clockChecked) }):
 		r.items.Set(takeoverList+timeKey(earliest)+dotKey(rec.id), "")
 		r.prematureUntil = max(r.prematureUntil, earliest)
 	}

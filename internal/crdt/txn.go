@@ -149,6 +149,7 @@ const (
 	cutsShort                          // an edit with a condition deletes its document, or gives it a deadline: see seal.go
 	recovers                           // it always falls: see [Change.Recover]
 	endsRestored                       // it has a list of what its incarnations restored
+	clockChecked                       // its lapses go by a clock that others had borne out: see rebuttal.go
 )
 
 func (p *part) is(f partFlags) bool { return p.flags&f != 0 }

@@ -168,11 +168,11 @@ func (r *Replica) clockRight() bool {
 }
 
 // rebutFastClocks fells the claims that have taken over a hold which is still live. A slow clock would
-// fell honest ones, so it takes a witness, and goes by the later of that one's time and the machine's.
+// fell honest ones, so it must be sure of the time and have a witness, and goes by the later of that one's time and the machine's.
 func (r *Replica) rebutFastClocks() {
 	t := &r.timeOfDay
 	reading := t.agreed.Load()
-	if reading == nil || reading.witnesses == 0 {
+	if reading == nil || reading.witnesses == 0 || t.unsure() {
 		return
 	}
 	latest := func() time.Time {

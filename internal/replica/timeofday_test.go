@@ -316,3 +316,51 @@ func TestADepotThatKnowsTheTimeRebutsAClaimFromAFastClock(t *testing.T) {
 		t.Error("that took an epoch")
 	}
 }
+
+// Three depots lose their power together, and their clocks stand still meanwhile. They then bear each other out.
+func TestDepotsThatAgreeOnASlowTimeRebutNoHonestClaim(t *testing.T) {
+	for name, c := range map[string]struct {
+		checked bool // the claimant's clock
+		inTouch int  // how many of the three get a link to the rest
+	}{"a checked clock": {true, 1}, "a neighbour that knows better": {false, 3}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarmOf(t, 7)
+			hub, claimant, slow, world := s[0], s[1], s[4:], s[0].world
+			rest, apart := world.Nodes()[:4], world.Nodes()[4:]
+			claim := func(edit api.Edit) {
+				edit.Op, edit.Key, edit.IfAbsent = api.Put, "crane", true
+				_, err := claimant.Front().Write(t.Context(), []api.Edit{edit}, "")
+				must(t, err)
+			}
+			for _, d := range slow {
+				d.node.Crash()
+			}
+			claim(api.Edit{Doc: []byte(`{"by":"Ada"}`), TTL: "2m"})
+			world.Run(3 * time.Minute)
+			if !c.checked {
+				world.Isolate(claimant.node)
+				claimant.node.Crash()
+				claimant.start()
+			}
+			claim(api.Edit{Doc: []byte(`{"by":"Bea"}`)})
+
+			world.Heal()
+			world.Partition(apart, rest)
+			for _, d := range slow {
+				d.skew, d.seed = -3*time.Minute, slow[0]
+				d.start()
+			}
+			world.Run(20 * time.Second)
+			world.Heal()
+			world.Partition(apart[c.inTouch:], rest)
+			world.Partition(apart, rest[1:])
+			for _, d := range slow {
+				d.await("the claim has come", func() bool { return d.store.Clock().Includes(claimant.store.Clock()) })
+			}
+			world.Run(20 * time.Second)
+			if doc, _, err := hub.Front().Get(t.Context(), "crane"); err != nil || string(doc.Doc) != `{"by":"Bea"}` {
+				t.Errorf("the key has %s, and lists %v: %v", doc.Doc, doc.Quarantined, err)
+			}
+		})
+	}
+}
