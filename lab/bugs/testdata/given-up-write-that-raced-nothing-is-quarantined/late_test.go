@@ -1,0 +1,19 @@
+package replica
+
+import "testing"
+
+// Damage takes a write from its depot. The one other depot that has it is away until an epoch has done without it.
+func TestBugAWriteThatTurnsUpLateLands(t *testing.T) {
+	c := newConvoy(t, func(*depot) {})
+	c.tug.node.Kill()
+	c.doomed(add(7))
+	c.leaves(c.ship)
+	c.giveUp()
+	c.returns(c.ship)
+	c.returns(c.tug)
+	if listed := c.home.quarantine(); len(listed) > 0 {
+		t.Errorf("a write that raced nothing is quarantined as %s", listed[0].Reason)
+	} else {
+		c.wantCount(7)
+	}
+}
