@@ -277,6 +277,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A swarm's only depot lost acknowledged writes to one flipped bit in its snapshot](bug-lone-depot-loses-writes-to-one-flipped-bit.md) |
 | 2 | lost data | [Writes that the disk could not read for over fifteen seconds were given up, and did not come back when it could](bug-long-read-error-loses-sound-writes.md) |
 | 2 | lost data | [One bad bit in an old table made a depot throw away its sound later tables](bug-one-bad-bit-discards-sound-last-copies.md) |
+| 2 | lost data | [A depot whose clock is right takes the time of two slow neighbours, and is sure of it](bug-outvoted-depot-is-sure-of-a-slow-time.md) |
 | 2 | lost data | [A postponed deadline lets expiry take writes that were made in sight of a longer one](bug-postponement-makes-later-writes-due.md) |
 | 2 | lost data | [A removed depot that returned under a new name set its own superseded values aside, and no node listed them any more](bug-renamed-depot-hides-its-superseded-values.md) |
 | 2 | lost data | [Renewing or deleting a document erases the entry of an expired creation that had merged with it](bug-renewal-erases-the-listed-half-of-a-document.md) |
@@ -287,6 +288,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A shorter deadline from another depot destroys a write whose `ttl` a slow clock had cut short](bug-rival-deadline-takes-a-slow-clocks-write.md) |
 | 2 | lost data | [A patch at a depot whose clock was slow vanished, with the permanent value that it replaced](bug-slow-clock-writes-into-a-cleared-document.md) |
 | 2 | lost data | [Two depots with slow clocks become sure of the time on meeting a third that contradicts them](bug-slow-depots-bear-each-other-out.md) |
+| 2 | lost data | [Two slow depots that have no vote pass for most of the voters, and become sure of the time](bug-slow-depots-without-a-vote-pass-for-a-majority.md) |
 | 2 | lost data | [A slow batch was acknowledged and never showed, if damage or an epoch had taken its document meanwhile](bug-slow-write-edits-a-document-that-has-gone.md) |
 | 2 | lost data | [A slow batch set its deadlines by a clock that had been corrected meanwhile, and nothing postponed them](bug-slow-write-keeps-a-corrected-clock.md) |
 | 2 | lost data | [An epoch at a sole voter whose clock was ahead deleted every document whose deadline that clock had passed](bug-sole-voter-with-a-fast-clock-expires-live-documents.md) |

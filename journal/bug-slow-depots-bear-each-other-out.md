@@ -18,6 +18,8 @@ Any majority in touch counted as bearing out the clock, whatever its clocks said
 
 The neighbours that are not ahead must be most of the voters. Or else at most a quarter may be ahead, and one of the rest must say the same of its own neighbours. That second step is for a depot which hears of the majority only through its slow partner. A node that is outvoted takes their time, as before.
 
+A second review found that [such a node was sure of that time](bug-outvoted-depot-is-sure-of-a-slow-time.md), and that [depots with no vote were counted as voters](bug-slow-depots-without-a-vote-pass-for-a-majority.md). Both are fixed.
+
 This goes by what neighbours say of their clocks. If all of a depot's neighbours are as slow as it is, and most of theirs too, it still believes them.
 
 ## What it cost

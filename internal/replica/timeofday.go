@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
@@ -18,7 +19,8 @@ type timeOfDay struct {
 	agreed atomic.Pointer[clockReading]
 	// past is the latest time that is known to have been. It matters only until other depots have spoken.
 	past atomic.Pointer[clockReading]
-	// borneOut says that other depots have checked the time since the start, and alone that the swarm has none.
+	// borneOut says that other depots have checked the time since the start, and since it was last put back.
+	// alone says that the swarm has none.
 	borneOut, alone atomic.Bool
 	readAt          time.Time // when the neighbours' clocks were last looked at
 	rebut           chore
@@ -121,7 +123,7 @@ func (t *timeOfDay) unsure() bool {
 	return !t.borneOut.Load() && !t.alone.Load() || t.unknown()
 }
 
-// SureOfTime reports whether [Replica.TimeOfDay] has been borne out since the node started. It is safe for concurrent use.
+// SureOfTime reports whether [Replica.TimeOfDay] has been borne out since the node started, and is not in doubt again. It is safe for concurrent use.
 func (r *Replica) SureOfTime() bool { return !r.timeOfDay.unsure() }
 
 // TimeKnown is [Replica.TimeOfDay], and whether the node has no cause to doubt it. It is safe for concurrent use.
@@ -207,18 +209,37 @@ func (r *Replica) readNeighboursClocks() {
 	if t.slept != nil {
 		reading.slept = t.slept()
 	}
+	outvoted := reading.ahead.Abs() > maxClockOffset
+	for i := 0; i < len(neighbours) && outvoted; i++ { // it is their time that must then be borne out
+		neighbours[i].ClockOffset += reading.ahead
+	}
+	ownIsAhead := reading.ahead > maxClockOffset
+	borneOut := r.bearOut(neighbours, ownIsAhead)
+	// A time that neighbours have put back is in doubt again, since they may all be slow.
+	if putBack := ownIsAhead || last != nil && last.then(now).Sub(agreed) > maxClockOffset; putBack && !borneOut {
+		t.borneOut.Store(false)
+	}
 	t.agreed.Store(reading)
-	if reading.ahead.Abs() > maxClockOffset || r.mesh.InMajority() && bearOut(neighbours, len(r.members.counted)) {
+	if borneOut && (outvoted || r.mesh.InMajority()) {
 		t.borneOut.Store(true)
 	}
 }
 
-// bearOut reports whether neighbours show that this node's clock is not slow. A few depots that lost their power together
+// bearOut reports whether neighbours show that this node's time is not slow. A few depots that lost their power together
 // may agree, and all be slow. So unless they are most of the voters, hardly any may be ahead of this node, or of one that vouches for it.
-func bearOut(neighbours []mesh.Neighbour, voters int) bool {
+func (r *Replica) bearOut(neighbours []mesh.Neighbour, ownIsAhead bool) bool {
+	voters, agreeing := r.members.counted, 0
+	count := func(name string, ahead bool) {
+		if !ahead && epoch.Seat(voters, name) >= 0 {
+			agreeing++
+		}
+	}
+	count(r.cfg.Store.Name, ownIsAhead)
+	for _, n := range neighbours {
+		count(n.Name, isAhead(n))
+	}
 	vouches := func(n mesh.Neighbour) bool { return n.ClockRight && !n.ClockOutrun && !isAhead(n) }
-	agreeing := 1 + len(neighbours) - countAhead(neighbours)
-	return 2*agreeing > voters || !outrun(neighbours) && slices.ContainsFunc(neighbours, vouches)
+	return 2*agreeing > len(voters) || !outrun(neighbours) && slices.ContainsFunc(neighbours, vouches)
 }
 
 func isAhead(n mesh.Neighbour) bool { return n.ClockOffset > maxClockOffset }

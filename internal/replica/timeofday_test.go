@@ -364,3 +364,64 @@ func TestDepotsThatAgreeOnASlowTimeRebutNoHonestClaim(t *testing.T) {
 		})
 	}
 }
+
+// The two are as many as most of the voters, but are none of them.
+func TestSlowDepotsThatHaveNoVoteDoNotBearEachOtherOut(t *testing.T) {
+	s := newlyFounded(t, "a", "b", "c", "d", "e")
+	d, e := s[3], s[4]
+	d.noVote, e.noVote = true, true
+	for _, each := range s {
+		each.start()
+	}
+	awaitCurrent(s...)
+	s[0].compactNow()
+	awaitCurrent(s...)
+	split(d, e)
+	for _, slow := range s[3:] {
+		slow.node.Crash()
+	}
+	d.world.Run(10 * time.Minute)
+	d.world.Heal()
+	d.world.Partition([]*simnet.Node{e.node}, []*simnet.Node{s[0].node, s[1].node, s[2].node})
+	d.world.Partition([]*simnet.Node{d.node}, []*simnet.Node{s[0].node, s[1].node})
+	for _, slow := range s[3:] {
+		slow.skew = -10 * time.Minute
+		slow.start()
+	}
+	e.await("it hears of a majority", e.mesh.InMajority)
+	e.world.Run(time.Minute)
+	for _, slow := range s[3:] {
+		if off := slow.TimeOfDay().Sub(slow.node.Now()); slow.SureOfTime() && off.Abs() > time.Second {
+			t.Errorf("%s is sure of a time that is off by %v", slow.node.Name, off)
+		}
+	}
+	d.world.Heal()
+	for _, slow := range s[3:] {
+		slow.await("it is sure", slow.SureOfTime)
+		slow.checkTime("once it is sure", time.Second)
+	}
+}
+
+func TestADepotThatSlowOnesOutvoteIsNotSureOfTheirTime(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c", "d", "e")
+	c, d, e := s[2], s[3], s[4]
+	c.await("it is sure", c.SureOfTime)
+	split(c, d, e)
+	for _, slow := range s[3:] {
+		slow.node.Crash()
+	}
+	c.world.Run(10 * time.Minute)
+	for _, slow := range s[3:] {
+		slow.skew = -10 * time.Minute
+		slow.start()
+	}
+	c.await("it is outvoted", func() bool { return c.node.Now().Sub(c.TimeOfDay()) > time.Minute })
+	for range 60 {
+		if c.world.Run(time.Second); c.SureOfTime() && c.node.Now().Sub(c.TimeOfDay()) > time.Minute {
+			t.Fatalf("it is sure of a time that is off by %v", c.TimeOfDay().Sub(c.node.Now()))
+		}
+	}
+	c.world.Heal()
+	c.await("it is sure", c.SureOfTime)
+	c.checkTime("once it is sure", time.Second)
+}
