@@ -19,10 +19,12 @@ A write that edits two creations of a document waits until both have arrived. So
 A value is no conflict if its own writer's later value shows in its place, and a removal of it by that writer is only waiting.
 Keeping such values in the cache would have worked too, but would make a busy document slower with every write.
 
+A review played 3,000 random histories of such writes, and found none left with plain values. It found the same false conflict where the earlier value was an object, or the write that waits had made one. Those are fixed too. A reader still lists an earlier value that another depot has replaced, until that depot's write arrives.
+
 ## What it cost
 
 Nothing.
 
 ## The test
 
-`TestAWritersEarlierValueIsNoConflictWhileItsReplacementWaits` in `internal/crdt`.
+`TestAWritersEarlierValueIsNoConflictWhileItsReplacementWaits` and `TestAWritersEarlierValueIsNoConflictWhileTheObjectThatReplacesItWaits` in `internal/crdt`.
