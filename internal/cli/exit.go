@@ -57,7 +57,7 @@ func explain(ctx context.Context, cmd *cobra.Command, err error) (code int, advi
 	case api.CodeJoining, api.CodeRepairing, api.CodeKeysLost:
 		return exitUnavailable, "`tideline status --wait` returns once the node has caught up."
 	case api.CodeNoQuorum:
-		return exitUnavailable, "Writes go on meanwhile. `tideline members` shows which voters are out of touch."
+		return exitUnavailable, "Writes go on meanwhile. `tideline members` shows which voters are out of touch, and `tideline status` says if one needs a vouch."
 	case api.CodeUnavailable:
 		return exitUnavailable, ""
 	case api.CodeDiskFull, api.CodeDiskFailed:
