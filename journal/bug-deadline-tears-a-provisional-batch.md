@@ -28,6 +28,9 @@ Now a delete changes nothing, and a write that puts the deadline off lists the b
 
 A deadline that arrives after an epoch has made the batch final takes its one document, as a late delete does. And a deadline that raced a longer one lists all of its document when it passes. A batch that did not race it has stood whole until then, and its values are listed with the rest so as not to be lost.
 
+A review found [one order of arrival that changed a verdict](bug-verdict-depends-on-which-deadlines-a-replay-met.md). No batch fell in 4,400 stories where nothing raced, nor in 1,500 where depots renewed one document at once by the same time to live.
+The model had allowed a batch to fall to a deadline that its own later one replaces, and no longer does.
+
 ## What it cost
 
 - A batch loses even if the deadline is far off, or its document would have been renewed or deleted by then. It waits for the renewal that it had seen.

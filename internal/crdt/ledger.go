@@ -46,7 +46,7 @@ const (
 	setterList    = "S" // a conditional transaction, and a life that it gives an Expiry
 	governingList = "G" // a life, and the turn of such a transaction that stands, if no earlier one's Expiry is later
 	newlyFirmList = "N" // a life whose firm Expiry has changed
-	mortalList    = "M" // a [kin], an Expiry's writer if that created its incarnation too, and that incarnation
+	mortalList    = "M" // a [kin], an Expiry's [exemptWriter], and its incarnation
 	dependantList = "B" // a kin, and a batch that has a [lifespan] there
 	standingList  = "T" // a kin, a writer, and the turn of such a batch that stands
 	shortenedList = "X" // a key, and a transaction that has at some time fallen over its deadline

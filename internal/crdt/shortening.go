@@ -105,17 +105,22 @@ func (r *Replay) placeExpiry(e *Entry) {
 		r.items.Set(heldBackList+dotKey(t.id)+l+dotKey(e.Dot()), noticeText(e))
 		return
 	}
-	var creator clock.Dot
-	if e.Writer == e.Incarnation.Writer {
-		creator.Writer = e.Writer
-	}
-	r.items.Set(mortalList+string(kinAt(e))+dotKey(creator)+dotKey(e.Incarnation), "")
+	r.items.Set(mortalList+string(kinAt(e))+dotKey(clock.Dot{Writer: exemptWriter(e)})+dotKey(e.Incarnation), "")
 	if e.Guarded && !r.lands(t.id) {
 		r.keepLatest(setterList+dotKey(t.id)+l, e)
 		r.rejudge(t.id)
 	} else if r.keepLatest(firmList+l, e) {
 		r.items.Set(newlyFirmList+l, "")
 	}
+}
+
+// exemptWriter is the writer, if any, whose batches on other incarnations an Expiry cannot fell. Its own
+// deadlines on its own creations came before such a batch or after, and there may be thousands.
+func exemptWriter(e *Entry) clock.WriterID {
+	if e.Writer != e.Incarnation.Writer || len(lifetimeOf(e).felled) > 0 {
+		return 0
+	}
+	return e.Writer
 }
 
 // ownerOf returns the undecided transaction that a change belongs to, or nil.
@@ -262,19 +267,22 @@ func (r *Replay) shortensABatch(at turn, rec *record) bool {
 
 // isShortened reports whether a deadline that is in force at a batch's turn fells it.
 func (r *Replay) isShortened(at turn, rec *record, p *part) bool {
-	governs := func(incarnation clock.Dot) bool {
+	fells := func(incarnation clock.Dot) bool {
 		e := r.governing(lifeOf(p.key, incarnation), at)
-		return e != nil && (slices.Contains(lifetimeOf(e).felled, rec.id) || r.shortens(e, at, rec, p))
+		if e == nil || exemptWriter(e) == rec.id.Writer && !slices.Contains(p.lifespan.incarnations, incarnation) {
+			return false
+		}
+		return slices.Contains(lifetimeOf(e).felled, rec.id) || r.shortens(e, at, rec, p)
 	}
-	if slices.ContainsFunc(p.lifespan.incarnations, governs) {
+	if slices.ContainsFunc(p.lifespan.incarnations, fells) {
 		return true
 	}
-	// Its writer's own deadlines, on that writer's other creations, came before it or after. There may be thousands.
+	// The list only saves time. It also has Expiry entries that no longer govern, if they arrived before those that do.
 	mortal := mortalList + string(p.kin())
 	for rest, _, found := r.items.After(mortal, ""); found; rest, _, found = r.items.After(mortal, rest) {
 		if dotOfKey(rest).Writer == rec.id.Writer {
 			rest = dotKey(clock.Dot{Writer: rec.id.Writer, Seq: math.MaxUint64})
-		} else if other := dotOfKey(rest[dotKeyBytes:]); !slices.Contains(p.lifespan.incarnations, other) && governs(other) {
+		} else if other := dotOfKey(rest[dotKeyBytes:]); !slices.Contains(p.lifespan.incarnations, other) && fells(other) {
 			return true
 		}
 	}

@@ -159,6 +159,20 @@ func TestABatchStandsBesideADeadlineThatCannotTearIt(t *testing.T) {
 	}
 }
 
+// Each has the earlier deadline in turn, and neither has seen the other's.
+func TestDepotsThatRenewOneDocumentAlikeFellNoBatch(t *testing.T) {
+	b := newBooking(t)
+	for i := range 6 {
+		r := b.replicas[i%2]
+		b.batch(r, b.edit("slot", Patch, `{}`, false, minute), b.edit(fmt.Sprint("crane", i), Put, `{}`, true, 0))
+		b.give(r, Patch, false, minute)
+	}
+	b.heal()
+	for i := range 6 {
+		b.wantAt(b.other, fmt.Sprint("crane", i), `{}`)
+	}
+}
+
 // One depot renews a hold again and again, while another that is cut off edits it in batches.
 func TestABatchDoesNotLookAtEveryRenewal(t *testing.T) {
 	steps.LinearIn(t, "internal/crdt/shortening", 110, func(size int) {
@@ -189,4 +203,22 @@ func TestABatchFromASlowClockWritesToTheDocumentThatLasts(t *testing.T) {
 	if got := describe(b.other.stateOf("slot").At(b.now)); got != `{"ship":"Ada","state":"closing"}` {
 		t.Errorf("the slot is [%s]", got)
 	}
+}
+
+// The booker's renewal lies in a creation of its own, and hides another depot's deadline. A replay that starts afresh meets only the renewal.
+func TestABatchHasOneVerdictWhicheverDeadlinesAReplayMeets(t *testing.T) {
+	b := newBooking(t)
+	b.batch(b.other, b.edit("crane", Put, `{}`, true, 0))
+	b.sync(b.other, b.booker)
+	b.book(Patch, `{"ship":"Ada"}`, false)
+	b.plainly(b.booker, "slot", Delete, "")
+	b.give(b.booker, Put, false, 0)
+	b.send(b.booker, b.deleter, b.booker.writer, true) // the batch waits there for the first claim
+	b.give(b.deleter, Patch, false, minute)
+	b.sync(b.deleter, b.booker)
+	b.wantAt(b.booker, "crane", `lost-claim 1 {"ship":"Ada"}; {}`)
+	b.give(b.booker, Patch, false, day)
+	b.audit(b.booker)
+	b.compact(b.booker)
+	b.wantAt(b.booker, "crane", `lost-claim 1 {"ship":"Ada"}; {}`)
 }
