@@ -53,7 +53,7 @@ func (o *outcomes) mayTear(d, e *edit) bool {
 // mayShorten reports whether t gave e's document an earlier deadline than e left it with, without having seen e.
 // If e had seen that deadline, something that hid it must since have lost.
 func (o *outcomes) mayShorten(t, e *edit) bool {
-	if t.TTL <= 0 || e.leftDeadline() != 0 && e.leftDeadline() <= t.deadline() {
+	if t.TTL <= 0 || e.leftDeadline() != 0 && e.leftDeadline() <= t.deadline() || o.renewsAfter(e, t) {
 		return false
 	}
 	hidIt := func(c *edit) bool {
@@ -64,6 +64,14 @@ func (o *outcomes) mayShorten(t, e *edit) bool {
 		return !t.saw(e)
 	}
 	return !e.saw(t) || slices.ContainsFunc(o.history.edits[e.Key][:e.index], hidIt)
+}
+
+// renewsAfter reports whether e sets a deadline that is surely the later by its timestamp, and so takes the place of t's.
+func (o *outcomes) renewsAfter(e, t *edit) bool {
+	upto := o.history.edits[e.Key][:t.index+1]
+	// Each write may have had to add a millisecond, to pass the one before it.
+	mayBeAsLate := func(c *edit) bool { return c.unreliableTime || c.time()+int64(len(upto)) >= e.time() }
+	return e.TTL > 0 && !e.unreliableTime && !e.write.WrongClock && !slices.ContainsFunc(upto, mayBeAsLate)
 }
 
 // knownToHaveLost goes by the entries alone, so that it can be asked of a later write.

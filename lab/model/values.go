@@ -252,7 +252,7 @@ func (k *key) beaters(v *value) (beaters []*edit) {
 		sawInPlace := v.edit.saw(other) && !k.lacksANeed(v.edit.write) && (v.edit.existed && other.allFoundBy(v.edit) || len(other.values) == 0)
 		// A delete that has since lost may have hidden the other's document.
 		sawInPlace = sawInPlace && !slices.ContainsFunc(other.endedBy, func(d *edit) bool { return !v.edit.missed(d) && k.of(d).fell })
-		sawInPlace = sawInPlace && !k.mayHaveBeenClearedBefore(other, v.edit)
+		sawInPlace = sawInPlace && !k.mayHaveBeenClearedBefore(other, v.edit) && !k.removedAClearedCounter(other, v)
 		if other.write == v.edit.write || sawInPlace || other.ends() && !v.edit.holds(other) {
 			continue
 		}
@@ -265,6 +265,15 @@ func (k *key) beaters(v *value) (beaters []*edit) {
 		}
 	}
 	return beaters
+}
+
+// removedAClearedCounter reports whether an edit removed a counter from the document that a value's own edit cleared
+// away too soon. To remove a counter is to set it, so that competes by its timestamp once the document is back.
+func (k *key) removedAClearedCounter(other *edit, v *value) bool {
+	wasCounted := slices.ContainsFunc(k.history.edits[other.Key][:other.index], func(e *edit) bool {
+		return slices.ContainsFunc(e.values, func(n *value) bool { return n.increment && n.path == v.path })
+	})
+	return wasCounted && !other.deletes() && other.removes(v.path) && k.mayHaveClearedTooSoon(v.edit)
 }
 
 // slack is how far a timestamp may be ahead of an epoch's time, or a reader's, and be taken for honest.
