@@ -342,6 +342,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [The superseded values of an absent depot were listed in part, with 200, when they lay in two copies](bug-superseded-list-is-read-from-one-copy-of-several.md) |
 | 2 | wrong answer | [A read with `Tideline-After` answered 200 without the write that it was told to wait for](bug-tideline-after-answers-without-the-write.md) |
 | 2 | wrong answer | [`tideline_changes_unshared` and a plain status leave out a write whose only other copy has been lost](bug-unshared-count-trusts-a-disk-that-has-gone.md) |
+| 2 | wrong answer | [Two depots with the same writes give a batch different verdicts, after a deadline has been renewed](bug-verdict-depends-on-which-deadlines-a-replay-met.md) |
 | 2 | wrong answer | [`Tideline-After` showed a removed value in place of the write, or left out an object that a patch had asked for](bug-write-is-hidden-by-a-value-that-was-removed.md) |
 | 2 | wrong answer | [Writes that raced nothing were quarantined, if an epoch lacked one earlier write](bug-write-that-raced-nothing-is-quarantined.md) |
 | 2 | wrong answer | [After three creations with different deadlines, a key reads as absent and a plain write to it is at once listed as expired](bug-writes-to-an-expired-key-are-listed-at-once.md) |
@@ -430,6 +431,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Fourteen large writes took over 90 s to spread on a geostationary link, where twenty took 33 s](bug-a-few-large-writes-miss-60-s-on-a-geostationary-link.md) |
 | 3 | broken promise | [The background check read the kernel's cache, so rot went unseen until a reboot](bug-background-check-reads-the-cache-and-not-the-disk.md) |
 | 3 | broken promise | [A batch that raced nothing was refused with 409, after a claim on its expired document had lost](bug-batch-yields-to-a-takeover-that-it-saw-lose.md) |
+| 3 | broken promise | [A late claim stands though the batch that it built on has lost, if their document was deleted](bug-claim-outlives-a-batch-on-a-deleted-document.md) |
 | 3 | broken promise | [With both superblocks damaged, a cut-off depot would not start](bug-cut-off-depot-with-two-bad-superblocks-cannot-serve.md) |
 | 3 | broken promise | [A depot that knows its clock is wrong, and has nobody to ask, refuses writes with a ttl](bug-depot-with-a-wrong-clock-refuses-a-ttl.md) |
 | 3 | broken promise | [A damaged depot went on refusing documents after a peer had brought their writes back](bug-documents-withheld-after-their-writes-are-back.md) |

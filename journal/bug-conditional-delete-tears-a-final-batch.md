@@ -25,6 +25,8 @@ The same goes for a conditional write that gives the document an earlier deadlin
 A document keeps one seal for each of the last 64 writers. To miss only an older one, a depot would have to lack a final batch and yet hold 64 other writers' that became final no sooner.
 A delete with no condition still wins, even beside a claim on another key, as the contract says.
 
+A review played 4,400 stories in which nothing raced, with epochs and abridged caches. No claim fell to a seal.
+
 ## What it cost
 
 About 25 bytes in the snapshot for each seal, and such a document takes the long way through a fold. The replay now watches the key of every conditional delete or renewal, which is one more read of that key for each epoch. That was not timed.

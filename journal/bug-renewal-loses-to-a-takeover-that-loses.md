@@ -21,11 +21,13 @@ Takeovers are overturned one at a time, earliest first, and all trials are held 
 
 That replaced the guesses that [the simpler case](bug-renewal-loses-to-a-takeover-that-met-a-final-claim.md) and [a slow clock](bug-batch-yields-to-a-takeover-that-it-saw-lose.md) had added. Their tests still pass.
 
+A review gave some 24,000 stories of four depots to a fifth, in three orders and groupings each. The verdicts were always those of a replay that starts afresh.
+
 ## What it cost
 
 While a takeover is overturned, a transaction that arrives with an earlier turn has the batches that yielded, and all that builds on them, judged twice more. A takeover that an epoch has refuted needs no trial. No format changed.
 
-A plain delete or deadline can fell a batch that stood only during a trial, and so let the takeover stand after all. A provisional outcome then changes at the very depot that made that write. A search saw it in about one of 3,000 stories that were full of such races.
+A plain delete or deadline can fell a batch that stood only during a trial, and so let the takeover stand after all. That is [a bug of its own](bug-plain-write-reopens-a-trial-and-loses-at-once.md).
 
 ## The test
 
