@@ -14,6 +14,7 @@ With the delete gone, two creations of the key stand, and `State.chooseRoots` in
 
 ## The fix
 None has been tried. The claim's record already says that its writer saw the old creation deleted. The replay could take that for the missing delete, once the clock covers all that the claim waited for and no End has come.
+That is not enough by itself. Only the lost End said which batches its writer had seen, so the claim would also lose to a batch that it never raced. Its record would have to repeat that list.
 
 ## What it cost
 Nothing yet.

@@ -249,3 +249,24 @@ func TestASealDoesNotBindTheNextDocument(t *testing.T) {
 	b.batch(b.deleter, b.edit("slot", Delete, "", true, 0), b.edit("slot", Put, `{}`, false, minute))
 	b.wantAt(b.deleter, "slot", `{}`)
 }
+
+// The deleter has seen every depot's batch but the last.
+func TestALateClaimDoesNotTearOneOfManyFinalBatches(t *testing.T) {
+	s := newSwarm(t, 1, maxSeals+2)
+	deleter, last := s.replicas[0], s.replicas[maxSeals+1]
+	s.must(deleter, Put, `{}`)
+	for i, r := range s.replicas[1:] {
+		s.send(deleter, r, deleter.writer, true)
+		s.batch(r, s.edit("k", Patch, fmt.Sprintf(`{"f%d":1}`, i), false, 0), s.edit(fmt.Sprint("crane", i), Put, `{}`, true, 0))
+		if r != last {
+			s.send(r, deleter, r.writer, true)
+		}
+	}
+	s.sync(deleter, last)
+	s.mustClaim(deleter, Delete, ``)
+	s.compact(last)
+	deleter.adopt(s.newest)
+	if !deleter.state().Exists() {
+		t.Errorf("the last batch is torn: %s", describe(deleter.state()))
+	}
+}

@@ -17,8 +17,8 @@ import (
 // had an Expiry, its value is that one's Time, and the deadline that the batch had accepted.
 const Seal = Record
 
-// maxSeals is how many writers' seals an incarnation keeps. A claim that has missed an older one has
-// been cut off since before it was final, and all the later batches would have had to reach it even so.
+// maxSeals is how many writers' seals an incarnation keeps, besides the rest of the epoch that left the oldest. A claim that has
+// missed an older one has been cut off since before it was final, and all the later batches would have had to reach it even so.
 const maxSeals = 64
 
 // isSealedAgainst reports whether an Expiry would end the document sooner than a seal's batch had accepted.
@@ -43,7 +43,8 @@ func (f *folder) keepSeals(l *incarnation) {
 	}
 	if len(seals) > maxSeals {
 		slices.SortFunc(seals, func(a, b Entry) int { return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(a.Writer, b.Writer)) })
-		seals = seals[:maxSeals]
+		oldest := seals[maxSeals-1].Time
+		seals = slices.DeleteFunc(seals, func(e Entry) bool { return e.Time < oldest })
 	}
 	f.out = append(f.out, seals...)
 }
