@@ -22,7 +22,7 @@ A review found that neither step looked at the next epoch's voters: see [a remov
 
 ## What it cost
 To remove a voter takes two requests to each voter in touch, and needs a majority of them. Without one it is refused after 25 s, and needs `--force`. Removals at one moment that are too many together may all be refused.
-A node that stops in the middle leaves its intent. That voter then counts as gone when others are removed, until its removal is run again; the refusal names it.
+A node that stops in the middle leaves its intent [until it is back](bug-removal-cut-short-keeps-a-newcomer-from-its-seat.md). Meanwhile that voter counts as gone when others are removed; the refusal names it.
 
 ## The test
 `TestADepotThatIsCutOffRemovesNoVoterUnlessForced` and `TestRemovalsAtOneMomentLeaveAMajority` in `internal/replica`. The reproduction is `lab/bugs/testdata/concurrent-removals-end-compaction`.

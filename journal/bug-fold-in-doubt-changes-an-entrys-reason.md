@@ -20,6 +20,8 @@ The reasons go by the time that the epoch has agreed. Ignoring cleared documents
 
 The same history showed that such an epoch could keep [an unsure deadline](bug-clock-that-stood-still-shortens-a-ttl.md) waiting for years. A later fold now shortens that wait.
 
+A review read the fix, and found no fault in it.
+
 ## What it cost
 
 Nothing.

@@ -18,6 +18,8 @@ The limit that [bounds the memory of requests](bug-requests-in-flight-have-no-me
 
 At the limit, the connection that has gone longest without an authorised request in hand is closed, once that is over a second (`httpapi/connections.go`). If all are in use, others wait as before.
 
+A review read the fix, and found no fault in it.
+
 ## What it cost
 
 At the limit, a client may find that a pooled connection has been closed just as it sends a request. A flood of new connections can still delay others. The Redis port is unchanged.

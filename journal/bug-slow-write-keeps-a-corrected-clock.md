@@ -18,6 +18,8 @@ A draft takes the time once, and may be logged minutes later. The node goes over
 
 A draft is made again if the clock has leapt by over ten seconds against the steady one, or if the node has become sure of the time (`canLog` in `store/aside.go`).
 
+A review read the fix, and found no fault in it.
+
 ## What it cost
 
 Such a batch takes up to twice as long.

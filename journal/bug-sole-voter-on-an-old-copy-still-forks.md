@@ -34,6 +34,8 @@ So for that case:
 - **Both sides raise an alarm.** The side that was ahead used to take the other for a laggard, and said nothing. A node now tells its neighbours which epoch it has refused.
 - **There is a way back:** [the runbook](../docs/runbooks/fork.md) carries the forked side's puts and deletes over, and sets aside whatever both sides have changed.
 
+A second review ran a lone depot on a restored folder and on a copied one. Each had the alarm, and compacted after a vouch; one that had only been killed needed none.
+
 ## What it cost
 After a sole voter restarts, compaction waits for every member to be heard once, even a ship with no vote, or for a vouch. A sole voter that is moved to another disk, restored or given an empty one needs one vouch before it compacts again, even with every member in touch, and has an alarm until then. That is a lone depot, a founder before the first compaction, or an office whose other depots have no vote.
 So does one on a file system that does not keep its inode numbers, after each mount. One small file is written at each start, and the mesh's status has 33 bytes more.

@@ -18,6 +18,8 @@ A document that stood in an epoch, and then loses to a claim, was taken to have 
 
 It counts as deleted only if the epoch did not hold the winner too.
 
+A review read the fix, and found no fault in it.
+
 ## What it cost
 
 Nothing.

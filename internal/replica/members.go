@@ -30,6 +30,9 @@ type members struct {
 	newcomers []epoch.Voter
 	// replaced are the voters that have been removed, if there are newcomers.
 	replaced []epoch.Voter
+	// intentsChecked says that no removal is left from this depot's earlier starts.
+	intentsChecked bool
+	dropIntents    chore
 	// unread says that the roster has not been read since the node started.
 	unread bool
 	// removed says that this depot has learned of its removal from the swarm.

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/replica/roster"
 )
 
 // A removal shuts a voter out at once and for good, though its seat lasts until the next epoch. So removals at
@@ -96,6 +98,7 @@ func (r *Replica) RemoveMember(name string, done func(error)) {
 func newPoll() *poll { return &poll{calls: map[string]call{}} }
 
 func (r *Replica) tendRemovals() {
+	r.dropOldIntents()
 	pending := r.removals[:0]
 	for _, m := range r.removals {
 		majority := 2*m.poll.answers > len(m.intent.Voters)
@@ -131,6 +134,30 @@ func (r *Replica) endRemoval(m *removal, finish func(context.Context) error) {
 			}
 		}
 	}, func() { m.done(err) })
+}
+
+// dropOldIntents takes back those that this depot left when it stopped. They would keep a newcomer from its seat for ever.
+// It waits for a proof, since an old disk may have forgotten that the removal was finished.
+func (r *Replica) dropOldIntents() {
+	m := &r.members
+	if !r.proof.holds || m.intentsChecked || m.unread || m.changed.Load() || m.read.running || !m.dropIntents.ready(r) {
+		return
+	}
+	isOld := func(w clock.WriterID) bool {
+		return w != r.cfg.Store.Writer && len(r.writtenBy(clock.Vector{w: 1}, func(name string) bool { return name == r.cfg.Store.Name })) > 0
+	}
+	for _, member := range m.list {
+		for _, writer := range slices.Sorted(maps.Keys(member.Removers)) {
+			if !member.Removed && isOld(clock.WriterID(writer)) {
+				m.dropIntents.start(r, "take back a removal that was cut short", func(context.Context) error {
+					_, err := r.store.WriteSystem(roster.Intent(member.Name, writer, false))
+					return err
+				}, nil)
+				return
+			}
+		}
+	}
+	m.intentsChecked = true
 }
 
 // pollVoters asks those that have yet to answer, if there is word of them. A search for each that is away would flood the swarm.

@@ -106,3 +106,21 @@ func TestARemovedVoterAndALostNewcomerLeaveAMajority(t *testing.T) {
 	s[0].world.Run(time.Minute)
 	awaitCurrent(s[:2]...)
 }
+
+func TestARemovalThatARestartCutShortIsTakenBack(t *testing.T) {
+	s := newlyFounded(t, "a", "b", "c")
+	a := s[0]
+	for _, d := range s {
+		d.start()
+	}
+	awaitCurrent(s...)
+	_, err := a.Front().BeginRemoval(t.Context(), "b")
+	must(t, err)
+	a.world.Run(5 * time.Second)
+	a.restartOn(a.disk)
+	awaitCurrent(s...)
+	a.world.Run(5 * time.Second)
+	if a.compactNow(); len(a.voterNames()) != len(s) {
+		t.Errorf("the voters are %v", a.voterNames())
+	}
+}
