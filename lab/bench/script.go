@@ -57,6 +57,8 @@ func (d *depot) found() {
 	d.observer, d.beacons = newActivity(d.ctx), newActivity(d.ctx)
 	d.observer.Go(d.observe)
 	d.observer.Go(d.sample)
+	d.settle()
+	d.step("vouch for the founder", d.vouchForFounder)
 	d.enlistVoters()
 }
 
@@ -70,8 +72,6 @@ func (d *depot) vouchForFounder() error {
 
 func (d *depot) enlistVoters() {
 	const mostTries = 10
-	d.settle()
-	d.step("vouch for the founder", d.vouchForFounder)
 	for try := 1; d.halted == nil; try++ {
 		d.settle()
 		d.compact()
