@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
@@ -29,7 +30,8 @@ func (s *swarm) settleWithoutOne() {
 	s.harm.absent, s.healedAt = nil, s.now()
 }
 
-// canDoWithout reports that the other depots have all joined, can reach each other, and are a majority on any epoch that one is on.
+// canDoWithout reports that the other depots have all joined, can reach each other, have a sound copy of the newest epoch, and are a majority
+// on any epoch that one is on.
 func (s *swarm) canDoWithout(away *depot) bool {
 	rest := s.others(away)
 	if !slices.Contains(s.depots, away) || !s.spareCopy(away) || slices.ContainsFunc(rest, func(d *depot) bool {
@@ -37,8 +39,21 @@ func (s *swarm) canDoWithout(away *depot) bool {
 	}) {
 		return false
 	}
+	if !slices.ContainsFunc(rest, (*depot).canSupplyNewest) {
+		return false
+	}
 	return !slices.ContainsFunc(s.model.epochs[max(s.oldestEpoch(), 1)-1:], func(e *modelEpoch) bool {
 		present := slices.DeleteFunc(slices.Clone(rest), func(d *depot) bool { return epoch.Seat(e.Voters, d.Name) < 0 })
 		return 2*len(present) <= len(e.Voters)
 	})
+}
+
+// canSupplyNewest reports that the depot is on the newest epoch, and that no file of its snapshots is damaged.
+func (d *depot) canSupplyNewest() bool {
+	for name := range d.disk.wounds {
+		if strings.HasPrefix(name, "snapshots") {
+			return false
+		}
+	}
+	return d.disk.epoch == d.s.model.newest().Number
 }

@@ -53,6 +53,7 @@ func (d *depot) observe() {
 		s.failf("promise 1: %s restarted without %v", d.Name, k.durable.Beyond(held).Dots())
 	}
 	k.epoch, k.applied, d.clock = id.Number, held, held
+	d.noteIfOutdated()
 }
 
 // checkUnshared is for a depot that has just started, and so has met nobody. For all that
@@ -193,7 +194,7 @@ func (d *depot) compact(done func(error)) {
 // read from, admits to being stale, and has all of the depot's own writes.
 func (d *depot) checkView(v api.View) {
 	s, k := d.s, d.disk
-	k.empty, k.served = false, true
+	k.empty, k.served, k.outdated = false, true, d.lacksOwnWrites()
 	on := d.outlook().epoch
 	if on.Number < k.owedEpoch {
 		s.failf("%s had an empty disk, and serves epoch %d though every majority knew of %d", d.Name, on.Number, k.owedEpoch)

@@ -49,6 +49,8 @@ type disk struct {
 	replaces bool // it has taken the place of a depot's earlier disk
 	restored bool // from a backup, and has yet to be started
 	mayBeOld bool // other disks may have written in its depot's name
+	// outdated means that it has lacked a write of its depot's that another held, and has not answered a client since it got it.
+	outdated bool
 	// copiedInDoubt means that a copy may have a write that this disk refused. Once a restart has
 	// made it forget that, it is just what a copy from before that write would be.
 	copiedInDoubt bool

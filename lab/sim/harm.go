@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/storage/backup"
 )
@@ -25,7 +26,32 @@ type harm struct {
 	// nothing of, the newest epoch when that last happened.
 	forgotIn map[string]uint64
 	twin     *depot // a second machine under some depot's name
+	depotOf  map[clock.WriterID]string
 }
+
+// noteIfOutdated works out from the history alone that a disk has cause to join again.
+func (d *depot) noteIfOutdated() {
+	if d.s.harm.depotOf == nil {
+		d.s.harm.depotOf = map[clock.WriterID]string{}
+	}
+	d.s.harm.depotOf[d.replica.Store().Writer()] = d.Name
+	d.disk.outdated = d.disk.outdated || d.lacksOwnWrites()
+}
+
+// lacksOwnWrites reports that another depot holds what some other disk wrote in this one's name.
+func (d *depot) lacksOwnWrites() bool {
+	return d.disk.mayBeOld && slices.ContainsFunc(d.s.depots, func(o *depot) bool {
+		for writer, seq := range o.disk.applied {
+			if d.s.harm.depotOf[writer] == d.Name && d.disk.applied[writer] < seq {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// mustJoin reports that the disk has taken an earlier one's place, and has yet to make up for that.
+func (k *disk) mustJoin() bool { return k.replaces && k.empty || k.outdated }
 
 // forget notes that a depot's disk has ceased to speak for all that was done in its name.
 func (s *swarm) forget(d *depot) {

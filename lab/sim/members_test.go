@@ -41,16 +41,21 @@ func TestARemovedDepotsWritesComeInUnderANewName(t *testing.T) {
 	})
 }
 
+// five forms a swarm of five voters.
+func (s *swarm) five() {
+	s.found(5)
+	for _, d := range s.depots[3:] {
+		d.noVote = false
+		d.restart(false)
+	}
+	s.form()
+	s.mustCompact(s.depots[0]) // so that all five are voters
+	s.await("the swarm did not converge", s.converged)
+}
+
 func TestAnEmptyDiskAmongLaggards(t *testing.T) {
 	script(t, func(s *swarm) {
-		s.found(5)
-		for _, d := range s.depots[3:] {
-			d.noVote = false
-			d.restart(false)
-		}
-		s.form()
-		s.mustCompact(s.depots[0]) // so that all five are voters
-		s.await("the swarm did not converge", s.converged)
+		s.five()
 		wiped := s.depots[0]
 		wiped.mustSend(increment("n"))
 		s.wipeBesideLaggards(wiped)
@@ -60,6 +65,29 @@ func TestAnEmptyDiskAmongLaggards(t *testing.T) {
 		}
 		if s.marks[markWipedBesideLaggards] != 1 {
 			s.failf("the fault did not strike")
+		}
+	})
+}
+
+// Two sound voters of five cannot tell the others what they lack. So those must wait, and ask for the operator.
+func TestAnOldCopyAndAnEmptyDiskBesideADestroyedVoter(t *testing.T) {
+	script(t, func(s *swarm) {
+		s.five()
+		gone, old, wiped := s.depots[2], s.depots[3], s.depots[4]
+		stale := s.copyOf(old)
+		old.mustSend(increment("n"))
+		s.await("the swarm did not converge", s.converged)
+		s.partitionFor(forGood, wiped)
+		s.wipe(wiped)
+		s.mustCompact(s.depots[0]) // which seats the wiped depot again
+		s.world.Run(5 * time.Second)
+		s.replaceDisk(old, stale, markRolledBack)
+		s.destroy(gone)
+		s.world.Run(30 * time.Second) // the old copy learns what it is before the empty disk can count on it
+		s.heal()
+		s.awaitConvergence()
+		if s.marks[markWaived] != 1 {
+			s.failf("%d disks needed a waiver", s.marks[markWaived])
 		}
 	})
 }

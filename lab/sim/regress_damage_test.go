@@ -391,3 +391,24 @@ func TestHistoriesInWhichALostWriteIsAway(t *testing.T) {
 		})
 	}
 }
+
+// No other depot could give the laggard that epoch, so the one with the sound copy may not be kept away.
+func TestTheOnlySoundCopyOfAnEpochIsNotKeptAway(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, laggard := s.settled()
+		a.DialOnly, laggard.DialOnly = false, false
+		laggard.get() // so that it is known to have joined
+		s.partitionFor(forGood, laggard)
+		a.writeNotes(3)
+		s.mustCompactBy(a, b)
+		s.await("a or b stayed behind", func() bool { return a.canSupplyNewest() && b.canSupplyNewest() })
+		if !s.canDoWithout(b) {
+			s.failf("b may not be kept away, though a has a sound copy")
+		}
+		for _, name := range a.disk.filesIn("snapshots") {
+			s.damageFile(a, name, zeroed)
+		}
+		a.restart(false) // to empty its caches
+		s.harm.absent = b
+	})
+}

@@ -76,38 +76,38 @@ func (s *swarm) awaitConvergence() {
 
 // waiveIfNeeded plays the operator if a voter has been destroyed, and so many have lost their disks that the
 // rest are no majority. That happens when it is destroyed before another's replacement has caught up.
-// The empty disks must raise the alarm, and must not have served. The operator then lets in as few as make a majority.
+// The empty and outdated disks must raise the alarm, and must not have served. The operator then lets in as few as make a majority.
 func (s *swarm) waiveIfNeeded() (waived bool) {
 	if !s.lacksAVoter(s.model.newest()) {
 		return false
 	}
 	voters := s.model.newest().Voters
-	var empty []*depot
+	var joining []*depot
 	sound := 0
 	for _, d := range s.depots {
 		if epoch.Seat(voters, d.Name) < 0 {
 			continue
 		}
-		if d.disk.replaces && d.disk.empty {
-			empty = append(empty, d)
+		if d.disk.mustJoin() {
+			joining = append(joining, d)
 		} else {
 			sound++
 		}
 	}
-	if len(empty) == 0 || 2*sound > len(voters) {
+	if len(joining) == 0 || 2*sound > len(voters) {
 		return false
 	}
 	// A disk may have caught up, though no client has asked it yet.
-	s.await("an empty disk neither joins nor asks for the operator", func() bool {
-		empty = slices.DeleteFunc(empty, func(d *depot) bool {
-			if d.get(); !d.disk.empty {
+	s.await("an empty or old disk neither joins nor asks for the operator", func() bool {
+		joining = slices.DeleteFunc(joining, func(d *depot) bool {
+			if d.get(); !d.disk.mustJoin() {
 				sound++
 			}
-			return !d.disk.empty
+			return !d.disk.mustJoin()
 		})
-		return 2*sound > len(voters) || !slices.ContainsFunc(empty, func(d *depot) bool { return !d.asksFor("--join-without-majority") })
+		return 2*sound > len(voters) || !slices.ContainsFunc(joining, func(d *depot) bool { return !d.asksFor("--join-without-majority") })
 	})
-	for _, d := range empty {
+	for _, d := range joining {
 		if 2*sound <= len(voters) && !s.forgetful(d.Name, s.model.newest().Number) {
 			s.waive(d)
 			sound++
@@ -126,7 +126,7 @@ func (s *swarm) waive(d *depot) {
 	d.start()
 	s.await("a waived disk does not serve", func() bool {
 		d.get()
-		return d.disk.served
+		return !d.disk.mustJoin()
 	})
 	d.vouch()
 }
