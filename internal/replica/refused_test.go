@@ -2,10 +2,13 @@ package replica
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
+	"github.com/tidewater-freight/tideline/lab/memfs"
 )
 
 func TestARefusedWriteOnACopyDoesNotMakeItsOwnDiskAnOldOne(t *testing.T) {
@@ -64,4 +67,44 @@ func TestTheWritesOfWritersThatAFlappingDiskReplacedAreStillCountedAndSent(t *te
 	if doc, _ := s[0].get("k"); doc != fmt.Sprintf(`{"n":%d}`, flaps) || s[0].shows("refused") {
 		t.Errorf("another depot has %s, and shows the refused write: %v", doc, s[0].shows("refused"))
 	}
+}
+
+// hookedDisk lets a test act in the middle of a checkpoint.
+type hookedDisk struct {
+	*memfs.FS
+	beforeRemove *func(name string)
+}
+
+func (h hookedDisk) Remove(name string) error {
+	if hook := *h.beforeRemove; hook != nil {
+		hook(name)
+	}
+	return h.FS.Remove(name)
+}
+
+// A checkpoint that is about to end replaces the refused write's writer, and only the next one logs the write again.
+func TestARefusedWriteThatLandsAfterItsWriterWasReplacedIsSent(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	d := s[2]
+	d.increment("k")
+	awaitCurrent(s...)
+	writer := d.store.Writer()
+	d.beforeRemove = func(name string) {
+		if !strings.HasPrefix(name, "log/") {
+			return
+		}
+		d.beforeRemove = nil
+		d.disk.FailAt(5) // late enough for the write to have reached the disk
+		if _, err := d.Front().Write(t.Context(), []api.Edit{{Op: api.Put, Key: "refused", Doc: []byte(`{}`)}}, "request"); err == nil {
+			t.Error("the write was not refused")
+		}
+		d.disk.Heal()
+	}
+	must(t, d.store.Checkpoint(t.Context()))
+	if d.store.Writer() == writer || d.shows("refused") {
+		t.Fatal("the writer was not replaced before the write landed")
+	}
+	d.publishOwn()
+	d.await("the write lands", func() bool { return d.shows("refused") })
+	s[0].await("the write is sent", func() bool { return s[0].shows("refused") })
 }

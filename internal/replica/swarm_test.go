@@ -31,6 +31,8 @@ type depot struct {
 	busyFor time.Duration
 	// beforeJob, if set, is called as each such job starts.
 	beforeJob func()
+	// beforeRemove, if set, is called before its store deletes a file.
+	beforeRemove func(name string)
 	// foldTakes is added to the time of each fold, however urgently it runs.
 	foldTakes       time.Duration
 	foldBegun       bool
@@ -120,7 +122,7 @@ func newSwarm(t *testing.T, names ...string) []*depot {
 
 func (d *depot) storeConfig() store.Config {
 	return store.Config{
-		FS: d.disk, Name: d.node.Name, Writer: clock.WriterID(d.world.Rand().Uint64() | 1), Now: d.node.Now, Wall: d.wall,
+		FS: hookedDisk{d.disk, &d.beforeRemove}, Name: d.node.Name, Writer: clock.WriterID(d.world.Rand().Uint64() | 1), Now: d.node.Now, Wall: d.wall,
 		Overlay: d.overlay, MaxPromptTurns: d.promptTurns,
 		Superseded: func(list []store.Superseded) error {
 			d.superseded = append(d.superseded, list...)

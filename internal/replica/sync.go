@@ -142,12 +142,16 @@ func (s *syncStore) Clock() clock.Vector {
 // publishOwn hands the relay what clients have written.
 func (r *Replica) publishOwn() {
 	own := r.store.TakeOwn()
-	if writer := r.store.Writer(); writer != r.sync.self { // the store has taken a new one
-		r.sync.self = writer
-		r.sync.published = 0
+	writer := r.store.Writer()
+	// A write that the disk refused may take effect long after its writer has been replaced.
+	isOfAnOldWriter := func(span crdt.Span) bool { return span.Writer != writer }
+	if writer != r.sync.self || slices.ContainsFunc(own, isOfAnOldWriter) {
 		defer r.relay.Reset() // so that it offers what the old one had yet to publish
 	}
-	own = slices.DeleteFunc(own, func(span crdt.Span) bool { return span.Writer != r.sync.self })
+	if writer != r.sync.self { // the store has taken a new one
+		r.sync.self, r.sync.published = writer, 0
+	}
+	own = slices.DeleteFunc(own, isOfAnOldWriter)
 	if len(own) > 0 {
 		r.sync.published = own[len(own)-1].To
 		r.relay.Publish(own)
