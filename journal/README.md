@@ -376,6 +376,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | broken promise | [One flipped bit in the snapshot's index made a cut-off depot refuse everything](bug-one-bad-bit-in-the-index-stops-a-cut-off-depot.md) |
 | 2 | broken promise | [One superseded value that did not compress stopped its depot's list from being copied or read elsewhere, with no alarm](bug-one-large-beaten-value-blocks-the-whole-list.md) |
 | 2 | broken promise | [One odd document stopped the PostgreSQL sink for good](bug-one-odd-document-stops-the-postgresql-sink.md) |
+| 2 | broken promise | [A refused write that took effect later could stay on its own depot, which called itself current](bug-refused-write-of-a-replaced-writer-is-never-sent.md) |
 | 2 | broken promise | [A rejoining depot refused writes and scans with 503 when its clients sent a burst](bug-rejoining-depot-refuses-a-burst-of-clients.md) |
 | 2 | broken promise | [In two cases a returning depot's claims were judged while every client of the node waited](bug-returning-claims-are-judged-under-the-clients-lock.md) |
 | 2 | broken promise | [A returning site with two nodes could take minutes to dial the hub that it was given](bug-returning-depot-takes-minutes-to-find-the-hub.md) |
@@ -418,6 +419,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | security | [Any token that may read could make a node ask the swarm to confirm its data, as often as it liked](bug-read-token-restarts-a-handover.md) |
 | 3 | crash or hang | [A request to compact was never answered at a depot that was cut off between a decision and its snapshot](bug-compact-hangs-at-a-depot-cut-off-in-mid-rollout.md) |
 | 3 | crash or hang | [Two removals at different depots, each allowed by itself, could leave a swarm that could not compact](bug-concurrent-removals-end-compaction.md) |
+| 3 | crash or hang | [Documents stayed refused as `repairing` though their damaged table was gone](bug-keys-stay-withheld-after-their-damaged-table-is-dropped.md) |
 | 3 | crash or hang | [A founder that lagged behind busy members did not vote, so a sound swarm could not make its first epoch](bug-lagging-founder-never-votes.md) |
 | 3 | crash or hang | [While a hub waited for one depot's backlog, all its depots were stale and the timer made no epoch](bug-one-backlog-at-a-hub-stops-compaction.md) |
 | 3 | crash or hang | [Once one document's record passed 256 MiB, no empty disk could join](bug-oversized-document-stops-every-join.md) |

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -93,5 +94,39 @@ func TestNoOneBlockOfASnapshotStopsEveryRead(t *testing.T) {
 			}
 			noError(t, d.disk.FlipBit(name, uint64(8*at)))
 		}
+	}
+}
+
+func TestAKeyIsJudgedAgainOnceAnEpochHasMadeItsDamagedTableNeedless(t *testing.T) {
+	for name, readsMeanwhile := range map[string]bool{"read after the swap": true, "not read till the merge": false} {
+		t.Run(name, func(t *testing.T) {
+			const notes = 200
+			d := newDepot(t, 1, func(cfg *store.Config) { cfg.Overlay.BlockBytes = 512 })
+			d.putNotes(0, notes)
+			noError(t, d.Checkpoint(t.Context()))
+			d.crash() // so that the table is read from the disk
+			table := d.lastFile(".table")
+			parent, m := d.Epoch()
+			id, err := d.Fold(t.Context(), parent, epoch.Plan{Cut: d.Clock(), Voters: m.Voters})
+			noError(t, errors.Join(err, d.claimNotes(0, 1)))
+			noError(t, d.disk.SpoilSector(table, 0))
+			snap, err := d.Shelf().Open(id)
+			noError(t, err)
+			noError(t, d.Adopt(snap))
+			d.Swap(snap)
+			if readsMeanwhile {
+				d.refusedNotes(notes)
+			}
+			if _, damaged := d.Damage(); !damaged {
+				t.Fatal("the judge did not meet the damage")
+			}
+			noError(t, d.Merge(t.Context()))
+			if _, damaged := d.Damage(); damaged {
+				t.Fatal("the merge kept the table")
+			}
+			if refused := d.refusedNotes(notes); len(refused) > 0 {
+				t.Errorf("nothing is damaged any more, yet %v are refused", refused)
+			}
+		})
 	}
 }
