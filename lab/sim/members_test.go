@@ -74,6 +74,7 @@ func TestAnOldCopyAndAnEmptyDiskBesideADestroyedVoter(t *testing.T) {
 	script(t, func(s *swarm) {
 		s.five()
 		gone, old, wiped := s.depots[2], s.depots[3], s.depots[4]
+		old.get() // or its copy would count as an empty disk
 		stale := s.copyOf(old)
 		old.mustSend(increment("n"))
 		s.await("the swarm did not converge", s.converged)
