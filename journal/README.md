@@ -222,6 +222,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [A read error that passed, during a start, made the node delete a sound log](bug-passing-read-error-destroys-sound-writes.md) |
 | 1 | lost data | [A put that was confirmed on two disks lost fields with the first disk, and `Tideline-After` showed it in part](bug-put-confirmed-on-two-disks-is-half-lost.md) |
 | 1 | lost data | [A recovered entry left out lost deletes, and listed values that their writer had removed](bug-recovered-entry-omits-a-lost-delete.md) |
+| 1 | lost data | [A recovered entry removed other depots' fields, and left out some removals that were lost](bug-recovered-entry-removes-what-its-writer-never-saw.md) |
 | 1 | lost data | [A removed field came back, unlisted, when another depot saved the document with If-Match](bug-removal-vanishes-under-a-conditional-put.md) |
 | 1 | lost data | [A write that was confirmed on three disks was lost with one, because a beaten value was withdrawn before its list was copied](bug-replaced-disk-loses-a-shared-write.md) |
 | 1 | lost data | [A founder on a copy from the first day made epochs alone, and its writes never reached the swarm](bug-restored-founder-forks-a-grown-swarm.md) |
@@ -229,6 +230,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [A retry could give a permanent document a deadline that the entry did not show](bug-retry-gives-a-permanent-document-a-hidden-deadline.md) |
 | 1 | lost data | [A quarantined delete was listed as an entry with no values, and a retry by filter deleted the live document](bug-retry-of-an-empty-looking-entry-deletes-a-live-document.md) |
 | 1 | lost data | [A plain edit at a cut-off depot erased a document that the others had renewed](bug-returning-depot-erases-a-renewed-document.md) |
+| 1 | lost data | [Retries in opposite orders still emptied a field, if another write lay between two of them](bug-ring-with-a-write-in-between-loses-every-value.md) |
 | 1 | lost data | [Replacing two disks one after the other, each by the runbook, lost superseded values that were safely on both](bug-rolling-disk-change-loses-beaten-values.md) |
 | 1 | lost data | [Setting a counter in sight of an increment that was later given up erased another depot's increment](bug-set-that-saw-a-lost-increment-erases-another.md) |
 | 1 | lost data | [A depot that restarted alone with its clock reset set deadlines that had passed already](bug-slow-clock-loses-writes-with-a-ttl.md) |

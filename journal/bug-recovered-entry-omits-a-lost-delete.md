@@ -16,6 +16,8 @@ The net effect of the lost changes was worked out by rules of its own. Those kne
 The lost changes are now merged with the document on trial, by the ordinary rules. Whatever of theirs is live is listed, and so is the removal of each field that would go. A counter that would begin afresh is listed with its new value.
 The note that says that something has been listed is now written only after the listing has succeeded. It could overtake that in the queue.
 
+A review added concurrent writes by other depots, and found [removals that were wrongly listed or left out](bug-recovered-entry-removes-what-its-writer-never-saw.md). That is fixed.
+
 ## What it cost
 Nothing.
 

@@ -62,16 +62,51 @@ func (s *State) Recoverable(givenUp []Entry) (left []Entry) {
 	if len(left) == 0 && s.Exists() && !merged.Exists() {
 		return []Entry{{Kind: End, Time: at}}
 	}
+	unseen := s.unseenBy(merged, trial)
 	for _, l := range s.leaves {
 		switch then := merged.shown(l.path); {
-		case l.beaten || sets[l.path]:
+		case l.beaten || sets[l.path] || unseen[l.path]:
 		case adds[l.path] && (then == nil || then.form == formCount && merged.hasReset(l.path, trial)):
 			left = append(left, Entry{Path: l.path, Kind: Value, Time: at, Value: "0"}) // the counter began afresh
-		case then == nil:
+		case then == nil || !adds[l.path] && then.text != l.text && merged.hasRemoved(&l, trial):
 			left = append(left, Entry{Path: l.path, Kind: Removal, Time: at})
 		}
 	}
 	return left
+}
+
+// unseenBy has the fields that the changes on trial would only send to the quarantine, and the objects that
+// hold those. Their writer had not seen them, so to list their removal would have a retry erase them.
+func (s *State) unseenBy(merged *State, trial hadTheyLanded) map[Path]bool {
+	unseen := map[Path]bool{}
+	for _, l := range s.leaves {
+		if l.beaten || l.form == formObject || merged.isRoot(l.from.Incarnation) {
+			continue
+		}
+		if i, found := merged.slot(l.from); found && merged.isLive(i) && !merged.hasResetIn(l.from, trial) {
+			unseen[l.path] = true
+			for above := range l.path.parents() {
+				unseen[above] = true
+			}
+		}
+	}
+	return unseen
+}
+
+// hasRemoved reports whether the changes on trial took what a leaf shows, though others have left something in its field.
+func (s *State) hasRemoved(l *leaf, trial hadTheyLanded) bool {
+	resets := func(e Entry) bool { return e.Kind == Reset && e.Path == l.path && trial.givenUp[e.Dot()] }
+	if l.added.count > 0 && slices.ContainsFunc(s.entries, resets) {
+		return true
+	}
+	i, found := s.slot(l.from)
+	return found && l.form == formValue && s.status[i].wear == removed
+}
+
+// hasResetIn reports whether one of the changes on trial set aside the increments in an entry's field.
+func (s *State) hasResetIn(field *Entry, trial hadTheyLanded) bool {
+	lo, hi := s.field(field.Incarnation, field.Path)
+	return slices.ContainsFunc(s.entries[lo:hi], func(e Entry) bool { return e.Kind == Reset && trial.givenUp[e.Dot()] })
 }
 
 // withoutRetries leaves out retries and discards, since their entries are still listed.

@@ -1,8 +1,11 @@
 package crdt
 
+import "slices"
+
 // Say two entries have a value for one field, and two depots retry both in opposite orders. Each value has then
 // replaced a twin of the other, and if that took all the twins the field would have neither. This is a *ring*.
 // A copy that was overwritten in one takes no twin with it, so each depot's last retry shows, or is listed as a conflict.
+// Other writes may lie between two retries, so a retry also counts as writing over the replaced copies that no other has named.
 // Increments need no such rule, since they replace nothing by themselves.
 
 // isField reports whether a note is of a value or an object in a field.
@@ -16,10 +19,16 @@ func (s *State) overwrittenBy(notes []note) (places []copyPlace) {
 			extents = append(extents, extent(n.path, n.form))
 		}
 	}
-	written := newPathSet(extents)
+	written, named := newPathSet(extents), map[copyPlace]bool{}
+	for _, by := range s.copies.settles {
+		for i := 0; i < len(by.overwrote) && by.stands; i++ {
+			named[by.overwrote[i]] = true
+		}
+	}
 	for _, c := range s.copies.list {
-		if c.isField() && s.isInDocument(c) && s.isInSight(c) && written.overlaps(extent(c.path, c.form)) {
-			places = append(places, copyPlace{retry: c.by.dot, path: c.path})
+		place := copyPlace{retry: c.by.dot, path: c.path}
+		if c.isField() && s.isInDocument(c) && written.overlaps(extent(c.path, c.form)) && (s.isInSight(c) || !named[place] && s.isReplaced(c)) {
+			places = append(places, place)
 		}
 	}
 	return places
@@ -49,10 +58,13 @@ func (all *copies) successors(by *retried, c *copied) (found []original) {
 
 // findRings sets [copied.inRing].
 func (all *copies) findRings() {
+	if !slices.ContainsFunc(all.list, func(c *copied) bool { return len(all.twins[originOf(&c.note)]) > 1 }) {
+		return
+	}
 	overwritten, next := map[*copied][]original{}, map[original][]original{}
 	for _, by := range all.settles {
 		for _, place := range by.overwrote {
-			if c := all.byPlace[place]; c != nil && by.stands && c.by.stands && len(all.twins[originOf(&c.note)]) > 1 {
+			if c := all.byPlace[place]; c != nil && by.stands && c.by.stands {
 				successors := all.successors(by, c)
 				overwritten[c] = append(overwritten[c], successors...)
 				next[originOf(&c.note)] = append(next[originOf(&c.note)], successors...)

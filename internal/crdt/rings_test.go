@@ -31,6 +31,30 @@ func TestRetriesInOppositeOrdersLoseNoValue(t *testing.T) {
 			2 retry
 			epochs at 2
 			heal => {"x":4}`,
+		"a set in between": plain + `
+			heal
+			1 retry
+			1 patch {"x":9}
+			epochs at 1
+			1 retry
+			epochs at 1
+			2 retry last
+			2 retry
+			epochs at 2
+			heal => conflict /x=4; {"x":3}`,
+		"a single retry in between": deleted + `
+			2 patch {"x":2}
+			3 patch {"x":3}
+			4 patch {"x":4}
+			heal
+			1 retry
+			1 retry
+			epochs at 1
+			1 retry
+			2 retry last
+			2 retry
+			epochs at 2
+			heal => conflict /x=4; {"x":2}`,
 		"three depots": deleted + `
 			2 patch {"x":2}
 			3 patch {"x":3}

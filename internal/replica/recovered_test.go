@@ -292,3 +292,34 @@ func checkRecoveryOfRandomEdits(t *testing.T, random *rand.Rand, withConditions 
 		}
 	}
 }
+
+func TestARecoveredEntryRemovesWhatItsWriterRemovedAndNoMore(t *testing.T) {
+	edit := func(op api.Op, key, doc string) api.Edit {
+		return api.Edit{Op: op, Key: "doc/" + key, Doc: []byte(doc)}
+	}
+	c := newConvoy(t, func(home *depot) {
+		home.sendEdit(api.Put, "doc/replaced", `{"old":1}`)
+		home.sendEdit(api.Increment, "doc/counter", `{"n":100}`)
+	})
+	claim := edit(api.Put, "claimed", `{"mine":1}`)
+	claim.IfAbsent = true
+	c.doomed(claim, api.Edit{Op: api.Delete, Key: "doc/replaced"}, edit(api.Patch, "counter", `{"n":null}`))
+	c.doomed(edit(api.Put, "replaced", `{"mine":1}`))
+	c.hurt.sendEdit(api.Put, "sound", `{}`)
+	c.leaves(c.ship)
+	c.leaves(c.tug)
+	c.home.sendEdit(api.Put, "doc/claimed", `{"theirs":2}`)
+	c.home.sendEdit(api.Patch, "doc/replaced", `{"theirs":2}`)
+	c.home.sendEdit(api.Increment, "doc/counter", `{"n":8}`)
+	c.giveUp()
+	c.returns(c.ship)
+	listed := map[string]string{}
+	for _, e := range c.home.quarantine() {
+		listed[e.Key] = string(e.Doc)
+	}
+	for key, want := range map[string]string{"doc/claimed": `{"mine":1}`, "doc/replaced": `{"mine":1,"old":null}`, "doc/counter": `{"n":null}`} {
+		if listed[key] != want {
+			t.Errorf("%s is listed as %q, and not as %s", key, listed[key], want)
+		}
+	}
+}

@@ -83,12 +83,14 @@ func (k *key) isSurelyOneWith(v, twin *value) bool {
 }
 
 // mayLeadBackTo reports whether r is a retry whose value over v has a twin that v's own write, or a twin of that, wrote over.
-// Retries in opposite orders make such a ring. More retries may lie in between.
+// Retries in opposite orders make such a ring. More retries may lie in between, and so may a plain write that the next retry held.
 func (k *key) mayLeadBackTo(v *value, r *edit, seen map[*edit]bool) bool {
-	if r.Op != Retry || seen[r] || !k.holds(r) {
+	if seen[r] || !k.holds(r) {
 		return false
 	}
-	seen[r] = true
+	if seen[r] = true; r.Op != Retry {
+		return !r.ends() && slices.ContainsFunc(k.edits, func(next *edit) bool { return next.Op == Retry && next.holds(r) && k.mayLeadBackTo(v, next, seen) })
+	}
 	return slices.ContainsFunc(r.values, func(w *value) bool {
 		leadsBack := func(twin *value) bool {
 			return slices.ContainsFunc(twin.mayReplace, func(next *edit) bool { return k.mayLeadBackTo(v, next, seen) })
