@@ -227,6 +227,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [A write that was confirmed on three disks was lost with one, because a beaten value was withdrawn before its list was copied](bug-replaced-disk-loses-a-shared-write.md) |
 | 1 | lost data | [A founder on a copy from the first day made epochs alone, and its writes never reached the swarm](bug-restored-founder-forks-a-grown-swarm.md) |
 | 1 | lost data | [If two depots retry two entries for one field in opposite orders, the field loses both values](bug-retries-in-opposite-orders-lose-both-values.md) |
+| 1 | lost data | [A field loses both values if a retry writes over a set that had replaced another depot's retry of the same entry](bug-retry-and-set-that-replace-each-other-empty-a-field.md) |
 | 1 | lost data | [A retry could give a permanent document a deadline that the entry did not show](bug-retry-gives-a-permanent-document-a-hidden-deadline.md) |
 | 1 | lost data | [A quarantined delete was listed as an entry with no values, and a retry by filter deleted the live document](bug-retry-of-an-empty-looking-entry-deletes-a-live-document.md) |
 | 1 | lost data | [A plain edit at a cut-off depot erased a document that the others had renewed](bug-returning-depot-erases-a-renewed-document.md) |

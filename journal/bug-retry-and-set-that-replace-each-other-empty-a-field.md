@@ -1,10 +1,10 @@
 # A field loses both values if a retry writes over a set that had replaced another depot's retry of the same entry
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
-**Exposed:** It takes two depots that retry one entry, a third that sets the field after the first retry, and that set reaching the second depot ahead of that retry.
+**Exposed:** It took two depots that retry one entry, a third that sets the field after the first retry, and that set reaching the second depot ahead of that retry.
 
 ## How it showed
 
@@ -16,13 +16,12 @@ The set replaced one copy, and so its twin. The twin had replaced the set. It is
 
 ## The fix
 
-Naming the copies that were replaced before a retry [closed the other rings](bug-ring-with-a-write-in-between-loses-every-value.md), but not this one. Left to try: a retry notes the changes that are named by the values which it
-writes over, and that it does not hold. A twin among those is in a ring. That covers one set in between; for several, it could note how much it holds of each writer in the field.
+A retry also names the changes that it lacks, and that the values which it writes over had replaced. A twin among those is in a ring, so the second retry shows.
 
 ## What it cost
 
-Nothing.
+About 12 bytes and a path for each such change.
 
 ## The test
 
-The reproduction is `lab/bugs/testdata/retry-and-set-that-replace-each-other-empty-a-field`.
+`TestRetriesInOppositeOrdersLoseNoValue` in `internal/crdt`, and the reproduction `lab/bugs/testdata/retry-and-set-that-replace-each-other-empty-a-field`.

@@ -17,7 +17,7 @@ One depot retried `{"x":3}`, set `x` to 9, and retried `{"x":4}`. Another retrie
 ## The fix
 
 A ring is followed through all copies. And a retry also names the copies in its field that have been replaced already, unless an earlier retry has named them. The model allows a plain write in a ring.
-A ring whose writers had not seen the copies is [still open](bug-retry-and-set-that-replace-each-other-empty-a-field.md).
+A ring whose writers had not seen the copies is [another bug](bug-retry-and-set-that-replace-each-other-empty-a-field.md).
 
 ## What it cost
 

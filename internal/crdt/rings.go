@@ -1,6 +1,10 @@
 package crdt
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
 
 // Say two entries have a value for one field, and two depots retry both in opposite orders. Each value has then
 // replaced a twin of the other, and if that took all the twins the field would have neither. This is a *ring*.
@@ -14,10 +18,13 @@ func (n *note) isField() bool { return n.path != "" && (n.form == formValue || n
 // overwrittenBy lists the copies in the document that a retry with these notes writes over.
 func (s *State) overwrittenBy(notes []note) (places []copyPlace) {
 	var extents []Path
-	for i := 0; i < len(notes) && len(s.copies.list) > 0; i++ {
+	for i := range notes {
 		if n := &notes[i]; n.isField() {
 			extents = append(extents, extent(n.path, n.form))
 		}
+	}
+	if len(extents) == 0 {
+		return nil
 	}
 	written, named := newPathSet(extents), map[copyPlace]bool{}
 	for _, by := range s.copies.settles {
@@ -29,6 +36,28 @@ func (s *State) overwrittenBy(notes []note) (places []copyPlace) {
 		place := copyPlace{retry: c.by.dot, path: c.path}
 		if c.isField() && s.isInDocument(c) && written.overlaps(extent(c.path, c.form)) && (s.isInSight(c) || !named[place] && s.isReplaced(c)) {
 			places = append(places, place)
+		}
+	}
+	return append(places, s.replacedUnheard(written)...)
+}
+
+// replacedUnheard lists the changes that have yet to arrive, and that the writers of some fields' values had replaced. They may be copies.
+func (s *State) replacedUnheard(written pathSet) (places []copyPlace) {
+	sets := map[clock.Dot]bool{}
+	for _, l := range s.leaves {
+		if l.form != formCount && written.overlaps(extent(l.path, l.form)) {
+			sets[l.from.Dot()] = true
+		}
+	}
+	for i := 0; i < len(s.entries) && len(sets) > 0; i++ {
+		e := &s.entries[i]
+		if !sets[e.Dot()] || e.Kind != Removal && e.Kind.class() != Value || !written.overlaps(e.Path) {
+			continue
+		}
+		for _, named := range e.CausalContext {
+			if !s.outlook.Covers(named) {
+				places = append(places, copyPlace{retry: named, path: e.Path})
+			}
 		}
 	}
 	return places

@@ -55,6 +55,17 @@ func TestRetriesInOppositeOrdersLoseNoValue(t *testing.T) {
 			2 retry
 			epochs at 2
 			heal => conflict /x=4; {"x":2}`,
+		"a set that was heard without the copy that it replaced": deleted + `
+			3 patch {"x":3}
+			1 put {}
+			heal
+			1 retry
+			4 hears 1
+			4 patch {"x":9}
+			2 overhears 4
+			2 retry
+			epochs at 2
+			heal => {"x":3}`,
 		"three depots": deleted + `
 			2 patch {"x":2}
 			3 patch {"x":3}

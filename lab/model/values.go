@@ -83,13 +83,13 @@ func (k *key) isSurelyOneWith(v, twin *value) bool {
 }
 
 // mayLeadBackTo reports whether r is a retry whose value over v has a twin that v's own write, or a twin of that, wrote over.
-// Retries in opposite orders make such a ring. More retries may lie in between, and so may a plain write that the next retry held.
+// Retries in opposite orders make such a ring. More retries may lie in between, and so may plain writes, each held by the next.
 func (k *key) mayLeadBackTo(v *value, r *edit, seen map[*edit]bool) bool {
 	if seen[r] || !k.holds(r) {
 		return false
 	}
 	if seen[r] = true; r.Op != Retry {
-		return !r.ends() && slices.ContainsFunc(k.edits, func(next *edit) bool { return next.Op == Retry && next.holds(r) && k.mayLeadBackTo(v, next, seen) })
+		return !r.ends() && slices.ContainsFunc(k.edits, func(next *edit) bool { return next.holds(r) && k.mayLeadBackTo(v, next, seen) })
 	}
 	return slices.ContainsFunc(r.values, func(w *value) bool {
 		leadsBack := func(twin *value) bool {
