@@ -19,6 +19,9 @@ The epoch dropped the third depot's copy, since its twin had been replaced. A no
 None has landed. A fold could mark the note of a copy that went only with its twin, so that it does not read as replaced itself.
 Or no copy of an original that is in a ring could take a twin. A trial of that kept the value, but a delete no longer held for both retries.
 
+Two more trials kept the value. In the first, only a copy that a fold had dropped took no twin; but that depends on what a replica still stores, and in 25 of 29,343 random stories a fold changed the document or replicas differed.
+In the second, no copy of an original in a ring takes a twin unless its document was deleted. That passed 34,335 stories, but a tenth of them ended differently, and in the one that we read a removed value came back. It has not been reviewed, and has not landed.
+
 ## What it cost
 
 Nothing.

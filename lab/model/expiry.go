@@ -330,7 +330,7 @@ func (k *key) checkExpiry() {
 }
 
 // epochExpiredBefore reports whether some epoch had all that a renewal builds on, lacked
-// the renewal itself, and was agreed after every deadline that it held for the key.
+// the renewal itself, and was agreed after every deadline that it held for the key had surely passed.
 func (k *key) epochExpiredBefore(renewal *edit) bool {
 	return slices.ContainsFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool {
 		// A fold leaves a document alone while any write to it waits, since that may be a renewal.
@@ -345,7 +345,7 @@ func (k *key) epochExpiredBefore(renewal *edit) bool {
 		hadADeadline := false
 		for _, e := range k.edits {
 			inCut := epoch.Cut.Covers(e.write.ID)
-			if e == renewal && inCut || renewal.holds(e) && !inCut || inCut && (e.TTL <= 0 || e.deadline() >= epoch.Time) {
+			if e == renewal && inCut || renewal.holds(e) && !inCut || inCut && (e.TTL <= 0 || e.deadline() >= epoch.Time || k.latestDeadline(e) > epoch.Time) {
 				return false
 			}
 			hadADeadline = hadADeadline || inCut
