@@ -29,6 +29,12 @@ import (
 // " | j " goes on with key j. "S3" stands for the set of 3*SetUnit, and "S3+5" has increments too.
 // Every line takes a second.
 var stories = map[string]string{
+	"a write to another field closes no ring of retries": `
+		a put {}; a > b; b shows {}; a delete; b patch {"x":"b"}; a > b; b > a; b > c
+		a shows - deleted:{"x":"b"}; b shows - deleted:{"x":"b"}
+		a retry deleted; a shows {"x":"b"}; a patch {"x":"new"}; a > c; c shows {"x":"new"}
+		c patch {"y":"c"}; c >> b; b shows - deleted:{"x":"b"}; b retry deleted; a > b
+		b not NothingComesBack: {"x":"b","y":"c"} /x="new"`,
 	"the later of two values shows, and the other is kept": `
 		a put {"v":"old"}; a > b; b shows {"v":"old"}
 		a patch {"v":"first"}; b patch {"v":"second"}; a > c; b > c; b > a

@@ -89,7 +89,9 @@ func (k *key) mayLeadBackTo(v *value, r *edit, seen map[*edit]bool) bool {
 		return false
 	}
 	if seen[r] = true; r.Op != Retry {
-		return !r.ends() && slices.ContainsFunc(k.edits, func(next *edit) bool { return next.holds(r) && k.mayLeadBackTo(v, next, seen) })
+		return !r.ends() && slices.ContainsFunc(k.edits, func(next *edit) bool {
+			return next.holds(r) && (next.Op == Retry || overlapsAny(next.changes, v.path)) && k.mayLeadBackTo(v, next, seen)
+		})
 	}
 	return slices.ContainsFunc(r.values, func(w *value) bool {
 		leadsBack := func(twin *value) bool {
