@@ -85,11 +85,6 @@ func (j *judge) diskFailing(node int, t0, t1 float64) bool {
 	return last != nil && (last.Who != "disk works" || last.T0 > t0)
 }
 
-func (j *judge) clockWrong(node int, t float64) bool {
-	last := j.previous(node, t, "clock wrong", "clock right")
-	return last != nil && last.Who == "clock wrong"
-}
-
 // mistimed says whether a write's timestamp may be off: it was made after some clock went wrong, and before the epoch after that clock was mended.
 func (j *judge) mistimed(w *write) bool {
 	return slices.ContainsFunc(j.faults, func(f *Event) bool {

@@ -230,11 +230,6 @@ func (h *history) sameLife(k, m *move) bool {
 	})
 }
 
-// shownInEpoch says that an epoch may have shown m before k arrived. The contract then lets k replace it unlisted.
-func (h *history) shownInEpoch(m, k *move, t float64) bool {
-	return h.mayBeLater(k.write, m.write) && h.epochWithout(m.write, k.write, t)
-}
-
 // epochSlack is how long an epoch may exist before any answer names it.
 const epochSlack = 0.5
 
@@ -284,7 +279,7 @@ func (h *history) mayBeGone(m *move, t float64, counts func(k *move) bool) bool 
 			if k.t0 > t || !h.mayReplace(k, m) {
 				return false
 			}
-			return h.mayHaveSeen(k.write, m.write) && counts(k) || k.overlaps(m) && !m.increments() && h.shownInEpoch(m, k, t) && counts(k)
+			return h.mayHaveSeen(k.write, m.write) && counts(k)
 		})
 }
 
@@ -299,9 +294,8 @@ func (h *history) mayExpire(m, k *move, t float64) bool {
 // mayBeDue says whether the deadline that k set can have passed by a time, and covered m's value.
 func (h *history) mayBeDue(m, k *move, t float64) bool {
 	ttl, err := time.ParseDuration(k.TTL)
-	offTime := h.clockWrong(k.Node, k.t0) || h.clockWrong(k.Node, k.T1) // a wrong clock may give a wrong deadline
 	inTime := k.t0+ttl.Seconds() <= t+0.05 && m.t0 <= k.T1+ttl.Seconds()+0.05
-	return err == nil && (inTime || offTime) && (k == m || h.mayHaveSeen(k.write, m.write) || h.mayHaveSeen(m.write, k.write))
+	return err == nil && inTime && (k == m || h.mayHaveSeen(k.write, m.write) || h.mayHaveSeen(m.write, k.write))
 }
 
 // mayOutlast says whether o can have given the document longer to live than k did.
@@ -415,8 +409,7 @@ func (h *history) judgeOwnRead(e *Event) {
 	}
 	accounted := func(m *move) bool {
 		return kept[m.value] || len(a.Quarantined) > 0 && (listed == nil || listed[m.value] || listed["?"]) || h.mayLackRenewal(m, e) ||
-			h.mayBeGone(m, e.T1, func(k *move) bool { return h.mayHold(e.Node, e.Run, e.T1, k.write) }) ||
-			h.clockWrong(e.Node, e.T1) && h.some(func(k *move) bool { return k.TTL != "" }) // a fast clock may hide a document early
+			h.mayBeGone(m, e.T1, func(k *move) bool { return h.mayHold(e.Node, e.Run, e.T1, k.write) })
 	}
 	for _, m := range h.moves {
 		if m.acked && m.A().Change == e.Head["Tideline-After"] && len(h.settles) == 0 {

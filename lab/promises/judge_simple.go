@@ -349,15 +349,15 @@ func (j *judge) judgeLeases() {
 	}
 	for _, e := range j.calls {
 		for _, row := range rows(e) {
-			if deadline, err := time.Parse(time.RFC3339Nano, row.Expires); err == nil && !j.clockWrong(e.Node, e.T1) {
+			if deadline, err := time.Parse(time.RFC3339Nano, row.Expires); err == nil {
 				j.expect(j.wall+e.T0 < float64(deadline.UnixMilli())/1e3+0.05, P(58), "a document shows after its deadline", row.Key, row.Expires, e)
 			}
 		}
 		if w := writes[e]; w != nil {
-			if j.expect(!w.refused || j.hiddenEarly(last[w.edits[0].Key], w), P(58, 46), "a key that had expired could not be claimed", w); !w.refused {
+			if j.expect(!w.refused, P(58, 46), "a key that had expired could not be claimed", w); !w.refused {
 				last[w.edits[0].Key] = w
 			}
-		} else if w := last[keyOf(e)]; w != nil && w.before(e) && e.read() && !j.clockWrong(e.Node, e.T1) && !j.clockWrong(w.Node, w.t0) && !j.clockWrong(w.Node, w.T1) {
+		} else if w := last[keyOf(e)]; w != nil && w.before(e) && e.read() {
 			ttl, _ := time.ParseDuration(w.edits[0].TTL)
 			if e.T1 < w.t0+ttl.Seconds()-0.05 {
 				j.expect(same(e.A().Doc, w.edits[0].Doc) && e.A().Expires != "" || len(e.A().Quarantined) > 0, P(58, 25), "a document went before its deadline", w, e)
@@ -366,15 +366,6 @@ func (j *judge) judgeLeases() {
 			}
 		}
 	}
-}
-
-// hiddenEarly says whether a claim met a lease that was still live, at a node whose wrong clock may have hidden that lease a moment before.
-func (j *judge) hiddenEarly(lease, claim *write) bool {
-	if lease == nil {
-		return false
-	}
-	ttl, _ := time.ParseDuration(lease.edits[0].TTL)
-	return j.clockWrong(claim.Node, claim.t0) && claim.t0 < lease.T1+ttl.Seconds()
 }
 
 func (j *judge) judgeDuels() {

@@ -114,6 +114,13 @@ var flaws = []flaw{
 			return entriesOf(p.audits[1].entries[0][h.key])[m.value] && !h.mayBeGone(m, 1e9, func(*move) bool { return true }) && p.atRest(h.key, "entries", drop)
 		})
 	}},
+	{1, "a value that an epoch had shown loses a race, and is in no list", func(p *planter) bool {
+		return p.someMove("fields", func(h *history, m *move, rest values) bool {
+			return h.beaten(p.audits[1])[m.value] && !rest[m.value] && !h.mayBeGone(m, 1e9, func(*move) bool { return true }) &&
+				h.some(func(k *move) bool { return k.overlaps(m) && k.t0 > m.T1 && h.epochWithout(m.write, k.write, 1e9) }) &&
+				p.atRest(h.key, "entries", drop) && p.atRest(h.key, "docs", func(row doc) bool { delete(row, "conflicts"); return true })
+		})
+	}},
 	{4, "an increment counts twice everywhere", func(p *planter) bool {
 		return p.atRest("sum/0", "docs", func(row doc) bool { addTo(row["doc"], "all", 1); return true })
 	}},
