@@ -1,6 +1,6 @@
 # An edit shows in spite of a delete that it raced, if an epoch has brought back a creation that was quarantined when the delete was made
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -17,18 +17,22 @@ The check against the promises met it in `access`, seed 822574, on the key `mix/
 
 ## The cause
 
-This is read from the behaviour, and has not been traced in the code. The delete ends only the creation that showed. The patch goes with the older one, which the epoch brought back, and so it survives with that.
-
-It can be argued that this is right, since the document does not stay deleted in any case. But P39 makes no such exception, and nor does `docs/promises.md`.
+An edit of a merged document is written to one of its creations. A delete ended only those that showed at its depot, and left one that had lost, though that was not final. When the loss was overturned, the creation came back with every edit that had gone into it.
+The same could happen with no epoch, to a creation in a conditional batch that had fallen where the delete was made.
 
 ## The fix
 
-None has been tried. An edit of a merged document could fall if a delete that it raced ends any creation that it was shown. That must not quarantine edits that race nothing.
+A plain delete now ends every plain creation that its depot holds and that could yet merge with the document (`crdt/merged.go`). That End takes no values, since its writer was not shown them. While the creation stays lost the End changes nothing, not even the entry's reason.
+If the creation was part of a conditional batch, the batch can no longer stand again, unless an epoch has made it final (`crdt/stake.go`). A delete with a condition needs none of this: it loses to such a creation.
+
+Two other ways were weighed. The editor cannot choose a safe creation to write to, because it may not have heard which one lost. And to quarantine the edit alone would need an incarnation of its own for every merged document, which claims, deadlines and versions would all have to know of.
 
 ## What it cost
 
-Nothing yet.
+One End for each such creation, once, and a flag in its format. The creation's own values stay listed, as `deleted`, where they used to come back: so the document stays deleted. If a final batch had made it, that batch loses this part, as to any plain delete that comes late.
+The replay now watches the keys that a conditional batch creates without a condition.
 
 ## The test
 
-`lab/bugs/testdata/edit-outlives-a-delete-in-a-creation-that-came-back`, which is expected to fail.
+`TestAnEditThatRacedADeleteDoesNotShowInACreationThatComesBack` and `TestADeleteEndsTheCreationOfABatchThatMayYetStand` in `internal/crdt`, and the model's rule `foundNothingNewTo`.
+The reproduction is `lab/bugs/testdata/edit-outlives-a-delete-in-a-creation-that-came-back`. It had expected the older creation to come back without the edit, and now expects both to be listed.

@@ -51,7 +51,7 @@ func (w *witness) tidy() {
 // witnessOf is what the End of an incarnation must say of the transactions that edited or claimed it.
 func (s *State) witnessOf(l *incarnation) (w witness) {
 	note := func(i int) {
-		if e := &s.entries[i]; l.created == nil || !together(e, l.created) || e.Kind == Seal { // nobody ends an incarnation without having seen its creation
+		if e := &s.entries[i]; l.created == nil || !together(e, l.created) || e.Kind == Seal || l.fate == lost { // see [stake.isRacedBy]
 			w.note(s, i)
 		}
 	}
@@ -105,11 +105,12 @@ type ender struct {
 	ending
 }
 
-// editors yields the batches that edit an incarnation.
-func (r *Replay) editors(l life) iter.Seq[clock.Dot] {
-	return func(yield func(clock.Dot) bool) {
-		for batch := range r.members(editorList + string(l)) {
-			if !yield(dotOfKey(batch)) {
+// stakesIn yields the batches that have a stake in an incarnation.
+func (r *Replay) stakesIn(l life) iter.Seq[stake] {
+	return func(yield func(stake) bool) {
+		prefix := editorList + string(l)
+		for batch, detail, found := r.items.After(prefix, ""); found; batch, detail, found = r.items.After(prefix, batch) {
+			if !yield(stakeOf(dotOfKey(batch), detail)) {
 				return
 			}
 		}
@@ -143,14 +144,18 @@ func (r *Replay) endedBy(id clock.Dot) iter.Seq[life] {
 func (r *Replay) noteEditor(rec *record) {
 	for i := range rec.parts {
 		p := &rec.parts[i]
-		if (len(p.edited) > 0 || p.is(hasLifespan|cutsShort)) && !r.has(watchedList+p.key) {
+		watches := p.is(hasLifespan | cutsShort)
+		for l, stake := range rec.stakes(p) {
+			r.items.Set(editorList+string(l)+dotKey(rec.id), stake.detail())
+			watches = true
+		}
+		if watches && !r.has(watchedList+p.key) {
 			for _, list := range [...]string{watchedList, unfetchedList, unfoldedList} {
 				r.items.Set(list+p.key, "")
 			}
 		}
-		for _, incarnation := range p.edited {
+		if len(p.edited) > 0 {
 			r.wholes.set(rec.id, Landed)
-			r.items.Set(editorList+string(lifeOf(p.key, incarnation))+dotKey(rec.id), "")
 		}
 		if p.is(hasLifespan) {
 			r.items.Set(dependantList+string(p.kin())+dotKey(rec.id), "")
@@ -263,9 +268,9 @@ func (r *Replay) noteEnding(e *Entry) {
 		r.rejudge(end.txn)
 	}
 	r.items.Set(item, string(append(appendDotKey(nil, end.txn), byte(e.Kind)))+detail)
-	for batch := range r.editors(l) {
-		if !end.sawStanding(batch) {
-			r.rejudge(batch)
+	for stake := range r.stakesIn(l) {
+		if stake.isRacedBy(end) {
+			r.rejudge(stake.batch)
 		}
 	}
 }
@@ -290,8 +295,8 @@ func (r *Replay) missedBy(id clock.Dot) iter.Seq[clock.Dot] {
 	return func(yield func(clock.Dot) bool) {
 		for l := range r.endedBy(id) {
 			own := slices.DeleteFunc(r.enders(l), func(end ender) bool { return end.txn != id })
-			for batch := range r.editors(l) {
-				if slices.ContainsFunc(own, func(end ender) bool { return !end.sawStanding(batch) }) && !yield(batch) {
+			for stake := range r.stakesIn(l) {
+				if slices.ContainsFunc(own, stake.isRacedBy) && !yield(stake.batch) {
 					return
 				}
 			}
@@ -310,8 +315,8 @@ func (r *Replay) rejudgeRivals(at turn, rec *record) {
 		ifLater(batch)
 	}
 	for i := range rec.parts {
-		for _, incarnation := range rec.parts[i].edited {
-			for _, end := range r.enders(lifeOf(rec.parts[i].key, incarnation)) {
+		for l := range rec.stakes(&rec.parts[i]) {
+			for _, end := range r.enders(l) {
 				ifLater(end.txn)
 			}
 		}
@@ -324,16 +329,16 @@ func (r *Replay) tearsABatch(at turn, rec *record) bool {
 		t := r.find(id)
 		return t != nil && t.verdict == Stands && t.turn() < at
 	}
+	takesEffect := func(end ender) bool {
+		return end.txn == (clock.Dot{}) || standsBefore(end.txn) || r.lands(end.txn)
+	}
 	for i := range rec.parts {
-		for _, incarnation := range rec.parts[i].edited {
-			takesEffect := func(end ender) bool {
-				return end.txn == (clock.Dot{}) || standsBefore(end.txn) || r.lands(end.txn)
-			}
-			l := lifeOf(rec.parts[i].key, incarnation)
-			if r.isForgotten(l, incarnation) {
-				return true
-			}
-			if slices.ContainsFunc(r.enders(l), func(end ender) bool { return !end.sawStanding(rec.id) && takesEffect(end) }) {
+		p := &rec.parts[i]
+		if slices.ContainsFunc(p.edited, func(incarnation clock.Dot) bool { return r.isForgotten(lifeOf(p.key, incarnation), incarnation) }) {
+			return true
+		}
+		for l, stake := range rec.stakes(p) {
+			if slices.ContainsFunc(r.enders(l), func(end ender) bool { return stake.isRacedBy(end) && takesEffect(end) }) {
 				return true
 			}
 		}

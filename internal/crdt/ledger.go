@@ -34,7 +34,7 @@ const (
 	unfetchedList = "c" // such a key, that has yet to be read from the changes
 	unfoldedList  = "f" // or from the snapshot
 	createdList   = "b" // a [life] whose creation the snapshot holds. It has a value if it stands there
-	editorList    = "e" // a life, and a batch that edits it
+	editorList    = "e" // a life, and a batch that edits it, whose value is its [stake]
 	enderList     = "n" // a life, and a change that ends it, whose value is its [ender]
 	sealList      = "a" // a life, and a final batch whose [Seal] is its value
 	endedList     = "d" // a transaction, and a life that it ends

@@ -47,7 +47,9 @@ func (o *outcomes) mayFell(other, e *edit) bool {
 func (o *outcomes) mayTear(d, e *edit) bool {
 	// Only a write with a condition ends an expired document for certain. Otherwise that is left to its deadline.
 	mayEnd := d.deletes() && d.existed || d.settles() || d.mayClear && d.write.isClaim()
-	return e.existed && mayEnd && !d.saw(e) && !e.saw(d)
+	// A plain delete also ends a plain creation that its depot has, even if that has lost there.
+	endsCreation := e.creates() && !e.Conditional && d.ends() && !d.Conditional && d.holds(e)
+	return (e.existed && mayEnd || endsCreation) && !d.saw(e) && !e.saw(d)
 }
 
 // mayShorten reports whether t gave e's document an earlier deadline than e left it with, without having seen e.

@@ -72,6 +72,8 @@ type edit struct {
 	before []outcome
 	// shown and quarantined are the atoms that the writer could read. Conflicts count as shown.
 	shown, quarantined map[atom]bool
+	// surelyShown is those of the earlier values that it was shown, as no other write had their atoms.
+	surelyShown []*value
 	// found is the creations that may have made the document that it found, and
 	// version is that document's, if known.
 	found   []*edit
@@ -407,6 +409,9 @@ func (e *edit) relateTo(other *edit, sources map[atom]int) {
 		replacedAlready := sources[v.atom] > 1 && !then.fell && !then.quarantined && slices.ContainsFunc(v.mayReplace, e.holds)
 		if e.writesOver(v) && (e.knowsOf(v) || replacedAlready) {
 			v.mayReplace = append(v.mayReplace, e)
+		}
+		if wasOnShow && sources[v.atom] == 1 {
+			e.surelyShown = append(e.surelyShown, v)
 		}
 		if wasOnShow && overlapsAny(e.changes, v.path) {
 			v.replace = append(v.replace, e)

@@ -19,5 +19,5 @@ func TestBugAnEditThatRacedADeleteDoesNotShow(t *testing.T) {
 		b shows k {"a":1,"c":1}, lost-claim delete, lost-claim {"claim":1}
 		b patch k {"raced":1}
 		a sync b
-		a shows k {"a":1}, deleted {"raced":1}, lost-claim delete, lost-claim {"claim":1}`)
+		a shows k absent, deleted {"a":1}, deleted {"raced":1}, lost-claim delete, lost-claim {"claim":1}`)
 }

@@ -1,0 +1,37 @@
+package crdt
+
+// Plain creations of one key merge, and an edit of that document is written to just one of them. So a delete must
+// end every creation that its writer holds and that another depot may show as part of the document, or an edit
+// that raced it could stay. That includes those that have lost, as long as an epoch or a late rival may overturn that.
+//
+// A creation that has yet to arrive, or waits, is another matter. It is concurrent with the delete,
+// and may well be the next document. It stands, with all that is written to it.
+
+// mayYetMerge reports whether a plain creation has lost, but not for good, and would then be one with the document that shows.
+func (s *State) mayYetMerge(l *incarnation) bool {
+	isPlain := func(l *incarnation) bool { return l.created != nil && l.created.Value == "" }
+	if l.fate != lost || !isPlain(l) || !s.Exists() || !isPlain(s.roots[0]) || s.endedByItsTxn(l.created) {
+		return false
+	}
+	_, foundLost := s.slot(&Entry{Incarnation: l.id, Kind: Lost})
+	fellForGood := s.status[l.lo].verdict == Falls && !s.mayYetStand(l.lo)
+	return !foundLost && !fellForGood && !s.isKeptOut(l)
+}
+
+// isKeptOut reports whether a delete that cannot fall has ended such a creation already.
+func (s *State) isKeptOut(l *incarnation) bool {
+	for i := l.lo; i < l.hi && s.entries[i].Kind <= End; i++ {
+		if keepsOut(&s.entries[i]) && !s.status[i].mayFall {
+			return true
+		}
+	}
+	return false
+}
+
+// keepOut ends such a creation. It takes none of its values, which the writer was not shown, so they stay listed.
+func (ed *editor) keepOut(l *incarnation) {
+	detail := ending{keepsOut: true, witness: ed.witnessOf(l)}
+	ed.emit(Entry{Incarnation: l.id, Kind: End, Time: ed.by.Time, Value: detail.encode()})
+}
+
+func keepsOut(e *Entry) bool { return e.Kind == End && e.Value != "" && endingOf(e).keepsOut }
