@@ -424,6 +424,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [Two removals at different depots, each allowed by itself, could leave a swarm that could not compact](bug-concurrent-removals-end-compaction.md) |
 | 3 | crash or hang | [Documents stayed refused as `repairing` though their damaged table was gone](bug-keys-stay-withheld-after-their-damaged-table-is-dropped.md) |
 | 3 | crash or hang | [A founder that lagged behind busy members did not vote, so a sound swarm could not make its first epoch](bug-lagging-founder-never-votes.md) |
+| 3 | crash or hang | [A depot that lags, and is asked to compact, can seat a newcomer that has been removed](bug-lagging-proposer-seats-a-removed-newcomer.md) |
 | 3 | crash or hang | [While a hub waited for one depot's backlog, all its depots were stale and the timer made no epoch](bug-one-backlog-at-a-hub-stops-compaction.md) |
 | 3 | crash or hang | [Once one document's record passed 256 MiB, no empty disk could join](bug-oversized-document-stops-every-join.md) |
 | 3 | crash or hang | [A long Redis command was parsed again from its start after every read](bug-redis-command-is-parsed-again-at-each-read.md) |
@@ -444,12 +445,14 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A compaction lists, as `expired`, increments that were due to go with their document](bug-fold-lists-increments-that-were-due.md) |
 | 3 | broken promise | [A fourth hub ended the alarm about too few hubs, but took none of the load](bug-fourth-hub-is-given-no-load.md) |
 | 3 | broken promise | [On a full disk, a large change feed gets 507, and then so does a small one](bug-full-disk-refuses-the-change-feed.md) |
+| 3 | broken promise | [A majority of the voters says that it is offline, because depots that have only just joined are gone](bug-lost-newcomers-keep-a-majority-stale.md) |
 | 3 | broken promise | [A single put could make a document of 3 MB](bug-one-put-makes-an-oversized-document.md) |
 | 3 | broken promise | [Once the route to a depot had grown longer, superseded values went to it at 4 KiB a round trip until a restart](bug-pieces-stay-small-on-a-longer-route.md) |
 | 3 | broken promise | [A rebuttal waited for any slow batch, and so could come too late to defend a hold](bug-rebuttal-waits-for-a-slow-write.md) |
 | 3 | broken promise | [A depot proposed a fold of its own that a filled hole had made void, and then blamed its memory](bug-refold-after-lost-write-raises-a-false-alarm.md) |
 | 3 | broken promise | [Refounding on a disk that had joined by a waiver gave a swarm that stayed offline](bug-refounding-on-a-replaced-disk-gives-a-dead-swarm.md) |
 | 3 | broken promise | [A removal that a restart cuts short keeps a newcomer from ever getting a vote](bug-removal-cut-short-keeps-a-newcomer-from-its-seat.md) |
+| 3 | broken promise | [A removal whose depot never returned kept a newcomer from its vote for ever, with no alarm](bug-removal-whose-depot-never-returns-unseats-a-newcomer.md) |
 | 3 | broken promise | [A late renewal in a batch beats a rival batch that had claimed the expired hold](bug-renewing-batch-beats-a-batch-that-claimed-the-expired-hold.md) |
 | 3 | broken promise | [A swarm whose nodes restarted more often than its interval never compacted on its timer](bug-restarts-put-off-compaction-for-ever.md) |
 | 3 | broken promise | [A retry that an epoch holds without what it builds on is neither shown nor listed](bug-retry-that-waits-in-an-epoch-is-not-listed.md) |

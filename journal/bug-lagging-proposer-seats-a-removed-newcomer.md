@@ -1,6 +1,6 @@
 # A depot that lags, and is asked to compact, can seat a newcomer that has been removed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, crash or hang
 
@@ -13,13 +13,23 @@ Of three voters and a newcomer, one voter and the newcomer were removed while an
 A proposer names the voters from its own roster. A removal asks a majority about [the proposals that have been made](bug-removal-during-a-fold-ends-compaction.md), but nothing makes a later proposer ask about removals.
 
 ## The fix
-None has been built. To avoid it, compact at the depot where you made the removal.
 
-Voters cannot simply refuse such a value: once any has accepted it, later ballots may have to propose it again. What is left to try is the removal's own two steps, for a proposer that adds a seat.
-It would tell a majority of its list before it drafts, and leave out those whom they know to be leaving. Or the removal of a newcomer could wait for an epoch that holds its intent.
+A draft that changes the seats gets no hash until a majority of the voters has *cleared* it, which they do during the fold. A voter objects instead if the list names a depot that it knows to be leaving.
+The ballot then stalls, and whoever takes it over drafts afresh. If that one knows no better, it keeps the seats as they are. A proposer now leaves out any depot whose removal has been begun, with a seat or without.
+
+A removal asks a majority about drafts once a majority knows of it. One voter is in both that majority and the one that clears. If it saw the draft first, the removal is checked against the draft. If not, it objects.
+So every removal of a depot on a proposed list has seen that list, and the last of them knows of all the others.
+
+Voters cannot simply refuse to accept such a value: once any has accepted it, later ballots may have to propose it again. Nor would it do for promises to carry the removals, since a ballot may get its promises first and draft afterwards.
+
+**There is still one successor.** The rules of package `paxos` are unchanged. An owner may always delay naming a hash, and may draft any value when no earlier proposal binds it. The fix does only those two things. A proposal that must be made again is not reviewed again.
+
+A voter keeps the drafts that it has seen in memory only, and learns them again from its neighbours. That is as it was for [a removal during a fold](bug-removal-during-a-fold-ends-compaction.md).
 
 ## What it cost
-Nothing yet.
+
+Compaction's frames are version 4, and carry a bit for each voter while a change of seats is reviewed. A draft that is disputed wastes its fold. A voter whose removal is begun and then refused may be without its seat for one epoch.
 
 ## The test
-`lab/bugs/testdata/lagging-proposer-seats-a-removed-newcomer`, which is expected to fail.
+
+`TestALaggingProposerSeatsNoRemovedNewcomer` in `internal/replica`, and `TestSeatsThatNoMajorityClearsAreNeverProposed` in `internal/protocol/compact`. The reproduction is `lab/bugs/testdata/lagging-proposer-seats-a-removed-newcomer`.

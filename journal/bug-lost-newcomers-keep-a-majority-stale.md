@@ -1,6 +1,6 @@
 # A majority of the voters says that it is offline, because depots that have only just joined are gone
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -16,12 +16,19 @@ A node is fresh only with a majority both of its epoch's voters and of the next 
 
 ## The fix
 
-None has been tried. A majority of the present voters that has just promised a ballot knows that there is no such epoch, and could count as proof.
+After 30 s in that state, a voter opens a ballot for a new term. A quorum of promises from voters that have accepted nothing shows that there is no such epoch. If one has accepted an epoch, the ballot finishes that instead.
+The voter then lists the absent newcomers as `joining` again, so that they are neither counted nor seated. Each corrects its own listing when it returns.
+
+It would not have done just to stop counting them. The voters would be current, their timer would make an epoch that seated the lost depots, and that would be [the last](bug-newcomer-lost-before-its-seat-stops-compaction.md).
+
+A sole voter never does this. It has nobody to ask, and a founder that hears fewer than half of its swarm should say that it is stale.
+
+**There is still one successor.** The ballot is the one that any restarted voter opens, and only opened for a new reason. No quorum is counted from the roster.
 
 ## What it cost
 
-Nothing so far.
+The voters are stale for about a minute first. A newcomer that was put off gets its vote from the first epoch after it returns, and not the first after it joined.
 
 ## The test
 
-The reproduction is `lab/bugs/testdata/lost-newcomers-keep-a-majority-stale`.
+`TestAMajorityOfTheVotersGoesOnWithoutLostNewcomers` in `internal/replica`. Beside it, two tests show that voters who may have missed an epoch, and a founder, stay stale. The reproduction is `lab/bugs/testdata/lost-newcomers-keep-a-majority-stale`.

@@ -16,7 +16,7 @@ A proposer leaves out a newcomer whose removal has been begun. Only the start of
 
 ## The fix
 
-Once it has caught up, a depot takes back the removals that its earlier starts left unfinished. If that depot never returns, the removal stays begun, and can only be finished.
+Once it has caught up, a depot takes back the removals that its earlier starts left unfinished. If that depot never returns, [an alarm says what to do](bug-removal-whose-depot-never-returns-unseats-a-newcomer.md).
 
 ## What it cost
 

@@ -14,7 +14,7 @@ A removal was checked only against the present epoch's voters, and a depot with 
 
 ## The fix
 Any depot that wants a vote is now removed in [two steps](bug-concurrent-removals-end-compaction.md). Each voter that is asked also gives the lists of voters that it has seen proposed, and its own if it is on a later epoch. The removal must leave a majority of each.
-A proposer seats no newcomer whose removal has been begun. One that has [not heard of that](bug-lagging-proposer-seats-a-removed-newcomer.md), and proposes only afterwards, still can.
+A proposer seats no newcomer whose removal has been begun. One that has [not heard of that](bug-lagging-proposer-seats-a-removed-newcomer.md), and proposes only afterwards, is stopped by the other voters.
 
 ## What it cost
 To remove a newcomer now takes a majority in touch, or `--force`. If the node stops in the middle, that newcomer gets no seat, and the removal must be run again. The question has one more field, and the answer has the lists.

@@ -13,6 +13,7 @@ import (
 func (r *Replica) ownAlarms() []string {
 	alarms := slices.Sorted(maps.Values(r.epochs.rejected))
 	alarms = append(alarms, r.epochs.unreadable, r.joinAlarm(), r.outgrownAlarm(), r.copyAlarm(), r.removalAlarm(), r.clockAlarm(), r.sizeAlarm(), r.litterAlarm(), r.leavingAlarm())
+	alarms = append(alarms, r.intentAlarms()...)
 	return slices.DeleteFunc(alarms, func(alarm string) bool { return alarm == "" })
 }
 

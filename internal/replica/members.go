@@ -30,9 +30,8 @@ type members struct {
 	newcomers []epoch.Voter
 	// replaced are the voters that have been removed, if there are newcomers.
 	replaced []epoch.Voter
-	// intentsChecked says that no removal is left from this depot's earlier starts.
-	intentsChecked bool
-	dropIntents    chore
+	deferral deferral
+	intents  intents
 	// unread says that the roster has not been read since the node started.
 	unread bool
 	// removed says that this depot has learned of its removal from the swarm.
@@ -108,6 +107,7 @@ func (r *Replica) setRoster(list roster.Roster) {
 	r.members.list = list
 	r.timeOfDay.alone.Store(r.members.alone())
 	r.members.losses = list.Losses()
+	r.members.intents.note(list, r.host.Now())
 	r.members.countVoters(r.manifest)
 	known := make([]mesh.Member, len(list))
 	for i, m := range list {

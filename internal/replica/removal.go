@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
-	"github.com/tidewater-freight/tideline/internal/replica/roster"
 )
 
 // A removal shuts a voter out at once and for good, though its seat lasts until the next epoch. So removals at
@@ -24,6 +22,7 @@ import (
 //
 // The next epoch's voters are named when its fold begins, long before it is committed. So the voters also tell
 // of the lists that they have seen proposed, and a depot that has yet to get its seat is removed in the same way.
+// A list that comes later needs the consent of a majority, which gives none if it names a depot that is leaving.
 
 // removal is one under way.
 type removal struct {
@@ -62,13 +61,9 @@ func decodeLeavers(answer []byte) (l leavers, ok bool) {
 }
 
 func (l *leavers) addList(voters []epoch.Voter) {
-	if !slices.ContainsFunc(l.coming, func(known []epoch.Voter) bool { return sameSeats(known, voters) }) {
+	if !slices.ContainsFunc(l.coming, func(known []epoch.Voter) bool { return epoch.SameSeats(known, voters) }) {
 		l.coming = append(l.coming, voters)
 	}
-}
-
-func sameSeats(a, b []epoch.Voter) bool {
-	return slices.EqualFunc(a, b, func(a, b epoch.Voter) bool { return a.Name == b.Name })
 }
 
 // poll is one round of questions to the voters.
@@ -98,7 +93,7 @@ func (r *Replica) RemoveMember(name string, done func(error)) {
 func newPoll() *poll { return &poll{calls: map[string]call{}} }
 
 func (r *Replica) tendRemovals() {
-	r.dropOldIntents()
+	r.dropDeadIntents()
 	pending := r.removals[:0]
 	for _, m := range r.removals {
 		majority := 2*m.poll.answers > len(m.intent.Voters)
@@ -134,30 +129,6 @@ func (r *Replica) endRemoval(m *removal, finish func(context.Context) error) {
 			}
 		}
 	}, func() { m.done(err) })
-}
-
-// dropOldIntents takes back those that this depot left when it stopped. They would keep a newcomer from its seat for ever.
-// It waits for a proof, since an old disk may have forgotten that the removal was finished.
-func (r *Replica) dropOldIntents() {
-	m := &r.members
-	if !r.proof.holds || m.intentsChecked || m.unread || m.changed.Load() || m.read.running || !m.dropIntents.ready(r) {
-		return
-	}
-	isOld := func(w clock.WriterID) bool {
-		return w != r.cfg.Store.Writer && len(r.writtenBy(clock.Vector{w: 1}, func(name string) bool { return name == r.cfg.Store.Name })) > 0
-	}
-	for _, member := range m.list {
-		for _, writer := range slices.Sorted(maps.Keys(member.Removers)) {
-			if !member.Removed && isOld(clock.WriterID(writer)) {
-				m.dropIntents.start(r, "take back a removal that was cut short", func(context.Context) error {
-					_, err := r.store.WriteSystem(roster.Intent(member.Name, writer, false))
-					return err
-				}, nil)
-				return
-			}
-		}
-	}
-	m.intentsChecked = true
 }
 
 // pollVoters asks those that have yet to answer, if there is word of them. A search for each that is away would flood the swarm.
@@ -199,7 +170,7 @@ func (r *Replica) answerLeavers(request []byte) []byte {
 		answer.addList(r.manifest.Voters)
 	}
 	for _, voters := range r.compact.ProposedVoters() {
-		if r.epoch.Number >= askersEpoch && !sameSeats(voters, r.manifest.Voters) {
+		if r.epoch.Number >= askersEpoch && !epoch.SameSeats(voters, r.manifest.Voters) {
 			answer.addList(voters)
 		}
 	}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -122,5 +124,43 @@ func TestARemovalThatARestartCutShortIsTakenBack(t *testing.T) {
 	a.world.Run(5 * time.Second)
 	if a.compactNow(); len(a.voterNames()) != len(s) {
 		t.Errorf("the voters are %v", a.voterNames())
+	}
+}
+
+// A voter and a newcomer are removed, with no force. A depot that has yet to get those changes is then asked to compact.
+func TestALaggingProposerSeatsNoRemovedNewcomer(t *testing.T) {
+	s := votersAndNewcomers(t, 3, "a", "b", "c", "d")
+	a, laggard := s[0], s[1]
+	split(laggard)
+	a.writeNoise(5000)
+	must(t, a.remove("d"))
+	must(t, a.remove("c"))
+	a.world.Run(5 * time.Second)
+	laggard.node.Path.DownlinkBytesPerSec = 200_000
+	a.world.Heal()
+	_ = laggard.tryToCompact() // it may refuse, so long as the swarm can go on
+	a.world.Run(time.Minute)
+	if err := a.tryToCompact(); err != nil || len(a.voterNames()) != 2 {
+		t.Errorf("the voters are %v, and compaction gives %v", a.voterNames(), err)
+	}
+}
+
+func TestARemovalWhoseDepotNeverReturnsIsAnAlarmUntilThatIsRemoved(t *testing.T) {
+	s := votersAndNewcomers(t, 3, "a", "b", "c", "d")
+	a, remover := s[0], s[2]
+	_, err := remover.Front().BeginRemoval(t.Context(), "d")
+	must(t, err)
+	a.world.Run(5 * time.Second)
+	remover.node.Crash()
+	a.world.Run(unfinishedAfter)
+	a.compactNow()
+	if alarms := a.Status(false).Alarms; len(alarms) != 1 || !strings.HasPrefix(alarms[0], "c began to remove d") {
+		t.Errorf("the voters are %v, and the alarms %q", a.voterNames(), alarms)
+	}
+	must(t, a.remove("c"))
+	a.world.Run(5 * time.Second)
+	a.compactNow()
+	if status := a.Status(false); !slices.Equal(status.Voters, []string{"a", "b", "d"}) || len(status.Alarms) > 0 {
+		t.Errorf("the voters are %v, and the alarms %q", status.Voters, status.Alarms)
 	}
 }

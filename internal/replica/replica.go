@@ -18,7 +18,7 @@
 //	proof.go     how it knows that it has caught up, with goals.go
 //	join.go      when a node with an empty or old disk may serve, with olddisk.go and origin.go
 //	alarms.go    what needs an operator, with status.go and leaving.go
-//	members.go   the roster, and this node's listing in it, with removal.go
+//	members.go   the roster, and this node's listing in it, with newcomers.go, removal.go and intents.go
 //	chores.go    upkeep of the disk, with sweep.go and repair.go
 //	watchers.go  who is told of a change
 //
@@ -236,6 +236,7 @@ func (r *Replica) Tick() {
 	r.rejoin.Tick()
 	r.advance()
 	r.tendRoster()
+	r.deferAbsentNewcomers()
 	r.readNeighboursClocks()
 	r.tendDeadlines()
 	r.tendDisk()

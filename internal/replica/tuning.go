@@ -38,6 +38,10 @@ const (
 	// removeWithin is how long a removal waits for the voters. It asks those of which there has been word within pollHeardWithin.
 	removeWithin    = 25 * time.Second
 	pollHeardWithin = 2 * time.Minute
+	// unfinishedAfter is how long the intent to remove a depot may stand without an alarm. Its remover has long given up by then.
+	unfinishedAfter = 2 * time.Minute
+	// deferNewcomersAfter is how long a majority of the voters stays stale for want of newcomers.
+	deferNewcomersAfter = 30 * time.Second
 	// stuckAfter is how long a node may be unable to store changes, before those behind it are cut off;
 	// or behind its neighbours, before they are stale.
 	stuckAfter = 10 * time.Second

@@ -59,6 +59,11 @@ func Seat(voters []Voter, name string) int {
 	return seat
 }
 
+// SameSeats reports whether two lists name the same depots, whatever their writers.
+func SameSeats(a, b []Voter) bool {
+	return slices.EqualFunc(a, b, func(a, b Voter) bool { return a.Name == b.Name })
+}
+
 // AppendVoters adds a counted list of voters to b.
 func AppendVoters(b []byte, voters []Voter) []byte {
 	b = wire.AppendUvarint(b, uint64(len(voters)))

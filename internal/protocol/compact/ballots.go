@@ -51,7 +51,7 @@ func (c *Compact) openBallot(now time.Time) {
 		round++
 	case c.requestWantsBallot(now) || c.timerDue(now):
 		round += roundsPerAttempt - c.rescues()
-	case c.recoveryDue(now):
+	case c.recoveryDue(now) || c.inquiryDue(now):
 		c.openForSeat(round+roundsPerAttempt-c.rescues(), now)
 		return
 	default:
@@ -84,7 +84,7 @@ func (c *Compact) open(round uint64, now time.Time) {
 	}
 	c.lastRound = round
 	c.node.Open(round)
-	c.leading = true
+	c.leading, c.openedAt = true, now
 	c.observe(now)
 }
 
@@ -193,7 +193,7 @@ func (c *Compact) leadBallot(now time.Time) {
 	c.observe(now)
 
 	d := c.findDraft(c.seen.Draft)
-	if d == nil || c.seen.Named() {
+	if d == nil || c.seen.Named() || !c.mayPropose(d) {
 		return
 	}
 	hash, corroborated := d.corroborated()
@@ -210,13 +210,13 @@ func (c *Compact) leadBallot(now time.Time) {
 // chooseValue picks the value for a ballot that is free to have any. That is the one
 // that the swarm is already folding if this node can supply it, or else all that it holds.
 func (c *Compact) chooseValue() paxos.ValueID {
-	if d := c.current; d != nil && (c.folding == d || c.holds(d.result)) {
+	if d := c.current; d != nil && !c.disputed(d) && (c.folding == d || c.holds(d.result)) {
 		return d.id
 	}
 	agreed, doubt := c.chooseTime(c.host.Now())
 	return c.learnValue(paxos.Value{
 		Advance: c.store.Clock().Beyond(c.cut),
-		Voters:  c.store.NextVoters(),
+		Voters:  c.chooseVoters(),
 		Time:    agreed,
 		Doubt:   doubt,
 		Format:  c.store.NextFormat(),

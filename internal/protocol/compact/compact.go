@@ -13,6 +13,7 @@
 //
 //   - ballots.go: who opens a ballot and when, and how others finish a stalled one
 //   - clocks.go: the epoch's agreed time
+//   - seats.go: the next epoch's voters, and the present ones' review of them
 //   - fold.go: building the candidate, and checking it against other nodes' folds
 //   - vote.go: the vote on disk
 //   - recover.go: how a voter that has restarted becomes sure again
@@ -57,6 +58,8 @@ type Store interface {
 	CatchingUp() bool
 	// NextVoters lists the members that should vote, in order of name.
 	NextVoters() []epoch.Voter
+	// MaySeat reports that none of these is known to be leaving the swarm.
+	MaySeat([]epoch.Voter) bool
 	// NextFormat is the newest snapshot format that every member can build.
 	NextFormat() epoch.Format
 	// Holds reports whether the snapshot is verified and durable here.
@@ -136,6 +139,8 @@ type succession struct {
 
 	// unbuilt is the last attempt to have been given up after it had a draft.
 	unbuilt paxos.Gossip
+	// inquireAt is the last argument of [Compact.Inquire], and newestAt the answer.
+	inquireAt, newestAt time.Time
 }
 
 // instance is one run of Paxos. It holds all that ends when the node moves to another term or epoch.
@@ -150,7 +155,8 @@ type instance struct {
 	activeAt time.Time    // when anything was last learned about the vote
 	jitter   float64      // in [0, 1), drawn afresh for each ballot
 	leading  bool         // this node opened a ballot, and has not given up on it
-	forSeat  bool         // it did so to recover, and wants no epoch
+	forSeat  bool         // it did so to recover or to inquire, and wants no epoch
+	openedAt time.Time    // when it did so
 	clocks   clockSample
 	// progress is a counter that any node raises while the ballot is waiting for its
 	// work. It tells a slow fold from a dead proposer.
@@ -298,6 +304,7 @@ func (c *Compact) Tick() {
 	if !c.decided() {
 		c.noteLateness(now)
 		c.openBallot(now)
+		c.reviewSeats()
 		c.leadBallot(now)
 	}
 	c.noteHeadway(now)

@@ -32,6 +32,8 @@ type draft struct {
 	foldBegan time.Time
 	result    epoch.Hash // of this node's fold
 	witnesses []witness
+	review    review
+	reviewed  bool // by this node
 }
 
 // witness says that one node's fold gave a hash. It is not a vote.

@@ -18,7 +18,7 @@ func TestGoldenFramesAndVote(t *testing.T) {
 	frames.Add("ping", message{parent: sampleParent, ping: true, pong: true, progress: 3}.encode())
 	frames.Add("ballot", message{
 		parent: sampleParent, value: &sampleValue, gossip: gossip,
-		draft: sampleValue.ID(), witnesses: []witness{{7, epoch.Hash{2}}},
+		draft: sampleValue.ID(), witnesses: []witness{{7, epoch.Hash{2}}}, review: review{paxos.Single(0, true), true},
 	}.encode())
 	frames.Add("clocks", message{parent: sampleParent, clocks: clockSample{round: 4, readings: []reading{{7, 1_800_000_000_000}}}}.encode())
 	frames.Add("term", message{parent: sampleParent, term: 2, seats: sampleValue.Voters}.encode())

@@ -25,8 +25,9 @@ type known struct {
 	gossip    paxos.Gossip
 	progress  uint64
 	values    []paxos.ValueID // the last maxDrafts
-	draft     paxos.ValueID   // that witnesses are of
+	draft     paxos.ValueID   // that witnesses and review are of
 	witnesses []witness
+	review    review
 	clocks    clockSample
 
 	// A link is timed once in each round, and never while the vote is idle.
@@ -45,7 +46,7 @@ func (k *known) addValue(id paxos.ValueID) {
 func (k *known) addWitnesses(of paxos.ValueID, all []witness) (added []witness) {
 	if k.draft != of {
 		k.draft = of
-		k.witnesses = nil
+		k.witnesses, k.review = nil, review{}
 	}
 	theirs := draft{witnesses: k.witnesses}
 	for _, w := range all {
@@ -129,6 +130,8 @@ func (c *Compact) Receive(from host.Link, body []byte) error {
 	}
 	if d := c.findDraft(m.draft); d != nil {
 		l.known.addWitnesses(d.id, m.witnesses)
+		l.known.review = l.known.review.merge(m.review)
+		c.hearReview(d, m.review)
 		for _, w := range m.witnesses {
 			if d.attest(w) {
 				c.markActive(now)
@@ -201,6 +204,9 @@ func (c *Compact) tell(l *link, now time.Time) {
 	if d := c.findDraft(c.seen.Draft); d != nil {
 		m.draft = d.id
 		m.witnesses = l.known.addWitnesses(d.id, d.witnesses)
+		if sum := l.known.review.merge(d.review); sum != l.known.review {
+			m.review, l.known.review = d.review, sum
+		}
 	}
 	if !c.seen.Drafted() {
 		m.clocks = l.known.clocks.merge(c.clocks)
@@ -210,7 +216,7 @@ func (c *Compact) tell(l *link, now time.Time) {
 		l.known.pingedIn = round
 		l.known.pingedAt = now
 	}
-	if fresh || m.progress > 0 || len(m.witnesses) > 0 || len(m.clocks.readings) > 0 || m.ping {
+	if fresh || m.progress > 0 || m.tellsOfDraft() || len(m.clocks.readings) > 0 || m.ping {
 		c.send(l, m)
 	}
 }

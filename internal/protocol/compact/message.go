@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
 )
 
-const frameVersion = 3
+const frameVersion = 4
 
 // The flags of a frame. Its parts follow in this order.
 const (
@@ -18,7 +18,7 @@ const (
 	flagValue
 	flagGossip
 	flagProgress
-	flagWitnesses
+	flagDraft
 	flagClocks
 	flagSeats
 )
@@ -32,11 +32,14 @@ type message struct {
 	value      *paxos.Value
 	gossip     paxos.Gossip
 	progress   uint64
-	draft      paxos.ValueID // that the witnesses folded
+	draft      paxos.ValueID // that the witnesses folded, and the review is of
 	witnesses  []witness
+	review     review
 	clocks     clockSample
 	seats      []epoch.Voter // of the term
 }
+
+func (m message) tellsOfDraft() bool { return len(m.witnesses) > 0 || m.review != review{} }
 
 func (m message) encode() []byte {
 	const flags = 1 // their offset
@@ -60,12 +63,13 @@ func (m message) encode() []byte {
 		b[flags] |= flagProgress
 		b = wire.AppendUvarint(b, m.progress)
 	}
-	if len(m.witnesses) > 0 {
-		b[flags] |= flagWitnesses
+	if m.tellsOfDraft() {
+		b[flags] |= flagDraft
 		b = wire.AppendUvarint(append(b, m.draft[:]...), uint64(len(m.witnesses)))
 		for _, w := range m.witnesses {
 			b = append(wire.AppendUint64(b, uint64(w.writer)), w.hash[:]...)
 		}
+		b = wire.AppendBool(m.review.cleared.Append(b), m.review.objected)
 	}
 	if len(m.clocks.readings) > 0 {
 		b[flags] |= flagClocks
@@ -107,12 +111,13 @@ func decode(body []byte, parent epoch.ID, voters int) (message, error) {
 	if flags&flagProgress != 0 {
 		m.progress = r.Uvarint()
 	}
-	if flags&flagWitnesses != 0 {
+	if flags&flagDraft != 0 {
 		m.draft = paxos.ReadValueID(r)
 		for range r.Count(8 + len(epoch.Hash{})) {
 			m.witnesses = append(m.witnesses, witness{clock.WriterID(r.Uint64()), epoch.ReadHash(r)})
 		}
-		if len(m.witnesses) == 0 || len(m.witnesses) > maxWitnesses {
+		m.review = review{paxos.ReadVoteSet(r, voters), r.Bool()}
+		if !m.tellsOfDraft() || len(m.witnesses) > maxWitnesses {
 			r.Fail()
 		}
 	}

@@ -51,17 +51,42 @@ func (c *Compact) noteRecovery(now time.Time) {
 // recoveryDue reports whether to open a ballot for a new term, given that no other is wanted.
 func (c *Compact) recoveryDue(now time.Time) bool {
 	r := c.recovery
-	if r.inTouchSince.IsZero() || !c.wantsSeat() {
-		return false
-	}
-	// Voters that return answer the last ballot, so there is no need to ask again until they have.
-	if c.seen.Ballot.Round > 0 && !c.node.Rule().Met(c.seen.Promises) {
+	if r.inTouchSince.IsZero() || !c.wantsSeat() || c.awaitsVoters() {
 		return false
 	}
 	// The pause lets a ballot for an epoch go first. It grows, since two machines
 	// under one name would take the seat from each other for ever.
 	pause := min(c.spreadTime()<<min(r.attempts, 16), maxRecoveryPause)
 	return now.Sub(later(r.inTouchSince, c.termBegan)) >= pause && c.silence(now) >= pause
+}
+
+// awaitsVoters reports that the last ballot lacks a quorum. Voters that return answer that one, so there is no need to ask again until they have.
+func (c *Compact) awaitsVoters() bool {
+	return c.seen.Ballot.Round > 0 && !c.node.Rule().Met(c.seen.Promises)
+}
+
+// Inquire has this voter find out, by a ballot for a new term, whether its epoch is still the newest at
+// that moment. The zero time calls that off. If a successor may have been chosen, the ballot finishes it.
+func (c *Compact) Inquire(at time.Time) {
+	if c.instance != nil {
+		c.inquireAt = at
+	}
+}
+
+// NewestAt is a moment at which a quorum has shown this node that its epoch had no successor, or zero.
+func (c *Compact) NewestAt() time.Time {
+	if c.instance == nil {
+		return time.Time{}
+	}
+	return c.newestAt
+}
+
+// inquiryDue has the voters take turns, since one answer usually ends all their inquiries.
+func (c *Compact) inquiryDue(now time.Time) bool {
+	if !c.newestAt.Before(c.inquireAt) || !c.node.Voting() || c.awaitsVoters() {
+		return false
+	}
+	return now.Sub(later(c.inquireAt, c.termBegan)) >= time.Duration(1+c.turn)*c.ballotTimeout()
 }
 
 func (c *Compact) openForSeat(round uint64, now time.Time) {
@@ -76,7 +101,10 @@ func (c *Compact) proposeTerm() {
 	if c.node.Gossip().Drafted() {
 		return
 	}
-	c.node.Draft(func() paxos.ValueID { return c.learnValue(paxos.Value{Voters: c.nextSeats()}).id })
+	c.node.Draft(func() paxos.ValueID {
+		c.newestAt = c.openedAt // none of a quorum had accepted anything
+		return c.learnValue(paxos.Value{Voters: c.nextSeats()}).id
+	})
 	c.node.Name(paxos.NewTerm) // unless the draft had to be an earlier proposal, which has its name
 }
 

@@ -49,6 +49,8 @@ type depot struct {
 	faulty     bool // its folds give the wrong hash
 	inexact    bool // its folds fail
 	catchingUp bool
+	newcomer   string        // whom it would seat beside the members
+	objects    bool          // to any change of seats
 	fetchSteps int           // each takes a second
 	skew       time.Duration // of its wall clock
 
@@ -251,9 +253,14 @@ func (d *depot) Receive(link host.Link, f host.Frame) {
 func (d *depot) Clock() clock.Vector    { return d.clock.Clone() }
 func (d *depot) Holds(id epoch.ID) bool { return d.shelf[id] }
 
+func (d *depot) MaySeat([]epoch.Voter) bool { return !d.objects }
+
 func (d *depot) NextVoters() (voters []epoch.Voter) {
 	for _, o := range d.swarm.Members {
 		voters = append(voters, epoch.Voter{Name: o.Name, Writer: o.writer})
+	}
+	if d.newcomer != "" {
+		voters = append(voters, epoch.Voter{Name: d.newcomer})
 	}
 	return voters
 }

@@ -12,25 +12,25 @@ const maxRound = 1 << 62
 // Append adds the encoding of the gossip to b.
 func (g Gossip) Append(b []byte) []byte {
 	b = g.Ballot.append(b)
-	b = g.Promises.append(b)
+	b = g.Promises.Append(b)
 	b = g.Prior.append(b)
 	b = wire.AppendBool(b, g.Drafted())
 	if g.Drafted() {
 		b = append(b, g.Draft[:]...)
 	}
 	b = g.Proposal.append(b)
-	return g.Accepts.append(b)
+	return g.Accepts.Append(b)
 }
 
 // ReadGossip is the inverse of [Gossip.Append], for an epoch with so many voters.
 // It refuses gossip that no node could have made.
 func ReadGossip(r *wire.Reader, voters int) Gossip {
-	g := Gossip{Ballot: readBallot(r), Promises: readVoteSet(r, voters), Prior: readProposal(r)}
+	g := Gossip{Ballot: readBallot(r), Promises: ReadVoteSet(r, voters), Prior: readProposal(r)}
 	if r.Bool() {
 		g.Draft = ReadValueID(r)
 	}
 	g.Proposal = readProposal(r)
-	g.Accepts = readVoteSet(r, voters)
+	g.Accepts = ReadVoteSet(r, voters)
 
 	lacksBallot := g.Ballot == Ballot{} && g != Gossip{}
 	acceptsNothing := g.Proposal == Proposal{} && g.Accepts != VoteSet{}
@@ -94,11 +94,13 @@ func readProposal(r *wire.Reader) (p Proposal) {
 	return p
 }
 
-func (v VoteSet) append(b []byte) []byte {
+// Append adds the set's encoding to b.
+func (v VoteSet) Append(b []byte) []byte {
 	return wire.AppendString(wire.AppendString(b, string(v.sure)), string(v.unsure))
 }
 
-func readVoteSet(r *wire.Reader, voters int) VoteSet {
+// ReadVoteSet is the inverse of [VoteSet.Append], for an epoch with so many voters.
+func ReadVoteSet(r *wire.Reader, voters int) VoteSet {
 	v := VoteSet{bitmap(r.Text()), bitmap(r.Text())}
 	disjoint := union(v.unsure, "", v.sure) == v.unsure
 	if !v.sure.fits(voters) || !v.unsure.fits(voters) || !disjoint {

@@ -35,7 +35,7 @@ type Member struct {
 	Addr   string `json:"addr"`
 	Writer Writer `json:"writer"` // its latest
 	Votes  bool   `json:"votes"`  // it is willing to
-	// Joining says that it started on an empty disk, and has yet to catch up.
+	// Joining says that it started on an empty disk, and has yet to catch up. Others may set it too: see [Deferral].
 	Joining bool `json:"joining"`
 	// Format is the newest snapshot format that its release can build.
 	Format epoch.Format `json:"format"`
@@ -62,6 +62,9 @@ func (m Member) HasJoined() bool { return m.Writer != 0 }
 
 // Belongs reports whether the swarm must take account of the depot.
 func (m Member) Belongs() bool { return m.HasJoined() && !m.Removed }
+
+// IsLeaving reports that the depot has been removed, or may be about to be.
+func (m Member) IsLeaving() bool { return m.Removed || len(m.Removers) > 0 }
 
 // IsDismissed reports that the swarm has been refounded, and that the depot has not followed it.
 func (m Member) IsDismissed() bool { return m.HasJoined() && m.Dismissed == m.Writer }
@@ -123,6 +126,11 @@ func (m Member) Dismissal() (key string, doc []byte) {
 	return patch(m.Name, map[string]any{"votes": false, "dismissed": m.Writer})
 }
 
+// Deferral is the patch that keeps a newcomer from a seat, and from counting toward a majority, until it lists itself again.
+func Deferral(name string) (key string, doc []byte) {
+	return patch(name, map[string]any{"joining": true})
+}
+
 // Revocation is the patch that shuts out one certificate, named by its serial number in hex.
 func Revocation(name, serial string) (key string, doc []byte) {
 	return patch(name, map[string]any{"revoked": map[string]bool{serial: true}})
@@ -178,12 +186,12 @@ func (r Roster) Find(name string) Member {
 // It keeps those that are away, since dropping them would shrink the quorum at every
 // split. It adds nobody who is still joining: a joining node counts toward no majority,
 // so a crowd of them could leave the swarm without the majority that lets them in.
-// Nor does it add one whose removal has been begun, which would then hold a seat and never vote.
+// It leaves out any whose removal has been begun, which might then hold a seat and never vote.
 func (r Roster) NextVoters(present []epoch.Voter) []epoch.Voter {
 	var voters []epoch.Voter
 	for _, m := range r {
-		mustWait := (m.Joining || len(m.Removers) > 0) && epoch.Seat(present, m.Name) < 0
-		if m.Votes && !m.Removed && !mustWait {
+		mustWait := m.Joining && epoch.Seat(present, m.Name) < 0
+		if m.Votes && !m.IsLeaving() && !mustWait {
 			voters = append(voters, epoch.Voter{Name: m.Name, Writer: clock.WriterID(m.Writer)})
 		}
 	}
@@ -205,7 +213,7 @@ func (r Roster) CommonFormat(limit epoch.Format) epoch.Format {
 // Leaving lists the members that have been removed, or may be about to be.
 func (r Roster) Leaving() (names []string) {
 	for _, m := range r {
-		if m.Removed || len(m.Removers) > 0 {
+		if m.IsLeaving() {
 			names = append(names, m.Name)
 		}
 	}

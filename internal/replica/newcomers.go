@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/replica/roster"
+)
+
+// Newcomers count toward a majority, since an epoch that this node has not heard of may have seated them. So when
+// some are lost, a majority of the voters may be stale, and the epoch that seated those would be the last.
+//
+// The voters then make sure, by a ballot, that there is no such epoch. The ballot's owner lists the absent newcomers as
+// joining again, so that they are neither counted nor seated. Each corrects its own listing when it returns.
+//
+// A sole voter never does this. It has nobody to ask, and is most likely a founder that is cut off from its swarm.
+
+// deferral is a voter's progress toward that.
+type deferral struct {
+	checkedAt time.Time
+	// dueAt is when the newcomers will have been missed for long enough, or zero if none is.
+	dueAt time.Time
+	write chore
+}
+
+func (r *Replica) deferAbsentNewcomers() {
+	d, now := &r.members.deferral, r.host.Now()
+	if now.Sub(d.checkedAt) < rollCallEvery || !d.write.ready(r) {
+		return
+	}
+	d.checkedAt = now
+	switch absent := r.missedNewcomers(); {
+	case len(absent) == 0:
+		d.dueAt = time.Time{}
+	case d.dueAt.IsZero():
+		d.dueAt = now.Add(deferNewcomersAfter)
+	case !r.compact.NewestAt().Before(d.dueAt):
+		d.dueAt = time.Time{}
+		r.log.Warn("these newcomers are out of touch, and will get no vote until they return", "depots", absent)
+		d.write.start(r, "put off the votes of absent newcomers", func(context.Context) error {
+			for _, name := range absent {
+				if _, err := r.store.WriteSystem(roster.Deferral(name)); err != nil {
+					return err
+				}
+			}
+			return nil
+		}, nil)
+	}
+	r.compact.Inquire(d.dueAt)
+}
+
+// missedNewcomers lists those that are out of touch, if the node would have a majority but for them.
+func (r *Replica) missedNewcomers() (absent []string) {
+	if len(r.members.newcomers) == 0 || len(r.manifest.Voters) == 1 || r.mesh.InMajority() {
+		return nil
+	}
+	inTouch := map[string]bool{}
+	for _, p := range r.mesh.Presence() {
+		inTouch[p.Name] = p.InTouch
+	}
+	away := slices.DeleteFunc(slices.Clone(r.manifest.Voters), func(v epoch.Voter) bool { return inTouch[v.Name] })
+	if 2*len(away) >= len(r.manifest.Voters) {
+		return nil
+	}
+	for _, v := range r.members.newcomers {
+		if !inTouch[v.Name] {
+			absent = append(absent, v.Name)
+		}
+	}
+	return absent
+}

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+)
+
+// votersAndNewcomers makes a swarm in which only the first few depots have seats.
+func votersAndNewcomers(t *testing.T, voters int, names ...string) []*depot {
+	s := newlyFounded(t, names...)
+	for _, d := range s[:voters] {
+		d.start()
+	}
+	awaitCurrent(s[:voters]...)
+	s[0].compactNow()
+	for _, d := range s[voters:] {
+		d.start()
+	}
+	awaitCurrent(s...)
+	s[0].world.Run(10 * time.Second)
+	return s
+}
+
+func TestAMajorityOfTheVotersGoesOnWithoutLostNewcomers(t *testing.T) {
+	s := votersAndNewcomers(t, 3, "a", "b", "c", "d")
+	a := s[0]
+	split(s[2:]...)
+	a.world.Run(2 * time.Minute)
+	for i, d := range s {
+		if (d.state == api.StateCurrent) != (i < 2) {
+			t.Errorf("%s is %s", d.node.Name, d.state)
+		}
+	}
+	must(t, a.tryToCompact())
+	must(t, a.tryToCompact()) // so the first seated no depot that is away
+
+	a.world.Heal()
+	awaitCurrent(s...)
+	a.world.Run(10 * time.Second)
+	if a.compactNow(); len(a.voterNames()) != len(s) {
+		t.Errorf("the voters are %v", a.voterNames())
+	}
+}
+
+// The one voter that links the two sides has forgotten the epoch that seated the newcomers.
+func TestVotersThatMayHaveMissedAnEpochGoOnCountingNewcomers(t *testing.T) {
+	s := votersAndNewcomers(t, 3, "a", "b", "c", "d", "e", "f", "g")
+	a, b, c := s[0], s[1], s[2]
+	old := a.disk.Clone()
+	split(b)
+	c.compactNow()
+	a.node.Crash()
+	a.world.Heal()
+	split(a, b)
+	a.restartOn(old)
+	a.world.Run(3 * time.Minute)
+	for _, d := range s[:2] {
+		if d.state == api.StateCurrent || epoch.Seat(d.members.newcomers, "d") < 0 {
+			t.Errorf("%s is %s, and its newcomers are %v", d.node.Name, d.state, d.members.newcomers)
+		}
+	}
+}
+
+func TestAFounderThatIsCutOffFromItsNewcomersStaysStale(t *testing.T) {
+	s := votersAndNewcomers(t, 1, "a", "b", "c", "d", "e")
+	split(s[:2]...)
+	if s[0].world.Run(3 * time.Minute); s[0].state != api.StateOffline {
+		t.Errorf("it is %s", s[0].state)
+	}
+}
