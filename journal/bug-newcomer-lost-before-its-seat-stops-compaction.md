@@ -27,7 +27,7 @@ Two ways round it were worked out on paper, and each covers only some cases:
 
 The simulator was at first changed to avoid the case, and a review had that taken back.
 
-A review checked this argument and found no gap. The reproduction forces the newcomer's removal during the fold, which a proposer could act on, but that would not help one that is only destroyed.
+A review checked this argument and found no gap. Two cases have since been prevented: a newcomer that is [removed before the voters have cleared its seat](bug-lagging-proposer-seats-a-removed-newcomer.md), and one that has been [missed for a minute](bug-lost-newcomers-keep-a-majority-stale.md). The reproduction only destroys it, during the fold.
 
 Nothing is lost, and every depot goes on serving. The alarm says to [refound](../docs/runbooks/lost-majority.md), which gets out of it. To avoid it, remove a voter that is gone before you add its replacement.
 

@@ -24,10 +24,10 @@ func TestBugANewcomerThatIsLostBeforeItsSeatStopsNothing(t *testing.T) {
 	a.Compact(func(epoch.ID, error) {})
 	a.await("it folds", func() bool { return a.epochs.folding })
 	newcomer.node.Crash()
-	must(t, a.Front().RemoveMember(t.Context(), "d", true))
 	if a.world.Run(time.Minute); a.epoch == before {
 		t.Fatal("could not stage: the epoch was not made")
 	}
+	must(t, a.Front().RemoveMember(t.Context(), "d", true))
 	if err := a.tryToCompact(); err != nil {
 		t.Errorf("two of the three earlier voters are sound, and cannot compact: %v", err)
 	}
