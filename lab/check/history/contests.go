@@ -125,12 +125,7 @@ func (r race) checkBooking(end *state) {
 // A client's reads just before and after its set bound what the set saw.
 func (r race) checkMeter() {
 	total := integer(r.doc.Value["n"])
-	var standing *write // nil if no set does
-	for _, w := range r.rivals {
-		if w.Method == http.MethodPatch && w.amount() == total-total%MeterUnit {
-			standing = w
-		}
-	}
+	standing := r.standingSet(r.doc)
 	if standing == nil && total >= MeterUnit {
 		r.fail(NothingInvented, "nobody set it to this", total)
 		return
@@ -150,7 +145,7 @@ func (r race) checkMeter() {
 		}
 		counts := unexplained&w.amount() != 0
 		unexplained &^= w.amount()
-		surelySeen, surelyUnseen := r.boundsOnSeen(standing, w)
+		surelySeen, surelyUnseen := r.surelyTook(standing, w), !r.mayHaveTaken(standing, w)
 		if counts && surelySeen {
 			r.fail(NothingInvented, "an increment outlived the set that saw it", w)
 		}
@@ -164,6 +159,60 @@ func (r race) checkMeter() {
 	if unexplained != 0 {
 		r.fail(NothingInvented, "it has increments that nobody made", unexplained)
 	}
+}
+
+// standingSet returns the set that a Meter document shows, or nil.
+func (r race) standingSet(d Doc) *write {
+	total := integer(d.Value["n"])
+	for _, w := range r.rivals {
+		if w.Method == http.MethodPatch && w.amount() == total-total%MeterUnit {
+			return w
+		}
+	}
+	return nil
+}
+
+// mayHaveTaken reports whether a set can have seen an increment, or another set that can have taken it.
+// Changes travel by different routes, so a node may have the earlier set without the increments that it took.
+func (r race) mayHaveTaken(set, increment *write) bool {
+	past := []*write{set}
+	for i := 0; i < len(past); i++ {
+		for _, w := range r.rivals {
+			_, surelyUnseen := r.boundsOnSeen(past[i], w)
+			switch {
+			case surelyUnseen:
+			case w == increment:
+				return true
+			case w.Method == http.MethodPatch && !slices.Contains(past, w):
+				past = append(past, w)
+			}
+		}
+	}
+	return false
+}
+
+// surelyTook reports whether a set is known to have seen an increment, or to have replaced a set that took it.
+func (r race) surelyTook(set, increment *write) bool {
+	for range r.rivals {
+		if surelySeen, _ := r.boundsOnSeen(set, increment); surelySeen {
+			return true
+		}
+		set = r.setReplacedBy(set)
+	}
+	return false
+}
+
+// setReplacedBy returns the set that stood when another was made. It is nil unless nothing arrived between the reads around that one.
+func (r race) setReplacedBy(set *write) *write {
+	if set == nil {
+		return nil
+	}
+	before, back := r.readBefore(set), r.readBack(set)
+	if before == nil || back == nil || r.restarted(set.Node, Span{before.Start, back.End}) ||
+		len(object(back.doc.Value["by"])) != len(object(before.doc.Value["by"]))+1 {
+		return nil
+	}
+	return r.standingSet(before.doc)
 }
 
 func (r race) checkBeatenSet(w, standing *write) {

@@ -179,6 +179,21 @@ func (s *story) raceMeter(n int) {
 	s.end(doc("meter/k", fmt.Sprintf(`{"n":%d,"by":{"a":1,"b":1,"c":1}}`, MeterUnit+n)), "")
 }
 
+// setMeterTwice has node 2 set a Meter key, and node 1 set it again without having node 0's increment. It ends with n more.
+func (s *story) setMeterTwice(firstSawIt bool, n int) {
+	meter := func(n int, by string) string { return fmt.Sprintf(`{"n":%d,"by":{%s}}`, n, by) }
+	s.increment(0, "meter/k", meter(2, `"a":1`))
+	if firstSawIt {
+		s.read(2, "meter/k", meter(2, `"a":1`))
+	}
+	s.patch(2, "meter/k", meter(MeterUnit, `"c":1`))
+	s.read(2, "meter/k", meter(MeterUnit, pick(firstSawIt, `"c":1`, `"a":1,"c":1`)))
+	s.read(1, "meter/k", meter(MeterUnit, `"c":1`))
+	s.patch(1, "meter/k", meter(2*MeterUnit, `"b":1`))
+	s.read(1, "meter/k", meter(2*MeterUnit, `"b":1,"c":1`))
+	s.end(doc("meter/k", meter(2*MeterUnit+n, `"a":1,"b":1,"c":1`)), "")
+}
+
 // hammer has a node patch a Hot key, and read back the given document.
 func (s *story) hammer(node, n int, back string) {
 	s.patch(node, "hot/k", fmt.Sprintf(`{"v":"%c/%d","%[1]c":{"n":%[2]d}}`, 'a'+node, n))
