@@ -231,6 +231,8 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [A retry could give a permanent document a deadline that the entry did not show](bug-retry-gives-a-permanent-document-a-hidden-deadline.md) |
 | 1 | lost data | [A quarantined delete was listed as an entry with no values, and a retry by filter deleted the live document](bug-retry-of-an-empty-looking-entry-deletes-a-live-document.md) |
 | 1 | lost data | [A plain edit at a cut-off depot erased a document that the others had renewed](bug-returning-depot-erases-a-renewed-document.md) |
+| 1 | lost data | [Retries in opposite orders empty a field, if an epoch has dropped a third depot's copy before they meet](bug-ring-that-closes-after-an-epoch-empties-a-field.md) |
+| 1 | lost data | [A field loses every value if a retry writes over a set whose past has not arrived, or over a retry of such a set](bug-ring-through-unheard-writes-empties-a-field.md) |
 | 1 | lost data | [Retries in opposite orders still emptied a field, if another write lay between two of them](bug-ring-with-a-write-in-between-loses-every-value.md) |
 | 1 | lost data | [Replacing two disks one after the other, each by the runbook, lost superseded values that were safely on both](bug-rolling-disk-change-loses-beaten-values.md) |
 | 1 | lost data | [Setting a counter in sight of an increment that was later given up erased another depot's increment](bug-set-that-saw-a-lost-increment-erases-another.md) |
@@ -330,6 +332,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [Retrying the increments of a write that had been given up could count them twice](bug-recovered-increments-count-twice.md) |
 | 2 | wrong answer | [After a restart, Redis `WAIT` reported copies of this node's writes that no other depot had](bug-redis-wait-counts-copies-that-do-not-exist.md) |
 | 2 | wrong answer | [A refused write that was repeated under its idempotency key could count twice, if a node was started from a copy of the failing disk](bug-refused-write-from-a-copy-counts-twice.md) |
+| 2 | wrong answer | [A retried value that a client has removed comes back if the retry falls](bug-removal-is-undone-when-its-retry-falls.md) |
 | 2 | wrong answer | [A removed counter came back for a while, if one clock was a few seconds off](bug-removed-counter-comes-back-for-a-while.md) |
 | 2 | wrong answer | [A renewal in a batch loses to a claim on the expired hold, which then loses too](bug-renewal-loses-to-a-takeover-that-loses.md) |
 | 2 | wrong answer | [A renewal in a batch lost to a claim on the expired hold, though that claim could not stand](bug-renewal-loses-to-a-takeover-that-met-a-final-claim.md) |
@@ -406,6 +409,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A field that only one depot has written can show that depot's earlier value as a conflict](bug-own-earlier-value-shows-as-a-conflict.md) |
 | 3 | wrong answer | [The receipt of a batch can name a change before the batch's last](bug-receipt-names-a-change-before-the-batchs-last.md) |
 | 3 | wrong answer | [A conditional delete of a hold that had come back was refused, until the next epoch](bug-release-of-a-revived-hold-is-refused.md) |
+| 3 | wrong answer | [A removed field comes back with its older value, if another depot retried the same two entries in the opposite order](bug-removal-is-undone-by-a-ring-of-retries.md) |
 | 3 | wrong answer | [An entry that had been retried or discarded came back, empty, when its document expired](bug-settled-orphan-is-listed-again-when-it-expires.md) |
 | 3 | wrong answer | [A slow conditional batch that a rival had beaten got 409, and was told that its condition held](bug-slow-claim-is-told-that-its-condition-holds.md) |
 | 3 | wrong answer | [A fold that waits for an unsure deadline brings an expired document back](bug-spared-document-comes-back-at-a-fold.md) |

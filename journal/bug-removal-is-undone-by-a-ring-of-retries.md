@@ -1,6 +1,6 @@
 # A removed field comes back with its older value, if another depot retried the same two entries in the opposite order
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -16,12 +16,13 @@ A copy that was overwritten in [a ring](bug-retries-in-opposite-orders-lose-both
 
 ## The fix
 
-None yet. A write that is no retry, and replaces a ring's last copy, could count as replacing all the copies that lead to it. That must not hold if a later retry has named it, or the field may lose every value again.
+A ring that has a way out is no ring: if a plain write has replaced one of its last copies, all the twins go. And a removal or a delete leaves [a farewell](bug-removal-is-undone-when-its-retry-falls.md) to each original, which takes that out of any ring.
+So it holds even if a retry followed the removal, or raced it.
 
 ## What it cost
 
-Nothing.
+See the farewells. A *set* that raced a ring's next retry still leaves the ring's values, since another retry may have written over that set.
 
 ## The test
 
-The reproduction is `lab/bugs/testdata/removal-is-undone-by-a-ring-of-retries`.
+`TestARemovalHoldsThroughoutARing` and `TestNoOrderOfRetriesLosesAValue` in `internal/crdt`, and the reproduction `lab/bugs/testdata/removal-is-undone-by-a-ring-of-retries`.

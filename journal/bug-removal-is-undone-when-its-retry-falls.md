@@ -1,6 +1,6 @@
 # A retried value that a client has removed comes back if the retry falls
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -16,12 +16,13 @@ The removal names only the copy. Twins stand for each other, but a copy does not
 
 ## The fix
 
-None yet. A snapshot already keeps a fallen retry while its originals show. A write that names a fallen copy could be read as naming the original, and the fold would have to keep that name for an original that is still to come.
+A write that removes or deletes a copy also leaves a *farewell*, which names the original and takes it wherever it lands (`crdt/farewell.go`). So does a set, while the original may yet land.
+A farewell waits for the copy's document, as the rest of its write does. It takes nothing out of a conditional write that is listed, since that is retried whole.
 
 ## What it cost
 
-Nothing.
+One entry of about 50 bytes and a path for each retried field that is removed or deleted, kept for good as the retry's notes are. Documents that were never retried pay nothing.
 
 ## The test
 
-The reproduction is `lab/bugs/testdata/removal-is-undone-when-its-retry-falls`.
+`TestWhatIsDoneToACopyHoldsIfItsRetryFalls` in `internal/crdt`, and the reproduction `lab/bugs/testdata/removal-is-undone-when-its-retry-falls`.

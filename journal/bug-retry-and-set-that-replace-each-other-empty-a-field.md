@@ -17,6 +17,7 @@ The set replaced one copy, and so its twin. The twin had replaced the set. It is
 ## The fix
 
 A retry also names the changes that it lacks, and that the values which it writes over had replaced. A twin among those is in a ring, so the second retry shows.
+That [reached back only one write](bug-ring-through-unheard-writes-empties-a-field.md), and a flag has since taken the place of those names.
 
 ## What it cost
 

@@ -1,6 +1,6 @@
 # Retries in opposite orders empty a field, if an epoch has dropped a third depot's copy before they meet
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -16,16 +16,19 @@ The epoch dropped the third depot's copy, since its twin had been replaced. A no
 
 ## The fix
 
-None has landed. A fold could mark the note of a copy that went only with its twin, so that it does not read as replaced itself.
-Or no copy of an original that is in a ring could take a twin. A trial of that kept the value, but a delete no longer held for both retries.
+A fold keeps a copy that only its twin's replacement hides. So a note without its copy means that some writer replaced that very copy, whatever epochs there were.
+And a ring is now a matter of originals, not of single copies: a replaced copy takes its twins only if its successors lead out, to a plain value, a removal or a copy that stays (`crdt/rings.go`).
 
-Two more trials kept the value. In the first, only a copy that a fold had dropped took no twin; but that depends on what a replica still stores, and in 25 of 29,343 random stories a fold changed the document or replicas differed.
-In the second, no copy of an original in a ring takes a twin unless its document was deleted. That passed 34,335 stories, but a tenth of them ended differently, and in the one that we read a removed value came back. It has not been reviewed, and has not landed.
+Two more things could pass for a replacement, or stop being one. A withdrawn copy read as removed, so copies are no longer withdrawn. And a kept twin came back when the document of the replaced copy expired, which 9 of 2,000 tales showed, so that fold now marks the note.
+
+Three earlier trials failed. Each guessed why a copy was gone: one let a delete miss a twin, one made the result depend on what a replica still stored, and one brought a removed value back.
+
+The model now refuses a ring of any length as a reason for every value to be gone.
 
 ## What it cost
 
-Nothing.
+A snapshot keeps a hidden twin's value until the field is next written, removed or deleted in sight of it. A retried value that loses to a concurrent one stays a conflict on every node until then, and is not moved to its depot's list. A note is a byte longer.
 
 ## The test
 
-The reproduction is `lab/bugs/testdata/ring-that-closes-after-an-epoch-empties-a-field`.
+`TestRetriesInOppositeOrdersLoseNoValue` ("an epoch holds a third depot's copy", "a beaten copy is not withdrawn") and `TestNoOrderOfRetriesLosesAValue`, which plays random stories, in `internal/crdt`. The reproduction is `lab/bugs/testdata/ring-that-closes-after-an-epoch-empties-a-field`.

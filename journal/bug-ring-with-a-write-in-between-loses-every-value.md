@@ -19,7 +19,7 @@ One depot retried `{"x":3}`, set `x` to 9, and retried `{"x":4}`. Another retrie
 A ring is followed through all copies. And a retry also names the copies in its field that have been replaced already, unless an earlier retry has named them. The model allows a plain write in a ring.
 A ring whose writers had not seen the copies is [another bug](bug-retry-and-set-that-replace-each-other-empty-a-field.md).
 
-Of 6,000 short stories of retries and sets, 227 had emptied the field, and none does now. One of 15,000 longer ones [still does](bug-ring-that-closes-after-an-epoch-empties-a-field.md).
+Of 6,000 short stories of retries and sets, 227 had emptied the field, and none does now. One of 15,000 longer ones [still did](bug-ring-that-closes-after-an-epoch-empties-a-field.md).
 
 ## What it cost
 

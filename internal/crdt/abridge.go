@@ -60,7 +60,7 @@ func disturbs(entries []Entry, e *Entry, known Known) bool {
 	}
 	isSum := func(held Entry) bool { return held.Kind == Shard && held.StandsIn }
 	switch {
-	case e.Kind == Settle || isLeftOut(e.Incarnation):
+	case e.Kind == Settle || isFarewell(e) || isLeftOut(e.Incarnation):
 		return true
 	case e.Kind == Claim:
 		return isLeftOut(holderOf(e).incarnation)
@@ -135,7 +135,7 @@ func (s *State) Abridge(was Abridgement, verdicts Verdicts) ([]Entry, Abridgemen
 	a.dropIncarnations(a.thinClaims())
 	kept := 0
 	for i := range a.out {
-		if a.out[i].Kind == Settle && s.inForce(i) { // it may be why something is not listed
+		if (a.out[i].Kind == Settle || isFarewell(&a.out[i])) && s.inForce(i) { // it may be why something is not listed
 			a.relyOn(i)
 		}
 		if !a.gone[i] {

@@ -238,7 +238,7 @@ func (m *mover) rest() (kept []Entry) {
 		} else if e.Guarded {
 			stays[guard] = true
 		}
-		if m.newest[i] && m.inForce(i) && !m.isRecent(i) || e.Kind == Settle {
+		if m.newest[i] && m.inForce(i) && !m.isRecent(i) || e.Kind == Settle || isFarewell(e) && m.inForce(i) {
 			m.relyOn(i)
 		}
 	}

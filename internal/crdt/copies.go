@@ -35,8 +35,6 @@ type copied struct {
 	// handedOver and handed are what a [handover] has taken: the value, or some increments.
 	handedOver bool
 	handed     []parcel
-	// inRing says that it was overwritten in a ring: see rings.go.
-	inRing bool
 }
 
 type copyPlace struct {
@@ -128,7 +126,6 @@ func (s *State) readCopies(settles []int) {
 			}
 		}
 	}
-	all.findRings()
 	s.copies = all
 }
 
@@ -186,7 +183,9 @@ func (s *State) hasLapsed(by *retried) bool {
 // isReplaced reports whether a writer that saw a copied value has replaced, removed or deleted it.
 func (s *State) isReplaced(c *copied) bool {
 	switch {
-	case !c.carries() || c.inRing || c.by.is(documentExpired) && s.hasLapsed(c.by) || c.at >= 0 && s.status[c.at].wear == live:
+	case c.replaced:
+		return c.carries()
+	case !c.carries() || c.by.is(documentExpired) && s.hasLapsed(c.by) || c.at >= 0 && s.isUnreplaced(c.at):
 		return false
 	case c.at < 0 || !s.hasLapsed(c.by):
 		return true
@@ -208,16 +207,21 @@ func overwrites(e *Entry, change clock.Dot) bool {
 
 // weighCopies makes twins one value. It returns the Ends that follow from that, which the entries must be weighed again with.
 func (s *State) weighCopies() (ends []Entry) {
-	if clear(s.copies.notLeft); len(s.copies.list) < 2 {
+	if clear(s.copies.notLeft); len(s.copies.list) < 2 && len(s.removedOriginals) == 0 {
 		return nil
 	}
 	takenWith := map[*retried][]*retried{} // for each retry, the others whose replaced copies were twins of its own
 	for i := range s.status {
-		s.status[i].repeats, s.status[i].spent = false, false
+		st := &s.status[i]
+		if st.withTwin {
+			st.wear = live
+		}
+		st.repeats, st.spent, st.withTwin = false, false, false
 	}
+	inRing := s.originalsInRings()
 	for _, c := range s.copies.list {
-		if twins := s.copies.twins[originOf(&c.note)]; c.form != formCount && len(twins) > 1 && twins[0] == c {
-			s.weighTwins(twins, takenWith)
+		if twins := s.copies.twins[originOf(&c.note)]; c.form != formCount && (len(twins) > 1 || s.wasRemoved(&c.note)) && twins[0] == c {
+			s.weighTwins(twins, inRing[originOf(&c.note)], takenWith)
 		}
 	}
 	for _, c := range s.copies.list {
@@ -234,11 +238,11 @@ func (s *State) weighCopies() (ends []Entry) {
 	return Squash(ends)
 }
 
-func (s *State) weighTwins(twins []*copied, takenWith map[*retried][]*retried) {
+func (s *State) weighTwins(twins []*copied, inRing bool, takenWith map[*retried][]*retried) {
 	var replaced []*retried
 	var first *copied // one that is in the document, if any is
 	for _, c := range twins {
-		if s.isReplaced(c) {
+		if !inRing && s.isReplaced(c) {
 			replaced = append(replaced, c.by)
 		} else if s.isInSight(c) && (first == nil || s.isInDocument(c) && !s.isInDocument(first)) {
 			first = c
@@ -247,7 +251,9 @@ func (s *State) weighTwins(twins []*copied, takenWith map[*retried][]*retried) {
 	for _, c := range twins {
 		switch {
 		case !c.carries():
-		case len(replaced) > 0:
+		case len(replaced) > 0 || s.wasRemoved(&c.note) && !c.lost: // a lost claim may have been listed again since
+			mayReturn := c.isField() && !s.wasRemoved(&c.note)
+			s.withResets(c, func(i int) { s.status[i].withTwin = mayReturn && s.status[i].wear == live })
 			s.wearCopy(c)
 			takenWith[c.by] = append(takenWith[c.by], replaced...)
 		case c != first && first != nil:
@@ -393,6 +399,9 @@ func (f *folder) withOutcome(by *retried) Entry {
 	for i := range d.notes {
 		if f.wasOverwritten(&d.notes[i]) {
 			d.notes[i].time = 0
+		}
+		if n := &d.notes[i]; n.isField() && d.is(documentExpired) {
+			n.replaced = f.isReplaced(f.copies.byPlace[copyPlace{retry: by.dot, path: n.path}])
 		}
 	}
 	e.Value = d.encode()

@@ -74,7 +74,7 @@ func (k Kind) class() Kind {
 type Entry struct {
 	// Incarnation is the change that created the document. Entries that are about
 	// no incarnation use the field to sort apart: a Claim has zero here, a Record has its transaction,
-	// a Close has just its writer, and a Lost or Settle about a transaction has a [txnGroup].
+	// a Close has just its writer, and a farewell, or a Lost or Settle about a transaction, has a [txnGroup].
 	Incarnation clock.Dot
 	Path        Path
 	Writer      clock.WriterID // zero if a fold wrote it

@@ -25,6 +25,8 @@ type note struct {
 	lost bool
 	// stranded is set by a fold, in a retry that has fallen: see stranded.go.
 	stranded bool
+	// replaced is set by the fold that expires the retry's document, if the copy had gone already.
+	replaced bool
 	// seen is the increments that the original had replaced, if it set a counter.
 	seen sighting
 	// increments is what a note of [formCount] has in the place of those.
@@ -37,7 +39,7 @@ func (n *note) append(b []byte) []byte {
 		return appendParcels(b, n.increments)
 	}
 	b = wire.AppendBool(wire.AppendBool(n.lay.Append(n.origin.Append(b)), n.lost), n.stranded)
-	return appendSighting(b, n.seen)
+	return appendSighting(wire.AppendBool(b, n.replaced), n.seen)
 }
 
 func readNote(r *wire.Reader) note {
@@ -45,7 +47,7 @@ func readNote(r *wire.Reader) note {
 	if n.form == formCount {
 		n.increments = readParcels(r)
 	} else {
-		n.origin, n.lay, n.lost, n.stranded, n.seen = clock.ReadDot(r), clock.ReadDot(r), r.Bool(), r.Bool(), readSighting(r)
+		n.origin, n.lay, n.lost, n.stranded, n.replaced, n.seen = clock.ReadDot(r), clock.ReadDot(r), r.Bool(), r.Bool(), r.Bool(), readSighting(r)
 	}
 	return n
 }
@@ -111,7 +113,7 @@ func (ed *editor) notesOn(h *Held, leaves []leaf) (notes []note) {
 func (s *State) noteOnValue(h *Held, e *Entry) note {
 	if c := s.copies.of(e); c != nil && c.form != formCount {
 		n := c.note
-		n.stranded = false
+		n.stranded, n.replaced = false, false
 		return n
 	}
 	n := note{path: e.Path, origin: e.Dot(), lay: e.Incarnation}

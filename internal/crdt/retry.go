@@ -40,6 +40,8 @@ const (
 	standsApart
 	// copiesRecovered says that the entry's increments had been given up, and so are Taken from no total: see recovered.go.
 	copiesRecovered
+	// mayFollowAny says that the retry may have come after copies that it does not name: see rings.go.
+	mayFollowAny
 )
 
 // settling is the detail of a Settle entry.
@@ -298,7 +300,11 @@ func (ed *editor) settle(h *Held, notes []note) {
 	d.settling = ed.settleFlagsFor(h)
 	ed.restOnEntry(h)
 	upto := clock.Dot{Writer: h.Writer, Seq: h.Seq}
-	detail := settling{upto: upto, flags: d.settling, unshown: ed.notInEntry(h), into: ed.by.Dot, handovers: ed.handovers(h, notes), overwrote: ed.overwrittenBy(notes), notes: notes}
+	detail := settling{upto: upto, flags: d.settling, unshown: ed.notInEntry(h), into: ed.by.Dot, handovers: ed.handovers(h, notes), notes: notes}
+	var unsure bool
+	if detail.overwrote, unsure = ed.overwrittenBy(notes); unsure {
+		detail.flags |= mayFollowAny
+	}
 	if ed.Exists() {
 		detail.into = ed.into
 	}
@@ -392,7 +398,7 @@ func (s *State) notInEntry(h *Held) (changes []clock.Dot) {
 	l := s.incarnation(h.Incarnation)
 	for i := range s.entries {
 		e := &s.entries[i]
-		if e.Incarnation != h.Incarnation || e.Writer != h.Writer || e.Seq >= h.Seq || slices.Contains(changes, e.Dot()) {
+		if e.Incarnation != h.Incarnation || e.Writer != h.Writer || e.Seq >= h.Seq || isFarewell(e) || slices.Contains(changes, e.Dot()) {
 			continue
 		}
 		wasDue := l != nil && l.over != nil && e.Kind.isContent() && s.status[i].wear != removed && !s.outlives(l, e)

@@ -8,23 +8,26 @@ import (
 
 // Say two entries have a value for one field, and two depots retry both in opposite orders. Each value has then
 // replaced a twin of the other, and if that took all the twins the field would have neither. This is a *ring*.
-// A copy that was overwritten in one takes no twin with it, so each depot's last retry shows, or is listed as a conflict.
-// Other writes may lie between two retries, so a retry also counts as writing over the replaced copies that no other has named.
-// Increments need no such rule, since they replace nothing by themselves.
+//
+// So a replaced copy takes its twins only if its successors lead somewhere: to a value that is no copy, to a removal, or
+// to a copy that stays. Nothing leads out of a ring, so there each depot's last retry shows, or is listed as a conflict.
+//
+// Other writes may lie between two retries, and a fold forgets those. So a retry names the copies that it comes after,
+// and if it cannot tell which they are, it may have come after any. A ring may close epochs later, so a
+// fold keeps a copy that has gone only with its twin. Whatever is next written to its field in sight of it replaces it for good.
 
 // isField reports whether a note is of a value or an object in a field.
 func (n *note) isField() bool { return n.path != "" && (n.form == formValue || n.form == formObject) }
 
-// overwrittenBy lists the copies in the document that a retry with these notes writes over.
-func (s *State) overwrittenBy(notes []note) (places []copyPlace) {
+// overwrittenBy lists the copies in the document that a retry with these notes writes over, and the replaced ones that no other has named.
+// It is unsure if the values that it writes over, or its originals, may have taken the place of further copies.
+func (s *State) overwrittenBy(notes []note) (places []copyPlace, unsure bool) {
 	var extents []Path
+	originals := map[clock.Dot]bool{}
 	for i := range notes {
 		if n := &notes[i]; n.isField() {
-			extents = append(extents, extent(n.path, n.form))
+			extents, originals[n.origin] = append(extents, extent(n.path, n.form)), true
 		}
-	}
-	if len(extents) == 0 {
-		return nil
 	}
 	written, named := newPathSet(extents), map[copyPlace]bool{}
 	for _, by := range s.copies.settles {
@@ -32,35 +35,38 @@ func (s *State) overwrittenBy(notes []note) (places []copyPlace) {
 			named[by.overwrote[i]] = true
 		}
 	}
+	follows, unsure := s.predecessors(written, originals)
 	for _, c := range s.copies.list {
+		if !c.isField() || !written.overlaps(extent(c.path, c.form)) {
+			continue
+		}
 		place := copyPlace{retry: c.by.dot, path: c.path}
-		if c.isField() && s.isInDocument(c) && written.overlaps(extent(c.path, c.form)) && (s.isInSight(c) || !named[place] && s.isReplaced(c)) {
+		switch isUnnamed := !named[place] && s.isReplaced(c) && s.removedOriginals[originOf(&c.note)] != removed; {
+		case !s.isInDocument(c):
+			unsure = unsure || isUnnamed && follows(c.by.into)
+		case isUnnamed || s.isInSight(c) || c.at >= 0 && s.status[c.at].withTwin:
 			places = append(places, place)
 		}
 	}
-	return append(places, s.replacedUnheard(written)...)
+	return places, unsure
 }
 
-// replacedUnheard lists the changes that have yet to arrive, and that the writers of some fields' values had replaced. They may be copies.
-func (s *State) replacedUnheard(written pathSet) (places []copyPlace) {
-	sets := map[clock.Dot]bool{}
-	for _, l := range s.leaves {
-		if l.form != formCount && written.overlaps(extent(l.path, l.form)) {
-			sets[l.from.Dot()] = true
-		}
-	}
-	for i := 0; i < len(s.entries) && len(sets) > 0; i++ {
+// predecessors says in which incarnations there may be something that a retry comes after, through its originals or
+// through the values that it writes over, and whether any of that has yet to arrive.
+func (s *State) predecessors(written pathSet, originals map[clock.Dot]bool) (mayHave func(incarnation clock.Dot) bool, someAreUnheard bool) {
+	var overwrites bool
+	ofOriginals, namesTheUnheard := map[clock.Dot]bool{}, map[clock.Dot]bool{}
+	for i := range s.entries {
 		e := &s.entries[i]
-		if !sets[e.Dot()] || e.Kind != Removal && e.Kind.class() != Value || !written.overlaps(e.Path) {
+		if e.Kind != Removal && e.Kind.class() != Value || isFarewell(e) || !written.overlaps(e.Path) {
 			continue
 		}
-		for _, named := range e.CausalContext {
-			if !s.outlook.Covers(named) {
-				places = append(places, copyPlace{retry: named, path: e.Path})
-			}
-		}
+		overwrites = overwrites || e.Kind != Removal && s.status[i].wear != removed && s.isRoot(e.Incarnation)
+		ofOriginals[e.Incarnation] = ofOriginals[e.Incarnation] || originals[e.Dot()]
+		namesTheUnheard[e.Incarnation] = namesTheUnheard[e.Incarnation] || !allKnown(e.CausalContext, s.outlook)
 	}
-	return places
+	mayHave = func(id clock.Dot) bool { return ofOriginals[id] || overwrites && !s.isOrphaned(id) }
+	return mayHave, slices.ContainsFunc(s.incarnations, func(l incarnation) bool { return namesTheUnheard[l.id] && mayHave(l.id) })
 }
 
 // successors returns the originals whose copies a retry wrote in the place of another.
@@ -85,27 +91,59 @@ func (all *copies) successors(by *retried, c *copied) (found []original) {
 	return found
 }
 
-// findRings sets [copied.inRing].
-func (all *copies) findRings() {
-	if !slices.ContainsFunc(all.list, func(c *copied) bool { return len(all.twins[originOf(&c.note)]) > 1 }) {
-		return
-	}
-	overwritten, next := map[*copied][]original{}, map[original][]original{}
+// succession returns, for each of some replaced copies, the originals that retries wrote in its place. Where
+// there is none, guessed has those of the retries that may have come after it unawares.
+func (all *copies) succession(replaced []*copied) (known, guessed map[*copied][]original) {
+	known, guessed = map[*copied][]original{}, map[*copied][]original{}
+	var unsure []*retried
 	for _, by := range all.settles {
+		isUnsure := by.is(mayFollowAny)
 		for _, place := range by.overwrote {
-			if c := all.byPlace[place]; c != nil && by.stands && c.by.stands {
-				successors := all.successors(by, c)
-				overwritten[c] = append(overwritten[c], successors...)
-				next[originOf(&c.note)] = append(next[originOf(&c.note)], successors...)
+			if c := all.byPlace[place]; c == nil || !c.by.stands {
+				isUnsure = true // it has left to that retry the naming of earlier ones
+			} else if by.stands {
+				known[c] = append(known[c], all.successors(by, c)...)
+			}
+		}
+		if by.stands && isUnsure {
+			unsure = append(unsure, by)
+		}
+	}
+	for _, c := range replaced {
+		for i := 0; i < len(unsure) && len(known[c]) == 0; i++ {
+			if by := unsure[i]; by.dot.Writer != c.by.dot.Writer || by.dot.Seq > c.by.dot.Seq {
+				guessed[c] = append(guessed[c], all.successors(by, c)...)
 			}
 		}
 	}
-	ring := ringsOf(next)
-	for c, successors := range overwritten {
-		for _, successor := range successors {
-			c.inRing = c.inRing || ring[successor] == ring[originOf(&c.note)]
+	return known, guessed
+}
+
+// originalsInRings returns those whose replaced copies must take no twins.
+func (s *State) originalsInRings() map[original]bool {
+	if !slices.ContainsFunc(s.copies.list, func(c *copied) bool { return c.isField() && len(s.copies.twins[originOf(&c.note)]) > 1 }) {
+		return nil
+	}
+	replaced := slices.DeleteFunc(slices.Clone(s.copies.list), func(c *copied) bool { return !c.isField() || !s.isReplaced(c) || s.wasRemoved(&c.note) })
+	known, guessed := s.copies.succession(replaced)
+	next := map[original][]original{}
+	for _, c := range replaced {
+		next[originOf(&c.note)] = append(append(next[originOf(&c.note)], known[c]...), guessed[c]...)
+	}
+	ring, leadsOut, restsOnAGuess := ringsOf(next), map[int]bool{}, map[int]bool{}
+	for _, c := range replaced {
+		own := ring[originOf(&c.note)]
+		if slices.ContainsFunc(guessed[c], func(o original) bool { return ring[o] == own }) {
+			restsOnAGuess[own] = true // it may really be several, and the way out may serve only one
+		} else if len(known[c]) == 0 || slices.ContainsFunc(known[c], func(o original) bool { return ring[o] != own }) {
+			leadsOut[own] = true
 		}
 	}
+	inRing := map[original]bool{}
+	for o := range next {
+		inRing[o] = !leadsOut[ring[o]] || restsOnAGuess[ring[o]]
+	}
+	return inRing
 }
 
 // ringsOf numbers a graph's nodes so that two have the same number if each leads to the other. It is Tarjan's algorithm.

@@ -22,7 +22,7 @@ func TestRetriesInOppositeOrdersLoseNoValue(t *testing.T) {
 		"two values":              plain + opposite + `heal => conflict /x=4; {"x":3}`,
 		"equal values":            deleted + `3 patch {"x":3}` + "\n" + `4 patch {"x":3}` + opposite + `heal => {"x":3}`,
 		"an object and a value":   deleted + `3 patch {"x":{"y":3}}` + "\n" + `4 patch {"x":4}` + opposite + `heal => conflict /x=4; {"x":{"y":3}}`,
-		"a delete holds for both": plain + opposite + "1 delete\n" + `heal => deleted 2 {"x":3}`,
+		"a delete holds for both": plain + opposite + "1 delete\n" + `heal => nothing`,
 		"one order is no ring": plain + `
 			heal
 			1 retry
@@ -66,6 +66,69 @@ func TestRetriesInOppositeOrdersLoseNoValue(t *testing.T) {
 			2 retry
 			epochs at 2
 			heal => {"x":3}`,
+		"an epoch holds a third depot's copy": deleted + `
+			2 patch {"x":2}
+			3 patch {"x":3}
+			4 patch {"x":4}
+			1 put {}
+			heal
+			1 retry
+			1 retry
+			3 retry
+			2 retry last-but-one
+			2 retry last
+			3 hears 1
+			3 hears 2
+			epochs at 3
+			2 retry
+			heal => conflict /x=3; {"x":2}`,
+		"the second of two sets was heard alone": deleted + `
+			3 patch {"x":3}
+			1 put {}
+			heal
+			1 retry
+			4 hears 1
+			4 patch {"x":8}
+			5 hears 4
+			5 patch {"x":9}
+			2 overhears 5
+			2 retry
+			epochs at 2
+			heal => {"x":3}`,
+		"an epoch holds a set without the copy that it replaced": deleted + `
+			3 patch {"x":3}
+			1 put {}
+			heal
+			1 retry
+			4 hears 1
+			4 patch {"x":9}
+			2 overhears 4
+			epochs at 2
+			2 retry
+			heal => {"x":3}`,
+		"a set is retried in its turn": deleted + `
+			3 patch {"x":3}
+			1 put {}
+			heal
+			1 retry
+			1 patch {"x":9}
+			2 delete
+			4 overhears 2
+			2 hears 1
+			2 retry last
+			4 overhears 2
+			4 retry
+			epochs at 4
+			heal => {"x":3}`,
+		"increments and a text": deleted + `
+			3 patch {"x":"text"}
+			4 increment {"x":4}` + opposite + `heal => {"x":4}`,
+		"a beaten copy is not withdrawn": plain + "\n1 put {}" + opposite + `heal
+			1 compact
+			1 withdraws
+			heal => conflict /x=4; {"x":3}`,
+		"a set holds for both": plain + opposite + `1 patch {"x":9}
+			heal => {"x":9}`,
 		"three depots": deleted + `
 			2 patch {"x":2}
 			3 patch {"x":3}

@@ -30,7 +30,9 @@ type status struct {
 	void    bool // it is a clearing that does not hold
 	// repeats says that it is a copy for which a twin stands, and spent that it is a shard whose twins have been replaced.
 	repeats, spent bool
-	guard          int32 // if it is guarded, its position in [guards]
+	// withTwin says that it is a copy that only the replacement of a twin has shadowed: see rings.go.
+	withTwin bool
+	guard    int32 // if it is guarded, its position in [guards]
 }
 
 // State is one document, resolved. It is not safe for concurrent use.
@@ -50,6 +52,8 @@ type State struct {
 
 	guards guards
 	copies copies
+	// removedOriginals says how firmly clients have removed them: see farewell.go.
+	removedOriginals map[original]wear
 
 	// Scratch space.
 	named    map[clock.WriterID]reach
@@ -98,6 +102,7 @@ func (s *State) weigh(entries []Entry, outlook Outlook, now present) {
 		}
 		lo = hi
 	}
+	s.applyFarewells()
 	s.applySettles()
 	if s.clears {
 		s.judgeClearings(now)
@@ -114,6 +119,9 @@ func (s *State) inForce(i int) bool { return s.status[i].verdict == Stands }
 
 // isLive reports whether entry i is in force, and nothing has replaced it.
 func (s *State) isLive(i int) bool { return s.inForce(i) && s.status[i].wear == live }
+
+// isUnreplaced reports whether entry i is live, or would be but for a twin. A fold keeps it.
+func (s *State) isUnreplaced(i int) bool { return s.isLive(i) || s.status[i].withTwin }
 
 func (s *State) wearDown(i int, w wear) { s.status[i].wear = max(s.status[i].wear, w) }
 

@@ -65,6 +65,9 @@ func (s *State) strandedCopies() map[int]unstood {
 
 // isStranded reports whether a copied value is, and whether it is at least dormant.
 func (s *State) isStranded(c *copied) (stranded, needed bool) {
+	if s.wasRemoved(&c.note) {
+		return false, false
+	}
 	handedOver := false
 	for _, twin := range s.copies.twins[originOf(&c.note)] {
 		if twin.by.stands && !twin.handedOver {

@@ -52,6 +52,7 @@ func (s *State) setsACounter(e *Entry) bool {
 }
 
 // hopeless yields the values that a depot may withdraw. One that is not loaded could not be listed, and so stays.
+// So does a copy, whose withdrawal would read as a removal, and take its twins and the rest of its ring.
 func (s *State) hopeless(own func(clock.WriterID) bool) iter.Seq[*leaf] {
 	return func(yield func(*leaf) bool) {
 		for lo := 0; lo < len(s.leaves); {
@@ -61,7 +62,7 @@ func (s *State) hopeless(own func(clock.WriterID) bool) iter.Seq[*leaf] {
 			}
 			for i := lo; i < hi && hi-lo > 1; i++ {
 				l := &s.leaves[i]
-				isPlainValue := l.from.Kind == Value && l.text != "" && !l.from.Guarded && l.added.count == 0
+				isPlainValue := l.from.Kind == Value && l.text != "" && !l.from.Guarded && l.added.count == 0 && s.copies.of(l.from) == nil
 				if !l.beaten || !isPlainValue || !own(l.from.Writer) || !s.isHopeless(l.from, s.leaves[lo:hi]) {
 					continue
 				}

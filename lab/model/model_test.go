@@ -29,6 +29,19 @@ import (
 // " | j " goes on with key j. "S3" stands for the set of 3*SetUnit, and "S3+5" has increments too.
 // Every line takes a second.
 var stories = map[string]string{
+	"a ring of any length keeps a value": `
+		a put {}; a > b; b shows {}; a delete; a shows -; a put {}; b patch {"x":"b"}; a > b; b > a; b > c
+		a shows {} deleted:{"x":"b"}; a retry deleted; a shows {"x":"b"}; a patch {"x":"second"}; a > c; c shows {"x":"second"}
+		c patch {"x":"third"}; c >> b; b shows {"x":"third"} deleted:{"x":"b"}; b retry deleted; a > b
+		b shows {"x":"b"}
+		b not LaterShows: {}`,
+	"a removal holds throughout a ring": `
+		a put {}; a > b; b shows {}; a > c; c shows {}; a delete; a shows -; a put {}; b patch {"x":"b"}; c patch {"x":"c"}; b > a; c > a; a > b
+		a shows {} deleted:{"x":"b"} deleted:{"x":"c"}; a retry deleted; a shows {"x":"b"} deleted:{"x":"c"}; a retry deleted
+		a shows {"x":"c"}; a patch {"x":null}
+		b shows {} deleted:{"x":"c"} deleted:{"x":"b"}; b retry deleted; b shows {"x":"c"} deleted:{"x":"b"}; b retry deleted; a > b
+		b shows {}
+		b not NothingComesBack: {"x":"b"}`,
 	"a write to another field closes no ring of retries": `
 		a put {}; a > b; b shows {}; a delete; b patch {"x":"b"}; a > b; b > a; b > c
 		a shows - deleted:{"x":"b"}; b shows - deleted:{"x":"b"}

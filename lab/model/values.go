@@ -82,36 +82,6 @@ func (k *key) isSurelyOneWith(v, twin *value) bool {
 	return k.stands(twin.edit) && !wereEqual && !slices.ContainsFunc(twin.settledBy, k.holds) && !k.mayHaveExpired(twin.edit)
 }
 
-// mayLeadBackTo reports whether r is a retry whose value over v has a twin that v's own write, or a twin of that, wrote over.
-// Retries in opposite orders make such a ring. More retries may lie in between, and so may plain writes, each held by the next.
-func (k *key) mayLeadBackTo(v *value, r *edit, seen map[*edit]bool) bool {
-	if seen[r] || !k.holds(r) {
-		return false
-	}
-	if seen[r] = true; r.Op != Retry {
-		return !r.ends() && slices.ContainsFunc(k.edits, func(next *edit) bool {
-			return next.holds(r) && (next.Op == Retry || overlapsAny(next.changes, v.path)) && k.mayLeadBackTo(v, next, seen)
-		})
-	}
-	return slices.ContainsFunc(r.values, func(w *value) bool {
-		leadsBack := func(twin *value) bool {
-			return slices.ContainsFunc(twin.mayReplace, func(next *edit) bool { return k.mayLeadBackTo(v, next, seen) })
-		}
-		return w.atom == v.atom || w.path.overlaps(v.path) && (leadsBack(w) || slices.ContainsFunc(w.twins, leadsBack))
-	})
-}
-
-// closesARing reports whether v and r are retries of two values, each of which surely wrote over the other's only twin.
-// Then r cannot have taken v, or the field would have lost both.
-func (k *key) closesARing(v *value, r *edit) bool {
-	isPair := func(v *value) bool {
-		return !v.increment && len(v.twins) == 1 && k.stands(v.edit) && k.stands(v.twins[0].edit)
-	}
-	return isPair(v) && slices.Contains(v.twins[0].replace, r) && slices.ContainsFunc(r.values, func(w *value) bool {
-		return w.path == v.path && isPair(w) && slices.Contains(w.twins[0].replace, v.edit)
-	})
-}
-
 // whatReplaces is [key.whatHides], as far as it depends on the writes that were shown the value.
 func (k *key) whatReplaces(v *value) (Rule, *edit) {
 	for _, r := range v.replace {
@@ -409,7 +379,7 @@ func (k *key) mayBeGone(v *value) bool {
 	mayBeReplaced := func(twin *value) bool {
 		return k.holds(twin.edit) && slices.ContainsFunc(twin.mayReplace, func(r *edit) bool { return k.mayHaveReplaced(r, twin) && !k.closesARing(v, r) })
 	}
-	if discarded || mayBeReplaced(v) || slices.ContainsFunc(v.twins, mayBeReplaced) {
+	if discarded || mayBeReplaced(v) || slices.ContainsFunc(v.twins, mayBeReplaced) && k.leadsAnywhere(v, map[*value]bool{}) {
 		return true
 	}
 	return k.mayHaveGoneWithItsDocument(v.edit) || slices.ContainsFunc(v.copies, func(c *value) bool {

@@ -1,0 +1,124 @@
+package crdt
+
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// To remove a copy is to remove its original. A causal context cannot say so: it names only the copy, whose retry may yet
+// fall, and a fold forgets it. So a write that removes or deletes copies also leaves a *farewell* to each original, which lasts.
+// It takes the original if that lands after all, and it takes the twins even in a ring.
+// A write that sets the field leaves one only while the original may land, and that takes nothing else: a ring may pass through it.
+//
+// A farewell is a Removal that lies in the [txnGroup] of the original's change, and names that.
+
+// farewell is the detail of such a Removal.
+type farewell struct {
+	// into is the incarnation that the copy was in. The rest of the write waits for that, and so must this.
+	into clock.Dot
+	sets bool
+}
+
+func (d farewell) encode() string { return string(wire.AppendBool(d.into.Append(nil), d.sets)) }
+
+func farewellOf(e *Entry) farewell {
+	r := wire.NewReader(e.Value)
+	return farewell{into: clock.ReadDot(r), sets: r.Bool()}
+}
+
+func isFarewell(e *Entry) bool { return e.Kind == Removal && e.Incarnation.Writer == 0 }
+
+// takeLeave adds the farewells that go with the editor's other entries.
+func (ed *editor) takeLeave() {
+	s := ed.found
+	if len(s.copies.list) == 0 {
+		return
+	}
+	ended, written := map[clock.Dot]bool{}, map[Path]Kind{}
+	for i := range ed.out {
+		switch e := &ed.out[i]; {
+		case e.Kind == End:
+			ended[e.Incarnation] = !isClearing(e)
+		case e.Kind.class() == Value || e.Kind == Shard || e.Kind == Removal && written[e.Path] == 0:
+			written[e.Path] = e.Kind
+		}
+	}
+	for _, c := range s.copies.list {
+		if !c.isField() || !c.carries() || !s.isInDocument(c) || s.removedOriginals[originOf(&c.note)] == removed || c.origin.Seq == 0 {
+			continue
+		}
+		removes, sets := whatBecomesOf(c.path, written)
+		if removes || ended[c.by.into] || sets && !ed.retrying && s.isInSight(c) && s.originalMayLand(c) {
+			detail := farewell{into: c.by.into, sets: sets}
+			ed.emit(Entry{Incarnation: txnGroup(c.origin), Path: c.path, Kind: Removal, Tag: uint64(ed.by.Seq), Time: ed.by.Time, CausalContext: []clock.Dot{c.origin}, Value: detail.encode()})
+		}
+	}
+}
+
+// whatBecomesOf tells what a write does to a field, from the kinds of entry that it has at each path.
+func whatBecomesOf(p Path, written map[Path]Kind) (removes, sets bool) {
+	for _, at := range append(slices.Collect(p.parents()), p) {
+		if kind, found := written[at]; found && (kind != Object || at == p) {
+			return kind == Removal, kind.class() == Value
+		}
+	}
+	return false, false
+}
+
+// originalMayLand reports whether a copy's retry may yet fall, and leave the original to show.
+func (s *State) originalMayLand(c *copied) bool {
+	l := s.incarnation(c.lay)
+	return s.status[c.by.at].mayFall && l != nil && (l.fate != deleted || l.provisional || l.cleared)
+}
+
+// applyFarewells takes the originals that they name, and fills in [State.removedOriginals].
+// A part of a transaction that does not stand is left, since that is listed whole.
+func (s *State) applyFarewells() {
+	var taken map[original]wear
+	for i := 0; i < len(s.entries) && s.entries[i].Incarnation.Writer == 0 && s.removes; i++ {
+		e := &s.entries[i]
+		if !isFarewell(e) || !s.inForce(i) {
+			continue
+		}
+		d, w := farewellOf(e), removed
+		if l := s.incarnation(d.into); l != nil && (l.fate == orphaned || d.sets && l.fate == lost) {
+			continue
+		}
+		if e.Guarded {
+			w = shadowed
+		}
+		if taken == nil {
+			taken, s.removedOriginals = map[original]wear{}, map[original]wear{}
+		}
+		for _, change := range e.CausalContext {
+			o := original{change, e.Path}
+			if taken[o] = max(taken[o], w); !d.sets {
+				s.removedOriginals[o] = max(s.removedOriginals[o], w)
+			}
+		}
+	}
+	for i := 0; i < len(s.entries) && taken != nil; i++ {
+		if e := &s.entries[i]; (e.Kind.class() == Value || e.Kind == Reset) && s.inForce(i) {
+			s.wearDown(i, taken[original{e.Dot(), e.Path}])
+		}
+	}
+}
+
+// wasRemoved reports whether a client has removed or deleted some copy of a note's original.
+func (s *State) wasRemoved(n *note) bool { return s.removedOriginals[originOf(n)] != live }
+
+// keepFarewells keeps them for good, but that of a set only until its original has come and been judged.
+func (f *folder) keepFarewells() {
+	for i := 0; i < len(f.entries) && f.entries[i].Incarnation.Writer == 0; i++ {
+		if e := &f.entries[i]; isFarewell(e) && f.inForce(i) && (!farewellOf(e).sets || f.waiting || !allKnown(e.CausalContext, f.at) || f.isOrphaned(farewellOf(e).into)) {
+			f.keep(*e)
+		}
+	}
+}
+
+func (s *State) isOrphaned(id clock.Dot) bool {
+	l := s.incarnation(id)
+	return l != nil && l.fate == orphaned
+}

@@ -1,0 +1,75 @@
+package crdt
+
+import "testing"
+
+func TestARemovalHoldsThroughoutARing(t *testing.T) {
+	const (
+		listed = `
+			1 put {}
+			heal
+			1 delete
+			3 patch {"x":3}
+			4 patch {"x":4}
+			1 put {}
+			heal
+			2 retry last
+			2 retry
+			epochs at 2
+			1 retry
+			5 hears 1
+			epochs at 1
+			`
+		epochs = "\nepochs at 1\n"
+	)
+	playWithEpochs(t, map[string]string{
+		"of the last value":   listed + "1 retry" + epochs + `1 patch {"x":null}` + epochs + `heal => {}`,
+		"between two retries": listed + `1 patch {"x":null}` + epochs + "1 retry" + epochs + `heal => {}`,
+		"at a third depot":    listed + "1 retry\n" + `5 patch {"x":null}` + epochs + `heal => {}`,
+	})
+}
+
+func TestWhatIsDoneToACopyHoldsIfItsRetryFalls(t *testing.T) {
+	entries := map[string]struct{ story, left string }{
+		"a delete loses": {`
+			1 put {}
+			heal
+			2 patch {"cargo":"grain","o":{"x":1}}
+			1 claim-patch {"by":1}
+			3 claim-delete
+			3 hears 2
+			3 retry`, "lost-claim 3 {}; "},
+		"an orphan lands": {`
+			1 put {"by":1}
+			2 hears 1
+			2 patch {"cargo":"grain","o":{"x":1}}
+			3 put {}
+			3 overhears 2
+			3 compact
+			3 retry
+			1 hears 2
+			1 adopts
+			1 compact`, ""},
+	}
+	stories := map[string]string{}
+	for name, entry := range entries {
+		for edit, want := range map[string]string{
+			`patch {"cargo":null}`: `{"by":1,"o":{"x":1}}`,
+			`patch {"o":null}`:     `{"by":1,"cargo":"grain"}`,
+		} {
+			stories[name+"/"+edit] = entry.story + "\n3 " + edit + "\nepochs at 1\nheal => " + entry.left + want
+		}
+	}
+	stories["a set by a slow clock"] = entries["an orphan lands"].story + `
+		3 skews -60000
+		3 patch {"cargo":"salt"}
+		epochs at 1
+		heal => {"by":1,"cargo":"salt","o":{"x":1}}`
+	stories["a removal waits with the rest of its write"] = entries["a delete loses"].story + `
+		5 hears 3
+		5 patch {"cargo":null}
+		4 hears 2
+		4 overhears 5
+		4 shows {"cargo":"grain","o":{"x":1}}
+		heal => lost-claim 3 {}; {"by":1,"o":{"x":1}}`
+	playWithEpochs(t, stories)
+}
