@@ -228,6 +228,9 @@ func (c *Change) Finish() []Doc {
 			p.flags |= everReleased
 			p.retaken = c.rec.last
 		}
+		if !p.is(cutsShort) {
+			p.sealed = now.sealed
+		}
 		p.incarnation, p.flags = now.incarnation, p.flags&^leavesEmpty|now.flags&(leavesEmpty|cutsShort)
 		c.extended.last = c.rec.last
 		c.rec = *c.extended

@@ -125,6 +125,9 @@ func (x *recordEncoder) part(p *part) {
 	if p.is(endsRestored) {
 		x.dots(p.restored)
 	}
+	if p.is(cutsShort) {
+		x.sealRounds(p.sealed)
+	}
 	if p.is(settles) {
 		x.dot(p.group)
 		x.dot(p.oldest)
@@ -138,6 +141,14 @@ func (x *recordEncoder) lapses(lapses []lapse) {
 		x.dot(l.incarnation)
 		x.dot(l.setBy)
 		x.form = wire.AppendVarint(wire.AppendVarint(x.form, l.setAt), l.deadline-l.setAt)
+	}
+}
+
+func (x *recordEncoder) sealRounds(rounds []sealRound) {
+	x.number(uint64(len(rounds)))
+	for _, s := range rounds {
+		x.dot(s.incarnation)
+		x.form = wire.AppendVarint(x.form, s.round)
 	}
 }
 
@@ -273,6 +284,9 @@ func (d *recordDecoder) readPart() *part {
 	if p.is(endsRestored) {
 		p.restored = d.readDots()
 	}
+	if p.is(cutsShort) {
+		p.sealed = d.readSealRounds()
+	}
 	if p.is(settles) {
 		p.group = d.readDot()
 		p.oldest = d.readDot()
@@ -291,6 +305,13 @@ func (d *recordDecoder) readLapses() (lapses []lapse) {
 		lapses = append(lapses, l)
 	}
 	return lapses
+}
+
+func (d *recordDecoder) readSealRounds() (rounds []sealRound) {
+	for range d.form.Count(2) {
+		rounds = append(rounds, sealRound{d.readDot(), d.form.Varint()})
+	}
+	return rounds
 }
 
 func (d *recordDecoder) readLifespan() (l lifespan) {

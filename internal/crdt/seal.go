@@ -13,13 +13,41 @@ import (
 // delete, or a conditional deadline that shortens the document's life, falls unless its witness names that batch.
 
 // Seal is the kind of that entry. It shares its number with Record, which lies only under [TxnPrefix].
-// Its change is the first of its writer's last such batch, and its Time the epoch's. If the document
-// had an Expiry, its value is that one's Time, and the deadline that the batch had accepted.
+// Its change is the first of its writer's last such batch, and its Time its round: each fold that
+// seals an incarnation counts one more. If the document had an Expiry, its value is that one's Time,
+// and the deadline that the batch had accepted.
 const Seal = Record
 
-// maxSeals is how many writers' seals an incarnation keeps, besides the rest of the epoch that left the oldest. A claim that has
-// missed an older one has been cut off since before it was final, and all the later batches would have had to reach it even so.
+// maxSeals is how many writers' seals an incarnation keeps, besides the rest of the round that left the oldest.
+// Nothing says whether a claim from before the dropped ones had seen their batches, so it falls.
 const maxSeals = 64
+
+// sealRound is the last round of an incarnation's seals that a claim's writer had in its epoch.
+type sealRound struct {
+	incarnation clock.Dot
+	round       int64
+}
+
+// lastRound is zero for an incarnation that has no seals.
+func (s *State) lastRound(l *incarnation) (round int64) {
+	for i := l.lo; i < l.hi && s.entries[i].Kind <= Seal; i++ {
+		if s.entries[i].Kind == Seal {
+			round = max(round, s.entries[i].Time)
+		}
+	}
+	return round
+}
+
+// cutShort notes that an edit with a condition deletes its document, or gives it a deadline.
+func (ed *editor) cutShort() {
+	d := ed.draft
+	d.flags, d.sealed = d.flags|cutsShort, nil
+	for i := range ed.incarnations {
+		if round := ed.lastRound(&ed.incarnations[i]); round > 0 {
+			d.sealed = append(d.sealed, sealRound{ed.incarnations[i].id, round})
+		}
+	}
+}
 
 // isSealedAgainst reports whether an Expiry would end the document sooner than a seal's batch had accepted.
 func isSealedAgainst(seal, expiry *Entry) bool {
@@ -50,7 +78,7 @@ func (f *folder) keepSeals(l *incarnation) {
 }
 
 func (f *folder) newSeals(l *incarnation) (seals []Entry) {
-	done := make([]bool, len(f.guards.list))
+	done, round := make([]bool, len(f.guards.list)), f.lastRound(l)+1
 	for i := 0; i < len(f.entries) && f.entries[i].Incarnation == (clock.Dot{}); i++ {
 		if f.entries[i].Kind == Claim && f.entries[i].Guarded {
 			done[f.status[i].guard] = true
@@ -63,7 +91,7 @@ func (f *folder) newSeals(l *incarnation) (seals []Entry) {
 		}
 		// Nobody edits an incarnation without having seen its creation.
 		if done[st.guard] = true; e.Kind != Create && f.at.isWhole(e.txn()) {
-			seal := Entry{Incarnation: l.id, Kind: Seal, Writer: e.Writer, Seq: e.txn().Seq, Time: f.at.Time}
+			seal := Entry{Incarnation: l.id, Kind: Seal, Writer: e.Writer, Seq: e.txn().Seq, Time: round}
 			if f.term.setBy != nil {
 				seal.Value = string(wire.AppendVarint(wire.AppendVarint(nil, f.term.setBy.Time), f.acceptedBy(e, l.id)))
 			}
@@ -81,6 +109,9 @@ func (r *Replay) breaksASeal(id clock.Dot, p *part) bool {
 			if end.txn != id || !end.claimed || end.clears {
 				continue
 			}
+			if r.hasOutlivedItsSeals(p, dotOfKey(l[len(l)-dotKeyBytes:])) {
+				return true
+			}
 			for _, seal := range r.notices(sealList + l) {
 				if !end.sawStanding(seal.Dot()) {
 					return true
@@ -89,12 +120,30 @@ func (r *Replay) breaksASeal(id clock.Dot, p *part) bool {
 		}
 	}
 	for _, e := range r.notices(setterList + dotKey(id) + keyItem(p.key)) {
+		document := append(lifetimeOf(e).incarnations, e.Incarnation)
+		if e.Deadline() != 0 && slices.ContainsFunc(document, func(l clock.Dot) bool { return r.hasOutlivedItsSeals(p, l) }) {
+			return true
+		}
 		for _, seal := range r.notices(sealList + keyItem(p.key)) {
-			isItsDocument := seal.Incarnation == e.Incarnation || slices.Contains(lifetimeOf(e).incarnations, seal.Incarnation)
-			if isItsDocument && seal.Writer != e.Writer && isSealedAgainst(seal, e) && !lifetimeOf(e).sawStanding(seal.Dot()) {
+			if slices.Contains(document, seal.Incarnation) && seal.Writer != e.Writer && isSealedAgainst(seal, e) && !lifetimeOf(e).sawStanding(seal.Dot()) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// hasOutlivedItsSeals reports whether an incarnation may have dropped a seal that was left after the epoch of a part's writer.
+func (r *Replay) hasOutlivedItsSeals(p *part, incarnation clock.Dot) bool {
+	var known int64
+	if i := slices.IndexFunc(p.sealed, func(s sealRound) bool { return s.incarnation == incarnation }); i >= 0 {
+		known = p.sealed[i].round
+	}
+	kept := 0
+	for _, seal := range r.notices(sealList + string(lifeOf(p.key, incarnation))) {
+		if kept++; seal.Time <= known+1 { // rounds are dropped whole, oldest first
+			return false
+		}
+	}
+	return kept >= maxSeals
 }

@@ -127,6 +127,8 @@ type part struct {
 	restored []clock.Dot
 	// lapses is the incarnations that it takes over, having found them expired.
 	lapses []lapse
+	// sealed is, if it cuts its document short, how far its writer's epoch had sealed the key's incarnations.
+	sealed []sealRound
 	// retaken is, in a chain of claims, the last change that took the key again after a release.
 	retaken clock.Seq
 	flags   partFlags
