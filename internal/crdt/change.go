@@ -46,6 +46,8 @@ type Change struct {
 	needsWhole bool
 	// extended is the record that this change continues, if any.
 	extended *record
+	// barring is the part that bars takeovers, if any: see yield.go.
+	barring *draft
 }
 
 // draft is a part, with what finishing it needs.
@@ -198,7 +200,12 @@ func (c *Change) drafts() []*draft {
 }
 
 // Finish returns what a transaction adds to its edits: its claims, and its record.
+// A plain write has a record only if it bars takeovers. That waits for nothing, and guards nothing.
 func (c *Change) Finish() []Doc {
+	if d := c.barring; d != nil && !c.txn {
+		rec := record{id: c.rec.id, last: c.rec.last, time: c.rec.time, parts: []part{{key: d.key, flags: bars, barred: d.barred}}}
+		return []Doc{{Key: TxnKey(rec.id), Entries: []Entry{rec.entry()}}}
+	}
 	if !c.txn {
 		return nil
 	}

@@ -55,6 +55,8 @@ type Outlook interface {
 	Delayed(txn clock.Dot) bool
 	// Shortened reports whether such a transaction is a batch that has fallen to a deadline.
 	Shortened(txn clock.Dot) bool
+	// Overturned lists the takeovers that have failed their trials, and that nothing bars from another: see yield.go.
+	Overturned() []clock.Dot
 	// EpochTime is the agreed time of the replica's epoch, in Unix milliseconds.
 	EpochTime() int64
 }
@@ -79,6 +81,9 @@ func (Committed) Delayed(clock.Dot) bool { return false }
 
 // Shortened implements [Outlook].
 func (Committed) Shortened(clock.Dot) bool { return false }
+
+// Overturned implements [Outlook].
+func (Committed) Overturned() []clock.Dot { return nil }
 
 // SystemPrefix starts the keys of the swarm's own documents. It is never valid
 // UTF-8, so no client can name them, and they sort after all that clients can.

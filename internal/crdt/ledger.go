@@ -57,6 +57,7 @@ const (
 	yieldedList    = "Z" // such a batch, whose value is that takeover
 	failedList     = "I" // the turn of a takeover that may have to be overturned
 	overturnedList = "O" // a takeover to which no batch yields
+	barredList     = "J" // one to which none ever will
 )
 
 // dotKeyBytes is the size of a dot within a key. Such keys are in the order of [clock.Dot.Compare].

@@ -128,6 +128,9 @@ func (x *recordEncoder) part(p *part) {
 	if p.is(cutsShort) {
 		x.sealRounds(p.sealed)
 	}
+	if p.is(bars) {
+		x.dots(p.barred)
+	}
 	if p.is(settles) {
 		x.dot(p.group)
 		x.dot(p.oldest)
@@ -286,6 +289,9 @@ func (d *recordDecoder) readPart() *part {
 	}
 	if p.is(cutsShort) {
 		p.sealed = d.readSealRounds()
+	}
+	if p.is(bars) {
+		p.barred = d.readDots()
 	}
 	if p.is(settles) {
 		p.group = d.readDot()

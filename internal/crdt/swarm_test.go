@@ -103,6 +103,7 @@ func (r *replica) EpochTime() int64              { return r.epoch.time }
 func (r *replica) Verdict(txn clock.Dot) Verdict { return r.verdicts.Verdict(txn) }
 func (r *replica) Delayed(txn clock.Dot) bool    { return r.verdicts.Delayed(txn) }
 func (r *replica) Shortened(txn clock.Dot) bool  { return r.verdicts.Shortened(txn) }
+func (r *replica) Overturned() []clock.Dot       { return r.verdicts.Overturned() }
 
 func (r *replica) entries(key string) []Entry { return Join(nil, r.epoch.docs[key], r.overlay[key]) }
 func (r *replica) stateOf(key string) *State  { return Resolve(r.entries(key), r) }

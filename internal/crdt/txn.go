@@ -129,12 +129,14 @@ type part struct {
 	lapses []lapse
 	// sealed is, if it cuts its document short, how far its writer's epoch had sealed the key's incarnations.
 	sealed []sealRound
+	// barred is, in a write with no condition, the takeovers that its writer saw overturned: see yield.go.
+	barred []clock.Dot
 	// retaken is, in a chain of claims, the last change that took the key again after a release.
 	retaken clock.Seq
 	flags   partFlags
 }
 
-type partFlags uint16
+type partFlags uint32
 
 const (
 	foundEmpty   partFlags = 1 << iota // the claim was made on an absent document
@@ -152,6 +154,7 @@ const (
 	recovers                           // it always falls: see [Change.Recover]
 	endsRestored                       // it has a list of what its incarnations restored
 	clockChecked                       // its lapses go by a clock that others had borne out: see rebuttal.go
+	bars                               // it has a list of barred takeovers
 )
 
 func (p *part) is(f partFlags) bool { return p.flags&f != 0 }

@@ -12,6 +12,7 @@ import (
 type Verdicts struct {
 	rows, delays, resumes, shortenings, wholes *verdictList[verdictRow] // by writer
 	falls                                      *fallLog
+	overturned                                 []clock.Dot
 	// Carried says that the snapshot holds transactions that it left undecided. Their
 	// documents can change without any entry for them arriving.
 	Carried bool
@@ -53,6 +54,9 @@ func (v Verdicts) Delayed(txn clock.Dot) bool { return Verdicts{rows: v.delays}.
 func (v Verdicts) Shortened(txn clock.Dot) bool {
 	return Verdicts{rows: v.shortenings}.Verdict(txn) == Falls
 }
+
+// Overturned implements part of [Outlook].
+func (v Verdicts) Overturned() []clock.Dot { return v.overturned }
 
 // isWhole reports whether a transaction is a batch with a condition, which edits some document that it did not create.
 func (v Verdicts) isWhole(txn clock.Dot) bool { return Verdicts{rows: v.wholes}.Verdict(txn) == Landed }

@@ -1,6 +1,10 @@
 package crdt
 
-import "github.com/tidewater-freight/tideline/internal/base/clock"
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
 
 // A claim that finds a hold expired beats the renewals that no epoch holds, though they came first.
 // A lone renewal just goes with its document. A batch cannot, or it would stand in part. It must fall
@@ -9,6 +13,9 @@ import "github.com/tidewater-freight/tideline/internal/base/clock"
 // So the batch yields, on trial. If the takeover falls all the same, it is overturned: the replay
 // goes back, and no batch yields to that one again. Takeovers are overturned one at a time, earliest
 // first, and each time every verdict is settled. So the result depends on nothing but the transactions.
+//
+// A plain delete or deadline has no turn, and so counts in every trial. Its writer saw only the verdicts that
+// came out of those, and might undo them by writing. So it bars the takeovers that it saw overturned from any further trial.
 
 // yields reports whether a batch falls to a later takeover of one of its documents. It goes by the earliest.
 func (r *Replay) yields(at turn, batch *record) bool {
@@ -38,7 +45,7 @@ func (r *Replay) yields(at turn, batch *record) bool {
 // mayTakeOver reports whether a takeover of a part's key is worth a trial. After an outage
 // most have lost to a renewal in an epoch, and that needs none.
 func (r *Replay) mayTakeOver(t *txn, of *part) bool {
-	if r.has(overturnedList + dotKey(t.id)) {
+	if r.has(overturnedList+dotKey(t.id)) || r.has(barredList+dotKey(t.id)) {
 		return false
 	}
 	rec := r.record(t, new(recordDecoder))
@@ -73,14 +80,18 @@ func (r *Replay) overturn() bool {
 	for at := range r.drain(failedList) {
 		if t := r.txn(turn(at).txn()); r.hasFailedItsTrial(t) {
 			r.items.Set(overturnedList+dotKey(t.id), "")
-			r.lastOverturned = max(r.lastOverturned, t.turn())
-			for batch := range r.members(yielderList + dotKey(t.id)) {
-				r.rejudge(dotOfKey(batch))
-			}
+			r.overturned, r.lastOverturned = append(r.overturned, t.id), max(r.lastOverturned, t.turn())
+			r.rejudgeYielders(t.id)
 			return true
 		}
 	}
 	return false
+}
+
+func (r *Replay) rejudgeYielders(takeover clock.Dot) {
+	for batch := range r.members(yielderList + dotKey(takeover)) {
+		r.rejudge(dotOfKey(batch))
+	}
 }
 
 // reopenTrials forgets which takeovers were overturned, if what has arrived could have made a difference to any.
@@ -88,10 +99,38 @@ func (r *Replay) reopenTrials() {
 	if next, _, found := r.items.After(queueList, ""); !found || turn(next) > r.lastOverturned {
 		return
 	}
-	r.lastOverturned = ""
+	r.overturned, r.lastOverturned = nil, ""
 	for takeover := range r.drain(overturnedList) {
 		for batch := range r.missedBy(dotOfKey(takeover)) {
 			r.rejudge(batch)
+		}
+	}
+}
+
+// barOverturned is for an edit of a write with no condition, and the entries that it has made.
+func (ed *editor) barOverturned(out []Entry) {
+	overturned, s := ed.outlook.Overturned(), ed.found
+	if len(overturned) == 0 || ed.change.barring != nil || !slices.ContainsFunc(out, func(e Entry) bool { return e.BearsOnBatches() }) {
+		return
+	}
+	for i := range s.entries {
+		if s.status[i].mayFall && s.inForce(i) || s.mayYetStand(i) {
+			ed.change.barring = ed.draft
+			ed.draft.flags, ed.draft.barred = ed.draft.flags|bars, slices.SortedFunc(slices.Values(overturned), clock.Dot.Compare)
+			return
+		}
+	}
+}
+
+// noteBars is for a record that has just been taken. It need not wait for the takeovers that it names.
+func (r *Replay) noteBars(rec *record) {
+	for i := range rec.parts {
+		for _, takeover := range rec.parts[i].barred {
+			r.items.Set(barredList+dotKey(takeover), "")
+			r.rejudge(takeover)
+			if r.rejudgeYielders(takeover); r.lastOverturned != "" {
+				r.enqueue(r.lastOverturned) // which reopens the other trials
+			}
 		}
 	}
 }

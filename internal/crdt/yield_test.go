@@ -1,6 +1,9 @@
 package crdt
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestARenewalInABatchFallsOnlyToATakeoverThatStands(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -71,6 +74,51 @@ func TestAnOverturnedTakeoverHasAnotherTrial(t *testing.T) {
 	s.sync(first, home)
 	if s.audit(home); !renewed || home.stateOf("log").Exists() {
 		t.Fatalf("renewed at first: %t; the hold is now [%s]", renewed, describe(home.state()))
+	}
+}
+
+// The office's batch stands only while the renewal yields, and then beats the takeover. So the renewal
+// stands. A plain write to the log, which knows nothing of that batch but that it fell, must not change that.
+func TestAPlainWriteLeavesTheVerdictsThatItsWriterSaw(t *testing.T) {
+	for name, test := range map[string]struct {
+		op    Op
+		ttl   int64
+		waits bool
+	}{
+		"a delete": {op: Delete}, "a deadline": {op: Patch, ttl: day}, "a delete in a batch that may wait": {op: Delete, waits: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 1, 3)
+			s.keys = []string{"k", "log", "berth", "quay"}
+			home, office, away := s.replicas[0], s.replicas[1], s.replicas[2]
+			s.batch(home, s.edit("k", Put, `{"ship":"Ada"}`, true, minute))
+			s.plainly(home, "log", Put, `{}`)
+			s.heal()
+			s.batch(home, s.edit("k", Patch, `{}`, true, day), s.edit("quay", Put, `{}`, true, 0))
+			s.batch(office, s.edit("berth", Put, `{}`, true, 0), s.edit("quay", Put, `{}`, true, 0), s.edit("log", Patch, `{"a":1}`, false, 0))
+			s.now += 2 * minute
+			s.batch(away, s.edit("k", Put, `{"ship":"Bea"}`, true, 0), s.edit("berth", Put, `{}`, true, 0))
+			s.heal()
+			steps := []step{s.edit("log", test.op, `{}`, false, test.ttl), s.edit("k", Patch, `{"crane":4}`, false, 0)}
+			if test.waits {
+				_, _ = s.run(home, false, steps...)
+			} else {
+				_, _ = s.run(home, false, steps[1])
+				_, _ = s.run(home, false, steps[0])
+			}
+			for _, then := range []func(){func() {}, func() { s.heal() }, func() { s.compact(home) }} {
+				then()
+				if hold := home.state().At(s.now); !strings.Contains(string(hold.JSON()), "crane") {
+					t.Fatalf("the write does not show at its own depot: %s", describe(hold))
+				}
+				for _, r := range s.replicas {
+					s.audit(r)
+				}
+				if again := home.Overturned(); len(again) > 0 {
+					t.Fatalf("the next write would name %v again", again)
+				}
+			}
+		})
 	}
 }
 

@@ -315,6 +315,9 @@ func (o outlook) Delayed(txn clock.Dot) bool { return o.verdicts.Delayed(txn) }
 // Shortened implements [crdt.Outlook].
 func (o outlook) Shortened(txn clock.Dot) bool { return o.verdicts.Shortened(txn) }
 
+// Overturned implements [crdt.Outlook].
+func (o outlook) Overturned() []clock.Dot { return o.verdicts.Overturned() }
+
 func (o outlook) entries(key string) []crdt.Entry {
 	return crdt.Join(nil, o.epoch.docs[key], o.between(key, o.epoch.Cut, o.clock))
 }

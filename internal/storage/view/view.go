@@ -65,6 +65,9 @@ func (v *View) Delayed(txn clock.Dot) bool { return v.verdicts.Delayed(txn) }
 // Shortened implements [crdt.Outlook].
 func (v *View) Shortened(txn clock.Dot) bool { return v.verdicts.Shortened(txn) }
 
+// Overturned implements [crdt.Outlook].
+func (v *View) Overturned() []clock.Dot { return v.verdicts.Overturned() }
+
 // APIEpoch is how clients see an epoch.
 func APIEpoch(id epoch.ID) api.Epoch {
 	if id.Number == 0 {
