@@ -268,8 +268,9 @@ func (r *Replay) noteEnding(e *Entry) {
 		r.rejudge(end.txn)
 	}
 	r.items.Set(item, string(append(appendDotKey(nil, end.txn), byte(e.Kind)))+detail)
+	_, seemedLost := r.calledDeadBy(keyOf(e), e.Incarnation)
 	for stake := range r.stakesIn(l) {
-		if stake.isRacedBy(end) {
+		if stake.isRacedBy(end) || seemedLost {
 			r.rejudge(stake.batch)
 		}
 	}
@@ -334,7 +335,10 @@ func (r *Replay) tearsABatch(at turn, rec *record) bool {
 	}
 	for i := range rec.parts {
 		p := &rec.parts[i]
-		if slices.ContainsFunc(p.edited, func(incarnation clock.Dot) bool { return r.isForgotten(lifeOf(p.key, incarnation), incarnation) }) {
+		isGone := func(incarnation clock.Dot) bool {
+			return r.isForgotten(lifeOf(p.key, incarnation), incarnation) || r.racedALostEnd(at, p.key, incarnation)
+		}
+		if slices.ContainsFunc(p.edited, isGone) {
 			return true
 		}
 		for l, stake := range rec.stakes(p) {

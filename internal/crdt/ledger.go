@@ -38,6 +38,7 @@ const (
 	enderList     = "n" // a life, and a change that ends it, whose value is its [ender]
 	sealList      = "a" // a life, and a final batch whose [Seal] is its value
 	endedList     = "d" // a transaction, and a life that it ends
+	deadList      = "g" // a life that claims call dead, whose value is the least of those: see ends_lost.go
 
 	// These do so against deadlines: see shortening.go. The values of the first five are notices of Expiry entries.
 	unplacedList  = "U" // an incarnation, its key and the Expiry's transaction, if it has yet to be placed

@@ -112,6 +112,9 @@ func (x *recordEncoder) part(p *part) {
 	x.dots(p.follows)
 	x.dots(p.incarnations)
 	x.dots(p.dead)
+	for k := 0; k < len(p.dead) && p.is(repeatsEnds); k++ {
+		x.dots(p.deadSaw[k])
+	}
 	x.dot(p.incarnation)
 	if p.is(everReleased) {
 		x.dot(clock.Dot{Writer: x.id.Writer, Seq: p.retaken})
@@ -274,6 +277,9 @@ func (d *recordDecoder) readPart() *part {
 	p.follows = d.readDots()
 	p.incarnations = d.readDots()
 	p.dead = d.readDots()
+	for k := 0; k < len(p.dead) && p.is(repeatsEnds); k++ {
+		p.deadSaw = append(p.deadSaw, d.readDots())
+	}
 	p.incarnation = d.readDot()
 	if p.is(everReleased) {
 		p.retaken = d.readDot().Seq

@@ -1,0 +1,127 @@
+package crdt
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// Damage may destroy every copy of a delete, and spare a later claim on its key. The claim's document then ousts the old
+// one (see [State.chooseRoots]), and no End tells the batches that raced the delete to fall.
+//
+// But the claim's record says which incarnations were dead, and it has no turn before their Ends have arrived or
+// been given up. So where it finds none, it speaks for the lost one. For that it repeats which batches they saw.
+
+// repeatWitnesses fills in [part.deadSaw].
+func (ed *editor) repeatWitnesses() {
+	d := ed.draft
+	d.deadSaw = make([][]clock.Dot, len(d.dead))
+	for k, id := range d.dead {
+		l := ed.incarnation(id)
+		if l == nil {
+			continue
+		}
+		for end := range ed.ends(l) {
+			if !ed.outlook.Committed(end.Dot()) {
+				d.deadSaw[k] = joinContexts(d.deadSaw[k], endingOf(end).beforeAnyMissed())
+			}
+		}
+		if len(d.deadSaw[k]) > 0 {
+			d.flags |= repeatsEnds
+		}
+	}
+}
+
+// beforeAnyMissed cuts a witness down so that it needs no exceptions, of which there may be thousands.
+func (w witness) beforeAnyMissed() []clock.Dot {
+	saw := slices.Clone(w.saw)
+	for _, missed := range w.missed {
+		if i, found := findDot(saw, missed.Writer); found {
+			saw[i].Seq = min(saw[i].Seq, missed.Seq-1)
+		}
+	}
+	return saw
+}
+
+// noteDead is for a transaction that has just been given its turn, or another verdict. Of those
+// that call one incarnation dead, the least speaks for it, and for its writer's earlier ones that no other names.
+func (r *Replay) noteDead(rec *record) {
+	for i := range rec.parts {
+		p := &rec.parts[i]
+		for k := 0; k < len(p.dead) && p.claimsKey(); k++ {
+			item := deadList + string(lifeOf(p.key, p.dead[k]))
+			if least, found := r.items.Get(item); !found || dotKey(rec.id) <= least {
+				r.items.Set(item, dotKey(rec.id))
+				r.rejudgeUnended(p.key, p.dead[k])
+			}
+		}
+	}
+}
+
+// rejudgeUnended queues the batches that edit the incarnations for which a claim now speaks, where those lack a plain End.
+func (r *Replay) rejudgeUnended(key string, dead clock.Dot) {
+	after := clock.Dot{Writer: dead.Writer}
+	if rest, _, found := r.items.Before(deadList+keyItem(key), dotKey(dead)); found && dotOfKey(rest).Writer == dead.Writer {
+		after = dotOfKey(rest)
+	}
+	for {
+		rest, _, found := r.items.After(editorList+keyItem(key), dotKey(after)+dotKey(clock.Dot{Writer: math.MaxUint64, Seq: math.MaxUint64}))
+		if !found || dotOfKey(rest).Compare(dead) > 0 {
+			return
+		}
+		after = dotOfKey(rest)
+		if l := lifeOf(key, after); !slices.ContainsFunc(r.enders(l), r.cannotFall) {
+			for stake := range r.stakesIn(l) {
+				r.rejudge(stake.batch)
+			}
+		}
+	}
+}
+
+func (r *Replay) cannotFall(end ender) bool {
+	return end.txn == (clock.Dot{}) || !r.record(r.txn(end.txn), new(recordDecoder)).conditional()
+}
+
+// calledDeadBy returns the claim that speaks for an incarnation's End, if there is one.
+func (r *Replay) calledDeadBy(key string, incarnation clock.Dot) (claim clock.Dot, found bool) {
+	rest, least, found := r.items.After(deadList+keyItem(key), dotKey(clock.Dot{Writer: incarnation.Writer, Seq: incarnation.Seq - 1}))
+	if !found || dotOfKey(rest).Writer != incarnation.Writer {
+		return claim, false
+	}
+	return dotOfKey(least), true
+}
+
+// racedALostEnd reports whether a batch edits an incarnation that was ended without sight of it, by a delete that damage has taken.
+// If the claim has fallen by the batch's turn, the old document is back, and may be written to.
+func (r *Replay) racedALostEnd(at turn, key string, incarnation clock.Dot) bool {
+	batch := at.txn()
+	id, found := r.calledDeadBy(key, incarnation)
+	if !found || id == batch {
+		return false
+	}
+	enders := r.enders(lifeOf(key, incarnation))
+	if slices.ContainsFunc(enders, r.cannotFall) {
+		return false
+	}
+	t := r.txn(id)
+	claim := r.record(t, new(recordDecoder))
+	i := slices.IndexFunc(claim.parts, func(p part) bool { return p.key == key })
+	if i < 0 || t.turn() < at && t.verdict != Stands {
+		return false
+	}
+	// It covers some that were gone for other reasons, and rests on those: see [editor.noteNotDead].
+	p := &claim.parts[i]
+	isTheReason := func(end ender) bool {
+		return end.txn == id || slices.ContainsFunc(claim.after, func(d dependency) bool { return d.txn() == end.txn && d.needs != anyVerdict })
+	}
+	hadFallen := func(d dependency) bool {
+		return d.needs == mustFall && d.Writer == incarnation.Writer && d.first <= incarnation.Seq && incarnation.Seq <= d.Seq
+	}
+	if slices.Contains(p.incarnations, incarnation) || slices.Contains(p.doubtful, incarnation) ||
+		slices.ContainsFunc(enders, isTheReason) || slices.ContainsFunc(claim.after, hadFallen) {
+		return false
+	}
+	k := slices.Index(p.dead, incarnation)
+	return k < 0 || !p.is(repeatsEnds) || !covers(p.deadSaw[k], batch)
+}
