@@ -183,6 +183,11 @@ func (e *edit) removes(p path) bool {
 	return e.deletes() || leftOut || overlapsAny(e.removals, p)
 }
 
+// onlyRemoves reports whether the edit removes a path, and puts nothing at it, above it or beneath it.
+func (e *edit) onlyRemoves(p path) bool {
+	return e.removes(p) && !slices.ContainsFunc(e.named, func(n path) bool { return n.overlaps(p) && !slices.Contains(e.removals, n) })
+}
+
 // newEdit relates an edit to the key's earlier ones. Doc is the document that it found.
 func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *edit {
 	earlier, answer := h.edits[asked.Key], before.keys[asked.Key]

@@ -69,6 +69,11 @@ var stories = map[string]string{
 		a not ListedForACause: {"v":"old","x":"a"} deleted:{"y":"b"}
 		a not ListedForACause: {"v":"old","x":"a"} lost-claim:{"y":"b"}
 		a not ListedForACause: {"v":"old","x":"a"} superseded:{"y":"b"}`,
+	"a removal does not beat a value that it had not seen": `
+		a put {"v":"old"}; a > b; b shows {"v":"old"}; a patch {"v":"new"}; b patch {"v":null}; a > b
+		b shows {"v":"new"}
+		b not NothingLost: {}
+		b not ListedForACause: {} /v="new"`,
 	"a put writes only what it changes, and equal values are no conflict": `
 		a put {"slot":"1","eta":"6"}; a > b; b shows {"slot":"1","eta":"6"}
 		a put {"slot":"2","eta":"6"}; a patch {"in":true}; b put {"slot":"1","eta":"9"}; b patch {"in":true}; a > b

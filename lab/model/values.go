@@ -227,14 +227,17 @@ func (k *key) beaters(v *value) (beaters []*edit) {
 		// A delete that has since lost may have hidden the other's document.
 		sawInPlace = sawInPlace && !slices.ContainsFunc(other.endedBy, func(d *edit) bool { return !v.edit.missed(d) && k.of(d).fell })
 		sawInPlace = sawInPlace && !k.mayHaveBeenClearedBefore(other, v.edit) && !k.removedAClearedCounter(other, v)
-		if other.write == v.edit.write || sawInPlace || other.ends() && !v.edit.holds(other) {
+		if other.write == v.edit.write || sawInPlace || k.replacedAllOf(v, other) || other.ends() && !v.edit.holds(other) {
 			continue
 		}
 		writes := overlapsAny(other.changes, v.path) || overlapsAny(other.mayChange, v.path)
 		addsWithin := slices.ContainsFunc(other.named, func(p path) bool { return p != v.path && p.overlaps(v.path) })
 		later := other.time() >= earliest || other.unreliableTime || v.edit.unreliableTime || k.foldedAtAWrongTime(v.edit)
 		later = later && !k.wasMendedBefore(other, v.edit)
-		if (other.removes(v.path) && !v.edit.saw(other) || (writes || addsWithin) && later) && k.mayStand(other) {
+		// A removal takes only the values that it names. But to remove a counter is to set it, which competes by its timestamp.
+		removes := other.removes(v.path) && !v.edit.saw(other) && (other.holds(v.edit) || later && k.mayKnowACounter(other, v.path))
+		writes = writes && (!other.onlyRemoves(v.path) || other.holds(v.edit) || k.mayKnowACounter(other, v.path))
+		if (removes || (writes || addsWithin) && later) && k.mayStand(other) {
 			beaters = append(beaters, other)
 		}
 	}
@@ -244,10 +247,24 @@ func (k *key) beaters(v *value) (beaters []*edit) {
 // removedAClearedCounter reports whether an edit removed a counter from the document that a value's own edit cleared
 // away too soon. To remove a counter is to set it, so that competes by its timestamp once the document is back.
 func (k *key) removedAClearedCounter(other *edit, v *value) bool {
-	wasCounted := slices.ContainsFunc(k.history.edits[other.Key][:other.index], func(e *edit) bool {
-		return slices.ContainsFunc(e.values, func(n *value) bool { return n.increment && n.path == v.path })
-	})
-	return wasCounted && !other.deletes() && other.removes(v.path) && k.mayHaveClearedTooSoon(v.edit)
+	return !other.deletes() && other.removes(v.path) && k.mayKnowACounter(other, v.path) && k.mayHaveClearedTooSoon(v.edit)
+}
+
+// mayKnowACounter reports whether an edit's depot held an increment at a path, or a write that knew of one.
+func (k *key) mayKnowACounter(e *edit, p path) bool {
+	earlier := k.history.edits[e.Key][:e.index]
+	knew := make([]bool, len(earlier))
+	for i, c := range earlier {
+		knew[i] = slices.ContainsFunc(c.values, func(n *value) bool { return n.increment && n.path.overlaps(p) }) ||
+			slices.ContainsFunc(earlier[:i], func(b *edit) bool { return knew[b.index] && c.holds(b) })
+	}
+	return slices.ContainsFunc(earlier, func(c *edit) bool { return knew[c.index] && e.holds(c) })
+}
+
+// replacedAllOf reports whether a value's edit was shown, and so replaced, the one thing that another edit wrote in its place.
+func (k *key) replacedAllOf(v *value, other *edit) bool {
+	isReplaced := func(old *value) bool { return old.path == v.path && !old.increment && slices.Contains(old.replace, v.edit) }
+	return !v.increment && !k.lacksANeed(v.edit.write) && slices.ContainsFunc(other.values, isReplaced)
 }
 
 // slack is how far a timestamp may be ahead of an epoch's time, or a reader's, and be taken for honest.

@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"context"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
 // settleWithoutOne keeps a depot away for longer than the other faults last. In a large swarm
@@ -48,12 +52,31 @@ func (s *swarm) canDoWithout(away *depot) bool {
 	})
 }
 
-// canSupplyNewest reports that the depot is on the newest epoch, and that no file of its snapshots is damaged.
+// canSupplyNewest reports that the depot is on the newest epoch, and has all of it undamaged. It reads a
+// copy of the disk, so that the depot learns nothing by it.
 func (d *depot) canSupplyNewest() bool {
-	for name := range d.disk.wounds {
-		if strings.HasPrefix(name, "snapshots") {
-			return false
+	newest := d.s.model.newest()
+	if d.disk.epoch != newest.Number {
+		return false
+	}
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(d.disk.wounds)), func(name string) bool { return strings.HasPrefix(name, "snapshots") }) {
+		return true
+	}
+	readable := d.disk.Clone()
+	for _, name := range d.disk.filesIn("snapshots") {
+		if _, err := vfs.ReadAll(d.disk.FS, name); err != nil { // a copy has no bad sectors
+			readable.Lose(name)
 		}
 	}
-	return d.disk.epoch == d.s.model.newest().Number
+	shelf, err := snapshot.OpenShelf(readable, "snapshots", snapshot.Options{})
+	if err != nil {
+		return false
+	}
+	defer shelf.Close()
+	snap, err := shelf.Open(newest.id)
+	if err != nil {
+		return false
+	}
+	defer snap.Close()
+	return snap.Verify(context.Background()) == nil
 }

@@ -402,11 +402,15 @@ func TestTheOnlySoundCopyOfAnEpochIsNotKeptAway(t *testing.T) {
 		a.writeNotes(3)
 		s.mustCompactBy(a, b)
 		s.await("a or b stayed behind", func() bool { return a.canSupplyNewest() && b.canSupplyNewest() })
+		a.disk.wounds["snapshots/of-an-old-epoch"] = []wound{wholeFile}
 		if !s.canDoWithout(b) {
 			s.failf("b may not be kept away, though a has a sound copy")
 		}
 		for _, name := range a.disk.filesIn("snapshots") {
 			s.damageFile(a, name, zeroed)
+		}
+		if s.canDoWithout(b) {
+			s.failf("b may be kept away, though it has the only sound copy")
 		}
 		a.restart(false) // to empty its caches
 		s.harm.absent = b
