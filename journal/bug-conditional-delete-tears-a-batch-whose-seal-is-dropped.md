@@ -1,6 +1,6 @@
 # A delete with a condition takes one document from a final batch, if 64 other writers' batches on it became final later
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -16,14 +16,16 @@ A document keeps the seals of its last 64 writers, and of any others from the sa
 
 ## The fix
 
-At first a fold dropped seals even of the epoch in hand, so missing one batch among 65 in an hour was enough. That is mended. To keep every seal would let a busy document grow with each restart of each depot.
+At first a fold dropped seals even of the epoch in hand, so missing one batch among 65 in an hour was enough. To keep every seal would let a busy document grow with each restart of each depot.
 
-What is left to try is that a fold notes the newest epoch whose seals it has dropped, and a claim the epoch that it was made on. One from before that epoch would fall.
+Now seals are numbered in rounds, one for each fold that leaves any, and a conditional delete or deadline records the last round that its writer's epoch had.
+If a later round than that may have been dropped, nothing can say whether the claim had seen those batches, so it falls. Rounds are counted, and not timed, because an epoch's time may be wrong.
 
 ## What it cost
 
-Nothing yet.
+A byte in the record of each conditional delete or deadline, and a few more if its document has seals.
+Such a claim may now lose though it had seen every batch. For that it must arrive two epochs late, both of which sealed the document, and have seen the batches of 64 writers that its own epoch lacked. It is listed, and stands if it is made again.
 
 ## The test
 
-There is only the expected failure, `lab/bugs/testdata/conditional-delete-tears-a-batch-whose-seal-is-dropped/run`.
+`TestALateClaimDoesNotTearABatchWhoseSealHasBeenDropped` in `internal/crdt`. The reproduction is `lab/bugs/testdata/conditional-delete-tears-a-batch-whose-seal-is-dropped`.

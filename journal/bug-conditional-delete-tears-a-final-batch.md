@@ -22,7 +22,7 @@ An epoch kept no sign that a plain edit was part of a batch with a condition, so
 The fold now leaves a *seal* in each document that a conditional batch edited without a claim (`crdt/seal.go`). A conditional delete names the seals that it saw, with the undecided batches, and falls to any other.
 The same goes for a conditional write that gives the document an earlier deadline than the batch had accepted, which tore a final batch in the same way.
 
-A document keeps one seal for each of the last 64 writers, and for all others of the same epochs. It had kept just 64, until a review tore the 65th batch of one epoch. That older seals are dropped is [still a bug](bug-conditional-delete-tears-a-batch-whose-seal-is-dropped.md).
+A document keeps one seal for each of the last 64 writers, and for all others of the same epochs. It had kept just 64, until a review tore the 65th batch of one epoch. That older seals are dropped was [a bug of its own](bug-conditional-delete-tears-a-batch-whose-seal-is-dropped.md).
 A delete with no condition still wins, even beside a claim on another key, as the contract says.
 
 A review played 4,400 stories in which nothing raced, with epochs and abridged caches. No claim fell to a seal.

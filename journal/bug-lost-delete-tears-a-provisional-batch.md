@@ -1,6 +1,6 @@
 # A conditional batch stands in part if it raced a delete that damage has destroyed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -13,11 +13,15 @@ The simulator met it once in about 800 histories that aim damage at both files o
 With the delete gone, two creations of the key stand, and `State.chooseRoots` in `internal/crdt` lets the claimed one oust the other. The replay knows nothing of that. It fells a batch only for an entry that ends the document, and there is none.
 
 ## The fix
-None has been tried. The claim's record already says that its writer saw the old creation deleted. The replay could take that for the missing delete, once the clock covers all that the claim waited for and no End has come.
-That is not enough by itself. Only the lost End said which batches its writer had seen, so the claim would also lose to a batch that it never raced. Its record would have to repeat that list.
+The claim's record says which creations its writer saw deleted, and it has no turn until those deletes have arrived or been given up. If the replay then finds no End, the claim speaks for the lost one (`crdt/ends_lost.go`).
+Only the End said which batches its writer had seen, so the record now repeats that. The others fall whole.
+
+A first version went by the claim whatever its verdict. A tale showed that this refused batches on a document that had come back because the claim fell. A batch whose turn comes after the claim's now falls only if the claim stands.
 
 ## What it cost
-Nothing yet.
+A claim on a key has a dot for each writer whose undecided batches the last plain delete there saw, until an epoch holds that delete. The replay keeps one more item for each such delete.
+After such damage, a batch that the delete had seen falls too, if its depot deleted yet another document on that key before claiming it. And if the old document comes back although the claim stands, conditional batches on it are refused until an epoch holds the claim.
 
 ## The test
-There is only the expected failure. The reproduction is `lab/bugs/testdata/lost-delete-tears-a-provisional-batch/run`.
+`TestABatchStandsOrFallsWholeBesideADeleteThatDamageTook` and `TestABatchMayEditADocumentWhoseDeleteIsLostOnceTheClaimHasFallen` in `internal/crdt`, and the tale `claim-calls-a-fallen-creation-dead`.
+The reproduction is `lab/bugs/testdata/lost-delete-tears-a-provisional-batch`.

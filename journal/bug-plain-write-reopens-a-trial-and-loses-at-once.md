@@ -1,6 +1,6 @@
 # A plain delete or deadline changes a provisional verdict at its own depot, so that the same write may be quarantined at once
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -18,14 +18,17 @@ The delete rightly does not name that batch as standing, and so fells it in the 
 
 ## The fix
 
-None has been built. Two were rejected on paper. If the delete named the third batch as seen, that would stand in part should it ever come back. To refuse the write would cost the promise that a depot always answers.
+A plain delete or deadline, on a key that has undecided claims, names the takeovers that its writer saw overturned. No batch yields to those again (`crdt/yield.go`).
+So the trials end where they had ended for that writer, and it is only their outcome that the write has to respect. The names go in a record that waits for nothing, and the write's own entries stay plain.
 
-What is left to try is that a delete or deadline names the takeovers that its writer saw overturned, and that no batch yields to those again. A deadline already does so much for the batches that it saw fallen.
+Two other ways were rejected. If the delete named the third batch as seen, that would stand in part should it ever come back. To refuse the write would cost the promise that a depot always answers.
+
+In 1,775 random stories that were built around such trials, a plain write changed a verdict at its own depot in 42. With the fix it did so in none.
 
 ## What it cost
 
-Nothing yet.
+One record, in the first such write after a takeover is overturned. That takeover then loses to the renewal even if its other rival later falls.
 
 ## The test
 
-There is only the expected failure, `lab/bugs/testdata/plain-write-reopens-a-trial-and-loses-at-once/run`.
+`TestAPlainWriteLeavesTheVerdictsThatItsWriterSaw` in `internal/crdt`. The reproduction is `lab/bugs/testdata/plain-write-reopens-a-trial-and-loses-at-once`.
