@@ -27,7 +27,7 @@ A review gave some 24,000 stories of four depots to a fifth, in three orders and
 
 While a takeover is overturned, a transaction that arrives with an earlier turn has the batches that yielded, and all that builds on them, judged twice more. A takeover that an epoch has refuted needs no trial. No format changed.
 
-A plain delete or deadline can fell a batch that stood only during a trial, and so let the takeover stand after all. That is [a bug of its own](bug-plain-write-reopens-a-trial-and-loses-at-once.md).
+A plain delete or deadline could fell a batch that stood only during a trial, and so let the takeover stand after all. That was [a bug of its own](bug-plain-write-reopens-a-trial-and-loses-at-once.md).
 
 ## The test
 

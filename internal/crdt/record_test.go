@@ -47,6 +47,15 @@ func TestARecordComesBackExactly(t *testing.T) {
 			if p.is(doubts) {
 				p.doubtful = dots(0)
 			}
+			for k := 0; k < len(p.dead) && p.is(repeatsEnds); k++ {
+				p.deadSaw = append(p.deadSaw, dots(0))
+			}
+			if p.is(cutsShort) {
+				p.sealed = []sealRound{{dot(), r.Int64()}}
+			}
+			if p.is(bars) {
+				p.barred = dots(0)
+			}
 			if p.is(settles) {
 				p.group, p.oldest, p.settling = dot(), dot(), settleFlags(r.Uint32())
 			}
