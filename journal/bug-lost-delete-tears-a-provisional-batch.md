@@ -17,9 +17,10 @@ The claim's record says which creations its writer saw deleted, and it has no tu
 Only the End said which batches its writer had seen, so the record now repeats that. The others fall whole.
 
 A first version went by the claim whatever its verdict. A tale showed that this refused batches on a document that had come back because the claim fell. A batch whose turn comes after the claim's now falls only if the claim stands.
+It also took a document that had been cleared away for one whose delete was lost, which the simulator met. The record now says which were really deleted.
 
 ## What it cost
-A claim on a key has a dot for each writer whose undecided batches the last plain delete there saw, until an epoch holds that delete. The replay keeps one more item for each such delete.
+A claim on a key that was plainly deleted has a few more bytes, and a dot for each writer whose undecided batches that delete saw, until an epoch holds that delete. The replay keeps one more item for each such delete.
 After such damage, a batch that the delete had seen falls too, if its depot deleted yet another document on that key before claiming it. And if the old document comes back although the claim stands, conditional batches on it are refused until an epoch holds the claim.
 
 ## The test

@@ -13,22 +13,32 @@ import (
 // But the claim's record says which incarnations were dead, and it has no turn before their Ends have arrived or
 // been given up. So where it finds none, it speaks for the lost one. For that it repeats which batches they saw.
 
-// repeatWitnesses fills in [part.deadSaw].
-func (ed *editor) repeatWitnesses() {
+// repeatedEnd is what a claim says of the unconditional deletes of one of its dead incarnations.
+type repeatedEnd struct {
+	incarnation clock.Dot
+	saw         []clock.Dot // for each writer, the last batch that they saw, before any that they missed
+}
+
+// isPlain reports whether an End is that of such a delete. A clearing may make an incarnation dead too, but it fells nothing.
+func (d ending) isPlain() bool { return !d.claimed && !d.clears }
+
+// repeatEnds fills in [part.deleted].
+func (ed *editor) repeatEnds() {
 	d := ed.draft
-	d.deadSaw = make([][]clock.Dot, len(d.dead))
-	for k, id := range d.dead {
+	d.deleted = nil
+	for _, id := range d.dead {
 		l := ed.incarnation(id)
 		if l == nil {
 			continue
 		}
+		repeated, found := repeatedEnd{incarnation: id}, false
 		for end := range ed.ends(l) {
-			if !ed.outlook.Committed(end.Dot()) {
-				d.deadSaw[k] = joinContexts(d.deadSaw[k], endingOf(end).beforeAnyMissed())
+			if detail := endingOf(end); detail.isPlain() && !ed.outlook.Committed(end.Dot()) {
+				repeated.saw, found = joinContexts(repeated.saw, detail.beforeAnyMissed()), true
 			}
 		}
-		if len(d.deadSaw[k]) > 0 {
-			d.flags |= repeatsEnds
+		if found {
+			d.flags, d.deleted = d.flags|repeatsEnds, append(d.deleted, repeated)
 		}
 	}
 }
@@ -71,16 +81,12 @@ func (r *Replay) rejudgeUnended(key string, dead clock.Dot) {
 			return
 		}
 		after = dotOfKey(rest)
-		if l := lifeOf(key, after); !slices.ContainsFunc(r.enders(l), r.cannotFall) {
+		if l := lifeOf(key, after); !slices.ContainsFunc(r.enders(l), ender.isPlain) {
 			for stake := range r.stakesIn(l) {
 				r.rejudge(stake.batch)
 			}
 		}
 	}
-}
-
-func (r *Replay) cannotFall(end ender) bool {
-	return end.txn == (clock.Dot{}) || !r.record(r.txn(end.txn), new(recordDecoder)).conditional()
 }
 
 // calledDeadBy returns the claim that speaks for an incarnation's End, if there is one.
@@ -101,7 +107,7 @@ func (r *Replay) racedALostEnd(at turn, key string, incarnation clock.Dot) bool 
 		return false
 	}
 	enders := r.enders(lifeOf(key, incarnation))
-	if slices.ContainsFunc(enders, r.cannotFall) {
+	if slices.ContainsFunc(enders, ender.isPlain) {
 		return false
 	}
 	t := r.txn(id)
@@ -110,18 +116,14 @@ func (r *Replay) racedALostEnd(at turn, key string, incarnation clock.Dot) bool 
 	if i < 0 || t.turn() < at && t.verdict != Stands {
 		return false
 	}
-	// It covers some that were gone for other reasons, and rests on those: see [editor.noteNotDead].
 	p := &claim.parts[i]
-	isTheReason := func(end ender) bool {
-		return end.txn == id || slices.ContainsFunc(claim.after, func(d dependency) bool { return d.txn() == end.txn && d.needs != anyVerdict })
+	if k := slices.IndexFunc(p.deleted, func(end repeatedEnd) bool { return end.incarnation == incarnation }); k >= 0 {
+		return !covers(p.deleted[k].saw, batch)
 	}
+	// It also covers its writer's earlier incarnations. Those must have been deleted too, if nothing else says why they were gone.
 	hadFallen := func(d dependency) bool {
 		return d.needs == mustFall && d.Writer == incarnation.Writer && d.first <= incarnation.Seq && incarnation.Seq <= d.Seq
 	}
-	if slices.Contains(p.incarnations, incarnation) || slices.Contains(p.doubtful, incarnation) ||
-		slices.ContainsFunc(enders, isTheReason) || slices.ContainsFunc(claim.after, hadFallen) {
-		return false
-	}
-	k := slices.Index(p.dead, incarnation)
-	return k < 0 || !p.is(repeatsEnds) || !covers(p.deadSaw[k], batch)
+	isNamed := slices.Contains(slices.Concat(p.dead, p.incarnations, p.doubtful), incarnation)
+	return len(enders) == 0 && !isNamed && !slices.ContainsFunc(claim.after, hadFallen)
 }

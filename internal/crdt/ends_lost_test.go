@@ -11,11 +11,12 @@ import (
 func TestABatchStandsOrFallsWholeBesideADeleteThatDamageTook(t *testing.T) {
 	for name, test := range map[string]struct {
 		// seen says that the deleter had the batch, and again that it made and deleted another booking before its claim.
-		seen, again, batchComesLast bool
+		seen, again, batchComesLast, hasARival bool
 	}{
 		"the batch raced it":        {},
 		"and arrives last":          {batchComesLast: true},
 		"another booking came next": {again: true},
+		"it beat another delete":    {hasARival: true},
 		"the delete saw the batch":  {seen: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -28,6 +29,9 @@ func TestABatchStandsOrFallsWholeBesideADeleteThatDamageTook(t *testing.T) {
 			s.batch(office, s.edit("crane", Put, `{}`, true, 0), s.edit("k", Patch, `{"crane":7}`, false, 0))
 			if test.seen {
 				s.sync(office, away)
+			}
+			if test.hasARival {
+				s.mustClaim(reader, Delete, ``)
 			}
 			lost, _ := s.write(away, Delete, ``, false)
 			if test.again {
@@ -69,5 +73,23 @@ func TestABatchMayEditADocumentWhoseDeleteIsLostOnceTheClaimHasFallen(t *testing
 	s.sync(rival, office)
 	if s.audit(office); !fell || !office.stateOf("crane").Exists() {
 		t.Fatalf("the batch fell at first: %t; the booking is now [%s]", fell, describe(office.state()))
+	}
+}
+
+// The hold is cleared away by one depot and taken over by another. Neither is a delete, and both saw the batch.
+func TestAClaimDoesNotSpeakForAClearing(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	s.keys = []string{"k", "crane"}
+	home, away := s.replicas[0], s.replicas[1]
+	s.batch(home, s.edit("k", Put, `{}`, true, minute))
+	s.batch(home, s.edit("k", Patch, `{"a":1}`, true, 0), s.edit("crane", Put, `{}`, true, 0))
+	s.heal()
+	s.now += 2 * minute
+	s.mustClaim(home, Put, `{"b":1}`)
+	s.must(away, Put, `{"c":1}`)
+	s.heal()
+	s.mustClaim(home, Delete, ``)
+	if !home.stateOf("crane").Exists() {
+		t.Fatalf("the batch has fallen: %s", describe(home.state()))
 	}
 }

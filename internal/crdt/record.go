@@ -112,8 +112,8 @@ func (x *recordEncoder) part(p *part) {
 	x.dots(p.follows)
 	x.dots(p.incarnations)
 	x.dots(p.dead)
-	for k := 0; k < len(p.dead) && p.is(repeatsEnds); k++ {
-		x.dots(p.deadSaw[k])
+	if p.is(repeatsEnds) {
+		x.repeatedEnds(p.deleted)
 	}
 	x.dot(p.incarnation)
 	if p.is(everReleased) {
@@ -147,6 +147,14 @@ func (x *recordEncoder) lapses(lapses []lapse) {
 		x.dot(l.incarnation)
 		x.dot(l.setBy)
 		x.form = wire.AppendVarint(wire.AppendVarint(x.form, l.setAt), l.deadline-l.setAt)
+	}
+}
+
+func (x *recordEncoder) repeatedEnds(ends []repeatedEnd) {
+	x.number(uint64(len(ends)))
+	for _, end := range ends {
+		x.dot(end.incarnation)
+		x.dots(end.saw)
 	}
 }
 
@@ -277,8 +285,8 @@ func (d *recordDecoder) readPart() *part {
 	p.follows = d.readDots()
 	p.incarnations = d.readDots()
 	p.dead = d.readDots()
-	for k := 0; k < len(p.dead) && p.is(repeatsEnds); k++ {
-		p.deadSaw = append(p.deadSaw, d.readDots())
+	if p.is(repeatsEnds) {
+		p.deleted = d.readRepeatedEnds()
 	}
 	p.incarnation = d.readDot()
 	if p.is(everReleased) {
@@ -317,6 +325,13 @@ func (d *recordDecoder) readLapses() (lapses []lapse) {
 		lapses = append(lapses, l)
 	}
 	return lapses
+}
+
+func (d *recordDecoder) readRepeatedEnds() (ends []repeatedEnd) {
+	for range d.form.Count(2) {
+		ends = append(ends, repeatedEnd{d.readDot(), d.readDots()})
+	}
+	return ends
 }
 
 func (d *recordDecoder) readSealRounds() (rounds []sealRound) {

@@ -47,8 +47,8 @@ func TestARecordComesBackExactly(t *testing.T) {
 			if p.is(doubts) {
 				p.doubtful = dots(0)
 			}
-			for k := 0; k < len(p.dead) && p.is(repeatsEnds); k++ {
-				p.deadSaw = append(p.deadSaw, dots(0))
+			if p.is(repeatsEnds) {
+				p.deleted = []repeatedEnd{{dot(), dots(0)}}
 			}
 			if p.is(cutsShort) {
 				p.sealed = []sealRound{{dot(), r.Int64()}}

@@ -111,8 +111,8 @@ type part struct {
 	// dead has, for each writer, the last of its incarnations that an unconditional
 	// delete was seen to end. Claims on those, and on earlier ones, no longer hold anything.
 	dead []clock.Dot
-	// deadSaw has, for each of those in a claim on the key, the batches that its deletes saw: see ends_lost.go.
-	deadSaw [][]clock.Dot
+	// deleted repeats, in a claim on the key, those deletes that its epoch lacked: see ends_lost.go.
+	deleted []repeatedEnd
 	// doubtful is the plain creations that were seen to lose to a claim rather than be deleted,
 	// and so are exceptions to that. An epoch that lacks that claim lets them stand.
 	doubtful []clock.Dot
@@ -157,7 +157,7 @@ const (
 	endsRestored                       // it has a list of what its incarnations restored
 	clockChecked                       // its lapses go by a clock that others had borne out: see rebuttal.go
 	bars                               // it has a list of barred takeovers
-	repeatsEnds                        // it says what the deletes of its dead incarnations saw
+	repeatsEnds                        // it has a list of deleted incarnations
 )
 
 func (p *part) is(f partFlags) bool { return p.flags&f != 0 }

@@ -263,7 +263,9 @@ func (k *key) mayKnowACounter(e *edit, p path) bool {
 
 // replacedAllOf reports whether a value's edit was shown, and so replaced, the one thing that another edit wrote in its place.
 func (k *key) replacedAllOf(v *value, other *edit) bool {
-	isReplaced := func(old *value) bool { return old.path == v.path && !old.increment && slices.Contains(old.replace, v.edit) }
+	isReplaced := func(old *value) bool {
+		return old.path == v.path && !old.increment && slices.Contains(old.replace, v.edit)
+	}
 	return !v.increment && !k.lacksANeed(v.edit.write) && slices.ContainsFunc(other.values, isReplaced)
 }
 
