@@ -450,6 +450,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A compaction lists, as `expired`, increments that were due to go with their document](bug-fold-lists-increments-that-were-due.md) |
 | 3 | broken promise | [A fourth hub ended the alarm about too few hubs, but took none of the load](bug-fourth-hub-is-given-no-load.md) |
 | 3 | broken promise | [On a full disk, a large change feed gets 507, and then so does a small one](bug-full-disk-refuses-the-change-feed.md) |
+| 3 | broken promise | [A large write that had reached other depots could be sifted as if it had never left](bug-large-write-that-has-left-is-sifted.md) |
 | 3 | broken promise | [A conditional batch stands in part if it raced a delete that damage has destroyed](bug-lost-delete-tears-a-provisional-batch.md) |
 | 3 | broken promise | [A majority of the voters says that it is offline, because depots that have only just joined are gone](bug-lost-newcomers-keep-a-majority-stale.md) |
 | 3 | broken promise | [A single put could make a document of 3 MB](bug-one-put-makes-an-oversized-document.md) |
@@ -465,6 +466,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A retry that an epoch holds without what it builds on is neither shown nor listed](bug-retry-that-waits-in-an-epoch-is-not-listed.md) |
 | 3 | broken promise | [A claim from a slow clock could revive a batch that it had seen lose, and be quarantined by it at once](bug-slow-claim-revives-the-batch-that-it-saw-lose.md) |
 | 3 | broken promise | [A write from a slow clock was listed as expired, though the document that it saw lived on](bug-slow-clock-writes-into-a-document-with-a-successor.md) |
+| 3 | broken promise | [A depot on a thin uplink that it has not been told of takes minutes to send one large write](bug-thin-uplink-sends-a-large-write-many-times-over.md) |
 | 3 | broken promise | [`tideline verify` called a folder sound although its superseded values were destroyed](bug-verify-passes-a-destroyed-list-of-superseded-values.md) |
 
 <!-- end of bugs -->

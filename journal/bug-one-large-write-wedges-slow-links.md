@@ -37,4 +37,4 @@ On real nodes the reproduction now takes 10 s behind the hub, and 2 s on the thi
 
 On real nodes at 64 kbit/s, with no `--uplink`, the write still took 300 s and 59 links. Eight streams lose so many packets there that TCP pauses for longer than a link may be silent, so the frame began again each time. A backlog of small writes did the same, even with `--uplink`.
 Now what was on its way when a link fell goes again in frames of 16 KiB, or as a run. Batches and heavy gaps are sized by the uplink too. `TestWritesLeaveThoughNoLinkOutlastsALargeFrame` in `internal/replica` shows it. After any lost link, an unconfirmed write over 16 KiB so waits a round trip more.
-The same trials found [a flood of handshakes](bug-thin-uplink-drowns-in-handshakes.md), [the same fault in superseded values](bug-superseded-values-never-cross-a-thin-uplink.md), and [a delay that remains](bug-thin-uplink-sends-a-large-write-many-times-over.md). Bytes alone cannot keep a node fresh: only a heartbeat renews its lease, and that is dated by its echo.
+The same trials found [a flood of handshakes](bug-thin-uplink-drowns-in-handshakes.md), [the same fault in superseded values](bug-superseded-values-never-cross-a-thin-uplink.md), and [a further delay](bug-thin-uplink-sends-a-large-write-many-times-over.md). Bytes alone cannot keep a node fresh: only a heartbeat renews its lease, and that is dated by its echo.

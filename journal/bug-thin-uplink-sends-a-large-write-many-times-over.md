@@ -1,6 +1,6 @@
 # A depot on a thin uplink that it has not been told of takes minutes to send one large write
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -16,12 +16,22 @@ The depot takes its uplink for 15 Mbit/s, so it streams the whole write to every
 
 ## The fix
 
-Pieces of 4 KiB in place of 16 were tried, and gained under a tenth. What is left to try is to measure the uplink from what the links deliver, and to pace by that.
+A node no longer takes its uplink on trust, whatever it has been told. While it gives out a run of its own packing, it follows each block with a ping, and the pongs show what the uplink delivers. Until it has seen 32 KiB a second:
+
+- a write of over 48 KiB, once roughly compressed, goes as a run and is not streamed;
+- it keeps only four seconds of blocks on their way, at the rate that it has seen;
+- it gives out no piece twice while first copies are on their way, so its neighbours get the rest from one another.
+
+The proof lasts five minutes. None of this applies with a single neighbour, which needs one copy in any case. Pieces of 4 KiB in place of 16 were tried first, and gained under a tenth.
+
+On real nodes at 64 kbit/s with no `--uplink`, two such writes took 33 s each, and no link fell during the first. Simulated, the write takes 25 s and 1.1 copies, against 170 s and 15.
+
+A link that turns thin within five minutes of a proof still gets a large write streamed once. [Many small writes](bug-thin-uplink-sends-small-writes-to-every-neighbour.md) are another matter.
 
 ## What it cost
 
-Nothing yet.
+On a sound link, the first large write in five minutes takes some round trips more. Simulated, 240 kB to eight neighbours took 8.3 s on geostationary paths, against 5.2, and 5.8 s at 1 Mbit/s with no delay, against 3.4. No format changed.
 
 ## The test
 
-The reproduction is `lab/bugs/testdata/thin-uplink-sends-a-large-write-many-times-over`, which is simulated.
+`TestALargeWriteCrossesAnUnknownThinUplinkOnce` and `TestLargeWritesAreStreamedOnceTheUplinkHasShownItselfAmple` in `internal/replica`. The reproduction is `lab/bugs/testdata/thin-uplink-sends-a-large-write-many-times-over`.

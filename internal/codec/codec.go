@@ -20,7 +20,11 @@
 // batches, and docs/formats/runs.md that of runs.
 package codec
 
-import "github.com/tidewater-freight/tideline/internal/crdt"
+import (
+	"github.com/klauspost/compress/s2"
+
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
 
 const (
 	// MaxBatchBytes bounds the total [Size] of the spans in one batch.
@@ -35,6 +39,14 @@ const (
 
 // Size is the memory that a span takes.
 func Size(s crdt.Span) int { return len(s.Rows) + spanOverheadBytes }
+
+// RoughlyPacked guesses, quickly and on the high side, what a span takes on the wire.
+func RoughlyPacked(s crdt.Span) int {
+	if bytes := s2.EstimateBlockSize([]byte(s.Rows)); bytes >= 0 {
+		return bytes
+	}
+	return len(s.Rows)
+}
 
 // The columns of a batch, in the order in which they are sent.
 const (

@@ -45,8 +45,32 @@ func (d *depot) spread(swarm []*depot, limit time.Duration) (sentBytes int64) {
 	return d.node.Sent.Total() - before
 }
 
-// The depot is not told how thin its uplink has become, so it sends the write to all eight
-// neighbours at once, and its heartbeats wait far longer than a link may be silent.
+// One copy of the write is 23 s of this uplink, which the depot has not been told of.
+func TestALargeWriteCrossesAnUnknownThinUplinkOnce(t *testing.T) {
+	swarm := newSwarmOf(t, 9)
+	thin := swarm[8]
+	thin.world.Run(10 * time.Second)
+	thin.node.Path.UplinkBytesPerSec = 64_000 / 8
+	thin.putPhotos(1, 240_000)
+	if sent := thin.spread(swarm, time.Minute); sent > 180_000*5/4 {
+		t.Errorf("it sent %d bytes", sent)
+	}
+}
+
+func TestLargeWritesAreStreamedOnceTheUplinkHasShownItselfAmple(t *testing.T) {
+	swarm := newSwarmOf(t, 9)
+	d := swarm[8]
+	d.world.Run(10 * time.Second)
+	d.putPhotos(1, 100_000)
+	d.spread(swarm, time.Minute)
+	packed := d.relay.Stats().RunsPacked
+	d.putPhotos(1, 200_000)
+	if d.spread(swarm, time.Minute); packed == 0 || d.relay.Stats().RunsPacked != packed {
+		t.Errorf("it packed %d runs, and then had packed %d", packed, d.relay.Stats().RunsPacked)
+	}
+}
+
+// The depot is not told how thin its uplink has become.
 func TestALargeWriteLeavesOverAThinUplink(t *testing.T) {
 	for _, kbit := range []int64{256, 64} {
 		t.Run(fmt.Sprint(kbit, " kbit/s"), func(t *testing.T) {

@@ -143,6 +143,7 @@ func (o *server) wanted() (large []scanned, after []clock.Dot) {
 			s.lapse()
 			continue
 		case inTail && !o.fitsLive(w, span) && !o.isLongGap(w, s.cursor):
+			o.noteLeaving(span)
 			large = append(large, scanned{Span: span, partial: true})
 		default:
 			after = append(after, clock.Dot{Writer: w.id, Seq: s.cursor})

@@ -235,3 +235,16 @@ func TestARunOfAFewPiecesPassesALongOne(t *testing.T) {
 		t.Errorf("after %d bytes the asker has %v", asker.Stats().RunBytesIn, asker.clock)
 	}
 }
+
+// The store never sees such a run being made, and would otherwise take its values for ones that no other depot has.
+func TestAChangeThatLeavesTheTailAsARunIsReported(t *testing.T) {
+	s := newSwarm(t, 1, 2, simnet.LEO, sizes{})
+	source := s.nodes[0]
+	s.nodes[1].join(source)
+	s.Run(time.Second)
+	span := source.blob(1, 2*maxLiveBytes)
+	source.Publish([]crdt.Span{span})
+	if s.await(s.nodes, time.Minute); source.Stats().RunsPacked != 1 || source.Stats().Scans != 0 || source.left != span.To {
+		t.Errorf("it has reported change %d, after %+v", source.left, source.Stats())
+	}
+}

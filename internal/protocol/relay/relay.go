@@ -90,7 +90,7 @@ type Config struct {
 	SmallGap clock.Seq
 	// AbridgeAlways has runs name keys by place however little that saves, so that small tests do.
 	AbridgeAlways bool
-	// Streaming, if set, is told of each span just before it is sent as it is, and not in a run.
+	// Streaming, if set, is told of each span just before it is sent from the tail, and not by way of [Store.Runs].
 	Streaming func(crdt.Span)
 }
 

@@ -82,7 +82,14 @@ func (o *server) frameBytes(w *writerState, span crdt.Span) int {
 }
 
 func (o *server) fitsLive(w *writerState, span crdt.Span) bool {
-	return codec.Size(span) <= o.frameBytes(w, span)
+	return codec.Size(span) <= o.frameBytes(w, span) && !o.mayClog(span)
+}
+
+// mayClog reports that a span is too large to go to every neighbour at once, unless the uplink has shown that
+// it can take that. As a run it needs only one copy, and shows what the uplink can do.
+func (o *server) mayClog(span crdt.Span) bool {
+	unproven := len(o.peers) > 1 && !o.transfer.UplinkIsAmple()
+	return unproven && codec.Size(span) > maxUnprovenBytes && codec.RoughlyPacked(span) > maxUnprovenBytes
 }
 
 // lapse ends a subscription that the tail cannot serve.
@@ -217,9 +224,7 @@ func (o *server) take(b *batch, s *subscription, roomBytes int) int {
 			o.supplyRun(s)
 			return roomBytes
 		}
-		if o.cfg.Streaming != nil {
-			o.cfg.Streaming(span)
-		}
+		o.noteLeaving(span)
 		b.spans = append(b.spans, span)
 		s.cursor, s.streamed = span.To, max(s.streamed, span.To)
 		roomBytes = min(roomBytes, o.frameBytes(w, span)) - codec.Size(span)
@@ -231,4 +236,10 @@ func (o *server) take(b *batch, s *subscription, roomBytes int) int {
 		s.lapse()
 	}
 	return roomBytes
+}
+
+func (o *server) noteLeaving(span crdt.Span) {
+	if o.cfg.Streaming != nil {
+		o.cfg.Streaming(span)
+	}
 }

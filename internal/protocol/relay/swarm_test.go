@@ -51,6 +51,7 @@ const lagGrain = 10 * time.Millisecond
 
 // node is a relay, with the least of a mesh and a store around it.
 type node struct {
+	left clock.Seq // the last change that [Config.Streaming] was told of
 	*simnet.Node
 	*Relay
 	swarm        *swarm
@@ -86,13 +87,15 @@ func newSwarm(t testing.TB, seed uint64, size int, path simnet.Path, cfg sizes) 
 			links: map[host.Link]string{}, clock: clock.Vector{},
 		}
 		scheduler := transfer.New(n.Node, transfer.Config{UplinkBytesPerSec: path.UplinkBytesPerSec, BlockBytes: cfg.ChunkBytes})
-		n.Relay = New(slowScans{n.Node, n}, Config{Self: n.writer, TailBytes: cfg.TailBytes, RunBytes: cfg.RunBytes, SmallGap: cfg.SmallGap}, n, scheduler)
+		n.Relay = New(slowScans{n.Node, n}, Config{Self: n.writer, TailBytes: cfg.TailBytes, RunBytes: cfg.RunBytes, SmallGap: cfg.SmallGap, Streaming: n.noteLeaving}, n, scheduler)
 		n.Start(n)
 		n.swap(1, nil)
 		s.nodes = append(s.nodes, n)
 	}
 	return s
 }
+
+func (n *node) noteLeaving(span crdt.Span) { n.left = span.To }
 
 // slowScans is a node's host.
 type slowScans struct {

@@ -69,7 +69,7 @@ func (d *download) request(l *link, offset int) *request {
 	if !l.awaitsPong && now.Sub(l.pingedAt) > pingEvery {
 		l.awaitsPong = true
 		l.pingedAt = now
-		l.post(d.set.key.topic, &message{kind: kindPing})
+		l.ping(d.set.key.topic, nil)
 	}
 	if len(l.requests) == 0 {
 		l.heardAt = now

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
@@ -28,7 +29,9 @@ type link struct {
 	heardAt      time.Time // when a request was last answered, or the first fell due
 	awaitsPong   bool
 	pingedAt     time.Time
-	roundTrip    time.Duration // zero until it has been measured
+	// pings has, for each that is unanswered, the flight that it follows, or nil if it times the link.
+	pings     []*flight
+	roundTrip time.Duration // zero until it has been measured
 	// perBlock is what each open request adds to the wait for the last; a running average.
 	perBlock time.Duration
 
@@ -61,12 +64,27 @@ func (l *link) post(topic host.Topic, m *message) {
 	}
 }
 
+func (l *link) ping(topic host.Topic, after *flight) {
+	l.pings = append(l.pings, after)
+	l.post(topic, &message{kind: kindPing})
+}
+
+func (t *Transfer) receivePong(l *link) {
+	if len(l.pings) == 0 {
+		return
+	}
+	after := l.pings[0]
+	l.pings = slices.Delete(l.pings, 0, 1)
+	if after != nil {
+		t.land(after)
+	} else {
+		l.notePong(t.host.Now())
+	}
+}
+
 // notePong estimates the path's round trip without its queues. So the estimate falls
 // at once, and rises only by steps, which still follows a path that has changed.
 func (l *link) notePong(now time.Time) {
-	if !l.awaitsPong {
-		return
-	}
 	l.awaitsPong = false
 	trip := now.Sub(l.pingedAt)
 	if l.roundTrip != 0 {

@@ -15,8 +15,9 @@ type queued struct {
 	offset, length int
 	sum            uint64
 	// blob is set once the keeper has it ready. Holding it keeps it from being evicted unsent.
-	blob  Blob
-	ready bool
+	blob   Blob
+	ready  bool
+	flight *flight // if it is to be timed
 }
 
 func (l *link) receiveRequest(topic host.Topic, m *message) error {
@@ -96,8 +97,17 @@ func (t *Transfer) read(l *link, q *queued) Availability {
 	if q.offset > 0 && (q.sum != blob.Sum || q.offset >= len(blob.Body)) {
 		return Lacking
 	}
+	if s.isRationed() {
+		if ration := s.ration(q); ration != Ready {
+			return ration
+		}
+	}
+	unsent := s.unsent
 	if q.offset == 0 && s.holdsBack(l, q.piece.Index) {
 		return Lacking
+	}
+	if s.isGauged() {
+		q.flight = t.takeOff(s, l, min(q.length, len(blob.Body)-q.offset), s.unsent < unsent)
 	}
 	q.blob = blob
 	q.ready = true
@@ -136,6 +146,10 @@ func (t *Transfer) sendBlock(l *link, q queued) {
 	})
 	t.flush(l, true)
 	t.send(l, q.set.topic, body)
+	if q.flight != nil {
+		l.ping(q.set.topic, q.flight)
+		t.flush(l, true)
+	}
 	t.Uplink.Spend(len(body))
 	l.unsentBytes += len(body)
 

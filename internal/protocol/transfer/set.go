@@ -90,6 +90,9 @@ type Set struct {
 	firstSent []time.Time
 	series    uint64
 	unsent    int // pieces
+	// givenOut counts the flights of first copies, and givenAt is when one last ended.
+	givenOut int
+	givenAt  time.Time
 }
 
 // holdings is which pieces of a set a node has.

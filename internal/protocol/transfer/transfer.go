@@ -79,6 +79,7 @@ type Transfer struct {
 	// servedUpTo is the turn of the link that was served last. See [link.turn].
 	servedUpTo uint64
 	seeded     []*Set // made here, and perhaps with pieces that nobody has been given
+	gauge      gauge
 }
 
 // Traffic counts one protocol's bytes since the start.
@@ -130,6 +131,7 @@ func (t *Transfer) DropLink(id host.Link) {
 		return
 	}
 	t.links = slices.DeleteFunc(t.links, func(other *link) bool { return other == l })
+	t.endFlights(func(f *flight) bool { return f.link == l })
 	for len(l.requests) > 0 {
 		l.requests[0].retract()
 	}
@@ -192,7 +194,7 @@ func (t *Transfer) handle(l *link, topic host.Topic, m *message) error {
 	case kindPing:
 		l.post(topic, &message{kind: kindPong})
 	case kindPong:
-		l.notePong(t.host.Now())
+		t.receivePong(l)
 	}
 	return nil
 }
@@ -202,6 +204,7 @@ func (t *Transfer) Tick() {
 	now := t.host.Now()
 	t.inflow.Tick(now.Sub(t.tickedAt))
 	t.tickedAt = now
+	t.endFlights(func(f *flight) bool { return now.Sub(f.at) > longestFlight })
 	t.seeded = slices.DeleteFunc(t.seeded, func(s *Set) bool { return s.unsent == 0 })
 	for _, l := range t.links {
 		l.sizeRoom(t.host.Queued(l.id), t.blockBytes)

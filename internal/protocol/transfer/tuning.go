@@ -36,6 +36,15 @@ const (
 	// starvedShare of the uplink is the inflow under which a node counts as starved.
 	starvedShare = 0.1
 
+	// leastFlyingBytes may always be on their way, and a set that is no larger is never rationed. They are flyingTime of 64 kbit/s.
+	leastFlyingBytes = 32 << 10
+	// An uplink that has delivered ampleBytesPerSec within proofLasts is not rationed. Any other has flyingTime of blocks on their way.
+	ampleBytesPerSec, proofLasts, flyingTime = 32 << 10, 5 * time.Minute, 4 * time.Second
+	// proveWithin is how long a request for a repeat waits for such a proof, before it is refused.
+	proveWithin = 1500 * time.Millisecond
+	// longestFlight is how long a block counts as on its way, so that a stuck neighbour does not hold up the others.
+	longestFlight = 2 * flyingTime
+
 	// pingEvery is how often a link is timed while blocks are being asked of it.
 	pingEvery = 2 * time.Second
 	// announceEvery gathers news of single pieces into fewer packets.

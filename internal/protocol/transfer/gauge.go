@@ -1,0 +1,114 @@
+package transfer
+
+import (
+	"slices"
+	"time"
+)
+
+// A node's uplink may be far thinner than it was told, or takes it for. If all its neighbours were served
+// at once, most of that uplink would go on repeats, and its queue would be too long for any link to last.
+//
+// So while a node gives out a set that only it has, it follows each block with a ping, and the pongs show
+// what the uplink delivers. Until that is ample, it keeps only a few seconds of such blocks on their way,
+// and gives out no piece twice while it has first copies to give.
+
+// gauge is what the uplink has lately been seen to deliver. It is never more than the truth.
+type gauge struct {
+	bytesPerSec float64
+	seenAt      time.Time
+	flights     []*flight // oldest first
+}
+
+// flight is a block that has been let go, and is not known to have arrived.
+type flight struct {
+	set   *Set // if it is of a piece's first copy
+	link  *link
+	bytes int
+	// aheadBytes is those of all the flights when it was let go, its own included.
+	aheadBytes int
+	at         time.Time
+}
+
+// provenBytesPerSec is what the uplink has lately been seen to deliver, or zero.
+func (t *Transfer) provenBytesPerSec() float64 {
+	if t.host.Now().Sub(t.gauge.seenAt) > proofLasts {
+		return 0
+	}
+	return t.gauge.bytesPerSec
+}
+
+// UplinkIsAmple reports that the uplink has lately been seen to deliver enough for large writes to be streamed.
+func (t *Transfer) UplinkIsAmple() bool { return t.provenBytesPerSec() >= ampleBytesPerSec }
+
+// mayClog is false for a set that goes to one peer only. That asks for nothing twice, and for no more than its link delivers.
+func (s *Set) mayClog() bool {
+	return len(s.firstSent)*s.PieceBytes > leastFlyingBytes && len(s.members) > 1
+}
+
+func (s *Set) isRationed() bool { return s.mayClog() && !s.t.UplinkIsAmple() }
+
+// isGauged reports whether a set's blocks are to be timed. They are on an ample uplink too, before its proof runs out.
+func (s *Set) isGauged() bool {
+	return s.mayClog() && (!s.t.UplinkIsAmple() || s.t.host.Now().Sub(s.t.gauge.seenAt) > proofLasts/2)
+}
+
+// ration says whether a block of a set that [Set.isRationed] may go now.
+func (s *Set) ration(q *queued) Availability {
+	t, now := s.t, s.t.host.Now()
+	isRepeat := q.offset == 0 && q.piece.Index < len(s.firstSent) && !s.firstSent[q.piece.Index].IsZero()
+	switch {
+	case isRepeat && now.Sub(s.firstSent[q.piece.Index]) < proveWithin:
+		return Later
+	case isRepeat && (s.givenOut > 0 || now.Sub(s.givenAt) < holdBackFor):
+		return Lacking
+	case float64(t.gauge.flyingBytes()) >= max(leastFlyingBytes, t.provenBytesPerSec()*flyingTime.Seconds()):
+		return Later
+	}
+	return Ready
+}
+
+func (g *gauge) flyingBytes() (bytes int) {
+	for _, f := range g.flights {
+		bytes += f.bytes
+	}
+	return bytes
+}
+
+func (t *Transfer) takeOff(s *Set, l *link, bytes int, isFirstCopy bool) *flight {
+	f := &flight{link: l, bytes: bytes, aheadBytes: t.gauge.flyingBytes() + bytes, at: t.host.Now()}
+	if isFirstCopy {
+		f.set = s
+		s.givenOut++
+	}
+	t.gauge.flights = append(t.gauge.flights, f)
+	return f
+}
+
+// land takes a flight's pong. It may have passed earlier flights on slower links, and those have shown nothing yet.
+func (t *Transfer) land(f *flight) {
+	g, now := &t.gauge, t.host.Now()
+	at := slices.Index(g.flights, f)
+	if at < 0 {
+		return
+	}
+	delivered := f.aheadBytes
+	for _, earlier := range g.flights[:at] {
+		delivered -= earlier.bytes
+	}
+	rate := float64(delivered) / max(now.Sub(f.at), time.Millisecond).Seconds()
+	if rate >= t.provenBytesPerSec() || rate >= ampleBytesPerSec && now.Sub(g.seenAt) > proofLasts/2 {
+		g.bytesPerSec, g.seenAt = rate, now
+	}
+	t.endFlights(func(other *flight) bool { return other == f })
+}
+
+func (t *Transfer) endFlights(which func(*flight) bool) {
+	t.gauge.flights = slices.DeleteFunc(t.gauge.flights, func(f *flight) bool {
+		ends := which(f)
+		if ends && f.set != nil {
+			f.set.givenOut--
+			f.set.givenAt = t.host.Now()
+		}
+		return ends
+	})
+}
