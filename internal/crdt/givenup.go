@@ -3,6 +3,7 @@ package crdt
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"sort"
 	"strings"
 
@@ -11,8 +12,8 @@ import (
 
 // When damage takes every known copy of some changes, their depot gives them up: it fills their numbers with a
 // span that has only marks. The real changes may yet turn up, at a depot that was away or in a backup. Two
-// nodes with equal clocks then differ, until an epoch holds one version or the other. If it holds
-// a mark, whoever has the real changes beneath that mark lists them in the quarantine: see recovered.go.
+// nodes with equal clocks then differ, until an epoch holds one version or the other, and meanwhile those with the
+// real changes are stale. If it holds a mark, whoever has the real changes beneath that mark lists them in the quarantine: see recovered.go.
 
 // GivenUpPrefix starts the key of each mark, and GivenUpEnd is the first key past those.
 const GivenUpPrefix, GivenUpEnd = SystemPrefix + "given-up/", SystemPrefix + "given-up0"
@@ -75,6 +76,29 @@ func (all Marks) With(key string) Marks {
 	}
 	number := func(i int) uint64 { return binary.BigEndian.Uint64([]byte(name[8*i:])) }
 	return append(all, Mark{Writer: clock.WriterID(number(0)), To: clock.Seq(number(1)), From: clock.Seq(number(2))})
+}
+
+// Holes joins the marks that meet.
+func (all Marks) Holes() (holes Marks) {
+	for _, m := range all {
+		for n := len(holes) - 1; n >= 0 && holes[n].Writer == m.Writer && holes[n].To >= m.From; n-- {
+			m.From, holes = min(m.From, holes[n].From), holes[:n]
+		}
+		holes = append(holes, m)
+	}
+	return holes
+}
+
+// Lack returns those of some holes that lie within none of these.
+func (all Marks) Lack(holes Marks) Marks {
+	return slices.DeleteFunc(slices.Clone(holes), func(h Mark) bool {
+		return slices.ContainsFunc(all, func(m Mark) bool { return m.Writer == h.Writer && m.From <= h.From && h.To <= m.To })
+	})
+}
+
+// AreCoarse reports that a mark stands for several changes. A node may hold such a mark, and the first of those as well.
+func (all Marks) AreCoarse() bool {
+	return slices.ContainsFunc(all, func(m Mark) bool { return m.To > m.From+1 })
 }
 
 // Overlap reports whether any of a writer's changes from+1 through to were given up.

@@ -60,7 +60,7 @@ func (c *chore) start(r *Replica, what string, work func(context.Context) error,
 
 // chores is the upkeep of the disk.
 type chores struct {
-	sync, checkpoint, merge, scrub, sweep, loss, recordEnd, salvage, owed, twins, reopen, verdict, givenUp chore
+	sync, checkpoint, merge, scrub, sweep, loss, recordEnd, salvage, owed, twins, reopen, verdict, disputing, givenUp chore
 	// superblock covers all that rewrites the store's superblock: an adoption up to its
 	// swap, and the start and end of a repair.
 	superblock chore
@@ -73,9 +73,11 @@ type chores struct {
 	// See [Replica.settleOwed].
 	alarmsSeen   int
 	settlingOwed bool
-	// See [Replica.askVerdict] and [Replica.listGivenUp].
+	// See [Replica.askVerdict], [Replica.lookForDispute] and [Replica.listGivenUp].
 	askingVerdict bool
 	verdictDueOn  epoch.ID
+	verdictAsked  time.Time
+	dispute       dispute
 	givenUpSince  time.Time
 	// askedAt has, for each round of this node's losses, when the members could begin to answer.
 	askedAt map[uint64]time.Time
@@ -141,6 +143,7 @@ func (r *Replica) tendDisk() {
 	r.reread()
 	r.settleOwed(len(health.Alarms))
 	r.tendLosses()
+	r.lookForDispute()
 	r.askVerdict()
 	r.listGivenUp()
 }

@@ -41,8 +41,8 @@ func (r *Replica) updateState() {
 		r.log.Info("the node is "+state, "epoch", r.epoch)
 		r.state = state
 	}
-	current := state == api.StateCurrent
-	if current {
+	current, fresh := state == api.StateCurrent, r.shownState() == api.StateCurrent
+	if fresh {
 		r.fresh.Renew(r.epoch.Number)
 	} else {
 		r.fresh.Revoke()
@@ -51,8 +51,16 @@ func (r *Replica) updateState() {
 	r.compact.SetInTouch(r.inMajority())
 	r.describeSelf()
 	if hub := r.cfg.Hub; hub != nil && state != api.StateJoining {
-		hub.SetView(api.View{Epoch: view.APIEpoch(r.epoch), Stale: !current})
+		hub.SetView(api.View{Epoch: view.APIEpoch(r.epoch), Stale: !fresh})
 	}
+}
+
+// shownState is what clients are told.
+func (r *Replica) shownState() string {
+	if r.state == api.StateCurrent && r.inDispute() {
+		return api.StateRejoining
+	}
+	return r.state
 }
 
 // caughtUp reports that no neighbour is known to hold much that this node lacks.

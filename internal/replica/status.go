@@ -20,8 +20,8 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	held := r.store.Clock()
 	vote := r.compact.Status()
 	s := api.Status{
-		Node: r.cfg.Store.Name, Writer: r.cfg.Store.Writer.String(), State: r.state,
-		View:   api.View{Epoch: view.APIEpoch(r.epoch), Stale: r.state != api.StateCurrent},
+		Node: r.cfg.Store.Name, Writer: r.cfg.Store.Writer.String(), State: r.shownState(),
+		View:   api.View{Epoch: view.APIEpoch(r.epoch), Stale: r.shownState() != api.StateCurrent},
 		Voters: r.voterNames(), Clock: fmt.Sprintf("%016x", held.Fingerprint()), LagSeconds: r.relay.Lag().Seconds(),
 		Compaction: api.Compaction{Needed: vote.Needed, Promised: vote.Promised, Accepted: vote.Accepted, Unsure: len(vote.Unsure)},
 		Rejoin:     r.progress(), LongestSwapSeconds: r.stats.LongestSwapPause.Seconds(),

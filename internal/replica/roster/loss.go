@@ -10,12 +10,14 @@ import (
 )
 
 // Loss is what the swarm knows of damage that took acknowledged writes from one of a
-// member's writers. Each field has one kind of author, so they never conflict.
+// member's writers. Each field has one kind of author, so they seldom conflict.
 type Loss struct {
 	// Report is written by the damaged node.
 	Report *Report `json:"report,omitempty"`
 	// Answers is written by the other members, each under its own name.
 	Answers map[string]Answer `json:"answers,omitempty"`
+	// Filled has the end and the start of each hole that has been filled. Any node that holds the marks may write it.
+	Filled map[clock.Seq]clock.Seq `json:"filled,omitempty"`
 	// Cleared is the last round whose alarm an operator has cleared.
 	Cleared Round `json:"cleared,omitempty"`
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -28,12 +29,28 @@ const givenUpSuffix = ".given-up"
 // since other depots may have them too. The rest of the key is a hash of them.
 const listedPrefix = crdt.SystemPrefix + "recovered/"
 
-// AwaitsVerdict reports that the node holds a filled hole, on which no epoch has decided.
-func (s *Store) AwaitsVerdict(ctx context.Context) (bool, error) {
-	v := s.overlay.View()
-	defer v.Close()
-	open, err := view.OpenMarks(ctx, v)
-	return len(open) > 0, err
+// OpenHoles lists the filled holes that the node holds, on which no epoch has decided.
+func (s *Store) OpenHoles(ctx context.Context) (crdt.Marks, error) {
+	held := s.overlay.View()
+	defer held.Close()
+	open, err := view.OpenMarks(ctx, held)
+	return open.Holes(), err
+}
+
+// HoldsBeneath reports whether the node has any of the real changes in some holes that others have filled.
+// They must lie between its cut and its clock.
+func (s *Store) HoldsBeneath(ctx context.Context, holes crdt.Marks) (bool, error) {
+	held := s.overlay.View()
+	defer held.Close()
+	ours, err := view.OpenMarks(ctx, held)
+	if err != nil {
+		return false, err
+	}
+	if differs := len(ours.Holes().Lack(holes)) > 0; differs || !ours.AreCoarse() {
+		return differs, nil
+	}
+	spans, err := changesBeneath(ctx, held, holes)
+	return len(spans) > 0, err
 }
 
 // Overruled reports that the last epoch to be adopted has another version of some changes than this node had.
@@ -53,25 +70,32 @@ func (s *Store) saveOverruled(ctx context.Context, next *snapshot.Snapshot) erro
 		return err
 	}
 	ours = slices.DeleteFunc(ours, func(m crdt.Mark) bool { return !next.Manifest().Cut.Covers(m.Dot()) })
-	// A node may hold a mark that stands for several changes, and the first of those as well.
-	differs := !slices.Equal(ours, theirs) || slices.ContainsFunc(theirs, func(m crdt.Mark) bool { return m.To > m.From+1 })
+	differs := !slices.Equal(ours, theirs) || theirs.AreCoarse()
 	if s.overruled.Store(differs); !differs || len(theirs) == 0 {
 		return nil
 	}
-	var spans []crdt.Span
-	for doc, err := range held.Keys(ctx, "", crdt.SystemPrefix) {
-		if unlessDamage(err) != nil {
-			return err
-		}
-		for i := range doc.Entries {
-			if e := &doc.Entries[i]; theirs.Covers(e.Dot()) {
-				spans = append(spans, crdt.Span{Writer: e.Writer, From: e.Seq - 1, To: e.Seq, Rows: string(crdt.AppendRow(nil, doc.Key, e))})
-			}
-		}
+	spans, err := changesBeneath(ctx, held, theirs)
+	if err != nil {
+		return err
 	}
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
 	return s.saveGivenUp(spans)
+}
+
+// changesBeneath returns what the overlay has of clients' writes whose numbers the marks have taken.
+func changesBeneath(ctx context.Context, held *overlay.View, marks crdt.Marks) (spans []crdt.Span, _ error) {
+	for doc, err := range held.Keys(ctx, "", crdt.SystemPrefix) {
+		if unlessDamage(err) != nil {
+			return nil, err
+		}
+		for i := range doc.Entries {
+			if e := &doc.Entries[i]; marks.Covers(e.Dot()) {
+				spans = append(spans, crdt.Span{Writer: e.Writer, From: e.Seq - 1, To: e.Seq, Rows: string(crdt.AppendRow(nil, doc.Key, e))})
+			}
+		}
+	}
+	return spans, nil
 }
 
 // unlessDamage is for work that must go on with what could be read, since the repair comes after it.
