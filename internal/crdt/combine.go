@@ -38,6 +38,9 @@ func (c *Combination) Add(e Edit) bool {
 // Edit returns the one edit that stands for all that were added.
 func (c *Combination) Edit() Edit { return Edit{op: Patch, Claim: c.claim, fields: c.fields.sorted()} }
 
+// Combined notes the number of an edit that an earlier one has made. The write's record must span it, or a batch would pass for a single edit.
+func (c *Change) Combined(by Author) { c.rec.last = by.Seq }
+
 func hasEmptyObject(fields []field) bool {
 	return len(fields) == 0 || slices.ContainsFunc(fields, func(f field) bool { return f.form == formObject && hasEmptyObject(f.members) })
 }

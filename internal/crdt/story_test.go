@@ -88,6 +88,15 @@ var stories = map[string]string{
 		heal => lost-claim 2 {"by":2,"note":"new"}; {"by":1,"note":"old"}
 		1 patch {"by":null}
 		heal => lost-claim 2 {"by":2,"note":"new"}; {"note":"old"}`,
+	"a losing put lists the counter that it left out": `
+		1 increment {"n":5}
+		heal
+		1 claim-patch {"by":1}
+		2 claim-put {"by":2}
+		heal => lost-claim 2 {"by":2,"n":null}; {"by":1,"n":5}
+		1 compact
+		1 retry
+		heal => {"by":2}`,
 	"a holder renews past a rival": `
 		1 put {}
 		heal

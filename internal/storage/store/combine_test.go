@@ -52,6 +52,7 @@ func TestCombinedEditsTakeANumberEach(t *testing.T) {
 // Three depots play one history twice, with rival batches, claims, deletes, deadlines and epochs.
 func TestCombiningChangesNoOutcomeOfAHistory(t *testing.T) {
 	seeds := []uint64{131, 144} // a field is set and then removed, beside a rival value and beside a delete
+	seeds = append(seeds, 1006, 1044, 1380, 1490)
 	for seed := range *combinedHistories {
 		seeds = append(seeds, seed)
 	}
