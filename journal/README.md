@@ -281,6 +281,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A swarm's only depot lost every document to one bad sector in its snapshot's index](bug-lone-depot-loses-everything-with-its-index.md) |
 | 2 | lost data | [A swarm's only depot lost acknowledged writes to one flipped bit in its snapshot](bug-lone-depot-loses-writes-to-one-flipped-bit.md) |
 | 2 | lost data | [Writes that the disk could not read for over fifteen seconds were given up, and did not come back when it could](bug-long-read-error-loses-sound-writes.md) |
+| 2 | lost data | [A conditional write that lost was listed without its removal of a counter, so a retry left the counter in place](bug-losing-write-omits-the-counter-that-it-removed.md) |
 | 2 | lost data | [One bad bit in an old table made a depot throw away its sound later tables](bug-one-bad-bit-discards-sound-last-copies.md) |
 | 2 | lost data | [A depot whose clock is right takes the time of two slow neighbours, and is sure of it](bug-outvoted-depot-is-sure-of-a-slow-time.md) |
 | 2 | lost data | [A postponed deadline lets expiry take writes that were made in sight of a longer one](bug-postponement-makes-later-writes-due.md) |
@@ -321,6 +322,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [Increments that had rightly expired were listed in the quarantine](bug-expired-increments-come-back-in-the-quarantine.md) |
 | 2 | wrong answer | [After an epoch, a replaced set of a counter acted as a removal, or brought increments back](bug-fold-revives-a-replaced-set-of-a-counter.md) |
 | 2 | wrong answer | [An epoch brought back a counter that had been removed, after its depot's clock went back](bug-fold-undoes-a-removal-after-a-clock-went-back.md) |
+| 2 | wrong answer | [Two current depots differ in a write that one of them gave up, for as long as the swarm cannot compact](bug-given-up-write-splits-a-swarm-that-cannot-compact.md) |
 | 2 | wrong answer | [In a batch from the Go client, the empty version of an absent document makes the write unconditional](bug-go-batch-drops-an-empty-condition.md) |
 | 2 | wrong answer | [A hold that had been replaced twice came back, and ousted one part of a conditional batch](bug-hold-cleared-long-before-ousts-part-of-a-batch.md) |
 | 2 | wrong answer | [New depots that were cut off from every voter said that they were fresh](bug-newcomers-cut-off-from-every-voter-say-fresh.md) |
@@ -442,6 +444,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [The background check read the kernel's cache, so rot went unseen until a reboot](bug-background-check-reads-the-cache-and-not-the-disk.md) |
 | 3 | broken promise | [A batch that raced nothing was refused with 409, after a claim on its expired document had lost](bug-batch-yields-to-a-takeover-that-it-saw-lose.md) |
 | 3 | broken promise | [A late claim stands though the batch that it built on has lost, if their document was deleted](bug-claim-outlives-a-batch-on-a-deleted-document.md) |
+| 3 | broken promise | [A batch on a wide document passed for a single edit, and could be listed as part of an earlier claim](bug-combined-edits-change-a-quarantine-entry.md) |
 | 3 | broken promise | [A delete with a condition takes one document from a final batch, if 64 other writers' batches on it became final later](bug-conditional-delete-tears-a-batch-whose-seal-is-dropped.md) |
 | 3 | broken promise | [With both superblocks damaged, a cut-off depot would not start](bug-cut-off-depot-with-two-bad-superblocks-cannot-serve.md) |
 | 3 | broken promise | [A depot that knows its clock is wrong, and has nobody to ask, refuses writes with a ttl](bug-depot-with-a-wrong-clock-refuses-a-ttl.md) |

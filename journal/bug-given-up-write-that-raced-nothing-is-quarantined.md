@@ -16,7 +16,15 @@ Once an epoch has counted a change as empty, no replica can apply it: its number
 
 ## The fix
 
-None has been tried. That depot could retry the entry by itself, if nothing has written to its documents since the write was made. Two depots may both do so, which retries now allow.
+The plan was for that depot to retry the entry by itself, if nothing had written to its documents since. A trial showed that it cannot tell.
+A lost batch created one document and set a field in another, and a ship left with it. In a second history its writer then deleted the document, and in a third it removed the field. Those later writes were sound, and an epoch folded them.
+The ship found the same entries in all three, and listed the same. A retry brought back the deleted document and the removed field. That is a wrong answer, and worse than an entry that waits for an operator, so nothing was changed.
+
+Left to try, and all of it is needed:
+
+- A fold must keep for good every tombstone that names a writer with a hole, as it does while a change is still to come. The trial merge would then be exact.
+- Two depots' listings of one lost value must be twins, as their increments are. Otherwise a depot that returns later writes the value again, after its first copy has been deleted.
+- The listing and the retry must be one write, for all the documents of a batch. A lost write with a condition must stay listed.
 
 ## What it cost
 

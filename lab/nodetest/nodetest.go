@@ -79,6 +79,9 @@ func enroll(t testing.TB, dir, name string) *Depot {
 	return d
 }
 
+// SetKeepers says how many others keep a copy of the depot's superseded values, from its next start.
+func (d *Depot) SetKeepers(n int) { d.cfg.Superseded.Keepers = n }
+
 // SetClock puts the depot's wall clock so far ahead of the true time.
 func (d *Depot) SetClock(ahead time.Duration) { d.skew.Store(int64(ahead)) }
 

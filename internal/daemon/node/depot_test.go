@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
+	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
@@ -52,11 +53,17 @@ func (d *depot) found(lines string) *depot {
 }
 
 // newSwarm starts depots that are all voters, named a, b, c and so on.
-func newSwarm(t *testing.T, size int) []*depot {
+func newSwarm(t *testing.T, size int) []*depot { return newSwarmWith(t, size, superseded.Config{}) }
+
+func newSwarmWith(t *testing.T, size int, lists superseded.Config) []*depot {
 	t.Parallel()
-	depots := []*depot{enroll(t, newAuthority(t), "a").found("")}
+	first := enroll(t, newAuthority(t), "a")
+	first.cfg.Superseded = lists
+	depots := []*depot{first.found("")}
 	for i := 1; i < size; i++ {
-		depots = append(depots, depots[0].recruit(string(rune('a'+i))).start())
+		next := first.recruit(string(rune('a' + i)))
+		next.cfg.Superseded = lists
+		depots = append(depots, next.start())
 	}
 	converge(depots...)
 	compact(depots...)

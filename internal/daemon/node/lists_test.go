@@ -19,6 +19,9 @@ import (
 // These tests are of what becomes of superseded values as disks and depots come and go.
 // They are over long before a node's timer would have it copy anything.
 
+// oneKeeper stages, with a few depots, what it is to be down to the last copies.
+var oneKeeper = superseded.Config{Keepers: 1}
+
 // listValues puts values straight into the depot's list.
 func (d *depot) listValues(prefix string, count int) {
 	var values []superseded.Value
@@ -138,7 +141,7 @@ func TestABeatenValueStaysEverywhereUntilItsListIsCopied(t *testing.T) {
 func TestDisksAreReplacedOneAfterAnother(t *testing.T) {
 	for _, first := range []string{"owner", "keeper"} {
 		t.Run(first, func(t *testing.T) {
-			s := newSwarm(t, 3)
+			s := newSwarmWith(t, 3, oneKeeper)
 			owner := s[2]
 			owner.listValues("k/", 20)
 			keeper, rest := owner.keeper(s)
@@ -158,7 +161,7 @@ func TestDisksAreReplacedOneAfterAnother(t *testing.T) {
 }
 
 func TestAListThatHasGoneWithBothDisksIsNotCalledEmpty(t *testing.T) {
-	s := newSwarm(t, 5)
+	s := newSwarmWith(t, 5, oneKeeper)
 	owner := s[4]
 	owner.listValues("k/", 3)
 	keeper, rest := owner.keeper(s)
@@ -186,7 +189,7 @@ func TestAListThatHasGoneWithBothDisksIsNotCalledEmpty(t *testing.T) {
 }
 
 func TestAClosedDepotsValuesGetASecondCopyAgain(t *testing.T) {
-	s := newSwarm(t, 4)
+	s := newSwarmWith(t, 4, oneKeeper)
 	owner := s[3]
 	owner.listValues("k/", 20)
 	keeper, rest := owner.keeper(s)
@@ -202,7 +205,7 @@ func TestAClosedDepotsValuesGetASecondCopyAgain(t *testing.T) {
 }
 
 func TestAClosedKeepersCopyIsMadeAgain(t *testing.T) {
-	s := newSwarm(t, 4)
+	s := newSwarmWith(t, 4, oneKeeper)
 	owner := s[3]
 	owner.listValues("k/", 20)
 	keeper, rest := owner.keeper(s)
@@ -253,7 +256,7 @@ func TestOneBackupHasEveryDepotsSupersededValues(t *testing.T) {
 }
 
 func TestAnAbsentDepotsListIsReadFromAllOfItsCopies(t *testing.T) {
-	s := newSwarm(t, 5)
+	s := newSwarmWith(t, 5, oneKeeper)
 	owner := s[4]
 	owner.listValues("k/early/", 30)
 	keeper, rest := owner.keeper(s)
@@ -317,7 +320,7 @@ func TestAListThatCannotBeCopiedRaisesAnAlarmAndConfirmsNothing(t *testing.T) {
 }
 
 func TestAnotherDepotStandsInForAnOwnerThatIsAway(t *testing.T) {
-	s := newSwarm(t, 5)
+	s := newSwarmWith(t, 5, oneKeeper)
 	for _, d := range s {
 		d.stop()
 		d.cfg.Superseded.CopyEvery = time.Second // which shortens the wait for an owner
@@ -335,7 +338,7 @@ func TestAnotherDepotStandsInForAnOwnerThatIsAway(t *testing.T) {
 }
 
 func TestABackupAtAnotherDepotBringsBackAListThatHasGone(t *testing.T) {
-	s := newSwarm(t, 5)
+	s := newSwarmWith(t, 5, oneKeeper)
 	owner := s[4]
 	owner.listValues("k/", 20)
 	keeper, rest := owner.keeper(s)

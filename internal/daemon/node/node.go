@@ -55,7 +55,7 @@ type Config struct {
 	Memory memory.Budget
 	// JoinWithoutMajority is as [replica.Config] explains.
 	JoinWithoutMajority bool
-	// Superseded may set how long this depot's superseded values are kept, and how often they are copied.
+	// Superseded may set how long this depot's superseded values are kept, and how often and how widely they are copied.
 	Superseded superseded.Config
 	// Wall, if set, stands in for the machine's time of day.
 	Wall func() time.Time
@@ -103,7 +103,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	hasRoom := func() error { return vfs.CheckRoom(disk, 0) }
 	n.superseded, err = superseded.Open(superseded.Config{
 		Name: sc.Name, Dir: filepath.Join(cfg.DataDir, supersededDir), HasRoom: hasRoom, Log: sc.Log,
-		KeepFor: cfg.Superseded.KeepFor, CopyEvery: cfg.Superseded.CopyEvery,
+		KeepFor: cfg.Superseded.KeepFor, CopyEvery: cfg.Superseded.CopyEvery, Keepers: cfg.Superseded.Keepers,
 	})
 	if err != nil {
 		return nil, errors.Join(err, unlock.Close())

@@ -138,11 +138,11 @@ func (l *List) deleteAll(prefix string) (err error) {
 // keeping is a depot's part in the copying of other depots' lists.
 type keeping struct {
 	*List
-	// loneSince has the editions of which just one keeper is in touch, and not the owner.
+	// loneSince has the editions of which too few keepers are in touch, and not the owner.
 	loneSince map[string]time.Time
 }
 
-// tend sees to it that each list in which this depot has a part is on two disks that are in touch.
+// tend sees to it that each list in which this depot has a part is on enough disks that are in touch.
 func (k *keeping) tend(ctx context.Context, sv survey) error {
 	held, err := k.copiesHeld()
 	if err != nil {
@@ -207,10 +207,10 @@ func (k *keeping) letGo(sv survey, e edition) error {
 }
 
 // standIn makes this depot a further keeper of a list whose owner has gone or is away, if
-// that leaves one copy in touch. A few depots are in line for each list, in case the first cannot.
-func (k *keeping) standIn(ctx context.Context, sv survey, e edition, lone map[string]time.Time) error {
-	present := slices.DeleteFunc(slices.Clone(e.keepers), func(name string) bool { return !sv.inTouch(name) })
-	if len(present) != 1 {
+// that leaves too few copies in touch. A few depots are in line for each list, in case the first cannot.
+func (k *keeping) standIn(ctx context.Context, sv survey, e edition, lone map[string]time.Time) (err error) {
+	present := sv.thoseInTouch(e.keepers)
+	if len(present) == 0 || len(present) >= max(2, k.cfg.Keepers) {
 		return nil
 	}
 	if lone[e.id] = k.loneSince[e.id]; lone[e.id].IsZero() {
@@ -223,13 +223,19 @@ func (k *keeping) standIn(ctx context.Context, sv survey, e edition, lone map[st
 	if !sv.removed(e.owner) {
 		turn++ // the owner may only be restarting
 	}
-	if time.Since(lone[e.id]) < time.Duration(turn)*k.patience() || !k.worthAsking(sv, e, present[0]) {
+	if time.Since(lone[e.id]) < time.Duration(turn)*k.patience() {
 		return nil
 	}
-	if _, err := k.askHolder(ctx, present[0], e, request{Op: opCheck}); err != nil || !k.saidToHave(e, present[0]) {
-		return err
+	for _, keeper := range present {
+		if !k.worthAsking(sv, e, keeper) {
+			continue
+		}
+		_, failure := k.askHolder(ctx, keeper, e, request{Op: opCheck})
+		if err = errors.Join(err, failure); k.saidToHave(e, keeper) {
+			return k.fetchCopy(ctx, e, keeper)
+		}
 	}
-	return k.fetchCopy(ctx, e, present[0])
+	return err
 }
 
 // fetchCopy fills this depot's copy from another keeper's, and tells the swarm.

@@ -13,7 +13,7 @@ func TestGoldenRecords(t *testing.T) {
 	file.Add("place", []byte(value.place()))
 	file.AddLine("record %q", (&record{Value: value, Serial: 4, Age: 5}).encode())
 	file.AddLine("left %q", (&record{Value: Value{Key: value.Key, Left: []byte(value.place())}, Serial: 6}).encode())
-	file.AddLine("state %q", marshal(state{Owner: "bergen", Age: 5, Serial: 6, ID: "id", Keeper: "oslo", Sent: 4, Spooled: 3, Salvaged: true, Absorbed: map[string]uint64{"old": 2}}))
+	file.AddLine("state %q", marshal(state{Owner: "bergen", Age: 5, Serial: 6, ID: "id", Keepers: []string{"oslo"}, Sent: 4, Spooled: 3, Salvaged: true, Absorbed: map[string]uint64{"old": 2}}))
 	file.AddLine("spooled %q", appendLine(nil, (&record{Value: value, Serial: 4, Age: 5}).encode()))
 	file.AddLine("request %q", marshal(request{Op: opKeep, Owner: "bergen", Copy: "id", Asker: "oslo", Has: 7, Stays: 8, Prefix: "p", After: []byte{1}, Limit: 2, By: "oslo", Since: 3, Place: []byte{4}, From: 5, To: 6, Values: []Value{value}}))
 	file.AddLine("answer %q", marshal(answer{Values: []Value{value}, Next: []byte{1}, Kept: 2, Stays: 3, Error: "no"}))

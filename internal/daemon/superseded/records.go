@@ -26,7 +26,7 @@ const (
 	serialPrefix   = "s" // then a serial number
 )
 
-const formatVersion = "2"
+const formatVersion = "3"
 
 // Value is one superseded value.
 type Value struct {
@@ -147,10 +147,10 @@ type state struct {
 	Spooled  uint64 `json:"spooled,omitempty"`
 	Salvaged bool   `json:"salvaged,omitempty"`
 
-	// ID names the copy that Keeper has. Sent is the highest serial number that it may have.
-	ID     string `json:"id"`
-	Keeper string `json:"keeper"`
-	Sent   uint64 `json:"sent"`
+	// ID names the copies that the Keepers have, which are in order. Sent is the highest serial number that any may have.
+	ID      string   `json:"id"`
+	Keepers []string `json:"keepers"`
+	Sent    uint64   `json:"sent"`
 	// Absorbed has, for earlier editions, the serial number up to which this list has all of their values.
 	Absorbed map[string]uint64 `json:"absorbed,omitempty"`
 }
@@ -171,10 +171,10 @@ func (s state) listed() uint64 { return min(s.Spooled, s.Serial) }
 
 func (s *state) edition(owner string) edition { return edition{owner: owner, id: s.ID} }
 
-// renew starts a new copy, at a keeper that is yet to be chosen.
+// renew starts new copies, at keepers that are yet to be chosen.
 func (s *state) renew() {
 	s.ID = newListID()
-	s.Keeper = ""
+	s.Keepers = nil
 	s.Sent = 0
 }
 

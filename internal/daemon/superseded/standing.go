@@ -57,14 +57,17 @@ func (l *List) assess() (st Standing, err error) {
 		return st, err
 	}
 	s, self := l.current(), l.cfg.Name
-	alone, copied := sv.alone(self), l.isCopied(sv, s)
+	alone, copied := sv.alone(self), l.isCopiedTo(1, sv, s)
 	if !copied && !alone {
-		serial, _ := l.copied(sv, s)
-		st.Uncopied = s.listed() - min(serial, s.listed())
-		st.Unsafe = append(st.Unsafe, self)
-		if failure := l.copyFailure.Load(); failure != nil && *failure != nil {
-			st.Alarms = append(st.Alarms, fmt.Sprintf("this depot's superseded values cannot be copied to another, so no more are withdrawn: %v", *failure))
+		st.Uncopied = s.listed()
+		for _, keeper := range s.Keepers {
+			serial, _ := l.copied(sv, s, keeper)
+			st.Uncopied = min(st.Uncopied, s.listed()-min(serial, s.listed()))
 		}
+		st.Unsafe = append(st.Unsafe, self)
+	}
+	if failure := l.copyFailure.Load(); failure != nil && *failure != nil && !alone && !l.isCopiedTo(l.attainable(sv), sv, s) {
+		st.Alarms = append(st.Alarms, fmt.Sprintf("this depot's superseded values cannot be copied to another, so no more are withdrawn: %v", *failure))
 	}
 	for _, p := range held {
 		if p.Found || p.WasOwn && sv.removed(p.Owner) {
@@ -75,12 +78,14 @@ func (l *List) assess() (st Standing, err error) {
 		others := slices.DeleteFunc(e.holders(), func(name string) bool { return name == self || sv.removed(name) })
 		// Those that have not said otherwise may have it all.
 		others = slices.DeleteFunc(others, func(name string) bool { return l.saidToLack(e, name) })
+		// A keeper that has all that it was ever sent is only waiting its turn, if there is more to be had.
+		awaitsItsTurn := held[e.id].Kept >= sv.serialOf(e.setting(self)) && len(others) > 0
 		switch {
 		case !slices.Contains(e.holders(), self):
 			if len(e.keepers) == 0 && sv.removed(e.owner) {
 				st.Alarms = append(st.Alarms, lostAlarm(e))
 			}
-		case e.owner == self && !s.has(e), e.owner != self && held[e.id].Kept < e.serial:
+		case e.owner == self && !s.has(e), e.owner != self && held[e.id].Kept < e.serial && !awaitsItsTurn:
 			st.lacks(sv, e, others)
 		case alone, e.owner == self && copied:
 		case len(others) == 0:

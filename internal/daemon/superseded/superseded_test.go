@@ -35,6 +35,15 @@ func newSwarm(t *testing.T) swarm {
 	return s
 }
 
+// withOneKeeper leaves a depot that has no copy of gamma's list.
+func (s swarm) withOneKeeper() swarm {
+	s.gamma.Stop()
+	s.gamma.SetKeepers(1)
+	s.gamma.Start()
+	s.converge()
+	return s
+}
+
 func (s swarm) must(_ any, err error) {
 	s.Helper()
 	if err != nil {
@@ -392,7 +401,7 @@ func TestAListThatWillNotOpenRefusesOnlyItsOwnDocuments(t *testing.T) {
 }
 
 func TestListIsNotServedBeforeItIsFetchedBack(t *testing.T) {
-	s := newSwarm(t)
+	s := newSwarm(t).withOneKeeper()
 	s.list("k/", 10)
 	keeper, other := s.awaitCopied()
 	keeper.Stop()
@@ -482,7 +491,7 @@ func (s swarm) awaitAway(at *nodetest.Depot, name string) {
 }
 
 func TestRestoredListChecksTheKeeperThatItLeft(t *testing.T) {
-	s := newSwarm(t)
+	s := newSwarm(t).withOneKeeper()
 	dir, older := filepath.Join(s.gamma.DataDir(), "superseded"), filepath.Join(t.TempDir(), "older")
 	s.list("first/", 1)
 	s.awaitCopied()
@@ -565,7 +574,7 @@ func TestACopyOutlastsItsKeepersOwnValues(t *testing.T) {
 
 func TestAClosedDepotsValuesStayForThirtyDays(t *testing.T) {
 	const day = 24 * time.Hour
-	s := newSwarm(t)
+	s := newSwarm(t).withOneKeeper()
 	s.list("k/", 3)
 	keeper, other := s.awaitCopied()
 	s.gamma.Stop()

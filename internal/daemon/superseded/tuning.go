@@ -13,6 +13,8 @@ const (
 	// respoolEvery is how often the values that have left the list are taken out of the spool.
 	respoolEvery = 24 * time.Hour
 
+	// defaultKeepers puts a list on four disks: a majority of up to seven. Each costs its owner's uplink the whole list.
+	defaultKeepers = 3
 	// defaultCopyEvery is how often a keeper hears of the values that have left the list. New values go at once.
 	defaultCopyEvery = time.Minute
 	// leastPatience is the least time for which a depot may fail or be away before another takes over its part.

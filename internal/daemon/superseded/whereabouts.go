@@ -20,7 +20,7 @@ import (
 // is away, and nobody takes a list that is short or missing for the whole.
 const keepersGroup = "keepers"
 
-// edition is a depot's list under one id. A new disk or a new keeper starts another.
+// edition is a depot's list under one id. A new disk starts another: see [keeperVisits.vet].
 type edition struct {
 	owner, id string
 	// serial is the highest number that any of its copies has reached. One that stops short of it lacks values.
@@ -82,6 +82,10 @@ func (sv survey) serialOf(setting string) uint64 {
 func (sv survey) removed(name string) bool { return sv.members[name].Removed }
 
 func (sv survey) inTouch(name string) bool { return sv.members[name].InTouch && !sv.removed(name) }
+
+func (sv survey) thoseInTouch(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !sv.inTouch(name) })
+}
 
 // alone reports that there is no other depot to which anything could be copied.
 func (sv survey) alone(self string) bool {

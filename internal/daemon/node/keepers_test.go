@@ -1,0 +1,149 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
+	"github.com/tidewater-freight/tideline/lab/nodetest"
+)
+
+// impatient replaces a keeper that has been away for five seconds.
+var impatient = superseded.Config{CopyEvery: time.Second}
+
+// ended is for asking whether a wait is over already.
+func ended() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}
+
+// words returns the swarm's word on where the copies of its only list are: the edition's id for each keeper.
+func (d *depot) words() map[string]string {
+	settings, err := d.Settings("keepers")
+	must(d.t, err)
+	ids := map[string]string{}
+	for name := range settings {
+		parts := strings.Fields(name)
+		ids[parts[2]] = parts[1]
+	}
+	return ids
+}
+
+// keepers waits until this depot may withdraw its values, and says who has a copy of them.
+func (d *depot) keepers(swarm []*depot) (keepers, rest []*depot) {
+	d.t.Helper()
+	nodetest.Eventually(d.t, "all are in touch, and the list is copied", func() bool {
+		members, _ := d.Members(d.t.Context())
+		return !slices.ContainsFunc(members, func(m api.Member) bool { return !m.InTouch }) && d.Superseded().AwaitKept(ended()) == nil
+	})
+	ids := d.words()
+	converge(swarm...)
+	for _, other := range swarm {
+		if ids[other.status().Node] != "" {
+			keepers = append(keepers, other)
+		} else if other != d {
+			rest = append(rest, other)
+		}
+	}
+	return keepers, rest
+}
+
+func TestAListOutlivesItsOwnersDiskAndTwoMore(t *testing.T) {
+	s := newSwarm(t, 7)
+	owner := s[6]
+	owner.listValues("k/", 20)
+	keepers, rest := owner.keepers(s)
+	if len(keepers) != 3 {
+		t.Fatalf("values may be withdrawn when %d other depots have them", len(keepers))
+	}
+	lost := []*depot{owner, keepers[0], keepers[1]}
+	for _, d := range lost {
+		d.loseDisk(rest)
+	}
+	for _, d := range lost {
+		d.start()
+	}
+	owner.lists("g", 20)
+	rest[0].lists("g", 20)
+}
+
+func TestValuesAreNotWithdrawnWhileOneKeeperCannotTakeThem(t *testing.T) {
+	s := newSwarmWith(t, 3, impatient)
+	owner, obstacle := s[2], filepath.Join(s[0].cfg.DataDir, "superseded")
+	must(t, os.WriteFile(obstacle, nil, 0o600))
+	owner.listValues("k/", 3)
+	owner.handOver()
+	owner.awaitAlarm("cannot be copied")
+	if err := owner.Superseded().AwaitKept(ended()); !errors.Is(err, context.Canceled) {
+		t.Errorf("with two disks of three, the wait for the copies ends with %v", err)
+	}
+	must(t, os.Remove(obstacle))
+	owner.keepers(s)
+}
+
+func TestAKeeperIsReplacedWithoutSendingTheOthersTheListAgain(t *testing.T) {
+	s := newSwarmWith(t, 5, impatient)
+	owner := s[4]
+	owner.listValues("k/", 20)
+	keepers, rest := owner.keepers(s)
+	gone, next := keepers[0].status().Node, rest[0].status().Node
+	id := owner.words()[gone]
+	keepers[0].stop()
+	nodetest.Eventually(t, "another takes its place", func() bool { return owner.words()[gone] == "" })
+	if ids := owner.words(); len(ids) != 3 || ids[next] != id {
+		t.Errorf("the edition was %s, and the copies are now %v", id, ids)
+	}
+}
+
+// Two keepers and the owner go back to old disks, and have none of the second value. The third is away with it.
+func TestAnOldDiskDoesNotReuseTheNumbersThatAnAbsentKeeperHas(t *testing.T) {
+	s := newSwarmWith(t, 4, impatient)
+	owner, away := s[3], s[0]
+	owner.listValues("k/first/", 1)
+	owner.keepers(s)
+	older := map[*depot]string{}
+	for _, d := range s[1:] {
+		d.stop()
+		older[d] = t.TempDir()
+		must(t, os.CopyFS(older[d], os.DirFS(d.cfg.DataDir)))
+		d.start()
+	}
+	owner.listValues("k/second/", 1)
+	owner.keepers(s)
+	for _, d := range s {
+		d.stop()
+	}
+	for _, d := range s[1:] {
+		d.cfg.DataDir = older[d]
+		d.start()
+	}
+	owner.listValues("k/third/", 1)
+	nodetest.Eventually(t, "the third is copied", func() bool { return owner.Superseded().AwaitKept(ended()) == nil })
+	away.start()
+	nodetest.Eventually(t, "all three are listed", func() bool {
+		count, _ := owner.countListed("d")
+		return count == 3
+	})
+}
+
+func TestAClosedDepotsValuesStayOnThreeDisks(t *testing.T) {
+	s := newSwarm(t, 5)
+	owner := s[4]
+	owner.listValues("k/", 20)
+	keepers, rest := owner.keepers(s)
+	for _, d := range []*depot{owner, keepers[0]} {
+		must(t, rest[0].RemoveMember(t.Context(), d.status().Node, false))
+		d.stop()
+		s = slices.DeleteFunc(s, func(other *depot) bool { return other == d })
+		compact(s...)
+	}
+	nodetest.Eventually(t, "another depot has a copy", func() bool { return rest[0].words()[rest[0].status().Node] != "" })
+}
