@@ -103,17 +103,19 @@ func TestAKeeperIsReplacedWithoutSendingTheOthersTheListAgain(t *testing.T) {
 	}
 }
 
-// Two keepers and the owner go back to old disks, and have none of the second value. The third is away with it.
+// The owner and one keeper go back to old disks, which lack the second value and the word of it. The others are away with it.
 func TestAnOldDiskDoesNotReuseTheNumbersThatAnAbsentKeeperHas(t *testing.T) {
 	s := newSwarmWith(t, 4, impatient)
-	owner, away := s[3], s[0]
+	owner, away, restored := s[3], s[:2], s[2:]
 	owner.listValues("k/first/", 1)
 	owner.keepers(s)
 	older := map[*depot]string{}
-	for _, d := range s[1:] {
+	for _, d := range restored {
 		d.stop()
 		older[d] = t.TempDir()
 		must(t, os.CopyFS(older[d], os.DirFS(d.cfg.DataDir)))
+	}
+	for _, d := range restored {
 		d.start()
 	}
 	owner.listValues("k/second/", 1)
@@ -121,13 +123,15 @@ func TestAnOldDiskDoesNotReuseTheNumbersThatAnAbsentKeeperHas(t *testing.T) {
 	for _, d := range s {
 		d.stop()
 	}
-	for _, d := range s[1:] {
-		d.cfg.DataDir = older[d]
+	for _, d := range restored {
+		d.cfg.DataDir, d.cfg.Seeds = older[d], []string{s[2].cfg.Listen, s[3].cfg.Listen}
 		d.start()
 	}
 	owner.listValues("k/third/", 1)
-	nodetest.Eventually(t, "the third is copied", func() bool { return owner.Superseded().AwaitKept(ended()) == nil })
-	away.start()
+	nodetest.Eventually(t, "the third is copied", func() bool { return owner.Superseded().AwaitCopied(ended()) == nil })
+	for _, d := range away {
+		d.start()
+	}
 	nodetest.Eventually(t, "all three are listed", func() bool {
 		count, _ := owner.countListed("d")
 		return count == 3
