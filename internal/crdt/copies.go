@@ -67,6 +67,8 @@ type copies struct {
 	paths map[Path]bool
 	// notLeft remembers [State.notLeft], since a counter may have thousands of copies.
 	notLeft map[fieldID]sighting
+	// outdated is [State.outdatedCopies].
+	outdated map[copyPlace]bool
 	// ended says that the state has an End that was worked out, and is in nobody's changes.
 	ended bool
 }

@@ -433,7 +433,7 @@ func TestRetriesInBulkGiveWhatTheWritesWouldHave(t *testing.T) {
 					s.must(w, Patch, `{"n":1000000000000}`)
 				case dice < 2:
 					s.must(w, Increment, fmt.Sprintf(`{"n":%d}`, 1<<i))
-				case dice < 4 && len(operators) == 1: // of two that write one field at once, the later shows
+				case dice < 4:
 					s.must(w, Patch, fmt.Sprintf(`{"%c":"v%d"}`, 'x'+dice%2, i))
 				case dice < 6:
 					s.sync(other, w)

@@ -287,7 +287,7 @@ func (s *State) unseen(lo, hi int, set *Entry, copies map[*copied]increments) (s
 			}
 		}
 		sum = sum.plus(added)
-		if later(e, latest) {
+		if e := s.ranked(e); later(e, latest) {
 			latest = e
 		}
 	}

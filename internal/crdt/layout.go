@@ -57,13 +57,14 @@ func sortCells(cells []cell) {
 // gatherCells lists what the standing incarnations hold.
 func (s *State) gatherCells() {
 	s.cells = slices.Grow(s.cells, len(s.entries))
+	s.copies.outdated = s.outdatedCopies()
 	counters := false
 	for _, l := range s.roots {
 		for i := l.lo; i < l.hi; i++ {
 			e := &s.entries[i]
 			firstShard := e.Kind == Shard && (len(s.cells) == 0 || s.cells[len(s.cells)-1].Kind != Shard || CompareField(s.cells[len(s.cells)-1].Entry, e) != 0)
 			if (e.Kind.class() == Value || e.Kind == Reset || firstShard) && s.isLive(i) && !s.status[i].repeats {
-				s.cells = append(s.cells, cell{Entry: e})
+				s.cells = append(s.cells, cell{Entry: s.ranked(e)})
 				counters = counters || e.Kind >= Shard
 			}
 		}

@@ -113,23 +113,64 @@ func (s *State) earlierRetries() earlierRetries {
 	return all
 }
 
-// outdate reports whether a later value has been retried in a leaf's place.
-func (all earlierRetries) outdate(l *leaf) bool {
+// latestOver returns the time of the latest value that has been retried in a leaf's place, and that passes a test, or else a floor.
+func (all earlierRetries) latestOver(l *leaf, floor int64, counts func(*copied) bool) int64 {
 	p := extent(l.path, l.form)
-	isLater := func(c *copied) bool {
-		if c.time <= l.from.Time {
-			return false
+	raiseTo := func(rivals []*copied, addsUp bool) {
+		for _, c := range rivals {
+			if c.time > floor && (c.form != formCount || !addsUp) && counts(c) && !all.wasOverwritten(&c.note) {
+				floor = c.time
+			}
 		}
-		isEmptyNow := c.form != formAbsent && all.shown(c.path) == nil && all.mayAddAt(c.path)
-		return !isEmptyNow && !all.wasOverwritten(&c.note)
 	}
 	for above := range p.parents() {
-		if slices.ContainsFunc(all.at[above], isLater) {
-			return true
+		raiseTo(all.at[above], false)
+	}
+	raiseTo(all.beneath[p], false)
+	raiseTo(all.at[p], l.takesIncrements())
+	return floor
+}
+
+// outdate reports whether a later value has been retried in a leaf's place, and that has not been emptied since.
+func (all earlierRetries) outdate(l *leaf) bool {
+	isInPlace := func(c *copied) bool { return c.form == formAbsent || all.shown(c.path) != nil || !all.mayAddAt(c.path) }
+	return all.latestOver(l, l.from.Time, isInPlace) > l.from.Time
+}
+
+// outdatedCopies returns those that a retry in bulk would have left out, had it heard of all other retries.
+// They have been written, so they stay, but they lose to any rival.
+func (s *State) outdatedCopies() map[copyPlace]bool {
+	if len(s.copies.settles) < 2 || !slices.ContainsFunc(s.copies.settles, func(by *retried) bool { return by.is(inBulk) }) {
+		return nil
+	}
+	outdated, others, overCounters := map[copyPlace]bool{}, s.earlierRetries(), map[Path]int64{}
+	for _, c := range s.copies.list {
+		if !c.by.is(inBulk) || c.at < 0 || c.path == "" || !s.isLive(c.at) {
+			continue
+		}
+		l := leaf{path: c.path, form: c.form, text: s.entries[c.at].Value}
+		latest, known := overCounters[c.path] // a counter may have thousands of copies
+		if c.form != formCount {
+			latest = others.latestOver(&l, 0, func(other *copied) bool { return other.origin != c.origin })
+		} else if !known {
+			latest = others.latestOver(&l, 0, func(*copied) bool { return true })
+			overCounters[c.path] = latest
+		}
+		if latest > c.time || latest > 0 && s.wasOverwritten(&c.note) {
+			outdated[copyPlace{c.by.dot, c.path, c.form == formCount}] = true
 		}
 	}
-	replaces := func(c *copied) bool { return (c.form != formCount || !l.takesIncrements()) && isLater(c) }
-	return slices.ContainsFunc(all.beneath[p], isLater) || slices.ContainsFunc(all.at[p], replaces)
+	return outdated
+}
+
+// ranked returns an entry as it competes for its field: if it is an outdated copy, or its Reset, then with no time.
+func (s *State) ranked(e *Entry) *Entry {
+	if len(s.copies.outdated) == 0 || !s.copies.outdated[copyPlace{e.Dot(), e.Path, e.Kind == Shard}] {
+		return e
+	}
+	timeless := *e
+	timeless.Time = 0
+	return &timeless
 }
 
 // retryInBulk returns those of an entry's leaves that no later value has been retried over. Increments
