@@ -16,7 +16,11 @@ The retry falls with the delete, and its creation with it. Before [twins](bug-de
 
 ## The fix
 
-None yet. The creation could be written as a plain change of its own, which stands whatever becomes of the copies, and merges as a put's would. It must then not keep a document alive that has nothing else in it.
+None has landed. A trial let such a document stand whenever a plain write had edited it. The reproduction passed, but 3 of 2,000 tales gave wrong answers: a delete left the document standing, and a claim on it fell at once, since the replay and some forty other places take a creation that has fallen for a document that is lost.
+Nor would that be enough. An epoch that holds the fall, and not yet the edit, forgets the creation, so it would have to keep every such creation for good.
+
+What is left to try is to write the creation as a plain change of its own, which stands whatever becomes of the copies, and merges as a put's would. While it has nothing in it, it must not show, and yet every delete must end it.
+Meanwhile the edit is listed and can be retried, and [a removal holds](bug-removal-is-undone-when-its-retry-falls.md).
 
 ## What it cost
 

@@ -73,3 +73,22 @@ func TestWhatIsDoneToACopyHoldsIfItsRetryFalls(t *testing.T) {
 		heal => lost-claim 3 {}; {"by":1,"o":{"x":1}}`
 	playWithEpochs(t, stories)
 }
+
+// The farewell lies in the same group as the Settle of its own batch, whose number is also the original's.
+func TestALostBatchThatRemovedACopyCanBeDiscarded(t *testing.T) {
+	s := newSwarm(t, 1, 3)
+	a, b, c := s.replicas[0], s.replicas[1], s.replicas[2]
+	s.must(a, Put, `{}`)
+	s.heal()
+	s.must(a, Delete, "")
+	s.must(b, Patch, `{"x":1}`)
+	s.must(b, Patch, `{"x":2}`)
+	s.settle(c, "k", &s.heal().Quarantine()[0], true)
+	s.heal()
+	s.mustClaim(a, Patch, `{"by":1}`)
+	_, _ = s.run(c, true, s.edit("k", Patch, `{"x":null,"z":3}`, false, 0), s.edit("k", Patch, `{"by":3}`, true, 0))
+	s.settle(a, "k", &s.heal().Quarantine()[0], false)
+	if got := describe(s.heal()); got != `{"by":1,"x":2}` {
+		t.Errorf("got %s", got)
+	}
+}

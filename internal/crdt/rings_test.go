@@ -144,3 +144,20 @@ func TestRetriesInOppositeOrdersLoseNoValue(t *testing.T) {
 			heal => conflict /x=3; conflict /x=4; {"x":2}`,
 	})
 }
+
+func TestAReplacedCopyTakesItsTwinThoughItsDocumentExpires(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	a, b := s.replicas[0], s.replicas[1]
+	s.must(a, Put, `{}`)
+	s.heal()
+	s.must(a, Delete, "")
+	s.must(b, Patch, `{"x":3}`)
+	held := s.heal().Quarantine()
+	s.settle(b, "k", &held[0], true)
+	_, _ = s.run(b, false, s.edit("k", Patch, `{"x":9}`, false, 1))
+	s.settle(a, "k", &held[0], true)
+	s.compact(b)
+	if got := describe(s.heal()); got != `{}` {
+		t.Errorf("got %s", got)
+	}
+}
