@@ -314,6 +314,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A depot started from a copy of a failing disk showed a refused write in place of an acknowledged one](bug-copy-of-a-failing-disk-splits-the-replicas.md) |
 | 2 | wrong answer | [If two depots retry one entry, what the second depot then deletes, removes or resets comes back](bug-delete-after-a-double-retry-is-undone.md) |
 | 2 | wrong answer | [A delete brought back, for good, values that had expired](bug-delete-brings-back-an-expired-creation.md) |
+| 2 | wrong answer | [A deleted document stays if two depots had retried it, and a conditional batch has edited the other's copy](bug-delete-misses-a-twin-that-a-batch-edited.md) |
 | 2 | wrong answer | [A plain delete of a busy document quarantined batches that it had seen](bug-delete-of-an-abridged-document-fells-batches.md) |
 | 2 | wrong answer | [Depots whose only way to the majority was a neighbour that had fallen far behind still said that they were fresh](bug-depots-behind-a-lagging-neighbour-say-fresh.md) |
 | 2 | wrong answer | [Depots whose only hub could not store changes said that they were fresh](bug-depots-behind-a-stuck-hub-say-fresh.md) |
@@ -444,6 +445,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Fourteen large writes took over 90 s to spread on a geostationary link, where twenty took 33 s](bug-a-few-large-writes-miss-60-s-on-a-geostationary-link.md) |
 | 3 | broken promise | [The background check read the kernel's cache, so rot went unseen until a reboot](bug-background-check-reads-the-cache-and-not-the-disk.md) |
 | 3 | broken promise | [A batch that raced nothing was refused with 409, after a claim on its expired document had lost](bug-batch-yields-to-a-takeover-that-it-saw-lose.md) |
+| 3 | broken promise | [A claim on a deleted key loses to another depot's retry of the document that was deleted](bug-claim-loses-to-a-twin-of-what-it-saw-deleted.md) |
 | 3 | broken promise | [A late claim stands though the batch that it built on has lost, if their document was deleted](bug-claim-outlives-a-batch-on-a-deleted-document.md) |
 | 3 | broken promise | [A batch on a wide document passed for a single edit, and could be listed as part of an earlier claim](bug-combined-edits-change-a-quarantine-entry.md) |
 | 3 | broken promise | [A delete with a condition takes one document from a final batch, if 64 other writers' batches on it became final later](bug-conditional-delete-tears-a-batch-whose-seal-is-dropped.md) |

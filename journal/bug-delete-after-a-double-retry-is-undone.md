@@ -20,8 +20,7 @@ Retries are no longer rivals, and both stand. Each notes the *original* of every
 Copies of one original are *twins* (`crdt/copies.go`). One of them shows or is listed, and whatever replaces one replaces all. Notes outlast copies, so that holds however many epochs lie between.
 A delete that had seen one retry also ends the document that the other created, and what raced it there is listed. A conditional delete does not lose to that document.
 
-There are two exceptions, both on the side of keeping data. Expiry takes no twin, since each retry was promised the life of its own document. And a document that a standing conditional batch has edited is not ended
-with its twin's, since the replay knows nothing of twins and the batch would be torn. It loses the copies, and keeps the later edits. A claim that its depot has extended counts as a batch there.
+Expiry takes no twin, since each retry was promised the life of its own document. At first a document that a conditional batch had edited was spared too.
 
 A retry now falls only if its entry's write lands after all, or a claim that it built on loses. The document that it created is then lost like any other, and later edits of it are listed.
 It used to be hidden until somebody wrote to it, which is what the model's four allowances were for. They are gone, and the model has a rule for twins.
@@ -29,7 +28,7 @@ It used to be hidden until somebody wrote to it, which is what the model's four 
 Two other ways were rejected on paper. A name for the incarnation that is derived from the entry cannot tell "not yet arrived" from "deleted". Reading the fallen retry's names as the other's fails when one has more of the entry.
 
 A review found that the rule [lost both values of two retries in opposite orders](bug-retries-in-opposite-orders-lose-both-values.md), which is fixed. It also found that the exception for batches breaks a promise, as does the listing of a fallen retry's edits.
-Those are open: [the batch](bug-delete-misses-a-twin-that-a-batch-edited.md), [the edits](bug-edits-fall-with-the-retry-that-created-their-document.md), and [a claim after the delete](bug-claim-loses-to-a-twin-of-what-it-saw-deleted.md).
+Those have entries of their own: [the batch](bug-delete-misses-a-twin-that-a-batch-edited.md), [the edits](bug-edits-fall-with-the-retry-that-created-their-document.md), and [a claim after the delete](bug-claim-loses-to-a-twin-of-what-it-saw-deleted.md).
 
 ## What it cost
 

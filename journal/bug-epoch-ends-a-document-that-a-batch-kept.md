@@ -17,6 +17,7 @@ A document that a standing batch has edited is not ended with its twin's. A fold
 ## The fix
 
 A fold writes it down for every document that a retry created and such a batch has edited (`folder.withOutcome`).
+The exception has since [gone altogether](bug-delete-misses-a-twin-that-a-batch-edited.md), and its cost with it: such a document is ended before an epoch as after.
 
 ## What it cost
 

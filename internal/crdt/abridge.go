@@ -496,7 +496,7 @@ func (a *abridger) thinClaims() (claimed map[clock.Dot]bool) {
 // isOnlyTrace reports whether a later End of a dead incarnation would need a claim on its fields, to say that
 // it saw that transaction: see [State.witnessOf]. A batch may claim fields and write none, only to have its condition checked.
 func (s *State) isOnlyTrace(claim *Entry, l *incarnation) bool {
-	if claim.Path == "" || !l.provisional && !l.mayStandAgain() {
+	if claim.Path == "" || !l.provisional && !l.mayStandAgain() && !s.isRetried(l) {
 		return false
 	}
 	for i := l.lo; i < l.hi; i++ {

@@ -31,6 +31,7 @@ type baseline struct {
 	// remembered has the incarnations whose creation the snapshot still holds. It then holds their retries too.
 	remembered []clock.Dot
 	deadlines  deadlines
+	retries    finalRetries
 }
 
 func (s *State) baseline(withQuarantine bool) *baseline {
@@ -49,7 +50,7 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 			b.awaited = append(b.awaited, l.id)
 		}
 		if l.fate == standing && l.created.Value != exclusive {
-			b.holders = append(b.holders, holder{dot: l.id, incarnation: l.id, shared: true, final: true, restores: s.restores(l)})
+			b.holders = append(b.holders, holder{dot: l.id, incarnation: l.id, shared: true, final: true})
 		}
 	}
 	for h := range s.holders(s.claims(s.inForce)) {
@@ -62,7 +63,7 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 		}
 	}
 	slices.SortFunc(b.fallen, func(x, y fall) int { return x.txn.Compare(y.txn) })
-	b.deadlines, b.byPath = s.deadlines(), indexByPath(b.holders)
+	b.deadlines, b.retries, b.byPath = s.deadlines(), s.finalRetries(), indexByPath(b.holders)
 	if !withQuarantine {
 		return b
 	}

@@ -56,6 +56,8 @@ type draft struct {
 	at     int64  // the Time for its claims
 	newest *Entry // the document's latest claim, whatever its verdict
 	order  int
+	// editsATwin says that a retry created one of the incarnations that it edits.
+	editsATwin bool
 	// restsOn is what its lifespan needs. A write on one key has no use for either.
 	restsOn []dependency
 	rested  map[Path]restedOn // by the paths that it claims
@@ -249,6 +251,9 @@ func (c *Change) Finish() []Doc {
 func (c *Change) keepWhole(d *draft) {
 	if len(d.edited) > 0 {
 		d.flags |= listsEdited
+	}
+	if d.editsATwin {
+		d.flags |= listsHarmless
 	}
 	if len(d.lifespan.incarnations) == 0 || len(d.edited) == 0 && !slices.ContainsFunc(d.lifespan.incarnations, c.rec.owns) {
 		return // it leaves no document, or has not written to it

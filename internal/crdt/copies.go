@@ -13,7 +13,7 @@ import (
 //   - Only one of them shows or is listed.
 //   - Whatever replaces one replaces them all, even those that arrive epochs later. A retry's
 //     notes outlast its copies, so a note without its copy tells that this has been replaced. But see rings.go.
-//   - If a delete takes one, it also ends any document that was created for another, unless that would tear a batch.
+//   - If a delete takes one, it also ends any document that was created for another: see twins.go.
 //
 // Twins are matched one by one, so one retry may have had more of the entry than the other.
 // Expiry takes no twins, since each copy was promised the life of its own document.
@@ -302,65 +302,6 @@ func (s *State) hideEmptyRetries() {
 	}
 }
 
-// endWith adds Ends for the document that a retry created, if the one that a twin of it wrote to has been deleted.
-func (s *State) endWith(ends []Entry, by, twin *retried) []Entry {
-	l := s.incarnation(by.dot)
-	if l == nil || by.into != by.dot || twin.into == by.into || by.is(standsApart) || l.fate == deleted && !l.provisional {
-		return ends
-	}
-	causes := s.deletesOf(twin)
-	if twin.is(documentDeleted) {
-		causes = []*Entry{{}}
-	}
-	if len(causes) > 0 && s.hasStandingBatch(l) { // it would be torn, since a replay knows nothing of twins
-		by.flags |= standsApart
-		return ends
-	}
-	for _, cause := range causes {
-		end := Entry{Incarnation: l.id, Kind: End, Writer: cause.Writer, Tag: cause.Tag, Seq: cause.Seq, Time: cause.Time, Guarded: cause.Guarded}
-		end.Value = ending{claimed: endingOf(cause).claimed}.encode()
-		if _, found := s.slot(&end); !found {
-			ends = append(ends, end)
-		}
-	}
-	return ends
-}
-
-// restores names the first of the originals that an incarnation was created for, if a retry created it. A
-// conditional delete has that in its record, so that a twin's document is no rival of it.
-func (s *State) restores(l *incarnation) (first clock.Dot) {
-	for _, c := range s.copies.list {
-		origin := c.origin
-		if len(c.increments) > 0 { // they are named by where they begin
-			from := c.increments[0].from
-			if origin = (clock.Dot{Writer: c.increments[0].lay.Writer, Seq: clock.Seq(from.sum.count)}); c.increments[0].isOfATotal() {
-				origin = clock.Dot{Writer: from.open[0].Writer, Seq: clock.Seq(from.open[0].tag + from.open[0].count)}
-			}
-		}
-		if c.by.dot == l.id && (first == clock.Dot{} || origin.Seq < first.Seq) {
-			first = origin
-		}
-	}
-	return first
-}
-
-// hasStandingBatch reports whether a conditional write of several edits, which stands and may yet fall, wrote to or claimed an incarnation.
-func (s *State) hasStandingBatch(l *incarnation) bool {
-	alone, touches := map[clock.Dot]bool{}, map[clock.Dot]bool{}
-	for i := range s.entries {
-		if e := &s.entries[i]; s.status[i].mayFall && s.inForce(i) && !s.isSettling(e.txn()) {
-			alone[e.txn()] = alone[e.txn()] || e.Kind == Claim && e.Dot() == e.txn()
-			touches[e.txn()] = touches[e.txn()] || e.Incarnation == l.id && e.Kind != End && !s.endedByItsTxn(e) || e.Kind == Claim && e.Path != "" && holderOf(e).incarnation == l.id
-		}
-	}
-	for txn, touched := range touches {
-		if touched && !alone[txn] {
-			return true
-		}
-	}
-	return false
-}
-
 // deletesOf returns the Ends of the document that a retry wrote to, if their writers had seen it there.
 func (s *State) deletesOf(by *retried) (ends []*Entry) {
 	l := s.incarnation(by.into)
@@ -368,13 +309,7 @@ func (s *State) deletesOf(by *retried) (ends []*Entry) {
 		return nil
 	}
 	for end := range s.ends(l) {
-		sawIncrements := func(n note) bool {
-			c := s.copies.byPlace[copyPlace{by.dot, n.path, true}]
-			return c != nil && c.at >= 0 && s.resetWith(end, &s.entries[c.at])
-		}
-		detail := endingOf(end)
-		saw := covers(end.CausalContext, by.dot) && !slices.Contains(detail.unshown, by.dot)
-		if !detail.expired && (by.into == by.dot || saw || slices.ContainsFunc(by.notes, sawIncrements)) {
+		if detail := endingOf(end); !detail.expired && (by.into == by.dot || slices.Contains(detail.took, by.dot)) {
 			ends = append(ends, end)
 		}
 	}
@@ -393,9 +328,8 @@ func (f *folder) withOutcome(by *retried) Entry {
 	} else if l != nil && l.fate == deleted && !l.cleared && f.ranOut(l) && !by.is(documentDeleted) {
 		d.flags |= documentExpired
 	}
-	// A twin's delete may be yet to come, and some depot may already show the document in spite of it.
-	if l != nil && by.into == by.dot && (l.fate == standing || l.cleared) && f.hasStandingBatch(l) {
-		d.flags |= standsApart
+	if len(f.takersOf(by)) > 0 {
+		d.flags |= takenByADelete
 	}
 	d.notes = slices.Clone(d.notes)
 	for i := range d.notes {

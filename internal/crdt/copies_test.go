@@ -301,27 +301,6 @@ func TestAFoldDoesNotStrandARetryByPruning(t *testing.T) {
 	}
 }
 
-func TestATwinsDeleteTearsNoBatch(t *testing.T) {
-	s := newSwarm(t, 1, 2)
-	a, b := s.replicas[0], s.replicas[1]
-	s.keys = []string{"k", "crane"}
-	s.must(a, Put, `{}`)
-	s.heal()
-	s.must(a, Delete, "")
-	s.must(b, Patch, `{"ship":"Ada"}`)
-	held := s.heal().Quarantine()
-	s.settle(a, "k", &held[0], true)
-	s.settle(b, "k", &held[0], true)
-	s.must(a, Delete, "")
-	_, _ = s.run(b, true, s.edit("k", Patch, `{"crane":7}`, false, 0), s.edit("crane", Put, `{}`, true, 0))
-	for range 3 {
-		if got := describe(s.heal()); got != `{"crane":7}` || !a.stateOf("crane").Exists() {
-			t.Fatalf("the batch left %s and %s", got, describe(a.stateOf("crane")))
-		}
-		s.pool(a, s.replicas...)
-	}
-}
-
 func TestARetryThatDoesNotStandShowsOrIsListed(t *testing.T) {
 	const (
 		byADelete = `

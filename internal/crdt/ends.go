@@ -49,7 +49,21 @@ func (w *witness) tidy() {
 }
 
 // witnessOf is what the End of an incarnation must say of the transactions that edited or claimed it.
+// If a retry wrote to it, the End may also take those that were created for twins, and so speaks of them too.
 func (s *State) witnessOf(l *incarnation) (w witness) {
+	w.noteAll(s, l)
+	if slices.ContainsFunc(s.copies.settles, func(by *retried) bool { return by.into == l.id }) {
+		for _, by := range s.copies.settles {
+			if twin := s.incarnation(by.dot); twin != nil && twin != l {
+				w.noteAll(s, twin)
+			}
+		}
+	}
+	w.tidy()
+	return w
+}
+
+func (w *witness) noteAll(s *State, l *incarnation) {
 	note := func(i int) {
 		if e := &s.entries[i]; l.created == nil || !together(e, l.created) || e.Kind == Seal || l.fate == lost { // see [stake.isRacedBy]
 			w.note(s, i)
@@ -63,8 +77,6 @@ func (s *State) witnessOf(l *incarnation) (w witness) {
 	for i := l.lo; i < l.hi; i++ {
 		note(i)
 	}
-	w.tidy()
-	return w
 }
 
 // awaitsBatches reports whether a delete saw a transaction that this fold does not decide.
@@ -123,7 +135,9 @@ func (r *Replay) enders(l life) (all []ender) {
 		e := Entry{Kind: Kind(value[dotKeyBytes]), Value: value[dotKeyBytes+1:]}
 		// A writer's word that a creation lost is overruled by an epoch in which it stood.
 		if stood, _ := r.items.Get(createdList + string(l)); e.Kind == End || stood == "" {
-			all = append(all, ender{dotOfKey(value), endingOf(&e)})
+			end := ender{dotOfKey(value), endingOf(&e)}
+			end.took = slices.DeleteFunc(end.took, r.isYetToCome)
+			all = append(all, end)
 		}
 	}
 	return all
@@ -234,7 +248,13 @@ func (r *Replay) readEndings(folded func(key string) ([]Entry, error)) error {
 				r.noteEnding(noticeAt(key, &entries[i]))
 			} else if seal := &entries[i]; seal.Kind == Seal {
 				r.items.Set(sealList+string(lifeOf(key, seal.Incarnation))+dotKey(seal.Dot()), noticeText(seal))
+				if s.isCreatedByARetry(seal.Incarnation) {
+					r.items.Set(sealList+string(anyTwin(key))+dotKey(seal.Incarnation)+dotKey(seal.Dot()), noticeText(seal))
+				}
 			}
+		}
+		if took := s.takenByForgottenDeletes(); len(took) > 0 {
+			r.noteEnder(anyTwin(key), dotKey(clock.Dot{}), End, ender{ending: ending{took: took}})
 		}
 	}
 	for i := range r.arrived {
@@ -252,25 +272,48 @@ func (r *Replay) noteEnding(e *Entry) {
 		r.noteExpiry(e)
 		return
 	}
-	l := lifeAt(e)
-	item := enderList + string(l) + dotKey(e.Dot())
-	if r.has(item) {
-		return
+	var end ender
+	if e.Writer != 0 { // a fold leaves no transaction standing and undecided
+		end.ending = endingOf(e) // a writer's Lost has the same as an End
 	}
-	detail := e.Value // a writer's Lost has the same as an End
-	if e.Writer == 0 {
-		detail = "" // a fold leaves no transaction standing and undecided
-	}
-	end := ender{ending: endingOf(&Entry{Value: detail})}
 	if e.Guarded {
 		end.txn = e.txn()
+	}
+	if len(end.took) > 0 {
+		r.noteEnder(anyTwin(keyOf(e)), dotKey(e.Dot())+dotKey(e.Incarnation), e.Kind, end)
+		end.took = nil // its own incarnation ends whatever it took
+	}
+	if !r.noteEnder(lifeAt(e), dotKey(e.Dot()), e.Kind, end) {
+		return
+	}
+	if _, seemedLost := r.calledDeadBy(keyOf(e), e.Incarnation); seemedLost {
+		for stake := range r.stakesIn(lifeAt(e)) {
+			r.rejudge(stake.batch)
+		}
+	}
+}
+
+// noteEnder adds one to a life's, unless it has one by that name. It reports whether it did.
+func (r *Replay) noteEnder(l life, name string, kind Kind, end ender) bool {
+	item := enderList + string(l) + name
+	if r.has(item) {
+		return false
+	}
+	if end.txn != (clock.Dot{}) {
 		r.items.Set(endedList+dotKey(end.txn)+string(l), "")
+	}
+	r.items.Set(item, string(append(appendDotKey(nil, end.txn), byte(kind)))+end.encode())
+	r.rejudgeRaced(l, end)
+	return true
+}
+
+// rejudgeRaced queues an ender's transaction, and the batches that it would tear.
+func (r *Replay) rejudgeRaced(l life, end ender) {
+	if end.txn != (clock.Dot{}) {
 		r.rejudge(end.txn)
 	}
-	r.items.Set(item, string(append(appendDotKey(nil, end.txn), byte(e.Kind)))+detail)
-	_, seemedLost := r.calledDeadBy(keyOf(e), e.Incarnation)
 	for stake := range r.stakesIn(l) {
-		if stake.isRacedBy(end) || seemedLost {
+		if stake.isRacedBy(end) {
 			r.rejudge(stake.batch)
 		}
 	}

@@ -125,8 +125,17 @@ func (x *recordEncoder) part(p *part) {
 	if p.is(hasLapses) {
 		x.lapses(p.lapses)
 	}
-	if p.is(endsRestored) {
-		x.dots(p.restored)
+	if p.is(endsRetries) {
+		x.dots(p.ending)
+		x.dots(p.ended)
+	}
+	if p.is(listsHarmless) {
+		x.dots(p.harmless.saw)
+		x.dots(p.harmless.missed)
+	}
+	if p.is(hasCopied) {
+		x.dots(p.copied.origins)
+		x.form = appendCounts(x.form, p.copied.counts)
 	}
 	if p.is(cutsShort) {
 		x.sealRounds(p.sealed)
@@ -298,8 +307,14 @@ func (d *recordDecoder) readPart() *part {
 	if p.is(hasLapses) {
 		p.lapses = d.readLapses()
 	}
-	if p.is(endsRestored) {
-		p.restored = d.readDots()
+	if p.is(endsRetries) {
+		p.ending, p.ended = d.readDots(), d.readDots()
+	}
+	if p.is(listsHarmless) {
+		p.harmless = witness{d.readDots(), d.readDots()}
+	}
+	if p.is(hasCopied) {
+		p.copied = provenance{d.readDots(), readCounts(r)}
 	}
 	if p.is(cutsShort) {
 		p.sealed = d.readSealRounds()

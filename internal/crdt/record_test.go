@@ -56,6 +56,15 @@ func TestARecordComesBackExactly(t *testing.T) {
 			if p.is(bars) {
 				p.barred = dots(0)
 			}
+			if p.is(endsRetries) {
+				p.ending, p.ended = dots(0), dots(0)
+			}
+			if p.is(listsHarmless) {
+				p.harmless = witness{dots(0), dots(0)}
+			}
+			if p.is(hasCopied) {
+				p.copied = provenance{dots(0), []copiedCount{{"\x00n", []parcel{{lay: dot()}}}}}
+			}
 			if p.is(settles) {
 				p.group, p.oldest, p.settling = dot(), dot(), settleFlags(r.Uint32())
 			}

@@ -36,8 +36,8 @@ const (
 	// A fold sets these in a retry's Settle, to say what became of the document that it wrote to.
 	documentDeleted
 	documentExpired
-	// standsApart says that a batch keeps that document from being ended with a twin's.
-	standsApart
+	// takenByADelete says that it was deleted there, and not only ended with a twin's: see twins.go.
+	takenByADelete
 	// copiesRecovered says that the entry's increments had been given up, and so are Taken from no total: see recovered.go.
 	copiesRecovered
 	// mayFollowAny says that the retry may have come after copies that it does not name: see rings.go.
@@ -307,6 +307,9 @@ func (ed *editor) settle(h *Held, notes []note) {
 	}
 	if ed.Exists() {
 		detail.into = ed.into
+	}
+	if d.copied = provenanceOf(notes); !d.copied.isEmpty() {
+		d.flags |= hasCopied
 	}
 	ed.emit(Entry{Incarnation: h.Incarnation, Kind: Settle, Time: d.at, Value: detail.encode()})
 

@@ -109,13 +109,12 @@ func (r *Replay) breaksASeal(id clock.Dot, p *part) bool {
 			if end.txn != id || !end.claimed || end.clears {
 				continue
 			}
-			if r.hasOutlivedItsSeals(p, dotOfKey(l[len(l)-dotKeyBytes:])) {
-				return true
-			}
+			var checked clock.Dot // [anyTwin] has the seals of several incarnations
 			for _, seal := range r.notices(sealList + l) {
-				if !end.sawStanding(seal.Dot()) {
+				if !end.sawStanding(seal.Dot()) || seal.Incarnation != checked && r.hasOutlivedItsSeals(p, seal.Incarnation) {
 					return true
 				}
+				checked = seal.Incarnation
 			}
 		}
 	}

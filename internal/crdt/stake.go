@@ -2,8 +2,10 @@ package crdt
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
 // stake is what a batch with a condition has in one [life]: a part that an End could take alone. See ends.go.
@@ -11,6 +13,8 @@ type stake struct {
 	batch clock.Dot
 	// creates says that the batch made the incarnation, with no condition on its key.
 	creates bool
+	// harmless is that of [part], if the life is [anyTwin]. Otherwise it is nil.
+	harmless *witness
 }
 
 // stakes yields those of one part of a transaction.
@@ -21,24 +25,42 @@ func (r *record) stakes(p *part) iter.Seq2[life, stake] {
 				return
 			}
 		}
+		if p.is(listsHarmless) && !yield(anyTwin(p.key), stake{batch: r.id, harmless: &p.harmless}) {
+			return
+		}
 		if len(r.parts) > 1 && p.is(createsPlain) && !p.is(leavesEmpty) {
 			yield(lifeOf(p.key, p.incarnation), stake{batch: r.id, creates: true})
 		}
 	}
 }
 
-// isRacedBy reports whether an End would tear the batch. Only one that
-// keeps an incarnation out can be made without having seen its creation stand.
+// isRacedBy reports whether an End would tear the batch.
 func (s stake) isRacedBy(end ender) bool {
-	return !end.sawStanding(s.batch) && (!s.creates || end.keepsOut)
+	switch {
+	case end.sawStanding(s.batch):
+		return false
+	case s.creates: // no other is made without having seen the creation stand
+		return end.keepsOut
+	case s.harmless != nil:
+		return slices.ContainsFunc(end.took, func(retry clock.Dot) bool { return !s.harmless.sawStanding(retry) })
+	}
+	return true
 }
 
 // detail is what a [ledger] keeps of it, besides the batch.
 func (s stake) detail() string {
-	if s.creates {
-		return "c"
+	b := wire.AppendBool(nil, s.creates)
+	if s.harmless != nil {
+		b = clock.AppendDots(clock.AppendDots(b, s.harmless.saw), s.harmless.missed)
 	}
-	return ""
+	return string(b)
 }
 
-func stakeOf(batch clock.Dot, detail string) stake { return stake{batch: batch, creates: detail != ""} }
+func stakeOf(batch clock.Dot, detail string) stake {
+	r := wire.NewReader(detail)
+	s := stake{batch: batch, creates: r.Bool()}
+	if r.Len() > 0 {
+		s.harmless = &witness{clock.ReadDots(r), clock.ReadDots(r)}
+	}
+	return s
+}

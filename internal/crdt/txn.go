@@ -125,8 +125,12 @@ type part struct {
 	// In a retry or discard, group is the quarantine entry's Incarnation, and oldest its first change.
 	group, oldest clock.Dot
 	settling      settleFlags
-	// restored has [State.restores] for each of those incarnations that a retry created, if it claims the whole key.
-	restored []clock.Dot
+	// copied is what a retry has made copies of. That and the next three are for twins.go.
+	copied provenance
+	// ending and ended are, in a claim on the whole key, the retries whose copies it takes, and those that it saw plain deletes take.
+	ending, ended []clock.Dot
+	// harmless is, in a batch that edits a document which a retry created, the retries whose deletes cannot end that one.
+	harmless witness
 	// lapses is the incarnations that it takes over, having found them expired.
 	lapses []lapse
 	// sealed is, if it cuts its document short, how far its writer's epoch had sealed the key's incarnations.
@@ -141,23 +145,25 @@ type part struct {
 type partFlags uint32
 
 const (
-	foundEmpty   partFlags = 1 << iota // the claim was made on an absent document
-	leavesEmpty                        // the claim leaves it absent: a release
-	everReleased                       // it is a chain of claims that let go and took the key again
-	createsPlain                       // an edit without a condition created the document
-	settles                            // it retries or discards a quarantine entry
-	doubts                             // it has a list of doubtful incarnations
-	editsNew                           // an edit without a condition wrote to its incarnations, which no epoch held
-	defends                            // and they are plain creations: see [editor.restOnCreation]
-	listsEdited                        // it has a list of edited incarnations
-	hasLapses                          // it has a list of lapses
-	hasLifespan                        // it has a lifespan
-	cutsShort                          // an edit with a condition deletes its document, or gives it a deadline: see seal.go
-	recovers                           // it always falls: see [Change.Recover]
-	endsRestored                       // it has a list of what its incarnations restored
-	clockChecked                       // its lapses go by a clock that others had borne out: see rebuttal.go
-	bars                               // it has a list of barred takeovers
-	repeatsEnds                        // it has a list of deleted incarnations
+	foundEmpty    partFlags = 1 << iota // the claim was made on an absent document
+	leavesEmpty                         // the claim leaves it absent: a release
+	everReleased                        // it is a chain of claims that let go and took the key again
+	createsPlain                        // an edit without a condition created the document
+	settles                             // it retries or discards a quarantine entry
+	doubts                              // it has a list of doubtful incarnations
+	editsNew                            // an edit without a condition wrote to its incarnations, which no epoch held
+	defends                             // and they are plain creations: see [editor.restOnCreation]
+	listsEdited                         // it has a list of edited incarnations
+	hasLapses                           // it has a list of lapses
+	hasLifespan                         // it has a lifespan
+	cutsShort                           // an edit with a condition deletes its document, or gives it a deadline: see seal.go
+	recovers                            // it always falls: see [Change.Recover]
+	endsRetries                         // it has lists of the retries that are ending and ended
+	clockChecked                        // its lapses go by a clock that others had borne out: see rebuttal.go
+	bars                                // it has a list of barred takeovers
+	repeatsEnds                         // it has a list of deleted incarnations
+	hasCopied                           // it says what it has copied
+	listsHarmless                       // it says which retries are harmless
 )
 
 func (p *part) is(f partFlags) bool { return p.flags&f != 0 }
@@ -229,8 +235,6 @@ type holder struct {
 	// shared marks a plain creation. It is a rival only of claims on the whole key.
 	shared bool
 	final  bool // it is a plain creation, and stands in the snapshot
-	// restores is [State.restores], for a plain creation in the snapshot.
-	restores clock.Dot
 	// defended marks a plain creation that holds the key only because a batch with a condition edits it.
 	defended bool
 	// found is the incarnations that its writer saw standing, and the other two are as in [part].
@@ -297,7 +301,7 @@ func (p *part) allows(h holder) bool {
 	switch sawStanding := slices.Contains(p.incarnations, h.incarnation); {
 	case slices.Contains(p.follows, h.dot):
 		return true
-	case h.shared && (sawStanding || slices.Contains(p.restored, h.restores)):
+	case h.shared && sawStanding:
 		return true
 	case (h.final || h.defended) && slices.Contains(p.doubtful, h.incarnation):
 		return !h.final

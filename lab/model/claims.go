@@ -34,7 +34,7 @@ func (o *outcomes) hasCauseToFall(w *write) bool {
 // mayOust reports whether the other edit is a rival of a conditional one, and is not known to have lost.
 func (o *outcomes) mayOust(other, e *edit) bool {
 	rival := other.overlapsClaimOf(e) && !e.saw(other) && !other.saw(e)
-	return rival && !o.knownToHaveLost(other)
+	return rival && !o.knownToHaveLost(other) && !o.sawItsTwinDeleted(e, other)
 }
 
 // mayFell reports whether e is part of a batch with a condition, which would stand in part beside the other
@@ -112,7 +112,7 @@ func (o *outcomes) hasCauseToLoseItsDocument(e *edit) bool {
 			}
 			// A later creation is a rival too, for as long as the delete in between has yet to take effect.
 			concurrent := !c.saw(other) && (!other.saw(c) || o.lacksANeed(other.write)) || o.mayMeetAnOldDocument(c)
-			rivalCreation := other.creates() && (other.write.isClaim() || c.write.isClaim()) && concurrent
+			rivalCreation := other.creates() && (other.write.isClaim() || c.write.isClaim()) && concurrent && !o.sawItsTwinDeleted(c, other)
 			sawItLose := !c.Conditional && other.outcomeThen(c).quarantined
 			madeRoom := other.ends() || other.TTL > 0 && other.deadline() <= c.time()
 			return rivalCreation && !o.knownToHaveLost(other) || sawItLose || madeRoom && o.mayHaveBuiltOnALoser(c, other)

@@ -116,7 +116,7 @@ func (k *key) mayBeTakenOver(e *edit) bool {
 
 // renewedInTime reports whether a later edit has surely put off this one's deadline, or taken it away.
 func (k *key) renewedInTime(e *edit) bool {
-	return !k.mayBeTakenOver(e) && slices.ContainsFunc(k.edits, func(r *edit) bool {
+	return k.wasOutlastedByALaterDeadline(e) || !k.mayBeTakenOver(e) && slices.ContainsFunc(k.edits, func(r *edit) bool {
 		wasShown := func(v *value) bool { return r.wasShown(v) && k.isOnlySource(v) }
 		// An entry names only the latest of the writes that it holds.
 		mayListIt := func(own *edit) bool { return (own == r || own.sameDepot(r) && own.holds(r)) && k.of(own).quarantined }

@@ -127,7 +127,7 @@ func (k *key) deleteThatRaced(e *edit) *edit {
 		return nil
 	}
 	for _, d := range k.edits {
-		if d.ends() && d.write != e.write && d.missed(e) && e.missed(d) && (e.sameDocument(d) || e.foundNothingNewTo(d)) && k.stands(d) && !k.mayHaveBeenClearedBefore(e, d) {
+		if d.ends() && d.write != e.write && d.missed(e) && e.missed(d) && (e.sameDocument(d) || e.foundNothingNewTo(d) || k.foundOnlyTwinsOf(e, d)) && k.stands(d) && !k.mayHaveBeenClearedBefore(e, d) {
 			return d
 		}
 	}

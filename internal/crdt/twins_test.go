@@ -1,0 +1,161 @@
+package crdt
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// twinned is a booking whose slot was deleted, and which the booker and the deleter have each restored by a retry.
+func twinned(t *testing.T, op Op) booking {
+	b := newBooking(t)
+	b.plainly(b.deleter, "slot", Delete, "")
+	b.plainly(b.other, "slot", op, `{"n":7}`)
+	b.heal()
+	b.retrySlot(b.booker)
+	b.retrySlot(b.deleter)
+	return b
+}
+
+func (b booking) retrySlot(r *replica) { b.settle(r, "slot", &r.stateOf("slot").Quarantine()[0], true) }
+
+func TestATwinsDeleteTearsNoBatch(t *testing.T) {
+	for name, remove := range slotDeletes {
+		for _, op := range []Op{Patch, Increment} {
+			for _, claimsSlot := range []bool{false, true} {
+				for _, epochs := range []int{0, 1, 3} {
+					t.Run(fmt.Sprintf("%s, op %d, slot claimed %t, %d epochs", name, op, claimsSlot, epochs), func(t *testing.T) {
+						b := twinned(t, op)
+						remove(b)
+						b.book(Patch, `{"ship":"Ada"}`, claimsSlot)
+						for range epochs {
+							b.compact(b.deleter)
+						}
+						b.want(false, false)
+						if listed := describe(b.other.stateOf("slot")); !strings.HasSuffix(listed, `1 {"ship":"Ada"}`) {
+							t.Errorf("the slot lists %s", listed)
+						}
+					})
+				}
+			}
+		}
+	}
+}
+
+func TestATwinsLateDeleteIsLikeAnyOther(t *testing.T) {
+	for _, isFinal := range []bool{false, true} {
+		for _, conditional := range []bool{false, true} {
+			t.Run(fmt.Sprintf("final %t, conditional %t", isFinal, conditional), func(t *testing.T) {
+				b := twinned(t, Patch)
+				if b.book(Patch, `{"ship":"Ada"}`, false); isFinal {
+					b.compact(b.booker)
+				}
+				_, _ = b.run(b.deleter, conditional, b.edit("slot", Delete, "", conditional, 0))
+				b.want(conditional, conditional || isFinal)
+			})
+		}
+	}
+}
+
+func TestABatchOnATwinFallsToNoDeleteThatItDidNotRace(t *testing.T) {
+	for name, play := range map[string]func(b booking){
+		"the delete saw it": func(b booking) {
+			b.book(Patch, `{"ship":"Ada"}`, false)
+			b.sync(b.booker, b.deleter)
+			b.plainly(b.deleter, "slot", Delete, "")
+			b.want(false, true)
+		},
+		"it saw the delete, and edits a later retry's document": func(b booking) {
+			b.plainly(b.booker, "slot", Patch, `{"raced":1}`)
+			b.plainly(b.deleter, "slot", Delete, "")
+			b.heal()
+			b.retrySlot(b.booker)
+			b.book(Patch, `{"ship":"Ada"}`, false)
+			b.want(true, true)
+		},
+		"a later retry's document is deleted": func(b booking) {
+			b.heal()
+			b.book(Patch, `{"ship":"Ada"}`, false)
+			b.plainly(b.other, "slot", Patch, `{"raced":1}`)
+			b.plainly(b.booker, "slot", Delete, "")
+			b.heal()
+			b.retrySlot(b.other)
+			b.plainly(b.other, "slot", Delete, "")
+			b.want(false, true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { play(twinned(t, Patch)) })
+	}
+}
+
+func TestABatchOnATwinFallsOnlyOnceTheOtherRetryHasArrived(t *testing.T) {
+	b := twinned(t, Patch)
+	b.sync(b.deleter, b.other)
+	b.plainly(b.other, "slot", Delete, "")
+	b.send(b.other, b.booker, b.other.writer, true)
+	if b.book(Patch, `{"ship":"Ada"}`, false); !b.booker.stateOf("crane").Exists() {
+		t.Fatal("the batch fell at once, though its document shows")
+	}
+	b.want(false, false)
+}
+
+const twoRetries = `
+	1 put {}
+	heal
+	1 delete
+	3 %s {"x":3}
+	heal
+	1 retry
+	2 retry
+	`
+
+func TestADeleteEndsATwinThatAChainOfClaimsEdited(t *testing.T) {
+	playWithEpochs(t, map[string]string{"": fmt.Sprintf(twoRetries, "patch") + `
+		2 claim-patch {"by":1}
+		2 claim-patch {"by":2}
+		epochs at 2
+		1 delete
+		heal => deleted 2 {"by":2}`})
+}
+
+func TestAClaimDoesNotLoseToATwinOfWhatItSawDeleted(t *testing.T) {
+	for _, op := range []string{"patch", "increment"} {
+		restored := fmt.Sprintf(twoRetries, op)
+		playWithEpochs(t, map[string]string{
+			op + ", on the empty key": restored + `
+				epochs at 2
+				1 delete
+				1 claim-put {"by":1}
+				heal => {"by":1}`,
+			op + ", on the next document": restored + `
+				epochs at 2
+				1 delete
+				1 put {"next":1}
+				1 claim-delete
+				heal => nothing`,
+			op + ", though the twin was claimed": restored + `
+				2 claim-patch {"by":2}
+				epochs at 2
+				1 delete
+				epochs at 1
+				1 claim-put {"by":1}
+				heal => deleted 2 {"by":2}; {"by":1}`,
+		})
+	}
+}
+
+func TestAClaimLosesToARetryOfAnotherEntry(t *testing.T) {
+	playStory(t, `
+		1 put {}
+		heal
+		1 delete
+		3 patch {"x":3}
+		4 patch {"y":4}
+		heal
+		1 retry
+		2 retry last
+		2 compact
+		1 delete
+		1 claim-put {"by":1}
+		heal => lost-claim 1 {"by":1}; {"y":4}`)
+}
