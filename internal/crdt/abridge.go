@@ -68,7 +68,7 @@ func disturbs(entries []Entry, e *Entry, known Known) bool {
 		lo, _ := findSlot(entries, &Entry{Incarnation: e.Incarnation, Path: e.Path})
 		return lo < len(entries) && slices.ContainsFunc(entries[lo:fieldEnd(entries, lo)], isSum)
 	case isSparing(e):
-		return slices.ContainsFunc(sparedBy(e), func(d clock.Dot) bool { return mayBeLeftOut(entries, e, d) })
+		return slices.ContainsFunc(exemptionOf(e).spared, func(d clock.Dot) bool { return mayBeLeftOut(entries, e, d) })
 	case e.Kind == End:
 		return namesLeftOut(entries, endingOf(e).unshown, e.Dot())
 	}
@@ -221,16 +221,17 @@ func (a *abridger) thin(l *incarnation) {
 	}
 	for lo := head; lo < l.hi; {
 		hi := fieldEnd(a.entries, lo)
-		passedOn := a.namesPassedOn(lo, hi)
-		a.eachSort(lo, hi, func(sort []int) { a.thinField(lo, sort, passedOn[a.entries[sort[0]].Writer]) })
+		passedOn, spared := a.namesPassedOn(lo, hi), a.sparedButStanding(lo, hi)
+		a.eachSort(lo, hi, func(sort []int) { a.thinField(lo, sort, passedOn[a.entries[sort[0]].Writer], spared) })
 		a.sumShards(l, lo, hi)
+		a.thinRemovals(lo, hi)
 		lo = hi
 	}
 	a.thinLifetimes(l, head)
 }
 
 // thinField thins one sort in the field that starts at lo. The sorts before it must have been thinned.
-func (a *abridger) thinField(lo int, sort []int, passedOn []clock.Seq) {
+func (a *abridger) thinField(lo int, sort []int, passedOn []clock.Seq, spared map[int]bool) {
 	hidden := a.firstHidden(lo, &a.entries[sort[0]])
 	var kept *Entry // the last that has stayed
 	a.thinSort(sort, func(i, next int) bool {
@@ -239,7 +240,7 @@ func (a *abridger) thinField(lo int, sort []int, passedOn []clock.Seq) {
 		isNamedAlike := !comesBetween(hidden) && !slices.ContainsFunc(passedOn, comesBetween)
 		// Whether a claim rests on a Removal depends on the very next: see [State.hasSuccessor].
 		isRestedOnAlike := kept == nil || e.Kind != Removal || removesAsMuch(e, kept) == removesAsMuch(by, kept)
-		if isNamedAlike && isRestedOnAlike && a.isOverwritten(i, next) {
+		if isNamedAlike && isRestedOnAlike && !spared[i] && a.isOverwritten(i, next) {
 			return true
 		}
 		kept = e
@@ -270,12 +271,12 @@ func (s *State) namesPassedOn(lo, hi int) (names map[clock.WriterID][]clock.Seq)
 }
 
 // firstHidden is the first value of an entry's writer, in the field that starts at lo, that does not show and yet may. A write
-// names that writer's later values and Resets in another way than its earlier ones: see [editor.hiddenBehind] and [editor.namesTooMuch].
+// names that writer's later values and Resets in another way than its earlier ones: see [sparing.takes] and [editor.namesTooMuch].
 func (s *State) firstHidden(lo int, e *Entry) clock.Seq {
 	for i := lo; i < len(s.entries) && CompareField(&s.entries[i], e) == 0 && s.entries[i].Kind.class() <= Value; i++ {
 		v := &s.entries[i]
 		counts := e.Kind == Reset && v.Kind == Value || e.Kind.class() == Value && v.Kind.class() == Value
-		if counts && v.Writer == e.Writer && (s.mayYetStand(i) || s.status[i].verdict == Waits) {
+		if counts && v.Writer == e.Writer && s.isHidden(i) {
 			return v.Seq
 		}
 	}

@@ -44,6 +44,7 @@ const (
 	openToClaimsList = "c"
 	openToPlainList  = "p"
 	lostList         = "l" // a number, whose value is some entries
+	hiddenList       = "h" // a field and a change: see [hiddenKey]
 )
 
 // Copy takes constant time. The caller must close the result.

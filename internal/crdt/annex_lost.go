@@ -230,6 +230,9 @@ func (a *Annex) storeLost(m *mover, units []lostUnit) {
 			if b = m.appendAnnexed(b, i); m.isLost(i) {
 				c.note(m, i)
 			}
+			if e := &m.entries[i]; e.Kind.class() == Value && m.mayYetStand(i) {
+				a.items.Set(hiddenKey(e)+dotKey(e.Dot()), "")
+			}
 			c.longestLife = max(c.longestLife, lifetimeOf(&m.entries[i]).deadline)
 			c.hasTotals = c.hasTotals || m.entries[i].Kind == Shard && unit.sort.committed
 		}
@@ -253,6 +256,24 @@ func (a *Annex) storeLost(m *mover, units []lostUnit) {
 		c.samples[unit.sort], c.items = all, c.items+1
 		a.items.Set(string(binary.BigEndian.AppendUint64([]byte(lostList), c.items)), one.entries[:ownBytes])
 	}
+}
+
+// hiddenKey starts the keys that say which of a field's values have lost, and may yet stand. Those stay true if the values come back.
+func hiddenKey(field *Entry) string {
+	return string(wire.AppendString(appendDotKey([]byte(hiddenList), field.Incarnation), string(field.Path)))
+}
+
+// appendHidden adds those of one writer that come after a change, up to another. So no Removal has to take them back to spare them.
+func (a *Annex) appendHidden(dots []clock.Dot, field *Entry, after clock.Dot, upto clock.Seq) []clock.Dot {
+	for a.items != nil {
+		rest, _, found := a.items.After(hiddenKey(field), dotKey(after))
+		if !found || dotOfKey(rest).Writer != after.Writer || dotOfKey(rest).Seq > upto {
+			break
+		}
+		after = dotOfKey(rest)
+		dots = append(dots, after)
+	}
+	return dots
 }
 
 // areMetBy reports whether a new entry extends one of them, or may have read its increments.

@@ -18,6 +18,14 @@ func covers(context []clock.Dot, d clock.Dot) bool {
 	return found && d.Seq <= context[i].Seq
 }
 
+// dotIn is how far a context covers a writer's changes. Its number is zero if that covers none.
+func dotIn(context []clock.Dot, w clock.WriterID) clock.Dot {
+	if i, found := findDot(context, w); found {
+		return context[i]
+	}
+	return clock.Dot{Writer: w}
+}
+
 func coversAll(context, dots []clock.Dot) bool {
 	return !slices.ContainsFunc(dots, func(d clock.Dot) bool { return !covers(context, d) })
 }

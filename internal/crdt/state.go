@@ -134,6 +134,7 @@ func (s *State) applyContexts(lo, hi int) {
 		s.named = map[clock.WriterID]reach{}
 	}
 	clear(s.named)
+	field := s.removablesIn(lo, hi)
 	name := func(d clock.Dot, w wear) {
 		r := s.named[d.Writer]
 		r[w] = max(r[w], d.Seq)
@@ -158,7 +159,7 @@ func (s *State) applyContexts(lo, hi int) {
 			w = replaced
 		}
 		if isSparing(e) {
-			s.applySparing(e, w, lo, hi)
+			s.applySparing(e, w, field)
 			continue
 		}
 		for _, m := range e.CausalContext {

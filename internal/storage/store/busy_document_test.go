@@ -313,3 +313,20 @@ func TestRenewalsCostNoMoreAsLostRenewalsPileUp(t *testing.T) {
 		}
 	})
 }
+
+// In each round two depots claim a field at once, and meet. One of them then writes over the winner's value, and must spare the lost ones.
+func TestWritingOverAContestedFieldCostsNoMoreAsLostClaimsPileUp(t *testing.T) {
+	steps.LinearIn(t, "internal/crdt/", 100, func(rounds int) {
+		for _, after := range []api.Edit{plainEdit(api.Patch, "a", `{"f":"free"}`), ifPresent(api.Patch, "a", `{"f":null}`)} {
+			all := newClaimants(t, 2)
+			for i := range rounds {
+				first, second := all[i%2], all[1-i%2]
+				first.make(ifPresent(api.Patch, "a", fieldOf("f", i)))
+				second.make(ifPresent(api.Patch, "a", fieldOf("f", i)))
+				second.take(first.TakeOwn())
+				second.make(after)
+				first.take(second.TakeOwn())
+			}
+		}
+	})
+}

@@ -1,0 +1,102 @@
+package crdt
+
+import (
+	"fmt"
+	"testing"
+)
+
+// duelWrite sets or removes one of two fields. Its condition may be on that field, on another key, or both, so that verdicts change places.
+func (s *swarm) duelWrite(mood uint64, round int) (claims bool, steps []step) {
+	op, value := Patch, []string{fmt.Sprint(round), fmt.Sprint(round), "null", fmt.Sprintf(`{"x":%d}`, round)}[s.rng.IntN(3+int(mood%2))]
+	body := fmt.Sprintf(`{%q:%s}`, []string{"f", "f", "f", "g"}[s.rng.IntN(4)], value)
+	switch dice := s.rng.IntN(20); {
+	case dice == 0:
+		op = Put
+	case dice < 3 && mood%5 == 0:
+		op, body = Increment, `{"f":1}`
+	}
+	other := s.edit("l", Patch, []string{`{"a":1}`, `{"a":1,"b":1}`, `{"b":1}`, `{"b":1,"c":1}`, `{"c":1}`}[s.rng.IntN(5)], true, 0)
+	switch dice := s.rng.IntN(10); {
+	case dice < 2:
+		return false, []step{s.edit("k", op, body, false, 0)}
+	case dice < 3:
+		return true, []step{other}
+	case dice < 4+int(mood%3)*2:
+		return true, []step{other, s.edit("k", op, body, s.rng.IntN(3) == 0, 0)}
+	}
+	return true, []step{s.edit("k", op, body, true, 0)}
+}
+
+// playDuels has depots compete for a field, and meet often. Before each step it calls look with the depot that makes it.
+func (s *swarm) playDuels(mood uint64, look func(r *replica, claims bool, steps []step)) {
+	s.keys = []string{"k", "l"}
+	for _, r := range s.replicas {
+		r.skew = int64(s.rng.IntN(3)) * 1500
+	}
+	s.plainly(s.replicas[0], "k", Put, `{}`)
+	s.plainly(s.replicas[0], "l", Put, `{}`)
+	if mood%4 != 0 {
+		s.compact(s.replicas[0])
+	}
+	s.heal()
+	for round := range 200 {
+		switch r, dice := s.anyone(), s.rng.IntN(200); {
+		case dice < 100:
+			claims, steps := s.duelWrite(mood, round)
+			look(r, claims, steps)
+			_, _ = s.run(r, claims, steps...) // an increment may be refused
+		case dice < 150:
+			s.sync(s.anyone(), r)
+		case dice < 190:
+			s.send(s.anyone(), r, s.anyone().writer, dice%2 == 0)
+		case dice < 190+int(mood%7)/2 && r.epoch == s.newest:
+			s.compact(r)
+		default:
+			r.adopt(s.newest)
+		}
+	}
+}
+
+func TestACacheBearsRemovalsAmongLostClaims(t *testing.T) {
+	annexEagerly(t)
+	seeds(t, 20, func(t *testing.T, seed uint64) {
+		s, caches := newSwarm(t, seed, 3), map[*replica]map[string]*cachedDoc{}
+		for _, r := range s.replicas {
+			caches[r] = map[string]*cachedDoc{"k": {}, "l": {}}
+		}
+		s.playDuels(seed, func(r *replica, claims bool, steps []step) {
+			s.checkReads(r, "k", caches[r]["k"])
+			s.checkReads(r, "l", caches[r]["l"])
+			s.checkWrite(r, caches[r], claims, steps...)
+		})
+	})
+}
+
+// A Removal's floor passes over what an earlier one spared, but only for as long as that has lost.
+func TestASparedValueThatComesToStandCanBeRemoved(t *testing.T) {
+	const listed = `lost-claim 2 {"note":"never"}; lost-claim 2 {"note":"second"}; `
+	for _, folded := range []bool{false, true} {
+		s := newSwarm(t, 1, 3)
+		a, b, c := s.replicas[0], s.replicas[1], s.replicas[2]
+		s.must(a, Put, `{}`)
+		s.plainly(a, "l", Put, `{}`)
+		s.heal()
+		claim := func(fields string) step { return s.edit("l", Patch, fields, true, 0) }
+		note := func(text string) step { return s.edit("k", Patch, fmt.Sprintf(`{"note":%q}`, text), false, 0) }
+		s.batch(a, claim(`{"x":1}`))
+		s.batch(c, claim(`{"lost":1}`))
+		s.batch(c, claim(`{"x":2,"y":2}`)) // it will fall to a's
+		s.batch(b, claim(`{"lost":2}`), note("never"))
+		s.batch(b, claim(`{"y":3}`), note("first"))
+		s.sync(c, b)
+		s.batch(b, claim(`{"y":4}`), note("second"))
+		s.sync(b, c)
+		s.must(c, Patch, `{"note":null}`)
+		if s.heal(); folded {
+			s.compact(c)
+		}
+		s.wantAt(c, "k", listed+`{"note":"first"}`)
+		s.must(c, Patch, `{"note":null}`)
+		s.wantAt(c, "k", listed+`{}`)
+	}
+}
