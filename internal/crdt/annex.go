@@ -43,8 +43,11 @@ const (
 	// These have the paths that an edit must see even if it names only a path above them.
 	openToClaimsList = "c"
 	openToPlainList  = "p"
-	lostList         = "l" // a number, whose value is some entries
-	hiddenList       = "h" // a field and a change: see [hiddenKey]
+	// These are for deadlines: see annex_deadlines.go.
+	openToDeadlinesList = "d" // a path
+	lingeringList       = "v" // an incarnation, a change and a path
+	lostList            = "l" // a number, whose value is some entries
+	hiddenList          = "h" // a field and a change: see [hiddenKey]
 )
 
 // Copy takes constant time. The caller must close the result.

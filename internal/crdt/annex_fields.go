@@ -96,14 +96,18 @@ func (a *Annex) storeField(m *mover, f quietField) {
 		a.addShare(id, shares[id], 1)
 		m.relyOnEnds(m.incarnation(id))
 	}
-	openToClaims, openToPlain := false, false
+	openToClaims, openToPlain, openToDeadlines := false, false, false
 	for _, i := range f.positions {
 		e := &m.entries[i]
+		openToDeadlines = openToDeadlines || m.isOpenToDeadlines(i)
 		if b = m.appendAnnexed(b, i); !m.inForce(i) {
 			a.lost.note(m, i)
 			b = m.appendLifetimeOf(b, e)
 			openToClaims = openToClaims || e.Kind == Shard && m.mayYetStand(i) // see [editor.restOnTotal]
 			continue
+		}
+		if e.Kind.class() == Value && m.status[i].wear != removed {
+			a.items.Set(lingeringKey(e), "")
 		}
 		openToClaims = openToClaims || m.isOpenToClaims(i)
 		openToPlain = openToPlain || m.isOpenToPlain(i)
@@ -120,6 +124,9 @@ func (a *Annex) storeField(m *mover, f quietField) {
 	}
 	if openToPlain {
 		a.items.Set(openToPlainList+string(f.path), "")
+	}
+	if openToDeadlines {
+		a.items.Set(openToDeadlinesList+string(f.path), "")
 	}
 }
 
@@ -248,7 +255,7 @@ func (r *recall) field(p Path) {
 		if !r.ownsShares {
 			r.shares, r.ownsShares = maps.Clone(r.shares), true
 		}
-		for _, list := range [...]string{fieldList, openToClaimsList, openToPlainList} {
+		for _, list := range [...]string{fieldList, openToClaimsList, openToPlainList, openToDeadlinesList} {
 			r.items.Delete(list + string(p))
 		}
 		text := wire.NewReader(value)
@@ -256,6 +263,9 @@ func (r *recall) field(p Path) {
 			r.addShare(clock.ReadDot(text), share{counters: int(text.Uvarint()), leftovers: int(text.Uvarint())}, -1)
 		}
 		for _, e := range readAnnexed(nil, text) {
+			if e.Path == p && e.Kind.class() == Value {
+				r.items.Delete(lingeringKey(&e))
+			}
 			if e.Path == p {
 				r.own = append(r.own, e)
 			} else {
@@ -275,19 +285,25 @@ func (r *recall) beneath(p Path, list string) {
 
 // reachedBy takes back the fields that an edit of the rest of the document may go through.
 func (r *recall) reachedBy(s *State, edit Edit) {
-	// Creations, deletes and deadlines speak of the whole document.
-	isLocal := edit.op != Delete && edit.TTL <= 0 && s.Exists() && !s.clears
+	// Creations and deletes speak of the whole document.
+	isLocal, hasCounters := edit.op != Delete && s.Exists() && !s.clears, false
 	for id, share := range r.shares {
 		l := s.incarnation(id)
-		isLocal = isLocal && l != nil && l.fate != lost && (share.counters == 0 || s.earliestDeadline() == 0)
+		isLocal, hasCounters = isLocal && l != nil && l.fate != lost, hasCounters || share.counters > 0
 	}
-	switch {
-	case !isLocal:
+	if !isLocal {
 		r.beneath("", fieldList)
 		return
-	case edit.op == Put && edit.Claim:
+	}
+	if edit.TTL > 0 || hasCounters && s.earliestDeadline() != 0 {
+		r.beneath("", openToDeadlinesList)
+	}
+	for k := 0; k < len(s.roots) && edit.TTL > 0; k++ {
+		r.lingering(s, s.roots[k])
+	}
+	if edit.Claim && (edit.op == Put || edit.TTL > 0) {
 		r.beneath("", openToClaimsList)
-	case edit.op == Put:
+	} else if edit.op == Put {
 		r.beneath("", openToPlainList)
 	}
 	r.named(s, edit, "", edit.fields)

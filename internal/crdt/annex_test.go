@@ -6,7 +6,7 @@ import (
 )
 
 // memberEdit adds, removes and counts members, whose names mostly are new.
-func (s *swarm) memberEdit(r *replica, mood uint64, round int) (claim bool, edit step) {
+func (s *swarm) memberEdit(r *replica, mood uint64, round int, renews bool) (claim bool, edit step) {
 	name := func() string {
 		if s.rng.IntN(6) == 0 {
 			return fmt.Sprint("m", s.rng.IntN(round+1))
@@ -36,6 +36,9 @@ func (s *swarm) memberEdit(r *replica, mood uint64, round int) (claim bool, edit
 	if mood%5 == 0 && op != Delete && s.rng.IntN(12) == 0 {
 		ttl = []int64{20_000, 200_000, 900_000, -1}[s.rng.IntN(4)]
 	}
+	if renews && op != Delete && s.rng.IntN(2) == 0 {
+		ttl = []int64{60_000, 200_000, 200_000, 200_000, 200_000, 900_000}[s.rng.IntN(6)]
+	}
 	if op == Delete && claim && !r.state().At(s.now).Exists() {
 		op, body = Put, `{}`
 	}
@@ -62,6 +65,16 @@ func TestADocumentWithAnAnnexReadsAndWritesAsTheWholeOneDoes(t *testing.T) {
 
 // playMembers counts the writes that were made beside annexed fields, and beside annexed claims.
 func playMembers(t *testing.T, seed uint64) (withFields, withLost int) {
+	return playMembersWithDeadlines(t, seed, false)
+}
+
+func TestDeadlinesBesideAnAnnexAreThoseOfTheWholeDocument(t *testing.T) {
+	annexEagerly(t)
+	seeds(t, 12, func(t *testing.T, seed uint64) { playMembersWithDeadlines(t, seed, true) })
+}
+
+// If it renews, half of the edits set a deadline.
+func playMembersWithDeadlines(t *testing.T, seed uint64, renews bool) (withFields, withLost int) {
 	s := newSwarm(t, seed, 3)
 	s.keys = []string{"k", "l"}
 	caches, compacted := map[*replica]map[string]*cachedDoc{}, map[*replica]*cachedDoc{}
@@ -83,12 +96,12 @@ func playMembers(t *testing.T, seed uint64) (withFields, withLost int) {
 		s.checkReads(r, "l", caches[r]["l"])
 		switch dice, held := s.rng.IntN(100), r.state().At(s.now+1000+r.skew).Quarantine(); {
 		case dice < 82:
-			claims, first := s.memberEdit(r, seed, round)
+			claims, first := s.memberEdit(r, seed, round, renews)
 			steps := []step{first}
 			if dice < 12 {
 				claims, steps = claims || dice < 8, append(steps, s.edit("l", Patch, `{"f":1}`, dice < 8, 0))
 			} else if dice < 18 {
-				also, second := s.memberEdit(r, seed, round)
+				also, second := s.memberEdit(r, seed, round, renews)
 				claims, steps = claims || also, append(steps, second)
 			}
 			if a := caches[r]["k"].Annex; s.checkWrite(r, caches[r], claims, steps...) && a != nil {

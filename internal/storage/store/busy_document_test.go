@@ -90,6 +90,12 @@ var memberPatterns = map[string]pattern{
 	"a claim adds a member and removes one": func(i int) [][]api.Edit {
 		return [][]api.Edit{{ifPresent(api.Patch, "busy", fmt.Sprintf(`{"queue":{"%d":1,"%d":null}}`, i, i-1))}}
 	},
+	"so does one with a ttl": func(i int) [][]api.Edit {
+		return [][]api.Edit{{withTTL(ifPresent(api.Patch, "busy", fmt.Sprintf(`{"queue":{"%d":1,"%d":null}}`, i, i-1)), "1h")}}
+	},
+	"a counter comes and goes before a deadline": func(i int) [][]api.Edit {
+		return [][]api.Edit{{plainEdit(api.Increment, "busy", fmt.Sprintf(`{"%d":1}`, i))}, {withTTL(plainEdit(api.Patch, "busy", fmt.Sprintf(`{"%d":null}`, i-1)), "1h")}}
+	},
 	"an old member comes back": func(i int) [][]api.Edit {
 		return [][]api.Edit{{ifPresent(api.Patch, "busy", fmt.Sprintf(`{"a":{"%d":1,"%d":null},"b":{"%d":1}}`, i, i-1, i))},
 			{ifPresent(api.Patch, "busy", fmt.Sprintf(`{"b":{"%d":null,"x":null}}`, i))}, {ifPresent(api.Patch, "busy", fmt.Sprintf(`{"b":{"%d":2}}`, i/2))},
