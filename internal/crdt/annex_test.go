@@ -127,3 +127,39 @@ func TestAnAnnexBearsTheAbridgedDocumentsHistories(t *testing.T) {
 	annexEagerly(t)
 	seeds(t, 8, func(t *testing.T, seed uint64) { playBursts(t, seed, seed%2 == 0) })
 }
+
+// The value that a deadline must name may be in the annex, if its writer's later ones have gone for good or are due already.
+func TestADeadlineNamesAValueInTheAnnex(t *testing.T) {
+	for how, play := range map[string]func(s *swarm, here, other *replica){
+		"its writer's last": func(s *swarm, here, other *replica) {
+			s.mustClaim(other, Patch, `{"a":1}`)
+			s.mustClaim(other, Patch, `{"b":1}`)
+			s.sync(other, here)
+			s.must(here, Patch, `{"b":null}`)
+		},
+		"one that raced an earlier deadline": func(s *swarm, here, other *replica) {
+			s.mustClaim(other, Patch, `{"a":1}`)
+			_, _ = s.run(here, false, s.edit("k", Patch, `{}`, false, 500_000))
+			s.heal()
+			s.mustClaim(other, Patch, `{"b":1}`)
+			s.mustClaim(other, Patch, `{"c":1}`)
+			s.sync(other, here)
+			s.mustClaim(here, Patch, `{"b":null}`)
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			s := newSwarm(t, 1, 2)
+			other, here, cached := s.replicas[0], s.replicas[1], &cachedDoc{}
+			s.must(here, Put, `{}`)
+			s.heal()
+			play(s, here, other)
+			s.mustClaim(here, Patch, `{"a":null}`)
+			s.mustClaim(here, Patch, `{"y":1}`)
+			s.mustClaim(here, Patch, `{"y":null,"z":1}`)
+			s.checkReads(here, "k", cached)
+			if !s.checkWrite(here, map[string]*cachedDoc{"k": cached}, false, s.edit("k", Patch, `{}`, false, 600_000)) || cached.Annex == nil {
+				t.Error("the deadline was not set beside an annex")
+			}
+		})
+	}
+}
