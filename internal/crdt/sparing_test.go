@@ -100,3 +100,20 @@ func TestASparedValueThatComesToStandCanBeRemoved(t *testing.T) {
 		s.wantAt(c, "k", listed+`{}`)
 	}
 }
+
+// A chain of claims writes over its own Removal. A depot that joins the two must fold the same as one that gets only the second, after an epoch.
+func TestAChainThatAnEpochCutsFoldsTheSameEverywhere(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	a, b := s.replicas[0], s.replicas[1]
+	s.must(a, Put, `{"f":1}`)
+	s.heal()
+	s.mustClaim(b, Patch, `{"f":null}`)
+	s.must(a, Patch, `{"f":null}`)
+	s.heal()
+	s.mustClaim(a, Patch, `{"f":2}`)
+	s.compact(a)
+	s.mustClaim(b, Patch, `{"f":3}`)
+	s.mustClaim(b, Patch, `{"f":null}`)
+	s.heal()
+	s.compact(b) // which folds it both ways
+}
