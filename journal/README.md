@@ -445,6 +445,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Fourteen large writes took over 90 s to spread on a geostationary link, where twenty took 33 s](bug-a-few-large-writes-miss-60-s-on-a-geostationary-link.md) |
 | 3 | broken promise | [The background check read the kernel's cache, so rot went unseen until a reboot](bug-background-check-reads-the-cache-and-not-the-disk.md) |
 | 3 | broken promise | [A batch that raced nothing was refused with 409, after a claim on its expired document had lost](bug-batch-yields-to-a-takeover-that-it-saw-lose.md) |
+| 3 | broken promise | [Two nodes could fold one cut to different snapshots, after an epoch had cut a chain of claims in two](bug-chain-cut-by-an-epoch-folds-differently.md) |
 | 3 | broken promise | [A claim on a deleted key loses to another depot's retry of the document that was deleted](bug-claim-loses-to-a-twin-of-what-it-saw-deleted.md) |
 | 3 | broken promise | [A late claim stands though the batch that it built on has lost, if their document was deleted](bug-claim-outlives-a-batch-on-a-deleted-document.md) |
 | 3 | broken promise | [A batch on a wide document passed for a single edit, and could be listed as part of an earlier claim](bug-combined-edits-change-a-quarantine-entry.md) |
