@@ -18,10 +18,13 @@ Only the cache keeps a document abridged. The overlay has the entries of every t
 
 ## The fix
 
-Only the waiting is mended: a write that must read such a history is drafted outside the queue, so that other writes go on.
+At first only the waiting was mended: a write that must read such a history is drafted outside the queue, so that other writes go on.
 
 The memory was profiled, and no one copy stands out. The first read peaks at about 400 bytes for each write and the fold at about 660, spread over decoding, joining and resolving. The overlay also takes a document whole whenever it merges tables or makes a run, so mending the read and the fold would not be enough.
 A cut short of the proposer's clock is no way out either, since a table has joined a writer's changes and cannot part them again.
+
+A second attempt took out the copies that were not needed: the cache's own, and the room that a read and a fold set aside for entries that they then drop.
+After 60,000 conditional increments the first read now peaks at 527 bytes for each, where it took 726, and the fold at 597, where it took 944. That is one run of each, and still no bound.
 
 What is left to try: let a table split a document over several blocks, in the order of its transactions. Merges and runs could then stream it, and a read could abridge it a part at a time, as the cache does when they arrive.
 The fold needs a rule of its own for adding up such parts, which gives the same bytes however they were stored.

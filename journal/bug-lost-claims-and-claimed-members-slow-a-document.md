@@ -4,7 +4,7 @@
 
 **Rank:** 2, crash or hang
 
-**Exposed:** It can happen if a field with hundreds of lost claims since the last epoch is also set without a condition, or if conditional writes that each set a `ttl` add and remove members through a long outage.
+**Exposed:** It can happen if, with no epoch, a key is deleted and created again thousands of times while its claims keep losing or are on ever new fields. Each read and write of it then takes some microseconds more for each.
 
 ## How it showed
 
@@ -32,7 +32,24 @@ One rule changed. A put with a condition removed again every member that an unde
 - Two depots keep claiming one field, and the loser then sets it without a condition. Each set writes a Removal that lists every lost value of the other depot, and none of those Removals leaves the cache. A read starts from 26 KB after 50 rounds and 126 KB after 200. Taking the lost claims back each time makes this slower than with no annex: 200 rounds took about 7 s, against 2 s, in one run on a loaded machine.
 - A conditional patch with a `ttl` adds a member and removes one. Each takes every annexed field back, so 400 rounds took 16 times the steps of 100.
 
-Left to try: a Removal that spares a range, or the values of fallen transactions by a [witness](../internal/crdt/ends.go), in place of a list; and a share that sums up what a deadline must name of the annexed fields.
+Both of those are now mended.
+
+- A Removal that spares lost values has a *floor* for each writer, and says nothing of what lies beneath it (`crdt/sparing.go`). The floor is where an earlier Removal left off, if that is in force wherever the new one is: the writer's own plain one, or one that a claim falls with.
+  So each lists only what has lost since. If a value that was spared has come to stand, the next Removal starts from the bottom, once. The cache drops the Removals that only set a floor, and the annex tells which values to spare without giving them back.
+  With 220 rounds behind it, a round of that pattern took 66 ms. It now takes 2 ms, after 70 rounds and after 390. Claims that release the field, which were worse still at 160 ms, take 4.
+- A deadline names only each writer's last value that is not due. The annex keeps those in order, and gives back the few that could be it (`crdt/annex_deadlines.go`).
+
+Letting a Removal take only what follows the last lost value needs no list at all, but was rejected: an older value would come back if the newest then fell.
+In 11,200 random stories each write was made both with floors and without. No depot showed a value or a conflict under the one that it did not under the other. One story stopped at [another bug](bug-chain-cut-by-an-epoch-folds-differently.md).
+
+**The bug stays open, since a wider search found more that grows.** The first three are in the reproduction.
+
+- A plain delete lists every lost claim on its key, as does the next.
+- A deleted incarnation stays in the cache if a lost claim wrote to it.
+- So does one with a claim on a field that has not been claimed since. Each delete and creation also takes every annexed field back.
+- By reading: a batch whose condition is on another key has no Removal to count on but its writer's plain ones. And a deadline takes back each field that holds a lost claim, or a counter that a claim removed.
+
+Left to try: a floor for a delete's list too, and an annex for whole incarnations, from which a claim takes back those that have its paths.
 
 The review also found that the cached form [could differ from the whole document](bug-cached-document-differs-from-the-whole-one.md), which is mended.
 
@@ -42,11 +59,13 @@ Scratch space, of about the size of the entries. A write to a document with over
 In one run of `BenchmarkClaims`, where thousands of keys have a few dozen lost claims each and are seldom written twice, a write took 550 to 870 µs where it had taken 380 to 500.
 A conditional put that loses no longer lists as removed the members that were gone before it. A put's receipt may name one more removal than it needs to.
 
-Some writes must still name each of them, and take them all back to do so: a delete, a creation or a deadline goes through every annexed field, and a delete or a set may have to list every lost claim.
+Some writes must still name each of them, and take them all back to do so: a delete or a creation goes through every annexed field, and a delete may have to list every lost claim.
+A Removal that spares has about ten more bytes for each floor. Since Removals now differ in other ways, a claim may rest on other batches than before, among those that only removed again what was gone.
 A scan, and the first read after a restart or a swap, still [take the document whole](bug-busy-document-must-fit-in-memory-after-a-restart.md).
 
 ## The test
 
 `TestMembersThatComeAndGoCostNoMoreAsAnOutageGoesOn`, `TestLostClaimsCostLaterReadsAndWritesNothing` and `TestRivalsThatKeepMeetingCostNoMoreAsTheirLostClaimsPileUp` in `internal/storage/store`.
 `TestADocumentWithAnAnnexReadsAndWritesAsTheWholeOneDoes` in `internal/crdt` compares every read and write with those of the whole document. Half of the simulator's depots abridge and annex at every step.
-The reproduction is `lab/bugs/testdata/lost-claims-and-claimed-members-slow-a-document`. Its `writes_test.go` shows the first of the two patterns, and is expected to fail.
+`TestWritingOverAContestedFieldCostsNoMoreAsLostClaimsPileUp` in `internal/storage/store`, and `TestACacheBearsRemovalsAmongLostClaims`, `TestASparedValueThatComesToStandCanBeRemoved` and `TestADeadlineNamesAValueInTheAnnex` in `internal/crdt`, are for the floors and the deadlines.
+The reproduction is `lab/bugs/testdata/lost-claims-and-claimed-members-slow-a-document`. Its `deletes_test.go` shows what is left, and is expected to fail.

@@ -39,3 +39,9 @@ Each fold, each scan that passes the document and the first read in each epoch s
 Dropping them was worked through and not built. A late claim must lose to one that has since been released, and a late set adds the increments that it had not seen. So to drop a mark by its age or by their number changes answers for a depot that has been away.
 Dropping it once every member has passed its epoch needs three things. The members must say so in the documents that a fold reads. A record must name the epoch that it was made on, so that a claim from a disk that comes back after that can be made to fall.
 And a sighting must say which of a field's sums it saw, since a set that is made on the epoch before the drop would subtract the old sum from a new one.
+
+## A third look
+
+Nothing was built. One way needs no word from the members: drop old marks by their number, keep only the last change of each writer among them, and let a claim on an unmarked field fall unless its writer had those.
+It was rejected, because a depot that has been away would then lose claims that had no rival, and it does nothing for counters.
+While any member is away the names must be kept, since that member's claim on one of them must fall and its claim on any other must stand. So the design above is the only one left, and even that would leave the marks growing for as long as one depot is away.

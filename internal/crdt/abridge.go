@@ -123,37 +123,49 @@ func (s *State) NeedsWhole() bool {
 // Abridge returns fewer entries, or nil if it can leave none out. The state may be of an abridged document, and
 // the verdicts must be its outlook's. The result is for a cache, as that of [State.Compact] is.
 func (s *State) Abridge(was Abridgement, verdicts Verdicts) ([]Entry, Abridgement) {
-	if !s.guarded && len(s.incarnations) <= keptIncarnations || s.copies.ended {
+	if !s.guarded && len(s.incarnations)-len(s.roots) <= keptIncarnations || s.copies.ended {
 		return nil, was
 	}
-	a := abridger{State: s, out: slices.Clone(s.entries), gone: make([]bool, len(s.entries)), relies: slices.Clone(was.relies)}
+	a := abridger{State: s, restated: map[int]*Entry{}, gone: make([]bool, len(s.entries)), relies: slices.Clone(was.relies)}
 	for i := range s.incarnations {
 		if l := &s.incarnations[i]; s.guarded && (l.fate == standing || l.fate == deleted) {
 			a.thin(l)
 		}
 	}
 	a.dropIncarnations(a.thinClaims())
-	kept := 0
-	for i := range a.out {
-		if (a.out[i].Kind == Settle || isFarewell(&a.out[i])) && s.inForce(i) { // it may be why something is not listed
+	for i := range s.entries {
+		if e := &s.entries[i]; (e.Kind == Settle || isFarewell(e)) && s.inForce(i) { // it may be why something is not listed
 			a.relyOn(i)
 		}
-		if !a.gone[i] {
-			a.out[kept] = a.out[i]
-			kept++
-		}
 	}
-	if kept == len(a.out) {
+	if !slices.Contains(a.gone, true) {
 		return nil, was
 	}
-	return slices.Clone(a.out[:kept]), Abridgement{true, a.relies, verdicts.falls.mark(), was.Annex}
+	var kept []Entry
+	for i := range s.entries {
+		if !a.gone[i] {
+			kept = append(kept, *a.out(i))
+		}
+	}
+	return slices.Clone(kept), Abridgement{true, a.relies, verdicts.falls.mark(), was.Annex}
 }
 
 type abridger struct {
 	*State
-	out    []Entry // by the positions of the state's entries
-	gone   []bool
-	relies []clock.Dot
+	restated map[int]*Entry // by the positions of the state's entries, of which there may be millions
+	gone     []bool
+	relies   []clock.Dot
+}
+
+// out is entry i as the abridged document has it.
+func (a *abridger) out(i int) *Entry { return cmp.Or(a.restated[i], &a.entries[i]) }
+
+// restate is the same, for a caller that will change it.
+func (a *abridger) restate(i int) *Entry {
+	if a.restated[i] == nil {
+		a.restated[i] = new(a.entries[i])
+	}
+	return a.restated[i]
 }
 
 func (a *abridger) relyOn(i int) {
@@ -172,7 +184,10 @@ func (a *abridger) relyOnEnds(l *incarnation) {
 
 // leaveOut drops entry i, for which another stands in.
 func (a *abridger) leaveOut(i, standIn int) {
-	a.gone[i], a.out[standIn].StandsIn = true, true
+	a.gone[i], a.restate(standIn).StandsIn = true, true
+	if !a.entries[i].hasLifetime() { // which may yet be put back: see [abridger.thinLifetimes]
+		delete(a.restated, i)
+	}
 	a.relyOn(i)
 	a.relyOn(standIn)
 }
@@ -342,7 +357,7 @@ func (a *abridger) sumShards(l *incarnation, lo, hi int) {
 				traits, whole = append(traits, trait(seen.count > 0)), whole && (seen.count == 0 || seen == total(e))
 			}
 			if earlier, found := last[string(traits)]; whole && found && later(e, &a.entries[earlier]) {
-				a.out[i].Value, summed = string(total(e).plus(total(&a.out[earlier])).append(nil)), true
+				a.restate(i).Value, summed = string(total(e).plus(total(a.out(earlier))).append(nil)), true
 				a.leaveOut(earlier, i)
 			}
 			if whole {
@@ -351,7 +366,7 @@ func (a *abridger) sumShards(l *incarnation, lo, hi int) {
 		}
 	})
 	for k := 0; k < len(seers) && summed; k++ {
-		a.out[seers[k]].Value = a.afterSumming(sightings[k], lo, hi).encode()
+		a.restate(seers[k]).Value = a.afterSumming(sightings[k], lo, hi).encode()
 	}
 }
 
@@ -377,7 +392,7 @@ func (a *abridger) afterSumming(v sighting, lo, hi int) sighting {
 			continue
 		}
 		if found && r.amount == total(&a.entries[i]) {
-			r.amount = total(&a.out[i])
+			r.amount = total(a.out(i))
 		}
 		open = append(open, r)
 	}
@@ -573,7 +588,7 @@ func (a *abridger) dropIncarnations(wanted map[clock.Dot]bool) {
 		// A write may go through the earliest few, or the latest.
 		for _, l := range [...]*incarnation{all[0], all[newer]} {
 			for i := l.lo; i < l.hi && a.entries[i].Kind <= End; i++ {
-				a.out[i].StandsIn = true
+				a.restate(i).StandsIn = true
 				a.relyOn(i)
 			}
 		}

@@ -26,7 +26,55 @@ func DigestChange(key string, before, after *State, load func(valuePointer uint3
 	}
 	d := digester{load: load}
 	scope := wire.AppendString(make([]byte, 0, 256), key)
-	old, now := before.leaves, after.leaves
+	d.differences(scope, before.leaves, after.leaves)
+	d.frame(subtract, scope, before)
+	d.frame(add, scope, after)
+	return d.sum, d.err
+}
+
+// Digesting is a [DigestChange] that is under way. It has taken what it needs of the earlier state.
+type Digesting struct {
+	key string
+	// before is nil if the document was so large that there may be room for only one state. Its facts are then in the digester, but for the far ones.
+	before *State
+	digester
+	far []leaf
+}
+
+// StartDigest resolves a document's earlier entries in s, which must be left alone until the digest is finished.
+func (s *State) StartDigest(key string, old []Entry, outlook Outlook, load func(valuePointer uint32) (string, error)) Digesting {
+	d := Digesting{key: key, before: s.Resolve(old, outlook), digester: digester{load: load}}
+	if len(old) > BulkyEntries && !strings.HasPrefix(key, SystemPrefix) {
+		d.far, d.before = d.allButLongValues(subtract, wire.AppendString(make([]byte, 0, 256), key), s), nil
+		*s = State{}
+	}
+	return d
+}
+
+// Finish returns the change from those entries to a state.
+func (d *Digesting) Finish(after *State) (Digest, error) {
+	if d.before != nil {
+		return DigestChange(d.key, d.before, after, d.load)
+	}
+	scope := wire.AppendString(make([]byte, 0, 256), d.key)
+	d.differences(scope, d.far, d.allButLongValues(add, scope, after))
+	return d.sum, d.err
+}
+
+// allButLongValues digests a state, but for the leaves that it returns. Those need not be loaded if they have not changed.
+func (d *digester) allButLongValues(sign uint64, scope []byte, s *State) (far []leaf) {
+	for i := range s.leaves {
+		if l := &s.leaves[i]; l.valuePointer != 0 {
+			far = append(far, leaf{path: l.path, text: l.text, valuePointer: l.valuePointer, beaten: l.beaten}) // which holds on to no entry
+		} else {
+			d.leaf(sign, scope, l)
+		}
+	}
+	d.frame(sign, scope, s)
+	return far
+}
+
+func (d *digester) differences(scope []byte, old, now []leaf) {
 	for len(old) > 0 || len(now) > 0 {
 		switch {
 		case len(old) > 0 && len(now) > 0 && old[0].sameFact(&now[0]):
@@ -39,9 +87,6 @@ func DigestChange(key string, before, after *State, load func(valuePointer uint3
 			now = now[1:]
 		}
 	}
-	d.frame(subtract, scope, before)
-	d.frame(add, scope, after)
-	return d.sum, d.err
 }
 
 func (l *leaf) sameFact(o *leaf) bool {

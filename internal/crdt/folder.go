@@ -40,14 +40,14 @@ func (f *Folder) Fold(key string, old, changes []Entry, at *Folding, load func(v
 }
 
 func (f *Folder) foldAny(key string, old, changes []Entry, at *Folding, load func(valuePointer uint32) (string, error)) (Folded, error) {
+	digesting := f.before.StartDigest(key, old, Committed(at.Parent), load)
 	f.joined = Join(f.joined[:0], old, changes)
-	f.out = f.after.Fold(f.out, f.joined, at)
+	f.out = f.after.foldPruned(f.out, Prune(f.joined), at)
 	if f.after.wasBulky {
 		f.joined, f.after = nil, State{} // the rest needs as much again
 	}
-	state := f.after.Resolve(f.out, Committed(at.Cut))
-	digest, err := DigestChange(key, f.before.Resolve(old, Committed(at.Parent)), state, load)
-	return Folded{f.out, digest, state.Unsettled() || at.Doubts(f.out)}, err
+	digest, err := digesting.Finish(f.after.Resolve(f.out, Committed(at.Cut)))
+	return Folded{f.out, digest, f.after.Unsettled() || at.Doubts(f.out)}, err
 }
 
 // foldPlain is the short cut. It applies if the document has one incarnation, with

@@ -56,7 +56,7 @@ func sortCells(cells []cell) {
 
 // gatherCells lists what the standing incarnations hold.
 func (s *State) gatherCells() {
-	s.cells = slices.Grow(s.cells, len(s.entries))
+	s.cells = slices.Grow(s.cells, s.lasting())
 	s.copies.outdated = s.outdatedCopies()
 	counters := false
 	for _, l := range s.roots {

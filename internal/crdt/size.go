@@ -123,6 +123,9 @@ func quotedBytes(name Path) int {
 // BulkyBytes is the [Footprint] past which a document is [Bulky].
 const BulkyBytes = 4 << 20
 
+// BulkyEntries is how many entries make it so, whatever their text.
+const BulkyEntries = BulkyBytes / int(unsafe.Sizeof(Entry{}))
+
 // Footprint is about the memory that entries take, with their text.
 func Footprint(entries []Entry) int {
 	bytes := int(unsafe.Sizeof(Entry{})) * len(entries)

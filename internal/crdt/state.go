@@ -76,6 +76,13 @@ func (s *State) Resolve(entries []Entry, outlook Outlook) *State {
 }
 
 func (s *State) resolveAt(entries []Entry, outlook Outlook, now present) *State {
+	if len(s.entries) > BulkyEntries { // a single pointer would keep them all
+		clear(s.cells[:cap(s.cells)])
+		clear(s.leaves[:cap(s.leaves)])
+	}
+	if len(entries) > max(cap(s.cells), BulkyEntries) { // to grow them would take room for two
+		s.cells, s.leaves = nil, nil
+	}
 	s.weigh(entries, outlook, now)
 	s.gatherCells()
 	if s.respells {
@@ -112,6 +119,17 @@ func (s *State) weigh(entries []Entry, outlook Outlook, now present) {
 		s.weigh(Join(nil, entries, ends), outlook, now)
 		s.copies.ended = true
 	}
+}
+
+// lasting is about how many of the entries will show or be folded. A busy document may have millions that will not.
+func (s *State) lasting() int {
+	n := len(s.entries)
+	for i := 0; i < len(s.entries) && s.guarded && len(s.entries) > BulkyEntries; i++ {
+		if e := &s.entries[i]; e.Guarded && s.inForce(i) && (e.Kind == Claim || e.Kind == Shard || !s.isLive(i)) {
+			n--
+		}
+	}
+	return n
 }
 
 // inForce reports whether entry i is plain, or its transaction stands.

@@ -34,6 +34,9 @@ func (w *window) keeps(entry string) bool {
 
 // decode appends to dst the entries of an encoded list that the window keeps.
 func (w *window) decode(dst []crdt.Entry, list string, contexts *crdt.Contexts) ([]crdt.Entry, error) {
+	if len(list) > countedBytes {
+		dst = withRoom(dst, w.count(list))
+	}
 	r := wire.NewReader(list)
 	for r.Len() > 0 {
 		if !w.keeps(r.Rest()) {
@@ -44,6 +47,26 @@ func (w *window) decode(dst []crdt.Entry, list string, contexts *crdt.Contexts) 
 		contexts.ReadEntry(r, &dst[len(dst)-1])
 	}
 	return dst, r.Err()
+}
+
+// countedBytes is the size of a list whose entries are counted first. Room that grew to hold them by steps would be a quarter too large.
+const countedBytes = 256 << 10
+
+func (w *window) count(list string) (n int) {
+	for r := wire.NewReader(list); r.Len() > 0 && r.Err() == nil; crdt.SkipEntry(r) {
+		if w.keeps(r.Rest()) {
+			n++
+		}
+	}
+	return n
+}
+
+// withRoom is [slices.Grow], but adds no more than is asked.
+func withRoom(entries []crdt.Entry, more int) []crdt.Entry {
+	if more <= cap(entries)-len(entries) {
+		return entries
+	}
+	return append(make([]crdt.Entry, 0, len(entries)+more), entries...)
 }
 
 // shows reports whether a record is a raw row of a change that f covers.

@@ -29,6 +29,10 @@ func (p *pile) join() []crdt.Entry {
 	for _, list := range p.lists {
 		total += len(list)
 	}
+	if len(p.lists) > 2 && total > crdt.BulkyEntries { // pairs would need two buffers of that size
+		joined := crdt.Squash(slices.Concat(p.lists...))
+		p.lists = [][]crdt.Entry{joined}
+	}
 	for len(p.lists) > 1 {
 		out, pairs := slices.Grow(p.buffers[0][:0], total), 0
 		for pair := range slices.Chunk(p.lists, 2) {

@@ -70,7 +70,7 @@ func scan(ctx context.Context, excerpts []excerpt, sifts crdt.Sifts, from string
 func scanKeys(ctx context.Context, excerpts []excerpt, sifts crdt.Sifts, keys keyRange) iter.Seq2[crdt.Doc, error] {
 	return func(yield func(crdt.Doc, error) bool) {
 		room := scanRooms.Get().(*scanRoom)
-		s := scanner{ctx: ctx, work: workPerCheck, joined: &room.joined}
+		s := scanner{ctx: ctx, work: workPerCheck, room: room}
 		defer func() {
 			if !s.metBulk {
 				scanRooms.Put(room)
@@ -117,10 +117,10 @@ func pruned(ctx context.Context, excerpts []excerpt, sifts crdt.Sifts) iter.Seq2
 
 // scanner merges cursors. They are few, so it does without a heap.
 type scanner struct {
-	ctx    context.Context
-	heads  []head
-	work   int
-	joined *pile
+	ctx   context.Context
+	heads []head
+	work  int
+	room  *scanRoom
 	// metBulk says that the buffers have held a bulky document, and are not to be used again.
 	metBulk bool
 }
@@ -155,7 +155,7 @@ func (s *scanner) next() (doc crdt.Doc, ok bool, err error) {
 	}
 	s.heads = live
 
-	s.joined.reset()
+	s.room.joined.reset()
 	for i := range s.heads {
 		h := &s.heads[i]
 		h.spent = h.key == doc.Key
@@ -164,13 +164,16 @@ func (s *scanner) next() (doc crdt.Doc, ok bool, err error) {
 			if err != nil {
 				return doc, false, err
 			}
-			s.joined.add(entries)
+			s.room.joined.add(entries)
 			s.work += 1 + work
 		}
 	}
-	doc.Entries = s.joined.join()
+	doc.Entries = s.room.joined.join()
 	if crdt.Bulky(doc.Entries) {
-		s.metBulk, *s.joined = true, pile{}
+		s.metBulk, s.room.joined = true, pile{}
+		for _, layer := range s.room.cursors { // each has its part of the document still
+			*layer = joiner{}
+		}
 	}
 	return doc, len(s.heads) > 0, nil
 }

@@ -70,6 +70,9 @@ func (v *View) get(key string, excerpts iter.Seq[excerpt]) ([]crdt.Entry, error)
 	g.layers = g.layers[:0]
 	g.joined.reset()
 	for s := range excerpts {
+		if len(g.layers) > crdt.BulkyEntries { // to grow it would leave the pile with two copies
+			g.layers = nil
+		}
 		start := len(g.layers)
 		if s.table == nil {
 			g.layers = append(g.layers, s.mem.get(&g.joiner, key, s.window)...)

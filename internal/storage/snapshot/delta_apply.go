@@ -1,6 +1,8 @@
 package snapshot
 
 import (
+	"slices"
+
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -91,6 +93,7 @@ func (dec *recordDecoder) document(w *rewriter) bool {
 		d.shaped = stamp - stamps.Uvarint()
 		fields = dec.fieldNames()
 	}
+	d.entries, d.ages = slices.Grow(d.entries, len(fields)), slices.Grow(d.ages, len(fields))
 
 	var mask byte
 	var start, end int // of the old field

@@ -78,7 +78,7 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[cr
 		if err := f.advance(change.Key); err != nil {
 			return nil, err
 		}
-		if err := f.merge(change); err != nil {
+		if err := f.merge(change.Key, change.Entries); err != nil {
 			return nil, err
 		}
 		if len(f.out) >= gatherEvery {
@@ -143,7 +143,7 @@ func (f *folder) advance(limit string) error {
 			return f.err
 		}
 		if f.rec.unsettled {
-			if err := f.merge(crdt.Doc{Key: f.rec.key}); err != nil {
+			if err := f.merge(f.rec.key, nil); err != nil {
 				return err
 			}
 		} else if f.take(&f.old) {
@@ -153,28 +153,37 @@ func (f *folder) advance(limit string) error {
 }
 
 // merge folds a change into the next old document, or into none.
-func (f *folder) merge(change crdt.Doc) error {
+func (f *folder) merge(key string, changes []crdt.Entry) error {
 	old := &f.old
-	old.reset(change.Key)
-	existed := f.peek() && f.rec.key == change.Key && f.decode(old)
+	old.reset(key)
+	existed := f.peek() && f.rec.key == key && f.decode(old)
 	if f.err != nil {
 		return f.err
 	}
 
-	folded, err := f.merger.Fold(change.Key, old.entries, change.Entries, &f.at,
+	work := mergeCostBytes * (len(old.entries) + len(changes))
+	entries, count := old.entries, len(old.entries)
+	if count > crdt.BulkyEntries { // to decode it again is better than to hold it beside its successor and their state
+		old.entries, old.ages = nil, nil
+	}
+	folded, err := f.merger.Fold(key, entries, changes, &f.at,
 		func(pointer uint32) (string, error) { return f.value(old.longValue(pointer)) })
 	if err != nil {
 		return err
 	}
 	f.child.Digest = f.child.Digest.Add(folded.Digest)
-	f.noteSize(change.Key, folded.Entries)
+	f.noteSize(key, folded.Entries)
 	for i := range folded.Entries { // a document that expires is unsettled, so every fold comes here for it
 		f.child.Expiring = f.child.Expiring || folded.Entries[i].Deadline() != 0
 	}
-	work := mergeCostBytes * (len(old.entries) + len(change.Entries))
 	bulky := crdt.Bulky(folded.Entries)
 	if bulky {
 		f.merger = crdt.Folder{} // writing the document needs as much memory again
+	}
+	if count > crdt.BulkyEntries {
+		if old.entries, old.ages = make([]crdt.Entry, 0, count), make([]age, 0, count); !f.decode(old) {
+			return f.err
+		}
 	}
 	f.replace(existed, folded.Entries, folded.Unsettled)
 	if bulky {
@@ -216,6 +225,9 @@ func (f *folder) replace(existed bool, entries []crdt.Entry, unsettled bool) {
 		return
 	}
 	f.new.succeed(&f.old, entries, unsettled, f.child.Number)
+	if len(f.old.entries) > crdt.BulkyEntries { // writing the new one needs the room
+		f.old = document{}
+	}
 	f.learnPhrases(&f.new)
 	f.write(&f.new, !existed)
 }

@@ -9,7 +9,7 @@ import (
 // succeed makes d the version of old that has these entries, with the stamp now
 // on whatever differs.
 func (d *document) succeed(old *document, entries []crdt.Entry, unsettled bool, now uint64) {
-	ages := d.ages[:0]
+	ages := slices.Grow(d.ages[:0], len(entries))
 	*d = *old
 	d.entries, d.ages = entries, ages
 	d.unsettled = unsettled

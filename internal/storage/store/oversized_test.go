@@ -51,3 +51,15 @@ func TestSpareBuffersDoNotKeepAnOversizedDocument(t *testing.T) {
 		}
 	})
 }
+
+func TestTheFieldsOfAnOversizedDocumentAreCopiedOnlyAFewTimes(t *testing.T) {
+	const fields = 100_000
+	p := pile{depots: 12, patch: members(fields, 1), sizes: overlay.Options{MemtableBytes: 1}}
+	allocated := map[string]int{}
+	p.follow(t, func(name string, do func()) { allocated[name] = allocatedBy(do) })
+	for name, most := range map[string]int{"overlay-get": 750, "overlay-scan": 600, "digest": 600, "fold": 900, "shrink": 300, "rebuild": 950} {
+		if each := allocated[name] / fields; each > most {
+			t.Errorf("%s allocated %d bytes for each field, and may %d", name, each, most)
+		}
+	}
+}

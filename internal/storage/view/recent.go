@@ -194,7 +194,7 @@ func (d *recentDoc) compact(v *View, eagerly bool) {
 	}
 	if kept, abridgement := state.MoveToAnnex(d.abridgement, v.verdicts, v.Snapshot.Scratch(), fewestAnnexed); kept != nil && abridgement.Annex.Err() == nil {
 		if d.committed == nil {
-			d.committed = new(v.committedVersion(&record{folded: d.foldedEntries()}))
+			d.committed = new(v.committedVersion(&record{folded: d.foldedEntries()}, state))
 		}
 		d.all, d.encodedAll, d.abridgement, d.folded, d.encodedFolded = kept, encoded{}, abridgement, nil, encoded{}
 	}

@@ -92,7 +92,13 @@ func (r *record) joinInto(buffer *[]crdt.Entry) []crdt.Entry {
 	if len(r.changes) == 0 {
 		return r.folded
 	}
+	if len(r.folded) == 0 {
+		return r.changes
+	}
 	*buffer = crdt.Join((*buffer)[:0], r.folded, r.changes)
+	if len(r.changes) > crdt.BulkyEntries {
+		r.changes = *buffer // joining is idempotent, and this lets go of a copy
+	}
 	return *buffer
 }
 
