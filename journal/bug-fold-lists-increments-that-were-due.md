@@ -28,4 +28,4 @@ A raced total keeps about 60 bytes until the document is renewed or expires. A w
 
 ## The test
 
-`TestAnIncrementThatRacedAShorterDeadlineIsListedAlone`, `TestAShorterDeadlineTakesTheIncrementsThatItSawThoughAnEpochSumsThem` and `TestAFoldDoesNotChangeWhatADeadlineLists` in `internal/crdt`. The last plays random histories, of which one in 200 failed before.
+`TestAnIncrementThatRacedAShorterDeadlineIsListedAlone`, `TestAShorterDeadlineTakesTheIncrementsThatItSawThoughAnEpochSumsThem` and `TestAFoldDoesNotChangeWhatIsListed` in `internal/crdt`.

@@ -17,7 +17,8 @@ import (
 // There may also be a companion: another plain creation that was alive when that deadline came, and so had
 // merged with this one, whoever knew of it. If its Expiry is the later, then that was the document's. The clearings
 // are judged by it for as long as the companion stands, and nothing is taken before it has passed.
-// If it is the earlier, or the companion has lost to a claim, it only contests the deadline.
+// If it is the earlier, it only contests the deadline. So does that of a companion which an epoch has found to have
+// lost to a claim, unless it too had passed when the document was cleared.
 
 // trial is what clearings are judged by.
 type trial struct {
@@ -181,8 +182,12 @@ func (s *State) standsInTheEpoch(l *incarnation) bool {
 func (s *State) judgeClearingsOf(l *incarnation, tr *trial) {
 	companions := s.companionsOf(l, tr)
 	judgedBy, endsBy := l.expiry, l.expiry
+	var lastCleared int64
+	for at := range s.clearings(l) {
+		lastCleared = max(lastCleared, s.entries[at].Time)
+	}
 	for _, c := range companions {
-		if c.fate == lost || !s.isLastWord(c, l) || c.cleared && (c.by != c.expiry || c.over.overruled) {
+		if c.fate == lost && c.until > lastCleared || !s.isLastWord(c, l) || c.cleared && (c.by != c.expiry || c.over.overruled) {
 			continue
 		}
 		if !c.cleared && later(c.by, judgedBy) {
@@ -205,7 +210,8 @@ func (s *State) judgeClearingsOf(l *incarnation, tr *trial) {
 		}
 		// A takeover's timestamp cannot say that a renewal had run out too. Its clock may be fast, and nothing would undo that.
 		if relied := tr.byChange[detail.setBy]; detail.takesOver {
-			l.takenOver, renewed = true, renewed && (relied == nil || deadline > relied.Deadline())
+			isKept := relied != nil && s.lastWord(relied, Expiry) == relied
+			l.takenOver, renewed = true, renewed && (!isKept || deadline > relied.Deadline())
 		}
 	}
 	if !l.cleared {

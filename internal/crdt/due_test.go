@@ -1,9 +1,6 @@
 package crdt
 
 import (
-	"encoding/json"
-	"fmt"
-	"maps"
 	"slices"
 	"testing"
 )
@@ -18,32 +15,6 @@ func (s *swarm) writeUnsure(r *replica, op Op, body string, claim bool, ttl int6
 	if err != nil {
 		s.t.Fatal(err)
 	}
-}
-
-// renewOrAdd makes a write that may change the deadline. Every value is unique, and so is every sum of increments.
-func (s *swarm) renewOrAdd(r *replica, n int, ttls []int64, claims bool) {
-	op, body := Increment, fmt.Sprintf(`{"n":%d}`, 1<<n)
-	if s.rng.IntN(2) == 0 {
-		op, body = Patch, fmt.Sprintf(`{"v%d":1}`, n)
-	}
-	s.writeUnsure(r, op, body, claims && s.rng.IntN(4) == 0, ttls[s.rng.IntN(len(ttls))])
-}
-
-// listedOnceExpired is the values that a document's deadline will leave in the quarantine, whoever wrote them.
-func listedOnceExpired(s *State, at int64) map[string]int64 {
-	listed := map[string]int64{}
-	for _, h := range s.At(at).Quarantine() {
-		var values map[string]int64
-		if err := json.Unmarshal(h.JSON(), &values); err != nil {
-			panic(err)
-		}
-		for name, n := range values {
-			if h.Reason != Orphaned { // only an epoch makes it one
-				listed[name] += n
-			}
-		}
-	}
-	return listed
 }
 
 // An increment knew of a long deadline, and raced the short one that replaced it.
@@ -99,46 +70,25 @@ func TestATotalThatRacedADeadlineJoinsTheSumOnceARenewalHasSeenIt(t *testing.T) 
 	o.ends(``)
 }
 
-func TestAFoldDoesNotChangeWhatADeadlineLists(t *testing.T) {
-	seeds(t, 2000, func(t *testing.T, seed uint64) {
-		s := newSwarm(t, seed, 4)
-		soon, claims, merged := seed%2 == 1, seed%4 >= 2, seed%8 >= 4
-		ttls := []int64{0, 0, 0, never, day, 2 * day}
-		if soon {
-			ttls = []int64{0, 0, 0, never, 8000, 16_000}
-		}
-		if !merged {
-			s.must(s.anyone(), Put, `{}`)
-			s.heal()
-		}
-		compact := func(r *replica) {
-			later := s.now + 3*day
-			before := listedOnceExpired(r.state(), later)
-			s.compact(r)
-			if after := listedOnceExpired(r.state(), later); !maps.Equal(before, after) {
-				t.Fatalf("%v\nbecame\n%v", before, after)
-			}
-		}
-		for n := range 10 + s.rng.IntN(50) {
-			switch r, dice := s.anyone(), s.rng.IntN(100); {
-			case dice < 30:
-				s.renewOrAdd(r, n, ttls, claims)
-			case dice < 45:
-				s.send(s.anyone(), r, s.anyone().writer, false)
-			case dice < 75:
-				s.sync(s.anyone(), r)
-			case dice >= 85 || r.epoch != s.newest:
-				s.catchUp(r)
-			default:
-				compact(r)
-			}
-		}
-		for range 3 {
-			s.heal()
-			compact(s.replicas[0])
-			for _, r := range s.replicas {
-				s.catchUp(r)
-			}
-		}
-	})
+// A transaction's Touch has a slot of its own until a fold, which keeps only its writer's last.
+func TestAFoldListsNothingMoreOfAWriterWhoClaimedAndThenSawTheDeadlineLifted(t *testing.T) {
+	o := newOutage(t, `{}`, false, 20_000)
+	o.writeFor(o.office, Patch, `{}`, false, never)
+	o.writeFor(o.away, Patch, `{"a":1}`, true, 0)
+	o.sync(o.office, o.away)
+	o.writeFor(o.away, Patch, `{"b":1}`, false, 0)
+	o.writeUnsure(o.office, Patch, `{}`, false, 20_000)
+	o.now += 20_000
+	o.ends(`expired 3 {"a":1,"b":1}`)
+}
+
+func TestAShorterDeadlineTakesWhatItSawThoughItsWriterGoesOnToALongerOne(t *testing.T) {
+	o := newOutage(t, `{}`, false, day)
+	o.writeFor(o.away, Patch, `{"a":1}`, false, 0)
+	o.writeFor(o.home, Patch, `{}`, false, 3*day)
+	o.heal()
+	o.writeFor(o.home, Patch, `{}`, false, 2*day)
+	o.writeFor(o.away, Patch, `{"b":1}`, false, 0)
+	o.now += 2 * day
+	o.ends(`expired 3 {"b":1}`)
 }

@@ -35,19 +35,27 @@ func (s *State) mayBeTooSoon(at *Folding) bool {
 // mayExpire reports whether it is for a deadline to say what becomes of an incarnation.
 func (l *incarnation) mayExpire() bool { return l.fate == standing || l.cleared }
 
-// passOnReplacedDeadlines is for a fold that leaves cleared incarnations for later. One may go by an Expiry
-// that lies in another and has been replaced there, and so is about to be dropped. It gets a copy.
-func (s *State) passOnReplacedDeadlines(at *Folding) {
-	var copies []Entry
-	for _, l := range s.incarnations {
-		if l.cleared && l.expiry != nil && l.expiry.Incarnation != l.id && s.incarnation(l.expiry.Incarnation).expiry != l.expiry {
+// leaveTheCleared is for a fold that leaves cleared incarnations for later. One may go by an Expiry that lies in another
+// and has been replaced there, and so is about to be dropped. It gets a copy. A contest from elsewhere is recorded likewise.
+func (s *State) leaveTheCleared(at *Folding) {
+	ed := editor{State: s, found: s, change: new(Change), draft: new(draft)}
+	for i := range s.incarnations {
+		l := &s.incarnations[i]
+		if !l.cleared {
+			continue
+		}
+		inherits := l.expiry != nil && l.expiry.Incarnation != l.id && s.incarnation(l.expiry.Incarnation).expiry != l.expiry
+		if inherits {
 			inherited := *l.expiry
 			inherited.Incarnation = l.id
-			copies = append(copies, inherited)
+			ed.out = append(ed.out, inherited)
+		}
+		if inherits && l.over.contested || s.isContestedByAnother(l) { // the copy may take a rival's slot
+			ed.recordContest(l)
 		}
 	}
-	if len(copies) > 0 {
-		s.weigh(Join(nil, s.entries, copies), at, at.present())
+	if len(ed.out) > 0 {
+		s.weigh(Join(nil, s.entries, Squash(ed.out)), at, at.present())
 	}
 }
 

@@ -1,0 +1,127 @@
+package crdt
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+// A mix is the moves that clients make on one key, and the times to live that they ask for. A move with "?" has a condition.
+type mix struct {
+	moves string
+	ttls  []int64
+}
+
+var briefHolds = mix{"own own same add delete ?same ?put", []int64{0, 0, 0, 0, never, 5000, 10_000, 20_000}}
+
+var mixes = []mix{
+	{"own own same add", []int64{0, 0, 0, never, day, 2 * day}},
+	{"own own same add", []int64{0, 0, 0, never, 20_000, 40_000}},
+	{"own own same add ?own ?add", []int64{0, 0, 0, never, day, 2 * day}},
+	{"own own same add delete ?same ?put", []int64{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, never, 10_000, 30_000, 50_000}},
+	briefHolds,
+	{"own same same put add add set delete ?same ?same ?own ?put ?delete ?add", []int64{0}},
+	{"?put ?delete ?same own delete", []int64{0}},
+	{"add add add add add add set delete own", []int64{0}},
+}
+
+// move makes the nth write. Every value is unique, and so is every sum of increments.
+func (s *swarm) move(r *replica, move string, n int, ttl int64) {
+	move, claim := strings.CutPrefix(move, "?")
+	op, body := Patch, fmt.Sprintf(`{"s":"v%d"}`, n)
+	switch move {
+	case "own":
+		body = fmt.Sprintf(`{"f%d":"v%[1]d"}`, n)
+	case "put":
+		op = Put
+	case "add":
+		op, body = Increment, fmt.Sprintf(`{"n":%d}`, 1<<n)
+	case "set":
+		body = fmt.Sprintf(`{"n":%d}`, (n+1)<<40)
+	case "delete":
+		op, body, ttl = Delete, "", 0
+	}
+	s.writeUnsure(r, op, body, claim, ttl)
+}
+
+var tracedValue = regexp.MustCompile(`"v\d+"|"n":\d+`)
+
+// listedAt is the values in the quarantine, whoever wrote them, and those that another has beaten.
+func listedAt(s *State, now int64) map[string]bool {
+	var text strings.Builder
+	for _, h := range s.At(now).Quarantine() {
+		if h.Reason != Orphaned { // only an epoch makes it one
+			text.Write(h.JSON())
+		}
+	}
+	for _, c := range s.Conflicts() {
+		text.WriteString(c.Value)
+	}
+	listed := map[string]bool{}
+	for _, value := range tracedValue.FindAllString(text.String(), -1) {
+		digits, isCount := strings.CutPrefix(value, `"n":`)
+		count, _ := strconv.Atoi(digits)
+		for n := range 40 {
+			if count>>n&1 == 1 {
+				listed[fmt.Sprint("+", n)] = true
+			}
+		}
+		if !isCount {
+			listed[value] = true
+		} else if count>>40 > 0 {
+			listed[fmt.Sprint("=", count>>40-1)] = true
+		}
+	}
+	return listed
+}
+
+func TestAFoldDoesNotChangeWhatIsListed(t *testing.T) {
+	play := func(t *testing.T, seed uint64, mix mix) {
+		s := newSwarm(t, seed, 4)
+		if s.rng.IntN(2) == 0 {
+			s.must(s.anyone(), Put, `{}`)
+			s.heal()
+		}
+		moves, writes := strings.Fields(mix.moves), 0
+		for range 10 + s.rng.IntN(60) {
+			switch r, dice := s.anyone(), s.rng.IntN(100); {
+			case dice < 35 && writes < 40:
+				s.move(r, moves[s.rng.IntN(len(moves))], writes, mix.ttls[s.rng.IntN(len(mix.ttls))])
+				writes++
+			case dice < 50:
+				s.send(s.anyone(), r, s.anyone().writer, false)
+			case dice < 82:
+				s.sync(s.anyone(), r)
+			case dice < 88 && r.epoch == s.newest:
+				s.compact(r)
+			default:
+				s.catchUp(r)
+			}
+		}
+		for _, pause := range []int64{0, 50_000, 0, 2 * day, 0} {
+			s.heal()
+			s.now += pause
+			r := s.replicas[0]
+			before := listedAt(r.state(), s.now)
+			s.compact(r)
+			if after := listedAt(r.state(), s.now); !maps.Equal(before, after) {
+				t.Fatalf("%v\nbecame\n%v", before, after)
+			}
+			for _, r := range s.replicas {
+				s.catchUp(r)
+			}
+		}
+	}
+	seeds(t, 2000, func(t *testing.T, seed uint64) { play(t, seed, mixes[seed%uint64(len(mixes))]) })
+	for name, seed := range map[string]uint64{
+		"a contest from another creation is recorded":         23380,
+		"the fold finds that a companion has lost":            220033,
+		"the fold drops the deadline that a takeover went by": 208992,
+		"an inherited deadline takes the slot of its rival":   223794,
+	} {
+		t.Run(name, func(t *testing.T) { play(t, seed, briefHolds) })
+	}
+}
