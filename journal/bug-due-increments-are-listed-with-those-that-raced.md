@@ -1,6 +1,6 @@
 # An expired counter's entry has increments that raced nothing, beside those that raced the deadline
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -18,12 +18,14 @@ A depot's increments of a counter are one running total. It notes how many it ha
 
 ## The fix
 
-None has been tried. The note could carry the amount as well as the count.
+A depot whose total has raced the document's deadline leaves it as it is, and counts on in another. It goes back to the first once a renewal has seen that, so totals do not pile up.
+
+To note the amount in place of the count was weighed first. But sets, retries and discards all take a total from its beginning, and each would have had to leave a stretch at its end.
 
 ## What it cost
 
-Nothing yet.
+One more total, of about 40 bytes, until the next epoch. A depot that hears of ever shorter deadlines while nobody hears from it starts one for each.
 
 ## The test
 
-`lab/bugs/testdata/due-increments-are-listed-with-those-that-raced`, which is expected to fail.
+`TestOnlyTheIncrementsThatRacedADeadlineAreListed` and `TestRacesWithDeadlinesDoNotPileUpTotals` in `internal/crdt`, and `lab/bugs/testdata/due-increments-are-listed-with-those-that-raced`.

@@ -240,7 +240,7 @@ func TestAWriteThatRacedADeadlineIsListedThoughALoserHadSeenIt(t *testing.T) {
 	o.ends(`expired 1 {"by":"Ada","n":16}; expired 3 {"by":"Bea"}; {"note":1}`)
 }
 
-func TestATotalIsListedIfOnlyALoserHadSeenItsStart(t *testing.T) {
+func TestAnIncrementIsListedIfOnlyALoserHadSeenIt(t *testing.T) {
 	for _, loses := range []bool{false, true} {
 		o := newOutage(t, `{}`, false, 0)
 		o.writeFor(o.away, Increment, `{"n":16}`, false, 0)
@@ -252,7 +252,7 @@ func TestATotalIsListedIfOnlyALoserHadSeenItsStart(t *testing.T) {
 		o.writeFor(o.away, Increment, `{"n":1}`, false, 0)
 		o.writeFor(o.home, Patch, `{}`, false, 2*minute)
 		o.now += 3 * minute
-		o.ends(map[bool]string{true: `expired 3 {"n":18}; lost-claim 3 {"by":"Bea"}`}[loses])
+		o.ends(map[bool]string{true: `expired 3 {"n":16}; lost-claim 3 {"by":"Bea"}`}[loses])
 	}
 }
 

@@ -92,3 +92,46 @@ func TestAShorterDeadlineTakesWhatItSawThoughItsWriterGoesOnToALongerOne(t *test
 	o.now += 2 * day
 	o.ends(`expired 3 {"b":1}`)
 }
+
+func TestOnlyTheIncrementsThatRacedADeadlineAreListed(t *testing.T) {
+	for _, claim := range []bool{false, true} {
+		for epochs := range 3 {
+			o := newOutage(t, `{}`, false, 0)
+			o.writeFor(o.home, Patch, `{}`, false, day)
+			o.writeFor(o.away, Increment, `{"n":1}`, claim, 0)
+			o.heal()
+			for range 3 {
+				o.writeFor(o.away, Increment, `{"n":10}`, claim, 0)
+				if epochs > 0 {
+					o.heal()
+					o.compact(o.home)
+					o.away.adopt(o.newest)
+				}
+				if epochs > 1 {
+					o.closeTotals(o.away)
+				}
+			}
+			o.heal()
+			o.shows(`{"n":31}`)
+			o.now += day
+			o.ends(`expired 3 {"n":1}`)
+		}
+	}
+}
+
+func TestRacesWithDeadlinesDoNotPileUpTotals(t *testing.T) {
+	o := newOutage(t, `{}`, false, 0)
+	for range 20 {
+		o.writeFor(o.home, Patch, `{}`, false, 2*day)
+		o.heal()
+		o.writeFor(o.home, Patch, `{}`, false, day)
+		o.writeFor(o.away, Increment, `{"n":1}`, false, 0)
+		o.heal()
+		o.writeFor(o.away, Increment, `{"n":1}`, false, 0)
+		o.heal()
+	}
+	o.shows(`{"n":40}`)
+	if totals := slices.DeleteFunc(o.home.entries("k"), func(e Entry) bool { return e.Kind != Shard }); len(totals) > 2 {
+		t.Errorf("one writer has %d totals", len(totals))
+	}
+}

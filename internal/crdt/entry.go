@@ -80,7 +80,8 @@ type Entry struct {
 	Writer      clock.WriterID // zero if a fold wrote it
 	// Tag gives a writer several slots in one field. In a guarded entry it is the
 	// Seq of the transaction's first change. In any other shard it is the Seq of
-	// the writer's last [Close], and in a Removal that spares something its own Seq. Otherwise it is zero.
+	// the writer's last [Close], or of the first increment: see [editor.totalToRaise].
+	// In a Removal that spares something it is its own Seq. Otherwise it is zero.
 	Tag  uint64
 	Seq  clock.Seq
 	Time int64 // the writer's wall clock, in Unix milliseconds
@@ -243,6 +244,14 @@ func fieldEnd(entries []Entry, i int) int {
 		i++
 	}
 	return i
+}
+
+// fieldAround is the bounds of the field that entry i is in.
+func fieldAround(entries []Entry, i int) (lo, hi int) {
+	for lo = i; lo > 0 && CompareField(&entries[lo-1], &entries[i]) == 0; {
+		lo--
+	}
+	return lo, fieldEnd(entries, i)
 }
 
 // incarnationEnd is the index just past the incarnation that entry i is in.
