@@ -56,9 +56,13 @@ type Config struct {
 	Peers []string
 	// CompactEvery is the time between epochs. Zero means an hour, and less than zero only on request.
 	CompactEvery time.Duration
-	// The link's capacity. Zero means unknown.
+	// The link's capacity, by which bulk transfers are paced. Zero means unknown, since only the operator can know it. Set
+	// it on a link that a return can fill; journal/32-who-gets-the-uplink.md and journal/46-a-long-path.md measure parts of
+	// the gain.
 	UplinkBytesPerSec, DownlinkBytesPerSec int64
-	// NoVote keeps the node from becoming a voter, which suits a program that is often stopped.
+	// NoVote keeps the node from becoming a voter, so that its absence does not count against a majority. It is off because
+	// the fewer the voters, the fewer may be lost. Turn it on in a program that is often stopped. The gain has not been
+	// measured; journal/08-agreement.md explains the voters.
 	NoVote bool
 	// Log is [slog.Default] if it is nil.
 	Log *slog.Logger

@@ -25,11 +25,21 @@ type access struct {
 }
 
 func (a *access) addFlags(flags *pflag.FlagSet) {
+	// Either of these two limits each client to its role; their cost has not been measured. Off because a new node listens
+	// only on loopback, and has no token yet. Turn one on before any other machine can reach the API. See
+	// journal/85-copies-sessions-and-tokens.md.
 	flags.StringVar(&a.tokenFile, "tokens", "", "require of clients a token from this `file`, or a swarm-wide one (see tideline token new)")
 	flags.BoolVar(&a.requireTokens, "require-tokens", false, "require of clients a swarm-wide token, with no file")
+	// Keeps tokens and documents from being read on the way; its cost has not been measured. Off because it needs a
+	// certificate. Turn it on beyond loopback, unless a proxy does it. It has no journal entry: see docs/security.md.
 	flags.StringVar(&a.certFile, "tls-cert", "", "serve clients over TLS, with the PEM certificate in this `file`")
 	flags.StringVar(&a.keyFile, "tls-key", "", "the PEM `file` of that certificate's key")
+	// Lets a web application in development call the API with no token. Off because any page served from this machine is
+	// then an admin. Turn it on only on a developer's machine. It has no gain to measure, and no journal entry: see
+	// docs/cli.md.
 	flags.BoolVar(&a.localPages, "allow-local-pages", false, "without tokens, let web pages from any port of this machine call the API")
+	// Saves making tokens. Off because it gives the data to whoever can connect. Turn it on only where the network or a
+	// proxy keeps others out. It has no gain to measure, and no journal entry: see docs/security.md.
 	flags.BoolVar(&a.open, "insecure-open-api", false, "allow an address beyond loopback without tokens: whoever reaches it is an admin")
 }
 

@@ -56,21 +56,38 @@ With an empty data folder the node joins through any one live peer.`,
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&s.api, "api", defaultAPI, "the `address` for clients")
+	// Lets any language's Redis library be a client: 13,000 to 17,500 HSETs a second on one core, from 50 clients. Off
+	// because it opens a second port, and its replies name no epoch and list no conflict. Turn it on for programs that
+	// already speak Redis. See journal/19-redis.md.
 	flags.StringVar(&s.redis, "redis", "", "also serve clients by the Redis protocol, on this `address`")
 	flags.StringVar(&s.node.Listen, "listen", defaultListen, "the `address` for peers")
 	flags.StringVar(&s.node.Advertise, "advertise", "", "the `address` at which peers reach this node, if not --listen")
 	flags.StringSliceVar(&s.node.Seeds, "peer", nil, "the `address` of another node; may be repeated")
 	flags.DurationVar(&s.node.CompactEvery, "compact-every", time.Hour, "the time between epochs; 0 compacts only on request")
 	flags.DurationVar(&s.node.Superseded.KeepFor, "keep-superseded", superseded.DefaultKeepFor, "how long to keep this depot's values that lost to a later write")
+	// These two pace bulk transfers, so that live changes get through. One part of that, which needs --uplink, took a return
+	// over geostationary links from 72.5 s to 67.5; the whole has not been measured against no pacing. Off because only the
+	// operator knows the link's speeds. Set them on every link that a return can fill. See journal/32-who-gets-the-uplink.md
+	// and journal/46-a-long-path.md.
 	flags.Var((*linkRate)(&s.node.UplinkBytesPerSec), "uplink", "the link's speed outward, such as 15Mbit")
 	flags.Var((*linkRate)(&s.node.DownlinkBytesPerSec), "downlink", "the link's speed inward, such as 100Mbit")
 	flags.Var((*memorySize)(&s.node.Memory), "memory", "the memory to keep within, such as 512MiB (default by the machine: 768MiB of 4GiB)")
+	// Keeps a depot's absence from counting against a majority, which has not been measured. Off because the fewer the
+	// voters, the fewer may be lost. Turn it on for a depot that is usually out of touch, such as a ship. It has no entry of
+	// its own; journal/08-agreement.md explains the voters.
 	flags.BoolVar(&s.node.NoVote, "no-vote", false, "never become a voter")
+	// Gets answers from a node that would otherwise say 503 until a majority is back, which has not been measured. Off
+	// because those answers may lack committed writes. Turn it on to open a backup by itself, or to replace a disk in a
+	// swarm of two voters, and then off again. See journal/55-who-may-answer-and-who-counts.md.
 	flags.BoolVar(&s.node.JoinWithoutMajority, "join-without-majority", false, "let an empty or restored disk serve stale answers although no majority is in touch")
+	// Lets a survivor compact again, with its writes, after most voters are gone; the time to cross has not been measured.
+	// Off because the node leaves its old swarm for good. Set it only after refound. See journal/20-a-lost-majority.md.
 	flags.TextVar(&s.node.Follow, "follow", s.node.Follow, "cross over to the swarm that refound made, named by its `ticket`")
 	s.access.addFlags(flags)
 	flags.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	flags.StringVar(&s.logFormat, "log-format", "text", "text or json")
+	// Lets the console cut and heal the links of a swarm on one machine. Off because a real depot has nothing to control;
+	// only `tideline dev` sets it. There is no gain to measure. See journal/18-console.md.
 	flags.StringVar(&s.devControl, "dev-control", "", "")
 	flags.Lookup("dev-control").Hidden = true
 	return cmd

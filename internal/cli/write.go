@@ -87,7 +87,13 @@ func writeCommand(cmd *cobra.Command, write func(context.Context, *call, []clien
 	flags := cmd.Flags()
 	ifMatch := flags.String("if-match", "", "write only if the document has this `version`")
 	ifAbsent := flags.Bool("if-absent", false, "write only if there is no such document")
+	// Makes a write safe to run again. Off because only the caller knows which runs are the same write. Set it in scripts
+	// that retry, above all for increments. The gain has not been measured. See
+	// journal/106-a-repeat-after-the-keys-are-lost.md.
 	once := flags.String("idempotency-key", "", "run again with the same `key`, the write takes effect once")
+	// Makes a write outlast its depot's disk. Off because it waits for other depots, which a cut-off one cannot reach. Set
+	// it for a write that could not be made again. Neither the gain nor the wait has been measured. See
+	// journal/85-copies-sessions-and-tokens.md.
 	copies := flags.Int("copies", 0, "wait until this `many` depots have the write on disk")
 	wait := flags.Duration("copies-wait", api.DefaultWait, "how long to wait for --copies")
 	return clientCommand(cmd, func(ctx context.Context, c *call) error {

@@ -84,7 +84,9 @@ type Config struct {
 	Machine func() roster.Machine
 	// MaxUndecided, if not zero, is how many undecided transactions bring an epoch forward.
 	MaxUndecided int
-	// SiftEagerly has the node sift after every swap, however little that saves. The simulator needs it.
+	// SiftEagerly has the node sift after every swap, however little that saves. It gains the simulator 2,463 sifts in 434
+	// histories. It is off because sifting short values took a return of six nodes from 32.9 s to 74.9. Turn it on only in
+	// tests. See journal/113-one-change-withdraws-a-backlog.md.
 	SiftEagerly bool
 	// Answer, if set, serves what other depots send by [Replica.Ask]. It is called off the loop.
 	Answer func(ctx context.Context, request []byte) []byte

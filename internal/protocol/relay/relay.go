@@ -88,7 +88,10 @@ type Config struct {
 	IngestBytes int
 	// SmallGap is how many changes may be sent without waiting for spare bandwidth.
 	SmallGap clock.Seq
-	// AbridgeAlways has runs name keys by place however little that saves, so that small tests do.
+	// AbridgeAlways has runs name keys by place however little that saves. With random keys, places took a return from 54 s
+	// to 31, and a node uses them then in any case. It is off because keys that follow a pattern are not worth the lookups;
+	// that has not been measured. Turn it on only in tests, whose runs are too small to qualify. See
+	// journal/117-naming-keys-by-place.md.
 	AbridgeAlways bool
 	// Streaming, if set, is told of each span just before it is sent from the tail, and not by way of [Store.Runs].
 	Streaming func(crdt.Span)

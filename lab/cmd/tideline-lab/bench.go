@@ -73,7 +73,11 @@ func benchRejoinCommand() *cobra.Command {
 	flags.IntVar(&s.AgeHours, "age", 24, "the swarm's age at the outage, in hours")
 	flags.IntVar(&s.BookingsEvery, "bookings-every", 5, "in the played hours of contend, make one in this many bookings")
 	flags.IntVar(&s.Hubs, "hubs", 0, "let only this many depots be dialled, and give them fast links")
+	// Also audits indexes and change feeds through a return. Off because their work changes the times. Turn it on after
+	// changing either. journal/111-a-slow-index-and-a-slow-digest.md has runs with and without it.
 	flags.BoolVar(&s.Apps, "apps", false, "keep an index on every node, and have each depot follow the change feed")
+	// Adds the time that an empty disk takes to join. Off because it lengthens the run, by how much has not been measured.
+	// Turn it on after changing the fetch. See journal/51-joining-in-a-storm.md.
 	flags.BoolVar(&s.Join, "join", false, "at the end, empty one depot's disk and time its join")
 	flags.Int64Var(&b.importMB, "import-mb", 0, "have one depot import this much random text while it is cut off")
 	flags.DurationVar(&s.Margin, "margin", 15*time.Second, "how long the load runs before the heal, and after convergence")
@@ -84,10 +88,14 @@ func benchRejoinCommand() *cobra.Command {
 	flags.StringVar(&m.SkewedBinary, "skewed-binary", "", "for the outage clocks: a tideline made by scripts/build-skewed")
 	flags.StringSliceVar(&m.ServeArgs, "serve", nil, "more flags for each node, such as --serve=--log-level=debug")
 	flags.IntSliceVar(&m.CPUs, "cpus", nil, "hold each of this machine's nodes to one of these processors, in turn")
+	// Shows where a return's time goes. Off because profiling takes processor time, which has not been measured. Turn it on
+	// to explain a result, and not to publish one. See journal/107-where-a-slow-request-waits.md.
 	flags.BoolVar(&m.Profile, "profile", false, "save profiles of the return on one depot that stayed and one that left")
 	flags.StringVar(&m.OutDir, "out", "", "a `folder` for the report, the timeline and the nodes' logs (default a new one)")
 	flags.StringVar(&b.scratch, "scratch", "", "a `folder` on the disk that the nodes should use (default the temporary one)")
 	flags.StringVar(&m.ImportsDir, "imports", "", "a `folder` that keeps the imported documents for later runs; give each build its own")
+	// Keeps one copy of the first epoch for each machine; the saving has not been measured. Off because it is kinder than
+	// real depots, which share no page cache. Turn it on when the copies do not fit. See journal/54-first-results-on-vms.md.
 	flags.BoolVar(&m.SharePacks, "share-packs", false, "save disk: let this machine's nodes share the first epoch's files")
 	flags.BoolVar(&b.keep, "keep", false, "keep the nodes' data")
 	flags.StringSliceVar(&m.Hosts, "hosts", nil, "the `addresses` of all the machines; the first one reports")

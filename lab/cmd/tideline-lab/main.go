@@ -39,7 +39,11 @@ func main() {
 func localCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "local", Short: "Start a swarm, mistreat it under load, and check the record", Args: cobra.NoArgs}
 	site, load := siteFlags(cmd), loadFlags(cmd)
+	// Checks that a flipped bit costs no write. Off because it takes the place of the round's other harm to a disk. Turn it
+	// on after changing the log. The gain has not been measured. See journal/34-a-third-outside-check.md.
 	cmd.Flags().BoolVar(&site.Rot, "rot", false, "harm the disk only by one bit in an offline node's log, which must cost nothing")
+	// Holds Redis clients to the same rules. Off because it adds load. Turn it on after changing that protocol. The gain has
+	// not been measured. See journal/19-redis.md.
 	cmd.Flags().BoolVar(&load.Redis, "redis", false, "add clients that write and read hashes by the Redis protocol")
 	cmd.Flags().StringVar(&site.Story, "story", "", "in place of random faults, have depots return with long backlogs: glimpse or convoy")
 	cmd.Flags().IntVar(&site.Heavy, "heavy", 1, "multiply the first snapshot, and a story's backlogs and links, by this")
@@ -132,6 +136,9 @@ func loadFlags(cmd *cobra.Command) *load {
 	cmd.Flags().Uint64Var(&l.Seed, "seed", 0, "picks the requests and the faults (default: a new one)")
 	cmd.Flags().IntVar(&l.seconds, "seconds", 30, "how long the load lasts")
 	cmd.Flags().DurationVar(&l.Pause, "pause", 20*time.Millisecond, "each client's mean pause between steps")
+	// These two reach races and pooled totals that the plain load does not; the gain has not been measured. Off because they
+	// add load. Turn them on after changing the merge, as scripts/test does. See journal/34-a-third-outside-check.md and
+	// journal/41-returns-seen-from-outside.md.
 	cmd.Flags().BoolVar(&l.Crowd, "crowd", false, "add clients that all write one field and one counter, and create and delete the same keys")
 	cmd.Flags().BoolVar(&l.Tally, "tally", false, "add clients that increment one counter through several epochs, while another deletes its document")
 	return l
