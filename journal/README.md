@@ -414,6 +414,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A conditional delete of a hold that had come back was refused, until the next epoch](bug-release-of-a-revived-hold-is-refused.md) |
 | 3 | wrong answer | [A removed field comes back with its older value, if another depot retried the same two entries in the opposite order](bug-removal-is-undone-by-a-ring-of-retries.md) |
 | 3 | wrong answer | [An entry that had been retried or discarded came back, empty, when its document expired](bug-settled-orphan-is-listed-again-when-it-expires.md) |
+| 3 | wrong answer | [After a slow write, the counts of lost and of unshared writes can be too high by a thousand or more](bug-skipped-change-numbers-are-counted-as-writes.md) |
 | 3 | wrong answer | [A slow conditional batch that a rival had beaten got 409, and was told that its condition held](bug-slow-claim-is-told-that-its-condition-holds.md) |
 | 3 | wrong answer | [A fold that waits for an unsure deadline brings an expired document back](bug-spared-document-comes-back-at-a-fold.md) |
 | 3 | wrong answer | [After a start that could not flush, writes that damage then took from the log were reported without a count](bug-start-does-not-record-the-writes-that-it-read.md) |

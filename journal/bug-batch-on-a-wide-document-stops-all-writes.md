@@ -25,7 +25,7 @@ A bound on the work was tried first, at two million entries and then at eight. I
 
 ## What it cost
 
-A slow write does its first part twice, and more if it is overtaken. One that was overtaken leaves change numbers unused: about a thousand, or up to eight times as many as overtook it. Figures that count changes by their numbers, such as those not yet shared, include them.
+A slow write does its first part twice, and more if it is overtaken. One that was overtaken leaves change numbers unused: about a thousand, or up to eight times as many as overtook it. Figures that count changes [leave them out](bug-skipped-change-numbers-are-counted-as-writes.md).
 One write is drafted aside at a time. Other slow writes wait for it, as do withdrawals and the closing of totals before a compaction.
 Edits that cannot be combined, such as those with a `ttl`, still cost their own client as much as they would one by one: 20 to 100 ms each on 60,000 fields.
 On three real nodes, small writes beside such batches waited at most 0.3 s. Logging and showing a write still takes the lock: 1.9 s for the largest batch, of two million fields.

@@ -49,8 +49,8 @@ func (r *Replica) Unshared() (u api.Unshared) {
 	u.Unsent, u.Seconds = r.Unsent()
 	u.Changes, _ = r.countUnshared(new(sharing), r.store.OwnWriters(), r.stranded())
 	if r.epochWasShared() && !u.Alone && !r.epochIsInTouch() {
-		for _, last := range r.writtenBy(r.manifest.Cut, func(name string) bool { return name == r.cfg.Store.Name }) {
-			u.Changes += uint64(last)
+		for writer, last := range r.writtenBy(r.manifest.Cut, func(name string) bool { return name == r.cfg.Store.Name }) {
+			u.Changes += r.store.CountChanges(writer, 0, last)
 		}
 	}
 	u.Changes = max(u.Changes, u.Unsent)
@@ -98,7 +98,7 @@ func (r *Replica) countUnshared(s *sharing, writers []clock.WriterID, stranded u
 			return !r.relay.Acked(clock.Dot{Writer: writer, Seq: known + clock.Seq(i) + 1})
 		})
 		held[writer], shared[writer] = all[writer], known+clock.Seq(acked)
-		count += uint64(inDoubt - acked)
+		count += r.store.CountChanges(writer, shared[writer], all[writer])
 	}
 	if !alone {
 		s.shared = shared

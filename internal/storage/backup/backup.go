@@ -184,6 +184,9 @@ func (r *reader) runs(yield func(crdt.Span, error) bool) {
 			err = fmt.Errorf("%w: a run is malformed", ErrDamaged)
 		}
 		r.summary.Changes += uint64(run.To - run.From)
+		for _, skip := range run.Skips() {
+			r.summary.Changes -= skip.Count
+		}
 		if !yield(run, err) || err != nil {
 			return
 		}

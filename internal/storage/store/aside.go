@@ -19,7 +19,7 @@ import (
 // would no longer mean what its client asked for is made again: see [stage.canLog].
 //
 // Entries name their change, and cannot be numbered afresh. So the draft leaves some numbers free for
-// the writes that overtake it. Those that they do not take stay unused, as inside any span.
+// the writes that overtake it. Those that they do not take stay unused: see [skips].
 type aside struct {
 	turn     chan struct{} // full while a write is drafted aside, or one that had to wait for it is made
 	refusals chan error    // for those that wait for the turn
@@ -136,6 +136,9 @@ func (s *Store) commitAside(w *write) {
 		if w.err != nil && !errors.Is(w.err, errSlow) {
 			return
 		}
+	}
+	if w.err == nil && w.draft != nil && w.draft.skipped > 0 {
+		s.saveSkips()
 	}
 }
 

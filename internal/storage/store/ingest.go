@@ -64,6 +64,7 @@ func (s *Store) commitIngestion(in *overlay.Ingestion) error {
 	if err != nil {
 		return err
 	}
+	s.skips.note(in.Spans)
 	// No log has these runs, so only the superblock can tell if the overlay is ever put back to before them.
 	s.files.flushed = s.files.flushed.Clone()
 	for _, span := range in.Spans {

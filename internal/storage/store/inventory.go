@@ -43,6 +43,7 @@ type inventory struct {
 	own      []ownFile       // oldest first
 	receipts []receipt.File
 	seen     byte // which of the files below there have been
+	skips    []skip
 }
 
 // Nothing else would show that one of these files is gone.
@@ -73,7 +74,11 @@ func (inv *inventory) append(b []byte) []byte {
 	for _, f := range inv.receipts {
 		b = wire.AppendUvarint(wire.AppendUvarint(b, f.Number), uint64(f.Checksum))
 	}
-	return append(b, inv.seen)
+	b = append(b, inv.seen)
+	for _, k := range inv.skips {
+		b = k.append(b)
+	}
+	return b
 }
 
 func readInventory(r *wire.Reader) inventory {
@@ -88,6 +93,9 @@ func readInventory(r *wire.Reader) inventory {
 		inv.receipts = append(inv.receipts, receipt.File{Number: r.Uvarint(), Checksum: uint32(r.Uvarint())})
 	}
 	inv.seen = r.Byte()
+	for r.Len() > 0 && r.Err() == nil {
+		inv.skips = append(inv.skips, readSkip(r))
+	}
 	return inv
 }
 

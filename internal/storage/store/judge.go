@@ -13,7 +13,10 @@ import (
 )
 
 // show adds spans to the overlay.
-func (s *Store) show(spans []crdt.Span) error { return s.judge.Show(spans, s.overlay) }
+func (s *Store) show(spans []crdt.Span) error {
+	s.skips.note(spans)
+	return s.judge.Show(spans, s.overlay)
+}
 
 // announce tells the store's owner of spans that have become visible.
 func (s *Store) announce(spans []crdt.Span) {

@@ -55,9 +55,6 @@ type loss struct {
 // hole is a writer's changes from+1 through to.
 type hole struct{ from, to clock.Seq }
 
-// writes leaves out a writer's first change, which only says what node it belongs to.
-func (h hole) writes() uint64 { return uint64(h.to - min(max(h.from, 1), h.to)) }
-
 func (l *loss) append(b []byte) []byte {
 	b = clock.Dot{Writer: l.writer, Seq: l.last}.Append(b)
 	b = wire.AppendUint64(b, l.round)
@@ -106,11 +103,12 @@ func (s *Store) Losses() []Loss {
 		held := s.Seq(l.writer)
 		out := Loss{Writer: l.writer, Round: l.round, Found: time.UnixMilli(l.found).UTC(), MaybeMore: l.unsure, Held: held}
 		for _, span := range l.stranded {
-			out.Stranded += uint64(span.To - min(max(span.From, held), span.To))
+			out.Stranded += s.CountChanges(l.writer, max(span.From, held), span.To)
 		}
-		out.Lost = hole{held, l.last}.writes() - out.Stranded
+		// A writer's first change only says what node it belongs to.
+		out.Lost = s.CountChanges(l.writer, max(held, 1), l.last) - out.Stranded
 		for _, h := range l.filled {
-			out.Lost += hole{h.from, min(h.to, held)}.writes()
+			out.Lost += s.CountChanges(l.writer, max(h.from, 1), min(h.to, held))
 		}
 		out.Releasable = len(l.stranded) > 0 && l.stranded[0].From <= held
 		all = append(all, out)

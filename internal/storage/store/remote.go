@@ -77,6 +77,7 @@ func (s *Store) applySome(spans []crdt.Span, terms application) error {
 		s.applyMu.Unlock()
 		return err
 	}
+	s.skips.note(spans)
 	err := s.judge.Admit(spans, terms.limit, s.layers, s.overlay)
 	s.applyMu.Unlock()
 	if !errors.Is(err, crdt.ErrTooLong) {

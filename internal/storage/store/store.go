@@ -97,6 +97,7 @@ type Store struct {
 	receipts  *receipt.Book
 	queue     commitQueue
 	aside     *aside
+	skips     skips
 	names     view.Names
 	recent    view.Recent
 	oversized view.Oversized

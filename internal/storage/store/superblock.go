@@ -219,6 +219,7 @@ func (s *Store) saveWithInventory(b superblock) error {
 	}
 	s.files.noteVote(s.cfg.FS)
 	s.noteEnd()
+	s.files.skips = s.skips.toSave(s.OwnChanges(), b.cut())
 	err := b.save(s.cfg.FS, &s.files)
 	if err != nil {
 		s.endUnrecorded.Store(true)

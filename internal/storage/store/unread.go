@@ -237,6 +237,7 @@ func (s *Store) isStranded(spans []crdt.Span) bool {
 
 // strand adds spans to their writers' losses. The caller holds checkpointMu.
 func (s *Store) strand(spans []crdt.Span) {
+	s.skips.note(spans)
 	losses := slices.Clone(s.superblock().losses)
 	for i := range losses {
 		losses[i].stranded = slices.Clone(losses[i].stranded)
