@@ -343,6 +343,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [Restoring a backup to recover a lost write left the replicas different, and the next epoch dropped the write again](bug-restoring-a-lost-write-splits-the-replicas.md) |
 | 2 | wrong answer | [An increment that was retried was listed again, and a second retry counted it twice](bug-retried-increment-counts-twice.md) |
 | 2 | wrong answer | [After a short outage, a depot that knew it was offline says that it is fresh before it has caught up](bug-returning-depot-takes-a-proof-from-one-that-missed-the-cut.md) |
+| 2 | wrong answer | [A scan or a query of a document with very many recent changes left out its long values](bug-scan-of-a-wide-document-drops-its-long-values.md) |
 | 2 | wrong answer | [After one bad block, a current depot left its own write out of scans, and listed it nowhere](bug-scan-omits-own-write-after-one-bad-block.md) |
 | 2 | wrong answer | [A compaction on a slow link failed with `no_quorum`, and an alarm blamed sound disks](bug-slow-candidate-is-reported-as-no-quorum.md) |
 | 2 | wrong answer | [A few depots whose clocks are slow together make honest claims lose everywhere](bug-slow-depots-rebut-honest-claims.md) |

@@ -107,9 +107,11 @@ func (r *record) hasFar() bool {
 }
 
 func (r *record) loadFar() (err error) {
-	for i := 0; r.load != nil && i < len(r.folded) && err == nil; i++ {
-		if e := &r.folded[i]; e.ValuePointer != 0 && e.Value == "" {
-			e.Value, err = r.load(e.ValuePointer)
+	for _, entries := range [][]crdt.Entry{r.folded, r.changes} { // a join may have left copies among the changes
+		for i := 0; r.load != nil && i < len(entries) && err == nil; i++ {
+			if e := &entries[i]; e.ValuePointer != 0 && e.Value == "" {
+				e.Value, err = r.load(e.ValuePointer)
+			}
 		}
 	}
 	return err
