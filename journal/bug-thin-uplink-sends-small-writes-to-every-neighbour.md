@@ -1,10 +1,12 @@
 # A depot on a thin uplink takes minutes to send a burst of small writes
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
 **Exposed:** A depot with under about 200 kbit/s up that stores some hundred kilobytes, in small writes, within seconds. Its neighbours are stale meanwhile, and nothing is lost.
+
+**Found by:** a developer, in the simulator, while fixing the same for one large write.
 
 ## How it showed
 
@@ -16,13 +18,21 @@ Each neighbour subscribes to a writer at the writer itself, so every change is s
 
 ## The fix
 
-[A single large write](bug-thin-uplink-sends-a-large-write-many-times-over.md) now waits for the uplink to be measured. That does nothing for small ones, which must never wait on a sound link.
-To stop the second asking would only halve the time. What is left to try is to time live frames too, bound those on their way to all neighbours together, and let one neighbour go first, so that the others subscribe there.
+Once a depot's own changes are 16 KiB ahead of what 64 kbit/s could carry, each of their frames is followed by a ping, as [the blocks of a large write](bug-thin-uplink-sends-a-large-write-many-times-over.md) are (`relay/burst.go`).
+Until the pongs have shown 32 KiB a second, only four seconds of such frames may be on their way, to all neighbours together. Frames to a neighbour that has fallen silent do not count.
+Changes that have waited four seconds go as one run, which begins early enough for every neighbour, and which they share. Nobody is streamed those changes afterwards.
+
+Simulated, the sixty writes take 29 s and 1.3 copies. On geostationary paths they take 37 s, against 168.
+
+At first each neighbour got a run from its own place, and one that asked again was streamed to. That took 87 s and five copies.
+
+[A stream that goes on for a minute](bug-steady-writes-outrun-a-thin-uplink.md), and nearly fills the uplink, can still take too long.
 
 ## What it cost
 
-Nothing yet.
+On a sound link, the first burst in five minutes waits for the measurement. With no delay that costs a tenth of a second. Between geostationary depots, 240 kB took 8 to 13 s to reach eight neighbours, against 3 to 7.
+A depot that steadily sends between 8 and 32 kB a second of its own changes pays a ping for each frame, about 2% more bytes. No format changed.
 
 ## The test
 
-The reproduction is `lab/bugs/testdata/thin-uplink-sends-small-writes-to-every-neighbour`, which is simulated.
+`TestABurstOfSmallWritesCrossesAnUnknownThinUplinkAboutOnce`, in `internal/replica`. The reproduction is `lab/bugs/testdata/thin-uplink-sends-small-writes-to-every-neighbour`, which is simulated.

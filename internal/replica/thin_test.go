@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
@@ -22,7 +23,9 @@ func newSwarmOf(t *testing.T, size int) []*depot {
 }
 
 // putPhotos stores documents of so many bytes, which compress only to three quarters.
-func (d *depot) putPhotos(count, bytes int) {
+func (d *depot) putPhotos(count, bytes int) { d.putPhotosEvery(0, count, bytes) }
+
+func (d *depot) putPhotosEvery(gap time.Duration, count, bytes int) {
 	d.t.Helper()
 	random := rand.NewChaCha8([32]byte{1})
 	for i := range count {
@@ -31,6 +34,9 @@ func (d *depot) putPhotos(count, bytes int) {
 		doc := `{"jpeg":"` + base64.StdEncoding.EncodeToString(photo) + `"}`
 		_, err := d.Front().Write(d.t.Context(), []api.Edit{{Op: api.Put, Key: fmt.Sprint("photo/", i), Doc: []byte(doc)}}, "")
 		must(d.t, err)
+		if gap > 0 {
+			d.world.Run(gap)
+		}
 	}
 }
 
@@ -54,6 +60,43 @@ func TestALargeWriteCrossesAnUnknownThinUplinkOnce(t *testing.T) {
 	thin.putPhotos(1, 240_000)
 	if sent := thin.spread(swarm, time.Minute); sent > 180_000*5/4 {
 		t.Errorf("it sent %d bytes", sent)
+	}
+}
+
+// One copy of each burst is about 180 kB, and 23 s of this uplink.
+func TestABurstOfSmallWritesCrossesAnUnknownThinUplinkAboutOnce(t *testing.T) {
+	for _, path := range []simnet.Path{{}, simnet.GEO} {
+		for _, burst := range []struct {
+			count, bytes int
+			gap          time.Duration
+		}{{60, 4000, 0}, {60, 4000, 100 * time.Millisecond}, {800, 300, 5 * time.Millisecond}, {8, 30_000, 0}} {
+			t.Run(fmt.Sprint(path == simnet.GEO, burst), func(t *testing.T) {
+				swarm := newSwarmOf(t, 9)
+				for _, d := range swarm {
+					d.node.Path = cmp.Or(path, d.node.Path)
+				}
+				thin := swarm[8]
+				thin.world.Run(40 * time.Second)
+				thin.node.Path.UplinkBytesPerSec = 64_000 / 8
+				thin.putPhotosEvery(burst.gap, burst.count, burst.bytes)
+				if sent := thin.spread(swarm, time.Minute); sent > 3*180_000 {
+					t.Errorf("it sent %d bytes", sent)
+				}
+			})
+		}
+	}
+}
+
+func TestSteadySmallWritesAreStreamedOnASoundLinkThoughANeighbourIsSilent(t *testing.T) {
+	swarm := newSwarmOf(t, 9)
+	d := swarm[8]
+	d.world.Run(10 * time.Second)
+	d.putPhotosEvery(100*time.Millisecond, 50, 300)
+	d.world.CutOff(swarm[0])
+	packed := d.relay.Stats().RunsPacked
+	d.putPhotosEvery(100*time.Millisecond, 150, 400)
+	if d.spread(swarm[1:], 5*time.Second); d.relay.Stats().RunsPacked != packed {
+		t.Errorf("it packed %d runs", d.relay.Stats().RunsPacked-packed)
 	}
 }
 

@@ -44,7 +44,7 @@ type packed struct {
 // supplyRun offers a neighbour a run from its cursor: one that is held, or else a new one.
 func (o *server) supplyRun(s *subscription) {
 	for _, u := range s.writer.runs {
-		if u.state == held && u.suits(s.cursor) && o.inStep(s.peer) {
+		if u.state == held && (u.suits(s.cursor) || u.extends(s.cursor) && o.goesByRun(s)) && o.inStep(s.peer) {
 			o.handOver(u, s)
 			offerSequels(u, s.peer)
 			return
@@ -146,7 +146,7 @@ func (o *server) wanted() (large []scanned, after []clock.Dot) {
 			o.noteLeaving(span)
 			large = append(large, scanned{Span: span, partial: true})
 		default:
-			after = append(after, clock.Dot{Writer: w.id, Seq: s.cursor})
+			after = append(after, clock.Dot{Writer: w.id, Seq: o.startOfRun(s)})
 		}
 		seen[w] = true
 	}
@@ -346,6 +346,7 @@ func (o *server) keep(made packed) {
 		u.pieces = made.pieces
 		u.addBytes(u.size + runOverheadBytes)
 		u.set.Seed(len(u.pieces), uint64(w.id))
+		u.set.Clogs = o.burst.runsUpTo.Writer == w.id && u.from < o.burst.runsUpTo.Seq
 		u.unread = true
 	}
 	u.pin()

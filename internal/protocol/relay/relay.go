@@ -22,7 +22,7 @@
 // The parts are:
 //
 //	receive.go, source.go, backfill.go   the receiving half: what to ask for, and of whom
-//	serve.go, pack.go                    the serving half: what neighbours have asked for
+//	serve.go, burst.go, pack.go          the serving half: what neighbours have asked for
 //	report.go, report_codec.go           clocks, requests and notices on a link
 //	writer.go, tail.go, run.go           the state that the halves share
 //
@@ -258,6 +258,7 @@ func (r *Relay) DropNeighbour(link host.Link) {
 func (r *Relay) Publish(own []crdt.Span) {
 	for _, span := range own {
 		if w := r.writer(span.Writer); span.To > w.have {
+			w.isOwn = true
 			r.extend(w, span)
 		}
 	}

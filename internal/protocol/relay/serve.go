@@ -12,6 +12,7 @@ import (
 type server struct {
 	*shared
 	packer  packer
+	burst   burst
 	batches []batch // that have yet to be sent; at most one for each neighbour
 	// nextToCatchUp takes the neighbours in turn.
 	nextToCatchUp int
@@ -121,6 +122,8 @@ func (c *shared) wake(s *subscription) {
 }
 
 func (o *server) tick(now time.Time) {
+	o.reviewBurst(now)
+	o.resumeHeld()
 	o.sendLive(now)
 	o.catchUp()
 	o.pack(now)
@@ -144,6 +147,7 @@ func (o *server) sendLive(now time.Time) {
 			}
 		}
 		uplink.NoteLive(o.sendBatches())
+		more = o.resumeHeld() || more
 	}
 }
 
@@ -171,8 +175,10 @@ func (o *server) catchUp() {
 type batch struct {
 	to    *peer
 	spans []crdt.Span
-	body  []byte
-	err   error
+	// rowBytes is the size of the spans, and ownBytes of those that this node made.
+	rowBytes, ownBytes int
+	body               []byte
+	err                error
 }
 
 // gather makes a batch of up to about roomBytes of rows, for the first subscriptions in a queue.
@@ -208,8 +214,10 @@ func (o *server) sendBatches() (bytes int) {
 			continue
 		}
 		o.send(b.to, b.body)
+		o.noteSent(&b)
 		bytes += len(b.body)
 	}
+	o.burst.gatheredBytes = 0
 	clear(o.batches)
 	o.batches = o.batches[:0]
 	return bytes
@@ -217,18 +225,27 @@ func (o *server) sendBatches() (bytes int) {
 
 // take adds the tail's spans beyond the cursor to a batch, and returns the room that is left.
 func (o *server) take(b *batch, s *subscription, roomBytes int) int {
-	w := s.writer
+	w, isWary := s.writer, o.isWary(s.writer)
 	s.cursor = max(s.cursor, o.cut[w.id])
 	for span := range w.spansAfter(s.cursor) {
-		if !o.fitsLive(w, span) || span.To == w.unsendable.upTo {
+		if !o.fitsLive(w, span) || span.To == w.unsendable.upTo || o.goesByRun(s) {
 			o.supplyRun(s)
 			return roomBytes
 		}
+		if isWary && o.mustWait() {
+			o.hold(s)
+			return roomBytes
+		}
 		o.noteLeaving(span)
-		b.spans = append(b.spans, span)
+		size := codec.Size(span)
+		b.spans, b.rowBytes = append(b.spans, span), b.rowBytes+size
+		if w.isOwn {
+			b.ownBytes += size
+			o.burst.gatheredBytes += size
+		}
 		s.cursor, s.streamed = span.To, max(s.streamed, span.To)
-		roomBytes = min(roomBytes, o.frameBytes(w, span)) - codec.Size(span)
-		if roomBytes <= 0 {
+		roomBytes = min(roomBytes, o.frameBytes(w, span)) - size
+		if roomBytes <= 0 || isWary && b.ownBytes >= waryFrameBytes {
 			return 0
 		}
 	}

@@ -14,7 +14,8 @@ import (
 // writerState is one writer's changes, as this node sees them. A writer that the cut
 // covers needs none until somebody mentions it.
 type writerState struct {
-	id clock.WriterID
+	id    clock.WriterID
+	isOwn bool // its changes come by [Relay.Publish]
 	// have is the store's clock for the writer. Invariant: at least the cut.
 	have          clock.Seq
 	subscriptions []*subscription // at most one for each neighbour
@@ -58,7 +59,7 @@ type subscription struct {
 	state    sendState
 	cursor   clock.Seq
 	streamed clock.Seq // the furthest that this link has been sent, though it may have asked again since
-	isQueued bool      // listed in peer.live or peer.catchingUp
+	isQueued bool      // listed in peer.live, peer.catchingUp or burst.held
 }
 
 // peer is a neighbour.

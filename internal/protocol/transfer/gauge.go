@@ -3,6 +3,8 @@ package transfer
 import (
 	"slices"
 	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
 // A node's uplink may be far thinner than it was told, or takes it for. If all its neighbours were served
@@ -17,6 +19,9 @@ type gauge struct {
 	bytesPerSec float64
 	seenAt      time.Time
 	flights     []*flight // oldest first
+	// landedBytes have both left and arrived since countedFrom. That measures a steady stream of small frames.
+	landedBytes int
+	countedFrom time.Time
 }
 
 // flight is a block that has been let go, and is not known to have arrived.
@@ -27,6 +32,11 @@ type flight struct {
 	// aheadBytes is those of all the flights when it was let go, its own included.
 	aheadBytes int
 	at         time.Time
+	// Frames leave at any moment, so one that is ahead may be almost there. It counts only with all of its time, from since.
+	isFrame bool
+	since   time.Time
+	// overtaken means that a much later flight has landed, so it is its link that is slow, and not the uplink.
+	overtaken bool
 }
 
 // provenBytesPerSec is what the uplink has lately been seen to deliver, or zero.
@@ -42,14 +52,43 @@ func (t *Transfer) UplinkIsAmple() bool { return t.provenBytesPerSec() >= ampleB
 
 // mayClog is false for a set that goes to one peer only. That asks for nothing twice, and for no more than its link delivers.
 func (s *Set) mayClog() bool {
-	return len(s.firstSent)*s.PieceBytes > leastFlyingBytes && len(s.members) > 1
+	return (s.Clogs || len(s.firstSent)*s.PieceBytes > leastFlyingBytes) && len(s.members) > 1
 }
 
 func (s *Set) isRationed() bool { return s.mayClog() && !s.t.UplinkIsAmple() }
 
 // isGauged reports whether a set's blocks are to be timed. They are on an ample uplink too, before its proof runs out.
 func (s *Set) isGauged() bool {
-	return s.mayClog() && (!s.t.UplinkIsAmple() || s.t.host.Now().Sub(s.t.gauge.seenAt) > proofLasts/2)
+	return s.mayClog() && s.t.wantsProof()
+}
+
+func (t *Transfer) wantsProof() bool {
+	return !t.UplinkIsAmple() || t.host.Now().Sub(t.gauge.seenAt) > proofLasts/2
+}
+
+// TimeFrame has a frame that was just sent count like such a block, unless the uplink has lately shown itself ample.
+func (t *Transfer) TimeFrame(id host.Link, topic host.Topic, bytes int) {
+	if l := t.link(id); l != nil && t.wantsProof() {
+		f := t.takeOff(nil, l, bytes, false)
+		f.isFrame = true
+		l.ping(topic, f)
+		t.flush(l, true)
+	}
+}
+
+// RoomInFlight is how many more bytes of such frames may be on their way, while the uplink is not known to be ample.
+func (t *Transfer) RoomInFlight() int {
+	room := t.maxFlyingBytes()
+	for _, f := range t.gauge.flights {
+		if !f.overtaken {
+			room -= f.bytes
+		}
+	}
+	return room
+}
+
+func (t *Transfer) maxFlyingBytes() int {
+	return max(leastFlyingBytes, int(t.provenBytesPerSec()*flyingTime.Seconds()))
 }
 
 // ration says whether a block of a set that [Set.isRationed] may go now.
@@ -61,7 +100,7 @@ func (s *Set) ration(q *queued) Availability {
 		return Later
 	case isRepeat && (s.givenOut > 0 || now.Sub(s.givenAt) < holdBackFor):
 		return Lacking
-	case float64(t.gauge.flyingBytes()) >= max(leastFlyingBytes, t.provenBytesPerSec()*flyingTime.Seconds()):
+	case t.gauge.flyingBytes() >= t.maxFlyingBytes():
 		return Later
 	}
 	return Ready
@@ -76,6 +115,13 @@ func (g *gauge) flyingBytes() (bytes int) {
 
 func (t *Transfer) takeOff(s *Set, l *link, bytes int, isFirstCopy bool) *flight {
 	f := &flight{link: l, bytes: bytes, aheadBytes: t.gauge.flyingBytes() + bytes, at: t.host.Now()}
+	if g := &t.gauge; f.at.Sub(g.countedFrom) > longestFlight {
+		g.landedBytes, g.countedFrom = 0, f.at
+	}
+	f.since = f.at
+	if i := slices.IndexFunc(t.gauge.flights, func(other *flight) bool { return other.isFrame && !other.overtaken }); i >= 0 {
+		f.since = t.gauge.flights[i].at
+	}
 	if isFirstCopy {
 		f.set = s
 		s.givenOut++
@@ -94,8 +140,13 @@ func (t *Transfer) land(f *flight) {
 	delivered := f.aheadBytes
 	for _, earlier := range g.flights[:at] {
 		delivered -= earlier.bytes
+		earlier.overtaken = earlier.overtaken || f.at.Sub(earlier.at) > overtakenAfter
 	}
-	rate := float64(delivered) / max(now.Sub(f.at), time.Millisecond).Seconds()
+	rate := float64(delivered) / max(now.Sub(f.since), time.Millisecond).Seconds()
+	if f.isFrame && !f.at.Before(g.countedFrom) {
+		g.landedBytes += f.bytes
+		rate = max(rate, float64(g.landedBytes)/max(now.Sub(g.countedFrom), time.Millisecond).Seconds())
+	}
 	if rate >= t.provenBytesPerSec() || rate >= ampleBytesPerSec && now.Sub(g.seenAt) > proofLasts/2 {
 		g.bytesPerSec, g.seenAt = rate, now
 	}

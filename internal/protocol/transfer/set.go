@@ -66,6 +66,8 @@ type Set struct {
 	Urgent bool
 	// SeedersOnly has nothing asked of peers that hold only part of the set.
 	SeedersOnly bool
+	// Clogs has it rationed like a large set, however small it is, since the uplink is known to be full.
+	Clogs bool
 	// PieceBytes is what a piece is expected to come to. The keeper may set it, and
 	// it then follows the pieces that arrive.
 	PieceBytes int

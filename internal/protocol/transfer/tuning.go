@@ -44,6 +44,8 @@ const (
 	proveWithin = 1500 * time.Millisecond
 	// longestFlight is how long a block counts as on its way, so that a stuck neighbour does not hold up the others.
 	longestFlight = 2 * flyingTime
+	// A flight is overtaken when one lands that left overtakenAfter later.
+	overtakenAfter = time.Second
 
 	// pingEvery is how often a link is timed while blocks are being asked of it.
 	pingEvery = 2 * time.Second
