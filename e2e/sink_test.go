@@ -135,6 +135,73 @@ func TestNoDocumentStopsThePostgreSQLSink(t *testing.T) {
 	}
 }
 
+func TestSinkOutlastsAUniqueIndex(t *testing.T) {
+	for name, open := range map[string]func(*fleet) office{"SQLite": sqliteOffice, "PostgreSQL": postgresOffice} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 1)
+			o, node := open(f), f.Nodes()[0]
+			defer o.db.Close()
+			binary, _ := build()
+			want := map[string]string{}
+			book := func(ship, crane string) {
+				key, doc := "booking/"+ship, `{"crane":"`+crane+`"}`
+				edit := api.Edit{Op: api.Put, Key: key, Doc: []byte(doc)}
+				if want[key] = doc; crane == "" {
+					edit = api.Edit{Op: api.Delete, Key: key}
+					delete(want, key)
+				}
+				_, err := node.Client.Batch(f.ctx, []api.Edit{edit})
+				f.must(err)
+			}
+			sink := func(when string, leftOut ...string) {
+				t.Helper()
+				if out, err := exec.CommandContext(f.ctx, binary, "sink", "booking/", "--url", node.URL, "--database", o.address, "--table", "bookings", "--once").CombinedOutput(); err != nil {
+					t.Fatalf("%s: %v: %s", when, err, out)
+				}
+				got, err := o.rows(f.ctx)
+				f.must(err)
+				fitting := maps.Clone(want)
+				maps.DeleteFunc(fitting, func(key, _ string) bool { return slices.Contains(leftOut, key) })
+				if !maps.Equal(got, fitting) {
+					t.Fatalf("%s, the table differs from the documents: it has %d rows, for %d", when, len(got), len(fitting))
+				}
+			}
+			book("ada", "7")
+			book("zoe", "9")
+			sink("at first")
+			_, err := o.db.Exec(`CREATE UNIQUE INDEX by_crane ON bookings ((doc ->> 'crane'))`)
+			f.must(err)
+
+			book("ada", "")
+			book("bea", "7")
+			sink("after a handover")
+			book("bea", "9")
+			book("zoe", "7")
+			sink("after a swap")
+
+			book("zoe", "8")
+			book("ada", "7")
+			var between []api.Edit
+			for i := range api.MaxPageLimit {
+				key := fmt.Sprint("booking/m", i)
+				want[key], between = `{}`, append(between, api.Edit{Op: api.Put, Key: key, Doc: []byte(`{}`)})
+			}
+			_, err = node.Client.Batch(f.ctx, between)
+			f.must(err)
+			sink("after a handover that two pages split")
+
+			book("cleo", "7")
+			book("dot", "9")
+			book("eve", "1")
+			sink("while cranes are booked twice", "booking/cleo", "booking/dot")
+			book("dot", "")
+			book("bea", "")
+			book("ada", "2")
+			sink("once they no longer are")
+		})
+	}
+}
+
 func trySink(f *fleet, o office) {
 	nodes := f.Nodes()
 	home, away := nodes[0], nodes[2]

@@ -48,6 +48,8 @@ type Sink struct {
 	db       *sql.DB
 	postgres bool
 	at       position
+	// midway says that the last page to be applied may not have been the feed's last, so documents may be waiting.
+	midway bool
 }
 
 // position is a table's row in tideline_sinks.
@@ -64,11 +66,11 @@ var tableName = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,62}$`)
 
 // Open does not connect yet. The caller must close the sink.
 func Open(cfg Config) (*Sink, error) {
-	if !tableName.MatchString(cfg.Table) || cfg.Table == "tideline_sinks" {
-		return nil, fmt.Errorf("%w: a table's name is lower-case letters, digits and underscores, and not tideline_sinks", ErrMisuse)
+	if !tableName.MatchString(cfg.Table) || cfg.Table == "tideline_sinks" || cfg.Table == "tideline_waiting" {
+		return nil, fmt.Errorf("%w: a table's name is lower-case letters, digits and underscores, and not tideline_sinks or tideline_waiting", ErrMisuse)
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
-	s := &Sink{cfg: cfg, postgres: strings.HasPrefix(cfg.Database, "postgres://") || strings.HasPrefix(cfg.Database, "postgresql://")}
+	s := &Sink{cfg: cfg, midway: true, postgres: strings.HasPrefix(cfg.Database, "postgres://") || strings.HasPrefix(cfg.Database, "postgresql://")}
 	var err error
 	if s.postgres {
 		s.db, err = sql.Open("pgx", cfg.Database)
@@ -133,14 +135,14 @@ func (s *Sink) step(ctx context.Context) (more bool, err error) {
 	} else if err != nil {
 		return false, err
 	}
-	if next == s.at {
+	if next == s.at && (page.More || !s.midway) {
 		return page.More, nil
 	}
-	err = s.inTransaction(ctx, func(ctx context.Context, tx *sql.Tx) error { return s.apply(ctx, tx, page.Changes, next) })
+	err = s.inTransaction(ctx, func(ctx context.Context, tx *sql.Tx) error { return s.apply(ctx, tx, page, next) })
 	if err != nil {
 		return false, fmt.Errorf("write to the table %s: %w", s.cfg.Table, err)
 	}
-	s.at = next
+	s.at, s.midway = next, page.More
 	return page.More, nil
 }
 

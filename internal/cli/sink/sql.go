@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -24,8 +25,10 @@ func (s *Sink) prepare(ctx context.Context, tx *sql.Tx) error {
 	}
 	const positions = `CREATE TABLE IF NOT EXISTS tideline_sinks (
 		name TEXT PRIMARY KEY, prefix TEXT NOT NULL, since TEXT NOT NULL, pass BIGINT NOT NULL, complete BOOLEAN NOT NULL)`
-	if _, err := tx.ExecContext(ctx, positions); err != nil {
-		return err
+	for _, statement := range []string{positions, makeWaiting} {
+		if _, err := tx.ExecContext(ctx, statement); err != nil {
+			return err
+		}
 	}
 	var found int
 	if err := tx.QueryRowContext(ctx, lookUp, s.cfg.Table).Scan(&found); err != nil {
@@ -39,6 +42,9 @@ func (s *Sink) prepare(ctx context.Context, tx *sql.Tx) error {
 		const start = `INSERT INTO tideline_sinks VALUES ($1, $2, '', 1, FALSE)
 			ON CONFLICT (name) DO UPDATE SET prefix = excluded.prefix, since = '', pass = 1, complete = FALSE`
 		if _, err := tx.ExecContext(ctx, start, s.cfg.Table, s.storableKey(s.cfg.Prefix)); err != nil {
+			return err
+		}
+		if _, err := s.takeWaiting(ctx, tx, 1); err != nil {
 			return err
 		}
 	}
@@ -55,7 +61,7 @@ func (s *Sink) prepare(ctx context.Context, tx *sql.Tx) error {
 }
 
 // apply writes a page's changes, and moves the sink's position from s.at to next.
-func (s *Sink) apply(ctx context.Context, tx *sql.Tx, changes []api.Change, next position) error {
+func (s *Sink) apply(ctx context.Context, tx *sql.Tx, page api.Changes, next position) error {
 	// The position moves only from where this sink believes it to be. That catches a second
 	// sink on the same table, and a database that has lost commits or been restored.
 	moved, err := tx.ExecContext(ctx, `UPDATE tideline_sinks SET since = $1, pass = $2, complete = $3 WHERE name = $4 AND since = $5 AND pass = $6`,
@@ -66,60 +72,101 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, changes []api.Change, next
 	if rows, err := moved.RowsAffected(); err != nil || rows != 1 {
 		return errors.Join(errors.New("its position is not where this sink left it"), err)
 	}
-	if err := s.writeWhatFits(ctx, tx, changes, next.pass); err != nil {
+	if s.postgres { // a refusal at the commit would not say which document it is for
+		if _, err := tx.ExecContext(ctx, `SET CONSTRAINTS ALL IMMEDIATE`); err != nil {
+			return err
+		}
+	}
+	var gone, docs []api.Change
+	for _, change := range page.Changes {
+		if change.Key = s.storableKey(change.Key); change.Deleted {
+			gone = append(gone, change)
+		} else {
+			change.Doc = []byte(s.storableDoc(change.Doc))
+			docs = append(docs, change)
+		}
+	}
+	if err := s.forgetWaiting(ctx, tx, slices.Concat(gone, docs)); err != nil {
+		return err
+	}
+	if err := s.deleteRows(ctx, tx, gone); err != nil {
+		return err
+	}
+	if err := s.writeWhatFits(ctx, tx, docs, next.pass); err != nil {
 		return err
 	}
 	if next.complete && !s.at.complete {
-		_, err = tx.ExecContext(ctx, `DELETE FROM `+s.table()+` WHERE pass < $1`, next.pass)
+		// The old row of a document that waits may yet be updated, and keep the columns that others have added.
+		const sweep = ` WHERE pass < $1 AND key NOT IN (SELECT key FROM tideline_waiting WHERE name = $2 AND pass = $1)`
+		if _, err := tx.ExecContext(ctx, `DELETE FROM `+s.table()+sweep, next.pass, s.cfg.Table); err != nil {
+			return err
+		}
 	}
-	return err
+	if page.More {
+		return nil
+	}
+	return s.writeWaiting(ctx, tx, next.pass)
 }
 
-// writeWhatFits leaves out a document that the database refuses for its data, so that it does not hold up all later ones.
-func (s *Sink) writeWhatFits(ctx context.Context, tx *sql.Tx, changes []api.Change, pass int64) error {
+// writeWhatFits leaves out a document that the database refuses, so that it does not hold up all later ones.
+// Here and below, keys and documents are as the database stores them.
+func (s *Sink) writeWhatFits(ctx context.Context, tx *sql.Tx, docs []api.Change, pass int64) error {
+	if len(docs) == 0 {
+		return nil
+	}
 	if _, err := tx.ExecContext(ctx, `SAVEPOINT part`); err != nil {
 		return err
 	}
-	refusal := s.write(ctx, tx, changes, pass)
-	if !isRefusedForItsData(refusal) || len(changes) == 1 && changes[0].Deleted {
+	ending, refusal := `RELEASE SAVEPOINT part`, s.writeRows(ctx, tx, docs, pass)
+	if isRefusedForItsData(refusal) || breaksAConstraint(refusal) {
+		ending = `ROLLBACK TO SAVEPOINT part; ` + ending
+	} else if refusal != nil {
 		return refusal
 	}
-	if _, err := tx.ExecContext(ctx, `ROLLBACK TO SAVEPOINT part`); err != nil {
+	if _, err := tx.ExecContext(ctx, ending); err != nil || refusal == nil {
 		return err
 	}
-	if half := len(changes) / 2; half > 0 {
-		if err := s.writeWhatFits(ctx, tx, changes[:half], pass); err != nil {
+	if half := len(docs) / 2; half > 0 {
+		if err := s.writeWhatFits(ctx, tx, docs[:half], pass); err != nil {
 			return err
 		}
-		return s.writeWhatFits(ctx, tx, changes[half:], pass)
+		return s.writeWhatFits(ctx, tx, docs[half:], pass)
 	}
-	s.cfg.Log.Error("the database refuses a document, so the table has no row for it until it changes", "key", changes[0].Key, "error", refusal)
-	return s.write(ctx, tx, []api.Change{{Key: changes[0].Key, Deleted: true}}, pass) // an older row would pass for the present one
+	if breaksAConstraint(refusal) {
+		return s.putAside(ctx, tx, docs[0], pass)
+	}
+	s.cfg.Log.Error("the database refuses a document, so the table has no row for it until it changes", "key", docs[0].Key, "error", refusal)
+	return s.deleteRows(ctx, tx, docs) // an older row would pass for the present one
 }
 
-func (s *Sink) write(ctx context.Context, tx *sql.Tx, changes []api.Change, pass int64) error {
-	// A page names each key once, so all its documents can go in one statement, and all its deletes in another.
-	var upserts, deletes []string
-	var upsertArgs, deleteArgs []any
-	for _, change := range changes {
-		if change.Deleted {
-			deleteArgs = append(deleteArgs, s.storableKey(change.Key))
-			deletes = append(deletes, fmt.Sprintf("$%d", len(deleteArgs)))
-		} else {
-			upsertArgs = append(upsertArgs, s.storableKey(change.Key), s.storableDoc(change.Doc))
-			upserts = append(upserts, fmt.Sprintf("($%d, $%d, %d)", len(upsertArgs)-1, len(upsertArgs), pass))
-		}
+// writeRows needs only one statement, since a page names each key once.
+func (s *Sink) writeRows(ctx context.Context, tx *sql.Tx, docs []api.Change, pass int64) error {
+	var rows []string
+	var args []any
+	for _, doc := range docs {
+		args = append(args, doc.Key, string(doc.Doc))
+		rows = append(rows, fmt.Sprintf("($%d, $%d, %d)", len(args)-1, len(args), pass))
 	}
-	if len(upserts) > 0 {
-		statement := `INSERT INTO ` + s.table() + ` (key, doc, pass) VALUES ` + strings.Join(upserts, ", ") +
-			` ON CONFLICT (key) DO UPDATE SET doc = excluded.doc, pass = excluded.pass`
-		if _, err := tx.ExecContext(ctx, statement, upsertArgs...); err != nil {
-			return err
-		}
-	}
-	if len(deletes) == 0 {
+	_, err := tx.ExecContext(ctx, `INSERT INTO `+s.table()+` (key, doc, pass) VALUES `+strings.Join(rows, ", ")+
+		` ON CONFLICT (key) DO UPDATE SET doc = excluded.doc, pass = excluded.pass`, args...)
+	return err
+}
+
+func (s *Sink) deleteRows(ctx context.Context, tx *sql.Tx, changes []api.Change) error {
+	if len(changes) == 0 {
 		return nil
 	}
-	_, err := tx.ExecContext(ctx, `DELETE FROM `+s.table()+` WHERE key IN (`+strings.Join(deletes, ", ")+`)`, deleteArgs...)
+	list, args := keyList(changes)
+	_, err := tx.ExecContext(ctx, `DELETE FROM `+s.table()+` WHERE key IN `+list, args...)
 	return err
+}
+
+// keyList adds the keys to a statement's arguments, and returns the list that stands for them.
+func keyList(changes []api.Change, args ...any) (string, []any) {
+	var places []string
+	for _, change := range changes {
+		args = append(args, change.Key)
+		places = append(places, fmt.Sprintf("$%d", len(args)))
+	}
+	return "(" + strings.Join(places, ", ") + ")", args
 }
