@@ -126,6 +126,10 @@ func (s *Server) refuse(w http.ResponseWriter, r *http.Request, err error) {
 		w.Header().Set("Retry-After", "1")
 	}
 	body, _ := marshal(problem) // strings and numbers always encode
+	if problem.Status == http.StatusServiceUnavailable && isEventSource(r) {
+		putOffWatch(w, body)
+		return
+	}
 	send(w, problem.Status, problemType, body)
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -12,6 +13,18 @@ import (
 	"github.com/tidewater-freight/tideline/internal/server/token"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
+
+func TestAnEventSourceIsToldToTryAgainWhileTheNodeJoins(t *testing.T) {
+	alpha := alone(t)
+	alpha.Stop()
+	beta := caller{t, alpha.Join("beta")}
+	stream, err := io.ReadAll(beta.watch("", "Accept: text/event-stream").lines)
+	if err != nil || !regexp.MustCompile(`^retry: 1000\n: .*"code":"joining".*\n\n$`).Match(stream) {
+		t.Errorf("the stream is %q, %v", stream, err)
+	}
+	beta.do("GET /v1/watch?docs=maybe", "", "Accept: text/event-stream").refused(400, "bad_request")
+	beta.do("GET /v1/docs", "", "Accept: text/event-stream").refused(503, "joining")
+}
 
 func TestJoiningThenAMember(t *testing.T) {
 	alpha := alone(t)
