@@ -433,6 +433,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | security | [Any token that may read could make a node ask the swarm to confirm its data, as often as it liked](bug-read-token-restarts-a-handover.md) |
 | 3 | crash or hang | [A request to compact was never answered at a depot that was cut off between a decision and its snapshot](bug-compact-hangs-at-a-depot-cut-off-in-mid-rollout.md) |
 | 3 | crash or hang | [Two removals at different depots, each allowed by itself, could leave a swarm that could not compact](bug-concurrent-removals-end-compaction.md) |
+| 3 | crash or hang | [A removal that was cut short unseated a sound voter, so the loss of one depot in three ended compaction](bug-cut-short-removal-unseats-a-sound-voter.md) |
 | 3 | crash or hang | [Documents stayed refused as `repairing` though their damaged table was gone](bug-keys-stay-withheld-after-their-damaged-table-is-dropped.md) |
 | 3 | crash or hang | [A founder that lagged behind busy members did not vote, so a sound swarm could not make its first epoch](bug-lagging-founder-never-votes.md) |
 | 3 | crash or hang | [A depot that lags, and is asked to compact, can seat a newcomer that has been removed](bug-lagging-proposer-seats-a-removed-newcomer.md) |
@@ -459,6 +460,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A damaged depot went on refusing documents after a peer had brought their writes back](bug-documents-withheld-after-their-writes-are-back.md) |
 | 3 | broken promise | [An expired counter's entry has increments that raced nothing, beside those that raced the deadline](bug-due-increments-are-listed-with-those-that-raced.md) |
 | 3 | broken promise | [An edit shows in spite of a delete that it raced, if an epoch has brought back a creation that was quarantined when the delete was made](bug-edit-outlives-a-delete-in-a-creation-that-came-back.md) |
+| 3 | broken promise | [A depot that once failed to store a proposed epoch kept its neighbour stale for good](bug-failed-fetch-of-a-proposal-leaves-a-depot-stuck.md) |
 | 3 | broken promise | [A compaction adds values to an expired document's quarantine entries, or takes some off](bug-fold-changes-what-an-expired-document-lists.md) |
 | 3 | broken promise | [A compaction lists, as `expired`, increments that were due to go with their document](bug-fold-lists-increments-that-were-due.md) |
 | 3 | broken promise | [A fourth hub ended the alarm about too few hubs, but took none of the load](bug-fourth-hub-is-given-no-load.md) |

@@ -15,7 +15,7 @@ A proposer names the voters from its own roster. A removal asks a majority about
 ## The fix
 
 A draft that changes the seats gets no hash until a majority of the voters has *cleared* it, which they do during the fold. A voter objects instead if the list names a depot that it knows to be leaving.
-The ballot then stalls, and whoever takes it over drafts afresh. If that one knows no better, it keeps the seats as they are. A proposer now leaves out any depot whose removal has been begun, with a seat or without.
+The ballot then stalls, and whoever takes it over drafts afresh. If that one knows no better, it keeps the seats as they are.
 
 A removal asks a majority about drafts once a majority knows of it. One voter is in both that majority and the one that clears. If it saw the draft first, the removal is checked against the draft. If not, it objects.
 So every removal of a depot on a proposed list has seen that list, and the last of them knows of all the others.
@@ -28,7 +28,7 @@ A voter keeps the drafts that it has seen in memory only, and learns them again 
 
 ## What it cost
 
-Compaction's frames are version 4, and carry a bit for each voter while a change of seats is reviewed. A draft that is disputed wastes its fold. A voter whose removal is begun and then refused may be without its seat for one epoch.
+Compaction's frames are version 4, and carry a bit for each voter while a change of seats is reviewed. A draft that is disputed wastes its fold. The fix at first [unseated a voter whose removal was only begun](bug-cut-short-removal-unseats-a-sound-voter.md).
 
 ## The test
 

@@ -66,3 +66,25 @@ func TestAFoldOfManyTransactionsDoesNotGiveWayToClients(t *testing.T) {
 	a.cfg.MaxUndecided, a.busyFor = 2, time.Hour
 	a.compactNow()
 }
+
+func TestADepotThatOnceFailedToStoreAProposalIsNotStuckForEver(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, b, c := s[0], s[1], s[2]
+	for i := range 2000 {
+		a.increment(fmt.Sprint("k", i))
+	}
+	awaitCurrent(s...)
+	b.foldTakes = time.Second
+	a.Compact(func(epoch.ID, error) {})
+	b.await("it folds", func() bool { return b.foldBegun })
+	c.node.Crash()
+	b.disk.FailFrom(1)
+	b.await("it cannot store the proposal", func() bool { return b.rejoin.Progress().Failure != nil })
+	a.node.Crash()
+	b.world.Run(time.Second)
+	b.disk.Heal()
+	b.world.Run(time.Minute)
+	if b.stuck() {
+		t.Error("b tells its neighbours that it cannot store their changes")
+	}
+}

@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 )
 
-// A removal that is cut short leaves its intent on the roster, and that keeps a member from its seat. No time can
+// A removal that is cut short leaves its intent on the roster, and that keeps a newcomer from its seat, or all seats as they are. No time can
 // end it, since the remover may have finished, and have yet to pass that on. So it lasts until the remover is back, or is
 // itself removed, or an operator finishes the removal. Meanwhile it is an alarm.
 
@@ -78,7 +78,7 @@ func (r *Replica) dropDeadIntents() {
 func (r *Replica) intentAlarms() (alarms []string) {
 	for _, intent := range r.members.intents.open {
 		if r.host.Now().Sub(intent.seenAt) > unfinishedAfter {
-			alarms = append(alarms, fmt.Sprintf("%[1]s began to remove %[2]s and has not been heard to finish, so no epoch gives %[2]s a vote. "+
+			alarms = append(alarms, fmt.Sprintf("%[1]s began to remove %[2]s and has not been heard to finish, so no epoch gives %[2]s a vote, or changes the voters if it has one. "+
 				"To finish it, run: tideline members remove %[2]s. To take it back, bring %[1]s back, or remove that one if it is gone for good",
 				r.depotOf(intent.remover), intent.member))
 		}

@@ -30,6 +30,8 @@ type members struct {
 	newcomers []epoch.Voter
 	// replaced are the voters that have been removed, if there are newcomers.
 	replaced []epoch.Voter
+	// vacancy says that a voter has been removed, and that the next epoch would take its seat away.
+	vacancy  bool
 	deferral deferral
 	intents  intents
 	// unread says that the roster has not been read since the node started.
@@ -51,13 +53,16 @@ func (m *members) countVoters(manifest *snapshot.Manifest) {
 	if manifest == nil {
 		return
 	}
-	all := slices.Concat(manifest.Voters, m.list.NextVoters(manifest.Voters))
+	next := m.list.NextVoters(manifest.Voters)
+	isRemoved := func(v epoch.Voter) bool { return m.list.Find(v.Name).Removed }
+	m.vacancy = slices.ContainsFunc(manifest.Voters, isRemoved) && len(next) > 0 && !namesALeaver(next, m.list)
+	all := slices.Concat(manifest.Voters, next)
 	slices.SortStableFunc(all, func(a, b epoch.Voter) int { return strings.Compare(a.Name, b.Name) })
 	m.counted = slices.CompactFunc(all, func(a, b epoch.Voter) bool { return a.Name == b.Name })
 	m.newcomers = slices.DeleteFunc(slices.Clone(m.counted), func(v epoch.Voter) bool { return epoch.Seat(manifest.Voters, v.Name) >= 0 })
 	m.replaced = nil
 	if len(m.newcomers) > 0 {
-		m.replaced = slices.DeleteFunc(slices.Clone(manifest.Voters), func(v epoch.Voter) bool { return !m.list.Find(v.Name).Removed })
+		m.replaced = slices.DeleteFunc(slices.Clone(manifest.Voters), func(v epoch.Voter) bool { return !isRemoved(v) })
 	}
 }
 

@@ -164,3 +164,52 @@ func TestARemovalWhoseDepotNeverReturnsIsAnAlarmUntilThatIsRemoved(t *testing.T)
 		t.Errorf("the voters are %v, and the alarms %q", status.Voters, status.Alarms)
 	}
 }
+
+func TestARemovalThatIsCutShortUnseatsNoVoter(t *testing.T) {
+	for _, names := range [][]string{{"a", "b", "c"}, {"a", "b", "c", "d"}} {
+		s := votersAndNewcomers(t, 3, names...)
+		a, remover := s[0], s[2]
+		_, err := remover.Front().BeginRemoval(t.Context(), "b")
+		must(t, err)
+		a.world.Run(5 * time.Second)
+		remover.node.Crash()
+		a.world.Run(time.Minute)
+		folds := a.Stats().Folds
+		must(t, a.tryToCompact())
+		a.world.Run(time.Minute)
+		if voters := a.voterNames(); !slices.Equal(voters, names[:3]) || a.Stats().Folds != folds+1 {
+			t.Fatalf("after %d folds the voters are %v", a.Stats().Folds-folds, voters)
+		}
+		must(t, a.tryToCompact())
+	}
+}
+
+func TestARemovalBringsTheNextEpochForward(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, b := s[0], s[1]
+	for _, d := range s {
+		d.compactEvery = time.Hour
+		d.restartOn(d.disk)
+		awaitCurrent(s...)
+	}
+	before := a.epoch.Number
+	must(t, a.remove("c"))
+	if a.world.Run(5 * time.Minute); a.epoch.Number != before+1 {
+		t.Errorf("%d epochs followed", a.epoch.Number-before)
+	}
+	b.restartOn(b.disk)
+	awaitCurrent(a, b)
+	must(t, a.tryToCompact())
+}
+
+func TestTheAlarmAfterARemovalAndARestartAsksOnlyForAVouch(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, b := s[0], s[1]
+	must(t, a.remove("c"))
+	b.restartOn(b.disk)
+	a.world.Run(time.Minute)
+	_ = a.tryToCompact() // whatever it answers, the alarm must be true
+	if a.world.Run(time.Minute); a.hasAlarm("Bring back") || !a.hasAlarm("members vouch") {
+		t.Errorf("the alarms are %q", a.Status(false).Alarms)
+	}
+}

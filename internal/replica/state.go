@@ -90,7 +90,8 @@ func (r *Replica) noteFlow() {
 	if now.Sub(r.sync.storing.at) < rollCallEvery {
 		return
 	}
-	onItsWay := r.epochs.unreadable == "" && r.rejoin.Progress().Failure == nil
+	// A mere proposal holds back no change, and its fetch may never have another range to store.
+	onItsWay := r.epochs.unreadable == "" && (!r.epochs.fetching || r.rejoin.Progress().Failure == nil)
 	r.sync.storing = finding{at: now, holds: onItsWay && r.store.Health().Failure == nil && r.store.RoomForPeers() == nil}
 	if r.sync.storing.holds {
 		r.sync.storedAt = now

@@ -60,6 +60,8 @@ type Store interface {
 	NextVoters() []epoch.Voter
 	// MaySeat reports that none of these is known to be leaving the swarm.
 	MaySeat([]epoch.Voter) bool
+	// Removed reports that a depot has been shut out of the swarm.
+	Removed(name string) bool
 	// NextFormat is the newest snapshot format that every member can build.
 	NextFormat() epoch.Format
 	// Holds reports whether the snapshot is verified and durable here.

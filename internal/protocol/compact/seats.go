@@ -61,7 +61,12 @@ func (c *Compact) chooseVoters() []epoch.Voter {
 	if !slices.ContainsFunc(c.drafts, func(d *draft) bool { return c.disputed(d) && epoch.SameSeats(d.value.Voters, next) }) {
 		return next
 	}
-	kept := slices.Clone(c.voters)
+	return KeepSeats(c.voters, next)
+}
+
+// KeepSeats returns the present voters, under the writers that next has for them.
+func KeepSeats(present, next []epoch.Voter) []epoch.Voter {
+	kept := slices.Clone(present)
 	for seat, v := range kept {
 		kept[seat].Writer = paxos.Term{Seats: next}.Writer(v)
 	}

@@ -172,13 +172,16 @@ func (c *Compact) stall() string {
 
 // explainShortfall says what would turn these promises into a quorum.
 func (c *Compact) explainShortfall(promises paxos.VoteSet) string {
-	silent := c.voterNames(func(seat int) bool { return !promises.Has(seat) })
-	text := fmt.Sprintf("%d of %d voters answered, and %d are needed. Bring back %s (out of touch, or still joining). ",
-		promises.Count(), len(c.voters), c.node.Rule().Needed(promises), listSome(silent))
+	silent := c.voterNames(func(seat int) bool { return !promises.Has(seat) && !c.store.Removed(c.voters[seat].Name) })
+	text := fmt.Sprintf("%d of %d voters answered, and %d are needed. ", promises.Count(), len(c.voters), c.node.Rule().Needed(promises))
+	lead := "The rest have been removed. Since"
+	if len(silent) > 0 {
+		text, lead = text+fmt.Sprintf("Bring back %s (out of touch, or still joining). ", listSome(silent)), "Or, since"
+	}
 	if 2*promises.Count() <= len(c.voters) {
 		return text + "If they are gone for good, run: tideline refound"
 	}
-	return text + fmt.Sprintf("Or, since a majority would do had these not restarted: %s, "+
+	return text + lead + fmt.Sprintf(" a majority would do had these not restarted: %s, "+
 		"run this for each whose disk was never restored or replaced: tideline members vouch NAME", listSome(c.voterNames(promises.Unsure)))
 }
 

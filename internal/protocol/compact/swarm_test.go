@@ -255,6 +255,8 @@ func (d *depot) Holds(id epoch.ID) bool { return d.shelf[id] }
 
 func (d *depot) MaySeat([]epoch.Voter) bool { return !d.objects }
 
+func (d *depot) Removed(string) bool { return false }
+
 func (d *depot) NextVoters() (voters []epoch.Voter) {
 	for _, o := range d.swarm.Members {
 		voters = append(voters, epoch.Voter{Name: o.Name, Writer: o.writer})

@@ -186,12 +186,12 @@ func (r Roster) Find(name string) Member {
 // It keeps those that are away, since dropping them would shrink the quorum at every
 // split. It adds nobody who is still joining: a joining node counts toward no majority,
 // so a crowd of them could leave the swarm without the majority that lets them in.
-// It leaves out any whose removal has been begun, which might then hold a seat and never vote.
+// It adds nobody whose removal has been begun, who might then hold a seat and never vote.
 func (r Roster) NextVoters(present []epoch.Voter) []epoch.Voter {
 	var voters []epoch.Voter
 	for _, m := range r {
-		mustWait := m.Joining && epoch.Seat(present, m.Name) < 0
-		if m.Votes && !m.IsLeaving() && !mustWait {
+		mustWait := (m.Joining || m.IsLeaving()) && epoch.Seat(present, m.Name) < 0
+		if m.Votes && !m.Removed && !mustWait {
 			voters = append(voters, epoch.Voter{Name: m.Name, Writer: clock.WriterID(m.Writer)})
 		}
 	}
