@@ -1,6 +1,7 @@
 package crdt
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"regexp"
@@ -124,4 +125,75 @@ func TestAFoldDoesNotChangeWhatIsListed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { play(t, seed, briefHolds) })
 	}
+}
+
+// renewOrAdd makes a write that may change the deadline. Every value is unique, and so is every sum of increments.
+func (s *swarm) renewOrAdd(r *replica, n int, ttls []int64, claims bool) {
+	op, body := Increment, fmt.Sprintf(`{"n":%d}`, 1<<n)
+	if s.rng.IntN(2) == 0 {
+		op, body = Patch, fmt.Sprintf(`{"v%d":1}`, n)
+	}
+	s.writeUnsure(r, op, body, claims && s.rng.IntN(4) == 0, ttls[s.rng.IntN(len(ttls))])
+}
+
+// listedOnceExpired is the values that a document's deadline will leave in the quarantine, whoever wrote them.
+func listedOnceExpired(s *State, at int64) map[string]int64 {
+	listed := map[string]int64{}
+	for _, h := range s.At(at).Quarantine() {
+		var values map[string]int64
+		if err := json.Unmarshal(h.JSON(), &values); err != nil {
+			panic(err)
+		}
+		for name, n := range values {
+			if h.Reason != Orphaned { // only an epoch makes it one
+				listed[name] += n
+			}
+		}
+	}
+	return listed
+}
+
+// This one compares sums, and also across folds of cuts that lack some changes.
+func TestAFoldDoesNotChangeWhatADeadlineLists(t *testing.T) {
+	seeds(t, 2000, func(t *testing.T, seed uint64) {
+		s := newSwarm(t, seed, 4)
+		soon, claims, merged := seed%2 == 1, seed%4 >= 2, seed%8 >= 4
+		ttls := []int64{0, 0, 0, never, day, 2 * day}
+		if soon {
+			ttls = []int64{0, 0, 0, never, 8000, 16_000}
+		}
+		if !merged {
+			s.must(s.anyone(), Put, `{}`)
+			s.heal()
+		}
+		compact := func(r *replica) {
+			later := s.now + 3*day
+			before := listedOnceExpired(r.state(), later)
+			s.compact(r)
+			if after := listedOnceExpired(r.state(), later); !maps.Equal(before, after) {
+				t.Fatalf("%v\nbecame\n%v", before, after)
+			}
+		}
+		for n := range 10 + s.rng.IntN(50) {
+			switch r, dice := s.anyone(), s.rng.IntN(100); {
+			case dice < 30:
+				s.renewOrAdd(r, n, ttls, claims)
+			case dice < 45:
+				s.send(s.anyone(), r, s.anyone().writer, false)
+			case dice < 75:
+				s.sync(s.anyone(), r)
+			case dice >= 85 || r.epoch != s.newest:
+				s.catchUp(r)
+			default:
+				compact(r)
+			}
+		}
+		for range 3 {
+			s.heal()
+			compact(s.replicas[0])
+			for _, r := range s.replicas {
+				s.catchUp(r)
+			}
+		}
+	})
 }

@@ -615,10 +615,12 @@ func TestRestoringOneMemberOfABeatenObjectKeepsTheOthers(t *testing.T) {
 func TestAConfirmationDoesNotGoByAKeepersOldWord(t *testing.T) {
 	s := newSwarm(t)
 	s.list("k/", 20)
-	keeper, _ := s.awaitCopied()
-	s.must(nil, keeper.Node.Superseded().LoseCopies())
+	s.awaitCopied()
+	first, second := s.alpha.Node.Superseded(), s.beta.Node.Superseded() // both keep it, and either would make two disks
+	s.must(nil, first.LoseCopies())
+	s.must(nil, second.LoseCopies())
 	list := s.gamma.Node.Superseded()
-	if !list.ConfirmCopies(t.Context()) || keeper.Node.Superseded().Copies() == 0 {
-		t.Error("the list is said to be on two disks, and its keeper has no copy")
+	if !list.ConfirmCopies(t.Context()) || first.Copies()+second.Copies() == 0 {
+		t.Error("the list is said to be on two disks, and no keeper has a copy")
 	}
 }

@@ -102,6 +102,7 @@ var stories = []struct {
 	{"a set takes an increment that it had not seen", NothingLost, func(s *story, bad bool) { s.raceMeter(pick(bad, 4, 0)) }},
 	{"an increment outlives the set that saw it", NothingInvented, func(s *story, bad bool) { s.raceMeter(pick(bad, 4, 6)) }},
 	{"two sets take an increment that neither had seen", NothingLost, func(s *story, bad bool) { s.setMeterTwice(false, pick(bad, 2, 0)) }},
+	{"an increment is lost that came after both sets", NothingLost, func(s *story, bad bool) { s.addAfterTwoSets(pick(bad, 2, 0)) }},
 	{"a second set brings back an increment that the first took", NothingInvented, func(s *story, bad bool) { s.setMeterTwice(true, pick(bad, 0, 2)) }},
 	{"a conditional delete that lost is not listed", OneClaimStands, func(s *story, bad bool) {
 		s.raceTaken()

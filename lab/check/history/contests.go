@@ -175,20 +175,19 @@ func (r race) standingSet(d Doc) *write {
 // mayHaveTaken reports whether a set can have seen an increment, or another set that can have taken it.
 // Changes travel by different routes, so a node may have the earlier set without the increments that it took.
 func (r race) mayHaveTaken(set, increment *write) bool {
-	past := []*write{set}
-	for i := 0; i < len(past); i++ {
-		for _, w := range r.rivals {
-			_, surelyUnseen := r.boundsOnSeen(past[i], w)
-			switch {
-			case surelyUnseen:
-			case w == increment:
-				return true
-			case w.Method == http.MethodPatch && !slices.Contains(past, w):
-				past = append(past, w)
-			}
+	return set != nil && r.mayLeadTo([]*write{set}, increment)
+}
+
+// mayLeadTo extends a chain of sets, each of which may have seen the next. None saw what was sent after any had been answered.
+func (r race) mayLeadTo(chain []*write, increment *write) bool {
+	return slices.ContainsFunc(r.rivals, func(w *write) bool {
+		_, surelyUnseen := r.boundsOnSeen(chain[len(chain)-1], w)
+		rulesOut := func(set *write) bool { return set == w || set.acked() && set.result.End < w.Start }
+		if surelyUnseen || slices.ContainsFunc(chain, rulesOut) {
+			return false
 		}
-	}
-	return false
+		return w == increment || w.Method == http.MethodPatch && r.mayLeadTo(append(chain, w), increment)
+	})
 }
 
 // surelyTook reports whether a set is known to have seen an increment, or to have replaced a set that took it.

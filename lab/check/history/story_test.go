@@ -194,6 +194,17 @@ func (s *story) setMeterTwice(firstSawIt bool, n int) {
 	s.end(doc("meter/k", meter(2*MeterUnit+n, `"a":1,"b":1,"c":1`)), "")
 }
 
+// addAfterTwoSets increments a Meter key after two sets, of which the first was not read back. It ends with n more.
+func (s *story) addAfterTwoSets(n int) {
+	meter := func(n int, by string) string { return fmt.Sprintf(`{"n":%d,"by":{%s}}`, n, by) }
+	s.patch(2, "meter/k", meter(MeterUnit, `"c":1`))
+	s.read(1, "meter/k", meter(MeterUnit, `"c":1`))
+	s.patch(1, "meter/k", meter(2*MeterUnit, `"b":1`))
+	s.read(1, "meter/k", meter(2*MeterUnit, `"b":1,"c":1`))
+	s.increment(0, "meter/k", meter(2, `"a":1`))
+	s.end(doc("meter/k", meter(2*MeterUnit+n, `"a":1,"b":1,"c":1`)), "")
+}
+
 // hammer has a node patch a Hot key, and read back the given document.
 func (s *story) hammer(node, n int, back string) {
 	s.patch(node, "hot/k", fmt.Sprintf(`{"v":"%c/%d","%[1]c":{"n":%[2]d}}`, 'a'+node, n))
