@@ -1,32 +1,33 @@
-# A depot whose writes nearly fill a thin uplink for a minute can take three more to send them
+# A geostationary depot whose writes nearly fill its uplink can take over a minute more to send them
 
 **Status:** open
 
 **Rank:** 3, broken promise
 
-**Exposed:** A depot with under about 500 kbit/s up, whose writes would fill a quarter of that or more, for a minute or longer. Nothing is lost.
+**Exposed:** A depot on a geostationary link whose own writes fill three quarters of its uplink or more, for a minute or longer. Nothing is lost.
 
 **Found by:** a developer, in the simulator, while trying to break the fix for bursts.
 
 ## How it showed
 
 At 256 kbit/s, a depot stored ten documents of 4 kB a second for a minute. One copy of them would just have kept pace. Its eight neighbours had them 177 s after the last, and it sent four copies.
-At 64 and 128 kbit/s, on geostationary paths, two of eight such streams took 72 and 77 s beyond their last write, and two more were too large for the link in any case.
 
 ## The cause
 
-An uplink that has shown 32 KiB a second counts as ample, and is then given every change for every neighbour, however far it falls behind.
-On a thinner one, [a burst](bug-thin-uplink-sends-small-writes-to-every-neighbour.md) becomes a run. But streaming resumes after each, and successive runs overlap.
+An uplink that had shown 32 KiB a second counted as ample, and was then given every change for every neighbour, however far it fell behind.
 
 ## The fix
 
-Rationing those runs however small they are was built and kept. It took one case from 133 s to 49, and made several others slower.
-What is left to try is to bound the frames on their way by the measured rate on every uplink, and not only on a thin one. That changes live sync on sound links, and needs measuring at full size.
+That cause has been removed. Frames are now timed and bounded, [as a burst's are](bug-thin-uplink-sends-small-writes-to-every-neighbour.md), until the uplink has shown 192 KiB a second. The runs that take their place are rationed however small they are.
+
+Of 84 simulated loads on uplinks from 64 kbit/s to 3 Mbit/s, 78 now spread within a minute of the last write. One took just 60 s. The other five, on geostationary paths with the uplink 75 to 96% full, took 64 to 97 s.
+They still send over two copies, since streaming resumes after each run, and a neighbour that waits for a piece asks the writer again.
+What is left to try is to go on by runs alone, each from the end of the last, until the depot has caught up.
 
 ## What it cost
 
-Nothing yet.
+A depot on a geostationary link that sends more than 8 kB a second of its own changes pays a ping for each frame. When its rate leaps, some changes wait a few seconds, or go as a run.
 
 ## The test
 
-The reproduction is `lab/bugs/testdata/steady-writes-outrun-a-thin-uplink`, which is simulated.
+`TestWritesThatNearlyFillAThinUplinkHaveSpreadAMinuteAfterTheLast`, in `internal/replica`, has what is fixed. The reproduction, `lab/bugs/testdata/steady-writes-outrun-a-thin-uplink`, has what is left, and is simulated.

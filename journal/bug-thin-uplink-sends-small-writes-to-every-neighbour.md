@@ -19,7 +19,7 @@ Each neighbour subscribes to a writer at the writer itself, so every change is s
 ## The fix
 
 Once a depot's own changes are 16 KiB ahead of what 64 kbit/s could carry, each of their frames is followed by a ping, as [the blocks of a large write](bug-thin-uplink-sends-a-large-write-many-times-over.md) are (`relay/burst.go`).
-Until the pongs have shown 32 KiB a second, only four seconds of such frames may be on their way, to all neighbours together. Frames to a neighbour that has fallen silent do not count.
+Until the pongs have shown 192 KiB a second, only four seconds of such frames may be on their way, to all neighbours together. Frames to a neighbour that has fallen silent do not count.
 Changes that have waited four seconds go as one run, which begins early enough for every neighbour, and which they share. Nobody is streamed those changes afterwards.
 
 Simulated, the sixty writes take 29 s and 1.3 copies. On geostationary paths they take 37 s, against 168.
@@ -30,8 +30,8 @@ At first each neighbour got a run from its own place, and one that asked again w
 
 ## What it cost
 
-On a sound link, the first burst in five minutes waits for the measurement. With no delay that costs a tenth of a second. Between geostationary depots, 240 kB took 8 to 13 s to reach eight neighbours, against 3 to 7.
-A depot that steadily sends between 8 and 32 kB a second of its own changes pays a ping for each frame, about 2% more bytes. No format changed.
+On a sound link, the first burst in five minutes waits for the measurement. With no delay that costs a tenth of a second. Between geostationary depots, 240 kB took 8 to 15 s to reach eight neighbours, against 3 to 7.
+A depot that steadily sends over 8 kB a second of its own changes on such a link pays a ping for each frame, about 2% more bytes. No format changed.
 
 ## The test
 

@@ -87,6 +87,20 @@ func TestABurstOfSmallWritesCrossesAnUnknownThinUplinkAboutOnce(t *testing.T) {
 	}
 }
 
+// One copy of the writes takes three quarters of the uplink.
+func TestWritesThatNearlyFillAThinUplinkHaveSpreadAMinuteAfterTheLast(t *testing.T) {
+	for _, kbit := range []int{256, 512} {
+		t.Run(fmt.Sprint(kbit, " kbit/s"), func(t *testing.T) {
+			swarm := newSwarmOf(t, 9)
+			thin := swarm[8]
+			thin.world.Run(40 * time.Second)
+			thin.node.Path.UplinkBytesPerSec = int64(kbit) * 1000 / 8
+			thin.putPhotosEvery(100*time.Millisecond, 600, kbit*25/2)
+			thin.spread(swarm, time.Minute)
+		})
+	}
+}
+
 func TestSteadySmallWritesAreStreamedOnASoundLinkThoughANeighbourIsSilent(t *testing.T) {
 	swarm := newSwarmOf(t, 9)
 	d := swarm[8]

@@ -11,8 +11,8 @@ import (
 // On a thin uplink the copies would queue in the sockets for minutes, before there was any sign of that.
 //
 // So once own changes go faster than the thinnest uplink could carry them, their frames are timed like the blocks
-// of a run (see package transfer), and only a few seconds of them may be on their way. A sound uplink shows
-// itself ample in a round trip. On any other the rest go as a run, which neighbours share.
+// of a run (see package transfer), and only a few seconds of them may be on their way. That is as many as the uplink has
+// been seen to deliver, or any number once it has shown itself wide. What has to wait for long goes as a run, which neighbours share.
 type burst struct {
 	// sentBytes is what the thinnest uplink would still have queued of own changes, up to a bound.
 	sentBytes float64
@@ -27,7 +27,7 @@ type burst struct {
 
 // isWary reports that a writer's changes are to be streamed only as the uplink delivers them.
 func (o *server) isWary(w *writerState) bool {
-	return w.isOwn && len(o.peers) > 1 && !o.transfer.UplinkIsAmple()
+	return w.isOwn && len(o.peers) > 1 && !o.transfer.UplinkIsWide()
 }
 
 // goesByRun reports that a subscription's next changes are of a burst that the uplink could not stream.
@@ -77,7 +77,7 @@ func (o *server) resumeHeld() bool {
 	return true
 }
 
-// reviewBurst gives runs to the subscriptions that have waited too long for the uplink to show itself ample.
+// reviewBurst gives runs to the subscriptions that have waited too long for the uplink.
 func (o *server) reviewBurst(now time.Time) {
 	b := &o.burst
 	b.sentBytes = max(0, b.sentBytes-thinnestBytesPerSec*now.Sub(b.drainedAt).Seconds())

@@ -50,25 +50,28 @@ func (t *Transfer) provenBytesPerSec() float64 {
 // UplinkIsAmple reports that the uplink has lately been seen to deliver enough for large writes to be streamed.
 func (t *Transfer) UplinkIsAmple() bool { return t.provenBytesPerSec() >= ampleBytesPerSec }
 
+// UplinkIsWide reports that it has lately been seen to deliver so much that streamed changes need not be timed.
+func (t *Transfer) UplinkIsWide() bool { return t.provenBytesPerSec() >= wideBytesPerSec }
+
 // mayClog is false for a set that goes to one peer only. That asks for nothing twice, and for no more than its link delivers.
 func (s *Set) mayClog() bool {
 	return (s.Clogs || len(s.firstSent)*s.PieceBytes > leastFlyingBytes) && len(s.members) > 1
 }
 
-func (s *Set) isRationed() bool { return s.mayClog() && !s.t.UplinkIsAmple() }
+func (s *Set) isRationed() bool {
+	return s.mayClog() && (!s.t.UplinkIsAmple() || s.Clogs && !s.t.UplinkIsWide())
+}
 
 // isGauged reports whether a set's blocks are to be timed. They are on an ample uplink too, before its proof runs out.
 func (s *Set) isGauged() bool {
-	return s.mayClog() && s.t.wantsProof()
+	return s.isRationed() || s.mayClog() && s.t.proofIsOld()
 }
 
-func (t *Transfer) wantsProof() bool {
-	return !t.UplinkIsAmple() || t.host.Now().Sub(t.gauge.seenAt) > proofLasts/2
-}
+func (t *Transfer) proofIsOld() bool { return t.host.Now().Sub(t.gauge.seenAt) > proofLasts/2 }
 
-// TimeFrame has a frame that was just sent count like such a block, unless the uplink has lately shown itself ample.
+// TimeFrame has a frame that was just sent count like such a block, unless the uplink has lately shown itself wide.
 func (t *Transfer) TimeFrame(id host.Link, topic host.Topic, bytes int) {
-	if l := t.link(id); l != nil && t.wantsProof() {
+	if l := t.link(id); l != nil && (!t.UplinkIsWide() || t.proofIsOld()) {
 		f := t.takeOff(nil, l, bytes, false)
 		f.isFrame = true
 		l.ping(topic, f)
@@ -76,7 +79,7 @@ func (t *Transfer) TimeFrame(id host.Link, topic host.Topic, bytes int) {
 	}
 }
 
-// RoomInFlight is how many more bytes of such frames may be on their way, while the uplink is not known to be ample.
+// RoomInFlight is how many more bytes of such frames may be on their way, while the uplink is not known to be wide.
 func (t *Transfer) RoomInFlight() int {
 	room := t.maxFlyingBytes()
 	for _, f := range t.gauge.flights {
@@ -147,7 +150,7 @@ func (t *Transfer) land(f *flight) {
 		g.landedBytes += f.bytes
 		rate = max(rate, float64(g.landedBytes)/max(now.Sub(g.countedFrom), time.Millisecond).Seconds())
 	}
-	if rate >= t.provenBytesPerSec() || rate >= ampleBytesPerSec && now.Sub(g.seenAt) > proofLasts/2 {
+	if rate >= t.provenBytesPerSec() || rate >= ampleBytesPerSec && t.proofIsOld() {
 		g.bytesPerSec, g.seenAt = rate, now
 	}
 	t.endFlights(func(other *flight) bool { return other == f })

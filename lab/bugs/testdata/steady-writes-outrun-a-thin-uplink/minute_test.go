@@ -3,14 +3,18 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
-// One copy of the writes takes this uplink as long as they take to make.
+// One copy of the writes takes the uplink of 3 Mbit/s almost as long as they take to make.
 func TestSteadyWritesCrossAThinUplinkInAMinute(t *testing.T) {
 	swarm := newSwarmOf(t, 9)
+	for _, d := range swarm {
+		d.node.Path = simnet.GEO
+	}
 	thin := swarm[8]
 	thin.world.Run(40 * time.Second)
-	thin.node.Path.UplinkBytesPerSec = 256_000 / 8
-	thin.putPhotosEvery(100*time.Millisecond, 600, 4000)
+	thin.putPhotosEvery(100*time.Millisecond, 600, 48_000)
 	thin.spread(swarm, time.Minute)
 }
