@@ -197,3 +197,43 @@ func TestAFoldDoesNotChangeWhatADeadlineLists(t *testing.T) {
 		}
 	})
 }
+
+func TestAWithdrawalDoesNotChangeWhatADeadlineLists(t *testing.T) {
+	withdrawn := 0
+	for seed := range uint64(1500) {
+		s := newSwarm(t, seed, 3)
+		s.must(s.anyone(), Put, `{}`)
+		s.heal()
+		for n := range 4 + s.rng.IntN(8) {
+			s.move(s.anyone(), pickOf(s, "same", "same", "add", "set"), n, pickOf[int64](s, 0, 0, 0, never, day, 2*day))
+			if s.rng.IntN(2) == 0 {
+				s.sync(s.anyone(), s.anyone())
+			}
+		}
+		settle := func() map[string]bool {
+			s.heal()
+			s.compact(s.replicas[0])
+			for _, r := range s.replicas {
+				s.catchUp(r)
+			}
+			if state := s.replicas[0].state(); state.Expires() != 0 {
+				return listedAt(state, s.now+3*day)
+			}
+			return nil
+		}
+		before := settle()
+		for _, r := range s.replicas {
+			if s.withdraw(r, "k"); before != nil {
+				withdrawn += len(r.listed["k"])
+			}
+		}
+		if after := settle(); !maps.Equal(before, after) {
+			t.Fatalf("seed %d: %v\nbecame\n%v", seed, before, after)
+		}
+	}
+	if withdrawn == 0 {
+		t.Error("no value of a document with a deadline was withdrawn")
+	}
+}
+
+func pickOf[T any](s *swarm, options ...T) T { return options[s.rng.IntN(len(options))] }

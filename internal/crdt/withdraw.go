@@ -55,6 +55,7 @@ func (s *State) setsACounter(e *Entry) bool {
 // So does a copy, whose withdrawal would read as a removal, and take its twins and the rest of its ring.
 func (s *State) hopeless(own func(clock.WriterID) bool) iter.Seq[*leaf] {
 	return func(yield func(*leaf) bool) {
+		matters := s.mattersAtTheDeadline()
 		for lo := 0; lo < len(s.leaves); {
 			hi := lo + 1
 			for hi < len(s.leaves) && s.leaves[hi].path == s.leaves[lo].path {
@@ -66,13 +67,24 @@ func (s *State) hopeless(own func(clock.WriterID) bool) iter.Seq[*leaf] {
 				if !l.beaten || !isPlainValue || !own(l.from.Writer) || !s.isHopeless(l.from, s.leaves[lo:hi]) {
 					continue
 				}
-				if (s.isConflict(l) || hi-lo > maxRivalsNamed) && !yield(l) {
+				if (s.isConflict(l) || hi-lo > maxRivalsNamed) && !matters(l.from) && !yield(l) {
 					return
 				}
 			}
 			lo = hi
 		}
 	}
+}
+
+// mattersAtTheDeadline tells the values without which the document's expiry would list something else: those
+// that it lists, and sets, which keep it from listing what they took. They stay, so that no entry changes by itself.
+func (s *State) mattersAtTheDeadline() func(*Entry) bool {
+	if s.Expires() == 0 {
+		return func(*Entry) bool { return false }
+	}
+	over := s.termAmong(s.latestExpiry(), s.roots, s.sharedExpiries())
+	contested := over.contested || s.isContestedByTheCleared(over)
+	return func(e *Entry) bool { return contested || !s.isDue(e, over) || s.setsACounter(e) }
 }
 
 // MayWithdraw is false only if [State.Withdraw] would return nothing. It is far cheaper than
