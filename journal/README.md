@@ -422,6 +422,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [After a start that could not flush, writes that damage then took from the log were reported without a count](bug-start-does-not-record-the-writes-that-it-read.md) |
 | 3 | wrong answer | [A conditional write can turn a `lost-claim` entry into an `expired` one](bug-takeover-of-a-lost-hold-changes-a-reason.md) |
 | 3 | wrong answer | [Two depots that retry by filter at once can leave a field with its older value](bug-two-bulk-retries-show-the-older-value.md) |
+| 3 | wrong answer | [Withdrawing a superseded value changed what an expired document listed in the quarantine](bug-withdrawal-changes-what-an-expired-document-lists.md) |
 | 3 | wrong answer | [A write that loses to a hold which had not expired after all is listed as `deleted`](bug-write-that-lost-to-a-revived-hold-is-listed-as-deleted.md) |
 | 3 | wrong answer | [A write that missed a deadline can be listed as deleted](bug-write-to-an-expired-creation-is-listed-as-deleted.md) |
 | 3 | security | [The status showed a token that is limited to prefixes the keys of other documents](bug-alarms-show-keys-to-a-limited-token.md) |
