@@ -6,6 +6,8 @@
 
 **Exposed:** Only if a node stops while its disk refuses every write, or is full and has given over about 150,000 documents by change feeds: you get 410 `cursor_gone` and must read the feed from the start, but no answer is wrong.
 
+**Found by:** the check of the promises, on real nodes.
+
 ## How it showed
 
 The scenario `failing` of `lab/promises` has the kernel refuse all of a node's writes to files, and sometimes kills it meanwhile.
@@ -24,6 +26,9 @@ None has been built. To honour the cursor, the node must later name every key th
 - **Carry the keys in the cursor.** That would pass the reproduction, but a request has room for some hundreds of keys, and a busy feed gives more between two requests.
 - **Work the rows out at the next start,** from the view that the node starts with, as a bypass does. The node cannot know that it must, so it would do so for every feed at every start, before its first swap. That still misses a feed that was begun on the failing disk.
 - **Keep the names of all deleted keys for seven days,** whether or not any feed exists. That would do, and undoes a part of what compaction is for.
+- **List every key afresh, with a tombstone for each that the overlay still knows.** That needs nothing saved, and would pass the reproduction. But it holds only until the next epoch, and only if the restart has lost none of the peers' changes.
+
+The names must be in the cursor or on the disk. For a feed that was begun on the failing disk, the next start cannot even know that it exists, so only the fourth way is a whole fix.
 
 Meanwhile the node errs on the safe side. It answers 410, and never serves a cursor that it cannot vouch for.
 

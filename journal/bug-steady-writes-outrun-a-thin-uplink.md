@@ -22,7 +22,8 @@ That cause has been removed. Frames are now timed and bounded, [as a burst's are
 
 Of 84 simulated loads on uplinks from 64 kbit/s to 3 Mbit/s, 78 now spread within a minute of the last write. One took just 60 s. The other five, on geostationary paths with the uplink 75 to 96% full, took 64 to 97 s.
 They still send over two copies, since streaming resumes after each run, and a neighbour that waits for a piece asks the writer again.
-What is left to try is to go on by runs alone, each from the end of the last, until the depot has caught up.
+Going straight from each run to the next was tried, and dropped. It saved an eighth over all the loads, but five still took over a minute, and the worst was unchanged.
+What is left to try is to ration such runs on a wide uplink too, and to refuse a repeat for as long as its first copy may still be crossing a lossy path.
 
 ## What it cost
 
