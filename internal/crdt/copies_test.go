@@ -436,3 +436,29 @@ func TestRetriesInBulkGiveWhatTheWritesWouldHave(t *testing.T) {
 		}
 	})
 }
+
+// The increments of a fallen retry came from a total that a delete had seen, and that a fold drops.
+func TestAFoldDoesNotListTheIncrementsOfAFallenRetry(t *testing.T) {
+	s := newSwarm(t, 1, 3)
+	a, b, d := s.replicas[0], s.replicas[1], s.replicas[2]
+	s.must(a, Put, `{}`)
+	s.heal()
+	s.must(a, Increment, `{"n":1}`)
+	s.sync(a, b)
+	s.mustClaim(b, Put, `{"y":1}`)
+	s.must(d, Delete, "")
+	s.mustClaim(a, Increment, `{"n":2}`)
+	s.sync(a, d)
+	s.settle(d, "k", &d.state().Quarantine()[0], true)
+	before := describe(s.heal())
+	for range 3 {
+		s.compact(a)
+		for _, r := range s.replicas {
+			s.catchUp(r)
+			s.closeTotals(r)
+		}
+		if after := describe(s.heal()); after != before {
+			t.Fatalf("%s became %s", before, after)
+		}
+	}
+}

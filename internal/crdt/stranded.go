@@ -209,7 +209,10 @@ func (s *State) strandedIncrements(c *copied, listed []parcel) (u unstood, neede
 			wasHandedOver := func(twin *copied) bool { return twin.by.stands && overlap(twin.handed, []parcel{pc}) }
 			// An epoch may have added them into the sum before they were discarded.
 			discarded := s.wasDiscarded(last, groups) || s.wasDiscarded(clock.Dot{}, groups[:1])
-			return !discarded && !s.mayBeMissing(c, last, pc.lay) && !slices.ContainsFunc(cc.family, wasHandedOver)
+			// A snapshot keeps every discard of increments, so without one they have not gone that way.
+			hadIncrementsHere := func(by *retried) bool { return !by.is(retries) && by.is(hadIncrements) }
+			mayBeMissing := !s.outlook.Covers(last) || s.mayBeMissing(c, last, pc.lay) && slices.ContainsFunc(s.copies.settles, hadIncrementsHere)
+			return !discarded && !mayBeMissing && !slices.ContainsFunc(cc.family, wasHandedOver)
 		})
 	}
 	left := cc.set(missing).without(cc.set(c.handed)).without(elsewhere)
