@@ -138,10 +138,13 @@ type TTL string
 // Persist is the TTL that takes a document's deadline away.
 const Persist TTL = "never"
 
-// TTLOf spells a number of milliseconds. Zero is no TTL.
+// TTLOf spells a number of milliseconds. Zero is no TTL, and a negative number is [Persist].
 func TTLOf(millis int64) TTL {
-	if millis <= 0 {
+	switch {
+	case millis == 0:
 		return ""
+	case millis < 0:
+		return Persist
 	}
 	return TTL((time.Duration(millis) * time.Millisecond).String())
 }
@@ -225,6 +228,7 @@ type QuarantineEntry struct {
 	Deletes bool `json:"deletes,omitempty"`
 	// TTL is the time to live that the change asked for. A retry gives it to a document
 	// that it creates, and puts off a nearer deadline by it. It shortens no document's life.
+	// It is [Persist] if the change took a deadline away, as a retry then does.
 	TTL TTL `json:"ttl,omitempty"`
 }
 

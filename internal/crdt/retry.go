@@ -229,12 +229,15 @@ func (ed *editor) retry(h *Held, written, beaten []leaf) []Entry {
 }
 
 // retryLifetime gives an entry's time to live to a document that the retry creates, or puts off
-// a deadline by it. It never brings one nearer, as that would take values that others wrote.
+// a deadline by it, or takes that away. It never brings one nearer, as that would take values that others wrote.
 func (ed *editor) retryLifetime(ttl int64) {
 	deadline, present := ed.by.Time+ttl, ed.found.Expires()
-	if ttl > 0 && (!ed.found.Exists() || present != 0 && present < deadline) {
+	switch {
+	case ttl > 0 && (!ed.found.Exists() || present != 0 && present < deadline):
 		ed.setExpiry(deadline)
-	} else {
+	case ttl < 0:
+		ed.setExpiry(0)
+	default:
 		ed.acceptDeadline()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -321,5 +322,28 @@ func TestARecoveredEntryRemovesWhatItsWriterRemovedAndNoMore(t *testing.T) {
 		if listed[key] != want {
 			t.Errorf("%s is listed as %q, and not as %s", key, listed[key], want)
 		}
+	}
+}
+
+func TestARecoveredPutTakesItsDocumentsDeadlineAway(t *testing.T) {
+	put := api.Edit{Op: api.Put, Key: "cargo", Doc: []byte(`{"tons":1}`)}
+	c := newConvoy(t, func(home *depot) {
+		forAnHour := put
+		forAnHour.TTL = "1h"
+		_, err := home.Front().Write(t.Context(), []api.Edit{forAnHour}, "")
+		must(t, err)
+	})
+	c.doomed(put)
+	c.hurt.sendEdit(api.Put, "sound", `{}`)
+	c.leaves(c.ship)
+	c.leaves(c.tug)
+	c.giveUp()
+	c.returns(c.ship)
+	if listed := c.home.quarantine(); !slices.ContainsFunc(listed, func(e api.QuarantineEntry) bool { return e.Key == put.Key && e.TTL == api.Persist }) {
+		t.Errorf("no entry of %d says that it took the deadline away", len(listed))
+	}
+	c.retryAll()
+	if doc, _, err := c.home.Front().Get(t.Context(), put.Key); err != nil || doc.Expires != nil {
+		t.Errorf("the document expires at %v: %v", doc.Expires, err)
 	}
 }

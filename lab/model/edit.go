@@ -225,7 +225,7 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 		}
 	}
 	if e.Op == Retry { // it gives a time to live only where that shortens no document's life
-		if ttl := e.retriedTTL(earlier); !e.existed || e.foundDeadline != 0 && e.foundDeadline < e.time()+ttl {
+		if ttl := e.retriedTTL(earlier); ttl < 0 || !e.existed || e.foundDeadline != 0 && e.foundDeadline < e.time()+ttl {
 			e.TTL = ttl
 		}
 	}
@@ -273,7 +273,7 @@ func (e *edit) retriedTTL(earlier []*edit) int64 {
 		if other.TTL > 0 {
 			ttl = other.TTL
 		} else if takesItAway && slices.ContainsFunc(other.write.edits, inBatch) {
-			ttl = 0
+			ttl = min(e.Entry.TTL, 0)
 		}
 		// The batch's later edits lie in another entry. Its changes are listed last first.
 		if w := other.write; w.changes[len(w.edits)-1-slices.Index(w.edits, other)] == e.Entry.Change {

@@ -27,7 +27,7 @@ func (k *key) checkListed() {
 		if entry.Reason != Superseded && !slices.ContainsFunc(k.edits, hasCause) {
 			k.fail(ListedForACause, "no write could be listed as %+v", entry)
 		}
-		if entry.TTL != 0 && !slices.ContainsFunc(k.edits, func(e *edit) bool { return e.TTL == entry.TTL }) {
+		if entry.TTL != 0 && !slices.ContainsFunc(k.edits, func(e *edit) bool { return e.TTL == entry.TTL || entry.TTL < 0 && e.lifts() }) {
 			k.fail(NothingInvented, "no write asked for the time to live of %+v", entry)
 		}
 	}

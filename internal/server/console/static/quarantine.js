@@ -185,7 +185,8 @@ function comparison(entry) {
     h("tbody",
       fields.slice(0, MAX_FIELDS).map(([path, value]) => h("tr", h("td", path.join(" › ")), cell(value), now(path))),
       fields.length > MAX_FIELDS && h("tr", h("td.muted", { colspan: 3 }, `and ${plural(fields.length - MAX_FIELDS, "more field")}`)),
-      entry.ttl && h("tr", h("td.muted", { colspan: 3 }, `With a time to live of ${entry.ttl}. A retry gives that to a document that it creates, or puts off a nearer deadline.`)),
+      entry.ttl && h("tr", h("td.muted", { colspan: 3 }, entry.ttl === "never" ? "It took the document's deadline away, and a retry does so too."
+        : `With a time to live of ${entry.ttl}. A retry gives that to a document that it creates, or puts off a nearer deadline.`)),
       fields.length === 0 && h("tr", h("td.muted", { colspan: 3 }, entry.deletes ? "A delete, which a retry would repeat." : "An empty document: only the key was claimed.")),
     ),
   );
