@@ -18,7 +18,7 @@ To be outvoted counted as having the time checked, whoever the neighbours were. 
 
 The time that a node takes from its neighbours must be borne out in the same way as its own. If they put it back, and do not bear it out, the node is unsure again, and postpones its deadlines when it learns better.
 
-It still goes by what neighbours say. Three depots that are all slow, and have no neighbour that is ahead of them, can still believe each other.
+Three depots that were all slow [could still believe each other](bug-slow-depots-that-meet-no-right-clock-believe-each-other.md), which has been fixed since.
 
 ## What it cost
 

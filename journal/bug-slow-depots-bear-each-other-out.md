@@ -20,7 +20,7 @@ The neighbours that are not ahead must be most of the voters. Or else at most a 
 
 A second review found that [such a node was sure of that time](bug-outvoted-depot-is-sure-of-a-slow-time.md), and that [depots with no vote were counted as voters](bug-slow-depots-without-a-vote-pass-for-a-majority.md). Both are fixed.
 
-This goes by what neighbours say of their clocks. If all of a depot's neighbours are as slow as it is, and most of theirs too, it still believes them.
+That still believed neighbours that were all as slow, so [a later fix](bug-slow-depots-that-meet-no-right-clock-believe-each-other.md) has replaced the second step.
 
 ## What it cost
 

@@ -35,7 +35,6 @@ type clockReading struct {
 	slept time.Duration
 	// witnesses is how many neighbours bear it out now, or for a time in the past, how many voters did.
 	witnesses int
-	outrun    bool // see [outrun]
 }
 
 // then is the time of day at a later moment of the steady clock.
@@ -126,6 +125,12 @@ func (t *timeOfDay) unsure() bool {
 // SureOfTime reports whether [Replica.TimeOfDay] has been borne out since the node started, and is not in doubt again. It is safe for concurrent use.
 func (r *Replica) SureOfTime() bool { return !r.timeOfDay.unsure() }
 
+// IsAlone reports whether the depot is the whole swarm, so that nobody can check its clock. It is safe for concurrent use.
+func (r *Replica) IsAlone() bool { return r.timeOfDay.alone.Load() }
+
+// HasAskedTheTime reports whether neighbours have said what it is since the node started, or there are none to ask. It is safe for concurrent use.
+func (r *Replica) HasAskedTheTime() bool { return r.timeOfDay.agreed.Load() != nil || r.IsAlone() }
+
 // TimeKnown is [Replica.TimeOfDay], and whether the node has no cause to doubt it. It is safe for concurrent use.
 func (r *Replica) TimeKnown() (now time.Time, known bool) {
 	return r.TimeOfDay(), !r.timeOfDay.unknown()
@@ -205,7 +210,7 @@ func (r *Replica) readNeighboursClocks() {
 	if last != nil && last.then(now).Sub(agreed).Abs() < maxClockOffset/10 {
 		agreed = last.then(now)
 	}
-	reading := &clockReading{timeOfDay: agreed, at: now, ahead: wall.Sub(agreed), witnesses: len(neighbours), outrun: outrun(neighbours)}
+	reading := &clockReading{timeOfDay: agreed, at: now, ahead: wall.Sub(agreed), witnesses: len(neighbours)}
 	if t.slept != nil {
 		reading.slept = t.slept()
 	}
@@ -214,7 +219,7 @@ func (r *Replica) readNeighboursClocks() {
 		neighbours[i].ClockOffset += reading.ahead
 	}
 	ownIsAhead := reading.ahead > maxClockOffset
-	borneOut := r.bearOut(neighbours, ownIsAhead)
+	borneOut := r.bearOut(neighbours, ownIsAhead) || r.ballotBearsOut(agreed)
 	// A time that neighbours have put back is in doubt again, since they may all be slow.
 	if putBack := ownIsAhead || last != nil && last.then(now).Sub(agreed) > maxClockOffset; putBack && !borneOut {
 		t.borneOut.Store(false)
@@ -225,8 +230,8 @@ func (r *Replica) readNeighboursClocks() {
 	}
 }
 
-// bearOut reports whether neighbours show that this node's time is not slow. A few depots that lost their power together
-// may agree, and all be slow. So unless they are most of the voters, hardly any may be ahead of this node, or of one that vouches for it.
+// bearOut reports whether neighbours show that this node's time is not slow. Depots that lost their power together may agree,
+// and all be slow. So they must be most of the voters, or one of them must be sure already. All such word goes back to a majority.
 func (r *Replica) bearOut(neighbours []mesh.Neighbour, ownIsAhead bool) bool {
 	voters, agreeing := r.members.counted, 0
 	count := func(name string, ahead bool) {
@@ -238,28 +243,23 @@ func (r *Replica) bearOut(neighbours []mesh.Neighbour, ownIsAhead bool) bool {
 	for _, n := range neighbours {
 		count(n.Name, isAhead(n))
 	}
-	vouches := func(n mesh.Neighbour) bool { return n.ClockRight && !n.ClockOutrun && !isAhead(n) }
-	return 2*agreeing > len(voters) || !outrun(neighbours) && slices.ContainsFunc(neighbours, vouches)
+	vouches := func(n mesh.Neighbour) bool { return n.ClockSure && n.ClockOffset.Abs() <= maxClockOffset }
+	return 2*agreeing > len(voters) || slices.ContainsFunc(neighbours, vouches)
 }
 
 func isAhead(n mesh.Neighbour) bool { return n.ClockOffset > maxClockOffset }
 
-func countAhead(neighbours []mesh.Neighbour) (count int) {
-	for _, n := range neighbours {
-		if isAhead(n) {
-			count++
-		}
-	}
-	return count
+// ballotBearsOut does for a swarm in which no node has most of the voters for neighbours, and all have restarted.
+func (r *Replica) ballotBearsOut(agreed time.Time) bool {
+	theirs, known := r.compact.VotersTime()
+	return known && theirs.Sub(agreed) <= maxClockOffset
 }
 
-// outrun reports whether over a quarter of the neighbours have clocks that are ahead of this node's.
-func outrun(neighbours []mesh.Neighbour) bool { return 4*countAhead(neighbours) > len(neighbours) }
-
-// clockOutrun is [outrun] at the last reading.
-func (r *Replica) clockOutrun() bool {
-	reading := r.timeOfDay.agreed.Load()
-	return reading != nil && reading.outrun
+// ClockSure reports whether the wall clock has been borne out, so that it may bear out a neighbour's. It is safe for concurrent use.
+func (r *Replica) ClockSure() bool {
+	t := &r.timeOfDay
+	now, fault := t.read()
+	return t.borneOut.Load() && fault == noFault && t.own().Round(0).Sub(now).Abs() <= maxClockOffset
 }
 
 // goWithoutWitnesses keeps the last reading, if there is one.

@@ -425,3 +425,63 @@ func TestADepotThatSlowOnesOutvoteIsNotSureOfTheirTime(t *testing.T) {
 	c.await("it is sure", c.SureOfTime)
 	c.checkTime("once it is sure", time.Second)
 }
+
+// Each has two neighbours whose clocks are no further on than its own, or hears of the majority through one that has.
+func TestSlowDepotsThatMeetNoRightClockDoNotBelieveEachOther(t *testing.T) {
+	for name, test := range map[string]struct {
+		behind []time.Duration // in minutes
+		linked bool            // the first has a link to a depot that is in the majority
+	}{
+		"cut off":           {behind: []time.Duration{10, 10, 20}},
+		"behind one bridge": {behind: []time.Duration{10, 10, 10, 10}, linked: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarmOf(t, 9)
+			right, world := len(s)-len(test.behind), s[0].world
+			slow, rest, apart := s[right:], world.Nodes()[:right], world.Nodes()[right:]
+			for _, d := range slow {
+				d.node.Crash()
+			}
+			world.Run(20 * time.Minute)
+			if world.Partition(apart[1:], rest); test.linked {
+				world.Partition(apart[:1], rest[1:])
+			} else {
+				world.Partition(apart[:1], rest)
+			}
+			for i, d := range slow {
+				d.skew, d.seed = -test.behind[i]*time.Minute, slow[0]
+				d.start()
+			}
+			slow[0].await("they have met", func() bool { return len(slow[0].mesh.Neighbours()) >= 2 && slow[1].mesh.InMajority() == test.linked })
+			for range 90 {
+				world.Run(time.Second)
+				for _, d := range slow {
+					if off := d.node.Now().Sub(d.TimeOfDay()); d.SureOfTime() && off > time.Minute {
+						t.Fatalf("%s is sure of a time that is slow by %v", d.node.Name, off)
+					}
+				}
+			}
+			world.Heal()
+			for _, d := range slow {
+				d.await("it is sure of the right time", func() bool { return d.SureOfTime() && d.node.Now().Sub(d.TimeOfDay()).Abs() < time.Second })
+			}
+		})
+	}
+}
+
+// No depot has most of the voters for neighbours, and none is sure already. One stays away.
+func TestALargeSwarmIsSureOfTheTimeSoonAfterAllOfItRestarts(t *testing.T) {
+	s := newSwarmOf(t, 36)
+	for _, d := range s {
+		d.node.Crash()
+	}
+	for _, d := range s[1:] {
+		d.start()
+	}
+	s[1].world.Run(time.Minute)
+	for _, d := range s[1:] {
+		if !d.SureOfTime() {
+			t.Errorf("%s is unsure, with %d neighbours", d.node.Name, len(d.mesh.Neighbours()))
+		}
+	}
+}

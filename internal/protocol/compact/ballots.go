@@ -191,6 +191,7 @@ func (c *Compact) leadBallot(now time.Time) {
 		c.node.Draft(c.chooseValue)
 	}
 	c.observe(now)
+	c.noteVotersTime()
 
 	d := c.findDraft(c.seen.Draft)
 	if d == nil || c.seen.Named() || !c.mayPropose(d) {

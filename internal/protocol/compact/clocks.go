@@ -54,12 +54,18 @@ func (s *clockSample) merge(other clockSample) (added clockSample) {
 // middle returns the two middle readings, which are one and the same if the number
 // of readings is odd. The sample must not be empty.
 func (s *clockSample) middle() (low, high int64) {
+	times := s.times()
+	return times[(len(times)-1)/2], times[len(times)/2]
+}
+
+// times is the readings in rising order.
+func (s *clockSample) times() []int64 {
 	times := make([]int64, len(s.readings))
 	for i, r := range s.readings {
 		times[i] = r.time
 	}
 	slices.Sort(times)
-	return times[(len(times)-1)/2], times[len(times)/2]
+	return times
 }
 
 // conclusive reports whether the median would be right even if any one clock is wrong.
@@ -97,7 +103,7 @@ func (s *clockSample) borneOut(at int64) bool {
 	return witnesses >= 2
 }
 
-// reckoning is an epoch's time, and a moment of the steady clock at which it had passed.
+// reckoning is a time of day, and a moment of the steady clock at which it had passed.
 type reckoning struct {
 	time int64
 	at   time.Time
@@ -132,8 +138,29 @@ func (c *Compact) reckonFrom(parent int64) reckoning {
 
 // readClock adds this node's reading to the sample for the present round.
 func (c *Compact) readClock() {
+	if round := c.seen.Ballot.Round; round != c.heardRound {
+		c.heardRound, c.heardRoundAt = round, c.host.Now()
+	}
 	own := reading{writer: c.cfg.Writer, time: c.cfg.Wall().UnixMilli()}
 	c.clocks.merge(clockSample{round: c.seen.Ballot.Round, readings: []reading{own}})
+}
+
+// upperQuartile is a time that at most a quarter of the readings are ahead of.
+func (s *clockSample) upperQuartile() int64 {
+	times := s.times()
+	return times[len(times)-1-len(times)/4]
+}
+
+// noteVotersTime is for the proposer, once a majority has answered. Other nodes cannot tell how old the readings are.
+func (c *Compact) noteVotersTime() {
+	if 2*c.seen.Promises.Count() > len(c.voters) && c.clocks.round == c.heardRound {
+		c.votersTime = reckoning{c.clocks.upperQuartile(), c.heardRoundAt}
+	}
+}
+
+// VotersTime is the time of day by the clocks that answered this node's last ballot with a majority. It errs on the late side.
+func (c *Compact) VotersTime() (now time.Time, known bool) {
+	return time.UnixMilli(c.votersTime.time).Add(c.host.Now().Sub(c.votersTime.at)), !c.votersTime.at.IsZero()
 }
 
 // awaitsClocks reports whether the proposer should wait for more readings. It stops

@@ -110,9 +110,10 @@ type Compact struct {
 	roundTrip  time.Duration // the median over the links
 	// lastRound is the last that this writer opened. Invariant: it never opens one
 	// twice, even if the node returns to an epoch.
-	lastRound uint64
-	proposed  reckoning // the time in its last value
-	requests  []*request
+	lastRound  uint64
+	proposed   reckoning // the time in its last value
+	requests   []*request
+	votersTime reckoning // see [Compact.VotersTime]
 	// folding is the draft being folded. At most one fold runs at a time, and it
 	// may outlive the instance that started it.
 	folding *draft
@@ -160,6 +161,9 @@ type instance struct {
 	forSeat  bool         // it did so to recover or to inquire, and wants no epoch
 	openedAt time.Time    // when it did so
 	clocks   clockSample
+	// heardRoundAt is when this node first heard of that round.
+	heardRound   uint64
+	heardRoundAt time.Time
 	// progress is a counter that any node raises while the ballot is waiting for its
 	// work. It tells a slow fold from a dead proposer.
 	progress   uint64

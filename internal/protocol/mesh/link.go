@@ -43,6 +43,7 @@ type link struct {
 	sentSignatures int       // the lease's revision when its bitmap was last sent
 	sentFlow       int       // and the flow's
 	nextWallClock  time.Time // when a heartbeat should next carry the time of day
+	sentSure       bool      // what the last of those said of it
 	toldOfHubs     int       // how many this node knew of when it last named some
 	nextDialBack   time.Time
 	dialsBack      int
@@ -60,7 +61,7 @@ type link struct {
 	heardMajority time.Time
 	timeOfDay     time.Time     // on its wall clock, when this node started
 	clockRight    bool          // its own neighbours bore that out
-	clockOutrun   bool          // several of them were ahead of it
+	clockSure     bool          // several of them were ahead of it
 	heartbeatSent time.Duration // on its clock, of the last heartbeat
 	heartbeatAt   time.Time     // when that came
 
@@ -230,12 +231,11 @@ func (m *Mesh) sendHeartbeat(l *link, now time.Time) {
 	if !l.heartbeatAt.IsZero() {
 		h.echo = l.heartbeatSent + now.Sub(l.heartbeatAt)
 	}
-	if !now.Before(l.nextWallClock) {
-		h.wallClock = m.cfg.Wall()
+	if sure := m.cfg.ClockSure != nil && m.cfg.ClockSure(); sure != l.sentSure || !now.Before(l.nextWallClock) {
+		h.wallClock, h.clockSure, l.sentSure = m.cfg.Wall(), sure, sure
 		h.clockRight = m.cfg.ClockRight != nil && m.cfg.ClockRight()
 		l.nextWallClock = now.Add(wallClockEvery)
 	}
-	h.clockOutrun = m.cfg.ClockOutrun != nil && m.cfg.ClockOutrun()
 	m.reportFlow(l, &h, now)
 	m.send(l, &h)
 }
@@ -270,9 +270,8 @@ func (m *Mesh) onHeartbeat(l *link, h *heartbeat, now time.Time) {
 	}
 	if !h.wallClock.IsZero() && now.Sub(notBefore) <= maxRoundTrip {
 		l.timeOfDay = h.wallClock.Add(now.Sub(notBefore)/2 - now.Sub(m.started))
-		l.clockRight = h.clockRight
+		l.clockRight, l.clockSure = h.clockRight, h.clockSure
 	}
-	l.clockOutrun = h.clockOutrun
 	m.renewLease(l, h, notBefore, now)
 }
 

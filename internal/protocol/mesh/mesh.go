@@ -64,8 +64,8 @@ type Config struct {
 	Wall func() time.Time
 	// ClockRight, if not nil, reports whether the neighbours bear that clock out. They are told.
 	ClockRight func() bool
-	// ClockOutrun, if not nil, reports whether several of their clocks are ahead of it even so. They are told that too.
-	ClockOutrun func() bool
+	// ClockSure, if not nil, reports whether it is known not to be slow, by word that goes back to a majority. They are told that too.
+	ClockSure func() bool
 	// Trails reports that a neighbour holds what the node lacks. It is asked only while [Self.Lagging] is set.
 	Trails func(host.Link) bool
 	Log    *slog.Logger
@@ -131,8 +131,8 @@ type Neighbour struct {
 	// a round trip, and zero until the first heartbeat.
 	ClockOffset time.Duration
 	// ClockKnown says that there has been a reading, and ClockRight that the neighbour's own neighbours bore it out.
-	// ClockOutrun says that several of those were ahead of it.
-	ClockKnown, ClockRight, ClockOutrun bool
+	// ClockSure is its [Config.ClockSure] at that reading.
+	ClockKnown, ClockRight, ClockSure bool
 }
 
 // Observer is told about neighbours. It may call the Mesh back.
@@ -283,7 +283,7 @@ func (m *Mesh) Neighbours() []Neighbour {
 		list[i] = l.describe()
 		if !l.timeOfDay.IsZero() {
 			list[i].ClockOffset = l.timeOfDay.Sub(started)
-			list[i].ClockKnown, list[i].ClockRight, list[i].ClockOutrun = true, l.clockRight, l.clockOutrun
+			list[i].ClockKnown, list[i].ClockRight, list[i].ClockSure = true, l.clockRight, l.clockSure
 		}
 	}
 	return list

@@ -158,19 +158,19 @@ func readStatus(r *wire.Reader) status {
 
 // heartbeat shows that a link works, measures its round trip, and carries the quorum lease.
 type heartbeat struct {
-	sent        time.Duration // the sender's steady clock
-	echo        time.Duration // the receiver's last sent, plus how long it was held; 0 if none
-	wallClock   time.Time     // the sender's time of day; zero in most
-	clockRight  bool          // with that: the sender's own neighbours bear its clock out
-	clockOutrun bool          // in every one: several of them are ahead of it
-	degree      int           // how many neighbours the sender has
-	hasSurplus  bool          // it has more links to hubs than it wants
-	pleaseMove  bool          // it is crowded, and would like the receiver to leave
-	lag         time.Duration
-	lease       leaseReport
-	lagging     bool        // see [Self.Lagging]
-	flowApart   bool        // the flow says something other than the lease
-	flow        leaseReport // only with flowApart
+	sent       time.Duration // the sender's steady clock
+	echo       time.Duration // the receiver's last sent, plus how long it was held; 0 if none
+	wallClock  time.Time     // the sender's time of day; zero in most
+	clockRight bool          // with that: the sender's own neighbours bear its clock out
+	clockSure  bool          // with that too: see [Config.ClockSure]
+	degree     int           // how many neighbours the sender has
+	hasSurplus bool          // it has more links to hubs than it wants
+	pleaseMove bool          // it is crowded, and would like the receiver to leave
+	lag        time.Duration
+	lease      leaseReport
+	lagging    bool        // see [Self.Lagging]
+	flowApart  bool        // the flow says something other than the lease
+	flow       leaseReport // only with flowApart
 }
 
 // The bits of a heartbeat's flags.
@@ -182,7 +182,7 @@ const (
 	flagClockRight
 	flagFlowApart
 	flagLagging
-	flagClockOutrun
+	flagClockSure
 )
 
 func flagIf(set bool, flag byte) byte {
@@ -195,7 +195,7 @@ func flagIf(set bool, flag byte) byte {
 func (h *heartbeat) appendTo(b []byte) []byte {
 	flags := flagIf(h.hasSurplus, flagSurplus) | flagIf(h.pleaseMove, flagPleaseMove) |
 		flagIf(!h.wallClock.IsZero(), flagWallClock) | flagIf(h.lease.heardMajority, flagHeardMajority) | flagIf(h.clockRight, flagClockRight) |
-		flagIf(h.flowApart, flagFlowApart) | flagIf(h.lagging, flagLagging) | flagIf(h.clockOutrun, flagClockOutrun)
+		flagIf(h.flowApart, flagFlowApart) | flagIf(h.lagging, flagLagging) | flagIf(h.clockSure, flagClockSure)
 	b = append(b, kindHeartbeat, flags)
 	b = appendDuration(b, h.sent, time.Millisecond)
 	b = appendDuration(b, h.echo, time.Millisecond)
@@ -228,15 +228,15 @@ func (q leaseReport) appendTo(b []byte) []byte {
 func readHeartbeat(r *wire.Reader) *heartbeat {
 	flags := r.Byte()
 	h := &heartbeat{
-		hasSurplus:  flags&flagSurplus != 0,
-		pleaseMove:  flags&flagPleaseMove != 0,
-		clockRight:  flags&flagClockRight != 0,
-		clockOutrun: flags&flagClockOutrun != 0,
-		lagging:     flags&flagLagging != 0,
-		sent:        readDuration(r, time.Millisecond),
-		echo:        readDuration(r, time.Millisecond),
-		degree:      int(min(r.Uvarint(), maxDepots)),
-		lag:         readDuration(r, time.Millisecond),
+		hasSurplus: flags&flagSurplus != 0,
+		pleaseMove: flags&flagPleaseMove != 0,
+		clockRight: flags&flagClockRight != 0,
+		clockSure:  flags&flagClockSure != 0,
+		lagging:    flags&flagLagging != 0,
+		sent:       readDuration(r, time.Millisecond),
+		echo:       readDuration(r, time.Millisecond),
+		degree:     int(min(r.Uvarint(), maxDepots)),
+		lag:        readDuration(r, time.Millisecond),
 	}
 	if flags&flagWallClock != 0 {
 		if wall := time.UnixMilli(r.Varint()); !wall.IsZero() {
