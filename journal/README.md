@@ -399,19 +399,27 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | lost data | [A retry by filter can replace increments that were retried earlier, though the set that it writes had not seen them](bug-bulk-retry-drops-increments-that-a-late-set-had-not-seen.md) |
 | 3 | lost data | [An epoch can list a fallen retry, or drop its entry, though nothing has happened to it](bug-fold-lists-or-drops-a-fallen-retry.md) |
 | 3 | lost data | [A retry of an orphan vanishes if another depot discards the entry, and an epoch forgets that before the retry arrives](bug-forgotten-discard-undoes-a-late-retry.md) |
+| 3 | lost data | [A swarm of one depot loses its writes with a `ttl` when its slow clock is set](bug-lone-depot-whose-clock-is-set-shortens-a-ttl.md) |
 | 3 | lost data | [A retry can vanish if another depot retried a part of its entry and discarded the rest](bug-longer-retry-falls-to-a-shorter-one.md) |
+| 3 | lost data | [A recovered put that had made its document permanent is listed as empty, and the document expires though it is retried](bug-recovered-put-does-not-lift-the-deadline.md) |
 | 3 | lost data | [A retry can vanish if the claim that had quarantined its entry loses, while another depot discards the entry](bug-retry-falls-with-its-cause-beside-a-discard.md) |
+| 3 | lost data | [To retry or discard expired increments takes a value that the entry did not list](bug-retry-of-increments-takes-a-due-value.md) |
+| 3 | lost data | [A slow clock that is mended between two starts can still shorten a `ttl`](bug-slow-clock-mended-between-starts-shortens-a-ttl.md) |
+| 3 | lost data | [Three depots with slow clocks, and no neighbour ahead of them, are sure of their time](bug-slow-depots-that-meet-no-right-clock-believe-each-other.md) |
+| 3 | lost data | [A write that reads the time just as slow neighbours put it back gets a deadline that is never postponed](bug-time-put-back-during-a-write-leaves-its-deadline-unmarked.md) |
 | 3 | wrong answer | [In two rare cases a write to an abridged document named other changes than it would have in the whole one](bug-abridged-document-gives-other-writes.md) |
 | 3 | wrong answer | [With the overlay's list of tables lost, a table from another swarm was taken in](bug-another-swarms-table-is-salvaged.md) |
 | 3 | wrong answer | [A batch that lost was listed as `deleted`, though nobody else had deleted its document](bug-batch-is-listed-as-deleted-by-its-own-delete.md) |
 | 3 | wrong answer | [A retry by filter adds to a counter's set an increment that the set had already replaced](bug-bulk-retry-counts-an-increment-that-a-late-set-had-seen.md) |
 | 3 | wrong answer | [An epoch can end a twice-retried document that a batch had kept alive](bug-epoch-ends-a-document-that-a-batch-kept.md) |
+| 3 | wrong answer | [A deadline that was set by a fast clock stays too late, even after that clock is mended](bug-fast-clocks-deadline-is-never-brought-forward.md) |
 | 3 | wrong answer | [An epoch whose voters' clocks disagree lists a lost claim as `expired`, though its document lives](bug-fold-in-doubt-changes-an-entrys-reason.md) |
 | 3 | wrong answer | [An epoch can add a quarantine entry for a retry whose first write stood after all](bug-fold-lists-a-retry-whose-write-stood.md) |
 | 3 | wrong answer | [An epoch can list increments that a retried value had replaced](bug-fold-lists-increments-that-a-discarded-copy-replaced.md) |
 | 3 | wrong answer | [After an epoch, retried increments that were due can be listed as expired](bug-fold-lists-retried-increments-that-were-due.md) |
 | 3 | wrong answer | [A depot's claim felled a batch that the depot had seen standing](bug-own-claim-fells-a-batch-that-it-saw.md) |
 | 3 | wrong answer | [A field that only one depot has written can show that depot's earlier value as a conflict](bug-own-earlier-value-shows-as-a-conflict.md) |
+| 3 | wrong answer | [A postponed deadline can overrule another depot's renewal](bug-postponement-overrules-a-renewal.md) |
 | 3 | wrong answer | [The receipt of a batch can name a change before the batch's last](bug-receipt-names-a-change-before-the-batchs-last.md) |
 | 3 | wrong answer | [A conditional delete of a hold that had come back was refused, until the next epoch](bug-release-of-a-revived-hold-is-refused.md) |
 | 3 | wrong answer | [A removed field comes back with its older value, if another depot retried the same two entries in the opposite order](bug-removal-is-undone-by-a-ring-of-retries.md) |
@@ -479,6 +487,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A removal that a restart cuts short keeps a newcomer from ever getting a vote](bug-removal-cut-short-keeps-a-newcomer-from-its-seat.md) |
 | 3 | broken promise | [A removal whose depot never returned kept a newcomer from its vote for ever, with no alarm](bug-removal-whose-depot-never-returns-unseats-a-newcomer.md) |
 | 3 | broken promise | [A late renewal in a batch beats a rival batch that had claimed the expired hold](bug-renewing-batch-beats-a-batch-that-claimed-the-expired-hold.md) |
+| 3 | broken promise | [A depot that restarts with a fast clock grants a claim on a hold that is still live, and the claim is then quarantined](bug-restarted-fast-clock-grants-a-claim-on-a-live-hold.md) |
 | 3 | broken promise | [A swarm whose nodes restarted more often than its interval never compacted on its timer](bug-restarts-put-off-compaction-for-ever.md) |
 | 3 | broken promise | [A retry that an epoch holds without what it builds on is neither shown nor listed](bug-retry-that-waits-in-an-epoch-is-not-listed.md) |
 | 3 | broken promise | [A claim from a slow clock could revive a batch that it had seen lose, and be quarantined by it at once](bug-slow-claim-revives-the-batch-that-it-saw-lose.md) |

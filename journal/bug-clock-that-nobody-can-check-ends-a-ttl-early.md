@@ -1,10 +1,10 @@
 # A wrong clock that nobody can check makes a document absent before its deadline, with no alarm
 
-**Status:** open
+**Status:** given up
 
 **Rank:** 3, wrong answer
 
-**Exposed:** It takes a `ttl`, and either a swarm of one depot whose clock stood still and is then set, or a depot that starts cut off with a fast clock. The lone depot's document is gone for good; the other shows again once its depot has heard the time.
+**Exposed:** It takes a `ttl`, and either a depot that starts cut off with a fast clock, or a swarm of one depot whose slow clock is set only after the node that took the write has stopped. The lone depot's document is gone for good; the other shows again once its depot has heard the time.
 
 ## How it showed
 
@@ -16,17 +16,20 @@ The check against the promises, with its allowance for wrong clocks taken out, a
 
 ## The cause
 
-A depot that is alone takes its own clock for right, so it does not [postpone its deadlines](bug-clock-that-stood-still-shortens-a-ttl.md) when that leaps ahead. And a depot that has just started cannot tell a fast clock from a long stop.
+A depot that has just started cannot tell a clock that has been put forward from a long stop.
 
 ## The fix
 
-None has been tried. A lone depot can see its clock leap while it runs, and could raise an alarm and put its deadlines off by the leap.
+[A lone depot whose clock is set while it runs](bug-lone-depot-whose-clock-is-set-shortens-a-ttl.md) is mended, and so is [a depot that starts in touch](bug-restarted-fast-clock-grants-a-claim-on-a-live-hold.md). In what is left, the node has stopped between the write and the change of the clock, and has nobody to ask.
 
-The second case has no fix. A depot that was really off for three hours reads the same disk and the same clock, and must say that the booking has expired. Its answers are marked stale, and it [destroys nothing](bug-fast-clock-destroys-live-documents.md).
+That has no fix. A depot that was really off for three hours reads the same disk and the same clock, and must say that the booking has expired. A cut-off depot's answers are marked stale, and it [destroys nothing](bug-fast-clock-destroys-live-documents.md).
+
+A lone depot could list such documents in place of dropping them, as [a depot in a swarm does](bug-slow-clock-mended-between-starts-shortens-a-ttl.md). But that one doubts only the short time before its clock is checked, and a lone depot's never is.
+It would list every document with a `ttl` that lived through any stop of over a minute, with a right clock too. So that was not done. Start a lone depot only once its machine's clock has been set.
 
 ## What it cost
 
-Nothing yet.
+Nothing.
 
 ## The test
 

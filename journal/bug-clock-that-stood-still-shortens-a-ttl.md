@@ -24,17 +24,17 @@ A deadline that a node sets before other depots have checked its clock is marked
 
 A fold leaves the whole key alone. Sparing only the one document was tried, and failed five of 9,600 histories: it ended one of two merged creations, and so changed what the other listed.
 A review found that a write which was being synced as the time was corrected could be missed. The node now waits for it.
-A second review played random histories of postponement, and found six faults, all fixed: [a fold that revived a document](bug-spared-document-comes-back-at-a-fold.md), [a rival deadline](bug-rival-deadline-takes-a-slow-clocks-write.md), [a felled batch](bug-postponement-fells-its-own-batch.md), [later writes made due](bug-postponement-makes-later-writes-due.md), [verdicts that change](bug-verdict-brings-back-a-slow-deadline.md) and [two slow depots](bug-slow-depots-bear-each-other-out.md). [One corner](bug-slow-clock-mended-between-starts-shortens-a-ttl.md) is still open.
+A second review played random histories of postponement, and found six faults, all fixed: [a fold that revived a document](bug-spared-document-comes-back-at-a-fold.md), [a rival deadline](bug-rival-deadline-takes-a-slow-clocks-write.md), [a felled batch](bug-postponement-fells-its-own-batch.md), [later writes made due](bug-postponement-makes-later-writes-due.md), [verdicts that change](bug-verdict-brings-back-a-slow-deadline.md) and [two slow depots](bug-slow-depots-bear-each-other-out.md). [One more corner](bug-slow-clock-mended-between-starts-shortens-a-ttl.md) was fixed later.
 
 Three things were rejected. Refusing a `ttl` after every start would stop holds at each cut-off depot. Holding the backlog back until it is corrected fails when the link drops between the two. And the first draft copied a lost claim's deadline onto the document of the winner; the copy is now a claim too, and falls with it.
 
-A swarm of one depot has nobody ever to ask, which is the exception that the promise has always had. Its deadlines are mended only if it knew its clock to be wrong.
+A swarm of one depot has nobody ever to ask, which is the exception that the promise has always had. Its deadlines are mended [if its clock is set while it runs](bug-lone-depot-whose-clock-is-set-shortens-a-ttl.md).
 
 ## What it cost
 
 A byte in each deadline, and version 2 of the file `time`, which a node now also saves at each start. A document with an unsure deadline stays in the snapshot for up to one more `ttl`, and one that a plain write puts in its place is not `final` until then. The model has learnt that rule.
 A postponement is a write, so it changes the document's version. For the moment between the backlog and the postponement, other depots read the document as absent and may claim it; its values are then listed.
-With right clocks, a depot that restarts within five minutes while cut off, and then is off for over a minute before it meets anybody, has those writes quarantined when they expire.
+With right clocks, a depot that starts while cut off, and then is off for over a minute before it meets anybody, has those writes quarantined when they expire.
 
 ## The test
 

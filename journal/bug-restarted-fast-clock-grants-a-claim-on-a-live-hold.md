@@ -1,6 +1,6 @@
 # A depot that restarts with a fast clock grants a claim on a hold that is still live, and the claim is then quarantined
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -17,18 +17,21 @@ So a write that raced nothing was quarantined. The hold also read as absent befo
 
 ## The cause
 
-A depot that has just started cannot tell a fast clock from a long stop, and goes by its own clock until it hears its neighbours. It answers at once all the same.
+A depot that has just started cannot tell a fast clock from a long stop, and goes by its own clock until it hears its neighbours. It answered at once all the same.
 [The rebuttal](bug-claim-from-a-fast-clock-displaces-a-live-hold.md) then rightly fells the claim. `docs/promises.md` describes this under "Clocks", but the list of promises makes no exception for a depot that has neighbours to ask.
 
 ## The fix
 
-None has been tried. Until its clock is checked, a depot could wait a few seconds for its neighbours before it answers about a document whose deadline passed while it was stopped.
-That would not help a depot that starts cut off, which must go on taking writes.
+A node asks the time before it answers anybody. If its clock is over a minute from the last time that it was sure of, its start waits until it has heard its neighbours' time, for at most 5 s. That mends reads, conditions and new deadlines alike.
+
+To hold back only the claims concerned was rejected. A client would wait for seconds, or be refused, and reads would still be wrong.
+
+A depot that hears nobody in that time is cut off, and must take writes. It [goes by its own clock](bug-clock-that-nobody-can-check-ends-a-ttl-early.md), and the rebuttal remains for that.
 
 ## What it cost
 
-Nothing yet.
+A start after a stop of over a minute takes a few round trips longer, or 5 s longer if the depot is cut off. A swarm of one depot does not wait.
 
 ## The test
 
-`lab/bugs/testdata/restarted-fast-clock-grants-a-claim-on-a-live-hold`, which is expected to fail. With a right clock, the same steps refuse the claim.
+`TestADepotThatRestartsWithAFastClockGrantsNoClaimOnALiveHold` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/restarted-fast-clock-grants-a-claim-on-a-live-hold`, which now runs real nodes, since the wait is part of starting one.

@@ -4,7 +4,7 @@
 
 **Rank:** 3, broken promise
 
-**Exposed:** It takes a depot that restarts within five minutes while cut off, takes writes with a `ttl`, and is then off for over a minute before it meets anybody. The documents expire on time, but are listed as `expired`; discard the entries.
+**Exposed:** It takes a depot that starts while cut off, takes writes with a `ttl`, and is then off for over a minute before it meets anybody. The documents expire on time, but are listed as `expired`; discard the entries.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A slow clock that is mended between two starts can still shorten a `ttl`
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, lost data
 
@@ -12,18 +12,22 @@ A review of [the fix for a clock that stood still](bug-clock-that-stood-still-sh
 
 ## The cause
 
-A node cannot tell a clock that was mended from a long stop. It doubts the gap only if the clock seemed to have stood still at an earlier start, which it guesses from a gap of under five minutes. A slow boot defeats the guess. A node that has lost its record doubts nothing.
+A node cannot tell a clock that was mended from a long stop. It doubted the gap only if the clock seemed to have stood still at an earlier start, which it guessed from a gap of under five minutes. A slow boot defeated the guess. A node that had lost its record doubted nothing.
 
 ## The fix
 
-To doubt every such gap takes one condition out of `timeRecord.restart`, and loses nothing. But a depot with a right clock that is cut off, and switched off at night, would then have its expired documents quarantined, though they raced nothing. So that was not done.
+The guess is gone. If a node stops before its clock has been checked, every gap of over a minute until its next start may be an error of that clock. It contests the deadlines concerned, so that their values are listed and not taken.
 
-Left to try: measure from the machine's boot and not the node's start, and note the boot's identity, so that a mere restart of the node shows any leap exactly. And doubt all of the depot's unsure deadlines if the record is damaged.
+The record is now kept twice. If both copies are lost, the node contests every unsure deadline of its depot's.
+
+To note the identity of the machine's boot was considered and left out. It would tell nothing after a power cut, which is the case that matters.
+A swarm of one depot is [another matter](bug-clock-that-nobody-can-check-ends-a-ttl-early.md), since its clock is never checked.
 
 ## What it cost
 
-Nothing yet.
+[A right clock is doubted](bug-right-clock-is-doubted-and-expired-values-are-listed.md) more often: after any start that is cut off, and not only after a quick one. Nothing can tell the two apart, and a needless entry is better than a lost value.
+Version 4 of the file `time`, and a second copy of it, written every 20 s.
 
 ## The test
 
-The reproduction is `lab/bugs/testdata/slow-clock-mended-between-starts-shortens-a-ttl`.
+`TestADeadlineThatNobodyCanCheckTakesNothing` in `internal/daemon/node`, on real nodes. The reproduction is `lab/bugs/testdata/slow-clock-mended-between-starts-shortens-a-ttl`.

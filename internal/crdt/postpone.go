@@ -8,7 +8,7 @@ import (
 
 // A deadline is its writer's time plus a time to live, so a slow clock makes it too early. A depot that
 // starts out of touch cannot know whether its clock is slow. It marks the deadlines that it sets as unsure,
-// and postpones them if it later finds that it was.
+// and postpones them if it later finds that it was. If it was fast, it brings them forward in the same way.
 //
 // An epoch may come between the two. But a write was made before the first epoch that holds it, so no
 // fold takes a document by an unsure deadline until the time to live has run out since that epoch.
@@ -77,28 +77,30 @@ func (f *folder) boundUnsureDeadlines() {
 	}
 }
 
-// Slowness is how far behind a writer's clock was when it made a change, in milliseconds.
+// Slowness is how far behind a writer's clock was when it made a change, in milliseconds. It is negative for one that was surely ahead.
 type Slowness struct {
 	Known int64
 	// Possible is how much further behind it may have been, for all that anybody can tell.
 	Possible int64
+	// Lone says that its depot was the whole swarm. That marks no deadline as unsure, since its own epochs follow no leap of its clock.
+	Lone bool
 }
 
-// MayBeTooEarly reports whether an entry has an unsure deadline that is too early, or may be, and has not surely passed.
+// MayNeedMending reports whether an entry has an unsure deadline that is wrong, or may be too early, and has not surely passed.
 // What expired by the slow clock's own count really has, since that ran no faster than time.
-func (e *Entry) MayBeTooEarly(slow func(clock.Dot) Slowness, now int64) bool {
-	if !e.IsUnsure() {
+func (e *Entry) MayNeedMending(slow func(clock.Dot) Slowness, now int64) bool {
+	if e.Deadline() == 0 {
 		return false
 	}
 	by := slow(e.Dot())
-	return by != Slowness{} && e.Deadline()+by.Known+by.Possible > now
+	return by != Slowness{} && (by.Lone || e.IsUnsure()) && e.Deadline()+max(by.Known+by.Possible, 0) > now
 }
 
 // IsUnsure reports whether an entry has a deadline whose writer could not check its clock.
 func (e *Entry) IsUnsure() bool { return e.Kind == Expiry && lifetimeOf(e).unsureUntil != 0 }
 
-// tooEarly returns a depot's Expiry entries that are, or may be.
-func (s *State) tooEarly(own func(clock.WriterID) bool, slow func(clock.Dot) Slowness, now int64) (early []*Entry) {
+// toMend returns a depot's Expiry entries that need it.
+func (s *State) toMend(own func(clock.WriterID) bool, slow func(clock.Dot) Slowness, by Author) (wrong []*Entry) {
 	for k := range s.incarnations {
 		l := &s.incarnations[k]
 		if !l.mayExpire() {
@@ -110,11 +112,29 @@ func (s *State) tooEarly(own func(clock.WriterID) bool, slow func(clock.Dot) Slo
 				last = e
 			}
 		}
-		if last != nil && last.MayBeTooEarly(slow, now) && (slow(last.Dot()).Known != 0 || !s.hasLosingCopy(l, last, own)) {
-			early = append(early, last)
+		if last == nil || !last.MayNeedMending(slow, by.Time) {
+			continue
+		}
+		behind := slow(last.Dot())
+		isMoot := behind.Known < 0 && (!s.Exists() || last != s.latestExpiry()) // too late, but the document does not go by it
+		if !isMoot && (s.timeOfCopy(last, behind, by.Writer) >= last.Time || !s.hasLosingCopy(l, last, own)) {
+			wrong = append(wrong, last)
 		}
 	}
-	return early
+	return wrong
+}
+
+// timeOfCopy puts the copy of an Expiry just after it, so that it loses to any renewal which had seen that.
+// It puts it just before, if there is no such place or the clock only may have been slow.
+func (s *State) timeOfCopy(e *Entry, behind Slowness, w clock.WriterID) int64 {
+	latest := s.latestExpiry()
+	switch {
+	case behind.Known != 0 && w >= e.Writer:
+		return e.Time
+	case behind.Known == 0 || latest != nil && latest.Time == e.Time+1:
+		return e.Time - 1
+	}
+	return e.Time + 1
 }
 
 // hasLosingCopy reports whether [Change.Postpone] has contested an Expiry already.
@@ -143,31 +163,48 @@ func (s *State) madeSince(expiry *Entry, w clock.WriterID, deadline int64) (chan
 
 // Postpone writes a depot's Expiry again, with the deadline that it should have had. Own says which
 // writers are that depot's, and slow how far behind its clock was. There may be nothing to write.
-// It goes by the verdicts of the moment, so it must be repeated while any entry [Entry.MayBeTooEarly].
+// It goes by the verdicts of the moment, so it must be repeated while any entry [Entry.MayNeedMending].
 //
 // If the clock only may have been slow, the document must not come back, since it may rightly have expired.
 // The new entry then loses to the old one, and so contests it: the document's values are listed, and not taken.
 func (c *Change) Postpone(key string, s *State, own func(clock.WriterID) bool, slow func(clock.Dot) Slowness, by Author) []Entry {
-	early := s.tooEarly(own, slow, by.Time)
+	wrong := s.toMend(own, slow, by)
 	ed := c.editor(key, s, by)
 	// The deadline of a claim that falls must not stand by way of its copy, in a document that outlives that claim.
-	if i := slices.IndexFunc(early, func(e *Entry) bool { return s.mayFall(e) && !together(e, s.incarnation(e.Incarnation).created) }); i >= 0 {
-		c.claims, ed.draft.incarnation = true, early[i].Incarnation
+	if i := slices.IndexFunc(wrong, func(e *Entry) bool { return s.mayFall(e) && !together(e, s.incarnation(e.Incarnation).created) }); i >= 0 {
+		c.claims, ed.draft.incarnation = true, wrong[i].Incarnation
 		ed.claim(noField)
 	}
-	for _, e := range early {
+	for _, e := range wrong {
 		behind := slow(e.Dot())
-		t, at := lifetimeOf(e), e.Time+1
-		if behind.Known == 0 {
-			at = e.Time - 1
+		t, at, context := lifetimeOf(e), s.timeOfCopy(e, behind, by.Writer), e.CausalContext
+		if t.unsureUntil = 0; behind.Known >= 0 {
+			t.deadline = max(t.deadline, min(t.deadline+behind.Known+behind.Possible, by.Time+t.ttl))
+		} else {
+			context = ed.bringForward(e, &t, -behind.Known)
 		}
-		t.deadline, t.unsureUntil = max(t.deadline, min(t.deadline+behind.Known+behind.Possible, by.Time+t.ttl)), 0
+		// What it wrote by the same fast clock was meant to last only for the time to live.
+		meantToGo := func(d clock.Dot) bool { return behind.Known < 0 && d.Writer == e.Writer && slow(d) == behind }
+		t.spared = append(t.spared, slices.DeleteFunc(s.madeSince(e, by.Writer, t.deadline), meantToGo)...)
 		// An Expiry does not name its own writer's batches, and the depot may have another writer by now.
 		t.saw, t.felled = raise(t.saw, e.Dot()), s.shortenedBatches()
-		t.spared = append(t.spared, s.madeSince(e, by.Writer, t.deadline)...)
 		c.dependOn(s, e, mustStand)
 		c.waits = true
-		ed.emit(Entry{Incarnation: e.Incarnation, Kind: Expiry, Time: at, Value: t.encode(), CausalContext: e.CausalContext})
+		ed.emit(Entry{Incarnation: e.Incarnation, Kind: Expiry, Time: at, Value: t.encode(), CausalContext: context})
 	}
 	return ed.finish()
+}
+
+// bringForward corrects the lifetime of a fast clock's Expiry, and returns the causal context of its copy.
+// That makes nothing due that other depots have written since. They trusted the later deadline, so their values are listed.
+func (ed *editor) bringForward(e *Entry, t *lifetime, ahead int64) (context []clock.Dot) {
+	t.deadline = max(t.deadline-ahead, 1)
+	t.witness = ed.witnessOfDeadline(t.deadline, t.exclusive) // it fells no batch that it has seen
+	if e.Writer == ed.by.Writer {
+		return e.CausalContext
+	}
+	if !slices.Contains(t.incarnations, e.Incarnation) {
+		t.incarnations = append(t.incarnations, e.Incarnation)
+	}
+	return raise(slices.Clone(e.CausalContext), e.Dot()) // or the old deadline would contest the new
 }

@@ -16,11 +16,16 @@ type slowDepot struct {
 	first, now *replica // the depot's writer while it is unsure, and its present one
 	slow       Slowness
 	sure       bool
+	lastUnsure clock.Dot
 	// owed has each value that nobody has written over, and the true time until which it must show or be listed.
 	owed map[string]int64
 }
 
 func (d *slowDepot) write(r *replica, claims bool) {
+	// What a fast clock does to a document that it finds expired is for the tests of clearings.
+	if found := r.state().At(d.swarm.now + r.skew + 1000); r.skew > 0 && (found.expired || found.clears) {
+		return
+	}
 	op := []Op{Put, Patch, Patch, Patch, Patch, Patch, Patch, Delete}[d.rng.IntN(8)]
 	ttl := []int64{0, 0, never, 5000, 20_000, 20_000, day, day}[d.rng.IntN(8)]
 	value, claim := fmt.Sprintf(`"v%d"`, d.swarm.now), claims && d.rng.IntN(3) == 0
@@ -37,7 +42,14 @@ func (d *slowDepot) write(r *replica, claims bool) {
 	if err != nil {
 		d.t.Fatal(err)
 	}
-	until := endOfLife(r.state().At(by.Time).latestExpiry())
+	setBy := r.state().At(by.Time).latestExpiry()
+	until := endOfLife(setBy)
+	if r == d.first && !d.sure {
+		d.lastUnsure = by.Dot
+		if setBy != nil && setBy.IsUnsure() { // a fast clock's write meant only what was left of the time to live
+			until += min(d.slow.Known, 0)
+		}
+	}
 	if ttl > 0 {
 		until = d.swarm.now + ttl
 	}
@@ -54,6 +66,13 @@ func (d *slowDepot) write(r *replica, claims bool) {
 	}
 }
 
+func (d *slowDepot) slowness(change clock.Dot) Slowness {
+	if change.Writer != d.lastUnsure.Writer || change.Seq > d.lastUnsure.Seq {
+		return Slowness{}
+	}
+	return d.slow
+}
+
 // postpone requires that this fells nothing, overrules nobody else's deadline, and revives nothing on a mere doubt.
 func (d *slowDepot) postpone() {
 	r := d.now
@@ -67,7 +86,7 @@ func (d *slowDepot) postpone() {
 	at := d.swarm.now + 1000
 	before, batches := r.state().At(at), string(r.stateOf("other").JSON())
 	_, _ = d.run(r, false, step{"k", func(c *Change, s *State, by Author) ([]Entry, error) {
-		return c.Postpone("k", s, own, func(clock.Dot) Slowness { return d.slow }, by), nil
+		return c.Postpone("k", s, own, d.slowness, by), nil
 	}})
 	after := r.state().At(at)
 	if left := string(r.stateOf("other").JSON()); left != batches {
@@ -104,6 +123,26 @@ func (d *slowDepot) play(steps int, claims bool) {
 	}
 }
 
+// playOut requires that no value goes unlisted before its true time.
+func (d *slowDepot) playOut(claims bool) {
+	s, t := d.swarm, d.t
+	d.play(5+s.rng.IntN(40), claims)
+	d.postpone()
+	d.play(s.rng.IntN(15), claims)
+	for range 3 {
+		s.heal()
+		d.postpone()
+		end := describe(s.heal().At(s.now))
+		for _, value := range slices.Sorted(maps.Keys(d.owed)) {
+			if until := d.owed[value]; until > s.now && !strings.Contains(end, value) {
+				t.Fatalf("%s went %d ms early: %s", value, until-s.now, end)
+			}
+		}
+		s.compact(s.replicas[0])
+		s.now += 10_000
+	}
+}
+
 func TestASlowClockTakesNoValueBeforeItsTime(t *testing.T) {
 	play := func(t *testing.T, seed uint64) {
 		s := newSwarm(t, seed, 4)
@@ -114,22 +153,19 @@ func TestASlowClockTakesNoValueBeforeItsTime(t *testing.T) {
 		if d.slow, d.first.skew = (Slowness{Known: by}), -by; d.now != d.first && seed%3 == 0 {
 			d.slow, d.first.skew = Slowness{Possible: by}, -by*s.rng.Int64N(2)
 		}
-		d.play(5+s.rng.IntN(40), claims)
-		d.postpone()
-		d.play(s.rng.IntN(15), claims)
-		for range 3 {
-			s.heal()
-			d.postpone()
-			end := describe(s.heal().At(s.now))
-			for _, value := range slices.Sorted(maps.Keys(d.owed)) {
-				if until := d.owed[value]; until > s.now && !strings.Contains(end, value) {
-					t.Fatalf("%s went %d ms early: %s", value, until-s.now, end)
-				}
-			}
-			s.compact(s.replicas[0])
-			s.now += 10_000
-		}
+		d.playOut(claims)
 	}
 	seeds(t, 1000, play)
 	t.Run("a fold keeps the deadline that two creations shared", func(t *testing.T) { play(t, 230285) })
+}
+
+func TestBringingADeadlineForwardTakesNoValueBeforeItsTime(t *testing.T) {
+	seeds(t, 1000, func(t *testing.T, seed uint64) {
+		s := newSwarm(t, seed, 4)
+		s.keys = []string{"k", "other"}
+		d := &slowDepot{swarm: s, first: s.replicas[2], now: s.replicas[2+s.rng.IntN(2)], owed: map[string]int64{}}
+		by := []int64{10_000, 3_600_000}[s.rng.IntN(2)]
+		d.slow, d.first.skew = Slowness{Known: -by}, by
+		d.playOut(seed%2 == 1)
+	})
 }

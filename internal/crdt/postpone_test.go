@@ -11,7 +11,12 @@ const slowBy, bookedFor = 3 * 3_600_000, 2 * 3_600_000
 // book makes a write with a time to live at a depot whose clock is slow, and has not been checked.
 func (o outage) book(r *replica, op Op, body string, claim bool) {
 	o.t.Helper()
-	r.skew = -slowBy
+	o.bookAhead(r, -slowBy, op, body, claim)
+}
+
+func (o outage) bookAhead(r *replica, ahead int64, op Op, body string, claim bool) {
+	o.t.Helper()
+	r.skew = ahead
 	plain := o.edit("k", op, body, claim, bookedFor)
 	_, err := o.run(r, claim, step{"k", func(c *Change, s *State, by Author) ([]Entry, error) {
 		by.Unsure = true
@@ -224,4 +229,51 @@ func TestAFoldThatSparesAClearedDocumentDoesNotReviveIt(t *testing.T) {
 	o.writeFor(o.away, Put, `{"ship":"Cleo"}`, false, day)
 	o.compact(o.away)
 	o.ends(`{"ship":"Cleo"}`)
+}
+
+func TestAFastClocksDeadlineIsBroughtForward(t *testing.T) {
+	for name, test := range map[string]struct {
+		meanwhile func(o outage)
+		want      string
+	}{
+		"nothing else happens":       {func(outage) {}, ``},
+		"another depot trusts it":    {func(o outage) { o.writeFor(o.home, Patch, `{"tons":4}`, false, 0) }, `expired 1 {"tons":4}`},
+		"another renews it, unheard": {func(o outage) { o.writeFor(o.home, Patch, `{}`, false, day) }, `{"ship":"Bea"}`},
+	} {
+		for _, claim := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				o := newSlowOutage(t)
+				o.bookAhead(o.away, slowBy, Put, `{"ship":"Bea"}`, claim)
+				o.heal()
+				test.meanwhile(o)
+				o.postpone(o.away, o.away, Slowness{Known: -slowBy})
+				o.now += bookedFor
+				o.ends(test.want)
+			})
+		}
+	}
+}
+
+// The renewer's clock is further behind still, so its renewal has the very next timestamp. Either writer of the slow depot may have the lower id.
+func TestAPostponementLosesToARenewalThatSawTheOldDeadline(t *testing.T) {
+	for first := range 3 {
+		for next := range 3 {
+			for renewer := range 3 {
+				if renewer == first || renewer == next {
+					continue
+				}
+				o := newSlowOutage(t)
+				slow, other := o.replicas[first], o.replicas[renewer]
+				o.book(slow, Put, `{"ship":"Bea"}`, false)
+				o.heal()
+				other.skew = -slowBy - minute
+				o.writeFor(other, Patch, `{}`, false, day)
+				other.skew = 0
+				o.heal()
+				o.postpone(o.replicas[next], slow, Slowness{Known: slowBy})
+				o.now += bookedFor
+				o.ends(`{"ship":"Bea"}`)
+			}
+		}
+	}
 }

@@ -18,17 +18,17 @@ func TestGoldenTimeFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer unlock.Close()
-	record := timeRecord{ranUntil: 1_799_000_000_123, reading: 1_799_000_000_456, stoodStill: true, unsure: []unsureChanges{
-		{clock.Dot{Writer: 7, Seq: 2}, 40, crdt.Slowness{Known: 3_600_000, Possible: 90_000}, true}, {after: clock.Dot{Writer: 7, Seq: 40}, upto: stillWriting},
+	record := timeRecord{ranUntil: 1_799_000_000_123, reading: 1_799_000_000_456, sureAt: 1_799_000_000_012, unsure: []unsureChanges{
+		{clock.Dot{Writer: 7, Seq: 2}, 40, crdt.Slowness{Known: 3_600_000, Possible: 90_000, Lone: true}, true}, {after: clock.Dot{Writer: 7, Seq: 40}, upto: stillWriting},
 	}}
 	if err := record.save(disk); err != nil {
 		t.Fatal(err)
 	}
-	saved, err := vfs.ReadAll(disk, timeFile)
+	saved, err := vfs.ReadAll(disk, timeFiles[0])
 	if err != nil {
 		t.Fatal(err)
 	}
-	if loaded := loadTimeRecord(disk); !reflect.DeepEqual(loaded, record) {
+	if loaded, _ := loadTimeRecord(disk); !reflect.DeepEqual(loaded, record) {
 		t.Errorf("it reads back as %+v", loaded)
 	}
 	var file golden.File

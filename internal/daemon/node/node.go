@@ -59,6 +59,8 @@ type Config struct {
 	Superseded superseded.Config
 	// Wall, if set, stands in for the machine's time of day.
 	Wall func() time.Time
+	// ClockWait bounds how long a start waits to hear a neighbour's time, if it must. Zero means 5 s.
+	ClockWait time.Duration
 	// Release is the program's version, which operators see in the list of members.
 	Release string
 	// Follow, if set, is the refounded swarm that the node is in, or must cross to.
@@ -121,7 +123,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	shares := cfg.Memory.Shares()
 	sc.Overlay.MemtableBytes, sc.Sleep = shares.Memtable, time.Sleep
 	sc.Snapshot.CacheBytes, sc.Snapshot.ReplayBytes = shares.BlockCache, shares.Replay
-	timekeeper := &timekeeper{node: n, disk: disk, log: sc.Log, slept: sleepClock(), record: loadTimeRecord(disk)}
+	timekeeper := newTimekeeper(n, sc.Name, disk, sc.Log)
 	n.replica, err = replica.Open(context.Background(), n.loop, replica.Config{
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow,
 		RanUntil: timekeeper.record.lastRan(), Slept: timekeeper.slept,
@@ -158,6 +160,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	n.tending.Go(func() { n.watchDisk(ctx) })
 	n.tending.Go(func() { timekeeper.run(ctx) })
 	n.tending.Go(func() { n.superseded.Run(ctx) })
+	timekeeper.awaitNeighbours(cmp.Or(cfg.ClockWait, usualClockWait))
 	return n, nil
 }
 

@@ -1,8 +1,12 @@
 package node_test
 
 import (
+	"cmp"
 	"io"
 	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -20,6 +24,7 @@ func (d *depot) startAhead(ahead time.Duration) (set func(time.Duration)) {
 	set = func(ahead time.Duration) { skew.Store(int64(ahead)) }
 	set(ahead)
 	d.cfg.Wall = func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
+	d.cfg.ClockWait = cmp.Or(d.cfg.ClockWait, time.Millisecond) // in most of these tests there is nobody to ask
 	d.start()
 	return set
 }
@@ -98,21 +103,111 @@ func TestALoneDepotMendsItsDeadlinesWithItsClock(t *testing.T) {
 	d.awaitBooking("booking")
 }
 
-// Either the clock was slow and has been mended, or the depot was off for three hours and the booking is rightly over.
-func TestADeadlineThatNobodyCanCheckTakesNothing(t *testing.T) {
-	s := newSwarm(t, 3)
-	stopAll(s)
-	s[2].startAhead(0)
-	s[2].book("booking", "2h")
-	for _, d := range slices.Backward(s) {
-		d.startAhead(3 * time.Hour)
-	}
+// awaitListedBooking requires that epochs list the booking, and do not show it.
+func awaitListedBooking(s ...*depot) {
+	t := s[0].t
+	t.Helper()
 	nodetest.Eventually(t, "the booking is listed", func() bool {
 		compact(s...)
 		page, err := s[0].Quarantine(t.Context(), api.Query{Limit: 10})
 		return err == nil && slices.ContainsFunc(page.Entries, func(e api.QuarantineEntry) bool { return strings.Contains(string(e.Doc), "Bea") })
 	})
 	s[0].has("booking", "")
+}
+
+// Either the clock was slow and has been mended, or the depot was off for three hours and the booking is rightly over.
+func TestADeadlineThatNobodyCanCheckTakesNothing(t *testing.T) {
+	for name, test := range map[string]struct {
+		boot time.Duration
+		lost []string
+	}{
+		"it starts at once":        {},
+		"it is slow to start":      {boot: 10 * time.Minute},
+		"it loses one record":      {lost: []string{"time"}},
+		"it loses all its records": {lost: []string{"time", "time.2"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 3)
+			c := s[2]
+			stopAll(s)
+			c.startAhead(test.boot)
+			c.book("booking", "2h")
+			c.stop()
+			for _, file := range test.lost {
+				must(t, os.WriteFile(filepath.Join(c.cfg.DataDir, file), []byte("rot"), 0o600))
+			}
+			for _, d := range slices.Backward(s) {
+				d.startAhead(3 * time.Hour)
+			}
+			awaitListedBooking(s...)
+		})
+	}
+}
+
+// Its clock stood still for three hours, and is set in two steps.
+func TestALeapOfALoneDepotsClockShortensNoTimeToLive(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("this system cannot tell a leap from a sleep")
+	}
+	d := newSwarm(t, 1)[0]
+	set := d.startAhead(0)
+	d.book("booking", "1h")
+	d.book("over", "1ms")
+	for _, ahead := range []time.Duration{90 * time.Minute, 3 * time.Hour} {
+		set(ahead)
+		if left := d.awaitBooking("booking").Expires.Sub(time.Now().Add(ahead)); left > time.Hour+time.Minute || left < 50*time.Minute {
+			t.Errorf("a booking for an hour has %v to run", left)
+		}
+	}
+	compact(d)
+	d.has("booking", `{"ship":"Bea"}`)
+	d.has("over", "")
+
+	set(0) // it was right after all
+	left := func() time.Duration { return time.Until(*d.awaitBooking("booking").Expires) }
+	nodetest.Eventually(t, "the booking has its hour again", func() bool { return left() < time.Hour+time.Minute })
+	if left() < 50*time.Minute {
+		t.Errorf("the booking has only %v", left())
+	}
+}
+
+// No link is cut. The claim comes as soon as the depot answers at all.
+func TestADepotThatRestartsWithAFastClockGrantsNoClaimOnALiveHold(t *testing.T) {
+	s := newSwarm(t, 3)
+	c := s[2]
+	claim := func(doc string) error {
+		_, err := c.Write(t.Context(), []api.Edit{{Op: api.Put, Key: "crane", Doc: []byte(doc), IfAbsent: true, TTL: "30m"}}, "")
+		return err
+	}
+	must(t, claim(`{"by":"Ada"}`))
+	c.cfg.ClockWait = time.Hour // however loaded the machine is
+	for range 2 {
+		c.startAhead(time.Hour)
+		if err := claim(`{"by":"Bea"}`); api.CodeOf(err) != api.CodePreconditionFailed {
+			t.Fatalf("a claim on its own live hold was answered: %v", err)
+		}
+		c.has("crane", `{"by":"Ada"}`)
+	}
+}
+
+func TestADeadlineFromAFastClockIsBroughtForwardOnceThatIsMended(t *testing.T) {
+	s := newSwarm(t, 3)
+	stopAll(s)
+	set := s[2].startAhead(time.Hour)
+	s[2].book("booking", "2h")
+	s[0].startAhead(0)
+	s[1].startAhead(0)
+	left := func() time.Duration { return time.Until(*s[0].awaitBooking("booking").Expires) }
+	left()
+	compact(s...)
+	if left() < 170*time.Minute {
+		t.Errorf("it has cut the booking short against its own clock, to %v", left())
+	}
+	set(0)
+	nodetest.Eventually(t, "the booking has two hours", func() bool { return left() < 121*time.Minute })
+	if left() < 110*time.Minute {
+		t.Errorf("the booking has only %v", left())
+	}
 }
 
 // phraseWatcher is a log that notes whether it has had some phrase.

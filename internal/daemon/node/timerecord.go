@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -12,28 +13,26 @@ import (
 )
 
 // The format is in docs/formats/store.md.
-const (
-	timeFile        = "time"
-	timeFileVersion = 3
-)
+const timeFileVersion = 4
+
+// timeFiles are two copies, since no other depot knows what they say.
+var timeFiles = [...]string{"time", "time.2"}
 
 const (
 	// leastLeap is the least error that is worth correcting. Depots' clocks may differ by so much anyway.
 	leastLeap = 30_000
 	// leastTimeOff is more than a crash can hide, since the record is noted only now and then.
 	leastTimeOff = 60_000
-	// longestBoot is how far a clock that stood still may have moved by the time that the node starts.
-	longestBoot = 5 * 60_000
+	// anyError stands for one of which nothing is known.
+	anyError = 100 * 365 * 24 * 3_600_000
 )
 
 // timeRecord is what a node remembers of its clock. Times are in Unix milliseconds.
 type timeRecord struct {
 	// ranUntil is the last time that the node had no cause to doubt. It shows a clock that has been set back.
 	ranUntil int64
-	// reading is the last time that it went by.
-	reading int64
-	// stoodStill says that, for all that the clock showed at some start since it was last checked, it had not counted the time for which the machine was off.
-	stoodStill bool
+	// reading is the last time that it went by, and sureAt the last that it was sure of.
+	reading, sureAt int64
 	// unsure lists the changes that were made with nothing to bear the clock out, for as long as their deadlines may need postponing.
 	unsure []unsureChanges
 }
@@ -52,19 +51,18 @@ func (u unsureChanges) isUnchecked() bool { return !u.checked }
 
 const stillWriting = clock.Seq(math.MaxUint64)
 
-// restart takes the first reading after a start.
-func (r *timeRecord) restart(now int64, known bool) {
+// restart takes the first reading after a start. Nothing tells a long stop from a clock that was mended meanwhile, so every gap may be either.
+func (r *timeRecord) restart(now int64) {
 	off := now - r.reading
 	for i := range r.unsure {
 		switch u := &r.unsure[i]; {
 		case u.checked:
 		case off < -leastLeap:
 			u.Known += off
-		case off > leastTimeOff && r.stoodStill: // the machine may have been off for that long, or its clock been mended
+		case off > leastTimeOff:
 			u.Possible += off
 		}
 	}
-	r.stoodStill = r.stoodStill && r.hasUnchecked() || !known || now-r.ranUntil < longestBoot
 	r.reading = now
 }
 
@@ -103,11 +101,30 @@ func (r *timeRecord) doubtAfter(last clock.Dot) {
 	}
 }
 
+// doubtAllOf is for a writer of which the record has been lost.
+func (r *timeRecord) doubtAllOf(w clock.WriterID) {
+	r.unsure = append(r.unsure, unsureChanges{clock.Dot{Writer: w}, stillWriting, crdt.Slowness{Possible: anyError}, true})
+}
+
+// leaptAlone notes a leap after some changes that a swarm's only depot made. Nobody can tell it whether
+// that mended its clock or broke it, but either way no time to live has run out meanwhile.
+func (r *timeRecord) leaptAlone(leap int64, written clock.Dot) {
+	isNoted := false
+	for i := range r.unsure {
+		if u := &r.unsure[i]; u.Lone && u.after.Writer == written.Writer {
+			u.Known, isNoted = u.Known+leap, u.upto >= written.Seq
+		}
+	}
+	if !isNoted {
+		r.unsure = append(r.unsure, unsureChanges{clock.Dot{Writer: written.Writer}, written.Seq, crdt.Slowness{Known: leap, Lone: true}, true})
+	}
+}
+
 func (r *timeRecord) hasUnchecked() bool {
 	return slices.ContainsFunc(r.unsure, unsureChanges.isUnchecked)
 }
 
-// check notes that the present clock is right, and forgets the changes for which it was not slow.
+// check notes that the present clock is right, and forgets the changes for which it was not wrong.
 func (r *timeRecord) check(written clock.Dot) {
 	r.leapt(0, written)
 	r.unsure = slices.DeleteFunc(r.unsure, func(u unsureChanges) bool { return u.slowness() == crdt.Slowness{} })
@@ -116,7 +133,7 @@ func (r *timeRecord) check(written clock.Dot) {
 	}
 }
 
-// slowness is zero for a change whose deadline is not too early.
+// slowness is zero for a change whose deadline is right.
 func (r *timeRecord) slowness(change clock.Dot) crdt.Slowness {
 	for _, u := range r.unsure {
 		if u.after.Writer == change.Writer && u.after.Seq < change.Seq && change.Seq <= u.upto {
@@ -130,8 +147,11 @@ func (u unsureChanges) slowness() crdt.Slowness {
 	if u.Known > leastLeap {
 		return u.Slowness
 	}
-	if most := u.Known + u.Possible; most > leastLeap {
+	switch most := u.Known + u.Possible; {
+	case most > leastLeap:
 		return crdt.Slowness{Possible: most}
+	case most < -leastTimeOff:
+		return crdt.Slowness{Known: most, Lone: u.Lone}
 	}
 	return crdt.Slowness{}
 }
@@ -144,30 +164,39 @@ func (r *timeRecord) lastRan() time.Time {
 	return time.UnixMilli(r.ranUntil)
 }
 
-func (r *timeRecord) save(disk vfs.FS) error {
-	b := wire.AppendBool(wire.AppendVarint(wire.AppendVarint(nil, r.ranUntil), r.reading), r.stoodStill)
+func (r *timeRecord) save(disk vfs.FS) (err error) {
+	b := wire.AppendVarint(wire.AppendVarint(wire.AppendVarint(nil, r.ranUntil), r.reading), r.sureAt)
 	b = wire.AppendUvarint(b, uint64(len(r.unsure)))
 	for _, u := range r.unsure {
 		b = wire.AppendUvarint(u.after.Append(b), uint64(u.upto))
-		b = wire.AppendBool(wire.AppendVarint(wire.AppendVarint(b, u.Known), u.Possible), u.checked)
+		b = wire.AppendVarint(wire.AppendVarint(b, u.Known), u.Possible)
+		b = wire.AppendBool(wire.AppendBool(b, u.Lone), u.checked)
 	}
-	return vfs.Save(disk, timeFile, timeFileVersion, b)
+	for _, name := range timeFiles {
+		err = errors.Join(err, vfs.Save(disk, name, timeFileVersion, b))
+	}
+	return err
 }
 
-// loadTimeRecord returns an empty record if the file cannot be read.
-func loadTimeRecord(disk vfs.FS) timeRecord {
-	const leastChangesBytes = 13
-	body, err := vfs.Load(disk, timeFile, timeFileVersion)
-	if err != nil {
-		return timeRecord{}
+// loadTimeRecord returns an empty record if neither copy can be read.
+func loadTimeRecord(disk vfs.FS) (r timeRecord, found bool) {
+	for _, name := range timeFiles {
+		if body, err := vfs.Load(disk, name, timeFileVersion); err == nil {
+			if r, err = readTimeRecord(string(body)); err == nil {
+				return r, true
+			}
+		}
 	}
-	in := wire.NewReader(string(body))
-	r := timeRecord{ranUntil: in.Varint(), reading: in.Varint(), stoodStill: in.Bool()}
+	return timeRecord{}, false
+}
+
+func readTimeRecord(body string) (timeRecord, error) {
+	const leastChangesBytes = 14
+	in := wire.NewReader(body)
+	r := timeRecord{ranUntil: in.Varint(), reading: in.Varint(), sureAt: in.Varint()}
 	for range in.Count(leastChangesBytes) {
-		r.unsure = append(r.unsure, unsureChanges{clock.ReadDot(in), clock.Seq(in.Uvarint()), crdt.Slowness{Known: in.Varint(), Possible: in.Varint()}, in.Bool()})
+		after, upto := clock.ReadDot(in), clock.Seq(in.Uvarint())
+		r.unsure = append(r.unsure, unsureChanges{after, upto, crdt.Slowness{Known: in.Varint(), Possible: in.Varint(), Lone: in.Bool()}, in.Bool()})
 	}
-	if in.Done() != nil {
-		return timeRecord{}
-	}
-	return r
+	return r, in.Done()
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -9,7 +10,7 @@ import (
 
 var errNothingToPostpone = errors.New("the deadline has been replaced, or has truly passed")
 
-// Postpone corrects a document's deadline, if this depot set it while its clock was slow: see [crdt.Change.Postpone].
+// Postpone corrects a document's deadline, if this depot set it while its clock was wrong: see [crdt.Change.Postpone].
 // Slow says by how much it was at each change. It may be repeated.
 func (s *Store) Postpone(key string, slow func(clock.Dot) crdt.Slowness) error {
 	v, err := s.View()
@@ -35,5 +36,35 @@ func (s *Store) Postpone(key string, slow func(clock.Dot) crdt.Slowness) error {
 func (s *Store) LastWritten() clock.Dot {
 	s.commitMu.Lock()
 	defer s.commitMu.Unlock()
-	return clock.Dot{Writer: s.cfg.Writer, Seq: s.seq}
+	return s.lastDot()
+}
+
+func (s *Store) lastDot() clock.Dot { return clock.Dot{Writer: s.cfg.Writer, Seq: s.seq} }
+
+// LastBeforeLeap is for a caller that has just seen the time of day leap. It returns the last change that went by the time before.
+func (s *Store) LastBeforeLeap() clock.Dot {
+	s.commitMu.Lock()
+	defer s.commitMu.Unlock()
+	s.leaps.note(s.cfg.Wall().UnixMilli(), s.cfg.Now(), s.lastDot())
+	return s.leaps.after
+}
+
+// leapWatch follows the times that writes go by.
+type leapWatch struct {
+	now    int64
+	steady time.Time
+	after  clock.Dot // the last change before the last leap
+}
+
+func (w *leapWatch) note(now int64, steady time.Time, last clock.Dot) {
+	if hasLeapt(now-w.now, steady.Sub(w.steady)) {
+		w.after = last
+	}
+	w.now, w.steady = now, steady
+}
+
+// hasLeapt reports whether the time of day has moved by other than the time that has passed.
+func hasLeapt(movedMs int64, passed time.Duration) bool {
+	off := movedMs - passed.Milliseconds()
+	return max(off, -off) > maxClockLeap.Milliseconds()
 }

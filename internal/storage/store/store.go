@@ -129,6 +129,7 @@ type Store struct {
 	commitMu sync.Mutex
 	seq      clock.Seq // this writer's last change
 	totals   totals
+	leaps    leapWatch
 	lastSync time.Duration // how long the last group took to become durable
 	own      []crdt.Span   // this node's changes that only the log holds
 
