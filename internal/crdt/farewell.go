@@ -83,7 +83,7 @@ func (s *State) applyFarewells() {
 			continue
 		}
 		d, w := farewellOf(e), removed
-		if l := s.incarnation(d.into); l != nil && (l.fate == orphaned || d.sets && l.fate == lost) {
+		if l := s.incarnation(d.into); l != nil && d.sets && l.fate == lost || s.farewellWaits(e) {
 			continue
 		}
 		if e.Guarded {
@@ -112,10 +112,28 @@ func (s *State) wasRemoved(n *note) bool { return s.removedOriginals[originOf(n)
 // keepFarewells keeps them for good, but that of a set only until its original has come and been judged.
 func (f *folder) keepFarewells() {
 	for i := 0; i < len(f.entries) && f.entries[i].Incarnation.Writer == 0; i++ {
-		if e := &f.entries[i]; isFarewell(e) && f.inForce(i) && (!farewellOf(e).sets || f.waiting || !allKnown(e.CausalContext, f.at) || f.isOrphaned(farewellOf(e).into)) {
+		if e := &f.entries[i]; isFarewell(e) && f.inForce(i) && (!farewellOf(e).sets || f.waiting || !allKnown(e.CausalContext, f.at) || f.farewellWaits(e)) {
 			f.keep(*e)
 		}
 	}
+}
+
+// farewellWaits reports whether the rest of its write has yet to take effect. That needs the creation of the copy's document.
+// A delete needs the retries that it took as well: it could take the values out of a twin's document without them, but not end it.
+func (s *State) farewellWaits(e *Entry) bool {
+	l := s.incarnation(farewellOf(e).into)
+	if l == nil {
+		return false
+	}
+	if l.fate == orphaned || l.created == nil && !s.outlook.Covers(l.id) {
+		return true
+	}
+	for end := range s.ends(l) {
+		if end.Dot() == e.Dot() && !allKnown(endingOf(end).took, s.outlook) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *State) isOrphaned(id clock.Dot) bool {

@@ -398,11 +398,19 @@ func (k *key) mayBeGone(v *value) bool {
 	mayBeReplaced := func(twin *value) bool {
 		return k.holds(twin.edit) && slices.ContainsFunc(twin.mayReplace, func(r *edit) bool { return k.mayHaveReplaced(r, twin) && !k.closesARing(v, r) })
 	}
-	if discarded || mayBeReplaced(v) || slices.ContainsFunc(v.twins, mayBeReplaced) && k.leadsAnywhere(v, map[*value]bool{}) {
+	if discarded || mayBeReplaced(v) || slices.ContainsFunc(v.twins, k.wasRemovedBeforeItCame) || slices.ContainsFunc(v.twins, mayBeReplaced) && k.leadsAnywhere(v, map[*value]bool{}) {
 		return true
 	}
 	return k.mayHaveGoneWithItsDocument(v.edit) || slices.ContainsFunc(v.copies, func(c *value) bool {
 		return k.holds(c.edit) && (k.mayBeGone(c) || k.of(c.edit).mayWait)
+	})
+}
+
+// wasRemovedBeforeItCame reports whether a copy's removal has arrived, with the document that it was made in, ahead of the retry.
+// It takes the twins at once. A delete may not, since it would leave a twin's document standing without its values.
+func (k *key) wasRemovedBeforeItCame(twin *value) bool {
+	return !k.holds(twin.edit) && slices.ContainsFunc(twin.mayReplace, func(r *edit) bool {
+		return k.holds(r) && k.mayStand(r) && !r.ends() && r.onlyRemoves(twin.path) && slices.ContainsFunc(r.found, k.holds)
 	})
 }
 
