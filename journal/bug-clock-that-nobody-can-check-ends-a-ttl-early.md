@@ -4,7 +4,9 @@
 
 **Rank:** 3, wrong answer
 
-**Exposed:** It takes a `ttl`, and either a depot that starts cut off with a fast clock, or a swarm of one depot whose slow clock is set only after the node that took the write has stopped. The lone depot's document is gone for good; the other shows again once its depot has heard the time.
+**Exposed:** It takes a `ttl`, and a machine whose clock is put forward across a reboot: that of a depot which then starts cut off, or of a swarm of one depot. The lone depot's document is gone for good; the other shows again once its depot has heard the time.
+
+**Found by:** an audit of the documents against the promises.
 
 ## How it showed
 
@@ -16,11 +18,12 @@ The check against the promises, with its allowance for wrong clocks taken out, a
 
 ## The cause
 
-A depot that has just started cannot tell a clock that has been put forward from a long stop.
+A depot whose machine has just booted cannot tell a clock that has been put forward from a long stop.
 
 ## The fix
 
-[A lone depot whose clock is set while it runs](bug-lone-depot-whose-clock-is-set-shortens-a-ttl.md) is mended, and so is [a depot that starts in touch](bug-restarted-fast-clock-grants-a-claim-on-a-live-hold.md). In what is left, the node has stopped between the write and the change of the clock, and has nobody to ask.
+[A lone depot whose clock is set while it runs](bug-lone-depot-whose-clock-is-set-shortens-a-ttl.md) is mended. So are [a depot that starts in touch](bug-restarted-fast-clock-grants-a-claim-on-a-live-hold.md), [one whose clock is set while it is cut off](bug-clock-set-while-cut-off-hides-live-documents.md), and [one whose machine has stayed up](bug-restart-forgets-the-time.md).
+In what is left, the machine has rebooted since the write, and the node has nobody to ask. On other systems than Linux, any restart of the node counts as a reboot.
 
 That has no fix. A depot that was really off for three hours reads the same disk and the same clock, and must say that the booking has expired. A cut-off depot's answers are marked stale, and it [destroys nothing](bug-fast-clock-destroys-live-documents.md).
 

@@ -6,6 +6,8 @@
 
 **Exposed:** It takes a depot that starts with its clock ahead, and a write with a `ttl` before it has heard its neighbours' time. The document lives longer by the clock's error, so a hold blocks others until you delete or renew it. Nothing is lost.
 
+**Found by:** the check against the promises, on real nodes.
+
 ## How it showed
 
 The check against the promises had excused every deadline that a wrong clock set. Without that allowance, the record of `clocks`, seed 542693, breaks P58. A node that had just started an hour ahead took a hold for one second.

@@ -6,6 +6,8 @@
 
 **Exposed:** It took a depot with a slow clock, and another that renewed the document before the first had learnt the time. The document then expired too soon, and its values were listed.
 
+**Found by:** a developer, in random histories of postponement.
+
 ## How it showed
 
 One of 20,000 random histories of postponement showed it.

@@ -6,6 +6,8 @@
 
 **Exposed:** It takes a depot that starts with its clock ahead, and a claim on a hold with a `ttl` before that depot has heard its neighbours' time. The hold stands, and the claim is listed as `lost-claim`. Nothing is lost.
 
+**Found by:** the check against the promises, on real nodes.
+
 ## How it showed
 
 The check against the promises met it in `clocks`, seed 542693, as a breach of P6 and P41. Only one client wrote the key, always at d1, and no link was cut.
@@ -30,8 +32,8 @@ A depot that hears nobody in that time is cut off, and must take writes. It [goe
 
 ## What it cost
 
-A start after a stop of over a minute takes a few round trips longer, or 5 s longer if the depot is cut off. A swarm of one depot does not wait.
+A start after a reboot and a stop of over a minute takes a few round trips longer, or 5 s longer if the depot is cut off. A swarm of one depot does not wait.
 
 ## The test
 
-`TestADepotThatRestartsWithAFastClockGrantsNoClaimOnALiveHold` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/restarted-fast-clock-grants-a-claim-on-a-live-hold`, which now runs real nodes, since the wait is part of starting one.
+`TestADepotThatRestartsWithAFastClockGrantsNoClaimOnALiveHold` in `internal/daemon/node`. `TestADepotThatRestartsCutOffAnswersWhenItHasWaitedForTheTime` shows that the wait ends. The reproduction is `lab/bugs/testdata/restarted-fast-clock-grants-a-claim-on-a-live-hold`, which now runs real nodes, since the wait is part of starting one.

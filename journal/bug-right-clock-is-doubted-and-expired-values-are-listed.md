@@ -4,7 +4,9 @@
 
 **Rank:** 3, broken promise
 
-**Exposed:** It takes a depot that starts while cut off, takes writes with a `ttl`, and is then off for over a minute before it meets anybody. The documents expire on time, but are listed as `expired`; discard the entries.
+**Exposed:** It takes a depot that starts while cut off, takes writes with a `ttl`, and then has its machine off for over a minute before it meets anybody. The documents expire on time, but are listed as `expired`; discard the entries.
+
+**Found by:** an audit of the documents against the promises.
 
 ## How it showed
 
@@ -21,7 +23,7 @@ In another the power fails for three hours, which the clock does not count. The 
 
 The disk and every reading of the clock are the same in both, and no other depot was there. In the first the booking must go unlisted. In the second it has two hours to live, and to drop it would lose it. So it is listed.
 
-The rule could be narrower. If the machine has not rebooted between two starts of the node, its clock cannot have stood still.
+That holds only if the machine has rebooted. [If it has stayed up](bug-restart-forgets-the-time.md), the node now measures the stop, and doubts nothing. That takes Linux.
 
 ## What it cost
 

@@ -6,6 +6,8 @@
 
 **Exposed:** It takes a clock that stood still, a node that starts cut off and over five minutes after it stopped by that clock, a write with a `ttl`, and then a second stop during which the clock is mended or the file `time` is lost.
 
+**Found by:** a reviewer of an earlier fix, by reading.
+
 ## How it showed
 
 A review of [the fix for a clock that stood still](bug-clock-that-stood-still-shortens-a-ttl.md) read the rule for restarts. The reproduction drives that rule alone; it has not been seen on real nodes.
@@ -20,7 +22,7 @@ The guess is gone. If a node stops before its clock has been checked, every gap 
 
 The record is now kept twice. If both copies are lost, the node contests every unsure deadline of its depot's.
 
-To note the identity of the machine's boot was considered and left out. It would tell nothing after a power cut, which is the case that matters.
+If the machine has not rebooted, the gap is [measured](bug-restart-forgets-the-time.md) and not doubted.
 A swarm of one depot is [another matter](bug-clock-that-nobody-can-check-ends-a-ttl-early.md), since its clock is never checked.
 
 ## What it cost

@@ -6,6 +6,8 @@
 
 **Exposed:** It took three or more depots that lost their power together and whose clocks stood still, out of touch with the rest or linked to it by only one of them.
 
+**Found by:** a developer, from the limits that an earlier fix had left.
+
 ## How it showed
 
 [An earlier fix](bug-outvoted-depot-is-sure-of-a-slow-time.md) had left it as a limit. With clocks that were 10, 10 and 20 minutes slow, the last took the time of the other two and was sure of it. So its deadlines were too early, and were never postponed.

@@ -6,6 +6,8 @@
 
 **Exposed:** It took a write with a `ttl` in the very instant at which neighbours with slow clocks outvoted its depot.
 
+**Found by:** a developer, by reading.
+
 ## How it showed
 
 It was found by reading, and a test confirmed it.

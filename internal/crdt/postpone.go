@@ -178,7 +178,10 @@ func (c *Change) Postpone(key string, s *State, own func(clock.WriterID) bool, s
 	for _, e := range wrong {
 		behind := slow(e.Dot())
 		t, at, context := lifetimeOf(e), s.timeOfCopy(e, behind, by.Writer), e.CausalContext
-		if t.unsureUntil = 0; behind.Known >= 0 {
+		if t.unsureUntil = 0; by.Unsure { // its clock has leapt ahead, and may be slow still
+			t.unsureUntil = untilFolded
+		}
+		if behind.Known >= 0 {
 			t.deadline = max(t.deadline, min(t.deadline+behind.Known+behind.Possible, by.Time+t.ttl))
 		} else {
 			context = ed.bringForward(e, &t, -behind.Known)

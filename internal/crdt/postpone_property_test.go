@@ -17,6 +17,9 @@ type slowDepot struct {
 	slow       Slowness
 	sure       bool
 	lastUnsure clock.Dot
+	// leap is how much of its error the clock made up while it was still unsure, after some change.
+	leap       int64
+	beforeLeap clock.Seq
 	// owed has each value that nobody has written over, and the true time until which it must show or be listed.
 	owed map[string]int64
 }
@@ -70,7 +73,29 @@ func (d *slowDepot) slowness(change clock.Dot) Slowness {
 	if change.Writer != d.lastUnsure.Writer || change.Seq > d.lastUnsure.Seq {
 		return Slowness{}
 	}
+	if d.leap != 0 && change.Seq > d.beforeLeap {
+		return Slowness{Known: d.slow.Known - d.leap}
+	}
 	return d.slow
+}
+
+// leapAhead mends some or all of the clock's error, and puts the deadlines off by that. The depot stays unsure.
+func (d *slowDepot) leapAhead(leap int64) {
+	r := d.first
+	d.leap, d.beforeLeap, r.skew = leap, d.lastUnsure.Seq, r.skew+leap
+	slow := func(change clock.Dot) Slowness {
+		if change.Seq > d.beforeLeap {
+			return Slowness{}
+		}
+		return Slowness{Known: leap}
+	}
+	by, err := d.run(r, false, step{"k", func(c *Change, s *State, by Author) ([]Entry, error) {
+		by.Unsure = true
+		return c.Postpone("k", s, func(w clock.WriterID) bool { return w == r.writer }, slow, by), nil
+	}})
+	if err == nil {
+		d.lastUnsure = by.Dot
+	}
 }
 
 // postpone requires that this fells nothing, overrules nobody else's deadline, and revives nothing on a mere doubt.
@@ -157,6 +182,19 @@ func TestASlowClockTakesNoValueBeforeItsTime(t *testing.T) {
 	}
 	seeds(t, 1000, play)
 	t.Run("a fold keeps the deadline that two creations shared", func(t *testing.T) { play(t, 230285) })
+}
+
+func TestAClockThatIsMendedInTwoStepsTakesNoValueBeforeItsTime(t *testing.T) {
+	seeds(t, 1000, func(t *testing.T, seed uint64) {
+		s := newSwarm(t, seed, 4)
+		s.keys = []string{"k", "other"}
+		d := &slowDepot{swarm: s, first: s.replicas[2], now: s.replicas[2+s.rng.IntN(2)], owed: map[string]int64{}}
+		by := []int64{10_000, 3_600_000}[s.rng.IntN(2)]
+		d.slow, d.first.skew = Slowness{Known: by}, -by
+		d.play(5+s.rng.IntN(30), seed%2 == 1)
+		d.leapAhead(by / (1 + s.rng.Int64N(2)))
+		d.playOut(seed%2 == 1)
+	})
 }
 
 func TestBringingADeadlineForwardTakesNoValueBeforeItsTime(t *testing.T) {

@@ -73,6 +73,8 @@ type Config struct {
 	UplinkBytesPerSec, DownlinkBytesPerSec int64
 	// RanUntil, if set, is a time of day that the node had reached before this start.
 	RanUntil time.Time
+	// Heard, if set, carries on what neighbours had said of the time before this start.
+	Heard *HeardTime
 	// Origin is what the data folder shows of itself. SaveOrigin, if set, makes it show that from now on. It is called off the loop.
 	Origin     Origin
 	SaveOrigin func(Origin) error
@@ -150,6 +152,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.proof.pursuits, r.shownOwn = map[host.Link]*pursuit{}, map[host.Link]clock.Vector{}
 	r.roll.calls = map[string]call{}
 	r.timeOfDay.own, r.timeOfDay.steady, r.timeOfDay.slept = sc.Wall, sc.Now, cfg.Slept
+	r.timeOfDay.remember(cfg.Heard)
 	sc.UnsureOfTime = r.timeOfDay.unsure
 	sc.Applied, sc.Ingesting, sc.Rejudged, sc.Wall = r.applied, r.ingesting, r.rejudged, r.TimeOfDay
 

@@ -40,6 +40,32 @@ type clockReading struct {
 // then is the time of day at a later moment of the steady clock.
 func (c *clockReading) then(later time.Time) time.Time { return c.timeOfDay.Add(later.Sub(c.at)) }
 
+// HeardTime is the time of day by neighbours' last word and the time that has passed since.
+type HeardTime struct {
+	Now   time.Time
+	Ahead time.Duration // see [Replica.ClockAhead]
+}
+
+// remember has a node start as one that has just been cut off, except that nobody has borne its time out.
+func (t *timeOfDay) remember(heard *HeardTime) {
+	if heard == nil {
+		return
+	}
+	reading := &clockReading{timeOfDay: heard.Now, at: t.steady(), ahead: heard.Ahead}
+	if t.slept != nil {
+		reading.slept = t.slept()
+	}
+	t.agreed.Store(reading)
+}
+
+// ClockAhead is how far the wall clock was ahead of the neighbours' when they were last heard, if they have been. It is safe for concurrent use.
+func (r *Replica) ClockAhead() (ahead time.Duration, heard bool) {
+	if reading := r.timeOfDay.agreed.Load(); reading != nil {
+		return reading.ahead, true
+	}
+	return 0, false
+}
+
 // clockFault is what a node with nobody to ask knows to be wrong with its wall clock.
 type clockFault uint8
 
@@ -128,8 +154,11 @@ func (r *Replica) SureOfTime() bool { return !r.timeOfDay.unsure() }
 // IsAlone reports whether the depot is the whole swarm, so that nobody can check its clock. It is safe for concurrent use.
 func (r *Replica) IsAlone() bool { return r.timeOfDay.alone.Load() }
 
-// HasAskedTheTime reports whether neighbours have said what it is since the node started, or there are none to ask. It is safe for concurrent use.
-func (r *Replica) HasAskedTheTime() bool { return r.timeOfDay.agreed.Load() != nil || r.IsAlone() }
+// HasAskedTheTime reports whether neighbours that are in touch have said what it is, or there are none to ask. It is safe for concurrent use.
+func (r *Replica) HasAskedTheTime() bool {
+	reading := r.timeOfDay.agreed.Load()
+	return reading != nil && reading.witnesses > 0 || r.IsAlone()
+}
 
 // TimeKnown is [Replica.TimeOfDay], and whether the node has no cause to doubt it. It is safe for concurrent use.
 func (r *Replica) TimeKnown() (now time.Time, known bool) {
@@ -194,7 +223,7 @@ func (r *Replica) rebutFastClocks() {
 func (r *Replica) readNeighboursClocks() {
 	t := &r.timeOfDay
 	now, last := t.steady(), t.agreed.Load()
-	if last != nil && now.Sub(t.readAt) < time.Second {
+	if last != nil && last.witnesses > 0 && now.Sub(t.readAt) < time.Second {
 		return // heartbeats bring little news in less, and a hub has hundreds of neighbours
 	}
 	t.readAt = now

@@ -13,3 +13,9 @@ func (n *Node) NeedsOf(change string) (copies.Needs, error) { return n.needsOf(c
 
 // StartOn is [Start] on a disk of the test's choosing.
 var StartOn = start
+
+// HasAskedTheTime reports whether neighbours have said what it is.
+func (n *Node) HasAskedTheTime() bool { return n.replica.HasAskedTheTime() }
+
+// MachineUptime is what a node goes by when nothing stands in for its clock.
+var MachineUptime = machineUptime

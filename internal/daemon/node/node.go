@@ -59,6 +59,9 @@ type Config struct {
 	Superseded superseded.Config
 	// Wall, if set, stands in for the machine's time of day.
 	Wall func() time.Time
+	// Uptime, if set, stands in for the machine's word on which boot this is, and how long ago that was, sleep included.
+	// With Wall and without this, every start is taken to follow a reboot.
+	Uptime func() (boot uint64, up time.Duration)
 	// ClockWait bounds how long a start waits to hear a neighbour's time, if it must. Zero means 5 s.
 	ClockWait time.Duration
 	// Release is the program's version, which operators see in the list of members.
@@ -100,6 +103,8 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	sc := storeConfig(disk, cred.Name(), cfg.Log)
 	if cfg.Wall != nil {
 		sc.Wall = cfg.Wall
+	} else if cfg.Uptime == nil {
+		cfg.Uptime = machineUptime()
 	}
 	n := &Node{unlock: unlock, stopped: make(chan struct{})}
 	hasRoom := func() error { return vfs.CheckRoom(disk, 0) }
@@ -123,10 +128,10 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	shares := cfg.Memory.Shares()
 	sc.Overlay.MemtableBytes, sc.Sleep = shares.Memtable, time.Sleep
 	sc.Snapshot.CacheBytes, sc.Snapshot.ReplayBytes = shares.BlockCache, shares.Replay
-	timekeeper := newTimekeeper(n, sc.Name, disk, sc.Log)
+	timekeeper := newTimekeeper(n, sc.Name, disk, cfg.Uptime, sc.Log)
 	n.replica, err = replica.Open(context.Background(), n.loop, replica.Config{
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow,
-		RanUntil: timekeeper.record.lastRan(), Slept: timekeeper.slept,
+		RanUntil: timekeeper.record.lastRan(), Heard: timekeeper.heard(), Slept: timekeeper.slept,
 		Origin: loadOrigin(disk), SaveOrigin: func(o replica.Origin) error { return saveOrigin(disk, o) },
 		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe, Answer: n.superseded.Answer,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
@@ -158,9 +163,9 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	n.tending.Go(func() { n.Tables.Run(ctx) })
 	n.tending.Go(func() { machine.run(ctx) })
 	n.tending.Go(func() { n.watchDisk(ctx) })
-	n.tending.Go(func() { timekeeper.run(ctx) })
 	n.tending.Go(func() { n.superseded.Run(ctx) })
-	timekeeper.awaitNeighbours(cmp.Or(cfg.ClockWait, usualClockWait))
+	timekeeper.prepare(ctx, cmp.Or(cfg.ClockWait, usualClockWait))
+	n.tending.Go(func() { timekeeper.run(ctx) })
 	return n, nil
 }
 

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"hash/fnv"
+	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,5 +16,22 @@ func sleepClock() func() time.Duration {
 		_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &awake)
 		_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &up)
 		return time.Duration(up.Nano() - awake.Nano())
+	}
+}
+
+// machineUptime returns a function for [Config.Uptime], or nil if the machine does not say which boot this is.
+func machineUptime() func() (boot uint64, up time.Duration) {
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return nil
+	}
+	offsets, _ := os.ReadFile("/proc/self/timens_offsets") // a container may count from elsewhere, if the kernel has this file
+	hash := fnv.New64a()
+	hash.Write(append(id, offsets...))
+	boot := hash.Sum64()
+	return func() (uint64, time.Duration) {
+		var up unix.Timespec
+		_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &up)
+		return boot, time.Duration(up.Nano())
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/replica"
 )
 
 // A depot may lose its power and its link together, and start again with a clock that has been set back, or has
@@ -36,45 +37,71 @@ type timekeeper struct {
 	name   string
 	disk   vfs.FS
 	log    *slog.Logger
-	slept  func() time.Duration // may be nil
+	slept  func() time.Duration                   // may be nil
+	uptime func() (boot uint64, up time.Duration) // likewise
 	record timeRecord
-	// hadRecord says that it could be read at the start.
-	hadRecord bool
-	// mustAsk says that the clock had moved far by then, since it was last checked.
+	// hadRecord says that it could be read at the start, and resumed that the machine had not rebooted since it was written.
+	hadRecord, resumed bool
+	// mustAsk says that the node has cause to doubt the time at which it started.
 	mustAsk bool
 
 	// These are as of the last reading.
-	readAt   time.Time // by the steady clock
-	hadSlept time.Duration
-	written  clock.Dot
-	// wasAlone says that the depot has been the whole swarm, and that no other has borne its clock out since.
-	wasAlone bool
-	// gainedAlone is how far it has put its deadlines off for leaps ahead. A leap back takes no more than that away.
-	gainedAlone int64
-	wallIsSure  bool // see [replica.Replica.ClockSure]
+	readAt     time.Time // by the steady clock
+	hadSlept   time.Duration
+	written    clock.Dot
+	sure       bool // see [replica.Replica.SureOfTime]
+	wallIsSure bool // see [replica.Replica.ClockSure]
 
 	notedAt, postponeAt time.Time
 	pause               time.Duration // the last between two rounds of postponing
 }
 
-func newTimekeeper(n *Node, name string, disk vfs.FS, log *slog.Logger) *timekeeper {
-	k := &timekeeper{node: n, name: name, disk: disk, log: log, slept: sleepClock()}
+func newTimekeeper(n *Node, name string, disk vfs.FS, uptime func() (uint64, time.Duration), log *slog.Logger) *timekeeper {
+	k := &timekeeper{node: n, name: name, disk: disk, log: log, slept: sleepClock(), uptime: uptime}
 	k.record, k.hadRecord = loadTimeRecord(disk)
+	k.resumed = k.record.resume(k.readUptime())
 	return k
+}
+
+func (k *timekeeper) readUptime() (boot uint64, upMs int64) {
+	if k.uptime == nil {
+		return 0, 0
+	}
+	boot, up := k.uptime()
+	return boot, up.Milliseconds()
+}
+
+// heard is the time now by what neighbours said before this start, or nil if that cannot be told.
+func (k *timekeeper) heard() *replica.HeardTime {
+	if !k.record.boot.heard {
+		return nil
+	}
+	return &replica.HeardTime{Now: time.UnixMilli(k.record.reading), Ahead: time.Duration(k.record.boot.ahead) * time.Millisecond}
 }
 
 // start must come before any client's write.
 func (k *timekeeper) start() {
-	now := k.node.replica.TimeOfDay().UnixMilli()
-	k.record.restart(now)
-	k.mustAsk = max(now-k.record.sureAt, k.record.sureAt-now) > leastTimeOff
-	if !k.hadRecord {
+	store, boot := k.node.replica.Store(), &k.record.boot
+	at, known := k.node.replica.TimeKnown()
+	now := at.UnixMilli()
+	if k.resumed {
+		k.record.resume(k.readUptime()) // the store may have been slow to open. The first reading then shows any leap
+	} else {
+		k.record.restart(now)
+	}
+	switch {
+	case !k.hadRecord:
 		k.doubtEarlierWriters()
 		if k.mustAsk = len(k.record.unsure) > 0; !k.mustAsk { // a new depot has no other time to compare with
 			k.record.sureAt = now
 		}
+	case boot.heard:
+		k.mustAsk = !known // the clock has leapt ahead, or else the machine was paused
+	default:
+		k.mustAsk = max(now-k.record.sureAt, k.record.sureAt-now) > leastTimeOff
 	}
-	k.readAt, k.written = time.Now(), clock.Dot{Writer: k.node.replica.Store().Writer()}
+	boot.loneWriters = slices.DeleteFunc(boot.loneWriters, func(w clock.WriterID) bool { return store.Seq(w) == 0 })
+	k.readAt, k.written = time.Now(), clock.Dot{Writer: store.Writer()}
 	if k.slept != nil {
 		k.hadSlept = k.slept()
 	}
@@ -97,7 +124,15 @@ func (k *timekeeper) doubtEarlierWriters() {
 	}
 }
 
-// awaitNeighbours gives them a moment to say the time, before the node answers anybody. It cannot tell a long stop from a clock
+// prepare comes before the node answers anybody, so that no live document reads as absent for a moment.
+func (k *timekeeper) prepare(ctx context.Context, clockWait time.Duration) {
+	k.awaitNeighbours(clockWait)
+	if k.keepUp(); k.record.hasKnownSlowness() {
+		k.mend(ctx)
+	}
+}
+
+// awaitNeighbours gives them a moment to say the time. After a reboot a node cannot tell a long stop from a clock
 // that has leapt ahead. By that it would grant claims on holds that are live, and give its own holds too long.
 func (k *timekeeper) awaitNeighbours(limit time.Duration) {
 	r := k.node.replica
@@ -119,28 +154,40 @@ func (k *timekeeper) run(ctx context.Context) {
 		case <-ticker.C:
 		case <-ctx.Done():
 		}
-		before := slices.Clone(k.record.unsure)
-		sure := k.read()
-		if sure && k.record.hasUnchecked() {
-			k.record.check(k.node.replica.Store().LastWritten()) // which also lets the view have every unsure deadline
-			k.pause, k.postponeAt = 0, time.Time{}
-		}
-		if ctx.Err() != nil || !slices.Equal(before, k.record.unsure) || time.Since(k.notedAt) >= noteTimeEvery {
+		if k.keepUp(); ctx.Err() != nil {
 			k.note()
-		}
-		if sure && len(k.record.unsure) > 0 && time.Now().After(k.postponeAt) {
-			k.settle(ctx)
+		} else if time.Now().After(k.postponeAt) && (k.sure && len(k.record.unsure) > 0 || k.record.hasKnownSlowness()) {
+			k.mend(ctx)
 		}
 	}
 }
 
-// read looks at the clocks, and reports whether the node is sure of the time.
-func (k *timekeeper) read() (sure bool) {
-	r, store := k.node.replica, k.node.replica.Store()
+// keepUp takes a reading, and saves the record if that has changed it or it is due.
+func (k *timekeeper) keepUp() {
+	before, heard := slices.Clone(k.record.unsure), k.record.boot.heard
+	if k.read(); k.sure && k.record.hasUnchecked() {
+		k.record.check(k.node.replica.Store().LastWritten()) // which also lets the view have every unsure deadline
+		k.mendSoon()
+	}
+	if !slices.Equal(before, k.record.unsure) || heard != k.record.boot.heard || time.Since(k.notedAt) >= noteTimeEvery {
+		k.note()
+	}
+}
+
+func (k *timekeeper) mendSoon() { k.pause, k.postponeAt = 0, time.Time{} }
+
+// read looks at the clocks.
+func (k *timekeeper) read() {
+	r, store, boot := k.node.replica, k.node.replica.Store(), &k.record.boot
 	earlier, writer := k.written, store.Writer()
 	k.written = clock.Dot{Writer: writer, Seq: store.Seq(writer)}
-	sure = r.SureOfTime() // first, since the time is corrected as the node becomes sure
+	// These come first, since the time is corrected as they change.
+	k.sure = r.SureOfTime()
+	ahead, heard := r.ClockAhead()
 	now, known := r.TimeKnown()
+	_, boot.up = k.readUptime()
+	alone := r.IsAlone()
+	boot.heard, boot.ahead = heard && !alone, ahead.Milliseconds()
 	passed := time.Since(k.readAt)
 	k.readAt = k.readAt.Add(passed)
 	if k.slept != nil {
@@ -150,29 +197,26 @@ func (k *timekeeper) read() (sure bool) {
 	if earlier.Writer != writer {
 		earlier = clock.Dot{Writer: writer}
 	}
-	leap := k.record.advance(now.UnixMilli(), known, passed)
-	if leap != 0 {
+	// Where a sleep passes for a leap, it is the likelier.
+	if (alone || len(boot.loneWriters) > 0) && k.slept != nil && !slices.Contains(boot.loneWriters, writer) {
+		boot.loneWriters = append(boot.loneWriters, writer)
+	}
+	if leap := k.record.advance(now.UnixMilli(), known, passed); leap != 0 {
 		earlier = store.LastBeforeLeap()
 		k.record.leapt(leap, earlier)
+		k.record.leaptAlone(leap, earlier)
+		k.mendSoon()
+		k.notedAt = time.Time{}
 	}
-	alone := r.IsAlone()
-	k.wasAlone = k.wasAlone || alone
-	// Where a sleep passes for a leap, it is the likelier.
-	if followed := max(leap, -k.gainedAlone); followed != 0 && k.wasAlone && k.slept != nil {
-		k.gainedAlone += followed
-		k.record.leaptAlone(followed, earlier)
-		k.pause, k.postponeAt = 0, time.Time{}
-	}
-	if !sure {
+	if !k.sure {
 		k.record.doubtAfter(earlier)
 	} else if k.record.sureAt = now.UnixMilli(); !alone {
-		k.wasAlone = false
+		boot.loneWriters, boot.gainedAlone = nil, 0
 	}
 	was := k.wallIsSure
 	if k.wallIsSure = r.ClockSure(); k.wallIsSure && !was {
-		k.pause, k.postponeAt = 0, time.Time{}
+		k.mendSoon()
 	}
-	return sure
 }
 
 func (k *timekeeper) note() {
@@ -182,18 +226,18 @@ func (k *timekeeper) note() {
 	}
 }
 
-// settle mends the deadlines, now that the clock's error is known, and forgets that error once none is left to mend.
-func (k *timekeeper) settle(ctx context.Context) {
+// mend corrects the deadlines as far as the clock's error is known, and forgets that error once it is sure that none is left to mend.
+func (k *timekeeper) mend(ctx context.Context) {
 	documents, err := k.postpone(ctx)
 	switch {
 	case err != nil:
 		k.log.Debug("could not yet mend the deadlines that a wrong clock had set", "error", err)
 		k.postponeAt = time.Now().Add(pauseAfterFailure)
-	case documents == 0:
+	case documents == 0 && k.sure:
 		k.record.unsure = nil
 		k.note()
 	default:
-		if k.pause == 0 {
+		if k.pause == 0 && documents > 0 {
 			k.log.Warn("this node's clock was wrong, or may have been, when it set deadlines. It has gone over them", "documents", documents)
 		}
 		k.pause = min(max(2*k.pause, firstPause), longestPause)
@@ -205,8 +249,9 @@ func (k *timekeeper) settle(ctx context.Context) {
 func (k *timekeeper) postpone(ctx context.Context) (documents int, err error) {
 	store := k.node.replica.Store()
 	// No life is cut short until the machine's clock agrees with the swarm's. It may be the only one that is right.
+	// And until the node is sure of the time, it only follows the leaps ahead that it has seen.
 	slow := func(change clock.Dot) crdt.Slowness {
-		if by := k.record.slowness(change); by.Known >= 0 || by.Lone || k.wallIsSure {
+		if by := k.record.slowness(change); by.Known > 0 || k.sure && (by.Known == 0 || by.Lone || k.wallIsSure) {
 			return by
 		}
 		return crdt.Slowness{}

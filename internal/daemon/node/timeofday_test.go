@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -14,10 +15,23 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/node"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
-// startAhead starts the depot with a clock that is so far ahead, and returns a way to set it.
+// staysUp keeps the depot's machine from rebooting between starts, and returns a way to let time pass on it.
+func (d *depot) staysUp() (pass func(time.Duration)) {
+	booted := time.Now()
+	var passed atomic.Int64
+	d.cfg.Uptime = func() (uint64, time.Duration) { return 1, time.Since(booted) + time.Duration(passed.Load()) }
+	return func(by time.Duration) { passed.Add(int64(by)) }
+}
+
+func (d *depot) hasClockAlarm() bool {
+	return slices.ContainsFunc(d.status().Alarms, func(alarm string) bool { return strings.Contains(alarm, "clock") })
+}
+
+// startAhead starts the depot with a clock that is so far ahead, and returns a way to set it. Its machine reboots, but see [depot.staysUp].
 func (d *depot) startAhead(ahead time.Duration) (set func(time.Duration)) {
 	d.stop()
 	var skew atomic.Int64
@@ -51,7 +65,7 @@ func TestANodeRemembersWhenItLastRan(t *testing.T) {
 	d := newSwarm(t, 1)[0]
 	doubts := func(ahead time.Duration) bool {
 		d.startAhead(ahead)
-		return slices.ContainsFunc(d.status().Alarms, func(alarm string) bool { return strings.Contains(alarm, "clock") })
+		return d.hasClockAlarm()
 	}
 	// A start with a wrong clock must not make it forget.
 	if got := []bool{doubts(3 * time.Hour), doubts(time.Hour), doubts(time.Hour), doubts(4 * time.Hour)}; !slices.Equal(got, []bool{false, true, true, false}) {
@@ -207,6 +221,119 @@ func TestADeadlineFromAFastClockIsBroughtForwardOnceThatIsMended(t *testing.T) {
 	nodetest.Eventually(t, "the booking has two hours", func() bool { return left() < 121*time.Minute })
 	if left() < 110*time.Minute {
 		t.Errorf("the booking has only %v", left())
+	}
+}
+
+func TestADepotThatRestartsCutOffAnswersWhenItHasWaitedForTheTime(t *testing.T) {
+	s := newSwarm(t, 3)
+	c := s[2]
+	stopAll(s)
+	c.cfg.Wall = func() time.Time { return time.Now().Add(time.Hour) }
+	c.start().book("booking", "2h")
+	c.has("booking", `{"ship":"Bea"}`)
+}
+
+// This goes by the real machine's uptime, and has only the clock stand in.
+func TestADepotThatRestartsCutOffKeepsItsNeighboursTime(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("this system does not say whether it has rebooted")
+	}
+	for _, wrongBy := range []time.Duration{3 * time.Hour, -3 * time.Hour} {
+		t.Run(wrongBy.String(), func(t *testing.T) {
+			s := newSwarm(t, 3)
+			c := s[2]
+			nodetest.Eventually(t, "it has heard the time", c.HasAskedTheTime)
+			c.book("booking", "2h")
+			stopAll(s)
+			c.cfg.Uptime = node.MachineUptime()
+			for range 2 {
+				c.startAhead(wrongBy)
+				c.has("booking", `{"ship":"Bea"}`)
+				c.book("another", "2h")
+				if left := time.Until(*c.awaitBooking("another").Expires); (left - 2*time.Hour).Abs() > 10*time.Minute {
+					t.Errorf("a booking for two hours has %v", left)
+				}
+				if !c.hasClockAlarm() {
+					t.Error("it has no alarm for its clock")
+				}
+			}
+		})
+	}
+}
+
+func TestALoneDepotsClockThatIsSetWhileItIsStoppedShortensNoTimeToLive(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("this system cannot tell a leap from a sleep")
+	}
+	d := newSwarm(t, 1)[0]
+	pass := d.staysUp()
+	d.startAhead(0)
+	d.book("booking", "2h")
+	d.book("over", "20m")
+	d.startAhead(0)
+	d.stop()
+	pass(30 * time.Minute)
+	d.startAhead(3 * time.Hour)
+	d.has("booking", `{"ship":"Bea"}`)
+	d.has("over", "")
+	hasLeft := func(ahead time.Duration) bool {
+		return (time.Until(*d.awaitBooking("booking").Expires) - ahead - 90*time.Minute).Abs() < 10*time.Minute
+	}
+	if !hasLeft(3 * time.Hour) {
+		t.Error("the booking has not what was left of its two hours")
+	}
+	d.startAhead(30 * time.Minute) // it was right after all
+	compact(d)                     // until then it doubts a clock that has gone back
+	nodetest.Eventually(t, "the deadline is put back", func() bool { return hasLeft(30 * time.Minute) })
+}
+
+// Its clock stood still for five hours. It makes up three of them with nobody to ask, and learns of the rest later.
+func TestAClockThatIsSetAtACutOffDepotShortensNoTimeToLive(t *testing.T) {
+	for _, stops := range []bool{false, true} {
+		t.Run(fmt.Sprint("it stops: ", stops), func(t *testing.T) {
+			s := newSwarm(t, 3)
+			c := s[2]
+			stopAll(s)
+			c.staysUp()
+			set := c.startAhead(0)
+			c.book("booking", "1h")
+			if stops {
+				c.startAhead(3 * time.Hour)
+			} else {
+				set(3 * time.Hour)
+			}
+			c.awaitBooking("booking")
+			s[0].startAhead(5 * time.Hour)
+			s[1].startAhead(5 * time.Hour)
+			if left := time.Until(*s[0].awaitBooking("booking").Expires) - 5*time.Hour; (left - time.Hour).Abs() > 10*time.Minute {
+				t.Errorf("a booking for an hour has %v", left)
+			}
+		})
+	}
+}
+
+// Two bookings are made cut off. The one before the reboot is the control, and shows when the depot has gone over its deadlines.
+func TestARightClockIsNotDoubtedUnlessItsMachineReboots(t *testing.T) {
+	s := newSwarm(t, 3)
+	c := s[2]
+	stopAll(s)
+	c.startAhead(0)
+	c.book("booking", "5h")
+	pass := c.staysUp()
+	c.startAhead(3 * time.Hour)
+	c.book("another", "2h")
+	c.stop()
+	pass(3 * time.Hour)
+	for _, d := range slices.Backward(s) {
+		d.startAhead(6 * time.Hour)
+	}
+	awaitListedBooking(s...)
+	c.stop() // which waits for its writes
+	c.start()
+	compact(s...)
+	page, err := s[0].Quarantine(t.Context(), api.Query{Limit: 10})
+	if must(t, err); slices.ContainsFunc(page.Entries, func(e api.QuarantineEntry) bool { return e.Key == "another" }) {
+		t.Errorf("the quarantine has %+v", page.Entries)
 	}
 }
 

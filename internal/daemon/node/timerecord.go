@@ -35,6 +35,21 @@ type timeRecord struct {
 	reading, sureAt int64
 	// unsure lists the changes that were made with nothing to bear the clock out, for as long as their deadlines may need postponing.
 	unsure []unsureChanges
+	boot   bootRecord
+}
+
+// bootRecord holds only until the machine reboots. Till then its uptime tells exactly how long the node has been stopped,
+// so a node that starts again can go on as if it had never stopped.
+type bootRecord struct {
+	id uint64 // zero if the machine does not say
+	up int64  // its uptime at [timeRecord.reading]
+	// heard says that this reading went back to neighbours' word, and ahead how far the machine's clock was from that.
+	heard bool
+	ahead int64
+	// loneWriters are the depot's while it was the whole swarm, unless another has borne its clock out since.
+	loneWriters []clock.WriterID
+	// gainedAlone is how far it has put their deadlines off for leaps ahead. A leap back takes no more than that away.
+	gainedAlone int64
 }
 
 // unsureChanges is some changes of one writer, between which its clock did not leap.
@@ -51,7 +66,17 @@ func (u unsureChanges) isUnchecked() bool { return !u.checked }
 
 const stillWriting = clock.Seq(math.MaxUint64)
 
-// restart takes the first reading after a start. Nothing tells a long stop from a clock that was mended meanwhile, so every gap may be either.
+// resume counts the time for which the node was stopped, and reports whether it could. It cannot after a reboot.
+func (r *timeRecord) resume(boot uint64, up int64) bool {
+	if boot == 0 || boot != r.boot.id || up < r.boot.up {
+		r.boot = bootRecord{id: boot, up: up}
+		return false
+	}
+	r.reading, r.boot.up = r.reading+up-r.boot.up, up
+	return true
+}
+
+// restart takes the first reading after a reboot. Nothing tells a long stop from a clock that was mended meanwhile, so every gap may be either.
 func (r *timeRecord) restart(now int64) {
 	off := now - r.reading
 	for i := range r.unsure {
@@ -106,9 +131,24 @@ func (r *timeRecord) doubtAllOf(w clock.WriterID) {
 	r.unsure = append(r.unsure, unsureChanges{clock.Dot{Writer: w}, stillWriting, crdt.Slowness{Possible: anyError}, true})
 }
 
-// leaptAlone notes a leap after some changes that a swarm's only depot made. Nobody can tell it whether
-// that mended its clock or broke it, but either way no time to live has run out meanwhile.
+// leaptAlone notes a leap after the changes that a swarm's only depot has made since its machine booted. Nobody
+// can tell it whether that mended its clock or broke it, but either way no time to live has run out meanwhile.
 func (r *timeRecord) leaptAlone(leap int64, written clock.Dot) {
+	followed := max(leap, -r.boot.gainedAlone)
+	if followed == 0 {
+		return
+	}
+	r.boot.gainedAlone += followed
+	for _, w := range r.boot.loneWriters {
+		if w == written.Writer {
+			r.moveLone(followed, written)
+		} else {
+			r.moveLone(followed, clock.Dot{Writer: w, Seq: stillWriting})
+		}
+	}
+}
+
+func (r *timeRecord) moveLone(leap int64, written clock.Dot) {
 	isNoted := false
 	for i := range r.unsure {
 		if u := &r.unsure[i]; u.Lone && u.after.Writer == written.Writer {
@@ -118,6 +158,11 @@ func (r *timeRecord) leaptAlone(leap int64, written clock.Dot) {
 	if !isNoted {
 		r.unsure = append(r.unsure, unsureChanges{clock.Dot{Writer: written.Writer}, written.Seq, crdt.Slowness{Known: leap, Lone: true}, true})
 	}
+}
+
+// hasKnownSlowness reports whether some deadlines are too early even by the present clock, be that right or not.
+func (r *timeRecord) hasKnownSlowness() bool {
+	return slices.ContainsFunc(r.unsure, func(u unsureChanges) bool { return u.slowness().Known > 0 })
 }
 
 func (r *timeRecord) hasUnchecked() bool {
@@ -172,6 +217,7 @@ func (r *timeRecord) save(disk vfs.FS) (err error) {
 		b = wire.AppendVarint(wire.AppendVarint(b, u.Known), u.Possible)
 		b = wire.AppendBool(wire.AppendBool(b, u.Lone), u.checked)
 	}
+	b = r.boot.appendTo(b)
 	for _, name := range timeFiles {
 		err = errors.Join(err, vfs.Save(disk, name, timeFileVersion, b))
 	}
@@ -198,5 +244,24 @@ func readTimeRecord(body string) (timeRecord, error) {
 		after, upto := clock.ReadDot(in), clock.Seq(in.Uvarint())
 		r.unsure = append(r.unsure, unsureChanges{after, upto, crdt.Slowness{Known: in.Varint(), Possible: in.Varint(), Lone: in.Bool()}, in.Bool()})
 	}
+	r.boot = readBootRecord(in)
 	return r, in.Done()
+}
+
+func (r *bootRecord) appendTo(b []byte) []byte {
+	b = wire.AppendVarint(wire.AppendUvarint(b, r.id), r.up)
+	b = wire.AppendVarint(wire.AppendVarint(wire.AppendBool(b, r.heard), r.ahead), r.gainedAlone)
+	b = wire.AppendUvarint(b, uint64(len(r.loneWriters)))
+	for _, w := range r.loneWriters {
+		b = wire.AppendUvarint(b, uint64(w))
+	}
+	return b
+}
+
+func readBootRecord(in *wire.Reader) bootRecord {
+	r := bootRecord{id: in.Uvarint(), up: in.Varint(), heard: in.Bool(), ahead: in.Varint(), gainedAlone: in.Varint()}
+	for range in.Count(1) {
+		r.loneWriters = append(r.loneWriters, clock.WriterID(in.Uvarint()))
+	}
+	return r
 }

@@ -25,13 +25,13 @@ func TestBugAClockThatNobodyCanCheckEndsNoTimeToLiveEarly(t *testing.T) {
 		set(off)
 		stillShows(d)
 	})
-	t.Run("a lone depot's clock is set while it is stopped", func(t *testing.T) {
+	t.Run("a lone depot's clock is set while its machine is off", func(t *testing.T) {
 		d := newSwarm(t, 1)[0]
 		d.book("booking", "2h")
 		d.startAhead(off)
 		stillShows(d)
 	})
-	t.Run("a depot starts cut off, with a fast clock", func(t *testing.T) {
+	t.Run("a depot's machine boots cut off, with a fast clock", func(t *testing.T) {
 		s := newSwarm(t, 3)
 		s[2].book("booking", "2h")
 		stopAll(s)

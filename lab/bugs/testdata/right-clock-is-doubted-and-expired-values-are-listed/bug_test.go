@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 )
 
-// Every clock is right. One depot restarts cut off and takes a booking, and then all are off for three hours.
+// Every clock is right. One depot restarts cut off and takes a booking, and then all their machines are off for three hours.
 func TestBugARightClockHasNothingQuarantined(t *testing.T) {
 	s := newSwarm(t, 3)
 	stopAll(s)
