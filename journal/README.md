@@ -402,8 +402,8 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | lost data | [A swarm of one depot loses its writes with a `ttl` when its slow clock is set](bug-lone-depot-whose-clock-is-set-shortens-a-ttl.md) |
 | 3 | lost data | [A retry can vanish if another depot retried a part of its entry and discarded the rest](bug-longer-retry-falls-to-a-shorter-one.md) |
 | 3 | lost data | [A recovered put that had made its document permanent is listed as empty, and the document expires though it is retried](bug-recovered-put-does-not-lift-the-deadline.md) |
+| 3 | lost data | [A node that restarts takes a change of its machine's clock for a long stop, though the machine never went down](bug-restart-forgets-the-time.md) |
 | 3 | lost data | [A retry can vanish if the claim that had quarantined its entry loses, while another depot discards the entry](bug-retry-falls-with-its-cause-beside-a-discard.md) |
-| 3 | lost data | [To retry or discard expired increments takes a value that the entry did not list](bug-retry-of-increments-takes-a-due-value.md) |
 | 3 | lost data | [A slow clock that is mended between two starts can still shorten a `ttl`](bug-slow-clock-mended-between-starts-shortens-a-ttl.md) |
 | 3 | lost data | [Three depots with slow clocks, and no neighbour ahead of them, are sure of their time](bug-slow-depots-that-meet-no-right-clock-believe-each-other.md) |
 | 3 | lost data | [A write that reads the time just as slow neighbours put it back gets a deadline that is never postponed](bug-time-put-back-during-a-write-leaves-its-deadline-unmarked.md) |
@@ -411,6 +411,8 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [With the overlay's list of tables lost, a table from another swarm was taken in](bug-another-swarms-table-is-salvaged.md) |
 | 3 | wrong answer | [A batch that lost was listed as `deleted`, though nobody else had deleted its document](bug-batch-is-listed-as-deleted-by-its-own-delete.md) |
 | 3 | wrong answer | [A retry by filter adds to a counter's set an increment that the set had already replaced](bug-bulk-retry-counts-an-increment-that-a-late-set-had-seen.md) |
+| 3 | wrong answer | [A cut-off depot whose slow clock is set reads its own live documents as absent until it meets the others](bug-clock-set-while-cut-off-hides-live-documents.md) |
+| 3 | wrong answer | [A delete that arrives ahead of the retry that it took leaves another depot's restored document empty](bug-delete-empties-a-twin-before-it-can-end-it.md) |
 | 3 | wrong answer | [An epoch can end a twice-retried document that a batch had kept alive](bug-epoch-ends-a-document-that-a-batch-kept.md) |
 | 3 | wrong answer | [A deadline that was set by a fast clock stays too late, even after that clock is mended](bug-fast-clocks-deadline-is-never-brought-forward.md) |
 | 3 | wrong answer | [An epoch whose voters' clocks disagree lists a lost claim as `expired`, though its document lives](bug-fold-in-doubt-changes-an-entrys-reason.md) |

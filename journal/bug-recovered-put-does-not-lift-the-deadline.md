@@ -6,6 +6,8 @@
 
 **Exposed:** It took a put without a `ttl` over a document that has one, and damage that has that put given up before it turns up again.
 
+**Found by:** a developer.
+
 ## How it showed
 
 A put wrote a document's values again, without its `ttl`. It was given up, and then listed as `recovered` with the document `{}`. The entry was retried in good time, and the document still expired, with nothing listed.
