@@ -140,8 +140,10 @@ func (t *timeOfDay) readAlone(own time.Time) (time.Time, clockFault) {
 // unknown reports whether the node has cause to doubt the time that it goes by.
 func (t *timeOfDay) unknown() bool {
 	_, fault := t.read()
-	return fault == leaptAhead || fault == beforeThePast
+	return fault.leavesDoubt()
 }
+
+func (f clockFault) leavesDoubt() bool { return f == leaptAhead || f == beforeThePast }
 
 // unsure reports whether that time may be slow. Even a clock that gives no cause for doubt may have stood still while the machine was off.
 func (t *timeOfDay) unsure() bool {
@@ -162,7 +164,8 @@ func (r *Replica) HasAskedTheTime() bool {
 
 // TimeKnown is [Replica.TimeOfDay], and whether the node has no cause to doubt it. It is safe for concurrent use.
 func (r *Replica) TimeKnown() (now time.Time, known bool) {
-	return r.TimeOfDay(), !r.timeOfDay.unknown()
+	now, fault := r.timeOfDay.read()
+	return now, !fault.leavesDoubt()
 }
 
 // noteEpochsTime makes the epoch's time the latest that is known to have been. At a start, the node's own record may

@@ -98,7 +98,7 @@ func (k *timekeeper) start() {
 	case boot.heard:
 		k.mustAsk = !known // the clock has leapt ahead, or else the machine was paused
 	default:
-		k.mustAsk = max(now-k.record.sureAt, k.record.sureAt-now) > leastTimeOff
+		k.mustAsk = !known || max(now-k.record.sureAt, k.record.sureAt-now) > leastTimeOff
 	}
 	boot.loneWriters = slices.DeleteFunc(boot.loneWriters, func(w clock.WriterID) bool { return store.Seq(w) == 0 })
 	k.readAt, k.written = time.Now(), clock.Dot{Writer: store.Writer()}
@@ -202,7 +202,9 @@ func (k *timekeeper) read() {
 		boot.loneWriters = append(boot.loneWriters, writer)
 	}
 	if leap := k.record.advance(now.UnixMilli(), known, passed); leap != 0 {
-		earlier = store.LastBeforeLeap()
+		if earlier = store.LastWritten(); max(leap, -leap) > leastLeap { // the store does not notice a small one
+			earlier = store.LastBeforeLeap()
+		}
 		k.record.leapt(leap, earlier)
 		k.record.leaptAlone(leap, earlier)
 		k.mendSoon()

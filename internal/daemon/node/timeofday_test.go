@@ -337,6 +337,20 @@ func TestARightClockIsNotDoubtedUnlessItsMachineReboots(t *testing.T) {
 	}
 }
 
+// It is off for 20 s, and so goes by a time that is slow by less than clocks may differ.
+func TestAClockThatIsResetInAQuickRebootShortensNoTimeToLive(t *testing.T) {
+	const off = 20 * time.Second
+	s := newSwarm(t, 3)
+	c := s[2]
+	stopAll(s)
+	c.startAhead(-time.Hour)
+	due := time.Now().Add(off + time.Hour)
+	c.book("booking", "1h")
+	s[0].startAhead(off)
+	s[1].startAhead(off)
+	nodetest.Eventually(t, "the booking has its hour", func() bool { return s[0].awaitBooking("booking").Expires.After(due.Add(-off / 2)) })
+}
+
 // phraseWatcher is a log that notes whether it has had some phrase.
 type phraseWatcher struct {
 	phrase string

@@ -21,6 +21,8 @@ var timeFiles = [...]string{"time", "time.2"}
 const (
 	// leastLeap is the least error that is worth correcting. Depots' clocks may differ by so much anyway.
 	leastLeap = 30_000
+	// leastLag stands in for that when the node has gone by the time at which it last ran, which is sure to be slow.
+	leastLag = 500
 	// leastTimeOff is more than a crash can hide, since the record is noted only now and then.
 	leastTimeOff = 60_000
 	// anyError stands for one of which nothing is known.
@@ -36,6 +38,8 @@ type timeRecord struct {
 	// unsure lists the changes that were made with nothing to bear the clock out, for as long as their deadlines may need postponing.
 	unsure []unsureChanges
 	boot   bootRecord
+	// doubted says that it had cause to doubt the last reading. That is not saved.
+	doubted bool
 }
 
 // bootRecord holds only until the machine reboots. Till then its uptime tells exactly how long the node has been stopped,
@@ -94,10 +98,12 @@ func (r *timeRecord) restart(now int64) {
 // advance takes a reading when some time has passed, and returns how far the clock has leapt, if it has.
 func (r *timeRecord) advance(now int64, known bool, passed time.Duration) (leap int64) {
 	leap = now - r.reading - passed.Milliseconds()
+	endsDoubt := known && r.doubted
+	r.doubted = !known
 	if r.reading = now; known {
 		r.ranUntil = now
 	}
-	if -leastLeap <= leap && leap <= leastLeap {
+	if -leastLeap <= leap && leap <= leastLeap && !(endsDoubt && leap > leastLag) {
 		return 0
 	}
 	return leap
@@ -195,6 +201,8 @@ func (u unsureChanges) slowness() crdt.Slowness {
 	switch most := u.Known + u.Possible; {
 	case most > leastLeap:
 		return crdt.Slowness{Possible: most}
+	case u.Known > leastLag:
+		return crdt.Slowness{Known: most, Lone: u.Lone}
 	case most < -leastTimeOff:
 		return crdt.Slowness{Known: most, Lone: u.Lone}
 	}
