@@ -465,7 +465,7 @@ func (t lifetime) isOutright() bool { return len(t.spared)+len(t.heads) == 0 }
 
 // namesAs reports whether a later lifetime has the same lists, so far as an earlier one's could still matter.
 func (t lifetime) namesAs(u lifetime) bool {
-	return slices.Equal(t.spared, u.spared) && slices.Equal(t.heads, u.heads) && (t.isOutright() || t.deadline == u.deadline) &&
+	return slices.Equal(t.spared, u.spared) && slices.Equal(t.dueLater, u.dueLater) && slices.Equal(t.heads, u.heads) && (t.isOutright() || t.deadline == u.deadline) &&
 		slices.Equal(t.cleared, u.cleared) && slices.Equal(t.denies, u.denies) && (len(t.incarnations) < 2 || slices.Equal(t.incarnations, u.incarnations))
 }
 

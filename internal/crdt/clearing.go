@@ -84,6 +84,7 @@ func (ed *editor) clear(l *incarnation, detail ending) {
 	c, setBy := ed.change, l.over.setBy
 	detail.expired, detail.clears, detail.takesOver = true, true, c.claims && !ed.draft.is(settles)
 	detail.setBy, detail.contested = setBy.Dot(), ed.found.isContestedByAnother(l)
+	detail.losers = ed.found.losersBeside(l)
 	needs := anyVerdict
 	if detail.takesOver {
 		needs, detail.witness = mustStand, ed.witnessOf(l)

@@ -18,7 +18,8 @@ import (
 // merged with this one, whoever knew of it. If its Expiry is the later, then that was the document's. The clearings
 // are judged by it for as long as the companion stands, and nothing is taken before it has passed.
 // If it is the earlier, it only contests the deadline. So does that of a companion which an epoch has found to have
-// lost to a claim, unless it too had passed when the document was cleared.
+// lost to a claim, unless it too had passed when the document was cleared. But a reader leaves a loser out, and so
+// it contests nothing if a clearing's writer had seen it lose.
 
 // trial is what clearings are judged by.
 type trial struct {
@@ -183,8 +184,9 @@ func (s *State) judgeClearingsOf(l *incarnation, tr *trial) {
 	companions := s.companionsOf(l, tr)
 	judgedBy, endsBy := l.expiry, l.expiry
 	var lastCleared int64
+	var losers []clock.Dot
 	for at := range s.clearings(l) {
-		lastCleared = max(lastCleared, s.entries[at].Time)
+		lastCleared, losers = max(lastCleared, s.entries[at].Time), joinContexts(losers, endingOf(&s.entries[at]).losers)
 	}
 	for _, c := range companions {
 		if c.fate == lost && c.until > lastCleared || !s.isLastWord(c, l) || c.cleared && (c.by != c.expiry || c.over.overruled) {
@@ -221,9 +223,26 @@ func (s *State) judgeClearingsOf(l *incarnation, tr *trial) {
 		return
 	}
 	t := s.termAmong(endsBy, []*incarnation{l}, tr.shared)
-	t.contested = t.contested || contested || slices.ContainsFunc(companions, func(c companion) bool { return s.contests(c.by, t) })
+	contests := func(c companion) bool { return s.contests(c.by, t) && (c.fate != lost || !covers(losers, c.id)) }
+	t.contested = t.contested || contested || slices.ContainsFunc(companions, contests)
 	t.overruled = l.takenOver && renewed
 	l.fate, l.provisional, l.over = deleted, provisional, t
+}
+
+// losersBeside is [ending.losers], for a clearing of an incarnation. It names only those that could have contested its deadline.
+func (s *State) losersBeside(l *incarnation) (last []clock.Dot) {
+	for i := range s.incarnations {
+		other := &s.incarnations[i]
+		if other.fate != lost || other.created == nil || other.isExclusive() || !s.hadMerged(l, other) {
+			continue
+		}
+		for e := range s.expiriesIn([]*incarnation{other}) {
+			if outlasts(e, l.over.deadline) {
+				last = raise(last, other.id)
+			}
+		}
+	}
+	return last
 }
 
 // clearedBeside is [lifetime.cleared], for an Expiry that the edit writes.

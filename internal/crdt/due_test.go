@@ -135,3 +135,48 @@ func TestRacesWithDeadlinesDoNotPileUpTotals(t *testing.T) {
 		t.Errorf("one writer has %d totals", len(totals))
 	}
 }
+
+func TestAWriteToAnExpiredKeyListsNothingOnAccountOfALoser(t *testing.T) {
+	for _, op := range []Op{Put, Delete} {
+		for epochs := range 2 {
+			o := newSlowOutage(t)
+			o.writeFor(o.home, Put, `{"x":1}`, true, 0)
+			o.writeFor(o.away, Put, `{"x":2}`, false, day)
+			o.heal()
+			o.writeFor(o.home, Delete, ``, false, 0)
+			o.writeFor(o.home, Put, `{"y":"due"}`, false, minute)
+			if o.heal(); epochs > 0 {
+				o.compact(o.home)
+			}
+			o.now += 2 * minute
+			o.shows(`lost-claim 3 {"x":2}`)
+			if op == Put {
+				o.writeFor(o.home, Put, `{"z":1}`, false, 0)
+				o.ends(`lost-claim 3 {"x":2}; {"z":1}`)
+			} else {
+				o.writeFor(o.home, Delete, ``, false, 0)
+				o.ends(`lost-claim 3 {"x":2}`)
+			}
+		}
+	}
+}
+
+// Away's first write knew of ten minutes, and its others of fewer. The renewal had seen none of them.
+func TestAWriteStaysDueThoughItsDepotHearsOfAShorterDeadline(t *testing.T) {
+	for _, op := range []Op{Patch, Increment} {
+		for renewal, want := range map[int64]string{11 * minute: ``, 9 * minute: `expired 3 {"a":1}`} {
+			for _, claim := range []bool{false, true} {
+				o := newOutage(t, `{}`, false, 10*minute)
+				o.writeFor(o.away, op, `{"a":1}`, claim, 0)
+				for i, ttl := range []int64{8 * minute, 7 * minute} {
+					o.writeFor(o.home, Patch, `{}`, false, ttl)
+					o.sync(o.home, o.away)
+					o.writeFor(o.away, op, []string{`{"b":1}`, `{"c":1}`}[i], false, 0)
+				}
+				o.writeFor(o.home, Patch, `{}`, false, renewal)
+				o.now += 12 * minute
+				o.ends(want)
+			}
+		}
+	}
+}
