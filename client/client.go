@@ -91,7 +91,29 @@ func New(url string, opts ...Option) *Client {
 	for _, opt := range opts {
 		opt(c)
 	}
+	c.http = keepingMethods(c.http)
 	return c
+}
+
+// maxRedirects is the standard library's default.
+const maxRedirects = 10
+
+// keepingMethods returns a copy of h that follows no redirect with another method. After a 301, 302 or 303
+// it would send a GET in place of a write, and the document that came back would pass for a receipt.
+func keepingMethods(h *http.Client) *http.Client {
+	careful := *h
+	careful.CheckRedirect = func(next *http.Request, via []*http.Request) error {
+		switch {
+		case next.Method != via[0].Method:
+			return http.ErrUseLastResponse
+		case h.CheckRedirect != nil:
+			return h.CheckRedirect(next, via)
+		case len(via) >= maxRedirects:
+			return http.ErrUseLastResponse
+		}
+		return nil
+	}
+	return &careful
 }
 
 // After returns a client whose requests are answered only once the node shows a write,
@@ -120,6 +142,10 @@ func call[T any](ctx context.Context, c *Client, req request) (answer T, err err
 		limited, cancel := context.WithTimeout(ctx, attemptTimeout)
 		answer, err = callOnce[T](limited, c, req)
 		cancel()
+		if attempt > 0 && api.CodeOf(err) == api.CodeNotFound && req.method == http.MethodDelete && req.header[api.HeaderIdempotencyKey] == nil {
+			// A refusal would say that nothing was changed.
+			return answer, fmt.Errorf("%w at first, and that attempt may have taken effect; now: %s", ErrUnreachable, err.Error())
+		}
 		if !passing(err) || !time.Now().Before(deadline) {
 			return answer, err
 		}
@@ -174,6 +200,9 @@ func (c *Client) open(ctx context.Context, req request) (io.ReadCloser, error) {
 		return resp.Body, nil
 	}
 	defer resp.Body.Close()
+	if to, err := resp.Location(); err == nil && resp.StatusCode < http.StatusBadRequest {
+		return nil, fmt.Errorf("%s answered a %s with %s, to %s; use the address that it redirects to", c.base, req.method, resp.Status, to.Redacted())
+	}
 	data, _ := io.ReadAll(io.LimitReader(resp.Body, maxProblemBytes)) // the status is enough to go on
 	problem := new(api.Error)
 	if json.Unmarshal(data, problem) == nil && problem.Code != "" {

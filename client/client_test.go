@@ -162,3 +162,15 @@ func TestWatchOutlivesARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovalThatTookEffectIsNotReportedAsRefused(t *testing.T) {
+	t.Parallel()
+	d, ctx, ok := nodetest.Found(t), t.Context(), check(t)
+	ok(d.Client.IssueToken(ctx, api.Token{Name: "gate", Role: "read"}))
+	if err := through(d, &lossy{lose: 1}).RevokeToken(ctx, "gate"); api.CodeOf(err) != "" || !errors.Is(err, client.ErrUnreachable) {
+		t.Errorf("after a lost answer: %v", err)
+	}
+	if err := through(d, &lossy{}).RevokeToken(ctx, "gate"); api.CodeOf(err) != api.CodeNotFound {
+		t.Errorf("with no such token: %v", err)
+	}
+}

@@ -45,6 +45,7 @@ func (c *Client) CountQuarantine(ctx context.Context, filter QuarantineFilter) (
 }
 
 // Retry writes a quarantine entry's values afresh, and ends the entry.
+// Of the options, it and [Client.Discard] take only [IdempotencyKey]. The node refuses any other.
 func (c *Client) Retry(ctx context.Context, id string, opts ...WriteOption) (api.Receipt, error) {
 	return c.write(ctx, http.MethodPost, "/v1/quarantine/"+url.PathEscape(id)+"/retry", nil, opts)
 }
