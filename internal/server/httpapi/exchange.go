@@ -49,7 +49,13 @@ func (x *exchange) admit(answer []byte) error {
 
 func (x *exchange) end() {
 	x.answer.Release()
-	if x.bodyBytes > 0 {
-		x.server.largeBodies.Release(x.bodyBytes)
+	x.keepOfBody(0)
+}
+
+// keepOfBody gives back all but so many bytes of its part of [Server.largeBodies].
+func (x *exchange) keepOfBody(bytes int64) {
+	if x.bodyBytes > bytes {
+		x.server.largeBodies.Release(x.bodyBytes - bytes)
+		x.bodyBytes = bytes
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // Description is the OpenAPI document.
@@ -46,3 +48,6 @@ func LimitConnections(t *testing.T, most int) {
 	t.Cleanup(func() { maxConnections = was })
 	maxConnections = most
 }
+
+// LimitLargeBodies leaves room for only so many bytes of them.
+func (s *Server) LimitLargeBodies(bytes int64) { s.largeBodies = semaphore.NewWeighted(bytes) }

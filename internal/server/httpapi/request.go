@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net/http"
@@ -27,16 +28,22 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, limit int64) (
 		body = make([]byte, size)
 		_, err = io.ReadFull(r.Body, body)
 	default:
-		if size < 0 {
+		x := exchangeOf(w)
+		rest := http.MaxBytesReader(x.ResponseWriter, r.Body, limit)
+		if size < 0 { // most bodies of unknown length are small too, and must not wait behind large ones
 			size = limit
+			if body, err = io.ReadAll(io.LimitReader(rest, smallBodyBytes+1)); err != nil || len(body) <= smallBodyBytes {
+				break
+			}
 		}
 		if err := s.largeBodies.Acquire(r.Context(), size); err != nil {
 			return nil, err
 		}
-		exchangeOf(w).bodyBytes = size
+		x.bodyBytes = size
 		// The wait was ours, and must not use up the client's time.
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
-		body, err = io.ReadAll(http.MaxBytesReader(exchangeOf(w).ResponseWriter, r.Body, limit))
+		body, err = io.ReadAll(io.MultiReader(bytes.NewReader(body), rest))
+		x.keepOfBody(int64(len(body)))
 	}
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		// A client that is still sending would see a broken connection and not

@@ -46,16 +46,22 @@ func (p pipes) dial(context.Context, string, string) (net.Conn, error) {
 }
 
 func serveInMemory(t *testing.T, write func()) pipes {
+	return listenInMemory(t, httpapi.New(writer{write: write}, httpapi.Options{}))
+}
+
+func listenInMemory(t *testing.T, server *httpapi.Server) pipes {
 	listener, served := make(pipes), make(chan error)
-	go func() { served <- httpapi.New(writer{write: write}, httpapi.Options{}).Serve(t.Context(), listener) }()
+	go func() { served <- server.Serve(t.Context(), listener) }()
 	t.Cleanup(func() { <-served })
 	return listener
 }
 
 // batch sends a body of unknown length, and requires an answer with that status.
-func (p pipes) batch(t *testing.T, status int) {
+func (p pipes) batch(t *testing.T, status int) { p.paddedBatch(t, 0, status) }
+
+func (p pipes) paddedBatch(t *testing.T, padding, status int) {
 	client := http.Client{Transport: &http.Transport{DialContext: p.dial, DisableKeepAlives: true}}
-	body := io.MultiReader(strings.NewReader(`{"edits": [{"op": "delete", "key": "k"}]}`))
+	body := io.MultiReader(strings.NewReader(`{"edits": [{"op": "delete", "key": "k"}]}` + strings.Repeat(" ", padding)))
 	resp, err := client.Post("http://localhost/v1/batch", "application/json", body)
 	if err != nil {
 		t.Errorf("no answer: %v", err)
@@ -75,10 +81,12 @@ func TestAWriteIsAnsweredHoweverLongTheDiskTakes(t *testing.T) {
 
 func TestWaitingForMemoryIsNotTheClientsFault(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		server := serveInMemory(t, func() { time.Sleep(time.Hour) })
+		slow := httpapi.New(writer{write: func() { time.Sleep(time.Hour) }}, httpapi.Options{})
+		slow.LimitLargeBodies(api.MaxBatchBytes)
+		server := listenInMemory(t, slow)
 		var clients sync.WaitGroup
-		for range 20 { // each may be 16 MiB, so only eight are read at once
-			clients.Go(func() { server.batch(t, http.StatusOK) })
+		for range 20 { // each may be 16 MiB, so only one is read at a time
+			clients.Go(func() { server.paddedBatch(t, 100<<10, http.StatusOK) })
 		}
 		clients.Wait()
 	})
