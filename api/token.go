@@ -4,8 +4,8 @@ package api
 type Token struct {
 	Name string `json:"name"`
 	Role string `json:"role"` // "read", "write" or "admin"
-	// Prefixes, if any, limit the token to the keys that start with one of them.
-	Prefixes []string `json:"prefixes,omitempty"`
+	// Prefixes limit the token to the keys that start with one of them. Only nil means every key: an empty list is refused.
+	Prefixes []string `json:"prefixes,omitzero"`
 	// Secret is given once, when the token is made. Nodes keep only its hash.
 	Secret string `json:"secret,omitempty"`
 }

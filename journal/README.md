@@ -285,6 +285,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [One bad bit in an old table made a depot throw away its sound later tables](bug-one-bad-bit-discards-sound-last-copies.md) |
 | 2 | lost data | [A depot whose clock is right takes the time of two slow neighbours, and is sure of it](bug-outvoted-depot-is-sure-of-a-slow-time.md) |
 | 2 | lost data | [A postponed deadline lets expiry take writes that were made in sight of a longer one](bug-postponement-makes-later-writes-due.md) |
+| 2 | lost data | [Behind a proxy that redirected, the Go client and the command line reported writes that were never made](bug-redirect-turns-a-write-into-a-read-that-succeeds.md) |
 | 2 | lost data | [A removed depot that returned under a new name set its own superseded values aside, and no node listed them any more](bug-renamed-depot-hides-its-superseded-values.md) |
 | 2 | lost data | [Renewing or deleting a document erases the entry of an expired creation that had merged with it](bug-renewal-erases-the-listed-half-of-a-document.md) |
 | 2 | lost data | [After a restore, the writes that only the backup had were in one file, were not counted as unshared, and could be lost with no report](bug-restored-writes-are-neither-counted-nor-protected.md) |
@@ -342,6 +343,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A restored depot and a laggard made a majority, and said that an old epoch was fresh](bug-restored-disk-and-a-laggard-call-themselves-current.md) |
 | 2 | wrong answer | [Restoring a backup to recover a lost write left the replicas different, and the next epoch dropped the write again](bug-restoring-a-lost-write-splits-the-replicas.md) |
 | 2 | wrong answer | [An increment that was retried was listed again, and a second retry counted it twice](bug-retried-increment-counts-twice.md) |
+| 2 | wrong answer | [A retry of a quarantine entry ignored its condition, and so replaced a final claim](bug-retry-of-an-entry-ignores-its-condition.md) |
 | 2 | wrong answer | [After a short outage, a depot that knew it was offline says that it is fresh before it has caught up](bug-returning-depot-takes-a-proof-from-one-that-missed-the-cut.md) |
 | 2 | wrong answer | [A scan or a query of a document with very many recent changes left out its long values](bug-scan-of-a-wide-document-drops-its-long-values.md) |
 | 2 | wrong answer | [After one bad block, a current depot left its own write out of scans, and listed it nowhere](bug-scan-omits-own-write-after-one-bad-block.md) |
@@ -375,6 +377,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [Voters that were restarted in turn during a long fold used up the quorum](bug-restarts-during-a-long-fold-stop-compaction.md) |
 | 2 | crash or hang | [A lone depot that revoked an unused credential waited for that depot for ever](bug-revoking-an-unused-credential-strands-a-lone-depot.md) |
 | 2 | crash or hang | [With a unique index on its table, the sink stopped for good when a value passed from one document to another](bug-sink-stops-for-good-at-a-unique-index.md) |
+| 2 | crash or hang | [Eight tiny batches that waited for copies stalled other writes and queries at a depot that was cut off](bug-small-chunked-batches-stall-a-cut-off-depot.md) |
 | 2 | crash or hang | [One stalled write to a scratch file stops all reads and writes, and the disk is not reported as hung](bug-stalled-scratch-file-stops-reads-and-writes.md) |
 | 2 | crash or hang | [A depot's superseded values could fill a thin uplink for minutes, and not reach their keeper](bug-superseded-values-never-cross-a-thin-uplink.md) |
 | 2 | crash or hang | [Word of a higher epoch that nobody held was never forgotten, and kept the swarm from converging](bug-word-of-a-vanished-epoch-wedges-the-swarm.md) |
@@ -419,6 +422,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [An epoch can add a quarantine entry for a retry whose first write stood after all](bug-fold-lists-a-retry-whose-write-stood.md) |
 | 3 | wrong answer | [An epoch can list increments that a retried value had replaced](bug-fold-lists-increments-that-a-discarded-copy-replaced.md) |
 | 3 | wrong answer | [After an epoch, retried increments that were due can be listed as expired](bug-fold-lists-retried-increments-that-were-due.md) |
+| 3 | wrong answer | [After a lost answer, the Go client reported a revocation that took effect as refused](bug-go-client-calls-its-own-removal-refused.md) |
 | 3 | wrong answer | [A depot's claim felled a batch that the depot had seen standing](bug-own-claim-fells-a-batch-that-it-saw.md) |
 | 3 | wrong answer | [A field that only one depot has written can show that depot's earlier value as a conflict](bug-own-earlier-value-shows-as-a-conflict.md) |
 | 3 | wrong answer | [A postponed deadline can overrule another depot's renewal](bug-postponement-overrules-a-renewal.md) |
@@ -438,6 +442,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A write that missed a deadline can be listed as deleted](bug-write-to-an-expired-creation-is-listed-as-deleted.md) |
 | 3 | security | [The status showed a token that is limited to prefixes the keys of other documents](bug-alarms-show-keys-to-a-limited-token.md) |
 | 3 | security | [While the swarm's tokens could not be read, a port that had been idle honoured one that was revoked long before](bug-damage-brings-back-a-revoked-token.md) |
+| 3 | security | [The Go client turned an empty list of prefixes into a token for every key](bug-go-client-turns-no-prefixes-into-every-key.md) |
 | 3 | security | [16,384 silent connections kept every client out of the HTTP API](bug-idle-connections-shut-out-the-api.md) |
 | 3 | security | [One token that is limited to a prefix could take all of a node's change feeds for eight days](bug-limited-token-takes-every-change-feed.md) |
 | 3 | security | [The indexes and superseded values could be read by every user of the machine](bug-local-databases-are-readable-by-all.md) |

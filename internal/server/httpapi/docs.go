@@ -92,9 +92,6 @@ func (s *Server) batch(w http.ResponseWriter, r *http.Request, _ string) error {
 	if err != nil {
 		return err
 	}
-	if r.Header["If-Match"] != nil || r.Header["If-None-Match"] != nil {
-		return api.Errorf(api.CodeBadRequest, `a batch takes its conditions in each edit, as "if_match" or "if_absent"`)
-	}
 	edits, err := parseBatch(body)
 	if err != nil {
 		return err
@@ -127,6 +124,7 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, edits []api.Edit)
 	}
 	status := http.StatusOK
 	if copies > 0 {
+		exchangeOf(w).keepOfBody(0) // nothing refers to it any more, and other writes must not wait for the link
 		ctx, done := s.openEnded(w, r)
 		defer done()
 		// The write stands whatever becomes of the wait, so an error only ends it early.

@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http/httptest"
 	"strings"
 	"sync"
@@ -77,8 +78,8 @@ func (alarmed) Status(context.Context, bool) (api.Status, error) {
 
 func TestAnAlarmNamesNoKeysToATokenThatIsLimitedToPrefixes(t *testing.T) {
 	c := alone(t)
-	for prefixes, names := range map[string]bool{`["gate/"]`: false, `null`: true} {
-		secret := c.do("POST /v1/tokens", fmt.Sprintf(`{"name":"%v","role":"read","prefixes":%s}`, names, prefixes)).is(200).field("secret")
+	for prefixes, names := range map[string]bool{`,"prefixes":["gate/"]`: false, ``: true} {
+		secret := c.do("POST /v1/tokens", fmt.Sprintf(`{"name":"%v","role":"read"%s}`, names, prefixes)).is(200).field("secret")
 		answer, request := httptest.NewRecorder(), httptest.NewRequest("GET", "http://localhost/v1/status", nil)
 		request.Header.Set("Authorization", "Bearer "+secret)
 		httpapi.New(alarmed{c.Node}, httpapi.Options{}).ServeHTTP(answer, request)
@@ -110,5 +111,55 @@ func TestOnlyAnAdminHasAHandoverConfirmed(t *testing.T) {
 		if answer.Code != want || node.asked > 0 != (want == 200) {
 			t.Errorf("the %s role got %d, and the node asked %d times", role, answer.Code, node.asked)
 		}
+	}
+}
+
+// cutOff is a node whose waits for copies last until its link is closed.
+type cutOff struct {
+	writer
+	link chan struct{}
+}
+
+func (c cutOff) AwaitCopies(context.Context, string, int, time.Duration) (int, error) {
+	<-c.link
+	return 1, nil
+}
+
+func TestAWriteThatWaitsKeepsNoMemoryThatItDoesNotUse(t *testing.T) {
+	for _, c := range []struct {
+		name         string
+		padding      int
+		room         int64 // for large bodies
+		waitsForDisk bool
+	}{
+		{name: "small ones need no room", waitsForDisk: true},
+		{name: "large ones keep only their size", padding: 100 << 10, room: 2 * api.MaxBatchBytes, waitsForDisk: true},
+		{name: "none keeps any while it waits for copies", padding: 100 << 10, room: api.MaxBatchBytes},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var made atomic.Int32
+			link := make(chan struct{})
+			server := httpapi.New(cutOff{writer{write: func() {
+				if made.Add(1); c.waitsForDisk {
+					<-link
+				}
+			}}, link}, httpapi.Options{})
+			server.LimitLargeBodies(c.room)
+			ctx, hangUp := context.WithCancel(t.Context())
+			var clients sync.WaitGroup
+			for range 16 {
+				chunked := io.MultiReader(strings.NewReader(strings.Repeat(" ", c.padding) + `{"edits":[{"op":"delete","key":"k"}]}`))
+				clients.Go(func() {
+					server.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "POST", "http://localhost/v1/batch?copies=2", chunked))
+				})
+			}
+			synctest.Wait()
+			if made.Load() != 16 {
+				t.Errorf("%s: %d of 16 batches reached the node", c.name, made.Load())
+			}
+			hangUp()
+			close(link)
+			clients.Wait()
+		})
 	}
 }

@@ -98,6 +98,9 @@ func (s *Server) settleOne(settle settler) handler {
 		if err != nil {
 			return err
 		}
+		if err := s.refuseBody(w, r); err != nil {
+			return err
+		}
 		receipt, err := settle(r.Context(), id, once)
 		if err != nil {
 			return inView(err, receipt.View)
@@ -109,13 +112,19 @@ func (s *Server) settleOne(settle settler) handler {
 
 // retryOne serves a retry by id. A client that is going through many says so, as the console does.
 func (s *Server) retryOne(w http.ResponseWriter, r *http.Request, id string) error {
-	switch bulk := r.URL.Query(); {
-	case !bulk.Has("bulk"):
-		return s.settleOne(s.backend.Retry)(w, r, id)
-	case bulk.Get("bulk") == "true":
+	if r.URL.Query().Has("bulk") {
 		return s.settleOne(s.backend.RetryInBulk)(w, r, id)
 	}
-	return api.Errorf(api.CodeBadRequest, "bulk must be true, or left out")
+	return s.settleOne(s.backend.Retry)(w, r, id)
+}
+
+// refuseBody is for a request that is all in its URL. A filter or a condition in its body would be ignored.
+func (s *Server) refuseBody(w http.ResponseWriter, r *http.Request) error {
+	body, err := s.readBody(w, r, smallBodyBytes)
+	if err == nil && !slices.Contains([]string{"", "{}", "null"}, strings.TrimSpace(string(body))) {
+		return api.Errorf(api.CodeBadRequest, "this request takes no body")
+	}
+	return err
 }
 
 // settleMany serves a retry or a discard of one page of the entries that a filter
@@ -125,6 +134,9 @@ func (s *Server) settleMany(settle settler, inOrder bool) handler {
 	return func(w http.ResponseWriter, r *http.Request, _ string) error {
 		q, err := parseFilter(r)
 		if err != nil {
+			return err
+		}
+		if err := s.refuseBody(w, r); err != nil {
 			return err
 		}
 		unfiltered := q.Prefix == "" && q.Reason == "" && q.Node == ""

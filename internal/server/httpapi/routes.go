@@ -32,6 +32,8 @@ type route struct {
 	handle handler
 	// parameters are the names that its query may have.
 	parameters []string
+	// headers are those of the [bindingHeaders] that it honours.
+	headers []string
 
 	before, after string // the path around its placeholder
 }
@@ -41,19 +43,20 @@ const watchPath = "/v1/watch"
 func (s *Server) table() []route {
 	var routes []route
 	// A pattern is a path, and after a question mark the parameters that it takes.
-	add := func(method, pattern string, role token.Role, handle handler) {
+	add := func(method, pattern string, role token.Role, handle handler, headers ...string) {
 		path, query, _ := strings.Cut(pattern, "?")
 		parameters := strings.FieldsFunc(query, func(r rune) bool { return r == '&' })
 		before, rest, _ := strings.Cut(path, "{")
 		_, after, _ := strings.Cut(rest, "}")
-		routes = append(routes, route{method, path, role, handle, parameters, before, after})
+		routes = append(routes, route{method, path, role, handle, parameters, headers, before, after})
 	}
+	conditional := []string{"If-Match", "If-None-Match", api.HeaderIdempotencyKey}
 	add("GET", "/v1/docs/{key}?wait", token.Read, s.get)
-	add("PATCH", "/v1/docs/{key}?ttl&copies&wait", token.Write, s.edit(api.Patch))
-	add("POST", "/v1/increment/{key}?ttl&copies&wait", token.Write, s.edit(api.Increment))
-	add("PUT", "/v1/docs/{key}?ttl&copies&wait", token.Write, s.edit(api.Put))
-	add("DELETE", "/v1/docs/{key}?copies&wait", token.Write, s.edit(api.Delete))
-	add("POST", "/v1/batch?copies&wait", token.Write, s.batch)
+	add("PATCH", "/v1/docs/{key}?ttl&copies&wait", token.Write, s.edit(api.Patch), conditional...)
+	add("POST", "/v1/increment/{key}?ttl&copies&wait", token.Write, s.edit(api.Increment), conditional...)
+	add("PUT", "/v1/docs/{key}?ttl&copies&wait", token.Write, s.edit(api.Put), conditional...)
+	add("DELETE", "/v1/docs/{key}?copies&wait", token.Write, s.edit(api.Delete), conditional...)
+	add("POST", "/v1/batch?copies&wait", token.Write, s.batch, api.HeaderIdempotencyKey)
 	add("GET", "/v1/docs?prefix&after&limit&wait", token.Read, s.list(s.backend.Scan))
 	add("GET", watchPath+"?prefix&docs&where&fields&last_event_id&token", token.Read, s.watch)
 	add("POST", "/v1/query?wait", token.Read, s.query)
@@ -67,8 +70,8 @@ func (s *Server) table() []route {
 	add("GET", "/v1/quarantine/counts?prefix&reason&node", token.Read, s.countQuarantine)
 	add("POST", "/v1/quarantine/retry?prefix&reason&node&all&after&limit", token.Write, s.settleMany(s.backend.RetryInBulk, true))
 	add("POST", "/v1/quarantine/discard?prefix&reason&node&all&after&limit", token.Write, s.settleMany(s.backend.Discard, false))
-	add("POST", "/v1/quarantine/{id}/retry?bulk", token.Write, s.retryOne)
-	add("DELETE", "/v1/quarantine/{id}", token.Write, s.settleOne(s.backend.Discard))
+	add("POST", "/v1/quarantine/{id}/retry?bulk", token.Write, s.retryOne, api.HeaderIdempotencyKey)
+	add("DELETE", "/v1/quarantine/{id}", token.Write, s.settleOne(s.backend.Discard), api.HeaderIdempotencyKey)
 	add("GET", "/v1/status?clock&confirm", token.Read, s.status)
 	add("GET", "/v1/digest", token.Read, s.digest)
 	add("GET", "/v1/epochs", token.Read, s.epochs)
@@ -128,6 +131,37 @@ func (rt *route) checkParameters(r *http.Request) error {
 			return api.Errorf(api.CodeBadRequest, "the query parameter %q is given more than once", name)
 		case !utf8.ValidString(given[0]):
 			return api.Errorf(api.CodeBadRequest, "the query parameter %q is not UTF-8", name)
+		case choices[name] != nil && !slices.Contains(choices[name], given[0]):
+			return api.Errorf(api.CodeBadRequest, "%s must be %s, or left out", name, strings.Join(choices[name], " or "))
+		}
+	}
+	return nil
+}
+
+// choices has the values of each parameter that is a switch. Any other would read as "off".
+var choices = map[string][]string{
+	"all": {"true", "false"}, "force": {"true", "false"}, "unlisted": {"true", "false"}, "confirm": {"true", "false"},
+	"bulk": {"true"}, "clock": {"full"},
+}
+
+// bindingHeaders limit whether a request may take effect, how often, or on what.
+var bindingHeaders = []string{"If-Match", "If-None-Match", "If-Unmodified-Since", "Content-Range", api.HeaderIdempotencyKey}
+
+// changes reports whether the route's requests take any effect.
+func (rt *route) changes() bool { return rt.method != http.MethodGet && rt.path != queryPath }
+
+// checkHeaders refuses a change that the route would make without keeping to its terms.
+func (rt *route) checkHeaders(r *http.Request) error {
+	if !rt.changes() {
+		return nil
+	}
+	for _, name := range bindingHeaders {
+		switch {
+		case r.Header[name] == nil || slices.Contains(rt.headers, name):
+		case rt.path == "/v1/batch" && strings.HasPrefix(name, "If-"):
+			return api.Errorf(api.CodeBadRequest, `a batch takes its conditions in each edit, as "if_match" or "if_absent"`)
+		default:
+			return api.Errorf(api.CodeBadRequest, "%s %s cannot honour the header %s, and has changed nothing", rt.method, rt.path, name)
 		}
 	}
 	return nil
@@ -193,7 +227,7 @@ func (s *Server) take(rt *route, w http.ResponseWriter, r *http.Request, arg str
 	if rt.role != token.None {
 		defer keepConnection(r.Context())()
 	}
-	if err := rt.checkParameters(r); err != nil {
+	if err := cmp.Or(rt.checkParameters(r), rt.checkHeaders(r)); err != nil {
 		return err
 	}
 	if err := rt.checkScope(r, arg, grant); err != nil {

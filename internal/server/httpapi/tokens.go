@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"strings"
@@ -56,11 +57,18 @@ func (s *Server) tokens(w http.ResponseWriter, _ *http.Request, _ string) error 
 }
 
 func (s *Server) issueToken(w http.ResponseWriter, r *http.Request, _ string) error {
-	var wanted api.Token
+	var wanted struct {
+		api.Token
+		// SentPrefixes tells a null, which is perhaps an unset variable, from prefixes that were left out.
+		SentPrefixes json.RawMessage `json:"prefixes"`
+	}
 	if err := s.readObject(w, r, &wanted); err != nil {
 		return err
 	}
-	issued, err := s.gate.Issue(wanted)
+	if err := readOption("prefixes", wanted.SentPrefixes, &wanted.Prefixes); err != nil {
+		return api.Errorf(api.CodeBadRequest, "%v", err)
+	}
+	issued, err := s.gate.Issue(wanted.Token)
 	if err != nil {
 		return err
 	}
