@@ -78,7 +78,7 @@ var (
 
 // rerunWithOwnMounts runs this program again where it may mount file systems that nobody else sees, and exits as that does.
 // It returns at once if this is that second run.
-func rerunWithOwnMounts() {
+func rerunWithOwnMounts(asRoot bool) {
 	const marker = "CHECK_OWN_MOUNTS"
 	if os.Getenv(marker) != "" {
 		return
@@ -87,8 +87,11 @@ func rerunWithOwnMounts() {
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), marker+"=1"), os.Stdout, os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWUSER | syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL,
 		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}, GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}}}
+	if asRoot {
+		cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
+	}
 	if err := cmd.Run(); cmd.ProcessState == nil {
-		must(fmt.Errorf("this scenario needs user namespaces: %w", err))
+		must(fmt.Errorf("this scenario needs user namespaces, or root: %w", err))
 	}
 	os.Exit(cmd.ProcessState.ExitCode())
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math/rand"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -121,4 +122,21 @@ func wrongClock(r *round) {
 	r.start(i)
 	r.recover(i)
 	r.wait(4, 6)
+}
+
+// atOnce has a fault of each kind happen at the same time.
+func atOnce(kinds ...[]func(*round)) func(*round) {
+	return func(r *round) {
+		var rounds []round
+		for range kinds {
+			own := *r
+			own.Rand = rand.New(rand.NewSource(r.Int63()))
+			rounds = append(rounds, own)
+		}
+		each(len(kinds), func(k int) {
+			own := &rounds[k]
+			own.wait(0, 2)
+			kinds[k][own.Intn(len(kinds[k]))](own)
+		})
+	}
 }

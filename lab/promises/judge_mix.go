@@ -245,12 +245,22 @@ func (j *judge) epochWithout(m, k *write, t float64) bool {
 			if clock := j.clockBefore(node, -1, born.T1); clock != nil {
 				run = clock.Run
 			}
-			if !holds(j.clockBefore(node, -1, asked), k) && j.reach(node, asked, born.T1)[born.Node] && j.mayHold(node, run, born.T1, m) {
+			if j.mayLackOrAwait(j.clockBefore(node, -1, asked), k) && j.reach(node, asked, born.T1)[born.Node] && j.mayHold(node, run, born.T1, m) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// mayLackOrAwait says whether a node with a clock lacks k, or k is a batch that may be waiting there for a write to one of its keys.
+func (j *judge) mayLackOrAwait(clock *Event, k *write) bool {
+	sharesKey := func(e edit) bool {
+		return slices.ContainsFunc(k.edits, func(own edit) bool { return own.Key == e.Key })
+	}
+	return !holds(clock, k) || len(k.edits) > 1 && slices.ContainsFunc(j.writesBy(k.Who), func(w *write) bool {
+		return w.acked && slices.ContainsFunc(w.edits, sharesKey) && !holds(clock, w) && j.mayHaveSeen(k, w)
+	})
 }
 
 // askedFor returns the earliest time at which an epoch can have been proposed.

@@ -53,8 +53,8 @@ func main() {
 		if i < 0 {
 			must(fmt.Errorf("there is no scenario %q", *scenarioName))
 		}
-		if scenarios[i].smallDisks {
-			rerunWithOwnMounts()
+		if scenarios[i].smallDisks || scenarios[i].images {
+			rerunWithOwnMounts(scenarios[i].images)
 		}
 		var err error
 		if !keep {
@@ -100,7 +100,7 @@ func record(sc scenario, seed int64, seconds float64, binary, previous string, f
 	flags = append(strings.Fields(sc.serve), flags...)
 	delay := []time.Duration{0, 5, 20, 45, 45, 120, 300}[seed%7] * time.Millisecond
 	r := &round{scenario: sc, seed: seed, Rand: rand.New(rand.NewSource(seed)),
-		swarm: &swarm{recorder: newRecorder(path), binary: binary, previous: previous, dir: dir, flags: flags, smallDisks: sc.smallDisks,
+		swarm: &swarm{recorder: newRecorder(path), binary: binary, previous: previous, dir: dir, flags: flags, smallDisks: sc.smallDisks, images: sc.images,
 			net: &network{delay: delay, hubs: sc.hubs, rate: sc.rate}}}
 	cleanUp = func() {
 		cleanUp = func() {}
@@ -108,7 +108,7 @@ func record(sc scenario, seed int64, seconds float64, binary, previous string, f
 		for i := range r.size() {
 			r.kill(i)
 			_ = os.Rename(r.data(i)+".log", filepath.Join(out, name(i)+".log"))
-			if sc.smallDisks {
+			if sc.smallDisks || sc.images {
 				_ = syscall.Unmount(r.data(i), syscall.MNT_DETACH)
 			}
 		}

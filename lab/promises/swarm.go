@@ -23,6 +23,7 @@ type swarm struct {
 	flags       []string
 	ticket      string // of the last refounding, which every node then follows
 	smallDisks  bool
+	images      bool
 	subnet      string // each run has loopback addresses of its own, so that runs can overlap
 	net         *network
 	nodes       []*node
@@ -102,6 +103,8 @@ func (s *swarm) create(size int, docs string) {
 	for i := range size {
 		if s.enroll(name(i)); s.smallDisks {
 			s.mountSmallDisk(i)
+		} else if s.images {
+			s.mountImage(i)
 		}
 		s.nodes = append(s.nodes, &node{depot: name(i), http: &http.Client{Timeout: 90 * time.Second,
 			Transport: &http.Transport{MaxIdleConnsPerHost: 2000, DisableCompression: true}}})
