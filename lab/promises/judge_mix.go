@@ -583,8 +583,9 @@ func (h *history) judgeFallenBatch(m *move, a *audit, evidence string) {
 		return
 	}
 	// A batch has stood whole if its value then went with a deadline that it did not race. It is listed too if that deadline raced a longer one.
-	if expired && h.some(func(k *move) bool {
-		return h.mayBeDue(m, k, a.at) && h.some(func(o *move) bool {
+	// The deadline that it knew may be an earlier one than that which took the document.
+	if expired && h.some(func(k *move) bool { return h.mayBeDue(m, k, a.at) }) && h.some(func(k *move) bool {
+		return h.mayBeDue(k, k, a.at) && h.some(func(o *move) bool {
 			return o != k && o != m && h.mayOutlast(o, k) && !h.surelyHeld(o.write, k.write) && !h.surelyHeld(k.write, o.write)
 		})
 	}) {
