@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
 // Each transaction has slots of its own, so a busy document gains entries with every one until an epoch
@@ -58,7 +59,6 @@ func disturbs(entries []Entry, e *Entry, known Known) bool {
 		}
 		return entries[lo].Kind == Create && entries[lo].StandsIn
 	}
-	isSum := func(held Entry) bool { return held.Kind == Shard && held.StandsIn }
 	switch {
 	case e.Kind == Settle || isFarewell(e) || isLeftOut(e.Incarnation):
 		return true
@@ -66,7 +66,7 @@ func disturbs(entries []Entry, e *Entry, known Known) bool {
 		return isLeftOut(holderOf(e).incarnation)
 	case e.Kind >= Reset:
 		lo, _ := findSlot(entries, &Entry{Incarnation: e.Incarnation, Path: e.Path})
-		return lo < len(entries) && slices.ContainsFunc(entries[lo:fieldEnd(entries, lo)], isSum)
+		return lo < len(entries) && CompareField(&entries[lo], e) == 0 && splitsASum(entries[lo:fieldEnd(entries, lo)], e)
 	case isSparing(e):
 		return slices.ContainsFunc(exemptionOf(e).spared, func(d clock.Dot) bool { return mayBeLeftOut(entries, e, d) })
 	case e.Kind == End:
@@ -78,6 +78,24 @@ func disturbs(entries []Entry, e *Entry, known Known) bool {
 		return !found && h.tag != e.Tag || found && entries[i].StandsIn
 	}
 	return namesLeftOut(entries, t.spared, e.Dot()) || slices.ContainsFunc(t.heads, isSummed) || slices.ContainsFunc(t.incarnations, isLeftOut)
+}
+
+// splitsASum reports whether a sighting may tell apart some totals that have been added up, among its field's entries.
+func splitsASum(field []Entry, seer *Entry) bool {
+	v := sightingOf(seer)
+	return slices.ContainsFunc(field, func(sum Entry) bool {
+		if sum.Kind != Shard || !sum.StandsIn {
+			return false
+		}
+		mayBeInIt := func(r reading) bool {
+			i, found := findSlot(field, totalOf(seer, r))
+			return r.seriesID() == seriesOf(&sum) && r.tag <= sum.Tag && (!found || field[i].StandsIn)
+		}
+		if i, found := findPrefix(v.prefixes, seriesOf(&sum)); found && (v.prefixes[i].last < sum.Seq || slices.ContainsFunc(v.prefixes[i].missed, mayBeInIt)) {
+			return true
+		}
+		return v.start != nil || slices.ContainsFunc(v.open, mayBeInIt)
+	})
 }
 
 // mayBeLeftOut reports whether an entry's field lacks a change's value, and has a later one that stands in for others.
@@ -317,7 +335,10 @@ func (a *abridger) isOverwritten(i, next int) bool {
 		earlier, last := sightingOf(e), sightingOf(by)
 		readsMore := func(r reading) bool {
 			at, found := slices.BinarySearchFunc(last.open, r, compareTotals)
-			return !found || r.count > last.open[at].count
+			return (!found || r.count > last.open[at].count) && !last.hasInAPrefix(r)
+		}
+		if both := last.with(sighting{prefixes: earlier.prefixes}); both.encode() != last.encode() {
+			return false
 		}
 		isOutranked := e.Kind == Due || e.Time <= by.Time // see [editor.outrankResets]
 		return isOutranked && earlier.sum == last.sum && earlier.deadline >= last.deadline && !slices.ContainsFunc(earlier.open, readsMore)
@@ -325,7 +346,7 @@ func (a *abridger) isOverwritten(i, next int) bool {
 	return false
 }
 
-// sumShards adds up each writer's guarded totals in the field from lo to hi, as far as nothing tells them apart.
+// sumShards adds up each writer's series in the field from lo to hi, as far as nothing tells them apart.
 func (a *abridger) sumShards(l *incarnation, lo, hi int) {
 	if !a.isCounter(hi) {
 		return
@@ -340,17 +361,18 @@ func (a *abridger) sumShards(l *incarnation, lo, hi int) {
 	if slices.ContainsFunc(sightings, func(v sighting) bool { return v.start != nil }) {
 		return
 	}
-	spared, awaited := a.sparedIn(l), a.awaitedByAClaim(lo, hi)
+	spared := a.sparedIn(l)
 	summed := false
 	a.eachSort(lo, hi, func(sort []int) {
 		last := map[string]int{} // by what is known of it
 		var traits []byte
 		for _, i := range sort {
 			e := &a.entries[i]
-			if e.Kind != Shard || !a.isLive(i) || spared[e.Dot()] || awaited[i] || a.outlook.Committed(e.txn()) || a.copies.of(e) != nil {
+			if !inSeries(e) || !a.isLive(i) || spared[e.Dot()] || a.outlook.Committed(e.txn()) {
 				continue
 			}
-			traits = append(traits[:0], trait(a.claimedByItsTxn(e)), trait(a.hasBeside(e, Touch)), trait(a.hasBeside(e, Expiry)))
+			traits = wire.AppendUvarint(traits[:0], uint64(seriesOf(e).number))
+			traits = append(traits, trait(a.claimedByItsTxn(e)), trait(a.hasBeside(e, Touch)), trait(a.hasBeside(e, Expiry)))
 			whole := true
 			for k := range sightings {
 				seen := sightings[k].of(e)

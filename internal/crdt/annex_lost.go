@@ -100,6 +100,8 @@ func (m *mover) sortOf(i int) lostSort {
 		sort.detail = holdOf(e)
 	} else if e.Kind == Create {
 		sort.detail = e.Value
+	} else if inSeries(e) {
+		sort.detail = string(wire.AppendUvarint(nil, uint64(seriesOf(e).number)))
 	}
 	return sort
 }
@@ -197,6 +199,11 @@ func (m *mover) namedIn(lo, hi int) map[int]bool {
 			named[at] = named[at] || found && m.outlook.Committed(r.Dot)
 		}
 	}
+	if slices.ContainsFunc(m.entries[lo:hi], func(e Entry) bool { return hasPrefixes(&e) }) {
+		for i := lo; i < hi; i++ {
+			named[i] = named[i] || inSeries(&m.entries[i]) && m.outlook.Committed(m.entries[i].Dot())
+		}
+	}
 	return named
 }
 
@@ -207,6 +214,9 @@ func readingsOf(e *Entry) []reading {
 	}
 	return slices.DeleteFunc(sightingOf(e).open, func(r reading) bool { return r.count == 0 })
 }
+
+// hasPrefixes reports whether an entry has seen some series. Its totals that an epoch found to fall must then be at hand: see [State.placed].
+func hasPrefixes(e *Entry) bool { return e.Kind >= Reset && len(sightingOf(e).prefixes) > 0 }
 
 func totalOf(seer *Entry, r reading) *Entry {
 	return &Entry{Incarnation: seer.Incarnation, Path: seer.Path, Kind: Shard, Writer: r.Writer, Tag: r.tag}
@@ -282,7 +292,7 @@ func (c *lostClaims) areMetBy(entries []Entry, e *Entry) bool {
 		_, found := findSlot(entries, totalOf(e, r))
 		return !found && covers(c.upto, r.Dot)
 	}
-	return e.Guarded && covers(c.upto, e.txn()) || c.hasTotals && slices.ContainsFunc(readingsOf(e), isMissing)
+	return e.Guarded && covers(c.upto, e.txn()) || c.hasTotals && (hasPrefixes(e) || slices.ContainsFunc(readingsOf(e), isMissing))
 }
 
 // lostClaims takes them all back, but for those that went with their fields.

@@ -18,8 +18,9 @@ type baseline struct {
 	lost, deleted []clock.Dot
 	// awaited has those that only unconditional deletes have ended, while a transaction waits or a change
 	// that they saw is yet to come. Such a delete may have come after that one, and must not make it fall.
-	awaited []clock.Dot
-	fallen  []fall // the transactions that are in quarantine, in order
+	awaited    []clock.Dot
+	fallen     []fall // the transactions that are in quarantine, in order
+	lostTotals []lostTotal
 	// held has the first change of each quarantine entry. A key may have thousands, and only
 	// a retry or discard asks about them, so until then it is nil, and so are the next four.
 	held map[heldID]clock.Seq
@@ -60,6 +61,11 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 	for i := 0; i < len(s.entries) && s.entries[i].Incarnation.Writer == 0; i++ {
 		if e := &s.entries[i]; e.Kind == Lost {
 			b.fallen = append(b.fallen, fall{clock.Dot{Writer: e.Writer, Seq: e.Incarnation.Seq}, e.Seq})
+		}
+	}
+	for i := range s.entries {
+		if e := &s.entries[i]; inSeries(e) && s.status[i].verdict == Falls {
+			b.lostTotals = append(b.lostTotals, lostTotal{fieldID{e.Incarnation, Path(strings.Clone(string(e.Path)))}, e.txn()})
 		}
 	}
 	slices.SortFunc(b.fallen, func(x, y fall) int { return x.txn.Compare(y.txn) })

@@ -15,6 +15,8 @@ type Author struct {
 	Unsure bool      // nothing bears that clock out, so it may be slow
 	// Checked says that other depots have borne it out, so no rebuttal fells its takeovers.
 	Checked bool
+	// SeriesAtOnce is for tests, in which few writers would add to a counter often enough: see series.go.
+	SeriesAtOnce bool
 	// Holds returns the last change of a writer that the author's documents reflect. It may be nil.
 	Holds func(clock.WriterID) clock.Seq
 }
@@ -189,7 +191,7 @@ func (r *record) absorbs(after []dependency, p *part) bool {
 	newlyLost := func(incarnation clock.Dot) bool { return !slices.Contains(own.doubtful, incarnation) }
 	deletedSince := p.is(foundEmpty) && !own.is(leavesEmpty) || slices.ContainsFunc(p.dead, newlyDead)
 	return slices.Equal(p.paths, own.paths) && !deletedSince && slices.Equal(p.follows, []clock.Dot{r.dot()}) &&
-		!own.is(createsPlain|settles) && len(p.lapses) == 0 && !slices.ContainsFunc(p.doubtful, newlyLost) &&
+		!own.is(createsPlain|settles) && len(p.lapses)+len(p.sections) == 0 && !slices.ContainsFunc(p.doubtful, newlyLost) &&
 		!slices.ContainsFunc(after, newDependency) && !slices.ContainsFunc(p.incarnations, newIncarnation)
 }
 

@@ -36,6 +36,7 @@ type reading struct {
 	clock.Dot // the last increment seen
 	tag       uint64
 	amount
+	series clock.Seq // the number of the one that it is in, or zero: see series.go
 	// joined says that a fold has since added the total to the sum. It is worked out by [State.unite], and not stored.
 	joined bool
 }
@@ -45,7 +46,24 @@ func compareTotals(a, b reading) int {
 }
 
 func readingOf(shard *Entry) reading {
-	return reading{Dot: shard.Dot(), tag: shard.Tag, amount: total(shard)}
+	return reading{Dot: shard.Dot(), tag: shard.Tag, amount: total(shard), series: seriesOf(shard).number}
+}
+
+func (r reading) seriesID() seriesID { return seriesID{r.Writer, r.series} }
+
+func (r reading) appendTo(b []byte) []byte {
+	if b = wire.AppendUvarint(r.Dot.Append(b), r.tag<<1|uint64(trait(r.series != 0))); r.series != 0 {
+		b = wire.AppendUvarint(b, uint64(r.series))
+	}
+	return r.append(b)
+}
+
+func readReading(last clock.Dot, r *wire.Reader) reading {
+	tag, series := r.Uvarint(), clock.Seq(0)
+	if tag&1 != 0 {
+		series = clock.Seq(r.Uvarint())
+	}
+	return reading{Dot: last, tag: tag >> 1, series: series, amount: readAmount(r)}
 }
 
 // sighting is the detail of a Reset, Taken or Due: the increments that it accounts for.
@@ -58,6 +76,9 @@ type sighting struct {
 	// open has readings of totals that are not in that sum. It has every such total that summed
 	// would seem to cover, with an empty reading if need be.
 	open []reading // Invariant: in order, one for each total
+	// portions is what that sum has of each series, and prefixes what it accounts for beyond those: see series.go.
+	portions portions
+	prefixes []prefix // in order. It is shared, and never changed
 	// start is, in a Taken, the increments that it leaves: see stretch.go. It is nil if there are none.
 	start *sighting
 	// stretches has the sightings with a start that went into a union. The rest of the union leaves them out. They are not stored.
@@ -71,9 +92,9 @@ func (v sighting) encode() string {
 	}
 	b = clock.AppendDots(v.sum.append(b), v.summed)
 	for _, r := range v.open {
-		b = r.amount.append(wire.AppendUvarint(r.Dot.Append(b), r.tag))
+		b = r.appendTo(b)
 	}
-	if v.start != nil { // no reading has the zero dot
+	if b = v.appendSeries(b); v.start != nil { // no reading has the zero dot
 		b = append(clock.Dot{}.Append(b), v.start.encode()...)
 	}
 	return string(b)
@@ -92,15 +113,20 @@ func sightingOf(e *Entry) sighting {
 func (v *sighting) read(r *wire.Reader) {
 	v.sum, v.summed = readAmount(r), clock.ReadDots(r)
 	for r.Len() > 0 {
-		last := clock.ReadDot(r)
-		if last == (clock.Dot{}) {
+		switch last := clock.ReadDot(r); last {
+		case clock.Dot{}:
 			v.start = new(sighting)
 			v.start.read(r)
 			return
+		case seriesMark:
+			v.readSeries(r)
+		default:
+			v.open = append(v.open, readReading(last, r))
 		}
-		v.open = append(v.open, reading{Dot: last, tag: r.Uvarint(), amount: readAmount(r)})
 	}
 }
+
+func (v *sighting) isEmpty() bool { return v.sum.count == 0 && len(v.open)+len(v.prefixes) == 0 }
 
 // raise adds a reading, unless the sighting has a higher one of that total.
 func (v *sighting) raise(r reading) {
@@ -114,9 +140,11 @@ func (v *sighting) raise(r reading) {
 
 // include adds all that another sighting accounts for.
 func (v *sighting) include(other sighting) {
+	ours, theirs := v.prefixes, other.prefixes
 	if other.sum.count > v.sum.count {
-		v.sum, v.summed, v.open, other = other.sum, other.summed, slices.Clone(other.open), *v
+		v.sum, v.summed, v.portions, v.open, other = other.sum, other.summed, other.portions, slices.Clone(other.open), *v
 	}
+	v.includePrefixes(ours, theirs)
 	for _, r := range other.open {
 		_, isOpen := slices.BinarySearchFunc(v.open, r, compareTotals)
 		if isOpen || other.sum.count == v.sum.count || !covers(v.summed, r.Dot) {
@@ -128,6 +156,7 @@ func (v *sighting) include(other sighting) {
 // withSum returns the sighting with the whole sum in place of what it had of it.
 func (v *sighting) withSum(whole sighting) sighting {
 	whole.deadline = v.deadline
+	whole.includePrefixes(v.prefixes, nil)
 	for _, r := range v.open {
 		if !r.joined {
 			whole.raise(r)
@@ -138,9 +167,9 @@ func (v *sighting) withSum(whole sighting) sighting {
 
 // ofSum is how much of the present sum the sighting accounts for.
 func (v *sighting) ofSum() amount {
-	sum := v.sum
+	sum := v.sum.plus(v.addedByPrefixes())
 	for _, r := range v.open {
-		if r.joined {
+		if r.joined && !v.hasInAPrefix(r) {
 			sum = sum.plus(r.amount)
 		}
 	}
@@ -151,6 +180,9 @@ func (v *sighting) ofSum() amount {
 func (v *sighting) of(shard *Entry) amount {
 	if shard.Writer == 0 {
 		return v.ofSum()
+	}
+	if len(v.prefixes) > 0 && v.hasInAPrefix(readingOf(shard)) {
+		return total(shard)
 	}
 	if i, found := slices.BinarySearchFunc(v.open, reading{Dot: shard.Dot(), tag: shard.Tag}, compareTotals); found {
 		return v.open[i].amount
@@ -177,8 +209,11 @@ func (s *State) withJoined(v sighting, lo, hi int) sighting {
 	for i, r := range v.open {
 		v.open[i].joined = s.outlook.Committed(r.Dot) && !s.hasTotal(lo, hi, r) && s.mayBeSummed(lo, hi, r)
 	}
+	if len(v.prefixes) > 0 {
+		v.prefixes = s.placed(v.prefixes, s.portionsIn(lo, hi), lo, hi)
+	}
 	if v.start != nil {
-		s.withJoined(*v.start, lo, hi)
+		v.start = new(s.withJoined(*v.start, lo, hi))
 	}
 	return v
 }
@@ -218,6 +253,9 @@ func (s *State) sumWith(lo, hi int, joining []reading) (v sighting) {
 			v.sum, v.summed = total(e), slices.Clone(e.CausalContext)
 		}
 	}
+	if lo < hi {
+		v.portions = s.portionsIn(lo, hi).with(joining)
+	}
 	for _, r := range joining {
 		v.sum, v.summed = v.sum.plus(r.amount), raise(v.summed, r.Dot)
 	}
@@ -238,14 +276,16 @@ func (s *State) sumWith(lo, hi int, joining []reading) (v sighting) {
 // every increment that has arrived, and those that earlier sets saw and we have not.
 // A set that may yet fall does not count, since the increments must then come back.
 // In a document that has expired, it accounts only for the increments that were due.
-func (s *State) sight(lo, hi int) sighting {
-	v := s.takenForGood(lo, hi)
-	if over := s.incarnation(s.entries[lo].Incarnation).over; over != nil {
-		return s.dueIncrements(v, lo, hi, over.takesUpTo())
+func (ed *editor) sight(lo, hi int) sighting {
+	v := ed.takenForGood(lo, hi)
+	if over := ed.incarnation(ed.entries[lo].Incarnation).over; over != nil {
+		return ed.dueIncrements(v, lo, hi, over.takesUpTo())
 	}
-	v.include(s.wholeSum(lo, hi))
+	v.includePrefixes(ed.prefixesIn(lo, hi), v.prefixes)
+	v.open = slices.DeleteFunc(v.open, v.hasInAPrefix)
+	v.include(ed.wholeSum(lo, hi))
 	for i := lo; i < hi; i++ {
-		if e := &s.entries[i]; e.Kind == Shard && e.Writer != 0 && s.inForce(i) {
+		if e := &ed.entries[i]; e.Kind == Shard && e.Writer != 0 && ed.inForce(i) && !v.hasInAPrefix(readingOf(e)) {
 			v.raise(readingOf(e))
 		}
 	}

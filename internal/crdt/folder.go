@@ -198,6 +198,9 @@ func (f *Folder) foldCounter(was, edits []Entry, at *Folding) bool {
 	}
 	if added.count > 0 {
 		f.text = added.append(f.text[:0])
+		if first := &f.joined[0]; first.Writer == 0 {
+			f.text = append(f.text, portionsText(first)...)
+		}
 		sum.Value = string(f.text)
 		f.out = slices.Insert(f.out, sumAt, sum)
 	}

@@ -25,6 +25,8 @@ const (
 	queueList   = "q" // a turn that is due a verdict
 	lineupList  = "l" // see lineup.go, which also has D and P
 
+	seriesList = "v" // a life, a path, and a transaction that adds to a series there: see series_claim.go
+
 	// These are for rebuttal.go.
 	takeoverList = "o" // a [takeover]
 	rebuttedList = "x" // a transaction that took a document over too soon

@@ -2,6 +2,7 @@ package crdt
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -30,7 +31,7 @@ func (pc *parcel) isOfATotal() bool {
 }
 
 func appendSighting(b []byte, v sighting) []byte {
-	if v.deadline, v.start = 0, nil; v.sum.count == 0 && len(v.open) == 0 {
+	if v.deadline, v.start = 0, nil; v.isEmpty() {
 		return wire.AppendString(b, "")
 	}
 	return wire.AppendString(b, v.encode())
@@ -59,6 +60,7 @@ func readParcels(r *wire.Reader) (all []parcel) {
 }
 
 // totalID names a running total. With writer zero it is the rest of a sum: what no total on the [scale] accounts for.
+// With one of the highest tags, it is likewise the rest of one of that writer's series.
 type totalID struct {
 	lay    clock.Dot
 	writer clock.WriterID
@@ -79,11 +81,21 @@ func (sc scale) add(all []parcel) {
 				sc[pc.lay].raise(r)
 			}
 		}
+		for _, p := range slices.Concat(pc.from.prefixes, pc.upto.prefixes) {
+			for _, r := range p.missed {
+				if r.joined {
+					sc[pc.lay].raise(r)
+				}
+			}
+		}
 	}
 }
 
 // reach is how much of a total a sighting accounts for, given the highest reading of it.
 func (v *sighting) reach(highest reading) (a amount, inSum bool) {
+	if v.hasInAPrefix(highest) {
+		return highest.amount, false
+	}
 	if i, found := slices.BinarySearchFunc(v.open, highest, compareTotals); found {
 		return v.open[i].amount, false
 	}
@@ -108,14 +120,15 @@ func (sc scale) set(all []parcel) increments {
 			set.addPiece(totalID{pc.lay, r.Writer, r.tag}, piece{pc.from.open[0].amount, r.amount})
 			continue
 		}
-		rest := piece{pc.from.sum, pc.upto.sum}
+		rest := piece{pc.from.withoutSeries(), pc.upto.withoutSeries()}
+		sc.addSeries(set, &pc)
 		for _, highest := range sc[pc.lay].open {
 			from, wasSummed := pc.from.reach(highest)
 			upto, isSummed := pc.upto.reach(highest)
-			if wasSummed {
+			if wasSummed && highest.series == 0 {
 				rest.from = rest.from.beyond(from)
 			}
-			if isSummed {
+			if isSummed && highest.series == 0 {
 				rest.upto = rest.upto.beyond(upto)
 			}
 			set.addPiece(totalID{pc.lay, highest.Writer, highest.tag}, piece{from, upto})
@@ -123,6 +136,50 @@ func (sc scale) set(all []parcel) increments {
 		set.addPiece(totalID{lay: pc.lay}, rest)
 	}
 	return set
+}
+
+// withoutSeries is the sighting's own sum, less its portions.
+func (v *sighting) withoutSeries() amount {
+	sum := v.sum
+	for _, p := range v.portions {
+		sum = sum.beyond(p.amount)
+	}
+	return sum
+}
+
+// summedOf is how far the sighting reaches in a sum's portion of one series, but for its exceptions.
+func (v *sighting) summedOf(id seriesID) portion {
+	if i, found := findPrefix(v.prefixes, id); found && v.prefixes[i].summed.last > v.portions.of(id).last {
+		return v.prefixes[i].summed
+	}
+	return v.portions.of(id)
+}
+
+// addSeries adds what a parcel of a sum has of each series. That is like one running total, once those on the scale are taken out.
+func (sc scale) addSeries(set increments, pc *parcel) {
+	var all []seriesID
+	for _, p := range pc.upto.portions {
+		all = append(all, p.seriesID)
+	}
+	for _, p := range pc.upto.prefixes {
+		all = append(all, p.seriesID)
+	}
+	slices.SortFunc(all, seriesID.compare)
+	for _, id := range slices.Compact(all) {
+		from, upto := pc.from.summedOf(id), pc.upto.summedOf(id)
+		for _, highest := range sc[pc.lay].open {
+			at, isOpen := slices.BinarySearchFunc(pc.upto.open, highest, compareTotals)
+			if fell := isOpen && pc.upto.open[at].count == 0; fell || highest.seriesID() != id {
+				continue
+			}
+			for _, end := range [...]*portion{&from, &upto} {
+				if highest.Seq <= end.last {
+					end.amount = end.beyond(highest.amount)
+				}
+			}
+		}
+		set.addPiece(totalID{pc.lay, id.writer, math.MaxUint64 - uint64(id.number)}, piece{from.amount, upto.amount})
+	}
 }
 
 func (set increments) addPiece(id totalID, p piece) {

@@ -92,6 +92,7 @@ func (r *record) entry() Entry {
 }
 
 func (x *recordEncoder) number(n uint64) { x.form = wire.AppendUvarint(x.form, n) }
+func (x *recordEncoder) text(s string)   { x.form = wire.AppendString(x.form, s) }
 
 func (x *recordEncoder) part(p *part) {
 	x.Keys = append(x.Keys, p.key)
@@ -102,12 +103,15 @@ func (x *recordEncoder) part(p *part) {
 	if p.is(hasLifespan) {
 		x.lifespan(&p.lifespan)
 	}
+	if p.is(addsToSeries) {
+		x.series(p.series)
+	}
 	x.number(uint64(len(p.paths)))
-	if len(p.paths) == 0 && p.flags&^(listsEdited|hasLifespan) == 0 {
+	if len(p.paths) == 0 && p.flags&^(listsEdited|hasLifespan|addsToSeries) == 0 {
 		return
 	}
 	for _, path := range p.paths {
-		x.form = wire.AppendString(x.form, string(path))
+		x.text(string(path))
 	}
 	x.dots(p.follows)
 	x.dots(p.incarnations)
@@ -142,6 +146,9 @@ func (x *recordEncoder) part(p *part) {
 	}
 	if p.is(bars) {
 		x.dots(p.barred)
+	}
+	if p.is(restsOnSeries) {
+		x.sections(p.sections)
 	}
 	if p.is(settles) {
 		x.dot(p.group)
@@ -283,12 +290,15 @@ func (d *recordDecoder) readPart() *part {
 	if p.is(hasLifespan) {
 		p.lifespan = d.readLifespan()
 	}
+	if p.is(addsToSeries) {
+		p.series = d.readSeries()
+	}
 	first := len(d.paths)
 	for range r.Count(1) {
 		d.paths = append(d.paths, Path(r.Text()))
 	}
 	p.paths = slices.Clip(d.paths[first:])
-	if len(p.paths) == 0 && p.flags&^(listsEdited|hasLifespan) == 0 {
+	if len(p.paths) == 0 && p.flags&^(listsEdited|hasLifespan|addsToSeries) == 0 {
 		return p
 	}
 	p.follows = d.readDots()
@@ -321,6 +331,9 @@ func (d *recordDecoder) readPart() *part {
 	}
 	if p.is(bars) {
 		p.barred = d.readDots()
+	}
+	if p.is(restsOnSeries) {
+		p.sections = d.readSections()
 	}
 	if p.is(settles) {
 		p.group = d.readDot()

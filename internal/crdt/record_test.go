@@ -65,6 +65,12 @@ func TestARecordComesBackExactly(t *testing.T) {
 			if p.is(hasCopied) {
 				p.copied = provenance{dots(0), []copiedCount{{"\x00n", []parcel{{lay: dot()}}}}}
 			}
+			if p.is(addsToSeries) {
+				p.series = []fieldID{{dot(), "\x00a"}}
+			}
+			if p.is(restsOnSeries) {
+				p.sections = sections{{fieldID{dot(), "\x00a"}, dot(), dot().Seq, dots(0)}}
+			}
 			if p.is(settles) {
 				p.group, p.oldest, p.settling = dot(), dot(), settleFlags(r.Uint32())
 			}

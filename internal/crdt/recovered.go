@@ -159,7 +159,7 @@ func amountOf(parcels []parcel) amount { return scaleOf(parcels).set(parcels).am
 // recoveredFrom is the increments that such a Shard stands for, and nil for any other.
 func recoveredFrom(shard *Entry) []parcel {
 	r := wire.NewReader(shard.Value)
-	if readAmount(r); r.Len() == 0 {
+	if readAmount(r); r.Len() == 0 || shard.Writer == 0 {
 		return nil
 	}
 	return readParcels(r)

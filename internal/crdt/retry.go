@@ -391,7 +391,7 @@ func (ed *editor) takeFromTxn(h *Held, txn clock.Dot, notes []note) {
 	}
 	for _, at := range places {
 		v := taken[at]
-		if v.start.open = slices.DeleteFunc(v.start.open, func(r reading) bool { return r.count == 0 }); len(v.start.open) == 0 && v.start.sum.count == 0 {
+		if v.start.open = slices.DeleteFunc(v.start.open, func(r reading) bool { return r.count == 0 }); v.start.isEmpty() {
 			v.start = nil
 		}
 		ed.emit(Entry{Incarnation: at.incarnation, Path: at.path, Kind: Taken, Time: ed.by.Time, Value: v.encode()})

@@ -79,6 +79,7 @@ func (v sighting) with(other sighting) sighting {
 // readsOnly reports whether all the increments that a union has read are known.
 func (v *sighting) readsOnly(known Known) bool {
 	return !slices.ContainsFunc(v.open, func(r reading) bool { return !known.Covers(r.Dot) }) &&
+		!slices.ContainsFunc(v.prefixes, func(p prefix) bool { return !known.Covers(p.dot()) }) &&
 		!slices.ContainsFunc(v.stretches, func(stretch sighting) bool { return !stretch.readsOnly(known) })
 }
 

@@ -1,7 +1,6 @@
 package crdt
 
 import (
-	"math"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -12,7 +11,8 @@ import (
 // outage those are many thousands, and each claim would name them all again.
 //
 // But a claim falls with the one that it follows. So each says, by a [witness] at the end of its value,
-// which of those batches it rests on. The next names only the others.
+// which of those batches it rests on. The next names only the others,
+// and those in a series by its bounds: see series_claim.go.
 
 // restedOn is the witness of a claim on one path. It speaks only of the totals in that claim's incarnation.
 type restedOn struct {
@@ -106,11 +106,12 @@ func (ed *editor) restOnTotal(all *tallied, lo, hi int) {
 		}
 	}
 	var last []*Entry
+	bounded := ed.restOnSeries(before, lo, hi)
 	for i := lo; i < hi; i++ {
 		switch e := &ed.entries[i]; {
 		case e.Kind != Shard || !ed.status[i].mayFall || ed.change.rec.owns(e.Dot()):
 		case ed.mayLeaveTheTotal(i):
-			if !before.sawStanding(e.txn()) || e.StandsIn && slices.Contains(risen, e.Writer) {
+			if !before.sawStanding(e.txn()) && !bounded.has(e) || e.StandsIn && slices.Contains(risen, e.Writer) {
 				ed.change.dependOn(ed.State, e, mustStand)
 			}
 			last, all.saw, all.increments = keepLatest(last, e), raise(all.saw, e.txn()), all.increments+total(e).count
@@ -130,28 +131,4 @@ func (d *draft) withWitness(claim *Entry) string {
 		return claim.Value
 	}
 	return string(clock.AppendDots(clock.AppendDots([]byte(claim.Value), w.saw), w.missed))
-}
-
-// awaitedByAClaim has the totals, in the field from lo to hi, that a cache should not add up yet: the next claim there
-// would name them, and else have to read the whole document. That is the cheaper once they are too many to go through at every read.
-func (s *State) awaitedByAClaim(lo, hi int) map[int]bool {
-	held := s.holderOfField(&s.entries[lo])
-	if held == nil {
-		return nil
-	}
-	before, awaited, increments := restedOnBy(held), map[int]bool{}, uint64(0)
-	for i := lo; i < hi; i++ {
-		if e := &s.entries[i]; s.mayLeaveTheTotal(i) {
-			if increments += total(e).count; covers(before.saw, e.txn()) {
-				continue
-			}
-			if awaited[i] = true; e.StandsIn {
-				return nil
-			}
-		}
-	}
-	if float64(len(awaited)) > 8*math.Sqrt(float64(increments)) {
-		return nil
-	}
-	return awaited
 }

@@ -9,16 +9,11 @@ import (
 )
 
 // restedOnInTheEnd is all the transactions with which one falls, directly or through others.
-func (s *swarm) restedOnInTheEnd(txn clock.Dot, found map[clock.Dot]bool) {
-	for _, made := range s.changes {
-		for _, e := range made[TxnKey(txn)] {
-			rec, _ := recordOf(&e)
-			for _, d := range rec.after {
-				if (d.needs == mustStand || d.needs == mustHold) && !found[d.txn()] {
-					found[d.txn()] = true
-					s.restedOnInTheEnd(d.txn(), found)
-				}
-			}
+func (r *replica) restedOnInTheEnd(txn clock.Dot, found map[clock.Dot]bool) {
+	for _, d := range slices.Clone(r.replay.spelledOut(r.replay.txn(txn)).after) {
+		if (d.needs == mustStand || d.needs == mustHold) && !found[d.txn()] {
+			found[d.txn()] = true
+			r.restedOnInTheEnd(d.txn(), found)
 		}
 	}
 }
@@ -75,7 +70,7 @@ func (s *swarm) checkRests(r *replica, claim step) {
 	}
 	found := map[clock.Dot]bool{}
 	for _, e := range s.changes[by.Dot].records() {
-		s.restedOnInTheEnd(e.txn(), found)
+		r.restedOnInTheEnd(e.txn(), found)
 	}
 	for i, e := range before.entries {
 		if before.mayLeaveTheTotal(i) && !found[e.txn()] {

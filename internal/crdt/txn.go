@@ -137,6 +137,9 @@ type part struct {
 	sealed []sealRound
 	// barred is, in a write with no condition, the takeovers that its writer saw overturned: see yield.go.
 	barred []clock.Dot
+	// series is the fields where it adds to one, and sections is those of others' that it falls with: see series_claim.go.
+	series   []fieldID
+	sections sections
 	// retaken is, in a chain of claims, the last change that took the key again after a release.
 	retaken clock.Seq
 	flags   partFlags
@@ -164,6 +167,8 @@ const (
 	repeatsEnds                         // it has a list of deleted incarnations
 	hasCopied                           // it says what it has copied
 	listsHarmless                       // it says which retries are harmless
+	addsToSeries                        // it has a list of series
+	restsOnSeries                       // it has a list of sections
 )
 
 func (p *part) is(f partFlags) bool { return p.flags&f != 0 }

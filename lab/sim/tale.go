@@ -258,7 +258,7 @@ func (t *teller) play(s step) (err error) {
 func (t *teller) nextChange(a *actor) crdt.Author {
 	return crdt.Author{
 		Dot: clock.Dot{Writer: a.writer(), Seq: a.clock[a.writer()] + 1}, Closed: a.closed, Time: t.nowMs + a.skew.Milliseconds(),
-		Holds: func(w clock.WriterID) clock.Seq { return a.clock[w] },
+		Holds: func(w clock.WriterID) clock.Seq { return a.clock[w] }, SeriesAtOnce: (a.writer()>>4^a.writer())&1 == 0,
 	}
 }
 

@@ -164,6 +164,23 @@ func TestClaimsOnABusyDocumentCostNoMoreAsAnOutageGoesOn(t *testing.T) {
 	steps.LinearIn(t, "internal/crdt/", 100, func(rounds int) { playPatterns(t, claimPatterns, rounds) })
 }
 
+// Each write over the total has seen every booking, and must neither name them all nor read them again.
+func TestWritingOverABusyTotalCostsNoMoreAsAnOutageGoesOn(t *testing.T) {
+	for name, over := range map[string]api.Edit{
+		"a set":             plainEdit(api.Patch, "busy", `{"n":0}`),
+		"a conditional set": ifPresent(api.Patch, "busy", `{"n":0}`),
+		"a removal":         plainEdit(api.Patch, "busy", `{"n":null}`),
+		"a put":             plainEdit(api.Put, "busy", `{"n":7}`),
+	} {
+		t.Run(name, func(t *testing.T) {
+			round := func(i int) [][]api.Edit {
+				return append(claimPatterns["a booking adds to a total"](i), []api.Edit{over})
+			}
+			steps.LinearIn(t, "internal/crdt/", 100, func(rounds int) { playPatterns(t, map[string]pattern{"": round}, rounds) })
+		})
+	}
+}
+
 func TestMembersThatComeAndGoCostNoMoreAsAnOutageGoesOn(t *testing.T) {
 	steps.LinearIn(t, "internal/crdt/", 100, func(rounds int) { playPatterns(t, memberPatterns, rounds) })
 }
@@ -262,7 +279,11 @@ func TestReadersShareTheFirstReadingOfABusyDocument(t *testing.T) {
 
 // Where other writers wait for the history to be read, this test never ends.
 func TestAWriteThatReadsALongHistoryHoldsUpNoOther(t *testing.T) {
-	here := newClaimants(t, 1)[0]
+	all := newClaimants(t, 2)
+	here, rival := all[0], all[1]
+	for round := 10; round < 50; round++ { // with so many lost, a set names the others one by one
+		rival.make(putIfFree(fmt.Sprint("booking/", round), `{}`))
+	}
 	for round := range 60 {
 		counts := map[string]int{}
 		for field := range 500 {
@@ -271,6 +292,8 @@ func TestAWriteThatReadsALongHistoryHoldsUpNoOther(t *testing.T) {
 		body, _ := json.Marshal(counts)
 		here.make(putIfFree(fmt.Sprint("booking/", round), `{}`), plainEdit(api.Increment, "a", string(body)))
 	}
+	here.take(rival.TakeOwn())
+	here.shows("a")
 	for _, when := range []string{"to set a total", "after the set", "after a restart"} {
 		edit := plainEdit(api.Increment, "a", `{"n0":1}`)
 		if when == "to set a total" {

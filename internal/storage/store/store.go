@@ -82,8 +82,8 @@ type Config struct {
 
 	// These two are for tests. Zero means the default.
 	MaxIngestedTxns, MaxPromptTurns int
-	// AbridgeEagerly is too: see [view.Recent.Eager].
-	AbridgeEagerly bool
+	// So are these: see [view.Recent.Eager] and [crdt.Author].
+	AbridgeEagerly, SeriesAtOnce bool
 
 	Overlay  overlay.Options
 	Snapshot snapshot.Options
