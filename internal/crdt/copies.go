@@ -78,6 +78,11 @@ func (all *copies) of(e *Entry) *copied {
 	return all.byPlace[copyPlace{e.Dot(), e.Path, e.Kind == Shard}]
 }
 
+// involve reports whether a value, or the Reset that was written with it, is a copy or has been copied.
+func (all *copies) involve(e *Entry) bool {
+	return all.of(e) != nil || len(all.twins[original{e.Dot(), e.Path}]) > 0
+}
+
 // hasTwins reports whether another retry has copied some of the same.
 func (all *copies) hasTwins(c *copied) bool {
 	family := all.twins[originOf(&c.note)]

@@ -92,3 +92,23 @@ func TestALostBatchThatRemovedACopyCanBeDiscarded(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+// The set had seen the increment. Its retry is then removed, and so is the set. The first depot's clock is ahead, so the fold only sees the document cleared.
+func TestAFoldDoesNotListWhatARetriedSetHadSeen(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	fast, away := s.replicas[0], s.replicas[1]
+	s.must(fast, Put, `{}`)
+	s.heal()
+	_, _ = s.run(fast, false, s.edit("k", Patch, `{}`, false, 50_000))
+	s.must(away, Increment, `{"n":1}`)
+	s.must(away, Patch, `{"n":5}`)
+	s.sync(away, fast)
+	fast.skew = 55_000
+	s.settle(fast, "k", &fast.state().At(s.now + fast.skew).Quarantine()[0], true)
+	s.must(fast, Patch, `{"n":null}`)
+	before := describe(fast.state().At(s.now + fast.skew))
+	s.compact(fast)
+	if after := describe(fast.state().At(s.now + fast.skew)); after != before {
+		t.Errorf("the fold changed %s to %s", before, after)
+	}
+}
