@@ -96,6 +96,10 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 // noteSettled takes in a Settle that a snapshot has kept.
 func (b *baseline) noteSettled(e *Entry) {
 	d := settlingOf(e)
+	for _, c := range d.claims.list() {
+		id := heldID{txnGroup(clock.Dot{Seq: c.first}), d.upto.Writer}
+		b.settled[id] = max(b.settled[id], c.last)
+	}
 	id := heldID{e.Incarnation, d.upto.Writer}
 	if b.settled[id] = max(b.settled[id], d.upto.Seq); !d.is(retries) && d.is(mayHaveSeemedToLand) {
 		b.lastDiscarded = raise(b.lastDiscarded, d.upto)

@@ -324,7 +324,8 @@ func (s *State) deletesOf(by *retried) (ends []*Entry) {
 // withOutcome writes into a retry's Settle what a later epoch could no longer tell.
 func (f *folder) withOutcome(by *retried) Entry {
 	e, d := f.entries[by.at], by.settling
-	if len(d.notes) == 0 {
+	if d.claims = f.fallenClaims(by); len(d.notes) == 0 {
+		e.Value = d.encode()
 		return e
 	}
 	l := f.incarnation(by.into)

@@ -42,6 +42,8 @@ const (
 	copiesRecovered
 	// mayFollowAny says that the retry may have come after copies that it does not name: see rings.go.
 	mayFollowAny
+	// namesClaims is only in the encoding, and says that [settling.claims] follows.
+	namesClaims
 )
 
 // settling is the detail of a Settle entry.
@@ -50,6 +52,8 @@ type settling struct {
 	flags settleFlags
 	// unshown lists earlier changes that it leaves, as the entry did not have them: see [State.notInEntry].
 	unshown []clock.Dot
+	// claims is the transactions that it takes even if they fall: see settled_claims.go.
+	claims settledClaims
 	// into is the incarnation that a retry wrote to.
 	into      clock.Dot
 	handovers []handover
@@ -61,7 +65,13 @@ type settling struct {
 func (d settling) is(f settleFlags) bool { return d.flags&f != 0 }
 
 func (d settling) encode() string {
+	if d.claims != "" {
+		d.flags |= namesClaims
+	}
 	b := clock.AppendDots(wire.AppendUvarint(d.upto.Append(nil), uint64(d.flags)), d.unshown)
+	if d.claims != "" {
+		b = wire.AppendString(b, string(d.claims))
+	}
 	if len(d.handovers) == 0 && len(d.notes) == 0 {
 		return string(b)
 	}
@@ -83,7 +93,11 @@ func (d settling) encode() string {
 func settlingOf(e *Entry) settling { return readSettling(wire.NewReader(e.Value)) }
 
 func readSettling(r *wire.Reader) settling {
-	return settling{upto: clock.ReadDot(r), flags: settleFlags(r.Uvarint()), unshown: clock.ReadDots(r)}
+	d := settling{upto: clock.ReadDot(r), flags: settleFlags(r.Uvarint()), unshown: clock.ReadDots(r)}
+	if d.is(namesClaims) {
+		d.flags, d.claims = d.flags&^namesClaims, settledClaims(r.Text())
+	}
+	return d
 }
 
 func wholeSettlingOf(e *Entry) settling {
@@ -157,6 +171,7 @@ func (s *State) applySettles() {
 			take(i, txnGroup(e.txn()))
 		}
 	}
+	s.applySettledClaims(all)
 	s.readCopies(all)
 }
 
@@ -301,9 +316,9 @@ func (ed *editor) settle(h *Held, notes []note) {
 	d.flags, d.at = settles, ed.by.Time
 	d.group, d.oldest = h.Incarnation, clock.Dot{Writer: h.Writer, Seq: h.oldest}
 	d.settling = ed.settleFlagsFor(h)
-	ed.restOnEntry(h)
+	claims := ed.restOnEntry(h)
 	upto := clock.Dot{Writer: h.Writer, Seq: h.Seq}
-	detail := settling{upto: upto, flags: d.settling, unshown: ed.notInEntry(h), into: ed.by.Dot, handovers: ed.handovers(h, notes), notes: notes}
+	detail := settling{upto: upto, flags: d.settling, unshown: ed.notInEntry(h), claims: claims, into: ed.by.Dot, handovers: ed.handovers(h, notes), notes: notes}
 	var unsure bool
 	if detail.overwrote, unsure = ed.overwrittenBy(notes); unsure {
 		detail.flags |= mayFollowAny
@@ -348,12 +363,15 @@ func (ed *editor) settle(h *Held, notes []note) {
 
 // restOnEntry makes a Settle fall with whatever makes its entry just what it is. That is the
 // transactions whose values are in it, and the retries that have copied the rest of what it takes.
-func (ed *editor) restOnEntry(h *Held) {
-	groups := []clock.Dot{h.Incarnation}
+// It returns those of the transactions that it need only wait for.
+func (ed *editor) restOnEntry(h *Held) settledClaims {
+	groups, claims := []clock.Dot{h.Incarnation}, ed.claimsIn(h)
 	if l := ed.incarnation(h.Incarnation); l != nil {
 		for i := l.lo; i < l.hi; i++ {
 			if e := &ed.entries[i]; e.Guarded && e.Writer == h.Writer && ed.isLive(i) && (e.Kind.isContent() || e.Kind == Shard) {
-				ed.change.dependOn(ed.State, e, mustStand)
+				if claims[e.txn().Seq] == nil {
+					ed.change.dependOn(ed.State, e, mustStand)
+				}
 				groups = append(groups, txnGroup(e.txn()))
 			}
 		}
@@ -365,6 +383,7 @@ func (ed *editor) restOnEntry(h *Held) {
 			ed.change.dependOn(ed.State, e, mustStand)
 		}
 	}
+	return ed.awaitClaims(claims)
 }
 
 // takeFromTxn accounts for the increments of a transaction that waits. To retry
