@@ -83,7 +83,10 @@ func (s *State) wasOverwritten(n *note) bool {
 	for i := lo; i < hi; i++ {
 		e := &s.entries[i]
 		// Of a lost claim, only another can have seen the value. What stands may name a later change of the same writer's.
-		if s.inForce(i) != n.lost && s.copies.of(e) == nil && overwrites(e, n.origin) {
+		if s.inForce(i) == n.lost || s.copies.of(e) != nil || !overwrites(e, n.origin) {
+			continue
+		}
+		if e.Kind == Removal || !s.removedByItsWriter(i) { // a fold and some replicas lack such a value: see [Prune]
 			return true
 		}
 	}
