@@ -35,6 +35,8 @@ type copied struct {
 	// handedOver and handed are what a [handover] has taken: the value, or some increments.
 	handedOver bool
 	handed     []parcel
+	// handedBeforeAnEnd is those of them that were not taken in sight of a twin's delete, and so no longer tie it to one.
+	handedBeforeAnEnd []parcel
 }
 
 type copyPlace struct {
@@ -126,7 +128,9 @@ func (s *State) readCopies(settles []int) {
 			switch {
 			case c == nil || !by.stands || h.ifFallen && c.by.stands:
 			case c.form == formCount:
-				c.handed = append(c.handed, h.increments...)
+				if c.handed = append(c.handed, h.increments...); !by.is(followsATwinsDelete) {
+					c.handedBeforeAnEnd = append(c.handedBeforeAnEnd, h.increments...)
+				}
 			default:
 				c.handedOver = true
 				s.wearCopy(c)

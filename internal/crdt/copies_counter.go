@@ -27,6 +27,14 @@ func newCopiedCounter(family []*copied, others ...[]parcel) copiedCounter {
 	return cc
 }
 
+// ties is the increments by which a delete of one copy ends the document of another. To settle what that listed must not undo it.
+func (cc copiedCounter) ties(c *copied) increments {
+	if len(c.handedBeforeAnEnd) == len(c.handed) {
+		return cc.holds[c]
+	}
+	return cc.set(c.increments).without(cc.set(c.handedBeforeAnEnd))
+}
+
 // apportion returns what each shard in force counts for. Gone is what counts in none, and comes to hold
 // all that the retries in force answer for. Seen says which of the document's own shards have been replaced.
 func (s *State) apportion(cc copiedCounter, gone increments, seen func(*copied) bool) map[*copied]increments {
@@ -79,7 +87,7 @@ func (s *State) weighCopiedIncrements(family []*copied, takenWith map[*retried][
 	portions := s.apportion(cc, increments{}, func(c *copied) bool { return !s.isHeldBack(c) })
 	for _, c := range family {
 		for i := 0; i < len(deleted) && c.by.stands && c.by.into == c.by.dot && s.incarnation(c.by.into) != nil; i++ {
-			if cc.holds[c].meets(cc.holds[deleted[i]]) {
+			if cc.ties(c).meets(cc.ties(deleted[i])) {
 				takenWith[c.by] = append(takenWith[c.by], deleted[i].by)
 			}
 		}

@@ -462,3 +462,31 @@ func TestAFoldDoesNotListTheIncrementsOfAFallenRetry(t *testing.T) {
 		}
 	}
 }
+
+// The second depot's delete took the increment that both had retried, and so also ended the first depot's document.
+func TestSettlingWhatRacedTheDeleteOfATwinBringsNoDocumentBack(t *testing.T) {
+	const ended = `
+		1 put {}
+		heal
+		3 increment {"n":5}
+		1 delete
+		heal
+		1 retry
+		2 retry
+		1 increment {"n":1}
+		4 hears 1
+		4 patch {"z":1}
+		2 delete
+		heal => deleted 1 {"n":1}; deleted 4 {"z":1}
+		`
+	playStories(t, map[string]string{
+		"a discard": ended + `1 discard
+			heal => deleted 4 {"z":1}
+			1 compact
+			heal => deleted 4 {"z":1}`,
+		"a retry": ended + `1 retry
+			heal => deleted 4 {"z":1}; {"n":1}
+			1 compact
+			heal => deleted 4 {"z":1}; {"n":1}`,
+	})
+}

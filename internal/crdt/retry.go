@@ -42,6 +42,8 @@ const (
 	copiesRecovered
 	// mayFollowAny says that the retry may have come after copies that it does not name: see rings.go.
 	mayFollowAny
+	// followsATwinsDelete says that the document had an End that was worked out from copies, which this may hand over: see twins.go.
+	followsATwinsDelete
 	// namesClaims is only in the encoding, and says that [settling.claims] follows.
 	namesClaims
 )
@@ -286,6 +288,9 @@ func (ed *editor) settleFlagsFor(h *Held) (flags settleFlags) {
 	}
 	if ed.retrying && h.Reason == Orphaned && !h.Deletes && !ed.Exists() {
 		flags |= adoptsAnOrphan
+	}
+	if ed.copies.ended {
+		flags |= followsATwinsDelete
 	}
 	if h.Apart != 0 {
 		flags |= leavesValues
