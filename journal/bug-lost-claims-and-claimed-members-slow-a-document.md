@@ -42,14 +42,17 @@ Both of those are now mended.
 Letting a Removal take only what follows the last lost value needs no list at all, but was rejected: an older value would come back if the newest then fell.
 In 11,200 random stories each write was made both with floors and without. No depot showed a value or a conflict under the one that it did not under the other. One story stopped at [another bug](bug-chain-cut-by-an-epoch-folds-differently.md).
 
-**The bug stays open, since a wider search found more that grows.** The first three are in the reproduction.
+A wider search found that a plain delete listed every lost claim on its key, as did the next. It only needs the fold to wait for them, so it now names each writer's last. With that pattern a read starts from 11 KB after 50 rounds and after 200.
 
-- A plain delete lists every lost claim on its key, as does the next.
+**The bug stays open, since more still grows.** The first two are in the reproduction.
+
 - A deleted incarnation stays in the cache if a lost claim wrote to it.
 - So does one with a claim on a field that has not been claimed since. Each delete and creation also takes every annexed field back.
+- A claim on a key rests on the fall of each lost creation that lies before its writer's last deleted one. In the pattern above, a round sends 602 bytes after 50 rounds and 1,958 after 200.
+- A set or a claim of a [busy total](bug-setting-a-busy-total-names-every-batch.md) lists its lost bookings, or those that stand if they are fewer.
 - By reading: a batch whose condition is on another key has no Removal to count on but its writer's plain ones. And a deadline takes back each field that holds a lost claim, or a counter that a claim removed.
 
-Left to try: a floor for a delete's list too, and an annex for whole incarnations, from which a claim takes back those that have its paths.
+Left to try: an annex for whole incarnations, from which a claim takes back those that have its paths, and a range for the falls that a claim rests on.
 
 The review also found that the cached form [could differ from the whole document](bug-cached-document-differs-from-the-whole-one.md), which is mended.
 
@@ -67,5 +70,5 @@ A scan, and the first read after a restart or a swap, still [take the document w
 
 `TestMembersThatComeAndGoCostNoMoreAsAnOutageGoesOn`, `TestLostClaimsCostLaterReadsAndWritesNothing` and `TestRivalsThatKeepMeetingCostNoMoreAsTheirLostClaimsPileUp` in `internal/storage/store`.
 `TestADocumentWithAnAnnexReadsAndWritesAsTheWholeOneDoes` in `internal/crdt` compares every read and write with those of the whole document. Half of the simulator's depots abridge and annex at every step.
-`TestWritingOverAContestedFieldCostsNoMoreAsLostClaimsPileUp` in `internal/storage/store`, and `TestACacheBearsRemovalsAmongLostClaims`, `TestASparedValueThatComesToStandCanBeRemoved` and `TestADeadlineNamesAValueInTheAnnex` in `internal/crdt`, are for the floors and the deadlines.
+`TestWritingOverAContestedFieldCostsNoMoreAsLostClaimsPileUp` in `internal/storage/store`, and `TestACacheBearsRemovalsAmongLostClaims`, `TestASparedValueThatComesToStandCanBeRemoved` and `TestADeadlineNamesAValueInTheAnnex` in `internal/crdt`, are for the floors and the deadlines. `TestADeleteNamesOnlyEachWritersLastLostClaimOnItsKey` is for the delete.
 The reproduction is `lab/bugs/testdata/lost-claims-and-claimed-members-slow-a-document`. Its `deletes_test.go` shows what is left, and is expected to fail.

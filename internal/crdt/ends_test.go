@@ -270,3 +270,20 @@ func TestALateClaimDoesNotTearOneOfManyFinalBatches(t *testing.T) {
 		t.Errorf("the last batch is torn: %s", describe(deleter.state()))
 	}
 }
+
+// In each round two depots claim the key, and the loser deletes the winner's document.
+func TestADeleteNamesOnlyEachWritersLastLostClaimOnItsKey(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	for round := range 20 {
+		first, second := s.replicas[round%2], s.replicas[1-round%2]
+		s.mustClaim(first, Put, `{}`)
+		s.mustClaim(second, Put, `{}`)
+		s.sync(first, second)
+		for _, e := range s.changes[s.must(second, Delete, ``).Dot]["k"] {
+			if named := endingOf(&e).unshown; len(named) > 2 {
+				t.Fatalf("in round %d it names %v", round, named)
+			}
+		}
+		s.heal()
+	}
+}
